@@ -1,0 +1,32 @@
+// Lantern-lab runs Lantern against a simulated internet, under load and faults.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := newRootCommand().ExecuteContext(ctx)
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "lantern-lab:", err)
+		os.Exit(1)
+	}
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "lantern-lab",
+		Short:         "Run Lantern against a simulated internet, under load and faults",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	return root
+}

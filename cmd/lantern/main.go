@@ -1,0 +1,33 @@
+// Lantern runs an operator or a mirror of the certificate authority, and
+// requests, verifies and audits its certificates.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := newRootCommand().ExecuteContext(ctx)
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "lantern:", err)
+		os.Exit(1)
+	}
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "lantern",
+		Short:         "A certificate authority that independent operators run together",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	return root
+}
