@@ -1,0 +1,112 @@
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// Event is one [[event]] table: a fault, its victims, and when it strikes.
+type Event struct {
+	Action    Action `toml:"action"`
+	Operators []int  `toml:"operators"`
+	Leader    bool   `toml:"leader"` // instead of Operators: the first leader of Batch
+
+	// The event happens At after Batch opens, or after it closes if When is
+	// AtClose. With any other When, it happens as its operators take that step
+	// for Batch.
+	Batch uint64   `toml:"batch"`
+	At    Duration `toml:"at"`
+	When  Step     `toml:"when"`
+	// For is how long the fault lasts. Without it, an operator stays down,
+	// slow or cut off to the end, except that it restarts at once on an old or
+	// empty disk.
+	For Duration `toml:"for"`
+
+	Delay  Duration `toml:"delay"`   // of SlowDisk and SlowValidation
+	Offset Duration `toml:"offset"`  // of ClockOffset
+	Peers  []int    `toml:"peers"`   // of Partition and Degrade; default: all the others
+	OneWay bool     `toml:"one_way"` // of Partition: Operators still hear Peers
+	Link            // of Degrade
+}
+
+// Action is what an event does. docs/lab.md describes each.
+type Action string
+
+// The actions.
+const (
+	Kill           Action = "kill"
+	Stop           Action = "stop"
+	Restart        Action = "restart"
+	Pause          Action = "pause"
+	PowerCut       Action = "power-cut"
+	SaveDisk       Action = "save-disk"
+	OldDisk        Action = "old-disk"
+	EmptyDisk      Action = "empty-disk"
+	FullDisk       Action = "full-disk"
+	SlowCPU        Action = "slow-cpu"
+	SlowDisk       Action = "slow-disk"
+	SlowValidation Action = "slow-validation"
+	BrokenResolver Action = "broken-resolver"
+	ClockOffset    Action = "clock-offset"
+	Partition      Action = "partition"
+	Degrade        Action = "degrade"
+)
+
+// Actions returns every action.
+func Actions() []Action {
+	return []Action{
+		Kill, Stop, Restart, Pause, PowerCut, SaveDisk, OldDisk, EmptyDisk, FullDisk,
+		SlowCPU, SlowDisk, SlowValidation, BrokenResolver, ClockOffset, Partition, Degrade,
+	}
+}
+
+// Step is a point on an operator's way from a batch's close to its publication.
+type Step string
+
+// The steps, in the order in which an operator takes them.
+const (
+	AtClose      Step = "close"        // by the lab's clock
+	Reported     Step = "reported"     // its report has left
+	Proposed     Step = "proposed"     // it is the leader, and its proposal has left
+	Prevoted     Step = "prevoted"     // its prevote has left
+	Precommitted Step = "precommitted" // its precommit has left
+	Decided      Step = "decided"      // it has decided, and has not yet recorded that
+	Recorded     Step = "recorded"     // "n is this window" is synced; no signature has left
+	Signed       Step = "signed"       // its signature has just left
+	Publishing   Step = "publishing"   // it has a quorum of signatures, and has not yet stored them
+	Published    Step = "published"    // it serves the window
+)
+
+// Steps returns every step, in order.
+func Steps() []Step {
+	return []Step{AtClose, Reported, Proposed, Prevoted, Precommitted, Decided, Recorded, Signed, Publishing, Published}
+}
+
+// Triggered reports whether e waits for a step of its operators, and not for
+// the clock.
+func (e Event) Triggered() bool { return e.When != "" && e.When != AtClose }
+
+// Check reports the first mistake in e, for a consortium of the given size.
+func (e Event) Check(operators int) error {
+	switch {
+	case !slices.Contains(Actions(), e.Action):
+		return fmt.Errorf("unknown action %q; choose from %v", e.Action, Actions())
+	case e.When != "" && !slices.Contains(Steps(), e.When):
+		return fmt.Errorf("unknown step %q in when; choose from %v", e.When, Steps())
+	case e.Leader == (len(e.Operators) > 0):
+		return errors.New("give either operators or leader = true")
+	case e.Triggered() && e.At != 0:
+		return fmt.Errorf("at cannot be combined with when = %q", e.When)
+	case e.For < 0 || e.Delay < 0:
+		return errors.New("for and delay cannot be negative")
+	case e.Action == ClockOffset && e.Offset == 0:
+		return errors.New("clock-offset needs an offset")
+	case e.Action == Degrade && e.Link == Link{}:
+		return errors.New("degrade needs a round_trip, loss or bandwidth_mbit")
+	}
+	if err := e.check(); err != nil {
+		return err
+	}
+	return checkMembers(operators, slices.Concat(e.Operators, e.Peers)...)
+}

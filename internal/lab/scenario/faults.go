@@ -1,0 +1,197 @@
+package scenario
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// Cluster is the half of a scenario that describes the operators and what
+// happens to them. Its batch numbers count from the run's first batch.
+type Cluster struct {
+	Consortium Consortium `toml:"consortium"`
+	Network    Network    `toml:"network"`
+	Events     []Event    `toml:"event"`
+	Liars      []Liar     `toml:"liar"`
+}
+
+// Consortium is the [consortium] table. Window, Lifetime, Patience and
+// Capacity go into the policy, and take the policy's defaults.
+type Consortium struct {
+	Operators  int      `toml:"operators"` // 3f+1; default 7
+	Period     Duration `toml:"period"`    // default 5s
+	Window     int      `toml:"window"`
+	Lifetime   uint64   `toml:"lifetime"`
+	Patience   Duration `toml:"patience"`
+	Capacity   uint64   `toml:"capacity"`
+	Cores      int      `toml:"cores"` // of each operator; 0 shares them all
+	Mirrors    int      `toml:"mirrors"`
+	IntakeRate int      `toml:"intake_rate"` // each operator's [intake] rate
+}
+
+// Link is the quality of the path between two operators.
+type Link struct {
+	RoundTrip Duration `toml:"round_trip"`
+	Loss      float64  `toml:"loss"`           // share of packets, each way
+	Bandwidth float64  `toml:"bandwidth_mbit"` // each way; 0 is unlimited
+}
+
+// Network is the [network] table. Link holds for every pair of operators,
+// except in what a matrix says. A matrix has a row and a column for each operator.
+type Network struct {
+	Link
+	RoundTrips [][]float64 `toml:"round_trips_ms"`
+	Losses     [][]float64 `toml:"losses"`
+	Bandwidths [][]float64 `toml:"bandwidths_mbit"`
+}
+
+// Between returns the link from one operator to another.
+func (n *Network) Between(from, to int) Link {
+	link := n.Link
+	if n.RoundTrips != nil {
+		link.RoundTrip = Duration(n.RoundTrips[from-1][to-1] * float64(time.Millisecond))
+	}
+	if n.Losses != nil {
+		link.Loss = n.Losses[from-1][to-1]
+	}
+	if n.Bandwidths != nil {
+		link.Bandwidth = n.Bandwidths[from-1][to-1]
+	}
+	return link
+}
+
+// Perfect reports whether the table leaves every link as it is.
+func (n *Network) Perfect() bool {
+	return n.Link == Link{} && n.RoundTrips == nil && n.Losses == nil && n.Bandwidths == nil
+}
+
+// Liar is one [[liar]] table. An operator may have several, to tell different
+// lies in different batches.
+type Liar struct {
+	Operator int      `toml:"operator"`
+	Lies     []Lie    `toml:"lies"`
+	Batches  []uint64 `toml:"batches"` // default: all
+}
+
+// Lie is one way in which an operator can lie. docs/lab.md describes each.
+type Lie string
+
+// The lies.
+const (
+	AddEntry           Lie = "add-entry"
+	SwapKey            Lie = "swap-key"
+	SwapName           Lie = "swap-name"
+	ClaimChecks        Lie = "claim-checks"
+	RefuseAll          Lie = "refuse-all"
+	AcknowledgeAndDrop Lie = "acknowledge-and-drop"
+	Equivocate         Lie = "equivocate"
+	ForkLane           Lie = "fork-lane"
+	Withhold           Lie = "withhold"
+	NeverSign          Lie = "never-sign"
+	Replay             Lie = "replay"
+	Stall              Lie = "stall"
+	Flood              Lie = "flood"
+	LieToClients       Lie = "lie-to-clients"
+	CutBatches         Lie = "cut-batches"
+)
+
+// Lies returns every lie.
+func Lies() []Lie {
+	return []Lie{
+		AddEntry, SwapKey, SwapName, ClaimChecks, RefuseAll, AcknowledgeAndDrop, Equivocate,
+		ForkLane, Withhold, NeverSign, Replay, Stall, Flood, LieToClients, CutBatches,
+	}
+}
+
+// Lying returns the operators that are declared liars, in order.
+func (c *Cluster) Lying() []int {
+	var numbers []int
+	for _, l := range c.Liars {
+		numbers = append(numbers, l.Operator)
+	}
+	slices.Sort(numbers)
+	return slices.Compact(numbers)
+}
+
+// Check fills in the defaults and reports the first mistake.
+func (c *Cluster) Check() error {
+	if err := c.Consortium.check(); err != nil {
+		return fmt.Errorf("[consortium]: %w", err)
+	}
+	n := c.Consortium.Operators
+	if err := c.Network.check(n); err != nil {
+		return fmt.Errorf("[network]: %w", err)
+	}
+	for i, e := range c.Events {
+		if err := e.Check(n); err != nil {
+			return fmt.Errorf("[[event]] %d: %w", i+1, err)
+		}
+	}
+	for i, l := range c.Liars {
+		if err := l.check(n); err != nil {
+			return fmt.Errorf("[[liar]] %d: %w", i+1, err)
+		}
+	}
+	return nil
+}
+
+func (c *Consortium) check() error {
+	c.Operators = cmp.Or(c.Operators, 7)
+	c.Period = cmp.Or(c.Period, Duration(5*time.Second))
+	switch {
+	case c.Operators < 4 || c.Operators > 61 || c.Operators%3 != 1:
+		return fmt.Errorf("operators is %d, but must be one of 4, 7, 10, ... 61", c.Operators)
+	case c.Period <= 0 || c.Period.D()%time.Second != 0:
+		return fmt.Errorf("period is %v, but must be a positive number of whole seconds", c.Period)
+	case c.Cores < 0 || c.Mirrors < 0 || c.IntakeRate < 0:
+		return errors.New("cores, mirrors and intake_rate cannot be negative")
+	}
+	return nil
+}
+
+func (n *Network) check(operators int) error {
+	for _, matrix := range [][][]float64{n.RoundTrips, n.Losses, n.Bandwidths} {
+		ragged := slices.ContainsFunc(matrix, func(row []float64) bool { return len(row) != operators })
+		if matrix != nil && (len(matrix) != operators || ragged) {
+			return fmt.Errorf("a matrix needs %d rows of %d numbers", operators, operators)
+		}
+	}
+	for from := 1; from <= operators; from++ {
+		for to := 1; to <= operators; to++ {
+			if err := n.Between(from, to).check(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (l Link) check() error {
+	if l.RoundTrip >= 0 && l.Bandwidth >= 0 && l.Loss >= 0 && l.Loss < 1 {
+		return nil
+	}
+	return errors.New("a round trip or bandwidth cannot be negative, and loss is a share from 0 to below 1")
+}
+
+func (l Liar) check(operators int) error {
+	if len(l.Lies) == 0 {
+		return fmt.Errorf("lies is empty; choose from %v", Lies())
+	}
+	for _, lie := range l.Lies {
+		if !slices.Contains(Lies(), lie) {
+			return fmt.Errorf("unknown lie %q; choose from %v", lie, Lies())
+		}
+	}
+	return checkMembers(operators, l.Operator)
+}
+
+func checkMembers(operators int, numbers ...int) error {
+	for _, n := range numbers {
+		if n < 1 || n > operators {
+			return fmt.Errorf("there is no operator %d; they are numbered 1 to %d", n, operators)
+		}
+	}
+	return nil
+}
