@@ -1,0 +1,167 @@
+// Package relay puts distance, loss, narrow links and partitions between two
+// processes on one machine, by forwarding their TCP connections in user space.
+// It needs no privileges. It does not model congestion control.
+package relay
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	chunkSize = 16 << 10
+	// chunksInFlight bounds a connection's window, and so its memory.
+	chunksInFlight = 1024
+	// sendAhead is how far a sender may run ahead of the path's bandwidth, since
+	// timers are too coarse to pace single chunks.
+	sendAhead = 2 * time.Millisecond
+)
+
+// A Relay forwards the connections that one host makes to another.
+type Relay struct {
+	target    string
+	out, back *Path
+
+	mu     sync.Mutex
+	cuts   int
+	mended chan struct{} // closed while cuts is zero
+}
+
+// New returns a relay to the target address. Bytes go there by out, and return by back.
+func New(target string, out, back *Path) *Relay {
+	r := &Relay{target: target, out: out, back: back, mended: make(chan struct{})}
+	close(r.mended)
+	return r
+}
+
+// Cut makes the relay silent, as a firewall that drops packets would: nothing
+// is delivered, not even a close, until every cut has been mended.
+func (r *Relay) Cut() (mend func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.cuts++; r.cuts == 1 {
+		r.mended = make(chan struct{})
+	}
+	return sync.OnceFunc(func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if r.cuts--; r.cuts == 0 {
+			close(r.mended)
+		}
+	})
+}
+
+// Serve forwards the connections made to ln until ctx ends, and closes ln.
+func (r *Relay) Serve(ctx context.Context, ln net.Listener) {
+	var connections sync.WaitGroup
+	defer connections.Wait()
+	context.AfterFunc(ctx, func() { ln.Close() })
+	for {
+		conn, err := ln.Accept()
+		if err != nil {
+			return
+		}
+		connections.Go(func() { r.forward(ctx, conn) })
+	}
+}
+
+func (r *Relay) forward(ctx context.Context, near net.Conn) {
+	defer near.Close()
+	// The caller's own handshake was instant, so charge it that round trip here.
+	for _, path := range []*Path{r.out, r.back} {
+		if _, arrives := path.send(time.Now(), 1); !r.await(ctx, arrives) {
+			return
+		}
+	}
+	far, err := new(net.Dialer).DialContext(ctx, "tcp", r.target)
+	if err != nil {
+		return
+	}
+	defer far.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for _, direction := range []struct {
+		from, to net.Conn
+		path     *Path
+	}{{near, far, r.out}, {far, near, r.back}} {
+		flight := make(chan chunk, chunksInFlight)
+		go launch(ctx, direction.from, direction.path, flight)
+		go func() {
+			defer cancel()
+			r.deliver(ctx, flight, direction.to)
+		}()
+	}
+	<-ctx.Done()
+}
+
+// A chunk is bytes in flight. An empty one is the end of the stream.
+type chunk struct {
+	data    []byte
+	arrives time.Time
+}
+
+// launch reads from a connection no faster than the path can take.
+func launch(ctx context.Context, from net.Conn, path *Path, flight chan<- chunk) {
+	buffer := make([]byte, chunkSize)
+	for {
+		n, _ := from.Read(buffer) // TCP reads nothing only at an error or the end.
+		left, arrives := path.send(time.Now(), n)
+		select {
+		case flight <- chunk{bytes.Clone(buffer[:n]), arrives}:
+		case <-ctx.Done():
+			return
+		}
+		if n == 0 || !sleepUntil(ctx, left.Add(-sendAhead)) {
+			return
+		}
+	}
+}
+
+func (r *Relay) deliver(ctx context.Context, flight <-chan chunk, to net.Conn) {
+	for {
+		select {
+		case c := <-flight:
+			if !r.await(ctx, c.arrives) || len(c.data) == 0 {
+				return
+			}
+			if _, err := to.Write(c.data); err != nil {
+				return
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// await waits until t, and then until the relay is not cut. It reports whether
+// that came before the end of ctx.
+func (r *Relay) await(ctx context.Context, t time.Time) bool {
+	if !sleepUntil(ctx, t) {
+		return false
+	}
+	r.mu.Lock()
+	mended := r.mended
+	r.mu.Unlock()
+	select {
+	case <-mended:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func sleepUntil(ctx context.Context, t time.Time) bool {
+	wait := time.Until(t)
+	if wait <= 0 {
+		return true
+	}
+	select {
+	case <-time.After(wait):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,96 @@
+package relay
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"testing"
+	"time"
+)
+
+func TestPathAddsDelayAndSharesBandwidth(t *testing.T) {
+	p := NewPath(Quality{Delay: 50 * time.Millisecond, BitsPerSecond: 8e6}, 1)
+	now := time.Unix(1000, 0)
+	for i := 1; i <= 3; i++ {
+		left, arrives := p.send(now, 10_000)
+		if want := time.Duration(i) * 10 * time.Millisecond; left.Sub(now) != want {
+			t.Errorf("chunk %d left after %v, want %v", i, left.Sub(now), want)
+		}
+		if got := arrives.Sub(left); got != 50*time.Millisecond {
+			t.Errorf("chunk %d flew for %v", i, got)
+		}
+	}
+}
+
+func TestLossCostsARoundTrip(t *testing.T) {
+	p := NewPath(Quality{Delay: 50 * time.Millisecond, Loss: 0.1}, 1)
+	now := time.Unix(1000, 0)
+	flights := map[time.Duration]int{}
+	for range 10_000 {
+		_, arrives := p.send(now, 100)
+		flights[arrives.Sub(now)]++
+	}
+	if never, once := flights[50*time.Millisecond], flights[150*time.Millisecond]; never < 8800 || never > 9200 || once < 750 || once > 1050 {
+		t.Errorf("flight times %v, want about 9,000 of 50ms and 900 of 150ms", flights)
+	}
+}
+
+// dialEcho connects to an echo server through a new relay.
+func dialEcho(t *testing.T, q Quality) (*Relay, net.Conn) {
+	listen := func() net.Listener {
+		ln, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { ln.Close() })
+		return ln
+	}
+	echo, front := listen(), listen()
+	go func() {
+		if conn, err := echo.Accept(); err == nil {
+			defer conn.Close()
+			io.Copy(conn, conn)
+		}
+	}()
+	r := New(echo.Addr().String(), NewPath(q, 1), NewPath(q, 2))
+	go r.Serve(t.Context(), front)
+	conn, err := net.Dial("tcp", front.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { conn.Close() })
+	return r, conn
+}
+
+func TestBytesArriveWholeAndLate(t *testing.T) {
+	start := time.Now()
+	_, conn := dialEcho(t, Quality{Delay: 20 * time.Millisecond, Loss: 0.01})
+	sent, got := make([]byte, 1<<20), make([]byte, 1<<20)
+	rand.Read(sent)
+	go conn.Write(sent)
+	if _, err := io.ReadFull(conn, got); err != nil || !bytes.Equal(got, sent) {
+		t.Fatalf("the echo differs from what was sent (error %v)", err)
+	}
+	if took := time.Since(start); took < 80*time.Millisecond {
+		t.Errorf("a handshake and an echo took %v, less than two round trips", took)
+	}
+}
+
+func TestCutIsSilentUntilEveryCutIsMended(t *testing.T) {
+	r, conn := dialEcho(t, Quality{})
+	first, second := r.Cut(), r.Cut()
+	conn.Write([]byte("x"))
+	first()
+	conn.SetReadDeadline(time.Now().Add(100 * time.Millisecond))
+	if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("read through a cut: %v, want silence", err)
+	}
+	second()
+	conn.SetReadDeadline(time.Time{})
+	if _, err := conn.Read(make([]byte, 1)); err != nil {
+		t.Fatalf("read after mending: %v", err)
+	}
+}
