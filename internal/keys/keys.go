@@ -1,0 +1,137 @@
+// Package keys makes, stores and loads an operator's private keys.
+//
+// The key file holds two PKCS #8 PEM blocks: an ML-DSA-44 seed (RFC 9881) and
+// an Ed25519 seed (RFC 8410). Everything else sees them only as crypto.Signer.
+package keys
+
+import (
+	"bytes"
+	"crypto"
+	"crypto/ed25519"
+	"crypto/rand"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+
+	"github.com/cloudflare/circl/sign/mldsa/mldsa44"
+
+	"github.com/lantern-trust/lantern/policy"
+)
+
+const (
+	seedSize    = 32
+	maxFileSize = 64 << 10
+	pemType     = "PRIVATE KEY"
+
+	// The PKCS #8 encoding of each key is a fixed prefix and the seed.
+	cosignPrefix = "\x30\x34\x02\x01\x00\x30\x0b\x06\x09\x60\x86\x48\x01\x65\x03\x04\x03\x11\x04\x22\x80\x20"
+	peerPrefix   = "\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20"
+)
+
+// Keys are one operator's private keys.
+type Keys struct {
+	// Cosign is the ML-DSA-44 key that signs windows and checkpoints.
+	Cosign crypto.Signer
+	// Peer is the Ed25519 key that signs lanes, votes and TLS handshakes.
+	Peer crypto.Signer
+
+	cosignSeed, peerSeed [seedSize]byte
+}
+
+// Generate returns new random keys.
+func Generate() *Keys {
+	var cosign, peer [seedSize]byte
+	rand.Read(cosign[:])
+	rand.Read(peer[:])
+	return FromSeeds(cosign, peer)
+}
+
+// FromSeeds returns the keys that two secret seeds determine.
+func FromSeeds(cosign, peer [seedSize]byte) *Keys {
+	_, cosignKey := mldsa44.NewKeyFromSeed(&cosign)
+	return &Keys{Cosign: cosignKey, Peer: ed25519.NewKeyFromSeed(peer[:]), cosignSeed: cosign, peerSeed: peer}
+}
+
+// Load reads the key file at path. It refuses a file that anyone but its owner
+// may use.
+func Load(path string) (*Keys, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("key file: %w", err)
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err != nil {
+		return nil, fmt.Errorf("key file: %w", err)
+	}
+	if mode := info.Mode().Perm(); mode&0o077 != 0 {
+		return nil, fmt.Errorf("key file %s has mode %04o, which lets other users at it: run chmod 600 on it", path, mode)
+	}
+	data, err := io.ReadAll(io.LimitReader(f, maxFileSize))
+	if err != nil {
+		return nil, fmt.Errorf("key file: %w", err)
+	}
+	k, err := parse(data)
+	if err != nil {
+		return nil, fmt.Errorf("key file %s: %w", path, err)
+	}
+	return k, nil
+}
+
+func parse(data []byte) (*Keys, error) {
+	var cosign, peer []byte
+	data = bytes.TrimPrefix(data, []byte("\ufeff"))
+	for block, rest := pem.Decode(data); block != nil; block, rest = pem.Decode(rest) {
+		if seed, ok := bytes.CutPrefix(block.Bytes, []byte(cosignPrefix)); ok && cosign == nil {
+			cosign = seed
+		} else if seed, ok := bytes.CutPrefix(block.Bytes, []byte(peerPrefix)); ok && peer == nil {
+			peer = seed
+		} else {
+			return nil, fmt.Errorf("unexpected or repeated %q block", block.Type)
+		}
+	}
+	if len(cosign) != seedSize || len(peer) != seedSize {
+		return nil, errors.New("want one ML-DSA-44 and one Ed25519 private key in PEM, as lantern keygen writes them")
+	}
+	return FromSeeds([seedSize]byte(cosign), [seedSize]byte(peer)), nil
+}
+
+// Save writes the key file for its owner alone, and syncs it.
+// It never replaces a file.
+func (k *Keys) Save(path string) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return fmt.Errorf("key file: %w", err)
+	}
+	_, err = f.Write(slices.Concat(encode(cosignPrefix, k.cosignSeed), encode(peerPrefix, k.peerSeed)))
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return fmt.Errorf("key file: %w", errors.Join(err, os.Remove(path)))
+	}
+	return nil
+}
+
+func encode(prefix string, seed [seedSize]byte) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: pemType, Bytes: append([]byte(prefix), seed[:]...)})
+}
+
+// Public returns an operator's description with the two public keys filled in.
+func (k *Keys) Public() policy.Operator {
+	return policy.Operator{
+		CosignKey: k.Cosign.Public().(*mldsa44.PublicKey),
+		PeerKey:   k.Peer.Public().(ed25519.PublicKey),
+	}
+}
+
+// Number returns the number of the operator that has these keys in p.
+func (k *Keys) Number(p *policy.Policy) (int, error) {
+	public := k.Public()
+	for _, o := range p.Operators {
+		if o.PeerKey.Equal(public.PeerKey) && o.CosignKey.Equal(public.CosignKey) {
+			return o.Number, nil
+		}
+	}
+	return 0, fmt.Errorf("no operator in policy %s has these keys", p.Hash())
+}

@@ -1,0 +1,62 @@
+// Package mtc implements the encoding of Merkle Tree Certificates
+// (draft-ietf-plants-merkle-tree-certs-05) as Lantern uses it: RFC 6962 trees,
+// batches as aligned subtrees of one log, log entries, and the X.509
+// certificates that prove them.
+//
+// The package knows nothing of operators or signatures. To decide whether to
+// trust a certificate, use package verify.
+package mtc
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+)
+
+// HashSize is the length of a Hash in bytes.
+const HashSize = sha256.Size
+
+// Hash is a SHA-256 value. Its text form is hexadecimal.
+type Hash [HashSize]byte
+
+func (h Hash) String() string { return hex.EncodeToString(h[:]) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (h Hash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (h *Hash) UnmarshalText(text []byte) error {
+	if len(text) != 2*HashSize {
+		return fmt.Errorf("hash has %d characters, want %d hexadecimal digits", len(text), 2*HashSize)
+	}
+	if _, err := hex.Decode(h[:], text); err != nil {
+		return fmt.Errorf("hash: %w", err)
+	}
+	return nil
+}
+
+// The prefixes that keep leaves and nodes apart (RFC 6962, section 2.1).
+const (
+	leafPrefix = 0
+	nodePrefix = 1
+)
+
+// LeafHash returns the hash of the tree whose only leaf is entry.
+// It does not allocate.
+func LeafHash(entry []byte) (sum Hash) {
+	h := sha256.New()
+	h.Write([]byte{leafPrefix})
+	h.Write(entry)
+	h.Sum(sum[:0])
+	return sum
+}
+
+// NodeHash returns the hash of the node with children l and r.
+// It does not allocate.
+func NodeHash(l, r Hash) Hash {
+	var node [1 + 2*HashSize]byte
+	node[0] = nodePrefix
+	copy(node[1:], l[:])
+	copy(node[1+HashSize:], r[:])
+	return sha256.Sum256(node[:])
+}

@@ -1,0 +1,151 @@
+package policy
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/lantern-trust/lantern/mtc"
+)
+
+// MaxWindowLength is the most batches that a policy's window may list.
+const MaxWindowLength = 4096
+
+const (
+	minLifetime, maxLifetime = 3, 1000
+	minCapacity, maxCapacity = 3, 1 << 30
+	maxTestSuffixes          = 16
+	maxTextSize              = 255
+	// maxVerdictAge is how long the Baseline Requirements let a CAA check count.
+	maxVerdictAge = 8 * time.Hour
+)
+
+var suffixPattern = regexp.MustCompile(`^[a-z0-9-]{1,63}(\.[a-z0-9-]{1,63})*$`)
+
+func (p *Policy) check() error {
+	if err := mtc.CheckCAID(p.CAID); err != nil {
+		return fmt.Errorf("CA %w", err)
+	}
+	if err := p.checkRhythm(); err != nil {
+		return err
+	}
+	switch {
+	case p.Capacity < minCapacity || p.Capacity > maxCapacity:
+		return fmt.Errorf("capacity %d is not in %d to %d", p.Capacity, minCapacity, maxCapacity)
+	case p.TallyVersion < 1:
+		return fmt.Errorf("tally version %d is not positive", p.TallyVersion)
+	case len(p.TestSuffixes) > maxTestSuffixes:
+		return fmt.Errorf("%d test suffixes, want at most %d", len(p.TestSuffixes), maxTestSuffixes)
+	}
+	for _, suffix := range p.TestSuffixes {
+		if len(suffix) > maxTextSize || !suffixPattern.MatchString(suffix) {
+			return fmt.Errorf("test suffix %q must be a lower-case name with no dot at either end, such as \"test\"", suffix)
+		}
+	}
+	return p.checkOperators()
+}
+
+func (p *Policy) checkRhythm() error {
+	const maxPeriod = maxVerdictAge / (minLifetime + 1)
+	switch {
+	case p.Start.Unix() < 0 || p.Start.Year() > 9000 || p.Start.Nanosecond() != 0:
+		return fmt.Errorf("start %s must be a whole second in the years 1970 to 9000", p.Start.Format(time.RFC3339Nano))
+	case p.Period < time.Second || p.Period > maxPeriod || p.Period%time.Second != 0:
+		return fmt.Errorf("period %v must be whole seconds, from 1s to %v", p.Period, maxPeriod)
+	case p.WindowLength < 1 || p.WindowLength > MaxWindowLength:
+		return fmt.Errorf("window length %d is not in 1 to %d", p.WindowLength, MaxWindowLength)
+	case p.Lifetime < minLifetime || p.Lifetime > maxLifetime:
+		return fmt.Errorf("lifetime %d is not in %d to %d batches", p.Lifetime, minLifetime, maxLifetime)
+	case time.Duration(p.Lifetime+1)*p.Period > maxVerdictAge:
+		return fmt.Errorf("lifetime %d with period %v lets a verdict count for more than %v", p.Lifetime, p.Period, maxVerdictAge)
+	case p.Patience <= 0 || p.Patience >= p.Period || p.Patience%time.Millisecond != 0:
+		return fmt.Errorf("patience %v must be whole milliseconds, above zero and below the period", p.Patience)
+	}
+	return nil
+}
+
+func (p *Policy) checkOperators() error {
+	// One party under two numbers would count twice towards a quorum.
+	type claim struct{ field, value string }
+	owners := make(map[claim]*Operator)
+	for i := range p.Operators {
+		o := &p.Operators[i]
+		if err := o.Check(); err != nil {
+			return err
+		}
+		if strings.HasPrefix(o.CosignerID+".", p.CAID+".") {
+			return fmt.Errorf("operator %d: cosigner ID %s is in the CA's reserved arc", o.Number, o.CosignerID)
+		}
+		for _, c := range []claim{
+			{"number", strconv.Itoa(o.Number)},
+			{"name", o.Name},
+			{"cosigner ID", o.CosignerID},
+			{"cosigning key", string(o.CosignKey.Bytes())},
+			{"peer key", string(o.PeerKey)},
+		} {
+			if other := owners[c]; other != nil {
+				return fmt.Errorf("operators %d (%s) and %d (%s) have the same %s", other.Number, other.Name, o.Number, o.Name, c.field)
+			}
+			owners[c] = o
+		}
+	}
+	if n := len(p.Operators); n%3 != 1 {
+		return fmt.Errorf("%d operators, want 3f+1 of them: 1, 4, 7, 10 and so on", n)
+	}
+	if want := 2*p.Faults() + 1; p.Quorum != want {
+		return fmt.Errorf("quorum %d, but %d operators need exactly %d", p.Quorum, len(p.Operators), want)
+	}
+	return nil
+}
+
+// Check reports whether o, taken by itself, is fit to be in a policy.
+func (o *Operator) Check() error {
+	if err := o.check(); err != nil {
+		return fmt.Errorf("operator %d: %w", o.Number, err)
+	}
+	return nil
+}
+
+func (o *Operator) check() error {
+	switch {
+	case o.Number < 1 || o.Number > MaxOperator:
+		return fmt.Errorf("number is not in 1 to %d", MaxOperator)
+	case !isText(o.Name):
+		return fmt.Errorf("name %q must be 1 to %d bytes of printable text", o.Name, maxTextSize)
+	case o.CosignKey == nil || len(o.PeerKey) != ed25519.PublicKeySize:
+		return errors.New("needs an ML-DSA-44 cosigning key and an Ed25519 peer key")
+	case !isBaseURL(o.URL):
+		return fmt.Errorf("URL %q must be like https://host[:port][/path], with no slash at the end", o.URL)
+	case !isHostPort(o.PeerAddress):
+		return fmt.Errorf("peer address %q must be host:port", o.PeerAddress)
+	case o.CosignerID != "":
+		return mtc.CheckID(o.CosignerID)
+	}
+	return nil
+}
+
+func isText(s string) bool {
+	return s != "" && len(s) <= maxTextSize && utf8.ValidString(s) &&
+		!strings.ContainsFunc(s, func(r rune) bool { return !unicode.IsPrint(r) })
+}
+
+// isBaseURL reports whether a path can be appended to s.
+func isBaseURL(s string) bool {
+	u, err := url.Parse(s)
+	return err == nil && isText(s) && (u.Scheme == "http" || u.Scheme == "https") &&
+		u.Hostname() != "" && u.User == nil && !strings.ContainsAny(s, "?# ") && !strings.HasSuffix(s, "/")
+}
+
+func isHostPort(s string) bool {
+	host, port, splitErr := net.SplitHostPort(s)
+	_, portErr := strconv.ParseUint(port, 10, 16)
+	return splitErr == nil && portErr == nil && isText(s) && host != "" && !strings.ContainsAny(host, "/ ")
+}

@@ -1,0 +1,205 @@
+package policy
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/cloudflare/circl/sign/mldsa/mldsa44"
+	"github.com/pelletier/go-toml/v2"
+)
+
+// MaxSize is the size of the largest policy file that is parsed.
+const MaxSize = 1 << 20
+
+const fileVersion = 1
+
+// policyFile is the layout of a policy file, and of the policy in JSON.
+type policyFile struct {
+	Version      int            `toml:"version" json:"version"`
+	CAID         string         `toml:"ca_id" json:"ca_id"`
+	Start        time.Time      `toml:"start" json:"start"`
+	Period       duration       `toml:"period" json:"period"`
+	WindowLength int            `toml:"window_length" json:"window_length"`
+	Quorum       int            `toml:"quorum" json:"quorum"`
+	Lifetime     uint64         `toml:"lifetime" json:"lifetime"`
+	Patience     duration       `toml:"patience" json:"patience"`
+	Capacity     uint64         `toml:"capacity" json:"capacity"`
+	TallyVersion int            `toml:"tally_version" json:"tally_version"`
+	TestSuffixes []string       `toml:"test_suffixes,omitempty" json:"test_suffixes,omitempty"`
+	Operators    []operatorFile `toml:"operator" json:"operators"`
+}
+
+type operatorFile struct {
+	Number      int    `toml:"number" json:"number"`
+	Name        string `toml:"name" json:"name"`
+	CosignerID  string `toml:"cosigner_id,omitempty" json:"cosigner_id"`
+	URL         string `toml:"url" json:"url"`
+	PeerAddress string `toml:"peer_address" json:"peer_address"`
+	PeerKey     string `toml:"peer_key" json:"peer_key"`
+	CosignKey   string `toml:"cosign_key" json:"cosign_key"`
+}
+
+// publicFile is what an operator brings to the founding of a consortium.
+type publicFile struct {
+	Version  int          `toml:"version"`
+	Operator operatorFile `toml:"operator"`
+}
+
+// duration is a time.Duration that is written as text, with its unit.
+type duration struct{ time.Duration }
+
+func (d duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+
+func (d *duration) UnmarshalText(text []byte) (err error) {
+	d.Duration, err = time.ParseDuration(string(text))
+	return err
+}
+
+// Load reads and parses the policy file at path.
+func Load(path string) (*Policy, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("policy: %w", err)
+	}
+	defer f.Close()
+	data, err := io.ReadAll(io.LimitReader(f, MaxSize+1))
+	if err != nil {
+		return nil, fmt.Errorf("policy: %w", err)
+	}
+	p, err := Parse(data)
+	if err != nil {
+		return nil, fmt.Errorf("policy %s: %w", path, err)
+	}
+	return p, nil
+}
+
+// Parse parses a policy file of at most MaxSize bytes. Unknown and repeated
+// keys are errors.
+func Parse(data []byte) (*Policy, error) {
+	var f policyFile
+	if err := decode(data, &f, &f.Version); err != nil {
+		return nil, err
+	}
+	// TOML reads a time without an offset in the machine's zone, which would
+	// give one file several hashes.
+	var raw struct{ Start any }
+	if err := toml.Unmarshal(trimBOM(data), &raw); err != nil {
+		return nil, err
+	}
+	if _, ok := raw.Start.(time.Time); !ok {
+		return nil, errors.New("start must be an unquoted time with an offset, such as 2027-01-01T00:00:00Z")
+	}
+	p := Policy{
+		CAID: f.CAID, Start: f.Start, Period: f.Period.Duration, WindowLength: f.WindowLength,
+		Quorum: f.Quorum, Lifetime: f.Lifetime, Patience: f.Patience.Duration, Capacity: f.Capacity,
+		TestSuffixes: f.TestSuffixes, TallyVersion: f.TallyVersion,
+	}
+	for _, of := range f.Operators {
+		o, err := of.operator()
+		if err != nil {
+			return nil, err
+		}
+		p.Operators = append(p.Operators, o)
+	}
+	return New(p)
+}
+
+// Marshal returns the policy file, with every value spelled out.
+func (p *Policy) Marshal() []byte { return encode(p.file()) }
+
+func (p *Policy) file() policyFile {
+	f := policyFile{
+		Version: fileVersion, CAID: p.CAID, Start: p.Start, Period: duration{p.Period}, WindowLength: p.WindowLength,
+		Quorum: p.Quorum, Lifetime: p.Lifetime, Patience: duration{p.Patience}, Capacity: p.Capacity,
+		TestSuffixes: p.TestSuffixes, TallyVersion: p.TallyVersion,
+	}
+	for _, o := range p.Operators {
+		f.Operators = append(f.Operators, o.file())
+	}
+	return f
+}
+
+// MarshalJSON returns the file's values and the hash, for display.
+func (p *Policy) MarshalJSON() ([]byte, error) {
+	return json.Marshal(struct {
+		Hash string `json:"hash"`
+		policyFile
+	}{p.hash.String(), p.file()})
+}
+
+// ParseOperator parses an operator's public file of at most MaxSize bytes.
+func ParseOperator(data []byte) (Operator, error) {
+	var f publicFile
+	if err := decode(data, &f, &f.Version); err != nil {
+		return Operator{}, err
+	}
+	return f.Operator.operator()
+}
+
+// Marshal returns the operator's public file.
+func (o *Operator) Marshal() []byte {
+	return encode(publicFile{Version: fileVersion, Operator: o.file()})
+}
+
+func (o *Operator) file() operatorFile {
+	return operatorFile{
+		Number: o.Number, Name: o.Name, CosignerID: o.CosignerID, URL: o.URL, PeerAddress: o.PeerAddress,
+		PeerKey:   base64.StdEncoding.EncodeToString(o.PeerKey),
+		CosignKey: base64.StdEncoding.EncodeToString(o.CosignKey.Bytes()),
+	}
+}
+
+func (f operatorFile) operator() (o Operator, err error) {
+	o = Operator{
+		Number: f.Number, Name: f.Name, CosignerID: f.CosignerID, URL: f.URL, PeerAddress: f.PeerAddress,
+		CosignKey: new(mldsa44.PublicKey),
+	}
+	if o.PeerKey, err = base64.StdEncoding.DecodeString(f.PeerKey); err != nil {
+		return Operator{}, fmt.Errorf("operator %d: peer_key: %w", f.Number, err)
+	}
+	cosignKey, err := base64.StdEncoding.DecodeString(f.CosignKey)
+	if err == nil {
+		err = o.CosignKey.UnmarshalBinary(cosignKey)
+	}
+	if err != nil {
+		return Operator{}, fmt.Errorf("operator %d: cosign_key: %w", f.Number, err)
+	}
+	return o, o.Check()
+}
+
+func encode(file any) []byte {
+	data, err := toml.Marshal(file)
+	if err != nil {
+		panic(err) // the layouts hold only types that TOML has
+	}
+	return data
+}
+
+// decode parses TOML strictly into file, of which version is a field.
+func decode(data []byte, file any, version *int) error {
+	if len(data) > MaxSize {
+		return fmt.Errorf("larger than %d bytes", MaxSize)
+	}
+	err := toml.NewDecoder(bytes.NewReader(trimBOM(data))).DisallowUnknownFields().Decode(file)
+	if *version > fileVersion || err == nil && *version != fileVersion {
+		return fmt.Errorf("version is %d, but this release reads version %d", *version, fileVersion)
+	}
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		line, _ := unknown.Errors[0].Position()
+		return fmt.Errorf("line %d: unknown key %q", line, strings.Join(unknown.Errors[0].Key(), "."))
+	}
+	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := bad.Position()
+		return fmt.Errorf("line %d: %w", line, err)
+	}
+	return err
+}
+
+func trimBOM(data []byte) []byte { return bytes.TrimPrefix(data, []byte("\ufeff")) }

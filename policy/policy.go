@@ -1,0 +1,196 @@
+// Package policy describes a consortium: its CA, its rhythm and its operators.
+//
+// The policy file is the only thing that anyone must get from a source that
+// they trust. Its hash enters every signature, so parties whose policies differ
+// in any value accept nothing from each other.
+package policy
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/cloudflare/circl/sign/mldsa/mldsa44"
+
+	"github.com/lantern-trust/lantern/mtc"
+)
+
+// Operator is the public description of one member of the consortium.
+type Operator struct {
+	// Number, 1 to MaxOperator, is how entries and signatures name the operator.
+	Number int
+	Name   string
+	// CosignerID names the operator in checkpoints. The default is mtc.CosignerID.
+	CosignerID string
+	// CosignKey signs windows and checkpoints.
+	CosignKey *mldsa44.PublicKey
+	// PeerKey signs lanes and votes, and authenticates connections between operators.
+	PeerKey ed25519.PublicKey
+	// URL is where the operator serves the public API and the log.
+	URL string
+	// PeerAddress is the host:port at which other operators reach it.
+	PeerAddress string
+}
+
+// Policy is the consortium's founding agreement. Get one from New, Parse or
+// Load, and do not change it afterwards.
+type Policy struct {
+	// CAID is the CA's trust anchor ID, such as "32473.1".
+	CAID string
+	// Start is when batch 0 opens, in whole seconds.
+	Start time.Time
+	// Period is the time between closes, in whole seconds. The default is an hour.
+	Period time.Duration
+	// WindowLength is the number of batches that are valid at once. The default is 336.
+	WindowLength int
+	// Quorum is 2f+1, for 3f+1 operators.
+	Quorum int
+	// Lifetime is the number of batches after its own in which a request still
+	// counts. The default is three hours' worth, within 3 to 1000.
+	Lifetime uint64
+	// Patience is how long operators wait for verdicts after an outage. The
+	// default is two minutes or half a period, whichever is less.
+	Patience time.Duration
+	// Capacity is the number of requests that one operator may hold in a batch.
+	// One front door may send a third of it. The default is 1,000,000.
+	Capacity uint64
+	// TestSuffixes are non-public suffixes, such as "test", that may be certified.
+	TestSuffixes []string
+	// TallyVersion fixes the rule that turns verdicts into a batch. The default is 1.
+	TallyVersion int
+	// Operators is in ascending order of Number.
+	Operators []Operator
+
+	hash    mtc.Hash
+	members Set
+}
+
+// New returns a copy of p with defaults in place of zero values, or an error
+// that names the first value that is not allowed.
+func New(p Policy) (*Policy, error) {
+	p.Start = p.Start.UTC()
+	p.TestSuffixes = slices.Compact(slices.Sorted(slices.Values(p.TestSuffixes)))
+	p.Operators = slices.SortedFunc(slices.Values(p.Operators), func(a, b Operator) int {
+		return cmp.Compare(a.Number, b.Number)
+	})
+	p.fillDefaults()
+	if err := p.check(); err != nil {
+		return nil, err
+	}
+	p.members = 0
+	for _, o := range p.Operators {
+		p.members = p.members.With(o.Number)
+	}
+	p.hash = sha256.Sum256(p.canonical())
+	return &p, nil
+}
+
+func (p *Policy) fillDefaults() {
+	p.Period = cmp.Or(p.Period, time.Hour)
+	p.WindowLength = cmp.Or(p.WindowLength, 336)
+	p.Quorum = cmp.Or(p.Quorum, 2*p.Faults()+1)
+	p.Lifetime = cmp.Or(p.Lifetime, uint64(min(max(3*time.Hour/p.Period, minLifetime), maxLifetime)))
+	p.Patience = cmp.Or(p.Patience, min(2*time.Minute, p.Period/2))
+	p.Capacity = cmp.Or(p.Capacity, 1_000_000)
+	p.TallyVersion = cmp.Or(p.TallyVersion, 1)
+	for i := range p.Operators {
+		o := &p.Operators[i]
+		o.CosignerID = cmp.Or(o.CosignerID, mtc.CosignerID(p.CAID, o.Number))
+	}
+}
+
+// canonical returns the bytes that the policy's hash covers: every value, in
+// an encoding that owes nothing to the file's layout.
+func (p *Policy) canonical() []byte {
+	b := []byte(labelPrefix + "policy\x00")
+	number := func(n uint64) { b = binary.BigEndian.AppendUint64(b, n) }
+	text := func(s string) { b = append(binary.BigEndian.AppendUint16(b, uint16(len(s))), s...) }
+
+	text(p.CAID)
+	number(uint64(p.Start.Unix()))
+	number(uint64(p.Period.Milliseconds()))
+	number(uint64(p.WindowLength))
+	number(uint64(p.Quorum))
+	number(p.Lifetime)
+	number(uint64(p.Patience.Milliseconds()))
+	number(p.Capacity)
+	number(uint64(p.TallyVersion))
+	number(uint64(len(p.TestSuffixes)))
+	for _, suffix := range p.TestSuffixes {
+		text(suffix)
+	}
+	number(uint64(len(p.Operators)))
+	for _, o := range p.Operators {
+		number(uint64(o.Number))
+		text(o.Name)
+		text(o.CosignerID)
+		text(string(o.CosignKey.Bytes()))
+		text(string(o.PeerKey))
+		text(o.URL)
+		text(o.PeerAddress)
+	}
+	return b
+}
+
+// Hash identifies the policy. It covers every value and nothing of the layout.
+func (p *Policy) Hash() mtc.Hash { return p.hash }
+
+// Faults returns f, the number of operators that may lie or fail.
+func (p *Policy) Faults() int { return (len(p.Operators) - 1) / 3 }
+
+// Members returns the set of all operators.
+func (p *Policy) Members() Set { return p.members }
+
+// Operator returns the operator with the given number, or nil if there is none.
+func (p *Policy) Operator(number int) *Operator {
+	if !p.members.Has(number) {
+		return nil
+	}
+	below := p.members & (Set(0).With(number) - 1)
+	return &p.Operators[below.Len()]
+}
+
+// Close returns when a batch closes, which is when its entries become valid.
+func (p *Policy) Close(batch uint64) time.Time {
+	return time.Unix(p.Start.Unix()+int64(batch+1)*int64(p.Period/time.Second), 0).UTC()
+}
+
+// NotAfter returns the last second in which a batch's entries are valid.
+func (p *Policy) NotAfter(batch uint64) time.Time {
+	return p.Close(batch + uint64(p.WindowLength)).Add(-time.Second)
+}
+
+// OpenBatch returns the first batch that has not closed at the given time.
+func (p *Policy) OpenBatch(now time.Time) uint64 {
+	return uint64(max(now.Unix()-p.Start.Unix(), 0) / int64(p.Period/time.Second))
+}
+
+// BatchOf returns the batch whose entries are valid from notBefore, if any is.
+func (p *Policy) BatchOf(notBefore time.Time) (batch uint64, ok bool) {
+	open := p.OpenBatch(notBefore)
+	if open == 0 || !p.Close(open-1).Equal(notBefore) {
+		return 0, false
+	}
+	return open - 1, true
+}
+
+// Template returns the template of a batch's entries.
+func (p *Policy) Template(batch uint64) *mtc.Template {
+	return mtc.NewTemplate(p.CAID, p.Close(batch), p.NotAfter(batch))
+}
+
+const labelPrefix = "lantern/v1 "
+
+// Message returns the input of a signature or an ID: body, bound to its kind
+// and to this policy. The label must not contain a zero byte.
+func (p *Policy) Message(label string, body []byte) []byte { return Message(p.hash, label, body) }
+
+// Message is Policy.Message for a caller that has only the policy's hash.
+func Message(policy mtc.Hash, label string, body []byte) []byte {
+	m := make([]byte, 0, len(labelPrefix)+len(label)+1+len(policy)+len(body))
+	m = append(append(append(m, labelPrefix...), label...), 0)
+	return append(append(m, policy[:]...), body...)
+}

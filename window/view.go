@@ -1,0 +1,103 @@
+package window
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// View is what a relying party fetches: the newest window and then, for each
+// operator that has not signed it, the newest window that it did sign. So an
+// operator's outage does not undo the certificates that it has signed.
+// Numbers descend.
+type View []*Signed
+
+// NewView returns the view of a set of windows, given in any order. The caller
+// must have verified them, and none may conflict with another. Signatures on
+// one window are merged, and a window is left out if it adds no signer or lists
+// no live batch.
+func NewView(windows ...*Signed) View {
+	windows = slices.Clone(windows)
+	slices.SortStableFunc(windows, func(a, b *Signed) int { return cmp.Compare(b.Number, a.Number) })
+	var view View
+	var covered policy.Set
+	for len(windows) > 0 {
+		s := windows[0]
+		for windows = windows[1:]; len(windows) > 0 && windows[0].Number == s.Number; windows = windows[1:] {
+			s = s.Merge(windows[0].Signatures...)
+		}
+		if len(view) == 0 || s.Signers()&^covered != 0 && s.Number >= view[0].First() {
+			view = append(view, s)
+			covered |= s.Signers()
+		}
+	}
+	return view
+}
+
+// Signers returns the operators that have signed a window of v which lists the
+// same head for the batch as the newest window does.
+func (v View) Signers(batch uint64) policy.Set {
+	if len(v) == 0 {
+		return 0
+	}
+	head, ok := v[0].Batch(batch)
+	if !ok {
+		return 0
+	}
+	var signers policy.Set
+	for _, s := range v {
+		if listed, ok := s.Batch(batch); ok && listed == head {
+			signers |= s.Signers()
+		}
+	}
+	return signers
+}
+
+// MaxViewSize returns the size of the largest view under p.
+func MaxViewSize(p *policy.Policy) int { return 2 + len(p.Operators)*(4+MaxSignedSize(p)) }
+
+// Marshal returns the view's encoding.
+func (v View) Marshal() []byte {
+	b := []byte{viewV1, byte(len(v))}
+	for _, s := range v {
+		b = appendBlock(b, s.Marshal())
+	}
+	return b
+}
+
+// ParseView parses a view of policy p, which has at most MaxViewSize bytes and
+// at least one window. It verifies no signature. The result aliases b.
+func ParseView(p *policy.Policy, b []byte) (View, error) {
+	s := cryptobyte.String(b)
+	if err := readVersion(&s, viewV1, "view"); err != nil {
+		return nil, err
+	}
+	var count uint8
+	if !s.ReadUint8(&count) || count == 0 || int(count) > len(p.Operators) {
+		return nil, fmt.Errorf("view has %d windows, want 1 to %d", count, len(p.Operators))
+	}
+	view := make(View, count)
+	for i := range view {
+		var block []byte
+		if !readBlock(&s, &block) {
+			return nil, errors.New("view is cut short")
+		}
+		signed, err := ParseSigned(p, block)
+		if err != nil {
+			return nil, err
+		}
+		if i > 0 && signed.Number >= view[i-1].Number {
+			return nil, errors.New("view's windows are not in descending order")
+		}
+		view[i] = signed
+	}
+	if !s.Empty() {
+		return nil, errors.New("view has data after its last window")
+	}
+	return view, nil
+}
