@@ -1,0 +1,98 @@
+package api
+
+import (
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// A State is how far a request has come. Included and Rejected are final.
+type State string
+
+// The states of a request.
+const (
+	Pending  State = "pending"
+	Included State = "included"
+	Rejected State = "rejected"
+)
+
+// Status is one operator's account of a request. Only the certificate can be
+// checked; believe the rest when more operators agree than may be lying.
+type Status struct {
+	ID       request.ID `json:"id"`
+	State    State      `json:"state"`
+	Names    []string   `json:"names,omitempty"`
+	Verdicts []Verdict  `json:"verdicts,omitempty"`
+	// Batch is the batch of the outcome, once there is one.
+	Batch *uint64 `json:"batch,omitempty"`
+	// Entries has one element for an included request, or two if it was
+	// entered again with more validators.
+	Entries []Entry `json:"entries,omitempty"`
+	// Certificate is in DER, and is present only when it is usable.
+	Certificate []byte `json:"certificate,omitempty"`
+	// MissingSigners are the validators that have not signed the batch's head,
+	// while the certificate is not usable.
+	MissingSigners policy.Set `json:"missing_signers,omitempty"`
+	// LastChancePassed says that the request will not be entered again: only a
+	// missing signature can still make its certificate usable.
+	LastChancePassed bool   `json:"last_chance_passed,omitempty"`
+	Detail           string `json:"detail,omitempty"`
+}
+
+// Settled reports whether there is nothing left to wait for: the request is
+// rejected, or its certificate is here.
+func (s *Status) Settled() bool { return s.State == Rejected || len(s.Certificate) > 0 }
+
+// A Verdict is what one operator found when it checked a request.
+type Verdict struct {
+	Operator int    `json:"operator"`
+	Yes      bool   `json:"yes"`
+	Final    bool   `json:"final,omitempty"` // of a no: no yes will follow
+	Problem  string `json:"problem,omitempty"`
+	Name     string `json:"name,omitempty"`
+	Detail   string `json:"detail,omitempty"`
+}
+
+// NewVerdict spells out an operator's verdict on a request for names. A name
+// index that is out of range, as a lying operator may send, names nothing.
+func NewVerdict(operator int, v request.Verdict, names []string) Verdict {
+	if v.Yes() {
+		return Verdict{Operator: operator, Yes: true}
+	}
+	out := Verdict{Operator: operator, Final: v.Final, Problem: v.Problem.String(), Detail: v.Detail}
+	if int(v.Name) < len(names) && v.Problem != request.BadPublicKey {
+		out.Name = names[v.Name]
+	}
+	return out
+}
+
+// String returns "yes", or "no" and the reason.
+func (v Verdict) String() string {
+	if v.Yes {
+		return "yes"
+	}
+	reason := Problem{Type: v.Problem, Name: v.Name, Detail: v.Detail}
+	return "no: " + reason.Error()
+}
+
+// An Entry is a request's place in the log.
+type Entry struct {
+	Batch      uint64     `json:"batch"`
+	Index      uint64     `json:"index"`
+	Validators policy.Set `json:"validators"`
+}
+
+// A StatusQuery asks about 1 to MaxBulk requests.
+type StatusQuery struct {
+	IDs []request.ID `json:"ids"`
+}
+
+// A StatusResponse answers a StatusQuery, in order.
+type StatusResponse struct {
+	Results []StatusResult `json:"results"`
+}
+
+// A StatusResult has either a status or a problem.
+type StatusResult struct {
+	Status  *Status  `json:"status,omitempty"`
+	Problem *Problem `json:"problem,omitempty"`
+}

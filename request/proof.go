@@ -1,0 +1,180 @@
+package request
+
+import (
+	"bytes"
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/ed25519"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/rsa"
+	"crypto/x509"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+var errAccountType = errors.New("account key must be Ed25519, P-256, P-384, or RSA of 2048 to 4096 bits")
+
+// Sign sets the Proof of each request, and its Account if that is empty. One
+// signature covers the Merkle root of the IDs, and each proof is that
+// signature and a path, so the requests can travel together or apart.
+func Sign(p *policy.Policy, account crypto.Signer, reqs ...*Request) error {
+	spki, err := x509.MarshalPKIXPublicKey(account.Public())
+	if err != nil {
+		return errAccountType
+	}
+	_, hash, err := parseAccount(spki)
+	if err != nil {
+		return err
+	}
+	leaves := make([]mtc.Hash, len(reqs))
+	for i, r := range reqs {
+		if len(r.Account) == 0 {
+			r.Account = spki
+		}
+		if !bytes.Equal(r.Account, spki) {
+			return errors.New("request names another account key")
+		}
+		if err := r.Check(); err != nil {
+			return err
+		}
+		id := r.ID(p)
+		leaves[i] = mtc.LeafHash(id[:])
+	}
+	tree := mtc.NewTree(leaves)
+	signature, err := account.Sign(rand.Reader, signedBytes(p, hash, uint32(len(reqs)), tree.Root()), hash)
+	if err != nil {
+		return fmt.Errorf("signing with the account key: %w", err)
+	}
+	for i, r := range reqs {
+		path := tree.Proof(i)
+		proof := make([]byte, 0, 10+len(signature)+len(path)*len(mtc.Hash{}))
+		proof = binary.BigEndian.AppendUint32(proof, uint32(len(reqs)))
+		proof = binary.BigEndian.AppendUint32(proof, uint32(i))
+		r.Proof = appendHashes(appendBytes16(proof, signature), path)
+	}
+	return nil
+}
+
+// signedBytes returns what goes into the account's signature algorithm: the
+// message itself for Ed25519, whose hash is zero, and its digest for the rest.
+func signedBytes(p *policy.Policy, hash crypto.Hash, count uint32, root mtc.Hash) []byte {
+	message := p.Message("account", append(binary.BigEndian.AppendUint32(nil, count), root[:]...))
+	if hash == 0 {
+		return message
+	}
+	h := hash.New()
+	h.Write(message)
+	return h.Sum(nil)
+}
+
+// parseAccount returns an account key and the hash that its signatures use.
+func parseAccount(spki []byte) (crypto.PublicKey, crypto.Hash, error) {
+	key, err := x509.ParsePKIXPublicKey(spki)
+	if err != nil {
+		return nil, 0, errAccountType
+	}
+	switch key := key.(type) {
+	case ed25519.PublicKey:
+		return key, 0, nil
+	case *ecdsa.PublicKey:
+		switch key.Curve {
+		case elliptic.P256():
+			return key, crypto.SHA256, nil
+		case elliptic.P384():
+			return key, crypto.SHA384, nil
+		}
+	case *rsa.PublicKey:
+		if bits := key.N.BitLen(); 2048 <= bits && bits <= 4096 {
+			return key, crypto.SHA256, nil
+		}
+	}
+	return nil, 0, errAccountType
+}
+
+// A Verifier checks the proofs that [Sign] makes. It remembers the last good
+// signature, so a run of requests that were signed together costs one
+// signature check. It is for one goroutine at a time.
+type Verifier struct {
+	policy *policy.Policy
+	path   []mtc.Hash // scratch
+
+	// The last good signature.
+	account, signature []byte
+	count              uint32
+	root               mtc.Hash
+}
+
+// NewVerifier returns a Verifier for requests under policy p.
+func NewVerifier(p *policy.Policy) *Verifier { return &Verifier{policy: p} }
+
+// Verify checks that r's account signed id, which must be r's ID.
+func (v *Verifier) Verify(r *Request, id ID) error {
+	if r.Method == ACME {
+		return errors.New("an ACME order is accepted only through ACME")
+	}
+	var (
+		s            = cryptobyte.String(r.Proof)
+		count, index uint32
+		signature    cryptobyte.String
+	)
+	if !s.ReadUint32(&count) || !s.ReadUint32(&index) || !s.ReadUint16LengthPrefixed(&signature) ||
+		len(s)%len(mtc.Hash{}) != 0 {
+		return errors.New("proof is not a signature and a path")
+	}
+	v.path = splitHashes(v.path[:0], s)
+	root, err := mtc.EvaluateProof(mtc.LeafHash(id[:]), uint64(index), uint64(count), v.path)
+	if err != nil {
+		return fmt.Errorf("proof's path: %w", err)
+	}
+	if root == v.root && count == v.count && bytes.Equal(r.Account, v.account) && bytes.Equal(signature, v.signature) {
+		return nil
+	}
+	if err := v.checkSignature(r.Account, signature, count, root); err != nil {
+		return err
+	}
+	v.account, v.signature = append(v.account[:0], r.Account...), append(v.signature[:0], signature...)
+	v.count, v.root = count, root
+	return nil
+}
+
+func (v *Verifier) checkSignature(account, signature []byte, count uint32, root mtc.Hash) error {
+	key, hash, err := parseAccount(account)
+	if err != nil {
+		return err
+	}
+	signed, ok := signedBytes(v.policy, hash, count, root), false
+	switch key := key.(type) {
+	case ed25519.PublicKey:
+		ok = ed25519.Verify(key, signed, signature)
+	case *ecdsa.PublicKey:
+		ok = ecdsa.VerifyASN1(key, signed, signature)
+	case *rsa.PublicKey:
+		ok = rsa.VerifyPKCS1v15(key, hash, signed, signature) == nil
+	}
+	if !ok {
+		return errors.New("the account's signature does not verify: the request was changed, or made for another policy file")
+	}
+	return nil
+}
+
+func appendHashes(dst []byte, hashes []mtc.Hash) []byte {
+	for i := range hashes {
+		dst = append(dst, hashes[i][:]...)
+	}
+	return dst
+}
+
+// splitHashes appends to dst the hashes that make up b.
+func splitHashes(dst []mtc.Hash, b []byte) []mtc.Hash {
+	for ; len(b) > 0; b = b[len(mtc.Hash{}):] {
+		dst = append(dst, mtc.Hash(b))
+	}
+	return dst
+}
