@@ -1,0 +1,105 @@
+package wal
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/lantern-trust/lantern/mtc"
+)
+
+const (
+	nameFormat = "%012d-%012d.wal"
+	tempSuffix = ".tmp"
+)
+
+// A fileID names a file. Segments, which Commit appends to, are numbered from
+// 1 without gaps and have stage 0. A staged file takes the number of the
+// segment that was newest at the time, so that it sorts after that segment.
+type fileID struct{ segment, stage uint64 }
+
+func (id fileID) name() string    { return fmt.Sprintf(nameFormat, id.segment, id.stage) }
+func (id fileID) isSegment() bool { return id.stage == 0 }
+
+func (id fileID) compare(other fileID) int {
+	return cmp.Or(cmp.Compare(id.segment, other.segment), cmp.Compare(id.stage, other.stage))
+}
+
+func parseName(name string) (id fileID, ok bool) {
+	_, err := fmt.Sscanf(name, "%d-%d.wal", &id.segment, &id.stage)
+	return id, err == nil && id.name() == name
+}
+
+// A file describes the synced contents of one file.
+type file struct {
+	fileID
+	size  int64
+	high  uint64 // the highest Batch of its entries
+	index map[mtc.Hash]extent
+}
+
+// An extent locates a frame.
+type extent struct{ offset, size int64 }
+
+func newFile(id fileID) *file {
+	return &file{fileID: id, size: int64(headerSize), index: map[mtc.Hash]extent{}}
+}
+
+// add accounts for entries written at the file's end.
+func (f *file) add(entries []Entry) {
+	for _, e := range entries {
+		if e.Key != (mtc.Hash{}) {
+			f.index[e.Key] = extent{f.size, e.encodedSize()}
+		}
+		f.size += e.encodedSize()
+		f.high = max(f.high, e.Batch)
+	}
+}
+
+// create writes a file with one commit, durably. It appears whole or not at all.
+func create(fs FS, id fileID, entries []Entry) (*file, error) {
+	f := newFile(id)
+	f.add(entries)
+	temp := id.name() + tempSuffix
+	out, err := fs.Create(temp)
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(fill(out, f.size, entries), out.Close()); err != nil {
+		_ = fs.Remove(temp) // gives the space back early; Open removes it otherwise
+		return nil, err
+	}
+	if err := fs.Rename(temp, id.name()); err != nil {
+		return nil, err
+	}
+	return f, fs.Sync()
+}
+
+func fill(out File, size int64, entries []Entry) error {
+	if _, err := out.WriteAt(encodeHeader(size), 0); err != nil {
+		return err
+	}
+	if err := writeCommit(out, int64(headerSize), entries); err != nil {
+		return err
+	}
+	return out.Sync()
+}
+
+// read returns the data of the frame at x, which must have the given key.
+func (id fileID) read(fs FS, x extent, key mtc.Hash) ([]byte, error) {
+	in, err := fs.Open(id.name())
+	if err != nil {
+		return nil, err
+	}
+	defer in.Close()
+	e, _, err := readFrame(io.NewSectionReader(in, x.offset, x.size), x.size)
+	if errors.Is(err, errBadFrame) || err == nil && e.Key != key {
+		return nil, id.damaged("bad entry at byte %d", x.offset)
+	}
+	return e.Data, err
+}
+
+func (id fileID) damaged(format string, args ...any) error {
+	return fmt.Errorf("%w: file %s: %s", ErrDamaged, id.name(), fmt.Sprintf(format, args...))
+}
