@@ -1,0 +1,157 @@
+// Package peer connects an operator to the others.
+//
+// All connections use mutual TLS 1.3, pinned to the peer keys in the policy.
+// An operator dials each peer for what it has to send: one stream of messages
+// for each [Class], and one HTTP/2 connection for requests that have answers.
+//
+// Delivery is best effort, because the protocol above repairs losses anyway.
+// In return, sending never blocks, and no peer can make another use more than
+// a fixed amount of memory.
+package peer
+
+import (
+	"context"
+	"crypto"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// MaxMessage is the size limit of a message.
+const MaxMessage = 8 << 20
+
+// A Class is a stream of messages with a connection of its own.
+type Class int
+
+const (
+	Control Class = iota // small and urgent, such as votes
+	Bulk                 // large, such as parcels
+	classes
+)
+
+func (c Class) String() string { return [classes]string{"control", "bulk"}[c] }
+
+// protocol is the class's ALPN name, which carries the version of the framing.
+func (c Class) protocol() string { return "lantern/1 " + c.String() }
+
+// A Handler takes what peers send.
+type Handler interface {
+	// Receive is called in order, from one goroutine at a time for each peer
+	// and class. It may block, which holds up that stream, and it keeps msg.
+	Receive(from int, msg []byte)
+	// Disconnected is called when a peer's Control stream has ended, after its
+	// last message and before the first of the next. Bulk messages may follow.
+	Disconnected(peer int)
+}
+
+// A Network is one operator's end of all its connections.
+type Network struct {
+	policy      *policy.Policy
+	certificate tls.Certificate
+	log         *slog.Logger
+	links       map[int]*link  // by operator number; fixed by New
+	refusals    rate.Sometimes // strangers must not flood the log
+}
+
+// A link is all that concerns one peer.
+type link struct {
+	*policy.Operator
+	address string
+	client  *http.Client
+	out     [classes]*queue
+	in      [classes]*slot
+	rpc     *slot
+}
+
+// New returns the network of operator self, whose peer key is key. Peers are
+// dialed at their addresses in the policy, unless addresses has another.
+func New(p *policy.Policy, self int, key crypto.Signer, addresses map[int]string, log *slog.Logger) (*Network, error) {
+	if me := p.Operator(self); me == nil || !me.PeerKey.Equal(key.Public()) {
+		return nil, fmt.Errorf("peer: the key is not that of operator %d in the policy", self)
+	}
+	certificate, err := newCertificate(p, key)
+	if err != nil {
+		return nil, fmt.Errorf("peer: %w", err)
+	}
+	n := &Network{policy: p, certificate: certificate, log: log, links: map[int]*link{}}
+	n.refusals.Interval = time.Minute
+	for number := range p.Members().All() {
+		if number == self {
+			continue
+		}
+		l := &link{Operator: p.Operator(number), address: addresses[number], rpc: newSlot()}
+		if l.address == "" {
+			l.address = l.PeerAddress
+		}
+		l.client = n.newClient(l)
+		l.out = [classes]*queue{Control: newQueue(2 * MaxMessage), Bulk: newQueue(8 * MaxMessage)}
+		l.in = [classes]*slot{newSlot(), newSlot()}
+		n.links[number] = l
+	}
+	return n, nil
+}
+
+// Run keeps the connections up until ctx ends, and then returns nil. Messages
+// go to h and requests to rpc. It closes ln, and calls h no more once it has
+// returned.
+func (n *Network) Run(ctx context.Context, ln net.Listener, h Handler, rpc http.Handler) error {
+	g, ctx := errgroup.WithContext(ctx)
+	for _, l := range n.links {
+		defer l.client.CloseIdleConnections()
+		for c := range classes {
+			g.Go(func() error {
+				n.maintain(ctx, l, c)
+				return nil
+			})
+		}
+	}
+	server := n.newRPCServer(ctx, ln.Addr(), rpc)
+	g.Go(func() error { return server.run(ctx) })
+	g.Go(func() error { return n.accept(ctx, ln, h, server) })
+	return g.Wait()
+}
+
+// Send queues msg, which must not change afterwards, for a peer. The message
+// is dropped if the queue is full or the peer cannot be reached.
+func (n *Network) Send(to int, c Class, msg []byte) {
+	if l := n.links[to]; l != nil {
+		l.out[c].push(item{msg: msg})
+	}
+}
+
+// SendLazy is Send on the Bulk stream for a message that is loaded only when
+// its turn comes, so that a backlog takes no memory. If load returns nil,
+// nothing is sent.
+func (n *Network) SendLazy(to int, load func() []byte) {
+	if l := n.links[to]; l != nil {
+		l.out[Bulk].push(item{load: load})
+	}
+}
+
+// Client returns a client whose requests, for any https URL, go to the rpc
+// handler of the given peer. The caller sets their deadlines and size limits.
+func (n *Network) Client(to int) *http.Client { return n.links[to].client }
+
+// A Reading is what one connection to a peer showed.
+type Reading struct {
+	RoundTrip   time.Duration
+	ClockOffset time.Duration // its clock less ours, to within RoundTrip/2
+}
+
+// Probe connects to a peer and hangs up. It needs no Run, and does not disturb
+// the connections of a running operator that has the same key.
+func (n *Network) Probe(ctx context.Context, to int) (Reading, error) {
+	conn, reading, err := n.dialStream(ctx, n.links[to], Control)
+	if err == nil {
+		hangUp(conn)
+	}
+	return reading, err
+}

@@ -1,0 +1,88 @@
+package peer
+
+import (
+	"context"
+	"crypto"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// handshakeTimeout covers a dial, its TLS handshake and the greeting.
+const handshakeTimeout = 5 * time.Second
+
+// ErrWrongKey means that the other end does not have the expected peer key.
+var ErrWrongKey = errors.New("its key is not the peer key in the policy")
+
+// A PolicyError means that the other end says it is on another policy.
+type PolicyError struct{ Theirs, Ours mtc.Hash }
+
+func (e *PolicyError) Error() string {
+	return fmt.Sprintf("it is on a different policy: its hash is %v, ours is %v", e.Theirs, e.Ours)
+}
+
+// newCertificate wraps the peer key for TLS. Only the key and the subject,
+// which is the policy's hash, are ever read: no clock is involved.
+func newCertificate(p *policy.Policy, key crypto.Signer) (tls.Certificate, error) {
+	template := &x509.Certificate{Subject: pkix.Name{CommonName: p.Hash().String()}}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}, err
+}
+
+// identify returns the link to the peer whose certificate was presented.
+func (n *Network) identify(state tls.ConnectionState) (*link, error) {
+	leaf := state.PeerCertificates[0]
+	var theirs mtc.Hash
+	if theirs.UnmarshalText([]byte(leaf.Subject.CommonName)) != nil {
+		return nil, ErrWrongKey
+	}
+	if theirs != n.policy.Hash() {
+		return nil, &PolicyError{Theirs: theirs, Ours: n.policy.Hash()}
+	}
+	for _, l := range n.links {
+		if l.PeerKey.Equal(leaf.PublicKey) {
+			return l, nil
+		}
+	}
+	return nil, ErrWrongKey
+}
+
+// tlsConfig accepts only the peer want, or with nil any peer.
+func (n *Network) tlsConfig(want *link, protocols ...string) *tls.Config {
+	return &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		Certificates:                []tls.Certificate{n.certificate},
+		NextProtos:                  protocols,
+		ClientAuth:                  tls.RequireAnyClientCert,
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+		InsecureSkipVerify:          true, // VerifyConnection pins the key instead
+		VerifyConnection: func(state tls.ConnectionState) error {
+			got, err := n.identify(state)
+			if err == nil && want != nil && got != want {
+				return fmt.Errorf("%w: operator %d answered", ErrWrongKey, got.Number)
+			}
+			return err
+		},
+	}
+}
+
+func (n *Network) dial(ctx context.Context, l *link, protocol string) (*tls.Conn, error) {
+	dialer := tls.Dialer{Config: n.tlsConfig(l, protocol)}
+	conn, err := dialer.DialContext(ctx, "tcp", l.address)
+	if err != nil {
+		return nil, fmt.Errorf("operator %d at %s: %w", l.Number, l.address, err)
+	}
+	return conn.(*tls.Conn), nil
+}
+
+// hangUp closes conn at once. Its own Close would first try to say goodbye,
+// which takes seconds on a dead link.
+func hangUp(conn *tls.Conn) { _ = conn.NetConn().Close() }
