@@ -25,6 +25,14 @@ type Certificate struct {
 	Proof      []Hash
 }
 
+// Serial returns the serial number of the certificate at index in the log.
+func Serial(index uint64) uint64 { return LogNumber<<48 | index }
+
+// SerialIndex is the inverse of Serial. It fails for a serial of another log.
+func SerialIndex(serial uint64) (index uint64, ok bool) {
+	return serial & MaxLogSize, serial>>48 == LogNumber
+}
+
 // NewCertificate returns the DER certificate for the entry at index in the log,
 // given its key and its inclusion proof in batch. It fails unless the key is
 // the entry's and the proof leads to the batch's head.
@@ -54,7 +62,7 @@ func (c *Certificate) marshal() ([]byte, error) {
 	b.AddASN1(asn1.SEQUENCE, func(b *cryptobyte.Builder) {
 		b.AddASN1(asn1.SEQUENCE, func(b *cryptobyte.Builder) {
 			b.AddBytes([]byte(derVersion3))
-			b.AddASN1Uint64(LogNumber<<48 | c.Index)
+			b.AddASN1Uint64(Serial(c.Index))
 			b.AddBytes([]byte(derProofAlgorithm))
 			b.AddBytes(c.identity)
 			b.AddBytes(c.PublicKey)
@@ -115,10 +123,10 @@ func (c *Certificate) parseTBS(s cryptobyte.String) (err error) {
 	if !skip(&s, derVersion3) || !s.ReadASN1Integer(&serial) || !skip(&s, derProofAlgorithm) {
 		return errors.New("bad version, serial number or signature algorithm")
 	}
-	if serial>>48 != LogNumber {
-		return fmt.Errorf("serial number names log %d, want %d", serial>>48, LogNumber)
+	var ours bool
+	if c.Index, ours = SerialIndex(serial); !ours {
+		return fmt.Errorf("serial number %#x is not one of log %d", serial, LogNumber)
 	}
-	c.Index = serial & MaxLogSize
 	if err := c.readIdentity(&s); err != nil {
 		return err
 	}

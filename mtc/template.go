@@ -22,6 +22,18 @@ type Template struct {
 // have passed CheckCAID, and the times must lie in the years 1950 to 9999.
 func NewTemplate(caID string, notBefore, notAfter time.Time) *Template {
 	b := cryptobyte.NewBuilder([]byte(entryHeader + derVersion3))
+	b.AddBytes(IssuerName(caID))
+	b.AddASN1(asn1.SEQUENCE, func(b *cryptobyte.Builder) {
+		addTime(b, notBefore)
+		addTime(b, notAfter)
+	})
+	b.AddBytes([]byte(derEmptyName))
+	return &Template{head: b.BytesOrPanic(), validatorsOID: appendOID(nil, validatorsID(caID))}
+}
+
+// IssuerName returns the DER distinguished name of the CA with the given ID.
+func IssuerName(caID string) []byte {
+	b := cryptobyte.NewBuilder(nil)
 	b.AddASN1(asn1.SEQUENCE, func(b *cryptobyte.Builder) {
 		b.AddASN1(asn1.SET, func(b *cryptobyte.Builder) {
 			b.AddASN1(asn1.SEQUENCE, func(b *cryptobyte.Builder) {
@@ -30,12 +42,7 @@ func NewTemplate(caID string, notBefore, notAfter time.Time) *Template {
 			})
 		})
 	})
-	b.AddASN1(asn1.SEQUENCE, func(b *cryptobyte.Builder) {
-		addTime(b, notBefore)
-		addTime(b, notAfter)
-	})
-	b.AddBytes([]byte(derEmptyName))
-	return &Template{head: b.BytesOrPanic(), validatorsOID: appendOID(nil, validatorsID(caID))}
+	return b.BytesOrPanic()
 }
 
 // AppendEntry appends the MerkleTreeCertEntry for a subject that AppendSubject

@@ -14,7 +14,7 @@ import (
 // View is what a relying party fetches: the newest window and then, for each
 // operator that has not signed it, the newest window that it did sign. So an
 // operator's outage does not undo the certificates that it has signed.
-// Numbers descend.
+// Numbers descend, and every window carries a quorum of signatures.
 type View []*Signed
 
 // NewView returns the view of a set of windows, given in any order. The caller

@@ -1,0 +1,55 @@
+package userfile
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"golang.org/x/net/idna"
+)
+
+// Name returns a DNS name as certificates hold it: in lower-case A-labels, with
+// no trailing dot. It may start with the wildcard "*.". Whether the name may be
+// certified is for the operators to say.
+func Name(typed string) (string, error) {
+	base, wild := strings.CutPrefix(strings.TrimSpace(typed), "*.")
+	if strings.ContainsRune(base, utf8.RuneError) {
+		return "", fmt.Errorf("%q is not a DNS name: it is not UTF-8 text", typed)
+	}
+	name, err := idna.Lookup.ToASCII(base)
+	if err != nil {
+		return "", fmt.Errorf("%q is not a DNS name: %w", typed, err)
+	}
+	name = strings.TrimSuffix(name, ".")
+	if slices.Contains(strings.Split(name, "."), "") {
+		return "", fmt.Errorf("%q is not a DNS name: it has an empty label", typed)
+	}
+	if wild {
+		name = "*." + name
+	}
+	return name, nil
+}
+
+// Names parses a list of names that white space or commas set apart, and in
+// which # starts a comment. It returns them as Name does, sorted and unique.
+func Names(data []byte) ([]string, error) {
+	var names []string
+	for i, line := range lines(data) {
+		line, _, _ = strings.Cut(line, "#")
+		for typed := range strings.FieldsFuncSeq(line, func(r rune) bool { return r == ',' || unicode.IsSpace(r) }) {
+			name, err := Name(typed)
+			if err != nil {
+				return nil, fmt.Errorf("line %d: %w", i+1, err)
+			}
+			names = append(names, name)
+		}
+	}
+	if len(names) == 0 {
+		return nil, errors.New("the list has no names")
+	}
+	slices.Sort(names)
+	return slices.Compact(names), nil
+}

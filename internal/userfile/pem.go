@@ -1,0 +1,93 @@
+package userfile
+
+import (
+	"crypto"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"golang.org/x/crypto/cryptobyte"
+	"golang.org/x/crypto/cryptobyte/asn1"
+)
+
+// Certificate returns the DER of the first certificate in data, unparsed.
+func Certificate(data []byte) ([]byte, error) {
+	block, err := findBlock(data, "CERTIFICATE")
+	if err != nil {
+		return nil, err
+	}
+	return block.Bytes, nil
+}
+
+// CSR parses the first certificate signing request in data, without checking
+// its signature.
+func CSR(data []byte) (*x509.CertificateRequest, error) {
+	block, err := findBlock(data, "CERTIFICATE REQUEST")
+	if err != nil {
+		return nil, err
+	}
+	csr, err := x509.ParseCertificateRequest(block.Bytes)
+	if err != nil {
+		return nil, fmt.Errorf("not a certificate signing request: %w", err)
+	}
+	return csr, nil
+}
+
+// PrivateKey parses the first private key in data: PKCS #8, PKCS #1 or SEC 1.
+func PrivateKey(data []byte) (crypto.Signer, error) {
+	block, err := findBlock(data, "PRIVATE KEY")
+	if err != nil {
+		return nil, err
+	}
+	if block.Type == "ENCRYPTED PRIVATE KEY" || strings.Contains(block.Headers["Proc-Type"], "ENCRYPTED") {
+		return nil, errors.New("the key is encrypted: decrypt it with openssl pkey")
+	}
+	if block.Type == "OPENSSH PRIVATE KEY" {
+		return nil, errors.New("the key is in OpenSSH's format, want PKCS #8")
+	}
+	if key, err := x509.ParseECPrivateKey(block.Bytes); err == nil {
+		return key, nil
+	}
+	if key, err := x509.ParsePKCS1PrivateKey(block.Bytes); err == nil {
+		return key, nil
+	}
+	key, err := x509.ParsePKCS8PrivateKey(block.Bytes)
+	if err != nil {
+		return nil, fmt.Errorf("not an RSA, ECDSA or Ed25519 private key: %w", err)
+	}
+	signer, ok := key.(crypto.Signer)
+	if !ok {
+		return nil, fmt.Errorf("a key of type %T cannot sign", key)
+	}
+	return signer, nil
+}
+
+// findBlock returns the first PEM block whose type ends in kind. A file that is
+// one DER value counts as a block of that kind.
+func findBlock(data []byte, kind string) (*pem.Block, error) {
+	if s := cryptobyte.String(data); s.SkipASN1(asn1.SEQUENCE) && s.Empty() {
+		return &pem.Block{Type: kind, Bytes: data}, nil
+	}
+	var others []string
+	for _, text := range strings.Split(strings.Join(lines(data), "\n"), "-----BEGIN ")[1:] {
+		// Blocks are decoded one by one, since pem.Decode passes over a damaged
+		// block, and would give the next certificate of a chain in its place.
+		found, _, _ := strings.Cut(text, "-----")
+		if !strings.HasSuffix(found, kind) {
+			others = append(others, found[:min(len(found), 40)])
+			continue
+		}
+		block, _ := pem.Decode([]byte("-----BEGIN " + text))
+		if block == nil {
+			return nil, fmt.Errorf("the %s block is damaged or cut short", kind)
+		}
+		return block, nil
+	}
+	if len(others) > 0 {
+		return nil, fmt.Errorf("want a %s, found %q", kind, slices.Compact(others[:min(len(others), 4)]))
+	}
+	return nil, fmt.Errorf("want a %s in PEM or DER, found neither", kind)
+}

@@ -1,0 +1,61 @@
+// Package userfile reads keys, certificates, signing requests and name lists in
+// the forms in which people save them: DER or PEM, with any line ending, a byte
+// order mark, indentation, or text around the block.
+package userfile
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// MaxSize is the size of the largest file that Read reads.
+const MaxSize = 16 << 20
+
+// Read returns the contents of the file at path, which may be a pipe.
+func Read(path string) ([]byte, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	data, err := io.ReadAll(io.LimitReader(f, MaxSize+1))
+	if err != nil {
+		return nil, err
+	}
+	if len(data) > MaxSize {
+		return nil, fmt.Errorf("%s is larger than %d MiB", path, MaxSize>>20)
+	}
+	return data, nil
+}
+
+// Load reads the file at path and parses it. Errors name the file.
+//
+//	key, err := userfile.Load(path, userfile.PrivateKey)
+func Load[T any](path string, parse func([]byte) (T, error)) (value T, err error) {
+	data, err := Read(path)
+	if err != nil {
+		return value, err
+	}
+	if value, err = parse(data); err != nil {
+		return value, fmt.Errorf("%s: %w", path, err)
+	}
+	return value, nil
+}
+
+// lines returns a text file's lines in UTF-8, without the space around them.
+// Bytes that are not text become U+FFFD, for the caller to refuse or skip.
+func lines(data []byte) []string {
+	text, _, _ := transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), data)
+	text = bytes.ReplaceAll(bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n"))
+	all := strings.Split(string(text), "\n")
+	for i := range all {
+		all[i] = strings.TrimSpace(all[i])
+	}
+	return all
+}

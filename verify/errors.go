@@ -1,0 +1,59 @@
+package verify
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// The errors that Verify wraps.
+var (
+	// ErrInvalid means that the consortium did not issue these bytes.
+	ErrInvalid = errors.New("certificate is not valid")
+	// ErrNotYetValid means that the time is before the close of its batch.
+	ErrNotYetValid = errors.New("certificate is not yet valid")
+	// ErrExpired means that it is out of date, or its batch has left the window.
+	ErrExpired = errors.New("certificate has expired")
+	// ErrWrongName means that it does not cover the name.
+	ErrWrongName = errors.New("certificate is for another name")
+	// ErrWindowTooOld means that it claims a batch after the newest window held.
+	// A newer view will tell whether it is genuine.
+	ErrWindowTooOld = errors.New("window is too old for the certificate")
+)
+
+// ErrRollback is wrapped by Update for a view older than the one held.
+var ErrRollback = errors.New("view is out of date")
+
+// MissingSignersError means that a certificate is in its batch, but too few of
+// its validators are known to have signed that. A newer view may have them.
+type MissingSignersError struct {
+	Batch      uint64
+	Validators policy.Set // as the entry lists them
+	Signers    policy.Set // all that have signed the batch's head
+	Quorum     int
+}
+
+// Missing returns the validators that have not signed.
+func (e *MissingSignersError) Missing() policy.Set { return e.Validators &^ e.Signers }
+
+func (e *MissingSignersError) Error() string {
+	return fmt.Sprintf("only %d of the certificate's validators have signed batch %d, want %d: no signature from operator %v",
+		(e.Validators & e.Signers).Len(), e.Batch, e.Quorum, e.Missing())
+}
+
+// ConflictError means that quorums signed two windows which contradict each
+// other, so that more operators are faulty than the consortium tolerates.
+// Anyone with the policy can check the two windows: keep and publish them.
+type ConflictError struct {
+	A, B  *window.Signed // A.Number <= B.Number
+	cause error
+}
+
+// Culprits returns the operators that signed both windows.
+func (e *ConflictError) Culprits() policy.Set { return e.A.Signers() & e.B.Signers() }
+
+func (e *ConflictError) Error() string {
+	return fmt.Sprintf("the log has forked: %v, and operators %v signed both", e.cause, e.Culprits())
+}

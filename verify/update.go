@@ -1,0 +1,62 @@
+package verify
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/lantern-trust/lantern/window"
+)
+
+// Update verifies a view from any source and merges it with what is held, of
+// which nothing is ever taken back. The verifier keeps the view's windows, so
+// the caller must not change them.
+//
+// A view with a bad signature, or with a window that lacks a quorum, changes
+// nothing. Nor does one that contradicts itself or the held view: that gives a
+// *ConflictError. A view that is merely behind gives ErrRollback, but any
+// signatures that it adds are kept.
+func (v *Verifier) Update(view window.View) error {
+	if len(view) == 0 {
+		return errors.New("view has no window")
+	}
+	for _, s := range view {
+		if err := s.Verify(v.policy); err != nil {
+			return err
+		}
+	}
+
+	v.updating.Lock()
+	defer v.updating.Unlock()
+	all := slices.Concat(v.View(), view)
+	for i, a := range all {
+		for _, b := range all[:i] {
+			if err := checkAgreement(a, b); err != nil {
+				return err
+			}
+		}
+	}
+	merged := window.NewView(all...)
+	v.view.Store(&merged)
+	if view[0].Number < merged[0].Number {
+		return fmt.Errorf("%w: it ends at batch %d, and window %d is held", ErrRollback, view[0].Number, merged[0].Number)
+	}
+	return nil
+}
+
+// checkAgreement returns a *ConflictError if no one log has both windows.
+func checkAgreement(a, b *window.Signed) error {
+	if a.Number > b.Number {
+		a, b = b, a
+	}
+	var cause error
+	if a.Number < b.Number {
+		cause = b.Extends(a.Window)
+	} else if a.Hash() != b.Hash() {
+		cause = fmt.Errorf("there are two windows %d", a.Number)
+	}
+	if cause != nil {
+		return &ConflictError{A: a, B: b, cause: cause}
+	}
+	return nil
+}

@@ -1,0 +1,130 @@
+// Package verify decides whether to trust a Lantern certificate.
+//
+// A certificate is trusted if it is in date and for the name, its proof leads
+// to the head that the newest known window lists for its batch, and a quorum of
+// the operators that validated it have each signed a window with that head.
+// The last rule makes the operators that checked the domain and the operators
+// that vouch for the batch the same ones.
+//
+// The package does no I/O and reads no clock outside the TLS hook. The caller
+// supplies views; package mtctls fetches them.
+package verify
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// Verifier verifies the certificates of one consortium. It is safe for
+// concurrent use, and Verify never waits for Update.
+type Verifier struct {
+	policy *policy.Policy
+
+	updating sync.Mutex                  // held while view is replaced
+	view     atomic.Pointer[window.View] // never nil
+}
+
+// New returns a verifier that trusts nothing until its first Update.
+func New(p *policy.Policy) *Verifier {
+	v := &Verifier{policy: p}
+	v.view.Store(new(window.View))
+	return v
+}
+
+// View returns all that the verifier has learned, or nil before the first
+// Update. Giving it to a new verifier restores this one's state, which keeps a
+// restart from being a rollback. The caller must not change it.
+func (v *Verifier) View() window.View { return *v.view.Load() }
+
+// Verify returns nil if the DER certificate is to be trusted for the DNS name at
+// the given time. As in crypto/x509, an empty name is not checked.
+//
+// An error wraps one of this package's Err values, or is a *MissingSignersError.
+func (v *Verifier) Verify(der []byte, name string, now time.Time) error {
+	c, err := mtc.ParseCertificate(der)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	if c.CAID != v.policy.CAID {
+		return fmt.Errorf("%w: its issuer is CA %s, not %s", ErrInvalid, c.CAID, v.policy.CAID)
+	}
+	switch {
+	case now.Before(c.NotBefore):
+		return fmt.Errorf("%w: it is valid from %s", ErrNotYetValid, c.NotBefore.Format(time.RFC3339))
+	case now.Unix() > c.NotAfter.Unix():
+		return fmt.Errorf("%w: it was valid until %s", ErrExpired, c.NotAfter.Format(time.RFC3339))
+	case name != "" && !slices.ContainsFunc(c.Names, func(pattern string) bool { return matches(pattern, name) }):
+		return fmt.Errorf("%w: it is for %q, not %q", ErrWrongName, c.Names, name)
+	}
+	return v.verifyIssuance(c)
+}
+
+func (v *Verifier) verifyIssuance(c *mtc.Certificate) error {
+	batch, ok := v.policy.BatchOf(c.NotBefore)
+	if !ok {
+		return fmt.Errorf("%w: no batch closed at %s", ErrInvalid, c.NotBefore.Format(time.RFC3339))
+	}
+	view := v.View()
+	trusted, err := trustedHead(view, batch)
+	if err != nil {
+		return err
+	}
+	head, err := c.Head()
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	if head != trusted {
+		return fmt.Errorf("%w: its proof does not lead to the signed head of batch %d", ErrInvalid, batch)
+	}
+
+	validators, signers := policy.Set(c.Validators)&v.policy.Members(), view.Signers(batch)
+	switch quorum := v.policy.Quorum; {
+	case validators.Len() < quorum:
+		return fmt.Errorf("%w: it has %d validators, want %d", ErrInvalid, validators.Len(), quorum)
+	case (validators & signers).Len() < quorum:
+		return &MissingSignersError{Batch: batch, Validators: validators, Signers: signers, Quorum: quorum}
+	}
+	return nil
+}
+
+func trustedHead(view window.View, batch uint64) (mtc.Subtree, error) {
+	if len(view) == 0 {
+		return mtc.Subtree{}, fmt.Errorf("%w: none is loaded", ErrWindowTooOld)
+	}
+	newest := view[0]
+	head, ok := newest.Batch(batch)
+	switch {
+	case ok:
+		return head, nil
+	case batch > newest.Number:
+		return head, fmt.Errorf("%w: it ends at batch %d, and the certificate claims batch %d", ErrWindowTooOld, newest.Number, batch)
+	}
+	return head, fmt.Errorf("%w: its batch %d has left window %d", ErrExpired, batch, newest.Number)
+}
+
+// matches reports whether a certificate's lower-case name covers name. A
+// wildcard stands for one whole label (RFC 9525, section 6.3).
+func matches(pattern, name string) bool {
+	name = strings.Map(lowerASCII, strings.TrimSuffix(name, "."))
+	if parent, wild := strings.CutPrefix(pattern, "*."); wild {
+		label, rest, _ := strings.Cut(name, ".")
+		return label != "" && rest == parent
+	}
+	return pattern == name
+}
+
+// lowerASCII leaves other letters alone: Unicode folds the Kelvin sign to "k".
+func lowerASCII(r rune) rune {
+	if 'A' <= r && r <= 'Z' {
+		return r + 'a' - 'A'
+	}
+	return r
+}
