@@ -10,7 +10,7 @@ import (
 type Event struct {
 	Action    Action `toml:"action"`
 	Operators []int  `toml:"operators"`
-	Leader    bool   `toml:"leader"` // instead of Operators: the first leader of Batch
+	Leader    bool   `toml:"leader"` // instead of Operators: whoever leads the first round for Batch
 
 	// The event happens At after Batch opens, or after it closes if When is
 	// AtClose. With any other When, it happens as its operators take that step
@@ -68,7 +68,8 @@ type Step string
 const (
 	AtClose      Step = "close"        // by the lab's clock
 	Reported     Step = "reported"     // its report has left
-	Proposed     Step = "proposed"     // it is the leader, and its proposal has left
+	Proposing    Step = "proposing"    // it is the leader, and its proposal has not left
+	Proposed     Step = "proposed"     // its proposal has left
 	Prevoted     Step = "prevoted"     // its prevote has left
 	Precommitted Step = "precommitted" // its precommit has left
 	Decided      Step = "decided"      // it has decided, and has not yet recorded that
@@ -80,7 +81,7 @@ const (
 
 // Steps returns every step, in order.
 func Steps() []Step {
-	return []Step{AtClose, Reported, Proposed, Prevoted, Precommitted, Decided, Recorded, Signed, Publishing, Published}
+	return []Step{AtClose, Reported, Proposing, Proposed, Prevoted, Precommitted, Decided, Recorded, Signed, Publishing, Published}
 }
 
 // Triggered reports whether e waits for a step of its operators, and not for
@@ -96,6 +97,8 @@ func (e Event) Check(operators int) error {
 		return fmt.Errorf("unknown step %q in when; choose from %v", e.When, Steps())
 	case e.Leader == (len(e.Operators) > 0):
 		return errors.New("give either operators or leader = true")
+	case e.Leader && slices.Index(Steps(), e.When) < slices.Index(Steps(), Proposing):
+		return fmt.Errorf("a leader is known only once it proposes: it needs when = %q or a later step", Proposing)
 	case e.Triggered() && e.At != 0:
 		return fmt.Errorf("at cannot be combined with when = %q", e.When)
 	case e.For < 0 || e.Delay < 0:
