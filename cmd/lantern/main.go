@@ -29,5 +29,7 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
+	root.AddCommand(newKeygenCommand())
+	root.AddCommand(newPolicyCommand())
 	return root
 }

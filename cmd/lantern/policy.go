@@ -1,0 +1,69 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lantern-trust/lantern/internal/userfile"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+func newPolicyCommand() *cobra.Command {
+	var (
+		draft policy.Policy
+		start string
+	)
+	cmd := &cobra.Command{
+		Use:   "policy --ca-id ID --start TIME OPERATOR.toml...",
+		Short: "Assemble the operators' public files into the policy file",
+		Long: `Assemble the public files that "lantern keygen" wrote into the policy file.
+
+The policy goes to standard output and its hash to standard error. The same
+values give the same hash, in any order of files. Before anyone starts, each
+operator should check its own keys in the file, and compare the hash that
+"lantern inspect" shows with every other operator's.`,
+		Example: `  lantern policy --ca-id 32473.1 --start 2027-03-01T00:00:00Z */operator.toml > policy.toml`,
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, paths []string) (err error) {
+			if draft.Start, err = time.Parse(time.RFC3339, start); err != nil {
+				return fmt.Errorf("--start %q: want a time with an offset, such as 2027-03-01T00:00:00Z", start)
+			}
+			for i, suffix := range draft.TestSuffixes {
+				draft.TestSuffixes[i] = strings.ToLower(strings.Trim(suffix, "."))
+			}
+			for _, path := range paths {
+				o, err := userfile.Load(path, policy.ParseOperator)
+				if err != nil {
+					return err
+				}
+				draft.Operators = append(draft.Operators, o)
+			}
+			p, err := policy.New(draft)
+			if err != nil {
+				return err
+			}
+			if _, err := cmd.OutOrStdout().Write(p.Marshal()); err != nil {
+				return err
+			}
+			cmd.PrintErrf("Policy hash: %s\n", p.Hash())
+			return nil
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&draft.CAID, "ca-id", "", "the CA's ID: the consortium's enterprise number and more components")
+	flags.StringVar(&start, "start", "", "when batch 0 opens (RFC 3339)")
+	flags.DurationVar(&draft.Period, "period", 0, "time between batches (default 1h)")
+	flags.IntVar(&draft.WindowLength, "window", 0, "batches that are valid at once (default 336)")
+	flags.IntVar(&draft.Quorum, "quorum", 0, "operators that must validate and sign (default, and only choice: 2f+1 of 3f+1)")
+	flags.Uint64Var(&draft.Lifetime, "lifetime", 0, "batches for which a request counts (default: three hours' worth)")
+	flags.DurationVar(&draft.Patience, "patience", 0, "wait for verdicts after an outage (default 2m, at most half a period)")
+	flags.Uint64Var(&draft.Capacity, "capacity", 0, "requests that an operator may hold in one batch (default 1000000)")
+	flags.StringSliceVar(&draft.TestSuffixes, "test-suffix", nil, "a non-public `suffix` to certify, for tests only")
+	for _, required := range []string{"ca-id", "start"} {
+		cobra.CheckErr(cmd.MarkFlagRequired(required))
+	}
+	return cmd
+}
