@@ -1,0 +1,365 @@
+package lane
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// A Link is a record as a pool keeps it. It is complete when the pool has its
+// ancestors and all their parcels. A complete link never changes.
+type Link struct {
+	Name     mtc.Hash
+	Operator int
+	Batch    uint64
+	Seq      int
+	Yes      []Slot
+	No       []SlotRefusal
+
+	// Set on completion.
+	Up          *Link
+	Parcels     []*Parcel
+	Cosignature *window.Signature // the first in the chain that ends here
+	Load        Load              // of the chain that ends here; until then, its own
+
+	parent   mtc.Hash
+	holds    []ParcelRef
+	complete bool
+}
+
+// A SlotRefusal is a Refusal in a Link.
+type SlotRefusal struct {
+	Slot Slot
+	request.Verdict
+}
+
+type laneKey struct {
+	operator int
+	batch    uint64
+}
+
+type laneState struct {
+	tip     *Link
+	bySeq   map[int]*Link // the first record seen at each place
+	links   []*Link       // all forks, complete or not
+	load    Load          // of links
+	written bool          // this process writes the lane, so its tip is the last that it wrote
+}
+
+// A Pool follows every operator's lanes, and the parcels that they hold. It
+// takes what it is given: the caller checks signatures and enforces quotas.
+type Pool struct {
+	Table
+
+	policy  *policy.Policy
+	lanes   map[laneKey]*laneState
+	links   map[mtc.Hash]*Link
+	parcels map[mtc.Hash]*Parcel
+	blocked map[mtc.Hash][]*Link // by the name of something that they wait for
+	awaited map[mtc.Hash]uint64  // parcels that a record names, and its batch
+}
+
+// NewPool returns an empty pool. It calls wasTallied for each request that is
+// new to it, to learn whether an outcome list has the request.
+func NewPool(p *policy.Policy, wasTallied func(request.ID) bool) *Pool {
+	return &Pool{
+		Table:   Table{slots: map[request.ID]Slot{}, objections: map[Slot][]Objection{}, wasTallied: wasTallied},
+		policy:  p,
+		lanes:   map[laneKey]*laneState{},
+		links:   map[mtc.Hash]*Link{},
+		parcels: map[mtc.Hash]*Parcel{},
+		blocked: map[mtc.Hash][]*Link{},
+		awaited: map[mtc.Hash]uint64{},
+	}
+}
+
+// Parcel returns the parcel of that name, or nil.
+func (p *Pool) Parcel(name mtc.Hash) *Parcel { return p.parcels[name] }
+
+// Parcels returns all parcels, in their canonical order.
+func (p *Pool) Parcels() []*Parcel {
+	return slices.SortedFunc(maps.Values(p.parcels), (*Parcel).Compare)
+}
+
+// Has reports whether the pool has a record, complete or not.
+func (p *Pool) Has(name mtc.Hash) bool { return p.links[name] != nil }
+
+// Complete returns the link of that name if it is complete, or nil.
+func (p *Pool) Complete(name mtc.Hash) *Link {
+	if link := p.links[name]; link != nil && link.complete {
+		return link
+	}
+	return nil
+}
+
+// Awaits reports whether a record in the pool names a parcel that it lacks.
+func (p *Pool) Awaits(parcel mtc.Hash) bool {
+	_, ok := p.awaited[parcel]
+	return ok
+}
+
+// Tip returns the end of the longest complete chain in a lane, or nil.
+func (p *Pool) Tip(operator int, batch uint64) *Link {
+	if lane := p.lanes[laneKey{operator, batch}]; lane != nil {
+		return lane.tip
+	}
+	return nil
+}
+
+// Tips returns the tips of everyone's lanes for batches first to last.
+func (p *Pool) Tips(first, last uint64) (tips []*Link) {
+	for batch := first; batch <= last; batch++ {
+		for operator := range p.policy.Members().All() {
+			if tip := p.Tip(operator, batch); tip != nil {
+				tips = append(tips, tip)
+			}
+		}
+	}
+	return tips
+}
+
+// HasRoom reports whether a record fits its lane's cap, counted across forks.
+func (p *Pool) HasRoom(c *Record) bool { return p.lane(c.Operator, c.Batch).load.Plus(c.Load()).Fits(p.policy) }
+
+// Rival returns the name of another record at c's place in its lane, if any.
+func (p *Pool) Rival(c *Record) (mtc.Hash, bool) {
+	if other := p.lane(c.Operator, c.Batch).bySeq[c.Seq]; other != nil && other.Name != c.Name {
+		return other.Name, true
+	}
+	return mtc.Hash{}, false
+}
+
+func (p *Pool) lane(operator int, batch uint64) *laneState {
+	key := laneKey{operator, batch}
+	if p.lanes[key] == nil {
+		p.lanes[key] = &laneState{bySeq: map[int]*Link{}}
+	}
+	return p.lanes[key]
+}
+
+// AddParcel adds a parcel that the pool lacks. It returns the links that this
+// completes, parents first.
+func (p *Pool) AddParcel(c *Parcel) []*Link {
+	c.Slots = make([]Slot, len(c.IDs))
+	for i, id := range c.IDs {
+		c.Slots[i] = p.acquire(id)
+		if r := p.At(c.Slots[i]); r.Parcel == nil || r.Parcel.Batch < c.Batch {
+			r.Parcel, r.Position = c, uint16(i)
+		}
+	}
+	p.parcels[c.Name] = c
+	delete(p.awaited, c.Name)
+	return p.complete(p.unblock(c.Name))
+}
+
+// AddRecord adds a record that the pool lacks. It returns the links that this
+// completes, parents first.
+func (p *Pool) AddRecord(c *Record) []*Link {
+	link := &Link{Name: c.Name, Operator: c.Operator, Batch: c.Batch, Seq: c.Seq, Load: c.Load(), parent: c.Parent, holds: c.Holds}
+	if s := c.Cosignature; s != nil {
+		link.Cosignature = &window.Signature{Operator: s.Operator, Window: slices.Clone(s.Window), Checkpoint: slices.Clone(s.Checkpoint)}
+	}
+	link.Yes = make([]Slot, len(c.Yes))
+	for i, id := range c.Yes {
+		link.Yes[i] = p.acquire(id)
+	}
+	link.No = make([]SlotRefusal, len(c.No))
+	for i, no := range c.No {
+		link.No[i] = SlotRefusal{p.acquire(no.ID), no.Verdict}
+	}
+	for _, h := range c.Holds {
+		if p.parcels[h.Name] == nil {
+			p.awaited[h.Name] = max(p.awaited[h.Name], c.Batch)
+		}
+	}
+	lane := p.lane(c.Operator, c.Batch)
+	lane.links, lane.load = append(lane.links, link), lane.load.Plus(link.Load)
+	if lane.bySeq[c.Seq] == nil {
+		lane.bySeq[c.Seq] = link
+	}
+	p.links[c.Name] = link
+	return p.complete([]*Link{link})
+}
+
+// Write adds a record that this process has just written on its lane's tip.
+// From then on no fork from a forgotten past can displace its own chain, on
+// which its promises stand.
+func (p *Pool) Write(c *Record) []*Link {
+	lane := p.lane(c.Operator, c.Batch)
+	lane.written = true
+	var done []*Link
+	if !p.Has(c.Name) {
+		done = p.AddRecord(c)
+	}
+	lane.tip = p.links[c.Name]
+	p.note(lane.tip)
+	return done
+}
+
+func (p *Pool) unblock(name mtc.Hash) []*Link {
+	links := p.blocked[name]
+	delete(p.blocked, name)
+	return links
+}
+
+// complete completes those of the candidates that it can, and their descendants.
+func (p *Pool) complete(candidates []*Link) (done []*Link) {
+	for len(candidates) > 0 {
+		link := candidates[0]
+		candidates = candidates[1:]
+		if name, waits := p.waitsFor(link); waits {
+			p.blocked[name] = append(p.blocked[name], link)
+			continue
+		}
+		if !p.attach(link) {
+			continue
+		}
+		if lane := p.lane(link.Operator, link.Batch); !lane.written {
+			if lane.tip == nil || link.Seq > lane.tip.Seq {
+				lane.tip = link
+			}
+			p.note(link)
+		}
+		done = append(done, link)
+		candidates = append(candidates, p.unblock(link.Name)...)
+	}
+	return done
+}
+
+func (p *Pool) waitsFor(link *Link) (mtc.Hash, bool) {
+	if link.Seq > 0 && p.Complete(link.parent) == nil {
+		return link.parent, true
+	}
+	for _, h := range link.holds {
+		if p.parcels[h.Name] == nil {
+			return h.Name, true
+		}
+	}
+	return mtc.Hash{}, false
+}
+
+// attach completes a link whose parts are all here. A link that lies about its
+// parent or a parcel, or passes the cap, is never complete, at any operator.
+func (p *Pool) attach(link *Link) bool {
+	load, up := link.Load, p.links[link.parent]
+	if up != nil {
+		if up.Operator != link.Operator || up.Batch != link.Batch || up.Seq+1 != link.Seq {
+			return false
+		}
+		load = load.Plus(up.Load)
+	}
+	parcels := make([]*Parcel, len(link.holds))
+	for i, h := range link.holds {
+		if parcels[i] = p.parcels[h.Name]; parcels[i].Ref() != h {
+			return false
+		}
+	}
+	if !load.Fits(p.policy) {
+		return false
+	}
+	if up != nil && up.Cosignature != nil {
+		link.Cosignature = up.Cosignature
+	}
+	link.Up, link.Parcels, link.Load, link.holds, link.complete = up, parcels, load, nil, true
+	return true
+}
+
+// note enters a link's verdicts in the table.
+func (p *Pool) note(link *Link) {
+	for _, s := range link.Yes {
+		r := p.At(s)
+		r.Yes = r.Yes.With(link.Operator)
+	}
+	for _, no := range link.No {
+		p.Object(no.Slot, Objection{link.Operator, no.Verdict})
+	}
+}
+
+// A Gap is what the chain behind a record lacks.
+type Gap struct {
+	Record    mtc.Hash // the newest missing record; zero if none is
+	Ancestors int      // a guess at how many more are missing behind it
+	Above     Load     // of the records that are here, above Record
+	Parcels   []mtc.Hash
+}
+
+// Gap walks back from a record, no further than the cap, to find what keeps it
+// from being complete. The parcels come oldest first.
+func (p *Pool) Gap(name mtc.Hash) (gap Gap) {
+	link := p.links[name]
+	if link == nil {
+		return Gap{Record: name}
+	}
+	for ; link != nil && !link.complete; link = p.links[link.parent] {
+		if gap.Above = gap.Above.Plus(link.Load); !gap.Above.Fits(p.policy) {
+			return Gap{}
+		}
+		for _, h := range link.holds {
+			if p.parcels[h.Name] == nil {
+				gap.Parcels = append(gap.Parcels, h.Name)
+			}
+		}
+		if link.Seq > 0 && p.links[link.parent] == nil {
+			gap.Record, gap.Ancestors = link.parent, link.Seq-1
+			if tip := p.Tip(link.Operator, link.Batch); tip != nil && tip.Seq < link.Seq-1 {
+				gap.Ancestors -= tip.Seq + 1
+			}
+		}
+	}
+	slices.Reverse(gap.Parcels)
+	return gap
+}
+
+// Prune drops the lanes of batches below floor, and the parcels of such batches
+// that no remaining record names and that keep does not ask for.
+func (p *Pool) Prune(floor uint64, keep func(*Parcel) bool) {
+	named := map[mtc.Hash]bool{}
+	for key, lane := range p.lanes {
+		for _, link := range lane.links {
+			switch {
+			case key.batch < floor:
+				p.drop(link)
+			case key.batch == floor:
+				for _, c := range link.Parcels {
+					named[c.Name] = true
+				}
+				for _, h := range link.holds {
+					named[h.Name] = true
+				}
+			}
+		}
+	}
+	maps.DeleteFunc(p.lanes, func(key laneKey, _ *laneState) bool { return key.batch < floor })
+	maps.DeleteFunc(p.awaited, func(_ mtc.Hash, batch uint64) bool { return batch < floor })
+	for name, links := range p.blocked {
+		if p.blocked[name] = slices.DeleteFunc(links, func(l *Link) bool { return l.Batch < floor }); len(p.blocked[name]) == 0 {
+			delete(p.blocked, name)
+		}
+	}
+	for name, c := range p.parcels {
+		if c.Batch >= floor || named[name] || keep(c) {
+			continue
+		}
+		for _, s := range c.Slots {
+			if r := p.At(s); r.Parcel == c {
+				r.Parcel = nil
+			}
+			p.release(s)
+		}
+		delete(p.parcels, name)
+	}
+}
+
+func (p *Pool) drop(link *Link) {
+	for _, s := range link.Yes {
+		p.release(s)
+	}
+	for _, no := range link.No {
+		p.release(no.Slot)
+	}
+	delete(p.links, link.Name)
+}

@@ -1,0 +1,138 @@
+package lane
+
+import (
+	"slices"
+
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// A Slot is a pool's own small number for a request ID. Records and parcels
+// are turned into slots as they arrive, so that the tally indexes arrays where
+// it would otherwise hash millions of IDs at the close. Numbering differs from
+// one operator to the next, and never shows in a result.
+type Slot uint32
+
+// A SlotSet is a set of slots, one bit each.
+type SlotSet []uint64
+
+func (s SlotSet) Has(i Slot) bool { return s[i/64]&(1<<(i%64)) != 0 }
+func (s SlotSet) Add(i Slot)      { s[i/64] |= 1 << (i % 64) }
+func (s SlotSet) remove(i Slot)   { s[i/64] &^= 1 << (i % 64) }
+
+// Cap returns a number above every slot of the table that the set came from.
+func (s SlotSet) Cap() int { return 64 * len(s) }
+
+// A Request is what the lanes seen so far say about one request. It guides this
+// operator's own work and its answers on progress. The tally never reads it.
+type Request struct {
+	ID       request.ID
+	refs     uint32
+	Yes, No  policy.Set // No has only the final ones
+	Parcel   *Parcel    // the newest that has it; nil if only verdicts name it
+	Position uint16
+	Checking bool // this operator's own check is under way
+}
+
+// An Objection is one operator's no.
+type Objection struct {
+	Operator int
+	request.Verdict
+}
+
+const tablePage = 1024
+
+// A Table gives a slot to each request that a pool's parcels or records name,
+// for as long as one does.
+type Table struct {
+	slots      map[request.ID]Slot
+	pages      []*[tablePage]Request
+	free       []Slot
+	objections map[Slot][]Objection
+
+	tallied    SlotSet // the requests that an outcome list has
+	wasTallied func(request.ID) bool
+}
+
+// At returns the request in a slot.
+func (t *Table) At(s Slot) *Request { return &t.pages[s/tablePage][s%tablePage] }
+
+// Find returns the slot of a request, if it has one.
+func (t *Table) Find(id request.ID) (Slot, bool) {
+	s, ok := t.slots[id]
+	return s, ok
+}
+
+// Objections returns each operator's latest no on a request.
+func (t *Table) Objections(s Slot) []Objection { return slices.Clone(t.objections[s]) }
+
+// Object notes a no.
+func (t *Table) Object(s Slot, o Objection) {
+	r := t.At(s)
+	if r.No.Has(o.Operator) {
+		return
+	}
+	if o.Final {
+		r.No = r.No.With(o.Operator)
+	}
+	others := slices.DeleteFunc(t.objections[s], func(old Objection) bool { return old.Operator == o.Operator })
+	t.objections[s] = append(others, o)
+}
+
+// Tallied returns a copy of the set of requests that an outcome list has.
+func (t *Table) Tallied() SlotSet { return slices.Clone(t.tallied) }
+
+// IsTallied reports whether an outcome list has the request.
+func (t *Table) IsTallied(s Slot) bool { return t.tallied.Has(s) }
+
+// MarkTallied adds the requests of a new outcome list, as the tally gave them.
+func (t *Table) MarkTallied(slots SlotSet) {
+	for i, bits := range slots {
+		t.tallied[i] |= bits
+	}
+}
+
+// Recheck looks every request up again, after outcome lists came from peers.
+func (t *Table) Recheck() {
+	for id, s := range t.slots {
+		if !t.tallied.Has(s) && t.wasTallied(id) {
+			t.tallied.Add(s)
+		}
+	}
+}
+
+func (t *Table) acquire(id request.ID) Slot {
+	s, ok := t.slots[id]
+	if !ok {
+		if len(t.free) == 0 {
+			t.grow()
+		}
+		s, t.free = t.free[len(t.free)-1], t.free[:len(t.free)-1]
+		t.slots[id], t.At(s).ID = s, id
+		if t.wasTallied(id) {
+			t.tallied.Add(s)
+		}
+	}
+	t.At(s).refs++
+	return s
+}
+
+func (t *Table) grow() {
+	for i := tablePage - 1; i >= 0; i-- {
+		t.free = append(t.free, Slot(len(t.pages)*tablePage+i))
+	}
+	t.pages = append(t.pages, new([tablePage]Request))
+	t.tallied = append(t.tallied, make(SlotSet, tablePage/64)...)
+}
+
+func (t *Table) release(s Slot) {
+	r := t.At(s)
+	if r.refs--; r.refs > 0 {
+		return
+	}
+	delete(t.slots, r.ID)
+	delete(t.objections, s)
+	t.tallied.remove(s)
+	*r = Request{}
+	t.free = append(t.free, s)
+}
