@@ -1,0 +1,162 @@
+// Package caa decides whether a domain's CAA records (RFC 8659, with the account
+// and method parameters of RFC 8657) let this CA issue.
+package caa
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"github.com/lantern-trust/lantern/internal/validate/resolver"
+)
+
+const (
+	// askAhead is how many levels of the climb are asked at once. Deeper names
+	// are rare, and must not multiply the queries of one request.
+	askAhead = 3
+	// maxCacheTime caps the TTL of a top-level domain's records.
+	maxCacheTime = time.Minute
+)
+
+// A Checker finds and judges CAA records. It is safe for concurrent use.
+type Checker struct {
+	identities      []string
+	accountPrefixes []string
+
+	// topLevel maps a top-level domain, where nearly every climb ends, to its
+	// cachedSet. What an owner can edit is asked afresh each time.
+	topLevel sync.Map
+}
+
+type cachedSet struct {
+	records []dns.RR
+	expires time.Time
+}
+
+// New returns a Checker for a CA that owners name by any of the identities. An
+// account's URI is any of the prefixes followed by its thumbprint.
+func New(identities, accountPrefixes []string) *Checker {
+	return &Checker{identities: identities, accountPrefixes: accountPrefixes}
+}
+
+// A Set is the relevant record set of a name: the closest that is not empty.
+type Set struct {
+	Owner   string // where it was found
+	Records []*dns.CAA
+}
+
+// Ask sends the first questions that Find will need.
+func (c *Checker) Ask(s *resolver.Session, name string) {
+	for range askAhead {
+		if _, cached := c.cached(name); cached || name == "" {
+			return
+		}
+		s.Ask(name, dns.TypeCAA)
+		_, name, _ = strings.Cut(name, ".")
+	}
+}
+
+// Find climbs from name, which has no wildcard label, towards the root (RFC 8659
+// section 3). A lookup that fails on the way is an error, which forbids issuance.
+func (c *Checker) Find(s *resolver.Session, name string) (Set, error) {
+	for ; name != ""; _, name, _ = strings.Cut(name, ".") {
+		records, err := c.lookup(s, name)
+		if err != nil {
+			return Set{Owner: name}, err
+		}
+		if len(records) > 0 {
+			set := Set{Owner: name}
+			for _, rr := range records {
+				set.Records = append(set.Records, rr.(*dns.CAA))
+			}
+			return set, nil
+		}
+	}
+	return Set{}, nil
+}
+
+func (c *Checker) lookup(s *resolver.Session, name string) ([]dns.RR, error) {
+	if records, ok := c.cached(name); ok {
+		return records, nil
+	}
+	answer, err := s.Get(name, dns.TypeCAA)
+	if err == nil && !strings.Contains(name, ".") {
+		c.topLevel.Store(strings.Clone(name), cachedSet{answer.Records, time.Now().Add(min(answer.TTL, maxCacheTime))})
+	}
+	return answer.Records, err
+}
+
+func (c *Checker) cached(name string) ([]dns.RR, bool) {
+	if strings.Contains(name, ".") {
+		return nil, false
+	}
+	entry, _ := c.topLevel.Load(name)
+	set, _ := entry.(cachedSet)
+	return set.records, time.Now().Before(set.expires)
+}
+
+// An Applicant is what records can set conditions on.
+type Applicant struct {
+	Wildcard   bool
+	Method     string // such as http-01
+	Thumbprint string // of the account key
+}
+
+// Permit reports why the set forbids issuing to the applicant.
+func (c *Checker) Permit(set Set, a Applicant) error {
+	var issue, issueWild []string
+	for _, record := range set.Records {
+		switch strings.ToLower(record.Tag) {
+		case "issue":
+			issue = append(issue, record.Value)
+		case "issuewild":
+			issueWild = append(issueWild, record.Value)
+		case "iodef", "contactemail", "contactphone", "issuemail", "issuevmc":
+			// Understood, and no restriction on certificates for TLS.
+		default:
+			if record.Flag&criticalFlag != 0 {
+				return fmt.Errorf("a CAA record has the unknown critical tag %.20q; remove it or clear its flag", record.Tag)
+			}
+		}
+	}
+	if a.Wildcard && len(issueWild) > 0 {
+		return c.permitAny("issuewild", issueWild, a)
+	}
+	return c.permitAny("issue", issue, a)
+}
+
+const criticalFlag = 128
+
+// permitAny passes if there are no values or one of them authorizes the
+// applicant. Otherwise it explains the nearest miss.
+func (c *Checker) permitAny(tag string, values []string, a Applicant) error {
+	if len(values) == 0 {
+		return nil
+	}
+	var miss error
+	for _, value := range values {
+		p, ok := parseProperty(value)
+		if !ok || !slices.ContainsFunc(c.identities, func(id string) bool { return strings.EqualFold(id, p.issuer) }) {
+			continue
+		}
+		switch {
+		case !p.allowsAccount(c.accountPrefixes, a.Thumbprint):
+			miss = fmt.Errorf("the accounturi of the CAA %s record is not this account's", tag)
+		case !p.allowsMethod(a.Method):
+			miss = fmt.Errorf("the validationmethods of the CAA %s record do not include %s", tag, a.Method)
+		default:
+			return nil
+		}
+	}
+	switch {
+	case miss != nil:
+		return miss
+	case len(c.identities) == 0:
+		return fmt.Errorf("CAA %s records restrict issuance, and this operator has no CAA identity", tag)
+	}
+	return fmt.Errorf("CAA records do not allow this CA; add the record: 0 %s %q", tag, c.identities[0])
+}

@@ -1,0 +1,67 @@
+package caa
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// The grammars of RFC 8659 section 4.2 and RFC 8657 section 4. A value is at
+// most a DNS message long, and matching takes linear time.
+const (
+	space     = `[ \t]*`
+	label     = `[A-Za-z0-9](?:-*[A-Za-z0-9])*`
+	issuer    = label + `(?:\.` + label + `)*`
+	parameter = label + space + `=` + space + `[\x21-\x3a\x3c-\x7e]*` + space
+)
+
+var (
+	issueValue  = regexp.MustCompile(`^` + space + `(?:` + issuer + space + `)?(?:;` + space + `(?:` + parameter + `(?:;` + space + parameter + `)*)?)?$`)
+	methodsList = regexp.MustCompile(`^[A-Za-z0-9-]+(?:,[A-Za-z0-9-]+)*$`)
+)
+
+// A property is the value of an issue or issuewild record.
+type property struct {
+	issuer      string
+	accountURIs []string
+	methodLists []string
+}
+
+// parseProperty reports false for a malformed value, which authorizes nobody.
+// Unknown parameters are ignored.
+func parseProperty(value string) (property, bool) {
+	if !issueValue.MatchString(value) {
+		return property{}, false
+	}
+	name, parameters, _ := strings.Cut(value, ";")
+	p := property{issuer: strings.TrimSpace(name)}
+	for pair := range strings.SplitSeq(parameters, ";") {
+		tag, value, _ := strings.Cut(pair, "=")
+		switch strings.ToLower(strings.TrimSpace(tag)) {
+		case "accounturi":
+			p.accountURIs = append(p.accountURIs, strings.TrimSpace(value))
+		case "validationmethods":
+			p.methodLists = append(p.methodLists, strings.TrimSpace(value))
+		}
+	}
+	return p, true
+}
+
+// allowsAccount applies RFC 8657 section 3: two accounturi parameters are unsatisfiable.
+func (p property) allowsAccount(prefixes []string, thumbprint string) bool {
+	if len(p.accountURIs) != 1 {
+		return len(p.accountURIs) == 0
+	}
+	prefix, ok := strings.CutSuffix(p.accountURIs[0], thumbprint)
+	return ok && slices.Contains(prefixes, prefix)
+}
+
+// allowsMethod requires the method to be on every list.
+func (p property) allowsMethod(method string) bool {
+	for _, list := range p.methodLists {
+		if !methodsList.MatchString(list) || !slices.Contains(strings.Split(list, ","), method) {
+			return false
+		}
+	}
+	return true
+}

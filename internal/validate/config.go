@@ -1,0 +1,118 @@
+package validate
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/netip"
+	"strings"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/validate/rules"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// Config is the [validation] table of an operator's configuration. Only
+// Resolver is required; every other zero value is the safe default.
+type Config struct {
+	// Resolver is the IP address and port of the operator's own
+	// DNSSEC-validating resolver, on this machine or across a trusted link.
+	Resolver string `toml:"resolver"`
+	// CAAIdentities are the domain names by which CAA records allow this CA.
+	// With none, every issue record forbids.
+	CAAIdentities []string `toml:"caa_identities"`
+	// SourceAddress is where queries and connections of its family come from.
+	SourceAddress netip.Addr `toml:"source_address"`
+	// Timeout bounds a first attempt at a name, with its lookups and redirects.
+	// The default is half a period, at least 2 s and at most 30 s.
+	Timeout time.Duration `toml:"timeout"`
+	// CanaryZone is a zone whose name servers are always up. If a made-up name
+	// in it gets no answer, the fault is this operator's. The default is com,
+	// or the policy's first test suffix.
+	CanaryZone string `toml:"canary_zone"`
+	// MaxConnections bounds the checks that are talking to sites. The default is 12,000.
+	MaxConnections int `toml:"max_connections"`
+	// ObservationsMiB is the disk budget for observations. The default is 16,384.
+	ObservationsMiB int `toml:"observations_mib"`
+
+	// AllowRanges are private or reserved ranges that sites may be in. For labs.
+	AllowRanges []netip.Prefix `toml:"allow_ranges"`
+	// HTTPPort and HTTPSPort stand in for ports 80 and 443. For labs.
+	HTTPPort  int `toml:"http_port"`
+	HTTPSPort int `toml:"https_port"`
+}
+
+const minConnections = 16
+
+// Check reports the first setting that is wrong, by its key.
+func (c Config) Check() error {
+	if _, err := c.resolverAddress(); err != nil {
+		return err
+	}
+	for _, identity := range c.CAAIdentities {
+		if err := rules.Syntax(strings.ToLower(identity)); err != nil {
+			return fmt.Errorf("caa_identities: %q: %w", identity, err)
+		}
+	}
+	if err := rules.Syntax(c.CanaryZone); err != nil && c.CanaryZone != "" {
+		return fmt.Errorf("canary_zone: %w", err)
+	}
+	switch {
+	case c.Timeout != 0 && (c.Timeout < 10*time.Millisecond || c.Timeout > 5*time.Minute):
+		return fmt.Errorf("timeout: %v is not between 10ms and 5m", c.Timeout)
+	case c.MaxConnections != 0 && c.MaxConnections < minConnections:
+		return fmt.Errorf("max_connections: %d is less than %d", c.MaxConnections, minConnections)
+	case c.ObservationsMiB < 0:
+		return fmt.Errorf("observations_mib: %d is negative", c.ObservationsMiB)
+	case c.HTTPPort < 0 || c.HTTPPort > 65535:
+		return fmt.Errorf("http_port: %d is not a port", c.HTTPPort)
+	case c.HTTPSPort < 0 || c.HTTPSPort > 65535:
+		return fmt.Errorf("https_port: %d is not a port", c.HTTPSPort)
+	}
+	return nil
+}
+
+func (c Config) resolverAddress() (netip.AddrPort, error) {
+	if c.Resolver == "" {
+		return netip.AddrPort{}, errors.New(`resolver: not set; name your own validating resolver, such as "127.0.0.1:53"`)
+	}
+	address, err := netip.ParseAddrPort(c.Resolver)
+	if err != nil || address.Port() == 0 {
+		return netip.AddrPort{}, fmt.Errorf(`resolver: %q is not an IP address and port, such as "127.0.0.1:53"`, c.Resolver)
+	}
+	return address, nil
+}
+
+// Allowances describes the settings in force that only a lab should have.
+func (c Config) Allowances(p *policy.Policy) []string {
+	var list []string
+	for _, suffix := range p.TestSuffixes {
+		list = append(list, "issues for the test suffix "+suffix)
+	}
+	for _, prefix := range c.AllowRanges {
+		list = append(list, "validates sites in "+prefix.String())
+	}
+	c = c.withDefaults(p)
+	if c.HTTPPort != 80 {
+		list = append(list, fmt.Sprintf("uses port %d for port 80", c.HTTPPort))
+	}
+	if c.HTTPSPort != 443 {
+		list = append(list, fmt.Sprintf("uses port %d for port 443", c.HTTPSPort))
+	}
+	return list
+}
+
+func (c Config) withDefaults(p *policy.Policy) Config {
+	if c.CanaryZone == "" && len(p.TestSuffixes) > 0 {
+		c.CanaryZone = strings.TrimPrefix(p.TestSuffixes[0], ".")
+	}
+	c.CanaryZone = cmp.Or(c.CanaryZone, "com")
+	c.Timeout = cmp.Or(c.Timeout, clamp(p.Period/2, 2*time.Second, 30*time.Second))
+	c.MaxConnections = cmp.Or(c.MaxConnections, 12_000)
+	c.ObservationsMiB = cmp.Or(c.ObservationsMiB, 16<<10)
+	c.HTTPPort = cmp.Or(c.HTTPPort, 80)
+	c.HTTPSPort = cmp.Or(c.HTTPSPort, 443)
+	return c
+}
+
+func clamp(d, low, high time.Duration) time.Duration { return min(max(d, low), high) }

@@ -1,0 +1,227 @@
+package resolver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/miekg/dns"
+)
+
+// A Session asks questions side by side under one deadline, from one goroutine.
+// Names are in lower case. Errors do not repeat the name.
+type Session struct {
+	ctx      context.Context
+	client   *Client
+	socket   *socket
+	queries  []*query
+	wake     chan struct{}
+	timer    *time.Timer
+	started  time.Time
+	deadline time.Time
+	resendAt time.Time
+	interval time.Duration // from the last sending to resendAt
+}
+
+// Begin starts a session, which must be closed.
+func (c *Client) Begin(ctx context.Context, timeout time.Duration) *Session {
+	now := time.Now()
+	interval := min(c.resendAfter(), timeout/4)
+	return &Session{
+		ctx:      ctx,
+		client:   c,
+		socket:   c.sockets[rand.N(len(c.sockets))],
+		queries:  make([]*query, 0, 4),
+		wake:     make(chan struct{}, 1),
+		timer:    time.NewTimer(interval),
+		started:  now,
+		deadline: now.Add(timeout),
+		resendAt: now.Add(interval),
+		interval: interval,
+	}
+}
+
+// Close abandons the questions that are still open.
+func (s *Session) Close() {
+	s.timer.Stop()
+	for _, q := range s.queries {
+		if q.reply.Load() == nil {
+			s.socket.forget(q)
+		}
+	}
+}
+
+// Ask sends a question ahead of the Get that will need it.
+func (s *Session) Ask(name string, qtype uint16) { s.ask(name, qtype) }
+
+func (s *Session) ask(name string, qtype uint16) *query {
+	for _, q := range s.queries {
+		if q.name == name && q.qtype == qtype {
+			return q
+		}
+	}
+	q := &query{name: name, qtype: qtype, wake: s.wake}
+	s.queries = append(s.queries, q)
+	if err := q.pack(); err != nil {
+		q.done, q.err = true, errors.New("the name does not fit in a query")
+		return q
+	}
+	s.socket.register(q)
+	s.socket.send(q)
+	return q
+}
+
+// Get waits for the records of a name, following CNAMEs. A name that does not
+// exist is an Answer, not an error.
+func (s *Session) Get(name string, qtype uint16) (Answer, error) {
+	return s.get(name, qtype, s.deadline)
+}
+
+func (s *Session) get(name string, qtype uint16, deadline time.Time) (Answer, error) {
+	answer, err := s.await(s.ask(name, qtype), deadline)
+	for err == nil && answer.unfinished {
+		chain := answer.Aliases
+		answer, err = s.await(s.ask(chain[len(chain)-1], qtype), deadline)
+		if answer.Aliases = slices.Concat(chain, answer.Aliases); len(answer.Aliases) > maxAliases {
+			err = errAliasLoop
+		}
+	}
+	if err != nil {
+		return Answer{}, fmt.Errorf("%s lookup failed: %w", dns.TypeToString[qtype], err)
+	}
+	return answer, nil
+}
+
+// AskAddresses sends the questions that Addresses will need.
+func (s *Session) AskAddresses(name string) {
+	s.Ask(name, dns.TypeAAAA)
+	s.Ask(name, dns.TypeA)
+}
+
+// Addresses returns a host's IPv6 and IPv4 addresses. One family is enough: once
+// it has addresses, the other gets time for one resend and its errors are ignored.
+func (s *Session) Addresses(name string) ([]netip.Addr, error) {
+	six, four := s.ask(name, dns.TypeAAAA), s.ask(name, dns.TypeA)
+	found := func(q *query) bool { return s.ready(q) && len(q.answer.Records) > 0 }
+	s.waitFor(s.deadline, func() bool { return found(four) || found(six) || s.ready(four) && s.ready(six) })
+	deadline := s.deadline
+	if found(four) || found(six) {
+		deadline = time.Now().Add(min(2*s.client.resendAfter(), time.Until(s.deadline)/4))
+	}
+	answer6, err6 := s.get(name, dns.TypeAAAA, deadline)
+	answer4, err4 := s.get(name, dns.TypeA, deadline)
+	if addrs := appendAddresses(appendAddresses(nil, answer6), answer4); len(addrs) > 0 {
+		return addrs, nil
+	}
+	return nil, cmp.Or(err4, err6)
+}
+
+func appendAddresses(addrs []netip.Addr, answer Answer) []netip.Addr {
+	for _, rr := range answer.Records {
+		var addr netip.Addr
+		switch rr := rr.(type) {
+		case *dns.A:
+			addr, _ = netip.AddrFromSlice(rr.A.To4())
+		case *dns.AAAA:
+			addr, _ = netip.AddrFromSlice(rr.AAAA)
+		}
+		if addr.IsValid() {
+			addrs = append(addrs, addr)
+		}
+	}
+	return addrs
+}
+
+func (s *Session) await(q *query, deadline time.Time) (Answer, error) {
+	if !s.waitFor(deadline, func() bool { return s.ready(q) }) {
+		return Answer{}, ErrTimeout
+	}
+	return q.answer, q.err
+}
+
+// waitFor waits until the condition holds, and resends open questions meanwhile.
+func (s *Session) waitFor(deadline time.Time, condition func() bool) bool {
+	for !condition() {
+		now := time.Now()
+		if !now.Before(deadline) {
+			return false
+		}
+		if !now.Before(s.resendAt) {
+			s.resend(now)
+		}
+		s.timer.Reset(min(deadline.Sub(now), s.resendAt.Sub(now)))
+		select {
+		case <-s.wake:
+		case <-s.timer.C:
+		case <-s.ctx.Done():
+			return false
+		}
+	}
+	return true
+}
+
+func (s *Session) resend(now time.Time) {
+	for _, q := range s.queries {
+		if !q.done && q.reply.Load() == nil {
+			s.socket.send(q)
+		}
+	}
+	s.interval = min(2*s.interval, s.deadline.Sub(s.started)/4)
+	s.resendAt = now.Add(s.interval)
+}
+
+// ready reports whether q has its result, and reads its reply if that has just come.
+func (s *Session) ready(q *query) bool {
+	if q.done {
+		return true
+	}
+	reply := q.reply.Load()
+	if reply == nil {
+		return false
+	}
+	q.done = true
+	s.client.noteLatency(time.Since(s.started))
+	packet := *reply
+	if packet[2]&truncatedBit != 0 {
+		if packet, q.err = s.overTCP(q); q.err != nil {
+			q.err = errors.New("the answer was truncated, and TCP failed")
+			return true
+		}
+	}
+	q.answer, q.err = parseAnswer(packet, q.name, q.qtype)
+	return true
+}
+
+func (s *Session) overTCP(q *query) ([]byte, error) {
+	ctx, cancel := context.WithDeadline(s.ctx, s.deadline)
+	defer cancel()
+	select {
+	case s.client.tcpSlots <- struct{}{}:
+		defer func() { <-s.client.tcpSlots }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	conn, err := s.client.dialTCP(ctx, s.client.server)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	stream := dns.Conn{Conn: conn}
+	if _, err := stream.Write(q.packet); err != nil {
+		return nil, err
+	}
+	packet, err := stream.ReadMsgHeader(nil)
+	if err != nil {
+		return nil, err
+	}
+	if id, question, ok := splitReply(packet); !ok || (queryKey{id, string(question)}) != q.key {
+		return nil, errors.New("the reply is to another question")
+	}
+	return packet, nil
+}

@@ -1,0 +1,74 @@
+package rules
+
+import (
+	"crypto/ecdh"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+
+	"golang.org/x/crypto/cryptobyte"
+	"golang.org/x/crypto/cryptobyte/asn1"
+)
+
+// The contents of each acceptable AlgorithmIdentifier. The Baseline
+// Requirements (section 7.1.3.1) ask for these exact bytes, and crypto/x509
+// does not know ML-DSA.
+const (
+	algorithmRSA     = "\x06\x09\x2a\x86\x48\x86\xf7\x0d\x01\x01\x01" + "\x05\x00"
+	algorithmP256    = "\x06\x07\x2a\x86\x48\xce\x3d\x02\x01" + "\x06\x08\x2a\x86\x48\xce\x3d\x03\x01\x07"
+	algorithmP384    = "\x06\x07\x2a\x86\x48\xce\x3d\x02\x01" + "\x06\x05\x2b\x81\x04\x00\x22"
+	algorithmEd25519 = "\x06\x03\x2b\x65\x70"
+	algorithmMLDSA44 = "\x06\x09\x60\x86\x48\x01\x65\x03\x04\x03\x11"
+	algorithmMLDSA65 = "\x06\x09\x60\x86\x48\x01\x65\x03\x04\x03\x12"
+	algorithmMLDSA87 = "\x06\x09\x60\x86\x48\x01\x65\x03\x04\x03\x13"
+)
+
+// maxKeySize is above the largest acceptable key, ML-DSA-87's.
+const maxKeySize = 4096
+
+// Key reports why a DER SubjectPublicKeyInfo cannot be certified.
+func Key(spki []byte) error {
+	if len(spki) > maxKeySize {
+		return fmt.Errorf("the key is larger than %d bytes", maxKeySize)
+	}
+	var (
+		input           = cryptobyte.String(spki)
+		info, algorithm cryptobyte.String
+		key             []byte
+	)
+	if !input.ReadASN1(&info, asn1.SEQUENCE) || !input.Empty() ||
+		!info.ReadASN1(&algorithm, asn1.SEQUENCE) || !info.ReadASN1BitStringAsBytes(&key) || !info.Empty() {
+		return errors.New("the key is not a DER SubjectPublicKeyInfo")
+	}
+	switch string(algorithm) {
+	case algorithmRSA:
+		return checkRSA(key)
+	case algorithmP256:
+		return checkPoint(ecdh.P256(), key)
+	case algorithmP384:
+		return checkPoint(ecdh.P384(), key)
+	case algorithmEd25519:
+		return checkSize("Ed25519", key, ed25519.PublicKeySize)
+	case algorithmMLDSA44:
+		return checkSize("ML-DSA-44", key, 1312)
+	case algorithmMLDSA65:
+		return checkSize("ML-DSA-65", key, 1952)
+	case algorithmMLDSA87:
+		return checkSize("ML-DSA-87", key, 2592)
+	}
+	return errors.New("the key's algorithm is not supported; use RSA, P-256, P-384, Ed25519 or ML-DSA")
+}
+
+func checkPoint(curve ecdh.Curve, key []byte) error {
+	if _, err := curve.NewPublicKey(key); err != nil {
+		return fmt.Errorf("the key is not an uncompressed point on %v", curve)
+	}
+	return nil
+}
+
+func checkSize(algorithm string, key []byte, size int) error {
+	if len(key) != size {
+		return fmt.Errorf("an %s key has %d bytes, not %d", algorithm, size, len(key))
+	}
+	return nil
+}
