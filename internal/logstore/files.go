@@ -1,0 +1,112 @@
+package logstore
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/lantern-trust/lantern/mtc"
+)
+
+const (
+	formatFile    = "format"
+	windowsDir    = "windows"
+	batchesDir    = "batches"
+	incomingDir   = "incoming"
+	outlineSuffix = ".outline"
+)
+
+// errCorrupt marks stored bytes that fail a check.
+var errCorrupt = errors.New("corrupt file")
+
+// isDamage tells lost data from a passing failure, such as too many open files.
+func isDamage(err error) bool {
+	return errors.Is(err, errCorrupt) || errors.Is(err, fs.ErrNotExist) ||
+		errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO)
+}
+
+// checksum guards against the disk, not against an attacker: what is stored
+// was checked by hash or signature on its way in.
+func checksum(seed uint32, b []byte) uint32 {
+	return crc32.Update(seed, crc32.MakeTable(crc32.Castagnoli), b)
+}
+
+func (s *Store) windowPath(n uint64) string {
+	return filepath.Join(s.dir, windowsDir, fmt.Sprintf("%010d", n))
+}
+
+func (s *Store) batchPath(n uint64, head mtc.Hash) string {
+	return filepath.Join(s.dir, batchesDir, batchName(n, head))
+}
+
+func (s *Store) copyPath(n uint64, head mtc.Hash) string {
+	return filepath.Join(s.dir, incomingDir, batchName(n, head))
+}
+
+func batchName(n uint64, head mtc.Hash) string { return fmt.Sprintf("%010d-%s", n, head) }
+
+func parseBatchName(name string) (n uint64, head mtc.Hash, ok bool) {
+	number, hash, _ := strings.Cut(name, "-")
+	n, err := strconv.ParseUint(number, 10, 63)
+	return n, head, err == nil && head.UnmarshalText([]byte(hash)) == nil
+}
+
+// writeFile durably replaces the file at path.
+func (s *Store) writeFile(path string, data []byte) error {
+	return s.createFile(path, func(w io.Writer) error {
+		_, err := w.Write(data)
+		return err
+	})
+}
+
+// createFile durably replaces the file at path with what write produces. It
+// leaves nothing behind on failure, so a full disk is no fuller for the try.
+func (s *Store) createFile(path string, write func(io.Writer) error) error {
+	f, err := os.CreateTemp(filepath.Join(s.dir, incomingDir), "new-")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(f.Name())
+	defer f.Close()
+	if err := errors.Join(f.Chmod(0o644), write(f)); err != nil {
+		return err
+	}
+	return install(f, path)
+}
+
+// install syncs f and gives it its final name.
+func install(f *os.File, path string) error {
+	if err := f.Sync(); err != nil {
+		return err
+	}
+	if err := os.Rename(f.Name(), path); err != nil {
+		return err
+	}
+	return syncDir(filepath.Dir(path))
+}
+
+func syncDir(path string) error {
+	d, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer d.Close()
+	return d.Sync()
+}
+
+// remove deletes a file that is no longer needed. Failing only wastes space.
+func (s *Store) remove(path string) {
+	if s.readOnly {
+		return
+	}
+	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		s.log.Warn("cannot remove an unused file", "error", err)
+	}
+}

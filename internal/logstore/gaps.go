@@ -1,0 +1,100 @@
+package logstore
+
+import (
+	"iter"
+
+	"github.com/lantern-trust/lantern/mtc"
+)
+
+// A Gap is a number for which the store lacks something that it should hold.
+type Gap struct {
+	Number uint64
+	Window bool // the window is missing
+
+	// What is missing of the batch. Neither is set until some window has told
+	// its Head.
+	Outline, Entries bool
+	Head             mtc.Subtree
+}
+
+func (g Gap) open() bool { return g.Window || g.Outline || g.Entries }
+
+// Gap returns what is missing for number n, and whether anything is.
+func (s *Store) Gap(n uint64) (Gap, bool) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if n >= s.count() {
+		return Gap{}, false
+	}
+	g := s.gap(n)
+	return g, g.open()
+}
+
+// Gaps yields the gaps, newest first. The store may change meanwhile.
+func (s *Store) Gaps() iter.Seq[Gap] {
+	return func(yield func(Gap) bool) {
+		g, ok := s.gapBelow(^uint64(0))
+		for ok && yield(g) {
+			g, ok = s.gapBelow(g.Number)
+		}
+	}
+}
+
+func (s *Store) gapBelow(end uint64) (Gap, bool) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for n := min(end, s.count()); n > s.complete; n-- {
+		if g := s.gap(n - 1); g.open() {
+			return g, true
+		}
+	}
+	return Gap{}, false
+}
+
+// Progress says how much of the log a store holds.
+type Progress struct {
+	Windows        uint64 // how many are known to exist, served here yet or not
+	Gaps           uint64
+	MissingEntries uint64 // in the gaps whose heads are known
+	RetainedFrom   uint64 // older batches do not keep their entries
+}
+
+// Progress returns how much of the log the store holds.
+func (s *Store) Progress() Progress {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	p := Progress{Windows: s.count(), RetainedFrom: s.retainedFrom()}
+	for n := s.complete; n < s.count(); n++ {
+		g := s.gap(n)
+		if g.open() {
+			p.Gaps++
+		}
+		if g.Entries {
+			p.MissingEntries += g.Head.End - g.Head.Start
+		}
+	}
+	return p
+}
+
+// The methods below need mu.
+
+func (s *Store) gap(n uint64) Gap {
+	r := &s.records[n]
+	return Gap{
+		Number:  n,
+		Window:  !r.hasWindow,
+		Outline: r.known && r.holding == holdsNothing,
+		Entries: r.known && r.holding != holdsEntries && n >= s.retainedFrom(),
+		Head:    r.head,
+	}
+}
+
+// retainedFrom counts back from the newest window that is served, so that no
+// batch which that window lists is ever pruned.
+func (s *Store) retainedFrom() uint64 {
+	if s.config.RetainBatches == 0 || len(s.view) == 0 {
+		return 0
+	}
+	served := s.view[0].Number + 1
+	return served - min(served, s.config.RetainBatches)
+}

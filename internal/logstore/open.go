@@ -1,0 +1,189 @@
+package logstore
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/lantern-trust/lantern/bundle"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// Cache budgets, in bytes. The bundles of a batch of 250,000 fit, because all
+// of its owners ask for their proofs at once.
+const (
+	indexCacheSize  = 16 << 20
+	bundleCacheSize = 96 << 20
+)
+
+// Open opens the store in dir, and creates it if need be. It reads the live
+// windows and no batch, so its time hardly grows with the log.
+func Open(dir string, p *policy.Policy, config Config, log *slog.Logger) (*Store, error) {
+	if config.RetainBatches != 0 && config.RetainBatches < uint64(p.WindowLength) {
+		return nil, fmt.Errorf("retaining %d batches would drop live certificates: use 0 (all) or at least %d", config.RetainBatches, p.WindowLength)
+	}
+	s := newStore(dir, p, config, log)
+	if err := s.prepare(); err != nil {
+		return nil, fmt.Errorf("log store %s: %w", dir, err)
+	}
+	if err := s.load(); err != nil {
+		return nil, fmt.Errorf("log store %s: %w", dir, err)
+	}
+	return s, s.clearIncoming()
+}
+
+// OpenSnapshot opens an existing store only for reading, as it is now. Another
+// process may be writing to it.
+func OpenSnapshot(dir string, p *policy.Policy, log *slog.Logger) (*Store, error) {
+	s := newStore(dir, p, Config{}, log)
+	s.readOnly = true
+	if err := s.load(); err != nil {
+		return nil, fmt.Errorf("log store %s: %w", dir, err)
+	}
+	return s, nil
+}
+
+func newStore(dir string, p *policy.Policy, config Config, log *slog.Logger) *Store {
+	return &Store{
+		dir: dir, policy: p, config: config, log: log,
+		indexes:     newCache[*batchIndex](indexCacheSize),
+		opened:      newCache[*openedBundle](bundleCacheSize),
+		decoders:    sync.Pool{New: func() any { return new(bundle.Decoder) }},
+		builders:    sync.Pool{New: func() any { return new(bundle.Builder) }},
+		staged:      make(map[uint64][]mtc.Hash),
+		nodes:       make(map[nodeID]mtc.Hash),
+		changed:     make(chan struct{}),
+	}
+}
+
+func (s *Store) format() string {
+	return fmt.Sprintf("lantern log store v1\npolicy %s\n", s.policy.Hash())
+}
+
+// prepare creates whatever is missing of an empty store.
+func (s *Store) prepare() error {
+	for _, sub := range []string{windowsDir, batchesDir, incomingDir} {
+		if err := os.MkdirAll(filepath.Join(s.dir, sub), 0o755); err != nil {
+			return err
+		}
+	}
+	path := filepath.Join(s.dir, formatFile)
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := s.writeFile(path, []byte(s.format())); err != nil {
+		return err
+	}
+	return syncDir(filepath.Dir(s.dir))
+}
+
+func (s *Store) load() error {
+	format, err := os.ReadFile(filepath.Join(s.dir, formatFile))
+	if err != nil {
+		return err
+	}
+	if string(format) != s.format() {
+		return fmt.Errorf("made for another policy or version: its format file says %.120q, want %q", format, s.format())
+	}
+	// Windows are listed first: beside a writer, every batch that one of them
+	// names is then in the second listing.
+	numbers, err := s.listWindows()
+	if err != nil {
+		return err
+	}
+	outlines, err := s.listBatches()
+	if err != nil {
+		return err
+	}
+	if err := s.loadWindows(numbers, outlines); err != nil {
+		return err
+	}
+	s.notify()
+	return nil
+}
+
+// listWindows returns the numbers of the window files, newest first.
+func (s *Store) listWindows() ([]uint64, error) {
+	files, err := os.ReadDir(filepath.Join(s.dir, windowsDir))
+	var numbers []uint64
+	for _, f := range files {
+		if n, err := strconv.ParseUint(f.Name(), 10, 63); err == nil {
+			numbers = append(numbers, n)
+		}
+	}
+	slices.Sort(numbers)
+	slices.Reverse(numbers)
+	return numbers, err
+}
+
+// listBatches takes every batch file as staged, for the windows to confirm,
+// and returns the numbers of the pruned batches.
+func (s *Store) listBatches() (map[uint64]bool, error) {
+	files, err := os.ReadDir(filepath.Join(s.dir, batchesDir))
+	outlines := make(map[uint64]bool)
+	for _, f := range files {
+		name, pruned := strings.CutSuffix(f.Name(), outlineSuffix)
+		n, head, ok := parseBatchName(name)
+		switch {
+		case ok && pruned:
+			outlines[n] = true
+		case ok:
+			s.staged[n] = append(s.staged[n], head)
+		}
+	}
+	return outlines, err
+}
+
+// loadWindows reads the live windows, and of the older ones just enough to
+// learn every batch head: each lists a whole window's worth.
+func (s *Store) loadWindows(numbers []uint64, outlines map[uint64]bool) error {
+	for i, n := range numbers {
+		expired := len(s.view) > 0 && s.view[0].Number-n >= uint64(s.policy.WindowLength)
+		followsHeld := i+1 < len(numbers) && numbers[i+1] == n-1
+		if expired && followsHeld && s.records[n].known {
+			s.records[n].hasWindow = true
+			continue
+		}
+		w, err := s.readWindow(n)
+		if isDamage(err) {
+			s.log.Error("stored window is damaged", "window", n, "error", err)
+			if n <= s.policy.OpenBatch(time.Now()) {
+				s.grow(n + 1) // a gap, rather than a window that never was
+			}
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		if err := s.learn(w.Window); err != nil {
+			return err
+		}
+		for b := w.First(); b <= n; b++ {
+			if outlines[b] && s.records[b].holding == holdsNothing {
+				s.setHolding(b, holdsOutline)
+			}
+		}
+		s.admit(w)
+	}
+	return nil
+}
+
+// clearIncoming removes what a crash left, except the copies still wanted.
+func (s *Store) clearIncoming() error {
+	files, err := os.ReadDir(filepath.Join(s.dir, incomingDir))
+	for _, f := range files {
+		if n, _, ok := parseBatchName(f.Name()); !ok || s.record(n).holding == holdsEntries {
+			s.remove(filepath.Join(s.dir, incomingDir, f.Name()))
+		}
+	}
+	return err
+}

@@ -1,0 +1,218 @@
+package logstore
+
+import (
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/lantern-trust/lantern/bundle"
+	"github.com/lantern-trust/lantern/mtc"
+)
+
+// A batchIndex is the checked front of a batch file.
+type batchIndex struct {
+	revision uint32
+	outline  bundle.Outline
+	roots    []mtc.Hash
+	tree     *mtc.Tree // over roots
+	slots    []slot    // nil if the batch is pruned
+}
+
+// index returns the index of batch n as of its record r.
+func (s *Store) index(n uint64, r record) (*batchIndex, error) {
+	switch {
+	case r.holding == holdsNothing:
+		return nil, notYet("batch", n)
+	case r.head.Start == r.head.End:
+		return &batchIndex{}, nil
+	}
+	if x, ok := s.indexes.get(n); ok && x.revision == r.revision {
+		return x, nil
+	}
+	x, err := s.readIndex(n, r)
+	if err != nil {
+		return nil, s.batchFailed(n, r, err)
+	}
+	const bytesPerHash = 4*len(mtc.Hash{}) + slotSize
+	s.indexes.put(n, x, (len(x.roots)+len(x.outline.Last))*bytesPerHash)
+	return x, nil
+}
+
+func (s *Store) readIndex(n uint64, r record) (*batchIndex, error) {
+	f, err := os.Open(s.heldPath(n, r))
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	x := &batchIndex{revision: r.revision}
+	if x.outline, err = readOutline(f, r.head); err != nil {
+		return nil, err
+	}
+	x.roots = x.outline.Roots()
+	x.tree = mtc.NewTree(x.roots)
+	if r.holding == holdsEntries {
+		x.slots, err = readSlots(f, r.head)
+	}
+	return x, err
+}
+
+func (s *Store) heldPath(n uint64, r record) string {
+	if r.holding == holdsOutline {
+		return s.batchPath(n, r.head.Hash) + outlineSuffix
+	}
+	return s.batchPath(n, r.head.Hash)
+}
+
+// batchFailed handles an error in reading batch n as of its record r. A
+// damaged file becomes an unfinished copy, whose good bundles the follower keeps.
+func (s *Store) batchFailed(n uint64, r record, err error) error {
+	if !isDamage(err) {
+		return err
+	}
+	defer s.lockWriter(n)()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.records[n].revision == r.revision {
+		s.log.Error("stored batch is damaged, and will be fetched again", "batch", n, "error", err)
+		if !s.readOnly {
+			// Should this fail, the new copy starts empty and replaces the file.
+			_ = os.Rename(s.heldPath(n, r), s.copyPath(n, r.head.Hash))
+		}
+		s.setHolding(n, holdsNothing)
+		s.notify()
+	}
+	return notYet("batch", n)
+}
+
+// Outline returns the outline of batch n, which outlives pruning.
+func (s *Store) Outline(n uint64) (bundle.Outline, error) {
+	x, err := s.index(n, s.record(n))
+	if err != nil {
+		return bundle.Outline{}, err
+	}
+	return x.outline, nil
+}
+
+// A Batch reads the bundles of one batch.
+type Batch struct {
+	Head mtc.Subtree
+
+	store  *Store
+	number uint64
+	record record
+	index  *batchIndex
+	file   *os.File // nil if the batch is empty
+}
+
+// OpenBatch opens batch n for reading. The caller closes it.
+func (s *Store) OpenBatch(n uint64) (*Batch, error) {
+	r := s.record(n)
+	if r.holding == holdsOutline {
+		return nil, fmt.Errorf("batch %d: %w", n, ErrPruned)
+	}
+	x, err := s.index(n, r)
+	if err != nil {
+		return nil, err
+	}
+	return s.openFile(n, r, x)
+}
+
+func (s *Store) openFile(n uint64, r record, x *batchIndex) (b *Batch, err error) {
+	b = &Batch{Head: r.head, store: s, number: n, record: r, index: x}
+	if len(x.slots) > 0 {
+		if b.file, err = os.Open(s.heldPath(n, r)); err != nil {
+			return nil, s.batchFailed(n, r, err)
+		}
+	}
+	return b, nil
+}
+
+// Close releases the batch's file.
+func (b *Batch) Close() {
+	if b.file != nil {
+		b.file.Close()
+	}
+}
+
+// Size returns the length of bundle i.
+func (b *Batch) Size(i int) int { return int(b.index.slots[i].size) }
+
+// Read returns bundle i, checked against its checksum. It reuses buf.
+func (b *Batch) Read(i int, buf []byte) ([]byte, error) {
+	data, err := b.index.slots[i].read(b.file, b.index.roots[i], buf)
+	if err != nil {
+		return nil, b.store.batchFailed(b.number, b.record, fmt.Errorf("bundle %d: %w", i, err))
+	}
+	return data, nil
+}
+
+// open returns the contents of bundle i, checked against the batch head.
+func (b *Batch) open(i int, d *bundle.Decoder) (*bundle.Contents, error) {
+	data, err := b.Read(i, nil)
+	if err != nil {
+		return nil, err
+	}
+	c, err := d.Open(b.index.outline, i, data)
+	if err != nil {
+		return nil, b.store.batchFailed(b.number, b.record, fmt.Errorf("%w: bundle %d: %w", errCorrupt, i, err))
+	}
+	return c, nil
+}
+
+// An openedBundle has all that is needed to prove any of its entries.
+type openedBundle struct {
+	entries [][]byte
+	tree    *mtc.Tree
+	above   []mtc.Hash // from the bundle's root to the batch head
+}
+
+// Prove returns the entry at the given index of the log, which must lie in the
+// batch, with the batch's head and the inclusion proof to it. The caller must
+// not change the entry.
+func (s *Store) Prove(batch, index uint64) (entry []byte, head mtc.Subtree, proof []mtc.Hash, err error) {
+	r := s.record(batch)
+	if !r.known {
+		return nil, head, nil, notYet("batch", batch)
+	}
+	if index < r.head.Start || index >= r.head.End {
+		return nil, head, nil, fmt.Errorf("entry %d is not in batch %d", index, batch)
+	}
+	within := int(index % bundle.Width)
+	first := index - uint64(within)
+	o, ok := s.opened.get(first)
+	if !ok {
+		if o, err = s.openBundle(batch, first); err != nil {
+			return nil, head, nil, err
+		}
+	}
+	return o.entries[within], r.head, append(o.tree.Proof(within), o.above...), nil
+}
+
+// openBundle opens and caches the bundle that starts at log index first.
+func (s *Store) openBundle(batch, first uint64) (*openedBundle, error) {
+	b, err := s.OpenBatch(batch)
+	if err != nil {
+		return nil, err
+	}
+	defer b.Close()
+	d := s.decoders.Get().(*bundle.Decoder)
+	defer s.decoders.Put(d)
+	i := int((first - b.Head.Start) / bundle.Width)
+	c, err := b.open(i, d)
+	if err != nil {
+		return nil, err
+	}
+	o := &openedBundle{
+		entries: make([][]byte, len(c.Entries)),
+		tree:    mtc.NewTree(slices.Clone(c.Leaves)),
+		above:   b.index.tree.Proof(i),
+	}
+	plain := slices.Clone(c.Plain)
+	for j, entry := range c.Entries {
+		end := 2 + len(entry)
+		o.entries[j], plain = plain[2:end:end], plain[end:]
+	}
+	const bytesPerEntry = 2*len(mtc.Hash{}) + 24
+	s.opened.put(first, o, len(c.Plain)+len(c.Entries)*bytesPerEntry)
+	return o, nil
+}

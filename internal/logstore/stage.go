@@ -1,0 +1,86 @@
+package logstore
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/lantern-trust/lantern/bundle"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// Stage durably stores the entries of w's own batch, which stay invisible
+// until a window that lists it is published. Several candidates may be staged
+// for one number; they survive restarts, and the losers are cleared on
+// publication. After an error, calling it again is safe.
+func (s *Store) Stage(w *window.Window, bundles []Bundle) error {
+	n, head := w.Number, w.Batches[len(w.Batches)-1]
+	outline := bundle.OutlineOf(bundles).Marshal()
+	if _, err := bundle.ParseOutline(head, outline); err != nil {
+		return fmt.Errorf("staging batch %d: %w", n, err)
+	}
+	defer s.lockWriter(n)()
+	if len(bundles) == 0 || s.hasFile(n, head.Hash) {
+		return nil
+	}
+	err := s.createFile(s.batchPath(n, head.Hash), func(f io.Writer) error {
+		return writeBatch(f, head, outline, bundles)
+	})
+	if err != nil {
+		return fmt.Errorf("staging batch %d: %w", n, err)
+	}
+	return s.installed(n, head.Hash, holdsEntries)
+}
+
+func writeBatch(f io.Writer, head mtc.Subtree, outline []byte, bundles []Bundle) error {
+	index, offset := outline, slotOffset(head, len(bundles))
+	for _, b := range bundles {
+		index = newSlot(offset, b.Hash, b.Data).append(index)
+		offset += int64(len(b.Data))
+	}
+	// A bufio.Writer keeps its first error for Flush.
+	w := bufio.NewWriterSize(f, int(min(offset, 1<<20)))
+	_, _ = w.Write(index)
+	for _, b := range bundles {
+		_, _ = w.Write(b.Data)
+	}
+	return w.Flush()
+}
+
+// hasFile reports whether batch n is staged or held with this head.
+func (s *Store) hasFile(n uint64, head mtc.Hash) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return slices.Contains(s.staged[n], head) ||
+		n < s.count() && s.records[n].holding == holdsEntries && s.records[n].head.Hash == head
+}
+
+// installed notes a new file of batch n, and serves the batch's window if that
+// was waiting for it. The caller holds the writer's lock.
+func (s *Store) installed(n uint64, head mtc.Hash, h holding) error {
+	var w *window.Signed
+	if s.record(n).hasWindow {
+		var err error
+		if w, err = s.readWindow(n); err != nil && !isDamage(err) {
+			return err
+		}
+	}
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case n >= s.count() || !s.records[n].known:
+		s.staged[n] = append(s.staged[n], head)
+	case s.records[n].head.Hash != head:
+		s.remove(s.batchPath(n, head))
+	default:
+		s.setHolding(n, h)
+		if s.records[n].hasWindow = w != nil; w != nil {
+			s.admit(w)
+		}
+		s.notify()
+	}
+	return nil
+}

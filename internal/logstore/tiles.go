@@ -1,0 +1,198 @@
+package logstore
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/lantern-trust/lantern/bundle"
+	"github.com/lantern-trust/lantern/mtc"
+)
+
+// Tiles are computed, not stored. Batches start on multiples of 256, so entry
+// tile N is one bundle of one batch, or padding; level 1 is read from the
+// outlines; and the levels above are few enough to remember.
+
+// tileHeight is the number of levels of the tree that one tile spans.
+const tileHeight = 8
+
+// A nodeID names a hash in the tiles of one level, counting across tiles.
+type nodeID struct {
+	level int
+	index uint64
+}
+
+// A place is where an entry tile lies.
+type place struct {
+	batch   uint64
+	bundle  int
+	padding bool // the tile is all null entries, before the batch
+}
+
+// locate finds the entry tile with the given index.
+func (s *Store) locate(tile uint64) (place, error) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	// Heads may be unknown in places while the store is filling. Taking those
+	// as lying before the tile can only mislead the search towards an answer
+	// that the checks below refuse.
+	first := tile * bundle.Width
+	n, _ := slices.BinarySearchFunc(s.records, first+1, func(r record, end uint64) int {
+		return cmp.Compare(r.head.End, end)
+	})
+	if n < len(s.records) {
+		head := s.records[n].head
+		if first >= head.Start {
+			return place{batch: uint64(n), bundle: int((first - head.Start) / bundle.Width)}, nil
+		}
+		if n == 0 || s.records[n-1].known {
+			return place{padding: true}, nil
+		}
+	}
+	return place{}, notYet("entry tile", tile)
+}
+
+// HasTile reports whether the first width hashes of a tile lie within the
+// newest window's tree. An entry tile is as wide as its tile of level 0.
+func (s *Store) HasTile(level int, tile uint64, width int) bool {
+	latest := s.Latest()
+	if latest == nil || level < 0 || width < 1 || width > bundle.Width {
+		return false
+	}
+	hashes := latest.Size >> (tileHeight * level)
+	return tile <= hashes/bundle.Width && tile*bundle.Width+uint64(width) <= hashes
+}
+
+// EntryTile returns the first width entries of an entry tile, in gzip.
+func (s *Store) EntryTile(tile uint64, width int) ([]byte, error) {
+	if !s.HasTile(0, tile, width) {
+		return nil, notYet("entry tile", tile)
+	}
+	at, err := s.locate(tile)
+	if err != nil {
+		return nil, err
+	}
+	if at.padding {
+		return s.resize(nil, width), nil
+	}
+	b, err := s.OpenBatch(at.batch)
+	if err != nil {
+		return nil, err
+	}
+	defer b.Close()
+	if count, _ := b.index.outline.Bundle(at.bundle); count == width {
+		return b.Read(at.bundle, nil)
+	}
+	d := s.decoders.Get().(*bundle.Decoder)
+	defer s.decoders.Put(d)
+	c, err := b.open(at.bundle, d)
+	if err != nil {
+		return nil, err
+	}
+	return s.resize(c.Entries, width), nil
+}
+
+// resize encodes entries, cut or padded to width.
+func (s *Store) resize(entries [][]byte, width int) []byte {
+	b := s.builders.Get().(*Builder)
+	defer s.builders.Put(b)
+	for _, entry := range pad(entries, []byte(mtc.NullEntry), width) {
+		b.Add(entry)
+	}
+	return b.Finish().Data
+}
+
+// pad returns a copy of s, cut or filled to the given length.
+func pad[T any](s []T, fill T, length int) []T {
+	padded := slices.Repeat([]T{fill}, length)
+	copy(padded, s)
+	return padded
+}
+
+func padLeaves(leaves []mtc.Hash, width int) []mtc.Hash {
+	return pad(leaves, mtc.LeafHash([]byte(mtc.NullEntry)), width)
+}
+
+// HashTile returns the first width hashes of a tile.
+func (s *Store) HashTile(level int, tile uint64, width int) ([]byte, error) {
+	if !s.HasTile(level, tile, width) {
+		return nil, notYet(fmt.Sprintf("level %d tile", level), tile)
+	}
+	hashes, err := s.tileHashes(level, tile, width)
+	data := make([]byte, 0, len(hashes)*len(mtc.Hash{}))
+	for _, h := range hashes {
+		data = append(data, h[:]...)
+	}
+	return data, err
+}
+
+func (s *Store) tileHashes(level int, tile uint64, width int) ([]mtc.Hash, error) {
+	if level == 0 {
+		return s.leafHashes(tile, width)
+	}
+	hashes := make([]mtc.Hash, width)
+	for i := range hashes {
+		var err error
+		if hashes[i], err = s.tileRoot(level-1, tile*bundle.Width+uint64(i)); err != nil {
+			return nil, err
+		}
+	}
+	return hashes, nil
+}
+
+func (s *Store) leafHashes(tile uint64, width int) ([]mtc.Hash, error) {
+	at, err := s.locate(tile)
+	if err != nil || at.padding {
+		return padLeaves(nil, width), err
+	}
+	outline, err := s.Outline(at.batch)
+	if err != nil || at.bundle == len(outline.Full) {
+		return padLeaves(outline.Last, width), err
+	}
+	b, err := s.OpenBatch(at.batch)
+	if err != nil {
+		return nil, err
+	}
+	defer b.Close()
+	d := s.decoders.Get().(*bundle.Decoder)
+	defer s.decoders.Put(d)
+	c, err := b.open(at.bundle, d)
+	if err != nil {
+		return nil, err
+	}
+	return padLeaves(c.Leaves, width), nil
+}
+
+// tileRoot returns the root of a full tile, which is a hash of the level above.
+func (s *Store) tileRoot(level int, tile uint64) (mtc.Hash, error) {
+	if level == 0 {
+		return s.bundleRoot(tile)
+	}
+	id := nodeID{level + 1, tile}
+	s.mu.RLock()
+	root, ok := s.nodes[id]
+	s.mu.RUnlock()
+	if ok {
+		return root, nil
+	}
+	hashes, err := s.tileHashes(level, tile, bundle.Width)
+	if err != nil {
+		return root, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.nodes[id] = mtc.Root(hashes)
+	return s.nodes[id], nil
+}
+
+func (s *Store) bundleRoot(tile uint64) (mtc.Hash, error) {
+	at, err := s.locate(tile)
+	if err != nil || at.padding {
+		return mtc.NullRoot(tileHeight), err
+	}
+	outline, err := s.Outline(at.batch)
+	if err != nil || at.bundle == len(outline.Full) {
+		return mtc.Root(padLeaves(outline.Last, bundle.Width)), err
+	}
+	return outline.Full[at.bundle], nil
+}

@@ -1,0 +1,158 @@
+package logstore
+
+import (
+	"encoding/binary"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// Publish durably stores a window whose signatures the caller has verified,
+// or adds its signatures to those already stored. Numbers may skip. The window
+// is served at once if its batch is staged, held or empty, and otherwise when
+// the batch has been copied. After an error, calling it again is safe.
+func (s *Store) Publish(w *window.Signed) error {
+	defer s.lockWriter(w.Number)()
+	if s.record(w.Number).hasWindow {
+		held, err := s.readWindow(w.Number)
+		switch {
+		case isDamage(err): // overwritten below
+		case err != nil:
+			return err
+		case held.Hash() != w.Hash():
+			return fmt.Errorf("%w: two different windows are numbered %d", ErrConflict, w.Number)
+		case w.Signers()&^held.Signers() == 0:
+			return nil
+		default:
+			w = held.Merge(w.Signatures...)
+		}
+	}
+
+	s.mu.Lock()
+	err := s.learn(w.Window)
+	s.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	data := w.Marshal()
+	data = binary.BigEndian.AppendUint32(data, checksum(0, data))
+	if err := s.writeFile(s.windowPath(w.Number), data); err != nil {
+		return fmt.Errorf("storing window %d: %w", w.Number, err)
+	}
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.admit(w)
+	s.notify()
+	return nil
+}
+
+// Window returns window n with every signature held.
+func (s *Store) Window(n uint64) (*window.Signed, error) {
+	if r := s.record(n); !r.visible() {
+		return nil, notYet("window", n)
+	}
+	for _, w := range s.View() {
+		if w.Number == n {
+			return w, nil
+		}
+	}
+	return s.checkedWindow(n)
+}
+
+// checkedWindow reads window n from disk, and makes it a gap if it is damaged.
+func (s *Store) checkedWindow(n uint64) (*window.Signed, error) {
+	w, err := s.readWindow(n)
+	if !isDamage(err) {
+		return w, err
+	}
+	s.log.Error("stored window is damaged, and will be fetched again", "window", n, "error", err)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.records[n].hasWindow, s.records[n].signers = false, 0
+	s.complete = min(s.complete, n)
+	s.notify()
+	return nil, notYet("window", n)
+}
+
+// readWindow reads a window file: the signed window, then its checksum.
+func (s *Store) readWindow(n uint64) (*window.Signed, error) {
+	data, err := os.ReadFile(s.windowPath(n))
+	if err != nil {
+		return nil, err
+	}
+	end := len(data) - 4
+	if end < 0 || binary.BigEndian.Uint32(data[end:]) != checksum(0, data[:end]) {
+		return nil, fmt.Errorf("%w: wrong checksum", errCorrupt)
+	}
+	w, err := window.ParseSigned(s.policy, data[:end])
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errCorrupt, err)
+	}
+	if w.Number != n {
+		return nil, fmt.Errorf("%w: holds window %d", errCorrupt, w.Number)
+	}
+	return w, nil
+}
+
+// The methods below need mu.
+
+// learn records the heads and hashes that w states, if none contradicts an
+// earlier window.
+func (s *Store) learn(w *window.Window) error {
+	s.grow(w.Number + 1)
+	hashes := map[uint64]mtc.Hash{w.Number: w.Hash()}
+	if w.Number > 0 {
+		hashes[w.Number-1] = w.Previous
+	}
+	for n, hash := range hashes {
+		if held := s.records[n].windowHash; held != (mtc.Hash{}) && held != hash {
+			return fmt.Errorf("%w: window %d is not of the same chain as window %d held here", ErrConflict, w.Number, n)
+		}
+	}
+	oldest := w.First()
+	for i, head := range w.Batches {
+		if r := &s.records[oldest+uint64(i)]; r.known && r.head != head {
+			return fmt.Errorf("%w: window %d has another head for batch %d", ErrConflict, w.Number, oldest+uint64(i))
+		}
+	}
+
+	for n, hash := range hashes {
+		s.records[n].windowHash = hash
+	}
+	for i, head := range w.Batches {
+		if n := oldest + uint64(i); !s.records[n].known {
+			s.settle(n, head)
+		}
+	}
+	return nil
+}
+
+// settle fixes the head of batch n, and clears the candidates that lost.
+func (s *Store) settle(n uint64, head mtc.Subtree) {
+	s.records[n].head, s.records[n].known = head, true
+	if head.Start == head.End || slices.Contains(s.staged[n], head.Hash) {
+		s.setHolding(n, holdsEntries)
+	}
+	for _, candidate := range s.staged[n] {
+		if candidate != head.Hash {
+			s.remove(s.batchPath(n, candidate))
+		}
+	}
+	delete(s.staged, n)
+}
+
+// admit notes that w is on disk and, if it may be served, offers it to the view.
+func (s *Store) admit(w *window.Signed) {
+	r := &s.records[w.Number]
+	r.hasWindow, r.signers = true, w.Signers()
+	if !r.visible() {
+		return
+	}
+	// Signatures only accumulate, so a window that has left the view can
+	// return only by gaining one, which brings it here again.
+	s.view = window.NewView(append(window.View{w}, s.view...)...)
+}
