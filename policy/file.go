@@ -8,32 +8,33 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strings"
 	"time"
 
 	"github.com/cloudflare/circl/sign/mldsa/mldsa44"
 	"github.com/pelletier/go-toml/v2"
+
+	"github.com/lantern-trust/lantern/internal/tomlfile"
 )
 
 // MaxSize is the size of the largest policy file that is parsed.
-const MaxSize = 1 << 20
+const MaxSize = tomlfile.MaxSize
 
 const fileVersion = 1
 
 // policyFile is the layout of a policy file, and of the policy in JSON.
 type policyFile struct {
-	Version      int            `toml:"version" json:"version"`
-	CAID         string         `toml:"ca_id" json:"ca_id"`
-	Start        time.Time      `toml:"start" json:"start"`
-	Period       duration       `toml:"period" json:"period"`
-	WindowLength int            `toml:"window_length" json:"window_length"`
-	Quorum       int            `toml:"quorum" json:"quorum"`
-	Lifetime     uint64         `toml:"lifetime" json:"lifetime"`
-	Patience     duration       `toml:"patience" json:"patience"`
-	Capacity     uint64         `toml:"capacity" json:"capacity"`
-	TallyVersion int            `toml:"tally_version" json:"tally_version"`
-	TestSuffixes []string       `toml:"test_suffixes,omitempty" json:"test_suffixes,omitempty"`
-	Operators    []operatorFile `toml:"operator" json:"operators"`
+	Version      int               `toml:"version" json:"version"`
+	CAID         string            `toml:"ca_id" json:"ca_id"`
+	Start        time.Time         `toml:"start" json:"start"`
+	Period       tomlfile.Duration `toml:"period" json:"period"`
+	WindowLength int               `toml:"window_length" json:"window_length"`
+	Quorum       int               `toml:"quorum" json:"quorum"`
+	Lifetime     uint64            `toml:"lifetime" json:"lifetime"`
+	Patience     tomlfile.Duration `toml:"patience" json:"patience"`
+	Capacity     uint64            `toml:"capacity" json:"capacity"`
+	TallyVersion int               `toml:"tally_version" json:"tally_version"`
+	TestSuffixes []string          `toml:"test_suffixes,omitempty" json:"test_suffixes,omitempty"`
+	Operators    []operatorFile    `toml:"operator" json:"operators"`
 }
 
 type operatorFile struct {
@@ -50,16 +51,6 @@ type operatorFile struct {
 type publicFile struct {
 	Version  int          `toml:"version"`
 	Operator operatorFile `toml:"operator"`
-}
-
-// duration is a time.Duration that is written as text, with its unit.
-type duration struct{ time.Duration }
-
-func (d duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
-
-func (d *duration) UnmarshalText(text []byte) (err error) {
-	d.Duration, err = time.ParseDuration(string(text))
-	return err
 }
 
 // Load reads and parses the policy file at path.
@@ -116,8 +107,8 @@ func (p *Policy) Marshal() []byte { return encode(p.file()) }
 
 func (p *Policy) file() policyFile {
 	f := policyFile{
-		Version: fileVersion, CAID: p.CAID, Start: p.Start, Period: duration{p.Period}, WindowLength: p.WindowLength,
-		Quorum: p.Quorum, Lifetime: p.Lifetime, Patience: duration{p.Patience}, Capacity: p.Capacity,
+		Version: fileVersion, CAID: p.CAID, Start: p.Start, Period: tomlfile.Duration{Duration: p.Period}, WindowLength: p.WindowLength,
+		Quorum: p.Quorum, Lifetime: p.Lifetime, Patience: tomlfile.Duration{Duration: p.Patience}, Capacity: p.Capacity,
 		TestSuffixes: p.TestSuffixes, TallyVersion: p.TallyVersion,
 	}
 	for _, o := range p.Operators {
@@ -184,20 +175,9 @@ func encode(file any) []byte {
 
 // decode parses TOML strictly into file, of which version is a field.
 func decode(data []byte, file any, version *int) error {
-	if len(data) > MaxSize {
-		return fmt.Errorf("larger than %d bytes", MaxSize)
-	}
-	err := toml.NewDecoder(bytes.NewReader(trimBOM(data))).DisallowUnknownFields().Decode(file)
+	err := tomlfile.Decode(data, file)
 	if *version > fileVersion || err == nil && *version != fileVersion {
 		return fmt.Errorf("version is %d, but this release reads version %d", *version, fileVersion)
-	}
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		line, _ := unknown.Errors[0].Position()
-		return fmt.Errorf("line %d: unknown key %q", line, strings.Join(unknown.Errors[0].Key(), "."))
-	}
-	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := bad.Position()
-		return fmt.Errorf("line %d: %w", line, err)
 	}
 	return err
 }

@@ -31,5 +31,6 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(newKeygenCommand())
 	root.AddCommand(newPolicyCommand())
+	root.AddCommand(newInitCommand())
 	return root
 }

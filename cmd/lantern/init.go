@@ -1,0 +1,45 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/lantern-trust/lantern/internal/config"
+	"github.com/lantern-trust/lantern/internal/datadir"
+)
+
+func newInitCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "init",
+		Short: "Create an operator's data directory",
+		Long: `Create the data directory that the configuration names. It must be absent or empty.
+
+Run this once before the first start, and again after losing the disk. The
+operator then learns what it needs from its peers before it signs anything.`,
+		Example: "  lantern init --config /etc/lantern/config.toml",
+		Args:    cobra.NoArgs,
+	}
+	path := configFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		c, err := config.Load(*path)
+		if err != nil {
+			return err
+		}
+		id, err := c.Identity()
+		if err != nil {
+			return err
+		}
+		if err := datadir.Init(c.Data, id.Policy, id.Number); err != nil {
+			return err
+		}
+		cmd.Printf("Created %s for operator %d (%s) under policy %v.\n", c.Data, id.Number, id.Policy.Operator(id.Number).Name, id.Policy.Hash())
+		return nil
+	}
+	return cmd
+}
+
+// configFlag gives cmd the --config flag, and returns where its value will be.
+func configFlag(cmd *cobra.Command) *string {
+	path := cmd.Flags().StringP("config", "c", config.DefaultPath, "the operator's configuration `file`")
+	cobra.CheckErr(cmd.MarkFlagFilename("config", "toml"))
+	return path
+}
