@@ -1,0 +1,73 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/verify"
+)
+
+const viewTimeout = 10 * time.Second
+
+// A viewSource is the operator that sent some certificates, and so must have
+// the windows for them. It is asked at most once for each answer.
+type viewSource struct {
+	door  *door
+	asked bool
+}
+
+// check returns nil if der is the certificate that r asked for, and verifies.
+func (c *Client) check(ctx context.Context, source *viewSource, r *request.Request, der []byte) error {
+	cert, err := mtc.ParseCertificate(der)
+	if err != nil {
+		return err
+	}
+	if !bytes.Equal(cert.PublicKey, r.Key) || !slices.Equal(cert.Names, r.Names) {
+		return errors.New("the certificate is for another key or other names")
+	}
+	// A renewal may keep its key, so last week's certificate would pass for it.
+	if cert.NotBefore.Before(c.policy.Close(r.Batch)) {
+		return errors.New("the certificate is older than the request")
+	}
+	// If our clock is behind, a signed window proves that the batch has closed.
+	now := slices.MaxFunc([]time.Time{time.Now(), cert.NotBefore}, time.Time.Compare)
+	if err = c.verifier.Verify(der, "", now); !needsView(err) || source.asked {
+		return err
+	}
+
+	// Of all who find the same window missing, one fetches it.
+	source.door.viewMu.Lock()
+	defer source.door.viewMu.Unlock()
+	if err = c.verifier.Verify(der, "", now); !needsView(err) {
+		return err
+	}
+	source.asked = true
+	if err := c.updateView(ctx, source.door); err != nil {
+		return fmt.Errorf("fetching the signed window: %w", err)
+	}
+	return c.verifier.Verify(der, "", now)
+}
+
+func needsView(err error) bool {
+	_, missing := errors.AsType[*verify.MissingSignersError](err)
+	return missing || errors.Is(err, verify.ErrWindowTooOld)
+}
+
+func (c *Client) updateView(ctx context.Context, d *door) error {
+	ctx, cancel := context.WithTimeout(ctx, viewTimeout)
+	defer cancel()
+	view, err := d.api.view(ctx, c.policy)
+	if err != nil {
+		return err
+	}
+	if err := c.verifier.Update(view); !errors.Is(err, verify.ErrRollback) {
+		return err
+	}
+	return nil // another operator was ahead, and this one's signatures are kept
+}

@@ -1,0 +1,120 @@
+// Package client gets certificates for a site owner.
+//
+// [Client.Obtain] does the whole job: it puts the challenge responses up,
+// submits the request, waits, and returns a certificate that it has verified.
+// A provider with many sites signs them together with [request.Sign], and uses
+// [Client.Submit] and [Client.Wait].
+//
+// A Client trusts the policy file and no single operator. It checks receipts
+// and certificates itself, and believes a refusal or a rejection only from
+// more operators than may be lying.
+package client
+
+import (
+	"crypto"
+	"crypto/rand"
+	"crypto/x509"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/verify"
+)
+
+// Options adjust a Client. The zero value is right for most.
+type Options struct {
+	// HTTP makes the calls; nil means [http.DefaultClient]. It needs no
+	// timeout, and one under half a minute cuts held calls short.
+	HTTP *http.Client
+	// URLs overrides the policy's URLs, by operator number.
+	URLs map[int]string
+	// Observe is told of each finished call about requests. It may be called
+	// from several goroutines at once, and must not change what it is given.
+	Observe func(Exchange)
+}
+
+// An Exchange is one submit or status call, and what the client made of it.
+type Exchange struct {
+	Operator   int
+	Start, End time.Time
+	IDs        []request.ID
+	// Err is why the call failed as a whole. Then the lists below are empty.
+	Err error
+
+	// For each ID, a submit call has a verified receipt, and a status call has
+	// the operator's word. Errs says why there is none, or why the certificate
+	// in a status was not accepted.
+	Receipts []*request.Receipt
+	Statuses []*api.Status
+	Errs     []error
+}
+
+// A Client talks to the operators of one policy. It is safe for concurrent use.
+type Client struct {
+	policy   *policy.Policy
+	doors    []*door // in the policy's order
+	observe  func(Exchange)
+	receipts *request.ReceiptVerifier
+	verifier *verify.Verifier
+}
+
+// A door is the way to one operator.
+type door struct {
+	number int
+	api    *Operator
+	viewMu sync.Mutex // held while its view is fetched
+	// shunnedUntil, in Unix nanoseconds, sends later work elsewhere first, so
+	// that one call pays for finding out that an operator is dead.
+	shunnedUntil atomic.Int64
+}
+
+// New returns a client of the consortium that p describes.
+func New(p *policy.Policy, options Options) *Client {
+	c := &Client{
+		policy:   p,
+		observe:  options.Observe,
+		receipts: request.NewReceiptVerifier(p),
+		verifier: verify.New(p),
+	}
+	if c.observe == nil {
+		c.observe = func(Exchange) {}
+	}
+	for _, op := range p.Operators {
+		url, ok := options.URLs[op.Number]
+		if !ok {
+			url = op.URL
+		}
+		operator := NewOperator(url, options.HTTP)
+		c.doors = append(c.doors, &door{number: op.Number, api: operator})
+	}
+	return c
+}
+
+// NewRequest returns a request to certify the subject key, in
+// SubjectPublicKeyInfo DER, for names, which must be lower-case A-labels. It
+// counts from the batch that is open now. Sign it with [request.Sign].
+func (c *Client) NewRequest(account crypto.PublicKey, subject []byte, method request.Method, names ...string) (*request.Request, error) {
+	spki, err := x509.MarshalPKIXPublicKey(account)
+	if err != nil {
+		return nil, fmt.Errorf("account key: %w", err)
+	}
+	r := &request.Request{
+		Batch:   c.policy.OpenBatch(time.Now()),
+		Method:  method,
+		Account: spki,
+		Key:     subject,
+		Names:   slices.Compact(slices.Sorted(slices.Values(names))),
+		Salt:    make([]byte, 16), // RFC 8555 wants 128 bits of entropy in a token
+	}
+	_, _ = rand.Read(r.Salt) // never fails
+	if err := r.Check(); err != nil {
+		return nil, err
+	}
+	return r, nil
+}

@@ -1,0 +1,77 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/lantern-trust/lantern/api"
+)
+
+// A RefusedError means that more operators than may be lying would not take a
+// request. Sending it again will not help.
+type RefusedError struct {
+	Problems map[int]*api.Problem // by operator
+}
+
+func (e *RefusedError) Error() string {
+	var b strings.Builder
+	b.WriteString("the request was refused:")
+	for _, operator := range slices.Sorted(maps.Keys(e.Problems)) {
+		fmt.Fprintf(&b, "\n  operator %d: %v", operator, e.Problems[operator])
+	}
+	return b.String()
+}
+
+// Is matches api.ErrExpired if that is what every refusal said.
+func (e *RefusedError) Is(target error) bool {
+	for _, problem := range e.Problems {
+		if problem.Type != api.TypeExpired {
+			return false
+		}
+	}
+	return target == api.ErrExpired
+}
+
+// A RejectedError means that more operators than may be lying report the
+// request as rejected. That is final.
+type RejectedError struct {
+	Status *api.Status // the account that most of them gave
+}
+
+func (e *RejectedError) Error() string {
+	var b strings.Builder
+	b.WriteString("the request was rejected")
+	if e.Status.Batch != nil {
+		fmt.Fprintf(&b, " in batch %d", *e.Status.Batch)
+	}
+	if e.Status.Detail != "" {
+		b.WriteString(": " + e.Status.Detail)
+	}
+	for _, v := range e.Status.Verdicts {
+		fmt.Fprintf(&b, "\n  operator %d: %v", v.Operator, v)
+	}
+	return b.String()
+}
+
+// An UnusableError means that the request is in the log, but too few of its
+// validators have signed, and it will not be entered again. Send a new request.
+type UnusableError struct {
+	Status *api.Status
+}
+
+func (e *UnusableError) Error() string {
+	return fmt.Sprintf("the request is in the log, but its certificate does not verify: operators %v validated it and have not signed",
+		slices.Collect(e.Status.MissingSigners.All()))
+}
+
+// explain adds to err what was still awaited, and the latest setback. That goes
+// in as text only: it is one operator's word.
+func explain(err error, awaited string, setback error) error {
+	if setback == nil || errors.Is(setback, err) {
+		return err
+	}
+	return fmt.Errorf("%w, with no %s yet; last, %s", err, awaited, setback.Error())
+}

@@ -1,0 +1,245 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// Limits on what an operator may answer.
+const (
+	maxAnswerSize     = 16 << 20
+	maxAnswerSizeEach = 128 << 10 // more for each request of a bulk call
+	maxTextSize       = 400
+)
+
+// An Operator makes single calls to one operator's API. It neither retries nor
+// verifies: that is the work of [Client]. Text in the answers is made safe to
+// print. The API's errors come as an *api.RetryError, api.ErrUnknown,
+// api.ErrExpired or an *api.Problem.
+type Operator struct {
+	url  string
+	http *http.Client
+}
+
+// NewOperator returns the operator at url. A nil httpClient means
+// [http.DefaultClient].
+func NewOperator(url string, httpClient *http.Client) *Operator {
+	if httpClient == nil {
+		httpClient = http.DefaultClient
+	}
+	// An operator must not be able to steer calls at the caller's own network.
+	direct := *httpClient
+	direct.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	return &Operator{url: strings.TrimRight(url, "/"), http: &direct}
+}
+
+// Submit sends 1 to api.MaxBulk requests. Unless the whole call fails, each
+// gets a receipt or an error.
+func (o *Operator) Submit(ctx context.Context, reqs ...*request.Request) ([]*request.Receipt, []error, error) {
+	in := api.Submission{Requests: make([][]byte, len(reqs))}
+	for i, r := range reqs {
+		in.Requests[i] = r.Append(make([]byte, 0, encodedSize(r)))
+	}
+	var out api.SubmitResponse
+	if err := o.call(ctx, api.PathRequests, in, &out, len(reqs)); err != nil {
+		return nil, nil, err
+	}
+	if len(out.Results) != len(reqs) {
+		return nil, nil, fmt.Errorf("sent %d requests and got %d results", len(reqs), len(out.Results))
+	}
+	for _, result := range out.Results {
+		cleanProblem(result.Problem)
+	}
+	receipts, errs := out.Receipts()
+	return receipts, errs, nil
+}
+
+// Status asks about one request. The operator holds the call for up to wait,
+// until the request is settled.
+func (o *Operator) Status(ctx context.Context, id request.ID, wait time.Duration) (*api.Status, error) {
+	var status api.Status
+	if err := o.call(ctx, api.PathRequests+"/"+id.String()+waitQuery(wait), nil, &status, 1); err != nil {
+		return nil, err
+	}
+	cleanStatus(&status)
+	return &status, nil
+}
+
+// Statuses asks about 1 to api.MaxBulk requests. The operator holds the call
+// for up to wait, until one of them is settled. Unless the whole call fails,
+// each gets a status or an error.
+func (o *Operator) Statuses(ctx context.Context, ids []request.ID, wait time.Duration) ([]*api.Status, []error, error) {
+	var out api.StatusResponse
+	if err := o.call(ctx, api.PathStatus+waitQuery(wait), api.StatusQuery{IDs: ids}, &out, len(ids)); err != nil {
+		return nil, nil, err
+	}
+	if len(out.Results) != len(ids) {
+		return nil, nil, fmt.Errorf("asked about %d requests and got %d results", len(ids), len(out.Results))
+	}
+	statuses, errs := make([]*api.Status, len(ids)), make([]error, len(ids))
+	for i, result := range out.Results {
+		switch {
+		case result.Problem != nil:
+			cleanProblem(result.Problem)
+			errs[i] = result.Problem.Err()
+		case result.Status != nil:
+			cleanStatus(result.Status)
+			statuses[i] = result.Status
+		default:
+			errs[i] = fmt.Errorf("result %d has neither a status nor a problem", i)
+		}
+	}
+	return statuses, errs, nil
+}
+
+// Health returns the operator's account of its state, healthy or not.
+func (o *Operator) Health(ctx context.Context) (*api.Health, error) {
+	resp, body, err := o.do(ctx, api.PathHealth, nil, 0)
+	if err != nil {
+		return nil, err
+	}
+	var health api.Health
+	if json.Unmarshal(body, &health) != nil || health.Operator == 0 {
+		return nil, failure(resp, body)
+	}
+	for i := range health.Allowances {
+		clean(&health.Allowances[i])
+	}
+	return &health, nil
+}
+
+// Evidence returns the operator's proofs that another has lied.
+func (o *Operator) Evidence(ctx context.Context) ([][]byte, error) {
+	var out api.Evidence
+	err := o.call(ctx, api.PathEvidence, nil, &out, 0)
+	return out.Evidence, err
+}
+
+func (o *Operator) view(ctx context.Context, p *policy.Policy) (window.View, error) {
+	resp, body, err := o.do(ctx, "/v1/view", nil, 0)
+	if err != nil {
+		return nil, err
+	}
+	if resp.StatusCode != http.StatusOK {
+		return nil, failure(resp, body)
+	}
+	return window.ParseView(p, body)
+}
+
+func waitQuery(wait time.Duration) string {
+	if wait <= 0 {
+		return ""
+	}
+	return fmt.Sprintf("?wait=%dms", wait.Milliseconds())
+}
+
+// call posts in, or gets if in is nil, and decodes an answer about count
+// requests into out.
+func (o *Operator) call(ctx context.Context, path string, in, out any, count int) error {
+	resp, body, err := o.do(ctx, path, in, count)
+	if err != nil {
+		return err
+	}
+	if resp.StatusCode != http.StatusOK {
+		return failure(resp, body)
+	}
+	if err := json.Unmarshal(body, out); err != nil {
+		return fmt.Errorf("the answer is not this API's JSON: %.200q", err.Error())
+	}
+	return nil
+}
+
+func (o *Operator) do(ctx context.Context, path string, in any, count int) (*http.Response, []byte, error) {
+	req, err := o.newRequest(ctx, path, in)
+	if err != nil {
+		return nil, nil, err
+	}
+	resp, err := o.http.Do(req)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer resp.Body.Close()
+	limit := int64(maxAnswerSize + count*maxAnswerSizeEach)
+	body, err := io.ReadAll(io.LimitReader(resp.Body, limit+1))
+	if err != nil {
+		return nil, nil, fmt.Errorf("reading the answer: %w", err)
+	}
+	if int64(len(body)) > limit {
+		return nil, nil, fmt.Errorf("the answer is over %d bytes", limit)
+	}
+	return resp, body, nil
+}
+
+func (o *Operator) newRequest(ctx context.Context, path string, in any) (*http.Request, error) {
+	if in == nil {
+		return http.NewRequestWithContext(ctx, http.MethodGet, o.url+path, nil)
+	}
+	body, err := json.Marshal(in)
+	if err != nil {
+		return nil, err
+	}
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, o.url+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	req.Header.Set("Content-Type", "application/json")
+	// Every call may be repeated. This lets net/http do so when it finds that
+	// an idle connection has died, and is not sent.
+	req.Header["Idempotency-Key"] = nil
+	return req, nil
+}
+
+// failure returns the error that a failed call stands for.
+func failure(resp *http.Response, body []byte) error {
+	var problem api.Problem
+	if json.Unmarshal(body, &problem) == nil && problem.Type != "" {
+		cleanProblem(&problem)
+		return problem.Err()
+	}
+	// A proxy in front of the operator knows only the header.
+	if seconds, err := strconv.ParseUint(resp.Header.Get("Retry-After"), 10, 31); err == nil {
+		return &api.RetryError{Reason: http.StatusText(resp.StatusCode), After: time.Duration(seconds) * time.Second}
+	}
+	return fmt.Errorf("HTTP status %d, and not an answer of this API", resp.StatusCode)
+}
+
+func cleanProblem(p *api.Problem) {
+	if p != nil {
+		clean(&p.Type, &p.Name, &p.Detail)
+	}
+}
+
+func cleanStatus(s *api.Status) {
+	clean((*string)(&s.State), &s.Detail)
+	for i := range s.Names {
+		clean(&s.Names[i])
+	}
+	for i := range s.Verdicts {
+		v := &s.Verdicts[i]
+		clean(&v.Problem, &v.Name, &v.Detail)
+	}
+}
+
+// clean cuts an operator's text short, and takes out what could drive a terminal.
+func clean(texts ...*string) {
+	for _, text := range texts {
+		*text = strings.Map(func(r rune) rune {
+			if r < ' ' || r > '~' {
+				return '?'
+			}
+			return r
+		}, (*text)[:min(len(*text), maxTextSize)])
+	}
+}

@@ -1,0 +1,78 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+)
+
+const (
+	shunTime = 10 * time.Second
+	minRest  = time.Second     // between calls to one operator about one job
+	maxRest  = 5 * time.Minute // whatever its Retry-After says
+)
+
+func (d *door) shun() { d.shunnedUntil.Store(time.Now().Add(shunTime).UnixNano()) }
+
+// A rota decides, for one job, which operator to call next and when.
+type rota struct {
+	queue []turn // operators with no call in flight, next first
+}
+
+type turn struct {
+	door      *door
+	notBefore time.Time
+}
+
+// newRota starts with the operator numbered first, if any, and goes on at
+// random, so that a dead operator's load spreads over the rest. Operators that
+// failed lately come last.
+func (c *Client) newRota(first int) *rota {
+	now := time.Now().UnixNano()
+	var ranks [3][]turn
+	for _, i := range rand.Perm(len(c.doors)) {
+		d, rank := c.doors[i], 1
+		if d.shunnedUntil.Load() > now {
+			rank = 2
+		} else if d.number == first {
+			rank = 0
+		}
+		ranks[rank] = append(ranks[rank], turn{door: d})
+	}
+	return &rota{queue: slices.Concat(ranks[:]...)}
+}
+
+// ready returns when the next operator may be called. The queue must not be empty.
+func (r *rota) ready() time.Time { return r.queue[0].notBefore }
+
+// take removes the next operator from the queue.
+func (r *rota) take() *door {
+	d := r.queue[0].door
+	r.queue = r.queue[1:]
+	return d
+}
+
+// giveBack queues an operator again after a call that ended in errs, and rests
+// it for as long as it asked.
+func (r *rota) giveBack(d *door, errs ...error) {
+	rest := minRest
+	for _, err := range errs {
+		if retry, ok := errors.AsType[*api.RetryError](err); ok {
+			rest = max(rest, min(retry.After, maxRest))
+		}
+	}
+	r.queue = append(r.queue, turn{door: d, notBefore: time.Now().Add(rest)})
+	slices.SortStableFunc(r.queue, func(a, b turn) int { return a.notBefore.Compare(b.notBefore) })
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,211 @@
+package client
+
+import (
+	"context"
+	"encoding/base64"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/request"
+)
+
+const (
+	// hedgeDelay is how long an operator has to itself before the next is
+	// called as well. A receipt takes two round trips, under a second across
+	// continents; and two silent operators in a row must cost under five.
+	hedgeDelay    = 1500 * time.Millisecond
+	submitTimeout = 15 * time.Second
+	parallelCalls = 16 // of one Submit that does not fit in a call
+)
+
+// An Ack is the answer to one submitted request.
+type Ack struct {
+	Receipt  *request.Receipt // verified; nil if Err is set
+	Operator int              // that gave the receipt
+	// Err is a *RefusedError, or wraps api.ErrExpired or the context's error.
+	Err error
+}
+
+// Submit gets a receipt for each of any number of signed requests. It starts at
+// the operator numbered first, or at any for 0, and moves on when one is dead,
+// slow, busy or gives no valid receipt. It keeps trying until a request is
+// acknowledged, refused or out of date, or ctx ends. Sending a request twice
+// is harmless: it is settled once.
+func (c *Client) Submit(ctx context.Context, first int, reqs ...*request.Request) []Ack {
+	acks := make([]Ack, len(reqs))
+	var group errgroup.Group
+	group.SetLimit(parallelCalls)
+	for start := 0; start < len(reqs); {
+		end := start + fit(reqs[start:])
+		s := &submission{Client: c, rota: c.newRota(first)}
+		for i := start; i < end; i++ {
+			s.open = append(s.open, &item{req: reqs[i], id: reqs[i].ID(c.policy), ack: &acks[i]})
+		}
+		group.Go(func() error { s.run(ctx); return nil })
+		start = end
+	}
+	_ = group.Wait()
+	return acks
+}
+
+// fit returns how many of reqs go in one call.
+func fit(reqs []*request.Request) int {
+	size := len(`{"requests":[]}`)
+	for n, r := range reqs {
+		size += base64.StdEncoding.EncodedLen(encodedSize(r)) + len(`"",`)
+		if n == api.MaxBulk || n > 0 && size > api.MaxBodySize {
+			return n
+		}
+	}
+	return len(reqs)
+}
+
+// encodedSize returns the length of r's encoding, or a little more.
+func encodedSize(r *request.Request) int {
+	size := 16 + len(r.Account) + len(r.Salt) + len(r.Key) + len(r.Proof)
+	for _, name := range r.Names {
+		size += 1 + len(name)
+	}
+	return size
+}
+
+// A submission carries one call's worth of requests from operator to operator.
+// Only the goroutine in run touches it, and its items' answers.
+type submission struct {
+	*Client
+	rota    *rota
+	open    []*item // without an answer yet
+	lastErr error   // the latest setback, to explain giving up
+}
+
+type item struct {
+	req      *request.Request
+	id       request.ID
+	ack      *Ack
+	refusals map[int]*api.Problem // by operator
+}
+
+func (it *item) answered() bool { return it.ack.Receipt != nil || it.ack.Err != nil }
+
+// A reply is a finished call.
+type reply struct {
+	door  *door
+	items []*item
+	Exchange
+}
+
+// run keeps calls in flight until every item has an answer. It calls the next
+// operator at once after a failure, and after hedgeDelay of silence. At most
+// f+1 calls overlap: one of them is to a working operator, and more would only
+// feed an overload.
+func (s *submission) run(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var (
+		replies  = make(chan reply, len(s.doors))
+		inFlight int
+		latest   *door // the last one called, while it has not replied
+		hedgeAt  time.Time
+	)
+	for len(s.open) > 0 {
+		var next <-chan time.Time
+		if inFlight <= s.policy.Faults() {
+			next = time.After(max(time.Until(s.rota.ready()), time.Until(hedgeAt)))
+		}
+		select {
+		case <-next:
+			if latest != nil {
+				latest.shun()
+			}
+			latest, hedgeAt = s.rota.take(), time.Now().Add(hedgeDelay)
+			inFlight++
+			go func(d *door, items []*item) { replies <- s.send(ctx, d, items) }(latest, s.open)
+		case r := <-replies:
+			inFlight--
+			if r.door == latest {
+				latest, hedgeAt = nil, time.Time{}
+			}
+			if ctx.Err() == nil {
+				s.receive(r)
+			}
+		case <-ctx.Done():
+			for _, it := range s.open {
+				it.ack.Err = explain(ctx.Err(), "receipt", s.lastErr)
+			}
+			return
+		}
+	}
+}
+
+// send makes one call, and checks its receipts.
+func (c *Client) send(ctx context.Context, d *door, items []*item) reply {
+	ctx, cancel := context.WithTimeout(ctx, submitTimeout)
+	defer cancel()
+	x := Exchange{Operator: d.number, Start: time.Now(), IDs: make([]request.ID, len(items))}
+	reqs := make([]*request.Request, len(items))
+	for i, it := range items {
+		reqs[i], x.IDs[i] = it.req, it.id
+	}
+	x.Receipts, x.Errs, x.Err = d.api.Submit(ctx, reqs...)
+	x.End = time.Now()
+	for i, receipt := range x.Receipts {
+		if receipt == nil {
+			continue
+		}
+		if x.Errs[i] = c.receipts.Verify(receipt, x.IDs[i]); x.Errs[i] != nil {
+			x.Receipts[i] = nil
+			d.shun()
+		}
+	}
+	return reply{door: d, items: items, Exchange: x}
+}
+
+func (s *submission) receive(r reply) {
+	s.observe(r.Exchange)
+	if r.Err != nil {
+		r.door.shun()
+		s.rota.giveBack(r.door, r.Err)
+		s.lastErr = fmt.Errorf("operator %d: %w", r.Operator, r.Err)
+	} else {
+		s.rota.giveBack(r.door, r.Errs...)
+		for i, it := range r.items {
+			if !it.answered() {
+				s.answer(it, r.Operator, r.Receipts[i], r.Errs[i])
+			}
+		}
+	}
+
+	var open []*item // a new slice: calls in flight have the old one
+	batch := s.policy.OpenBatch(time.Now())
+	for _, it := range s.open {
+		if !it.answered() && it.req.Expired(s.policy, batch) {
+			it.ack.Err = explain(api.ErrExpired, "receipt", s.lastErr)
+		}
+		if !it.answered() {
+			open = append(open, it)
+		}
+	}
+	s.open = open
+}
+
+// answer takes what one operator said of one request.
+func (s *submission) answer(it *item, operator int, receipt *request.Receipt, err error) {
+	if receipt != nil {
+		*it.ack = Ack{Receipt: receipt, Operator: operator}
+		return
+	}
+	s.lastErr = fmt.Errorf("operator %d: %w", operator, err)
+	problem := api.NewProblem(err)
+	if problem.Type == api.TypeTryLater || problem.Type == request.ServerInternal.String() {
+		return
+	}
+	if it.refusals == nil {
+		it.refusals = make(map[int]*api.Problem)
+	}
+	if it.refusals[operator] = problem; len(it.refusals) > s.policy.Faults() {
+		it.ack.Err = &RefusedError{Problems: it.refusals}
+	}
+}

@@ -1,0 +1,147 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/request"
+)
+
+const (
+	// Outcomes come just after closes. So the steps between status calls start
+	// short at each close, and grow with the time since.
+	minStep = 2 * time.Second
+	maxStep = 2 * time.Minute
+	// maxHold is as long as a lying operator can sit on an outcome.
+	maxHold = 20 * time.Second
+
+	// An operator has minGrace to answer beyond the hold. That doubles with
+	// each time-out, in case the slowness is our own link's.
+	minGrace = 3 * time.Second
+	maxGrace = time.Minute
+)
+
+// An Outcome is how one request ended.
+type Outcome struct {
+	Certificate []byte // verified, in DER; nil if Err is set
+	// Err is a *RejectedError or an *UnusableError, or wraps api.ErrUnknown,
+	// api.ErrExpired or the context's error.
+	Err error
+}
+
+// Wait returns the outcome of each of any number of acknowledged requests. It
+// asks the operators in turn until each request has a certificate that
+// verifies, or enough of them agree that it never will, or ctx ends.
+func (c *Client) Wait(ctx context.Context, reqs ...*request.Request) []Outcome {
+	outcomes := make([]Outcome, len(reqs))
+	watched := make([]*watch, len(reqs))
+	for i, r := range reqs {
+		watched[i] = &watch{req: r, id: r.ID(c.policy), outcome: &outcomes[i]}
+	}
+	var group sync.WaitGroup
+	for chunk := range slices.Chunk(watched, api.MaxBulk) {
+		v := &vigil{Client: c, rota: c.newRota(0), open: chunk, began: time.Now(), grace: minGrace}
+		group.Go(func() { v.run(ctx) })
+	}
+	group.Wait()
+	return outcomes
+}
+
+// A vigil waits for one call's worth of requests, on one goroutine.
+type vigil struct {
+	*Client
+	rota    *rota
+	open    []*watch // without an outcome yet
+	began   time.Time
+	grace   time.Duration
+	lastErr error // the latest call's setback, to explain giving up
+}
+
+func (v *vigil) run(ctx context.Context) {
+	var next time.Time
+	for len(v.open) > 0 {
+		if err := sleep(ctx, max(time.Until(next), time.Until(v.rota.ready()))); err != nil {
+			for _, w := range v.open {
+				w.outcome.Err = explain(err, "outcome", v.lastErr)
+			}
+			return
+		}
+		hold, resume := v.pace(time.Now())
+		if next = (time.Time{}); v.ask(ctx, v.rota.take(), hold) {
+			next = resume
+		}
+		v.open = slices.DeleteFunc(v.open, (*watch).done)
+	}
+}
+
+// pace returns how long a call made now may be held, and when to make the next
+// if it brings no news. A call is not held while nothing can settle: all the
+// owners of a batch would otherwise keep connections open for the whole period.
+func (v *vigil) pace(now time.Time) (hold time.Duration, resume time.Time) {
+	open := v.policy.OpenBatch(now)
+	untilClose := v.policy.Close(open).Sub(now)
+	step := min(max(min(now.Sub(v.began), v.policy.Period-untilClose), minStep), maxStep)
+	if slices.ContainsFunc(v.open, func(w *watch) bool { return w.req.Batch < open }) {
+		hold = min(step, maxHold)
+	}
+	return hold, now.Add(min(step, untilClose))
+}
+
+// ask makes one status call, and reports whether the operator answered that
+// there is nothing to do but wait. Anything else is worth a second opinion now.
+func (v *vigil) ask(ctx context.Context, d *door, hold time.Duration) (quiet bool) {
+	call, cancel := context.WithTimeout(ctx, hold+v.grace)
+	defer cancel()
+	x := Exchange{Operator: d.number, Start: time.Now(), IDs: make([]request.ID, len(v.open))}
+	for i, w := range v.open {
+		x.IDs[i] = w.id
+	}
+	x.Statuses, x.Errs, x.Err = d.api.Statuses(call, x.IDs, hold)
+	x.End = time.Now()
+	if ctx.Err() != nil {
+		return false
+	}
+
+	quiet = x.Err == nil
+	source := &viewSource{door: d}
+	for i, status := range x.Statuses {
+		w := v.open[i]
+		if status != nil && len(status.Certificate) > 0 {
+			if x.Errs[i] = v.check(ctx, source, w.req, status.Certificate); x.Errs[i] == nil {
+				w.outcome.Certificate = status.Certificate
+			}
+			quiet = false
+		} else if w.hear(v.policy, d.number, status, x.Errs[i], x.End) || isRetry(x.Errs[i]) {
+			quiet = false
+		}
+	}
+	v.finish(d, x)
+	return quiet
+}
+
+// finish accounts for a call.
+func (v *vigil) finish(d *door, x Exchange) {
+	v.observe(x)
+	if errors.Is(x.Err, context.DeadlineExceeded) {
+		v.grace = min(2*v.grace, maxGrace)
+	}
+	if x.Err != nil {
+		d.shun()
+	}
+	errs := append([]error{x.Err}, x.Errs...)
+	v.rota.giveBack(d, errs...)
+	v.lastErr = nil
+	if i := slices.IndexFunc(errs, func(err error) bool { return err != nil }); i >= 0 {
+		v.lastErr = fmt.Errorf("operator %d: %w", d.number, errs[i])
+	}
+}
+
+func isRetry(err error) bool {
+	_, ok := errors.AsType[*api.RetryError](err)
+	return ok
+}
