@@ -1,0 +1,175 @@
+// Package population derives every site of a scenario, and the request that
+// its owner sends, from the seed and the site's serial number.
+//
+// A site's names spell out its serial. So the load and the simulated internet
+// agree on millions of sites without a message between them and without
+// storing any.
+package population
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/scenario"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// Serial identifies a site and its request: the run's batch, counted from 0,
+// times 2^32, plus the index within that batch.
+type Serial uint64
+
+// NewSerial returns the serial of a batch's index-th site.
+func NewSerial(batch, index int) Serial { return Serial(batch)<<32 | Serial(index) }
+
+// Batch returns the batch of the run, counted from 0, in which s is sent.
+func (s Serial) Batch() int { return int(s >> 32) }
+
+// Index returns the place of s in its batch.
+func (s Serial) Index() int { return int(uint32(s)) }
+
+// Population is the sites of one scenario. It is safe for concurrent use.
+type Population struct {
+	policy  *policy.Policy
+	seed    uint64
+	load    *scenario.Load
+	members []int
+	batches [][]Wave
+
+	good, failing classes
+	names, keys   weights
+	methods       weights
+	doors         weights
+	accounts      []atomic.Pointer[Account] // filled on first use
+}
+
+// Wave is a run of a batch's sites whose requests are sent at a steady rate.
+type Wave struct {
+	First, Count int // indices within the batch
+	failing      int // how many of them are not good
+	start        time.Time
+	over         time.Duration
+}
+
+// classes is a choice among classes of site.
+type classes struct {
+	list    []*scenario.Class
+	weights weights
+}
+
+// New returns the population of a scenario that runs under policy p.
+func New(s *scenario.Scenario, p *policy.Policy) (*Population, error) {
+	members := slices.Collect(p.Members().All())
+	if len(members) != s.Consortium.Operators || p.Period != s.Consortium.Period.D() {
+		return nil, fmt.Errorf("the scenario has %d operators and a period of %v, but the policy has %d and %v",
+			s.Consortium.Operators, s.Consortium.Period, len(members), p.Period)
+	}
+	pop := &Population{
+		policy:   p,
+		seed:     s.Seed,
+		load:     &s.Load,
+		members:  members,
+		names:    newWeights(s.Load.Names.Weights(scenario.NameCounts())),
+		keys:     newWeights(s.Load.Keys.Weights(scenario.KeyTypes())),
+		methods:  newWeights(s.Load.Methods.Weights(scenario.Methods())),
+		doors:    newWeights(s.Load.Operators),
+		accounts: make([]atomic.Pointer[Account], 2*s.Load.Accounts.Count),
+	}
+	failingShare := pop.sortClasses(s.Classes)
+	for batch := range s.Load.Batches {
+		pop.batches = append(pop.batches, pop.plan(batch, failingShare))
+	}
+	return pop, nil
+}
+
+// sortClasses divides the classes into good and failing, gives the unclaimed
+// share to honest sites, and returns the share that is failing.
+func (p *Population) sortClasses(all []scenario.Class) float64 {
+	unclaimed, failingShare := 1.0, 0.0
+	for i := range all {
+		class, group := &all[i], &p.good
+		if class.Expect != scenario.Issued {
+			group = &p.failing
+			failingShare += class.Share
+		}
+		group.list = append(group.list, class)
+		group.weights = group.weights.with(class.Share)
+		unclaimed -= class.Share
+	}
+	honest := &scenario.Class{Name: string(scenario.Honest), Behavior: scenario.Honest, Expect: scenario.Issued}
+	p.good.list = append(p.good.list, honest)
+	p.good.weights = p.good.weights.with(max(unclaimed, 0))
+	return failingShare
+}
+
+// plan lays out a batch: its steady load, then its bursts.
+func (p *Population) plan(batch int, failingShare float64) []Wave {
+	period := p.policy.Period
+	closes := p.policy.Close(p.load.First + uint64(batch))
+	opens := closes.Add(-period)
+
+	var waves []Wave
+	next := 0
+	add := func(good int, start time.Time, over time.Duration) {
+		failing := int(math.Round(float64(good) * failingShare / (1 - failingShare)))
+		waves = append(waves, Wave{First: next, Count: good + failing, failing: failing, start: start, over: over})
+		next += good + failing
+	}
+	from, to := time.Duration(p.load.Spread[0]*float64(period)), time.Duration(p.load.Spread[1]*float64(period))
+	add(p.load.Size(batch), opens.Add(from), to-from)
+	for _, burst := range p.load.Bursts {
+		if burst.Batches != nil && !slices.Contains(burst.Batches, batch) {
+			continue
+		}
+		origin := opens
+		if burst.At < 0 {
+			origin = closes
+		}
+		add(burst.Size, origin.Add(burst.At.D()), burst.Over.D())
+	}
+	return waves
+}
+
+// Batches returns the number of batches in the load.
+func (p *Population) Batches() int { return len(p.batches) }
+
+// Waves returns the waves of a batch. They may overlap in time.
+func (p *Population) Waves(batch int) []Wave { return p.batches[batch] }
+
+// Count returns the number of sites in a batch.
+func (p *Population) Count(batch int) int {
+	last := p.batches[batch][len(p.batches[batch])-1]
+	return last.First + last.Count
+}
+
+// Time returns when the request with the given index is due to be sent.
+func (w Wave) Time(index int) time.Time {
+	return w.start.Add(time.Duration(float64(w.over) * float64(index-w.First) / float64(w.Count)))
+}
+
+// fails spreads the wave's failing sites evenly among the good ones, so that
+// the number of each is exact.
+func (w Wave) fails(index int) bool {
+	k := index - w.First
+	return (k+1)*w.failing/w.Count > k*w.failing/w.Count
+}
+
+// wave returns the wave of an existing site.
+func (p *Population) wave(serial Serial) Wave {
+	waves := p.batches[serial.Batch()]
+	for serial.Index() >= waves[0].First+waves[0].Count {
+		waves = waves[1:]
+	}
+	return waves[0]
+}
+
+// Shard is one of Count processes that share a load. The zero value is all of it.
+type Shard struct{ Index, Count int }
+
+// Sends reports whether the shard sends the request of the given site. A
+// provider's requests stay together.
+func (p *Population) Sends(shard Shard, serial Serial) bool {
+	return shard.Count == 0 || serial.Index()/p.load.Bulk%shard.Count == shard.Index
+}

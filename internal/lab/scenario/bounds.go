@@ -1,0 +1,36 @@
+package scenario
+
+import (
+	"errors"
+	"time"
+)
+
+// Bounds is the [bounds] table. A run that passes one has a violation.
+type Bounds struct {
+	// Failed is the largest share of good requests that may be refused,
+	// rejected or left unusable.
+	Failed float64 `toml:"failed"`
+	// OnTime is the least share, of the good requests acknowledged 30 s or more
+	// before a close, that must make that batch.
+	OnTime float64 `toml:"on_time"`
+	// Publish is the longest time from a scheduled close to publication.
+	Publish Duration `toml:"publish"`
+	// AckP99 bounds the time to an acknowledgement, unless it is zero.
+	AckP99 Duration `toml:"ack_p99"`
+	// BatchEntries is the least number of entries in each batch of the load.
+	BatchEntries uint64 `toml:"batch_entries"`
+	// Expired is the least number of batches that must be seen to verify in
+	// every window that lists them, and not in the next.
+	Expired int `toml:"expired"`
+}
+
+func defaultBounds() Bounds {
+	return Bounds{Failed: 0.0001, Publish: Duration(10 * time.Minute)}
+}
+
+func (b Bounds) check() error {
+	if b.Publish <= 0 || b.AckP99 < 0 || b.Expired < 0 {
+		return errors.New("publish must be positive, and ack_p99 and expired cannot be negative")
+	}
+	return checkShares(map[string]float64{"failed": b.Failed, "on_time": b.OnTime})
+}

@@ -1,0 +1,229 @@
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"time"
+)
+
+// Limits of a load.
+const (
+	MaxBatches   = 100_000
+	MaxBatchSize = 20_000_000
+	MaxNames     = 100
+	MaxBulk      = 1000
+	MaxHosts     = 60_000
+	maxPool      = 10_000_000
+)
+
+// Load is the [load] table: which requests are sent, when and by whom.
+type Load struct {
+	// First is the policy's number for the run's first batch. Whoever starts
+	// the run sets it; the file cannot.
+	First uint64 `toml:"-"`
+
+	// Sizes is the number of good requests for each batch, repeated to fill
+	// Batches. Bursts, and the requests of failing sites, come on top.
+	Sizes   []int `toml:"sizes"`
+	Batches int   `toml:"batches"`
+	// Spread is the part of each period, from 0 to 1, over which they are sent.
+	Spread [2]float64 `toml:"spread"`
+	Bursts []Burst    `toml:"burst"`
+
+	Operators []float64 `toml:"operators"` // weight of each front door
+	Names     Mix       `toml:"names"`     // by number of names
+	Methods   Mix       `toml:"methods"`
+	Keys      Mix       `toml:"keys"`
+	Wildcards float64   `toml:"wildcards"` // share of dns-01 requests
+	ACME      float64   `toml:"acme"`
+	Resend    float64   `toml:"resend"` // share sent again after their receipt
+
+	// Providers is the share of requests that are sent Bulk at a time by one
+	// account, under one signature unless SignEach is set.
+	Providers float64 `toml:"providers"`
+	Bulk      int     `toml:"bulk"`
+	SignEach  bool    `toml:"sign_each"`
+
+	P256Accounts  float64 `toml:"p256_accounts"`  // the others are Ed25519
+	SharedDomains float64 `toml:"shared_domains"` // share of sites under one of Domains
+	Accounts      Zipf    `toml:"accounts"`
+	Domains       Zipf    `toml:"domains"`
+	Hosts         Zipf    `toml:"hosts"`
+	NameServers   Zipf    `toml:"name_servers"`
+	// Each host and name server has a latency of its own, drawn from these.
+	HostLatency       Latency `toml:"host_latency"`
+	NameServerLatency Latency `toml:"name_server_latency"`
+
+	RetryFor Duration `toml:"retry_for"` // after which a request counts as refused
+	Drain    Duration `toml:"drain"`     // the longest wait for outcomes after the last batch
+}
+
+// Burst is one [[load.burst]] table: extra good requests in a short time.
+type Burst struct {
+	Size    int      `toml:"size"`
+	At      Duration `toml:"at"` // after the batch opens or, if negative, before it closes
+	Over    Duration `toml:"over"`
+	Batches []int    `toml:"batches"` // default: all
+}
+
+// Mix gives each choice a weight.
+type Mix map[string]float64
+
+// Zipf is a pool whose k-th member is chosen in proportion to k to the power
+// of -Skew.
+type Zipf struct {
+	Count int     `toml:"count"`
+	Skew  float64 `toml:"skew"`
+}
+
+// Latency is a log-normal distribution. Without P99 it is a constant.
+type Latency struct {
+	Median Duration `toml:"median"`
+	P99    Duration `toml:"p99"`
+}
+
+// Methods returns the choices of Load.Methods.
+func Methods() []string { return []string{"http-01", "dns-01", "tls-alpn-01"} }
+
+// KeyTypes returns the choices of Load.Keys.
+func KeyTypes() []string { return []string{"p256", "p384", "ed25519", "rsa2048", "ml-dsa-44"} }
+
+// NameCounts returns the choices of Load.Names.
+func NameCounts() []string {
+	counts := make([]string, MaxNames)
+	for i := range counts {
+		counts[i] = strconv.Itoa(i + 1)
+	}
+	return counts
+}
+
+// Weights returns the weight of each of choices.
+func (m Mix) Weights(choices []string) []float64 {
+	weights := make([]float64, len(choices))
+	for i, choice := range choices {
+		weights[i] = m[choice]
+	}
+	return weights
+}
+
+// Size returns the number of good requests, bursts aside, of the run's i-th batch.
+func (l *Load) Size(i int) int {
+	if len(l.Sizes) == 0 {
+		return 0
+	}
+	return l.Sizes[i%len(l.Sizes)]
+}
+
+func defaultLoad() Load {
+	return Load{
+		Spread:       [2]float64{0, 1},
+		Bulk:         100,
+		P256Accounts: 0.5,
+		Accounts:     Zipf{Count: 10_000},
+		Domains:      Zipf{Count: 1000},
+		Hosts:        Zipf{Count: 1000},
+		NameServers:  Zipf{Count: 100},
+		RetryFor:     Duration(time.Minute),
+		Drain:        Duration(11 * time.Minute),
+	}
+}
+
+// check fills the defaults that depend on other keys, and reports mistakes.
+func (l *Load) check(c Consortium) error {
+	if l.Batches == 0 {
+		l.Batches = len(l.Sizes)
+	}
+	if l.Operators == nil {
+		l.Operators = slices.Repeat([]float64{1}, c.Operators)
+	}
+	switch {
+	case l.Batches < 0 || l.Batches > MaxBatches:
+		return fmt.Errorf("batches must be between 0 and %d", MaxBatches)
+	case slices.ContainsFunc(l.Sizes, func(n int) bool { return n < 0 || n > MaxBatchSize }):
+		return fmt.Errorf("each of sizes must be between 0 and %d", MaxBatchSize)
+	case !(0 <= l.Spread[0] && l.Spread[0] <= l.Spread[1] && l.Spread[1] <= 1):
+		return errors.New("spread must be two ascending numbers between 0 and 1")
+	case len(l.Operators) != c.Operators || !validWeights(l.Operators):
+		return fmt.Errorf("operators needs %d weights, none negative and not all zero", c.Operators)
+	case l.Bulk < 1 || l.Bulk > MaxBulk:
+		return fmt.Errorf("bulk must be between 1 and %d", MaxBulk)
+	case l.RetryFor <= 0 || l.Drain <= 0:
+		return errors.New("retry_for and drain must be positive")
+	}
+	return errors.Join(
+		l.checkBursts(c.Period),
+		l.Names.check("names", NameCounts()),
+		l.Methods.check("methods", Methods()),
+		l.Keys.check("keys", KeyTypes()),
+		l.Accounts.check("accounts", maxPool),
+		l.Domains.check("domains", maxPool),
+		l.Hosts.check("hosts", MaxHosts),
+		l.NameServers.check("name_servers", MaxHosts),
+		l.HostLatency.check("host_latency"),
+		l.NameServerLatency.check("name_server_latency"),
+		checkShares(map[string]float64{
+			"wildcards": l.Wildcards, "acme": l.ACME, "resend": l.Resend, "providers": l.Providers,
+			"p256_accounts": l.P256Accounts, "shared_domains": l.SharedDomains,
+		}),
+	)
+}
+
+func (l *Load) checkBursts(period Duration) error {
+	total := 0
+	for i, b := range l.Bursts {
+		total += b.Size
+		switch {
+		case b.Size < 1 || b.Size > MaxBatchSize || total > MaxBatchSize:
+			return fmt.Errorf("burst %d: size must be at least 1, and %d at most for all bursts", i+1, MaxBatchSize)
+		case b.At < -period || b.At >= period || b.Over < 0 || b.Over > period:
+			return fmt.Errorf("burst %d: at and over must be within a period (%v)", i+1, period)
+		case slices.ContainsFunc(b.Batches, func(n int) bool { return n < 0 || n >= l.Batches }):
+			return fmt.Errorf("burst %d: batches must be between 0 and %d", i+1, l.Batches-1)
+		}
+	}
+	return nil
+}
+
+// check makes an absent mix all of the first choice.
+func (m *Mix) check(key string, choices []string) error {
+	if *m == nil {
+		*m = Mix{choices[0]: 1}
+	}
+	for choice := range *m {
+		if !slices.Contains(choices, choice) {
+			return fmt.Errorf("%s: unknown choice %q; choose from %v", key, choice, choices)
+		}
+	}
+	if !validWeights(m.Weights(choices)) {
+		return fmt.Errorf("%s: weights cannot be negative, or all zero", key)
+	}
+	return nil
+}
+
+func validWeights(weights []float64) bool {
+	sum := 0.0
+	for _, w := range weights {
+		if w < 0 {
+			return false
+		}
+		sum += w
+	}
+	return sum > 0 && !math.IsInf(sum, 0)
+}
+
+func (z Zipf) check(key string, limit int) error {
+	if z.Count < 1 || z.Count > limit || !(z.Skew >= 0 && z.Skew <= 5) {
+		return fmt.Errorf("%s: count must be between 1 and %d, and skew between 0 and 5", key, limit)
+	}
+	return nil
+}
+
+func (l Latency) check(key string) error {
+	if l.Median < 0 || l.P99 != 0 && (l.Median == 0 || l.P99 < l.Median) {
+		return fmt.Errorf("%s: median must be positive, and p99 no less than it", key)
+	}
+	return nil
+}

@@ -1,0 +1,98 @@
+// Package scenario reads the file that describes a run of the lab: the
+// consortium and its faults, the load, the sites, and the bounds that the run
+// must keep. docs/scenarios.md is the reference.
+package scenario
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+// MaxSize is the size of the largest scenario file, in bytes.
+const MaxSize = 1 << 20
+
+// Scenario is a scenario file with its defaults filled in.
+type Scenario struct {
+	Name string `toml:"name"` // default: the file's name
+	Seed uint64 `toml:"seed"` // decides every site and request
+	Cluster
+	Load    Load    `toml:"load"`
+	Classes []Class `toml:"class"`
+	Bounds  Bounds  `toml:"bounds"`
+}
+
+// Read reads and checks the scenario file at path.
+func Read(path string) (*Scenario, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	data, err := io.ReadAll(io.LimitReader(f, MaxSize+1))
+	if err != nil {
+		return nil, err
+	}
+	s, err := Parse(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if s.Name == "" {
+		s.Name = strings.TrimSuffix(filepath.Base(path), ".toml")
+	}
+	return s, nil
+}
+
+// Parse parses and checks a scenario. An unknown key is an error.
+func Parse(data []byte) (*Scenario, error) {
+	if len(data) > MaxSize {
+		return nil, fmt.Errorf("a scenario is limited to %d bytes", MaxSize)
+	}
+	s := &Scenario{Load: defaultLoad(), Bounds: defaultBounds()}
+	if err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(s); err != nil {
+		return nil, locate(err)
+	}
+	if err := s.Check(); err != nil {
+		return nil, err
+	}
+	if err := s.Load.check(s.Consortium); err != nil {
+		return nil, fmt.Errorf("[load]: %w", err)
+	}
+	if err := checkClasses(s.Classes, s.Consortium.Operators, s.Load); err != nil {
+		return nil, err
+	}
+	if err := s.Bounds.check(); err != nil {
+		return nil, fmt.Errorf("[bounds]: %w", err)
+	}
+	return s, nil
+}
+
+// locate adds the line, and the key if it is unknown, to a decoding error.
+func locate(err error) error {
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		first := unknown.Errors[0]
+		line, _ := first.Position()
+		return fmt.Errorf("line %d: unknown key %s", line, strings.Join(first.Key(), "."))
+	}
+	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := bad.Position()
+		return fmt.Errorf("line %d: %w", line, err)
+	}
+	return err
+}
+
+// checkShares reports a value that is not between 0 and 1, by its key.
+func checkShares(shares map[string]float64) error {
+	for key, share := range shares {
+		if !(share >= 0 && share <= 1) {
+			return fmt.Errorf("%s is %v; a share is between 0 and 1", key, share)
+		}
+	}
+	return nil
+}
