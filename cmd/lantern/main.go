@@ -32,5 +32,6 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newKeygenCommand())
 	root.AddCommand(newPolicyCommand())
 	root.AddCommand(newInitCommand())
+	root.AddCommand(newRequestCommand())
 	return root
 }

@@ -1,0 +1,129 @@
+package owner
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/client"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// reminderGap is how long a wait may go unmentioned, at the least.
+const reminderGap = time.Minute
+
+// progress tells the user what is new in each call. It writes whole lines, so
+// that a terminal and a cron job's mail read alike.
+type progress struct {
+	policy *policy.Policy
+	out    io.Writer
+
+	mu       sync.Mutex
+	lastLine time.Time
+	said     map[string]bool
+	yes      policy.Set
+	batch    uint64 // of the receipt
+}
+
+func newProgress(p *policy.Policy, out io.Writer) *progress {
+	return &progress{policy: p, out: out, said: make(map[string]bool)}
+}
+
+func (p *progress) printf(format string, args ...any) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.line(fmt.Sprintf(format, args...))
+}
+
+func (p *progress) acknowledged(ack client.Ack) {
+	var holders policy.Set
+	for _, h := range ack.Receipt.Holds {
+		holders = holders.With(h.Operator)
+	}
+	p.printf("Receipt verified: operators %v hold the request, and promise an outcome in batch %d or %d.",
+		holders, ack.Receipt.Batch, ack.Receipt.Batch+1)
+	p.waitFor(ack.Receipt)
+}
+
+func (p *progress) waitFor(receipt *request.Receipt) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.batch = receipt.Batch
+	p.remind()
+}
+
+// observe takes a call about the run's one request.
+func (p *progress) observe(x client.Exchange) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	err := cmp.Or(x.Err, errors.Join(x.Errs...))
+	switch {
+	case errors.Is(err, context.DeadlineExceeded):
+		p.once("Operator %d does not answer; trying another.", x.Operator)
+	case errors.As(err, new(*api.Problem)): // a refusal, which is told in full if it stands
+	case err != nil:
+		p.once("Operator %d: %v; trying another.", x.Operator, err)
+	case x.Statuses != nil:
+		p.status(x.Statuses[0])
+		if time.Since(p.lastLine) >= reminderGap && !x.Statuses[0].Settled() {
+			p.remind()
+		}
+	}
+}
+
+// The methods below need mu.
+
+func (p *progress) status(s *api.Status) {
+	if s.Settled() {
+		return
+	}
+	yes := p.yes
+	for _, v := range s.Verdicts {
+		switch {
+		case p.policy.Operator(v.Operator) == nil:
+		case v.Yes:
+			yes = yes.With(v.Operator)
+		case v.Final:
+			p.once("Operator %d says %v", v.Operator, v)
+		default:
+			p.once("Operator %d says %v (it may try again)", v.Operator, v)
+		}
+	}
+	if yes != p.yes {
+		p.yes = yes
+		p.line(fmt.Sprintf("Validated by operators %v (%d are needed).", yes, p.policy.Quorum))
+	}
+	if s.State == api.Included && s.MissingSigners != 0 {
+		p.once("In the log; waiting for operators %v to sign.", s.MissingSigners)
+	}
+}
+
+func (p *progress) remind() {
+	now := time.Now()
+	batch := max(p.batch, p.policy.OpenBatch(now))
+	if batch > p.batch+1 {
+		p.line("The batch has closed; waiting for the outcome.")
+		return
+	}
+	closes := p.policy.Close(batch)
+	p.line(fmt.Sprintf("Waiting: batch %d closes at %s, in %v.", batch, closes.Local().Format("15:04:05 MST"), closes.Sub(now).Round(time.Second)))
+}
+
+// once prints a line unless it has been printed before.
+func (p *progress) once(format string, args ...any) {
+	if text := fmt.Sprintf(format, args...); !p.said[text] {
+		p.said[text] = true
+		p.line(text)
+	}
+}
+
+func (p *progress) line(text string) {
+	p.lastLine = time.Now()
+	_, _ = fmt.Fprintln(p.out, text) // the job goes on without a reader
+}
