@@ -68,11 +68,32 @@ func addTime(b *cryptobyte.Builder, t time.Time) {
 	}
 }
 
+// readTime reads only what addTime writes. It does without cryptobyte's readers,
+// which parse with a layout and format the result again.
 func readTime(s *cryptobyte.String, t *time.Time) bool {
-	if s.PeekASN1Tag(asn1.UTCTime) {
-		return s.ReadASN1UTCTime(t)
+	var text cryptobyte.String
+	var tag asn1.Tag
+	if !s.ReadAnyASN1(&text, &tag) {
+		return false
 	}
-	return s.ReadASN1GeneralizedTime(t)
+	ok := true
+	next := func() int {
+		var digits []byte
+		if ok = ok && text.ReadBytes(&digits, 2) && digits[0]-'0' <= 9 && digits[1]-'0' <= 9; !ok {
+			return 0
+		}
+		return int(digits[0]-'0')*10 + int(digits[1]-'0')
+	}
+	year := next()
+	if tag == asn1.UTCTime {
+		year = 1950 + (year+50)%100
+	} else if year = year*100 + next(); tag != asn1.GeneralizedTime || year < 2050 {
+		return false
+	}
+	month, day, hour, minute, second := time.Month(next()), next(), next(), next(), next()
+	*t = time.Date(year, month, day, hour, minute, second, 0, time.UTC)
+	_, gotMonth, gotDay := t.Date() // these differ if the month, day or hour is out of range
+	return ok && string(text) == "Z" && gotMonth == month && gotDay == day && minute < 60 && second < 60
 }
 
 // skip consumes exactly the bytes want, if s starts with them.

@@ -16,12 +16,11 @@ const lanternArc = "76"
 // CheckID reports whether id is a trust anchor ID in canonical text form: an
 // enterprise number and at least one more component, such as "32473.1".
 func CheckID(id string) error {
-	components := strings.Split(id, ".")
-	if len(components) < 2 || len(id) > maxIDLength {
+	if !strings.Contains(id, ".") || len(id) > maxIDLength {
 		return fmt.Errorf("ID %q must be an enterprise number and more components, such as 32473.1, in at most %d characters", id, maxIDLength)
 	}
-	for _, c := range components {
-		if n, err := strconv.ParseUint(c, 10, 31); err != nil || strconv.FormatUint(n, 10) != c {
+	for c := range strings.SplitSeq(id, ".") {
+		if _, err := strconv.ParseUint(c, 10, 31); err != nil || c[0] == '0' && c != "0" {
 			return fmt.Errorf("ID %q: component %q is not a plain decimal number below 2^31", id, c)
 		}
 	}
