@@ -31,7 +31,7 @@ func (n *Network) accept(ctx context.Context, ln net.Listener, h Handler, server
 		switch {
 		case err == nil:
 		case ctx.Err() != nil:
-			return nil //nolint:nilerr // the listener was closed on request
+			return nil
 		case errors.Is(err, net.ErrClosed):
 			return fmt.Errorf("peer: %w", err)
 		default: // such as running out of file descriptors

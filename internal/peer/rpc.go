@@ -3,16 +3,23 @@ package peer
 import (
 	"context"
 	"crypto/tls"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 )
 
 const (
 	rpcProtocol = "h2"
 	// maxCalls bounds the requests of one peer that are handled at once.
-	maxCalls = 32
+	maxCalls = 64
+	// maxOutgoing bounds our own, and the rest wait. The HTTP/2 client cannot be
+	// left to queue them: it counts those that wait as open streams, and stalls
+	// for good once maxCalls are waiting.
+	maxOutgoing = maxCalls - 16
 )
 
 func http2Config() *http.HTTP2Config {
@@ -39,18 +46,42 @@ func (n *Network) newClient(l *link) *http.Client {
 	}
 	transport.Protocols.SetHTTP2(true)
 	return &http.Client{
-		Transport:     oneHost{transport},
+		Transport:     oneHost{transport, semaphore.NewWeighted(maxOutgoing)},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 }
 
 // oneHost makes all URLs share one connection, since a peer keeps only one.
-type oneHost struct{ *http.Transport }
+type oneHost struct {
+	*http.Transport
+	calls *semaphore.Weighted
+}
 
 func (t oneHost) RoundTrip(r *http.Request) (*http.Response, error) {
-	r = r.Clone(r.Context())
+	// The call counts until its context ends, which closing its body also does.
+	ctx, end := context.WithCancel(r.Context())
+	if t.calls.Acquire(ctx, 1) == nil { // otherwise the transport reports it
+		context.AfterFunc(ctx, func() { t.calls.Release(1) })
+	}
+	r = r.Clone(ctx)
 	r.URL.Scheme, r.URL.Host = "https", "peer"
-	return t.Transport.RoundTrip(r)
+	resp, err := t.Transport.RoundTrip(r)
+	if err != nil {
+		end()
+		return nil, err
+	}
+	resp.Body = callBody{resp.Body, end}
+	return resp, nil
+}
+
+type callBody struct {
+	io.ReadCloser
+	end context.CancelFunc
+}
+
+func (b callBody) Close() error {
+	defer b.end()
+	return b.ReadCloser.Close()
 }
 
 type callerKey struct{}
