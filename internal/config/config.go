@@ -16,8 +16,10 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/lantern-trust/lantern/internal/acme"
+	"github.com/lantern-trust/lantern/internal/logstore"
 	"github.com/lantern-trust/lantern/internal/tomlfile"
 	"github.com/lantern-trust/lantern/internal/userfile"
+	"github.com/lantern-trust/lantern/internal/validate"
 )
 
 const (
@@ -34,11 +36,14 @@ type Config struct {
 	Keys   string `toml:"keys"`   // the key file from "lantern keygen"
 	Data   string `toml:"data"`   // the directory that "lantern init" creates
 
-	Listen Listen      `toml:"listen"`
-	TLS    TLS         `toml:"tls,omitempty"`
-	Peers  []Peer      `toml:"peer,omitempty"`
-	Intake Intake      `toml:"intake,omitempty"`
-	ACME   acme.Config `toml:"acme,omitempty"`
+	Listen Listen `toml:"listen"`
+	TLS    TLS    `toml:"tls,omitempty"`
+	Peers  []Peer `toml:"peer,omitempty"`
+	Intake Intake `toml:"intake,omitempty"`
+
+	Validation validate.Config `toml:"validation"`
+	ACME       acme.Config     `toml:"acme,omitempty"`
+	Log        logstore.Config `toml:"log,omitempty"`
 }
 
 // Listen holds the host:port of each listener.
@@ -130,6 +135,9 @@ func (c *Config) check() error {
 		return errors.New("tls: set both certificate and key, or neither")
 	case c.Intake.Rate < 0:
 		return fmt.Errorf("intake.rate: %d is negative", c.Intake.Rate)
+	}
+	if err := c.Validation.Check(); err != nil {
+		return fmt.Errorf("validation.%w", err)
 	}
 	return c.ACME.Check()
 }
