@@ -19,6 +19,7 @@ const (
 	hostStream
 	nameServerStream
 	latencyStream
+	primeStream
 )
 
 // dice is SplitMix64. Unlike math/rand it needs no allocation for each site,

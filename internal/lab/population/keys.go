@@ -5,12 +5,12 @@ import (
 	"crypto/ecdsa"
 	"crypto/ed25519"
 	"crypto/elliptic"
-	"crypto/rand"
 	"crypto/rsa"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/asn1"
 	"math/big"
+	"sync"
 
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 	"github.com/lantern-trust/lantern/request"
@@ -75,26 +75,33 @@ const (
 	rsaBits     = 2048
 )
 
-// SubjectKeys prepares the keys. With RSA among them it takes about a second.
+// SubjectKeys prepares the keys. With RSA among them it takes about a CPU-second.
 func (p *Population) SubjectKeys() *SubjectKeys {
 	k := &SubjectKeys{population: p, types: scenario.KeyTypes()}
 	if p.load.Keys["rsa2048"] == 0 {
 		return k
 	}
+	var pools sync.WaitGroup
 	for i := range k.primes {
-		for range rsaPoolSize {
-			k.primes[i] = append(k.primes[i], largePrime(rsaBits/rsaFactors))
-		}
+		pools.Go(func() {
+			d := p.dice(primeStream, uint64(i))
+			for range rsaPoolSize {
+				k.primes[i] = append(k.primes[i], d.largePrime(rsaBits/rsaFactors))
+			}
+		})
 	}
+	pools.Wait()
 	return k
 }
 
 // largePrime returns a prime whose top three bits are set, so that a product
 // of four has all of their bits.
-func largePrime(bits int) *big.Int {
-	for {
-		if prime := must(rand.Prime(rand.Reader, bits)); prime.Bit(bits-3) == 1 {
-			return prime
+func (d *dice) largePrime(bits int) *big.Int {
+	for b := make([]byte, bits/8); ; {
+		d.fill(b)
+		b[0], b[len(b)-1] = b[0]|0xe0, b[len(b)-1]|1
+		if n := new(big.Int).SetBytes(b); n.ProbablyPrime(0) {
+			return n
 		}
 	}
 }

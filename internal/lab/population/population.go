@@ -132,6 +132,14 @@ func (p *Population) plan(batch int, failingShare float64) []Wave {
 	return waves
 }
 
+// Policy returns the policy that the scenario runs under.
+func (p *Population) Policy() *policy.Policy { return p.policy }
+
+// Has reports whether there is a site with the given serial.
+func (p *Population) Has(serial Serial) bool {
+	return serial.Batch() < p.Batches() && serial.Index() < p.Count(serial.Batch())
+}
+
 // Batches returns the number of batches in the load.
 func (p *Population) Batches() int { return len(p.batches) }
 

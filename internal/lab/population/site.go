@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 	"github.com/lantern-trust/lantern/policy"
@@ -117,14 +118,6 @@ func (s *Site) Shows(operator, position int) bool {
 	return s.Audience.Has(operator) && (s.oddName < 0 || s.oddName == position)
 }
 
-// Misleads returns the operators that may never get the right answer.
-func (s *Site) Misleads() policy.Set {
-	if s.Class.Behavior.Passes() {
-		return 0
-	}
-	return s.Audience
-}
-
 // Base returns the site's shortest name: word-batch-index.test, with a shared
 // domain before the suffix for some.
 func (s *Site) Base() string {
@@ -132,10 +125,21 @@ func (s *Site) Base() string {
 	b = strconv.AppendInt(append(b, '-'), int64(s.Serial.Batch()), 36)
 	b = strconv.AppendInt(append(b, '-'), int64(s.Serial.Index()), 36)
 	if s.domain >= 0 {
-		d := dice(s.domain)
-		b = strconv.AppendInt(appendWord(append(b, '.'), d.next()), int64(s.domain), 10)
+		b = appendDomain(append(b, '.'), s.domain)
 	}
 	return string(append(b, "."+Suffix...))
+}
+
+func appendDomain(b []byte, domain int) []byte {
+	d := dice(domain)
+	return strconv.AppendInt(appendWord(b, d.next()), int64(domain), 10)
+}
+
+// IsDomain reports whether name is one of the domains that sites share.
+func (p *Population) IsDomain(name string) bool {
+	label, ok := strings.CutSuffix(name, "."+Suffix)
+	domain, err := strconv.Atoi(strings.TrimLeftFunc(label, unicode.IsLetter))
+	return ok && err == nil && domain >= 0 && domain < p.load.Domains.Count && string(appendDomain(nil, domain)) == label
 }
 
 // appendWord appends two to four syllables, so that names compress about as
@@ -198,10 +202,8 @@ func (p *Population) parseLabel(label string) (Serial, bool) {
 	}
 	batch, batchErr := strconv.ParseUint(batchText, 36, 31)
 	index, indexErr := strconv.ParseUint(indexText, 36, 31)
-	if batchErr != nil || indexErr != nil || int(batch) >= p.Batches() || int(index) >= p.Count(int(batch)) {
-		return 0, false
-	}
-	return NewSerial(int(batch), int(index)), true
+	serial := NewSerial(int(batch), int(index))
+	return serial, batchErr == nil && indexErr == nil && p.Has(serial)
 }
 
 // split divides the labels before the base name into a position and a prefix.

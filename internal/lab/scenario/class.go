@@ -83,12 +83,6 @@ func (b Behavior) NeedsHTTP() bool {
 	}, b)
 }
 
-// Passes reports whether an operator that is shown b is sure to end up with
-// the right answer.
-func (b Behavior) Passes() bool {
-	return slices.Contains([]Behavior{Honest, Redirect, RedirectHTTPS, CNAME, CAAAllow, Truncate, Throttle}, b)
-}
-
 const (
 	maxHops         = 20
 	maxFailingShare = 0.95

@@ -1,0 +1,143 @@
+package sites
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/population"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// The control API takes and gives JSON, by POST.
+const (
+	pathShown    = "/v1/shown"
+	pathResolver = "/v1/resolver"
+	pathPoint    = "/v1/point"
+	pathAdd      = "/v1/add-record"
+	pathRemove   = "/v1/remove-record"
+
+	maxControlSize = 1 << 20 // room for 40,000 serials
+	controlTimeout = time.Minute
+)
+
+type resolverState struct {
+	Operator int  `json:"operator"`
+	Broken   bool `json:"broken"`
+}
+
+// controlHandler lets users set names only if it is private to this machine.
+func (n *Internet) controlHandler(private bool) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("POST "+pathShown, query(func(serials []population.Serial) (any, error) {
+		sets, err := n.Shown(n.alive, serials)
+		masks := make([]uint64, len(sets))
+		for i, set := range sets {
+			masks[i] = uint64(set)
+		}
+		return masks, err
+	}))
+	mux.Handle("POST "+pathResolver, command(func(s resolverState) error { return n.BreakResolver(s.Operator, s.Broken) }))
+	if private {
+		mux.Handle("POST "+pathPoint, command(n.Point))
+		mux.Handle("POST "+pathAdd, command(n.AddRecord))
+		mux.Handle("POST "+pathRemove, command(n.RemoveRecord))
+	}
+	return http.NewCrossOriginProtection().Handler(mux)
+}
+
+func command[In any](do func(In) error) http.HandlerFunc {
+	return query(func(in In) (any, error) { return nil, do(in) })
+}
+
+func query[In any](answer func(In) (any, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		var in In
+		var out any
+		err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxControlSize)).Decode(&in)
+		if err == nil {
+			out, err = answer(in)
+		}
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusBadRequest)
+			return
+		}
+		w.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(w).Encode(out) // the caller may have gone
+	}
+}
+
+// A Remote controls sites in other processes, given the URL of each. Its
+// methods are those of Internet.
+type Remote []string
+
+// Shown merges what the machines have logged.
+func (r Remote) Shown(ctx context.Context, serials []population.Serial) ([]policy.Set, error) {
+	sets := make([]policy.Set, len(serials))
+	for _, url := range r {
+		var masks []uint64
+		if err := post(ctx, url+pathShown, serials, &masks); err != nil {
+			return nil, err
+		}
+		if len(masks) != len(sets) {
+			return nil, fmt.Errorf("asked %s about %d sites and got %d answers", url, len(sets), len(masks))
+		}
+		for i, mask := range masks {
+			sets[i] |= policy.Set(mask)
+		}
+	}
+	return sets, nil
+}
+
+// BreakResolver makes an operator's resolver fail, or mends it.
+func (r Remote) BreakResolver(operator int, broken bool) error {
+	return r.tell(pathResolver, resolverState{operator, broken})
+}
+
+// Point sends the operators' checks of a name to a user's server.
+func (r Remote) Point(h Host) error { return r.tell(pathPoint, h) }
+
+// AddRecord adds a DNS record, given as a line of a zone file.
+func (r Remote) AddRecord(line string) error { return r.tell(pathAdd, line) }
+
+// RemoveRecord removes a DNS record, if it is there.
+func (r Remote) RemoveRecord(line string) error { return r.tell(pathRemove, line) }
+
+func (r Remote) tell(path string, in any) error {
+	for _, url := range r {
+		if err := post(context.Background(), url+path, in, new(any)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func post(ctx context.Context, url string, in, out any) error {
+	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
+	defer cancel()
+	body, err := json.Marshal(in)
+	if err != nil {
+		return err
+	}
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	resp, err := http.DefaultClient.Do(req)
+	if err != nil {
+		return fmt.Errorf("reaching the lab's sites: %w", err)
+	}
+	defer resp.Body.Close()
+	if body, err = io.ReadAll(io.LimitReader(resp.Body, maxControlSize)); err != nil {
+		return err
+	}
+	if resp.StatusCode != http.StatusOK {
+		return fmt.Errorf("the lab's sites refused: %.400s", strings.TrimSpace(string(body)))
+	}
+	return json.Unmarshal(body, out)
+}

@@ -1,0 +1,215 @@
+package sites
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"github.com/lantern-trust/lantern/internal/lab/population"
+	"github.com/lantern-trust/lantern/internal/lab/record"
+	"github.com/lantern-trust/lantern/internal/lab/scenario"
+	"github.com/lantern-trust/lantern/request"
+)
+
+const (
+	udpReaders     = 4
+	udpBuffer      = 4 << 20
+	maxQuerySize   = 1232
+	ttl            = 1
+	challengeLabel = "_acme-challenge"
+	portAttempts   = 100
+)
+
+// listenDNS starts the operator's resolver, with UDP and TCP on one port.
+func (v *vantage) listenDNS(address netip.Addr) (err error) {
+	for range portAttempts {
+		var tcp net.Listener
+		if tcp, err = listenTCP(address, v.ports.dns); err != nil {
+			return err
+		}
+		var udp *net.UDPConn
+		if udp, err = net.ListenUDP("udp4", &net.UDPAddr{IP: address.AsSlice(), Port: portOf(tcp)}); err == nil {
+			v.ports.dns = portOf(tcp)
+			v.serveDNS(udp, tcp)
+			return nil
+		}
+		tcp.Close()
+	}
+	return err
+}
+
+func (v *vantage) serveDNS(udp *net.UDPConn, tcp net.Listener) {
+	_ = udp.SetReadBuffer(udpBuffer) // with less, more queries are resent
+	for range udpReaders {
+		v.serving.Go(func() { v.readUDP(udp) })
+	}
+	server := &dns.Server{Listener: tcp, Handler: dns.HandlerFunc(func(w dns.ResponseWriter, query *dns.Msg) {
+		if reply, delay := v.resolve(query, false); reply != nil && pause(v.alive, delay) {
+			_ = w.WriteMsg(reply) // the asker may have gone
+		}
+	})}
+	v.serving.Go(func() { _ = server.ActivateAndServe() })
+	v.serving.Go(func() {
+		<-v.alive.Done()
+		udp.Close()
+		_ = server.Shutdown() // fails only if it has not started, and then
+		tcp.Close()           // this stops it
+	})
+}
+
+// readUDP stands in for dns.Server, which would park a goroutine on every
+// query that a slow name server delays.
+func (v *vantage) readUDP(conn *net.UDPConn) {
+	buffer := make([]byte, maxQuerySize)
+	for {
+		n, from, err := conn.ReadFromUDPAddrPort(buffer)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			continue
+		}
+		packet, delay := v.answerPacket(buffer[:n])
+		send := func() { _, _ = conn.WriteToUDPAddrPort(packet, from) }
+		if packet != nil && delay > 0 {
+			time.AfterFunc(delay, send)
+		} else if packet != nil {
+			send()
+		}
+	}
+}
+
+// answerPacket returns the reply to a UDP packet, if it gets one.
+func (v *vantage) answerPacket(packet []byte) ([]byte, time.Duration) {
+	var query dns.Msg
+	if query.Unpack(packet) != nil {
+		return nil, 0
+	}
+	reply, delay := v.resolve(&query, true)
+	if reply == nil {
+		return nil, 0
+	}
+	size := dns.MinMsgSize
+	if edns := query.IsEdns0(); edns != nil {
+		size = int(edns.UDPSize())
+	}
+	reply.Truncate(size)
+	packet, _ = reply.Pack() // a reply that cannot be encoded is lost
+	return packet, delay
+}
+
+// resolve answers as a recursive resolver would, after a delay. The reply is
+// nil for silence.
+func (v *vantage) resolve(query *dns.Msg, udp bool) (*dns.Msg, time.Duration) {
+	if query.Response || len(query.Question) != 1 {
+		return nil, 0
+	}
+	reply := new(dns.Msg).SetReply(query)
+	reply.RecursionAvailable = true
+	name := strings.TrimSuffix(strings.ToLower(query.Question[0].Name), ".")
+	if v.broken.Load() {
+		reply.Rcode = dns.RcodeServerFailure
+	} else if at := v.visit(name); at != nil {
+		return at.resolve(reply, udp)
+	} else if !underTest(name) {
+		reply.Rcode = dns.RcodeRefused
+	} else if w := v.world.Load(); w == nil || !w.IsDomain(name) {
+		v.zone.resolve(reply, v.hosts.machines[0])
+	}
+	return reply, 0
+}
+
+func underTest(name string) bool { return strings.HasSuffix("."+name, "."+population.Suffix) }
+
+func (v *visit) resolve(reply *dns.Msg, udp bool) (*dns.Msg, time.Duration) {
+	owner, qtype := reply.Question[0].Name, reply.Question[0].Qtype
+	delay := v.world.NameServerLatency(&v.site)
+	switch {
+	case v.behavior == scenario.DNSSilence:
+		return nil, 0
+	case v.behavior == scenario.ServFail:
+		reply.Rcode = dns.RcodeServerFailure
+	case v.behavior == scenario.NXDomain, v.prefix != "" && v.prefix != challengeLabel:
+		reply.Rcode = dns.RcodeNameError
+	case v.behavior == scenario.Truncate && udp:
+		reply.Truncated = true
+	default:
+		if v.behavior == scenario.CNAME {
+			reply.Answer, owner = aliases(owner, v.site.Class.Hops)
+		}
+		reply.Answer = append(reply.Answer, v.records(header(owner, qtype))...)
+		if qtype == dns.TypeTXT {
+			delay += v.classLatency()
+		}
+	}
+	return reply, delay
+}
+
+func header(owner string, rrtype uint16) dns.RR_Header {
+	return dns.RR_Header{Name: owner, Rrtype: rrtype, Class: dns.ClassINET, Ttl: ttl}
+}
+
+// aliases returns a chain of CNAME records from owner, and its end.
+func aliases(owner string, hops int) (chain []dns.RR, end string) {
+	end = owner
+	for hop := range hops {
+		next := "alias" + strconv.Itoa(hop) + "." + owner
+		chain = append(chain, &dns.CNAME{Hdr: header(end, dns.TypeCNAME), Target: next})
+		end = next
+	}
+	return chain, end
+}
+
+// records returns the site's records of the header's type.
+func (v *visit) records(h dns.RR_Header) []dns.RR {
+	switch {
+	case v.prefix == "" && h.Rrtype == dns.TypeA:
+		return []dns.RR{&dns.A{Hdr: h, A: v.hosts.address(v.site.Host).AsSlice()}}
+	case v.prefix == "" && h.Rrtype == dns.TypeCAA:
+		return v.caaRecords(h)
+	case v.prefix == challengeLabel && h.Rrtype == dns.TypeTXT && v.site.Method == request.DNS01:
+		records := v.txtRecord(h, v.position)
+		if last := v.site.Names - 1; v.site.Wildcard && v.position == 0 && last != 0 {
+			records = append(records, v.txtRecord(h, last)...) // a wildcard shares its base name's
+		}
+		return records
+	}
+	return nil
+}
+
+func (v *visit) txtRecord(h dns.RR_Header, position int) []dns.RR {
+	authorization := v.respond(v.token(position))
+	if authorization == "" {
+		v.show(position, "")
+		return nil
+	}
+	value := request.TXTValue(authorization)
+	v.show(position, value)
+	return []dns.RR{&dns.TXT{Hdr: h, Txt: []string{value}}}
+}
+
+func (v *visit) caaRecords(h dns.RR_Header) []dns.RR {
+	const critical = 128
+	caa := &dns.CAA{Hdr: h, Tag: "issue", Value: CAAIdentity}
+	switch v.behavior {
+	case scenario.CAAAllow:
+	case scenario.CAAForbid:
+		caa.Value = "another-ca.test"
+	case scenario.CAACritical:
+		caa.Flag, caa.Tag = critical, "future"
+	default:
+		return nil
+	}
+	if v.record.Keeps(v.site.Serial) {
+		v.record.Write("caa", record.CAA{
+			Time: time.Now(), Site: v.site.Serial, Operator: v.operator,
+			Name: strings.TrimPrefix(v.site.Name(v.position), "*."), Flag: caa.Flag, Tag: caa.Tag, Value: caa.Value,
+		})
+	}
+	return []dns.RR{caa}
+}

@@ -1,0 +1,178 @@
+// Package sites is the internet as the operators see it: a resolver, web
+// servers and TLS servers for every name under .test.
+//
+// Each operator is given ports of its own. That is how a site tells operators
+// apart, and so how it lies to some and logs what it showed to whom. Nothing
+// that an operator says about itself is believed.
+package sites
+
+import (
+	"cmp"
+	"context"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/population"
+	"github.com/lantern-trust/lantern/internal/lab/record"
+	"github.com/lantern-trust/lantern/internal/validate"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// CAAIdentity is the name by which a CAA record allows the lab's CA.
+const CAAIdentity = "lantern.test"
+
+// Options describe the internet. Only Operators is required.
+type Options struct {
+	Operators int // numbered from 1
+	// Placement makes this one of several machines. Without it, everything is on
+	// free loopback ports.
+	Placement *Placement
+	// Bind is the address to listen on under a Placement. The default is all.
+	Bind   netip.Addr
+	Record *record.Writer
+}
+
+// Internet is the running servers. It is safe for concurrent use.
+type Internet struct {
+	hosts    hosts
+	vantages []*vantage // index i is operator i+1's
+	control  net.Listener
+	record   *record.Writer
+	tlsKey   *ecdsa.PrivateKey
+	zone     zone
+	world    atomic.Pointer[world] // nil until Populate
+	held     atomic.Int64          // connections that are being ignored
+
+	alive   context.Context
+	stop    context.CancelFunc
+	serving sync.WaitGroup
+}
+
+// A vantage is the internet as one operator sees it.
+type vantage struct {
+	*Internet
+	operator int
+	ports    ports
+	broken   atomic.Bool // its resolver fails
+}
+
+// Listen starts the servers. Until Populate, they know only the names that
+// Point and AddRecord give them.
+func Listen(o Options) (*Internet, error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return nil, err
+	}
+	n := &Internet{record: o.Record, tlsKey: key}
+	n.alive, n.stop = context.WithCancel(context.Background())
+	if err := n.listen(o); err != nil {
+		n.Close()
+		return nil, fmt.Errorf("starting the sites: %w", err)
+	}
+	return n, nil
+}
+
+func (n *Internet) listen(o Options) (err error) {
+	bind, web, controlPort := loopback(), listenLoopback, 0
+	if o.Placement == nil {
+		n.hosts = loopbackHosts(n.alive)
+	} else {
+		if n.hosts, err = o.Placement.resolve(); err != nil {
+			return err
+		}
+		bind, controlPort = cmp.Or(o.Bind, netip.IPv4Unspecified()), o.Placement.Port
+		web = func(_ context.Context, port int) (net.Listener, error) { return listenTCP(bind, port) }
+	}
+	for operator := 1; operator <= o.Operators; operator++ {
+		v := &vantage{Internet: n, operator: operator}
+		if o.Placement != nil {
+			v.ports = o.Placement.ports(operator)
+		}
+		if err := errors.Join(v.listenDNS(bind), v.listenWeb(web)); err != nil {
+			return err
+		}
+		n.vantages = append(n.vantages, v)
+	}
+	if n.control, err = listenTCP(bind, controlPort); err != nil {
+		return err
+	}
+	n.serve(&http.Server{Handler: n.controlHandler(o.Placement == nil)}, n.control)
+	return nil
+}
+
+// serve runs a web server until Close.
+func (n *Internet) serve(server *http.Server, listener net.Listener) {
+	server.ReadHeaderTimeout = time.Minute
+	server.ErrorLog = log.New(io.Discard, "", 0) // validators hang up all the time
+	server.BaseContext = func(net.Listener) context.Context { return n.alive }
+	n.serving.Go(func() { _ = server.Serve(listener) })
+	n.serving.Go(func() {
+		<-n.alive.Done()
+		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+		defer cancel()
+		_ = server.Shutdown(ctx) // lets handlers finish their lines of the record
+		server.Close()
+	})
+}
+
+// Close stops the servers.
+func (n *Internet) Close() {
+	n.stop()
+	n.serving.Wait()
+}
+
+// Populate brings a scenario's sites to life.
+func (n *Internet) Populate(p *population.Population) { n.world.Store(newWorld(p)) }
+
+// URL returns the address of the control API, which a Remote speaks.
+func (n *Internet) URL() string { return "http://" + n.control.Addr().String() }
+
+// Validation returns the settings that point an operator at these servers.
+func (n *Internet) Validation(operator int) validate.Config {
+	return n.hosts.validation(operator, n.vantages[operator-1].ports)
+}
+
+// BreakResolver makes an operator's resolver answer SERVFAIL to all, or mends it.
+func (n *Internet) BreakResolver(operator int, broken bool) error {
+	if operator < 1 || operator > len(n.vantages) {
+		return fmt.Errorf("there is no operator %d", operator)
+	}
+	n.vantages[operator-1].broken.Store(broken)
+	return nil
+}
+
+// Shown returns, for each site, the operators that have so far been shown the
+// right answer for every one of its names, and no CAA record that forbids.
+func (n *Internet) Shown(_ context.Context, serials []population.Serial) ([]policy.Set, error) {
+	w := n.world.Load()
+	sets := make([]policy.Set, len(serials))
+	for i, serial := range serials {
+		if w == nil || !w.Has(serial) {
+			return nil, fmt.Errorf("there is no site %d", serial)
+		}
+		sets[i] = w.log.shown(serial)
+	}
+	return sets, nil
+}
+
+// pause waits for d, and reports whether the asker is still there.
+func pause(ctx context.Context, d time.Duration) bool {
+	if d > 0 {
+		select {
+		case <-time.After(d):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}
