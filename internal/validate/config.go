@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/validate/resolver"
 	"github.com/lantern-trust/lantern/internal/validate/rules"
 	"github.com/lantern-trust/lantern/policy"
 )
@@ -23,7 +24,7 @@ type Config struct {
 	CAAIdentities []string `toml:"caa_identities"`
 	// SourceAddress is where queries and connections of its family come from.
 	SourceAddress netip.Addr `toml:"source_address"`
-	// Timeout bounds a first attempt at a name, with its lookups and redirects.
+	// Timeout bounds a name's lookups, and then its visit with all redirects.
 	// The default is half a period, at least 2 s and at most 30 s.
 	Timeout time.Duration `toml:"timeout"`
 	// CanaryZone is a zone whose name servers are always up. If a made-up name
@@ -81,6 +82,14 @@ func (c Config) resolverAddress() (netip.AddrPort, error) {
 		return netip.AddrPort{}, fmt.Errorf(`resolver: %q is not an IP address and port, such as "127.0.0.1:53"`, c.Resolver)
 	}
 	return address, nil
+}
+
+func (c Config) dialResolver() (*resolver.Client, error) {
+	address, err := c.resolverAddress()
+	if err != nil {
+		return nil, err
+	}
+	return resolver.Dial(address, c.SourceAddress)
 }
 
 // Allowances describes the settings in force that only a lab should have.

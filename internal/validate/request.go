@@ -10,8 +10,6 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-const maxNames = 100
-
 // CheckName reports why the CA cannot certify a name.
 func CheckName(p *policy.Policy, name string) error { return rules.Name(name, p.TestSuffixes) }
 
@@ -20,8 +18,8 @@ func CheckKey(spki []byte) error { return rules.Key(spki) }
 
 // CheckRequest applies the rules that need no network. It returns a yes or a final no.
 func CheckRequest(p *policy.Policy, r *request.Request) request.Verdict {
-	if len(r.Names) == 0 || len(r.Names) > maxNames {
-		return refusal(request.Malformed, 0, fmt.Sprintf("a request must have 1 to %d names", maxNames))
+	if len(r.Names) == 0 || len(r.Names) > request.MaxNames {
+		return refusal(request.Malformed, 0, fmt.Sprintf("a request must have 1 to %d names", request.MaxNames))
 	}
 	for i, name := range r.Names {
 		if verdict := checkNameAndMethod(p, name, i, r.Method); !verdict.Yes() {
@@ -47,14 +45,21 @@ func checkNameAndMethod(p *policy.Policy, name string, index int, method request
 	return request.Verdict{}
 }
 
+// checkMethod refuses what is not a challenge. An ACME request is judged from its earlier challenges.
+func checkMethod(method request.Method) request.Verdict {
+	if method != request.HTTP01 && method != request.DNS01 && method != request.TLSALPN01 {
+		return refusal(request.Malformed, 0, "the method is not http-01, dns-01 or tls-alpn-01")
+	}
+	return request.Verdict{}
+}
+
 // refusal returns a final no, with its detail made fit for a verdict.
 func refusal(problem request.Problem, name int, detail string) request.Verdict {
-	const maxDetail = 200
 	detail = strings.Map(func(r rune) rune {
 		if r < ' ' || r > '~' {
 			return '?'
 		}
 		return r
 	}, detail)
-	return request.Verdict{Problem: problem, Final: true, Name: uint8(name), Detail: detail[:min(len(detail), maxDetail)]}
+	return request.Verdict{Problem: problem, Final: true, Name: uint8(name), Detail: detail[:min(len(detail), request.MaxDetailSize)]}
 }

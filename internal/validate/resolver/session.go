@@ -56,6 +56,18 @@ func (s *Session) Close() {
 	}
 }
 
+// Secure reports whether the resolver verified, by DNSSEC, every answer that was read.
+func (s *Session) Secure() bool {
+	read := false
+	for _, q := range s.queries {
+		if q.done && !q.answer.Secure {
+			return false
+		}
+		read = read || q.done
+	}
+	return read
+}
+
 // Ask sends a question ahead of the Get that will need it.
 func (s *Session) Ask(name string, qtype uint16) { s.ask(name, qtype) }
 

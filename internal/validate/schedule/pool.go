@@ -191,10 +191,10 @@ func (p *Pool) start(it *item, g *gate) {
 	})
 }
 
-// hurry makes silence cheap when slots are short: in a pool that is half full,
+// hurry makes silence cheap when slots are short: in a pool a quarter full,
 // or at a crowded target whose pace is known.
 func (p *Pool) hurry(g *gate) time.Duration {
-	if 2*p.running <= p.limits.Running && (g.waiting.empty() || g.latency == 0) {
+	if 4*p.running <= p.limits.Running && (g.waiting.empty() || g.latency == 0) {
 		return 0
 	}
 	return max(p.limits.MinHurry, 4*g.latency, 4*p.latency)

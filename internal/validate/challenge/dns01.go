@@ -1,0 +1,36 @@
+package challenge
+
+import (
+	"strings"
+
+	"github.com/miekg/dns"
+
+	"github.com/lantern-trust/lantern/internal/validate/resolver"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// TXTLabel goes before a name, without its wildcard label, to make the name of its dns-01 records.
+const TXTLabel = "_acme-challenge."
+
+// DNS01 looks for the key authorization's digest among the TXT records at owner.
+// It returns the answer with only the matching record, if there is one.
+func DNS01(s *resolver.Session, owner, keyAuthorization string) (resolver.Answer, *Failure) {
+	answer, err := s.Get(owner, dns.TypeTXT)
+	if err != nil {
+		return answer, LookupFailure(err)
+	}
+	if len(answer.Records) == 0 {
+		return answer, final(request.DNS, "there is no TXT record at _acme-challenge; has it reached every name server?")
+	}
+	want := request.TXTValue(keyAuthorization)
+	for i, rr := range answer.Records {
+		if txtValue(rr) == want {
+			answer.Records = answer.Records[i : i+1]
+			return answer, nil
+		}
+	}
+	return answer, final(request.IncorrectResponse, "no TXT record at _acme-challenge has the right value; found %d, such as %.50q",
+		len(answer.Records), txtValue(answer.Records[0]))
+}
+
+func txtValue(rr dns.RR) string { return strings.Join(rr.(*dns.TXT).Txt, "") }

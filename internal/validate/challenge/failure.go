@@ -1,0 +1,95 @@
+package challenge
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"syscall"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/validate/guard"
+	"github.com/lantern-trust/lantern/internal/validate/resolver"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// A Cause sorts failures by what the caller must do next.
+type Cause uint8
+
+// The causes.
+const (
+	Final     Cause = iota // the answer was wrong: reject
+	Passing                // there was no usable answer: try again
+	Silent                 // likewise, and finding that out took all the time allowed
+	Throttled              // the site asked for a pause
+	Local                  // this machine is short of something: blame nobody
+)
+
+// A Failure is why an attempt did not pass.
+type Failure struct {
+	Problem    request.Problem
+	Cause      Cause
+	Detail     string        // does not repeat the name; a site's bytes are cut short and quoted
+	RetryAfter time.Duration // what a throttling site asked for, if anything
+}
+
+func (f *Failure) Error() string { return f.Problem.String() + ": " + f.Detail }
+
+func final(problem request.Problem, format string, args ...any) *Failure {
+	return &Failure{Problem: problem, Detail: fmt.Sprintf(format, args...)}
+}
+
+// LookupFailure describes an error from the resolver, which may always pass.
+func LookupFailure(err error) *Failure {
+	f := &Failure{Problem: request.DNS, Cause: Passing, Detail: err.Error()}
+	if errors.Is(err, resolver.ErrTimeout) {
+		f.Cause = Silent
+	}
+	return f
+}
+
+// These mark the step at which a connection failed.
+var (
+	errDial      = errors.New("connecting")
+	errHandshake = errors.New("the TLS handshake failed")
+)
+
+// connectionFailure describes an exchange that ended without an answer. It leaves
+// out this machine's own address and port, so that equal reasons read the same.
+func connectionFailure(to netip.AddrPort, err error) *Failure {
+	f := &Failure{Problem: request.Connection, Cause: Passing}
+	errno, _ := errors.AsType[syscall.Errno](err)
+	netErr, _ := errors.AsType[net.Error](err)
+	timeout := netErr != nil && netErr.Timeout()
+	switch {
+	case errors.Is(err, guard.ErrReserved):
+		f.Cause, f.Detail = Final, guard.ErrReserved.Error()
+	case isShortage(errno, to.Addr()):
+		f.Problem, f.Cause, f.Detail = request.ServerInternal, Local, errno.Error()
+	case timeout && errors.Is(err, errDial):
+		f.Cause, f.Detail = Silent, "timed out connecting; is a firewall in the way?"
+	case timeout:
+		f.Cause, f.Detail = Silent, "connected, then timed out waiting for an answer"
+	case errno != 0:
+		f.Detail = errno.Error()
+	case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF):
+		f.Detail = "the connection closed before the answer was complete"
+	case errors.Is(err, errHandshake):
+		f.Problem, f.Cause, f.Detail = request.TLS, Final, fmt.Sprintf("%.120s", err)
+	default:
+		f.Cause, f.Detail = Final, fmt.Sprintf("the answer is not HTTP: %.100s", err)
+	}
+	f.Detail = to.String() + ": " + f.Detail
+	return f
+}
+
+// isShortage reports whether the error is this machine's own. One without IPv6
+// says that it has no address to send from, which is no shortage.
+func isShortage(errno syscall.Errno, to netip.Addr) bool {
+	switch errno {
+	case syscall.EMFILE, syscall.ENFILE, syscall.ENOBUFS, syscall.ENOMEM, syscall.ENETDOWN, syscall.EADDRINUSE:
+		return true
+	}
+	return errno == syscall.EADDRNOTAVAIL && to.Is4()
+}

@@ -1,0 +1,93 @@
+package observe
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"slices"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/lantern-trust/lantern/request"
+)
+
+// maxLineSize is well above the largest observation.
+const maxLineSize = 64 << 10
+
+// ForRequest returns the attempts made for a request, oldest first. It reads one
+// batch's files, and may run beside a Writer. With an error, it returns all that
+// it could read.
+func ForRequest(dir string, id request.ID) ([]Observation, error) {
+	inBatch := func(batch uint64) bool { return batch == id.Batch() }
+	found, err := search(dir, inBatch, `"request":"`+id.String()+`"`)
+	if i := slices.IndexFunc(found, func(o Observation) bool { return o.Name == "" }); i >= 0 {
+		order, _ := found[i].Order.MarshalText() // cannot fail
+		found, err = search(dir, inBatch, `"order":"`+string(order)+`"`)
+	}
+	return slices.DeleteFunc(found, func(o Observation) bool { return o.Name == "" }), err
+}
+
+// ForName is like ForRequest for all attempts at a name. It reads every file.
+func ForName(dir, name string) ([]Observation, error) {
+	quoted, _ := json.Marshal(name) // cannot fail
+	return search(dir, func(uint64) bool { return true }, `"name":`+string(quoted))
+}
+
+// search finds the lines that have a member. The same text inside a string
+// would have its quotes escaped, so a site cannot plant a match.
+func search(dir string, wanted func(batch uint64) bool, member string) ([]Observation, error) {
+	files, err := listFiles(dir)
+	var found []Observation
+	for _, f := range files {
+		if !wanted(f.batch) {
+			continue
+		}
+		more, fileErr := searchFile(f.path(dir), []byte(member))
+		found = append(found, more...)
+		if fileErr != nil && !errors.Is(fileErr, fs.ErrNotExist) {
+			err = errors.Join(err, fmt.Errorf("%s: %w", f.path(dir), fileErr))
+		}
+	}
+	slices.SortStableFunc(found, func(a, b Observation) int { return a.Time.Compare(b.Time) })
+	return found, err
+}
+
+func searchFile(path string, member []byte) ([]Observation, error) {
+	in, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer in.Close()
+	return scan(in, member)
+}
+
+// scan takes a torn last frame, from a crash or a write under way, as the end.
+func scan(in io.Reader, member []byte) ([]Observation, error) {
+	decoder, err := zstd.NewReader(in, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(window))
+	if err != nil {
+		return nil, err
+	}
+	defer decoder.Close()
+	var found []Observation
+	text := bufio.NewReaderSize(decoder, maxLineSize)
+	for {
+		line, err := text.ReadSlice('\n')
+		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+			return found, nil
+		}
+		if err == nil && bytes.Contains(line, member) {
+			var o Observation
+			if err = json.Unmarshal(line, &o); err == nil {
+				found = append(found, o)
+			}
+		}
+		if err != nil {
+			return found, fmt.Errorf("the file is damaged: %w", err)
+		}
+	}
+}
