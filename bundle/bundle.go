@@ -71,6 +71,14 @@ func (b *Builder) Finish() Bundle {
 	return done
 }
 
+// Encode returns the bundle of the given entries. The Builder must be empty.
+func (b *Builder) Encode(entries [][]byte) Bundle {
+	for _, entry := range entries {
+		b.Add(entry)
+	}
+	return b.Finish()
+}
+
 // compress ignores errors: the level is valid and a bytes.Buffer cannot fail.
 func (b *Builder) compress() []byte {
 	if b.gzip == nil {

@@ -34,24 +34,34 @@ func (d *Decoder) Open(o Outline, i int, data []byte) (*Contents, error) {
 	if err != nil {
 		return nil, err
 	}
-	count, hash := o.Bundle(i)
-	if len(c.Entries) != count {
-		return nil, fmt.Errorf("bundle has %d entries, want %d", len(c.Entries), count)
-	}
-	if mtc.Root(c.Leaves) != hash {
-		return nil, errors.New("entries do not match the signed batch head")
+	if err := o.Check(i, c); err != nil {
+		return nil, err
 	}
 	return c, nil
 }
 
-// Decode inflates, splits and hashes a bundle, and checks only its form. It
-// stops inflating at 16 MiB, the size of 256 entries of the greatest length.
+// Decode inflates, splits and hashes a bundle, and checks only its form.
 func (d *Decoder) Decode(data []byte) (*Contents, error) {
+	plain, err := d.Inflate(data)
+	if err != nil {
+		return nil, err
+	}
+	return d.Split(plain)
+}
+
+// Inflate returns the tlog-tiles entry bundle in data. It stops at 16 MiB, the
+// size of 256 entries of the greatest length.
+func (d *Decoder) Inflate(data []byte) ([]byte, error) {
 	if err := d.inflate(data); err != nil {
 		return nil, fmt.Errorf("inflating bundle: %w", err)
 	}
+	return d.plain.Bytes(), nil
+}
+
+// Split splits and hashes a tlog-tiles entry bundle.
+func (d *Decoder) Split(plain []byte) (*Contents, error) {
 	c := &d.contents
-	c.Plain, c.Entries, c.Leaves = d.plain.Bytes(), c.Entries[:0], c.Leaves[:0]
+	c.Plain, c.Entries, c.Leaves = plain, c.Entries[:0], c.Leaves[:0]
 	for rest := c.Plain; len(rest) > 0; {
 		if len(c.Entries) == Width {
 			return nil, fmt.Errorf("bundle has more than %d entries", Width)

@@ -79,3 +79,15 @@ func (o Outline) Bundle(i int) (count int, root mtc.Hash) {
 	}
 	return len(o.Last), mtc.Root(o.Last)
 }
+
+// Check reports whether c is bundle i.
+func (o Outline) Check(i int, c *Contents) error {
+	count, hash := o.Bundle(i)
+	if len(c.Entries) != count {
+		return fmt.Errorf("bundle has %d entries, want %d", len(c.Entries), count)
+	}
+	if mtc.Root(c.Leaves) != hash {
+		return errors.New("entries do not match the signed batch head")
+	}
+	return nil
+}

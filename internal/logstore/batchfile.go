@@ -36,19 +36,20 @@ func (sl slot) append(b []byte) []byte {
 	return binary.BigEndian.AppendUint32(b, sl.checksum)
 }
 
-// read reads the bundle with the given root, reusing buf.
-func (sl slot) read(f io.ReaderAt, root mtc.Hash, buf []byte) ([]byte, error) {
+// read appends to dst the bundle with the given root.
+func (sl slot) read(f io.ReaderAt, root mtc.Hash, dst []byte) ([]byte, error) {
 	if sl.size == 0 || sl.size > bundle.MaxSize || sl.offset >= 1<<62 {
 		return nil, fmt.Errorf("%w: impossible slot", errCorrupt)
 	}
-	buf = slices.Grow(buf[:0], int(sl.size))[:sl.size]
+	dst = slices.Grow(dst, int(sl.size))
+	buf := dst[len(dst) : len(dst)+int(sl.size)]
 	if _, err := f.ReadAt(buf, int64(sl.offset)); err != nil {
 		return nil, err
 	}
 	if newSlot(int64(sl.offset), root, buf) != sl {
 		return nil, fmt.Errorf("%w: wrong checksum", errCorrupt)
 	}
-	return buf, nil
+	return dst[:len(dst)+len(buf)], nil
 }
 
 // slotOffset returns where slot i is. The bundles start after the last slot.

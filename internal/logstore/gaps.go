@@ -57,13 +57,14 @@ type Progress struct {
 	Gaps           uint64
 	MissingEntries uint64 // in the gaps whose heads are known
 	RetainedFrom   uint64 // older batches do not keep their entries
+	Forks          int    // signed windows that were refused with ErrConflict
 }
 
 // Progress returns how much of the log the store holds.
 func (s *Store) Progress() Progress {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	p := Progress{Windows: s.count(), RetainedFrom: s.retainedFrom()}
+	p := Progress{Windows: s.count(), RetainedFrom: s.retainedFrom(), Forks: len(s.forks)}
 	for n := s.complete; n < s.count(); n++ {
 		g := s.gap(n)
 		if g.open() {
@@ -74,6 +75,17 @@ func (s *Store) Progress() Progress {
 		}
 	}
 	return p
+}
+
+// Expired reports whether batch n is older than all that the newest known
+// window lists.
+func (s *Store) Expired(n uint64) bool { return n+uint64(s.policy.WindowLength) < s.Count() }
+
+// Count returns how many windows are known to exist, served here yet or not.
+func (s *Store) Count() uint64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.count()
 }
 
 // The methods below need mu.

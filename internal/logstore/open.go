@@ -55,13 +55,14 @@ func OpenSnapshot(dir string, p *policy.Policy, log *slog.Logger) (*Store, error
 func newStore(dir string, p *policy.Policy, config Config, log *slog.Logger) *Store {
 	return &Store{
 		dir: dir, policy: p, config: config, log: log,
-		indexes:     newCache[*batchIndex](indexCacheSize),
-		opened:      newCache[*openedBundle](bundleCacheSize),
-		decoders:    sync.Pool{New: func() any { return new(bundle.Decoder) }},
-		builders:    sync.Pool{New: func() any { return new(bundle.Builder) }},
-		staged:      make(map[uint64][]mtc.Hash),
-		nodes:       make(map[nodeID]mtc.Hash),
-		changed:     make(chan struct{}),
+		indexes:  newCache[*batchIndex](indexCacheSize),
+		opened:   newCache[*openedBundle](bundleCacheSize),
+		decoders: sync.Pool{New: func() any { return new(bundle.Decoder) }},
+		builders: sync.Pool{New: func() any { return new(bundle.Builder) }},
+		staged:   make(map[uint64][]mtc.Hash),
+		forks:    make(map[string]bool),
+		nodes:    make(map[nodeID]mtc.Hash),
+		changed:  make(chan struct{}),
 	}
 }
 
@@ -71,7 +72,7 @@ func (s *Store) format() string {
 
 // prepare creates whatever is missing of an empty store.
 func (s *Store) prepare() error {
-	for _, sub := range []string{windowsDir, batchesDir, incomingDir} {
+	for _, sub := range []string{windowsDir, batchesDir, forksDir, incomingDir} {
 		if err := os.MkdirAll(filepath.Join(s.dir, sub), 0o755); err != nil {
 			return err
 		}
@@ -107,8 +108,12 @@ func (s *Store) load() error {
 	if err := s.loadWindows(numbers, outlines); err != nil {
 		return err
 	}
+	forks, err := os.ReadDir(filepath.Join(s.dir, forksDir))
+	for _, f := range forks {
+		s.forks[f.Name()] = true
+	}
 	s.notify()
-	return nil
+	return err
 }
 
 // listWindows returns the numbers of the window files, newest first.

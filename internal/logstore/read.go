@@ -137,9 +137,9 @@ func (b *Batch) Close() {
 // Size returns the length of bundle i.
 func (b *Batch) Size(i int) int { return int(b.index.slots[i].size) }
 
-// Read returns bundle i, checked against its checksum. It reuses buf.
-func (b *Batch) Read(i int, buf []byte) ([]byte, error) {
-	data, err := b.index.slots[i].read(b.file, b.index.roots[i], buf)
+// Append appends bundle i to dst, checked against its checksum.
+func (b *Batch) Append(dst []byte, i int) ([]byte, error) {
+	data, err := b.index.slots[i].read(b.file, b.index.roots[i], dst)
 	if err != nil {
 		return nil, b.store.batchFailed(b.number, b.record, fmt.Errorf("bundle %d: %w", i, err))
 	}
@@ -148,7 +148,7 @@ func (b *Batch) Read(i int, buf []byte) ([]byte, error) {
 
 // open returns the contents of bundle i, checked against the batch head.
 func (b *Batch) open(i int, d *bundle.Decoder) (*bundle.Contents, error) {
-	data, err := b.Read(i, nil)
+	data, err := b.Append(nil, i)
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@
 //	windows/N                window N with every signature seen so far
 //	batches/N-HEAD           the outline and bundles of batch N
 //	batches/N-HEAD.outline   what is left of batch N after pruning
+//	forks/N-HASH             a signed window that contradicts the others
 //	incoming/                files being written, and unfinished copies
 //
 // The window is the commit point. A batch file may be put in place at any
@@ -24,6 +25,7 @@ import (
 	"log/slog"
 	"sync"
 
+	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
@@ -75,6 +77,7 @@ type Store struct {
 	records  []record              // by number, up to the newest window heard of
 	complete uint64                // no record below this is a gap
 	staged   map[uint64][]mtc.Hash // batch files whose window has not come
+	forks    map[string]bool       // the names of the files in forks/
 	view     window.View
 	changed  chan struct{}
 	nodes    map[nodeID]mtc.Hash // tree hashes above tile level 1
@@ -136,11 +139,36 @@ func (s *Store) Signers(batch uint64) policy.Set {
 	return signers
 }
 
-// WindowSigners returns the signers of window n, served yet or not, and
-// whether the store has it. It may return no signers for an expired window.
-func (s *Store) WindowSigners(n uint64) (policy.Set, bool) {
-	r := s.record(n)
-	return r.signers, r.hasWindow
+// Lacks reports whether a window that a source lists could tell the store
+// anything: a new window, a new signature, or that the log has forked.
+func (s *Store) Lacks(w api.TipWindow) bool {
+	r := s.record(w.Number)
+	return !r.hasWindow || r.windowHash != w.Hash || w.Signers&^r.signers != 0
+}
+
+// Tip returns the summary of what the store serves.
+func (s *Store) Tip() *api.Tip {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	tip := &api.Tip{Policy: s.policy.Hash(), Windows: []api.TipWindow{}, RetainedFrom: s.retainedFrom()}
+	if len(s.view) == 0 {
+		return tip
+	}
+	list := func(n uint64) {
+		if r := &s.records[n]; r.visible() && r.signers != 0 {
+			tip.Windows = append(tip.Windows, api.TipWindow{Number: n, Hash: r.windowHash, Signers: r.signers})
+		}
+	}
+	newest := s.view[0].Number
+	for age := range min(newest+1, api.TipDepth) {
+		list(newest - age)
+	}
+	for _, w := range s.view {
+		if newest-w.Number >= api.TipDepth {
+			list(w.Number)
+		}
+	}
+	return tip
 }
 
 // Changed returns a channel that is closed at the next change to what the

@@ -81,7 +81,7 @@ func (s *Store) EntryTile(tile uint64, width int) ([]byte, error) {
 	}
 	defer b.Close()
 	if count, _ := b.index.outline.Bundle(at.bundle); count == width {
-		return b.Read(at.bundle, nil)
+		return b.Append(nil, at.bundle)
 	}
 	d := s.decoders.Get().(*bundle.Decoder)
 	defer s.decoders.Put(d)
@@ -96,10 +96,7 @@ func (s *Store) EntryTile(tile uint64, width int) ([]byte, error) {
 func (s *Store) resize(entries [][]byte, width int) []byte {
 	b := s.builders.Get().(*Builder)
 	defer s.builders.Put(b)
-	for _, entry := range pad(entries, []byte(mtc.NullEntry), width) {
-		b.Add(entry)
-	}
-	return b.Finish().Data
+	return b.Encode(pad(entries, []byte(mtc.NullEntry), width)).Data
 }
 
 // pad returns a copy of s, cut or filled to the given length.

@@ -2,8 +2,10 @@ package logstore
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/lantern-trust/lantern/mtc"
@@ -16,6 +18,30 @@ import (
 // the batch has been copied. After an error, calling it again is safe.
 func (s *Store) Publish(w *window.Signed) error {
 	defer s.lockWriter(w.Number)()
+	err := s.publish(w)
+	if errors.Is(err, ErrConflict) {
+		return errors.Join(err, s.keepFork(w))
+	}
+	return err
+}
+
+// keepFork saves a conflicting window as evidence. The first few are enough.
+func (s *Store) keepFork(w *window.Signed) error {
+	const maxForks = 64
+	name := batchName(w.Number, w.Hash())
+	if s.Progress().Forks >= maxForks {
+		return nil
+	}
+	if err := s.writeFile(filepath.Join(s.dir, forksDir, name), w.Marshal()); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.forks[name] = true
+	return nil
+}
+
+func (s *Store) publish(w *window.Signed) error {
 	if s.record(w.Number).hasWindow {
 		held, err := s.readWindow(w.Number)
 		switch {

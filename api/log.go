@@ -1,0 +1,97 @@
+package api
+
+import (
+	"fmt"
+	"strings"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// The paths of the read interface, which docs/log.md describes. Operators and
+// mirrors serve them alike.
+const (
+	PathTip     = "/v1/tip"     // GET a Tip
+	PathView    = "/v1/view"    // GET an encoded window.View
+	PathWindows = "/v1/windows" // GET /{n} for an encoded window.Signed
+	PathBatches = "/v1/batches" // GET /{n}/outline and /{n}/bundles
+
+	// PathLog is the tlog-tiles prefix, which C2SP mtc-tlog names for the log's number.
+	PathLog        = "/1"
+	PathCheckpoint = PathLog + "/checkpoint"
+	PathTiles      = PathLog + "/tile"
+)
+
+// WindowPath returns the path of window n.
+func WindowPath(n uint64) string { return fmt.Sprintf("%s/%d", PathWindows, n) }
+
+// OutlinePath returns the path of the outline of batch n.
+func OutlinePath(n uint64) string { return fmt.Sprintf("%s/%d/outline", PathBatches, n) }
+
+// BundlesPath returns the path of the bulk read of batch n.
+func BundlesPath(n uint64) string { return fmt.Sprintf("%s/%d/bundles", PathBatches, n) }
+
+const (
+	// MaxTipSize bounds an encoded Tip.
+	MaxTipSize = 64 << 10
+	// TipDepth is how many of the newest windows a Tip lists, beside those of
+	// the view, so that readers learn of signatures that come late.
+	TipDepth = 8
+)
+
+// A Tip is a source's unsigned summary of what it serves. It only tells a
+// reader what is worth fetching.
+type Tip struct {
+	Policy mtc.Hash `json:"policy"`
+	// Windows is in descending order, and empty before the first window.
+	Windows []TipWindow `json:"windows"`
+	// RetainedFrom is the first batch whose entries the source means to keep.
+	RetainedFrom uint64 `json:"retained_from"`
+}
+
+// A TipWindow names a window and the signatures that a source has on it.
+type TipWindow struct {
+	Number  uint64     `json:"number"`
+	Hash    mtc.Hash   `json:"hash"`
+	Signers policy.Set `json:"signers"`
+}
+
+// EntryLevel is the Level of a Tile of entries.
+const EntryLevel = -1
+
+// A Tile names a tlog-tiles tile or entry bundle.
+type Tile struct {
+	Level int
+	Index uint64
+	Width int // 1 to 256
+}
+
+// Package tlog spells tile paths as tlog-tiles does, but for these prefixes.
+const (
+	sumdbTiles   = "tile/8/"
+	sumdbEntries = sumdbTiles + "data/"
+	entryTiles   = PathTiles + "/entries/"
+)
+
+// Path returns the tile's path.
+func (t Tile) Path() string {
+	path := tlog.Tile{H: 8, L: t.Level, N: int64(t.Index), W: t.Width}.Path()
+	if t.Level == EntryLevel {
+		return entryTiles + strings.TrimPrefix(path, sumdbEntries)
+	}
+	return PathTiles + "/" + strings.TrimPrefix(path, sumdbTiles)
+}
+
+// ParseTile is the inverse of [Tile.Path]. A tile has only one spelling.
+func ParseTile(path string) (Tile, bool) {
+	const maxLevel, maxPath = 63, 64
+	if len(path) > maxPath {
+		return Tile{}, false
+	}
+	sumdb := strings.Replace(strings.Replace(path, entryTiles, sumdbEntries, 1), PathTiles+"/", sumdbTiles, 1)
+	parsed, err := tlog.ParseTilePath(sumdb)
+	t := Tile{Level: parsed.L, Index: uint64(parsed.N), Width: parsed.W}
+	return t, err == nil && parsed.N >= 0 && t.Level <= maxLevel && t.Path() == path
+}

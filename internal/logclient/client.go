@@ -1,0 +1,156 @@
+// Package logclient reads the log from one operator, mirror or export, and
+// checks what it reads. It returns nothing unchecked but a source's tip.
+//
+// Its errors tell three kinds of source apart: one that served what cannot be
+// the log (a *WrongError), one that does not have what was asked for
+// (ErrMissing or ErrPruned), and one that is busy or out of reach (all others).
+package logclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/lantern-trust/lantern/policy"
+)
+
+var (
+	// ErrMissing means that the source does not have it, or not yet.
+	ErrMissing = errors.New("not held by the source")
+	// ErrPruned means that the source has dropped the entries for their age.
+	ErrPruned = errors.New("pruned by the source")
+	// ErrBusy means that the source asked the reader to come back later.
+	ErrBusy = errors.New("the source is busy")
+
+	errNotFound = fmt.Errorf("%w: not found", ErrMissing)
+)
+
+// A WrongError is an answer that arrived whole and failed its check.
+type WrongError struct {
+	Path   string // what was asked for
+	Served []byte // the answer, or the one bundle of it that failed
+	Err    error
+}
+
+func (e *WrongError) Error() string { return e.Path + " is wrong: " + e.Err.Error() }
+func (e *WrongError) Unwrap() error { return e.Err }
+
+// A Client reads from one source. It is safe for concurrent use. It has no
+// timeouts of its own: the caller's context sets them.
+type Client struct {
+	url    string
+	policy *policy.Policy
+	http   *http.Client
+}
+
+// New returns a client of the source at base. If hc is nil, it makes its own.
+func New(base string, p *policy.Policy, hc *http.Client) (*Client, error) {
+	u, err := url.Parse(base)
+	if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" || u.User != nil || strings.ContainsAny(base, "?#") {
+		return nil, fmt.Errorf("source %q: want an http or https URL with no user, query or fragment", base)
+	}
+	if hc == nil {
+		hc = NewHTTPClient()
+	}
+	return &Client{url: strings.TrimRight(base, "/"), policy: p, http: hc}, nil
+}
+
+// NewAll returns a client of each distinct URL, or of each operator if there
+// are no URLs. They share hc, which may be nil.
+func NewAll(urls []string, p *policy.Policy, hc *http.Client) ([]*Client, error) {
+	if len(urls) == 0 {
+		for _, o := range p.Operators {
+			urls = append(urls, o.URL)
+		}
+	}
+	var clients []*Client
+	seen := make(map[string]bool)
+	for _, u := range urls {
+		c, err := New(u, p, hc)
+		if err != nil {
+			return nil, err
+		}
+		if hc = c.http; !seen[c.url] {
+			clients, seen[c.url] = append(clients, c), true
+		}
+	}
+	return clients, nil
+}
+
+// NewHTTPClient returns an HTTP client fit for parallel reads from sources
+// that are not trusted: it follows no redirect, so none can aim it elsewhere.
+func NewHTTPClient() *http.Client {
+	t := http.DefaultTransport.(*http.Transport).Clone()
+	t.MaxIdleConnsPerHost, t.MaxResponseHeaderBytes, t.ReadBufferSize = 32, 32<<10, 64<<10
+	return &http.Client{
+		Transport:     t,
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+}
+
+// URL returns the source's URL.
+func (c *Client) URL() string { return c.url }
+
+// open returns the response to a GET, which has status 200, or 304 if etag is set.
+func (c *Client) open(ctx context.Context, path, etag string) (*http.Response, error) {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, c.url+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	if etag != "" {
+		req.Header.Set("If-None-Match", etag)
+	}
+	resp, err := c.http.Do(req)
+	if err != nil {
+		return nil, err
+	}
+	if resp.StatusCode == http.StatusOK || resp.StatusCode == http.StatusNotModified && etag != "" {
+		return resp, nil
+	}
+	defer resp.Body.Close()
+	_, _ = io.CopyN(io.Discard, resp.Body, 4<<10) // to keep the connection
+	return nil, fmt.Errorf("%s: %w", path, statusError(resp.StatusCode))
+}
+
+func statusError(status int) error {
+	switch status {
+	case http.StatusNotFound:
+		return errNotFound
+	case http.StatusServiceUnavailable:
+		return ErrMissing
+	case http.StatusGone:
+		return ErrPruned
+	case http.StatusTooManyRequests:
+		return ErrBusy
+	}
+	return fmt.Errorf("HTTP status %d", status)
+}
+
+// fetch gets a document of at most limit bytes, and checks it.
+func fetch[T any](ctx context.Context, c *Client, path string, limit int, check func([]byte) (T, error)) (value T, err error) {
+	resp, err := c.open(ctx, path, "")
+	if err != nil {
+		return value, err
+	}
+	defer resp.Body.Close()
+	return read(resp.Body, path, limit, check)
+}
+
+func read[T any](body io.Reader, path string, limit int, check func([]byte) (T, error)) (none T, err error) {
+	data, err := io.ReadAll(io.LimitReader(body, int64(limit)+1))
+	if err != nil {
+		return none, fmt.Errorf("%s: %w", path, err)
+	}
+	if len(data) > limit {
+		return none, &WrongError{Path: path, Served: data, Err: fmt.Errorf("longer than %d bytes", limit)}
+	}
+	value, err := check(data)
+	if err != nil {
+		return none, &WrongError{Path: path, Served: data, Err: err}
+	}
+	return value, nil
+}
