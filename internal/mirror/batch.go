@@ -91,7 +91,7 @@ func (t *transfer) run(ctx context.Context, s *source) error {
 		bundles, bytes = bundles+1, bytes+len(data)
 		return local(t.copy.Add(i, data))
 	})
-	if bundles > 0 || ctx.Err() != nil {
+	if bundles > 0 {
 		t.sources.measure(s, start, bundles, bytes)
 	}
 	return err

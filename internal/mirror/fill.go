@@ -68,6 +68,9 @@ func (l *filler) start(ctx context.Context) <-chan time.Time {
 			a = &attempt{notBefore: now.Add(l.grace(g))}
 			l.attempts[g.Number] = a
 		}
+		if !a.running && !now.Before(a.notBefore) && !l.sources.offers(need{g.Number, !g.Window && !g.Outline}) {
+			a.notBefore = now.Add(2 * minPause)
+		}
 		if !a.running && now.Before(a.notBefore) {
 			wait = min(wait, a.notBefore.Sub(now))
 			continue

@@ -90,8 +90,13 @@ func (set *sourceSet) ask(ctx context.Context, n need, call func(context.Context
 			return errNoSource
 		}
 		tried[s] = true
+		start := time.Now()
 		err := set.try(ctx, s, 0, call)
 		set.update(func() { s.busy-- })
+		// Runs that succeed measure themselves. Any other call counts if it is slow.
+		if (err != nil || !n.entries) && time.Since(start) > set.timeout/20 {
+			set.measure(s, start, 1, 0)
+		}
 		if _, local := errors.AsType[localError](err); err == nil || local {
 			return err
 		}
@@ -208,6 +213,14 @@ func (set *sourceSet) measure(s *source, start time.Time, bundles, bytes int) {
 	}
 	s.pace, s.measured = pace, time.Now()
 	s.bytes += uint64(bytes)
+}
+
+// offers reports whether any source is worth asking now.
+func (set *sourceSet) offers(n need) bool {
+	set.mu.Lock()
+	defer set.mu.Unlock()
+	now := time.Now()
+	return slices.ContainsFunc(set.all, func(s *source) bool { return s.offers(n, now) })
 }
 
 // retains reports whether any source may still have the entries of batch n.
