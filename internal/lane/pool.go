@@ -29,6 +29,7 @@ type Link struct {
 	parent   mtc.Hash
 	holds    []ParcelRef
 	complete bool
+	search   uint64 // the last Search that passed it
 }
 
 // A SlotRefusal is a Refusal in a Link.
@@ -60,7 +61,8 @@ type Pool struct {
 	links   map[mtc.Hash]*Link
 	parcels map[mtc.Hash]*Parcel
 	blocked map[mtc.Hash][]*Link // by the name of something that they wait for
-	awaited map[mtc.Hash]uint64  // parcels that a record names, and its batch
+	awaited map[ParcelRef]uint64  // parcels that a record names, and its batch
+	search uint64
 }
 
 // NewPool returns an empty pool. It calls wasTallied for each request that is
@@ -73,7 +75,7 @@ func NewPool(p *policy.Policy, wasTallied func(request.ID) bool) *Pool {
 		links:   map[mtc.Hash]*Link{},
 		parcels: map[mtc.Hash]*Parcel{},
 		blocked: map[mtc.Hash][]*Link{},
-		awaited: map[mtc.Hash]uint64{},
+		awaited: map[ParcelRef]uint64{},
 	}
 }
 
@@ -97,7 +99,7 @@ func (p *Pool) Complete(name mtc.Hash) *Link {
 }
 
 // Awaits reports whether a record in the pool names a parcel that it lacks.
-func (p *Pool) Awaits(parcel mtc.Hash) bool {
+func (p *Pool) Awaits(parcel ParcelRef) bool {
 	_, ok := p.awaited[parcel]
 	return ok
 }
@@ -152,7 +154,7 @@ func (p *Pool) AddParcel(c *Parcel) []*Link {
 		}
 	}
 	p.parcels[c.Name] = c
-	delete(p.awaited, c.Name)
+	delete(p.awaited, c.Ref())
 	return p.complete(p.unblock(c.Name))
 }
 
@@ -173,7 +175,7 @@ func (p *Pool) AddRecord(c *Record) []*Link {
 	}
 	for _, h := range c.Holds {
 		if p.parcels[h.Name] == nil {
-			p.awaited[h.Name] = max(p.awaited[h.Name], c.Batch)
+			p.awaited[h] = max(p.awaited[h], c.Batch)
 		}
 	}
 	lane := p.lane(c.Operator, c.Batch)
@@ -279,41 +281,6 @@ func (p *Pool) note(link *Link) {
 	}
 }
 
-// A Gap is what the chain behind a record lacks.
-type Gap struct {
-	Record    mtc.Hash // the newest missing record; zero if none is
-	Ancestors int      // a guess at how many more are missing behind it
-	Above     Load     // of the records that are here, above Record
-	Parcels   []mtc.Hash
-}
-
-// Gap walks back from a record, no further than the cap, to find what keeps it
-// from being complete. The parcels come oldest first.
-func (p *Pool) Gap(name mtc.Hash) (gap Gap) {
-	link := p.links[name]
-	if link == nil {
-		return Gap{Record: name}
-	}
-	for ; link != nil && !link.complete; link = p.links[link.parent] {
-		if gap.Above = gap.Above.Plus(link.Load); !gap.Above.Fits(p.policy) {
-			return Gap{}
-		}
-		for _, h := range link.holds {
-			if p.parcels[h.Name] == nil {
-				gap.Parcels = append(gap.Parcels, h.Name)
-			}
-		}
-		if link.Seq > 0 && p.links[link.parent] == nil {
-			gap.Record, gap.Ancestors = link.parent, link.Seq-1
-			if tip := p.Tip(link.Operator, link.Batch); tip != nil && tip.Seq < link.Seq-1 {
-				gap.Ancestors -= tip.Seq + 1
-			}
-		}
-	}
-	slices.Reverse(gap.Parcels)
-	return gap
-}
-
 // Prune drops the lanes of batches below floor, and the parcels of such batches
 // that no remaining record names and that keep does not ask for.
 func (p *Pool) Prune(floor uint64, keep func(*Parcel) bool) {
@@ -334,7 +301,7 @@ func (p *Pool) Prune(floor uint64, keep func(*Parcel) bool) {
 		}
 	}
 	maps.DeleteFunc(p.lanes, func(key laneKey, _ *laneState) bool { return key.batch < floor })
-	maps.DeleteFunc(p.awaited, func(_ mtc.Hash, batch uint64) bool { return batch < floor })
+	maps.DeleteFunc(p.awaited, func(_ ParcelRef, batch uint64) bool { return batch < floor })
 	for name, links := range p.blocked {
 		if p.blocked[name] = slices.DeleteFunc(links, func(l *Link) bool { return l.Batch < floor }); len(p.blocked[name]) == 0 {
 			delete(p.blocked, name)

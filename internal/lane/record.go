@@ -17,8 +17,6 @@ import (
 const (
 	MaxHolds     = 128
 	MaxVerdicts  = 8192 // of yes, and of no
-	maxDetail    = 200
-	maxSignature = 4096
 )
 
 // A Record is one link of a lane.
@@ -69,7 +67,7 @@ func (c *Record) Seal(p *policy.Policy, sign func(message []byte) []byte) []byte
 	}
 	w.Bool(c.Cosignature != nil)
 	if c.Cosignature != nil {
-		WriteCosignature(&w, *c.Cosignature)
+		w = c.Cosignature.Append(w)
 	}
 	message := c.setHead(p, w)
 	c.Head.Signature = sign(message)
@@ -113,7 +111,7 @@ func ParseRecord(p *policy.Policy, body []byte) (*Record, error) {
 		c.No[i].Verdict = ReadNo(r)
 	}
 	if r.Bool() {
-		cosignature := ReadCosignature(p, r)
+		cosignature := ReadCosignature(r)
 		if c.Cosignature = &cosignature; cosignature.Operator != c.Operator {
 			r.Fail("another operator's signature on a window")
 		}
@@ -162,7 +160,7 @@ func Printable(detail string) string {
 		}
 		return c
 	}, detail)
-	return detail[:min(len(detail), maxDetail)]
+	return detail[:min(len(detail), request.MaxDetailSize)]
 }
 
 // WriteNo encodes a verdict of no, whose detail must be Printable.
@@ -184,14 +182,11 @@ func ReadNo(r *wire.Reader) request.Verdict {
 	return v
 }
 
-// WriteCosignature encodes an operator's signature on a window.
-func WriteCosignature(w *wire.Writer, s window.Signature) {
-	w.U8(s.Operator)
-	w.Bytes(s.Window)
-	w.Bytes(s.Checkpoint)
-}
-
 // ReadCosignature decodes an operator's signature on a window.
-func ReadCosignature(p *policy.Policy, r *wire.Reader) window.Signature {
-	return window.Signature{Operator: r.Operator(p), Window: r.Raw(r.Count(maxSignature)), Checkpoint: r.Raw(r.Count(maxSignature))}
+func ReadCosignature(r *wire.Reader) window.Signature {
+	s, err := window.ParseSignature(r.Raw(window.SignatureSize))
+	if err != nil {
+		r.Fail("%w", err)
+	}
+	return s
 }

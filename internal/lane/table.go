@@ -31,7 +31,6 @@ type Request struct {
 	Yes, No  policy.Set // No has only the final ones
 	Parcel   *Parcel    // the newest that has it; nil if only verdicts name it
 	Position uint16
-	Checking bool // this operator's own check is under way
 }
 
 // An Objection is one operator's no.

@@ -5,6 +5,7 @@ import (
 	"hash/maphash"
 	"iter"
 	"math/bits"
+	"slices"
 	"sync"
 
 	"github.com/lantern-trust/lantern/internal/wire"
@@ -100,6 +101,35 @@ func (l *List) Carried(p *policy.Policy) iter.Seq[Outcome] {
 	}
 }
 
+// A Score counts one operator's verdicts on settled requests.
+type Score struct {
+	Verdicts      uint64
+	Disagreements uint64 // those that went against the outcome
+}
+
+// Scores returns each operator's score in this list, by its number.
+func (l *List) Scores() (scores [policy.MaxOperator + 1]Score) {
+	for _, page := range l.Pages {
+		uses := make([][Rejected + 1]uint64, len(page.findings))
+		for i := range page.len() {
+			uses[u16(page.line(i), atFinding)][page.line(i)[atState]]++
+		}
+		for i, finding := range page.findings {
+			count := func(operator int, against State) {
+				scores[operator].Verdicts += uses[i][Included] + uses[i][Rejected]
+				scores[operator].Disagreements += uses[i][against]
+			}
+			for operator := range finding.Yes.All() {
+				count(operator, Rejected)
+			}
+			for _, no := range finding.No {
+				count(no.Operator, Included)
+			}
+		}
+	}
+	return scores
+}
+
 // Index builds the index that Find needs, if that has not been done. It takes
 // four to eight bytes an outcome, where a map would take fifty.
 func (l *List) Index() {
@@ -146,6 +176,11 @@ func (h History) Last() *List {
 		return nil
 	}
 	return h[len(h)-1]
+}
+
+// With returns h and one more list, less any that is no longer kept. It leaves h as it is.
+func (h History) With(p *policy.Policy, l *List) History {
+	return append(slices.Clone(h[max(0, len(h)+1-HistoryLength(p)):]), l)
 }
 
 // Find yields a request's outcomes with their batches: none, one or two. An ID
