@@ -37,14 +37,14 @@ func (c *Client) check(ctx context.Context, source *viewSource, r *request.Reque
 	}
 	// If our clock is behind, a signed window proves that the batch has closed.
 	now := slices.MaxFunc([]time.Time{time.Now(), cert.NotBefore}, time.Time.Compare)
-	if err = c.verifier.Verify(der, "", now); !needsView(err) || source.asked {
+	if err = c.verifier.Verify(der, "", now); !verify.NeedsView(err) || source.asked {
 		return err
 	}
 
 	// Of all who find the same window missing, one fetches it.
 	source.door.viewMu.Lock()
 	defer source.door.viewMu.Unlock()
-	if err = c.verifier.Verify(der, "", now); !needsView(err) {
+	if err = c.verifier.Verify(der, "", now); !verify.NeedsView(err) {
 		return err
 	}
 	source.asked = true
@@ -52,11 +52,6 @@ func (c *Client) check(ctx context.Context, source *viewSource, r *request.Reque
 		return fmt.Errorf("fetching the signed window: %w", err)
 	}
 	return c.verifier.Verify(der, "", now)
-}
-
-func needsView(err error) bool {
-	_, missing := errors.AsType[*verify.MissingSignersError](err)
-	return missing || errors.Is(err, verify.ErrWindowTooOld)
 }
 
 func (c *Client) updateView(ctx context.Context, d *door) error {

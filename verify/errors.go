@@ -57,3 +57,8 @@ func (e *ConflictError) Culprits() policy.Set { return e.A.Signers() & e.B.Signe
 func (e *ConflictError) Error() string {
 	return fmt.Sprintf("the log has forked: %v, and operators %v signed both", e.cause, e.Culprits())
 }
+
+// NeedsView reports whether a newer view could turn an error of Verify into success.
+func NeedsView(err error) bool {
+	return errors.Is(err, ErrWindowTooOld) || errors.As(err, new(*MissingSignersError))
+}

@@ -1,0 +1,167 @@
+// Package mtctls connects Lantern certificates to running TLS programs.
+//
+// A client runs an [Updater], which keeps a [verify.Verifier] supplied with
+// windows. A server uses a [Selector], which goes on presenting an older
+// certificate until clients can be expected to have the window for a newer one.
+package mtctls
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/google/renameio/v2/maybe"
+
+	"github.com/lantern-trust/lantern/internal/userfile"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/verify"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// Options adjust an Updater. The zero value asks the operators and stores nothing.
+type Options struct {
+	// Sources holds the URLs of mirrors or operators. None need be trusted.
+	// The default is the policy's operators.
+	Sources []string
+	// StateFile, if set, keeps the view across restarts, so that a restart is
+	// not a rollback. One process at a time may use it.
+	StateFile string
+	// HTTP makes the calls; nil means [http.DefaultClient]. It must not itself
+	// depend on the Updater's verifier.
+	HTTP *http.Client
+	// Now is the clock; nil means [time.Now].
+	Now func() time.Time
+}
+
+// An Updater keeps a verifier's view fresh. It is safe for concurrent use.
+type Updater struct {
+	policy   *policy.Policy
+	verifier *verify.Verifier
+	options  Options
+
+	saving sync.Mutex
+	saved  []byte // what the state file holds; guarded by saving
+}
+
+// NewUpdater returns an updater that starts from the state file, if that exists.
+// A damaged state file is an error. Nothing is fetched yet.
+func NewUpdater(p *policy.Policy, options Options) (*Updater, error) {
+	options.HTTP = cmp.Or(options.HTTP, http.DefaultClient)
+	if options.Now == nil {
+		options.Now = time.Now
+	}
+	var err error
+	if options.Sources, err = viewURLs(p, options.Sources); err != nil {
+		return nil, err
+	}
+	u := &Updater{policy: p, verifier: verify.New(p), options: options}
+	if options.StateFile == "" {
+		return u, nil
+	}
+	if u.saved, err = userfile.Read(options.StateFile); errors.Is(err, fs.ErrNotExist) {
+		return u, nil
+	}
+	if err == nil {
+		err = u.merge(u.saved)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("view file %s: %w", options.StateFile, err)
+	}
+	return u, nil
+}
+
+// Verifier returns the verifier that u updates.
+func (u *Updater) Verifier() *verify.Verifier { return u.verifier }
+
+// Run refreshes the view soon after each close, and goes on asking, less and
+// less often, while the window is late or a signer is missing. It passes each
+// failed refresh to report, and returns when ctx ends.
+func (u *Updater) Run(ctx context.Context, report func(error)) {
+	for {
+		err := u.Refresh(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		if err != nil {
+			report(err)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(u.pause(err == nil && u.complete())):
+		}
+	}
+}
+
+// pause returns the time until the next refresh. Jitter keeps relying parties
+// from arriving together.
+func (u *Updater) pause(complete bool) time.Duration {
+	now, period := u.options.Now(), u.policy.Period
+	step := max(period/120, 100*time.Millisecond)
+	untilClose := min(u.policy.Close(u.policy.OpenBatch(now)).Sub(now), period)
+	if complete {
+		return untilClose + rand.N(step)
+	}
+	sinceClose := period - untilClose
+	return min(max(sinceClose/2, step/2), period/12, untilClose) + rand.N(step)
+}
+
+// complete reports whether every operator has signed the batch that closed last.
+func (u *Updater) complete() bool {
+	open := u.policy.OpenBatch(u.options.Now())
+	return open > 0 && u.verifier.View().Signers(open-1) == u.policy.Members()
+}
+
+// Refresh asks sources until the view is complete, and merges their answers. It
+// fails if none gave a view as new as the one held, and with a
+// [*verify.ConflictError] if any showed a fork. What is held stays in use.
+func (u *Updater) Refresh(ctx context.Context) error {
+	return errors.Join(u.ask(ctx, u.complete), u.save())
+}
+
+// Verify is the verifier's Verify at the present time, except that it asks
+// sources if a newer view could change the answer. Whoever presents a
+// certificate can cause those calls, so TLS clients should use Run.
+func (u *Updater) Verify(ctx context.Context, der []byte, name string) error {
+	check := func() error { return u.verifier.Verify(der, name, u.options.Now()) }
+	settled := func() bool { return !verify.NeedsView(check()) }
+	if !settled() {
+		if err := errors.Join(u.ask(ctx, settled), u.save()); err != nil {
+			return errors.Join(check(), err)
+		}
+	}
+	return check()
+}
+
+func (u *Updater) merge(encoded []byte) error {
+	view, err := window.ParseView(u.policy, encoded)
+	if err != nil {
+		return err
+	}
+	return u.verifier.Update(view)
+}
+
+func (u *Updater) save() error {
+	u.saving.Lock()
+	defer u.saving.Unlock()
+	view := u.verifier.View()
+	if u.options.StateFile == "" || view == nil {
+		return nil
+	}
+	encoded := view.Marshal()
+	if bytes.Equal(encoded, u.saved) {
+		return nil
+	}
+	if err := maybe.WriteFile(u.options.StateFile, encoded, 0o644); err != nil {
+		return fmt.Errorf("saving the view: %w", err)
+	}
+	u.saved = encoded
+	return nil
+}
