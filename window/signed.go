@@ -137,3 +137,6 @@ func (s *Signed) Merge(signatures ...Signature) *Signed {
 	all = slices.CompactFunc(all, func(a, b Signature) bool { return a.Operator == b.Operator })
 	return &Signed{Window: s.Window, Signatures: all}
 }
+
+// IsSigned reports whether b starts as a signed window does.
+func IsSigned(b []byte) bool { return len(b) > 5 && b[0] == signedV1 && b[5] == windowV1 }

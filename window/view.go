@@ -101,3 +101,6 @@ func ParseView(p *policy.Policy, b []byte) (View, error) {
 	}
 	return view, nil
 }
+
+// IsView reports whether b starts as a view does.
+func IsView(b []byte) bool { return len(b) > 6 && b[0] == viewV1 && IsSigned(b[6:]) }

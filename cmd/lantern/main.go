@@ -31,6 +31,9 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(newKeygenCommand())
 	root.AddCommand(newPolicyCommand())
+	root.AddCommand(newVerifyCommand())
+	root.AddCommand(newInspectCommand())
+	root.AddCommand(newHeadsCommand())
 	root.AddCommand(newInitCommand())
 	root.AddCommand(newRequestCommand())
 	return root

@@ -1,9 +1,7 @@
 package main
 
 import (
-	"fmt"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -28,8 +26,8 @@ operator should check its own keys in the file, and compare the hash that
 		Example: `  lantern policy --ca-id 32473.1 --start 2027-03-01T00:00:00Z */operator.toml > policy.toml`,
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) (err error) {
-			if draft.Start, err = time.Parse(time.RFC3339, start); err != nil {
-				return fmt.Errorf("--start %q: want a time with an offset, such as 2027-03-01T00:00:00Z", start)
+			if draft.Start, err = parseTime("--start", start); err != nil {
+				return err
 			}
 			for i, suffix := range draft.TestSuffixes {
 				draft.TestSuffixes[i] = strings.ToLower(strings.Trim(suffix, "."))
