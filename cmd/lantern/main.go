@@ -36,5 +36,6 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newHeadsCommand())
 	root.AddCommand(newInitCommand())
 	root.AddCommand(newRequestCommand())
+	root.AddCommand(newMirrorCommand())
 	return root
 }

@@ -126,19 +126,28 @@ func Open(dir string, p *policy.Policy, number int) (*Dir, error) {
 	if err := Check(dir, p, number); err != nil {
 		return nil, err
 	}
-	lock, err := os.Open(filepath.Join(dir, identityFile))
+	lock, err := Lock(filepath.Join(dir, identityFile))
 	if err != nil {
-		return nil, err
-	}
-	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		if errors.Is(err, unix.EWOULDBLOCK) {
-			err = ErrLocked
-		}
-		return nil, errors.Join(fmt.Errorf("data directory %s: %w", dir, err), lock.Close())
+		return nil, fmt.Errorf("data directory %s: %w", dir, err)
 	}
 	d := layout(dir)
 	d.lock = lock
 	return d, nil
+}
+
+// Lock takes a file or directory for this process, until the result is closed.
+func Lock(path string) (*os.File, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		if errors.Is(err, unix.EWOULDBLOCK) {
+			err = ErrLocked
+		}
+		return nil, errors.Join(err, f.Close())
+	}
+	return f, nil
 }
 
 // Close releases the lock.

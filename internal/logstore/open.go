@@ -70,16 +70,26 @@ func (s *Store) format() string {
 	return fmt.Sprintf("lantern log store v1\npolicy %s\n", s.policy.Hash())
 }
 
-// prepare creates whatever is missing of an empty store.
+// prepare creates whatever is missing of a store. It makes none in a directory
+// that holds other things, which is most likely a mistyped path.
 func (s *Store) prepare() error {
-	for _, sub := range []string{windowsDir, batchesDir, forksDir, incomingDir} {
-		if err := os.MkdirAll(filepath.Join(s.dir, sub), 0o755); err != nil {
+	folders := []string{windowsDir, batchesDir, forksDir, incomingDir}
+	path := filepath.Join(s.dir, formatFile)
+	_, err := os.Stat(path)
+	fresh := errors.Is(err, fs.ErrNotExist)
+	files, _ := os.ReadDir(s.dir) // what matters of its errors recurs below
+	for _, f := range files {
+		if fresh && !slices.Contains(folders, f.Name()) && f.Name() != "lost+found" {
+			return fmt.Errorf("it is neither empty nor a log store: it holds %q", f.Name())
+		}
+	}
+	for _, folder := range folders {
+		if err := os.MkdirAll(filepath.Join(s.dir, folder), 0o755); err != nil {
 			return err
 		}
 	}
-	path := filepath.Join(s.dir, formatFile)
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-		return err
+	if !fresh {
+		return nil
 	}
 	if err := s.writeFile(path, []byte(s.format())); err != nil {
 		return err

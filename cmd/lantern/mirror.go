@@ -1,0 +1,49 @@
+package main
+
+import (
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lantern-trust/lantern/internal/mirror/daemon"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+func newMirrorCommand() *cobra.Command {
+	var (
+		c          daemon.Config
+		policyPath string
+	)
+	cmd := &cobra.Command{
+		Use:   "mirror --policy FILE --data DIR",
+		Short: "Copy, verify and serve the log",
+		Long: `Copy the log, newest batch first, check every byte against a signed window, and
+serve it as the operators do. Sources need not be trusted, and may be other
+mirrors. The mirror can be stopped at any time, and resumes where it was.
+
+GET /v1/health answers 200 while the mirror is fresh and has every live batch.`,
+		Example: `  lantern mirror --policy policy.toml --data /var/lib/lantern-mirror --listen :8080
+  lantern mirror --policy policy.toml --data ./log --source https://mirror.example.net`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if c.Policy, err = policy.Load(policyPath); err != nil {
+				return err
+			}
+			return daemon.Run(cmd.Context(), c, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)))
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&policyPath, "policy", "", "the consortium's policy `file`")
+	flags.StringVar(&c.Data, "data", "", "the `directory` for the log, made if missing")
+	flags.StringVar(&c.Listen, "listen", "127.0.0.1:8080", "the `address` at which to serve the log")
+	flags.StringSliceVar(&c.Sources, "source", nil, "the `URL` of an operator, mirror or export to copy from (default: the policy's operators)")
+	flags.StringVar(&c.Admin, "admin", "", "the `address` at which to serve /metrics (default: none)")
+	flags.StringVar(&c.TLSCert, "tls-cert", "", "serve HTTPS with the certificate chain in this PEM `file`")
+	flags.StringVar(&c.TLSKey, "tls-key", "", "the PEM `file` with that certificate's key")
+	flags.Uint64Var(&c.Store.RetainBatches, "retain-batches", 0, "keep the entries of only this many batches, at least a window's worth (default: all)")
+	flags.IntVar(&c.Limits.MiBPerSecond, "mib-per-second", 4096, "the most to send to readers; a quarter of it is for history")
+	cobra.CheckErr(cmd.MarkFlagRequired("policy"))
+	cobra.CheckErr(cmd.MarkFlagRequired("data"))
+	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
+	return cmd
+}

@@ -1,0 +1,111 @@
+// Package daemon is the process behind `lantern mirror`: a store, a follower
+// that fills it, and the servers that show it.
+package daemon
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/datadir"
+	"github.com/lantern-trust/lantern/internal/logserver"
+	"github.com/lantern-trust/lantern/internal/logstore"
+	"github.com/lantern-trust/lantern/internal/mirror"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// Config holds a mirror's settings.
+type Config struct {
+	Policy          *policy.Policy
+	Data            string
+	Sources         []string // none: the policy's operators
+	Listen          string
+	TLSCert, TLSKey string // optional, for Listen
+	Admin           string // optional, for metrics
+	Store           logstore.Config
+	Limits          logserver.Limits
+}
+
+// Run runs a mirror until ctx ends.
+func Run(ctx context.Context, c Config, log *slog.Logger) error {
+	if err := errors.Join(c.Limits.Check(), os.MkdirAll(c.Data, 0o755)); err != nil {
+		return err
+	}
+	lock, err := datadir.Lock(c.Data)
+	if err != nil {
+		return fmt.Errorf("data directory %s: %w", c.Data, err)
+	}
+	defer lock.Close()
+	store, err := logstore.Open(c.Data, c.Policy, c.Store, log)
+	if err != nil {
+		return err
+	}
+	metrics := prometheus.NewRegistry()
+	follower, err := mirror.New(store, c.Sources, mirror.Options{Logger: log, Metrics: metrics})
+	if err != nil {
+		return err
+	}
+	reads := logserver.New(store, c.Limits, log)
+	metrics.MustRegister(reads, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+
+	public, admin := http.NewServeMux(), http.NewServeMux()
+	public.Handle("/", reads)
+	public.Handle("GET "+api.PathHealth, healthHandler(store, follower))
+	public.HandleFunc("GET "+api.PathPolicy, func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(c.Policy.Marshal()) })
+	admin.Handle("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}))
+
+	listener, err := c.listen()
+	if err != nil {
+		return err
+	}
+	log.Info("mirror is serving", "address", listener.Addr().String(), "windows", store.Count(), "sources", len(follower.Sources()))
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return serve(ctx, listener, public, log) })
+	tasks.Go(func() error { follower.Run(ctx); return nil })
+	if c.Admin != "" {
+		tasks.Go(func() error {
+			listener, err := net.Listen("tcp", c.Admin)
+			if err != nil {
+				return err
+			}
+			return serve(ctx, listener, admin, log)
+		})
+	}
+	return tasks.Wait()
+}
+
+func (c *Config) listen() (net.Listener, error) {
+	if c.TLSCert == "" {
+		return net.Listen("tcp", c.Listen)
+	}
+	certificate, err := tls.LoadX509KeyPair(c.TLSCert, c.TLSKey)
+	if err != nil {
+		return nil, fmt.Errorf("loading the TLS certificate: %w", err)
+	}
+	return tls.Listen("tcp", c.Listen, &tls.Config{Certificates: []tls.Certificate{certificate}})
+}
+
+// serve cuts its connections when ctx ends: every read can be resumed.
+func serve(ctx context.Context, listener net.Listener, h http.Handler, log *slog.Logger) error {
+	server := &http.Server{
+		Handler: h, ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
+		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
+	}
+	defer context.AfterFunc(ctx, func() { server.Close() })()
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
