@@ -1,0 +1,64 @@
+#!/usr/bin/env bash
+# Checks lantern.pml with Spin. Each case either holds in every state, or must
+# break, and then its shortest counterexample is printed. Needs spin and gcc.
+#   model/check.sh                                   all cases
+#   model/check.sh holds F=2 LIARS=1 FORGETFUL=1     one case of your own
+set -euo pipefail
+model=$(realpath "$(dirname "$0")/lantern.pml")
+
+cases=(
+	# Within the fault limit, with any number of crashes.
+	"holds F=1 LIARS=1 ROUNDS=4"
+	"holds F=1 FORGETFUL=1 ROUNDS=2"
+	"holds F=2 LIARS=2 ROUNDS=3"
+	"holds F=2 LIARS=1 FORGETFUL=1 ROUNDS=1"
+	"holds F=2 FORGETFUL=2 ROUNDS=1"
+	# Either guard is enough, and one is needed.
+	"holds F=2 LIARS=2 NO_RECORD_SYNC"
+	"holds F=2 LIARS=2 NO_AGREEMENT ROUNDS=0"
+	"holds F=2 LIARS=1 FORGETFUL=1 NO_AGREEMENT ROUNDS=0 PROMISE=ONE_HEAD"
+	"breaks F=2 LIARS=2 NO_AGREEMENT NO_RECORD_SYNC ROUNDS=0 PROMISE=ONE_HEAD"
+	# One fault past the limit forks the log.
+	"breaks F=2 LIARS=3 ROUNDS=1 PROMISE=ONE_HEAD"
+	"breaks F=2 LIARS=2 FORGETFUL=1 ROUNDS=1 PROMISE=ONE_HEAD"
+	"breaks F=1 FORGETFUL=2 ROUNDS=1 PROMISE=ONE_HEAD"
+	# Each rule is needed.
+	"breaks F=2 LIARS=2 QUORUM=4 ROUNDS=1 PROMISE=ONE_HEAD"
+	"breaks F=1 LIARS=1 NO_LOCK PROMISE=AGREEMENT"
+	"breaks F=1 LIARS=1 NO_VOTE_SYNC ROUNDS=1 PROMISE=AGREEMENT"
+	"breaks F=1 FORGETFUL=1 NO_RECOVERY PROMISE=SIGN_ONCE"
+	"breaks F=1 FORGETFUL=1 EARLY_TRUST PROMISE=SIGN_ONCE"
+)
+
+# check holds|breaks SETTING...
+check() {
+	local want=$1 got=unfinished search=-DDFS
+	shift
+	[[ $want == holds ]] || search=-DBFS
+	work=$(mktemp -d)
+	trap 'rm -rf "$work"' EXIT
+	cd "$work"
+	cp "$model" .
+	spin "${@/#/-D}" -a lantern.pml
+	gcc -O2 -w -DSAFETY -DNOREDUCE -DMEMLIM="${MEMORY_MIB:-4096}" "$search" -o pan pan.c
+	./pan -w24 >out
+	if grep -q 'assertion violated' out; then
+		got=breaks
+	elif grep -q 'errors: 0' out && ! grep -qiE 'not completed|too small|MEMLIM' out; then
+		got=holds
+	fi
+	{
+		echo "$got: $* ($(awk '/states, stored/ { print $1 }' out) states)"
+		[[ $got != breaks ]] || ./pan -S | sed -n 's/^operator /    operator /p'
+		[[ $got != unfinished ]] || cat out
+		[[ $got == "$want" ]] || echo "FAILED: the case should be: $want"
+	} >report
+	cat report
+	[[ $got == "$want" ]]
+}
+
+if (($#)); then
+	check "$@"
+else
+	printf '%s\n' "${cases[@]}" | xargs -L 1 -P 4 "$0"
+fi
