@@ -17,18 +17,23 @@ type Cluster struct {
 	Liars      []Liar     `toml:"liar"`
 }
 
+// MaxHistory is the most batches that may be made up for a run to start from.
+const MaxHistory = 10_000
+
 // Consortium is the [consortium] table. Window, Lifetime, Patience and
 // Capacity go into the policy, and take the policy's defaults.
 type Consortium struct {
-	Operators  int      `toml:"operators"` // 3f+1; default 7
-	Period     Duration `toml:"period"`    // default 5s
-	Window     int      `toml:"window"`
-	Lifetime   uint64   `toml:"lifetime"`
-	Patience   Duration `toml:"patience"`
-	Capacity   uint64   `toml:"capacity"`
-	Cores      int      `toml:"cores"` // of each operator; 0 shares them all
-	Mirrors    int      `toml:"mirrors"`
-	IntakeRate int      `toml:"intake_rate"` // each operator's [intake] rate
+	Operators      int      `toml:"operators"` // 3f+1; default 7
+	Period         Duration `toml:"period"`    // default 5s
+	Window         int      `toml:"window"`
+	Lifetime       uint64   `toml:"lifetime"`
+	Patience       Duration `toml:"patience"`
+	Capacity       uint64   `toml:"capacity"`
+	History        uint64   `toml:"history"`         // batches that closed before the run
+	HistoryEntries int      `toml:"history_entries"` // in each of those
+	Cores          int      `toml:"cores"`           // of each operator; 0 shares them all
+	Mirrors        int      `toml:"mirrors"`
+	IntakeRate     int      `toml:"intake_rate"` // each operator's [intake] rate
 }
 
 // Link is the quality of the path between two operators.
@@ -145,6 +150,8 @@ func (c *Consortium) check() error {
 		return fmt.Errorf("operators is %d, but must be one of 4, 7, 10, ... 61", c.Operators)
 	case c.Period <= 0 || c.Period.D()%time.Second != 0:
 		return fmt.Errorf("period is %v, but must be a positive number of whole seconds", c.Period)
+	case c.History > MaxHistory || c.HistoryEntries < 0 || c.HistoryEntries > MaxBatchSize:
+		return fmt.Errorf("history is limited to %d batches of 0 to %d entries", MaxHistory, MaxBatchSize)
 	case c.Cores < 0 || c.Mirrors < 0 || c.IntakeRate < 0:
 		return errors.New("cores, mirrors and intake_rate cannot be negative")
 	}

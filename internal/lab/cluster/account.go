@@ -1,0 +1,87 @@
+package cluster
+
+import (
+	"context"
+	"encoding/json"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/process"
+)
+
+// An account is what one machine's supervisor knows of one of its operators.
+// Across machines, it is served read-only to whoever judges the run.
+type account struct {
+	Since  int64         `json:"since"` // tells a supervisor from the one before a power failure
+	Usage  process.Usage `json:"usage"`
+	Faults []Fault       `json:"faults"`
+}
+
+func (c *Cluster) account(n *Node) account {
+	// A fault of no operator goes into the account of each, and is merged again.
+	faults := slices.DeleteFunc(c.Faults(), func(f Fault) bool { return f.Operator != 0 && f.Operator != n.Number })
+	return account{Since: c.founded.UnixNano(), Usage: n.Usage(), Faults: faults}
+}
+
+func (c *Cluster) serveAccount(n *Node) error {
+	ln, err := net.Listen("tcp", c.places[n.Number-1].account.listen)
+	if err != nil {
+		return err
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(w).Encode(c.account(n)) // The reader asks again.
+	})
+	c.serve(ln, mux)
+	return nil
+}
+
+// serve answers on ln until the cluster is closed.
+func (c *Cluster) serve(ln net.Listener, h http.Handler) {
+	server := &http.Server{Handler: h, ReadHeaderTimeout: time.Minute, ErrorLog: silence()}
+	context.AfterFunc(c.alive, func() { server.Close() })
+	c.background.Go(func() { _ = server.Serve(ln) }) // It ends only when closed.
+}
+
+// Gather follows the accounts of all operators, on any machine, until ctx ends.
+// It returns the usage of each, and all faults in order of time. Of a machine
+// that lost power, it has what it had read by then.
+func (c *Cluster) Gather(ctx context.Context) (map[int]process.Usage, []Fault) {
+	accounts := make([][]account, len(c.Operators))
+	var following sync.WaitGroup
+	for i, n := range c.Operators {
+		following.Go(func() { accounts[i] = c.follow(ctx, n) })
+	}
+	following.Wait()
+
+	usage := map[int]process.Usage{}
+	var faults []Fault
+	for i, list := range accounts {
+		for _, a := range list {
+			usage[i+1], faults = usage[i+1].Then(a.Usage), append(faults, a.Faults...)
+		}
+	}
+	slices.SortStableFunc(faults, func(a, b Fault) int { return a.Time.Compare(b.Time) })
+	return usage, slices.CompactFunc(faults, func(a, b Fault) bool {
+		return a.Operator == 0 && b.Operator == 0 && a.Time.Equal(b.Time)
+	})
+}
+
+// follow returns the last account that each of a node's supervisors gave.
+func (c *Cluster) follow(ctx context.Context, n *Node) (accounts []account) {
+	if n.local {
+		<-ctx.Done()
+		return []account{c.account(n)}
+	}
+	for more := true; more; {
+		more = sleepUntil(ctx, time.Now().Add(time.Second))
+		var a account
+		if getJSON(c.alive, c.places[n.Number-1].account.url(), &a) == nil {
+			accounts = append(slices.DeleteFunc(accounts, func(old account) bool { return old.Since == a.Since }), a)
+		}
+	}
+	return accounts
+}

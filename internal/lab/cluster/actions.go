@@ -1,0 +1,147 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/faulty"
+	"github.com/lantern-trust/lantern/internal/lab/scenario"
+)
+
+// Defaults of an event's delay.
+const (
+	slowSync       = 200 * time.Millisecond
+	slowValidation = 20 * time.Second
+)
+
+// needsHooks reports whether e can strike only `lantern-lab operator`.
+func needsHooks(e scenario.Event) bool {
+	switch e.Action {
+	case scenario.PowerCut, scenario.FullDisk, scenario.SlowDisk, scenario.SlowValidation, scenario.ClockOffset:
+		return true
+	default:
+		return e.Triggered()
+	}
+}
+
+// strike does to one operator what e says, and returns how to undo that.
+func (n *Node) strike(e scenario.Event) (undo func() error, err error) {
+	switch e.Action {
+	case scenario.Kill:
+		n.Kill()
+		return n.Start, nil
+	case scenario.Stop, scenario.Restart:
+		return n.Start, n.Stop()
+	case scenario.PowerCut:
+		return n.Start, n.cutPower()
+	case scenario.SaveDisk:
+		return func() error { return nil }, n.saveDisk()
+	case scenario.OldDisk:
+		return n.Start, n.replaceDisk(func() error { return copyTree(n.savedDisk(), n.Data) })
+	case scenario.EmptyDisk:
+		return n.Start, n.replaceDisk(n.initData)
+	case scenario.FullDisk:
+		return n.fillDisk(), nil
+	case scenario.Pause:
+		return infallible(n.pause()), nil
+	case scenario.SlowCPU:
+		return infallible(n.halveCPU()), nil
+	case scenario.SlowDisk:
+		return n.add(&n.settings.SyncDelay, cmp.Or(e.Delay.D(), slowSync)), nil
+	case scenario.SlowValidation:
+		return n.add(&n.settings.ValidationDelay, cmp.Or(e.Delay.D(), slowValidation)), nil
+	case scenario.ClockOffset:
+		return n.add(&n.settings.ClockOffset, e.Offset.D()), nil
+	case scenario.BrokenResolver:
+		set := n.cluster.options.BreakResolver
+		return func() error { return set(n.Number, false) }, set(n.Number, true)
+	case scenario.Partition, scenario.Degrade:
+		return infallible(n.cluster.network.impair(n.Number, e)), nil
+	}
+	return nil, fmt.Errorf("unknown action %q", e.Action)
+}
+
+func infallible(f func()) func() error {
+	return func() error {
+		f()
+		return nil
+	}
+}
+
+// add adds to one of the node's settings, so that events may overlap.
+func (n *Node) add(setting *time.Duration, d time.Duration) (undo func() error) {
+	n.adjust(func(*faulty.Settings) { *setting += d })
+	return infallible(func() { n.adjust(func(*faulty.Settings) { *setting -= d }) })
+}
+
+func (n *Node) pause() (resume func()) {
+	if l := n.current(); l != nil {
+		return l.Pause()
+	}
+	return func() {}
+}
+
+func (n *Node) halveCPU() (undo func()) {
+	ctx, cancel := context.WithCancel(n.cluster.alive)
+	n.cluster.background.Go(func() {
+		for ctx.Err() == nil {
+			n.current().Stutter()
+		}
+	})
+	return cancel
+}
+
+// fillDisk's undo also restarts the operator, as whoever made room would:
+// after a failed write it does not write again.
+func (n *Node) fillDisk() (undo func() error) {
+	n.adjust(func(*faulty.Settings) { n.fullDisks++ })
+	return func() error {
+		n.Kill()
+		n.adjust(func(*faulty.Settings) { n.fullDisks-- })
+		return n.Start()
+	}
+}
+
+func (n *Node) savedDisk() string { return n.Data + ".saved" }
+
+// saveDisk takes a snapshot of the data directory, as a backup of the volume would.
+func (n *Node) saveDisk() error {
+	defer n.pause()()
+	if err := os.RemoveAll(n.savedDisk()); err != nil {
+		return err
+	}
+	return copyTree(n.Data, n.savedDisk())
+}
+
+func (n *Node) replaceDisk(fill func() error) error {
+	n.Kill()
+	if err := os.RemoveAll(n.Data); err != nil {
+		return err
+	}
+	return fill()
+}
+
+// copyTree skips files that vanish: a system call that was under way when the
+// process was paused may still finish.
+func copyTree(from, to string) error {
+	if _, err := os.Stat(from); err != nil {
+		return fmt.Errorf("no disk to copy (old-disk needs an earlier save-disk): %w", err)
+	}
+	return filepath.WalkDir(from, func(path string, entry fs.DirEntry, err error) error {
+		target := filepath.Join(to, path[len(from):])
+		if err != nil || entry.IsDir() {
+			return cmp.Or(err, os.Mkdir(target, 0o700))
+		}
+		data, err := os.ReadFile(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return cmp.Or(err, os.WriteFile(target, data, 0o600))
+	})
+}

@@ -1,0 +1,209 @@
+// Package cluster founds a consortium, runs its operators and mirrors as real
+// processes, and makes bad things happen to them.
+//
+// An operator is the `lantern` binary itself, unless it is a liar or an event
+// needs a hook in it; then it is `lantern-lab operator` (see package faulty).
+package cluster
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/config"
+	"github.com/lantern-trust/lantern/internal/keys"
+	"github.com/lantern-trust/lantern/internal/lab/process"
+	"github.com/lantern-trust/lantern/internal/lab/scenario"
+	"github.com/lantern-trust/lantern/internal/validate"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+const (
+	readyTimeout = 2 * time.Minute
+	pollInterval = 25 * time.Millisecond
+)
+
+// Options describe a cluster. Only Dir and Validation are required.
+type Options struct {
+	scenario.Cluster
+	Dir  string
+	Seed uint64 // decides the keys, and which packets are lost
+
+	// Start is when the run's first batch opens. By default that is just after
+	// the operators can be expected to be up.
+	Start time.Time
+
+	// Lantern and Lab are the two binaries. By default they are those beside
+	// the running program, or else are built.
+	Lantern, Lab string
+	// TLS gives every operator a second URL, with HTTPS from a test root, for ACME.
+	TLS bool
+	// Hooks readies every operator and link for any event, listed or not.
+	Hooks bool
+	// Placement spreads the cluster over machines. Without it, all is on loopback.
+	Placement *Placement
+
+	Validation    func(operator int) validate.Config
+	BreakResolver func(operator int, broken bool) error
+	// Configure has the last word on each operator's configuration.
+	Configure func(operator int, c *config.Config)
+	// Report is told of each fault, from any goroutine.
+	Report func(Fault)
+}
+
+// A Cluster is a founded consortium.
+type Cluster struct {
+	Dir        string
+	Policy     *policy.Policy
+	PolicyPath string
+	Keys       []*keys.Keys // index i is operator i+1, as in Operators
+	Operators  []*Node
+	Mirrors    []*Node // those of the options
+	// FirstBatch is the policy's number for the run's first batch.
+	FirstBatch uint64
+	Lantern    string // the binary
+	TLSRoot    string // a PEM file, if the options ask for TLS
+
+	options Options
+	founded time.Time
+	places  []place // of the operators
+	network *network
+	ports   process.Ports
+
+	alive      context.Context // ends at Close
+	stop       context.CancelFunc
+	background sync.WaitGroup
+
+	mu     sync.Mutex
+	added  []*Node
+	faults []Fault
+}
+
+// Operator returns the operator with the given number.
+func (c *Cluster) Operator(number int) *Node { return c.Operators[number-1] }
+
+// URLs returns the operators' URLs.
+func (c *Cluster) URLs() []string { return urls(c.Operators) }
+
+// MirrorURLs returns the URLs of Mirrors.
+func (c *Cluster) MirrorURLs() []string { return urls(c.Mirrors) }
+
+func urls(nodes []*Node) []string {
+	var list []string
+	for _, n := range nodes {
+		list = append(list, n.URL)
+	}
+	return list
+}
+
+// Local returns the operators and mirrors that run on this machine.
+func (c *Cluster) Local() []*Node {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.DeleteFunc(slices.Concat(c.Operators, c.Mirrors, c.added), func(n *Node) bool { return !n.local })
+}
+
+// Launch starts the nodes of this machine, and does not wait for them.
+func (c *Cluster) Launch() error {
+	return atOnce(c.Local(), func(_ int, n *Node) error { return n.Start() })
+}
+
+// Start starts the nodes of this machine, and waits until they are ready.
+func (c *Cluster) Start(ctx context.Context) error {
+	if err := c.Launch(); err != nil {
+		return err
+	}
+	waits, ctx := errgroup.WithContext(ctx)
+	for _, n := range c.Local() {
+		waits.Go(func() error { return n.AwaitReady(ctx) })
+	}
+	return waits.Wait()
+}
+
+// AddMirror starts one more mirror, with further arguments to `lantern mirror`,
+// and waits until it answers.
+func (c *Cluster) AddMirror(ctx context.Context, name string, args ...string) (*Node, error) {
+	public, err := c.reserve()
+	if err != nil {
+		return nil, err
+	}
+	n, err := c.newMirror(name, public, args)
+	if err != nil {
+		return nil, err
+	}
+	c.mu.Lock()
+	c.added = append(c.added, n)
+	c.mu.Unlock()
+	if err := n.Start(); err != nil {
+		return nil, err
+	}
+	return n, n.AwaitReady(ctx)
+}
+
+// AwaitReady waits until the node answers and, if it is an operator, has recovered.
+func (n *Node) AwaitReady(ctx context.Context) error {
+	deadline := time.Now().Add(readyTimeout)
+	for !n.ready(ctx) {
+		switch {
+		case n.local && n.PID() == 0:
+			return n.failure("ended before it was ready")
+		case time.Now().After(deadline):
+			return n.failure(fmt.Sprintf("is not ready after %v", readyTimeout))
+		case !sleepUntil(ctx, time.Now().Add(pollInterval)):
+			return context.Cause(ctx)
+		}
+	}
+	return nil
+}
+
+func (n *Node) ready(ctx context.Context) bool {
+	if n.Number == 0 {
+		return getJSON(ctx, n.URL+api.PathTip, new(any)) == nil
+	}
+	health, err := n.Health(ctx)
+	return err == nil && !health.Recovering
+}
+
+// Health asks an operator how it is.
+func (n *Node) Health(ctx context.Context) (health api.Health, err error) {
+	err = getJSON(ctx, n.URL+api.PathHealth, &health)
+	return health, err
+}
+
+// getJSON decodes the answer whatever its status, since health comes with several.
+func getJSON(ctx context.Context, url string, v any) error {
+	const timeout, maxSize = 5 * time.Second, 64 << 20
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return err
+	}
+	resp, err := http.DefaultClient.Do(req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	return json.NewDecoder(io.LimitReader(resp.Body, maxSize)).Decode(v)
+}
+
+// Close kills every process, leaves the files, and returns the crashes.
+func (c *Cluster) Close() error {
+	c.stop()
+	_ = atOnce(c.Local(), func(_ int, n *Node) error { // It cannot fail.
+		n.Kill()
+		return nil
+	})
+	c.background.Wait()
+	c.ports.Close()
+	return errors.Join(failures(c.Faults())...)
+}

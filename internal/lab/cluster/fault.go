@@ -1,0 +1,84 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/scenario"
+)
+
+// A Fault is something that was done to an operator, or that it did.
+type Fault struct {
+	Time     time.Time `json:"time"`
+	Operator int       `json:"operator"`
+	// Action is an event's action, with "end-" before it when it is undone; or
+	// one of the actions below.
+	Action string `json:"action"`
+	Event  int    `json:"event,omitempty"`  // its place in the scenario, from 1
+	Detail string `json:"detail,omitempty"` // of a lie, its name
+	Count  int    `json:"count,omitempty"`  // of a lie, how often since the last report
+}
+
+// The actions of faults that are not events.
+const (
+	lieAction   = "lie"
+	lossAction  = "lost-unsynced" // what a power cut took
+	exitAction  = "exit"          // a process ended by itself, on a full disk
+	crashAction = "crash"         // a process ended by itself, with no excuse
+	errorAction = "error"         // an event failed, as a stop does if it is not clean
+)
+
+func (c *Cluster) report(f Fault) {
+	f.Time = time.Now()
+	c.mu.Lock()
+	c.faults = append(c.faults, f)
+	c.mu.Unlock()
+	if c.options.Report != nil {
+		c.options.Report(f)
+	}
+}
+
+// Faults returns every fault so far on this machine, oldest first.
+func (c *Cluster) Faults() []Fault {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.faults)
+}
+
+// Audit returns what went wrong with the processes of a run, given all its
+// faults. An event that never happened and a lie that was never told are errors
+// too, so that a drill cannot pass by not having been run.
+func Audit(s scenario.Cluster, faults []Fault) []error {
+	errs := failures(faults)
+	for i, e := range s.Events {
+		if !slices.ContainsFunc(faults, func(f Fault) bool { return f.Event == i+1 }) {
+			errs = append(errs, fmt.Errorf("event %d (%s in batch %d) never happened", i+1, e.Action, e.Batch))
+		}
+	}
+	for _, l := range s.Liars {
+		for _, lie := range l.Lies {
+			if !slices.ContainsFunc(faults, func(f Fault) bool {
+				return f.Operator == l.Operator && f.Action == lieAction && f.Detail == string(lie)
+			}) {
+				errs = append(errs, fmt.Errorf("operator %d never got to tell the lie %s", l.Operator, lie))
+			}
+		}
+	}
+	return errs
+}
+
+func failures(faults []Fault) (errs []error) {
+	for _, f := range faults {
+		if f.Action == crashAction || f.Action == errorAction {
+			errs = append(errs, errors.New(f.Detail))
+		}
+	}
+	return errs
+}
+
+func (f Fault) String() string {
+	return strings.TrimSpace(fmt.Sprintf("%s operator %d: %s %s", f.Time.Format("15:04:05.000"), f.Operator, f.Action, f.Detail))
+}

@@ -1,0 +1,88 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/config"
+)
+
+// install gives each operator on this machine its key file, its configuration
+// and, unless it has one from an earlier run, its data directory.
+func (c *Cluster) install() error {
+	var fresh []*Node
+	for _, n := range c.Operators {
+		if !n.local {
+			continue
+		}
+		if err := c.configure(n); err != nil {
+			return fmt.Errorf("configuring %s: %w", n.Name, err)
+		}
+		if c.options.Placement != nil {
+			if err := c.serveAccount(n); err != nil {
+				return err
+			}
+		}
+		if _, err := os.Stat(n.Data); errors.Is(err, fs.ErrNotExist) {
+			fresh = append(fresh, n)
+		}
+	}
+	if err := atOnce(fresh, func(_ int, n *Node) error { return n.initData() }); err != nil {
+		return err
+	}
+	// A machine that is replaced in the middle of a run has a truly empty disk.
+	if c.FirstBatch == 0 || len(fresh) == 0 || time.Now().After(c.Policy.Close(c.FirstBatch)) {
+		return nil
+	}
+	return c.plantHistory(fresh)
+}
+
+func (c *Cluster) configure(n *Node) error {
+	dir, at := filepath.Dir(n.Config), c.places[n.Number-1]
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	peers, err := c.startRelays(n.Number)
+	if err != nil {
+		return err
+	}
+	cfg := &config.Config{
+		Policy: c.PolicyPath, Keys: filepath.Join(dir, "keys.pem"), Data: n.Data,
+		Listen:     config.Listen{Public: at.public.listen, Peer: at.peer.listen, Admin: at.admin.listen},
+		Peers:      peers,
+		Intake:     config.Intake{Rate: c.options.Consortium.IntakeRate},
+		Validation: c.options.Validation(n.Number),
+	}
+	// All of the lab's load comes from one address and a few accounts.
+	const unlimited = 1 << 30
+	limits := &cfg.ACME.Limits
+	limits.Account, limits.Domain, limits.Source, limits.NewAccounts = unlimited, unlimited, unlimited, unlimited
+	if c.options.TLS {
+		cfg.ACME.URL = "https://" + at.https.dial
+	}
+	if c.options.Configure != nil {
+		c.options.Configure(n.Number, cfg)
+	}
+	if err := c.Keys[n.Number-1].Save(cfg.Keys); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	text, err := cfg.Marshal()
+	if err != nil {
+		return err
+	}
+	return ReplaceFile(n.Config, text)
+}
+
+// initData runs the command that a person would run on a new disk.
+func (n *Node) initData() error {
+	output, err := exec.Command(n.cluster.Lantern, "init", "--config", n.Config).CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("lantern init for %s: %w: %s", n.Name, err, output)
+	}
+	return nil
+}

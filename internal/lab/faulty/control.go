@@ -1,0 +1,48 @@
+// Package faulty builds the operator that `lantern-lab operator` runs: the real
+// one, with a clock, disk, validator and peer link that fail or lie on order.
+//
+// Its supervisor writes [Settings] to its standard input and reads [Notice]s
+// from its standard output, both as JSON values. It waits for the first
+// Settings before it starts.
+package faulty
+
+import (
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/scenario"
+)
+
+// Settings is all that is wrong with the operator. Each replaces the last.
+// Batch numbers are those of the policy.
+type Settings struct {
+	ClockOffset     time.Duration
+	ValidationDelay time.Duration
+	SyncDelay       time.Duration
+	DiskFull        bool
+	// PowerCut makes the operator lose its unsynced writes, and die.
+	PowerCut bool
+	// Breakpoints are where the operator stands still, for as long as they are listed.
+	Breakpoints []Breakpoint
+	Liars       []scenario.Liar
+}
+
+// A Breakpoint is one step for one batch.
+type Breakpoint struct {
+	Step  scenario.Step
+	Batch uint64
+	// Leader restricts it to the operator that proposes in the batch's first round.
+	Leader bool
+}
+
+// A Notice tells the supervisor what happened.
+type Notice struct {
+	Reached *Breakpoint          `json:",omitempty"`
+	Told    map[scenario.Lie]int `json:",omitempty"` // since the last notice
+	Lost    *Loss                `json:",omitempty"`
+}
+
+// Loss is what a power cut took.
+type Loss struct {
+	Bytes int64 // written to files and not synced
+	Names int   // creations and renames that were not synced
+}

@@ -1,0 +1,48 @@
+// Package labtest gives a test a cluster of real processes, with sites.
+package labtest
+
+import (
+	"testing"
+
+	"github.com/lantern-trust/lantern/internal/config"
+	"github.com/lantern-trust/lantern/internal/lab/cluster"
+	"github.com/lantern-trust/lantern/internal/lab/rig"
+	"github.com/lantern-trust/lantern/internal/lab/scenario"
+)
+
+// Options describe the cluster. The zero value is seven operators with a period
+// of five seconds.
+type Options struct {
+	Scenario string // the text of a scenario file
+	// These are as in [cluster.Options].
+	TLS, Hooks bool
+	Configure  func(operator int, c *config.Config)
+}
+
+// Start returns a cluster that is ready. It is closed when the test ends, and
+// the test fails if a process has crashed.
+func Start(t testing.TB, o Options) *rig.Rig {
+	t.Helper()
+	s, err := scenario.Parse([]byte(o.Scenario))
+	if err != nil {
+		t.Fatal(err)
+	}
+	r, err := rig.Start(t.Context(), s, rig.Options{
+		Options:  cluster.Options{Dir: t.TempDir(), TLS: o.TLS, Hooks: o.Hooks, Configure: o.Configure},
+		Progress: t.Output(),
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if err := r.Close(); err != nil {
+			t.Error(err)
+		}
+		if t.Failed() {
+			for _, n := range r.Local() {
+				t.Logf("the end of %s's log:\n%s", n.Name, n.LogTail(10))
+			}
+		}
+	})
+	return r
+}

@@ -1,0 +1,90 @@
+// Package rig puts the lab together: a cluster, the sites that it validates,
+// and the load and observers that try it. A [Rig] has them all on one machine,
+// and [Machines] spreads them over several.
+package rig
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"github.com/lantern-trust/lantern/internal/lab/cluster"
+	"github.com/lantern-trust/lantern/internal/lab/population"
+	"github.com/lantern-trust/lantern/internal/lab/record"
+	"github.com/lantern-trust/lantern/internal/lab/scenario"
+	"github.com/lantern-trust/lantern/internal/lab/sites"
+)
+
+// Options are a cluster's options, less those that the scenario and the sites
+// supply, and where the run is written down.
+type Options struct {
+	cluster.Options
+	Record   *record.Writer // may be nil
+	Progress io.Writer      // may be nil
+}
+
+// A Rig is a running cluster with its sites.
+type Rig struct {
+	*cluster.Cluster
+	Sites    *sites.Internet
+	Scenario *scenario.Scenario
+
+	options    Options
+	population *population.Population
+}
+
+// Start starts the scenario's sites, operators and mirrors, and returns when
+// all are ready. The caller must Close the rig.
+func Start(ctx context.Context, s *scenario.Scenario, o Options) (*Rig, error) {
+	internet, err := sites.Listen(sites.Options{Operators: s.Consortium.Operators, Record: o.Record})
+	if err != nil {
+		return nil, err
+	}
+	o.Validation, o.BreakResolver = internet.Validation, internet.BreakResolver
+	r, err := found(s, o)
+	if err != nil {
+		internet.Close()
+		return nil, err
+	}
+	r.Sites = internet
+	internet.Populate(r.population)
+	if err := r.Start(ctx); err != nil {
+		return nil, errors.Join(err, r.Close())
+	}
+	return r, nil
+}
+
+// found returns a rig that has no sites yet, and no process.
+func found(s *scenario.Scenario, o Options) (*Rig, error) {
+	o.Cluster, o.Seed = s.Cluster, s.Seed
+	o.Report = o.reporter()
+	c, err := cluster.Found(o.Options)
+	if err != nil {
+		return nil, err
+	}
+	s.Load.First = c.FirstBatch
+	sitePopulation, err := population.New(s, c.Policy)
+	if err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return &Rig{Cluster: c, Scenario: s, options: o, population: sitePopulation}, nil
+}
+
+func (o Options) reporter() func(cluster.Fault) {
+	return func(f cluster.Fault) {
+		o.Record.Write("fault", f)
+		if o.Progress != nil && f.Count == 0 {
+			_, _ = io.WriteString(o.Progress, f.String()+"\n") // Progress is a courtesy.
+		}
+	}
+}
+
+// Close ends every process and server, and leaves the files. It returns an
+// error for each process that crashed.
+func (r *Rig) Close() error {
+	err := r.Cluster.Close()
+	if r.Sites != nil {
+		r.Sites.Close()
+	}
+	return err
+}
