@@ -17,6 +17,9 @@ type Bounds struct {
 	Publish Duration `toml:"publish"`
 	// AckP99 bounds the time to an acknowledgement, unless it is zero.
 	AckP99 Duration `toml:"ack_p99"`
+	// AckFromDue bounds the time from when any request is due to be sent until
+	// its acknowledgement, unless it is zero.
+	AckFromDue Duration `toml:"ack_from_due"`
 	// BatchEntries is the least number of entries in each batch of the load.
 	BatchEntries uint64 `toml:"batch_entries"`
 	// Expired is the least number of batches that must be seen to verify in
@@ -29,8 +32,8 @@ func defaultBounds() Bounds {
 }
 
 func (b Bounds) check() error {
-	if b.Publish <= 0 || b.AckP99 < 0 || b.Expired < 0 {
-		return errors.New("publish must be positive, and ack_p99 and expired cannot be negative")
+	if b.Publish <= 0 || b.AckP99 < 0 || b.AckFromDue < 0 || b.Expired < 0 {
+		return errors.New("publish must be positive, and the other bounds cannot be negative")
 	}
 	return checkShares(map[string]float64{"failed": b.Failed, "on_time": b.OnTime})
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/miekg/dns"
 
+	"github.com/lantern-trust/lantern/internal/lab/pace"
 	"github.com/lantern-trust/lantern/internal/lab/population"
 	"github.com/lantern-trust/lantern/internal/lab/record"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
@@ -49,7 +50,7 @@ func (v *vantage) serveDNS(udp *net.UDPConn, tcp net.Listener) {
 		v.serving.Go(func() { v.readUDP(udp) })
 	}
 	server := &dns.Server{Listener: tcp, Handler: dns.HandlerFunc(func(w dns.ResponseWriter, query *dns.Msg) {
-		if reply, delay := v.resolve(query, false); reply != nil && pause(v.alive, delay) {
+		if reply, delay := v.resolve(query, false); reply != nil && pace.For(v.alive, delay) {
 			_ = w.WriteMsg(reply) // the asker may have gone
 		}
 	})}

@@ -165,14 +165,3 @@ func (n *Internet) Shown(_ context.Context, serials []population.Serial) ([]poli
 	}
 	return sets, nil
 }
-
-// pause waits for d, and reports whether the asker is still there.
-func pause(ctx context.Context, d time.Duration) bool {
-	if d > 0 {
-		select {
-		case <-time.After(d):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
-}

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/lab/pace"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -36,7 +37,7 @@ func (v *vantage) handshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	if at.site.Method != request.TLSALPN01 || !slices.Contains(hello.SupportedProtos, alpnProtocol) {
 		return v.selfSigned(name, "http/1.1")
 	}
-	if !pause(hello.Context(), at.world.HostLatency(&at.site)+at.classLatency()) {
+	if !pace.For(hello.Context(), at.world.HostLatency(&at.site)+at.classLatency()) {
 		return nil, errNoHandshake
 	}
 	return at.answerALPN(name)

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/lab/pace"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -60,10 +61,10 @@ func (v *visit) serveSite(w http.ResponseWriter, r *http.Request) {
 		http.NotFound(w, r)
 		return
 	}
-	if !pause(r.Context(), v.world.HostLatency(&v.site)) || v.redirect(w, r) {
+	if !pace.For(r.Context(), v.world.HostLatency(&v.site)) || v.redirect(w, r) {
 		return
 	}
-	if !pause(r.Context(), v.classLatency()) || v.misbehave(w, r) {
+	if !pace.For(r.Context(), v.classLatency()) || v.misbehave(w, r) {
 		return
 	}
 	answer := v.respond(token)
@@ -102,7 +103,7 @@ func (v *visit) misbehave(w http.ResponseWriter, r *http.Request) bool {
 		w.WriteHeader(http.StatusTooManyRequests)
 	case v.behavior == scenario.Endless:
 		v.show(v.position, "")
-		for page := make([]byte, 1024); pause(r.Context(), time.Millisecond); {
+		for page := make([]byte, 1024); pace.For(r.Context(), time.Millisecond); {
 			_, _ = w.Write(page) // the context ends with the connection
 		}
 	case v.behavior == scenario.Silence:

@@ -1,0 +1,189 @@
+// Package judge turns what the load and the observers found into a run's
+// report, and holds it to the scenario's bounds.
+package judge
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"time"
+)
+
+// Version is that of findings and reports.
+const Version = 1
+
+// maxFileSize bounds the files that the judge reads.
+const maxFileSize = 64 << 20
+
+// Findings are what one part of a run, or several, found. They are small
+// whatever the load, and those of different machines can be merged.
+type Findings struct {
+	Version    int         `json:"version"`
+	Violations []Violation `json:"violations"`
+	Load       Load        `json:"load"`
+	Log        *Log        `json:"log,omitempty"`
+}
+
+// Load is what became of the requests.
+type Load struct {
+	Planned int                  `json:"planned"` // by the scenario, for all machines together
+	Classes map[string]*Outcomes `json:"classes,omitempty"`
+	// Timely counts the good requests acknowledged 30 s or more before a close,
+	// and Missed those of them that were not issued in that batch.
+	Timely int `json:"timely"`
+	Missed int `json:"missed"`
+	// CrossChecked counts outcomes that a second operator was asked for, and
+	// Followed those that a client got for itself from any operators.
+	CrossChecked int `json:"cross_checked"`
+	Followed     int `json:"followed"`
+
+	Ack        Histogram `json:"ack"`          // from the first attempt
+	AckFromDue Histogram `json:"ack_from_due"` // from when the scenario wanted it sent
+	Download   Histogram `json:"download"`     // from the close to a verified certificate
+	// Setbacks has the first few reasons why good requests failed.
+	Setbacks []string `json:"setbacks,omitempty"`
+}
+
+// Outcomes counts the requests of one class of site.
+type Outcomes struct {
+	Good     bool `json:"good"`
+	Offered  int  `json:"offered"`
+	Issued   int  `json:"issued"`
+	Rejected int  `json:"rejected"`
+	Refused  int  `json:"refused"`
+	Unusable int  `json:"unusable"`
+	Deferred int  `json:"deferred"`
+}
+
+func (o *Outcomes) add(other *Outcomes) {
+	o.Offered += other.Offered
+	o.Issued += other.Issued
+	o.Rejected += other.Rejected
+	o.Refused += other.Refused
+	o.Unusable += other.Unusable
+	o.Deferred += other.Deferred
+}
+
+// Class returns the counts of a class, which it adds if it is new.
+func (l *Load) Class(name string, good bool) *Outcomes {
+	if l.Classes == nil {
+		l.Classes = make(map[string]*Outcomes)
+	}
+	if l.Classes[name] == nil {
+		l.Classes[name] = &Outcomes{Good: good}
+	}
+	return l.Classes[name]
+}
+
+// NoteSetback keeps a reason why a good request failed, if there is room.
+func (l *Load) NoteSetback(reason string) {
+	if len(l.Setbacks) < maxExamples {
+		l.Setbacks = append(l.Setbacks, reason)
+	}
+}
+
+func (l *Load) merge(other Load) {
+	l.Planned = max(l.Planned, other.Planned)
+	for name, outcomes := range other.Classes {
+		if outcomes != nil {
+			l.Class(name, outcomes.Good).add(outcomes)
+		}
+	}
+	l.Timely += other.Timely
+	l.Missed += other.Missed
+	l.CrossChecked += other.CrossChecked
+	l.Followed += other.Followed
+	l.Ack.merge(other.Ack)
+	l.AckFromDue.merge(other.AckFromDue)
+	l.Download.merge(other.Download)
+	for _, reason := range other.Setbacks {
+		l.NoteSetback(reason)
+	}
+}
+
+// Log is what the observers saw.
+type Log struct {
+	Batches []Batch `json:"batches"` // from the run's first
+	// Expired counts the batches with a certificate that was seen to verify in
+	// every window that lists it, and not in the next.
+	Expired int `json:"expired"`
+	// LiesDetected counts the wrong answers of declared liars.
+	LiesDetected int `json:"lies_detected"`
+}
+
+// Batch is one published batch. Its times count from the scheduled close.
+type Batch struct {
+	Number  uint64 `json:"number"`
+	Entries uint64 `json:"entries"`
+	// Published is when an honest source first served the window and could serve
+	// every entry, and Fetched when the observer had them all, checked.
+	Published Seconds `json:"published_s"`
+	Fetched   Seconds `json:"fetched_s"`
+	// Usable is when the last of its certificates that ever verified did.
+	Usable Seconds `json:"usable_s"`
+}
+
+// String describes the batch's publication.
+func (b Batch) String() string {
+	return fmt.Sprintf("batch %d: %d entries, published %.3f s after its close", b.Number, b.Entries, b.Published)
+}
+
+// Seconds is a duration as a report gives it.
+type Seconds float64
+
+// Between returns the seconds from one time to another.
+func Between(from, to time.Time) Seconds { return Seconds(seconds(to.Sub(from))) }
+
+func (s Seconds) duration() time.Duration { return time.Duration(float64(s) * 1e9) }
+
+// Merge adds up the findings of a run's parts. Only one may have observed.
+func Merge(parts ...Findings) Findings {
+	var violations Violations
+	all := Findings{Version: Version}
+	for _, part := range parts {
+		for _, v := range part.Violations {
+			violations.add(v)
+		}
+		all.Load.merge(part.Load)
+		if part.Log != nil && all.Log != nil {
+			violations.Addf(IncompleteTrial, "there are findings from two observers")
+		} else if part.Log != nil {
+			all.Log = part.Log
+		}
+	}
+	all.Violations = violations.List()
+	return all
+}
+
+// ReadFindings reads a file that Findings.WriteFile wrote.
+func ReadFindings(path string) (f Findings, err error) {
+	if err = ReadJSON(path, &f); err == nil && f.Version != Version {
+		err = fmt.Errorf("%s: not findings of version %d", path, Version)
+	}
+	return f, err
+}
+
+// WriteFile writes the findings as JSON.
+func (f Findings) WriteFile(path string) error { return writeJSON(path, f) }
+
+// ReadJSON decodes a file of at most 64 MiB.
+func ReadJSON(path string, v any) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := json.NewDecoder(io.LimitReader(file, maxFileSize)).Decode(v); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+func writeJSON(path string, v any) error {
+	data, err := json.MarshalIndent(v, "", "  ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(data, '\n'), 0o644)
+}

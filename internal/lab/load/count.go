@@ -1,0 +1,107 @@
+package load
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/judge"
+	"github.com/lantern-trust/lantern/internal/lab/population"
+	"github.com/lantern-trust/lantern/internal/lab/scenario"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// timelyMargin is how long before a close a request must be acknowledged for
+// the scenario's on_time bound to cover it.
+const timelyMargin = 30 * time.Second
+
+func good(site *population.Site) bool { return site.Class.Expect == scenario.Issued }
+
+// count calls update, with the lock held, on the counts of a site's class.
+func (l *Load) count(site *population.Site, update func(*judge.Outcomes)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	update(l.counts.Class(site.Class.Name, good(site)))
+}
+
+// failed is count for a request that will have no certificate.
+func (l *Load) failed(site *population.Site, t *ticket, reason string, update func(*judge.Outcomes)) {
+	l.count(site, func(c *judge.Outcomes) {
+		update(c)
+		if t.timely {
+			l.counts.Missed++
+		}
+		if c.Good {
+			l.counts.NoteSetback(fmt.Sprintf("%s (%s, %v): %.1000s", site.Base(), site.Class.Name, site.Method, reason))
+		}
+	})
+}
+
+func (l *Load) refused(site *population.Site, err error) {
+	l.failed(site, &ticket{}, "refused: "+err.Error(), func(c *judge.Outcomes) {
+		c.Offered++
+		c.Refused++
+	})
+}
+
+// acknowledged starts a request's ticket. With no receipt, which ACME need not
+// give, the promise runs from the batch that is open.
+func (l *Load) acknowledged(site *population.Site, started time.Time, receipt *request.Receipt) ticket {
+	now := time.Now()
+	t := ticket{serial: site.Serial, batch: l.policy.OpenBatch(now)}
+	if receipt != nil {
+		t.batch = receipt.Batch
+	}
+	t.timely = good(site) && l.policy.Close(t.batch).Sub(now) >= timelyMargin
+	l.count(site, func(c *judge.Outcomes) {
+		c.Offered++
+		l.counts.Ack.Add(now.Sub(started))
+		l.counts.AckFromDue.Add(now.Sub(site.Due))
+		if t.timely {
+			l.counts.Timely++
+		}
+	})
+	return t
+}
+
+// issued counts a verified certificate from the given batch.
+func (l *Load) issued(site *population.Site, t *ticket, batch uint64) {
+	if site.Class.Expect == scenario.Rejected {
+		l.violations.Addf(judge.WronglyIssued, "%s, of class %s, has a certificate", site.Base(), site.Class.Name)
+	}
+	if batch > t.batch+1 {
+		l.violations.Addf(judge.Unsettled, "%s has a receipt for batch %d, and a certificate from %d", site.Base(), t.batch, batch)
+	}
+	l.followers.note(site.Serial, byAudit, endIssued)
+	l.count(site, func(c *judge.Outcomes) {
+		c.Issued++
+		l.lastBatch = max(l.lastBatch, batch)
+		l.counts.Download.Add(time.Since(l.policy.Close(batch)))
+		if batch > t.batch {
+			c.Deferred++
+		}
+		if batch > t.batch && t.timely {
+			l.counts.Missed++
+		}
+	})
+}
+
+func (l *Load) rejected(site *population.Site, t *ticket, reason string) {
+	l.followers.note(site.Serial, byAudit, endRejected)
+	l.failed(site, t, reason, func(c *judge.Outcomes) { c.Rejected++ })
+}
+
+func (l *Load) unusable(site *population.Site, t *ticket) {
+	l.failed(site, t, "included, but its certificate never verified", func(c *judge.Outcomes) { c.Unusable++ })
+}
+
+// abandon accounts for the requests that are still open at the end.
+func (l *Load) abandon(tickets []ticket) {
+	for i := range tickets {
+		t := &tickets[i]
+		if site := l.Population.Site(t.serial); t.included {
+			l.unusable(&site, t)
+		} else {
+			l.violations.Addf(judge.Unsettled, "%s has a receipt for batch %d, and no outcome at the end of the run", site.Base(), t.batch)
+		}
+	}
+}

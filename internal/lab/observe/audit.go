@@ -1,0 +1,216 @@
+package observe
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lantern-trust/lantern/bundle"
+	"github.com/lantern-trust/lantern/internal/lab/judge"
+	"github.com/lantern-trust/lantern/internal/lab/pace"
+	"github.com/lantern-trust/lantern/internal/lab/population"
+	"github.com/lantern-trust/lantern/internal/lab/record"
+	"github.com/lantern-trust/lantern/internal/logclient"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// auditRun is how many bundles are fetched, and asked of the sites, at once.
+const auditRun = 32
+
+// An audit holds every entry of the log to P1, batch by batch.
+type audit struct {
+	*Observer
+	next    atomic.Uint64 // the first batch not yet audited
+	lastErr atomic.Value  // the text of its latest setback
+
+	mu      sync.Mutex
+	entered *history
+	samples map[uint64][]byte // a certificate from each batch that has one
+}
+
+func newAudit(o *Observer) *audit {
+	a := &audit{Observer: o, entered: newHistory(o.Population), samples: make(map[uint64][]byte)}
+	a.next.Store(o.first)
+	return a
+}
+
+func (a *audit) run(ctx context.Context) {
+	for n := a.first; pace.Poll(ctx, retryInterval, func() bool { return a.ledger.wholeBefore() > n }); n++ {
+		if a.Published != nil {
+			a.Published(a.ledger.summary(n))
+		}
+		if a.check(ctx, n); ctx.Err() != nil {
+			return
+		}
+		a.next.Store(n + 1)
+	}
+}
+
+// persist calls try, with one of the sources that have served batch n, until it
+// succeeds or ctx ends.
+func (a *audit) persist(ctx context.Context, n uint64, try func(context.Context, *source) error) bool {
+	return pace.Poll(ctx, retryInterval, func() bool {
+		call, cancel := context.WithTimeout(ctx, fetchTimeout)
+		defer cancel()
+		holders := a.ledger.batch(n).holders
+		err := try(call, holders[rand.IntN(len(holders))])
+		if err != nil {
+			a.lastErr.Store(err.Error())
+		}
+		return err == nil
+	})
+}
+
+func (a *audit) check(ctx context.Context, n uint64) {
+	head := a.ledger.batch(n).head()
+	var b *logclient.Batch
+	if !a.persist(ctx, n, func(ctx context.Context, s *source) (err error) {
+		b, err = s.client.Batch(ctx, n, head)
+		return err
+	}) {
+		return
+	}
+	var runs errgroup.Group
+	runs.SetLimit(min(runtime.GOMAXPROCS(0), 4))
+	for first := 0; first < bundle.Count(head); first += auditRun {
+		runs.Go(func() error {
+			a.checkRun(ctx, b, first, min(first+auditRun, bundle.Count(head)))
+			return nil
+		})
+	}
+	_ = runs.Wait()
+}
+
+// A claim is an entry that is, to the byte, what a site asked for.
+type claim struct {
+	site       population.Site
+	validators policy.Set
+}
+
+func (a *audit) checkRun(ctx context.Context, b *logclient.Batch, first, end int) {
+	entries, ok := a.fetchRun(ctx, b, first, end)
+	if !ok {
+		return
+	}
+	var claims []claim
+	var serials []population.Serial
+	for i, entry := range entries {
+		c, err := a.identify(b.Number, entry)
+		if err != nil {
+			a.violations.Addf(judge.ForgedEntry, "entry %d of batch %d: %v", first*bundle.Width+i, b.Number, err)
+			continue
+		}
+		if first == 0 && i == 0 {
+			a.keepSample(b, entries, &c.site)
+		}
+		claims, serials = append(claims, c), append(serials, c.site.Serial)
+	}
+	var shown []policy.Set
+	if !a.persist(ctx, b.Number, func(ctx context.Context, _ *source) (err error) {
+		shown, err = a.Sites.Shown(ctx, serials)
+		return err
+	}) {
+		return
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for i, c := range claims {
+		if blind := c.validators &^ shown[i] &^ a.liars; blind != 0 {
+			a.violations.Addf(judge.Unvalidated, "%s (%s) in batch %d names operators %v, which were not shown the right answer",
+				c.site.Base(), c.site.Class.Name, b.Number, blind)
+		}
+		if err := a.entered.add(c.site.Serial, entering{b.Number, c.validators}); err != nil {
+			a.violations.Addf(judge.EnteredTwice, "%s: %v", c.site.Base(), err)
+		}
+	}
+}
+
+// fetchRun returns and records the entries of some bundles.
+func (a *audit) fetchRun(ctx context.Context, b *logclient.Batch, first, end int) (entries [][]byte, ok bool) {
+	ok = a.persist(ctx, b.Number, func(ctx context.Context, s *source) error {
+		entries = entries[:0]
+		err := new(logclient.Reader).Bundles(ctx, s.client, b, first, end, func(_ int, _ []byte, c *bundle.Contents) error {
+			for _, entry := range c.Entries {
+				entries = append(entries, bytes.Clone(entry))
+			}
+			return nil
+		})
+		if err == nil && a.Record.KeepsAll() {
+			index := b.Head.Start + uint64(first*bundle.Width)
+			a.Record.Write("entries", record.Entries{Time: time.Now(), Source: s.name, Batch: b.Number, Index: index, Entries: entries})
+		}
+		return err
+	})
+	return entries, ok
+}
+
+// identify finds the site that asked for an entry of batch n.
+func (a *audit) identify(n uint64, raw []byte) (claim, error) {
+	entry, err := mtc.ParseEntry(raw)
+	if err != nil {
+		return claim{}, err
+	}
+	if len(entry.Names) == 0 {
+		return claim{}, errors.New("it has no name")
+	}
+	site, _, _, ok := a.Population.Lookup(strings.TrimPrefix(entry.Names[0], "*."))
+	validators := policy.Set(entry.Validators)
+	switch {
+	case !ok || !slices.Equal(entry.Names, site.SortedNames()):
+		return claim{}, fmt.Errorf("no site asked for the names %q", entry.Names)
+	case entry.KeyHash != sha256.Sum256(a.Keys.SPKI(&site)):
+		return claim{}, fmt.Errorf("%s asked for another key", site.Base())
+	case entry.CAID != a.policy.CAID || !entry.NotBefore.Equal(a.policy.Close(n)) || !entry.NotAfter.Equal(a.policy.NotAfter(n)):
+		return claim{}, fmt.Errorf("%s is from CA %s, valid from %v to %v", site.Base(), entry.CAID, entry.NotBefore, entry.NotAfter)
+	case validators.Len() < a.policy.Quorum || validators&^a.policy.Members() != 0:
+		return claim{}, fmt.Errorf("%s has the validators %v", site.Base(), validators)
+	}
+	return claim{site, validators}, nil
+}
+
+// keepSample builds the certificate of a batch's first entry.
+func (a *audit) keepSample(b *logclient.Batch, entries [][]byte, site *population.Site) {
+	var leaves []mtc.Hash
+	for _, entry := range entries[:min(len(entries), bundle.Width)] {
+		leaves = append(leaves, mtc.LeafHash(entry))
+	}
+	proof := slices.Concat(mtc.NewTree(leaves).Proof(0), mtc.NewTree(b.Outline.Roots()).Proof(0))
+	der, err := mtc.NewCertificate(entries[0], a.Keys.SPKI(site), b.Head.Start, b.Head, proof)
+	if err != nil {
+		a.violations.Addf(judge.BadCertificate, "the first entry of batch %d makes no certificate: %v", b.Number, err)
+		return
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.samples[b.Number] = der
+}
+
+// usable returns, for each batch, how long after its close the last of its sites
+// had a certificate that verified, from that batch or from a second entry.
+func (a *audit) usable() map[uint64]judge.Seconds {
+	last := make(map[uint64]judge.Seconds)
+	for story := range a.entered.stories() {
+		var times []judge.Seconds
+		for _, e := range story {
+			if t, ok := a.ledger.usable(e.batch, e.validators); ok {
+				times = append(times, judge.Between(a.policy.Close(story[0].batch), t))
+			}
+		}
+		if times != nil {
+			last[story[0].batch] = max(last[story[0].batch], slices.Min(times))
+		}
+	}
+	return last
+}

@@ -1,0 +1,145 @@
+// Package observe watches every operator and mirror from outside. It pools the
+// signatures that it sees, reads each batch whole from each source, and checks
+// every entry against the sites' log. It holds a run to P1, P2, P3 and P5.
+package observe
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/judge"
+	"github.com/lantern-trust/lantern/internal/lab/pace"
+	"github.com/lantern-trust/lantern/internal/lab/population"
+	"github.com/lantern-trust/lantern/internal/lab/record"
+	"github.com/lantern-trust/lantern/internal/lab/scenario"
+	"github.com/lantern-trust/lantern/internal/logclient"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+const (
+	retryInterval = 50 * time.Millisecond
+	// catchUp is how long, after the last batch, a source may take to serve all.
+	catchUp = time.Minute
+)
+
+// Sites is the log of what the sites showed, as package sites keeps it.
+type Sites interface {
+	Shown(context.Context, []population.Serial) ([]policy.Set, error)
+}
+
+// Options describe what to observe. Only Mirrors, Record and Published are optional.
+type Options struct {
+	Scenario   *scenario.Scenario
+	Population *population.Population
+	Keys       *population.SubjectKeys
+	Sites      Sites
+	Mirrors    []string // their URLs
+	Record     *record.Writer
+	// Published is told of each batch, in order, when it has been read whole.
+	Published func(judge.Batch)
+}
+
+// An Observer watches one run.
+type Observer struct {
+	Options
+	policy     *policy.Policy
+	first      uint64
+	liars      policy.Set
+	http       *http.Client
+	sources    []*source
+	ledger     *ledger
+	audit      *audit
+	violations judge.Violations
+
+	stop     context.CancelFunc
+	watching sync.WaitGroup
+}
+
+// Start starts watching. The caller must call Finish.
+func Start(ctx context.Context, options Options) (*Observer, error) {
+	o := &Observer{Options: options, policy: options.Population.Policy(), first: options.Scenario.Load.First, http: logclient.NewHTTPClient()}
+	for _, liar := range o.Scenario.Lying() {
+		o.liars = o.liars.With(liar)
+	}
+	o.ledger, o.audit = newLedger(o), newAudit(o)
+	for _, op := range o.policy.Operators {
+		if err := o.addSource(fmt.Sprintf("operator-%d", op.Number), op.URL, op.Number); err != nil {
+			return nil, err
+		}
+	}
+	for i, url := range o.Mirrors {
+		if err := o.addSource(fmt.Sprintf("mirror-%d", i+1), url, 0); err != nil {
+			return nil, err
+		}
+	}
+	ctx, o.stop = context.WithCancel(ctx)
+	for _, s := range o.sources {
+		o.watching.Go(func() { s.watch(ctx) })
+		o.watching.Go(func() { s.readAll(ctx) })
+	}
+	o.watching.Go(func() { o.audit.run(ctx) })
+	return o, nil
+}
+
+// Finish waits until every batch before end is published, audited and served by
+// every source that should be up, or is overdue. Then it stops watching.
+func (o *Observer) Finish(ctx context.Context, end uint64) (judge.Findings, error) {
+	overdue := o.policy.Close(end).Add(o.Scenario.Load.Drain.D() - o.policy.Period)
+	if o.await(ctx, overdue, func() bool { return o.ledger.wholeBefore() >= end }) {
+		o.awaitSources(ctx, end)
+	} else {
+		end = o.ledger.wholeBefore()
+		o.violations.Addf(judge.Gap, "batch %d was never published whole", end)
+	}
+	if !o.await(ctx, time.Now().Add(o.Scenario.Load.Drain.D()), func() bool { return o.audit.next.Load() >= end }) {
+		end = o.audit.next.Load()
+		o.violations.Addf(judge.IncompleteTrial, "batch %d was not audited: %v", end, o.audit.lastErr.Load())
+	}
+	o.stop()
+	o.watching.Wait()
+	o.http.CloseIdleConnections()
+	if ctx.Err() != nil {
+		return judge.Findings{}, context.Cause(ctx)
+	}
+	log := &judge.Log{Expired: o.checkLifetimes(end), LiesDetected: o.ledger.lies}
+	usable := o.audit.usable()
+	for n := o.first; n < end; n++ {
+		o.ledger.checkWhole(n)
+		b := o.ledger.summary(n)
+		b.Usable = max(b.Published, usable[n])
+		log.Batches = append(log.Batches, b)
+	}
+	return judge.Findings{Version: judge.Version, Violations: o.violations.List(), Log: log}, nil
+}
+
+func (o *Observer) await(ctx context.Context, deadline time.Time, done func() bool) bool {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	return pace.Poll(ctx, retryInterval, done)
+}
+
+// awaitSources demands every batch before end from each source that is honest,
+// and that the scenario has not put out of action for good.
+func (o *Observer) awaitSources(ctx context.Context, end uint64) {
+	deadline := time.Now().Add(catchUp)
+	for _, s := range o.sources {
+		if s.liar || slices.ContainsFunc(o.Scenario.Events, func(e scenario.Event) bool { return disables(e, s.operator) }) {
+			continue
+		}
+		if !o.await(ctx, deadline, func() bool { return s.servedBefore.Load() >= end }) {
+			o.violations.Addf(judge.Stale, "%s does not serve batch %d, %v after the last was published: %v",
+				s.name, s.servedBefore.Load(), catchUp, s.lastErr.Load())
+		}
+	}
+}
+
+// disables reports whether an event may keep an operator from ever catching up.
+func disables(e scenario.Event, operator int) bool {
+	fatal := []scenario.Action{scenario.Kill, scenario.Stop, scenario.Pause, scenario.PowerCut, scenario.FullDisk, scenario.Partition}
+	return operator != 0 && e.For == 0 && slices.Contains(fatal, e.Action) &&
+		(e.Leader || slices.Contains(e.Operators, operator) || slices.Contains(e.Peers, operator))
+}

@@ -1,0 +1,31 @@
+// Package pace has the lab's ways of waiting. Each ends with its context.
+package pace
+
+import (
+	"context"
+	"time"
+)
+
+// For waits for d, and reports whether ctx is still alive.
+func For(ctx context.Context, d time.Duration) bool {
+	if d > 0 {
+		select {
+		case <-time.After(d):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}
+
+// Until waits until t, and reports whether ctx is still alive.
+func Until(ctx context.Context, t time.Time) bool { return For(ctx, time.Until(t)) }
+
+// Poll asks done at every interval, and reports whether it said yes in time.
+func Poll(ctx context.Context, interval time.Duration, done func() bool) bool {
+	for !done() {
+		if !For(ctx, interval) {
+			return false
+		}
+	}
+	return true
+}
