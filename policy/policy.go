@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/cloudflare/circl/sign/mldsa/mldsa44"
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/lantern-trust/lantern/mtc"
 )
@@ -98,6 +99,7 @@ func (p *Policy) fillDefaults() {
 	p.TallyVersion = cmp.Or(p.TallyVersion, 1)
 	for i := range p.Operators {
 		o := &p.Operators[i]
+		o.Name = norm.NFC.String(o.Name) // editors differ in how they save accents
 		o.CosignerID = cmp.Or(o.CosignerID, mtc.CosignerID(p.CAID, o.Number))
 	}
 }

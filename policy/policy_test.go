@@ -40,6 +40,13 @@ func TestHashIgnoresLayout(t *testing.T) {
 	}
 }
 
+func TestHashIgnoresFormOfAccents(t *testing.T) {
+	composed, _ := policytest.New(policy.Policy{Operators: []policy.Operator{{Name: "Z\u00fcrich"}}}, 7)
+	if _, edited, err := edit(t, "operator-1", "Zu\u0308rich"); err != nil || edited.Hash() != composed.Hash() {
+		t.Errorf("the hash changes, or parsing fails: %v", err)
+	}
+}
+
 func TestHashCoversEveryValue(t *testing.T) {
 	for pattern, replacement := range map[string]string{
 		`'32473.1'`: "'32473.2'", `2027-`: "2028-", `1h0m0s`: "30m", `= 336`: "= 335", `lifetime = 3`: "lifetime = 4",

@@ -20,6 +20,10 @@ func Name(typed string) (string, error) {
 		return "", fmt.Errorf("%q is not a DNS name: it is not UTF-8 text", typed)
 	}
 	name, err := idna.Lookup.ToASCII(base)
+	if err == nil {
+		// Package idna encodes some labels that it then refuses to decode.
+		_, err = idna.Lookup.ToASCII(name)
+	}
 	if err != nil {
 		return "", fmt.Errorf("%q is not a DNS name: %w", typed, err)
 	}
