@@ -13,6 +13,11 @@ import (
 // MaxEnclosed is the most messages that a Standing encloses.
 const MaxEnclosed = 512
 
+// Enclosable reports whether a Standing may enclose a message of that kind.
+func Enclosable(kind Kind) bool {
+	return slices.Contains([]Kind{Report, Proposal, Votes, Window, Signature}, kind)
+}
+
 // A Standing says where its sender is. Each operator sends one to each peer a
 // few times a second. It is the heartbeat, it shows the receiver what it has
 // missed, and it is the answer to a peer that is recovering.
@@ -82,7 +87,7 @@ func parseStanding(p *policy.Policy, body []byte) (*Standing, error) {
 	}
 	for range r.Count(MaxEnclosed) {
 		raw := r.Bytes()
-		if kind, _, _ := Split(raw); !slices.Contains([]Kind{Report, Proposal, Votes, Window, Signature}, kind) {
+		if kind, _, _ := Split(raw); !Enclosable(kind) {
 			return nil, fmt.Errorf("a standing cannot enclose a message of kind %d", kind)
 		}
 		m, err := Parse(p, raw)
