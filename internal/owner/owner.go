@@ -4,6 +4,7 @@
 package owner
 
 import (
+	"bytes"
 	"context"
 	"crypto"
 	"encoding/pem"
@@ -29,6 +30,7 @@ const (
 	accountFile     = "account.key"
 	keyFile         = "key.pem"
 	certificateFile = "cert.pem"
+	previousFile    = "previous.pem"
 	pendingFile     = "pending.json"
 )
 
@@ -146,12 +148,25 @@ func (r *run) saveCertificate(der []byte) error {
 		return err
 	}
 	text := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})
-	if err := writeFile(r.path(certificateFile), text, 0o644); err != nil {
+	if err := r.replaceCertificate(text); err != nil {
 		return err
 	}
 	r.progress.printf("Issued and verified: entry %d, validated by operators %v, valid until %s.",
 		cert.Index, policy.Set(cert.Validators), cert.NotAfter.UTC().Format(time.RFC3339))
 	return nil
+}
+
+// replaceCertificate keeps the certificate that it replaces, which a server
+// needs for clients that do not have the new window yet.
+func (r *run) replaceCertificate(text []byte) error {
+	old, err := os.ReadFile(r.path(certificateFile))
+	if err == nil && !bytes.Equal(old, text) { // a resumed run may have written it already
+		err = writeFile(r.path(previousFile), old, 0o644)
+	}
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return writeFile(r.path(certificateFile), text, 0o644)
 }
 
 func (r *run) path(file string) string { return filepath.Join(r.Dir, file) }
