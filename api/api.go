@@ -52,6 +52,20 @@ type Peer struct {
 	Disagreements uint64 `json:"disagreements"`
 }
 
+// Active returns the operators that are taking part, as this one sees it.
+func (h *Health) Active() policy.Set {
+	var active policy.Set
+	if !h.Recovering {
+		active = active.With(h.Operator)
+	}
+	for _, peer := range h.Peers {
+		if peer.Up && !peer.Recovering {
+			active = active.With(peer.Operator)
+		}
+	}
+	return active
+}
+
 // Deadline is how long after its close a batch may take to be published.
 const Deadline = 10 * time.Minute
 

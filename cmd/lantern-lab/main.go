@@ -9,6 +9,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/lantern-trust/lantern/internal/version"
 )
 
 func main() {
@@ -25,6 +27,7 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "lantern-lab",
 		Short:         "Run Lantern against a simulated internet, under load and faults",
+		Version:       version.String(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}

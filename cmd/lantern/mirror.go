@@ -37,7 +37,7 @@ GET /v1/health answers 200 while the mirror is fresh and has every live batch.`,
 	flags.StringVar(&c.Data, "data", "", "the `directory` for the log, made if missing")
 	flags.StringVar(&c.Listen, "listen", "127.0.0.1:8080", "the `address` at which to serve the log")
 	flags.StringSliceVar(&c.Sources, "source", nil, "the `URL` of an operator, mirror or export to copy from (default: the policy's operators)")
-	flags.StringVar(&c.Admin, "admin", "", "the `address` at which to serve /metrics (default: none)")
+	flags.StringVar(&c.Admin, "admin", "", "the `address` at which to serve /metrics and /debug/pprof/, to anyone who can connect (default: none)")
 	flags.StringVar(&c.TLSCert, "tls-cert", "", "serve HTTPS with the certificate chain in this PEM `file`")
 	flags.StringVar(&c.TLSKey, "tls-key", "", "the PEM `file` with that certificate's key")
 	flags.Uint64Var(&c.Store.RetainBatches, "retain-batches", 0, "keep the entries of only this many batches, at least a window's worth (default: all)")

@@ -16,6 +16,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/lantern-trust/lantern/internal/acme"
+	"github.com/lantern-trust/lantern/internal/logserver"
 	"github.com/lantern-trust/lantern/internal/logstore"
 	"github.com/lantern-trust/lantern/internal/tomlfile"
 	"github.com/lantern-trust/lantern/internal/userfile"
@@ -41,9 +42,10 @@ type Config struct {
 	Peers  []Peer `toml:"peer,omitempty"`
 	Intake Intake `toml:"intake,omitempty"`
 
-	Validation validate.Config `toml:"validation"`
-	ACME       acme.Config     `toml:"acme,omitempty"`
-	Log        logstore.Config `toml:"log,omitempty"`
+	Validation validate.Config  `toml:"validation"`
+	ACME       acme.Config      `toml:"acme,omitempty"`
+	Log        logstore.Config  `toml:"log,omitempty"`
+	Reads      logserver.Limits `toml:"reads,omitempty"`
 }
 
 // Listen holds the host:port of each listener.
@@ -138,6 +140,9 @@ func (c *Config) check() error {
 	}
 	if err := c.Validation.Check(); err != nil {
 		return fmt.Errorf("validation.%w", err)
+	}
+	if err := c.Reads.Check(); err != nil {
+		return fmt.Errorf("reads: %w", err)
 	}
 	return c.ACME.Check()
 }

@@ -26,6 +26,7 @@ func (s *Server) Collect(ch chan<- prometheus.Metric) {
 	}
 	progress := s.store.Progress()
 	emit(gauge, "windows", "One more than the number of the newest window served.", served, nil)
+	emit(gauge, "next_close_timestamp_seconds", "When the first batch not served yet closes, or closed.", uint64(s.store.Policy().Close(served).Unix()), nil)
 	emit(gauge, "gaps", "Batches or windows that are missing or damaged.", progress.Gaps, nil)
 	emit(gauge, "missing_entries", "Entries known to be missing or damaged.", progress.MissingEntries, nil)
 	emit(gauge, "forks", "Signed windows seen that contradict the log held.", uint64(progress.Forks), nil)

@@ -4,25 +4,23 @@ package daemon
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
 	"os"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/admin"
 	"github.com/lantern-trust/lantern/internal/datadir"
 	"github.com/lantern-trust/lantern/internal/logserver"
 	"github.com/lantern-trust/lantern/internal/logstore"
 	"github.com/lantern-trust/lantern/internal/mirror"
+	"github.com/lantern-trust/lantern/internal/serve"
 	"github.com/lantern-trust/lantern/policy"
 )
 
@@ -33,7 +31,7 @@ type Config struct {
 	Sources         []string // none: the policy's operators
 	Listen          string
 	TLSCert, TLSKey string // optional, for Listen
-	Admin           string // optional, for metrics
+	Admin           string // optional, for metrics and profiles
 	Store           logstore.Config
 	Limits          logserver.Limits
 }
@@ -58,21 +56,20 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 		return err
 	}
 	reads := logserver.New(store, c.Limits, log)
-	metrics.MustRegister(reads, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	metrics.MustRegister(reads)
 
-	public, admin := http.NewServeMux(), http.NewServeMux()
+	public := http.NewServeMux()
 	public.Handle("/", reads)
 	public.Handle("GET "+api.PathHealth, healthHandler(store, follower))
 	public.HandleFunc("GET "+api.PathPolicy, func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(c.Policy.Marshal()) })
-	admin.Handle("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}))
 
-	listener, err := c.listen()
+	listener, err := serve.Listen(c.Listen, c.TLSCert, c.TLSKey, log)
 	if err != nil {
 		return err
 	}
 	log.Info("mirror is serving", "address", listener.Addr().String(), "windows", store.Count(), "sources", len(follower.Sources()))
 	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.Go(func() error { return serve(ctx, listener, public, log) })
+	tasks.Go(func() error { return serve.HTTP(ctx, listener, public, log) })
 	tasks.Go(func() error { follower.Run(ctx); return nil })
 	if c.Admin != "" {
 		tasks.Go(func() error {
@@ -80,32 +77,8 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 			if err != nil {
 				return err
 			}
-			return serve(ctx, listener, admin, log)
+			return serve.HTTP(ctx, listener, admin.Handler(metrics, c.Data), log)
 		})
 	}
 	return tasks.Wait()
-}
-
-func (c *Config) listen() (net.Listener, error) {
-	if c.TLSCert == "" {
-		return net.Listen("tcp", c.Listen)
-	}
-	certificate, err := tls.LoadX509KeyPair(c.TLSCert, c.TLSKey)
-	if err != nil {
-		return nil, fmt.Errorf("loading the TLS certificate: %w", err)
-	}
-	return tls.Listen("tcp", c.Listen, &tls.Config{Certificates: []tls.Certificate{certificate}})
-}
-
-// serve cuts its connections when ctx ends: every read can be resumed.
-func serve(ctx context.Context, listener net.Listener, h http.Handler, log *slog.Logger) error {
-	server := &http.Server{
-		Handler: h, ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
-		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
-	}
-	defer context.AfterFunc(ctx, func() { server.Close() })()
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-		return err
-	}
-	return nil
 }
