@@ -17,20 +17,17 @@ func AppendFrameHeader(dst []byte, size int) []byte {
 	return binary.BigEndian.AppendUint32(dst, uint32(size))
 }
 
-// ErrFrameTooLarge is the error for a frame that no bundle could fill.
-var ErrFrameTooLarge = fmt.Errorf("bundle is larger than %d bytes", MaxSize)
-
-// ReadFrame reads the next bundle of a bulk read into buf, which grows only as
-// bytes arrive. It returns io.EOF if r ends before the frame does.
-func ReadFrame(r io.Reader, buf *bytes.Buffer) error {
+// ReadFrame reads the next frame of a bulk read into buf, which grows only as
+// bytes arrive, and returns its bundle. It returns io.EOF if r ends first.
+func ReadFrame(r io.Reader, buf *bytes.Buffer) ([]byte, error) {
 	buf.Reset()
 	if _, err := io.CopyN(buf, r, FrameHeaderSize); err != nil {
-		return err
+		return nil, err
 	}
-	size := binary.BigEndian.Uint32(buf.Next(FrameHeaderSize))
+	size := binary.BigEndian.Uint32(buf.Bytes())
 	if size > MaxSize {
-		return ErrFrameTooLarge
+		return nil, fmt.Errorf("bundle is larger than %d bytes", MaxSize)
 	}
 	_, err := io.CopyN(buf, r, int64(size))
-	return err
+	return buf.Bytes()[FrameHeaderSize:], err
 }

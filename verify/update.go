@@ -31,7 +31,7 @@ func (v *Verifier) Update(view window.View) error {
 	all := slices.Concat(v.View(), view)
 	for i, a := range all {
 		for _, b := range all[:i] {
-			if err := checkAgreement(a, b); err != nil {
+			if err := CheckAgreement(a, b); err != nil {
 				return err
 			}
 		}
@@ -44,8 +44,8 @@ func (v *Verifier) Update(view window.View) error {
 	return nil
 }
 
-// checkAgreement returns a *ConflictError if no one log has both windows.
-func checkAgreement(a, b *window.Signed) error {
+// CheckAgreement returns a *ConflictError if no one log has both windows.
+func CheckAgreement(a, b *window.Signed) error {
 	if a.Number > b.Number {
 		a, b = b, a
 	}

@@ -1,11 +1,15 @@
 package window
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
@@ -32,12 +36,52 @@ func (w *Window) cosignedMessage(p *policy.Policy, o *policy.Operator, timestamp
 // Checkpoint returns the log's C2SP checkpoint as of this window, as a note
 // with each signer's cosignature. Every signer must be an operator of p.
 func (s *Signed) Checkpoint(p *policy.Policy) []byte {
-	note := fmt.Appendf(nil, "%s\n%d\n%s\n\n", Origin(p), s.Size, base64.StdEncoding.EncodeToString(s.Root[:]))
+	note := s.noteText(p)
 	for _, signature := range s.Signatures {
-		o := p.Operator(signature.Operator)
-		name := mtc.NoteName(o.CosignerID)
-		keyID := sha256.Sum256(slices.Concat([]byte(name), []byte{'\n', noteTypeMLDSA44}, o.CosignKey.Bytes()))
-		note = fmt.Appendf(note, "— %s %s\n", name, base64.StdEncoding.EncodeToString(slices.Concat(keyID[:4], signature.Checkpoint)))
+		note = appendNoteLine(note, p.Operator(signature.Operator), signature.Checkpoint)
 	}
 	return note
+}
+
+func (w *Window) noteText(p *policy.Policy) []byte {
+	return fmt.Appendf(nil, "%s\n%d\n%s\n\n", Origin(p), w.Size, base64.StdEncoding.EncodeToString(w.Root[:]))
+}
+
+func appendNoteLine(note []byte, o *policy.Operator, signature []byte) []byte {
+	name := mtc.NoteName(o.CosignerID)
+	keyID := sha256.Sum256(slices.Concat([]byte(name), []byte{'\n', noteTypeMLDSA44}, o.CosignKey.Bytes()))
+	return fmt.Appendf(note, "— %s %s\n", name, base64.StdEncoding.EncodeToString(slices.Concat(keyID[:4], signature)))
+}
+
+// VerifyCheckpoint returns the log's size and root, if note is a checkpoint just
+// as [Signed.Checkpoint] writes it, with valid cosignatures from a quorum.
+func VerifyCheckpoint(p *policy.Policy, note []byte) (size uint64, root mtc.Hash, err error) {
+	const textLines, keyIDSize = 4, 4
+	lines := strings.SplitN(string(note), "\n", textLines+len(p.Operators)+1)
+	if len(lines) <= textLines {
+		return 0, root, errors.New("checkpoint is cut short")
+	}
+	// What fails to parse will differ from its encoding, below.
+	w := new(Window)
+	w.Size, _ = strconv.ParseUint(lines[1], 10, 64)
+	hash, _ := base64.StdEncoding.DecodeString(lines[2])
+	copy(w.Root[:], hash)
+
+	valid, signers := w.noteText(p), 0
+	for i := range p.Operators {
+		o := &p.Operators[i]
+		encoded, ok := strings.CutPrefix(lines[textLines+signers], "— "+mtc.NoteName(o.CosignerID)+" ")
+		signature, _ := base64.StdEncoding.DecodeString(encoded)
+		if ok && textLines+signers+1 < len(lines) && len(signature) > keyIDSize && w.cosignedBy(p, o, signature[keyIDSize:]) {
+			valid = appendNoteLine(valid, o, signature[keyIDSize:])
+			signers++
+		}
+	}
+	switch {
+	case !bytes.Equal(valid, note):
+		return 0, root, errors.New("checkpoint is malformed, of another log, or has an invalid cosignature")
+	case signers < p.Quorum:
+		return 0, root, fmt.Errorf("checkpoint has %w: %d, want %d", ErrNoQuorum, signers, p.Quorum)
+	}
+	return w.Size, w.Root, nil
 }

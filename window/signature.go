@@ -68,13 +68,19 @@ func (s Signature) verify(p *policy.Policy, w *Window, message []byte) error {
 	if !verifyMLDSA(o, message, s.Window) {
 		return fmt.Errorf("operator %d's signature on window %d is invalid", s.Operator, w.Number)
 	}
-	if len(s.Checkpoint) >= timestampSize {
-		timestamp := binary.BigEndian.Uint64(s.Checkpoint)
-		if timestamp <= math.MaxInt64 && verifyMLDSA(o, w.cosignedMessage(p, o, timestamp), s.Checkpoint[timestampSize:]) {
-			return nil
-		}
+	if !w.cosignedBy(p, o, s.Checkpoint) {
+		return fmt.Errorf("operator %d's cosignature on the checkpoint of window %d is invalid", s.Operator, w.Number)
 	}
-	return fmt.Errorf("operator %d's cosignature on the checkpoint of window %d is invalid", s.Operator, w.Number)
+	return nil
+}
+
+// cosignedBy checks a timestamped_signature on the log's size and root.
+func (w *Window) cosignedBy(p *policy.Policy, o *policy.Operator, signature []byte) bool {
+	if len(signature) < timestampSize {
+		return false
+	}
+	timestamp := binary.BigEndian.Uint64(signature)
+	return timestamp <= math.MaxInt64 && verifyMLDSA(o, w.cosignedMessage(p, o, timestamp), signature[timestampSize:])
 }
 
 func verifyMLDSA(o *policy.Operator, message, signature []byte) bool {

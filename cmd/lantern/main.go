@@ -40,5 +40,6 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newInitCommand())
 	root.AddCommand(newRequestCommand())
 	root.AddCommand(newMirrorCommand())
+	root.AddCommand(newAuditCommand())
 	return root
 }

@@ -58,36 +58,42 @@ func (r *Reader) Bundles(ctx context.Context, c *Client, b *Batch, first, end in
 	defer resp.Body.Close()
 	body := &cutDetector{Reader: resp.Body}
 	for i := first; i < end; i++ {
-		contents, err := r.next(body, b, i)
+		data, contents, err := r.next(body, b, i)
 		if body.err != nil {
 			return fmt.Errorf("batch %d, bundle %d: %w", b.Number, i, body.err)
 		}
 		if err != nil {
-			return &WrongError{Path: runPath(b.Number, i, i+1), Served: bytes.Clone(r.frame.Bytes()), Err: err}
+			return r.wrong(b, i, err)
 		}
-		if err := visit(i, r.lean(r.frame.Bytes(), contents), contents); err != nil {
+		if err := visit(i, r.lean(data, contents), contents); err != nil {
 			return err
 		}
 	}
-	if extra, _ := io.ReadAll(io.LimitReader(body, 64)); len(extra) > 0 {
-		return &WrongError{Path: runPath(b.Number, first, end), Served: extra, Err: errors.New("it goes on after the last bundle")}
+	if extra, _ := io.CopyN(&r.frame, body, 1); extra > 0 {
+		return r.wrong(b, end-1, errors.New("the answer goes on after the last bundle"))
 	}
 	return nil
+}
+
+// wrong blames the frame of bundle i, as if it alone had been asked for.
+func (r *Reader) wrong(b *Batch, i int, err error) error {
+	return &WrongError{Path: runPath(b.Number, i, i+1), Served: bytes.Clone(r.frame.Bytes()), Err: err}
 }
 
 func runPath(n uint64, first, end int) string {
 	return fmt.Sprintf("%s?from=%d&count=%d", api.BundlesPath(n), first, end-first)
 }
 
-func (r *Reader) next(body io.Reader, b *Batch, i int) (*bundle.Contents, error) {
-	err := bundle.ReadFrame(body, &r.frame)
+func (r *Reader) next(body io.Reader, b *Batch, i int) ([]byte, *bundle.Contents, error) {
+	data, err := bundle.ReadFrame(body, &r.frame)
 	if errors.Is(err, io.EOF) {
-		return nil, errors.New("the answer ends before the bundle does")
+		return nil, nil, errors.New("the answer ends before the bundle does")
 	}
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return r.decoder.Open(b.Outline, i, r.frame.Bytes())
+	contents, err := r.decoder.Open(b.Outline, i, data)
+	return data, contents, err
 }
 
 // lean returns data, or a smaller encoding if data is oddly large. No hash

@@ -59,12 +59,11 @@ func parseTip(p *policy.Policy, data []byte) (*api.Tip, error) {
 // View returns the source's view, in which a quorum has signed every window.
 func (c *Client) View(ctx context.Context) (window.View, error) {
 	return fetch(ctx, c, api.PathView, window.MaxViewSize(c.policy), func(data []byte) (window.View, error) {
-		return CheckView(c.policy, data)
+		return checkView(c.policy, data)
 	})
 }
 
-// CheckView parses a view and verifies each of its windows.
-func CheckView(p *policy.Policy, data []byte) (window.View, error) {
+func checkView(p *policy.Policy, data []byte) (window.View, error) {
 	view, err := window.ParseView(p, data)
 	if err != nil {
 		return nil, err
@@ -80,12 +79,11 @@ func CheckView(p *policy.Policy, data []byte) (window.View, error) {
 // Window returns window n, signed by a quorum.
 func (c *Client) Window(ctx context.Context, n uint64) (*window.Signed, error) {
 	return fetch(ctx, c, api.WindowPath(n), window.MaxSignedSize(c.policy), func(data []byte) (*window.Signed, error) {
-		return CheckWindow(c.policy, n, data)
+		return checkWindow(c.policy, n, data)
 	})
 }
 
-// CheckWindow parses window n and verifies it.
-func CheckWindow(p *policy.Policy, n uint64, data []byte) (*window.Signed, error) {
+func checkWindow(p *policy.Policy, n uint64, data []byte) (*window.Signed, error) {
 	w, err := window.ParseSigned(p, data)
 	if err != nil {
 		return nil, err
@@ -94,6 +92,15 @@ func CheckWindow(p *policy.Policy, n uint64, data []byte) (*window.Signed, error
 		return nil, fmt.Errorf("it is window %d", w.Number)
 	}
 	return w, w.Verify(p)
+}
+
+// Checkpoint returns the size of the log that the source's checkpoint vouches for.
+func (c *Client) Checkpoint(ctx context.Context) (uint64, error) {
+	const lineSize = 4 << 10
+	return fetch(ctx, c, api.PathCheckpoint, (1+len(c.policy.Operators))*lineSize, func(note []byte) (uint64, error) {
+		size, _, err := window.VerifyCheckpoint(c.policy, note)
+		return size, err
+	})
 }
 
 // Raw returns the document at path, of at most limit bytes, if check passes it.
