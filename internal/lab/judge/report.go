@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -161,6 +162,16 @@ func tenths(x float64) float64 { return math.Round(10*x) / 10 }
 
 // WriteFile writes the report as JSON.
 func (r *Report) WriteFile(path string) error { return writeJSON(path, r) }
+
+// Deliver prints the summary, writes the report to path unless that is empty,
+// and returns an error if the run has a violation.
+func (r *Report) Deliver(summary io.Writer, path string) error {
+	r.Summary(summary)
+	if path == "" {
+		return r.Err()
+	}
+	return errors.Join(r.WriteFile(path), r.Err())
+}
 
 // Err returns an error if the run has a violation.
 func (r *Report) Err() error {

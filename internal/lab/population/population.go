@@ -176,6 +176,21 @@ func (p *Population) wave(serial Serial) Wave {
 // Shard is one of Count processes that share a load. The zero value is all of it.
 type Shard struct{ Index, Count int }
 
+// MarshalText returns the form "1/4", which counts from 1.
+func (s Shard) MarshalText() ([]byte, error) {
+	return fmt.Appendf(nil, "%d/%d", s.Index+1, s.Count), nil
+}
+
+// UnmarshalText reads what MarshalText writes.
+func (s *Shard) UnmarshalText(text []byte) error {
+	var index, count int
+	if _, err := fmt.Sscanf(string(text)+"\n", "%d/%d\n", &index, &count); err != nil || index < 1 || index > count {
+		return fmt.Errorf("%q is not a shard such as 1/4", text)
+	}
+	*s = Shard{index - 1, count}
+	return nil
+}
+
 // Sends reports whether the shard sends the request of the given site. A
 // provider's requests stay together.
 func (p *Population) Sends(shard Shard, serial Serial) bool {

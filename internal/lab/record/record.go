@@ -6,11 +6,13 @@ package record
 import (
 	"bufio"
 	"cmp"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
@@ -52,6 +54,10 @@ func Create(dir, part string, every int) (*Writer, error) {
 	}
 	return &Writer{every: max(every, 1), file: file, out: bufio.NewWriterSize(file, 1<<20)}, nil
 }
+
+// UniqueName returns a name for the file of one of several processes, which may
+// be on different machines, so that their files can be put in one directory.
+func UniqueName(role string) string { return role + "-" + strings.ToLower(rand.Text()[:8]) }
 
 // Begin describes the run. It comes once in each file.
 func (w *Writer) Begin(s *scenario.Scenario, p *policy.Policy, mirrors []string) {
