@@ -38,6 +38,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newInspectCommand())
 	root.AddCommand(newHeadsCommand())
 	root.AddCommand(newInitCommand())
+	root.AddCommand(newObservationsCommand())
 	root.AddCommand(newRequestCommand())
 	root.AddCommand(newMirrorCommand())
 	root.AddCommand(newAuditCommand())

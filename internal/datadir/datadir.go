@@ -46,7 +46,8 @@ type Dir struct {
 	lock *os.File
 }
 
-func layout(dir string) *Dir {
+// Layout returns the paths in dir, for a reader that takes no lock.
+func Layout(dir string) *Dir {
 	in := func(name string) string { return filepath.Join(dir, name) }
 	return &Dir{WAL: in("wal"), Log: in("log"), ACME: in("acme"), Observations: in("observations")}
 }
@@ -67,7 +68,7 @@ func Init(dir string, p *policy.Policy, number int) error {
 	if slices.ContainsFunc(names, func(name string) bool { return name != "lost+found" }) {
 		return fmt.Errorf("data directory %s is not empty; to start afresh, move it aside first", dir)
 	}
-	for _, folder := range layout(dir).folders() {
+	for _, folder := range Layout(dir).folders() {
 		if err := os.Mkdir(folder, 0o700); err != nil {
 			return err
 		}
@@ -111,7 +112,7 @@ func Check(dir string, p *policy.Policy, number int) error {
 	case id.Operator != number:
 		return fmt.Errorf("data directory %s belongs to operator %d, but the key is that of operator %d", dir, id.Operator, number)
 	}
-	for _, folder := range layout(dir).folders() {
+	for _, folder := range Layout(dir).folders() {
 		if _, err := os.Stat(folder); errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("data directory %s: %w: the folder %s is missing", dir, wal.ErrDamaged, filepath.Base(folder))
 		} else if err != nil {
@@ -130,7 +131,7 @@ func Open(dir string, p *policy.Policy, number int) (*Dir, error) {
 	if err != nil {
 		return nil, fmt.Errorf("data directory %s: %w", dir, err)
 	}
-	d := layout(dir)
+	d := Layout(dir)
 	d.lock = lock
 	return d, nil
 }

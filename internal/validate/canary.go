@@ -70,7 +70,7 @@ type watch struct {
 }
 
 func newCanary(sites *challenge.Client, cfg Config, log *slog.Logger) *canary {
-	return &canary{sites: sites, zone: cfg.CanaryZone, timeout: min(cfg.Timeout, maxProbeTime), log: log, wake: make(chan struct{}, 1)}
+	return &canary{sites: sites, zone: cfg.CanaryZone, timeout: min(cfg.Timeout.Duration, maxProbeTime), log: log, wake: make(chan struct{}, 1)}
 }
 
 func (c *canary) doubt(d doubt) {

@@ -100,7 +100,7 @@ func (c *check) Run(ctx context.Context, hurry time.Duration) schedule.Outcome {
 // timeout doubles a hurried step's time after each silence, so that a slow site
 // passes in the end. It leaves a challenge time to give its reason.
 func (c *check) timeout(hurry time.Duration) time.Duration {
-	timeout := c.order.v.config.Timeout
+	timeout := c.order.v.config.Timeout.Duration
 	if hurry > 0 {
 		timeout = min(timeout, hurry<<c.silences)
 	}

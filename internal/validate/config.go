@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/tomlfile"
 	"github.com/lantern-trust/lantern/internal/validate/resolver"
 	"github.com/lantern-trust/lantern/internal/validate/rules"
 	"github.com/lantern-trust/lantern/policy"
@@ -23,24 +24,24 @@ type Config struct {
 	// With none, every issue record forbids.
 	CAAIdentities []string `toml:"caa_identities"`
 	// SourceAddress is where queries and connections of its family come from.
-	SourceAddress netip.Addr `toml:"source_address"`
+	SourceAddress netip.Addr `toml:"source_address,omitempty"`
 	// Timeout bounds a name's lookups, and then its visit with all redirects.
 	// The default is half a period, at least 2 s and at most 30 s.
-	Timeout time.Duration `toml:"timeout"`
+	Timeout tomlfile.Duration `toml:"timeout,omitempty"`
 	// CanaryZone is a zone whose name servers are always up. If a made-up name
 	// in it gets no answer, the fault is this operator's. The default is com,
 	// or the policy's first test suffix.
-	CanaryZone string `toml:"canary_zone"`
+	CanaryZone string `toml:"canary_zone,omitempty"`
 	// MaxConnections bounds the checks that are talking to sites. The default is 12,000.
-	MaxConnections int `toml:"max_connections"`
+	MaxConnections int `toml:"max_connections,omitempty"`
 	// ObservationsMiB is the disk budget for observations. The default is 16,384.
-	ObservationsMiB int `toml:"observations_mib"`
+	ObservationsMiB int `toml:"observations_mib,omitempty"`
 
 	// AllowRanges are private or reserved ranges that sites may be in. For labs.
-	AllowRanges []netip.Prefix `toml:"allow_ranges"`
+	AllowRanges []netip.Prefix `toml:"allow_ranges,omitempty"`
 	// HTTPPort and HTTPSPort stand in for ports 80 and 443. For labs.
-	HTTPPort  int `toml:"http_port"`
-	HTTPSPort int `toml:"https_port"`
+	HTTPPort  int `toml:"http_port,omitempty"`
+	HTTPSPort int `toml:"https_port,omitempty"`
 }
 
 const minConnections = 16
@@ -58,9 +59,9 @@ func (c Config) Check() error {
 	if err := rules.Syntax(c.CanaryZone); err != nil && c.CanaryZone != "" {
 		return fmt.Errorf("canary_zone: %w", err)
 	}
-	switch {
-	case c.Timeout != 0 && (c.Timeout < 10*time.Millisecond || c.Timeout > 5*time.Minute):
-		return fmt.Errorf("timeout: %v is not between 10ms and 5m", c.Timeout)
+	switch timeout := c.Timeout.Duration; {
+	case timeout != 0 && (timeout < 10*time.Millisecond || timeout > 5*time.Minute):
+		return fmt.Errorf("timeout: %v is not between 10ms and 5m", timeout)
 	case c.MaxConnections != 0 && c.MaxConnections < minConnections:
 		return fmt.Errorf("max_connections: %d is less than %d", c.MaxConnections, minConnections)
 	case c.ObservationsMiB < 0:
@@ -116,7 +117,7 @@ func (c Config) withDefaults(p *policy.Policy) Config {
 		c.CanaryZone = strings.TrimPrefix(p.TestSuffixes[0], ".")
 	}
 	c.CanaryZone = cmp.Or(c.CanaryZone, "com")
-	c.Timeout = cmp.Or(c.Timeout, clamp(p.Period/2, 2*time.Second, 30*time.Second))
+	c.Timeout.Duration = cmp.Or(c.Timeout.Duration, clamp(p.Period/2, 2*time.Second, 30*time.Second))
 	c.MaxConnections = cmp.Or(c.MaxConnections, 12_000)
 	c.ObservationsMiB = cmp.Or(c.ObservationsMiB, 16<<10)
 	c.HTTPPort = cmp.Or(c.HTTPPort, 80)

@@ -23,7 +23,7 @@ func ProbeDNSSEC(ctx context.Context, p *policy.Policy, cfg Config) error {
 		return err
 	}
 	defer client.Close()
-	timeout := min(cfg.Timeout, maxProbeTime)
+	timeout := min(cfg.Timeout.Duration, maxProbeTime)
 	if err := probeResolver(ctx, client, cfg.CanaryZone, timeout); err != nil {
 		return fmt.Errorf("the resolver at %s does not work (%w); check that it is running, allows this machine and can reach the internet", cfg.Resolver, err)
 	}

@@ -76,9 +76,9 @@ func connectionFailure(to netip.AddrPort, err error) *Failure {
 	case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF):
 		f.Detail = "the connection closed before the answer was complete"
 	case errors.Is(err, errHandshake):
-		f.Problem, f.Cause, f.Detail = request.TLS, Final, fmt.Sprintf("%.120s", err)
+		f.Problem, f.Cause, f.Detail = request.TLS, Final, fmt.Sprintf("%+.120q", err)
 	default:
-		f.Cause, f.Detail = Final, fmt.Sprintf("the answer is not HTTP: %.100s", err)
+		f.Cause, f.Detail = Final, fmt.Sprintf("the answer is not HTTP: %+.100q", err)
 	}
 	f.Detail = to.String() + ": " + f.Detail
 	return f

@@ -85,7 +85,7 @@ type Pool struct {
 
 // New returns a pool that queues tasks until Run is called.
 func New(limits Limits) *Pool {
-	return &Pool{limits: limits, gates: make(map[uint64]*gate)}
+	return &Pool{limits: limits, gates: make(map[uint64]*gate), paced: time.Now()}
 }
 
 // Run works until ctx ends, then waits for the tasks in flight.
