@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/logclient"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/verify"
@@ -57,7 +58,11 @@ func (c *Client) check(ctx context.Context, source *viewSource, r *request.Reque
 func (c *Client) updateView(ctx context.Context, d *door) error {
 	ctx, cancel := context.WithTimeout(ctx, viewTimeout)
 	defer cancel()
-	view, err := d.api.view(ctx, c.policy)
+	log, err := logclient.New(d.api.url, c.policy, d.api.http)
+	if err != nil {
+		return err
+	}
+	view, err := log.View(ctx)
 	if err != nil {
 		return err
 	}

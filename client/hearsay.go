@@ -87,11 +87,13 @@ func (w *watch) conclude(p *policy.Policy, kind claimKind) error {
 		}
 	}
 	oneIsHonest := len(accounts) > p.Faults()
+	account, agreeing := commonest(accounts)
 	switch {
-	case kind == rejected && oneIsHonest:
-		return &RejectedError{Status: commonest(accounts)}
+	case kind == rejected && (agreeing > p.Faults() || len(accounts) >= p.Quorum):
+		// Or else the outcome would be sure, but liars could write its reason.
+		return &RejectedError{Status: account}
 	case kind == unusable && oneIsHonest:
-		return &UnusableError{Status: commonest(accounts)}
+		return &UnusableError{Status: account}
 	case kind == expired && oneIsHonest:
 		return api.ErrExpired
 	case kind == unknown && len(accounts) >= p.Quorum:
@@ -102,10 +104,8 @@ func (w *watch) conclude(p *policy.Policy, kind claimKind) error {
 	return nil
 }
 
-// commonest returns the account that the most operators gave.
-func commonest(accounts []*api.Status) *api.Status {
-	var best *api.Status
-	most := 0
+// commonest returns the account that the most operators gave, and how many.
+func commonest(accounts []*api.Status) (best *api.Status, most int) {
 	for _, a := range accounts {
 		count := 0
 		for _, b := range accounts {
@@ -117,5 +117,5 @@ func commonest(accounts []*api.Status) *api.Status {
 			best, most = a, count
 		}
 	}
-	return best
+	return best, most
 }

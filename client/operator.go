@@ -12,9 +12,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
-	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
-	"github.com/lantern-trust/lantern/window"
 )
 
 // Limits on what an operator may answer.
@@ -106,13 +104,13 @@ func (o *Operator) Statuses(ctx context.Context, ids []request.ID, wait time.Dur
 
 // Health returns the operator's account of its state, healthy or not.
 func (o *Operator) Health(ctx context.Context) (*api.Health, error) {
-	resp, body, err := o.do(ctx, api.PathHealth, nil, 0)
+	a, err := o.do(ctx, api.PathHealth, nil, 0)
 	if err != nil {
 		return nil, err
 	}
 	var health api.Health
-	if json.Unmarshal(body, &health) != nil || health.Operator == 0 {
-		return nil, failure(resp, body)
+	if json.Unmarshal(a.body, &health) != nil || health.Operator == 0 {
+		return nil, a.failure()
 	}
 	for i := range health.Allowances {
 		clean(&health.Allowances[i])
@@ -127,17 +125,6 @@ func (o *Operator) Evidence(ctx context.Context) ([][]byte, error) {
 	return out.Evidence, err
 }
 
-func (o *Operator) view(ctx context.Context, p *policy.Policy) (window.View, error) {
-	resp, body, err := o.do(ctx, "/v1/view", nil, 0)
-	if err != nil {
-		return nil, err
-	}
-	if resp.StatusCode != http.StatusOK {
-		return nil, failure(resp, body)
-	}
-	return window.ParseView(p, body)
-}
-
 func waitQuery(wait time.Duration) string {
 	if wait <= 0 {
 		return ""
@@ -148,38 +135,45 @@ func waitQuery(wait time.Duration) string {
 // call posts in, or gets if in is nil, and decodes an answer about count
 // requests into out.
 func (o *Operator) call(ctx context.Context, path string, in, out any, count int) error {
-	resp, body, err := o.do(ctx, path, in, count)
+	a, err := o.do(ctx, path, in, count)
 	if err != nil {
 		return err
 	}
-	if resp.StatusCode != http.StatusOK {
-		return failure(resp, body)
+	if a.code != http.StatusOK {
+		return a.failure()
 	}
-	if err := json.Unmarshal(body, out); err != nil {
+	if err := json.Unmarshal(a.body, out); err != nil {
 		return fmt.Errorf("the answer is not this API's JSON: %.200q", err.Error())
 	}
 	return nil
 }
 
-func (o *Operator) do(ctx context.Context, path string, in any, count int) (*http.Response, []byte, error) {
+// An answer is a response that has been read whole.
+type answer struct {
+	code       int
+	retryAfter string
+	body       []byte
+}
+
+func (o *Operator) do(ctx context.Context, path string, in any, count int) (*answer, error) {
 	req, err := o.newRequest(ctx, path, in)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	resp, err := o.http.Do(req)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	defer resp.Body.Close()
 	limit := int64(maxAnswerSize + count*maxAnswerSizeEach)
 	body, err := io.ReadAll(io.LimitReader(resp.Body, limit+1))
 	if err != nil {
-		return nil, nil, fmt.Errorf("reading the answer: %w", err)
+		return nil, fmt.Errorf("reading the answer: %w", err)
 	}
 	if int64(len(body)) > limit {
-		return nil, nil, fmt.Errorf("the answer is over %d bytes", limit)
+		return nil, fmt.Errorf("the answer is over %d bytes", limit)
 	}
-	return resp, body, nil
+	return &answer{code: resp.StatusCode, retryAfter: resp.Header.Get("Retry-After"), body: body}, nil
 }
 
 func (o *Operator) newRequest(ctx context.Context, path string, in any) (*http.Request, error) {
@@ -202,17 +196,17 @@ func (o *Operator) newRequest(ctx context.Context, path string, in any) (*http.R
 }
 
 // failure returns the error that a failed call stands for.
-func failure(resp *http.Response, body []byte) error {
+func (a *answer) failure() error {
 	var problem api.Problem
-	if json.Unmarshal(body, &problem) == nil && problem.Type != "" {
+	if json.Unmarshal(a.body, &problem) == nil && problem.Type != "" {
 		cleanProblem(&problem)
 		return problem.Err()
 	}
 	// A proxy in front of the operator knows only the header.
-	if seconds, err := strconv.ParseUint(resp.Header.Get("Retry-After"), 10, 31); err == nil {
-		return &api.RetryError{Reason: http.StatusText(resp.StatusCode), After: time.Duration(seconds) * time.Second}
+	if seconds, err := strconv.ParseUint(a.retryAfter, 10, 31); err == nil {
+		return &api.RetryError{Reason: http.StatusText(a.code), After: time.Duration(seconds) * time.Second}
 	}
-	return fmt.Errorf("HTTP status %d, and not an answer of this API", resp.StatusCode)
+	return fmt.Errorf("HTTP status %d, and not an answer of this API", a.code)
 }
 
 func cleanProblem(p *api.Problem) {

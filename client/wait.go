@@ -20,8 +20,8 @@ const (
 	// maxHold is as long as a lying operator can sit on an outcome.
 	maxHold = 20 * time.Second
 
-	// An operator has minGrace to answer beyond the hold. That doubles with
-	// each time-out, in case the slowness is our own link's.
+	// An operator has minGrace to answer beyond the hold. That doubles when
+	// more time out in a row than can be faulty: the slowness is then our own.
 	minGrace = 3 * time.Second
 	maxGrace = time.Minute
 )
@@ -55,11 +55,12 @@ func (c *Client) Wait(ctx context.Context, reqs ...*request.Request) []Outcome {
 // A vigil waits for one call's worth of requests, on one goroutine.
 type vigil struct {
 	*Client
-	rota    *rota
-	open    []*watch // without an outcome yet
-	began   time.Time
-	grace   time.Duration
-	lastErr error // the latest call's setback, to explain giving up
+	rota     *rota
+	open     []*watch // without an outcome yet
+	began    time.Time
+	grace    time.Duration
+	timeouts int   // since the last answer
+	lastErr  error // the latest call's setback, to explain giving up
 }
 
 func (v *vigil) run(ctx context.Context) {
@@ -127,11 +128,15 @@ func (v *vigil) ask(ctx context.Context, d *door, hold time.Duration) (quiet boo
 // finish accounts for a call.
 func (v *vigil) finish(d *door, x Exchange) {
 	v.observe(x)
-	if errors.Is(x.Err, context.DeadlineExceeded) {
-		v.grace = min(2*v.grace, maxGrace)
-	}
-	if x.Err != nil {
+	if x.Err == nil {
+		v.timeouts = 0
+	} else {
 		d.shun()
+	}
+	if errors.Is(x.Err, context.DeadlineExceeded) {
+		if v.timeouts++; v.timeouts > v.policy.Faults() {
+			v.grace = min(2*v.grace, maxGrace)
+		}
 	}
 	errs := append([]error{x.Err}, x.Errs...)
 	v.rota.giveBack(d, errs...)

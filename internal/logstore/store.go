@@ -139,6 +139,9 @@ func (s *Store) Signers(batch uint64) policy.Set {
 	return signers
 }
 
+// WindowSigners returns the signers of live window n, or none if it is not held.
+func (s *Store) WindowSigners(n uint64) policy.Set { return s.record(n).signers }
+
 // Lacks reports whether a window that a source lists could tell the store
 // anything: a new window, a new signature, or that the log has forked.
 func (s *Store) Lacks(w api.TipWindow) bool {

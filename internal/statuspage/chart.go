@@ -1,0 +1,123 @@
+package statuspage
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// Charts and strips are drawn one unit wide for each batch, and stretched to
+// fit the screen. Their labels are ordinary text, which is not stretched.
+const chartHeight = 100
+
+// A chart has a bar for each batch.
+type chart struct {
+	Title, Top string // Top labels the full height
+	Slots      int
+	Bars       []bar
+}
+
+type bar struct {
+	X            int
+	Y, Height    float64
+	Class, Label string
+}
+
+func sizeChart(p *policy.Policy, batches []summary) chart {
+	var most uint64
+	for _, b := range batches {
+		most = max(most, b.Size)
+	}
+	top := roundUp(most)
+	c := chart{Title: "Entries", Top: count(top), Slots: len(batches)}
+	for x, b := range batches {
+		closed := p.Close(b.Number).UTC().Format("2 Jan 15:04:05")
+		c.add(x, float64(b.Size)/float64(top), "size", fmt.Sprintf("Batch %d, %s: %s", b.Number, closed, plural(b.Size, "entry", "entries")))
+	}
+	return c
+}
+
+func delayChart(batches []summary) chart {
+	most := 2 * time.Second
+	for _, b := range batches {
+		most = max(most, b.Within)
+	}
+	top := roundUp(uint64(min(most, api.Deadline).Seconds())) // or one outage would flatten the rest
+	c := chart{Title: "From close to publication", Top: count(top) + " s", Slots: len(batches)}
+	for x, b := range batches {
+		class := "delay"
+		if b.Within > api.Deadline {
+			class = "bad"
+		}
+		if b.Within > 0 {
+			c.add(x, b.Within.Seconds()/float64(top), class, fmt.Sprintf("Batch %d: within %v", b.Number, b.Within))
+		}
+	}
+	return c
+}
+
+// add adds a bar that fills a share of the height, but is never too low to see.
+func (c *chart) add(x int, share float64, class, label string) {
+	height := min(max(math.Round(share*chartHeight), 1), chartHeight)
+	c.Bars = append(c.Bars, bar{X: x, Y: chartHeight - height, Height: height, Class: class, Label: label})
+}
+
+// roundUp returns the least positive number of one significant digit that is
+// no less than n.
+func roundUp(n uint64) uint64 {
+	unit := uint64(1)
+	for n > 10*unit {
+		unit *= 10
+	}
+	return max((n+unit-1)/unit, 1) * unit
+}
+
+// A strip colours each batch by how large a part an operator had in it.
+type strip struct {
+	Slots int
+	Runs  []run
+	Share string // over all batches
+}
+
+// A run is neighbouring batches of one colour.
+type run struct {
+	X, Width    int
+	Class       string
+	First, Last uint64
+}
+
+// newStrip leaves out the batches whose whole is zero: nothing is known of them.
+func newStrip(batches []summary, measure func(*summary) (part, whole int)) strip {
+	s := strip{Slots: len(batches), Share: "–"}
+	var parts, wholes int
+	for x := range batches {
+		part, whole := measure(&batches[x])
+		if whole == 0 {
+			continue
+		}
+		parts, wholes = parts+part, wholes+whole
+		class, number := shade(part, whole), batches[x].Number
+		if n := len(s.Runs) - 1; n >= 0 && s.Runs[n].Class == class && s.Runs[n].Last+1 == number {
+			s.Runs[n].Width, s.Runs[n].Last = s.Runs[n].Width+1, number
+		} else {
+			s.Runs = append(s.Runs, run{X: x, Width: 1, Class: class, First: number, Last: number})
+		}
+	}
+	if wholes > 0 {
+		s.Share = fmt.Sprintf("%d%%", 100*parts/wholes) // rounded down, so that 100% means all
+	}
+	return s
+}
+
+func shade(part, whole int) string {
+	switch {
+	case 100*part >= 95*whole:
+		return "good"
+	case part > 0:
+		return "wait"
+	}
+	return "bad"
+}
