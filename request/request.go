@@ -141,12 +141,17 @@ func (r *Request) OrderID(p *policy.Policy) mtc.Hash {
 
 // ID returns the request's name under policy p.
 func (r *Request) ID(p *policy.Policy) ID {
-	order, key := r.OrderID(p), sha256.Sum256(r.Key)
+	return NewID(p, r.Batch, r.OrderID(p), sha256.Sum256(r.Key))
+}
+
+// NewID returns the ID of the request with the given batch number, order ID and
+// SHA-256 of its subject key.
+func NewID(p *policy.Policy, batch uint64, order, key mtc.Hash) ID {
 	body := append(append(make([]byte, 0, 64), order[:]...), key[:]...)
 	sum := sha256.Sum256(p.Message("request", body))
 
 	var id ID
-	binary.BigEndian.PutUint32(id[:], uint32(r.Batch))
+	binary.BigEndian.PutUint32(id[:], uint32(batch))
 	copy(id[4:], sum[:])
 	return id
 }

@@ -1,7 +1,6 @@
 package acme
 
 import (
-	"cmp"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -9,7 +8,7 @@ import (
 	"net/url"
 	"strings"
 
-	"golang.org/x/net/publicsuffix"
+	"github.com/lantern-trust/lantern/internal/validate/rules"
 )
 
 // Config is the [acme] table of an operator's configuration. The zero value is
@@ -91,19 +90,11 @@ func (o Override) check() error {
 			return fmt.Errorf("account %q is not the 43-character thumbprint that ends an account's URL", o.Account)
 		}
 	case o.Account == "" && o.Domain != "" && !o.Source.IsValid():
-		if d := registeredDomain(strings.ToLower(o.Domain)); d != o.Domain {
+		if d := rules.RegisteredDomain(strings.ToLower(o.Domain), nil); d != o.Domain {
 			return fmt.Errorf("limits are kept by registered domain: write %q for %q", d, o.Domain)
 		}
 	case o.Account != "" || o.Domain != "" || !o.Source.IsValid():
 		return errors.New("set exactly one of account, domain and source")
 	}
 	return nil
-}
-
-// registeredDomain returns the part of name that its owner bought, or name
-// itself if it is a public suffix.
-func registeredDomain(name string) string {
-	name = strings.TrimPrefix(name, "*.")
-	domain, _ := publicsuffix.EffectiveTLDPlusOne(name)
-	return cmp.Or(domain, name)
 }

@@ -1,8 +1,8 @@
 // Package acme lets stock RFC 8555 clients obtain certificates through a front
 // door that may lie.
 //
-// Every operator runs two parts. The [Server] is the front door: it speaks
-// ACME to clients, and is trusted by nobody. The [Witness] is the operator's
+// An operator's [Service] has two parts. The front door speaks
+// ACME to clients, and is trusted by nobody. The witness is the operator's
 // own eyes: it checks a challenge when a front door relays the client's signed
 // request for it, and later judges the finalized order from its own results
 // alone.

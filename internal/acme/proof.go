@@ -18,7 +18,7 @@ import (
 // VerifyProof checks that r's account finalized exactly this order with exactly
 // this key. It takes the place of [request.Verifier] for [request.ACME], and
 // depends on nothing but its arguments. Whether the names were validated is for
-// the [Witness] to say.
+// the witness to say.
 func VerifyProof(p *policy.Policy, r *request.Request) error {
 	if r.Method != request.ACME {
 		return fmt.Errorf("a request by %v is not an ACME order", r.Method)

@@ -26,9 +26,7 @@ var (
 )
 
 // Algorithms returns the signature algorithms that Parse accepts.
-func Algorithms() []jose.SignatureAlgorithm {
-	return []jose.SignatureAlgorithm{jose.ES256, jose.ES384, jose.RS256, jose.EdDSA}
-}
+func Algorithms() []string { return []string{"ES256", "ES384", "RS256", "EdDSA"} }
 
 // A Message is well formed, but its fields are only claims until Verify has
 // accepted it.
@@ -48,7 +46,7 @@ func Parse(b []byte) (*Message, error) {
 	if err != nil {
 		return nil, err
 	}
-	signed, err := jose.ParseSignedCompact(compact, Algorithms())
+	signed, err := jose.ParseSignedCompact(compact, []jose.SignatureAlgorithm{jose.ES256, jose.ES384, jose.RS256, jose.EdDSA})
 	if _, ok := errors.AsType[*jose.ErrUnexpectedSignatureAlgorithm](err); ok {
 		return nil, ErrAlgorithm
 	} else if err != nil {

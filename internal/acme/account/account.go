@@ -1,0 +1,103 @@
+// Package account keeps a front door's ACME accounts. There may be tens of
+// millions, so they stay on disk, found by the thumbprint of their key.
+package account
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/bbolt"
+
+	"github.com/lantern-trust/lantern/internal/wire"
+)
+
+// ErrUnknown means that there is no such account.
+var ErrUnknown = errors.New("no such account")
+
+// MaxContacts is the most contact URLs that an account can have.
+const MaxContacts = 10
+
+const (
+	bucket  = "accounts"
+	version = 1
+)
+
+// An Account is the holder of one key.
+type Account struct {
+	Key         []byte // as SubjectPublicKeyInfo DER
+	Contacts    []string
+	Deactivated bool
+}
+
+// A Store is safe for concurrent use.
+type Store struct{ db *bbolt.DB }
+
+// Open opens the store in the file at path, and creates it if need be.
+func Open(path string) (*Store, error) {
+	db, err := bbolt.Open(path, 0o600, &bbolt.Options{Timeout: time.Second, FreelistType: bbolt.FreelistMapType})
+	if err != nil {
+		return nil, fmt.Errorf("opening %s: %w", path, err)
+	}
+	db.MaxBatchDelay = 50 * time.Millisecond // a sync costs far more than an account
+	err = db.Update(func(tx *bbolt.Tx) error {
+		_, err := tx.CreateBucketIfNotExists([]byte(bucket))
+		return err
+	})
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("opening %s: %w", path, err), db.Close())
+	}
+	return &Store{db: db}, nil
+}
+
+// Close waits for the calls in progress, and closes the file.
+func (s *Store) Close() error { return s.db.Close() }
+
+// Get returns the account with the given thumbprint, or ErrUnknown.
+func (s *Store) Get(thumbprint string) (a Account, err error) {
+	err = s.db.View(func(tx *bbolt.Tx) error {
+		a, err = read(tx, thumbprint)
+		return err
+	})
+	return a, err
+}
+
+// Update durably applies change to an account, which is zero if it does not
+// exist yet. It may call change more than once.
+func (s *Store) Update(thumbprint string, change func(*Account)) (a Account, err error) {
+	err = s.db.Batch(func(tx *bbolt.Tx) error {
+		if a, err = read(tx, thumbprint); err != nil && !errors.Is(err, ErrUnknown) {
+			return err
+		}
+		change(&a)
+		w := wire.Writer{version}
+		w.Bytes(a.Key)
+		w.Bool(a.Deactivated)
+		w.U32(len(a.Contacts))
+		for _, contact := range a.Contacts {
+			w.Bytes([]byte(contact))
+		}
+		return tx.Bucket([]byte(bucket)).Put([]byte(thumbprint), w)
+	})
+	return a, err
+}
+
+func read(tx *bbolt.Tx, thumbprint string) (Account, error) {
+	stored := tx.Bucket([]byte(bucket)).Get([]byte(thumbprint))
+	if stored == nil {
+		return Account{}, ErrUnknown
+	}
+	r := wire.NewReader(stored)
+	if v := r.U8(); v != version {
+		r.Fail("it has version %d, not %d", v, version)
+	}
+	a := Account{Key: slices.Clone(r.Bytes()), Deactivated: r.Bool()}
+	for range r.Count(MaxContacts) {
+		a.Contacts = append(a.Contacts, string(r.Bytes()))
+	}
+	if err := r.Done(); err != nil {
+		return Account{}, fmt.Errorf("stored account %s: %w", thumbprint, err)
+	}
+	return a, nil
+}

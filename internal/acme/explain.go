@@ -1,0 +1,109 @@
+package acme
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// explain returns the problem of a challenge that too few operators passed. It
+// all goes in the detail, which is the one part that every client prints.
+func explain(p *policy.Policy, name string, heard answers) *problem {
+	var verdicts []api.Verdict
+	for operator := range p.Members().All() {
+		if result := heard[operator]; result.Tried {
+			verdicts = append(verdicts, api.NewVerdict(operator, result.Verdict, nil))
+		}
+	}
+	return explainVerdicts(p, name, verdicts)
+}
+
+// A finding is one thing that some operators saw.
+type finding struct {
+	verdict   api.Verdict // without its operator
+	operators policy.Set
+}
+
+// explainVerdicts says what each operator found about subject, and what that
+// suggests.
+func explainVerdicts(p *policy.Policy, subject string, verdicts []api.Verdict) *problem {
+	var (
+		findings      []finding
+		passed, heard policy.Set
+	)
+	for _, v := range verdicts {
+		operator := v.Operator
+		if heard = heard.With(operator); v.Yes {
+			passed = passed.With(operator)
+			continue
+		}
+		v.Operator, v.Final = 0, false
+		i := slices.IndexFunc(findings, func(f finding) bool { return f.verdict == v })
+		if i < 0 {
+			i, findings = len(findings), append(findings, finding{verdict: v})
+		}
+		findings[i].operators = findings[i].operators.With(operator)
+	}
+	// The commonest comes first and gives the type, so one liar cannot.
+	slices.SortStableFunc(findings, func(a, b finding) int { return b.operators.Len() - a.operators.Len() })
+
+	kind, hint := diagnose(p, findings, passed, heard)
+	parts := []string{fmt.Sprintf("%s: %d of %d operators passed it, and %d must", subject, passed.Len(), len(p.Operators), p.Quorum)}
+	for _, f := range findings {
+		seen := api.Problem{Type: f.verdict.Problem, Name: f.verdict.Name, Detail: f.verdict.Detail}
+		parts = append(parts, fmt.Sprintf("Failed at %s: %s", nameOperators(p, f.operators), seen.Error()))
+	}
+	if passed != 0 {
+		parts = append(parts, "Passed at "+nameOperators(p, passed))
+	}
+	if silent := p.Members() &^ heard; silent != 0 {
+		parts = append(parts, "No result from "+nameOperators(p, silent))
+	}
+	if hint != "" {
+		parts = append(parts, hint)
+	}
+	status := http.StatusBadRequest
+	if kind == typeServerInternal {
+		status = http.StatusInternalServerError
+	}
+	return newProblem(status, kind, "%s.", strings.Join(parts, ". "))
+}
+
+// diagnose returns the problem's type and, where the pattern of results shows
+// more than any one of them, what to do about it.
+func diagnose(p *policy.Policy, findings []finding, passed, heard policy.Set) (kind, hint string) {
+	failed := heard.Len() - passed.Len()
+	if failed <= p.Faults() {
+		return typeServerInternal, "Too few operators could check, which is the CA's fault: try again later"
+	}
+	kind = findings[0].verdict.Problem
+	switch {
+	case strings.HasPrefix(kind, "problem"): // a number that this release does not know
+		return typeUnauthorized, ""
+	case passed == 0:
+		return kind, ""
+	case kind == request.Connection.String() || kind == request.TLS.String():
+		return kind, fmt.Sprintf("The site is reachable from some operators' countries and not from %d others: look for geo-blocking or a firewall rule", failed)
+	case kind == request.DNS.String() || kind == request.CAA.String():
+		return kind, "The operators get different DNS answers: check that all name servers agree and answer every country"
+	}
+	return kind, "The operators get different answers: check that every server, CDN region and name server has the response before validation starts"
+}
+
+func nameOperators(p *policy.Policy, operators policy.Set) string {
+	if operators == p.Members() {
+		return "all operators"
+	}
+	var names []string
+	for number := range operators.All() {
+		if o := p.Operator(number); o != nil {
+			names = append(names, fmt.Sprintf("%d (%s)", number, o.Name))
+		}
+	}
+	return strings.Join(names, ", ")
+}

@@ -1,0 +1,193 @@
+package acme
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+const (
+	// holdPoll is how long a poll may be held open. Clients give up on a call
+	// after 30 s.
+	holdPoll = 20 * time.Second
+	// defaultHeldPolls leaves a process with 20,000 files room for validation.
+	defaultHeldPolls = 15_000
+	// transferTimeout is how long a client has to send its body, and to take ours.
+	transferTimeout = 30 * time.Second
+)
+
+// A response is what a handler answers.
+type response struct {
+	status     int // default 200
+	location   string
+	up         string // the URL of the parent resource
+	next       string // the URL of the next page
+	retryAfter time.Duration
+	// body is sent as JSON, unless it is nil or a chain.
+	body any
+}
+
+// A chain is certificates in PEM.
+type chain []byte
+
+// A handler's error is sent if it is a *problem, and otherwise logged.
+type handler func(*http.Request) (response, error)
+
+func (s *Service) routes() *http.ServeMux {
+	mux := http.NewServeMux()
+	route := func(pattern string, h handler, methods ...string) {
+		resource, _, _ := strings.Cut(strings.TrimPrefix(pattern, Prefix), "/")
+		mux.Handle(pattern, s.serve(resource, h, methods))
+	}
+	const get, head, post = http.MethodGet, http.MethodHead, http.MethodPost
+	route(PathDirectory, s.directory, get, head, post)
+	route(pathNewNonce, s.newNonce, get, head, post)
+	route(pathRenewalInfo+"/{certificate}", s.renewalInfo, get, head)
+
+	route(pathNewAccount, s.newAccount, post)
+	route(pathAccount+"{account}", s.asOwner(s.updateAccount), post)
+	route(pathAccount+"{account}/orders/{page}", s.asOwner(s.listOrders), post)
+	route(pathKeyChange, refuseKeyChange, post)
+	route(pathRevoke, refuseRevocation, post)
+
+	route(pathNewOrder, s.newOrder, post)
+	route(pathOrder+"{order}", s.inOrder(s.pollOrder), post)
+	route(pathAuthz+"{order}/{name}", s.inOrder(s.authorization), post)
+	route(pathChallenge+"{order}/{name}/{type}", s.inOrder(s.challenge), post)
+	route(pathFinalize+"{order}", s.inOrder(s.finalize), post)
+	route(pathCertificate+"{order}", s.inOrder(s.certificate), post)
+
+	route(Prefix, func(*http.Request) (response, error) {
+		return response{}, notFound("there is no such resource; the directory is at %s", s.base+PathDirectory)
+	}, get, head, post)
+	return mux
+}
+
+func (s *Service) serve(resource string, h handler, methods []string) http.HandlerFunc {
+	allow, index := strings.Join(methods, ", "), link(s.base+PathDirectory, "index")
+	return func(w http.ResponseWriter, r *http.Request) {
+		header := w.Header()
+		header.Set("Cache-Control", "no-store")
+		header.Set("Link", index)
+		if r.Header.Get("Origin") != "" && allowBrowsers(w, r) {
+			return
+		}
+
+		var (
+			out response
+			err error
+		)
+		if slices.Contains(methods, r.Method) {
+			transfer := http.NewResponseController(w)
+			_ = transfer.SetReadDeadline(time.Now().Add(transferTimeout + holdPoll))
+			out, err = h(r)
+			_ = transfer.SetWriteDeadline(time.Now().Add(transferTimeout))
+		} else {
+			header.Set("Allow", allow)
+			err = newProblem(http.StatusMethodNotAllowed, typeMalformed, "this resource takes only %s", allow)
+		}
+
+		result := "ok"
+		if err != nil {
+			p := s.asProblem(r, err)
+			out, result = response{status: p.Status, retryAfter: p.retryAfter, body: p}, strings.TrimPrefix(p.Type, errorNamespace)
+		}
+		s.metrics.responses.WithLabelValues(resource, result).Inc()
+		if r.Method == http.MethodPost || r.URL.Path == pathNewNonce {
+			header.Set("Replay-Nonce", s.nonces.Issue())
+		}
+		out.write(w)
+	}
+}
+
+// allowBrowsers lets a page from any origin be a client (RFC 8555, section
+// 6.1), and reports whether that is the whole answer.
+func allowBrowsers(w http.ResponseWriter, r *http.Request) bool {
+	w.Header().Set("Access-Control-Allow-Origin", "*")
+	w.Header().Set("Access-Control-Expose-Headers", "Link, Location, Replay-Nonce, Retry-After")
+	if r.Method != http.MethodOptions {
+		return false
+	}
+	w.Header().Set("Access-Control-Allow-Headers", "Content-Type")
+	w.WriteHeader(http.StatusNoContent)
+	return true
+}
+
+func (s *Service) asProblem(r *http.Request, err error) *problem {
+	if p, ok := errors.AsType[*problem](err); ok {
+		return p
+	}
+	if r.Context().Err() != nil || s.life.Err() != nil {
+		return tryLater(time.Second, "the operator is stopping")
+	}
+	s.Logger.Error("ACME request failed", "resource", r.Pattern, "error", err)
+	return newProblem(http.StatusInternalServerError, typeServerInternal, "the operator failed to answer; try another")
+}
+
+func (out response) write(w http.ResponseWriter) {
+	header := w.Header()
+	if out.location != "" {
+		header.Set("Location", out.location)
+	}
+	if out.up != "" {
+		header.Add("Link", link(out.up, "up"))
+	}
+	if out.next != "" {
+		header.Add("Link", link(out.next, "next"))
+	}
+	if out.retryAfter > 0 {
+		header.Set("Retry-After", strconv.Itoa(int((out.retryAfter+time.Second-1)/time.Second)))
+	}
+
+	var body []byte
+	switch value := out.body.(type) {
+	case nil:
+	case chain:
+		body = value
+		header.Set("Content-Type", "application/pem-certificate-chain")
+	default:
+		body, _ = json.Marshal(value) // our own types always encode
+		header.Set("Content-Type", "application/json")
+		if _, ok := value.(*problem); ok {
+			header.Set("Content-Type", "application/problem+json")
+		}
+	}
+	if body != nil {
+		header.Set("Content-Length", strconv.Itoa(len(body)))
+	}
+	w.WriteHeader(max(out.status, http.StatusOK))
+	_, _ = w.Write(body) // fails only if the client has gone
+}
+
+func link(url, relation string) string { return "<" + url + `>;rel="` + relation + `"` }
+
+// hold keeps a poll open until news is closed, which it reports, or until the
+// deadline. It returns at once if too many are held.
+func (s *Service) hold(ctx context.Context, news <-chan struct{}, deadline time.Time) bool {
+	if news == nil || !s.held.TryAcquire(1) {
+		return false
+	}
+	defer s.held.Release(1)
+	s.metrics.held.Inc()
+	defer s.metrics.held.Dec()
+
+	timeout := time.NewTimer(time.Until(deadline))
+	defer timeout.Stop()
+	select {
+	case <-news:
+		return true
+	case <-timeout.C:
+	case <-ctx.Done():
+	case <-s.life.Done():
+	}
+	return false
+}
+
+// jitter returns between d and twice d, so that clients do not come back together.
+func jitter(d time.Duration) time.Duration { return d + rand.N(d) }

@@ -1,0 +1,218 @@
+package acme
+
+import (
+	"encoding/json"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/acme/order"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+const (
+	// maxInquiries bounds the challenges that a front door has in flight, and
+	// maxAccountInquiries those of one account.
+	maxInquiries        = 40_000
+	maxAccountInquiries = maxInquiries / 8
+
+	// reviewEvery is how often an inquiry looks at who is reachable, and
+	// askEvery how often it repeats its question to the silent.
+	reviewEvery = 500 * time.Millisecond
+	askEvery    = 4 * time.Second
+	// answerGrace is the time for a result to be synced and sent.
+	answerGrace = 2 * time.Second
+)
+
+// challengeTime returns how long an operator keeps trying a challenge. Stock
+// clients wait at least 90 s for an authorization.
+func challengeTime(p *policy.Policy) time.Duration {
+	return min(max(p.Period/2, 5*time.Second), 30*time.Second)
+}
+
+// An inquiry is a front door's wait for every operator's result on a challenge.
+type inquiry struct {
+	account string
+	allIn   chan struct{} // signalled when every operator has answered
+	done    chan struct{} // closed once the order has the outcome
+
+	answers answers // under inquiries.mu
+}
+
+// answers are results by operator. One that is there and not Tried has said
+// that it cannot tell.
+type answers map[int]order.Result
+
+func (a answers) count() (passed, failed int) {
+	for _, result := range a {
+		if result.Passed() {
+			passed++
+		} else if result.Failed() {
+			failed++
+		}
+	}
+	return passed, failed
+}
+
+// inquiries are those in flight. It is safe for concurrent use.
+type inquiries struct {
+	operators int
+
+	mu        sync.Mutex
+	byID      map[authzID]*inquiry
+	byAccount map[string]int
+}
+
+// room reports whether an account may start another inquiry.
+func (q *inquiries) room(account string) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.byID) < maxInquiries && q.byAccount[account] < maxAccountInquiries
+}
+
+func (q *inquiries) open(id authzID, account string) *inquiry {
+	in := &inquiry{account: account, allIn: make(chan struct{}, 1), done: make(chan struct{}), answers: make(answers)}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.byID[id] = in
+	q.byAccount[account]++
+	return in
+}
+
+func (q *inquiries) close(id authzID, in *inquiry) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	delete(q.byID, id)
+	if q.byAccount[in.account]--; q.byAccount[in.account] == 0 {
+		delete(q.byAccount, in.account)
+	}
+	close(in.done)
+}
+
+// done returns a channel that is closed when the inquiry ends, or nil if there
+// is none.
+func (q *inquiries) done(id authzID) <-chan struct{} {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if in := q.byID[id]; in != nil {
+		return in.done
+	}
+	return nil
+}
+
+// hear records an operator's answer. Its first result stands.
+func (q *inquiries) hear(from int, id authzID, result order.Result) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	in := q.byID[id]
+	if in == nil || in.answers[from].Tried {
+		return
+	}
+	if in.answers[from] = result; len(in.answers) == q.operators {
+		select {
+		case in.allIn <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (q *inquiries) heard(in *inquiry) answers {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return maps.Clone(in.answers)
+}
+
+// inquire has every operator try a challenge that is Processing, and stores the
+// outcome. If the operator stops first, it starts again with the next run.
+func (s *Service) inquire(in *inquiry, id authzID, a *ask) {
+	defer s.inquiries.close(id, in)
+	heard := s.gather(in, id, a)
+	if s.life.Err() != nil {
+		return
+	}
+	outcome := order.Authz{State: order.Valid, Method: a.method, At: s.Now().Unix()}
+	if passed, failed := heard.count(); passed < s.Policy.Quorum {
+		name := a.terms.Names[id.name]
+		outcome.State = order.Invalid
+		outcome.Problem, _ = json.Marshal(explain(s.Policy, name, heard)) // it has only strings and numbers
+		if failed > s.Policy.Faults() {
+			s.limits.failed(s.Now(), in.account, name)
+		}
+	}
+	s.metrics.challenges.WithLabelValues(a.method.String(), stateName(outcome.State)).Inc()
+	_, err := s.orders.Update(id.order, func(o *order.Order) bool {
+		processing := o.Authzs[id.name].State == order.Processing
+		o.Authzs[id.name] = outcome
+		return processing
+	})
+	if err != nil {
+		s.Logger.Error("cannot store the outcome of an ACME challenge", "order", id.order, "error", err)
+	}
+}
+
+// gather asks until the answers are enough.
+//
+// A quorum of yeses is not: two of them may be lies, and once the client hears
+// "valid" it takes its response down, so an honest operator that is still
+// looking would never see it. So gather waits for every operator that it can
+// reach, up to the challenge's deadline. If even then too few have an opinion,
+// that is an outage and not the owner's fault, and it goes on as long again.
+func (s *Service) gather(in *inquiry, id authzID, a *ask) answers {
+	var (
+		message  = a.marshal()
+		patience = challengeTime(s.Policy) + answerGrace
+		start    = time.Now()
+		asked    time.Time
+		review   = time.NewTicker(reviewEvery)
+	)
+	defer review.Stop()
+	for {
+		heard := s.inquiries.heard(in)
+		passed, failed := heard.count()
+		decided, waited := passed >= s.Policy.Quorum || failed > s.Policy.Faults(), time.Since(start)
+		// An operator that was down before may be back, so only a failure to
+		// deliver this very question counts as unreachable.
+		complete := len(heard) == s.inquiries.operators || waited >= reviewEvery && !s.awaits(heard)
+		if decided && (complete || waited >= patience) || waited >= 2*patience {
+			return heard
+		}
+		if time.Since(asked) >= askEvery {
+			asked = time.Now()
+			for operator, c := range s.couriers {
+				if !heard[operator].Tried {
+					c.Send(message)
+				}
+			}
+			if !heard[s.Self].Tried {
+				s.witness.try(s.Self, id, a, in.account)
+			}
+		}
+		select {
+		case <-in.allIn:
+		case <-review.C:
+		case <-s.life.Done():
+			return nil
+		}
+	}
+}
+
+// awaits reports whether a reachable operator has yet to answer.
+func (s *Service) awaits(heard answers) bool {
+	for operator := range s.Policy.Members().All() {
+		if _, ok := heard[operator]; !ok && (operator == s.Self || s.couriers[operator].Reachable()) {
+			return true
+		}
+	}
+	return false
+}
+
+// resume starts again the inquiries of an order that a restart cut short.
+func (s *Service) resume(o *order.Order) {
+	thumbprint, _ := request.Thumbprint(o.Account) // the key has signed for the order
+	for name, authz := range o.Authzs {
+		if id := (authzID{o.ID, name}); authz.State == order.Processing {
+			go s.inquire(s.inquiries.open(id, thumbprint), id, &ask{o.Terms, name, authz.Method, authz.Signed})
+		}
+	}
+}

@@ -1,0 +1,320 @@
+package acme
+
+import (
+	"bytes"
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/ed25519"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/rsa"
+	"crypto/x509"
+	"encoding/base64"
+	"encoding/json"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/request"
+)
+
+var timedOut = request.Verdict{Problem: request.Connection, Detail: "timed out"}
+
+func TestEveryKindOfAccountGetsACertificate(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		_, ed, _ := ed25519.GenerateKey(nil)
+		for _, accountKey := range []crypto.Signer{
+			newKey(), ed, must(ecdsa.GenerateKey(elliptic.P384(), rand.Reader)), must(rsa.GenerateKey(rand.Reader, 2048)),
+		} {
+			a, key := must(w.client(1).Register(w.ctx, accountKey)), newKey()
+			o := w.ready(a, "B.test", "*.a.test", "a.test", "b.test")
+			w.ok(a.Finalize(w.ctx, o, key))
+			if o.Status != statusProcessing || o.Receipt == nil || w.validators(o.Request) != w.policy.Members() {
+				t.Fatalf("after finalize: %+v, validated by %v", o, w.validators(o.Request))
+			}
+			w.nextBatch()
+			chain := must(a.Collect(w.ctx, o))
+			leaf, issuer := must(x509.ParseCertificate(chain[0])), must(x509.ParseCertificate(chain[1]))
+			if !slices.Equal(leaf.DNSNames, []string{"*.a.test", "a.test", "b.test"}) || !bytes.Equal(leaf.RawSubjectPublicKeyInfo, spki(key)) {
+				t.Errorf("the certificate is for %v, or another key", leaf.DNSNames)
+			}
+			if !bytes.Equal(issuer.RawSubject, leaf.RawIssuer) || !issuer.IsCA || len(issuer.Signature) != 0 {
+				t.Errorf("the second certificate does not stand for the CA: %+v", issuer)
+			}
+		}
+	})
+}
+
+func TestWildcardIsOfferedOnlyDNS(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		o := must(a.NewOrder(w.ctx, "*.a.test"))
+		var authz acmeclient.Authorization
+		must(a.Post(w.ctx, o.Authorizations[0], nil, &authz))
+		if !authz.Wildcard || authz.Identifier.Value != "a.test" || len(authz.Challenges) != 1 {
+			t.Fatalf("got %+v", authz)
+		}
+		byHTTP := strings.Replace(authz.Challenges[0].URL, "dns-01", "http-01", 1)
+		w.refused(errorOf(a.Post(w.ctx, byHTTP, struct{}{}, nil)), 404, typeMalformed)
+	})
+}
+
+// Two of five early yeses could be lies, and the client takes its response down
+// on "valid".
+func TestValidWaitsForEveryReachableOperator(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		w.stop(7)
+		w.sitesShow(operators(6), request.Verdict{}, 20*time.Second)
+		start := time.Now()
+		o := w.finalized(w.owner(), "a.test")
+		if took := time.Since(start); took < 20*time.Second || took > 25*time.Second {
+			t.Errorf("took %v, want just over the slow operator's 20 s", took)
+		}
+		if got := w.validators(o.Request); got != operators(1, 2, 3, 4, 5, 6) {
+			t.Errorf("validated by %v", got)
+		}
+	})
+}
+
+func TestOperatorThatMissesTheDeadlineStillGivesItsVerdict(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		w.sitesShow(operators(7), request.Verdict{}, 5*time.Minute)
+		o := w.finalized(w.owner(), "a.test")
+		if got := w.validators(o.Request); got.Len() != 6 || len(w.statuses[o.Request].Verdicts) != 6 {
+			t.Fatalf("at first: %+v", w.statuses[o.Request].Verdicts)
+		}
+		time.Sleep(5 * time.Minute)
+		if got := w.validators(o.Request); got.Len() != 7 {
+			t.Errorf("in the end, validated by %v", got)
+		}
+	})
+}
+
+func TestFailedChallengeSaysWhatEachOperatorSaw(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		w.sitesShow(operators(2, 5), timedOut, time.Second)
+		if o := w.finalized(a, "two.test"); w.validators(o.Request) != operators(1, 3, 4, 6, 7) {
+			t.Errorf("with two blocked, validated by %v", w.validators(o.Request))
+		}
+
+		w.sitesShow(operators(2, 5, 6), timedOut, time.Second)
+		o := must(a.NewOrder(w.ctx, "three.test"))
+		w.refused(a.Validate(w.ctx, o, request.HTTP01), 400, "connection",
+			"three.test: 4 of 7 operators passed it, and 5 must", "timed out", "geo-blocking",
+			"Failed at "+nameOperators(w.policy, operators(2, 5, 6)), w.policy.Operator(5).Name)
+		w.ok(a.Poll(w.ctx, o))
+		w.refused(errorOf(a.Collect(w.ctx, o)), 400, "connection")
+		w.refused(a.Finalize(w.ctx, o, newKey()), 403, typeOrderNotReady, statusInvalid)
+	})
+}
+
+func TestOutageIsNotBlamedOnTheOwner(t *testing.T) {
+	inWorld(t, Config{Limits: Limits{Failures: 1}}, func(w *world) {
+		a := w.owner()
+		w.stop(6)
+		w.stop(7)
+		w.sitesShow(operators(5), request.Verdict{Problem: request.ServerInternal, Detail: "my resolver is down"}, 0)
+		o := must(a.NewOrder(w.ctx, "a.test"))
+		w.refused(a.Validate(w.ctx, o, request.HTTP01), 500, typeServerInternal, "the CA's fault", "No result from 5")
+
+		// An operator that returns in time makes up the quorum.
+		time.AfterFunc(40*time.Second, func() { w.start(6) })
+		w.ready(a, "a.test")
+	})
+}
+
+func TestOrdersAndResultsSurviveRestarts(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		restartAll := func() {
+			for n := range w.policy.Members().All() {
+				w.stop(n)
+				w.start(n)
+			}
+		}
+		a := w.owner()
+		o := must(a.NewOrder(w.ctx, "a.test"))
+		restartAll()
+		w.sitesShow(w.policy.Members(), request.Verdict{}, 10*time.Second)
+		must(a.Post(w.ctx, must(a.Challenge(w.ctx, o.Authorizations[0], request.DNS01)).URL, struct{}{}, nil))
+		restartAll() // with every check in flight
+		w.ok(a.Validate(w.ctx, o, request.DNS01))
+		w.sitesShow(w.policy.Members(), timedOut, 0) // the client has taken its response down
+		restartAll()
+		w.ok(a.Finalize(w.ctx, o, newKey()))
+		if got := w.validators(o.Request); got != w.policy.Members() {
+			t.Errorf("validated by %v", got)
+		}
+		restartAll()
+		w.nextBatch()
+		o.Receipt = nil
+		if must(a.Collect(w.ctx, o)); o.Receipt == nil {
+			t.Error("the receipt was lost")
+		}
+		var list struct{ Orders []string }
+		if must(a.Post(w.ctx, a.URL+"/orders/0", nil, &list)); !slices.Equal(list.Orders, []string{o.URL}) {
+			t.Errorf("the account's orders are %v", list.Orders)
+		}
+	})
+}
+
+func TestAnyOperatorServesAFinalizedOrder(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		w.stop(7) // it will have to ask the others
+		a := w.owner()
+		at := func(door int, o *acmeclient.Order) (*acmeclient.Account, *acmeclient.Order) {
+			return &acmeclient.Account{Client: w.client(door), Key: a.Key, URL: a.URL},
+				&acmeclient.Order{Status: statusProcessing, URL: strings.Replace(o.URL, doorURL(1), doorURL(door), 1)}
+		}
+		o := w.ready(a, "a.test")
+		elsewhere, early := at(2, o)
+		w.refused(elsewhere.Poll(w.ctx, early), 404, typeMalformed, "not finalized")
+		w.ok(a.Finalize(w.ctx, o, newKey()))
+		w.nextBatch()
+		want := must(a.Collect(w.ctx, o))
+
+		w.stop(1)
+		w.start(7)
+		for door := 2; door <= 7; door++ {
+			elsewhere, there := at(door, o)
+			if got := must(elsewhere.Collect(w.ctx, there)); !slices.EqualFunc(got, want, bytes.Equal) {
+				t.Errorf("operator %d serves another chain", door)
+			}
+		}
+	})
+}
+
+func TestWaitingIsCheap(t *testing.T) {
+	inWorld(t, Config{HeldPolls: 1}, func(w *world) {
+		a := w.owner()
+		o := w.finalized(a, "a.test")
+		closes := w.policy.Close(w.policy.OpenBatch(time.Now()))
+		if late := time.Now().Add(o.RetryAfter).Sub(closes); late < time.Minute || late > 2*time.Minute+time.Second {
+			t.Errorf("Retry-After ends %v after the close", late)
+		}
+		poll := func() time.Duration {
+			start := time.Now()
+			w.ok(a.Poll(w.ctx, o))
+			return time.Since(start)
+		}
+		if took := poll(); took != holdPoll || w.asked != 0 {
+			t.Errorf("an early poll was held for %v, and the issuer was asked %d times", took, w.asked)
+		}
+
+		time.Sleep(time.Until(closes) - 5*time.Second)
+		held := make(chan time.Duration)
+		go func() { held <- poll() }()
+		synctest.Wait()
+		start := time.Now()
+		if resp := must(a.Post(w.ctx, o.URL, nil, nil)); time.Since(start) != 0 || resp.RetryAfter() == 0 {
+			t.Errorf("a poll over the limit took %v, with Retry-After %v", time.Since(start), resp.RetryAfter())
+		}
+		w.nextBatch()
+		if took := <-held; took != 5*time.Second || o.Status != statusValid {
+			t.Errorf("the held poll returned %s after %v, not at publication", o.Status, took)
+		}
+	})
+}
+
+func TestFinalize(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a, key := w.owner(), newKey()
+		o := must(a.NewOrder(w.ctx, "a.test", "b.test"))
+		w.refused(a.Finalize(w.ctx, o, key), 403, typeOrderNotReady, statusPending)
+		w.ok(a.Validate(w.ctx, o, request.HTTP01))
+
+		damaged := must(base64.RawURLEncoding.DecodeString(must(acmeclient.CSR(key, "a.test", "b.test"))["csr"]))
+		damaged[len(damaged)-1] ^= 1
+		for words, payload := range map[string]map[string]string{
+			"all the names":  must(acmeclient.CSR(key, "a.test")),
+			"and no other":   must(acmeclient.CSR(key, "a.test", "b.test", "c.test")),
+			"account key":    must(acmeclient.CSR(a.Key, "a.test", "b.test")),
+			"P-256":          must(acmeclient.CSR(must(ecdsa.GenerateKey(elliptic.P224(), rand.Reader)), "a.test", "b.test")),
+			"its own key":    {"csr": base64.RawURLEncoding.EncodeToString(damaged)},
+			"padding":        {"csr": "AA=="},
+			"does not parse": {"csr": "AAAA"},
+			`"csr"`:          {},
+		} {
+			w.refused(errorOf(a.Post(w.ctx, o.Finalize, payload, nil)), 400, typeBadCSR, words)
+		}
+
+		w.refusals = 100
+		if p := w.refused(a.Finalize(w.ctx, o, key), 503, typeServerInternal, "closing"); p.RetryAfter == 0 {
+			t.Error("a refusal has no Retry-After")
+		}
+		w.refusals = 3 // a passing refusal is ridden out
+		w.ok(a.Finalize(w.ctx, o, key))
+		w.ok(a.Finalize(w.ctx, o, key))
+		w.refused(a.Finalize(w.ctx, o, newKey()), 403, typeOrderNotReady, "another key")
+		if len(w.requests) != 1 {
+			t.Errorf("the order became %d requests", len(w.requests))
+		}
+	})
+}
+
+func TestRejectedOrderGivesTheVerdicts(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		o := w.ready(a, "a.test")
+		for _, n := range []int{5, 6, 7} { // they lose their disks
+			w.stop(n)
+			w.dirs[n] = t.TempDir()
+			w.start(n)
+		}
+		w.ok(a.Finalize(w.ctx, o, newKey()))
+		w.nextBatch()
+		w.refused(errorOf(a.Collect(w.ctx, o)), 400, typeUnauthorized, "4 of 7", "did not validate")
+	})
+}
+
+func TestOrdersExpireAndAreCleared(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		ready, pending := w.ready(a, "a.test"), must(a.NewOrder(w.ctx, "b.test"))
+		for range w.policy.Lifetime - 1 {
+			w.nextBatch()
+		}
+		w.refused(a.Finalize(w.ctx, ready, newKey()), 403, typeOrderNotReady, statusInvalid)
+		w.refused(a.Validate(w.ctx, pending, request.HTTP01), 400, typeMalformed, "expired")
+		for range w.policy.Lifetime + 2 {
+			w.nextBatch()
+		}
+		w.refused(a.Poll(w.ctx, ready), 404, typeMalformed, "too old")
+
+		time.Sleep(3 * time.Hour) // and nothing is published
+		w.refused(errorOf(a.NewOrder(w.ctx, "a.test")), 503, typeServerInternal, "no recent batch")
+	})
+}
+
+func TestRenewalInformation(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		o := w.finalized(a, "a.test")
+		w.nextBatch()
+		leaf := must(x509.ParseCertificate(must(a.Collect(w.ctx, o))[0]))
+		id := "." + base64.RawURLEncoding.EncodeToString(leaf.SerialNumber.Bytes())
+		ask := func(id string) (*acmeclient.Response, error) {
+			return a.Send(w.ctx, http.MethodGet, a.Directory.RenewalInfo+"/"+id, nil)
+		}
+
+		resp := must(ask(id))
+		var info renewalInfo
+		w.ok(json.Unmarshal(resp.Body, &info))
+		if got := info.SuggestedWindow; got.Start != timestamp(leaf.NotBefore.AddDate(0, 0, 6)) ||
+			got.End != timestamp(leaf.NotBefore.AddDate(0, 0, 8)) || resp.RetryAfter() != 6*time.Hour {
+			t.Errorf("for a certificate from %v: %+v, and Retry-After %v", leaf.NotBefore, got, resp.RetryAfter())
+		}
+		w.refused(errorOf(ask("aYhba4dGQEHhs3uEe6CuLN4ByNQ.AIdlQyE")), 404, typeMalformed)
+		w.refused(errorOf(ask("no-dot")), 400, typeMalformed)
+
+		var renewal acmeclient.Order
+		must(a.Post(w.ctx, a.Directory.NewOrder, map[string]any{"identifiers": o.Identifiers, "replaces": id}, &renewal))
+		if renewal.Replaces != id {
+			t.Errorf("the order replaces %q, want %q", renewal.Replaces, id)
+		}
+	})
+}

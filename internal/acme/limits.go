@@ -1,0 +1,156 @@
+package acme
+
+import (
+	"cmp"
+	"net/http"
+	"net/netip"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/acme/limit"
+	"github.com/lantern-trust/lantern/internal/validate/rules"
+)
+
+// seeksPerHour is how often one source may make this operator ask its peers
+// for an order.
+const seeksPerHour = 1000
+
+// limits applies the configured rates. It is safe for concurrent use.
+//
+// A charge's key is also how an error names it.
+type limits struct {
+	Limits
+	testSuffixes      []string
+	proxies           []netip.Prefix
+	accounts, domains map[string]int // overrides
+	sources           []Override     // narrowest first
+	table             *limit.Table
+}
+
+func newLimits(c Config, testSuffixes []string) *limits {
+	l := &limits{
+		Limits: Limits{
+			Account:     cmp.Or(c.Limits.Account, 1000),
+			Domain:      cmp.Or(c.Limits.Domain, 500),
+			Source:      cmp.Or(c.Limits.Source, 5000),
+			NewAccounts: cmp.Or(c.Limits.NewAccounts, 100),
+			Failures:    cmp.Or(c.Limits.Failures, 5),
+		},
+		testSuffixes: testSuffixes, proxies: c.TrustedProxies,
+		accounts: make(map[string]int), domains: make(map[string]int), table: limit.NewTable(),
+	}
+	for _, o := range c.Overrides {
+		switch {
+		case o.Account != "":
+			l.accounts[o.Account] = o.PerHour
+		case o.Domain != "":
+			l.domains[o.Domain] = o.PerHour
+		default:
+			l.sources = append(l.sources, o)
+		}
+	}
+	slices.SortStableFunc(l.sources, func(a, b Override) int { return b.Source.Bits() - a.Source.Bits() })
+	return l
+}
+
+// newAccount charges for an account.
+func (l *limits) newAccount(now time.Time, r *http.Request) error {
+	return l.take(now, l.bySource(r, "new accounts from ", 1, l.NewAccounts))
+}
+
+// seek charges for asking the other operators about an order.
+func (l *limits) seek(now time.Time, r *http.Request) error {
+	return l.take(now, l.bySource(r, "requests for unknown orders from ", 1, seeksPerHour))
+}
+
+// newOrder charges for an order. It also refuses one that has failed too often,
+// or that could not be finalized.
+func (l *limits) newOrder(now time.Time, r *http.Request, account string, names []string) error {
+	ahead := l.byDomain(account, names)
+	for _, name := range names {
+		ahead = append(ahead, l.byFailure(account, name))
+	}
+	if i, wait := l.table.Check(now, ahead...); wait > 0 {
+		return overLimit(now, ahead[i], wait)
+	}
+	own, special := l.accounts[account]
+	charges := []limit.Charge{{Key: "names ordered by account " + account, Cost: len(names), PerHour: cmp.Or(own, l.Account)}}
+	if !special {
+		charges = append(charges, l.bySource(r, "names ordered from ", len(names), l.Source))
+	}
+	return l.take(now, charges...)
+}
+
+// finalize charges the registered domains. Only here has the account shown that
+// it controls the names, so nobody can use up a stranger's allowance.
+func (l *limits) finalize(now time.Time, account string, names []string) error {
+	return l.take(now, l.byDomain(account, names)...)
+}
+
+// failed counts a failed challenge.
+func (l *limits) failed(now time.Time, account, name string) {
+	l.table.Take(now, l.byFailure(account, name))
+}
+
+func (l *limits) take(now time.Time, charges ...limit.Charge) error {
+	if i, wait := l.table.Take(now, charges...); wait > 0 {
+		return overLimit(now, charges[i], wait)
+	}
+	return nil
+}
+
+func overLimit(now time.Time, c limit.Charge, wait time.Duration) *problem {
+	wait += time.Second // Retry-After has whole seconds
+	p := newProblem(http.StatusTooManyRequests, typeRateLimited, "too many %s: the limit is %d an hour; retry after %s",
+		c.Key, c.PerHour, now.Add(wait).UTC().Format(time.RFC3339))
+	p.retryAfter = wait
+	return p
+}
+
+func (l *limits) byFailure(account, name string) limit.Charge {
+	return limit.Charge{Key: "failed challenges for " + name + " by account " + account, Cost: 1, PerHour: l.Failures}
+}
+
+func (l *limits) byDomain(account string, names []string) []limit.Charge {
+	if _, special := l.accounts[account]; special {
+		return nil
+	}
+	var charges []limit.Charge
+	for _, name := range names {
+		domain := rules.RegisteredDomain(strings.TrimPrefix(name, "*."), l.testSuffixes)
+		c := limit.Charge{Key: "certificates under " + domain, Cost: 1, PerHour: cmp.Or(l.domains[domain], l.Domain)}
+		if !slices.Contains(charges, c) {
+			charges = append(charges, c)
+		}
+	}
+	return charges
+}
+
+func (l *limits) bySource(r *http.Request, what string, cost, perHour int) limit.Charge {
+	address := l.source(r)
+	if i := slices.IndexFunc(l.sources, func(o Override) bool { return o.Source.Contains(address) }); i >= 0 {
+		perHour = l.sources[i].PerHour
+	}
+	source := address.String()
+	if address.Is6() {
+		source = netip.PrefixFrom(address, 48).Masked().String()
+	}
+	return limit.Charge{Key: what + source, Cost: cost, PerHour: perHour}
+}
+
+// source returns the nearest sender that is not a trusted proxy. What stands
+// before it in X-Forwarded-For is that sender's own invention.
+func (l *limits) source(r *http.Request) netip.Addr {
+	peer, _ := netip.ParseAddrPort(r.RemoteAddr)
+	address := peer.Addr().Unmap().WithZone("")
+	hops := strings.Split(strings.Join(r.Header.Values("X-Forwarded-For"), ","), ",")
+	for _, hop := range slices.Backward(hops) {
+		next, err := netip.ParseAddr(strings.TrimSpace(hop))
+		if err != nil || !slices.ContainsFunc(l.proxies, func(p netip.Prefix) bool { return p.Contains(address) }) {
+			break
+		}
+		address = next.Unmap().WithZone("")
+	}
+	return address
+}

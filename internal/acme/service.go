@@ -1,0 +1,245 @@
+package acme
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/acme/account"
+	"github.com/lantern-trust/lantern/internal/acme/courier"
+	"github.com/lantern-trust/lantern/internal/acme/nonce"
+	"github.com/lantern-trust/lantern/internal/acme/order"
+	"github.com/lantern-trust/lantern/internal/validate"
+	"github.com/lantern-trust/lantern/internal/wal"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// An Issuer takes finalized orders, as it takes any request. Its methods are
+// those of frontdoor.Issuer.
+type Issuer interface {
+	Submit(ctx context.Context, reqs []*request.Request) ([]*request.Receipt, error)
+	Status(ctx context.Context, ids ...request.ID) ([]*api.Status, []error)
+	Changed() <-chan struct{}
+}
+
+// A Validator tries challenges. Its methods are those of [validate.Validator].
+type Validator interface {
+	SubmitChallenge(validate.Challenge)
+	Link(id request.ID, order mtc.Hash)
+}
+
+// A Log has the published windows. Its methods are those of logstore.Store.
+type Log interface {
+	Latest() *window.Signed
+	Window(n uint64) (*window.Signed, error)
+}
+
+// Peers reaches the other operators, and says which of them made a call.
+type Peers struct {
+	Client func(to int) *http.Client
+	From   func(*http.Request) int
+}
+
+// Options are the parts of an operator that a Service works with. All are
+// required, and must be safe for concurrent use.
+type Options struct {
+	Policy *policy.Policy
+	Self   int
+	Config Config
+	// CAAIdentities are shown in the directory.
+	CAAIdentities []string
+	// Dir is an existing directory for the service's files.
+	Dir string
+
+	Issuer    Issuer
+	Validator Validator
+	Log       Log
+	Peers     Peers
+	Now       func() time.Time
+	Logger    *slog.Logger
+}
+
+// A Service is one operator's part in ACME: its front door and its witness.
+type Service struct {
+	Options
+	// life ends with Run, and bounds the work that outlasts a client's call.
+	life context.Context
+	stop context.CancelFunc
+
+	accounts *account.Store
+	orders   *order.Store
+	anchors  *anchors
+	couriers map[int]*courier.Courier
+	witness  *witness
+	metrics  *metrics
+
+	base       string // the URL of the front door, without Prefix
+	mux        *http.ServeMux
+	nonces     *nonce.Source
+	limits     *limits
+	inquiries  *inquiries
+	seeks      *seeks
+	lists      *orderLists
+	issuerCert []byte // in PEM
+	// held counts the polls that are held open, and asking those that are
+	// putting a question to the issuer.
+	held, asking *semaphore.Weighted
+
+	unfinished map[mtc.Hash]*order.Order // found by Open, for Run to resume
+}
+
+// Open loads the accounts and orders in o.Dir. The caller must then call Run.
+func Open(o Options) (*Service, error) {
+	s := newService(o)
+	ordersDir := filepath.Join(o.Dir, "orders")
+	if err := os.MkdirAll(ordersDir, 0o700); err != nil {
+		return nil, err
+	}
+	var err error
+	if s.orders, err = order.Open(wal.Dir(ordersDir), s.recall); err != nil {
+		return nil, fmt.Errorf("ACME orders in %s (without that folder, only orders not yet finalized are lost): %w", ordersDir, err)
+	}
+	if s.accounts, err = account.Open(filepath.Join(o.Dir, "accounts.db")); err == nil {
+		err = wal.Dir(o.Dir).Sync()
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("ACME accounts: %w", err), s.orders.Close())
+	}
+	return s, nil
+}
+
+func newService(o Options) *Service {
+	s := &Service{
+		Options:  o,
+		anchors:  &anchors{policy: o.Policy, log: o.Log},
+		couriers: make(map[int]*courier.Courier),
+		metrics:  newMetrics(),
+
+		base:   strings.TrimRight(cmp.Or(o.Config.URL, o.Policy.Operator(o.Self).URL), "/"),
+		nonces: nonce.NewSource(),
+		limits: newLimits(o.Config, o.Policy.TestSuffixes),
+		inquiries: &inquiries{
+			operators: len(o.Policy.Operators),
+			byID:      make(map[authzID]*inquiry), byAccount: make(map[string]int),
+		},
+		seeks:      &seeks{waiting: make(map[mtc.Hash][]chan found)},
+		lists:      &orderLists{byAccount: make(map[string][]listed)},
+		issuerCert: issuerCertificate(o.Policy),
+		held:       semaphore.NewWeighted(int64(cmp.Or(o.Config.HeldPolls, defaultHeldPolls))),
+		// Every held poll wakes at publication, when late signatures are still
+		// on their way, so they must leave the operator a core.
+		asking:     semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)-1))),
+		unfinished: make(map[mtc.Hash]*order.Order),
+	}
+	s.life, s.stop = context.WithCancel(context.Background())
+	s.witness, s.mux = newWitness(s), s.routes()
+	for number := range o.Policy.Members().All() {
+		if number != o.Self {
+			s.couriers[number] = courier.New(o.Peers.Client(number), "https://peer"+PeerPath)
+		}
+	}
+	return s
+}
+
+// recall rebuilds from a stored version of an order what is kept only in memory.
+func (s *Service) recall(o *order.Order) {
+	if len(o.Authzs) == 0 {
+		return
+	}
+	// An order's first version is durable before the client can change it.
+	untouched := !slices.ContainsFunc(o.Authzs, func(a order.Authz) bool { return a.State != order.Pending })
+	if thumbprint, err := request.Thumbprint(o.Account); err == nil && untouched {
+		s.lists.add(thumbprint, o)
+	}
+	delete(s.unfinished, o.ID)
+	for _, authz := range o.Authzs {
+		if authz.State == order.Processing {
+			s.unfinished[o.ID] = o
+		}
+	}
+}
+
+// Submit gives this operator's verdict on a finalized order, which must have
+// passed [VerifyProof]. It never blocks.
+func (s *Service) Submit(job validate.Job) { s.witness.submit(job) }
+
+// ServeHTTP serves the paths below [Prefix]. The server that runs it should
+// have no write timeout, since polls are held open.
+func (s *Service) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.mux.ServeHTTP(w, r) }
+
+// PeerHandler returns the handler of [PeerPath], for other operators alone.
+func (s *Service) PeerHandler() http.Handler { return courier.Handler(s.receive) }
+
+// Run works until ctx ends or the disk fails, and then closes the files.
+func (s *Service) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.orders.Run(ctx) })
+	group.Go(func() error { return s.sweep(ctx) })
+	group.Go(func() error { s.witness.run(ctx); return nil })
+	for _, c := range s.couriers {
+		group.Go(func() error { c.Run(ctx); return nil })
+	}
+	for _, o := range s.unfinished {
+		s.resume(o)
+	}
+	s.unfinished = nil
+
+	<-ctx.Done()
+	s.stop()
+	return errors.Join(group.Wait(), s.orders.Close(), s.accounts.Close())
+}
+
+// sweep clears, once a period, the orders and results that are past use.
+func (s *Service) sweep(ctx context.Context) error {
+	tick := time.NewTicker(s.Policy.Period)
+	defer tick.Stop()
+	for {
+		select {
+		case <-tick.C:
+		case <-ctx.Done():
+			return nil
+		}
+		oldest := s.oldestKept()
+		s.lists.prune(oldest)
+		if err := s.orders.Prune(oldest); err != nil {
+			return fmt.Errorf("clearing old ACME orders: %w", err)
+		}
+	}
+}
+
+// oldestKept returns the batch of the oldest orders that are kept. An order is
+// settled within one lifetime, and its owner has another to fetch the result.
+// Both are counted in published batches, so an outage or a wrong clock clears
+// nothing.
+func (s *Service) oldestKept() uint64 {
+	published := s.published()
+	return published - min(published, 2*s.Policy.Lifetime)
+}
+
+// published returns the number of the first batch that is not published.
+func (s *Service) published() uint64 {
+	if newest := s.Log.Latest(); newest != nil {
+		return newest.Number + 1
+	}
+	return 0
+}
+
+// expiry returns the time from which an order cannot be finalized: when its
+// request would be [request.Request.Expired].
+func expiry(p *policy.Policy, t *order.Terms) time.Time { return p.Close(t.Batch + p.Lifetime - 2) }

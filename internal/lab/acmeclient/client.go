@@ -1,0 +1,202 @@
+// Package acmeclient is the lab's ACME client. Unlike a stock client it shares
+// one connection pool and one store of nonces among very many accounts, and
+// lets a test see, keep and resend each signed message.
+package acmeclient
+
+import (
+	"bytes"
+	"context"
+	"crypto"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/go-jose/go-jose/v4"
+	"github.com/go-jose/go-jose/v4/cryptosigner"
+)
+
+const (
+	maxResponse = 1 << 20
+	// nonceTries covers a restart, which voids every nonce in store.
+	nonceTries = 5
+)
+
+// A Problem is a server's refusal, or the reason that something is invalid.
+type Problem struct {
+	Type        string
+	Detail      string
+	Status      int
+	Subproblems []Problem
+	Algorithms  []string
+	RetryAfter  time.Duration `json:"-"`
+}
+
+func (p *Problem) Error() string { return p.Kind() + ": " + p.Detail }
+
+// Kind returns the last part of the problem's type, such as "badNonce".
+func (p *Problem) Kind() string { return strings.TrimPrefix(p.Type, "urn:ietf:params:acme:error:") }
+
+// A Response is a server's answer.
+type Response struct {
+	Status int
+	Header http.Header
+	Body   []byte
+}
+
+// RetryAfter returns the wait that the server asks for, or zero.
+func (r *Response) RetryAfter() time.Duration {
+	seconds, _ := strconv.Atoi(r.Header.Get("Retry-After"))
+	return time.Duration(seconds) * time.Second
+}
+
+// A Client speaks to one ACME server. It is safe for concurrent use.
+type Client struct {
+	http      *http.Client
+	Directory struct{ NewNonce, NewAccount, NewOrder, KeyChange, RevokeCert, RenewalInfo string }
+
+	mu     sync.Mutex
+	nonces []string
+}
+
+// Dial fetches a server's directory.
+func Dial(ctx context.Context, client *http.Client, directory string) (*Client, error) {
+	c := &Client{http: client}
+	resp, err := c.Send(ctx, http.MethodGet, directory, nil)
+	if err != nil {
+		return nil, err
+	}
+	return c, json.Unmarshal(resp.Body, &c.Directory)
+}
+
+// Send makes one call. If the server refuses it, the error is a *Problem.
+func (c *Client) Send(ctx context.Context, method, url string, body []byte) (*Response, error) {
+	req, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	req.Header.Set("Content-Type", "application/jose+json")
+	raw, err := c.http.Do(req)
+	if err != nil {
+		return nil, err
+	}
+	defer raw.Body.Close()
+	resp := &Response{Status: raw.StatusCode, Header: raw.Header}
+	if resp.Body, err = io.ReadAll(io.LimitReader(raw.Body, maxResponse)); err != nil {
+		return nil, err
+	}
+
+	var problem *Problem
+	if resp.Status >= http.StatusBadRequest {
+		problem = &Problem{Status: resp.Status, RetryAfter: resp.RetryAfter()}
+		if json.Unmarshal(resp.Body, problem) != nil {
+			problem.Detail = raw.Status
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if problem != nil && problem.Kind() == "badNonce" {
+		c.nonces = nil
+	}
+	if nonce := resp.Header.Get("Replay-Nonce"); nonce != "" {
+		c.nonces = append(c.nonces, nonce)
+	}
+	if problem != nil {
+		return resp, problem
+	}
+	return resp, nil
+}
+
+func (c *Client) nonce(ctx context.Context) (string, error) {
+	for {
+		c.mu.Lock()
+		if n := len(c.nonces) - 1; n >= 0 {
+			defer c.mu.Unlock()
+			nonce := c.nonces[n]
+			c.nonces = c.nonces[:n]
+			return nonce, nil
+		}
+		c.mu.Unlock()
+		resp, err := c.Send(ctx, http.MethodHead, c.Directory.NewNonce, nil)
+		if err != nil {
+			return "", err
+		}
+		if resp.Header.Get("Replay-Nonce") == "" {
+			return "", errors.New("the server gave no nonce")
+		}
+	}
+}
+
+// An Account is a key at one server. Until it has a URL, its messages carry the
+// key itself.
+type Account struct {
+	*Client
+	Key crypto.Signer // P-256, P-384, RSA or Ed25519
+	URL string
+}
+
+// Register creates the key's account, or finds it.
+func (c *Client) Register(ctx context.Context, key crypto.Signer) (*Account, error) {
+	a := &Account{Client: c, Key: key}
+	resp, err := a.Post(ctx, c.Directory.NewAccount, map[string]bool{"termsOfServiceAgreed": true}, nil)
+	if err != nil {
+		return nil, err
+	}
+	a.URL = resp.Header.Get("Location")
+	return a, nil
+}
+
+// Sign returns a message for url with a fresh nonce. A nil payload makes it a
+// POST-as-GET.
+func (a *Account) Sign(ctx context.Context, url string, payload any) ([]byte, error) {
+	nonce, err := a.nonce(ctx)
+	if err != nil {
+		return nil, err
+	}
+	options := (&jose.SignerOptions{EmbedJWK: a.URL == ""}).WithHeader("url", url).WithHeader("nonce", nonce)
+	if a.URL != "" {
+		options.WithHeader("kid", a.URL)
+	}
+	key := cryptosigner.Opaque(a.Key)
+	signer, err := jose.NewSigner(jose.SigningKey{Algorithm: key.Algs()[0], Key: key}, options)
+	if err != nil {
+		return nil, err
+	}
+	body := []byte{}
+	if payload != nil {
+		if body, err = json.Marshal(payload); err != nil {
+			return nil, err
+		}
+	}
+	signed, err := signer.Sign(body)
+	if err != nil {
+		return nil, err
+	}
+	return []byte(signed.FullSerialize()), nil
+}
+
+// Post signs and sends a payload, and decodes the answer into out unless that
+// is nil.
+func (a *Account) Post(ctx context.Context, url string, payload, out any) (*Response, error) {
+	for try := 1; ; try++ {
+		signed, err := a.Sign(ctx, url, payload)
+		if err != nil {
+			return nil, err
+		}
+		resp, err := a.Send(ctx, http.MethodPost, url, signed)
+		if p, ok := errors.AsType[*Problem](err); ok && p.Kind() == "badNonce" && try < nonceTries {
+			continue
+		}
+		if err == nil && out != nil {
+			if err = json.Unmarshal(resp.Body, out); err != nil {
+				err = fmt.Errorf("the answer from %s: %w", url, err)
+			}
+		}
+		return resp, err
+	}
+}

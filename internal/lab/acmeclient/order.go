@@ -1,0 +1,197 @@
+package acmeclient
+
+import (
+	"context"
+	"crypto"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/base64"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lantern-trust/lantern/request"
+)
+
+// ErrInvalid means that an order will never have a certificate. It comes
+// joined with the server's *Problem, if there is one.
+var ErrInvalid = errors.New("the order is invalid")
+
+// defaultPoll is the wait between polls when the server names none.
+const defaultPoll = 20 * time.Millisecond
+
+// An Identifier is a name in an order.
+type Identifier struct {
+	Type  string `json:"type"`
+	Value string `json:"value"`
+}
+
+// An Order is the last that the server said of an order.
+type Order struct {
+	URL            string `json:"-"`
+	Status         string
+	Identifiers    []Identifier
+	Authorizations []string
+	Finalize       string
+	Certificate    string
+	Replaces       string
+	Error          *Problem
+	Request        request.ID       `json:"lanternRequest"`
+	Receipt        *request.Receipt `json:"lanternReceipt"`
+
+	RetryAfter time.Duration `json:"-"`
+}
+
+// An Authorization is the server's demand for proof of one name.
+type Authorization struct {
+	Status     string
+	Identifier Identifier
+	Wildcard   bool
+	Challenges []Challenge
+}
+
+// A Challenge is one way to meet it.
+type Challenge struct {
+	Type, URL, Status, Token, Validated string
+	Error                               *Problem
+}
+
+// NewOrder orders a certificate.
+func (a *Account) NewOrder(ctx context.Context, names ...string) (*Order, error) {
+	var identifiers []Identifier
+	for _, name := range names {
+		identifiers = append(identifiers, Identifier{"dns", name})
+	}
+	o := new(Order)
+	resp, err := a.Post(ctx, a.Directory.NewOrder, map[string]any{"identifiers": identifiers}, o)
+	if err != nil {
+		return nil, err
+	}
+	o.URL = resp.Header.Get("Location")
+	return o, nil
+}
+
+// Challenge returns an authorization's challenge of the given type.
+func (a *Account) Challenge(ctx context.Context, authzURL string, method request.Method) (Challenge, error) {
+	var authz Authorization
+	if _, err := a.Post(ctx, authzURL, nil, &authz); err != nil {
+		return Challenge{}, err
+	}
+	i := slices.IndexFunc(authz.Challenges, func(c Challenge) bool { return c.Type == method.String() })
+	if i < 0 {
+		return Challenge{}, fmt.Errorf("%s has no %v challenge", authzURL, method)
+	}
+	return authz.Challenges[i], nil
+}
+
+// Validate has each name of the order tried, and waits for the outcomes. The
+// responses must be in place. It may be called again after an error.
+func (a *Account) Validate(ctx context.Context, o *Order, method request.Method) error {
+	for _, url := range o.Authorizations {
+		challenge, err := a.Challenge(ctx, url, method)
+		if err == nil && challenge.Status == "pending" {
+			_, err = a.Post(ctx, challenge.URL, struct{}{}, nil)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for _, url := range o.Authorizations {
+		if err := a.awaitAuthorization(ctx, url); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *Account) awaitAuthorization(ctx context.Context, url string) error {
+	for {
+		var authz Authorization
+		resp, err := a.Post(ctx, url, nil, &authz)
+		switch {
+		case err != nil || authz.Status == "valid":
+			return err
+		case authz.Status != "pending":
+			if len(authz.Challenges) > 0 && authz.Challenges[0].Error != nil {
+				return errors.Join(ErrInvalid, authz.Challenges[0].Error)
+			}
+			return ErrInvalid
+		}
+		if err := Sleep(ctx, max(resp.RetryAfter(), defaultPoll)); err != nil {
+			return err
+		}
+	}
+}
+
+// CSR returns the payload of a finalize request.
+func CSR(key crypto.Signer, names ...string) (map[string]string, error) {
+	der, err := x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{DNSNames: names}, key)
+	return map[string]string{"csr": base64.RawURLEncoding.EncodeToString(der)}, err
+}
+
+// Finalize asks for the order's certificate with the given key.
+func (a *Account) Finalize(ctx context.Context, o *Order, key crypto.Signer) error {
+	var names []string
+	for _, id := range o.Identifiers {
+		names = append(names, id.Value)
+	}
+	payload, err := CSR(key, names...)
+	if err != nil {
+		return err
+	}
+	return a.refresh(ctx, o, o.Finalize, payload)
+}
+
+// Poll brings o up to date.
+func (a *Account) Poll(ctx context.Context, o *Order) error { return a.refresh(ctx, o, o.URL, nil) }
+
+func (a *Account) refresh(ctx context.Context, o *Order, url string, payload any) error {
+	resp, err := a.Post(ctx, url, payload, o)
+	if err == nil {
+		o.RetryAfter = resp.RetryAfter()
+	}
+	return err
+}
+
+// Collect polls a finalized order as its Retry-After says, and returns the
+// certificates of its chain in DER.
+func (a *Account) Collect(ctx context.Context, o *Order) ([][]byte, error) {
+	for o.Status == "processing" {
+		if err := Sleep(ctx, max(o.RetryAfter, defaultPoll)); err != nil {
+			return nil, err
+		}
+		if err := a.Poll(ctx, o); err != nil {
+			return nil, err
+		}
+	}
+	if o.Status != "valid" {
+		if o.Error != nil {
+			return nil, errors.Join(ErrInvalid, o.Error)
+		}
+		return nil, ErrInvalid
+	}
+	resp, err := a.Post(ctx, o.Certificate, nil, nil)
+	if err != nil {
+		return nil, err
+	}
+	var chain [][]byte
+	for block, rest := pem.Decode(resp.Body); block != nil; block, rest = pem.Decode(rest) {
+		chain = append(chain, block.Bytes)
+	}
+	if len(chain) == 0 {
+		return nil, errors.New("the chain has no certificate")
+	}
+	return chain, nil
+}
+
+// Sleep waits for d, or fails when ctx ends.
+func Sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
