@@ -1,0 +1,65 @@
+package scenario
+
+import (
+	"io/fs"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestShippedScenariosParse(t *testing.T) {
+	count := 0
+	err := filepath.WalkDir("../../../scenarios", func(path string, _ fs.DirEntry, err error) error {
+		if err == nil && filepath.Ext(path) == ".toml" {
+			count++
+			_, err = Read(path)
+		}
+		return err
+	})
+	if err != nil || count == 0 {
+		t.Fatalf("read %d scenarios: %v", count, err)
+	}
+}
+
+func TestDefaults(t *testing.T) {
+	s, err := Parse([]byte("[load]\nsizes = [5, 0, 1]\n[[class]]\nbehavior = 'cname'\nshare = 0.5\nexpect = 'issued'"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if s.Load.Batches != 3 || s.Load.Size(3) != 5 || len(s.Load.Operators) != 7 || s.Load.Methods["http-01"] != 1 {
+		t.Errorf("load is %+v", s.Load)
+	}
+	if c := s.Classes[0]; c.Name != "cname" || c.Hops != 1 || s.Bounds.Publish.D() != 10*time.Minute {
+		t.Errorf("class is %+v, and bounds are %+v", c, s.Bounds)
+	}
+}
+
+func TestMistakesAreNamed(t *testing.T) {
+	const class = "[[class]]\nshare = 0.6\nexpect = 'issued'\n"
+	for text, want := range map[string]string{
+		"[load]\nsize = [1]":                    "line 2: unknown key load.size",
+		"[load]\nsizes = 'many'":                "line 2",
+		"[load]\nsizes = [-1]":                  "each of sizes",
+		"[load]\nspread = [0.5, 0.1]":           "spread",
+		"[load]\noperators = [1, 2]":            "needs 7 weights",
+		"[load]\nnames = { 101 = 1 }":           `unknown choice "101"`,
+		"[load]\nkeys = { p256 = 0 }":           "all zero",
+		"[load]\nresend = nan":                  "resend is NaN",
+		"[load]\nhosts = { count = 0 }":         "hosts: count",
+		"[load]\nhost_latency = { p99 = '1s' }": "median must be positive",
+		"[[load.burst]]\nsize = 1\nat = '1h'":   "within a period",
+		"[bounds]\nfailed = 2":                  "failed is 2",
+		"[[class]]\nshare = 0.1":                "expect must be",
+		class + "behavior = 'rude'":             `unknown behavior "rude"`,
+		class + "to = [8]":                      "no operator 8",
+		class + "behavior = 'late'":             "need a positive after",
+		class + class:                           "already a class",
+		class + class + "name = 'other'":        "shares add up",
+		"#" + strings.Repeat("x", MaxSize):      "limited to",
+	} {
+		if _, err := Parse([]byte(text)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%.60q: got %v, want %q", text, err, want)
+		}
+	}
+}
