@@ -39,6 +39,8 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newHeadsCommand())
 	root.AddCommand(newInitCommand())
 	root.AddCommand(newObservationsCommand())
+	root.AddCommand(newDoctorCommand())
+	root.AddCommand(newStatusCommand())
 	root.AddCommand(newRequestCommand())
 	root.AddCommand(newMirrorCommand())
 	root.AddCommand(newAuditCommand())

@@ -1,0 +1,91 @@
+package survey
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+	"unicode"
+
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// WriteText writes the report for a person.
+func (r *Report) WriteText(out io.Writer) error {
+	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(w, "Policy\t%v\n", r.Policy)
+	if latest := r.Window; latest != nil {
+		fmt.Fprintf(w, "Window\t%d, %s, with %d new entries; signed by %v\n", latest.Number, r.closing(latest.Closed), latest.Entries, latest.Signers)
+	}
+	fmt.Fprintf(w, "Next\tbatch %d %s\n", r.NextBatch, r.closing(r.NextClose))
+
+	fmt.Fprintln(w, "\nOPERATOR\tSTATE\tSERVES\tSIGNED\tPEERS\tBACKLOG\tCLOCK\tDISAGREES")
+	allowances := map[string]policy.Set{}
+	for _, o := range r.Operators {
+		own, clock, disagrees := "-\t-", "-", "-"
+		if h := o.Health; h != nil {
+			own = fmt.Sprintf("%d/%d\t%d", h.Active().With(o.Number).Len()-1, len(r.Operators)-1, h.Backlog)
+			for _, a := range h.Allowances[:min(len(h.Allowances), maxAllowances)] {
+				allowances[a] = allowances[a].With(o.Number)
+			}
+		}
+		if o.ClockOffset != nil {
+			clock = fmt.Sprintf("%+.3fs", o.ClockOffset.Seconds())
+		}
+		if o.Disagreement != nil {
+			disagrees = fmt.Sprintf("%.1f%%", 100**o.Disagreement)
+		}
+		fmt.Fprintf(w, "%d %s\t%s\t%s\t%s\t%s\t%s\t%s\n", o.Number, o.Name, o.State, number(o.Serves), number(o.Signed), own, clock, disagrees)
+	}
+	if len(r.Mirrors) > 0 {
+		fmt.Fprintln(w, "\nMIRROR\tSTATE\tSERVES")
+	}
+	for _, m := range r.Mirrors {
+		fmt.Fprintf(w, "%s\t%s\t%s\n", m.URL, m.State, number(m.Serves))
+	}
+
+	fmt.Fprintln(w)
+	for _, a := range slices.Sorted(maps.Keys(allowances)) {
+		fmt.Fprintf(w, "For tests only: %s (at %v)\n", plain(a), allowances[a])
+	}
+	for _, warning := range r.Warnings {
+		fmt.Fprintln(w, "Warning:", plain(warning))
+	}
+	for _, problem := range r.Problems {
+		fmt.Fprintln(w, "Problem:", plain(problem))
+	}
+	if r.Healthy {
+		fmt.Fprintln(w, "Healthy.")
+	}
+	return w.Flush()
+}
+
+// maxAllowances keeps one operator from filling the screen.
+const maxAllowances = 16
+
+func (r *Report) closing(at time.Time) string {
+	if until := at.Sub(r.Time); until > 0 {
+		return fmt.Sprintf("closes in %v", until.Round(time.Second))
+	}
+	return fmt.Sprintf("closed %v ago", r.Time.Sub(at).Round(time.Second))
+}
+
+func number(n *uint64) string {
+	if n == nil {
+		return "-"
+	}
+	return fmt.Sprint(*n)
+}
+
+// plain makes one line of text that may quote a server, safe for a terminal.
+func plain(text string) string {
+	return fmt.Sprintf("%.300s", strings.Map(func(r rune) rune {
+		if !unicode.IsPrint(r) {
+			return '?'
+		}
+		return r
+	}, text))
+}
