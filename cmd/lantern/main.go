@@ -38,6 +38,8 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newInspectCommand())
 	root.AddCommand(newHeadsCommand())
 	root.AddCommand(newInitCommand())
+	root.AddCommand(newOperatorCommand())
+	root.AddCommand(newEvidenceCommand())
 	root.AddCommand(newObservationsCommand())
 	root.AddCommand(newDoctorCommand())
 	root.AddCommand(newStatusCommand())

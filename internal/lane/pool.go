@@ -61,8 +61,8 @@ type Pool struct {
 	links   map[mtc.Hash]*Link
 	parcels map[mtc.Hash]*Parcel
 	blocked map[mtc.Hash][]*Link // by the name of something that they wait for
-	awaited map[ParcelRef]uint64  // parcels that a record names, and its batch
-	search uint64
+	awaited map[ParcelRef]uint64 // parcels that a record names, and its batch
+	search  uint64
 }
 
 // NewPool returns an empty pool. It calls wasTallied for each request that is
@@ -125,7 +125,9 @@ func (p *Pool) Tips(first, last uint64) (tips []*Link) {
 }
 
 // HasRoom reports whether a record fits its lane's cap, counted across forks.
-func (p *Pool) HasRoom(c *Record) bool { return p.lane(c.Operator, c.Batch).load.Plus(c.Load()).Fits(p.policy) }
+func (p *Pool) HasRoom(c *Record) bool {
+	return p.lane(c.Operator, c.Batch).load.Plus(c.Load()).Fits(p.policy)
+}
 
 // Rival returns the name of another record at c's place in its lane, if any.
 func (p *Pool) Rival(c *Record) (mtc.Hash, bool) {

@@ -15,8 +15,8 @@ import (
 
 // The limits of a record.
 const (
-	MaxHolds     = 128
-	MaxVerdicts  = 8192 // of yes, and of no
+	MaxHolds    = 128
+	MaxVerdicts = 8192 // of yes, and of no
 )
 
 // A Record is one link of a lane.

@@ -34,7 +34,7 @@ type Input struct {
 	// The batch before; all nil for batch 0.
 	Window   *window.Window
 	Outcomes *List
-	Carried  map[mtc.Hash]*lane.Parcel // the parcels of its carried outcomes
+	Carried  map[mtc.Hash]*lane.Parcel   // the parcels of its carried outcomes
 	Signed   func(window.Signature) bool // checks a signature on Window
 }
 

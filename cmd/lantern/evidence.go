@@ -1,0 +1,43 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/lantern-trust/lantern/internal/evidence"
+	"github.com/lantern-trust/lantern/internal/message"
+	"github.com/lantern-trust/lantern/internal/userfile"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+func newEvidenceCommand() *cobra.Command {
+	var policyPath string
+	cmd := &cobra.Command{
+		Use:   "evidence --policy FILE PROOF...",
+		Short: "Check a proof that an operator contradicted itself",
+		Long: `Check that each file holds two conflicting statements, both signed by the same
+operator, and say who signed them. It needs only the policy file.
+
+Operators keep such files in the evidence folder of their data directory.`,
+		Example: "  lantern evidence --policy policy.toml /var/lib/lantern/evidence/*",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, paths []string) error {
+			p, err := policy.Load(policyPath)
+			if err != nil {
+				return err
+			}
+			for _, path := range paths {
+				finding, err := userfile.Load(path, func(proof []byte) (evidence.Finding, error) {
+					return evidence.Check(p, message.NewVerifier(p), proof)
+				})
+				if err != nil {
+					return err
+				}
+				cmd.Printf("%s: %v\n", path, finding)
+			}
+			return nil
+		},
+	}
+	cmd.Flags().StringVar(&policyPath, "policy", "", "the consortium's policy `file`")
+	cobra.CheckErr(cmd.MarkFlagRequired("policy"))
+	return cmd
+}

@@ -1,0 +1,40 @@
+package main
+
+import (
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lantern-trust/lantern/internal/config"
+	"github.com/lantern-trust/lantern/internal/operator"
+)
+
+func newOperatorCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "operator",
+		Short: "Run one operator of the consortium",
+		Long: `Take requests, validate them, agree on each batch with the other operators, sign
+it, and serve the log.
+
+At every start the operator first catches up with its peers. It can be stopped
+at any moment, by any means.`,
+		Example: "  lantern operator --config /etc/lantern/config.toml",
+		Args:    cobra.NoArgs,
+	}
+	path := configFlag(cmd)
+	var level slog.Level
+	cmd.Flags().TextVar(&level, "log-level", slog.LevelInfo, "log only from this `level` up: debug, info, warn or error")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		c, err := config.Load(*path)
+		if err != nil {
+			return err
+		}
+		log := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
+		o, err := operator.Open(c, log, operator.Parts{})
+		if err != nil {
+			return err
+		}
+		return o.Run(cmd.Context())
+	}
+	return cmd
+}

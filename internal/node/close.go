@@ -1,0 +1,175 @@
+package node
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/agree"
+	"github.com/lantern-trust/lantern/internal/lane"
+	"github.com/lantern-trust/lantern/internal/message"
+	"github.com/lantern-trust/lantern/internal/peer"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// A height is the work on one batch, from the decision before it to its own.
+type height struct {
+	number    uint64
+	reports   []*report // each operator's first, as they came
+	usable    lane.Cut  // those of them whose data is all here, as they became so
+	agreement *agree.Instance
+	accused   map[accusation]bool
+	evaluator
+}
+
+type report struct {
+	*lane.Report
+	came   time.Time
+	serial uint64 // of the gossip at that time
+	usable bool
+}
+
+func (n *Node) newHeight(number uint64) *height {
+	var lively policy.Set
+	if last := n.history.Last(); last != nil {
+		lively = last.Reporters
+	}
+	return &height{number: number, agreement: agree.New(n.Policy, n.Self, number, lively), accused: map[accusation]bool{}}
+}
+
+func (h *height) reportOf(operator int) *report {
+	if i := slices.IndexFunc(h.reports, func(r *report) bool { return r.Operator == operator }); i >= 0 {
+		return h.reports[i]
+	}
+	return nil
+}
+
+// report closes this operator's lane and names the tips that it has.
+func (n *Node) report() {
+	h := n.height
+	if n.recovering || !n.active() || h.reportOf(n.Self) != nil || !n.passed(n.Policy.Close(h.number)) || n.mustWait() {
+		return
+	}
+	n.flush()
+	c := &lane.Report{Operator: n.Self, Batch: h.number}
+	for _, tip := range n.pool.Tips(n.floor(), h.number) {
+		c.Tips = append(c.Tips, tip.Name)
+	}
+	c.Signature = n.signMessage(c.Message(n.Policy))
+	h.reports = append(h.reports, &report{Report: c, came: n.now, serial: n.serial})
+	n.state(h.number, message.Report, c.Marshal())
+}
+
+// mustWait holds a report back after an outage, for as long as verdicts that it
+// delayed could still save a request on its last chance. At a normal close the
+// policy's patience ran out long ago.
+func (n *Node) mustWait() bool {
+	if n.quorate && n.due(n.quorateSince.Add(n.Policy.Patience)) && n.due(n.settledAt.Add(n.Policy.Patience)) {
+		return false
+	}
+	return n.anyUndecided()
+}
+
+func (n *Node) receiveReport(c *lane.Report, raw []byte) {
+	first := n.height.reportOf(c.Operator)
+	if first == nil {
+		n.height.reports = append(n.height.reports, &report{Report: c, came: n.now, serial: n.serial})
+		n.store(c.Batch, mtc.Hash{}, raw)
+	} else if !bytes.Equal(first.Message(n.Policy), c.Message(n.Policy)) {
+		n.accuseOf(c.Operator, message.Report, first.Marshal(), c.Marshal())
+	}
+}
+
+func (n *Node) receiveProposal(c *agree.Proposal, raw []byte) {
+	news, rival := n.height.agreement.AddProposal(c)
+	if news {
+		n.store(c.Batch, mtc.Hash{}, raw)
+	}
+	if rival != nil {
+		n.accuseOf(c.Operator, message.Proposal, rival.Marshal(), c.Marshal())
+	}
+}
+
+// receiveVotes stores others' votes too: a lock can be explained to the rest
+// only with the prevotes that led to it, and a liar will not repeat its own.
+func (n *Node) receiveVotes(votes agree.Votes, raw []byte) {
+	news, conflicts := n.height.agreement.AddVotes(votes)
+	if news {
+		n.store(votes[0].Batch, mtc.Hash{}, raw)
+	}
+	for _, pair := range conflicts {
+		n.accuseOf(pair[0].Operator, message.Votes, agree.Votes{pair[0]}.Marshal(), agree.Votes{pair[1]}.Marshal())
+	}
+}
+
+// tipsOf returns the links that a report names, if all are complete and in the
+// two lanes that it may name.
+func (n *Node) tipsOf(c *lane.Report) (tips []*lane.Link, ok bool) {
+	for _, name := range c.Tips {
+		link := n.pool.Complete(name)
+		if link == nil || link.Batch != c.Batch && link.Batch+1 != c.Batch {
+			return nil, false
+		}
+		tips = append(tips, link)
+	}
+	return tips, true
+}
+
+func (n *Node) agree() {
+	h := n.height
+	if n.recovering || !n.active() {
+		return
+	}
+	for _, r := range h.reports {
+		if !r.usable {
+			if _, r.usable = n.tipsOf(r.Report); r.usable {
+				h.usable = append(h.usable, r.Report)
+			}
+		}
+	}
+	if wake := h.agreement.Advance(n.now, host{n}); !wake.IsZero() {
+		n.due(wake)
+	}
+}
+
+// host is the node as its agreement sees it.
+type host struct{ *Node }
+
+// Cut takes the first quorum of usable reports. Those are the oldest, so the
+// others are the most likely to have their data.
+func (n host) Cut() (mtc.Hash, bool) {
+	h := n.height
+	if len(h.usable) < n.Policy.Quorum {
+		return mtc.Hash{}, false
+	}
+	if h.own == nil {
+		cut := slices.Clone(h.usable[:n.Policy.Quorum])
+		slices.SortFunc(cut, func(a, b *lane.Report) int { return a.Operator - b.Operator })
+		h.own = n.addCut(cut)
+	}
+	return h.own.name, true
+}
+
+func (n host) Yield(cut mtc.Hash) (mtc.Hash, agree.Progress) {
+	c, progress := n.evaluate(cut)
+	return c.window, progress
+}
+
+func (n host) Reachable(operator int) bool {
+	p := n.peer(operator)
+	return p == nil || n.isUp(p) && !p.standing.Recovering
+}
+
+func (n host) Propose(c *agree.Proposal) {
+	if cut := n.height.candidate(c.Cut); cut != nil && cut.reports != nil {
+		n.broadcast(peer.Control, message.Join(message.Cut, cut.reports.Marshal()))
+	}
+	c.Signature = n.signMessage(c.Message(n.Policy))
+	n.state(c.Batch, message.Proposal, c.Marshal())
+}
+
+func (n host) Vote(v *agree.Vote) {
+	v.Signature = n.signMessage(v.Message(n.Policy))
+	n.state(v.Batch, message.Votes, agree.Votes{v}.Marshal())
+}

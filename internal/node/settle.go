@@ -1,0 +1,162 @@
+package node
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lane"
+	"github.com/lantern-trust/lantern/internal/tally"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+type settler struct {
+	signers policy.Set // of the published window
+
+	// carried has the parcels that the next tally reads again; nil for one that
+	// is still missing. It does not change once the height is active.
+	carried  map[mtc.Hash]*lane.Parcel
+	leftover *leftover // until then
+
+	// open has the requests on their last chance, with the validators of the
+	// entry that they have, if any. undecided are those that may hold up a report.
+	open      map[lane.Slot]policy.Set
+	undecided []lane.Slot
+	settledAt time.Time
+
+	scores [policy.MaxOperator + 1]tally.Score
+}
+
+// A leftover is what a published batch leaves for the next.
+type leftover struct {
+	number  uint64
+	missing []mtc.Hash      // parcels
+	open    []tally.Outcome // waiting, or short of signing validators
+}
+
+// settle runs once the head is published: it drops what no later batch needs.
+func (n *Node) settle() {
+	h, list, signers := n.head, n.history.Last(), n.signers
+	left := &leftover{number: h.Number}
+	carried := map[mtc.Hash]*lane.Parcel{}
+	var scores [policy.MaxOperator + 1]tally.Score
+	n.onDisk(false, func(s Store) error {
+		var last mtc.Hash
+		for o := range list.Carried(n.Policy) {
+			if o.Parcel != last {
+				if _, ok := carried[o.Parcel]; !ok {
+					carried[o.Parcel], left.missing = nil, append(left.missing, o.Parcel)
+				}
+				last = o.Parcel
+			}
+			if o.State == tally.Waiting || (o.Yes&signers).Len() < n.Policy.Quorum {
+				left.open = append(left.open, o)
+			}
+		}
+		scores = list.Scores()
+		// Owners may ask about any list in the history, whose parcels can be two
+		// batches older still.
+		return s.Prune(left.number - min(left.number, uint64(tally.HistoryLength(n.Policy))+1))
+	}, func() {
+		if h != n.head {
+			return
+		}
+		for i, score := range scores {
+			n.scores[i].Verdicts += score.Verdicts
+			n.scores[i].Disagreements += score.Disagreements
+		}
+		n.carried, n.leftover, n.open, n.undecided, n.suspect = carried, left, nil, nil, true
+		n.prune()
+	})
+}
+
+func (n *Node) carries(parcel mtc.Hash) bool {
+	_, ok := n.carried[parcel]
+	return ok
+}
+
+// prune runs only between a publication and the next tally, since it frees the
+// slots that a tally's result is written in.
+func (n *Node) prune() {
+	floor := n.floor()
+	n.pool.Prune(floor, func(c *lane.Parcel) bool { return n.carries(c.Name) })
+	maps.DeleteFunc(n.parcels, func(name mtc.Hash, _ *parcel) bool { return n.pool.Parcel(name) == nil })
+	old := func(s share, _ uint64) bool { return s.batch < floor }
+	maps.DeleteFunc(n.taken, old)
+	maps.DeleteFunc(n.held, old)
+	for _, c := range n.checks {
+		if c == nil {
+			continue
+		}
+		if r := n.pool.At(c.slot); r.ID != c.ID || r.Parcel == nil && !n.pool.IsTallied(c.slot) {
+			n.cancel(c)
+		}
+	}
+}
+
+// carryOver makes the next height active, once the carried parcels are here.
+func (n *Node) carryOver() {
+	left := n.leftover
+	if left == nil || left.number != n.head.Number {
+		return
+	}
+	left.missing = slices.DeleteFunc(left.missing, func(name mtc.Hash) bool {
+		n.carried[name] = n.pool.Parcel(name)
+		return n.carried[name] != nil
+	})
+	if len(left.missing) > 0 {
+		return
+	}
+	n.leftover, n.settled, n.settledAt = nil, left.number+1, n.now
+	n.open = make(map[lane.Slot]policy.Set, len(left.open))
+	for _, o := range left.open {
+		n.reopen(o)
+	}
+	n.reviewAll()
+}
+
+func (n *Node) reopen(o tally.Outcome) {
+	p := n.parcels[o.Parcel]
+	slot := p.Slots[o.Position]
+	r := n.pool.At(slot)
+	if r.Yes.Has(n.Self) && !o.Yes.Has(n.Self) {
+		// The cut missed it, and the next may not reach back to its lane.
+		n.say(o.ID, request.Verdict{})
+	}
+	r.Yes |= o.Yes
+	for _, no := range o.No {
+		n.pool.Object(slot, no)
+	}
+	if r.Parcel == nil {
+		r.Parcel, r.Position = p.Parcel, uint16(o.Position)
+	}
+	n.open[slot], n.undecided = 0, append(n.undecided, slot)
+	if o.State == tally.Included {
+		n.open[slot] = o.Yes
+	}
+	if n.lacksCheck(slot) {
+		n.want(p)
+	}
+}
+
+// isOpen reports whether a verdict on a tallied request can still help its owner.
+func (n *Node) isOpen(slot lane.Slot) bool {
+	validators, ok := n.open[slot]
+	return ok && !n.enough(validators)
+}
+
+// anyUndecided reports whether a request on its last chance lacks both enough
+// yes and enough no. Here a passing no counts: its operator has had its try.
+func (n *Node) anyUndecided() bool {
+	for ; len(n.undecided) > 0; n.undecided = n.undecided[1:] {
+		slot := n.undecided[0]
+		yes := n.pool.At(slot).Yes
+		against := slices.DeleteFunc(n.pool.Objections(slot), func(o lane.Objection) bool { return yes.Has(o.Operator) })
+		if !n.enough(yes) && len(against) <= n.Policy.Faults() {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,132 @@
+package operator
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/lane"
+	"github.com/lantern-trust/lantern/internal/message"
+	"github.com/lantern-trust/lantern/internal/tally"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// A describer turns outcomes into what an owner is told. It serves one call,
+// whose requests mostly share a few parcels.
+type describer struct {
+	*session
+	parcels map[mtc.Hash][]byte
+}
+
+// settled is an outcome that is not "waiting", with its batch.
+type settled struct {
+	batch uint64
+	tally.Outcome
+}
+
+// request reads a request back from its parcel.
+func (d *describer) request(o tally.Outcome) (*request.Request, error) {
+	body, ok := d.parcels[o.Parcel]
+	if !ok {
+		raw, err := d.wal.Read(o.Parcel)
+		if err == nil {
+			_, body, err = message.Split(raw)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if d.parcels == nil || len(d.parcels) == 16 {
+			d.parcels = map[mtc.Hash][]byte{}
+		}
+		d.parcels[o.Parcel] = body
+	}
+	return lane.RequestAt(d.policy, body, o.Position)
+}
+
+func (d *describer) pending(o tally.Outcome) *api.Status {
+	var names []string
+	if r, err := d.request(o); err == nil { // it may have come just now, and not be synced yet
+		names = r.Names
+	}
+	return newStatus(api.Pending, o, names)
+}
+
+func newStatus(state api.State, o tally.Outcome, names []string) *api.Status {
+	s := &api.Status{ID: o.ID, State: state, Names: names}
+	for operator := range o.Yes.All() {
+		s.Verdicts = append(s.Verdicts, api.NewVerdict(operator, request.Verdict{}, names))
+	}
+	for _, no := range o.No {
+		if !o.Yes.Has(no.Operator) {
+			s.Verdicts = append(s.Verdicts, api.NewVerdict(no.Operator, no.Verdict, names))
+		}
+	}
+	slices.SortFunc(s.Verdicts, func(a, b api.Verdict) int { return a.Operator - b.Operator })
+	return s
+}
+
+// settled describes a request with one outcome, or two if it was entered again.
+func (d *describer) settled(outcomes []settled, latest uint64) (*api.Status, error) {
+	first, last := outcomes[0], outcomes[len(outcomes)-1]
+	r, err := d.request(last.Outcome)
+	if err != nil {
+		d.post(d.bulk, func() { d.node.Retrieve(last.Parcel) })
+		return nil, errFetching()
+	}
+	s := newStatus(api.Included, last.Outcome, r.Names)
+	if s.Batch = &first.batch; first.State == tally.Rejected {
+		s.State = api.Rejected
+		s.Detail = rejection(len(d.policy.Operators), d.policy.Quorum, first.Finding)
+		return s, nil
+	}
+	for _, o := range outcomes {
+		if err := d.addEntry(s, o, r.Key); err != nil {
+			return nil, errFetching()
+		}
+	}
+	s.LastChancePassed = !last.FirstChance || last.batch < latest
+	switch {
+	case s.Certificate != nil:
+	case s.LastChancePassed:
+		s.Detail = "Too few of the entry's validators have signed its batch. Send a new request."
+	default:
+		s.Detail = "Waiting for more of the entry's validators to sign its batch."
+	}
+	return s, nil
+}
+
+// addEntry adds an entry to a status, with its certificate if that is the first
+// to be usable.
+func (d *describer) addEntry(s *api.Status, o settled, key []byte) error {
+	w, err := d.store.Window(o.batch)
+	if err != nil {
+		return err
+	}
+	head, _ := w.Batch(o.batch)
+	index, signers := head.Start+o.Entry, d.store.Signers(o.batch)
+	s.Entries = append(s.Entries, api.Entry{Batch: o.batch, Index: index, Validators: o.Yes})
+	if s.Certificate != nil {
+		return nil
+	}
+	if s.MissingSigners = o.Yes &^ signers; (o.Yes & signers).Len() < d.policy.Quorum {
+		return nil
+	}
+	entry, head, proof, err := d.store.Prove(o.batch, index)
+	if err != nil {
+		return err
+	}
+	s.MissingSigners = 0
+	s.Certificate, err = mtc.NewCertificate(entry, key, index, head, proof)
+	return err
+}
+
+func rejection(operators, quorum int, f tally.Finding) string {
+	return fmt.Sprintf("%d of the %d operators validated the request, and %d must. %d said no, and %d gave no verdict in time.",
+		f.Yes.Len(), operators, quorum, len(f.No), operators-f.Yes.Len()-len(f.No))
+}
+
+func errFetching() error {
+	return &api.RetryError{Reason: "this operator is fetching the request's batch from the others", After: time.Second}
+}

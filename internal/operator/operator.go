@@ -1,0 +1,145 @@
+// Package operator runs one member of the consortium. It gives the state
+// machine of package node a disk, a network, a validator and a clock, and puts
+// the public API and the log in front of it.
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lantern-trust/lantern/internal/config"
+	"github.com/lantern-trust/lantern/internal/datadir"
+	"github.com/lantern-trust/lantern/internal/logstore"
+	"github.com/lantern-trust/lantern/internal/message"
+	"github.com/lantern-trust/lantern/internal/mirror"
+	"github.com/lantern-trust/lantern/internal/node"
+	"github.com/lantern-trust/lantern/internal/peer"
+	"github.com/lantern-trust/lantern/internal/tally"
+	"github.com/lantern-trust/lantern/internal/validate"
+	"github.com/lantern-trust/lantern/internal/wal"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// copyGrace is how long the log's follower leaves a new batch to the node.
+const copyGrace = 2 * time.Second
+
+// An Operator is a running member of the consortium. It is a frontdoor.Issuer.
+type Operator struct {
+	config *config.Config
+	policy *policy.Policy
+	number int
+	log    *slog.Logger
+
+	dir       *datadir.Dir
+	store     *logstore.Store
+	network   *peer.Network
+	validator *validate.Validator
+	evidence  *cabinet
+	metrics   *prometheus.Registry
+	parts     parts
+
+	session atomic.Pointer[session] // nil while the node is being opened
+	packer  packer
+	changed signal
+	// logCurrent is set once the log has caught up with the node, after a start.
+	logCurrent atomic.Bool
+}
+
+// Open prepares an operator, and locks its data directory until Run returns.
+func Open(c *config.Config, log *slog.Logger, wrap Parts) (_ *Operator, err error) {
+	id, err := c.Identity()
+	if err != nil {
+		return nil, err
+	}
+	p := id.Policy
+	if p.TallyVersion != tally.Version {
+		return nil, fmt.Errorf("the policy asks for tally version %d, and this release has only %d", p.TallyVersion, tally.Version)
+	}
+	o := &Operator{config: c, policy: p, number: id.Number, log: log, metrics: prometheus.NewRegistry()}
+	if o.dir, err = datadir.Open(c.Data, p, id.Number); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, o.dir.Close())
+		}
+	}()
+	if o.store, err = logstore.Open(o.dir.Log, p, c.Log, log); err != nil {
+		return nil, err
+	}
+	if o.evidence, err = openCabinet(filepath.Join(c.Data, "evidence"), p, log); err != nil {
+		return nil, err
+	}
+	if o.network, err = peer.New(p, id.Number, id.Keys.Peer, c.PeerAddresses(), log); err != nil {
+		return nil, err
+	}
+	if o.validator, err = validate.New(p, c.Validation, o.dir.Observations, log); err != nil {
+		return nil, err
+	}
+	o.parts = o.assemble(wrap, message.NewKeyring(p, id.Number, id.Keys))
+	return o, nil
+}
+
+// Run serves until ctx ends, and then returns nil.
+func (o *Operator) Run(ctx context.Context) (err error) {
+	defer func() { err = errors.Join(err, o.dir.Close()) }()
+	peers, err := net.Listen("tcp", o.config.Listen.Peer)
+	if err != nil {
+		return err
+	}
+	o.log.Info("starting", "operator", o.number, "policy", o.policy.Hash(), "public", o.config.Listen.Public, "peer", o.config.Listen.Peer)
+	for _, allowance := range o.config.Validation.Allowances(o.policy) {
+		o.log.Warn("a setting for tests is in force", "allowance", allowance)
+	}
+	g, ctx := errgroup.WithContext(ctx)
+	g.Go(func() error { return o.runNode(ctx) })
+	g.Go(func() error { return o.network.Run(ctx, peers, o.parts.inbox, http.NotFoundHandler()) })
+	g.Go(func() error { return o.validator.Run(ctx) })
+	g.Go(func() error { return o.servePublic(ctx) })
+	g.Go(func() error { return o.serveAdmin(ctx) })
+	g.Go(func() error { return o.followLog(ctx) })
+	g.Go(func() error { return o.watchLog(ctx) })
+	return g.Wait()
+}
+
+// followLog copies from the other operators whatever batches this one did not
+// compute itself.
+func (o *Operator) followLog(ctx context.Context) error {
+	var sources []string
+	for _, operator := range o.policy.Operators {
+		if operator.Number != o.number {
+			sources = append(sources, operator.URL)
+		}
+	}
+	return mirror.Follow(ctx, o.store, sources, mirror.Options{Grace: copyGrace, Logger: o.log, Metrics: o.metrics})
+}
+
+// watchLog passes the log's changes on to those who wait for a certificate.
+func (o *Operator) watchLog(ctx context.Context) error {
+	for {
+		changed := o.store.Changed()
+		o.changed.notify()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// Seed makes a new operator start from a history that was made by other means.
+// history is the outcome lists that it would have kept, ending with latest's.
+func Seed(walDir string, latest *window.Signed, history tally.History) error {
+	return node.Seed(wal.Dir(walDir), latest, history)
+}

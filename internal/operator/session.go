@@ -1,0 +1,222 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/acme"
+	"github.com/lantern-trust/lantern/internal/message"
+	"github.com/lantern-trust/lantern/internal/node"
+	"github.com/lantern-trust/lantern/internal/tally"
+	"github.com/lantern-trust/lantern/internal/wal"
+	"github.com/lantern-trust/lantern/request"
+)
+
+const (
+	ratePerCore = 2500 // the default of Intake.Rate
+	reopenPause = time.Second
+	queueLength = 64
+	// stepTime is how long the loop takes inputs before it acts on them.
+	stepTime = 2 * time.Millisecond
+)
+
+// A session is one life of the node. After a failed write nobody knows what is
+// on the disk, so the session ends, and the next starts as after a crash.
+type session struct {
+	*Operator
+	ctx  context.Context // ends with the session
+	node *node.Node      // only the loop touches it
+	wal  *wal.Log
+
+	urgent, bulk chan func() // inputs
+	view         atomic.Pointer[view]
+	confirmation signal
+
+	jobs     sync.WaitGroup
+	cores    *semaphore.Weighted // for the jobs that are not urgent
+	pressing pressing
+	verdicts verdictQueue
+}
+
+// A view is what other goroutines may know of the node without asking the loop.
+type view struct {
+	recovering bool
+	outcomes   tally.History
+	confirmed  uint64
+}
+
+// runNode runs one session after another. It gives up only on damaged state.
+func (o *Operator) runNode(ctx context.Context) error {
+	for {
+		err := o.runSession(ctx)
+		if errors.Is(err, wal.ErrDamaged) {
+			return errors.Join(err, errors.New(`see "Lost disk" in docs/runbooks.md`))
+		}
+		if ctx.Err() == nil {
+			o.log.Error("stopped issuing; starting again from the disk", "error", err)
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(reopenPause):
+		}
+	}
+}
+
+func (o *Operator) runSession(ctx context.Context) error {
+	cores := runtime.GOMAXPROCS(0)
+	n, log, err := node.Open(node.Config{
+		Policy: o.policy, Self: o.number, Keys: o.parts.keys, Proofs: o.newProofCheck,
+		Rate: cmp.Or(o.config.Intake.Rate, ratePerCore*cores), Boot: rand.Uint64() | 1, Log: o.log,
+	}, o.parts.wal, o.parts.now())
+	if err != nil {
+		return err
+	}
+	ctx, end := context.WithCancel(ctx)
+	s := &session{
+		Operator: o, ctx: ctx, node: n, wal: log,
+		urgent: make(chan func(), queueLength), bulk: make(chan func(), queueLength),
+		cores: semaphore.NewWeighted(int64(max(1, cores-1))),
+	}
+	s.view.Store(&view{recovering: true})
+	o.session.Store(s)
+	err = s.loop()
+	o.session.Store(nil)
+	end()
+	n.Abandon()
+	s.jobs.Wait()
+	return cmp.Or(err, log.Close())
+}
+
+func (o *Operator) newProofCheck() func(*request.Request, request.ID) error {
+	verifier := request.NewVerifier(o.policy)
+	return func(r *request.Request, id request.ID) error {
+		if r.Method == request.ACME {
+			return acme.VerifyProof(o.policy, r)
+		}
+		return verifier.Verify(r, id)
+	}
+}
+
+func (s *session) loop() error {
+	timer := time.NewTimer(0)
+	for {
+		input := func() {}
+		select {
+		case <-s.ctx.Done():
+			return nil
+		case <-timer.C:
+		case input = <-s.urgent:
+		case input = <-s.bulk:
+		}
+		s.node.Tick(s.parts.now())
+		for began := time.Now(); input != nil; input = s.nextInput(began) {
+			input()
+		}
+		s.node.Tick(s.parts.now())
+		out := s.node.Advance()
+		timer.Reset(out.Wait)
+		if err := out.Apply(world{s}); err != nil {
+			return err
+		}
+		s.updateView()
+	}
+}
+
+// nextInput returns an input that is waiting, urgent ones first, or nil.
+func (s *session) nextInput(began time.Time) func() {
+	if time.Since(began) > stepTime {
+		return nil
+	}
+	for _, queue := range []chan func(){s.urgent, s.bulk} {
+		select {
+		case input := <-queue:
+			return input
+		default:
+		}
+	}
+	return nil
+}
+
+func (s *session) updateView() {
+	old, now := s.view.Load(), view{s.node.Recovering(), s.node.Outcomes(), s.node.Confirmed()}
+	news := now.recovering != old.recovering || now.outcomes.Last() != old.outcomes.Last()
+	if news || now.confirmed != old.confirmed {
+		s.view.Store(&view{now.recovering, now.outcomes, now.confirmed})
+		s.confirmation.notify()
+	}
+	if news {
+		s.changed.notify()
+	}
+}
+
+// post hands the loop an input, unless the session ends first.
+func (s *session) post(queue chan func(), input func()) {
+	select {
+	case queue <- input:
+	case <-s.ctx.Done():
+	}
+}
+
+// ask runs f on the loop, and waits for it.
+func (s *session) ask(f func(*node.Node)) error {
+	done := make(chan struct{})
+	s.post(s.bulk, func() {
+		f(s.node)
+		close(done)
+	})
+	select {
+	case <-done:
+		return nil
+	case <-s.ctx.Done():
+		return errCatchingUp()
+	}
+}
+
+// ready returns the session, once it may answer clients.
+func (o *Operator) ready() (*session, error) {
+	s := o.session.Load()
+	if s == nil || s.view.Load().recovering {
+		return nil, errCatchingUp()
+	}
+	return s, nil
+}
+
+func errCatchingUp() error {
+	return &api.RetryError{Reason: "this operator is catching up with the others", After: time.Second}
+}
+
+// inbox checks peers' messages on their own goroutines, and queues them.
+type inbox struct{ *Operator }
+
+func (in inbox) Receive(from int, raw []byte) {
+	s := in.session.Load()
+	if s == nil {
+		return
+	}
+	m, err := message.Decode(in.policy, in.parts.keys, raw)
+	if err != nil {
+		in.log.Debug("dropped a peer's message", "peer", from, "error", err)
+		return
+	}
+	queue := s.urgent
+	if m.Kind == message.Parcel || m.Kind == message.Page || m.Kind == message.Ask {
+		queue = s.bulk
+	}
+	s.post(queue, func() { s.node.Receive(from, m) })
+}
+
+func (in inbox) Disconnected(peer int) {
+	if s := in.session.Load(); s != nil {
+		s.post(s.urgent, func() { s.node.Disconnected(peer) })
+	}
+}

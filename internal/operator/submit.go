@@ -1,0 +1,142 @@
+package operator
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lane"
+	"github.com/lantern-trust/lantern/internal/message"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// A packer gathers the requests of concurrent calls into parcels.
+type packer struct {
+	mu      sync.Mutex
+	waiting []item
+	last    time.Time // when a parcel last left
+	timed   bool      // a timer will send what is waiting
+}
+
+// An item is one request of a call to Submit.
+type item struct {
+	request *request.Request
+	index   int
+	answers chan<- answer // has room for all of the call's
+}
+
+type answer struct {
+	index   int
+	receipt *request.Receipt
+	err     error
+}
+
+// Submit implements frontdoor.Issuer.
+func (o *Operator) Submit(ctx context.Context, requests []*request.Request) ([]*request.Receipt, error) {
+	if _, err := o.ready(); err != nil {
+		return nil, err
+	}
+	answers := make(chan answer, len(requests))
+	o.enqueue(requests, answers)
+	receipts := make([]*request.Receipt, len(requests))
+	var refusal error
+	for range requests {
+		select {
+		case a := <-answers:
+			if receipts[a.index] = a.receipt; a.err != nil {
+				refusal = a.err
+			}
+		case <-ctx.Done():
+			return nil, errCatchingUp()
+		}
+	}
+	if !slices.ContainsFunc(receipts, func(r *request.Receipt) bool { return r != nil }) {
+		return nil, refusal
+	}
+	return receipts, nil
+}
+
+// linger is the least time between two parcels that are not full. It bounds the
+// number of parcels in a batch, and a request on its own does not wait.
+func (o *Operator) linger() time.Duration {
+	return min(max(o.policy.Period/6000, 5*time.Millisecond), 200*time.Millisecond)
+}
+
+func (o *Operator) enqueue(requests []*request.Request, answers chan<- answer) {
+	p := &o.packer
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for i, r := range requests {
+		if p.waiting = append(p.waiting, item{r, i, answers}); len(p.waiting) == lane.MaxParcelRequests {
+			go o.offer(p.waiting)
+			p.waiting = nil
+		}
+	}
+	if len(p.waiting) == 0 || p.timed {
+		return
+	}
+	p.timed = true
+	time.AfterFunc(o.linger()-time.Since(p.last), func() {
+		p.mu.Lock()
+		items := p.waiting
+		p.waiting, p.timed, p.last = nil, false, time.Now()
+		p.mu.Unlock()
+		if len(items) > 0 {
+			o.offer(items)
+		}
+	})
+}
+
+// offer sends items in a parcel, and answers each.
+func (o *Operator) offer(items []item) {
+	requests := make([]*request.Request, len(items))
+	for i, it := range items {
+		requests[i] = it.request
+	}
+	now := o.parts.now()
+	body, packed := lane.Pack(o.number, o.policy.OpenBatch(now), now, requests)
+	if packed < len(items) {
+		go o.offer(items[packed:])
+	}
+	parcel, holds, err := o.collectHolds(body)
+	if err != nil {
+		for _, it := range items[:packed] {
+			it.answers <- answer{index: it.index, err: err}
+		}
+		return
+	}
+	tree := mtc.NewTree(parcel.Leaves())
+	for i, it := range items[:packed] {
+		it.answers <- answer{index: it.index, receipt: &request.Receipt{
+			Batch: holds[0].Batch, Digest: parcel.Digest, Count: packed, Index: i, Path: tree.Proof(i), Holds: holds,
+		}}
+	}
+}
+
+func (o *Operator) collectHolds(body []byte) (*lane.Parcel, []request.Hold, error) {
+	s, err := o.ready()
+	if err != nil {
+		return nil, nil, err
+	}
+	m, err := message.Parse(o.policy, message.Join(message.Parcel, body))
+	if err != nil {
+		return nil, nil, err
+	}
+	parcel := m.Body.(*message.Unpacked).Parcel
+	type result struct {
+		holds []request.Hold
+		err   error
+	}
+	done := make(chan result, 1)
+	s.post(s.bulk, func() {
+		s.node.Offer(m, func(holds []request.Hold, err error) { done <- result{holds, err} })
+	})
+	select {
+	case r := <-done:
+		return parcel, r.holds, r.err
+	case <-s.ctx.Done():
+		return nil, nil, errCatchingUp()
+	}
+}

@@ -1,0 +1,127 @@
+package operator
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/lantern-trust/lantern/bundle"
+	"github.com/lantern-trust/lantern/internal/node"
+	"github.com/lantern-trust/lantern/internal/peer"
+	"github.com/lantern-trust/lantern/internal/validate"
+	"github.com/lantern-trust/lantern/internal/wal"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// world is a session as its node sees it: a node.World and a node.Store.
+type world struct{ *session }
+
+func (w world) Commit(entries []wal.Entry) error   { return w.wal.Commit(entries) }
+func (w world) Stage(entries []wal.Entry) error    { return w.wal.Stage(entries) }
+func (w world) Read(name mtc.Hash) ([]byte, error) { return w.wal.Read(name) }
+func (w world) Prune(below uint64) error           { return w.wal.Prune(below) }
+func (w world) Keep(proof []byte)                  { w.evidence.keep(proof) }
+
+func (w world) StageBatch(of *window.Window, bundles []bundle.Bundle) error {
+	return w.parts.log.Stage(of, bundles)
+}
+
+func (w world) Publish(signed *window.Signed) error {
+	if err := w.parts.log.Publish(signed); err != nil {
+		return err
+	}
+	if last := w.view.Load().outcomes.Last(); last == nil || last.Batch < signed.Number {
+		head, _ := signed.Batch(signed.Number)
+		w.log.Info("published", "batch", signed.Number, "entries", head.Size(), "signers", signed.Signers(),
+			"after_close", w.parts.now().Sub(w.policy.Close(signed.Number)).Round(time.Millisecond))
+	}
+	return nil
+}
+
+func (w world) Send(to int, class peer.Class, msg []byte) { w.parts.link.Send(to, class, msg) }
+
+func (w world) SendStored(to int, name mtc.Hash) {
+	log := w.wal // a queued message must not keep the whole session alive
+	o := w.Operator
+	w.parts.link.SendLazy(to, func() []byte {
+		msg, err := log.Read(name)
+		if errors.Is(err, wal.ErrDamaged) {
+			o.log.Error("cannot read working data back", "error", err)
+		}
+		return msg
+	})
+}
+
+func (w world) Start(job node.Job) {
+	w.jobs.Go(func() { w.post(w.urgent, w.run(job)) })
+}
+
+func (w world) run(job node.Job) (then func()) {
+	if job.Urgent {
+		w.pressing.add(1, w.validator)
+		defer w.pressing.add(-1, w.validator)
+	} else {
+		if w.cores.Acquire(w.ctx, 1) != nil {
+			return func() {}
+		}
+		defer w.cores.Release(1)
+	}
+	return job.Run(w)
+}
+
+// pressing counts the urgent jobs. While there is one, no validation starts.
+type pressing struct {
+	mu   sync.Mutex
+	jobs int
+}
+
+func (p *pressing) add(jobs int, v *validate.Validator) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.jobs += jobs; p.jobs == 0 {
+		v.Yield(0)
+	} else {
+		v.Yield(time.Second)
+	}
+}
+
+func (w world) Validate(c *node.Check) {
+	job := validate.Job{ID: c.ID, Request: c.Request, Need: c.Need, Done: func(v request.Verdict) { w.queueVerdict(c, v) }}
+	c.Request = nil
+	w.parts.validator.Submit(job)
+}
+
+// verdictPause gathers verdicts, so that the loop does not wake for each one.
+const verdictPause = 5 * time.Millisecond
+
+type verdictQueue struct {
+	mu      sync.Mutex
+	waiting []verdict
+}
+
+type verdict struct {
+	check *node.Check
+	request.Verdict
+}
+
+func (s *session) queueVerdict(c *node.Check, v request.Verdict) {
+	q := &s.verdicts
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.waiting = append(q.waiting, verdict{c, v}); len(q.waiting) == 1 {
+		time.AfterFunc(verdictPause, func() { s.post(s.urgent, s.takeVerdicts) })
+	}
+}
+
+func (s *session) takeVerdicts() {
+	q := &s.verdicts
+	q.mu.Lock()
+	waiting := q.waiting
+	q.waiting = nil
+	q.mu.Unlock()
+	for _, v := range waiting {
+		s.node.Verdict(v.check, v.Verdict)
+	}
+}
