@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/time/rate"
 
 	"github.com/lantern-trust/lantern/internal/audit"
 	"github.com/lantern-trust/lantern/internal/userfile"
@@ -72,12 +71,8 @@ func (f *auditFlags) run(cmd *cobra.Command, urls []string) (err error) {
 	if err := f.readFiles(urls); err != nil {
 		return err
 	}
-	start, sometimes := time.Now(), rate.Sometimes{Interval: 5 * time.Second}
-	o.Progress = func(source string, done, total int) {
-		if time.Since(start) > sometimes.Interval {
-			sometimes.Do(func() { cmd.PrintErrf("%s: checked %d of %d batches\n", source, done, total) })
-		}
-	}
+	progress := newProgress(cmd)
+	o.Progress = func(source string, done, total int) { progress("%s: checked %d of %d batches", source, done, total) }
 	results, err := audit.Run(cmd.Context(), *o)
 	if err != nil {
 		return err

@@ -46,5 +46,8 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newRequestCommand())
 	root.AddCommand(newMirrorCommand())
 	root.AddCommand(newAuditCommand())
+	root.AddCommand(newWatchCommand())
+	root.AddCommand(newRebuildCommand())
+	root.AddCommand(newExportCommand())
 	return root
 }

@@ -91,3 +91,30 @@ func findBlock(data []byte, kind string) (*pem.Block, error) {
 	}
 	return nil, fmt.Errorf("want a %s in PEM or DER, found neither", kind)
 }
+
+// PublicKey returns the DER SubjectPublicKeyInfo of the key in data, which may
+// be a public key, a private key, a signing request or a certificate.
+func PublicKey(data []byte) ([]byte, error) {
+	if key, err := PrivateKey(data); err == nil {
+		return x509.MarshalPKIXPublicKey(key.Public())
+	}
+	if csr, err := CSR(data); err == nil {
+		return csr.RawSubjectPublicKeyInfo, nil
+	}
+	if der, err := Certificate(data); err == nil {
+		if c, err := x509.ParseCertificate(der); err == nil {
+			return c.RawSubjectPublicKeyInfo, nil
+		}
+	}
+	block, err := findBlock(data, "PUBLIC KEY")
+	if err != nil {
+		return nil, err
+	}
+	if key, err := x509.ParsePKCS1PublicKey(block.Bytes); err == nil {
+		return x509.MarshalPKIXPublicKey(key)
+	}
+	if _, err := x509.ParsePKIXPublicKey(block.Bytes); err != nil {
+		return nil, fmt.Errorf("not a key, signing request or certificate: %w", err)
+	}
+	return block.Bytes, nil
+}

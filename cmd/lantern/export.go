@@ -1,0 +1,55 @@
+package main
+
+import (
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lantern-trust/lantern/internal/export"
+	"github.com/lantern-trust/lantern/internal/logstore"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+func newExportCommand() *cobra.Command {
+	var (
+		o                export.Options
+		policyPath, data string
+	)
+	cmd := &cobra.Command{
+		Use:   "export --policy FILE --data DIR --out DIR",
+		Short: "Write the log as plain files, for a web server or CDN",
+		Long: `Write the log as tlog-tiles and windows, at the paths that a mirror serves.
+Tile clients, relying parties, mirrors and audits can all read the result.
+
+Run it again after each batch: it adds what is new, and replaces the heads last.
+The mirror or operator, and the web server, may keep running.`,
+		Example: `  lantern export --policy policy.toml --data /var/lib/lantern-mirror --out /srv/www/lantern`,
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			p, err := policy.Load(policyPath)
+			if err != nil {
+				return err
+			}
+			store, err := logstore.OpenSnapshot(data, p, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)))
+			if err != nil {
+				return err
+			}
+			progress := newProgress(cmd)
+			o.Progress = func(level int, done, total uint64) { progress("Tiles of level %d: %d%%", max(level, 0), 100*done/total) }
+			w, err := export.Run(cmd.Context(), store, o)
+			if err == nil {
+				cmd.Printf("%s holds the log up to window %d, with tree size %d.\n", o.Dir, w.Number, w.Size)
+			}
+			return err
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&policyPath, "policy", "", "the consortium's policy `file`")
+	flags.StringVar(&data, "data", "", "a mirror's data `directory`, or the log folder in an operator's")
+	flags.StringVar(&o.Dir, "out", "", "the `directory` to write to")
+	flags.BoolVar(&o.Gzip, "gzip", false, "write entry tiles as NAME.gz, a quarter of the size, for nginx's gzip_static")
+	for _, required := range []string{"policy", "data", "out"} {
+		cobra.CheckErr(cmd.MarkFlagRequired(required))
+	}
+	return cmd
+}

@@ -1,0 +1,59 @@
+package main
+
+import (
+	"encoding/pem"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lantern-trust/lantern/internal/logsearch"
+	"github.com/lantern-trust/lantern/internal/userfile"
+)
+
+func newRebuildCommand() *cobra.Command {
+	var (
+		source logFlags
+		q      logsearch.Query
+		key    string
+		batch  uint64
+	)
+	cmd := &cobra.Command{
+		Use:   "rebuild --policy FILE --key FILE",
+		Short: "Rebuild a lost certificate from the log and your public key",
+		Long: `Search the log, newest batch first, for an entry with your key. Build its
+certificate, verify it, and write it to standard output as PEM.`,
+		Example: `  lantern rebuild --policy policy.toml --key key.pem > cert.pem
+  lantern rebuild --policy policy.toml --source https://mirror.example.net --key public.pem --name example.com`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if q.Key, err = userfile.Load(key, userfile.PublicKey); err != nil {
+				return err
+			}
+			if cmd.Flags().Changed("name") {
+				if q.Name, err = userfile.Name(q.Name); err != nil {
+					return fmt.Errorf("--name: %w", err)
+				}
+			}
+			if cmd.Flags().Changed("batch") {
+				q.Batch = &batch
+			}
+			log, err := source.open()
+			if err != nil {
+				return err
+			}
+			progress := newProgress(cmd)
+			q.Progress = func(batch uint64) { progress("Searched back to batch %d.", batch) }
+			der, err := log.Rebuild(cmd.Context(), q)
+			if err != nil {
+				return err
+			}
+			return pem.Encode(cmd.OutOrStdout(), &pem.Block{Type: "CERTIFICATE", Bytes: der})
+		},
+	}
+	source.addTo(cmd)
+	cmd.Flags().StringVar(&key, "key", "", "a `file` with the key: public, private, or in a CSR or an old certificate")
+	cmd.Flags().StringVar(&q.Name, "name", "", "a DNS `name` that the certificate must cover, if the key has several")
+	cmd.Flags().Uint64Var(&batch, "batch", 0, "the `number` of the one batch to search (default: every live batch)")
+	cobra.CheckErr(cmd.MarkFlagRequired("key"))
+	return cmd
+}

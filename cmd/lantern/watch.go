@@ -1,0 +1,153 @@
+package main
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lantern-trust/lantern/internal/logsearch"
+	"github.com/lantern-trust/lantern/internal/userfile"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// logFlags say which log to search, and where.
+type logFlags struct {
+	policy  string
+	sources []string
+}
+
+func (f *logFlags) addTo(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&f.policy, "policy", "", "the consortium's policy `file`")
+	cmd.Flags().StringSliceVar(&f.sources, "source", nil, "the `URL` of a mirror, operator or export to read (default: the operators)")
+	cobra.CheckErr(cmd.MarkFlagRequired("policy"))
+}
+
+func (f *logFlags) open() (*logsearch.Log, error) {
+	p, err := policy.Load(f.policy)
+	if err != nil {
+		return nil, err
+	}
+	return logsearch.Open(p, f.sources)
+}
+
+type watchFlags struct {
+	logFlags
+	keys         []string
+	namesFile    string
+	from         uint64
+	follow, json bool
+}
+
+func newWatchCommand() *cobra.Command {
+	var f watchFlags
+	cmd := &cobra.Command{
+		Use:   "watch --policy FILE [--key FILE]... DOMAIN...",
+		Short: "List every entry for your domains, and mark keys that you don't know",
+		Long: `List every live entry for the domains and their subdomains, and every wildcard
+that covers one. With --follow, go on to each new batch as it is published.
+
+It reads and verifies whole batches, about 55 bytes an entry, so no source can
+hide an entry or learn the domains. A mirror close by makes it quick.
+
+If any --key is given and another key is found, the exit status is 1.`,
+		Example: `  lantern watch --policy policy.toml --key key.pem example.com
+  lantern watch --policy policy.toml --source http://127.0.0.1:8080 --from 0 --follow --json example.com`,
+		RunE: f.run,
+	}
+	f.addTo(cmd)
+	flags := cmd.Flags()
+	flags.StringArrayVar(&f.keys, "key", nil, "a key of yours: a key, CSR or certificate `file`, or a key's hash as printed")
+	flags.StringVar(&f.namesFile, "names-file", "", "a `file` with more domains")
+	flags.Uint64Var(&f.from, "from", 0, "the first `batch` to search; 0 is all history (default: the oldest live batch)")
+	flags.BoolVar(&f.follow, "follow", false, "keep running, and report new entries")
+	flags.BoolVar(&f.json, "json", false, "write one JSON object for each entry")
+	return cmd
+}
+
+func (f *watchFlags) run(cmd *cobra.Command, args []string) error {
+	w, err := f.read(args)
+	if err != nil {
+		return err
+	}
+	if cmd.Flags().Changed("from") {
+		w.From = &f.from
+	}
+	log, err := f.open()
+	if err != nil {
+		return err
+	}
+	var batches, entries, unknown int
+	progress := newProgress(cmd)
+	w.Warn = func(err error) { cmd.PrintErrln("warning:", err) }
+	w.Report = func(batch, newest uint64, found []logsearch.Sighting) error {
+		for _, s := range found {
+			if entries++; !s.KnownKey {
+				unknown++
+			}
+			if err := f.print(cmd.OutOrStdout(), s); err != nil {
+				return err
+			}
+		}
+		if batches++; batch < newest {
+			progress("Searched up to batch %d of %d.", batch, newest)
+		} else {
+			cmd.PrintErrf("Searched %d batches, up to batch %d: %d entries, %d with an unknown key.\n", batches, batch, entries, unknown)
+		}
+		return nil
+	}
+	if err = log.Watch(cmd.Context(), w); err == nil && unknown > 0 && len(f.keys) > 0 {
+		err = fmt.Errorf("%d entries have a key that you did not list", unknown)
+	}
+	return err
+}
+
+func (f *watchFlags) read(args []string) (w logsearch.Watch, err error) {
+	w.Follow = f.follow
+	if f.namesFile != "" {
+		if w.Domains, err = userfile.Load(f.namesFile, userfile.Names); err != nil {
+			return w, err
+		}
+	}
+	for _, arg := range args {
+		domain, err := userfile.Name(arg)
+		if err != nil {
+			return w, err
+		}
+		w.Domains = append(w.Domains, domain)
+	}
+	if len(w.Domains) == 0 {
+		return w, errors.New("name at least one domain to watch")
+	}
+	for _, key := range f.keys {
+		var hash mtc.Hash
+		if hash.UnmarshalText([]byte(key)) != nil {
+			spki, err := userfile.Load(key, userfile.PublicKey)
+			if err != nil {
+				return w, err
+			}
+			hash = sha256.Sum256(spki)
+		}
+		w.KnownKeys = append(w.KnownKeys, hash)
+	}
+	return w, nil
+}
+
+func (f *watchFlags) print(out io.Writer, s logsearch.Sighting) error {
+	if f.json {
+		return json.NewEncoder(out).Encode(s)
+	}
+	mark := "UNKNOWN KEY"
+	if s.KnownKey {
+		mark = "known key"
+	}
+	_, err := fmt.Fprintf(out, "%-11s  %s  batch %d  entry %d  %s  %q\n",
+		mark, s.KeyHash, s.Batch, s.Index, s.NotBefore.Format(time.RFC3339), strings.Join(s.Names, " "))
+	return err
+}
