@@ -51,7 +51,8 @@ type canary struct {
 	doubts     []doubt
 	landmarks  []netip.AddrPort // of distinct hosts, oldest first
 	lastPassed time.Time        // when a site last passed
-	lastShort  time.Time        // when a shortage was last logged
+	lastDoubt  time.Time
+	lastShort  time.Time // when a shortage was last logged
 }
 
 // A doubt is a failure that may be the operator's own.
@@ -75,7 +76,7 @@ func newCanary(sites *challenge.Client, cfg Config, log *slog.Logger) *canary {
 
 func (c *canary) doubt(d doubt) {
 	c.mu.Lock()
-	c.doubts = append(c.doubts, d)
+	c.doubts, c.lastDoubt = append(c.doubts, d), time.Now()
 	c.mu.Unlock()
 	select {
 	case c.wake <- struct{}{}:
@@ -107,7 +108,7 @@ func (c *canary) run(ctx context.Context) {
 	lookups, network := watch{what: "resolver"}, watch{what: "network"}
 	for ctx.Err() == nil {
 		c.mu.Lock()
-		doubts := c.doubts
+		doubts, since := c.doubts, c.lastDoubt
 		c.doubts = nil
 		c.mu.Unlock()
 		for _, d := range doubts {
@@ -121,7 +122,7 @@ func (c *canary) run(ctx context.Context) {
 		err := probeResolver(ctx, c.sites.Resolver, c.zone, c.timeout)
 		c.conclude(ctx, &lookups, err)
 		if err == nil && (network.failing || len(network.doubts) > 0) {
-			err = c.probeNetwork(ctx)
+			err = c.probeNetwork(ctx, since)
 		}
 		c.conclude(ctx, &network, err)
 		c.failing.Store(err != nil)
@@ -189,11 +190,12 @@ func probeResolver(ctx context.Context, client *resolver.Client, zone string, ti
 }
 
 // probeNetwork catches what DNS cannot, such as a firewall that has closed port 80.
-func (c *canary) probeNetwork(ctx context.Context) error {
+// A site that has passed since the last failure is proof enough.
+func (c *canary) probeNetwork(ctx context.Context, since time.Time) error {
 	c.mu.Lock()
-	landmarks, quiet := slices.Clone(c.landmarks), time.Since(c.lastPassed)
+	landmarks, passed := slices.Clone(c.landmarks), c.lastPassed
 	c.mu.Unlock()
-	if len(landmarks) < landmarkCount || quiet < probeGap || quiet > landmarkLife {
+	if len(landmarks) < landmarkCount || passed.After(since) || time.Since(passed) > landmarkLife {
 		return nil
 	}
 	for _, addr := range slices.Backward(landmarks) {

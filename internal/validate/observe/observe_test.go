@@ -1,0 +1,151 @@
+package observe
+
+import (
+	"bytes"
+	"crypto/rand"
+	"fmt"
+	"log/slog"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/lantern-trust/lantern/internal/policytest"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// now is the open batch under the policy that open uses.
+const now = 1000
+
+func open(t *testing.T, dir string, budget int64) *Writer {
+	p, _ := policytest.New(policy.Policy{Start: time.Now().Add(-now * time.Hour).Truncate(time.Second)}, 7)
+	w, err := Open(dir, p, budget, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return w
+}
+
+func add(w *Writer, batch uint64, name string) request.ID {
+	id := (&request.Request{Batch: batch, Names: []string{name}}).ID(w.policy)
+	w.Add(batch, &Observation{Request: id, Time: time.Now(), Name: name})
+	return id
+}
+
+func expect(t *testing.T, dir, name string, want int) {
+	t.Helper()
+	if found, err := ForName(dir, name); err != nil || len(found) != want {
+		t.Errorf("%s: found %d, %v; want %d", name, len(found), err, want)
+	}
+}
+
+func TestSearch(t *testing.T) {
+	dir := t.TempDir()
+	w := open(t, dir, 1<<20)
+	id := add(w, now, "a.test")
+	add(w, now, "www.a.test")
+	add(w, now-1, "a.test")
+	w.Add(now, &Observation{Name: "liar.test", Detail: `","name":"a.test"`})
+	w.flush()
+	add(w, now, "a.test")
+	w.flush()
+	expect(t, dir, "a.test", 3)
+	expect(t, dir, "b.test", 0)
+	if found, err := ForRequest(dir, id); err != nil || len(found) != 2 || found[0].Request != id {
+		t.Errorf("found %+v, %v", found, err)
+	}
+}
+
+func TestBudgetDropsTheOldest(t *testing.T) {
+	const budget = 200 << 10
+	dir := t.TempDir()
+	for round := range 40 {
+		w := open(t, dir, budget)
+		for i := range 500 {
+			add(w, now-2+uint64(round/15), fmt.Sprintf("%d-%d.test", round, i))
+		}
+		w.flush()
+		files, err := listFiles(dir)
+		var total int64
+		for _, f := range files {
+			total += f.size
+		}
+		if size, _ := w.Usage(); err != nil || total != size || total > budget {
+			t.Fatalf("%d bytes on disk and %d counted, %v", total, size, err)
+		}
+	}
+	expect(t, dir, "0-0.test", 0)
+	expect(t, dir, "39-499.test", 1)
+}
+
+func TestKeptUntilTheCertificateExpires(t *testing.T) {
+	dir := t.TempDir()
+	w := open(t, dir, 1<<20)
+	oldestLive := now - uint64(w.policy.WindowLength) - w.policy.Lifetime
+	add(w, oldestLive, "live.test")
+	add(w, oldestLive-1, "expired.test")
+	w.flush()
+	expect(t, dir, "live.test", 1)
+	expect(t, dir, "expired.test", 0)
+}
+
+func TestTornAndDamagedFiles(t *testing.T) {
+	dir := t.TempDir()
+	w := open(t, dir, 1<<20)
+	add(w, now, "before.test")
+	w.flush()
+	whole := w.files[0].size
+	add(w, now, "torn.test")
+	w.flush()
+	path := w.files[0].path(dir)
+	for size := w.files[0].size - 1; size >= whole; size-- {
+		if err := os.Truncate(path, size); err != nil {
+			t.Fatal(err)
+		}
+		expect(t, dir, "before.test", 1)
+	}
+	w = open(t, dir, 1<<20)
+	add(w, now, "after.test")
+	w.flush()
+	if err := os.WriteFile(path, []byte(rand.Text()), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if found, err := ForName(dir, "after.test"); err == nil || len(found) != 1 {
+		t.Errorf("beside a damaged file, found %d, %v", len(found), err)
+	}
+}
+
+func TestFailingDiskLosesOnlyItsOwnTime(t *testing.T) {
+	dir := t.TempDir()
+	w := open(t, dir, 1<<20)
+	if err := os.Remove(dir); err != nil {
+		t.Fatal(err)
+	}
+	add(w, now, "lost.test")
+	w.flush()
+	if err := os.Mkdir(dir, 0o700); err != nil {
+		t.Fatal(err)
+	}
+	add(w, now, "kept.test")
+	w.flush()
+	expect(t, dir, "kept.test", 1)
+	if _, lost := w.Usage(); lost != 1 {
+		t.Errorf("%d counted as lost", lost)
+	}
+}
+
+func FuzzScan(f *testing.F) {
+	encoder, err := zstd.NewWriter(nil)
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Add(encoder.EncodeAll([]byte(`{"name":"a.test"}`+"\n"), nil))
+	f.Fuzz(func(t *testing.T, file []byte) {
+		if found, _ := scan(bytes.NewReader(file), []byte("\n\n")); len(found) > 0 {
+			t.Fatal("a match spans lines")
+		}
+		_, _ = scan(bytes.NewReader(file), []byte(`"name"`))
+	})
+}

@@ -1,0 +1,205 @@
+package rules
+
+import (
+	"crypto/ecdh"
+	"crypto/ecdsa"
+	"crypto/ed25519"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/rsa"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/asn1"
+	"math/big"
+	"strings"
+	"testing"
+
+	"github.com/cloudflare/circl/sign/mldsa/mldsa44"
+	"github.com/cloudflare/circl/sign/mldsa/mldsa65"
+	"github.com/cloudflare/circl/sign/mldsa/mldsa87"
+)
+
+// expect checks that err is nil if want is empty, and otherwise contains it.
+func expect(t *testing.T, input string, err error, want string) {
+	t.Helper()
+	if (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
+		t.Errorf("%s: got %v, want %q", input, err, want)
+	}
+}
+
+func TestName(t *testing.T) {
+	label := strings.Repeat("a", 63) + "."
+	longest := strings.Repeat(label, 3) + strings.Repeat("a", 57) + ".com"
+	for want, names := range map[string][]string{
+		"": {
+			"example.com", "a-b.1.example.co.uk", "*.example.com", "xn--bcher-kva.example.com", "example.xn--p1ai",
+			label + "com", longest, "a.github.io", "*.github.io", "a.b.ck", "www.ck",
+		},
+		"empty":            {"", "a..com", ".com", "*."},
+		"longer than 253":  {"a" + longest[1:] + "m", "*." + longest},
+		"longer than 63":   {"a" + label + "com"},
+		"lower case":       {"Example.com", "XN--bcher-kva.com"},
+		"ends in a dot":    {"example.com."},
+		"not ASCII":        {"bücher.com"},
+		"not valid Puny":   {"xn--a.com", "xn--0.com", "xn--bucher-xyd.com"}, // the last is not in NFC
+		"reserved":         {"ab--c.com"},
+		"hyphen":           {"-a.com", "a-.com", "xn--.com"},
+		"only letters":     {"a_b.com", "a b.com", "a\x00.com", "a.com:443", "::1", "a.com\n"},
+		"whole first":      {"a*.example.com", "a.*.example.com", "*.*.example.com", "*"},
+		"IP address":       {"192.0.2.1"},
+		"top-level domain": {"localhost", "a.local", "a.internal", "a.test", "a.example", "a.invalid"},
+		"reverse-zone":     {"1.2.0.192.in-addr.arpa", "0.8.b.d.0.1.0.0.2.ip6.arpa", "a.home.arpa", "a.onion"},
+		"is a public":      {"com", "co.uk", "github.io", "b.ck"},
+		"stand directly":   {"*.com", "*.co.uk", "*.b.ck"},
+	} {
+		for _, name := range names {
+			expect(t, name, Name(name, nil), want)
+		}
+	}
+	for name, want := range map[string]string{"a.test": "", "*.a.test": "", "test": "is a public", "*.test": "stand directly", "a.atest": "top-level"} {
+		expect(t, name, Name(name, []string{"test"}), want)
+	}
+}
+
+func TestRegisteredDomain(t *testing.T) {
+	for name, want := range map[string]string{
+		"a.b.example.co.uk": "example.co.uk", "a.github.io": "github.io", "www.a.test": "a.test", "com": "com", "a.nowhere": "a.nowhere",
+	} {
+		if got := RegisteredDomain(name, []string{"test"}); got != want {
+			t.Errorf("%s: got %s, want %s", name, got, want)
+		}
+	}
+}
+
+func FuzzName(f *testing.F) {
+	for _, seed := range []string{"*.xn--bcher-kva.co.uk", "a.github.io", ".test", "a..com", "."} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, name string) {
+		suffixes := []string{"test"}
+		if domain := RegisteredDomain(name, suffixes); !strings.HasSuffix(name, domain) {
+			t.Fatalf("%q is registered as %q", name, domain)
+		}
+		if Name(name, suffixes) == nil && strings.Trim(strings.TrimPrefix(name, "*."), "abcdefghijklmnopqrstuvwxyz0123456789.-") != "" {
+			t.Fatalf("accepted %q", name)
+		}
+	})
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func spki(key any) []byte { return must(x509.MarshalPKIXPublicKey(key)) }
+
+func ecdsaKey(curve elliptic.Curve) []byte {
+	return spki(must(ecdsa.GenerateKey(curve, rand.Reader)).Public())
+}
+
+func mldsaKey(arc, size int) []byte {
+	return must(asn1.Marshal(struct {
+		pkix.AlgorithmIdentifier
+		asn1.BitString
+	}{
+		pkix.AlgorithmIdentifier{Algorithm: asn1.ObjectIdentifier{2, 16, 840, 1, 101, 3, 4, 3, arc}},
+		asn1.BitString{Bytes: make([]byte, size), BitLength: 8 * size},
+	}))
+}
+
+func rsaKey(e int, factors ...*big.Int) []byte {
+	n := big.NewInt(1)
+	for _, factor := range factors {
+		n.Mul(n, factor)
+	}
+	return spki(&rsa.PublicKey{N: n, E: e})
+}
+
+func nextPrime(n *big.Int) *big.Int {
+	n = new(big.Int).Add(n, big.NewInt(2))
+	for !n.ProbablyPrime(0) {
+		n.Add(n, big.NewInt(2))
+	}
+	return n
+}
+
+// rocaModulus is a power of 65537 modulo the product of the small primes.
+func rocaModulus() *big.Int {
+	m := big.NewInt(1)
+	for p := big.NewInt(2); p.Int64() < 1000; p.Add(p, big.NewInt(1)) {
+		if p.ProbablyPrime(0) {
+			m.Mul(m, p)
+		}
+	}
+	n := new(big.Int).Lsh(m, uint(2048-m.BitLen()))
+	return n.Add(n, new(big.Int).Exp(big.NewInt(65537), big.NewInt(12345), m))
+}
+
+func TestKey(t *testing.T) {
+	// Primes just under a power of two, so that a product's size is the sum of theirs.
+	prime := func(top int64, bits uint) *big.Int {
+		n := new(big.Int).Lsh(big.NewInt(top), bits-8)
+		return nextPrime(n.SetBit(n, 0, 1))
+	}
+	p, q := prime(0xf0, 1024), prime(0xf8, 1024)
+	n := new(big.Int).Mul(p, q)
+	large := new(big.Int).Mul(n, new(big.Int).Mul(p, prime(0xfc, 1024)))
+	withFactor := rsaKey(usualE, big.NewInt(751), p, prime(0xf8, 1014))
+	offCurve := ecdsaKey(elliptic.P256())
+	offCurve[len(offCurve)-1] ^= 1
+	for name, c := range map[string]struct {
+		key  []byte
+		want string
+	}{
+		"RSA-2048":      {rsaKey(usualE, n), ""},
+		"RSA-4096":      {rsaKey(usualE, large), ""},
+		"P-256":         {ecdsaKey(elliptic.P256()), ""},
+		"P-384":         {ecdsaKey(elliptic.P384()), ""},
+		"Ed25519":       {spki(ed25519.NewKeyFromSeed(make([]byte, 32)).Public()), ""},
+		"ML-DSA-44":     {mldsaKey(17, mldsa44.PublicKeySize), ""},
+		"ML-DSA-65":     {mldsaKey(18, mldsa65.PublicKeySize), ""},
+		"ML-DSA-87":     {mldsaKey(19, mldsa87.PublicKeySize), ""},
+		"RSA-1024":      {rsaKey(usualE, p), "1024 bits"},
+		"RSA too large": {rsaKey(usualE, large, p), "bits; use"},
+		"exponent 3":    {rsaKey(3, n), "exponent"},
+		"even exponent": {rsaKey(usualE+1, n), "exponent"},
+		"small factor":  {withFactor, "small factor"},
+		"ROCA":          {rsaKey(usualE, rocaModulus()), "ROCA"},
+		"close primes":  {rsaKey(usualE, p, nextPrime(p)), "so close"},
+		"a square":      {rsaKey(usualE, p, p), "so close"},
+		"P-521":         {ecdsaKey(elliptic.P521()), "not supported"},
+		"X25519":        {spki(must(ecdh.X25519().GenerateKey(rand.Reader)).PublicKey()), "not supported"},
+		"off the curve": {offCurve, "point"},
+		"short ML-DSA":  {mldsaKey(18, mldsa44.PublicKeySize), "1952 bytes"},
+		"trailing byte": {append(ecdsaKey(elliptic.P256()), 0), "not a DER"},
+		"empty":         {nil, "not a DER"},
+		"huge":          {make([]byte, 1<<20), "larger than"},
+	} {
+		expect(t, name, Key(c.key), c.want)
+	}
+}
+
+// FuzzKey checks that crypto/x509 can read every classical key that is accepted.
+func FuzzKey(f *testing.F) {
+	f.Add(ecdsaKey(elliptic.P256()))
+	f.Add(spki(must(rsa.GenerateKey(rand.Reader, 2048)).Public()))
+	f.Fuzz(func(t *testing.T, key []byte) {
+		if Key(key) != nil || len(key) > mldsa44.PublicKeySize {
+			return
+		}
+		if _, err := x509.ParsePKIXPublicKey(key); err != nil {
+			t.Fatalf("accepted %x: %v", key, err)
+		}
+	})
+}
+
+func BenchmarkRSAKey(b *testing.B) {
+	key := spki(must(rsa.GenerateKey(rand.Reader, 2048)).Public())
+	for b.Loop() {
+		if err := Key(key); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
