@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/lab/pace"
 	"github.com/lantern-trust/lantern/internal/lab/process"
 )
 
@@ -46,17 +47,24 @@ func (c *Cluster) serve(ln net.Listener, h http.Handler) {
 	c.background.Go(func() { _ = server.Serve(ln) }) // It ends only when closed.
 }
 
-// Gather follows the accounts of all operators, on any machine, until ctx ends.
-// It returns the usage of each, and all faults in order of time. Of a machine
-// that lost power, it has what it had read by then.
-func (c *Cluster) Gather(ctx context.Context) (map[int]process.Usage, []Fault) {
+// Gather starts following the accounts of all operators, on any machine. finish
+// returns the usage of each, and all faults in order of time. Of a machine that
+// lost power, it has what was read by then.
+func (c *Cluster) Gather() (finish func() (map[int]process.Usage, []Fault)) {
+	ctx, cancel := context.WithCancel(c.alive)
 	accounts := make([][]account, len(c.Operators))
 	var following sync.WaitGroup
 	for i, n := range c.Operators {
 		following.Go(func() { accounts[i] = c.follow(ctx, n) })
 	}
-	following.Wait()
+	return func() (map[int]process.Usage, []Fault) {
+		cancel()
+		following.Wait()
+		return addUp(accounts)
+	}
+}
 
+func addUp(accounts [][]account) (map[int]process.Usage, []Fault) {
 	usage := map[int]process.Usage{}
 	var faults []Fault
 	for i, list := range accounts {
@@ -77,9 +85,9 @@ func (c *Cluster) follow(ctx context.Context, n *Node) (accounts []account) {
 		return []account{c.account(n)}
 	}
 	for more := true; more; {
-		more = sleepUntil(ctx, time.Now().Add(time.Second))
+		more = pace.For(ctx, time.Second)
 		var a account
-		if getJSON(c.alive, c.places[n.Number-1].account.url(), &a) == nil {
+		if GetJSON(c.alive, c.places[n.Number-1].account.url(), &a) == nil {
 			accounts = append(slices.DeleteFunc(accounts, func(old account) bool { return old.Since == a.Since }), a)
 		}
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/config"
 	"github.com/lantern-trust/lantern/internal/keys"
+	"github.com/lantern-trust/lantern/internal/lab/pace"
 	"github.com/lantern-trust/lantern/internal/lab/process"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 	"github.com/lantern-trust/lantern/internal/validate"
@@ -158,7 +159,7 @@ func (n *Node) AwaitReady(ctx context.Context) error {
 			return n.failure("ended before it was ready")
 		case time.Now().After(deadline):
 			return n.failure(fmt.Sprintf("is not ready after %v", readyTimeout))
-		case !sleepUntil(ctx, time.Now().Add(pollInterval)):
+		case !pace.For(ctx, pollInterval):
 			return context.Cause(ctx)
 		}
 	}
@@ -167,7 +168,7 @@ func (n *Node) AwaitReady(ctx context.Context) error {
 
 func (n *Node) ready(ctx context.Context) bool {
 	if n.Number == 0 {
-		return getJSON(ctx, n.URL+api.PathTip, new(any)) == nil
+		return GetJSON(ctx, n.URL+api.PathTip, new(any)) == nil
 	}
 	health, err := n.Health(ctx)
 	return err == nil && !health.Recovering
@@ -175,12 +176,12 @@ func (n *Node) ready(ctx context.Context) bool {
 
 // Health asks an operator how it is.
 func (n *Node) Health(ctx context.Context) (health api.Health, err error) {
-	err = getJSON(ctx, n.URL+api.PathHealth, &health)
+	err = GetJSON(ctx, n.URL+api.PathHealth, &health)
 	return health, err
 }
 
-// getJSON decodes the answer whatever its status, since health comes with several.
-func getJSON(ctx context.Context, url string, v any) error {
+// GetJSON fetches a URL, and decodes the answer whatever its status, since health comes with several.
+func GetJSON(ctx context.Context, url string, v any) error {
 	const timeout, maxSize = 5 * time.Second, 64 << 20
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

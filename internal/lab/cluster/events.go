@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/faulty"
+	"github.com/lantern-trust/lantern/internal/lab/pace"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 )
 
@@ -51,7 +52,7 @@ func (c *Cluster) strike(e scenario.Event, number int) (undo func() error, err e
 
 // undoAt undoes an event at the given time, unless it lasts for good.
 func (c *Cluster) undoAt(ctx context.Context, e scenario.Event, end time.Time, undo func() error) error {
-	if e.For == 0 && !restarts(e) || !sleepUntil(ctx, end) {
+	if e.For == 0 && !restarts(e) || !pace.Until(ctx, end) {
 		return nil
 	}
 	return undo()
@@ -136,7 +137,7 @@ func (c *Cluster) play(ctx context.Context, e scenario.Event, number int, struck
 			e.Operators, e.Leader = []int{first}, false
 		}
 	} else {
-		sleepUntil(ctx, began)
+		pace.Until(ctx, began)
 	}
 	var undo func() error
 	var err error
@@ -210,14 +211,4 @@ func atOnce(nodes []*Node, f func(i int, n *Node) error) error {
 	}
 	calls.Wait()
 	return errors.Join(errs...)
-}
-
-// sleepUntil reports whether t came before the end of ctx.
-func sleepUntil(ctx context.Context, t time.Time) bool {
-	select {
-	case <-time.After(time.Until(t)):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

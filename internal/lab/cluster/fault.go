@@ -25,6 +25,7 @@ type Fault struct {
 // The actions of faults that are not events.
 const (
 	lieAction   = "lie"
+	stepAction  = "reached"       // the step that an event waits for
 	lossAction  = "lost-unsynced" // what a power cut took
 	exitAction  = "exit"          // a process ended by itself, on a full disk
 	crashAction = "crash"         // a process ended by itself, with no excuse

@@ -128,6 +128,7 @@ func (n *Node) heed(notice faulty.Notice) {
 		n.cluster.report(Fault{Operator: n.Number, Action: lossAction, Detail: detail})
 	}
 	if notice.Reached != nil {
+		n.cluster.report(Fault{Operator: n.Number, Action: stepAction, Detail: fmt.Sprintf("%s, batch %d", notice.At, notice.Reached.Batch)})
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		select {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lantern-trust/lantern/client"
 	"github.com/lantern-trust/lantern/internal/lab/cluster"
+	"github.com/lantern-trust/lantern/internal/lab/pace"
 	"github.com/lantern-trust/lantern/internal/lab/rig"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 	"github.com/lantern-trust/lantern/internal/logclient"
@@ -165,10 +166,8 @@ func (t *story) consult(ctx context.Context, mirror *cluster.Node, s *site) erro
 			}
 			return nil
 		}
-		select {
-		case <-ctx.Done():
+		if !pace.For(ctx, 50*time.Millisecond) {
 			return err
-		case <-time.After(50 * time.Millisecond):
 		}
 	}
 }

@@ -37,6 +37,7 @@ type Breakpoint struct {
 // A Notice tells the supervisor what happened.
 type Notice struct {
 	Reached *Breakpoint          `json:",omitempty"`
+	At      scenario.Step        `json:",omitempty"` // where it stands: past Reached, if it skipped that step
 	Told    map[scenario.Lie]int `json:",omitempty"` // since the last notice
 	Lost    *Loss                `json:",omitempty"`
 }

@@ -6,6 +6,7 @@ package rig
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 
 	"github.com/lantern-trust/lantern/internal/lab/cluster"
@@ -57,7 +58,13 @@ func Start(ctx context.Context, s *scenario.Scenario, o Options) (*Rig, error) {
 // found returns a rig that has no sites yet, and no process.
 func found(s *scenario.Scenario, o Options) (*Rig, error) {
 	o.Cluster, o.Seed = s.Cluster, s.Seed
-	o.Report = o.reporter()
+	if o.Progress != nil {
+		o.Report = func(f cluster.Fault) {
+			if f.Count == 0 { // Lies are too many to list.
+				fmt.Fprintln(o.Progress, f)
+			}
+		}
+	}
 	c, err := cluster.Found(o.Options)
 	if err != nil {
 		return nil, err
@@ -67,16 +74,8 @@ func found(s *scenario.Scenario, o Options) (*Rig, error) {
 	if err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
+	o.Record.Begin(s, c.Policy, c.MirrorURLs())
 	return &Rig{Cluster: c, Scenario: s, options: o, population: sitePopulation}, nil
-}
-
-func (o Options) reporter() func(cluster.Fault) {
-	return func(f cluster.Fault) {
-		o.Record.Write("fault", f)
-		if o.Progress != nil && f.Count == 0 {
-			_, _ = io.WriteString(o.Progress, f.String()+"\n") // Progress is a courtesy.
-		}
-	}
 }
 
 // Close ends every process and server, and leaves the files. It returns an

@@ -26,18 +26,42 @@ type Options struct {
 	Record     *record.Writer
 	Progress   io.Writer // gets a line for each batch
 	ACME       load.ACME
+	// Shard is this process's part of the load. Others then waits for what
+	// [Send] has returned on the other machines.
+	Shard  population.Shard
+	Others func(context.Context) []Share
+}
+
+// A Share is what became of one shard of the load.
+type Share struct {
+	Findings  judge.Findings `json:"findings"`
+	LastBatch uint64         `json:"last_batch"`
+}
+
+func (o Options) newLoad() (*load.Load, error) {
+	keys := o.Population.SubjectKeys()
+	return load.New(load.Options{Scenario: o.Scenario, Population: o.Population, Keys: keys, Shard: o.Shard, Record: o.Record, ACME: o.ACME})
+}
+
+// Send sends one shard of the load, and observes nothing.
+func Send(ctx context.Context, o Options) (Share, error) {
+	owners, err := o.newLoad()
+	if err != nil {
+		return Share{}, err
+	}
+	sent, err := owners.Run(ctx)
+	return Share{sent, owners.LastBatch()}, err
 }
 
 // Run returns when the load's batches have passed, every request has its
 // outcome, and the log has been audited; or when any of that is overdue.
 func Run(ctx context.Context, o Options) (judge.Findings, error) {
-	keys := o.Population.SubjectKeys()
-	owners, err := load.New(load.Options{Scenario: o.Scenario, Population: o.Population, Keys: keys, Record: o.Record, ACME: o.ACME})
+	owners, err := o.newLoad()
 	if err != nil {
 		return judge.Findings{}, err
 	}
 	observer, err := observe.Start(ctx, observe.Options{
-		Scenario: o.Scenario, Population: o.Population, Keys: keys, Sites: o.Sites, Mirrors: o.Mirrors, Record: o.Record,
+		Scenario: o.Scenario, Population: o.Population, Keys: owners.Keys, Sites: o.Sites, Mirrors: o.Mirrors, Record: o.Record,
 		Published: func(b judge.Batch) {
 			if o.Progress != nil {
 				offered, issued, rejected, failed := owners.Progress()
@@ -49,8 +73,14 @@ func Run(ctx context.Context, o Options) (judge.Findings, error) {
 		return judge.Findings{}, err
 	}
 	sent, loadErr := owners.Run(ctx)
+	last := owners.LastBatch()
+	if o.Others != nil && loadErr == nil {
+		for _, share := range o.Others(ctx) {
+			sent, last = judge.Merge(sent, share.Findings), max(last, share.LastBatch)
+		}
+	}
 	plan := &o.Scenario.Load
-	seen, observeErr := observer.Finish(ctx, max(plan.First+uint64(plan.Batches), owners.LastBatch()+1))
+	seen, observeErr := observer.Finish(ctx, max(plan.First+uint64(plan.Batches), last+1))
 	if loadErr != nil || observeErr != nil {
 		return judge.Findings{}, cmp.Or(loadErr, observeErr)
 	}

@@ -1,0 +1,58 @@
+package main
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lantern-trust/lantern/internal/lab/judge"
+	"github.com/lantern-trust/lantern/internal/lab/rig"
+	"github.com/lantern-trust/lantern/internal/lab/scenario"
+)
+
+func newNodeCommand() *cobra.Command {
+	var (
+		f        runFlags
+		machines rig.Machines
+		start    int64
+	)
+	cmd := &cobra.Command{
+		Use:   "node SCENARIO.toml",
+		Short: "Play one machine's part of a scenario that is spread over several",
+		Long: `Run this on every machine, with the same arguments but for --here. Each plays the
+parts for which the lists name it, and makes the scenario's events happen to its
+own operators. The [network] table is ignored: between machines, distance is real.
+
+The first host of --load judges the run, writes the report and exits. The others
+run until they are interrupted. After a power failure, run the same command again.
+
+The keys follow from the scenario's seed, so use a private network.`,
+		Example: `  lantern-lab node scenarios/headline.toml --here "$(hostname)" --start 1800000000 \
+    --operators a,b,c,d,e,f,g --sites h,i --load j --dir out --data /mnt/disk --report report.json`,
+		Args: cobra.ExactArgs(1),
+	}
+	f.define(cmd)
+	flags := cmd.Flags()
+	flags.StringVar(&machines.Here, "here", "", "this machine's `host`, as the lists spell it")
+	flags.StringSliceVar(&machines.Operators, "operators", nil, "the `hosts` of the operators, in order")
+	flags.StringSliceVar(&machines.Mirrors, "mirrors", nil, "the `hosts` of the scenario's mirrors, in order")
+	flags.StringSliceVar(&machines.Sites, "sites", nil, "the `hosts` that share the sites and resolvers")
+	flags.StringSliceVar(&machines.Load, "load", nil, "the `hosts` that share the load")
+	flags.IntVar(&machines.Port, "port", 9000, "the first of the 2,201 ports that are used")
+	flags.Int64Var(&start, "start", 0, "when the first batch opens, in Unix `seconds`; leave time for all to start")
+	flags.StringVar(&f.Dir, "dir", "", "the `directory` for the policy, configurations and logs")
+	flags.StringVar(&machines.Data, "data", "", "the `directory` for the nodes' disks (default: --dir)")
+	for _, name := range []string{"here", "operators", "sites", "load", "start", "dir"} {
+		cobra.CheckErr(cmd.MarkFlagRequired(name))
+	}
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		f.Start = time.Unix(start, 0)
+		// A machine that has lost power starts a second file.
+		recorder := fmt.Sprintf("%s-%d", machines.Here, time.Now().Unix())
+		return f.perform(cmd, args[0], recorder, func(s *scenario.Scenario) (*judge.Report, error) {
+			return machines.Run(cmd.Context(), s, f.Options)
+		})
+	}
+	return cmd
+}

@@ -1,0 +1,100 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lantern-trust/lantern/internal/lab/judge"
+	"github.com/lantern-trust/lantern/internal/lab/record"
+	"github.com/lantern-trust/lantern/internal/lab/rig"
+	"github.com/lantern-trust/lantern/internal/lab/scenario"
+)
+
+// runFlags are what run and node have in common.
+type runFlags struct {
+	rig.Options
+	report, record string
+}
+
+func (f *runFlags) define(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringVar(&f.report, "report", "", "write the report to this JSON `file`")
+	flags.StringVar(&f.record, "record", "", "write what everyone saw to this `directory`")
+	flags.StringVar(&f.Lantern, "lantern", "", "the lantern `binary` to try (default: the one beside this program, or else build it)")
+}
+
+// perform reads the scenario, and calls try with the record open. If try gives a
+// report, perform delivers it, and fails if it has a violation.
+func (f *runFlags) perform(cmd *cobra.Command, path, recorder string, try func(*scenario.Scenario) (*judge.Report, error)) error {
+	s, err := scenario.Read(path)
+	if err != nil {
+		return err
+	}
+	f.Progress = cmd.ErrOrStderr()
+	if f.record != "" {
+		if f.Record, err = record.Create(f.record, recorder, 1); err != nil {
+			return err
+		}
+	}
+	report, err := try(s)
+	if err = errors.Join(err, f.Record.Close()); report == nil {
+		return err
+	}
+	report.Summary(cmd.OutOrStdout())
+	if f.report != "" {
+		err = errors.Join(err, report.WriteFile(f.report))
+	}
+	return errors.Join(err, report.Err())
+}
+
+func newRunCommand() *cobra.Command {
+	var f runFlags
+	cmd := &cobra.Command{
+		Use:   "run SCENARIO.toml",
+		Short: "Run a scenario on this machine, and check the promises",
+		Long: `Start the scenario's operators, mirrors and sites, send its load, make its faults
+happen, and check the promises from the outside. The exit status is not zero if
+there is any violation.`,
+		Example: "  lantern-lab run scenarios/smoke.toml --report report.json",
+		Args:    cobra.ExactArgs(1),
+	}
+	f.define(cmd)
+	cmd.Flags().StringVar(&f.Dir, "dir", "", "keep the operators' disks and logs in this new `directory` (default: a temporary one)")
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		if f.Dir == "" {
+			if f.Dir, err = os.MkdirTemp("", "lantern-run-"); err != nil {
+				return err
+			}
+			defer os.RemoveAll(f.Dir)
+		}
+		if err := requireEmpty(f.Dir); err != nil {
+			return err
+		}
+		return f.perform(cmd, args[0], "run", func(s *scenario.Scenario) (*judge.Report, error) {
+			r, err := rig.Start(cmd.Context(), s, f.Options)
+			if err != nil {
+				return nil, err
+			}
+			defer r.Close() // Its crashes are in the report.
+			return r.Drive(cmd.Context())
+		})
+	}
+	return cmd
+}
+
+// requireEmpty refuses a directory that has anything in it: each start founds a
+// new consortium, which could not use an old one's disks.
+func requireEmpty(dir string) error {
+	entries, err := os.ReadDir(dir)
+	if len(entries) > 0 {
+		return fmt.Errorf("%s is not empty; remove it, or name a new directory", dir)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,83 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lantern-trust/lantern/internal/lab/rig"
+	"github.com/lantern-trust/lantern/internal/lab/scenario"
+)
+
+func newUpCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "up --dir DIR",
+		Short: "Keep a cluster running on this machine",
+		Long: `Found a consortium in a new directory, and run its operators, mirrors and
+simulated sites until interrupted. When all are ready, DIR/cluster.json has the
+policy's path, and each node's URLs, pid, data directory and command line.
+
+A node that you kill stays down. Its command line starts it again.`,
+		Example: "  lantern-lab up --dir /tmp/lab --period 5s",
+		Args:    cobra.NoArgs,
+	}
+	s, err := scenario.Parse(nil)
+	cobra.CheckErr(err)
+	var o rig.Options
+	table, flags := &s.Consortium, cmd.Flags()
+	flags.StringVar(&o.Dir, "dir", "", "a new `directory` for the policy, and each node's configuration, disk and log")
+	flags.DurationVar((*time.Duration)(&table.Period), "period", table.Period.D(), "time between closes, in whole seconds")
+	flags.IntVar(&table.Operators, "operators", table.Operators, "number of operators: 4, 7, 10, ...")
+	flags.IntVar(&table.Mirrors, "mirrors", 2, "number of mirrors")
+	flags.IntVar(&table.Window, "window", 336, "number of batches that are valid at once")
+	flags.Uint64Var(&table.History, "history", 0, "start with this many empty batches already published")
+	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if err := errors.Join(s.Check(), requireEmpty(o.Dir)); err != nil {
+			return err
+		}
+		o.TLS, o.Progress = true, cmd.ErrOrStderr()
+		r, err := rig.Start(cmd.Context(), s, o)
+		if err != nil {
+			return err
+		}
+		defer r.Close() // A node that the user has killed is no failure.
+		manifest, err := r.WriteManifest()
+		if err != nil {
+			return err
+		}
+		defer os.Remove(manifest)
+		printTour(cmd.OutOrStdout(), r, manifest)
+		<-cmd.Context().Done()
+		return nil
+	}
+	return cmd
+}
+
+// printTour prints commands to try, which work as they stand.
+func printTour(w io.Writer, r *rig.Rig, manifest string) {
+	lab, _ := os.Executable() // An empty name spoils only a hint.
+	fmt.Fprintf(w, `%[1]d operators and %[2]d mirrors are running, and a batch closes every %[3]v.
+They are listed in %[4]s. Ctrl-C stops them.
+
+In another terminal, point a name at a port of yours and get it a certificate:
+
+  cd %[5]s
+  %[6]s point --dir . shop.test 127.0.0.1:8080
+  %[7]s request --policy policy.toml --standalone 127.0.0.1:8080 shop.test
+  %[7]s verify --policy policy.toml shop.test/cert.pem
+  %[7]s inspect shop.test/cert.pem
+
+Forbid a name by CAA, and see what each operator says:
+
+  %[6]s dns --dir . add 'no.shop.test. CAA 0 issue "other.example"'
+  %[7]s request --policy policy.toml --standalone 127.0.0.1:8080 no.shop.test
+
+Status page:     %[8]s/
+ACME directory:  %[9]s (its HTTPS root is %[10]s)
+`, len(r.Operators), len(r.Mirrors), r.Policy.Period, manifest, r.Dir, lab, r.Lantern, r.Operator(1).URL, r.Operator(1).ACME, r.TLSRoot)
+}

@@ -1,0 +1,45 @@
+package rig
+
+import (
+	"context"
+	"sync"
+
+	"github.com/lantern-trust/lantern/internal/lab/cluster"
+	"github.com/lantern-trust/lantern/internal/lab/judge"
+	"github.com/lantern-trust/lantern/internal/lab/trial"
+)
+
+// Drive sends the scenario's load, makes its events happen, and judges what
+// follows. An error means that there is no verdict; a bad one is in the report.
+func (r *Rig) Drive(ctx context.Context) (*judge.Report, error) {
+	return r.drive(ctx, trial.Options{Sites: r.Sites})
+}
+
+func (r *Rig) drive(ctx context.Context, o trial.Options) (*judge.Report, error) {
+	gathered := r.Gather()
+	stop := r.begin(ctx, &o)
+	findings, err := trial.Run(ctx, o)
+	stop()
+	usage, faults := gathered()
+	for _, f := range faults {
+		o.Record.Write("fault", f)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return judge.NewReport(r.Scenario, findings, usage, cluster.Audit(r.Scenario.Cluster, faults)), nil
+}
+
+// begin completes a trial's options, and plays this machine's events until stop.
+func (r *Rig) begin(ctx context.Context, o *trial.Options) (stop func()) {
+	o.Scenario, o.Population, o.Mirrors = r.Scenario, r.population, r.MirrorURLs()
+	o.Record, o.Progress = r.options.Record, r.options.Progress
+
+	var playing sync.WaitGroup
+	ctx, cancel := context.WithCancel(ctx)
+	playing.Go(func() { r.Play(ctx) })
+	return func() {
+		cancel()
+		playing.Wait()
+	}
+}

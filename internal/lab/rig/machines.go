@@ -1,0 +1,155 @@
+package rig
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/netip"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/cluster"
+	"github.com/lantern-trust/lantern/internal/lab/judge"
+	"github.com/lantern-trust/lantern/internal/lab/pace"
+	"github.com/lantern-trust/lantern/internal/lab/population"
+	"github.com/lantern-trust/lantern/internal/lab/scenario"
+	"github.com/lantern-trust/lantern/internal/lab/sites"
+	"github.com/lantern-trust/lantern/internal/lab/trial"
+	"github.com/lantern-trust/lantern/internal/validate"
+)
+
+// The ports of the sites and of the load follow those of the cluster.
+const (
+	sitesPort = cluster.PortsUsed
+	loadPort  = sitesPort + 200
+)
+
+// lateShards is how long the judge waits for other machines' load after its own.
+const lateShards = 3 * time.Minute
+
+// Machines says which host plays which part of a scenario. A host may play
+// several. Each runs one process, with the same scenario, hosts and start time,
+// from which all derive the same keys, policy and plan. So no machine tells
+// another what to do, and one that loses power only has to be started again.
+type Machines struct {
+	cluster.Placement
+	Sites []string
+	// Load share the requests. The first of them also observes and judges.
+	Load []string
+}
+
+// Run plays the parts of the host Here. The judge returns its report when the
+// run is over. Every other host returns nil, when ctx ends.
+func (m Machines) Run(ctx context.Context, s *scenario.Scenario, o Options) (*judge.Report, error) {
+	if err := m.check(); err != nil {
+		return nil, err
+	}
+	internet := &sites.Placement{Hosts: m.Sites, Port: m.Port + sitesPort}
+	r, err := m.start(s, o, internet)
+	if err != nil {
+		return nil, err
+	}
+	defer r.Close() // Crashes are in the judge's report.
+
+	shard := population.Shard{Index: slices.Index(m.Load, m.Here), Count: len(m.Load)}
+	part := trial.Options{Sites: internet.Remote(), Shard: shard, Others: m.collectShards}
+	if shard.Index == 0 {
+		return r.drive(ctx, part)
+	}
+	stop := r.begin(ctx, &part)
+	defer stop()
+	if shard.Index > 0 {
+		return nil, m.sendShard(ctx, part)
+	}
+	<-ctx.Done()
+	return nil, nil
+}
+
+func (m Machines) check() error {
+	switch {
+	case len(m.Sites) == 0 || len(m.Load) == 0:
+		return errors.New("the sites and the load each need at least one host")
+	case repeats(m.Sites) || repeats(m.Load):
+		return errors.New("a host can be named only once for the sites, and once for the load")
+	case !slices.Contains(slices.Concat(m.Operators, m.Mirrors, m.Sites, m.Load), m.Here):
+		return fmt.Errorf("this host, %q, has no part", m.Here)
+	case m.Port < 1 || m.Port+loadPort > 1<<16-1:
+		return fmt.Errorf("the first port must be between 1 and %d", 1<<16-1-loadPort)
+	}
+	return nil
+}
+
+func repeats(hosts []string) bool {
+	return len(slices.Compact(slices.Sorted(slices.Values(hosts)))) < len(hosts)
+}
+
+// start starts this host's sites and nodes. It does not wait for the nodes,
+// which may be waiting for other machines.
+func (m Machines) start(s *scenario.Scenario, o Options, internet *sites.Placement) (r *Rig, err error) {
+	validation := map[int]validate.Config{}
+	for number := 1; number <= s.Consortium.Operators; number++ {
+		if validation[number], err = internet.Validation(number); err != nil {
+			return nil, err
+		}
+	}
+	o.Placement, o.BreakResolver = &m.Placement, internet.Remote().BreakResolver
+	o.Validation = func(number int) validate.Config { return validation[number] }
+	if r, err = found(s, o); err != nil {
+		return nil, err
+	}
+	if slices.Contains(m.Sites, m.Here) {
+		bind := netip.MustParseAddr(cluster.ListenHost(m.Here))
+		r.Sites, err = sites.Listen(sites.Options{Operators: s.Consortium.Operators, Placement: internet, Bind: bind, Record: o.Record})
+		if err != nil {
+			return nil, errors.Join(err, r.Close())
+		}
+		r.Sites.Populate(r.population)
+	}
+	if err := r.Launch(); err != nil {
+		return nil, errors.Join(err, r.Close())
+	}
+	return r, nil
+}
+
+// sendShard sends this host's share of the load, and then offers its findings
+// to the judge.
+func (m Machines) sendShard(ctx context.Context, part trial.Options) error {
+	ln, err := net.Listen("tcp", net.JoinHostPort(cluster.ListenHost(m.Here), strconv.Itoa(m.Port+loadPort)))
+	if err != nil {
+		return err
+	}
+	defer ln.Close()
+	share, err := trial.Send(ctx, part)
+	if err != nil {
+		return err
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(w).Encode(share) // The judge asks again.
+	})
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: time.Minute}
+	context.AfterFunc(ctx, func() { server.Close() })
+	if err := server.Serve(ln); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// collectShards fetches the other hosts' findings. Without one of them, the
+// report shows fewer requests than were planned, which is a violation.
+func (m Machines) collectShards(ctx context.Context) (shares []trial.Share) {
+	ctx, cancel := context.WithTimeout(ctx, lateShards)
+	defer cancel()
+	for _, host := range m.Load[1:] {
+		var share trial.Share
+		url := "http://" + net.JoinHostPort(host, strconv.Itoa(m.Port+loadPort))
+		if pace.Poll(ctx, 200*time.Millisecond, func() bool { return cluster.GetJSON(ctx, url, &share) == nil }) {
+			shares = append(shares, share)
+		}
+	}
+	return shares
+}
