@@ -31,7 +31,7 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(newDemoCommand(), newUpCommand(), newRunCommand(), newNodeCommand())
+	root.AddCommand(newDemoCommand(), newUpCommand(), newRunCommand(), newNodeCommand(), newOperatorCommand())
 	root.AddCommand(newPointCommand(), newDNSCommand())
 	root.AddCommand(newSitesCommand(), newLoadCommand(), newObserveCommand(), newJudgeCommand())
 	return root

@@ -47,7 +47,7 @@ func (n *Node) strike(e scenario.Event) (undo func() error, err error) {
 	case scenario.EmptyDisk:
 		return n.Start, n.replaceDisk(n.initData)
 	case scenario.FullDisk:
-		return n.fillDisk(), nil
+		return infallible(n.fillDisk()), nil
 	case scenario.Pause:
 		return infallible(n.pause()), nil
 	case scenario.SlowCPU:
@@ -97,15 +97,9 @@ func (n *Node) halveCPU() (undo func()) {
 	return cancel
 }
 
-// fillDisk's undo also restarts the operator, as whoever made room would:
-// after a failed write it does not write again.
-func (n *Node) fillDisk() (undo func() error) {
+func (n *Node) fillDisk() (undo func()) {
 	n.adjust(func(*faulty.Settings) { n.fullDisks++ })
-	return func() error {
-		n.Kill()
-		n.adjust(func(*faulty.Settings) { n.fullDisks-- })
-		return n.Start()
-	}
+	return func() { n.adjust(func(*faulty.Settings) { n.fullDisks-- }) }
 }
 
 func (n *Node) savedDisk() string { return n.Data + ".saved" }

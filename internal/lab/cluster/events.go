@@ -139,6 +139,9 @@ func (c *Cluster) play(ctx context.Context, e scenario.Event, number int, struck
 	} else {
 		pace.Until(ctx, began)
 	}
+	if e.Action == scenario.Stop || e.Action == scenario.Restart {
+		release() // An operator that stands still cannot stop cleanly.
+	}
 	var undo func() error
 	var err error
 	if ctx.Err() == nil {

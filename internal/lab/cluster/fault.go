@@ -27,8 +27,7 @@ const (
 	lieAction   = "lie"
 	stepAction  = "reached"       // the step that an event waits for
 	lossAction  = "lost-unsynced" // what a power cut took
-	exitAction  = "exit"          // a process ended by itself, on a full disk
-	crashAction = "crash"         // a process ended by itself, with no excuse
+	crashAction = "crash"         // a process ended by itself
 	errorAction = "error"         // an event failed, as a stop does if it is not clean
 )
 

@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -10,6 +9,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/datadir"
 	"github.com/lantern-trust/lantern/internal/lab/history"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
+	"github.com/lantern-trust/lantern/internal/operator"
 )
 
 // plantingTime is a generous guess at how long plantHistory takes.
@@ -28,7 +28,7 @@ func (c *Cluster) plantHistory(nodes []*Node) error {
 	}
 	defer os.RemoveAll(source)
 	spec := history.Spec{Batches: c.FirstBatch, Entries: c.options.Consortium.HistoryEntries, Seed: c.options.Seed}
-	_, err = history.Build(c.alive, source, c.Policy, c.Keys, spec)
+	past, err := history.Build(c.alive, source, c.Policy, c.Keys, spec)
 	if err != nil {
 		return err
 	}
@@ -41,6 +41,6 @@ func (c *Cluster) plantHistory(nodes []*Node) error {
 		if err := history.Plant(source, dir.Log); err != nil {
 			return err
 		}
-		return errors.New("operators cannot yet start from a history")
+		return operator.Seed(dir.WAL, past.Latest, past.Lists)
 	})
 }

@@ -107,16 +107,11 @@ func (n *Node) watch(l *life, notices *io.PipeReader) {
 	notices.Close()
 	err := l.Wait()
 	n.mu.Lock()
-	doomed, excused := l.doomed, n.fullDisks > 0
+	doomed := l.doomed
 	n.mu.Unlock()
-	if doomed {
-		return
+	if !doomed {
+		n.cluster.report(Fault{Operator: n.Number, Action: crashAction, Detail: n.failure(fmt.Sprintf("ended by itself (%v)", err)).Error()})
 	}
-	action := crashAction
-	if excused {
-		action = exitAction
-	}
-	n.cluster.report(Fault{Operator: n.Number, Action: action, Detail: n.failure(fmt.Sprintf("ended by itself (%v)", err)).Error()})
 }
 
 func (n *Node) heed(notice faulty.Notice) {

@@ -30,7 +30,7 @@ type Settings struct {
 type Breakpoint struct {
 	Step  scenario.Step
 	Batch uint64
-	// Leader restricts it to the operator that proposes in the batch's first round.
+	// Leader restricts it to the operator that has proposed for the batch.
 	Leader bool
 }
 

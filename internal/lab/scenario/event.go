@@ -10,7 +10,7 @@ import (
 type Event struct {
 	Action    Action `toml:"action"`
 	Operators []int  `toml:"operators"`
-	Leader    bool   `toml:"leader"` // instead of Operators: whoever leads the first round for Batch
+	Leader    bool   `toml:"leader"` // instead of Operators: whoever first proposes for Batch
 
 	// The event happens At after Batch opens, or after it closes if When is
 	// AtClose. With any other When, it happens as its operators take that step

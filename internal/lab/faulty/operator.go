@@ -1,0 +1,184 @@
+package faulty
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/config"
+	"github.com/lantern-trust/lantern/internal/lab/liar"
+	"github.com/lantern-trust/lantern/internal/lab/pace"
+	"github.com/lantern-trust/lantern/internal/message"
+	"github.com/lantern-trust/lantern/internal/operator"
+	"github.com/lantern-trust/lantern/internal/peer"
+	"github.com/lantern-trust/lantern/internal/wal"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// confession is how often a liar says what it has done.
+const confession = 500 * time.Millisecond
+
+// faults is the state that an operator's faulty parts share.
+type faults struct {
+	policy *policy.Policy
+	self   int
+	liar   *liar.Liar // nil if it is honest
+	disk   *disk
+
+	mu      sync.Mutex
+	changed sync.Cond // of current
+	current Settings
+	led     map[uint64]bool // the batches for which it has proposed
+	notices *json.Encoder
+}
+
+// Run runs the operator that c describes, until ctx ends. Without a supervisor,
+// which is when orders is empty, nothing is wrong with it.
+func Run(ctx context.Context, c *config.Config, log *slog.Logger, orders io.Reader, notices io.Writer) error {
+	id, err := c.Identity()
+	if err != nil {
+		return err
+	}
+	f := &faults{policy: id.Policy, self: id.Number, led: map[uint64]bool{}, notices: json.NewEncoder(notices)}
+	f.changed.L = &f.mu
+	decoder := json.NewDecoder(orders)
+	if err := decoder.Decode(&f.current); err != nil && !errors.Is(err, io.EOF) {
+		return fmt.Errorf("reading the first settings: %w", err)
+	}
+	if len(f.current.Liars) > 0 {
+		f.liar = liar.New(id.Policy, id.Number, message.NewKeyring(id.Policy, id.Number, id.Keys), f.current.Liars)
+		go pace.Poll(ctx, confession, f.confess)
+	}
+	o, err := operator.Open(c, log, f.parts())
+	if err != nil {
+		return err
+	}
+	if err := f.apply(f.settings()); err != nil {
+		return err
+	}
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	go func() {
+		if err := f.obey(decoder); err != nil {
+			log.Error("cannot obey the lab", "error", err)
+			fail(err)
+		}
+	}()
+	return o.Run(ctx)
+}
+
+func (f *faults) parts() operator.Parts {
+	parts := operator.Parts{
+		Now: f.now,
+		WAL: func(fs wal.FS) wal.FS {
+			f.disk = newDisk(fs, f.settings)
+			return f.disk
+		},
+		Keyring: func(keys message.Keyring) message.Keyring {
+			if f.liar != nil {
+				keys = f.liar.Keyring()
+			}
+			return steppingKeys{keys, f}
+		},
+		Validator: func(v operator.Validator) operator.Validator { return validator{v, f} },
+		Log:       func(l operator.Log) operator.Log { return publicLog{l, f} },
+	}
+	lying := &lyingLink{faults: f}
+	parts.Link = func(link operator.Link) operator.Link {
+		if f.liar != nil {
+			lying.Link, link = link, lying
+		}
+		peers := slices.DeleteFunc(slices.Collect(f.policy.Members().All()), func(n int) bool { return n == f.self })
+		return steppingLink{link, f, peers[0], peers[len(peers)-1]}
+	}
+	if f.liar != nil {
+		parts.Inbox = func(h peer.Handler) peer.Handler { return lyingInbox{h, lying} }
+		parts.Public = func(h http.Handler) http.Handler { return &falseFront{honest: h, liar: f.liar} }
+	}
+	return parts
+}
+
+func (f *faults) settings() Settings {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.current
+}
+
+func (f *faults) now() time.Time { return time.Now().Add(f.settings().ClockOffset) }
+
+// obey applies settings until the supervisor has no more.
+func (f *faults) obey(orders *json.Decoder) error {
+	for {
+		var s Settings
+		if err := orders.Decode(&s); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if err := f.apply(s); err != nil {
+			return err
+		}
+	}
+}
+
+func (f *faults) apply(s Settings) error {
+	if s.PowerCut {
+		return f.cutPower()
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.current = s
+	f.changed.Broadcast()
+	return limitFiles(s.DiskFull)
+}
+
+// limitFiles makes every write to any file fail, or lifts that.
+func limitFiles(full bool) error {
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_FSIZE, &limit); err != nil {
+		return err
+	}
+	if limit.Cur = limit.Max; full {
+		limit.Cur = 0
+	}
+	return syscall.Setrlimit(syscall.RLIMIT_FSIZE, &limit)
+}
+
+func (f *faults) cutPower() error {
+	if err := limitFiles(false); err != nil {
+		return err
+	}
+	loss, err := f.disk.cutPower()
+	if err != nil {
+		return err
+	}
+	f.confess()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.notify(Notice{Lost: &loss})
+	return syscall.Kill(syscall.Getpid(), syscall.SIGKILL)
+}
+
+// confess reports the lies since the last time. It is never done.
+func (f *faults) confess() (done bool) {
+	if f.liar == nil {
+		return false
+	}
+	if told := f.liar.Told(); len(told) > 0 {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.notify(Notice{Told: told})
+	}
+	return false
+}
+
+// notify needs f.mu. If the supervisor has gone, this process is about to.
+func (f *faults) notify(n Notice) { _ = f.notices.Encode(n) }
