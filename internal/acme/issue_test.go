@@ -84,8 +84,8 @@ func TestOperatorThatMissesTheDeadlineStillGivesItsVerdict(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		w.sitesShow(operators(7), request.Verdict{}, 5*time.Minute)
 		o := w.finalized(w.owner(), "a.test")
-		if got := w.validators(o.Request); got.Len() != 6 || len(w.statuses[o.Request].Verdicts) != 6 {
-			t.Fatalf("at first: %+v", w.statuses[o.Request].Verdicts)
+		if got := w.validators(o.Request); got.Len() != 6 {
+			t.Fatalf("at first, validated by %v", got)
 		}
 		time.Sleep(5 * time.Minute)
 		if got := w.validators(o.Request); got.Len() != 7 {

@@ -307,7 +307,7 @@ func (w *world) ok(err error) {
 
 // refused checks that err has a problem of the given status and type whose
 // detail has all the given words.
-func (w *world) refused(err error, status int, kind string, words ...string) *acmeclient.Problem {
+func (w *world) refused(err error, status int, kind string, words ...string) acmeclient.Problem {
 	w.t.Helper()
 	p, ok := errors.AsType[*acmeclient.Problem](err)
 	if !ok || p.Status != status || p.Type != errorNamespace+kind {
@@ -318,7 +318,7 @@ func (w *world) refused(err error, status int, kind string, words ...string) *ac
 			w.t.Errorf("%q does not say %q", p.Detail, word)
 		}
 	}
-	return p
+	return *p
 }
 
 func errorOf[T any](_ T, err error) error { return err }

@@ -25,6 +25,8 @@ const (
 	maxResponse = 1 << 20
 	// nonceTries covers a restart, which voids every nonce in store.
 	nonceTries = 5
+	// callTimeout is as long as the least patient stock client waits.
+	callTimeout = 30 * time.Second
 )
 
 // A Problem is a server's refusal, or the reason that something is invalid.
@@ -76,6 +78,8 @@ func Dial(ctx context.Context, client *http.Client, directory string) (*Client, 
 
 // Send makes one call. If the server refuses it, the error is a *Problem.
 func (c *Client) Send(ctx context.Context, method, url string, body []byte) (*Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err != nil {
 		return nil, err

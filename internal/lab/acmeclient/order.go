@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/lab/pace"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -119,8 +120,8 @@ func (a *Account) awaitAuthorization(ctx context.Context, url string) error {
 			}
 			return ErrInvalid
 		}
-		if err := Sleep(ctx, max(resp.RetryAfter(), defaultPoll)); err != nil {
-			return err
+		if !pace.For(ctx, max(resp.RetryAfter(), defaultPoll)) {
+			return ctx.Err()
 		}
 	}
 }
@@ -159,8 +160,8 @@ func (a *Account) refresh(ctx context.Context, o *Order, url string, payload any
 // certificates of its chain in DER.
 func (a *Account) Collect(ctx context.Context, o *Order) ([][]byte, error) {
 	for o.Status == "processing" {
-		if err := Sleep(ctx, max(o.RetryAfter, defaultPoll)); err != nil {
-			return nil, err
+		if !pace.For(ctx, max(o.RetryAfter, defaultPoll)) {
+			return nil, ctx.Err()
 		}
 		if err := a.Poll(ctx, o); err != nil {
 			return nil, err
@@ -184,14 +185,4 @@ func (a *Account) Collect(ctx context.Context, o *Order) ([][]byte, error) {
 		return nil, errors.New("the chain has no certificate")
 	}
 	return chain, nil
-}
-
-// Sleep waits for d, or fails when ctx ends.
-func Sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
 }

@@ -8,27 +8,20 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/client"
+	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/lab/judge"
 	"github.com/lantern-trust/lantern/internal/lab/pace"
 	"github.com/lantern-trust/lantern/internal/lab/population"
 	"github.com/lantern-trust/lantern/request"
 )
 
-// ACME takes one order from start to end, as a stock client would, and returns
-// the certificate in DER. The site answers any http-01 token by itself.
-type ACME func(context.Context, Order) ([]byte, error)
-
-// ErrRejected is wrapped by ACME's error for an order that the CA found invalid.
-var ErrRejected = errors.New("the order is invalid")
-
-// An Order is one site's wish for a certificate through ACME.
-type Order struct {
-	Operator     int // the front door
-	Account, Key crypto.Signer
-	Names        []string
-	// Acknowledged must be called once finalize has succeeded, with the receipt
-	// if the front door gave one.
-	Acknowledged func(*request.Receipt)
+// A wish is one site's wish for a certificate through ACME.
+type wish struct {
+	door         int
+	account, key crypto.Signer
+	names        []string
+	// acknowledged is called once finalize has succeeded.
+	acknowledged func(*request.Receipt)
 }
 
 // order runs a site's ACME order, and calls free once it only has to wait.
@@ -39,14 +32,14 @@ func (l *Load) order(ctx context.Context, site *population.Site, free func()) {
 
 	ordering, cancel := context.WithCancel(ctx)
 	defer cancel()
-	refusal := time.AfterFunc(l.Scenario.Load.RetryFor.D(), cancel)
-	defer refusal.Stop()
+	giveUp := time.AfterFunc(l.Scenario.Load.RetryFor.D(), cancel)
+	defer giveUp.Stop()
 	var t *ticket
 	started := time.Now()
-	der, err := l.ACME(ordering, Order{
-		Operator: site.Door, Account: l.Population.Account(site).Key, Key: l.Keys.Signer(site), Names: r.Names,
-		Acknowledged: func(receipt *request.Receipt) {
-			refusal.Stop()
+	der, err := l.stock.obtain(ordering, wish{
+		door: site.Door, account: l.Population.Account(site).Key, key: l.Keys.Signer(site), names: r.Names,
+		acknowledged: func(receipt *request.Receipt) {
+			giveUp.Reset(2*l.policy.Period + l.Scenario.Load.Drain.D())
 			free()
 			l.recordAck(site, client.Ack{Operator: site.Door, Receipt: receipt})
 			t = new(l.acknowledged(site, started, receipt))
@@ -55,12 +48,12 @@ func (l *Load) order(ctx context.Context, site *population.Site, free func()) {
 	})
 	l.recordObtained(site.Serial, der, err)
 	switch {
-	case t == nil && errors.Is(err, ErrRejected):
+	case t == nil && errors.Is(err, acmeclient.ErrInvalid):
 		l.count(site, func(c *judge.Outcomes) { c.Offered++ })
 		l.rejected(site, &ticket{}, err.Error())
 	case t == nil:
 		l.refused(site, errors.Join(errors.New("finalize was not acknowledged"), err))
-	case errors.Is(err, ErrRejected):
+	case errors.Is(err, acmeclient.ErrInvalid):
 		l.rejected(site, t, err.Error())
 	case err != nil:
 		l.violations.Addf(judge.Unsettled, "%s was finalized, and then: %v", site.Base(), err)

@@ -5,7 +5,6 @@ package load
 
 import (
 	"context"
-	"errors"
 	"net"
 	"net/http"
 	"sync"
@@ -33,7 +32,6 @@ type Options struct {
 	Keys       *population.SubjectKeys
 	Shard      population.Shard
 	Record     *record.Writer
-	ACME       ACME // required if the scenario has an ACME share
 }
 
 // A Load is one process's share of the requests.
@@ -42,6 +40,7 @@ type Load struct {
 	policy     *policy.Policy
 	transports []*http.Transport
 	client     *client.Client
+	stock      *stock
 	slots      chan struct{} // one for each call that awaits a receipt
 	roster     roster
 	queue      queue
@@ -58,12 +57,10 @@ type Load struct {
 
 // New prepares a load.
 func New(o Options) (*Load, error) {
-	if o.Scenario.Load.ACME > 0 && o.ACME == nil {
-		return nil, errors.New("the scenario has an ACME share, but the load has no ACME client")
-	}
 	p := o.Population.Policy()
 	l := &Load{Options: o, policy: p, slots: make(chan struct{}, maxSending), verifier: verify.New(p)}
 	l.client = client.New(p, client.Options{HTTP: l.newHTTPClient()})
+	l.stock = &stock{policy: p, http: l.newHTTPClient()}
 	for batch := range o.Population.Batches() {
 		l.counts.Planned += o.Population.Count(batch)
 	}

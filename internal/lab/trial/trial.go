@@ -25,7 +25,6 @@ type Options struct {
 	Mirrors    []string
 	Record     *record.Writer
 	Progress   io.Writer // gets a line for each batch
-	ACME       load.ACME
 	// Shard is this process's part of the load. Others then waits for what
 	// [Send] has returned on the other machines.
 	Shard  population.Shard
@@ -40,7 +39,7 @@ type Share struct {
 
 func (o Options) newLoad() (*load.Load, error) {
 	keys := o.Population.SubjectKeys()
-	return load.New(load.Options{Scenario: o.Scenario, Population: o.Population, Keys: keys, Shard: o.Shard, Record: o.Record, ACME: o.ACME})
+	return load.New(load.Options{Scenario: o.Scenario, Population: o.Population, Keys: keys, Shard: o.Shard, Record: o.Record})
 }
 
 // Send sends one shard of the load, and observes nothing.
