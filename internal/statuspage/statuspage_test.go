@@ -113,7 +113,7 @@ func TestLookUp(t *testing.T) {
 		code    int
 		phrases []string
 	}{
-		"issued":       {id(f.issued), 200, []string{"Request Valid", "operator-6 yes signed", "operator-7 no incorrectResponse: issued.test: " + markup + " not signed", "this entry"}},
+		"issued":       {id(f.issued), 200, []string{"Request Valid", "operator-6 yes signed", "operator-7 no not signed incorrectResponse: issued.test: " + markup, "this entry"}},
 		"rejected":     {id(f.rejected), 200, []string{"Rejected", "operator-4 yes", "operator-5 no incorrectResponse"}},
 		"pending":      {id(f.pending), 200, []string{"Pending", "pending.test"}},
 		"unknown":      {query(request.ID{}.String()), 404, []string{"does not know"}},

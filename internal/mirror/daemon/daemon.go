@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
@@ -21,6 +22,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/logstore"
 	"github.com/lantern-trust/lantern/internal/mirror"
 	"github.com/lantern-trust/lantern/internal/serve"
+	"github.com/lantern-trust/lantern/internal/statuspage"
 	"github.com/lantern-trust/lantern/policy"
 )
 
@@ -60,6 +62,7 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 
 	public := http.NewServeMux()
 	public.Handle("/", reads)
+	public.Handle(statuspage.Pattern, statuspage.New(store, nil, time.Now))
 	public.Handle("GET "+api.PathHealth, healthHandler(store, follower))
 	public.HandleFunc("GET "+api.PathPolicy, func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(c.Policy.Marshal()) })
 
