@@ -16,6 +16,7 @@ All runs: Spin 6.5.2, gcc -O2, one core.
 | The same | 7 operators, 2 liars, 3 rounds | 1,455,412 | 3.0 s |
 | The same | 4 operators, 1 forgetful, 2 rounds | 1,274,979 | 2.3 s |
 | The same | 4 operators, 1 forgetful, 3 rounds | stopped | over 30 s |
+| The same, in 12 GiB; too slow for CI | 7 operators, 1 liar, 1 forgetful, 2 rounds | 90,696,449 | 382 s |
 
 Each cut removes only steps that hold an operator back, so it keeps every bad state. Message queues were never tried:
 "sent once, known to anyone from then on" covers delay, loss and reordering with no state at all.

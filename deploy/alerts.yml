@@ -1,0 +1,103 @@
+# Prometheus alert rules for an hourly period. Scrape an operator's admin
+# address as the job "lantern", and a mirror's as "lantern-mirror". Each runbook
+# annotation is a heading in docs/runbooks.md.
+groups:
+  - name: lantern
+    rules:
+      - alert: LanternDown
+        expr: up{job=~"lantern|lantern-mirror"} == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          runbook: It will not start
+
+      # Half the ten minutes that are promised, by Prometheus's clock and not the operator's.
+      - alert: LanternBatchLate
+        expr: time() - lantern_log_next_close_timestamp_seconds{job="lantern"} > 300
+        labels: {severity: page}
+        annotations:
+          summary: "A batch closed {{ $value | humanizeDuration }} ago and is not published here."
+          runbook: Lost quorum
+
+      - alert: LanternNoSpareOperator
+        expr: lantern_spare_operators <= 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Operators to spare: {{ $value }}."
+          runbook: Lost quorum
+
+      - alert: LanternOperatorDisagrees
+        expr: >
+          increase(lantern_peer_disagreements_total[3h]) / increase(lantern_peer_verdicts_total[3h]) > 0.05
+          and increase(lantern_peer_verdicts_total[3h]) >= 100
+        labels: {severity: ticket}
+        annotations:
+          summary: "Operator {{ $labels.peer }} went against the outcome in {{ $value | humanizePercentage }} of its verdicts."
+          runbook: An operator disagrees
+
+      - alert: LanternValidationBacklog
+        expr: lantern_backlog > 50000
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} requests await this operator's verdict."
+          runbook: Validation is behind
+
+      - alert: LanternValidationFailing
+        expr: lantern_validation_failing == 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "This operator's own resolver or network is failing."
+          runbook: Validation is behind
+
+      # Most peers disagree with us, so the fault is ours.
+      - alert: LanternClockSkew
+        expr: abs(quantile without (peer) (0.5, lantern_peer_clock_offset_seconds and lantern_peer_up == 1)) > 2
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "This operator's clock is {{ $value | humanizeDuration }} from its peers'."
+          runbook: Wrong clock
+
+      - alert: LanternPeerClockSkew
+        expr: abs(lantern_peer_clock_offset_seconds) > 2 and lantern_peer_up == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Operator {{ $labels.peer }}'s clock is {{ $value | humanizeDuration }} from ours."
+          runbook: Wrong clock
+
+      - alert: LanternDiskFilling
+        expr: >
+          lantern_disk_free_bytes < 0.1 * lantern_disk_size_bytes
+          or predict_linear(lantern_disk_free_bytes[6h], 3 * 86400) < 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is nearly full, or will be in three days."
+          runbook: Full disk
+
+      - alert: LanternMirrorStale
+        expr: time() - lantern_log_next_close_timestamp_seconds{job="lantern-mirror"} > 900
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} lacks a batch that closed {{ $value | humanizeDuration }} ago."
+          runbook: Stale mirror
+
+      - alert: LanternLogIncomplete
+        expr: lantern_log_gaps > 0
+        for: 2h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot fetch {{ $value }} batches."
+          runbook: Stale mirror
+
+      - alert: LanternEvidenceOfLying
+        expr: lantern_evidence > 0 or lantern_log_forks > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} holds signed statements that contradict each other."
+          runbook: An operator caught lying

@@ -1,0 +1,134 @@
+# Each alert is quiet at one time and fires at another: promtool test rules deploy/alerts_test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="lantern",instance="a"}', values: '1x9 0x9'}
+    alert_rule_test:
+      - {alertname: LanternDown, eval_time: 10m}
+      - alertname: LanternDown
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: {job: lantern, instance: a, severity: page}
+            exp_annotations: {summary: "a does not answer.", runbook: It will not start}
+  - interval: 1m
+    input_series:
+      - {series: 'lantern_log_next_close_timestamp_seconds{job="lantern"}', values: '600x30'}
+    alert_rule_test:
+      - {alertname: LanternBatchLate, eval_time: 15m}
+      - alertname: LanternBatchLate
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {job: lantern, severity: page}
+            exp_annotations: {summary: "A batch closed 6m 0s ago and is not published here.", runbook: Lost quorum}
+  - interval: 1m
+    input_series:
+      - {series: 'lantern_spare_operators', values: '1x9 0x9'}
+    alert_rule_test:
+      - {alertname: LanternNoSpareOperator, eval_time: 9m}
+      - alertname: LanternNoSpareOperator
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "Operators to spare: 0.", runbook: Lost quorum}
+  - interval: 1m
+    input_series:
+      - {series: 'lantern_peer_verdicts_total{peer="3"}', values: '0+10x200'}
+      - {series: 'lantern_peer_disagreements_total{peer="3"}', values: '0+5x200'}
+      - {series: 'lantern_peer_verdicts_total{peer="4"}', values: '0+1000x200'}
+      - {series: 'lantern_peer_disagreements_total{peer="4"}', values: '0+10x200'}
+    alert_rule_test:
+      - {alertname: LanternOperatorDisagrees, eval_time: 5m}
+      - alertname: LanternOperatorDisagrees
+        eval_time: 190m
+        exp_alerts:
+          - exp_labels: {peer: "3", severity: ticket}
+            exp_annotations: {summary: "Operator 3 went against the outcome in 50% of its verdicts.", runbook: An operator disagrees}
+  - interval: 1m
+    input_series:
+      - {series: 'lantern_backlog', values: '250000x5 0x4 60000x20'}
+    alert_rule_test:
+      - {alertname: LanternValidationBacklog, eval_time: 12m}
+      - alertname: LanternValidationBacklog
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "60000 requests await this operator's verdict.", runbook: Validation is behind}
+  - interval: 1m
+    input_series:
+      - {series: 'lantern_validation_failing', values: '0x9 1x9'}
+    alert_rule_test:
+      - {alertname: LanternValidationFailing, eval_time: 10m}
+      - alertname: LanternValidationFailing
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "This operator's own resolver or network is failing.", runbook: Validation is behind}
+  - interval: 1m
+    input_series:
+      - {series: 'lantern_peer_clock_offset_seconds{peer="2"}', values: '-30x30'}
+      - {series: 'lantern_peer_clock_offset_seconds{peer="3"}', values: '0x9 -30x20'}
+      - {series: 'lantern_peer_clock_offset_seconds{peer="4"}', values: '0x9 -30x20'}
+      - {series: 'lantern_peer_up{peer="2"}', values: '1x30'}
+      - {series: 'lantern_peer_up{peer="3"}', values: '1x30'}
+      - {series: 'lantern_peer_up{peer="4"}', values: '1x30'}
+    alert_rule_test:
+      - {alertname: LanternClockSkew, eval_time: 9m}
+      - alertname: LanternClockSkew
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "This operator's clock is 30s from its peers'.", runbook: Wrong clock}
+  - interval: 1m
+    input_series:
+      - {series: 'lantern_peer_clock_offset_seconds{peer="2"}', values: '-30x60'}
+      - {series: 'lantern_peer_up{peer="2"}', values: '0x19 1x40'}
+    alert_rule_test:
+      - {alertname: LanternPeerClockSkew, eval_time: 19m}
+      - alertname: LanternPeerClockSkew
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {peer: "2", severity: ticket}
+            exp_annotations: {summary: "Operator 2's clock is 30s from ours.", runbook: Wrong clock}
+  - interval: 1m
+    input_series:
+      - {series: 'lantern_disk_free_bytes{instance="a"}', values: '5000x59 5000-10x120'}
+      - {series: 'lantern_disk_size_bytes{instance="a"}', values: '10000x180'}
+    alert_rule_test:
+      - {alertname: LanternDiskFilling, eval_time: 59m}
+      - alertname: LanternDiskFilling
+        eval_time: 170m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: ticket}
+            exp_annotations: {summary: "The disk of a is nearly full, or will be in three days.", runbook: Full disk}
+  - interval: 1m
+    input_series:
+      - {series: 'lantern_log_next_close_timestamp_seconds{job="lantern-mirror",instance="m"}', values: '600x30'}
+    alert_rule_test:
+      - {alertname: LanternMirrorStale, eval_time: 25m}
+      - alertname: LanternMirrorStale
+        eval_time: 26m
+        exp_alerts:
+          - exp_labels: {job: lantern-mirror, instance: m, severity: ticket}
+            exp_annotations: {summary: "m lacks a batch that closed 16m 0s ago.", runbook: Stale mirror}
+  - interval: 1m
+    input_series:
+      - {series: 'lantern_log_gaps{instance="a"}', values: '3x130'}
+    alert_rule_test:
+      - {alertname: LanternLogIncomplete, eval_time: 1h}
+      - alertname: LanternLogIncomplete
+        eval_time: 125m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: ticket}
+            exp_annotations: {summary: "a cannot fetch 3 batches.", runbook: Stale mirror}
+  - interval: 1m
+    input_series:
+      - {series: 'lantern_evidence{instance="a"}', values: '0x9 1x9'}
+    alert_rule_test:
+      - {alertname: LanternEvidenceOfLying, eval_time: 9m}
+      - alertname: LanternEvidenceOfLying
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: page}
+            exp_annotations: {summary: "a holds signed statements that contradict each other.", runbook: An operator caught lying}
