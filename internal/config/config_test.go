@@ -44,7 +44,7 @@ func TestErrorsNameTheCause(t *testing.T) {
 	for text, want := range map[string]string{
 		minimal + "resolvr = 1":                             `line 9: unknown key "validation.resolvr"`,
 		minimal + `resolver = "127.0.0.2:53"`:               "resolver",
-		minimal + "timeout = 30":                            "line 9",
+		minimal + "timeout = 30":                            `"30": write it as in "30s"`,
 		minimal + `timeout = "1h"`:                          "validation.timeout",
 		minimal + "[tls]\nkey = 'k'":                        "both certificate and key",
 		minimal + "[intake]\nrate = -1":                     "intake.rate",
