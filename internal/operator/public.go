@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/admin"
 	"github.com/lantern-trust/lantern/internal/frontdoor"
 	"github.com/lantern-trust/lantern/internal/logserver"
@@ -66,5 +67,7 @@ func (o *Operator) serveAdmin(ctx context.Context) error {
 		return err
 	}
 	o.metrics.MustRegister(admin.Operator(o.policy, o.Health), admin.Validator(o.validator.Stats))
-	return serve.HTTP(ctx, listener, admin.Handler(o.metrics, o.config.Data), o.log)
+	mux := admin.Handler(o.metrics, o.config.Data)
+	mux.Handle(api.PathHealth, o.parts.public)
+	return serve.HTTP(ctx, listener, mux, o.log)
 }
