@@ -25,6 +25,7 @@ type Fault struct {
 // The actions of faults that are not events.
 const (
 	lieAction   = "lie"
+	leadAction  = "lead"          // a liar proposed a cut
 	stepAction  = "reached"       // the step that an event waits for
 	lossAction  = "lost-unsynced" // what a power cut took
 	crashAction = "crash"         // a process ended by itself
@@ -59,6 +60,9 @@ func Audit(s scenario.Cluster, faults []Fault) []error {
 		}
 	}
 	for _, l := range s.Liars {
+		if l.MustLead && !slices.ContainsFunc(faults, func(f Fault) bool { return f.Operator == l.Operator && f.Action == leadAction }) {
+			errs = append(errs, fmt.Errorf("operator %d never got to lead", l.Operator))
+		}
 		for _, lie := range l.Lies {
 			if !slices.ContainsFunc(faults, func(f Fault) bool {
 				return f.Operator == l.Operator && f.Action == lieAction && f.Detail == string(lie)

@@ -118,6 +118,9 @@ func (n *Node) heed(notice faulty.Notice) {
 	for lie, count := range notice.Told {
 		n.cluster.report(Fault{Operator: n.Number, Action: lieAction, Detail: string(lie), Count: count})
 	}
+	if notice.Led != nil {
+		n.cluster.report(Fault{Operator: n.Number, Action: leadAction, Detail: fmt.Sprintf("batch %d", *notice.Led)})
+	}
 	if lost := notice.Lost; lost != nil {
 		detail := fmt.Sprintf("%d bytes and %d file names", lost.Bytes, lost.Names)
 		n.cluster.report(Fault{Operator: n.Number, Action: lossAction, Detail: detail})

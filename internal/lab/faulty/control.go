@@ -39,6 +39,7 @@ type Notice struct {
 	Reached *Breakpoint          `json:",omitempty"`
 	At      scenario.Step        `json:",omitempty"` // where it stands: past Reached, if it skipped that step
 	Told    map[scenario.Lie]int `json:",omitempty"` // since the last notice
+	Led     *uint64              `json:",omitempty"` // a liar has proposed for this batch
 	Lost    *Loss                `json:",omitempty"`
 }
 

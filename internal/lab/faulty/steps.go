@@ -76,7 +76,9 @@ func (l steppingLink) stepsAround(raw []byte) (before, after scenario.Step, batc
 	case *agree.Proposal:
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		// The first to propose leads a later round if round 0's leader is down.
+		if l.liar != nil && !l.led[body.Batch] {
+			l.notify(Notice{Led: &body.Batch})
+		}
 		l.led[body.Batch] = true
 		return scenario.Proposing, scenario.Proposed, body.Batch
 	case agree.Votes:

@@ -78,6 +78,8 @@ type Liar struct {
 	Operator int      `toml:"operator"`
 	Lies     []Lie    `toml:"lies"`
 	Batches  []uint64 `toml:"batches"` // default: all
+	// MustLead fails a run in which the operator never proposes a cut.
+	MustLead bool `toml:"must_lead"`
 }
 
 // Lie is one way in which an operator can lie. docs/lab.md describes each.
