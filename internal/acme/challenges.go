@@ -158,14 +158,20 @@ func (s *Service) startChallenge(c *call, o *order.Order, id authzID, method req
 	if !s.inquiries.room(c.thumbprint) {
 		return tryLater(challengeTime(s.Policy), "too many challenges are being tried")
 	}
+	var in *inquiry
 	_, err := s.orders.Update(o.ID, func(o *order.Order) bool {
 		if o.Authzs[id.name].State != order.Pending {
 			return false
 		}
 		o.Authzs[id.name] = order.Authz{State: order.Processing, Method: method, At: s.Now().Unix(), Signed: c.signed}
-		go s.inquire(s.inquiries.open(id, c.thumbprint), id, &ask{o.Terms, id.name, method, c.signed})
+		in = s.inquiries.open(id, c.thumbprint) // before a poll can see the new state
 		return true
 	})
+	if in != nil && err != nil {
+		s.inquiries.close(id, in)
+	} else if in != nil {
+		go s.inquire(in, id, &ask{o.Terms, id.name, method, c.signed})
+	}
 	return err
 }
 

@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/lantern-trust/lantern/internal/acme/order"
 )
 
 const (
@@ -125,6 +127,9 @@ func (s *Service) asProblem(r *http.Request, err error) *problem {
 	}
 	if r.Context().Err() != nil || s.life.Err() != nil {
 		return tryLater(time.Second, "the operator is stopping")
+	}
+	if errors.Is(err, order.ErrFailing) {
+		return tryLater(time.Minute, "this operator cannot write to its disk")
 	}
 	s.Logger.Error("ACME request failed", "resource", r.Pattern, "error", err)
 	return newProblem(http.StatusInternalServerError, typeServerInternal, "the operator failed to answer; try another")

@@ -2,11 +2,13 @@ package acme
 
 import (
 	"encoding/json"
+	"errors"
 	"maps"
 	"sync"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/acme/order"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -141,13 +143,23 @@ func (s *Service) inquire(in *inquiry, id authzID, a *ask) {
 		}
 	}
 	s.metrics.challenges.WithLabelValues(a.method.String(), stateName(outcome.State)).Inc()
-	_, err := s.orders.Update(id.order, func(o *order.Order) bool {
+	err := s.persist(id.order, func(o *order.Order) bool {
 		processing := o.Authzs[id.name].State == order.Processing
 		o.Authzs[id.name] = outcome
 		return processing
 	})
-	if err != nil {
+	if err != nil && s.life.Err() == nil {
 		s.Logger.Error("cannot store the outcome of an ACME challenge", "order", id.order, "error", err)
+	}
+}
+
+// persist changes an order, and waits out a disk that is failing.
+func (s *Service) persist(id mtc.Hash, change func(*order.Order) bool) error {
+	for {
+		if _, err := s.orders.Update(id, change); !errors.Is(err, order.ErrFailing) || s.life.Err() != nil {
+			return err
+		}
+		time.Sleep(time.Second)
 	}
 }
 

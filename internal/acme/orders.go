@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
@@ -221,7 +222,10 @@ func (s *Service) status(ctx context.Context, id request.ID) (*api.Status, error
 	if err := s.asking.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	defer s.asking.Release(1)
+	// A call that takes long is waiting for peers, and needs no core.
+	release := sync.OnceFunc(func() { s.asking.Release(1) })
+	defer release()
+	defer time.AfterFunc(50*time.Millisecond, release).Stop()
 	statuses, errs := s.Issuer.Status(ctx, id)
 	return statuses[0], errs[0]
 }

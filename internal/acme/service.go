@@ -12,9 +12,9 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/lantern-trust/lantern/api"
@@ -186,14 +186,14 @@ func (s *Service) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.mux.Serv
 // PeerHandler returns the handler of [PeerPath], for other operators alone.
 func (s *Service) PeerHandler() http.Handler { return courier.Handler(s.receive) }
 
-// Run works until ctx ends or the disk fails, and then closes the files.
+// Run works until ctx ends, and then closes the files.
 func (s *Service) Run(ctx context.Context) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return s.orders.Run(ctx) })
-	group.Go(func() error { return s.sweep(ctx) })
-	group.Go(func() error { s.witness.run(ctx); return nil })
+	var workers sync.WaitGroup
+	workers.Go(func() { s.orders.Run(ctx, s.Logger) })
+	workers.Go(func() { s.sweep(ctx) })
+	workers.Go(func() { s.witness.run(ctx) })
 	for _, c := range s.couriers {
-		group.Go(func() error { c.Run(ctx); return nil })
+		workers.Go(func() { c.Run(ctx) })
 	}
 	for _, o := range s.unfinished {
 		s.resume(o)
@@ -202,23 +202,22 @@ func (s *Service) Run(ctx context.Context) error {
 
 	<-ctx.Done()
 	s.stop()
-	return errors.Join(group.Wait(), s.orders.Close(), s.accounts.Close())
+	workers.Wait()
+	return errors.Join(s.orders.Close(), s.accounts.Close())
 }
 
 // sweep clears, once a period, the orders and results that are past use.
-func (s *Service) sweep(ctx context.Context) error {
-	tick := time.NewTicker(s.Policy.Period)
-	defer tick.Stop()
-	for {
+func (s *Service) sweep(ctx context.Context) {
+	for tick := time.Tick(s.Policy.Period); ; {
 		select {
-		case <-tick.C:
+		case <-tick:
 		case <-ctx.Done():
-			return nil
+			return
 		}
 		oldest := s.oldestKept()
 		s.lists.prune(oldest)
 		if err := s.orders.Prune(oldest); err != nil {
-			return fmt.Errorf("clearing old ACME orders: %w", err)
+			s.Logger.Error("cannot clear old ACME orders", "error", err)
 		}
 	}
 }

@@ -229,7 +229,10 @@ func (w *witness) judge(job validate.Job) {
 	o, err := w.orders.Upsert(id, new(order.TermsOf(r)), func(o *order.Order) bool {
 		return o.Finalize(sha256.Sum256(r.Key), w.published())
 	})
-	if err != nil {
+	if errors.Is(err, order.ErrFailing) {
+		time.AfterFunc(time.Second, func() { w.submit(job) })
+		return
+	} else if err != nil {
 		w.Logger.Error("no verdict on an ACME order, which cannot be read", "request", job.ID, "error", err)
 		return
 	}

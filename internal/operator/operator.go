@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"path/filepath"
 	"sync/atomic"
 	"time"
@@ -17,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lantern-trust/lantern/internal/acme"
 	"github.com/lantern-trust/lantern/internal/config"
 	"github.com/lantern-trust/lantern/internal/datadir"
 	"github.com/lantern-trust/lantern/internal/logstore"
@@ -45,6 +45,7 @@ type Operator struct {
 	store     *logstore.Store
 	network   *peer.Network
 	validator *validate.Validator
+	acme      *acme.Service
 	evidence  *cabinet
 	metrics   *prometheus.Registry
 	parts     parts
@@ -87,6 +88,9 @@ func Open(c *config.Config, log *slog.Logger, wrap Parts) (_ *Operator, err erro
 	if o.validator, err = validate.New(p, c.Validation, o.dir.Observations, log); err != nil {
 		return nil, err
 	}
+	if err = o.openACME(wrap); err != nil {
+		return nil, err
+	}
 	o.parts = o.assemble(wrap, message.NewKeyring(p, id.Number, id.Keys))
 	return o, nil
 }
@@ -104,8 +108,9 @@ func (o *Operator) Run(ctx context.Context) (err error) {
 	}
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return o.runNode(ctx) })
-	g.Go(func() error { return o.network.Run(ctx, peers, o.parts.inbox, http.NotFoundHandler()) })
+	g.Go(func() error { return o.network.Run(ctx, peers, o.parts.inbox, o.peerCalls()) })
 	g.Go(func() error { return o.validator.Run(ctx) })
+	g.Go(func() error { return o.acme.Run(ctx) })
 	g.Go(func() error { return o.servePublic(ctx) })
 	g.Go(func() error { return o.serveAdmin(ctx) })
 	g.Go(func() error { return o.followLog(ctx) })

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/bundle"
+	"github.com/lantern-trust/lantern/internal/acme"
 	"github.com/lantern-trust/lantern/internal/message"
 	"github.com/lantern-trust/lantern/internal/peer"
 	"github.com/lantern-trust/lantern/internal/validate"
@@ -15,14 +16,15 @@ import (
 // Parts lets a caller stand between an operator and its surroundings. The zero
 // value changes nothing, and is what the lantern command uses.
 type Parts struct {
-	Now       func() time.Time
-	Keyring   func(message.Keyring) message.Keyring
-	WAL       func(wal.FS) wal.FS
-	Validator func(Validator) Validator
-	Link      func(Link) Link
-	Inbox     func(peer.Handler) peer.Handler
-	Log       func(Log) Log
-	Public    func(http.Handler) http.Handler
+	Now        func() time.Time
+	Keyring    func(message.Keyring) message.Keyring
+	WAL        func(wal.FS) wal.FS
+	Validator  func(Validator) Validator
+	Challenges func(acme.Validator) acme.Validator
+	Link       func(Link) Link
+	Inbox      func(peer.Handler) peer.Handler
+	Log        func(Log) Log
+	Public     func(http.Handler) http.Handler
 }
 
 // A Validator gives verdicts.
@@ -62,7 +64,7 @@ func (o *Operator) assemble(with Parts, keys message.Keyring) parts {
 		now:       with.Now,
 		keys:      wrap(with.Keyring, keys),
 		wal:       wrap(with.WAL, wal.Dir(o.dir.WAL)),
-		validator: wrap[Validator](with.Validator, o.validator),
+		validator: wrap[Validator](with.Validator, byMethod{o}),
 		link:      wrap[Link](with.Link, o.network),
 		inbox:     wrap[peer.Handler](with.Inbox, inbox{o}),
 		log:       wrap[Log](with.Log, o.store),

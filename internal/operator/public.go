@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/acme"
 	"github.com/lantern-trust/lantern/internal/admin"
 	"github.com/lantern-trust/lantern/internal/frontdoor"
 	"github.com/lantern-trust/lantern/internal/logserver"
@@ -20,6 +21,7 @@ func (o *Operator) publicHandler(now func() time.Time) http.Handler {
 	for _, pattern := range frontdoor.Patterns() {
 		mux.Handle(pattern, door)
 	}
+	mux.Handle(acme.Prefix, o.acme)
 	mux.Handle(statuspage.Pattern, statuspage.New(o.store, o, now))
 	reads := logserver.New(o.store, o.config.Reads, o.log)
 	o.metrics.MustRegister(reads)

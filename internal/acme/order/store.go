@@ -3,16 +3,21 @@ package order
 import (
 	"context"
 	"errors"
-	"fmt"
+	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/wal"
 	"github.com/lantern-trust/lantern/mtc"
 )
 
-// ErrUnknown means that the store has no such order.
-var ErrUnknown = errors.New("no such order")
+var (
+	// ErrUnknown means that the store has no such order.
+	ErrUnknown = errors.New("no such order")
+	// ErrFailing means that the disk is taking no writes for now.
+	ErrFailing = errors.New("orders cannot be stored")
+)
 
 const (
 	// generation is how many orders enter the cache before the ones that have
@@ -22,6 +27,8 @@ const (
 	// commitGap is the least time between syncs, so that under load each one
 	// is shared widely.
 	commitGap = 20 * time.Millisecond
+	// retryPause is the wait after a failed write.
+	retryPause = time.Second
 )
 
 // A Store keeps orders in a write-ahead log. Each change writes the whole
@@ -30,7 +37,8 @@ const (
 // A change shows at once, and is durable a little later. Nothing that depends
 // on it may leave the operator before [Order.Durable] has returned.
 type Store struct {
-	log  *wal.Log
+	fs   wal.FS
+	log  atomic.Pointer[wal.Log]
 	wake chan struct{}
 	// stripes order the reads and changes of one order, and may be held across
 	// a disk read. They are taken before mu.
@@ -38,6 +46,7 @@ type Store struct {
 
 	mu            sync.Mutex
 	next, writing *commit
+	failing       bool
 	recent, older map[mtc.Hash]*Order
 }
 
@@ -65,10 +74,12 @@ func Open(fs wal.FS, visit func(*Order)) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Store{
-		log: log, wake: make(chan struct{}, 1),
+	s := &Store{
+		fs: fs, wake: make(chan struct{}, 1),
 		next: newCommit(), writing: newCommit(), recent: make(map[mtc.Hash]*Order),
-	}, nil
+	}
+	s.log.Store(log)
+	return s, nil
 }
 
 // Get returns the newest version of an order, or ErrUnknown.
@@ -103,13 +114,21 @@ func (s *Store) Upsert(id mtc.Hash, terms *Terms, change func(*Order) bool) (*Or
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	o.commit, s.next.orders[id] = s.next, o
+	if s.failing {
+		return nil, ErrFailing
+	}
+	s.stage(o)
+	return o, nil
+}
+
+// stage requires mu.
+func (s *Store) stage(o *Order) {
+	o.commit, s.next.orders[o.ID] = s.next, o
 	s.cache(o)
 	select {
 	case s.wake <- struct{}{}:
 	default:
 	}
-	return o, nil
 }
 
 // Durable waits until this version of the order, or a later one, is on disk.
@@ -130,7 +149,7 @@ func (s *Store) load(id mtc.Hash) (*Order, error) {
 	if o := s.inMemory(id); o != nil {
 		return o, nil
 	}
-	data, err := s.log.Read(id)
+	data, err := s.log.Load().Read(id)
 	if errors.Is(err, wal.ErrNotFound) {
 		return nil, ErrUnknown
 	} else if err != nil {
@@ -166,18 +185,23 @@ func (s *Store) cache(o *Order) {
 	s.recent[o.ID] = o
 }
 
-// Run writes changes until ctx ends or a write fails. After a failure no
-// change becomes durable until the store is opened again.
-func (s *Store) Run(ctx context.Context) error {
+// Run writes changes until ctx ends. After a failed write it refuses new
+// changes, and keeps opening the log again until the old ones are on disk.
+func (s *Store) Run(ctx context.Context, logger *slog.Logger) {
 	for {
 		select {
 		case <-s.wake:
 		case <-ctx.Done():
-			return nil
+			return
 		}
 		start := time.Now()
-		if err := s.write(); err != nil {
-			return fmt.Errorf("storing ACME orders: %w", err)
+		for err := s.write(); err != nil; err = s.retry() {
+			logger.Error("cannot store ACME orders", "error", err)
+			select {
+			case <-time.After(retryPause):
+			case <-ctx.Done():
+				return
+			}
 		}
 		time.Sleep(commitGap - time.Since(start))
 	}
@@ -193,22 +217,40 @@ func (s *Store) write() error {
 	for id, o := range c.orders {
 		entries = append(entries, wal.Entry{Batch: o.Batch, Key: id, Data: o.marshal()})
 	}
+	var err error
 	if len(entries) > 0 {
-		c.err = s.log.Commit(entries)
+		err = s.log.Load().Commit(entries)
 	}
-	if c.err == nil {
-		s.mu.Lock()
-		c.orders = nil
-		s.mu.Unlock()
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.failing = err != nil; s.failing {
+		c.err = ErrFailing
+		for id, o := range c.orders {
+			if s.next.orders[id] == nil {
+				s.stage(o.clone())
+			}
+		}
 	}
+	c.orders = nil
 	close(c.done)
-	return c.err
+	return err
+}
+
+func (s *Store) retry() error {
+	_ = s.log.Load().Close() // it repeats the error of the write
+	log, err := wal.Open(s.fs, func(wal.Entry) error { return nil })
+	if err != nil {
+		return err
+	}
+	s.log.Store(log)
+	return s.write()
 }
 
 // Prune frees the disk space of orders made before the given batch. They may
 // still be found for some time.
-func (s *Store) Prune(below uint64) error { return s.log.Prune(below) }
+func (s *Store) Prune(below uint64) error { return s.log.Load().Prune(below) }
 
 // Close closes the store, whose Run must have returned. Changes that are not
 // yet durable are lost.
-func (s *Store) Close() error { return s.log.Close() }
+func (s *Store) Close() error { return s.log.Load().Close() }

@@ -77,9 +77,7 @@ func TestDurableMeansItSurvivesAPowerFailure(t *testing.T) {
 		var durable uint64
 		for due := uint64(1); ; due++ {
 			o := setDue(t, s, 0, due)
-			if s.write() != o.Durable(t.Context()) { //nolint:errorlint // it must be the very same error
-				t.Fatal("Durable does not report how the write went")
-			} else if o.Durable(t.Context()) != nil {
+			if _ = s.write(); o.Durable(t.Context()) != nil {
 				break
 			}
 			durable = due
@@ -88,6 +86,27 @@ func TestDurableMeansItSurvivesAPowerFailure(t *testing.T) {
 		if o, err := open(t, disk).Get(idOf(0)); durable > 0 && (err != nil || o.Due < durable) {
 			t.Errorf("failing after %d steps: version %d was durable, and now there is %+v, %v", after, durable, o, err)
 		}
+	}
+}
+
+func TestStoreRecoversWhenSpaceReturns(t *testing.T) {
+	disk := simdisk.New(rand.New(rand.NewPCG(3, 3)))
+	s := open(t, disk)
+	disk.SetCapacity(disk.Used())
+	o := setDue(t, s, 0, 7)
+	if s.write() == nil || s.retry() == nil || !errors.Is(o.Durable(t.Context()), ErrFailing) {
+		t.Fatal("a write to a full disk passed")
+	}
+	if _, err := s.Update(o.ID, func(*Order) bool { return true }); !errors.Is(err, ErrFailing) {
+		t.Errorf("a further change: %v", err)
+	}
+	disk.SetCapacity(-1)
+	if err := s.retry(); err != nil {
+		t.Fatal(err)
+	}
+	disk.Crash()
+	if o, err := open(t, disk).Get(o.ID); err != nil || o.Due != 7 {
+		t.Errorf("got %+v, %v", o, err)
 	}
 }
 

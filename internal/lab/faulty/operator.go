@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/acme"
 	"github.com/lantern-trust/lantern/internal/config"
 	"github.com/lantern-trust/lantern/internal/lab/liar"
 	"github.com/lantern-trust/lantern/internal/lab/pace"
@@ -88,8 +89,9 @@ func (f *faults) parts() operator.Parts {
 			}
 			return steppingKeys{keys, f}
 		},
-		Validator: func(v operator.Validator) operator.Validator { return validator{v, f} },
-		Log:       func(l operator.Log) operator.Log { return publicLog{l, f} },
+		Validator:  func(v operator.Validator) operator.Validator { return validator{v, f} },
+		Challenges: func(v acme.Validator) acme.Validator { return challenges{v, f} },
+		Log:        func(l operator.Log) operator.Log { return publicLog{l, f} },
 	}
 	lying := &lyingLink{faults: f}
 	parts.Link = func(link operator.Link) operator.Link {

@@ -5,12 +5,14 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/bundle"
+	"github.com/lantern-trust/lantern/internal/acme"
 	"github.com/lantern-trust/lantern/internal/lab/liar"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 	"github.com/lantern-trust/lantern/internal/message"
 	"github.com/lantern-trust/lantern/internal/operator"
 	"github.com/lantern-trust/lantern/internal/peer"
 	"github.com/lantern-trust/lantern/internal/validate"
+	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -34,6 +36,26 @@ func (v validator) Submit(job validate.Job) {
 		return
 	}
 	v.Validator.Submit(job)
+}
+
+// challenges is to an ACME order's challenges what validator is to requests.
+type challenges struct {
+	acme.Validator
+	*faults
+}
+
+func (v challenges) SubmitChallenge(c validate.Challenge) {
+	if v.liar != nil {
+		if verdict, lying, silent := v.liar.Verdict(&request.Request{Batch: c.Batch, Names: []string{c.Name}}); lying {
+			if !silent {
+				c.Done(verdict)
+			}
+			return
+		}
+	}
+	delay := v.settings().ValidationDelay
+	c.Deadline = c.Deadline.Add(delay)
+	time.AfterFunc(delay, func() { v.Validator.SubmitChallenge(c) })
 }
 
 // A publicLog may be slow, and has the last two steps.
