@@ -29,11 +29,13 @@ type evaluator struct {
 type candidate struct {
 	name     mtc.Hash
 	from     int
-	reports  lane.Cut  // nil while it is only heard of
-	needed   time.Time // when a proposal or a quorum first named it
+	reports  lane.Cut // nil while it is only heard of
 	result   *tally.Result
 	window   mtc.Hash
 	unstaged int // parts of the result that are not yet on disk
+
+	// When a proposal or a quorum first named it, its data was all here, and its tally ended.
+	needed, complete, tallied time.Time
 }
 
 func (e *evaluator) candidate(name mtc.Hash) *candidate {
@@ -100,6 +102,9 @@ func (n *Node) evaluate(name mtc.Hash) (*candidate, agree.Progress) {
 	if c.reports == nil {
 		return c, agree.Missing
 	}
+	if c.complete.IsZero() {
+		c.complete = n.now
+	}
 	if !h.busy {
 		in := n.tallyInput(tips)
 		in.Cut, in.Reporters = name, c.reports.Reporters()
@@ -126,7 +131,7 @@ func (n *Node) tallyInput(tips []*lane.Link) *tally.Input {
 // stage puts a result on disk while the votes travel. A vote need not wait for
 // that, since the cut's data is synced and the result follows from it.
 func (n *Node) stage(c *candidate, result *tally.Result) {
-	c.result, c.window, c.unstaged = result, result.Window.Hash(), 2
+	c.result, c.window, c.tallied, c.unstaged = result, result.Window.Hash(), n.now, 2
 	staged := func() { c.unstaged-- }
 	n.onDisk(true, func(s Store) error { return s.StageBatch(result.Window, result.Bundles) }, staged)
 	n.onDisk(true, func(s Store) error { return s.Stage(listEntries(result.Outcomes)) }, staged)

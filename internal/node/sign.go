@@ -2,7 +2,9 @@ package node
 
 import (
 	"fmt"
+	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/lantern-trust/lantern/internal/agree"
 	"github.com/lantern-trust/lantern/internal/message"
@@ -61,9 +63,15 @@ func (n *Node) conclude() bool {
 	}
 	n.pool.MarkTallied(c.result.Tallied)
 	n.history = n.history.With(n.Policy, c.result.Outcomes)
-	n.Log.Debug("decided", "batch", h.number, "round", h.agreement.Round(), "after_close", n.clock.Sub(n.Policy.Close(h.number)))
+	n.Log.Info("decided", "batch", h.number, "round", h.agreement.Round(), "cut", c.reports.Reporters(),
+		slog.Group("after_close", "proposed", n.sinceClose(c.needed), "complete", n.sinceClose(c.complete),
+			"tallied", n.sinceClose(c.tallied), "decided", n.sinceClose(n.now)))
 	n.decide(&message.Decision{Window: c.result.Window, Proof: proof})
 	return true
+}
+
+func (n *Node) sinceClose(t time.Time) time.Duration {
+	return (n.clock.Sub(n.Policy.Close(n.height.number)) - n.now.Sub(t)).Round(time.Millisecond)
 }
 
 // decide makes a window the head. This is the sign-once guard: heads only move
