@@ -8,6 +8,7 @@ import (
 
 	"github.com/lantern-trust/lantern/client"
 	"github.com/lantern-trust/lantern/internal/lab/judge"
+	"github.com/lantern-trust/lantern/internal/lab/pace"
 	"github.com/lantern-trust/lantern/internal/lab/population"
 	"github.com/lantern-trust/lantern/internal/lab/record"
 	"github.com/lantern-trust/lantern/request"
@@ -26,7 +27,7 @@ const (
 type followers struct {
 	running sync.WaitGroup
 
-	mu   sync.RWMutex
+	mu   sync.Mutex
 	ends map[population.Serial]*[2]string // by byAudit and byClient
 }
 
@@ -38,6 +39,7 @@ const (
 const (
 	endIssued   = "issued"
 	endRejected = "rejected"
+	endUnusable = "unusable"
 )
 
 // follow starts a follower, if the site is one of the few.
@@ -59,7 +61,7 @@ func (l *Load) follow(ctx context.Context, site *population.Site, r *request.Req
 		if _, rejected := errors.AsType[*client.RejectedError](outcome.Err); rejected {
 			end = endRejected
 		} else if _, unusable := errors.AsType[*client.UnusableError](outcome.Err); unusable {
-			end = "" // true when it is said, even if the missing signer comes back later
+			end = endUnusable
 		} else if outcome.Err != nil {
 			end = outcome.Err.Error()
 		}
@@ -73,26 +75,38 @@ func (l *Load) recordObtained(serial population.Serial, der []byte, err error) {
 	}
 }
 
-// note keeps how a site ended, if it is followed. Each side has its own element.
+// note keeps how a site ended, if it is followed.
 func (f *followers) note(serial population.Serial, side int, end string) {
-	f.mu.RLock()
-	defer f.mu.RUnlock()
+	f.mu.Lock()
+	defer f.mu.Unlock()
 	if ends := f.ends[serial]; ends != nil {
 		ends[side] = end
 	}
 }
 
-// await waits for the followers, and calls stop, which ends their context.
-func (f *followers) await(stop func()) {
-	defer stop()
-	defer time.AfterFunc(followerGrace, stop).Stop()
-	f.running.Wait()
+// await gives the followers time to learn the outcomes that the audit has.
+func (f *followers) await(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, followerGrace)
+	defer cancel()
+	pace.Poll(ctx, pollInterval, func() bool {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		for _, ends := range f.ends {
+			if ends[byAudit] != "" && ends[byClient] == "" {
+				return false
+			}
+		}
+		return true
+	})
 }
 
-// compare returns how many outcomes it could compare.
+// compare waits for the followers, whose context must have ended, and returns
+// how many outcomes it could compare.
 func (f *followers) compare(v *judge.Violations) (compared int) {
+	f.running.Wait()
 	for serial, ends := range f.ends {
-		if ends[byAudit] == "" || ends[byClient] == "" {
+		// A certificate that was unusable becomes usable if its signer comes back.
+		if ends[byAudit] == "" || ends[byAudit] == endIssued && ends[byClient] == endUnusable {
 			continue
 		}
 		if compared++; ends[byAudit] != ends[byClient] {

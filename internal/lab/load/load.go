@@ -101,8 +101,10 @@ func (l *Load) Run(ctx context.Context) (judge.Findings, error) {
 	})
 	l.collect(alive, sent)
 	<-sent
-	l.followers.await(stop)
+	l.followers.await(alive)
+	stop()
 	background.Wait()
+	l.counts.Followed = l.followers.compare(&l.violations)
 	for _, transport := range l.transports {
 		transport.CloseIdleConnections()
 	}
@@ -110,7 +112,6 @@ func (l *Load) Run(ctx context.Context) (judge.Findings, error) {
 		return judge.Findings{}, context.Cause(ctx)
 	}
 	l.abandon(l.queue.drain())
-	l.counts.Followed = l.followers.compare(&l.violations)
 	return judge.Findings{Version: judge.Version, Violations: l.violations.List(), Load: l.counts}, nil
 }
 
