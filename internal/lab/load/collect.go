@@ -200,9 +200,7 @@ func (l *Load) accept(ctx context.Context, site *population.Site, a answer) step
 func (l *Load) crossCheck(ctx context.Context, window uint64, first []answer) {
 	tickets := make([]ticket, len(first))
 	for i, a := range first {
-		if tickets[i] = *a.ticket; a.status.Batch != nil {
-			window = max(window, *a.status.Batch)
-		}
+		tickets[i] = *a.ticket
 	}
 	var second []answer
 	// The first to publish is often asked before the others are known to have.
@@ -215,8 +213,8 @@ func (l *Load) crossCheck(ctx context.Context, window uint64, first []answer) {
 	}
 	for i, b := range second {
 		a, site := first[i], l.Population.Site(b.serial)
-		if l.breach(&site, b) || b.err != nil {
-			continue
+		if l.breach(&site, b) || b.err != nil || b.status.State == api.Pending {
+			continue // it is behind, and within its promise
 		}
 		l.count(&site, func(*judge.Outcomes) { l.counts.CrossChecked++ })
 		if outcome(a.status) != outcome(b.status) {
