@@ -31,19 +31,21 @@ func sitesCommand(cmd *cobra.Command, run func(sites.Remote, []string) error) *c
 
 func newPointCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "point NAME --dir DIR [--http ADDRESS] [--tls ADDRESS]",
+		Use:   "point --dir DIR NAME [ADDRESS]",
 		Short: "Point a .test name, and all under it, at your own server",
 		Long: `Send the operators' checks of a .test name, and of all names under it, to your own
-server. With neither --http nor --tls, the name is forgotten.`,
-		Example: "  lantern-lab point shop.test --dir lab --http 127.0.0.1:8080 --lie-to 6,7",
-		Args:    cobra.ExactArgs(1),
+server. The loopback ADDRESS stands for port 80. With neither it nor --tls, the
+name is forgotten.`,
+		Example: "  lantern-lab point --dir lab shop.test 127.0.0.1:8080 --lie-to 6,7",
+		Args:    cobra.RangeArgs(1, 2),
 	}
 	var host sites.Host
-	cmd.Flags().StringVar(&host.HTTP, "http", "", "the loopback `address` that stands for port 80")
 	cmd.Flags().StringVar(&host.TLS, "tls", "", "the loopback `address` that stands for port 443")
 	lieTo := cmd.Flags().IntSlice("lie-to", nil, "hide the server from these `operators`")
 	return sitesCommand(cmd, func(remote sites.Remote, args []string) error {
-		host.Name = args[0]
+		if host.Name = args[0]; len(args) == 2 {
+			host.HTTP = args[1]
+		}
 		for _, operator := range *lieTo {
 			if operator < 1 || operator > policy.MaxOperator {
 				return fmt.Errorf("--lie-to: there is no operator %d", operator)

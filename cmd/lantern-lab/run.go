@@ -18,12 +18,14 @@ import (
 type runFlags struct {
 	rig.Options
 	report, record string
+	recordEvery    int
 }
 
 func (f *runFlags) define(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&f.report, "report", "", "write the report to this JSON `file`")
 	flags.StringVar(&f.record, "record", "", "write what everyone saw to this `directory`")
+	flags.IntVar(&f.recordEvery, "record-every", 1, "record one site in `N`")
 	flags.StringVar(&f.Lantern, "lantern", "", "the lantern `binary` to try (default: the one beside this program, or else build it)")
 }
 
@@ -35,20 +37,14 @@ func (f *runFlags) perform(cmd *cobra.Command, path, recorder string, try func(*
 		return err
 	}
 	f.Progress = cmd.ErrOrStderr()
-	if f.record != "" {
-		if f.Record, err = record.Create(f.record, recorder, 1); err != nil {
-			return err
-		}
+	if f.Record, err = record.Create(f.record, recorder, f.recordEvery); err != nil {
+		return err
 	}
 	report, err := try(s)
 	if err = errors.Join(err, f.Record.Close()); report == nil {
 		return err
 	}
-	report.Summary(cmd.OutOrStdout())
-	if f.report != "" {
-		err = errors.Join(err, report.WriteFile(f.report))
-	}
-	return errors.Join(err, report.Err())
+	return errors.Join(err, report.Deliver(cmd.OutOrStdout(), f.report))
 }
 
 func newRunCommand() *cobra.Command {

@@ -42,7 +42,7 @@ func Create(dir, part string, every int) (*Writer, error) {
 	if dir == "" {
 		return nil, nil
 	}
-	if every < 0 {
+	if every < 1 {
 		return nil, fmt.Errorf("cannot record one site in %d", every)
 	}
 	if err := os.MkdirAll(dir, 0o755); err != nil {
@@ -52,7 +52,7 @@ func Create(dir, part string, every int) (*Writer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("starting a record: %w", err)
 	}
-	return &Writer{every: max(every, 1), file: file, out: bufio.NewWriterSize(file, 1<<20)}, nil
+	return &Writer{every: every, file: file, out: bufio.NewWriterSize(file, 1<<20)}, nil
 }
 
 // UniqueName returns a name for the file of one of several processes, which may
