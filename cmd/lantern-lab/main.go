@@ -34,5 +34,6 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newDemoCommand(), newUpCommand(), newRunCommand(), newNodeCommand(), newOperatorCommand())
 	root.AddCommand(newPointCommand(), newDNSCommand())
 	root.AddCommand(newSitesCommand(), newLoadCommand(), newObserveCommand(), newJudgeCommand())
+	root.AddCommand(newHistoryCommand(), newFleetCommand())
 	return root
 }

@@ -47,6 +47,8 @@ func (o *Options) check() error {
 			table.Operators, table.Mirrors, len(p.Operators), len(p.Mirrors))
 	case portsPerNode*(table.Mirrors+1) > PortsUsed-mirrorPorts:
 		return fmt.Errorf("there are ports for at most %d mirrors", (PortsUsed-mirrorPorts)/portsPerNode-1)
+	case len(o.MirrorGroups) > 0:
+		return errors.New("[[mirror]] groups run on one machine only; on several, use lantern-lab fleet")
 	case o.TLS:
 		return errors.New("HTTPS for ACME is offered on one machine only")
 	}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/lantern-trust/lantern/internal/lab/fleet"
 	"github.com/lantern-trust/lantern/internal/lab/process"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 )
@@ -44,6 +45,7 @@ type Report struct {
 	Followed           int                  `json:"followed"`
 	Setbacks           []string             `json:"setbacks,omitempty"`
 	Classes            map[string]*Outcomes `json:"classes"`
+	Mirrors            *fleet.Report        `json:"mirrors,omitempty"`
 	Log
 
 	failed int // good requests refused, rejected or left unusable
@@ -150,6 +152,18 @@ func (r *Report) checkRequests(b scenario.Bounds, v *Violations) {
 	}
 }
 
+// AddMirrors adds the verdict on the scenario's groups of mirrors.
+func (r *Report) AddMirrors(mirrors *fleet.Report, failure error) {
+	r.Mirrors = mirrors
+	if failure != nil {
+		var v Violations
+		for line := range strings.Lines(failure.Error()) {
+			v.Addf(BadMirror, "%s", strings.TrimSpace(line))
+		}
+		r.Violations = append(r.Violations, v.List()...)
+	}
+}
+
 // ratio is zero if there is nothing to divide by.
 func ratio(a, b float64) float64 {
 	if b == 0 {
@@ -198,6 +212,9 @@ func (r *Report) Summary(w io.Writer) {
 	}
 	if len(r.Operators) > 0 {
 		fmt.Fprintf(w, "  busiest operator: %.0f issued per CPU-second; peak memory %.0f MiB\n", r.IssuedPerCPUSecond, r.OperatorPeakRSSMiB)
+	}
+	if r.Mirrors != nil {
+		r.Mirrors.Summary(w)
 	}
 	for _, reason := range r.Setbacks {
 		fmt.Fprintf(w, "  setback: %s\n", reason)

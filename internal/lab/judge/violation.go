@@ -30,6 +30,7 @@ const (
 	EnteredTwice    Rule = "P4/entered-twice"
 	WrongBytes      Rule = "P5/wrong-bytes"
 	Stale           Rule = "P5/stale"
+	BadMirror       Rule = "P5/mirror-groups"
 	OutOfBounds     Rule = "run/out-of-bounds"
 	IncompleteTrial Rule = "run/incomplete"
 )

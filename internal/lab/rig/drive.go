@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/lantern-trust/lantern/internal/lab/cluster"
+	"github.com/lantern-trust/lantern/internal/lab/fleet"
 	"github.com/lantern-trust/lantern/internal/lab/judge"
 	"github.com/lantern-trust/lantern/internal/lab/trial"
 )
@@ -12,7 +13,22 @@ import (
 // Drive sends the scenario's load, makes its events happen, and judges what
 // follows. An error means that there is no verdict; a bad one is in the report.
 func (r *Rig) Drive(ctx context.Context) (*judge.Report, error) {
-	return r.drive(ctx, trial.Options{Sites: r.Sites})
+	if len(r.Scenario.MirrorGroups) == 0 {
+		return r.drive(ctx, trial.Options{Sites: r.Sites})
+	}
+	mirrors, err := fleet.Start(fleet.Options{
+		Policy: r.Policy, PolicyPath: r.PolicyPath, Lantern: r.Lantern, Dir: r.Dir,
+		Groups: r.Scenario.MirrorGroups, Begin: r.Policy.Close(r.FirstBatch).Add(-r.Policy.Period),
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer mirrors.Close()
+	report, err := r.drive(ctx, trial.Options{Sites: r.Sites})
+	if err == nil {
+		report.AddMirrors(mirrors.Judge(ctx))
+	}
+	return report, err
 }
 
 func (r *Rig) drive(ctx context.Context, o trial.Options) (*judge.Report, error) {

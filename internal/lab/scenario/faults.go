@@ -11,10 +11,11 @@ import (
 // Cluster is the half of a scenario that describes the operators and what
 // happens to them. Its batch numbers count from the run's first batch.
 type Cluster struct {
-	Consortium Consortium `toml:"consortium"`
-	Network    Network    `toml:"network"`
-	Events     []Event    `toml:"event"`
-	Liars      []Liar     `toml:"liar"`
+	Consortium   Consortium    `toml:"consortium"`
+	Network      Network       `toml:"network"`
+	Events       []Event       `toml:"event"`
+	Liars        []Liar        `toml:"liar"`
+	MirrorGroups []MirrorGroup `toml:"mirror"`
 }
 
 // MaxHistory is the most batches that may be made up for a run to start from.
@@ -139,6 +140,11 @@ func (c *Cluster) Check() error {
 	for i, l := range c.Liars {
 		if err := l.check(n); err != nil {
 			return fmt.Errorf("[[liar]] %d: %w", i+1, err)
+		}
+	}
+	for i := range c.MirrorGroups {
+		if err := c.MirrorGroups[i].Check(); err != nil {
+			return fmt.Errorf("[[mirror]] %d: %w", i+1, err)
 		}
 	}
 	return nil
