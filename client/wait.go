@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -17,6 +18,9 @@ const (
 	// short at each close, and grow with the time since.
 	minStep = 2 * time.Second
 	maxStep = 2 * time.Minute
+	// The owners of a batch come back spread over this fraction of a period,
+	// 30 s of an hour, and not all in the moment when operators are agreeing.
+	spread = 120
 	// maxHold is as long as a lying operator can sit on an outcome.
 	maxHold = 20 * time.Second
 
@@ -45,7 +49,7 @@ func (c *Client) Wait(ctx context.Context, reqs ...*request.Request) []Outcome {
 	}
 	var group sync.WaitGroup
 	for chunk := range slices.Chunk(watched, api.MaxBulk) {
-		v := &vigil{Client: c, rota: c.newRota(0), open: chunk, began: time.Now(), grace: minGrace}
+		v := &vigil{Client: c, rota: c.newRota(0), open: chunk, began: time.Now(), lag: rand.N(c.policy.Period / spread), grace: minGrace}
 		group.Go(func() { v.run(ctx) })
 	}
 	group.Wait()
@@ -58,6 +62,7 @@ type vigil struct {
 	rota     *rota
 	open     []*watch // without an outcome yet
 	began    time.Time
+	lag      time.Duration // its own share of the spread
 	grace    time.Duration
 	timeouts int   // since the last answer
 	lastErr  error // the latest call's setback, to explain giving up
@@ -84,10 +89,12 @@ func (v *vigil) run(ctx context.Context) {
 // if it brings no news. A call is not held while nothing can settle: all the
 // owners of a batch would otherwise keep connections open for the whole period.
 func (v *vigil) pace(now time.Time) (hold time.Duration, resume time.Time) {
-	open := v.policy.OpenBatch(now)
-	untilClose := v.policy.Close(open).Sub(now)
-	step := min(max(min(now.Sub(v.began), v.policy.Period-untilClose), minStep), maxStep)
+	lagged := now.Add(-v.lag)
+	open := v.policy.OpenBatch(lagged)
+	untilClose := v.policy.Close(open).Sub(lagged)
+	step := min(max(now.Sub(v.began), minStep), maxStep)
 	if slices.ContainsFunc(v.open, func(w *watch) bool { return w.req.Batch < open }) {
+		step = min(step, max(v.policy.Period-untilClose, minStep))
 		hold = min(step, maxHold)
 	}
 	return hold, now.Add(min(step, untilClose))

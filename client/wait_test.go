@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -60,8 +61,9 @@ func TestWaitOutlastsTwoLiars(t *testing.T) {
 			r := w.acknowledged(t)
 			go w.RunBatch(t.Context(), everyone)
 			w.wantCertificate(t, r, w.client.Wait(t.Context(), r)[0])
-			if late := w.sinceClose(0); late > 15*time.Second {
-				t.Errorf("the certificate came %v after its publication", late)
+			back := slices.IndexFunc(w.exchanges, func(x client.Exchange) bool { return !x.End.Before(w.Policy.Close(0)) })
+			if lost := time.Since(w.exchanges[back].Start); lost > 15*time.Second || w.sinceClose(0) > 45*time.Second {
+				t.Errorf("the liars cost %v, and the certificate came %v after its publication", lost, w.sinceClose(0))
 			}
 		})
 	}
@@ -98,20 +100,39 @@ func TestWaitTakesNoWrongCertificate(t *testing.T) {
 }
 
 func TestWait(t *testing.T) {
-	simulate(t, "an hour costs few calls, and none is held", func(t *testing.T, w *world) {
-		r := w.acknowledged(t)
-		go func() {
-			time.Sleep(time.Hour + 1500*time.Millisecond)
-			w.RunBatch(t.Context(), everyone)
-		}()
-		w.wantCertificate(t, r, w.client.Wait(t.Context(), r)[0])
-		if late := w.sinceClose(0); late != 1500*time.Millisecond || len(w.exchanges) > 40 {
-			t.Errorf("done %v after the close, in %d calls", late, len(w.exchanges))
+	simulate(t, "owners ask rarely, and come back spread out", func(t *testing.T, w *world) {
+		const owners = 100
+		var group sync.WaitGroup
+		for range owners {
+			r := w.acknowledged(t)
+			group.Go(func() {
+				if err := w.client.Wait(t.Context(), r)[0].Err; err != nil {
+					t.Error(err)
+				}
+			})
 		}
-		for _, x := range w.exchanges[:len(w.exchanges)-1] {
+		w.RunBatch(t.Context(), everyone)
+		group.Wait()
+		inFirstSecond := 0
+		for _, x := range w.exchanges {
 			if x.End != x.Start {
 				t.Errorf("a call was held at %v", x.Start)
 			}
+			if x.Start.Truncate(time.Second).Equal(w.Policy.Close(0)) {
+				inFirstSecond++
+			}
+		}
+		if len(w.exchanges) > 40*owners || inFirstSecond > owners/4 || w.sinceClose(0) > 30*time.Second {
+			t.Errorf("%d calls, %d just after the close, and the last after %v", len(w.exchanges), inFirstSecond, w.sinceClose(0))
+		}
+	})
+	simulate(t, "a held call ends at publication", func(t *testing.T, w *world) {
+		r := w.acknowledged(t)
+		time.AfterFunc(time.Hour+31*time.Second, func() { w.RunBatch(t.Context(), everyone) })
+		time.Sleep(time.Hour + 30*time.Second)
+		w.wantCertificate(t, r, w.client.Wait(t.Context(), r)[0])
+		if late := w.sinceClose(0); late != 31*time.Second || len(w.exchanges) != 1 {
+			t.Errorf("done %v after the close, in %d calls", late, len(w.exchanges))
 		}
 	})
 	simulate(t, "many requests, one rejected", func(t *testing.T, w *world) {
