@@ -42,6 +42,7 @@ type remote struct {
 	greet, greeted bool // it has restarted, and is answered at once, once a round
 	budget         int  // names that it may still fetch in this round
 	fetches        message.Fetching
+	failedAt       time.Time // when it last left unanswered a fetch of what it had named
 }
 
 func newGossiper(c Config) (g gossiper) {

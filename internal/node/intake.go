@@ -137,7 +137,7 @@ func (n *Node) addParcel(u *message.Unpacked, raw []byte) *parcel {
 func (n *Node) receiveAsking(from int, names message.Asking) {
 	for _, name := range names {
 		if p := n.parcels[name]; p == nil {
-			n.fetch(name, from, want{})
+			n.fetch(name, n.peer(from), want{})
 		} else if p.Sender == from {
 			n.ask(p)
 		}

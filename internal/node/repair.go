@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/message"
 	"github.com/lantern-trust/lantern/internal/peer"
 	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
 )
 
 const (
@@ -43,6 +45,9 @@ type want struct {
 	outcomes  bool      // it is part of an outcome list
 
 	tries   int
+	tried   policy.Set
+	owed    *remote // was asked last, had named it, and has not yet been blamed
+	askedAt time.Time
 	retryAt time.Time
 	pass    int // the last that needed it
 }
@@ -59,6 +64,7 @@ func (n *Node) repair() {
 	if n.suspect && n.due(n.repairAt) {
 		n.suspect, n.repairAt = false, n.now.Add(repairInterval)
 		n.passes++
+		n.blame()
 		n.repairLanes()
 		n.repairOutcomes()
 		maps.DeleteFunc(n.wants, func(_ mtc.Hash, w *want) bool { return w.pass != n.passes && n.now.After(w.retryAt) })
@@ -75,33 +81,75 @@ func (n *Node) repair() {
 	}
 }
 
+// blame notes who has named something and then not sent it.
+func (n *Node) blame() {
+	for _, w := range n.wants {
+		if w.owed != nil && n.now.Sub(w.askedAt) >= firstRetry {
+			w.owed.failedAt, w.owed = n.now, nil
+		}
+	}
+}
+
+// A lead is a tip that is not complete here, and a peer that should have it.
+type lead struct {
+	tip  mtc.Hash
+	from *remote // nil if only this operator has named it
+}
+
+// repairLanes follows every lead. Whoever comes first is asked for what the
+// chains share, so a peer that withholds what it names goes to the back.
 func (n *Node) repairLanes() {
-	h, search := n.height, n.pool.Search()
-	reported := func(r *lane.Report, since time.Time, from int) {
+	leads, search, reported := n.reportedLeads(), n.pool.Search(), map[mtc.Hash]bool{}
+	for _, l := range leads {
+		reported[search(l.tip).Record] = true
+	}
+	leads, search = append(leads, n.gossipedLeads()...), n.pool.Search()
+	slices.SortStableFunc(leads, func(a, b lead) int { return n.failedAt(a.from).Compare(n.failedAt(b.from)) })
+	for _, l := range leads {
+		gap := search(l.tip)
+		n.fill(gap, l.from, reported[gap.Record])
+	}
+}
+
+// failedAt returns when a peer last failed to send what it had named.
+func (n *Node) failedAt(p *remote) time.Time {
+	if p == nil || !n.isUp(p) {
+		return n.now
+	}
+	return p.failedAt
+}
+
+func (n *Node) reportedLeads() (leads []lead) {
+	add := func(r *lane.Report, since time.Time, from int) {
 		for _, tip := range r.Tips {
 			if n.pool.Complete(tip) != nil {
 				continue
 			}
 			if n.suspect = true; n.now.Sub(since) >= reportGrace {
-				n.fill(search(tip), from, true)
+				leads = append(leads, lead{tip, n.peer(from)})
 			}
 		}
 	}
-	for _, c := range slices.Backward(h.candidates) {
+	for _, c := range slices.Backward(n.height.candidates) {
 		if c.needed.IsZero() || c.result != nil {
 			continue
 		}
 		if c.reports == nil {
-			n.fetch(c.name, 0, want{})
+			n.fetch(c.name, nil, want{})
 		}
 		for _, r := range c.reports {
-			reported(r, c.needed, r.Operator)
+			add(r, c.needed, r.Operator)
+			add(r, c.needed, c.from) // An honest leader has all that its cut names.
 		}
 	}
-	for _, r := range h.reports {
-		reported(r.Report, r.came, r.Operator)
+	for _, r := range n.height.reports {
+		add(r.Report, r.came, r.Operator)
 	}
-	// Whoever comes first is asked for what the chains share, so that takes turns.
+	return leads
+}
+
+// gossipedLeads starts with another peer each time, to spread the work.
+func (n *Node) gossipedLeads() (leads []lead) {
 	for i := range n.peers {
 		p := n.peers[(n.passes+i)%len(n.peers)]
 		tips := p.ripe
@@ -109,15 +157,16 @@ func (n *Node) repairLanes() {
 			tips = slices.Concat(p.claim.Tips, tips)
 		}
 		for _, tip := range tips {
-			if n.isUp(p) && tip.Batch >= n.floor() && tip.Batch <= h.number+1 {
-				n.fill(search(tip.Name), p.number, false)
+			if n.isUp(p) && tip.Batch >= n.floor() && tip.Batch <= n.height.number+1 && n.pool.Complete(tip.Name) == nil {
+				leads = append(leads, lead{tip.Name, p})
 			}
 		}
 	}
+	return leads
 }
 
 // fill asks for the next part of a gap.
-func (n *Node) fill(gap lane.Gap, from int, reported bool) {
+func (n *Node) fill(gap lane.Gap, from *remote, reported bool) {
 	if gap.Record != (mtc.Hash{}) {
 		n.fetch(gap.Record, from, want{ancestors: min(gap.Ancestors, maxRun), reported: reported, above: gap.Above})
 	}
@@ -132,48 +181,52 @@ func (n *Node) fill(gap lane.Gap, from int, reported bool) {
 
 func (n *Node) repairOutcomes() {
 	if n.lacksHeaders > 0 {
-		n.fetch(n.lacksHeader, 0, want{ancestors: min(n.lacksHeaders-1, maxRun), outcomes: true})
+		n.fetch(n.lacksHeader, nil, want{ancestors: min(n.lacksHeaders-1, maxRun), outcomes: true})
 	}
 	for _, page := range n.lacksPages[:min(len(n.lacksPages), maxNamesAtOnce)] {
-		n.fetch(page, 0, want{outcomes: true})
+		n.fetch(page, nil, want{outcomes: true})
 	}
 	if left := n.leftover; left != nil {
 		for _, parcel := range left.missing[:min(len(left.missing), maxNamesAtOnce)] {
-			n.fetch(parcel, 0, want{})
+			n.fetch(parcel, nil, want{})
 		}
 	}
 	n.retrieve = slices.DeleteFunc(n.retrieve, func(r retrieval) bool { return n.now.After(r.until) })
 	for _, r := range n.retrieve {
-		n.fetch(r.name, 0, want{})
+		n.fetch(r.name, nil, want{})
 	}
 }
 
-// fetch asks for a name, unless it has done so lately. The first try goes to
-// the peer that should have it, if there is one; later ones go round the others.
-func (n *Node) fetch(name mtc.Hash, from int, as want) {
-	if old := n.wants[name]; old != nil {
-		if old.pass, n.suspect = n.passes, true; n.now.Before(old.retryAt) {
-			old.reported = old.reported || as.reported
-			return
-		}
-		as.tries = old.tries
+// fetch asks for a name, unless it has done so lately. Each peer that should
+// have it is asked once without a long wait; later tries go round the others too.
+func (n *Node) fetch(name mtc.Hash, from *remote, as want) {
+	if from != nil && !n.isUp(from) {
+		from = nil
 	}
-	p := n.peer(from)
-	if p == nil || !n.isUp(p) || as.tries%2 == 1 {
+	old := cmp.Or(n.wants[name], &want{})
+	untried := from != nil && !old.tried.Has(from.number)
+	if old.pass, n.suspect = n.passes, true; n.now.Before(old.retryAt) && (!untried || n.now.Sub(old.askedAt) < firstRetry) {
+		old.reported = old.reported || as.reported
+		return
+	}
+	p := from
+	if from == nil || !untried && old.tries%2 == 1 {
 		up := slices.DeleteFunc(slices.Clone(n.peers), func(p *remote) bool { return !n.isUp(p) })
 		if len(up) == 0 {
 			return
 		}
-		turn := as.tries
-		if p != nil && n.isUp(p) {
+		turn := old.tries
+		if from != nil {
 			turn /= 2
 		}
 		p = up[(int(name[0])+turn)%len(up)]
 	}
 	p.fetches = append(p.fetches, message.Wanted{Name: name, Ancestors: as.ancestors})
-	as.retryAt, as.pass = n.now.Add(firstRetry<<min(as.tries/2, 3)), n.passes
-	as.tries++
-	n.wants[name], n.suspect = &as, true
+	if as.tries, as.tried, as.pass = old.tries+1, old.tried, n.passes; p == from {
+		as.owed, as.tried = p, as.tried.With(p.number)
+	}
+	as.askedAt, as.retryAt = n.now, n.now.Add(firstRetry<<min(old.tries/2, 3))
+	n.wants[name] = &as
 }
 
 // arrived returns how a name was wanted, if it was.
@@ -190,7 +243,7 @@ func (n *Node) arrived(name mtc.Hash) want {
 func (n *Node) expect(parent mtc.Hash, child want) {
 	if child.ancestors > 0 {
 		child.ancestors--
-		child.retryAt = n.now.Add(firstRetry)
+		child.askedAt, child.retryAt = n.now, n.now.Add(firstRetry)
 		n.wants[parent] = &child
 	}
 }
