@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"slices"
 
-	"github.com/lantern-trust/lantern/internal/agree"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 	"github.com/lantern-trust/lantern/internal/lane"
 	"github.com/lantern-trust/lantern/internal/message"
@@ -89,8 +88,9 @@ func (l *Liar) asShown(peer int, n uint64, name mtc.Hash) mtc.Hash {
 	return name
 }
 
+// sendReport never stalls: a late report would cost the operator its turn to lead.
 func (l *Liar) sendReport(to int, r *lane.Report) {
-	l.sendLate(to, r.Batch, r.Operator, message.Join(message.Report, l.doctorReport(to, r).Marshal()), agree.ProposeTimeout)
+	l.send(to, message.Join(message.Report, l.doctorReport(to, r).Marshal()))
 }
 
 // doctorReport returns the report as a peer is to see it.
