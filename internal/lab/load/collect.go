@@ -32,7 +32,7 @@ func (l *Load) collect(ctx context.Context, sent <-chan struct{}) {
 	var workers sync.WaitGroup
 	for range collectors {
 		workers.Go(func() {
-			for ctx.Err() == nil && !(closed(sent) && l.queue.empty()) {
+			for ctx.Err() == nil && (!closed(sent) || !l.queue.empty()) {
 				if g := l.queue.take(l.roster.published(), time.Now()); g != nil {
 					l.queue.finish(l.settle(ctx, g))
 				} else {

@@ -63,3 +63,13 @@ func TestMistakesAreNamed(t *testing.T) {
 		}
 	}
 }
+
+func FuzzParse(f *testing.F) {
+	f.Add("[load]\nsizes = [1]\nburst = [{ size = 1, at = '-1s' }]\n[[class]]\nshare = 0.5\nexpect = 'either'")
+	f.Add("[[event]]\naction = 'kill'\noperators = [1]\n[[liar]]\noperator = 2\nlies = ['flood']")
+	f.Fuzz(func(t *testing.T, text string) {
+		if s, err := Parse([]byte(text)); err == nil && len(s.Load.Operators) != s.Consortium.Operators {
+			t.Errorf("%d front doors for %d operators", len(s.Load.Operators), s.Consortium.Operators)
+		}
+	})
+}

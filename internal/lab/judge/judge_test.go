@@ -1,0 +1,110 @@
+package judge
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/process"
+	"github.com/lantern-trust/lantern/internal/lab/scenario"
+)
+
+func TestPercentilesAreNeverLowAndAtMostOnePercentHigh(t *testing.T) {
+	var odd, even Histogram
+	for ms := 1; ms <= 1000; ms += 2 {
+		odd.Add(time.Duration(ms) * time.Millisecond)
+		even.Add(time.Duration(ms+1) * time.Millisecond)
+	}
+	odd.merge(even)
+	if s := odd.Spread(); s.P50 < 0.5 || s.P50 > 0.505 || s.P99 < 0.99 || s.P99 > 1 || s.Max != 1 {
+		t.Errorf("1 to 1000 ms give %+v", s)
+	}
+}
+
+// A run is two loads and an observer that together keep every bound.
+type run struct {
+	first, second, seen Findings
+	errs                []error
+}
+
+func (r *run) report(t *testing.T) *Report {
+	s, err := scenario.Parse([]byte(`
+		load = { sizes = [20000] }
+		bounds = { publish = "2s", on_time = 0.999, ack_p99 = "1s", ack_from_due = "2s", batch_entries = 19000, expired = 1 }`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	usage := map[int]process.Usage{1: {CPU: time.Second, PeakRSS: 300 << 20}, 2: {CPU: 2 * time.Second, PeakRSS: 1 << 20}}
+	return NewReport(s, Merge(r.first, r.second, r.seen), usage, r.errs)
+}
+
+func goodRun() *run {
+	half := func() Findings {
+		return Findings{Version: Version, Load: Load{Planned: 20000, Timely: 10000, Classes: map[string]*Outcomes{
+			"honest": {Good: true, Offered: 10000, Issued: 9999, Refused: 1},
+		}}}
+	}
+	return &run{first: half(), second: half(), seen: Findings{Log: &Log{Expired: 1, Batches: []Batch{{Entries: 19998, Published: 2}}}}}
+}
+
+func TestReportHasTheDocumentedFigures(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "report.json")
+	var fields map[string]json.RawMessage
+	if err := errors.Join(goodRun().report(t).Deliver(io.Discard, path), ReadJSON(path, &fields)); err != nil {
+		t.Fatal(err)
+	}
+	for name, want := range map[string]string{
+		"violations": "[]", "issued": "19998", "rejected": "0", "wrongly_rejected": "0", "refused": "2", "deferred": "0",
+		"unusable": "0", "issued_per_operator_cpu_s": "9999", "operator_peak_rss_mib": "300",
+	} {
+		if got := string(fields[name]); got != want {
+			t.Errorf("%s is %q, want %q", name, got, want)
+		}
+	}
+}
+
+func TestEachBoundIsEnforced(t *testing.T) {
+	for name, c := range map[string]struct {
+		spoil func(*run)
+		want  Rule
+	}{
+		"one more failure": {func(r *run) { r.first.Load.Classes["honest"].Issued-- }, OutOfBounds},
+		"deferred":         {func(r *run) { r.second.Load.Missed = 21 }, OutOfBounds},
+		"slow receipt":     {func(r *run) { r.second.Load.Ack.Add(1100 * time.Millisecond) }, OutOfBounds},
+		"slow load":        {func(r *run) { r.second.Load.AckFromDue.Add(3 * time.Second) }, OutOfBounds},
+		"small batch":      {func(r *run) { r.seen.Log.Batches[0].Entries = 1 }, OutOfBounds},
+		"nothing expired":  {func(r *run) { r.seen.Log.Expired = 0 }, OutOfBounds},
+		"late":             {func(r *run) { r.seen.Log.Batches[0].Published = 2.001 }, Late},
+		"missing shard":    {func(r *run) { r.second = Findings{} }, IncompleteTrial},
+		"no load":          {func(r *run) { r.first, r.second = Findings{}, Findings{} }, IncompleteTrial},
+		"no observer":      {func(r *run) { r.seen = Findings{} }, IncompleteTrial},
+		"crash":            {func(r *run) { r.errs = []error{errors.New("operator 1 crashed")} }, IncompleteTrial},
+		"found elsewhere":  {func(r *run) { r.second.Violations = []Violation{{Rule: Forgotten, Count: 1}} }, Forgotten},
+	} {
+		r := goodRun()
+		c.spoil(r)
+		report := r.report(t)
+		if report.Err() == nil || !slices.ContainsFunc(report.Violations, func(v Violation) bool { return v.Rule == c.want }) {
+			t.Errorf("%s: the violations are %+v, want %s", name, report.Violations, c.want)
+		}
+	}
+}
+
+func TestFindingsStaySmall(t *testing.T) {
+	var v Violations
+	for i := range 1000 {
+		v.Addf(Gap, "%d", i)
+	}
+	path := filepath.Join(t.TempDir(), "findings.json")
+	if err := (Findings{Version: Version, Violations: v.List()}).WriteFile(path); err != nil {
+		t.Fatal(err)
+	}
+	f, err := ReadFindings(path)
+	if list := Merge(f, f).Violations; err != nil || len(list) != 1 || list[0].Count != 2000 || len(list[0].Examples) != maxExamples {
+		t.Errorf("got %+v, %v", list, err)
+	}
+}
