@@ -1,0 +1,169 @@
+package validate_test
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"log/slog"
+	"os"
+	"os/exec"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/population"
+	"github.com/lantern-trust/lantern/internal/lab/scenario"
+	"github.com/lantern-trust/lantern/internal/lab/sites"
+	"github.com/lantern-trust/lantern/internal/policytest"
+	"github.com/lantern-trust/lantern/internal/validate"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// sitesVariable makes the test binary serve a scenario's sites, so that their CPU
+// is not counted as the validator's. It holds a name and the policy's start.
+const sitesVariable = "LANTERN_TEST_SITES"
+
+func TestMain(m *testing.M) {
+	if name, start, ok := strings.Cut(os.Getenv(sitesVariable), " "); ok {
+		serveSites(populate(name, must(time.Parse(time.RFC3339, start))))
+		return
+	}
+	m.Run()
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func populate(name string, start time.Time) *population.Population {
+	s := must(scenario.Read("../../scenarios/" + name + ".toml"))
+	p, _ := policytest.New(policy.Policy{Period: s.Consortium.Period.D(), Start: start.Truncate(time.Second)}, 7)
+	return must(population.New(s, p))
+}
+
+// serveSites prints operator 1's settings, and serves until its input ends.
+func serveSites(pop *population.Population) {
+	internet := must(sites.Listen(sites.Options{Operators: 7}))
+	internet.Populate(pop)
+	must(os.Stdout.Write(must(json.Marshal(internet.Validation(1)))))
+	must(io.Copy(io.Discard, os.Stdin))
+}
+
+func startValidator(b *testing.B, name string, p *policy.Policy) *validate.Validator {
+	child := exec.CommandContext(b.Context(), os.Args[0])
+	child.Env = append(os.Environ(), sitesVariable+"="+name+" "+p.Start.Format(time.RFC3339), "GOMAXPROCS=6")
+	must(child.StdinPipe())
+	settings := json.NewDecoder(must(child.StdoutPipe()))
+	var config validate.Config
+	must(0, child.Start())
+	must(0, settings.Decode(&config))
+	v := must(validate.New(p, config, b.TempDir(), slog.Default()))
+	var running sync.WaitGroup
+	running.Go(func() { must(0, v.Run(b.Context())) })
+	b.Cleanup(func() { running.Wait(); _ = child.Wait() })
+	return v
+}
+
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	must(0, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// BenchmarkScenario offers one operator a scenario's requests at its average rate,
+// until every good one has passed. Run it with, say, -benchtime 280000x -cpu 8.
+func BenchmarkScenario(b *testing.B) {
+	for _, name := range []string{"clean-http", "mass-reissue"} {
+		b.Run(name, func(b *testing.B) {
+			pop := populate(name, time.Now().Add(-time.Hour))
+			gap := pop.Policy().Period / time.Duration(pop.Count(0))
+			jobs, good := makeJobs(pop, b.N)
+			v := startValidator(b, name, pop.Policy())
+			var (
+				mu      sync.Mutex
+				delays  []time.Duration
+				waiting sync.WaitGroup
+				peak    int
+			)
+			b.ResetTimer()
+			began, cpu := time.Now(), cpuTime()
+			for i, job := range jobs {
+				if i%int(10*time.Millisecond/gap) == 0 { // parcels bring them in groups
+					time.Sleep(time.Until(began.Add(time.Duration(i) * gap)))
+					peak = max(peak, v.Stats().Connections)
+				}
+				if good[i] {
+					waiting.Add(1)
+					submitted := time.Now()
+					job.Done = func(verdict request.Verdict) {
+						if !verdict.Yes() && !verdict.Final {
+							return
+						} else if verdict.Final {
+							b.Errorf("%v: %+v", job.Request.Names, verdict)
+						}
+						mu.Lock()
+						defer mu.Unlock()
+						delays = append(delays, time.Since(submitted))
+						waiting.Done()
+					}
+				}
+				v.Submit(job)
+			}
+			waiting.Wait()
+			b.ReportMetric(float64((cpuTime()-cpu).Microseconds())/float64(b.N), "cpu-µs/op")
+			b.ReportMetric(float64(v.Stats().Attempts)/float64(b.N), "attempts/op")
+			b.ReportMetric(float64(v.Stats().ObservationBytes)/float64(v.Stats().Attempts), "disk-B/attempt")
+			b.ReportMetric(float64(peak), "peak-connections")
+			if slices.Sort(delays); len(delays) > 0 {
+				b.ReportMetric(float64(delays[len(delays)/2].Milliseconds()), "p50-ms")
+				b.ReportMetric(float64(delays[len(delays)*99/100].Milliseconds()), "p99-ms")
+				b.ReportMetric(float64(delays[len(delays)-1].Milliseconds()), "max-ms")
+			}
+		})
+	}
+}
+
+// makeJobs also says which of them every operator should pass.
+func makeJobs(pop *population.Population, n int) (jobs []validate.Job, good []bool) {
+	keys := pop.SubjectKeys()
+	for batch := 0; batch < pop.Batches(); batch++ {
+		for i := 0; i < pop.Count(batch) && len(jobs) < n; i++ {
+			site := pop.Site(population.NewSerial(batch, i))
+			r := pop.Request(&site)
+			r.Key = keys.SPKI(&site)
+			jobs = append(jobs, validate.Job{ID: r.ID(pop.Policy()), Request: r, Need: urgent, Done: func(request.Verdict) {}})
+			good = append(good, site.Class.Expect == scenario.Issued && site.Class.ToRandom == 0)
+		}
+	}
+	return jobs, good
+}
+
+func urgent() validate.Need { return validate.Urgent }
+
+// BenchmarkQueue reports what a waiting job costs beyond its request.
+func BenchmarkQueue(b *testing.B) {
+	pop := populate("clean-http", time.Now())
+	jobs, _ := makeJobs(pop, 10_000)
+	v := must(validate.New(pop.Policy(), validate.Config{Resolver: "127.0.0.1:9"}, b.TempDir(), slog.Default()))
+	var before, after runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&before)
+	for i := 0; b.Loop(); i++ {
+		v.Submit(jobs[i%len(jobs)])
+	}
+	runtime.GC()
+	runtime.ReadMemStats(&after)
+	b.ReportMetric(float64(after.HeapAlloc-before.HeapAlloc)/float64(b.N), "kept-B/op")
+	runtime.KeepAlive(jobs)
+	ended, cancel := context.WithCancel(b.Context())
+	cancel()
+	must(0, v.Run(ended))
+}
