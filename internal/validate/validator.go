@@ -130,17 +130,18 @@ func newValidator(p *policy.Policy, cfg Config, dir string, log *slog.Logger, di
 		HTTPPort: uint16(cfg.HTTPPort), HTTPSPort: uint16(cfg.HTTPSPort),
 	}
 	v.canary = newCanary(v.sites, cfg, log)
-	v.prompt = tier{newPool(maxLookups * 3 / 4), newPool(cfg.MaxConnections * 3 / 4)}
-	v.patient = tier{newPool(maxLookups / 4), newPool(cfg.MaxConnections / 4)}
+	v.prompt = tier{newPool(maxLookups*3/4, 32), newPool(cfg.MaxConnections*3/4, 32)}
+	// Few answers come to widen a target's bound in this tier, so it starts wider.
+	v.patient = tier{newPool(maxLookups/4, 128), newPool(cfg.MaxConnections/4, 128)}
 	return v, nil
 }
 
-func newPool(slots int) *schedule.Pool {
+func newPool(slots, targetInitial int) *schedule.Pool {
 	targetMax := max(1, slots/3)
 	return schedule.New(schedule.Limits{
 		Running:       slots,
 		Rate:          namesPerCore * runtime.GOMAXPROCS(0),
-		TargetInitial: min(32, targetMax),
+		TargetInitial: min(targetInitial, targetMax),
 		TargetMax:     targetMax,
 		MinHurry:      minHurry,
 	})

@@ -26,6 +26,7 @@ const (
 	socketCount   = 4       // spreads the load over the resolver's threads
 	receiveBuffer = 4 << 20 // a burst of replies must not overflow it
 	maxTCPQueries = 256     // bounds open files when every answer is truncated
+	resendBackoff = 4       // the resolver does its own retrying, so most resends are wasted
 	minResend     = 250 * time.Millisecond
 
 	headerSize   = 12

@@ -183,7 +183,7 @@ func (s *Session) resend(now time.Time) {
 			s.socket.send(q)
 		}
 	}
-	s.interval = min(2*s.interval, s.deadline.Sub(s.started)/4)
+	s.interval = min(resendBackoff*s.interval, s.deadline.Sub(s.started)/2)
 	s.resendAt = now.Add(s.interval)
 }
 

@@ -3,8 +3,11 @@ package rules
 import (
 	"errors"
 	"fmt"
+	"math"
 	"math/big"
 	"math/bits"
+	"slices"
+	"sync"
 
 	"golang.org/x/crypto/cryptobyte"
 	"golang.org/x/crypto/cryptobyte/asn1"
@@ -48,19 +51,27 @@ func checkRSA(der []byte) error {
 	return nil
 }
 
+// hasSmallFactor divides once for each word's worth of primes.
 func hasSmallFactor(n *big.Int) bool {
-	for p := uint(2); p < smallFactorBound; p++ {
-		if isPrime(p) && remainder(n, p) == 0 {
+	primes := smallPrimes()
+	for len(primes) > 0 {
+		count, product := 0, uint(1)
+		for ; count < len(primes) && product <= math.MaxUint/smallFactorBound; count++ {
+			product *= primes[count]
+		}
+		r := remainder(n, product)
+		if slices.ContainsFunc(primes[:count], func(p uint) bool { return r%p == 0 }) {
 			return true
 		}
+		primes = primes[count:]
 	}
 	return false
 }
 
 // hasROCAForm reports whether n is a power of 65537 modulo each small prime.
 func hasROCAForm(n *big.Int) bool {
-	for p := uint(3); p <= largestROCAPrime; p++ {
-		if isPrime(p) && !isPower(remainder(n, p), usualE, p) {
+	for _, p := range smallPrimes() {
+		if p <= largestROCAPrime && !isPower(remainder(n, p), usualE, p) {
 			return false
 		}
 	}
@@ -70,17 +81,24 @@ func hasROCAForm(n *big.Int) bool {
 // hasCloseFactors tries Fermat's method: it looks for an a, just above the
 // root of n, such that a*a - n is a square.
 func hasCloseFactors(n *big.Int) bool {
-	one := big.NewInt(1)
-	a := new(big.Int).Sqrt(n)
-	var gap big.Int
-	gap.Mul(a, a).Sub(&gap, n)
-	for range fermatRounds + 1 {
-		if isSquare(&gap) {
+	// Big numbers are dear, and these moduli rule out all but one a in thousands.
+	moduli := [...]uint{64, 63, 65, 11, 17, 19, 23, 29, 31, 37}
+	root := new(big.Int).Sqrt(n)
+	var ruledOut [fermatRounds + 1]bool
+	for _, m := range moduli {
+		a, rest, squares := remainder(root, m), remainder(n, m), squaresModulo(m)
+		for i := range uint(len(ruledOut)) {
+			ruledOut[i] = ruledOut[i] || !squares[((a+i)*(a+i)+m-rest)%m]
+		}
+	}
+	for i := range ruledOut {
+		if ruledOut[i] {
+			continue
+		}
+		gap := big.NewInt(int64(i))
+		if gap.Add(gap, root).Mul(gap, gap).Sub(gap, n); isSquare(gap) {
 			return true
 		}
-		gap.Add(&gap, a)
-		a.Add(a, one)
-		gap.Add(&gap, a)
 	}
 	return false
 }
@@ -89,23 +107,16 @@ func isSquare(n *big.Int) bool {
 	if n.Sign() < 0 {
 		return false
 	}
-	// A root is dear, and these moduli rule out 99 numbers in 100.
-	for _, m := range []uint{64, 63, 65, 11} {
-		if !isSquareModulo(remainder(n, m), m) {
-			return false
-		}
-	}
 	root := new(big.Int).Sqrt(n)
 	return root.Mul(root, root).Cmp(n) == 0
 }
 
-func isSquareModulo(r, m uint) bool {
+// squaresModulo marks the squares modulo m, which is at most 65.
+func squaresModulo(m uint) (squares [65]bool) {
 	for x := range m/2 + 1 {
-		if x*x%m == r {
-			return true
-		}
+		squares[x*x%m] = true
 	}
-	return false
+	return squares
 }
 
 // isPower reports whether r is a power of g modulo the prime p.
@@ -118,14 +129,15 @@ func isPower(r, g, p uint) bool {
 	return true
 }
 
-func isPrime(n uint) bool {
-	for d := uint(2); d*d <= n; d++ {
-		if n%d == 0 {
-			return false
+// smallPrimes returns the primes below smallFactorBound.
+var smallPrimes = sync.OnceValue(func() (primes []uint) {
+	for n := uint(2); n < smallFactorBound; n++ {
+		if !slices.ContainsFunc(primes, func(p uint) bool { return n%p == 0 }) {
+			primes = append(primes, n)
 		}
 	}
-	return true
-}
+	return primes
+})
 
 func remainder(n *big.Int, m uint) (r uint) {
 	words := n.Bits()

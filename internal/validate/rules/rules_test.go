@@ -181,6 +181,19 @@ func TestKey(t *testing.T) {
 	}
 }
 
+// TestCloseFactors builds n as a*a - b*b, with a at each distance from the root of n.
+func TestCloseFactors(t *testing.T) {
+	a := new(big.Int).Exp(big.NewInt(3), big.NewInt(646), nil)
+	for distance := int64(1); distance < 2*fermatRounds; distance++ {
+		b := big.NewInt(2*distance - 1)
+		b.Mul(b, a).Sqrt(b).Mul(b, b)
+		n := new(big.Int).Mul(a, a)
+		if got := hasCloseFactors(n.Sub(n, b)); got != (distance <= fermatRounds) {
+			t.Errorf("at distance %d: %v", distance, got)
+		}
+	}
+}
+
 // FuzzKey checks that crypto/x509 can read every classical key that is accepted.
 func FuzzKey(f *testing.F) {
 	f.Add(ecdsaKey(elliptic.P256()))

@@ -192,9 +192,9 @@ func (p *Pool) start(it *item, g *gate) {
 }
 
 // hurry makes silence cheap when slots are short: in a pool a quarter full,
-// or at a crowded target whose pace is known.
+// or at a target that has a queue.
 func (p *Pool) hurry(g *gate) time.Duration {
-	if 4*p.running <= p.limits.Running && (g.waiting.empty() || g.latency == 0) {
+	if 4*p.running <= p.limits.Running && g.waiting.empty() {
 		return 0
 	}
 	return max(p.limits.MinHurry, 4*g.latency, 4*p.latency)
