@@ -35,6 +35,8 @@ type Health struct {
 	Backlog    int      `json:"backlog"`   // requests that await this operator's verdict
 	Evidence   int      `json:"evidence"`  // count of proofs that an operator lied
 	Peers      []Peer   `json:"peers"`
+	// Failing is "disk" or "resolver or network" while the operator's own is.
+	Failing string `json:"failing,omitempty"`
 	// Allowances lists the settings in force that are meant only for tests.
 	Allowances []string `json:"allowances,omitempty"`
 }
@@ -55,7 +57,7 @@ type Peer struct {
 // Active returns the operators that are taking part, as this one sees it.
 func (h *Health) Active() policy.Set {
 	var active policy.Set
-	if !h.Recovering {
+	if !h.Recovering && h.Failing == "" {
 		active = active.With(h.Operator)
 	}
 	for _, peer := range h.Peers {

@@ -112,6 +112,7 @@ func (o *Operator) Health(ctx context.Context) (*api.Health, error) {
 	if json.Unmarshal(a.body, &health) != nil || health.Operator == 0 {
 		return nil, a.failure()
 	}
+	clean(&health.Failing)
 	for i := range health.Allowances {
 		clean(&health.Allowances[i])
 	}

@@ -20,6 +20,16 @@ groups:
           summary: "A batch closed {{ $value | humanizeDuration }} ago and is not published here."
           runbook: Lost quorum
 
+      - alert: LanternRefusing
+        expr: >
+          sum without (result) (rate(lantern_submissions_total{result="refused"}[10m]))
+          / sum without (result) (rate(lantern_submissions_total[10m])) > 0.1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of requests get no receipt here."
+          runbook: Validation is behind
+
       - alert: LanternNoSpareOperator
         expr: lantern_spare_operators <= 0
         for: 2m

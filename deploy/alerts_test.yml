@@ -132,3 +132,14 @@ tests:
         exp_alerts:
           - exp_labels: {instance: a, severity: page}
             exp_annotations: {summary: "a holds signed statements that contradict each other.", runbook: An operator caught lying}
+  - interval: 1m
+    input_series:
+      - {series: 'lantern_submissions_total{result="acknowledged"}', values: '0+100x60'}
+      - {series: 'lantern_submissions_total{result="refused"}', values: '0x19 0+100x40'}
+    alert_rule_test:
+      - {alertname: LanternRefusing, eval_time: 25m}
+      - alertname: LanternRefusing
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "50% of requests get no receipt here.", runbook: Validation is behind}

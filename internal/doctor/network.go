@@ -79,7 +79,7 @@ func (e *exam) certificate() {
 		return
 	}
 	const fix = "renew it; the operator rereads the files within a minute"
-	expiry := "the certificate is valid until " + pair.Leaf.NotAfter.Format(time.RFC3339)
+	expiry := "the certificate's expiry is " + pair.Leaf.NotAfter.Format(time.RFC3339)
 	switch left := time.Until(pair.Leaf.NotAfter); {
 	case left < 0:
 		e.note(Fail, "tls", expiry, fix)

@@ -48,13 +48,15 @@ type Operator struct {
 	acme      *acme.Service
 	evidence  *cabinet
 	metrics   *prometheus.Registry
+	counters  counters
 	parts     parts
 
 	session atomic.Pointer[session] // nil while the node is being opened
 	packer  packer
 	changed signal
 	// logCurrent is set once the log has caught up with the node, after a start.
-	logCurrent atomic.Bool
+	logCurrent  atomic.Bool
+	lastFailure atomic.Int64 // when a session last ended in an error, in Unix seconds
 }
 
 // Open prepares an operator, and locks its data directory until Run returns.
@@ -68,6 +70,7 @@ func Open(c *config.Config, log *slog.Logger, wrap Parts) (_ *Operator, err erro
 		return nil, fmt.Errorf("the policy asks for tally version %d, and this release has only %d", p.TallyVersion, tally.Version)
 	}
 	o := &Operator{config: c, policy: p, number: id.Number, log: log, metrics: prometheus.NewRegistry()}
+	o.counters = newCounters(o.metrics)
 	if o.dir, err = datadir.Open(c.Data, p, id.Number); err != nil {
 		return nil, err
 	}

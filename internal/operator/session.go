@@ -62,6 +62,7 @@ func (o *Operator) runNode(ctx context.Context) error {
 			return errors.Join(err, errors.New(`see "Lost disk" in docs/runbooks.md`))
 		}
 		if ctx.Err() == nil {
+			o.lastFailure.Store(time.Now().Unix())
 			o.log.Error("stopped issuing; starting again from the disk", "error", err)
 		}
 		select {
@@ -156,6 +157,9 @@ func (s *session) updateView() {
 	}
 	if news {
 		s.changed.notify()
+	}
+	if last := now.outcomes.Last(); !old.recovering && last != old.outcomes.Last() {
+		s.counters.followed(last, s.parts.now().Sub(s.policy.Close(last.Batch)))
 	}
 }
 

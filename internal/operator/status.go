@@ -30,6 +30,11 @@ func (o *Operator) Health() api.Health {
 	}
 	health.Recovering = health.Recovering || !o.servesLog()
 	health.Evidence, health.Allowances = len(o.Evidence()), o.config.Validation.Allowances(o.policy)
+	if time.Since(time.Unix(o.lastFailure.Load(), 0)) < 10*reopenPause {
+		health.Failing = "disk"
+	} else if o.validator.Stats().Failing {
+		health.Failing = "resolver or network"
+	}
 	return health
 }
 

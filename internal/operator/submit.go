@@ -34,13 +34,14 @@ type answer struct {
 }
 
 // Submit implements frontdoor.Issuer.
-func (o *Operator) Submit(ctx context.Context, requests []*request.Request) ([]*request.Receipt, error) {
+func (o *Operator) Submit(ctx context.Context, requests []*request.Request) (receipts []*request.Receipt, _ error) {
+	defer func() { o.counters.submitted(len(requests), receipts) }()
 	if _, err := o.ready(); err != nil {
 		return nil, err
 	}
 	answers := make(chan answer, len(requests))
 	o.enqueue(requests, answers)
-	receipts := make([]*request.Receipt, len(requests))
+	receipts = make([]*request.Receipt, len(requests))
 	var refusal error
 	for range requests {
 		select {

@@ -91,6 +91,9 @@ func (s *server) warnings(health *api.Health) (warnings []string) {
 	if len(health.Allowances) > 0 {
 		warnings = append(warnings, "Settings meant only for tests are on: "+strings.Join(health.Allowances, "; ")+".")
 	}
+	if health.Failing != "" {
+		warnings = append(warnings, "This operator's "+health.Failing+" is failing.")
+	}
 	if health.Recovering {
 		warnings = append(warnings, "This operator is recovering, and takes no part in issuance yet.")
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/evidence"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/window"
 )
@@ -49,17 +50,14 @@ func (r *Report) judge(p *policy.Policy, sources []*Source) {
 			s.State = Behind
 		}
 	}
-	ready := 0
+	count := map[State]int{}
 	for i := range r.Operators {
-		o := &r.Operators[i]
-		r.appraise(o, view)
-		if o.State == OK {
-			ready++
-		}
+		r.appraise(&r.Operators[i], view)
+		count[r.Operators[i].State]++
 	}
-	if ready < p.Quorum {
-		r.problem("no quorum: %d operators are ready, and it takes %d", ready, p.Quorum)
-	} else if ready == p.Quorum {
+	if waiting := count[Isolated] + count[Recovering]; count[OK] < p.Quorum {
+		r.problem("no quorum: it takes %d operators, and %d are ready, with %d more waiting for peers", p.Quorum, count[OK], waiting)
+	} else if count[OK] == p.Quorum {
 		r.warn("no spare operator: one more failure stops issuance")
 	}
 	for _, m := range r.Mirrors {
@@ -125,8 +123,14 @@ func (r *Report) appraise(o *Operator, view window.View) {
 	if o.Disagreement = Median(shares); o.Disagreement != nil && *o.Disagreement > maxDisagreement {
 		r.warn("%s went against the outcome in %.0f%% of its verdicts", who, 100**o.Disagreement)
 	}
-	if o.Health != nil && o.Health.Evidence > 0 {
-		r.warn("%s says that it has evidence of lying: check it with `lantern evidence`", who)
+	if o.Health != nil && o.Health.Evidence > 0 && len(o.Proves) == 0 {
+		r.warn("%s claims evidence of lying, and shows none that holds", who)
+	}
+	for _, holder := range r.Operators {
+		if i := slices.IndexFunc(holder.Proves, func(f evidence.Finding) bool { return f.Operators.Has(o.Number) }); i >= 0 {
+			r.warn("%s signed conflicting %s for batch %d: operator %d has the proof, and it holds", who, holder.Proves[i].Kind, holder.Proves[i].Batch, holder.Number)
+			break
+		}
 	}
 }
 
@@ -155,8 +159,11 @@ func Median[T cmp.Ordered](values []T) *T {
 
 // Skew puts a clock's offset into words, such as "1.5s behind".
 func Skew(offset time.Duration) string {
-	if offset < 0 {
-		return offset.Abs().Round(time.Millisecond).String() + " behind"
+	switch offset = offset.Round(time.Millisecond); {
+	case offset < 0:
+		return offset.Abs().String() + " behind"
+	case offset > 0:
+		return offset.String() + " ahead"
 	}
-	return offset.Round(time.Millisecond).String() + " ahead"
+	return "in step"
 }

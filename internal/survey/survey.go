@@ -1,6 +1,6 @@
 // Package survey asks every operator how it is, for `lantern status`.
 //
-// Windows are verified. All else is an operator's own word, so what is said of
+// Windows and evidence are verified. All else is an operator's own word, so what is said of
 // one operator is the median of what the others say, which liars cannot move
 // beyond an honest answer while they are the minority of those who speak.
 package survey
@@ -13,7 +13,9 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/client"
+	"github.com/lantern-trust/lantern/internal/evidence"
 	"github.com/lantern-trust/lantern/internal/logclient"
+	"github.com/lantern-trust/lantern/internal/message"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/window"
@@ -25,7 +27,8 @@ type State string
 // The states, worst first.
 const (
 	Unreachable State = "unreachable"
-	Wrong       State = "wrong" // another operator or policy, or a window that does not verify
+	Wrong       State = "wrong"   // another operator or policy, or a window that does not verify
+	Failing     State = "failing" // its own disk, resolver or network, it says
 	Recovering  State = "recovering"
 	Behind      State = "behind"   // by more than one window
 	Isolated    State = "isolated" // in touch with less than a quorum
@@ -81,8 +84,10 @@ type Operator struct {
 	// ClockOffset is its clock less the others'.
 	ClockOffset *time.Duration `json:"clock_offset_ns"`
 	// Disagreement is the share of its verdicts that went against the outcome.
-	Disagreement *float64    `json:"disagreement"`
-	Health       *api.Health `json:"health"`
+	Disagreement *float64 `json:"disagreement"`
+	// Proves is what its evidence against any operator shows, checked here.
+	Proves []evidence.Finding `json:"proves,omitempty"`
+	Health *api.Health        `json:"health"`
 }
 
 // Take asks the operators and the given mirrors, until ctx ends.
@@ -112,7 +117,7 @@ func Take(ctx context.Context, p *policy.Policy, mirrors []string) (*Report, err
 			if s.State = OK; i < len(r.Operators) {
 				r.Operators[i].ask(ctx, p, client.NewOperator(s.URL, hc))
 			}
-			if s.Error == "" {
+			if s.State != Unreachable && s.State != Wrong {
 				s.read(ctx, log)
 			}
 		})
@@ -131,12 +136,31 @@ func (o *Operator) ask(ctx context.Context, p *policy.Policy, c *client.Operator
 		o.State, o.Error = Wrong, "it is on a different policy, whose hash is "+h.Policy.String()
 	case h.Operator != o.Number:
 		o.State, o.Error = Wrong, "another operator answers at its URL"
+	case h.Failing != "":
+		o.State, o.Health, o.Error = Failing, h, "its own "+h.Failing
 	case h.Recovering:
 		o.State, o.Health = Recovering, h
 	case h.Active().Len() < p.Quorum:
 		o.State, o.Health = Isolated, h
 	default:
 		o.Health = h
+	}
+	if o.Health != nil && h.Evidence > 0 {
+		o.examine(ctx, p, c)
+	}
+}
+
+// maxProofs bounds the work that one operator can cause.
+const maxProofs = 64
+
+// examine keeps what the operator's proofs really show. A failure to get them
+// leaves none, which is reported as such.
+func (o *Operator) examine(ctx context.Context, p *policy.Policy, c *client.Operator) {
+	proofs, _ := c.Evidence(ctx)
+	for _, proof := range proofs[:min(len(proofs), maxProofs)] {
+		if finding, err := evidence.Check(p, message.NewVerifier(p), proof); err == nil {
+			o.Proves = append(o.Proves, finding)
+		}
 	}
 }
 

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/evidence"
+	"github.com/lantern-trust/lantern/internal/message"
 	"github.com/lantern-trust/lantern/internal/policytest"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/window"
@@ -16,11 +18,12 @@ import (
 
 // A stage is seven operators that say what a test has set. Index 0 is unused.
 type stage struct {
-	ca, fork policytest.CA // fork is one batch behind
+	ca, fork policytest.CA // they differ in batch 3
 	first    []byte        // the view after batch 0
 	servers  [8]*httptest.Server
 	health   [8]api.Health
 	views    [8][]byte
+	proofs   [][]byte
 }
 
 // newStage has published batches 0 to 3, and batch 4 closed overdue ago.
@@ -31,6 +34,8 @@ func newStage(t *testing.T, overdue time.Duration) *stage {
 		s.servers[n] = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if r.URL.Path == api.PathHealth {
 				_ = json.NewEncoder(w).Encode(s.health[n])
+			} else if r.URL.Path == api.PathEvidence {
+				_ = json.NewEncoder(w).Encode(api.Evidence{Evidence: s.proofs})
 			} else {
 				_, _ = w.Write(s.views[n])
 			}
@@ -44,6 +49,7 @@ func newStage(t *testing.T, overdue time.Duration) *stage {
 	s.ca.Issue()
 	s.ca.Issue()
 	s.fork = s.ca
+	s.fork.Issue(policytest.Subject{Key: []byte("\x30\x05\x30\x00\x03\x01\x00"), Names: []string{"a.test"}, Validators: 0b111110})
 	s.ca.Issue()
 	for n := 1; n <= 7; n++ {
 		s.views[n], s.health[n] = s.ca.View().Marshal(), api.Health{Operator: n, Policy: s.ca.Policy.Hash(), Published: 4}
@@ -76,10 +82,9 @@ func TestReports(t *testing.T) {
 		"two out":  {0, func(s *stage) { s.servers[1].Close(); s.health[2].Recovering = true }, true, 3, "no spare"},
 		"three out": {0, func(s *stage) {
 			s.views[1], s.health[2].Peers, s.health[3].Policy[0] = s.first, nil, ^s.health[3].Policy[0]
-		}, false, 3, "no quorum: 4"},
+		}, false, 3, "and 4 are ready, with 1 more"},
 		"four signatures": {0, func(s *stage) { s.views[4] = window.View{s.ca.Sign(1, 2, 3, 4)}.Marshal() }, true, 1, "operator 4 is wrong"},
 		"fork": {0, func(s *stage) {
-			s.fork.Issue(policytest.Subject{Key: []byte("\x30\x05\x30\x00\x03\x01\x00"), Names: []string{"a.test"}, Validators: 0b111110})
 			s.views[7] = s.fork.View().Marshal()
 		}, false, 0, "the log has forked"},
 		"not signing": {0, func(s *stage) {
@@ -87,9 +92,14 @@ func TestReports(t *testing.T) {
 				s.views[n] = window.View{s.ca.Sign(1, 2, 3, 4, 5, 6)}.Marshal()
 			}
 		}, true, 1, "operator 7 has signed neither"},
+		"proof": {0, func(s *stage) {
+			a, b := s.ca.Sign(1, 2, 3, 4, 5).Marshal(), s.fork.Sign(3, 4, 5, 6, 7).Marshal()
+			s.health[1].Evidence, s.proofs = 2, [][]byte{[]byte("forged"), evidence.New(message.Join(message.Window, a), message.Join(message.Window, b))}
+		}, true, 3, "operator 4 signed conflicting windows for batch 3"},
 		"slander":  {0, func(s *stage) { s.accuse(2, 3) }, true, 0, "Healthy"},
 		"accused":  {0, func(s *stage) { s.accuse(2, 3, 4, 5) }, true, 2, "operator 1 has a clock that is 1m0s behind"},
-		"evidence": {0, func(s *stage) { s.health[5].Evidence = 1 }, true, 1, "operator 5 says that it has evidence"},
+		"evidence": {0, func(s *stage) { s.health[5].Evidence = 1 }, true, 1, "operator 5 claims evidence of lying, and shows none"},
+		"failing":  {0, func(s *stage) { s.health[5].Failing = "disk" }, true, 1, "operator 5 is failing: its own disk"},
 		"escapes":  {0, func(s *stage) { s.health[6].Allowances = []string{"\x1b[2J\nProblem: x"} }, true, 0, "Problem: x (at 6)"},
 	} {
 		t.Run(name, func(t *testing.T) {

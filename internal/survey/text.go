@@ -10,6 +10,7 @@ import (
 	"time"
 	"unicode"
 
+	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/policy"
 )
 
@@ -27,7 +28,8 @@ func (r *Report) WriteText(out io.Writer) error {
 	for _, o := range r.Operators {
 		own, clock, disagrees := "-\t-", "-", "-"
 		if h := o.Health; h != nil {
-			own = fmt.Sprintf("%d/%d\t%d", h.Active().With(o.Number).Len()-1, len(r.Operators)-1, h.Backlog)
+			up := slices.DeleteFunc(slices.Clone(h.Peers), func(p api.Peer) bool { return !p.Up })
+			own = fmt.Sprintf("%d/%d\t%d", len(up), len(r.Operators)-1, h.Backlog)
 			for _, a := range h.Allowances[:min(len(h.Allowances), maxAllowances)] {
 				allowances[a] = allowances[a].With(o.Number)
 			}

@@ -130,6 +130,16 @@ func (l *List) Scores() (scores [policy.MaxOperator + 1]Score) {
 	return scores
 }
 
+// Counts returns how many of the list's outcomes are in each state.
+func (l *List) Counts() (counts [Rejected + 1]int) {
+	for _, page := range l.Pages {
+		for i := range page.len() {
+			counts[page.line(i)[atState]]++
+		}
+	}
+	return counts
+}
+
 // Index builds the index that Find needs, if that has not been done. It takes
 // four to eight bytes an outcome, where a map would take fifty.
 func (l *List) Index() {
