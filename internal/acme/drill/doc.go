@@ -1,0 +1,7 @@
+// Package drill tries ACME on a running consortium: with stock clients, and with
+// a front door that lies. Run it with
+//
+//	go test -tags drill ./internal/acme/drill
+//
+// It needs Debian's certbot, lego, dehydrated and nginx.
+package drill

@@ -1,0 +1,104 @@
+//go:build drill
+
+package drill
+
+import (
+	"bytes"
+	"context"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"encoding/pem"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/lantern-trust/lantern/internal/lab/process"
+	"github.com/lantern-trust/lantern/internal/lab/rig"
+	"github.com/lantern-trust/lantern/internal/lab/sites"
+	"github.com/lantern-trust/lantern/mtc"
+)
+
+// An owner has a folder, a name and a loopback address that stands for the name's
+// ports 80 and 443.
+type owner struct {
+	*testing.T
+	lab        *rig.Rig
+	directory  string // the URL of the ACME directory
+	dir, name  string
+	host, port string
+}
+
+func newOwner(t *testing.T, lab *rig.Rig, door int, name string) *owner {
+	o := &owner{T: t, lab: lab, directory: lab.Operator(door).ACME, dir: t.TempDir(), name: name}
+	o.host, o.port, _ = net.SplitHostPort(freeAddress(t))
+	check(t, lab.Sites.Point(sites.Host{Name: name, HTTP: o.address(), TLS: o.address()}))
+	return o
+}
+
+func (o *owner) address() string { return net.JoinHostPort(o.host, o.port) }
+
+func (o *owner) path(parts ...string) string { return filepath.Join(o.dir, filepath.Join(parts...)) }
+
+func (o *owner) write(name, text string) string {
+	check(o.T, os.WriteFile(o.path(name), []byte(text), 0o700))
+	return o.path(name)
+}
+
+// command returns a program that trusts the lab's HTTPS root, and uses no proxy.
+func (o *owner) command(ctx context.Context, program string, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, program, args...)
+	cmd.Dir = o.dir
+	cmd.Env = []string{
+		"PATH=" + os.Getenv("PATH"), "HOME=" + o.dir,
+		"REQUESTS_CA_BUNDLE=" + o.lab.TLSRoot, "LEGO_CA_CERTIFICATES=" + o.lab.TLSRoot, "CURL_CA_BUNDLE=" + o.lab.TLSRoot,
+	}
+	return cmd
+}
+
+// run returns a program's standard output, and fails the test if it does.
+func (o *owner) run(program string, args ...string) []byte {
+	o.Helper()
+	var stderr bytes.Buffer
+	cmd := o.command(o.Context(), program, args...)
+	cmd.Stderr = &stderr
+	stdout, err := cmd.Output()
+	if err != nil {
+		o.Fatalf("%s: %v\n%s%s", cmd, err, stdout, &stderr)
+	}
+	return stdout
+}
+
+// verify has `lantern verify` check a chain for each name, and returns its leaf.
+func (o *owner) verify(chain string, names ...string) *mtc.Certificate {
+	o.Helper()
+	for _, name := range names {
+		o.run(o.lab.Lantern, "verify", "--policy", o.lab.PolicyPath, "--name", name, chain)
+	}
+	block, _ := pem.Decode(must(os.ReadFile(chain)))
+	return must(mtc.ParseCertificate(block.Bytes))
+}
+
+func freeAddress(t *testing.T) string {
+	var ports process.Ports
+	t.Cleanup(ports.Close)
+	return must(ports.Reserve())
+}
+
+func newKey() *ecdsa.PrivateKey { return must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)) }
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
