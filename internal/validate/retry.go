@@ -32,9 +32,12 @@ func (c *check) failed(f *challenge.Failure, started time.Time) schedule.Outcome
 	case challenge.Throttled:
 		v.counters.throttled.Add(1)
 		c.throttles++
-		pause := clamp(f.RetryAfter, min(c.firstWait(), time.Second), v.policy.Period/2)
-		c.retry(f, c.throttles < maxThrottles, pause)
-		return schedule.Outcome{Signal: schedule.Throttled, Pause: pause}
+		least := c.firstWait() * time.Duration(c.throttles) / 8
+		wait := max(least, min(f.RetryAfter, v.policy.Period/2))
+		c.retry(f, c.throttles < maxThrottles, wait)
+		// The name waits as long as it was told. Its neighbours wait less, since
+		// any tenant of a host can speak for it.
+		return schedule.Outcome{Signal: schedule.Throttled, Pause: min(wait, c.firstWait())}
 	}
 	if f.Problem == request.Unauthorized {
 		c.blame(f) // the site itself reported an error

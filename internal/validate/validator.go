@@ -70,7 +70,7 @@ type Challenge struct {
 
 const (
 	// AccountPath, between an operator's URL and a thumbprint, makes an account's URI.
-	AccountPath = "/acme/account/"
+	AccountPath = caa.AccountPath
 
 	// namesPerCore, a second, is about what a core can check. Starting more would
 	// only put the operator's other work behind thousands of runnable goroutines.
@@ -120,11 +120,7 @@ func newValidator(p *policy.Policy, cfg Config, dir string, log *slog.Logger, di
 	if v.resolver, err = cfg.dialResolver(); err != nil {
 		return nil, err
 	}
-	var accounts []string
-	for _, o := range p.Operators {
-		accounts = append(accounts, o.URL+AccountPath)
-	}
-	v.caa = caa.New(cfg.CAAIdentities, accounts)
+	v.caa = caa.New(cfg.CAAIdentities)
 	v.sites = &challenge.Client{
 		Resolver: v.resolver, Guard: guard.New(dial, cfg.AllowRanges), TestSuffixes: p.TestSuffixes,
 		HTTPPort: uint16(cfg.HTTPPort), HTTPSPort: uint16(cfg.HTTPSPort),

@@ -24,8 +24,7 @@ const (
 
 // A Checker finds and judges CAA records. It is safe for concurrent use.
 type Checker struct {
-	identities      []string
-	accountPrefixes []string
+	identities []string
 
 	// topLevel maps a top-level domain, where nearly every climb ends, to its
 	// cachedSet. What an owner can edit is asked afresh each time.
@@ -37,11 +36,8 @@ type cachedSet struct {
 	expires time.Time
 }
 
-// New returns a Checker for a CA that owners name by any of the identities. An
-// account's URI is any of the prefixes followed by its thumbprint.
-func New(identities, accountPrefixes []string) *Checker {
-	return &Checker{identities: identities, accountPrefixes: accountPrefixes}
-}
+// New returns a Checker for a CA that owners name by any of the identities.
+func New(identities []string) *Checker { return &Checker{identities: identities} }
 
 // A Set is the relevant record set of a name: the closest that is not empty.
 type Set struct {
@@ -144,7 +140,7 @@ func (c *Checker) permitAny(tag string, values []string, a Applicant) error {
 			continue
 		}
 		switch {
-		case !p.allowsAccount(c.accountPrefixes, a.Thumbprint):
+		case !p.allowsAccount(a.Thumbprint):
 			miss = fmt.Errorf("the accounturi of the CAA %s record is not this account's", tag)
 		case !p.allowsMethod(a.Method):
 			miss = fmt.Errorf("the validationmethods of the CAA %s record do not include %s", tag, a.Method)

@@ -10,7 +10,7 @@ import (
 const account = "https://one.example/acme/account/"
 
 func newChecker() *Checker {
-	return New([]string{"ca.example", "Other.Example"}, []string{account, "https://two.example/acme/account/"})
+	return New([]string{"ca.example", "Other.Example"})
 }
 
 // TestPermit judges sets for the account "me" and the method dns-01. The climb
@@ -51,7 +51,8 @@ func TestPermit(t *testing.T) {
 		// RFC 8657 sections 3 and 4.
 		`0 issue "ca.example; accounturi=@me"`:                                   both,
 		`0 issue "ca.example; accounturi=https://two.example/acme/account/me"`:   both,
-		`0 issue "ca.example; accounturi=https://evil.example/acme/account/me"`:  neither,
+		`0 issue "ca.example; accounturi=https://two.example/acme/account/x/me"`: neither,
+		`0 issue "ca.example; accounturi=/acme/account/me"`:                      neither,
 		`0 issue "ca.example; accounturi=@you"`:                                  neither,
 		`0 issue "ca.example; AccountURI=@you"`:                                  neither,
 		`0 issue "ca.example; accounturi=@ME"`:                                   neither,

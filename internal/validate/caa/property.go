@@ -6,6 +6,9 @@ import (
 	"strings"
 )
 
+// AccountPath, between a front door's URL and a thumbprint, makes an account's URL.
+const AccountPath = "/acme/account/"
+
 // The grammars of RFC 8659 section 4.2 and RFC 8657 section 4. A value is at
 // most a DNS message long, and matching takes linear time.
 const (
@@ -48,12 +51,14 @@ func parseProperty(value string) (property, bool) {
 }
 
 // allowsAccount applies RFC 8657 section 3: two accounturi parameters are unsatisfiable.
-func (p property) allowsAccount(prefixes []string, thumbprint string) bool {
+// An account has a URL at every front door, and operators do not know each other's.
+// The thumbprint alone identifies it, so the URL may begin with anything.
+func (p property) allowsAccount(thumbprint string) bool {
 	if len(p.accountURIs) != 1 {
 		return len(p.accountURIs) == 0
 	}
-	prefix, ok := strings.CutSuffix(p.accountURIs[0], thumbprint)
-	return ok && slices.Contains(prefixes, prefix)
+	door, ok := strings.CutSuffix(p.accountURIs[0], AccountPath+thumbprint)
+	return ok && (strings.HasPrefix(door, "https://") || strings.HasPrefix(door, "http://"))
 }
 
 // allowsMethod requires the method to be on every list.

@@ -46,15 +46,17 @@ func (g *gate) silent(initial int) {
 	}
 }
 
-// throttled narrows the gate, and reports whether it must also pause.
-func (g *gate) throttled() (pause bool) {
+// throttled narrows the gate, and reports whether it must also pause. The floor
+// bounds what one tenant's refusals can cost the others.
+func (g *gate) throttled(initial int) (pause bool) {
 	if g.paused {
 		return false // these set out before the pause
 	}
-	g.bound = max(1, g.bound-2)
+	floor := float64(max(1, initial/4))
+	g.bound = max(floor, g.bound-2)
 	if g.refusals++; g.refusals < throttleStreak {
 		return false
 	}
-	g.bound, g.cautious, g.paused = max(1, g.bound/2), true, true
+	g.bound, g.cautious, g.paused = max(floor, g.bound/2), true, true
 	return true
 }

@@ -208,7 +208,7 @@ func (p *Pool) finish(target uint64, g *gate, outcome Outcome, took time.Duratio
 	case Silent:
 		g.silent(p.limits.TargetInitial)
 	case Throttled:
-		if g.throttled() {
+		if g.throttled(p.limits.TargetInitial) {
 			time.AfterFunc(outcome.Pause, func() { p.update(func() { p.resume(g) }) })
 		}
 	}
