@@ -1,32 +1,23 @@
 package challenge
 
 import (
-	"context"
+	"bufio"
 	"io"
-	"net"
 	"net/http"
+	"sync"
+
+	"github.com/lantern-trust/lantern/request"
 )
 
 const (
 	// maxBodySize is the size from which a body is too long.
 	maxBodySize = 128
-	// maxResponseSize bounds a response's headers.
+	// maxResponseSize bounds all that is read from a connection, headers included.
 	maxResponseSize = 32 << 10
 )
 
-type connKey struct{}
-
-// transport takes each request's connection, already past the guard, from its context.
-var transport = &http.Transport{
-	DisableKeepAlives:      true,
-	DisableCompression:     true,
-	MaxResponseHeaderBytes: maxResponseSize,
-	ReadBufferSize:         1024,
-	WriteBufferSize:        1024,
-	DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-		return ctx.Value(connKey{}).(net.Conn), nil
-	},
-}
+// readers holds *bufio.Reader.
+var readers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, 1024) }}
 
 // A response is the part of an HTTP response that validation looks at.
 type response struct {
@@ -35,21 +26,41 @@ type response struct {
 	body   []byte // of a 200 only, and at most maxBodySize
 }
 
-// get makes one HTTP/1.1 request.
+// get makes one HTTP/1.1 request. It does without http.Transport, whose pool,
+// goroutines and buffers serve connections that are used again.
 func get(conn io.ReadWriter, host, uri string) (response, error) {
-	req, err := http.NewRequestWithContext(context.WithValue(context.Background(), connKey{}, conn), http.MethodGet, "http://"+host+uri, nil)
-	if err != nil {
+	message := "GET " + uri + " HTTP/1.1\r\nHost: " + host +
+		"\r\nUser-Agent: Lantern validator\r\nAccept: */*\r\nConnection: close\r\n\r\n"
+	if _, err := io.WriteString(conn, message); err != nil {
 		return response{}, err
 	}
-	req.Header = http.Header{"User-Agent": {"Lantern validator"}, "Accept": {"*/*"}}
-	resp, err := transport.RoundTrip(req)
-	if err != nil {
-		return response{}, err
+	limited := &io.LimitedReader{R: conn, N: maxResponseSize}
+	r := readers.Get().(*bufio.Reader)
+	r.Reset(limited)
+	defer func() {
+		r.Reset(nil)
+		readers.Put(r)
+	}()
+	resp, err := readResponse(r)
+	if limited.N == 0 {
+		return response{}, final(request.Unauthorized, "the response's headers are larger than %d KiB", maxResponseSize>>10)
 	}
-	defer resp.Body.Close()
-	found := response{status: resp.StatusCode, header: resp.Header}
-	if resp.StatusCode == http.StatusOK {
-		found.body, err = io.ReadAll(io.LimitReader(resp.Body, maxBodySize))
+	return resp, err
+}
+
+func readResponse(r *bufio.Reader) (response, error) {
+	for {
+		resp, err := http.ReadResponse(r, nil) //nolint:bodyclose // closing would read the rest, and the connection is closed
+		if err != nil {
+			return response{}, err
+		}
+		if resp.StatusCode/100 == 1 && resp.StatusCode != http.StatusSwitchingProtocols {
+			continue // interim, such as 103 Early Hints
+		}
+		found := response{status: resp.StatusCode, header: resp.Header}
+		if resp.StatusCode == http.StatusOK {
+			found.body, err = io.ReadAll(io.LimitReader(resp.Body, maxBodySize))
+		}
+		return found, err
 	}
-	return found, err
 }
