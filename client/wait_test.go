@@ -61,9 +61,15 @@ func TestWaitOutlastsTwoLiars(t *testing.T) {
 			r := w.acknowledged(t)
 			go w.RunBatch(t.Context(), everyone)
 			w.wantCertificate(t, r, w.client.Wait(t.Context(), r)[0])
-			back := slices.IndexFunc(w.exchanges, func(x client.Exchange) bool { return !x.End.Before(w.Policy.Close(0)) })
-			if lost := time.Since(w.exchanges[back].Start); lost > 15*time.Second || w.sinceClose(0) > 45*time.Second {
-				t.Errorf("the liars cost %v, and the certificate came %v after its publication", lost, w.sinceClose(0))
+			const spread, cost = 30 * time.Second, 15 * time.Second
+			if late := w.sinceClose(0); late > spread+cost {
+				t.Errorf("the certificate came %v after its publication", late)
+			}
+			time.Sleep(spread)
+			start := time.Now()
+			w.wantCertificate(t, r, w.client.Wait(t.Context(), r)[0])
+			if took := time.Since(start); took > cost {
+				t.Errorf("fetching it again took %v", took)
 			}
 		})
 	}
