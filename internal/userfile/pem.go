@@ -11,6 +11,8 @@ import (
 
 	"golang.org/x/crypto/cryptobyte"
 	"golang.org/x/crypto/cryptobyte/asn1"
+
+	"github.com/lantern-trust/lantern/mtc"
 )
 
 // Certificate returns the DER of the first certificate in data, unparsed.
@@ -102,6 +104,9 @@ func PublicKey(data []byte) ([]byte, error) {
 		return csr.RawSubjectPublicKeyInfo, nil
 	}
 	if der, err := Certificate(data); err == nil {
+		if c, err := mtc.ParseCertificate(der); err == nil {
+			return c.PublicKey, nil
+		}
 		if c, err := x509.ParseCertificate(der); err == nil {
 			return c.RawSubjectPublicKeyInfo, nil
 		}
@@ -113,7 +118,8 @@ func PublicKey(data []byte) ([]byte, error) {
 	if key, err := x509.ParsePKCS1PublicKey(block.Bytes); err == nil {
 		return x509.MarshalPKIXPublicKey(key)
 	}
-	if _, err := x509.ParsePKIXPublicKey(block.Bytes); err != nil {
+	// Only the form is checked: the log has keys that crypto/x509 does not know.
+	if err := mtc.CheckSubject(block.Bytes, []string{"any"}); err != nil {
 		return nil, fmt.Errorf("not a key, signing request or certificate: %w", err)
 	}
 	return block.Bytes, nil
