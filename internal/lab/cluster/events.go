@@ -72,13 +72,13 @@ func (c *Cluster) touched(e scenario.Event) []*Node {
 }
 
 func (c *Cluster) reportEvent(e scenario.Event, number int, prefix string) {
-	detail := ""
+	f := Fault{Action: prefix + string(e.Action), Event: number}
 	if e.When != "" {
-		detail = fmt.Sprintf("when %s, batch %d", e.When, c.FirstBatch+e.Batch)
+		f.Batch, f.Detail = new(c.FirstBatch+e.Batch), string(e.When)
 	}
-	for _, operator := range e.Operators {
-		if c.Operator(operator).local {
-			c.report(Fault{Operator: operator, Action: prefix + string(e.Action), Event: number, Detail: detail})
+	for _, f.Operator = range e.Operators {
+		if c.Operator(f.Operator).local {
+			c.report(f)
 		}
 	}
 }

@@ -119,14 +119,17 @@ func (n *Node) heed(notice faulty.Notice) {
 		n.cluster.report(Fault{Operator: n.Number, Action: lieAction, Detail: string(lie), Count: count})
 	}
 	if notice.Led != nil {
-		n.cluster.report(Fault{Operator: n.Number, Action: leadAction, Detail: fmt.Sprintf("batch %d", *notice.Led)})
+		n.cluster.report(Fault{Operator: n.Number, Action: leadAction, Batch: notice.Led})
+	}
+	if d := notice.Decided; d != nil {
+		n.cluster.report(Fault{Operator: n.Number, Action: decideAction, Batch: &d.Batch, Detail: d.Window.String()})
 	}
 	if lost := notice.Lost; lost != nil {
 		detail := fmt.Sprintf("%d bytes and %d file names", lost.Bytes, lost.Names)
 		n.cluster.report(Fault{Operator: n.Number, Action: lossAction, Detail: detail})
 	}
 	if notice.Reached != nil {
-		n.cluster.report(Fault{Operator: n.Number, Action: stepAction, Detail: fmt.Sprintf("%s, batch %d", notice.At, notice.Reached.Batch)})
+		n.cluster.report(Fault{Operator: n.Number, Action: stepAction, Batch: &notice.Reached.Batch, Detail: string(notice.At)})
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		select {

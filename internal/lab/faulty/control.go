@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
+	"github.com/lantern-trust/lantern/mtc"
 )
 
 // Settings is all that is wrong with the operator. Each replaces the last.
@@ -40,7 +41,15 @@ type Notice struct {
 	At      scenario.Step        `json:",omitempty"` // where it stands: past Reached, if it skipped that step
 	Told    map[scenario.Lie]int `json:",omitempty"` // since the last notice
 	Led     *uint64              `json:",omitempty"` // a liar has proposed for this batch
+	Decided *Decision            `json:",omitempty"`
 	Lost    *Loss                `json:",omitempty"`
+}
+
+// A Decision is a window that the operator was about to sign. The signature may
+// never have left, so no observer could tell.
+type Decision struct {
+	Batch  uint64
+	Window mtc.Hash
 }
 
 // Loss is what a power cut took.

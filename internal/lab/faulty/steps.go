@@ -100,6 +100,9 @@ type steppingKeys struct {
 }
 
 func (k steppingKeys) Cosign(w *window.Window, now time.Time) (window.Signature, error) {
+	k.mu.Lock()
+	k.notify(Notice{Decided: &Decision{w.Number, w.Hash()}})
+	k.mu.Unlock()
 	k.take(scenario.Decided, w.Number)
 	return k.Keyring.Cosign(w, now)
 }

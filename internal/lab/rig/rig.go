@@ -60,7 +60,7 @@ func found(s *scenario.Scenario, o Options) (*Rig, error) {
 	o.Cluster, o.Seed = s.Cluster, s.Seed
 	if o.Progress != nil {
 		o.Report = func(f cluster.Fault) {
-			if f.Count == 0 { // Lies are too many to list.
+			if !f.Routine() {
 				fmt.Fprintln(o.Progress, f)
 			}
 		}

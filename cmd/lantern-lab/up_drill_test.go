@@ -1,0 +1,83 @@
+//go:build drill
+
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/pace"
+	"github.com/lantern-trust/lantern/internal/lab/process"
+	"github.com/lantern-trust/lantern/internal/lab/rig"
+)
+
+// TestUp runs the commands that up prints, as they stand but for the port.
+func TestUp(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	dir, tour := t.TempDir(), filepath.Join(t.TempDir(), "tour")
+	lab, err := process.Find(ctx, "lantern-lab", t.TempDir())
+	check(err)
+	out, err := os.Create(tour)
+	check(err)
+	defer out.Close()
+	up := exec.CommandContext(ctx, lab, "up", "--dir", dir, "--period", "2s")
+	up.Stdout, up.Stderr = out, t.Output()
+	check(up.Start())
+
+	var text []byte
+	pace.Poll(ctx, 50*time.Millisecond, func() bool {
+		text, _ = os.ReadFile(tour)
+		return bytes.Contains(text, []byte("ACME directory"))
+	})
+	var manifest struct{ Operators, Mirrors []struct{ PID int } }
+	data, err := os.ReadFile(filepath.Join(dir, rig.ManifestName))
+	check(err)
+	check(json.Unmarshal(data, &manifest))
+	if len(manifest.Operators) != 7 || len(manifest.Mirrors) != 2 {
+		t.Fatalf("cluster.json: %s", data)
+	}
+
+	var ports process.Ports
+	defer ports.Close()
+	address, err := ports.Reserve()
+	check(err)
+	var transcript string
+	for line := range strings.Lines(strings.ReplaceAll(string(text), "127.0.0.1:8080", address)) {
+		if !strings.HasPrefix(line, "  ") {
+			continue
+		}
+		command := exec.CommandContext(ctx, "sh", "-c", line)
+		command.Dir = dir
+		output, err := command.CombinedOutput()
+		if forbidden := strings.HasSuffix(line, " no.shop.test\n"); (err != nil) != forbidden {
+			t.Errorf("%s%v\n%s", line, err, output)
+		}
+		transcript += string(output)
+	}
+	if !strings.Contains(transcript, "shop.test/cert.pem") || !strings.Contains(transcript, "no: caa") {
+		t.Errorf("the tour gave:\n%s", transcript)
+	}
+
+	check(up.Process.Signal(os.Interrupt))
+	check(up.Wait())
+	for _, node := range append(manifest.Operators, manifest.Mirrors...) {
+		if syscall.Kill(node.PID, 0) == nil {
+			t.Errorf("process %d is still there", node.PID)
+		}
+	}
+}

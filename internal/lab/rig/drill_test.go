@@ -1,0 +1,208 @@
+//go:build drill
+
+package rig_test
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/x509"
+	"errors"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/client"
+	"github.com/lantern-trust/lantern/internal/evidence"
+	"github.com/lantern-trust/lantern/internal/lab/cluster"
+	"github.com/lantern-trust/lantern/internal/lab/judge"
+	"github.com/lantern-trust/lantern/internal/lab/labtest"
+	"github.com/lantern-trust/lantern/internal/lab/pace"
+	"github.com/lantern-trust/lantern/internal/lab/process"
+	"github.com/lantern-trust/lantern/internal/lab/rig"
+	"github.com/lantern-trust/lantern/internal/lab/scenario"
+	"github.com/lantern-trust/lantern/internal/message"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func must[T any](v T, err error) func(*testing.T) T {
+	return func(t *testing.T) T {
+		t.Helper()
+		check(t, err)
+		return v
+	}
+}
+
+func within(t *testing.T, d time.Duration) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), d)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+// goodRequest returns a request whose dns-01 record is up.
+func goodRequest(t *testing.T, lab *rig.Rig, name string) *request.Request {
+	_, account, _ := ed25519.GenerateKey(nil)
+	subject, _, _ := ed25519.GenerateKey(nil)
+	spki := must(x509.MarshalPKIXPublicKey(subject))(t)
+	r := must(client.New(lab.Policy, client.Options{}).NewRequest(account.Public(), spki, request.DNS01, name))(t)
+	check(t, request.Sign(lab.Policy, account, r))
+	challenge := must(client.Challenges(lab.Policy, r))(t)[0]
+	check(t, lab.Sites.AddRecord("_acme-challenge."+name+". TXT "+request.TXTValue(challenge.KeyAuthorization)))
+	return r
+}
+
+func published(t *testing.T, n *cluster.Node) uint64 { return must(n.Health(t.Context()))(t).Published }
+
+func TestWithThreeDownNothingIsAcknowledgedOrPublished(t *testing.T) {
+	lab := labtest.Start(t, labtest.Options{Scenario: "[consortium]\nperiod = '2s'"})
+	owner := client.New(lab.Policy, client.Options{})
+	pace.Until(t.Context(), lab.Policy.Close(0).Add(time.Second))
+	before := goodRequest(t, lab, "before.test")
+	check(t, owner.Submit(within(t, 10*time.Second), 1, before)[0].Err)
+	undo := must(lab.Strike(scenario.Event{Action: scenario.Kill, Operators: []int{5, 6, 7}}))(t)
+	last := lab.Policy.OpenBatch(time.Now())
+
+	during := goodRequest(t, lab, "during.test")
+	if ack := owner.Submit(within(t, 3*lab.Policy.Period), 1, during)[0]; ack.Err == nil {
+		t.Errorf("operator %d acknowledged a request", ack.Operator)
+	}
+	for _, n := range lab.Operators[:4] {
+		if got := published(t, n); got > last {
+			t.Errorf("%s has published %d windows, but three were down before batch %d closed", n.Name, got, last)
+		}
+	}
+
+	check(t, undo())
+	ctx := within(t, time.Minute)
+	check(t, owner.Submit(ctx, 1, during)[0].Err)
+	for _, outcome := range owner.Wait(ctx, before, during) {
+		check(t, outcome.Err)
+	}
+}
+
+// Three peers could all have missed what the operator once promised or signed.
+func TestAnEmptyDiskStaysSilentUntilFourPeersAnswer(t *testing.T) {
+	lab := labtest.Start(t, labtest.Options{Scenario: "[consortium]\nperiod = '2s'"})
+	owner, r := client.New(lab.Policy, client.Options{}), goodRequest(t, lab, "shop.test")
+	check(t, owner.Submit(within(t, 10*time.Second), 1, r)[0].Err)
+	for _, n := range lab.Operators[4:] {
+		n.Kill()
+	}
+	check(t, must(lab.Strike(scenario.Event{Action: scenario.EmptyDisk, Operators: []int{1}}))(t)())
+
+	forgetful, answers := client.NewOperator(lab.Operator(1).URL, nil), 0
+	pace.Poll(within(t, 2*lab.Policy.Period), 50*time.Millisecond, func() bool {
+		health, err := forgetful.Health(t.Context())
+		if err != nil {
+			return false // It is not listening yet.
+		}
+		answers++
+		_, err = forgetful.Status(t.Context(), r.ID(lab.Policy), 0)
+		if _, later := errors.AsType[*api.RetryError](err); !later || !health.Recovering {
+			t.Fatalf("with three peers, recovering is %v and the status is: %v", health.Recovering, err)
+		}
+		return false
+	})
+	if answers == 0 {
+		t.Fatal("it never answered")
+	}
+
+	check(t, lab.Operator(5).Start()) // Operator 1 is now the fifth that all are waiting for.
+	ctx := within(t, time.Minute)
+	check(t, lab.Operator(1).AwaitReady(ctx))
+	check(t, owner.Wait(ctx, r)[0].Err)
+}
+
+func TestLiarsLeaveEvidenceAndTheHonestDoNot(t *testing.T) {
+	lab := labtest.Start(t, labtest.Options{Scenario: `
+liar = [{ operator = 2, lies = ["equivocate"] }, { operator = 6, lies = ["fork-lane"] }]
+consortium = { period = "3s" }
+load = { sizes = [50, 50] }`})
+	check(t, must(lab.Drive(t.Context()))(t).Err())
+	var accused policy.Set
+	for _, n := range lab.Operators {
+		for _, proof := range must(client.NewOperator(n.URL, nil).Evidence(t.Context()))(t) {
+			accused |= must(evidence.Check(lab.Policy, message.NewVerifier(lab.Policy), proof))(t).Operators
+		}
+	}
+	if accused != policy.Set(0).With(2).With(6) {
+		t.Errorf("there is evidence against %v, and the liars are 2 and 6", accused)
+	}
+}
+
+func TestARunFailsIfItsFaultsNeverHappen(t *testing.T) {
+	lab := labtest.Start(t, labtest.Options{Scenario: `
+event = [{ action = "kill", operators = [1], batch = 500 }]
+liar = [{ operator = 2, lies = ["flood"], batches = [500] }]
+consortium = { period = "1s" }
+load = { sizes = [1] }`})
+	v := must(lab.Drive(t.Context()))(t).Violations
+	if len(v) != 1 || v[0].Rule != judge.IncompleteTrial || v[0].Count != 2 {
+		t.Errorf("violations: %+v", v)
+	}
+}
+
+// Loopback addresses stand in for machines. One of them stops and starts again.
+func TestMachines(t *testing.T) {
+	const text = `
+event = [
+  { action = "power-cut", leader = true, batch = 0, when = "proposed", for = "500ms" },
+  { action = "broken-resolver", operators = [1], batch = 1, for = "1s" },
+  { action = "partition", operators = [2], batch = 2, for = "1s" },
+]
+liar = [{ operator = 3, lies = ["claim-checks"] }]
+consortium = { period = "3s", mirrors = 1, history = 5, history_entries = 10 }
+load = { sizes = [100], batches = 4 }`
+	hosts := strings.Fields("127.0.0.2 127.0.0.3 127.0.0.4 127.0.0.5 127.0.0.6 127.0.0.7 127.0.0.8")
+	machines := rig.Machines{
+		Placement: cluster.Placement{Operators: hosts, Mirrors: hosts[:1], Port: 10_000 + rand.IntN(4000)},
+		Sites:     hosts[1:3], Load: hosts[3:5],
+	}
+	dir := t.TempDir()
+	o := cluster.Options{
+		Lantern: must(process.Find(t.Context(), "lantern", dir))(t),
+		Lab:     must(process.Find(t.Context(), "lantern-lab", dir))(t),
+		Start:   time.Now().Add(3 * time.Second).Truncate(time.Second),
+	}
+	run := func(ctx context.Context, host string) *judge.Report {
+		m, o := machines, o
+		m.Here, o.Dir = host, filepath.Join(dir, host)
+		s, _ := scenario.Parse([]byte(text))
+		report, err := m.Run(ctx, s, rig.Options{Options: o, Progress: t.Output()})
+		if err != nil {
+			t.Errorf("%s: %v", host, err)
+		}
+		return report
+	}
+	must(scenario.Parse([]byte(text)))(t)
+
+	ctx, stop := context.WithCancel(t.Context())
+	var others sync.WaitGroup
+	for _, host := range slices.Concat(hosts[:3], hosts[4:6]) {
+		others.Go(func() { run(ctx, host) })
+	}
+	others.Go(func() {
+		firstLife, cancel := context.WithDeadline(ctx, o.Start.Add(10*time.Second))
+		defer cancel()
+		run(firstLife, hosts[6])
+		run(ctx, hosts[6])
+	})
+	report := run(ctx, hosts[3])
+	stop()
+	others.Wait()
+	if report == nil || report.Err() != nil || report.Issued != 400 || len(report.Operators) != 7 {
+		t.Errorf("report: %+v", report)
+	}
+}
