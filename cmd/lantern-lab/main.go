@@ -35,5 +35,6 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newPointCommand(), newDNSCommand())
 	root.AddCommand(newSitesCommand(), newLoadCommand(), newObserveCommand(), newJudgeCommand())
 	root.AddCommand(newHistoryCommand(), newFleetCommand())
+	root.AddCommand(newSimCommand())
 	return root
 }

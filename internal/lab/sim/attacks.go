@@ -1,0 +1,221 @@
+package sim
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"slices"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/agree"
+	"github.com/lantern-trust/lantern/internal/lab/liar"
+	"github.com/lantern-trust/lantern/internal/lab/scenario"
+	"github.com/lantern-trust/lantern/internal/lane"
+	"github.com/lantern-trust/lantern/internal/message"
+	"github.com/lantern-trust/lantern/internal/peer"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// An attacker is a scripted liar: some lies of package liar, and then some of
+// these, which aim at this implementation.
+type attacker struct {
+	*liar.Liar
+	*process
+
+	// pickCuts proposes any cut that it can put together, whatever is locked, one
+	// to its targets and another to the rest. It may cite a round that had no quorum.
+	pickCuts bool
+	// signInLane says yes at once, and shows its signature only to the tally.
+	signInLane bool
+	// spoil holds a copy of each request with a broken proof, in a parcel that
+	// sorts first.
+	spoil bool
+	// stuffLane fills its lane's cap at its targets with a fork that no report names.
+	stuffLane bool
+	// playDumb tells its targets that nothing has happened, to end their recovery
+	// early and to make requests unknown.
+	playDumb bool
+	// sayLate puts a yes for every request in its next lane, which no report can
+	// name yet, and none in its present one.
+	sayLate bool
+
+	targets   policy.Set
+	reports   map[uint64][]*lane.Report
+	proposals map[proposalKey][]*message.Message
+	stuffed   uint64 // how many lanes
+}
+
+type proposalKey struct {
+	batch  uint64
+	round  int
+	target bool
+}
+
+func newAttacker(p *process) *attacker {
+	r := p.run
+	script := scenario.Liar{Operator: p.number}
+	for _, lie := range scenario.Lies() {
+		// A flood costs as much as a hundred runs.
+		if lie != scenario.Flood && r.oneIn(5) || lie == scenario.Equivocate && r.oneIn(3) {
+			script.Lies = append(script.Lies, lie)
+		}
+	}
+	a := &attacker{
+		process: p, targets: r.subset(), reports: map[uint64][]*lane.Report{}, proposals: map[proposalKey][]*message.Message{},
+		pickCuts: r.oneIn(2), signInLane: r.oneIn(4), spoil: r.oneIn(4), stuffLane: r.oneIn(4), playDumb: r.oneIn(4), sayLate: r.oneIn(6),
+	}
+	r.tracef("%d lies: %v %+v", p.number, script.Lies, *a)
+	a.Liar = liar.New(r.policy, p.number, keyring{process: p}, []scenario.Liar{script})
+	return a
+}
+
+func (a *attacker) verdict(r *request.Request) (v request.Verdict, lying, silent bool) {
+	if a.signInLane || a.sayLate {
+		return request.Verdict{}, true, a.sayLate
+	}
+	return a.Verdict(r)
+}
+
+func (a *attacker) send(to int, raw []byte) { a.emit(a.Outgoing(a.clock(), to, raw)) }
+
+func (a *attacker) receive(from int, m *message.Message) {
+	a.emit(a.Incoming(a.clock(), from, m.Raw))
+	switch b := m.Body.(type) {
+	case *lane.Report:
+		a.noteReport(b)
+	case *message.Unpacked:
+		if a.spoil && a.run.honest().Has(b.Sender) {
+			a.offerSpoiled(b.Requests)
+		}
+	case *lane.Record:
+		if a.sayLate && len(b.Yes) > 0 && a.run.honest().Has(b.Operator) {
+			a.broadcast(&lane.Record{Batch: b.Batch + 1, Yes: b.Yes}, a.run.policy.Members())
+		}
+	}
+}
+
+func (a *attacker) emit(packets []liar.Packet) {
+	for _, packet := range packets {
+		m, err := message.Parse(a.run.policy, packet.Raw)
+		if err != nil {
+			continue
+		}
+		for _, m := range a.rewrite(packet.To, m) {
+			a.run.after(packet.After, func() { a.transmit(packet.To, m.Raw) })
+		}
+	}
+}
+
+func (a *attacker) transmit(to int, raw []byte) {
+	if !a.run.stopped.Has(a.number) && to != a.number {
+		a.run.transmit(a.process, to, peer.Control, raw)
+	}
+}
+
+func frame(kind message.Kind, body []byte) *message.Message {
+	return &message.Message{Kind: kind, Raw: message.Join(kind, body)}
+}
+
+// rewrite returns what a peer gets in place of a message.
+func (a *attacker) rewrite(to int, m *message.Message) []*message.Message {
+	switch b := m.Body.(type) {
+	case *lane.Report:
+		a.noteReport(b)
+	case *agree.Proposal:
+		if a.pickCuts && b.Operator == a.number {
+			return a.propose(to, *b)
+		}
+	case *message.Cosignature:
+		if a.signInLane && b.Operator == a.number {
+			return nil
+		}
+	case *window.Signed:
+		if a.signInLane {
+			b.Signatures = slices.DeleteFunc(b.Signatures, func(s window.Signature) bool { return s.Operator == a.number })
+			if m = frame(message.Window, b.Marshal()); len(b.Signatures) < a.run.policy.Quorum {
+				return nil
+			}
+		}
+	case *message.Standing:
+		return a.rewriteStanding(to, b)
+	}
+	return []*message.Message{m}
+}
+
+func (a *attacker) rewriteStanding(to int, s *message.Standing) (out []*message.Message) {
+	if a.stuffLane && a.stuffed <= s.Height {
+		a.stuffed = s.Height + 1
+		full := lane.ParcelRef{Name: sha256.Sum256(nil), Batch: s.Height, Cost: int(a.run.policy.Capacity)}
+		a.broadcast(&lane.Record{Batch: s.Height, Seq: 1, Parent: mtc.Hash{1}, Holds: []lane.ParcelRef{full}}, a.targets)
+	}
+	enclosed := s.Enclosed
+	if s.Enclosed = nil; a.playDumb && a.targets.Has(to) {
+		s.Published, s.Height, s.Tips, enclosed = 0, 0, nil, nil
+	}
+	for _, m := range enclosed {
+		for _, m := range a.rewrite(to, m) {
+			if message.Enclosable(m.Kind) {
+				s.Enclosed = append(s.Enclosed, m)
+			} else {
+				out = append(out, m)
+			}
+		}
+	}
+	return append(out, frame(message.Status, s.Marshal()))
+}
+
+func (a *attacker) sign(statement []byte) []byte {
+	signature, _ := keyring{process: a.process}.Sign(statement) // It cannot fail.
+	return signature
+}
+
+func (a *attacker) broadcast(c *lane.Record, to policy.Set) {
+	c.Operator = a.number
+	raw := message.Join(message.Record, c.Seal(a.run.policy, a.sign))
+	for peer := range to.All() {
+		a.transmit(peer, raw)
+	}
+}
+
+func (a *attacker) noteReport(c *lane.Report) {
+	if !slices.ContainsFunc(a.reports[c.Batch], func(old *lane.Report) bool { return old.Operator == c.Operator }) {
+		a.reports[c.Batch] = append(a.reports[c.Batch], c)
+	}
+}
+
+// propose returns a cut of its own choice, and a proposal of it. Now and then
+// the cut is a report short.
+func (a *attacker) propose(to int, c agree.Proposal) []*message.Message {
+	r, key := a.run, proposalKey{c.Batch, c.Round, a.targets.Has(to)}
+	if a.proposals[key] != nil {
+		return a.proposals[key]
+	}
+	own := &lane.Report{Operator: a.number, Batch: c.Batch}
+	own.Signature = a.sign(own.Message(r.policy))
+	cut, others := lane.Cut{own}, a.reports[c.Batch]
+	size := r.policy.Quorum - pick(r, 0, 0, 0, 0, 1)
+	for _, i := range r.rand.Perm(len(others)) {
+		if others[i].Operator != a.number && len(cut) < size {
+			cut = append(cut, others[i])
+		}
+	}
+	slices.SortFunc(cut, func(x, y *lane.Report) int { return x.Operator - y.Operator })
+	c.Cut, c.ValidRound = cut.Name(r.policy), pick(r, -1, -1, c.Round-1)
+	c.Signature = a.sign(c.Message(r.policy))
+	a.proposals[key] = []*message.Message{frame(message.Cut, cut.Marshal()), frame(message.Proposal, c.Marshal())}
+	return a.proposals[key]
+}
+
+// offerSpoiled uses the liar's own node, which holds what its front door offers
+// without looking at the proofs.
+func (a *attacker) offerSpoiled(requests []*request.Request) {
+	spoiled := make([]*request.Request, len(requests))
+	for i, r := range requests {
+		spoiled[i] = new(*r)
+		spoiled[i].Proof = bytes.Repeat([]byte{0}, len(r.Proof))
+	}
+	l, m := a.life, a.pack(time.UnixMicro(0), spoiled)
+	l.post(func() { l.node.Offer(m, func([]request.Hold, error) {}) })
+}

@@ -1,0 +1,201 @@
+package sim
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/simdisk"
+	"github.com/lantern-trust/lantern/internal/message"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// A moment is a point in an operator's work. Faults at random times seldom fall
+// within the few milliseconds of a close, so most wait for a moment.
+type moment int
+
+const (
+	noMoment moment = iota
+	holding
+	reporting
+	proposing
+	staging
+	prevoting
+	precommitting
+	deciding // the decision is about to be written
+	decided
+	signing // its signature has just left
+	publishing
+	moments
+)
+
+// A trap strikes the next process that reaches a moment.
+type trap struct {
+	at     moment
+	strike func(*process)
+}
+
+func (l *life) reach(at moment) {
+	r := l.run
+	var sprung []trap
+	r.traps = slices.DeleteFunc(r.traps, func(t trap) bool {
+		if t.at == at {
+			sprung = append(sprung, t)
+		}
+		return t.at == at
+	})
+	for _, t := range sprung {
+		t.strike(l.process)
+	}
+}
+
+// A fault strikes a process. If it lasts, it does so for the given time.
+type fault struct {
+	name   string
+	strike func(p *process, d time.Duration)
+}
+
+func (r *run) faults() []fault {
+	return []fault{
+		{"kill", (*process).stop},
+		{"power cut", (*process).cutPower},
+		{"power cut of several", func(p *process, d time.Duration) { r.cutPowerOf(r.subset().With(p.number), d) }},
+		{"power cut of all", func(_ *process, d time.Duration) { r.cutPowerOf(r.policy.Members(), d) }},
+		{"power cut at a write", func(p *process, _ time.Duration) {
+			p.disk.Fail(r.rand.IntN(12), math.MaxInt32)
+			p.cutOnError = true
+		}},
+		{"failed write or sync", func(p *process, _ time.Duration) {
+			if !p.cutOnError {
+				p.disk.Fail(r.rand.IntN(12), 1)
+			}
+		}},
+		{"failed write to the log", func(p *process, _ time.Duration) { p.failLog = true }},
+		{"full disk", func(p *process, d time.Duration) {
+			p.disk.SetCapacity(p.disk.Used() + r.rand.Int64N(2000))
+			r.after(d, func() { p.disk.SetCapacity(-1) })
+		}},
+		{"empty disk", func(p *process, d time.Duration) { p.forget(nil, ledger{staged: map[mtc.Hash]bool{}}, d) }},
+		{"old disk", r.rollBack},
+		{"pause", func(p *process, d time.Duration) { p.pausedUntil = max(p.pausedUntil, r.now+d) }},
+		{"slow machine", func(p *process, d time.Duration) { p.slowUntil = r.now + d; r.impair(p, d+4*r.policy.Period) }},
+		{"broken resolver", func(p *process, d time.Duration) { p.blindUntil = r.now + d; r.impair(p, d+r.policy.Patience) }},
+		{"wrong clock", r.skewClock},
+		{"isolation", func(p *process, d time.Duration) { r.partition(policy.Set(0).With(p.number), d) }},
+		{"partition", func(_ *process, d time.Duration) { r.partition(r.subset(), d) }},
+		{"cut paths", func(_ *process, d time.Duration) { r.afflictPaths(trouble{kinds: allKinds, loss: 1}, d) }},
+		{"loss", func(_ *process, d time.Duration) {
+			r.afflictPaths(trouble{kinds: r.someKinds(), loss: r.rand.Float64()}, d)
+		}},
+		{"delay", func(_ *process, d time.Duration) { r.afflictPaths(trouble{kinds: r.someKinds(), delay: d}, d) }},
+		{"lost votes", func(_ *process, d time.Duration) {
+			r.afflictPaths(trouble{kinds: 1<<message.Votes | 1<<message.Status, loss: 1}, d)
+		}},
+		{"twins change sides", func(*process, time.Duration) { r.splitTwins() }},
+	}
+}
+
+// planFaults draws a few kinds of fault, and then many of those kinds. That
+// reaches further than a little of everything in every run.
+func (r *run) planFaults() {
+	if r.calm {
+		return
+	}
+	all := r.faults()
+	var kinds []fault
+	for range 2 + r.rand.IntN(6) {
+		kinds = append(kinds, pick(r, all...))
+	}
+	for range 1 + r.rand.IntN(24) {
+		f, lasts := pick(r, kinds...), r.mostlyShort(2*r.storm)
+		strike := func(p *process) {
+			if r.now < r.storm {
+				r.Counts["fault: "+f.name]++
+				r.tracef("%s strikes %d for %v", f.name, p.number, lasts)
+				f.strike(p, min(lasts, r.storm-r.now))
+			}
+		}
+		r.after(r.upTo(r.storm), func() {
+			if r.oneIn(3) {
+				strike(pick(r, r.processes...))
+			} else {
+				r.traps = append(r.traps, trap{holding + moment(r.rand.IntN(int(moments-holding))), strike})
+			}
+		})
+	}
+}
+
+func (r *run) cutPowerOf(victims policy.Set, d time.Duration) {
+	for _, p := range r.processes {
+		if victims.Has(p.number) {
+			p.cutPower(r.between(d/2, d))
+		}
+	}
+}
+
+// rollBack takes a backup now, and restores it at a later moment.
+func (r *run) rollBack(p *process, d time.Duration) {
+	backup, then := p.disk.Snapshot(), p.ledger.clone()
+	at := holding + moment(r.rand.IntN(int(moments-holding)))
+	r.after(r.mostlyShort(r.storm), func() {
+		r.traps = append(r.traps, trap{at, func(*process) {
+			if r.now < r.storm {
+				p.forget(backup, then, min(d, r.storm-r.now))
+			}
+		}})
+	})
+}
+
+// forget replaces a process's disk, if the limit of f faulty operators allows.
+// The operator counts against it until it has signed the window after the first
+// that is proposed after its restart: see journal/model.md.
+func (p *process) forget(backup simdisk.Snapshot, then ledger, down time.Duration) {
+	r, faulty := p.run, p.run.liars.With(p.number)
+	for _, q := range r.processes {
+		if q.forgetful {
+			faulty = faulty.With(q.number)
+		}
+	}
+	if faulty.Len() > r.policy.Faults() {
+		return
+	}
+	r.Counts["disks replaced"]++
+	r.tracef("%d loses its disk", p.number)
+	p.disk.Restore(backup)
+	p.ledger, p.forgetful, p.trustedAt, p.cutOnError = then, true, math.MaxUint64, false
+	p.stop(down)
+}
+
+func (r *run) skewClock(p *process, d time.Duration) {
+	p.skew = pick[time.Duration](r, 1, -1) * r.mostlyShort(3*r.policy.Period)
+	r.impair(p, d+r.policy.Patience) // a step forward cuts its patience short
+	r.after(d, func() { p.skew = 0 })
+}
+
+// partition cuts one side off from the other, in one direction or in both.
+func (r *run) partition(side policy.Set, d time.Duration) {
+	t, rest := &trouble{kinds: allKinds, loss: 1}, r.policy.Members()&^side
+	directions := pick(r, 1, 2, 3, 3)
+	for from := range r.policy.Members().All() {
+		if side.Has(from) && directions&1 != 0 {
+			t.to[from] = rest
+		} else if rest.Has(from) && directions&2 != 0 {
+			t.to[from] = side
+		}
+	}
+	r.afflict(t, d)
+}
+
+// afflictPaths puts a trouble on all paths, or on some.
+func (r *run) afflictPaths(t trouble, d time.Duration) {
+	everywhere := r.oneIn(4)
+	for from := range r.policy.Members().All() {
+		if t.to[from] = r.subset(); everywhere {
+			t.to[from] = r.policy.Members()
+		}
+	}
+	r.afflict(&t, d)
+}
+
+func (r *run) someKinds() uint32 { return pick(r, allKinds, r.rand.Uint32()) }

@@ -1,0 +1,89 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/tally"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// healingTime is how long the healed operators have for all that is demanded of
+// them. The promise is ten minutes for one batch.
+const healingTime = 3 * time.Minute
+
+type healing struct {
+	healed  policy.Set
+	stopped policy.Set // for good
+	probe   *site      // a good request, made once they have caught up
+}
+
+// heal ends every fault for a quorum of honest operators. They may be any, so
+// one that has just lost its disk is often the one that the others need.
+func (r *run) heal() {
+	if r.healed = r.honest(); !r.liarsStay {
+		r.healed = r.some(r.honest(), r.policy.Quorum)
+		r.stopped = r.policy.Members() &^ r.healed
+	}
+	r.tracef("the storm is over for %v", r.healed)
+	r.troubles, r.traps = nil, nil
+	for _, p := range r.processes {
+		p.ailments = ailments{}
+		p.disk.Fail(0, 0)
+		p.disk.SetCapacity(-1)
+		if r.stopped.Has(p.number) {
+			p.stop(0)
+		} else {
+			p.start()
+		}
+	}
+	r.watch()
+}
+
+// watch ends the run once nothing is owed.
+func (r *run) watch() {
+	switch owed := r.owed(); {
+	case owed == "":
+		r.over = true
+		r.Counts["simulated seconds"] += int(r.now.Seconds())
+	case r.now > r.storm+healingTime:
+		r.violate("progress", "%v after %v were healed, %s", healingTime, r.healed, owed)
+	default:
+		r.after(250*time.Millisecond, r.watch)
+	}
+}
+
+// owed returns the first thing that the healed operators have yet to do, or "".
+func (r *run) owed() string {
+	open := r.policy.OpenBatch(r.time())
+	if behind := r.behind(open); behind != 0 {
+		return fmt.Sprintf("%v are recovering or lack batch %d; %d batches are published", behind, open-1, r.audited)
+	}
+	if r.probe == nil || !r.probe.promised && r.probe.Expired(r.policy, open) {
+		r.probe = r.newSite()
+		r.submit([]*site{r.probe})
+	}
+	for _, s := range r.sites {
+		switch {
+		case s.promised && s.state == tally.Waiting:
+			return fmt.Sprintf("%v is not settled", s)
+		case s != r.probe && !(r.calm && s.good && s.promised) || r.usable(s):
+		case s.state == tally.Included && r.audited > s.settled+2:
+			r.violate("P4 usable", "%v has entries %v, and too few of their validators have signed", s, s.entries)
+			fallthrough
+		default:
+			return fmt.Sprintf("%v has no certificate", s)
+		}
+	}
+	return ""
+}
+
+// behind returns the healed operators that have not published all closed batches.
+func (r *run) behind(open uint64) (behind policy.Set) {
+	for _, p := range r.processes {
+		if l := p.life; r.healed.Has(p.number) && (l == nil || l.node.Recovering() || l.node.Health().Published < open) {
+			behind = behind.With(p.number)
+		}
+	}
+	return behind
+}

@@ -1,0 +1,73 @@
+package sim
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"time"
+
+	"github.com/cloudflare/circl/sign/mldsa/mldsa44"
+
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// Real signatures would be nearly all of a run's cost. These have the same sizes
+// and are bound to signer and message, and no simulated liar forges one.
+
+type verifier struct{}
+
+func seal(operator int, message []byte) uint32 {
+	return crc32.Update(uint32(operator), crc32.IEEETable, message)
+}
+
+func (verifier) Signed(operator int, message, signature []byte) bool {
+	return binary.BigEndian.Uint32(signature) == seal(operator, message)
+}
+
+func (v verifier) Cosigned(w *window.Window, s window.Signature) bool {
+	hash := w.Hash()
+	return v.Signed(s.Operator, hash[:], s.Window)
+}
+
+type keyring struct {
+	verifier
+	process *process
+}
+
+func (k keyring) Sign(message []byte) ([]byte, error) {
+	return k.sign(message, ed25519.SignatureSize), nil
+}
+
+func (k keyring) Cosign(w *window.Window, now time.Time) (window.Signature, error) {
+	k.process.run.auditCosign(k.process, w, now)
+	hash := w.Hash()
+	both := k.sign(hash[:], window.SignatureSize-1)
+	return window.Signature{Operator: k.process.number, Window: both[:mldsa44.SignatureSize], Checkpoint: both[mldsa44.SignatureSize:]}, nil
+}
+
+func (k keyring) sign(message []byte, size int) []byte {
+	signature := make([]byte, size)
+	binary.BigEndian.PutUint32(signature, seal(k.process.number, message))
+	return signature
+}
+
+// proofOf returns a simulated owner's proof.
+func proofOf(id request.ID) []byte { return id[len(id)-8:] }
+
+// proofCheck also takes real proofs, which package liar puts on its forgeries.
+func proofCheck(p *policy.Policy) func(*request.Request, request.ID) error {
+	real := request.NewVerifier(p)
+	return func(r *request.Request, id request.ID) error {
+		switch proof := proofOf(id); {
+		case len(r.Proof) != len(proof):
+			return real.Verify(r, id)
+		case !bytes.Equal(r.Proof, proof):
+			return errors.New("bad proof")
+		}
+		return nil
+	}
+}

@@ -1,0 +1,157 @@
+// Package sim runs a whole consortium from one seed: the real state machine of
+// package node over the real write-ahead log, on a fake clock, network and disk.
+//
+// A run has two parts. In the storm, owners submit and look up requests while
+// faults strike and up to f operators lie. Then a quorum of honest operators is
+// healed, and must catch up and issue a certificate. An auditor that sees every
+// message checks the promises throughout.
+//
+//	plan.go     what the seed decides before the run
+//	process.go  an operator's process: start, step, crash
+//	world.go    what a node acts on: disk, jobs, validator
+//	network.go  delay, loss, reordering and cuts
+//	faults.go   the faults, and the moments at which they strike
+//	attacks.go  lies beyond those of package liar
+//	owners.go   requests, their sites, resends and look-ups
+//	audit.go    the checks on what operators sign
+//	outcomes.go the checks on what they publish
+//	heal.go     the end of the storm, and the check on progress
+//
+// A run uses one goroutine and one random source, so it replays exactly.
+package sim
+
+import (
+	"container/heap"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// A Result is what one seed came to.
+type Result struct {
+	Seed uint64
+	// Violation is the first broken promise, or nil.
+	Violation *Violation
+	// Digest covers every message and its time. A replay gives the same.
+	Digest uint32
+	// Counts says how often each thing of interest happened.
+	Counts map[string]int
+}
+
+// A Violation is a check that failed.
+type Violation struct {
+	Check  string
+	At     time.Duration // since batch 0 opened
+	Detail string
+}
+
+func (v *Violation) Error() string { return fmt.Sprintf("%s, at %v: %s", v.Check, v.At, v.Detail) }
+
+// A run is one simulation.
+type run struct {
+	Result
+	plan
+	policy *policy.Policy
+	rand   *rand.Rand
+	trace  io.Writer // or nil
+
+	now    time.Duration
+	agenda agenda
+	serial uint64
+	over   bool
+
+	processes []*process // a pair of twins has two
+	traps     []trap
+	network
+	owners
+	auditor
+	healing
+}
+
+// Run simulates one seed. If trace is not nil, it gets a line for each event.
+func Run(seed uint64, trace io.Writer) (result Result) {
+	r := newRun(seed, trace)
+	defer func() {
+		if cause := recover(); cause != nil {
+			r.violate("panic", "%v\n%s", cause, debug.Stack())
+		}
+		result = r.Result
+	}()
+	r.begin()
+	for !r.over {
+		e := heap.Pop(&r.agenda).(*event)
+		r.now = e.at
+		e.do()
+	}
+	return r.Result
+}
+
+func newRun(seed uint64, trace io.Writer) *run {
+	r := &run{Result: Result{Seed: seed, Counts: map[string]int{}}, rand: rand.New(rand.NewPCG(seed, 0)), trace: trace}
+	r.drawPlan()
+	r.owners, r.auditor = newOwners(), newAuditor()
+	return r
+}
+
+func (r *run) begin() {
+	r.layNetwork()
+	for number := range r.policy.Members().All() {
+		r.addProcess(number)
+		if r.twins.Has(number) {
+			r.addProcess(number)
+		}
+	}
+	r.splitTwins()
+	r.planRequests()
+	r.planFaults()
+	r.after(r.storm, r.heal)
+}
+
+// violate ends the run.
+func (r *run) violate(check, format string, args ...any) {
+	if r.Violation == nil {
+		r.Violation, r.over = &Violation{check, r.now, fmt.Sprintf(format, args...)}, true
+		r.tracef("VIOLATION %v", r.Violation)
+	}
+}
+
+func (r *run) tracef(format string, args ...any) {
+	if r.trace != nil {
+		fmt.Fprintf(r.trace, "%9.4f %s\n", r.now.Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+// time returns the true time.
+func (r *run) time() time.Time { return r.policy.Start.Add(r.now) }
+
+func (r *run) after(d time.Duration, do func()) {
+	r.serial++
+	heap.Push(&r.agenda, &event{r.now + d, r.serial, do})
+}
+
+type event struct {
+	at     time.Duration
+	serial uint64 // breaks ties
+	do     func()
+}
+
+// An agenda is a heap of events, the earliest first.
+type agenda []*event
+
+func (a agenda) Len() int      { return len(a) }
+func (a agenda) Swap(i, j int) { a[i], a[j] = a[j], a[i] }
+func (a *agenda) Push(e any)   { *a = append(*a, e.(*event)) }
+
+func (a agenda) Less(i, j int) bool {
+	return a[i].at < a[j].at || a[i].at == a[j].at && a[i].serial < a[j].serial
+}
+
+func (a *agenda) Pop() any {
+	last := (*a)[len(*a)-1]
+	*a = (*a)[:len(*a)-1]
+	return last
+}

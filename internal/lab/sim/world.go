@@ -1,0 +1,140 @@
+package sim
+
+import (
+	"fmt"
+	"syscall"
+	"time"
+
+	"github.com/lantern-trust/lantern/bundle"
+	"github.com/lantern-trust/lantern/internal/lab/simdisk"
+	"github.com/lantern-trust/lantern/internal/message"
+	"github.com/lantern-trust/lantern/internal/node"
+	"github.com/lantern-trust/lantern/internal/peer"
+	"github.com/lantern-trust/lantern/internal/validate"
+	"github.com/lantern-trust/lantern/internal/wal"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// world is a life as its node sees it: a node.World and a node.Store. A trap can
+// end the life in the middle of a step, and the rest of the step then goes nowhere.
+type world struct{ *life }
+
+func (w world) Read(name mtc.Hash) ([]byte, error) { return w.wal.Read(name) }
+func (w world) Prune(below uint64) error           { return w.wal.Prune(below) }
+func (w world) Stage(entries []wal.Entry) error    { return w.wal.Stage(entries) }
+func (w world) Keep(proof []byte)                  { w.run.auditEvidence(w.process, proof) }
+
+func (w world) Commit(entries []wal.Entry) error {
+	decides := false
+	for _, e := range entries {
+		if kind, _, _ := message.Split(e.Data); kind == message.Decided {
+			decides, w.decided = true, e.Batch+1
+		}
+	}
+	if decides {
+		w.reach(deciding)
+	}
+	if !w.alive() {
+		return simdisk.ErrPowerCut
+	}
+	err := w.wal.Commit(entries)
+	if decides {
+		w.reach(decided)
+	}
+	return err
+}
+
+func (w world) StageBatch(of *window.Window, bundles []bundle.Bundle) error {
+	return w.writeLog(staging, func() {
+		w.staged[of.Hash()] = true
+		w.run.auditStage(w.process, of, bundles)
+	})
+}
+
+func (w world) Publish(signed *window.Signed) error {
+	return w.writeLog(publishing, func() { w.run.auditPublish(w.process, signed) })
+}
+
+// writeLog writes to the public log. A write that fails may have taken effect.
+func (w world) writeLog(at moment, write func()) (err error) {
+	if w.reach(at); w.failLog || !w.alive() {
+		w.failLog, err = false, fmt.Errorf("public log: %w", syscall.EIO)
+	}
+	if err == nil || w.run.oneIn(2) {
+		write()
+	}
+	return err
+}
+
+func (w world) Send(to int, class peer.Class, raw []byte) {
+	switch {
+	case !w.alive():
+	case w.liar != nil:
+		w.liar.send(to, raw)
+	default:
+		at := w.run.auditSend(w.process, raw)
+		w.run.transmit(w.process, to, class, raw)
+		if w.run.oneIn(3) { // so that a trap springs at any point of a broadcast
+			w.reach(at)
+		}
+	}
+}
+
+func (w world) SendStored(to int, name mtc.Hash) {
+	raw, err := w.wal.Read(name)
+	switch {
+	case err != nil || !w.alive():
+	case w.liar != nil:
+		w.liar.send(to, raw)
+	default:
+		w.run.transmit(w.process, to, peer.Bulk, raw)
+	}
+}
+
+// Start runs a job after one delay and delivers its result after another, so
+// jobs overtake each other and the loop at both points.
+func (w world) Start(job node.Job) {
+	w.after(w.delay(20*time.Millisecond), func() {
+		then := job.Run(w)
+		w.after(w.delay(20*time.Millisecond), func() { w.post(then) })
+	})
+}
+
+func (w world) delay(usual time.Duration) time.Duration {
+	if r := w.run; r.now < w.slowUntil {
+		return r.mostlyShort(2 * r.policy.Period)
+	}
+	return w.run.mostlyShort(usual)
+}
+
+// Validate checks a request's site. A sound validator answers well within the
+// policy's patience.
+func (w world) Validate(c *node.Check) {
+	if w.liar != nil {
+		if v, lying, silent := w.liar.verdict(c.Request); lying {
+			if !silent {
+				w.post(func() { w.node.Verdict(c, v) })
+			}
+			return
+		}
+	}
+	w.attempt(c, w.run.siteOf(c.ID).verdicts(w.number))
+}
+
+func (w world) attempt(c *node.Check, verdicts []request.Verdict) {
+	w.after(w.delay(w.run.policy.Patience/2), func() {
+		switch {
+		case c.Need() == validate.Unwanted:
+		case w.run.now < w.blindUntil:
+			w.attempt(c, verdicts)
+		default:
+			w.run.siteOf(c.ID).visit(w.number, verdicts[0])
+			w.post(func() { w.node.Verdict(c, verdicts[0]) })
+			if len(verdicts) > 1 {
+				w.attempt(c, verdicts[1:])
+			}
+		}
+	})
+}
