@@ -35,7 +35,9 @@ The mirror or operator, and the web server, may keep running.`,
 				return err
 			}
 			progress := newProgress(cmd)
-			o.Progress = func(level int, done, total uint64) { progress("Tiles of level %d: %d%%", max(level, 0), 100*done/total) }
+			o.Progress = func(level int, done, total uint64) {
+				progress("Tiles of level %d: %d%%", max(level, 0), 100*done/total)
+			}
 			w, err := export.Run(cmd.Context(), store, o)
 			if err == nil {
 				cmd.Printf("%s holds the log up to window %d, with tree size %d.\n", o.Dir, w.Number, w.Size)

@@ -17,7 +17,6 @@ import (
 	"github.com/lantern-trust/lantern/internal/logclient"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
-	"github.com/lantern-trust/lantern/verify"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -46,7 +45,10 @@ type Evidence struct {
 	Answers map[string][]byte `json:"answers,omitempty"`
 }
 
-func (e *Evidence) Error() string { return e.Reason }
+// An accusation is the error of a check that has found evidence.
+type accusation struct{ evidence *Evidence }
+
+func (a accusation) Error() string { return a.evidence.Reason }
 
 func newEvidence(p *policy.Policy, source string, reason error, windows ...*window.Signed) *Evidence {
 	e := &Evidence{Version: evidenceVersion, Policy: p.Hash(), Source: source, Time: time.Now().UTC(), Reason: reason.Error()}
@@ -103,8 +105,8 @@ func (e *Evidence) Check(ctx context.Context, p *policy.Policy) (string, error) 
 		windows = append(windows, w)
 	}
 	if e.Path == "" && len(windows) == 2 {
-		if err := verify.CheckAgreement(windows[0], windows[1]); err != nil {
-			return err.Error(), nil
+		if fork := findFork(p, e.Source, windows[0], windows[1:]); fork != nil {
+			return fork.Reason, nil
 		}
 		return "", errors.New("the two windows agree")
 	}

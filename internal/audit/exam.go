@@ -74,11 +74,8 @@ func (e *exam) note(err error) error {
 
 // evidence returns the evidence in err, if it is about something wrong.
 func (e *exam) evidence(err error) *Evidence {
-	if evidence, ok := errors.AsType[*Evidence](err); ok {
-		return evidence
-	}
-	evidence, _ := errors.AsType[*Evidence](e.accuse(err, nil))
-	return evidence
+	a, _ := errors.AsType[accusation](e.accuse(err, nil))
+	return a.evidence
 }
 
 // accuse turns a wrong answer into evidence, which also holds the other answers
@@ -92,7 +89,7 @@ func (e *exam) accuse(err error, answers map[string][]byte, windows ...*window.S
 	evidence.Path, evidence.Answers = wrong.Path, map[string][]byte{}
 	maps.Copy(evidence.Answers, answers)
 	evidence.Answers[wrong.Path] = wrong.Served
-	return evidence
+	return accusation{evidence}
 }
 
 // ask makes a call until it succeeds or is wrong. A source that is behind has
@@ -176,7 +173,7 @@ func (e *exam) checkTip(ctx context.Context) error {
 func (e *exam) compare(w *window.Signed, more ...*window.Signed) error {
 	for _, others := range [][]*window.Signed{e.known.windows, more} {
 		if fork := findFork(e.Policy, e.client.URL(), w, others); fork != nil {
-			return fork
+			return accusation{fork}
 		}
 	}
 	return nil

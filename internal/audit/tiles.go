@@ -68,7 +68,7 @@ type chain map[string][]byte
 
 // rightEdge fetches and checks the partial tiles, if that has not been done,
 // and adds them to c. It needs mu.
-func (t *tree) rightEdge(ctx context.Context, c chain) error {
+func (t *tree) rightEdge(ctx context.Context, c chain) (err error) {
 	edge, tiles := mtc.Edge{Size: t.top.Size}, make(map[api.Tile][]byte)
 	var last string
 	for level := (bits.Len64(t.top.Size) - 1) / 8; level >= 0; level-- {
@@ -76,7 +76,7 @@ func (t *tree) rightEdge(ctx context.Context, c chain) error {
 		if tile.Width == 0 {
 			continue
 		}
-		data, err := t.upper[tile], error(nil)
+		data := t.upper[tile]
 		if data == nil {
 			if data, err = t.fetchHashes(ctx, tile, func([]mtc.Hash) error { return nil }); err != nil {
 				return err
