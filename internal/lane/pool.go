@@ -60,8 +60,8 @@ type Pool struct {
 	lanes   map[laneKey]*laneState
 	links   map[mtc.Hash]*Link
 	parcels map[mtc.Hash]*Parcel
-	blocked map[mtc.Hash][]*Link // by the name of something that they wait for
-	awaited map[ParcelRef]uint64 // parcels that a record names, and its batch
+	blocked map[mtc.Hash][]*Link     // by the name of something that they wait for
+	awaited map[ParcelRef]policy.Set // parcels that are not here, and who holds them
 	search  uint64
 }
 
@@ -75,7 +75,7 @@ func NewPool(p *policy.Policy, wasTallied func(request.ID) bool) *Pool {
 		links:   map[mtc.Hash]*Link{},
 		parcels: map[mtc.Hash]*Parcel{},
 		blocked: map[mtc.Hash][]*Link{},
-		awaited: map[ParcelRef]uint64{},
+		awaited: map[ParcelRef]policy.Set{},
 	}
 }
 
@@ -98,11 +98,8 @@ func (p *Pool) Complete(name mtc.Hash) *Link {
 	return nil
 }
 
-// Awaits reports whether a record in the pool names a parcel that it lacks.
-func (p *Pool) Awaits(parcel ParcelRef) bool {
-	_, ok := p.awaited[parcel]
-	return ok
-}
+// Awaited returns the operators whose records name a parcel that the pool lacks.
+func (p *Pool) Awaited(parcel ParcelRef) policy.Set { return p.awaited[parcel] }
 
 // Tip returns the end of the longest complete chain in a lane, or nil.
 func (p *Pool) Tip(operator int, batch uint64) *Link {
@@ -177,7 +174,7 @@ func (p *Pool) AddRecord(c *Record) []*Link {
 	}
 	for _, h := range c.Holds {
 		if p.parcels[h.Name] == nil {
-			p.awaited[h] = max(p.awaited[h], c.Batch)
+			p.awaited[h] = p.awaited[h].With(c.Operator)
 		}
 	}
 	lane := p.lane(c.Operator, c.Batch)
@@ -303,7 +300,7 @@ func (p *Pool) Prune(floor uint64, keep func(*Parcel) bool) {
 		}
 	}
 	maps.DeleteFunc(p.lanes, func(key laneKey, _ *laneState) bool { return key.batch < floor })
-	maps.DeleteFunc(p.awaited, func(_ ParcelRef, batch uint64) bool { return batch < floor })
+	maps.DeleteFunc(p.awaited, func(h ParcelRef, _ policy.Set) bool { return h.Batch+1 < floor })
 	for name, links := range p.blocked {
 		if p.blocked[name] = slices.DeleteFunc(links, func(l *Link) bool { return l.Batch < floor }); len(p.blocked[name]) == 0 {
 			delete(p.blocked, name)

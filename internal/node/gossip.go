@@ -42,6 +42,7 @@ type remote struct {
 	greet, greeted bool // it has restarted, and is answered at once, once a round
 	budget         int  // names that it may still fetch in this round
 	fetches        message.Fetching
+	answeredAt     time.Time // when something last came that it was asked for
 	failedAt       time.Time // when it last left unanswered a fetch of what it had named
 }
 
@@ -82,7 +83,7 @@ func (n *Node) receiveStanding(p *remote, s *message.Standing) {
 		p.claim = s
 	}
 	if !n.now.Before(p.ripeAt) {
-		p.ripe, p.ripening, p.ripeAt = p.ripening, s.Tips, n.now.Add(n.pace.gossip*3/4)
+		p.ripe, p.ripening, p.ripeAt = p.ripening, s.Tips, n.now.Add(n.pace.ripen)
 	}
 }
 

@@ -109,7 +109,7 @@ func (n *Node) receiveParcel(from int, u *message.Unpacked, raw []byte) {
 	p := n.parcels[u.Name]
 	switch {
 	case p != nil:
-	case n.restoring || n.pool.Awaits(u.Ref()) || n.carries(u.Name),
+	case n.restoring || n.pool.Awaited(u.Ref()) != 0 || n.carries(u.Name),
 		offered && n.taken[share{from, u.Batch}]+uint64(u.Cost) <= n.quota():
 		p = n.addParcel(u, raw)
 	case n.retrieved(u.Name):
@@ -128,6 +128,7 @@ func (n *Node) addParcel(u *message.Unpacked, raw []byte) *parcel {
 	n.parcels[p.Name] = p
 	n.taken[share{p.Sender, p.Batch}] += uint64(p.Cost)
 	n.store(p.Batch, p.Name, raw)
+	n.addHolders(p, n.pool.Awaited(p.Ref()))
 	n.completed(n.pool.AddParcel(p.Parcel))
 	return p
 }
@@ -180,27 +181,33 @@ func (n *Node) takeHolds(batch uint64, load lane.Load) (holds []lane.ParcelRef) 
 	return holds
 }
 
-// noteHold counts a hold in a complete record. Of f+1 holders one is honest, so
-// the parcel will be in a cut, and is worth validating.
-func (n *Node) noteHold(link *lane.Link, p *parcel) {
-	if link.Operator == n.Self {
-		p.heldTo = max(p.heldTo, link.Batch+1)
-		if n.recovering {
-			n.held[share{p.Sender, link.Batch}] += uint64(p.Cost)
-		}
-	}
-	if !p.holders.Has(link.Operator) {
-		if p.holders = p.holders.With(link.Operator); p.holders.Len() == n.Policy.Faults()+1 {
-			n.want(p)
-		}
+// noteOwnHold counts a hold in this operator's lane, which it may have written
+// before a restart.
+func (n *Node) noteOwnHold(batch uint64, p *parcel) {
+	p.heldTo = max(p.heldTo, batch+1)
+	if n.recovering {
+		n.held[share{p.Sender, batch}] += uint64(p.Cost)
 	}
 }
 
-// countHolds adds a record's head to the receipts that this front door collects.
+// addHolders counts holds. Of f+1 holders one is honest, so the parcel will be
+// in a cut, and is worth validating.
+func (n *Node) addHolders(p *parcel, holders policy.Set) {
+	before := p.holders.Len()
+	if p.holders |= holders; before <= n.Policy.Faults() && p.holders.Len() > n.Policy.Faults() {
+		n.want(p)
+	}
+}
+
+// countHolds takes the head of a record, complete or not: one late parcel must
+// not hold up the receipts and validation of those behind it.
 func (n *Node) countHolds(head *request.Hold) {
 	for _, name := range head.Parcels {
 		p := n.parcels[name]
-		if p == nil || p.offer == nil || p.offer.has(head.Operator, head.Batch) {
+		if p == nil {
+			continue
+		}
+		if n.addHolders(p, policy.Set(0).With(head.Operator)); p.offer == nil || p.offer.has(head.Operator, head.Batch) {
 			continue
 		}
 		holds := append(p.offer.holds[head.Batch], *head)

@@ -82,6 +82,7 @@ type Node struct {
 type pace struct {
 	write  time.Duration // between records of a lane
 	gossip time.Duration
+	ripen  time.Duration // before what a peer has named counts as lost on the way
 }
 
 func newNode(c Config, clock time.Time) *Node {
@@ -89,6 +90,7 @@ func newNode(c Config, clock time.Time) *Node {
 	n := &Node{Config: c, clock: clock, now: clock, recovering: true, pace: pace{
 		write:  min(max(period/3000, 10*time.Millisecond), 100*time.Millisecond),
 		gossip: min(max(period/10, 100*time.Millisecond), 500*time.Millisecond),
+		ripen:  min(max(period/20, 100*time.Millisecond), 2*time.Second),
 	}}
 	n.pool = lane.NewPool(c.Policy, func(id request.ID) bool { return n.history.Has(id) })
 	n.intake, n.gossiper, n.repairer = newIntake(), newGossiper(c), newRepairer()

@@ -100,7 +100,9 @@ func (n *Node) receiveRecord(c *lane.Record, raw []byte) {
 func (n *Node) completed(links []*lane.Link) {
 	for _, link := range links {
 		for _, parcel := range link.Parcels {
-			n.noteHold(link, n.parcels[parcel.Name])
+			if link.Operator == n.Self {
+				n.noteOwnHold(link.Batch, n.parcels[parcel.Name])
+			}
 		}
 		for _, slot := range link.Yes {
 			n.review(slot)

@@ -20,7 +20,7 @@ const (
 
 	// What may be asked for at once.
 	maxRun         = 1024 // ancestors
-	maxParcelCost  = 16384
+	maxParcelCost  = 4096 // four times that in a recovery, when none is on its way unasked
 	maxNamesAtOnce = 512
 
 	fetchBudget = 8192 // names served to a peer in a round of gossip
@@ -47,6 +47,7 @@ type want struct {
 	tries   int
 	tried   policy.Set
 	owed    *remote // was asked last, had named it, and has not yet been blamed
+	asked   *remote
 	askedAt time.Time
 	retryAt time.Time
 	pass    int // the last that needed it
@@ -84,7 +85,7 @@ func (n *Node) repair() {
 // blame notes who has named something and then not sent it.
 func (n *Node) blame() {
 	for _, w := range n.wants {
-		if w.owed != nil && n.now.Sub(w.askedAt) >= firstRetry {
+		if w.owed != nil && n.now.Sub(w.askedAt) >= firstRetry && !n.isComing(w) {
 			w.owed.failedAt, w.owed = n.now, nil
 		}
 	}
@@ -105,9 +106,15 @@ func (n *Node) repairLanes() {
 	}
 	leads, search = append(leads, n.gossipedLeads()...), n.pool.Search()
 	slices.SortStableFunc(leads, func(a, b lead) int { return n.failedAt(a.from).Compare(n.failedAt(b.from)) })
+	room := maxParcelCost
+	if n.recovering {
+		room *= 4
+	}
 	for _, l := range leads {
 		gap := search(l.tip)
-		n.fill(gap, l.from, reported[gap.Record])
+		room = n.fill(gap, l.from, reported[gap.Record], room)
+		// Far behind, a pass is long. It must not become the reason for staying there.
+		n.repairAt = n.repairAt.Add(time.Duration(len(gap.Parcels)) * time.Microsecond)
 	}
 }
 
@@ -165,18 +172,25 @@ func (n *Node) gossipedLeads() (leads []lead) {
 	return leads
 }
 
-// fill asks for the next part of a gap.
-func (n *Node) fill(gap lane.Gap, from *remote, reported bool) {
+// fill asks for the next part of a gap, and returns how much room for parcels is
+// left. The room is small because a missing parcel is often just stuck in a
+// queue, and asking for many would lengthen every queue.
+func (n *Node) fill(gap lane.Gap, from *remote, reported bool, room int) int {
 	if gap.Record != (mtc.Hash{}) {
 		n.fetch(gap.Record, from, want{ancestors: min(gap.Ancestors, maxRun), reported: reported, above: gap.Above})
 	}
-	cost := 0
-	for _, parcel := range gap.Parcels[:min(len(gap.Parcels), message.MaxNames)] {
+	// Each lead may ask for a little, or a liar's could take all the room.
+	share := max(room, maxParcelCost/32)
+	for _, parcel := range gap.Parcels {
+		if w := n.wants[parcel.Name]; w == nil || w.pass != n.passes {
+			room -= max(parcel.Cost, 1)
+		}
 		n.fetch(parcel.Name, from, want{})
-		if cost += parcel.Cost; cost > maxParcelCost {
+		if share -= max(parcel.Cost, 1); share <= 0 {
 			break
 		}
 	}
+	return room
 }
 
 func (n *Node) repairOutcomes() {
@@ -205,7 +219,8 @@ func (n *Node) fetch(name mtc.Hash, from *remote, as want) {
 	}
 	old := cmp.Or(n.wants[name], &want{})
 	untried := from != nil && !old.tried.Has(from.number)
-	if old.pass, n.suspect = n.passes, true; n.now.Before(old.retryAt) && (!untried || n.now.Sub(old.askedAt) < firstRetry) {
+	waiting := n.now.Before(old.retryAt) && (!untried || n.now.Sub(old.askedAt) < firstRetry)
+	if old.pass, n.suspect = n.passes, true; waiting || n.isComing(old) {
 		old.reported = old.reported || as.reported
 		return
 	}
@@ -225,8 +240,14 @@ func (n *Node) fetch(name mtc.Hash, from *remote, as want) {
 	if as.tries, as.tried, as.pass = old.tries+1, old.tried, n.passes; p == from {
 		as.owed, as.tried = p, as.tried.With(p.number)
 	}
-	as.askedAt, as.retryAt = n.now, n.now.Add(firstRetry<<min(old.tries/2, 3))
+	as.asked, as.askedAt, as.retryAt = p, n.now, n.now.Add(firstRetry<<min(old.tries/2, 3))
 	n.wants[name] = &as
+}
+
+// isComing reports whether the peer that was asked is busy sending what else it
+// was asked for. A liar could drag that out, so it is believed only for a while.
+func (n *Node) isComing(w *want) bool {
+	return w.asked != nil && n.now.Sub(w.asked.answeredAt) < firstRetry/2 && n.now.Sub(w.askedAt) < n.pace.ripen
 }
 
 // arrived returns how a name was wanted, if it was.
@@ -234,6 +255,9 @@ func (n *Node) arrived(name mtc.Hash) want {
 	w := n.wants[name]
 	if w == nil {
 		return want{}
+	}
+	if w.asked != nil {
+		w.asked.answeredAt = n.now
 	}
 	delete(n.wants, name)
 	return *w

@@ -44,6 +44,7 @@ type session struct {
 	jobs     sync.WaitGroup
 	cores    *semaphore.Weighted // for the jobs that are not urgent
 	pressing pressing
+	inFlight *semaphore.Weighted
 	verdicts verdictQueue
 }
 
@@ -86,7 +87,7 @@ func (o *Operator) runSession(ctx context.Context) error {
 	s := &session{
 		Operator: o, ctx: ctx, node: n, wal: log,
 		urgent: make(chan func(), queueLength), bulk: make(chan func(), queueLength),
-		cores: semaphore.NewWeighted(int64(max(1, cores-1))),
+		cores: semaphore.NewWeighted(int64(max(1, cores-1))), inFlight: semaphore.NewWeighted(maxInFlight),
 	}
 	s.view.Store(&view{recovering: true})
 	o.session.Store(s)

@@ -6,10 +6,18 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lane"
 	"github.com/lantern-trust/lantern/internal/message"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
+)
+
+const (
+	// maxInFlight is the cost of the parcels that may be on their way to a
+	// receipt. It keeps the queues between operators short: requests wait here.
+	maxInFlight = 8192
+	maxQueueing = 5 * time.Second
 )
 
 // A packer gathers the requests of concurrent calls into parcels.
@@ -126,6 +134,12 @@ func (o *Operator) collectHolds(body []byte) (*lane.Parcel, []request.Hold, erro
 		return nil, nil, err
 	}
 	parcel := m.Body.(*message.Unpacked).Parcel
+	queueing, cancel := context.WithTimeout(s.ctx, maxQueueing)
+	defer cancel()
+	if s.inFlight.Acquire(queueing, int64(parcel.Cost)) != nil {
+		return nil, nil, &api.RetryError{Reason: "requests are coming faster than the operators can take them", After: time.Second}
+	}
+	defer s.inFlight.Release(int64(parcel.Cost))
 	type result struct {
 		holds []request.Hold
 		err   error
