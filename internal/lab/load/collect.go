@@ -144,6 +144,7 @@ func (l *Load) hear(ctx context.Context, a answer) step {
 	case a.status.State == api.Pending:
 		return askAtNextWindow
 	case a.status.State == api.Rejected:
+		l.count(&site, func(*judge.Outcomes) { l.lastBatch = max(l.lastBatch, *a.status.Batch) })
 		l.rejected(&site, a.ticket, reasons(a.status))
 		return done
 	case a.status.Certificate != nil:
