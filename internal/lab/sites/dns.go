@@ -1,6 +1,7 @@
 package sites
 
 import (
+	"context"
 	"errors"
 	"net"
 	"net/netip"
@@ -18,7 +19,6 @@ import (
 )
 
 const (
-	udpReaders     = 4
 	udpBuffer      = 4 << 20
 	maxQuerySize   = 1232
 	ttl            = 1
@@ -33,8 +33,8 @@ func (v *vantage) listenDNS(address netip.Addr) (err error) {
 		if tcp, err = listenTCP(address, v.ports.dns); err != nil {
 			return err
 		}
-		var udp *net.UDPConn
-		if udp, err = net.ListenUDP("udp4", &net.UDPAddr{IP: address.AsSlice(), Port: portOf(tcp)}); err == nil {
+		var udp []*net.UDPConn
+		if udp, err = listenUDP(v.alive, netip.AddrPortFrom(address, uint16(portOf(tcp)))); err == nil {
 			v.ports.dns = portOf(tcp)
 			v.serveDNS(udp, tcp)
 			return nil
@@ -44,10 +44,11 @@ func (v *vantage) listenDNS(address netip.Addr) (err error) {
 	return err
 }
 
-func (v *vantage) serveDNS(udp *net.UDPConn, tcp net.Listener) {
-	_ = udp.SetReadBuffer(udpBuffer) // with less, more queries are resent
-	for range udpReaders {
-		v.serving.Go(func() { v.readUDP(udp) })
+func (v *vantage) serveDNS(udp []*net.UDPConn, tcp net.Listener) {
+	for _, conn := range udp {
+		_ = conn.SetReadBuffer(udpBuffer) // with less, more queries are resent
+		v.serving.Go(func() { v.readUDP(conn) })
+		context.AfterFunc(v.alive, func() { conn.Close() })
 	}
 	server := &dns.Server{Listener: tcp, Handler: dns.HandlerFunc(func(w dns.ResponseWriter, query *dns.Msg) {
 		if reply, delay := v.resolve(query, false); reply != nil && pace.For(v.alive, delay) {
@@ -57,7 +58,6 @@ func (v *vantage) serveDNS(udp *net.UDPConn, tcp net.Listener) {
 	v.serving.Go(func() { _ = server.ActivateAndServe() })
 	v.serving.Go(func() {
 		<-v.alive.Done()
-		udp.Close()
 		_ = server.Shutdown() // fails only if it has not started, and then
 		tcp.Close()           // this stops it
 	})

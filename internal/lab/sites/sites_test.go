@@ -40,6 +40,7 @@ func start(t testing.TB, class string) (*Internet, *population.Population) {
 		spread = [0, 0]
 		names = { 1 = 1, 3 = 1 }
 		methods = { http-01 = 1, dns-01 = 1, tls-alpn-01 = 1 }
+		name_server_latency = { median = "5ms" }
 		wildcards = 0.5
 		shared_domains = 0.5`))
 	check(t, err)
@@ -206,4 +207,39 @@ func FuzzResolver(f *testing.F) {
 			check(t, new(dns.Msg).Unpack(reply))
 		}
 	})
+}
+
+// BenchmarkResolver keeps 2,000 queries to a name server 5 ms away in flight,
+// from four sockets as an operator does.
+func BenchmarkResolver(b *testing.B) {
+	const sockets, inFlight = 4, 500
+	n, pop := start(b, `name = "any"`)
+	site := pop.Site(0)
+	query, err := new(dns.Msg).SetQuestion(site.Base()+".", dns.TypeA).Pack()
+	check(b, err)
+	var askers sync.WaitGroup
+	b.ResetTimer()
+	for range sockets {
+		conn, err := net.Dial("udp", n.Validation(1).Resolver)
+		check(b, err)
+		defer conn.Close()
+		check(b, conn.(*net.UDPConn).SetReadBuffer(udpBuffer))
+		askers.Go(func() {
+			reply, count := make([]byte, maxQuerySize), b.N/sockets
+			for i := 0; i < count+inFlight; i++ {
+				if i < count {
+					_, _ = conn.Write(query) // a loss shows when its reply is read
+				}
+				if i < inFlight {
+					continue
+				}
+				_ = conn.SetReadDeadline(time.Now().Add(5 * time.Second))
+				if _, err := conn.Read(reply); err != nil {
+					b.Error(err)
+					return
+				}
+			}
+		})
+	}
+	askers.Wait()
 }
