@@ -2,7 +2,6 @@ package sites
 
 import (
 	"context"
-	"errors"
 	"net"
 	"net/netip"
 	"strconv"
@@ -19,8 +18,6 @@ import (
 )
 
 const (
-	udpBuffer      = 4 << 20
-	maxQuerySize   = 1232
 	ttl            = 1
 	challengeLabel = "_acme-challenge"
 	portAttempts   = 100
@@ -46,8 +43,7 @@ func (v *vantage) listenDNS(address netip.Addr) (err error) {
 
 func (v *vantage) serveDNS(udp []*net.UDPConn, tcp net.Listener) {
 	for _, conn := range udp {
-		_ = conn.SetReadBuffer(udpBuffer) // with less, more queries are resent
-		v.serving.Go(func() { v.readUDP(conn) })
+		v.serving.Go(func() { v.serveUDP(conn) })
 		context.AfterFunc(v.alive, func() { conn.Close() })
 	}
 	server := &dns.Server{Listener: tcp, Handler: dns.HandlerFunc(func(w dns.ResponseWriter, query *dns.Msg) {
@@ -61,28 +57,6 @@ func (v *vantage) serveDNS(udp []*net.UDPConn, tcp net.Listener) {
 		_ = server.Shutdown() // fails only if it has not started, and then
 		tcp.Close()           // this stops it
 	})
-}
-
-// readUDP stands in for dns.Server, which would park a goroutine on every
-// query that a slow name server delays.
-func (v *vantage) readUDP(conn *net.UDPConn) {
-	buffer := make([]byte, maxQuerySize)
-	for {
-		n, from, err := conn.ReadFromUDPAddrPort(buffer)
-		if errors.Is(err, net.ErrClosed) {
-			return
-		}
-		if err != nil {
-			continue
-		}
-		packet, delay := v.answerPacket(buffer[:n])
-		send := func() { _, _ = conn.WriteToUDPAddrPort(packet, from) }
-		if packet != nil && delay > 0 {
-			time.AfterFunc(delay, send)
-		} else if packet != nil {
-			send()
-		}
-	}
 }
 
 // answerPacket returns the reply to a UDP packet, if it gets one.
