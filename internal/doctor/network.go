@@ -121,7 +121,7 @@ func (e *exam) peers(ctx context.Context) {
 	}
 	wg.Wait()
 
-	var offsets []time.Duration // our clock less each peer's
+	var offsets []time.Duration
 	for i, o := range p.Operators {
 		subject, r := fmt.Sprint("peer ", o.Number), readings[i]
 		if errs[i] != nil {
@@ -132,6 +132,11 @@ func (e *exam) peers(ctx context.Context) {
 		}
 	}
 	e.quorum(len(offsets))
+	e.clock(offsets)
+}
+
+// clock judges our clock by its offsets from the peers'.
+func (e *exam) clock(offsets []time.Duration) {
 	if offset := survey.Median(offsets); offset == nil {
 		e.note(Warn, "clock", "there is no peer to compare it with", "")
 	} else if detail := fmt.Sprintf("%s, by the median of %d peers", survey.Skew(*offset), len(offsets)); offset.Abs() > survey.MaxClockOffset {

@@ -12,20 +12,22 @@ import (
 
 // counters are the metrics of events. Those of state are in package admin.
 type counters struct {
-	submissions *prometheus.CounterVec
-	outcomes    *prometheus.CounterVec
-	publication prometheus.Histogram
+	acknowledged, refused       prometheus.Counter
+	included, rejected, waiting prometheus.Counter
+	publication                 prometheus.Histogram
 }
 
 func newCounters(registry prometheus.Registerer) counters {
 	with := promauto.With(registry)
+	submissions := with.NewCounterVec(prometheus.CounterOpts{
+		Name: "lantern_submissions_total", Help: "Well-formed requests that this operator passed on, by whether they got a receipt.",
+	}, []string{"result"}).WithLabelValues
+	outcomes := with.NewCounterVec(prometheus.CounterOpts{
+		Name: "lantern_outcomes_total", Help: "Outcomes in the batches that this operator has followed.",
+	}, []string{"state"}).WithLabelValues
 	return counters{
-		submissions: with.NewCounterVec(prometheus.CounterOpts{
-			Name: "lantern_submissions_total", Help: "Well-formed requests that this operator passed on, by whether they got a receipt.",
-		}, []string{"result"}),
-		outcomes: with.NewCounterVec(prometheus.CounterOpts{
-			Name: "lantern_outcomes_total", Help: "Outcomes in the batches that this operator has followed.",
-		}, []string{"state"}),
+		acknowledged: submissions("acknowledged"), refused: submissions("refused"),
+		included: outcomes("included"), rejected: outcomes("rejected"), waiting: outcomes("waiting"),
 		publication: with.NewHistogram(prometheus.HistogramOpts{
 			Name: "lantern_publication_seconds", Help: "Time from a batch's close to its publication here.",
 			Buckets: []float64{0.1, 0.25, 0.5, 1, 2.5, 5, 10, 30, 60, 300, 600},
@@ -41,15 +43,15 @@ func (c counters) submitted(n int, receipts []*request.Receipt) {
 			acknowledged++
 		}
 	}
-	c.submissions.WithLabelValues("acknowledged").Add(float64(acknowledged))
-	c.submissions.WithLabelValues("refused").Add(float64(n - acknowledged))
+	c.acknowledged.Add(float64(acknowledged))
+	c.refused.Add(float64(n - acknowledged))
 }
 
 // followed counts a batch that was published while the operator took part.
 func (c counters) followed(list *tally.List, afterClose time.Duration) {
 	counts := list.Counts()
-	c.outcomes.WithLabelValues("included").Add(float64(counts[tally.Included]))
-	c.outcomes.WithLabelValues("rejected").Add(float64(counts[tally.Rejected]))
-	c.outcomes.WithLabelValues("waiting").Add(float64(counts[tally.Waiting]))
+	c.included.Add(float64(counts[tally.Included]))
+	c.rejected.Add(float64(counts[tally.Rejected]))
+	c.waiting.Add(float64(counts[tally.Waiting]))
 	c.publication.Observe(afterClose.Seconds())
 }
