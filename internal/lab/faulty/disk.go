@@ -125,7 +125,7 @@ func (f file) WriteAt(p []byte, offset int64) (n int, err error) {
 			return err
 		}
 		old := make([]byte, max(0, min(int64(len(p)), size-offset)))
-		if _, err := f.ReadAt(old, offset); err != nil && err != io.EOF {
+		if _, err := f.ReadAt(old, offset); err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
 		f.unsynced.writes = append(f.unsynced.writes, write{offset, int64(len(p)), size, old})

@@ -52,7 +52,7 @@ func dialEcho(t *testing.T, q Quality) (*Relay, net.Conn) {
 	go func() {
 		if conn, err := echo.Accept(); err == nil {
 			defer conn.Close()
-			io.Copy(conn, conn)
+			_, _ = io.Copy(conn, conn) // The reader notices a failure.
 		}
 	}()
 	r := New(echo.Addr().String(), NewPath(q, 1), NewPath(q, 2))
@@ -70,7 +70,7 @@ func TestBytesArriveWholeAndLate(t *testing.T) {
 	_, conn := dialEcho(t, Quality{Delay: 20 * time.Millisecond, Loss: 0.01})
 	sent, got := make([]byte, 1<<20), make([]byte, 1<<20)
 	rand.Read(sent)
-	go conn.Write(sent)
+	go func() { _, _ = conn.Write(sent) }()
 	if _, err := io.ReadFull(conn, got); err != nil || !bytes.Equal(got, sent) {
 		t.Fatalf("the echo differs from what was sent (error %v)", err)
 	}
@@ -82,14 +82,18 @@ func TestBytesArriveWholeAndLate(t *testing.T) {
 func TestCutIsSilentUntilEveryCutIsMended(t *testing.T) {
 	r, conn := dialEcho(t, Quality{})
 	first, second := r.Cut(), r.Cut()
-	conn.Write([]byte("x"))
+	_, err := conn.Write([]byte("x"))
 	first()
-	conn.SetReadDeadline(time.Now().Add(100 * time.Millisecond))
+	if err := errors.Join(err, conn.SetReadDeadline(time.Now().Add(100*time.Millisecond))); err != nil {
+		t.Fatal(err)
+	}
 	if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Fatalf("read through a cut: %v, want silence", err)
 	}
 	second()
-	conn.SetReadDeadline(time.Time{})
+	if err := conn.SetReadDeadline(time.Time{}); err != nil {
+		t.Fatal(err)
+	}
 	if _, err := conn.Read(make([]byte, 1)); err != nil {
 		t.Fatalf("read after mending: %v", err)
 	}
