@@ -55,6 +55,7 @@ A DNS hook is run once for each name, and must add or remove that one TXT value:
 	flags.StringVar(&f.job.CSR, "csr", "", "a signing request `file` that gives the key and names")
 	flags.StringVar(&f.job.Account, "account", "", "the account's private key `file` (default: account.key in the directory, made if missing)")
 	flags.StringVar(&f.job.Dir, "out", "", "the `directory` for this certificate's files (default: its first name)")
+	flags.BoolVar(&f.job.New, "new", false, "drop an interrupted request, and send a new one")
 	flags.IntVar(&f.job.Operator, "operator", 0, "the `number` of the operator to try first (default: any)")
 	flags.DurationVar(&f.timeout, "timeout", 0, "stop after this long, as if interrupted (default: never)")
 	cobra.CheckErr(cmd.MarkFlagRequired("policy"))

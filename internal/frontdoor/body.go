@@ -16,12 +16,14 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// withBody reads a call's body, within the door's budget of bytes, and
-// replies with what answer makes of it.
-func (d *door) withBody(answer func(*http.Request, []byte) (any, error)) http.HandlerFunc {
+// withBody reads a call's body, and replies with what answer makes of it. Each
+// handler has its own budget of bytes, so held status calls never shut out
+// submissions.
+func withBody(answer func(*http.Request, []byte) (any, error)) http.HandlerFunc {
+	budget := semaphore.NewWeighted(maxBytes)
 	return func(w http.ResponseWriter, r *http.Request) {
-		meter := &meter{from: http.MaxBytesReader(w, r.Body, api.MaxBodySize), budget: d.bytes}
-		defer func() { d.bytes.Release(meter.charged) }()
+		meter := &meter{from: http.MaxBytesReader(w, r.Body, api.MaxBodySize), budget: budget}
+		defer func() { budget.Release(meter.charged) }()
 
 		control := http.NewResponseController(w)
 		_ = control.SetReadDeadline(time.Now().Add(transferTimeout))
@@ -40,17 +42,19 @@ func (d *door) withBody(answer func(*http.Request, []byte) (any, error)) http.Ha
 // A meter charges a budget for bytes as they arrive. Charging the declared
 // length instead would let a few silent connections use the budget up.
 type meter struct {
-	from    io.Reader
-	budget  *semaphore.Weighted
-	charged int64
+	from          io.Reader
+	budget        *semaphore.Weighted
+	read, charged int64
 }
 
 func (m *meter) Read(b []byte) (int, error) {
 	n, err := m.from.Read(b)
-	if !m.budget.TryAcquire(int64(n)) {
+	m.read += int64(n)
+	due := max(m.read-freeBytes, 0) - m.charged
+	if !m.budget.TryAcquire(due) {
 		return 0, tryLater("too many bytes are in flight", time.Second)
 	}
-	m.charged += int64(n)
+	m.charged += due
 	return n, err
 }
 

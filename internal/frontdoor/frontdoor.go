@@ -43,6 +43,9 @@ const (
 	// queue would only hold requests whose senders had moved on.
 	maxRequests = 50_000
 	maxBytes    = 64 << 20
+	// freeBytes of each body are not counted, so that a few slow bulk senders
+	// cannot keep out an owner with one request.
+	freeBytes = 4 << 10
 	// maxHeld leaves half of a process's 20,000 files for other connections.
 	// Further status calls are answered at once.
 	maxHeld = 10_000
@@ -61,8 +64,8 @@ type door struct {
 	policyFile []byte
 	// verifiers has one for each core that may check signatures. Waiting for
 	// one is the door's only queue.
-	verifiers             chan *request.Verifier
-	requests, bytes, held *semaphore.Weighted
+	verifiers      chan *request.Verifier
+	requests, held *semaphore.Weighted
 }
 
 // Patterns returns the [http.ServeMux] patterns under which to mount the door.
@@ -82,14 +85,13 @@ func New(p *policy.Policy, issuer Issuer, now func() time.Time) http.Handler {
 		// A burst must leave a core for holds and votes.
 		verifiers: make(chan *request.Verifier, max(1, runtime.GOMAXPROCS(0)-1)),
 		requests:  semaphore.NewWeighted(maxRequests),
-		bytes:     semaphore.NewWeighted(maxBytes),
 		held:      semaphore.NewWeighted(maxHeld),
 	}
 	for range cap(d.verifiers) {
 		d.verifiers <- request.NewVerifier(p)
 	}
-	d.Handle("POST "+api.PathRequests, d.withBody(d.submit))
-	d.Handle("POST "+api.PathStatus, d.withBody(d.bulkStatus))
+	d.Handle("POST "+api.PathRequests, withBody(d.submit))
+	d.Handle("POST "+api.PathStatus, withBody(d.bulkStatus))
 	d.HandleFunc("GET "+api.PathRequests+"/{id}", func(w http.ResponseWriter, r *http.Request) {
 		status, err := d.status(r)
 		reply(w, status, err)

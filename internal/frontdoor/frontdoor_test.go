@@ -147,13 +147,16 @@ func TestOverloadIsRefusedAndPasses(t *testing.T) {
 			go call(door, api.PathRequests, bytes.NewReader(padded))
 		}
 		synctest.Wait()
-		w := call(door, api.PathRequests, bytes.NewReader(one))
+		w := call(door, api.PathRequests, bytes.NewReader(padded))
 		if problem := decode[api.Problem](t, w, 503); problem.RetryAfter < 1 || w.Header().Get("Retry-After") == "" {
 			t.Errorf("got %+v and %v", problem, w.Header())
 		}
-		close(issuer.release)
+		query := slices.Concat(encode(api.StatusQuery{IDs: []request.ID{{}}}), padded[len(padded)/2:])
+		decode[api.StatusResponse](t, call(door, api.PathStatus, bytes.NewReader(query)), 200)
+		time.AfterFunc(time.Second, func() { close(issuer.release) })
+		decode[api.Problem](t, call(door, api.PathRequests, bytes.NewReader(one)), 500) // it reached the issuer
 		synctest.Wait()
-		if problem := decode[api.Problem](t, call(door, api.PathRequests, bytes.NewReader(one)), 500); strings.Contains(problem.Detail, "private") {
+		if problem := decode[api.Problem](t, call(door, api.PathRequests, bytes.NewReader(padded)), 500); strings.Contains(problem.Detail, "private") {
 			t.Errorf("the issuer's own error got out: %v", problem)
 		}
 	})

@@ -46,6 +46,8 @@ type Job struct {
 	CSR, Key, Account string
 	// Dir holds the job's files. The default is named after the first name.
 	Dir string
+	// New drops an interrupted request instead of resuming it.
+	New bool
 
 	Operator int            // to try first; 0 means any
 	Client   client.Options // its Observe is replaced

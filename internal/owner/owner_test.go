@@ -172,6 +172,13 @@ func TestResume(t *testing.T) {
 		s.issue()
 		s.wantSaid("too old to resume")
 	})
+	simulate(t, "not, if it is doomed", func(s *site) {
+		time.AfterFunc(time.Second, func() { s.issuer.Judge(0, "", s.issuer.Pending()...) })
+		s.interrupt()
+		s.wantSaid("add --new")
+		s.New = true
+		s.issue()
+	})
 	simulate(t, "with other names", func(s *site) {
 		s.interrupt()
 		s.Names = []string{"b.test"}

@@ -67,7 +67,7 @@ func (r *run) resumable(ctx context.Context) (*pending, error) {
 		return nil, err
 	}
 	old := p.request
-	if old.ID(r.Policy) != p.ID || old.Method != r.Solver.Method() || !slices.Equal(old.Names, r.names) ||
+	if r.New || old.ID(r.Policy) != p.ID || old.Method != r.Solver.Method() || !slices.Equal(old.Names, r.names) ||
 		!bytes.Equal(old.Key, r.subject) || !bytes.Equal(old.Account, account) {
 		r.abandon(ctx, p)
 		return nil, nil
@@ -80,7 +80,7 @@ func (r *run) resumable(ctx context.Context) (*pending, error) {
 
 // abandon takes down an earlier request's responses, if this run's solver can.
 func (r *run) abandon(ctx context.Context, p *pending) {
-	r.progress.printf("Dropping the unfinished request %v: its names, keys, method or policy differ.", p.ID)
+	r.progress.printf("Dropping the unfinished request %v, and starting anew.", p.ID)
 	if p.request.Method != r.Solver.Method() {
 		return
 	}

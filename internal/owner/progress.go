@@ -83,13 +83,14 @@ func (p *progress) status(s *api.Status) {
 	if s.Settled() {
 		return
 	}
-	yes := p.yes
+	yes, finalNo := p.yes, policy.Set(0)
 	for _, v := range s.Verdicts {
 		switch {
 		case p.policy.Operator(v.Operator) == nil:
 		case v.Yes:
 			yes = yes.With(v.Operator)
 		case v.Final:
+			finalNo = finalNo.With(v.Operator)
 			p.once("Operator %d says %v", v.Operator, v)
 		default:
 			p.once("Operator %d says %v (it may try again)", v.Operator, v)
@@ -98,6 +99,9 @@ func (p *progress) status(s *api.Status) {
 	if yes != p.yes {
 		p.yes = yes
 		p.line(fmt.Sprintf("Validated by operators %v (%d are needed).", yes, p.policy.Quorum))
+	}
+	if finalNo.Len() > p.policy.Faults() {
+		p.once("With so many against it, expect a rejection at the close. To try again sooner: interrupt, fix the cause, and add --new.")
 	}
 	if s.State == api.Included && s.MissingSigners != 0 {
 		p.once("In the log; waiting for operators %v to sign.", s.MissingSigners)
