@@ -24,6 +24,10 @@ const (
 	// maxPlain is the size of a bundle of the longest entries possible.
 	maxPlain = Width * (2 + math.MaxUint16)
 
+	// level is the cheapest that keeps realistic entries under 60 bytes on the
+	// wire, with windows and outlines: see BenchmarkCompression.
+	level = 3
+
 	// MaxSize bounds a compressed bundle, with room for deflate's framing.
 	MaxSize = maxPlain + 1<<16
 )
@@ -82,7 +86,7 @@ func (b *Builder) Encode(entries [][]byte) Bundle {
 // compress ignores errors: the level is valid and a bytes.Buffer cannot fail.
 func (b *Builder) compress() []byte {
 	if b.gzip == nil {
-		b.gzip, _ = gzip.NewWriterLevel(nil, gzip.BestSpeed)
+		b.gzip, _ = gzip.NewWriterLevel(nil, level)
 	}
 	b.out.Reset()
 	b.gzip.Reset(&b.out)
