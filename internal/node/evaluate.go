@@ -104,6 +104,7 @@ func (n *Node) evaluate(name mtc.Hash) (*candidate, agree.Progress) {
 	}
 	if c.complete.IsZero() {
 		c.complete = n.now
+		n.takeCosignatures(tips)
 	}
 	if !h.busy {
 		in := n.tallyInput(tips)

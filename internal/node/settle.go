@@ -20,13 +20,20 @@ type settler struct {
 	carried  map[mtc.Hash]*lane.Parcel
 	leftover *leftover // until then
 
-	// open has the requests on their last chance, with the validators of the
-	// entry that they have, if any. undecided are those that may hold up a report.
-	open      map[lane.Slot]policy.Set
+	// open has the requests on their last chance. undecided are those that may
+	// hold up a report.
+	open      map[lane.Slot]firstChance
 	undecided []lane.Slot
 	settledAt time.Time
+	recountAt time.Time
 
 	scores [policy.MaxOperator + 1]tally.Score
+}
+
+// A firstChance is how the last batch left a request.
+type firstChance struct {
+	yes      policy.Set
+	included bool
 }
 
 // A leftover is what a published batch leaves for the next.
@@ -110,9 +117,15 @@ func (n *Node) carryOver() {
 		return
 	}
 	n.leftover, n.settled, n.settledAt = nil, left.number+1, n.now
-	n.open = make(map[lane.Slot]policy.Set, len(left.open))
+	n.open = make(map[lane.Slot]firstChance, len(left.open))
 	for _, o := range left.open {
 		n.reopen(o)
+	}
+	// The parcel that an outcome names may be a liar's copy, with a broken proof.
+	for _, c := range n.pool.Parcels() {
+		if p := n.parcels[c.Name]; len(left.open) > 0 && p.holders.Len() > n.Policy.Faults() {
+			n.want(p)
+		}
 	}
 	n.reviewAll()
 }
@@ -132,10 +145,7 @@ func (n *Node) reopen(o tally.Outcome) {
 	if r.Parcel == nil {
 		r.Parcel, r.Position = p.Parcel, uint16(o.Position)
 	}
-	n.open[slot], n.undecided = 0, append(n.undecided, slot)
-	if o.State == tally.Included {
-		n.open[slot] = o.Yes
-	}
+	n.open[slot], n.undecided = firstChance{o.Yes, o.State == tally.Included}, append(n.undecided, slot)
 	if n.lacksCheck(slot) {
 		n.want(p)
 	}
@@ -143,20 +153,55 @@ func (n *Node) reopen(o tally.Outcome) {
 
 // isOpen reports whether a verdict on a tallied request can still help its owner.
 func (n *Node) isOpen(slot lane.Slot) bool {
-	validators, ok := n.open[slot]
-	return ok && !n.enough(validators)
+	first, ok := n.open[slot]
+	return ok && (!first.included || !n.enough(first.yes))
 }
 
-// anyUndecided reports whether a request on its last chance lacks both enough
-// yes and enough no. Here a passing no counts: its operator has had its try.
+// anyUndecided reports whether a report made now could leave a request on its
+// last chance undecided.
 func (n *Node) anyUndecided() bool {
 	for ; len(n.undecided) > 0; n.undecided = n.undecided[1:] {
-		slot := n.undecided[0]
-		yes := n.pool.At(slot).Yes
-		against := slices.DeleteFunc(n.pool.Objections(slot), func(o lane.Objection) bool { return yes.Has(o.Operator) })
-		if !n.enough(yes) && len(against) <= n.Policy.Faults() {
+		if slot := n.undecided[0]; !n.isDecided(slot, n.pool.At(slot).Yes) {
+			return true
+		}
+	}
+	if len(n.open) == 0 {
+		return false
+	}
+	if !n.due(n.recountAt) {
+		return true
+	}
+	n.recountAt = n.now.Add(n.pace.gossip)
+	for slot, yes := range n.recount() {
+		if !n.isDecided(slot, yes) {
 			return true
 		}
 	}
 	return false
+}
+
+// recount returns the yes that a report would show for each open request. The
+// pool's own count is quicker, but takes in forks and the next batch's lanes.
+func (n *Node) recount() map[lane.Slot]policy.Set {
+	yes := make(map[lane.Slot]policy.Set, len(n.open))
+	for slot, first := range n.open {
+		yes[slot] = first.yes
+	}
+	for _, link := range n.pool.Tips(n.floor(), n.height.number) {
+		for ; link != nil; link = link.Up {
+			for _, slot := range link.Yes {
+				if set, ok := yes[slot]; ok {
+					yes[slot] = set.With(link.Operator)
+				}
+			}
+		}
+	}
+	return yes
+}
+
+// isDecided reports whether a request has enough yes or enough no. Here a
+// passing no counts: its operator has had its try.
+func (n *Node) isDecided(slot lane.Slot, yes policy.Set) bool {
+	against := slices.DeleteFunc(n.pool.Objections(slot), func(o lane.Objection) bool { return yes.Has(o.Operator) })
+	return n.enough(yes) || len(against) > n.Policy.Faults()
 }

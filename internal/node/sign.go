@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/agree"
+	"github.com/lantern-trust/lantern/internal/lane"
 	"github.com/lantern-trust/lantern/internal/message"
 	"github.com/lantern-trust/lantern/internal/peer"
 	"github.com/lantern-trust/lantern/mtc"
@@ -126,6 +127,17 @@ func (n *Node) receiveCosignature(from int, s window.Signature) {
 	default:
 		h.ignored = h.ignored.With(from)
 		n.Log.Warn("a peer's signature is not for the decided window", "peer", from, "batch", h.Number)
+	}
+}
+
+// takeCosignatures publishes the signatures that a cut's lanes have on the head.
+// The tally takes them to make entries usable, and a liar may show them nowhere else.
+func (n *Node) takeCosignatures(tips []*lane.Link) {
+	for _, tip := range tips {
+		s := tip.Cosignature
+		if n.head != nil && tip.Batch == n.height.number && s != nil && n.head.signatureOf(s.Operator) == nil && n.Keys.Cosigned(n.head.Window, *s) {
+			n.addSignatures(*s)
+		}
 	}
 }
 
