@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"runtime/debug"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -19,6 +20,10 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/sites"
 	"github.com/lantern-trust/lantern/policy"
 )
+
+// trafficGCPercent trades memory for CPU in the sites and the load, which keep
+// little and discard much. Operators are other processes, and are not affected.
+const trafficGCPercent = 400
 
 // A part is the sites, the load or the observers of a run, as a process by itself.
 type part struct {
@@ -37,6 +42,7 @@ func partCommand(cmd *cobra.Command, mirrors *[]string, run func(part) error) *c
 	require(cmd, "policy")
 	cmd.Args = cobra.ExactArgs(1)
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		debug.SetGCPercent(trafficGCPercent)
 		var p part
 		if p.scenario, err = scenario.Read(args[0]); err != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -36,6 +37,7 @@ func (f *runFlags) perform(cmd *cobra.Command, path, recorder string, try func(*
 	if err != nil {
 		return err
 	}
+	debug.SetGCPercent(trafficGCPercent)
 	f.Progress = cmd.ErrOrStderr()
 	if f.Record, err = record.Create(f.record, recorder, f.recordEvery); err != nil {
 		return err
