@@ -146,6 +146,31 @@ func makeJobs(pop *population.Population, n int) (jobs []validate.Job, good []bo
 	return jobs, good
 }
 
+// BenchmarkBurst offers all requests at once, and reports how late that makes a
+// goroutine that works and sleeps by turns, as the operator's loop does.
+func BenchmarkBurst(b *testing.B) {
+	pop := populate("clean-http", time.Now().Add(-time.Hour))
+	jobs, _ := makeJobs(pop, b.N)
+	v := startValidator(b, "clean-http", pop.Policy())
+	b.ResetTimer()
+	for _, job := range jobs {
+		v.Submit(job)
+	}
+	late := []time.Duration{0}
+	for v.Stats().Pending > 0 {
+		for began := time.Now(); time.Since(began) < 2*time.Millisecond; {
+		}
+		began := time.Now()
+		<-time.After(time.Millisecond)
+		runtime.Gosched() // to the back of the queue, like a goroutine that the network wakes
+		late = append(late, time.Since(began)-time.Millisecond)
+	}
+	b.ReportMetric(float64(v.Stats().Retries), "retries")
+	slices.Sort(late)
+	b.ReportMetric(late[len(late)/2].Seconds()*1000, "late-p50-ms")
+	b.ReportMetric(late[len(late)-1].Seconds()*1000, "late-max-ms")
+}
+
 func urgent() validate.Need { return validate.Urgent }
 
 // BenchmarkQueue reports what a waiting job costs beyond its request.

@@ -72,8 +72,8 @@ const (
 	// AccountPath, between an operator's URL and a thumbprint, makes an account's URI.
 	AccountPath = caa.AccountPath
 
-	// namesPerCore, a second, is about what a core can check. Starting more would
-	// only put the operator's other work behind thousands of runnable goroutines.
+	// namesPerCore, a second, is about what a core can check. Lookups alone are
+	// cheaper, and a burst of them at full speed would flood the resolver.
 	namesPerCore = 5000
 	// maxLookups bounds the names that are waiting for the resolver.
 	maxLookups = 12_000
@@ -126,21 +126,26 @@ func newValidator(p *policy.Policy, cfg Config, dir string, log *slog.Logger, di
 		HTTPPort: uint16(cfg.HTTPPort), HTTPSPort: uint16(cfg.HTTPSPort),
 	}
 	v.canary = newCanary(v.sites, cfg, log)
-	v.prompt = tier{newPool(maxLookups*3/4, 32), newPool(cfg.MaxConnections*3/4, 32)}
+	v.prompt = newTier(maxLookups*3/4, cfg.MaxConnections*3/4, 32)
 	// Few answers come to widen a target's bound in this tier, so it starts wider.
-	v.patient = tier{newPool(maxLookups/4, 128), newPool(cfg.MaxConnections/4, 128)}
+	v.patient = newTier(maxLookups/4, cfg.MaxConnections/4, 128)
 	return v, nil
 }
 
-func newPool(slots, targetInitial int) *schedule.Pool {
-	targetMax := max(1, slots/3)
-	return schedule.New(schedule.Limits{
-		Running:       slots,
-		Rate:          namesPerCore * runtime.GOMAXPROCS(0),
-		TargetInitial: min(targetInitial, targetMax),
-		TargetMax:     targetMax,
-		MinHurry:      minHurry,
-	})
+func newTier(lookups, visits, targetInitial int) tier {
+	pool := func(slots, runnablePerCore int) *schedule.Pool {
+		targetMax := max(1, slots/3)
+		return schedule.New(schedule.Limits{
+			Running:       slots,
+			Rate:          namesPerCore * runtime.GOMAXPROCS(0),
+			TargetInitial: min(targetInitial, targetMax),
+			TargetMax:     targetMax,
+			MinHurry:      minHurry,
+			Room:          schedule.RunQueueRoom(runnablePerCore),
+		})
+	}
+	// When CPU is short, names that are half checked go first.
+	return tier{lookups: pool(lookups, 8), visits: pool(visits, 16)}
 }
 
 func (v *Validator) pools() []*schedule.Pool {

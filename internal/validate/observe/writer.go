@@ -40,6 +40,7 @@ type Writer struct {
 	mu       sync.Mutex
 	pending  map[uint64]*lines // by batch
 	buffered int
+	spare    []byte // the largest buffer of the last flush, emptied
 
 	// These belong to Run.
 	encoder *zstd.Encoder
@@ -88,7 +89,8 @@ func (w *Writer) Add(batch uint64, o *Observation) {
 	}
 	l := w.pending[batch]
 	if l == nil {
-		l = new(lines)
+		l = &lines{text: w.spare}
+		w.spare = nil
 		w.pending[batch] = l
 	}
 	l.text = append(append(l.text, line...), '\n')
@@ -117,7 +119,11 @@ func (w *Writer) flush() {
 	pending := w.pending
 	w.pending, w.buffered = make(map[uint64]*lines), 0
 	w.mu.Unlock()
+	var spare []byte
 	for batch, l := range pending {
+		if len(l.text) > len(spare) {
+			spare = l.text
+		}
 		err := w.write(batch, w.encoder.EncodeAll(l.text, nil))
 		if err != nil {
 			w.lost.Add(l.count)
@@ -127,6 +133,9 @@ func (w *Writer) flush() {
 		}
 		w.failing = err != nil
 	}
+	w.mu.Lock()
+	w.spare = spare[:0]
+	w.mu.Unlock()
 	w.prune()
 }
 

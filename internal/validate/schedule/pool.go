@@ -58,10 +58,14 @@ type Limits struct {
 	TargetInitial int           // tasks in flight to a target that has not earned more
 	TargetMax     int           // and to one that has
 	MinHurry      time.Duration // the least time that a task is given
+	// Room says how many more tasks the CPU can take just now. It is called under the pool's lock.
+	Room func() int
 }
 
 const (
 	burst       = 64               // starts that may come at once; a resolver's socket must hold their queries
+	maxCredit   = 8                // starts between two calls of Room
+	slowdown    = 5                // of Rate while there is no room: a busy process must not starve its tasks
 	forgetAfter = 30 * time.Second // an idle target's bound is stale by then
 )
 
@@ -78,6 +82,7 @@ type Pool struct {
 	running   int
 	latency   time.Duration // moving average over all answers
 	paced     time.Time     // when the starts so far would have ended, at Rate
+	credit    int           // starts left from the last call of Room
 	heldUntil time.Time
 	alarm     *time.Timer // calls dispatch
 	alarmAt   time.Time
@@ -181,7 +186,7 @@ func (p *Pool) start(it *item, g *gate) {
 	if p.paced.Before(started) {
 		p.paced = started
 	}
-	p.paced = p.paced.Add(time.Second / time.Duration(p.limits.Rate))
+	p.paced = p.paced.Add(p.gap())
 	p.running++
 	ctx, hurry := p.ctx, p.hurry(g)
 	p.workers.Go(func() {
@@ -189,6 +194,18 @@ func (p *Pool) start(it *item, g *gate) {
 		took := time.Since(started)
 		p.update(func() { p.finish(it.target, g, outcome, took) })
 	})
+}
+
+// gap is the time that one start takes from the pace.
+func (p *Pool) gap() time.Duration {
+	if p.credit <= 0 {
+		p.credit = min(p.limits.Room(), maxCredit)
+	}
+	gap := time.Second / time.Duration(p.limits.Rate)
+	if p.credit--; p.credit < 0 {
+		return slowdown * gap
+	}
+	return gap
 }
 
 // hurry makes silence cheap when slots are short: in a pool a quarter full,

@@ -69,7 +69,7 @@ func (l *load) expectDone(t *testing.T, after time.Duration, want int) {
 
 func withPool(t *testing.T, test func(t *testing.T, p *Pool)) {
 	synctest.Test(t, func(t *testing.T) {
-		p := New(Limits{Running: 400, Rate: 10_000, TargetInitial: 8, TargetMax: 128, MinHurry: time.Second})
+		p := New(Limits{Running: 400, Rate: 10_000, TargetInitial: 8, TargetMax: 128, MinHurry: time.Second, Room: func() int { return 100 }})
 		go p.Run(t.Context())
 		synctest.Wait()
 		test(t, p)
@@ -193,6 +193,18 @@ func TestPriorities(t *testing.T) {
 		if unwanted.done != 0 || unwanted.dropped != 400 {
 			t.Errorf("of the unwanted, %d ran and %d were dropped", unwanted.done, unwanted.dropped)
 		}
+	})
+}
+
+func TestBusyCPUSlowsStarts(t *testing.T) {
+	withPool(t, func(t *testing.T, p *Pool) {
+		var room atomic.Int64
+		p.update(func() { p.limits.Room = func() int { return int(room.Load()) } })
+		l := &load{}
+		add(p, l, 12_000, 0, 12_000, 0)
+		l.expectDone(t, time.Second, 1+(10_000+burst)/slowdown)
+		room.Store(100)
+		l.expectDone(t, time.Second, 12_000)
 	})
 }
 
