@@ -19,15 +19,7 @@ type entry struct {
 	validators policy.Set
 }
 
-// A Cache keeps the bundles of the last tally of a batch. Hashing and
-// compressing are most of a tally's cost, and after a rehearsal only the bundles
-// that late verdicts changed are left to do at the close. The zero value is
-// empty. A Cache serves one batch, and one tally at a time.
-type Cache struct {
-	entries []entry
-	bundles []bundle.Bundle
-}
-
+// build returns the bundles of the entries, and makes only those that have changed.
 func (c *Cache) build(template *mtc.Template, entries []entry) []bundle.Bundle {
 	bundles := make([]bundle.Bundle, (len(entries)+mtc.BundleSize-1)/mtc.BundleSize)
 	run := func(entries []entry, i int) []entry {
@@ -48,7 +40,7 @@ func (c *Cache) build(template *mtc.Template, entries []entry) []bundle.Bundle {
 			bundles[i] = builder.Finish()
 		}
 	})
-	c.entries, c.bundles = entries, bundles
+	c.spare, c.entries, c.bundles = c.entries, entries, bundles
 	return bundles
 }
 

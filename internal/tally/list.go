@@ -72,8 +72,9 @@ func newList(p *policy.Policy, header Header, count int, outcome func(int) Outco
 	l := &List{Header: header, Pages: make([]*Page, (count+pageSize-1)/pageSize)}
 	l.PageNames = make([]mtc.Hash, len(l.Pages))
 	inParallel(len(l.Pages), func() func(int) {
+		buffer := make(wire.Writer, 0, min(count, pageSize)*lineSize)
 		return func(i int) {
-			l.Pages[i] = encodePage(p, i*pageSize, min((i+1)*pageSize, count), outcome)
+			l.Pages[i] = encodePage(p, i*pageSize, min((i+1)*pageSize, count), outcome, buffer)
 			l.PageNames[i] = l.Pages[i].Name
 		}
 	})

@@ -3,6 +3,7 @@ package tally
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/lantern-trust/lantern/internal/lane"
 	"github.com/lantern-trust/lantern/internal/wire"
@@ -38,6 +39,16 @@ type Finding struct {
 	No  []lane.Objection // by ascending operator
 }
 
+func (f Finding) append(w wire.Writer) wire.Writer {
+	w.U64(uint64(f.Yes))
+	w.U32(len(f.No))
+	for _, no := range f.No {
+		w.U8(no.Operator)
+		lane.WriteNo(&w, no.Verdict)
+	}
+	return w
+}
+
 // pageSize is the number of outcomes in a page. The longest reasons from the
 // most operators still fit one message.
 const pageSize = 512
@@ -64,31 +75,27 @@ type Page struct {
 	lines    []byte
 }
 
-// encodePage encodes outcomes first to end-1.
-func encodePage(p *policy.Policy, first, end int, outcome func(int) Outcome) *Page {
+// encodePage encodes outcomes first to end-1. lines is an empty buffer.
+func encodePage(p *policy.Policy, first, end int, outcome func(int) Outcome, lines wire.Writer) *Page {
 	page := &Page{}
 	parcels, findings := map[mtc.Hash]int{}, map[string]int{}
-	lines := make(wire.Writer, 0, (end-first)*lineSize)
 	var table, finding wire.Writer
+	var parcel, found int // a line mostly has those of the line before
 	for i := first; i < end; i++ {
-		o := outcome(i)
-		parcel, ok := parcels[o.Parcel]
-		if !ok {
-			parcel = len(page.parcels)
-			parcels[o.Parcel], page.parcels = parcel, append(page.parcels, o.Parcel)
+		o, ok := outcome(i), false
+		if i == first || o.Parcel != page.parcels[parcel] {
+			if parcel, ok = parcels[o.Parcel]; !ok {
+				parcel = len(page.parcels)
+				parcels[o.Parcel], page.parcels = parcel, append(page.parcels, o.Parcel)
+			}
 		}
-		finding = finding[:0]
-		finding.U64(uint64(o.Yes))
-		finding.U32(len(o.No))
-		for _, no := range o.No {
-			finding.U8(no.Operator)
-			lane.WriteNo(&finding, no.Verdict)
-		}
-		found, ok := findings[string(finding)]
-		if !ok {
-			found = len(page.findings)
-			findings[string(finding)], page.findings = found, append(page.findings, o.Finding)
-			table.Raw(finding)
+		if i == first || o.Yes != page.findings[found].Yes || !slices.Equal(o.No, page.findings[found].No) {
+			finding = o.append(finding[:0])
+			if found, ok = findings[string(finding)]; !ok {
+				found = len(page.findings)
+				findings[string(finding)], page.findings = found, append(page.findings, o.Finding)
+				table.Raw(finding)
+			}
 		}
 		lines.Raw(o.ID[:])
 		lines.U8(int(o.State))
