@@ -58,7 +58,7 @@ func PrivateKey(data []byte) (crypto.Signer, error) {
 	}
 	key, err := x509.ParsePKCS8PrivateKey(block.Bytes)
 	if err != nil {
-		return nil, fmt.Errorf("not an RSA, ECDSA or Ed25519 private key: %w", err)
+		return nil, errors.New("not an RSA, ECDSA or Ed25519 private key in PKCS #8, PKCS #1 or SEC 1")
 	}
 	signer, ok := key.(crypto.Signer)
 	if !ok {
