@@ -32,11 +32,12 @@ func newStage(t *testing.T, overdue time.Duration) *stage {
 	template := policy.Policy{Start: time.Now().Add(-5*time.Hour - overdue).Truncate(time.Second)}
 	for n := 1; n <= 7; n++ {
 		s.servers[n] = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if r.URL.Path == api.PathHealth {
+			switch r.URL.Path {
+			case api.PathHealth:
 				_ = json.NewEncoder(w).Encode(s.health[n])
-			} else if r.URL.Path == api.PathEvidence {
+			case api.PathEvidence:
 				_ = json.NewEncoder(w).Encode(api.Evidence{Evidence: s.proofs})
-			} else {
+			default:
 				_, _ = w.Write(s.views[n])
 			}
 		}))
