@@ -30,9 +30,12 @@ const (
 	moments
 )
 
-// A trap strikes the next process that reaches a moment.
+func (r *run) anyMoment() moment { return holding + moment(r.rand.IntN(int(moments-holding))) }
+
+// A trap strikes the next process of some operators that reaches a moment.
 type trap struct {
 	at     moment
+	of     policy.Set
 	strike func(*process)
 }
 
@@ -40,10 +43,11 @@ func (l *life) reach(at moment) {
 	r := l.run
 	var sprung []trap
 	r.traps = slices.DeleteFunc(r.traps, func(t trap) bool {
-		if t.at == at {
+		springs := t.at == at && t.of.Has(l.number)
+		if springs {
 			sprung = append(sprung, t)
 		}
-		return t.at == at
+		return springs
 	})
 	for _, t := range sprung {
 		t.strike(l.process)
@@ -60,8 +64,8 @@ func (r *run) faults() []fault {
 	return []fault{
 		{"kill", (*process).stop},
 		{"power cut", (*process).cutPower},
-		{"power cut of several", func(p *process, d time.Duration) { r.cutPowerOf(r.subset().With(p.number), d) }},
-		{"power cut of all", func(_ *process, d time.Duration) { r.cutPowerOf(r.policy.Members(), d) }},
+		{"power cut of several", func(p *process, d time.Duration) { r.each(r.subset().With(p.number), (*process).cutPower, d) }},
+		{"power cut of all", func(_ *process, d time.Duration) { r.each(r.policy.Members(), (*process).cutPower, d) }},
 		{"power cut at a write", func(p *process, _ time.Duration) {
 			p.disk.Fail(r.rand.IntN(12), math.MaxInt32)
 			p.cutOnError = true
@@ -76,9 +80,11 @@ func (r *run) faults() []fault {
 			p.disk.SetCapacity(p.disk.Used() + r.rand.Int64N(2000))
 			r.after(d, func() { p.disk.SetCapacity(-1) })
 		}},
-		{"empty disk", func(p *process, d time.Duration) { p.forget(nil, ledger{staged: map[mtc.Hash]bool{}}, d) }},
+		{"empty disk", (*process).wipe},
 		{"old disk", r.rollBack},
-		{"pause", func(p *process, d time.Duration) { p.pausedUntil = max(p.pausedUntil, r.now+d) }},
+		{"empty disk, with the only copy", r.loseOnlyCopy},
+		{"pause", (*process).pause},
+		{"pause of several", func(p *process, d time.Duration) { r.each(r.subset().With(p.number), (*process).pause, d) }},
 		{"slow machine", func(p *process, d time.Duration) { p.slowUntil = r.now + d; r.impair(p, d+4*r.policy.Period) }},
 		{"broken resolver", func(p *process, d time.Duration) { p.blindUntil = r.now + d; r.impair(p, d+r.policy.Patience) }},
 		{"wrong clock", r.skewClock},
@@ -107,43 +113,73 @@ func (r *run) planFaults() {
 	for range 2 + r.rand.IntN(6) {
 		kinds = append(kinds, pick(r, all...))
 	}
+	// A storm that ends just after a blow leaves the least for the healed to go on.
+	sudden := r.oneIn(3)
 	for range 1 + r.rand.IntN(24) {
 		f, lasts := pick(r, kinds...), r.mostlyShort(2*r.storm)
 		strike := func(p *process) {
-			if r.now < r.storm {
+			if !r.ended {
 				r.Counts["fault: "+f.name]++
 				r.tracef("%s strikes %d for %v", f.name, p.number, lasts)
 				f.strike(p, min(lasts, r.storm-r.now))
+				if sudden && r.oneIn(4) {
+					r.after(r.mostlyShort(time.Second), r.heal)
+				}
 			}
 		}
 		r.after(r.upTo(r.storm), func() {
 			if r.oneIn(3) {
 				strike(pick(r, r.processes...))
 			} else {
-				r.traps = append(r.traps, trap{holding + moment(r.rand.IntN(int(moments-holding))), strike})
+				r.traps = append(r.traps, trap{r.anyMoment(), r.policy.Members(), strike})
 			}
 		})
 	}
 }
 
-func (r *run) cutPowerOf(victims policy.Set, d time.Duration) {
+func (p *process) pause(d time.Duration) { p.pausedUntil = max(p.pausedUntil, p.run.now+d) }
+
+// each strikes several operators at once.
+func (r *run) each(victims policy.Set, strike func(*process, time.Duration), d time.Duration) {
 	for _, p := range r.processes {
 		if victims.Has(p.number) {
-			p.cutPower(r.between(d/2, d))
+			strike(p, r.between(d/2, d))
 		}
 	}
+}
+
+func (p *process) wipe(down time.Duration) { p.forget(nil, ledger{staged: map[mtc.Hash]bool{}}, down) }
+
+// loseOnlyCopy makes an operator the only one of the healed to know something,
+// lets it act on that, wipes it, and ends the storm.
+func (r *run) loseOnlyCopy(p *process, _ time.Duration) {
+	victim := policy.Set(0).With(p.number)
+	secrets, data := &trouble{kinds: allKinds, loss: 1}, &trouble{kinds: 1<<message.Parcel | 1<<message.Record, loss: 1}
+	for doomed := range (r.policy.Members() &^ r.healed).All() {
+		secrets.to[doomed] = r.healed &^ victim
+	}
+	if data.to[p.number] = r.policy.Members(); r.oneIn(2) {
+		r.afflict(data, r.storm)
+	}
+	r.traps = append(r.traps, trap{pick(r, holding, reporting, proposing), r.policy.Members(), func(*process) {
+		r.afflict(secrets, r.storm)
+		if r.oneIn(2) { // so that a quorum needs one of the doomed
+			r.partition(r.some(r.healed&^victim, 1), r.storm)
+		}
+		r.traps = append(r.traps, trap{r.anyMoment(), victim, func(*process) {
+			r.after(r.upTo(time.Millisecond), func() {
+				p.wipe(0)
+				r.heal()
+			})
+		}})
+	}})
 }
 
 // rollBack takes a backup now, and restores it at a later moment.
 func (r *run) rollBack(p *process, d time.Duration) {
 	backup, then := p.disk.Snapshot(), p.ledger.clone()
-	at := holding + moment(r.rand.IntN(int(moments-holding)))
 	r.after(r.mostlyShort(r.storm), func() {
-		r.traps = append(r.traps, trap{at, func(*process) {
-			if r.now < r.storm {
-				p.forget(backup, then, min(d, r.storm-r.now))
-			}
-		}})
+		r.traps = append(r.traps, trap{r.anyMoment(), r.policy.Members(), func(*process) { p.forget(backup, then, d) }})
 	})
 }
 
@@ -157,7 +193,7 @@ func (p *process) forget(backup simdisk.Snapshot, then ledger, down time.Duratio
 			faulty = faulty.With(q.number)
 		}
 	}
-	if faulty.Len() > r.policy.Faults() {
+	if faulty.Len() > r.policy.Faults() || r.ended {
 		return
 	}
 	r.Counts["disks replaced"]++

@@ -13,22 +13,23 @@ import (
 const healingTime = 3 * time.Minute
 
 type healing struct {
-	healed  policy.Set
+	ended   bool       // the storm
 	stopped policy.Set // for good
 	probe   *site      // a good request, made once they have caught up
 }
 
-// heal ends every fault for a quorum of honest operators. They may be any, so
-// one that has just lost its disk is often the one that the others need.
+// heal ends the storm.
 func (r *run) heal() {
-	if r.healed = r.honest(); !r.liarsStay {
-		r.healed = r.some(r.honest(), r.policy.Quorum)
+	if r.ended {
+		return
+	}
+	if r.ended, r.storm = true, r.now; !r.liarsStay {
 		r.stopped = r.policy.Members() &^ r.healed
 	}
 	r.tracef("the storm is over for %v", r.healed)
 	r.troubles, r.traps = nil, nil
 	for _, p := range r.processes {
-		p.ailments = ailments{}
+		p.ailments = ailments{pausedUntil: p.pausedUntil} // Its timers are set for then.
 		p.disk.Fail(0, 0)
 		p.disk.SetCapacity(-1)
 		if r.stopped.Has(p.number) {

@@ -48,6 +48,9 @@ func (r *run) layNetwork() {
 
 // afflict adds a trouble for a while.
 func (r *run) afflict(t *trouble, d time.Duration) {
+	if r.ended {
+		return
+	}
 	r.tracef("trouble for %v: %v", d, *t)
 	r.troubles = append(r.troubles, t)
 	r.after(d, func() { r.troubles = slices.DeleteFunc(r.troubles, func(u *trouble) bool { return u == t }) })

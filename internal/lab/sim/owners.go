@@ -100,6 +100,9 @@ func (r *run) planRequests() {
 }
 
 func (r *run) order() {
+	if r.ended {
+		return
+	}
 	sites := make([]*site, 1+r.rand.IntN(3))
 	for i := range sites {
 		s := r.newSite()

@@ -20,7 +20,10 @@ type plan struct {
 
 	liars policy.Set
 	twins policy.Set // those liars that are two honest processes with one key
-	rate  int
+	// healed are the operators of which progress is demanded. They may be any
+	// quorum, so one that has just lost its disk is often one that the others need.
+	healed policy.Set
+	rate   int
 }
 
 func (r *run) drawPlan() {
@@ -51,6 +54,9 @@ func (r *run) drawPlan() {
 		if r.oneIn(3) {
 			r.twins = r.twins.With(liar)
 		}
+	}
+	if r.healed = r.honest(); !r.liarsStay {
+		r.healed = r.some(r.honest(), r.policy.Quorum)
 	}
 	r.tracef("%d operators, period %v, capacity %d, %+v", operators, template.Period, template.Capacity, r.plan)
 }

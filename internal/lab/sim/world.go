@@ -124,10 +124,11 @@ func (w world) Validate(c *node.Check) {
 }
 
 func (w world) attempt(c *node.Check, verdicts []request.Verdict) {
+	began := w.run.now
 	w.after(w.delay(w.run.policy.Patience/2), func() {
 		switch {
 		case c.Need() == validate.Unwanted:
-		case w.run.now < w.blindUntil:
+		case w.run.now < w.blindUntil || began < w.pausedUntil:
 			w.attempt(c, verdicts)
 		default:
 			w.run.siteOf(c.ID).visit(w.number, verdicts[0])
