@@ -16,7 +16,7 @@ import (
 // A height is the work on one batch, from the decision before it to its own.
 type height struct {
 	number    uint64
-	reports   []*report // each operator's first, as they came
+	reports   []*report // each operator's first, or its first that was usable
 	usable    lane.Cut  // those of them whose data is all here, as they became so
 	agreement *agree.Instance
 	accused   map[accusation]bool
@@ -48,7 +48,7 @@ func (h *height) reportOf(operator int) *report {
 // report closes this operator's lane and names the tips that it has.
 func (n *Node) report() {
 	h := n.height
-	if n.recovering || !n.active() || h.reportOf(n.Self) != nil || !n.passed(n.Policy.Close(h.number)) || n.mustWait() {
+	if n.recovering || !n.active() || n.hasReported() || !n.passed(n.Policy.Close(h.number)) || n.mustWait() {
 		return
 	}
 	n.flush()
@@ -57,28 +57,47 @@ func (n *Node) report() {
 		c.Tips = append(c.Tips, tip.Name)
 	}
 	c.Signature = n.signMessage(c.Message(n.Policy))
-	h.reports = append(h.reports, &report{Report: c, came: n.now, serial: n.serial})
+	n.keepReport(c)
 	n.state(h.number, message.Report, c.Marshal())
+}
+
+// hasReported reports whether this operator has a report that stands. One from
+// before a lost disk may name data that was on that disk alone. If the others
+// need this operator for their quorum, only a second report lets them go on.
+func (n *Node) hasReported() bool {
+	own := n.height.reportOf(n.Self)
+	return own != nil && (own.usable || n.hasData(own.Report) || !n.due(own.came.Add(n.Policy.Patience)))
+}
+
+// keepReport puts a report in the place of its operator's last, if there is one.
+func (n *Node) keepReport(c *lane.Report) {
+	h := n.height
+	h.reports = slices.DeleteFunc(h.reports, func(r *report) bool { return r.Operator == c.Operator })
+	h.reports = append(h.reports, &report{Report: c, came: n.now, serial: n.serial})
 }
 
 // mustWait holds a report back after an outage, for as long as verdicts that it
 // delayed could still save a request on its last chance. At a normal close the
 // policy's patience ran out long ago.
 func (n *Node) mustWait() bool {
-	if n.quorate && n.due(n.quorateSince.Add(n.Policy.Patience)) && n.due(n.settledAt.Add(n.Policy.Patience)) {
+	if n.quorate && n.due(n.resumedAt.Add(n.Policy.Patience)) {
 		return false
 	}
 	return n.anyUndecided()
 }
 
 func (n *Node) receiveReport(c *lane.Report, raw []byte) {
-	first := n.height.reportOf(c.Operator)
-	if first == nil {
-		n.height.reports = append(n.height.reports, &report{Report: c, came: n.now, serial: n.serial})
-		n.store(c.Batch, mtc.Hash{}, raw)
-	} else if !bytes.Equal(first.Message(n.Policy), c.Message(n.Policy)) {
+	if first := n.height.reportOf(c.Operator); first != nil {
+		if bytes.Equal(first.Message(n.Policy), c.Message(n.Policy)) {
+			return
+		}
 		n.accuseOf(c.Operator, message.Report, first.Marshal(), c.Marshal())
+		if n.hasData(first.Report) || !n.hasData(c) {
+			return
+		}
 	}
+	n.keepReport(c)
+	n.store(c.Batch, mtc.Hash{}, raw)
 }
 
 func (n *Node) receiveProposal(c *agree.Proposal, raw []byte) {
@@ -116,6 +135,11 @@ func (n *Node) tipsOf(c *lane.Report) (tips []*lane.Link, ok bool) {
 	return tips, true
 }
 
+func (n *Node) hasData(c *lane.Report) bool {
+	_, ok := n.tipsOf(c)
+	return ok
+}
+
 func (n *Node) agree() {
 	h := n.height
 	if n.recovering || !n.active() {
@@ -123,7 +147,7 @@ func (n *Node) agree() {
 	}
 	for _, r := range h.reports {
 		if !r.usable {
-			if _, r.usable = n.tipsOf(r.Report); r.usable {
+			if r.usable = n.hasData(r.Report); r.usable {
 				h.usable = append(h.usable, r.Report)
 			}
 		}

@@ -16,8 +16,7 @@ type gossiper struct {
 	serial   uint64 // counts the rounds of gossip
 	gossipAt time.Time
 
-	quorate      bool // a quorum is up, counting this operator
-	quorateSince time.Time
+	quorate bool // a quorum is up, counting this operator
 	// confirmed is the last round that 2f peers have answered, such that this
 	// operator has everything that their answers spoke of.
 	confirmed uint64
@@ -104,11 +103,11 @@ func (n *Node) confirm() {
 	}
 	slices.Sort(rounds)
 	if n.confirmed = rounds[len(rounds)-(n.Policy.Quorum-1)]; n.recovering && n.confirmed > 0 {
-		n.recovering = false
+		n.recovering, n.resumedAt = false, n.now
 		n.Log.Info("recovered", "batch", n.height.number)
 	}
 	if quorate := up >= n.Policy.Quorum; quorate != n.quorate {
-		if n.quorate, n.quorateSince = quorate, n.now; !quorate {
+		if n.quorate, n.resumedAt = quorate, n.now; !quorate {
 			n.Log.Warn("too few operators are reachable", "reachable", up, "quorum", n.Policy.Quorum)
 		}
 	}

@@ -68,6 +68,9 @@ type Node struct {
 
 	recovering bool
 	restoring  bool
+	// resumedAt is when the last thing ended that kept verdicts from being given
+	// or heard: a recovery, a lack of peers, or the wait for the batch before.
+	resumedAt time.Time
 
 	intake
 	checker

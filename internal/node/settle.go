@@ -24,7 +24,6 @@ type settler struct {
 	// hold up a report.
 	open      map[lane.Slot]firstChance
 	undecided []lane.Slot
-	settledAt time.Time
 	recountAt time.Time
 
 	scores [policy.MaxOperator + 1]tally.Score
@@ -116,7 +115,7 @@ func (n *Node) carryOver() {
 	if len(left.missing) > 0 {
 		return
 	}
-	n.leftover, n.settled, n.settledAt = nil, left.number+1, n.now
+	n.leftover, n.settled, n.resumedAt = nil, left.number+1, n.now
 	n.open = make(map[lane.Slot]firstChance, len(left.open))
 	for _, o := range left.open {
 		n.reopen(o)
