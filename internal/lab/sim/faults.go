@@ -96,7 +96,7 @@ func (r *run) faults() []fault {
 		}},
 		{"delay", func(_ *process, d time.Duration) { r.afflictPaths(trouble{kinds: r.someKinds(), delay: d}, d) }},
 		{"lost votes", func(_ *process, d time.Duration) {
-			r.afflictPaths(trouble{kinds: 1<<message.Votes | 1<<message.Status, loss: 1}, d)
+			r.afflictPaths(trouble{kinds: kinds(message.Votes, message.Status), loss: 1}, d)
 		}},
 		{"twins change sides", func(*process, time.Duration) { r.splitTwins() }},
 	}
@@ -151,23 +151,22 @@ func (r *run) each(victims policy.Set, strike func(*process, time.Duration), d t
 func (p *process) wipe(down time.Duration) { p.forget(nil, ledger{staged: map[mtc.Hash]bool{}}, down) }
 
 // loseOnlyCopy makes an operator the only one of the healed to know something,
-// lets it act on that, wipes it, and ends the storm.
+// lets it act on that, wipes it, and ends the storm. It may be its own data, or
+// what the doomed operators say: with one of the healed deaf to the proposal,
+// that includes the last prevote of a quorum.
 func (r *run) loseOnlyCopy(p *process, _ time.Duration) {
-	victim := policy.Set(0).With(p.number)
-	secrets, data := &trouble{kinds: allKinds, loss: 1}, &trouble{kinds: 1<<message.Parcel | 1<<message.Record, loss: 1}
-	for doomed := range (r.policy.Members() &^ r.healed).All() {
-		secrets.to[doomed] = r.healed &^ victim
+	all, victim := r.policy.Members(), policy.Set(0).With(p.number)
+	if r.oneIn(2) {
+		r.block(victim, all, kinds(message.Parcel, message.Record), r.storm)
 	}
-	if data.to[p.number] = r.policy.Members(); r.oneIn(2) {
-		r.afflict(data, r.storm)
-	}
-	r.traps = append(r.traps, trap{pick(r, holding, reporting, proposing), r.policy.Members(), func(*process) {
-		r.afflict(secrets, r.storm)
-		if r.oneIn(2) { // so that a quorum needs one of the doomed
-			r.partition(r.some(r.healed&^victim, 1), r.storm)
+	r.traps = append(r.traps, trap{pick(r, holding, reporting, reporting), all, func(*process) {
+		r.block(all&^r.healed, r.healed&^victim, pick(r, allKinds, kinds(message.Votes, message.Status)), r.storm)
+		if r.oneIn(2) {
+			r.block(all, r.some(r.healed&^victim, 1), kinds(message.Proposal, message.Status), r.storm)
+			r.block(victim, all, kinds(message.Status), r.storm)
 		}
-		r.traps = append(r.traps, trap{r.anyMoment(), victim, func(*process) {
-			r.after(r.upTo(time.Millisecond), func() {
+		r.traps = append(r.traps, trap{pick(r, precommitting, r.anyMoment()), victim, func(*process) {
+			r.after(pick(r, 0, r.upTo(3*time.Second)), func() {
 				p.wipe(0)
 				r.heal()
 			})
@@ -211,14 +210,20 @@ func (r *run) skewClock(p *process, d time.Duration) {
 
 // partition cuts one side off from the other, in one direction or in both.
 func (r *run) partition(side policy.Set, d time.Duration) {
-	t, rest := &trouble{kinds: allKinds, loss: 1}, r.policy.Members()&^side
-	directions := pick(r, 1, 2, 3, 3)
-	for from := range r.policy.Members().All() {
-		if side.Has(from) && directions&1 != 0 {
-			t.to[from] = rest
-		} else if rest.Has(from) && directions&2 != 0 {
-			t.to[from] = side
-		}
+	rest, directions := r.policy.Members()&^side, pick(r, 1, 2, 3, 3)
+	if directions&1 != 0 {
+		r.block(side, rest, allKinds, d)
+	}
+	if directions&2 != 0 {
+		r.block(rest, side, allKinds, d)
+	}
+}
+
+// block loses all messages of some kinds from one set of operators to another.
+func (r *run) block(from, to policy.Set, kinds uint32, d time.Duration) {
+	t := &trouble{kinds: kinds, loss: 1}
+	for sender := range from.All() {
+		t.to[sender] = to
 	}
 	r.afflict(t, d)
 }

@@ -37,6 +37,13 @@ type trouble struct {
 
 const allKinds = ^uint32(0)
 
+func kinds(list ...message.Kind) (bits uint32) {
+	for _, kind := range list {
+		bits |= 1 << kind
+	}
+	return bits
+}
+
 func (r *run) layNetwork() {
 	far := pick(r, 2*time.Millisecond, 30*time.Millisecond, 120*time.Millisecond)
 	for from := range r.policy.Members().All() {
