@@ -54,6 +54,7 @@ type Operator struct {
 	session atomic.Pointer[session] // nil while the node is being opened
 	packer  packer
 	changed signal
+	health  healthCache
 	// logCurrent is set once the log has caught up with the node, after a start.
 	logCurrent  atomic.Bool
 	lastFailure atomic.Int64 // when a session last ended in an error, in Unix seconds

@@ -19,25 +19,6 @@ func (o *Operator) Changed() <-chan struct{} { return o.changed.wait() }
 // Evidence implements frontdoor.Issuer.
 func (o *Operator) Evidence() [][]byte { return o.evidence.all() }
 
-// Health implements frontdoor.Issuer.
-func (o *Operator) Health() api.Health {
-	health := api.Health{Operator: o.number, Policy: o.policy.Hash(), Recovering: true}
-	if s := o.session.Load(); s != nil {
-		var own api.Health
-		if s.ask(func(n *node.Node) { own = n.Health() }) == nil {
-			health = own
-		}
-	}
-	health.Recovering = health.Recovering || !o.servesLog()
-	health.Evidence, health.Allowances = len(o.Evidence()), o.config.Validation.Allowances(o.policy)
-	if time.Since(time.Unix(o.lastFailure.Load(), 0)) < 10*reopenPause {
-		health.Failing = "disk"
-	} else if o.validator.Stats().Failing {
-		health.Failing = "resolver or network"
-	}
-	return health
-}
-
 // Status implements frontdoor.Issuer.
 func (o *Operator) Status(ctx context.Context, ids ...request.ID) ([]*api.Status, []error) {
 	l := &lookup{ids: ids, statuses: make([]*api.Status, len(ids)), errs: make([]error, len(ids))}

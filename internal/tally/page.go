@@ -82,7 +82,8 @@ func encodePage(p *policy.Policy, first, end int, outcome func(int) Outcome, lin
 	var table, finding wire.Writer
 	var parcel, found int // a line mostly has those of the line before
 	for i := first; i < end; i++ {
-		o, ok := outcome(i), false
+		o := outcome(i)
+		var ok bool
 		if i == first || o.Parcel != page.parcels[parcel] {
 			if parcel, ok = parcels[o.Parcel]; !ok {
 				parcel = len(page.parcels)

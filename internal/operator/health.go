@@ -1,0 +1,49 @@
+package operator
+
+import (
+	"sync"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/node"
+)
+
+// healthInterval is how often the loop may be asked for the operator's health.
+// Anyone can ask the operator, and must not get to fill the loop's queue.
+const healthInterval = 50 * time.Millisecond
+
+type healthCache struct {
+	mu     sync.Mutex
+	taken  time.Time
+	health api.Health
+}
+
+// Health implements frontdoor.Issuer. Callers share the result's slices.
+func (o *Operator) Health() api.Health {
+	c := &o.health
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if time.Since(c.taken) > healthInterval {
+		c.health = o.currentHealth()
+		c.taken = time.Now()
+	}
+	return c.health
+}
+
+func (o *Operator) currentHealth() api.Health {
+	health := api.Health{Operator: o.number, Policy: o.policy.Hash(), Recovering: true}
+	if s := o.session.Load(); s != nil {
+		var own api.Health
+		if s.ask(func(n *node.Node) { own = n.Health() }) == nil {
+			health = own
+		}
+	}
+	health.Recovering = health.Recovering || !o.servesLog()
+	health.Evidence, health.Allowances = len(o.Evidence()), o.config.Validation.Allowances(o.policy)
+	if time.Since(time.Unix(o.lastFailure.Load(), 0)) < 10*reopenPause {
+		health.Failing = "disk"
+	} else if o.validator.Stats().Failing {
+		health.Failing = "resolver or network"
+	}
+	return health
+}
