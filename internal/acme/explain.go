@@ -78,7 +78,7 @@ func explainVerdicts(p *policy.Policy, subject string, verdicts []api.Verdict) *
 // more than any one of them, what to do about it.
 func diagnose(p *policy.Policy, findings []finding, passed, heard policy.Set) (kind, hint string) {
 	failed := heard.Len() - passed.Len()
-	if failed <= p.Faults() {
+	if failed <= p.Faults() || findings[0].verdict.Problem == typeServerInternal {
 		return typeServerInternal, "Too few operators could check, which is the CA's fault: try again later"
 	}
 	kind = findings[0].verdict.Problem

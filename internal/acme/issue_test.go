@@ -267,7 +267,7 @@ func TestRejectedOrderGivesTheVerdicts(t *testing.T) {
 		}
 		w.ok(a.Finalize(w.ctx, o, newKey()))
 		w.nextBatch()
-		w.refused(errorOf(a.Collect(w.ctx, o)), 400, typeUnauthorized, "4 of 7", "did not validate")
+		w.refused(errorOf(a.Collect(w.ctx, o)), 500, typeServerInternal, "4 of 7", "has no result", "the CA's fault")
 	})
 }
 

@@ -264,7 +264,10 @@ func verdictOn(o *order.Order) request.Verdict {
 	for name, result := range o.Results {
 		switch {
 		case !result.Tried:
-			return refusal(name, "this operator did not validate the name for this order")
+			return request.Verdict{
+				Problem: request.ServerInternal, Final: true, Name: uint8(name),
+				Detail: "this operator has no result for the challenge: it was down, was not asked, or has lost its disk",
+			}
 		case result.Failed():
 			result.Verdict.Final, result.Verdict.Name = true, uint8(name)
 			return result.Verdict

@@ -36,7 +36,7 @@ func (l *Load) order(ctx context.Context, site *population.Site, free func()) {
 	defer giveUp.Stop()
 	var t *ticket
 	started := time.Now()
-	der, err := l.stock.obtain(ordering, wish{
+	der, door, err := l.stock.obtain(ordering, wish{
 		door: site.Door, account: l.Population.Account(site).Key, key: l.Keys.Signer(site), names: r.Names,
 		acknowledged: func(receipt *request.Receipt) {
 			giveUp.Reset(2*l.policy.Period + l.Scenario.Load.Drain.D())
@@ -58,20 +58,20 @@ func (l *Load) order(ctx context.Context, site *population.Site, free func()) {
 	case err != nil:
 		l.violations.Addf(judge.Unsettled, "%s was finalized, and then: %v", site.Base(), err)
 	default:
-		l.acceptOrder(ctx, site, t, der)
+		l.acceptOrder(ctx, door, site, t, der)
 	}
 }
 
-// acceptOrder verifies an order's certificate against its front door's view.
-func (l *Load) acceptOrder(ctx context.Context, site *population.Site, t *ticket, der []byte) {
+// acceptOrder verifies an order's certificate against the view of the door that served it.
+func (l *Load) acceptOrder(ctx context.Context, door int, site *population.Site, t *ticket, der []byte) {
 	var batch uint64
 	var err error
 	pace.Poll(ctx, pollInterval, func() bool {
-		batch, err = l.verify(ctx, l.roster.prefer(site.Door), site, t, der)
+		batch, err = l.verify(ctx, l.roster.prefer(door), site, t, der)
 		return !errors.Is(err, errNoView)
 	})
 	if err != nil {
-		l.violations.Addf(judge.BadCertificate, "%s, through ACME at operator %d: %v", site.Base(), site.Door, err)
+		l.violations.Addf(judge.BadCertificate, "%s, through ACME at operator %d: %v", site.Base(), door, err)
 		return
 	}
 	l.issued(site, t, batch)

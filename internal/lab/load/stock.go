@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"net/url"
+	"strings"
 	"sync"
 	"time"
 
@@ -18,7 +18,11 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-const stockBackoff = 250 * time.Millisecond
+const (
+	stockBackoff = 250 * time.Millisecond
+	// stockDoubt is how long an owner tries to learn whether a finalize took effect.
+	stockDoubt = 10 * time.Second
+)
 
 // stock plays owners with stock ACME clients. One whose front door fails starts
 // again at the next, or, once its order is finalized, polls it there.
@@ -35,35 +39,33 @@ type stockAccount struct {
 	key  crypto.Signer
 }
 
-// obtain takes an order from start to end, and returns the certificate in DER.
-// The site answers any http-01 token by itself.
-func (s *stock) obtain(ctx context.Context, wish wish) ([]byte, error) {
-	var (
-		account *acmeclient.Account
-		order   *acmeclient.Order
-		chain   [][]byte
-	)
-	door, err := s.failOver(ctx, wish.door, func(door int) (err error) {
-		account, order, err = s.finalize(ctx, door, wish)
-		return err
+// obtain takes an order from start to end, and returns the certificate in DER
+// with the door that served it. The site answers any http-01 token by itself.
+func (s *stock) obtain(ctx context.Context, wish wish) (der []byte, door int, err error) {
+	var placed placed
+	_, err = s.failOver(ctx, wish.door, func(door int) (err error) {
+		if placed, err = s.validate(ctx, door, wish); err != nil {
+			return err
+		}
+		return s.finalize(ctx, &placed, wish.key)
 	})
 	if err != nil {
-		return nil, err
+		return nil, wish.door, err
 	}
-	wish.acknowledged(order.Receipt)
-	order.Receipt = nil // there may be 100,000 of these waiting
+	wish.acknowledged(placed.order.Receipt)
+	placed.order.Receipt = nil // there may be 100,000 of these waiting
 
-	_, err = s.failOver(ctx, door, func(door int) error {
-		there, err := s.move(ctx, door, account, order)
+	door, err = s.failOver(ctx, placed.door, func(door int) error {
+		if err := s.move(ctx, &placed, door); err != nil {
+			return err
+		}
+		chain, err := placed.account.Collect(ctx, placed.order)
 		if err == nil {
-			chain, err = there.Collect(ctx, order)
+			der = chain[0]
 		}
 		return err
 	})
-	if err != nil {
-		return nil, err
-	}
-	return chain[0], nil
+	return der, door, err
 }
 
 // failOver calls try with one door after another until it succeeds, or the CA
@@ -77,46 +79,73 @@ func (s *stock) failOver(ctx context.Context, door int, try func(door int) error
 		if !pace.For(ctx, stockBackoff+rand.N(stockBackoff)) {
 			return door, fmt.Errorf("at operator %d: %w", door, err)
 		}
-		door = door%len(s.policy.Operators) + 1
+		door = s.next(door)
 	}
 }
 
-// finalize takes a new order as far as its acknowledgement.
-func (s *stock) finalize(ctx context.Context, door int, wish wish) (*acmeclient.Account, *acmeclient.Order, error) {
-	account, err := s.account(ctx, door, wish.account)
-	if err != nil {
-		return nil, nil, err
-	}
-	order, err := account.NewOrder(ctx, wish.names...)
-	if problem, ok := errors.AsType[*acmeclient.Problem](err); ok && problem.Kind() == "accountDoesNotExist" {
-		s.accounts.Delete(stockAccount{door, wish.account}) // the door has lost its disk
-	}
-	if err != nil {
-		return nil, nil, err
-	}
-	err = account.Validate(ctx, order, request.HTTP01)
-	if problem, ok := errors.AsType[*acmeclient.Problem](err); ok && problem.Status >= http.StatusInternalServerError {
-		return nil, nil, problem // an outage, which is no verdict on the site
-	} else if err != nil {
-		return nil, nil, err
-	}
-	return account, order, account.Finalize(ctx, order, wish.key)
+func (s *stock) next(door int) int { return door%len(s.policy.Operators) + 1 }
+
+// A placed is an order, with the door at which its owner is asking about it.
+type placed struct {
+	door    int
+	account *acmeclient.Account
+	order   *acmeclient.Order
 }
 
-// move points a finalized order at another door, and returns the account there.
-func (s *stock) move(ctx context.Context, door int, a *acmeclient.Account, o *acmeclient.Order) (*acmeclient.Account, error) {
+// validate makes an order and has its challenges tried.
+func (s *stock) validate(ctx context.Context, door int, wish wish) (p placed, err error) {
+	p.door = door
+	if p.account, err = s.account(ctx, door, wish.account); err != nil {
+		return p, err
+	}
+	if p.order, err = p.account.NewOrder(ctx, wish.names...); err == nil {
+		err = p.account.Validate(ctx, p.order, request.HTTP01)
+	}
+	problem, _ := errors.AsType[*acmeclient.Problem](err)
+	switch {
+	case problem != nil && problem.Kind() == "accountDoesNotExist": // the door has lost its disk
+		s.accounts.Delete(stockAccount{door, wish.account})
+	case problem != nil && problem.Status >= http.StatusInternalServerError:
+		return p, problem // an outage, which is no verdict on the site
+	}
+	return p, err
+}
+
+// finalize gets an order acknowledged. A call that fails may yet have taken
+// effect, and a new order would then bring a second certificate, so it first
+// repeats the call for a while, at the same door and the others by turns.
+func (s *stock) finalize(ctx context.Context, p *placed, key crypto.Signer) error {
+	err := p.account.Finalize(ctx, p.order, key)
+	home, other := p.door, p.door
+	for giveUp, turn := time.Now().Add(stockDoubt), 0; err != nil && time.Now().Before(giveUp) && pace.For(ctx, stockBackoff); turn++ {
+		door := home
+		if turn%2 == 0 {
+			other = s.next(other)
+			door = other
+		}
+		if err = s.move(ctx, p, door); err == nil {
+			err = p.account.Finalize(ctx, p.order, key)
+		}
+	}
+	return err
+}
+
+// move points an order at a door. Its paths are the same at all of them.
+func (s *stock) move(ctx context.Context, p *placed, door int) error {
+	if door == p.door {
+		return nil
+	}
 	client, err := s.client(ctx, door)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	parsed, err := url.Parse(o.URL)
-	if err != nil {
-		return nil, err
+	from, to := s.policy.Operator(p.door).URL, s.policy.Operator(door).URL
+	for _, url := range []*string{&p.order.URL, &p.order.Finalize} {
+		*url = strings.Replace(*url, from, to, 1)
 	}
-	if there := s.policy.Operator(door).URL + parsed.Path; there != o.URL {
-		*o = acmeclient.Order{URL: there, Status: "processing"}
-	}
-	return &acmeclient.Account{Client: client, Key: a.Key, URL: a.URL}, nil
+	p.door, p.account = door, &acmeclient.Account{Client: client, Key: p.account.Key, URL: p.account.URL}
+	p.order.Status, p.order.RetryAfter = "processing", 0
+	return nil
 }
 
 func (s *stock) client(ctx context.Context, door int) (*acmeclient.Client, error) {
