@@ -97,7 +97,7 @@ func (set *sourceSet) ask(ctx context.Context, n need, call func(context.Context
 		if (err != nil || !n.entries) && time.Since(start) > set.timeout/20 {
 			set.measure(s, start, 1, 0)
 		}
-		if _, local := errors.AsType[localError](err); err == nil || local {
+		if err == nil || isLocal(err) {
 			return err
 		}
 	}
@@ -133,6 +133,11 @@ func local(err error) error {
 	return localError{err}
 }
 
+func isLocal(err error) bool {
+	_, ok := errors.AsType[localError](err)
+	return ok
+}
+
 // try makes one call, which may take extra beyond the source's timeout, and
 // holds a failure against the source.
 func (set *sourceSet) try(ctx context.Context, s *source, extra time.Duration, call func(context.Context, *source) error) error {
@@ -142,7 +147,7 @@ func (set *sourceSet) try(ctx context.Context, s *source, extra time.Duration, c
 	limited, cancel := context.WithTimeout(ctx, extra+timeout)
 	defer cancel()
 	err := call(limited, s)
-	if _, local := errors.AsType[localError](err); !local && ctx.Err() == nil {
+	if !isLocal(err) && ctx.Err() == nil {
 		set.update(func() { set.judge(s, err) })
 	}
 	return err

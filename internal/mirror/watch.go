@@ -40,6 +40,10 @@ func (f *Follower) watch(ctx context.Context, s *source) {
 		if etag = tag; err != nil {
 			etag, next = "", time.Now().Add(idle/10)
 		}
+		if isLocal(err) {
+			f.log.Error("cannot store a window", "error", err)
+			next = time.Now().Add(idle)
+		}
 		sleep(ctx, max(time.Until(next), f.sources.rest(s)))
 	}
 }
@@ -90,9 +94,6 @@ func (f *Follower) takeNews(ctx context.Context, s *source, tip *api.Tip) error 
 			}
 			return nil
 		})
-		if _, local := errors.AsType[localError](err); local {
-			f.log.Error("cannot store a window", "window", listed.Number, "error", err)
-		}
 		if err != nil {
 			return err
 		}
