@@ -8,17 +8,17 @@ import (
 	"github.com/lantern-trust/lantern/internal/acme/order"
 	"github.com/lantern-trust/lantern/internal/wire"
 	"github.com/lantern-trust/lantern/mtc"
-	"github.com/lantern-trust/lantern/policy"
 )
 
 // An order's salt is
 //
 //	n(8) hash(32) random(16)
 //
-// where hash is that of window n-1, or zero if n is. Nobody knows a window's
-// hash before it is decided, so the order is no older than that window. A batch
-// number alone would let a front door have an owner answer and sign an order
-// that is dated years ahead, and use it when the domain has been sold.
+// where hash is that of window n-1, or zero if n is, and the order's batch
+// is at most n+1. Nobody knows a window's hash before it is decided, so the
+// order is no older than that window. A batch number alone would let a front
+// door have an owner answer and sign an order that is dated years ahead, and
+// use it when the domain has been sold.
 const saltRandom = 16
 
 var (
@@ -30,7 +30,6 @@ var (
 
 // anchors makes and checks salts. It is safe for concurrent use.
 type anchors struct {
-	policy *policy.Policy
 	log    Log
 
 	mu sync.Mutex
@@ -43,31 +42,26 @@ type anchor struct {
 	hash mtc.Hash
 }
 
-// newSalt returns the salt of an order made in the given batch. It names the
-// window before the newest, which every working operator has by now.
-func (a *anchors) newSalt(batch uint64) ([]byte, error) {
+// next returns the batch and the salt of a new order. Neither depends on this
+// operator's clock. The salt names the window before the newest, which every
+// working operator has by now.
+func (a *anchors) next() (batch uint64, salt wire.Writer) {
 	var at anchor
 	if newest := a.log.Latest(); newest != nil {
-		at = anchor{newest.Number, newest.Previous}
+		at, batch = anchor{newest.Number, newest.Previous}, newest.Number+1
 	}
-	if !a.recent(at.n, batch) {
-		return nil, errStaleAnchor
-	}
-	var salt wire.Writer
 	salt.U64(at.n)
 	salt.Hash(at.hash)
 	var random [saltRandom]byte
 	rand.Read(random[:])
-	return append(salt, random[:]...), nil
+	return batch, append(salt, random[:]...)
 }
-
-func (a *anchors) recent(n, batch uint64) bool { return batch <= n+a.policy.Lifetime }
 
 // check reports whether an order can have been made no earlier than it says.
 func (a *anchors) check(t *order.Terms) error {
 	r := wire.NewReader(t.Salt)
 	claimed := anchor{r.Batch(), r.Hash()}
-	if r.Raw(saltRandom); r.Done() != nil || !a.recent(claimed.n, t.Batch) {
+	if r.Raw(saltRandom); r.Done() != nil || t.Batch > claimed.n+1 {
 		return errStaleAnchor
 	}
 	hash, ok := a.hashBefore(claimed.n)

@@ -14,6 +14,10 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
+// maxRetrying is the number of finalize calls being retried at which the front
+// door stops making orders.
+const maxRetrying = 200
+
 // finalize turns a ready order into a request, and answers only when that has
 // its receipt (section 7.4). Sending the same key again is harmless.
 func (s *Service) finalize(c *call, o *order.Order) (response, error) {
@@ -86,13 +90,17 @@ func (s *Service) readFinalize(c *call, o *order.Order) (*request.Request, error
 func (s *Service) submit(ctx context.Context, r *request.Request) (*request.Receipt, error) {
 	ctx, cancel := context.WithTimeout(ctx, holdPoll)
 	defer cancel()
-	for {
+	for first := true; ; first = false {
 		if r.Expired(s.Policy, s.Policy.OpenBatch(s.Now())) {
 			return nil, notReady(statusExpired)
 		}
 		receipts, err := s.Issuer.Submit(ctx, []*request.Request{r})
 		if err == nil && receipts[0] != nil {
 			return receipts[0], nil
+		}
+		if first {
+			s.retrying.Add(1)
+			defer s.retrying.Add(-1)
 		}
 		retry, ok := errors.AsType[*api.RetryError](err)
 		if !ok {

@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -252,6 +253,32 @@ func TestFinalize(t *testing.T) {
 		w.refused(a.Finalize(w.ctx, o, newKey()), 403, typeOrderNotReady, "another key")
 		if len(w.requests) != 1 {
 			t.Errorf("the order became %d requests", len(w.requests))
+		}
+	})
+}
+
+func TestNoNewOrdersWhileFinalizeIsRefused(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		o := w.ready(a, "a.test")
+		w.refusals = 5 * maxRetrying
+		var calls sync.WaitGroup
+		for range maxRetrying {
+			calls.Go(func() { _ = a.Finalize(w.ctx, new(*o), newKey()) })
+		}
+		synctest.Wait()
+		w.refused(errorOf(a.NewOrder(w.ctx, "b.test")), 503, typeServerInternal, "no more requests")
+		calls.Wait()
+		must(a.NewOrder(w.ctx, "b.test"))
+	})
+}
+
+func TestSlowClockAtTheFrontDoorDelaysNobody(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		w.skew.Store(int64(-24 * time.Hour))
+		o := w.finalized(w.owner(), "a.test")
+		if got := w.validators(o.Request); got != w.policy.Members() || o.RetryAfter > w.policy.Period+2*time.Minute {
+			t.Errorf("validated by %v, with Retry-After %v", got, o.RetryAfter)
 		}
 	})
 }

@@ -57,9 +57,14 @@ func (s *Service) newOrder(r *http.Request) (response, error) {
 		return response{}, err
 	}
 	now := s.Now()
-	terms := order.Terms{Batch: s.Policy.OpenBatch(now), Account: c.account.Key, Names: names}
-	if terms.Salt, err = s.anchors.newSalt(terms.Batch); err != nil {
-		return response{}, tryLater(min(s.Policy.Period, time.Minute), "this operator has no recent batch")
+	terms := order.Terms{Account: c.account.Key, Names: names}
+	terms.Batch, terms.Salt = s.anchors.next()
+	// An order that could not be finalized is better refused before it is validated.
+	switch pause := min(s.Policy.Period/4, time.Minute); {
+	case expiry(s.Policy, &terms).Sub(now) < s.Policy.Period/2:
+		return response{}, tryLater(pause, "this operator has no recent batch")
+	case s.retrying.Load() >= maxRetrying:
+		return response{}, tryLater(pause, "the CA is taking no more requests for now")
 	}
 	if err := s.limits.newOrder(now, r, c.thumbprint, names); err != nil {
 		return response{}, err
@@ -235,7 +240,8 @@ func (s *Service) status(ctx context.Context, id request.ID) (*api.Status, error
 // an hourly CA, one to two minutes after the close.
 func (s *Service) untilNews() time.Duration {
 	margin := min(max(s.Policy.Period/60, time.Second), time.Minute)
-	return max(0, s.Policy.Close(s.published()).Sub(s.Now())) + jitter(margin)
+	untilClose := s.Policy.Close(s.published()).Sub(s.Now())
+	return min(max(untilClose, 0), s.Policy.Period) + jitter(margin) // more would be a wrong clock
 }
 
 func timestamp(t time.Time) string { return t.UTC().Format(time.RFC3339) }

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -100,6 +101,8 @@ type Service struct {
 	// held counts the polls that are held open, and asking those that are
 	// putting a question to the issuer.
 	held, asking *semaphore.Weighted
+	// retrying counts the finalize calls that the issuer has refused so far.
+	retrying atomic.Int64
 
 	unfinished map[mtc.Hash]*order.Order // found by Open, for Run to resume
 }
@@ -127,7 +130,7 @@ func Open(o Options) (*Service, error) {
 func newService(o Options) *Service {
 	s := &Service{
 		Options:  o,
-		anchors:  &anchors{policy: o.Policy, log: o.Log},
+		anchors:  &anchors{log: o.Log},
 		couriers: make(map[int]*courier.Courier),
 		metrics:  newMetrics(),
 

@@ -17,8 +17,8 @@ import (
 
 // terms returns the terms of an order that operator 1 makes up for an account.
 func (w *world) terms(a *acmeclient.Account, names ...string) order.Terms {
-	batch := w.policy.OpenBatch(time.Now())
-	return order.Terms{Batch: batch, Account: spki(a.Key), Names: names, Salt: must(w.service(1).anchors.newSalt(batch))}
+	batch, salt := w.service(1).anchors.next()
+	return order.Terms{Batch: batch, Account: spki(a.Key), Names: names, Salt: salt}
 }
 
 // signedAsk has an account ask for the first challenge of an order.

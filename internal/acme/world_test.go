@@ -15,6 +15,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -37,6 +38,7 @@ type world struct {
 	policy *policy.Policy
 	config Config
 	dirs   map[int]string
+	skew   atomic.Int64 // of operator 1's clock
 
 	mu       sync.Mutex
 	services map[int]*Service // those that are up
@@ -88,9 +90,13 @@ func inWorld(t *testing.T, config Config, test func(*world)) {
 func doorURL(n int) string { return fmt.Sprintf("https://%d.ca.test", n) }
 
 func (w *world) start(n int) {
+	now := time.Now
+	if n == 1 {
+		now = func() time.Time { return time.Now().Add(time.Duration(w.skew.Load())) }
+	}
 	s := must(Open(Options{
 		Policy: w.policy, Self: n, Config: w.config, Dir: w.dirs[n], CAAIdentities: []string{"ca.test"},
-		Issuer: w, Log: w, Validator: eyes{w, n}, Now: time.Now, Logger: slog.New(slog.NewTextHandler(w.t.Output(), nil)),
+		Issuer: w, Log: w, Validator: eyes{w, n}, Now: now, Logger: slog.New(slog.NewTextHandler(w.t.Output(), nil)),
 		Peers: Peers{
 			Client: func(to int) *http.Client { return &http.Client{Transport: wireTo{w, n, to}} },
 			From:   func(r *http.Request) int { return must(strconv.Atoi(r.Header.Get("From"))) },
