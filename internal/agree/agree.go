@@ -29,6 +29,8 @@ type Host interface {
 	// Propose and Vote sign the message in place, sync it, and then send it.
 	Propose(*Proposal)
 	Vote(*Vote)
+	// Keep syncs a quorum's prevotes, as one message, no later than the next vote.
+	Keep(Votes)
 }
 
 // Progress says how far a Host is with a cut.
@@ -212,6 +214,9 @@ func (t *turn) expired(deadline *time.Time, base time.Duration) bool {
 
 func (t *turn) cast(step Step, value Value) bool {
 	v := &Vote{Operator: t.self, Batch: t.batch, Round: t.round, Step: step, Value: value}
+	if step == Precommit && !value.IsNil() {
+		t.host.Keep(t.r.quorum[Prevote])
+	}
 	t.host.Vote(v)
 	t.AddVotes(Votes{v})
 	return true
@@ -266,7 +271,7 @@ func (t *turn) prevote() bool {
 		case progress == Computing:
 			return false
 		case progress == Done && (c.ValidRound < 0 || t.prevoted(c.ValidRound, value)):
-			if t.lock != nil && t.lock.Round > c.ValidRound && t.lock.Value != value {
+			if t.locked() && t.lock.Round > c.ValidRound && t.lock.Value != value {
 				value = Value{}
 			}
 			return t.cast(Prevote, value)
@@ -285,6 +290,12 @@ func (in *Instance) prevoted(round int, value Value) bool {
 	r := in.rounds[round]
 	return r != nil && r.quorum[Prevote] != nil && r.quorum[Prevote][0].Value == value
 }
+
+// locked reports whether the lock binds: only together with the prevotes that
+// led to it, since no leader could propose its value without them. They are
+// synced with it, so they are missing only after a lost disk, and the operator
+// then counts as faulty in any case.
+func (in *Instance) locked() bool { return in.lock != nil && in.prevoted(in.lock.Round, in.lock.Value) }
 
 // precommit answers a quorum of prevotes (lines 34 to 46, and 61). A precommit
 // for a value is the lock.

@@ -110,8 +110,7 @@ func (n *Node) receiveProposal(c *agree.Proposal, raw []byte) {
 	}
 }
 
-// receiveVotes stores others' votes too: a lock can be explained to the rest
-// only with the prevotes that led to it, and a liar will not repeat its own.
+// receiveVotes stores others' votes too, for a peer that has lost its own.
 func (n *Node) receiveVotes(votes agree.Votes, raw []byte) {
 	news, conflicts := n.height.agreement.AddVotes(votes)
 	if news {
@@ -191,6 +190,10 @@ func (n host) Propose(c *agree.Proposal) {
 	}
 	c.Signature = n.signMessage(c.Message(n.Policy))
 	n.state(c.Batch, message.Proposal, c.Marshal())
+}
+
+func (n host) Keep(prevotes agree.Votes) {
+	n.store(prevotes[0].Batch, mtc.Hash{}, message.Join(message.Votes, prevotes.Marshal()))
 }
 
 func (n host) Vote(v *agree.Vote) {
