@@ -30,7 +30,7 @@ var (
 
 // anchors makes and checks salts. It is safe for concurrent use.
 type anchors struct {
-	log    Log
+	log Log
 
 	mu sync.Mutex
 	// hashes saves reading a window for each order. It is by n, modulo its length.

@@ -165,6 +165,7 @@ func TestResume(t *testing.T) {
 		honest := s.net.Handlers
 		s.net.Handlers = nil
 		s.interrupt()
+		synctest.Wait() // for the calls that were abandoned
 		s.net.Handlers = honest
 		for range s.Policy.Lifetime {
 			s.issuer.RunBatch(s.Context(), 0)

@@ -101,9 +101,11 @@ func TestSilentTargetDelaysNoOther(t *testing.T) {
 		add(p, bad, 100_000, 0, 1, 0)
 		add(p, good, 50, 1, 50, 0)
 		good.expectDone(t, roundTrip, 50)
-		if bad.peak != 8 {
-			t.Errorf("%d were in flight to the silent target", bad.peak)
-		}
+		bad.count(func() {
+			if bad.peak != 8 {
+				t.Errorf("%d were in flight to the silent target", bad.peak)
+			}
+		})
 		// Its first tasks have their full time, and those that queued are hurried.
 		bad.expectDone(t, timeout+10*time.Second, 8+10*8)
 	})
