@@ -24,6 +24,9 @@ func newNodeCommand() *cobra.Command {
 parts for which the lists name it, and makes the scenario's events happen to its
 own operators. The [network] table is ignored: between machines, distance is real.
 
+If --sites is the same list as --operators, each operator finds every site on its
+own machine, and no validation crosses the network.
+
 The first host of --load judges the run, writes the report and exits. The others
 run until they are interrupted. After a power failure, run the same command again.
 

@@ -48,7 +48,7 @@ func (m Machines) Run(ctx context.Context, s *scenario.Scenario, o Options) (*ju
 	if err := m.check(); err != nil {
 		return nil, err
 	}
-	internet := &sites.Placement{Hosts: m.Sites, Port: m.Port + sitesPort}
+	internet := &sites.Placement{Hosts: m.Sites, Port: m.Port + sitesPort, Local: slices.Equal(m.Sites, m.Operators)}
 	r, err := m.start(s, o, internet)
 	if err != nil {
 		return nil, err

@@ -17,6 +17,10 @@ type Placement struct {
 	Hosts []string `toml:"hosts"`
 	// Port is that of the control API. Operator N has three from Port+3N.
 	Port int `toml:"port"`
+	// Local says that each operator is on one of the Hosts, and finds all the
+	// sites and its resolver there, on loopback. It is for loads that the
+	// network between the machines cannot carry.
+	Local bool `toml:"local"`
 }
 
 // ports are where one operator's traffic arrives.
@@ -50,6 +54,9 @@ func (p *Placement) Remote() Remote {
 func (p *Placement) resolve() (hosts, error) {
 	if highest := 1<<16 - portsPerOperator*(policy.MaxOperator+1); len(p.Hosts) == 0 || p.Port < 1 || p.Port > highest {
 		return hosts{}, fmt.Errorf("sites need at least one host, and a port from 1 to %d", highest)
+	}
+	if p.Local {
+		return loopbackHosts(context.Background()), nil
 	}
 	var h hosts
 	for _, host := range p.Hosts {

@@ -84,15 +84,18 @@ func Listen(o Options) (*Internet, error) {
 }
 
 func (n *Internet) listen(o Options) (err error) {
-	bind, web, controlPort := loopback(), listenLoopback, 0
+	bind, control, web, controlPort := loopback(), loopback(), listenLoopback, 0
 	if o.Placement == nil {
 		n.hosts = loopbackHosts(n.alive)
 	} else {
 		if n.hosts, err = o.Placement.resolve(); err != nil {
 			return err
 		}
-		bind, controlPort = cmp.Or(o.Bind, netip.IPv4Unspecified()), o.Placement.Port
-		web = func(_ context.Context, port int) (net.Listener, error) { return listenTCP(bind, port) }
+		control, controlPort = cmp.Or(o.Bind, netip.IPv4Unspecified()), o.Placement.Port
+		if !o.Placement.Local {
+			bind = control
+			web = func(_ context.Context, port int) (net.Listener, error) { return listenTCP(bind, port) }
+		}
 	}
 	for operator := 1; operator <= o.Operators; operator++ {
 		v := &vantage{Internet: n, operator: operator}
@@ -104,7 +107,7 @@ func (n *Internet) listen(o Options) (err error) {
 		}
 		n.vantages = append(n.vantages, v)
 	}
-	if n.control, err = listenTCP(bind, controlPort); err != nil {
+	if n.control, err = listenTCP(control, controlPort); err != nil {
 		return err
 	}
 	n.serve(&http.Server{Handler: n.controlHandler(o.Placement == nil)}, n.control)
