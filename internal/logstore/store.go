@@ -157,6 +157,12 @@ func (s *Store) Tip() *api.Tip {
 	if len(s.view) == 0 {
 		return tip
 	}
+	// A batch that every source had pruned is as good as pruned here.
+	for n := tip.RetainedFrom; n < s.count(); n++ {
+		if s.records[n].holding == holdsOutline {
+			tip.RetainedFrom = n + 1
+		}
+	}
 	list := func(n uint64) {
 		if r := &s.records[n]; r.visible() && r.signers != 0 {
 			tip.Windows = append(tip.Windows, api.TipWindow{Number: n, Hash: r.windowHash, Signers: r.signers})

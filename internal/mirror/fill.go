@@ -78,10 +78,20 @@ func (l *filler) start(ctx context.Context) <-chan time.Time {
 		if newest = false; !a.running {
 			a.running = true
 			l.running++
-			go func() { l.results <- result{g.Number, l.fill(ctx, g.Number)} }()
+			go l.run(ctx, g.Number)
 		}
 	}
 	return time.After(wait)
+}
+
+// run keeps its place for a moment after a failure, so that thousands of gaps
+// which no source can fill do not become thousands of requests a second.
+func (l *filler) run(ctx context.Context, n uint64) {
+	err := l.fill(ctx, n)
+	if err != nil {
+		sleep(ctx, minPause)
+	}
+	l.results <- result{n, err}
 }
 
 // grace applies only to the newest batch: nothing else will bring an older one.

@@ -215,7 +215,7 @@ func TestRetention(t *testing.T) {
 	_, stop := follow(t, c, mirror.Options{}, pruning.URL)
 	logtest.Eventually(t, "the tree is whole", func() bool { return slices.Equal(c.Tip().Windows, l.Tip().Windows) })
 	stop()
-	if got := c.Progress(); got.Gaps != 2 || got.MissingEntries != 600 {
+	if got := c.Progress(); got.Gaps != 2 || got.MissingEntries != 600 || c.Tip().RetainedFrom != 2 {
 		t.Errorf("from a pruned source: %+v", got)
 	}
 	follow(t, c, mirror.Options{}, l.URL)

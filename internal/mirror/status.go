@@ -62,20 +62,21 @@ func (set *sourceSet) Collect(ch chan<- prometheus.Metric) {
 	}
 }
 
-// showProgress logs how catching up goes, and is silent while the store is whole.
+// showProgress logs how catching up goes, and is silent while the store is
+// whole. While nothing moves, it says so once a minute.
 func (f *Follower) showProgress(ctx context.Context) {
 	const interval = 5 * time.Second
-	behind := false
+	var logged time.Time // zero unless behind
 	for last := f.store.Progress(); sleep(ctx, interval); {
 		now := f.store.Progress()
 		switch {
-		case now.Gaps > 0 && last.Gaps > 0:
-			behind = true
+		case now.Gaps > 0 && last.Gaps > 0 && (now != last || time.Since(logged) > time.Minute):
+			logged = time.Now()
 			copied := last.MissingEntries - min(last.MissingEntries, now.MissingEntries)
 			f.log.Info("catching up", "batches", fmt.Sprintf("%d/%d", now.Windows-now.Gaps, now.Windows),
 				"missing_entries", now.MissingEntries, "entries_per_second", copied/uint64(interval/time.Second))
-		case now.Gaps == 0 && behind:
-			behind = false
+		case now.Gaps == 0 && !logged.IsZero():
+			logged = time.Time{}
 			f.log.Info("caught up", "batches", now.Windows)
 		}
 		last = now
