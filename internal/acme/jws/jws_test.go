@@ -11,7 +11,7 @@ import (
 	"testing"
 )
 
-const goodHeader = `{"alg":"EdDSA","kid":"account","nonce":"n","url":"u"}`
+const goodHeader = `{"alg":"EdDSA","kid":"account","nonce":"AA","url":"u"}`
 
 func testKey() (ed25519.PrivateKey, []byte) {
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
@@ -58,6 +58,7 @@ func TestProfile(t *testing.T) {
 		"other payload":      strings.Replace(good, `"e30"`, `"W10"`, 1),
 		"trailing data":      good + "{}",
 		"too long":           sign(goodHeader, strings.Repeat("x", MaxSize)),
+		"bad nonce":          header(`"AA"`, `"AA=="`),
 		"no url":             header(`,"url":"u"`, ""),
 		"no key":             header(`"kid":"account",`, ""),
 		"kid and jwk":        header("{", "{"+jwk+","),
@@ -83,4 +84,13 @@ func FuzzParse(f *testing.F) {
 			t.Errorf("the payload %q was never signed", payload)
 		}
 	})
+}
+
+func BenchmarkParse(b *testing.B) {
+	message := []byte(sign(strings.Replace(goodHeader, `"u"`, `"`+strings.Repeat("u", 200)+`"`, 1), strings.Repeat("x", 300)))
+	for b.Loop() {
+		if _, err := Parse(message); err != nil {
+			b.Fatal(err)
+		}
+	}
 }
