@@ -1,0 +1,142 @@
+//go:build drill
+
+package drill
+
+import (
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"regexp"
+	"strconv"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/internal/lab/labtest"
+	"github.com/lantern-trust/lantern/internal/lab/pace"
+	"github.com/lantern-trust/lantern/internal/lab/population"
+	"github.com/lantern-trust/lantern/internal/lab/scenario"
+	"github.com/lantern-trust/lantern/internal/logclient"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+var (
+	waiting = flag.Int("waiting", 350, "the number of orders in TestWaitingOrders")
+	patient = flag.Bool("patient", false, "have those orders' clients follow Retry-After, for comparison")
+)
+
+// A crowd is the clients at one front door. Each crowd is a process, since
+// every client keeps a connection open.
+type crowd struct {
+	Scenario, Policy, Directory string
+	First                       uint64
+	Door                        int
+	Patient                     bool
+}
+
+const crowdVariable = "LANTERN_DRILL_CROWD"
+
+func TestMain(m *testing.M) {
+	var c crowd
+	if json.Unmarshal([]byte(os.Getenv(crowdVariable)), &c) != nil {
+		os.Exit(m.Run())
+	}
+	if err := c.run(); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+// TestWaitingOrders fills a batch with orders whose clients poll every second,
+// as certbot does, and reports how long the batch then takes to publish.
+func TestWaitingOrders(t *testing.T) {
+	period := 15*time.Second + time.Duration(*waiting/500)*time.Second
+	text := fmt.Sprintf("consortium = {period = %q, lifetime = 3}\nload = {sizes = [%d], spread = [0, 0.6], acme = 1, accounts = {count = 100}}", period, *waiting)
+	lab := labtest.Start(t, labtest.Options{Scenario: text})
+	var crowds errgroup.Group
+	for _, n := range lab.Operators {
+		cmd := exec.CommandContext(t.Context(), must(os.Executable()))
+		plan := crowd{text, lab.PolicyPath, n.ACME, lab.FirstBatch, n.Number, *patient}
+		cmd.Env, cmd.Stderr = []string{crowdVariable + "=" + string(must(json.Marshal(plan)))}, t.Output()
+		crowds.Go(cmd.Run)
+	}
+
+	closes, held := lab.Policy.Close(lab.FirstBatch), 0
+	pace.Until(t.Context(), closes.Add(-time.Second))
+	for _, n := range lab.Operators {
+		held += heldPolls(n.Admin)
+	}
+	log := must(logclient.New(lab.Operator(1).URL, lab.Policy, nil))
+	pace.Until(t.Context(), closes)
+	var entries uint64
+	pace.Poll(t.Context(), 5*time.Millisecond, func() bool {
+		view, err := log.View(t.Context())
+		if err == nil {
+			head, _ := view[0].Batch(lab.FirstBatch)
+			entries = head.Size()
+		}
+		return err == nil && view[0].Number >= lab.FirstBatch
+	})
+	published := time.Since(closes)
+	check(t, crowds.Wait())
+	t.Logf("%d polls held at the close; published after %v; all downloaded after %v; operator 1 used %+v",
+		held, published, time.Since(closes), lab.Operator(1).Usage())
+	if entries != uint64(*waiting) || !*patient && held < *waiting*8/10 {
+		t.Errorf("of %d orders, %d were in the batch and %d had a poll held", *waiting, entries, held)
+	}
+}
+
+func heldPolls(admin string) int {
+	resp := must(http.Get(admin + "/metrics")) //nolint:bodyclose // it cannot see through must
+	defer resp.Body.Close()
+	value := regexp.MustCompile(`(?m)^lantern_acme_held_polls (\d+)$`).FindSubmatch(must(io.ReadAll(resp.Body)))[1]
+	return must(strconv.Atoi(string(value)))
+}
+
+func (c crowd) run() error {
+	s := must(scenario.Parse([]byte(c.Scenario)))
+	s.Load.First = c.First
+	sites := must(population.New(s, must(policy.Load(c.Policy))))
+	owners, ctx := errgroup.WithContext(context.Background())
+	door := must(acmeclient.Dial(ctx, &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1 << 15}}, c.Directory))
+	accounts := make(map[string]*acmeclient.Account)
+	for index := range sites.Count(0) {
+		site := sites.Site(population.NewSerial(0, index))
+		if site.Door != c.Door {
+			continue
+		}
+		owner := sites.Account(&site)
+		if accounts[owner.Thumbprint] == nil {
+			accounts[owner.Thumbprint] = must(door.Register(ctx, owner.Key))
+		}
+		account := accounts[owner.Thumbprint]
+		pace.Until(ctx, site.Due)
+		owners.Go(func() error { return c.obtain(ctx, account, site.Base()) })
+	}
+	return owners.Wait()
+}
+
+func (c crowd) obtain(ctx context.Context, a *acmeclient.Account, name string) error {
+	o, err := a.NewOrder(ctx, name)
+	if err == nil {
+		err = a.Validate(ctx, o, request.HTTP01)
+	}
+	if err == nil {
+		err = a.Finalize(ctx, o, newKey())
+	}
+	for !c.Patient && err == nil && o.Status == "processing" && pace.For(ctx, time.Second) {
+		err = a.Poll(ctx, o)
+	}
+	if err == nil {
+		_, err = a.Collect(ctx, o)
+	}
+	return err
+}
