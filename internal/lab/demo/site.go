@@ -73,18 +73,22 @@ func (t *story) newRequest(name string) (*ecdsa.PrivateKey, *request.Request, er
 	return key, r, request.Sign(t.Policy, account, r)
 }
 
-// handshake serves the certificate with crypto/tls, connects to that server as
+// handshake serves the certificate with crypto/tls, fetches a page from it as
 // a verifying client, and returns the version of TLS that they spoke.
 func (s *site) handshake(ctx context.Context, v *verify.Verifier) (string, error) {
 	server := httptest.NewUnstartedServer(http.NotFoundHandler())
 	server.TLS = &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{s.certificate}, PrivateKey: s.key}}}
 	server.StartTLS()
 	defer server.Close()
-	dialer := tls.Dialer{Config: v.TLSConfig(&tls.Config{ServerName: s.name})}
-	conn, err := dialer.DialContext(ctx, "tcp", server.Listener.Addr().String())
+	browser := &http.Client{Transport: &http.Transport{TLSClientConfig: v.TLSConfig(&tls.Config{ServerName: s.name})}}
+	get, err := http.NewRequestWithContext(ctx, http.MethodGet, server.URL, nil)
 	if err != nil {
 		return "", err
 	}
-	defer conn.Close()
-	return tls.VersionName(conn.(*tls.Conn).ConnectionState().Version), nil
+	page, err := browser.Do(get)
+	if err != nil {
+		return "", err
+	}
+	defer page.Body.Close()
+	return tls.VersionName(page.TLS.Version), nil
 }
