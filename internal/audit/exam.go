@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/logclient"
+	"github.com/lantern-trust/lantern/internal/pace"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -113,9 +114,7 @@ func (e *exam) ask(ctx context.Context, call func(context.Context) error) error 
 		if !again {
 			return err
 		}
-		select {
-		case <-time.After(time.Duration(min(try, 10))*pause + rand.N(pause)):
-		case <-ctx.Done():
+		if !pace.For(ctx, time.Duration(min(try, 10))*pause+rand.N(pause)) {
 			return ctx.Err()
 		}
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/logclient"
+	"github.com/lantern-trust/lantern/internal/pace"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/mtctls"
 	"github.com/lantern-trust/lantern/policy"
@@ -74,7 +75,7 @@ func (l *Log) ask(ctx context.Context, call func(context.Context, *logclient.Cli
 			}
 			failures = append(failures, fmt.Errorf("%s: %w", s.URL(), err))
 		}
-		if !errors.Is(errors.Join(failures...), logclient.ErrBusy) || !sleep(ctx, time.Second<<round) {
+		if !errors.Is(errors.Join(failures...), logclient.ErrBusy) || !pace.For(ctx, time.Second<<round) {
 			break
 		}
 	}
@@ -91,14 +92,6 @@ func (l *Log) shuffled() []*source {
 		}
 	}
 	return append(good, bad...)
-}
-
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }
 
 // A finder returns what it wants of bundle i. It is called from many goroutines.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/logclient"
+	"github.com/lantern-trust/lantern/internal/pace"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/verify"
@@ -68,10 +69,10 @@ func (l *Log) Watch(ctx context.Context, w Watch) error {
 				w.Warn(err)
 			} else if due := time.Until(l.policy.Close(*w.From)); due > 0 {
 				pause = 0
-				sleep(ctx, due)
+				pace.For(ctx, due)
 			}
 		}
-		if !sleep(ctx, pause) {
+		if !pace.For(ctx, pause) {
 			return nil
 		}
 	}

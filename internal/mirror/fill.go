@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/logstore"
+	"github.com/lantern-trust/lantern/internal/pace"
 )
 
 // parallelGaps is how many gaps are filled at once, so that one's sync or
@@ -89,7 +90,7 @@ func (l *filler) start(ctx context.Context) <-chan time.Time {
 func (l *filler) run(ctx context.Context, n uint64) {
 	err := l.fill(ctx, n)
 	if err != nil {
-		sleep(ctx, minPause)
+		pace.For(ctx, minPause)
 	}
 	l.results <- result{n, err}
 }

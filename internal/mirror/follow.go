@@ -97,12 +97,3 @@ func (f *Follower) Run(ctx context.Context) {
 
 // Sources returns the state of each source.
 func (f *Follower) Sources() []SourceStatus { return f.sources.status() }
-
-// sleep waits for d, and reports whether ctx is still live.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}

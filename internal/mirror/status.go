@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/lantern-trust/lantern/internal/pace"
 )
 
 // A SourceStatus is a follower's account of one source.
@@ -67,7 +69,7 @@ func (set *sourceSet) Collect(ch chan<- prometheus.Metric) {
 func (f *Follower) showProgress(ctx context.Context) {
 	const interval = 5 * time.Second
 	var logged time.Time // zero unless behind
-	for last := f.store.Progress(); sleep(ctx, interval); {
+	for last := f.store.Progress(); pace.For(ctx, interval); {
 		now := f.store.Progress()
 		switch {
 		case now.Gaps > 0 && last.Gaps > 0 && (now != last || time.Since(logged) > time.Minute):

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/lantern-trust/lantern/internal/pace"
 )
 
 // scrubRate is in bytes a second. It takes a few percent of one core, and
@@ -17,13 +19,13 @@ const scrubRate = 4 << 20
 // no batch unchecked for good, and operators do not all scrub at once.
 func (f *Follower) scrub(ctx context.Context) {
 	limiter := rate.NewLimiter(scrubRate, scrubRate)
-	pace := func(bytes int) error { return limiter.WaitN(ctx, min(bytes, scrubRate)) }
+	spend := func(bytes int) error { return limiter.WaitN(ctx, min(bytes, scrubRate)) }
 	interval := f.options.ScrubInterval
-	for wait := interval/4 + rand.N(interval/2+1); sleep(ctx, wait); wait = interval {
+	for wait := interval/4 + rand.N(interval/2+1); pace.For(ctx, wait); wait = interval {
 		count, offset := f.store.Count(), uint64(rand.Uint32())
 		for i := range count {
 			n := (offset + i) % count
-			err := f.store.Scrub(n, pace)
+			err := f.store.Scrub(n, spend)
 			if ctx.Err() != nil {
 				return
 			}
@@ -36,7 +38,7 @@ func (f *Follower) scrub(ctx context.Context) {
 
 // prune applies the retention setting.
 func (f *Follower) prune(ctx context.Context) {
-	for sleep(ctx, min(f.store.Policy().Period, time.Minute)) {
+	for pace.For(ctx, min(f.store.Policy().Period, time.Minute)) {
 		if err := f.store.Prune(); err != nil {
 			f.log.Error("cannot prune the log", "error", err)
 		}

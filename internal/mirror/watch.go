@@ -10,6 +10,7 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/logclient"
 	"github.com/lantern-trust/lantern/internal/logstore"
+	"github.com/lantern-trust/lantern/internal/pace"
 )
 
 const (
@@ -44,7 +45,7 @@ func (f *Follower) watch(ctx context.Context, s *source) {
 			f.log.Error("cannot store a window", "error", err)
 			next = time.Now().Add(idle)
 		}
-		sleep(ctx, max(time.Until(next), f.sources.rest(s)))
+		pace.For(ctx, max(time.Until(next), f.sources.rest(s)))
 	}
 }
 
@@ -73,7 +74,7 @@ func blameMissing(err error) error {
 
 // takeNews fetches the windows of a tip that the store lacks in any way.
 func (f *Follower) takeNews(ctx context.Context, s *source, tip *api.Tip) error {
-	if !slices.ContainsFunc(tip.Windows, f.store.Lacks) || !sleep(ctx, f.options.Grace) {
+	if !slices.ContainsFunc(tip.Windows, f.store.Lacks) || !pace.For(ctx, f.options.Grace) {
 		return nil
 	}
 	select {

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/labtest"
-	"github.com/lantern-trust/lantern/internal/lab/pace"
+	"github.com/lantern-trust/lantern/internal/pace"
 )
 
 const nginxConfig = `daemon off;

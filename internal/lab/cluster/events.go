@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/faulty"
-	"github.com/lantern-trust/lantern/internal/lab/pace"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
+	"github.com/lantern-trust/lantern/internal/pace"
 )
 
 const (

@@ -12,9 +12,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lantern-trust/lantern/internal/audit"
-	"github.com/lantern-trust/lantern/internal/lab/pace"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 	"github.com/lantern-trust/lantern/internal/logclient"
+	"github.com/lantern-trust/lantern/internal/pace"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 	"github.com/lantern-trust/lantern/client"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/lab/judge"
-	"github.com/lantern-trust/lantern/internal/lab/pace"
 	"github.com/lantern-trust/lantern/internal/lab/population"
+	"github.com/lantern-trust/lantern/internal/pace"
 	"github.com/lantern-trust/lantern/request"
 )
 

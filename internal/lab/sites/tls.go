@@ -14,7 +14,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/lab/pace"
+	"github.com/lantern-trust/lantern/internal/pace"
 	"github.com/lantern-trust/lantern/request"
 )
 

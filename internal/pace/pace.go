@@ -1,4 +1,4 @@
-// Package pace has the lab's ways of waiting. Each ends with its context.
+// Package pace has ways of waiting. Each ends with its context.
 package pace
 
 import (
