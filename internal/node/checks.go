@@ -16,6 +16,7 @@ type Check struct {
 	ID request.ID
 	// Request is for World.Validate, which may take it and leave nil.
 	Request *request.Request
+	Batch   uint64 // of its parcel
 
 	need     atomic.Int32
 	slot     lane.Slot
@@ -47,12 +48,13 @@ const (
 )
 
 // canValidate reports whether more of a front door's requests would be
-// validated in time. The limit is a quarter of a period's work at the configured
-// rate, or more if the last period showed that the operator is faster. A front
-// door within its fair share is never refused for another's flood.
+// validated in time. A request has at least a whole period, and older ones go
+// first. So the limit is half a period's work at the configured rate, or at the
+// rate that the last period showed. A front door with little of the backlog is
+// never refused for another's flood.
 func (n *Node) canValidate(sender int) bool {
-	limit := max(int(float64(n.Rate)*n.Policy.Period.Seconds()/4), n.verdicts[1]/2)
-	return n.backlog < limit || n.backlogOf[sender] < limit/len(n.Policy.Operators)
+	limit := max(int(float64(n.Rate)*n.Policy.Period.Seconds()/2), n.verdicts[1]/2)
+	return n.backlog < limit || n.backlogOf[sender] < limit/(2*len(n.Policy.Operators))
 }
 
 // prove checks a parcel's proofs, reading it back from disk if need be.
@@ -139,7 +141,7 @@ func (n *Node) startChecks(p *parcel) {
 		if p.requests[i] == nil || !n.lacksCheck(slot) {
 			continue
 		}
-		c := &Check{ID: p.IDs[i], Request: p.requests[i], slot: slot, sender: uint8(p.Sender), counted: true}
+		c := &Check{ID: p.IDs[i], Request: p.requests[i], Batch: p.Batch, slot: slot, sender: uint8(p.Sender), counted: true}
 		n.checks = append(n.checks, make([]*Check, max(0, int(slot)+1-len(n.checks)))...)
 		n.checks[slot], started = c, append(started, c)
 		n.backlog++

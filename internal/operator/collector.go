@@ -11,7 +11,7 @@ import (
 // The garbage that may build up between collections: this much, or this share
 // of the live heap, whichever is more.
 const (
-	minHeadroom     = 192 << 20
+	minHeadroom     = 320 << 20
 	headroomPercent = 25
 )
 

@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	ratePerCore = 2500 // the default of Intake.Rate
+	ratePerCore = 1000 // the default of Intake.Rate
 	reopenPause = time.Second
 	queueLength = 64
 	// stepTime is how long the loop takes inputs before it acts on them.

@@ -38,6 +38,8 @@ type check struct {
 
 func (c *check) name() string { return c.order.names[c.index] }
 
+func (c *check) Cohort() uint32 { return c.order.cohort }
+
 // Priority lets a name that has failed once go before those that keep failing.
 func (c *check) Priority() schedule.Priority {
 	if c.order.over.Load() {

@@ -27,6 +27,8 @@ type arrival struct {
 
 func (a *arrival) Priority() schedule.Priority { return schedule.Priority(a.job.Need()) }
 
+func (a *arrival) Cohort() uint32 { return uint32(a.job.Batch) }
+
 func (a *arrival) Drop() { a.v.counters.end(&a.v.counters.dropped) }
 
 // Run applies the rules, and uses the same turn for the first name's lookups.
@@ -34,7 +36,7 @@ func (a *arrival) Run(ctx context.Context, hurry time.Duration) schedule.Outcome
 	v, r := a.v, a.job.Request
 	o := &order{
 		v: v, id: a.job.ID, batch: r.Batch, names: r.Names, method: r.Method,
-		account: maphash.Bytes(v.seed, r.Account), need: a.job.Need, done: a.job.Done,
+		account: maphash.Bytes(v.seed, r.Account), cohort: a.Cohort(), need: a.job.Need, done: a.job.Done,
 	}
 	verdict := cmp.Or(CheckRequest(v.policy, r), checkMethod(r.Method))
 	var err error
@@ -60,7 +62,8 @@ type order struct {
 	batch      uint64
 	names      []string
 	thumbprint string
-	account    uint64    // its key in the pools
+	account    uint64 // its key in the pools
+	cohort     uint32
 	deadline   time.Time // zero for a job
 	need       func() Need
 	done       func(request.Verdict)

@@ -27,6 +27,9 @@ type Task interface {
 	// Priority is asked whenever the task reaches the head of a queue. Like
 	// Drop, it is called under the pool's lock and must not call the pool.
 	Priority() Priority
+	// Cohort is asked when the task is added. An earlier cohort goes first, and
+	// accounts take turns within one.
+	Cohort() uint32
 	// Drop tells an unwanted task that it has left the pool.
 	Drop()
 	// Run does the work. If hurry is not zero, others are waiting for the slot,
@@ -111,7 +114,7 @@ func (p *Pool) Run(ctx context.Context) {
 
 // Add queues a task. Target and account are hashes that outsiders cannot predict.
 func (p *Pool) Add(task Task, target, account uint64) {
-	it := &item{task: task, target: target, account: uint16(account % accountBuckets)}
+	it := &item{task: task, target: target, cohort: task.Cohort(), account: uint16(account % accountBuckets)}
 	p.update(func() { p.arrivals.push(it) })
 }
 

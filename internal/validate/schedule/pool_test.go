@@ -33,6 +33,8 @@ func silent() *load { return &load{takes: timeout, outcome: Outcome{Signal: Sile
 
 func (l *load) Priority() Priority { return Priority(l.priority.Load()) }
 
+func (l *load) Cohort() uint32 { return 0 }
+
 func (l *load) Drop() { l.count(func() { l.dropped++ }) }
 
 func (l *load) Run(ctx context.Context, hurry time.Duration) Outcome {

@@ -1,5 +1,10 @@
 package schedule
 
+import (
+	"cmp"
+	"slices"
+)
+
 // accountBuckets bounds the memory that fairness takes. Accounts whose hashes
 // fall in one bucket share a turn.
 const accountBuckets = 1 << 12
@@ -8,6 +13,7 @@ const accountBuckets = 1 << 12
 type item struct {
 	task    Task
 	target  uint64
+	cohort  uint32
 	account uint16 // its bucket
 	next    *item
 }
@@ -37,6 +43,7 @@ func (l *list) pop() *item {
 
 // A rota lets accounts take turns.
 type rota struct {
+	cohort uint32
 	turns  list            // each account's oldest item
 	behind map[uint16]list // its other items; present if it has a turn
 }
@@ -69,10 +76,33 @@ func (r *rota) pop() *item {
 	return it
 }
 
-// A queue yields urgent tasks before spare ones, and drops the unwanted.
-type queue struct{ urgent, spare rota }
+// cohorts has a rota for each cohort that is waiting, earliest first. With one
+// rota for all, a busy account's tasks could wait behind newer ones for ever.
+type cohorts []rota
 
-func (q *queue) empty() bool { return q.urgent.turns.head == nil && q.spare.turns.head == nil }
+func (c *cohorts) push(it *item) {
+	i, found := slices.BinarySearchFunc(*c, it.cohort, func(r rota, cohort uint32) int { return cmp.Compare(r.cohort, cohort) })
+	if !found {
+		*c = slices.Insert(*c, i, rota{cohort: it.cohort})
+	}
+	(*c)[i].push(it)
+}
+
+func (c *cohorts) pop() *item {
+	if len(*c) == 0 {
+		return nil
+	}
+	it := (*c)[0].pop()
+	if (*c)[0].turns.head == nil {
+		*c = slices.Delete(*c, 0, 1)
+	}
+	return it
+}
+
+// A queue yields urgent tasks before spare ones, and drops the unwanted.
+type queue struct{ urgent, spare cohorts }
+
+func (q *queue) empty() bool { return len(q.urgent)+len(q.spare) == 0 }
 
 func (q *queue) push(it *item) { q.urgent.push(it) }
 
@@ -99,7 +129,7 @@ func (q *queue) pop() *item {
 	return nil
 }
 
-func (q *queue) spareOnly() bool { return q.urgent.turns.head == nil }
+func (q *queue) spareOnly() bool { return len(q.urgent) == 0 }
 
 func (q *queue) file(it *item, priority Priority) {
 	switch priority {
