@@ -34,7 +34,7 @@ func (c *Cluster) strike(e scenario.Event, number int) (undo func() error, err e
 	}
 	nodes := c.touched(e)
 	for _, n := range nodes {
-		if needsHooks(e) && n.settings == nil || needsRelays(e) && !c.network.relayed() {
+		if needsHooks(e) && mayStrike(e, n.Number) && n.settings == nil || needsRelays(e) && !c.network.relayed() {
 			return nil, fmt.Errorf("%s was not started with the hooks for %s: list the event in the options, or set Hooks", n.Name, e.Action)
 		}
 	}
