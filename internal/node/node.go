@@ -69,7 +69,7 @@ type Node struct {
 	recovering bool
 	restoring  bool
 	// resumedAt is when the last thing ended that kept verdicts from being given
-	// or heard: a recovery, a lack of peers, or the wait for the batch before.
+	// or heard: a recovery, a pause, a lack of peers, or the wait for the batch before.
 	resumedAt time.Time
 
 	intake
@@ -103,8 +103,10 @@ func newNode(c Config, clock time.Time) *Node {
 
 // Tick sets the time for the inputs that follow.
 func (n *Node) Tick(clock time.Time) {
-	n.now = n.now.Add(max(0, clock.Sub(n.clock)))
-	n.clock = clock
+	gap := max(0, clock.Sub(n.clock))
+	if n.now, n.clock = n.now.Add(gap), clock; gap > silence {
+		n.resumedAt = n.now // The process was paused, and its validator with it.
+	}
 }
 
 // Advance does all that the inputs so far allow, and returns its effects.
