@@ -18,12 +18,20 @@ import (
 	"github.com/lantern-trust/lantern/window"
 )
 
-// An attacker is a scripted liar: some lies of package liar, and then some of
-// these, which aim at this implementation.
+// An attacker is a scripted liar: some lies of package liar, and then some tricks.
 type attacker struct {
 	*liar.Liar
 	*process
+	tricks
 
+	reports   map[uint64][]*lane.Report
+	proposals map[proposalKey][]*message.Message
+	stuffed   uint64 // how many lanes
+}
+
+// tricks are lies that aim at this implementation.
+type tricks struct {
+	targets policy.Set
 	// pickCuts proposes any cut that it can put together, whatever is locked, one
 	// to its targets and another to the rest. It may cite a round that had no quorum.
 	pickCuts bool
@@ -40,11 +48,6 @@ type attacker struct {
 	// sayLate puts a yes for every request in its next lane, which no report can
 	// name yet, and none in its present one.
 	sayLate bool
-
-	targets   policy.Set
-	reports   map[uint64][]*lane.Report
-	proposals map[proposalKey][]*message.Message
-	stuffed   uint64 // how many lanes
 }
 
 type proposalKey struct {
@@ -53,21 +56,25 @@ type proposalKey struct {
 	target bool
 }
 
-func newAttacker(p *process) *attacker {
+func attackerOf(p *process, lies []scenario.Lie) *attacker {
+	return &attacker{
+		Liar:    liar.New(p.run.policy, p.number, keyring{process: p}, []scenario.Liar{{Operator: p.number, Lies: lies}}),
+		process: p, reports: map[uint64][]*lane.Report{}, proposals: map[proposalKey][]*message.Message{},
+	}
+}
+
+func drawAttacker(p *process) *attacker {
 	r := p.run
-	script := scenario.Liar{Operator: p.number}
-	for _, lie := range scenario.Lies() {
-		// A flood costs as much as a hundred runs.
-		if lie != scenario.Flood && r.oneIn(5) || lie == scenario.Equivocate && r.oneIn(3) {
-			script.Lies = append(script.Lies, lie)
-		}
+	// A flood is about cost, which a fake clock does not see. The drills have one.
+	lies := slices.DeleteFunc(scenario.Lies(), func(lie scenario.Lie) bool {
+		return lie == scenario.Flood || !r.oneIn(5) && (lie != scenario.Equivocate || !r.oneIn(3))
+	})
+	a := attackerOf(p, lies)
+	a.tricks = tricks{
+		targets: r.subset(), pickCuts: r.oneIn(2), signInLane: r.oneIn(4), spoil: r.oneIn(4),
+		stuffLane: r.oneIn(4), playDumb: r.oneIn(4), sayLate: r.oneIn(6),
 	}
-	a := &attacker{
-		process: p, targets: r.subset(), reports: map[uint64][]*lane.Report{}, proposals: map[proposalKey][]*message.Message{},
-		pickCuts: r.oneIn(2), signInLane: r.oneIn(4), spoil: r.oneIn(4), stuffLane: r.oneIn(4), playDumb: r.oneIn(4), sayLate: r.oneIn(6),
-	}
-	r.tracef("%d lies: %v %+v", p.number, script.Lies, *a)
-	a.Liar = liar.New(r.policy, p.number, keyring{process: p}, []scenario.Liar{script})
+	r.tracef("%d lies: %v %+v", p.number, lies, a.tricks)
 	return a
 }
 

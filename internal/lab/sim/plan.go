@@ -32,9 +32,7 @@ func (r *run) drawPlan() {
 	r.liarsStay = r.calm || r.oneIn(10)
 	r.rate = pick(r, 1000, 1000, 1000, 4)
 
-	// Most storms last a few periods. Some outlast the history that an operator
-	// keeps, and the window.
-	template := policy.Policy{WindowLength: 4, Lifetime: 3, Capacity: pick[uint64](r, 3000, 3000, 30)}
+	template := policy.Policy{Capacity: pick[uint64](r, 3000, 3000, 30)}
 	switch {
 	case r.liarsStay: // patience, half of this, must outlast the delays that liars can cause
 		template.Period, r.storm = 10*time.Second, r.between(10*time.Second, 22*time.Second)
@@ -43,7 +41,7 @@ func (r *run) drawPlan() {
 	default:
 		template.Period, r.storm = 5*time.Second, r.between(6*time.Second, 22*time.Second)
 	}
-	r.policy, _ = policytest.New(template, operators)
+	r.found(template, operators)
 
 	liars := r.rand.IntN(r.policy.Faults() + 1)
 	if r.liarsStay {
@@ -59,6 +57,12 @@ func (r *run) drawPlan() {
 		r.healed = r.some(r.honest(), r.policy.Quorum)
 	}
 	r.tracef("%d operators, period %v, capacity %d, %+v", operators, template.Period, template.Capacity, r.plan)
+}
+
+// found makes the policy, with a window and a memory that a storm can outlast.
+func (r *run) found(template policy.Policy, operators int) {
+	template.WindowLength, template.Lifetime = 4, 3
+	r.policy, _ = policytest.New(template, operators)
 }
 
 func (r *run) honest() policy.Set { return r.policy.Members() &^ r.liars }

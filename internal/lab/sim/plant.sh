@@ -45,7 +45,10 @@ names=("$@")
 ((${#names[@]})) || mapfile -t names < <(sed -n 's/^bug //p' "$bugs")
 missed=0
 for name in "${names[@]}"; do
-	overlay "$name"
+	if ! overlay "$name"; then
+		missed=1
+		continue
+	fi
 	go build -overlay "$work/overlay.json" -o "$work/lab" ./cmd/lantern-lab
 	"$work/lab" sim --seeds "${SEEDS:-1..30000}" --workers "${WORKERS:-$(nproc)}" >"$work/out" 2>&1 || true
 	if ! caught=$(grep -m 1 '^seed ' "$work/out"); then

@@ -72,7 +72,7 @@ func (r *run) addProcess(number int) {
 		disk: simdisk.New(rand.New(rand.NewPCG(r.rand.Uint64(), 0))), ledger: ledger{staged: map[mtc.Hash]bool{}},
 	}
 	if (r.liars &^ r.twins).Has(number) {
-		p.liar = newAttacker(p)
+		p.liar = drawAttacker(p)
 	}
 	r.processes = append(r.processes, p)
 	r.after(r.upTo(300*time.Millisecond), p.start)

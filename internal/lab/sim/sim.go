@@ -73,31 +73,31 @@ type run struct {
 }
 
 // Run simulates one seed. If trace is not nil, it gets a line for each event.
-func Run(seed uint64, trace io.Writer) (result Result) {
+func Run(seed uint64, trace io.Writer) Result {
 	r := newRun(seed, trace)
-	defer func() {
-		if cause := recover(); cause != nil {
-			r.violate("panic", "%v\n%s", cause, debug.Stack())
-		}
-		result = r.Result
-	}()
-	r.begin()
-	for !r.over {
-		e := heap.Pop(&r.agenda).(*event)
-		r.now = e.at
-		e.do()
-	}
-	return r.Result
+	r.drawPlan()
+	return r.play(func() {
+		r.splitTwins()
+		r.planRequests()
+		r.planFaults()
+	})
 }
 
 func newRun(seed uint64, trace io.Writer) *run {
-	r := &run{Result: Result{Seed: seed, Counts: map[string]int{}}, rand: rand.New(rand.NewPCG(seed, 0)), trace: trace}
-	r.drawPlan()
-	r.owners, r.auditor = newOwners(), newAuditor()
-	return r
+	return &run{
+		Result: Result{Seed: seed, Counts: map[string]int{}}, rand: rand.New(rand.NewPCG(seed, 0)), trace: trace,
+		owners: newOwners(), auditor: newAuditor(),
+	}
 }
 
-func (r *run) begin() {
+// play sets up the plan's operators, lets script fill the agenda, and runs that.
+func (r *run) play(script func()) (result Result) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			r.violate("panic", "%v\n%s", cause, debug.Stack())
+			result = r.Result
+		}
+	}()
 	r.layNetwork()
 	for number := range r.policy.Members().All() {
 		r.addProcess(number)
@@ -105,10 +105,14 @@ func (r *run) begin() {
 			r.addProcess(number)
 		}
 	}
-	r.splitTwins()
-	r.planRequests()
-	r.planFaults()
+	script()
 	r.after(r.storm, r.heal)
+	for !r.over {
+		e := heap.Pop(&r.agenda).(*event)
+		r.now = e.at
+		e.do()
+	}
+	return r.Result
 }
 
 // violate ends the run.
