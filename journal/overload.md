@@ -1,0 +1,54 @@
+# What happens when there is more work than machine
+
+Every drill at CI size passed on the day the operator first ran. All three faults here appeared only at
+full size, and the first two only on separate machines. In each, the system did not just slow down: it
+did *more* work the further behind it was, or the wrong work first.
+
+## 1. Fetching what was only late
+
+**How we knew.** Seven 8-core machines were offered 14,000 requests a second. After 13 s each said that it
+could reach only one to four operators, with a fifth of its CPU idle. Batch 0 was not published in the
+30 s that we waited. The busiest had sent 2.8 GB in about 100 s, several times its share of the parcels,
+and 8% of its CPU went on walking chains of incomplete records.
+
+**Why.** A record names a parcel, and is small, so it overtakes the parcel. After half a second the
+operator took the parcel for lost and asked a holder for it, and half a second later asked another. Each
+copy lengthened the queues that had made the first one late.
+
+| Option | Verdict |
+|---|---|
+| Ask only once the sender's stream has visibly passed the parcel | Exact for an honest sender. A liar never lets its stream pass, so it needs a time limit too, and then it is the next option with more parts. Not built. |
+| Wait longer before a parcel counts as lost | Kept: a twentieth of a period, at most 2 s. By itself it lets a liar that withholds a parcel delay everyone's validation by that long, so holds now count before their record is complete. |
+| Bound what is asked for at once, and do not ask again while the peer is still sending | Kept: 4,096 requests' worth across all lanes, where it had been 16,384 for each. |
+| Keep the queues short in the first place | Kept: a front door has at most 8,192 requests on their way to a receipt. The rest wait at the door. |
+
+With these the links stayed up under the same load, and the bottleneck moved to validation.
+
+**A wrong guess.** We first blamed the scheduler, since the same log lines had appeared on a shared
+machine at a load average of 200. That was a second, real fault: Go has no priorities, and thousands of
+runnable checks starved the loop. [validation-scheduler.md](validation-scheduler.md) has its fix.
+
+## 2. Fairness that starved the oldest
+
+**How we knew.** `quorum-lost.toml` on seven 4-core machines offers 4,300 requests a second, and they
+validate about 3,300. After each outage, about 40,000 good requests were rejected at their last chance.
+
+**Why.** Accounts took turns at the validator, so that none could starve the rest. Under lasting overload
+the quiet accounts' new requests then always went before a busy account's old ones. The backlog was
+bounded, but not the time that a request spent in it.
+
+**Fix.** Earlier batches go first, and accounts take turns within a batch. A bound on the backlog is then
+a bound on the wait. The default `intake.rate` also fell from 2,500 to 1,000 a core, which is nearer to
+what these machines do with a realistic mix.
+
+## 3. Memory
+
+Go lets the heap double between collections. At 250,000 requests a batch an operator had 550 MB live
+and about 1 GB resident, and ten times the batch would have needed 6 GB or more. The operator now sets
+the headroom itself: 320 MB or a quarter of the live heap, whichever is more.
+
+## The test network's own limit
+
+Traffic between the test machines goes through a tunnel with one thread. It saturated at about 5,000
+validations a second for an operator, and dropped 1.2 million packets in 80 s. Runs above that rate
+therefore put each operator's sites and resolver on its own machine, where they take about 2 of its 8 cores.
