@@ -1,0 +1,156 @@
+// Package check tests a run's record against the promises in PROMISES.md.
+//
+// Lines come in no order, so the record is read in passes, each of which needs
+// only what the earlier ones found. Memory grows with the number of sites, and
+// not with the size of the record.
+package check
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lantern-trust/lantern/checker/internal/format"
+	"github.com/lantern-trust/lantern/checker/internal/record"
+)
+
+// skew is how far the clocks that wrote a record may differ.
+const skew = 100 * time.Millisecond
+
+// Options are the bounds that a record does not state.
+type Options struct {
+	Deadline time.Duration // from a batch's close until it is served whole
+	Failed   float64       // the share of good requests that may end without a certificate
+	AllowCut bool          // accept files that have no end line
+}
+
+type checker struct {
+	Options
+	*Report
+	run      *record.Line
+	policy   *format.Policy
+	liars    format.Set
+	receipts format.ReceiptVerifier
+
+	// mu guards these three during the first pass, after which they are fixed.
+	mu        sync.Mutex
+	observed  map[string][]*record.Line // the few lines about windows and faults, by type
+	sites     map[uint64]*site
+	bySubject map[format.Hash]*site
+
+	// What the observed lines come to; fixed before the second pass.
+	windows map[format.Hash]*window
+	batches map[uint64]*batch
+	signers map[head]format.Set
+	outages []outage
+}
+
+// Run checks a record. An error means that it could not be read; a broken
+// promise is in the report.
+func Run(files []*record.File, options Options) (*Report, error) {
+	c, err := newChecker(files, options)
+	if err != nil {
+		return nil, err
+	}
+	first := record.Handlers{"request": c.readRequest}
+	for _, kind := range []string{"window", "signature", "seen", "served", "fault"} {
+		first[kind] = c.keep
+	}
+	if err := record.Scan(files, first); err != nil {
+		return nil, err
+	}
+	c.poolSignatures()
+	c.checkOneHead()
+	c.checkChain()
+	c.readFaults()
+
+	err = record.Scan(files, record.Handlers{
+		"entries":  c.readEntries,
+		"shown":    c.aboutSite(c.readShown),
+		"caa":      c.aboutSite(c.readCAA),
+		"ack":      c.aboutSite(c.readAck),
+		"status":   c.aboutSite(c.readStatus),
+		"obtained": c.aboutSite(c.readObtained),
+	})
+	if err != nil {
+		return nil, err
+	}
+	c.checkEntries()
+	for _, s := range c.sites {
+		c.checkValidation(s)
+		c.checkOutcome(s)
+	}
+	c.checkPublication()
+	c.checkRun(files)
+	return c.Report, nil
+}
+
+func newChecker(files []*record.File, options Options) (*checker, error) {
+	run := files[0].Run
+	for _, f := range files[1:] {
+		if f.Run.Policy != run.Policy || f.Run.Every != run.Every || f.Run.FirstBatch != run.FirstBatch {
+			return nil, fmt.Errorf("%s and %s differ in policy, every or first_batch", files[0].Path, f.Path)
+		}
+		if len(f.Run.Mirrors) > len(run.Mirrors) {
+			run = f.Run
+		}
+	}
+	p, err := format.ParsePolicy(run.Policy)
+	if err != nil {
+		return nil, err
+	}
+	liars := format.SetOf(run.Liars...)
+	if liars.Len() > len(p.Operators)-p.Quorum {
+		return nil, fmt.Errorf("nothing is promised with liars %v", liars)
+	}
+	return &checker{
+		Options: options, Report: newReport(run.Scenario), run: run, policy: p, liars: liars,
+		receipts: format.ReceiptVerifier{Policy: p},
+		observed: map[string][]*record.Line{}, sites: map[uint64]*site{}, bySubject: map[format.Hash]*site{},
+		windows: map[format.Hash]*window{}, batches: map[uint64]*batch{}, signers: map[head]format.Set{},
+	}, nil
+}
+
+func (c *checker) keep(l *record.Line) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.observed[l.Type] = append(c.observed[l.Type], l)
+}
+
+// inOrder returns the observed lines of one type, earliest first.
+func (c *checker) inOrder(kind string) []*record.Line {
+	lines := c.observed[kind]
+	slices.SortFunc(lines, func(a, b *record.Line) int { return a.Time.Compare(b.Time) })
+	return lines
+}
+
+// honest reports whether a source is held to the promises.
+func (c *checker) honest(source string) bool {
+	return !slices.ContainsFunc(c.run.Liars, func(n int) bool { return source == fmt.Sprint("operator-", n) })
+}
+
+// checkRun makes sure that a pass means something: the record is whole, and
+// the consortium did not keep its promises by issuing nothing.
+func (c *checker) checkRun(files []*record.File) {
+	for _, f := range files {
+		if !f.Whole && !c.AllowCut {
+			c.violate("record/incomplete", "%s has no end line, or not as many lines as that says", f.Path)
+		}
+	}
+	good, failed := 0, 0
+	for _, s := range c.sites {
+		if s.expect != "issued" {
+			continue
+		}
+		if good++; len(s.certified) == 0 {
+			failed++
+		}
+	}
+	c.count("requests", len(c.sites))
+	c.count("good requests", good)
+	c.count("good requests without a certificate", failed)
+	if float64(failed) > c.Failed*float64(good) {
+		c.violate("P4/good-failed", "%d of %d good requests have no certificate", failed, good)
+	}
+}

@@ -1,0 +1,187 @@
+package check
+
+import (
+	"bytes"
+	"encoding/base64"
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/checker/internal/record"
+)
+
+func TestRealRecordPasses(t *testing.T) {
+	r := must(Run(must(record.Find("testdata")), Options{Deadline: time.Minute}))
+	if len(r.Violations) > 0 || r.Counts["log entries"] != 12 || r.Counts["certificates"] < 12 ||
+		r.Counts["receipts"] != r.Counts["requests"] || r.Counts["roots of the whole log"] < 3 {
+		t.Error(r)
+	}
+}
+
+type doctoring struct {
+	rule, name string // with no rule, the record must still pass
+	alter      func(*doctor)
+}
+
+func tryEach(t *testing.T, cases []doctoring) {
+	for _, c := range cases {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			d := newDoctor()
+			c.alter(d)
+			r := d.check(t)
+			if c.rule == "" && len(r.Violations) > 0 || c.rule != "" && r.Violations[c.rule] == nil {
+				t.Errorf("want the violation %q, got:\n%v", c.rule, r)
+			}
+		})
+	}
+}
+
+func TestValidatedAndSigned(t *testing.T) {
+	blind := func(d *doctor) { d.drop("shown", "site", d.good, "operator", 3) }
+	tryEach(t, []doctoring{
+		{"P1/unvalidated", "a validator never asked", blind},
+		{"", "a liar never asked", func(d *doctor) { blind(d); d.declareLiar(3) }},
+		{"P1/unvalidated", "a validator saw another site's answer", func(d *doctor) {
+			shown := d.all("shown", "operator", 3)
+			change(d.all("shown", "site", d.good, "operator", 3), "answer", shown[len(shown)-1]["answer"])
+		}},
+		{"P1/unvalidated", "a validator asked after signing", func(d *doctor) {
+			change(d.all("shown", "site", d.good, "operator", 3), "time", d.policy.Close(1))
+		}},
+		{"P1/unvalidated", "one name of two was not checked", func(d *doctor) {
+			for _, l := range d.all("request", "expect", "issued") {
+				if names := l["names"].([]any); len(names) == 2 {
+					d.drop("shown", "name", names[1], "operator", 3)
+				}
+			}
+		}},
+		{"P1/unvalidated", "CAA names another CA", func(d *doctor) {
+			d.add("caa", line{"site": d.good, "operator": 3, "tag": "issue", "value": "other.test"})
+		}},
+		{"P1/wrongly-issued", "a bad site is issued", func(d *doctor) { d.first("request", "site", d.good)["expect"] = "rejected" }},
+		{"P1/forged-entry", "nobody asked for an entry", func(d *doctor) { d.drop("request", "site", d.good) }},
+		{"P1/forged-entry", "an entry may sign certificates", func(d *doctor) {
+			entries := d.first("entries", "batch", 0)["entries"].([]any)
+			raw := must(base64.StdEncoding.DecodeString(entries[0].(string)))
+			entries[0] = bytes.Replace(raw, []byte{3, 2, 7, 0x80}, []byte{3, 2, 2, 0x84}, 1)
+		}},
+		{"P1/replayed", "entered before it was made", func(d *doctor) {
+			late := d.all("request", "expect", "issued")[11]["site"]
+			d.statuses(late)[0]["entries"] = []line{{"batch": 0, "index": 3}}
+		}},
+		{"P1/bad-certificate", "the proof is altered", func(d *doctor) { d.statuses(d.good)[0].flip("certificate", 3) }},
+		{"P1/bad-certificate", "it is another site's", func(d *doctor) {
+			d.add("obtained", line{"site": d.rejected, "certificate": d.statuses(d.good)[0]["certificate"]})
+		}},
+		{"P1/bad-certificate", "four signed", func(d *doctor) { d.unsign(1, 2, 3) }},
+		{"", "five signed", func(d *doctor) { d.unsign(1, 2); d.drop("seen") }},
+	})
+}
+
+func TestOneHead(t *testing.T) {
+	tryEach(t, []doctoring{
+		{"P2/two-heads", "two quorums", func(d *doctor) { d.fork(0, firstHeadAt, 1, 2, 3, 4, 5) }},
+		{"P2/signed-twice", "one operator signs another window", func(d *doctor) { d.fork(1, cutAt, 2) }},
+		{"", "a liar signs another window", func(d *doctor) { d.fork(1, cutAt, 2); d.declareLiar(2) }},
+		{"P2/signed-twice", "a later window changes an old head", func(d *doctor) { d.replace(2, firstHeadAt) }},
+		{"P2/broken-chain", "the previous hash is wrong", func(d *doctor) { d.replace(2, previousAt) }},
+		{"P2/broken-chain", "the root is not the log's", func(d *doctor) { d.replace(2, rootAt) }},
+		{"P2/decided-twice", "a second decision never leaves", func(d *doctor) {
+			d.add("fault", line{"operator": 1, "action": "decide", "batch": 1, "detail": "00"})
+		}},
+	})
+}
+
+func TestNoGapsWholeOnTime(t *testing.T) {
+	unpublish := func(n uint64) func(*doctor) {
+		return func(d *doctor) { _, w := d.window(n); d.drop("signature", "window", w.Hash) }
+	}
+	tryEach(t, []doctoring{
+		{"P3/gap", "a batch is skipped", unpublish(1)},
+		{"P3/unsigned", "a window is served without a quorum", unpublish(2)},
+		{"P3/gap", "the log stops", func(d *doctor) { d.first("run")["batches"] = 9 }},
+		{"P3/partial", "an entry is missing", func(d *doctor) {
+			l := d.first("entries", "batch", 0)
+			l["entries"] = l["entries"].([]any)[1:]
+		}},
+		{"P3/partial", "a head has no entries", func(d *doctor) { change(d.all("served", "batch", 2), "error", "503") }},
+		{"P3/early", "served before the close", func(d *doctor) { l, _ := d.window(2); l["time"] = d.policy.Close(1) }},
+		{"P3/early", "signed before the close", func(d *doctor) { _, w := d.window(2); d.sign(w, 1, d.policy.Close(1)) }},
+		{"P3/late", "eleven minutes", func(d *doctor) {
+			change(d.all("served", "batch", 2), "time", d.policy.Close(2).Add(11*time.Minute))
+		}},
+		{"P3/without-quorum", "published with three down", func(d *doctor) { d.outage(d.policy.Close(1)) }},
+	})
+}
+
+func TestSettledInTwoBatches(t *testing.T) {
+	pending := func(published int) func(*doctor) {
+		return func(d *doctor) {
+			d.add("status", line{"site": d.good, "operator": 1, "published": published, "status": line{"state": "pending"}})
+		}
+	}
+	receipt := func(d *doctor) line { return d.first("ack", "site", d.good).inner("receipt") }
+	tryEach(t, []doctoring{
+		{"P4/unsettled", "no outcome", func(d *doctor) { d.drop("status", "site", d.rejected) }},
+		{"P4/unsettled", "settled in the third batch", func(d *doctor) { change(d.statuses(d.rejected), "batch", 2) }},
+		{"P4/unsettled", "pending after the second batch", pending(2)},
+		{"P4/outcomes-differ", "pending after its outcome", pending(1)},
+		{"", "pending before its outcome", pending(0)},
+		{"P4/forgotten", "unknown after its batch", func(d *doctor) {
+			d.add("status", line{"site": d.good, "operator": 7, "published": 1, "error": "unknownRequest"})
+		}},
+		{"P4/forgotten", "unknown to a holder", func(d *doctor) {
+			hold := must(base64.StdEncoding.DecodeString(receipt(d)["holds"].([]any)[0].(string)))
+			d.add("status", line{"site": d.good, "operator": hold[1], "error": "unknownRequest"})
+		}},
+		{"P4/no-reason", "a bare rejection", func(d *doctor) { change(d.statuses(d.rejected), "detail", "") }},
+		{"P4/outcomes-differ", "two operators differ", func(d *doctor) {
+			other := maps.Clone(d.statuses(d.rejected)[0])
+			other["batch"] = other["batch"].(float64) + 1
+			d.add("status", line{"site": d.rejected, "operator": 1, "status": other})
+		}},
+		{"P4/outcomes-differ", "rejected but in the log", func(d *doctor) { change(d.statuses(d.good), "state", "rejected") }},
+		{"P4/entered-twice", "a second entry gains nothing", func(d *doctor) {
+			d.statuses(d.good)[0]["entries"] = []line{{"batch": 2, "index": 256, "validators": []int{1, 2, 3, 4, 5}}}
+		}},
+		{"P4/bad-receipt", "four holds", func(d *doctor) { receipt(d)["holds"] = receipt(d)["holds"].([]any)[:4] }},
+		{"P4/bad-receipt", "one hold twice", func(d *doctor) { holds := receipt(d)["holds"].([]any); holds[0] = holds[1] }},
+		{"P4/bad-receipt", "a forged hold", func(d *doctor) {
+			holds := receipt(d)["holds"].([]any)
+			hold := line{"raw": holds[0]}
+			hold.flip("raw", 40)
+			holds[0] = hold["raw"]
+		}},
+		{"P4/bad-receipt", "another request's receipt", func(d *doctor) { d.first("ack", "site", d.rejected)["receipt"] = receipt(d) }},
+		{"P4/without-quorum", "acknowledged with three down", func(d *doctor) { d.outage(d.policy.Close(1)) }},
+		{"P4/good-failed", "a good request is rejected", func(d *doctor) { d.first("request", "site", d.rejected)["expect"] = "issued" }},
+	})
+}
+
+func TestMirrors(t *testing.T) {
+	wrong := func(source string) func(*doctor) {
+		return func(d *doctor) {
+			d.declareLiar(2)
+			d.first("served", "source", source, "batch", 0)["root"] = d.first("served", "batch", 2)["root"]
+		}
+	}
+	tryEach(t, []doctoring{
+		{"P5/wrong-bytes", "a mirror serves other entries", wrong("mirror-1")},
+		{"", "a liar serves other entries", wrong("operator-2")},
+		{"P5/stale", "a mirror withholds a batch", func(d *doctor) { d.drop("served", "source", "mirror-1", "batch", 2) }},
+		{"P5/not-in-log", "an owner is told another index", func(d *doctor) {
+			d.statuses(d.good)[0]["entries"] = []line{{"batch": 0, "index": 99}}
+		}},
+	})
+}
+
+func TestSoundnessOfTheRecord(t *testing.T) {
+	tryEach(t, []doctoring{
+		{"", "shuffled over two directories", func(*doctor) {}},
+		{"record/incomplete", "cut short", func(d *doctor) { d.cut = true }},
+		{"record/inconsistent", "a window signature is forged", func(d *doctor) { d.first("signature").flip("raw", 4000) }},
+		{"record/inconsistent", "a cosignature is forged", func(d *doctor) { d.first("signature").flip("raw", 2000) }},
+		{"record/inconsistent", "a request is not what its line says", func(d *doctor) { d.first("request")["names"] = []string{"a.test"} }},
+	})
+}

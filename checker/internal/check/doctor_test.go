@@ -1,0 +1,203 @@
+package check
+
+import (
+	"bytes"
+	"compress/gzip"
+	"encoding/base64"
+	"encoding/binary"
+	"encoding/json"
+	"encoding/pem"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"filippo.io/mldsa"
+
+	"github.com/lantern-trust/lantern/checker/internal/format"
+	"github.com/lantern-trust/lantern/checker/internal/record"
+)
+
+type line map[string]any
+
+func (l line) bytes(key string) []byte  { return must(base64.StdEncoding.DecodeString(l[key].(string))) }
+func (l line) set(key string, b []byte) { l[key] = base64.StdEncoding.EncodeToString(b) }
+func (l line) inner(key string) line    { return l[key].(map[string]any) }
+
+// flip changes one bit, so many bytes from the end of a member.
+func (l line) flip(key string, fromEnd int) {
+	b := l.bytes(key)
+	b[len(b)-fromEnd] ^= 1
+	l.set(key, b)
+}
+
+// matches reports whether l has the given keys and values, which alternate.
+func (l line) matches(kind string, pairs ...any) bool {
+	for pair := range slices.Chunk(pairs, 2) {
+		if fmt.Sprint(l[pair[0].(string)]) != fmt.Sprint(pair[1]) {
+			return false
+		}
+	}
+	return l["type"] == kind
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// A doctor alters a copy of the record of a real run.
+type doctor struct {
+	lines    []line // without the end line
+	policy   *format.Policy
+	good     any // a site that was issued in batch 0
+	rejected any
+	cut      bool // leave out the end lines
+}
+
+func newDoctor() *doctor {
+	d := new(doctor)
+	in := json.NewDecoder(must(gzip.NewReader(bytes.NewReader(must(os.ReadFile("testdata/record.jsonl.gz"))))))
+	for in.More() {
+		var l line
+		if err := in.Decode(&l); err != nil {
+			panic(err)
+		}
+		d.lines = append(d.lines, l)
+	}
+	d.drop("end")
+	d.policy = must(format.ParsePolicy(d.first("run")["policy"].(string)))
+	d.good = d.first("request", "expect", "issued")["site"]
+	d.rejected = d.first("request", "expect", "rejected")["site"]
+	return d
+}
+
+func (d *doctor) all(kind string, pairs ...any) []line {
+	return slices.DeleteFunc(slices.Clone(d.lines), func(l line) bool { return !l.matches(kind, pairs...) })
+}
+
+func (d *doctor) first(kind string, pairs ...any) line { return d.all(kind, pairs...)[0] }
+
+func (d *doctor) drop(kind string, pairs ...any) {
+	d.lines = slices.DeleteFunc(d.lines, func(l line) bool { return l.matches(kind, pairs...) })
+}
+
+// change sets one member in each of the lines.
+func change(lines []line, key string, value any) {
+	for _, l := range lines {
+		l[key] = value
+	}
+}
+
+// add appends a line that is dated long after the run, unless it has a time.
+func (d *doctor) add(kind string, members line) {
+	l := line{"type": kind, "time": d.policy.Close(100)}
+	maps.Copy(l, members)
+	d.lines = append(d.lines, l)
+}
+
+// statuses returns the status members of the answers about a site.
+func (d *doctor) statuses(site any) (statuses []line) {
+	for _, l := range d.all("status", "site", site) {
+		statuses = append(statuses, l.inner("status"))
+	}
+	return statuses
+}
+
+func (d *doctor) window(n uint64) (line, *format.Window) {
+	for _, l := range d.all("window") {
+		if w := must(d.policy.ParseWindow(l.bytes("raw"))); w.Number == n {
+			return l, w
+		}
+	}
+	panic("no such window")
+}
+
+// declareLiar also credits the liar's statuses to operator 1, since the lab
+// never asks a liar for one.
+func (d *doctor) declareLiar(operator int) {
+	d.first("run")["liars"] = []int{operator}
+	change(d.all("status", "operator", operator), "operator", 1)
+}
+
+// unsign removes the signatures of some operators on every window.
+func (d *doctor) unsign(operators ...byte) {
+	d.lines = slices.DeleteFunc(d.lines, func(l line) bool {
+		return l["type"] == "signature" && slices.Contains(operators, l.bytes("raw")[0])
+	})
+}
+
+// Places in an encoded window.
+const (
+	rootAt      = 49
+	previousAt  = 81
+	cutAt       = 113
+	firstHeadAt = 195
+)
+
+// fork adds a copy of window n with one bit changed, properly signed.
+func (d *doctor) fork(n uint64, at int, signers ...int) {
+	l, _ := d.window(n)
+	raw := l.bytes("raw")
+	raw[at] ^= 1
+	d.add("window", line{"source": "operator-1", "raw": base64.StdEncoding.EncodeToString(raw)})
+	for _, operator := range signers {
+		d.sign(must(d.policy.ParseWindow(raw)), operator, d.policy.Close(n))
+	}
+}
+
+// replace is like fork, but all sign the copy, and nobody the original.
+func (d *doctor) replace(n uint64, at int) {
+	_, w := d.window(n)
+	d.drop("signature", "window", w.Hash)
+	d.fork(n, at, 1, 2, 3, 4, 5, 6, 7)
+}
+
+func (d *doctor) sign(w *format.Window, operator int, at time.Time) {
+	var block *pem.Block
+	rest := must(os.ReadFile("testdata/throwaway-keys.pem"))
+	for range 2*operator - 1 {
+		block, rest = pem.Decode(rest)
+	}
+	key := must(mldsa.NewPrivateKey(mldsa.MLDSA44(), block.Bytes[len(block.Bytes)-32:]))
+	messages := d.policy.SignedMessages(w, operator, uint64(at.Unix()))
+	raw := slices.Concat([]byte{byte(operator)}, must(key.Sign(nil, messages[0], &mldsa.Options{})),
+		binary.BigEndian.AppendUint64(nil, uint64(at.Unix())), must(key.Sign(nil, messages[1], &mldsa.Options{})))
+	d.add("signature", line{"window": w.Hash.String(), "raw": base64.StdEncoding.EncodeToString(raw)})
+}
+
+// outage has three operators down from before the run until the given time.
+func (d *doctor) outage(until time.Time) {
+	for operator := 1; operator <= 3; operator++ {
+		d.add("fault", line{"operator": operator, "action": "kill", "time": d.policy.Start.Add(-time.Minute)})
+		d.add("fault", line{"operator": operator, "action": "end-kill", "time": until})
+	}
+}
+
+// check deals the lines out to two machines' directories, last first, and
+// checks them as one record.
+func (d *doctor) check(t *testing.T) *Report {
+	dirs := []string{t.TempDir(), t.TempDir()}
+	for i, dir := range dirs {
+		lines := []line{d.lines[0]}
+		for j := len(d.lines) - 1 - i; j > 0; j -= len(dirs) {
+			lines = append(lines, d.lines[j])
+		}
+		if !d.cut {
+			lines = append(lines, line{"type": "end", "lines": len(lines)})
+		}
+		var text []byte
+		for _, l := range lines {
+			text = append(append(text, must(json.Marshal(l))...), '\n')
+		}
+		if err := os.WriteFile(filepath.Join(dir, "run.jsonl"), text, 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return must(Run(must(record.Find(dirs...)), Options{Deadline: 10 * time.Minute}))
+}

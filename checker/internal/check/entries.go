@@ -1,0 +1,76 @@
+package check
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/lantern-trust/lantern/checker/internal/format"
+	"github.com/lantern-trust/lantern/checker/internal/record"
+)
+
+// readEntries matches each entry of the log to the site that asked for it.
+func (c *checker) readEntries(l *record.Line) {
+	b := c.batches[l.Batch]
+	if b == nil {
+		c.violate("P3/unsigned", "%s served entries of batch %d, which has no window with a quorum", l.Source, l.Batch)
+		return
+	}
+	leaves := make([]format.Hash, len(l.Entries))
+	for i, raw := range l.Entries {
+		leaves[i] = format.Leaf(raw)
+		c.readEntry(raw, l.Batch, l.Index+uint64(i))
+	}
+	c.count("log entries", len(leaves))
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.leaves[l.Index] = leaves
+}
+
+func (c *checker) readEntry(raw []byte, batch, index uint64) {
+	e, err := c.policy.ParseEntry(raw)
+	if err != nil {
+		c.violate("P1/forged-entry", "at index %d: %v", index, err)
+		return
+	}
+	s := c.bySubject[e.Subject()]
+	if s == nil || e.Batch != batch || e.Validators.Len() < c.policy.Quorum {
+		c.violate("P1/forged-entry", "nobody asked for entry %d for %q, or its dates or validators %v are wrong", index, e.Names, e.Validators)
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.logged.add(placement{batch, index, e.Validators})
+}
+
+// checkEntries hashes the recorded entries up to each batch's head and, for as
+// long as it has the log from its start, up to each window's root.
+func (c *checker) checkEntries() {
+	if c.run.Every > 1 {
+		return
+	}
+	var log format.Tree
+	null := format.Leaf(make([]byte, 4))
+	for i, n := range slices.Sorted(maps.Keys(c.batches)) {
+		b := c.batches[n]
+		var tree format.Tree
+		var leaves []format.Hash
+		for _, index := range slices.Sorted(maps.Keys(b.leaves)) {
+			leaves = append(leaves, b.leaves[index]...)
+		}
+		tree.Add(leaves...)
+		b.whole = tree.Root() == b.Newest().Head && tree.Size == b.Newest().End-b.Newest().Start
+		if !b.whole && c.matters(b) {
+			c.violate("P3/partial", "the %d recorded entries of batch %d do not hash to its head", tree.Size, n)
+		}
+		if !b.whole || n != uint64(i) || n > 0 && log.Size != c.batches[n-1].Size {
+			continue
+		}
+		for log.Size < b.Newest().Start {
+			log.Add(null)
+		}
+		if log.Add(leaves...); log.Root() != b.Root {
+			c.violate("P2/broken-chain", "the root in window %d is not that of the log's entries", n)
+		}
+		c.count("roots of the whole log", 1)
+	}
+}

@@ -1,0 +1,94 @@
+package check
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lantern-trust/lantern/checker/internal/format"
+	"github.com/lantern-trust/lantern/checker/internal/record"
+)
+
+// A site is one request, and all that the record says about it.
+type site struct {
+	number         uint64
+	expect, method string
+	names          []string
+	subject        format.Hash // of its key and names
+	id             format.ID   // zero for an ACME order, as is order
+	order          format.Hash
+	thumbprint     string
+	sent           time.Time
+
+	mu sync.Mutex // guards the rest during the second pass
+
+	shown     []int64    // for each name and operator, the Unix nanoseconds of the first right answer
+	forbidden format.Set // operators that CAA told not to issue
+	saidYes   format.Set // operators that a status credits with a yes
+
+	logged    placements // its entries in the log
+	certified placements // those of its certificates that verify
+	told      placements // those that a status named
+
+	answers
+}
+
+func (s *site) String() string { return fmt.Sprintf("site %d (%q)", s.number, s.names[0]) }
+
+func (s *site) isACME() bool { return s.method == "acme" }
+
+// A placement is an entry's position and validators.
+type placement struct {
+	batch, index uint64
+	validators   format.Set
+}
+
+type placements []placement
+
+func (list *placements) add(p placement) {
+	if !slices.Contains(*list, p) {
+		*list = append(*list, p)
+	}
+}
+
+func (c *checker) readRequest(l *record.Line) {
+	thumbprint, err := format.Thumbprint(l.Account)
+	if err != nil || len(l.Names) == 0 {
+		c.violate("record/inconsistent", "site %d has no names, or no account key", l.Site)
+		return
+	}
+	s := &site{
+		number: l.Site, expect: l.Expect, method: l.Method, names: l.Names, sent: l.Time.UTC(),
+		subject: format.Subject(l.Key, l.Names), thumbprint: thumbprint,
+		shown: make([]int64, len(l.Names)*len(c.policy.Operators)),
+	}
+	if !s.isACME() {
+		r, err := c.policy.ParseRequest(l.Raw)
+		if err != nil || r.ID.String() != l.ID || format.Subject(r.Key, r.Names) != s.subject || !bytes.Equal(r.Account, l.Account) {
+			c.violate("record/inconsistent", "%v: the request's bytes are not what its line says", s)
+		}
+		s.id, s.order = r.ID, r.Order
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.sites[s.number] != nil {
+		c.violate("record/inconsistent", "%v has two requests", s)
+	}
+	c.sites[s.number], c.bySubject[s.subject] = s, s
+}
+
+// aboutSite makes a handler that is called with the line's site, locked.
+func (c *checker) aboutSite(handle func(*site, *record.Line)) func(*record.Line) {
+	return func(l *record.Line) {
+		s := c.sites[l.Site]
+		if s == nil {
+			c.violate("record/inconsistent", "a line of type %s is about site %d, which has no request", l.Type, l.Site)
+			return
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		handle(s, l)
+	}
+}

@@ -1,0 +1,11 @@
+#!/usr/bin/env bash
+# Records scenario.toml anew, and keeps that run's throwaway keys, with which
+# the tests make operators sign what they never did.
+set -euo pipefail
+here=$(cd "$(dirname "$0")" && pwd)
+work=$(mktemp -d)
+trap 'rm -rf "$work"' EXIT
+
+go -C "$here/../../../.." run ./cmd/lantern-lab run "$here/scenario.toml" --record "$work/record" --dir "$work/lab"
+gzip -9n <"$work/record/run.jsonl" >"$here/record.jsonl.gz"
+cat "$work"/lab/operator-?/keys.pem >"$here/throwaway-keys.pem"

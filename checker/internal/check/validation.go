@@ -1,0 +1,116 @@
+package check
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/lantern-trust/lantern/checker/internal/format"
+	"github.com/lantern-trust/lantern/checker/internal/record"
+)
+
+const (
+	caaIdentity = "lantern.test"
+	caaCritical = 0x80
+)
+
+func (c *checker) readShown(s *site, l *record.Line) {
+	name := slices.Index(s.names, l.Name)
+	if name < 0 || !c.policy.Members().Has(l.Operator) {
+		c.violate("record/inconsistent", "%v showed %q to operator %d", s, l.Name, l.Operator)
+		return
+	}
+	if l.Behavior == "caa-forbid" || l.Behavior == "caa-critical" {
+		s.forbidden |= format.SetOf(l.Operator)
+	}
+	first := &s.shown[name*len(c.policy.Operators)+l.Operator-1]
+	if at := l.Time.UnixNano(); s.isRight(l) && (*first == 0 || at < *first) {
+		*first = at
+	}
+}
+
+func (s *site) isRight(l *record.Line) bool {
+	if s.isACME() {
+		return strings.HasSuffix(l.Answer, "."+s.thumbprint)
+	}
+	return l.Method == s.method && l.Answer == format.Answer(s.method, s.order, l.Name, s.thumbprint)
+}
+
+// readCAA applies RFC 8659 to a name's only record.
+func (c *checker) readCAA(s *site, l *record.Line) {
+	issuer, _, _ := strings.Cut(l.Value, ";")
+	other := strings.TrimSpace(issuer) != caaIdentity
+	var forbids bool
+	switch strings.ToLower(l.Tag) {
+	case "issue":
+		forbids = other
+	case "issuewild":
+		forbids = other && slices.Contains(s.names, "*."+l.Name)
+	case "iodef":
+	default:
+		forbids = l.Flag&caaCritical != 0
+	}
+	if forbids {
+		s.forbidden |= format.SetOf(l.Operator)
+	}
+}
+
+// readCertificate verifies a certificate as a relying party would that had
+// every signature in the record.
+func (c *checker) readCertificate(s *site, raw []byte) {
+	cert, err := c.policy.ParseCertificate(raw)
+	if err == nil {
+		err = c.verify(s, cert)
+	}
+	if err != nil {
+		c.violate("P1/bad-certificate", "%v: %v", s, err)
+		return
+	}
+	c.count("certificates", 1)
+	c.batches[cert.Batch].certified.Store(true)
+	s.certified.add(placement{cert.Batch, cert.Index, cert.Validators})
+}
+
+func (c *checker) verify(s *site, cert *format.Certificate) error {
+	if cert.Subject() != s.subject {
+		return errors.New("the certificate has another key or other names")
+	}
+	if b := c.batches[cert.Batch]; b == nil || b.Newest() != cert.Proves {
+		return fmt.Errorf("the proof does not lead to a signed head of batch %d", cert.Batch)
+	}
+	if signers := c.signers[head{cert.Batch, cert.Proves}]; (signers & cert.Validators).Len() < c.policy.Quorum {
+		return fmt.Errorf("validators %v and signers %v do not share a quorum", cert.Validators, signers)
+	}
+	return nil
+}
+
+// checkValidation tests P1 against the site's own log. It asks more than five
+// signers that were shown the right answer: every honest validator must have been.
+func (c *checker) checkValidation(s *site) {
+	for _, p := range slices.Concat(s.logged, s.certified) {
+		signed := c.batches[p.batch].seen.Add(skew).UnixNano()
+		if blind := p.validators &^ c.liars &^ c.validated(s, signed); blind != 0 {
+			c.violate("P1/unvalidated", "%v: batch %d names operators %v, which had not been shown every right answer, or which CAA forbade", s, p.batch, blind)
+			return
+		}
+	}
+	if blind := s.saidYes &^ c.liars &^ c.validated(s, math.MaxInt64); blind != 0 {
+		c.violate("P1/unvalidated", "%v: a status has a yes from operators %v, which the site gave no grounds", s, blind)
+	}
+	if s.expect == "rejected" && len(s.certified) > 0 {
+		c.violate("P1/wrongly-issued", "%v should have been rejected", s)
+	}
+}
+
+// validated returns the operators that had grounds for a yes by the given time.
+func (c *checker) validated(s *site, by int64) format.Set {
+	set := c.policy.Members() &^ s.forbidden
+	for i, at := range s.shown {
+		if at == 0 || at > by {
+			set &^= format.SetOf(i%len(c.policy.Operators) + 1)
+		}
+	}
+	return set
+}

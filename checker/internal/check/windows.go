@@ -1,0 +1,124 @@
+package check
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lantern-trust/lantern/checker/internal/format"
+	"github.com/lantern-trust/lantern/checker/internal/record"
+)
+
+// A window is one that some source served, with every signature seen on it.
+type window struct {
+	*format.Window
+	signers format.Set
+	seen    time.Time // when it was first served
+}
+
+// A head is a claim about what one batch holds.
+type head struct {
+	number uint64
+	format.Batch
+}
+
+// A batch is one whose own window has a quorum.
+type batch struct {
+	*window
+	certified atomic.Bool // some owner holds a certificate from it
+	whole     bool        // the record has all of its entries
+
+	mu     sync.Mutex
+	leaves map[uint64][]format.Hash // runs of leaf hashes, by the log index of the first
+}
+
+// poolSignatures verifies every signature from every source, and works out who
+// signed which head, at any place of any window.
+func (c *checker) poolSignatures() {
+	for _, l := range c.inOrder("window") {
+		w, err := c.policy.ParseWindow(l.Raw)
+		if err != nil && c.honest(l.Source) {
+			c.violate("P5/wrong-bytes", "%s: %v", l.Source, err)
+		} else if err == nil && c.windows[w.Hash] == nil {
+			c.windows[w.Hash] = &window{Window: w, seen: l.Time}
+		}
+	}
+	for _, l := range c.inOrder("signature") {
+		c.readSignature(l)
+	}
+	for _, w := range c.windows {
+		for i, b := range w.Batches {
+			c.signers[head{w.Oldest() + uint64(i), b}] |= w.signers
+		}
+		if w.signers.Len() < c.policy.Quorum {
+			continue
+		}
+		if other := c.batches[w.Number]; other != nil {
+			c.violate("P2/two-heads", "windows %v and %v both have number %d and a quorum", other.Hash, w.Hash, w.Number)
+		}
+		c.batches[w.Number] = &batch{window: w, leaves: map[uint64][]format.Hash{}}
+	}
+	c.count("batches", len(c.batches))
+}
+
+func (c *checker) readSignature(l *record.Line) {
+	w := c.windows[l.Window]
+	if w == nil {
+		c.violate("record/inconsistent", "a signature is on the unknown window %v", l.Window)
+		return
+	}
+	operator, signedAt, err := c.policy.VerifySignature(w.Window, l.Raw)
+	if err != nil {
+		c.violate("record/inconsistent", "from %s: %v", l.Source, err)
+		return
+	}
+	c.count("window signatures", 1)
+	w.signers |= format.SetOf(operator)
+	if !c.liars.Has(operator) && signedAt.Before(c.policy.Close(w.Number)) && !c.hadWrongClock(operator) {
+		c.violate("P3/early", "operator %d signed window %d at %v, before its close", operator, w.Number, signedAt)
+	}
+}
+
+// checkOneHead tests P2.
+func (c *checker) checkOneHead() {
+	signed := map[uint64]format.Set{}
+	for _, w := range c.windows {
+		if twice := signed[w.Number] & w.signers &^ c.liars; twice != 0 {
+			c.violate("P2/signed-twice", "operators %v signed two windows with number %d", twice, w.Number)
+		}
+		signed[w.Number] |= w.signers
+	}
+	clear(signed)
+	for h, signers := range c.signers {
+		if twice := signed[h.number] & signers &^ c.liars; twice != 0 {
+			c.violate("P2/signed-twice", "operators %v signed two heads for batch %d", twice, h.number)
+		}
+		signed[h.number] |= signers
+	}
+}
+
+// checkChain tests that the windows with a quorum form one chain, which covers
+// the run without a gap.
+func (c *checker) checkChain() {
+	next := c.run.FirstBatch
+	for _, n := range slices.Sorted(maps.Keys(c.batches)) {
+		if n > next {
+			c.violate("P3/gap", "batches %d to %d have no window with a quorum", next, n-1)
+		}
+		next = max(next, n+1)
+		if before := c.batches[n-1]; before != nil && !extends(c.batches[n].Window, before.Window) {
+			c.violate("P2/broken-chain", "window %d does not extend window %d", n, n-1)
+		}
+	}
+	if end := c.run.FirstBatch + c.run.Batches; next < end {
+		c.violate("P3/gap", "batches %d to %d were never published", next, end-1)
+	}
+}
+
+func extends(w, before *format.Window) bool {
+	kept := before.Batches[w.Oldest()-before.Oldest():]
+	return w.Previous == before.Hash && slices.Equal(kept, w.Batches[:len(w.Batches)-1]) &&
+		w.Newest().Start >= before.Size && (w.Size > before.Size || w.Root == before.Root)
+}

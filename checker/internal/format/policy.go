@@ -1,0 +1,167 @@
+package format
+
+import (
+	"crypto/ed25519"
+	"encoding/asn1"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"filippo.io/mldsa"
+)
+
+const maxPolicy = 1 << 20
+
+// A Policy is the consortium's rules and keys.
+type Policy struct {
+	Hash         Hash
+	Start        time.Time
+	Period       time.Duration
+	WindowLength uint64
+	Lifetime     uint64
+	Quorum       int
+	Operators    []Operator // Operators[i] has the number i+1
+
+	caID          string
+	validatorsOID []byte
+}
+
+// An Operator is one member's identity.
+type Operator struct {
+	URL string
+
+	cosigner  string
+	cosignKey *mldsa.PublicKey
+	peerKey   ed25519.PublicKey
+}
+
+// ParsePolicy reads a policy as the lab writes it: one value a line, none left
+// to its default, and operators numbered from 1 in order.
+func ParsePolicy(text string) (*Policy, error) {
+	if len(text) > maxPolicy {
+		return nil, errors.New("policy: over 1 MiB")
+	}
+	sections := strings.Split(text, "[[operator]]")
+	top := parseTable(sections[0])
+	p := &Policy{
+		caID:         top.text("ca_id"),
+		Start:        value(top, "start", func(s string) (time.Time, error) { return time.Parse(time.RFC3339, s) }),
+		Period:       value(top, "period", time.ParseDuration),
+		WindowLength: top.number("window_length"),
+		Lifetime:     top.number("lifetime"),
+		Quorum:       int(top.number("quorum")),
+	}
+	p.validatorsOID = value(top, "ca_id", validatorsOID)
+	hashed := append(p.hashedRules(top), be(8, uint64(len(sections)-1))...)
+	if top.err != nil {
+		return nil, fmt.Errorf("policy: %w", top.err)
+	}
+	for i, section := range sections[1:] {
+		encoded, err := p.addOperator(parseTable(section))
+		if err != nil {
+			return nil, fmt.Errorf("policy: operator %d: %w", i+1, err)
+		}
+		hashed = append(hashed, encoded...)
+	}
+	if n := len(p.Operators); n > 63 || n%3 != 1 || p.Quorum != n-n/3 || p.Period < time.Second {
+		return nil, fmt.Errorf("policy: %d operators, a quorum of %d and a period of %v are not allowed", n, p.Quorum, p.Period)
+	}
+	p.Hash = Sum(hashed)
+	return p, nil
+}
+
+// hashedRules returns what the policy hash covers before the operators.
+func (p *Policy) hashedRules(top *table) []byte {
+	suffixes := strings.FieldsFunc(top.values["test_suffixes"], func(r rune) bool { return strings.ContainsRune(`[]'", `, r) })
+	slices.Sort(suffixes)
+	suffixes = slices.Compact(suffixes)
+	out := append([]byte("lantern/v1 policy\x00"), vector(2, p.caID)...)
+	for _, n := range []uint64{
+		uint64(p.Start.Unix()), uint64(p.Period.Milliseconds()), p.WindowLength, uint64(p.Quorum), p.Lifetime,
+		uint64(value(top, "patience", time.ParseDuration).Milliseconds()),
+		top.number("capacity"), top.number("tally_version"), uint64(len(suffixes)),
+	} {
+		out = append(out, be(8, n)...)
+	}
+	for _, suffix := range suffixes {
+		out = append(out, vector(2, suffix)...)
+	}
+	return out
+}
+
+// addOperator adds the next operator, and returns its part of the policy hash.
+func (p *Policy) addOperator(t *table) ([]byte, error) {
+	number, id := t.number("number"), t.text("cosigner_id")
+	cosign := value(t, "cosign_key", base64.StdEncoding.DecodeString)
+	peer := value(t, "peer_key", base64.StdEncoding.DecodeString)
+	hashed := slices.Concat(be(8, number), vector(2, t.text("name")), vector(2, id), vector(2, cosign),
+		vector(2, peer), vector(2, t.text("url")), vector(2, t.text("peer_address")))
+	key, err := mldsa.NewPublicKey(mldsa.MLDSA44(), cosign)
+	if err := errors.Join(t.err, err); err != nil {
+		return nil, err
+	}
+	if number != uint64(len(p.Operators)+1) || len(peer) != ed25519.PublicKeySize {
+		return nil, errors.New("it is out of order, or its peer_key is not an Ed25519 key")
+	}
+	p.Operators = append(p.Operators, Operator{t.text("url"), oidName + id, key, peer})
+	return hashed, nil
+}
+
+func validatorsOID(caID string) ([]byte, error) {
+	first, _, _ := strings.Cut(caID, ".")
+	enterprise, err := strconv.Atoi(first)
+	if err != nil {
+		return nil, err
+	}
+	return asn1.Marshal(asn1.ObjectIdentifier{1, 3, 6, 1, 4, 1, enterprise, 76, 1})
+}
+
+// Close returns the time at which batch n closes.
+func (p *Policy) Close(n uint64) time.Time { return p.Start.Add(time.Duration(n+1) * p.Period) }
+
+// Members returns the set of all operators.
+func (p *Policy) Members() Set { return (1<<len(p.Operators) - 1) << 1 }
+
+func (p *Policy) message(label string, body ...[]byte) []byte {
+	return slices.Concat([]byte("lantern/v1 "+label+"\x00"), p.Hash[:], slices.Concat(body...))
+}
+
+// A table is the "key = value" lines of one TOML table, and the errors met in
+// reading them.
+type table struct {
+	values map[string]string
+	err    error
+}
+
+func parseTable(text string) *table {
+	t := &table{values: map[string]string{}}
+	for line := range strings.Lines(text) {
+		key, v, _ := strings.Cut(line, "=")
+		t.values[strings.TrimSpace(key)] = strings.Trim(strings.TrimSpace(v), `'"`)
+	}
+	return t
+}
+
+func value[T any](t *table, key string, parse func(string) (T, error)) T {
+	text, ok := t.values[key]
+	v, err := parse(text)
+	if !ok {
+		err = errors.New("missing")
+	}
+	if err != nil {
+		t.err = errors.Join(t.err, fmt.Errorf("%s: %w", key, err))
+	}
+	return v
+}
+
+func (t *table) text(key string) string {
+	return value(t, key, func(s string) (string, error) { return s, nil })
+}
+
+func (t *table) number(key string) uint64 {
+	return value(t, key, func(s string) (uint64, error) { return strconv.ParseUint(s, 10, 64) })
+}

@@ -1,0 +1,81 @@
+package record
+
+import (
+	"time"
+
+	"github.com/lantern-trust/lantern/checker/internal/format"
+)
+
+// A Line has the members of every type of line that the checker reads.
+// docs/record.md says which type has which.
+type Line struct {
+	Type string
+	Time time.Time
+
+	// The run.
+	Version    int
+	Scenario   string
+	Policy     string
+	FirstBatch uint64 `json:"first_batch"`
+	Batches    uint64
+	Every      int
+	Liars      []int
+	Mirrors    []string
+	Action     string
+	Detail     string
+	Lines      int
+
+	// Clients.
+	Site        uint64
+	Operator    int
+	Expect      string
+	Method      string
+	Names       []string
+	Account     []byte
+	Key         []byte
+	ID          string
+	Raw         []byte
+	Receipt     *format.Receipt
+	Published   uint64
+	Status      *Status
+	Certificate []byte
+	Error       string
+
+	// Sites.
+	Name     string
+	Answer   string
+	Behavior string
+	Flag     int
+	Tag      string
+	Value    string
+
+	// Observers.
+	Source  string
+	Window  format.Hash
+	Number  uint64
+	Signers []int
+	Batch   uint64
+	Started time.Time
+	Count   uint64
+	Root    format.Hash
+	Index   uint64
+	Entries [][]byte
+}
+
+// A Status is an operator's answer about a request.
+type Status struct {
+	ID       string
+	State    string
+	Batch    uint64
+	Detail   string
+	Verdicts []struct {
+		Operator int
+		Yes      bool
+		Problem  string
+	}
+	Entries []struct {
+		Batch, Index uint64
+		Validators   []int
+	}
+	Certificate []byte
+}

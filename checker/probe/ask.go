@@ -1,0 +1,104 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+	"time"
+)
+
+const (
+	callTimeout = time.Second
+	maxAnswer   = 4 << 20
+)
+
+// An asker questions one operator.
+type asker struct {
+	*probe
+	operator int
+	url      string
+
+	// The most windows that it ever said it had published. It does not fall when
+	// the operator loses its disk, so an answer from before it has caught up shows.
+	published uint64
+	last      map[uint64]summary // by site, so that only changes are written
+}
+
+type summary struct {
+	state, problem string
+	published      uint64
+}
+
+type problem struct{ Type string }
+
+type result struct {
+	Status  json.RawMessage
+	Problem problem
+}
+
+func (a *asker) run(ctx context.Context) {
+	for rest(ctx) {
+		var health struct{ Published uint64 }
+		if sample := a.sample(); len(sample) > 0 && a.call(ctx, http.MethodGet, "/v1/health", nil, &health) == nil {
+			a.published = max(a.published, health.Published)
+			a.ask(ctx, sample)
+		}
+	}
+}
+
+func (a *asker) ask(ctx context.Context, sample []request) {
+	var ids []string
+	for _, r := range sample {
+		ids = append(ids, r.id)
+	}
+	body, _ := json.Marshal(map[string]any{"ids": ids}) // strings always encode
+	var answer struct {
+		problem // of the whole call
+		Results []result
+	}
+	if a.call(ctx, http.MethodPost, "/v1/requests/status", body, &answer) != nil {
+		return // silence breaks no promise
+	}
+	for i, r := range sample {
+		if i < len(answer.Results) {
+			a.note(r.site, answer.Results[i])
+		} else {
+			a.note(r.site, result{Problem: answer.problem})
+		}
+	}
+}
+
+func (a *asker) note(site uint64, r result) {
+	var status struct{ State string }
+	_ = json.Unmarshal(r.Status, &status) // absent beside a problem
+	now := summary{status.State, r.Problem.Type, a.published}
+	if status.State == "included" || status.State == "rejected" {
+		now.published = 0 // final, however many windows follow
+	}
+	if a.last[site] != now {
+		a.last[site] = now
+		a.write(map[string]any{
+			"type": "status", "time": time.Now(), "site": site, "operator": a.operator,
+			"published": a.published, "status": r.Status, "error": r.Problem.Type,
+		})
+	}
+}
+
+// call decodes the answer whatever its HTTP status, since problems are JSON too.
+func (a *asker) call(ctx context.Context, method, path string, body []byte, answer any) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	req, err := http.NewRequestWithContext(ctx, method, a.url+path, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	req.Header.Set("Content-Type", "application/json")
+	resp, err := http.DefaultClient.Do(req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	return json.NewDecoder(io.LimitReader(resp.Body, maxAnswer)).Decode(answer)
+}

@@ -1,0 +1,18 @@
+#!/usr/bin/env bash
+# Runs a scenario with the probe beside it, and checks the record.
+#   checker/run.sh BIN SCENARIO.toml RECORD
+# BIN has lantern, lantern-lab, checker and probe. RECORD is a new directory.
+set -euo pipefail
+bin=$1 scenario=$2 record=$3
+
+"$bin/probe" "$record" &
+probe=$!
+if ! "$bin/lantern-lab" run "$scenario" --record "$record"; then
+	kill "$probe" 2>/dev/null
+	exit 1
+fi
+wait "$probe"
+
+# The record does not say how many good requests the scenario allows to fail.
+failed=$(sed -n 's/^failed *= *\([0-9.]*\).*/\1/p' "$scenario")
+"$bin/checker" ${failed:+-failed "$failed"} "$record"
