@@ -135,10 +135,12 @@ func (l *Load) settle(ctx context.Context, g *group) (soon, later *group) {
 // hear holds an answer to P4, and counts the outcome if there is one.
 func (l *Load) hear(ctx context.Context, a answer) step {
 	site := l.Population.Site(a.serial)
-	if l.breach(&site, a) {
-		return done
-	}
 	switch {
+	case a.included && errors.Is(a.err, api.ErrExpired):
+		l.unusable(&site, a.ticket)
+		return done
+	case l.breach(&site, a):
+		return done
 	case a.err != nil:
 		return askSoon
 	case a.status.State == api.Pending:

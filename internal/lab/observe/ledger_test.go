@@ -18,20 +18,28 @@ import (
 type bench struct {
 	*ledger
 	ca, fork *policytest.CA
+	forged   []byte // the fork's certificate
 }
 
 func newBench() bench {
-	ca := policytest.NewCA(policy.Policy{})
+	ca := policytest.NewCA(policy.Policy{Start: time.Now().Truncate(time.Second), Period: time.Minute})
 	fork := *ca
 	ca.Issue()
-	fork.Issue(policytest.Subject{Key: issuertest.SPKI(issuertest.NewKey()), Names: []string{"a.test"}, Validators: issuertest.Everyone})
-	return bench{newLedger(&Observer{policy: ca.Policy, liars: issuertest.Set(6, 7)}), ca, &fork}
+	certificates := fork.Issue(policytest.Subject{Key: issuertest.SPKI(issuertest.NewKey()), Names: []string{"a.test"}, Validators: issuertest.Everyone})
+	return bench{newLedger(&Observer{policy: ca.Policy, liars: issuertest.Set(6, 7)}), ca, &fork, certificates[0]}
 }
 
 // show has a source serve a window some time after its close.
 func (b bench) show(w *window.Signed, after time.Duration) error {
 	_, err := b.admit("mirror-1", w.Number, w.Marshal(), b.policy.Close(w.Number).Add(after))
 	return err
+}
+
+func (b bench) broken() (rules []judge.Rule) {
+	for _, v := range b.violations.List() {
+		rules = append(rules, v.Rule)
+	}
+	return rules
 }
 
 func TestLedgerFindsBreaches(t *testing.T) {
@@ -66,11 +74,7 @@ func TestLedgerFindsBreaches(t *testing.T) {
 			t.Fatal(err)
 		}
 		err := c.then(b)
-		var got []judge.Rule
-		for _, v := range b.violations.List() {
-			got = append(got, v.Rule)
-		}
-		if !slices.Equal(got, c.want) {
+		if got := b.broken(); !slices.Equal(got, c.want) {
 			t.Errorf("%s: found %v (and %v), want %v", name, got, err, c.want)
 		}
 	}
