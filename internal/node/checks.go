@@ -21,6 +21,7 @@ type Check struct {
 	need     atomic.Int32
 	slot     lane.Slot
 	sender   uint8
+	vouched  bool // if not, it may be junk that only liars hold, and is never urgent
 	objected bool // it has given a passing no
 	counted  bool // it is in the backlog
 }
@@ -107,8 +108,11 @@ func (n *Node) examine() {
 		return
 	}
 	for _, p := range n.queue {
-		switch {
-		case n.parcels[p.Name] != p || p.proofs == proving:
+		if n.parcels[p.Name] != p {
+			continue
+		}
+		switch n.promote(p); {
+		case p.proofs == proving:
 		case !slices.ContainsFunc(p.Slots, n.lacksCheck):
 			p.wanted, p.requests = false, nil
 		case p.proofs == unproven || p.requests == nil:
@@ -118,6 +122,16 @@ func (n *Node) examine() {
 		}
 	}
 	n.queue = nil
+}
+
+// promote raises the checks that began before a parcel had its holders.
+func (n *Node) promote(p *parcel) {
+	for _, slot := range p.Slots {
+		if c := n.check(slot); c != nil && !c.vouched && n.vouched(p) {
+			c.vouched = true
+			n.review(slot)
+		}
+	}
 }
 
 func (n *Node) lacksCheck(slot lane.Slot) bool {
@@ -141,7 +155,7 @@ func (n *Node) startChecks(p *parcel) {
 		if p.requests[i] == nil || !n.lacksCheck(slot) {
 			continue
 		}
-		c := &Check{ID: p.IDs[i], Request: p.requests[i], Batch: p.Batch, slot: slot, sender: uint8(p.Sender), counted: true}
+		c := &Check{ID: p.IDs[i], Request: p.requests[i], Batch: p.Batch, slot: slot, sender: uint8(p.Sender), vouched: n.vouched(p), counted: true}
 		n.checks = append(n.checks, make([]*Check, max(0, int(slot)+1-len(n.checks)))...)
 		n.checks[slot], started = c, append(started, c)
 		n.backlog++
@@ -179,7 +193,7 @@ func (n *Node) review(slot lane.Slot) {
 	case (r.Yes | r.No).Has(n.Self), n.active() && n.pool.IsTallied(slot) && !n.isOpen(slot):
 		n.cancel(c)
 		return
-	case n.enough(r.Yes), (r.No &^ r.Yes).Len() > n.Policy.Faults():
+	case !c.vouched, n.enough(r.Yes), (r.No &^ r.Yes).Len() > n.Policy.Faults():
 		need = validate.Spare
 		n.uncount(c)
 	}

@@ -25,7 +25,7 @@ type intake struct {
 	askAt   time.Time
 	asked   []*parcel // those that a front door wants this operator to hold
 
-	taken map[share]uint64 // the cost of the parcels in the pool, by their batch
+	taken map[share]uint64 // the cost of the parcels that front doors have sent, by their batch
 	held  map[share]uint64 // the cost of this operator's holds, by its lane
 }
 
@@ -73,7 +73,7 @@ func (n *Node) Offer(m *message.Message, answer func([]request.Hold, error)) {
 		n.soon(func(World) { answer(nil, &api.RetryError{Reason: reason, After: after}) })
 		return
 	}
-	p := n.addParcel(u, m.Raw)
+	p := n.addParcel(u, m.Raw, true)
 	p.proofs, p.offer = sound, &offer{holds: map[uint64][]request.Hold{}, made: n.now, answer: answer}
 	n.offers = append(n.offers, p)
 	n.ask(p)
@@ -111,7 +111,7 @@ func (n *Node) receiveParcel(from int, u *message.Unpacked, raw []byte) {
 	case p != nil:
 	case n.restoring || n.pool.Awaited(u.Ref()) != 0 || n.carries(u.Name),
 		offered && n.taken[share{from, u.Batch}]+uint64(u.Cost) <= n.quota():
-		p = n.addParcel(u, raw)
+		p = n.addParcel(u, raw, offered)
 	case n.retrieved(u.Name):
 		n.store(u.Batch, u.Name, raw)
 	}
@@ -120,13 +120,16 @@ func (n *Node) receiveParcel(from int, u *message.Unpacked, raw []byte) {
 	}
 }
 
-func (n *Node) addParcel(u *message.Unpacked, raw []byte) *parcel {
+// addParcel charges a parcel to its sender only if it came from there. A parcel
+// is not signed, so a liar can hold one that names any sender.
+func (n *Node) addParcel(u *message.Unpacked, raw []byte, fromSender bool) *parcel {
 	p := &parcel{Parcel: u.Parcel}
 	if !n.restoring && u.Batch >= n.height.number {
 		p.requests = u.Requests
 	}
-	n.parcels[p.Name] = p
-	n.taken[share{p.Sender, p.Batch}] += uint64(p.Cost)
+	if n.parcels[p.Name] = p; fromSender {
+		n.taken[share{p.Sender, p.Batch}] += uint64(p.Cost)
+	}
 	n.store(p.Batch, p.Name, raw)
 	n.addHolders(p, n.pool.Awaited(p.Ref()))
 	n.completed(n.pool.AddParcel(p.Parcel))
@@ -190,11 +193,13 @@ func (n *Node) noteOwnHold(batch uint64, p *parcel) {
 	}
 }
 
-// addHolders counts holds. Of f+1 holders one is honest, so the parcel will be
-// in a cut, and is worth validating.
+// vouched reports whether a parcel has f+1 holders. One of them is honest, so the
+// parcel is within its sender's quota, will be in a cut, and is worth validating.
+func (n *Node) vouched(p *parcel) bool { return p.holders.Len() > n.Policy.Faults() }
+
 func (n *Node) addHolders(p *parcel, holders policy.Set) {
-	before := p.holders.Len()
-	if p.holders |= holders; before <= n.Policy.Faults() && p.holders.Len() > n.Policy.Faults() {
+	before := n.vouched(p)
+	if p.holders |= holders; !before && n.vouched(p) {
 		n.want(p)
 	}
 }

@@ -122,7 +122,7 @@ func (n *Node) carryOver() {
 	}
 	// The parcel that an outcome names may be a liar's copy, with a broken proof.
 	for _, c := range n.pool.Parcels() {
-		if p := n.parcels[c.Name]; len(left.open) > 0 && p.holders.Len() > n.Policy.Faults() {
+		if p := n.parcels[c.Name]; len(left.open) > 0 && n.vouched(p) {
 			n.want(p)
 		}
 	}
