@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"crypto/sha256"
+	"fmt"
 	"slices"
 	"time"
 
@@ -26,7 +27,7 @@ type attacker struct {
 
 	reports   map[uint64][]*lane.Report
 	proposals map[proposalKey][]*message.Message
-	stuffed   uint64 // how many lanes
+	opened    uint64 // how many lanes
 }
 
 // tricks are lies that aim at this implementation.
@@ -42,6 +43,9 @@ type tricks struct {
 	spoil bool
 	// stuffLane fills its lane's cap at its targets with a fork that no report names.
 	stuffLane bool
+	// padLane holds parcels of junk that name its targets as their sender, and
+	// asks nobody else to hold them.
+	padLane bool
 	// playDumb tells its targets that nothing has happened, to end their recovery
 	// early and to make requests unknown.
 	playDumb bool
@@ -72,7 +76,7 @@ func drawAttacker(p *process) *attacker {
 	a := attackerOf(p, lies)
 	a.tricks = tricks{
 		targets: r.subset(), pickCuts: r.oneIn(2), signInLane: r.oneIn(4), spoil: r.oneIn(4),
-		stuffLane: r.oneIn(4), playDumb: r.oneIn(4), sayLate: r.oneIn(6),
+		stuffLane: r.oneIn(4), padLane: r.oneIn(6), playDumb: r.oneIn(4), sayLate: r.oneIn(6),
 	}
 	r.tracef("%d lies: %v %+v", p.number, lies, a.tricks)
 	return a
@@ -152,10 +156,9 @@ func (a *attacker) rewrite(to int, m *message.Message) []*message.Message {
 }
 
 func (a *attacker) rewriteStanding(to int, s *message.Standing) (out []*message.Message) {
-	if a.stuffLane && a.stuffed <= s.Height {
-		a.stuffed = s.Height + 1
-		full := lane.ParcelRef{Name: sha256.Sum256(nil), Batch: s.Height, Cost: int(a.run.policy.Capacity)}
-		a.broadcast(&lane.Record{Batch: s.Height, Seq: 1, Parent: mtc.Hash{1}, Holds: []lane.ParcelRef{full}}, a.targets)
+	if a.opened <= s.Height && !s.Recovering {
+		a.opened = s.Height + 1
+		a.openLane(s.Height)
 	}
 	enclosed := s.Enclosed
 	if s.Enclosed = nil; a.playDumb && a.targets.Has(to) {
@@ -171,6 +174,27 @@ func (a *attacker) rewriteStanding(to int, s *message.Standing) (out []*message.
 		}
 	}
 	return append(out, frame(message.Status, s.Marshal()))
+}
+
+// paddingSize is a front door's whole share, where a run's capacity is small.
+const paddingSize = 15
+
+func (a *attacker) openLane(batch uint64) {
+	r := a.run
+	if a.stuffLane {
+		full := lane.ParcelRef{Name: sha256.Sum256(nil), Batch: batch, Cost: int(r.policy.Capacity)}
+		a.broadcast(&lane.Record{Batch: batch, Seq: 1, Parent: mtc.Hash{1}, Holds: []lane.ParcelRef{full}}, a.targets)
+	}
+	if !a.padLane {
+		return
+	}
+	for target := range a.targets.All() {
+		junk := make([]*request.Request, min(paddingSize, int(r.policy.Capacity)/(r.policy.Faults()+1)))
+		for i := range junk {
+			junk[i] = r.newRequest(fmt.Sprintf("junk%dx%d.test", target, i))
+		}
+		a.hold(target, junk)
+	}
 }
 
 func (a *attacker) sign(statement []byte) []byte {
@@ -215,14 +239,20 @@ func (a *attacker) propose(to int, c agree.Proposal) []*message.Message {
 	return a.proposals[key]
 }
 
-// offerSpoiled uses the liar's own node, which holds what its front door offers
-// without looking at the proofs.
 func (a *attacker) offerSpoiled(requests []*request.Request) {
 	spoiled := make([]*request.Request, len(requests))
 	for i, r := range requests {
 		spoiled[i] = new(*r)
 		spoiled[i].Proof = bytes.Repeat([]byte{0}, len(r.Proof))
 	}
-	l, m := a.life, a.pack(time.UnixMicro(0), spoiled)
-	l.post(func() { l.node.Offer(m, func([]request.Hold, error) {}) })
+	a.hold(a.number, spoiled)
+}
+
+// hold uses the liar's own node, which holds whatever its front door offers. The
+// parcel sorts before all honest ones.
+func (a *attacker) hold(sender int, requests []*request.Request) {
+	if l := a.life; l != nil {
+		m := a.pack(sender, time.UnixMicro(0), requests)
+		l.post(func() { l.node.Offer(m, func([]request.Hold, error) {}) })
+	}
 }

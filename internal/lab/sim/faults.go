@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/agree"
 	"github.com/lantern-trust/lantern/internal/lab/simdisk"
 	"github.com/lantern-trust/lantern/internal/message"
 	"github.com/lantern-trust/lantern/mtc"
@@ -88,7 +89,7 @@ func (r *run) faults() []fault {
 		{"slow machine", func(p *process, d time.Duration) { p.slowUntil = r.now + d; r.impair(p, d+4*r.policy.Period) }},
 		{"broken resolver", func(p *process, d time.Duration) { p.blindUntil = r.now + d; r.impair(p, d+r.policy.Patience) }},
 		{"wrong clock", r.skewClock},
-		{"isolation", func(p *process, d time.Duration) { r.partition(policy.Set(0).With(p.number), d) }},
+		{"isolation", func(p *process, d time.Duration) { r.partition(set(p.number), d) }},
 		{"partition", func(_ *process, d time.Duration) { r.partition(r.subset(), d) }},
 		{"cut paths", func(_ *process, d time.Duration) { r.afflictPaths(trouble{kinds: allKinds, loss: 1}, d) }},
 		{"loss", func(_ *process, d time.Duration) {
@@ -98,6 +99,7 @@ func (r *run) faults() []fault {
 		{"lost votes", func(_ *process, d time.Duration) {
 			r.afflictPaths(trouble{kinds: kinds(message.Votes, message.Status), loss: 1}, d)
 		}},
+		{"hidden decision", r.hideDecision},
 		{"twins change sides", func(*process, time.Duration) { r.splitTwins() }},
 	}
 }
@@ -155,7 +157,7 @@ func (p *process) wipe(down time.Duration) { p.forget(nil, ledger{staged: map[mt
 // what the doomed operators say: with one of the healed deaf to the proposal,
 // that includes the last prevote of a quorum.
 func (r *run) loseOnlyCopy(p *process, _ time.Duration) {
-	all, victim := r.policy.Members(), policy.Set(0).With(p.number)
+	all, victim := r.policy.Members(), set(p.number)
 	if r.oneIn(2) {
 		r.block(victim, all, kinds(message.Parcel, message.Record), r.storm)
 	}
@@ -174,9 +176,22 @@ func (r *run) loseOnlyCopy(p *process, _ time.Duration) {
 	}})
 }
 
+// hideDecision lets one operator decide in round 0 and tell nobody, while f others
+// miss the proposal. Only the locks of the rest then keep the value.
+func (r *run) hideDecision(p *process, d time.Duration) {
+	all := r.policy.Members()
+	r.traps = append(r.traps, trap{reporting, all, func(*process) {
+		deaf := r.some(r.honest()&^set(p.number), r.policy.Faults())
+		r.block(all, deaf, kinds(message.Proposal, message.Status), agree.ProposeTimeout+r.upTo(time.Second))
+		r.traps = append(r.traps, trap{prevoting, set(p.number), func(*process) {
+			r.after(0, func() { r.block(set(p.number), all, allKinds, d+r.policy.Period) })
+		}})
+	}})
+}
+
 // rollBack takes a backup now, and restores it at a later moment.
 func (r *run) rollBack(p *process, d time.Duration) {
-	backup, then := p.disk.Snapshot(), p.ledger.clone()
+	backup, then := p.disk.Snapshot(), p.clone()
 	r.after(r.mostlyShort(r.storm), func() {
 		r.traps = append(r.traps, trap{r.anyMoment(), r.policy.Members(), func(*process) { p.forget(backup, then, d) }})
 	})

@@ -65,10 +65,11 @@ func (r *run) owed() string {
 		r.submit([]*site{r.probe})
 	}
 	for _, s := range r.sites {
+		mustBeUsable := s == r.probe || r.calm && s.good && s.promised
 		switch {
 		case s.promised && s.state == tally.Waiting:
 			return fmt.Sprintf("%v is not settled", s)
-		case s != r.probe && !(r.calm && s.good && s.promised) || r.usable(s):
+		case !mustBeUsable || r.usable(s):
 		case s.state == tally.Included && r.audited > s.settled+2:
 			r.violate("P4 usable", "%v has entries %v, and too few of their validators have signed", s, s.entries)
 			fallthrough

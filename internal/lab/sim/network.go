@@ -68,7 +68,7 @@ func (r *run) splitTwins() {
 	for i, p := range r.processes[1:] {
 		if twin := r.processes[i]; twin.number == p.number {
 			p.peers = r.subset()
-			twin.peers = r.policy.Members()&^p.peers | r.subset()&r.subset()
+			twin.peers = r.policy.Members()&^p.peers | r.few()
 			r.tracef("the twins of %d talk to %v and to %v", p.number, p.peers, twin.peers)
 		}
 	}

@@ -60,7 +60,9 @@ func (r *run) auditOutcomes(l *life) {
 
 // auditList also works out the batch's entries from the owners' own requests.
 func (r *run) auditList(b *batch) {
-	r.Counts["batches"]++
+	if r.Counts["batches"]++; b.outcomes.Reporters.Len() < r.policy.Quorum {
+		r.violate("P4 cut", "batch %d was made from the reports of %v only", b.window.Number, b.outcomes.Reporters)
+	}
 	number, entries := b.window.Number, map[uint64][]byte{}
 	for _, s := range r.sites {
 		if o, ok := b.outcomes.Find(s.id); ok {

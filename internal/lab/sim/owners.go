@@ -76,13 +76,15 @@ func (o *owners) siteOf(id request.ID) *site {
 
 func (r *run) proofs() func(*request.Request, request.ID) error { return proofCheck(r.policy) }
 
+func (r *run) newRequest(name string) *request.Request {
+	q := &request.Request{Batch: r.policy.OpenBatch(r.time()), Method: request.HTTP01, Account: r.key, Key: r.key, Names: []string{name}}
+	q.Proof = proofOf(q.ID(r.policy))
+	return q
+}
+
 func (r *run) newSite() *site {
-	s := &site{made: r.now, answers: r.policy.Members(), good: true, Request: &request.Request{
-		Batch: r.policy.OpenBatch(r.time()), Method: request.HTTP01, Account: r.key, Key: r.key,
-		Names: []string{fmt.Sprintf("site%d.test", len(r.sites))},
-	}}
+	s := &site{Request: r.newRequest(fmt.Sprintf("site%d.test", len(r.sites))), made: r.now, answers: r.policy.Members(), good: true}
 	s.id = s.ID(r.policy)
-	s.Proof = proofOf(s.id)
 	r.sites, r.byID[s.id] = append(r.sites, s), s
 	return s
 }
@@ -107,8 +109,8 @@ func (r *run) order() {
 	for i := range sites {
 		s := r.newSite()
 		if sites[i] = s; r.oneIn(3) {
-			s.good, s.answers = false, pick(r, 0, r.subset(), r.subset()|r.subset(), s.answers)
-			s.flaky, s.silent = r.subset(), r.subset()&r.subset()&r.subset()
+			s.good, s.answers = false, pick(r, 0, r.subset(), s.answers&^r.few(), s.answers)
+			s.flaky, s.silent = r.subset(), r.few()
 		}
 	}
 	r.submit(sites)
@@ -136,7 +138,7 @@ func (r *run) offer(door *process, sites []*site) {
 	for i, s := range sites {
 		requests[i] = s.Request
 	}
-	m := door.pack(door.clock(), requests)
+	m := door.pack(door.number, door.clock(), requests)
 	parcel := m.Body.(*message.Unpacked).Name
 	r.parcels[parcel] = sites
 	l.post(func() {
@@ -150,8 +152,8 @@ func (r *run) offer(door *process, sites []*site) {
 	})
 }
 
-func (p *process) pack(stamp time.Time, requests []*request.Request) *message.Message {
-	body, _ := lane.Pack(p.number, p.run.policy.OpenBatch(p.clock()), stamp, requests)
+func (p *process) pack(sender int, stamp time.Time, requests []*request.Request) *message.Message {
+	body, _ := lane.Pack(sender, p.run.policy.OpenBatch(p.clock()), stamp, requests)
 	m, err := message.Parse(p.run.policy, message.Join(message.Parcel, body))
 	if err != nil {
 		panic(err)

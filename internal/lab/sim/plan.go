@@ -89,3 +89,13 @@ func (r *run) some(of policy.Set, n int) (drawn policy.Set) {
 
 // subset draws any subset of the operators.
 func (r *run) subset() policy.Set { return policy.Set(r.rand.Uint64()) & r.policy.Members() }
+
+// few draws a subset with about one operator in four.
+func (r *run) few() policy.Set { return policy.Set(r.rand.Uint64()) & r.subset() }
+
+func set(operators ...int) (s policy.Set) {
+	for _, operator := range operators {
+		s = s.With(operator)
+	}
+	return s
+}

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Shows that the simulation can fail. It plants each bug of bugs.txt in turn, by a
-# build overlay that leaves the tree as it is, and looks for a seed that catches it.
+# build overlay that leaves the tree as it is, and looks for a seed that catches it,
+# or else for one of the scripts in sim_test.go.
 #   plant.sh           every bug
 #   plant.sh NAME...   only those
 # SEEDS is the range to search, and WORKERS the number of seeds at once.
@@ -41,6 +42,16 @@ overlay() {
 	(IFS=, && echo "{\"Replace\": {${entries[*]}}}") >"$work/overlay.json"
 }
 
+by_seed() {
+	"$work/lab" sim --seeds "${SEEDS:-1..5000}" --workers "${WORKERS:-$(nproc)}" >"$work/out" 2>&1
+	grep -m 1 '^seed ' "$work/out"
+}
+
+by_script() {
+	go test -overlay "$work/overlay.json" -skip 'Seeds|TooManyLiars' ./internal/lab/sim >"$work/out" 2>&1
+	grep -m 1 -A 1 '^--- FAIL' "$work/out" | tr -s ' \n' ' ' | sed 's/^--- FAIL: //'
+}
+
 names=("$@")
 ((${#names[@]})) || mapfile -t names < <(sed -n 's/^bug //p' "$bugs")
 missed=0
@@ -50,10 +61,8 @@ for name in "${names[@]}"; do
 		continue
 	fi
 	go build -overlay "$work/overlay.json" -o "$work/lab" ./cmd/lantern-lab
-	"$work/lab" sim --seeds "${SEEDS:-1..30000}" --workers "${WORKERS:-$(nproc)}" >"$work/out" 2>&1 || true
-	if ! caught=$(grep -m 1 '^seed ' "$work/out"); then
-		caught="MISSED: $(tail -n 1 "$work/out")"
-		missed=1
+	if ! caught=$(by_seed) && ! caught=$(by_script); then
+		caught=MISSED missed=1
 	fi
 	printf '%-26s %s\n' "$name" "$caught"
 done

@@ -157,7 +157,7 @@ func (p *process) fail(err error) {
 	}
 }
 
-func (l *life) alive() bool { return l.process.life == l }
+func (l *life) alive() bool { return l.life == l }
 
 // after does something later in this life, and not while the process is paused.
 func (l *life) after(d time.Duration, do func()) {

@@ -79,13 +79,6 @@ func TestTooManyLiarsAreCaughtAndReplay(t *testing.T) {
 	t.Error("no seed forked the log")
 }
 
-func set(operators ...int) (s policy.Set) {
-	for _, operator := range operators {
-		s = s.With(operator)
-	}
-	return s
-}
-
 // scripted returns a run with no liars, in which all but the last f are healed.
 func scripted(seed uint64, operators int, storm time.Duration) *run {
 	r := newRun(seed, nil)
@@ -180,4 +173,20 @@ func TestRecoveryOutlastsPatience(t *testing.T) {
 
 func TestPauseOutlastsPatience(t *testing.T) {
 	lastChanceOutage(t, func(_ *run, p *process) { p.pause(6 * time.Second) })
+}
+
+func TestPaddedLaneCostsNoOwnerAnything(t *testing.T) {
+	r := scripted(1, 4, 12*time.Second)
+	r.found(policy.Policy{Period: 5 * time.Second, Capacity: 30}, 4)
+	r.liars, r.liarsStay = set(4), true
+	result := r.play(func() {
+		liar := r.processes[3]
+		liar.liar = attackerOf(liar, nil)
+		liar.liar.padLane, liar.liar.targets = true, set(1)
+		r.after(4*time.Second, func() { r.offer(r.processes[0], []*site{r.newSite()}) })
+	})
+	if c := result.Counts; result.Violation != nil || c["refusals"] > 0 || !r.sites[0].receipted ||
+		c["urgent checks of liars' requests"] > 0 || c["spare checks of liars' requests"] == 0 {
+		t.Errorf("got %v, with %v", result.Violation, c)
+	}
 }

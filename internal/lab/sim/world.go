@@ -76,7 +76,8 @@ func (w world) Send(to int, class peer.Class, raw []byte) {
 	default:
 		at := w.run.auditSend(w.process, raw)
 		w.run.transmit(w.process, to, class, raw)
-		if w.run.oneIn(3) { // so that a trap springs at any point of a broadcast
+		// A trap springs at any point of a broadcast, which goes by ascending number.
+		if rest := w.run.policy.Members() &^ set(w.number) >> (to + 1); rest == 0 || w.run.oneIn(3) {
 			w.reach(at)
 		}
 	}
@@ -119,6 +120,9 @@ func (w world) Validate(c *node.Check) {
 			}
 			return
 		}
+	}
+	if w.honest() && w.run.byID[c.ID] == nil {
+		w.run.Counts[map[bool]string{true: "urgent", false: "spare"}[c.Need() == validate.Urgent]+" checks of liars' requests"]++
 	}
 	w.attempt(c, w.run.siteOf(c.ID).verdicts(w.number))
 }
