@@ -34,10 +34,22 @@ front door would then starve validation of requests that were already acknowledg
 Holding the pools while the canary fails would save some CPU in an outage, but a mistyped `canary_zone` would then stop all issuance at that operator.
 An answer, right or wrong, needs no canary, so only failures wait for it.
 
-## Not solved
+## A resolver that drops some queries
 
-A resolver that drops some queries passes the canary, so its losses count against names. In a lab run at a load average of 150, where the kernel
-dropped UDP packets, 1.7% of good requests were rejected for that. The pools do not slow down for a lossy resolver.
+Such a resolver passed the canary, so its losses counted against names, and the pools did not slow down. In a lab run at a load average of 150,
+where the kernel dropped UDP packets, 1.7% of good requests were rejected for that.
+
+Timeouts cannot be the sign of overload, since anyone can submit names whose servers are silent, and would then set the pace for all. So a
+control query follows every 64th query (`resolver/gauge.go`). It is sampled by query and not by time, because losses come with bursts.
+`TestOverloadedResolverRejectsNothing` offers 3,000 good requests at once to a resolver that answers 3,000 queries a second. Three runs each:
+
+| | Rejected | Queries sent | Dropped |
+|---|---|---|---|
+| Canary alone | 1,999; 2,002; 2,212 | 93,741; 95,502; 95,576 | 88,434; 90,396; 91,021 |
+| With controls | 0; 0; 0 | 34,293; 34,438; 34,724 | 24,480; 24,626; 24,971 |
+
+Drops remain, since a burst sets out before the first control is missed. Not solved: a resolver that answers from its cache and drops only
+recursions passes the controls. A link that always loses over a fifth of its packets holds lookups near 250 names a second in each tier.
 
 ## Read against the standards
 

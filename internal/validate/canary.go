@@ -36,7 +36,8 @@ const (
 // A canary tells the operator's own failures from those of sites. A lookup or a
 // connection that fails counts against its name only if the next probe succeeds,
 // and none has failed since the attempt began. Otherwise the check waits, with no
-// verdict, and is tried afresh once probes succeed.
+// verdict, and is tried afresh once probes succeed. Nor does a lookup's silence
+// count if the resolver was dropping queries, which one probe would not show.
 //
 // Nothing else stops meanwhile: a right or wrong answer shows that it could be had.
 type canary struct {
@@ -47,12 +48,13 @@ type canary struct {
 	wake    chan struct{}
 	failing atomic.Bool
 
-	mu         sync.Mutex
-	doubts     []doubt
-	landmarks  []netip.AddrPort // of distinct hosts, oldest first
-	lastPassed time.Time        // when a site last passed
-	lastDoubt  time.Time
-	lastShort  time.Time // when a shortage was last logged
+	mu          sync.Mutex
+	doubts      []doubt
+	landmarks   []netip.AddrPort // of distinct hosts, oldest first
+	lastPassed  time.Time        // when a site last passed
+	lastDoubt   time.Time
+	lastShort   time.Time // when a shortage was last logged
+	lastDropped time.Time // likewise, dropped queries
 }
 
 // A doubt is a failure that may be the operator's own.
@@ -96,11 +98,16 @@ func (c *canary) reached(addr netip.AddrPort) {
 
 // shortOf logs, now and then, that the machine could not open a connection.
 func (c *canary) shortOf(detail string) {
+	c.warn(&c.lastShort, "validation cannot open connections; check source_address, max_connections and the limit on open files", "error", detail)
+}
+
+// warn logs a message unless it did so lately, as last records.
+func (c *canary) warn(last *time.Time, message string, args ...any) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if time.Since(c.lastShort) > idleGap {
-		c.lastShort = time.Now()
-		c.log.Error("validation cannot open connections; check source_address, max_connections and the limit on open files", "error", detail)
+	if time.Since(*last) > idleGap {
+		*last = time.Now()
+		c.log.Error(message, args...)
 	}
 }
 
@@ -153,9 +160,13 @@ func (c *canary) conclude(ctx context.Context, w *watch, err error) {
 		w.failing, w.cleared = false, time.Now()
 	}
 	for _, d := range w.doubts {
-		if d.since.Before(w.cleared) {
+		switch {
+		case d.since.Before(w.cleared):
 			d.check.enqueue()
-		} else {
+		case d.failure.Problem == request.DNS && d.failure.Cause == challenge.Silent && c.sites.Resolver.DroppedSince(d.since):
+			c.warn(&c.lastDropped, "this operator's resolver is dropping queries; lookups are slowed, and names that do not answer get no verdict")
+			d.check.excuse()
+		default:
 			d.check.blame(d.failure)
 		}
 	}

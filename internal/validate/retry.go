@@ -63,6 +63,13 @@ func (c *check) blame(f *challenge.Failure) {
 	c.retry(f, c.failures < maxFailures, min(wait, c.order.v.policy.Period/2))
 }
 
+// excuse tries again after a silence that may be the resolver's. It counts no
+// failure, but the name may be silent as well, so it joins those that are.
+func (c *check) excuse() {
+	c.silences = max(c.silences, 1)
+	time.AfterFunc(c.firstWait(), c.enqueue)
+}
+
 // retry tries again after at least wait, if that is allowed and there is time.
 func (c *check) retry(f *challenge.Failure, allowed bool, wait time.Duration) {
 	o := c.order

@@ -129,14 +129,14 @@ func newValidator(p *policy.Policy, cfg Config, dir string, log *slog.Logger, di
 		HTTPPort: uint16(cfg.HTTPPort), HTTPSPort: uint16(cfg.HTTPSPort),
 	}
 	v.canary = newCanary(v.sites, cfg, log)
-	v.prompt = newTier(maxLookups*3/4, cfg.MaxConnections*3/4, 32)
+	v.prompt = v.newTier(maxLookups*3/4, cfg.MaxConnections*3/4, 32)
 	// Few answers come to widen a target's bound in this tier, so it starts wider.
-	v.patient = newTier(maxLookups/4, cfg.MaxConnections/4, 128)
+	v.patient = v.newTier(maxLookups/4, cfg.MaxConnections/4, 128)
 	return v, nil
 }
 
-func newTier(lookups, visits, targetInitial int) tier {
-	pool := func(slots, runnablePerCore int) *schedule.Pool {
+func (v *Validator) newTier(lookups, visits, targetInitial int) tier {
+	pool := func(slots, runnablePerCore int, pace func() int) *schedule.Pool {
 		targetMax := max(1, slots/3)
 		return schedule.New(schedule.Limits{
 			Running:       slots,
@@ -145,10 +145,11 @@ func newTier(lookups, visits, targetInitial int) tier {
 			TargetMax:     targetMax,
 			MinHurry:      minHurry,
 			Room:          schedule.RunQueueRoom(runnablePerCore),
+			Pace:          pace,
 		})
 	}
 	// When CPU is short, names that are half checked go first.
-	return tier{lookups: pool(lookups, 8), visits: pool(visits, 16)}
+	return tier{lookups: pool(lookups, 8, v.resolver.Pace), visits: pool(visits, 16, nil)}
 }
 
 func (v *Validator) pools() []*schedule.Pool {

@@ -48,12 +48,14 @@ type Client struct {
 	sockets  []*socket
 	readers  sync.WaitGroup
 	latency  atomic.Int64 // moving average, in nanoseconds
+	gauge    gauge
 }
 
 // Dial opens the sockets, from source if it is set and of the server's family.
 // It sends nothing, so the resolver need not be up.
 func Dial(server netip.AddrPort, source netip.Addr) (*Client, error) {
 	c := &Client{server: server, dialTCP: guard.From(source), tcpSlots: make(chan struct{}, maxTCPQueries)}
+	c.gauge.pace.Store(maxPace)
 	var from *net.UDPAddr
 	if source.BitLen() == server.Addr().BitLen() {
 		from = net.UDPAddrFromAddrPort(netip.AddrPortFrom(source, 0))
@@ -65,7 +67,7 @@ func Dial(server netip.AddrPort, source netip.Addr) (*Client, error) {
 			return nil, fmt.Errorf("opening a socket to the resolver: %w", err)
 		}
 		_ = conn.SetReadBuffer(receiveBuffer) // with less, more queries are resent
-		s := &socket{conn: conn, waiting: make(map[queryKey]*query)}
+		s := &socket{conn: conn, gauge: &c.gauge, waiting: make(map[queryKey]*query)}
 		c.sockets = append(c.sockets, s)
 		c.readers.Go(s.read)
 	}
@@ -127,7 +129,8 @@ func (q *query) pack() error {
 }
 
 type socket struct {
-	conn *net.UDPConn
+	conn  *net.UDPConn
+	gauge *gauge
 
 	mu      sync.Mutex
 	waiting map[queryKey]*query
@@ -156,9 +159,14 @@ func (s *socket) forget(q *query) {
 	}
 }
 
-// send treats an error as a lost packet. It usually reports an earlier packet,
+func (s *socket) send(q *query) {
+	s.write(q)
+	s.gauge.sample(s)
+}
+
+// write treats an error as a lost packet. It usually reports an earlier packet,
 // sent while the resolver was restarting.
-func (s *socket) send(q *query) { _, _ = s.conn.Write(q.packet) }
+func (s *socket) write(q *query) { _, _ = s.conn.Write(q.packet) }
 
 func (s *socket) read() {
 	buffer := make([]byte, dns.MaxMsgSize)
@@ -187,6 +195,7 @@ func (s *socket) deliver(packet []byte) {
 	if q == nil {
 		return
 	}
+	s.gauge.answered.Add(1)
 	reply := append([]byte(nil), packet...)
 	q.reply.Store(&reply)
 	select {

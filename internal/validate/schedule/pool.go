@@ -63,6 +63,8 @@ type Limits struct {
 	MinHurry      time.Duration // the least time that a task is given
 	// Room says how many more tasks the CPU can take just now. It is called under the pool's lock.
 	Room func() int
+	// Pace, if set, lowers Rate to what the tasks' shared helper can take just now. It is called likewise.
+	Pace func() int
 }
 
 const (
@@ -206,7 +208,10 @@ func (p *Pool) gap() time.Duration {
 	}
 	gap := time.Second / time.Duration(p.limits.Rate)
 	if p.credit--; p.credit < 0 {
-		return slowdown * gap
+		gap *= slowdown
+	}
+	if p.limits.Pace != nil {
+		gap = max(gap, time.Second/time.Duration(p.limits.Pace()))
 	}
 	return gap
 }
