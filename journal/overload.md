@@ -26,7 +26,7 @@ With these the links stayed up under the same load, and the bottleneck moved to 
 
 **A wrong guess.** We first blamed the scheduler, since the same log lines had appeared on a shared
 machine at a load average of 200. That was a second, real fault: Go has no priorities, and thousands of
-runnable checks starved the loop. [validation-scheduler.md](validation-scheduler.md) has its fix.
+runnable checks starved the loop. [validation-scheduling.md](validation-scheduling.md) has its fix.
 
 ## 2. Fairness that starved the oldest
 
