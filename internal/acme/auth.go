@@ -68,6 +68,10 @@ func badSignature(err error) *problem {
 // verify checks the call's signature under the given key, and then loads that
 // key's account, which need not exist at this front door.
 func (s *Service) verify(c *call, key []byte) (err error) {
+	if err := s.cores.Acquire(c.Context(), 1); err != nil {
+		return err
+	}
+	defer s.cores.Release(1)
 	if c.payload, err = c.message.Verify(key); err != nil {
 		return badSignature(err)
 	}

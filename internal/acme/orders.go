@@ -224,11 +224,11 @@ func (s *Service) outcome(ctx context.Context, o *order.Order) (der []byte, fail
 }
 
 func (s *Service) status(ctx context.Context, id request.ID) (*api.Status, error) {
-	if err := s.asking.Acquire(ctx, 1); err != nil {
+	if err := s.cores.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	// A call that takes long is waiting for peers, and needs no core.
-	release := sync.OnceFunc(func() { s.asking.Release(1) })
+	release := sync.OnceFunc(func() { s.cores.Release(1) })
 	defer release()
 	defer time.AfterFunc(50*time.Millisecond, release).Stop()
 	statuses, errs := s.Issuer.Status(ctx, id)

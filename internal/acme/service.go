@@ -98,9 +98,9 @@ type Service struct {
 	seeks      *seeks
 	lists      *orderLists
 	issuerCert []byte // in PEM
-	// held counts the polls that are held open, and asking those that are
-	// putting a question to the issuer.
-	held, asking *semaphore.Weighted
+	// held counts the polls that are held open, and cores the calls that are
+	// checking a signature or looking an outcome up.
+	held, cores *semaphore.Weighted
 	// retrying counts the finalize calls that the issuer has refused so far.
 	retrying atomic.Int64
 
@@ -145,9 +145,9 @@ func newService(o Options) *Service {
 		lists:      &orderLists{byAccount: make(map[string][]listed)},
 		issuerCert: issuerCertificate(o.Policy),
 		held:       semaphore.NewWeighted(int64(cmp.Or(o.Config.HeldPolls, defaultHeldPolls))),
-		// Every held poll wakes at publication, when late signatures are still
-		// on their way, so they must leave the operator a core.
-		asking:     semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)-1))),
+		// A burst at the close, and the held polls that all wake at publication,
+		// must leave a core for votes and signatures.
+		cores:      semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)-1))),
 		unfinished: make(map[mtc.Hash]*order.Order),
 	}
 	s.life, s.stop = context.WithCancel(context.Background())

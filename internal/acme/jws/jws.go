@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/go-jose/go-jose/v4"
 )
@@ -50,6 +51,8 @@ func Parse(b []byte) (*Message, error) {
 	signed, err := jose.ParseSignedCompact(compact, []jose.SignatureAlgorithm{jose.ES256, jose.ES384, jose.RS256, jose.EdDSA})
 	if _, ok := errors.AsType[*jose.ErrUnexpectedSignatureAlgorithm](err); ok {
 		return nil, ErrAlgorithm
+	} else if err != nil && strings.Contains(strings.ToUpper(err.Error()), "JWK") { // go-jose has no type for it
+		return nil, ErrKey
 	} else if err != nil {
 		return nil, fmt.Errorf("reading the JWS: %w", err)
 	}

@@ -70,6 +70,11 @@ func TestProfile(t *testing.T) {
 			t.Errorf("%s: accepted", name)
 		}
 	}
+	for _, key := range []string{`{"kty":"EC","crv":"secp256k1","x":"AA","y":"AA"}`, `{"kty":"oct","k":"AA"}`} {
+		if _, err := open(header(`"kid":"account"`, `"jwk":`+key)); !errors.Is(err, ErrKey) {
+			t.Errorf("%s: got %v", key, err)
+		}
+	}
 	for _, algorithm := range []string{"none", "HS256"} {
 		if _, err := open(header("EdDSA", algorithm)); !errors.Is(err, ErrAlgorithm) {
 			t.Errorf("%s: got %v", algorithm, err)
