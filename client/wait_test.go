@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -52,7 +53,9 @@ func TestWaitOutlastsTwoLiars(t *testing.T) {
 		"busy":     func(*api.Status) error { return &api.RetryError{After: 24 * time.Hour} },
 		"silent":   nil,
 	}
-	for name, lie := range lies {
+	// Each is told several times, since a short draw of the spread hides a delay.
+	for _, name := range slices.Repeat(slices.Sorted(maps.Keys(lies)), 8) {
+		lie := lies[name]
 		simulate(t, name, func(t *testing.T, w *world) {
 			w.set(w.Serve(liar{Issuer: w.Issuer, status: lie}), 1, 2)
 			if lie == nil {
