@@ -1,0 +1,60 @@
+# The lab: faults on real processes
+
+A drill is worth something only if the code under it is the code that ships, and if its fault really struck. Both
+shaped the lab. All figures here are from one shared 32-core machine, often at a load average above 60, so they show
+that things work and not how fast.
+
+## Lying without a lying mode
+
+`lantern` must hold no code for lying, yet the liar must be good enough to matter. Two designs were weighed on paper.
+A separate implementation of the protocol would have to follow every change, and its bugs would look like a safe system.
+A filter around the real operator, holding its keys, stays current by construction. The filter was built. It does no
+I/O, so the simulator uses it too.
+
+A filter on messages alone was not enough:
+
+- An operator's signature on a window also goes into its hash-chained lane, from which it cannot be cut out. So `never-sign` wraps the key, and signs another window.
+- The heartbeat repeats reports, votes and tips, and would undo every lie within a moment. What it encloses goes through the same filter.
+- Forgeries go in a last record, added when the operator reports. The real operator writes no more in that lane, so they need no fork.
+
+`stall` at first delayed the liar's report too. Two stallers then cost nothing (worst publication 0.19 s), because the
+last cut's reporters lead first, and a late reporter is not among them. With prompt reports they lead, and the worst was
+2.0 s. Since then a scenario can demand, with `must_lead`, that its liar had a turn.
+
+## Striking at a step
+
+A fault "just after the signature has left" cannot be timed from outside: on loopback the whole close takes about 30 ms.
+The operator therefore stands still at the step until the fault has struck. The steps are read from what it sends, signs
+and publishes, so the product has no named breakpoints. A slow operator can learn the decision before it votes, so one
+that skips a step stops at the next, and the record says where.
+
+An operator with hooks also tells the lab each window that it is about to sign. That is how `crash-all` knows that the
+head after a power cut is the one from before, although no signature on it had left.
+
+## Several machines
+
+Every machine derives the keys, the policy, the sites and the plan from the scenario and a start time. A controller that
+sent orders would be one more thing to lose in a partition, and would need state to resume after a power failure. Here
+recovery is the same command again. The cost is that a step on one machine cannot trigger a partition on the others.
+
+## What the drills found
+
+Eleven of the first twelve passed at once. `traitor` did not: 10 of 1,800 good requests were rejected for want of
+verdicts, and two honest operators published up to 8.4 s after the close.
+
+The cause was `withhold`. An operator fetched missing data from the first peer that had named it, on every second try,
+with waits that doubled to 4 s. A liar that names its own data first was thus asked again and again, and the one honest
+peer that had it was asked only by chance. Now every peer that names a thing is a source, and the one that last failed
+to deliver is asked last.
+
+| `scenarios/ci/traitor.toml`, one run each | Good requests rejected | Deferred | Worst publication |
+|---|---|---|---|
+| Before | 10 | 272 | 5.4 s |
+| After | 0 | 7 | 1.2 s |
+
+Each lie was then told alone by two operators, for seven batches of 300 at a period of 4 s. No run had a violation.
+The dearest were `flood` (worst publication 5.2 s), `stall` (2.0 s) and `withhold` (1.6 s).
+
+The three headline scenarios were run at 500 requests a batch, with all times but the network's cut fifteenfold. Their
+worst publications in 15 batches were 0.51 s, 1.73 s with the lying leader, and 0.91 s with the leader killed. That is the
+cost of the protocol's round trips alone.
