@@ -182,9 +182,10 @@ func (r *run) hideDecision(p *process, d time.Duration) {
 	all := r.policy.Members()
 	r.traps = append(r.traps, trap{reporting, all, func(*process) {
 		deaf := r.some(r.honest()&^set(p.number), r.policy.Faults())
-		r.block(all, deaf, kinds(message.Proposal, message.Status), agree.ProposeTimeout+r.upTo(time.Second))
+		r.block(all, deaf, kinds(message.Proposal), agree.ProposeTimeout)
+		r.block(all, deaf, kinds(message.Status), 3*agree.ProposeTimeout)
 		r.traps = append(r.traps, trap{prevoting, set(p.number), func(*process) {
-			r.after(0, func() { r.block(set(p.number), all, allKinds, d+r.policy.Period) })
+			r.after(0, func() { r.block(set(p.number), all, allKinds, d+4*agree.ProposeTimeout) })
 		}})
 	}})
 }

@@ -113,6 +113,9 @@ func (r *run) deliver(from, to int, raw []byte) {
 		if r.trace != nil {
 			r.tracef("%d→%d %s", from, to, describe(m))
 		}
+		if m.Kind == message.Status {
+			l.heard = l.heard.With(from)
+		}
 		if l.liar != nil {
 			l.liar.receive(from, m)
 		}

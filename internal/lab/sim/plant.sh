@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Shows that the simulation can fail. It plants each bug of bugs.txt in turn, by a
 # build overlay that leaves the tree as it is, and looks for a seed that catches it,
-# or else for one of the scripts in sim_test.go.
+# or else for one of the scripts in script_test.go.
 #   plant.sh           every bug
 #   plant.sh NAME...   only those
 # SEEDS is the range to search, and WORKERS the number of seeds at once.

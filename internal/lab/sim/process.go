@@ -60,6 +60,7 @@ type life struct {
 	node *node.Node
 	wal  *wal.Log
 
+	heard   policy.Set // the peers whose standing it has had
 	inbox   []func()
 	alarm   time.Duration // of the earliest step on the agenda that waits for no input; 0 if none
 	lookups []lookup

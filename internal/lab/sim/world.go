@@ -75,6 +75,9 @@ func (w world) Send(to int, class peer.Class, raw []byte) {
 		w.liar.send(to, raw)
 	default:
 		at := w.run.auditSend(w.process, raw)
+		if at != noMoment && w.honest() && w.heard.Len() < w.run.policy.Quorum-1 {
+			w.run.violate("recovery", "operator %d holds, votes or signs, having heard only from %v since its start", w.number, w.heard)
+		}
 		w.run.transmit(w.process, to, class, raw)
 		// A trap springs at any point of a broadcast, which goes by ascending number.
 		if rest := w.run.policy.Members() &^ set(w.number) >> (to + 1); rest == 0 || w.run.oneIn(3) {
