@@ -192,7 +192,7 @@ func (p *Policy) Message(label string, body []byte) []byte { return Message(p.ha
 
 // Message is Policy.Message for a caller that has only the policy's hash.
 func Message(policy mtc.Hash, label string, body []byte) []byte {
-	m := make([]byte, 0, len(labelPrefix)+len(label)+1+len(policy)+len(body))
+	m := make([]byte, 0, 320) // a constant, so that most stay on the caller's stack
 	m = append(append(append(m, labelPrefix...), label...), 0)
 	return append(append(m, policy[:]...), body...)
 }

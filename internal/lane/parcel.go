@@ -71,16 +71,15 @@ func Pack(sender int, batch uint64, now time.Time, requests []*request.Request) 
 	return w, packed
 }
 
-// splitParcel reads a parcel's header and finds its requests.
-func splitParcel(p *policy.Policy, body []byte) (*Parcel, [][]byte, error) {
+// splitParcel reads a parcel's header, and appends its requests to encoded.
+func splitParcel(p *policy.Policy, body []byte, encoded [][]byte) (*Parcel, [][]byte, error) {
 	r := wire.NewReader(body)
 	if len(body) > MaxParcelSize {
 		r.Fail("%d bytes is over the limit of %d", len(body), MaxParcelSize)
 	}
 	parcel := &Parcel{Sender: r.Operator(p), Batch: r.Batch(), Stamp: r.U64()}
-	encoded := make([][]byte, r.Count(MaxParcelRequests))
-	for i := range encoded {
-		encoded[i] = r.Bytes()
+	for range r.Count(MaxParcelRequests) {
+		encoded = append(encoded, r.Bytes())
 	}
 	if len(encoded) == 0 {
 		r.Fail("no requests")
@@ -95,7 +94,7 @@ func splitParcel(p *policy.Policy, body []byte) (*Parcel, [][]byte, error) {
 // every operator judges alike: the requests' proofs are the caller's to check.
 // The requests alias body, and the Parcel does not.
 func ParseParcel(p *policy.Policy, body []byte) (*Parcel, []*request.Request, error) {
-	parcel, encoded, err := splitParcel(p, body)
+	parcel, encoded, err := splitParcel(p, body, make([][]byte, 0, MaxParcelRequests))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -124,7 +123,7 @@ func ParseParcel(p *policy.Policy, body []byte) (*Parcel, []*request.Request, er
 
 // RequestAt decodes one request of an encoded parcel.
 func RequestAt(p *policy.Policy, body []byte, position int) (*request.Request, error) {
-	_, encoded, err := splitParcel(p, body)
+	_, encoded, err := splitParcel(p, body, make([][]byte, 0, MaxParcelRequests))
 	if err != nil {
 		return nil, err
 	}

@@ -85,6 +85,7 @@ type Pool struct {
 	admitted  list // have had their turn, and hold a place at their gate
 	gates     map[uint64]*gate
 	running   int
+	idle      []worker
 	latency   time.Duration // moving average over all answers
 	paced     time.Time     // when the starts so far would have ended, at Rate
 	credit    int           // starts left from the last call of Room
@@ -110,7 +111,7 @@ func (p *Pool) Run(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
-	p.update(func() { p.ctx = nil })
+	p.update(p.stop)
 	p.workers.Wait()
 }
 
@@ -193,12 +194,7 @@ func (p *Pool) start(it *item, g *gate) {
 	}
 	p.paced = p.paced.Add(p.gap())
 	p.running++
-	ctx, hurry := p.ctx, p.hurry(g)
-	p.workers.Go(func() {
-		outcome := it.task.Run(ctx, hurry)
-		took := time.Since(started)
-		p.update(func() { p.finish(it.target, g, outcome, took) })
-	})
+	p.worker() <- turn{it, g, p.hurry(g), started}
 }
 
 // gap is the time that one start takes from the pace.
