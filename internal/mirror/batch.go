@@ -94,6 +94,10 @@ func (t *transfer) run(ctx context.Context, s *source) error {
 	if bundles > 0 {
 		t.sources.measure(s, start, bundles, bytes)
 	}
+	// A source that a crowd has slowed since the run was sized has not failed.
+	if errors.Is(err, context.DeadlineExceeded) && bundles >= probeLength {
+		return nil
+	}
 	return err
 }
 

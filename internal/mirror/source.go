@@ -22,6 +22,8 @@ const (
 	// paceMemory is how long a source's speed is remembered. After that a slow
 	// source has another chance.
 	paceMemory = time.Minute
+	// A run has probeLength bundles while its source's speed is unknown.
+	probeLength, maxRunLength = 16, 256
 )
 
 var errNoSource = errors.New("no source can serve it now")
@@ -199,13 +201,12 @@ func (set *sourceSet) rest(s *source) time.Duration {
 // runLength returns how many bundles to ask of s: as many as it should send in
 // a fifth of the timeout, so that a slow source holds up little.
 func (set *sourceSet) runLength(s *source) int {
-	const probe, most = 16, 256
 	set.mu.Lock()
 	defer set.mu.Unlock()
 	if time.Since(s.measured) > paceMemory {
-		return probe
+		return probeLength
 	}
-	return min(int(set.timeout/5/s.pace)+1, most)
+	return min(int(set.timeout/5/s.pace)+1, maxRunLength)
 }
 
 // measure notes that s sent so many bundles and bytes since start.
