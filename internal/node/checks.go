@@ -1,6 +1,7 @@
 package node
 
 import (
+	"encoding/binary"
 	"slices"
 	"sync/atomic"
 
@@ -17,6 +18,8 @@ type Check struct {
 	// Request is for World.Validate, which may take it and leave nil.
 	Request *request.Request
 	Batch   uint64 // of its parcel
+	// Reserve says that a quorum of other operators take it first.
+	Reserve bool
 
 	need     atomic.Int32
 	slot     lane.Slot
@@ -151,11 +154,15 @@ func (n *Node) check(slot lane.Slot) *Check {
 
 func (n *Node) startChecks(p *parcel) {
 	var started []*Check
+	reserve := n.inReserve(p)
 	for i, slot := range p.Slots {
 		if p.requests[i] == nil || !n.lacksCheck(slot) {
 			continue
 		}
-		c := &Check{ID: p.IDs[i], Request: p.requests[i], Batch: p.Batch, slot: slot, sender: uint8(p.Sender), vouched: n.vouched(p), counted: true}
+		c := &Check{
+			ID: p.IDs[i], Request: p.requests[i], Batch: p.Batch, Reserve: reserve,
+			slot: slot, sender: uint8(p.Sender), vouched: n.vouched(p), counted: true,
+		}
 		n.checks = append(n.checks, make([]*Check, max(0, int(slot)+1-len(n.checks)))...)
 		n.checks[slot], started = c, append(started, c)
 		n.backlog++
@@ -168,6 +175,19 @@ func (n *Node) startChecks(p *parcel) {
 			w.Validate(c)
 		}
 	})
+}
+
+// inReserve reports whether this operator puts a parcel behind the rest of its
+// batch. The parcel's name picks a quorum of the last window's signers to go
+// first. When CPU is short, the others then mostly find it decided; if all took
+// the same order, all would do the same work.
+func (n *Node) inReserve(p *parcel) bool {
+	team := n.Policy.Members()
+	if n.published != nil {
+		team = n.signers
+	}
+	rank := slices.Index(slices.Collect(team.All()), n.Self)
+	return rank >= 0 && (rank+int(binary.BigEndian.Uint16(p.Name[:])))%team.Len() >= n.Policy.Quorum
 }
 
 // Verdict takes what the validator found: at most one passing no, and then at

@@ -88,7 +88,10 @@ func (p *pressing) add(jobs int, v *validate.Validator) {
 }
 
 func (w world) Validate(c *node.Check) {
-	job := validate.Job{ID: c.ID, Request: c.Request, Batch: c.Batch, Need: c.Need, Done: func(v request.Verdict) { w.queueVerdict(c, v) }}
+	job := validate.Job{
+		ID: c.ID, Request: c.Request, Batch: c.Batch, Reserve: c.Reserve,
+		Need: c.Need, Done: func(v request.Verdict) { w.queueVerdict(c, v) },
+	}
 	c.Request = nil
 	w.parts.validator.Submit(job)
 }

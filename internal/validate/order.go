@@ -27,7 +27,15 @@ type arrival struct {
 
 func (a *arrival) Priority() schedule.Priority { return schedule.Priority(a.job.Need()) }
 
-func (a *arrival) Cohort() uint32 { return uint32(a.job.Batch) }
+func (a *arrival) Cohort() uint32 { return cohort(a.job.Batch, a.job.Reserve) }
+
+// cohort puts a batch's reserve after its other jobs, and before the next batch's.
+func cohort(batch uint64, reserve bool) uint32 {
+	if reserve {
+		return uint32(2*batch + 1)
+	}
+	return uint32(2 * batch)
+}
 
 func (a *arrival) Drop() { a.v.counters.end(&a.v.counters.dropped) }
 

@@ -50,6 +50,8 @@ type Job struct {
 	// Batch is the batch that took the request. Earlier batches' jobs go first,
 	// since they are nearer their last chance.
 	Batch uint64
+	// Reserve puts the job behind the others of its batch.
+	Reserve bool
 	// Need is asked often and under locks, so it should be an atomic load.
 	Need func() Need
 	// Done must not block. It gets at most one passing no, and then at most one
@@ -189,7 +191,7 @@ func (v *Validator) SubmitChallenge(c Challenge) {
 	o := &order{
 		v: v, hash: c.Order, batch: c.Batch, names: []string{c.Name}, method: c.Method,
 		thumbprint: c.Thumbprint, account: maphash.String(v.seed, c.Thumbprint),
-		cohort:   uint32(v.policy.OpenBatch(time.Now())),
+		cohort:   cohort(v.policy.OpenBatch(time.Now()), false),
 		deadline: c.Deadline, need: func() Need { return Urgent }, done: c.Done,
 	}
 	if verdict := cmp.Or(checkNameAndMethod(v.policy, c.Name, 0, c.Method), checkMethod(c.Method)); !verdict.Yes() {
