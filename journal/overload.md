@@ -41,6 +41,12 @@ bounded, but not the time that a request spent in it.
 a bound on the wait. The default `intake.rate` also fell from 2,500 to 1,000 a core, which is nearer to
 what these machines do with a realistic mix.
 
+That left 59 of 1,500,000 rejected. The ten that we read had a yes from the four quietest operators and
+nothing from the three busiest. The busy three had stopped holding, as designed, so there were no receipts. But the quiet
+four's front doors went on offering, and four holds are enough to start a request's two chances and to
+oblige all seven to validate it. Refusing a hold shed no load at all. Operators now say in their
+standings that they are busy, and a door refuses at once unless five are not.
+
 ## 3. Memory
 
 Go lets the heap double between collections. At 250,000 requests a batch an operator had 550 MB live

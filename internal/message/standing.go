@@ -29,6 +29,7 @@ type Standing struct {
 	Lag   time.Duration // that Standing's Clock, less the sender's when it came
 
 	Recovering bool
+	Busy       bool       // it has too much to validate to take more from the receiver
 	Published  uint64     // how many windows it knows a quorum to have signed
 	Height     uint64     // the first batch that it has not decided
 	Signers    policy.Set // that it has on window Height-1
@@ -58,6 +59,7 @@ func (s *Standing) Marshal() []byte {
 		w.U64(v)
 	}
 	w.Bool(s.Recovering)
+	w.Bool(s.Busy)
 	w.U64(s.Published)
 	w.U64(s.Height)
 	w.U64(uint64(s.Signers))
@@ -79,7 +81,7 @@ func parseStanding(p *policy.Policy, body []byte) (*Standing, error) {
 	s := &Standing{
 		Stamp: Stamp{r.U64(), r.U64()}, Echo: Stamp{r.U64(), r.U64()},
 		Clock: time.UnixMicro(int64(r.U64())), Lag: time.Duration(r.U64()),
-		Recovering: r.Bool(), Published: r.Batch(), Height: r.Batch(), Signers: policy.Set(r.U64()),
+		Recovering: r.Bool(), Busy: r.Bool(), Published: r.Batch(), Height: r.Batch(), Signers: policy.Set(r.U64()),
 	}
 	s.Tips = make([]Tip, r.Count(4*len(p.Operators)))
 	for i := range s.Tips {

@@ -53,12 +53,22 @@ const (
 
 // canValidate reports whether more of a front door's requests would be
 // validated in time. A request has at least a whole period, and older ones go
-// first. So the limit is half a period's work at the configured rate, or at the
-// rate that the last period showed. A front door with little of the backlog is
-// never refused for another's flood.
-func (n *Node) canValidate(sender int) bool {
-	limit := max(int(float64(n.Rate)*n.Policy.Period.Seconds()/2), n.verdicts[1]/2)
-	return n.backlog < limit || n.backlogOf[sender] < limit/(2*len(n.Policy.Operators))
+// first, so half a period's work may wait.
+func (n *Node) canValidate(sender int) bool { return n.hasRoom(sender, 0.5) }
+
+// isBusy tells a front door to stop offering. It comes before canValidate fails,
+// so that the parcels already on their way still get their holds.
+func (n *Node) isBusy(sender int) bool {
+	tip := n.pool.Tip(n.Self, n.lane())
+	return !n.hasRoom(sender, 0.4) || tip != nil && tip.Load.Held >= n.Policy.Capacity
+}
+
+// hasRoom reports whether the backlog is under a share of a period's work, at
+// the configured rate or at the rate that the last period showed. A front door
+// with little of the backlog is never refused for another's flood.
+func (n *Node) hasRoom(sender int, periods float64) bool {
+	limit := int(periods * max(float64(n.Rate)*n.Policy.Period.Seconds(), float64(n.verdicts[1])))
+	return n.backlog < limit || n.backlogOf[sender] <= limit/(2*len(n.Policy.Operators))
 }
 
 // prove checks a parcel's proofs, reading it back from disk if need be.

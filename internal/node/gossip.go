@@ -142,7 +142,7 @@ func (n *Node) gossip() {
 func (n *Node) standingFor(p *remote) *message.Standing {
 	s := &message.Standing{
 		Stamp: message.Stamp{Boot: n.Boot, Serial: n.serial}, Echo: p.standing.Stamp, Clock: n.clock, Lag: p.lag,
-		Recovering: n.recovering, Published: n.publishedCount(), Height: n.height.number,
+		Recovering: n.recovering, Busy: n.isBusy(p.number), Published: n.publishedCount(), Height: n.height.number,
 	}
 	for _, tip := range n.pool.Tips(n.floor(), n.height.number+1) {
 		s.Tips = append(s.Tips, message.Tip{Operator: tip.Operator, Batch: tip.Batch, Name: tip.Name})

@@ -91,14 +91,29 @@ func (n *Node) refusal(c *lane.Parcel) (reason string, after time.Duration) {
 		return "this operator cannot reach a quorum", pause
 	case c.Batch > n.height.number+1 || c.Batch < n.height.number:
 		return "earlier batches are overdue, or this operator's clock is wrong", pause
-	case !n.canValidate(c.Sender):
-		return "too many requests are waiting for validation", pause
+	case n.willing() < n.Policy.Quorum:
+		return "the operators have as many requests as they can take", pause / 4
 	case n.taken[share{n.Self, c.Batch}]+uint64(c.Cost) > n.quota():
 		return "this operator's share of the batch is full", n.Policy.Close(c.Batch).Sub(n.clock)
 	case n.parcels[c.Name] != nil:
 		return "the same requests were sent at the same moment", 0
 	}
 	return "", 0
+}
+
+// willing counts the operators that would hold this front door's parcel. One
+// that falls short of a receipt does harm: a single hold starts its requests'
+// two chances, and the operators that were too busy must validate them anyway.
+func (n *Node) willing() (count int) {
+	if !n.isBusy(n.Self) {
+		count++
+	}
+	for _, p := range n.peers {
+		if n.isUp(p) && !p.standing.Busy {
+			count++
+		}
+	}
+	return count
 }
 
 // receiveParcel takes a parcel that a record or an outcome names, or that its
