@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/relay"
@@ -126,7 +127,17 @@ func (c *cluster) await(what string, condition func() bool) {
 		case e := <-c.events:
 			c.take(e)
 		case <-deadline:
+			c.dumpUndecided()
 			log.Fatalf("STUCK: batch %d: no %s in %v; ready %v, decided %v, signed twice %v", c.batch, what, patience, c.ready, c.decided, c.conflicts)
+		}
+	}
+}
+
+// dumpUndecided has the nodes that are behind print their goroutines.
+func (c *cluster) dumpUndecided() {
+	for node, p := range c.nodes {
+		if p.cmd != nil && !c.decided.Has(node) {
+			log.Printf("node %d: signal: %v; exit: %v", node, p.cmd.Process.Signal(syscall.SIGQUIT), p.cmd.Wait())
 		}
 	}
 }

@@ -20,6 +20,7 @@ const rest = 700 * time.Millisecond
 func main() {
 	program := flag.String("node", "", "the node's `program`: ours or comet")
 	shift := flag.Int("shift", 0, "closes to skip, so that other operators lead in each drill")
+	only := flag.String("only", "", "repeat this `drill` twenty times, and run no other")
 	flag.Parse()
 	dir := rig.Must(os.MkdirTemp("", "compare"))
 	defer os.RemoveAll(dir)
@@ -31,6 +32,11 @@ func main() {
 		c.settle()
 	}
 	for _, d := range c.drills() {
+		if *only == d.name {
+			d.times = 20
+		} else if *only != "" {
+			continue
+		}
 		for range d.times {
 			time.Sleep(rest)
 			leader := c.leader
