@@ -99,7 +99,7 @@ we have the simulator and the Spin model, and no outside review.
 - The first run of ours stopped in its first silent-leader drill: the other six decided, and the frozen node had not
   caught up after 40 s. Its disk shows that it never acted again, not even to store its own report, which the rig does
   outside the core. So the process seems not to have resumed, but the cause was not found. The drill then passed 160
-  times of 160 (2.21 to 2.36 s). The tables have a fourth run in its place, made last; its seven closes with all well
+  times of 160 (2.21 to 2.36 s). The tables have a fourth run in its place, made last. The stopped run's seven closes with all well
   took 0.45 to 0.55 s.
 - The lying leader withholds data. One that sends two proposals was not built for CometBFT.
 - Our votes name the window too. CometBFT's name only the block, so a difference between tallies would show a step later.
