@@ -35,6 +35,7 @@ type tricks struct {
 	targets policy.Set
 	// pickCuts proposes any cut that it can put together, whatever is locked, one
 	// to its targets and another to the rest. It may cite a round that had no quorum.
+	// It also gives each peer a precommit for whatever that peer prevotes.
 	pickCuts bool
 	// signInLane says yes at once, and shows its signature only to the tally.
 	signInLane bool
@@ -96,6 +97,12 @@ func (a *attacker) receive(from int, m *message.Message) {
 	switch b := m.Body.(type) {
 	case *lane.Report:
 		a.noteReport(b)
+	case agree.Votes:
+		if v := *b[0]; a.pickCuts && v.Step == agree.Prevote && !v.Value.IsNil() {
+			v.Operator, v.Step = a.number, agree.Precommit
+			v.Signature = a.sign(v.Message(a.run.policy))
+			a.transmit(from, message.Join(message.Votes, agree.Votes{&v}.Marshal()))
+		}
 	case *message.Unpacked:
 		if a.spoil && a.run.honest().Has(b.Sender) {
 			a.offerSpoiled(b.Requests)
