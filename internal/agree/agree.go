@@ -181,7 +181,7 @@ func (in *Instance) AddVotes(votes Votes) (news bool, conflicts [][2]*Vote) {
 func (in *Instance) Advance(now time.Time, host Host) time.Time {
 	for in.decision == nil {
 		t := turn{Instance: in, host: host, now: now, r: in.at(in.round)}
-		if !t.skip() && !t.propose() && !t.prevote() && !t.precommit() && !t.leave() {
+		if !t.skip() && !t.propose() && !t.prevote() && !t.precommit() && !t.leave() && !t.abstain() {
 			return t.wake
 		}
 	}
@@ -212,8 +212,10 @@ func (t *turn) expired(deadline *time.Time, base time.Duration) bool {
 	return false
 }
 
-func (t *turn) cast(step Step, value Value) bool {
-	v := &Vote{Operator: t.self, Batch: t.batch, Round: t.round, Step: step, Value: value}
+func (t *turn) cast(step Step, value Value) bool { return t.castIn(t.round, step, value) }
+
+func (t *turn) castIn(round int, step Step, value Value) bool {
+	v := &Vote{Operator: t.self, Batch: t.batch, Round: round, Step: step, Value: value}
 	if step == Precommit && !value.IsNil() {
 		t.host.Keep(t.r.quorum[Prevote])
 	}
@@ -328,18 +330,34 @@ func (t *turn) leave() bool {
 	return true
 }
 
+// abstain votes nil where this operator has passed over a round that a peer is
+// still in. The paper's gossip would bring that peer whatever moved us on, but
+// that can be gone with a disk, or have been too far ahead to keep. The peer may
+// then need our vote to leave the round, and a vote for nil is always safe.
+func (t *turn) abstain() bool {
+	for operator := range t.policy.Members().All() {
+		number, seen := t.highest[operator]
+		for _, step := range []Step{Prevote, Precommit} {
+			if seen && operator != t.self && number < t.round && t.at(number).vote(step, t.self) == nil {
+				return t.castIn(number, step, Value{})
+			}
+		}
+	}
+	return false
+}
+
 // lapsed reports whether a quorum has voted in a step, and the wait for the
 // others is over.
 func (t *turn) lapsed(step Step) bool {
 	return len(t.r.votes[step]) >= t.policy.Quorum && t.expired(&t.r.voteBy[step], VoteTimeout)
 }
 
-// Gossip returns what a peer may have missed and needs to go on: this round
-// and the one before, every quorum for a value, and all of the peer's own votes,
-// which it may have forgotten.
+// Gossip returns what a peer may have missed and needs to go on: this round,
+// the one before and the peer's, every quorum for a value, and all of the peer's
+// own votes, which it may have forgotten.
 func (in *Instance) Gossip(peer int) (proposals []*Proposal, votes []Votes) {
 	for _, number := range slices.Sorted(maps.Keys(in.rounds)) {
-		r, recent := in.rounds[number], number+1 >= in.round && number <= in.round
+		r, recent := in.rounds[number], number <= in.round && (number+1 >= in.round || number == in.highest[peer])
 		if r.proposal != nil && (recent || r.proposal.Operator == peer) {
 			proposals = append(proposals, r.proposal)
 		}

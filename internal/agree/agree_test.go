@@ -104,7 +104,7 @@ func TestLockYieldsOnlyToALaterQuorum(t *testing.T) {
 
 	b.AddVotes(votes(Prevote, 2, 'B', 1))
 	b.propose(2, 'B', 1)
-	b.expect(0) // Round 1's quorum is only claimed.
+	b.expect(0, "precommit 1 -") // No prevote yet: round 1's quorum is only claimed.
 	b.AddVotes(votes(Prevote, 1, 'B', 1, 2, 3))
 	b.expect(0, "prevote 2 B")
 }
@@ -128,6 +128,17 @@ func TestRestartFollowsFromOwnVotes(t *testing.T) {
 		b.AddVotes(votes(Precommit, 0, '-', 1, 2, 3))
 		b.propose(1, 'B', -1)
 		b.expect(0, want)
+	}
+}
+
+func TestAbstainsInARoundThatAPeerIsStillIn(t *testing.T) {
+	b := newBench(t)
+	b.AddVotes(votes(Prevote, 2, '-', 4)) // All that the peers have left of our votes.
+	b.expect(0)
+	b.AddVotes(votes(Precommit, 0, '-', 1, 2))
+	b.expect(0, "prevote 0 -", "precommit 0 -")
+	if _, gossip := b.Gossip(1); !slices.ContainsFunc(gossip, func(v Votes) bool { return v[0].Round == 0 && len(v) == 3 }) {
+		t.Error("the votes that end round 0 are not passed on to a peer in it")
 	}
 }
 
