@@ -27,11 +27,13 @@ func (p *Pool) gap(name mtc.Hash) (gap Gap) {
 	if link == nil {
 		return Gap{Record: name}
 	}
+	var walked []*Link
 	for ; link != nil && !link.complete && link.search != p.search; link = p.links[link.parent] {
 		if gap.Above = gap.Above.Plus(link.Load); !gap.Above.Fits(p.policy) {
+			// This tip is hopeless, but must not hide the gap of one further down.
 			return Gap{}
 		}
-		link.search = p.search
+		walked = append(walked, link)
 		for _, h := range link.holds {
 			if p.parcels[h.Name] == nil {
 				gap.Parcels = append(gap.Parcels, h)
@@ -43,6 +45,9 @@ func (p *Pool) gap(name mtc.Hash) (gap Gap) {
 				gap.Ancestors -= tip.Seq + 1
 			}
 		}
+	}
+	for _, link := range walked {
+		link.search = p.search
 	}
 	slices.Reverse(gap.Parcels)
 	return gap

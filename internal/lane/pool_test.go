@@ -111,6 +111,20 @@ func TestSearchFindsWhatIsMissing(t *testing.T) {
 	}
 }
 
+func TestTipOverTheCapHidesNoGap(t *testing.T) {
+	p := consortium()
+	pool, first := newPool(p), lanetest.Record(p, nil, holding(parcelOf(p, 0, 0, 16)))
+	reported := lanetest.Record(p, first, lane.Record{})
+	over := lanetest.Record(p, reported, holding(parcelOf(p, 0, 16, 16)))
+	for _, c := range []*lane.Record{first, reported, over} {
+		pool.AddRecord(c)
+	}
+	search := pool.Search()
+	if hopeless, gap := search(over.Name), search(reported.Name); hopeless.Parcels != nil || !slices.Equal(gap.Parcels, first.Holds) {
+		t.Errorf("got %+v, and then %+v", hopeless, gap)
+	}
+}
+
 func TestPruneKeepsWhatALaterBatchNeeds(t *testing.T) {
 	p := consortium()
 	pool, old, named, carried := newPool(p), parcelOf(p, 0, 0, 1), parcelOf(p, 0, 1, 1), parcelOf(p, 0, 2, 1)
