@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Shows that the simulation can fail. It plants each bug of bugs.txt in turn, by a
 # build overlay that leaves the tree as it is, and looks for a seed that catches it,
-# or else for one of the scripts in script_test.go.
+# or else for a scripted test.
 #   plant.sh           every bug
 #   plant.sh NAME...   only those
 # SEEDS is the range to search, and WORKERS the number of seeds at once.
@@ -48,7 +48,7 @@ by_seed() {
 }
 
 by_script() {
-	go test -overlay "$work/overlay.json" -skip 'Seeds|TooManyLiars' ./internal/lab/sim >"$work/out" 2>&1
+	go test -overlay "$work/overlay.json" -skip 'Seeds|TooManyLiars' ./internal/{lab/sim,agree,lane} >"$work/out" 2>&1
 	grep -m 1 -A 1 '^--- FAIL' "$work/out" | tr -s ' \n' ' ' | sed 's/^--- FAIL: //'
 }
 
