@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lantern-trust/lantern/internal/lane"
 	"github.com/lantern-trust/lantern/internal/message"
 	"github.com/lantern-trust/lantern/internal/tally"
@@ -68,6 +70,35 @@ func load(p *policy.Policy, read reader, name mtc.Hash) (*message.Message, error
 	return message.Parse(p, raw)
 }
 
+// loadAhead bounds the messages that are parsed and not yet used.
+const loadAhead = 256
+
+// loadEach is load for many names. Parsing is most of a restart, so it takes
+// every core. Reads and uses keep their order, on the caller's goroutine.
+func loadEach(p *policy.Policy, read reader, names []mtc.Hash, use func(*message.Message)) error {
+	for chunk := range slices.Chunk(names, loadAhead) {
+		var parsing errgroup.Group
+		messages := make([]*message.Message, len(chunk))
+		for i, name := range chunk {
+			raw, err := read(name)
+			if err != nil {
+				return errors.Join(err, parsing.Wait())
+			}
+			parsing.Go(func() (err error) {
+				messages[i], err = message.Parse(p, raw)
+				return err
+			})
+		}
+		if err := parsing.Wait(); err != nil {
+			return err
+		}
+		for _, m := range messages {
+			use(m)
+		}
+	}
+	return nil
+}
+
 func ignoreNotFound(err error) error {
 	if errors.Is(err, wal.ErrNotFound) {
 		return nil
@@ -87,20 +118,24 @@ func (n *Node) restore(found *inventory, read reader) error {
 		}
 	}
 	// Records come first, since they say which of the older parcels are needed.
-	for _, e := range slices.Concat(found.records, found.parcels) {
-		if e.Batch < n.floor() && !needed[e.Key] {
-			continue
+	for _, entries := range [][]wal.Entry{found.records, found.parcels} {
+		var names []mtc.Hash
+		for _, e := range entries {
+			if e.Batch >= n.floor() || needed[e.Key] {
+				names = append(names, e.Key)
+			}
 		}
-		m, err := load(n.Policy, read, e.Key)
+		err := loadEach(n.Policy, read, names, func(m *message.Message) {
+			if record, ok := m.Body.(*lane.Record); ok {
+				for _, hold := range record.Holds {
+					needed[hold.Name] = true
+				}
+			}
+			n.Receive(0, m)
+		})
 		if err != nil {
 			return err
 		}
-		if record, ok := m.Body.(*lane.Record); ok {
-			for _, hold := range record.Holds {
-				needed[hold.Name] = true
-			}
-		}
-		n.Receive(0, m)
 	}
 	for _, e := range found.statements {
 		m, err := message.Parse(n.Policy, e.Data)
@@ -154,11 +189,9 @@ func loadList(p *policy.Policy, read reader, name mtc.Hash) (*tally.List, error)
 		return nil, err
 	}
 	list := &tally.List{Header: *m.Body.(*tally.Header)}
-	for _, name := range list.PageNames {
-		if m, err = load(p, read, name); err != nil {
-			return nil, err
-		}
-		list.Pages = append(list.Pages, m.Body.(*tally.Page))
+	err = loadEach(p, read, list.PageNames, func(m *message.Message) { list.Pages = append(list.Pages, m.Body.(*tally.Page)) })
+	if err != nil {
+		return nil, err
 	}
 	return list, nil
 }

@@ -32,7 +32,8 @@ func (w world) Publish(signed *window.Signed) error {
 	if err := w.parts.log.Publish(signed); err != nil {
 		return err
 	}
-	if last := w.view.Load().outcomes.Last(); last == nil || last.Batch < signed.Number {
+	// A recovery publishes old windows again, which is no news.
+	if v := w.view.Load(); !v.recovering && (v.outcomes.Last() == nil || v.outcomes.Last().Batch < signed.Number) {
 		head, _ := signed.Batch(signed.Number)
 		w.log.Info("published", "batch", signed.Number, "entries", head.Size(), "signers", signed.Signers(),
 			"after_close", w.parts.now().Sub(w.policy.Close(signed.Number)).Round(time.Millisecond))
