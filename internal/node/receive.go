@@ -83,6 +83,9 @@ func (n *Node) receiveRecord(c *lane.Record, raw []byte) {
 	// report names is therefore taken in any case; each chain has a cap of its own.
 	wanted := n.arrived(c.Name)
 	if !n.restoring && !wanted.reported && !n.pool.HasRoom(c) {
+		if wanted.asked != nil {
+			n.wants[c.Name] = new(wanted) // or the next pass would fetch it again at once
+		}
 		return
 	}
 	if wanted.above = wanted.above.Plus(c.Load()); c.Seq > 0 && wanted.above.Fits(n.Policy) {
