@@ -47,21 +47,42 @@ func (c *Cluster) serve(ln net.Listener, h http.Handler) {
 	c.background.Go(func() { _ = server.Serve(ln) }) // It ends only when closed.
 }
 
-// Gather starts following the accounts of all operators, on any machine. finish
-// returns the usage of each, and all faults in order of time. Of a machine that
-// lost power, it has what was read by then.
-func (c *Cluster) Gather() (finish func() (map[int]process.Usage, []Fault)) {
-	ctx, cancel := context.WithCancel(c.alive)
-	accounts := make([][]account, len(c.Operators))
-	var following sync.WaitGroup
+// Gather follows the accounts of all operators, on any machine, until the cluster
+// is closed. read returns the usage of each, and all faults in order of time. Of
+// a machine that lost power, it has what was read by then.
+func (c *Cluster) Gather() (read func() (map[int]process.Usage, []Fault)) {
+	var mu sync.Mutex
+	accounts := make([][]account, len(c.Operators)) // the last from each of a node's supervisors
+	refresh := func(i int, n *Node) error {
+		a, err := c.fetchAccount(n)
+		mu.Lock()
+		defer mu.Unlock()
+		if err == nil {
+			accounts[i] = append(slices.DeleteFunc(accounts[i], func(old account) bool { return old.Since == a.Since }), a)
+		}
+		return err
+	}
 	for i, n := range c.Operators {
-		following.Go(func() { accounts[i] = c.follow(ctx, n) })
+		c.background.Go(func() {
+			for !n.local && pace.For(c.alive, time.Second) {
+				_ = refresh(i, n) // A machine may be down.
+			}
+		})
 	}
 	return func() (map[int]process.Usage, []Fault) {
-		cancel()
-		following.Wait()
+		_ = atOnce(c.Operators, refresh) // Likewise.
+		mu.Lock()
+		defer mu.Unlock()
 		return addUp(accounts)
 	}
+}
+
+func (c *Cluster) fetchAccount(n *Node) (a account, err error) {
+	if n.local {
+		return c.account(n), nil
+	}
+	err = GetJSON(c.alive, c.places[n.Number-1].account.url(), &a)
+	return a, err
 }
 
 func addUp(accounts [][]account) (map[int]process.Usage, []Fault) {
@@ -76,20 +97,4 @@ func addUp(accounts [][]account) (map[int]process.Usage, []Fault) {
 	return usage, slices.CompactFunc(faults, func(a, b Fault) bool {
 		return a.Operator == 0 && b.Operator == 0 && a.Time.Equal(b.Time)
 	})
-}
-
-// follow returns the last account that each of a node's supervisors gave.
-func (c *Cluster) follow(ctx context.Context, n *Node) (accounts []account) {
-	if n.local {
-		<-ctx.Done()
-		return []account{c.account(n)}
-	}
-	for more := true; more; {
-		more = pace.For(ctx, time.Second)
-		var a account
-		if GetJSON(c.alive, c.places[n.Number-1].account.url(), &a) == nil {
-			accounts = append(slices.DeleteFunc(accounts, func(old account) bool { return old.Since == a.Since }), a)
-		}
-	}
-	return accounts
 }

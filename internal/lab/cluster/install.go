@@ -58,6 +58,7 @@ func (c *Cluster) configure(n *Node) error {
 		Intake:     config.Intake{Rate: c.options.Consortium.IntakeRate},
 		Validation: c.options.Validation(n.Number),
 	}
+	cfg.Validation.MaxConnections = c.options.Consortium.MaxConnections
 	// All of the lab's load comes from one address and a few accounts.
 	const unlimited = 1 << 30
 	limits := &cfg.ACME.Limits

@@ -2,16 +2,15 @@ package faulty
 
 import (
 	"encoding/json"
+	"fmt"
 	"io"
 	"maps"
 	"net/http"
 	"net/http/httptest"
-	"slices"
 	"strings"
 	"sync/atomic"
 
 	"github.com/lantern-trust/lantern/api"
-	"github.com/lantern-trust/lantern/internal/lab/liar"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -20,18 +19,17 @@ import (
 // readers. What it makes up comes from the liar.
 type falseFront struct {
 	honest http.Handler
-	liar   *liar.Liar
-	turn   atomic.Int64 // so that the lies vary
+	*faults
+	turn atomic.Int64 // so that the lies vary
 }
 
 func (f *falseFront) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	under := func(path string) bool { return strings.HasPrefix(r.URL.Path, path) }
 	switch {
-	case under(api.PathRequests) && f.liar.Tell(scenario.LieToClients):
+	case strings.HasPrefix(r.URL.Path, api.PathRequests) && f.liar.Tell(f.policy.OpenBatch(f.now()), scenario.LieToClients):
 		w.Header().Set("Content-Type", "application/json")
 		_ = json.NewEncoder(w).Encode(f.answer(r)) // The client may have gone.
-	case slices.ContainsFunc([]string{api.PathBatches, api.PathTiles}, under) && !strings.HasSuffix(r.URL.Path, "/outline"):
-		f.serveEntries(w, r)
+	case f.cuts(r.URL.Path):
+		f.serveHalf(w, r)
 	default:
 		f.honest.ServeHTTP(w, r)
 	}
@@ -61,12 +59,16 @@ func (f *falseFront) answer(r *http.Request) any {
 	return f.liar.FalseStatus(turn, id)
 }
 
-// serveEntries gives the first half of the true answer, as if that were all.
-func (f *falseFront) serveEntries(w http.ResponseWriter, r *http.Request) {
-	if !f.liar.Tell(scenario.CutBatches) {
-		f.honest.ServeHTTP(w, r)
-		return
-	}
+// cuts reports whether path is of entries that are to be cut off. A tile names no
+// batch, so it counts as the open one.
+func (f *falseFront) cuts(path string) bool {
+	n := f.policy.OpenBatch(f.now())
+	_, err := fmt.Sscanf(path, api.PathBatches+"/%d/bundles", &n)
+	return (err == nil || strings.HasPrefix(path, api.PathTiles)) && f.liar.Tell(n, scenario.CutBatches)
+}
+
+// serveHalf gives the first half of the true answer, as if that were all.
+func (f *falseFront) serveHalf(w http.ResponseWriter, r *http.Request) {
 	whole := httptest.NewRecorder()
 	f.honest.ServeHTTP(whole, r)
 	maps.Copy(w.Header(), whole.Header())

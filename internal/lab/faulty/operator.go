@@ -103,7 +103,7 @@ func (f *faults) parts() operator.Parts {
 	}
 	if f.liar != nil {
 		parts.Inbox = func(h peer.Handler) peer.Handler { return lyingInbox{h, lying} }
-		parts.Public = func(h http.Handler) http.Handler { return &falseFront{honest: h, liar: f.liar} }
+		parts.Public = func(h http.Handler) http.Handler { return &falseFront{honest: h, faults: f} }
 	}
 	return parts
 }

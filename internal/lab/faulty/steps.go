@@ -104,6 +104,5 @@ func (k steppingKeys) Cosign(w *window.Window, now time.Time) (window.Signature,
 	k.notify(Notice{Decided: &Decision{w.Number, w.Hash()}})
 	k.mu.Unlock()
 	k.take(scenario.Decided, w.Number)
-	defer k.confess() // The run may end with this batch.
 	return k.Keyring.Cosign(w, now)
 }

@@ -138,7 +138,8 @@ func (r *Report) checkBatches(s *scenario.Scenario, v *Violations) {
 }
 
 func (r *Report) checkRequests(b scenario.Bounds, v *Violations) {
-	if ratio(float64(r.failed), float64(r.Good)) > b.Failed {
+	excused := min(float64(r.Refused), b.Refused*float64(r.Good))
+	if ratio(float64(r.failed)-excused, float64(r.Good)) > b.Failed {
 		v.Addf(OutOfBounds, "%d of %d good requests were not issued, more than a share of %v", r.failed, r.Good, b.Failed)
 	}
 	if r.OnTime < b.OnTime {

@@ -88,12 +88,12 @@ func (l *Liar) tell(n uint64, lie scenario.Lie) bool {
 	return due
 }
 
-// Tell reports whether a lie is due now, and if so counts it as told. It is for
-// the lies to clients and readers, which are the caller's to carry out.
-func (l *Liar) Tell(lie scenario.Lie) bool {
+// Tell reports whether a lie is due for batch n, and if so counts it as told. It
+// is for the lies to clients and readers, which are the caller's to carry out.
+func (l *Liar) Tell(n uint64, lie scenario.Lie) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.tell(l.height, lie)
+	return l.tell(n, lie)
 }
 
 // Told returns how often each lie has been told since the last call.

@@ -127,7 +127,10 @@ func TestAnEmptyDiskStaysSilentUntilFourPeersAnswer(t *testing.T) {
 
 func TestLiarsLeaveEvidenceAndTheHonestDoNot(t *testing.T) {
 	lab := labtest.Start(t, labtest.Options{Scenario: `
-liar = [{ operator = 2, lies = ["equivocate"] }, { operator = 6, lies = ["fork-lane"] }]
+# A split that no honest operator sees both sides of leaves no evidence, so the
+# equivocator leads batch 0, with its own report in the cut.
+event = [{ action = "clock-offset", operators = [1], offset = "300ms" }]
+liar = [{ operator = 1, lies = ["equivocate"], must_lead = true }, { operator = 6, lies = ["fork-lane"] }]
 consortium = { period = "3s" }
 load = { sizes = [50, 50] }`})
 	check(t, must(lab.Drive(t.Context()))(t).Err())
@@ -137,8 +140,8 @@ load = { sizes = [50, 50] }`})
 			accused |= must(evidence.Check(lab.Policy, message.NewVerifier(lab.Policy), proof))(t).Operators
 		}
 	}
-	if accused != policy.Set(0).With(2).With(6) {
-		t.Errorf("there is evidence against %v, and the liars are 2 and 6", accused)
+	if accused != policy.Set(0).With(1).With(6) {
+		t.Errorf("there is evidence against %v, and the liars are 1 and 6", accused)
 	}
 }
 

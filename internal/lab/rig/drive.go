@@ -3,12 +3,17 @@ package rig
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/cluster"
 	"github.com/lantern-trust/lantern/internal/lab/fleet"
 	"github.com/lantern-trust/lantern/internal/lab/judge"
 	"github.com/lantern-trust/lantern/internal/lab/trial"
+	"github.com/lantern-trust/lantern/internal/pace"
 )
+
+// lastWords is how long the lies of a run's last batch may take to be reported.
+const lastWords = 10 * time.Second
 
 // Drive sends the scenario's load, makes its events happen, and judges what
 // follows. An error means that there is no verdict; a bad one is in the report.
@@ -37,6 +42,12 @@ func (r *Rig) drive(ctx context.Context, o trial.Options) (*judge.Report, error)
 	findings, err := trial.Run(ctx, o)
 	stop()
 	usage, faults := gathered()
+	// A liar may be behind the others, and owns up only now and then.
+	grace, cancel := context.WithTimeout(ctx, lastWords)
+	defer cancel()
+	for cluster.Audit(r.Scenario.Cluster, faults) != nil && pace.For(grace, 200*time.Millisecond) {
+		_, faults = gathered()
+	}
 	for _, f := range faults {
 		o.Record.Write("fault", f)
 	}

@@ -10,6 +10,8 @@ type Bounds struct {
 	// Failed is the largest share of good requests that may be refused,
 	// rejected or left unusable.
 	Failed float64 `toml:"failed"`
+	// Refused is the share of good requests that may be refused beside those.
+	Refused float64 `toml:"refused"`
 	// OnTime is the least share, of the good requests acknowledged 30 s or more
 	// before a close, that must make that batch.
 	OnTime float64 `toml:"on_time"`
@@ -35,5 +37,5 @@ func (b Bounds) check() error {
 	if b.Publish <= 0 || b.AckP99 < 0 || b.AckFromDue < 0 || b.Expired < 0 {
 		return errors.New("publish must be positive, and the other bounds cannot be negative")
 	}
-	return checkShares(map[string]float64{"failed": b.Failed, "on_time": b.OnTime})
+	return checkShares(map[string]float64{"failed": b.Failed, "refused": b.Refused, "on_time": b.OnTime})
 }

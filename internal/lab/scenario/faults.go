@@ -34,7 +34,8 @@ type Consortium struct {
 	HistoryEntries int      `toml:"history_entries"` // in each of those
 	Cores          int      `toml:"cores"`           // of each operator; 0 shares them all
 	Mirrors        int      `toml:"mirrors"`
-	IntakeRate     int      `toml:"intake_rate"` // each operator's [intake] rate
+	MaxConnections int      `toml:"max_connections"` // each operator's, of [validation]
+	IntakeRate     int      `toml:"intake_rate"`     // each operator's [intake] rate
 }
 
 // Link is the quality of the path between two operators.
