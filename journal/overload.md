@@ -51,7 +51,10 @@ standings that they are busy, and a door refuses at once unless five are not.
 
 Go lets the heap double between collections. At 250,000 requests a batch an operator had 550 MB live
 and about 1 GB resident, and ten times the batch would have needed 6 GB or more. The operator now sets
-the headroom itself: 320 MB or a quarter of the live heap, whichever is more.
+the headroom itself: at least 256 MB and a quarter of the live heap ([cpu.md](cpu.md) has the rest of the rule).
+
+At 2,500,000 entries, dropping the batch before last then stopped the loop for over two seconds after each
+publication, long enough for all its peers to look dead. It now frees 20,000 slots at a step.
 
 ## The test network's own limit
 

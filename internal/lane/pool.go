@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -43,6 +44,10 @@ type laneKey struct {
 	batch    uint64
 }
 
+func (k laneKey) compare(l laneKey) int {
+	return cmp.Or(cmp.Compare(k.batch, l.batch), k.operator-l.operator)
+}
+
 type laneState struct {
 	tip     *Link
 	bySeq   map[int]*Link // the first record seen at each place
@@ -63,6 +68,10 @@ type Pool struct {
 	blocked map[mtc.Hash][]*Link     // by the name of something that they wait for
 	awaited map[ParcelRef]policy.Set // parcels that are not here, and who holds them
 	search  uint64
+
+	// What has been pruned, and still has slots.
+	deadLinks   []*Link
+	deadParcels []*Parcel
 }
 
 // NewPool returns an empty pool. It calls wasTallied for each request that is
@@ -148,7 +157,7 @@ func (p *Pool) AddParcel(c *Parcel) []*Link {
 	c.Slots = make([]Slot, len(c.IDs))
 	for i, id := range c.IDs {
 		c.Slots[i] = p.acquire(id)
-		if r := p.At(c.Slots[i]); r.Parcel == nil || r.Parcel.Batch < c.Batch {
+		if r := p.At(c.Slots[i]); r.Parcel == nil || r.Parcel.Batch <= c.Batch {
 			r.Parcel, r.Position = c, uint16(i)
 		}
 	}
@@ -278,54 +287,4 @@ func (p *Pool) note(link *Link) {
 	for _, no := range link.No {
 		p.Object(no.Slot, Objection{link.Operator, no.Verdict})
 	}
-}
-
-// Prune drops the lanes of batches below floor, and the parcels of such batches
-// that no remaining record names and that keep does not ask for.
-func (p *Pool) Prune(floor uint64, keep func(*Parcel) bool) {
-	named := map[mtc.Hash]bool{}
-	for key, lane := range p.lanes {
-		for _, link := range lane.links {
-			switch {
-			case key.batch < floor:
-				p.drop(link)
-			case key.batch == floor:
-				for _, c := range link.Parcels {
-					named[c.Name] = true
-				}
-				for _, h := range link.holds {
-					named[h.Name] = true
-				}
-			}
-		}
-	}
-	maps.DeleteFunc(p.lanes, func(key laneKey, _ *laneState) bool { return key.batch < floor })
-	maps.DeleteFunc(p.awaited, func(h ParcelRef, _ policy.Set) bool { return h.Batch+1 < floor })
-	for name, links := range p.blocked {
-		if p.blocked[name] = slices.DeleteFunc(links, func(l *Link) bool { return l.Batch < floor }); len(p.blocked[name]) == 0 {
-			delete(p.blocked, name)
-		}
-	}
-	for name, c := range p.parcels {
-		if c.Batch >= floor || named[name] || keep(c) {
-			continue
-		}
-		for _, s := range c.Slots {
-			if r := p.At(s); r.Parcel == c {
-				r.Parcel = nil
-			}
-			p.release(s)
-		}
-		delete(p.parcels, name)
-	}
-}
-
-func (p *Pool) drop(link *Link) {
-	for _, s := range link.Yes {
-		p.release(s)
-	}
-	for _, no := range link.No {
-		p.release(no.Slot)
-	}
-	delete(p.links, link.Name)
 }

@@ -134,6 +134,8 @@ func TestPruneKeepsWhatALaterBatchNeeds(t *testing.T) {
 	pool.AddRecord(lanetest.Record(p, nil, holding(old)))
 	pool.AddRecord(lanetest.Record(p, nil, lane.Record{Operator: 2, Batch: 1, Holds: []lane.ParcelRef{named.Ref()}}))
 	pool.Prune(1, func(c *lane.Parcel) bool { return c == carried })
+	for !pool.Sweep(1, func(lane.Slot) {}) {
+	}
 	for parcel, want := range map[*lane.Parcel]bool{old: false, named: true, carried: true} {
 		if _, slot := pool.Find(parcel.IDs[0]); slot != want || (pool.Parcel(parcel.Name) != nil) != want {
 			t.Errorf("parcel of %v: has a slot is %t, want %t", parcel.IDs, slot, want)

@@ -124,14 +124,16 @@ func (t *Table) grow() {
 	t.tallied = append(t.tallied, make(SlotSet, tablePage/64)...)
 }
 
-func (t *Table) release(s Slot) {
+// release reports whether the slot is now free.
+func (t *Table) release(s Slot) bool {
 	r := t.At(s)
 	if r.refs--; r.refs > 0 {
-		return
+		return false
 	}
 	delete(t.slots, r.ID)
 	delete(t.objections, s)
 	t.tallied.remove(s)
 	*r = Request{}
 	t.free = append(t.free, s)
+	return true
 }

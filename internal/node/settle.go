@@ -83,8 +83,8 @@ func (n *Node) carries(parcel mtc.Hash) bool {
 	return ok
 }
 
-// prune runs only between a publication and the next tally, since it frees the
-// slots that a tally's result is written in.
+// prune and sweep run only between a publication and the next tally, since they
+// free the slots that a tally's result is written in.
 func (n *Node) prune() {
 	floor := n.floor()
 	n.pool.Prune(floor, func(c *lane.Parcel) bool { return n.carries(c.Name) })
@@ -92,20 +92,28 @@ func (n *Node) prune() {
 	old := func(s share, _ uint64) bool { return s.batch < floor }
 	maps.DeleteFunc(n.taken, old)
 	maps.DeleteFunc(n.held, old)
-	for _, c := range n.checks {
-		if c == nil {
-			continue
-		}
-		if r := n.pool.At(c.slot); r.ID != c.ID || r.Parcel == nil && !n.pool.IsTallied(c.slot) {
+}
+
+// sweepBudget is about ten milliseconds' work.
+const sweepBudget = 20_000
+
+// sweep frees some of the slots that prune has left, and reports whether it is done.
+func (n *Node) sweep() bool {
+	done := n.pool.Sweep(sweepBudget, func(slot lane.Slot) {
+		if c := n.check(slot); c != nil {
 			n.cancel(c)
 		}
+	})
+	if !done {
+		n.wake = n.now
 	}
+	return done
 }
 
 // carryOver makes the next height active, once the carried parcels are here.
 func (n *Node) carryOver() {
 	left := n.leftover
-	if left == nil || left.number != n.head.Number {
+	if left == nil || left.number != n.head.Number || !n.sweep() {
 		return
 	}
 	left.missing = slices.DeleteFunc(left.missing, func(name mtc.Hash) bool {

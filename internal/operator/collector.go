@@ -11,7 +11,7 @@ import (
 // The garbage that may build up between collections is the most of: a fixed
 // amount, a share of the live heap, and what the operator makes in a few seconds.
 const (
-	minHeadroom     = 320 << 20
+	minHeadroom     = 256 << 20
 	headroomPercent = 25
 	headroomSeconds = 6
 	maxBusyHeadroom = 1 << 30 // caps the last of these

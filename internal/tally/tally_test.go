@@ -3,6 +3,7 @@ package tally_test
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -143,6 +144,7 @@ func (o *operator) tally(w *world, tips []mtc.Hash) *tally.Result {
 		carried[outcome.Parcel] = true
 	}
 	o.pool.Prune(o.window.Number, func(c *lane.Parcel) bool { return carried[c.Name] })
+	o.pool.Sweep(math.MaxInt, func(lane.Slot) {})
 	return result
 }
 
