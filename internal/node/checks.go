@@ -54,21 +54,23 @@ const (
 // canValidate reports whether more of a front door's requests would be
 // validated in time. A request has at least a whole period, and older ones go
 // first, so half a period's work may wait.
-func (n *Node) canValidate(sender int) bool { return n.hasRoom(sender, 0.5) }
+func (n *Node) canValidate(sender int) bool { return n.hasRoom(sender, 0, 0.5) }
 
 // isBusy tells a front door to stop offering. It comes before canValidate fails,
-// so that the parcels already on their way still get their holds.
+// so that the parcels already on their way still get their holds. Offers that
+// the others have not taken count as work to come, or they would pile up, and be
+// held so late that they crowd out requests with a receipt.
 func (n *Node) isBusy(sender int) bool {
 	tip := n.pool.Tip(n.Self, n.lane())
-	return !n.hasRoom(sender, 0.4) || tip != nil && tip.Load.Held >= n.Policy.Capacity
+	return !n.hasRoom(sender, n.stalled, 0.4) || tip != nil && tip.Load.Held >= n.Policy.Capacity
 }
 
 // hasRoom reports whether the backlog is under a share of a period's work, at
 // the configured rate or at the rate that the last period showed. A front door
 // with little of the backlog is never refused for another's flood.
-func (n *Node) hasRoom(sender int, periods float64) bool {
+func (n *Node) hasRoom(sender, coming int, periods float64) bool {
 	limit := int(periods * max(float64(n.Rate)*n.Policy.Period.Seconds(), float64(n.verdicts[1])))
-	return n.backlog < limit || n.backlogOf[sender] <= limit/(2*len(n.Policy.Operators))
+	return n.backlog+coming < limit || n.backlogOf[sender]+coming <= limit/(2*len(n.Policy.Operators))
 }
 
 // prove checks a parcel's proofs, reading it back from disk if need be.
@@ -137,11 +139,14 @@ func (n *Node) examine() {
 	n.queue = nil
 }
 
-// promote raises the checks that began before a parcel had its holders.
+// promote raises the checks that began before a parcel had its holders. They
+// join the backlog, or holds would be given for work that there is no time for.
 func (n *Node) promote(p *parcel) {
 	for _, slot := range p.Slots {
 		if c := n.check(slot); c != nil && !c.vouched && n.vouched(p) {
-			c.vouched = true
+			if c.vouched = true; !c.objected {
+				n.count(c)
+			}
 			n.review(slot)
 		}
 	}
@@ -171,12 +176,11 @@ func (n *Node) startChecks(p *parcel) {
 		}
 		c := &Check{
 			ID: p.IDs[i], Request: p.requests[i], Batch: p.Batch, Reserve: reserve,
-			slot: slot, sender: uint8(p.Sender), vouched: n.vouched(p), counted: true,
+			slot: slot, sender: uint8(p.Sender), vouched: n.vouched(p),
 		}
 		n.checks = append(n.checks, make([]*Check, max(0, int(slot)+1-len(n.checks)))...)
 		n.checks[slot], started = c, append(started, c)
-		n.backlog++
-		n.backlogOf[c.sender]++
+		n.count(c)
 		n.review(slot)
 	}
 	p.wanted, p.requests = false, nil
@@ -252,6 +256,14 @@ func (n *Node) cancel(c *Check) {
 	n.uncount(c)
 	c.need.Store(int32(validate.Unwanted))
 	n.checks[c.slot] = nil
+}
+
+func (n *Node) count(c *Check) {
+	if !c.counted {
+		c.counted = true
+		n.backlog++
+		n.backlogOf[c.sender]++
+	}
 }
 
 func (n *Node) uncount(c *Check) {

@@ -22,6 +22,7 @@ const (
 type intake struct {
 	parcels map[mtc.Hash]*parcel // one for each in the pool
 	offers  []*parcel            // this front door's, without a receipt yet
+	stalled int                  // the requests in those of them that needed a reminder and lack f+1 holders
 	askAt   time.Time
 	asked   []*parcel // those that a front door wants this operator to hold
 
@@ -257,6 +258,7 @@ func (n *Node) chaseOffers() {
 	n.askAt = n.now.Add(askInterval / 2)
 	n.due(n.askAt)
 	reminders := map[int]message.Asking{}
+	n.stalled = 0
 	n.offers = slices.DeleteFunc(n.offers, func(p *parcel) bool {
 		if p.offer == nil {
 			return true
@@ -265,6 +267,9 @@ func (n *Node) chaseOffers() {
 		if age > offerTimeout || !n.quorate || n.lane() > p.Batch+1 {
 			n.closeOffer(p, nil, &api.RetryError{Reason: "too few operators took the request", After: time.Second})
 			return true
+		}
+		if age >= askInterval && !n.vouched(p) {
+			n.stalled += len(p.IDs)
 		}
 		for operator := range n.Policy.Members().All() {
 			switch {
