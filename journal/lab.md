@@ -55,6 +55,35 @@ to deliver is asked last.
 Each lie was then told alone by two operators, for seven batches of 300 at a period of 4 s. No run had a violation.
 The dearest were `flood` (worst publication 5.2 s), `stall` (2.0 s) and `withhold` (1.6 s).
 
+Forty-five scenarios were also drawn at random: up to two liars with other lies in each batch, lost disks, and crashes,
+pauses and partitions of up to three more operators, at 150 requests a batch. None broke a promise or failed a good
+request. Five failed as incomplete: two showed that a step could not trigger a partition, one that the lies of a run's
+last moments went unreported, and two declared lies that could not be told. The first two faults were the lab's, and are fixed.
+
+### Sustained overload
+
+`slow-validators.toml` offers over twice what the operators can validate, for six periods. Acknowledged requests were
+rejected for want of verdicts. Offers that peers had refused piled up at the front doors and were held a batch later.
+Their checks had begun as spare work and never entered the backlog, so operators went on holding.
+
+| Version | Good requests rejected, of 3,600, in each run |
+|---|---|
+| As found | 17, 20 |
+| Such checks join the backlog when they become urgent | 0, 2, 0, 2, 4 |
+| The same, and they wait behind the rest of their batch (dropped) | 8 |
+| They join the backlog, and a front door counts its stalled offers as backlog (kept) | 0, 0, 0, 0, 0 |
+| That, with a planted fault: earlier batches do not go first | 114 |
+
+### What a flood costs
+
+Two operators flooding for one period of 90 s, beside only 500 real requests, took each operator to 1.5 GiB. They sent
+about 7 million verdicts on requests that do not exist and 460,000 junk requests, and each ID takes a slot in the pool.
+The cap stops a lane at 9 million verdicts, but two liars have six lanes open, so by extrapolation they can cost about
+9 GiB, and more with forks that their reports name. This is not fixed. A verdict that named a parcel and a place in it,
+and not an ID, could not be about nothing.
+
+### The headline's shape
+
 The three headline scenarios were run at 500 requests a batch, with all times but the network's cut fifteenfold. Their
 worst publications in 15 batches were 0.51 s, 1.73 s with the lying leader, and 0.91 s with the leader killed. That is the
 cost of the protocol's round trips alone.
