@@ -13,6 +13,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/population"
 	"github.com/lantern-trust/lantern/internal/pace"
 	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/verify"
 )
 
 // A wish is one site's wish for a certificate through ACME.
@@ -67,8 +68,10 @@ func (l *Load) acceptOrder(ctx context.Context, door int, site *population.Site,
 	var batch uint64
 	var err error
 	pace.Poll(ctx, pollInterval, func() bool {
-		batch, err = l.verify(ctx, l.roster.prefer(door), site, t, der)
-		return !errors.Is(err, errNoView)
+		// If the door is a liar or is down, its stand-in may be a moment behind it.
+		from := l.roster.prefer(door)
+		batch, err = l.verify(ctx, from, site, t, der)
+		return !errors.Is(err, errNoView) && (from.number == door || !verify.NeedsView(err))
 	})
 	if err != nil {
 		l.violations.Addf(judge.BadCertificate, "%s, through ACME at operator %d: %v", site.Base(), door, err)
