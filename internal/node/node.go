@@ -91,7 +91,7 @@ type pace struct {
 func newNode(c Config, clock time.Time) *Node {
 	period := c.Policy.Period
 	n := &Node{Config: c, clock: clock, now: clock, recovering: true, pace: pace{
-		write:  min(max(period/3000, 10*time.Millisecond), 100*time.Millisecond),
+		write:  min(max(period/600, 10*time.Millisecond), 100*time.Millisecond),
 		gossip: min(max(period/10, 100*time.Millisecond), 500*time.Millisecond),
 		ripen:  min(max(period/20, 100*time.Millisecond), 2*time.Second),
 	}}

@@ -70,7 +70,8 @@ func (o *Operator) Submit(ctx context.Context, requests []*request.Request) (rec
 // linger is the least time between two parcels that are not full. It bounds the
 // number of parcels in a batch, and a request on its own does not wait.
 func (o *Operator) linger() time.Duration {
-	return min(max(o.policy.Period/6000, 5*time.Millisecond), 200*time.Millisecond)
+	least := min(o.policy.Period/200, 50*time.Millisecond) // smaller parcels cost much more CPU
+	return min(max(o.policy.Period/6000, least), 200*time.Millisecond)
 }
 
 func (o *Operator) enqueue(requests []*request.Request, answers chan<- answer) {
