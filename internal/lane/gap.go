@@ -12,6 +12,7 @@ type Gap struct {
 	Ancestors int         // a guess at how many more are missing behind it
 	Above     Load        // of the records that are here, above Record
 	Parcels   []ParcelRef // oldest first
+	Steps     int         // the records and holds that the walk passed
 }
 
 // Search returns a function that walks back from a record, no further than the
@@ -29,9 +30,10 @@ func (p *Pool) gap(name mtc.Hash) (gap Gap) {
 	}
 	var walked []*Link
 	for ; link != nil && !link.complete && link.search != p.search; link = p.links[link.parent] {
+		gap.Steps += 1 + len(link.holds)
 		if gap.Above = gap.Above.Plus(link.Load); !gap.Above.Fits(p.policy) {
 			// This tip is hopeless, but must not hide the gap of one further down.
-			return Gap{}
+			return Gap{Steps: gap.Steps}
 		}
 		walked = append(walked, link)
 		for _, h := range link.holds {

@@ -130,6 +130,23 @@ func (p *Pool) Tips(first, last uint64) (tips []*Link) {
 	return tips
 }
 
+// Admits reports whether a report, as far as its tips are here, has only what
+// it may: at most one tip of each lane, for its batch and the one before. With
+// more, one liar could bring many times a lane's cap into a cut.
+func (p *Pool) Admits(c *Report) bool {
+	var named [2]policy.Set // by the age of the lane
+	for _, name := range c.Tips {
+		if tip := p.links[name]; tip != nil {
+			age := c.Batch - tip.Batch
+			if age > 1 || named[age].Has(tip.Operator) {
+				return false
+			}
+			named[age] = named[age].With(tip.Operator)
+		}
+	}
+	return true
+}
+
 // HasRoom reports whether a record fits its lane's cap, counted across forks.
 func (p *Pool) HasRoom(c *Record) bool {
 	return p.lane(c.Operator, c.Batch).load.Plus(c.Load()).Fits(p.policy)

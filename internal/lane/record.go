@@ -19,6 +19,10 @@ const (
 	MaxVerdicts = 8192 // of yes, and of no
 )
 
+// maxRecords is the most records in a lane. An operator writes at most ten a
+// second when the period is long, so they last it over seven hours.
+const maxRecords = 1 << 18
+
 // A Record is one link of a lane.
 type Record struct {
 	Operator int
@@ -127,29 +131,32 @@ func ParseRecord(p *policy.Policy, body []byte) (*Record, error) {
 
 // Load returns how much of its lane's cap the record takes.
 func (c *Record) Load() Load {
-	load := Load{Stated: uint64(4 + len(c.Holds) + len(c.Yes) + len(c.No))}
+	load := Load{Records: 1, Stated: uint64(4 + len(c.Holds) + len(c.Yes) + len(c.No))}
 	if c.Cosignature != nil {
 		load.Stated += 32
 	}
 	for _, h := range c.Holds {
-		load.Held += uint64(h.Cost)
+		load.Held += uint64(max(h.Cost, 1))
 	}
 	return load
 }
 
 // A Load measures a lane, or part of one, against the cap.
 type Load struct {
-	Held   uint64 // the cost of the parcels that it names
-	Stated uint64 // its verdicts, and a little for each record
+	Records uint64
+	Held    uint64 // the cost of the parcels that it names
+	Stated  uint64 // its verdicts, and a little for each record
 }
 
-func (l Load) Plus(m Load) Load { return Load{l.Held + m.Held, l.Stated + m.Stated} }
+func (l Load) Plus(m Load) Load {
+	return Load{l.Records + m.Records, l.Held + m.Held, l.Stated + m.Stated}
+}
 
 // Fits reports whether a lane of this load is within the cap. The room for
 // verdicts is for two on each request of a full batch and of both liars' lanes,
 // and for the records that carry them.
 func (l Load) Fits(p *policy.Policy) bool {
-	return l.Held <= p.Capacity && l.Stated <= 8*p.Capacity+1<<20
+	return l.Records <= maxRecords && l.Held <= p.Capacity && l.Stated <= 8*p.Capacity+1<<20
 }
 
 // Printable makes a verdict's detail fit for a record: short, and plain ASCII.

@@ -121,17 +121,16 @@ func (n *Node) receiveVotes(votes agree.Votes, raw []byte) {
 	}
 }
 
-// tipsOf returns the links that a report names, if all are complete and in the
-// two lanes that it may name.
+// tipsOf returns the links that a report names, if it may and all are complete.
 func (n *Node) tipsOf(c *lane.Report) (tips []*lane.Link, ok bool) {
 	for _, name := range c.Tips {
 		link := n.pool.Complete(name)
-		if link == nil || link.Batch != c.Batch && link.Batch+1 != c.Batch {
+		if link == nil {
 			return nil, false
 		}
 		tips = append(tips, link)
 	}
-	return tips, true
+	return tips, n.pool.Admits(c)
 }
 
 func (n *Node) hasData(c *lane.Report) bool {

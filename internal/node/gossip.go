@@ -6,6 +6,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/message"
 	"github.com/lantern-trust/lantern/internal/peer"
+	"github.com/lantern-trust/lantern/mtc"
 )
 
 // silence is how long a peer may go unheard before it counts as down.
@@ -43,6 +44,10 @@ type remote struct {
 	fetches        message.Fetching
 	answeredAt     time.Time // when something last came that it was asked for
 	failedAt       time.Time // when it last left unanswered a fetch of what it had named
+	restsTo        time.Time // until when what it names is not followed
+
+	lost   map[mtc.Hash]bool // the parcels of its front door that were asked for again
+	lostAt time.Time         // when the first of them was
 }
 
 func newGossiper(c Config) (g gossiper) {

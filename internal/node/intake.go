@@ -157,7 +157,7 @@ func (n *Node) addParcel(u *message.Unpacked, raw []byte, fromSender bool) *parc
 func (n *Node) receiveAsking(from int, names message.Asking) {
 	for _, name := range names {
 		if p := n.parcels[name]; p == nil {
-			n.fetch(name, n.peer(from), want{})
+			n.fetchLost(n.peer(from), name)
 		} else if p.Sender == from {
 			n.ask(p)
 		}

@@ -17,6 +17,7 @@ const (
 	repairInterval = 50 * time.Millisecond
 	reportGrace    = 100 * time.Millisecond // for a report's data to arrive unasked
 	firstRetry     = 500 * time.Millisecond // doubles, up to eight times as long
+	restPerStep    = 2 * time.Microsecond   // about twenty times what a step of a search takes
 
 	// What may be asked for at once.
 	maxRun         = 1024 // ancestors
@@ -66,8 +67,8 @@ func (n *Node) repair() {
 		n.suspect, n.repairAt = false, n.now.Add(repairInterval)
 		n.passes++
 		n.blame()
+		n.repairOutcomes() // First, so that no peer gets to be asked by naming a list as a tip.
 		n.repairLanes()
-		n.repairOutcomes()
 		maps.DeleteFunc(n.wants, func(_ mtc.Hash, w *want) bool { return w.pass != n.passes && n.now.After(w.retryAt) })
 		if n.suspect {
 			n.due(n.repairAt)
@@ -100,11 +101,11 @@ type lead struct {
 // repairLanes follows every lead. Whoever comes first is asked for what the
 // chains share, so a peer that withholds what it names goes to the back.
 func (n *Node) repairLanes() {
-	leads, search, reported := n.reportedLeads(), n.pool.Search(), map[mtc.Hash]bool{}
+	leads, search, reported := n.rested(n.reportedLeads()), n.pool.Search(), map[mtc.Hash]bool{}
 	for _, l := range leads {
 		reported[search(l.tip).Record] = true
 	}
-	leads, search = append(leads, n.gossipedLeads()...), n.pool.Search()
+	leads, search = append(leads, n.rested(n.gossipedLeads())...), n.pool.Search()
 	slices.SortStableFunc(leads, func(a, b lead) int { return n.failedAt(a.from).Compare(n.failedAt(b.from)) })
 	room := maxParcelCost
 	if n.recovering {
@@ -113,9 +114,21 @@ func (n *Node) repairLanes() {
 	for _, l := range leads {
 		gap := search(l.tip)
 		room = n.fill(gap, l.from, reported[gap.Record], room)
-		// Far behind, a pass is long. It must not become the reason for staying there.
-		n.repairAt = n.repairAt.Add(time.Duration(len(gap.Parcels)) * time.Microsecond)
+		if p := l.from; p != nil {
+			p.restsTo = slices.MaxFunc([]time.Time{p.restsTo, n.now}, time.Time.Compare).Add(time.Duration(gap.Steps) * restPerStep)
+		}
 	}
+}
+
+// rested drops the leads of peers whose last ones were long to follow. Far
+// behind, a pass must not become the reason for staying there; and a liar's
+// endless chain must cost neither the loop nor the other peers their time.
+func (n *Node) rested(leads []lead) []lead {
+	return slices.DeleteFunc(leads, func(l lead) bool {
+		resting := l.from != nil && n.now.Before(l.from.restsTo)
+		n.suspect = n.suspect || resting
+		return resting
+	})
 }
 
 // failedAt returns when a peer last failed to send what it had named.
@@ -128,6 +141,9 @@ func (n *Node) failedAt(p *remote) time.Time {
 
 func (n *Node) reportedLeads() (leads []lead) {
 	add := func(r *lane.Report, since time.Time, from int) {
+		if !n.pool.Admits(r) {
+			return
+		}
 		for _, tip := range r.Tips {
 			if n.pool.Complete(tip) != nil {
 				continue
@@ -218,6 +234,7 @@ func (n *Node) fetch(name mtc.Hash, from *remote, as want) {
 		from = nil
 	}
 	old := cmp.Or(n.wants[name], &want{})
+	old.outcomes = old.outcomes || as.outcomes
 	untried := from != nil && !old.tried.Has(from.number)
 	waiting := n.now.Before(old.retryAt) && (!untried || n.now.Sub(old.askedAt) < firstRetry)
 	if old.pass, n.suspect = n.passes, true; waiting || n.isComing(old) {
@@ -237,11 +254,22 @@ func (n *Node) fetch(name mtc.Hash, from *remote, as want) {
 		p = up[(int(name[0])+turn)%len(up)]
 	}
 	p.fetches = append(p.fetches, message.Wanted{Name: name, Ancestors: as.ancestors})
-	if as.tries, as.tried, as.pass = old.tries+1, old.tried, n.passes; p == from {
+	if as.tries, as.tried, as.outcomes, as.pass = old.tries+1, old.tried, old.outcomes, n.passes; p == from {
 		as.owed, as.tried = p, as.tried.With(p.number)
 	}
 	as.asked, as.askedAt, as.retryAt = p, n.now, n.now.Add(firstRetry<<min(old.tries/2, 3))
 	n.wants[name] = &as
+}
+
+// fetchLost asks a front door for a parcel that it has reminded this operator
+// of. Only the door says that there is such a parcel, so it makes no want.
+func (n *Node) fetchLost(door *remote, name mtc.Hash) {
+	if n.now.Sub(door.lostAt) >= firstRetry {
+		door.lost, door.lostAt = map[mtc.Hash]bool{}, n.now
+	}
+	if !door.lost[name] && len(door.lost) < message.MaxNames {
+		door.lost[name], door.fetches = true, append(door.fetches, message.Wanted{Name: name})
+	}
 }
 
 // isComing reports whether the peer that was asked is busy sending what else it

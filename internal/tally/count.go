@@ -1,6 +1,7 @@
 package tally
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lantern-trust/lantern/internal/lane"
@@ -132,10 +133,21 @@ func (c *count) readLink(link *lane.Link, tallied lane.SlotSet) {
 	}
 }
 
+// object notes a no. Of an operator's noes it keeps one, however many a liar
+// gives: a final one if there is any, and of those the one that sorts first.
 func (c *count) object(slot lane.Slot, o lane.Objection) {
 	m := &c.marks[slot]
 	if o.Final {
 		m.no = m.no.With(o.Operator)
+	}
+	for at := m.lastNo; at != 0; at = c.objections[at].next {
+		if old := &c.objections[at].Objection; old.Operator == o.Operator {
+			order := cmp.Or(cmp.Compare(o.Problem, old.Problem), cmp.Compare(o.Name, old.Name), cmp.Compare(o.Detail, old.Detail))
+			if o.Final && !old.Final || o.Final == old.Final && order < 0 {
+				*old = o
+			}
+			return
+		}
 	}
 	c.objections = append(c.objections, objection{o, m.lastNo})
 	m.lastNo = uint32(len(c.objections) - 1)

@@ -1,9 +1,7 @@
 package tally
 
 import (
-	"cmp"
 	"slices"
-	"strings"
 
 	"github.com/lantern-trust/lantern/internal/lane"
 	"github.com/lantern-trust/lantern/policy"
@@ -104,8 +102,7 @@ func (d *decision) add(it item) {
 	d.items = append(d.items, it)
 }
 
-// outcome returns the i'th outcome. Of an operator's verdicts it keeps one: a
-// yes, or else a final no, or else the no that sorts first.
+// outcome returns the i'th outcome. An operator's yes beats its no.
 func (d *decision) outcome(i int) Outcome {
 	it := d.items[i]
 	m := d.marks[it.parcel.Slots[it.position]]
@@ -114,13 +111,10 @@ func (d *decision) outcome(i int) Outcome {
 		Parcel: it.parcel.Name, Position: int(it.position), Entry: uint64(it.entry), Finding: Finding{Yes: m.yes},
 	}
 	for at := m.lastNo; at != 0; at = d.objections[at].next {
-		if no := d.objections[at].Objection; !m.yes.Has(no.Operator) && no.Final == m.no.Has(no.Operator) {
+		if no := d.objections[at].Objection; !m.yes.Has(no.Operator) {
 			o.No = append(o.No, no)
 		}
 	}
-	slices.SortFunc(o.No, func(a, b lane.Objection) int {
-		return cmp.Or(a.Operator-b.Operator, cmp.Compare(a.Problem, b.Problem), cmp.Compare(a.Name, b.Name), strings.Compare(a.Detail, b.Detail))
-	})
-	o.No = slices.CompactFunc(o.No, func(a, b lane.Objection) bool { return a.Operator == b.Operator })
+	slices.SortFunc(o.No, func(a, b lane.Objection) int { return a.Operator - b.Operator })
 	return o
 }

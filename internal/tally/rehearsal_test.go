@@ -5,11 +5,13 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"fmt"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lane"
+	"github.com/lantern-trust/lantern/internal/lane/lanetest"
 	"github.com/lantern-trust/lantern/internal/policytest"
 	"github.com/lantern-trust/lantern/internal/tally"
 	"github.com/lantern-trust/lantern/policy"
@@ -128,5 +130,29 @@ func BenchmarkClose(b *testing.B) {
 				})
 			}
 		})
+	}
+}
+
+func TestRepeatedNoesCostNoMemory(t *testing.T) {
+	x := newPeriod(t, 1, 1)
+	id := x.tips[0][0].Parcels[0].IDs[0]
+	var tip *lane.Record
+	for i := range 32 {
+		c := lane.Record{Operator: 7}
+		for j := range lane.MaxVerdicts {
+			c.No = append(c.No, lane.Refusal{ID: id, Verdict: request.Verdict{Problem: request.DNS, Name: uint8(i + j), Detail: "no"}})
+		}
+		tip = lanetest.Record(x.policy, tip, c)
+		x.pool.AddRecord(tip)
+	}
+	allocated := func(tips []*lane.Link) uint64 {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		tally.Run(&tally.Input{Policy: x.policy, Tips: tips, Tallied: x.pool.Tallied()}, new(tally.Cache))
+		runtime.ReadMemStats(&after)
+		return after.TotalAlloc - before.TotalAlloc
+	}
+	if without, with := allocated(x.tips[0]), allocated(x.pool.Tips(0, 0)); with > without+8<<20 {
+		t.Errorf("the tally allocates %d bytes with a liar's noes, and %d without", with, without)
 	}
 }
