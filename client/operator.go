@@ -48,7 +48,7 @@ func NewOperator(url string, httpClient *http.Client) *Operator {
 func (o *Operator) Submit(ctx context.Context, reqs ...*request.Request) ([]*request.Receipt, []error, error) {
 	in := api.Submission{Requests: make([][]byte, len(reqs))}
 	for i, r := range reqs {
-		in.Requests[i] = r.Append(make([]byte, 0, encodedSize(r)))
+		in.Requests[i] = r.Append(make([]byte, 0, r.Size()))
 	}
 	var out api.SubmitResponse
 	if err := o.call(ctx, api.PathRequests, in, &out, len(reqs)); err != nil {

@@ -55,21 +55,12 @@ func (c *Client) Submit(ctx context.Context, first int, reqs ...*request.Request
 func fit(reqs []*request.Request) int {
 	size := len(`{"requests":[]}`)
 	for n, r := range reqs {
-		size += base64.StdEncoding.EncodedLen(encodedSize(r)) + len(`"",`)
+		size += base64.StdEncoding.EncodedLen(r.Size()) + len(`"",`)
 		if n == api.MaxBulk || n > 0 && size > api.MaxBodySize {
 			return n
 		}
 	}
 	return len(reqs)
-}
-
-// encodedSize returns the length of r's encoding, or a little more.
-func encodedSize(r *request.Request) int {
-	size := 16 + len(r.Account) + len(r.Salt) + len(r.Key) + len(r.Proof)
-	for _, name := range r.Names {
-		size += 1 + len(name)
-	}
-	return size
 }
 
 // A submission carries one call's worth of requests from operator to operator.

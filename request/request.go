@@ -161,6 +161,15 @@ func (r *Request) Append(dst []byte) []byte {
 	return appendBytes16(appendBytes16(r.appendOrder(dst), r.Key), r.Proof)
 }
 
+// Size returns the length of the request's encoding.
+func (r *Request) Size() int {
+	size := 14 + len(r.Account) + len(r.Salt) + len(r.Key) + len(r.Proof)
+	for _, name := range r.Names {
+		size += 1 + len(name)
+	}
+	return size
+}
+
 func (r *Request) appendOrder(dst []byte) []byte {
 	dst = binary.BigEndian.AppendUint32(append(dst, version), uint32(r.Batch))
 	dst = appendBytes16(append(dst, byte(r.Method)), r.Account)

@@ -182,7 +182,7 @@ func FuzzParse(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if !bytes.Equal(r.Append(nil), b) {
+		if !bytes.Equal(r.Append(nil), b) || r.Size() != len(b) {
 			t.Error("a request has two encodings")
 		}
 		if _, err := mtc.AppendSubject(nil, r.Key, r.Names); err != nil {

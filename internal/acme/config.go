@@ -19,9 +19,6 @@ type Config struct {
 	URL string `toml:"url,omitempty"`
 	// TermsOfService is the URL of terms that a new account must agree to.
 	TermsOfService string `toml:"terms_of_service,omitempty"`
-	// TrustedProxies are the reverse proxies whose X-Forwarded-For header
-	// names a request's source.
-	TrustedProxies []netip.Prefix `toml:"trusted_proxies,omitempty"`
 	// HeldPolls is how many polls may be held open at once; further ones are
 	// answered at once. Each takes a file descriptor. The default is 15,000.
 	HeldPolls int `toml:"held_polls,omitempty"`

@@ -3,12 +3,12 @@ package acme
 import (
 	"cmp"
 	"net/http"
-	"net/netip"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/acme/limit"
+	"github.com/lantern-trust/lantern/internal/source"
 	"github.com/lantern-trust/lantern/internal/validate/rules"
 )
 
@@ -22,7 +22,6 @@ const seeksPerHour = 1000
 type limits struct {
 	Limits
 	testSuffixes      []string
-	proxies           []netip.Prefix
 	accounts, domains map[string]int // overrides
 	sources           []Override     // narrowest first
 	table             *limit.Table
@@ -37,8 +36,8 @@ func newLimits(c Config, testSuffixes []string) *limits {
 			NewAccounts: cmp.Or(c.Limits.NewAccounts, 100),
 			Failures:    cmp.Or(c.Limits.Failures, 5),
 		},
-		testSuffixes: testSuffixes, proxies: c.TrustedProxies,
-		accounts: make(map[string]int), domains: make(map[string]int), table: limit.NewTable(),
+		testSuffixes: testSuffixes,
+		accounts:     make(map[string]int), domains: make(map[string]int), table: limit.NewTable(),
 	}
 	for _, o := range c.Overrides {
 		switch {
@@ -128,29 +127,9 @@ func (l *limits) byDomain(account string, names []string) []limit.Charge {
 }
 
 func (l *limits) bySource(r *http.Request, what string, cost, perHour int) limit.Charge {
-	address := l.source(r)
+	address := source.Address(r.RemoteAddr)
 	if i := slices.IndexFunc(l.sources, func(o Override) bool { return o.Source.Contains(address) }); i >= 0 {
 		perHour = l.sources[i].PerHour
 	}
-	source := address.String()
-	if address.Is6() {
-		source = netip.PrefixFrom(address, 48).Masked().String()
-	}
-	return limit.Charge{Key: what + source, Cost: cost, PerHour: perHour}
-}
-
-// source returns the nearest sender that is not a trusted proxy. What stands
-// before it in X-Forwarded-For is that sender's own invention.
-func (l *limits) source(r *http.Request) netip.Addr {
-	peer, _ := netip.ParseAddrPort(r.RemoteAddr)
-	address := peer.Addr().Unmap().WithZone("")
-	hops := strings.Split(strings.Join(r.Header.Values("X-Forwarded-For"), ","), ",")
-	for _, hop := range slices.Backward(hops) {
-		next, err := netip.ParseAddr(strings.TrimSpace(hop))
-		if err != nil || !slices.ContainsFunc(l.proxies, func(p netip.Prefix) bool { return p.Contains(address) }) {
-			break
-		}
-		address = next.Unmap().WithZone("")
-	}
-	return address
+	return limit.Charge{Key: what + source.Of(r.RemoteAddr).String(), Cost: cost, PerHour: perHour}
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"net/netip"
 	"slices"
 	"strings"
 	"testing"
@@ -178,21 +177,6 @@ func TestLimits(t *testing.T) {
 		time.Sleep(byAccount.RetryAfter)
 		must(a.NewOrder(w.ctx, "d.test"))
 	})
-}
-
-func TestSourceIsBelievedOnlyFromTrustedProxies(t *testing.T) {
-	l := newLimits(Config{TrustedProxies: []netip.Prefix{netip.MustParsePrefix("10.0.0.0/8")}}, nil)
-	for _, c := range []struct{ peer, forwarded, want string }{
-		{"192.0.2.1:1", "198.51.100.1", "192.0.2.1"},
-		{"10.0.0.1:1", "203.0.113.9, 198.51.100.1, 10.0.0.2", "198.51.100.1"},
-		{"10.0.0.1:1", "nonsense", "10.0.0.1"},
-		{"[2001:db8:1:2::3]:1", "", "2001:db8:1::/48"},
-	} {
-		r := &http.Request{RemoteAddr: c.peer, Header: http.Header{"X-Forwarded-For": {c.forwarded}}}
-		if got := l.bySource(r, "", 1, 1).Key; got != c.want {
-			t.Errorf("from %s for %q: the source is %s, want %s", c.peer, c.forwarded, got, c.want)
-		}
-	}
 }
 
 func TestConfigCheck(t *testing.T) {

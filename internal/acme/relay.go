@@ -87,6 +87,9 @@ func (s *Service) receive(call *http.Request, message []byte) error {
 	if s.couriers[from] == nil {
 		return errors.New("the caller is not another operator")
 	}
+	// An honest courier makes one call at a time. A liar gets no more cores than that.
+	s.receiving[from].Lock()
+	defer s.receiving[from].Unlock()
 	act, r := func() {}, wire.NewReader(message)
 	switch kind := r.U8(); kind {
 	case kindAsk:

@@ -83,12 +83,13 @@ type Service struct {
 	life context.Context
 	stop context.CancelFunc
 
-	accounts *account.Store
-	orders   *order.Store
-	anchors  *anchors
-	couriers map[int]*courier.Courier
-	witness  *witness
-	metrics  *metrics
+	accounts  *account.Store
+	orders    *order.Store
+	anchors   *anchors
+	couriers  map[int]*courier.Courier
+	receiving [policy.MaxOperator + 1]sync.Mutex // by peer
+	witness   *witness
+	metrics   *metrics
 
 	base       string // the URL of the front door, without Prefix
 	mux        *http.ServeMux

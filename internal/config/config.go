@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"path/filepath"
 	"strconv"
 
@@ -56,6 +57,9 @@ type Listen struct {
 	Peer string `toml:"peer"`
 	// Admin serves metrics, status and profiles to anyone who can connect.
 	Admin string `toml:"admin,omitempty"`
+	// TrustedProxies are the reverse proxies before Public whose X-Forwarded-For
+	// header names a request's source.
+	TrustedProxies []netip.Prefix `toml:"trusted_proxies,omitempty"`
 }
 
 // TLS is the public listener's certificate chain and key, as PEM files.
@@ -76,6 +80,9 @@ type Intake struct {
 	// Rate is the requests a second that it can validate, and so will hold.
 	// Zero takes the operator's default.
 	Rate int `toml:"rate,omitempty"`
+	// PerSource is the requests that one source may submit through this
+	// operator's API in a batch. Zero takes a sixteenth of the policy's capacity.
+	PerSource int `toml:"per_source,omitempty"`
 }
 
 // Load reads and checks the file at path, and none of the files that it names.
@@ -137,6 +144,8 @@ func (c *Config) check() error {
 		return errors.New("tls: set both certificate and key, or neither")
 	case c.Intake.Rate < 0:
 		return fmt.Errorf("intake.rate: %d is negative", c.Intake.Rate)
+	case c.Intake.PerSource < 0:
+		return fmt.Errorf("intake.per_source: %d is negative", c.Intake.PerSource)
 	}
 	if err := c.Validation.Check(); err != nil {
 		return fmt.Errorf("validation.%w", err)

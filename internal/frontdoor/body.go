@@ -10,9 +10,8 @@ import (
 	"net/http"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/source"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -20,10 +19,10 @@ import (
 // handler has its own budget of bytes, so held status calls never shut out
 // submissions.
 func withBody(answer func(*http.Request, []byte) (any, error)) http.HandlerFunc {
-	budget := semaphore.NewWeighted(maxBytes)
+	budget := &source.Budget{Common: maxBytes, Reserve: maxBytes / 4, Little: 1 << 20}
 	return func(w http.ResponseWriter, r *http.Request) {
-		meter := &meter{from: http.MaxBytesReader(w, r.Body, api.MaxBodySize), budget: budget}
-		defer func() { budget.Release(meter.charged) }()
+		meter := &meter{from: http.MaxBytesReader(w, r.Body, api.MaxBodySize), budget: budget, source: source.Of(r.RemoteAddr)}
+		defer func() { budget.Return(meter.source, meter.charged) }()
 
 		control := http.NewResponseController(w)
 		_ = control.SetReadDeadline(time.Now().Add(transferTimeout))
@@ -43,7 +42,8 @@ func withBody(answer func(*http.Request, []byte) (any, error)) http.HandlerFunc 
 // length instead would let a few silent connections use the budget up.
 type meter struct {
 	from          io.Reader
-	budget        *semaphore.Weighted
+	budget        *source.Budget
+	source        source.Source
 	read, charged int64
 }
 
@@ -51,7 +51,7 @@ func (m *meter) Read(b []byte) (int, error) {
 	n, err := m.from.Read(b)
 	m.read += int64(n)
 	due := max(m.read-freeBytes, 0) - m.charged
-	if !m.budget.TryAcquire(due) {
+	if !m.budget.Take(m.source, due) {
 		return 0, tryLater("too many bytes are in flight", time.Second)
 	}
 	m.charged += due

@@ -5,6 +5,7 @@
 package frontdoor
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"math"
@@ -13,9 +14,8 @@ import (
 	"strconv"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/source"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -37,7 +37,8 @@ type Issuer interface {
 	Evidence() [][]byte
 }
 
-// Bounds on the work in flight. Beyond them the door says "try later".
+// Bounds on the work in flight. Beyond them the door says "try later", except
+// to sources that have little in flight.
 const (
 	// maxRequests is about three CPU-seconds of signature checks. A longer
 	// queue would only hold requests whose senders had moved on.
@@ -65,7 +66,8 @@ type door struct {
 	// verifiers has one for each core that may check signatures. Waiting for
 	// one is the door's only queue.
 	verifiers      chan *request.Verifier
-	requests, held *semaphore.Weighted
+	requests, held *source.Budget
+	allowance      allowance
 }
 
 // Patterns returns the [http.ServeMux] patterns under which to mount the door.
@@ -73,9 +75,10 @@ func Patterns() []string {
 	return []string{api.PathRequests, api.PathRequests + "/", api.PathPolicy, api.PathHealth, api.PathEvidence}
 }
 
-// New returns the API of issuer. now is the operator's clock. The server that
-// runs it should have no read or write timeout: the door sets its own.
-func New(p *policy.Policy, issuer Issuer, now func() time.Time) http.Handler {
+// New returns the API of issuer. now is the operator's clock, and
+// perSource the requests that one source may submit in a batch, or zero for the
+// default. The server should have no read or write timeout: the door sets its own.
+func New(p *policy.Policy, issuer Issuer, now func() time.Time, perSource int) http.Handler {
 	d := &door{
 		ServeMux:   http.NewServeMux(),
 		policy:     p,
@@ -84,8 +87,9 @@ func New(p *policy.Policy, issuer Issuer, now func() time.Time) http.Handler {
 		policyFile: p.Marshal(),
 		// A burst must leave a core for holds and votes.
 		verifiers: make(chan *request.Verifier, max(1, runtime.GOMAXPROCS(0)-1)),
-		requests:  semaphore.NewWeighted(maxRequests),
-		held:      semaphore.NewWeighted(maxHeld),
+		requests:  &source.Budget{Common: maxRequests, Reserve: maxRequests / 4, Little: api.MaxBulk},
+		held:      &source.Budget{Common: maxHeld, Reserve: maxHeld / 8, Little: 16},
+		allowance: allowance{each: cmp.Or(int64(perSource), max(int64(p.Capacity/sourcesPerBatch), api.MaxBulk))},
 	}
 	for range cap(d.verifiers) {
 		d.verifiers <- request.NewVerifier(p)

@@ -1,11 +1,11 @@
 package frontdoor
 
 import (
-	"context"
 	"net/http"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/source"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -18,7 +18,7 @@ func (d *door) status(r *http.Request) (*api.Status, error) {
 	if err != nil {
 		return nil, err
 	}
-	statuses, errs := d.await(r.Context(), wait, id)
+	statuses, errs := d.await(r, wait, id)
 	return statuses[0], errs[0]
 }
 
@@ -31,7 +31,7 @@ func (d *door) bulkStatus(r *http.Request, body []byte) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	statuses, errs := d.await(r.Context(), wait, in.IDs...)
+	statuses, errs := d.await(r, wait, in.IDs...)
 	results := make([]api.StatusResult, len(statuses))
 	for i, status := range statuses {
 		if results[i].Status = status; status == nil {
@@ -56,11 +56,12 @@ func waitOf(r *http.Request) (time.Duration, error) {
 // await returns the statuses as soon as one is settled, or after wait. A
 // request can settle only when the issuer changes, so in between a held call
 // is a parked goroutine and nothing more.
-func (d *door) await(ctx context.Context, wait time.Duration, ids ...request.ID) ([]*api.Status, []error) {
-	if wait == 0 || !d.held.TryAcquire(1) {
+func (d *door) await(r *http.Request, wait time.Duration, ids ...request.ID) ([]*api.Status, []error) {
+	ctx, from := r.Context(), source.Of(r.RemoteAddr)
+	if wait == 0 || !d.held.Take(from, 1) {
 		return d.issuer.Status(ctx, ids...)
 	}
-	defer d.held.Release(1)
+	defer d.held.Return(from, 1)
 
 	timeout := time.NewTimer(wait)
 	defer timeout.Stop()

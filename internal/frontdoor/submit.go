@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/source"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -22,18 +23,18 @@ func (d *door) submit(r *http.Request, body []byte) (any, error) {
 	if err := decodeBulk(body, &in, &in.Requests, "requests"); err != nil {
 		return nil, err
 	}
-	count := int64(len(in.Requests))
-	if !d.requests.TryAcquire(count) {
+	from, count := source.Of(r.RemoteAddr), int64(len(in.Requests))
+	if !d.requests.Take(from, count) {
 		return nil, tryLater("too many requests are in flight", time.Second)
 	}
-	defer d.requests.Release(count)
+	defer d.requests.Return(from, count)
 
 	out := &api.SubmitResponse{Results: make([]api.SubmitResult, count)}
 	good, places, err := d.screenAll(r.Context(), in.Requests, out.Results)
 	if err != nil || len(good) == 0 {
 		return out, err
 	}
-	receipts, err := d.issuer.Submit(r.Context(), good)
+	receipts, err := d.forward(r.Context(), from, good)
 	if err != nil && len(good) == len(in.Requests) {
 		return nil, err
 	}
@@ -48,6 +49,30 @@ func (d *door) submit(r *http.Request, body []byte) (any, error) {
 		}
 	}
 	return out, nil
+}
+
+// forward submits requests, and charges their source for those that get receipts.
+func (d *door) forward(ctx context.Context, from source.Source, reqs []*request.Request) ([]*request.Receipt, error) {
+	now := d.now()
+	open := d.policy.OpenBatch(now)
+	budget, cost := d.allowance.of(open), int64(0)
+	for _, r := range reqs {
+		cost += costOf(r)
+	}
+	if !budget.Take(from, cost) {
+		reason := fmt.Sprintf("%v may submit %d requests here in one batch; try another operator", from, d.allowance.each)
+		return nil, tryLater(reason, d.policy.Close(open).Sub(now))
+	}
+	receipts, err := d.issuer.Submit(ctx, reqs)
+	if ctx.Err() != nil {
+		return receipts, err // The caller has left its requests on their way.
+	}
+	for i, r := range reqs {
+		if err != nil || receipts[i] == nil {
+			budget.Return(from, costOf(r))
+		}
+	}
+	return receipts, err
 }
 
 // screenAll returns the requests that may go to the issuer, and their places

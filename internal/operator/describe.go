@@ -72,7 +72,10 @@ func (d *describer) settled(outcomes []settled, latest uint64) (*api.Status, err
 	first, last := outcomes[0], outcomes[len(outcomes)-1]
 	r, err := d.request(last.Outcome)
 	if err != nil {
-		d.post(d.bulk, func() { d.node.Retrieve(last.Parcel) })
+		select {
+		case d.queries <- func() { d.node.Retrieve(last.Parcel) }:
+		default: // The owner will ask again.
+		}
 		return nil, errFetching()
 	}
 	s := newStatus(api.Included, last.Outcome, r.Names)

@@ -12,12 +12,13 @@ import (
 	"github.com/lantern-trust/lantern/internal/frontdoor"
 	"github.com/lantern-trust/lantern/internal/logserver"
 	"github.com/lantern-trust/lantern/internal/serve"
+	"github.com/lantern-trust/lantern/internal/source"
 	"github.com/lantern-trust/lantern/internal/statuspage"
 )
 
 func (o *Operator) publicHandler(now func() time.Time) http.Handler {
 	mux := http.NewServeMux()
-	door := frontdoor.New(o.policy, o, now)
+	door := frontdoor.New(o.policy, o, now, o.config.Intake.PerSource)
 	for _, pattern := range frontdoor.Patterns() {
 		mux.Handle(pattern, door)
 	}
@@ -33,7 +34,7 @@ func (o *Operator) publicHandler(now func() time.Time) http.Handler {
 		w.Header().Set("Retry-After", "1")
 		http.Error(w, "this operator is catching up with the others", http.StatusServiceUnavailable)
 	})
-	return mux
+	return source.Behind(o.config.Listen.TrustedProxies, mux)
 }
 
 // servesLog reports whether the log has caught up since the process started.

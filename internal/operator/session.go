@@ -37,7 +37,10 @@ type session struct {
 	node *node.Node      // only the loop touches it
 	wal  *wal.Log
 
-	urgent, bulk chan func() // inputs
+	// The inputs, by rank. Anyone can send queries, so they have a queue of their
+	// own, which no parcel waits in.
+	urgent, bulk, queries chan func()
+
 	view         atomic.Pointer[view]
 	confirmation signal
 
@@ -45,6 +48,7 @@ type session struct {
 	cores    *semaphore.Weighted // for the jobs that are not urgent
 	pressing pressing
 	inFlight *semaphore.Weighted
+	lookups  *semaphore.Weighted // the cores that describe outcomes
 	verdicts verdictQueue
 }
 
@@ -86,8 +90,9 @@ func (o *Operator) runSession(ctx context.Context) error {
 	ctx, end := context.WithCancel(ctx)
 	s := &session{
 		Operator: o, ctx: ctx, node: n, wal: log,
-		urgent: make(chan func(), queueLength), bulk: make(chan func(), queueLength),
+		urgent: make(chan func(), queueLength), bulk: make(chan func(), queueLength), queries: make(chan func(), queueLength),
 		cores: semaphore.NewWeighted(int64(max(1, cores-1))), inFlight: semaphore.NewWeighted(maxInFlight),
+		lookups: semaphore.NewWeighted(int64(max(1, cores-1))),
 	}
 	s.view.Store(&view{recovering: true})
 	o.session.Store(s)
@@ -119,6 +124,7 @@ func (s *session) loop() error {
 		case <-timer.C:
 		case input = <-s.urgent:
 		case input = <-s.bulk:
+		case input = <-s.queries:
 		}
 		s.node.Tick(s.parts.now())
 		for began := time.Now(); input != nil; input = s.nextInput(began) {
@@ -139,7 +145,7 @@ func (s *session) nextInput(began time.Time) func() {
 	if time.Since(began) > stepTime {
 		return nil
 	}
-	for _, queue := range []chan func(){s.urgent, s.bulk} {
+	for _, queue := range []chan func(){s.urgent, s.bulk, s.queries} {
 		select {
 		case input := <-queue:
 			return input
@@ -175,7 +181,7 @@ func (s *session) post(queue chan func(), input func()) {
 // ask runs f on the loop, and waits for it.
 func (s *session) ask(f func(*node.Node)) error {
 	done := make(chan struct{})
-	s.post(s.bulk, func() {
+	s.post(s.queries, func() {
 		f(s.node)
 		close(done)
 	})

@@ -10,8 +10,12 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// barrierTimeout bounds the wait for peers to confirm that a request is unknown.
-const barrierTimeout = 3 * time.Second
+const (
+	// barrierTimeout bounds the wait for peers to confirm that a request is unknown.
+	barrierTimeout = 3 * time.Second
+	// lookupTurn is how many IDs a call may look up before it queues again.
+	lookupTurn = 64
+)
 
 // Changed implements frontdoor.Issuer.
 func (o *Operator) Changed() <-chan struct{} { return o.changed.wait() }
@@ -48,24 +52,25 @@ type lookup struct {
 // run also returns the answer for whatever is left. A request is unknown only
 // after enough peers have confirmed that this operator has missed nothing.
 func (l *lookup) run(ctx context.Context, left []int) ([]int, error) {
-	left, barrier, err := l.find(left)
+	left, barrier, err := l.find(ctx, left)
 	if len(left) == 0 || err != nil {
 		return left, err
 	}
 	if !l.awaitBarrier(ctx, barrier) {
 		return left, &api.RetryError{Reason: "too few operators are reachable to rule this request out", After: time.Second}
 	}
-	if left, _, err = l.find(left); err != nil {
+	if left, _, err = l.find(ctx, left); err != nil {
 		return left, err
 	}
 	return left, api.ErrUnknown
 }
 
-func (l *lookup) find(left []int) (_ []int, barrier uint64, err error) {
-	if left = l.findSettled(l.view.Load().outcomes, left); len(left) == 0 {
-		return nil, 0, nil
+func (l *lookup) find(ctx context.Context, left []int) (_ []int, barrier uint64, err error) {
+	history := l.view.Load().outcomes
+	left, err = l.inTurns(ctx, left, func(i int) bool { return l.findSettled(history, i) })
+	if len(left) == 0 || err != nil {
+		return left, 0, err
 	}
-	var history tally.History
 	pending := make(map[int]tally.Outcome, len(left))
 	err = l.ask(func(n *node.Node) {
 		history, barrier = n.Outcomes(), n.Barrier()
@@ -78,36 +83,54 @@ func (l *lookup) find(left []int) (_ []int, barrier uint64, err error) {
 	if err != nil {
 		return left, 0, err
 	}
-	var unknown []int
-	for _, i := range l.findSettled(history, left) {
-		// A list that is gone may have settled the request, whatever the lanes
-		// say of a copy that came later.
-		if len(history) > 0 && l.ids[i].Batch() < history[0].Batch {
+	left, err = l.inTurns(ctx, left, func(i int) bool {
+		o, isPending := pending[i]
+		switch {
+		case l.findSettled(history, i):
+		case len(history) > 0 && l.ids[i].Batch() < history[0].Batch:
+			// A list that is gone may have settled the request, whatever the lanes
+			// say of a copy that came later.
 			l.errs[i] = api.ErrExpired
-		} else if o, ok := pending[i]; ok {
+		case isPending:
 			l.statuses[i] = l.pending(o)
-		} else {
-			unknown = append(unknown, i)
+		default:
+			return false
 		}
-	}
-	return unknown, barrier, nil
+		return true
+	})
+	return left, barrier, err
 }
 
-func (l *lookup) findSettled(history tally.History, left []int) (rest []int) {
-	for _, i := range left {
-		var found []settled
-		for batch, o := range history.Find(l.ids[i]) {
-			if o.State != tally.Waiting {
-				found = append(found, settled{batch, o})
+// inTurns tries to answer each ID, a few at a time on one of the cores that
+// look-ups share. However many callers there are, they then wait parked, and
+// not in the run queue ahead of the loop.
+func (l *lookup) inTurns(ctx context.Context, left []int, answer func(i int) bool) (rest []int, _ error) {
+	for done := 0; done < len(left); done += lookupTurn {
+		if l.lookups.Acquire(ctx, 1) != nil {
+			return append(rest, left[done:]...), &api.RetryError{Reason: "the call was cancelled"}
+		}
+		for _, i := range left[done:min(done+lookupTurn, len(left))] {
+			if !answer(i) {
+				rest = append(rest, i)
 			}
 		}
-		if found == nil {
-			rest = append(rest, i)
-			continue
+		l.lookups.Release(1)
+	}
+	return rest, nil
+}
+
+// findSettled answers an ID if a list has settled it, and reports whether one has.
+func (l *lookup) findSettled(history tally.History, i int) bool {
+	var found []settled
+	for batch, o := range history.Find(l.ids[i]) {
+		if o.State != tally.Waiting {
+			found = append(found, settled{batch, o})
 		}
+	}
+	if found != nil {
 		l.statuses[i], l.errs[i] = l.settled(found, history.Last().Batch)
 	}
-	return rest
+	return found != nil
 }
 
 func (s *session) awaitBarrier(ctx context.Context, barrier uint64) bool {

@@ -10,9 +10,12 @@ import (
 	"net"
 	"net/http"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/lantern-trust/lantern/internal/source"
 )
 
 const (
@@ -20,19 +23,36 @@ const (
 	drainTime = time.Second
 	// reloadInterval is how soon a renewed certificate is noticed.
 	reloadInterval = time.Minute
+	// maxFiles bounds the memory of connections where the limit on files is higher.
+	maxFiles = 1 << 16
 )
 
-// Listen listens on a TCP address. Given a certificate chain and its key, as
+// Listen listens for the public. Given a certificate chain and its key, as
 // PEM files, it speaks TLS, and follows changes to the files.
 func Listen(address, certificate, key string, log *slog.Logger) (net.Listener, error) {
-	if certificate == "" {
-		return net.Listen("tcp", address)
+	ln, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	if ln = source.Limit(ln, connections()); certificate == "" {
+		return ln, nil
 	}
 	pair := &keyPair{certificate: certificate, key: key, log: log, reloads: rate.Sometimes{Interval: reloadInterval}}
 	if err := pair.load(); err != nil {
-		return nil, err
+		return nil, errors.Join(err, ln.Close())
 	}
-	return tls.Listen("tcp", address, &tls.Config{GetCertificate: pair.get})
+	return tls.NewListener(ln, &tls.Config{GetCertificate: pair.get}), nil
+}
+
+// connections returns the public's share of the process's files. The rest is
+// for the disk, the peers and validation, which strangers must not be able to stop.
+func connections() *source.Budget {
+	files := int64(maxFiles)
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) == nil {
+		files = int64(min(limit.Cur, maxFiles))
+	}
+	return &source.Budget{Common: files * 3 / 4, Reserve: files / 32, Little: 32}
 }
 
 type keyPair struct {

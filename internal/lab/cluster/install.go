@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -55,7 +56,7 @@ func (c *Cluster) configure(n *Node) error {
 		Policy: c.PolicyPath, Keys: filepath.Join(dir, "keys.pem"), Data: n.Data,
 		Listen:     config.Listen{Public: at.public.listen, Peer: at.peer.listen, Admin: at.admin.listen},
 		Peers:      peers,
-		Intake:     config.Intake{Rate: c.options.Consortium.IntakeRate},
+		Intake:     config.Intake{Rate: c.options.Consortium.IntakeRate, PerSource: math.MaxInt32}, // one host plays every client
 		Validation: c.options.Validation(n.Number),
 	}
 	cfg.Validation.MaxConnections = c.options.Consortium.MaxConnections
