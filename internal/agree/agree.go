@@ -263,8 +263,11 @@ func (t *turn) propose() bool {
 
 // prevote answers the proposal (lines 22 to 33), or gives up on it (line 57).
 func (t *turn) prevote() bool {
-	if t.r.vote(Prevote, t.self) != nil || t.r.vote(Precommit, t.self) != nil {
+	if t.r.vote(Prevote, t.self) != nil {
 		return false
+	}
+	if t.r.vote(Precommit, t.self) != nil {
+		return t.cast(Prevote, Value{}) // The first went with a disk, and peers may wait for it.
 	}
 	if c := t.r.proposal; c != nil {
 		window, progress := t.host.Yield(c.Cut)

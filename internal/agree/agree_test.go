@@ -142,6 +142,13 @@ func TestAbstainsInARoundThatAPeerIsStillIn(t *testing.T) {
 	}
 }
 
+func TestMakesUpForALostPrevote(t *testing.T) {
+	b := newBench(t)
+	b.propose(0, 'A', -1)
+	b.AddVotes(votes(Precommit, 0, 'A', 4))
+	b.expect(0, "prevote 0 -")
+}
+
 func TestTimeouts(t *testing.T) {
 	b := newBench(t)
 	b.propose(0, 'A', -1)
