@@ -80,10 +80,11 @@ func (r *run) owed() string {
 	return ""
 }
 
-// behind returns the healed operators that have not published all closed batches.
+// behind returns the healed operators that are not yet running, or have not
+// published all closed batches.
 func (r *run) behind(open uint64) (behind policy.Set) {
 	for _, p := range r.processes {
-		if l := p.life; r.healed.Has(p.number) && (l == nil || l.node.Recovering() || l.node.Health().Published < open) {
+		if l := p.life; r.healed.Has(p.number) && (l == nil || r.now < p.pausedUntil || l.node.Recovering() || l.node.Health().Published < open) {
 			behind = behind.With(p.number)
 		}
 	}
