@@ -6,14 +6,12 @@
 package logserver
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
 	"strconv"
 	"sync"
-	"time"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/logstore"
@@ -66,7 +64,6 @@ func New(store *logstore.Store, limits Limits, log *slog.Logger) *Server {
 		history: newShare("history", quarter, limits.Readers),
 		waiters: make(chan struct{}, limits.Waiters),
 	}
-	s.history.yield = s.awaitPublication
 	s.handle(api.PathTip, s.serveHead(func(now *snapshot) *document { return now.tip }))
 	s.handle(api.PathView, s.serveHead(func(now *snapshot) *document { return now.view }))
 	s.handle(api.PathCheckpoint, s.serveHead(func(now *snapshot) *document { return now.checkpoint }))
@@ -78,27 +75,6 @@ func New(store *logstore.Store, limits Limits, log *slog.Logger) *Server {
 }
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.mux.ServeHTTP(w, r) }
-
-// awaitPublication holds history back from just before a close until that
-// batch is here, which is when the machine has the least time to spare. The
-// pause is short enough that no reader takes it for a stall.
-func (s *Server) awaitPublication(ctx context.Context) {
-	p, changed, latest := s.store.Policy(), s.store.Changed(), s.store.Latest()
-	longest := min(p.Period/10, 2*time.Second)
-	since := time.Since(p.Close(latest.Number + 1))
-	if since < -longest/10 || since > longest {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, longest-since)
-	defer cancel()
-	for ctx.Err() == nil && s.store.Latest().Number == latest.Number {
-		select {
-		case <-changed:
-			changed = s.store.Changed()
-		case <-ctx.Done():
-		}
-	}
-}
 
 // A handler returns an error only if it has written nothing.
 type handler func(http.ResponseWriter, *http.Request) error

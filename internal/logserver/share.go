@@ -37,7 +37,6 @@ type share struct {
 	name  string
 	bytes *rate.Limiter
 	room  int
-	yield func(context.Context) // if set, called after each payment, and may wait
 
 	sent, refused, evicted atomic.Uint64
 
@@ -69,20 +68,11 @@ func (s *share) admit(w http.ResponseWriter, r *http.Request, cost int) (*reader
 		s.refused.Add(1)
 		return nil, errBusy
 	}
-	if err := s.pay(rd.ctx, cost); err != nil {
+	if err := s.bytes.WaitN(rd.ctx, cost); err != nil {
 		rd.leave()
 		return nil, errBusy
 	}
 	return rd, nil
-}
-
-// pay waits until the share can spend so many bytes.
-func (s *share) pay(ctx context.Context, bytes int) error {
-	err := s.bytes.WaitN(ctx, bytes)
-	if s.yield != nil {
-		s.yield(ctx)
-	}
-	return err
 }
 
 func (s *share) enter(rd *reader) bool {
@@ -128,7 +118,7 @@ func (rd *reader) leave() {
 // Write sends b in turns with the share's other readers.
 func (rd *reader) Write(b []byte) (written int, err error) {
 	for chunk := range slices.Chunk(b, chunkSize) {
-		if err := rd.share.pay(rd.ctx, len(chunk)); err != nil {
+		if err := rd.share.bytes.WaitN(rd.ctx, len(chunk)); err != nil {
 			return written, err
 		}
 		rd.setDeadline(time.Now().Add(stallTimeout))

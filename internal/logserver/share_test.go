@@ -10,12 +10,8 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
-	"github.com/lantern-trust/lantern/internal/lab/history"
 	"github.com/lantern-trust/lantern/internal/logserver"
-	"github.com/lantern-trust/lantern/internal/logstore"
 	"github.com/lantern-trust/lantern/internal/logtest"
-	"github.com/lantern-trust/lantern/internal/policytest"
-	"github.com/lantern-trust/lantern/policy"
 )
 
 // These tests run on synctest's clock, so their times are exact.
@@ -58,39 +54,6 @@ func TestHistoryGetsItsShareAndDelaysNothingElse(t *testing.T) {
 				t.Errorf("%s: status %d after %v", path, got, time.Since(start))
 			}
 		}
-	})
-}
-
-func TestHistoryPausesFromACloseUntilItsBatch(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		p, keys := policytest.New(policy.Policy{Start: time.Now().Add(-3 * time.Hour)}, 7)
-		store, err := logstore.Open(t.TempDir(), p, logstore.Config{}, logtest.Logger(t))
-		logtest.Must(t, err)
-		author := &history.Author{Policy: p, Keys: keys}
-		publish := func() {
-			bundles := author.Next(1)
-			if err := author.Publish(store, author.Window, bundles, p.Members()); err != nil {
-				t.Error(err)
-			}
-		}
-		for range 3 {
-			publish()
-		}
-		s := logserver.New(store, logserver.Limits{}, logtest.Logger(t))
-		expectWait := func(batch uint64, want time.Duration) {
-			start := time.Now()
-			if got := status(t, s, api.BundlesPath(batch)); got != http.StatusOK || time.Since(start) != want {
-				t.Errorf("batch %d: status %d after %v, want %v", batch, got, time.Since(start), want)
-			}
-		}
-		expectWait(0, 0)
-		time.Sleep(time.Hour)
-		time.AfterFunc(300*time.Millisecond, publish)
-		expectWait(2, 0)
-		expectWait(0, 300*time.Millisecond)
-		time.Sleep(time.Until(p.Close(4)))
-		expectWait(0, 2*time.Second) // this batch never comes
-		expectWait(0, 0)
 	})
 }
 
