@@ -19,6 +19,7 @@ import (
 const (
 	maxAnswerSize     = 16 << 20
 	maxAnswerSizeEach = 128 << 10 // more for each request of a bulk call
+	maxItemsEach      = 2048      // of JSON, for each request and once more
 	maxTextSize       = 400
 )
 
@@ -173,6 +174,10 @@ func (o *Operator) do(ctx context.Context, path string, in any, count int) (*ans
 	}
 	if int64(len(body)) > limit {
 		return nil, fmt.Errorf("the answer is over %d bytes", limit)
+	}
+	// An item costs far more in memory than "{}," does on the wire.
+	if items := (1 + count) * maxItemsEach; bytes.Count(body, []byte(",")) > items {
+		return nil, fmt.Errorf("the answer is over %d items", items)
 	}
 	return &answer{code: resp.StatusCode, retryAfter: resp.Header.Get("Retry-After"), body: body}, nil
 }

@@ -44,6 +44,10 @@ func TestOperatorLimits(t *testing.T) {
 	if _, err := o.Status(t.Context(), request.ID{}, 0); err == nil || !strings.Contains(err.Error(), "is over") {
 		t.Errorf("an endless answer gave %v", err)
 	}
+	o, _ = canned(http.StatusOK, nil, text(`{"verdicts":[{}`+strings.Repeat(",{}", 1<<20)+`]}`))
+	if _, err := o.Status(t.Context(), request.ID{}, 0); err == nil || !strings.Contains(err.Error(), "is over") {
+		t.Errorf("an answer that is far larger in memory gave %v", err)
+	}
 	o, _ = canned(http.StatusTooManyRequests, http.Header{"Retry-After": {"7"}}, text("a proxy's page"))
 	_, err := o.Evidence(t.Context())
 	if retry, ok := errors.AsType[*api.RetryError](err); !ok || retry.After != 7*time.Second {

@@ -12,6 +12,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"net/http"
+	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -19,7 +20,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/acme/order"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -343,5 +347,27 @@ func TestRenewalInformation(t *testing.T) {
 		if renewal.Replaces != id {
 			t.Errorf("the order replaces %q, want %q", renewal.Replaces, id)
 		}
+	})
+}
+
+// A liar can put the order in its lane with a key of its own, and a broken proof.
+func TestLiarCannotGiveAMissedOrderAnotherKey(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		w.stop(7)
+		a := w.owner()
+		o := w.finalized(a, "a.test")
+		w.nextBatch()
+		var id mtc.Hash
+		w.ok(id.UnmarshalText([]byte(path.Base(o.URL))))
+		forged := must(w.service(2).orders.Update(id, func(o *order.Order) bool { o.KeyHash[0]++; return true }))
+		w.statuses[forged.RequestID(w.policy)] = &api.Status{State: api.Rejected, Verdicts: []api.Verdict{{Operator: 2}, {Operator: 3}}}
+		for _, n := range []int{1, 3, 4, 5, 6} {
+			w.stop(n) // so that the liar answers first
+		}
+		w.start(7)
+		a.Client, o.URL = w.client(7), strings.Replace(o.URL, doorURL(1), doorURL(7), 1)
+		w.refused(a.Poll(w.ctx, o), 404, typeMalformed, "no such order")
+		w.start(1)
+		must(a.Collect(w.ctx, o))
 	})
 }

@@ -73,7 +73,8 @@ func (s *Service) answerSeek(from int, id mtc.Hash) {
 }
 
 // seek asks the other operators for a finalized order. It believes a claim only
-// if the terms hash to the ID and its own issuer knows the request.
+// if the terms hash to the ID and its own issuer has f+1 verdicts on the request:
+// a liar can put any key in its lane, but no honest operator judges it unsigned.
 func (s *Service) seek(ctx context.Context, id mtc.Hash) (*order.Order, error) {
 	claims := make(chan found, len(s.couriers))
 	defer s.seeks.add(id, claims)()
@@ -86,7 +87,7 @@ func (s *Service) seek(ctx context.Context, id mtc.Hash) (*order.Order, error) {
 			if f.terms.Hash(s.Policy) != id {
 				continue
 			}
-			if status, _ := s.status(ctx, request.NewID(s.Policy, f.terms.Batch, id, f.keyHash)); status != nil {
+			if status, _ := s.status(ctx, request.NewID(s.Policy, f.terms.Batch, id, f.keyHash)); status != nil && len(status.Verdicts) > s.Policy.Faults() {
 				return s.orders.Upsert(id, &f.terms, func(o *order.Order) bool { return o.Finalize(f.keyHash, o.Batch) })
 			}
 		case <-timeout:

@@ -1,9 +1,14 @@
 package acme
 
 import (
+	"encoding/json"
+	"errors"
 	"net/http"
+	"path"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -151,6 +156,20 @@ func TestDoorCannotDeactivateAnAccount(t *testing.T) {
 	})
 }
 
+// alone returns a service whose every caller is operator 2. It calls tick when
+// it reads its clock.
+func alone(t testing.TB, tick func()) *Service {
+	p, _ := policytest.New(policy.Policy{}, 4)
+	w := &world{policy: p}
+	w.site = nil // so that a challenge that is tried is a crash: no input has a good signature
+	s := must(Open(Options{
+		Policy: p, Self: 1, Dir: t.TempDir(), Issuer: w, Log: w, Validator: eyes{w, 1}, Now: func() time.Time { tick(); return p.Start },
+		Peers: Peers{Client: func(int) *http.Client { return nil }, From: func(*http.Request) int { return 2 }},
+	}))
+	t.Cleanup(func() { _, _ = s.orders.Close(), s.accounts.Close() })
+	return s
+}
+
 func FuzzPeerMessage(f *testing.F) {
 	terms := order.Terms{Account: spki(newKey()), Salt: make([]byte, 56), Names: []string{"a.test"}}
 	f.Add((&ask{terms: terms, method: request.DNS01, signed: []byte("{}")}).marshal())
@@ -158,14 +177,7 @@ func FuzzPeerMessage(f *testing.F) {
 	f.Add(marshalDeactivation(terms.Account, nil))
 	f.Add(append([]byte{kindSeek}, new(mtc.Hash)[:]...))
 
-	p, _ := policytest.New(policy.Policy{}, 4)
-	w := &world{policy: p}
-	w.site = nil // so that a challenge that is tried is a crash: no input has a good signature
-	s := must(Open(Options{
-		Policy: p, Self: 1, Dir: f.TempDir(), Issuer: w, Log: w, Validator: eyes{w, 1}, Now: func() time.Time { return p.Start },
-		Peers: Peers{Client: func(int) *http.Client { return nil }, From: func(*http.Request) int { return 2 }},
-	}))
-	f.Cleanup(func() { _, _ = s.orders.Close(), s.accounts.Close() })
+	s := alone(f, func() {})
 	f.Fuzz(func(t *testing.T, message []byte) {
 		if err := s.receive(nil, message); err == nil && (len(message) == 0 || message[0] > kindFound) {
 			t.Error("a message of no known kind was taken")
@@ -180,5 +192,57 @@ func FuzzCSR(f *testing.F) {
 		if got, err := keyOfCSR(payload, []string{"a.test"}); err == nil && len(got) == 0 {
 			t.Error("a CSR without a key was taken")
 		}
+	})
+}
+
+func TestPeerGetsOneCore(t *testing.T) {
+	var now, most atomic.Int32
+	s := alone(t, func() {
+		n := now.Add(1)
+		time.Sleep(time.Millisecond)
+		most.Store(max(most.Load(), n))
+		now.Add(-1)
+	})
+	message := (&ask{terms: order.Terms{Names: []string{"a.test"}}, method: request.DNS01}).marshal()
+	var calls sync.WaitGroup
+	for range 16 {
+		calls.Go(func() { _ = s.receive(nil, message) })
+	}
+	if calls.Wait(); most.Load() != 1 {
+		t.Errorf("%d of one peer's messages were worked on at once", most.Load())
+	}
+}
+
+// FuzzClientCall sends what an account can: any payload, well signed, to any path.
+func FuzzClientCall(f *testing.F) {
+	f.Add(pathNewOrder, []byte(`{"identifiers":[{"type":"dns","value":"*.a.test"}],"replaces":".AQ","notAfter":""}`))
+	f.Add(pathNewAccount, []byte(`{"contact":["mailto:a@a.test"],"onlyReturnExisting":false}`))
+	f.Add(pathAccount+"ACCOUNT", []byte(`{"contact":[],"status":"valid"}`))
+	f.Add(pathAccount+"ACCOUNT/orders/0", []byte{})
+	f.Add(pathAuthz+"ORDER/0", []byte(`{"status":"deactivated"}`))
+	f.Add(pathChallenge+"ORDER/0/dns-01", []byte(`{}`))
+	f.Add(pathFinalize+"ORDER", []byte(`{"csr":"AA"}`))
+	f.Add(pathRenewalInfo+"/.AQAAAAAAAA", []byte{})
+	f.Fuzz(func(t *testing.T, resource string, payload []byte) {
+		if len(payload) > 0 && !json.Valid(payload) {
+			return
+		}
+		onFakeTime(t, Config{}, func(w *world) {
+			a := w.owner()
+			o := must(a.NewOrder(w.ctx, "a.test"))
+			url := doorURL(1) + "/" + strings.NewReplacer("ACCOUNT", path.Base(a.URL), "ORDER", path.Base(o.URL)).Replace(strings.TrimPrefix(resource, "/"))
+			var body any
+			if len(payload) > 0 {
+				body = json.RawMessage(payload)
+			}
+			if resource == pathNewAccount {
+				a.Key, a.URL = newKey(), ""
+			}
+			for _, err := range []error{errorOf(a.Post(w.ctx, url, body, nil)), errorOf(a.Send(w.ctx, http.MethodGet, url, nil))} {
+				if p, ok := errors.AsType[*acmeclient.Problem](err); ok && p.Status == http.StatusInternalServerError {
+					t.Error(p)
+				}
+			}
+		})
 	})
 }

@@ -59,6 +59,11 @@ type world struct {
 func inWorld(t *testing.T, config Config, test func(*world)) {
 	t.Helper()
 	t.Parallel()
+	onFakeTime(t, config, test)
+}
+
+func onFakeTime(t *testing.T, config Config, test func(*world)) {
+	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		template := policy.Policy{Start: time.Now()}
 		for n := 1; n <= 7; n++ {

@@ -115,3 +115,16 @@ func TestEncodingKeepsEveryField(t *testing.T) {
 		t.Errorf("got %+v, %v", got, err)
 	}
 }
+
+func FuzzParse(f *testing.F) {
+	f.Add(sample().marshal())
+	f.Fuzz(func(t *testing.T, b []byte) {
+		o, err := parse(mtc.Hash{}, b)
+		if err != nil {
+			return
+		}
+		if _, err := parse(mtc.Hash{}, o.marshal()); err != nil || len(o.Results) != len(o.Names) {
+			t.Errorf("%+v does not read back: %v", o, err)
+		}
+	})
+}
