@@ -7,7 +7,6 @@ package mtctls
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +18,7 @@ import (
 
 	"github.com/google/renameio/v2/maybe"
 
+	"github.com/lantern-trust/lantern/internal/logclient"
 	"github.com/lantern-trust/lantern/internal/userfile"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/verify"
@@ -33,8 +33,8 @@ type Options struct {
 	// StateFile, if set, keeps the view across restarts, so that a restart is
 	// not a rollback. One process at a time may use it.
 	StateFile string
-	// HTTP makes the calls; nil means [http.DefaultClient]. It must not itself
-	// depend on the Updater's verifier.
+	// HTTP makes the calls; nil means a client that follows no redirect. It must
+	// not itself depend on the Updater's verifier.
 	HTTP *http.Client
 	// Now is the clock; nil means [time.Now].
 	Now func() time.Time
@@ -45,6 +45,7 @@ type Updater struct {
 	policy   *policy.Policy
 	verifier *verify.Verifier
 	options  Options
+	sources  []*logclient.Client
 
 	saving sync.Mutex
 	saved  []byte // what the state file holds; guarded by saving
@@ -53,15 +54,14 @@ type Updater struct {
 // NewUpdater returns an updater that starts from the state file, if that exists.
 // A damaged state file is an error. Nothing is fetched yet.
 func NewUpdater(p *policy.Policy, options Options) (*Updater, error) {
-	options.HTTP = cmp.Or(options.HTTP, http.DefaultClient)
 	if options.Now == nil {
 		options.Now = time.Now
 	}
-	var err error
-	if options.Sources, err = viewURLs(p, options.Sources); err != nil {
+	sources, err := logclient.NewAll(options.Sources, p, options.HTTP)
+	if err != nil {
 		return nil, err
 	}
-	u := &Updater{policy: p, verifier: verify.New(p), options: options}
+	u := &Updater{policy: p, verifier: verify.New(p), options: options, sources: sources}
 	if options.StateFile == "" {
 		return u, nil
 	}
@@ -69,7 +69,7 @@ func NewUpdater(p *policy.Policy, options Options) (*Updater, error) {
 		return u, nil
 	}
 	if err == nil {
-		err = u.merge(u.saved)
+		err = u.restore(u.saved)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("view file %s: %w", options.StateFile, err)
@@ -140,7 +140,7 @@ func (u *Updater) Verify(ctx context.Context, der []byte, name string) error {
 	return check()
 }
 
-func (u *Updater) merge(encoded []byte) error {
+func (u *Updater) restore(encoded []byte) error {
 	view, err := window.ParseView(u.policy, encoded)
 	if err != nil {
 		return err
