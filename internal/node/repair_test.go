@@ -15,6 +15,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/wal"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -28,11 +29,13 @@ type stage struct {
 	has     map[int]map[mtc.Hash][]byte // by peer
 	tips    map[int][]message.Tip       // that each peer names
 	fetched map[int]message.Fetching    // from each peer, in the last step
+	jobs    []Job                       // started in it
 }
 
 func newStage(t *testing.T, base policy.Policy) *stage {
 	p, keys := policytest.New(base, 7)
 	c := Config{Policy: p, Self: 1, Keys: message.NewKeyring(p, 1, keys[0]), Boot: 1, Log: slog.New(slog.DiscardHandler)}
+	c.Proofs = func() func(*request.Request, request.ID) error { return request.NewVerifier(p).Verify }
 	s := &stage{Node: newNode(c, p.Start), t: t, has: map[int]map[mtc.Hash][]byte{}, tips: map[int][]message.Tip{}}
 	for _, p := range s.peers {
 		s.has[p.number] = map[mtc.Hash][]byte{}
@@ -43,7 +46,7 @@ func newStage(t *testing.T, base policy.Policy) *stage {
 func (s *stage) Commit([]wal.Entry) error { return nil }
 func (s *stage) SendStored(int, mtc.Hash) {}
 func (s *stage) Validate(*Check)          {}
-func (s *stage) Start(Job)                {}
+func (s *stage) Start(job Job)            { s.jobs = append(s.jobs, job) }
 
 func (s *stage) Send(to int, _ peer.Class, raw []byte) {
 	if names, ok := s.parse(raw).Body.(message.Fetching); ok {
@@ -71,8 +74,11 @@ func (s *stage) run(d time.Duration, lie func()) {
 			}
 			s.Receive(p.number, &message.Message{Body: &message.Standing{Tips: s.tips[p.number]}})
 		}
+		for _, job := range s.jobs {
+			job.Run(noDisk{})()
+		}
 		lie()
-		s.fetched = map[int]message.Fetching{}
+		s.fetched, s.jobs = map[int]message.Fetching{}, nil
 		if err := s.Advance().Apply(s); err != nil {
 			s.t.Fatal(err)
 		}

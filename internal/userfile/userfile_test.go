@@ -116,3 +116,22 @@ func FuzzFindBlock(f *testing.F) {
 		}
 	})
 }
+
+func FuzzKeysAndRequests(f *testing.F) {
+	key, _ := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	private, _ := x509.MarshalPKCS8PrivateKey(key)
+	csr, _ := x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{DNSNames: []string{"a.test"}}, key)
+	f.Add(private)
+	f.Add([]byte(armour("CERTIFICATE REQUEST", csr)))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if signer, err := PrivateKey(data); err == nil && signer.Public() == nil {
+			t.Error("a private key has no public key")
+		}
+		if csr, err := CSR(data); err == nil && len(csr.RawSubjectPublicKeyInfo) == 0 {
+			t.Error("a request has no key")
+		}
+		if spki, err := PublicKey(data); err == nil && len(spki) == 0 {
+			t.Error("a public key is empty")
+		}
+	})
+}
