@@ -68,7 +68,7 @@ func TestRelyingPartyCommands(t *testing.T) {
 	expectRun(t, verify+"--view old.view cert.pem", false, "too old")
 	expectRun(t, verify+"--view others.view cert.pem", false, "no signature from operator 1, 2")
 	expectRun(t, verify+"--view missing.view cert.pem", false, "missing.view")
-	expectRun(t, verify+"--source mirror.test cert.pem", false, "must be a URL")
+	expectRun(t, verify+"--source mirror.test cert.pem", false, "want an http or https URL")
 
 	expectRun(t, "inspect cert.pem", true, ca.Window.Batches[1].Hash.String())
 	expectRun(t, "inspect saved.view", false, "--policy")

@@ -51,7 +51,7 @@ type Client struct {
 func New(base string, p *policy.Policy, hc *http.Client) (*Client, error) {
 	u, err := url.Parse(base)
 	if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" || u.User != nil || strings.ContainsAny(base, "?#") {
-		return nil, fmt.Errorf("source %q must be a URL like https://mirror.example.org, with no user, query or fragment", base)
+		return nil, fmt.Errorf("source %q: want an http or https URL with no user, query or fragment", base)
 	}
 	if hc == nil {
 		hc = NewHTTPClient()
