@@ -1,0 +1,103 @@
+# ACME through a front door that may lie
+
+All figures are from one shared 32-core AMD EPYC machine, at a load average of 40 to 80 unless another is given.
+
+## Choices
+
+**Orders are whole records in a write-ahead log, with a small cache.** An hourly CA has up to 750,000 orders alive at each
+operator. On paper, keeping them in memory came to several hundred megabytes, and a B-tree would rewrite a page for each
+change. So each change appends the whole order, syncs are shared every 20 ms, and a waiting order costs only its index
+entry. Neither rival was built. In the profile below the store's writer is 1.3% of the CPU. Accounts last for ever and
+rarely change, so they are in bbolt.
+
+**Questions and answers between operators are one-way messages, many to a call.** A challenge can take 30 s, and a peer
+connection carries 32 calls at once, so a call cannot wait for its result. The front door asks again every 4 s, and a witness
+answers a repeat from its disk. The same loop covers a lost call and a restart at either end.
+
+**The second certificate is unsigned, with a key that is a hash of the policy.** A generated key would have to be destroyed
+on someone's word. All five clients accept it.
+
+**Key change is refused.** An account's URL is its key's thumbprint, which is what stops a front door from handing a CAA
+`accounturi` to another key.
+
+## What a certificate costs
+
+`scenarios/clean-acme.toml` (90,000 orders, about 1,050 a second), run alternately with Pebble v2.10.3. The same client drove
+both, with P-256 keys, kept connections and 7 or 8 calls an order.
+
+| Issued per CPU-second | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Lantern's busiest operator | 908 | 905 | 1,026 |
+| Pebble, 16 clients | 188 | 175 | 187 |
+| Ratio | 4.8 | 5.2 | 5.5 |
+
+The target was 3 times. These ratios flatter Lantern, so take the target as met only against Pebble as measured here:
+
+- An earlier measurement of Pebble, with another driver, gave 307 to 366. Against 366, Lantern is at 2.5 to 2.8 times.
+  Why this driver gets half of that was not found.
+- Pebble stopped answering order polls in every run, after 375 to 2,050 certificates. Its figure is for those.
+- An operator is the front door for a seventh of the orders, though it validates and checks all of them. Pebble does everything,
+  validates three times, and speaks TLS; the lab's front doors do not.
+
+Every run kept every promise, and published within 77 ms. Acknowledgement, counted from the start of the order, had a p99 of
+4.7 to 8.0 s; the cause was not isolated. At 700 orders a second and a load average of 21, with the profiler on, the figure was
+690 and the p99 0.9 s. That profile:
+
+| Share of CPU | |
+|---|---|
+| 22% | P-256 verification: the challenge request, finalize and the CSR of every order, and all calls at this door |
+| 24% | serving clients, their signatures included |
+| 18% | DNS and http-01 |
+| 14% | the node's loop and its peers' messages: at this rate a parcel has one or two requests |
+| 7% | parsing JWS |
+
+Reading JWS without go-jose took a parse from 19.3-20.1 µs to 11.3-11.8 µs (commit d60ff85). That is about 2% of a
+certificate, and not worth owning signature code, so it was taken out again.
+
+## 100,000 waiting orders
+
+`go test -tags drill ./internal/acme/drill -run Waiting -waiting 100000 -v`, one run of each. With `-patient` the clients follow
+Retry-After; otherwise they poll as certbot does.
+
+| Clients | Polls held at the close | Close to publication | All downloaded | Operator's peak memory |
+|---|---|---|---|---|
+| impatient | 95,421 | 196 ms | 7.2 s | 1,272 MiB |
+| patient | 0 | 73 ms | 12.5 s | 892 MiB |
+
+The target was no effect on publication. The held polls may have cost 120 ms: the time is taken by a reader of operator 1, which
+competes with the 95,000 that wake with it, and single runs on a busy machine cannot separate the two. The patient run began at a
+load average of 194. Memory passed the 1 GiB that an operator is meant to need; it was not profiled.
+
+## What the drills found
+
+| Found by | What | Change |
+|---|---|---|
+| `ci/wrong-clock.toml`, half through ACME | A front door an hour slow told 8 clients to come back in an hour | Retry-After is at most a period and its margin. An order's batch now comes from the log, not the clock, which also lets a witness demand the very window before it |
+| `ci/overload.toml`, likewise | Orders were validated and then refused at finalize: 1,057 issued | New orders are refused while 200 finalize calls are being retried: 2,124 issued, against 3,098 with no ACME |
+| `ci/power-cuts.toml`, likewise | A site got two certificates | The lab's owner had ordered again after losing finalize's answer. It now repeats the finalize, which is idempotent |
+| `ci/quorum-lost.toml`, likewise | A good certificate was judged bad | The lab checked it against the view of an operator that had not served it, and was a moment behind. `ci/forgetful.toml` and `ci/lying-leader.toml` showed the same for a door that is a liar |
+| The nginx drill | OpenSSL 3.0 answers Go's hello with "no suitable signature algorithm" | None possible here. With `signature_algorithms_cert` renamed in that hello, it goes on |
+
+**One drill still fails.** With half of its load through ACME, `ci/lost-disks.toml` rejected 29, and in a later run 26, of 900 good requests. Two operators
+are down, the other five validate, and then one of those loses its disk before it has given its verdict. That is three faults.
+A native request survives it, because its response is still on the site. Trying the challenge again at finalize would pass
+the drill, since the lab's sites never take a response down, and would do nothing for a stock client; so it was not done. The other
+16 CI scenarios pass with half or all of their load through ACME.
+
+With four checks taken out together (the CSR's key, the signed URL, the untried name and the order's expiry), each of the five
+lying-front-door drills fails.
+
+With a period of 6 minutes, longer than the default patience of certbot, lego and certmagic, all five clients obtained and renewed
+with the settings of `docs/acme.md`. An hourly period was not tried.
+
+## Against the RFCs
+
+Reading RFC 8555 and RFC 9773 against the code fixed two error types: a nonce that is not base64url, and a JWK that cannot be used.
+These remain:
+
+| Rule | Here |
+|---|---|
+| 8555, 7.3.5 and 7.6: key change, revocation | refused, with a reason |
+| 8555, 8.2: list each failed try in the challenge's `error` | only the outcome is shown. Section 8 also says that a challenge with an error must be `invalid` |
+| 9773, 4.1: the identifier starts with the authority key identifier | entries have none, so that part is empty. certmagic copes |
+| 9773, 5: `replaces` should be checked against the account and earlier orders | only echoed: no index leads from a serial to an account, and it grants nothing |
