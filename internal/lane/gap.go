@@ -12,6 +12,7 @@ type Gap struct {
 	Ancestors int         // a guess at how many more are missing behind it
 	Above     Load        // of the records that are here, above Record
 	Parcels   []ParcelRef // oldest first
+	Joins     bool        // it ends in the gap of an earlier walk, which is older
 	Steps     int         // the records and holds that the walk passed
 }
 
@@ -48,6 +49,7 @@ func (p *Pool) gap(name mtc.Hash) (gap Gap) {
 			}
 		}
 	}
+	gap.Joins = link != nil && !link.complete
 	for _, link := range walked {
 		link.search = p.search
 	}

@@ -195,16 +195,20 @@ func (n *Node) fill(gap lane.Gap, from *remote, reported bool, room int) int {
 	if gap.Record != (mtc.Hash{}) {
 		n.fetch(gap.Record, from, want{ancestors: min(gap.Ancestors, maxRun), reported: reported, above: gap.Above})
 	}
-	// Each lead may ask for a little, or a liar's could take all the room.
-	share := max(room, maxParcelCost/32)
+	// The oldest part of each chain gets a little, or a liar's could take all the room.
+	share := room
+	if !gap.Joins {
+		share = max(room, maxParcelCost/32)
+	}
 	for _, parcel := range gap.Parcels {
+		if share <= 0 {
+			break
+		}
+		share -= max(parcel.Cost, 1)
 		if w := n.wants[parcel.Name]; w == nil || w.pass != n.passes {
 			room -= max(parcel.Cost, 1)
 		}
 		n.fetch(parcel.Name, from, want{})
-		if share -= max(parcel.Cost, 1); share <= 0 {
-			break
-		}
 	}
 	return room
 }

@@ -124,13 +124,15 @@ func (n *Node) carryOver() {
 		return
 	}
 	n.leftover, n.settled, n.resumedAt = nil, left.number+1, n.now
-	n.open = make(map[lane.Slot]firstChance, len(left.open))
+	n.open = map[lane.Slot]firstChance{}
 	for _, o := range left.open {
-		n.reopen(o)
+		if o.State == tally.Waiting || !n.enough(o.Yes) { // More may have signed since.
+			n.reopen(o)
+		}
 	}
 	// The parcel that an outcome names may be a liar's copy, with a broken proof.
 	for _, c := range n.pool.Parcels() {
-		if p := n.parcels[c.Name]; len(left.open) > 0 && n.vouched(p) {
+		if p := n.parcels[c.Name]; len(n.open) > 0 && n.vouched(p) {
 			n.want(p)
 		}
 	}

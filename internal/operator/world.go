@@ -43,10 +43,17 @@ func (w world) Publish(signed *window.Signed) error {
 
 func (w world) Send(to int, class peer.Class, msg []byte) { w.parts.link.Send(to, class, msg) }
 
+// staleAnswer is how long a fetch's answer may wait for its turn. By then the
+// peer has asked again, and old answers would only keep the new ones waiting.
+const staleAnswer = 2 * time.Second
+
 func (w world) SendStored(to int, name mtc.Hash) {
 	log := w.wal // a queued message must not keep the whole session alive
-	o := w.Operator
+	o, asked := w.Operator, time.Now()
 	w.parts.link.SendLazy(to, func() []byte {
+		if time.Since(asked) > staleAnswer {
+			return nil
+		}
 		msg, err := log.Read(name)
 		if errors.Is(err, wal.ErrDamaged) {
 			o.log.Error("cannot read working data back", "error", err)
