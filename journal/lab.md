@@ -21,6 +21,10 @@ A filter on messages alone was not enough:
 last cut's reporters lead first, and a late reporter is not among them. With prompt reports they lead, and the worst was
 2.0 s. Since then a scenario can demand, with `must_lead`, that its liar had a turn.
 
+On two cores the flooder never got to stall. The first guesses, a late report to the lab and a spent fetch budget, did not
+cure it. A profile did: it spent all its CPU checking the signatures of the records that its own flood had asked for. The
+filter now discards those. Honest peers do serve that flood, up to 8,192 records in each round of gossip.
+
 ## Striking at a step
 
 A fault "just after the signature has left" cannot be timed from outside: on loopback the whole close takes about 30 ms.

@@ -135,5 +135,7 @@ func (in lyingInbox) Receive(from int, raw []byte) {
 	for _, p := range in.link.liar.Incoming(in.link.now(), from, raw) {
 		in.link.post(p, classOf(p.Raw))
 	}
-	in.Handler.Receive(from, raw)
+	if !in.link.liar.IsBackwash(raw) {
+		in.Handler.Receive(from, raw)
+	}
 }

@@ -81,3 +81,21 @@ func (l *Liar) flood(now time.Time) {
 	}
 	l.broadcast(message.Join(message.Kind(l.floods%16), noise[:]))
 }
+
+// IsBackwash reports whether a message from a peer is a record that a flood has
+// asked for. The caller may keep it from the operator, which has it already and
+// would otherwise drown in the answers to its own flood.
+func (l *Liar) IsBackwash(raw []byte) bool {
+	kind, body, _ := message.Split(raw)
+	if kind != message.Record {
+		return false
+	}
+	r, err := lane.ParseRecord(l.policy, body)
+	if err != nil || r.Operator != l.self || !l.tells(r.Batch, scenario.Flood) {
+		return false
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	b := l.at(r.Batch)
+	return b.tip != nil && r.Seq <= b.tip.Seq && b.made[r.Name] == nil
+}
