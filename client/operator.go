@@ -235,11 +235,6 @@ func cleanStatus(s *api.Status) {
 // clean cuts an operator's text short, and takes out what could drive a terminal.
 func clean(texts ...*string) {
 	for _, text := range texts {
-		*text = strings.Map(func(r rune) rune {
-			if r < ' ' || r > '~' {
-				return '?'
-			}
-			return r
-		}, (*text)[:min(len(*text), maxTextSize)])
+		*text = request.Printable(*text, maxTextSize)
 	}
 }

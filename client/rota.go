@@ -1,7 +1,6 @@
 package client
 
 import (
-	"context"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -67,12 +66,4 @@ func (r *rota) giveBack(d *door, errs ...error) {
 	}
 	r.queue = append(r.queue, turn{door: d, notBefore: time.Now().Add(rest)})
 	slices.SortStableFunc(r.queue, func(a, b turn) int { return a.notBefore.Compare(b.notBefore) })
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err()
 }

@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/pace"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -161,7 +162,8 @@ func (h DNSHook) Present(ctx context.Context, challenges []Challenge) error {
 			return err
 		}
 	}
-	return sleep(ctx, h.Propagation)
+	pace.For(ctx, h.Propagation)
+	return ctx.Err()
 }
 
 // Remove removes the TXT records.

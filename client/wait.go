@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/pace"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -71,9 +72,9 @@ type vigil struct {
 func (v *vigil) run(ctx context.Context) {
 	var next time.Time
 	for len(v.open) > 0 {
-		if err := sleep(ctx, max(time.Until(next), time.Until(v.rota.ready()))); err != nil {
+		if !pace.For(ctx, max(time.Until(next), time.Until(v.rota.ready()))) {
 			for _, w := range v.open {
-				w.outcome.Err = explain(err, "outcome", v.lastErr)
+				w.outcome.Err = explain(ctx.Err(), "outcome", v.lastErr)
 			}
 			return
 		}

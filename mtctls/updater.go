@@ -19,6 +19,7 @@ import (
 	"github.com/google/renameio/v2/maybe"
 
 	"github.com/lantern-trust/lantern/internal/logclient"
+	"github.com/lantern-trust/lantern/internal/pace"
 	"github.com/lantern-trust/lantern/internal/userfile"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/verify"
@@ -92,10 +93,8 @@ func (u *Updater) Run(ctx context.Context, report func(error)) {
 		if err != nil {
 			report(err)
 		}
-		select {
-		case <-ctx.Done():
+		if !pace.For(ctx, u.pause(err == nil && u.complete())) {
 			return
-		case <-time.After(u.pause(err == nil && u.complete())):
 		}
 	}
 }

@@ -1,6 +1,9 @@
 package request
 
-import "fmt"
+import (
+	"fmt"
+	"strings"
+)
 
 // A Problem is the kind of reason for a no. The kinds are error types of
 // RFC 8555, section 6.7. Their numbers are stored and signed.
@@ -61,3 +64,20 @@ type Verdict struct {
 
 // Yes reports whether the operator validated the request.
 func (v Verdict) Yes() bool { return v.Problem == 0 }
+
+// Refusal returns a final no for the name at an index, with any text as its detail.
+func Refusal(problem Problem, name int, detail string) Verdict {
+	return Verdict{Problem: problem, Final: true, Name: uint8(name), Detail: Printable(detail, MaxDetailSize)}
+}
+
+// Printable cuts outside text to at most size bytes of printable ASCII, which
+// is safe to store, log and show on a terminal.
+func Printable(text string, size int) string {
+	text = strings.Map(func(r rune) rune {
+		if r < ' ' || r > '~' {
+			return '?'
+		}
+		return r
+	}, text)
+	return text[:min(len(text), size)]
+}

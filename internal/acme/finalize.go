@@ -10,6 +10,7 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/acme/order"
+	"github.com/lantern-trust/lantern/internal/pace"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -106,13 +107,8 @@ func (s *Service) submit(ctx context.Context, r *request.Request) (*request.Rece
 		if !ok {
 			retry = &api.RetryError{Reason: "too few operators took the request"}
 		}
-		if retry.After < holdPoll {
-			select {
-			case <-time.After(max(retry.After, jitter(250*time.Millisecond))):
-				continue
-			case <-ctx.Done():
-			}
+		if retry.After >= holdPoll || !pace.For(ctx, max(retry.After, jitter(250*time.Millisecond))) {
+			return nil, tryLater(retry.After, retry.Reason)
 		}
-		return nil, tryLater(retry.After, retry.Reason)
 	}
 }

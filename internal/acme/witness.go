@@ -12,7 +12,6 @@ import (
 	"github.com/lantern-trust/lantern/internal/acme/account"
 	"github.com/lantern-trust/lantern/internal/acme/limit"
 	"github.com/lantern-trust/lantern/internal/acme/order"
-	"github.com/lantern-trust/lantern/internal/lane"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
@@ -58,7 +57,7 @@ func (w *witness) consider(door int, a *ask) {
 	default:
 		// The refusal is not stored, or any front door could spoil an order
 		// that it had heard of.
-		w.answer(door, id, order.Result{Tried: true, Verdict: refusal(a.name, err.Error())})
+		w.answer(door, id, order.Result{Tried: true, Verdict: request.Refusal(request.Unauthorized, a.name, err.Error())})
 	}
 }
 
@@ -274,8 +273,4 @@ func verdictOn(o *order.Order) request.Verdict {
 		}
 	}
 	return request.Verdict{}
-}
-
-func refusal(name int, detail string) request.Verdict {
-	return request.Verdict{Problem: request.Unauthorized, Final: true, Name: uint8(name), Detail: lane.Printable(detail)}
 }

@@ -3,7 +3,6 @@ package lane
 import (
 	"crypto/sha256"
 	"fmt"
-	"strings"
 	"unique"
 
 	"github.com/lantern-trust/lantern/internal/wire"
@@ -159,18 +158,7 @@ func (l Load) Fits(p *policy.Policy) bool {
 	return l.Records <= maxRecords && l.Held <= p.Capacity && l.Stated <= 8*p.Capacity+1<<20
 }
 
-// Printable makes a verdict's detail fit for a record: short, and plain ASCII.
-func Printable(detail string) string {
-	detail = strings.Map(func(c rune) rune {
-		if c < ' ' || c > '~' {
-			return '?'
-		}
-		return c
-	}, detail)
-	return detail[:min(len(detail), request.MaxDetailSize)]
-}
-
-// WriteNo encodes a verdict of no, whose detail must be Printable.
+// WriteNo encodes a verdict of no, whose detail must be [request.Printable].
 func WriteNo(w *wire.Writer, v request.Verdict) {
 	w.U8(int(v.Problem))
 	w.Bool(v.Final)
@@ -183,7 +171,7 @@ func WriteNo(w *wire.Writer, v request.Verdict) {
 func ReadNo(r *wire.Reader) request.Verdict {
 	v := request.Verdict{Problem: request.Problem(r.U8()), Final: r.Bool(), Name: uint8(r.U8())}
 	v.Detail = unique.Make(string(r.Raw(r.U8()))).Value()
-	if v.Yes() || v.Detail != Printable(v.Detail) {
+	if v.Yes() || v.Detail != request.Printable(v.Detail, request.MaxDetailSize) {
 		r.Fail("a no needs a problem and a short, printable detail")
 	}
 	return v

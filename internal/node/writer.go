@@ -31,7 +31,7 @@ func (n *Node) say(id request.ID, v request.Verdict) {
 		n.yes = append(n.yes, id)
 		return
 	}
-	v.Detail = lane.Printable(v.Detail)
+	v.Detail = request.Printable(v.Detail, request.MaxDetailSize)
 	n.no = append(n.no, lane.Refusal{ID: id, Verdict: v})
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/acme"
 	"github.com/lantern-trust/lantern/internal/message"
 	"github.com/lantern-trust/lantern/internal/node"
+	"github.com/lantern-trust/lantern/internal/pace"
 	"github.com/lantern-trust/lantern/internal/tally"
 	"github.com/lantern-trust/lantern/internal/wal"
 	"github.com/lantern-trust/lantern/request"
@@ -70,10 +71,8 @@ func (o *Operator) runNode(ctx context.Context) error {
 			o.lastFailure.Store(time.Now().Unix())
 			o.log.Error("stopped issuing; starting again from the disk", "error", err)
 		}
-		select {
-		case <-ctx.Done():
+		if !pace.For(ctx, reopenPause) {
 			return nil
-		case <-time.After(reopenPause):
 		}
 	}
 }

@@ -204,5 +204,5 @@ func (c *check) finishAttempt(hops []challenge.Hop, failure *challenge.Failure) 
 }
 
 func (c *check) refusal(failure *challenge.Failure) request.Verdict {
-	return refusal(failure.Problem, int(c.index), failure.Detail)
+	return request.Refusal(failure.Problem, int(c.index), failure.Detail)
 }

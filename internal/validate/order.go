@@ -49,7 +49,7 @@ func (a *arrival) Run(ctx context.Context, hurry time.Duration) schedule.Outcome
 	verdict := cmp.Or(CheckRequest(v.policy, r), checkMethod(r.Method))
 	var err error
 	if o.thumbprint, err = request.Thumbprint(r.Account); err != nil && verdict.Yes() {
-		verdict = refusal(request.BadPublicKey, 0, err.Error())
+		verdict = request.Refusal(request.BadPublicKey, 0, err.Error())
 	}
 	if !verdict.Yes() {
 		o.refuse(verdict)

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/pace"
 	"github.com/lantern-trust/lantern/internal/wal"
 	"github.com/lantern-trust/lantern/mtc"
 )
@@ -197,9 +198,7 @@ func (s *Store) Run(ctx context.Context, logger *slog.Logger) {
 		start := time.Now()
 		for err := s.write(); err != nil; err = s.retry() {
 			logger.Error("cannot store ACME orders", "error", err)
-			select {
-			case <-time.After(retryPause):
-			case <-ctx.Done():
+			if !pace.For(ctx, retryPause) {
 				return
 			}
 		}

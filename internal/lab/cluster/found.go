@@ -12,6 +12,8 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/google/renameio/v2"
+
 	"github.com/lantern-trust/lantern/internal/keys"
 	"github.com/lantern-trust/lantern/internal/lab/faulty"
 	"github.com/lantern-trust/lantern/internal/lab/process"
@@ -200,9 +202,5 @@ func (c *Cluster) liesOf(number int) []scenario.Liar {
 
 // ReplaceFile writes a file atomically, since several supervisors may share a directory.
 func ReplaceFile(path string, data []byte) error {
-	temporary := fmt.Sprintf("%s.%d", path, os.Getpid())
-	if err := os.WriteFile(temporary, data, 0o644); err != nil {
-		return err
-	}
-	return os.Rename(temporary, path)
+	return renameio.WriteFile(path, data, 0o644, renameio.WithTempDir(filepath.Dir(path)))
 }

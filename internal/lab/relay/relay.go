@@ -9,6 +9,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/lantern-trust/lantern/internal/pace"
 )
 
 const (
@@ -114,7 +116,7 @@ func launch(ctx context.Context, from net.Conn, path *Path, flight chan<- chunk)
 		case <-ctx.Done():
 			return
 		}
-		if n == 0 || !sleepUntil(ctx, left.Add(-sendAhead)) {
+		if n == 0 || !pace.Until(ctx, left.Add(-sendAhead)) {
 			return
 		}
 	}
@@ -139,7 +141,7 @@ func (r *Relay) deliver(ctx context.Context, flight <-chan chunk, to net.Conn) {
 // await waits until t, and then until the relay is not cut. It reports whether
 // that came before the end of ctx.
 func (r *Relay) await(ctx context.Context, t time.Time) bool {
-	if !sleepUntil(ctx, t) {
+	if !pace.Until(ctx, t) {
 		return false
 	}
 	r.mu.Lock()
@@ -147,19 +149,6 @@ func (r *Relay) await(ctx context.Context, t time.Time) bool {
 	r.mu.Unlock()
 	select {
 	case <-mended:
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
-func sleepUntil(ctx context.Context, t time.Time) bool {
-	wait := time.Until(t)
-	if wait <= 0 {
-		return true
-	}
-	select {
-	case <-time.After(wait):
 		return true
 	case <-ctx.Done():
 		return false

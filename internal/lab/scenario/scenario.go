@@ -7,12 +7,12 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
-	"os"
 	"path/filepath"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"github.com/lantern-trust/lantern/internal/userfile"
 )
 
 // MaxSize is the size of the largest scenario file, in bytes.
@@ -30,18 +30,9 @@ type Scenario struct {
 
 // Read reads and checks the scenario file at path.
 func Read(path string) (*Scenario, error) {
-	f, err := os.Open(path)
+	s, err := userfile.Load(path, Parse)
 	if err != nil {
 		return nil, err
-	}
-	defer f.Close()
-	data, err := io.ReadAll(io.LimitReader(f, MaxSize+1))
-	if err != nil {
-		return nil, err
-	}
-	s, err := Parse(data)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	if s.Name == "" {
 		s.Name = strings.TrimSuffix(filepath.Base(path), ".toml")
