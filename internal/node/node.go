@@ -13,9 +13,9 @@
 //	settle.go    what is left over is carried into the next batch
 //
 // The rest lets an operator catch up, after a lost message or a lost disk
-// alike: gossip.go finds out what it lacks, repair.go fetches it, adopt.go
-// skips to a window that was published without it, and restore.go reads its
-// own disk at a start.
+// alike: gossip.go hears what the peers have, repair.go works out what is
+// missing, fetch.go asks for it, adopt.go skips to a window that was published
+// without this operator, and restore.go reads its own disk at a start.
 //
 // The caller loops: [Node.Tick], any inputs, [Node.Advance], [Output.Apply].
 package node
