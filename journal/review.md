@@ -1,0 +1,54 @@
+# What a second reading found
+
+The verifier, the formats, the state machine, ACME and the front door were read against the threat model by
+someone who had not written them. Each finding below has a test that failed before its fix. None was a forged
+certificate, a second signature or a panic.
+
+## Liars
+
+| Finding | Before | Fix |
+|---|---|---|
+| A liar names an outcome list's hash as a tip, or in a reminder | The operator was still at batch 0 after a simulated minute, and would have stayed there: the liar's fetch replaced the note that the list was wanted, so every honest answer was dropped | The note outlives other fetches, and lists are asked for first |
+| Reminders of made-up parcels | 409,600 names in a second left 225,280 wants, each visited in every pass of repair | A reminder makes no want, and a door gets 2,048 fetches each half second |
+| One report names fourteen forks of a lane | 83 holds were taken into a lane with room for 20 | A report has one tip for each lane |
+| A long chain of holds on parcels that nobody has | It put off the repair of every peer's data, by a microsecond a hold | Only the peer that named the chain rests |
+| 262,144 noes on one request | The tally allocated 101 MB in place of 1.3, and sorted them all | It keeps one no for each operator as it reads |
+| A liar puts an ACME order in its lane with its own key and a broken proof | An operator that had missed the order believed the liar, kept that key, and told the owner that the order had failed | A claim needs f+1 verdicts |
+| An answer of a million empty objects | The client decoded them all | It counts items first |
+
+The simulation had found none of these. Its liars name only real tips and parcels, its clock sees no cost, and it
+leaves out ACME.
+
+## A flood of status calls
+
+Seven operators with `GOMAXPROCS=2` and a period of 10 s. 800 connections each asked operator 1 about 1,000
+requests, over and over, for 20 s. Meanwhile another address submitted one request there and asked for its status,
+over and over. One run each, on a machine with a load of about 140 on 32 cores.
+
+| | Before | After |
+|---|---|---|
+| Close to publication at operator 1 | 0.8 s and 9.1 s | 26 ms and 21 ms |
+| Receipts for the other client | 2, and 1 failure | 32, and none |
+| Its longest wait for a receipt | 3.4 s | 14 ms |
+| Its longest status call | 5.4 s | 1.3 s |
+| Calls of the flood that were answered | 10,264 | 2,432 |
+
+Status calls had shared the loop's queue with the peers' parcels, and every call was a runnable goroutine. They now
+have their own queue, and take turns on all cores but one. The cost is in the last row: with two cores, look-ups get one.
+
+## Sharing the door
+
+A fixed limit for each source would hold back a provider while the door stood idle. So calls, bytes and connections
+have a common part, as large as the old limits, and a reserve for sources that hold little.
+
+Room in a batch cannot be shared so, since what is taken is not given back. Requests are free to make, and one address
+could fill a batch through three doors. It now has a fixed sixteenth at each. Slowing heavy sources only under overload
+was the other option. It was not built: the default `capacity` runs out long before validation does, and then there is
+nothing left to share.
+
+## Left as it is
+
+- Verdicts on made-up requests cost about 1.5 GiB a lane ([the lab's flood](lab.md)).
+- A liar can crowd out the honest claims to an ACME order. The owner then gets a 404 from the operator that missed the
+  order, and must ask another.
+- The read interface has shares for kinds of reader, and none for each source.
