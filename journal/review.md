@@ -1,7 +1,7 @@
 # What a second reading found
 
-The verifier, the formats, the state machine, ACME and the front door were read against the threat model by
-someone who had not written them. Each finding below has a test that failed before its fix. None was a forged
+The verifier, the formats, the state machine, ACME and the front door were read again, claim by claim
+against the threat model. Each finding below has a test that failed before its fix. None was a forged
 certificate, a second signature or a panic.
 
 ## Liars
@@ -14,6 +14,7 @@ certificate, a second signature or a panic.
 | A long chain of holds on parcels that nobody has | It put off the repair of every peer's data, by a microsecond a hold | Only the peer that named the chain rests |
 | 262,144 noes on one request | The tally allocated 101 MB in place of 1.3, and sorted them all | It keeps one no for each operator as it reads |
 | A liar puts an ACME order in its lane with its own key and a broken proof | An operator that had missed the order believed the liar, kept that key, and told the owner that the order had failed | A claim needs f+1 verdicts |
+| A peer makes many ACME calls at once | Sixteen calls took sixteen goroutines that check signatures | One at a time, as an honest peer sends them |
 | An answer of a million empty objects | The client decoded them all | It counts items first |
 
 The simulation had found none of these. Its liars name only real tips and parcels, its clock sees no cost, and it
@@ -22,7 +23,7 @@ leaves out ACME.
 ## A flood of status calls
 
 Seven operators with `GOMAXPROCS=2` and a period of 10 s. 800 connections each asked operator 1 about 1,000
-requests, over and over, for 20 s. Meanwhile another address submitted one request there and asked for its status,
+requests, over and over, for 20 s; `internal/operator/drill_test.go` has the same flood. Meanwhile another address submitted one request there and asked for its status,
 over and over. One run each, on a machine with a load of about 140 on 32 cores.
 
 | | Before | After |
@@ -51,4 +52,5 @@ nothing left to share.
 - Verdicts on made-up requests cost about 1.5 GiB a lane ([the lab's flood](lab.md)).
 - A liar can crowd out the honest claims to an ACME order. The owner then gets a 404 from the operator that missed the
   order, and must ask another.
+- A lying front door can have each peer keep 10,000 deactivated ACME accounts a period, for ever.
 - The read interface has shares for kinds of reader, and none for each source.
