@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -30,7 +29,7 @@ A node that you kill stays down. Its command line starts it again.`,
 	var o rig.Options
 	table, flags := &s.Consortium, cmd.Flags()
 	flags.StringVar(&o.Dir, "dir", "", "a new `directory` for the policy, and each node's configuration, disk and log")
-	flags.DurationVar((*time.Duration)(&table.Period), "period", table.Period.D(), "time between closes, in whole seconds")
+	flags.DurationVar(&table.Period.Duration, "period", table.Period.Duration, "time between closes, in whole seconds")
 	flags.IntVar(&table.Operators, "operators", table.Operators, "number of operators: 4, 7, 10, ...")
 	flags.IntVar(&table.Mirrors, "mirrors", 2, "number of mirrors")
 	flags.IntVar(&table.Window, "window", 336, "number of batches that are valid at once")

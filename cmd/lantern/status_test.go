@@ -13,6 +13,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/labtest"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 	"github.com/lantern-trust/lantern/internal/survey"
+	"github.com/lantern-trust/lantern/internal/tomlfile"
 )
 
 // TestWatchingACluster follows the runbooks for a wrong clock, a liar and a
@@ -34,7 +35,7 @@ func TestWatchingACluster(t *testing.T) {
 		}
 	}
 
-	undo, err := c.Strike(scenario.Event{Action: scenario.ClockOffset, Operators: []int{2}, Offset: scenario.Duration(time.Hour)})
+	undo, err := c.Strike(scenario.Event{Action: scenario.ClockOffset, Operators: []int{2}, Offset: tomlfile.Duration{Duration: time.Hour}})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -37,8 +37,7 @@ func (noDisk) Keep([]byte)                                      {}
 // records into the cut, so that the tally reads them. The node must neither
 // panic nor fail, and nothing of theirs may be included.
 func FuzzLiars(f *testing.F) {
-	base := policy.Policy{Period: 2 * time.Second, Capacity: 30}
-	p, _ := policytest.New(base, 7)
+	p, keys := policytest.New(policy.Policy{Period: 2 * time.Second, Capacity: 30}, 7)
 	body, _ := lane.Pack(liar, 0, p.Start, []*request.Request{lanetest.Request(0, 0), lanetest.Request(0, 1)})
 	parcel := lanetest.Parse(p, body)
 	record := &lane.Record{
@@ -58,9 +57,9 @@ func FuzzLiars(f *testing.F) {
 		f.Add(message.Join(message.Parcel, body), message.Join(message.Record, record.Seal(p, lanetest.Unsigned)), other)
 	}
 	f.Fuzz(func(t *testing.T, a, b, c []byte) {
-		s := newStage(t, base)
+		s := stageOf(t, p, message.NewKeyring(p, 1, keys[0]))
 		s.recovering = false
-		s.run(base.Period/2, nothing)
+		s.run(p.Period/2, nothing)
 		for _, raw := range [][]byte{a, b, c} {
 			kind, _, _ := message.Split(raw)
 			if m, err := message.Decode(p, liars{reports: kind == message.Cut}, raw); err == nil {
@@ -74,7 +73,7 @@ func FuzzLiars(f *testing.F) {
 			}
 			s.Receive(reporter, &message.Message{Body: report})
 		}
-		s.run(base.Period, nothing)
+		s.run(p.Period, nothing)
 		for _, c := range s.height.candidates {
 			if c.result != nil && c.result.Window.Size > 0 {
 				t.Errorf("two liars have put %d entries in the log", c.result.Window.Size)

@@ -34,7 +34,11 @@ type stage struct {
 
 func newStage(t *testing.T, base policy.Policy) *stage {
 	p, keys := policytest.New(base, 7)
-	c := Config{Policy: p, Self: 1, Keys: message.NewKeyring(p, 1, keys[0]), Boot: 1, Log: slog.New(slog.DiscardHandler)}
+	return stageOf(t, p, message.NewKeyring(p, 1, keys[0]))
+}
+
+func stageOf(t *testing.T, p *policy.Policy, keys message.Keyring) *stage {
+	c := Config{Policy: p, Self: 1, Keys: keys, Boot: 1, Log: slog.New(slog.DiscardHandler)}
 	c.Proofs = func() func(*request.Request, request.ID) error { return request.NewVerifier(p).Verify }
 	s := &stage{Node: newNode(c, p.Start), t: t, has: map[int]map[mtc.Hash][]byte{}, tips: map[int][]message.Tip{}}
 	for _, p := range s.peers {

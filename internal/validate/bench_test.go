@@ -45,7 +45,7 @@ func must[T any](value T, err error) T {
 
 func populate(name string, start time.Time) *population.Population {
 	s := must(scenario.Read("../../scenarios/" + name + ".toml"))
-	p, _ := policytest.New(policy.Policy{Period: s.Consortium.Period.D(), Start: start.Truncate(time.Second)}, 7)
+	p, _ := policytest.New(policy.Policy{Period: s.Consortium.Period.Duration, Start: start.Truncate(time.Second)}, 7)
 	return must(population.New(s, p))
 }
 

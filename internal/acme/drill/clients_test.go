@@ -25,6 +25,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/rig"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 	"github.com/lantern-trust/lantern/internal/lab/sites"
+	"github.com/lantern-trust/lantern/internal/tomlfile"
 	"github.com/lantern-trust/lantern/policy"
 )
 
@@ -48,7 +49,7 @@ func TestStockClientsWithOneDownAndOneSlow(t *testing.T) {
 	t.Parallel()
 	lab := labtest.Start(t, labtest.Options{TLS: true, Hooks: true})
 	must(lab.Strike(scenario.Event{Action: scenario.Kill, Operators: []int{7}}))
-	must(lab.Strike(scenario.Event{Action: scenario.SlowValidation, Operators: []int{6}, Delay: scenario.Duration(3 * time.Second)}))
+	must(lab.Strike(scenario.Event{Action: scenario.SlowValidation, Operators: []int{6}, Delay: tomlfile.Duration{Duration: 3 * time.Second}}))
 	check(t, lab.Sites.BreakResolver(5, true))
 	tryClients(t, lab, policy.Set(0).With(6))
 }

@@ -53,11 +53,11 @@ func (n *Node) strike(e scenario.Event) (undo func() error, err error) {
 	case scenario.SlowCPU:
 		return infallible(n.halveCPU()), nil
 	case scenario.SlowDisk:
-		return n.add(&n.settings.SyncDelay, cmp.Or(e.Delay.D(), slowSync)), nil
+		return n.add(&n.settings.SyncDelay, cmp.Or(e.Delay.Duration, slowSync)), nil
 	case scenario.SlowValidation:
-		return n.add(&n.settings.ValidationDelay, cmp.Or(e.Delay.D(), slowValidation)), nil
+		return n.add(&n.settings.ValidationDelay, cmp.Or(e.Delay.Duration, slowValidation)), nil
 	case scenario.ClockOffset:
-		return n.add(&n.settings.ClockOffset, e.Offset.D()), nil
+		return n.add(&n.settings.ClockOffset, e.Offset.Duration), nil
 	case scenario.BrokenResolver:
 		set := n.cluster.options.BreakResolver
 		return func() error { return set(n.Number, false) }, set(n.Number, true)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
+	"github.com/lantern-trust/lantern/internal/tomlfile"
 )
 
 func TestAudit(t *testing.T) {
@@ -94,9 +95,9 @@ func TestAMachineThatComesBackRepeatsOnlyLastingFaults(t *testing.T) {
 		missed bool
 	}{
 		{scenario.Event{Action: scenario.SlowCPU}, false},
-		{scenario.Event{Action: scenario.Kill, For: scenario.Duration(3 * time.Hour)}, false},
+		{scenario.Event{Action: scenario.Kill, For: tomlfile.Duration{Duration: 3 * time.Hour}}, false},
 		{scenario.Event{Action: scenario.EmptyDisk, Batch: 1_000_000}, false},
-		{scenario.Event{Action: scenario.Kill, For: scenario.Duration(time.Second)}, true},
+		{scenario.Event{Action: scenario.Kill, For: tomlfile.Duration{Duration: time.Second}}, true},
 		{scenario.Event{Action: scenario.EmptyDisk}, true},
 		{scenario.Event{Action: scenario.Restart}, true},
 	} {

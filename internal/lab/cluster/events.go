@@ -52,7 +52,7 @@ func (c *Cluster) strike(e scenario.Event, number int) (undo func() error, err e
 
 // undoAt undoes an event at the given time, unless it lasts for good.
 func (c *Cluster) undoAt(ctx context.Context, e scenario.Event, end time.Time, undo func() error) error {
-	if e.For == 0 && !restarts(e) || !pace.Until(ctx, end) {
+	if e.For.Duration == 0 && !restarts(e) || !pace.Until(ctx, end) {
 		return nil
 	}
 	return undo()
@@ -114,13 +114,13 @@ func (c *Cluster) Play(ctx context.Context) {
 // missed reports whether e was over before this supervisor began, as it may be
 // when a machine comes back from a real power failure.
 func (c *Cluster) missed(e scenario.Event) bool {
-	forGood := e.For == 0 && !restarts(e) && e.Action != scenario.SaveDisk
-	return c.options.Placement != nil && !forGood && c.due(e).Add(e.For.D()).Before(c.founded)
+	forGood := e.For.Duration == 0 && !restarts(e) && e.Action != scenario.SaveDisk
+	return c.options.Placement != nil && !forGood && c.due(e).Add(e.For.Duration).Before(c.founded)
 }
 
 // due returns the time of an event, or the earliest time of a triggered one.
 func (c *Cluster) due(e scenario.Event) time.Time {
-	t := c.Policy.Close(c.FirstBatch + e.Batch).Add(e.At.D())
+	t := c.Policy.Close(c.FirstBatch + e.Batch).Add(e.At.Duration)
 	if e.When == "" {
 		return t.Add(-c.Policy.Period)
 	}
@@ -152,7 +152,7 @@ func (c *Cluster) play(ctx context.Context, e scenario.Event, number int, struck
 	if undo == nil || err != nil {
 		return err
 	}
-	return c.undoAt(ctx, e, began.Add(e.For.D()), undo)
+	return c.undoAt(ctx, e, began.Add(e.For.Duration), undo)
 }
 
 // awaitStep waits until e's operators are at its step, where they stand still

@@ -110,11 +110,11 @@ func (c *Cluster) writePolicy() (err error) {
 	}
 	template := policy.Policy{
 		CAID:         "32473.1",
-		Start:        start.Add(-time.Duration(table.History) * table.Period.D()),
-		Period:       table.Period.D(),
+		Start:        start.Add(-time.Duration(table.History) * table.Period.Duration),
+		Period:       table.Period.Duration,
 		WindowLength: table.Window,
 		Lifetime:     table.Lifetime,
-		Patience:     table.Patience.D(),
+		Patience:     table.Patience.Duration,
 		Capacity:     table.Capacity,
 		TestSuffixes: []string{"test"},
 	}

@@ -46,7 +46,7 @@ func (c *Cluster) newNetwork() *network {
 }
 
 func quality(l scenario.Link) relay.Quality {
-	return relay.Quality{Delay: l.RoundTrip.D() / 2, Loss: l.Loss, BitsPerSecond: l.Bandwidth * 1e6}
+	return relay.Quality{Delay: l.RoundTrip.Duration / 2, Loss: l.Loss, BitsPerSecond: l.Bandwidth * 1e6}
 }
 
 // startRelays starts the relays of an operator's outgoing links, if the network

@@ -89,7 +89,7 @@ func (m *mirror) usage() (used process.Usage, lives int) {
 
 // play gives a mirror the life of its kind, and leaves it running.
 func (f *Fleet) play(m *mirror, g scenario.MirrorGroup) error {
-	at := f.Begin.Add(g.At.D())
+	at := f.Begin.Add(g.At.Duration)
 	if g.Kind == scenario.MirrorEmpty && !pace.Until(f.playing, at) {
 		f.fail(fmt.Errorf("the run ended before mirror %s was to start", m.name))
 	}
@@ -100,7 +100,7 @@ func (f *Fleet) play(m *mirror, g scenario.MirrorGroup) error {
 	case scenario.MirrorBehind:
 		pace.Until(f.playing, at)
 		f.fail(m.kill())
-		if !pace.For(f.playing, g.For.D()) {
+		if !pace.For(f.playing, g.For.Duration) {
 			f.fail(fmt.Errorf("the run ended before mirror %s was to return", m.name))
 		}
 		return m.start()
@@ -112,7 +112,7 @@ func (f *Fleet) play(m *mirror, g scenario.MirrorGroup) error {
 			resume()
 		}
 	case scenario.MirrorCrashing:
-		for pace.For(f.playing, rand.N(2*g.For.D())) {
+		for pace.For(f.playing, rand.N(2*g.For.Duration)) {
 			f.fail(m.kill())
 			if err := m.start(); err != nil {
 				return err
@@ -126,7 +126,7 @@ func (f *Fleet) play(m *mirror, g scenario.MirrorGroup) error {
 // none of them. It holds each connection until the operator must have given up.
 func (f *Fleet) stall(g scenario.MirrorGroup, operator string) {
 	const hold = 40 * time.Second
-	for pace.Until(f.playing, f.Begin.Add(g.At.D())) {
+	for pace.Until(f.playing, f.Begin.Add(g.At.Duration)) {
 		published := f.clock.published()
 		if published == 0 {
 			pace.For(f.playing, time.Second/10)

@@ -98,7 +98,7 @@ func (r *Report) countRequests(s *scenario.Scenario, load Load) {
 	r.Good, r.WronglyRejected, r.Refused, r.Deferred = good.Offered, good.Rejected, good.Refused, good.Deferred
 	r.failed = good.Offered - good.Issued
 	r.OnTime = 1 - ratio(float64(load.Missed), float64(load.Timely))
-	r.IssuedPerSecond = tenths(ratio(float64(r.Issued), float64(s.Load.Batches)*s.Consortium.Period.D().Seconds()))
+	r.IssuedPerSecond = tenths(ratio(float64(r.Issued), float64(s.Load.Batches)*s.Consortium.Period.Seconds()))
 	r.Ack, r.AckFromDue, r.CloseToDownload = load.Ack.Spread(), load.AckFromDue.Spread(), load.Download.Spread()
 	r.CrossChecked, r.Followed, r.Setbacks, r.Classes = load.CrossChecked, load.Followed, load.Setbacks, load.Classes
 }
@@ -125,7 +125,7 @@ func (r *Report) timeBatches(log Log) {
 
 func (r *Report) checkBatches(s *scenario.Scenario, v *Violations) {
 	for i, b := range r.Batches {
-		if b.Published.duration() > s.Bounds.Publish.D() {
+		if b.Published.duration() > s.Bounds.Publish.Duration {
 			v.Addf(Late, "batch %d was published %v s after its close, past the bound of %v", b.Number, b.Published, s.Bounds.Publish)
 		}
 		if i < s.Load.Batches && b.Entries < s.Bounds.BatchEntries {
@@ -145,10 +145,10 @@ func (r *Report) checkRequests(b scenario.Bounds, v *Violations) {
 	if r.OnTime < b.OnTime {
 		v.Addf(OutOfBounds, "%.5f of the timely requests made their batch, less than %v", r.OnTime, b.OnTime)
 	}
-	if b.AckP99 > 0 && r.Ack.P99 > b.AckP99.D().Seconds() {
+	if b.AckP99.Duration > 0 && r.Ack.P99 > b.AckP99.Seconds() {
 		v.Addf(OutOfBounds, "the 99th percentile of acknowledgements is %v s, over %v", r.Ack.P99, b.AckP99)
 	}
-	if b.AckFromDue > 0 && r.AckFromDue.Max > b.AckFromDue.D().Seconds() {
+	if b.AckFromDue.Duration > 0 && r.AckFromDue.Max > b.AckFromDue.Seconds() {
 		v.Addf(OutOfBounds, "a request was acknowledged %v s after it was due, over %v", r.AckFromDue.Max, b.AckFromDue)
 	}
 }

@@ -33,14 +33,14 @@ func (l *Load) order(ctx context.Context, site *population.Site, free func()) {
 
 	ordering, cancel := context.WithCancel(ctx)
 	defer cancel()
-	giveUp := time.AfterFunc(l.Scenario.Load.RetryFor.D(), cancel)
+	giveUp := time.AfterFunc(l.Scenario.Load.RetryFor.Duration, cancel)
 	defer giveUp.Stop()
 	var t *ticket
 	started := time.Now()
 	der, door, err := l.stock.obtain(ordering, wish{
 		door: site.Door, account: l.Population.Account(site).Key, key: l.Keys.Signer(site), names: r.Names,
 		acknowledged: func(receipt *request.Receipt) {
-			giveUp.Reset(2*l.policy.Period + l.Scenario.Load.Drain.D())
+			giveUp.Reset(2*l.policy.Period + l.Scenario.Load.Drain.Duration)
 			free()
 			l.recordAck(site, client.Ack{Operator: site.Door, Receipt: receipt})
 			t = new(l.acknowledged(site, started, receipt))

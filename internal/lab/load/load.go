@@ -86,7 +86,7 @@ func (l *Load) newHTTPClient() *http.Client {
 // Run sends the requests, and returns when each has its outcome or is overdue.
 func (l *Load) Run(ctx context.Context) (judge.Findings, error) {
 	plan := &l.Scenario.Load
-	overdue := l.policy.Close(plan.First + uint64(plan.Batches)).Add(plan.Drain.D())
+	overdue := l.policy.Close(plan.First + uint64(plan.Batches)).Add(plan.Drain.Duration)
 	alive, stop := context.WithDeadline(ctx, overdue)
 	defer stop()
 

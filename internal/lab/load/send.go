@@ -108,7 +108,7 @@ func (l *Load) submit(ctx context.Context, door int, sites []population.Site, re
 	if len(reqs) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, l.Scenario.Load.RetryFor.D())
+	ctx, cancel := context.WithTimeout(ctx, l.Scenario.Load.RetryFor.Duration)
 	defer cancel()
 	for i := range sites {
 		l.recordRequest(&sites[i], reqs[i])

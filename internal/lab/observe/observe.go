@@ -88,14 +88,14 @@ func Start(ctx context.Context, options Options) (*Observer, error) {
 // Finish waits until every batch before end is published, audited and served by
 // every source that should be up, or is overdue. Then it stops watching.
 func (o *Observer) Finish(ctx context.Context, end uint64) (judge.Findings, error) {
-	overdue := o.policy.Close(end).Add(o.Scenario.Load.Drain.D() - o.policy.Period)
+	overdue := o.policy.Close(end).Add(o.Scenario.Load.Drain.Duration - o.policy.Period)
 	if o.await(ctx, overdue, func() bool { return o.ledger.wholeBefore() >= end }) {
 		o.awaitSources(ctx, end)
 	} else {
 		end = o.ledger.wholeBefore()
 		o.violations.Addf(judge.Gap, "batch %d was never published whole", end)
 	}
-	if !o.await(ctx, time.Now().Add(o.Scenario.Load.Drain.D()), func() bool { return o.audit.next.Load() >= end }) {
+	if !o.await(ctx, time.Now().Add(o.Scenario.Load.Drain.Duration), func() bool { return o.audit.next.Load() >= end }) {
 		end = o.audit.next.Load()
 		o.violations.Addf(judge.IncompleteTrial, "batch %d was not audited: %v", end, o.audit.lastErr.Load())
 	}
@@ -140,6 +140,6 @@ func (o *Observer) awaitSources(ctx context.Context, end uint64) {
 // disables reports whether an event may keep an operator from ever catching up.
 func disables(e scenario.Event, operator int) bool {
 	fatal := []scenario.Action{scenario.Kill, scenario.Stop, scenario.Pause, scenario.PowerCut, scenario.FullDisk, scenario.Partition}
-	return operator != 0 && e.For == 0 && slices.Contains(fatal, e.Action) &&
+	return operator != 0 && e.For.Duration == 0 && slices.Contains(fatal, e.Action) &&
 		(e.Leader || slices.Contains(e.Operators, operator) || slices.Contains(e.Peers, operator))
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/lab/judge"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
+	"github.com/lantern-trust/lantern/internal/tomlfile"
 )
 
 // Each case starts with batch 0 published, audited, and served by operator 1.
@@ -26,7 +27,7 @@ func TestFinishFindsWhatNeverHappened(t *testing.T) {
 		"a restarted one has not": {func(b bench) {
 			b.addIdle(2)
 			b.Scenario.Events = []scenario.Event{kill}
-			b.Scenario.Events[0].For = scenario.Duration(time.Second)
+			b.Scenario.Events[0].For = tomlfile.Duration{Duration: time.Second}
 		}, 1, []judge.Rule{judge.Stale}},
 		"its certificate does not verify": {func(b bench) { b.audit.samples[0] = b.forged }, 1, []judge.Rule{judge.WrongLifetime}},
 	} {

@@ -65,12 +65,12 @@ func (d *dice) zipf(z scenario.Zipf) int {
 }
 
 func (d *dice) latency(l scenario.Latency) time.Duration {
-	if l.P99 == 0 {
-		return l.Median.D()
+	if l.P99.Duration == 0 {
+		return l.Median.Duration
 	}
 	const z99 = 2.326 // the standard normal distribution's 99th percentile
 	z := math.Sqrt2 * math.Erfinv(2*d.float()-1)
-	return time.Duration(float64(l.Median) * math.Pow(float64(l.P99)/float64(l.Median), z/z99))
+	return time.Duration(float64(l.Median.Duration) * math.Pow(float64(l.P99.Duration)/float64(l.Median.Duration), z/z99))
 }
 
 // weights holds the running sums of some choices' weights.

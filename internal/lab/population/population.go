@@ -62,7 +62,7 @@ type classes struct {
 // New returns the population of a scenario that runs under policy p.
 func New(s *scenario.Scenario, p *policy.Policy) (*Population, error) {
 	members := slices.Collect(p.Members().All())
-	if len(members) != s.Consortium.Operators || p.Period != s.Consortium.Period.D() {
+	if len(members) != s.Consortium.Operators || p.Period != s.Consortium.Period.Duration {
 		return nil, fmt.Errorf("the scenario has %d operators and a period of %v, but the policy has %d and %v",
 			s.Consortium.Operators, s.Consortium.Period, len(members), p.Period)
 	}
@@ -124,10 +124,10 @@ func (p *Population) plan(batch int, failingShare float64) []Wave {
 			continue
 		}
 		origin := opens
-		if burst.At < 0 {
+		if burst.At.Duration < 0 {
 			origin = closes
 		}
-		add(burst.Size, origin.Add(burst.At.D()), burst.Over.D())
+		add(burst.Size, origin.Add(burst.At.Duration), burst.Over.Duration)
 	}
 	return waves
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/lantern-trust/lantern/internal/tomlfile"
 )
 
 // Class is one [[class]] table: a share of the sites and how they behave. The
@@ -21,10 +23,10 @@ type Class struct {
 	ToRandom int   `toml:"to_random"`
 	OneName  bool  `toml:"one_name"` // only one of a request's names shows it
 
-	Hosts   []int    `toml:"hosts"`   // keep the class on these hosts; 0 is the busiest
-	Latency Latency  `toml:"latency"` // added to each challenge response
-	Hops    int      `toml:"hops"`    // of Redirect and CNAME; default 1
-	After   Duration `toml:"after"`   // of Late and ShortLived, from the planned sending
+	Hosts   []int             `toml:"hosts"`   // keep the class on these hosts; 0 is the busiest
+	Latency Latency           `toml:"latency"` // added to each challenge response
+	Hops    int               `toml:"hops"`    // of Redirect and CNAME; default 1
+	After   tomlfile.Duration `toml:"after"`   // of Late and ShortLived, from the planned sending
 }
 
 // Outcome is what should become of a request.
@@ -128,7 +130,7 @@ func (c *Class) check(operators int, load Load) error {
 		return fmt.Errorf("to_random must be between 1 and %d", operators)
 	case c.Hops < 1 || c.Hops > maxHops:
 		return fmt.Errorf("hops must be between 1 and %d", maxHops)
-	case (c.Behavior == Late || c.Behavior == ShortLived) != (c.After > 0):
+	case (c.Behavior == Late || c.Behavior == ShortLived) != (c.After.Duration > 0):
 		return fmt.Errorf("%s and %s need a positive after, and no other behavior takes one", Late, ShortLived)
 	case slices.ContainsFunc(c.Hosts, func(h int) bool { return h < 0 || h >= load.Hosts.Count }):
 		return fmt.Errorf("hosts must be between 0 and %d", load.Hosts.Count-1)

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/lantern-trust/lantern/internal/tomlfile"
 )
 
 // Event is one [[event]] table: a fault, its victims, and when it strikes.
@@ -15,19 +17,19 @@ type Event struct {
 	// The event happens At after Batch opens, or after it closes if When is
 	// AtClose. With any other When, it happens as its operators take that step
 	// for Batch.
-	Batch uint64   `toml:"batch"`
-	At    Duration `toml:"at"`
-	When  Step     `toml:"when"`
+	Batch uint64            `toml:"batch"`
+	At    tomlfile.Duration `toml:"at"`
+	When  Step              `toml:"when"`
 	// For is how long the fault lasts. Without it, an operator stays down,
 	// slow or cut off to the end, except that it restarts at once on an old or
 	// empty disk.
-	For Duration `toml:"for"`
+	For tomlfile.Duration `toml:"for"`
 
-	Delay  Duration `toml:"delay"`   // of SlowDisk and SlowValidation
-	Offset Duration `toml:"offset"`  // of ClockOffset
-	Peers  []int    `toml:"peers"`   // of Partition and Degrade; default: all the others
-	OneWay bool     `toml:"one_way"` // of Partition: Operators still hear Peers
-	Link            // of Degrade
+	Delay  tomlfile.Duration `toml:"delay"`   // of SlowDisk and SlowValidation
+	Offset tomlfile.Duration `toml:"offset"`  // of ClockOffset
+	Peers  []int             `toml:"peers"`   // of Partition and Degrade; default: all the others
+	OneWay bool              `toml:"one_way"` // of Partition: Operators still hear Peers
+	Link                     // of Degrade
 }
 
 // Action is what an event does. docs/lab.md describes each.
@@ -99,11 +101,11 @@ func (e Event) Check(operators int) error {
 		return errors.New("give either operators or leader = true")
 	case e.Leader && slices.Index(Steps(), e.When) < slices.Index(Steps(), Proposing):
 		return fmt.Errorf("a leader is known only once it proposes: it needs when = %q or a later step", Proposing)
-	case e.Triggered() && e.At != 0:
+	case e.Triggered() && e.At.Duration != 0:
 		return fmt.Errorf("at cannot be combined with when = %q", e.When)
-	case e.For < 0 || e.Delay < 0:
+	case e.For.Duration < 0 || e.Delay.Duration < 0:
 		return errors.New("for and delay cannot be negative")
-	case e.Action == ClockOffset && e.Offset == 0:
+	case e.Action == ClockOffset && e.Offset.Duration == 0:
 		return errors.New("clock-offset needs an offset")
 	case e.Action == Degrade && e.Link == Link{}:
 		return errors.New("degrade needs a round_trip, loss or bandwidth_mbit")

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/lantern-trust/lantern/internal/tomlfile"
 )
 
 // Cluster is the half of a scenario that describes the operators and what
@@ -24,25 +26,25 @@ const MaxHistory = 10_000
 // Consortium is the [consortium] table. Window, Lifetime, Patience and
 // Capacity go into the policy, and take the policy's defaults.
 type Consortium struct {
-	Operators      int      `toml:"operators"` // 3f+1; default 7
-	Period         Duration `toml:"period"`    // default 5s
-	Window         int      `toml:"window"`
-	Lifetime       uint64   `toml:"lifetime"`
-	Patience       Duration `toml:"patience"`
-	Capacity       uint64   `toml:"capacity"`
-	History        uint64   `toml:"history"`         // batches that closed before the run
-	HistoryEntries int      `toml:"history_entries"` // in each of those
-	Cores          int      `toml:"cores"`           // of each operator; 0 shares them all
-	Mirrors        int      `toml:"mirrors"`
-	MaxConnections int      `toml:"max_connections"` // each operator's, of [validation]
-	IntakeRate     int      `toml:"intake_rate"`     // each operator's [intake] rate
+	Operators      int               `toml:"operators"` // 3f+1; default 7
+	Period         tomlfile.Duration `toml:"period"`    // default 5s
+	Window         int               `toml:"window"`
+	Lifetime       uint64            `toml:"lifetime"`
+	Patience       tomlfile.Duration `toml:"patience"`
+	Capacity       uint64            `toml:"capacity"`
+	History        uint64            `toml:"history"`         // batches that closed before the run
+	HistoryEntries int               `toml:"history_entries"` // in each of those
+	Cores          int               `toml:"cores"`           // of each operator; 0 shares them all
+	Mirrors        int               `toml:"mirrors"`
+	MaxConnections int               `toml:"max_connections"` // each operator's, of [validation]
+	IntakeRate     int               `toml:"intake_rate"`     // each operator's [intake] rate
 }
 
 // Link is the quality of the path between two operators.
 type Link struct {
-	RoundTrip Duration `toml:"round_trip"`
-	Loss      float64  `toml:"loss"`           // share of packets, each way
-	Bandwidth float64  `toml:"bandwidth_mbit"` // each way; 0 is unlimited
+	RoundTrip tomlfile.Duration `toml:"round_trip"`
+	Loss      float64           `toml:"loss"`           // share of packets, each way
+	Bandwidth float64           `toml:"bandwidth_mbit"` // each way; 0 is unlimited
 }
 
 // Network is the [network] table. Link holds for every pair of operators,
@@ -58,7 +60,7 @@ type Network struct {
 func (n *Network) Between(from, to int) Link {
 	link := n.Link
 	if n.RoundTrips != nil {
-		link.RoundTrip = Duration(n.RoundTrips[from-1][to-1] * float64(time.Millisecond))
+		link.RoundTrip = tomlfile.Duration{Duration: time.Duration(n.RoundTrips[from-1][to-1] * float64(time.Millisecond))}
 	}
 	if n.Losses != nil {
 		link.Loss = n.Losses[from-1][to-1]
@@ -153,11 +155,11 @@ func (c *Cluster) Check() error {
 
 func (c *Consortium) check() error {
 	c.Operators = cmp.Or(c.Operators, 7)
-	c.Period = cmp.Or(c.Period, Duration(5*time.Second))
+	c.Period = cmp.Or(c.Period, tomlfile.Duration{Duration: 5 * time.Second})
 	switch {
 	case c.Operators < 4 || c.Operators > 61 || c.Operators%3 != 1:
 		return fmt.Errorf("operators is %d, but must be one of 4, 7, 10, ... 61", c.Operators)
-	case c.Period <= 0 || c.Period.D()%time.Second != 0:
+	case c.Period.Duration <= 0 || c.Period.Duration%time.Second != 0:
 		return fmt.Errorf("period is %v, but must be a positive number of whole seconds", c.Period)
 	case c.History > MaxHistory || c.HistoryEntries < 0 || c.HistoryEntries > MaxBatchSize:
 		return fmt.Errorf("history is limited to %d batches of 0 to %d entries", MaxHistory, MaxBatchSize)
@@ -185,7 +187,7 @@ func (n *Network) check(operators int) error {
 }
 
 func (l Link) check() error {
-	if l.RoundTrip >= 0 && l.Bandwidth >= 0 && l.Loss >= 0 && l.Loss < 1 {
+	if l.RoundTrip.Duration >= 0 && l.Bandwidth >= 0 && l.Loss >= 0 && l.Loss < 1 {
 		return nil
 	}
 	return errors.New("a round trip or bandwidth cannot be negative, and loss is a share from 0 to below 1")

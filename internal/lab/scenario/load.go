@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"github.com/lantern-trust/lantern/internal/tomlfile"
 )
 
 // Limits of a load.
@@ -57,16 +59,16 @@ type Load struct {
 	HostLatency       Latency `toml:"host_latency"`
 	NameServerLatency Latency `toml:"name_server_latency"`
 
-	RetryFor Duration `toml:"retry_for"` // after which a request counts as refused
-	Drain    Duration `toml:"drain"`     // the longest wait for outcomes after the last batch
+	RetryFor tomlfile.Duration `toml:"retry_for"` // after which a request counts as refused
+	Drain    tomlfile.Duration `toml:"drain"`     // the longest wait for outcomes after the last batch
 }
 
 // Burst is one [[load.burst]] table: extra good requests in a short time.
 type Burst struct {
-	Size    int      `toml:"size"`
-	At      Duration `toml:"at"` // after the batch opens or, if negative, before it closes
-	Over    Duration `toml:"over"`
-	Batches []int    `toml:"batches"` // default: all
+	Size    int               `toml:"size"`
+	At      tomlfile.Duration `toml:"at"` // after the batch opens or, if negative, before it closes
+	Over    tomlfile.Duration `toml:"over"`
+	Batches []int             `toml:"batches"` // default: all
 }
 
 // Mix gives each choice a weight.
@@ -81,8 +83,8 @@ type Zipf struct {
 
 // Latency is a log-normal distribution. Without P99 it is a constant.
 type Latency struct {
-	Median Duration `toml:"median"`
-	P99    Duration `toml:"p99"`
+	Median tomlfile.Duration `toml:"median"`
+	P99    tomlfile.Duration `toml:"p99"`
 }
 
 // Methods returns the choices of Load.Methods.
@@ -126,8 +128,8 @@ func defaultLoad() Load {
 		Domains:      Zipf{Count: 1000},
 		Hosts:        Zipf{Count: 1000},
 		NameServers:  Zipf{Count: 100},
-		RetryFor:     Duration(time.Minute),
-		Drain:        Duration(11 * time.Minute),
+		RetryFor:     tomlfile.Duration{Duration: time.Minute},
+		Drain:        tomlfile.Duration{Duration: 11 * time.Minute},
 	}
 }
 
@@ -150,11 +152,11 @@ func (l *Load) check(c Consortium) error {
 		return fmt.Errorf("operators needs %d weights, none negative and not all zero", c.Operators)
 	case l.Bulk < 1 || l.Bulk > MaxBulk:
 		return fmt.Errorf("bulk must be between 1 and %d", MaxBulk)
-	case l.RetryFor <= 0 || l.Drain <= 0:
+	case l.RetryFor.Duration <= 0 || l.Drain.Duration <= 0:
 		return errors.New("retry_for and drain must be positive")
 	}
 	return errors.Join(
-		l.checkBursts(c.Period),
+		l.checkBursts(c.Period.Duration),
 		l.Names.check("names", NameCounts()),
 		l.Methods.check("methods", Methods()),
 		l.Keys.check("keys", KeyTypes()),
@@ -171,14 +173,14 @@ func (l *Load) check(c Consortium) error {
 	)
 }
 
-func (l *Load) checkBursts(period Duration) error {
+func (l *Load) checkBursts(period time.Duration) error {
 	total := 0
 	for i, b := range l.Bursts {
 		total += b.Size
 		switch {
 		case b.Size < 1 || b.Size > MaxBatchSize || total > MaxBatchSize:
 			return fmt.Errorf("burst %d: size must be at least 1, and %d at most for all bursts", i+1, MaxBatchSize)
-		case b.At < -period || b.At >= period || b.Over < 0 || b.Over > period:
+		case b.At.Duration < -period || b.At.Duration >= period || b.Over.Duration < 0 || b.Over.Duration > period:
 			return fmt.Errorf("burst %d: at and over must be within a period (%v)", i+1, period)
 		case slices.ContainsFunc(b.Batches, func(n int) bool { return n < 0 || n >= l.Batches }):
 			return fmt.Errorf("burst %d: batches must be between 0 and %d", i+1, l.Batches-1)
@@ -222,7 +224,7 @@ func (z Zipf) check(key string, limit int) error {
 }
 
 func (l Latency) check(key string) error {
-	if l.Median < 0 || l.P99 != 0 && (l.Median == 0 || l.P99 < l.Median) {
+	if l.Median.Duration < 0 || l.P99.Duration != 0 && (l.Median.Duration == 0 || l.P99.Duration < l.Median.Duration) {
 		return fmt.Errorf("%s: median must be positive, and p99 no less than it", key)
 	}
 	return nil

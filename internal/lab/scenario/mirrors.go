@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/lantern-trust/lantern/internal/tomlfile"
 )
 
 // A MirrorKind is how the mirrors of a group live.
@@ -53,11 +55,11 @@ const MaxMirrors = 2000
 
 // MirrorGroup is one [[mirror]] table.
 type MirrorGroup struct {
-	Kind  MirrorKind  `toml:"kind"`
-	Count int         `toml:"count"` // default 1
-	Fault MirrorFault `toml:"fault"`
-	At    Duration    `toml:"at"` // from when the run's first batch opens
-	For   Duration    `toml:"for"`
+	Kind  MirrorKind        `toml:"kind"`
+	Count int               `toml:"count"` // default 1
+	Fault MirrorFault       `toml:"fault"`
+	At    tomlfile.Duration `toml:"at"` // from when the run's first batch opens
+	For   tomlfile.Duration `toml:"for"`
 }
 
 // Check fills in the default, and reports what is wrong with g.
@@ -67,15 +69,15 @@ func (g *MirrorGroup) Check() error {
 	switch {
 	case !slices.Contains(kinds, g.Kind):
 		return fmt.Errorf("kind is %q, but must be one of %v", g.Kind, kinds)
-	case g.Count < 0 || g.Count > MaxMirrors || g.At < 0 || g.For < 0:
+	case g.Count < 0 || g.Count > MaxMirrors || g.At.Duration < 0 || g.For.Duration < 0:
 		return fmt.Errorf("count must be 1 to %d, and times cannot be negative", MaxMirrors)
 	case g.Kind == MirrorWrong && !slices.Contains(MirrorFaults(), g.Fault):
 		return fmt.Errorf("fault is %q, but must be one of %v", g.Fault, MirrorFaults())
 	case g.Kind != MirrorWrong && g.Fault != "":
 		return errors.New("only a wrong mirror has a fault")
-	case (g.For > 0) != (g.Kind == MirrorBehind || g.Kind == MirrorCrashing):
+	case (g.For.Duration > 0) != (g.Kind == MirrorBehind || g.Kind == MirrorCrashing):
 		return errors.New("for goes with the kinds behind and crashing, which need it")
-	case g.At > 0 && !slices.Contains([]MirrorKind{MirrorBehind, MirrorEmpty, MirrorStalled}, g.Kind):
+	case g.At.Duration > 0 && !slices.Contains([]MirrorKind{MirrorBehind, MirrorEmpty, MirrorStalled}, g.Kind):
 		return errors.New("at goes with the kinds behind, empty and stalled")
 	}
 	return nil

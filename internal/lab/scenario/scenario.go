@@ -4,19 +4,13 @@
 package scenario
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
 
-	"github.com/pelletier/go-toml/v2"
-
+	"github.com/lantern-trust/lantern/internal/tomlfile"
 	"github.com/lantern-trust/lantern/internal/userfile"
 )
-
-// MaxSize is the size of the largest scenario file, in bytes.
-const MaxSize = 1 << 20
 
 // Scenario is a scenario file with its defaults filled in.
 type Scenario struct {
@@ -42,12 +36,9 @@ func Read(path string) (*Scenario, error) {
 
 // Parse parses and checks a scenario. An unknown key is an error.
 func Parse(data []byte) (*Scenario, error) {
-	if len(data) > MaxSize {
-		return nil, fmt.Errorf("a scenario is limited to %d bytes", MaxSize)
-	}
 	s := &Scenario{Load: defaultLoad(), Bounds: defaultBounds()}
-	if err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(s); err != nil {
-		return nil, locate(err)
+	if err := tomlfile.Decode(data, s); err != nil {
+		return nil, err
 	}
 	if err := s.Check(); err != nil {
 		return nil, err
@@ -62,20 +53,6 @@ func Parse(data []byte) (*Scenario, error) {
 		return nil, fmt.Errorf("[bounds]: %w", err)
 	}
 	return s, nil
-}
-
-// locate adds the line, and the key if it is unknown, to a decoding error.
-func locate(err error) error {
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		first := unknown.Errors[0]
-		line, _ := first.Position()
-		return fmt.Errorf("line %d: unknown key %s", line, strings.Join(first.Key(), "."))
-	}
-	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := bad.Position()
-		return fmt.Errorf("line %d: %w", line, err)
-	}
-	return err
 }
 
 // checkShares reports a value that is not between 0 and 1, by its key.

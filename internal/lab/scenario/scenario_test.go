@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/lantern-trust/lantern/internal/tomlfile"
 )
 
 func TestShippedScenariosParse(t *testing.T) {
@@ -30,7 +32,7 @@ func TestDefaults(t *testing.T) {
 	if s.Load.Batches != 3 || s.Load.Size(3) != 5 || len(s.Load.Operators) != 7 || s.Load.Methods["http-01"] != 1 {
 		t.Errorf("load is %+v", s.Load)
 	}
-	if c := s.Classes[0]; c.Name != "cname" || c.Hops != 1 || s.Bounds.Publish.D() != 10*time.Minute {
+	if c := s.Classes[0]; c.Name != "cname" || c.Hops != 1 || s.Bounds.Publish.Duration != 10*time.Minute {
 		t.Errorf("class is %+v, and bounds are %+v", c, s.Bounds)
 	}
 }
@@ -38,25 +40,26 @@ func TestDefaults(t *testing.T) {
 func TestMistakesAreNamed(t *testing.T) {
 	const class = "[[class]]\nshare = 0.6\nexpect = 'issued'\n"
 	for text, want := range map[string]string{
-		"[load]\nsize = [1]":                    "line 2: unknown key load.size",
-		"[load]\nsizes = 'many'":                "line 2",
-		"[load]\nsizes = [-1]":                  "each of sizes",
-		"[load]\nspread = [0.5, 0.1]":           "spread",
-		"[load]\noperators = [1, 2]":            "needs 7 weights",
-		"[load]\nnames = { 101 = 1 }":           `unknown choice "101"`,
-		"[load]\nkeys = { p256 = 0 }":           "all zero",
-		"[load]\nresend = nan":                  "resend is NaN",
-		"[load]\nhosts = { count = 0 }":         "hosts: count",
-		"[load]\nhost_latency = { p99 = '1s' }": "median must be positive",
-		"[[load.burst]]\nsize = 1\nat = '1h'":   "within a period",
-		"[bounds]\nfailed = 2":                  "failed is 2",
-		"[[class]]\nshare = 0.1":                "expect must be",
-		class + "behavior = 'rude'":             `unknown behavior "rude"`,
-		class + "to = [8]":                      "no operator 8",
-		class + "behavior = 'late'":             "need a positive after",
-		class + class:                           "already a class",
-		class + class + "name = 'other'":        "shares add up",
-		"#" + strings.Repeat("x", MaxSize):      "limited to",
+		"[load]\nsize = [1]":                        `line 2: unknown key "load.size"`,
+		"[load]\nsizes = 'many'":                    "line 2",
+		"[load]\nsizes = [-1]":                      "each of sizes",
+		"[load]\nspread = [0.5, 0.1]":               "spread",
+		"[load]\noperators = [1, 2]":                "needs 7 weights",
+		"[load]\nnames = { 101 = 1 }":               `unknown choice "101"`,
+		"[load]\nkeys = { p256 = 0 }":               "all zero",
+		"[load]\nresend = nan":                      "resend is NaN",
+		"[load]\nhosts = { count = 0 }":             "hosts: count",
+		"[load]\nhost_latency = { p99 = '1s' }":     "median must be positive",
+		"[[load.burst]]\nsize = 1\nat = '1h'":       "within a period",
+		"[bounds]\nfailed = 2":                      "failed is 2",
+		"[[class]]\nshare = 0.1":                    "expect must be",
+		class + "behavior = 'rude'":                 `unknown behavior "rude"`,
+		class + "to = [8]":                          "no operator 8",
+		class + "behavior = 'late'":                 "need a positive after",
+		class + class:                               "already a class",
+		class + class + "name = 'other'":            "shares add up",
+		"#" + strings.Repeat("x", tomlfile.MaxSize): "larger than",
+		"[load]\ndrain = 5":                         "missing unit",
 	} {
 		if _, err := Parse([]byte(text)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%.60q: got %v, want %q", text, err, want)

@@ -53,7 +53,7 @@ func (v *visit) token(position int) string {
 // respond returns the key authorization that the site shows for a token, which
 // may be wrong, or nothing if it has none up.
 func (v *visit) respond(token string) string {
-	account, switches := v.world.Account(&v.site), v.site.Due.Add(v.site.Class.After.D())
+	account, switches := v.world.Account(&v.site), v.site.Due.Add(v.site.Class.After.Duration)
 	switch {
 	case v.behavior == scenario.NotFound,
 		v.behavior == scenario.Late && time.Now().Before(switches),
