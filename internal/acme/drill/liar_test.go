@@ -72,6 +72,18 @@ func newPlot(t *testing.T) *plot {
 	return p
 }
 
+// mendClocks ends the skew. The jump makes the liars' peers look silent, and
+// until they are heard again a liar refuses to offer anything, forged or not.
+func (v *victim) mendClocks() {
+	v.skew.Store(0)
+	v.outlast(v.lab.Policy.OpenBatch(time.Now()))
+	for _, liar := range v.liars {
+		pace.Poll(v.Context(), 50*time.Millisecond, func() bool {
+			return !slices.ContainsFunc(liar.Health().Peers, func(p api.Peer) bool { return !p.Up })
+		})
+	}
+}
+
 // A victim is an owner at the lying front door.
 type victim struct {
 	*testing.T
@@ -291,7 +303,7 @@ func reviveRecord(v *victim) {
 
 	v.skew.Store(int64(-time.Minute)) // so that the door relays the old order
 	fails(saved, "the order has expired")
-	v.skew.Store(0)
+	v.mendClocks()
 	v.noReceipt(v.signed(v.account, v.termsOf(saved), v.key))
 
 	fresh := must(v.account.NewOrder(v.Context(), v.name))
