@@ -13,6 +13,6 @@ if ! "$bin/lantern-lab" run "$scenario" --record "$record"; then
 fi
 wait "$probe"
 
-# The record does not say how many good requests the scenario allows to fail.
-failed=$(sed -n 's/^failed *= *\([0-9.]*\).*/\1/p' "$scenario")
-"$bin/checker" ${failed:+-failed "$failed"} "$record"
+# The record does not say how many good requests the scenario allows to fail, or to be refused.
+mapfile -t bounds < <(sed -nE 's/^(failed|refused) *= *([0-9.]+).*/-\1=\2/p' "$scenario")
+"$bin/checker" "${bounds[@]}" "$record"

@@ -22,6 +22,7 @@ const skew = 100 * time.Millisecond
 type Options struct {
 	Deadline time.Duration // from a batch's close until it is served whole
 	Failed   float64       // the share of good requests that may end without a certificate
+	Refused  float64       // the share that may be refused, beside those
 	AllowCut bool          // accept files that have no end line
 }
 
@@ -138,19 +139,23 @@ func (c *checker) checkRun(files []*record.File) {
 			c.violate("record/incomplete", "%s has no end line, or not as many lines as that says", f.Path)
 		}
 	}
-	good, failed := 0, 0
+	good, failed, refused := 0, 0, 0
 	for _, s := range c.sites {
 		if s.expect != "issued" {
 			continue
 		}
 		if good++; len(s.certified) == 0 {
 			failed++
+			if s.refused && !s.acknowledged {
+				refused++
+			}
 		}
 	}
 	c.count("requests", len(c.sites))
 	c.count("good requests", good)
 	c.count("good requests without a certificate", failed)
-	if float64(failed) > c.Failed*float64(good) {
-		c.violate("P4/good-failed", "%d of %d good requests have no certificate", failed, good)
+	excused := min(float64(refused), c.Refused*float64(good))
+	if float64(failed)-excused > c.Failed*float64(good) {
+		c.violate("P4/good-failed", "%d of %d good requests have no certificate, and %d of those were refused", failed, good, refused)
 	}
 }

@@ -159,6 +159,32 @@ func TestSettledInTwoBatches(t *testing.T) {
 	})
 }
 
+// The record has 12 good requests. Each case adds one, which has no certificate.
+func TestRefusalIsNotRejection(t *testing.T) {
+	rejected := func(d *doctor) {
+		d.options.Refused = 0.95
+		d.first("request", "site", d.rejected)["expect"] = "issued"
+	}
+	unanswered := func(d *doctor) {
+		rejected(d)
+		d.drop("status", "site", d.rejected)
+		d.drop("obtained", "site", d.rejected)
+		d.drop("ack", "site", d.rejected)
+	}
+	refuse := func(d *doctor) { d.add("ack", line{"site": d.rejected, "error": "busy"}) }
+	refused := func(share float64) func(*doctor) {
+		return func(d *doctor) { unanswered(d); refuse(d); d.options.Refused = share }
+	}
+	tryEach(t, []doctoring{
+		{"", "refused within the share", refused(0.08)},
+		{"P4/good-failed", "refused beyond the share", refused(0.07)},
+		{"P4/good-failed", "refused when none may be", refused(0)},
+		{"P4/good-failed", "rejected when refusals are allowed", rejected},
+		{"P4/good-failed", "refused, then acknowledged and rejected", func(d *doctor) { rejected(d); refuse(d) }},
+		{"P4/good-failed", "neither refused nor acknowledged", unanswered},
+	})
+}
+
 func TestMirrors(t *testing.T) {
 	wrong := func(source string) func(*doctor) {
 		return func(d *doctor) {

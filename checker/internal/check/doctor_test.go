@@ -58,10 +58,11 @@ type doctor struct {
 	good     any // a site that was issued in batch 0
 	rejected any
 	cut      bool // leave out the end lines
+	options  Options
 }
 
 func newDoctor() *doctor {
-	d := new(doctor)
+	d := &doctor{options: Options{Deadline: 10 * time.Minute}}
 	in := json.NewDecoder(must(gzip.NewReader(bytes.NewReader(must(os.ReadFile("testdata/record.jsonl.gz"))))))
 	for in.More() {
 		var l line
@@ -199,5 +200,5 @@ func (d *doctor) check(t *testing.T) *Report {
 			t.Fatal(err)
 		}
 	}
-	return must(Run(must(record.Find(dirs...)), Options{Deadline: 10 * time.Minute}))
+	return must(Run(must(record.Find(dirs...)), d.options))
 }

@@ -11,6 +11,7 @@ import (
 // answers is what a site's owner was told.
 type answers struct {
 	acknowledged bool
+	refused      bool // the client gave up on getting a receipt
 	hasReceipt   bool
 	obtained     bool       // a client that may ask anyone came to an end
 	receiptBatch uint64     // valid with hasReceipt
@@ -29,6 +30,7 @@ type outcome struct {
 
 func (c *checker) readAck(s *site, l *record.Line) {
 	if l.Error != "" {
+		s.refused = true
 		c.count("refusals", 1)
 		return
 	}
