@@ -1,11 +1,12 @@
 package process
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"strconv"
 	"sync"
+	"syscall"
 )
 
 // Ports are drawn from below the range that kernels give to outgoing
@@ -24,29 +25,40 @@ type Ports struct {
 func (p *Ports) Reserve() (string, error) {
 	var err error
 	for range 1000 {
-		address := net.JoinHostPort("127.0.0.1", strconv.Itoa(lowestPort+rand.IntN(highestPort-lowestPort)))
+		address := &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: lowestPort + rand.IntN(highestPort-lowestPort)}
 		if err = p.lock(address); err == nil {
-			return address, nil
+			return address.String(), nil
 		}
 	}
 	return "", fmt.Errorf("no free port: %w", err)
 }
 
-func (p *Ports) lock(address string) error {
-	lock, err := net.ListenPacket("udp", address)
+func (p *Ports) lock(address *net.UDPAddr) error {
+	lock, err := net.ListenUDP("udp", address)
 	if err != nil {
 		return err
 	}
-	ln, err := net.Listen("tcp", address)
-	if err != nil {
+	if err := tryTCP(address); err != nil {
 		lock.Close()
 		return err
 	}
-	ln.Close()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.locks = append(p.locks, lock)
 	return nil
+}
+
+// tryTCP binds the address and lets it go. No child may start meanwhile: its
+// copy of the socket would keep the port taken until it had called exec.
+func tryTCP(address *net.UDPAddr) error {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	fd, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
+	if err != nil {
+		return err
+	}
+	err = syscall.Bind(fd, &syscall.SockaddrInet4{Addr: [4]byte(address.IP.To4()), Port: address.Port})
+	return errors.Join(err, syscall.Close(fd))
 }
 
 // Close gives up every reservation.

@@ -6,6 +6,7 @@ import (
 	"bufio"
 	"fmt"
 	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"strings"
@@ -90,7 +91,7 @@ func TestReservedPortIsFreeAndExclusive(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if theirs.lock(address) == nil {
+	if theirs.lock(net.UDPAddrFromAddrPort(netip.MustParseAddrPort(address))) == nil {
 		t.Errorf("%s was reserved twice", address)
 	}
 	ln, err := net.Listen("tcp", address)
