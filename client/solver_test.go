@@ -49,7 +49,7 @@ func TestWebRootFollowsNoLinkOut(t *testing.T) {
 
 func TestDNSHook(t *testing.T) {
 	var out strings.Builder
-	hook := client.DNSHook{Program: "echo", Output: &out}
+	hook := client.DNSHook{Program: "/bin/echo", Output: &out}
 	if err := errors.Join(hook.Present(t.Context(), challenge()), hook.Remove(t.Context(), challenge())); err != nil {
 		t.Fatal(err)
 	}
@@ -57,7 +57,7 @@ func TestDNSHook(t *testing.T) {
 	if want := "present" + args + "cleanup" + args; out.String() != want {
 		t.Errorf("the hook got %q, want %q", out.String(), want)
 	}
-	if err := (client.DNSHook{Program: "false"}).Present(t.Context(), challenge()); err == nil || !strings.Contains(err.Error(), "_acme-challenge.a.test.") {
+	if err := (client.DNSHook{Program: "/usr/bin/false"}).Present(t.Context(), challenge()); err == nil || !strings.Contains(err.Error(), "_acme-challenge.a.test.") {
 		t.Errorf("a failing hook gave %v", err)
 	}
 }
