@@ -1,6 +1,6 @@
 # What happens when there is more work than machine
 
-Every drill at CI size passed on the day the operator first ran. All three faults here appeared only at
+Every drill at CI size passed on the day the operator first ran. The faults here appeared only at
 full size, and the first two only on separate machines. In each, the system did not just slow down: it
 did *more* work the further behind it was, or the wrong work first.
 
@@ -27,6 +27,14 @@ With these the links stayed up under the same load, and the bottleneck moved to 
 **A wrong guess.** We first blamed the scheduler, since the same log lines had appeared on a shared
 machine at a load average of 200. That was a second, real fault: Go has no priorities, and thousands of
 runnable checks starved the loop. [validation-scheduling.md](validation-scheduling.md) has its fix.
+
+**It came back.** With validation made faster, the same load left the three slowest machines behind on
+parcels, and one batch took 103 s and eleven rounds: only four operators had the cut's data. Their
+peers' queues were full of answers to fetches. The bound of 4,096 had a hole: each tip was allowed a
+little beyond it, so that a liar's could not take all the room, and an operator that is behind knows a
+hundred tips on the same few chains. Answers then waited in line behind ones that were a minute stale.
+Now only the oldest part of a chain has that allowance, and an answer that has waited 2 s is dropped.
+In the same run again, the worst batch took 1.5 s, and no good request was refused or rejected.
 
 ## 2. Fairness that starved the oldest
 
