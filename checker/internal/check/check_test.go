@@ -136,6 +136,13 @@ func TestSettledInTwoBatches(t *testing.T) {
 			d.add("status", line{"site": d.good, "operator": hold[1], "error": "unknownRequest"})
 		}},
 		{"P4/no-reason", "a bare rejection", func(d *doctor) { change(d.statuses(d.rejected), "detail", "") }},
+		{"P4/no-reason", "rejected with a quorum of yes", func(d *doctor) {
+			var verdicts []line
+			for operator := 1; operator <= 5; operator++ {
+				verdicts = append(verdicts, line{"operator": operator, "yes": true})
+			}
+			change(d.statuses(d.rejected), "verdicts", verdicts)
+		}},
 		{"P4/outcomes-differ", "two operators differ", func(d *doctor) {
 			other := maps.Clone(d.statuses(d.rejected)[0])
 			other["batch"] = other["batch"].(float64) + 1

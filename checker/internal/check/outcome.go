@@ -86,11 +86,16 @@ func (c *checker) readOutcome(s *site, operator int, status *record.Status) {
 	}
 	s.outcome = got
 	explained := status.Detail != "" && status.ID == s.id.String()
+	var yes format.Set
 	for _, v := range status.Verdicts {
 		if v.Yes {
-			s.saidYes |= format.SetOf(v.Operator)
+			yes |= format.SetOf(v.Operator)
 		}
 		explained = explained && (v.Yes || v.Problem != "")
+	}
+	s.saidYes |= yes
+	if got.State == "rejected" && yes.Len() >= c.policy.Quorum {
+		c.violate("P4/no-reason", "%v: operator %d says that it is rejected, and that %v said yes", s, operator, yes)
 	}
 	if got.State != "included" && (got.State != "rejected" || !explained) {
 		c.violate("P4/no-reason", "%v: operator %d says %q, and not why", s, operator, got.State)
