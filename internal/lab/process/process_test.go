@@ -40,7 +40,7 @@ func eventually(t *testing.T, what string, holds func() bool) {
 
 func TestChildIsPinnedPausedAndMeasured(t *testing.T) {
 	core := Cores()[0]
-	p := start(t, exec.Command("sh", "-c", "while :; do :; done"), []int{core})
+	p := start(t, exec.Command("/bin/sh", "-c", "while :; do :; done"), []int{core})
 	if want := fmt.Sprintf("Cpus_allowed_list:\t%d\n", core); !strings.Contains(status(p.PID()), want) {
 		t.Errorf("the child's status lacks %q", want)
 	}
@@ -61,7 +61,7 @@ func TestChildIsPinnedPausedAndMeasured(t *testing.T) {
 
 func TestChildDiesWithParent(t *testing.T) {
 	if os.Getenv("BE_PARENT") != "" {
-		child := start(t, exec.Command("sleep", "600"), nil)
+		child := start(t, exec.Command("/bin/sleep", "600"), nil)
 		fmt.Println(child.PID())
 		<-child.Done()
 		return
