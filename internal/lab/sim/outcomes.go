@@ -122,7 +122,7 @@ func (r *run) auditFate(s *site, list *tally.List, o tally.Outcome) {
 // One limit is known. A liar's copy with a broken proof starts a request's two
 // chances, and an outage can keep the owner's copy out until they are spent.
 func (r *run) excuses(s *site, list *tally.List, o tally.Outcome) bool {
-	if r.calm || s == r.probe {
+	if r.calm || s == r.probe || s.made > r.storm {
 		return false
 	}
 	if r.parcels[o.Parcel] == nil && s.dueBy > list.Batch {

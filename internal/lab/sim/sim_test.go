@@ -24,7 +24,10 @@ func TestSeeds(t *testing.T) {
 	if testing.Short() {
 		return
 	}
-	want := []string{"entries", "rejections", "refusals", "entered again", "disks replaced", "locks after round 0", "evidence: votes", "look-ups that waited for peers"}
+	want := []string{
+		"entries", "rejections", "refusals", "entered again", "disks replaced", "locks after round 0", "look-ups that waited for peers",
+		"evidence: records", "evidence: reports", "evidence: proposals", "evidence: votes",
+	}
 	for _, f := range new(run).faults() {
 		want = append(want, "fault: "+f.name)
 	}
