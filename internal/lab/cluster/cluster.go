@@ -85,7 +85,6 @@ type Cluster struct {
 	background sync.WaitGroup
 
 	mu     sync.Mutex
-	added  []*Node
 	faults []Fault
 }
 
@@ -108,9 +107,7 @@ func urls(nodes []*Node) []string {
 
 // Local returns the operators and mirrors that run on this machine.
 func (c *Cluster) Local() []*Node {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return slices.DeleteFunc(slices.Concat(c.Operators, c.Mirrors, c.added), func(n *Node) bool { return !n.local })
+	return slices.DeleteFunc(slices.Concat(c.Operators, c.Mirrors), func(n *Node) bool { return !n.local })
 }
 
 // Launch starts the nodes of this machine, and does not wait for them.
@@ -128,26 +125,6 @@ func (c *Cluster) Start(ctx context.Context) error {
 		waits.Go(func() error { return n.AwaitReady(ctx) })
 	}
 	return waits.Wait()
-}
-
-// AddMirror starts one more mirror, with further arguments to `lantern mirror`,
-// and waits until it answers.
-func (c *Cluster) AddMirror(ctx context.Context, name string, args ...string) (*Node, error) {
-	public, err := c.reserve()
-	if err != nil {
-		return nil, err
-	}
-	n, err := c.newMirror(name, public, args)
-	if err != nil {
-		return nil, err
-	}
-	c.mu.Lock()
-	c.added = append(c.added, n)
-	c.mu.Unlock()
-	if err := n.Start(); err != nil {
-		return nil, err
-	}
-	return n, n.AwaitReady(ctx)
 }
 
 // AwaitReady waits until the node answers and, if it is an operator, has recovered.

@@ -70,7 +70,7 @@ func (c *Cluster) found() error {
 		if err != nil {
 			return err
 		}
-		n, err := c.newMirror(MirrorName(i), place, nil)
+		n, err := c.newMirror(MirrorName(i), place)
 		if err != nil {
 			return err
 		}
@@ -152,9 +152,9 @@ func (c *Cluster) newNode(name string, public endpoint) *Node {
 	return n
 }
 
-func (c *Cluster) newMirror(name string, public endpoint, args []string) (*Node, error) {
+func (c *Cluster) newMirror(name string, public endpoint) (*Node, error) {
 	n := c.newNode(name, public)
-	n.Command = append([]string{c.Lantern, "mirror", "--policy", c.PolicyPath, "--data", n.Data, "--listen", public.listen}, args...)
+	n.Command = []string{c.Lantern, "mirror", "--policy", c.PolicyPath, "--data", n.Data, "--listen", public.listen}
 	return n, os.MkdirAll(filepath.Dir(n.Log), 0o755)
 }
 
