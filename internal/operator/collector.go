@@ -13,7 +13,7 @@ import (
 const (
 	minHeadroom     = 256 << 20
 	headroomPercent = 25
-	headroomSeconds = 6
+	headroomSeconds = 4
 	maxBusyHeadroom = 1 << 30 // caps the last of these
 	rateMemory      = 32      // seconds in the moving average, so that a burst does not count
 )
