@@ -47,6 +47,12 @@ could fill a batch through three doors. It now has a fixed sixteenth at each. Sl
 was the other option. It was not built: the default `capacity` runs out long before validation does, and then there is
 nothing left to share.
 
+## Fuzzing
+
+All 54 targets ran for at least two minutes on one core, with `.ci/fuzz`, and none found anything. The two that reach
+deepest are slow, and ran for eight minutes more on two cores: 1.5 million inputs for `FuzzLiars`, and 320,000 for
+`FuzzClientCall`. Both were still finding new paths.
+
 ## Left as it is
 
 - Verdicts on made-up requests cost about 1.5 GiB a lane ([the lab's flood](lab.md)).
