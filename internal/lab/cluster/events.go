@@ -158,7 +158,7 @@ func (c *Cluster) play(ctx context.Context, e scenario.Event, number int, struck
 // awaitStep waits until e's operators are at its step, where they stand still
 // until release, and returns the first to get there.
 func (c *Cluster) awaitStep(ctx context.Context, e scenario.Event) (first int, release func()) {
-	point := faulty.Breakpoint{Step: e.When, Batch: c.FirstBatch + e.Batch, Leader: e.Leader}
+	point := faulty.Breakpoint{Step: e.When, Batch: c.FirstBatch + e.Batch, Leader: e.Leader, FirstRound: c.options.Placement != nil}
 	nodes := slices.DeleteFunc(c.touched(e), func(n *Node) bool { return !mayStrike(e, n.Number) })
 	reached := make(chan int, len(nodes))
 	for _, n := range nodes {

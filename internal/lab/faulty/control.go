@@ -33,6 +33,10 @@ type Breakpoint struct {
 	Batch uint64
 	// Leader restricts it to the operator that has proposed for the batch.
 	Leader bool
+	// FirstRound further restricts that to a proposal in round 0. Supervisors on
+	// separate machines cannot tell each other that a leader has been struck, and
+	// would strike each of its successors too.
+	FirstRound bool
 }
 
 // A Notice tells the supervisor what happened.

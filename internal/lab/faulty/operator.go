@@ -37,7 +37,7 @@ type faults struct {
 	mu      sync.Mutex
 	changed sync.Cond // of current
 	current Settings
-	led     map[uint64]bool // the batches for which it has proposed
+	led     map[uint64]int // the first round in which it has proposed, by batch
 	notices *json.Encoder
 }
 
@@ -48,7 +48,7 @@ func Run(ctx context.Context, c *config.Config, log *slog.Logger, orders io.Read
 	if err != nil {
 		return err
 	}
-	f := &faults{policy: id.Policy, self: id.Number, led: map[uint64]bool{}, notices: json.NewEncoder(notices)}
+	f := &faults{policy: id.Policy, self: id.Number, led: map[uint64]int{}, notices: json.NewEncoder(notices)}
 	f.changed.L = &f.mu
 	decoder := json.NewDecoder(orders)
 	if err := decoder.Decode(&f.current); err != nil && !errors.Is(err, io.EOF) {

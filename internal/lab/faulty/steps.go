@@ -16,9 +16,10 @@ import (
 // matches reports whether an operator that takes a step must stop for b. It
 // stops at a later step too, since a slow operator skips some: it may learn the
 // decision before it has voted.
-func (b Breakpoint) matches(step scenario.Step, batch uint64, led bool) bool {
+func (b Breakpoint) matches(step scenario.Step, batch uint64, led map[uint64]int) bool {
+	round, proposed := led[batch]
 	steps := scenario.Steps()
-	if b.Batch != batch || b.Leader && !led {
+	if b.Batch != batch || b.Leader && (!proposed || b.FirstRound && round > 0) {
 		return false
 	}
 	if b.Step == scenario.Proposing || b.Step == scenario.Proposed {
@@ -32,7 +33,7 @@ func (f *faults) take(step scenario.Step, batch uint64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, b := range f.current.Breakpoints {
-		if b.matches(step, batch, f.led[batch]) {
+		if b.matches(step, batch, f.led) {
 			f.notify(Notice{Reached: &b, At: step})
 			for slices.Contains(f.current.Breakpoints, b) {
 				f.changed.Wait()
@@ -76,10 +77,11 @@ func (l steppingLink) stepsAround(raw []byte) (before, after scenario.Step, batc
 	case *agree.Proposal:
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		if l.liar != nil && !l.led[body.Batch] {
-			l.notify(Notice{Led: &body.Batch})
+		if _, again := l.led[body.Batch]; !again {
+			if l.led[body.Batch] = body.Round; l.liar != nil {
+				l.notify(Notice{Led: &body.Batch})
+			}
 		}
-		l.led[body.Batch] = true
 		return scenario.Proposing, scenario.Proposed, body.Batch
 	case agree.Votes:
 		if body[0].Step == agree.Prevote {

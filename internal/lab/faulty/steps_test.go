@@ -21,8 +21,21 @@ func TestBreakpoints(t *testing.T) {
 		{Breakpoint{Step: scenario.Signed, Leader: true}, scenario.Signed, false, false},
 		{Breakpoint{Step: scenario.Signed, Leader: true}, scenario.Signed, true, true},
 	} {
-		if got := test.point.matches(test.step, 0, test.led); got != test.stops {
+		led := map[uint64]int{}
+		if test.led {
+			led[0] = 0
+		}
+		if got := test.point.matches(test.step, 0, led); got != test.stops {
 			t.Errorf("%+v: stops is %v", test, got)
+		}
+	}
+}
+
+func TestFirstRoundSparesLaterLeaders(t *testing.T) {
+	point := Breakpoint{Step: scenario.Proposing, Batch: 3, Leader: true, FirstRound: true}
+	for round, want := range []bool{true, false} {
+		if got := point.matches(scenario.Proposing, 3, map[uint64]int{3: round}); got != want {
+			t.Errorf("the leader of round %d: matches = %v, want %v", round, got, want)
 		}
 	}
 }
