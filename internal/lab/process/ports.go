@@ -48,17 +48,21 @@ func (p *Ports) lock(address *net.UDPAddr) error {
 	return nil
 }
 
-// tryTCP binds the address and lets it go. No child may start meanwhile: its
-// copy of the socket would keep the port taken until it had called exec.
+// tryTCP binds the address and lets it go. A child that starts meanwhile keeps a
+// copy of the socket until it calls exec. So the socket never listens, and it
+// allows reuse: such a copy is then in no listener's way.
 func tryTCP(address *net.UDPAddr) error {
-	syscall.ForkLock.RLock()
+	syscall.ForkLock.RLock() // No child may keep it beyond exec.
 	defer syscall.ForkLock.RUnlock()
 	fd, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
 	if err != nil {
 		return err
 	}
-	err = syscall.Bind(fd, &syscall.SockaddrInet4{Addr: [4]byte(address.IP.To4()), Port: address.Port})
-	return errors.Join(err, syscall.Close(fd))
+	return errors.Join(
+		syscall.SetsockoptInt(fd, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1),
+		syscall.Bind(fd, &syscall.SockaddrInet4{Addr: [4]byte(address.IP.To4()), Port: address.Port}),
+		syscall.Close(fd),
+	)
 }
 
 // Close gives up every reservation.
