@@ -87,7 +87,7 @@ func try(t *testing.T, corrupt func(*fakeCA)) *judge.Report {
 	if err != nil {
 		t.Fatal(err)
 	}
-	template := policy.Policy{Period: time.Second, WindowLength: 2, Start: time.Now().Add(time.Second).Truncate(time.Second)}
+	template := policy.Policy{Period: time.Second, WindowLength: 2}
 	var servers []*httptest.Server
 	for range issuertest.Operators {
 		server := httptest.NewUnstartedServer(nil)
@@ -95,6 +95,8 @@ func try(t *testing.T, corrupt func(*fakeCA)) *judge.Report {
 		template.Operators = append(template.Operators, policy.Operator{URL: "http://" + server.Listener.Addr().String()})
 	}
 	ca := &fakeCA{Issuer: issuertest.New(t, template), signers: issuertest.Everyone, shown: issuertest.Everyone}
+	// The load starts in a batch that opens after the slow part of setting up.
+	s.Load.First = ca.Policy.OpenBatch(time.Now()) + 1
 	if ca.population, err = population.New(s, ca.Policy); err != nil {
 		t.Fatal(err)
 	}
@@ -154,8 +156,9 @@ func TestEachBreachIsCaught(t *testing.T) {
 			}
 		},
 		judge.Unsettled: func(ca *fakeCA) {
+			closes := map[*request.Request]int{}
 			ca.judge = func(r *request.Request, good bool) {
-				if ca.Health().Published >= 3 {
+				if closes[r]++; closes[r] > 3 {
 					ca.judgeHonestly(r, good)
 				}
 			}
