@@ -12,7 +12,7 @@ Profiles of one operator in four, at about 3,400 good requests a second, on a bu
 | Visiting the site | 33% | 40% |
 | Lookups | 13% | 25% |
 | Accounts' signatures | 27% | 3% |
-| The front door, without signatures | about 6% | about 6% |
+| The front door, without signatures | about 6% | about 5% |
 | The node's loop | 4% | 3% |
 | *Across all of these:* system calls | 34% | 38% |
 | *Across all of these:* growing stacks | 4% | 4% |
@@ -48,6 +48,18 @@ for a second entry in the next batch. That was not measured.
 - **The collector's headroom** is the most of 256 MiB, a quarter of the live heap, and four seconds of allocation (up to 1 GiB). The last
   is for high rates, and its gain there was not measured by itself. Six seconds came first, and put the peak of `full-batch.toml` at 995 to
   1,036 MiB in four runs. With four seconds, one run peaked at 917 MiB.
+
+## The result on `clean-http.toml`
+
+One idle 32-core machine, by turns. Every run issued all 300,000, with no violation.
+
+| Each run, in order | `baseline` | 85359f8 |
+|---|---|---|
+| Issued per CPU-second of the busiest operator | 1,862, 1,864, 1,891 | 2,388, 2,449, 2,509 |
+| Worst close to publication, and to usable | 0.41, 0.35, 0.28 s | 0.077, 0.062, 0.061 s |
+| Acknowledgement, p50 | 18, 18, 17 ms | 69, 69, 69 ms |
+
+That is 31% better, nearly all from fewer parcels and records, and **18% short of the target**: 408 µs a certificate, against 333.
 
 ## Not done
 
