@@ -51,6 +51,9 @@ Every run kept every promise, and published within 77 ms. Acknowledgement, count
 | 14% | the node's loop and its peers' messages: at this rate a parcel has one or two requests |
 | 7% | parsing JWS |
 
+On seven 8-core virtual machines with nothing else but the sites, one run gave 593, and an acknowledgement p99 of 6.5 s. That is 1.6 times
+366. A profile at 1,050 orders a second had 29% in P-256 and no other part that could be halved, so the miss stands.
+
 Reading JWS without go-jose took a parse from 19.3-20.1 µs to 11.3-11.8 µs (commit d60ff85). That is about 2% of a
 certificate, and not worth owning signature code, so it was taken out again.
 

@@ -39,7 +39,7 @@ operator is down and one is a sixth of a period behind, so the last sixth of the
 | | Proposal to prevote, at one operator | Close to publication |
 |---|---|---|
 | 2, five batches | 0.63, 0.83, 0.73 s in the three that we read | 1.33, 1.67, 2.12, 1.37, 1.68 s |
-| 3, with other changes since | 0.11 and 0.17 s in the two that we read | see docs/performance.md |
+| 3, with other changes since | 0.11 and 0.17 s in the two that we read | 0.66 to 0.80 s in 14 batches |
 
 ## Wrong guesses
 

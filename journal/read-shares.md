@@ -46,6 +46,20 @@ was higher with the fleet. The busiest operator's CPU rose by 1 to 4 s in a run 
 peak memory from about 165 to about 315 MiB. No run had a violation. The starved mirrors of the second placement took up
 to 33 s over a new batch.
 
+## On separate machines
+
+The operators were on seven 4-core machines 90 to 300 ms apart, and the mirrors on 1-core machines of their own. One run each.
+
+| Run | Worst publication | Acknowledgement, p99 |
+|---|---|---|
+| `catch-up.toml` alone | 0.490 s | 0.582 s |
+| With 100 mirrors catching up and 700 stalled readers | 0.519 s | 0.588 s |
+
+Both are within 1.25 times. The 6 ms added to an acknowledgement is like the 10 to 13 ms above: it is the round trips that make it small.
+
+With 300 mirrors on 30 machines, each of three real batches of 250,000 reached the last mirror within 9.9 s. Publication
+stayed at 0.56 s or less. A reader that wants the whole new batch in those ten seconds takes its turn among the 300.
+
 ## What failed
 
 **Pausing history at the close.** The guess was that history reads compete with the tally and the votes, so commit

@@ -27,6 +27,10 @@ Recovering operators answer each other, or seven that start together would wait 
 
 Seven machines, 90 to 300 ms apart, starting together: 0.75 s from start to recovered. On loopback, 0.11 s.
 
+With one or two batches of 250,000 on disk, an operator was ready 2.4 to 3.8 s after a kill, and 3.6 to 8 s after a real power
+loss. Most of that is reading the write-ahead log from a cold disk: every file is read, though old ones are needed only for
+look-ups. An index for each file would avoid that, and was not built.
+
 ## What was wrong
 
 - Fetching first asked the peer that had named a thing, and went back to it on every second try. A liar
