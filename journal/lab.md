@@ -91,3 +91,23 @@ and not an ID, could not be about nothing.
 The three headline scenarios were run at 500 requests a batch, with all times but the network's cut fifteenfold. Their
 worst publications in 15 batches were 0.51 s, 1.73 s with the lying leader, and 0.91 s with the leader killed. That is the
 cost of the protocol's round trips alone.
+
+## Full-size drills on separate machines
+
+Seven 4-core machines, 90 to 300 ms apart, 250,000 good requests a batch, at 2ae6b12. In every run, no good request was refused,
+rejected or left unusable, and the lab found no violation. The independent checker passed a record of one request in 200 from the first four.
+
+| Scenario | Issued | Deferred | Worst publication | Worst until usable |
+|---|---|---|---|---|
+| `traitor` | 1,500,000 | 6,491 | 4.1 s | 94 s |
+| `power-cuts` | 1,000,000 | 5,190 | 7.1 s | 13 s |
+| `quorum-lost` | 1,500,000 | 409,337 | 82 s, the outage | 82 s |
+| `one-down-one-slow` | 750,000 | 3,228 | 0.66 s | 0.79 s |
+| `rolling-restart` | 750,000 | 1,448 | 0.75 s | 2.5 s |
+| The load of `power-cuts`, with real power loss of one, two and all seven machines, and one empty disk | 1,000,000 | 2,510 | 0.74 s | 48 s |
+
+The real power losses were timed from outside, and came within a second or two after a close. Only the lab's own, which drop unsynced
+writes to the write-ahead log, strike between a decision and its signature.
+
+The first run of `headline-killed-leader` there took 71 s over its first batch. The lab was at fault: each machine's supervisor killed
+its own operator when that proposed, so one event killed all seven leaders in turn. The batch still came out, in round 7.

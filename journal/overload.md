@@ -64,6 +64,10 @@ the headroom itself: at least 256 MB and a quarter of the live heap ([cpu.md](cp
 At 2,500,000 entries, dropping the batch before last then stopped the loop for over two seconds after each
 publication, long enough for all its peers to look dead. It now frees 20,000 slots at a step.
 
+At 2,510,000 a batch the peak was then 3.6 GiB after four batches, and 4.9 GiB after sixteen with the larger headroom that
+[cpu.md](cpu.md) describes. That misses 4 GiB. The largest parts are the table of two batches' requests, at about 150 bytes each,
+and five outcome lists. The table's map repeats each ID, and an index of slots in its place would save a third of a gigabyte.
+
 ## The test network's own limit
 
 Traffic between the test machines goes through a tunnel with one thread. It saturated at about 5,000
