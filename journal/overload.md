@@ -55,6 +55,11 @@ four's front doors went on offering, and four holds are enough to start a reques
 oblige all seven to validate it. Refusing a hold shed no load at all. Operators now say in their
 standings that they are busy, and a door refuses at once unless five are not.
 
+**Not yet mended.** `scenarios/ci/slow-validators.toml` failed once at 74c6ee8, after passing in three other runs of the CI
+scenarios: 7 of 1,056 acknowledged good requests were rejected, in the last batches of the run. The cause is not known, and that run's
+record was not kept. One guess: a parcel with a single hold starts its requests' two chances, and its receipt can then come late in the
+second. If so, an operator should not hold a request that is already on its last chance unless it has time to validate it.
+
 ## 3. Memory
 
 Go lets the heap double between collections. At 250,000 requests a batch an operator had 550 MB live
