@@ -9,9 +9,10 @@ const throttleStreak = 8
 // A gate bounds the tasks in flight to one target. Like a TCP window, the bound
 // doubles each round trip while the target keeps up, and creeps once it has pushed back.
 type gate struct {
-	busy    int // running, or admitted and about to
+	busy    int
 	bound   float64
 	waiting queue
+	listed  bool // among the pool's ready gates
 
 	cautious bool
 	refusals int // in a row

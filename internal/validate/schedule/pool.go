@@ -82,7 +82,7 @@ type Pool struct {
 	mu        sync.Mutex
 	ctx       context.Context // nil unless Run is running
 	arrivals  queue
-	admitted  list // have had their turn, and hold a place at their gate
+	ready     []*gate // those with room and a queue, which take turns
 	gates     map[uint64]*gate
 	running   int
 	idle      []worker
@@ -149,7 +149,7 @@ func (p *Pool) update(change func()) {
 
 // mayStart sets the alarm if only time stands in the way.
 func (p *Pool) mayStart() bool {
-	if p.ctx == nil || p.running >= p.limits.Running || p.admitted.head == nil && p.arrivals.empty() {
+	if p.ctx == nil || p.running >= p.limits.Running || len(p.ready) == 0 && p.arrivals.empty() {
 		return false
 	}
 	now := time.Now()
@@ -167,24 +167,51 @@ func (p *Pool) mayStart() bool {
 	return false
 }
 
-// next returns a task that has a place at its gate, or nil.
+// next returns a task whose gate has room, or nil. Those at a gate have had their
+// turn, so they go before arrivals, but not before more pressing ones.
 func (p *Pool) next() (*item, *gate) {
-	if it := p.admitted.pop(); it != nil {
-		return it, p.gates[it.target]
-	}
-	for it := p.arrivals.pop(); it != nil; it = p.arrivals.pop() {
+	for len(p.ready) > 0 || !p.arrivals.empty() {
+		arrival := p.arrivals.choose()
+		if g := p.nextGate(); g != nil {
+			if waiting := g.waiting.choose(); waiting != noRank && waiting <= arrival {
+				return g.waiting.pop(), g
+			}
+			p.enlist(g)
+		}
+		if arrival == noRank {
+			continue
+		}
+		it := p.arrivals.pop()
 		g := p.gates[it.target]
 		if g == nil {
 			g = &gate{bound: float64(p.limits.TargetInitial)}
 			p.gates[it.target] = g
 		}
-		if g.open() {
-			g.busy++
+		if g.open() && g.waiting.empty() {
 			return it, g
 		}
 		g.waiting.push(it)
 	}
 	return nil, nil
+}
+
+// enlist gives a gate a turn, if it has room and a queue.
+func (p *Pool) enlist(g *gate) {
+	if !g.listed && g.open() && !g.waiting.empty() {
+		g.listed, p.ready = true, append(p.ready, g)
+	}
+}
+
+// nextGate takes the turn of the first ready gate that has not closed meanwhile.
+func (p *Pool) nextGate() *gate {
+	for len(p.ready) > 0 {
+		g := p.ready[0]
+		g.listed, p.ready = false, p.ready[1:]
+		if g.open() {
+			return g
+		}
+	}
+	return nil
 }
 
 func (p *Pool) start(it *item, g *gate) {
@@ -194,6 +221,8 @@ func (p *Pool) start(it *item, g *gate) {
 	}
 	p.paced = p.paced.Add(p.gap())
 	p.running++
+	g.busy++
+	p.enlist(g)
 	p.worker() <- turn{it, g, p.hurry(g), started}
 }
 
@@ -236,7 +265,7 @@ func (p *Pool) finish(target uint64, g *gate, outcome Outcome, took time.Duratio
 	p.running--
 	g.busy--
 	g.lastUsed = time.Now()
-	p.admit(g)
+	p.enlist(g)
 	if g.idle() && g.bound == float64(p.limits.TargetInitial) {
 		delete(p.gates, target) // there is nothing to remember
 	}
@@ -244,18 +273,7 @@ func (p *Pool) finish(target uint64, g *gate, outcome Outcome, took time.Duratio
 
 func (p *Pool) resume(g *gate) {
 	g.paused = false
-	p.admit(g)
-}
-
-func (p *Pool) admit(g *gate) {
-	for g.open() {
-		it := g.waiting.pop()
-		if it == nil {
-			return
-		}
-		g.busy++
-		p.admitted.push(it)
-	}
+	p.enlist(g)
 }
 
 func (p *Pool) forgetIdleGates() {

@@ -224,3 +224,46 @@ func TestIdleTargetsAreForgotten(t *testing.T) {
 		})
 	})
 }
+
+// later is a load in the next cohort.
+type later struct{ *load }
+
+func (later) Cohort() uint32 { return 1 }
+
+func TestPromotedTaskIsSeenBehindEarlierSpareOnes(t *testing.T) {
+	withPool(t, func(t *testing.T, p *Pool) {
+		spare, promoted, flood := answering(), answering(), answering()
+		spare.priority.Store(int32(Spare))
+		promoted.priority.Store(int32(Spare))
+		p.Hold(roundTrip)
+		add(p, spare, 1000, 0, 1000, 0)
+		p.Add(later{promoted}, 0, 0)
+		for target := range uint64(40_000) {
+			p.Add(later{flood}, target, 1)
+		}
+		promoted.expectDone(t, time.Second, 0)
+		promoted.priority.Store(int32(Urgent))
+		promoted.expectDone(t, 3*roundTrip, 1)
+	})
+}
+
+func TestQueuesAtTargetsYieldToMorePressingTasks(t *testing.T) {
+	for _, backlog := range []string{"spare", "later"} {
+		t.Run(backlog, func(t *testing.T) {
+			withPool(t, func(t *testing.T, p *Pool) {
+				queued, pressing := answering(), answering()
+				var task Task = later{queued}
+				if backlog == "spare" {
+					task = queued
+					queued.priority.Store(int32(Spare))
+				}
+				for i := range uint64(40_000) {
+					p.Add(task, i%4, 0) // four targets can fill the pool
+				}
+				time.Sleep(time.Second)
+				add(p, pressing, 200, 0, 200, 0)
+				pressing.expectDone(t, 3*roundTrip, 200)
+			})
+		})
+	}
+}

@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -99,37 +100,68 @@ func (c *cohorts) pop() *item {
 	return it
 }
 
-// A queue yields urgent tasks before spare ones, and drops the unwanted.
-type queue struct{ urgent, spare cohorts }
+// A rank orders tasks by priority and then by cohort, the lowest first.
+type rank uint64
 
-func (q *queue) empty() bool { return len(q.urgent)+len(q.spare) == 0 }
+// noRank is that of an empty queue.
+const noRank rank = math.MaxUint64
+
+// reviewed is how many spare tasks are asked again each time that one is chosen.
+const reviewed = 8
+
+// A queue yields urgent tasks before spare ones, and drops the unwanted.
+type queue struct {
+	urgent cohorts
+	// A spare task may become urgent or unwanted under a load that never lets up,
+	// so all are asked again in rounds, which move them from unasked to spare.
+	spare, unasked cohorts
+}
+
+func (q *queue) empty() bool { return len(q.urgent)+len(q.spare)+len(q.unasked) == 0 }
 
 func (q *queue) push(it *item) { q.urgent.push(it) }
 
-// pop asks each task for its priority as it comes up. It also asks one spare
-// task, which may have become urgent or unwanted under a load that never lets up.
-func (q *queue) pop() *item {
-	if !q.spareOnly() {
-		if it := q.spare.pop(); it != nil {
-			q.file(it, it.task.Priority())
-		}
-	}
+// choose settles which task pop will return, and returns its rank.
+func (q *queue) choose() rank {
+	q.review()
 	for !q.empty() {
-		from, wanted := &q.urgent, Urgent
-		if q.spareOnly() {
-			from, wanted = &q.spare, Spare
-		}
-		it := from.pop()
+		from, wanted := q.source()
+		it := (*from)[0].turns.head
 		priority := it.task.Priority()
 		if priority <= wanted {
-			return it
+			return rank(priority)<<32 | rank(it.cohort)
 		}
-		q.file(it, priority)
+		q.file(from.pop(), priority)
 	}
-	return nil
+	return noRank
 }
 
-func (q *queue) spareOnly() bool { return len(q.urgent) == 0 }
+// pop removes the task that was chosen.
+func (q *queue) pop() *item {
+	from, _ := q.source()
+	return from.pop()
+}
+
+// source returns where the next task is, and the priority of those there.
+func (q *queue) source() (*cohorts, Priority) {
+	switch {
+	case len(q.urgent) > 0:
+		return &q.urgent, Urgent
+	case len(q.spare) > 0:
+		return &q.spare, Spare
+	}
+	return &q.unasked, Spare
+}
+
+func (q *queue) review() {
+	if len(q.unasked) == 0 {
+		q.spare, q.unasked = q.unasked, q.spare
+	}
+	for i := 0; i < reviewed && len(q.unasked) > 0; i++ {
+		it := q.unasked.pop()
+		q.file(it, it.task.Priority())
+	}
+}
 
 func (q *queue) file(it *item, priority Priority) {
 	switch priority {

@@ -16,8 +16,8 @@ func TestEarlierCohortGoesFirstHoweverBusyItsAccount(t *testing.T) {
 	push(7, 1, 1, 1, 4)
 	push(8, 5)
 	var order []uint16
-	for it := q.pop(); it != nil; it = q.pop() {
-		order = append(order, it.account)
+	for q.choose() != noRank {
+		order = append(order, q.pop().account)
 	}
 	if want := []uint16{1, 4, 1, 1, 2, 3, 5}; !slices.Equal(order, want) {
 		t.Errorf("accounts ran in the order %v, want %v", order, want)
