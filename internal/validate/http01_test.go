@@ -57,6 +57,8 @@ func TestHTTP01Framing(t *testing.T) {
 		"chunked":         {"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n57\r\n@\r\n0\r\n\r\n", outcome{}},
 		"early hints":     {"HTTP/1.1 103 Early Hints\r\n\r\nHTTP/1.1 200 OK\r\nContent-Length: 87\r\n\r\n@", outcome{}},
 		"cut short":       {"HTTP/1.1 200 OK\r\nContent-Length: 99\r\n\r\n@", outcome{problem: request.Connection, detail: "closed", retried: true}},
+		"cut in a header": {"HTTP/1.1 200 OK\r\nContent-Le", outcome{problem: request.Connection, detail: "closed", retried: true}},
+		"cut in the code": {"HTTP/1.1 2", outcome{problem: request.Connection, detail: "closed", retried: true}},
 		"no answer":       {"", outcome{problem: request.Connection, detail: "closed", retried: true}},
 		"not HTTP":        {"@\r\n\r\n", outcome{problem: request.Connection, detail: "not HTTP"}},
 		"huge headers":    {"HTTP/1.1 200 OK\r\n" + strings.Repeat("A: b\r\n", 9000) + "\r\n@", outcome{problem: request.Unauthorized, detail: "32 KiB"}},

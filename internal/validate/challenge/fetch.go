@@ -34,18 +34,33 @@ func get(conn io.ReadWriter, host, uri string) (response, error) {
 	if _, err := io.WriteString(conn, message); err != nil {
 		return response{}, err
 	}
-	limited := &io.LimitedReader{R: conn, N: maxResponseSize}
+	in := &input{limited: io.LimitedReader{R: conn, N: maxResponseSize}}
 	r := readers.Get().(*bufio.Reader)
-	r.Reset(limited)
+	r.Reset(in)
 	defer func() {
 		r.Reset(nil)
 		readers.Put(r)
 	}()
 	resp, err := readResponse(r)
-	if limited.N == 0 {
+	switch {
+	case in.limited.N == 0:
 		return response{}, final(request.Unauthorized, "the response's headers are larger than %d KiB", maxResponseSize>>10)
+	case err != nil && in.err != nil:
+		return response{}, in.err
 	}
 	return resp, err
+}
+
+// An input remembers why its connection ended. net/http calls a line that was cut
+// short malformed, which would make a broken connection a final no.
+type input struct {
+	limited io.LimitedReader
+	err     error
+}
+
+func (in *input) Read(b []byte) (n int, _ error) {
+	n, in.err = in.limited.Read(b)
+	return n, in.err
 }
 
 func readResponse(r *bufio.Reader) (response, error) {
