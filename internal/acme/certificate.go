@@ -18,6 +18,10 @@ func (s *Service) certificate(c *call, o *order.Order) (response, error) {
 	if err := c.onlyRead(); err != nil {
 		return response{}, err
 	}
+	o, err := s.dispelDoubt(c.Context(), o)
+	if err != nil {
+		return response{}, err
+	}
 	if !o.IsFinalized() {
 		return response{}, notFound("the order is not finalized")
 	}

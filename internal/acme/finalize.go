@@ -76,7 +76,7 @@ func (s *Service) readFinalize(c *call, o *order.Order) (*request.Request, error
 	if err != nil {
 		return nil, badRequest(typeBadCSR, "%.300v", err.Error())
 	}
-	r := o.Request(key, c.signed)
+	r := o.Request(key, joinProof(c.signed, o.Seals))
 	if verdict := validate.CheckRequest(s.Policy, r); !verdict.Yes() {
 		return nil, badRequest(typeBadCSR, "%s", verdict.Detail)
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -39,7 +40,9 @@ type inquiry struct {
 	allIn   chan struct{} // signalled when every operator has answered
 	done    chan struct{} // closed once the order has the outcome
 
-	answers answers // under inquiries.mu
+	// These are under inquiries.mu.
+	answers answers
+	seals   seals
 }
 
 // answers are results by operator. One that is there and not Tried has said
@@ -59,7 +62,7 @@ func (a answers) count() (passed, failed int) {
 
 // inquiries are those in flight. It is safe for concurrent use.
 type inquiries struct {
-	operators int
+	policy *policy.Policy
 
 	mu        sync.Mutex
 	byID      map[authzID]*inquiry
@@ -74,7 +77,10 @@ func (q *inquiries) room(account string) bool {
 }
 
 func (q *inquiries) open(id authzID, account string) *inquiry {
-	in := &inquiry{account: account, allIn: make(chan struct{}, 1), done: make(chan struct{}), answers: make(answers)}
+	in := &inquiry{
+		account: account, allIn: make(chan struct{}, 1), done: make(chan struct{}),
+		answers: make(answers), seals: newSeals(q.policy),
+	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.byID[id] = in
@@ -104,14 +110,15 @@ func (q *inquiries) done(id authzID) <-chan struct{} {
 }
 
 // hear records an operator's answer. Its first result stands.
-func (q *inquiries) hear(from int, id authzID, result order.Result) {
+func (q *inquiries) hear(from int, id authzID, result order.Result, sealed []byte) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	in := q.byID[id]
 	if in == nil || in.answers[from].Tried {
 		return
 	}
-	if in.answers[from] = result; len(in.answers) == q.operators {
+	copy(in.seals.of(q.policy, from), sealed)
+	if in.answers[from] = result; len(in.answers) == len(q.policy.Operators) {
 		select {
 		case in.allIn <- struct{}{}:
 		default:
@@ -123,6 +130,12 @@ func (q *inquiries) heard(in *inquiry) answers {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	return maps.Clone(in.answers)
+}
+
+func (q *inquiries) sealed(in *inquiry) seals {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return slices.Clone(in.seals)
 }
 
 // inquire has every operator try a challenge that is Processing, and stores the
@@ -145,7 +158,7 @@ func (s *Service) inquire(in *inquiry, id authzID, a *ask) {
 	s.metrics.challenges.WithLabelValues(a.method.String(), stateName(outcome.State)).Inc()
 	err := s.persist(id.order, func(o *order.Order) bool {
 		processing := o.Authzs[id.name].State == order.Processing
-		o.Authzs[id.name] = outcome
+		o.Authzs[id.name], o.Seals = outcome, s.inquiries.sealed(in).with(o.Seals)
 		return processing
 	})
 	if err != nil && s.life.Err() == nil {
@@ -185,7 +198,7 @@ func (s *Service) gather(in *inquiry, id authzID, a *ask) answers {
 		decided, waited := passed >= s.Policy.Quorum || failed > s.Policy.Faults(), time.Since(start)
 		// An operator that was down before may be back, so only a failure to
 		// deliver this very question counts as unreachable.
-		complete := len(heard) == s.inquiries.operators || waited >= reviewEvery && !s.awaits(heard)
+		complete := len(heard) == len(s.Policy.Operators) || waited >= reviewEvery && !s.awaits(heard)
 		if decided && (complete || waited >= patience) || waited >= 2*patience {
 			return heard
 		}

@@ -290,12 +290,12 @@ func TestSlowClockAtTheFrontDoorDelaysNobody(t *testing.T) {
 func TestRejectedOrderGivesTheVerdicts(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		a := w.owner()
+		w.stop(6)
+		w.stop(7)
 		o := w.ready(a, "a.test")
-		for _, n := range []int{5, 6, 7} { // they lose their disks
-			w.stop(n)
-			w.dirs[n] = t.TempDir()
-			w.start(n)
-		}
+		w.start(6)
+		w.start(7)
+		w.stop(5) // never more than two are down, but only four of its validators are left
 		w.ok(a.Finalize(w.ctx, o, newKey()))
 		w.nextBatch()
 		w.refused(errorOf(a.Collect(w.ctx, o)), 500, typeServerInternal, "4 of 7", "has no result", "the CA's fault")
@@ -366,7 +366,7 @@ func TestLiarCannotGiveAMissedOrderAnotherKey(t *testing.T) {
 		}
 		w.start(7)
 		a.Client, o.URL = w.client(7), strings.Replace(o.URL, doorURL(1), doorURL(7), 1)
-		w.refused(a.Poll(w.ctx, o), 404, typeMalformed, "no such order")
+		w.refused(a.Poll(w.ctx, o), 503, typeServerInternal, "cannot tell")
 		w.start(1)
 		must(a.Collect(w.ctx, o))
 	})

@@ -134,6 +134,10 @@ func (s *Service) pollOrder(c *call, o *order.Order) (response, error) {
 		return response{}, err
 	}
 	deadline := time.Now().Add(holdPoll)
+	o, err := s.dispelDoubt(c.Context(), o)
+	if err != nil {
+		return response{}, err
+	}
 	for {
 		changed := s.Issuer.Changed() // before looking, so that no change is missed
 		out, err := s.showOrder(c.Context(), o)
@@ -207,15 +211,16 @@ func (s *Service) outcome(ctx context.Context, o *order.Order) (der []byte, fail
 		return nil, nil
 	}
 	status, err := s.status(ctx, o.RequestID(s.Policy))
-	switch {
-	case errors.Is(err, api.ErrExpired) || errors.Is(err, api.ErrUnknown) && published > o.Batch+s.Policy.Lifetime:
+	switch over := published > o.Batch+s.Policy.Lifetime; {
+	case errors.Is(err, api.ErrExpired) || errors.Is(err, api.ErrUnknown) && over:
 		return nil, notFound("the order is too old for this operator to know its outcome; make a new one")
 	case status == nil:
 		return nil, nil
 	case status.State == api.Rejected:
 		return nil, explainVerdicts(s.Policy, strings.Join(o.Names, ", "), status.Verdicts)
-	case status.Certificate == nil && status.LastChancePassed && status.Batch != nil && published > *status.Batch+2:
-		// Only a missing signature can help now, and it has had a period.
+	case status.Certificate == nil && status.LastChancePassed && over:
+		// "Invalid" is final, and the missing signer may come back at any time, so
+		// this is put off for as long as the outcome is known.
 		return nil, newProblem(http.StatusInternalServerError, typeServerInternal,
 			"the certificate is in the log, but does not verify until %s signs its batch; make a new order",
 			nameOperators(s.Policy, status.MissingSigners))

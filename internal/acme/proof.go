@@ -23,7 +23,8 @@ func VerifyProof(p *policy.Policy, r *request.Request) error {
 	if r.Method != request.ACME {
 		return fmt.Errorf("a request by %v is not an ACME order", r.Method)
 	}
-	payload, err := signedFor(r.Account, r.Proof, finalizePath(r.OrderID(p)))
+	signed, _ := splitProof(r.Proof)
+	payload, err := signedFor(r.Account, signed, finalizePath(r.OrderID(p)))
 	if err != nil {
 		return fmt.Errorf("finalize request: %w", err)
 	}

@@ -50,12 +50,12 @@ func readAsk(r *wire.Reader) *ask {
 	return a
 }
 
-func marshalAnswer(id authzID, result order.Result) []byte {
-	w := append(make(wire.Writer, 0, 40), kindAnswer)
+func marshalAnswer(id authzID, result order.Result, sealed seal) []byte {
+	w := append(make(wire.Writer, 0, 64), kindAnswer)
 	w.Hash(id.order)
 	w.U8(id.name)
 	result.Write(&w)
-	return w
+	return append(w, sealed[:]...)
 }
 
 func marshalDeactivation(accountSPKI, signed []byte) []byte {
@@ -74,11 +74,15 @@ func (s *Service) broadcast(message []byte) {
 
 // answer tells a front door what this operator found.
 func (s *Service) answer(door int, id authzID, result order.Result) {
+	var sealed seal
+	if result.Passed() {
+		sealed = s.sealer.ofChallenge(id)
+	}
 	if door == s.Self {
-		s.inquiries.hear(s.Self, id, result)
+		s.inquiries.hear(s.Self, id, result, sealed[:])
 		return
 	}
-	s.couriers[door].Send(marshalAnswer(id, result))
+	s.couriers[door].Send(marshalAnswer(id, result, sealed))
 }
 
 // receive acts on a message from another operator.
@@ -96,8 +100,8 @@ func (s *Service) receive(call *http.Request, message []byte) error {
 		a := readAsk(r)
 		act = func() { s.witness.consider(from, a) }
 	case kindAnswer:
-		id, result := authzID{r.Hash(), r.U8()}, order.ReadResult(r)
-		act = func() { s.inquiries.hear(from, id, result) }
+		id, result, sealed := authzID{r.Hash(), r.U8()}, order.ReadResult(r), r.Raw(sealSize)
+		act = func() { s.inquiries.hear(from, id, result, sealed) }
 	case kindDeactivation:
 		key, signed := r.Raw(r.Count(request.MaxKeySize)), r.Raw(r.Count(jws.MaxSize))
 		act = func() { s.witness.deactivate(from, key, signed) }
@@ -105,7 +109,7 @@ func (s *Service) receive(call *http.Request, message []byte) error {
 		id := r.Hash()
 		act = func() { s.answerSeek(from, id) }
 	case kindFound:
-		f := readFound(r)
+		f := readFound(r, from)
 		act = func() { s.seeks.hear(f) }
 	default:
 		r.Fail("unknown kind %d", kind)

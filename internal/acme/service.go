@@ -67,6 +67,8 @@ type Options struct {
 	CAAIdentities []string
 	// Dir is an existing directory for the service's files.
 	Dir string
+	// Secret is known to this operator alone, and does not change when Dir is lost.
+	Secret [32]byte
 
 	Issuer    Issuer
 	Validator Validator
@@ -89,6 +91,7 @@ type Service struct {
 	couriers  map[int]*courier.Courier
 	receiving [policy.MaxOperator + 1]sync.Mutex // by peer
 	witness   *witness
+	sealer    sealer
 	metrics   *metrics
 
 	base       string // the URL of the front door, without Prefix
@@ -133,16 +136,17 @@ func newService(o Options) *Service {
 		Options:  o,
 		anchors:  &anchors{log: o.Log},
 		couriers: make(map[int]*courier.Courier),
+		sealer:   sealer{o.Secret[:]},
 		metrics:  newMetrics(),
 
 		base:   strings.TrimRight(cmp.Or(o.Config.URL, o.Policy.Operator(o.Self).URL), "/"),
 		nonces: nonce.NewSource(),
 		limits: newLimits(o.Config, o.Policy.TestSuffixes),
 		inquiries: &inquiries{
-			operators: len(o.Policy.Operators),
-			byID:      make(map[authzID]*inquiry), byAccount: make(map[string]int),
+			policy: o.Policy,
+			byID:   make(map[authzID]*inquiry), byAccount: make(map[string]int),
 		},
-		seeks:      &seeks{waiting: make(map[mtc.Hash][]chan found)},
+		seeks:      &seeks{waiting: make(map[mtc.Hash][]chan found), doubtful: make(map[mtc.Hash]bool)},
 		lists:      &orderLists{byAccount: make(map[string][]listed)},
 		issuerCert: issuerCertificate(o.Policy),
 		held:       semaphore.NewWeighted(int64(cmp.Or(o.Config.HeldPolls, defaultHeldPolls))),
@@ -171,6 +175,7 @@ func (s *Service) recall(o *order.Order) {
 	if thumbprint, err := request.Thumbprint(o.Account); err == nil && untouched {
 		s.lists.add(thumbprint, o)
 	}
+	s.seeks.doubt(o.ID, !o.IsFinalized())
 	delete(s.unfinished, o.ID)
 	for _, authz := range o.Authzs {
 		if authz.State == order.Processing {

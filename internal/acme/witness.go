@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -240,7 +241,8 @@ func (w *witness) judge(job validate.Job) {
 		job.Done(verdict)
 		return
 	}
-	job.Done(verdictOn(o))
+	_, sealed := splitProof(r.Proof)
+	job.Done(w.verdictOn(o, sealed))
 }
 
 // park sets a job aside if one of its challenges is still being tried, as at an
@@ -259,18 +261,18 @@ func (w *witness) park(job validate.Job, id mtc.Hash) bool {
 
 // verdictOn returns a yes or a final no: by now the client has taken its
 // responses down.
-func verdictOn(o *order.Order) request.Verdict {
-	for name, result := range o.Results {
-		switch {
-		case !result.Tried:
-			return request.Verdict{
-				Problem: request.ServerInternal, Final: true, Name: uint8(name),
-				Detail: "this operator has no result for the challenge: it was down, was not asked, or has lost its disk",
-			}
-		case result.Failed():
-			result.Verdict.Final, result.Verdict.Name = true, uint8(name)
-			return result.Verdict
-		}
+func (w *witness) verdictOn(o *order.Order, sealed seals) request.Verdict {
+	if name := slices.IndexFunc(o.Results, order.Result.Failed); name >= 0 {
+		verdict := o.Results[name].Verdict
+		verdict.Final, verdict.Name = true, uint8(name)
+		return verdict
 	}
-	return request.Verdict{}
+	untried := slices.IndexFunc(o.Results, func(r order.Result) bool { return !r.Tried })
+	if untried < 0 || w.sealer.made(sealed.of(w.Policy, w.Self), o.ID, len(o.Names)) {
+		return request.Verdict{}
+	}
+	return request.Verdict{
+		Problem: request.ServerInternal, Final: true, Name: uint8(untried),
+		Detail: "this operator has no result for the challenge: it was down or was not asked",
+	}
 }

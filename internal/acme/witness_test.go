@@ -173,7 +173,7 @@ func alone(t testing.TB, tick func()) *Service {
 func FuzzPeerMessage(f *testing.F) {
 	terms := order.Terms{Account: spki(newKey()), Salt: make([]byte, 56), Names: []string{"a.test"}}
 	f.Add((&ask{terms: terms, method: request.DNS01, signed: []byte("{}")}).marshal())
-	f.Add(marshalAnswer(authzID{}, order.Result{Tried: true, Verdict: timedOut}))
+	f.Add(marshalAnswer(authzID{}, order.Result{Tried: true, Verdict: timedOut}, seal{}))
 	f.Add(marshalDeactivation(terms.Account, nil))
 	f.Add(append([]byte{kindSeek}, new(mtc.Hash)[:]...))
 

@@ -100,7 +100,7 @@ func (w *world) start(n int) {
 		now = func() time.Time { return time.Now().Add(time.Duration(w.skew.Load())) }
 	}
 	s := must(Open(Options{
-		Policy: w.policy, Self: n, Config: w.config, Dir: w.dirs[n], CAAIdentities: []string{"ca.test"},
+		Policy: w.policy, Self: n, Config: w.config, Dir: w.dirs[n], Secret: [32]byte{byte(n)}, CAAIdentities: []string{"ca.test"},
 		Issuer: w, Log: w, Validator: eyes{w, n}, Now: now, Logger: slog.New(slog.NewTextHandler(w.t.Output(), nil)),
 		Peers: Peers{
 			Client: func(to int) *http.Client { return &http.Client{Transport: wireTo{w, n, to}} },

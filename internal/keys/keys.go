@@ -8,7 +8,9 @@ import (
 	"bytes"
 	"crypto"
 	"crypto/ed25519"
+	"crypto/hkdf"
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -115,6 +117,13 @@ func (k *Keys) Save(path string) error {
 
 func encode(prefix string, seed [seedSize]byte) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: pemType, Bytes: append([]byte(prefix), seed[:]...)})
+}
+
+// Secret returns a symmetric key for one purpose. It lasts as long as the key
+// file, and tells nothing of the keys in it.
+func (k *Keys) Secret(purpose string) [32]byte {
+	secret, _ := hkdf.Key(sha256.New, k.peerSeed[:], nil, "lantern/v1 "+purpose, 32) // fails only for a wrong length
+	return [32]byte(secret)
 }
 
 // Public returns an operator's description with the two public keys filled in.

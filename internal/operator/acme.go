@@ -10,9 +10,9 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-func (o *Operator) openACME(with Parts) (err error) {
+func (o *Operator) openACME(with Parts, secret [32]byte) (err error) {
 	o.acme, err = acme.Open(acme.Options{
-		Policy: o.policy, Self: o.number, Config: o.config.ACME, Dir: o.dir.ACME,
+		Policy: o.policy, Self: o.number, Config: o.config.ACME, Dir: o.dir.ACME, Secret: secret,
 		CAAIdentities: o.config.Validation.CAAIdentities,
 		Issuer:        o,
 		Validator:     wrap[acme.Validator](with.Challenges, o.validator),

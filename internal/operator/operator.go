@@ -92,7 +92,7 @@ func Open(c *config.Config, log *slog.Logger, wrap Parts) (_ *Operator, err erro
 	if o.validator, err = validate.New(p, c.Validation, o.dir.Observations, log); err != nil {
 		return nil, err
 	}
-	if err = o.openACME(wrap); err != nil {
+	if err = o.openACME(wrap, id.Keys.Secret("ACME seals")); err != nil {
 		return nil, err
 	}
 	o.parts = o.assemble(wrap, message.NewKeyring(p, id.Number, id.Keys))

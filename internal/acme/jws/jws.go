@@ -16,9 +16,9 @@ import (
 	"github.com/go-jose/go-jose/v4"
 )
 
-// MaxSize is the largest message that Parse accepts. It is also the largest
-// proof that a request may carry, which a finalize message must fit.
-const MaxSize = 32 << 10
+// MaxSize is the largest message that Parse accepts. A finalize message must fit
+// in a request's proof, with a seal for each of up to 63 operators.
+const MaxSize = 31 << 10
 
 var (
 	// ErrAlgorithm means that a message's algorithm is not among [Algorithms].

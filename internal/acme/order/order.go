@@ -74,6 +74,8 @@ type Order struct {
 	// Authzs has the authorization of each name, and is empty unless this
 	// operator is the order's front door.
 	Authzs []Authz
+	// Seals has what the operators sealed of the Authzs that have an outcome.
+	Seals []byte
 	// Replaces is the certificate that the client says it is renewing.
 	Replaces string
 
@@ -181,6 +183,7 @@ func (o *Order) marshal() []byte {
 		w.Bytes(a.Signed)
 		w.Bytes(a.Problem)
 	}
+	w.Bytes(o.Seals)
 	w.Bytes([]byte(o.Replaces))
 	w.Hash(o.KeyHash)
 	w.U64(o.Due)
@@ -205,7 +208,7 @@ func parse(id mtc.Hash, b []byte) (*Order, error) {
 			Signed: r.Raw(r.Count(jws.MaxSize)), Problem: r.Bytes(),
 		}
 	}
-	o.Replaces = string(r.Bytes())
+	o.Seals, o.Replaces = r.Bytes(), string(r.Bytes())
 	o.KeyHash, o.Due, o.Receipt = r.Hash(), r.U64(), r.Bytes()
 	if err := r.Done(); err != nil {
 		return nil, fmt.Errorf("stored order %v: %w", id, err)

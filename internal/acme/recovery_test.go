@@ -1,0 +1,127 @@
+package acme
+
+import (
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// restartFrom restarts an operator with another disk.
+func (w *world) restartFrom(n int, dir string) {
+	w.stop(n)
+	w.dirs[n] = dir
+	w.start(n)
+}
+
+// backUp returns a copy of an operator's disk.
+func (w *world) backUp(n int) string {
+	dir := w.t.TempDir()
+	w.stop(n)
+	w.ok(os.CopyFS(dir, os.DirFS(w.dirs[n])))
+	w.start(n)
+	return dir
+}
+
+func TestWitnessThatLostItsDiskKnowsItsOwnSeal(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		w.stop(6)
+		w.sitesShow(operators(7), timedOut, 0)
+		o := w.ready(a, "a.test", "b.test", "c.test")
+		w.start(6)
+		for n := 2; n <= 7; n++ {
+			w.restartFrom(n, t.TempDir())
+		}
+		w.restartFrom(1, w.dirs[1])
+		tried := w.tried
+		w.ok(a.Finalize(w.ctx, o, newKey()))
+		if got := w.validators(o.Request); got != operators(1, 2, 3, 4, 5) || w.tried != tried {
+			t.Errorf("validated by %v, after %d more tries; want the five that saw it pass", got, w.tried-tried)
+		}
+	})
+}
+
+func TestSealServesOnlyItsOwnOperatorOrderAndNames(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		terms, twin := w.terms(a, "a.test", "b.test"), w.terms(a, "a.test", "b.test")
+		id := terms.Hash(w.policy)
+		sealedBy := func(maker int, ids ...authzID) seals {
+			sum := newSeals(w.policy)
+			for _, id := range ids {
+				one, sealed := newSeals(w.policy), w.service(maker).sealer.ofChallenge(id)
+				copy(one.of(w.policy, 2), sealed[:])
+				sum = sum.with(one)
+			}
+			return sum
+		}
+		both := []authzID{{id, 0}, {id, 1}}
+		for what, c := range map[string]struct {
+			seals seals
+			want  policy.Set
+		}{
+			"its own":            {sealedBy(2, both...), operators(2)},
+			"none":               {nil, 0},
+			"zeros":              {newSeals(w.policy), 0},
+			"cut short":          {sealedBy(2, both...)[:2*sealSize], 0},
+			"another operator's": {sealedBy(3, both...), 0},
+			"one name's":         {sealedBy(2, both[0]), 0},
+			"one name's twice":   {sealedBy(2, both[0], both[0]), 0},
+			"another order's":    {sealedBy(2, both[0], authzID{twin.Hash(w.policy), 1}), 0},
+		} {
+			key := newKey()
+			signed := must(a.Sign(w.ctx, doorURL(1)+finalizePath(id), must(acmeclient.CSR(key, terms.Names...))))
+			r := terms.Request(spki(key), joinProof(signed, c.seals))
+			must(w.Submit(w.ctx, []*request.Request{r}))
+			if got := w.validators(r.ID(w.policy)); got != c.want {
+				t.Errorf("with %s seals, validated by %v", what, got)
+			}
+		}
+	})
+}
+
+func TestDoorOnAnOldDiskLearnsThatItsOrderWasFinalized(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		o, idle := w.ready(a, "a.test"), w.ready(a, "b.test")
+		old := w.backUp(1)
+		w.ok(a.Finalize(w.ctx, o, newKey()))
+		w.nextBatch()
+		w.restartFrom(1, old)
+		start := time.Now()
+		if w.ok(a.Poll(w.ctx, idle)); idle.Status != statusReady || time.Since(start) >= seekEvery {
+			t.Errorf("an order that nobody finalized is %s, after %v", idle.Status, time.Since(start))
+		}
+		must(a.Collect(w.ctx, o))
+	})
+}
+
+func TestOrderWaitsForAMissingSigner(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		late, never := w.finalized(a, "a.test"), w.finalized(a, "b.test")
+		w.nextBatch()
+		signed := w.statuses[late.Request]
+		for _, o := range []*acmeclient.Order{late, never} {
+			w.statuses[o.Request] = &api.Status{State: api.Included, LastChancePassed: true, MissingSigners: operators(7)}
+		}
+		for range w.policy.Lifetime - 1 {
+			w.nextBatch()
+		}
+		if w.ok(a.Poll(w.ctx, late)); late.Status != statusProcessing {
+			t.Fatalf("within its lifetime, the order is %s", late.Status)
+		}
+		w.statuses[late.Request] = signed
+		if chain := must(a.Collect(w.ctx, late)); !slices.Equal(chain[0], signed.Certificate) {
+			t.Error("the order has another certificate")
+		}
+		w.nextBatch()
+		w.refused(errorOf(a.Collect(w.ctx, never)), 500, typeServerInternal, "does not verify until 7")
+	})
+}
