@@ -1,7 +1,8 @@
 // Command probe adds to the record of a run on one machine, while it is being
 // written. The lab's client asks one healthy operator about a request, after
 // the batch is out. The probe asks every honest operator all the time, and so
-// also in the moments after one has come back from an old or empty disk.
+// also in the moments after one has come back from an old or empty disk. It also
+// follows the view of every honest operator and mirror, and reads their batches.
 package main
 
 import (
@@ -94,11 +95,19 @@ func (p *probe) askWhileFollowing(ctx context.Context, header *record.Line, in *
 	defer askers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	watch := func(source, url string) {
+		w := &watcher{probe: p, policy: policy, source: source, url: url}
+		askers.Go(func() { w.run(ctx) })
+	}
 	for i, operator := range policy.Operators {
 		if !slices.Contains(header.Liars, i+1) {
 			a := &asker{probe: p, operator: i + 1, url: operator.URL, last: map[uint64]summary{}}
 			askers.Go(func() { a.run(ctx) })
+			watch(fmt.Sprint("operator-", i+1), operator.URL)
 		}
+	}
+	for i, url := range header.Mirrors {
+		watch(fmt.Sprint("mirror-", i+1), url)
 	}
 	return p.follow(in)
 }
@@ -111,9 +120,10 @@ func (p *probe) follow(in *json.Decoder) error {
 		if err := in.Decode(&l); err != nil || l.Type == "end" {
 			return err
 		}
-		if l.Type == "request" {
+		if l.ID != "" { // of a request, or of an ACME order's acknowledgement
 			ids[l.Site] = l.ID
-		} else if l.Type == "ack" && l.Receipt != nil && ids[l.Site] != "" {
+		}
+		if l.Type == "ack" && l.Receipt != nil && ids[l.Site] != "" {
 			p.mu.Lock()
 			p.acknowledged = append(p.acknowledged, request{l.Site, ids[l.Site]})
 			p.mu.Unlock()

@@ -40,11 +40,14 @@ type checker struct {
 	sites     map[uint64]*site
 	bySubject map[format.Hash]*site
 
-	// What the observed lines come to; fixed before the second pass.
-	windows map[format.Hash]*window
-	batches map[uint64]*batch
-	signers map[head]format.Set
-	outages []outage
+	// What the observed lines come to; fixed before the later passes.
+	windows     map[format.Hash]*window
+	batches     map[uint64]*batch
+	signers     map[head]format.Set
+	verified    map[format.Hash]int // the signer of each good signature, by the hash of it and its window
+	disabled    map[int]spans       // by operator
+	outages     spans
+	wrongClocks format.Set
 }
 
 // Run checks a record. An error means that it could not be read; a broken
@@ -55,22 +58,27 @@ func Run(files []*record.File, options Options) (*Report, error) {
 		return nil, err
 	}
 	first := record.Handlers{"request": c.readRequest}
-	for _, kind := range []string{"window", "signature", "seen", "served", "fault"} {
+	for _, kind := range []string{"window", "signature", "seen", "served", "view", "fault"} {
 		first[kind] = c.keep
 	}
 	if err := record.Scan(files, first); err != nil {
 		return nil, err
 	}
-	c.poolSignatures()
-	c.checkOneHead()
-	c.checkChain()
 	c.readFaults()
+	c.poolSignatures()
+	c.checkViews(c.readViews())
+	c.findBatches()
+	c.checkOneHead()
+	c.checkDecisions()
+	c.checkChain()
 
+	// An ACME order's IDs, and so its right answers, are known only from its ack.
+	if err := record.Scan(files, record.Handlers{"entries": c.readEntries, "ack": c.aboutSite(c.readAck)}); err != nil {
+		return nil, err
+	}
 	err = record.Scan(files, record.Handlers{
-		"entries":  c.readEntries,
 		"shown":    c.aboutSite(c.readShown),
 		"caa":      c.aboutSite(c.readCAA),
-		"ack":      c.aboutSite(c.readAck),
 		"status":   c.aboutSite(c.readStatus),
 		"obtained": c.aboutSite(c.readObtained),
 	})
@@ -110,6 +118,7 @@ func newChecker(files []*record.File, options Options) (*checker, error) {
 		receipts: format.ReceiptVerifier{Policy: p},
 		observed: map[string][]*record.Line{}, sites: map[uint64]*site{}, bySubject: map[format.Hash]*site{},
 		windows: map[format.Hash]*window{}, batches: map[uint64]*batch{}, signers: map[head]format.Set{},
+		verified: map[format.Hash]int{}, disabled: map[int]spans{},
 	}, nil
 }
 
@@ -128,8 +137,10 @@ func (c *checker) inOrder(kind string) []*record.Line {
 
 // honest reports whether a source is held to the promises.
 func (c *checker) honest(source string) bool {
-	return !slices.ContainsFunc(c.run.Liars, func(n int) bool { return source == fmt.Sprint("operator-", n) })
+	return !slices.ContainsFunc(c.run.Liars, func(n int) bool { return source == operatorSource(n) })
 }
+
+func operatorSource(n int) string { return fmt.Sprint("operator-", n) }
 
 // checkRun makes sure that a pass means something: the record is whole, and
 // the consortium did not keep its promises by issuing nothing.
@@ -144,7 +155,7 @@ func (c *checker) checkRun(files []*record.File) {
 		if s.expect != "issued" {
 			continue
 		}
-		if good++; len(s.certified) == 0 {
+		if good++; len(s.certified) == 0 || s.isACME() && !s.obtained {
 			failed++
 			if s.refused && !s.acknowledged {
 				refused++

@@ -13,7 +13,7 @@ import (
 func TestRealRecordPasses(t *testing.T) {
 	r := must(Run(must(record.Find("testdata")), Options{Deadline: time.Minute}))
 	if len(r.Violations) > 0 || r.Counts["log entries"] != 12 || r.Counts["certificates"] < 12 ||
-		r.Counts["receipts"] != r.Counts["requests"] || r.Counts["roots of the whole log"] < 3 {
+		r.Counts["receipts"] < 13 || r.Counts["receipts of ACME orders"] == 0 || r.Counts["roots of the whole log"] < 3 {
 		t.Error(r)
 	}
 }
@@ -87,6 +87,7 @@ func TestOneHead(t *testing.T) {
 		{"P2/signed-twice", "a later window changes an old head", func(d *doctor) { d.replace(2, firstHeadAt) }},
 		{"P2/broken-chain", "the previous hash is wrong", func(d *doctor) { d.replace(2, previousAt) }},
 		{"P2/broken-chain", "the root is not the log's", func(d *doctor) { d.replace(2, rootAt) }},
+		{"P2/not-on-disk", "signed on a full disk", func(d *doctor) { d.disable("full-disk", d.policy.Close(1), 1) }},
 		{"P2/decided-twice", "a second decision never leaves", func(d *doctor) {
 			d.add("fault", line{"operator": 1, "action": "decide", "batch": 1, "detail": "00"})
 		}},
@@ -106,22 +107,26 @@ func TestNoGapsWholeOnTime(t *testing.T) {
 			l["entries"] = l["entries"].([]any)[1:]
 		}},
 		{"P3/partial", "a head has no entries", func(d *doctor) { change(d.all("served", "batch", 2), "error", "503") }},
+		{"P3/partial", "a source has the head before the entries", func(d *doctor) {
+			d.add("served", line{"source": "mirror-1", "batch": 2, "error": "the batch is missing: not copied yet"})
+		}},
 		{"P3/early", "served before the close", func(d *doctor) { l, _ := d.window(2); l["time"] = d.policy.Close(1) }},
 		{"P3/early", "signed before the close", func(d *doctor) { _, w := d.window(2); d.sign(w, 1, d.policy.Close(1)) }},
 		{"P3/late", "eleven minutes", func(d *doctor) {
 			change(d.all("served", "batch", 2), "time", d.policy.Close(2).Add(11*time.Minute))
 		}},
-		{"P3/without-quorum", "published with three down", func(d *doctor) { d.outage(d.policy.Close(1)) }},
+		{"P3/without-quorum", "published with three down", func(d *doctor) { d.disable("kill", d.policy.Close(1), 1, 2, 3) }},
 	})
 }
 
 func TestSettledInTwoBatches(t *testing.T) {
 	pending := func(published int) func(*doctor) {
 		return func(d *doctor) {
-			d.add("status", line{"site": d.good, "operator": 1, "published": published, "status": line{"state": "pending"}})
+			status := line{"id": d.statuses(d.good)[0]["id"], "state": "pending"}
+			d.add("status", line{"site": d.good, "operator": 1, "published": published, "status": status})
 		}
 	}
-	receipt := func(d *doctor) line { return d.first("ack", "site", d.good).inner("receipt") }
+	receipt := func(d *doctor) line { return d.receipt(d.good) }
 	tryEach(t, []doctoring{
 		{"P4/unsettled", "no outcome", func(d *doctor) { d.drop("status", "site", d.rejected) }},
 		{"P4/unsettled", "settled in the third batch", func(d *doctor) { change(d.statuses(d.rejected), "batch", 2) }},
@@ -132,8 +137,7 @@ func TestSettledInTwoBatches(t *testing.T) {
 			d.add("status", line{"site": d.good, "operator": 7, "published": 1, "error": "unknownRequest"})
 		}},
 		{"P4/forgotten", "unknown to a holder", func(d *doctor) {
-			hold := must(base64.StdEncoding.DecodeString(receipt(d)["holds"].([]any)[0].(string)))
-			d.add("status", line{"site": d.good, "operator": hold[1], "error": "unknownRequest"})
+			d.add("status", line{"site": d.good, "operator": d.hold(d.good)[1], "error": "unknownRequest"})
 		}},
 		{"P4/no-reason", "a bare rejection", func(d *doctor) { change(d.statuses(d.rejected), "detail", "") }},
 		{"P4/no-reason", "rejected with a quorum of yes", func(d *doctor) {
@@ -161,8 +165,74 @@ func TestSettledInTwoBatches(t *testing.T) {
 			holds[0] = hold["raw"]
 		}},
 		{"P4/bad-receipt", "another request's receipt", func(d *doctor) { d.first("ack", "site", d.rejected)["receipt"] = receipt(d) }},
-		{"P4/without-quorum", "acknowledged with three down", func(d *doctor) { d.outage(d.policy.Close(1)) }},
+		{"P4/without-quorum", "acknowledged with three down", func(d *doctor) { d.disable("kill", d.policy.Close(1), 1, 2, 3) }},
+		{"P4/not-on-disk", "held on a full disk", func(d *doctor) { d.disable("full-disk", d.policy.Close(1), d.hold(d.good)[1]) }},
+		{"P4/bad-receipt", "for a batch that is not open", func(d *doctor) {
+			late := d.all("request", "expect", "issued")[11]["site"]
+			d.first("ack", "site", late)["time"] = d.policy.Start
+		}},
+		{"P4/forgotten", "expired within its lifetime", func(d *doctor) { d.add("status", line{"site": d.good, "operator": 1, "error": "expired"}) }},
+		{"", "expired after its lifetime", func(d *doctor) {
+			d.add("status", line{"site": d.good, "operator": 1, "error": "expired", "time": d.policy.Close(d.policy.Lifetime)})
+		}},
+		{"P4/no-reason", "rejected at once on two noes", func(d *doctor) {
+			for _, status := range d.statuses(d.rejected) {
+				status["verdicts"] = status["verdicts"].([]any)[:2]
+			}
+		}},
+		{"P4/outcomes-differ", "two operators give different verdicts", func(d *doctor) {
+			status := d.statuses(d.rejected)[0]
+			status["verdicts"] = status["verdicts"].([]any)[1:]
+		}},
+		{"P4/outcomes-differ", "an answer is about another request", func(d *doctor) { d.statuses(d.good)[0]["id"] = d.statuses(d.rejected)[0]["id"] }},
+		{"P4/outcomes-differ", "the owner believes a false rejection", func(d *doctor) { d.add("obtained", line{"site": d.good, "rejected": true}) }},
 		{"P4/good-failed", "a good request is rejected", func(d *doctor) { d.first("request", "site", d.rejected)["expect"] = "issued" }},
+	})
+}
+
+func TestACMEOrders(t *testing.T) {
+	ack := func(d *doctor) line { return d.first("ack", "site", d.ordered) }
+	borrowed := func(d *doctor) { ack(d)["receipt"] = d.receipt(d.good) }
+	tryEach(t, []doctoring{
+		{"P4/bad-receipt", "another request's receipt", borrowed},
+		{"", "the same from a lying door", func(d *doctor) { borrowed(d); d.declareLiar(2); ack(d)["operator"] = 2 }},
+		{"P4/bad-receipt", "another request's receipt and ID", func(d *doctor) {
+			borrowed(d)
+			ack(d)["id"] = d.first("request", "site", d.good)["id"]
+		}},
+		{"", "no receipt", func(d *doctor) { delete(ack(d), "receipt") }},
+		{"P4/unsettled", "no receipt, and pending after two more closes", func(d *doctor) {
+			delete(ack(d), "receipt")
+			d.add("status", line{"site": d.ordered, "operator": 1, "published": 2, "status": line{"id": ack(d)["id"], "state": "pending"}})
+		}},
+		{"P4/unsettled", "no outcome", func(d *doctor) { d.drop("status", "site", d.ordered) }},
+		{"P4/forgotten", "unknown to a holder", func(d *doctor) {
+			d.add("status", line{"site": d.ordered, "operator": d.hold(d.ordered)[1], "error": "unknownRequest"})
+		}},
+		{"P4/good-failed", "included, but its client never gets the certificate", func(d *doctor) {
+			delete(d.first("obtained", "site", d.ordered), "certificate")
+		}},
+		{"P1/unvalidated", "a validator saw the account's answer to another order", func(d *doctor) {
+			for _, l := range d.all("shown", "site", d.ordered, "operator", 3) {
+				l["answer"] = "other" + l["answer"].(string)[5:]
+			}
+		}},
+	})
+}
+
+func TestViews(t *testing.T) {
+	back := func(d *doctor) { d.view(2, 7); d.view(1, 7) }
+	tryEach(t, []doctoring{
+		{"", "it only grows", func(d *doctor) { d.view(1, 5); d.view(1, 6); d.view(2, 7) }},
+		{"P3/withdrawn", "an older window", back},
+		{"", "an older window from an old disk", func(d *doctor) {
+			back(d)
+			d.add("fault", line{"operator": 1, "action": "end-old-disk", "time": d.policy.Close(15)})
+		}},
+		{"P3/withdrawn", "a signer is dropped", func(d *doctor) { d.view(1, 7); d.view(2, 6) }},
+		{"P3/unsigned", "four signers", func(d *doctor) { d.view(1, 4) }},
+		{"P5/wrong-bytes", "a bad signature", func(d *doctor) { d.view(1, 7).flip("raw", 9) }},
+		{"P5/wrong-bytes", "cut short", func(d *doctor) { l := d.view(1, 7); l.set("raw", l.bytes("raw")[:9000]) }},
 	})
 }
 

@@ -34,10 +34,13 @@ func (l line) flip(key string, fromEnd int) {
 	l.set(key, b)
 }
 
+// present matches any value.
+const present = "*"
+
 // matches reports whether l has the given keys and values, which alternate.
 func (l line) matches(kind string, pairs ...any) bool {
 	for pair := range slices.Chunk(pairs, 2) {
-		if fmt.Sprint(l[pair[0].(string)]) != fmt.Sprint(pair[1]) {
+		if got := l[pair[0].(string)]; fmt.Sprint(got) != fmt.Sprint(pair[1]) && (pair[1] != present || got == nil) {
 			return false
 		}
 	}
@@ -57,6 +60,7 @@ type doctor struct {
 	policy   *format.Policy
 	good     any // a site that was issued in batch 0
 	rejected any
+	ordered  any  // a site that was issued in batch 0 through ACME
 	cut      bool // leave out the end lines
 	options  Options
 }
@@ -73,8 +77,9 @@ func newDoctor() *doctor {
 	}
 	d.drop("end")
 	d.policy = must(format.ParsePolicy(d.first("run")["policy"].(string)))
-	d.good = d.first("request", "expect", "issued")["site"]
-	d.rejected = d.first("request", "expect", "rejected")["site"]
+	d.good = d.first("request", "expect", "issued", "id", present)["site"]
+	d.rejected = d.first("request", "expect", "rejected", "id", present)["site"]
+	d.ordered = d.first("request", "expect", "issued", "method", "acme")["site"]
 	return d
 }
 
@@ -172,12 +177,38 @@ func (d *doctor) sign(w *format.Window, operator int, at time.Time) {
 	d.add("signature", line{"window": w.Hash.String(), "raw": base64.StdEncoding.EncodeToString(raw)})
 }
 
-// outage has three operators down from before the run until the given time.
-func (d *doctor) outage(until time.Time) {
-	for operator := 1; operator <= 3; operator++ {
-		d.add("fault", line{"operator": operator, "action": "kill", "time": d.policy.Start.Add(-time.Minute)})
-		d.add("fault", line{"operator": operator, "action": "end-kill", "time": until})
+// disable has operators suffer a fault from before the run until the given time.
+func (d *doctor) disable(action string, until time.Time, operators ...any) {
+	for _, operator := range operators {
+		d.add("fault", line{"operator": operator, "action": action, "time": d.policy.Start.Add(-time.Minute)})
+		d.add("fault", line{"operator": operator, "action": "end-" + action, "time": until})
 	}
+}
+
+// hold returns the first hold in a site's receipt.
+func (d *doctor) hold(site any) []byte {
+	return line{"raw": d.receipt(site)["holds"].([]any)[0]}.bytes("raw")
+}
+
+func (d *doctor) receipt(site any) line { return d.first("ack", "site", site).inner("receipt") }
+
+// view has operator 1 serve window n with the signatures of operators 1 to last.
+// Views that are added later are served later.
+func (d *doctor) view(n uint64, last byte) line {
+	l, w := d.window(n)
+	signed := binary.BigEndian.AppendUint32([]byte{0x21}, uint32(len(l.bytes("raw"))))
+	signed = append(append(signed, l.bytes("raw")...), last)
+	for operator := range last {
+		for _, signature := range d.all("signature", "window", w.Hash) {
+			if raw := signature.bytes("raw"); raw[0] == operator+1 {
+				signed = append(signed, raw...)
+			}
+		}
+	}
+	d.add("view", line{"source": "operator-1", "time": d.policy.Close(uint64(10 + 10*len(d.all("view"))))})
+	added := d.lines[len(d.lines)-1]
+	added.set("raw", append(binary.BigEndian.AppendUint32([]byte{0x31, 1}, uint32(len(signed))), signed...))
+	return added
 }
 
 // check deals the lines out to two machines' directories, last first, and

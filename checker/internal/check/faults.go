@@ -9,44 +9,57 @@ import (
 	"github.com/lantern-trust/lantern/checker/internal/record"
 )
 
-// settling is how long after its fault line an operator may still be running,
-// and how long before the end line it may be running again.
+// settling is how long after its fault line an operator may still be working,
+// and how long before the end line it may be working again.
 const settling = 500 * time.Millisecond
 
-// An outage is a time during which too few operators were running for a quorum.
-type outage struct{ from, to time.Time }
+// A span is a time during which something certainly held.
+type span struct{ from, to time.Time }
 
-func (c *checker) hadWrongClock(operator int) bool {
-	return slices.ContainsFunc(c.observed["fault"], func(l *record.Line) bool {
-		return l.Action == "clock-offset" && l.Operator == operator
-	})
+func settled(from, to time.Time) span { return span{from.Add(settling), to.Add(-settling)} }
+
+type spans []span
+
+func (list spans) cover(from, to time.Time) bool {
+	return slices.ContainsFunc(list, func(s span) bool { return from.After(s.from) && to.Before(s.to) })
 }
 
-// readFaults finds the outages, and tests what operators set out to sign, which
-// shows a second decision even if its signature never left.
+// disabling reports whether an action leaves an operator unable to write to its
+// disk, and so to hold or to sign.
+func disabling(action string) bool {
+	return slices.Contains([]string{"kill", "stop", "power-cut", "pause", "old-disk", "empty-disk", "full-disk"}, action)
+}
+
+// readFaults finds the times at which each operator was disabled, and those at
+// which too many were for a quorum.
 func (c *checker) readFaults() {
 	var down format.Set
-	var since time.Time
-	decided := map[uint64]*record.Line{}
-	for _, l := range c.inOrder("fault") {
-		action, over := strings.CutPrefix(l.Action, "end-")
-		switch action {
-		case "decide":
-			c.checkDecision(l, decided)
-		case "kill", "power-cut", "pause", "old-disk", "empty-disk":
-			hadQuorum := c.quorumWithout(down)
-			if down |= format.SetOf(l.Operator); over {
-				down &^= format.SetOf(l.Operator)
-			}
-			if hadQuorum {
-				since = l.Time
-			} else if c.quorumWithout(down) {
-				c.outages = append(c.outages, outage{since.Add(settling), l.Time.Add(-settling)})
-			}
+	var lostQuorum time.Time
+	since := map[int]time.Time{}
+	recovers := func(operator int, at time.Time) {
+		c.disabled[operator] = append(c.disabled[operator], settled(since[operator], at))
+		hadQuorum := c.quorumWithout(down)
+		if down &^= format.SetOf(operator); !hadQuorum && c.quorumWithout(down) {
+			c.outages = append(c.outages, settled(lostQuorum, at))
 		}
 	}
-	if !c.quorumWithout(down) {
-		c.outages = append(c.outages, outage{since.Add(settling), since.AddDate(1, 0, 0)})
+	for _, l := range c.inOrder("fault") {
+		switch action, over := strings.CutPrefix(l.Action, "end-"); {
+		case action == "clock-offset":
+			c.wrongClocks |= format.SetOf(l.Operator)
+		case disabling(action) && over && down.Has(l.Operator):
+			recovers(l.Operator, l.Time)
+		case disabling(action) && !over:
+			if c.quorumWithout(down) {
+				lostQuorum = l.Time
+			}
+			down, since[l.Operator] = down|format.SetOf(l.Operator), l.Time
+		}
+	}
+	for operator, from := range since {
+		if down.Has(operator) {
+			recovers(operator, from.AddDate(1, 0, 0))
+		}
 	}
 	c.count("outages", len(c.outages))
 }
@@ -55,21 +68,24 @@ func (c *checker) quorumWithout(down format.Set) bool {
 	return (c.policy.Members() &^ down).Len() >= c.policy.Quorum
 }
 
-func (c *checker) checkDecision(l *record.Line, decided map[uint64]*record.Line) {
-	if c.liars.Has(l.Operator) {
-		return
+// disabledThroughout returns the honest operators that could not write to their
+// disks from one time until another.
+func (c *checker) disabledThroughout(from, to time.Time) (set format.Set) {
+	for operator, times := range c.disabled {
+		if times.cover(from, to) {
+			set |= format.SetOf(operator)
+		}
 	}
-	if b := c.batches[l.Batch]; b != nil && b.Hash.String() != l.Detail {
-		c.violate("P2/decided-twice", "operator %d set out to sign another window %d than the one published", l.Operator, l.Batch)
-	} else if other := decided[l.Batch]; other != nil && other.Detail != l.Detail {
-		c.violate("P2/decided-twice", "operators %d and %d set out to sign different windows %d", other.Operator, l.Operator, l.Batch)
-	}
-	decided[l.Batch] = l
+	return set &^ c.liars
 }
 
-// withinOutage reports whether there was no quorum from one time until another.
-func (c *checker) withinOutage(from, to time.Time) bool {
-	return slices.ContainsFunc(c.outages, func(o outage) bool { return from.After(o.from) && to.Before(o.to) })
+// lostDisk reports whether a source got an old or empty disk between two times.
+func (c *checker) lostDisk(source string, from, to time.Time) bool {
+	return slices.ContainsFunc(c.observed["fault"], func(l *record.Line) bool {
+		action := strings.TrimPrefix(l.Action, "end-")
+		return (action == "old-disk" || action == "empty-disk") && source == operatorSource(l.Operator) &&
+			l.Time.After(from.Add(-settling)) && l.Time.Before(to.Add(settling))
+	})
 }
 
 // dueFrom returns when the deadline starts for something that was due at one

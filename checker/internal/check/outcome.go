@@ -11,12 +11,14 @@ import (
 // answers is what a site's owner was told.
 type answers struct {
 	acknowledged bool
-	refused      bool // the client gave up on getting a receipt
-	hasReceipt   bool
-	obtained     bool       // a client that may ask anyone came to an end
-	receiptBatch uint64     // valid with hasReceipt
+	refused      bool       // the client gave up on getting a receipt
+	heldIn       uint64     // the batch of its receipt or, with none, the one that was open
 	holders      format.Set // who signed the receipt
 	outcome      outcome
+	grounds      *grounds // of a rejection
+
+	// How a client ended that may ask anyone: with a certificate, or believing in a rejection.
+	obtained, gaveUp bool
 
 	// The most windows that an operator had published before it answered so.
 	pendingAfter, unknownAfter uint64
@@ -28,50 +30,29 @@ type outcome struct {
 	Batch uint64
 }
 
-func (c *checker) readAck(s *site, l *record.Line) {
-	if l.Error != "" {
-		s.refused = true
-		c.count("refusals", 1)
-		return
-	}
-	s.acknowledged = true
-	if c.withinOutage(s.sent, l.Time) {
-		c.violate("P4/without-quorum", "%v was sent and acknowledged while too few operators were running", s)
-	}
-	if l.Receipt != nil {
-		s.hasReceipt, s.receiptBatch = true, l.Receipt.Batch
-	}
-	if s.isACME() {
-		c.count("ACME orders, whose receipts cannot be checked", 1)
-		return
-	}
-	if l.Receipt == nil {
-		c.violate("P4/bad-receipt", "%v was acknowledged with no receipt", s)
-		return
-	}
-	var err error
-	if s.holders, err = c.receipts.Verify(l.Receipt, s.id); err != nil {
-		c.violate("P4/bad-receipt", "%v: %v", s, err)
-		return
-	}
-	c.count("receipts", 1)
-}
+// grounds are the operators that a status credits with each kind of verdict.
+type grounds struct{ yes, no, finalNo format.Set }
 
 func (c *checker) readObtained(s *site, l *record.Line) {
-	s.obtained = true
+	s.gaveUp = s.gaveUp || l.Rejected
 	if l.Certificate != nil {
+		s.obtained = true
 		c.readCertificate(s, l.Certificate)
 	}
 }
 
 func (c *checker) readStatus(s *site, l *record.Line) {
 	switch status := l.Status; {
-	case c.liars.Has(l.Operator):
+	case c.liars.Has(l.Operator) || !s.hasID():
 	case l.Error == "unknownRequest":
 		s.unknownAfter = max(s.unknownAfter, l.Published)
 		s.unknownTo |= format.SetOf(l.Operator)
+	case l.Error == "expired" && c.policy.OpenBatch(l.Time.Add(skew)) < s.id.FirstBatch()+c.policy.Lifetime:
+		c.violate("P4/forgotten", "%v: operator %d says that it has expired, within its lifetime", s, l.Operator)
 	case status == nil:
 		c.count("statuses that an operator would not give", 1)
+	case status.ID != s.id.String():
+		c.violate("P4/outcomes-differ", "%v: operator %d answers about the request %q", s, l.Operator, status.ID)
 	case status.State == "pending":
 		s.pendingAfter = max(s.pendingAfter, l.Published)
 	default:
@@ -85,20 +66,13 @@ func (c *checker) readOutcome(s *site, operator int, status *record.Status) {
 		c.violate("P4/outcomes-differ", "%v: operator %d says %v, and another answer was %v", s, operator, got, s.outcome)
 	}
 	s.outcome = got
-	explained := status.Detail != "" && status.ID == s.id.String()
-	var yes format.Set
-	for _, v := range status.Verdicts {
-		if v.Yes {
-			yes |= format.SetOf(v.Operator)
-		}
-		explained = explained && (v.Yes || v.Problem != "")
-	}
-	s.saidYes |= yes
-	if got.State == "rejected" && yes.Len() >= c.policy.Quorum {
-		c.violate("P4/no-reason", "%v: operator %d says that it is rejected, and that %v said yes", s, operator, yes)
-	}
+	g, explained := groundsOf(status)
+	s.saidYes |= g.yes
 	if got.State != "included" && (got.State != "rejected" || !explained) {
 		c.violate("P4/no-reason", "%v: operator %d says %q, and not why", s, operator, got.State)
+	}
+	if got.State == "rejected" {
+		c.checkRejection(s, operator, g)
 	}
 	for _, e := range status.Entries {
 		s.told.add(placement{e.Batch, e.Index, format.SetOf(e.Validators...)})
@@ -108,33 +82,64 @@ func (c *checker) readOutcome(s *site, operator int, status *record.Status) {
 	}
 }
 
+// groundsOf also reports whether the status explains itself, and each no.
+func groundsOf(status *record.Status) (g grounds, explained bool) {
+	explained = status.Detail != ""
+	for _, v := range status.Verdicts {
+		by := format.SetOf(v.Operator)
+		if v.Yes {
+			g.yes |= by
+			continue
+		}
+		if g.no |= by; v.Final {
+			g.finalNo |= by
+		}
+		explained = explained && v.Problem != ""
+	}
+	return g, explained
+}
+
+func (c *checker) checkRejection(s *site, operator int, g grounds) {
+	if g.yes.Len() >= c.policy.Quorum {
+		c.violate("P4/no-reason", "%v: operator %d says that it is rejected, and that %v said yes", s, operator, g.yes)
+	}
+	// No cut before batch t can have the request, so batch t is a first chance.
+	if s.outcome.Batch == s.id.FirstBatch() && c.quorumWithout(g.finalNo) {
+		c.violate("P4/no-reason", "%v was rejected at its first chance, with final noes from only %v", s, g.finalNo)
+	}
+	if s.grounds != nil && *s.grounds != g {
+		c.violate("P4/outcomes-differ", "%v: operator %d gives the verdicts as %v, and another answer was %v", s, operator, g, *s.grounds)
+	}
+	s.grounds = &g
+}
+
 // checkOutcome tests P4, and that what the owner was told is what the log has.
 func (c *checker) checkOutcome(s *site) {
 	entries := slices.Concat(s.logged, s.certified, s.told)
 	slices.SortFunc(entries, func(a, b placement) int { return cmp.Compare(a.index, b.index) })
 	entries = slices.Compact(entries)
 	c.checkAgainstLog(s, entries)
-	if s.isACME() && len(entries) > 0 {
-		s.outcome = outcome{"included", entries[0].batch}
+	if s.gaveUp && len(entries) > 0 {
+		c.violate("P4/outcomes-differ", "%v is in the log, but its owner was led to believe that it was rejected", s)
 	}
 	settled := s.outcome.State != ""
 	if settled {
 		c.count("requests "+s.outcome.State, 1)
 	}
-	if s.acknowledged && !settled && (!s.isACME() || !s.obtained) {
+	if s.acknowledged && !settled {
 		c.violate("P4/unsettled", "%v was acknowledged, and has no outcome", s)
 	}
 	if settled && (c.batches[s.outcome.Batch] == nil || s.pendingAfter > s.outcome.Batch) {
 		c.violate("P4/outcomes-differ", "%v is %v, but that batch is unpublished, or it was pending after it", s, s.outcome)
 	}
-	if !s.hasReceipt {
+	if !s.acknowledged {
 		return
 	}
-	if s.outcome.Batch > s.receiptBatch+1 || s.pendingAfter > s.receiptBatch+1 {
-		c.violate("P4/unsettled", "%v has a receipt for batch %d, and no outcome by the next", s, s.receiptBatch)
+	if s.outcome.Batch > s.heldIn+1 || s.pendingAfter > s.heldIn+1 {
+		c.violate("P4/unsettled", "%v was acknowledged for batch %d, and has no outcome by the next", s, s.heldIn)
 	}
-	if s.unknownAfter > s.receiptBatch || s.unknownTo&s.holders != 0 {
-		c.violate("P4/forgotten", "%v has a receipt from %v for batch %d, and was unknown to %v", s, s.holders, s.receiptBatch, s.unknownTo)
+	if s.unknownAfter > s.heldIn || s.unknownTo&s.holders != 0 {
+		c.violate("P4/forgotten", "%v has a receipt from %v for batch %d, and was unknown to %v", s, s.holders, s.heldIn, s.unknownTo)
 	}
 }
 
@@ -155,7 +160,7 @@ func (c *checker) checkAgainstLog(s *site, entries placements) {
 	if len(entries) > 2 || len(entries) == 2 && (entries[1].batch != entries[0].batch+1 || entries[1].validators&^entries[0].validators == 0) {
 		c.violate("P4/entered-twice", "%v has entries %v", s, entries)
 	}
-	if t := s.id.FirstBatch(); len(entries) > 0 && !s.isACME() && (want.Batch < t || want.Batch >= t+c.policy.Lifetime) {
+	if t := s.id.FirstBatch(); len(entries) > 0 && s.hasID() && (want.Batch < t || want.Batch >= t+c.policy.Lifetime) {
 		c.violate("P1/replayed", "%v was made for batch %d, and entered in batch %d", s, t, want.Batch)
 	}
 }

@@ -62,6 +62,9 @@ func (c *checker) checkServed(l *record.Line) bool {
 	} else if wrong {
 		c.count("wrong answers from liars", 1)
 	}
+	if strings.Contains(l.Error, "is missing:") && c.honest(l.Source) && !c.lostDisk(l.Source, l.Started, l.Time) {
+		c.violate("P3/partial", "%s served window %d, and then said that %s", l.Source, l.Batch, l.Error)
+	}
 	return whole && c.honest(l.Source)
 }
 
@@ -70,7 +73,7 @@ func (c *checker) checkTimes(b *batch, whole time.Time) {
 	if b.seen.Before(closed.Add(-skew)) {
 		c.violate("P3/early", "window %d was served %v before its close", b.Number, closed.Sub(b.seen))
 	}
-	if c.withinOutage(closed, b.seen) {
+	if c.outages.cover(closed, b.seen) {
 		c.violate("P3/without-quorum", "batch %d closed and was published while too few operators were running", b.Number)
 	}
 	if whole.IsZero() {

@@ -17,12 +17,13 @@ type site struct {
 	expect, method string
 	names          []string
 	subject        format.Hash // of its key and names
-	id             format.ID   // zero for an ACME order, as is order
+	keyHash        format.Hash
+	id             format.ID // zero for an ACME order that was not acknowledged, as is order
 	order          format.Hash
 	thumbprint     string
 	sent           time.Time
 
-	mu sync.Mutex // guards the rest during the second pass
+	mu sync.Mutex // guards the rest during the later passes
 
 	shown     []int64    // for each name and operator, the Unix nanoseconds of the first right answer
 	forbidden format.Set // operators that CAA told not to issue
@@ -38,6 +39,8 @@ type site struct {
 func (s *site) String() string { return fmt.Sprintf("site %d (%q)", s.number, s.names[0]) }
 
 func (s *site) isACME() bool { return s.method == "acme" }
+
+func (s *site) hasID() bool { return s.id != format.ID{} }
 
 // A placement is an entry's position and validators.
 type placement struct {
@@ -61,7 +64,7 @@ func (c *checker) readRequest(l *record.Line) {
 	}
 	s := &site{
 		number: l.Site, expect: l.Expect, method: l.Method, names: l.Names, sent: l.Time.UTC(),
-		subject: format.Subject(l.Key, l.Names), thumbprint: thumbprint,
+		subject: format.Subject(l.Key, l.Names), keyHash: format.Sum(l.Key), thumbprint: thumbprint,
 		shown: make([]int64, len(l.Names)*len(c.policy.Operators)),
 	}
 	if !s.isACME() {

@@ -32,10 +32,14 @@ func (c *checker) readShown(s *site, l *record.Line) {
 }
 
 func (s *site) isRight(l *record.Line) bool {
-	if s.isACME() {
+	if !s.hasID() {
 		return strings.HasSuffix(l.Answer, "."+s.thumbprint)
 	}
-	return l.Method == s.method && l.Answer == format.Answer(s.method, s.order, l.Name, s.thumbprint)
+	method := s.method
+	if s.isACME() {
+		method = "http-01"
+	}
+	return l.Method == method && l.Answer == format.Answer(method, s.order, l.Name, s.thumbprint)
 }
 
 // readCAA applies RFC 8659 to a name's only record.

@@ -34,20 +34,61 @@ type batch struct {
 	leaves map[uint64][]format.Hash // runs of leaf hashes, by the log index of the first
 }
 
-// poolSignatures verifies every signature from every source, and works out who
-// signed which head, at any place of any window.
+// poolSignatures verifies every signature that the observers got from any source.
 func (c *checker) poolSignatures() {
 	for _, l := range c.inOrder("window") {
-		w, err := c.policy.ParseWindow(l.Raw)
-		if err != nil && c.honest(l.Source) {
+		if w, err := c.policy.ParseWindow(l.Raw); err == nil {
+			c.addWindow(w, l.Time)
+		} else if c.honest(l.Source) {
 			c.violate("P5/wrong-bytes", "%s: %v", l.Source, err)
-		} else if err == nil && c.windows[w.Hash] == nil {
-			c.windows[w.Hash] = &window{Window: w, seen: l.Time}
 		}
 	}
 	for _, l := range c.inOrder("signature") {
-		c.readSignature(l)
+		if w := c.windows[l.Window]; w == nil {
+			c.violate("record/inconsistent", "a signature is on the unknown window %v", l.Window)
+		} else if _, err := c.addSignature(w, l.Raw, l.Time); err != nil {
+			c.violate("record/inconsistent", "from %s: %v", l.Source, err)
+		}
 	}
+}
+
+func (c *checker) addWindow(parsed *format.Window, seen time.Time) *window {
+	w := c.windows[parsed.Hash]
+	if w == nil {
+		w = &window{Window: parsed, seen: seen}
+		c.windows[w.Hash] = w
+	}
+	if seen.Before(w.seen) {
+		w.seen = seen
+	}
+	return w
+}
+
+// addSignature pools a signature if it verifies, and returns its signer.
+func (c *checker) addSignature(w *window, raw []byte, seen time.Time) (int, error) {
+	sum := format.Sum(w.Hash[:], raw)
+	if operator, ok := c.verified[sum]; ok {
+		return operator, nil
+	}
+	operator, signedAt, err := c.policy.VerifySignature(w.Window, raw)
+	if err != nil {
+		return 0, err
+	}
+	c.count("window signatures", 1)
+	c.verified[sum], w.signers = operator, w.signers|format.SetOf(operator)
+	closed := c.policy.Close(w.Number)
+	if signedAt.Before(closed) && !(c.liars | c.wrongClocks).Has(operator) {
+		c.violate("P3/early", "operator %d signed window %d at %v, before its close", operator, w.Number, signedAt)
+	}
+	if w.Number >= c.run.FirstBatch && c.disabledThroughout(closed, seen).Has(operator) {
+		c.violate("P2/not-on-disk", "operator %d signed window %d while it could not write", operator, w.Number)
+	}
+	return operator, nil
+}
+
+// findBatches works out who signed which head, at any place of any window, and
+// which windows have a quorum.
+func (c *checker) findBatches() {
 	for _, w := range c.windows {
 		for i, b := range w.Batches {
 			c.signers[head{w.Oldest() + uint64(i), b}] |= w.signers
@@ -61,24 +102,6 @@ func (c *checker) poolSignatures() {
 		c.batches[w.Number] = &batch{window: w, leaves: map[uint64][]format.Hash{}}
 	}
 	c.count("batches", len(c.batches))
-}
-
-func (c *checker) readSignature(l *record.Line) {
-	w := c.windows[l.Window]
-	if w == nil {
-		c.violate("record/inconsistent", "a signature is on the unknown window %v", l.Window)
-		return
-	}
-	operator, signedAt, err := c.policy.VerifySignature(w.Window, l.Raw)
-	if err != nil {
-		c.violate("record/inconsistent", "from %s: %v", l.Source, err)
-		return
-	}
-	c.count("window signatures", 1)
-	w.signers |= format.SetOf(operator)
-	if !c.liars.Has(operator) && signedAt.Before(c.policy.Close(w.Number)) && !c.hadWrongClock(operator) {
-		c.violate("P3/early", "operator %d signed window %d at %v, before its close", operator, w.Number, signedAt)
-	}
 }
 
 // checkOneHead tests P2.
@@ -96,6 +119,23 @@ func (c *checker) checkOneHead() {
 			c.violate("P2/signed-twice", "operators %v signed two heads for batch %d", twice, h.number)
 		}
 		signed[h.number] |= signers
+	}
+}
+
+// checkDecisions tests what operators set out to sign, which shows a second
+// decision even if its signature never left.
+func (c *checker) checkDecisions() {
+	decided := map[uint64]*record.Line{}
+	for _, l := range c.inOrder("fault") {
+		if l.Action != "decide" || c.liars.Has(l.Operator) {
+			continue
+		}
+		if b := c.batches[l.Batch]; b != nil && b.Hash.String() != l.Detail {
+			c.violate("P2/decided-twice", "operator %d set out to sign another window %d than the one published", l.Operator, l.Batch)
+		} else if other := decided[l.Batch]; other != nil && other.Detail != l.Detail {
+			c.violate("P2/decided-twice", "operators %d and %d set out to sign different windows %d", other.Operator, l.Operator, l.Batch)
+		}
+		decided[l.Batch] = l
 	}
 }
 

@@ -27,11 +27,13 @@ func Sum(parts ...[]byte) (sum Hash) {
 func (h Hash) String() string { return hex.EncodeToString(h[:]) }
 
 // UnmarshalText reads 64 hexadecimal digits.
-func (h *Hash) UnmarshalText(text []byte) error {
-	if len(text) != 2*len(h) {
-		return fmt.Errorf("a hash has 64 digits, not %d", len(text))
+func (h *Hash) UnmarshalText(text []byte) error { return unhex(h[:], text) }
+
+func unhex(into, text []byte) error {
+	if len(text) != 2*len(into) {
+		return fmt.Errorf("want %d hexadecimal digits, not %d", 2*len(into), len(text))
 	}
-	_, err := hex.Decode(h[:], text)
+	_, err := hex.Decode(into, text)
 	return err
 }
 

@@ -1,6 +1,7 @@
 package format
 
 import (
+	"bytes"
 	"compress/gzip"
 	"encoding/hex"
 	"encoding/json"
@@ -35,6 +36,28 @@ func TestExampleAnswer(t *testing.T) {
 	}
 }
 
+func TestHashBundles(t *testing.T) {
+	bundle := func(entries int) []byte {
+		var b bytes.Buffer
+		w := gzip.NewWriter(&b)
+		_, _ = w.Write(bytes.Repeat(vector(2, "entry"), entries))
+		_ = w.Close()
+		return vector(4, b.Bytes())
+	}
+	var want Tree
+	for range 259 {
+		want.Add(Leaf([]byte("entry")))
+	}
+	if got, err := HashBundles(append(bundle(256), bundle(3)...)); err != nil || got.Root() != want.Root() {
+		t.Errorf("got a tree of %d entries, error %v", got.Size, err)
+	}
+	for name, raw := range map[string][]byte{"short first": append(bundle(3), bundle(256)...), "long": bundle(259), "cut": bundle(3)[:20]} {
+		if _, err := HashBundles(raw); err == nil {
+			t.Errorf("accepted a %s bundle", name)
+		}
+	}
+}
+
 // FuzzParsers gives every parser the bytes of a real record, and mutations of
 // them. None may panic, and an entry that parses must be well formed.
 func FuzzParsers(f *testing.F) {
@@ -42,6 +65,8 @@ func FuzzParsers(f *testing.F) {
 	f.Fuzz(func(t *testing.T, raw []byte) {
 		_, _ = ParsePolicy(string(raw))
 		_, _ = p.ParseWindow(raw)
+		_, _ = p.ParseView(raw)
+		_, _ = HashBundles(raw)
 		_, _ = p.ParseRequest(raw)
 		_, _ = p.ParseCertificate(raw)
 		_, _, _ = p.VerifySignature(&Window{}, raw)

@@ -165,3 +165,6 @@ func (t *table) text(key string) string {
 func (t *table) number(key string) uint64 {
 	return value(t, key, func(s string) (uint64, error) { return strconv.ParseUint(s, 10, 64) })
 }
+
+// OpenBatch returns the first batch that closes after the given time.
+func (p *Policy) OpenBatch(at time.Time) uint64 { return uint64(max(0, at.Sub(p.Start)/p.Period)) }

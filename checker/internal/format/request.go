@@ -19,6 +19,16 @@ func (id ID) FirstBatch() uint64 { return bigEndian(id[:4]) }
 
 func (id ID) String() string { return hex.EncodeToString(id[:]) }
 
+// UnmarshalText reads 72 hexadecimal digits.
+func (id *ID) UnmarshalText(text []byte) error { return unhex(id[:], text) }
+
+// RequestID returns the ID of a request that was made in batch t.
+func (p *Policy) RequestID(t uint64, order, keyHash Hash) (id ID) {
+	digest := Sum(p.message("request", order[:], keyHash[:]))
+	copy(id[:], append(be(4, t), digest[:]...))
+	return id
+}
+
 // A Request is what an owner asked for.
 type Request struct {
 	ID           ID
@@ -31,7 +41,7 @@ type Request struct {
 func (p *Policy) ParseRequest(raw []byte) (*Request, error) {
 	q, r := new(Request), reader{rest: raw}
 	r.require(r.uint(1) == 1)
-	copy(q.ID[:], r.take(4))
+	t := r.uint(4)
 	r.take(1) // the method
 	q.Account = r.vector(2)
 	r.vector(1) // the salt
@@ -41,9 +51,7 @@ func (p *Policy) ParseRequest(raw []byte) (*Request, error) {
 	q.Order = Sum(p.message("order", raw[:len(raw)-len(r.rest)]))
 	q.Key = r.vector(2)
 	r.vector(2) // the proof
-	keyHash := Sum(q.Key)
-	digest := Sum(p.message("request", q.Order[:], keyHash[:]))
-	copy(q.ID[4:], digest[:])
+	q.ID = p.RequestID(t, q.Order, Sum(q.Key))
 	return q, r.end()
 }
 

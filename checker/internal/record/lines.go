@@ -34,6 +34,8 @@ type Line struct {
 	Account     []byte
 	Key         []byte
 	ID          string
+	Order       string
+	Rejected    bool
 	Raw         []byte
 	Receipt     *format.Receipt
 	Published   uint64
@@ -69,9 +71,9 @@ type Status struct {
 	Batch    uint64
 	Detail   string
 	Verdicts []struct {
-		Operator int
-		Yes      bool
-		Problem  string
+		Operator   int
+		Yes, Final bool
+		Problem    string
 	}
 	Entries []struct {
 		Batch, Index uint64

@@ -7,10 +7,11 @@ import (
 	"errors"
 	"time"
 
-	"github.com/lantern-trust/lantern/client"
+	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/lab/judge"
 	"github.com/lantern-trust/lantern/internal/lab/population"
+	"github.com/lantern-trust/lantern/internal/lab/record"
 	"github.com/lantern-trust/lantern/internal/pace"
 	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/verify"
@@ -22,7 +23,7 @@ type wish struct {
 	account, key crypto.Signer
 	names        []string
 	// acknowledged is called once finalize has succeeded.
-	acknowledged func(*request.Receipt)
+	acknowledged func(door int, order *acmeclient.Order)
 }
 
 // order runs a site's ACME order, and calls free once it only has to wait.
@@ -39,15 +40,18 @@ func (l *Load) order(ctx context.Context, site *population.Site, free func()) {
 	started := time.Now()
 	der, door, err := l.stock.obtain(ordering, wish{
 		door: site.Door, account: l.Population.Account(site).Key, key: l.Keys.Signer(site), names: r.Names,
-		acknowledged: func(receipt *request.Receipt) {
+		acknowledged: func(door int, order *acmeclient.Order) {
 			giveUp.Reset(2*l.policy.Period + l.Scenario.Load.Drain.Duration)
 			free()
-			l.recordAck(site, client.Ack{Operator: site.Door, Receipt: receipt})
-			t = new(l.acknowledged(site, started, receipt))
-			t.key = sha256.Sum256(r.Key)
+			l.recordAck(site, record.Ack{Operator: door, Receipt: order.Receipt, ID: order.Request, Order: order.URL})
+			t = new(l.acknowledged(site, started, order.Receipt))
+			t.id, t.key = order.Request, sha256.Sum256(r.Key)
 		},
 	})
 	l.recordObtained(site.Serial, der, err)
+	if t != nil && l.Record.Keeps(site.Serial) {
+		defer l.recordOutcome(ctx, *t)
+	}
 	switch {
 	case t == nil && errors.Is(err, acmeclient.ErrInvalid):
 		l.count(site, func(c *judge.Outcomes) { c.Offered++ })
@@ -61,6 +65,21 @@ func (l *Load) order(ctx context.Context, site *population.Site, free func()) {
 	default:
 		l.acceptOrder(ctx, door, site, t, der)
 	}
+}
+
+// recordOutcome asks about an order that has ended, as about any other request.
+// The record then has the batch and the verdicts, which ACME does not give.
+func (l *Load) recordOutcome(ctx context.Context, t ticket) {
+	pace.Poll(ctx, pollInterval, func() bool {
+		for _, m := range l.roster.having(t.batch) {
+			for _, a := range l.ask(ctx, m, []ticket{t}) {
+				if a.err == nil && a.status.State != api.Pending || errors.Is(a.err, api.ErrExpired) || errors.Is(a.err, api.ErrUnknown) {
+					return true
+				}
+			}
+		}
+		return false
+	})
 }
 
 // acceptOrder verifies an order's certificate against the view of the door that served it.

@@ -71,7 +71,8 @@ func (l *Load) follow(ctx context.Context, site *population.Site, r *request.Req
 
 func (l *Load) recordObtained(serial population.Serial, der []byte, err error) {
 	if l.Record.Keeps(serial) {
-		l.Record.Write("obtained", record.Obtained{Time: time.Now(), Site: serial, Certificate: der, Error: record.Text(err)})
+		_, rejected := errors.AsType[*client.RejectedError](err)
+		l.Record.Write("obtained", record.Obtained{Time: time.Now(), Site: serial, Certificate: der, Rejected: rejected, Error: record.Text(err)})
 	}
 }
 

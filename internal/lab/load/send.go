@@ -115,7 +115,7 @@ func (l *Load) submit(ctx context.Context, door int, sites []population.Site, re
 	}
 	acks := l.client.Submit(ctx, door, reqs...)
 	for i := range sites {
-		l.recordAck(&sites[i], acks[i])
+		l.recordAck(&sites[i], record.Ack{Operator: acks[i].Operator, Receipt: acks[i].Receipt, Error: record.Text(acks[i].Err)})
 	}
 	return acks
 }
@@ -135,8 +135,9 @@ func (l *Load) recordRequest(site *population.Site, r *request.Request) {
 	l.Record.Write("request", line)
 }
 
-func (l *Load) recordAck(site *population.Site, ack client.Ack) {
+func (l *Load) recordAck(site *population.Site, ack record.Ack) {
 	if l.Record.Keeps(site.Serial) {
-		l.Record.Write("ack", record.Ack{Time: time.Now(), Site: site.Serial, Operator: ack.Operator, Receipt: ack.Receipt, Error: record.Text(ack.Err)})
+		ack.Time, ack.Site = time.Now(), site.Serial
+		l.Record.Write("ack", ack)
 	}
 }

@@ -52,7 +52,7 @@ func (s *stock) obtain(ctx context.Context, wish wish) (der []byte, door int, er
 	if err != nil {
 		return nil, wish.door, err
 	}
-	wish.acknowledged(placed.order.Receipt)
+	wish.acknowledged(placed.door, placed.order)
 	placed.order.Receipt = nil // there may be 100,000 of these waiting
 
 	door, err = s.failOver(ctx, placed.door, func(door int) error {

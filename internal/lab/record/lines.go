@@ -52,6 +52,8 @@ type Ack struct {
 	Site     population.Serial `json:"site"`
 	Operator int               `json:"operator,omitempty"`
 	Receipt  *request.Receipt  `json:"receipt,omitempty"`
+	ID       request.ID        `json:"id,omitzero"`     // of an ACME order
+	Order    string            `json:"order,omitempty"` // its URL
 	Error    string            `json:"error,omitempty"`
 }
 
@@ -70,6 +72,7 @@ type Obtained struct {
 	Time        time.Time         `json:"time"`
 	Site        population.Serial `json:"site"`
 	Certificate []byte            `json:"certificate,omitempty"`
+	Rejected    bool              `json:"rejected,omitempty"`
 	Error       string            `json:"error,omitempty"`
 }
 

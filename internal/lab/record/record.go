@@ -24,6 +24,9 @@ import (
 // Version is that of the format.
 const Version = 1
 
+// flushEvery keeps a file up to date for a reader that follows it.
+const flushEvery = 20 * time.Millisecond
+
 // A Writer writes one file of a record. It is safe for concurrent use. A nil
 // Writer records nothing.
 type Writer struct {
@@ -33,7 +36,8 @@ type Writer struct {
 	file  *os.File
 	out   *bufio.Writer
 	lines int
-	err   error // the first failure
+	fresh time.Time // when out was last flushed
+	err   error     // the first failure
 }
 
 // Create starts the file dir/part.jsonl, which must not exist. Of each batch's
@@ -96,6 +100,9 @@ func (w *Writer) Write(kind string, members any) {
 	defer w.mu.Unlock()
 	if err == nil {
 		_, err = fmt.Fprintf(w.out, "{\"type\":%q,%s\n", kind, object[1:])
+	}
+	if err == nil && time.Since(w.fresh) > flushEvery {
+		w.fresh, err = time.Now(), w.out.Flush()
 	}
 	w.lines++
 	w.err = cmp.Or(w.err, err)

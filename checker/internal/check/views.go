@@ -1,0 +1,75 @@
+package check
+
+import (
+	"github.com/lantern-trust/lantern/checker/internal/format"
+	"github.com/lantern-trust/lantern/checker/internal/record"
+)
+
+// A view is what one source told relying parties at one time.
+type view struct {
+	*record.Line
+	newest  *window
+	signers map[head]format.Set
+}
+
+// readViews verifies the views that the probe fetched, and adds their windows
+// and signatures to the pool. It returns those that are valid, earliest first.
+func (c *checker) readViews() (views []view) {
+	for _, l := range c.inOrder("view") {
+		signed, err := c.policy.ParseView(l.Raw)
+		if err != nil {
+			c.violate("P5/wrong-bytes", "the view of %s: %v", l.Source, err)
+			continue
+		}
+		v := view{Line: l, signers: map[head]format.Set{}}
+		for _, s := range signed {
+			signers := c.readSigned(l, s)
+			for i, b := range s.Batches {
+				v.signers[head{s.Oldest() + uint64(i), b}] |= signers
+			}
+		}
+		v.newest = c.windows[signed[0].Hash]
+		views = append(views, v)
+	}
+	c.count("views", len(views))
+	return views
+}
+
+func (c *checker) readSigned(l *record.Line, s format.SignedWindow) (signers format.Set) {
+	w := c.addWindow(s.Window, l.Time)
+	for _, raw := range s.Signatures {
+		operator, err := c.addSignature(w, raw, l.Time)
+		if err != nil {
+			c.violate("P5/wrong-bytes", "the view of %s: %v", l.Source, err)
+			continue
+		}
+		signers |= format.SetOf(operator)
+	}
+	if signers.Len() < c.policy.Quorum {
+		c.violate("P3/unsigned", "the view of %s has window %d with signers %v", l.Source, w.Number, signers)
+	}
+	return signers
+}
+
+// checkViews tests that a source which keeps its disk takes nothing back, so
+// that a certificate which verified against it once still does.
+func (c *checker) checkViews(views []view) {
+	last := map[string]view{}
+	for _, v := range views {
+		before, ok := last[v.Source]
+		last[v.Source] = v
+		if !ok || c.lostDisk(v.Source, before.Time, v.Time) {
+			continue
+		}
+		if v.newest.Number < before.newest.Number {
+			c.violate("P3/withdrawn", "%s went back from window %d to %d", v.Source, before.newest.Number, v.newest.Number)
+			continue
+		}
+		for h, signers := range before.signers {
+			if lost := signers &^ v.signers[h]; lost != 0 && h.number >= v.newest.Oldest() {
+				c.violate("P3/withdrawn", "%s no longer shows that operators %v signed batch %d", v.Source, lost, h.number)
+				break
+			}
+		}
+	}
+}

@@ -1,0 +1,74 @@
+package format
+
+import (
+	"bytes"
+	"compress/gzip"
+	"errors"
+	"io"
+)
+
+const (
+	signatureSize  = 4849
+	maxPlainBundle = 16_777_472
+)
+
+// A SignedWindow is a window with signatures that have not been verified.
+type SignedWindow struct {
+	*Window
+	Signatures [][]byte
+}
+
+// ParseView reads a view. It has at least one window, and the newest is first.
+func (p *Policy) ParseView(raw []byte) (view []SignedWindow, err error) {
+	r := reader{rest: raw}
+	r.require(r.uint(1) == 0x31)
+	for n := r.uint(1); n > 0 && !r.failed; n-- {
+		signed, err := p.parseSigned(r.vector(4))
+		if err != nil {
+			return nil, err
+		}
+		r.require(len(view) == 0 || signed.Number < view[len(view)-1].Number)
+		view = append(view, signed)
+	}
+	r.require(len(view) > 0 && len(view) <= len(p.Operators))
+	return view, r.end()
+}
+
+func (p *Policy) parseSigned(raw []byte) (s SignedWindow, err error) {
+	r := reader{rest: raw}
+	r.require(r.uint(1) == 0x21)
+	if s.Window, err = p.ParseWindow(r.vector(4)); err != nil {
+		return s, err
+	}
+	var last byte
+	for n := r.uint(1); n > 0; n-- {
+		if signature := r.take(signatureSize); !r.failed {
+			r.require(signature[0] > last)
+			last, s.Signatures = signature[0], append(s.Signatures, signature)
+		}
+	}
+	return s, r.end()
+}
+
+// HashBundles returns the tree of the entries in a bulk read.
+func HashBundles(raw []byte) (tree Tree, err error) {
+	r := reader{rest: raw}
+	for len(r.rest) > 0 {
+		inflated, err := gzip.NewReader(bytes.NewReader(r.vector(4)))
+		if err != nil {
+			return tree, err
+		}
+		plain, err := io.ReadAll(io.LimitReader(inflated, maxPlainBundle+1))
+		if err != nil {
+			return tree, err
+		}
+		before, entries := tree.Size, reader{rest: plain}
+		for len(entries.rest) > 0 {
+			tree.Add(Leaf(entries.vector(2)))
+		}
+		if entries.end() != nil || len(plain) > maxPlainBundle || before%256 != 0 || tree.Size-before > 256 {
+			return tree, errors.New("a bundle is malformed, or does not have 256 entries")
+		}
+	}
+	return tree, nil
+}
