@@ -31,6 +31,7 @@ func (e *RetryError) Error() string { return "try later: " + e.Reason }
 const (
 	TypeUnknown  = "unknownRequest"
 	TypeExpired  = "expired"
+	TypeLapsed   = "lapsed"
 	TypeTryLater = "tryLater"
 	TypeTooLarge = "tooLarge"
 )

@@ -25,7 +25,8 @@ type Issuer interface {
 	// Submit takes 1 to api.MaxBulk requests whose proofs the caller has
 	// verified, and waits for their receipts, in order. Each must be in date:
 	// t <= open batch < t+k-1. Its error is an *api.RetryError, and a nil
-	// receipt means the same for that request.
+	// receipt means the same for that request; or, if all of them have lapsed,
+	// an *api.Problem.
 	Submit(ctx context.Context, reqs []*request.Request) ([]*request.Receipt, error)
 	// Status returns, for each ID, a status or else api.ErrUnknown,
 	// api.ErrExpired or an *api.RetryError.

@@ -2,6 +2,7 @@ package frontdoor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -35,7 +36,7 @@ func (d *door) submit(r *http.Request, body []byte) (any, error) {
 		return out, err
 	}
 	receipts, err := d.forward(r.Context(), from, good)
-	if err != nil && len(good) == len(in.Requests) {
+	if errors.As(err, new(*api.RetryError)) && len(good) == len(in.Requests) {
 		return nil, err
 	}
 	for n, i := range places {

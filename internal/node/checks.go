@@ -17,8 +17,8 @@ type Check struct {
 	ID request.ID
 	// Request is for World.Validate, which may take it and leave nil.
 	Request *request.Request
-	Batch   uint64 // of its parcel
-	// Reserve says that a quorum of other operators take it first.
+	Batch   uint64 // of its first chance
+	// Reserve says that other operators take it first.
 	Reserve bool
 
 	need     atomic.Int32
@@ -36,10 +36,8 @@ type checker struct {
 	checks []*Check  // by slot
 	queue  []*parcel // wanted, and not yet examined
 
-	// The backlog is the urgent checks that have no verdict.
-	backlog   int
-	backlogOf [policy.MaxOperator + 1]int // by front door
-	verdicts  [2]int                      // given at this height, and at the last
+	backlog  backlog
+	verdicts [2]int // given at this height, and at the last
 }
 
 type proofState uint8
@@ -50,28 +48,6 @@ const (
 	sound
 	unsound // some request's proof is bad: the parcel gets no hold
 )
-
-// canValidate reports whether more of a front door's requests would be
-// validated in time. A request has at least a whole period, and older ones go
-// first, so half a period's work may wait.
-func (n *Node) canValidate(sender int) bool { return n.hasRoom(sender, 0, 0.5) }
-
-// isBusy tells a front door to stop offering. It comes before canValidate fails,
-// so that the parcels already on their way still get their holds. Offers that
-// the others have not taken count as work to come, or they would pile up, and be
-// held so late that they crowd out requests with a receipt.
-func (n *Node) isBusy(sender int) bool {
-	tip := n.pool.Tip(n.Self, n.lane())
-	return !n.hasRoom(sender, n.stalled, 0.4) || tip != nil && tip.Load.Held >= n.Policy.Capacity
-}
-
-// hasRoom reports whether the backlog is under a share of a period's work, at
-// the configured rate or at the rate that the last period showed. A front door
-// with little of the backlog is never refused for another's flood.
-func (n *Node) hasRoom(sender, coming int, periods float64) bool {
-	limit := int(periods * max(float64(n.Rate)*n.Policy.Period.Seconds(), float64(n.verdicts[1])))
-	return n.backlog+coming < limit || n.backlogOf[sender]+coming <= limit/(2*len(n.Policy.Operators))
-}
 
 // prove checks a parcel's proofs, reading it back from disk if need be.
 func (n *Node) prove(p *parcel) {
@@ -128,7 +104,7 @@ func (n *Node) examine() {
 		}
 		switch n.promote(p); {
 		case p.proofs == proving:
-		case !slices.ContainsFunc(p.Slots, n.lacksCheck):
+		case !slices.ContainsFunc(p.Slots, func(slot lane.Slot) bool { return n.needsCheck(p, slot) }):
 			p.wanted, p.requests = false, nil
 		case p.proofs == unproven || p.requests == nil:
 			n.prove(p)
@@ -152,6 +128,11 @@ func (n *Node) promote(p *parcel) {
 	}
 }
 
+// needsCheck leaves out what nobody honest is known to hold, unless a cut has had it.
+func (n *Node) needsCheck(p *parcel, slot lane.Slot) bool {
+	return n.lacksCheck(slot) && (n.vouched(p) || n.pool.IsTallied(slot))
+}
+
 func (n *Node) lacksCheck(slot lane.Slot) bool {
 	if n.pool.IsTallied(slot) && !n.isOpen(slot) {
 		return false
@@ -169,14 +150,18 @@ func (n *Node) check(slot lane.Slot) *Check {
 
 func (n *Node) startChecks(p *parcel) {
 	var started []*Check
-	reserve := n.inReserve(p)
+	// What this operator had no room to hold must not overtake what it has promised.
+	reserve := n.inReserve(p) || p.heldTo == 0 && !n.hasRoom(&n.backlog, p.Sender, holdRoom)
 	for i, slot := range p.Slots {
-		if p.requests[i] == nil || !n.lacksCheck(slot) {
+		if p.requests[i] == nil || !n.needsCheck(p, slot) {
 			continue
 		}
 		c := &Check{
-			ID: p.IDs[i], Request: p.requests[i], Batch: p.Batch, Reserve: reserve,
+			ID: p.IDs[i], Request: p.requests[i], Batch: max(p.Batch, n.height.number), Reserve: reserve,
 			slot: slot, sender: uint8(p.Sender), vouched: n.vouched(p),
+		}
+		if n.pool.IsTallied(slot) {
+			c.Batch = n.height.number - 1
 		}
 		n.checks = append(n.checks, make([]*Check, max(0, int(slot)+1-len(n.checks)))...)
 		n.checks[slot], started = c, append(started, c)
@@ -261,16 +246,14 @@ func (n *Node) cancel(c *Check) {
 func (n *Node) count(c *Check) {
 	if !c.counted {
 		c.counted = true
-		n.backlog++
-		n.backlogOf[c.sender]++
+		n.backlog.add(int(c.sender), 1)
 	}
 }
 
 func (n *Node) uncount(c *Check) {
 	if c.counted {
 		c.counted = false
-		n.backlog--
-		n.backlogOf[c.sender]--
+		n.backlog.add(int(c.sender), -1)
 	}
 }
 

@@ -102,21 +102,6 @@ func (n *Node) refusal(c *lane.Parcel) (reason string, after time.Duration) {
 	return "", 0
 }
 
-// willing counts the operators that would hold this front door's parcel. One
-// that falls short of a receipt does harm: a single hold starts its requests'
-// two chances, and the operators that were too busy must validate them anyway.
-func (n *Node) willing() (count int) {
-	if !n.isBusy(n.Self) {
-		count++
-	}
-	for _, p := range n.peers {
-		if n.isUp(p) && !p.standing.Busy {
-			count++
-		}
-	}
-	return count
-}
-
 // receiveParcel takes a parcel that a record or an outcome names, or that its
 // sender offers within its quota.
 func (n *Node) receiveParcel(from int, u *message.Unpacked, raw []byte) {
@@ -178,6 +163,7 @@ func (n *Node) ask(p *parcel) {
 // chain so far has the given load.
 func (n *Node) takeHolds(batch uint64, load lane.Load) (holds []lane.ParcelRef) {
 	open := n.Policy.OpenBatch(n.clock) == batch
+	expected := n.backlog
 	n.asked = slices.DeleteFunc(n.asked, func(p *parcel) bool {
 		key, cost := share{p.Sender, batch}, uint64(p.Cost)
 		switch {
@@ -188,8 +174,8 @@ func (n *Node) takeHolds(batch uint64, load lane.Load) (holds []lane.ParcelRef) 
 			if n.now.Before(p.askedTo) {
 				return false
 			}
-		case p.CountsIn(n.Policy, batch) && n.canValidate(p.Sender) &&
-			n.held[key]+cost <= n.quota() && load.Held+cost <= n.Policy.Capacity:
+		case p.CountsIn(n.Policy, batch) && n.held[key]+cost <= n.quota() && load.Held+cost <= n.Policy.Capacity &&
+			n.admit(p, batch, &expected):
 			n.held[key] += cost
 			load.Held += cost
 			holds = append(holds, p.Ref())
@@ -209,9 +195,11 @@ func (n *Node) noteOwnHold(batch uint64, p *parcel) {
 	}
 }
 
-// vouched reports whether a parcel has f+1 holders. One of them is honest, so the
-// parcel is within its sender's quota, will be in a cut, and is worth validating.
-func (n *Node) vouched(p *parcel) bool { return p.holders.Len() > n.Policy.Faults() }
+// vouched reports whether an honest operator holds a parcel. It is then within its
+// sender's quota, will be in a cut, and is worth validating.
+func (n *Node) vouched(p *parcel) bool { return p.holders.Has(n.Self) || n.hasHolders(p) }
+
+func (n *Node) hasHolders(p *parcel) bool { return p.holders.Len() > n.Policy.Faults() }
 
 func (n *Node) addHolders(p *parcel, holders policy.Set) {
 	before := n.vouched(p)
@@ -268,7 +256,7 @@ func (n *Node) chaseOffers() {
 			n.closeOffer(p, nil, &api.RetryError{Reason: "too few operators took the request", After: time.Second})
 			return true
 		}
-		if age >= askInterval && !n.vouched(p) {
+		if age >= askInterval && !n.hasHolders(p) {
 			n.stalled += len(p.IDs)
 		}
 		for operator := range n.Policy.Members().All() {

@@ -5,6 +5,7 @@
 // A request's path leads through these files:
 //
 //	intake.go    a parcel is offered, held by a quorum, and receipted
+//	admission.go which needs the time to validate it
 //	checks.go    its requests are handed to the validator
 //	writer.go    holds and verdicts are written to this operator's lane
 //	close.go     at the close: a report, a cut, and agreement on it

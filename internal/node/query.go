@@ -46,7 +46,7 @@ func (n *Node) Confirmed() uint64 { return n.confirmed }
 func (n *Node) Health() api.Health {
 	h := api.Health{
 		Operator: n.Self, Policy: n.Policy.Hash(), Recovering: n.recovering,
-		Published: n.served, Round: n.height.agreement.Round(), Backlog: n.backlog,
+		Published: n.served, Round: n.height.agreement.Round(), Backlog: n.backlog.total,
 	}
 	for _, p := range n.peers {
 		peer := api.Peer{

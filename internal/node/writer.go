@@ -78,5 +78,6 @@ func (n *Node) writeRecord() bool {
 	n.broadcast(peer.Control, raw)
 	n.countHolds(&c.Head)
 	n.completed(n.pool.Write(c))
+	n.examine() // so that the next holds find these in the backlog
 	return true
 }

@@ -51,10 +51,10 @@ type Operator struct {
 	counters  counters
 	parts     parts
 
-	session atomic.Pointer[session] // nil while the node is being opened
-	packer  packer
-	changed signal
-	health  healthCache
+	session            atomic.Pointer[session] // nil while the node is being opened
+	packer, latePacker packer
+	changed            signal
+	health             healthCache
 	// logCurrent is set once the log has caught up with the node, after a start.
 	logCurrent  atomic.Bool
 	lastFailure atomic.Int64 // when a session last ended in an error, in Unix seconds

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lane"
 	"github.com/lantern-trust/lantern/internal/message"
+	"github.com/lantern-trust/lantern/internal/tally"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -44,17 +46,19 @@ type answer struct {
 // Submit implements frontdoor.Issuer.
 func (o *Operator) Submit(ctx context.Context, requests []*request.Request) (receipts []*request.Receipt, _ error) {
 	defer func() { o.counters.submitted(len(requests), receipts) }()
-	if _, err := o.ready(); err != nil {
+	s, err := o.ready()
+	if err != nil {
 		return nil, err
 	}
 	answers := make(chan answer, len(requests))
-	o.enqueue(requests, answers)
+	o.distribute(requests, s.view.Load().outcomes, answers)
 	receipts = make([]*request.Receipt, len(requests))
 	var refusal error
 	for range requests {
 		select {
 		case a := <-answers:
-			if receipts[a.index] = a.receipt; a.err != nil {
+			// The error stands for every request, so a final one yields to any other.
+			if receipts[a.index] = a.receipt; a.err != nil && !errors.As(refusal, new(*api.RetryError)) {
 				refusal = a.err
 			}
 		case <-ctx.Done():
@@ -67,6 +71,30 @@ func (o *Operator) Submit(ctx context.Context, requests []*request.Request) (rec
 	return receipts, nil
 }
 
+// distribute gives each request to a packer. Those on their last chance travel
+// apart, since their holds may have to wait, and one that has lapsed gets none.
+func (o *Operator) distribute(requests []*request.Request, history tally.History, answers chan<- answer) {
+	var usual, late []item
+	for i, r := range requests {
+		var outcome tally.Outcome
+		var tallied bool
+		if last := history.Last(); last != nil && r.Batch <= last.Batch {
+			_, outcome, tallied = history.Latest(r.ID(o.policy))
+		}
+		switch {
+		case outcome.Lapsed(o.policy):
+			detail := "the request has been rejected, because too few operators gave a verdict in time; make a new one"
+			answers <- answer{index: i, err: &api.Problem{Type: api.TypeLapsed, Detail: detail}}
+		case tallied && outcome.State == tally.Waiting:
+			late = append(late, item{r, i, answers})
+		default:
+			usual = append(usual, item{r, i, answers})
+		}
+	}
+	o.enqueue(&o.packer, usual)
+	o.enqueue(&o.latePacker, late)
+}
+
 // linger is the least time between two parcels that are not full. It bounds the
 // number of parcels in a batch, and a request on its own does not wait.
 func (o *Operator) linger() time.Duration {
@@ -74,12 +102,11 @@ func (o *Operator) linger() time.Duration {
 	return min(max(o.policy.Period/6000, least), 200*time.Millisecond)
 }
 
-func (o *Operator) enqueue(requests []*request.Request, answers chan<- answer) {
-	p := &o.packer
+func (o *Operator) enqueue(p *packer, items []item) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for i, r := range requests {
-		if p.waiting = append(p.waiting, item{r, i, answers}); len(p.waiting) == lane.MaxParcelRequests {
+	for _, it := range items {
+		if p.waiting = append(p.waiting, it); len(p.waiting) == lane.MaxParcelRequests {
 			go o.offer(p.waiting)
 			p.waiting = nil
 		}

@@ -211,10 +211,16 @@ func (h History) Find(id request.ID) iter.Seq2[uint64, Outcome] {
 	}
 }
 
+// Latest returns a request's last outcome so far, and its batch.
+func (h History) Latest(id request.ID) (batch uint64, o Outcome, found bool) {
+	for batch, o = range h.Find(id) {
+		found = true
+	}
+	return batch, o, found
+}
+
 // Has reports whether any list has an outcome for the request.
 func (h History) Has(id request.ID) bool {
-	for range h.Find(id) {
-		return true
-	}
-	return false
+	_, _, found := h.Latest(id)
+	return found
 }

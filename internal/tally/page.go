@@ -32,6 +32,10 @@ type Outcome struct {
 	Finding
 }
 
+// Lapsed reports whether the request was rejected for want of verdicts, and not
+// because f+1 operators said no.
+func (o Outcome) Lapsed(p *policy.Policy) bool { return o.State == Rejected && len(o.No) <= p.Faults() }
+
 // A Finding is the operators' verdicts on a request. For an included one, Yes
 // is its entry's validators.
 type Finding struct {

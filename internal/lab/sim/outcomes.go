@@ -109,7 +109,7 @@ func (r *run) auditFate(s *site, list *tally.List, o tally.Outcome) {
 		s.entries = append(s.entries, entry{list.Batch, o.Yes})
 	case tally.Rejected:
 		r.Counts["rejections"]++
-		if s.good && s.promised && !r.excuses(s, list, o) {
+		if s.good && s.promised && !r.excuses(s, list) {
 			r.violate("P4 good request", "%v is rejected by the cut of %v, with yes from %v", s, list.Reporters, o.Yes)
 		}
 	}
@@ -118,16 +118,9 @@ func (r *run) auditFate(s *site, list *tally.List, o tally.Outcome) {
 // excuses reports whether a good request may be rejected by a cut. No crash,
 // pause or partition is an excuse by itself: one of the reporters must have been
 // a liar, forgetful, or unable to validate. Without other faults not even liars are.
-//
-// One limit is known. A liar's copy with a broken proof starts a request's two
-// chances, and an outage can keep the owner's copy out until they are spent.
-func (r *run) excuses(s *site, list *tally.List, o tally.Outcome) bool {
+func (r *run) excuses(s *site, list *tally.List) bool {
 	if r.calm || s == r.probe || s.made > r.storm {
 		return false
-	}
-	if r.parcels[o.Parcel] == nil && s.dueBy > list.Batch {
-		r.Counts["good requests spent by a liar's copy in an outage"]++
-		return true
 	}
 	for _, p := range r.processes {
 		if list.Reporters.Has(p.number) && (!p.honest() || p.forgetful || r.impaired[p.number] > s.made) {
