@@ -27,11 +27,13 @@ const (
 const (
 	oidKeyUsage       = "\x55\x1d\x0f"
 	oidSubjectAltName = "\x55\x1d\x11"
+	oidAuthorityKey   = "\x55\x1d\x23"
 	oidExtKeyUsage    = "\x55\x1d\x25"
 )
 
 const (
 	tagExtensions = asn1.Tag(0xa3) // [3] EXPLICIT
+	tagKeyID      = asn1.Tag(0x80) // [0] IMPLICIT
 	tagDNSName    = asn1.Tag(0x82) // [2] IMPLICIT
 )
 

@@ -60,7 +60,16 @@ func NoteName(id string) string { return "oid/1.3.6.1.4.1." + id }
 // appendOID appends the DER contents of the object identifier 1.3.6.1.4.1.id.
 // The ID must have passed CheckID.
 func appendOID(dst []byte, id string) []byte {
-	dst = append(dst, "\x2b\x06\x01\x04\x01"...)
+	return appendBinaryID(append(dst, "\x2b\x06\x01\x04\x01"...), id)
+}
+
+// KeyID returns the authority key identifier in a CA's certificates. A CA has no
+// single key, so this is its ID in binary form, which the draft recommends as a
+// CA's subject key identifier. The ID must have passed CheckID.
+func KeyID(caID string) []byte { return appendBinaryID(nil, caID) }
+
+// appendBinaryID appends the contents of an ID as a relative object identifier.
+func appendBinaryID(dst []byte, id string) []byte {
 	for c := range strings.SplitSeq(id, ".") {
 		n, _ := strconv.ParseUint(c, 10, 31)
 		for shift := 28; shift > 0; shift -= 7 {

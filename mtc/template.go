@@ -15,6 +15,7 @@ const entryHeader = "\x00\x00\x00\x01"
 // Template holds what all entries of one batch share. It is immutable.
 type Template struct {
 	head          []byte // all that comes before the key's algorithm
+	common        []byte // the extensions that do not vary
 	validatorsOID []byte
 }
 
@@ -28,7 +29,23 @@ func NewTemplate(caID string, notBefore, notAfter time.Time) *Template {
 		addTime(b, notAfter)
 	})
 	b.AddBytes([]byte(derEmptyName))
-	return &Template{head: b.BytesOrPanic(), validatorsOID: appendOID(nil, validatorsID(caID))}
+	return &Template{head: b.BytesOrPanic(), common: commonExtensions(caID), validatorsOID: appendOID(nil, validatorsID(caID))}
+}
+
+// commonExtensions are side by side, so that a bundle stores them as one repeat.
+// The authority key identifier is there because ACME clients name a certificate
+// by it (RFC 9773, section 4.1).
+func commonExtensions(caID string) []byte {
+	b := cryptobyte.NewBuilder([]byte(derKeyUsage + derExtKeyUsage))
+	b.AddASN1(asn1.SEQUENCE, func(b *cryptobyte.Builder) {
+		b.AddBytes([]byte("\x06\x03" + oidAuthorityKey))
+		b.AddASN1(asn1.OCTET_STRING, func(b *cryptobyte.Builder) {
+			b.AddASN1(asn1.SEQUENCE, func(b *cryptobyte.Builder) {
+				b.AddASN1(tagKeyID, func(b *cryptobyte.Builder) { b.AddBytes(KeyID(caID)) })
+			})
+		})
+	})
+	return b.BytesOrPanic()
 }
 
 // IssuerName returns the DER distinguished name of the CA with the given ID.
@@ -54,11 +71,11 @@ func (t *Template) AppendEntry(dst, subject []byte, validators uint64) []byte {
 	integerSize := bits.Len64(validators)/8 + 1 // with room for the sign
 	validatorsSize := elementSize(len(t.validatorsOID)) + elementSize(elementSize(integerSize))
 	sanSize := len(sanHead) + elementSize(elementSize(len(names)))
-	size := len(derKeyUsage+derExtKeyUsage) + elementSize(validatorsSize) + elementSize(sanSize)
+	size := len(t.common) + elementSize(validatorsSize) + elementSize(sanSize)
 
 	dst = appendHeader(dst, tagExtensions, elementSize(size))
 	dst = appendHeader(dst, asn1.SEQUENCE, size)
-	dst = append(dst, derKeyUsage+derExtKeyUsage...)
+	dst = append(dst, t.common...)
 
 	dst = appendHeader(dst, asn1.SEQUENCE, validatorsSize)
 	dst = append(appendHeader(dst, asn1.OBJECT_IDENTIFIER, len(t.validatorsOID)), t.validatorsOID...)

@@ -15,8 +15,8 @@ import (
 func TestDocumentedEncodings(t *testing.T) {
 	const (
 		policyHash = "1f06a6bd610e4677178409f4220ad1adeb7cb343c24689e8ad0e777ba02e0994"
-		leafHash   = "a92d8fa09b447fd3f456343356b5e4a51462a07969af38296836db2f22fdb0a6"
-		windowHash = "4cd2b73226ab84faae3fdb50e2df195d1ceb1e1cf4c3d6a00229ba3a3750fb4d"
+		leafHash   = "29e00c46b4abfc07775e7a9d19334bbdb0a27357d974523e818cc64f0c2ad2a8"
+		windowHash = "cc4ca3e7add01b3a60e926b448a64294f39498c2ba82e7dd98f931c6afdd9907"
 	)
 	ca := policytest.NewCA(policy.Policy{})
 	zeroKey := append([]byte("\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21"), make([]byte, 33)...)

@@ -68,7 +68,7 @@ func issuerCertificate(p *policy.Policy) []byte {
 	)
 	unsigned := pkix.AlgorithmIdentifier{Algorithm: asn1.ObjectIdentifier{1, 3, 6, 1, 5, 5, 7, 6, 36}}
 	name := asn1.RawValue{FullBytes: mtc.IssuerName(p.CAID)}
-	point := ownerlessPoint(p)
+	point, keyID := ownerlessPoint(p), mtc.KeyID(p.CAID)
 	key := publicKey{Point: asn1.BitString{Bytes: point, BitLength: 8 * len(point)}}
 	key.Algorithm.Kind = asn1.ObjectIdentifier{1, 2, 840, 10045, 2, 1}     // id-ecPublicKey
 	key.Algorithm.Curve = asn1.ObjectIdentifier{1, 2, 840, 10045, 3, 1, 7} // P-256
@@ -78,8 +78,9 @@ func issuerCertificate(p *policy.Policy) []byte {
 		// RFC 5280, section 4.1.2.5: no well-defined end.
 		Validity: validity{p.Start.UTC(), time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC)},
 		Extensions: []pkix.Extension{
-			{Id: asn1.ObjectIdentifier{2, 5, 29, 15}, Critical: true, Value: []byte("\x03\x02\x02\x04")},     // keyCertSign
-			{Id: asn1.ObjectIdentifier{2, 5, 29, 19}, Critical: true, Value: []byte("\x30\x03\x01\x01\xff")}, // cA
+			{Id: asn1.ObjectIdentifier{2, 5, 29, 14}, Value: append([]byte{asn1.TagOctetString, byte(len(keyID))}, keyID...)}, // subjectKeyIdentifier
+			{Id: asn1.ObjectIdentifier{2, 5, 29, 15}, Critical: true, Value: []byte("\x03\x02\x02\x04")},                      // keyCertSign
+			{Id: asn1.ObjectIdentifier{2, 5, 29, 19}, Critical: true, Value: []byte("\x30\x03\x01\x01\xff")},                  // cA
 		},
 	}})
 	if err != nil {

@@ -47,7 +47,7 @@ func TestEveryKindOfAccountGetsACertificate(t *testing.T) {
 			if !slices.Equal(leaf.DNSNames, []string{"*.a.test", "a.test", "b.test"}) || !bytes.Equal(leaf.RawSubjectPublicKeyInfo, spki(key)) {
 				t.Errorf("the certificate is for %v, or another key", leaf.DNSNames)
 			}
-			if !bytes.Equal(issuer.RawSubject, leaf.RawIssuer) || !issuer.IsCA || len(issuer.Signature) != 0 {
+			if !bytes.Equal(issuer.RawSubject, leaf.RawIssuer) || !bytes.Equal(issuer.SubjectKeyId, leaf.AuthorityKeyId) || !issuer.IsCA || len(issuer.Signature) != 0 {
 				t.Errorf("the second certificate does not stand for the CA: %+v", issuer)
 			}
 		}
@@ -326,8 +326,10 @@ func TestRenewalInformation(t *testing.T) {
 		a := w.owner()
 		o := w.finalized(a, "a.test")
 		w.nextBatch()
+		o.RetryAfter = 0
 		leaf := must(x509.ParseCertificate(must(a.Collect(w.ctx, o))[0]))
-		id := "." + base64.RawURLEncoding.EncodeToString(leaf.SerialNumber.Bytes())
+		keyID := base64.RawURLEncoding.EncodeToString(leaf.AuthorityKeyId)
+		id := keyID + "." + base64.RawURLEncoding.EncodeToString(leaf.SerialNumber.Bytes())
 		ask := func(id string) (*acmeclient.Response, error) {
 			return a.Send(w.ctx, http.MethodGet, a.Directory.RenewalInfo+"/"+id, nil)
 		}
@@ -339,7 +341,8 @@ func TestRenewalInformation(t *testing.T) {
 			got.End != timestamp(leaf.NotBefore.AddDate(0, 0, 8)) || resp.RetryAfter() != 6*time.Hour {
 			t.Errorf("for a certificate from %v: %+v, and Retry-After %v", leaf.NotBefore, got, resp.RetryAfter())
 		}
-		w.refused(errorOf(ask("aYhba4dGQEHhs3uEe6CuLN4ByNQ.AIdlQyE")), 404, typeMalformed)
+		w.refused(errorOf(ask(strings.Replace(id, keyID, "AAAA", 1))), 404, typeMalformed, "another CA")
+		w.refused(errorOf(ask(keyID+".AQAAAAEAAA")), 404, typeMalformed, "no certificate")
 		w.refused(errorOf(ask("no-dot")), 400, typeMalformed)
 
 		var renewal acmeclient.Order
@@ -347,6 +350,8 @@ func TestRenewalInformation(t *testing.T) {
 		if renewal.Replaces != id {
 			t.Errorf("the order replaces %q, want %q", renewal.Replaces, id)
 		}
+		time.Sleep(w.policy.Period) // and this operator misses a batch
+		w.refused(errorOf(ask(keyID+".AQAAAAEAAA")), 503, typeServerInternal, "newest batch")
 	})
 }
 

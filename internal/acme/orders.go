@@ -95,7 +95,7 @@ func (s *Service) readOrder(c *call) (names []string, replaces string, err error
 	case in.NotBefore != "" || in.NotAfter != "":
 		return nil, "", malformed("leave out notBefore and notAfter: a certificate's dates are those of its batch")
 	}
-	if _, err := parseCertificateID(in.Replaces); err != nil && in.Replaces != "" {
+	if _, _, err := parseCertificateID(in.Replaces); err != nil && in.Replaces != "" {
 		return nil, "", err
 	}
 	for _, id := range in.Identifiers {

@@ -1,6 +1,7 @@
 package acme
 
 import (
+	"bytes"
 	"encoding/base64"
 	"math/big"
 	"net/http"
@@ -20,17 +21,15 @@ type renewalInfo struct {
 	} `json:"suggestedWindow"`
 }
 
-// parseCertificateID returns the serial number in an identifier of RFC 9773,
-// section 4.1. Its first part is the authority key identifier, which is empty
-// for a certificate of this CA.
-func parseCertificateID(id string) (*big.Int, error) {
-	keyID, text, ok := strings.Cut(id, ".")
-	_, keyErr := base64.RawURLEncoding.DecodeString(keyID)
-	serial, err := base64.RawURLEncoding.DecodeString(text)
+// parseCertificateID reads an identifier of RFC 9773, section 4.1.
+func parseCertificateID(id string) (keyID []byte, _ *big.Int, _ error) {
+	first, second, ok := strings.Cut(id, ".")
+	keyID, keyErr := base64.RawURLEncoding.DecodeString(first)
+	serial, err := base64.RawURLEncoding.DecodeString(second)
 	if !ok || keyErr != nil || err != nil || len(serial) == 0 || len(id) > maxCertificateID {
-		return nil, malformed("a certificate's identifier is its authority key identifier and serial number in base64url, joined by a dot")
+		return nil, nil, malformed("a certificate's identifier is its authority key identifier and serial number in base64url, joined by a dot")
 	}
-	return new(big.Int).SetBytes(serial), nil
+	return keyID, new(big.Int).SetBytes(serial), nil
 }
 
 // renewalInfo suggests when to renew (RFC 9773): in the middle seventh of the
@@ -38,13 +37,20 @@ func parseCertificateID(id string) (*big.Int, error) {
 // a random moment in it, so they renew weekly on average, and a crowd that came
 // in one batch spreads wider at each renewal.
 func (s *Service) renewalInfo(r *http.Request) (response, error) {
-	serial, err := parseCertificateID(r.PathValue("certificate"))
+	keyID, serial, err := parseCertificateID(r.PathValue("certificate"))
 	if err != nil {
 		return response{}, err
 	}
+	if !bytes.Equal(keyID, mtc.KeyID(s.Policy.CAID)) {
+		return response{}, notFound("the authority key identifier is another CA's")
+	}
 	batch, ok := s.batchOf(serial)
-	if !ok {
-		return response{}, notFound("this operator knows no certificate with that serial number")
+	switch {
+	case !ok && s.published() < s.Policy.OpenBatch(s.Now()):
+		// After a 404 a client stays away for hours (section 4.3.3).
+		return response{}, tryLater(time.Minute, "this operator does not have the newest batch")
+	case !ok:
+		return response{}, notFound("this CA has no certificate with that serial number")
 	}
 	from := s.Policy.Close(batch)
 	life := s.Policy.NotAfter(batch).Sub(from) + time.Second

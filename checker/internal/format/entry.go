@@ -23,6 +23,7 @@ const (
 
 	keyUsage         = "\x30\x0e\x06\x03\x55\x1d\x0f" + critical + "\x04\x04\x03\x02\x07\x80"
 	extendedKeyUsage = "\x30\x13\x06\x03\x55\x1d\x25\x04\x0c\x30\x0a\x06\x08\x2b\x06\x01\x05\x05\x07\x03\x01"
+	authorityKeyOID  = "\x06\x03\x55\x1d\x23"
 	altNameOID       = "\x06\x03\x55\x1d\x11"
 )
 
@@ -82,7 +83,7 @@ func (p *Policy) readBatch(r *reader) uint64 {
 }
 
 func (e *Entry) readExtensions(r *reader) {
-	list := r.enter().enter().skip(2)
+	list := r.enter().enter().skip(3)
 	e.Validators = Set(bigEndian(list.enter().skip(1).enter().enter().rest))
 	for names := list.enter().skip(2).enter().enter(); len(names.rest) > 0; {
 		e.Names = append(e.Names, string(names.enter().rest))
@@ -106,6 +107,7 @@ func (p *Policy) extensions(e *Entry) []byte {
 		names = append(names, der(0x82, []byte(name))...)
 	}
 	return der(0xa3, der(sequence, []byte(keyUsage+extendedKeyUsage),
+		der(sequence, []byte(authorityKeyOID), der(4, der(sequence, der(0x80, p.keyID)))),
 		der(sequence, p.validatorsOID, der(4, derInteger(uint64(e.Validators)))),
 		der(sequence, []byte(altNameOID+critical), der(4, der(sequence, names)))))
 }

@@ -15,11 +15,12 @@ import (
 
 func TestExampleEntry(t *testing.T) {
 	oid, _ := validatorsOID("32473.1")
-	p := &Policy{caID: "32473.1", validatorsOID: oid, Start: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC), Period: time.Hour, WindowLength: 336}
+	id, _ := keyID("32473.1")
+	p := &Policy{caID: "32473.1", validatorsOID: oid, keyID: id, Start: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC), Period: time.Hour, WindowLength: 336}
 	e := &Entry{Validators: SetOf(1, 2, 3, 4, 5), Names: []string{"example.test"}}
 	key, _ := hex.DecodeString("302a300506032b6570032100" + strings.Repeat("00", 32))
 	e.setKey(key)
-	if got := Leaf(p.encodeEntry(e)).String(); got != "a92d8fa09b447fd3f456343356b5e4a51462a07969af38296836db2f22fdb0a6" {
+	if got := Leaf(p.encodeEntry(e)).String(); got != "29e00c46b4abfc07775e7a9d19334bbdb0a27357d974523e818cc64f0c2ad2a8" {
 		t.Errorf("the leaf hash is %s", got)
 	}
 }

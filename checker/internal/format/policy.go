@@ -2,6 +2,7 @@ package format
 
 import (
 	"crypto/ed25519"
+	"crypto/x509"
 	"encoding/asn1"
 	"encoding/base64"
 	"errors"
@@ -28,6 +29,7 @@ type Policy struct {
 
 	caID          string
 	validatorsOID []byte
+	keyID         []byte
 }
 
 // An Operator is one member's identity.
@@ -56,6 +58,7 @@ func ParsePolicy(text string) (*Policy, error) {
 		Quorum:       int(top.number("quorum")),
 	}
 	p.validatorsOID = value(top, "ca_id", validatorsOID)
+	p.keyID = value(top, "ca_id", keyID)
 	hashed := append(p.hashedRules(top), be(8, uint64(len(sections)-1))...)
 	if top.err != nil {
 		return nil, fmt.Errorf("policy: %w", top.err)
@@ -118,6 +121,16 @@ func validatorsOID(caID string) ([]byte, error) {
 		return nil, err
 	}
 	return asn1.Marshal(asn1.ObjectIdentifier{1, 3, 6, 1, 4, 1, enterprise, 76, 1})
+}
+
+// keyID encodes an ID as a relative OID: an OID, less the byte of its first two arcs.
+func keyID(caID string) ([]byte, error) {
+	oid, err := x509.ParseOID("0.0." + caID)
+	if err != nil {
+		return nil, err
+	}
+	contents, err := oid.MarshalBinary()
+	return contents[1:], err
 }
 
 // Close returns the time at which batch n closes.
