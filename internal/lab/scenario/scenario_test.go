@@ -1,8 +1,10 @@
 package scenario
 
 import (
+	"errors"
 	"io/fs"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -21,6 +23,17 @@ func TestShippedScenariosParse(t *testing.T) {
 	})
 	if err != nil || count == 0 {
 		t.Fatalf("read %d scenarios: %v", count, err)
+	}
+}
+
+func TestTraitorsLieAlikeAtBothSizes(t *testing.T) {
+	full, err := Read("../../../scenarios/traitor.toml")
+	small, smallErr := Read("../../../scenarios/ci/traitor.toml")
+	if err := errors.Join(err, smallErr); err != nil {
+		t.Fatal(err)
+	}
+	if !reflect.DeepEqual(full.Liars, small.Liars) || full.Load.Batches != small.Load.Batches {
+		t.Errorf("%v in %d batches at full size, but %v in %d for CI", full.Liars, full.Load.Batches, small.Liars, small.Load.Batches)
 	}
 }
 
