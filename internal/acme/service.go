@@ -3,11 +3,9 @@ package acme
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
-	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -23,6 +21,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/acme/courier"
 	"github.com/lantern-trust/lantern/internal/acme/nonce"
 	"github.com/lantern-trust/lantern/internal/acme/order"
+	"github.com/lantern-trust/lantern/internal/disk"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/internal/wal"
 	"github.com/lantern-trust/lantern/mtc"
@@ -66,7 +65,8 @@ type Options struct {
 	// CAAIdentities are shown in the directory.
 	CAAIdentities []string
 	// Dir is an existing directory for the service's files.
-	Dir string
+	Dir  string
+	Disk disk.Disk // may be nil
 	// Secret is known to this operator alone, and does not change when Dir is lost.
 	Secret [32]byte
 
@@ -115,18 +115,16 @@ type Service struct {
 func Open(o Options) (*Service, error) {
 	s := newService(o)
 	ordersDir := filepath.Join(o.Dir, "orders")
-	if err := os.MkdirAll(ordersDir, 0o700); err != nil {
+	if err := o.Disk.MakeDir(ordersDir, 0o700); err != nil {
 		return nil, err
 	}
 	var err error
-	if s.orders, err = order.Open(wal.Dir(ordersDir), s.recall); err != nil {
+	if s.orders, err = order.Open(wal.DirOn(o.Disk, ordersDir), s.recall); err != nil {
 		return nil, fmt.Errorf("ACME orders in %s (without that folder, only orders not yet finalized are lost): %w", ordersDir, err)
 	}
-	if s.accounts, err = account.Open(filepath.Join(o.Dir, "accounts.db")); err == nil {
-		err = wal.Dir(o.Dir).Sync()
-	}
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("ACME accounts: %w", err), s.orders.Close())
+	if s.accounts, err = account.Open(o.Disk, filepath.Join(o.Dir, "accounts.db")); err != nil {
+		s.orders.Close()
+		return nil, fmt.Errorf("ACME accounts: %w", err)
 	}
 	return s, nil
 }
@@ -212,7 +210,8 @@ func (s *Service) Run(ctx context.Context) error {
 	<-ctx.Done()
 	s.stop()
 	workers.Wait()
-	return errors.Join(s.orders.Close(), s.accounts.Close())
+	s.orders.Close()
+	return s.accounts.Close()
 }
 
 // sweep clears, once a period, the orders and results that are past use.

@@ -166,7 +166,8 @@ func alone(t testing.TB, tick func()) *Service {
 		Policy: p, Self: 1, Dir: t.TempDir(), Issuer: w, Log: w, Validator: eyes{w, 1}, Now: func() time.Time { tick(); return p.Start },
 		Peers: Peers{Client: func(int) *http.Client { return nil }, From: func(*http.Request) int { return 2 }},
 	}))
-	t.Cleanup(func() { _, _ = s.orders.Close(), s.accounts.Close() })
+	t.Cleanup(func() { _ = s.accounts.Close() })
+	t.Cleanup(s.orders.Close)
 	return s
 }
 

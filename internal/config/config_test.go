@@ -83,7 +83,7 @@ func TestExample(t *testing.T) {
 			table = table.Elem()
 		}
 		for i := 0; table.Kind() == reflect.Struct && i < table.NumField(); i++ {
-			if key, _, _ := strings.Cut(table.Field(i).Tag.Get("toml"), ","); key != "" {
+			if key, _, _ := strings.Cut(table.Field(i).Tag.Get("toml"), ","); key != "" && key != "-" {
 				if !regexp.MustCompile(`(?m)^` + key + ` =|\b` + key + `\]`).MatchString(full) {
 					t.Errorf("the example lacks the key %s of %v", key, table)
 				}

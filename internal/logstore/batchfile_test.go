@@ -12,11 +12,7 @@ import (
 func FuzzBatchFile(f *testing.F) {
 	b := new(bundle.Builder).Encode([][]byte{[]byte("one"), []byte("two")})
 	head := mtc.Subtree{End: 2, Hash: b.Hash}
-	var file bytes.Buffer
-	if err := writeBatch(&file, head, bundle.OutlineOf([]Bundle{b}).Marshal(), []Bundle{b}); err != nil {
-		f.Fatal(err)
-	}
-	f.Add(file.Bytes())
+	f.Add(bytes.Join(batchFile(head, bundle.OutlineOf([]Bundle{b}).Marshal(), []Bundle{b}), nil))
 	f.Fuzz(func(t *testing.T, file []byte) {
 		var slots []slot
 		var data []byte

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/lantern-trust/lantern/bundle"
+	"github.com/lantern-trust/lantern/internal/disk"
 	"github.com/lantern-trust/lantern/mtc"
 )
 
@@ -17,7 +18,7 @@ type Copy struct {
 	number  uint64
 	head    mtc.Subtree
 	outline bundle.Outline
-	file    *os.File
+	file    disk.File
 
 	mu   sync.Mutex
 	have []bool
@@ -28,7 +29,7 @@ type Copy struct {
 // the caller has checked against g.Head. There must be only one Copy of a
 // batch at a time. The caller closes it.
 func (s *Store) BeginCopy(g Gap, outline bundle.Outline) (*Copy, error) {
-	f, err := os.OpenFile(s.copyPath(g.Number, g.Head.Hash), os.O_RDWR|os.O_CREATE, 0o644)
+	f, err := s.config.Disk.Open(s.copyPath(g.Number, g.Head.Hash), os.O_RDWR|os.O_CREATE, 0o644)
 	if err != nil {
 		return nil, err
 	}
@@ -108,7 +109,7 @@ func (c *Copy) Commit() error {
 	if s.hasFile(c.number, c.head.Hash) {
 		return nil
 	}
-	if err := install(c.file, path); err != nil {
+	if err := s.config.Disk.Install(c.file, path); err != nil {
 		return err
 	}
 	s.remove(path + outlineSuffix)

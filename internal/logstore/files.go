@@ -60,46 +60,8 @@ func parseBatchName(name string) (n uint64, head mtc.Hash, ok bool) {
 }
 
 // writeFile durably replaces the file at path.
-func (s *Store) writeFile(path string, data []byte) error {
-	return s.createFile(path, func(w io.Writer) error {
-		_, err := w.Write(data)
-		return err
-	})
-}
-
-// createFile durably replaces the file at path with what write produces. It
-// leaves nothing behind on failure, so a full disk is no fuller for the try.
-func (s *Store) createFile(path string, write func(io.Writer) error) error {
-	f, err := os.CreateTemp(filepath.Join(s.dir, incomingDir), "new-")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(f.Name())
-	defer f.Close()
-	if err := errors.Join(f.Chmod(0o644), write(f)); err != nil {
-		return err
-	}
-	return install(f, path)
-}
-
-// install syncs f and gives it its final name.
-func install(f *os.File, path string) error {
-	if err := f.Sync(); err != nil {
-		return err
-	}
-	if err := os.Rename(f.Name(), path); err != nil {
-		return err
-	}
-	return syncDir(filepath.Dir(path))
-}
-
-func syncDir(path string) error {
-	d, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer d.Close()
-	return d.Sync()
+func (s *Store) writeFile(path string, parts ...[]byte) error {
+	return s.config.Disk.Replace(path, filepath.Join(s.dir, incomingDir), 0o644, parts...)
 }
 
 // remove deletes a file that is no longer needed. Failing only wastes space.

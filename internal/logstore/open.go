@@ -88,13 +88,20 @@ func (s *Store) prepare() error {
 			return err
 		}
 	}
-	if !fresh {
-		return nil
+	if fresh {
+		if err := s.config.Disk.SyncDir(filepath.Dir(s.dir)); err != nil {
+			return err
+		}
+		return s.writeFile(path, []byte(s.format()))
 	}
-	if err := s.writeFile(path, []byte(s.format())); err != nil {
-		return err
+	// The last process may have died between naming a file and syncing the name,
+	// and what load finds counts as durable.
+	for _, folder := range append(folders, ".") {
+		if err := s.config.Disk.SyncDir(filepath.Join(s.dir, folder)); err != nil {
+			return err
+		}
 	}
-	return syncDir(filepath.Dir(s.dir))
+	return nil
 }
 
 func (s *Store) load() error {

@@ -1,9 +1,7 @@
 package logstore
 
 import (
-	"bufio"
 	"fmt"
-	"io"
 	"slices"
 
 	"github.com/lantern-trust/lantern/bundle"
@@ -25,28 +23,20 @@ func (s *Store) Stage(w *window.Window, bundles []Bundle) error {
 	if len(bundles) == 0 || s.hasFile(n, head.Hash) {
 		return nil
 	}
-	err := s.createFile(s.batchPath(n, head.Hash), func(f io.Writer) error {
-		return writeBatch(f, head, outline, bundles)
-	})
-	if err != nil {
+	if err := s.writeFile(s.batchPath(n, head.Hash), batchFile(head, outline, bundles)...); err != nil {
 		return fmt.Errorf("staging batch %d: %w", n, err)
 	}
 	return s.installed(n, head.Hash, holdsEntries)
 }
 
-func writeBatch(f io.Writer, head mtc.Subtree, outline []byte, bundles []Bundle) error {
-	index, offset := outline, slotOffset(head, len(bundles))
+// batchFile returns the parts of a batch's file.
+func batchFile(head mtc.Subtree, outline []byte, bundles []Bundle) [][]byte {
+	parts, offset := [][]byte{outline}, slotOffset(head, len(bundles))
 	for _, b := range bundles {
-		index = newSlot(offset, b.Hash, b.Data).append(index)
-		offset += int64(len(b.Data))
+		parts[0] = newSlot(offset, b.Hash, b.Data).append(parts[0])
+		parts, offset = append(parts, b.Data), offset+int64(len(b.Data))
 	}
-	// A bufio.Writer keeps its first error for Flush.
-	w := bufio.NewWriterSize(f, int(min(offset, 1<<20)))
-	_, _ = w.Write(index)
-	for _, b := range bundles {
-		_, _ = w.Write(b.Data)
-	}
-	return w.Flush()
+	return parts
 }
 
 // hasFile reports whether batch n is staged or held with this head.

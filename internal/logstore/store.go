@@ -27,6 +27,7 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/bundle"
+	"github.com/lantern-trust/lantern/internal/disk"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/window"
@@ -53,7 +54,8 @@ var (
 type Config struct {
 	// RetainBatches is how many of the newest batches keep their entries: 0
 	// for all, or else at least one window's worth.
-	RetainBatches uint64 `toml:"retain_batches"`
+	RetainBatches uint64    `toml:"retain_batches"`
+	Disk          disk.Disk `toml:"-"`
 }
 
 // A Store is one copy of the log.

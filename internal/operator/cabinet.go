@@ -1,24 +1,34 @@
 package operator
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
+	"time"
 
+	"github.com/lantern-trust/lantern/internal/disk"
 	"github.com/lantern-trust/lantern/internal/evidence"
 	"github.com/lantern-trust/lantern/internal/message"
+	"github.com/lantern-trust/lantern/internal/pace"
 	"github.com/lantern-trust/lantern/policy"
 )
 
-// proofsPerCharge bounds the cabinet. One proof convicts; a few show a habit.
-const proofsPerCharge = 3
+const (
+	// proofsPerCharge bounds the cabinet. One proof convicts; a few show a habit.
+	proofsPerCharge = 3
+	refilePause     = time.Second
+)
 
 // A cabinet keeps proofs that operators have lied, a file each, until someone
 // removes the file.
 type cabinet struct {
+	disk   disk.Disk
 	dir    string
 	policy *policy.Policy
 	log    *slog.Logger
@@ -26,18 +36,25 @@ type cabinet struct {
 	mu       sync.Mutex
 	proofs   [][]byte
 	findings []evidence.Finding
+
+	filing  sync.Mutex
+	unfiled map[string][]byte // by path: the proofs that are not yet on disk
 }
 
-func openCabinet(dir string, p *policy.Policy, log *slog.Logger) (*cabinet, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+func openCabinet(d disk.Disk, dir string, p *policy.Policy, log *slog.Logger) (*cabinet, error) {
+	if err := d.MakeDir(dir, 0o700); err != nil {
 		return nil, err
 	}
 	files, err := os.ReadDir(dir)
-	if err != nil {
+	if err := errors.Join(err, d.SyncDir(dir)); err != nil {
 		return nil, err
 	}
-	c := &cabinet{dir: dir, policy: p, log: log}
+	c := &cabinet{disk: d, dir: dir, policy: p, log: log, unfiled: map[string][]byte{}}
 	for _, file := range files {
+		if strings.HasPrefix(file.Name(), disk.TempPrefix) {
+			_ = os.Remove(filepath.Join(dir, file.Name())) // It does no harm if it stays.
+			continue
+		}
 		proof, err := os.ReadFile(filepath.Join(dir, file.Name()))
 		if err == nil {
 			_, _, err = c.add(proof)
@@ -69,11 +86,35 @@ func (c *cabinet) keep(proof []byte) {
 	if added {
 		path := filepath.Join(c.dir, fmt.Sprintf("%d-%s-%x.evidence", f.Batch, f.Kind, uint64(f.Operators)))
 		c.log.Error("an operator has contradicted itself", "finding", f, "file", path)
-		err = os.WriteFile(path, proof, 0o600)
+		c.filing.Lock()
+		c.unfiled[path] = proof
+		c.filing.Unlock()
+		err = c.file()
 	}
 	if err != nil {
 		c.log.Error("cannot keep evidence", "error", err)
 	}
+}
+
+// file writes the proofs that are only in memory.
+func (c *cabinet) file() error {
+	c.filing.Lock()
+	defer c.filing.Unlock()
+	for path, proof := range c.unfiled {
+		if err := c.disk.Replace(path, c.dir, 0o600, proof); err != nil {
+			return err
+		}
+		delete(c.unfiled, path)
+	}
+	return nil
+}
+
+// run tries again what keep could not write, until ctx ends.
+func (c *cabinet) run(ctx context.Context) error {
+	for pace.For(ctx, refilePause) {
+		_ = c.file() // keep has logged the first failure.
+	}
+	return nil
 }
 
 func (c *cabinet) all() [][]byte {

@@ -80,10 +80,12 @@ func Open(c *config.Config, log *slog.Logger, wrap Parts) (_ *Operator, err erro
 			err = errors.Join(err, o.dir.Close())
 		}
 	}()
-	if o.store, err = logstore.Open(o.dir.Log, p, c.Log, log); err != nil {
+	stored := c.Log
+	stored.Disk = wrap.Disk
+	if o.store, err = logstore.Open(o.dir.Log, p, stored, log); err != nil {
 		return nil, err
 	}
-	if o.evidence, err = openCabinet(filepath.Join(c.Data, "evidence"), p, log); err != nil {
+	if o.evidence, err = openCabinet(wrap.Disk, filepath.Join(c.Data, "evidence"), p, log); err != nil {
 		return nil, err
 	}
 	if o.network, err = peer.New(p, id.Number, id.Keys.Peer, c.PeerAddresses(), log); err != nil {
@@ -115,6 +117,7 @@ func (o *Operator) Run(ctx context.Context) (err error) {
 	g.Go(func() error { return o.network.Run(ctx, peers, o.parts.inbox, o.peerCalls()) })
 	g.Go(func() error { return o.validator.Run(ctx) })
 	g.Go(func() error { return o.acme.Run(ctx) })
+	g.Go(func() error { return o.evidence.run(ctx) })
 	g.Go(func() error { return o.servePublic(ctx) })
 	g.Go(func() error { return o.serveAdmin(ctx) })
 	g.Go(func() error { return o.followLog(ctx) })

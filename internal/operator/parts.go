@@ -6,6 +6,7 @@ import (
 
 	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/acme"
+	"github.com/lantern-trust/lantern/internal/disk"
 	"github.com/lantern-trust/lantern/internal/message"
 	"github.com/lantern-trust/lantern/internal/peer"
 	"github.com/lantern-trust/lantern/internal/validate"
@@ -18,7 +19,7 @@ import (
 type Parts struct {
 	Now        func() time.Time
 	Keyring    func(message.Keyring) message.Keyring
-	WAL        func(wal.FS) wal.FS
+	Disk       disk.Disk
 	Validator  func(Validator) Validator
 	Challenges func(acme.Validator) acme.Validator
 	Link       func(Link) Link
@@ -63,7 +64,7 @@ func (o *Operator) assemble(with Parts, keys message.Keyring) parts {
 	return parts{
 		now:       with.Now,
 		keys:      wrap(with.Keyring, keys),
-		wal:       wrap(with.WAL, wal.Dir(o.dir.WAL)),
+		wal:       wal.DirOn(with.Disk, o.dir.WAL),
 		validator: wrap[Validator](with.Validator, byMethod{o}),
 		link:      wrap[Link](with.Link, o.network),
 		inbox:     wrap[peer.Handler](with.Inbox, inbox{o}),

@@ -1,10 +1,11 @@
 package wal
 
 import (
-	"errors"
 	"io"
 	"os"
 	"path/filepath"
+
+	"github.com/lantern-trust/lantern/internal/disk"
 )
 
 // FS is one flat directory, safe for concurrent use. Nothing is durable until
@@ -34,14 +35,20 @@ type File interface {
 }
 
 // Dir returns the FS of a directory, which must exist.
-func Dir(path string) FS { return osDir(path) }
+func Dir(path string) FS { return DirOn(nil, path) }
 
-type osDir string
+// DirOn is Dir on a given disk.
+func DirOn(d disk.Disk, path string) FS { return osDir{d, path} }
 
-func (d osDir) path(name string) string { return filepath.Join(string(d), name) }
+type osDir struct {
+	disk disk.Disk
+	dir  string
+}
+
+func (d osDir) path(name string) string { return filepath.Join(d.dir, name) }
 
 func (d osDir) List() ([]string, error) {
-	entries, err := os.ReadDir(string(d))
+	entries, err := os.ReadDir(d.dir)
 	names := make([]string, len(entries))
 	for i, e := range entries {
 		names[i] = e.Name()
@@ -53,24 +60,17 @@ func (d osDir) Create(name string) (File, error) { return d.open(name, os.O_CREA
 func (d osDir) Open(name string) (File, error)   { return d.open(name, 0) }
 func (d osDir) Rename(from, to string) error     { return os.Rename(d.path(from), d.path(to)) }
 func (d osDir) Remove(name string) error         { return os.Remove(d.path(name)) }
+func (d osDir) Sync() error                      { return d.disk.SyncDir(d.dir) }
 
 func (d osDir) open(name string, flag int) (File, error) {
-	f, err := os.OpenFile(d.path(name), os.O_RDWR|flag, 0o600)
+	f, err := d.disk.Open(d.path(name), os.O_RDWR|flag, 0o600)
 	if err != nil {
 		return nil, err
 	}
 	return osFile{f}, nil
 }
 
-func (d osDir) Sync() error {
-	f, err := os.Open(string(d))
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
-}
-
-type osFile struct{ *os.File }
+type osFile struct{ disk.File }
 
 func (f osFile) Size() (int64, error) {
 	info, err := f.Stat()

@@ -5,11 +5,15 @@ package account
 import (
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
 	"go.etcd.io/bbolt"
 
+	"github.com/lantern-trust/lantern/internal/disk"
 	"github.com/lantern-trust/lantern/internal/wire"
 )
 
@@ -35,20 +39,60 @@ type Account struct {
 type Store struct{ db *bbolt.DB }
 
 // Open opens the store in the file at path, and creates it if need be.
-func Open(path string) (*Store, error) {
-	db, err := bbolt.Open(path, 0o600, &bbolt.Options{Timeout: time.Second, FreelistType: bbolt.FreelistMapType})
+func Open(d disk.Disk, path string) (*Store, error) {
+	_, err := os.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = create(d, path)
+	} else if err == nil {
+		err = d.SyncDir(filepath.Dir(path)) // in case create was cut short
+	}
+	if err != nil {
+		return nil, fmt.Errorf("creating %s: %w", path, err)
+	}
+	db, err := openDB(path)
 	if err != nil {
 		return nil, fmt.Errorf("opening %s: %w", path, err)
 	}
 	db.MaxBatchDelay = 50 * time.Millisecond // a sync costs far more than an account
-	err = db.Update(func(tx *bbolt.Tx) error {
-		_, err := tx.CreateBucketIfNotExists([]byte(bucket))
-		return err
+	err = db.View(func(tx *bbolt.Tx) error {
+		if tx.Bucket([]byte(bucket)) == nil {
+			return errors.New("it has no table of accounts")
+		}
+		return nil
 	})
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("opening %s: %w", path, err), db.Close())
 	}
 	return &Store{db: db}, nil
+}
+
+func openDB(path string) (*bbolt.DB, error) {
+	return bbolt.Open(path, 0o600, &bbolt.Options{Timeout: time.Second, FreelistType: bbolt.FreelistMapType})
+}
+
+// create makes the file under another name, since bbolt can never again open
+// one whose first write was cut short.
+func create(d disk.Disk, path string) error {
+	temp := filepath.Join(filepath.Dir(path), disk.TempPrefix+filepath.Base(path))
+	if err := os.RemoveAll(temp); err != nil {
+		return err
+	}
+	db, err := openDB(temp)
+	if err != nil {
+		return err
+	}
+	err = db.Update(func(tx *bbolt.Tx) error {
+		_, err := tx.CreateBucket([]byte(bucket))
+		return err
+	})
+	if err := errors.Join(err, db.Close()); err != nil {
+		return err
+	}
+	f, err := d.Open(temp, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.Install(f, path), f.Close())
 }
 
 // Close waits for the calls in progress, and closes the file.

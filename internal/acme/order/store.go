@@ -237,7 +237,7 @@ func (s *Store) write() error {
 }
 
 func (s *Store) retry() error {
-	_ = s.log.Load().Close() // it repeats the error of the write
+	s.Close()
 	log, err := wal.Open(s.fs, func(wal.Entry) error { return nil })
 	if err != nil {
 		return err
@@ -251,5 +251,5 @@ func (s *Store) retry() error {
 func (s *Store) Prune(below uint64) error { return s.log.Load().Prune(below) }
 
 // Close closes the store, whose Run must have returned. Changes that are not
-// yet durable are lost.
-func (s *Store) Close() error { return s.log.Load().Close() }
+// yet durable are lost. Nothing depends on those, so a failed write is no error here.
+func (s *Store) Close() { _ = s.log.Load().Close() }

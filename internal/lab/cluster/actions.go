@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/faulty"
@@ -23,7 +24,7 @@ const (
 // needsHooks reports whether e can strike only `lantern-lab operator`.
 func needsHooks(e scenario.Event) bool {
 	switch e.Action {
-	case scenario.PowerCut, scenario.FullDisk, scenario.SlowDisk, scenario.SlowValidation, scenario.ClockOffset:
+	case scenario.PowerCut, scenario.FullDisk, scenario.FullFolder, scenario.SlowDisk, scenario.SlowValidation, scenario.ClockOffset:
 		return true
 	default:
 		return e.Triggered()
@@ -39,15 +40,15 @@ func (n *Node) strike(e scenario.Event) (undo func() error, err error) {
 	case scenario.Stop, scenario.Restart:
 		return n.Start, n.Stop()
 	case scenario.PowerCut:
-		return n.Start, n.cutPower()
+		return n.Start, n.cutPower(e.KeepMetadata)
 	case scenario.SaveDisk:
 		return func() error { return nil }, n.saveDisk()
 	case scenario.OldDisk:
 		return n.Start, n.replaceDisk(func() error { return copyTree(n.savedDisk(), n.Data) })
 	case scenario.EmptyDisk:
 		return n.Start, n.replaceDisk(n.initData)
-	case scenario.FullDisk:
-		return infallible(n.fillDisk()), nil
+	case scenario.FullDisk, scenario.FullFolder:
+		return infallible(n.fillDisk(e.Folder)), nil
 	case scenario.Pause:
 		return infallible(n.pause()), nil
 	case scenario.SlowCPU:
@@ -97,15 +98,22 @@ func (n *Node) halveCPU() (undo func()) {
 	return cancel
 }
 
-func (n *Node) fillDisk() (undo func()) {
-	n.adjust(func(*faulty.Settings) { n.fullDisks++ })
-	return func() { n.adjust(func(*faulty.Settings) { n.fullDisks-- }) }
+func (n *Node) fillDisk(folder string) (undo func()) {
+	n.adjust(func(s *faulty.Settings) { s.FullFolders = append(s.FullFolders, folder) })
+	return func() {
+		n.adjust(func(s *faulty.Settings) {
+			i := slices.Index(s.FullFolders, folder) // Another event may be filling it too.
+			s.FullFolders = slices.Delete(s.FullFolders, i, i+1)
+		})
+	}
 }
 
 func (n *Node) savedDisk() string { return n.Data + ".saved" }
 
 // saveDisk takes a snapshot of the data directory, as a backup of the volume would.
 func (n *Node) saveDisk() error {
+	n.cutting.Lock()
+	defer n.cutting.Unlock()
 	defer n.pause()()
 	if err := os.RemoveAll(n.savedDisk()); err != nil {
 		return err
@@ -114,6 +122,8 @@ func (n *Node) saveDisk() error {
 }
 
 func (n *Node) replaceDisk(fill func() error) error {
+	n.cutting.Lock()
+	defer n.cutting.Unlock()
 	n.Kill()
 	if err := os.RemoveAll(n.Data); err != nil {
 		return err

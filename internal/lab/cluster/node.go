@@ -1,18 +1,21 @@
 package cluster
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/faulty"
 	"github.com/lantern-trust/lantern/internal/lab/process"
+	"github.com/lantern-trust/lantern/internal/lab/volatile"
 )
 
 // stopGrace is how long a clean stop may take.
@@ -36,11 +39,13 @@ type Node struct {
 	cores   []int    // none: all
 	env     []string // beside the lab's own
 
-	mu        sync.Mutex
-	life      *life         // the latest; nil before the first
-	past      process.Usage // of the lives before it
-	settings  *faulty.Settings
-	fullDisks int // events that are filling its disk
+	// cutting is held from a power cut until the disk is as that leaves it.
+	cutting sync.Mutex
+
+	mu       sync.Mutex
+	life     *life         // the latest; nil before the first
+	past     process.Usage // of the lives before it
+	settings *faulty.Settings
 	// reached has, for each of settings.Breakpoints, where to send Number.
 	reached map[faulty.Breakpoint]chan int
 }
@@ -49,12 +54,15 @@ type Node struct {
 type life struct {
 	*process.Process
 	control *json.Encoder
-	doomed  bool          // the lab has ended it or is about to; guarded by Node.mu
-	over    chan struct{} // closed once its end has been dealt with
+	doomed  bool            // the lab has ended it or is about to; guarded by Node.mu
+	over    chan struct{}   // closed once its end has been dealt with
+	synced  *volatile.Image // if it ended in a power cut; set before over is closed
 }
 
 // Start starts the node's process, unless it is running.
 func (n *Node) Start() error {
+	n.cutting.Lock()
+	defer n.cutting.Unlock()
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.life != nil && n.life.Running() {
@@ -102,6 +110,7 @@ func (n *Node) watch(l *life, notices *io.PipeReader) {
 		if decoder.Decode(&notice) != nil {
 			break
 		}
+		l.synced = cmp.Or(notice.Synced, l.synced)
 		n.heed(notice)
 	}
 	notices.Close()
@@ -124,10 +133,6 @@ func (n *Node) heed(notice faulty.Notice) {
 	if d := notice.Decided; d != nil {
 		n.cluster.report(Fault{Operator: n.Number, Action: decideAction, Batch: &d.Batch, Detail: d.Window.String()})
 	}
-	if lost := notice.Lost; lost != nil {
-		detail := fmt.Sprintf("%d bytes and %d file names", lost.Bytes, lost.Names)
-		n.cluster.report(Fault{Operator: n.Number, Action: lossAction, Detail: detail})
-	}
 	if notice.Reached != nil {
 		n.cluster.report(Fault{Operator: n.Number, Action: stepAction, Batch: &notice.Reached.Batch, Detail: string(notice.At)})
 		n.mu.Lock()
@@ -149,7 +154,6 @@ func (n *Node) adjust(change func(*faulty.Settings)) {
 
 func (n *Node) sendSettings() {
 	if n.settings != nil && n.life != nil {
-		n.settings.DiskFull = n.fullDisks > 0
 		_ = n.life.control.Encode(n.settings) // If it is dead, its next life gets them.
 	}
 }
@@ -193,9 +197,15 @@ func (n *Node) Stop() error {
 	return n.end(func(l *life) error { return l.Stop(stopGrace) })
 }
 
-// cutPower has a faulty operator lose its unsynced writes and die.
-func (n *Node) cutPower() error {
-	return n.end(func(l *life) error {
+// cutPower has a faulty operator die, and takes back what it had not synced.
+func (n *Node) cutPower(keepMetadata bool) error {
+	n.cutting.Lock()
+	defer n.cutting.Unlock()
+	l := n.current()
+	if l == nil || !l.Running() {
+		return nil
+	}
+	err := n.end(func(l *life) error {
 		l.Usage()
 		n.mu.Lock()
 		_ = l.control.Encode(faulty.Settings{PowerCut: true}) // It may be dead already.
@@ -208,6 +218,12 @@ func (n *Node) cutPower() error {
 			return errors.New("it ignored a power cut; was it paused?")
 		}
 	})
+	if err != nil || l.synced == nil {
+		return err
+	}
+	loss, err := l.synced.Restore(volatile.Outage{KeepMetadata: keepMetadata, SelfSynced: []string{filepath.Join("acme", "accounts.db")}})
+	n.cluster.report(Fault{Operator: n.Number, Action: lossAction, Detail: loss.String()})
+	return err
 }
 
 // PID returns the ID of the node's process, or 0 if it is not running.

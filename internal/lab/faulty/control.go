@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
+	"github.com/lantern-trust/lantern/internal/lab/volatile"
 	"github.com/lantern-trust/lantern/mtc"
 )
 
@@ -19,8 +20,9 @@ type Settings struct {
 	ClockOffset     time.Duration
 	ValidationDelay time.Duration
 	SyncDelay       time.Duration
-	DiskFull        bool
-	// PowerCut makes the operator lose its unsynced writes, and die.
+	// FullFolders are the folders of the data directory that have no room; "" is all of it.
+	FullFolders []string
+	// PowerCut makes the operator say what it has synced, and die.
 	PowerCut bool
 	// Breakpoints are where the operator stands still, for as long as they are listed.
 	Breakpoints []Breakpoint
@@ -46,7 +48,7 @@ type Notice struct {
 	Told    map[scenario.Lie]int `json:",omitempty"` // since the last notice
 	Led     *uint64              `json:",omitempty"` // a liar has proposed for this batch
 	Decided *Decision            `json:",omitempty"`
-	Lost    *Loss                `json:",omitempty"`
+	Synced  *volatile.Image      `json:",omitempty"` // at a power cut
 }
 
 // A Decision is a window that the operator was about to sign. The signature may
@@ -54,10 +56,4 @@ type Notice struct {
 type Decision struct {
 	Batch  uint64
 	Window mtc.Hash
-}
-
-// Loss is what a power cut took.
-type Loss struct {
-	Bytes int64 // written to files and not synced
-	Names int   // creations and renames that were not synced
 }

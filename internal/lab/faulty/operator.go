@@ -10,17 +10,16 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/acme"
 	"github.com/lantern-trust/lantern/internal/config"
 	"github.com/lantern-trust/lantern/internal/lab/liar"
+	"github.com/lantern-trust/lantern/internal/lab/volatile"
 	"github.com/lantern-trust/lantern/internal/message"
 	"github.com/lantern-trust/lantern/internal/operator"
 	"github.com/lantern-trust/lantern/internal/pace"
 	"github.com/lantern-trust/lantern/internal/peer"
-	"github.com/lantern-trust/lantern/internal/wal"
 	"github.com/lantern-trust/lantern/policy"
 )
 
@@ -32,7 +31,7 @@ type faults struct {
 	policy *policy.Policy
 	self   int
 	liar   *liar.Liar // nil if it is honest
-	disk   *disk
+	disk   *volatile.Tree
 
 	mu      sync.Mutex
 	changed sync.Cond // of current
@@ -58,6 +57,9 @@ func Run(ctx context.Context, c *config.Config, log *slog.Logger, orders io.Read
 		f.liar = liar.New(id.Policy, id.Number, message.NewKeyring(id.Policy, id.Number, id.Keys), f.current.Liars)
 		go pace.Poll(ctx, confession, f.confess)
 	}
+	if f.disk, err = volatile.New(c.Data, f.diskFault); err != nil {
+		return err
+	}
 	o, err := operator.Open(c, log, f.parts())
 	if err != nil {
 		return err
@@ -78,11 +80,8 @@ func Run(ctx context.Context, c *config.Config, log *slog.Logger, orders io.Read
 
 func (f *faults) parts() operator.Parts {
 	parts := operator.Parts{
-		Now: f.now,
-		WAL: func(fs wal.FS) wal.FS {
-			f.disk = newDisk(fs, f.settings)
-			return f.disk
-		},
+		Now:  f.now,
+		Disk: f.disk.Open,
 		Keyring: func(keys message.Keyring) message.Keyring {
 			if f.liar != nil {
 				keys = f.liar.Keyring()
@@ -139,34 +138,7 @@ func (f *faults) apply(s Settings) error {
 	defer f.mu.Unlock()
 	f.current = s
 	f.changed.Broadcast()
-	return limitFiles(s.DiskFull)
-}
-
-// limitFiles makes every write to any file fail, or lifts that.
-func limitFiles(full bool) error {
-	var limit syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_FSIZE, &limit); err != nil {
-		return err
-	}
-	if limit.Cur = limit.Max; full {
-		limit.Cur = 0
-	}
-	return syscall.Setrlimit(syscall.RLIMIT_FSIZE, &limit)
-}
-
-func (f *faults) cutPower() error {
-	if err := limitFiles(false); err != nil {
-		return err
-	}
-	loss, err := f.disk.cutPower()
-	if err != nil {
-		return err
-	}
-	f.confess()
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.notify(Notice{Lost: &loss})
-	return syscall.Kill(syscall.Getpid(), syscall.SIGKILL)
+	return limitFiles(s.allFull())
 }
 
 // confess reports the lies since the last time. It is never done.

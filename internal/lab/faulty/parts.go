@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"time"
 
-	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/acme"
 	"github.com/lantern-trust/lantern/internal/lab/liar"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
@@ -58,20 +57,14 @@ func (v challenges) SubmitChallenge(c validate.Challenge) {
 	time.AfterFunc(delay, func() { v.Validator.SubmitChallenge(c) })
 }
 
-// A publicLog may be slow, and has the last two steps.
+// A publicLog has the last two steps.
 type publicLog struct {
 	operator.Log
 	*faults
 }
 
-func (l publicLog) Stage(w *window.Window, bundles []bundle.Bundle) error {
-	time.Sleep(l.settings().SyncDelay)
-	return l.Log.Stage(w, bundles)
-}
-
 func (l publicLog) Publish(w *window.Signed) error {
 	l.take(scenario.Publishing, w.Number)
-	time.Sleep(l.settings().SyncDelay)
 	if err := l.Log.Publish(w); err != nil {
 		return err
 	}

@@ -139,7 +139,7 @@ func (o *Observer) awaitSources(ctx context.Context, end uint64) {
 
 // disables reports whether an event may keep an operator from ever catching up.
 func disables(e scenario.Event, operator int) bool {
-	fatal := []scenario.Action{scenario.Kill, scenario.Stop, scenario.Pause, scenario.PowerCut, scenario.FullDisk, scenario.Partition}
+	fatal := []scenario.Action{scenario.Kill, scenario.Stop, scenario.Pause, scenario.PowerCut, scenario.FullDisk, scenario.FullFolder, scenario.Partition}
 	return operator != 0 && e.For.Duration == 0 && slices.Contains(fatal, e.Action) &&
 		(e.Leader || slices.Contains(e.Operators, operator) || slices.Contains(e.Peers, operator))
 }

@@ -30,6 +30,9 @@ type Event struct {
 	Peers  []int             `toml:"peers"`   // of Partition and Degrade; default: all the others
 	OneWay bool              `toml:"one_way"` // of Partition: Operators still hear Peers
 	Link                     // of Degrade
+
+	Folder       string `toml:"folder"`        // of FullFolder
+	KeepMetadata bool   `toml:"keep_metadata"` // of PowerCut: names and lengths survive, and bytes do not
 }
 
 // Action is what an event does. docs/lab.md describes each.
@@ -46,6 +49,7 @@ const (
 	OldDisk        Action = "old-disk"
 	EmptyDisk      Action = "empty-disk"
 	FullDisk       Action = "full-disk"
+	FullFolder     Action = "full-folder"
 	SlowCPU        Action = "slow-cpu"
 	SlowDisk       Action = "slow-disk"
 	SlowValidation Action = "slow-validation"
@@ -58,10 +62,13 @@ const (
 // Actions returns every action.
 func Actions() []Action {
 	return []Action{
-		Kill, Stop, Restart, Pause, PowerCut, SaveDisk, OldDisk, EmptyDisk, FullDisk,
+		Kill, Stop, Restart, Pause, PowerCut, SaveDisk, OldDisk, EmptyDisk, FullDisk, FullFolder,
 		SlowCPU, SlowDisk, SlowValidation, BrokenResolver, ClockOffset, Partition, Degrade,
 	}
 }
+
+// Folders returns the folders of a data directory that can fill by themselves.
+func Folders() []string { return []string{"log", "acme", "evidence"} }
 
 // Step is a point on an operator's way from a batch's close to its publication.
 type Step string
@@ -107,6 +114,10 @@ func (e Event) Check(operators int) error {
 		return errors.New("for and delay cannot be negative")
 	case e.Action == ClockOffset && e.Offset.Duration == 0:
 		return errors.New("clock-offset needs an offset")
+	case (e.Action == FullFolder) != (e.Folder != "") || e.Folder != "" && !slices.Contains(Folders(), e.Folder):
+		return fmt.Errorf("full-folder, and no other action, needs a folder; choose from %v", Folders())
+	case e.KeepMetadata && e.Action != PowerCut:
+		return errors.New("keep_metadata is for power-cut")
 	case e.Action == Degrade && e.Link == Link{}:
 		return errors.New("degrade needs a round_trip, loss or bandwidth_mbit")
 	}

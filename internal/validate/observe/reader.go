@@ -63,7 +63,22 @@ func searchFile(path string, member []byte) ([]Observation, error) {
 		return nil, err
 	}
 	defer in.Close()
-	return scan(in, member)
+	found, err := scan(in, member)
+	if err != nil && onlyZerosLeft(in) {
+		return found, nil
+	}
+	return found, err
+}
+
+// onlyZerosLeft reports whether the last byte that was read, and all after it, are
+// zero. A power cut leaves that if a file's length reached the disk before its bytes.
+func onlyZerosLeft(in *os.File) bool {
+	_, err := in.Seek(-1, io.SeekCurrent)
+	rest := bufio.NewReader(in)
+	for b := byte(0); err == nil && b == 0; {
+		b, err = rest.ReadByte()
+	}
+	return errors.Is(err, io.EOF)
 }
 
 // scan takes a torn last frame, from a crash or a write under way, as the end.

@@ -1,0 +1,43 @@
+package observe
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+)
+
+// A power cut may leave any part of a file's end missing, or zeros in its place.
+func TestOnlyATornEndIsNoDamage(t *testing.T) {
+	dir := t.TempDir()
+	w := open(t, dir, 1<<20)
+	add(w, now, "a.test")
+	w.flush()
+	safe, _ := w.Usage()
+	for range 2 {
+		for i := range 5 {
+			add(w, now, fmt.Sprintf("%d.test", i))
+		}
+		w.flush()
+	}
+	path := w.files[0].path(dir)
+	whole, err := os.ReadFile(path)
+	leave := func(parts ...[]byte) {
+		if err == nil {
+			err = os.WriteFile(path, slices.Concat(parts...), 0o600)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	for kept := int(safe); kept < len(whole) && !t.Failed(); kept++ {
+		leave(whole[:kept])
+		expect(t, dir, "a.test", 1)
+		leave(whole[:kept], make([]byte, len(whole)-kept))
+		expect(t, dir, "a.test", 1)
+	}
+	leave(whole[:safe], make([]byte, 20), whole[safe+20:], make([]byte, 100))
+	if _, err := ForName(dir, "a.test"); err == nil {
+		t.Error("a hole in the middle was taken for the end")
+	}
+}
