@@ -78,7 +78,7 @@ type Pool struct {
 // new to it, to learn whether an outcome list has the request.
 func NewPool(p *policy.Policy, wasTallied func(request.ID) bool) *Pool {
 	return &Pool{
-		Table:   Table{slots: map[request.ID]Slot{}, objections: map[Slot][]Objection{}, wasTallied: wasTallied},
+		Table:   newTable(wasTallied),
 		policy:  p,
 		lanes:   map[laneKey]*laneState{},
 		links:   map[mtc.Hash]*Link{},
@@ -147,9 +147,13 @@ func (p *Pool) Admits(c *Report) bool {
 	return true
 }
 
-// HasRoom reports whether a record fits its lane's cap, counted across forks.
+// HasRoom reports whether a record fits its lane's cap, counted across forks, and
+// whether its author's verdicts are in proportion to the requests that are here.
+// A chain is fetched newest first, so an honest operator's verdicts can be ahead
+// of all that it holds in two lanes.
 func (p *Pool) HasRoom(c *Record) bool {
-	return p.lane(c.Operator, c.Batch).load.Plus(c.Load()).Fits(p.policy)
+	load := p.lane(c.Operator, c.Batch).load.Plus(c.Load())
+	return load.Fits(p.policy) && load.Stated <= 3*p.len()+overhead && p.strangers[c.Operator] <= 2*p.policy.Capacity
 }
 
 // Rival returns the name of another record at c's place in its lane, if any.
@@ -173,7 +177,7 @@ func (p *Pool) lane(operator int, batch uint64) *laneState {
 func (p *Pool) AddParcel(c *Parcel) []*Link {
 	c.Slots = make([]Slot, len(c.IDs))
 	for i, id := range c.IDs {
-		c.Slots[i] = p.acquire(id)
+		c.Slots[i] = p.acquire(id, 0)
 		if r := p.At(c.Slots[i]); r.Parcel == nil || r.Parcel.Batch <= c.Batch {
 			r.Parcel, r.Position = c, uint16(i)
 		}
@@ -192,11 +196,11 @@ func (p *Pool) AddRecord(c *Record) []*Link {
 	}
 	link.Yes = make([]Slot, len(c.Yes))
 	for i, id := range c.Yes {
-		link.Yes[i] = p.acquire(id)
+		link.Yes[i] = p.acquire(id, c.Operator)
 	}
 	link.No = make([]SlotRefusal, len(c.No))
 	for i, no := range c.No {
-		link.No[i] = SlotRefusal{p.acquire(no.ID), no.Verdict}
+		link.No[i] = SlotRefusal{p.acquire(no.ID, c.Operator), no.Verdict}
 	}
 	for _, h := range c.Holds {
 		if p.parcels[h.Name] == nil {

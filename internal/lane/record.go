@@ -137,6 +137,9 @@ func (c *Record) Load() Load {
 	for _, h := range c.Holds {
 		load.Held += uint64(max(h.Cost, 1))
 	}
+	for _, no := range c.No {
+		load.Details += uint64(len(no.Detail))
+	}
 	return load
 }
 
@@ -145,17 +148,20 @@ type Load struct {
 	Records uint64
 	Held    uint64 // the cost of the parcels that it names
 	Stated  uint64 // its verdicts, and a little for each record
+	Details uint64 // the bytes of its noes' details
 }
 
 func (l Load) Plus(m Load) Load {
-	return Load{l.Records + m.Records, l.Held + m.Held, l.Stated + m.Stated}
+	return Load{l.Records + m.Records, l.Held + m.Held, l.Stated + m.Stated, l.Details + m.Details}
 }
 
+// overhead is the room for a lane's records themselves, beside their verdicts.
+const overhead = 4 * maxRecords
+
 // Fits reports whether a lane of this load is within the cap. The room for
-// verdicts is for two on each request of a full batch and of both liars' lanes,
-// and for the records that carry them.
+// verdicts is for two on each request of a full batch and of both liars' lanes.
 func (l Load) Fits(p *policy.Policy) bool {
-	return l.Records <= maxRecords && l.Held <= p.Capacity && l.Stated <= 8*p.Capacity+1<<20
+	return l.Records <= maxRecords && l.Held <= p.Capacity && l.Stated <= 8*p.Capacity+overhead && l.Details <= 128*p.Capacity+overhead
 }
 
 // WriteNo encodes a verdict of no, whose detail must be [request.Printable].

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"hash/maphash"
 	"slices"
 
 	"github.com/lantern-trust/lantern/policy"
@@ -27,10 +28,15 @@ func (s SlotSet) Cap() int { return 64 * len(s) }
 // operator's own work and its answers on progress. The tally never reads it.
 type Request struct {
 	ID       request.ID
-	refs     uint32
 	Yes, No  policy.Set // No has only the final ones
 	Parcel   *Parcel    // the newest that has it; nil if only verdicts name it
 	Position uint16
+
+	// stranger is the operator whose verdict brought in the ID, for as long as no
+	// parcel or outcome list has had it.
+	stranger uint8
+	refs     uint32
+	next     Slot // with the same hash; its own slot ends the chain
 }
 
 // An Objection is one operator's no.
@@ -44,13 +50,20 @@ const tablePage = 1024
 // A Table gives a slot to each request that a pool's parcels or records name,
 // for as long as one does.
 type Table struct {
-	slots      map[request.ID]Slot
+	// chains is keyed by a short hash. Keyed by ID, it would be as large as the pages.
+	chains     map[uint32]Slot
+	seed       maphash.Seed
 	pages      []*[tablePage]Request
 	free       []Slot
 	objections map[Slot][]Objection
+	strangers  [policy.MaxOperator + 1]uint64
 
 	tallied    SlotSet // the requests that an outcome list has
 	wasTallied func(request.ID) bool
+}
+
+func newTable(wasTallied func(request.ID) bool) Table {
+	return Table{chains: map[uint32]Slot{}, seed: maphash.MakeSeed(), objections: map[Slot][]Objection{}, wasTallied: wasTallied}
 }
 
 // At returns the request in a slot.
@@ -58,9 +71,16 @@ func (t *Table) At(s Slot) *Request { return &t.pages[s/tablePage][s%tablePage] 
 
 // Find returns the slot of a request, if it has one.
 func (t *Table) Find(id request.ID) (Slot, bool) {
-	s, ok := t.slots[id]
+	s, ok := t.chains[t.hash(id)]
+	for ok && t.At(s).ID != id {
+		s, ok = t.At(s).next, t.At(s).next != s
+	}
 	return s, ok
 }
+
+func (t *Table) hash(id request.ID) uint32 { return uint32(maphash.Bytes(t.seed, id[:])) }
+
+func (t *Table) len() uint64 { return uint64(len(t.pages)*tablePage - len(t.free)) }
 
 // Objections returns each operator's latest no on a request.
 func (t *Table) Objections(s Slot) []Objection { return slices.Clone(t.objections[s]) }
@@ -93,26 +113,51 @@ func (t *Table) MarkTallied(slots SlotSet) {
 
 // Recheck looks every request up again, after outcome lists came from peers.
 func (t *Table) Recheck() {
-	for id, s := range t.slots {
-		if !t.tallied.Has(s) && t.wasTallied(id) {
+	for s := range Slot(len(t.pages) * tablePage) {
+		if r := t.At(s); r.refs > 0 && !t.tallied.Has(s) && t.wasTallied(r.ID) {
 			t.tallied.Add(s)
+			t.recognize(r)
 		}
 	}
 }
 
-func (t *Table) acquire(id request.ID) Slot {
-	s, ok := t.slots[id]
+// acquire returns the slot of a request that an operator's verdict names, or
+// a parcel if the operator is 0.
+func (t *Table) acquire(id request.ID, operator int) Slot {
+	s, ok := t.Find(id)
 	if !ok {
-		if len(t.free) == 0 {
-			t.grow()
-		}
-		s, t.free = t.free[len(t.free)-1], t.free[:len(t.free)-1]
-		t.slots[id], t.At(s).ID = s, id
+		s = t.insert(id)
 		if t.wasTallied(id) {
 			t.tallied.Add(s)
+		} else if operator != 0 {
+			t.At(s).stranger = uint8(operator)
+			t.strangers[operator]++
 		}
 	}
-	t.At(s).refs++
+	r := t.At(s)
+	if r.refs++; operator == 0 {
+		t.recognize(r)
+	}
+	return s
+}
+
+func (t *Table) recognize(r *Request) {
+	if r.stranger != 0 {
+		t.strangers[r.stranger]--
+		r.stranger = 0
+	}
+}
+
+func (t *Table) insert(id request.ID) Slot {
+	if len(t.free) == 0 {
+		t.grow()
+	}
+	s, hash := t.free[len(t.free)-1], t.hash(id)
+	next, ok := t.chains[hash]
+	if !ok {
+		next = s
+	}
+	t.free, t.chains[hash], *t.At(s) = t.free[:len(t.free)-1], s, Request{ID: id, next: next}
 	return s
 }
 
@@ -130,10 +175,29 @@ func (t *Table) release(s Slot) bool {
 	if r.refs--; r.refs > 0 {
 		return false
 	}
-	delete(t.slots, r.ID)
+	t.unchain(s)
+	t.recognize(r)
 	delete(t.objections, s)
 	t.tallied.remove(s)
 	*r = Request{}
 	t.free = append(t.free, s)
 	return true
+}
+
+func (t *Table) unchain(s Slot) {
+	hash, next := t.hash(t.At(s).ID), t.At(s).next
+	before := t.chains[hash]
+	switch {
+	case before == s && next == s:
+		delete(t.chains, hash)
+	case before == s:
+		t.chains[hash] = next
+	default:
+		for t.At(before).next != s {
+			before = t.At(before).next
+		}
+		if t.At(before).next = next; next == s {
+			t.At(before).next = before
+		}
+	}
 }

@@ -79,10 +79,12 @@ func (n *Node) receiveRecord(c *lane.Record, raw []byte) {
 	if c.Batch < n.floor() || c.Batch > n.height.number+1 || n.pool.Has(c.Name) {
 		return
 	}
-	// A liar can fill its lane's cap with one fork and report another. What a
-	// report names is therefore taken in any case; each chain has a cap of its own.
+	n.countHolds(&c.Head)
+	// A liar can fill its lane with one fork and report another. From the close,
+	// what a report names is therefore taken in any case; each chain has a cap of its own.
 	wanted := n.arrived(c.Name)
-	if !n.restoring && !wanted.reported && !n.pool.HasRoom(c) {
+	needed := wanted.reported && n.passed(n.Policy.Close(n.height.number))
+	if !n.restoring && !needed && !n.pool.HasRoom(c) {
 		if wanted.asked != nil {
 			n.wants[c.Name] = new(wanted) // or the next pass would fetch it again at once
 		}
@@ -95,7 +97,6 @@ func (n *Node) receiveRecord(c *lane.Record, raw []byte) {
 		n.accuse(c.Operator, message.Record, func(s Store) ([]byte, error) { return s.Read(rival) }, raw)
 	}
 	n.store(c.Batch, c.Name, raw)
-	n.countHolds(&c.Head)
 	n.completed(n.pool.AddRecord(c))
 }
 

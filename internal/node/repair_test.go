@@ -25,19 +25,19 @@ const liar = 7
 // fetch from what they have. Whole runs are for the simulator.
 type stage struct {
 	*Node
-	t       *testing.T
+	t       testing.TB
 	has     map[int]map[mtc.Hash][]byte // by peer
 	tips    map[int][]message.Tip       // that each peer names
 	fetched map[int]message.Fetching    // from each peer, in the last step
 	jobs    []Job                       // started in it
 }
 
-func newStage(t *testing.T, base policy.Policy) *stage {
+func newStage(t testing.TB, base policy.Policy) *stage {
 	p, keys := policytest.New(base, 7)
 	return stageOf(t, p, message.NewKeyring(p, 1, keys[0]))
 }
 
-func stageOf(t *testing.T, p *policy.Policy, keys message.Keyring) *stage {
+func stageOf(t testing.TB, p *policy.Policy, keys message.Keyring) *stage {
 	c := Config{Policy: p, Self: 1, Keys: keys, Boot: 1, Log: slog.New(slog.DiscardHandler)}
 	c.Proofs = func() func(*request.Request, request.ID) error { return request.NewVerifier(p).Verify }
 	s := &stage{Node: newNode(c, p.Start), t: t, has: map[int]map[mtc.Hash][]byte{}, tips: map[int][]message.Tip{}}

@@ -68,6 +68,11 @@ func (n *Node) writeRecord() bool {
 	}
 	c.Holds = n.takeHolds(c.Batch, load)
 	c.Yes, c.No = n.yes[:min(len(n.yes), lane.MaxVerdicts)], n.no[:min(len(n.no), lane.MaxVerdicts)]
+	if !load.Plus(c.Load()).Fits(n.Policy) {
+		for i := range c.No {
+			c.No[i].Detail = "" // Their room runs out first.
+		}
+	}
 	if len(c.Holds)+len(c.Yes)+len(c.No) == 0 && c.Cosignature == nil || !load.Plus(c.Load()).Fits(n.Policy) {
 		return false
 	}
