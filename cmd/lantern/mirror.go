@@ -1,7 +1,9 @@
 package main
 
 import (
+	"fmt"
 	"log/slog"
+	"net/netip"
 
 	"github.com/spf13/cobra"
 
@@ -13,6 +15,7 @@ func newMirrorCommand() *cobra.Command {
 	var (
 		c          daemon.Config
 		policyPath string
+		proxies    []string
 	)
 	cmd := &cobra.Command{
 		Use:   "mirror --policy FILE --data DIR",
@@ -29,6 +32,13 @@ GET /v1/health answers 200 while the mirror is fresh and has every live batch.`,
 			if c.Policy, err = policy.Load(policyPath); err != nil {
 				return err
 			}
+			for _, text := range proxies {
+				proxy, err := netip.ParsePrefix(text)
+				if err != nil {
+					return fmt.Errorf("--trusted-proxy %q: want a prefix such as 127.0.0.1/32 or 10.0.0.0/8", text)
+				}
+				c.TrustedProxies = append(c.TrustedProxies, proxy)
+			}
 			return daemon.Run(cmd.Context(), c, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)))
 		},
 	}
@@ -40,6 +50,7 @@ GET /v1/health answers 200 while the mirror is fresh and has every live batch.`,
 	flags.StringVar(&c.Admin, "admin", "", "the `address` at which to serve /metrics and /debug/pprof/, to anyone who can connect (default: none)")
 	flags.StringVar(&c.TLSCert, "tls-cert", "", "serve HTTPS with the certificate chain in this PEM `file`")
 	flags.StringVar(&c.TLSKey, "tls-key", "", "the PEM `file` with that certificate's key")
+	flags.StringSliceVar(&proxies, "trusted-proxy", nil, "the address `prefix` of a reverse proxy, whose X-Forwarded-For tells readers apart")
 	flags.Uint64Var(&c.Store.RetainBatches, "retain-batches", 0, "keep the entries of only this many batches, at least a window's worth (default: all)")
 	flags.IntVar(&c.Limits.MiBPerSecond, "mib-per-second", 4096, "the most to send to readers; a quarter of it is for history")
 	cobra.CheckErr(cmd.MarkFlagRequired("policy"))

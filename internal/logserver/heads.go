@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/source"
 )
 
 // A snapshot holds the documents that change, encoded once for all readers.
@@ -60,12 +61,11 @@ func (s *Server) serveHead(pick func(*snapshot) *document) handler {
 // await returns once the document exists and is news to r, or after wait.
 // With too many waiting it returns at once, and the reader merely polls.
 func (s *Server) await(r *http.Request, pick func(*snapshot) *document, wait time.Duration) {
-	select {
-	case s.waiters <- struct{}{}:
-		defer func() { <-s.waiters }()
-	default:
+	from := source.Of(r.RemoteAddr)
+	if !s.waiters.Take(from, 1) {
 		return
 	}
+	defer s.waiters.Return(from, 1)
 	ctx, cancel := context.WithTimeout(r.Context(), wait)
 	defer cancel()
 	for ctx.Err() == nil {

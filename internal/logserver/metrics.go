@@ -16,9 +16,9 @@ func (s *Server) Collect(ch chan<- prometheus.Metric) {
 		emit(gauge, "readers", "Responses in progress.", uint64(sh.active()), labels)
 		emit(counter, "sent_bytes_total", "Bytes sent to readers.", sh.sent.Load(), labels)
 		emit(counter, "refused_readers_total", "Reads refused for lack of room.", sh.refused.Load(), labels)
-		emit(counter, "evicted_readers_total", "Stalled readers cut off to make room.", sh.evicted.Load(), labels)
+		emit(counter, "evicted_readers_total", "Readers cut off to make room: stalled ones, or those of the source with most.", sh.evicted.Load(), labels)
 	}
-	emit(gauge, "waiters", "Long polls being held.", uint64(len(s.waiters)), nil)
+	emit(gauge, "waiters", "Long polls being held.", uint64(s.waiters.Used()), nil)
 
 	var served uint64
 	if latest := s.store.Latest(); latest != nil {

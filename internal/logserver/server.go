@@ -15,6 +15,7 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/logstore"
+	"github.com/lantern-trust/lantern/internal/source"
 	"github.com/lantern-trust/lantern/mtc"
 )
 
@@ -47,7 +48,7 @@ type Server struct {
 	mux   *http.ServeMux
 
 	heads, fresh, history *share
-	waiters               chan struct{} // holds a token for each long poll
+	waiters               *source.Budget // of long polls
 
 	mu      sync.Mutex
 	current *snapshot
@@ -56,13 +57,13 @@ type Server struct {
 // New returns a server of store, within limits that have passed Check.
 func New(store *logstore.Store, limits Limits, log *slog.Logger) *Server {
 	limits = limits.withDefaults()
-	quarter := limits.MiBPerSecond << 20 / 4
+	quarter, reserve := limits.MiBPerSecond<<20/4, limits.Waiters/4
 	s := &Server{
 		store: store, log: log, mux: http.NewServeMux(),
 		heads:   newShare("heads", quarter, limits.Readers),
 		fresh:   newShare("fresh", 2*quarter, limits.Readers),
 		history: newShare("history", quarter, limits.Readers),
-		waiters: make(chan struct{}, limits.Waiters),
+		waiters: &source.Budget{Common: int64(limits.Waiters - reserve), Reserve: int64(reserve), Little: 4},
 	}
 	s.handle(api.PathTip, s.serveHead(func(now *snapshot) *document { return now.tip }))
 	s.handle(api.PathView, s.serveHead(func(now *snapshot) *document { return now.view }))

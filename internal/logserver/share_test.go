@@ -5,13 +5,17 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"strconv"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/logserver"
+	"github.com/lantern-trust/lantern/internal/logstore"
 	"github.com/lantern-trust/lantern/internal/logtest"
+	"github.com/lantern-trust/lantern/internal/pace"
 )
 
 // These tests run on synctest's clock, so their times are exact.
@@ -37,13 +41,7 @@ func TestHistoryGetsItsShareAndDelaysNothingElse(t *testing.T) {
 		s := logserver.New(l.Store, logserver.Limits{MiBPerSecond: 4}, logtest.Logger(t))
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
-		for range 50 {
-			go func() {
-				for ctx.Err() == nil {
-					call(ctx, s, httptest.NewRecorder(), api.BundlesPath(0))
-				}
-			}()
-		}
+		keepReading(ctx, s, 50, api.BundlesPath(0))
 		time.Sleep(10 * time.Second)
 		if mib := metric(t, s, "sent_bytes_total") / (1 << 20); mib < 8 || mib > 10.25 {
 			t.Errorf("sent %.2f MiB of history in 10 s, at 1 MiB a second", mib)
@@ -91,6 +89,97 @@ func TestStalledReadersGiveWay(t *testing.T) {
 		time.Sleep(time.Minute)
 		if left := metric(t, s, "readers"); left != 0 {
 			t.Errorf("%v stalled readers are left after a minute", left)
+		}
+	})
+}
+
+// from makes every request to s come from one address.
+func from(address string, s http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		r.RemoteAddr = address + ":1"
+		s.ServeHTTP(w, r)
+	})
+}
+
+// keepReading reads path over so many connections until ctx ends, and counts
+// the bytes of the answers that came whole.
+func keepReading(ctx context.Context, s http.Handler, connections int, path string) *atomic.Int64 {
+	bytes := new(atomic.Int64)
+	for range connections {
+		go func() {
+			for ctx.Err() == nil {
+				w := httptest.NewRecorder()
+				if call(ctx, s, w, path); w.Header().Get("Content-Length") == strconv.Itoa(w.Body.Len()) {
+					bytes.Add(int64(w.Body.Len()))
+				} else {
+					pace.For(ctx, 10*time.Millisecond)
+				}
+			}
+		}()
+	}
+	return bytes
+}
+
+func TestManyConnectionsGainASourceNothing(t *testing.T) {
+	l := logtest.New(t, 5000)
+	for name, room := range map[string]int{"with room for all": 1024, "with the room full": 32} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				const mirrors, seconds = 9, 20
+				s := logserver.New(l.Store, logserver.Limits{MiBPerSecond: 4, Readers: room}, logtest.Logger(t))
+				ctx, stop := context.WithCancel(t.Context())
+				defer stop()
+				keepReading(ctx, from("192.0.2.99", s), 64, api.BundlesPath(0))
+				time.Sleep(time.Second)
+				var got []*atomic.Int64
+				for i := range mirrors {
+					got = append(got, keepReading(ctx, from("192.0.2."+strconv.Itoa(i), s), 1, api.BundlesPath(0)))
+				}
+				time.Sleep(seconds * time.Second)
+				const equalPart = seconds * 2 << 20 / (mirrors + 1)
+				for i, bytes := range got {
+					if bytes.Load() < equalPart*3/4 {
+						t.Errorf("mirror %d got %d bytes, and an equal part is %d", i, bytes.Load(), equalPart)
+					}
+				}
+				if readers := metric(t, s, "readers"); readers > float64(room) {
+					t.Errorf("%v readers in room for %d", readers, room)
+				}
+			})
+		})
+	}
+}
+
+func TestALoneSourceHasTheWholeShare(t *testing.T) {
+	l := logtest.New(t, 5000)
+	for _, connections := range []int{1, 12} {
+		synctest.Test(t, func(t *testing.T) {
+			s := logserver.New(l.Store, logserver.Limits{MiBPerSecond: 4}, logtest.Logger(t))
+			ctx, stop := context.WithCancel(t.Context())
+			defer stop()
+			keepReading(ctx, s, connections, api.BundlesPath(0))
+			time.Sleep(10 * time.Second)
+			if mib := metric(t, s, "sent_bytes_total") / (1 << 20); mib < 19 {
+				t.Errorf("%d connections got %.2f MiB in 10 s, at 2 MiB a second", connections, mib)
+			}
+		})
+	}
+}
+
+func TestOneSourceCannotHoldEveryPoll(t *testing.T) {
+	l := logtest.New(t)
+	synctest.Test(t, func(t *testing.T) {
+		const waiters = 64
+		store, err := logstore.Open(l.Dir, l.Policy(), logstore.Config{}, logtest.Logger(t)) // with its channel in the bubble
+		logtest.Must(t, err)
+		s := logserver.New(store, logserver.Limits{Waiters: waiters}, logtest.Logger(t))
+		for range 2 * waiters {
+			go call(t.Context(), from("192.0.2.99", s), httptest.NewRecorder(), api.PathView+"?wait=60")
+		}
+		synctest.Wait()
+		start := time.Now()
+		if status(t, s, api.PathView+"?wait=5"); time.Since(start) != 5*time.Second || metric(t, s, "waiters") > waiters {
+			t.Errorf("another source's poll was held for %v", time.Since(start))
 		}
 	})
 }

@@ -32,6 +32,13 @@ func (b *Budget) Take(s Source, n int64) bool {
 	return true
 }
 
+// Used returns how much all sources hold.
+func (b *Budget) Used() int64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.used
+}
+
 // Return gives back n that a source has taken.
 func (b *Budget) Return(s Source, n int64) {
 	if n == 0 {

@@ -1,4 +1,4 @@
-// Package source tells an operator's clients apart by address, so that none of
+// Package source tells a server's clients apart by address, so that none of
 // them can take all of something and shut the others out.
 package source
 

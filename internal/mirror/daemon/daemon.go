@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/netip"
 	"os"
 	"time"
 
@@ -22,6 +23,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/logstore"
 	"github.com/lantern-trust/lantern/internal/mirror"
 	"github.com/lantern-trust/lantern/internal/serve"
+	"github.com/lantern-trust/lantern/internal/source"
 	"github.com/lantern-trust/lantern/internal/statuspage"
 	"github.com/lantern-trust/lantern/policy"
 )
@@ -32,8 +34,9 @@ type Config struct {
 	Data            string
 	Sources         []string // none: the policy's operators
 	Listen          string
-	TLSCert, TLSKey string // optional, for Listen
-	Admin           string // optional, for metrics and profiles
+	TLSCert, TLSKey string         // optional, for Listen
+	TrustedProxies  []netip.Prefix // whose X-Forwarded-For names a reader
+	Admin           string         // optional, for metrics and profiles
 	Store           logstore.Config
 	Limits          logserver.Limits
 }
@@ -72,7 +75,7 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 	}
 	log.Info("mirror is serving", "address", listener.Addr().String(), "windows", store.Count(), "sources", len(follower.Sources()))
 	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.Go(func() error { return serve.HTTP(ctx, listener, public, log) })
+	tasks.Go(func() error { return serve.HTTP(ctx, listener, source.Behind(c.TrustedProxies, public), log) })
 	tasks.Go(func() error { follower.Run(ctx); return nil })
 	if c.Admin != "" {
 		tasks.Go(func() error {
