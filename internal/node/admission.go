@@ -17,6 +17,10 @@ const (
 	joinRoom = 0.15
 )
 
+// blindBacklog is all the room that there is while the operator's resolver or
+// network fails. It is not none, in case only the probes of them do.
+const blindBacklog = 100
+
 // A backlog counts the urgent checks that have no verdict.
 type backlog struct {
 	total  int
@@ -28,11 +32,22 @@ func (b *backlog) add(door, checks int) {
 	b.byDoor[door] += checks
 }
 
+// SetBlind says whether the validator finds its own resolver or network failing.
+func (n *Node) SetBlind(blind bool) {
+	if n.blind && !blind {
+		n.resumedAt = n.now
+	}
+	n.blind = blind
+}
+
 // hasRoom reports whether a backlog is under a share of a period's work, at the
 // configured rate or at the rate that the last period showed. A front door with
 // little of the backlog is never refused for another's flood.
 func (n *Node) hasRoom(b *backlog, door int, periods float64) bool {
 	limit := int(periods * max(float64(n.Rate)*n.Policy.Period.Seconds(), float64(n.verdicts[1])))
+	if n.blind {
+		limit = min(limit, blindBacklog)
+	}
 	return periods > 0 && (b.total < limit || b.byDoor[door] <= limit/(2*len(n.Policy.Operators)))
 }
 

@@ -32,15 +32,19 @@ func (s *stage) decideAsItStands() {
 }
 
 func TestHoldsCountTowardsTheBacklogAtOnce(t *testing.T) {
-	s := newStage(t, policy.Policy{Period: 10 * time.Second})
-	s.Rate, s.recovering = 20, false // room for 100
-	for range 3 * lane.MaxHolds {
-		p := s.offered(1)
-		p.proofs = sound
-		s.ask(p)
-	}
-	if s.flush(); s.pool.Tip(s.Self, 0).Load.Held != 100 || s.backlog.total != 100 {
-		t.Errorf("%d are held and %d wait, want 100", s.pool.Tip(s.Self, 0).Load.Held, s.backlog.total)
+	for blind, want := range map[bool]int{false: 200, true: blindBacklog} {
+		s := newStage(t, policy.Policy{Period: 10 * time.Second})
+		s.Rate, s.recovering = 40, false
+		s.SetBlind(blind)
+		for range 3 * lane.MaxHolds {
+			p := s.offered(1)
+			p.proofs = sound
+			s.ask(p)
+		}
+		s.flush()
+		if held := int(s.pool.Tip(s.Self, 0).Load.Held); held != want || s.backlog.total != want {
+			t.Errorf("blind %v: %d are held and %d wait, want %d", blind, held, s.backlog.total, want)
+		}
 	}
 }
 

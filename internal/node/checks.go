@@ -36,6 +36,7 @@ type checker struct {
 	checks []*Check  // by slot
 	queue  []*parcel // wanted, and not yet examined
 
+	blind    bool
 	backlog  backlog
 	verdicts [2]int // given at this height, and at the last
 }

@@ -70,7 +70,8 @@ type Node struct {
 	recovering bool
 	restoring  bool
 	// resumedAt is when the last thing ended that kept verdicts from being given
-	// or heard: a recovery, a pause, a lack of peers, or the wait for the batch before.
+	// or heard: a recovery, a pause, a lack of peers, a failing resolver, or the
+	// wait for the batch before.
 	resumedAt time.Time
 
 	intake

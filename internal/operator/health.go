@@ -42,7 +42,7 @@ func (o *Operator) currentHealth() api.Health {
 	health.Evidence, health.Allowances = len(o.Evidence()), o.config.Validation.Allowances(o.policy)
 	if time.Since(time.Unix(o.lastFailure.Load(), 0)) < 10*reopenPause {
 		health.Failing = "disk"
-	} else if o.validator.Stats().Failing {
+	} else if o.validator.Failing() {
 		health.Failing = "resolver or network"
 	}
 	return health

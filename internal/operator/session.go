@@ -130,6 +130,7 @@ func (s *session) loop() error {
 			input()
 		}
 		s.node.Tick(s.parts.now())
+		s.node.SetBlind(s.validator.Failing())
 		out := s.node.Advance()
 		timer.Reset(out.Wait)
 		if err := out.Apply(world{s}); err != nil {

@@ -33,7 +33,7 @@ func (v *Validator) Stats() Stats {
 		Pending:     c.pending.Load(),
 		Lookups:     v.prompt.lookups.Running() + v.patient.lookups.Running(),
 		Connections: v.prompt.visits.Running() + v.patient.visits.Running(),
-		Failing:     v.canary.failing.Load(),
+		Failing:     v.Failing(),
 		Yes:         c.yes.Load(),
 		No:          c.no.Load(),
 		Dropped:     c.dropped.Load(),
@@ -44,6 +44,9 @@ func (v *Validator) Stats() Stats {
 	s.ObservationBytes, s.ObservationsLost = v.observations.Usage()
 	return s
 }
+
+// Failing is the field of Stats, at the cost of one load.
+func (v *Validator) Failing() bool { return v.canary.failing.Load() }
 
 // end counts a job or challenge as over, in one of the totals.
 func (c *counters) end(total *atomic.Uint64) {

@@ -188,6 +188,7 @@ func (l *life) step() {
 	for _, input := range inputs {
 		input()
 	}
+	l.node.SetBlind(r.now < l.blindUntil)
 	out := l.node.Advance()
 	if err := out.Apply(world{l}); l.alive() && err != nil {
 		l.fail(err)
