@@ -68,7 +68,12 @@ func startValidator(b *testing.B, name string, p *policy.Policy) *validate.Valid
 	v := must(validate.New(p, config, b.TempDir(), slog.Default()))
 	var running sync.WaitGroup
 	running.Go(func() { must(0, v.Run(b.Context())) })
-	b.Cleanup(func() { running.Wait(); _ = child.Wait() })
+	b.Cleanup(func() {
+		running.Wait()
+		_ = child.Wait()
+		used := child.ProcessState.UserTime() + child.ProcessState.SystemTime()
+		b.ReportMetric(float64(used.Microseconds())/float64(b.N), "sites-µs/op")
+	})
 	return v
 }
 

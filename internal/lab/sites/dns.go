@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -81,6 +82,22 @@ func (v *vantage) answerPacket(packet []byte) ([]byte, time.Duration) {
 // resolve answers as a recursive resolver would, after a delay. The reply is
 // nil for silence.
 func (v *vantage) resolve(query *dns.Msg, udp bool) (*dns.Msg, time.Duration) {
+	reply, delay := v.lookUp(query, udp)
+	if reply != nil && isDenial(reply) {
+		// Without it, the asker could not tell the answer from an unfinished one (RFC 2308).
+		const zone = population.Suffix + "."
+		reply.Ns = []dns.RR{&dns.SOA{Hdr: header(zone, dns.TypeSOA), Ns: "ns." + zone, Mbox: "lab." + zone, Minttl: ttl}}
+	}
+	return reply, delay
+}
+
+// isDenial reports whether a reply says that there is no such name or record.
+func isDenial(reply *dns.Msg) bool {
+	found := slices.ContainsFunc(reply.Answer, func(rr dns.RR) bool { return rr.Header().Rrtype == reply.Question[0].Qtype })
+	return reply.Rcode == dns.RcodeNameError || reply.Rcode == dns.RcodeSuccess && !reply.Truncated && !found
+}
+
+func (v *vantage) lookUp(query *dns.Msg, udp bool) (*dns.Msg, time.Duration) {
 	if query.Response || len(query.Question) != 1 {
 		return nil, 0
 	}
