@@ -45,7 +45,7 @@ type Set struct {
 	Records []*dns.CAA
 }
 
-// Ask sends the first questions that Find will need.
+// Ask asks the first questions that Find will need.
 func (c *Checker) Ask(s *resolver.Session, name string) {
 	for range askAhead {
 		if _, cached := c.cached(name); cached || name == "" {

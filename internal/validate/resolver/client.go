@@ -8,9 +8,7 @@ package resolver
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"net/netip"
 	"sync"
@@ -23,10 +21,9 @@ import (
 )
 
 const (
-	socketCount   = 4       // spreads the load over the resolver's threads
-	receiveBuffer = 4 << 20 // a burst of replies must not overflow it
-	maxTCPQueries = 256     // bounds open files when every answer is truncated
-	resendBackoff = 4       // the resolver does its own retrying, so most resends are wasted
+	socketCount   = 4   // spreads the load over the resolver's threads
+	maxTCPQueries = 256 // bounds open files when every answer is truncated
+	resendBackoff = 4   // the resolver does its own retrying, so most resends are wasted
 	minResend     = 250 * time.Millisecond
 
 	headerSize   = 12
@@ -66,8 +63,7 @@ func Dial(server netip.AddrPort, source netip.Addr) (*Client, error) {
 			c.Close()
 			return nil, fmt.Errorf("opening a socket to the resolver: %w", err)
 		}
-		_ = conn.SetReadBuffer(receiveBuffer) // with less, more queries are resent
-		s := &socket{conn: conn, gauge: &c.gauge, waiting: make(map[queryKey]*query)}
+		s := newSocket(conn, &c.gauge)
 		c.sockets = append(c.sockets, s)
 		c.readers.Go(s.read)
 	}
@@ -108,6 +104,7 @@ type query struct {
 	wake   chan<- struct{}
 	reply  atomic.Pointer[[]byte]
 
+	sent   bool // and not yet presumed lost
 	done   bool // answer and err are set
 	answer Answer
 	err    error
@@ -126,96 +123,4 @@ func (q *query) pack() error {
 	q.key.question = string(packet[headerSize:])
 	q.packet = append(packet, edns...)
 	return nil
-}
-
-type socket struct {
-	conn  *net.UDPConn
-	gauge *gauge
-
-	mu      sync.Mutex
-	waiting map[queryKey]*query
-}
-
-// register gives q an unpredictable ID that no waiting query for the same
-// question has.
-func (s *socket) register(q *query) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for {
-		q.key.id = uint16(rand.Uint32()) // ChaCha8, seeded by the system
-		if s.waiting[q.key] == nil {
-			break
-		}
-	}
-	s.waiting[q.key] = q
-	binary.BigEndian.PutUint16(q.packet, q.key.id)
-}
-
-func (s *socket) forget(q *query) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.waiting[q.key] == q {
-		delete(s.waiting, q.key)
-	}
-}
-
-func (s *socket) send(q *query) {
-	s.write(q)
-	s.gauge.sample(s)
-}
-
-// write treats an error as a lost packet. It usually reports an earlier packet,
-// sent while the resolver was restarting.
-func (s *socket) write(q *query) { _, _ = s.conn.Write(q.packet) }
-
-func (s *socket) read() {
-	buffer := make([]byte, dns.MaxMsgSize)
-	for {
-		n, err := s.conn.Read(buffer)
-		if errors.Is(err, net.ErrClosed) {
-			return
-		}
-		if err == nil {
-			s.deliver(buffer[:n])
-		}
-	}
-}
-
-func (s *socket) deliver(packet []byte) {
-	id, question, ok := splitReply(packet)
-	if !ok {
-		return
-	}
-	s.mu.Lock()
-	q := s.waiting[queryKey{id, string(question)}]
-	if q != nil {
-		delete(s.waiting, q.key)
-	}
-	s.mu.Unlock()
-	if q == nil {
-		return
-	}
-	s.gauge.answered.Add(1)
-	reply := append([]byte(nil), packet...)
-	q.reply.Store(&reply)
-	select {
-	case q.wake <- struct{}{}:
-	default:
-	}
-}
-
-// splitReply finds the ID and the question of a reply.
-func splitReply(packet []byte) (id uint16, question []byte, ok bool) {
-	if len(packet) < headerSize || packet[2]&responseBit == 0 || binary.BigEndian.Uint16(packet[4:]) != 1 {
-		return 0, nil, false
-	}
-	end := headerSize
-	for end < len(packet) && packet[end] != 0 {
-		end += 1 + int(packet[end])
-	}
-	end += 1 + 4 // the root label, the type and the class
-	if end > len(packet) {
-		return 0, nil, false
-	}
-	return binary.BigEndian.Uint16(packet), packet[headerSize:end], true
 }

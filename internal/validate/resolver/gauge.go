@@ -54,7 +54,7 @@ func (g *gauge) sample(s *socket) {
 	control := &query{name: ".", qtype: dns.TypeNS}
 	_ = control.pack() // the root's name fits
 	s.register(control)
-	s.write(control)
+	s.write(control.packet)
 	before := g.answered.Load()
 	time.AfterFunc(controlWait, func() {
 		s.forget(control)

@@ -68,7 +68,7 @@ func (s *Session) Secure() bool {
 	return read
 }
 
-// Ask sends a question ahead of the Get that will need it.
+// Ask adds a question to those that are sent together at the next wait.
 func (s *Session) Ask(name string, qtype uint16) { s.ask(name, qtype) }
 
 func (s *Session) ask(name string, qtype uint16) *query {
@@ -84,7 +84,6 @@ func (s *Session) ask(name string, qtype uint16) *query {
 		return q
 	}
 	s.socket.register(q)
-	s.socket.send(q)
 	return q
 }
 
@@ -109,7 +108,7 @@ func (s *Session) get(name string, qtype uint16, deadline time.Time) (Answer, er
 	return answer, nil
 }
 
-// AskAddresses sends the questions that Addresses will need.
+// AskAddresses asks the questions that Addresses will need.
 func (s *Session) AskAddresses(name string) {
 	s.Ask(name, dns.TypeAAAA)
 	s.Ask(name, dns.TypeA)
@@ -156,7 +155,7 @@ func (s *Session) await(q *query, deadline time.Time) (Answer, error) {
 	return q.answer, q.err
 }
 
-// waitFor waits until the condition holds, and resends open questions meanwhile.
+// waitFor waits until the condition holds, and sends and resends open questions meanwhile.
 func (s *Session) waitFor(deadline time.Time, condition func() bool) bool {
 	for !condition() {
 		now := time.Now()
@@ -164,8 +163,9 @@ func (s *Session) waitFor(deadline time.Time, condition func() bool) bool {
 			return false
 		}
 		if !now.Before(s.resendAt) {
-			s.resend(now)
+			s.presumeLost(now)
 		}
+		s.send()
 		s.timer.Reset(min(deadline.Sub(now), s.resendAt.Sub(now)))
 		select {
 		case <-s.wake:
@@ -177,11 +177,19 @@ func (s *Session) waitFor(deadline time.Time, condition func() bool) bool {
 	return true
 }
 
-func (s *Session) resend(now time.Time) {
+func (s *Session) send() {
+	packets := make([][]byte, 0, maxTrain)
 	for _, q := range s.queries {
-		if !q.done && q.reply.Load() == nil {
-			s.socket.send(q)
+		if !q.sent && !q.done && q.reply.Load() == nil {
+			q.sent, packets = true, append(packets, q.packet)
 		}
+	}
+	s.socket.send(packets)
+}
+
+func (s *Session) presumeLost(now time.Time) {
+	for _, q := range s.queries {
+		q.sent = false
 	}
 	s.interval = min(resendBackoff*s.interval, s.deadline.Sub(s.started)/2)
 	s.resendAt = now.Add(s.interval)
