@@ -7,17 +7,17 @@ import (
 )
 
 // From returns a DialFunc, itself unguarded, for short connections at a high
-// rate. They come from source if it is set and of the destination's family.
+// rate, on which the caller speaks first. They come from source if it is set and
+// of the destination's family.
 //
 // A connection ends with a reset. An orderly close would hold its port in
 // TIME_WAIT for a minute, which caps one busy host at 470 checks a second.
 func From(source netip.Addr) DialFunc {
-	unbound := &net.Dialer{KeepAlive: -1}
-	bound := &net.Dialer{KeepAlive: -1, Control: deferPortChoice}
+	dialer := &net.Dialer{KeepAlive: -1, Control: economize}
 	return func(ctx context.Context, to netip.AddrPort) (net.Conn, error) {
-		dialer, from := unbound, netip.AddrPort{}
+		var from netip.AddrPort
 		if source.BitLen() == to.Addr().BitLen() {
-			dialer, from = bound, netip.AddrPortFrom(source, 0)
+			from = netip.AddrPortFrom(source, 0)
 		}
 		conn, err := dialer.DialTCP(ctx, "tcp", from, to)
 		if err != nil {

@@ -4,5 +4,5 @@ package guard
 
 import "syscall"
 
-// deferPortChoice does nothing: only Linux can bind an address without a port.
-func deferPortChoice(_, _ string, _ syscall.RawConn) error { return nil }
+// economize does nothing: its options are Linux's.
+func economize(_, _ string, _ syscall.RawConn) error { return nil }
