@@ -210,10 +210,7 @@ func (c *canary) probeNetwork(ctx context.Context, since time.Time) error {
 		return nil
 	}
 	for _, addr := range slices.Backward(landmarks) {
-		dialCtx, cancel := context.WithTimeout(ctx, c.timeout)
-		conn, err := c.sites.Guard.Dial(dialCtx, addr)
-		cancel()
-		if err == nil {
+		if conn, err := c.sites.Guard.Dial(ctx, addr, time.Now().Add(c.timeout)); err == nil {
 			conn.Close()
 			return nil
 		}

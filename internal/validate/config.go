@@ -79,7 +79,7 @@ func (c Config) resolverAddress() (netip.AddrPort, error) {
 		return netip.AddrPort{}, errors.New(`resolver: not set; name your own validating resolver, such as "127.0.0.1:53"`)
 	}
 	address, err := netip.ParseAddrPort(c.Resolver)
-	if err != nil || address.Port() == 0 {
+	if err != nil || address.Port() == 0 || address.Addr().Zone() != "" {
 		return netip.AddrPort{}, fmt.Errorf(`resolver: %q is not an IP address and port, such as "127.0.0.1:53"`, c.Resolver)
 	}
 	return address, nil

@@ -185,13 +185,13 @@ func TestHTTP01RedirectChains(t *testing.T) {
 func TestAddresses(t *testing.T) {
 	t.Parallel()
 	const six, four = "2001:db8::1", siteAddress
-	acceptAndHang := func(context.Context, netip.AddrPort) (net.Conn, error) {
+	acceptAndHang := func(context.Context, netip.AddrPort, time.Time) (net.Conn, error) {
 		conn, _ := net.Pipe()
 		return conn, nil
 	}
 	for name, c := range map[string]struct {
 		aaaa   string
-		route  func(context.Context, netip.AddrPort) (net.Conn, error)
+		route  func(context.Context, netip.AddrPort, time.Time) (net.Conn, error)
 		dialed []string
 	}{
 		"IPv6 comes first":       {six, nil, []string{six}},

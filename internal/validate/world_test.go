@@ -192,19 +192,19 @@ func (w *world) route(address string, dial guard.DialFunc) {
 	w.change(func() { w.routes[netip.MustParseAddr(address)] = dial })
 }
 
-func (w *world) dial(ctx context.Context, to netip.AddrPort) (net.Conn, error) {
+func (w *world) dial(ctx context.Context, to netip.AddrPort, by time.Time) (net.Conn, error) {
 	w.mu.Lock()
 	w.dialed = append(w.dialed, to)
 	route := w.routes[to.Addr()]
 	w.mu.Unlock()
 	if route != nil {
-		return route(ctx, to)
+		return route(ctx, to, by)
 	}
 	server := w.plain
 	if to.Port() == 443 {
 		server = w.secure
 	}
-	return guard.From(netip.Addr{})(ctx, server.Listener.Addr().(*net.TCPAddr).AddrPort())
+	return guard.From(netip.Addr{})(ctx, server.Listener.Addr().(*net.TCPAddr).AddrPort(), by)
 }
 
 func (w *world) dials() []netip.AddrPort {
@@ -214,13 +214,15 @@ func (w *world) dials() []netip.AddrPort {
 }
 
 // dropPackets is a route to a host that never answers.
-func dropPackets(ctx context.Context, _ netip.AddrPort) (net.Conn, error) {
+func dropPackets(ctx context.Context, _ netip.AddrPort, by time.Time) (net.Conn, error) {
+	ctx, cancel := context.WithDeadline(ctx, by)
+	defer cancel()
 	<-ctx.Done()
 	return nil, ctx.Err()
 }
 
 func failWith(err error) guard.DialFunc {
-	return func(context.Context, netip.AddrPort) (net.Conn, error) { return nil, err }
+	return func(context.Context, netip.AddrPort, time.Time) (net.Conn, error) { return nil, err }
 }
 
 // start runs a Validator until stop is called or the test ends.

@@ -100,14 +100,11 @@ func (c *Client) converse(ctx context.Context, v *Visit, addrs []netip.Addr, por
 }
 
 func (c *Client) call(ctx context.Context, to netip.AddrPort, dialBy, endBy time.Time, talk func(net.Conn) error) error {
-	dialCtx, cancel := context.WithDeadline(ctx, dialBy)
-	conn, err := c.Guard.Dial(dialCtx, to)
-	cancel()
+	conn, err := c.Guard.Dial(ctx, to, dialBy)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errDial, err)
 	}
 	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	if err := conn.SetDeadline(endBy); err != nil {
 		return err
 	}

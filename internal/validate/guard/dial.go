@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"time"
 )
 
 // From returns a DialFunc, itself unguarded, for short connections at a high
@@ -13,17 +14,25 @@ import (
 // A connection ends with a reset. An orderly close would hold its port in
 // TIME_WAIT for a minute, which caps one busy host at 470 checks a second.
 func From(source netip.Addr) DialFunc {
-	dialer := &net.Dialer{KeepAlive: -1, Control: economize}
-	return func(ctx context.Context, to netip.AddrPort) (net.Conn, error) {
-		var from netip.AddrPort
-		if source.BitLen() == to.Addr().BitLen() {
-			from = netip.AddrPortFrom(source, 0)
+	return func(ctx context.Context, to netip.AddrPort, by time.Time) (net.Conn, error) {
+		if source.BitLen() != to.Addr().BitLen() {
+			return dial(ctx, netip.Addr{}, to, by)
 		}
-		conn, err := dialer.DialTCP(ctx, "tcp", from, to)
-		if err != nil {
-			return nil, err
-		}
-		_ = conn.SetLinger(0) // a broken connection shows at its first use
-		return conn, nil
+		return dial(ctx, source, to, by)
 	}
+}
+
+// A watchedConn is closed when a context ends.
+type watchedConn struct {
+	net.Conn
+	stop func() bool
+}
+
+func watch(ctx context.Context, conn net.Conn) net.Conn {
+	return &watchedConn{conn, context.AfterFunc(ctx, func() { conn.Close() })}
+}
+
+func (c *watchedConn) Close() error {
+	c.stop()
+	return c.Conn.Close()
 }

@@ -2,7 +2,19 @@
 
 package guard
 
-import "syscall"
+import (
+	"context"
+	"net"
+	"net/netip"
+	"time"
+)
 
-// economize does nothing: its options are Linux's.
-func economize(_, _ string, _ syscall.RawConn) error { return nil }
+func dial(ctx context.Context, from netip.Addr, to netip.AddrPort, by time.Time) (net.Conn, error) {
+	dialer := net.Dialer{KeepAlive: -1, Deadline: by}
+	conn, err := dialer.DialTCP(ctx, "tcp", netip.AddrPortFrom(from, 0), to)
+	if err != nil {
+		return nil, err
+	}
+	_ = conn.SetLinger(0) // a broken connection shows at its first use
+	return watch(ctx, conn), nil
+}

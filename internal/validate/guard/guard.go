@@ -9,13 +9,14 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"time"
 )
 
 // ErrReserved is the refusal to dial an address.
 var ErrReserved = errors.New("private or reserved address")
 
-// A DialFunc opens a TCP connection.
-type DialFunc func(ctx context.Context, to netip.AddrPort) (net.Conn, error)
+// A DialFunc opens a TCP connection by the given time. The end of ctx closes it.
+type DialFunc func(ctx context.Context, to netip.AddrPort, by time.Time) (net.Conn, error)
 
 // A Guard dials public addresses only. It is safe for concurrent use.
 type Guard struct {
@@ -30,11 +31,11 @@ func New(dial DialFunc, allowed []netip.Prefix) *Guard {
 }
 
 // Dial connects to an address, or returns ErrReserved without sending anything.
-func (g *Guard) Dial(ctx context.Context, to netip.AddrPort) (net.Conn, error) {
+func (g *Guard) Dial(ctx context.Context, to netip.AddrPort, by time.Time) (net.Conn, error) {
 	if !g.Permits(to.Addr()) {
 		return nil, ErrReserved
 	}
-	return g.dial(ctx, to)
+	return g.dial(ctx, to, by)
 }
 
 // Permits reports whether Dial would try the address.

@@ -7,12 +7,13 @@ import (
 	"net/netip"
 	"strings"
 	"testing"
+	"time"
 )
 
 // TestGuard has a dialer that sends nothing.
 func TestGuard(t *testing.T) {
 	errDialed := errors.New("dialed")
-	g := New(func(context.Context, netip.AddrPort) (net.Conn, error) { return nil, errDialed },
+	g := New(func(context.Context, netip.AddrPort, time.Time) (net.Conn, error) { return nil, errDialed },
 		[]netip.Prefix{netip.MustParsePrefix("127.0.9.0/24")})
 	for want, addresses := range map[error]string{
 		ErrReserved: `0.0.0.0 10.255.255.255 100.64.0.0 100.127.255.255 127.0.0.1 127.0.10.1 169.254.1.1 172.16.0.0 172.31.255.255
@@ -23,7 +24,7 @@ func TestGuard(t *testing.T) {
 			2001:200::1 2600::1 2a00::1`,
 	} {
 		for address := range strings.FieldsSeq(addresses) {
-			if _, err := g.Dial(t.Context(), netip.AddrPortFrom(netip.MustParseAddr(address), 80)); !errors.Is(err, want) {
+			if _, err := g.Dial(t.Context(), netip.AddrPortFrom(netip.MustParseAddr(address), 80), time.Time{}); !errors.Is(err, want) {
 				t.Errorf("%s: got %v, want %v", address, err, want)
 			}
 		}

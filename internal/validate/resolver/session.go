@@ -226,12 +226,11 @@ func (s *Session) overTCP(q *query) ([]byte, error) {
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	conn, err := s.client.dialTCP(ctx, s.client.server)
+	conn, err := s.client.dialTCP(ctx, s.client.server, s.deadline)
 	if err != nil {
 		return nil, err
 	}
 	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	stream := dns.Conn{Conn: conn}
 	if _, err := stream.Write(q.packet); err != nil {
 		return nil, err
