@@ -100,7 +100,11 @@ func parse(data []byte, dir string) (*Config, error) {
 		return nil, err
 	}
 	c.Listen.Admin = cmp.Or(c.Listen.Admin, DefaultAdmin)
-	for _, path := range []*string{&c.Policy, &c.Keys, &c.Data, &c.TLS.Certificate, &c.TLS.Key} {
+	paths := []*string{&c.Policy, &c.Keys, &c.Data, &c.TLS.Certificate, &c.TLS.Key}
+	for i := range c.Validation.BlockedKeys {
+		paths = append(paths, &c.Validation.BlockedKeys[i])
+	}
+	for _, path := range paths {
 		if *path != "" && !filepath.IsAbs(*path) {
 			*path = filepath.Join(dir, *path)
 		}

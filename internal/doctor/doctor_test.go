@@ -59,6 +59,8 @@ func TestFindings(t *testing.T) {
 		{func(*config.Config) {}, Warn, "the others should be running by"},
 		{func(*config.Config) {}, Warn, "does not validate DNSSEC"},
 		{func(c *config.Config) { c.Validation.HTTPPort = 8080 }, Warn, "uses port 8080 for port 80"},
+		{func(*config.Config) {}, Warn, "will not refuse Debian's weak keys"},
+		{func(c *config.Config) { c.Validation.BlockedKeys = []string{c.Keys} }, Fail, "line 1: not a SHA-256"},
 		{func(c *config.Config) { c.Data = "" }, Fail, "data: not set"},
 		{func(c *config.Config) { must(t, os.Chmod(c.Keys, 0o640)) }, Fail, "chmod 600"},
 		{func(c *config.Config) { c.Peers[0].Number = 9 }, Fail, "address for peer 9"},

@@ -17,6 +17,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/peer"
 	"github.com/lantern-trust/lantern/internal/survey"
 	"github.com/lantern-trust/lantern/internal/validate"
+	"github.com/lantern-trust/lantern/internal/validate/rules"
 )
 
 // renewWithin is how close to its expiry the TLS certificate gets a warning.
@@ -101,6 +102,14 @@ func (e *exam) resolver(ctx context.Context) {
 	}
 	if len(e.config.Validation.CAAIdentities) == 0 {
 		e.note(Warn, "caa", "this operator will refuse every domain that has a CAA issue record", "set validation.caa_identities to the consortium's")
+	}
+	switch blocked, err := rules.LoadBlocklist(e.config.Validation.BlockedKeys...); {
+	case err != nil:
+		e.note(Fail, "blocked keys", err.Error(), "correct validation.blocked_keys")
+	case len(blocked) == 0:
+		e.note(Warn, "blocked keys", "this operator will not refuse Debian's weak keys", "set validation.blocked_keys: see docs/validation.md")
+	default:
+		e.ok("blocked keys", "%d are listed", len(blocked))
 	}
 }
 

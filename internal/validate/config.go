@@ -23,6 +23,8 @@ type Config struct {
 	// CAAIdentities are the domain names by which CAA records allow this CA.
 	// With none, every issue record forbids.
 	CAAIdentities []string `toml:"caa_identities"`
+	// BlockedKeys are files that list weak and leaked keys, which are refused.
+	BlockedKeys []string `toml:"blocked_keys,omitempty"`
 	// SourceAddress is where queries and connections of its family come from.
 	SourceAddress netip.Addr `toml:"source_address,omitempty"`
 	// Timeout bounds a name's lookups, and then its visit with all redirects.

@@ -46,7 +46,7 @@ func (a *arrival) Run(ctx context.Context, hurry time.Duration) schedule.Outcome
 		v: v, id: a.job.ID, batch: r.Batch, names: r.Names, method: r.Method,
 		account: maphash.Bytes(v.seed, r.Account), cohort: a.Cohort(), need: a.job.Need, done: a.job.Done,
 	}
-	verdict := cmp.Or(CheckRequest(v.policy, r), checkMethod(r.Method))
+	verdict := cmp.Or(v.CheckRequest(r), checkMethod(r.Method))
 	var err error
 	if o.thumbprint, err = request.Thumbprint(r.Account); err != nil && verdict.Yes() {
 		verdict = request.Refusal(request.BadPublicKey, 0, err.Error())

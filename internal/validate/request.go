@@ -2,6 +2,7 @@ package validate
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -13,8 +14,21 @@ import (
 // CheckName reports why the CA cannot certify a name.
 func CheckName(p *policy.Policy, name string) error { return rules.Name(name, p.TestSuffixes) }
 
-// CheckKey reports why the CA cannot certify a DER SubjectPublicKeyInfo.
-func CheckKey(spki []byte) error { return rules.Key(spki) }
+// CheckKey reports why this operator will not take a DER SubjectPublicKeyInfo.
+func (v *Validator) CheckKey(spki []byte) error {
+	return cmp.Or(rules.Key(spki), v.blocked.Check(spki))
+}
+
+// CheckRequest is the function of that name, with this operator's blocked keys.
+func (v *Validator) CheckRequest(r *request.Request) request.Verdict {
+	if err := v.blocked.Check(r.Key); err != nil {
+		return request.Refusal(request.BadPublicKey, 0, err.Error())
+	}
+	if err := v.blocked.Check(r.Account); err != nil {
+		return request.Refusal(request.BadPublicKey, 0, "the account: "+err.Error())
+	}
+	return CheckRequest(v.policy, r)
+}
 
 // CheckRequest applies the rules that need no network. It returns a yes or a final no.
 func CheckRequest(p *policy.Policy, r *request.Request) request.Verdict {
@@ -26,7 +40,7 @@ func CheckRequest(p *policy.Policy, r *request.Request) request.Verdict {
 			return verdict
 		}
 	}
-	if err := CheckKey(r.Key); err != nil {
+	if err := rules.Key(r.Key); err != nil {
 		return request.Refusal(request.BadPublicKey, 0, err.Error())
 	}
 	if bytes.Equal(r.Key, r.Account) {

@@ -97,6 +97,7 @@ type Validator struct {
 	caa          *caa.Checker
 	sites        *challenge.Client
 	canary       *canary
+	blocked      rules.Blocklist
 	observations *observe.Writer
 	seed         maphash.Seed
 	counters     counters
@@ -119,6 +120,9 @@ func newValidator(p *policy.Policy, cfg Config, dir string, log *slog.Logger, di
 	cfg = cfg.withDefaults(p)
 	v := &Validator{policy: p, config: cfg, seed: maphash.MakeSeed()}
 	var err error
+	if v.blocked, err = rules.LoadBlocklist(cfg.BlockedKeys...); err != nil {
+		return nil, fmt.Errorf("validation: blocked_keys: %w", err)
+	}
 	if v.observations, err = observe.Open(dir, p, int64(cfg.ObservationsMiB)<<20, log); err != nil {
 		return nil, fmt.Errorf("opening observations: %w", err)
 	}

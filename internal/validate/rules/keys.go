@@ -31,16 +31,11 @@ func Key(spki []byte) error {
 	if len(spki) > maxKeySize {
 		return fmt.Errorf("the key is larger than %d bytes", maxKeySize)
 	}
-	var (
-		input           = cryptobyte.String(spki)
-		info, algorithm cryptobyte.String
-		key             []byte
-	)
-	if !input.ReadASN1(&info, asn1.SEQUENCE) || !input.Empty() ||
-		!info.ReadASN1(&algorithm, asn1.SEQUENCE) || !info.ReadASN1BitStringAsBytes(&key) || !info.Empty() {
+	algorithm, key, ok := splitKey(spki)
+	if !ok {
 		return errors.New("the key is not a DER SubjectPublicKeyInfo")
 	}
-	switch string(algorithm) {
+	switch algorithm {
 	case algorithmRSA:
 		return checkRSA(key)
 	case algorithmP256:
@@ -57,6 +52,13 @@ func Key(spki []byte) error {
 		return checkSize("ML-DSA-87", key, 2592)
 	}
 	return errors.New("the key's algorithm is not supported; use RSA, P-256, P-384, Ed25519 or ML-DSA")
+}
+
+func splitKey(input cryptobyte.String) (algorithm string, key []byte, ok bool) {
+	var info, identifier cryptobyte.String
+	ok = input.ReadASN1(&info, asn1.SEQUENCE) && input.Empty() &&
+		info.ReadASN1(&identifier, asn1.SEQUENCE) && info.ReadASN1BitStringAsBytes(&key) && info.Empty()
+	return string(identifier), key, ok
 }
 
 func checkPoint(curve ecdh.Curve, key []byte) error {

@@ -1,0 +1,96 @@
+package rules
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"golang.org/x/crypto/cryptobyte"
+	"golang.org/x/crypto/cryptobyte/asn1"
+)
+
+// maxBlocked is over ten times the Debian weak keys of every accepted kind.
+const maxBlocked = 1 << 24
+
+var errBlocked = errors.New("the key is on a list of weak or leaked keys, such as Debian's of 2008 (CVE-2008-0166); make a new key")
+
+// A Blocklist has keys whose private halves are known. No arithmetic shows that,
+// so they must be listed. The zero value is empty.
+//
+// It keeps 64 bits of each fingerprint, in order: with a million listed, one good
+// key in 2^44 is refused.
+type Blocklist []uint64
+
+// LoadBlocklist reads files that have one fingerprint a line, in hexadecimal.
+// Blank lines, and those that start with #, are skipped.
+func LoadBlocklist(paths ...string) (list Blocklist, err error) {
+	for _, path := range paths {
+		if list, err = list.appendFile(path); err != nil {
+			return nil, err
+		}
+	}
+	slices.Sort(list)
+	return slices.Clone(list), nil // without the room to grow
+}
+
+func (b Blocklist) appendFile(path string) (Blocklist, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	lines, sum := bufio.NewScanner(f), make([]byte, 0, sha256.Size)
+	for n := 1; lines.Scan(); n++ {
+		line := bytes.TrimSpace(lines.Bytes())
+		if len(line) == 0 || line[0] == '#' {
+			continue
+		}
+		if sum, err = hex.AppendDecode(sum[:0], line); err != nil || len(sum) != sha256.Size {
+			return nil, fmt.Errorf("%s, line %d: not a SHA-256 in hexadecimal", path, n)
+		}
+		if b = append(b, binary.BigEndian.Uint64(sum)); len(b) > maxBlocked {
+			return nil, fmt.Errorf("%s: more than %d keys in all", path, maxBlocked)
+		}
+	}
+	if err := lines.Err(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return b, nil
+}
+
+// Check reports whether a DER SubjectPublicKeyInfo is listed.
+func (b Blocklist) Check(spki []byte) error {
+	if len(b) == 0 {
+		return nil
+	}
+	sum := fingerprint(spki)
+	if _, listed := slices.BinarySearch(b, binary.BigEndian.Uint64(sum[:])); listed {
+		return errBlocked
+	}
+	return nil
+}
+
+// fingerprint hashes the part of a key that its private half follows from, so
+// that another exponent or a negated point does not hide it: the RSA modulus or
+// the x coordinate without leading zeros, or else the raw key.
+func fingerprint(spki []byte) [sha256.Size]byte {
+	algorithm, key, _ := splitKey(spki)
+	switch algorithm {
+	case algorithmRSA:
+		var fields, modulus cryptobyte.String
+		if input := cryptobyte.String(key); input.ReadASN1(&fields, asn1.SEQUENCE) && fields.ReadASN1(&modulus, asn1.INTEGER) {
+			key = bytes.TrimLeft(modulus, "\x00")
+		}
+	case algorithmP256, algorithmP384:
+		if len(key) > 0 {
+			key = bytes.TrimLeft(key[1:(len(key)+1)/2], "\x00")
+		}
+	}
+	return sha256.Sum256(key)
+}

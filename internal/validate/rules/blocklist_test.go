@@ -1,0 +1,72 @@
+package rules
+
+import (
+	"crypto/ecdsa"
+	"crypto/ed25519"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/rsa"
+	"crypto/sha256"
+	"crypto/x509"
+	"fmt"
+	"math/big"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func loadText(t *testing.T, text string) (Blocklist, error) {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "list")
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return LoadBlocklist(path)
+}
+
+func TestBlocklist(t *testing.T) {
+	weak, _ := rsa.GenerateKey(rand.Reader, 2048)
+	leaked, _, _ := ed25519.GenerateKey(nil)
+	good, _ := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	var short *ecdsa.PrivateKey // its x has a leading zero
+	for point := []byte{4, 1}; point[1] != 0; point, _ = short.PublicKey.Bytes() {
+		short, _ = ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	}
+	point, _ := short.PublicKey.Bytes()
+	x := new(big.Int).SetBytes(point[1:33])
+
+	list, err := loadText(t, fmt.Sprintf("# comment\n%x\r\n\n%X\n%x", sha256.Sum256(weak.N.Bytes()), sha256.Sum256(x.Bytes()), sha256.Sum256(leaked)))
+	expect(t, "loading", err, "")
+	for what, c := range map[string]struct {
+		key  any
+		want string
+	}{
+		"RSA":              {&weak.PublicKey, "weak or leaked"},
+		"another exponent": {&rsa.PublicKey{N: weak.N, E: 65539}, "weak or leaked"},
+		"P-256":            {&short.PublicKey, "weak or leaked"},
+		"Ed25519":          {leaked, "weak or leaked"},
+		"not listed":       {&good.PublicKey, ""},
+	} {
+		spki, err := x509.MarshalPKIXPublicKey(c.key)
+		expect(t, what, err, "")
+		expect(t, what, list.Check(spki), c.want)
+	}
+
+	for text, want := range map[string]string{"\n00ff\n": "line 2", strings.Repeat("x", 64): "line 1", strings.Repeat("0", 1<<20): "too long"} {
+		_, err := loadText(t, text)
+		expect(t, want, err, want)
+	}
+	_, err = LoadBlocklist(filepath.Join(t.TempDir(), "missing"))
+	expect(t, "a missing file", err, "missing")
+}
+
+func FuzzBlocklist(f *testing.F) {
+	f.Add(strings.Repeat("ab", 32)+"\n", []byte("\x30\x18\x30\x13"+algorithmP256+"\x03\x01\x00"))
+	f.Fuzz(func(t *testing.T, text string, spki []byte) {
+		list, err := loadText(t, fmt.Sprintf("%s\n%x", text, fingerprint(spki)))
+		if err == nil && list.Check(spki) == nil {
+			t.Error("a listed key passed")
+		}
+	})
+}
