@@ -10,7 +10,6 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/acme/account"
 	"github.com/lantern-trust/lantern/internal/acme/order"
-	"github.com/lantern-trust/lantern/internal/validate/rules"
 	"github.com/lantern-trust/lantern/mtc"
 )
 
@@ -51,10 +50,10 @@ func (s *Service) newAccount(r *http.Request) (response, error) {
 		TermsOfServiceAgreed, OnlyReturnExisting bool
 	}
 	switch err := c.decode(&in); {
-	case err != nil:
-		return response{}, err
 	case c.account.Key != nil:
 		return s.showAccount(http.StatusOK, c.thumbprint, c.account), nil
+	case err != nil:
+		return response{}, err
 	case in.OnlyReturnExisting:
 		return response{}, badRequest(typeAccountDoesNotExist, "this operator has no account for the key")
 	case s.Config.TermsOfService != "" && !in.TermsOfServiceAgreed:
@@ -66,7 +65,7 @@ func (s *Service) newAccount(r *http.Request) (response, error) {
 	if err := s.limits.newAccount(s.Now(), r); err != nil {
 		return response{}, err
 	}
-	if err := rules.Key(c.message.Key); err != nil {
+	if err := s.Validator.CheckKey(c.message.Key); err != nil {
 		return response{}, badRequest(typeBadPublicKey, "%v", err)
 	}
 	a, err := s.accounts.Update(c.thumbprint, func(a *account.Account) { a.Key, a.Contacts = c.message.Key, in.Contact })

@@ -44,10 +44,11 @@ func (s *Service) read(r *http.Request) (*call, error) {
 	if err != nil {
 		return nil, badSignature(err)
 	}
+	fresh := s.nonces.Redeem(m.Nonce) // a nonce is spent once it has appeared
 	if url := s.base + r.URL.RequestURI(); m.URL != url {
 		return nil, newProblem(http.StatusUnauthorized, typeUnauthorized, `the JWS "url" must be %.300q`, url)
 	}
-	if !s.nonces.Redeem(m.Nonce) {
+	if !fresh {
 		return nil, badRequest(typeBadNonce, "the nonce is missing, used, too old or from another operator; retry with the one in this response")
 	}
 	return &call{Request: r, signed: body, message: m}, nil
@@ -82,9 +83,13 @@ func (s *Service) verify(c *call, key []byte) (err error) {
 		return err
 	}
 	if c.account.Deactivated {
-		return newProblem(http.StatusUnauthorized, typeUnauthorized, "the account is deactivated")
+		return errDeactivated()
 	}
 	return nil
+}
+
+func errDeactivated() *problem {
+	return newProblem(http.StatusUnauthorized, typeUnauthorized, "the account is deactivated")
 }
 
 // claimedAccount returns the thumbprint in the call's "kid". The rest of that
@@ -111,10 +116,13 @@ func (s *Service) byAccount(r *http.Request) (*call, error) {
 		return nil, err
 	}
 	a, err := s.accounts.Get(thumbprint)
-	if errors.Is(err, account.ErrUnknown) {
+	switch {
+	case errors.Is(err, account.ErrUnknown):
 		return nil, badRequest(typeAccountDoesNotExist, "this operator has no such account; register the key here")
-	} else if err != nil {
+	case err != nil:
 		return nil, err
+	case a.Deactivated:
+		return nil, errDeactivated()
 	}
 	return c, s.verify(c, a.Key)
 }

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/acme/account"
 	"github.com/lantern-trust/lantern/internal/acme/order"
 	"github.com/lantern-trust/lantern/internal/pace"
-	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -77,13 +77,28 @@ func (s *Service) readFinalize(c *call, o *order.Order) (*request.Request, error
 		return nil, badRequest(typeBadCSR, "%.300v", err.Error())
 	}
 	r := o.Request(key, joinProof(c.signed, o.Seals))
-	if verdict := validate.CheckRequest(s.Policy, r); !verdict.Yes() {
+	if verdict := s.Validator.CheckRequest(r); !verdict.Yes() {
 		return nil, badRequest(typeBadCSR, "%s", verdict.Detail)
 	}
 	if err := r.Check(); err != nil {
 		return nil, badRequest(typeBadCSR, "%v", err)
 	}
-	return r, nil
+	return r, s.checkNoAccount(key)
+}
+
+// checkNoAccount refuses to certify the key of any account here (section 11.1).
+func (s *Service) checkNoAccount(key []byte) error {
+	thumbprint, err := request.Thumbprint(key)
+	if err != nil {
+		return nil //nolint:nilerr // no account has a key of this type
+	}
+	switch _, err := s.accounts.Get(thumbprint); {
+	case err == nil:
+		return badRequest(typeBadCSR, "the certificate's key is an account key; make a separate one")
+	case !errors.Is(err, account.ErrUnknown):
+		return err
+	}
+	return nil
 }
 
 // submit gets a receipt. Most clients abandon an order whose finalize fails, so
@@ -98,6 +113,9 @@ func (s *Service) submit(ctx context.Context, r *request.Request) (*request.Rece
 		receipts, err := s.Issuer.Submit(ctx, []*request.Request{r})
 		if err == nil && receipts[0] != nil {
 			return receipts[0], nil
+		}
+		if p, ok := errors.AsType[*api.Problem](err); ok && p.Type == api.TypeLapsed {
+			return nil, notReady("invalid (an earlier finalize reached a batch, and too few operators gave a verdict)")
 		}
 		if first {
 			s.retrying.Add(1)

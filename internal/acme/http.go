@@ -76,7 +76,9 @@ func (s *Service) serve(resource string, h handler, methods []string) http.Handl
 	return func(w http.ResponseWriter, r *http.Request) {
 		header := w.Header()
 		header.Set("Cache-Control", "no-store")
-		header.Set("Link", index)
+		if r.Pattern != PathDirectory {
+			header.Set("Link", index)
+		}
 		if r.Header.Get("Origin") != "" && allowBrowsers(w, r) {
 			return
 		}

@@ -34,6 +34,15 @@ func challengeTime(p *policy.Policy) time.Duration {
 	return min(max(p.Period/2, 5*time.Second), 30*time.Second)
 }
 
+// usualInquiries returns how many undecided challenges a front door may have
+// before it makes fewer orders. If every door has twice as many, the validators
+// have a quarter of a period's work, and at most half of a challenge's time. With
+// more, challenges would fail for the wait and delay requests that have a receipt.
+func usualInquiries(p *policy.Policy, rate int) int {
+	work := min(p.Period/4, challengeTime(p)/2).Seconds() * float64(rate)
+	return max(1, int(work)/(2*len(p.Operators)))
+}
+
 // An inquiry is a front door's wait for every operator's result on a challenge.
 type inquiry struct {
 	account string
@@ -60,13 +69,29 @@ func (a answers) count() (passed, failed int) {
 	return passed, failed
 }
 
+// decided reports whether no further answer can change the outcome.
+func (a answers) decided(p *policy.Policy) bool {
+	passed, failed := a.count()
+	return passed >= p.Quorum || failed > p.Faults()
+}
+
 // inquiries are those in flight. It is safe for concurrent use.
 type inquiries struct {
 	policy *policy.Policy
+	usual  int
 
 	mu        sync.Mutex
 	byID      map[authzID]*inquiry
 	byAccount map[string]int
+	undecided int
+}
+
+// busy reports whether an account's new order should wait. The second half of the
+// room is for accounts that have no challenge in flight.
+func (q *inquiries) busy(account string) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.undecided >= 2*q.usual || q.undecided >= q.usual && q.byAccount[account] > 0
 }
 
 // room reports whether an account may start another inquiry.
@@ -85,6 +110,7 @@ func (q *inquiries) open(id authzID, account string) *inquiry {
 	defer q.mu.Unlock()
 	q.byID[id] = in
 	q.byAccount[account]++
+	q.undecided++
 	return in
 }
 
@@ -92,6 +118,9 @@ func (q *inquiries) close(id authzID, in *inquiry) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	delete(q.byID, id)
+	if !in.answers.decided(q.policy) {
+		q.undecided--
+	}
 	if q.byAccount[in.account]--; q.byAccount[in.account] == 0 {
 		delete(q.byAccount, in.account)
 	}
@@ -118,7 +147,11 @@ func (q *inquiries) hear(from int, id authzID, result order.Result, sealed []byt
 		return
 	}
 	copy(in.seals.of(q.policy, from), sealed)
-	if in.answers[from] = result; len(in.answers) == len(q.policy.Operators) {
+	before := in.answers.decided(q.policy)
+	if in.answers[from] = result; !before && in.answers.decided(q.policy) {
+		q.undecided--
+	}
+	if len(in.answers) == len(q.policy.Operators) {
 		select {
 		case in.allIn <- struct{}{}:
 		default:
@@ -194,8 +227,7 @@ func (s *Service) gather(in *inquiry, id authzID, a *ask) answers {
 	defer review.Stop()
 	for {
 		heard := s.inquiries.heard(in)
-		passed, failed := heard.count()
-		decided, waited := passed >= s.Policy.Quorum || failed > s.Policy.Faults(), time.Since(start)
+		decided, waited := heard.decided(s.Policy), time.Since(start)
 		// An operator that was down before may be back, so only a failure to
 		// deliver this very question counts as unreachable.
 		complete := len(heard) == len(s.Policy.Operators) || waited >= reviewEvery && !s.awaits(heard)

@@ -9,13 +9,14 @@ import (
 	"crypto/rand"
 	"crypto/rsa"
 	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/asn1"
 	"encoding/base64"
 	"encoding/json"
 	"net/http"
 	"path"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -238,6 +239,11 @@ func TestFinalize(t *testing.T) {
 			"all the names":  must(acmeclient.CSR(key, "a.test")),
 			"and no other":   must(acmeclient.CSR(key, "a.test", "b.test", "c.test")),
 			"account key":    must(acmeclient.CSR(a.Key, "a.test", "b.test")),
+			"an account key": must(acmeclient.CSR(w.owner().Key, "a.test", "b.test")),
+			"Must-Staple":    csrWith(key, pkix.Extension{Id: asn1.ObjectIdentifier{1, 3, 6, 1, 5, 5, 7, 1, 24}, Value: []byte("\x30\x03\x02\x01\x05")}),
+			"only for DNS": csrWith(key, pkix.Extension{ // the third name is a registeredID
+				Id: asn1.ObjectIdentifier{2, 5, 29, 17}, Value: []byte("\x30\x13\x82\x06a.test\x82\x06b.test\x88\x01\x2a"),
+			}),
 			"P-256":          must(acmeclient.CSR(must(ecdsa.GenerateKey(elliptic.P224(), rand.Reader)), "a.test", "b.test")),
 			"its own key":    {"csr": base64.RawURLEncoding.EncodeToString(damaged)},
 			"padding":        {"csr": "AA=="},
@@ -261,20 +267,9 @@ func TestFinalize(t *testing.T) {
 	})
 }
 
-func TestNoNewOrdersWhileFinalizeIsRefused(t *testing.T) {
-	inWorld(t, Config{}, func(w *world) {
-		a := w.owner()
-		o := w.ready(a, "a.test")
-		w.refusals = 5 * maxRetrying
-		var calls sync.WaitGroup
-		for range maxRetrying {
-			calls.Go(func() { _ = a.Finalize(w.ctx, new(*o), newKey()) })
-		}
-		synctest.Wait()
-		w.refused(errorOf(a.NewOrder(w.ctx, "b.test")), 503, typeServerInternal, "no more requests")
-		calls.Wait()
-		must(a.NewOrder(w.ctx, "b.test"))
-	})
+func csrWith(key crypto.Signer, e pkix.Extension) map[string]string {
+	template := &x509.CertificateRequest{DNSNames: []string{"a.test", "b.test"}, ExtraExtensions: []pkix.Extension{e}}
+	return map[string]string{"csr": base64.RawURLEncoding.EncodeToString(must(x509.CreateCertificateRequest(rand.Reader, template, key)))}
 }
 
 func TestSlowClockAtTheFrontDoorDelaysNobody(t *testing.T) {

@@ -70,13 +70,14 @@ func (l *limits) newOrder(now time.Time, r *http.Request, account string, names 
 	for _, name := range names {
 		ahead = append(ahead, l.byFailure(account, name))
 	}
-	if i, wait := l.table.Check(now, ahead...); wait > 0 {
-		return overLimit(now, ahead[i], wait)
-	}
 	own, special := l.accounts[account]
 	charges := []limit.Charge{{Key: "names ordered by account " + account, Cost: len(names), PerHour: cmp.Or(own, l.Account)}}
 	if !special {
 		charges = append(charges, l.bySource(r, "names ordered from ", len(names), l.Source))
+	}
+	all := append(ahead, charges...) // Retry-After must outlast every limit (RFC 8555, section 6.6)
+	if i, wait := l.table.Check(now, all...); wait > 0 {
+		return overLimit(now, all[i], wait)
 	}
 	return l.take(now, charges...)
 }

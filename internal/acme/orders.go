@@ -65,6 +65,8 @@ func (s *Service) newOrder(r *http.Request) (response, error) {
 		return response{}, tryLater(pause, "this operator has no recent batch")
 	case s.retrying.Load() >= maxRetrying:
 		return response{}, tryLater(pause, "the CA is taking no more requests for now")
+	case s.inquiries.busy(c.thumbprint):
+		return response{}, tryLater(pause, "the operators have as many challenges as they can try")
 	}
 	if err := s.limits.newOrder(now, r, c.thumbprint, names); err != nil {
 		return response{}, err

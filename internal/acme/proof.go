@@ -3,6 +3,7 @@ package acme
 import (
 	"bytes"
 	"crypto/x509"
+	"encoding/asn1"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
@@ -75,8 +76,8 @@ func keyOfCSR(payload []byte, names []string) ([]byte, error) {
 	if err := csr.CheckSignature(); err != nil {
 		return nil, fmt.Errorf("the CSR is not signed by its own key: %w", err)
 	}
-	if len(csr.IPAddresses)+len(csr.EmailAddresses)+len(csr.URIs) > 0 {
-		return nil, errors.New("the CSR may ask only for DNS names")
+	if err := checkExtensions(csr); err != nil {
+		return nil, err
 	}
 	asked := csr.DNSNames
 	if csr.Subject.CommonName != "" {
@@ -86,6 +87,22 @@ func keyOfCSR(payload []byte, names []string) ([]byte, error) {
 		return nil, errors.New("the CSR must ask for all the names of the order, and no other")
 	}
 	return csr.RawSubjectPublicKeyInfo, nil
+}
+
+// checkExtensions refuses what a certificate would silently lack.
+func checkExtensions(csr *x509.CertificateRequest) error {
+	for _, e := range csr.Extensions {
+		switch e.Id.String() {
+		case "2.5.29.17": // subjectAltName; crypto/x509 skips the kinds of name that it does not know
+			var names []asn1.RawValue
+			if _, err := asn1.Unmarshal(e.Value, &names); err != nil || len(names) != len(csr.DNSNames) {
+				return errors.New("the CSR may ask only for DNS names")
+			}
+		case "1.3.6.1.5.5.7.1.24":
+			return errors.New("the CSR asks for OCSP Must-Staple, and this CA has no OCSP")
+		}
+	}
+	return nil
 }
 
 // maxCSRKeySize fits a 4096-bit RSA key, and so bounds the cost of checking a

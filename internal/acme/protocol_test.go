@@ -31,6 +31,8 @@ func TestTransportRules(t *testing.T) {
 
 		signed := must(a.Sign(w.ctx, a.URL, nil))
 		w.refused(send(http.MethodPost, a.Directory.NewOrder, signed), 401, typeUnauthorized, `"url"`)
+		w.refused(send(http.MethodPost, a.URL, signed), 400, typeBadNonce)
+		signed = must(a.Sign(w.ctx, a.URL, nil))
 		w.ok(send(http.MethodPost, a.URL, signed))
 		w.refused(send(http.MethodPost, a.URL, signed), 400, typeBadNonce)
 		w.refused(send(http.MethodGet, a.URL, nil), 405, typeMalformed)
@@ -91,6 +93,8 @@ func TestDeactivationReachesEveryOperator(t *testing.T) {
 		w.refused(errorOf(a.NewOrder(w.ctx, "a.test")), 401, typeUnauthorized, "deactivated")
 		time.Sleep(time.Second)
 		w.refused(errorOf(w.client(4).Register(w.ctx, a.Key)), 401, typeUnauthorized, "deactivated")
+		a.Client = w.client(4)
+		w.refused(errorOf(a.NewOrder(w.ctx, "a.test")), 401, typeUnauthorized, "deactivated")
 	})
 }
 

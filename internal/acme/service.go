@@ -42,6 +42,8 @@ type Issuer interface {
 type Validator interface {
 	SubmitChallenge(validate.Challenge)
 	Link(id request.ID, order mtc.Hash)
+	CheckKey(spki []byte) error
+	CheckRequest(*request.Request) request.Verdict
 }
 
 // A Log has the published windows. Its methods are those of logstore.Store.
@@ -62,6 +64,8 @@ type Options struct {
 	Policy *policy.Policy
 	Self   int
 	Config Config
+	// Rate is the names a second that an operator is taken to be able to validate.
+	Rate int
 	// CAAIdentities are shown in the directory.
 	CAAIdentities []string
 	// Dir is an existing directory for the service's files.
@@ -141,8 +145,8 @@ func newService(o Options) *Service {
 		nonces: nonce.NewSource(),
 		limits: newLimits(o.Config, o.Policy.TestSuffixes),
 		inquiries: &inquiries{
-			policy: o.Policy,
-			byID:   make(map[authzID]*inquiry), byAccount: make(map[string]int),
+			policy: o.Policy, usual: usualInquiries(o.Policy, o.Rate),
+			byID: make(map[authzID]*inquiry), byAccount: make(map[string]int),
 		},
 		seeks:      &seeks{waiting: make(map[mtc.Hash][]chan found), doubtful: make(map[mtc.Hash]bool)},
 		lists:      &orderLists{byAccount: make(map[string][]listed)},

@@ -172,19 +172,18 @@ func (w *witness) finish(id authzID, terms order.Terms, result order.Result) {
 // deactivate closes an account on its own signed word, so that its key is of no
 // use at any front door.
 func (w *witness) deactivate(door int, spki, signed []byte) {
-	thumbprint, err := w.activeAccount(spki)
+	thumbprint, err := request.Thumbprint(spki)
 	if err != nil {
 		return
 	}
 	payload, err := signedFor(spki, signed, pathAccount+thumbprint)
 	var change struct{ Status string }
-	const cost = 100 // an account is kept for ever
+	const cost = 100 // it is synced, and long kept
 	if err != nil || json.Unmarshal(payload, &change) != nil || change.Status != statusDeactivated || !w.affordable(door, cost) {
 		return
 	}
 	go func() {
-		_, err := w.accounts.Update(thumbprint, func(a *account.Account) { a.Key, a.Deactivated = spki, true })
-		if err != nil && w.life.Err() == nil {
+		if err := w.accounts.Deactivate(thumbprint, door); err != nil && w.life.Err() == nil {
 			w.Logger.Error("cannot deactivate an ACME account", "error", err)
 		}
 	}()
@@ -237,7 +236,7 @@ func (w *witness) judge(job validate.Job) {
 		return
 	}
 	w.Validator.Link(job.ID, id)
-	if verdict := validate.CheckRequest(w.Policy, r); !verdict.Yes() {
+	if verdict := w.Validator.CheckRequest(r); !verdict.Yes() {
 		job.Done(verdict)
 		return
 	}

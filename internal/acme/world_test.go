@@ -24,6 +24,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/policytest"
 	"github.com/lantern-trust/lantern/internal/validate"
+	"github.com/lantern-trust/lantern/internal/validate/rules"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -100,7 +101,7 @@ func (w *world) start(n int) {
 		now = func() time.Time { return time.Now().Add(time.Duration(w.skew.Load())) }
 	}
 	s := must(Open(Options{
-		Policy: w.policy, Self: n, Config: w.config, Dir: w.dirs[n], Secret: [32]byte{byte(n)}, CAAIdentities: []string{"ca.test"},
+		Policy: w.policy, Self: n, Rate: 100, Config: w.config, Dir: w.dirs[n], Secret: [32]byte{byte(n)}, CAAIdentities: []string{"ca.test"},
 		Issuer: w, Log: w, Validator: eyes{w, n}, Now: now, Logger: slog.New(slog.NewTextHandler(w.t.Output(), nil)),
 		Peers: Peers{
 			Client: func(to int) *http.Client { return &http.Client{Transport: wireTo{w, n, to}} },
@@ -188,6 +189,12 @@ func (e eyes) SubmitChallenge(c validate.Challenge) {
 }
 
 func (eyes) Link(request.ID, mtc.Hash) {}
+
+func (eyes) CheckKey(spki []byte) error { return rules.Key(spki) }
+
+func (e eyes) CheckRequest(r *request.Request) request.Verdict {
+	return validate.CheckRequest(e.policy, r)
+}
 
 func (w *world) Latest() *window.Signed {
 	w.mu.Lock()

@@ -13,6 +13,7 @@ import (
 func (o *Operator) openACME(with Parts, secret [32]byte) (err error) {
 	o.acme, err = acme.Open(acme.Options{
 		Policy: o.policy, Self: o.number, Config: o.config.ACME, Dir: o.dir.ACME, Disk: with.Disk, Secret: secret,
+		Rate:          o.intakeRate(),
 		CAAIdentities: o.config.Validation.CAAIdentities,
 		Issuer:        o,
 		Validator:     wrap[acme.Validator](with.Challenges, o.validator),

@@ -81,7 +81,7 @@ func (o *Operator) runSession(ctx context.Context) error {
 	cores := runtime.GOMAXPROCS(0)
 	n, log, err := node.Open(node.Config{
 		Policy: o.policy, Self: o.number, Keys: o.parts.keys, Proofs: o.newProofCheck,
-		Rate: cmp.Or(o.config.Intake.Rate, ratePerCore*cores), Boot: rand.Uint64() | 1, Log: o.log,
+		Rate: o.intakeRate(), Boot: rand.Uint64() | 1, Log: o.log,
 	}, o.parts.wal, o.parts.now())
 	if err != nil {
 		return err
@@ -101,6 +101,10 @@ func (o *Operator) runSession(ctx context.Context) error {
 	n.Abandon()
 	s.jobs.Wait()
 	return cmp.Or(err, log.Close())
+}
+
+func (o *Operator) intakeRate() int {
+	return cmp.Or(o.config.Intake.Rate, ratePerCore*runtime.GOMAXPROCS(0))
 }
 
 func (o *Operator) newProofCheck() func(*request.Request, request.ID) error {

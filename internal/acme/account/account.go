@@ -36,7 +36,10 @@ type Account struct {
 }
 
 // A Store is safe for concurrent use.
-type Store struct{ db *bbolt.DB }
+type Store struct {
+	db         *bbolt.DB
+	maxRelayed uint32
+}
 
 // Open opens the store in the file at path, and creates it if need be.
 func Open(d disk.Disk, path string) (*Store, error) {
@@ -55,16 +58,20 @@ func Open(d disk.Disk, path string) (*Store, error) {
 	}
 	db.MaxBatchDelay = 50 * time.Millisecond // a sync costs far more than an account
 	err = db.View(func(tx *bbolt.Tx) error {
-		if tx.Bucket([]byte(bucket)) == nil {
-			return errors.New("it has no table of accounts")
+		for _, name := range buckets() {
+			if tx.Bucket([]byte(name)) == nil {
+				return fmt.Errorf("it has no table %q", name)
+			}
 		}
 		return nil
 	})
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("opening %s: %w", path, err), db.Close())
 	}
-	return &Store{db: db}, nil
+	return &Store{db: db, maxRelayed: maxRelayed}, nil
 }
+
+func buckets() []string { return []string{bucket, relayedBucket, ringBucket} }
 
 func openDB(path string) (*bbolt.DB, error) {
 	return bbolt.Open(path, 0o600, &bbolt.Options{Timeout: time.Second, FreelistType: bbolt.FreelistMapType})
@@ -82,8 +89,12 @@ func create(d disk.Disk, path string) error {
 		return err
 	}
 	err = db.Update(func(tx *bbolt.Tx) error {
-		_, err := tx.CreateBucket([]byte(bucket))
-		return err
+		for _, name := range buckets() {
+			if _, err := tx.CreateBucket([]byte(name)); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 	if err := errors.Join(err, db.Close()); err != nil {
 		return err
@@ -98,9 +109,14 @@ func create(d disk.Disk, path string) error {
 // Close waits for the calls in progress, and closes the file.
 func (s *Store) Close() error { return s.db.Close() }
 
-// Get returns the account with the given thumbprint, or ErrUnknown.
+// Get returns the account with the given thumbprint, or ErrUnknown. One that is
+// known only to be deactivated has no key.
 func (s *Store) Get(thumbprint string) (a Account, err error) {
 	err = s.db.View(func(tx *bbolt.Tx) error {
+		if isRelayed(tx, thumbprint) {
+			a.Deactivated = true
+			return nil
+		}
 		a, err = read(tx, thumbprint)
 		return err
 	})
@@ -115,16 +131,20 @@ func (s *Store) Update(thumbprint string, change func(*Account)) (a Account, err
 			return err
 		}
 		change(&a)
-		w := wire.Writer{version}
-		w.Bytes(a.Key)
-		w.Bool(a.Deactivated)
-		w.U32(len(a.Contacts))
-		for _, contact := range a.Contacts {
-			w.Bytes([]byte(contact))
-		}
-		return tx.Bucket([]byte(bucket)).Put([]byte(thumbprint), w)
+		return write(tx, thumbprint, a)
 	})
 	return a, err
+}
+
+func write(tx *bbolt.Tx, thumbprint string, a Account) error {
+	w := wire.Writer{version}
+	w.Bytes(a.Key)
+	w.Bool(a.Deactivated)
+	w.U32(len(a.Contacts))
+	for _, contact := range a.Contacts {
+		w.Bytes([]byte(contact))
+	}
+	return tx.Bucket([]byte(bucket)).Put([]byte(thumbprint), w)
 }
 
 func read(tx *bbolt.Tx, thumbprint string) (Account, error) {
