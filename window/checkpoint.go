@@ -15,8 +15,11 @@ import (
 	"github.com/lantern-trust/lantern/policy"
 )
 
-// noteTypeMLDSA44 marks an ML-DSA-44 cosigner's key in C2SP tlog-cosignature.
-const noteTypeMLDSA44 = 0x06
+const (
+	// noteTypeMLDSA44 marks an ML-DSA-44 cosigner's key in C2SP tlog-cosignature.
+	noteTypeMLDSA44 = 0x06
+	keyIDSize       = 4
+)
 
 // Origin returns the first line of the log's checkpoints.
 func Origin(p *policy.Policy) string { return mtc.NoteName(mtc.LogID(p.CAID)) }
@@ -48,15 +51,27 @@ func (w *Window) noteText(p *policy.Policy) []byte {
 }
 
 func appendNoteLine(note []byte, o *policy.Operator, signature []byte) []byte {
-	name := mtc.NoteName(o.CosignerID)
-	keyID := sha256.Sum256(slices.Concat([]byte(name), []byte{'\n', noteTypeMLDSA44}, o.CosignKey.Bytes()))
-	return fmt.Appendf(note, "— %s %s\n", name, base64.StdEncoding.EncodeToString(slices.Concat(keyID[:4], signature)))
+	name, id, _ := noteKey(o)
+	return fmt.Appendf(note, "— %s %s\n", name, base64.StdEncoding.EncodeToString(slices.Concat(id, signature)))
+}
+
+// VerifierKey returns an operator's cosigning key as a C2SP vkey, the form in
+// which stock log tools take it.
+func VerifierKey(o *policy.Operator) string {
+	name, id, key := noteKey(o)
+	return fmt.Sprintf("%s+%x+%s", name, id, base64.StdEncoding.EncodeToString(key))
+}
+
+func noteKey(o *policy.Operator) (name string, id, key []byte) {
+	name, key = mtc.NoteName(o.CosignerID), append([]byte{noteTypeMLDSA44}, o.CosignKey.Bytes()...)
+	hash := sha256.Sum256(append([]byte(name+"\n"), key...))
+	return name, hash[:keyIDSize], key
 }
 
 // VerifyCheckpoint returns the log's size and root, if note is a checkpoint just
 // as [Signed.Checkpoint] writes it, with valid cosignatures from a quorum.
 func VerifyCheckpoint(p *policy.Policy, note []byte) (size uint64, root mtc.Hash, err error) {
-	const textLines, keyIDSize = 4, 4
+	const textLines = 4
 	lines := strings.SplitN(string(note), "\n", textLines+len(p.Operators)+1)
 	if len(lines) <= textLines {
 		return 0, root, errors.New("checkpoint is cut short")

@@ -18,9 +18,10 @@ import (
 )
 
 type auditFlags struct {
-	options                                       audit.Options
-	policy, list, certificate, evidenceDir, check string
-	json                                          bool
+	options                               audit.Options
+	policy                                policyLoader
+	list, certificate, evidenceDir, check string
+	json                                  bool
 }
 
 func newAuditCommand() *cobra.Command {
@@ -44,7 +45,7 @@ The exit status is 0 only if every source is ok.`,
 		RunE: f.run,
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&f.policy, "policy", "", "the consortium's policy `file`")
+	f.policy = policyFlag(cmd)
 	flags.StringVar(&f.list, "list", "", "a `file` with more URLs, one a line")
 	flags.IntVar(&f.options.Sample, "sample", 0, "check only this many bundles of each source, at random")
 	flags.StringVar(&f.certificate, "cert", "", "check only that this certificate `file`'s exact entry is at each source")
@@ -55,14 +56,13 @@ The exit status is 0 only if every source is ok.`,
 	flags.StringVar(&f.evidenceDir, "evidence", "evidence", "the `directory` for evidence")
 	flags.StringVar(&f.check, "check-evidence", "", "audit nothing, and check this evidence `file` with no network")
 	flags.BoolVar(&f.json, "json", false, "write one JSON object for each source")
-	cobra.CheckErr(cmd.MarkFlagRequired("policy"))
 	cmd.MarkFlagsMutuallyExclusive("sample", "cert", "check-evidence")
 	return cmd
 }
 
 func (f *auditFlags) run(cmd *cobra.Command, urls []string) (err error) {
 	o := &f.options
-	if o.Policy, err = policy.Load(f.policy); err != nil {
+	if o.Policy, err = f.policy(); err != nil {
 		return err
 	}
 	if f.check != "" {

@@ -6,11 +6,10 @@ import (
 	"github.com/lantern-trust/lantern/internal/evidence"
 	"github.com/lantern-trust/lantern/internal/message"
 	"github.com/lantern-trust/lantern/internal/userfile"
-	"github.com/lantern-trust/lantern/policy"
 )
 
 func newEvidenceCommand() *cobra.Command {
-	var policyPath string
+	var loadPolicy policyLoader
 	cmd := &cobra.Command{
 		Use:   "evidence --policy FILE PROOF...",
 		Short: "Check a proof that an operator contradicted itself",
@@ -21,7 +20,7 @@ Operators keep such files in the evidence folder of their data directory.`,
 		Example: "  lantern evidence --policy policy.toml /var/lib/lantern/evidence/*",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error {
-			p, err := policy.Load(policyPath)
+			p, err := loadPolicy()
 			if err != nil {
 				return err
 			}
@@ -37,7 +36,6 @@ Operators keep such files in the evidence folder of their data directory.`,
 			return nil
 		},
 	}
-	cmd.Flags().StringVar(&policyPath, "policy", "", "the consortium's policy `file`")
-	cobra.CheckErr(cmd.MarkFlagRequired("policy"))
+	loadPolicy = policyFlag(cmd)
 	return cmd
 }

@@ -7,13 +7,13 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/export"
 	"github.com/lantern-trust/lantern/internal/logstore"
-	"github.com/lantern-trust/lantern/policy"
 )
 
 func newExportCommand() *cobra.Command {
 	var (
-		o                export.Options
-		policyPath, data string
+		o          export.Options
+		loadPolicy policyLoader
+		data       string
 	)
 	cmd := &cobra.Command{
 		Use:   "export --policy FILE --data DIR --out DIR",
@@ -26,7 +26,7 @@ The mirror or operator, and the web server, may keep running.`,
 		Example: `  lantern export --policy policy.toml --data /var/lib/lantern-mirror --out /srv/www/lantern`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			p, err := policy.Load(policyPath)
+			p, err := loadPolicy()
 			if err != nil {
 				return err
 			}
@@ -46,11 +46,11 @@ The mirror or operator, and the web server, may keep running.`,
 		},
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&policyPath, "policy", "", "the consortium's policy `file`")
+	loadPolicy = policyFlag(cmd)
 	flags.StringVar(&data, "data", "", "a mirror's data `directory`, or the log folder in an operator's")
 	flags.StringVar(&o.Dir, "out", "", "the `directory` to write to")
 	flags.BoolVar(&o.Gzip, "gzip", false, "write entry tiles as NAME.gz, a quarter of the size, for nginx's gzip_static")
-	for _, required := range []string{"policy", "data", "out"} {
+	for _, required := range []string{"data", "out"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(required))
 	}
 	return cmd

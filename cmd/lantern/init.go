@@ -36,10 +36,3 @@ operator then learns what it needs from its peers before it signs anything.`,
 	}
 	return cmd
 }
-
-// configFlag gives cmd the --config flag, and returns where its value will be.
-func configFlag(cmd *cobra.Command) *string {
-	path := cmd.Flags().StringP("config", "c", config.DefaultPath, "the operator's configuration `file`")
-	cobra.CheckErr(cmd.MarkFlagFilename("config", "toml"))
-	return path
-}

@@ -16,6 +16,7 @@ import (
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // a second signal kills
 	err := newRootCommand().ExecuteContext(ctx)
 	stop()
 	if err != nil {
@@ -32,22 +33,18 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(newKeygenCommand())
-	root.AddCommand(newPolicyCommand())
-	root.AddCommand(newVerifyCommand())
-	root.AddCommand(newInspectCommand())
-	root.AddCommand(newHeadsCommand())
-	root.AddCommand(newInitCommand())
-	root.AddCommand(newOperatorCommand())
-	root.AddCommand(newEvidenceCommand())
-	root.AddCommand(newObservationsCommand())
-	root.AddCommand(newDoctorCommand())
-	root.AddCommand(newStatusCommand())
-	root.AddCommand(newRequestCommand())
-	root.AddCommand(newMirrorCommand())
-	root.AddCommand(newAuditCommand())
-	root.AddCommand(newWatchCommand())
-	root.AddCommand(newRebuildCommand())
-	root.AddCommand(newExportCommand())
+	root.SetOut(os.Stdout) // or cobra's Print functions write to standard error
+	group := func(title string, commands ...*cobra.Command) {
+		root.AddGroup(&cobra.Group{ID: title, Title: title})
+		for _, cmd := range commands {
+			cmd.GroupID = title
+			root.AddCommand(cmd)
+		}
+	}
+	group("For site owners:", newRequestCommand(), newRebuildCommand(), newWatchCommand())
+	group("For relying parties:", newVerifyCommand(), newHeadsCommand(), newInspectCommand())
+	group("For mirrors and auditors:", newMirrorCommand(), newExportCommand(), newAuditCommand(), newEvidenceCommand(), newVkeysCommand())
+	group("For operators:", newKeygenCommand(), newPolicyCommand(), newInitCommand(), newOperatorCommand(),
+		newDoctorCommand(), newStatusCommand(), newObservationsCommand())
 	return root
 }

@@ -8,13 +8,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lantern-trust/lantern/internal/mirror/daemon"
-	"github.com/lantern-trust/lantern/policy"
 )
 
 func newMirrorCommand() *cobra.Command {
 	var (
 		c          daemon.Config
-		policyPath string
+		loadPolicy policyLoader
 		proxies    []string
 	)
 	cmd := &cobra.Command{
@@ -29,7 +28,7 @@ GET /v1/health answers 200 while the mirror is fresh and has every live batch.`,
   lantern mirror --policy policy.toml --data ./log --source https://mirror.example.net`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if c.Policy, err = policy.Load(policyPath); err != nil {
+			if c.Policy, err = loadPolicy(); err != nil {
 				return err
 			}
 			for _, text := range proxies {
@@ -43,7 +42,7 @@ GET /v1/health answers 200 while the mirror is fresh and has every live batch.`,
 		},
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&policyPath, "policy", "", "the consortium's policy `file`")
+	loadPolicy = policyFlag(cmd)
 	flags.StringVar(&c.Data, "data", "", "the `directory` for the log, made if missing")
 	flags.StringVar(&c.Listen, "listen", "127.0.0.1:8080", "the `address` at which to serve the log")
 	flags.StringSliceVar(&c.Sources, "source", nil, "the `URL` of an operator, mirror or export to copy from (default: the policy's operators)")
@@ -53,7 +52,6 @@ GET /v1/health answers 200 while the mirror is fresh and has every live batch.`,
 	flags.StringSliceVar(&proxies, "trusted-proxy", nil, "the address `prefix` of a reverse proxy, whose X-Forwarded-For tells readers apart")
 	flags.Uint64Var(&c.Store.RetainBatches, "retain-batches", 0, "keep the entries of only this many batches, at least a window's worth (default: all)")
 	flags.IntVar(&c.Limits.MiBPerSecond, "mib-per-second", 4096, "the most to send to readers; a quarter of it is for history")
-	cobra.CheckErr(cmd.MarkFlagRequired("policy"))
 	cobra.CheckErr(cmd.MarkFlagRequired("data"))
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	return cmd

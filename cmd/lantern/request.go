@@ -12,14 +12,14 @@ import (
 
 	"github.com/lantern-trust/lantern/client"
 	"github.com/lantern-trust/lantern/internal/owner"
-	"github.com/lantern-trust/lantern/policy"
 )
 
 type requestFlags struct {
-	job                         owner.Job
-	policy, standalone, webRoot string
-	hook                        client.DNSHook
-	timeout                     time.Duration
+	job                 owner.Job
+	policy              policyLoader
+	standalone, webRoot string
+	hook                client.DNSHook
+	timeout             time.Duration
 }
 
 func newRequestCommand() *cobra.Command {
@@ -45,7 +45,7 @@ A DNS hook is run once for each name, and must add or remove that one TXT value:
 		RunE: f.run,
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&f.policy, "policy", "", "the consortium's policy `file`")
+	f.policy = policyFlag(cmd)
 	flags.StringVar(&f.standalone, "standalone", "", "answer http-01 by listening on this `address`, which port 80 must reach")
 	flags.StringVar(&f.webRoot, "webroot", "", "answer http-01 with files in your web server's `directory`")
 	flags.StringVar(&f.hook.Program, "dns-hook", "", "answer dns-01 by running this `program`")
@@ -58,7 +58,6 @@ A DNS hook is run once for each name, and must add or remove that one TXT value:
 	flags.BoolVar(&f.job.New, "new", false, "drop an interrupted request, and send a new one")
 	flags.IntVar(&f.job.Operator, "operator", 0, "the `number` of the operator to try first (default: any)")
 	flags.DurationVar(&f.timeout, "timeout", 0, "stop after this long, as if interrupted (default: never)")
-	cobra.CheckErr(cmd.MarkFlagRequired("policy"))
 	cmd.MarkFlagsMutuallyExclusive("standalone", "webroot", "dns-hook")
 	cmd.MarkFlagsMutuallyExclusive("key", "csr")
 	return cmd
@@ -67,7 +66,7 @@ A DNS hook is run once for each name, and must add or remove that one TXT value:
 func (f *requestFlags) run(cmd *cobra.Command, names []string) (err error) {
 	job := f.job
 	job.Names, job.Progress = names, cmd.ErrOrStderr()
-	if job.Policy, err = policy.Load(f.policy); err != nil {
+	if job.Policy, err = f.policy(); err != nil {
 		return err
 	}
 	switch {

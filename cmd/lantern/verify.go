@@ -70,25 +70,25 @@ const trustHelp = `Windows come from the policy's operators, from --source, or w
 
 // trustFlags say which consortium to trust, and where its windows come from.
 type trustFlags struct {
-	policy, view string
-	options      mtctls.Options
+	policy  policyLoader
+	view    string
+	options mtctls.Options
 }
 
 func (f *trustFlags) addTo(cmd *cobra.Command) {
 	f.options.Now = time.Now
 	flags := cmd.Flags()
-	flags.StringVar(&f.policy, "policy", "", "the consortium's policy `file`")
-	flags.StringArrayVar(&f.options.Sources, "source", nil, "the `URL` of a mirror or operator to ask; may be repeated (default: the operators)")
+	f.policy = policyFlag(cmd)
+	flags.StringSliceVar(&f.options.Sources, "source", nil, "the `URL` of a mirror or operator to ask; may be repeated (default: the operators)")
 	flags.StringVar(&f.options.StateFile, "state", "", "keep the newest view in this `file`, and never go back from it")
 	flags.StringVar(&f.view, "view", "", "ask no one, and use this `file`: a saved /v1/view, or one that --state wrote")
-	cobra.CheckErr(cmd.MarkFlagRequired("policy"))
 	cmd.MarkFlagsMutuallyExclusive("view", "source")
 	cmd.MarkFlagsMutuallyExclusive("view", "state")
 }
 
 // open returns the policy, and an updater that holds --view or --state.
 func (f *trustFlags) open() (*policy.Policy, *mtctls.Updater, error) {
-	p, err := policy.Load(f.policy)
+	p, err := f.policy()
 	if err != nil {
 		return nil, nil, err
 	}

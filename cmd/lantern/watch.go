@@ -14,23 +14,21 @@ import (
 	"github.com/lantern-trust/lantern/internal/logsearch"
 	"github.com/lantern-trust/lantern/internal/userfile"
 	"github.com/lantern-trust/lantern/mtc"
-	"github.com/lantern-trust/lantern/policy"
 )
 
 // logFlags say which log to search, and where.
 type logFlags struct {
-	policy  string
+	policy  policyLoader
 	sources []string
 }
 
 func (f *logFlags) addTo(cmd *cobra.Command) {
-	cmd.Flags().StringVar(&f.policy, "policy", "", "the consortium's policy `file`")
+	f.policy = policyFlag(cmd)
 	cmd.Flags().StringSliceVar(&f.sources, "source", nil, "the `URL` of a mirror, operator or export to read (default: the operators)")
-	cobra.CheckErr(cmd.MarkFlagRequired("policy"))
 }
 
 func (f *logFlags) open() (*logsearch.Log, error) {
-	p, err := policy.Load(f.policy)
+	p, err := f.policy()
 	if err != nil {
 		return nil, err
 	}

@@ -106,6 +106,7 @@ func describePolicy(data []byte) (d Description, err error) {
 	d.add("Kind", "policy")
 	d.add("Hash", "%v", p.Hash())
 	d.add("CA", "%s", p.CAID)
+	d.add("Log origin", "%s", window.Origin(p))
 	d.add("Start", "%s", p.Start.Format(time.RFC3339))
 	d.add("Period", "%v", p.Period)
 	d.add("Window", "%d batches", p.WindowLength)

@@ -9,6 +9,8 @@ import (
 
 	"filippo.io/torchwood"
 	"github.com/prometheus/client_golang/prometheus"
+	stocknote "github.com/transparency-dev/formats/note"
+	"golang.org/x/mod/sumdb/note"
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/lantern-trust/lantern/api"
@@ -57,13 +59,20 @@ func metric(t *testing.T, server http.Handler, name string) (sum float64) {
 	return sum
 }
 
+// checkpoint verifies the log's checkpoint with outside code alone.
 func checkpoint(t *testing.T, l *logtest.Log) tlog.Tree {
-	note := get(t, l.URL+api.PathCheckpoint).body
-	text, _, _ := strings.Cut(string(note), "\n\n")
-	c, err := torchwood.ParseCheckpoint(text + "\n")
+	var verifiers []note.Verifier
+	for _, o := range l.Policy().Operators {
+		v, err := stocknote.NewVerifier(window.VerifierKey(&o))
+		logtest.Must(t, err)
+		verifiers = append(verifiers, v)
+	}
+	n, err := note.Open(get(t, l.URL+api.PathCheckpoint).body, note.VerifierList(verifiers...))
 	logtest.Must(t, err)
-	if _, _, err := window.VerifyCheckpoint(l.Policy(), note); err != nil || c.Origin != window.Origin(l.Policy()) {
-		t.Fatalf("checkpoint of %s: %v", c.Origin, err)
+	c, err := torchwood.ParseCheckpoint(n.Text)
+	logtest.Must(t, err)
+	if len(n.Sigs) != len(verifiers) || c.Origin != window.Origin(l.Policy()) {
+		t.Fatalf("checkpoint of %s has %d good signatures", c.Origin, len(n.Sigs))
 	}
 	return c.Tree
 }
