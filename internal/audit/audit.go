@@ -116,9 +116,9 @@ func Run(ctx context.Context, o Options) ([]Result, error) {
 	if err := cmp.Or(exams.Wait(), ctx.Err()); err != nil {
 		return nil, err
 	}
-	for _, fork := range known.forks {
-		if !slices.ContainsFunc(results, func(r Result) bool { return r.Source == fork.Source }) {
-			results = append(results, Result{Source: fork.Source, Verdict: Wrong, Reason: fork.Reason, Evidence: fork})
+	for _, c := range references {
+		if e := known.wrong[c.URL()]; e != nil && e.isFork() && !includes(sources, c) {
+			results = append(results, wrongResult(e))
 		}
 	}
 	return results, nil

@@ -7,14 +7,17 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/audit"
+	"github.com/lantern-trust/lantern/internal/lab/history"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 	"github.com/lantern-trust/lantern/internal/lab/wrong"
+	"github.com/lantern-trust/lantern/internal/logstore"
 	"github.com/lantern-trust/lantern/internal/logtest"
 	"github.com/lantern-trust/lantern/mtc"
 )
@@ -136,6 +139,55 @@ func TestAForkIsFoundAcrossSources(t *testing.T) {
 	results, err := audit.Run(t.Context(), audit.Options{Policy: l.Policy(), Sources: []string{l.URL}, References: []string{l.URL, fork.URL}})
 	if err != nil || len(results) != 2 || results[0].Verdict != audit.OK || results[1].Verdict != audit.Wrong {
 		t.Errorf("with a forked reference: %+v, %v", results, err)
+	}
+}
+
+// once answers the first request for path with first, and all else with rest.
+func once(t *testing.T, path string, first, rest http.Handler) string {
+	var asked atomic.Bool
+	return logtest.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == path && !asked.Swap(true) {
+			first.ServeHTTP(w, r)
+		} else {
+			rest.ServeHTTP(w, r)
+		}
+	}))
+}
+
+func TestAWrongViewCountsThoughShownOnlyOnce(t *testing.T) {
+	l := logtest.New(t, 5)
+	fork := l.Fork()
+	l.Append(5, 0b00111110)
+	fork.Append(5, 0b11111000)
+	expect(t, l, run(t, l, audit.Options{}, once(t, api.PathView, fork.Handler, l.Handler)), audit.Wrong, "3, 4, 5")
+	few := wrong.Mirror(l.Policy(), scenario.FewSignatures, l.Handler)
+	expect(t, l, run(t, l, audit.Options{}, once(t, api.PathView, few, l.Handler)), audit.Wrong, api.PathView)
+}
+
+func TestACheckpointOfAnotherTreeIsFlagged(t *testing.T) {
+	l := logtest.New(t, 5)
+	fork := l.Fork()
+	l.Append(5, l.Policy().Members())
+	fork.Append(5, l.Policy().Members())
+	mux := http.NewServeMux()
+	mux.Handle("/", l.Handler)
+	mux.Handle(api.PathCheckpoint, fork.Handler)
+	expect(t, l, run(t, l, audit.Options{}, logtest.Serve(t, mux)), audit.Wrong, "another root")
+}
+
+func TestFrozenMirrorsDoNotVouchForEachOther(t *testing.T) {
+	l := logtest.New(t, 1, 1, 1)
+	frozen := logtest.NewCopy(t, l.Policy(), logstore.Config{})
+	author := &history.Author{Policy: l.Policy(), Keys: l.Author.Keys}
+	bundles := author.Next(1)
+	logtest.Must(t, author.Publish(frozen.Store, author.Window, bundles, l.Policy().Members()))
+	results, err := audit.Run(t.Context(), audit.Options{
+		Policy: l.Policy(), Grace: time.Millisecond, References: []string{logtest.Serve(t, http.NotFoundHandler())},
+		Sources: []string{frozen.URL, logtest.Serve(t, frozen.Handler)},
+	})
+	logtest.Must(t, err)
+	for _, r := range results {
+		expect(t, l, r, audit.Stale, "batch 1, which closed 1h")
 	}
 }
 

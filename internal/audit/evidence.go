@@ -45,6 +45,8 @@ type Evidence struct {
 	Answers map[string][]byte `json:"answers,omitempty"`
 }
 
+func (e *Evidence) isFork() bool { return e.Path == "" && len(e.Windows) == 2 }
+
 // An accusation is the error of a check that has found evidence.
 type accusation struct{ evidence *Evidence }
 
@@ -104,7 +106,7 @@ func (e *Evidence) Check(ctx context.Context, p *policy.Policy) (string, error) 
 		}
 		windows = append(windows, w)
 	}
-	if e.Path == "" && len(windows) == 2 {
+	if e.isFork() {
 		if fork := findFork(p, e.Source, windows[0], windows[1:]); fork != nil {
 			return fork.Reason, nil
 		}
@@ -130,7 +132,7 @@ func (e *exam) replay(ctx context.Context, path string, windows []*window.Signed
 	case path == api.PathTip:
 		_, _, err = e.client.Tip(ctx, "", 0)
 	case path == api.PathCheckpoint:
-		_, err = e.client.Checkpoint(ctx)
+		_, err = e.client.Checkpoint(ctx, windows...)
 	case notWindow == nil:
 		_, err = e.client.Window(ctx, n)
 	case len(windows) > 0:

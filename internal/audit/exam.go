@@ -33,6 +33,9 @@ type exam struct {
 
 func (e *exam) run(ctx context.Context) (Result, error) {
 	e.result = Result{Source: e.client.URL(), Verdict: OK}
+	if evidence := e.known.wrong[e.client.URL()]; evidence != nil {
+		return wrongResult(evidence), nil
+	}
 	err := e.note(e.checkHeads(ctx))
 	if err == nil && e.top != nil {
 		e.result.Published = e.top.Number + 1
@@ -46,6 +49,10 @@ func (e *exam) run(ctx context.Context) (Result, error) {
 	}
 	e.result.Windows, e.result.Entries, e.result.Tiles = e.windows.Load(), e.entries.Load(), e.tiles.Load()
 	return e.result, nil
+}
+
+func wrongResult(e *Evidence) Result {
+	return Result{Source: e.Source, Verdict: Wrong, Reason: e.Reason, Evidence: e}
 }
 
 // note records the outcome of a check. It returns nil if the exam should go
@@ -147,13 +154,21 @@ func (e *exam) checkHeads(ctx context.Context) error {
 	if err := e.note(e.ask(ctx, e.checkTip)); err != nil || e.top == nil {
 		return err
 	}
-	return e.ask(ctx, func(ctx context.Context) error {
-		size, err := e.client.Checkpoint(ctx)
-		if err == nil && size < e.top.Size {
-			return stalef("its checkpoint has size %d, and its newest window %d", size, e.top.Size)
-		}
+	return e.ask(ctx, e.checkCheckpoint)
+}
+
+// checkCheckpoint holds the checkpoint to a view that is as new, since a batch
+// may have come since the exam began.
+func (e *exam) checkCheckpoint(ctx context.Context) error {
+	view, err := e.client.View(ctx)
+	if err != nil {
 		return err
-	})
+	}
+	size, err := e.client.Checkpoint(ctx, view[0])
+	if err == nil && (size != view[0].Size || size < e.top.Size) {
+		return stalef("its checkpoint has size %d, and its newest window %d", size, max(view[0].Size, e.top.Size))
+	}
+	return e.accuse(err, nil, view[0])
 }
 
 func (e *exam) checkTip(ctx context.Context) error {

@@ -19,39 +19,49 @@ type knowledge struct {
 	at        time.Time
 	windows   []*window.Signed // one for each number seen; all agree
 	view      window.View      // of all that agree
-	witnesses []string         // the sources that showed a view
-	forks     []*Evidence
+	witnesses []string         // the references that showed a view
+	// wrong holds, by URL, what is proven against the views. It is not left to
+	// the exams, since a source may show its other face there.
+	wrong map[string]*Evidence
 }
 
 // survey gathers the views. Where two conflict, the first to be listed stands
 // and the other's source is blamed, so references come first.
 func survey(ctx context.Context, o *Options, references, sources []*logclient.Client) *knowledge {
-	k := &knowledge{at: time.Now()}
+	k := &knowledge{at: time.Now(), wrong: make(map[string]*Evidence)}
 	clients := slices.Clone(references)
 	for _, c := range sources {
-		if !slices.ContainsFunc(references, func(r *logclient.Client) bool { return r.URL() == c.URL() }) {
+		if !includes(references, c) {
 			clients = append(clients, c)
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, o.Timeout)
 	defer cancel()
-	views := make([]window.View, len(clients))
+	views, errs := make([]window.View, len(clients)), make([]error, len(clients))
 	var calls sync.WaitGroup
 	for i, c := range clients {
-		calls.Go(func() { views[i], _ = c.View(ctx) }) // a source's failure recurs in its exam
+		calls.Go(func() { views[i], errs[i] = c.View(ctx) })
 	}
 	calls.Wait()
-	for i, view := range views {
-		k.add(o.Policy, clients[i].URL(), view)
+	for i, c := range clients {
+		if errs[i] != nil { // any failure but a wrong answer is for the exam to judge
+			k.wrong[c.URL()] = (&exam{Options: o, client: c}).evidence(errs[i])
+		} else if k.wrong[c.URL()] = k.add(o.Policy, c.URL(), views[i]); k.wrong[c.URL()] == nil && i < len(references) {
+			k.witnesses = append(k.witnesses, c.URL())
+		}
 	}
 	return k
 }
 
-func (k *knowledge) add(p *policy.Policy, source string, view window.View) {
+func includes(clients []*logclient.Client, c *logclient.Client) bool {
+	return slices.ContainsFunc(clients, func(other *logclient.Client) bool { return other.URL() == c.URL() })
+}
+
+// add takes in a source's view, or returns evidence that it is of a fork.
+func (k *knowledge) add(p *policy.Policy, source string, view window.View) *Evidence {
 	for _, w := range view {
 		if fork := findFork(p, source, w, slices.Concat(k.windows, view)); fork != nil {
-			k.forks = append(k.forks, fork)
-			return
+			return fork
 		}
 	}
 	for _, w := range view {
@@ -59,9 +69,8 @@ func (k *knowledge) add(p *policy.Policy, source string, view window.View) {
 			k.windows = append(k.windows, w)
 		}
 	}
-	if len(view) > 0 {
-		k.view, k.witnesses = window.NewView(slices.Concat(k.view, view)...), append(k.witnesses, source)
-	}
+	k.view = window.NewView(slices.Concat(k.view, view)...)
+	return nil
 }
 
 // findFork returns evidence if w conflicts with any of the others.
@@ -80,7 +89,8 @@ func (k *knowledge) lag(p *policy.Policy, source string, view window.View) error
 	if len(view) > 0 {
 		published = view[0].Number + 1
 	}
-	// With no other source to go by, there is still the schedule.
+	// With no reference to go by, there is still the schedule. Other sources
+	// will not do: they may all have stopped together.
 	alone := !slices.ContainsFunc(k.witnesses, func(witness string) bool { return witness != source })
 	if late := k.at.Sub(p.Close(published)); alone && late > api.Deadline {
 		return stalef("it lacks batch %d, which closed %v ago", published, late.Round(time.Second))

@@ -94,11 +94,17 @@ func checkWindow(p *policy.Policy, n uint64, data []byte) (*window.Signed, error
 	return w, w.Verify(p)
 }
 
-// Checkpoint returns the size of the log that the source's checkpoint vouches for.
-func (c *Client) Checkpoint(ctx context.Context) (uint64, error) {
+// Checkpoint returns the size of the log that the source's checkpoint vouches
+// for. It must have the root of any of the windows that has that size.
+func (c *Client) Checkpoint(ctx context.Context, windows ...*window.Signed) (uint64, error) {
 	const lineSize = 4 << 10
 	return fetch(ctx, c, api.PathCheckpoint, (1+len(c.policy.Operators))*lineSize, func(note []byte) (uint64, error) {
-		size, _, err := window.VerifyCheckpoint(c.policy, note)
+		size, root, err := window.VerifyCheckpoint(c.policy, note)
+		for _, w := range windows {
+			if err == nil && w.Size == size && w.Root != root {
+				err = fmt.Errorf("a quorum cosigned it, but it has another root than window %d", w.Number)
+			}
+		}
 		return size, err
 	})
 }

@@ -116,6 +116,21 @@ func TestSignaturesAccumulateAcrossRestarts(t *testing.T) {
 	}
 }
 
+// A source that is over a window behind lists windows that a restarted store has not read.
+func TestAnExpiredWindowIsNotLackedOncePublishedAgain(t *testing.T) {
+	l := logtest.New(t, 1, 1, 1)
+	listed, w := l.Tip().Windows[0], l.Latest()
+	for range logtest.WindowLength {
+		l.Append(1, firstFive)
+	}
+	l.Append(1, firstFive)
+	after := reopen(t, l.Copy, logstore.Config{})
+	logtest.Must(t, after.Publish(w))
+	if after.Lacks(listed) {
+		t.Error("it still lacks the window, so a follower would blame the source for ever")
+	}
+}
+
 func TestAForkIsRefusedAndKept(t *testing.T) {
 	l := logtest.New(t, 1)
 	fork := l.Fork()

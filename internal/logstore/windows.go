@@ -50,7 +50,7 @@ func (s *Store) publish(w *window.Signed) error {
 			return err
 		case held.Hash() != w.Hash():
 			return fmt.Errorf("%w: two different windows are numbered %d", ErrConflict, w.Number)
-		case w.Signers()&^held.Signers() == 0:
+		case w.Signers()&^held.Signers() == 0 && s.record(w.Number).signers != 0: // not so if Open skipped it
 			return nil
 		default:
 			w = held.Merge(w.Signatures...)

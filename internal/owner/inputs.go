@@ -11,17 +11,18 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"slices"
 	"strings"
 
+	"github.com/lantern-trust/lantern/internal/datadir"
 	"github.com/lantern-trust/lantern/internal/userfile"
 	"github.com/lantern-trust/lantern/request"
 )
 
-// readInputs reads the names and keys. It checks all that the user gave before
-// it creates anything.
+// readInputs reads and checks all that the user gave. It creates nothing.
 func (r *run) readInputs() (err error) {
 	if r.Operator != 0 && r.Policy.Operator(r.Operator) == nil {
 		return fmt.Errorf("the policy has no operator %d; it has %v", r.Operator, r.Policy.Members())
@@ -33,14 +34,22 @@ func (r *run) readInputs() (err error) {
 		return err
 	}
 	if r.Account != "" {
-		if r.account, err = userfile.Load(r.Account, userfile.PrivateKey); err != nil {
-			return err
-		}
+		r.account, err = userfile.Load(r.Account, userfile.PrivateKey)
 	}
+	return err
+}
+
+// lockDir makes the directory if need be, and keeps other runs out of it. Two at
+// once could each make a key, or drop the other's request.
+func (r *run) lockDir() (io.Closer, error) {
 	if err := os.MkdirAll(r.Dir, 0o755); err != nil {
-		return err
+		return nil, err
 	}
-	return r.useOwnKeys()
+	lock, err := datadir.Lock(r.Dir)
+	if errors.Is(err, datadir.ErrLocked) {
+		return nil, fmt.Errorf("another lantern request is using %s: wait for it, stop it, or give this one its own --out", r.Dir)
+	}
+	return lock, err
 }
 
 // readSubject reads the key to certify, if the user gave one.

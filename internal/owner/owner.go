@@ -71,6 +71,14 @@ func Run(ctx context.Context, job Job) (path string, err error) {
 	if err := r.readInputs(); err != nil {
 		return "", err
 	}
+	lock, err := r.lockDir()
+	if err != nil {
+		return "", err
+	}
+	defer lock.Close()
+	if err := r.useOwnKeys(); err != nil {
+		return "", err
+	}
 	r.Client.Observe = r.progress.observe
 	r.client = client.New(r.Policy, r.Client)
 

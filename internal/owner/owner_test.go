@@ -123,6 +123,16 @@ func TestRun(t *testing.T) {
 			s.Error("the renewal has another key, or is no newer")
 		}
 	})
+	simulate(t, "a second run at once", func(s *site) {
+		other := s.Job
+		other.Names, other.Progress = []string{"b.test"}, new(strings.Builder)
+		time.AfterFunc(time.Minute, func() {
+			if _, err := Run(s.Context(), other); err == nil || !strings.Contains(err.Error(), "another lantern request") {
+				s.Errorf("got %v, after: %s", err, other.Progress)
+			}
+		})
+		s.issue()
+	})
 	simulate(t, "rejected", func(s *site) {
 		go s.issuer.RunBatch(s.Context(), issuertest.Set(1, 2, 3, 4))
 		if _, err := Run(s.Context(), s.Job); !errors.As(err, new(*client.RejectedError)) {

@@ -16,7 +16,7 @@ import (
 )
 
 // reminderGap is how long a wait may go unmentioned, at the least.
-const reminderGap = time.Minute
+const reminderGap = 10 * time.Minute
 
 // progress tells the user what is new in each call. It writes whole lines, so
 // that a terminal and a cron job's mail read alike.

@@ -82,8 +82,12 @@ func (s *server) warnings(health *api.Health) (warnings []string) {
 	if suffixes := s.policy.TestSuffixes; len(suffixes) > 0 {
 		warnings = append(warnings, "A test consortium: it certifies names under ."+strings.Join(suffixes, ", .")+".")
 	}
-	if gaps := s.store.Progress().Gaps; gaps > 0 {
-		warnings = append(warnings, "This copy of the log still lacks "+plural(gaps, "batch", "batches")+".")
+	progress := s.store.Progress()
+	if progress.Forks > 0 {
+		warnings = append(warnings, "The log has forked: a quorum has signed a window that conflicts with those shown here.")
+	}
+	if progress.Gaps > 0 {
+		warnings = append(warnings, "This copy of the log still lacks "+plural(progress.Gaps, "batch", "batches")+".")
 	}
 	if health == nil {
 		return warnings

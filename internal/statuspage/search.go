@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/klauspost/compress/gzip"
 	"golang.org/x/time/rate"
 
 	"github.com/lantern-trust/lantern/bundle"
@@ -59,8 +58,6 @@ type searcher struct {
 	turn        chan struct{} // held by the search that is using the fields below
 
 	data    []byte
-	gzip    gzip.Reader
-	plain   bytes.Buffer
 	decoder bundle.Decoder
 }
 
@@ -137,17 +134,14 @@ func (s *searcher) searchBatch(found *search, number, before uint64) error {
 // searchBundle searches s.data. Nearly every bundle lacks the name's bytes
 // altogether, and costs no more than inflating it.
 func (s *searcher) searchBundle(found *search, batch, first, before uint64) error {
-	if err := s.gzip.Reset(bytes.NewReader(s.data)); err != nil {
+	plain, err := s.decoder.Inflate(s.data)
+	if err != nil {
 		return err
 	}
-	s.plain.Reset()
-	if _, err := s.gzip.WriteTo(&s.plain); err != nil {
-		return err
-	}
-	if !slices.ContainsFunc(found.wanted[:], func(name string) bool { return bytes.Contains(s.plain.Bytes(), asDER(name)) }) {
+	if !slices.ContainsFunc(found.wanted[:], func(name string) bool { return bytes.Contains(plain, asDER(name)) }) {
 		return nil
 	}
-	contents, err := s.decoder.Decode(s.data)
+	contents, err := s.decoder.Split(plain)
 	if err != nil {
 		return err
 	}

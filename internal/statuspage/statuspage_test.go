@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/issuertest"
+	"github.com/lantern-trust/lantern/internal/logtest"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -84,6 +85,17 @@ func wantText(t *testing.T, w *httptest.ResponseRecorder, code int, phrases ...s
 			t.Errorf("no %q in: %s", phrase, text)
 		}
 	}
+}
+
+func TestAForkIsShown(t *testing.T) {
+	l := logtest.New(t, 1)
+	fork := l.Fork()
+	l.Append(1, everyone)
+	fork.Append(1, everyone)
+	if l.Publish(fork.Latest()) == nil {
+		t.Fatal("the store took both sides")
+	}
+	wantText(t, submit(New(l.Store, nil, time.Now), nil), 200, "The log has forked")
 }
 
 func TestOverview(t *testing.T) {

@@ -78,7 +78,7 @@ func (m *mirror) rewrite(r *http.Request, body []byte) []byte {
 		}
 	case strings.HasSuffix(path, "/bundles") && len(body) > 0:
 		return m.spoilRun(r.URL.Query().Get("from"), body)
-	case m.fault == scenario.ChangedTile && strings.HasPrefix(path, api.PathTiles+"/entries/"):
+	case m.fault == scenario.ChangedTile && strings.HasPrefix(path, api.PathTiles+"/entries/") && len(body) > 0:
 		body[len(body)-1] ^= 1
 	}
 	return body
