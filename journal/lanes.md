@@ -55,6 +55,27 @@ with good links can stay in the first five, and costs a timeout when its turn co
 **Agreement keeps no state but signed messages.** Round, step and lock are derived from an operator's
 own votes. So a restart from its disk and a recovery from its peers are the same code.
 
+## A flood of verdicts
+
+The cap lets a lane have nine million verdicts, since an honest operator may need that many. A liar can spend them on IDs that no request
+has, and each then took a slot at every peer. `BenchmarkFlood` in `internal/node` pours one such lane into an operator:
+
+| Nine million | Before | With a quarter of the capacity for unknown IDs | With twice the capacity (kept) |
+|---|---|---|---|
+| Yes, to made-up IDs | 1,425 MiB | 26 MiB | 200 MiB |
+| No, to made-up IDs, each with its own 200 bytes of detail | 4,369 MiB | 111 MiB | 265 MiB |
+| No, to one ID | 2,064 MiB | 148 MiB | 148 MiB |
+
+We had known only the first row, and so had put two liars' six lanes at 9 GiB. It was 26.
+
+- **Naming a parcel and a place in it** was the obvious cure, and was not built. An honest verdict may be alone in its record, so the cap
+  would still allow nine million names of 32 bytes, and each would make its peers fetch a parcel.
+- **The limit is on what an operator takes unasked, and not on what is valid.** Whether an ID is unknown depends on who looks, and
+  validity must not. From the close, whatever a report names is still fetched, up to the cap. A liar gets that second or so.
+- **A quarter was too little.** Seed 3334 rejected a good request. A chain is fetched newest first, so an honest operator's verdicts came before
+  its holds, used up the allowance, and shut out the very records that would have explained them. The allowance now covers two lanes' holds.
+- Details have a cap in bytes, which is a matter of validity. An honest operator that reaches it leaves them out.
+
 ## What was wrong
 
 - Holds were counted only once their record was *complete*, with all its ancestors and parcels. One

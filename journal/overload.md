@@ -55,12 +55,48 @@ four's front doors went on offering, and four holds are enough to start a reques
 oblige all seven to validate it. Refusing a hold shed no load at all. Operators now say in their
 standings that they are busy, and a door refuses at once unless five are not.
 
-**Not yet mended.** `scenarios/ci/slow-validators.toml` failed once at 74c6ee8, after passing in three other runs of the CI
-scenarios: 7 of 1,056 acknowledged good requests were rejected, in the last batches of the run. The cause is not known, and that run's
-record was not kept. One guess: a parcel with a single hold starts its requests' two chances, and its receipt can then come late in the
-second. If so, an operator should not hold a request that is already on its last chance unless it has time to validate it.
+## 3. Work that joined the queue at its front
 
-## 3. Memory
+**How we knew.** `scenarios/ci/slow-validators.toml` failed once at 74c6ee8, with 7 of 1,056 acknowledged good requests rejected. We
+then ran it 24 times, eight at once, and kept the records. Two runs failed, by one request each. The records also showed something that the
+test's bounds had let through. Every operator visited 60 sites a second from start to end, yet receipts fell from 90 a second to 15.
+Three quarters of the work went on requests that nobody had a receipt for.
+
+**The guess**, made before there was a record, was that one hold starts a request's two chances and its receipt comes late in the second.
+That fits one of the two failures at most. In the other the receipt was for the first chance, and the request then waited 4.6 s behind a
+backlog that was meant to be 2 s. There were five faults:
+
+| Fault | Fix |
+|---|---|
+| A parcel joined the backlog only at its third hold. An operator with a little room held everything that it was asked for, and the bill came later, all at once. | An operator's own hold starts the checks, and each hold counts against the next. |
+| Checks were ordered by the batch in which their parcel was *packed*. Stalled offers of batch n were held all through n+1, and each went ahead of, or level with, promises that were nearer their end. | They are ordered by their first chance. What an operator had no room to hold goes behind what it has held. |
+| An operator refused to hold a parcel that three others held. It had to validate it anyway, so the refusal saved nothing and wasted six others' work. | Such a parcel has a little more room than a new one. |
+| A hold assumed a whole period ahead, also for a request that was already on its last chance. | It is held only if it would be done by the middle of that period, or is decided already. Such requests travel in parcels of their own. One that has been rejected for want of verdicts gets no receipt, but the answer `lapsed`. |
+| The validator looked for promoted checks only in its oldest cohort, and let a busy host's spare work pass urgent work elsewhere. | See [validation-scheduling.md](validation-scheduling.md). |
+
+| Runs, eight at once | Failed | Issued, of 3,600 offered |
+|---|---|---|
+| Before: 24 | 2 | 818 to 2,063 |
+| After the first four: 8 | 0 | 1,552 to 1,887 |
+| The same at a load average of 158: 8 | 0 | 1,216 to 1,502 |
+
+The fourth fix also closed a case that the simulator had been told to excuse, 15 times in 100,000 seeds: a liar's copy with a broken
+proof starts the chances, an outage keeps the owner's copy out, and the receipt comes too late. We thought of stopping a broken copy from
+starting them at all:
+
+| Option | Why not |
+|---|---|
+| Count a parcel only with three holds in the cut | A receipt and a cut are sure to share only one honest operator. |
+| Give a request more time when it is held again | A liar can have any request held again, and P4's two batches would become three. |
+| Treat a record that holds a broken proof as invalid | It puts signature rules into what all must agree on. Two releases that differ on one odd signature could halt the log. |
+| Hash the proof into the ID | Whoever can reshape a signature could enter a request twice. |
+
+So a liar and an outage together can still use up a request. They can no longer do so after promising it.
+
+The same reading showed that an operator whose resolver had failed went on holding, up to half a period of work that it could not do.
+It now stops at 100 requests. Stopping at none was the first idea, but a wrong `canary_zone` at three operators would then end all issuance.
+
+## 4. Memory
 
 Go lets the heap double between collections. At 250,000 requests a batch an operator had 550 MB live
 and about 1 GB resident, and ten times the batch would have needed 6 GB or more. The operator now sets
