@@ -60,11 +60,11 @@ standings that they are busy, and a door refuses at once unless five are not.
 **How we knew.** `scenarios/ci/slow-validators.toml` failed once at 74c6ee8, with 7 of 1,056 acknowledged good requests rejected. We
 then ran it 24 times, eight at once, and kept the records. Two runs failed, by one request each. The records also showed something that the
 test's bounds had let through. Every operator visited 60 sites a second from start to end, yet receipts fell from 90 a second to 15.
-Three quarters of the work went on requests that nobody had a receipt for.
+By then three quarters of the work went on requests that nobody had a receipt for.
 
 **The guess**, made before there was a record, was that one hold starts a request's two chances and its receipt comes late in the second.
-That fits one of the two failures at most. In the other the receipt was for the first chance, and the request then waited 4.6 s behind a
-backlog that was meant to be 2 s. There were five faults:
+It fits neither failure. Both requests had almost a period or more from their receipts, and waited 3.9 and 4.6 s behind a backlog that was
+meant to be 2 s. Reading for how that could be turned up five faults. We fixed them together, and do not know each one's share:
 
 | Fault | Fix |
 |---|---|
