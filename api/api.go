@@ -29,6 +29,7 @@ const (
 type Health struct {
 	Operator   int      `json:"operator"`
 	Policy     mtc.Hash `json:"policy"`
+	Release    string   `json:"release,omitempty"`
 	Recovering bool     `json:"recovering"`
 	Published  uint64   `json:"published"` // count of windows
 	Round      int      `json:"round"`     // of agreement on the next window
@@ -48,8 +49,8 @@ type Peer struct {
 	Recovering  bool          `json:"recovering"`
 	ClockOffset time.Duration `json:"clock_offset_ns"` // its clock less ours
 	Published   uint64        `json:"published"`
-	// Verdicts counts its verdicts on settled requests, and Disagreements
-	// those that went against the outcome.
+	// Verdicts counts its verdicts on requests that verdicts settled, and
+	// Disagreements those that went against the outcome.
 	Verdicts      uint64 `json:"verdicts"`
 	Disagreements uint64 `json:"disagreements"`
 }

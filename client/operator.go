@@ -114,6 +114,7 @@ func (o *Operator) Health(ctx context.Context) (*api.Health, error) {
 		return nil, a.failure()
 	}
 	clean(&health.Failing)
+	clean(&health.Release)
 	for i := range health.Allowances {
 		clean(&health.Allowances[i])
 	}

@@ -71,8 +71,6 @@ Run one on each of several machines to show a whole population of mirrors.`,
 	flags.IntVar(&stalled.Count, "stalled", 0, "how many readers that read nothing")
 	flags.DurationVar(&duration, "for", 0, "how long to run, unless interrupted")
 	flags.StringVar(&report, "report", "", "write each batch's times and each mirror's usage to this JSON `file`")
-	for _, required := range []string{"policy", "dir", "for"} {
-		cobra.CheckErr(cmd.MarkFlagRequired(required))
-	}
+	require(cmd, "policy", "dir", "for")
 	return cmd
 }

@@ -67,6 +67,6 @@ To start a scenario from such a log, set history and history_entries in its
 	flags.DurationVar(&template.Period, "period", time.Hour, "time between batches")
 	flags.IntVar(&template.WindowLength, "window", 336, "batches that are valid at once")
 	flags.Uint16Var(&port, "port", 8001, "the loopback port in operator 1's URL; the others follow it")
-	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
+	require(cmd, "dir")
 	return cmd
 }

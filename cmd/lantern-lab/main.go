@@ -31,6 +31,7 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
+	root.SetOut(os.Stdout) // or cobra's Print functions write to standard error
 	root.AddCommand(newDemoCommand(), newUpCommand(), newRunCommand(), newNodeCommand(), newOperatorCommand())
 	root.AddCommand(newPointCommand(), newDNSCommand())
 	root.AddCommand(newSitesCommand(), newLoadCommand(), newObserveCommand(), newJudgeCommand())

@@ -46,9 +46,7 @@ The keys follow from the scenario's seed, so use a private network.`,
 	flags.Int64Var(&start, "start", 0, "when the first batch opens, in Unix `seconds`; leave time for all to start")
 	flags.StringVar(&f.Dir, "dir", "", "the `directory` for the policy, configurations and logs")
 	flags.StringVar(&machines.Data, "data", "", "the `directory` for the nodes' disks (default: --dir)")
-	for _, name := range []string{"here", "operators", "sites", "load", "start", "dir"} {
-		cobra.CheckErr(cmd.MarkFlagRequired(name))
-	}
+	require(cmd, "here", "operators", "sites", "load", "start", "dir")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		f.Start = time.Unix(start, 0)
 		// A machine that has lost power starts a second file.

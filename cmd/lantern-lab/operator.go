@@ -17,7 +17,7 @@ func newOperatorCommand() *cobra.Command {
 		Args:   cobra.NoArgs,
 	}
 	path := cmd.Flags().String("config", "", "the operator's configuration `file`")
-	cobra.CheckErr(cmd.MarkFlagRequired("config"))
+	require(cmd, "config")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		c, err := config.Load(*path)
 		if err != nil {

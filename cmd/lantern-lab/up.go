@@ -35,7 +35,7 @@ A node that you kill stays down. Its command line starts it again.`,
 	flags.IntVar(&table.Window, "window", 336, "number of batches that are valid at once")
 	flags.Uint64Var(&table.History, "history", 0, "start with this many batches already published")
 	flags.IntVar(&table.HistoryEntries, "history-entries", 0, "made-up entries in each of those")
-	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
+	require(cmd, "dir")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if err := errors.Join(s.Check(), requireEmpty(o.Dir)); err != nil {
 			return err

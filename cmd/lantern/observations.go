@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -18,7 +19,7 @@ import (
 
 func newObservationsCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "observations REQUEST-ID|NAME",
+		Use:   "observations (REQUEST-ID | NAME | --failed N)",
 		Short: "Show what this operator saw when it validated a request or a name",
 		Long: `Show each attempt that this operator made: its time, the DNS records and
 addresses that it found, the connections that it made, and the result.
@@ -26,18 +27,25 @@ addresses that it found, the connections that it made, and the result.
 It reads the data directory, and works while the operator runs. A request's ID
 is quick to find. A name is looked for in all that is kept, which takes longer.`,
 		Example: `  lantern observations www.example.com
-  lantern observations --json "$REQUEST_ID"`,
-		Args: cobra.ExactArgs(1),
+  lantern observations --json "$REQUEST_ID"
+  lantern observations --failed 20`,
+		Args: cobra.MaximumNArgs(1),
 	}
 	path := configFlag(cmd)
 	asJSON := cmd.Flags().Bool("json", false, "print one JSON object for each attempt")
+	failed := cmd.Flags().Uint16("failed", 0, "show the last `N` attempts that failed, for any name")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if (len(args) == 0) == (*failed == 0) {
+			return errors.New("give one of a request's ID, a name, or --failed N")
+		}
 		c, err := config.Load(*path)
 		if err != nil {
 			return err
 		}
-		found, err := findObservations(datadir.Layout(c.Data).Observations, args[0])
-		if len(found) == 0 {
+		var found []observe.Observation
+		if dir := datadir.Layout(c.Data).Observations; *failed > 0 {
+			found, err = observe.Failures(dir, int(*failed))
+		} else if found, err = findObservations(dir, args[0]); len(found) == 0 {
 			return cmp.Or(err, fmt.Errorf("no observations of %s: this operator has not checked it, or no longer keeps them", args[0]))
 		}
 		for _, o := range found {

@@ -84,7 +84,9 @@ func (s *Server) handle(pattern string, h handler) {
 	s.mux.HandleFunc("GET "+pattern, func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Access-Control-Allow-Origin", "*")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
-		if err := h(w, r); err != nil {
+		if err := h(w, r); err != nil && r.Context().Err() != nil {
+			panic(http.ErrAbortHandler) // the reader has gone, or the server is going: no status would be true
+		} else if err != nil {
 			s.fail(w, err)
 		}
 	})

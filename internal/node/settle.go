@@ -61,7 +61,7 @@ func (n *Node) settle() {
 				left.open = append(left.open, o)
 			}
 		}
-		scores = list.Scores()
+		scores = list.Scores(n.Policy)
 		// Owners may ask about any list in the history, whose parcels can be two
 		// batches older still.
 		return s.Prune(left.number - min(left.number, uint64(tally.HistoryLength(n.Policy))+1))

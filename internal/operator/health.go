@@ -6,6 +6,7 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/node"
+	"github.com/lantern-trust/lantern/internal/version"
 )
 
 // healthInterval is how often the loop may be asked for the operator's health.
@@ -38,6 +39,7 @@ func (o *Operator) currentHealth() api.Health {
 			health = own
 		}
 	}
+	health.Release = version.String()
 	health.Recovering = health.Recovering || !o.servesLog()
 	health.Evidence, health.Allowances = len(o.Evidence()), o.config.Validation.Allowances(o.policy)
 	if time.Since(time.Unix(o.lastFailure.Load(), 0)) < 10*reopenPause {

@@ -9,6 +9,7 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/evidence"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/verify"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -71,7 +72,7 @@ func (r *Report) merge(sources []*Source) window.View {
 	var windows []*window.Signed
 	for _, s := range sources {
 		for _, w := range s.view {
-			if i := slices.IndexFunc(windows, func(held *window.Signed) bool { return conflict(held, w) }); i >= 0 {
+			if i := slices.IndexFunc(windows, func(held *window.Signed) bool { return verify.CheckAgreement(held, w) != nil }); i >= 0 {
 				r.problem("the log has forked: window %d from %s contradicts window %d from another source", w.Number, s.URL, windows[i].Number)
 				break
 			}
@@ -79,13 +80,6 @@ func (r *Report) merge(sources []*Source) window.View {
 		}
 	}
 	return window.NewView(windows...)
-}
-
-func conflict(a, b *window.Signed) bool {
-	if a.Number == b.Number {
-		return a.Hash() != b.Hash()
-	}
-	return a.Extends(b.Window) != nil && b.Extends(a.Window) != nil
 }
 
 func (r *Report) warnOfState(who string, s Source) {

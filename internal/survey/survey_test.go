@@ -101,6 +101,7 @@ func TestReports(t *testing.T) {
 		"accused":  {0, func(s *stage) { s.accuse(2, 3, 4, 5) }, true, 2, "operator 1 has a clock that is 1m0s behind"},
 		"evidence": {0, func(s *stage) { s.health[5].Evidence = 1 }, true, 1, "operator 5 claims evidence of lying, and shows none"},
 		"failing":  {0, func(s *stage) { s.health[5].Failing = "disk" }, true, 1, "operator 5 is failing: its own disk"},
+		"upgraded": {0, func(s *stage) { s.health[2].Release, s.health[5].Release = "v2", "v2" }, true, 0, "Release: v2 (at 2, 5)"},
 		"escapes":  {0, func(s *stage) { s.health[6].Allowances = []string{"\x1b[2J\nProblem: x"} }, true, 0, "Problem: x (at 6)"},
 	} {
 		t.Run(name, func(t *testing.T) {

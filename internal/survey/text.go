@@ -1,6 +1,7 @@
 package survey
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -24,15 +25,14 @@ func (r *Report) WriteText(out io.Writer) error {
 	fmt.Fprintf(w, "Next\tbatch %d %s\n", r.NextBatch, r.closing(r.NextClose))
 
 	fmt.Fprintln(w, "\nOPERATOR\tSTATE\tSERVES\tSIGNED\tPEERS\tBACKLOG\tCLOCK\tDISAGREES")
-	allowances := map[string]policy.Set{}
+	releases, allowances := claims{}, claims{}
 	for _, o := range r.Operators {
 		own, clock, disagrees := "-\t-", "-", "-"
 		if h := o.Health; h != nil {
 			up := slices.DeleteFunc(slices.Clone(h.Peers), func(p api.Peer) bool { return !p.Up })
 			own = fmt.Sprintf("%d/%d\t%d", len(up), len(r.Operators)-1, h.Backlog)
-			for _, a := range h.Allowances[:min(len(h.Allowances), maxAllowances)] {
-				allowances[a] = allowances[a].With(o.Number)
-			}
+			releases.add(o.Number, cmp.Or(h.Release, "unknown"))
+			allowances.add(o.Number, h.Allowances[:min(len(h.Allowances), maxAllowances)]...)
 		}
 		if o.ClockOffset != nil {
 			clock = fmt.Sprintf("%+.3fs", o.ClockOffset.Seconds())
@@ -50,9 +50,8 @@ func (r *Report) WriteText(out io.Writer) error {
 	}
 
 	fmt.Fprintln(w)
-	for _, a := range slices.Sorted(maps.Keys(allowances)) {
-		fmt.Fprintf(w, "For tests only: %s (at %v)\n", plain(a), allowances[a])
-	}
+	releases.write(w, "Release")
+	allowances.write(w, "For tests only")
 	for _, warning := range r.Warnings {
 		fmt.Fprintln(w, "Warning:", plain(warning))
 	}
@@ -67,6 +66,26 @@ func (r *Report) WriteText(out io.Writer) error {
 
 // maxAllowances keeps one operator from filling the screen.
 const maxAllowances = 16
+
+// claims holds who says each thing of itself.
+type claims map[string]policy.Set
+
+func (c claims) add(operator int, texts ...string) {
+	for _, text := range texts {
+		c[text] = c[text].With(operator)
+	}
+}
+
+// write gives one line to all that the same operators say.
+func (c claims) write(w io.Writer, label string) {
+	said := map[policy.Set][]string{}
+	for _, text := range slices.Sorted(maps.Keys(c)) {
+		said[c[text]] = append(said[c[text]], plain(text))
+	}
+	for _, operators := range slices.Sorted(maps.Keys(said)) {
+		fmt.Fprintf(w, "%s: %s (at %v)\n", label, strings.Join(said[operators], "; "), operators)
+	}
+}
 
 func (r *Report) closing(at time.Time) string {
 	if until := at.Sub(r.Time); until > 0 {

@@ -108,14 +108,18 @@ type Score struct {
 	Disagreements uint64 // those that went against the outcome
 }
 
-// Scores returns each operator's score in this list, by its number.
-func (l *List) Scores() (scores [policy.MaxOperator + 1]Score) {
+// Scores returns each operator's score in this list, by its number. Lapsed
+// requests do not count: they would blame those who answered for those who did not.
+func (l *List) Scores(p *policy.Policy) (scores [policy.MaxOperator + 1]Score) {
 	for _, page := range l.Pages {
 		uses := make([][Rejected + 1]uint64, len(page.findings))
 		for i := range page.len() {
 			uses[u16(page.line(i), atFinding)][page.line(i)[atState]]++
 		}
 		for i, finding := range page.findings {
+			if (Outcome{State: Rejected, Finding: finding}).Lapsed(p) {
+				uses[i][Rejected] = 0
+			}
 			count := func(operator int, against State) {
 				scores[operator].Verdicts += uses[i][Included] + uses[i][Rejected]
 				scores[operator].Disagreements += uses[i][against]

@@ -160,9 +160,32 @@ func (w *world) compare(t *testing.T, batch uint64, got *tally.Result, want []ta
 			leaves = append(leaves, mtc.LeafHash(entry))
 		}
 	}
+	if scores := naiveScores(w.policy, want); got.Outcomes.Scores(w.policy) != scores {
+		t.Fatalf("batch %d has scores %v, want %v", batch, got.Outcomes.Scores(w.policy), scores)
+	}
 	if head, _ := got.Window.Batch(batch); got.Outcomes.Counts() != counts || head.Hash != mtc.Root(leaves) {
 		t.Fatalf("batch %d has outcomes %v and head %v, want %v and %v", batch, got.Outcomes.Counts(), head.Hash, counts, mtc.Root(leaves))
 	}
+}
+
+func naiveScores(p *policy.Policy, outcomes []tally.Outcome) (scores [policy.MaxOperator + 1]tally.Score) {
+	for _, o := range outcomes {
+		if o.State == tally.Waiting || o.Lapsed(p) {
+			continue
+		}
+		note := func(operator int, yes bool) {
+			if scores[operator].Verdicts++; yes != (o.State == tally.Included) {
+				scores[operator].Disagreements++
+			}
+		}
+		for operator := range o.Yes.All() {
+			note(operator, true)
+		}
+		for _, no := range o.No {
+			note(no.Operator, false)
+		}
+	}
+	return scores
 }
 
 func TestAgainstNaiveTally(t *testing.T) {
@@ -211,7 +234,7 @@ func FuzzParseList(f *testing.F) {
 			return
 		}
 		list := &tally.List{Pages: []*tally.Page{page}}
-		list.Scores()
+		list.Scores(w.policy)
 		for o := range list.Carried(w.policy) {
 			if _, ok := list.Find(o.ID); !ok {
 				t.Errorf("%v is not in the index", o.ID)

@@ -165,7 +165,9 @@ func (r *Report) Summary(w io.Writer) {
 	var slowest float64
 	var memory int64
 	for _, s := range r.Spreads {
-		slowest = max(slowest, s.Last)
+		if slowest = max(slowest, s.Last); s.Mirrors < s.Of {
+			fmt.Fprintf(w, "  batch %d had reached only %d of %d current mirrors, and only those are timed\n", s.Batch, s.Mirrors, s.Of)
+		}
 	}
 	for _, m := range r.Mirrors {
 		memory = max(memory, m.PeakRSSMiB)

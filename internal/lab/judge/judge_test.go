@@ -74,6 +74,7 @@ func TestEachBoundIsEnforced(t *testing.T) {
 	}{
 		"one more failure": {func(r *run) { r.first.Load.Classes["honest"].Issued-- }, OutOfBounds},
 		"deferred":         {func(r *run) { r.second.Load.Missed = 21 }, OutOfBounds},
+		"none timely":      {func(r *run) { r.first.Load.Timely, r.second.Load.Timely = 0, 0 }, OutOfBounds},
 		"slow receipt":     {func(r *run) { r.second.Load.Ack.Add(1100 * time.Millisecond) }, OutOfBounds},
 		"slow load":        {func(r *run) { r.second.Load.AckFromDue.Add(3 * time.Second) }, OutOfBounds},
 		"small batch":      {func(r *run) { r.seen.Log.Batches[0].Entries = 1 }, OutOfBounds},

@@ -83,6 +83,9 @@ func NewReport(s *scenario.Scenario, f Findings, usage map[int]process.Usage, er
 	}
 	r.checkBatches(s, &violations)
 	r.checkRequests(s.Bounds, &violations)
+	if s.Bounds.OnTime > 0 && f.Load.Timely == 0 {
+		violations.Addf(OutOfBounds, "on_time has a bound, but no request was acknowledged early enough to count")
+	}
 	r.Violations = violations.List()
 	return r
 }

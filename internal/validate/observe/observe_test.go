@@ -41,6 +41,19 @@ func expect(t *testing.T, dir, name string, want int) {
 	}
 }
 
+func TestFailures(t *testing.T) {
+	dir := t.TempDir()
+	w := open(t, dir, 1<<20)
+	for i, name := range []string{"a.test", "b.test", "c.test", "d.test"} {
+		w.Add(now-1+uint64(i/2), &Observation{Time: time.Unix(int64(i), 0), Name: name, Problem: "dns"})
+	}
+	w.Add(now, &Observation{Time: time.Now(), Name: "liar.test", Records: []string{`","problem":"dns`}})
+	w.flush()
+	if found, err := Failures(dir, 3); err != nil || len(found) != 3 || found[0].Name != "b.test" || found[2].Name != "d.test" {
+		t.Errorf("found %+v, %v", found, err)
+	}
+}
+
 func TestSearch(t *testing.T) {
 	dir := t.TempDir()
 	w := open(t, dir, 1<<20)

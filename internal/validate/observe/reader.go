@@ -38,6 +38,20 @@ func ForName(dir, name string) ([]Observation, error) {
 	return search(dir, func(uint64) bool { return true }, `"name":`+string(quoted))
 }
 
+// Failures is like ForRequest for the latest attempts that failed, up to a limit.
+// It reads the batches from the newest, until it has enough.
+func Failures(dir string, limit int) (found []Observation, err error) {
+	files, err := listFiles(dir)
+	for _, f := range slices.Backward(slices.CompactFunc(files, func(a, b *file) bool { return a.batch == b.batch })) {
+		if len(found) >= limit {
+			break
+		}
+		older, batchErr := search(dir, func(batch uint64) bool { return batch == f.batch }, `"problem":"`)
+		found, err = append(older, found...), errors.Join(err, batchErr)
+	}
+	return found[max(len(found)-limit, 0):], err
+}
+
 // search finds the lines that have a member. The same text inside a string
 // would have its quotes escaped, so a site cannot plant a match.
 func search(dir string, wanted func(batch uint64) bool, member string) ([]Observation, error) {
