@@ -22,6 +22,8 @@ type wish struct {
 	door         int
 	account, key crypto.Signer
 	names        []string
+	// The owner gives up after toPlace, or toCollect from the acknowledgement.
+	toPlace, toCollect time.Duration
 	// acknowledged is called once finalize has succeeded.
 	acknowledged func(door int, order *acmeclient.Order)
 }
@@ -32,16 +34,12 @@ func (l *Load) order(ctx context.Context, site *population.Site, free func()) {
 	r.Method, r.Key = request.ACME, l.Keys.SPKI(site)
 	l.recordRequest(site, r)
 
-	ordering, cancel := context.WithCancel(ctx)
-	defer cancel()
-	giveUp := time.AfterFunc(l.Scenario.Load.RetryFor.Duration, cancel)
-	defer giveUp.Stop()
 	var t *ticket
 	started := time.Now()
-	der, door, err := l.stock.obtain(ordering, wish{
+	der, door, err := l.stock.obtain(ctx, wish{
 		door: site.Door, account: l.Population.Account(site).Key, key: l.Keys.Signer(site), names: r.Names,
+		toPlace: l.Scenario.Load.RetryFor.Duration, toCollect: 2*l.policy.Period + l.Scenario.Load.Drain.Duration,
 		acknowledged: func(door int, order *acmeclient.Order) {
-			giveUp.Reset(2*l.policy.Period + l.Scenario.Load.Drain.Duration)
 			free()
 			l.recordAck(site, record.Ack{Operator: door, Receipt: order.Receipt, ID: order.Request, Order: order.URL})
 			t = new(l.acknowledged(site, started, order.Receipt))
@@ -57,6 +55,7 @@ func (l *Load) order(ctx context.Context, site *population.Site, free func()) {
 		l.count(site, func(c *judge.Outcomes) { c.Offered++ })
 		l.rejected(site, &ticket{}, err.Error())
 	case t == nil:
+		l.recordAck(site, record.Ack{Operator: door, Error: record.Text(err)})
 		l.refused(site, errors.Join(errors.New("finalize was not acknowledged"), err))
 	case errors.Is(err, acmeclient.ErrInvalid):
 		l.rejected(site, t, err.Error())

@@ -43,11 +43,13 @@ type stockAccount struct {
 // with the door that served it. The site answers any http-01 token by itself.
 func (s *stock) obtain(ctx context.Context, wish wish) (der []byte, door int, err error) {
 	var placed placed
-	_, err = s.failOver(ctx, wish.door, func(door int) (err error) {
-		if placed, err = s.validate(ctx, door, wish); err != nil {
+	placing, cancel := context.WithTimeout(ctx, wish.toPlace)
+	defer cancel()
+	_, err = s.failOver(placing, wish.door, func(door int) (err error) {
+		if placed, err = s.validate(placing, door, wish); err != nil {
 			return err
 		}
-		return s.finalize(ctx, &placed, wish.key)
+		return s.finalize(placing, &placed, wish.key)
 	})
 	if err != nil {
 		return nil, wish.door, err
@@ -55,6 +57,8 @@ func (s *stock) obtain(ctx context.Context, wish wish) (der []byte, door int, er
 	wish.acknowledged(placed.door, placed.order)
 	placed.order.Receipt = nil // there may be 100,000 of these waiting
 
+	ctx, cancel = context.WithTimeout(ctx, wish.toCollect)
+	defer cancel()
 	door, err = s.failOver(ctx, placed.door, func(door int) error {
 		if err := s.move(ctx, &placed, door); err != nil {
 			return err
