@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -148,11 +147,9 @@ curl -sSf -d "\"_acme-challenge.$2. TXT $4\"" %s/v1/$verb-record >/dev/null
 
 // certmagic uses http-01, and reads renewal information.
 func certmagic(o *owner) ([]string, func(bool) string) {
-	if out, err := exec.Command("go", "build", "-C", "certmagic", "-o", o.path("certmagic")).CombinedOutput(); err != nil {
-		o.Fatalf("building certmagic: %v\n%s", err, out)
-	}
+	program := o.build("certmagic")
 	return []string{o.name}, func(renew bool) string {
-		return o.write("chain.pem", string(o.run(o.path("certmagic"), "-directory", o.directory, "-root", o.lab.TLSRoot,
+		return o.write("chain.pem", string(o.run(program, "-directory", o.directory, "-root", o.lab.TLSRoot,
 			"-storage", o.path("storage"), "-name", o.name, "-host", o.host, "-port", o.port, fmt.Sprint("-renew=", renew))))
 	}
 }

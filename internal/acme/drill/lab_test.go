@@ -58,6 +58,14 @@ func (o *owner) command(ctx context.Context, program string, args ...string) *ex
 	return cmd
 }
 
+// build compiles the client in a folder beside these tests, and returns its path.
+func (o *owner) build(folder string) string {
+	if out, err := exec.Command("go", "build", "-C", folder, "-o", o.path(folder)).CombinedOutput(); err != nil {
+		o.Fatalf("building %s: %v\n%s", folder, err, out)
+	}
+	return o.path(folder)
+}
+
 // run returns a program's standard output, and fails the test if it does.
 func (o *owner) run(program string, args ...string) []byte {
 	o.Helper()
