@@ -70,6 +70,9 @@ func TestValidatedAndSigned(t *testing.T) {
 			late := d.all("request", "expect", "issued")[11]["site"]
 			d.statuses(late)[0]["entries"] = []line{{"batch": 0, "index": 3}}
 		}},
+		{"P1/replayed", "entered after its lifetime", func(d *doctor) {
+			d.statuses(d.rejected)[0]["entries"] = []line{{"batch": d.policy.Lifetime + 1, "index": 999}}
+		}},
 		{"P1/bad-certificate", "the proof is altered", func(d *doctor) { d.statuses(d.good)[0].flip("certificate", 3) }},
 		{"P1/bad-certificate", "it is another site's", func(d *doctor) {
 			d.add("obtained", line{"site": d.rejected, "certificate": d.statuses(d.good)[0]["certificate"]})

@@ -160,7 +160,7 @@ func (c *checker) checkAgainstLog(s *site, entries placements) {
 	if len(entries) > 2 || len(entries) == 2 && (entries[1].batch != entries[0].batch+1 || entries[1].validators&^entries[0].validators == 0) {
 		c.violate("P4/entered-twice", "%v has entries %v", s, entries)
 	}
-	if t := s.id.FirstBatch(); len(entries) > 0 && s.hasID() && (want.Batch < t || want.Batch >= t+c.policy.Lifetime) {
+	if t := s.id.FirstBatch(); len(entries) > 0 && s.hasID() && (want.Batch < t || want.Batch > t+c.policy.Lifetime) {
 		c.violate("P1/replayed", "%v was made for batch %d, and entered in batch %d", s, t, want.Batch)
 	}
 }
