@@ -7,6 +7,8 @@ import (
 	"io"
 	"net/http"
 	"time"
+
+	"github.com/lantern-trust/lantern/checker/internal/format"
 )
 
 const (
@@ -26,9 +28,12 @@ type asker struct {
 	last      map[uint64]summary // by site, so that only changes are written
 }
 
+// A summary has what may change in an answer. Of a pending request it leaves out
+// the verdicts, and of a settled one the count of windows.
 type summary struct {
-	state, problem string
-	published      uint64
+	settled   format.Hash // of the whole status
+	problem   string
+	published uint64
 }
 
 type problem struct{ Type string }
@@ -73,9 +78,9 @@ func (a *asker) ask(ctx context.Context, sample []request) {
 func (a *asker) note(site uint64, r result) {
 	var status struct{ State string }
 	_ = json.Unmarshal(r.Status, &status) // absent beside a problem
-	now := summary{status.State, r.Problem.Type, a.published}
+	now := summary{problem: r.Problem.Type, published: a.published}
 	if status.State == "included" || status.State == "rejected" {
-		now.published = 0 // final, however many windows follow
+		now = summary{settled: format.Sum(r.Status)}
 	}
 	if a.last[site] != now {
 		a.last[site] = now
