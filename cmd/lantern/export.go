@@ -2,9 +2,11 @@ package main
 
 import (
 	"log/slog"
+	"os"
 
 	"github.com/spf13/cobra"
 
+	"github.com/lantern-trust/lantern/internal/datadir"
 	"github.com/lantern-trust/lantern/internal/export"
 	"github.com/lantern-trust/lantern/internal/logstore"
 )
@@ -30,6 +32,9 @@ The mirror or operator, and the web server, may keep running.`,
 			if err != nil {
 				return err
 			}
+			if _, err := os.Stat(datadir.Layout(data).Log); err == nil { // it is an operator's
+				data = datadir.Layout(data).Log
+			}
 			store, err := logstore.OpenSnapshot(data, p, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)))
 			if err != nil {
 				return err
@@ -47,7 +52,7 @@ The mirror or operator, and the web server, may keep running.`,
 	}
 	flags := cmd.Flags()
 	loadPolicy = policyFlag(cmd)
-	flags.StringVar(&data, "data", "", "a mirror's data `directory`, or the log folder in an operator's")
+	flags.StringVar(&data, "data", "", "a mirror's or an operator's data `directory`")
 	flags.StringVar(&o.Dir, "out", "", "the `directory` to write to")
 	flags.BoolVar(&o.Gzip, "gzip", false, "write entry tiles as NAME.gz, a quarter of the size, for nginx's gzip_static")
 	for _, required := range []string{"data", "out"} {

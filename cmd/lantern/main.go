@@ -17,10 +17,13 @@ import (
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal kills
-	err := newRootCommand().ExecuteContext(ctx)
+	cmd, err := newRootCommand().ExecuteContextC(ctx)
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "lantern:", err)
+		if !cmd.SilenceUsage {
+			fmt.Fprintf(os.Stderr, "Usage: %s\nFor more, add --help.\n", cmd.UseLine())
+		}
 		os.Exit(1)
 	}
 }
@@ -37,7 +40,11 @@ func newRootCommand() *cobra.Command {
 	group := func(title string, commands ...*cobra.Command) {
 		root.AddGroup(&cobra.Group{ID: title, Title: title})
 		for _, cmd := range commands {
-			cmd.GroupID = title
+			run := cmd.RunE
+			cmd.GroupID, cmd.RunE = title, func(cmd *cobra.Command, args []string) error {
+				cmd.SilenceUsage = true // the command line has parsed
+				return run(cmd, args)
+			}
 			root.AddCommand(cmd)
 		}
 	}

@@ -19,6 +19,7 @@ import (
 
 const (
 	parallelBatches = 4
+	parallelTiles   = 8  // of one batch: each waits for two round trips
 	runLength       = 64 // bundles in one bulk read
 	everyBundle     = -1
 )
@@ -153,12 +154,12 @@ func (e *exam) checkRun(ctx context.Context, tree *tree, w *window.Signed, b *lo
 	if err := e.checkBundles(ctx, w, b, first, end); err != nil {
 		return err
 	}
+	checks, ctx := errgroup.WithContext(ctx)
+	checks.SetLimit(parallelTiles)
 	for i := first; i < end && !e.SkipTiles; i++ {
-		if err := tree.checkBundle(ctx, w, b, i); err != nil {
-			return err
-		}
+		checks.Go(func() error { return tree.checkBundle(ctx, w, b, i) })
 	}
-	return nil
+	return checks.Wait()
 }
 
 func (e *exam) checkBundles(ctx context.Context, w *window.Signed, b *logclient.Batch, first, end int) error {

@@ -106,7 +106,9 @@ func (s *Store) prepare() error {
 
 func (s *Store) load() error {
 	format, err := os.ReadFile(filepath.Join(s.dir, formatFile))
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
+		return errors.New("there is no log here")
+	} else if err != nil {
 		return err
 	}
 	if string(format) != s.format() {

@@ -19,6 +19,9 @@ func Name(typed string) (string, error) {
 	if strings.ContainsRune(base, utf8.RuneError) {
 		return "", fmt.Errorf("%q is not a DNS name: it is not UTF-8 text", typed)
 	}
+	if i := strings.IndexAny(base, ":/, _*@"); i >= 0 { // the usual slips, which idna would call runes
+		return "", fmt.Errorf("%q is not a DNS name such as www.example.com: it cannot have %q there", typed, base[i])
+	}
 	name, err := idna.Lookup.ToASCII(base)
 	if err == nil {
 		// Package idna encodes some labels that it then refuses to decode.
