@@ -9,7 +9,7 @@ server that meets damage on its disk breaks the connection. So only an answer th
 
 **Stale.** The clock alone cannot tell a frozen mirror from a consortium that has lost its quorum. The audit first takes
 every view that it can get, and holds each source to what existed at that moment, with a grace. The target stands still,
-so a slow honest mirror reaches it. The clock decides only if there is no other source. Signatures are compared for each
+so a slow honest mirror reaches it. The clock decides only if no other reference answers. Signatures are compared for each
 operator, since a mirror that withholds two makes some certificates fail while every byte that it serves is right.
 
 **Evidence.** One format for each kind of fault would need a second verifier for each. Evidence is instead a transcript:
@@ -20,6 +20,9 @@ mirror and would rule out plain web servers, so they were left out.
 **Tiles.** A source could be right in bulk and wrong for tile clients, so both are read. The signers themselves could put
 one batch under the head and another under the log's root, and hide a certificate from those who read only tiles. The
 audit checks each tile up to the root, and then against the batch's outline.
+
+Tiles were first read one at a time in each of four batches. At a round trip of 100 ms that took 28 s for 131,072
+entries. Eight at a time in each, it takes 5.0 s.
 
 **Result.** `scenarios/mirrors.toml` has twelve faults. In its first run all twelve got the expected verdict, all nine
 pieces of evidence held, and all 37 honest mirrors ended `ok`, twelve of them after copying from a wrong one alone.

@@ -9,8 +9,8 @@ and some ask and never read. An operator must serve them while it acknowledges r
   would wait behind every mirror's turn. Fixed shares waste what is idle, and in return their sum is a hard bound.
 - **One currency.** Bundles are sent as stored, so CPU and disk follow bytes. Requests and computed tiles are charged a
   flat number of bytes, and there is no second limiter.
-- **Eviction, and no limit for each address.** Behind a proxy all readers share an address. When a share is full, the
-  reader that has been stalled longest makes room.
+- **Eviction, and no fixed limit for each address.** Behind a proxy all readers share an address. When a share is full,
+  the reader that has been stalled longest makes room. Addresses that compete get [equal parts](#one-greedy-reader).
 - **A small tip to wait on.** A long poll on the view would send 50 kB from each of seven operators at the fifth
   signature, and again at later ones. The tip is about 1 kB, and a mirror fetches the window from one source.
 
@@ -59,6 +59,22 @@ Both are within 1.25 times. The 6 ms added to an acknowledgement is like the 10 
 
 With 300 mirrors on 30 machines, each of three real batches of 250,000 reached the last mirror within 9.9 s. Publication
 stayed at 0.56 s or less. A reader that wants the whole new batch in those ten seconds takes its turn among the 300.
+
+## One greedy reader
+
+Turns first went to connections, so a reader with many took most of a share, and could fill its room. A fixed limit for
+each address would have slowed a lone mirror, and was not built. Each address now has one place in the rate limiter's queue,
+which is first come, first served. So parts are equal, and nothing stands idle.
+
+An empty mirror copied 10 million entries from one source on loopback, at a load average of about 45.
+
+| Case | Before | After |
+|---|---|---|
+| Alone, at 4,096 MiB/s (three runs, by turns) | 1.98, 2.30, 2.67 s | 1.85, 2.47, 2.39 s |
+| Alone, at 512 MiB/s | 4.3 s | 4.2 s |
+| The same, beside 200 connections from another address | 28% done after 25 s | 8.8 s |
+
+The 300 mirrors were not timed again.
 
 ## What failed
 

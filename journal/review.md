@@ -53,10 +53,47 @@ All 54 targets ran for at least two minutes on one core, with `.ci/fuzz`, and no
 deepest are slow, and ran for eight minutes more on two cores: 1.5 million inputs for `FuzzLiars`, and 320,000 for
 `FuzzClientCall`. Both were still finding new paths.
 
+## The log, the audit and the tools
+
+The store, the read server, the follower, the audit, the status page, `lantern request` and the lab's judges were read
+next. Nothing was found that loses a byte of the log or serves a wrong one. Most findings were checks that said yes too easily.
+
+| Finding | Before | Fix |
+|---|---|---|
+| A source shows a forked or unsigned view once, and then the right one | The audit threw its proof away, and said `ok` | What the survey proves stands |
+| A quorum cosigns a checkpoint with another root | `ok`: only its size was compared | It is held to the view |
+| Two mirrors stop together, and no operator answers | Each vouched for the other: `ok` | Only references vouch |
+| A source is over a window behind a restarted mirror | The mirror blamed it at every poll, for a window that the store had not read | The store notes the window |
+| A second `lantern request` in one directory | It took down the first one's responses | The directory is locked |
+| A mirror has seen a fork | Its status page said nothing | It warns |
+| Two operators give no verdict, and a third says no | `lantern status` put the four healthy ones at 85% disagreement | Lapsed requests do not count |
+| A scenario bounds `on_time`, and no request is early enough to count | The bound passed | It fails. No scenario had relied on it |
+
+`duplicates` lists 125 pairs. Most are import blocks, and the rest are alike only in shape, but for a test's set-up and a
+`must` helper. What was really written twice it did not list: the check for conflicting windows, the inflating of a
+bundle, and the `--policy` flag.
+
+## Three runbooks, tried
+
+| Runbook | Fault, under `lantern-lab up` | What was in the way |
+|---|---|---|
+| Stale mirror | A dead source, a stale source, and a limit on file size | Health says nothing of a disk that cannot be written, so the runbook now reads it from the sources' states. A source that was shutting down was logged as busy |
+| An operator disagrees | A site hidden from one operator | Nothing listed an affected request, or the others' releases. Hence `observations --failed`, and `Release` in `lantern status` |
+| Validation is behind | A silent resolver; 16 connections and a slow host | With one slow host, 42 checks were pending and only 4 connections open, which matched no sign in the table |
+
+## Stock tools
+
+No Ed25519 signature was added to checkpoints. Given the operators' keys as vkeys, which nothing printed before
+`lantern vkeys`, torchwood 0.10.0 verified a live checkpoint at five of seven, and Tessera 1.0.4's `fsck` checked the whole log under
+one operator's key. A key for the log would be one party's word, and a second signature by each operator would only serve older tools.
+
+Newer OpenSSL does not let a Go client reach nginx: 3.6.5 and 4.0.1 end the handshake as 3.0 does. Neither TLS 1.2 alone nor
+`SignatureAlgorithms` helped. Traefik serves the same certificate to the same client.
+
 ## Left as it is
 
 - Verdicts on made-up requests cost about 1.5 GiB a lane ([the lab's flood](lab.md)).
 - A liar can crowd out the honest claims to an ACME order. The owner then gets a 404 from the operator that missed the
   order, and must ask another.
 - A lying front door can have each peer keep 10,000 deactivated ACME accounts a period, for ever.
-- The read interface has shares for kinds of reader, and none for each source.
+- The status page's 20 pages a second are not shared out among sources.
