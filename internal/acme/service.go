@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -123,7 +122,7 @@ func Open(o Options) (*Service, error) {
 		return nil, err
 	}
 	var err error
-	if s.orders, err = order.Open(wal.DirOn(o.Disk, ordersDir), s.recall); err != nil {
+	if s.orders, err = order.Open(wal.DirOn(o.Disk, ordersDir), order.Recaller{Placed: s.recallPlaced, Unfinalized: s.recallUnfinalized}); err != nil {
 		return nil, fmt.Errorf("ACME orders in %s (without that folder, only orders not yet finalized are lost): %w", ordersDir, err)
 	}
 	if s.accounts, err = account.Open(o.Disk, filepath.Join(o.Dir, "accounts.db")); err != nil {
@@ -167,18 +166,14 @@ func newService(o Options) *Service {
 	return s
 }
 
-// recall rebuilds from a stored version of an order what is kept only in memory.
-func (s *Service) recall(o *order.Order) {
-	if len(o.Authzs) == 0 {
-		return
-	}
-	// An order's first version is durable before the client can change it.
-	untouched := !slices.ContainsFunc(o.Authzs, func(a order.Authz) bool { return a.State != order.Pending })
-	if thumbprint, err := request.Thumbprint(o.Account); err == nil && untouched {
+func (s *Service) recallPlaced(o *order.Order) {
+	if thumbprint, err := request.Thumbprint(o.Account); err == nil {
 		s.lists.add(thumbprint, o)
 	}
-	s.seeks.doubt(o.ID, !o.IsFinalized())
-	delete(s.unfinished, o.ID)
+}
+
+func (s *Service) recallUnfinalized(o *order.Order) {
+	s.seeks.doubt(o.ID, true)
 	for _, authz := range o.Authzs {
 		if authz.State == order.Processing {
 			s.unfinished[o.ID] = o

@@ -140,9 +140,9 @@ func (n *Node) stage(c *candidate, result *tally.Result) {
 }
 
 func listEntries(l *tally.List) []wal.Entry {
-	entries := []wal.Entry{{Batch: l.Batch, Key: l.Name, Data: message.Join(message.Header, l.Marshal())}}
+	entries := []wal.Entry{entry(l.Batch, l.Name, message.Join(message.Header, l.Marshal()))}
 	for _, page := range l.Pages {
-		entries = append(entries, wal.Entry{Batch: l.Batch, Key: page.Name, Data: message.Join(message.Page, page.Body)})
+		entries = append(entries, entry(l.Batch, page.Name, message.Join(message.Page, page.Body)))
 	}
 	return entries
 }

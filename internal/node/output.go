@@ -95,7 +95,7 @@ func (n *Node) output() Output {
 // store writes a message that belongs to a batch. With a name, it can be fetched.
 func (n *Node) store(batch uint64, name mtc.Hash, raw []byte) {
 	if !n.restoring {
-		n.out.writes = append(n.out.writes, wal.Entry{Batch: batch, Key: name, Data: raw})
+		n.out.writes = append(n.out.writes, entry(batch, name, raw))
 		n.out.size += len(raw)
 	}
 }

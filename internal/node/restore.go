@@ -1,12 +1,12 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/lantern-trust/lantern/internal/lane"
 	"github.com/lantern-trust/lantern/internal/message"
@@ -35,27 +35,35 @@ func Open(c Config, fs wal.FS, clock time.Time) (*Node, *wal.Log, error) {
 	return n, log, nil
 }
 
-// An inventory lists a log. Most of it is old parcels, which are left on disk.
-type inventory struct {
-	decided, published wal.Entry   // the latest of each
-	parcels            []wal.Entry // without their data
-	records            []wal.Entry // likewise
-	statements         []wal.Entry // of the agreement after decided
+// entry tags a message with its kind, so that a start can list it without reading it.
+func entry(batch uint64, name mtc.Hash, raw []byte) wal.Entry {
+	kind, _, _ := message.Split(raw) // It was framed or parsed here.
+	return wal.Entry{Batch: batch, Key: name, Tag: uint8(kind), Data: raw}
 }
 
-func (v *inventory) add(e wal.Entry) error {
-	kind, _, err := message.Split(e.Data)
-	switch kind {
-	case message.Parcel:
-		v.parcels = append(v.parcels, wal.Entry{Batch: e.Batch, Key: e.Key})
-	case message.Record:
-		v.records = append(v.records, wal.Entry{Batch: e.Batch, Key: e.Key})
+// An inventory lists a log. Most of it is old lanes and parcels, which are not read.
+type inventory struct {
+	decided, published []byte      // the latest of each
+	lanes              []wal.Entry // records and parcels
+	statements         [][]byte    // of the agreement after decided
+}
+
+func (v *inventory) add(e wal.Entry, load func() ([]byte, error)) (err error) {
+	var raw []byte
+	switch message.Kind(e.Tag) {
+	case message.Header, message.Page: // found by name
+	case message.Parcel, message.Record:
+		v.lanes = append(v.lanes, e)
 	case message.Decided:
-		v.decided, v.statements = e, nil
+		v.decided, err = load()
+		v.statements = nil
 	case message.Window:
-		v.published = e
+		v.published, err = load()
 	case message.Report, message.Cut, message.Proposal, message.Votes:
-		v.statements = append(v.statements, e)
+		raw, err = load()
+		v.statements = append(v.statements, raw)
+	default:
+		err = fmt.Errorf("a stored message is of kind %d, which this release does not store", e.Tag)
 	}
 	return err
 }
@@ -70,33 +78,28 @@ func load(p *policy.Policy, read reader, name mtc.Hash) (*message.Message, error
 	return message.Parse(p, raw)
 }
 
-// loadAhead bounds the messages that are parsed and not yet used.
-const loadAhead = 256
+// loadAhead bounds the messages that are being loaded, or wait to be used.
+const loadAhead = 64
 
-// loadEach is load for many names. Parsing is most of a restart, so it takes
-// every core. Reads and uses keep their order, on the caller's goroutine.
-func loadEach(p *policy.Policy, read reader, names []mtc.Hash, use func(*message.Message)) error {
-	for chunk := range slices.Chunk(names, loadAhead) {
-		var parsing errgroup.Group
-		messages := make([]*message.Message, len(chunk))
-		for i, name := range chunk {
-			raw, err := read(name)
-			if err != nil {
-				return errors.Join(err, parsing.Wait())
-			}
-			parsing.Go(func() (err error) {
-				messages[i], err = message.Parse(p, raw)
-				return err
-			})
+// loadEach is load for many names. Reading and parsing run ahead on every core.
+// Uses keep their order, on the caller's goroutine, and end at the first error.
+func loadEach(p *policy.Policy, read reader, names []mtc.Hash, use func(*message.Message)) (first error) {
+	ahead := make(chan func() (*message.Message, error), loadAhead)
+	go func() {
+		defer close(ahead)
+		for _, name := range names {
+			result := sync.OnceValues(func() (*message.Message, error) { return load(p, read, name) })
+			ahead <- result
+			go func() { _, _ = result() }()
 		}
-		if err := parsing.Wait(); err != nil {
-			return err
-		}
-		for _, m := range messages {
+	}()
+	for result := range ahead {
+		m, err := result()
+		if first = cmp.Or(first, err); first == nil {
 			use(m)
 		}
 	}
-	return nil
+	return first
 }
 
 func ignoreNotFound(err error) error {
@@ -111,34 +114,11 @@ func (n *Node) restore(found *inventory, read reader) error {
 	if err := n.restoreHead(found, read); err != nil {
 		return err
 	}
-	needed := map[mtc.Hash]bool{}
-	if last := n.history.Last(); last != nil {
-		for o := range last.Carried(n.Policy) {
-			needed[o.Parcel] = true
-		}
+	if err := n.restoreLanes(found.lanes, read); err != nil {
+		return err
 	}
-	// Records come first, since they say which of the older parcels are needed.
-	for _, entries := range [][]wal.Entry{found.records, found.parcels} {
-		var names []mtc.Hash
-		for _, e := range entries {
-			if e.Batch >= n.floor() || needed[e.Key] {
-				names = append(names, e.Key)
-			}
-		}
-		err := loadEach(n.Policy, read, names, func(m *message.Message) {
-			if record, ok := m.Body.(*lane.Record); ok {
-				for _, hold := range record.Holds {
-					needed[hold.Name] = true
-				}
-			}
-			n.Receive(0, m)
-		})
-		if err != nil {
-			return err
-		}
-	}
-	for _, e := range found.statements {
-		m, err := message.Parse(n.Policy, e.Data)
+	for _, raw := range found.statements {
+		m, err := message.Parse(n.Policy, raw)
 		if err != nil {
 			return err
 		}
@@ -147,11 +127,43 @@ func (n *Node) restore(found *inventory, read reader) error {
 	return nil
 }
 
+// restoreLanes takes what is not below the floor in the order in which it came,
+// so that the disk is read in one sweep. It then adds the older parcels that
+// those lanes hold, or that the last batch has left over.
+func (n *Node) restoreLanes(entries []wal.Entry, read reader) error {
+	needed := map[mtc.Hash]bool{}
+	if last := n.history.Last(); last != nil {
+		for o := range last.Carried(n.Policy) {
+			needed[o.Parcel] = true
+		}
+	}
+	take := func(wanted func(wal.Entry) bool) error {
+		var names []mtc.Hash
+		for _, e := range entries {
+			if wanted(e) {
+				names = append(names, e.Key)
+			}
+		}
+		return loadEach(n.Policy, read, names, func(m *message.Message) {
+			if record, ok := m.Body.(*lane.Record); ok {
+				for _, hold := range record.Holds {
+					needed[hold.Name] = true
+				}
+			}
+			n.Receive(0, m)
+		})
+	}
+	if err := take(func(e wal.Entry) bool { return e.Batch >= n.floor() }); err != nil {
+		return err
+	}
+	return take(func(e wal.Entry) bool { return e.Batch < n.floor() && needed[e.Key] })
+}
+
 func (n *Node) restoreHead(found *inventory, read reader) error {
-	if found.decided.Data == nil {
+	if found.decided == nil {
 		return nil
 	}
-	m, err := message.Parse(n.Policy, found.decided.Data)
+	m, err := message.Parse(n.Policy, found.decided)
 	if err != nil {
 		return err
 	}
@@ -166,10 +178,10 @@ func (n *Node) restoreHead(found *inventory, read reader) error {
 	}
 	slices.Reverse(n.history)
 	n.decide(decision)
-	if found.published.Data == nil {
+	if found.published == nil {
 		return nil
 	}
-	if m, err = message.Parse(n.Policy, found.published.Data); err != nil {
+	if m, err = message.Parse(n.Policy, found.published); err != nil {
 		return err
 	}
 	n.published = m.Body.(*window.Signed)
@@ -199,7 +211,9 @@ func loadList(p *policy.Policy, read reader, name mtc.Hash) (*tally.List, error)
 // Seed writes to an empty log what a node would have stored had it adopted the
 // given window. history is that window's outcome list and those before it.
 func Seed(fs wal.FS, latest *window.Signed, history tally.History) error {
-	log, err := wal.Open(fs, func(wal.Entry) error { return errors.New("the write-ahead log is not empty") })
+	log, err := wal.Open(fs, func(wal.Entry, func() ([]byte, error)) error {
+		return errors.New("the write-ahead log is not empty")
+	})
 	if err != nil {
 		return err
 	}
@@ -208,7 +222,7 @@ func Seed(fs wal.FS, latest *window.Signed, history tally.History) error {
 		entries = append(entries, listEntries(list)...)
 	}
 	entries = append(entries,
-		wal.Entry{Batch: latest.Number, Data: message.Join(message.Decided, (&message.Decision{Window: latest.Window}).Marshal())},
-		wal.Entry{Batch: latest.Number, Data: message.Join(message.Window, latest.Marshal())})
+		entry(latest.Number, mtc.Hash{}, message.Join(message.Decided, (&message.Decision{Window: latest.Window}).Marshal())),
+		entry(latest.Number, mtc.Hash{}, message.Join(message.Window, latest.Marshal())))
 	return errors.Join(log.Commit(entries), log.Close())
 }

@@ -7,11 +7,13 @@ import (
 	"crypto/rand"
 	"crypto/rsa"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"log/slog"
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/lab/simdisk"
 	"github.com/lantern-trust/lantern/internal/lane"
 	"github.com/lantern-trust/lantern/internal/lane/lanetest"
 	"github.com/lantern-trust/lantern/internal/message"
@@ -163,4 +165,40 @@ func writeBatches(t testing.TB, fs wal.FS, batches, size int) *Node {
 	s.step()
 	check(t, s.log.Close())
 	return s.Node
+}
+
+func TestAStartReadsOnlyWhatIsLiveAndHidesNoDamage(t *testing.T) {
+	const batches = 5
+	fs := simdisk.New(nil)
+	before := writeBatches(t, fs, batches, 100)
+	var entries []wal.Entry
+	_, err := wal.Open(fs, func(e wal.Entry, load func() ([]byte, error)) (err error) {
+		if e.Data, err = load(); e.Key != (mtc.Hash{}) && message.Kind(e.Tag) != message.Cut {
+			entries = append(entries, e)
+		}
+		return err
+	})
+	check(t, err)
+	unread := 0
+	for _, e := range entries {
+		for name, data := range fs.Snapshot() {
+			if at := bytes.Index(data, e.Data); at >= 0 {
+				fs.Rot(name, int64(at))
+			}
+		}
+		kind := message.Kind(e.Tag)
+		live := e.Batch >= batches-2 || kind == message.Header || kind == message.Page
+		_, log, err := Open(before.Config, fs, before.clock)
+		if !live {
+			check(t, err)
+			_, err = log.Read(e.Key)
+			unread++
+		}
+		if !errors.Is(err, wal.ErrDamaged) {
+			t.Errorf("a damaged message of kind %d and batch %d: %v", kind, e.Batch, err)
+		}
+	}
+	if unread == 0 {
+		t.Error("the log has nothing old")
+	}
 }

@@ -196,11 +196,53 @@ func TestEveryBitFlip(t *testing.T) {
 	}
 }
 
+// Open does not read the entries of old files, so their damage must show in Read.
+func TestUnreadDamageIsNeverAbsence(t *testing.T) {
+	image, ids := sample(t)
+	late := 0
+	for name, data := range image {
+		for bit := range 8 * len(data) {
+			flipped := slices.Clone(data)
+			flipped[bit/8] ^= 1 << (bit % 8)
+			listed := 0
+			log, err := wal.Open(altered(image, name, flipped), func(wal.Entry, func() ([]byte, error)) error { listed++; return nil })
+			if err != nil {
+				wantDamaged(t, err, name)
+				continue
+			}
+			for _, id := range ids {
+				if got, err := log.Read(key(id)); err != nil {
+					wantDamaged(t, err, name)
+					late++
+				} else if listed != len(ids) || !bytes.Equal(got, entry(id, 0).Data) {
+					t.Fatalf("%s, bit %d: %d entries are listed, and entry %d is %x", name, bit, listed, id, got)
+				}
+			}
+		}
+	}
+	if late == 0 {
+		t.Error("Open has read every entry")
+	}
+}
+
+// A backup that copies the files one by one may catch a segment before its end.
+func TestAnEarlierCopyOfASealedSegment(t *testing.T) {
+	disk := newDisk(0)
+	log := open(t, disk)
+	commit(t, log, 0, 1)
+	const name = "000000000001-000000000000.wal"
+	earlier := disk.Snapshot()[name]
+	commit(t, log, 0, 2)
+	commit(t, log, 1, 3)
+	_, err := wal.Open(altered(disk.Snapshot(), name, earlier), wal.Skip)
+	wantDamaged(t, err, name)
+}
+
 func TestEveryTruncation(t *testing.T) {
 	image, _ := sample(t)
 	for name, data := range image {
 		for size := range data {
-			_, _, err := replay(altered(image, name, data[:size]))
+			_, err := wal.Open(altered(image, name, data[:size]), wal.Skip)
 			wantDamaged(t, err, name)
 		}
 	}
@@ -236,8 +278,8 @@ func FuzzOpen(f *testing.F) {
 		disk := altered(image, name, data)
 		var counts [2]int
 		for i := range counts {
-			if _, err := wal.Open(disk, func(wal.Entry) error { counts[i]++; return nil }); err != nil {
-				wantDamaged(t, err, name)
+			if _, err := wal.Open(disk, func(wal.Entry, func() ([]byte, error)) error { counts[i]++; return nil }); err != nil {
+				wantDamaged(t, err, ".wal") // Its index may contradict the segment before.
 			}
 			disk.Crash()
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/lantern-trust/lantern/mtc"
 )
@@ -34,53 +35,57 @@ func parseName(name string) (id fileID, ok bool) {
 // A file describes the synced contents of one file.
 type file struct {
 	fileID
-	size  int64
-	high  uint64 // the highest Batch of its entries
-	index map[mtc.Hash]extent
+	size   int64
+	high   uint64 // the highest Batch of its entries
+	frames map[mtc.Hash]extent
+	index  index // of the newest segment only, for the next to begin with
 }
 
 // An extent locates a frame.
 type extent struct{ offset, size int64 }
 
-func newFile(id fileID) *file {
-	return &file{fileID: id, size: int64(headerSize), index: map[mtc.Hash]extent{}}
+func newFile(id fileID, start int64) *file {
+	return &file{fileID: id, size: start, frames: map[mtc.Hash]extent{}, index: newIndex(start)}
 }
 
 // add accounts for entries written at the file's end.
 func (f *file) add(entries []Entry) {
 	for _, e := range entries {
-		if e.Key != (mtc.Hash{}) {
-			f.index[e.Key] = extent{f.size, e.encodedSize()}
-		}
-		f.size += e.encodedSize()
-		f.high = max(f.high, e.Batch)
+		f.index = e.appendLine(f.index)
+		f.note(e, extent{f.size, e.encodedSize()})
 	}
 }
 
-// create writes a file with one commit, durably. It appears whole or not at all.
-func create(fs FS, id fileID, entries []Entry) (*file, error) {
-	f := newFile(id)
-	f.add(entries)
-	temp := id.name() + tempSuffix
+func (f *file) note(e Entry, x extent) {
+	if e.Key != (mtc.Hash{}) {
+		f.frames[e.Key] = x
+	}
+	f.size, f.high = x.offset+x.size, max(f.high, e.Batch)
+}
+
+// create writes a file that begins with front and has the entries of f, durably.
+// It appears whole or not at all.
+func (f *file) create(fs FS, front index, entries []Entry) error {
+	temp := f.name() + tempSuffix
 	out, err := fs.Create(temp)
 	if err != nil {
-		return nil, err
-	}
-	if err := errors.Join(fill(out, f.size, entries), out.Close()); err != nil {
-		_ = fs.Remove(temp) // gives the space back early; Open removes it otherwise
-		return nil, err
-	}
-	if err := fs.Rename(temp, id.name()); err != nil {
-		return nil, err
-	}
-	return f, fs.Sync()
-}
-
-func fill(out File, size int64, entries []Entry) error {
-	if _, err := out.WriteAt(encodeHeader(size), 0); err != nil {
 		return err
 	}
-	if err := writeCommit(out, int64(headerSize), entries); err != nil {
+	if err := errors.Join(f.fill(out, front, entries), out.Close()); err != nil {
+		_ = fs.Remove(temp) // gives the space back early; Open removes it otherwise
+		return err
+	}
+	if err := fs.Rename(temp, f.name()); err != nil {
+		return err
+	}
+	return fs.Sync()
+}
+
+func (f *file) fill(out File, front index, entries []Entry) error {
+	if _, err := out.WriteAt(encodeHeader(f.size), 0); err != nil {
+		return err
+	}
+	if err := writeCommit(out, int64(headerSize), slices.Concat([]Entry{{Data: front}}, entries)); err != nil {
 		return err
 	}
 	return out.Sync()
@@ -93,7 +98,16 @@ func (id fileID) read(fs FS, x extent, key mtc.Hash) ([]byte, error) {
 		return nil, err
 	}
 	defer in.Close()
-	e, _, err := readFrame(io.NewSectionReader(in, x.offset, x.size), x.size)
+	return id.readFrom(in, x, key)
+}
+
+func (id fileID) readFrom(in File, x extent, key mtc.Hash) ([]byte, error) {
+	var e Entry
+	frame := make([]byte, x.size)
+	err := readFull(io.NewSectionReader(in, x.offset, x.size), frame)
+	if err == nil {
+		e, err = parseFrame(frame)
+	}
 	if errors.Is(err, errBadFrame) || err == nil && e.Key != key {
 		return nil, id.damaged("bad entry at byte %d", x.offset)
 	}

@@ -7,24 +7,27 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+
+	"github.com/lantern-trust/lantern/mtc"
 )
 
-// A file is a header followed by one frame for each entry. Integers are
+// A file is a header, an [index], and one frame for each entry. Integers are
 // big-endian, and a checksum is the CRC-32C of the rest of its line.
 //
-//	header  "lantern wal v1\n\x00" mark mark
+//	header  "lantern wal v2\n\x00" mark mark
 //	mark    checksum(4) length(8)
-//	frame   checksum(4) size(4) last(1) batch(8) key(32) data(size)
+//	frame   checksum(4) last(1) size(4) tag(1) batch(8) key(32) data(size)
 //
 // The frame with last set ends a commit. A mark is a length of the file that
 // is known to have been synced, which is what tells damage (before it) from a
 // torn write (after it). The marks are overwritten in turn, so that a power
 // failure tears at most one.
 const (
-	magic      = "lantern wal v1\n\x00"
+	magic      = "lantern wal v2\n\x00"
 	markSize   = 4 + 8
 	headerSize = len(magic) + 2*markSize
-	frameSize  = 4 + 4 + 1 + 8 + 32
+	lineSize   = 4 + 1 + 8 + 32
+	frameSize  = 4 + 1 + lineSize
 
 	// MaxData is the size limit of an entry's data.
 	MaxData = 1 << 30
@@ -74,6 +77,16 @@ func encodedSize(entries []Entry) (n int64) {
 	return n
 }
 
+// appendLine appends all but the entry's data, as frames and indexes have it.
+func (e Entry) appendLine(b []byte) []byte {
+	b = append(binary.BigEndian.AppendUint32(b, uint32(len(e.Data))), e.Tag)
+	return append(binary.BigEndian.AppendUint64(b, e.Batch), e.Key[:]...)
+}
+
+func parseLine(b []byte) (e Entry, size int64) {
+	return Entry{Tag: b[4], Batch: binary.BigEndian.Uint64(b[5:]), Key: mtc.Hash(b[13:])}, int64(binary.BigEndian.Uint32(b))
+}
+
 // writeCommit writes entries at offset, as one commit.
 func writeCommit(f File, offset int64, entries []Entry) error {
 	w := bufio.NewWriterSize(io.NewOffsetWriter(f, offset), int(min(encodedSize(entries), bufferSize)))
@@ -82,12 +95,10 @@ func writeCommit(f File, offset int64, entries []Entry) error {
 		if len(e.Data) > MaxData {
 			return fmt.Errorf("an entry of %d bytes is over the limit of %d", len(e.Data), MaxData)
 		}
-		binary.BigEndian.PutUint32(head[4:], uint32(len(e.Data)))
 		if i == len(entries)-1 {
-			head[8] = 1
+			head[4] = 1
 		}
-		binary.BigEndian.PutUint64(head[9:], e.Batch)
-		copy(head[17:], e.Key[:])
+		e.appendLine(head[:5])
 		binary.BigEndian.PutUint32(head[:], checksum(head[4:], e.Data))
 		// Flush reports the first error of any Write.
 		_, _ = w.Write(head[:])
@@ -102,19 +113,26 @@ func readFrame(r io.Reader, limit int64) (e Entry, last bool, err error) {
 	if err := readFull(r, head[:]); err != nil {
 		return Entry{}, false, err
 	}
-	size := int64(binary.BigEndian.Uint32(head[4:]))
+	_, size := parseLine(head[5:])
 	if size > min(limit-frameSize, MaxData) {
 		return Entry{}, false, errBadFrame
 	}
-	e = Entry{Batch: binary.BigEndian.Uint64(head[9:]), Data: make([]byte, size)}
-	copy(e.Key[:], head[17:])
-	if err := readFull(r, e.Data); err != nil {
+	frame := make([]byte, frameSize+size)
+	if err := readFull(r, frame[copy(frame, head[:]):]); err != nil {
 		return Entry{}, false, err
 	}
-	if binary.BigEndian.Uint32(head[:]) != checksum(head[4:], e.Data) {
-		return Entry{}, false, errBadFrame
+	e, err = parseFrame(frame)
+	return e, head[4] == 1, err
+}
+
+// parseFrame takes the bytes of exactly one frame, and keeps them.
+func parseFrame(frame []byte) (Entry, error) {
+	if binary.BigEndian.Uint32(frame) != checksum(frame[4:], nil) {
+		return Entry{}, errBadFrame
 	}
-	return e, head[8] == 1, nil
+	e, _ := parseLine(frame[5:])
+	e.Data = frame[frameSize:]
+	return e, nil
 }
 
 // readCommit reads the frames of one commit, of at most limit bytes in all.

@@ -6,24 +6,34 @@ import (
 	"fmt"
 	"io"
 	"strings"
+
+	"github.com/lantern-trust/lantern/mtc"
 )
+
+// A Replay is given an entry without its Data. While it runs it may call load,
+// and keep the result.
+type Replay func(e Entry, load func() ([]byte, error)) error
 
 // Open passes every stored entry to replay and returns the log, ready for
 // writing. Committed entries come in the order of their commits, and staged
 // entries come after everything that was committed before they were staged.
-// An entry's Data is replay's to keep.
+// It reads the newest segment, and of the other files only their indexes.
 //
 // Once Open has returned without an error, all that it replayed is durable.
 // What it finds on the disk is treated as follows.
 //
-//	a temporary file                      removed: its write never returned
-//	a bad commit past the synced length   cut off: its write never returned
-//	a whole commit past that length       kept, and synced
-//	bad or missing bytes before it        ErrDamaged
-//	a segment missing between two others  ErrDamaged
-//	a file with any other name            ignored
-//	no files, or an older copy            accepted: only peers can tell
-func Open(fs FS, replay func(Entry) error) (*Log, error) {
+//	a temporary file                         removed: its write never returned
+//	in the newest segment:
+//	  a bad commit past the synced length    cut off: its write never returned
+//	  a whole commit past that length        kept, and synced
+//	  bad or missing bytes before it         ErrDamaged
+//	in another file:
+//	  a bad header or index, a wrong length  ErrDamaged
+//	  a bad entry                            replayed; load and Read give ErrDamaged
+//	a segment missing between two others     ErrDamaged
+//	a file with any other name               ignored
+//	no files, or an older copy               accepted: only peers can tell
+func Open(fs FS, replay Replay) (*Log, error) {
 	l := &Log{fs: fs}
 	ids, err := l.list()
 	if err != nil {
@@ -36,6 +46,9 @@ func Open(fs FS, replay func(Entry) error) (*Log, error) {
 	}
 	return l, nil
 }
+
+// Skip is the Replay that needs nothing.
+func Skip(Entry, func() ([]byte, error)) error { return nil }
 
 // list returns the log's files in order, having made their names durable.
 func (l *Log) list() ([]fileID, error) {
@@ -71,61 +84,68 @@ func (l *Log) list() ([]fileID, error) {
 }
 
 // load replays one file and adds it to the log.
-func (l *Log) load(id fileID, replay func(Entry) error) error {
-	in, err := l.fs.Open(id.name())
+func (l *Log) load(id fileID, replay Replay) error {
+	in, err := id.open(l.fs)
 	if err != nil {
 		return err
 	}
 	defer in.Close()
-	size, err := in.Size()
+	switch {
+	case !id.isSegment():
+		return l.loadSealed(in, in.index, replay)
+	case id.segment == l.newest.segment:
+		return l.loadTail(in, replay)
+	}
+	next, err := fileID{segment: id.segment + 1}.open(l.fs)
 	if err != nil {
 		return err
 	}
-	r := bufio.NewReaderSize(io.NewSectionReader(in, 0, size), int(min(size, bufferSize)))
-	header := make([]byte, headerSize)
-	if err := readFull(r, header); err != nil && !errors.Is(err, errBadFrame) {
-		return err
-	}
-	synced, slot, ok := parseHeader(header)
-	if !ok {
-		return id.damaged("bad header, or written by a later release")
-	}
-	isTail := id == fileID{segment: l.newest.segment}
-	if !isTail {
-		synced = max(synced, size)
-	}
-
-	f := newFile(id)
-	if err := f.replay(r, size, replay); err != nil {
-		return err
-	}
-	if f.size < synced {
-		return id.damaged("%d bytes were synced, but only %d are intact", synced, f.size)
-	}
-	l.files = append(l.files, f)
-	if !isTail {
-		return nil
-	}
-	l.slot = slot
-	return l.settle(in, f, synced)
+	defer next.Close()
+	return l.loadSealed(in, next.index, replay)
 }
 
-// replay reads commits from r, up to the first that is not whole.
-func (f *file) replay(r io.Reader, size int64, replay func(Entry) error) error {
+// loadSealed replays a file that will not grow again, from its index.
+func (l *Log) loadSealed(in *opened, x index, replay Replay) error {
+	if x.start() != firstEntry(len(in.index)) {
+		return in.damaged("it is not the file that was sealed")
+	}
+	f := &file{fileID: in.fileID, frames: map[mtc.Hash]extent{}}
+	err := x.each(func(e Entry, frame extent) error {
+		if f.note(e, frame); f.size > in.size {
+			return in.damaged("it has %d bytes, fewer than it was sealed with", in.size)
+		}
+		return replay(e, func() ([]byte, error) { return in.readFrom(in, frame, e.Key) })
+	})
+	if err == nil && f.size < in.size {
+		return in.damaged("it was sealed with %d bytes, and has %d", f.size, in.size)
+	}
+	l.files = append(l.files, f)
+	return err
+}
+
+// loadTail replays the newest segment, up to the first commit that is not whole.
+func (l *Log) loadTail(in *opened, replay Replay) error {
+	f := newFile(in.fileID, firstEntry(len(in.index)))
+	r := bufio.NewReaderSize(io.NewSectionReader(in, f.size, in.size-f.size), int(min(in.size, bufferSize)))
 	for {
-		entries, err := readCommit(r, size-f.size)
+		entries, err := readCommit(r, in.size-f.size)
 		if errors.Is(err, errBadFrame) {
-			return nil
+			break
 		} else if err != nil {
 			return err
 		}
 		f.add(entries)
 		for _, e := range entries {
-			if err := replay(e); err != nil {
+			if err := replay(Entry{Batch: e.Batch, Key: e.Key, Tag: e.Tag}, func() ([]byte, error) { return e.Data, nil }); err != nil {
 				return err
 			}
 		}
 	}
+	if f.size < in.synced {
+		return in.damaged("%d bytes were synced, but only %d are intact", in.synced, f.size)
+	}
+	l.files, l.slot = append(l.files, f), in.slot
+	return l.settle(in, f, in.synced)
 }
 
 // settle makes what was read of the newest segment durable, and drops the rest.

@@ -1,11 +1,11 @@
 // Package wal keeps an operator's working data: a write-ahead log of opaque
-// entries that are replayed at every start, read back by key, and dropped by
+// entries that are listed at every start, read back by key, and dropped by
 // batch number.
 //
 // A write is atomic, and durable once it has returned without an error. One
 // that returned an error may or may not be replayed later, so the log then
 // refuses all writes until it is opened again. Data that was synced and has
-// since gone bad is reported as [ErrDamaged], never as absent.
+// since gone bad is reported as [ErrDamaged] when it is read, never as absent.
 //
 // The package starts no goroutine and reads no clock, so it runs unchanged in
 // a deterministic simulation.
@@ -30,10 +30,15 @@ var (
 	errClosed = errors.New("the log is closed")
 )
 
+// segmentSize bounds what Open must read of the newest segment, and the index
+// that a commit must write when it starts the next.
+const segmentSize = 64 << 20
+
 // An Entry is the unit of storage.
 type Entry struct {
 	Batch uint64   // decides when Prune may drop it
 	Key   mtc.Hash // for Read; zero if the entry is only replayed
+	Tag   uint8    // tells a replay whether it needs Data
 	Data  []byte
 }
 
@@ -67,7 +72,7 @@ func (l *Log) Commit(entries []Entry) error {
 			return nil
 		}
 		// Each batch starts a segment, so that Prune can drop whole files.
-		if l.tail == nil || slices.ContainsFunc(entries, func(e Entry) bool { return e.Batch > l.tail.high }) {
+		if l.tail == nil || l.tail.size >= segmentSize || slices.ContainsFunc(entries, func(e Entry) bool { return e.Batch > l.tail.high }) {
 			return l.rotate(entries)
 		}
 		return l.append(entries)
@@ -75,8 +80,13 @@ func (l *Log) Commit(entries []Entry) error {
 }
 
 func (l *Log) rotate(entries []Entry) error {
-	f, err := create(l.fs, fileID{segment: l.newest.segment + 1}, entries)
-	if err != nil {
+	sealed := newIndex(0)
+	if l.tail != nil {
+		sealed, l.tail.index = l.tail.index, nil
+	}
+	f := newFile(fileID{segment: l.newest.segment + 1}, firstEntry(len(sealed)))
+	f.add(entries)
+	if err := f.create(l.fs, sealed, entries); err != nil {
 		return err
 	}
 	l.tail = f
@@ -122,11 +132,14 @@ func (l *Log) Stage(entries []Entry) error {
 		l.newest.stage++
 		id := l.newest
 		l.mu.Unlock()
-		f, err := create(l.fs, id, entries)
-		if err == nil {
-			l.insert(f)
+		f := newFile(id, firstEntry(startSize+len(entries)*lineSize))
+		f.add(entries)
+		if err := f.create(l.fs, f.index, entries); err != nil {
+			return err
 		}
-		return err
+		f.index = nil
+		l.insert(f)
+		return nil
 	})
 }
 
@@ -161,7 +174,7 @@ func (l *Log) find(key mtc.Hash) (*file, extent) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	for _, f := range slices.Backward(l.files) {
-		if x, ok := f.index[key]; ok {
+		if x, ok := f.frames[key]; ok {
 			return f, x
 		}
 	}

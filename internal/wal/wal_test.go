@@ -27,7 +27,7 @@ func idOf(e wal.Entry) int { return int(binary.BigEndian.Uint64(e.Key[1:])) }
 
 // entry returns an entry whose key and data follow from its id.
 func entry(id int, batch uint64) wal.Entry {
-	return wal.Entry{Batch: batch, Key: key(id), Data: bytes.Repeat([]byte{byte(id)}, id%40)}
+	return wal.Entry{Batch: batch, Key: key(id), Tag: uint8(id), Data: bytes.Repeat([]byte{byte(id)}, id%40)}
 }
 
 func must(t testing.TB, err error) {
@@ -39,10 +39,13 @@ func must(t testing.TB, err error) {
 
 // replay opens the log and returns the ids of its entries, having checked their data.
 func replay(fs wal.FS) (log *wal.Log, ids []int, err error) {
-	log, err = wal.Open(fs, func(e wal.Entry) error {
+	log, err = wal.Open(fs, func(e wal.Entry, load func() ([]byte, error)) (err error) {
 		ids = append(ids, idOf(e))
-		if !bytes.Equal(e.Data, entry(idOf(e), 0).Data) {
-			return fmt.Errorf("entry %d was replayed with data %x", idOf(e), e.Data)
+		if e.Data, err = load(); err != nil {
+			return err
+		}
+		if want := entry(idOf(e), 0); e.Tag != want.Tag || !bytes.Equal(e.Data, want.Data) {
+			return fmt.Errorf("entry %d was replayed with tag %d and data %x", idOf(e), e.Tag, e.Data)
 		}
 		return nil
 	})
@@ -101,7 +104,7 @@ func TestReplayErrorStopsOpen(t *testing.T) {
 	disk := newDisk(0)
 	commit(t, open(t, disk), 0, 1)
 	refusal := errors.New("refused")
-	if _, err := wal.Open(disk, func(wal.Entry) error { return refusal }); !errors.Is(err, refusal) {
+	if _, err := wal.Open(disk, func(wal.Entry, func() ([]byte, error)) error { return refusal }); !errors.Is(err, refusal) {
 		t.Fatalf("Open: %v", err)
 	}
 }
@@ -128,6 +131,25 @@ func TestPrune(t *testing.T) {
 	must(t, log.Prune(100))
 	commit(t, log, 2, 8)
 	open(t, disk, 7, 8)
+}
+
+// The damage shows that the first segment is not read.
+func TestOneBatchFillsSeveralSegments(t *testing.T) {
+	dir := t.TempDir()
+	log := open(t, wal.Dir(dir))
+	must(t, log.Commit([]wal.Entry{{Key: key(1), Data: make([]byte, 64<<20)}}))
+	commit(t, log, 0, 2)
+	f, err := wal.Dir(dir).Open("000000000001-000000000000.wal")
+	must(t, err)
+	_, err = f.WriteAt([]byte{1}, 1<<20)
+	must(t, errors.Join(err, f.Close()))
+
+	log, err = wal.Open(wal.Dir(dir), wal.Skip)
+	must(t, err)
+	_, err = log.Read(key(2))
+	must(t, err)
+	_, err = log.Read(key(1))
+	wantDamaged(t, err, "000000000001")
 }
 
 // stalledFS holds up the creation of one file.
@@ -189,7 +211,7 @@ func TestConcurrentUse(t *testing.T) {
 	}
 }
 
-func BenchmarkReplayGigabyte(b *testing.B) {
+func BenchmarkOpenGigabyte(b *testing.B) {
 	for _, size := range []int{1 << 10, 256 << 10} {
 		b.Run(fmt.Sprint("entry=", size), func(b *testing.B) {
 			fs := wal.Dir(b.TempDir())
@@ -203,7 +225,7 @@ func BenchmarkReplayGigabyte(b *testing.B) {
 			}
 			b.SetBytes(1 << 30)
 			for b.Loop() {
-				_, err := wal.Open(fs, func(wal.Entry) error { return nil })
+				_, err := wal.Open(fs, wal.Skip)
 				must(b, err)
 			}
 		})

@@ -120,7 +120,7 @@ func (v *victim) termsOf(o *acmeclient.Order) order.Terms {
 	check(v.T, os.CopyFS(dir, os.DirFS(filepath.Join(v.lab.Operator(1).Data, "acme", "orders"))))
 	var id mtc.Hash
 	check(v.T, id.UnmarshalText([]byte(path.Base(o.URL))))
-	store := must(order.Open(wal.Dir(dir), func(*order.Order) {}))
+	store := must(order.Open(wal.Dir(dir), order.Recaller{Placed: func(*order.Order) {}, Unfinalized: func(*order.Order) {}}))
 	defer store.Close()
 	return must(store.Get(id)).Terms
 }

@@ -62,16 +62,10 @@ func newCommit() *commit {
 	return &commit{orders: make(map[mtc.Hash]*Order), done: make(chan struct{})}
 }
 
-// Open opens the store in fs, and passes every stored version of every order
-// to visit, oldest first.
-func Open(fs wal.FS, visit func(*Order)) (*Store, error) {
-	log, err := wal.Open(fs, func(e wal.Entry) error {
-		o, err := parse(e.Key, e.Data)
-		if err == nil {
-			visit(o)
-		}
-		return err
-	})
+// Open opens the store in fs, and tells r of this front door's orders.
+func Open(fs wal.FS, r Recaller) (*Store, error) {
+	found := recollection{r, map[mtc.Hash]bool{}}
+	log, err := wal.Open(fs, found.replay)
 	if err != nil {
 		return nil, err
 	}
@@ -80,6 +74,10 @@ func Open(fs wal.FS, visit func(*Order)) (*Store, error) {
 		next: newCommit(), writing: newCommit(), recent: make(map[mtc.Hash]*Order),
 	}
 	s.log.Store(log)
+	if err := found.finish(s); err != nil {
+		s.Close()
+		return nil, err
+	}
 	return s, nil
 }
 
@@ -214,7 +212,7 @@ func (s *Store) write() error {
 
 	entries := make([]wal.Entry, 0, len(c.orders))
 	for id, o := range c.orders {
-		entries = append(entries, wal.Entry{Batch: o.Batch, Key: id, Data: o.marshal()})
+		entries = append(entries, wal.Entry{Batch: o.Batch, Key: id, Tag: o.tag(), Data: o.marshal()})
 	}
 	var err error
 	if len(entries) > 0 {
@@ -238,7 +236,7 @@ func (s *Store) write() error {
 
 func (s *Store) retry() error {
 	s.Close()
-	log, err := wal.Open(s.fs, func(wal.Entry) error { return nil })
+	log, err := wal.Open(s.fs, wal.Skip)
 	if err != nil {
 		return err
 	}

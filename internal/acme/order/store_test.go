@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/lantern-trust/lantern/internal/lab/simdisk"
+	"github.com/lantern-trust/lantern/internal/wal"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -24,7 +25,7 @@ func sample() *Order {
 
 func open(t *testing.T, disk *simdisk.Disk) *Store {
 	t.Helper()
-	s, err := Open(disk, func(*Order) {})
+	s, err := Open(disk, Recaller{func(*Order) {}, func(*Order) {}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -127,4 +128,63 @@ func FuzzParse(f *testing.F) {
 			t.Errorf("%+v does not read back: %v", o, err)
 		}
 	})
+}
+
+// stageVersion stages order n as it is at one of four steps, from placed to
+// finalized. A seventh of the orders are this front door's. Of the others it has
+// only a witness's two versions. One in twenty is never finalized.
+func stageVersion(s *Store, n, step int) {
+	o := &Order{ID: idOf(n), Terms: sample().Terms, Results: make([]Result, 2)}
+	o.Batch, o.Account = uint64(n/250_000), make([]byte, 91)
+	if n%7 == 0 {
+		o.Authzs = []Authz{{State: min(State(step), Valid)}, {State: min(State(step), Valid)}}
+	}
+	if step == 3 {
+		o.KeyHash, o.Due = mtc.Hash{1}, 1
+	}
+	if (n%7 == 0 || step < 2) && (n%20 > 0 || step < 3) {
+		s.stage(o)
+	}
+}
+
+func fill(t testing.TB, fs wal.FS, orders int) {
+	together := min(orders, 2000)
+	s, err := Open(fs, Recaller{})
+	for first := 0; err == nil && first < orders; first += together {
+		for step := 0; err == nil && step < 4; step++ {
+			for n := range together {
+				stageVersion(s, first+n, step)
+			}
+			err = s.write()
+		}
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestAStartRecallsOnlyThisFrontDoorsOrders(t *testing.T) {
+	disk := simdisk.New(nil)
+	fill(t, disk, 140)
+	var placed, unfinalized []*Order
+	_, err := Open(disk, Recaller{func(o *Order) { placed = append(placed, o) }, func(o *Order) { unfinalized = append(unfinalized, o) }})
+	if err != nil || len(placed) != 20 || len(unfinalized) != 1 {
+		t.Fatalf("%d orders were placed, and %d not finalized: %v", len(placed), len(unfinalized), err)
+	}
+	if o := unfinalized[0]; o.ID != idOf(0) || o.Authzs[0].State != Valid {
+		t.Errorf("the order that is not finalized is %+v", o)
+	}
+}
+
+// BenchmarkOpen restarts on seven batches of 250,000 orders, in the page cache.
+func BenchmarkOpen(b *testing.B) {
+	const orders = 7 * 250_000
+	fs := wal.Dir(b.TempDir())
+	fill(b, fs, orders)
+	for b.Loop() {
+		placed := 0
+		if _, err := Open(fs, Recaller{func(*Order) { placed++ }, func(*Order) {}}); err != nil || placed != orders/7 {
+			b.Fatalf("%d orders were placed: %v", placed, err)
+		}
+	}
 }

@@ -81,6 +81,7 @@ func (r *run) faults() []fault {
 			p.disk.SetCapacity(p.disk.Used() + r.rand.Int64N(2000))
 			r.after(d, func() { p.disk.SetCapacity(-1) })
 		}},
+		{"bit rot", (*process).rot},
 		{"empty disk", (*process).wipe},
 		{"old disk", r.rollBack},
 		{"empty disk, with the only copy", r.loseOnlyCopy},

@@ -32,6 +32,7 @@ func (r *run) heal() {
 		p.ailments = ailments{pausedUntil: p.pausedUntil} // Its timers are set for then.
 		p.disk.Fail(0, 0)
 		p.disk.SetCapacity(-1)
+		p.disk.Rot("", 0)
 		if r.stopped.Has(p.number) {
 			p.stop(0)
 		} else {

@@ -34,6 +34,7 @@ type process struct {
 	// operator; forgetful says that it has not signed one yet.
 	trustedAt uint64
 	forgetful bool
+	metRot    bool // it has read a damaged byte
 }
 
 // A ledger is what is on a process's disk, as far as the auditor cares.
@@ -93,9 +94,13 @@ func (p *process) start() {
 	if p.liar != nil {
 		keys = p.liar.Keyring()
 	}
-	n, log, err := node.Open(node.Config{
-		Policy: r.policy, Self: p.number, Keys: keys, Proofs: r.proofs, Rate: r.rate, Boot: r.rand.Uint64() | 1, Log: p.logger(),
-	}, p.disk, p.clock())
+	c := node.Config{Policy: r.policy, Self: p.number, Keys: keys, Proofs: r.proofs, Rate: r.rate, Boot: r.rand.Uint64() | 1, Log: p.logger()}
+	l := &life{process: p}
+	var err error
+	p.reading("a start", func() error {
+		l.node, l.wal, err = node.Open(c, p.disk, p.clock())
+		return err
+	})
 	if err != nil {
 		p.fail(err)
 		return
@@ -103,7 +108,7 @@ func (p *process) start() {
 	if p.trustedAt == math.MaxUint64 {
 		p.trustedAt = r.proposed + 1
 	}
-	p.life = &life{process: p, node: n, wal: log}
+	p.life = l
 	p.life.post(func() {})
 }
 
@@ -147,6 +152,8 @@ func (p *process) fail(err error) {
 	r.tracef("%d fails: %v", p.number, err)
 	injected := errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC)
 	switch {
+	case p.metRot && errors.Is(err, wal.ErrDamaged):
+		p.replaceRotten()
 	case p.honest() && (!injected || errors.Is(err, wal.ErrDamaged)):
 		r.violate("stopped by itself", "operator %d: %v", p.number, err)
 	case p.cutOnError:

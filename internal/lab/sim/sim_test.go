@@ -25,7 +25,7 @@ func TestSeeds(t *testing.T) {
 		return
 	}
 	want := []string{
-		"entries", "rejections", "refusals", "entered again", "disks replaced", "locks after round 0", "look-ups that waited for peers",
+		"entries", "rejections", "refusals", "entered again", "disks replaced", "damage met by a start", "locks after round 0", "look-ups that waited for peers",
 		"evidence: records", "evidence: reports", "evidence: proposals", "evidence: votes",
 	}
 	for _, f := range new(run).faults() {

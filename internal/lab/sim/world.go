@@ -21,7 +21,7 @@ import (
 // end the life in the middle of a step, and the rest of the step then goes nowhere.
 type world struct{ *life }
 
-func (w world) Read(name mtc.Hash) ([]byte, error) { return w.wal.Read(name) }
+func (w world) Read(name mtc.Hash) ([]byte, error) { return w.read(name) }
 func (w world) Prune(below uint64) error           { return w.wal.Prune(below) }
 func (w world) Stage(entries []wal.Entry) error    { return w.wal.Stage(entries) }
 func (w world) Keep(proof []byte)                  { w.run.auditEvidence(w.process, proof) }
@@ -87,7 +87,7 @@ func (w world) Send(to int, class peer.Class, raw []byte) {
 }
 
 func (w world) SendStored(to int, name mtc.Hash) {
-	raw, err := w.wal.Read(name)
+	raw, err := w.read(name)
 	switch {
 	case err != nil || !w.alive():
 	case w.liar != nil:

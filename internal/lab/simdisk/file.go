@@ -59,6 +59,7 @@ func (n *inode) flushSome(r *rand.Rand) {
 // A file is an open inode. It implements [wal.File].
 type file struct {
 	disk  *Disk
+	name  string
 	inode *inode
 	boot  int
 }
@@ -76,6 +77,7 @@ func (f *file) do(op func() error) error {
 func (f *file) ReadAt(b []byte, offset int64) (n int, err error) {
 	err = f.do(func() error {
 		n, err = bytes.NewReader(f.inode.data).ReadAt(b, offset)
+		f.disk.rot.spoil(f.name, b[:n], offset)
 		return err
 	})
 	return n, err

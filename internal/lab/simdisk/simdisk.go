@@ -30,6 +30,7 @@ type Disk struct {
 	changes  []nameChange      // since the last Sync
 	boots    int
 	capacity int64
+	rot      rot
 
 	ops              int // mutations so far
 	failFrom, failTo int // mutations failFrom <= n < failTo fail
@@ -101,6 +102,7 @@ func (d *Disk) Snapshot() Snapshot {
 func (d *Disk) Restore(s Snapshot) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.rot.name = ""
 	d.boot(s)
 }
 
@@ -183,7 +185,7 @@ func (d *Disk) Create(name string) (wal.File, error) {
 	if err := d.changeName("create", nameChange{add: name, inode: &inode{}}); err != nil {
 		return nil, err
 	}
-	return &file{d, d.names[name], d.boots}, nil
+	return &file{d, name, d.names[name], d.boots}, nil
 }
 
 // Open implements [wal.FS].
@@ -193,7 +195,7 @@ func (d *Disk) Open(name string) (wal.File, error) {
 	if d.names[name] == nil {
 		return nil, &fs.PathError{Op: "open", Path: name, Err: fs.ErrNotExist}
 	}
-	return &file{d, d.names[name], d.boots}, nil
+	return &file{d, name, d.names[name], d.boots}, nil
 }
 
 // Rename implements [wal.FS].

@@ -115,7 +115,10 @@ func Main(newCore func(*Node) Core) {
 func (n *Node) OpenLog(name string, replay func(wal.Entry) error) *wal.Log {
 	dir := filepath.Join(n.Dir, name)
 	Check(os.MkdirAll(dir, 0o700))
-	return Must(wal.Open(wal.Dir(dir), replay))
+	return Must(wal.Open(wal.Dir(dir), func(e wal.Entry, load func() ([]byte, error)) error {
+		e.Data = Must(load())
+		return replay(e)
+	}))
 }
 
 func (n *Node) update(change func()) {
