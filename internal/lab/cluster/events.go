@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -76,6 +77,7 @@ func (c *Cluster) reportEvent(e scenario.Event, number int, prefix string) {
 	if e.When != "" {
 		f.Batch, f.Detail = new(c.FirstBatch+e.Batch), string(e.When)
 	}
+	f.Detail = cmp.Or(e.Folder, f.Detail)
 	for _, f.Operator = range e.Operators {
 		if c.Operator(f.Operator).local {
 			c.report(f)

@@ -19,7 +19,7 @@ type Fault struct {
 	Action string  `json:"action"`
 	Event  int     `json:"event,omitempty"`  // its place in the scenario, from 1
 	Batch  *uint64 `json:"batch,omitempty"`  // of a step, by the policy's numbers
-	Detail string  `json:"detail,omitempty"` // of a lie, its name
+	Detail string  `json:"detail,omitempty"` // of a lie, its name; of a full folder, that
 	Count  int     `json:"count,omitempty"`  // of a lie, how often since the last report
 }
 
