@@ -36,7 +36,7 @@ func (d *door) submit(r *http.Request, body []byte) (any, error) {
 		return out, err
 	}
 	receipts, err := d.forward(r.Context(), from, good)
-	if errors.As(err, new(*api.RetryError)) && len(good) == len(in.Requests) {
+	if err != nil && !errors.As(err, new(*api.Problem)) && len(good) == len(in.Requests) {
 		return nil, err
 	}
 	for n, i := range places {
