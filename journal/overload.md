@@ -94,7 +94,7 @@ starting them at all:
 So a liar and an outage together can still use up a request. They can no longer do so after promising it.
 
 The same reading showed that an operator whose resolver had failed went on holding, up to half a period of work that it could not do.
-It now stops at 100 requests. Stopping at none was the first idea, but a wrong `canary_zone` at three operators would then end all issuance.
+It now stops at 16 requests. Stopping at none was the first idea, but a wrong `canary_zone` at three operators would then end all issuance.
 
 ## 4. Memory
 

@@ -19,7 +19,7 @@ const (
 
 // blindBacklog is all the room that there is while the operator's resolver or
 // network fails. It is not none, in case only the probes of them do.
-const blindBacklog = 100
+const blindBacklog = 16
 
 // A backlog counts the urgent checks that have no verdict.
 type backlog struct {

@@ -121,6 +121,10 @@ func (l *lookup) inTurns(ctx context.Context, left []int, answer func(i int) boo
 
 // findSettled answers an ID if a list has settled it, and reports whether one has.
 func (l *lookup) findSettled(history tally.History, i int) bool {
+	if history.Halves(l.ids[i]) {
+		l.errs[i] = api.ErrExpired
+		return true
+	}
 	var found []settled
 	for batch, o := range history.Find(l.ids[i]) {
 		if o.State != tally.Waiting {

@@ -206,6 +206,9 @@ func TestAgainstNaiveTally(t *testing.T) {
 				for _, o := range want {
 					seen[fmt.Sprint(o.State, o.FirstChance, included[o.ID])] = true
 					included[o.ID] = o.State == tally.Included
+					if whole := w.operators[0].history; (tally.History{a.Outcomes}).Halves(o.ID) == o.FirstChance || whole.Halves(o.ID) {
+						t.Fatalf("batch %d: a history is wrong about having half of %v", batch, o.ID)
+					}
 				}
 			}
 		})
