@@ -29,7 +29,8 @@ func (v *vantage) listenWeb(listen func(context.Context, int) (net.Listener, err
 	if err != nil {
 		return err
 	}
-	v.serve(&http.Server{Handler: v}, plain)
+	v.serving.Go(func() { v.servePlain(plain) })
+	context.AfterFunc(v.alive, func() { plain.Close() })
 	secure, err := listen(v.alive, v.ports.tls)
 	if err != nil {
 		return err
@@ -74,6 +75,7 @@ func (v *visit) serveSite(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Header().Set("Content-Type", "text/plain")
+	w.Header().Set("Content-Length", strconv.Itoa(len(answer)))
 	_, _ = io.WriteString(w, answer)
 }
 
@@ -104,15 +106,18 @@ func (v *visit) misbehave(w http.ResponseWriter, r *http.Request) bool {
 	case v.behavior == scenario.Endless:
 		v.show(v.position, "")
 		for page := make([]byte, 1024); pace.For(r.Context(), time.Millisecond); {
-			_, _ = w.Write(page) // the context ends with the connection
+			if _, err := w.Write(page); err != nil {
+				break
+			}
 		}
 	case v.behavior == scenario.Silence:
 		v.show(v.position, "")
 		if v.held.Add(1) <= maxHeld {
-			<-r.Context().Done()
+			ignore(w)
+		} else {
+			reset(w)
 		}
 		v.held.Add(-1)
-		reset(w)
 	case v.behavior == scenario.Reset:
 		v.show(v.position, "")
 		reset(w)
@@ -120,6 +125,14 @@ func (v *visit) misbehave(w http.ResponseWriter, r *http.Request) bool {
 		return false
 	}
 	return true
+}
+
+// ignore says nothing until the caller hangs up.
+func ignore(w http.ResponseWriter) {
+	if conn, _, err := http.NewResponseController(w).Hijack(); err == nil {
+		_, _ = io.Copy(io.Discard, conn)
+		conn.Close()
+	}
 }
 
 func reset(w http.ResponseWriter) {
