@@ -38,6 +38,18 @@ type Observation struct {
 	Detail  string `json:"detail,omitempty"`
 }
 
+// size is about the memory that an observation holds.
+func (o *Observation) size() int {
+	size := 512
+	for _, record := range o.Records {
+		size += len(record)
+	}
+	for _, hop := range o.Hops {
+		size += 128 + len(hop.URL) + len(hop.Error)
+	}
+	return size
+}
+
 const fileFormat = "%d-%d.v1.jsonl.zst"
 
 // A file holds some of one batch's observations. Each run of the operator, and

@@ -1,6 +1,7 @@
 package observe
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -21,7 +22,7 @@ import (
 const (
 	flushInterval = 500 * time.Millisecond
 	// maxBuffered bounds the memory that a stalled disk can cost.
-	maxBuffered = 32 << 20
+	maxBuffered = 64 << 20
 	// filesInBudget sets the size of a file, and so how much is pruned at a time.
 	filesInBudget = 16
 	// window is how far back compression looks, and what a reader must hold.
@@ -38,20 +39,15 @@ type Writer struct {
 	lost   atomic.Uint64
 
 	mu       sync.Mutex
-	pending  map[uint64]*lines // by batch
+	pending  map[uint64][]*Observation // by batch
 	buffered int
-	spare    []byte // the largest buffer of the last flush, emptied
 
 	// These belong to Run.
+	text    bytes.Buffer
 	encoder *zstd.Encoder
 	files   []*file          // oldest first
 	current map[uint64]*file // by batch: those that may be appended to
 	failing bool
-}
-
-type lines struct {
-	text  []byte
-	count uint64
 }
 
 // Open returns a Writer that keeps at most budget bytes in dir.
@@ -70,7 +66,7 @@ func Open(dir string, p *policy.Policy, budget int64, log *slog.Logger) (*Writer
 	}
 	w := &Writer{
 		dir: dir, policy: p, budget: budget, log: log, encoder: encoder, files: files,
-		pending: make(map[uint64]*lines), current: make(map[uint64]*file),
+		pending: make(map[uint64][]*Observation), current: make(map[uint64]*file),
 	}
 	for _, f := range files {
 		w.size.Add(f.size)
@@ -78,24 +74,17 @@ func Open(dir string, p *policy.Policy, budget int64, log *slog.Logger) (*Writer
 	return w, nil
 }
 
-// Add queues an observation of a request that was made in the given batch. It never waits for the disk.
+// Add queues an observation of a request that was made in the given batch. It never
+// waits for the disk. It keeps o, since encoding many together is much cheaper.
 func (w *Writer) Add(batch uint64, o *Observation) {
-	line, err := json.Marshal(o)
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if err != nil || w.buffered > maxBuffered {
+	if w.buffered > maxBuffered {
 		w.lost.Add(1)
 		return
 	}
-	l := w.pending[batch]
-	if l == nil {
-		l = &lines{text: w.spare}
-		w.spare = nil
-		w.pending[batch] = l
-	}
-	l.text = append(append(l.text, line...), '\n')
-	l.count++
-	w.buffered += len(line)
+	w.pending[batch] = append(w.pending[batch], o)
+	w.buffered += o.size()
 }
 
 // Usage returns the bytes on disk, and how many observations could not be written.
@@ -117,25 +106,25 @@ func (w *Writer) Run(ctx context.Context) {
 func (w *Writer) flush() {
 	w.mu.Lock()
 	pending := w.pending
-	w.pending, w.buffered = make(map[uint64]*lines), 0
+	w.pending, w.buffered = make(map[uint64][]*Observation), 0
 	w.mu.Unlock()
-	var spare []byte
-	for batch, l := range pending {
-		if len(l.text) > len(spare) {
-			spare = l.text
+	for batch, observations := range pending {
+		w.text.Reset()
+		lines := json.NewEncoder(&w.text)
+		for _, o := range observations {
+			if lines.Encode(o) != nil {
+				w.lost.Add(1)
+			}
 		}
-		err := w.write(batch, w.encoder.EncodeAll(l.text, nil))
+		err := w.write(batch, w.encoder.EncodeAll(w.text.Bytes(), nil))
 		if err != nil {
-			w.lost.Add(l.count)
+			w.lost.Add(uint64(len(observations)))
 			if !w.failing {
 				w.log.Error("observations are being lost", "error", err)
 			}
 		}
 		w.failing = err != nil
 	}
-	w.mu.Lock()
-	w.spare = spare[:0]
-	w.mu.Unlock()
 	w.prune()
 }
 

@@ -46,12 +46,16 @@ func (l *list) pop() *item {
 type rota struct {
 	cohort uint32
 	turns  list            // each account's oldest item
-	behind map[uint16]list // its other items; present if it has a turn
+	behind map[uint16]list // its other items; present if it has a turn and is not alone
 }
 
 func (r *rota) push(it *item) {
-	if r.behind == nil {
-		r.behind = make(map[uint16]list)
+	if r.turns.head == nil {
+		r.turns.push(it) // most rotas never hold more, and need no map
+		return
+	}
+	if len(r.behind) == 0 {
+		r.behind = map[uint16]list{r.turns.head.account: {}}
 	}
 	rest, hasTurn := r.behind[it.account]
 	if hasTurn {
