@@ -32,6 +32,7 @@ func Open(c Config, fs wal.FS, clock time.Time) (*Node, *wal.Log, error) {
 		return nil, nil, errors.Join(err, log.Close())
 	}
 	n.restoring = false
+	n.Log.Info("restored", "batch", n.height.number, "parcels", len(n.parcels))
 	return n, log, nil
 }
 
