@@ -57,8 +57,10 @@ func (ca *fakeCA) judgeHonestly(r *request.Request, good bool) {
 func (ca *fakeCA) run(ctx context.Context) {
 	for n := uint64(0); pace.Until(ctx, ca.Policy.Close(n)); n++ {
 		for _, r := range ca.Pending() {
-			site, _, _, _ := ca.population.Lookup(r.Names[0])
-			ca.judge(r, site.Class.Expect == scenario.Issued)
+			// The next batch's requests are sent at this very close.
+			if site, _, _, _ := ca.population.Lookup(r.Names[0]); r.Batch <= n {
+				ca.judge(r, site.Class.Expect == scenario.Issued)
+			}
 		}
 		ca.Publish(ca.signers)
 	}
