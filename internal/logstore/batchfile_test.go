@@ -12,7 +12,7 @@ import (
 func FuzzBatchFile(f *testing.F) {
 	b := new(bundle.Builder).Encode([][]byte{[]byte("one"), []byte("two")})
 	head := mtc.Subtree{End: 2, Hash: b.Hash}
-	f.Add(bytes.Join(batchFile(head, bundle.OutlineOf([]Bundle{b}).Marshal(), []Bundle{b}), nil))
+	f.Add(bytes.Join(batchFile(head, bundle.OutlineOf([]bundle.Bundle{b}).Marshal(), []bundle.Bundle{b}), nil))
 	f.Fuzz(func(t *testing.T, file []byte) {
 		var slots []slot
 		var data []byte

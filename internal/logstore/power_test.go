@@ -13,7 +13,7 @@ import (
 	"github.com/lantern-trust/lantern/window"
 )
 
-func copyIn(s *logstore.Store, n uint64, bundles []logstore.Bundle) error {
+func copyIn(s *logstore.Store, n uint64, bundles []bundle.Bundle) error {
 	gap, _ := s.Gap(n)
 	if !gap.Entries {
 		return nil
@@ -34,7 +34,7 @@ func copyIn(s *logstore.Store, n uint64, bundles []logstore.Bundle) error {
 // Batch 0 is staged and published, batch 1 is copied, and batch 2 is only staged.
 func TestWhatWasStoredSurvivesEveryFault(t *testing.T) {
 	l := logtest.New(t)
-	var bundles [3][]logstore.Bundle
+	var bundles [3][]bundle.Bundle
 	var windows [3]*window.Signed
 	for n := range windows {
 		var err error

@@ -13,7 +13,7 @@ import (
 // until a window that lists it is published. Several candidates may be staged
 // for one number; they survive restarts, and the losers are cleared on
 // publication. After an error, calling it again is safe.
-func (s *Store) Stage(w *window.Window, bundles []Bundle) error {
+func (s *Store) Stage(w *window.Window, bundles []bundle.Bundle) error {
 	n, head := w.Number, w.Batches[len(w.Batches)-1]
 	outline := bundle.OutlineOf(bundles).Marshal()
 	if _, err := bundle.ParseOutline(head, outline); err != nil {
@@ -30,7 +30,7 @@ func (s *Store) Stage(w *window.Window, bundles []Bundle) error {
 }
 
 // batchFile returns the parts of a batch's file.
-func batchFile(head mtc.Subtree, outline []byte, bundles []Bundle) [][]byte {
+func batchFile(head mtc.Subtree, outline []byte, bundles []bundle.Bundle) [][]byte {
 	parts, offset := [][]byte{outline}, slotOffset(head, len(bundles))
 	for _, b := range bundles {
 		parts[0] = newSlot(offset, b.Hash, b.Data).append(parts[0])

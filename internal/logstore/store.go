@@ -26,17 +26,10 @@ import (
 	"sync"
 
 	"github.com/lantern-trust/lantern/api"
-	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/disk"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/window"
-)
-
-// The store's unit, and the means to make it.
-type (
-	Bundle  = bundle.Bundle
-	Builder = bundle.Builder
 )
 
 var (

@@ -94,7 +94,7 @@ func (s *Store) EntryTile(tile uint64, width int) ([]byte, error) {
 
 // resize encodes entries, cut or padded to width.
 func (s *Store) resize(entries [][]byte, width int) []byte {
-	b := s.builders.Get().(*Builder)
+	b := s.builders.Get().(*bundle.Builder)
 	defer s.builders.Put(b)
 	return b.Encode(pad(entries, []byte(mtc.NullEntry), width)).Data
 }
