@@ -1,19 +1,27 @@
 // Package jws reads the signed messages of ACME: the profile of JSON Web
 // Signature in RFC 8555, section 6.2.
+//
+// Every operator reads two for each order, and a front door eight, so only keys
+// go through go-jose: its reader costs half as much again as the signature.
 package jws
 
 import (
-	"bytes"
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/ed25519"
 	"crypto/rsa"
+	"crypto/sha256"
+	"crypto/sha512"
 	"crypto/x509"
 	"encoding/base64"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"strings"
+	"math/big"
+	"slices"
 
 	"github.com/go-jose/go-jose/v4"
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 )
 
 // MaxSize is the largest message that Parse accepts. A finalize message must fit
@@ -39,69 +47,81 @@ type Message struct {
 	Account string
 	Key     []byte // as SubjectPublicKeyInfo DER
 
-	signed *jose.JSONWebSignature
+	algorithm                  string
+	signed, payload, signature []byte
 }
 
-// Parse reads a message in the flattened JSON serialization.
+// Parse reads a message in the flattened JSON serialization. It refuses any
+// other member, and so several signatures and unprotected headers.
 func Parse(b []byte) (*Message, error) {
-	compact, err := toCompact(b)
-	if err != nil {
-		return nil, err
-	}
-	signed, err := jose.ParseSignedCompact(compact, []jose.SignatureAlgorithm{jose.ES256, jose.ES384, jose.RS256, jose.EdDSA})
-	if _, ok := errors.AsType[*jose.ErrUnexpectedSignatureAlgorithm](err); ok {
-		return nil, ErrAlgorithm
-	} else if err != nil && strings.Contains(strings.ToUpper(err.Error()), "JWK") { // go-jose has no type for it
-		return nil, ErrKey
-	} else if err != nil {
-		return nil, fmt.Errorf("reading the JWS: %w", err)
-	}
-
-	h := signed.Signatures[0].Protected
-	m := &Message{Nonce: h.Nonce, Account: h.KeyID, signed: signed}
-	m.URL, _ = h.ExtraHeaders["url"].(string)
-	_, nonceErr := base64.RawURLEncoding.DecodeString(m.Nonce)
-	switch {
-	case nonceErr != nil:
-		return nil, errors.New(`the "nonce" is not base64url`)
-	case m.URL == "":
-		return nil, errors.New(`the JWS header has no "url"`)
-	case h.ExtraHeaders["b64"] != nil || h.ExtraHeaders["crit"] != nil:
-		return nil, errors.New(`the JWS header may not have "b64" or "crit"`)
-	case (h.KeyID == "") == (h.JSONWebKey == nil):
-		return nil, errors.New(`the JWS header must have exactly one of "kid" and "jwk"`)
-	case h.JSONWebKey != nil:
-		if m.Key, err = x509.MarshalPKIXPublicKey(h.JSONWebKey.Key); err != nil {
-			return nil, ErrKey
-		}
-	}
-	return m, nil
-}
-
-// toCompact converts between serializations, and so refuses all that ACME
-// forbids and the compact form cannot express: several signatures, and
-// unprotected headers.
-func toCompact(b []byte) (string, error) {
 	if len(b) > MaxSize {
-		return "", fmt.Errorf("the JWS is longer than %d bytes", MaxSize)
+		return nil, fmt.Errorf("the JWS is longer than %d bytes", MaxSize)
 	}
 	var flat struct {
 		Protected string  `json:"protected"`
 		Payload   *string `json:"payload"`
 		Signature string  `json:"signature"`
 	}
-	d := json.NewDecoder(bytes.NewReader(b))
-	d.DisallowUnknownFields()
-	if err := d.Decode(&flat); err != nil {
-		return "", fmt.Errorf("the body is not a flattened JWS: %w", err)
-	}
-	if _, err := d.Token(); !errors.Is(err, io.EOF) {
-		return "", errors.New("there is data after the JWS")
+	if err := json.Unmarshal(b, &flat, json.RejectUnknownMembers(true)); err != nil {
+		return nil, fmt.Errorf("the body is not a flattened JWS: %w", err)
 	}
 	if flat.Payload == nil {
-		return "", errors.New(`the JWS has no "payload"; in a POST-as-GET it is the empty string`)
+		return nil, errors.New(`the JWS has no "payload"; in a POST-as-GET it is the empty string`)
 	}
-	return flat.Protected + "." + *flat.Payload + "." + flat.Signature, nil
+	header, headerErr := base64.RawURLEncoding.DecodeString(flat.Protected)
+	payload, payloadErr := base64.RawURLEncoding.DecodeString(*flat.Payload)
+	signature, signatureErr := base64.RawURLEncoding.DecodeString(flat.Signature)
+	if errors.Join(headerErr, payloadErr, signatureErr) != nil {
+		return nil, errors.New("a part of the JWS is not base64url without padding")
+	}
+	m := &Message{signed: []byte(flat.Protected + "." + *flat.Payload), payload: payload, signature: signature}
+	if err := m.readHeader(header); err != nil {
+		return nil, err
+	}
+	return m, nil
+}
+
+func (m *Message) readHeader(header []byte) error {
+	var h struct {
+		Algorithm string         `json:"alg"`
+		URL       string         `json:"url"`
+		Nonce     string         `json:"nonce"`
+		Account   string         `json:"kid"`
+		Key       jsontext.Value `json:"jwk"`
+		Unencoded jsontext.Value `json:"b64"`
+		Critical  jsontext.Value `json:"crit"`
+	}
+	if err := json.Unmarshal(header, &h); err != nil {
+		return fmt.Errorf("the JWS header: %w", err)
+	}
+	m.algorithm, m.URL, m.Nonce, m.Account = h.Algorithm, h.URL, h.Nonce, h.Account
+	hasKey := h.Key != nil && h.Key.Kind() != 'n'
+	switch _, nonceErr := base64.RawURLEncoding.DecodeString(h.Nonce); {
+	case !slices.Contains(Algorithms(), h.Algorithm):
+		return ErrAlgorithm
+	case nonceErr != nil:
+		return errors.New(`the "nonce" is not base64url`)
+	case h.URL == "":
+		return errors.New(`the JWS header has no "url"`)
+	case h.Unencoded != nil || h.Critical != nil:
+		return errors.New(`the JWS header may not have "b64" or "crit"`)
+	case hasKey == (h.Account != ""):
+		return errors.New(`the JWS header must have exactly one of "kid" and "jwk"`)
+	case hasKey:
+		return m.readKey(h.Key)
+	}
+	return nil
+}
+
+func (m *Message) readKey(jwk []byte) (err error) {
+	var key jose.JSONWebKey
+	if key.UnmarshalJSON(jwk) != nil || !key.IsPublic() || !key.Valid() {
+		return ErrKey
+	}
+	if m.Key, err = x509.MarshalPKIXPublicKey(key.Key); err != nil {
+		return ErrKey
+	}
+	return nil
 }
 
 // Verify checks the signature under a key in SubjectPublicKeyInfo DER, and
@@ -111,9 +131,36 @@ func (m *Message) Verify(spki []byte) ([]byte, error) {
 	if k, isRSA := key.(*rsa.PublicKey); err != nil || isRSA && (k.N.BitLen() < 2048 || k.N.BitLen() > 4096) {
 		return nil, ErrKey
 	}
-	payload, err := m.signed.Verify(key)
-	if err != nil {
+	if !m.signedBy(key) {
 		return nil, errors.New("the JWS is not signed by the account's key")
 	}
-	return payload, nil
+	return m.payload, nil
+}
+
+// signedBy follows RFC 7518, section 3, and RFC 8037. The key decides the
+// algorithm, and the header must agree.
+func (m *Message) signedBy(key crypto.PublicKey) bool {
+	switch key := key.(type) {
+	case ed25519.PublicKey:
+		return m.algorithm == "EdDSA" && ed25519.Verify(key, m.signed, m.signature)
+	case *rsa.PublicKey:
+		digest := sha256.Sum256(m.signed)
+		return m.algorithm == "RS256" && rsa.VerifyPKCS1v15(key, crypto.SHA256, digest[:], m.signature) == nil
+	case *ecdsa.PublicKey:
+		switch key.Params().Name {
+		case "P-256":
+			digest := sha256.Sum256(m.signed)
+			return m.algorithm == "ES256" && verifyECDSA(key, digest[:], m.signature)
+		case "P-384":
+			digest := sha512.Sum384(m.signed)
+			return m.algorithm == "ES384" && verifyECDSA(key, digest[:], m.signature)
+		}
+	}
+	return false
+}
+
+// verifyECDSA takes r and s side by side. On both curves each is as long as the digest.
+func verifyECDSA(key *ecdsa.PublicKey, digest, signature []byte) bool {
+	n := len(digest)
+	return len(signature) == 2*n && ecdsa.Verify(key, digest, new(big.Int).SetBytes(signature[:n]), new(big.Int).SetBytes(signature[n:]))
 }
