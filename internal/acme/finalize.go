@@ -59,7 +59,11 @@ func (s *Service) finalize(c *call, o *order.Order) (response, error) {
 	if o.KeyHash != keyHash {
 		return response{}, notReady("finalized with another key")
 	}
-	return s.showOrder(c.Context(), o)
+	out, err := s.showOrder(c.Context(), o)
+	if out.retryAfter > 0 {
+		out.retryAfter = s.appointment()
+	}
+	return out, err
 }
 
 func notReady(status string) *problem {

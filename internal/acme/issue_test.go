@@ -220,8 +220,8 @@ func TestWaitingIsCheap(t *testing.T) {
 			t.Errorf("a poll over the limit took %v, with Retry-After %v", time.Since(start), resp.RetryAfter())
 		}
 		w.nextBatch()
-		if took := <-held; took != 5*time.Second || o.Status != statusValid {
-			t.Errorf("the held poll returned %s after %v, not at publication", o.Status, took)
+		if took := <-held; took != 5*time.Second+w.service(1).headStart() || o.Status != statusValid {
+			t.Errorf("the held poll returned %s after %v, not just after publication", o.Status, took)
 		}
 	})
 }

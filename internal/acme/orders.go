@@ -141,7 +141,7 @@ func (s *Service) pollOrder(c *call, o *order.Order) (response, error) {
 		return response{}, err
 	}
 	for {
-		changed := s.Issuer.Changed() // before looking, so that no change is missed
+		changed := s.room.join() // before looking, so that no change is missed
 		out, err := s.showOrder(c.Context(), o)
 		if waiting := err == nil && out.retryAfter > 0 && o.IsFinalized(); !waiting {
 			return out, err
@@ -240,15 +240,6 @@ func (s *Service) status(ctx context.Context, id request.ID) (*api.Status, error
 	defer time.AfterFunc(50*time.Millisecond, release).Stop()
 	statuses, errs := s.Issuer.Status(ctx, id)
 	return statuses[0], errs[0]
-}
-
-// untilNews returns a Retry-After that reaches past the next publication. Some
-// clients poll only once after a long sleep, so it errs on the late side: for
-// an hourly CA, one to two minutes after the close.
-func (s *Service) untilNews() time.Duration {
-	margin := min(max(s.Policy.Period/60, time.Second), time.Minute)
-	untilClose := s.Policy.Close(s.published()).Sub(s.Now())
-	return min(max(untilClose, 0), s.Policy.Period) + jitter(margin) // more would be a wrong clock
 }
 
 func timestamp(t time.Time) string { return t.UTC().Format(time.RFC3339) }

@@ -104,6 +104,7 @@ type Service struct {
 	inquiries  *inquiries
 	seeks      *seeks
 	lists      *orderLists
+	room       waitingRoom
 	issuerCert []byte // in PEM
 	// held counts the polls that are held open, and cores the calls that are
 	// checking a signature or looking an outcome up.
@@ -197,6 +198,7 @@ func (s *Service) Run(ctx context.Context) error {
 	var workers sync.WaitGroup
 	workers.Go(func() { s.orders.Run(ctx, s.Logger) })
 	workers.Go(func() { s.sweep(ctx) })
+	workers.Go(func() { s.usher(ctx) })
 	workers.Go(func() { s.witness.run(ctx) })
 	for _, c := range s.couriers {
 		workers.Go(func() { c.Run(ctx) })

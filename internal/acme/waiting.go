@@ -1,0 +1,113 @@
+package acme
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/pace"
+)
+
+// All the owners of a batch wait for one moment. If they came for their
+// certificates together, they would hold up the publication itself and every new
+// order. So a client that follows Retry-After is given an appointment, and one
+// that keeps polling is held in a waiting room that empties at a steady pace.
+
+// groupSize is how many polls leave the waiting room together.
+const groupSize = 32
+
+// A waitingRoom is safe for concurrent use.
+type waitingRoom struct {
+	mu     sync.Mutex
+	groups []*group // oldest first
+	// booked counts the orders that were finalized here while batch was the next
+	// to be published.
+	batch  uint64
+	booked int
+}
+
+type group struct {
+	size int
+	last time.Time // when its last poll came
+	news chan struct{}
+}
+
+// join returns a channel that is closed some time after the issuer's next change.
+func (r *waitingRoom) join() <-chan struct{} {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now := time.Now()
+	for len(r.groups) > 0 && now.Sub(r.groups[0].last) > holdPoll {
+		r.groups = slices.Delete(r.groups, 0, 1) // its polls have timed out
+	}
+	if len(r.groups) == 0 || r.groups[len(r.groups)-1].size == groupSize {
+		r.groups = append(r.groups, &group{news: make(chan struct{})})
+	}
+	g := r.groups[len(r.groups)-1]
+	g.size, g.last = g.size+1, now
+	return g.news
+}
+
+func (r *waitingRoom) takeAll() []*group {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	groups := r.groups
+	r.groups = nil
+	return groups
+}
+
+// book adds orders to those that wait for a batch, and returns their number.
+func (r *waitingRoom) book(batch uint64, orders int) int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if batch > r.batch {
+		r.batch, r.booked = batch, 0
+	}
+	r.booked += orders
+	return r.booked
+}
+
+// usher empties the waiting room after each change, until ctx ends. It first
+// leaves the operator a moment for the last signatures and the mirrors.
+func (s *Service) usher(ctx context.Context) {
+	for changed := s.Issuer.Changed(); ; {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+		pace.For(ctx, s.headStart())
+		changed = s.Issuer.Changed()
+		for _, g := range s.room.takeAll() {
+			close(g.news)
+			pace.For(ctx, time.Duration(g.size)*time.Second/time.Duration(s.Rate))
+		}
+	}
+}
+
+func (s *Service) headStart() time.Duration { return min(s.Policy.Period/32, time.Second) }
+
+// appointment returns the Retry-After of an order that has just been finalized.
+func (s *Service) appointment() time.Duration { return s.untilTurn(s.room.book(s.published(), 1)) }
+
+// untilNews returns the Retry-After of any other order that is waiting.
+func (s *Service) untilNews() time.Duration {
+	return s.untilTurn(rand.N(1 + s.room.book(s.published(), 0)))
+}
+
+// untilTurn returns a Retry-After that reaches past the next publication. Some
+// clients poll only once after a long sleep, so it errs on the late side: for an
+// hourly CA, the first turn is one to two minutes after the close.
+func (s *Service) untilTurn(turn int) time.Duration {
+	const share = 4 // owners come back at this fraction of Rate
+	var (
+		margin     = min(max(s.Policy.Period/60, time.Second), time.Minute)
+		untilClose = s.Policy.Close(s.published()).Sub(s.Now())
+		queue      = time.Duration(turn) * share * time.Second / time.Duration(s.Rate)
+	)
+	// More than a period until the close would be a wrong clock, and a queue that
+	// long would never end.
+	return min(max(untilClose, 0), s.Policy.Period) + jitter(margin) + queue%s.Policy.Period
+}

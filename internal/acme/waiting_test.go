@@ -1,0 +1,59 @@
+package acme
+
+import (
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+)
+
+func TestOwnersComeBackAtASteadyPace(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		const owners = 10_000
+		s := w.service(1)
+		untilClose, perMinute := time.Until(w.policy.Close(s.published())), make(map[time.Duration]int)
+		for range owners {
+			perMinute[(s.appointment()-untilClose)/time.Minute]++
+		}
+		for minute, count := range perMinute {
+			if minute < 1 || minute > 8 || count > s.Rate/4*60*12/10 {
+				t.Errorf("%d owners come in minute %d after the close", count, minute)
+			}
+		}
+		if w.nextBatch(); s.appointment() > w.policy.Period+2*time.Minute+time.Second {
+			t.Error("the first owner of the next batch waits behind those of the last")
+		}
+	})
+}
+
+func TestHeldPollsLeaveInTurnAfterPublication(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a, s := w.owner(), w.service(1)
+		o := w.finalized(a, "a.test")
+		closes := w.policy.Close(s.published())
+		time.Sleep(time.Until(closes) - time.Second)
+
+		var calls sync.WaitGroup
+		after := make([]time.Duration, 3*groupSize)
+		for i := range after {
+			calls.Go(func() {
+				own := &acmeclient.Order{URL: o.URL}
+				if err := a.Poll(w.ctx, own); err != nil || own.Status != statusValid {
+					t.Errorf("the order is %s: %v", own.Status, err)
+				}
+				after[i] = time.Since(closes)
+			})
+		}
+		synctest.Wait()
+		w.nextBatch()
+		calls.Wait()
+		slices.Sort(after)
+		first, gap := s.headStart(), groupSize*time.Second/time.Duration(s.Rate)
+		if got := slices.Compact(after); !slices.Equal(got, []time.Duration{first, first + gap, first + 2*gap}) {
+			t.Errorf("the polls were answered %v after publication", got)
+		}
+	})
+}
