@@ -70,9 +70,8 @@ func readProblem(err error) error {
 
 // decodeBulk decodes body into v, and checks the length of v's list.
 func decodeBulk[T any](body []byte, v any, list *[]T, field string) error {
-	// Elements cost far more in memory than "0," does on the wire, so count
-	// them first. Neither hex nor base64 has a comma.
-	if bytes.Count(body, []byte(",")) >= api.MaxBulk {
+	// Elements cost far more in memory than "0," does on the wire, so count them first.
+	if countElements(body) > api.MaxBulk {
 		return &api.Problem{Type: api.TypeTooLarge, Detail: fmt.Sprintf("%q lists over %d", field, api.MaxBulk)}
 	}
 	if err := json.Unmarshal(body, v); err != nil {
@@ -83,6 +82,9 @@ func decodeBulk[T any](body []byte, v any, list *[]T, field string) error {
 	}
 	return nil
 }
+
+// countElements relies on neither hex nor base64 having a comma.
+func countElements(body []byte) int { return 1 + bytes.Count(body, []byte(",")) }
 
 func malformed(format string, args ...any) *api.Problem {
 	return &api.Problem{Type: request.Malformed.String(), Detail: fmt.Sprintf(format, args...)}

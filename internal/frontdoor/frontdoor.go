@@ -22,6 +22,9 @@ import (
 
 // An Issuer is the operator behind the door. It must be safe for concurrent use.
 type Issuer interface {
+	// Refusal refuses a number of requests unseen, with an *api.RetryError, if
+	// Submit would take none just now. It costs next to nothing.
+	Refusal(requests int) error
 	// Submit takes 1 to api.MaxBulk requests whose proofs the caller has
 	// verified, and waits for their receipts, in order. Each must be in date:
 	// t <= open batch < t+k-1. Its error is an *api.RetryError, and a nil

@@ -20,6 +20,11 @@ const turn = 64
 
 // submit answers each request of a submission by itself.
 func (d *door) submit(r *http.Request, body []byte) (any, error) {
+	// Those who are refused come back, at every door. To decode and screen their
+	// requests each time would take the CPU that the backlog needs.
+	if err := d.issuer.Refusal(min(countElements(body), api.MaxBulk)); err != nil {
+		return nil, err
+	}
 	var in api.Submission
 	if err := decodeBulk(body, &in, &in.Requests, "requests"); err != nil {
 		return nil, err
@@ -78,10 +83,13 @@ func (d *door) forward(ctx context.Context, from source.Source, reqs []*request.
 
 // screenAll returns the requests that may go to the issuer, and their places
 // in encoded. It fills in the results of the others, and all IDs. It stops
-// when the caller has gone, as one that has failed over will have.
+// when the issuer closes, or the caller has gone, as one that has failed over will have.
 func (d *door) screenAll(ctx context.Context, encoded [][]byte, results []api.SubmitResult) (good []*request.Request, places []int, err error) {
 	i := 0
 	for chunk := range slices.Chunk(encoded, turn) {
+		if err := d.issuer.Refusal(len(encoded)); err != nil {
+			return nil, nil, err
+		}
 		var verifier *request.Verifier
 		select {
 		case verifier = <-d.verifiers:

@@ -59,6 +59,9 @@ func New(t testing.TB, template policy.Policy) *Issuer {
 	return &Issuer{Policy: p, Store: store, t: t, keys: operatorKeys, known: make(map[request.ID]*record), changed: make(chan struct{})}
 }
 
+// Refusal implements frontdoor.Issuer.
+func (i *Issuer) Refusal(int) error { return nil }
+
 // Submit packs the requests into one parcel, which the first five operators hold.
 func (i *Issuer) Submit(_ context.Context, reqs []*request.Request) ([]*request.Receipt, error) {
 	leaves := make([]mtc.Hash, len(reqs))

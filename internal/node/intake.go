@@ -83,17 +83,27 @@ func (n *Node) Offer(m *message.Message, answer func([]request.Hold, error)) {
 	}
 }
 
-func (n *Node) refusal(c *lane.Parcel) (reason string, after time.Duration) {
-	pause := min(n.Policy.Period/8, 10*time.Second)
+// Closed returns why Offer would refuse any parcel just now, if it would.
+func (n *Node) Closed() (reason string, after time.Duration) {
 	switch {
 	case n.recovering:
-		return "this operator is catching up with the others", pause
+		return "this operator is catching up with the others", n.offerPause()
 	case !n.quorate:
-		return "this operator cannot reach a quorum", pause
-	case c.Batch > n.height.number+1 || c.Batch < n.height.number:
-		return "earlier batches are overdue, or this operator's clock is wrong", pause
+		return "this operator cannot reach a quorum", n.offerPause()
 	case n.willing() < n.Policy.Quorum:
-		return "the operators have as many requests as they can take", pause / 4
+		return "the operators have as many requests as they can take", n.offerPause() / 4
+	}
+	return "", 0
+}
+
+func (n *Node) offerPause() time.Duration { return min(n.Policy.Period/8, 10*time.Second) }
+
+func (n *Node) refusal(c *lane.Parcel) (reason string, after time.Duration) {
+	switch reason, after = n.Closed(); {
+	case reason != "":
+		return reason, after
+	case c.Batch > n.height.number+1 || c.Batch < n.height.number:
+		return "earlier batches are overdue, or this operator's clock is wrong", n.offerPause()
 	case n.taken[share{n.Self, c.Batch}]+uint64(c.Cost) > n.quota():
 		return "this operator's share of the batch is full", n.Policy.Close(c.Batch).Sub(n.clock)
 	case n.parcels[c.Name] != nil:

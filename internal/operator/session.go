@@ -58,6 +58,7 @@ type view struct {
 	recovering bool
 	outcomes   tally.History
 	confirmed  uint64
+	closed     api.RetryError // why no parcel would be taken, or zero
 }
 
 // runNode runs one session after another. It gives up only on damaged state.
@@ -160,10 +161,11 @@ func (s *session) nextInput(began time.Time) func() {
 }
 
 func (s *session) updateView() {
-	old, now := s.view.Load(), view{s.node.Recovering(), s.node.Outcomes(), s.node.Confirmed()}
+	old, now := s.view.Load(), view{recovering: s.node.Recovering(), outcomes: s.node.Outcomes(), confirmed: s.node.Confirmed()}
+	now.closed.Reason, now.closed.After = s.node.Closed()
 	news := now.recovering != old.recovering || now.outcomes.Last() != old.outcomes.Last()
-	if news || now.confirmed != old.confirmed {
-		s.view.Store(&view{now.recovering, now.outcomes, now.confirmed})
+	if news || now.confirmed != old.confirmed || now.closed != old.closed {
+		s.view.Store(new(now))
 		s.confirmation.notify()
 	}
 	if news {
