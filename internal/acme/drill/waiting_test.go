@@ -21,6 +21,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/lab/labtest"
 	"github.com/lantern-trust/lantern/internal/lab/population"
+	"github.com/lantern-trust/lantern/internal/lab/rig"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 	"github.com/lantern-trust/lantern/internal/logclient"
 	"github.com/lantern-trust/lantern/internal/pace"
@@ -87,11 +88,23 @@ func TestWaitingOrders(t *testing.T) {
 	})
 	published := time.Since(closes)
 	check(t, crowds.Wait())
-	t.Logf("%d polls held at the close; published after %v; all downloaded after %v; operator 1 used %+v",
-		held, published, time.Since(closes), lab.Operator(1).Usage())
+	t.Logf("%d polls held at the close; published after %v for a reader, and %v by the operators' logs; all downloaded after %v; operator 1 used %+v",
+		held, published, loggedDelays(lab), time.Since(closes), lab.Operator(1).Usage())
 	if entries != uint64(*waiting) || !*patient && held < *waiting*8/10 {
 		t.Errorf("of %d orders, %d were in the batch and %d had a poll held", *waiting, entries, held)
 	}
+}
+
+// loggedDelays returns how long after its close each operator says that it
+// published the first batch.
+func loggedDelays(lab *rig.Rig) (delays []string) {
+	line := regexp.MustCompile(fmt.Sprintf(`published.*batch"?[=:]%d\b.*after_close"?[=:]"?([\w.]+)`, lab.FirstBatch))
+	for _, n := range lab.Operators {
+		if match := line.FindStringSubmatch(n.LogTail(100)); match != nil {
+			delays = append(delays, match[1])
+		}
+	}
+	return delays
 }
 
 func heldPolls(admin string) int {
