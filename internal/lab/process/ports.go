@@ -9,9 +9,9 @@ import (
 	"syscall"
 )
 
-// Ports are drawn from below the range that kernels give to outgoing
+// Ports are drawn from below the ranges that kernels give to outgoing
 // connections, so that none is taken while its process restarts.
-const lowestPort, highestPort = 16384, 32767
+const lowestPort, highestPort = 11300, 16383
 
 // Ports reserves loopback TCP ports for child processes. It holds the UDP port
 // of the same number as a lock, which every other lab on the machine respects.
