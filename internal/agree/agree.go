@@ -42,11 +42,18 @@ const (
 	Done
 )
 
-// Timeouts of round 0. Round r waits r+1 times as long.
+// The units of the timeouts.
 const (
 	ProposeTimeout = 1500 * time.Millisecond
 	VoteTimeout    = 500 * time.Millisecond
 )
+
+// Timeout returns how long a round waits. Faulty leaders can explain the failure
+// of f rounds, so f+1 get half a unit, which is ample across continents. If they
+// all fail, the network is slow, and each further round gets one unit more.
+func Timeout(p *policy.Policy, unit time.Duration, round int) time.Duration {
+	return max(unit/2, unit*time.Duration(round-p.Faults()))
+}
 
 // roundsAhead bounds the future rounds for which single messages are kept.
 const roundsAhead = 8
@@ -199,9 +206,9 @@ type turn struct {
 }
 
 // expired starts a timer if it is not running, and reports whether it has run out.
-func (t *turn) expired(deadline *time.Time, base time.Duration) bool {
+func (t *turn) expired(deadline *time.Time, unit time.Duration) bool {
 	if deadline.IsZero() {
-		*deadline = t.now.Add(base * time.Duration(t.round+1))
+		*deadline = t.now.Add(Timeout(t.policy, unit, t.round))
 	}
 	if !t.now.Before(*deadline) {
 		return true

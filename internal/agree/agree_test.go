@@ -154,7 +154,7 @@ func TestTimeouts(t *testing.T) {
 	b.propose(0, 'A', -1)
 	b.progress = Missing
 	b.expect(0)
-	b.expect(ProposeTimeout - 1)
+	b.expect(ProposeTimeout/2 - 1)
 	b.progress = Computing
 	b.expect(time.Hour)
 	b.progress = Missing
@@ -162,7 +162,7 @@ func TestTimeouts(t *testing.T) {
 
 	b.AddVotes(votes(Prevote, 0, 'A', 1, 2))
 	b.expect(0)
-	b.expect(VoteTimeout, "precommit 0 -")
+	b.expect(VoteTimeout/2, "precommit 0 -")
 
 	b.down = b.down.With(2)
 	b.AddVotes(votes(Precommit, 0, '-', 1, 3))
@@ -178,7 +178,7 @@ func TestNoPrecommitForAnotherWindow(t *testing.T) {
 	b.propose(0, 'A', -1)
 	b.AddVotes(others)
 	b.expect(0, "prevote 0 A")
-	b.expect(VoteTimeout, "precommit 0 -")
+	b.expect(VoteTimeout/2, "precommit 0 -")
 }
 
 func TestLiars(t *testing.T) {

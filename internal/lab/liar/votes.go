@@ -38,7 +38,7 @@ func (l *Liar) sendProposal(to int, honest *agree.Proposal) {
 			l.sendData(to, p.Batch, l.invent(p.Batch, p.Cut, message.Cut, cut.Marshal()))
 		}
 	}
-	l.sendLate(to, p.Batch, p.Operator, message.Join(message.Proposal, p.Marshal()), agree.ProposeTimeout*time.Duration(p.Round+1))
+	l.sendLate(to, p.Batch, p.Operator, message.Join(message.Proposal, p.Marshal()), agree.Timeout(l.policy, agree.ProposeTimeout, p.Round))
 }
 
 // sendVotes passes on the others' votes, and the operator's own as its lies have it.
@@ -58,7 +58,7 @@ func (l *Liar) sendVotes(to int, votes agree.Votes) {
 	if !own.Value.IsNil() && l.tell(n, scenario.AddEntry) {
 		own.Value.Window = sha256.Sum256(own.Value.Window[:])
 	}
-	l.sendLate(to, n, l.self, l.vote(own), agree.VoteTimeout*time.Duration(own.Round+1))
+	l.sendLate(to, n, l.self, l.vote(own), agree.Timeout(l.policy, agree.VoteTimeout, own.Round))
 }
 
 // vote signs v as the operator's own.
