@@ -88,7 +88,10 @@ func (r *run) faults() []fault {
 		{"pause", (*process).pause},
 		{"pause of several", func(p *process, d time.Duration) { r.each(r.subset().With(p.number), (*process).pause, d) }},
 		{"slow machine", func(p *process, d time.Duration) { p.slowUntil = r.now + d; r.impair(p, d+4*r.policy.Period) }},
-		{"broken resolver", func(p *process, d time.Duration) { p.blindUntil = r.now + d; r.impair(p, d+r.policy.Patience) }},
+		{"broken resolver", func(p *process, d time.Duration) {
+			p.blindUntil, p.knowsBlind = r.now+d, true
+			r.impair(p, d+r.policy.Patience)
+		}},
 		{"wrong clock", r.skewClock},
 		{"isolation", func(p *process, d time.Duration) { r.partition(set(p.number), d) }},
 		{"partition", func(_ *process, d time.Duration) { r.partition(r.subset(), d) }},

@@ -51,6 +51,7 @@ type ailments struct {
 	pausedUntil time.Duration
 	slowUntil   time.Duration // its jobs and checks take far longer
 	blindUntil  time.Duration // its resolver is failing
+	knowsBlind  bool          // and its validator says so
 	failLog     bool          // the next write to its public log fails
 	cutOnError  bool          // a failed write is the start of a power cut
 }
@@ -195,7 +196,7 @@ func (l *life) step() {
 	for _, input := range inputs {
 		input()
 	}
-	l.node.SetBlind(r.now < l.blindUntil)
+	l.node.SetBlind(l.knowsBlind && r.now < l.blindUntil)
 	out := l.node.Advance()
 	if err := out.Apply(world{l}); l.alive() && err != nil {
 		l.fail(err)
