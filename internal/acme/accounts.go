@@ -62,7 +62,7 @@ func (s *Service) newAccount(r *http.Request) (response, error) {
 	if err := checkContacts(in.Contact); err != nil {
 		return response{}, err
 	}
-	if err := s.limits.newAccount(s.Now(), r); err != nil {
+	if err := s.limits.newAccount(r); err != nil {
 		return response{}, err
 	}
 	if err := s.Validator.CheckKey(c.message.Key); err != nil {

@@ -175,7 +175,7 @@ func (s *Service) findOrder(r *http.Request) (*order.Order, error) {
 	}
 	o, err := s.orders.Get(id)
 	if errors.Is(err, order.ErrUnknown) || err == nil && len(o.Authzs) == 0 && !o.IsFinalized() {
-		if err := s.limits.seek(s.Now(), r); err != nil {
+		if err := s.limits.seek(r); err != nil {
 			return nil, err
 		}
 		o, err = s.seek(r.Context(), id)

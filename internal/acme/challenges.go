@@ -97,7 +97,7 @@ func (s *Service) authzStatus(o *order.Order, name int) string {
 	switch state := o.Authzs[name].State; {
 	case state == order.Invalid || state == order.Deactivated:
 		return stateName(state)
-	case !s.Now().Before(expiry(s.Policy, &o.Terms)):
+	case s.expired(o):
 		return statusExpired
 	case state == order.Valid:
 		return statusValid
@@ -154,6 +154,9 @@ func (s *Service) startChallenge(c *call, o *order.Order, id authzID, method req
 	}
 	if s.authzStatus(o, id.name) == statusExpired {
 		return malformed("the order has expired; make a new one")
+	}
+	if err := s.checkClock(o); err != nil {
+		return err
 	}
 	if !s.inquiries.room(c.thumbprint) {
 		return tryLater(challengeTime(s.Policy), "too many challenges are being tried")

@@ -38,13 +38,13 @@ func (s *Service) finalize(c *call, o *order.Order) (response, error) {
 		return s.showOrder(c.Context(), o)
 	}
 	if !o.IsFinalized() {
-		if err := s.limits.finalize(s.Now(), c.thumbprint, o.Names); err != nil {
+		if err := s.limits.finalize(c.thumbprint, o.Names); err != nil {
 			return response{}, err
 		}
 	}
 
 	due := s.published()
-	receipt, err := s.submit(c.Context(), r)
+	receipt, err := s.submit(c.Context(), o, r)
 	if err != nil {
 		return response{}, err
 	}
@@ -107,12 +107,15 @@ func (s *Service) checkNoAccount(key []byte) error {
 
 // submit gets a receipt. Most clients abandon an order whose finalize fails, so
 // it keeps trying for as long as they will wait.
-func (s *Service) submit(ctx context.Context, r *request.Request) (*request.Receipt, error) {
+func (s *Service) submit(ctx context.Context, o *order.Order, r *request.Request) (*request.Receipt, error) {
 	ctx, cancel := context.WithTimeout(ctx, holdPoll)
 	defer cancel()
 	for first := true; ; first = false {
-		if r.Expired(s.Policy, s.Policy.OpenBatch(s.Now())) {
+		if s.expired(o) {
 			return nil, notReady(statusExpired)
+		}
+		if err := s.checkClock(o); err != nil {
+			return nil, err
 		}
 		receipts, err := s.Issuer.Submit(ctx, []*request.Request{r})
 		if err == nil && receipts[0] != nil {

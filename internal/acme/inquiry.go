@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"maps"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -180,12 +181,13 @@ func (s *Service) inquire(in *inquiry, id authzID, a *ask) {
 		return
 	}
 	outcome := order.Authz{State: order.Valid, Method: a.method, At: s.Now().Unix()}
-	if passed, failed := heard.count(); passed < s.Policy.Quorum {
+	if passed, _ := heard.count(); passed < s.Policy.Quorum {
 		name := a.terms.Names[id.name]
 		outcome.State = order.Invalid
-		outcome.Problem, _ = json.Marshal(explain(s.Policy, name, heard)) // it has only strings and numbers
-		if failed > s.Policy.Faults() {
-			s.limits.failed(s.Now(), in.account, name)
+		p := explain(s.Policy, name, heard)
+		outcome.Problem, _ = json.Marshal(p) // it has only strings and numbers
+		if p.Status < http.StatusInternalServerError {
+			s.limits.failed(in.account, name)
 		}
 	}
 	s.metrics.challenges.WithLabelValues(a.method.String(), stateName(outcome.State)).Inc()

@@ -305,6 +305,8 @@ func TestOrdersExpireAndAreCleared(t *testing.T) {
 			w.nextBatch()
 		}
 		w.refused(a.Finalize(w.ctx, ready, newKey()), 403, typeOrderNotReady, statusInvalid)
+		w.ok(a.Poll(w.ctx, ready))
+		w.refused(errorOf(a.Collect(w.ctx, ready)), 400, typeMalformed, "expired")
 		w.refused(a.Validate(w.ctx, pending, request.HTTP01), 400, typeMalformed, "expired")
 		for range w.policy.Lifetime + 2 {
 			w.nextBatch()

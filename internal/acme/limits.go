@@ -54,18 +54,18 @@ func newLimits(c Config, testSuffixes []string) *limits {
 }
 
 // newAccount charges for an account.
-func (l *limits) newAccount(now time.Time, r *http.Request) error {
-	return l.take(now, l.bySource(r, "new accounts from ", 1, l.NewAccounts))
+func (l *limits) newAccount(r *http.Request) error {
+	return l.take(l.bySource(r, "new accounts from ", 1, l.NewAccounts))
 }
 
 // seek charges for asking the other operators about an order.
-func (l *limits) seek(now time.Time, r *http.Request) error {
-	return l.take(now, l.bySource(r, "requests for unknown orders from ", 1, seeksPerHour))
+func (l *limits) seek(r *http.Request) error {
+	return l.take(l.bySource(r, "requests for unknown orders from ", 1, seeksPerHour))
 }
 
 // newOrder charges for an order. It also refuses one that has failed too often,
 // or that could not be finalized.
-func (l *limits) newOrder(now time.Time, r *http.Request, account string, names []string) error {
+func (l *limits) newOrder(r *http.Request, account string, names []string) error {
 	ahead := l.byDomain(account, names)
 	for _, name := range names {
 		ahead = append(ahead, l.byFailure(account, name))
@@ -76,34 +76,34 @@ func (l *limits) newOrder(now time.Time, r *http.Request, account string, names 
 		charges = append(charges, l.bySource(r, "names ordered from ", len(names), l.Source))
 	}
 	all := append(ahead, charges...) // Retry-After must outlast every limit (RFC 8555, section 6.6)
-	if i, wait := l.table.Check(now, all...); wait > 0 {
-		return overLimit(now, all[i], wait)
+	if i, wait := l.table.Check(all...); wait > 0 {
+		return overLimit(all[i], wait)
 	}
-	return l.take(now, charges...)
+	return l.take(charges...)
 }
 
 // finalize charges the registered domains. Only here has the account shown that
 // it controls the names, so nobody can use up a stranger's allowance.
-func (l *limits) finalize(now time.Time, account string, names []string) error {
-	return l.take(now, l.byDomain(account, names)...)
+func (l *limits) finalize(account string, names []string) error {
+	return l.take(l.byDomain(account, names)...)
 }
 
 // failed counts a failed challenge.
-func (l *limits) failed(now time.Time, account, name string) {
-	l.table.Take(now, l.byFailure(account, name))
+func (l *limits) failed(account, name string) {
+	l.table.Take(l.byFailure(account, name))
 }
 
-func (l *limits) take(now time.Time, charges ...limit.Charge) error {
-	if i, wait := l.table.Take(now, charges...); wait > 0 {
-		return overLimit(now, charges[i], wait)
+func (l *limits) take(charges ...limit.Charge) error {
+	if i, wait := l.table.Take(charges...); wait > 0 {
+		return overLimit(charges[i], wait)
 	}
 	return nil
 }
 
-func overLimit(now time.Time, c limit.Charge, wait time.Duration) *problem {
+func overLimit(c limit.Charge, wait time.Duration) *problem {
 	wait += time.Second // Retry-After has whole seconds
 	p := newProblem(http.StatusTooManyRequests, typeRateLimited, "too many %s: the limit is %d an hour; retry after %s",
-		c.Key, c.PerHour, now.Add(wait).UTC().Format(time.RFC3339))
+		c.Key, c.PerHour, time.Now().Add(wait).UTC().Format(time.RFC3339))
 	p.retryAfter = wait
 	return p
 }

@@ -56,19 +56,12 @@ func (s *Service) newOrder(r *http.Request) (response, error) {
 	if err != nil {
 		return response{}, err
 	}
-	now := s.Now()
 	terms := order.Terms{Account: c.account.Key, Names: names}
 	terms.Batch, terms.Salt = s.anchors.next()
-	// An order that could not be finalized is better refused before it is validated.
-	switch pause := min(s.Policy.Period/4, time.Minute); {
-	case expiry(s.Policy, &terms).Sub(now) < s.Policy.Period/2:
-		return response{}, tryLater(pause, "this operator has no recent batch")
-	case s.retrying.Load() >= maxRetrying:
-		return response{}, tryLater(pause, "the CA is taking no more requests for now")
-	case s.inquiries.busy(c.thumbprint):
-		return response{}, tryLater(pause, "the operators have as many challenges as they can try")
+	if err := s.admit(&terms, c.thumbprint); err != nil {
+		return response{}, err
 	}
-	if err := s.limits.newOrder(now, r, c.thumbprint, names); err != nil {
+	if err := s.limits.newOrder(r, c.thumbprint, names); err != nil {
 		return response{}, err
 	}
 	o, err := s.orders.Upsert(terms.Hash(s.Policy), &terms, func(o *order.Order) bool {
@@ -82,6 +75,22 @@ func (s *Service) newOrder(r *http.Request) (response, error) {
 	out, err := s.showOrder(c.Context(), o)
 	out.status = http.StatusCreated
 	return out, err
+}
+
+// admit refuses an order that could not be finalized, before any work is spent on it.
+func (s *Service) admit(t *order.Terms, account string) error {
+	switch now := s.Now(); {
+	case s.Policy.OpenBatch(now) > t.Batch+1 || expiry(s.Policy, t).Sub(now) < s.Policy.Period/2:
+		return tryLater(s.pause(), "this operator has no recent batch")
+	case s.retrying.Load() >= maxRetrying:
+		return tryLater(s.pause(), "the CA is taking no more requests for now")
+	case s.inquiries.busy(account):
+		return tryLater(s.pause(), "the operators have as many challenges as they can try")
+	}
+	if retry, ok := errors.AsType[*api.RetryError](s.Issuer.Refusal(1)); ok {
+		return tryLater(retry.After, retry.Reason)
+	}
+	return nil
 }
 
 func (s *Service) readOrder(c *call) (names []string, replaces string, err error) {
@@ -168,6 +177,8 @@ func (s *Service) showOrder(ctx context.Context, o *order.Order) (response, erro
 	}
 	if i := slices.IndexFunc(o.Authzs, func(a order.Authz) bool { return a.State == order.Invalid }); i >= 0 {
 		object.Error = json.RawMessage(o.Authzs[i].Problem)
+	} else if object.Status == statusInvalid {
+		object.Error = malformed("the order expired or had an authorization deactivated before it was finalized; make a new one")
 	}
 
 	out := response{location: s.base + pathOrder + id, body: object}

@@ -125,3 +125,36 @@ func TestOrderWaitsForAMissingSigner(t *testing.T) {
 		w.refused(errorOf(a.Collect(w.ctx, never)), 500, typeServerInternal, "does not verify until 7")
 	})
 }
+
+func TestDoorThatIsCatchingUpMakesNoOrders(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		w.closed = &api.RetryError{Reason: "catching up", After: time.Second}
+		w.refused(errorOf(a.NewOrder(w.ctx, "a.test")), 503, typeServerInternal, "catching up")
+	})
+}
+
+func TestFastClockAtTheFrontDoorEndsNoOrder(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		ready, pending := w.ready(a, "a.test"), must(a.NewOrder(w.ctx, "b.test"))
+		w.skew.Store(int64(24 * time.Hour))
+		w.refused(a.Validate(w.ctx, pending, request.HTTP01), 503, typeServerInternal, "clock")
+		w.refused(a.Finalize(w.ctx, ready, newKey()), 503, typeServerInternal, "clock")
+		w.skew.Store(0)
+		w.ok(a.Validate(w.ctx, pending, request.HTTP01))
+		w.ok(a.Finalize(w.ctx, ready, newKey()))
+	})
+}
+
+func TestOrderThatTheWitnessesRefuseIsNotBlamedOnTheOwner(t *testing.T) {
+	inWorld(t, Config{Limits: Limits{Failures: 1}}, func(w *world) {
+		a := w.owner()
+		o := must(a.NewOrder(w.ctx, "a.test"))
+		outage := 3 * w.policy.Period
+		time.Sleep(outage)
+		w.skew.Store(int64(-outage)) // so that only the front door finds the order in date
+		w.refused(a.Validate(w.ctx, o, request.HTTP01), 500, typeServerInternal, "has expired", "the CA's fault")
+		must(a.NewOrder(w.ctx, "a.test"))
+	})
+}

@@ -35,6 +35,7 @@ type Issuer interface {
 	Submit(ctx context.Context, reqs []*request.Request) ([]*request.Receipt, error)
 	Status(ctx context.Context, ids ...request.ID) ([]*api.Status, []error)
 	Changed() <-chan struct{}
+	Refusal(requests int) error
 }
 
 // A Validator tries challenges. Its methods are those of [validate.Validator].
@@ -247,6 +248,21 @@ func (s *Service) published() uint64 {
 	}
 	return 0
 }
+
+// expired reports whether an order is past finalizing. It goes by the log, since
+// that is final and a wrong clock must not end an order.
+func (s *Service) expired(o *order.Order) bool { return s.published() >= o.Batch+s.Policy.Lifetime-1 }
+
+// checkClock puts off work on an order that has expired by this operator's clock.
+func (s *Service) checkClock(o *order.Order) error {
+	if s.Now().Before(expiry(s.Policy, &o.Terms)) {
+		return nil
+	}
+	return tryLater(s.pause(), "batches are overdue, or this operator's clock is wrong")
+}
+
+// pause is how long a client is asked to stay away.
+func (s *Service) pause() time.Duration { return min(s.Policy.Period/4, time.Minute) }
 
 // expiry returns the time from which an order cannot be finalized: when its
 // request would be [request.Request.Expired].

@@ -22,6 +22,8 @@ import (
 // clockSlack is how far a front door's clock may be ahead of a witness's.
 const clockSlack = time.Minute
 
+var errClosedAccount = errors.New("the account is deactivated")
+
 // A witness is an operator's own eyes. It tries each challenge once, on the
 // client's signed request, and judges finalized orders by those results alone.
 //
@@ -57,8 +59,13 @@ func (w *witness) consider(door int, a *ask) {
 		w.answer(door, id, order.Result{})
 	default:
 		// The refusal is not stored, or any front door could spoil an order
-		// that it had heard of.
-		w.answer(door, id, order.Result{Tried: true, Verdict: request.Refusal(request.Unauthorized, a.name, err.Error())})
+		// that it had heard of. An honest door with a right clock relays nothing
+		// else that is refused, so only a deactivation is the owner's doing.
+		problem := request.ServerInternal
+		if errors.Is(err, errClosedAccount) {
+			problem = request.Unauthorized
+		}
+		w.answer(door, id, order.Result{Tried: true, Verdict: request.Refusal(problem, a.name, err.Error())})
 	}
 }
 
@@ -98,7 +105,7 @@ func (w *witness) activeAccount(spki []byte) (string, error) {
 		w.Logger.Error("cannot read an ACME account", "error", err)
 		return "", errBehind
 	case a.Deactivated:
-		return "", errors.New("the account is deactivated")
+		return "", errClosedAccount
 	}
 	return thumbprint, nil
 }
@@ -137,7 +144,7 @@ func (w *witness) try(door int, id authzID, a *ask, thumbprint string) {
 // In each period it may ask for as many challenges as a lane holds requests.
 func (w *witness) affordable(door, cost int) bool {
 	perHour := float64(w.Policy.Capacity) * float64(time.Hour) / float64(w.Policy.Period)
-	_, wait := w.quotas.Take(w.Now(), limit.Charge{Key: strconv.Itoa(door), Cost: cost, PerHour: int(max(1, perHour))})
+	_, wait := w.quotas.Take(limit.Charge{Key: strconv.Itoa(door), Cost: cost, PerHour: int(max(1, perHour))})
 	return wait == 0
 }
 

@@ -51,7 +51,8 @@ type world struct {
 	ca       *policytest.CA
 	windows  []*window.Signed
 	changed  chan struct{}
-	refusals int // of the next calls to Submit
+	refusals int   // of the next calls to Submit
+	closed   error // what Refusal returns
 	requests map[request.ID]*request.Request
 	statuses map[request.ID]*api.Status
 	asked    int // calls to Status
@@ -218,6 +219,12 @@ func (w *world) Changed() <-chan struct{} {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.changed
+}
+
+func (w *world) Refusal(int) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.closed
 }
 
 func (w *world) Status(_ context.Context, ids ...request.ID) ([]*api.Status, []error) {

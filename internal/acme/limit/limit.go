@@ -22,30 +22,33 @@ type Charge struct {
 // A Table holds the allowances. It is safe for concurrent use.
 type Table struct {
 	seed maphash.Seed
+	// Times count from here, so they follow the monotonic clock: a charge made
+	// while the wall clock was ahead would otherwise last as much longer.
+	start time.Time
 
 	mu      sync.Mutex
-	whole   map[uint64]int64 // by hash of the key, in Unix nanoseconds
+	whole   map[uint64]int64 // by hash of the key, in nanoseconds
 	sweepAt int              // the size at which whole allowances are next dropped
 }
 
 // NewTable returns a table in which every allowance is whole.
 func NewTable() *Table {
-	return &Table{seed: maphash.MakeSeed(), whole: make(map[uint64]int64)}
+	return &Table{seed: maphash.MakeSeed(), start: time.Now(), whole: make(map[uint64]int64)}
 }
 
 // Check returns the index of the charge that has longest to wait before its
 // key can afford it, and that wait. The wait is zero if all are affordable.
-func (t *Table) Check(now time.Time, charges ...Charge) (int, time.Duration) {
+func (t *Table) Check(charges ...Charge) (int, time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.check(now.UnixNano(), charges)
+	return t.check(int64(time.Since(t.start)), charges)
 }
 
 // Take is like Check, and if all the charges are affordable it makes them.
-func (t *Table) Take(now time.Time, charges ...Charge) (int, time.Duration) {
+func (t *Table) Take(charges ...Charge) (int, time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	at := now.UnixNano()
+	at := int64(time.Since(t.start))
 	if i, wait := t.check(at, charges); wait > 0 {
 		return i, wait
 	}

@@ -3,37 +3,44 @@ package limit
 import (
 	"strconv"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
 func TestAllowanceIsSpentAndComesBack(t *testing.T) {
-	table, now := NewTable(), time.Now()
-	small, large := Charge{"small", 2, 4}, Charge{"large", 1, 3}
-	for range 2 {
-		if _, wait := table.Take(now, large, small); wait != 0 {
-			t.Fatalf("within the allowance, the wait is %v", wait)
+	synctest.Test(t, func(t *testing.T) {
+		table := NewTable()
+		small, large := Charge{"small", 2, 4}, Charge{"large", 1, 3}
+		for range 2 {
+			if _, wait := table.Take(large, small); wait != 0 {
+				t.Fatalf("within the allowance, the wait is %v", wait)
+			}
 		}
-	}
-	if i, wait := table.Take(now, large, small); i != 1 || wait != 30*time.Minute {
-		t.Errorf("past it, charge %d must wait %v", i, wait)
-	}
-	if _, wait := table.Take(now, large); wait != 0 {
-		t.Error("a refusal made one of its charges")
-	}
-	if _, wait := table.Check(now.Add(30*time.Minute), small); wait != 0 {
-		t.Errorf("after the wait, there is another of %v", wait)
-	}
-	if _, wait := table.Take(now, Charge{"huge", 100, 5}); wait != 0 {
-		t.Error("a cost above the allowance can never be paid")
-	}
+		if i, wait := table.Take(large, small); i != 1 || wait != 30*time.Minute {
+			t.Errorf("past it, charge %d must wait %v", i, wait)
+		}
+		if _, wait := table.Take(large); wait != 0 {
+			t.Error("a refusal made one of its charges")
+		}
+		time.Sleep(30 * time.Minute)
+		if _, wait := table.Check(small); wait != 0 {
+			t.Errorf("after the wait, there is another of %v", wait)
+		}
+		if _, wait := table.Take(Charge{"huge", 100, 5}); wait != 0 {
+			t.Error("a cost above the allowance can never be paid")
+		}
+	})
 }
 
 func TestWholeAllowancesTakeNoMemory(t *testing.T) {
-	table, now := NewTable(), time.Now()
-	for i := range 10_000 {
-		table.Take(now.Add(time.Duration(i)*time.Hour), Charge{strconv.Itoa(i), 1, 1})
-	}
-	if len(table.whole) > 1024 {
-		t.Errorf("%d keys are kept", len(table.whole))
-	}
+	synctest.Test(t, func(t *testing.T) {
+		table := NewTable()
+		for i := range 10_000 {
+			time.Sleep(time.Hour)
+			table.Take(Charge{strconv.Itoa(i), 1, 1})
+		}
+		if len(table.whole) > 1024 {
+			t.Errorf("%d keys are kept", len(table.whole))
+		}
+	})
 }
