@@ -10,9 +10,12 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/miekg/dns"
 
 	"github.com/lantern-trust/lantern/request"
 )
@@ -217,6 +220,12 @@ func TestAddresses(t *testing.T) {
 		r := w.honestSites("a.test")
 		w.zone("a.test. A 192.0.2.2")
 		w.route(four, failWith(syscall.ECONNREFUSED))
+		w.check(r, outcome{retried: true})
+	})
+	run(t, "AAAA is reserved, and A fails once", func(w *world) {
+		r, failed := w.honestSites("a.test"), new(atomic.Bool)
+		w.zone("a.test. AAAA fd00::1")
+		w.tamperWith("a.test.", dns.TypeA, func(m *dns.Msg, tcp bool) bool { return failed.Swap(true) || servfail(m, tcp) })
 		w.check(r, outcome{retried: true})
 	})
 	run(t, "no address", func(w *world) {

@@ -52,17 +52,16 @@ type Hop struct {
 // Locate returns the addresses at which to try a host: one of IPv6, then one of
 // IPv4, or the only family's alone. Each attempt takes the next of each family.
 func (c *Client) Locate(s *resolver.Session, host string, attempt int) ([]netip.Addr, *Failure) {
-	all, err := s.Addresses(host)
-	if err != nil {
+	found, err := s.Addresses(host)
+	all := slices.DeleteFunc(slices.Clone(found), func(a netip.Addr) bool { return !c.Guard.Permits(a) })
+	switch {
+	case len(all) > 0:
+	case err != nil:
 		return nil, LookupFailure(err)
-	}
-	if len(all) == 0 {
+	case len(found) == 0:
 		return nil, final(request.DNS, "the name has no A or AAAA record")
-	}
-	example := all[0]
-	all = slices.DeleteFunc(all, func(a netip.Addr) bool { return !c.Guard.Permits(a) })
-	if len(all) == 0 {
-		return nil, final(request.Connection, "the name has only private or reserved addresses, such as %v", example)
+	default:
+		return nil, final(request.Connection, "the name has only private or reserved addresses, such as %v", found[0])
 	}
 	slices.SortFunc(all, netip.Addr.Compare)
 	split := slices.IndexFunc(all, netip.Addr.Is6)

@@ -115,7 +115,7 @@ func (s *Session) AskAddresses(name string) {
 }
 
 // Addresses returns a host's IPv6 and IPv4 addresses. One family is enough: once
-// it has addresses, the other gets time for one resend and its errors are ignored.
+// it has addresses, the other gets time for one resend, and its error comes beside them.
 func (s *Session) Addresses(name string) ([]netip.Addr, error) {
 	six, four := s.ask(name, dns.TypeAAAA), s.ask(name, dns.TypeA)
 	found := func(q *query) bool { return s.ready(q) && len(q.answer.Records) > 0 }
@@ -126,10 +126,7 @@ func (s *Session) Addresses(name string) ([]netip.Addr, error) {
 	}
 	answer6, err6 := s.get(name, dns.TypeAAAA, deadline)
 	answer4, err4 := s.get(name, dns.TypeA, deadline)
-	if addrs := appendAddresses(appendAddresses(nil, answer6), answer4); len(addrs) > 0 {
-		return addrs, nil
-	}
-	return nil, cmp.Or(err4, err6)
+	return appendAddresses(appendAddresses(nil, answer6), answer4), cmp.Or(err4, err6)
 }
 
 func appendAddresses(addrs []netip.Addr, answer Answer) []netip.Addr {
