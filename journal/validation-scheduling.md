@@ -17,6 +17,18 @@ pools, with double the time at each attempt. The price: under a flood of silence
 | A site that passed a moment ago shows that our network works. | The test that closes a firewall got a no: the pass came just before the failure. | Only a pass after the failure counts. |
 | `accounturi` should begin with a URL in the policy. | RFC 8657 requires a CA to recognise its own account URLs, and a front door can be configured with another. | The thumbprint decides. |
 
+## Two ways to starve an urgent job
+
+Both were found by reading, in the hunt for the rejections under lasting overload that [overload.md](overload.md) describes. Each has a test in
+`schedule/pool_test.go` in which the urgent task does not run in the time allowed on the old code.
+
+| Fault | Now |
+|---|---|
+| A job is spare until its parcel has enough holders, and nothing tells the pool of the change. The pool asked one spare job at each start, but always from the earliest cohort, and put it back there. So while any decided job of an earlier cohort waited, no later one was asked. | All spare jobs are asked in rounds, eight at each choice. |
+| A job that had stepped aside at a busy host went before all arrivals, whatever its priority or batch. Three such hosts can fill a pool. | A host's queue goes first only if its best job ranks as high as the best arrival. |
+
+Hosts with a queue still take equal turns among themselves, so one with spare work can slow one with urgent work, but cannot stop it.
+
 ## The run queue
 
 `BenchmarkBurst`, 30,000 requests at once on one core, beside a goroutine that works 2 ms and sleeps 1 ms by turns. Two runs each:
