@@ -41,6 +41,7 @@ func challengeTime(p *policy.Policy) time.Duration {
 // more, challenges would fail for the wait and delay requests that have a receipt.
 func usualInquiries(p *policy.Policy, rate int) int {
 	work := min(p.Period/4, challengeTime(p)/2).Seconds() * float64(rate)
+	work = min(work, float64(p.Capacity)/4) // what a batch cannot hold is not worth trying
 	return max(1, int(work)/(2*len(p.Operators)))
 }
 
