@@ -20,6 +20,20 @@ on someone's word. All five clients accept it.
 **Key change is refused.** An account's URL is its key's thumbprint, which is what stops a front door from handing a CAA
 `accounturi` to another key.
 
+**The authority key identifier is the CA's ID.** RFC 9773 names a certificate by it, and the CA has no one key to hash. The
+certificate draft recommends the ID, in binary, as a CA's subject key identifier. It adds 17 bytes to an entry. Placed beside the
+other constant extensions it adds 0.2 after compression: a million made-up entries went from 59.50 to 59.70 bytes each on disk,
+against limits of 64 there and 60 on the wire. BoringSSL's verifier still accepts a certificate from the cluster. The library of
+lego 5.6 renews by it in a drill. certbot's versions that read renewal information were not to hand.
+
+**Deactivations from other doors are kept in a ring for each door.** A rate alone let a liar add 10,000 made-up accounts a period
+for ever. Keeping only those of keys registered here would let a stolen key register afresh. One ring for all would let a liar push
+out true ones.
+
+**Weak keys come from files.** Debian's are five lists of about 295,000 hashes, 19 MB each, and operators need to add leaked keys
+anyway. That many random hashes loaded in 0.33 s, into 12 MB. The fingerprint follows the lists' generator; the real lists were
+not loaded.
+
 ## What a certificate costs
 
 `scenarios/clean-acme.toml` (90,000 orders, about 1,050 a second), run alternately with Pebble v2.10.3. The same client drove
@@ -81,11 +95,8 @@ load average of 194. Memory passed the 1 GiB that an operator is meant to need; 
 | `ci/quorum-lost.toml`, likewise | A good certificate was judged bad | The lab checked it against the view of an operator that had not served it, and was a moment behind. `ci/forgetful.toml` and `ci/lying-leader.toml` showed the same for a door that is a liar |
 | The nginx drill | OpenSSL 3.0 answers Go's hello with "no suitable signature algorithm" | None possible here. With `signature_algorithms_cert` renamed in that hello, it goes on |
 
-**One drill still fails.** With half of its load through ACME, `ci/lost-disks.toml` rejected 29, and in a later run 26, of 900 good requests. Two operators
-are down, the other five validate, and then one of those loses its disk before it has given its verdict. That is three faults.
-A native request survives it, because its response is still on the site. Trying the challenge again at finalize would pass
-the drill, since the lab's sites never take a response down, and would do nothing for a stock client; so it was not done. The other
-16 CI scenarios pass with half or all of their load through ACME.
+Every CI scenario has been run with half or all of its load through ACME. What `ci/lost-disks.toml` found is in
+[acme-seals.md](acme-seals.md), and what `ci/slow-validators.toml` found is in [acme-overload.md](acme-overload.md).
 
 With four checks taken out together (the CSR's key, the signed URL, the untried name and the order's expiry), each of the five
 lying-front-door drills fails.
@@ -95,12 +106,28 @@ with the settings of `docs/acme.md`. An hourly period was not tried.
 
 ## Against the RFCs
 
-Reading RFC 8555 and RFC 9773 against the code fixed two error types: a nonce that is not base64url, and a JWK that cannot be used.
+The published texts were read against the code: RFC 8555, sections 6 to 8 and 11; RFC 8657 and 8659, sections 3 to 5; RFC 8737,
+sections 3 to 5; and RFC 9773, sections 4 and 5 (most of section 4 in the working group's source of it). Nothing differed from
+8657, 8659 or 8737. These did, and were fixed:
+
+| Rule | What was wrong |
+|---|---|
+| 8555, 6.2 and 6.5.2 | the error types for a JWK that cannot be used, and for a nonce that is not base64url |
+| 8555, 6.5 | a nonce stayed good after a request with the wrong URL |
+| 8555, 6.6 | Retry-After did not outlast every limit on a new order |
+| 8555, 7.1 | the directory had an `index` link |
+| 8555, 7.3.1 | a bad field stopped the look-up of an existing account |
+| 8555, 7.4 | a CSR could ask for a name that crypto/x509 skips, or for Must-Staple, and silently not get it |
+| 8555, 11.1 | a CSR could have another account's key |
+| 9773, 4.1 and 4.3.3 | there was no authority key identifier, and an operator that was behind answered 404 |
+
 These remain:
 
 | Rule | Here |
 |---|---|
 | 8555, 7.3.5 and 7.6: key change, revocation | refused, with a reason |
+| 8555, 7.3.6: should cancel a deactivated account's orders | one that is finalized goes on, since it has a receipt |
+| 8555, 7.4: finalize of an order that is not `ready` is a 403 | a repeat with the same key succeeds, so that a lost answer brings no second certificate |
 | 8555, 8.2: list each failed try in the challenge's `error` | only the outcome is shown. Section 8 also says that a challenge with an error must be `invalid` |
-| 9773, 4.1: the identifier starts with the authority key identifier | entries have none, so that part is empty. certmagic copes |
+| 8555, 11.1: no known account's key | known to this front door, that is |
 | 9773, 5: `replaces` should be checked against the account and earlier orders | only echoed: no index leads from a serial to an account, and it grants nothing |
