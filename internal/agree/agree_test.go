@@ -169,6 +169,20 @@ func TestTimeouts(t *testing.T) {
 	b.expect(0, "prevote 1 -")
 }
 
+func TestTimeoutsGrowOnceFaultyLeadersCannotExplainThem(t *testing.T) {
+	b := newBench(t)
+	b.progress = Missing
+	for round, wait := range []time.Duration{ProposeTimeout / 2, ProposeTimeout / 2, ProposeTimeout, 2 * ProposeTimeout, 3 * ProposeTimeout} {
+		b.propose(round, 'A', -1)
+		b.expect(0)
+		b.expect(wait - 1)
+		b.expect(1, fmt.Sprintf("prevote %d -", round))
+		b.AddVotes(votes(Prevote, round, '-', 1, 2, 3))
+		b.expect(0, fmt.Sprintf("precommit %d -", round))
+		b.AddVotes(votes(Precommit, round, '-', 1, 2, 3))
+	}
+}
+
 func TestNoPrecommitForAnotherWindow(t *testing.T) {
 	b := newBench(t)
 	others := votes(Prevote, 0, 'A', 1, 2, 3)
