@@ -36,6 +36,31 @@ With `GOMAXPROCS=8`, on a machine whose load average was 20 to 75, one run took 
 The copies share their holds and names, so a real record of that size has more Ed25519 signatures to verify and one larger
 map. They also share their entries, which the checker duly reported. No real record of that size has been checked.
 
+## Mixed faults
+
+The scenarios in `scenarios/ci/` each have one theme, and most keep the default `lifetime`, which is 1,000 at their
+periods. In production it is 3. So scenarios were also drawn at random: timed and triggered faults of every kind, up to two liars,
+uneven load, overload, ACME, and often a `lifetime` of 3 or 4. Others were written for one case each. There were
+214 runs of 186 scenarios, with 591,071 good requests, on a machine whose load average was 17 to 375.
+
+No run had a forged entry, a second head, a gap or a wrong byte that the system caused. 39 runs failed:
+
+| Runs | Cause | What was done |
+|---|---|---|
+| 6 | A request with two entries moved from the first's batch to the second's, once the first's outcome list was dropped. Only the probe saw it. | It is `expired` from then on. `ci/second-entry.toml` |
+| 4 | An ACME door that was still recovering gave out orders that the others found expired | Fixed |
+| 2 | An ACME door whose clock jumped ahead ended good orders, with no reason | Fixed |
+| 1 | An ACME door on an old disk denied an order that it had finalized, and that was in the log | Fixed |
+| 3 | With three or more resolvers failing, requests were still acknowledged, and then rejected | 357 of 1,120 became 37. The rest is a stated limit. |
+| 5 | Each name of an ACME order passed at five operators, but not the same five. It got a receipt, and was rejected. | Open at the time: 1 to 6 orders a run |
+| 5 | More than two operators were faulty | Nothing is promised |
+| 11 | The scenario, the lab's client or the checker was wrong | See below |
+| 2 | The data directories were deleted by mistake during the run | Both passed when run again |
+
+A short `lifetime` at a short period is too short for ACME: a silent operator costs an order 32 s, and the order expires first.
+The checker forbade an entry in batch t + `lifetime`, which a last chance may have. The probe at first wrote a line only when a
+request's state changed, and so missed the moved outcome in the scenario that was written to show it.
+
 ## A second reading of three changed tests
 
 **`TestWaitOutlastsTwoLiars`** had one bound of 15 s. It became 45 s when owners began to return at a random time in the
