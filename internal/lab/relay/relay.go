@@ -6,6 +6,7 @@ package relay
 import (
 	"bytes"
 	"context"
+	"errors"
 	"net"
 	"sync"
 	"time"
@@ -20,6 +21,9 @@ const (
 	// sendAhead is how far a sender may run ahead of the path's bandwidth, since
 	// timers are too coarse to pace single chunks.
 	sendAhead = 2 * time.Millisecond
+	// acceptPause follows a failure to accept, as when the load has all the lab's
+	// file descriptors. To give up then would be a partition that no scenario asked for.
+	acceptPause = 50 * time.Millisecond
 )
 
 // A Relay forwards the connections that one host makes to another.
@@ -63,10 +67,11 @@ func (r *Relay) Serve(ctx context.Context, ln net.Listener) {
 	context.AfterFunc(ctx, func() { ln.Close() })
 	for {
 		conn, err := ln.Accept()
-		if err != nil {
+		if err == nil {
+			connections.Go(func() { r.forward(ctx, conn) })
+		} else if errors.Is(err, net.ErrClosed) || !pace.For(ctx, acceptPause) {
 			return
 		}
-		connections.Go(func() { r.forward(ctx, conn) })
 	}
 }
 

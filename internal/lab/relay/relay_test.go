@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -38,7 +39,21 @@ func TestLossCostsARoundTrip(t *testing.T) {
 	}
 }
 
-// dialEcho connects to an echo server through a new relay.
+// A starved listener fails once, as in a process that is out of file descriptors.
+type starved struct {
+	net.Listener
+	failed bool
+}
+
+func (l *starved) Accept() (net.Conn, error) {
+	if !l.failed {
+		l.failed = true
+		return nil, syscall.EMFILE
+	}
+	return l.Listener.Accept()
+}
+
+// dialEcho connects to an echo server through a new relay, whose first Accept fails.
 func dialEcho(t *testing.T, q Quality) (*Relay, net.Conn) {
 	listen := func() net.Listener {
 		ln, err := net.Listen("tcp", "127.0.0.1:0")
@@ -56,7 +71,7 @@ func dialEcho(t *testing.T, q Quality) (*Relay, net.Conn) {
 		}
 	}()
 	r := New(echo.Addr().String(), NewPath(q, 1), NewPath(q, 2))
-	go r.Serve(t.Context(), front)
+	go r.Serve(t.Context(), &starved{Listener: front})
 	conn, err := net.Dial("tcp", front.Addr().String())
 	if err != nil {
 		t.Fatal(err)
