@@ -106,8 +106,8 @@ rejected or left unusable, and the lab found no violation. The independent check
 | `rolling-restart` | 750,000 | 1,448 | 0.75 s | 2.5 s |
 | The load of `power-cuts`, with real power loss of one, two and all seven machines, and one empty disk | 1,000,000 | 2,510 | 0.74 s | 48 s |
 
-The real power losses were timed from outside, and came within a second or two after a close. Only the lab's own, which drop unsynced
-writes to the write-ahead log, strike between a decision and its signature.
+The real power losses were timed from outside, and came within a second or two after a close. Only the lab's own, which then dropped only
+unsynced writes to the write-ahead log ([disk-faults.md](disk-faults.md)), strike between a decision and its signature.
 
 The first run of `headline-killed-leader` there took 71 s over its first batch. The lab was at fault: each machine's supervisor killed
 its own operator when that proposed, so one event killed all seven leaders in turn. The batch still came out, in round 7.

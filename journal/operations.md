@@ -46,7 +46,7 @@ A wrong clock and a liar need the lab, and are in `TestWatchingACluster`. The sy
 ## Restart time
 
 On separate machines, after a power cut with two batches of 250,000 in the write-ahead log, `node.Open` took 4 to 6.4 s.
-It parsed every parcel on one core. `BenchmarkOpen` has the parcels of two such batches, in the page cache, on a busy
+It parsed every parcel on one core. A benchmark had the parcels of two such batches, in the page cache, on a busy
 32-core machine; each figure is two runs.
 
 | Cores | One at a time | On every core |
@@ -55,5 +55,4 @@ It parsed every parcel on one core. `BenchmarkOpen` has the parcels of two such 
 | 8 | 0.93, 0.87 s | 0.37, 0.39 s |
 
 So parsing explains less than a second of it here. The rest is probably the cold disk, which was not measured.
-`wal.Open` still reads every file (0.3 s a GiB from the cache). An index in each sealed file would spare that, but it
-changes the format, and damage would show at a read and not at the start. It has not been tried.
+`wal.Open` still read every file (0.3 s a GiB from the cache): see [restart.md](restart.md).

@@ -29,8 +29,7 @@ Seven machines, 90 to 300 ms apart, starting together: 0.75 s from start to reco
 
 Under a load of 250,000 a batch on those machines, an operator was ready 1.2 to 8 s after a restart or a real power loss early in a
 run, and 7 to 14 s after a kill once its log had all the batches that it keeps. **The target is 5 s.** Every file of the write-ahead
-log is read, though old ones are needed only for look-ups; an index for each file would avoid that, and was not built. The time also
-covers fetching what the operator missed while it was down, and the two were not separated. With an empty disk it was ready in 15 s.
+log was then read: [restart.md](restart.md) has what was done about it. With an empty disk it was ready in 15 s.
 
 ## What was wrong
 
