@@ -46,3 +46,8 @@ Scenarios aimed at recovery found two more. A door that was catching up made ord
 refused them as expired, and the owner was told to check its servers. A door whose clock jumped ahead ended good orders. Now a door
 makes no orders while its operator takes no requests, an order expires by the log, and a witness's refusal of an order is the
 CA's fault. The test for the clock then showed that a rate limit charged while the clock was ahead lasted that much longer.
+
+Random faults found a last one. Each name of an order could pass at five operators, but not the same five, and the door gave a
+receipt for an order that was then rejected. The door now counts for a name only those that passed the names before it. It waits
+for a missing one as in any outage, and otherwise fails the authorization, before there is a receipt. Asking the others again about
+the earlier names was not built: it means keeping every signed request, and some clients take each response down in turn.

@@ -152,10 +152,9 @@ func (s *Service) startChallenge(c *call, o *order.Order, id authzID, method req
 	if err := c.decode(&struct{}{}); err != nil || o.Authzs[id.name].State != order.Pending {
 		return err
 	}
-	if s.authzStatus(o, id.name) == statusExpired {
+	if err := s.checkClock(o); err != nil && s.expired(o) {
 		return malformed("the order has expired; make a new one")
-	}
-	if err := s.checkClock(o); err != nil {
+	} else if err != nil {
 		return err
 	}
 	if !s.inquiries.room(c.thumbprint) {

@@ -56,27 +56,6 @@ type inquiry struct {
 	seals   seals
 }
 
-// answers are results by operator. One that is there and not Tried has said
-// that it cannot tell.
-type answers map[int]order.Result
-
-func (a answers) count() (passed, failed int) {
-	for _, result := range a {
-		if result.Passed() {
-			passed++
-		} else if result.Failed() {
-			failed++
-		}
-	}
-	return passed, failed
-}
-
-// decided reports whether no further answer can change the outcome.
-func (a answers) decided(p *policy.Policy) bool {
-	passed, failed := a.count()
-	return passed >= p.Quorum || failed > p.Faults()
-}
-
 // inquiries are those in flight. It is safe for concurrent use.
 type inquiries struct {
 	policy *policy.Policy
@@ -181,25 +160,45 @@ func (s *Service) inquire(in *inquiry, id authzID, a *ask) {
 	if s.life.Err() != nil {
 		return
 	}
-	outcome := order.Authz{State: order.Valid, Method: a.method, At: s.Now().Unix()}
-	if passed, _ := heard.count(); passed < s.Policy.Quorum {
-		name := a.terms.Names[id.name]
-		outcome.State = order.Invalid
-		p := explain(s.Policy, name, heard)
-		outcome.Problem, _ = json.Marshal(p) // it has only strings and numbers
-		if p.Status < http.StatusInternalServerError {
-			s.limits.failed(in.account, name)
-		}
-	}
-	s.metrics.challenges.WithLabelValues(a.method.String(), stateName(outcome.State)).Inc()
+	var failure *problem
 	err := s.persist(id.order, func(o *order.Order) bool {
 		processing := o.Authzs[id.name].State == order.Processing
-		o.Authzs[id.name], o.Seals = outcome, s.inquiries.sealed(in).with(o.Seals)
+		failure = s.conclude(o, id.name, heard)
+		o.Seals = s.inquiries.sealed(in).with(o.Seals)
 		return processing
 	})
 	if err != nil && s.life.Err() == nil {
 		s.Logger.Error("cannot store the outcome of an ACME challenge", "order", id.order, "error", err)
 	}
+	outcome := statusValid
+	if failure != nil {
+		if outcome = statusInvalid; failure.Status < http.StatusInternalServerError {
+			s.limits.failed(in.account, a.terms.Names[id.name])
+		}
+	}
+	s.metrics.challenges.WithLabelValues(a.method.String(), outcome).Inc()
+}
+
+// conclude gives an authorization its outcome, and returns why it failed, if it did.
+func (s *Service) conclude(o *order.Order, name int, heard answers) (failure *problem) {
+	outcome := order.Authz{State: order.Valid, Method: o.Authzs[name].Method, At: s.Now().Unix()}
+	if passed, _ := heard.within(o).count(); passed < s.Policy.Quorum {
+		failure = explain(s.Policy, o.Names[name], heard.within(o))
+		outcome.State = order.Invalid
+		outcome.Problem, _ = json.Marshal(failure) // it has only strings and numbers
+	}
+	o.Authzs[name] = outcome
+	if failure != nil {
+		return failure // the order is over, and its other names are told on their own merits
+	}
+	for operator := range s.Policy.Members().All() {
+		if result := heard[operator]; !result.Tried {
+			o.Missed = o.Missed.With(operator)
+		} else if result.Failed() {
+			o.Failed = o.Failed.With(operator)
+		}
+	}
+	return nil
 }
 
 // persist changes an order, and waits out a disk that is failing.
@@ -230,7 +229,7 @@ func (s *Service) gather(in *inquiry, id authzID, a *ask) answers {
 	defer review.Stop()
 	for {
 		heard := s.inquiries.heard(in)
-		decided, waited := heard.decided(s.Policy), time.Since(start)
+		decided, waited := s.decides(id, heard), time.Since(start)
 		// An operator that was down before may be back, so only a failure to
 		// deliver this very question counts as unreachable.
 		complete := len(heard) == len(s.Policy.Operators) || waited >= reviewEvery && !s.awaits(heard)
@@ -255,6 +254,16 @@ func (s *Service) gather(in *inquiry, id authzID, a *ask) answers {
 			return nil
 		}
 	}
+}
+
+// decides reports whether the answers decide a challenge, given the outcomes that
+// the order's other names have had so far.
+func (s *Service) decides(id authzID, heard answers) bool {
+	if !heard.decided(s.Policy) {
+		return false
+	}
+	o, err := s.orders.Get(id.order)
+	return err != nil || heard.within(o).decided(s.Policy)
 }
 
 // awaits reports whether a reachable operator has yet to answer.

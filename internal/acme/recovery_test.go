@@ -158,3 +158,41 @@ func TestOrderThatTheWitnessesRefuseIsNotBlamedOnTheOwner(t *testing.T) {
 		must(a.NewOrder(w.ctx, "a.test"))
 	})
 }
+
+func TestAllNamesMustPassAtTheSameOperators(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		// half returns the part of an order that has only one of its authorizations.
+		half := func(o *acmeclient.Order, i int) *acmeclient.Order {
+			return &acmeclient.Order{Authorizations: o.Authorizations[i : i+1]}
+		}
+		missedByTwo := func() *acmeclient.Order {
+			o := must(a.NewOrder(w.ctx, "a.test", "b.test"))
+			w.stop(2)
+			w.stop(5)
+			w.ok(a.Validate(w.ctx, half(o, 0), request.DNS01))
+			w.start(2)
+			w.start(5)
+			w.stop(7)
+			return o
+		}
+
+		o := missedByTwo()
+		time.AfterFunc(20*time.Second, func() { w.start(7) })
+		w.ok(a.Validate(w.ctx, o, request.DNS01))
+		if w.ok(a.Finalize(w.ctx, o, newKey())); w.validators(o.Request) != operators(1, 3, 4, 6, 7) {
+			t.Errorf("once the missing operator was back, validated by %v", w.validators(o.Request))
+		}
+
+		o = missedByTwo()
+		w.refused(a.Validate(w.ctx, o, request.DNS01), 500, typeServerInternal, "4 of 7", "no result for another name", "No result from 7")
+		w.refused(a.Finalize(w.ctx, o, newKey()), 403, typeOrderNotReady)
+		w.start(7)
+
+		o = must(a.NewOrder(w.ctx, "a.test", "b.test"))
+		w.sitesShow(operators(2, 5), timedOut, 0)
+		w.ok(a.Validate(w.ctx, half(o, 0), request.DNS01))
+		w.sitesShow(operators(7), timedOut, 0)
+		w.refused(a.Validate(w.ctx, o, request.DNS01), 400, "unauthorized", "another name of this order failed there", "timed out")
+	})
+}

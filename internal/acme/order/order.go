@@ -76,6 +76,9 @@ type Order struct {
 	Authzs []Authz
 	// Seals has what the operators sealed of the Authzs that have an outcome.
 	Seals []byte
+	// Failed and Missed are the operators that failed one of those, and that had no
+	// result for one. Neither can say yes to the order.
+	Failed, Missed policy.Set
 	// Replaces is the certificate that the client says it is renewing.
 	Replaces string
 
@@ -184,6 +187,8 @@ func (o *Order) marshal() []byte {
 		w.Bytes(a.Problem)
 	}
 	w.Bytes(o.Seals)
+	w.U64(uint64(o.Failed))
+	w.U64(uint64(o.Missed))
 	w.Bytes([]byte(o.Replaces))
 	w.Hash(o.KeyHash)
 	w.U64(o.Due)
@@ -208,7 +213,8 @@ func parse(id mtc.Hash, b []byte) (*Order, error) {
 			Signed: r.Raw(r.Count(jws.MaxSize)), Problem: r.Bytes(),
 		}
 	}
-	o.Seals, o.Replaces = r.Bytes(), string(r.Bytes())
+	o.Seals, o.Failed, o.Missed = r.Bytes(), policy.Set(r.U64()), policy.Set(r.U64())
+	o.Replaces = string(r.Bytes())
 	o.KeyHash, o.Due, o.Receipt = r.Hash(), r.U64(), r.Bytes()
 	if err := r.Done(); err != nil {
 		return nil, fmt.Errorf("stored order %v: %w", id, err)

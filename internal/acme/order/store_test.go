@@ -19,7 +19,7 @@ func sample() *Order {
 		Terms:   Terms{Batch: 3, Account: []byte("key"), Salt: []byte("salt"), Names: []string{"a.test", "b.test"}},
 		Results: []Result{{Tried: true}, {Tried: true, Verdict: request.Verdict{Problem: request.DNS, Detail: "no record"}}},
 		Authzs:  []Authz{{Processing, request.DNS01, 5, []byte("jws"), []byte{}}, {Invalid, request.HTTP01, 6, []byte{}, []byte("{}")}},
-		Seals:   []byte("seals"), Replaces: ".AQ", KeyHash: mtc.Hash{1}, Due: 4, Receipt: []byte("{}"),
+		Seals:   []byte("seals"), Failed: 2, Missed: 4, Replaces: ".AQ", KeyHash: mtc.Hash{1}, Due: 4, Receipt: []byte("{}"),
 	}
 }
 
