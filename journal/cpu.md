@@ -63,6 +63,8 @@ That is 31% better, nearly all from fewer parcels and records, and **18% short o
 
 ## Not done
 
+All three were measured later, and two were kept: see [cheaper-checks.md](cheaper-checks.md).
+
 | Idea | Why not |
 |---|---|
 | Raw sockets, or several queries in one system call | The calls that could be saved are a few percent. On loopback most of the time is the kernel delivering the packet. |
