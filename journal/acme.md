@@ -54,7 +54,7 @@ The target was 3 times. These ratios flatter Lantern, so take the target as met 
   validates three times, and speaks TLS; the lab's front doors do not.
 
 Every run kept every promise, and published within 77 ms. Acknowledgement, counted from the start of the order, had a p99 of
-4.7 to 8.0 s; the cause was not isolated. At 700 orders a second and a load average of 21, with the profiler on, the figure was
+4.7 to 8.0 s; see below. At 700 orders a second and a load average of 21, with the profiler on, the figure was
 690 and the p99 0.9 s. That profile:
 
 | Share of CPU | |
@@ -68,22 +68,60 @@ Every run kept every promise, and published within 77 ms. Acknowledgement, count
 On seven 8-core virtual machines with nothing else but the sites, one run gave 593, and an acknowledgement p99 of 6.5 s. That is 1.6 times
 366. A profile at 1,050 orders a second had 29% in P-256 and no other part that could be halved, so the miss stands.
 
-Reading JWS without go-jose took a parse from 19.3-20.1 µs to 11.3-11.8 µs (commit d60ff85). That is about 2% of a
-certificate, and not worth owning signature code, so it was taken out again.
+### A second look
+
+Two changes were measured together, old and new alternately, with the same lab. Old is the commit before "Read JWS without go-jose".
+
+| `clean-acme`, old / new | Pair 1 | Pair 2 | Pair 3 |
+|---|---|---|---|
+| Load average | 120 / 110 | 68 / 45 | 41 / 48 |
+| Issued per CPU-second | 1,132 / 1,212 | 1,056 / 1,042 | 1,016 / 1,121 |
+| Order to acknowledgement, p99, s | 10.7 / 4.2 | 8.5 / 1.1 | 2.5 / 0.27 |
+| Close to download, median, s | 3.4 / 5.4 | 3.5 / 4.9 | 2.7 / 4.9 |
+| Operator's peak memory, MiB | 632 / 496 | 594 / 436 | 526 / 413 |
+
+The new figures are 2.8 to 3.3 times Pebble's 366, so the target is met in two runs of three. Pebble was not run again. The
+gain in CPU is hardly more than the noise, and a busier machine raises the figure, probably because more work shares each wake-up.
+
+**The slow acknowledgements were the owners coming back.** Timing every call showed that all those over 0.7 s began in the eight
+seconds after a publication. Retry-After sent a whole batch back within a second or two, and new orders queued behind them. The
+door now gives each order a turn, at a quarter of `intake.rate`. Certificates are fetched about 2 s later for it.
+
+**go-jose's reader cost more than was thought.** An earlier try with `encoding/json` (commit d60ff85) saved 2%, and was taken out.
+But go-jose parses the header again to verify: in all it was an eighth of the CPU and two fifths of the garbage. With
+`go-json-experiment/json`, a parse went from 30 µs and 83 allocations to 6 µs and 11. That reader also refuses repeated members,
+and minds case. The signatures are the standard library's, and a fuzz test has go-jose as its oracle.
+
+What is left is flat: P-256 31 to 40%, DNS and http-01 16 to 18%, the rest of serving clients about 14%, the node and its peers 6%.
+
+| Tried or weighed | Result |
+|---|---|
+| Calls between operators every 100 ms and syncs every 40 ms, for 40 and 20 | 1,074 against 1,036 in one pair of shorter runs, for 150 ms more on each order. Not kept |
+| Tables for the keys of busy accounts | Not built. It could save most of the cost of their signatures, but means owning ECDSA verification |
+| Not checking the challenge request at each witness | Not built: it would skip a check |
 
 ## 100,000 waiting orders
 
-`go test -tags drill ./internal/acme/drill -run Waiting -waiting 100000 -v`, one run of each. With `-patient` the clients follow
-Retry-After; otherwise they poll as certbot does.
+`go test -tags drill ./internal/acme/drill -run Waiting -waiting 100000 -v`. With `-patient` the clients follow Retry-After.
+Otherwise they poll as certbot does, and over 95,000 polls are held at the close.
 
-| Clients | Polls held at the close | Close to publication | All downloaded | Operator's peak memory |
-|---|---|---|---|---|
-| impatient | 95,421 | 196 ms | 7.2 s | 1,272 MiB |
-| patient | 0 | 73 ms | 12.5 s | 892 MiB |
+A first pair of runs gave 196 ms to publish with held polls and 73 ms without. Every held poll woke at an operator's publication,
+so they now leave in groups, starting a moment later. Then, alternately:
 
-The target was no effect on publication. The held polls may have cost 120 ms: the time is taken by a reader of operator 1, which
-competes with the 95,000 that wake with it, and single runs on a busy machine cannot separate the two. The patient run began at a
-load average of 194. Memory passed the 1 GiB that an operator is meant to need; it was not profiled.
+| Close to publication (load average) | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|
+| Held polls, old | 415 ms (279) | 212 ms (115) | 76 ms (82) |
+| Held polls, new | 253 ms (232) | 154 ms (122) | 90 ms (33) |
+| None held, new | 68 ms (135) | 93 ms (197) | 87 ms (54) |
+
+**The guess was mostly wrong.** All seven operators logged nearly the same delay as the reader saw, so the time went before
+publication, when no poll had woken. An execution trace of one slow close (50,000 orders, 296 ms) had no garbage collection, and no
+ACME handler among the longest waits for a core. It had 170 ms in the kernel, writing. In the quietest round the three are alike.
+So the polls had no effect that could be seen when the machine had cores to spare, and up to 185 ms when it had not, with the
+clients on the same machine. The groups stay, since they bound the burst.
+
+Peak memory was 1,108 to 1,167 MiB with held polls, against 1,254 to 1,310 before, and 686 to 775 with none. That is still over the
+1 GiB that an operator is meant to need. A lower `held_polls` trades it for CPU.
 
 ## What the drills found
 
