@@ -52,7 +52,7 @@ No run had a forged entry, a second head, a gap or a wrong byte that the system 
 | 2 | An ACME door whose clock jumped ahead ended good orders, with no reason | Fixed |
 | 1 | An ACME door on an old disk denied an order that it had finalized, and that was in the log | Fixed |
 | 3 | With three or more resolvers failing, requests were still acknowledged, and then rejected | 357 of 1,120 became 37. The rest is a stated limit. |
-| 5 | Each name of an ACME order passed at five operators, but not the same five. It got a receipt, and was rejected. | Open at the time: 1 to 6 orders a run |
+| 5 | Each name of an ACME order passed at five operators, but not the same five. It got a receipt, and was rejected. | Fixed: see [acme-seals.md](acme-seals.md). It cost 1 to 6 orders a run |
 | 5 | More than two operators were faulty | Nothing is promised |
 | 11 | The scenario, the lab's client or the checker was wrong | See below |
 | 2 | The data directories were deleted by mistake during the run | Both passed when run again |
