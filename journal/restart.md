@@ -63,6 +63,16 @@ waiting for a core. So later runs gave the odd operators the old code and the ev
 period of 60 s. The first, at a load average of up to 250, fell behind its load. Reading the disk took 7.3, 6.8, 6.5, 5.6, 5.1 and 3.5 s with
 the old code, and 5.8, 8.3, 6.7, 5.0, 4.5 and 2.9 s with the new. It then hung on a fault of the lab: some relays had given up after a failed `Accept`.
 
+The second, at a load average of 40 to 60, kept up: 2,000,000 issued, and no violation. Each column is one pair, with four cores each.
+
+| Ready after a kill | | | | | | |
+|---|---|---|---|---|---|---|
+| Old code | 2.7 s | 3.1 | 3.4 | 2.7 | 2.9 | 3.7 |
+| New code | 1.7 s | 2.3 | 2.3 | 1.8 | 2.1 | 2.7 |
+
+About 0.7 s of each is catching up from the peers. The page cache was warm, and here the old code met the target too. The 7 to 14 s were
+measured on separate machines, and these runs say nothing of their disks.
+
 ## Damage
 
 A start no longer notices a bad byte in an entry that it does not need. The entry is still listed, and a read of it reports damage. If an
