@@ -22,7 +22,13 @@ cores, so the load average, at the start and the end, says how overloaded a run 
 | Before | 74, 50 | 83,864 | 94,182 | 1,954 | 1,241 |
 | After | 50, 37 | 168,073 | 11,927 | 0 | 2,502 |
 
-The third run had its cores to itself and refused nothing, so it says nothing of refusals.
+The third run had its cores to itself and refused nothing, so it says nothing of refusals. For equal conditions, both versions were then
+run at once on the same seven cores, three times, with 50,000 a batch:
+
+| | Issued, of 150,000 | Good requests rejected | Issued per CPU-second |
+|---|---|---|---|
+| Before | 51,702, 55,649, 53,273 | 107, 104, 2 | 1,146, 1,207, 1,152 |
+| After | 83,262, 87,151, 85,334 | 0, 0, 0 | 1,797, 1,872, 1,881 |
 
 The price: while it is closed, a door says "try later" to a malformed request too.
 
