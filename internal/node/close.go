@@ -20,6 +20,7 @@ type height struct {
 	usable    lane.Cut  // those of them whose data is all here, as they became so
 	agreement *agree.Instance
 	accused   map[accusation]bool
+	caught    policy.Set // the operators in accused
 	evaluator
 }
 
@@ -159,15 +160,26 @@ func (n *Node) agree() {
 type host struct{ *Node }
 
 // Cut takes the first quorum of usable reports. Those are the oldest, so the
-// others are the most likely to have their data.
+// others are the most likely to have their data. One whose author has been caught
+// lying goes last, since it may name a fork that only this operator has.
 func (n host) Cut() (mtc.Hash, bool) {
 	h := n.height
 	if len(h.usable) < n.Policy.Quorum {
 		return mtc.Hash{}, false
 	}
-	if h.own == nil {
-		cut := slices.Clone(h.usable[:n.Policy.Quorum])
-		slices.SortFunc(cut, func(a, b *lane.Report) int { return a.Operator - b.Operator })
+	var chosen policy.Set
+	for _, caught := range []bool{false, true} {
+		for _, r := range h.usable {
+			if h.caught.Has(r.Operator) == caught && chosen.Len() < n.Policy.Quorum {
+				chosen = chosen.With(r.Operator)
+			}
+		}
+	}
+	if h.own == nil || h.own.reports.Reporters() != chosen {
+		var cut lane.Cut
+		for operator := range chosen.All() {
+			cut = append(cut, h.usable[slices.IndexFunc(h.usable, func(r *lane.Report) bool { return r.Operator == operator })])
+		}
 		h.own = n.addCut(cut)
 	}
 	return h.own.name, true

@@ -129,7 +129,7 @@ func (n *Node) accuse(operator int, kind message.Kind, first func(Store) ([]byte
 	if n.restoring || n.height.accused[key] {
 		return
 	}
-	n.height.accused[key] = true
+	n.height.accused[key], n.height.caught = true, n.height.caught.With(operator)
 	n.onDisk(false, func(s Store) error {
 		raw, err := first(s)
 		if err == nil {
