@@ -99,3 +99,19 @@ would have operators accept proofs that the checker, or anyone's standard librar
 | Keeping connections to busy hosts open | Not built. On a shared host, one tenant's surplus bytes would be read as the answer for the next name. |
 | Queries pipelined over TCP | Not built. Silent names would hold whatever places a resolver allows each connection, and the gain would be the lab's resolver's, not a real one's. |
 | Not validating what five others have passed | Not built. It is put last already, and to drop it would leave certificates with no spare validator. |
+
+## On an idle machine
+
+43e5f88 and a27e8a3 by turns, in a fresh 32-core sandbox. Each has its own lab, so the SOA record is part of the gain. Every run issued all, with no violation.
+
+| | Before | After |
+|---|---|---|
+| `clean-http`, issued per CPU-second | 2,343, 2,475, 2,429 | 2,764, 2,773, 2,803 |
+| `clean-acme`, likewise | 720, 747, 751 | 838, 860, 863 |
+| `clean-acme`, order to acknowledgement, p99 | 2.1, 1.6, 1.6 s | 0.26, 0.25, 0.25 s |
+
+Both targets, 3,000 and 1,100, are missed. The busy machine had shown them met.
+
+On seven 8-core machines at 7bfd3e2, one run of the `mass-reissue` mix had 60 s batches of 598,375, 672,003, 671,647, 672,018 and 719,171 entries,
+published 0.27 to 0.69 s after their closes, with a tenth to a fifth of the CPU idle. No good request had failed when it was stopped,
+with 49,000 requests still to be settled. That is 11,200 a second for four minutes, and the target asks for fifteen.

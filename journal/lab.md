@@ -109,5 +109,17 @@ rejected or left unusable, and the lab found no violation. The independent check
 The real power losses were timed from outside, and came within a second or two after a close. Only the lab's own, which then dropped only
 unsynced writes to the write-ahead log ([disk-faults.md](disk-faults.md)), strike between a decision and its signature.
 
+The same again, with [new rules for admission](overload.md) and [shorter timeouts](timeouts.md), and with `traitor` one batch longer. The
+result was as clean, and the checker passed the records of the first four. `power-cuts` and `quorum-lost` ran at a27e8a3, and the rest at 0473474.
+
+| Scenario | Issued | Deferred | Worst publication | Worst until usable |
+|---|---|---|---|---|
+| `traitor` | 1,750,000 | 3,096 | 3.9 s | 94 s |
+| `power-cuts` | 1,000,000 | 1,295 | 5.0 s | 13 s |
+| `quorum-lost` | 1,500,000 | 418,431 | 81 s, the outage | 82 s |
+| `one-down-one-slow` | 750,000 | 2,232 | 0.65 s | 0.70 s |
+| `rolling-restart` | 750,000 | 886 | 0.82 s | 4.0 s |
+| `late-restarts`, with real power loss of one, two and all seven machines, 13 s or more after a close | 2,000,000 | 2,687 | 0.63 s | 0.69 s |
+
 The first run of `headline-killed-leader` there took 71 s over its first batch. The lab was at fault: each machine's supervisor killed
 its own operator when that proposed, so one event killed all seven leaders in turn. The batch still came out, in round 7.

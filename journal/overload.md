@@ -80,6 +80,8 @@ meant to be 2 s. Reading for how that could be turned up five faults. We fixed t
 | After the first four: 8 | 0 | 1,552 to 1,887 |
 | The same at a load average of 158: 8 | 0 | 1,216 to 1,502 |
 
+With all five fixes, the 21 CI scenarios then ran 16 times each on idle 4-core machines. Two runs found no scenario file, and the other 334 passed.
+
 The fourth fix also closed a case that the simulator had been told to excuse, 15 times in 100,000 seeds: a liar's copy with a broken
 proof starts the chances, an outage keeps the owner's copy out, and the receipt comes too late. We thought of stopping a broken copy from
 starting them at all:
@@ -106,8 +108,10 @@ At 2,500,000 entries, dropping the batch before last then stopped the loop for o
 publication, long enough for all its peers to look dead. It now frees 20,000 slots at a step.
 
 At 2,510,000 a batch the peak was then 3.6 GiB after four batches, and 4.9 GiB after sixteen with the larger headroom that
-[cpu.md](cpu.md) describes. That misses 4 GiB. The largest parts are the table of two batches' requests, at about 150 bytes each,
-and five outcome lists. The table's map repeats each ID, and an index of slots in its place would save a third of a gigabyte.
+[cpu.md](cpu.md) describes. The table of requests had a map that repeated each ID. It is now keyed by a 32-bit hash, with collisions chained
+through the slots, and takes 67 MB for five million. With that and less headroom, the seven operators' peaks were 3.65 to 3.97 GiB after
+seven batches, when all five outcome lists were in memory. That run was stopped there, so 4 GiB over sixteen is not shown. Of 2.3 GB live after
+four, outcome lists were 0.6, the table 0.5, parcels 0.5, lanes 0.2 and the tally's cache 0.3.
 
 ## The test network's own limit
 

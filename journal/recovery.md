@@ -28,7 +28,7 @@ Recovering operators answer each other, or seven that start together would wait 
 Seven machines, 90 to 300 ms apart, starting together: 0.75 s from start to recovered. On loopback, 0.11 s.
 
 Under a load of 250,000 a batch on those machines, an operator was ready 1.2 to 8 s after a restart or a real power loss early in a
-run, and 7 to 14 s after a kill once its log had all the batches that it keeps. **The target is 5 s.** Every file of the write-ahead
+run, and 7 to 14 s after a kill once its log had all the batches that it keeps. The target is 5 s. Every file of the write-ahead
 log was then read: [restart.md](restart.md) has what was done about it. With an empty disk it was ready in 15 s.
 
 ## What was wrong

@@ -73,6 +73,18 @@ The second, at a load average of 40 to 60, kept up: 2,000,000 issued, and no vio
 About 0.7 s of each is catching up from the peers. The page cache was warm, and here the old code met the target too. The 7 to 14 s were
 measured on separate machines, and these runs say nothing of their disks.
 
+### On separate machines
+
+`late-restarts.toml` on seven 4-core machines, 90 to 300 ms apart, at 0473474. From the start of the process to "recovered":
+
+| | Seconds |
+|---|---|
+| Six kills and simulated power cuts, with every batch on the disk | 1.7, 2.0, 2.5, 2.6, 2.2, 2.5 |
+| Real power loss of one machine, and of two | 2.6; 2.7, 2.4 |
+| Of all seven at once | 4.2, 3.7, 3.2, 2.2, 2.1, 2.3, 2.1 |
+
+In an idle sandbox, by turns, the benchmark took 2.75, 2.82 and 2.67 s cold before, and 0.99, 0.83 and 1.03 s after.
+
 ## Damage
 
 A start no longer notices a bad byte in an entry that it does not need. The entry is still listed, and a read of it reports damage. If an

@@ -39,6 +39,20 @@ The worst of ten closes, in seconds, with `headline.toml`'s round trips and 300 
 C has a price. When a liar shows its data to the leader alone, the others must fetch it, which can take longer than 0.75 s, and an honest
 leader's round is lost. In the first row the *median* close went from 1.3 or 1.4 s to between 1.4 and 2.1 s.
 
+## At full size
+
+`traitor.toml` on seven machines, with 250,000 a batch, has one close at which two liars equivocate and fork their lanes. One run each:
+
+| | That close |
+|---|---|
+| A, at 2ae6b12 | 4.1 s or less |
+| C | 5.7 s |
+| C, and a leader passes over an operator that it has caught lying (kept) | 3.9 s |
+
+So at first C looked worse. Rounds 0 and 1 had failed by 2.8 s. The leader of round 2 then put both liars' reports in its cut, and three
+operators took 2.2 s to fetch the forks that those named. With 300 requests a batch, forks cost nothing. By a later round a leader has all
+seven reports, and often evidence, so it now prefers the others. Three single runs do not show that C is better than A here, only that it is no worse.
+
 ## What we got wrong
 
 B was built first, and made the stalling liars' worst case worse. They send at nine tenths of the timeout. A tenth of
