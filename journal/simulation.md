@@ -107,10 +107,12 @@ Bugs were still turning up at one in 95,000 seeds, so more are likely at lower r
 |---|---|---|---|
 | Before the last fix | 94,935, then stopped | 2: `precommit-without-prevote`, and the simulation's own | 9 min 49 s |
 | Commit 646aed7 | 100,000 | none | 8 min 38 s |
+| Commit 0473474, with 30 workers | 100,000 | none | 4 min 18 s |
 
 The second run covered 516 simulated hours: 370,261 batches, 1,120,731 receipts, 18,264 old or empty disks and
 20,442 power cuts in mid-write. It excused the rejection of 783 good requests for a faulty or impaired reporter,
-and of 15 for a liar's broken copy.
+and of 15 for a liar's broken copy. The third no longer allows that second excuse ([overload.md](overload.md)), and used the first
+777 times in 1,116,658 receipts.
 
 Each of the eight fuzz targets of `wire`, `lane`, `agree`, `tally`, `message` and `evidence` ran for two minutes on one
 core with no finding: 1.6 to 4.4 million inputs each, but only 0.36 million for `message`.
