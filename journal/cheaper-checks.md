@@ -109,8 +109,10 @@ would have operators accept proofs that the checker, or anyone's standard librar
 | `clean-http`, issued per CPU-second | 2,343, 2,475, 2,429 | 2,764, 2,773, 2,803 |
 | `clean-acme`, likewise | 720, 747, 751 | 838, 860, 863 |
 | `clean-acme`, order to acknowledgement, p99 | 2.1, 1.6, 1.6 s | 0.26, 0.25, 0.25 s |
+| `full-batch`, issued per CPU-second | 1,743, 1,775, 1,795 | 1,971, 1,978, 1,949 |
+| `full-batch`, worst close to publication | 0.29, 0.17, 0.15 s | 0.16, 0.17, 0.21 s |
 
-Both targets, 3,000 and 1,100, are missed. The busy machine had shown them met.
+The time to publish did not change. Both targets of cost, 3,000 and 1,100, are missed. The busy machine had shown them met.
 
 On seven 8-core machines at 7bfd3e2, one run of the `mass-reissue` mix had 60 s batches of 598,375, 672,003, 671,647, 672,018 and 719,171 entries,
 published 0.27 to 0.69 s after their closes, with a tenth to a fifth of the CPU idle. No good request had failed when it was stopped,
