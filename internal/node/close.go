@@ -19,8 +19,7 @@ type height struct {
 	reports   []*report // each operator's first, or its first that was usable
 	usable    lane.Cut  // those of them whose data is all here, as they became so
 	agreement *agree.Instance
-	accused   map[accusation]bool
-	caught    policy.Set // the operators in accused
+	accused   map[int][]message.Kind // by operator, the kinds in which it has contradicted itself
 	evaluator
 }
 
@@ -36,7 +35,7 @@ func (n *Node) newHeight(number uint64) *height {
 	if last := n.history.Last(); last != nil {
 		lively = last.Reporters
 	}
-	return &height{number: number, agreement: agree.New(n.Policy, n.Self, number, lively), accused: map[accusation]bool{}}
+	return &height{number: number, agreement: agree.New(n.Policy, n.Self, number, lively), accused: map[int][]message.Kind{}}
 }
 
 func (h *height) reportOf(operator int) *report {
@@ -167,19 +166,12 @@ func (n host) Cut() (mtc.Hash, bool) {
 	if len(h.usable) < n.Policy.Quorum {
 		return mtc.Hash{}, false
 	}
-	var chosen policy.Set
-	for _, caught := range []bool{false, true} {
-		for _, r := range h.usable {
-			if h.caught.Has(r.Operator) == caught && chosen.Len() < n.Policy.Quorum {
-				chosen = chosen.With(r.Operator)
-			}
-		}
-	}
-	if h.own == nil || h.own.reports.Reporters() != chosen {
-		var cut lane.Cut
-		for operator := range chosen.All() {
-			cut = append(cut, h.usable[slices.IndexFunc(h.usable, func(r *lane.Report) bool { return r.Operator == operator })])
-		}
+	caught := func(r *lane.Report) int { return min(len(h.accused[r.Operator]), 1) }
+	cut := slices.Clone(h.usable)
+	slices.SortStableFunc(cut, func(a, b *lane.Report) int { return caught(a) - caught(b) })
+	cut = cut[:n.Policy.Quorum]
+	if h.own == nil || h.own.reports.Reporters() != cut.Reporters() {
+		slices.SortFunc(cut, func(a, b *lane.Report) int { return a.Operator - b.Operator })
 		h.own = n.addCut(cut)
 	}
 	return h.own.name, true

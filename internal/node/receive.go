@@ -1,6 +1,8 @@
 package node
 
 import (
+	"slices"
+
 	"github.com/lantern-trust/lantern/internal/agree"
 	"github.com/lantern-trust/lantern/internal/evidence"
 	"github.com/lantern-trust/lantern/internal/lane"
@@ -117,19 +119,14 @@ func (n *Node) completed(links []*lane.Link) {
 	}
 }
 
-type accusation struct {
-	operator int
-	kind     message.Kind
-}
-
 // accuse keeps two messages that conflict: one pair of a kind for each
 // operator and height.
 func (n *Node) accuse(operator int, kind message.Kind, first func(Store) ([]byte, error), second []byte) {
-	key := accusation{operator, kind}
-	if n.restoring || n.height.accused[key] {
+	accused := n.height.accused
+	if n.restoring || slices.Contains(accused[operator], kind) {
 		return
 	}
-	n.height.accused[key], n.height.caught = true, n.height.caught.With(operator)
+	accused[operator] = append(accused[operator], kind)
 	n.onDisk(false, func(s Store) error {
 		raw, err := first(s)
 		if err == nil {
