@@ -2,7 +2,7 @@
 
 ## The problem
 
-Each close needs one decision among seven operators. `internal/agree` is our own Tendermint, and every line
+Each close needs one decision among seven operators. `internal/protocol/agree` is our own Tendermint, and every line
 of it is ours to get wrong. CometBFT v0.38.27 runs the same algorithm, with years of use behind it.
 
 ## Method
@@ -68,7 +68,7 @@ restart also meets and an empty disk does not. It also replays every block after
 State sync would bound that, and was not tried.
 
 This row compares designs more than cores. Ours is safe here because it votes only once four peers have echoed it
-and returned its votes ([recovery.md](recovery.md)). The rig has a small copy of that rule, not `internal/node`
+and returned its votes ([recovery.md](recovery.md)). The rig has a small copy of that rule, not `internal/protocol/node`
 itself. A signer of our own could bring the rule to CometBFT, and we would then own the subtlest part anyway. Nor is the
 rule absolute: a vote that reached only operators now down is forgotten ([model.md](model.md)).
 

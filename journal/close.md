@@ -26,7 +26,7 @@ Option 1 is the same code with an empty cache. Option 2 is the tag `baseline`.
 
 ## Numbers
 
-`go test ./internal/tally -run '^$' -bench Close -benchtime 3x -count 3`, on an idle 4-core machine. One
+`go test ./internal/protocol/tally -run '^$' -bench Close -benchtime 3x -count 3`, on an idle 4-core machine. One
 operator is down and one is a sixth of a period behind, so the last sixth of the entries keeps moving.
 
 | Entries | 1: at the close | 3: rehearsed |

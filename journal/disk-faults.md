@@ -17,7 +17,7 @@ Only the last was built.
 | Pass every create, write, rename and remove through an interface | Like the old wrapper | A store that forgets the interface looks perfectly durable, which is how the gap arose |
 | See only what is synced, and take back all the rest | A store that forgets the seam loses its data. The product changes in few places | Needs a second name for each file, to undo removals |
 
-`internal/disk` is the seam: one function that opens a file. `internal/lab/volatile` notes each file's length when it is
+`internal/storage/disk` is the seam: one function that opens a file. `internal/lab/volatile` notes each file's length when it is
 synced, and each folder's names. The operator sends that to its supervisor and dies, and the supervisor makes the tree match.
 The operator cannot do it, since it cannot stop those of its goroutines that write with `os`.
 

@@ -58,7 +58,7 @@ own votes. So a restart from its disk and a recovery from its peers are the same
 ## A flood of verdicts
 
 The cap lets a lane have nine million verdicts, since an honest operator may need that many. A liar can spend them on IDs that no request
-has, and each then took a slot at every peer. `BenchmarkFlood` in `internal/node` pours one such lane into an operator:
+has, and each then took a slot at every peer. `BenchmarkFlood` in `internal/protocol/node` pours one such lane into an operator:
 
 | Nine million | Before | With a quarter of the capacity for unknown IDs | With twice the capacity (kept) |
 |---|---|---|---|

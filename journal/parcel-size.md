@@ -6,7 +6,7 @@ and six verifications. Waiting makes both fewer, and delays the receipt.
 **How we knew.** At 70 requests a second and a period of 18 s, an operator used 18% of a core. Verifying peers' records was 18% of that,
 the write-ahead log 13% and sending 12%. Validation was 12%.
 
-Three settings were varied, by editing `linger` and the size test in internal/operator/submit.go and `pace.write` in internal/node/node.go at 58ba194.
+Three settings were varied, by editing `linger` and the size test in internal/operator/submit.go and `pace.write` in internal/protocol/node/node.go at 58ba194.
 The load was `clean-http.toml` cut to one batch of 33,000 in 10 s, about 500 requests a second at each front door. One idle 32-core machine, three
 runs each. All issued every request, with no violation.
 

@@ -109,7 +109,7 @@ inline dropVotes() {
 }
 
 /*
- * Agreement, as in internal/agree. A vote for nil, or for what has a quorum
+ * Agreement, as in internal/protocol/agree. A vote for nil, or for what has a quorum
  * already, only holds its sender back. Here it is a turn that is skipped.
  */
 

@@ -13,7 +13,7 @@ import (
 	"github.com/cloudflare/circl/sign/mldsa/mldsa44"
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/lantern-trust/lantern/internal/tomlfile"
+	"github.com/lantern-trust/lantern/internal/base/tomlfile"
 )
 
 // MaxSize is the size of the largest policy file that is parsed.

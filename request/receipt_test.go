@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/lantern-trust/lantern/internal/policytest"
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"

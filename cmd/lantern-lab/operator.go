@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lantern-trust/lantern/internal/config"
 	"github.com/lantern-trust/lantern/internal/lab/faulty"
+	"github.com/lantern-trust/lantern/internal/operator/config"
 )
 
 func newOperatorCommand() *cobra.Command {

@@ -14,9 +14,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/lab/process"
 	"github.com/lantern-trust/lantern/internal/lab/rig"
-	"github.com/lantern-trust/lantern/internal/pace"
 )
 
 // TestUp runs the commands that up prints, as they stand but for the port.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lantern-trust/lantern/internal/doctor"
+	"github.com/lantern-trust/lantern/internal/cli/doctor"
 )
 
 func newDoctorCommand() *cobra.Command {

@@ -3,9 +3,9 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/lantern-trust/lantern/internal/evidence"
-	"github.com/lantern-trust/lantern/internal/message"
-	"github.com/lantern-trust/lantern/internal/userfile"
+	"github.com/lantern-trust/lantern/internal/base/userfile"
+	"github.com/lantern-trust/lantern/internal/protocol/evidence"
+	"github.com/lantern-trust/lantern/internal/protocol/message"
 )
 
 func newEvidenceCommand() *cobra.Command {

@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lantern-trust/lantern/internal/datadir"
-	"github.com/lantern-trust/lantern/internal/export"
-	"github.com/lantern-trust/lantern/internal/logstore"
+	"github.com/lantern-trust/lantern/internal/log/export"
+	"github.com/lantern-trust/lantern/internal/log/logstore"
+	"github.com/lantern-trust/lantern/internal/storage/datadir"
 )
 
 func newExportCommand() *cobra.Command {

@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/lantern-trust/lantern/internal/config"
+	"github.com/lantern-trust/lantern/internal/operator/config"
 	"github.com/lantern-trust/lantern/policy"
 )
 

@@ -3,8 +3,8 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/lantern-trust/lantern/internal/config"
-	"github.com/lantern-trust/lantern/internal/datadir"
+	"github.com/lantern-trust/lantern/internal/operator/config"
+	"github.com/lantern-trust/lantern/internal/storage/datadir"
 )
 
 func newInitCommand() *cobra.Command {

@@ -3,8 +3,8 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/lantern-trust/lantern/internal/inspect"
-	"github.com/lantern-trust/lantern/internal/userfile"
+	"github.com/lantern-trust/lantern/internal/base/userfile"
+	"github.com/lantern-trust/lantern/internal/cli/inspect"
 	"github.com/lantern-trust/lantern/policy"
 )
 

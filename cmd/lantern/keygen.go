@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lantern-trust/lantern/internal/keys"
+	"github.com/lantern-trust/lantern/internal/operator/keys"
 )
 
 func newKeygenCommand() *cobra.Command {

@@ -13,8 +13,8 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/process"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 	"github.com/lantern-trust/lantern/internal/lab/wrong"
-	"github.com/lantern-trust/lantern/internal/logsearch"
-	"github.com/lantern-trust/lantern/internal/logtest"
+	"github.com/lantern-trust/lantern/internal/log/logsearch"
+	"github.com/lantern-trust/lantern/internal/log/logtest"
 )
 
 // startMirror runs `lantern mirror` until the test ends, and returns its URL

@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lantern-trust/lantern/internal/version"
+	"github.com/lantern-trust/lantern/internal/base/version"
 )
 
 func main() {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lantern-trust/lantern/internal/mirror/daemon"
+	"github.com/lantern-trust/lantern/internal/log/mirror/daemon"
 )
 
 func newMirrorCommand() *cobra.Command {

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lantern-trust/lantern/internal/logsearch"
-	"github.com/lantern-trust/lantern/internal/userfile"
+	"github.com/lantern-trust/lantern/internal/base/userfile"
+	"github.com/lantern-trust/lantern/internal/log/logsearch"
 )
 
 func newRebuildCommand() *cobra.Command {

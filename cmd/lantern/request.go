@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lantern-trust/lantern/client"
-	"github.com/lantern-trust/lantern/internal/owner"
+	"github.com/lantern-trust/lantern/internal/cli/owner"
 )
 
 type requestFlags struct {

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lantern-trust/lantern/internal/config"
-	"github.com/lantern-trust/lantern/internal/survey"
+	"github.com/lantern-trust/lantern/internal/cli/survey"
+	"github.com/lantern-trust/lantern/internal/operator/config"
 	"github.com/lantern-trust/lantern/policy"
 )
 

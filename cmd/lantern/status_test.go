@@ -10,10 +10,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/base/tomlfile"
+	"github.com/lantern-trust/lantern/internal/cli/survey"
 	"github.com/lantern-trust/lantern/internal/lab/labtest"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
-	"github.com/lantern-trust/lantern/internal/survey"
-	"github.com/lantern-trust/lantern/internal/tomlfile"
 )
 
 // TestWatchingACluster follows the runbooks for a wrong clock, a liar and a

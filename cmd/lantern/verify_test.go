@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/keys"
-	"github.com/lantern-trust/lantern/internal/policytest"
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/operator/keys"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/window"
 )

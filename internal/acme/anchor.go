@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	"github.com/lantern-trust/lantern/internal/acme/order"
-	"github.com/lantern-trust/lantern/internal/wire"
+	"github.com/lantern-trust/lantern/internal/protocol/wire"
 	"github.com/lantern-trust/lantern/mtc"
 )
 

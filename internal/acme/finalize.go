@@ -11,7 +11,7 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/acme/account"
 	"github.com/lantern-trust/lantern/internal/acme/order"
-	"github.com/lantern-trust/lantern/internal/pace"
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/request"
 )
 

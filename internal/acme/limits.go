@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/acme/limit"
-	"github.com/lantern-trust/lantern/internal/source"
+	"github.com/lantern-trust/lantern/internal/base/source"
 	"github.com/lantern-trust/lantern/internal/validate/rules"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/acme/jws"
 	"github.com/lantern-trust/lantern/internal/acme/order"
-	"github.com/lantern-trust/lantern/internal/wire"
+	"github.com/lantern-trust/lantern/internal/protocol/wire"
 	"github.com/lantern-trust/lantern/request"
 )
 

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/pace"
+	"github.com/lantern-trust/lantern/internal/base/pace"
 )
 
 // All the owners of a batch wait for one moment. If they came for their

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/acme"
-	"github.com/lantern-trust/lantern/internal/peer"
+	"github.com/lantern-trust/lantern/internal/operator/peer"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/request"
 )

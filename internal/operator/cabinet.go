@@ -12,10 +12,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/disk"
-	"github.com/lantern-trust/lantern/internal/evidence"
-	"github.com/lantern-trust/lantern/internal/message"
-	"github.com/lantern-trust/lantern/internal/pace"
+	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/protocol/evidence"
+	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/storage/disk"
 	"github.com/lantern-trust/lantern/policy"
 )
 

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
-	"github.com/lantern-trust/lantern/internal/node"
-	"github.com/lantern-trust/lantern/internal/version"
+	"github.com/lantern-trust/lantern/internal/base/version"
+	"github.com/lantern-trust/lantern/internal/protocol/node"
 )
 
 // healthInterval is how often the loop may be asked for the operator's health.

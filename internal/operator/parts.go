@@ -6,11 +6,11 @@ import (
 
 	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/acme"
-	"github.com/lantern-trust/lantern/internal/disk"
-	"github.com/lantern-trust/lantern/internal/message"
-	"github.com/lantern-trust/lantern/internal/peer"
+	"github.com/lantern-trust/lantern/internal/operator/peer"
+	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/storage/disk"
+	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/internal/validate"
-	"github.com/lantern-trust/lantern/internal/wal"
 	"github.com/lantern-trust/lantern/window"
 )
 

@@ -8,12 +8,12 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/acme"
-	"github.com/lantern-trust/lantern/internal/admin"
-	"github.com/lantern-trust/lantern/internal/frontdoor"
-	"github.com/lantern-trust/lantern/internal/logserver"
-	"github.com/lantern-trust/lantern/internal/serve"
-	"github.com/lantern-trust/lantern/internal/source"
-	"github.com/lantern-trust/lantern/internal/statuspage"
+	"github.com/lantern-trust/lantern/internal/base/admin"
+	"github.com/lantern-trust/lantern/internal/base/serve"
+	"github.com/lantern-trust/lantern/internal/base/source"
+	"github.com/lantern-trust/lantern/internal/log/logserver"
+	"github.com/lantern-trust/lantern/internal/log/statuspage"
+	"github.com/lantern-trust/lantern/internal/operator/frontdoor"
 )
 
 func (o *Operator) publicHandler(now func() time.Time) http.Handler {

@@ -14,11 +14,11 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/acme"
-	"github.com/lantern-trust/lantern/internal/message"
-	"github.com/lantern-trust/lantern/internal/node"
-	"github.com/lantern-trust/lantern/internal/pace"
-	"github.com/lantern-trust/lantern/internal/tally"
-	"github.com/lantern-trust/lantern/internal/wal"
+	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/protocol/node"
+	"github.com/lantern-trust/lantern/internal/protocol/tally"
+	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/request"
 )
 

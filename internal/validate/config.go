@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/tomlfile"
+	"github.com/lantern-trust/lantern/internal/base/tomlfile"
 	"github.com/lantern-trust/lantern/internal/validate/resolver"
 	"github.com/lantern-trust/lantern/internal/validate/rules"
 	"github.com/lantern-trust/lantern/policy"

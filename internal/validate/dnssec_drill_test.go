@@ -24,9 +24,9 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/client"
-	"github.com/lantern-trust/lantern/internal/config"
 	"github.com/lantern-trust/lantern/internal/lab/labtest"
 	"github.com/lantern-trust/lantern/internal/lab/process"
+	"github.com/lantern-trust/lantern/internal/operator/config"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"

@@ -13,8 +13,8 @@ import (
 
 	"go.etcd.io/bbolt"
 
-	"github.com/lantern-trust/lantern/internal/disk"
-	"github.com/lantern-trust/lantern/internal/wire"
+	"github.com/lantern-trust/lantern/internal/protocol/wire"
+	"github.com/lantern-trust/lantern/internal/storage/disk"
 )
 
 // ErrUnknown means that there is no such account.

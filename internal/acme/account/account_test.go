@@ -6,8 +6,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/lantern-trust/lantern/internal/disk"
 	"github.com/lantern-trust/lantern/internal/lab/volatile/volatiletest"
+	"github.com/lantern-trust/lantern/internal/storage/disk"
 )
 
 func TestAnAccountSurvivesEveryFault(t *testing.T) {

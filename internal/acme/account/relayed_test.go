@@ -8,7 +8,7 @@ import (
 
 	"go.etcd.io/bbolt"
 
-	"github.com/lantern-trust/lantern/internal/disk"
+	"github.com/lantern-trust/lantern/internal/storage/disk"
 )
 
 func TestRelayedDeactivationsAreBounded(t *testing.T) {

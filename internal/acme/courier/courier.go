@@ -13,7 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/wire"
+	"github.com/lantern-trust/lantern/internal/protocol/wire"
 )
 
 const (

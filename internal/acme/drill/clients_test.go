@@ -20,11 +20,11 @@ import (
 
 	"golang.org/x/crypto/acme"
 
+	"github.com/lantern-trust/lantern/internal/base/tomlfile"
 	"github.com/lantern-trust/lantern/internal/lab/labtest"
 	"github.com/lantern-trust/lantern/internal/lab/rig"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 	"github.com/lantern-trust/lantern/internal/lab/sites"
-	"github.com/lantern-trust/lantern/internal/tomlfile"
 	"github.com/lantern-trust/lantern/policy"
 )
 

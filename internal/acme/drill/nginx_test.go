@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/lab/labtest"
-	"github.com/lantern-trust/lantern/internal/pace"
 )
 
 const nginxConfig = `daemon off;

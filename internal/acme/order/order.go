@@ -8,8 +8,8 @@ import (
 	"slices"
 
 	"github.com/lantern-trust/lantern/internal/acme/jws"
-	"github.com/lantern-trust/lantern/internal/lane"
-	"github.com/lantern-trust/lantern/internal/wire"
+	"github.com/lantern-trust/lantern/internal/protocol/lane"
+	"github.com/lantern-trust/lantern/internal/protocol/wire"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"

@@ -3,7 +3,7 @@ package order
 import (
 	"slices"
 
-	"github.com/lantern-trust/lantern/internal/wal"
+	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/mtc"
 )
 

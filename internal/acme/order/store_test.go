@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/lantern-trust/lantern/internal/lab/simdisk"
-	"github.com/lantern-trust/lantern/internal/wal"
+	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
 )

@@ -12,7 +12,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/pace"
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/request"
 )
 

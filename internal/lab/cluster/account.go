@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/lab/process"
-	"github.com/lantern-trust/lantern/internal/pace"
 )
 
 // An account is what one machine's supervisor knows of one of its operators.

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/base/tomlfile"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
-	"github.com/lantern-trust/lantern/internal/tomlfile"
 )
 
 func TestAudit(t *testing.T) {

@@ -9,9 +9,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/lab/faulty"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
-	"github.com/lantern-trust/lantern/internal/pace"
 )
 
 const (

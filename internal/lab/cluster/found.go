@@ -14,10 +14,10 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"github.com/lantern-trust/lantern/internal/keys"
 	"github.com/lantern-trust/lantern/internal/lab/faulty"
 	"github.com/lantern-trust/lantern/internal/lab/process"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
+	"github.com/lantern-trust/lantern/internal/operator/keys"
 	"github.com/lantern-trust/lantern/policy"
 )
 

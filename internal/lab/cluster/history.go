@@ -6,10 +6,10 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/datadir"
 	"github.com/lantern-trust/lantern/internal/lab/history"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 	"github.com/lantern-trust/lantern/internal/operator"
+	"github.com/lantern-trust/lantern/internal/storage/datadir"
 )
 
 // plantingTime is a generous guess at how long plantHistory takes.

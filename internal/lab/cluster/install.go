@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/config"
+	"github.com/lantern-trust/lantern/internal/operator/config"
 )
 
 // install gives each operator on this machine its key file, its configuration

@@ -4,9 +4,9 @@ import (
 	"net"
 	"slices"
 
-	"github.com/lantern-trust/lantern/internal/config"
 	"github.com/lantern-trust/lantern/internal/lab/relay"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
+	"github.com/lantern-trust/lantern/internal/operator/config"
 )
 
 // A route is the way from one operator to another.

@@ -13,13 +13,13 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/acme"
-	"github.com/lantern-trust/lantern/internal/config"
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/lab/liar"
 	"github.com/lantern-trust/lantern/internal/lab/volatile"
-	"github.com/lantern-trust/lantern/internal/message"
 	"github.com/lantern-trust/lantern/internal/operator"
-	"github.com/lantern-trust/lantern/internal/pace"
-	"github.com/lantern-trust/lantern/internal/peer"
+	"github.com/lantern-trust/lantern/internal/operator/config"
+	"github.com/lantern-trust/lantern/internal/operator/peer"
+	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/policy"
 )
 

@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 
 	"github.com/lantern-trust/lantern/bundle"
-	"github.com/lantern-trust/lantern/internal/keys"
-	"github.com/lantern-trust/lantern/internal/tally"
+	"github.com/lantern-trust/lantern/internal/operator/keys"
+	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/window"

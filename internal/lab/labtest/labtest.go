@@ -4,10 +4,10 @@ package labtest
 import (
 	"testing"
 
-	"github.com/lantern-trust/lantern/internal/config"
 	"github.com/lantern-trust/lantern/internal/lab/cluster"
 	"github.com/lantern-trust/lantern/internal/lab/rig"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
+	"github.com/lantern-trust/lantern/internal/operator/config"
 )
 
 // Options describe the cluster. The zero value is seven operators with a period

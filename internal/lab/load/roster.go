@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/client"
-	"github.com/lantern-trust/lantern/internal/logclient"
-	"github.com/lantern-trust/lantern/internal/pace"
+	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/policy"
 )
 

@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/issuertest"
 	"github.com/lantern-trust/lantern/internal/lab/judge"
-	"github.com/lantern-trust/lantern/internal/logclient"
-	"github.com/lantern-trust/lantern/internal/policytest"
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/log/logclient"
+	"github.com/lantern-trust/lantern/internal/operator/issuertest"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/window"
 )

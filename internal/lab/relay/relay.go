@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/pace"
+	"github.com/lantern-trust/lantern/internal/base/pace"
 )
 
 const (

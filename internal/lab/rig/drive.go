@@ -5,11 +5,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/lab/cluster"
 	"github.com/lantern-trust/lantern/internal/lab/fleet"
 	"github.com/lantern-trust/lantern/internal/lab/judge"
 	"github.com/lantern-trust/lantern/internal/lab/trial"
-	"github.com/lantern-trust/lantern/internal/pace"
 )
 
 // lastWords is how long the lies of a run's last batch may take to be reported.

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/tomlfile"
+	"github.com/lantern-trust/lantern/internal/base/tomlfile"
 )
 
 // Bounds is the [bounds] table. A run that passes one has a violation.

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/tomlfile"
+	"github.com/lantern-trust/lantern/internal/base/tomlfile"
 )
 
 // Cluster is the half of a scenario that describes the operators and what

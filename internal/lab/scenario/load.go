@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/tomlfile"
+	"github.com/lantern-trust/lantern/internal/base/tomlfile"
 )
 
 // Limits of a load.

@@ -8,8 +8,8 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/lantern-trust/lantern/internal/tomlfile"
-	"github.com/lantern-trust/lantern/internal/userfile"
+	"github.com/lantern-trust/lantern/internal/base/tomlfile"
+	"github.com/lantern-trust/lantern/internal/base/userfile"
 )
 
 // Scenario is a scenario file with its defaults filled in.

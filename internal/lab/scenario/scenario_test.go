@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/tomlfile"
+	"github.com/lantern-trust/lantern/internal/base/tomlfile"
 )
 
 func TestShippedScenariosParse(t *testing.T) {

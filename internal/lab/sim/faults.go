@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/agree"
 	"github.com/lantern-trust/lantern/internal/lab/simdisk"
-	"github.com/lantern-trust/lantern/internal/message"
+	"github.com/lantern-trust/lantern/internal/protocol/agree"
+	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 )

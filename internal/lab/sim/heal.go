@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/tally"
+	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/policy"
 )
 

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/agree"
-	"github.com/lantern-trust/lantern/internal/lane"
-	"github.com/lantern-trust/lantern/internal/message"
-	"github.com/lantern-trust/lantern/internal/peer"
+	"github.com/lantern-trust/lantern/internal/operator/peer"
+	"github.com/lantern-trust/lantern/internal/protocol/agree"
+	"github.com/lantern-trust/lantern/internal/protocol/lane"
+	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/policy"
 )
 

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/policytest"
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/policy"
 )
 

@@ -48,7 +48,7 @@ by_seed() {
 }
 
 by_script() {
-	go test -overlay "$work/overlay.json" -skip 'Seeds|TooManyLiars' ./internal/{lab/sim,agree,lane,node} >"$work/out" 2>&1
+	go test -overlay "$work/overlay.json" -skip 'Seeds|TooManyLiars' ./internal/lab/sim ./internal/protocol/... >"$work/out" 2>&1
 	grep -m 1 -A 1 '^--- FAIL' "$work/out" | tr -s ' \n' ' ' | sed 's/^--- FAIL: //'
 }
 

@@ -15,7 +15,7 @@ import (
 	"sync"
 	"syscall"
 
-	"github.com/lantern-trust/lantern/internal/wal"
+	"github.com/lantern-trust/lantern/internal/storage/wal"
 )
 
 // ErrPowerCut is returned for a file that was opened before a crash.

@@ -14,7 +14,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/pace"
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/request"
 )
 

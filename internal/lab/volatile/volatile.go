@@ -17,7 +17,7 @@ import (
 	"sync"
 	"syscall"
 
-	"github.com/lantern-trust/lantern/internal/disk"
+	"github.com/lantern-trust/lantern/internal/storage/disk"
 )
 
 // ErrCut is the answer to every change after a power cut.

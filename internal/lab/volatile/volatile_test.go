@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/lantern-trust/lantern/internal/disk"
+	"github.com/lantern-trust/lantern/internal/storage/disk"
 )
 
 func must(t *testing.T, err error) {

@@ -6,8 +6,8 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/lantern-trust/lantern/internal/disk"
 	"github.com/lantern-trust/lantern/internal/lab/volatile"
+	"github.com/lantern-trust/lantern/internal/storage/disk"
 )
 
 // A Trial is some work on a store, with a memory of what the store has promised.

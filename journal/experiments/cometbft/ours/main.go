@@ -1,5 +1,5 @@
-// Command ours is a node whose core is internal/agree. Standings and recovery are
-// a small copy of the rules in internal/node, which cannot run without lanes.
+// Command ours is a node whose core is internal/protocol/agree. Standings and recovery are
+// a small copy of the rules in internal/protocol/node, which cannot run without lanes.
 package main
 
 import (
@@ -11,9 +11,9 @@ import (
 	"log"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/agree"
-	"github.com/lantern-trust/lantern/internal/peer"
-	"github.com/lantern-trust/lantern/internal/wal"
+	"github.com/lantern-trust/lantern/internal/operator/peer"
+	"github.com/lantern-trust/lantern/internal/protocol/agree"
+	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/journal/experiments/cometbft/rig"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"

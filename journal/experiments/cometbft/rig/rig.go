@@ -17,10 +17,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/keys"
-	"github.com/lantern-trust/lantern/internal/peer"
-	"github.com/lantern-trust/lantern/internal/policytest"
-	"github.com/lantern-trust/lantern/internal/wal"
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/operator/keys"
+	"github.com/lantern-trust/lantern/internal/operator/peer"
+	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 )

@@ -1,0 +1,92 @@
+package source_test
+
+import (
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/netip"
+	"testing"
+
+	"github.com/lantern-trust/lantern/internal/base/source"
+)
+
+func forwarded(peer, header string) (from source.Source) {
+	proxies := []netip.Prefix{netip.MustParsePrefix("10.0.0.0/8")}
+	h := source.Behind(proxies, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { from = source.Of(r.RemoteAddr) }))
+	h.ServeHTTP(nil, &http.Request{RemoteAddr: peer, Header: http.Header{"X-Forwarded-For": {header}}})
+	return from
+}
+
+func TestSourceIsBelievedOnlyFromTrustedProxies(t *testing.T) {
+	for _, c := range []struct{ peer, forwarded, want string }{
+		{"192.0.2.1:1", "198.51.100.1", "192.0.2.1"},
+		{"10.0.0.1:1", "203.0.113.9, 198.51.100.1, 10.0.0.2", "198.51.100.1"},
+		{"10.0.0.1:1", "nonsense", "10.0.0.1"},
+		{"[2001:db8:1:2::3]:1", "", "2001:db8:1::/48"},
+	} {
+		if got := forwarded(c.peer, c.forwarded).String(); got != c.want {
+			t.Errorf("from %s for %q: the source is %s, want %s", c.peer, c.forwarded, got, c.want)
+		}
+	}
+}
+
+// Whatever a client puts in the header, the proxy's own entry decides.
+func FuzzForwardedFor(f *testing.F) {
+	f.Add("10.0.0.2, fe80::1%eth0")
+	f.Fuzz(func(t *testing.T, header string) {
+		if got := forwarded("10.0.0.1:1", header+", 192.0.2.1").String(); got != "192.0.2.1" {
+			t.Errorf("the source is %s", got)
+		}
+		forwarded("10.0.0.1:1", header)
+	})
+}
+
+func TestReserveIsForThoseWhoHaveLittle(t *testing.T) {
+	b := source.Budget{Common: 10, Reserve: 3, Little: 2}
+	flood, owner, other := source.Of("192.0.2.1:1"), source.Of("192.0.2.2:1"), source.Of("192.0.2.3:1")
+	for i, step := range []struct {
+		source.Source
+		n    int64
+		want bool
+	}{{flood, 10, true}, {flood, 1, false}, {owner, 2, true}, {owner, 1, false}, {other, 2, false}, {other, 1, true}} {
+		if b.Take(step.Source, step.n) != step.want {
+			t.Fatalf("step %d: taking %d for %v does not give %t", i, step.n, step.Source, step.want)
+		}
+	}
+	if b.Return(flood, 10); !b.Take(owner, 7) {
+		t.Error("what was returned cannot be taken")
+	}
+}
+
+func TestConnectionOverTheBudgetIsClosed(t *testing.T) {
+	ln, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer ln.Close()
+	accepted := make(chan net.Conn, 3)
+	go func() {
+		limited := source.Limit(ln, &source.Budget{Common: 1})
+		for c, err := limited.Accept(); err == nil; c, err = limited.Accept() {
+			accepted <- c
+		}
+	}()
+	dial := func() net.Conn {
+		c, err := net.Dial("tcp", ln.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { c.Close() })
+		return c
+	}
+	dial()
+	if _, err := dial().Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+		t.Fatalf("the second connection gives %v", err)
+	}
+	(<-accepted).Close()
+	third, served := dial(), <-accepted
+	if err := served.Close(); err != nil || served.RemoteAddr().String() != third.LocalAddr().String() {
+		t.Errorf("once there is room, the connection from %v is served", served.RemoteAddr())
+	}
+}

@@ -1,0 +1,100 @@
+// Package doctor checks an operator's installation, and says how to fix it. It
+// takes no lock and changes nothing, so the operator may be running.
+package doctor
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/operator/config"
+)
+
+// A Level says how bad a finding is.
+type Level string
+
+// Fail means that the operator cannot do its part until it is fixed.
+const (
+	OK   Level = "ok"
+	Warn Level = "warn"
+	Fail Level = "FAIL"
+)
+
+// A Finding is the result of one check.
+type Finding struct {
+	Level   Level
+	Subject string
+	Detail  string
+	Fix     string // empty if Detail says it
+}
+
+func (f Finding) String() string {
+	line := fmt.Sprintf("%-5s %-11s %s", f.Level, f.Subject, f.Detail)
+	if f.Fix != "" {
+		line += fmt.Sprintf("\n%17s Fix: %s", "", f.Fix)
+	}
+	return line
+}
+
+// timeout bounds all the checks that use the network.
+const timeout = 20 * time.Second
+
+// An exam is one group of checks, and what it has found.
+type exam struct {
+	*config.Identity
+	config   *config.Config
+	findings []Finding
+}
+
+func (e *exam) ok(subject, format string, args ...any) {
+	e.note(OK, subject, fmt.Sprintf(format, args...), "")
+}
+
+func (e *exam) note(level Level, subject string, detail any, fix string) {
+	e.findings = append(e.findings, Finding{level, subject, fmt.Sprint(detail), fix})
+}
+
+// Examine checks the installation whose configuration is at path.
+func Examine(ctx context.Context, path string) []Finding {
+	var first exam
+	if !first.files(path) {
+		return first.findings
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	groups := []func(*exam, context.Context){(*exam).machine, (*exam).listeners, (*exam).resolver, (*exam).peers}
+	findings := make([][]Finding, len(groups))
+	var wg sync.WaitGroup
+	for i, group := range groups {
+		wg.Go(func() {
+			e := exam{config: first.config, Identity: first.Identity}
+			group(&e, ctx)
+			findings[i] = e.findings
+		})
+	}
+	wg.Wait()
+	return append(first.findings, slices.Concat(findings...)...)
+}
+
+// files reads what all other checks need, and reports whether it could.
+func (e *exam) files(path string) bool {
+	var err error
+	if e.config, err = config.Load(path); err != nil {
+		e.note(Fail, "config", err, "")
+		return false
+	}
+	e.ok("config", "%s", path)
+	if e.Identity, err = e.config.Identity(); err != nil {
+		e.note(Fail, "identity", err, "")
+		return false
+	}
+	p := e.Policy
+	e.ok("policy", "%v: %d of %d operators, every %v", p.Hash(), p.Quorum, len(p.Operators), p.Period)
+	e.ok("keys", "those of operator %d, %s", e.Number, p.Operator(e.Number).Name)
+	for _, allowance := range e.config.Validation.Allowances(p) {
+		e.note(Warn, "tests only", "this operator "+allowance, "")
+	}
+	return true
+}

@@ -1,0 +1,104 @@
+package doctor
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/lab/sites"
+	"github.com/lantern-trust/lantern/internal/operator/config"
+	"github.com/lantern-trust/lantern/internal/storage/datadir"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// install sets up operator 1 of a consortium that starts tomorrow, and whose
+// other members are not running yet.
+func install(t *testing.T, resolver string) *config.Config {
+	template := policy.Policy{Start: time.Now().Add(24 * time.Hour).Truncate(time.Second)}
+	p, keys := policytest.New(template, 4)
+	dir := t.TempDir()
+	c := &config.Config{
+		Policy: filepath.Join(dir, "policy.toml"), Keys: filepath.Join(dir, "operator.key"), Data: filepath.Join(dir, "data"),
+		Listen: config.Listen{Public: "127.0.0.1:0", Peer: "127.0.0.1:0", Admin: "127.0.0.1:0"},
+	}
+	c.Validation.Resolver = resolver
+	for number := 2; number <= 4; number++ {
+		c.Peers = append(c.Peers, config.Peer{Number: number, Address: "127.0.0.1:0"})
+	}
+	must(t, os.WriteFile(c.Policy, p.Marshal(), 0o600))
+	must(t, keys[0].Save(c.Keys))
+	must(t, datadir.Init(c.Data, p, 1))
+	return c
+}
+
+func TestFindings(t *testing.T) {
+	internet, err := sites.Listen(sites.Options{Operators: 1})
+	must(t, err)
+	defer internet.Close()
+	taken, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer taken.Close()
+
+	for _, c := range []struct {
+		spoil func(*config.Config)
+		level Level
+		want  string
+	}{
+		{func(*config.Config) {}, Warn, "the others should be running by"},
+		{func(*config.Config) {}, Warn, "does not validate DNSSEC"},
+		{func(c *config.Config) { c.Validation.HTTPPort = 8080 }, Warn, "uses port 8080 for port 80"},
+		{func(*config.Config) {}, Warn, "will not refuse Debian's weak keys"},
+		{func(c *config.Config) { c.Validation.BlockedKeys = []string{c.Keys} }, Fail, "line 1: not a SHA-256"},
+		{func(c *config.Config) { c.Data = "" }, Fail, "data: not set"},
+		{func(c *config.Config) { must(t, os.Chmod(c.Keys, 0o640)) }, Fail, "chmod 600"},
+		{func(c *config.Config) { c.Peers[0].Number = 9 }, Fail, "address for peer 9"},
+		{func(c *config.Config) { c.Data += "-unmounted" }, Fail, "lantern init"},
+		{func(c *config.Config) { c.Listen.Peer = taken.Addr().String() }, Fail, "change listen.peer"},
+		{func(c *config.Config) { c.TLS = config.TLS{Certificate: c.Policy, Key: c.Keys} }, Fail, "matching PEM files"},
+	} {
+		conf := install(t, internet.Validation(1).Resolver)
+		c.spoil(conf)
+		text, err := conf.Marshal()
+		must(t, err)
+		path := filepath.Join(t.TempDir(), "config.toml")
+		must(t, os.WriteFile(path, text, 0o600))
+
+		findings, found := Examine(t.Context(), path), false
+		for _, f := range findings {
+			if f.Level == c.level && strings.Contains(f.String(), c.want) {
+				found = true
+			} else if f.Level == Fail && f.Subject != "disk" { // which is the test machine's
+				t.Errorf("unexpected: %v", f)
+			}
+		}
+		if !found {
+			t.Errorf("no %s with %q in %v", c.level, c.want, findings)
+		}
+	}
+}
+
+func TestClockGoesByTheMajority(t *testing.T) {
+	const hour = time.Hour
+	for want, offsets := range map[string][]time.Duration{
+		"ok    clock       in step":       {hour, 0, 0, hour, 0, 0},
+		"FAIL  clock       1h0m0s behind": {-hour, 0, -hour, -hour, 0, -hour},
+		"warn  clock       there is no":   nil,
+	} {
+		var e exam
+		if e.clock(offsets); !strings.Contains(fmt.Sprint(e.findings), want) {
+			t.Errorf("%v: got %v, want %q", offsets, e.findings, want)
+		}
+	}
+}

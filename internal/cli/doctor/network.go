@@ -1,0 +1,181 @@
+package doctor
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/lantern-trust/lantern/client"
+	"github.com/lantern-trust/lantern/internal/cli/survey"
+	"github.com/lantern-trust/lantern/internal/log/logclient"
+	"github.com/lantern-trust/lantern/internal/operator/peer"
+	"github.com/lantern-trust/lantern/internal/validate"
+	"github.com/lantern-trust/lantern/internal/validate/rules"
+)
+
+// renewWithin is how close to its expiry the TLS certificate gets a warning.
+const renewWithin = 48 * time.Hour
+
+func (e *exam) listeners(ctx context.Context) {
+	me := e.Policy.Operator(e.Number)
+	if e.answersAt(ctx, "http://"+e.config.Listen.Admin) != nil {
+		e.ports()
+	} else if err := e.answersAt(ctx, me.URL); err != nil {
+		e.note(Fail, "listeners", fmt.Sprintf("the operator is running, but not at its URL in the policy: %v", err),
+			"check listen.public, [tls], the name's DNS records, the firewall and any proxy")
+	} else {
+		e.ok("listeners", "the operator is running, and answers at %s", me.URL)
+	}
+	if admin, err := net.ResolveTCPAddr("tcp", e.config.Listen.Admin); err == nil && !admin.IP.IsLoopback() {
+		e.note(Warn, "listeners", "listen.admin is not on loopback, and it asks for no password", "let only your monitoring reach "+e.config.Listen.Admin)
+	}
+	if e.config.TLS.Certificate != "" {
+		e.certificate()
+	} else if strings.HasPrefix(me.URL, "https:") {
+		e.note(Warn, "tls", "the policy's URL is https, and [tls] is not set", "set it, unless a proxy speaks TLS for this operator")
+	}
+}
+
+// answersAt reports why this operator's health is not to be had at url.
+func (e *exam) answersAt(ctx context.Context, url string) error {
+	hc := logclient.NewHTTPClient()
+	defer hc.CloseIdleConnections()
+	h, err := client.NewOperator(url, hc).Health(ctx)
+	if err == nil && (h.Operator != e.Number || h.Policy != e.Policy.Hash()) {
+		return fmt.Errorf("operator %d of policy %v answers there", h.Operator, h.Policy)
+	}
+	return err
+}
+
+// ports tries the addresses of an operator that is not running.
+func (e *exam) ports() {
+	before := len(e.findings)
+	for _, l := range [][2]string{{"public", e.config.Listen.Public}, {"peer", e.config.Listen.Peer}, {"admin", e.config.Listen.Admin}} {
+		ln, err := net.Listen("tcp", l[1])
+		switch {
+		case errors.Is(err, fs.ErrPermission):
+			e.note(Warn, "listeners", err, "a low port takes CAP_NET_BIND_SERVICE, which lantern.service grants")
+		case err != nil:
+			e.note(Fail, "listeners", err, "change listen."+l[0]+", or stop what is using the address")
+		default:
+			defer ln.Close() // only at the end, so that two of ours on one port show
+		}
+	}
+	if len(e.findings) == before {
+		e.ok("listeners", "the operator is not running, and its addresses are free")
+	}
+}
+
+func (e *exam) certificate() {
+	pair, err := tls.LoadX509KeyPair(e.config.TLS.Certificate, e.config.TLS.Key)
+	if err != nil {
+		e.note(Fail, "tls", err, "tls.certificate and tls.key must be matching PEM files that this user can read")
+		return
+	}
+	const fix = "renew it; the operator rereads the files within a minute"
+	expiry := "the certificate's expiry is " + pair.Leaf.NotAfter.Format(time.RFC3339)
+	switch left := time.Until(pair.Leaf.NotAfter); {
+	case left < 0:
+		e.note(Fail, "tls", expiry, fix)
+	case left < renewWithin:
+		e.note(Warn, "tls", expiry, fix)
+	default:
+		e.ok("tls", "%s", expiry)
+	}
+}
+
+func (e *exam) resolver(ctx context.Context) {
+	switch err := validate.ProbeDNSSEC(ctx, e.Policy, e.config.Validation); {
+	case err == nil:
+		e.ok("resolver", "%s answers, and validates DNSSEC", e.config.Validation.Resolver)
+	case errors.Is(err, validate.ErrNoDNSSEC) && len(e.Policy.TestSuffixes) > 0:
+		e.note(Warn, "resolver", err, "") // a test zone is rarely signed
+	default:
+		e.note(Fail, "resolver", err, "")
+	}
+	if len(e.config.Validation.CAAIdentities) == 0 {
+		e.note(Warn, "caa", "this operator will refuse every domain that has a CAA issue record", "set validation.caa_identities to the consortium's")
+	}
+	switch blocked, err := rules.LoadBlocklist(e.config.Validation.BlockedKeys...); {
+	case err != nil:
+		e.note(Fail, "blocked keys", err.Error(), "correct validation.blocked_keys")
+	case len(blocked) == 0:
+		e.note(Warn, "blocked keys", "this operator will not refuse Debian's weak keys", "set validation.blocked_keys: see docs/validation.md")
+	default:
+		e.ok("blocked keys", "%d are listed", len(blocked))
+	}
+}
+
+// peers connects to each peer as the operator does, which also shows its clock.
+func (e *exam) peers(ctx context.Context) {
+	p := e.Policy
+	network, err := peer.New(p, e.Number, e.Keys.Peer, e.config.PeerAddresses(), slog.New(slog.DiscardHandler))
+	if err != nil {
+		e.note(Fail, "peers", err, "")
+		return
+	}
+	readings, errs := make([]peer.Reading, len(p.Operators)), make([]error, len(p.Operators))
+	var wg sync.WaitGroup
+	for i, o := range p.Operators {
+		if o.Number != e.Number {
+			wg.Go(func() { readings[i], errs[i] = network.Probe(ctx, o.Number) })
+		}
+	}
+	wg.Wait()
+
+	var offsets []time.Duration
+	for i, o := range p.Operators {
+		subject, r := fmt.Sprint("peer ", o.Number), readings[i]
+		if errs[i] != nil {
+			e.note(Warn, subject, errs[i], peerFix(errs[i]))
+		} else if o.Number != e.Number {
+			e.ok(subject, "%s: round trip %v, clock %s", o.Name, r.RoundTrip.Round(100*time.Microsecond), survey.Skew(r.ClockOffset))
+			offsets = append(offsets, -r.ClockOffset)
+		}
+	}
+	e.quorum(len(offsets))
+	e.clock(offsets)
+}
+
+// clock judges our clock by its offsets from the peers'.
+func (e *exam) clock(offsets []time.Duration) {
+	if offset := survey.Median(offsets); offset == nil {
+		e.note(Warn, "clock", "there is no peer to compare it with", "")
+	} else if detail := fmt.Sprintf("%s, by the median of %d peers", survey.Skew(*offset), len(offsets)); offset.Abs() > survey.MaxClockOffset {
+		e.note(Fail, "clock", detail, "set it, and keep it right with NTP; the operator need not be restarted")
+	} else {
+		e.ok("clock", "%s", detail)
+	}
+}
+
+func peerFix(err error) string {
+	if _, ok := errors.AsType[*peer.PolicyError](err); ok {
+		return "compare `lantern inspect` of the policy file with the others; whoever differs replaces their file"
+	}
+	if errors.Is(err, peer.ErrWrongKey) {
+		return "something else answers at that address: check it with its operator, and any [[peer]] table here"
+	}
+	return "ask whether it is running, and check both firewalls"
+}
+
+func (e *exam) quorum(peers int) {
+	p := e.Policy
+	detail := fmt.Sprintf("%d of %d peers answer, and it takes %d", peers, len(p.Operators)-1, p.Quorum-1)
+	switch {
+	case peers < p.Quorum-1 && time.Now().Before(p.Start):
+		e.note(Warn, "quorum", detail, "the others should be running by "+p.Start.Format(time.RFC3339))
+	case peers < p.Quorum-1:
+		e.note(Fail, "quorum", detail, "the operator may be started, and will wait for them")
+	case peers == p.Quorum-1:
+		e.note(Warn, "quorum", detail+": there is none to spare", "")
+	default:
+		e.ok("quorum", "%s", detail)
+	}
+}

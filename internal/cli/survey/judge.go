@@ -1,0 +1,163 @@
+package survey
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/protocol/evidence"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/verify"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// What is worth a warning. deploy/alerts.yml has the same limits.
+const (
+	// MaxClockOffset is far below what does harm, and far above what NTP leaves.
+	MaxClockOffset  = 2 * time.Second
+	maxDisagreement = 0.05
+	minVerdicts     = 100
+)
+
+func (r *Report) problem(format string, args ...any) {
+	r.Problems = append(r.Problems, fmt.Sprintf(format, args...))
+}
+
+func (r *Report) warn(format string, args ...any) {
+	r.Warnings = append(r.Warnings, fmt.Sprintf(format, args...))
+}
+
+// judge fills in all that follows from the answers together.
+func (r *Report) judge(p *policy.Policy, sources []*Source) {
+	r.Problems, r.Warnings = []string{}, []string{}
+	view := r.merge(sources)
+	if len(view) > 0 {
+		w := view[0]
+		r.Window = &Window{w.Number, w.Hash(), p.Close(w.Number), w.Batches[len(w.Batches)-1].Size(), w.Signers()}
+		r.NextBatch = w.Number + 1
+	}
+	r.NextClose = p.Close(r.NextBatch)
+	if late := r.Time.Sub(r.NextClose); late > min(api.Deadline, max(p.Period, time.Minute)) {
+		r.problem("batch %d closed %v ago and is not published", r.NextBatch, late.Round(time.Second))
+	}
+	for _, s := range sources {
+		var has uint64
+		if s.Serves != nil {
+			has = *s.Serves + 1
+		}
+		if (s.State == OK || s.State == Isolated) && has+1 < r.NextBatch {
+			s.State = Behind
+		}
+	}
+	count := map[State]int{}
+	for i := range r.Operators {
+		r.appraise(&r.Operators[i], view)
+		count[r.Operators[i].State]++
+	}
+	if waiting := count[Isolated] + count[Recovering]; count[OK] < p.Quorum {
+		r.problem("no quorum: it takes %d operators, and %d are ready, with %d more waiting for peers", p.Quorum, count[OK], waiting)
+	} else if count[OK] == p.Quorum {
+		r.warn("no spare operator: one more failure stops issuance")
+	}
+	for _, m := range r.Mirrors {
+		r.warnOfState("mirror "+m.URL, m)
+	}
+	r.Healthy = len(r.Problems) == 0
+}
+
+// merge returns the view of all that the sources serve, less what conflicts.
+func (r *Report) merge(sources []*Source) window.View {
+	var windows []*window.Signed
+	for _, s := range sources {
+		for _, w := range s.view {
+			if i := slices.IndexFunc(windows, func(held *window.Signed) bool { return verify.CheckAgreement(held, w) != nil }); i >= 0 {
+				r.problem("the log has forked: window %d from %s contradicts window %d from another source", w.Number, s.URL, windows[i].Number)
+				break
+			}
+			windows = append(windows, w)
+		}
+	}
+	return window.NewView(windows...)
+}
+
+func (r *Report) warnOfState(who string, s Source) {
+	if s.Error != "" {
+		r.warn("%s is %s: %s", who, s.State, s.Error)
+	} else if s.State != OK {
+		r.warn("%s is %s", who, s.State)
+	}
+}
+
+// appraise adds to o what the windows and the other operators say of it.
+func (r *Report) appraise(o *Operator, view window.View) {
+	who := fmt.Sprint("operator ", o.Number)
+	r.warnOfState(who, o.Source)
+	if i := slices.IndexFunc(view, func(w *window.Signed) bool { return w.Signers().Has(o.Number) }); i >= 0 {
+		o.Signed = &view[i].Number
+	}
+	if o.State == OK && r.NextBatch > 2 && (o.Signed == nil || *o.Signed+2 < r.NextBatch) {
+		r.warn("%s has signed neither of the last two windows", who)
+	}
+
+	var offsets []time.Duration
+	var shares []float64
+	for _, seen := range r.sightings(o.Number) {
+		if seen.Up {
+			offsets = append(offsets, seen.ClockOffset)
+		}
+		if seen.Verdicts >= minVerdicts {
+			shares = append(shares, float64(seen.Disagreements)/float64(seen.Verdicts))
+		}
+	}
+	if o.ClockOffset = Median(offsets); o.ClockOffset != nil && o.ClockOffset.Abs() > MaxClockOffset {
+		r.warn("%s has a clock that is %s", who, Skew(*o.ClockOffset))
+	}
+	if o.Disagreement = Median(shares); o.Disagreement != nil && *o.Disagreement > maxDisagreement {
+		r.warn("%s went against the outcome in %.0f%% of its verdicts", who, 100**o.Disagreement)
+	}
+	if o.Health != nil && o.Health.Evidence > 0 && len(o.Proves) == 0 {
+		r.warn("%s claims evidence of lying, and shows none that holds", who)
+	}
+	for _, holder := range r.Operators {
+		if i := slices.IndexFunc(holder.Proves, func(f evidence.Finding) bool { return f.Operators.Has(o.Number) }); i >= 0 {
+			r.warn("%s signed conflicting %s for batch %d: operator %d has the proof, and it holds", who, holder.Proves[i].Kind, holder.Proves[i].Batch, holder.Number)
+			break
+		}
+	}
+}
+
+// sightings returns what each of the others says of an operator, once each.
+func (r *Report) sightings(number int) []api.Peer {
+	var all []api.Peer
+	for _, o := range r.Operators {
+		if o.Health == nil || o.Number == number {
+			continue
+		}
+		if i := slices.IndexFunc(o.Health.Peers, func(p api.Peer) bool { return p.Operator == number }); i >= 0 {
+			all = append(all, o.Health.Peers[i])
+		}
+	}
+	return all
+}
+
+// Median sorts values and returns the middle one, or nil if there is none.
+func Median[T cmp.Ordered](values []T) *T {
+	if len(values) == 0 {
+		return nil
+	}
+	slices.Sort(values)
+	return &values[len(values)/2]
+}
+
+// Skew puts a clock's offset into words, such as "1.5s behind".
+func Skew(offset time.Duration) string {
+	switch offset = offset.Round(time.Millisecond); {
+	case offset < 0:
+		return offset.Abs().String() + " behind"
+	case offset > 0:
+		return offset.String() + " ahead"
+	}
+	return "in step"
+}

@@ -1,0 +1,176 @@
+// Package survey asks every operator how it is, for `lantern status`.
+//
+// Windows and evidence are verified. All else is an operator's own word, so what is said of
+// one operator is the median of what the others say, which liars cannot move
+// beyond an honest answer while they are the minority of those who speak.
+package survey
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/client"
+	"github.com/lantern-trust/lantern/internal/log/logclient"
+	"github.com/lantern-trust/lantern/internal/protocol/evidence"
+	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// A State is the worst that is true of an operator or a mirror.
+type State string
+
+// The states, worst first.
+const (
+	Unreachable State = "unreachable"
+	Wrong       State = "wrong"   // another operator or policy, or a window that does not verify
+	Failing     State = "failing" // its own disk, resolver or network, it says
+	Recovering  State = "recovering"
+	Behind      State = "behind"   // by more than one window
+	Isolated    State = "isolated" // in touch with less than a quorum
+	OK          State = "ok"
+)
+
+// A Report is the consortium's state at one time.
+type Report struct {
+	Version int       `json:"version"`
+	Time    time.Time `json:"time"`
+	Policy  mtc.Hash  `json:"policy"`
+	// Healthy means that there are no Problems.
+	Healthy bool `json:"healthy"`
+	// Problems stop issuance or break a promise. Warnings do neither yet.
+	Problems []string `json:"problems"`
+	Warnings []string `json:"warnings"`
+	// Window is the newest that verifies, or nil if there is none.
+	Window *Window `json:"window"`
+	// NextBatch is the first that is not published. NextClose may be past.
+	NextBatch uint64     `json:"next_batch"`
+	NextClose time.Time  `json:"next_close"`
+	Operators []Operator `json:"operators"`
+	Mirrors   []Source   `json:"mirrors,omitempty"`
+}
+
+// A Window describes a verified window.
+type Window struct {
+	Number  uint64     `json:"number"`
+	Hash    mtc.Hash   `json:"hash"`
+	Closed  time.Time  `json:"closed"`
+	Entries uint64     `json:"entries"` // in its own batch
+	Signers policy.Set `json:"signers"`
+}
+
+// A Source is an operator or a mirror, as a server of the log.
+type Source struct {
+	URL   string `json:"url"`
+	State State  `json:"state"`
+	Error string `json:"error,omitempty"`
+	// Serves is the number of its newest window.
+	Serves *uint64 `json:"serves"`
+
+	view window.View
+}
+
+// An Operator is one member, as it and the others see it.
+type Operator struct {
+	Number int    `json:"number"`
+	Name   string `json:"name"`
+	Source
+	// Signed is the number of the newest published window that it has signed.
+	Signed *uint64 `json:"signed"`
+	// ClockOffset is its clock less the others'.
+	ClockOffset *time.Duration `json:"clock_offset_ns"`
+	// Disagreement is the share of its verdicts that went against the outcome.
+	Disagreement *float64 `json:"disagreement"`
+	// Proves is what its evidence against any operator shows, checked here.
+	Proves []evidence.Finding `json:"proves,omitempty"`
+	Health *api.Health        `json:"health"`
+}
+
+// Take asks the operators and the given mirrors, until ctx ends.
+func Take(ctx context.Context, p *policy.Policy, mirrors []string) (*Report, error) {
+	r := &Report{Version: 1, Time: time.Now().UTC(), Policy: p.Hash(), Mirrors: make([]Source, len(mirrors))}
+	var sources []*Source
+	r.Operators = make([]Operator, len(p.Operators))
+	for i, o := range p.Operators {
+		r.Operators[i] = Operator{Number: o.Number, Name: o.Name, Source: Source{URL: o.URL}}
+		sources = append(sources, &r.Operators[i].Source)
+	}
+	for i, url := range mirrors {
+		r.Mirrors[i].URL = url
+		sources = append(sources, &r.Mirrors[i])
+	}
+
+	hc := logclient.NewHTTPClient()
+	defer hc.CloseIdleConnections()
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	for i, s := range sources {
+		log, err := logclient.New(s.URL, p, hc)
+		if err != nil {
+			return nil, err
+		}
+		wg.Go(func() {
+			if s.State = OK; i < len(r.Operators) {
+				r.Operators[i].ask(ctx, p, client.NewOperator(s.URL, hc))
+			}
+			if s.State != Unreachable && s.State != Wrong {
+				s.read(ctx, log)
+			}
+		})
+	}
+	wg.Wait()
+	r.judge(p, sources)
+	return r, nil
+}
+
+func (o *Operator) ask(ctx context.Context, p *policy.Policy, c *client.Operator) {
+	h, err := c.Health(ctx)
+	switch {
+	case err != nil:
+		o.State, o.Error = Unreachable, err.Error()
+	case h.Policy != p.Hash():
+		o.State, o.Error = Wrong, "it is on a different policy, whose hash is "+h.Policy.String()
+	case h.Operator != o.Number:
+		o.State, o.Error = Wrong, "another operator answers at its URL"
+	case h.Failing != "":
+		o.State, o.Health, o.Error = Failing, h, "its own "+h.Failing
+	case h.Recovering:
+		o.State, o.Health = Recovering, h
+	case h.Active().Len() < p.Quorum:
+		o.State, o.Health = Isolated, h
+	default:
+		o.Health = h
+	}
+	if o.Health != nil && h.Evidence > 0 {
+		o.examine(ctx, p, c)
+	}
+}
+
+// maxProofs bounds the work that one operator can cause.
+const maxProofs = 64
+
+// examine keeps what the operator's proofs really show. A failure to get them
+// leaves none, which is reported as such.
+func (o *Operator) examine(ctx context.Context, p *policy.Policy, c *client.Operator) {
+	proofs, _ := c.Evidence(ctx)
+	for _, proof := range proofs[:min(len(proofs), maxProofs)] {
+		if finding, err := evidence.Check(p, message.NewVerifier(p), proof); err == nil {
+			o.Proves = append(o.Proves, finding)
+		}
+	}
+}
+
+func (s *Source) read(ctx context.Context, log *logclient.Client) {
+	view, err := log.View(ctx)
+	if _, wrong := errors.AsType[*logclient.WrongError](err); wrong {
+		s.State, s.Error = Wrong, err.Error()
+	} else if err == nil {
+		s.view, s.Serves = view, &view[0].Number
+	} else if !errors.Is(err, logclient.ErrMissing) {
+		s.State, s.Error = Unreachable, err.Error()
+	}
+}

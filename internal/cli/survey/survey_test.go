@@ -1,0 +1,134 @@
+package survey
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/protocol/evidence"
+	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// A stage is seven operators that say what a test has set. Index 0 is unused.
+type stage struct {
+	ca, fork policytest.CA // they differ in batch 3
+	first    []byte        // the view after batch 0
+	servers  [8]*httptest.Server
+	health   [8]api.Health
+	views    [8][]byte
+	proofs   [][]byte
+}
+
+// newStage has published batches 0 to 3, and batch 4 closed overdue ago.
+func newStage(t *testing.T, overdue time.Duration) *stage {
+	s := new(stage)
+	template := policy.Policy{Start: time.Now().Add(-5*time.Hour - overdue).Truncate(time.Second)}
+	for n := 1; n <= 7; n++ {
+		s.servers[n] = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			switch r.URL.Path {
+			case api.PathHealth:
+				_ = json.NewEncoder(w).Encode(s.health[n])
+			case api.PathEvidence:
+				_ = json.NewEncoder(w).Encode(api.Evidence{Evidence: s.proofs})
+			default:
+				_, _ = w.Write(s.views[n])
+			}
+		}))
+		t.Cleanup(s.servers[n].Close)
+		template.Operators = append(template.Operators, policy.Operator{URL: s.servers[n].URL})
+	}
+	s.ca = *policytest.NewCA(template)
+	s.ca.Issue()
+	s.first = s.ca.View().Marshal()
+	s.ca.Issue()
+	s.ca.Issue()
+	s.fork = s.ca
+	s.fork.Issue(policytest.Subject{Key: []byte("\x30\x05\x30\x00\x03\x01\x00"), Names: []string{"a.test"}, Validators: 0b111110})
+	s.ca.Issue()
+	for n := 1; n <= 7; n++ {
+		s.views[n], s.health[n] = s.ca.View().Marshal(), api.Health{Operator: n, Policy: s.ca.Policy.Hash(), Published: 4}
+		for peer := range s.ca.Policy.Members().All() {
+			if peer != n {
+				s.health[n].Peers = append(s.health[n].Peers, api.Peer{Operator: peer, Up: true, Verdicts: 1000})
+			}
+		}
+	}
+	return s
+}
+
+// accuse has some operators say that operator 1's clock and verdicts are off.
+func (s *stage) accuse(by ...int) {
+	for _, n := range by {
+		s.health[n].Peers[0].ClockOffset, s.health[n].Peers[0].Disagreements = -time.Minute, 400
+	}
+}
+
+func TestReports(t *testing.T) {
+	for name, c := range map[string]struct {
+		overdue  time.Duration
+		change   func(*stage)
+		healthy  bool
+		warnings int
+		text     string
+	}{
+		"all well": {0, func(*stage) {}, true, 0, "signed by 1, 2, 3, 4, 5, 6, 7"},
+		"late":     {11 * time.Minute, func(*stage) {}, false, 0, "batch 4 closed 11m"},
+		"two out":  {0, func(s *stage) { s.servers[1].Close(); s.health[2].Recovering = true }, true, 3, "no spare"},
+		"three out": {0, func(s *stage) {
+			s.views[1], s.health[2].Peers, s.health[3].Policy[0] = s.first, nil, ^s.health[3].Policy[0]
+		}, false, 3, "and 4 are ready, with 1 more"},
+		"four signatures": {0, func(s *stage) { s.views[4] = window.View{s.ca.Sign(1, 2, 3, 4)}.Marshal() }, true, 1, "operator 4 is wrong"},
+		"fork": {0, func(s *stage) {
+			s.views[7] = s.fork.View().Marshal()
+		}, false, 0, "the log has forked"},
+		"not signing": {0, func(s *stage) {
+			for n := range s.views {
+				s.views[n] = window.View{s.ca.Sign(1, 2, 3, 4, 5, 6)}.Marshal()
+			}
+		}, true, 1, "operator 7 has signed neither"},
+		"proof": {0, func(s *stage) {
+			a, b := s.ca.Sign(1, 2, 3, 4, 5).Marshal(), s.fork.Sign(3, 4, 5, 6, 7).Marshal()
+			s.health[1].Evidence, s.proofs = 2, [][]byte{[]byte("forged"), evidence.New(message.Join(message.Window, a), message.Join(message.Window, b))}
+		}, true, 3, "operator 4 signed conflicting windows for batch 3"},
+		"slander":  {0, func(s *stage) { s.accuse(2, 3) }, true, 0, "Healthy"},
+		"accused":  {0, func(s *stage) { s.accuse(2, 3, 4, 5) }, true, 2, "operator 1 has a clock that is 1m0s behind"},
+		"evidence": {0, func(s *stage) { s.health[5].Evidence = 1 }, true, 1, "operator 5 claims evidence of lying, and shows none"},
+		"failing":  {0, func(s *stage) { s.health[5].Failing = "disk" }, true, 1, "operator 5 is failing: its own disk"},
+		"upgraded": {0, func(s *stage) { s.health[2].Release, s.health[5].Release = "v2", "v2" }, true, 0, "Release: v2 (at 2, 5)"},
+		"escapes":  {0, func(s *stage) { s.health[6].Allowances = []string{"\x1b[2J\nProblem: x"} }, true, 0, "Problem: x (at 6)"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t, c.overdue)
+			c.change(s)
+			r, err := Take(t.Context(), s.ca.Policy, nil)
+			if err != nil {
+				t.Fatal(err)
+			}
+			var out strings.Builder
+			if err := r.WriteText(&out); err != nil {
+				t.Fatal(err)
+			}
+			text := out.String()
+			if r.Healthy != c.healthy || len(r.Warnings) != c.warnings || !strings.Contains(text, c.text) || strings.Contains(text, "\x1b") {
+				t.Errorf("want healthy %t, %d warnings and %q, got:\n%s", c.healthy, c.warnings, c.text, text)
+			}
+		})
+	}
+}
+
+func TestStaleMirror(t *testing.T) {
+	s := newStage(t, 0)
+	mirror := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(s.first) }))
+	defer mirror.Close()
+	r, err := Take(t.Context(), s.ca.Policy, []string{mirror.URL, s.servers[1].URL})
+	if err != nil || r.Mirrors[0].State != Behind || r.Mirrors[1].State != OK {
+		t.Errorf("got %+v, %v", r, err)
+	}
+}

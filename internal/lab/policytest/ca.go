@@ -1,0 +1,81 @@
+package policytest
+
+import (
+	"github.com/lantern-trust/lantern/internal/operator/keys"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// CA issues batches with no requests, validation or agreement, for testing what
+// reads them. Its methods panic on bad arguments. A copy of a CA is a fork of it.
+type CA struct {
+	Policy *policy.Policy
+	// Window is the newest window, or nil before the first Issue.
+	Window *window.Window
+
+	keys []*keys.Keys
+	edge mtc.Edge
+}
+
+// Subject is what one certificate is to say.
+type Subject struct {
+	Key        []byte // DER SubjectPublicKeyInfo
+	Names      []string
+	Validators policy.Set
+}
+
+// NewCA returns a CA of seven operators, with the policy that New makes.
+func NewCA(template policy.Policy) *CA {
+	p, k := New(template, 7)
+	return &CA{Policy: p, keys: k}
+}
+
+// Issue appends the next batch, and returns each subject's DER certificate.
+func (ca *CA) Issue(subjects ...Subject) [][]byte {
+	var number uint64
+	if ca.Window != nil {
+		number = ca.Window.Number + 1
+	}
+	template := ca.Policy.Template(number)
+	entries, leaves := make([][]byte, len(subjects)), make([]mtc.Hash, len(subjects))
+	for i, s := range subjects {
+		entries[i] = template.AppendEntry(nil, must(mtc.AppendSubject(nil, s.Key, s.Names)), uint64(s.Validators))
+		leaves[i] = mtc.LeafHash(entries[i])
+	}
+	var bundles []mtc.Hash
+	last := leaves
+	for ; len(last) >= mtc.BundleSize; last = last[mtc.BundleSize:] {
+		bundles = append(bundles, mtc.Root(last[:mtc.BundleSize]))
+	}
+	var batch mtc.Subtree
+	ca.edge, batch = ca.edge.AppendBatch(bundles, last)
+	ca.Window = window.Next(ca.Policy, ca.Window, batch, ca.edge, mtc.Hash{}, mtc.Hash{})
+
+	tree, certificates := mtc.NewTree(leaves), make([][]byte, len(subjects))
+	for i, s := range subjects {
+		certificates[i] = must(mtc.NewCertificate(entries[i], s.Key, batch.Start+uint64(i), batch, tree.Proof(i)))
+	}
+	return certificates
+}
+
+// Sign returns the newest window with signatures by the given operators, in the
+// given order.
+func (ca *CA) Sign(operators ...int) *window.Signed {
+	s := &window.Signed{Window: ca.Window}
+	for _, o := range operators {
+		signature := must(window.Sign(ca.Policy, ca.Window, o, ca.keys[o-1].Cosign, ca.Policy.Close(s.Number)))
+		s.Signatures = append(s.Signatures, signature)
+	}
+	return s
+}
+
+// View returns the view that holds only the newest window, signed by all.
+func (ca *CA) View() window.View { return window.View{ca.Sign(1, 2, 3, 4, 5, 6, 7)} }
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}

@@ -1,0 +1,146 @@
+// Package audit checks operators, mirrors and exports from the outside, with
+// nothing but the policy file.
+//
+// It first gathers everyone's view, to learn how far the log has come and to
+// catch forks. It then holds each source to that: first its heads, then its
+// windows, bulk reads and tiles, all of them or a sample.
+package audit
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lantern-trust/lantern/internal/log/logclient"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// parallelSources is how many sources are examined at once.
+const parallelSources = 32
+
+// A Verdict is what an audit makes of a source.
+type Verdict string
+
+// The verdicts, from best to worst.
+const (
+	OK          Verdict = "ok"
+	Stale       Verdict = "stale"       // it lacks windows, signatures or entries that exist
+	Unreachable Verdict = "unreachable" // it did not answer
+	Wrong       Verdict = "wrong"       // it served what is not the log
+)
+
+func (v Verdict) rank() int { return slices.Index([]Verdict{OK, Stale, Unreachable, Wrong}, v) }
+
+// Options say what to audit. Only Policy is required.
+type Options struct {
+	Policy *policy.Policy
+	// Sources are examined. References only tell how far the log has come.
+	// Both default to the policy's operators.
+	Sources, References []string
+
+	// Sample, if not zero, is how many bundles to check at each source.
+	Sample int
+	// Certificate, if set, is the one entry to check.
+	Certificate *mtc.Certificate
+	// SkipTiles leaves out the tlog-tiles, which take a request each.
+	SkipTiles bool
+
+	// Grace is how long a source has to catch up before it is stale. The
+	// default is 30 seconds, or one period if that is less.
+	Grace time.Duration
+	// Timeout limits each request. The default is 15 seconds.
+	Timeout time.Duration
+
+	HTTP *http.Client
+	// Progress, if set, is told of each batch checked, from any goroutine.
+	Progress func(source string, done, total int)
+}
+
+// A Result is the audit of one source.
+type Result struct {
+	Source  string  `json:"source"`
+	Verdict Verdict `json:"verdict"`
+	Reason  string  `json:"reason,omitempty"`
+	// Published is one more than the number of its newest window.
+	Published uint64 `json:"published"`
+	// What was checked and found right.
+	Windows uint64 `json:"windows"`
+	Entries uint64 `json:"entries"`
+	Tiles   uint64 `json:"tiles"`
+
+	Evidence *Evidence `json:"-"` // if the verdict is Wrong
+}
+
+// ErrNotInLog means that the certificate, and not a source, is at fault.
+var ErrNotInLog = errors.New("the certificate is not in the log")
+
+// Run audits each source, and returns their results in order. A reference that
+// is party to a fork gets a result too.
+func Run(ctx context.Context, o Options) ([]Result, error) {
+	o.Grace = cmp.Or(o.Grace, min(30*time.Second, o.Policy.Period))
+	o.Timeout = cmp.Or(o.Timeout, 15*time.Second)
+	if o.Sample < 0 || o.Grace < 0 || o.Timeout < 0 {
+		return nil, errors.New("the sample, the grace and the timeout cannot be negative")
+	}
+	sources, err := logclient.NewAll(o.Sources, o.Policy, o.HTTP)
+	if err != nil {
+		return nil, err
+	}
+	references, err := logclient.NewAll(o.References, o.Policy, o.HTTP)
+	if err != nil {
+		return nil, err
+	}
+	subject, err := locate(o.Policy, o.Certificate)
+	if err != nil {
+		return nil, err
+	}
+	known := survey(ctx, &o, references, sources)
+
+	results := make([]Result, len(sources))
+	exams, live := errgroup.WithContext(ctx)
+	exams.SetLimit(parallelSources)
+	for i, c := range sources {
+		exams.Go(func() (err error) {
+			e := &exam{Options: &o, client: c, known: known, subject: subject}
+			results[i], err = e.run(live)
+			return err
+		})
+	}
+	if err := cmp.Or(exams.Wait(), ctx.Err()); err != nil {
+		return nil, err
+	}
+	for _, c := range references {
+		if e := known.wrong[c.URL()]; e != nil && e.isFork() && !includes(sources, c) {
+			results = append(results, wrongResult(e))
+		}
+	}
+	return results, nil
+}
+
+// A subject is where a certificate says that its entry is.
+type subject struct {
+	batch, index uint64
+	head         mtc.Subtree
+}
+
+func locate(p *policy.Policy, c *mtc.Certificate) (*subject, error) {
+	if c == nil {
+		return nil, nil
+	}
+	batch, ok := p.BatchOf(c.NotBefore)
+	if !ok || c.CAID != p.CAID {
+		return nil, fmt.Errorf("%w: its issuer or dates are not of this policy", ErrNotInLog)
+	}
+	head, err := c.Head()
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNotInLog, err)
+	}
+	return &subject{batch: batch, index: c.Index, head: head}, nil
+}

@@ -1,0 +1,194 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/log/logclient"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// An exam is the audit of one source.
+type exam struct {
+	*Options
+	client  *logclient.Client
+	known   *knowledge
+	subject *subject
+
+	// Set by checkHeads.
+	top          *window.Signed // the source's newest window
+	retainedFrom uint64
+
+	windows, entries, tiles atomic.Uint64
+
+	mu     sync.Mutex
+	result Result
+}
+
+func (e *exam) run(ctx context.Context) (Result, error) {
+	e.result = Result{Source: e.client.URL(), Verdict: OK}
+	if evidence := e.known.wrong[e.client.URL()]; evidence != nil {
+		return wrongResult(evidence), nil
+	}
+	err := e.note(e.checkHeads(ctx))
+	if err == nil && e.top != nil {
+		e.result.Published = e.top.Number + 1
+		err = e.checkLog(ctx)
+	}
+	if e.subject != nil && e.result.Published <= e.subject.batch {
+		_ = e.note(stalef("it lacks the certificate's batch, %d", e.subject.batch)) // the exam is over anyway
+	}
+	if errors.Is(err, ErrNotInLog) {
+		return Result{}, err
+	}
+	e.result.Windows, e.result.Entries, e.result.Tiles = e.windows.Load(), e.entries.Load(), e.tiles.Load()
+	return e.result, nil
+}
+
+func wrongResult(e *Evidence) Result {
+	return Result{Source: e.Source, Verdict: Wrong, Reason: e.Reason, Evidence: e}
+}
+
+// note records the outcome of a check. It returns nil if the exam should go
+// on, as it does after something is missing: a stale source may be wrong too.
+func (e *exam) note(err error) error {
+	if err == nil || errors.Is(err, context.Canceled) || errors.Is(err, ErrNotInLog) {
+		return err
+	}
+	verdict := Unreachable
+	evidence := e.evidence(err)
+	switch {
+	case evidence != nil:
+		verdict = Wrong
+	case errors.Is(err, logclient.ErrMissing), errors.Is(err, logclient.ErrPruned):
+		verdict = Stale
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if verdict.rank() > e.result.Verdict.rank() {
+		e.result.Verdict, e.result.Reason, e.result.Evidence = verdict, err.Error(), evidence
+	}
+	if verdict == Stale {
+		return nil
+	}
+	return err
+}
+
+// evidence returns the evidence in err, if it is about something wrong.
+func (e *exam) evidence(err error) *Evidence {
+	a, _ := errors.AsType[accusation](e.accuse(err, nil))
+	return a.evidence
+}
+
+// accuse turns a wrong answer into evidence, which also holds the other answers
+// and the windows that show it to be wrong. It returns other errors unchanged.
+func (e *exam) accuse(err error, answers map[string][]byte, windows ...*window.Signed) error {
+	wrong, ok := errors.AsType[*logclient.WrongError](err)
+	if !ok {
+		return err
+	}
+	evidence := newEvidence(e.Policy, e.client.URL(), err, windows...)
+	evidence.Path, evidence.Answers = wrong.Path, map[string][]byte{}
+	maps.Copy(evidence.Answers, answers)
+	evidence.Answers[wrong.Path] = wrong.Served
+	return accusation{evidence}
+}
+
+// ask makes a call until it succeeds or is wrong. A source that is behind has
+// the grace, once; a busy one has the timeout; any other has three tries.
+func (e *exam) ask(ctx context.Context, call func(context.Context) error) error {
+	const tries, pause = 3, 100 * time.Millisecond
+	start := time.Now()
+	for try := 1; ; try++ {
+		limited, cancel := context.WithTimeout(ctx, e.Timeout)
+		err := call(limited)
+		cancel()
+		again := try < tries
+		switch {
+		case err == nil, e.evidence(err) != nil, errors.Is(err, logclient.ErrPruned):
+			again = false
+		case errors.Is(err, logclient.ErrMissing):
+			again = time.Since(start) < e.Grace && e.faultless()
+		case errors.Is(err, logclient.ErrBusy):
+			again = time.Since(start) < e.Timeout
+		}
+		if !again {
+			return err
+		}
+		if !pace.For(ctx, time.Duration(min(try, 10))*pause+rand.N(pause)) {
+			return ctx.Err()
+		}
+	}
+}
+
+func (e *exam) faultless() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.result.Verdict == OK
+}
+
+// checkHeads checks the view, and that the tip and the checkpoint keep up with it.
+func (e *exam) checkHeads(ctx context.Context) error {
+	err := e.ask(ctx, func(ctx context.Context) error {
+		view, err := e.client.View(ctx)
+		if err != nil && !errors.Is(err, logclient.ErrMissing) {
+			return err
+		}
+		for _, w := range view {
+			if err := e.compare(w, view...); err != nil {
+				return err
+			}
+			e.top = view[0]
+		}
+		return e.known.lag(e.Policy, e.client.URL(), view)
+	})
+	if err = e.note(err); err != nil {
+		return err
+	}
+	if err := e.note(e.ask(ctx, e.checkTip)); err != nil || e.top == nil {
+		return err
+	}
+	return e.ask(ctx, e.checkCheckpoint)
+}
+
+// checkCheckpoint holds the checkpoint to a view that is as new, since a batch
+// may have come since the exam began.
+func (e *exam) checkCheckpoint(ctx context.Context) error {
+	view, err := e.client.View(ctx)
+	if err != nil {
+		return err
+	}
+	size, err := e.client.Checkpoint(ctx, view[0])
+	if err == nil && (size != view[0].Size || size < e.top.Size) {
+		return stalef("its checkpoint has size %d, and its newest window %d", size, max(view[0].Size, e.top.Size))
+	}
+	return e.accuse(err, nil, view[0])
+}
+
+func (e *exam) checkTip(ctx context.Context) error {
+	tip, _, err := e.client.Tip(ctx, "", 0)
+	if err != nil || e.top == nil {
+		return err
+	}
+	if len(tip.Windows) == 0 || tip.Windows[0].Number < e.top.Number {
+		return stalef("its tip does not list its newest window, %d", e.top.Number)
+	}
+	e.retainedFrom = min(tip.RetainedFrom, e.top.First()) // live batches must be there
+	return nil
+}
+
+// compare checks w against the windows of all sources, and some more.
+func (e *exam) compare(w *window.Signed, more ...*window.Signed) error {
+	for _, others := range [][]*window.Signed{e.known.windows, more} {
+		if fork := findFork(e.Policy, e.client.URL(), w, others); fork != nil {
+			return accusation{fork}
+		}
+	}
+	return nil
+}

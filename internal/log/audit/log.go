@@ -1,0 +1,193 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/bundle"
+	"github.com/lantern-trust/lantern/internal/log/logclient"
+	"github.com/lantern-trust/lantern/window"
+)
+
+const (
+	parallelBatches = 4
+	parallelTiles   = 8  // of one batch: each waits for two round trips
+	runLength       = 64 // bundles in one bulk read
+	everyBundle     = -1
+)
+
+// plan returns the batches to check, and for each how many of its bundles.
+func (e *exam) plan() map[uint64]int {
+	plan := make(map[uint64]int)
+	for _, w := range e.known.windows {
+		if w.Number <= e.top.Number {
+			plan[w.Number] = 0
+		}
+	}
+	switch {
+	case e.subject != nil:
+		if e.subject.batch <= e.top.Number {
+			plan[e.subject.batch] = 1
+		}
+	case e.Sample > 0:
+		// The newest batch, then live batches and all history by turns.
+		plan[e.top.Number] = 1
+		for i := range e.Sample - 1 {
+			first := e.top.First() * uint64(1-i%2)
+			plan[first+rand.N(e.top.Number+1-first)]++
+		}
+	default:
+		for n := range e.top.Number + 1 {
+			plan[n] = everyBundle
+		}
+	}
+	return plan
+}
+
+// checkLog walks the planned windows from the newest, and checks their batches.
+func (e *exam) checkLog(ctx context.Context) error {
+	plan, tree := e.plan(), newTree(e, e.top)
+	var done atomic.Int64
+	checks, ctx := errgroup.WithContext(ctx)
+	checks.SetLimit(1 + parallelBatches)
+	checks.Go(func() error {
+		newer := e.top
+		for _, n := range slices.Backward(slices.Sorted(maps.Keys(plan))) {
+			w, err := e.checkWindow(ctx, n, newer)
+			if err != nil {
+				if err = e.note(err); err != nil {
+					return err
+				}
+				continue
+			}
+			newer = w
+			checks.Go(func() error {
+				if e.Progress != nil {
+					defer func() { e.Progress(e.client.URL(), int(done.Add(1)), len(plan)) }()
+				}
+				return e.note(e.checkBatch(ctx, tree, w, plan[n]))
+			})
+		}
+		return nil
+	})
+	return checks.Wait()
+}
+
+func (e *exam) checkWindow(ctx context.Context, n uint64, newer *window.Signed) (w *window.Signed, err error) {
+	err = e.ask(ctx, func(ctx context.Context) (err error) {
+		w, err = e.client.Window(ctx, n)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	e.windows.Add(1)
+	return w, e.compare(w, newer, e.top)
+}
+
+// checkBatch checks so many bundles of w's own batch, in bulk and as tiles.
+func (e *exam) checkBatch(ctx context.Context, tree *tree, w *window.Signed, count int) error {
+	head, _ := w.Batch(w.Number)
+	wanted := e.subject != nil && e.subject.batch == w.Number
+	if wanted && e.subject.head != head {
+		return fmt.Errorf("%w: its proof does not lead to the signed head of batch %d", ErrNotInLog, w.Number)
+	}
+	if count == 0 || head.Size() == 0 {
+		return nil
+	}
+	b, err := e.checkOutline(ctx, w)
+	if err != nil || w.Number < e.retainedFrom && !wanted {
+		return err
+	}
+	total := bundle.Count(head)
+	switch {
+	case wanted:
+		i := int((e.subject.index - head.Start) / bundle.Width)
+		return e.checkRun(ctx, tree, w, b, i, i+1)
+	case count == everyBundle:
+		for first := 0; first < total && err == nil; first += runLength {
+			err = e.checkRun(ctx, tree, w, b, first, min(first+runLength, total))
+		}
+		if err == nil {
+			err = e.checkPadding(ctx, tree, w)
+		}
+	default:
+		for _, i := range rand.Perm(total)[:min(count, total)] {
+			if err == nil {
+				err = e.checkRun(ctx, tree, w, b, i, i+1)
+			}
+		}
+	}
+	if errors.Is(err, logclient.ErrPruned) && e.expired(ctx, w.Number) {
+		return nil
+	}
+	return err
+}
+
+// expired reports whether batch n has left the source's window, as it may
+// have since the audit began.
+func (e *exam) expired(ctx context.Context, n uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, e.Timeout)
+	defer cancel()
+	view, err := e.client.View(ctx)
+	return err == nil && n < view[0].First()
+}
+
+func (e *exam) checkOutline(ctx context.Context, w *window.Signed) (b *logclient.Batch, err error) {
+	head, _ := w.Batch(w.Number)
+	err = e.ask(ctx, func(ctx context.Context) (err error) {
+		b, err = e.client.Batch(ctx, w.Number, head)
+		return err
+	})
+	return b, e.accuse(err, nil, w)
+}
+
+func (e *exam) checkRun(ctx context.Context, tree *tree, w *window.Signed, b *logclient.Batch, first, end int) error {
+	if err := e.checkBundles(ctx, w, b, first, end); err != nil {
+		return err
+	}
+	checks, ctx := errgroup.WithContext(ctx)
+	checks.SetLimit(parallelTiles)
+	for i := first; i < end && !e.SkipTiles; i++ {
+		checks.Go(func() error { return tree.checkBundle(ctx, w, b, i) })
+	}
+	return checks.Wait()
+}
+
+func (e *exam) checkBundles(ctx context.Context, w *window.Signed, b *logclient.Batch, first, end int) error {
+	var reader logclient.Reader
+	err := e.ask(ctx, func(ctx context.Context) error {
+		return reader.Bundles(ctx, e.client, b, first, end, func(i int, _ []byte, c *bundle.Contents) error {
+			first = i + 1
+			e.entries.Add(uint64(len(c.Entries)))
+			return nil
+		})
+	})
+	if err != nil {
+		return e.accuse(err, map[string][]byte{api.OutlinePath(b.Number): b.Outline.Marshal()}, w)
+	}
+	return nil
+}
+
+// checkPadding checks the tiles of null entries before w's own batch.
+func (e *exam) checkPadding(ctx context.Context, tree *tree, w *window.Signed) error {
+	head, _ := w.Batch(w.Number)
+	before, ok := w.Batch(w.Number - 1)
+	if !ok || e.SkipTiles {
+		return nil
+	}
+	for index := (before.End + bundle.Width - 1) / bundle.Width; index < head.Start/bundle.Width; index++ {
+		if _, err := tree.checkEntries(ctx, index); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,187 @@
+// Package export writes a log store as plain files, at the paths of the read
+// interface, for any web server or CDN to serve. Only the bulk read and long
+// polling are left out; clients fall back on tiles and on polling.
+package export
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/bundle"
+	"github.com/lantern-trust/lantern/internal/log/logstore"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// writers is high because each file is synced, which is mostly waiting.
+const writers = 32
+
+// Options say where and how to export.
+type Options struct {
+	Dir string
+	// Gzip writes entry tiles compressed, as NAME.gz. The web server must then
+	// serve those as NAME, with Content-Encoding: gzip.
+	Gzip bool
+	// Progress, if set, is told how far each level of tiles has come.
+	Progress func(level int, done, total uint64)
+}
+
+type exporter struct {
+	Options
+	store  *logstore.Store
+	latest *window.Signed
+	files  *errgroup.Group
+}
+
+// Run brings the export up to date with a store that does not change, and
+// returns its newest window. It can be interrupted and run again, and the
+// directory can be served meanwhile: every file appears whole, and the heads
+// are replaced only when all that they lead to is there.
+func Run(ctx context.Context, store *logstore.Store, o Options) (*window.Signed, error) {
+	x := &exporter{Options: o, store: store, latest: store.Latest()}
+	if x.latest == nil {
+		return nil, errors.New("the store has no window yet")
+	}
+	if err := x.claimDir(); err != nil {
+		return nil, err
+	}
+	var live context.Context
+	x.files, live = errgroup.WithContext(ctx)
+	x.files.SetLimit(writers)
+	for n := uint64(0); n <= x.latest.Number && live.Err() == nil; n++ {
+		if err := x.batch(n); err != nil {
+			x.files.Go(func() error { return err })
+			break
+		}
+	}
+	x.tiles(live)
+	if err := errors.Join(x.files.Wait(), ctx.Err()); err != nil {
+		return nil, err
+	}
+	return x.latest, x.heads()
+}
+
+// claimDir refuses to mix two logs, or to take an export back in time.
+func (x *exporter) claimDir() error {
+	p := x.store.Policy()
+	held, err := policy.Load(x.file(api.PathPolicy))
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return x.write(api.PathPolicy, p.Marshal())
+	case err != nil:
+		return err
+	case held.Hash() != p.Hash():
+		return fmt.Errorf("%s is an export of another log, with policy %s", x.Dir, held.Hash())
+	}
+	data, _ := os.ReadFile(x.file(api.PathView)) // a missing or damaged view is replaced
+	if view, err := window.ParseView(p, data); err == nil && view[0].Number > x.latest.Number {
+		return fmt.Errorf("%s already has window %d, and the store only %d", x.Dir, view[0].Number, x.latest.Number)
+	}
+	return nil
+}
+
+// batch writes window n, its outline, and the entry tile that was partial then.
+func (x *exporter) batch(n uint64) error {
+	w, err := x.store.Window(n)
+	if err != nil {
+		return fmt.Errorf("the store is not complete: %w", err)
+	}
+	x.files.Go(func() error { return x.write(api.WindowPath(n), w.Marshal()) })
+	head, _ := w.Batch(n)
+	x.once(api.OutlinePath(n), func() ([]byte, error) {
+		outline, err := x.store.Outline(n)
+		return outline.Marshal(), err
+	})
+	if width := head.Size() % bundle.Width; width > 0 {
+		x.tile(api.Tile{Level: api.EntryLevel, Index: head.End / bundle.Width, Width: int(width)})
+	}
+	return nil
+}
+
+// tiles writes every tile of the newest tree, and every full entry tile.
+func (x *exporter) tiles(ctx context.Context) {
+	for level := api.EntryLevel; x.latest.Size>>(8*max(level, 0)) > 0; level++ {
+		hashes := x.latest.Size >> (8 * max(level, 0))
+		for first := uint64(0); first < hashes && ctx.Err() == nil; first += bundle.Width {
+			if x.Progress != nil {
+				x.Progress(level, first, hashes)
+			}
+			if width := min(hashes-first, bundle.Width); width == bundle.Width || level != api.EntryLevel {
+				x.tile(api.Tile{Level: level, Index: first / bundle.Width, Width: int(width)})
+			}
+		}
+	}
+}
+
+func (x *exporter) tile(t api.Tile) {
+	entries := func() ([]byte, error) { return x.store.EntryTile(t.Index, t.Width) }
+	switch {
+	case t.Level != api.EntryLevel:
+		x.once(t.Path(), func() ([]byte, error) { return x.store.HashTile(t.Level, t.Index, t.Width) })
+	case x.Gzip:
+		x.once(t.Path()+".gz", entries)
+	default:
+		x.once(t.Path(), func() ([]byte, error) {
+			data, err := entries()
+			if err != nil {
+				return nil, err
+			}
+			return new(bundle.Decoder).Inflate(data)
+		})
+	}
+}
+
+// once writes a file that never changes, unless it is there or was pruned.
+func (x *exporter) once(path string, contents func() ([]byte, error)) {
+	if _, err := os.Stat(x.file(path)); err == nil {
+		return
+	}
+	x.files.Go(func() error {
+		data, err := contents()
+		if errors.Is(err, logstore.ErrPruned) {
+			return nil
+		}
+		if err != nil {
+			return fmt.Errorf("the store is not complete: %w", err)
+		}
+		return x.write(path, data)
+	})
+}
+
+func (x *exporter) heads() error {
+	tip, err := json.Marshal(x.store.Tip())
+	if err != nil {
+		return err
+	}
+	if err := x.write(api.PathCheckpoint, x.latest.Checkpoint(x.store.Policy())); err != nil {
+		return err
+	}
+	if err := x.write(api.PathTip, tip); err != nil {
+		return err
+	}
+	return x.write(api.PathView, x.store.View().Marshal())
+}
+
+func (x *exporter) file(path string) string { return filepath.Join(x.Dir, filepath.FromSlash(path)) }
+
+// write leaves a file alone if it is right, so that caches keep it.
+func (x *exporter) write(path string, data []byte) error {
+	file := x.file(path)
+	if held, err := os.ReadFile(file); err == nil && bytes.Equal(held, data) {
+		return nil
+	}
+	if err := os.MkdirAll(filepath.Dir(file), 0o755); err != nil {
+		return err
+	}
+	return renameio.WriteFile(file, data, 0o644, renameio.WithTempDir(filepath.Dir(file)))
+}

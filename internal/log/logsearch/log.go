@@ -1,0 +1,184 @@
+// Package logsearch finds entries in the log, for their owners: by domain, to
+// watch for certificates that they did not ask for, and by key, to rebuild one.
+//
+// There is no index to trust. It reads every bundle and checks it against a
+// signed head, so no source can hide an entry of a batch that was searched.
+package logsearch
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/bundle"
+	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/log/logclient"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/mtctls"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/window"
+)
+
+const (
+	callTimeout = 30 * time.Second
+	runLength   = 128 // bundles in one bulk read
+)
+
+// A Log is the log as several sources serve it.
+type Log struct {
+	policy  *policy.Policy
+	heads   *mtctls.Updater
+	sources []*source
+}
+
+type source struct {
+	*logclient.Client
+	failed atomic.Bool // its last call did, so others are asked first
+}
+
+// Open returns the log at the given URLs, or at the policy's operators.
+func Open(p *policy.Policy, urls []string) (*Log, error) {
+	hc := logclient.NewHTTPClient()
+	clients, err := logclient.NewAll(urls, p, hc)
+	if err != nil {
+		return nil, err
+	}
+	l := &Log{policy: p}
+	for _, c := range clients {
+		l.sources = append(l.sources, &source{Client: c})
+	}
+	l.heads, err = mtctls.NewUpdater(p, mtctls.Options{Sources: urls, HTTP: hc})
+	return l, err
+}
+
+// ask makes the call to one source after another until it succeeds. A busy
+// source is asked again.
+func (l *Log) ask(ctx context.Context, call func(context.Context, *logclient.Client) error) error {
+	const rounds = 5
+	var failures []error
+	for round := range rounds {
+		failures = nil
+		for _, s := range l.shuffled() {
+			limited, cancel := context.WithTimeout(ctx, callTimeout)
+			err := call(limited, s.Client)
+			cancel()
+			if s.failed.Store(err != nil); err == nil || ctx.Err() != nil {
+				return ctx.Err()
+			}
+			failures = append(failures, fmt.Errorf("%s: %w", s.URL(), err))
+		}
+		if !errors.Is(errors.Join(failures...), logclient.ErrBusy) || !pace.For(ctx, time.Second<<round) {
+			break
+		}
+	}
+	return errors.Join(failures...)
+}
+
+func (l *Log) shuffled() []*source {
+	var good, bad []*source
+	for _, i := range rand.Perm(len(l.sources)) {
+		if s := l.sources[i]; s.failed.Load() {
+			bad = append(bad, s)
+		} else {
+			good = append(good, s)
+		}
+	}
+	return append(good, bad...)
+}
+
+// A finder returns what it wants of bundle i. It is called from many goroutines.
+type finder[T any] func(b *logclient.Batch, i int, c *bundle.Contents) ([]T, error)
+
+// scan searches the numbered batches, none after latest, several at a time,
+// and reports what it finds in each, in order. It stops at report's first error.
+func scan[T any](ctx context.Context, l *Log, latest *window.Signed, numbers iter.Seq[uint64], parallel int,
+	find finder[T], report func(batch uint64, found []T) error,
+) error {
+	outer := ctx
+	batches, ctx := errgroup.WithContext(ctx)
+	batches.SetLimit(parallel)
+	turn := make(chan struct{})
+	close(turn)
+	for n := range numbers {
+		if ctx.Err() != nil {
+			break
+		}
+		mine, next := turn, make(chan struct{})
+		turn = next
+		batches.Go(func() error {
+			found, err := search(ctx, l, latest, n, find)
+			select {
+			case <-mine:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+			if err != nil {
+				return fmt.Errorf("reading batch %d: %w", n, err)
+			}
+			if err := report(n, found); err != nil {
+				return err
+			}
+			close(next)
+			return nil
+		})
+	}
+	return cmp.Or(batches.Wait(), outer.Err())
+}
+
+func search[T any](ctx context.Context, l *Log, latest *window.Signed, n uint64, find finder[T]) (found []T, err error) {
+	var b *logclient.Batch
+	err = l.ask(ctx, func(ctx context.Context, c *logclient.Client) error {
+		head, err := headOf(ctx, c, latest, n)
+		if err == nil {
+			b, err = c.Batch(ctx, n, head)
+		}
+		return err
+	})
+	var reader logclient.Reader
+	for next := 0; err == nil && next < bundle.Count(b.Head); {
+		end := min(next+runLength, bundle.Count(b.Head))
+		err = l.ask(ctx, func(ctx context.Context, c *logclient.Client) error {
+			return reader.Bundles(ctx, c, b, next, end, func(i int, _ []byte, contents *bundle.Contents) error {
+				more, err := find(b, i, contents)
+				if err == nil {
+					found, next = append(found, more...), i+1
+				}
+				return err
+			})
+		})
+	}
+	return found, err
+}
+
+func headOf(ctx context.Context, c *logclient.Client, latest *window.Signed, n uint64) (head mtc.Subtree, err error) {
+	if n < latest.First() {
+		if latest, err = c.Window(ctx, n); err != nil {
+			return head, err
+		}
+	}
+	head, _ = latest.Batch(n)
+	return head, nil
+}
+
+// refresh returns the newest window that any source has shown so far. It may
+// return an error too: why that window may not be the newest there is.
+func (l *Log) refresh(ctx context.Context) (*window.Signed, error) {
+	err := l.heads.Refresh(ctx)
+	view := l.heads.Verifier().View()
+	if len(view) == 0 {
+		return nil, err
+	}
+	next := view[0].Number + 1
+	if late := time.Since(l.policy.Close(next)); err == nil && late > api.Deadline {
+		err = fmt.Errorf("no source has batch %d, which closed %v ago: they may be stale", next, late.Round(time.Second))
+	}
+	return view[0], err
+}

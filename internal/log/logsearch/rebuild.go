@@ -1,0 +1,84 @@
+package logsearch
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/lantern-trust/lantern/bundle"
+	"github.com/lantern-trust/lantern/internal/log/logclient"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/verify"
+)
+
+// A Query says which certificate to rebuild.
+type Query struct {
+	Key   []byte  // DER SubjectPublicKeyInfo
+	Name  string  // if set, the certificate must cover it
+	Batch *uint64 // if set, the only batch to search
+	// Progress, if set, is told of each batch that has been searched.
+	Progress func(batch uint64)
+}
+
+var errFound = errors.New("found")
+
+// Rebuild returns the newest certificate for a key that verifies now.
+func (l *Log) Rebuild(ctx context.Context, q Query) (der []byte, err error) {
+	latest, err := l.refresh(ctx)
+	if _, fork := errors.AsType[*verify.ConflictError](err); fork || latest == nil {
+		return nil, err
+	}
+	newest, oldest := latest.Number, latest.First()
+	if q.Batch != nil {
+		if _, live := latest.Batch(*q.Batch); !live {
+			return nil, fmt.Errorf("batch %d is not live: those are %d to %d", *q.Batch, oldest, newest)
+		}
+		newest, oldest = *q.Batch, *q.Batch
+	}
+	numbers := func(yield func(uint64) bool) {
+		for n := newest; yield(n) && n > oldest; n-- {
+		}
+	}
+	var refusal error // of the newest certificate that was found
+	const parallel = 4
+	err = scan(ctx, l, latest, numbers, parallel, q.find, func(n uint64, found [][]byte) error {
+		for _, der = range slices.Backward(found) {
+			err := l.heads.Verify(ctx, der, q.Name)
+			if err == nil {
+				return errFound
+			}
+			refusal = cmp.Or(refusal, fmt.Errorf("the key has an entry in batch %d, but: %w", n, err))
+		}
+		if q.Progress != nil {
+			q.Progress(n)
+		}
+		return nil
+	})
+	if errors.Is(err, errFound) {
+		return der, nil
+	}
+	return nil, cmp.Or(err, refusal, fmt.Errorf("no entry in batches %d to %d has this key", oldest, newest))
+}
+
+func (q *Query) find(b *logclient.Batch, i int, c *bundle.Contents) (found [][]byte, _ error) {
+	hash := sha256.Sum256(q.Key)
+	if !bytes.Contains(c.Plain, hash[:]) {
+		return nil, nil
+	}
+	within, above := mtc.NewTree(c.Leaves), mtc.NewTree(b.Outline.Roots()).Proof(i)
+	for j, data := range c.Entries {
+		if e, err := mtc.ParseEntry(data); err != nil || e.KeyHash != hash {
+			continue
+		}
+		der, err := mtc.NewCertificate(data, q.Key, b.Head.Start+uint64(i*bundle.Width+j), b.Head, append(within.Proof(j), above...))
+		if err != nil {
+			return nil, err
+		}
+		found = append(found, der)
+	}
+	return found, nil
+}

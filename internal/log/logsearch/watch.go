@@ -1,0 +1,172 @@
+package logsearch
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/lantern-trust/lantern/bundle"
+	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/log/logclient"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/verify"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// A Sighting is an entry for a watched domain.
+type Sighting struct {
+	Batch      uint64     `json:"batch"`
+	Index      uint64     `json:"index"`
+	Names      []string   `json:"names"`
+	KeyHash    mtc.Hash   `json:"key_hash"` // SHA-256 of the SubjectPublicKeyInfo
+	KnownKey   bool       `json:"known_key"`
+	NotBefore  time.Time  `json:"not_before"`
+	NotAfter   time.Time  `json:"not_after"`
+	Validators policy.Set `json:"validators"`
+}
+
+// A Watch says what to look for, and whom to tell.
+type Watch struct {
+	// Domains are in lower-case A-labels. Each stands for itself, all names
+	// below it, and any wildcard that covers it.
+	Domains   []string
+	KnownKeys []mtc.Hash
+	// From is the first batch to search. By default it is the oldest live one.
+	From *uint64
+	// Follow keeps the watch going, through outages too.
+	Follow bool
+
+	// Report is told of each batch in order, even one with no sighting.
+	Report func(batch, newest uint64, found []Sighting) error
+	// Warn is told when the log cannot be read, or may be out of date.
+	Warn func(error)
+}
+
+// Watch searches up to the newest batch, or with Follow until ctx ends.
+func (l *Log) Watch(ctx context.Context, w Watch) error {
+	m := newMatcher(w.Domains, w.KnownKeys)
+	for pause := time.Duration(0); ; {
+		latest, err := l.refresh(ctx)
+		if _, fork := errors.AsType[*verify.ConflictError](err); fork || latest == nil && !w.Follow {
+			return err
+		}
+		if err != nil && ctx.Err() == nil {
+			w.Warn(err)
+		}
+		pause = min(2*pause+l.policy.Period/50, l.policy.Period/4, time.Minute)
+		if latest != nil {
+			err := l.catchUp(ctx, &w, m, latest)
+			if _, output := errors.AsType[reportError](err); output || !w.Follow {
+				return err
+			}
+			if err != nil && ctx.Err() == nil {
+				w.Warn(err)
+			} else if due := time.Until(l.policy.Close(*w.From)); due > 0 {
+				pause = 0
+				pace.For(ctx, due)
+			}
+		}
+		if !pace.For(ctx, pause) {
+			return nil
+		}
+	}
+}
+
+// A reportError is the caller's own failure, which ends even a watch that follows.
+type reportError struct{ error }
+
+// catchUp searches from w.From to latest, and moves w.From on as it goes.
+func (l *Log) catchUp(ctx context.Context, w *Watch, m *matcher, latest *window.Signed) error {
+	if w.From == nil {
+		w.From = new(latest.First())
+	}
+	first := *w.From
+	if first > latest.Number+1 && !w.Follow {
+		return fmt.Errorf("batch %d does not exist yet: the newest is %d", first, latest.Number)
+	}
+	numbers := func(yield func(uint64) bool) {
+		for n := first; n <= latest.Number && yield(n); n++ {
+		}
+	}
+	// One more than the cores, since each also waits for its source.
+	return scan(ctx, l, latest, numbers, min(runtime.GOMAXPROCS(0), 7)+1, m.find, func(n uint64, found []Sighting) error {
+		if err := w.Report(n, latest.Number, found); err != nil {
+			return reportError{err}
+		}
+		w.From = new(n + 1)
+		return nil
+	})
+}
+
+// A matcher finds the entries of some domains.
+type matcher struct {
+	domains   map[string]bool
+	wildcards map[string]bool // those that cover a domain
+	keys      map[mtc.Hash]bool
+	// needles holds text of which every match has some. Looking for a few is
+	// far quicker than parsing; with many, there are none.
+	needles [][]byte
+}
+
+func newMatcher(domains []string, keys []mtc.Hash) *matcher {
+	const mostNeedles = 16
+	m := &matcher{domains: map[string]bool{}, wildcards: map[string]bool{}, keys: map[mtc.Hash]bool{}}
+	for _, domain := range domains {
+		domain = strings.TrimPrefix(domain, "*.")
+		_, parent, _ := strings.Cut(domain, ".")
+		m.domains[domain], m.wildcards["*."+parent] = true, true
+		m.needles = append(m.needles, []byte(domain), []byte("*."+parent))
+	}
+	if len(m.needles) > mostNeedles {
+		m.needles = nil
+	}
+	for _, key := range keys {
+		m.keys[key] = true
+	}
+	return m
+}
+
+func (m *matcher) mayMatch(data []byte) bool {
+	return m.needles == nil || slices.ContainsFunc(m.needles, func(needle []byte) bool { return bytes.Contains(data, needle) })
+}
+
+func (m *matcher) matches(name string) bool {
+	if m.wildcards[name] {
+		return true
+	}
+	for more := true; more; _, name, more = strings.Cut(name, ".") {
+		if m.domains[name] {
+			return true
+		}
+	}
+	return false
+}
+
+func (m *matcher) find(b *logclient.Batch, i int, c *bundle.Contents) (found []Sighting, _ error) {
+	if !m.mayMatch(c.Plain) {
+		return nil, nil
+	}
+	for j, data := range c.Entries {
+		if !m.mayMatch(data) {
+			continue
+		}
+		index := b.Head.Start + uint64(i*bundle.Width+j)
+		e, err := mtc.ParseEntry(data)
+		if err != nil {
+			return nil, fmt.Errorf("entry %d: %w", index, err)
+		}
+		if slices.ContainsFunc(e.Names, m.matches) {
+			found = append(found, Sighting{
+				Batch: b.Number, Index: index, Names: e.Names, KeyHash: e.KeyHash, KnownKey: m.keys[e.KeyHash],
+				NotBefore: e.NotBefore, NotAfter: e.NotAfter, Validators: policy.Set(e.Validators),
+			})
+		}
+	}
+	return found, nil
+}

@@ -1,0 +1,80 @@
+package logserver
+
+import (
+	"fmt"
+	"math"
+	"net/http"
+
+	"github.com/lantern-trust/lantern/bundle"
+	"github.com/lantern-trust/lantern/internal/log/logstore"
+)
+
+func (s *Server) serveOutline(w http.ResponseWriter, r *http.Request) error {
+	n, from, err := s.number(r)
+	if err != nil {
+		return err
+	}
+	return serve(w, r, from, computeCost, func() (*document, error) {
+		outline, err := s.store.Outline(n)
+		return immutable(outline.Marshal()), err
+	})
+}
+
+// serveBundles is the bulk read. It sends bundles as they are stored.
+func (s *Server) serveBundles(w http.ResponseWriter, r *http.Request) error {
+	n, from, err := s.number(r)
+	if err != nil {
+		return err
+	}
+	rd, err := from.admit(w, r, requestCost)
+	if err != nil {
+		return err
+	}
+	defer rd.leave()
+	batch, err := s.store.OpenBatch(n)
+	if err != nil {
+		return err
+	}
+	defer batch.Close()
+	first, end, err := parseRun(r, bundle.Count(batch.Head))
+	if err != nil {
+		return err
+	}
+	size := 0
+	for i := first; i < end; i++ {
+		size += bundle.FrameHeaderSize + batch.Size(i)
+	}
+	if immutable(nil).writeHeader(w, r, size) && sendBundles(rd, batch, first, end) != nil {
+		panic(http.ErrAbortHandler) // so that no cache keeps the part that was sent
+	}
+	return nil
+}
+
+// parseRun returns the bundles that r asks for, of a batch that has total.
+func parseRun(r *http.Request, total int) (first, end int, err error) {
+	if first, err = queryNumber(r, "from", 0); err != nil {
+		return 0, 0, err
+	}
+	if first > total {
+		return 0, 0, fmt.Errorf("%w: from is %d, but the batch has %d bundles", errBadRequest, first, total)
+	}
+	count, err := queryNumber(r, "count", math.MaxInt32)
+	return first, first + min(count, total-first), err
+}
+
+func sendBundles(rd *reader, batch *logstore.Batch, first, end int) (err error) {
+	chunk := make([]byte, 0, chunkSize)
+	for i := first; i < end; i++ {
+		if len(chunk)+bundle.FrameHeaderSize+batch.Size(i) > chunkSize {
+			if _, err := rd.Write(chunk); err != nil {
+				return err
+			}
+			chunk = chunk[:0]
+		}
+		if chunk, err = batch.Append(bundle.AppendFrameHeader(chunk, batch.Size(i)), i); err != nil {
+			return err
+		}
+	}
+	_, err = rd.Write(chunk)
+	return err
+}

@@ -1,0 +1,113 @@
+package logserver
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/source"
+)
+
+// A snapshot holds the documents that change, encoded once for all readers.
+type snapshot struct {
+	changed          <-chan struct{} // closed once the snapshot is out of date
+	tip              *document
+	view, checkpoint *document // nil before the first window
+}
+
+func (s *Server) snapshot() *snapshot {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if changed := s.store.Changed(); s.current == nil || s.current.changed != changed {
+		tip, _ := json.Marshal(s.store.Tip()) // numbers, hashes and sets cannot fail
+		s.current = &snapshot{changed: changed, tip: mutable(tip, typeJSON)}
+		if view := s.store.View(); len(view) > 0 {
+			s.current.view = mutable(view.Marshal(), typeBinary)
+			s.current.checkpoint = mutable(view[0].Checkpoint(s.store.Policy()), typeText)
+		}
+	}
+	return s.current
+}
+
+// knownTo reports whether the request says that its sender has d.
+func (d *document) knownTo(r *http.Request) bool {
+	return d.etag != "" && strings.Contains(r.Header.Get("If-None-Match"), d.etag)
+}
+
+// serveHead serves one document of the snapshot, with long polling.
+func (s *Server) serveHead(pick func(*snapshot) *document) handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		seconds, err := queryNumber(r, "wait", 0)
+		if err != nil {
+			return err
+		}
+		if seconds > 0 {
+			s.await(r, pick, min(time.Duration(seconds)*time.Second, api.MaxWait))
+		}
+		return serve(w, r, s.heads, requestCost, func() (*document, error) {
+			if d := pick(s.snapshot()); d != nil {
+				return d, nil
+			}
+			return nil, fmt.Errorf("%w: no window is published here yet", errNotFound)
+		})
+	}
+}
+
+// await returns once the document exists and is news to r, or after wait.
+// With too many waiting it returns at once, and the reader merely polls.
+func (s *Server) await(r *http.Request, pick func(*snapshot) *document, wait time.Duration) {
+	from := source.Of(r.RemoteAddr)
+	if !s.waiters.Take(from, 1) {
+		return
+	}
+	defer s.waiters.Return(from, 1)
+	ctx, cancel := context.WithTimeout(r.Context(), wait)
+	defer cancel()
+	for ctx.Err() == nil {
+		now := s.snapshot()
+		if d := pick(now); d != nil && !d.knownTo(r) {
+			return
+		}
+		select {
+		case <-now.changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (s *Server) serveWindow(w http.ResponseWriter, r *http.Request) error {
+	n, from, err := s.number(r)
+	if err != nil {
+		return err
+	}
+	if from == s.fresh {
+		from = s.heads
+	}
+	return serve(w, r, from, requestCost, func() (*document, error) {
+		signed, err := s.store.Window(n)
+		if err != nil {
+			return nil, err
+		}
+		if signed.Signers() == s.store.Policy().Members() {
+			return immutable(signed.Marshal()), nil
+		}
+		return mutable(signed.Marshal(), typeBinary), nil
+	})
+}
+
+func queryNumber(r *http.Request, name string, absent int) (int, error) {
+	query := r.URL.Query()
+	if !query.Has(name) {
+		return absent, nil
+	}
+	n, err := strconv.ParseUint(query.Get(name), 10, 31)
+	if err != nil {
+		return 0, fmt.Errorf("%w: %s must be a whole number below 2^31", errBadRequest, name)
+	}
+	return int(n), nil
+}

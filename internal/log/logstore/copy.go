@@ -1,0 +1,120 @@
+package logstore
+
+import (
+	"fmt"
+	"os"
+	"sync"
+
+	"github.com/lantern-trust/lantern/bundle"
+	"github.com/lantern-trust/lantern/internal/storage/disk"
+	"github.com/lantern-trust/lantern/mtc"
+)
+
+// A Copy is a batch on its way in from elsewhere. Bundles may be added in any
+// order, concurrently. What has been added outlives the process: nothing is
+// synced before Commit, but all that is found later is checked by hash again.
+type Copy struct {
+	store   *Store
+	number  uint64
+	head    mtc.Subtree
+	outline bundle.Outline
+	file    disk.File
+
+	mu   sync.Mutex
+	have []bool
+	end  int64 // where the next bundle goes
+}
+
+// BeginCopy starts or resumes the copy of the batch that g lacks, whose outline
+// the caller has checked against g.Head. There must be only one Copy of a
+// batch at a time. The caller closes it.
+func (s *Store) BeginCopy(g Gap, outline bundle.Outline) (*Copy, error) {
+	f, err := s.config.Disk.Open(s.copyPath(g.Number, g.Head.Hash), os.O_RDWR|os.O_CREATE, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	count := bundle.Count(g.Head)
+	c := &Copy{
+		store: s, number: g.Number, head: g.Head, outline: outline, file: f,
+		have: make([]bool, count), end: slotOffset(g.Head, count),
+	}
+	if err := c.resume(); err != nil {
+		f.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+// resume keeps the good bundles of an earlier attempt, or of a damaged file.
+func (c *Copy) resume() error {
+	slots, err := readSlots(c.file, c.head)
+	if err != nil && !isDamage(err) {
+		return err
+	}
+	d := c.store.decoders.Get().(*bundle.Decoder)
+	defer c.store.decoders.Put(d)
+	for i, sl := range slots {
+		_, root := c.outline.Bundle(i)
+		data, err := sl.read(c.file, root, nil)
+		if err == nil {
+			_, err = d.Open(c.outline, i, data)
+		}
+		if err == nil {
+			c.have[i] = true
+			c.end = max(c.end, int64(sl.offset)+int64(sl.size))
+		}
+	}
+	if err := c.file.Truncate(c.end); err != nil {
+		return err
+	}
+	_, err = c.file.WriteAt(c.outline.Marshal(), 0)
+	return err
+}
+
+// Has reports whether bundle i is in the copy.
+func (c *Copy) Has(i int) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.have[i]
+}
+
+// Add writes bundle i, which the caller has checked against the outline.
+func (c *Copy) Add(i int, data []byte) error {
+	_, root := c.outline.Bundle(i)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if _, err := c.file.WriteAt(data, c.end); err != nil {
+		return err
+	}
+	if _, err := c.file.WriteAt(newSlot(c.end, root, data).append(nil), slotOffset(c.head, i)); err != nil {
+		return err
+	}
+	c.have[i] = true
+	c.end += int64(len(data))
+	return nil
+}
+
+// Commit makes the finished batch durable, and then visible.
+func (c *Copy) Commit() error {
+	for i := range c.have {
+		if !c.Has(i) {
+			return fmt.Errorf("copy of batch %d lacks bundle %d", c.number, i)
+		}
+	}
+	s, path := c.store, c.store.batchPath(c.number, c.head.Hash)
+	defer s.lockWriter(c.number)()
+	// After a failed sync, what reads back may not be what is on the disk, so
+	// the file is not kept for another try.
+	defer s.remove(c.file.Name())
+	if s.hasFile(c.number, c.head.Hash) {
+		return nil
+	}
+	if err := s.config.Disk.Install(c.file, path); err != nil {
+		return err
+	}
+	s.remove(path + outlineSuffix)
+	return s.installed(c.number, c.head.Hash, holdsEntries)
+}
+
+// Close releases the copy's file, and keeps it if it is unfinished.
+func (c *Copy) Close() { c.file.Close() }

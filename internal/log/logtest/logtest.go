@@ -1,0 +1,164 @@
+// Package logtest gives tests a signed log that they can grow, serve and damage.
+package logtest
+
+import (
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/history"
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/log/logserver"
+	"github.com/lantern-trust/lantern/internal/log/logstore"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// WindowLength is short, so that a few batches roll the window.
+const WindowLength = 4
+
+// A Copy is a store in a temporary directory, and a server of it.
+type Copy struct {
+	*logstore.Store
+	Dir     string
+	Handler http.Handler
+	URL     string
+
+	t testing.TB
+}
+
+// NewCopy returns an empty copy.
+func NewCopy(t testing.TB, p *policy.Policy, config logstore.Config) *Copy {
+	return Open(t, t.TempDir(), p, config)
+}
+
+// Open returns the copy in dir.
+func Open(t testing.TB, dir string, p *policy.Policy, config logstore.Config) *Copy {
+	t.Helper()
+	store, err := logstore.Open(dir, p, config, Logger(t))
+	Must(t, err)
+	handler := logserver.New(store, logserver.Limits{MiBPerSecond: 1 << 16}, Logger(t))
+	return &Copy{Store: store, Dir: dir, Handler: handler, URL: Serve(t, handler), t: t}
+}
+
+// Damage flips a bit of a batch's file, so many bytes before its end.
+func (c *Copy) Damage(batch uint64, fromEnd int) {
+	c.t.Helper()
+	FlipBit(c.t, c.BatchFile(batch), fromEnd)
+}
+
+// BatchFile returns the path of a batch's one file.
+func (c *Copy) BatchFile(batch uint64) string {
+	c.t.Helper()
+	paths, _ := filepath.Glob(filepath.Join(c.Dir, "batches", fmt.Sprintf("%010d-*", batch)))
+	if len(paths) != 1 {
+		c.t.Fatalf("batch %d has files %v, want one", batch, paths)
+	}
+	return paths[0]
+}
+
+// FlipBit flips a bit of a file, so many bytes before its end.
+func FlipBit(t testing.TB, path string, fromEnd int) {
+	t.Helper()
+	data, err := os.ReadFile(path)
+	Must(t, err)
+	data[len(data)-fromEnd] ^= 1
+	Must(t, os.WriteFile(path, data, 0o644))
+}
+
+// A Log is the original, whose every operator has the URL of its one server.
+type Log struct {
+	*Copy
+	Author *history.Author
+}
+
+// New returns a log with batches of the given sizes, signed by all. The last
+// has just closed.
+func New(t testing.TB, sizes ...int) *Log { return NewWithPeriod(t, time.Hour, sizes...) }
+
+// NewWithPeriod is New for a test that waits for a close.
+func NewWithPeriod(t testing.TB, period time.Duration, sizes ...int) *Log {
+	t.Helper()
+	mux := http.NewServeMux()
+	url := Serve(t, mux)
+	template := policy.Policy{
+		WindowLength: WindowLength,
+		Start:        time.Now().Truncate(time.Second).Add(-time.Duration(len(sizes)) * period),
+		Period:       period,
+	}
+	const operators = 7
+	for i := range operators {
+		template.Operators = append(template.Operators, policy.Operator{URL: fmt.Sprintf("%s/op%d", url, i+1)})
+	}
+	p, keys := policytest.New(template, operators)
+	l := &Log{Copy: NewCopy(t, p, logstore.Config{}), Author: &history.Author{Policy: p, Keys: keys}}
+	for i := range operators {
+		prefix := fmt.Sprintf("/op%d", i+1)
+		mux.Handle(prefix+"/", http.StripPrefix(prefix, l.Handler))
+	}
+	for _, size := range sizes {
+		l.Append(size, p.Members())
+	}
+	return l
+}
+
+// Append publishes one more batch, signed by the given operators.
+func (l *Log) Append(size int, signers policy.Set) *window.Window {
+	l.t.Helper()
+	bundles := l.Author.Next(size)
+	Must(l.t, l.Author.Publish(l.Store, l.Author.Window, bundles, signers))
+	return l.Author.Window
+}
+
+// Sign adds signatures to a window.
+func (l *Log) Sign(w *window.Window, signers policy.Set) {
+	l.t.Helper()
+	signed, err := l.Author.Sign(w, signers)
+	Must(l.t, err)
+	Must(l.t, l.Publish(signed))
+}
+
+// Fork returns a log that is the same so far, and whose next entries differ.
+func (l *Log) Fork() *Log {
+	l.t.Helper()
+	dir, author := l.t.TempDir(), *l.Author
+	Must(l.t, history.Plant(l.Dir, dir))
+	author.Seed++
+	return &Log{Copy: Open(l.t, dir, l.Policy(), logstore.Config{}), Author: &author}
+}
+
+// Serve serves h on loopback until the test ends, and returns its URL.
+func Serve(t testing.TB, h http.Handler) string {
+	server := httptest.NewServer(h)
+	t.Cleanup(func() {
+		server.CloseClientConnections()
+		server.Close()
+	})
+	return server.URL
+}
+
+// Logger returns a logger that writes to the test's output.
+func Logger(t testing.TB) *slog.Logger { return slog.New(slog.NewTextHandler(t.Output(), nil)) }
+
+// Must ends the test if there is an error.
+func Must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Eventually waits until done says yes, and ends the test if it never does.
+func Eventually(t testing.TB, what string, done func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}

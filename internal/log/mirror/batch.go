@@ -1,0 +1,130 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lantern-trust/lantern/bundle"
+	"github.com/lantern-trust/lantern/internal/log/logclient"
+	"github.com/lantern-trust/lantern/internal/log/logstore"
+)
+
+// parallelRuns is how many runs of one batch are fetched at once.
+const parallelRuns = 4
+
+// copyBatch fetches the outline of a batch and, if they are wanted, its entries.
+func (f *Follower) copyBatch(ctx context.Context, g logstore.Gap) error {
+	var batch *logclient.Batch
+	err := f.sources.ask(ctx, need{number: g.Number}, func(ctx context.Context, s *source) (err error) {
+		batch, err = s.client.Batch(ctx, g.Number, g.Head)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if !g.Entries {
+		return f.store.KeepOutline(g, batch.Outline)
+	}
+	err = f.copyEntries(ctx, g, batch)
+	// Entries that every source has pruned may never come. The outline at
+	// least completes the tree, and the gap stays open for them.
+	if errors.Is(err, errNoSource) && g.Outline && f.store.Expired(g.Number) && !f.sources.retains(g.Number) {
+		return errors.Join(err, f.store.KeepOutline(g, batch.Outline))
+	}
+	return err
+}
+
+// A transfer shares out the bundles of one batch among parallel runs.
+type transfer struct {
+	*Follower
+	batch *logclient.Batch
+	copy  *logstore.Copy
+
+	mu      sync.Mutex
+	claimed []bool // stored, or part of a run in progress
+}
+
+func (f *Follower) copyEntries(ctx context.Context, g logstore.Gap, batch *logclient.Batch) error {
+	c, err := f.store.BeginCopy(g, batch.Outline)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	t := &transfer{Follower: f, batch: batch, copy: c, claimed: make([]bool, bundle.Count(g.Head))}
+	t.release(0, len(t.claimed))
+	var runs errgroup.Group
+	for range min(parallelRuns, len(t.claimed)) {
+		runs.Go(func() error { return t.work(ctx) })
+	}
+	// A worker that ran out of sources does not matter if the others finished.
+	if err := runs.Wait(); err != nil && t.unclaimed() {
+		return err
+	}
+	return c.Commit()
+}
+
+func (t *transfer) work(ctx context.Context) error {
+	for t.unclaimed() {
+		if err := t.sources.ask(ctx, need{number: t.batch.Number, entries: true}, t.run); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// run fetches the next run of bundles from s. What arrives before a failure is kept.
+func (t *transfer) run(ctx context.Context, s *source) error {
+	first, end := t.claim(t.sources.runLength(s))
+	if first == end {
+		return nil
+	}
+	defer t.release(first, end)
+	r := t.readers.Get().(*logclient.Reader)
+	defer t.readers.Put(r)
+	start, bundles, bytes := time.Now(), 0, 0
+	err := r.Bundles(ctx, s.client, t.batch, first, end, func(i int, data []byte, _ *bundle.Contents) error {
+		bundles, bytes = bundles+1, bytes+len(data)
+		return local(t.copy.Add(i, data))
+	})
+	if bundles > 0 {
+		t.sources.measure(s, start, bundles, bytes)
+	}
+	// A source that a crowd has slowed since the run was sized has not failed.
+	if errors.Is(err, context.DeadlineExceeded) && bundles >= probeLength {
+		return nil
+	}
+	return err
+}
+
+// claim takes the first stretch of at most limit free bundles.
+func (t *transfer) claim(limit int) (first, end int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for first < len(t.claimed) && t.claimed[first] {
+		first++
+	}
+	for end = first; end < min(first+limit, len(t.claimed)) && !t.claimed[end]; end++ {
+		t.claimed[end] = true
+	}
+	return first, end
+}
+
+// release frees the bundles of a stretch that are not stored.
+func (t *transfer) release(first, end int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for i := first; i < end; i++ {
+		t.claimed[i] = t.copy.Has(i)
+	}
+}
+
+func (t *transfer) unclaimed() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.Contains(t.claimed, false)
+}

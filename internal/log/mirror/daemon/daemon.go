@@ -1,0 +1,90 @@
+// Package daemon is the process behind `lantern mirror`: a store, a follower
+// that fills it, and the servers that show it.
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"os"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/admin"
+	"github.com/lantern-trust/lantern/internal/base/serve"
+	"github.com/lantern-trust/lantern/internal/base/source"
+	"github.com/lantern-trust/lantern/internal/log/logserver"
+	"github.com/lantern-trust/lantern/internal/log/logstore"
+	"github.com/lantern-trust/lantern/internal/log/mirror"
+	"github.com/lantern-trust/lantern/internal/log/statuspage"
+	"github.com/lantern-trust/lantern/internal/storage/datadir"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// Config holds a mirror's settings.
+type Config struct {
+	Policy          *policy.Policy
+	Data            string
+	Sources         []string // none: the policy's operators
+	Listen          string
+	TLSCert, TLSKey string         // optional, for Listen
+	TrustedProxies  []netip.Prefix // whose X-Forwarded-For names a reader
+	Admin           string         // optional, for metrics and profiles
+	Store           logstore.Config
+	Limits          logserver.Limits
+}
+
+// Run runs a mirror until ctx ends.
+func Run(ctx context.Context, c Config, log *slog.Logger) error {
+	if err := errors.Join(c.Limits.Check(), os.MkdirAll(c.Data, 0o755)); err != nil {
+		return err
+	}
+	lock, err := datadir.Lock(c.Data)
+	if err != nil {
+		return fmt.Errorf("data directory %s: %w", c.Data, err)
+	}
+	defer lock.Close()
+	store, err := logstore.Open(c.Data, c.Policy, c.Store, log)
+	if err != nil {
+		return err
+	}
+	metrics := prometheus.NewRegistry()
+	follower, err := mirror.New(store, c.Sources, mirror.Options{Logger: log, Metrics: metrics})
+	if err != nil {
+		return err
+	}
+	reads := logserver.New(store, c.Limits, log)
+	metrics.MustRegister(reads)
+
+	public := http.NewServeMux()
+	public.Handle("/", reads)
+	public.Handle(statuspage.Pattern, statuspage.New(store, nil, time.Now))
+	public.Handle("GET "+api.PathHealth, healthHandler(store, follower))
+	public.HandleFunc("GET "+api.PathPolicy, func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(c.Policy.Marshal()) })
+
+	listener, err := serve.Listen(c.Listen, c.TLSCert, c.TLSKey, log)
+	if err != nil {
+		return err
+	}
+	log.Info("mirror is serving", "address", listener.Addr().String(), "windows", store.Count(), "sources", len(follower.Sources()))
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return serve.HTTP(ctx, listener, source.Behind(c.TrustedProxies, public), log) })
+	tasks.Go(func() error { follower.Run(ctx); return nil })
+	if c.Admin != "" {
+		tasks.Go(func() error {
+			listener, err := net.Listen("tcp", c.Admin)
+			if err != nil {
+				return err
+			}
+			return serve.HTTP(ctx, listener, admin.Handler(metrics, c.Data), log)
+		})
+	}
+	return tasks.Wait()
+}

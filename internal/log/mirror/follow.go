@@ -1,0 +1,99 @@
+// Package mirror keeps a log store complete, from sources that are not trusted.
+//
+// A mirror runs it to copy the log, and an operator to fill its own gaps. One
+// goroutine for each source waits on its tip and stores new windows. Each
+// window tells the store which batches it lacks, and those gaps are filled
+// newest first, in runs of bundles that go to whichever source is quickest.
+// Damage that a reader or the scrubber finds is just another gap.
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/lantern-trust/lantern/internal/log/logclient"
+	"github.com/lantern-trust/lantern/internal/log/logstore"
+)
+
+// Options are a follower's settings. Only Logger is required.
+type Options struct {
+	// Grace is how long to leave something new before fetching it. An operator
+	// sets it, since it normally computes each batch and window itself.
+	Grace time.Duration
+	// Timeout is how long a source has for one answer, before the rest is
+	// asked of another. It doubles while a source keeps failing. The default
+	// is 10 seconds.
+	Timeout time.Duration
+	// ScrubInterval is the pause between two checks of all that is on disk.
+	// The default is 24 periods.
+	ScrubInterval time.Duration
+
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+	HTTP    *http.Client
+}
+
+// A Follower copies into one store.
+type Follower struct {
+	store   *logstore.Store
+	sources *sourceSet
+	options Options
+	log     *slog.Logger
+
+	turn    chan struct{} // holds a token while some source's news is fetched
+	readers sync.Pool     // of *logclient.Reader
+}
+
+// New returns a follower of the sources at urls, or of the policy's operators
+// if there are none.
+func New(store *logstore.Store, urls []string, options Options) (*Follower, error) {
+	clients, err := logclient.NewAll(urls, store.Policy(), options.HTTP)
+	if err != nil {
+		return nil, err
+	}
+	options.Timeout = cmp.Or(options.Timeout, 10*time.Second)
+	options.ScrubInterval = cmp.Or(options.ScrubInterval, 24*store.Policy().Period)
+	f := &Follower{
+		store: store, options: options, log: options.Logger,
+		sources: newSourceSet(clients, options.Timeout, options.Logger),
+		turn:    make(chan struct{}, 1),
+		readers: sync.Pool{New: func() any { return new(logclient.Reader) }},
+	}
+	if options.Metrics != nil {
+		err = options.Metrics.Register(f.sources)
+	}
+	return f, err
+}
+
+// Follow runs a new follower until ctx ends. It fails only if New does.
+func Follow(ctx context.Context, store *logstore.Store, urls []string, options Options) error {
+	f, err := New(store, urls, options)
+	if err != nil {
+		return err
+	}
+	f.Run(ctx)
+	return nil
+}
+
+// Run copies, scrubs and prunes until ctx ends. It logs failures, whether of a
+// source or of the disk, and tries again.
+func (f *Follower) Run(ctx context.Context) {
+	var tasks sync.WaitGroup
+	for _, s := range f.sources.all {
+		tasks.Go(func() { f.watch(ctx, s) })
+	}
+	tasks.Go(func() { f.fillGaps(ctx) })
+	tasks.Go(func() { f.scrub(ctx) })
+	tasks.Go(func() { f.prune(ctx) })
+	tasks.Go(func() { f.showProgress(ctx) })
+	tasks.Wait()
+}
+
+// Sources returns the state of each source.
+func (f *Follower) Sources() []SourceStatus { return f.sources.status() }

@@ -1,0 +1,115 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/log/logclient"
+	"github.com/lantern-trust/lantern/internal/log/logstore"
+)
+
+const (
+	// longPoll stays within the idle limits of common proxies.
+	longPoll = 50 * time.Second
+	// newsInterval is the least time between two polls of one source.
+	newsInterval = 100 * time.Millisecond
+	// turnTimeout is how long one source's news waits for another's, which is
+	// most likely the same.
+	turnTimeout = 500 * time.Millisecond
+)
+
+// watch follows the tip of one source.
+func (f *Follower) watch(ctx context.Context, s *source) {
+	// A source that does not hold a poll, such as an export, is asked at this rate.
+	idle := min(f.store.Policy().Period/4, 10*time.Second)
+	var etag string
+	var last *api.Tip
+	for ctx.Err() == nil {
+		next := time.Now().Add(idle)
+		tip, tag, err := f.poll(ctx, s, etag)
+		if tip != nil && (last == nil || !slices.Equal(tip.Windows, last.Windows)) {
+			next = time.Now().Add(newsInterval)
+		}
+		if tip != nil {
+			last, err = tip, f.takeNews(ctx, s, tip)
+		}
+		if etag = tag; err != nil {
+			etag, next = "", time.Now().Add(idle/10)
+		}
+		if isLocal(err) {
+			f.log.Error("cannot store a window", "error", err)
+			next = time.Now().Add(idle)
+		}
+		pace.For(ctx, max(time.Until(next), f.sources.rest(s)))
+	}
+}
+
+func (f *Follower) poll(ctx context.Context, s *source, etag string) (tip *api.Tip, tag string, err error) {
+	var wait time.Duration
+	if etag != "" {
+		wait = longPoll
+	}
+	err = f.sources.try(ctx, s, wait, func(ctx context.Context, s *source) (err error) {
+		tip, tag, err = s.client.Tip(ctx, etag, wait)
+		return blameMissing(err)
+	})
+	if tip != nil {
+		f.sources.update(func() { s.tip = tip })
+	}
+	return tip, tag, err
+}
+
+// blameMissing makes a failure of the absence of what a source must have.
+func blameMissing(err error) error {
+	if errors.Is(err, logclient.ErrMissing) || errors.Is(err, logclient.ErrPruned) {
+		return errors.New(err.Error())
+	}
+	return err
+}
+
+// takeNews fetches the windows of a tip that the store lacks in any way.
+func (f *Follower) takeNews(ctx context.Context, s *source, tip *api.Tip) error {
+	if !slices.ContainsFunc(tip.Windows, f.store.Lacks) || !pace.For(ctx, f.options.Grace) {
+		return nil
+	}
+	select {
+	case f.turn <- struct{}{}:
+		defer func() { <-f.turn }()
+	case <-time.After(turnTimeout):
+	}
+	for _, listed := range tip.Windows {
+		if !f.store.Lacks(listed) {
+			continue
+		}
+		err := f.sources.try(ctx, s, 0, func(ctx context.Context, s *source) error {
+			if err := f.copyWindow(ctx, s, listed.Number); err != nil {
+				return blameMissing(err)
+			}
+			if f.store.Lacks(listed) {
+				return fmt.Errorf("window %d is not as the source's tip lists it", listed.Number)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *Follower) copyWindow(ctx context.Context, s *source, n uint64) error {
+	w, err := s.client.Window(ctx, n)
+	if err != nil {
+		return err
+	}
+	err = f.store.Publish(w)
+	if errors.Is(err, logstore.ErrConflict) {
+		return &logclient.WrongError{Path: api.WindowPath(n), Err: err}
+	}
+	return local(err)
+}

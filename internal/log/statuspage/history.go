@@ -1,0 +1,109 @@
+package statuspage
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lantern-trust/lantern/bundle"
+	"github.com/lantern-trust/lantern/internal/log/logstore"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// sampleBundles is how many bundles of a batch are read to see who validated
+// it. Reading them all would take minutes after each restart.
+const sampleBundles = 4
+
+// A summary is what the overview shows of one batch.
+type summary struct {
+	Number, Size uint64
+	signers      policy.Set // of its own window; none if that is not held
+	// Within bounds the time from the close to the quorum's last signature. It
+	// is in whole seconds, and zero if the window is not held.
+	Within time.Duration
+
+	sampled   int                         // entries
+	validated [policy.MaxOperator + 1]int // of those, by operator
+}
+
+// A history remembers the summaries of the live batches. All that they say is
+// read from the log, so a new mirror shows the same past as an operator.
+type history struct {
+	store *logstore.Store
+
+	mu    sync.Mutex
+	known map[uint64]summary
+}
+
+// of returns a summary of each batch of w, oldest first.
+func (h *history) of(w *window.Signed) []summary {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	summaries, known := make([]summary, len(w.Batches)), make(map[uint64]summary, len(w.Batches))
+	var decoder bundle.Decoder
+	for i, head := range w.Batches {
+		n := w.First() + uint64(i)
+		s := h.known[n]
+		s.Number, s.Size = n, head.Size()
+		if h.store.WindowSigners(n) != s.signers {
+			h.readWindow(&s)
+		}
+		if s.sampled == 0 && s.Size > 0 {
+			h.sample(&s, &decoder)
+		}
+		summaries[i], known[n] = s, s
+	}
+	h.known = known
+	return summaries
+}
+
+// readWindow takes the publication time from the checkpoint cosignatures, which
+// begin with the second in which they were made. What the store cannot read
+// now is left blank, and tried again for the next viewer.
+func (h *history) readWindow(s *summary) {
+	p := h.store.Policy()
+	w, err := h.store.Window(s.Number)
+	if err != nil || len(w.Signatures) < p.Quorum {
+		return
+	}
+	var times []uint64
+	for _, signature := range w.Signatures {
+		times = append(times, binary.BigEndian.Uint64(signature.Checkpoint))
+	}
+	slices.Sort(times)
+	const longest = 1 << 30 // seconds; a lying signer can write any time
+	seconds := min(max(int64(times[p.Quorum-1])-p.Close(s.Number).Unix(), 0), longest)
+	s.signers, s.Within = w.Signers(), time.Duration(seconds+1)*time.Second
+}
+
+// sample counts the validators in a few bundles, spread evenly over the batch.
+func (h *history) sample(s *summary, decoder *bundle.Decoder) {
+	batch, err := h.store.OpenBatch(s.Number)
+	if err != nil {
+		return
+	}
+	defer batch.Close()
+	total := bundle.Count(batch.Head)
+	picks := min(total, sampleBundles)
+	for pick := range picks {
+		data, err := batch.Append(nil, pick*total/picks)
+		if err != nil {
+			return
+		}
+		contents, err := decoder.Decode(data)
+		if err != nil {
+			return
+		}
+		for _, b := range contents.Entries {
+			if entry, err := mtc.ParseEntry(b); err == nil {
+				s.sampled++
+				for operator := range policy.Set(entry.Validators).All() {
+					s.validated[operator]++
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,161 @@
+// Package config reads an operator's configuration: one TOML file, in which an
+// unknown key is an error. deploy/config.toml shows every setting.
+//
+// Nothing here can change what a batch contains or when it counts as signed.
+// All that operators must agree on is in the policy file.
+package config
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"path/filepath"
+	"strconv"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/lantern-trust/lantern/internal/acme"
+	"github.com/lantern-trust/lantern/internal/base/tomlfile"
+	"github.com/lantern-trust/lantern/internal/base/userfile"
+	"github.com/lantern-trust/lantern/internal/log/logserver"
+	"github.com/lantern-trust/lantern/internal/log/logstore"
+	"github.com/lantern-trust/lantern/internal/validate"
+)
+
+const (
+	// DefaultPath is where commands look for the file unless they are told.
+	DefaultPath = "/etc/lantern/config.toml"
+	// DefaultAdmin is the default of Listen.Admin.
+	DefaultAdmin = "127.0.0.1:7002"
+)
+
+// Config is an operator's configuration. In the file, a relative path is
+// relative to the file's own directory.
+type Config struct {
+	Policy string `toml:"policy"` // the consortium's policy file
+	Keys   string `toml:"keys"`   // the key file from "lantern keygen"
+	Data   string `toml:"data"`   // the directory that "lantern init" creates
+
+	Listen Listen `toml:"listen"`
+	TLS    TLS    `toml:"tls,omitempty"`
+	Peers  []Peer `toml:"peer,omitempty"`
+	Intake Intake `toml:"intake,omitempty"`
+
+	Validation validate.Config  `toml:"validation"`
+	ACME       acme.Config      `toml:"acme,omitempty"`
+	Log        logstore.Config  `toml:"log,omitempty"`
+	Reads      logserver.Limits `toml:"reads,omitempty"`
+}
+
+// Listen holds the host:port of each listener.
+type Listen struct {
+	// Public serves the API, ACME, the log and the status page.
+	Public string `toml:"public"`
+	// Peer serves the other operators.
+	Peer string `toml:"peer"`
+	// Admin serves metrics, status and profiles to anyone who can connect.
+	Admin string `toml:"admin,omitempty"`
+	// TrustedProxies are the reverse proxies before Public whose X-Forwarded-For
+	// header names a request's source.
+	TrustedProxies []netip.Prefix `toml:"trusted_proxies,omitempty"`
+}
+
+// TLS is the public listener's certificate chain and key, as PEM files.
+// Without them it speaks plain HTTP, for a reverse proxy.
+type TLS struct {
+	Certificate string `toml:"certificate,omitempty"`
+	Key         string `toml:"key,omitempty"`
+}
+
+// A Peer is an operator that is dialed at another address than the policy's.
+type Peer struct {
+	Number  int    `toml:"number"`
+	Address string `toml:"address"`
+}
+
+// Intake limits what the operator promises to validate.
+type Intake struct {
+	// Rate is the requests a second that it can validate, and so will hold.
+	// Zero takes the operator's default.
+	Rate int `toml:"rate,omitempty"`
+	// PerSource is the requests that one source may submit through this
+	// operator's API in a batch. Zero takes a sixteenth of the policy's capacity.
+	PerSource int `toml:"per_source,omitempty"`
+}
+
+// Load reads and checks the file at path, and none of the files that it names.
+func Load(path string) (*Config, error) {
+	dir, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return nil, err
+	}
+	return userfile.Load(path, func(data []byte) (*Config, error) { return parse(data, dir) })
+}
+
+func parse(data []byte, dir string) (*Config, error) {
+	c := new(Config)
+	if err := tomlfile.Decode(data, c); err != nil {
+		return nil, err
+	}
+	c.Listen.Admin = cmp.Or(c.Listen.Admin, DefaultAdmin)
+	paths := []*string{&c.Policy, &c.Keys, &c.Data, &c.TLS.Certificate, &c.TLS.Key}
+	for i := range c.Validation.BlockedKeys {
+		paths = append(paths, &c.Validation.BlockedKeys[i])
+	}
+	for _, path := range paths {
+		if *path != "" && !filepath.IsAbs(*path) {
+			*path = filepath.Join(dir, *path)
+		}
+	}
+	return c, c.check()
+}
+
+// Marshal returns a file that Load reads back as c.
+func (c *Config) Marshal() ([]byte, error) { return toml.Marshal(c) }
+
+// PeerAddresses returns Peers as a map from number to address.
+func (c *Config) PeerAddresses() map[int]string {
+	addresses := make(map[int]string)
+	for _, p := range c.Peers {
+		addresses[p.Number] = p.Address
+	}
+	return addresses
+}
+
+// check reports the first setting that is wrong, by its key.
+func (c *Config) check() error {
+	for _, s := range [][2]string{{"policy", c.Policy}, {"keys", c.Keys}, {"data", c.Data}} {
+		if s[1] == "" {
+			return fmt.Errorf("%s: not set", s[0])
+		}
+	}
+	addresses := [][2]string{{"listen.public", c.Listen.Public}, {"listen.peer", c.Listen.Peer}, {"listen.admin", c.Listen.Admin}}
+	for _, p := range c.Peers {
+		addresses = append(addresses, [2]string{fmt.Sprintf("peer %d: address", p.Number), p.Address})
+	}
+	for _, s := range addresses {
+		_, port, _ := net.SplitHostPort(s[1])
+		if _, err := strconv.ParseUint(port, 10, 16); err != nil {
+			return fmt.Errorf(`%s: %q is not a host and port, such as "192.0.2.1:7000" or ":7000"`, s[0], s[1])
+		}
+	}
+	switch {
+	case len(c.PeerAddresses()) < len(c.Peers):
+		return errors.New("peer: a number appears twice")
+	case (c.TLS.Certificate == "") != (c.TLS.Key == ""):
+		return errors.New("tls: set both certificate and key, or neither")
+	case c.Intake.Rate < 0:
+		return fmt.Errorf("intake.rate: %d is negative", c.Intake.Rate)
+	case c.Intake.PerSource < 0:
+		return fmt.Errorf("intake.per_source: %d is negative", c.Intake.PerSource)
+	}
+	if err := c.Validation.Check(); err != nil {
+		return fmt.Errorf("validation.%w", err)
+	}
+	if err := c.Reads.Check(); err != nil {
+		return fmt.Errorf("reads: %w", err)
+	}
+	return c.ACME.Check()
+}

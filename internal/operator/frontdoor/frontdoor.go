@@ -1,0 +1,150 @@
+// Package frontdoor serves an operator's public HTTP API, which docs/api.md
+// describes. It stands between the internet and the issuer: it bounds the work
+// in flight, lets through only requests that are signed and well formed, and
+// holds status calls open until there is news.
+package frontdoor
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"math"
+	"net/http"
+	"runtime"
+	"strconv"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/source"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// An Issuer is the operator behind the door. It must be safe for concurrent use.
+type Issuer interface {
+	// Refusal refuses a number of requests unseen, with an *api.RetryError, if
+	// Submit would take none just now. It costs next to nothing.
+	Refusal(requests int) error
+	// Submit takes 1 to api.MaxBulk requests whose proofs the caller has
+	// verified, and waits for their receipts, in order. Each must be in date:
+	// t <= open batch < t+k-1. Its error is an *api.RetryError, and a nil
+	// receipt means the same for that request; or, if all of them have lapsed,
+	// an *api.Problem.
+	Submit(ctx context.Context, reqs []*request.Request) ([]*request.Receipt, error)
+	// Status returns, for each ID, a status or else api.ErrUnknown,
+	// api.ErrExpired or an *api.RetryError.
+	Status(ctx context.Context, ids ...request.ID) ([]*api.Status, []error)
+	// Changed returns a channel that is closed at the next publication or new
+	// signature.
+	Changed() <-chan struct{}
+	Health() api.Health
+	Evidence() [][]byte
+}
+
+// Bounds on the work in flight. Beyond them the door says "try later", except
+// to sources that have little in flight.
+const (
+	// maxRequests is about three CPU-seconds of signature checks. A longer
+	// queue would only hold requests whose senders had moved on.
+	maxRequests = 50_000
+	maxBytes    = 64 << 20
+	// freeBytes of each body are not counted, so that a few slow bulk senders
+	// cannot keep out an owner with one request.
+	freeBytes = 4 << 10
+	// maxHeld leaves half of a process's 20,000 files for other connections.
+	// Further status calls are answered at once.
+	maxHeld = 10_000
+
+	// transferTimeout is how long a caller has to send its body, and to take
+	// ours.
+	transferTimeout = 30 * time.Second
+)
+
+type door struct {
+	*http.ServeMux
+	policy *policy.Policy
+	issuer Issuer
+	now    func() time.Time
+
+	policyFile []byte
+	// verifiers has one for each core that may check signatures. Waiting for
+	// one is the door's only queue.
+	verifiers      chan *request.Verifier
+	requests, held *source.Budget
+	allowance      allowance
+}
+
+// Patterns returns the [http.ServeMux] patterns under which to mount the door.
+func Patterns() []string {
+	return []string{api.PathRequests, api.PathRequests + "/", api.PathPolicy, api.PathHealth, api.PathEvidence}
+}
+
+// New returns the API of issuer. now is the operator's clock, and
+// perSource the requests that one source may submit in a batch, or zero for the
+// default. The server should have no read or write timeout: the door sets its own.
+func New(p *policy.Policy, issuer Issuer, now func() time.Time, perSource int) http.Handler {
+	d := &door{
+		ServeMux:   http.NewServeMux(),
+		policy:     p,
+		issuer:     issuer,
+		now:        now,
+		policyFile: p.Marshal(),
+		// A burst must leave a core for holds and votes.
+		verifiers: make(chan *request.Verifier, max(1, runtime.GOMAXPROCS(0)-1)),
+		requests:  &source.Budget{Common: maxRequests, Reserve: maxRequests / 4, Little: api.MaxBulk},
+		held:      &source.Budget{Common: maxHeld, Reserve: maxHeld / 8, Little: 16},
+		allowance: allowance{each: cmp.Or(int64(perSource), max(int64(p.Capacity/sourcesPerBatch), api.MaxBulk))},
+	}
+	for range cap(d.verifiers) {
+		d.verifiers <- request.NewVerifier(p)
+	}
+	d.Handle("POST "+api.PathRequests, withBody(d.submit))
+	d.Handle("POST "+api.PathStatus, withBody(d.bulkStatus))
+	d.HandleFunc("GET "+api.PathRequests+"/{id}", func(w http.ResponseWriter, r *http.Request) {
+		status, err := d.status(r)
+		reply(w, status, err)
+	})
+	d.HandleFunc("GET "+api.PathPolicy, d.servePolicy)
+	d.HandleFunc("GET "+api.PathHealth, d.serveHealth)
+	d.HandleFunc("GET "+api.PathEvidence, func(w http.ResponseWriter, _ *http.Request) {
+		reply(w, api.Evidence{Evidence: append([][]byte{}, issuer.Evidence()...)}, nil)
+	})
+	return d
+}
+
+func (d *door) servePolicy(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Content-Type", "application/toml")
+	w.Header().Set("Cache-Control", "public, max-age=300")
+	_, _ = w.Write(d.policyFile)
+}
+
+func (d *door) serveHealth(w http.ResponseWriter, _ *http.Request) {
+	health, code := d.issuer.Health(), http.StatusOK
+	if !health.Fresh(d.policy, d.now()) {
+		code = http.StatusServiceUnavailable
+	}
+	writeJSON(w, code, health)
+}
+
+// reply sends body, or the problem that err stands for.
+func reply(w http.ResponseWriter, body any, err error) {
+	if err == nil {
+		writeJSON(w, http.StatusOK, body)
+		return
+	}
+	problem := api.NewProblem(err)
+	if problem.Type == api.TypeTryLater {
+		w.Header().Set("Retry-After", strconv.Itoa(max(1, int(math.Ceil(problem.RetryAfter)))))
+	}
+	writeJSON(w, problem.StatusCode(), problem)
+}
+
+func writeJSON(w http.ResponseWriter, code int, body any) {
+	h := w.Header()
+	h.Set("Content-Type", "application/json")
+	h.Set("Cache-Control", "no-store")
+	h.Set("X-Content-Type-Options", "nosniff")
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(transferTimeout))
+	w.WriteHeader(code)
+	_ = json.NewEncoder(w).Encode(body) // fails only if the caller has gone
+}

@@ -1,0 +1,146 @@
+package frontdoor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/source"
+	"github.com/lantern-trust/lantern/internal/validate"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// turn is how many requests a call may screen before it queues again, so that
+// single requests wait milliseconds, not a whole bulk call, for each call ahead.
+const turn = 64
+
+// submit answers each request of a submission by itself.
+func (d *door) submit(r *http.Request, body []byte) (any, error) {
+	// Those who are refused come back, at every door. To decode and screen their
+	// requests each time would take the CPU that the backlog needs.
+	if err := d.issuer.Refusal(min(countElements(body), api.MaxBulk)); err != nil {
+		return nil, err
+	}
+	var in api.Submission
+	if err := decodeBulk(body, &in, &in.Requests, "requests"); err != nil {
+		return nil, err
+	}
+	from, count := source.Of(r.RemoteAddr), int64(len(in.Requests))
+	if !d.requests.Take(from, count) {
+		return nil, tryLater("too many requests are in flight", time.Second)
+	}
+	defer d.requests.Return(from, count)
+
+	out := &api.SubmitResponse{Results: make([]api.SubmitResult, count)}
+	good, places, err := d.screenAll(r.Context(), in.Requests, out.Results)
+	if err != nil || len(good) == 0 {
+		return out, err
+	}
+	receipts, err := d.forward(r.Context(), from, good)
+	if err != nil && !errors.As(err, new(*api.Problem)) && len(good) == len(in.Requests) {
+		return nil, err
+	}
+	for n, i := range places {
+		switch {
+		case err != nil:
+			out.Results[i].Problem = api.NewProblem(err)
+		case receipts[n] == nil:
+			out.Results[i].Problem = api.NewProblem(tryLater("too few operators took the request", time.Second))
+		default:
+			out.SetReceipt(i, receipts[n])
+		}
+	}
+	return out, nil
+}
+
+// forward submits requests, and charges their source for those that get receipts.
+func (d *door) forward(ctx context.Context, from source.Source, reqs []*request.Request) ([]*request.Receipt, error) {
+	now := d.now()
+	open := d.policy.OpenBatch(now)
+	budget, cost := d.allowance.of(open), int64(0)
+	for _, r := range reqs {
+		cost += costOf(r)
+	}
+	if !budget.Take(from, cost) {
+		reason := fmt.Sprintf("%v may submit %d requests here in one batch; try another operator", from, d.allowance.each)
+		return nil, tryLater(reason, d.policy.Close(open).Sub(now))
+	}
+	receipts, err := d.issuer.Submit(ctx, reqs)
+	if ctx.Err() != nil {
+		return receipts, err // The caller has left its requests on their way.
+	}
+	for i, r := range reqs {
+		if err != nil || receipts[i] == nil {
+			budget.Return(from, costOf(r))
+		}
+	}
+	return receipts, err
+}
+
+// screenAll returns the requests that may go to the issuer, and their places
+// in encoded. It fills in the results of the others, and all IDs. It stops
+// when the issuer closes, or the caller has gone, as one that has failed over will have.
+func (d *door) screenAll(ctx context.Context, encoded [][]byte, results []api.SubmitResult) (good []*request.Request, places []int, err error) {
+	i := 0
+	for chunk := range slices.Chunk(encoded, turn) {
+		if err := d.issuer.Refusal(len(encoded)); err != nil {
+			return nil, nil, err
+		}
+		var verifier *request.Verifier
+		select {
+		case verifier = <-d.verifiers:
+		case <-ctx.Done():
+			return nil, nil, tryLater("the call was cancelled", 0)
+		}
+		for _, b := range chunk {
+			var r *request.Request
+			if r, results[i] = d.screen(verifier, b); r != nil {
+				good, places = append(good, r), append(places, i)
+			}
+			i++
+		}
+		d.verifiers <- verifier
+	}
+	return good, places, nil
+}
+
+// screen returns the request if it is good. The cheap checks come first.
+func (d *door) screen(verifier *request.Verifier, encoded []byte) (*request.Request, api.SubmitResult) {
+	r, err := request.Parse(encoded)
+	if err != nil {
+		return nil, api.SubmitResult{Problem: malformed("%v", err)}
+	}
+	result := api.SubmitResult{ID: r.ID(d.policy)}
+	if result.Problem = d.checkDate(r); result.Problem != nil {
+		return nil, result
+	}
+	if v := api.NewVerdict(0, validate.CheckRequest(d.policy, r), r.Names); !v.Yes {
+		result.Problem = &api.Problem{Type: v.Problem, Name: v.Name, Detail: v.Detail}
+		return nil, result
+	}
+	if err := verifier.Verify(r, result.ID); err != nil {
+		result.Problem = &api.Problem{Type: request.Unauthorized.String(), Detail: err.Error()}
+		return nil, result
+	}
+	return r, result
+}
+
+// checkDate checks a request's batch number against the open batch.
+func (d *door) checkDate(r *request.Request) *api.Problem {
+	now := d.now()
+	open := d.policy.OpenBatch(now)
+	switch {
+	case r.Batch > open:
+		// Usually the sender's clock is a little ahead, across a close.
+		reason := fmt.Sprintf("the request is for batch %d, but batch %d is open; check your clock", r.Batch, open)
+		return api.NewProblem(tryLater(reason, d.policy.Close(open).Sub(now)))
+	case r.Expired(d.policy, open):
+		detail := fmt.Sprintf("the request is for batch %d, but batch %d is open; make a new one", r.Batch, open)
+		return &api.Problem{Type: api.TypeExpired, Detail: detail}
+	}
+	return nil
+}

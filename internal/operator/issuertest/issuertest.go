@@ -1,0 +1,190 @@
+// Package issuertest stands in for a whole consortium behind the public API,
+// for tests of what lies outside it. Its receipts, log and signatures are real.
+// It validates nothing: the test decides each outcome.
+package issuertest
+
+import (
+	"context"
+	"crypto"
+	"log/slog"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/log/logstore"
+	"github.com/lantern-trust/lantern/internal/operator/keys"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// Operators is the size of the consortium, and Everyone is all of it.
+const (
+	Operators            = 7
+	Everyone  policy.Set = 1<<(Operators+1) - 2
+)
+
+// An Issuer is a frontdoor.Issuer. It is safe for concurrent use.
+type Issuer struct {
+	Policy *policy.Policy
+	Store  *logstore.Store
+
+	t    testing.TB
+	keys []*keys.Keys
+
+	mu       sync.Mutex
+	known    map[request.ID]*record
+	accepted []*record // for the next batch
+	edge     mtc.Edge
+	changed  chan struct{}
+}
+
+type record struct {
+	request *request.Request
+	status  api.Status
+}
+
+// New returns an issuer with an empty log. The template is as for
+// policytest.New, except that the default start is now.
+func New(t testing.TB, template policy.Policy) *Issuer {
+	if template.Start.IsZero() {
+		template.Start = time.Now().Truncate(time.Second)
+	}
+	p, operatorKeys := policytest.New(template, Operators)
+	store, err := logstore.Open(t.TempDir(), p, logstore.Config{}, slog.New(slog.DiscardHandler))
+	check(t, err)
+	return &Issuer{Policy: p, Store: store, t: t, keys: operatorKeys, known: make(map[request.ID]*record), changed: make(chan struct{})}
+}
+
+// Refusal implements frontdoor.Issuer.
+func (i *Issuer) Refusal(int) error { return nil }
+
+// Submit packs the requests into one parcel, which the first five operators hold.
+func (i *Issuer) Submit(_ context.Context, reqs []*request.Request) ([]*request.Receipt, error) {
+	leaves := make([]mtc.Hash, len(reqs))
+	for n, r := range reqs {
+		id := i.remember(r)
+		leaves[n] = mtc.LeafHash(id[:])
+	}
+	tree, batch := mtc.NewTree(leaves), i.Policy.OpenBatch(time.Now())
+	parcel := request.ParcelName(i.Policy, len(reqs), tree.Root(), tree.Root())
+	holds := make([]request.Hold, i.Policy.Quorum)
+	for n := range holds {
+		holds[n] = request.Hold{Operator: n + 1, Batch: batch, Parcels: []mtc.Hash{parcel}}
+		signature, err := i.keys[n].Peer.Sign(nil, holds[n].Message(i.Policy), crypto.Hash(0))
+		if err != nil {
+			return nil, err
+		}
+		holds[n].Signature = signature
+	}
+	receipts := make([]*request.Receipt, len(reqs))
+	for n := range receipts {
+		receipts[n] = &request.Receipt{Batch: batch, Digest: tree.Root(), Count: len(reqs), Index: n, Path: tree.Proof(n), Holds: holds}
+	}
+	return receipts, nil
+}
+
+func (i *Issuer) remember(r *request.Request) request.ID {
+	id := r.ID(i.Policy)
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	if i.known[id] == nil {
+		i.known[id] = &record{request: r, status: api.Status{ID: id, State: api.Pending, Names: r.Names}}
+	}
+	return id
+}
+
+// Pending returns the requests that have no verdicts yet.
+func (i *Issuer) Pending() (reqs []*request.Request) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	for _, r := range i.known {
+		if r.status.Verdicts == nil {
+			reqs = append(reqs, r.request)
+		}
+	}
+	return reqs
+}
+
+// Judge gives requests a yes from some operators, and from the rest a final no
+// with the given detail. The next Publish settles them.
+func (i *Issuer) Judge(yes policy.Set, detail string, reqs ...*request.Request) {
+	for _, r := range reqs {
+		var verdicts []api.Verdict
+		for operator := range Everyone.All() {
+			var v request.Verdict
+			if !yes.Has(operator) {
+				v = request.Verdict{Problem: request.IncorrectResponse, Final: true, Detail: detail}
+			}
+			verdicts = append(verdicts, api.NewVerdict(operator, v, r.Names))
+		}
+		id := i.remember(r)
+		i.mu.Lock()
+		i.known[id].status.Verdicts = verdicts
+		i.accepted = append(i.accepted, i.known[id])
+		i.mu.Unlock()
+	}
+}
+
+// Status implements frontdoor.Issuer.
+func (i *Issuer) Status(_ context.Context, ids ...request.ID) ([]*api.Status, []error) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	statuses, errs := make([]*api.Status, len(ids)), make([]error, len(ids))
+	for n, id := range ids {
+		if r := i.known[id]; r == nil {
+			errs[n] = api.ErrUnknown
+		} else {
+			statuses[n], errs[n] = i.status(r)
+		}
+	}
+	return statuses, errs
+}
+
+func (i *Issuer) status(r *record) (*api.Status, error) {
+	status := r.status
+	status.Verdicts = slices.Clone(status.Verdicts)
+	if status.State != api.Included {
+		return &status, nil
+	}
+	at := status.Entries[0]
+	if signers := i.Store.Signers(at.Batch); (at.Validators & signers).Len() < i.Policy.Quorum {
+		status.MissingSigners, status.LastChancePassed = at.Validators&^signers, true
+		return &status, nil
+	}
+	entry, head, proof, err := i.Store.Prove(at.Batch, at.Index)
+	if err != nil {
+		return nil, err
+	}
+	status.Certificate, err = mtc.NewCertificate(entry, r.request.Key, at.Index, head, proof)
+	return &status, err
+}
+
+// Changed implements frontdoor.Issuer.
+func (i *Issuer) Changed() <-chan struct{} {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	return i.changed
+}
+
+// Health implements frontdoor.Issuer, as operator 1.
+func (i *Issuer) Health() api.Health {
+	health := api.Health{Operator: 1, Policy: i.Policy.Hash(), Published: i.Store.Progress().Windows}
+	for operator := 2; operator <= Operators; operator++ {
+		health.Peers = append(health.Peers, api.Peer{Operator: operator, Up: true, Published: health.Published})
+	}
+	return health
+}
+
+// Evidence implements frontdoor.Issuer.
+func (*Issuer) Evidence() [][]byte { return nil }
+
+func check(t testing.TB, err error) {
+	if err != nil {
+		t.Helper()
+		t.Fatal(err)
+	}
+}

@@ -1,0 +1,112 @@
+package issuertest
+
+import (
+	"context"
+	"crypto"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/x509"
+	"log/slog"
+	"math"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/log/logserver"
+	"github.com/lantern-trust/lantern/internal/operator/frontdoor"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// Serve returns an operator's public handler: the real front door before
+// issuer, which may be i or a lying wrapper of it, and i's log.
+func (i *Issuer) Serve(issuer frontdoor.Issuer) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("/", logserver.New(i.Store, logserver.Limits{}, slog.New(slog.DiscardHandler)))
+	door := frontdoor.New(i.Policy, issuer, time.Now, math.MaxInt)
+	for _, pattern := range frontdoor.Patterns() {
+		mux.Handle(pattern, door)
+	}
+	return mux
+}
+
+// A Network carries calls to the operators without sockets, so that a test can
+// run on the clock of testing/synctest. An operator with no handler is dead.
+type Network struct {
+	Policy   *policy.Policy
+	Handlers map[int]http.Handler // by operator; not to be changed during calls
+}
+
+// Network returns a network on which every operator is honest.
+func (i *Issuer) Network() *Network {
+	n, honest := &Network{Policy: i.Policy, Handlers: make(map[int]http.Handler)}, i.Serve(i)
+	for operator := range Everyone.All() {
+		n.Handlers[operator] = honest
+	}
+	return n
+}
+
+// RoundTrip implements http.RoundTripper.
+func (n *Network) RoundTrip(r *http.Request) (*http.Response, error) {
+	at := slices.IndexFunc(n.Policy.Operators, func(o policy.Operator) bool { return o.URL == "http://"+r.URL.Host })
+	handler := n.Handlers[at+1]
+	if handler == nil {
+		return nil, http.ErrServerClosed
+	}
+	w := httptest.NewRecorder()
+	handler.ServeHTTP(w, r.Clone(r.Context()))
+	if err := r.Context().Err(); err != nil {
+		return nil, err
+	}
+	return w.Result(), nil
+}
+
+// RunBatch waits for the next close, gives every new request a yes from some
+// operators, and publishes with every signature.
+func (i *Issuer) RunBatch(ctx context.Context, yes policy.Set) {
+	select {
+	case <-time.After(time.Until(i.Policy.Close(i.Store.Count()))):
+		i.Judge(yes, "saw another value", i.Pending()...)
+		i.Publish(Everyone)
+	case <-ctx.Done():
+	}
+}
+
+// Requests returns an http-01 request for each name, for the open batch, all
+// signed together by a new account.
+func (i *Issuer) Requests(names ...string) []*request.Request {
+	account, key := NewKey(), SPKI(NewKey())
+	reqs := make([]*request.Request, len(names))
+	for n, name := range names {
+		reqs[n] = &request.Request{
+			Batch: i.Policy.OpenBatch(time.Now()), Method: request.HTTP01,
+			Key: key, Names: []string{name}, Salt: []byte(rand.Text()),
+		}
+	}
+	check(i.t, request.Sign(i.Policy, account, reqs...))
+	return reqs
+}
+
+// NewKey returns a new Ed25519 key.
+func NewKey() crypto.Signer {
+	_, key, _ := ed25519.GenerateKey(nil) // never fails
+	return key
+}
+
+// SPKI returns the public half of a key that crypto/x509 knows, in DER.
+func SPKI(key crypto.Signer) []byte {
+	der, err := x509.MarshalPKIXPublicKey(key.Public())
+	if err != nil {
+		panic(err)
+	}
+	return der
+}
+
+// Set returns the set of the given operators.
+func Set(operators ...int) (s policy.Set) {
+	for _, operator := range operators {
+		s = s.With(operator)
+	}
+	return s
+}

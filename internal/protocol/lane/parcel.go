@@ -1,0 +1,179 @@
+// Package lane holds what operators tell each other between closes, and what
+// they say about it at the close.
+//
+// Requests travel in a [Parcel]. For each batch, each operator writes a lane: a
+// hash chain of signed [Record] values with its holds, its verdicts and its
+// signature on the last window. A [Pool] follows everyone's lanes. At the close
+// a [Report] names the tips that one operator has, and a [Cut] is a quorum of
+// reports: the input of the tally.
+package lane
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/wire"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// The limits of a parcel. It is the unit in which a request is read back from
+// disk, so it stays small.
+const (
+	MaxParcelRequests = 256
+	MaxParcelSize     = 1 << 20
+)
+
+// A Parcel is a run of requests that one front door sends to all. Its exported
+// fields never change once it is in a Pool, so a tally may read them while the
+// pool moves on.
+type Parcel struct {
+	Name   mtc.Hash
+	Digest mtc.Hash // of its bytes
+	Sender int
+	Batch  uint64 // it may be held in this batch and the next
+	Stamp  uint64 // when it was packed; it only orders the entries
+	Cost   int    // its share of a lane's capacity
+
+	IDs   []request.ID
+	Slots []Slot // set by the Pool
+
+	earliest, latest uint64 // the range of its requests' t
+	subjects         []byte
+	subjectEnds      []uint32
+}
+
+// Pack encodes a parcel with as many of the requests as fit, and returns how
+// many that is.
+func Pack(sender int, batch uint64, now time.Time, requests []*request.Request) (body []byte, packed int) {
+	var list wire.Writer
+	var one []byte
+	for _, r := range requests[:min(len(requests), MaxParcelRequests)] {
+		one = r.Append(one[:0])
+		if len(list)+len(one) > MaxParcelSize-64 {
+			break
+		}
+		list.Bytes(one)
+		packed++
+	}
+	var w wire.Writer
+	w.U8(sender)
+	w.U64(batch)
+	w.U64(uint64(now.UnixMicro()))
+	w.U32(packed)
+	w.Raw(list)
+	return w, packed
+}
+
+// splitParcel reads a parcel's header, and appends its requests to encoded.
+func splitParcel(p *policy.Policy, body []byte, encoded [][]byte) (*Parcel, [][]byte, error) {
+	r := wire.NewReader(body)
+	if len(body) > MaxParcelSize {
+		r.Fail("%d bytes is over the limit of %d", len(body), MaxParcelSize)
+	}
+	parcel := &Parcel{Sender: r.Operator(p), Batch: r.Batch(), Stamp: r.U64()}
+	for range r.Count(MaxParcelRequests) {
+		encoded = append(encoded, r.Bytes())
+	}
+	if len(encoded) == 0 {
+		r.Fail("no requests")
+	}
+	if err := r.Done(); err != nil {
+		return nil, nil, fmt.Errorf("parcel: %w", err)
+	}
+	return parcel, encoded, nil
+}
+
+// ParseParcel decodes a parcel and names it. It checks structure only, which
+// every operator judges alike: the requests' proofs are the caller's to check.
+// The requests alias body, and the Parcel does not.
+func ParseParcel(p *policy.Policy, body []byte) (*Parcel, []*request.Request, error) {
+	parcel, encoded, err := splitParcel(p, body, make([][]byte, 0, MaxParcelRequests))
+	if err != nil {
+		return nil, nil, err
+	}
+	requests := make([]*request.Request, len(encoded))
+	parcel.IDs = make([]request.ID, len(encoded))
+	parcel.subjectEnds = make([]uint32, len(encoded))
+	parcel.earliest = math.MaxUint64
+	subjects := make([]byte, 0, 96*len(encoded))
+	for i, b := range encoded {
+		r, err := request.Parse(b)
+		if err == nil {
+			subjects, err = mtc.AppendSubject(subjects, r.Key, r.Names)
+		}
+		if err != nil {
+			return nil, nil, fmt.Errorf("parcel: request %d: %w", i, err)
+		}
+		requests[i], parcel.IDs[i], parcel.subjectEnds[i] = r, r.ID(p), uint32(len(subjects))
+		parcel.earliest, parcel.latest = min(parcel.earliest, r.Batch), max(parcel.latest, r.Batch)
+	}
+	parcel.subjects = slices.Clone(subjects)
+	parcel.Cost = max(len(encoded), len(body)/1024)
+	parcel.Digest = sha256.Sum256(body)
+	parcel.Name = request.ParcelName(p, len(encoded), mtc.Root(parcel.Leaves()), parcel.Digest)
+	return parcel, requests, nil
+}
+
+// RequestAt decodes one request of an encoded parcel.
+func RequestAt(p *policy.Policy, body []byte, position int) (*request.Request, error) {
+	_, encoded, err := splitParcel(p, body, make([][]byte, 0, MaxParcelRequests))
+	if err != nil {
+		return nil, err
+	}
+	if position >= len(encoded) {
+		return nil, fmt.Errorf("parcel: no request at position %d", position)
+	}
+	return request.Parse(encoded[position])
+}
+
+// Leaves returns the leaves of the tree that receipts lead through.
+func (c *Parcel) Leaves() []mtc.Hash {
+	leaves := make([]mtc.Hash, len(c.IDs))
+	for i := range c.IDs {
+		leaves[i] = mtc.LeafHash(c.IDs[i][:])
+	}
+	return leaves
+}
+
+// Subject returns what the entry for the i'th request is made from.
+func (c *Parcel) Subject(i int) []byte {
+	if i == 0 {
+		return c.subjects[:c.subjectEnds[0]]
+	}
+	return c.subjects[c.subjectEnds[i-1]:c.subjectEnds[i]]
+}
+
+// CountsIn reports whether the parcel may be held in batch n, and every request
+// in it counts there.
+func (c *Parcel) CountsIn(p *policy.Policy, n uint64) bool {
+	return c.Ref().fits(n) && c.latest <= n && n < c.earliest+p.Lifetime
+}
+
+// Compare gives the canonical order of parcels. It is close to the order of
+// arrival, so the front of a batch stops changing long before the close.
+func (c *Parcel) Compare(d *Parcel) int {
+	if order := cmp.Or(cmp.Compare(c.Batch, d.Batch), cmp.Compare(c.Stamp, d.Stamp)); order != 0 {
+		return order
+	}
+	return bytes.Compare(c.Name[:], d.Name[:])
+}
+
+// Ref returns the form in which a hold names the parcel.
+func (c *Parcel) Ref() ParcelRef { return ParcelRef{c.Name, c.Batch, c.Cost} }
+
+// A ParcelRef names a parcel and declares what it costs, so that a lane's cap
+// can be enforced before the parcel is fetched.
+type ParcelRef struct {
+	Name  mtc.Hash
+	Batch uint64
+	Cost  int
+}
+
+func (r ParcelRef) fits(lane uint64) bool { return r.Batch == lane || r.Batch+1 == lane }

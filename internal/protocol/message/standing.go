@@ -1,0 +1,102 @@
+package message
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/wire"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// MaxEnclosed is the most messages that a Standing encloses.
+const MaxEnclosed = 512
+
+// Enclosable reports whether a Standing may enclose a message of that kind.
+func Enclosable(kind Kind) bool {
+	return slices.Contains([]Kind{Report, Proposal, Votes, Window, Signature}, kind)
+}
+
+// A Standing says where its sender is. Each operator sends one to each peer a
+// few times a second. It is the heartbeat, it shows the receiver what it has
+// missed, and it is the answer to a peer that is recovering.
+type Standing struct {
+	Stamp Stamp
+	Echo  Stamp // of the receiver's latest Standing: this one was made after it
+
+	Clock time.Time
+	Lag   time.Duration // that Standing's Clock, less the sender's when it came
+
+	Recovering bool
+	Busy       bool       // it has too much to validate to take more from the receiver
+	Published  uint64     // how many windows it knows a quorum to have signed
+	Height     uint64     // the first batch that it has not decided
+	Signers    policy.Set // that it has on window Height-1
+	Tips       []Tip
+
+	// Enclosed are messages that the receiver seems to lack. They travel inside,
+	// so that whoever has the Standing has them too. Marshal reads only Raw.
+	Enclosed []*Message
+}
+
+// A Stamp tells one Standing from all others of its sender.
+type Stamp struct {
+	Boot   uint64 // random at each start
+	Serial uint64
+}
+
+// A Tip is the end of a lane, as far as the sender has it complete.
+type Tip struct {
+	Operator int
+	Batch    uint64
+	Name     mtc.Hash
+}
+
+func (s *Standing) Marshal() []byte {
+	var w wire.Writer
+	for _, v := range []uint64{s.Stamp.Boot, s.Stamp.Serial, s.Echo.Boot, s.Echo.Serial, uint64(s.Clock.UnixMicro()), uint64(s.Lag)} {
+		w.U64(v)
+	}
+	w.Bool(s.Recovering)
+	w.Bool(s.Busy)
+	w.U64(s.Published)
+	w.U64(s.Height)
+	w.U64(uint64(s.Signers))
+	w.U32(len(s.Tips))
+	for _, tip := range s.Tips {
+		w.U8(tip.Operator)
+		w.U64(tip.Batch)
+		w.Hash(tip.Name)
+	}
+	w.U32(len(s.Enclosed))
+	for _, m := range s.Enclosed {
+		w.Bytes(m.Raw)
+	}
+	return w
+}
+
+func parseStanding(p *policy.Policy, body []byte) (*Standing, error) {
+	r := wire.NewReader(body)
+	s := &Standing{
+		Stamp: Stamp{r.U64(), r.U64()}, Echo: Stamp{r.U64(), r.U64()},
+		Clock: time.UnixMicro(int64(r.U64())), Lag: time.Duration(r.U64()),
+		Recovering: r.Bool(), Busy: r.Bool(), Published: r.Batch(), Height: r.Batch(), Signers: policy.Set(r.U64()),
+	}
+	s.Tips = make([]Tip, r.Count(4*len(p.Operators)))
+	for i := range s.Tips {
+		s.Tips[i] = Tip{r.Operator(p), r.Batch(), r.Hash()}
+	}
+	for range r.Count(MaxEnclosed) {
+		raw := r.Bytes()
+		if kind, _, _ := Split(raw); !Enclosable(kind) {
+			return nil, fmt.Errorf("a standing cannot enclose a message of kind %d", kind)
+		}
+		m, err := Parse(p, raw)
+		if err != nil {
+			return nil, err
+		}
+		s.Enclosed = append(s.Enclosed, m)
+	}
+	return s, r.Done()
+}

@@ -1,0 +1,79 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/lane"
+	"github.com/lantern-trust/lantern/internal/protocol/lane/lanetest"
+	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/protocol/tally"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// offered has operator 1's pool take a parcel of batch 0, with that many new requests.
+func (s *stage) offered(requests int) *parcel {
+	list := make([]*request.Request, requests)
+	for i := range list {
+		list[i] = lanetest.Request(0, len(s.parcels)*lane.MaxParcelRequests+i)
+	}
+	raw := message.Join(message.Parcel, lanetest.Parcel(0, 0, list...))
+	return s.addParcel(s.parse(raw).Body.(*message.Unpacked), raw, true)
+}
+
+// decideAsItStands decides the next batch from the lanes that are here.
+func (s *stage) decideAsItStands() {
+	result := tally.Run(s.tallyInput(s.pool.Tips(0, s.height.number)), &tally.Cache{})
+	s.pool.MarkTallied(result.Tallied)
+	s.history = s.history.With(s.Policy, result.Outcomes)
+	s.decide(&message.Decision{Window: result.Window})
+}
+
+func TestHoldsCountTowardsTheBacklogAtOnce(t *testing.T) {
+	for blind, want := range map[bool]int{false: 200, true: blindBacklog} {
+		s := newStage(t, policy.Policy{Period: 10 * time.Second})
+		s.Rate, s.recovering = 40, false
+		s.SetBlind(blind)
+		for range 3 * lane.MaxHolds {
+			p := s.offered(1)
+			p.proofs = sound
+			s.ask(p)
+		}
+		s.flush()
+		if held := int(s.pool.Tip(s.Self, 0).Load.Held); held != want || s.backlog.total != want {
+			t.Errorf("blind %v: %d are held and %d wait, want %d", blind, held, s.backlog.total, want)
+		}
+	}
+}
+
+func TestLateHoldNeedsTimeOrVerdicts(t *testing.T) {
+	s := newStage(t, policy.Policy{})
+	s.Rate = 1
+	lapses, passes := s.offered(1), s.offered(1)
+	write := func(c lane.Record) { s.Receive(c.Operator, &message.Message{Body: lanetest.Record(s.Policy, nil, c)}) }
+	expect := func(when string, lane uint64, p *parcel, want bool) {
+		t.Helper()
+		if got := s.admit(p, lane, &backlog{}); got != want {
+			t.Errorf("%s: admitted is %v, want %v", when, got, want)
+		}
+	}
+	write(lane.Record{Operator: liar, Holds: []lane.ParcelRef{lapses.Ref(), passes.Ref()}})
+	s.decideAsItStands()
+	s.carried = map[mtc.Hash]*lane.Parcel{lapses.Name: lapses.Parcel, passes.Name: passes.Parcel}
+
+	s.Tick(s.Policy.Close(0).Add(29 * time.Minute))
+	expect("in the first half of its last period", 1, lapses, true)
+	s.Tick(s.Policy.Close(0).Add(31 * time.Minute))
+	expect("in the second half", 1, lapses, false)
+	for operator := 2; operator < 2+s.Policy.Quorum; operator++ {
+		write(lane.Record{Operator: operator, Batch: 1, Yes: passes.IDs})
+	}
+	expect("with five yes", 1, passes, true)
+	expect("after the report for its last chance", 2, passes, false)
+
+	s.decideAsItStands()
+	expect("once included", 2, passes, true)
+	expect("once it has lapsed", 2, lapses, false)
+}

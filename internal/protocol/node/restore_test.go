@@ -1,0 +1,204 @@
+package node
+
+import (
+	"bytes"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/rsa"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/lab/simdisk"
+	"github.com/lantern-trust/lantern/internal/operator/peer"
+	"github.com/lantern-trust/lantern/internal/protocol/lane"
+	"github.com/lantern-trust/lantern/internal/protocol/lane/lanetest"
+	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/storage/wal"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// A scribe fills a write-ahead log as a busy consortium would, by playing all
+// seven lanes to a real node. Its requests have the sizes of real ones.
+type scribe struct {
+	*Node
+	noDisk
+	t    testing.TB
+	log  *wal.Log
+	jobs []Job
+	tips [8]*lane.Record // by operator
+	keys [2][]byte       // P-256 and RSA
+}
+
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func newScribe(t testing.TB, fs wal.FS) *scribe {
+	p, keys := policytest.New(policy.Policy{Lifetime: 3}, 7)
+	n, log, err := Open(Config{Policy: p, Self: 1, Keys: message.NewKeyring(p, 1, keys[0]), Boot: 1, Log: slog.New(slog.DiscardHandler)}, fs, p.Start)
+	check(t, err)
+	s := &scribe{Node: n, t: t, log: log}
+	small, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	check(t, err)
+	large, err := rsa.GenerateKey(rand.Reader, 2048)
+	check(t, err)
+	for i, key := range []any{small.Public(), large.Public()} {
+		s.keys[i], err = x509.MarshalPKIXPublicKey(key)
+		check(t, err)
+	}
+	return s
+}
+
+func (s *scribe) Commit(entries []wal.Entry) error { return s.log.Commit(entries) }
+func (s *scribe) Stage(entries []wal.Entry) error  { return s.log.Stage(entries) }
+func (s *scribe) Prune(below uint64) error         { return s.log.Prune(below) }
+func (s *scribe) Start(job Job)                    { s.jobs = append(s.jobs, job) }
+func (s *scribe) Send(int, peer.Class, []byte)     {}
+func (s *scribe) SendStored(int, mtc.Hash)         {}
+func (s *scribe) Validate(*Check)                  {}
+
+func (s *scribe) hear(kind message.Kind, body []byte) {
+	m, err := message.Parse(s.Policy, message.Join(kind, body))
+	check(s.t, err)
+	s.Receive(0, m)
+}
+
+// step acts, and runs the jobs that follow, until there are none.
+func (s *scribe) step() {
+	for busy := true; busy; {
+		check(s.t, s.Advance().Apply(s))
+		jobs := s.jobs
+		s.jobs, busy = nil, len(jobs) > 0
+		for _, job := range jobs {
+			job.Run(s)()
+		}
+	}
+}
+
+// request has a provider's proof, with its path, seven times in ten.
+func (s *scribe) request(serial int) *request.Request {
+	r := &request.Request{
+		Batch: s.height.number, Method: request.HTTP01, Account: s.keys[0], Key: s.keys[serial%4/3],
+		Names: []string{fmt.Sprintf("site-%d-%d.example.test", s.height.number, serial)}, Salt: make([]byte, 16), Proof: make([]byte, 80),
+	}
+	if serial%3 == 0 {
+		r.Names = append(r.Names, "www."+r.Names[0])
+	}
+	if serial%10 < 7 {
+		r.Proof = bytes.Repeat([]byte{1}, 80+7*mtc.HashSize)
+	}
+	return r
+}
+
+// fill adds requests to the open batch, in parcels that all seven hold and say yes to.
+func (s *scribe) fill(requests int) {
+	const parcelSize, parcelsInRecord = 50, 5
+	for serial := 0; serial < requests; {
+		var bodies [][]byte
+		record := lane.Record{Batch: s.height.number}
+		for ; len(bodies) < parcelsInRecord && serial < requests; serial += parcelSize {
+			var packed []*request.Request
+			for i := range parcelSize {
+				packed = append(packed, s.request(serial+i))
+			}
+			body, _ := lane.Pack(1+serial%7, record.Batch, time.UnixMicro(int64(serial)), packed)
+			parcel := lanetest.Parse(s.Policy, body)
+			bodies, record.Holds, record.Yes = append(bodies, body), append(record.Holds, parcel.Ref()), append(record.Yes, parcel.IDs...)
+		}
+		for record.Operator = range s.Policy.Members().All() {
+			s.tips[record.Operator] = lanetest.Record(s.Policy, s.tips[record.Operator], record)
+			s.hear(message.Record, s.tips[record.Operator].Seal(s.Policy, lanetest.Unsigned))
+			for ; len(bodies) > 0; bodies = bodies[1:] { // once a record has named them
+				s.hear(message.Parcel, bodies[0])
+			}
+		}
+		s.step()
+	}
+}
+
+// close has the open batch decided, published and carried over.
+func (s *scribe) close() {
+	cut := lanetest.Cut(s.height.number, 2, 3, 4, 5, 6)
+	signed := &window.Signed{}
+	for _, report := range cut {
+		for _, tip := range s.tips[1:] {
+			report.Tips = append(report.Tips, tip.Name)
+		}
+		signed.Signatures = append(signed.Signatures, window.Signature{Operator: report.Operator})
+	}
+	s.hear(message.Cut, cut.Marshal())
+	c, _ := s.evaluate(cut.Name(s.Policy))
+	s.step()
+	signed.Window = c.result.Window
+	own, err := s.Keys.Cosign(signed.Window, s.clock)
+	check(s.t, err)
+	for i := range signed.Signatures {
+		own.Operator = signed.Signatures[i].Operator // A node does not check its own disk's signatures.
+		signed.Signatures[i] = own
+	}
+	s.hear(message.Window, signed.Marshal())
+	for s.step(); !s.active(); {
+		s.step()
+	}
+	s.tips = [8]*lane.Record{}
+}
+
+// writeBatches leaves fs as it is just before the close of the last of some batches.
+func writeBatches(t testing.TB, fs wal.FS, batches, size int) *Node {
+	s := newScribe(t, fs)
+	for s.fill(size); s.height.number < uint64(batches-1); s.fill(size) {
+		s.close()
+	}
+	s.out.needed = true
+	s.step()
+	check(t, s.log.Close())
+	return s.Node
+}
+
+func TestAStartReadsOnlyWhatIsLiveAndHidesNoDamage(t *testing.T) {
+	const batches = 5
+	fs := simdisk.New(nil)
+	before := writeBatches(t, fs, batches, 100)
+	var entries []wal.Entry
+	_, err := wal.Open(fs, func(e wal.Entry, load func() ([]byte, error)) (err error) {
+		if e.Data, err = load(); e.Key != (mtc.Hash{}) && message.Kind(e.Tag) != message.Cut {
+			entries = append(entries, e)
+		}
+		return err
+	})
+	check(t, err)
+	unread := 0
+	for _, e := range entries {
+		for name, data := range fs.Snapshot() {
+			if at := bytes.Index(data, e.Data); at >= 0 {
+				fs.Rot(name, int64(at))
+			}
+		}
+		kind := message.Kind(e.Tag)
+		live := e.Batch >= batches-2 || kind == message.Header || kind == message.Page
+		_, log, err := Open(before.Config, fs, before.clock)
+		if !live {
+			check(t, err)
+			_, err = log.Read(e.Key)
+			unread++
+		}
+		if !errors.Is(err, wal.ErrDamaged) {
+			t.Errorf("a damaged message of kind %d and batch %d: %v", kind, e.Batch, err)
+		}
+	}
+	if unread == 0 {
+		t.Error("the log has nothing old")
+	}
+}

@@ -1,0 +1,154 @@
+package tally
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lantern-trust/lantern/internal/protocol/lane"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// A count is the verdicts and holds in the union of some chains, on top of what
+// the last outcome list carried over. Reading more links only adds to it, so a
+// rehearsal's count serves any cut that has all of the rehearsal's links.
+type count struct {
+	tips   []*lane.Link
+	chains map[laneKey][]*lane.Link // one chain of each lane, by Seq
+
+	marks      []marks // by slot
+	objections []objection
+	carried    []carried
+	held       map[*lane.Parcel]bool
+	parcels    []*lane.Parcel // those held that have a new request, in canonical order
+}
+
+type laneKey struct {
+	operator int
+	batch    uint64
+}
+
+// marks are the verdicts on one request.
+type marks struct {
+	yes, no policy.Set // no has only the final ones
+	lastNo  uint32     // the head of its chain in count.objections; 0 ends a chain
+	carried bool
+}
+
+type objection struct {
+	lane.Objection
+	next uint32
+}
+
+// carried is a request on its last chance.
+type carried struct {
+	parcel     *lane.Parcel
+	validators policy.Set // of its entry, if it has one
+	position   uint16
+}
+
+// newCount starts from the verdicts that the last outcome list recorded.
+func newCount(in *Input) *count {
+	c := &count{chains: map[laneKey][]*lane.Link{}, held: map[*lane.Parcel]bool{}, objections: make([]objection, 1)}
+	c.grow(in.Tallied.Cap())
+	if in.Outcomes == nil {
+		return c
+	}
+	var parcel *lane.Parcel
+	for o := range in.Outcomes.Carried(in.Policy) {
+		if parcel == nil || parcel.Name != o.Parcel {
+			parcel = in.Carried[o.Parcel]
+		}
+		slot, again := parcel.Slots[o.Position], carried{parcel: parcel, position: uint16(o.Position)}
+		if o.State == Included {
+			again.validators = o.Yes
+		}
+		c.marks[slot], c.carried = marks{yes: o.Yes, carried: true}, append(c.carried, again)
+		for _, no := range o.No {
+			c.object(slot, no)
+		}
+	}
+	return c
+}
+
+func (c *count) grow(slots int) {
+	c.marks = append(c.marks, make([]marks, max(0, slots-len(c.marks)))...)
+}
+
+// isWithin reports whether every link that has been read is behind one of the tips.
+func (c *count) isWithin(tips []*lane.Link) bool {
+	for _, old := range c.tips {
+		leadsToOld := func(link *lane.Link) bool {
+			for link.Operator == old.Operator && link.Batch == old.Batch && link.Seq > old.Seq {
+				link = link.Up
+			}
+			return link == old
+		}
+		if !slices.ContainsFunc(tips, leadsToOld) {
+			return false
+		}
+	}
+	return true
+}
+
+// read adds the links behind the tips. Links on a fork may be read again, which
+// changes no result.
+func (c *count) read(in *Input) {
+	c.grow(in.Tallied.Cap())
+	c.tips = slices.SortedFunc(slices.Values(in.Tips), func(a, b *lane.Link) int { return b.Seq - a.Seq })
+	for _, tip := range c.tips {
+		key := laneKey{tip.Operator, tip.Batch}
+		chain := c.chains[key]
+		var path []*lane.Link
+		for link := tip; link != nil && (link.Seq >= len(chain) || chain[link.Seq] != link); link = link.Up {
+			path = append(path, link)
+		}
+		slices.Reverse(path)
+		for _, link := range path {
+			c.readLink(link, in.Tallied)
+		}
+		if len(path) > 0 && path[0].Seq == len(chain) {
+			c.chains[key] = append(chain, path...)
+		}
+	}
+	slices.SortFunc(c.parcels, (*lane.Parcel).Compare)
+}
+
+func (c *count) readLink(link *lane.Link, tallied lane.SlotSet) {
+	isNew := func(s lane.Slot) bool { return !tallied.Has(s) }
+	yes := policy.Set(0).With(link.Operator)
+	for _, slot := range link.Yes {
+		c.marks[slot].yes |= yes
+	}
+	for _, no := range link.No {
+		if isNew(no.Slot) || c.marks[no.Slot].carried {
+			c.object(no.Slot, lane.Objection{Operator: link.Operator, Verdict: no.Verdict})
+		}
+	}
+	for _, parcel := range link.Parcels {
+		if !c.held[parcel] {
+			if c.held[parcel] = true; slices.ContainsFunc(parcel.Slots, isNew) {
+				c.parcels = append(c.parcels, parcel)
+			}
+		}
+	}
+}
+
+// object notes a no. Of an operator's noes it keeps one, however many a liar
+// gives: a final one if there is any, and of those the one that sorts first.
+func (c *count) object(slot lane.Slot, o lane.Objection) {
+	m := &c.marks[slot]
+	if o.Final {
+		m.no = m.no.With(o.Operator)
+	}
+	for at := m.lastNo; at != 0; at = c.objections[at].next {
+		if old := &c.objections[at].Objection; old.Operator == o.Operator {
+			order := cmp.Or(cmp.Compare(o.Problem, old.Problem), cmp.Compare(o.Name, old.Name), cmp.Compare(o.Detail, old.Detail))
+			if o.Final && !old.Final || o.Final == old.Final && order < 0 {
+				*old = o
+			}
+			return
+		}
+	}
+	c.objections = append(c.objections, objection{o, m.lastNo})
+	m.lastNo = uint32(len(c.objections) - 1)
+}

@@ -1,0 +1,120 @@
+package tally
+
+import (
+	"slices"
+
+	"github.com/lantern-trust/lantern/internal/protocol/lane"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// A decision applies the rules to a count.
+type decision struct {
+	*Input
+	*count
+	items   []item
+	entries []entry
+}
+
+// An item is one outcome, before it is encoded.
+type item struct {
+	parcel      *lane.Parcel
+	position    uint16
+	state       State
+	firstChance bool
+	entry       uint32
+}
+
+// decide decides every request. The order of items and entries is canonical:
+// what the last batch carried over, in its order; then new requests, by parcel
+// and position.
+func (c *Cache) decide(in *Input) *decision {
+	if c.count == nil || !c.count.isWithin(in.Tips) {
+		c.count = newCount(in)
+	}
+	c.count.read(in)
+
+	size := 0
+	for _, parcel := range c.count.parcels {
+		size += len(parcel.Slots)
+	}
+	d := &decision{Input: in, count: c.count, items: slices.Grow(c.items[:0], size), entries: slices.Grow(c.spare[:0], size)}
+	signers := in.signers()
+	for _, request := range d.carried {
+		d.lastChance(request, signers)
+	}
+	for _, parcel := range d.parcels {
+		for position := range parcel.Slots {
+			d.firstChance(parcel, position)
+		}
+	}
+	c.items = d.items
+	return d
+}
+
+// signers returns the operators whose signature on the last window is in the cut.
+func (in *Input) signers() (signers policy.Set) {
+	for _, tip := range in.Tips {
+		if in.Window != nil && tip.Batch == in.batch() && tip.Cosignature != nil && !signers.Has(tip.Operator) && in.Signed(*tip.Cosignature) {
+			signers = signers.With(tip.Operator)
+		}
+	}
+	return signers
+}
+
+// firstChance decides a request that no earlier cut had, if it counts in this batch.
+func (d *decision) firstChance(parcel *lane.Parcel, position int) {
+	slot, t := parcel.Slots[position], parcel.IDs[position].Batch()
+	if d.Tallied.Has(slot) || d.batch() < t || d.batch() >= t+d.Policy.Lifetime {
+		return
+	}
+	d.Tallied.Add(slot)
+	state := Waiting
+	switch m := d.marks[slot]; {
+	case m.yes.Len() >= d.Policy.Quorum:
+		state = Included
+	case (m.no &^ m.yes).Len() > d.Policy.Faults():
+		state = Rejected
+	}
+	d.add(item{parcel: parcel, position: uint16(position), state: state, firstChance: true})
+}
+
+// lastChance decides a request that waited. It also enters again one whose
+// entry is short of signing validators, if more operators have said yes since.
+func (d *decision) lastChance(r carried, signers policy.Set) {
+	if (r.validators & signers).Len() >= d.Policy.Quorum {
+		return
+	}
+	state := Rejected
+	switch yes := d.marks[r.parcel.Slots[r.position]].yes; {
+	case r.validators != 0 && yes == r.validators:
+		return
+	case yes.Len() >= d.Policy.Quorum:
+		state = Included
+	}
+	d.add(item{parcel: r.parcel, position: r.position, state: state})
+}
+
+func (d *decision) add(it item) {
+	if it.state == Included {
+		it.entry = uint32(len(d.entries))
+		d.entries = append(d.entries, entry{it.parcel, it.position, d.marks[it.parcel.Slots[it.position]].yes})
+	}
+	d.items = append(d.items, it)
+}
+
+// outcome returns the i'th outcome. An operator's yes beats its no.
+func (d *decision) outcome(i int) Outcome {
+	it := d.items[i]
+	m := d.marks[it.parcel.Slots[it.position]]
+	o := Outcome{
+		ID: it.parcel.IDs[it.position], State: it.state, FirstChance: it.firstChance,
+		Parcel: it.parcel.Name, Position: int(it.position), Entry: uint64(it.entry), Finding: Finding{Yes: m.yes},
+	}
+	for at := m.lastNo; at != 0; at = d.objections[at].next {
+		if no := d.objections[at].Objection; !m.yes.Has(no.Operator) {
+			o.No = append(o.No, no)
+		}
+	}
+	slices.SortFunc(o.No, func(a, b lane.Objection) int { return a.Operator - b.Operator })
+	return o
+}

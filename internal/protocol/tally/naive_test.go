@@ -1,0 +1,107 @@
+package tally_test
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/lantern-trust/lantern/internal/protocol/lane"
+	"github.com/lantern-trust/lantern/internal/protocol/tally"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// naive is the tally's rule, written over request IDs and whole records: no
+// slots, no pages and no cache.
+type naive struct {
+	policy  *policy.Policy
+	records map[mtc.Hash]*lane.Record
+	parcels map[mtc.Hash]*lane.Parcel
+	tallied map[request.ID]bool
+	last    []tally.Outcome
+}
+
+func (n *naive) tally(batch uint64, tips []mtc.Hash) (outcomes []tally.Outcome) {
+	said, held, signers := n.read(batch, tips)
+	for _, o := range n.last {
+		before := o.Yes
+		o.Finding = sum(o.Finding, said[o.ID])
+		short := o.State == tally.Included && o.FirstChance && (before&signers).Len() < n.policy.Quorum
+		if o.State == tally.Waiting || short && o.Yes != before {
+			if o.FirstChance, o.State = false, tally.Rejected; o.Yes.Len() >= n.policy.Quorum {
+				o.State = tally.Included
+			}
+			outcomes = append(outcomes, o)
+		}
+	}
+	for _, parcel := range held {
+		for position, id := range parcel.IDs {
+			if !n.tallied[id] && id.Batch() <= batch && batch < id.Batch()+n.policy.Lifetime {
+				n.tallied[id] = true
+				f := sum(said[id])
+				outcomes = append(outcomes, tally.Outcome{ID: id, State: n.firstState(f), FirstChance: true, Parcel: parcel.Name, Position: position, Finding: f})
+			}
+		}
+	}
+	var entries uint64
+	for i := range outcomes {
+		if outcomes[i].Entry = 0; outcomes[i].State == tally.Included {
+			outcomes[i].Entry, entries = entries, entries+1
+		}
+	}
+	n.last = outcomes
+	return outcomes
+}
+
+func (n *naive) read(batch uint64, tips []mtc.Hash) (said map[request.ID]tally.Finding, held []*lane.Parcel, signers policy.Set) {
+	said = map[request.ID]tally.Finding{}
+	parcels := map[*lane.Parcel]bool{}
+	for _, tip := range tips {
+		for c := n.records[tip]; c != nil; c = n.records[c.Parent] {
+			for _, id := range c.Yes {
+				said[id] = sum(said[id], tally.Finding{Yes: policy.Set(0).With(c.Operator)})
+			}
+			for _, no := range c.No {
+				said[no.ID] = sum(said[no.ID], tally.Finding{No: []lane.Objection{{Operator: c.Operator, Verdict: no.Verdict}}})
+			}
+			for _, hold := range c.Holds {
+				parcels[n.parcels[hold.Name]] = true
+			}
+			if c.Batch == batch && c.Cosignature != nil && isValid(*c.Cosignature) {
+				signers = signers.With(c.Operator)
+			}
+		}
+	}
+	return said, slices.SortedFunc(maps.Keys(parcels), (*lane.Parcel).Compare), signers
+}
+
+func (n *naive) firstState(f tally.Finding) tally.State {
+	final := slices.DeleteFunc(slices.Clone(f.No), func(no lane.Objection) bool { return !no.Final })
+	switch {
+	case f.Yes.Len() >= n.policy.Quorum:
+		return tally.Included
+	case len(final) > n.policy.Faults():
+		return tally.Rejected
+	}
+	return tally.Waiting
+}
+
+// sum keeps one verdict of each operator: a yes, a final no, or the least problem.
+func sum(findings ...tally.Finding) (total tally.Finding) {
+	var all []lane.Objection
+	for _, f := range findings {
+		total.Yes, all = total.Yes|f.Yes, append(all, f.No...)
+	}
+	passing := map[bool]int{false: 1}
+	slices.SortFunc(all, func(a, b lane.Objection) int {
+		return cmp.Or(a.Operator-b.Operator, passing[a.Final]-passing[b.Final], cmp.Compare(a.Problem, b.Problem))
+	})
+	done := total.Yes
+	for _, no := range all {
+		if !done.Has(no.Operator) {
+			done, total.No = done.With(no.Operator), append(total.No, no)
+		}
+	}
+	return total
+}

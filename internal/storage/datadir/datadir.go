@@ -1,0 +1,165 @@
+// Package datadir creates and opens an operator's data directory.
+//
+// Creating one is an explicit step, so that an unmounted or mistyped path is an
+// error and not a fresh start. A directory belongs to one operator under one
+// policy, and takes one process at a time.
+package datadir
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lantern-trust/lantern/internal/storage/wal"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+const (
+	version      = 1
+	identityFile = "identity.json"
+)
+
+// ErrLocked means that another process has the directory open.
+var ErrLocked = errors.New("in use by another process")
+
+// identity is the content of identityFile, which is written last and only once.
+type identity struct {
+	Version  int      `json:"version"`
+	Policy   mtc.Hash `json:"policy"`
+	Operator int      `json:"operator"`
+}
+
+// A Dir is an open data directory. Its fields are the paths of its folders.
+type Dir struct {
+	WAL          string // holds, votes and what has been signed
+	Log          string // the public log
+	ACME         string // accounts, orders and challenge results
+	Observations string // what the validator saw
+
+	lock *os.File
+}
+
+// Layout returns the paths in dir, for a reader that takes no lock.
+func Layout(dir string) *Dir {
+	in := func(name string) string { return filepath.Join(dir, name) }
+	return &Dir{WAL: in("wal"), Log: in("log"), ACME: in("acme"), Observations: in("observations")}
+}
+
+func (d *Dir) folders() []string { return []string{d.WAL, d.Log, d.ACME, d.Observations} }
+
+// Init makes dir, which must be absent or empty, the data directory of the
+// operator with the given number.
+func Init(dir string, p *policy.Policy, number int) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	names, err := wal.Dir(dir).List()
+	if err != nil {
+		return err
+	}
+	// The root of a fresh file system is not quite empty.
+	if slices.ContainsFunc(names, func(name string) bool { return name != "lost+found" }) {
+		return fmt.Errorf("data directory %s is not empty; to start afresh, move it aside first", dir)
+	}
+	for _, folder := range Layout(dir).folders() {
+		if err := os.Mkdir(folder, 0o700); err != nil {
+			return err
+		}
+	}
+	if err := writeIdentity(wal.Dir(dir), identity{version, p.Hash(), number}); err != nil {
+		return err
+	}
+	return wal.Dir(filepath.Dir(filepath.Clean(dir))).Sync()
+}
+
+func writeIdentity(dir wal.FS, id identity) error {
+	data, err := json.Marshal(id)
+	if err != nil {
+		return err
+	}
+	f, err := dir.Create(identityFile)
+	if err != nil {
+		return err
+	}
+	_, err = f.WriteAt(append(data, '\n'), 0)
+	return errors.Join(err, f.Sync(), f.Close(), dir.Sync())
+}
+
+// Check reports whether dir is a whole data directory of the given operator.
+// It takes no lock.
+func Check(dir string, p *policy.Policy, number int) error {
+	data, err := os.ReadFile(filepath.Join(dir, identityFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s is not a data directory: mount its disk, or create it with `lantern init`", dir)
+	} else if err != nil {
+		return err
+	}
+	var id identity
+	switch err := json.Unmarshal(data, &id); {
+	case err != nil:
+		return fmt.Errorf("data directory %s: %w: %s: %w", dir, wal.ErrDamaged, identityFile, err)
+	case id.Version != version:
+		return fmt.Errorf("data directory %s has version %d, and this release reads version %d", dir, id.Version, version)
+	case id.Policy != p.Hash():
+		return fmt.Errorf("data directory %s was made for policy %v, but the policy file has hash %v", dir, id.Policy, p.Hash())
+	case id.Operator != number:
+		return fmt.Errorf("data directory %s belongs to operator %d, but the key is that of operator %d", dir, id.Operator, number)
+	}
+	for _, folder := range Layout(dir).folders() {
+		if _, err := os.Stat(folder); errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("data directory %s: %w: the folder %s is missing", dir, wal.ErrDamaged, filepath.Base(folder))
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Open checks dir and locks it, until Close or the end of the process.
+func Open(dir string, p *policy.Policy, number int) (*Dir, error) {
+	if err := Check(dir, p, number); err != nil {
+		return nil, err
+	}
+	lock, err := Lock(filepath.Join(dir, identityFile))
+	if err != nil {
+		return nil, fmt.Errorf("data directory %s: %w", dir, err)
+	}
+	d := Layout(dir)
+	d.lock = lock
+	return d, nil
+}
+
+// Lock takes a file or directory for this process, until the result is closed.
+func Lock(path string) (*os.File, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		if errors.Is(err, unix.EWOULDBLOCK) {
+			err = ErrLocked
+		}
+		return nil, errors.Join(err, f.Close())
+	}
+	return f, nil
+}
+
+// Close releases the lock.
+func (d *Dir) Close() error { return d.lock.Close() }
+
+// Space returns how many bytes may still be written to the file system that
+// holds dir, and its size.
+func Space(dir string) (free, total uint64, err error) {
+	var s unix.Statfs_t
+	if err := unix.Statfs(dir, &s); err != nil {
+		return 0, 0, &fs.PathError{Op: "statfs", Path: dir, Err: err}
+	}
+	return s.Bavail * uint64(s.Bsize), s.Blocks * uint64(s.Bsize), nil
+}
