@@ -60,6 +60,9 @@ type Verdict struct {
 	// printable ASCII. It does not repeat the name, so that equal reasons are
 	// stored once.
 	Detail string
+	// Checked is, in a yes, when the oldest of the CAA lookups behind it began, in
+	// Unix seconds. A yes without it dates from the opening of its request's batch.
+	Checked int64
 }
 
 // Yes reports whether the operator validated the request.
