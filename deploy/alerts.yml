@@ -63,6 +63,13 @@ groups:
           summary: "This operator's own resolver or network is failing."
           runbook: Validation is behind
 
+      - alert: LanternSuffixListStale
+        expr: lantern_validation_suffix_list_age_seconds > 90 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The Public Suffix List is over 90 days old."
+          runbook: Stale suffix list
+
       # Most peers disagree with us, so the fault is ours.
       - alert: LanternClockSkew
         expr: abs(quantile without (peer) (0.5, lantern_peer_clock_offset_seconds and lantern_peer_up == 1)) > 2

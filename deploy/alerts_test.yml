@@ -67,6 +67,16 @@ tests:
             exp_annotations: {summary: "This operator's own resolver or network is failing.", runbook: Validation is behind}
   - interval: 1m
     input_series:
+      - {series: lantern_validation_suffix_list_age_seconds, values: '7775700+60x10'}
+    alert_rule_test:
+      - {alertname: LanternSuffixListStale, eval_time: 4m}
+      - alertname: LanternSuffixListStale
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "The Public Suffix List is over 90 days old.", runbook: Stale suffix list}
+  - interval: 1m
+    input_series:
       - {series: 'lantern_peer_clock_offset_seconds{peer="2"}', values: '-30x30'}
       - {series: 'lantern_peer_clock_offset_seconds{peer="3"}', values: '0x9 -30x20'}
       - {series: 'lantern_peer_clock_offset_seconds{peer="4"}', values: '0x9 -30x20'}

@@ -70,15 +70,16 @@ func (c Config) Check() error {
 	if min(c.HeldPolls, l.Account, l.Domain, l.Source, l.NewAccounts, l.Failures) < 0 {
 		return errors.New("acme: held_polls and limits cannot be negative")
 	}
+	suffixes := rules.BuiltInSuffixes(nil)
 	for i, o := range c.Overrides {
-		if err := o.check(); err != nil {
+		if err := o.check(suffixes); err != nil {
 			return fmt.Errorf("acme.overrides, entry %d: %w", i+1, err)
 		}
 	}
 	return nil
 }
 
-func (o Override) check() error {
+func (o Override) check(suffixes *rules.Suffixes) error {
 	switch {
 	case o.PerHour <= 0:
 		return errors.New("per_hour must be positive")
@@ -87,7 +88,7 @@ func (o Override) check() error {
 			return fmt.Errorf("account %q is not the 43-character thumbprint that ends an account's URL", o.Account)
 		}
 	case o.Account == "" && o.Domain != "" && !o.Source.IsValid():
-		if d := rules.RegisteredDomain(strings.ToLower(o.Domain), nil); d != o.Domain {
+		if d := suffixes.Domain(strings.ToLower(o.Domain)); d != o.Domain {
 			return fmt.Errorf("limits are kept by registered domain: write %q for %q", d, o.Domain)
 		}
 	case o.Account != "" || o.Domain != "" || !o.Source.IsValid():

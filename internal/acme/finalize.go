@@ -81,7 +81,7 @@ func (s *Service) readFinalize(c *call, o *order.Order) (*request.Request, error
 		return nil, badRequest(typeBadCSR, "%.300v", err.Error())
 	}
 	r := o.Request(key, joinProof(c.signed, o.Seals))
-	if verdict := s.Validator.CheckRequest(r); !verdict.Yes() {
+	if verdict := s.Validator.Screen(r); !verdict.Yes() {
 		return nil, badRequest(typeBadCSR, "%s", verdict.Detail)
 	}
 	if err := r.Check(); err != nil {

@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"net/http"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/acme/limit"
 	"github.com/lantern-trust/lantern/internal/base/source"
-	"github.com/lantern-trust/lantern/internal/validate/rules"
 )
 
 // seeksPerHour is how often one source may make this operator ask its peers
@@ -21,13 +19,13 @@ const seeksPerHour = 1000
 // A charge's key is also how an error names it.
 type limits struct {
 	Limits
-	testSuffixes      []string
+	domain            func(name string) string
 	accounts, domains map[string]int // overrides
 	sources           []Override     // narrowest first
 	table             *limit.Table
 }
 
-func newLimits(c Config, testSuffixes []string) *limits {
+func newLimits(c Config, domain func(name string) string) *limits {
 	l := &limits{
 		Limits: Limits{
 			Account:     cmp.Or(c.Limits.Account, 1000),
@@ -36,8 +34,8 @@ func newLimits(c Config, testSuffixes []string) *limits {
 			NewAccounts: cmp.Or(c.Limits.NewAccounts, 100),
 			Failures:    cmp.Or(c.Limits.Failures, 5),
 		},
-		testSuffixes: testSuffixes,
-		accounts:     make(map[string]int), domains: make(map[string]int), table: limit.NewTable(),
+		domain:   domain,
+		accounts: make(map[string]int), domains: make(map[string]int), table: limit.NewTable(),
 	}
 	for _, o := range c.Overrides {
 		switch {
@@ -118,7 +116,7 @@ func (l *limits) byDomain(account string, names []string) []limit.Charge {
 	}
 	var charges []limit.Charge
 	for _, name := range names {
-		domain := rules.RegisteredDomain(strings.TrimPrefix(name, "*."), l.testSuffixes)
+		domain := l.domain(name)
 		c := limit.Charge{Key: "certificates under " + domain, Cost: 1, PerHour: cmp.Or(l.domains[domain], l.Domain)}
 		if !slices.Contains(charges, c) {
 			charges = append(charges, c)

@@ -12,7 +12,6 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/acme/order"
-	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -123,7 +122,7 @@ func (s *Service) readOrder(c *call) (names []string, replaces string, err error
 func (s *Service) checkNames(names []string) error {
 	var bad []*problem
 	for _, name := range names {
-		if err := validate.CheckName(s.Policy, name); err != nil {
+		if err := s.Validator.CheckName(name); err != nil {
 			p := badRequest(typeRejectedIdentifier, "%.260q: %v", name, err)
 			p.Identifier, bad = &identifier{"dns", name}, append(bad, p)
 		}

@@ -42,7 +42,10 @@ type Issuer interface {
 type Validator interface {
 	SubmitChallenge(validate.Challenge)
 	Link(id request.ID, order mtc.Hash)
+	CheckName(name string) error
+	Domain(name string) string
 	CheckKey(spki []byte) error
+	Screen(*request.Request) request.Verdict
 	CheckRequest(*request.Request) request.Verdict
 }
 
@@ -144,7 +147,7 @@ func newService(o Options) *Service {
 
 		base:   strings.TrimRight(cmp.Or(o.Config.URL, o.Policy.Operator(o.Self).URL), "/"),
 		nonces: nonce.NewSource(),
-		limits: newLimits(o.Config, o.Policy.TestSuffixes),
+		limits: newLimits(o.Config, o.Validator.Domain),
 		inquiries: &inquiries{
 			policy: o.Policy, usual: usualInquiries(o.Policy, o.Rate),
 			byID: make(map[authzID]*inquiry), byAccount: make(map[string]int),

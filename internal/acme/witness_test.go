@@ -15,6 +15,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/acme/order"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -163,7 +164,7 @@ func alone(t testing.TB, tick func()) *Service {
 	w := &world{policy: p}
 	w.site = nil // so that a challenge that is tried is a crash: no input has a good signature
 	s := must(Open(Options{
-		Policy: p, Self: 1, Dir: t.TempDir(), Issuer: w, Log: w, Validator: eyes{w, 1}, Now: func() time.Time { tick(); return p.Start },
+		Policy: p, Self: 1, Dir: t.TempDir(), Issuer: w, Log: w, Validator: eyes{validate.DefaultRules(w.policy), w, 1}, Now: func() time.Time { tick(); return p.Start },
 		Peers: Peers{Client: func(int) *http.Client { return nil }, From: func(*http.Request) int { return 2 }},
 	}))
 	t.Cleanup(func() { _ = s.accounts.Close() })

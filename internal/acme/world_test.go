@@ -24,7 +24,6 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/validate"
-	"github.com/lantern-trust/lantern/internal/validate/rules"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -103,7 +102,7 @@ func (w *world) start(n int) {
 	}
 	s := must(Open(Options{
 		Policy: w.policy, Self: n, Rate: 100, Config: w.config, Dir: w.dirs[n], Secret: [32]byte{byte(n)}, CAAIdentities: []string{"ca.test"},
-		Issuer: w, Log: w, Validator: eyes{w, n}, Now: now, Logger: slog.New(slog.NewTextHandler(w.t.Output(), nil)),
+		Issuer: w, Log: w, Validator: eyes{validate.DefaultRules(w.policy), w, n}, Now: now, Logger: slog.New(slog.NewTextHandler(w.t.Output(), nil)),
 		Peers: Peers{
 			Client: func(to int) *http.Client { return &http.Client{Transport: wireTo{w, n, to}} },
 			From:   func(r *http.Request) int { return must(strconv.Atoi(r.Header.Get("From"))) },
@@ -177,6 +176,7 @@ func (w *world) sitesShow(to policy.Set, v request.Verdict, delay time.Duration)
 }
 
 type eyes struct {
+	*validate.Rules
 	*world
 	operator int
 }
@@ -190,12 +190,6 @@ func (e eyes) SubmitChallenge(c validate.Challenge) {
 }
 
 func (eyes) Link(request.ID, mtc.Hash) {}
-
-func (eyes) CheckKey(spki []byte) error { return rules.Key(spki) }
-
-func (e eyes) CheckRequest(r *request.Request) request.Verdict {
-	return validate.CheckRequest(e.policy, r)
-}
 
 func (w *world) Latest() *window.Signed {
 	w.mu.Lock()

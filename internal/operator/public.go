@@ -18,7 +18,7 @@ import (
 
 func (o *Operator) publicHandler(now func() time.Time) http.Handler {
 	mux := http.NewServeMux()
-	door := frontdoor.New(o.policy, o, now, o.config.Intake.PerSource)
+	door := frontdoor.New(o.policy, o.validator.Rules, o, now, o.config.Intake.PerSource)
 	for _, pattern := range frontdoor.Patterns() {
 		mux.Handle(pattern, door)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"net/url"
 	"strings"
 	"time"
 
@@ -23,8 +24,13 @@ type Config struct {
 	// CAAIdentities are the domain names by which CAA records allow this CA.
 	// With none, every issue record forbids.
 	CAAIdentities []string `toml:"caa_identities"`
+	// ACMEURLs are the front doors that have another URL than the policy's. A CAA
+	// accounturi names an account only under these and the policy's.
+	ACMEURLs []string `toml:"acme_urls,omitempty"`
 	// BlockedKeys are files that list weak and leaked keys, which are refused.
 	BlockedKeys []string `toml:"blocked_keys,omitempty"`
+	// PublicSuffixList is a file to use instead of the built-in list.
+	PublicSuffixList string `toml:"public_suffix_list,omitempty"`
 	// SourceAddress is where queries and connections of its family come from.
 	SourceAddress netip.Addr `toml:"source_address,omitempty"`
 	// Timeout bounds a name's lookups, and then its visit with all redirects.
@@ -56,6 +62,11 @@ func (c Config) Check() error {
 	for _, identity := range c.CAAIdentities {
 		if err := rules.Syntax(strings.ToLower(identity)); err != nil {
 			return fmt.Errorf("caa_identities: %q: %w", identity, err)
+		}
+	}
+	for _, door := range c.ACMEURLs {
+		if u, err := url.Parse(door); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+			return fmt.Errorf("acme_urls: %q is not an http or https URL", door)
 		}
 	}
 	if err := rules.Syntax(c.CanaryZone); err != nil && c.CanaryZone != "" {
@@ -93,6 +104,17 @@ func (c Config) dialResolver() (*resolver.Client, error) {
 		return nil, err
 	}
 	return resolver.Dial(address, c.SourceAddress)
+}
+
+// Doors returns the URLs of the consortium's front doors, with no slash at the end.
+func (c Config) Doors(p *policy.Policy) (urls []string) {
+	for _, o := range p.Operators {
+		urls = append(urls, strings.TrimRight(o.URL, "/"))
+	}
+	for _, door := range c.ACMEURLs {
+		urls = append(urls, strings.TrimRight(door, "/"))
+	}
+	return urls
 }
 
 // Allowances describes the settings in force that only a lab should have.

@@ -1,56 +1,74 @@
 package validate
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"strings"
 
 	"github.com/lantern-trust/lantern/internal/validate/rules"
-	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
 // CheckName reports why the CA cannot certify a name.
-func CheckName(p *policy.Policy, name string) error { return rules.Name(name, p.TestSuffixes) }
+func (r *Rules) CheckName(name string) error { return r.suffixes().Name(name) }
 
-// CheckKey reports why this operator will not take a DER SubjectPublicKeyInfo.
-func (v *Validator) CheckKey(spki []byte) error {
-	return cmp.Or(rules.Key(spki), v.blocked.Check(spki))
+// Domain returns the part of a name that one owner or tenant has, for rate limits.
+func (r *Rules) Domain(name string) string {
+	return r.suffixes().Domain(strings.TrimPrefix(name, "*."))
 }
 
-// CheckRequest is the function of that name, with this operator's blocked keys.
-func (v *Validator) CheckRequest(r *request.Request) request.Verdict {
-	if err := v.blocked.Check(r.Key); err != nil {
-		return request.Refusal(request.BadPublicKey, 0, err.Error())
-	}
-	if err := v.blocked.Check(r.Account); err != nil {
-		return request.Refusal(request.BadPublicKey, 0, "the account: "+err.Error())
-	}
-	return CheckRequest(v.policy, r)
+// RegisteredDomain returns the part of a name that was bought from a registry.
+func (r *Rules) RegisteredDomain(name string) string {
+	return r.suffixes().RegisteredDomain(strings.TrimPrefix(name, "*."))
 }
+
+func (r *Rules) checkHost(host string) error { return r.suffixes().Host(host) }
+
+// CheckKey reports why a DER SubjectPublicKeyInfo may be neither certified nor an
+// account's. An RSA key that is new to it takes milliseconds.
+func (r *Rules) CheckKey(spki []byte) error {
+	if err := r.checkKeyQuickly(spki); err != nil {
+		return err
+	}
+	return r.primes.Check(spki)
+}
+
+func (r *Rules) checkKeyQuickly(spki []byte) error {
+	return cmp.Or(rules.Key(spki), r.lists.Load().blocked.Check(spki))
+}
+
+// Screen is CheckRequest for a front door, which also makes the slow test of RSA
+// keys. That test guards owners from their own software, so one operator's is enough.
+func (r *Rules) Screen(req *request.Request) request.Verdict { return r.checkRequest(req, r.CheckKey) }
 
 // CheckRequest applies the rules that need no network. It returns a yes or a final no.
-func CheckRequest(p *policy.Policy, r *request.Request) request.Verdict {
-	if len(r.Names) == 0 || len(r.Names) > request.MaxNames {
+func (r *Rules) CheckRequest(req *request.Request) request.Verdict {
+	return r.checkRequest(req, r.checkKeyQuickly)
+}
+
+func (r *Rules) checkRequest(req *request.Request, checkKey func(spki []byte) error) request.Verdict {
+	if len(req.Names) == 0 || len(req.Names) > request.MaxNames {
 		return request.Refusal(request.Malformed, 0, fmt.Sprintf("a request must have 1 to %d names", request.MaxNames))
 	}
-	for i, name := range r.Names {
-		if verdict := checkNameAndMethod(p, name, i, r.Method); !verdict.Yes() {
+	for i, name := range req.Names {
+		if verdict := r.checkNameAndMethod(name, i, req.Method); !verdict.Yes() {
 			return verdict
 		}
 	}
-	if err := rules.Key(r.Key); err != nil {
+	if err := checkKey(req.Key); err != nil {
 		return request.Refusal(request.BadPublicKey, 0, err.Error())
 	}
-	if bytes.Equal(r.Key, r.Account) {
+	if err := checkKey(req.Account); err != nil {
+		return request.Refusal(request.BadPublicKey, 0, "the account: "+err.Error())
+	}
+	if rules.SameKey(req.Key, req.Account) {
 		return request.Refusal(request.BadPublicKey, 0, "the certificate's key is the account key; make a separate one")
 	}
 	return request.Verdict{}
 }
 
-func checkNameAndMethod(p *policy.Policy, name string, index int, method request.Method) request.Verdict {
-	if err := CheckName(p, name); err != nil {
+func (r *Rules) checkNameAndMethod(name string, index int, method request.Method) request.Verdict {
+	if err := r.CheckName(name); err != nil {
 		return request.Refusal(request.RejectedIdentifier, index, err.Error())
 	}
 	if strings.HasPrefix(name, "*.") && (method == request.HTTP01 || method == request.TLSALPN01) {

@@ -1,6 +1,9 @@
 package validate
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+	"time"
+)
 
 // Stats is a Validator's state, and its totals since it was made.
 type Stats struct {
@@ -11,6 +14,7 @@ type Stats struct {
 	// giving no verdict on names that do not answer.
 	Failing          bool
 	ObservationBytes int64
+	SuffixList       time.Time // when the list in force was published
 
 	Yes              uint64
 	No               uint64 // last verdicts only
@@ -34,6 +38,7 @@ func (v *Validator) Stats() Stats {
 		Lookups:     v.prompt.lookups.Running() + v.patient.lookups.Running(),
 		Connections: v.prompt.visits.Running() + v.patient.visits.Running(),
 		Failing:     v.Failing(),
+		SuffixList:  v.SuffixListDate(),
 		Yes:         c.yes.Load(),
 		No:          c.no.Load(),
 		Dropped:     c.dropped.Load(),

@@ -17,7 +17,6 @@ import (
 	"hash/maphash"
 	"log/slog"
 	"runtime"
-	"strings"
 	"sync"
 	"time"
 
@@ -26,7 +25,6 @@ import (
 	"github.com/lantern-trust/lantern/internal/validate/guard"
 	"github.com/lantern-trust/lantern/internal/validate/observe"
 	"github.com/lantern-trust/lantern/internal/validate/resolver"
-	"github.com/lantern-trust/lantern/internal/validate/rules"
 	"github.com/lantern-trust/lantern/internal/validate/schedule"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
@@ -91,13 +89,14 @@ type tier struct{ lookups, visits *schedule.Pool }
 
 // A Validator checks requests. It is safe for concurrent use.
 type Validator struct {
+	*Rules
+	log          *slog.Logger
 	policy       *policy.Policy
 	config       Config
 	resolver     *resolver.Client
 	caa          *caa.Checker
 	sites        *challenge.Client
 	canary       *canary
-	blocked      rules.Blocklist
 	observations *observe.Writer
 	seed         maphash.Seed
 	counters     counters
@@ -118,10 +117,10 @@ func newValidator(p *policy.Policy, cfg Config, dir string, log *slog.Logger, di
 		return nil, fmt.Errorf("validation: %w", err)
 	}
 	cfg = cfg.withDefaults(p)
-	v := &Validator{policy: p, config: cfg, seed: maphash.MakeSeed()}
+	v := &Validator{policy: p, config: cfg, log: log, seed: maphash.MakeSeed()}
 	var err error
-	if v.blocked, err = rules.LoadBlocklist(cfg.BlockedKeys...); err != nil {
-		return nil, fmt.Errorf("validation: blocked_keys: %w", err)
+	if v.Rules, err = LoadRules(p, cfg); err != nil {
+		return nil, fmt.Errorf("validation: %w", err)
 	}
 	if v.observations, err = observe.Open(dir, p, int64(cfg.ObservationsMiB)<<20, log); err != nil {
 		return nil, fmt.Errorf("opening observations: %w", err)
@@ -129,9 +128,9 @@ func newValidator(p *policy.Policy, cfg Config, dir string, log *slog.Logger, di
 	if v.resolver, err = cfg.dialResolver(); err != nil {
 		return nil, err
 	}
-	v.caa = caa.New(cfg.CAAIdentities)
+	v.caa = caa.New(cfg.CAAIdentities, cfg.Doors(p))
 	v.sites = &challenge.Client{
-		Resolver: v.resolver, Guard: guard.New(dial, cfg.AllowRanges), TestSuffixes: p.TestSuffixes,
+		Resolver: v.resolver, Guard: guard.New(dial, cfg.AllowRanges), CheckHost: v.checkHost,
 		HTTPPort: uint16(cfg.HTTPPort), HTTPSPort: uint16(cfg.HTTPSPort),
 	}
 	v.canary = newCanary(v.sites, cfg, log)
@@ -171,6 +170,7 @@ func (v *Validator) Run(ctx context.Context) error {
 		checking.Go(func() { pool.Run(ctx) })
 	}
 	checking.Go(func() { v.canary.run(ctx) })
+	checking.Go(func() { v.keepFresh(ctx, v.log) })
 	writeCtx, stopWriting := context.WithCancel(context.WithoutCancel(ctx))
 	writing.Go(func() { v.observations.Run(writeCtx) })
 	checking.Wait()
@@ -198,7 +198,7 @@ func (v *Validator) SubmitChallenge(c Challenge) {
 		cohort:   cohort(v.policy.OpenBatch(time.Now()), false),
 		deadline: c.Deadline, need: func() Need { return Urgent }, done: c.Done,
 	}
-	if verdict := cmp.Or(checkNameAndMethod(v.policy, c.Name, 0, c.Method), checkMethod(c.Method)); !verdict.Yes() {
+	if verdict := cmp.Or(v.checkNameAndMethod(c.Name, 0, c.Method), checkMethod(c.Method)); !verdict.Yes() {
 		go o.refuse(verdict)
 		return
 	}
@@ -221,5 +221,5 @@ func (v *Validator) Yield(d time.Duration) {
 
 // domainKey stands for a name's name servers, which a stub resolver cannot see.
 func (v *Validator) domainKey(name string) uint64 {
-	return maphash.String(v.seed, rules.RegisteredDomain(strings.TrimPrefix(name, "*."), v.policy.TestSuffixes))
+	return maphash.String(v.seed, v.RegisteredDomain(name))
 }

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"strconv"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -41,6 +42,7 @@ func Validator(stats func() validate.Stats) prometheus.Collector {
 		m.gauge("validation_lookups", "Names that are waiting for the resolver.", float64(s.Lookups))
 		m.gauge("validation_connections", "Names that are waiting for a site.", float64(s.Connections))
 		m.gauge("validation_observation_bytes", "Disk used by observations.", float64(s.ObservationBytes))
+		m.gauge("validation_suffix_list_age_seconds", "Time since the Public Suffix List in force was published.", time.Since(s.SuffixList).Seconds())
 		for result, count := range map[string]uint64{"yes": s.Yes, "no": s.No, "dropped": s.Dropped} {
 			m.with("result", result).counter("validation_results", "Checks that have ended.", count)
 		}

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -17,7 +18,6 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/internal/operator/peer"
 	"github.com/lantern-trust/lantern/internal/validate"
-	"github.com/lantern-trust/lantern/internal/validate/rules"
 )
 
 // renewWithin is how close to its expiry the TLS certificate gets a warning.
@@ -103,13 +103,27 @@ func (e *exam) resolver(ctx context.Context) {
 	if len(e.config.Validation.CAAIdentities) == 0 {
 		e.note(Warn, "caa", "this operator will refuse every domain that has a CAA issue record", "set validation.caa_identities to the consortium's")
 	}
-	switch blocked, err := rules.LoadBlocklist(e.config.Validation.BlockedKeys...); {
-	case err != nil:
-		e.note(Fail, "blocked keys", err.Error(), "correct validation.blocked_keys")
-	case len(blocked) == 0:
+	if door := strings.TrimRight(e.config.ACME.URL, "/"); door != "" && !slices.Contains(e.config.Validation.Doors(e.Policy), door) {
+		e.note(Warn, "caa", "a CAA accounturi under acme.url will name no account", "have every operator add "+door+" to validation.acme_urls")
+	}
+	e.lists()
+}
+
+func (e *exam) lists() {
+	rules, err := validate.LoadRules(e.Policy, e.config.Validation)
+	if err != nil {
+		e.note(Fail, "lists", err.Error(), "correct that setting under [validation]")
+		return
+	}
+	if rules.BlockedKeys() == 0 {
 		e.note(Warn, "blocked keys", "this operator will not refuse Debian's weak keys", "set validation.blocked_keys: see docs/validation.md")
-	default:
-		e.ok("blocked keys", "%d are listed", len(blocked))
+	} else {
+		e.ok("blocked keys", "%d are listed", rules.BlockedKeys())
+	}
+	if err := rules.CheckSuffixList(); err != nil {
+		e.note(Warn, "suffix list", err, "")
+	} else {
+		e.ok("suffix list", "from %s", rules.SuffixListDate().Format(time.DateOnly))
 	}
 }
 

@@ -101,7 +101,7 @@ func TestEveryNameLeadsBackToItsSite(t *testing.T) {
 func TestRequestsAreAcceptableDistinctAndRepeatable(t *testing.T) {
 	pop, other := newPopulation(t), newPopulation(t)
 	keys, otherKeys := pop.SubjectKeys(), other.SubjectKeys()
-	seen := make(map[string]bool)
+	seen, rules := make(map[string]bool), validate.DefaultRules(pop.Policy())
 	for index := range 300 {
 		s, again := pop.Site(NewSerial(0, index)), other.Site(NewSerial(0, index))
 		r, repeat := pop.Request(&s), other.Request(&again)
@@ -110,7 +110,7 @@ func TestRequestsAreAcceptableDistinctAndRepeatable(t *testing.T) {
 			t.Fatalf("the request of %s differs between populations, or repeats a key", s.Base())
 		}
 		seen[string(r.Key)] = true
-		if verdict := validate.CheckRequest(pop.Policy(), r); !verdict.Yes() {
+		if verdict := rules.Screen(r); !verdict.Yes() {
 			t.Fatalf("%s: %+v", s.Base(), verdict)
 		}
 	}

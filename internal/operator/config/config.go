@@ -100,7 +100,7 @@ func parse(data []byte, dir string) (*Config, error) {
 		return nil, err
 	}
 	c.Listen.Admin = cmp.Or(c.Listen.Admin, DefaultAdmin)
-	paths := []*string{&c.Policy, &c.Keys, &c.Data, &c.TLS.Certificate, &c.TLS.Key}
+	paths := []*string{&c.Policy, &c.Keys, &c.Data, &c.TLS.Certificate, &c.TLS.Key, &c.Validation.PublicSuffixList}
 	for i := range c.Validation.BlockedKeys {
 		paths = append(paths, &c.Validation.BlockedKeys[i])
 	}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/source"
+	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -63,6 +64,7 @@ const (
 type door struct {
 	*http.ServeMux
 	policy *policy.Policy
+	rules  *validate.Rules
 	issuer Issuer
 	now    func() time.Time
 
@@ -82,10 +84,11 @@ func Patterns() []string {
 // New returns the API of issuer. now is the operator's clock, and
 // perSource the requests that one source may submit in a batch, or zero for the
 // default. The server should have no read or write timeout: the door sets its own.
-func New(p *policy.Policy, issuer Issuer, now func() time.Time, perSource int) http.Handler {
+func New(p *policy.Policy, rules *validate.Rules, issuer Issuer, now func() time.Time, perSource int) http.Handler {
 	d := &door{
 		ServeMux:   http.NewServeMux(),
 		policy:     p,
+		rules:      rules,
 		issuer:     issuer,
 		now:        now,
 		policyFile: p.Marshal(),

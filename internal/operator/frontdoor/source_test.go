@@ -12,6 +12,7 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/operator/frontdoor"
 	"github.com/lantern-trust/lantern/internal/operator/issuertest"
+	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/policy"
 )
 
@@ -41,7 +42,7 @@ func TestFloodLeavesRoomForAnotherSource(t *testing.T) {
 func TestOneSourceCannotFillABatch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		issuer := issuertest.New(t, policy.Policy{})
-		door := frontdoor.New(issuer.Policy, issuer, time.Now, 2)
+		door := frontdoor.New(issuer.Policy, validate.DefaultRules(issuer.Policy), issuer, time.Now, 2)
 		submit := func(door http.Handler, code int, names ...string) api.Problem {
 			t.Helper()
 			return decode[api.Problem](t, call(door, api.PathRequests, submission(issuer.Requests(names...)...)), code)
@@ -59,7 +60,7 @@ func TestOneSourceCannotFillABatch(t *testing.T) {
 func TestRefusalCostsNoAllowance(t *testing.T) {
 	issuer := stuck{issuertest.New(t, policy.Policy{}), make(chan struct{}), errors.New("it reached the issuer")}
 	close(issuer.release)
-	door := frontdoor.New(issuer.Policy, issuer, time.Now, 1)
+	door := frontdoor.New(issuer.Policy, validate.DefaultRules(issuer.Policy), issuer, time.Now, 1)
 	for range 2 {
 		decode[api.Problem](t, call(door, api.PathRequests, submission(issuer.Requests("a.test")...)), 500)
 	}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/source"
-	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -118,12 +117,12 @@ func (d *door) screen(verifier *request.Verifier, encoded []byte) (*request.Requ
 	if result.Problem = d.checkDate(r); result.Problem != nil {
 		return nil, result
 	}
-	if v := api.NewVerdict(0, validate.CheckRequest(d.policy, r), r.Names); !v.Yes {
-		result.Problem = &api.Problem{Type: v.Problem, Name: v.Name, Detail: v.Detail}
-		return nil, result
-	}
 	if err := verifier.Verify(r, result.ID); err != nil {
 		result.Problem = &api.Problem{Type: request.Unauthorized.String(), Detail: err.Error()}
+		return nil, result
+	}
+	if v := api.NewVerdict(0, d.rules.Screen(r), r.Names); !v.Yes {
+		result.Problem = &api.Problem{Type: v.Problem, Name: v.Name, Detail: v.Detail}
 		return nil, result
 	}
 	return r, result

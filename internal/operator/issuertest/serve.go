@@ -15,6 +15,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/log/logserver"
 	"github.com/lantern-trust/lantern/internal/operator/frontdoor"
+	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -24,7 +25,7 @@ import (
 func (i *Issuer) Serve(issuer frontdoor.Issuer) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", logserver.New(i.Store, logserver.Limits{}, slog.New(slog.DiscardHandler)))
-	door := frontdoor.New(i.Policy, issuer, time.Now, math.MaxInt)
+	door := frontdoor.New(i.Policy, validate.DefaultRules(i.Policy), issuer, time.Now, math.MaxInt)
 	for _, pattern := range frontdoor.Patterns() {
 		mux.Handle(pattern, door)
 	}

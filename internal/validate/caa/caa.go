@@ -25,6 +25,7 @@ const (
 // A Checker finds and judges CAA records. It is safe for concurrent use.
 type Checker struct {
 	identities []string
+	doors      []string // the URLs under which accounts are
 
 	// topLevel maps a top-level domain, where nearly every climb ends, to its
 	// cachedSet. What an owner can edit is asked afresh each time.
@@ -36,8 +37,9 @@ type cachedSet struct {
 	expires time.Time
 }
 
-// New returns a Checker for a CA that owners name by any of the identities.
-func New(identities []string) *Checker { return &Checker{identities: identities} }
+// New returns a Checker for a CA that owners name by any of the identities, and
+// whose accounts are at the front doors with these URLs. There must be a door.
+func New(identities, doors []string) *Checker { return &Checker{identities: identities, doors: doors} }
 
 // A Set is the relevant record set of a name: the closest that is not empty.
 type Set struct {
@@ -140,8 +142,8 @@ func (c *Checker) permitAny(tag string, values []string, a Applicant) error {
 			continue
 		}
 		switch {
-		case !p.allowsAccount(a.Thumbprint):
-			miss = fmt.Errorf("the accounturi of the CAA %s record is not this account's", tag)
+		case !p.allowsAccount(c.doors, a.Thumbprint):
+			miss = fmt.Errorf("the accounturi of the CAA %s record is not this account's, %s", tag, c.doors[0]+AccountPath+a.Thumbprint)
 		case !p.allowsMethod(a.Method):
 			miss = fmt.Errorf("the validationmethods of the CAA %s record do not include %s", tag, a.Method)
 		default:

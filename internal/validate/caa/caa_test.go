@@ -10,7 +10,7 @@ import (
 const account = "https://one.example/acme/account/"
 
 func newChecker() *Checker {
-	return New([]string{"ca.example", "Other.Example"})
+	return New([]string{"ca.example", "Other.Example"}, []string{"https://one.example", "https://two.example"})
 }
 
 // TestPermit judges sets for the account "me" and the method dns-01. The climb
@@ -49,24 +49,30 @@ func TestPermit(t *testing.T) {
 		`0 issuewild "ca.example" | 130 future "x"`: neither,
 
 		// RFC 8657 sections 3 and 4.
-		`0 issue "ca.example; accounturi=@me"`:                                   both,
-		`0 issue "ca.example; accounturi=https://two.example/acme/account/me"`:   both,
-		`0 issue "ca.example; accounturi=https://two.example/acme/account/x/me"`: neither,
-		`0 issue "ca.example; accounturi=/acme/account/me"`:                      neither,
-		`0 issue "ca.example; accounturi=@you"`:                                  neither,
-		`0 issue "ca.example; AccountURI=@you"`:                                  neither,
-		`0 issue "ca.example; accounturi=@ME"`:                                   neither,
-		`0 issue "ca.example; accounturi="`:                                      neither,
-		`0 issue "ca.example; accounturi=@me; accounturi=@me"`:                   neither,
-		`0 issue "x.example; accounturi=@me"`:                                    neither,
-		`0 issue "ca.example; accounturi=@you" | 0 issue "ca.example"`:           both,
-		`0 issuewild "ca.example; accounturi=@you"`:                              plainOnly,
-		`0 issue "ca.example; validationmethods=http-01,dns-01"`:                 both,
-		`0 issue "ca.example; validationmethods=http-01"`:                        neither,
-		`0 issue "ca.example; validationmethods=dns-011"`:                        neither,
-		`0 issue "ca.example; validationmethods=dns-01,"`:                        neither,
-		`0 issue "ca.example; validationmethods="`:                               neither,
-		`0 issue "ca.example; validationmethods=dns-01; validationmethods=ca-x"`: neither,
+		`0 issue "ca.example; accounturi=@me"`:                                                                                              both,
+		`0 issue "ca.example; accounturi=https://two.example/acme/account/me"`:                                                              both,
+		`0 issue "ca.example; accounturi=https://two.example/acme/account/x/me"`:                                                            neither,
+		`0 issue "ca.example; accounturi=https://other-ca.example/acme/account/me"`:                                                         neither,
+		`0 issue "ca.example; accounturi=https://two.example.net/acme/account/me"`:                                                          neither,
+		`0 issue "ca.example; accounturi=https://two.example/x/acme/account/me"`:                                                            neither,
+		`0 issue "ca.example; accounturi=https://two.example@x.example/acme/account/me"`:                                                    neither,
+		`0 issue "ca.example; accounturi=https://two.example:8443/acme/account/me"`:                                                         neither,
+		`0 issue "ca.example; accounturi=http://two.example/acme/account/me"`:                                                               neither,
+		`0 issue "ca.example; accounturi=/acme/account/me"`:                                                                                 neither,
+		`0 issue "ca.example; accounturi=@you"`:                                                                                             neither,
+		`0 issue "ca.example; AccountURI=@you"`:                                                                                             neither,
+		`0 issue "ca.example; accounturi=@ME"`:                                                                                              neither,
+		`0 issue "ca.example; accounturi="`:                                                                                                 neither,
+		`0 issue "ca.example; accounturi=@me; accounturi=@me"`:                                                                              neither,
+		`0 issue "x.example; accounturi=@me"`:                                                                                               neither,
+		`0 issue "ca.example; accounturi=@you" | 0 issue "ca.example"`:                                                                      both,
+		`0 issuewild "ca.example; accounturi=@you"`:                                                                                         plainOnly,
+		`0 issue "ca.example; validationmethods=http-01,dns-01"`:                                                                            both,
+		`0 issue "ca.example; validationmethods=http-01"`:                                                                                   neither,
+		`0 issue "ca.example; validationmethods=dns-011"`:                                                                                   neither,
+		`0 issue "ca.example; validationmethods=dns-01,"`:                                                                                   neither,
+		`0 issue "ca.example; validationmethods="`:                                                                                          neither,
+		`0 issue "ca.example; validationmethods=dns-01; validationmethods=ca-x"`:                                                            neither,
 		`0 issue "ca.example; accounturi=@me; validationmethods=http-01" | 0 issue "ca.example; accounturi=@you; validationmethods=dns-01"`: neither,
 	} {
 		var set Set

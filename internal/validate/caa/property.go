@@ -51,14 +51,14 @@ func parseProperty(value string) (property, bool) {
 }
 
 // allowsAccount applies RFC 8657 section 3: two accounturi parameters are unsatisfiable.
-// An account has a URL at every front door, and operators do not know each other's.
-// The thumbprint alone identifies it, so the URL may begin with anything.
-func (p property) allowsAccount(thumbprint string) bool {
+// An account has a URL at every front door. Any other URL is another CA's account,
+// whatever it ends in.
+func (p property) allowsAccount(doors []string, thumbprint string) bool {
 	if len(p.accountURIs) != 1 {
 		return len(p.accountURIs) == 0
 	}
 	door, ok := strings.CutSuffix(p.accountURIs[0], AccountPath+thumbprint)
-	return ok && (strings.HasPrefix(door, "https://") || strings.HasPrefix(door, "http://"))
+	return ok && slices.Contains(doors, door)
 }
 
 // allowsMethod requires the method to be on every list.

@@ -22,11 +22,12 @@ const maxFirstDial = 2 * time.Second
 
 // A Client visits sites. It is safe for concurrent use.
 type Client struct {
-	Resolver     *resolver.Client
-	Guard        *guard.Guard
-	HTTPPort     uint16
-	HTTPSPort    uint16
-	TestSuffixes []string
+	Resolver  *resolver.Client
+	Guard     *guard.Guard
+	HTTPPort  uint16
+	HTTPSPort uint16
+	// CheckHost reports why a redirect may not lead to a host.
+	CheckHost func(host string) error
 }
 
 // A Visit is one attempt at a site. The caller sets all but Hops.

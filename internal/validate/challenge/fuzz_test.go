@@ -6,6 +6,8 @@ import (
 	"net/url"
 	"strings"
 	"testing"
+
+	"github.com/lantern-trust/lantern/internal/validate/rules"
 )
 
 // The challenges themselves are tested against servers, in package validate.
@@ -36,7 +38,7 @@ func FuzzRedirect(f *testing.F) {
 	for _, seed := range []string{"https://B.test.:443/a b?c#d", "../x", "http:opaque", "//[::1]/"} {
 		f.Add(seed)
 	}
-	c := Client{HTTPPort: 80, HTTPSPort: 443, TestSuffixes: []string{"test"}}
+	c := Client{HTTPPort: 80, HTTPSPort: 443, CheckHost: rules.BuiltInSuffixes([]string{"test"}).Host}
 	f.Fuzz(func(t *testing.T, header string) {
 		to, failure := c.follow(location{url: &url.URL{Scheme: "http", Host: "a.test", Path: "/"}}, header, nil)
 		if failure != nil {

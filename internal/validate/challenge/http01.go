@@ -13,7 +13,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/validate/rules"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -113,7 +112,7 @@ func (c *Client) follow(from location, header string, visited []string) (locatio
 		return refuse("is neither http nor https")
 	case !portOK:
 		return refuse("is to a port other than 80 and 443")
-	case strings.HasPrefix(to.host, "*") || rules.Name(to.host, c.TestSuffixes) != nil:
+	case c.CheckHost(to.host) != nil:
 		return refuse("is not to a public DNS name")
 	case slices.Contains(visited, u.String()):
 		return refuse("makes a loop")

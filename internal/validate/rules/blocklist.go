@@ -1,7 +1,6 @@
 package rules
 
 import (
-	"bufio"
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
@@ -24,11 +23,11 @@ var errBlocked = errors.New("the key is on a list of weak or leaked keys, such a
 // so they must be listed. The zero value is empty.
 //
 // It keeps 64 bits of each fingerprint, in order: with a million listed, one good
-// key in 2^44 is refused.
+// key in 2^43 is refused.
 type Blocklist []uint64
 
-// LoadBlocklist reads files that have one fingerprint a line, in hexadecimal.
-// Blank lines, and those that start with #, are skipped.
+// LoadBlocklist reads files that have one SHA-256 a line, in hexadecimal: a key's
+// fingerprint, or the hash of its SubjectPublicKeyInfo. A # starts a comment.
 func LoadBlocklist(paths ...string) (list Blocklist, err error) {
 	for _, path := range paths {
 		if list, err = list.appendFile(path); err != nil {
@@ -45,16 +44,19 @@ func (b Blocklist) appendFile(path string) (Blocklist, error) {
 		return nil, err
 	}
 	defer f.Close()
-	lines, sum := bufio.NewScanner(f), make([]byte, 0, sha256.Size)
+	lines, sum := newLines(f), make([]byte, 0, sha256.Size)
 	for n := 1; lines.Scan(); n++ {
-		line := bytes.TrimSpace(lines.Bytes())
-		if len(line) == 0 || line[0] == '#' {
+		line, _, _ := bytes.Cut(lines.Bytes(), []byte("#"))
+		line = bytes.TrimSpace(line)
+		if len(line) == 0 {
 			continue
 		}
-		if sum, err = hex.AppendDecode(sum[:0], line); err != nil || len(sum) != sha256.Size {
+		sum, err = hex.AppendDecode(sum[:0], line)
+		if err != nil || len(sum) != sha256.Size {
 			return nil, fmt.Errorf("%s, line %d: not a SHA-256 in hexadecimal", path, n)
 		}
-		if b = append(b, binary.BigEndian.Uint64(sum)); len(b) > maxBlocked {
+		b = append(b, binary.BigEndian.Uint64(sum))
+		if len(b) > maxBlocked {
 			return nil, fmt.Errorf("%s: more than %d keys in all", path, maxBlocked)
 		}
 	}
@@ -66,15 +68,19 @@ func (b Blocklist) appendFile(path string) (Blocklist, error) {
 
 // Check reports whether a DER SubjectPublicKeyInfo is listed.
 func (b Blocklist) Check(spki []byte) error {
-	if len(b) == 0 {
-		return nil
-	}
-	sum := fingerprint(spki)
-	if _, listed := slices.BinarySearch(b, binary.BigEndian.Uint64(sum[:])); listed {
+	if len(b) > 0 && (b.has(fingerprint(spki)) || b.has(sha256.Sum256(spki))) {
 		return errBlocked
 	}
 	return nil
 }
+
+func (b Blocklist) has(sum [sha256.Size]byte) bool {
+	_, listed := slices.BinarySearch(b, binary.BigEndian.Uint64(sum[:]))
+	return listed
+}
+
+// SameKey reports whether one private key opens both DER SubjectPublicKeyInfos.
+func SameKey(a, b []byte) bool { return fingerprint(a) == fingerprint(b) }
 
 // fingerprint hashes the part of a key that its private half follows from, so
 // that another exponent or a negated point does not hide it: the RSA modulus or

@@ -61,6 +61,16 @@ func TestBlocklist(t *testing.T) {
 	expect(t, "a missing file", err, "missing")
 }
 
+func TestBlocklistTakesKeyHashes(t *testing.T) {
+	a, b := ecdsaKey(elliptic.P256()), ecdsaKey(elliptic.P384())
+	for how, text := range asSaved(fmt.Sprintf("# leaked\n%x  # in March\n%x\n", sha256.Sum256(a), sha256.Sum256(b))) {
+		list, err := loadText(t, text)
+		expect(t, how, err, "")
+		expect(t, how, list.Check(a), "weak or leaked")
+		expect(t, how, list.Check(b), "weak or leaked")
+	}
+}
+
 func FuzzBlocklist(f *testing.F) {
 	f.Add(strings.Repeat("ab", 32)+"\n", []byte("\x30\x18\x30\x13"+algorithmP256+"\x03\x01\x00"))
 	f.Fuzz(func(t *testing.T, text string, spki []byte) {

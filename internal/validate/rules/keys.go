@@ -1,11 +1,13 @@
 package rules
 
 import (
+	"bytes"
 	"crypto/ecdh"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 
+	"filippo.io/edwards25519"
+	"filippo.io/edwards25519/field"
 	"golang.org/x/crypto/cryptobyte"
 	"golang.org/x/crypto/cryptobyte/asn1"
 )
@@ -26,7 +28,8 @@ const (
 // maxKeySize is above the largest acceptable key, ML-DSA-87's.
 const maxKeySize = 4096
 
-// Key reports why a DER SubjectPublicKeyInfo cannot be certified.
+// Key reports why a DER SubjectPublicKeyInfo is not fit for a certificate or an
+// account. It takes microseconds, and leaves one slow test to a [PrimeTest].
 func Key(spki []byte) error {
 	if len(spki) > maxKeySize {
 		return fmt.Errorf("the key is larger than %d bytes", maxKeySize)
@@ -43,7 +46,7 @@ func Key(spki []byte) error {
 	case algorithmP384:
 		return checkPoint(ecdh.P384(), key)
 	case algorithmEd25519:
-		return checkSize("Ed25519", key, ed25519.PublicKeySize)
+		return checkEd25519(key)
 	case algorithmMLDSA44:
 		return checkSize("ML-DSA-44", key, 1312)
 	case algorithmMLDSA65:
@@ -64,6 +67,25 @@ func splitKey(input cryptobyte.String) (algorithm string, key []byte, ok bool) {
 func checkPoint(curve ecdh.Curve, key []byte) error {
 	if _, err := curve.NewPublicKey(key); err != nil {
 		return fmt.Errorf("the key is not an uncompressed point on %v", curve)
+	}
+	return nil
+}
+
+// checkEd25519 refuses the points of small order, under which anyone can sign, and
+// second encodings of a point, which would slip past a blocklist.
+func checkEd25519(key []byte) error {
+	var (
+		point edwards25519.Point
+		y     field.Element
+	)
+	if _, err := point.SetBytes(key); err != nil {
+		return errors.New("the key is not a point on Ed25519")
+	}
+	if point.MultByCofactor(&point).Equal(edwards25519.NewIdentityPoint()) == 1 {
+		return errors.New("the Ed25519 key has a small order, so that anyone can sign with it; make a new key")
+	}
+	if _, err := y.SetBytes(key); err != nil || !bytes.Equal(y.Bytes()[:31], key[:31]) {
+		return errors.New("the Ed25519 key is not in its canonical encoding")
 	}
 	return nil
 }

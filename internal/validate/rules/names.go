@@ -1,4 +1,4 @@
-// Package rules decides which names and subject keys may be in a certificate.
+// Package rules decides which names may be certified, and which keys may be used.
 // It needs no network. Its errors say how to fix the input and do not repeat it.
 package rules
 
@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"golang.org/x/net/idna"
-	"golang.org/x/net/publicsuffix"
 )
 
 const (
@@ -17,8 +16,7 @@ const (
 )
 
 // Name reports why a DNS name, perhaps a wildcard, cannot be certified.
-// testSuffixes count as public suffixes, though the public DNS lacks them.
-func Name(name string, testSuffixes []string) error {
+func (s *Suffixes) Name(name string) error {
 	if len(name) > maxNameLength {
 		return fmt.Errorf("the name is longer than %d bytes", maxNameLength)
 	}
@@ -31,16 +29,42 @@ func Name(name string, testSuffixes []string) error {
 			return err
 		}
 	}
-	registry, public, err := suffixes(base, testSuffixes)
+	suffix, err := s.publicSuffix(base)
 	switch {
 	case err != nil:
 		return err
-	case wildcard && base == registry:
+	case base != suffix && !s.above[base]:
+		return nil
+	case wildcard:
 		return errors.New("a wildcard cannot stand directly on a public suffix")
-	case !wildcard && base == public:
-		return errors.New("the name is a public suffix; ask for a name under it")
 	}
-	return nil
+	return errors.New("the name is a public suffix; ask for a name under it")
+}
+
+// Host reports why a URL's host, in lower case, is not a name in the public DNS.
+// Browsers visit more names than may be certified, such as those with underscores.
+func (s *Suffixes) Host(host string) error {
+	if err := Syntax(strings.Map(func(r rune) rune {
+		if r == '_' || r == '-' {
+			return 'x'
+		}
+		return r
+	}, host)); err != nil {
+		return err
+	}
+	_, err := s.publicSuffix(host)
+	return err
+}
+
+func (s *Suffixes) publicSuffix(name string) (string, error) {
+	suffix, ok := s.suffix(s.icann, name)
+	switch {
+	case under(name, "arpa") || under(name, "onion"):
+		return "", errors.New("reverse-zone and special-use names cannot be certified")
+	case !ok:
+		return "", errors.New("the name does not end in a public top-level domain")
+	}
+	return suffix, nil
 }
 
 // Syntax reports why name is not a host name in lower-case letters, digits and hyphens.
@@ -102,50 +126,4 @@ func checkPunycode(label string) error {
 		return errors.New("a label that begins with xn-- is not valid Punycode")
 	}
 	return nil
-}
-
-// suffixes returns the suffix of name that an ICANN registry runs (co.uk), and
-// its longest public suffix, which may be a company's (github.io).
-func suffixes(name string, testSuffixes []string) (registry, public string, err error) {
-	if suffix, ok := testSuffix(name, testSuffixes); ok {
-		return suffix, suffix, nil
-	}
-	if under(name, "arpa") || under(name, "onion") {
-		return "", "", errors.New("reverse-zone and special-use names cannot be certified")
-	}
-	public, icann := publicsuffix.PublicSuffix(name)
-	for registry = public; !icann; {
-		_, parent, ok := strings.Cut(registry, ".")
-		if !ok {
-			return "", "", errors.New("the name does not end in a public top-level domain")
-		}
-		registry, icann = publicsuffix.PublicSuffix(parent)
-	}
-	return registry, public, nil
-}
-
-// RegisteredDomain returns the part of name that was bought from a registry.
-// Names that share it usually share their name servers.
-func RegisteredDomain(name string, testSuffixes []string) string {
-	registry, _, err := suffixes(name, testSuffixes)
-	if err != nil || registry == name {
-		return name
-	}
-	rest := name[:len(name)-len(registry)-1]
-	return name[strings.LastIndexByte(rest, '.')+1:]
-}
-
-func testSuffix(name string, testSuffixes []string) (string, bool) {
-	for _, suffix := range testSuffixes {
-		if suffix = strings.TrimPrefix(suffix, "."); under(name, suffix) {
-			return suffix, true
-		}
-	}
-	return "", false
-}
-
-// under reports whether name is zone or lies below it.
-func under(name, zone string) bool {
-	rest, ok := strings.CutSuffix(name, zone)
-	return ok && (rest == "" || strings.HasSuffix(rest, "."))
 }

@@ -14,9 +14,7 @@ import (
 )
 
 const (
-	minRSABits = 2048
-	maxRSABits = 4096
-	usualE     = 65537
+	usualE = 65537
 
 	// From the Baseline Requirements, sections 6.1.6 and 6.1.1.3.
 	smallFactorBound = 752
@@ -26,26 +24,28 @@ const (
 	largestROCAPrime = 167
 )
 
+func parseRSA(input cryptobyte.String) (n, e *big.Int, ok bool) {
+	var key cryptobyte.String
+	n, e = new(big.Int), new(big.Int)
+	return n, e, input.ReadASN1(&key, asn1.SEQUENCE) && input.Empty() &&
+		key.ReadASN1Integer(n) && key.ReadASN1Integer(e) && key.Empty() && n.Sign() > 0
+}
+
 func checkRSA(der []byte) error {
-	var (
-		input = cryptobyte.String(der)
-		key   cryptobyte.String
-		n, e  big.Int
-	)
-	if !input.ReadASN1(&key, asn1.SEQUENCE) || !input.Empty() ||
-		!key.ReadASN1Integer(&n) || !key.ReadASN1Integer(&e) || !key.Empty() || n.Sign() <= 0 {
+	n, e, ok := parseRSA(der)
+	if !ok {
 		return errors.New("the RSA key is not valid DER")
 	}
 	switch size := n.BitLen(); {
-	case size < minRSABits || size > maxRSABits || size%8 != 0:
-		return fmt.Errorf("the RSA key has %d bits; use a multiple of 8 from %d to %d", size, minRSABits, maxRSABits)
+	case size != 2048 && size != 3072 && size != 4096: // the lists of weak keys cover no others
+		return fmt.Errorf("the RSA key has %d bits; use 2048, 3072 or 4096", size)
 	case e.Bit(0) == 0 || e.BitLen() > 31 || e.Int64() < usualE:
 		return fmt.Errorf("the RSA exponent is even, too small or too large; use %d", usualE)
-	case hasSmallFactor(&n):
+	case hasSmallFactor(n):
 		return errors.New("the RSA modulus has a small factor; make a new key")
-	case hasROCAForm(&n):
+	case hasROCAForm(n):
 		return errors.New("the RSA key has the ROCA flaw (CVE-2017-15361); make a new key on another device")
-	case hasCloseFactors(&n):
+	case hasCloseFactors(n):
 		return errors.New("the RSA key's primes are so close that anyone can find them; make a new key with other software")
 	}
 	return nil

@@ -10,6 +10,7 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/asn1"
+	"encoding/hex"
 	"math/big"
 	"strings"
 	"testing"
@@ -28,12 +29,14 @@ func expect(t *testing.T, input string, err error, want string) {
 }
 
 func TestName(t *testing.T) {
+	public, test := BuiltInSuffixes(nil), BuiltInSuffixes([]string{"test"})
 	label := strings.Repeat("a", 63) + "."
 	longest := strings.Repeat(label, 3) + strings.Repeat("a", 57) + ".com"
 	for want, names := range map[string][]string{
 		"": {
 			"example.com", "a-b.1.example.co.uk", "*.example.com", "xn--bcher-kva.example.com", "example.xn--p1ai",
-			label + "com", longest, "a.github.io", "*.github.io", "a.b.ck", "www.ck",
+			label + "com", longest, "a.github.io", "*.github.io", "a.b.ck", "www.ck", "*.www.ck",
+			"github.io", "duckdns.org", "s3.amazonaws.com", "*.compute.amazonaws.com", "a.leeds.sch.uk", "*.a.leeds.sch.uk", "*.city.kobe.jp", "a.co.za",
 		},
 		"empty":            {"", "a..com", ".com", "*."},
 		"longer than 253":  {"a" + longest[1:] + "m", "*." + longest},
@@ -49,25 +52,15 @@ func TestName(t *testing.T) {
 		"IP address":       {"192.0.2.1"},
 		"top-level domain": {"localhost", "a.local", "a.internal", "a.test", "a.example", "a.invalid"},
 		"reverse-zone":     {"1.2.0.192.in-addr.arpa", "0.8.b.d.0.1.0.0.2.ip6.arpa", "a.home.arpa", "a.onion"},
-		"is a public":      {"com", "co.uk", "github.io", "b.ck"},
-		"stand directly":   {"*.com", "*.co.uk", "*.b.ck"},
+		"is a public":      {"com", "co.uk", "b.ck", "ck", "za", "sch.uk", "leeds.sch.uk"},
+		"stand directly":   {"*.com", "*.co.uk", "*.b.ck", "*.ck", "*.za", "*.sch.uk", "*.leeds.sch.uk", "*.kobe.jp", "*.nom.br"},
 	} {
 		for _, name := range names {
-			expect(t, name, Name(name, nil), want)
+			expect(t, name, public.Name(name), want)
 		}
 	}
 	for name, want := range map[string]string{"a.test": "", "*.a.test": "", "test": "is a public", "*.test": "stand directly", "a.atest": "top-level"} {
-		expect(t, name, Name(name, []string{"test"}), want)
-	}
-}
-
-func TestRegisteredDomain(t *testing.T) {
-	for name, want := range map[string]string{
-		"a.b.example.co.uk": "example.co.uk", "a.github.io": "github.io", "www.a.test": "a.test", "com": "com", "a.nowhere": "a.nowhere",
-	} {
-		if got := RegisteredDomain(name, []string{"test"}); got != want {
-			t.Errorf("%s: got %s, want %s", name, got, want)
-		}
+		expect(t, name, test.Name(name), want)
 	}
 }
 
@@ -75,12 +68,12 @@ func FuzzName(f *testing.F) {
 	for _, seed := range []string{"*.xn--bcher-kva.co.uk", "a.github.io", ".test", "a..com", "."} {
 		f.Add(seed)
 	}
+	suffixes := BuiltInSuffixes([]string{"test"})
 	f.Fuzz(func(t *testing.T, name string) {
-		suffixes := []string{"test"}
-		if domain := RegisteredDomain(name, suffixes); !strings.HasSuffix(name, domain) {
+		if domain := suffixes.Domain(name); !strings.HasSuffix(name, domain) {
 			t.Fatalf("%q is registered as %q", name, domain)
 		}
-		if Name(name, suffixes) == nil && strings.Trim(strings.TrimPrefix(name, "*."), "abcdefghijklmnopqrstuvwxyz0123456789.-") != "" {
+		if suffixes.Name(name) == nil && strings.Trim(strings.TrimPrefix(name, "*."), "abcdefghijklmnopqrstuvwxyz0123456789.-") != "" {
 			t.Fatalf("accepted %q", name)
 		}
 	})
@@ -163,6 +156,7 @@ func TestKey(t *testing.T) {
 		"ML-DSA-87":     {mldsaKey(19, mldsa87.PublicKeySize), ""},
 		"RSA-1024":      {rsaKey(usualE, p), "1024 bits"},
 		"RSA too large": {rsaKey(usualE, large, p), "bits; use"},
+		"RSA-2056":      {rsaKey(usualE, p, prime(0xf8, 1032)), "2056 bits"},
 		"exponent 3":    {rsaKey(3, n), "exponent"},
 		"even exponent": {rsaKey(usualE+1, n), "exponent"},
 		"small factor":  {withFactor, "small factor"},
@@ -178,6 +172,48 @@ func TestKey(t *testing.T) {
 		"huge":          {make([]byte, 1<<20), "larger than"},
 	} {
 		expect(t, name, Key(c.key), c.want)
+	}
+}
+
+func TestEd25519Points(t *testing.T) {
+	zeros, ones := strings.Repeat("00", 30), strings.Repeat("ff", 30)
+	for y, want := range map[string]string{
+		"01" + zeros + "00": "small order", // the identity
+		"ec" + ones + "7f":  "small order", // of order 2
+		"00" + zeros + "00": "small order", // 4
+		"26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05": "small order", // 8
+		"c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a": "small order",
+		"ed" + ones + "7f":  "small order", // 0 and 1 again, plus the field's prime
+		"ee" + ones + "7f":  "small order",
+		"f0" + ones + "7f":  "canonical",
+		"02" + zeros + "00": "not a point",
+	} {
+		key := must(hex.DecodeString(y))
+		expect(t, y, Key(spki(ed25519.PublicKey(key))), want)
+		key[31] ^= 0x80
+		expect(t, "the negation of "+y, Key(spki(ed25519.PublicKey(key))), want)
+	}
+}
+
+func TestPrimeTest(t *testing.T) {
+	// Mersenne primes are large, and need no search.
+	mersenne := func(bits uint) *big.Int {
+		return new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), bits), big.NewInt(1))
+	}
+	p := must(rand.Prime(rand.Reader, 683))
+	test := new(PrimeTest)
+	for name, c := range map[string]struct {
+		key  []byte
+		want string
+	}{
+		"a prime":       {rsaKey(usualE, mersenne(2203)), "a prime or a power"},
+		"a cube":        {rsaKey(usualE, p, p, p), "a prime or a power"},
+		"a fifth power": {rsaKey(usualE, p, p, p, p, p), "a prime or a power"},
+		"a good key":    {spki(must(rsa.GenerateKey(rand.Reader, 2048)).Public()), ""},
+		"not RSA":       {ecdsaKey(elliptic.P256()), ""},
+	} {
+		expect(t, name, test.Check(c.key), c.want)
+		expect(t, name+", again", test.Check(c.key), c.want)
 	}
 }
 
@@ -213,6 +249,15 @@ func BenchmarkRSAKey(b *testing.B) {
 	for b.Loop() {
 		if err := Key(key); err != nil {
 			b.Fatal(err)
+		}
+	}
+}
+
+func BenchmarkPrimeTest(b *testing.B) {
+	n := must(rsa.GenerateKey(rand.Reader, 2048)).N
+	for b.Loop() {
+		if isPrimePower(n) {
+			b.Fatal("a good key failed")
 		}
 	}
 }
