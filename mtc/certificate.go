@@ -23,6 +23,9 @@ type Certificate struct {
 	// Start and End are the range of the log that Proof is relative to.
 	Start, End uint64
 	Proof      []Hash
+	// Signatures is empty in the compact form of a certificate. The standalone form
+	// has signatures on the subtree, so that it verifies without a window.
+	Signatures []SubtreeSignature
 }
 
 // Serial returns the serial number of the certificate at index in the log.
@@ -78,7 +81,7 @@ func (c *Certificate) marshal() ([]byte, error) {
 			for i := range c.Proof {
 				b.AddBytes(c.Proof[i][:])
 			}
-			b.AddUint16(0) // signatures
+			b.AddUint16LengthPrefixed(c.addSignatures)
 		})
 	})
 	return b.Bytes()
@@ -87,8 +90,8 @@ func (c *Certificate) marshal() ([]byte, error) {
 // ParseCertificate parses a DER certificate of at most MaxCertificateSize
 // bytes. The result aliases der, and nothing in it is verified.
 //
-// Parsing is strict, so that no two inputs give the same entry, index and
-// proof: every byte is either hashed or has one allowed value.
+// Parsing is strict, so that no two inputs give the same entry, index, proof
+// and signatures: every byte is either hashed or has one allowed value.
 func ParseCertificate(der []byte) (*Certificate, error) {
 	c := new(Certificate)
 	if err := c.parseCertificate(der); err != nil {
@@ -143,19 +146,19 @@ func (c *Certificate) parseTBS(s cryptobyte.String) (err error) {
 // parseProof parses an MTCProof.
 func (c *Certificate) parseProof(s cryptobyte.String) error {
 	const emptyList = "\x00\x00"
-	var path cryptobyte.String
+	var path, signatures cryptobyte.String
 	if !skip(&s, emptyList) || !s.ReadUint48(&c.Start) || !s.ReadUint48(&c.End) ||
 		!s.ReadUint16LengthPrefixed(&path) || len(path)%HashSize != 0 {
 		return errors.New("bad proof")
 	}
-	if string(s) != emptyList {
-		return errors.New("proof carries signatures or other data after its path")
+	if !s.ReadUint16LengthPrefixed(&signatures) || !s.Empty() {
+		return errors.New("proof does not end with its list of signatures")
 	}
 	c.Proof = make([]Hash, len(path)/HashSize)
 	for i := range c.Proof {
 		c.Proof[i] = Hash(path[i*HashSize:])
 	}
-	return nil
+	return c.parseSignatures(signatures)
 }
 
 // AppendEntry appends the log entry that the certificate stands for.

@@ -66,9 +66,12 @@ func appendOID(dst []byte, id string) []byte {
 // KeyID returns the authority key identifier in a CA's certificates. A CA has no
 // single key, so this is its ID in binary form, which the draft recommends as a
 // CA's subject key identifier. The ID must have passed CheckID.
-func KeyID(caID string) []byte { return appendBinaryID(nil, caID) }
+func KeyID(caID string) []byte { return BinaryID(caID) }
 
-// appendBinaryID appends the contents of an ID as a relative object identifier.
+// BinaryID returns the binary form of an ID that has passed CheckID: its contents
+// as a relative object identifier.
+func BinaryID(id string) []byte { return appendBinaryID(nil, id) }
+
 func appendBinaryID(dst []byte, id string) []byte {
 	for c := range strings.SplitSeq(id, ".") {
 		n, _ := strconv.ParseUint(c, 10, 31)

@@ -71,6 +71,13 @@ func (e Edge) Root() Hash {
 	return root
 }
 
+// AppendNull returns the edge after one null entry.
+func (e Edge) AppendNull() Edge {
+	log := Edge{Size: e.Size, Hashes: slices.Clone(e.Hashes)}
+	log.push(NullRoot(0), 0)
+	return log
+}
+
 // AppendBatch returns the edge after null padding and one more batch, and that
 // batch's subtree. The batch is given as the roots of its full bundles and the
 // leaf hashes of its last, partial bundle, of which there are fewer than

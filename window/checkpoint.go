@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/base64"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -26,14 +25,7 @@ func Origin(p *policy.Policy) string { return mtc.NoteName(mtc.LogID(p.CAID)) }
 
 // cosignedMessage returns the C2SP cosigned_message for the log as of w.
 func (w *Window) cosignedMessage(p *policy.Policy, o *policy.Operator, timestamp uint64) []byte {
-	name, origin := mtc.NoteName(o.CosignerID), Origin(p)
-	m := []byte("subtree/v1\n\x00")
-	m = append(append(m, byte(len(name))), name...)
-	m = binary.BigEndian.AppendUint64(m, timestamp)
-	m = append(append(m, byte(len(origin))), origin...)
-	m = binary.BigEndian.AppendUint64(m, 0)
-	m = binary.BigEndian.AppendUint64(m, w.Size)
-	return append(m, w.Root[:]...)
+	return mtc.CosignedMessage(o.CosignerID, p.CAID, timestamp, mtc.Subtree{End: w.Size, Hash: w.Root})
 }
 
 // Checkpoint returns the log's C2SP checkpoint as of this window, as a note

@@ -2,7 +2,6 @@ package window
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -24,57 +23,66 @@ type Signed struct {
 
 // MaxSignedSize returns the size of the largest signed window under p.
 func MaxSignedSize(p *policy.Policy) int {
-	return 1 + 4 + headerSize + p.WindowLength*batchSize + 1 + len(p.Operators)*SignatureSize
+	return 1 + 4 + headerSize + p.WindowLength*rowSize + 1 + len(p.Operators)*MaxSignatureSize
 }
 
-// Marshal returns the encoding of the window and its signatures.
+// Marshal returns the encoding of the window and its signatures. If any of them
+// is bare, all are encoded so.
 func (s *Signed) Marshal() []byte {
-	b := make([]byte, 0, 1+4+headerSize+len(s.Batches)*batchSize+1+len(s.Signatures)*SignatureSize)
-	b = appendBlock(append(b, signedV1), s.Window.Marshal())
-	b = append(b, byte(len(s.Signatures)))
+	if s.IsBare() {
+		return s.Bare().appendTo([]byte{bareV1}, s.Window.Marshal())
+	}
+	return s.appendTo([]byte{signedV1}, s.Window.Marshal())
+}
+
+// appendTo appends an encoded window, and then s's signatures.
+func (s *Signed) appendTo(b, window []byte) []byte {
+	b = slices.Grow(b, 4+len(window)+1+len(s.Signatures)*MaxSignatureSize)
+	b = append(appendBlock(b, window), byte(len(s.Signatures)))
 	for _, signature := range s.Signatures {
 		b = signature.Append(b)
 	}
 	return b
 }
 
-// ParseSigned parses a signed window of policy p, which has at most
+// ParseSigned parses a signed window of policy p, bare or not, which has at most
 // MaxSignedSize bytes. It verifies no signature. The result aliases b.
 func ParseSigned(p *policy.Policy, b []byte) (*Signed, error) {
 	s := cryptobyte.String(b)
-	if err := readVersion(&s, signedV1, "signed window"); err != nil {
-		return nil, err
-	}
-	var body []byte
-	var count uint8
-	if !readBlock(&s, &body) || !s.ReadUint8(&count) || len(s) != int(count)*SignatureSize {
-		return nil, errors.New("signed window has the wrong length")
-	}
-	w, err := Parse(p, body)
+	version, err := readVersion(&s, "signed window", signedV1, bareV1)
 	if err != nil {
 		return nil, err
 	}
+	var body []byte
+	if !readBlock(&s, &body) {
+		return nil, errors.New("signed window has the wrong length")
+	}
+	w, err := Parse(p, body)
+	switch {
+	case err != nil:
+		return nil, err
+	case version == signedV1:
+		return readSignatures(p, w, s, w.SignatureSize())
+	case len(s) < bareSize:
+		return nil, errors.New("bare window has no signature")
+	}
+	return readSignatures(p, w, s, bareSize)
+}
+
+// readSignatures reads the rest of s: a count, and signatures of the given size.
+func readSignatures(p *policy.Policy, w *Window, s cryptobyte.String, size int) (*Signed, error) {
+	var count uint8
+	if !s.ReadUint8(&count) || len(s) != int(count)*size {
+		return nil, errors.New("signed window has the wrong length")
+	}
 	signed := &Signed{Window: w}
-	for encoded := range slices.Chunk(s, SignatureSize) {
-		signature, err := ParseSignature(encoded)
-		if err != nil {
-			return nil, err
-		}
-		signed.Signatures = append(signed.Signatures, signature)
+	for encoded := range slices.Chunk(s, size) {
+		signed.Signatures = append(signed.Signatures, splitSignature(encoded))
 	}
 	if err := signed.checkSigners(p); err != nil {
 		return nil, err
 	}
 	return signed, nil
-}
-
-func appendBlock(dst, block []byte) []byte {
-	return append(binary.BigEndian.AppendUint32(dst, uint32(len(block))), block...)
-}
-
-func readBlock(s *cryptobyte.String, block *[]byte) bool {
-	var size uint32
-	return s.ReadUint32(&size) && s.ReadBytes(block, int(size))
 }
 
 func (s *Signed) checkSigners(p *policy.Policy) error {
@@ -91,12 +99,16 @@ func (s *Signed) checkSigners(p *policy.Policy) error {
 	return nil
 }
 
-// Verify returns nil if the window is p's, every signature is valid, and there
-// is a quorum of them.
+// Verify returns nil if the window is p's, every part of every signature is
+// valid, and there is a quorum of them.
 func (s *Signed) Verify(p *policy.Policy) error {
 	if err := s.VerifySignatures(p); err != nil {
 		return err
 	}
+	return s.checkQuorum(p)
+}
+
+func (s *Signed) checkQuorum(p *policy.Policy) error {
 	if len(s.Signatures) < p.Quorum {
 		return fmt.Errorf("window %d has %w: %d, want %d", s.Number, ErrNoQuorum, len(s.Signatures), p.Quorum)
 	}
@@ -104,7 +116,9 @@ func (s *Signed) Verify(p *policy.Policy) error {
 }
 
 // VerifySignatures is Verify without the demand for a quorum.
-func (s *Signed) VerifySignatures(p *policy.Policy) error {
+func (s *Signed) VerifySignatures(p *policy.Policy) error { return s.verifyEach(p, Signature.verify) }
+
+func (s *Signed) verifyEach(p *policy.Policy, verify func(Signature, *policy.Policy, *Window, []byte) error) error {
 	if err := s.check(p); err != nil {
 		return err
 	}
@@ -113,7 +127,7 @@ func (s *Signed) VerifySignatures(p *policy.Policy) error {
 	}
 	message := s.message(p)
 	for _, signature := range s.Signatures {
-		if err := signature.verify(p, s.Window, message); err != nil {
+		if err := verify(signature, p, s.Window, message); err != nil {
 			return err
 		}
 	}
@@ -139,4 +153,6 @@ func (s *Signed) Merge(signatures ...Signature) *Signed {
 }
 
 // IsSigned reports whether b starts as a signed window does.
-func IsSigned(b []byte) bool { return len(b) > 5 && b[0] == signedV1 && b[5] == windowV1 }
+func IsSigned(b []byte) bool {
+	return len(b) > 5 && (b[0] == signedV1 || b[0] == bareV1) && (b[5] == windowV1 || b[5] == windowV2)
+}

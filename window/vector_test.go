@@ -8,6 +8,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/window"
 )
 
 // These values were computed from docs/formats.md without this module's code.
@@ -19,6 +20,7 @@ func TestDocumentedEncodings(t *testing.T) {
 		windowHash = "cc4ca3e7add01b3a60e926b448a64294f39498c2ba82e7dd98f931c6afdd9907"
 	)
 	ca := policytest.NewCA(policy.Policy{})
+	ca.Format = window.Format1
 	zeroKey := append([]byte("\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21"), make([]byte, 33)...)
 	ca.Issue(policytest.Subject{Key: zeroKey, Names: []string{"example.test"}, Validators: 0b111110})
 	if w := ca.Window; w.Policy.String() != policyHash || w.Root.String() != leafHash || w.Hash().String() != windowHash {

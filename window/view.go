@@ -74,7 +74,7 @@ func (v View) Marshal() []byte {
 // at least one window. It verifies no signature. The result aliases b.
 func ParseView(p *policy.Policy, b []byte) (View, error) {
 	s := cryptobyte.String(b)
-	if err := readVersion(&s, viewV1, "view"); err != nil {
+	if _, err := readVersion(&s, "view", viewV1); err != nil {
 		return nil, err
 	}
 	var count uint8

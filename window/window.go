@@ -7,27 +7,12 @@ package window
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 
-	"golang.org/x/crypto/cryptobyte"
-
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
-)
-
-// The first byte of each encoding gives its kind and version.
-const (
-	windowV1 = 0x11
-	signedV1 = 0x21
-	viewV1   = 0x31
-)
-
-const (
-	headerSize = 1 + 2*8 + 5*mtc.HashSize + 2
-	batchSize  = 2*8 + mtc.HashSize
 )
 
 // ErrOtherPolicy is the error for a window that another consortium made, or
@@ -36,7 +21,8 @@ var ErrOtherPolicy = errors.New("window belongs to another policy")
 
 // Window is the state of the CA after one batch.
 type Window struct {
-	// Policy is the hash of the policy in force.
+	Format Format `json:"format"`
+	// Policy is the hash of the founding policy, which is the consortium's identity.
 	Policy mtc.Hash `json:"policy"`
 	// Number is that of the newest batch.
 	Number uint64 `json:"number"`
@@ -51,93 +37,69 @@ type Window struct {
 	Cut mtc.Hash `json:"cut"`
 	// Outcomes is the hash of the batch's outcome list.
 	Outcomes mtc.Hash `json:"outcomes"`
+
+	// The rest is zero in format 1.
+
+	// InForce is the hash of the policy in force.
+	InForce mtc.Hash `json:"in_force,omitzero"`
+	// Amendment is the hash of an amendment that is on its way, or zero.
+	Amendment mtc.Hash `json:"amendment,omitzero"`
+	// Boundary is the number of the log's first batch in format 2.
+	Boundary uint64 `json:"boundary,omitzero"`
+	// Revocations has, for each of Batches, the hash of the revocations that were
+	// decided in it, or zero if there are none.
+	Revocations []mtc.Hash `json:"revocations,omitempty"`
 }
 
-// Next returns the window after prev, which is nil for window 0. The edge is
-// that of the log with the batch appended.
-func Next(p *policy.Policy, prev *Window, batch mtc.Subtree, edge mtc.Edge, cut, outcomes mtc.Hash) *Window {
-	w := &Window{Policy: p.Hash(), Size: edge.Size, Root: edge.Root(), Cut: cut, Outcomes: outcomes}
-	var live []mtc.Subtree
-	if prev != nil {
-		w.Number, w.Previous = prev.Number+1, prev.Hash()
-		live = prev.Batches[max(len(prev.Batches)+1-p.WindowLength, 0):]
-	}
-	w.Batches = slices.Concat(live, []mtc.Subtree{batch})
-	return w
+// liveCount returns how many batches w must list.
+func (w *Window) liveCount(p *policy.Policy) int {
+	return int(min(w.Number, uint64(p.WindowLength-1))) + 1
 }
 
-// Marshal returns the window's one encoding.
-func (w *Window) Marshal() []byte {
-	b := append(make([]byte, 0, headerSize+len(w.Batches)*batchSize), windowV1)
-	b = append(b, w.Policy[:]...)
-	b = binary.BigEndian.AppendUint64(b, w.Number)
-	b = binary.BigEndian.AppendUint64(b, w.Size)
-	for _, h := range []mtc.Hash{w.Root, w.Previous, w.Cut, w.Outcomes} {
-		b = append(b, h[:]...)
-	}
-	b = binary.BigEndian.AppendUint16(b, uint16(len(w.Batches)))
-	for _, batch := range w.Batches {
-		b = binary.BigEndian.AppendUint64(b, batch.Start)
-		b = binary.BigEndian.AppendUint64(b, batch.End)
-		b = append(b, batch.Hash[:]...)
-	}
-	return b
-}
-
-// Parse parses a window of policy p and checks its layout. The policy fixes its
-// size: 179 bytes, and 48 for each live batch.
-func Parse(p *policy.Policy, b []byte) (*Window, error) {
-	s := cryptobyte.String(b)
-	if err := readVersion(&s, windowV1, "window"); err != nil {
-		return nil, err
-	}
-	w := new(Window)
-	var count uint16
-	if !s.CopyBytes(w.Policy[:]) || !s.ReadUint64(&w.Number) || !s.ReadUint64(&w.Size) ||
-		!s.CopyBytes(w.Root[:]) || !s.CopyBytes(w.Previous[:]) || !s.CopyBytes(w.Cut[:]) || !s.CopyBytes(w.Outcomes[:]) ||
-		!s.ReadUint16(&count) || len(s) != int(count)*batchSize {
-		return nil, errors.New("window has the wrong length")
-	}
-	for batch := range slices.Chunk(s, batchSize) {
-		w.Batches = append(w.Batches, mtc.Subtree{
-			Start: binary.BigEndian.Uint64(batch),
-			End:   binary.BigEndian.Uint64(batch[8:]),
-			Hash:  mtc.Hash(batch[16:]),
-		})
-	}
-	if err := w.check(p); err != nil {
-		return nil, err
-	}
-	return w, nil
-}
-
-func readVersion(s *cryptobyte.String, want uint8, kind string) error {
-	var got uint8
-	if !s.ReadUint8(&got) {
-		return fmt.Errorf("%s is empty", kind)
-	}
-	if got != want {
-		return fmt.Errorf("not a %s that this release reads: it starts with %#02x, want %#02x", kind, got, want)
-	}
-	return nil
-}
-
-// check reports whether Next could have made w under p.
+// check reports whether Format.Next could have made w under p.
 func (w *Window) check(p *policy.Policy) error {
 	if w.Policy != p.Hash() {
 		return fmt.Errorf("%w: %s, not %s", ErrOtherPolicy, w.Policy, p.Hash())
 	}
-	if want := min(w.Number, uint64(p.WindowLength-1)) + 1; uint64(len(w.Batches)) != want {
-		return fmt.Errorf("window %d lists %d batches, want %d", w.Number, len(w.Batches), want)
+	if len(w.Batches) != w.liveCount(p) {
+		return fmt.Errorf("window %d lists %d batches, want %d", w.Number, len(w.Batches), w.liveCount(p))
 	}
+	if w.Format == Format2 {
+		if err := w.checkFormat2(); err != nil {
+			return err
+		}
+	}
+	return w.checkRanges()
+}
+
+// checkFormat2 refuses amendments and revocations, since to take such a window
+// and not act on them would be to trust what the consortium has withdrawn.
+func (w *Window) checkFormat2() error {
+	isSet := func(h mtc.Hash) bool { return h != mtc.Hash{} }
+	switch {
+	case w.Boundary > w.Number || len(w.Revocations) != len(w.Batches):
+		return fmt.Errorf("window %d is of format 2, and its batches are not", w.Number)
+	case w.InForce != w.Policy || isSet(w.Amendment):
+		return fmt.Errorf("window %d amends the policy, which this release cannot follow", w.Number)
+	case slices.ContainsFunc(w.Revocations, isSet):
+		return fmt.Errorf("window %d has revocations, which this release cannot apply", w.Number)
+	}
+	return nil
+}
+
+func (w *Window) checkRanges() error {
 	var end uint64
-	if w.First() > 0 {
-		end = w.Batches[0].Start // the batch before is not listed
-	}
 	for i, b := range w.Batches {
+		n := w.First() + uint64(i)
+		if w.FormatOf(n) == Format2 {
+			end++ // the null entry
+		}
+		if i == 0 && n > 0 {
+			end = max(end, b.Start) // the batch before is not listed
+		}
 		if b.End < b.Start || b.End > mtc.MaxLogSize || b.Start != mtc.BatchStart(end, b.Size()) ||
 			b.Size() == 0 && b.Hash != mtc.Root(nil) {
-			return fmt.Errorf("window %d: batch %d cannot be [%d, %d) with head %s", w.Number, w.First()+uint64(i), b.Start, b.End, b.Hash)
+			return fmt.Errorf("window %d: batch %d cannot be [%d, %d) with head %s", w.Number, n, b.Start, b.End, b.Hash)
 		}
 		end = b.End
 	}
@@ -155,6 +117,17 @@ func (w *Window) Hash() mtc.Hash {
 // First returns the number of the oldest batch that w lists.
 func (w *Window) First() uint64 { return w.Number + 1 - uint64(len(w.Batches)) }
 
+// Head returns the range and head of w's own batch, the newest.
+func (w *Window) Head() mtc.Subtree { return w.Batches[len(w.Batches)-1] }
+
+// revocations returns the hash of the revocations of batch n, which w lists.
+func (w *Window) revocations(n uint64) mtc.Hash {
+	if w.Format != Format2 {
+		return mtc.Hash{}
+	}
+	return w.Revocations[n-w.First()]
+}
+
 // Batch returns the range and head of batch n, if w lists it.
 func (w *Window) Batch(n uint64) (mtc.Subtree, bool) {
 	if n < w.First() || n > w.Number {
@@ -171,10 +144,12 @@ func (w *Window) Extends(older *Window) error {
 		return ErrOtherPolicy
 	case w.Number <= older.Number:
 		return fmt.Errorf("window %d does not come after window %d", w.Number, older.Number)
+	case w.FormatOf(older.Number) != older.FormatOf(older.Number), older.Format == Format2 && w.Boundary != older.Boundary:
+		return fmt.Errorf("windows %d and %d differ on where format 2 begins", older.Number, w.Number)
 	}
 	for i, batch := range w.Batches {
 		n := w.First() + uint64(i)
-		if old, ok := older.Batch(n); ok && old != batch {
+		if old, ok := older.Batch(n); ok && (old != batch || older.revocations(n) != w.revocations(n)) {
 			return fmt.Errorf("windows %d and %d have different heads for batch %d", older.Number, w.Number, n)
 		}
 	}

@@ -3,7 +3,6 @@ package window_test
 import (
 	"bytes"
 	"errors"
-	"slices"
 	"testing"
 
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
@@ -13,10 +12,9 @@ import (
 
 // rolled returns a CA whose window of three has rolled, and whose newest batch has one entry.
 func rolled() *policytest.CA {
-	const emptyKey = "\x30\x05\x30\x00\x03\x01\x00"
 	ca := policytest.NewCA(policy.Policy{WindowLength: 3})
 	for _, count := range []int{2, 300, 0, 1} {
-		ca.Issue(slices.Repeat([]policytest.Subject{{Key: []byte(emptyKey), Names: []string{"a.test"}}}, count)...)
+		ca.Issue(subjects(count, 0)...)
 	}
 	return ca
 }
@@ -36,7 +34,7 @@ func TestAnyChangedByteIsRefused(t *testing.T) {
 	}
 	// All of the window and the first signature, and samples of the other four.
 	for i := range encoded {
-		if i > len(encoded)-4*window.SignatureSize && i%101 != 0 {
+		if i > len(encoded)-4*window.MaxSignatureSize && i%101 != 0 {
 			continue
 		}
 		encoded[i] ^= 1 << (i % 8)
@@ -91,6 +89,7 @@ func FuzzParseView(f *testing.F) {
 	ca.Issue()
 	f.Add(window.View{ca.Sign(), older}.Marshal())
 	f.Add(window.View{ca.Sign(2, 5)}.Marshal())
+	f.Add(window.View{ca.Sign(2, 5)}.Bare().Marshal())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		view, err := window.ParseView(ca.Policy, b)
 		if err == nil && (!bytes.Equal(view.Marshal(), b) || len(b) > window.MaxViewSize(ca.Policy)) {

@@ -84,7 +84,7 @@ func TestOwnersSearchTheLog(t *testing.T) {
 	expectRun(t, "watch"+policy+"--from 9 "+name, false, "does not exist yet")
 	expectRun(t, "watch"+policy, false, "at least one domain")
 	var s logsearch.Sighting
-	if err := json.Unmarshal(expectRun(t, "watch"+policy+"--json --key key.der "+name, true, "Searched 2 batches"), &s); err != nil || s.Index != 7 || !s.KnownKey {
+	if err := json.Unmarshal(expectRun(t, "watch"+policy+"--json --key key.der "+name, true, "Searched 2 batches"), &s); err != nil || s.Index != 512+7 || !s.KnownKey {
 		t.Errorf("got %+v: %v", s, err)
 	}
 

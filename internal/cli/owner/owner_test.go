@@ -160,7 +160,7 @@ func TestResume(t *testing.T) {
 		s.interrupt()
 		s.issue()
 		s.wantSaid("Resuming")
-		if receipts := strings.Count(s.said.String(), "Receipt verified"); receipts != 1 || s.issuer.Store.Latest().Size != 1 {
+		if receipts := strings.Count(s.said.String(), "Receipt verified"); receipts != 1 || s.issuer.Store.Latest().Head().Size() != 1 {
 			s.Errorf("the request was sent again:\n%s", &s.said)
 		}
 	})

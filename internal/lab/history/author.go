@@ -21,6 +21,7 @@ type Author struct {
 	Policy *policy.Policy
 	Keys   []*keys.Keys // in the order of the policy's operators
 	Seed   uint64
+	Format window.Format // of the next batch
 
 	// Window is the newest, and Lists the outcome lists that an operator would
 	// keep. They are all empty: no request stands behind the entries.
@@ -41,11 +42,11 @@ func (a *Author) Next(entries int) []bundle.Bundle {
 	}
 	bundles := a.bundles(number, entries)
 	outline := bundle.OutlineOf(bundles)
-	edge, head := edge.AppendBatch(outline.Full, outline.Last)
+	edge, head := a.Format.AppendBatch(edge, outline.Full, outline.Last)
 	list := tally.Empty(a.Policy, number, previous, edge)
 	kept := a.Lists[max(len(a.Lists)+1-tally.HistoryLength(a.Policy), 0):]
 	a.Lists = append(kept[:len(kept):len(kept)], list)
-	a.Window = window.Next(a.Policy, a.Window, head, edge, mtc.Hash{}, list.Name)
+	a.Window = a.Format.Next(a.Policy, a.Window, head, edge, mtc.Hash{}, list.Name)
 	return bundles
 }
 

@@ -11,6 +11,8 @@ import (
 // reads them. Its methods panic on bad arguments. A copy of a CA is a fork of it.
 type CA struct {
 	Policy *policy.Policy
+	// Format is that of the next batch: format 2, unless it is set before the first.
+	Format window.Format
 	// Window is the newest window, or nil before the first Issue.
 	Window *window.Window
 
@@ -28,7 +30,7 @@ type Subject struct {
 // NewCA returns a CA of seven operators, with the policy that New makes.
 func NewCA(template policy.Policy) *CA {
 	p, k := New(template, 7)
-	return &CA{Policy: p, keys: k}
+	return &CA{Policy: p, Format: window.Format2, keys: k}
 }
 
 // Issue appends the next batch, and returns each subject's DER certificate.
@@ -49,8 +51,8 @@ func (ca *CA) Issue(subjects ...Subject) [][]byte {
 		bundles = append(bundles, mtc.Root(last[:mtc.BundleSize]))
 	}
 	var batch mtc.Subtree
-	ca.edge, batch = ca.edge.AppendBatch(bundles, last)
-	ca.Window = window.Next(ca.Policy, ca.Window, batch, ca.edge, mtc.Hash{}, mtc.Hash{})
+	ca.edge, batch = ca.Format.AppendBatch(ca.edge, bundles, last)
+	ca.Window = ca.Format.Next(ca.Policy, ca.Window, batch, ca.edge, mtc.Hash{}, mtc.Hash{})
 
 	tree, certificates := mtc.NewTree(leaves), make([][]byte, len(subjects))
 	for i, s := range subjects {
@@ -69,6 +71,9 @@ func (ca *CA) Sign(operators ...int) *window.Signed {
 	}
 	return s
 }
+
+// Standalone returns the standalone form of a certificate of the newest batch.
+func (ca *CA) Standalone(der []byte) []byte { return must(ca.View()[0].Standalone(ca.Policy, der)) }
 
 // View returns the view that holds only the newest window, signed by all.
 func (ca *CA) View() window.View { return window.View{ca.Sign(1, 2, 3, 4, 5, 6, 7)} }

@@ -67,7 +67,7 @@ func flip(b []byte) []byte { b[len(b)-1] ^= 1; return b }
 func TestAnHonestSourcePasses(t *testing.T) {
 	l := logtest.New(t, 3, 0, 700, 256, 0, 1, 0)
 	r := run(t, l, audit.Options{}, l.URL)
-	if expect(t, l, r, audit.OK, ""); r.Windows != 7 || r.Entries != 960 || r.Tiles != 2*9+1 {
+	if expect(t, l, r, audit.OK, ""); r.Windows != 7 || r.Entries != 960 || r.Tiles != 2*10+1 {
 		t.Errorf("checked %+v", r)
 	}
 	expect(t, l, run(t, l, audit.Options{Sample: 3}, l.URL), audit.OK, "")
@@ -178,7 +178,7 @@ func TestACheckpointOfAnotherTreeIsFlagged(t *testing.T) {
 func TestFrozenMirrorsDoNotVouchForEachOther(t *testing.T) {
 	l := logtest.New(t, 1, 1, 1)
 	frozen := logtest.NewCopy(t, l.Policy(), logstore.Config{})
-	author := &history.Author{Policy: l.Policy(), Keys: l.Author.Keys}
+	author := &history.Author{Policy: l.Policy(), Keys: l.Author.Keys, Format: l.Author.Format}
 	bundles := author.Next(1)
 	logtest.Must(t, author.Publish(frozen.Store, author.Window, bundles, l.Policy().Members()))
 	results, err := audit.Run(t.Context(), audit.Options{
@@ -239,7 +239,7 @@ func TestACertificateIsLookedForAtEachSource(t *testing.T) {
 
 func TestEvidenceOfRightAnswersDoesNotHold(t *testing.T) {
 	l := logtest.New(t, 300)
-	for _, path := range []string{api.PathView, api.OutlinePath(0), api.BundlesPath(0), "/1/tile/0/000"} {
+	for _, path := range []string{api.PathView, api.OutlinePath(0), api.BundlesPath(0), "/1/tile/0/000", "/1/tile/0/002"} {
 		e := run(t, l, audit.Options{}, altering(t, l.Handler, path, flip)).Evidence
 		flip(e.Answers[e.Path])
 		if shown, err := e.Check(t.Context(), l.Policy()); err == nil {

@@ -100,6 +100,9 @@ func (e *exam) checkBatch(ctx context.Context, tree *tree, w *window.Signed, cou
 	if wanted && e.subject.head != head {
 		return fmt.Errorf("%w: its proof does not lead to the signed head of batch %d", ErrNotInLog, w.Number)
 	}
+	if count == everyBundle && head.Size() == 0 {
+		return e.checkPadding(ctx, tree, w)
+	}
 	if count == 0 || head.Size() == 0 {
 		return nil
 	}
@@ -181,10 +184,10 @@ func (e *exam) checkBundles(ctx context.Context, w *window.Signed, b *logclient.
 func (e *exam) checkPadding(ctx context.Context, tree *tree, w *window.Signed) error {
 	head, _ := w.Batch(w.Number)
 	before, ok := w.Batch(w.Number - 1)
-	if !ok || e.SkipTiles {
+	if !ok && w.Number > 0 || e.SkipTiles {
 		return nil
 	}
-	for index := (before.End + bundle.Width - 1) / bundle.Width; index < head.Start/bundle.Width; index++ {
+	for index := (before.End + bundle.Width - 1) / bundle.Width; index*bundle.Width < head.Start; index++ {
 		if _, err := tree.checkEntries(ctx, index); err != nil {
 			return err
 		}

@@ -43,7 +43,7 @@ func TestErrorsTellWrongFromAbsent(t *testing.T) {
 
 func TestABloatedBundleIsNotPassedOn(t *testing.T) {
 	l := logtest.New(t, 256)
-	lean, err := l.EntryTile(0, 256)
+	lean, err := l.EntryTile(1, 256)
 	logtest.Must(t, err)
 	plain, err := new(bundle.Decoder).Inflate(lean)
 	logtest.Must(t, err)

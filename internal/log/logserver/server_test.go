@@ -78,11 +78,17 @@ func checkpoint(t *testing.T, l *logtest.Log) tlog.Tree {
 }
 
 // Torchwood's client shares no code with the store, and checks each entry
-// against the checkpoint's root. The log reaches tiles of level 2.
+// against the checkpoint's root. The log crosses into format 2, and reaches tiles
+// of level 2.
 func TestAnOutsideClientReadsTheTiles(t *testing.T) {
-	l := logtest.New(t, 3, 0, 700)
+	l := logtest.New(t)
+	l.Author.Format = window.Format1
+	for _, size := range []int{3, 0, 700} {
+		l.Append(size, l.Policy().Members())
+	}
+	l.Author.Format = window.Format2
 	old := checkpoint(t, l)
-	for _, size := range []int{256, 32769, 1} {
+	for _, size := range []int{0, 256, 0, 0, 32769, 1, 0} {
 		l.Append(size, l.Policy().Members())
 	}
 	tree := checkpoint(t, l)
@@ -137,11 +143,11 @@ func TestStatusAndCaching(t *testing.T) {
 		{"/v1/batches/0/bundles?count=-1", 400, never},
 		{"/v1/tip?wait=soon", 400, never},
 		{"/1/tile/0/000", 200, forever},
-		{"/1/tile/entries/003.p/10", 200, forever},
-		{"/1/tile/entries/003.p/11", 404, never},
-		{"/1/tile/entries/003", 404, never},
+		{"/1/tile/entries/005.p/10", 200, forever},
+		{"/1/tile/entries/005.p/11", 404, never},
+		{"/1/tile/entries/005", 404, never},
 		{"/1/tile/63/x999/x999/x999/x999/x999/999", 404, never},
-		{"/1/tile/entries/002.p/10", 503, never}, // damaged
+		{"/1/tile/entries/004.p/10", 503, never}, // damaged
 		{"/v1/batches/2/bundles", 503, never},
 	} {
 		if a := get(t, l.URL+c.path); a.status != c.status || a.header.Get("Cache-Control") != c.cache {

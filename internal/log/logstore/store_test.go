@@ -182,7 +182,7 @@ func TestPruningKeepsLiveBatchesAndTheTree(t *testing.T) {
 	width := int(l.Latest().Size / bundle.Width)
 	want, err := l.HashTile(1, 0, width)
 	logtest.Must(t, errors.Join(err, l.Prune()))
-	if _, _, _, err := l.Prove(0, 0); err != nil {
+	if _, _, _, err := l.Prove(0, 512); err != nil {
 		t.Fatalf("pruned by default: %v", err)
 	}
 	if _, err := logstore.Open(l.Dir, l.Policy(), logstore.Config{RetainBatches: logtest.WindowLength - 1}, logtest.Logger(t)); err == nil {

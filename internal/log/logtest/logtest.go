@@ -96,7 +96,7 @@ func NewWithPeriod(t testing.TB, period time.Duration, sizes ...int) *Log {
 		template.Operators = append(template.Operators, policy.Operator{URL: fmt.Sprintf("%s/op%d", url, i+1)})
 	}
 	p, keys := policytest.New(template, operators)
-	l := &Log{Copy: NewCopy(t, p, logstore.Config{}), Author: &history.Author{Policy: p, Keys: keys}}
+	l := &Log{Copy: NewCopy(t, p, logstore.Config{}), Author: &history.Author{Policy: p, Keys: keys, Format: window.Format2}}
 	for i := range operators {
 		prefix := fmt.Sprintf("/op%d", i+1)
 		mux.Handle(prefix+"/", http.StripPrefix(prefix, l.Handler))

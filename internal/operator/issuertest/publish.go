@@ -24,11 +24,11 @@ func (i *Issuer) Publish(signers policy.Set) {
 	included := i.settle(batch)
 	bundles := i.pack(batch, included)
 	outline := bundle.OutlineOf(bundles)
-	edge, head := i.edge.AppendBatch(outline.Full, outline.Last)
+	edge, head := window.Format2.AppendBatch(i.edge, outline.Full, outline.Last)
 	for n, r := range included {
 		r.status.Entries = []api.Entry{{Batch: batch, Index: head.Start + uint64(n), Validators: validators(r)}}
 	}
-	w := window.Next(i.Policy, previous, head, edge, mtc.Hash{}, mtc.Hash{})
+	w := window.Format2.Next(i.Policy, previous, head, edge, mtc.Hash{}, mtc.Hash{})
 	i.edge = edge
 	check(i.t, i.Store.Stage(w, bundles))
 	i.sign(w, signers)

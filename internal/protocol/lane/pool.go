@@ -192,7 +192,7 @@ func (p *Pool) AddParcel(c *Parcel) []*Link {
 func (p *Pool) AddRecord(c *Record) []*Link {
 	link := &Link{Name: c.Name, Operator: c.Operator, Batch: c.Batch, Seq: c.Seq, Load: c.Load(), parent: c.Parent, holds: c.Holds}
 	if s := c.Cosignature; s != nil {
-		link.Cosignature = &window.Signature{Operator: s.Operator, Window: slices.Clone(s.Window), Checkpoint: slices.Clone(s.Checkpoint)}
+		link.Cosignature = new(s.Clone())
 	}
 	link.Yes = make([]Slot, len(c.Yes))
 	for i, id := range c.Yes {
