@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/log/logclient"
@@ -15,54 +17,120 @@ import (
 const (
 	// maxAsked bounds one round. The next round draws its sources afresh.
 	maxAsked = 8
-	// headStart is how long a source has before the next is asked as well.
+	// headStart is how long a source has, when somebody is waiting, before the
+	// next is asked as well.
 	headStart    = 250 * time.Millisecond
 	roundTimeout = 15 * time.Second
+	// grudgePeriods is for how many periods a source that was no help is asked last.
+	grudgePeriods = 24
 )
 
-// ask merges the views of sources, drawn at random, until enough returns true.
-func (u *Updater) ask(ctx context.Context, enough func() bool) error {
+// A sourceList orders sources by how they have behaved.
+type sourceList struct {
+	all    []*logclient.Client
+	grudge time.Duration
+
+	mu      sync.Mutex
+	setBack map[*logclient.Client]time.Time // when each was last of no help
+}
+
+// order returns the sources at random, but for those that were lately of no
+// help. They come last, the latest at the end.
+func (l *sourceList) order() []*logclient.Client {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for source, when := range l.setBack {
+		if time.Since(when) > l.grudge {
+			delete(l.setBack, source)
+		}
+	}
+	order := slices.Clone(l.all)
+	rand.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
+	slices.SortStableFunc(order, func(a, b *logclient.Client) int { return l.setBack[a].Compare(l.setBack[b]) })
+	return order
+}
+
+func (l *sourceList) note(source *logclient.Client, helped bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if helped {
+		delete(l.setBack, source)
+	} else {
+		l.setBack[source] = time.Now()
+	}
+}
+
+// A round says how hard to ask.
+type round struct {
+	most      int           // sources
+	headStart time.Duration // that each has before the next is asked as well
+	// enough ends the round after an answer. If it is nil, the first answer that
+	// is as new as the view held does.
+	enough func() bool
+}
+
+type answer struct {
+	source *logclient.Client
+	view   window.View
+	err    error
+}
+
+// ask merges the answers of sources, and returns how many it asked.
+func (u *Updater) ask(ctx context.Context, r round) (asked int, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
 	defer cancel()
-	type answer struct {
-		source string
-		view   window.View
-		err    error
-	}
-	order := rand.Perm(len(u.sources))
-	order = order[:min(len(order), maxAsked)]
+	order := u.sources.order()
+	order = order[:min(len(order), r.most)]
 	answers := make(chan answer, len(order))
 
 	var failures []error
-	for asked, answered := 0, 0; answered < len(order); {
+	for answered := 0; answered < len(order); {
 		var impatient <-chan time.Time
 		if asked < len(order) {
-			go func(source *logclient.Client) {
+			source := order[asked]
+			u.sources.note(source, false) // which stands if it stays silent
+			go func() {
 				view, err := source.View(ctx)
-				answers <- answer{source.URL(), view, err}
-			}(u.sources[order[asked]])
-			asked, impatient = asked+1, time.After(headStart)
+				answers <- answer{source, view, err}
+			}()
+			asked, impatient = asked+1, time.After(r.headStart)
 		}
 		select {
 		case <-impatient:
 		case a := <-answers:
 			answered++
-			if a.err == nil {
-				a.err = u.verifier.Update(a.view)
+			err := u.take(a)
+			if err != nil {
+				failures = append(failures, fmt.Errorf("%s: %w", a.source.URL(), err))
 			}
-			if a.err != nil {
-				failures = append(failures, fmt.Errorf("%s: %w", a.source, a.err))
-			}
-			// An older view may bring the signature that was missing.
-			if (a.err == nil || errors.Is(a.err, verify.ErrRollback)) && enough() {
-				return firstConflict(failures)
+			if r.endsWith(err) {
+				return asked, firstConflict(failures)
 			}
 		}
 	}
 	if conflict := firstConflict(failures); conflict != nil || len(failures) < len(order) {
-		return conflict
+		return asked, conflict
 	}
-	return fmt.Errorf("no source gave a current view:\n%w", errors.Join(failures...))
+	return asked, fmt.Errorf("no source gave a current view:\n%w", errors.Join(failures...))
+}
+
+// take merges one answer.
+func (u *Updater) take(a answer) error {
+	if a.err != nil {
+		return a.err
+	}
+	err := u.verifier.Update(a.view)
+	u.sources.note(a.source, err == nil && !u.overdue(a.view))
+	return err
+}
+
+// endsWith reports whether the round is over after an answer with this error.
+func (r round) endsWith(err error) bool {
+	if r.enough == nil {
+		return err == nil
+	}
+	// An older view may bring the signature that was missing.
+	return (err == nil || errors.Is(err, verify.ErrRollback)) && r.enough()
 }
 
 func firstConflict(failures []error) error {

@@ -1,8 +1,8 @@
 // Package mtctls connects Lantern certificates to running TLS programs.
 //
 // A client runs an [Updater], which keeps a [verify.Verifier] supplied with
-// windows. A server uses a [Selector], which goes on presenting an older
-// certificate until clients can be expected to have the window for a newer one.
+// windows. A server uses a [Selector], which presents the smallest certificate
+// that each client can check, and follows renewals on disk.
 package mtctls
 
 import (
@@ -11,14 +11,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math/rand/v2"
 	"net/http"
 	"sync"
 	"time"
 
 	"github.com/google/renameio/v2/maybe"
+	"golang.org/x/time/rate"
 
-	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/base/userfile"
 	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/policy"
@@ -46,7 +45,10 @@ type Updater struct {
 	policy   *policy.Policy
 	verifier *verify.Verifier
 	options  Options
-	sources  []*logclient.Client
+	sources  *sourceList
+
+	demand  chan struct{} // holds a token while a certificate has sources asked
+	demands *rate.Limiter // of such rounds
 
 	saving sync.Mutex
 	saved  []byte // what the state file holds; guarded by saving
@@ -62,7 +64,12 @@ func NewUpdater(p *policy.Policy, options Options) (*Updater, error) {
 	if err != nil {
 		return nil, err
 	}
-	u := &Updater{policy: p, verifier: verify.New(p), options: options, sources: sources}
+	u := &Updater{
+		policy: p, verifier: verify.New(p), options: options,
+		sources: &sourceList{all: sources, grudge: grudgePeriods * p.Period, setBack: make(map[*logclient.Client]time.Time)},
+		demand:  make(chan struct{}, 1),
+		demands: rate.NewLimiter(rate.Every(p.Period/demandsPerPeriod), demandBurst),
+	}
 	if options.StateFile == "" {
 		return u, nil
 	}
@@ -81,40 +88,9 @@ func NewUpdater(p *policy.Policy, options Options) (*Updater, error) {
 // Verifier returns the verifier that u updates.
 func (u *Updater) Verifier() *verify.Verifier { return u.verifier }
 
-// Run refreshes the view soon after each close, and goes on asking, less and
-// less often, while the window is late or a signer is missing. It passes each
-// failed refresh to report, and returns when ctx ends.
-func (u *Updater) Run(ctx context.Context, report func(error)) {
-	for {
-		err := u.Refresh(ctx)
-		if ctx.Err() != nil {
-			return
-		}
-		if err != nil {
-			report(err)
-		}
-		if !pace.For(ctx, u.pause(err == nil && u.complete())) {
-			return
-		}
-	}
-}
-
-// pause returns the time until the next refresh. Jitter keeps relying parties
-// from arriving together.
-func (u *Updater) pause(complete bool) time.Duration {
-	now, period := u.options.Now(), u.policy.Period
-	step := max(period/120, 100*time.Millisecond)
-	untilClose := min(u.policy.Close(u.policy.OpenBatch(now)).Sub(now), period)
-	if complete {
-		return untilClose + rand.N(step)
-	}
-	sinceClose := period - untilClose
-	return min(max(sinceClose/2, step/2), period/12, untilClose) + rand.N(step)
-}
-
 // complete reports whether every operator has signed the batch that closed last.
 func (u *Updater) complete() bool {
-	open := u.policy.OpenBatch(u.options.Now())
+	open := u.policy.OpenBatch(u.now())
 	return open > 0 && u.verifier.View().Signers(open-1) == u.policy.Members()
 }
 
@@ -122,21 +98,8 @@ func (u *Updater) complete() bool {
 // fails if none gave a view as new as the one held, and with a
 // [*verify.ConflictError] if any showed a fork. What is held stays in use.
 func (u *Updater) Refresh(ctx context.Context) error {
-	return errors.Join(u.ask(ctx, u.complete), u.save())
-}
-
-// Verify is the verifier's Verify at the present time, except that it asks
-// sources if a newer view could change the answer. Whoever presents a
-// certificate can cause those calls, so TLS clients should use Run.
-func (u *Updater) Verify(ctx context.Context, der []byte, name string) error {
-	check := func() error { return u.verifier.Verify(der, name, u.options.Now()) }
-	settled := func() bool { return !verify.NeedsView(check()) }
-	if !settled() {
-		if err := errors.Join(u.ask(ctx, settled), u.save()); err != nil {
-			return errors.Join(check(), err)
-		}
-	}
-	return check()
+	_, err := u.ask(ctx, round{most: maxAsked, headStart: headStart, enough: u.complete})
+	return errors.Join(err, u.save())
 }
 
 func (u *Updater) restore(encoded []byte) error {

@@ -10,7 +10,13 @@ import (
 // whose certificate v trusts for the server name, on resumed sessions too. All
 // else, the clock included, is copied from base, which may be nil. A
 // VerifyConnection in base runs after v has accepted.
-func (v *Verifier) TLSConfig(base *tls.Config) *tls.Config {
+//
+// It never asks for a newer view: mtctls.Updater has one that does.
+func (v *Verifier) TLSConfig(base *tls.Config) *tls.Config { return TLSConfig(base, v.Verify) }
+
+// TLSConfig is [Verifier.TLSConfig] for any function that judges a server's
+// certificate as [Verifier.Verify] does.
+func TLSConfig(base *tls.Config, verify func(der []byte, name string, now time.Time) error) *tls.Config {
 	config := base.Clone()
 	if config == nil {
 		config = new(tls.Config)
@@ -26,7 +32,7 @@ func (v *Verifier) TLSConfig(base *tls.Config) *tls.Config {
 		if state.ServerName == "" || len(state.PeerCertificates) == 0 {
 			return errors.New("verifying a Lantern certificate needs a server with a DNS name: set ServerName")
 		}
-		if err := v.Verify(state.PeerCertificates[0].Raw, state.ServerName, now()); err != nil || next == nil {
+		if err := verify(state.PeerCertificates[0].Raw, state.ServerName, now()); err != nil || next == nil {
 			return err
 		}
 		return next(state)

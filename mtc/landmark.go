@@ -1,0 +1,114 @@
+package mtc
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"golang.org/x/crypto/cryptobyte"
+)
+
+// ExtensionTrustAnchors is the number of the TLS extension trust_anchors, in
+// which a client says what it can verify. IANA has assigned none yet, so this is
+// the one that Chromium uses.
+const ExtensionTrustAnchors = 0xca34
+
+// The arcs below a CA ID that name one landmark, and all up to one.
+const landmarkArc, landmarkGroupArc = ".1.", ".2."
+
+// Landmark returns the number of the landmark that a batch ends at. Landmark 0
+// is the empty log.
+func Landmark(batch uint64) uint64 { return batch + 1 }
+
+// LandmarkList returns the draft's list of active landmarks (section 6.3.3). The
+// batches are consecutive and end with batch newest, and the log had size before
+// them.
+//
+// A batch is a subtree of its landmark only if a null entry precedes it, so the
+// list starts after the last batch that has none, as those of format 1 may not.
+func LandmarkList(newest, size uint64, batches []Subtree) []byte {
+	sizes := []uint64{size}
+	for _, b := range batches {
+		if b.Start <= size {
+			sizes = nil
+		}
+		sizes, size = append(sizes, b.End), b.End
+	}
+	list := fmt.Appendf(nil, "%d %d\n", Landmark(newest), len(sizes)-1)
+	for _, size := range slices.Backward(sizes) {
+		list = fmt.Appendf(list, "%d\n", size)
+	}
+	return list
+}
+
+// TrustAnchors is what a client says that it can verify of one CA's certificates.
+type TrustAnchors struct {
+	// CA is set if it takes the standalone form.
+	CA bool
+	// Last is its newest landmark, and stands for all active ones up to that.
+	// It is zero if the client has none.
+	Last uint64
+
+	singles []uint64
+}
+
+// Has reports whether the client has the head of a batch that is still valid.
+func (a TrustAnchors) Has(batch uint64) bool {
+	return Landmark(batch) <= a.Last || slices.Contains(a.singles, Landmark(batch))
+}
+
+// MarshalTrustAnchors returns the body of the extension for a client that takes
+// the standalone form, and has the active landmarks up to last, if that is not zero.
+func MarshalTrustAnchors(caID string, last uint64) []byte {
+	id := caID
+	if last > 0 {
+		id += landmarkGroupArc + strconv.Itoa(LogNumber) + "." + strconv.FormatUint(last, 10)
+	}
+	var b cryptobyte.Builder
+	b.AddUint16LengthPrefixed(func(b *cryptobyte.Builder) {
+		b.AddUint8LengthPrefixed(func(b *cryptobyte.Builder) { b.AddBytes(appendBinaryID(nil, id)) })
+	})
+	return b.BytesOrPanic()
+}
+
+// ParseTrustAnchors reads the body of the extension. It returns false if that is
+// malformed, or names neither the CA nor any of its landmarks.
+func ParseTrustAnchors(caID string, body []byte) (a TrustAnchors, ok bool) {
+	s, ids := cryptobyte.String(body), cryptobyte.String(nil)
+	if !s.ReadUint16LengthPrefixed(&ids) || !s.Empty() {
+		return TrustAnchors{}, false
+	}
+	log := strconv.Itoa(LogNumber)
+	ca, single, group := KeyID(caID), appendBinaryID(nil, caID+landmarkArc+log), appendBinaryID(nil, caID+landmarkGroupArc+log)
+	for !ids.Empty() {
+		var id cryptobyte.String
+		if !ids.ReadUint8LengthPrefixed(&id) {
+			return TrustAnchors{}, false
+		}
+		a.CA = a.CA || bytes.Equal(id, ca)
+		if n, ok := lastComponent(id, group); ok {
+			a.CA, a.Last = true, max(a.Last, n)
+		}
+		if n, ok := lastComponent(id, single); ok {
+			a.singles = append(a.singles, n)
+		}
+	}
+	return a, a.CA || a.singles != nil
+}
+
+// lastComponent returns the one component that a binary ID has after prefix.
+func lastComponent(id, prefix []byte) (n uint64, ok bool) {
+	const maxDigits = 9 // of seven bits each
+	digits, ok := bytes.CutPrefix(id, prefix)
+	if !ok || len(digits) == 0 || len(digits) > maxDigits || digits[0] == 0x80 {
+		return 0, false
+	}
+	for i, d := range digits {
+		if more := d&0x80 != 0; more != (i < len(digits)-1) {
+			return 0, false
+		}
+		n = n<<7 | uint64(d&0x7f)
+	}
+	return n, true
+}
