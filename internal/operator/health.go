@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"errors"
 	"sync"
 	"time"
 
@@ -34,18 +35,37 @@ func (o *Operator) Health() api.Health {
 func (o *Operator) currentHealth() api.Health {
 	health := api.Health{Operator: o.number, Policy: o.policy.Hash(), Recovering: true}
 	if s := o.session.Load(); s != nil {
-		var own api.Health
+		var own node.Health
 		if s.ask(func(n *node.Node) { own = n.Health() }) == nil {
-			health = own
+			health.Recovering, health.Published, health.Round, health.Backlog = own.Recovering, own.Published, own.Round, own.Backlog
+			for _, p := range own.Peers {
+				health.Peers = append(health.Peers, api.Peer{
+					Operator: p.Operator, Up: p.Up, Recovering: p.Recovering, Published: p.Published,
+					ClockOffset: p.ClockOffset, Verdicts: p.Verdicts, Disagreements: p.Disagreements,
+				})
+			}
 		}
 	}
 	health.Release = version.String()
 	health.Recovering = health.Recovering || !o.servesLog()
 	health.Evidence, health.Allowances = len(o.Evidence()), o.config.Validation.Allowances(o.policy)
-	if time.Since(time.Unix(o.lastFailure.Load(), 0)) < 10*reopenPause {
-		health.Failing = "disk"
+	if last := o.lastFailure.Load(); last != nil && time.Since(last.at) < 10*reopenPause {
+		health.Failing = last.cause()
 	} else if o.validator.Failing() {
 		health.Failing = "resolver or network"
 	}
 	return health
+}
+
+// cause names what failed, for anyone to read. The operator's log has the error.
+func (f *failure) cause() string {
+	switch {
+	case errors.Is(f.err, node.ErrDiverged):
+		return "tally"
+	case errors.Is(f.err, node.ErrKey):
+		return "signing key"
+	case errors.Is(f.err, node.ErrFork):
+		return "sign-once check"
+	}
+	return "disk"
 }

@@ -15,14 +15,15 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/lantern-trust/lantern/internal/acme"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/log/mirror"
 	"github.com/lantern-trust/lantern/internal/operator/config"
+	"github.com/lantern-trust/lantern/internal/operator/driver"
 	"github.com/lantern-trust/lantern/internal/operator/peer"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
-	"github.com/lantern-trust/lantern/internal/protocol/node"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/internal/storage/datadir"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
@@ -57,7 +58,8 @@ type Operator struct {
 	health             healthCache
 	// logCurrent is set once the log has caught up with the node, after a start.
 	logCurrent  atomic.Bool
-	lastFailure atomic.Int64 // when a session last ended in an error, in Unix seconds
+	lastFailure atomic.Pointer[failure]
+	badMessages [policy.MaxOperator + 1]rate.Sometimes // by peer: limits the log lines
 }
 
 // Open prepares an operator, and locks its data directory until Run returns.
@@ -72,6 +74,9 @@ func Open(c *config.Config, log *slog.Logger, wrap Parts) (_ *Operator, err erro
 	}
 	o := &Operator{config: c, policy: p, number: id.Number, log: log, metrics: prometheus.NewRegistry()}
 	o.counters = newCounters(o.metrics)
+	for peer := range p.Members().All() {
+		o.badMessages[peer].Interval = time.Minute
+	}
 	if o.dir, err = datadir.Open(c.Data, p, id.Number); err != nil {
 		return nil, err
 	}
@@ -154,5 +159,5 @@ func (o *Operator) watchLog(ctx context.Context) error {
 // Seed makes a new operator start from a history that was made by other means.
 // history is the outcome lists that it would have kept, ending with latest's.
 func Seed(walDir string, latest *window.Signed, history tally.History) error {
-	return node.Seed(wal.Dir(walDir), latest, history)
+	return driver.Seed(wal.Dir(walDir), latest, history)
 }

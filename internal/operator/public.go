@@ -47,7 +47,7 @@ func (o *Operator) servesLog() bool {
 	if err != nil {
 		return false
 	}
-	if last := s.view.Load().outcomes.Last(); last != nil {
+	if last := s.view.Load().Outcomes.Last(); last != nil {
 		if latest := o.store.Latest(); latest == nil || latest.Number < last.Batch {
 			return false
 		}

@@ -13,13 +13,13 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/lantern-trust/lantern/api"
-	"github.com/lantern-trust/lantern/internal/acme"
 	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/operator/driver"
+	"github.com/lantern-trust/lantern/internal/operator/peer"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/node"
-	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
-	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/mtc"
 )
 
 const (
@@ -37,12 +37,14 @@ type session struct {
 	ctx  context.Context // ends with the session
 	node *node.Node      // only the loop touches it
 	wal  *wal.Log
+	// offers has room for the answer to each parcel on its way. Only the loop touches it.
+	offers map[mtc.Hash]chan<- node.Answer
 
 	// The inputs, by rank. Anyone can send queries, so they have a queue of their
 	// own, which no parcel waits in.
 	urgent, bulk, queries chan func()
 
-	view         atomic.Pointer[view]
+	view         atomic.Pointer[node.Summary] // for those who cannot wait for the loop
 	confirmation signal
 
 	jobs     sync.WaitGroup
@@ -53,12 +55,10 @@ type session struct {
 	verdicts verdictQueue
 }
 
-// A view is what other goroutines may know of the node without asking the loop.
-type view struct {
-	recovering bool
-	outcomes   tally.History
-	confirmed  uint64
-	closed     api.RetryError // why no parcel would be taken, or zero
+// A failure is what ended a session.
+type failure struct {
+	err error
+	at  time.Time
 }
 
 // runNode runs one session after another. It gives up only on damaged state.
@@ -69,7 +69,7 @@ func (o *Operator) runNode(ctx context.Context) error {
 			return errors.Join(err, errors.New(`see "Lost disk" in docs/runbooks.md`))
 		}
 		if ctx.Err() == nil {
-			o.lastFailure.Store(time.Now().Unix())
+			o.lastFailure.Store(&failure{err, time.Now()})
 			o.log.Error("stopped issuing; starting again from the disk", "error", err)
 		}
 		if !pace.For(ctx, reopenPause) {
@@ -80,8 +80,8 @@ func (o *Operator) runNode(ctx context.Context) error {
 
 func (o *Operator) runSession(ctx context.Context) error {
 	cores := runtime.GOMAXPROCS(0)
-	n, log, err := node.Open(node.Config{
-		Policy: o.policy, Self: o.number, Keys: o.parts.keys, Proofs: o.newProofCheck,
+	n, log, err := driver.Open(node.Config{
+		Policy: o.policy, Self: o.number, Keys: o.parts.keys,
 		Rate: o.intakeRate(), Boot: rand.Uint64() | 1, Log: o.log,
 	}, o.parts.wal, o.parts.now())
 	if err != nil {
@@ -89,12 +89,12 @@ func (o *Operator) runSession(ctx context.Context) error {
 	}
 	ctx, end := context.WithCancel(ctx)
 	s := &session{
-		Operator: o, ctx: ctx, node: n, wal: log,
+		Operator: o, ctx: ctx, node: n, wal: log, offers: map[mtc.Hash]chan<- node.Answer{},
 		urgent: make(chan func(), queueLength), bulk: make(chan func(), queueLength), queries: make(chan func(), queueLength),
 		cores: semaphore.NewWeighted(int64(max(1, cores-1))), inFlight: semaphore.NewWeighted(maxInFlight),
 		lookups: semaphore.NewWeighted(int64(max(1, cores-1))),
 	}
-	s.view.Store(&view{recovering: true})
+	s.view.Store(&node.Summary{Recovering: true})
 	o.session.Store(s)
 	err = s.loop()
 	o.session.Store(nil)
@@ -106,16 +106,6 @@ func (o *Operator) runSession(ctx context.Context) error {
 
 func (o *Operator) intakeRate() int {
 	return cmp.Or(o.config.Intake.Rate, ratePerCore*runtime.GOMAXPROCS(0))
-}
-
-func (o *Operator) newProofCheck() func(*request.Request, request.ID) error {
-	verifier := request.NewVerifier(o.policy)
-	return func(r *request.Request, id request.ID) error {
-		if r.Method == request.ACME {
-			return acme.VerifyProof(o.policy, r)
-		}
-		return verifier.Verify(r, id)
-	}
 }
 
 func (s *session) loop() error {
@@ -135,10 +125,10 @@ func (s *session) loop() error {
 			input()
 		}
 		s.node.Tick(s.parts.now())
-		s.node.SetBlind(s.validator.Failing())
-		out := s.node.Advance()
-		timer.Reset(out.Wait)
-		if err := out.Apply(world{s}); err != nil {
+		s.node.SetImpaired(s.validator.Failing())
+		ready := s.node.Advance()
+		timer.Reset(ready.Wait)
+		if err := driver.Apply(ready, world{s}); err != nil {
 			return err
 		}
 		s.updateView()
@@ -161,17 +151,18 @@ func (s *session) nextInput(began time.Time) func() {
 }
 
 func (s *session) updateView() {
-	old, now := s.view.Load(), view{recovering: s.node.Recovering(), outcomes: s.node.Outcomes(), confirmed: s.node.Confirmed()}
-	now.closed.Reason, now.closed.After = s.node.Closed()
-	news := now.recovering != old.recovering || now.outcomes.Last() != old.outcomes.Last()
-	if news || now.confirmed != old.confirmed || now.closed != old.closed {
+	old, now := s.view.Load(), s.node.Summary()
+	last := now.Outcomes.Last()
+	published := last != old.Outcomes.Last()
+	news := published || now.Recovering != old.Recovering
+	if news || now.Confirmed != old.Confirmed || now.Closed != old.Closed {
 		s.view.Store(new(now))
 		s.confirmation.notify()
 	}
 	if news {
 		s.changed.notify()
 	}
-	if last := now.outcomes.Last(); !old.recovering && last != old.outcomes.Last() {
+	if published && !old.Recovering {
 		s.counters.followed(last, s.parts.now().Sub(s.policy.Close(last.Batch)))
 	}
 }
@@ -202,7 +193,7 @@ func (s *session) ask(f func(*node.Node)) error {
 // ready returns the session, once it may answer clients.
 func (o *Operator) ready() (*session, error) {
 	s := o.session.Load()
-	if s == nil || s.view.Load().recovering {
+	if s == nil || s.view.Load().Recovering {
 		return nil, errCatchingUp()
 	}
 	return s, nil
@@ -222,11 +213,11 @@ func (in inbox) Receive(from int, raw []byte) {
 	}
 	m, err := message.Decode(in.policy, in.parts.keys, raw)
 	if err != nil {
-		in.log.Debug("dropped a peer's message", "peer", from, "error", err)
+		in.badMessages[from].Do(func() { in.log.Warn("dropped a peer's message", "peer", from, "error", err) })
 		return
 	}
 	queue := s.urgent
-	if m.Kind == message.Parcel || m.Kind == message.Page || m.Kind == message.Ask {
+	if driver.ClassOf(raw) == peer.Bulk {
 		queue = s.bulk
 	}
 	s.post(queue, func() { s.node.Receive(from, m) })

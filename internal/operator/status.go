@@ -66,14 +66,14 @@ func (l *lookup) run(ctx context.Context, left []int) ([]int, error) {
 }
 
 func (l *lookup) find(ctx context.Context, left []int) (_ []int, barrier uint64, err error) {
-	history := l.view.Load().outcomes
+	history := l.view.Load().Outcomes
 	left, err = l.inTurns(ctx, left, func(i int) bool { return l.findSettled(history, i) })
 	if len(left) == 0 || err != nil {
 		return left, 0, err
 	}
 	pending := make(map[int]tally.Outcome, len(left))
 	err = l.ask(func(n *node.Node) {
-		history, barrier = n.Outcomes(), n.Barrier()
+		history, barrier = n.Summary().Outcomes, n.Barrier()
 		for _, i := range left {
 			if o, ok := n.Pending(l.ids[i]); ok {
 				pending[i] = o
@@ -142,7 +142,7 @@ func (s *session) awaitBarrier(ctx context.Context, barrier uint64) bool {
 	defer cancel()
 	for {
 		next := s.confirmation.wait()
-		if s.view.Load().confirmed >= barrier {
+		if s.view.Load().Confirmed >= barrier {
 			return true
 		}
 		select {

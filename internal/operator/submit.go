@@ -10,6 +10,7 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/protocol/node"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
@@ -47,11 +48,11 @@ type answer struct {
 func (o *Operator) Refusal(requests int) error {
 	s, err := o.ready()
 	if err == nil {
-		closed := s.view.Load().closed
+		closed := s.view.Load().Closed
 		if closed.Reason == "" {
 			return nil
 		}
-		err = new(closed)
+		err = retry(&closed)
 	}
 	o.counters.submitted(requests, nil)
 	return err
@@ -65,7 +66,7 @@ func (o *Operator) Submit(ctx context.Context, requests []*request.Request) (rec
 		return nil, err
 	}
 	answers := make(chan answer, len(requests))
-	o.distribute(requests, s.view.Load().outcomes, answers)
+	o.distribute(requests, s.view.Load().Outcomes, answers)
 	receipts = make([]*request.Receipt, len(requests))
 	var refusal error
 	for range requests {
@@ -182,18 +183,23 @@ func (o *Operator) collectHolds(body []byte) (*lane.Parcel, []request.Hold, erro
 		return nil, nil, &api.RetryError{Reason: "requests are coming faster than the operators can take them", After: time.Second}
 	}
 	defer s.inFlight.Release(int64(parcel.Cost))
-	type result struct {
-		holds []request.Hold
-		err   error
-	}
-	done := make(chan result, 1)
+	done := make(chan node.Answer, 1)
 	s.post(s.bulk, func() {
-		s.node.Offer(m, func(holds []request.Hold, err error) { done <- result{holds, err} })
+		if refusal := s.node.Offer(m); refusal != nil {
+			done <- node.Answer{Refusal: refusal}
+		} else {
+			s.offers[parcel.Name] = done
+		}
 	})
 	select {
-	case r := <-done:
-		return parcel, r.holds, r.err
+	case a := <-done:
+		if a.Refusal != nil {
+			return nil, nil, retry(a.Refusal)
+		}
+		return parcel, a.Holds, nil
 	case <-s.ctx.Done():
 		return nil, nil, errCatchingUp()
 	}
 }
+
+func retry(r *node.Refusal) error { return &api.RetryError{Reason: r.Reason, After: r.After} }

@@ -6,16 +6,19 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/bundle"
+	"github.com/lantern-trust/lantern/internal/acme"
+	"github.com/lantern-trust/lantern/internal/operator/driver"
 	"github.com/lantern-trust/lantern/internal/operator/peer"
 	"github.com/lantern-trust/lantern/internal/protocol/node"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/window"
 )
 
-// world is a session as its node sees it: a node.World and a node.Store.
+// world is a session as its node sees it: a driver.World and driver.Tools.
 type world struct{ *session }
 
 func (w world) Commit(entries []wal.Entry) error   { return w.wal.Commit(entries) }
@@ -33,7 +36,7 @@ func (w world) Publish(signed *window.Signed) error {
 		return err
 	}
 	// A recovery publishes old windows again, which is no news.
-	if v := w.view.Load(); !v.recovering && (v.outcomes.Last() == nil || v.outcomes.Last().Batch < signed.Number) {
+	if v := w.view.Load(); !v.Recovering && (v.Outcomes.Last() == nil || v.Outcomes.Last().Batch < signed.Number) {
 		head, _ := signed.Batch(signed.Number)
 		w.log.Info("published", "batch", signed.Number, "entries", head.Size(), "signers", signed.Signers(),
 			"after_close", w.parts.now().Sub(w.policy.Close(signed.Number)).Round(time.Millisecond))
@@ -62,21 +65,47 @@ func (w world) SendStored(to int, name mtc.Hash) {
 	})
 }
 
-func (w world) Start(job node.Job) {
-	w.jobs.Go(func() { w.post(w.urgent, w.run(job)) })
+func (w world) Cosign(of *window.Window, at time.Time) (window.Signature, error) {
+	return w.parts.keys.Cosign(of, at)
 }
 
-func (w world) run(job node.Job) (then func()) {
-	if job.Urgent {
+func (w world) Prove(requests []*request.Request, ids []request.ID) { prove(w.policy, requests, ids) }
+
+// prove is driver.Tools.Prove, for requests through either door.
+func prove(p *policy.Policy, requests []*request.Request, ids []request.ID) {
+	verifier := request.NewVerifier(p)
+	for i, r := range requests {
+		switch {
+		case r == nil:
+		case r.Method == request.ACME && acme.VerifyProof(p, r) != nil, r.Method != request.ACME && verifier.Verify(r, ids[i]) != nil:
+			requests[i] = nil
+		}
+	}
+}
+
+func (w world) Answer(a node.Answer) {
+	w.offers[a.Parcel] <- a
+	delete(w.offers, a.Parcel)
+}
+
+func (w world) Start(task node.Task) {
+	w.jobs.Go(func() {
+		err := w.perform(task)
+		w.post(w.urgent, func() { w.node.Done(task, err) })
+	})
+}
+
+func (w world) perform(task node.Task) error {
+	if task.Urgent() {
 		w.pressing.add(1, w.validator)
 		defer w.pressing.add(-1, w.validator)
 	} else {
-		if w.cores.Acquire(w.ctx, 1) != nil {
-			return func() {}
+		if err := w.cores.Acquire(w.ctx, 1); err != nil {
+			return err
 		}
 		defer w.cores.Release(1)
 	}
-	return job.Run(w)
+	return driver.Perform(w.policy, task, w)
 }
 
 // pressing counts the urgent jobs. While there is one, no validation starts.
@@ -98,7 +127,7 @@ func (p *pressing) add(jobs int, v *validate.Validator) {
 func (w world) Validate(c *node.Check) {
 	job := validate.Job{
 		ID: c.ID, Request: c.Request, Batch: c.Batch, Reserve: c.Reserve,
-		Need: c.Need, Done: func(v request.Verdict) { w.queueVerdict(c, v) },
+		Need: func() validate.Need { return validate.Need(c.Need()) }, Done: func(v request.Verdict) { w.queueVerdict(c, v) },
 	}
 	c.Request = nil
 	w.parts.validator.Submit(job)

@@ -8,8 +8,8 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/liar"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 	"github.com/lantern-trust/lantern/internal/operator"
+	"github.com/lantern-trust/lantern/internal/operator/driver"
 	"github.com/lantern-trust/lantern/internal/operator/peer"
-	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/window"
@@ -83,7 +83,7 @@ func (l *lyingLink) Send(to int, class peer.Class, raw []byte) {
 		if bytes.Equal(p.Raw, raw) {
 			l.post(p, class)
 		} else {
-			l.post(p, classOf(p.Raw))
+			l.post(p, driver.ClassOf(p.Raw))
 		}
 	}
 }
@@ -111,13 +111,6 @@ func (l *lyingLink) post(p liar.Packet, class peer.Class) {
 	time.AfterFunc(p.After, func() { l.Link.Send(p.To, class, p.Raw) })
 }
 
-func classOf(raw []byte) peer.Class {
-	if kind, _, _ := message.Split(raw); kind == message.Parcel {
-		return peer.Bulk
-	}
-	return peer.Control
-}
-
 // A lyingInbox lets the liar answer peers behind the operator's back.
 type lyingInbox struct {
 	peer.Handler
@@ -126,7 +119,7 @@ type lyingInbox struct {
 
 func (in lyingInbox) Receive(from int, raw []byte) {
 	for _, p := range in.link.liar.Incoming(in.link.now(), from, raw) {
-		in.link.post(p, classOf(p.Raw))
+		in.link.post(p, driver.ClassOf(p.Raw))
 	}
 	if !in.link.liar.IsBackwash(raw) {
 		in.Handler.Receive(from, raw)

@@ -260,6 +260,6 @@ func (a *attacker) offerSpoiled(requests []*request.Request) {
 func (a *attacker) hold(sender int, requests []*request.Request) {
 	if l := a.life; l != nil {
 		m := a.pack(sender, time.UnixMicro(0), requests)
-		l.post(func() { l.node.Offer(m, func([]request.Hold, error) {}) })
+		l.post(func() { l.node.Offer(m) })
 	}
 }

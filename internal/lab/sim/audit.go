@@ -114,9 +114,6 @@ func (r *run) auditMessage(p *process, m *message.Message) moment {
 			return prevoting + moment(v.Step)
 		}
 	case *message.Cosignature:
-		if p.honest() && p.decided <= b.Number {
-			r.violate("P2 recorded", "operator %d sent its signature on window %d before writing the decision", p.number, b.Number)
-		}
 		return signing
 	}
 	return noMoment
@@ -172,6 +169,8 @@ func (r *run) auditCosign(p *process, w *window.Window, clock time.Time) {
 	switch {
 	case w.Hash() != b.window.Hash():
 		r.violate("P2 one head", "operator %d signed another window %d than %v did", p.number, w.Number, b.signers)
+	case p.decided <= w.Number:
+		r.violate("P2 recorded", "operator %d signed window %d before writing the decision", p.number, w.Number)
 	case clock.Before(r.policy.Close(w.Number)):
 		r.violate("P3 not early", "operator %d signed window %d before its close", p.number, w.Number)
 	case !p.staged[w.Hash()] && (b.signers|r.liars).Len() < r.policy.Quorum:

@@ -85,7 +85,7 @@ func (r *run) owed() string {
 // published all closed batches.
 func (r *run) behind(open uint64) (behind policy.Set) {
 	for _, p := range r.processes {
-		if l := p.life; r.healed.Has(p.number) && (l == nil || r.now < p.pausedUntil || l.node.Recovering() || l.node.Health().Published < open) {
+		if l := p.life; r.healed.Has(p.number) && (l == nil || r.now < p.pausedUntil || l.node.Summary().Recovering || l.node.Health().Published < open) {
 			behind = behind.With(p.number)
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"encoding/binary"
-	"errors"
 	"hash/crc32"
 	"time"
 
@@ -58,16 +57,12 @@ func (k keyring) sign(message []byte, size int) []byte {
 // proofOf returns a simulated owner's proof.
 func proofOf(id request.ID) []byte { return id[len(id)-8:] }
 
-// proofCheck also takes real proofs, which package liar puts on its forgeries.
-func proofCheck(p *policy.Policy) func(*request.Request, request.ID) error {
+// prove also takes real proofs, which package liar puts on its forgeries.
+func prove(p *policy.Policy, requests []*request.Request, ids []request.ID) {
 	real := request.NewVerifier(p)
-	return func(r *request.Request, id request.ID) error {
-		switch proof := proofOf(id); {
-		case len(r.Proof) != len(proof):
-			return real.Verify(r, id)
-		case !bytes.Equal(r.Proof, proof):
-			return errors.New("bad proof")
+	for i, r := range requests {
+		if r != nil && !bytes.Equal(r.Proof, proofOf(ids[i])) && real.Verify(r, ids[i]) != nil {
+			requests[i] = nil
 		}
-		return nil
 	}
 }

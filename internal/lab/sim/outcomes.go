@@ -39,7 +39,7 @@ func (r *run) auditPromise(s *site) {
 
 // auditOutcomes checks the lists from which an honest operator answers owners.
 func (r *run) auditOutcomes(l *life) {
-	history := l.node.Outcomes()
+	history := l.node.Summary().Outcomes
 	if history.Last() == l.audited {
 		return
 	}

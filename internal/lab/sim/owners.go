@@ -74,8 +74,6 @@ func (o *owners) siteOf(id request.ID) *site {
 	return &site{}
 }
 
-func (r *run) proofs() func(*request.Request, request.ID) error { return proofCheck(r.policy) }
-
 func (r *run) newRequest(name string) *request.Request {
 	q := &request.Request{Batch: r.policy.OpenBatch(r.time()), Method: request.HTTP01, Account: r.key, Key: r.key, Names: []string{name}}
 	q.Proof = proofOf(q.ID(r.policy))
@@ -142,13 +140,9 @@ func (r *run) offer(door *process, sites []*site) {
 	parcel := m.Body.(*message.Unpacked).Name
 	r.parcels[parcel] = sites
 	l.post(func() {
-		l.node.Offer(m, func(holds []request.Hold, err error) {
-			if err != nil {
-				r.Counts["refusals"]++
-			} else if l.alive() {
-				r.receipt(door, parcel, holds)
-			}
-		})
+		if l.node.Offer(m) != nil {
+			r.Counts["refusals"]++
+		}
 	})
 }
 
@@ -192,7 +186,7 @@ type lookup struct {
 func (r *run) lookUp(p *process, s *site) {
 	switch l := p.life; {
 	case !p.honest() || r.stopped.Has(p.number):
-	case l == nil || l.node.Recovering():
+	case l == nil || l.node.Summary().Recovering:
 		r.after(200*time.Millisecond, func() { r.lookUp(p, s) })
 	case !l.knows(s):
 		r.Counts["look-ups that waited for peers"]++
@@ -202,14 +196,14 @@ func (r *run) lookUp(p *process, s *site) {
 
 // knows reports whether the operator would answer anything but "unknown".
 func (l *life) knows(s *site) bool {
-	history := l.node.Outcomes()
+	history := l.node.Summary().Outcomes
 	_, pending := l.node.Pending(s.id)
 	return pending || history.Has(s.id) || len(history) > 0 && s.Batch < history[0].Batch
 }
 
 func (l *life) answerLookups() {
 	l.lookups = slices.DeleteFunc(l.lookups, func(q lookup) bool {
-		answered := l.node.Confirmed() >= q.barrier
+		answered := l.node.Summary().Confirmed >= q.barrier
 		if answered && !l.knows(q.site) {
 			l.run.violate("P4 unknown", "operator %d calls %v unknown, which has a receipt", l.number, q.site)
 		}

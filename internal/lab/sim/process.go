@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/simdisk"
+	"github.com/lantern-trust/lantern/internal/operator/driver"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/node"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
@@ -61,6 +62,7 @@ type life struct {
 	*process
 	node *node.Node
 	wal  *wal.Log
+	keys message.Keyring
 
 	heard   policy.Set // the peers whose standing it has had
 	inbox   []func()
@@ -91,15 +93,14 @@ func (p *process) start() {
 		return
 	}
 	r.tracef("%d starts", p.number)
-	var keys message.Keyring = keyring{process: p}
+	l := &life{process: p, keys: keyring{process: p}}
 	if p.liar != nil {
-		keys = p.liar.Keyring()
+		l.keys = p.liar.Keyring()
 	}
-	c := node.Config{Policy: r.policy, Self: p.number, Keys: keys, Proofs: r.proofs, Rate: r.rate, Boot: r.rand.Uint64() | 1, Log: p.logger()}
-	l := &life{process: p}
+	c := node.Config{Policy: r.policy, Self: p.number, Keys: l.keys, Rate: r.rate, Boot: r.rand.Uint64() | 1, Log: p.logger()}
 	var err error
 	p.reading("a start", func() error {
-		l.node, l.wal, err = node.Open(c, p.disk, p.clock())
+		l.node, l.wal, err = driver.Open(c, p.disk, p.clock())
 		return err
 	})
 	if err != nil {
@@ -196,17 +197,17 @@ func (l *life) step() {
 	for _, input := range inputs {
 		input()
 	}
-	l.node.SetBlind(l.knowsBlind && r.now < l.blindUntil)
-	out := l.node.Advance()
-	if err := out.Apply(world{l}); l.alive() && err != nil {
+	l.node.SetImpaired(l.knowsBlind && r.now < l.blindUntil)
+	ready := l.node.Advance()
+	if err := driver.Apply(ready, world{l}); l.alive() && err != nil {
 		l.fail(err)
 	}
 	if !l.alive() {
 		return
 	}
-	if alarm := r.now + out.Wait; l.alarm <= r.now || alarm < l.alarm {
+	if alarm := r.now + ready.Wait; l.alarm <= r.now || alarm < l.alarm {
 		l.alarm = alarm
-		l.after(out.Wait, func() {
+		l.after(ready.Wait, func() {
 			if l.alarm == alarm {
 				l.step()
 			}

@@ -7,17 +7,17 @@ import (
 
 	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/lab/simdisk"
+	"github.com/lantern-trust/lantern/internal/operator/driver"
 	"github.com/lantern-trust/lantern/internal/operator/peer"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/node"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
-	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/window"
 )
 
-// world is a life as its node sees it: a node.World and a node.Store. A trap can
+// world is a life as its node sees it: a driver.World and driver.Tools. A trap can
 // end the life in the middle of a step, and the rest of the step then goes nowhere.
 type world struct{ *life }
 
@@ -97,12 +97,30 @@ func (w world) SendStored(to int, name mtc.Hash) {
 	}
 }
 
-// Start runs a job after one delay and delivers its result after another, so
-// jobs overtake each other and the loop at both points.
-func (w world) Start(job node.Job) {
+func (w world) Cosign(of *window.Window, at time.Time) (window.Signature, error) {
+	return w.keys.Cosign(of, at)
+}
+
+func (w world) Prove(requests []*request.Request, ids []request.ID) {
+	prove(w.run.policy, requests, ids)
+}
+
+func (w world) Answer(a node.Answer) {
+	switch {
+	case w.run.parcels[a.Parcel] == nil: // a liar's own
+	case a.Refusal != nil:
+		w.run.Counts["refusals"]++
+	case w.alive():
+		w.run.receipt(w.process, a.Parcel, a.Holds)
+	}
+}
+
+// Start runs a task after one delay and delivers its result after another, so
+// tasks overtake each other and the loop at both points.
+func (w world) Start(task node.Task) {
 	w.after(w.delay(20*time.Millisecond), func() {
-		then := job.Run(w)
-		w.after(w.delay(20*time.Millisecond), func() { w.post(then) })
+		err := driver.Perform(w.run.policy, task, w)
+		w.after(w.delay(20*time.Millisecond), func() { w.post(func() { w.node.Done(task, err) }) })
 	})
 }
 
@@ -125,7 +143,7 @@ func (w world) Validate(c *node.Check) {
 		}
 	}
 	if w.honest() && w.run.byID[c.ID] == nil {
-		w.run.Counts[map[bool]string{true: "urgent", false: "spare"}[c.Need() == validate.Urgent]+" checks of liars' requests"]++
+		w.run.Counts[map[bool]string{true: "urgent", false: "spare"}[c.Need() == node.Urgent]+" checks of liars' requests"]++
 	}
 	w.attempt(c, w.run.siteOf(c.ID).verdicts(w.number))
 }
@@ -134,7 +152,7 @@ func (w world) attempt(c *node.Check, verdicts []request.Verdict) {
 	began := w.run.now
 	w.after(w.delay(w.run.policy.Patience/2), func() {
 		switch {
-		case c.Need() == validate.Unwanted:
+		case c.Need() == node.Unwanted:
 		case w.run.now < w.blindUntil || began < w.pausedUntil:
 			w.attempt(c, verdicts)
 		default:

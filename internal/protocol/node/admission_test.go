@@ -17,33 +17,33 @@ import (
 func (s *stage) offered(requests int) *parcel {
 	list := make([]*request.Request, requests)
 	for i := range list {
-		list[i] = lanetest.Request(0, len(s.parcels)*lane.MaxParcelRequests+i)
+		list[i] = lanetest.Request(0, len(s.lanes.parcels)*lane.MaxParcelRequests+i)
 	}
 	raw := message.Join(message.Parcel, lanetest.Parcel(0, 0, list...))
-	return s.addParcel(s.parse(raw).Body.(*message.Unpacked), raw, true)
+	return s.follower.addParcel(s.parse(raw).Body.(*message.Unpacked), raw, true)
 }
 
 // decideAsItStands decides the next batch from the lanes that are here.
 func (s *stage) decideAsItStands() {
-	result := tally.Run(s.tallyInput(s.pool.Tips(0, s.height.number)), &tally.Cache{})
-	s.pool.MarkTallied(result.Tallied)
-	s.history = s.history.With(s.Policy, result.Outcomes)
-	s.decide(&message.Decision{Window: result.Window})
+	result := tally.Run(s.closer.tallyInput(s.lanes.Tips(0, s.signer.next())), &tally.Cache{})
+	s.lanes.MarkTallied(result.Tallied)
+	s.decide(&message.Decision{Window: result.Window}, s.signer.history.With(s.Policy, result.Outcomes))
 }
 
 func TestHoldsCountTowardsTheBacklogAtOnce(t *testing.T) {
-	for blind, want := range map[bool]int{false: 200, true: blindBacklog} {
+	for impaired, want := range map[bool]int{false: 200, true: impairedBacklog} {
 		s := newStage(t, policy.Policy{Period: 10 * time.Second})
-		s.Rate, s.recovering = 40, false
-		s.SetBlind(blind)
+		s.Rate = 40
+		s.recover()
+		s.SetImpaired(impaired)
 		for range 3 * lane.MaxHolds {
 			p := s.offered(1)
 			p.proofs = sound
-			s.ask(p)
+			s.intake.ask(p)
 		}
-		s.flush()
-		if held := int(s.pool.Tip(s.Self, 0).Load.Held); held != want || s.backlog.total != want {
-			t.Errorf("blind %v: %d are held and %d wait, want %d", blind, held, s.backlog.total, want)
+		s.writer.flush()
+		if held := int(s.lanes.Tip(s.Self, 0).Load.Held); held != want || s.checks.backlog.total != want {
+			t.Errorf("impaired %v: %d are held and %d wait, want %d", impaired, held, s.checks.backlog.total, want)
 		}
 	}
 }
@@ -55,13 +55,13 @@ func TestLateHoldNeedsTimeOrVerdicts(t *testing.T) {
 	write := func(c lane.Record) { s.Receive(c.Operator, &message.Message{Body: lanetest.Record(s.Policy, nil, c)}) }
 	expect := func(when string, lane uint64, p *parcel, want bool) {
 		t.Helper()
-		if got := s.admit(p, lane, &backlog{}); got != want {
+		if got := s.admission.admit(p, lane, &backlog{}); got != want {
 			t.Errorf("%s: admitted is %v, want %v", when, got, want)
 		}
 	}
 	write(lane.Record{Operator: liar, Holds: []lane.ParcelRef{lapses.Ref(), passes.Ref()}})
 	s.decideAsItStands()
-	s.carried = map[mtc.Hash]*lane.Parcel{lapses.Name: lapses.Parcel, passes.Name: passes.Parcel}
+	s.carry.carried = map[mtc.Hash]*lane.Parcel{lapses.Name: lapses.Parcel, passes.Name: passes.Parcel}
 
 	s.Tick(s.Policy.Close(0).Add(29 * time.Minute))
 	expect("in the first half of its last period", 1, lapses, true)

@@ -18,8 +18,9 @@ func TestAQuorumOfSignersGoesFirst(t *testing.T) {
 		for name := range signers.Len() {
 			c, count := &parcel{Parcel: &lane.Parcel{Name: mtc.Hash{0, byte(name)}}}, 0
 			for self := range signers.All() {
-				n := &Node{Config: Config{Policy: p, Self: self}, published: &window.Signed{}}
-				if n.signers = signers; !n.inReserve(c) {
+				n := newNode(Config{Policy: p, Self: self}, p.Start)
+				n.signer.published, n.signer.signers = &window.Signed{}, signers
+				if !n.checks.inReserve(c) {
 					first[self]++
 					count++
 				}

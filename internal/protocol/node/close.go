@@ -2,204 +2,242 @@ package node
 
 import (
 	"bytes"
+	"log/slog"
 	"slices"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/operator/peer"
 	"github.com/lantern-trust/lantern/internal/protocol/agree"
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/window"
 )
 
-// A height is the work on one batch, from the decision before it to its own.
-type height struct {
-	number    uint64
+// A closer takes a batch from its close to its decision. It is the agree.Host.
+type closer struct {
+	*env
+	peers   *peers
+	fetcher *fetcher
+	accuser *accuser
+	signer  *signer
+	lanes   *lanes
+	carry   *carry
+	writer  *writer
+
+	closing
+}
+
+// closing is the work on one batch.
+type closing struct {
+	batch     uint64
 	reports   []*report // each operator's first, or its first that was usable
 	usable    lane.Cut  // those of them whose data is all here, as they became so
 	agreement *agree.Instance
-	accused   map[int][]message.Kind // by operator, the kinds in which it has contradicted itself
-	evaluator
+
+	candidates []*candidate
+	own        *candidate
+	cache      *tally.Cache
+	busy       bool // a task has the cache
+	rehearsals int
 }
 
 type report struct {
 	*lane.Report
 	came   time.Time
-	serial uint64 // of the gossip at that time
+	serial uint64 // the round of heartbeats at that time
 	usable bool
 }
 
-func (n *Node) newHeight(number uint64) *height {
+// open begins the work on the first batch that is not decided.
+func (c *closer) open() {
 	var lively policy.Set
-	if last := n.history.Last(); last != nil {
+	if last := c.signer.history.Last(); last != nil {
 		lively = last.Reporters
 	}
-	return &height{number: number, agreement: agree.New(n.Policy, n.Self, number, lively), accused: map[int][]message.Kind{}}
+	batch := c.signer.next()
+	c.closing = closing{batch: batch, agreement: agree.New(c.Policy, c.Self, batch, lively), cache: &tally.Cache{}}
 }
 
-func (h *height) reportOf(operator int) *report {
-	if i := slices.IndexFunc(h.reports, func(r *report) bool { return r.Operator == operator }); i >= 0 {
-		return h.reports[i]
+func (c *closer) reportOf(operator int) *report {
+	if i := slices.IndexFunc(c.reports, func(r *report) bool { return r.Operator == operator }); i >= 0 {
+		return c.reports[i]
 	}
 	return nil
 }
 
+func (c *closer) mayAct() bool { return !c.peers.recovering() && c.carry.active() }
+
 // report closes this operator's lane and names the tips that it has.
-func (n *Node) report() {
-	h := n.height
-	if n.recovering || !n.active() || n.hasReported() || !n.passed(n.Policy.Close(h.number)) || n.mustWait() {
+func (c *closer) report() {
+	if !c.mayAct() || !c.signer.hasSigned() || c.hasReported() || !c.passed(c.Policy.Close(c.batch)) || c.mustWait() {
 		return
 	}
-	n.flush()
-	c := &lane.Report{Operator: n.Self, Batch: h.number}
-	for _, tip := range n.pool.Tips(n.floor(), h.number) {
-		c.Tips = append(c.Tips, tip.Name)
+	c.writer.flush()
+	r := &lane.Report{Operator: c.Self, Batch: c.batch}
+	for _, tip := range c.lanes.reportable() {
+		r.Tips = append(r.Tips, tip.Name)
 	}
-	c.Signature = n.signMessage(c.Message(n.Policy))
-	n.keepReport(c)
-	n.state(h.number, message.Report, c.Marshal())
+	r.Signature = c.signMessage(r.Message(c.Policy))
+	c.keepReport(r)
+	c.state(c.batch, message.Report, r.Marshal())
 }
 
 // hasReported reports whether this operator has a report that stands. One from
 // before a lost disk may name data that was on that disk alone. If the others
 // need this operator for their quorum, only a second report lets them go on.
-func (n *Node) hasReported() bool {
-	own := n.height.reportOf(n.Self)
-	return own != nil && (own.usable || n.hasData(own.Report) || !n.due(own.came.Add(n.Policy.Patience)))
+func (c *closer) hasReported() bool {
+	own := c.reportOf(c.Self)
+	return own != nil && (own.usable || c.lanes.hasData(own.Report) || !c.due(own.came.Add(c.Policy.Patience)))
 }
 
 // keepReport puts a report in the place of its operator's last, if there is one.
-func (n *Node) keepReport(c *lane.Report) {
-	h := n.height
-	h.reports = slices.DeleteFunc(h.reports, func(r *report) bool { return r.Operator == c.Operator })
-	h.reports = append(h.reports, &report{Report: c, came: n.now, serial: n.serial})
+func (c *closer) keepReport(r *lane.Report) {
+	c.reports = slices.DeleteFunc(c.reports, func(old *report) bool { return old.Operator == r.Operator })
+	c.reports = append(c.reports, &report{Report: r, came: c.now, serial: c.peers.serial})
+	if r.Operator == c.Self {
+		c.lanes.closed = r.Batch + 1
+	}
 }
 
 // mustWait holds a report back after an outage, for as long as verdicts that it
 // delayed could still save a request on its last chance. At a normal close the
 // policy's patience ran out long ago.
-func (n *Node) mustWait() bool {
-	if n.quorate && n.due(n.resumedAt.Add(n.Policy.Patience)) {
+func (c *closer) mustWait() bool {
+	if c.peers.quorate && c.due(c.peers.resumedAt.Add(c.Policy.Patience)) {
 		return false
 	}
-	return n.anyUndecided()
+	return c.carry.anyUndecided()
 }
 
-func (n *Node) receiveReport(c *lane.Report, raw []byte) {
-	if first := n.height.reportOf(c.Operator); first != nil {
-		if bytes.Equal(first.Message(n.Policy), c.Message(n.Policy)) {
+func (c *closer) receiveReport(r *lane.Report, raw []byte) {
+	if first := c.reportOf(r.Operator); first != nil {
+		if bytes.Equal(first.Message(c.Policy), r.Message(c.Policy)) {
 			return
 		}
-		n.accuseOf(c.Operator, message.Report, first.Marshal(), c.Marshal())
-		if n.hasData(first.Report) || !n.hasData(c) {
+		c.accuser.accuseOf(r.Operator, message.Report, first.Marshal(), r.Marshal())
+		if c.lanes.hasData(first.Report) || !c.lanes.hasData(r) {
 			return
 		}
 	}
-	n.keepReport(c)
-	n.store(c.Batch, mtc.Hash{}, raw)
+	c.keepReport(r)
+	c.store(r.Batch, mtc.Hash{}, raw)
 }
 
-func (n *Node) receiveProposal(c *agree.Proposal, raw []byte) {
-	news, rival := n.height.agreement.AddProposal(c)
+func (c *closer) receiveProposal(p *agree.Proposal, raw []byte) {
+	news, rival := c.agreement.AddProposal(p)
 	if news {
-		n.store(c.Batch, mtc.Hash{}, raw)
+		c.store(p.Batch, mtc.Hash{}, raw)
 	}
 	if rival != nil {
-		n.accuseOf(c.Operator, message.Proposal, rival.Marshal(), c.Marshal())
+		c.accuser.accuseOf(p.Operator, message.Proposal, rival.Marshal(), p.Marshal())
 	}
 }
 
 // receiveVotes stores others' votes too, for a peer that has lost its own.
-func (n *Node) receiveVotes(votes agree.Votes, raw []byte) {
-	news, conflicts := n.height.agreement.AddVotes(votes)
+func (c *closer) receiveVotes(votes agree.Votes, raw []byte) {
+	news, conflicts := c.agreement.AddVotes(votes)
 	if news {
-		n.store(votes[0].Batch, mtc.Hash{}, raw)
+		c.store(votes[0].Batch, mtc.Hash{}, raw)
 	}
 	for _, pair := range conflicts {
-		n.accuseOf(pair[0].Operator, message.Votes, agree.Votes{pair[0]}.Marshal(), agree.Votes{pair[1]}.Marshal())
+		c.accuser.accuseOf(pair[0].Operator, message.Votes, agree.Votes{pair[0]}.Marshal(), agree.Votes{pair[1]}.Marshal())
 	}
 }
 
-// tipsOf returns the links that a report names, if it may and all are complete.
-func (n *Node) tipsOf(c *lane.Report) (tips []*lane.Link, ok bool) {
-	for _, name := range c.Tips {
-		link := n.pool.Complete(name)
-		if link == nil {
-			return nil, false
-		}
-		tips = append(tips, link)
-	}
-	return tips, n.pool.Admits(c)
-}
-
-func (n *Node) hasData(c *lane.Report) bool {
-	_, ok := n.tipsOf(c)
-	return ok
-}
-
-func (n *Node) agree() {
-	h := n.height
-	if n.recovering || !n.active() {
+func (c *closer) agree() {
+	if !c.mayAct() {
 		return
 	}
-	for _, r := range h.reports {
-		if !r.usable {
-			if r.usable = n.hasData(r.Report); r.usable {
-				h.usable = append(h.usable, r.Report)
-			}
+	for _, r := range c.reports {
+		if !r.usable && c.lanes.hasData(r.Report) {
+			r.usable, c.usable = true, append(c.usable, r.Report)
 		}
 	}
-	if wake := h.agreement.Advance(n.now, host{n}); !wake.IsZero() {
-		n.due(wake)
+	if wake := c.agreement.Advance(c.now, c); !wake.IsZero() {
+		c.due(wake)
 	}
 }
 
-// host is the node as its agreement sees it.
-type host struct{ *Node }
+// conclusion returns the cut that a quorum has chosen, once its result is on
+// disk, with the quorum's precommits and the hash of the window that it computed.
+// A signed window, if one is at hand, shows the choice as well as precommits do.
+func (c *closer) conclusion(signed *window.Signed) (_ *candidate, proof agree.Votes, window mtc.Hash) {
+	proof = c.agreement.Decision()
+	var value agree.Value
+	switch {
+	case !c.carry.active():
+		return nil, nil, mtc.Hash{}
+	case proof != nil:
+		value = proof[0].Value
+	case signed != nil && signed.Number == c.batch:
+		value = agree.Value{Cut: signed.Cut, Window: signed.Hash()}
+	default:
+		return nil, nil, mtc.Hash{}
+	}
+	cut, progress := c.evaluate(value.Cut)
+	if progress != agree.Done || cut.unstaged > 0 {
+		return nil, nil, mtc.Hash{}
+	}
+	return cut, proof, value.Window
+}
+
+func (c *closer) logDecision(cut *candidate) {
+	since := func(t time.Time) time.Duration {
+		return (c.clock.Sub(c.Policy.Close(c.batch)) - c.now.Sub(t)).Round(time.Millisecond)
+	}
+	c.Log.Info("decided", "batch", c.batch, "round", c.agreement.Round(), "cut", cut.reports.Reporters(),
+		slog.Group("after_close", "proposed", since(cut.needed), "complete", since(cut.complete),
+			"tallied", since(cut.tallied), "decided", since(c.now)))
+}
 
 // Cut takes the first quorum of usable reports. Those are the oldest, so the
 // others are the most likely to have their data. One whose author has been caught
 // lying goes last, since it may name a fork that only this operator has.
-func (n host) Cut() (mtc.Hash, bool) {
-	h := n.height
-	if len(h.usable) < n.Policy.Quorum {
+func (c *closer) Cut() (mtc.Hash, bool) {
+	if len(c.usable) < c.Policy.Quorum {
 		return mtc.Hash{}, false
 	}
-	caught := func(r *lane.Report) int { return min(len(h.accused[r.Operator]), 1) }
-	cut := slices.Clone(h.usable)
-	slices.SortStableFunc(cut, func(a, b *lane.Report) int { return caught(a) - caught(b) })
-	cut = cut[:n.Policy.Quorum]
-	if h.own == nil || h.own.reports.Reporters() != cut.Reporters() {
+	var cut, last lane.Cut
+	for _, r := range c.usable {
+		if c.accuser.caught(r.Operator) {
+			last = append(last, r)
+		} else {
+			cut = append(cut, r)
+		}
+	}
+	cut = append(cut, last...)[:c.Policy.Quorum]
+	if c.own == nil || c.own.reports.Reporters() != cut.Reporters() {
 		slices.SortFunc(cut, func(a, b *lane.Report) int { return a.Operator - b.Operator })
-		h.own = n.addCut(cut)
+		c.own = c.addCut(cut)
 	}
-	return h.own.name, true
+	return c.own.name, true
 }
 
-func (n host) Yield(cut mtc.Hash) (mtc.Hash, agree.Progress) {
-	c, progress := n.evaluate(cut)
-	return c.window, progress
+func (c *closer) Yield(name mtc.Hash) (mtc.Hash, agree.Progress) {
+	cut, progress := c.evaluate(name)
+	return cut.window, progress
 }
 
-func (n host) Reachable(operator int) bool {
-	p := n.peer(operator)
-	return p == nil || n.isUp(p) && !p.standing.Recovering
+func (c *closer) Reachable(operator int) bool {
+	p := c.peers.find(operator)
+	return p == nil || c.peers.isUp(p) && !p.heartbeat.Recovering
 }
 
-func (n host) Propose(c *agree.Proposal) {
-	if cut := n.height.candidate(c.Cut); cut != nil && cut.reports != nil {
-		n.broadcast(peer.Control, message.Join(message.Cut, cut.reports.Marshal()))
+func (c *closer) Propose(p *agree.Proposal) {
+	if cut := c.candidate(p.Cut); cut != nil && cut.reports != nil {
+		c.send(c.others(), message.Join(message.Cut, cut.reports.Marshal()))
 	}
-	c.Signature = n.signMessage(c.Message(n.Policy))
-	n.state(c.Batch, message.Proposal, c.Marshal())
+	p.Signature = c.signMessage(p.Message(c.Policy))
+	c.state(p.Batch, message.Proposal, p.Marshal())
 }
 
-func (n host) Keep(prevotes agree.Votes) {
-	n.store(prevotes[0].Batch, mtc.Hash{}, message.Join(message.Votes, prevotes.Marshal()))
+func (c *closer) Keep(prevotes agree.Votes) {
+	c.store(prevotes[0].Batch, mtc.Hash{}, message.Join(message.Votes, prevotes.Marshal()))
 }
 
-func (n host) Vote(v *agree.Vote) {
-	v.Signature = n.signMessage(v.Message(n.Policy))
-	n.state(v.Batch, message.Votes, agree.Votes{v}.Marshal())
+func (c *closer) Vote(v *agree.Vote) {
+	v.Signature = c.signMessage(v.Message(c.Policy))
+	c.state(v.Batch, message.Votes, agree.Votes{v}.Marshal())
 }

@@ -12,15 +12,15 @@ import (
 
 func TestCutLeavesOutAnOperatorCaughtLying(t *testing.T) {
 	s := newStage(t, policy.Policy{})
-	s.recovering = false
+	s.recover()
 	expect := func(when string, want bool, reporters ...int) {
 		t.Helper()
 		for _, r := range lanetest.Cut(0, reporters...) {
 			s.Receive(r.Operator, &message.Message{Body: r})
 		}
-		s.agree()
-		name, _ := host{s.Node}.Cut()
-		if cut := s.height.candidate(name).reports; len(cut) != s.Policy.Quorum || cut.Reporters().Has(liar) != want {
+		s.closer.agree()
+		name, _ := s.closer.Cut()
+		if cut := s.closer.candidate(name).reports; len(cut) != s.Policy.Quorum || cut.Reporters().Has(liar) != want {
 			t.Errorf("%s, the cut is of %v", when, cut.Reporters())
 		}
 	}

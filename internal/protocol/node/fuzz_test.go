@@ -4,14 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/protocol/agree"
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
 	"github.com/lantern-trust/lantern/internal/protocol/lane/lanetest"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
-	"github.com/lantern-trust/lantern/internal/storage/wal"
-	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/window"
@@ -22,16 +19,6 @@ type liars struct{ reports bool }
 
 func (v liars) Signed(operator int, _, _ []byte) bool            { return v.reports || operator >= liar-1 }
 func (liars) Cosigned(_ *window.Window, s window.Signature) bool { return s.Operator >= liar-1 }
-
-// noDisk keeps nothing.
-type noDisk struct{}
-
-func (noDisk) Read(mtc.Hash) ([]byte, error)                    { return nil, wal.ErrNotFound }
-func (noDisk) Stage([]wal.Entry) error                          { return nil }
-func (noDisk) Prune(uint64) error                               { return nil }
-func (noDisk) StageBatch(*window.Window, []bundle.Bundle) error { return nil }
-func (noDisk) Publish(*window.Signed) error                     { return nil }
-func (noDisk) Keep([]byte)                                      {}
 
 // FuzzLiars plays two liars' messages through a close. They always get their
 // records into the cut, so that the tally reads them. The node must neither
@@ -58,7 +45,7 @@ func FuzzLiars(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, a, b, c []byte) {
 		s := stageOf(t, p, message.NewKeyring(p, 1, keys[0]))
-		s.recovering = false
+		s.recover()
 		s.run(p.Period/2, nothing)
 		for _, raw := range [][]byte{a, b, c} {
 			kind, _, _ := message.Split(raw)
@@ -68,13 +55,13 @@ func FuzzLiars(f *testing.F) {
 		}
 		for reporter := liar; reporter > 2; reporter-- {
 			report := &lane.Report{Operator: reporter, Signature: lanetest.Unsigned(nil)}
-			for _, tip := range s.pool.Tips(0, 0) {
+			for _, tip := range s.lanes.Tips(0, 0) {
 				report.Tips = append(report.Tips, tip.Name)
 			}
 			s.Receive(reporter, &message.Message{Body: report})
 		}
 		s.run(p.Period, nothing)
-		for _, c := range s.height.candidates {
+		for _, c := range s.closer.candidates {
 			if c.result != nil && c.result.Window.Size > 0 {
 				t.Errorf("two liars have put %d entries in the log", c.result.Window.Size)
 			}

@@ -1,27 +1,34 @@
 // Package node is one operator's part in issuance, as a state machine with no
-// I/O, no goroutines and no clock of its own. The operator and the simulator
-// run the same code.
+// I/O, no goroutines and no clock of its own. It takes events and returns a
+// [Ready]: plain data that says what to write, send, validate, tally and sign.
+// The operator and the simulator run the same code, and the transcripts in
+// testdata show it step by step.
 //
-// A request's path leads through these files:
+// A [Node] only routes events to its parts. Each part owns its state, and uses
+// only parts that come before it here:
 //
+//	env.go       the time, and the Ready that is being filled
+//	peers.go     who is up, and whether this operator has recovered
+//	fetch.go     asking peers for what is missing, by hash
+//	accuse.go    keeping proofs that an operator lied
+//	signing.go   the last decided window: recorded, signed once, published
+//	lanes.go     everyone's lanes, and the parcels that they hold
+//	carry.go     what one batch leaves for the next
+//	checks.go    which requests to validate, and how urgently
+//	admission.go whether there is time to validate more
 //	intake.go    a parcel is offered, held by a quorum, and receipted
-//	admission.go which needs the time to validate it
-//	checks.go    its requests are handed to the validator
-//	writer.go    holds and verdicts are written to this operator's lane
-//	close.go     at the close: a report, a cut, and agreement on it
-//	evaluate.go  the tally of a cut, and its results staged on disk
-//	sign.go      the decision is recorded, signed and published
-//	settle.go    what is left over is carried into the next batch
+//	follow.go    taking in records and parcels
+//	write.go     writing this operator's lane
+//	close.go     reports, a cut, and agreement on it; cuts.go tallies it
+//	catchup.go   skipping to a window that was published without this operator
+//	repair.go    working out what is missing
+//	gossip.go    heartbeats, and recovery by them
 //
-// The rest lets an operator catch up, after a lost message or a lost disk
-// alike: gossip.go hears what the peers have, repair.go works out what is
-// missing, fetch.go asks for it, adopt.go skips to a window that was published
-// without this operator, and restore.go reads its own disk at a start.
-//
-// The caller loops: [Node.Tick], any inputs, [Node.Advance], [Output.Apply].
+// The caller loops: [Node.Tick], any events, [Node.Advance], and then the Ready.
 package node
 
 import (
+	"fmt"
 	"log/slog"
 	"time"
 
@@ -30,17 +37,13 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
-	"github.com/lantern-trust/lantern/window"
 )
 
 // Config is what a Node is made from.
 type Config struct {
 	Policy *policy.Policy
 	Self   int
-	Keys   message.Keyring
-	// Proofs returns a function that checks that a request's owner asked for it.
-	// Each one is used by one job.
-	Proofs func() func(*request.Request, request.ID) error
+	Keys   Keys
 	// Rate is how many requests a second the operator expects to validate.
 	Rate int
 	// Boot must differ at each start.
@@ -48,132 +51,216 @@ type Config struct {
 	Log  *slog.Logger
 }
 
-// A Node is the state machine. It is for one goroutine at a time.
-type Node struct {
-	Config
-	pace pace
-
-	clock time.Time // the wall clock, which closes batches
-	now   time.Time // follows it, but never backwards: for timers
-	wake  time.Time
-	out   Output
-
-	pool    *lane.Pool
-	history tally.History // ends with head's list
-
-	head      *head          // the last window decided; nil before the first
-	published *window.Signed // head or the window before, with a quorum's signatures
-	served    uint64         // how many windows the log has been given
-	settled   uint64         // how many have been carried over
-	height    *height        // the batch after head
-
-	recovering bool
-	restoring  bool
-	// resumedAt is when the last thing ended that kept verdicts from being given
-	// or heard: a recovery, a pause, a lack of peers, a failing resolver, or the
-	// wait for the batch before.
-	resumedAt time.Time
-
-	intake
-	checker
-	writer
-	settler
-	adopter
-	gossiper
-	repairer
+// Keys checks operators' signatures, and signs with this one's peer key. The
+// key that signs windows is out of a node's reach: see [Sign].
+type Keys interface {
+	message.Verifier
+	Sign(message []byte) ([]byte, error)
 }
 
-// pace holds the intervals that scale with the period.
-type pace struct {
-	write  time.Duration // between records of a lane
-	gossip time.Duration
-	ripen  time.Duration // before what a peer has named counts as lost on the way
+// A Node is the state machine. It is for one goroutine at a time.
+type Node struct {
+	*env
+	peers     *peers
+	fetcher   *fetcher
+	accuser   *accuser
+	signer    *signer
+	lanes     *lanes
+	carry     *carry
+	checks    *checks
+	admission *admission
+	intake    *intake
+	follower  *follower
+	writer    *writer
+	closer    *closer
+	catchup   *catchup
+	repairer  *repairer
+	gossip    *gossip
 }
 
 func newNode(c Config, clock time.Time) *Node {
-	period := c.Policy.Period
-	n := &Node{Config: c, clock: clock, now: clock, recovering: true, pace: pace{
-		write:  min(max(period/600, 10*time.Millisecond), 100*time.Millisecond),
-		gossip: min(max(period/10, 100*time.Millisecond), 500*time.Millisecond),
-		ripen:  min(max(period/20, 100*time.Millisecond), 2*time.Second),
-	}}
-	n.pool = lane.NewPool(c.Policy, func(id request.ID) bool { return n.history.Has(id) })
-	n.intake, n.gossiper, n.repairer = newIntake(), newGossiper(c), newRepairer()
-	n.height = n.newHeight(0)
+	e := newEnv(c, clock)
+	n := &Node{env: e, peers: newPeers(e), accuser: &accuser{env: e}}
+	n.fetcher = newFetcher(e, n.peers)
+	n.signer = &signer{env: e, peers: n.peers}
+	n.lanes = newLanes(e, n.signer)
+	n.carry = &carry{env: e, signer: n.signer, lanes: n.lanes}
+	n.checks = &checks{env: e, peers: n.peers, signer: n.signer, lanes: n.lanes, carry: n.carry}
+	n.admission = &admission{env: e, peers: n.peers, signer: n.signer, lanes: n.lanes, carry: n.carry, checks: n.checks}
+	n.checks.hasRoom = n.admission.hasRoomToHold
+	n.intake = &intake{
+		env: e, peers: n.peers, signer: n.signer, lanes: n.lanes, checks: n.checks, admission: n.admission,
+		taken: shares{}, held: shares{},
+	}
+	n.follower = &follower{
+		env: e, fetcher: n.fetcher, accuser: n.accuser, signer: n.signer, lanes: n.lanes, carry: n.carry, checks: n.checks, intake: n.intake,
+	}
+	n.writer = &writer{env: e, peers: n.peers, signer: n.signer, lanes: n.lanes, checks: n.checks, intake: n.intake, follower: n.follower}
+	n.closer = &closer{
+		env: e, peers: n.peers, fetcher: n.fetcher, accuser: n.accuser, signer: n.signer, lanes: n.lanes, carry: n.carry, writer: n.writer,
+	}
+	n.catchup = &catchup{env: e, fetcher: n.fetcher, accuser: n.accuser, signer: n.signer}
+	n.repairer = &repairer{
+		env: e, peers: n.peers, fetcher: n.fetcher, signer: n.signer, lanes: n.lanes, carry: n.carry, closer: n.closer, catchup: n.catchup,
+	}
+	n.gossip = &gossip{env: e, peers: n.peers, signer: n.signer, lanes: n.lanes, admission: n.admission, closer: n.closer}
+	n.closer.open()
 	return n
 }
 
-// Tick sets the time for the inputs that follow.
+// Tick sets the time for the events that follow.
 func (n *Node) Tick(clock time.Time) {
 	gap := max(0, clock.Sub(n.clock))
-	if n.now, n.clock = n.now.Add(gap), clock; gap > silence {
-		n.resumedAt = n.now // The process was paused, and its validator with it.
+	n.now, n.clock = n.now.Add(gap), clock
+	if gap > silence {
+		n.peers.resume() // The process was paused, and its validator with it.
 	}
 }
 
-// Advance does all that the inputs so far allow, and returns its effects.
-func (n *Node) Advance() Output {
+// Advance does all that the events so far allow, and returns the effects.
+func (n *Node) Advance() Ready {
 	n.wake = n.now.Add(time.Hour)
-	for moved := true; moved && n.out.err == nil; moved = n.conclude() || n.adopt() {
-		n.confirm()
-		n.sign()
-		n.publish()
+	for moved := true; moved && n.ready.Err == nil; moved = n.conclude() || n.skipAhead() {
+		n.gossip.confirm()
+		n.signer.sign()
+		n.signer.publish()
 		n.carryOver()
-		n.report()
-		n.agree()
+		n.closer.report()
+		n.closer.agree()
 	}
-	n.examine()
-	n.writeLane()
-	n.chaseOffers()
-	n.rehearse()
-	n.repair()
-	n.gossip()
-	return n.output()
+	n.checks.examine()
+	n.writer.write()
+	n.intake.chaseOffers()
+	n.closer.rehearse()
+	n.repairer.repair()
+	n.gossip.beat()
+	return n.takeReady()
 }
 
-// due reports whether a timer has run out. If not, the node wakes when it does.
-func (n *Node) due(t time.Time) bool {
-	if n.now.Before(t) && t.Before(n.wake) {
-		n.wake = t
-	}
-	return !n.now.Before(t)
-}
-
-// passed is due for a time on the wall clock.
-func (n *Node) passed(t time.Time) bool { return n.due(n.now.Add(t.Sub(n.clock))) }
-
-// floor returns the oldest lane that still matters.
-func (n *Node) floor() uint64 {
-	if n.published == nil {
-		return 0
-	}
-	return n.published.Number
-}
-
-// publishedCount returns how many windows a quorum is known to have signed.
-func (n *Node) publishedCount() uint64 {
-	if n.published == nil {
-		return 0
-	}
-	return n.published.Number + 1
-}
-
-// active reports whether the next batch can be worked on: the one before it has
-// been published and carried over.
-func (n *Node) active() bool { return n.settled == n.height.number }
-
-// fail stops the node. Nothing that it has done since the last output leaves.
-func (n *Node) fail(err error) {
-	if n.out.err == nil {
-		n.out.err = err
+// carryOver makes the next batch active, once what the last one left is here.
+func (n *Node) carryOver() {
+	if reopened, done := n.carry.finish(n.checks.drop); done {
+		n.peers.resume()
+		n.checks.resume(reopened)
 	}
 }
 
-// signMessage signs with the peer key.
-func (n *Node) signMessage(message []byte) []byte {
-	signature, err := n.Keys.Sign(message)
+// conclude ends the close once its value is known, from a quorum's precommits
+// or signatures, and this operator has the same batch on disk.
+func (n *Node) conclude() bool {
+	c, proof, agreed := n.closer.conclusion(n.catchup.ahead)
+	if c == nil {
+		return false
+	}
+	if c.window != agreed {
+		// Memory or code is at fault. With the signed window at hand, catching up
+		// takes over. Without it, a fresh start computes the batch again.
+		if n.catchup.ahead == nil {
+			n.fail(fmt.Errorf("%w: batch %d is %v, and here %v", ErrDiverged, n.signer.next(), agreed, c.window))
+		}
+		return false
+	}
+	n.closer.logDecision(c)
+	n.lanes.MarkTallied(c.result.Tallied)
+	n.decide(&message.Decision{Window: c.result.Window, Proof: proof}, n.signer.history.With(n.Policy, c.result.Outcomes))
+	return true
+}
+
+// skipAhead takes as decided a window that a quorum has signed, once the outcome
+// lists behind it are here. They are all that the next tally needs; the log
+// follows by itself.
+func (n *Node) skipAhead() bool {
+	w, history := n.catchup.complete()
+	if w == nil {
+		return false
+	}
+	n.Log.Info("caught up", "from_batch", n.signer.next(), "to_batch", w.Number+1)
+	n.decide(&message.Decision{Window: w}, history)
+	n.lanes.Recheck()
+	return true
+}
+
+// decide moves every part on to the next batch.
+func (n *Node) decide(d *message.Decision, history tally.History) {
+	if err := n.signer.decide(d, history); err != nil {
+		n.fail(err)
+		return
+	}
+	n.accuser.forget()
+	n.checks.nextBatch()
+	n.closer.open()
+	n.catchup.reached(d.Window.Number)
+	for from, m := range n.peers.takeEarly() {
+		n.Receive(from, m)
+	}
+}
+
+// Offer sends a parcel that this front door has packed, of requests whose proofs
+// are good. Unless it is refused at once, a later Ready has one Answer for it.
+func (n *Node) Offer(m *message.Message) *Refusal {
+	u := m.Body.(*message.Unpacked)
+	if refusal := n.intake.refusal(u.Parcel); refusal != nil {
+		return refusal
+	}
+	n.intake.offer(n.follower.addParcel(u, m.Raw, true), m.Raw)
+	return nil
+}
+
+// Verdict takes what the validator found: at most one passing no, and then at
+// most one yes or final no.
+func (n *Node) Verdict(c *Check, v request.Verdict) { n.checks.verdict(c, v) }
+
+// SetImpaired says whether the validator finds its own resolver or network failing.
+func (n *Node) SetImpaired(impaired bool) { n.admission.setImpaired(impaired) }
+
+// Disconnected says that a peer's connection has ended.
+func (n *Node) Disconnected(peer int) { n.peers.find(peer).heard = time.Time{} }
+
+// Done takes a task of an earlier Ready, with its results filled in. A task that
+// has failed stops the node.
+func (n *Node) Done(task Task, err error) {
+	if _, signing := task.(*Sign); signing && err != nil {
+		err = fmt.Errorf("%w: %w", ErrKey, err)
+	}
 	if err != nil {
 		n.fail(err)
+		return
 	}
-	return signature
+	switch t := task.(type) {
+	case *Prove:
+		n.checks.proven(t)
+	case *Rehearse:
+		n.closer.release(t.Cache)
+	case *Tally:
+		n.closer.tallied(t)
+	case *StageBatch:
+		n.closer.staged(t.Window.Cut)
+	case *StageOutcomes:
+		n.closer.staged(t.Cut)
+	case *Sign:
+		if n.signer.signed(t) {
+			n.writer.flush() // The lane is how the next tally learns who signed.
+		}
+	case *Publish:
+		if n.signer.logged(t) {
+			n.carry.start()
+		} else {
+			n.checks.reviewAll() // More signers make more verdicts enough.
+		}
+	case *Settle:
+		if n.carry.settle(t) {
+			n.prune()
+		}
+	}
 }
+
+// prune runs only between a publication and the next tally, since it frees the
+// slots that a tally's result is written in.
+func (n *Node) prune() {
+	n.lanes.prune(func(c *lane.Parcel) bool { return n.carry.carries(c.Name) })
+	n.intake.prune()
+	n.fetcher.suspect = true
+}
+
+// Abandon tells the validator to drop every check. The node is of no use afterwards.
+func (n *Node) Abandon() { n.checks.dropAll() }

@@ -1,34 +1,41 @@
 package node
 
 import (
-	"github.com/lantern-trust/lantern/api"
+	"time"
+
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
 )
 
-// Recovering reports whether the node has yet to catch up after its start. Until
-// it has, it must not answer clients.
-func (n *Node) Recovering() bool { return n.recovering }
+// A Summary is what those who answer clients need of a node after each step.
+// It does not change, so any goroutine may use it.
+type Summary struct {
+	// Recovering says that the node has yet to catch up after its start. Until
+	// it has, it must not answer clients.
+	Recovering bool
+	// Outcomes are the lists of the published batches that are still kept. Their
+	// last batch never goes back.
+	Outcomes tally.History
+	// Confirmed is the last [Node.Barrier] that has been passed.
+	Confirmed uint64
+	// Closed is why any parcel would be refused, or zero.
+	Closed Refusal
+}
 
-// Outcomes returns the outcome lists of the published batches that are still
-// kept. Any goroutine may use them.
-func (n *Node) Outcomes() tally.History {
-	h := n.history
-	for len(h) > 0 && h.Last().Batch >= n.served {
-		h = h[:len(h)-1]
-	}
-	return h
+func (n *Node) Summary() Summary {
+	return Summary{n.peers.recovering(), n.signer.outcomes, n.peers.confirmed, n.intake.closed()}
 }
 
 // Pending returns what the node knows of a request beyond its Outcomes: where it
 // is, and the verdicts so far.
 func (n *Node) Pending(id request.ID) (tally.Outcome, bool) {
-	if slot, ok := n.pool.Find(id); ok && n.pool.At(slot).Parcel != nil {
-		r := n.pool.At(slot)
-		found := tally.Finding{Yes: r.Yes, No: n.pool.Objections(slot)}
+	if slot, ok := n.lanes.Find(id); ok && n.lanes.At(slot).Parcel != nil {
+		r := n.lanes.At(slot)
+		found := tally.Finding{Yes: r.Yes, No: n.lanes.Objections(slot)}
 		return tally.Outcome{ID: id, Parcel: r.Parcel.Name, Position: int(r.Position), Finding: found}, true
 	}
-	for _, o := range n.history.Find(id) {
+	for _, o := range n.signer.history.Find(id) {
 		o.State = tally.Waiting
 		return o, true
 	}
@@ -37,24 +44,39 @@ func (n *Node) Pending(id request.ID) (tally.Outcome, bool) {
 
 // Barrier returns a mark of the present. Once Confirmed has reached it, the node
 // knows of every request that had a receipt before now.
-func (n *Node) Barrier() uint64 { return n.serial + 1 }
+func (n *Node) Barrier() uint64 { return n.peers.serial + 1 }
 
-// Confirmed returns the last Barrier that has been passed.
-func (n *Node) Confirmed() uint64 { return n.confirmed }
+// Retrieve asks the peers for a parcel that an outcome list names and the disk
+// lacks, as it does after a catch-up.
+func (n *Node) Retrieve(parcel mtc.Hash) { n.fetcher.retrieve(parcel) }
 
-// Health returns the node's account of itself and its peers.
-func (n *Node) Health() api.Health {
-	h := api.Health{
-		Operator: n.Self, Policy: n.Policy.Hash(), Recovering: n.recovering,
-		Published: n.served, Round: n.height.agreement.Round(), Backlog: n.backlog.total,
-	}
-	for _, p := range n.peers {
-		peer := api.Peer{
-			Operator: p.number, Up: n.isUp(p), Recovering: p.standing.Recovering, Published: p.standing.Published,
-			Verdicts: n.scores[p.number].Verdicts, Disagreements: n.scores[p.number].Disagreements,
+// Health is a node's account of itself and its peers.
+type Health struct {
+	Recovering bool
+	Published  uint64 // how many windows its log serves
+	Round      int
+	Backlog    int
+	Peers      []PeerHealth
+}
+
+// PeerHealth is what a node knows of one peer.
+type PeerHealth struct {
+	Operator       int
+	Up, Recovering bool
+	Published      uint64
+	ClockOffset    time.Duration
+	tally.Score
+}
+
+func (n *Node) Health() Health {
+	h := Health{Recovering: n.peers.recovering(), Published: n.signer.served, Round: n.closer.agreement.Round(), Backlog: n.checks.backlog.total}
+	for _, p := range n.peers.all {
+		peer := PeerHealth{
+			Operator: p.number, Up: n.peers.isUp(p), Recovering: p.heartbeat.Recovering, Published: p.heartbeat.Published,
+			Score: n.carry.scores[p.number],
 		}
-		if p.standing.Echo.Boot == n.Boot {
-			peer.ClockOffset = (p.lag - p.standing.Lag) / 2 // the two trips cancel
+		if p.heartbeat.Echo.Boot == n.Boot {
+			peer.ClockOffset = (p.lag - p.heartbeat.Lag) / 2 // the two trips cancel
 		}
 		h.Peers = append(h.Peers, peer)
 	}

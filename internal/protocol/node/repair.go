@@ -1,11 +1,9 @@
 package node
 
 import (
-	"maps"
 	"slices"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/operator/peer"
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/mtc"
@@ -22,44 +20,33 @@ const (
 	maxNamesAtOnce = 512
 )
 
-// A repairer fetches what is missing. It keeps no plan: each pass works out
-// afresh what the reports, cuts and peers' tips need, and remembers only when
-// each name was last asked for.
+// A repairer works out what is missing. It keeps no plan: each pass finds afresh
+// what the reports, cuts and peers' tips need. It also serves its peers' repairs.
 type repairer struct {
-	suspect  bool // something may be missing
+	*env
+	peers   *peers
+	fetcher *fetcher
+	signer  *signer
+	lanes   *lanes
+	carry   *carry
+	closer  *closer
+	catchup *catchup
+
 	repairAt time.Time
-	passes   int
-	wants    map[mtc.Hash]*want
-	retrieve []retrieval
 }
 
-// A retrieval is an old parcel that an owner's question needs.
-type retrieval struct {
-	name  mtc.Hash
-	until time.Time
-}
-
-func newRepairer() repairer { return repairer{wants: map[mtc.Hash]*want{}} }
-
-func (n *Node) repair() {
-	if n.suspect && n.due(n.repairAt) {
-		n.suspect, n.repairAt = false, n.now.Add(repairInterval)
-		n.passes++
-		n.blame()
-		n.repairOutcomes() // First, so that no peer gets to be asked by naming a list as a tip.
-		n.repairLanes()
-		maps.DeleteFunc(n.wants, func(_ mtc.Hash, w *want) bool { return w.pass != n.passes && n.now.After(w.retryAt) })
-		if n.suspect {
-			n.due(n.repairAt)
+func (r *repairer) repair() {
+	if r.fetcher.suspect && r.due(r.repairAt) {
+		r.repairAt = r.now.Add(repairInterval)
+		r.fetcher.pass(func() {
+			r.repairOutcomes() // First, so that no peer gets to be asked by naming a list as a tip.
+			r.repairLanes()
+		})
+		if r.fetcher.suspect {
+			r.due(r.repairAt)
 		}
 	}
-	for _, p := range n.peers {
-		for names := range slices.Chunk(p.fetches, message.MaxNames) {
-			raw := message.Join(message.Fetch, names.Marshal())
-			n.soon(func(w World) { w.Send(p.number, peer.Control, raw) })
-		}
-		p.fetches = nil
-	}
+	r.fetcher.flush()
 }
 
 // A lead is a tip that is not complete here, and a peer that should have it.
@@ -70,22 +57,22 @@ type lead struct {
 
 // repairLanes follows every lead. Whoever comes first is asked for what the
 // chains share, so a peer that withholds what it names goes to the back.
-func (n *Node) repairLanes() {
-	leads, search, reported := n.rested(n.reportedLeads()), n.pool.Search(), map[mtc.Hash]bool{}
+func (r *repairer) repairLanes() {
+	leads, search, reported := r.rested(r.reportedLeads()), r.lanes.Search(), map[mtc.Hash]bool{}
 	for _, l := range leads {
 		reported[search(l.tip).Record] = true
 	}
-	leads, search = append(leads, n.rested(n.gossipedLeads())...), n.pool.Search()
-	slices.SortStableFunc(leads, func(a, b lead) int { return n.failedAt(a.from).Compare(n.failedAt(b.from)) })
+	leads, search = append(leads, r.rested(r.gossipedLeads())...), r.lanes.Search()
+	slices.SortStableFunc(leads, func(a, b lead) int { return r.failedAt(a.from).Compare(r.failedAt(b.from)) })
 	room := maxParcelCost
-	if n.recovering {
+	if r.peers.recovering() {
 		room *= 4
 	}
 	for _, l := range leads {
 		gap := search(l.tip)
-		room = n.fill(gap, l.from, reported[gap.Record], room)
+		room = r.fill(gap, l.from, reported[gap.Record], room)
 		if p := l.from; p != nil {
-			p.restsTo = slices.MaxFunc([]time.Time{p.restsTo, n.now}, time.Time.Compare).Add(time.Duration(gap.Steps) * restPerStep)
+			p.restsTo = slices.MaxFunc([]time.Time{p.restsTo, r.now}, time.Time.Compare).Add(time.Duration(gap.Steps) * restPerStep)
 		}
 	}
 }
@@ -93,64 +80,65 @@ func (n *Node) repairLanes() {
 // rested drops the leads of peers whose last ones were long to follow. Far
 // behind, a pass must not become the reason for staying there; and a liar's
 // endless chain must cost neither the loop nor the other peers their time.
-func (n *Node) rested(leads []lead) []lead {
+func (r *repairer) rested(leads []lead) []lead {
 	return slices.DeleteFunc(leads, func(l lead) bool {
-		resting := l.from != nil && n.now.Before(l.from.restsTo)
-		n.suspect = n.suspect || resting
+		resting := l.from != nil && r.now.Before(l.from.restsTo)
+		r.fetcher.suspect = r.fetcher.suspect || resting
 		return resting
 	})
 }
 
 // failedAt returns when a peer last failed to send what it had named.
-func (n *Node) failedAt(p *remote) time.Time {
-	if p == nil || !n.isUp(p) {
-		return n.now
+func (r *repairer) failedAt(p *remote) time.Time {
+	if p == nil || !r.peers.isUp(p) {
+		return r.now
 	}
 	return p.failedAt
 }
 
-func (n *Node) reportedLeads() (leads []lead) {
-	add := func(r *lane.Report, since time.Time, from int) {
-		if !n.pool.Admits(r) {
+func (r *repairer) reportedLeads() (leads []lead) {
+	add := func(report *lane.Report, since time.Time, from int) {
+		if !r.lanes.Admits(report) {
 			return
 		}
-		for _, tip := range r.Tips {
-			if n.pool.Complete(tip) != nil {
+		for _, tip := range report.Tips {
+			if r.lanes.Complete(tip) != nil {
 				continue
 			}
-			if n.suspect = true; n.now.Sub(since) >= reportGrace {
-				leads = append(leads, lead{tip, n.peer(from)})
+			r.fetcher.suspect = true
+			if r.now.Sub(since) >= reportGrace {
+				leads = append(leads, lead{tip, r.peers.find(from)})
 			}
 		}
 	}
-	for _, c := range slices.Backward(n.height.candidates) {
+	for _, c := range slices.Backward(r.closer.candidates) {
 		if c.needed.IsZero() || c.result != nil {
 			continue
 		}
 		if c.reports == nil {
-			n.fetch(c.name, nil, want{})
+			r.fetcher.fetch(c.name, nil, want{})
 		}
-		for _, r := range c.reports {
-			add(r, c.needed, r.Operator)
-			add(r, c.needed, c.from) // An honest leader has all that its cut names.
+		for _, report := range c.reports {
+			add(report, c.needed, report.Operator)
+			add(report, c.needed, c.from) // An honest leader has all that its cut names.
 		}
 	}
-	for _, r := range n.height.reports {
-		add(r.Report, r.came, r.Operator)
+	for _, report := range r.closer.reports {
+		add(report.Report, report.came, report.Operator)
 	}
 	return leads
 }
 
 // gossipedLeads starts with another peer each time, to spread the work.
-func (n *Node) gossipedLeads() (leads []lead) {
-	for i := range n.peers {
-		p := n.peers[(n.passes+i)%len(n.peers)]
+func (r *repairer) gossipedLeads() (leads []lead) {
+	for i := range r.peers.all {
+		p := r.peers.all[(r.fetcher.passes+i)%len(r.peers.all)]
 		tips := p.ripe
-		if n.recovering && p.claim != nil {
+		if r.peers.recovering() && p.claim != nil {
 			tips = slices.Concat(p.claim.Tips, tips)
 		}
 		for _, tip := range tips {
-			if n.isUp(p) && tip.Batch >= n.floor() && tip.Batch <= n.height.number+1 && n.pool.Complete(tip.Name) == nil {
+			if r.peers.isUp(p) && r.lanes.isLive(tip.Batch) && r.lanes.Complete(tip.Name) == nil {
 				leads = append(leads, lead{tip.Name, p})
 			}
 		}
@@ -161,9 +149,9 @@ func (n *Node) gossipedLeads() (leads []lead) {
 // fill asks for the next part of a gap, and returns how much room for parcels is
 // left. The room is small because a missing parcel is often just stuck in a
 // queue, and asking for many would lengthen every queue.
-func (n *Node) fill(gap lane.Gap, from *remote, reported bool, room int) int {
+func (r *repairer) fill(gap lane.Gap, from *remote, reported bool, room int) int {
 	if gap.Record != (mtc.Hash{}) {
-		n.fetch(gap.Record, from, want{ancestors: min(gap.Ancestors, maxRun), reported: reported, above: gap.Above})
+		r.fetcher.fetch(gap.Record, from, want{ancestors: min(gap.Ancestors, maxRun), reported: reported, above: gap.Above})
 	}
 	// The oldest part of each chain gets a little, or a liar's could take all the room.
 	share := room
@@ -175,43 +163,50 @@ func (n *Node) fill(gap lane.Gap, from *remote, reported bool, room int) int {
 			break
 		}
 		share -= max(parcel.Cost, 1)
-		if w := n.wants[parcel.Name]; w == nil || w.pass != n.passes {
+		if w := r.fetcher.wants[parcel.Name]; w == nil || w.pass != r.fetcher.passes {
 			room -= max(parcel.Cost, 1)
 		}
-		n.fetch(parcel.Name, from, want{})
+		r.fetcher.fetch(parcel.Name, from, want{})
 	}
 	return room
 }
 
-func (n *Node) repairOutcomes() {
-	if n.lacksHeaders > 0 {
-		n.fetch(n.lacksHeader, nil, want{ancestors: min(n.lacksHeaders-1, maxRun), outcomes: true})
+func (r *repairer) repairOutcomes() {
+	if c := r.catchup; c.lacksHeaders > 0 {
+		r.fetcher.fetch(c.lacksHeader, nil, want{ancestors: min(c.lacksHeaders-1, maxRun), outcomes: true})
 	}
-	for _, page := range n.lacksPages[:min(len(n.lacksPages), maxNamesAtOnce)] {
-		n.fetch(page, nil, want{outcomes: true})
+	some := func(names []mtc.Hash) []mtc.Hash { return names[:min(len(names), maxNamesAtOnce)] }
+	for _, page := range some(r.catchup.lacksPages) {
+		r.fetcher.fetch(page, nil, want{outcomes: true})
 	}
-	if left := n.leftover; left != nil {
-		for _, parcel := range left.missing[:min(len(left.missing), maxNamesAtOnce)] {
-			n.fetch(parcel, nil, want{})
+	for _, parcel := range some(r.carry.missing()) {
+		r.fetcher.fetch(parcel, nil, want{})
+	}
+}
+
+// serve answers a peer's fetch from the disk.
+func (r *repairer) serve(p *remote, wanted message.Fetching) {
+	for _, w := range wanted {
+		for name, left := w.Name, w.Ancestors; left >= 0 && name != (mtc.Hash{}) && p.budget > 0; left-- {
+			r.sendStored(p.number, name)
+			name = r.parentOf(name, left > 0)
+			p.budget--
 		}
 	}
-	n.retrieve = slices.DeleteFunc(n.retrieve, func(r retrieval) bool { return n.now.After(r.until) })
-	for _, r := range n.retrieve {
-		n.fetch(r.name, nil, want{})
-	}
 }
 
-// Retrieve asks the peers for a parcel that an outcome list names and the disk
-// lacks, as it does after a catch-up.
-func (n *Node) Retrieve(parcel mtc.Hash) {
-	if len(n.retrieve) < maxNamesAtOnce && !slices.ContainsFunc(n.retrieve, func(r retrieval) bool { return r.name == parcel }) {
-		n.retrieve, n.suspect = append(n.retrieve, retrieval{parcel, n.now.Add(10 * time.Second)}), true
+// parentOf returns what comes before a record or an outcome list, or zero.
+func (r *repairer) parentOf(name mtc.Hash, wanted bool) mtc.Hash {
+	if !wanted {
+		return mtc.Hash{}
 	}
-}
-
-// retrieved reports whether a parcel that has arrived was being retrieved.
-func (n *Node) retrieved(parcel mtc.Hash) bool {
-	before := len(n.retrieve)
-	n.retrieve = slices.DeleteFunc(n.retrieve, func(r retrieval) bool { return r.name == parcel })
-	return len(n.retrieve) < before
+	if link := r.lanes.Complete(name); link != nil && link.Up != nil {
+		return link.Up.Name
+	}
+	for _, list := range r.signer.history {
+		if list.Name == name {
+			return list.Previous
+		}
+	}
+	return mtc.Hash{}
 }

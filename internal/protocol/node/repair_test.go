@@ -2,92 +2,17 @@ package node
 
 import (
 	"encoding/binary"
-	"log/slog"
 	"testing"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/lab/policytest"
-	"github.com/lantern-trust/lantern/internal/operator/peer"
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
 	"github.com/lantern-trust/lantern/internal/protocol/lane/lanetest"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
-	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
-	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/window"
 )
-
-const liar = 7
-
-// A stage plays the peers of operator 1. All of them are up, and they answer a
-// fetch from what they have. Whole runs are for the simulator.
-type stage struct {
-	*Node
-	t       testing.TB
-	has     map[int]map[mtc.Hash][]byte // by peer
-	tips    map[int][]message.Tip       // that each peer names
-	fetched map[int]message.Fetching    // from each peer, in the last step
-	jobs    []Job                       // started in it
-}
-
-func newStage(t testing.TB, base policy.Policy) *stage {
-	p, keys := policytest.New(base, 7)
-	return stageOf(t, p, message.NewKeyring(p, 1, keys[0]))
-}
-
-func stageOf(t testing.TB, p *policy.Policy, keys message.Keyring) *stage {
-	c := Config{Policy: p, Self: 1, Keys: keys, Boot: 1, Log: slog.New(slog.DiscardHandler)}
-	c.Proofs = func() func(*request.Request, request.ID) error { return request.NewVerifier(p).Verify }
-	s := &stage{Node: newNode(c, p.Start), t: t, has: map[int]map[mtc.Hash][]byte{}, tips: map[int][]message.Tip{}}
-	for _, p := range s.peers {
-		s.has[p.number] = map[mtc.Hash][]byte{}
-	}
-	return s
-}
-
-func (s *stage) Commit([]wal.Entry) error { return nil }
-func (s *stage) SendStored(int, mtc.Hash) {}
-func (s *stage) Validate(*Check)          {}
-func (s *stage) Start(job Job)            { s.jobs = append(s.jobs, job) }
-
-func (s *stage) Send(to int, _ peer.Class, raw []byte) {
-	if names, ok := s.parse(raw).Body.(message.Fetching); ok {
-		s.fetched[to] = append(s.fetched[to], names...)
-	}
-}
-
-func (s *stage) parse(raw []byte) *message.Message {
-	m, err := message.Parse(s.Policy, raw)
-	if err != nil {
-		s.t.Fatal(err)
-	}
-	return m
-}
-
-// run lets time pass. In each step the liar has its say before the node acts.
-func (s *stage) run(d time.Duration, lie func()) {
-	for range d / repairInterval {
-		s.Tick(s.clock.Add(repairInterval))
-		for _, p := range s.peers {
-			for _, wanted := range s.fetched[p.number] {
-				if raw := s.has[p.number][wanted.Name]; raw != nil {
-					s.Receive(p.number, s.parse(raw))
-				}
-			}
-			s.Receive(p.number, &message.Message{Body: &message.Standing{Tips: s.tips[p.number]}})
-		}
-		for _, job := range s.jobs {
-			job.Run(noDisk{})()
-		}
-		lie()
-		s.fetched, s.jobs = map[int]message.Fetching{}, nil
-		if err := s.Advance().Apply(s); err != nil {
-			s.t.Fatal(err)
-		}
-	}
-}
 
 // chain gives the liar a fork of its first lane, and returns the tip.
 func (s *stage) chain(fork, length int) (tip *lane.Record) {
@@ -122,8 +47,8 @@ func TestLiarCannotKeepAnOperatorFromCatchingUp(t *testing.T) {
 		}
 		s.run(5*time.Second, func() { lie(s, list) })
 		s.Receive(2, &message.Message{Body: &window.Signed{Window: w}})
-		if s.run(time.Minute, func() { lie(s, list) }); s.height.number != 2 {
-			t.Errorf("a liar names the outcome list %s, and the operator stays at batch %d", how, s.height.number)
+		if s.run(time.Minute, func() { lie(s, list) }); s.signer.next() != 2 {
+			t.Errorf("a liar names the outcome list %s, and the operator stays at batch %d", how, s.signer.next())
 		}
 	}
 }
@@ -140,8 +65,8 @@ func TestRemindersOfNoParcelLeaveNothingBehind(t *testing.T) {
 			s.Receive(liar, &message.Message{Body: names})
 		}
 	})
-	if len(s.wants) > 0 || fetched == 0 || fetched > 2*message.MaxNames {
-		t.Errorf("reminders of %d parcels left %d wants, and %d were fetched", serial, len(s.wants), fetched)
+	if len(s.fetcher.wants) > 0 || fetched == 0 || fetched > 2*message.MaxNames {
+		t.Errorf("reminders of %d parcels left %d wants, and %d were fetched", serial, len(s.fetcher.wants), fetched)
 	}
 }
 
@@ -156,7 +81,7 @@ func TestReportPassesTheCapByOneChain(t *testing.T) {
 	s.run(10*time.Second, nothing)
 	taken := 0
 	for name := range s.has[liar] {
-		if s.pool.Has(name) {
+		if s.lanes.Has(name) {
 			taken++
 		}
 	}
@@ -183,7 +108,7 @@ func TestLongGapDelaysOnlyThePeerThatNamesIt(t *testing.T) {
 		lost := lanetest.Record(s.Policy, nil, lane.Record{Operator: 2 + i})
 		s.has[lost.Operator][lost.Name] = message.Join(message.Record, lost.Seal(s.Policy, lanetest.Unsigned))
 		s.Receive(lost.Operator, &message.Message{Body: &lane.Report{Operator: lost.Operator, Tips: []mtc.Hash{lost.Name}}})
-		if s.run(reportGrace+2*repairInterval, nothing); !s.pool.Has(lost.Name) {
+		if s.run(reportGrace+2*repairInterval, nothing); !s.lanes.Has(lost.Name) {
 			t.Fatalf("what operator %d has reported is not fetched in time", lost.Operator)
 		}
 	}

@@ -1,4 +1,4 @@
-package node
+package driver
 
 import (
 	"bytes"
@@ -13,12 +13,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/lab/simdisk"
 	"github.com/lantern-trust/lantern/internal/operator/peer"
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
 	"github.com/lantern-trust/lantern/internal/protocol/lane/lanetest"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/protocol/node"
+	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
@@ -29,11 +32,14 @@ import (
 // A scribe fills a write-ahead log as a busy consortium would, by playing all
 // seven lanes to a real node. Its requests have the sizes of real ones.
 type scribe struct {
-	*Node
-	noDisk
-	t    testing.TB
-	log  *wal.Log
-	jobs []Job
+	*node.Node
+	Tools
+	t         testing.TB
+	log       *wal.Log
+	tasks     []node.Task
+	rehearsed *tally.Input // the lanes as the node last had them
+	batch     uint64
+
 	tips [8]*lane.Record // by operator
 	keys [2][]byte       // P-256 and RSA
 }
@@ -47,7 +53,7 @@ func check(t testing.TB, err error) {
 
 func newScribe(t testing.TB, fs wal.FS) *scribe {
 	p, keys := policytest.New(policy.Policy{Lifetime: 3}, 7)
-	n, log, err := Open(Config{Policy: p, Self: 1, Keys: message.NewKeyring(p, 1, keys[0]), Boot: 1, Log: slog.New(slog.DiscardHandler)}, fs, p.Start)
+	n, log, err := Open(node.Config{Policy: p, Self: 1, Keys: message.NewKeyring(p, 1, keys[0]), Boot: 1, Log: slog.New(slog.DiscardHandler)}, fs, p.Start)
 	check(t, err)
 	s := &scribe{Node: n, t: t, log: log}
 	small, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
@@ -61,13 +67,16 @@ func newScribe(t testing.TB, fs wal.FS) *scribe {
 	return s
 }
 
-func (s *scribe) Commit(entries []wal.Entry) error { return s.log.Commit(entries) }
-func (s *scribe) Stage(entries []wal.Entry) error  { return s.log.Stage(entries) }
-func (s *scribe) Prune(below uint64) error         { return s.log.Prune(below) }
-func (s *scribe) Start(job Job)                    { s.jobs = append(s.jobs, job) }
-func (s *scribe) Send(int, peer.Class, []byte)     {}
-func (s *scribe) SendStored(int, mtc.Hash)         {}
-func (s *scribe) Validate(*Check)                  {}
+func (s *scribe) Commit(entries []wal.Entry) error                 { return s.log.Commit(entries) }
+func (s *scribe) Stage(entries []wal.Entry) error                  { return s.log.Stage(entries) }
+func (s *scribe) Prune(below uint64) error                         { return s.log.Prune(below) }
+func (s *scribe) Start(task node.Task)                             { s.tasks = append(s.tasks, task) }
+func (s *scribe) Send(int, peer.Class, []byte)                     {}
+func (s *scribe) SendStored(int, mtc.Hash)                         {}
+func (s *scribe) Answer(node.Answer)                               {}
+func (s *scribe) Validate(*node.Check)                             {}
+func (s *scribe) StageBatch(*window.Window, []bundle.Bundle) error { return nil }
+func (s *scribe) Publish(*window.Signed) error                     { return nil }
 
 func (s *scribe) hear(kind message.Kind, body []byte) {
 	m, err := message.Parse(s.Policy, message.Join(kind, body))
@@ -75,14 +84,20 @@ func (s *scribe) hear(kind message.Kind, body []byte) {
 	s.Receive(0, m)
 }
 
-// step acts, and runs the jobs that follow, until there are none.
+// step acts, and runs the tasks that follow, until there is nothing more to do.
 func (s *scribe) step() {
 	for busy := true; busy; {
-		check(s.t, s.Advance().Apply(s))
-		jobs := s.jobs
-		s.jobs, busy = nil, len(jobs) > 0
-		for _, job := range jobs {
-			job.Run(s)()
+		ready := s.Advance()
+		check(s.t, Apply(ready, s))
+		tasks := s.tasks
+		s.tasks, busy = nil, len(tasks) > 0 || ready.Wait == 0
+		for _, task := range tasks {
+			if rehearsal, ok := task.(*node.Rehearse); ok {
+				s.rehearsed = rehearsal.Input
+			} else {
+				check(s.t, Perform(s.Policy, task, s))
+			}
+			s.Done(task, nil)
 		}
 	}
 }
@@ -90,8 +105,8 @@ func (s *scribe) step() {
 // request has a provider's proof, with its path, seven times in ten.
 func (s *scribe) request(serial int) *request.Request {
 	r := &request.Request{
-		Batch: s.height.number, Method: request.HTTP01, Account: s.keys[0], Key: s.keys[serial%4/3],
-		Names: []string{fmt.Sprintf("site-%d-%d.example.test", s.height.number, serial)}, Salt: make([]byte, 16), Proof: make([]byte, 80),
+		Batch: s.batch, Method: request.HTTP01, Account: s.keys[0], Key: s.keys[serial%4/3],
+		Names: []string{fmt.Sprintf("site-%d-%d.example.test", s.batch, serial)}, Salt: make([]byte, 16), Proof: make([]byte, 80),
 	}
 	if serial%3 == 0 {
 		r.Names = append(r.Names, "www."+r.Names[0])
@@ -107,7 +122,7 @@ func (s *scribe) fill(requests int) {
 	const parcelSize, parcelsInRecord = 50, 5
 	for serial := 0; serial < requests; {
 		var bodies [][]byte
-		record := lane.Record{Batch: s.height.number}
+		record := lane.Record{Batch: s.batch}
 		for ; len(bodies) < parcelsInRecord && serial < requests; serial += parcelSize {
 			var packed []*request.Request
 			for i := range parcelSize {
@@ -130,7 +145,7 @@ func (s *scribe) fill(requests int) {
 
 // close has the open batch decided, published and carried over.
 func (s *scribe) close() {
-	cut := lanetest.Cut(s.height.number, 2, 3, 4, 5, 6)
+	cut := lanetest.Cut(s.batch, 2, 3, 4, 5, 6)
 	signed := &window.Signed{}
 	for _, report := range cut {
 		for _, tip := range s.tips[1:] {
@@ -138,33 +153,35 @@ func (s *scribe) close() {
 		}
 		signed.Signatures = append(signed.Signatures, window.Signature{Operator: report.Operator})
 	}
-	s.hear(message.Cut, cut.Marshal())
-	c, _ := s.evaluate(cut.Name(s.Policy))
+	s.Tick(s.Policy.Close(s.batch).Add(-time.Second))
 	s.step()
-	signed.Window = c.result.Window
-	own, err := s.Keys.Cosign(signed.Window, s.clock)
+	s.rehearsed.Cut, s.rehearsed.Reporters = cut.Name(s.Policy), cut.Reporters()
+	signed.Window = tally.Run(s.rehearsed, &tally.Cache{}).Window
+	s.hear(message.Cut, cut.Marshal())
+	own, err := s.Keys.(message.Keyring).Cosign(signed.Window, s.Policy.Start)
 	check(s.t, err)
 	for i := range signed.Signatures {
 		own.Operator = signed.Signatures[i].Operator // A node does not check its own disk's signatures.
 		signed.Signatures[i] = own
 	}
 	s.hear(message.Window, signed.Marshal())
-	for s.step(); !s.active(); {
-		s.step()
+	s.step()
+	s.tips, s.batch = [8]*lane.Record{}, s.batch+1
+	if published := s.Health().Published; published != s.batch {
+		s.t.Fatalf("%d batches are published, want %d", published, s.batch)
 	}
-	s.tips = [8]*lane.Record{}
 }
 
 // writeBatches leaves fs as it is just before the close of the last of some batches.
-func writeBatches(t testing.TB, fs wal.FS, batches, size int) *Node {
+func writeBatches(t testing.TB, fs wal.FS, batches, size int) *scribe {
 	s := newScribe(t, fs)
-	for s.fill(size); s.height.number < uint64(batches-1); s.fill(size) {
+	for s.fill(size); s.batch < uint64(batches-1); s.fill(size) {
 		s.close()
 	}
-	s.out.needed = true
+	s.Tick(s.Policy.Close(s.batch).Add(-s.Policy.Period / 2)) // A heartbeat syncs the rest.
 	s.step()
 	check(t, s.log.Close())
-	return s.Node
+	return s
 }
 
 func TestAStartReadsOnlyWhatIsLiveAndHidesNoDamage(t *testing.T) {
@@ -188,7 +205,7 @@ func TestAStartReadsOnlyWhatIsLiveAndHidesNoDamage(t *testing.T) {
 		}
 		kind := message.Kind(e.Tag)
 		live := e.Batch >= batches-2 || kind == message.Header || kind == message.Page
-		_, log, err := Open(before.Config, fs, before.clock)
+		_, log, err := Open(before.Config, fs, before.Policy.Start)
 		if !live {
 			check(t, err)
 			_, err = log.Read(e.Key)

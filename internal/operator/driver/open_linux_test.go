@@ -1,4 +1,4 @@
-package node
+package driver
 
 import (
 	"os"
@@ -54,7 +54,8 @@ func evict(b *testing.B, dir string) (size int64) {
 func BenchmarkRestart(b *testing.B) {
 	const batches, size = 8, 250_000
 	dir := b.TempDir()
-	config := writeBatches(b, wal.Dir(dir), batches, size).Config
+	written := writeBatches(b, wal.Dir(dir), batches, size)
+	config := written.Config
 	stored := evict(b, dir)
 	for _, cache := range []string{"cold", "warm"} {
 		b.Run(cache, func(b *testing.B) {
@@ -68,8 +69,8 @@ func BenchmarkRestart(b *testing.B) {
 				n, log, err := Open(config, fs, config.Policy.Start)
 				check(b, err)
 				check(b, log.Close())
-				if tips := n.pool.Tips(batches-2, batches-1); len(tips) != 2*7 || tips[len(tips)-1].Load.Held != size {
-					b.Fatalf("%d lanes are back, or the last is not whole", len(tips))
+				if o, _ := n.Pending(written.request(size - 1).ID(config.Policy)); o.Yes != config.Policy.Members() {
+					b.Fatalf("the last request is back with a yes from %v only", o.Yes)
 				}
 			}
 			b.ReportMetric(float64(stored)/1e6, "MB-stored")

@@ -1,0 +1,95 @@
+package driver
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/lantern-trust/lantern/bundle"
+	"github.com/lantern-trust/lantern/internal/protocol/evidence"
+	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/protocol/node"
+	"github.com/lantern-trust/lantern/internal/protocol/tally"
+	"github.com/lantern-trust/lantern/internal/storage/wal"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// Tools are what tasks need. They are safe for concurrent use, and what a method
+// writes is synced when it returns.
+type Tools interface {
+	// Read, Stage and Prune are those of the write-ahead log.
+	Read(name mtc.Hash) ([]byte, error)
+	Stage([]wal.Entry) error
+	Prune(below uint64) error
+	// StageBatch and Publish are those of the public log.
+	StageBatch(*window.Window, []bundle.Bundle) error
+	Publish(*window.Signed) error
+	// Keep stores a proof that an operator lied.
+	Keep(evidence []byte)
+	// Cosign signs a window with the operator's signing key.
+	Cosign(*window.Window, time.Time) (window.Signature, error)
+	// Prove leaves nil in the place of each request that its owner did not make.
+	Prove([]*request.Request, []request.ID)
+}
+
+// Perform does a task, and fills in its results. It does not touch the node.
+func Perform(p *policy.Policy, task node.Task, with Tools) (err error) {
+	switch t := task.(type) {
+	case *node.Prove:
+		return prove(p, t, with)
+	case *node.Rehearse:
+		tally.Rehearse(t.Input, t.Cache)
+	case *node.Tally:
+		t.Result = tally.Run(t.Input, t.Cache)
+	case *node.StageBatch:
+		return with.StageBatch(t.Window, t.Bundles)
+	case *node.StageOutcomes:
+		return with.Stage(entries(node.ListWrites(t.List)))
+	case *node.Index:
+		t.List.Index()
+	case *node.Sign:
+		t.Signature, err = with.Cosign(t.Window, t.At)
+	case *node.Publish:
+		return with.Publish(t.Signed)
+	case *node.Settle:
+		t.Run(p)
+		return with.Prune(t.PruneBelow)
+	case *node.Accuse:
+		return accuse(t, with)
+	default:
+		return fmt.Errorf("a task of unknown type %T", task)
+	}
+	return err
+}
+
+func prove(p *policy.Policy, t *node.Prove, with Tools) error {
+	if t.Requests == nil {
+		m, err := load(p, with.Read, t.Parcel)
+		if err != nil {
+			return ignoreNotFound(err) // pruned, from the node too
+		}
+		t.Requests = m.Body.(*message.Unpacked).Requests
+	}
+	with.Prove(t.Requests, t.IDs)
+	return nil
+}
+
+func accuse(t *node.Accuse, with Tools) (err error) {
+	if t.First == nil {
+		t.First, err = with.Read(t.Stored)
+	}
+	if err == nil {
+		with.Keep(evidence.New(t.First, t.Second))
+	}
+	return ignoreNotFound(err)
+}
+
+func ignoreNotFound(err error) error {
+	if errors.Is(err, wal.ErrNotFound) {
+		return nil
+	}
+	return err
+}

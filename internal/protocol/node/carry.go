@@ -1,0 +1,213 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/lane"
+	"github.com/lantern-trust/lantern/internal/protocol/tally"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// sweepBudget is about ten milliseconds' work.
+const sweepBudget = 20_000
+
+// carry takes what a published batch leaves undone into the next.
+type carry struct {
+	*env
+	signer *signer
+	lanes  *lanes
+
+	settled uint64 // how many batches have been carried over
+
+	// carried has the parcels that the next tally reads again; nil for one that
+	// is still missing. It does not change once the batch is active.
+	carried  map[mtc.Hash]*lane.Parcel
+	leftover *leftover // until then
+
+	// open has the requests on their last chance. undecided are those that may
+	// hold up a report.
+	open      map[lane.Slot]firstChance
+	undecided []lane.Slot
+	recountAt time.Time
+
+	scores [policy.MaxOperator + 1]tally.Score
+}
+
+// A firstChance is how the last batch left a request.
+type firstChance struct {
+	yes      policy.Set
+	included bool
+}
+
+// A leftover is what a published batch leaves for the next.
+type leftover struct {
+	batch   uint64
+	parcels map[mtc.Hash]*lane.Parcel
+	missing []mtc.Hash      // those of them that are still nil
+	open    []tally.Outcome // waiting, or short of signing validators
+	scores  [policy.MaxOperator + 1]tally.Score
+}
+
+// active reports whether the next batch can be worked on: the one before it has
+// been published and carried over.
+func (c *carry) active() bool { return c.settled == c.signer.next() }
+
+// start runs once the head is published.
+func (c *carry) start() {
+	list := c.signer.history.Last()
+	// Owners may ask about any list in the history, whose parcels can be two
+	// batches older still.
+	kept := uint64(tally.HistoryLength(c.Policy)) + 1
+	c.env.start(&Settle{List: list, Signers: c.signer.signers, PruneBelow: list.Batch - min(list.Batch, kept)})
+}
+
+// Run reads what the list leaves for the next batch.
+func (t *Settle) Run(p *policy.Policy) {
+	left := &leftover{batch: t.List.Batch, parcels: map[mtc.Hash]*lane.Parcel{}, scores: t.List.Scores(p)}
+	var last mtc.Hash
+	for o := range t.List.Carried(p) {
+		if o.Parcel != last {
+			if _, ok := left.parcels[o.Parcel]; !ok {
+				left.parcels[o.Parcel], left.missing = nil, append(left.missing, o.Parcel)
+			}
+			last = o.Parcel
+		}
+		if o.State == tally.Waiting || (o.Yes&t.Signers).Len() < p.Quorum {
+			left.open = append(left.open, o)
+		}
+	}
+	t.left = left
+}
+
+// settle takes a leftover, and reports whether it is the head's.
+func (c *carry) settle(t *Settle) bool {
+	if t.left.batch != c.signer.head.Number {
+		return false
+	}
+	for i, score := range t.left.scores {
+		c.scores[i].Verdicts += score.Verdicts
+		c.scores[i].Disagreements += score.Disagreements
+	}
+	c.carried, c.leftover, c.open, c.undecided = t.left.parcels, t.left, nil, nil
+	return true
+}
+
+func (c *carry) carries(parcel mtc.Hash) bool {
+	_, ok := c.carried[parcel]
+	return ok
+}
+
+// missing returns the carried parcels that are not here.
+func (c *carry) missing() []mtc.Hash {
+	if c.leftover == nil {
+		return nil
+	}
+	return c.leftover.missing
+}
+
+// A reopened is a request that the last batch has left open.
+type reopened struct {
+	parcel *parcel
+	slot   lane.Slot
+	unsaid bool // the cut missed this operator's yes, and the next may not reach back to it
+}
+
+// finish makes the next batch active, once the pruned slots are free and the
+// carried parcels are here. It calls gone for each request that it forgets.
+func (c *carry) finish(gone func(lane.Slot)) (requests []reopened, done bool) {
+	left := c.leftover
+	if left == nil || left.batch != c.signer.head.Number {
+		return nil, false
+	}
+	if !c.lanes.Sweep(sweepBudget, gone) {
+		c.wake = c.now
+		return nil, false
+	}
+	left.missing = slices.DeleteFunc(left.missing, func(name mtc.Hash) bool {
+		c.carried[name] = c.lanes.Parcel(name)
+		return c.carried[name] != nil
+	})
+	if len(left.missing) > 0 {
+		return nil, false
+	}
+	c.leftover, c.settled, c.open = nil, left.batch+1, map[lane.Slot]firstChance{}
+	for _, o := range left.open {
+		if o.State == tally.Waiting || !c.signer.enough(o.Yes) { // More may have signed since.
+			requests = append(requests, c.reopen(o))
+		}
+	}
+	return requests, true
+}
+
+func (c *carry) reopen(o tally.Outcome) reopened {
+	p := c.lanes.parcels[o.Parcel]
+	slot := p.Slots[o.Position]
+	r := c.lanes.At(slot)
+	unsaid := r.Yes.Has(c.Self) && !o.Yes.Has(c.Self)
+	r.Yes |= o.Yes
+	for _, no := range o.No {
+		c.lanes.Object(slot, no)
+	}
+	if r.Parcel == nil {
+		r.Parcel, r.Position = p.Parcel, uint16(o.Position)
+	}
+	c.open[slot], c.undecided = firstChance{o.Yes, o.State == tally.Included}, append(c.undecided, slot)
+	return reopened{p, slot, unsaid}
+}
+
+// isOpen reports whether a verdict on a tallied request can still help its owner.
+func (c *carry) isOpen(slot lane.Slot) bool {
+	first, ok := c.open[slot]
+	return ok && (!first.included || !c.signer.enough(first.yes))
+}
+
+// anyUndecided reports whether a report made now could leave a request on its
+// last chance undecided.
+func (c *carry) anyUndecided() bool {
+	for ; len(c.undecided) > 0; c.undecided = c.undecided[1:] {
+		if slot := c.undecided[0]; !c.isDecided(slot, c.lanes.At(slot).Yes) {
+			return true
+		}
+	}
+	if len(c.open) == 0 {
+		return false
+	}
+	if !c.due(c.recountAt) {
+		return true
+	}
+	c.recountAt = c.now.Add(c.pace.gossip)
+	for slot, yes := range c.recount() {
+		if !c.isDecided(slot, yes) {
+			return true
+		}
+	}
+	return false
+}
+
+// recount returns the yes that a report would show for each open request. The
+// pool's own count is quicker, but takes in forks and the next batch's lanes.
+func (c *carry) recount() map[lane.Slot]policy.Set {
+	yes := make(map[lane.Slot]policy.Set, len(c.open))
+	for slot, first := range c.open {
+		yes[slot] = first.yes
+	}
+	for _, link := range c.lanes.reportable() {
+		for ; link != nil; link = link.Up {
+			for _, slot := range link.Yes {
+				if set, ok := yes[slot]; ok {
+					yes[slot] = set.With(link.Operator)
+				}
+			}
+		}
+	}
+	return yes
+}
+
+// isDecided reports whether a request has enough yes or enough no. Here a
+// passing no counts: its operator has had its try.
+func (c *carry) isDecided(slot lane.Slot, yes policy.Set) bool {
+	against := slices.DeleteFunc(c.lanes.Objections(slot), func(o lane.Objection) bool { return yes.Has(o.Operator) })
+	return c.signer.enough(yes) || len(against) > c.Policy.Faults()
+}

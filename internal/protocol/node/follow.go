@@ -1,0 +1,108 @@
+package node
+
+import (
+	"github.com/lantern-trust/lantern/internal/protocol/lane"
+	"github.com/lantern-trust/lantern/internal/protocol/message"
+)
+
+// A follower takes records and parcels into the lanes, within their quotas, and
+// tells intake and checks what is new.
+type follower struct {
+	*env
+	fetcher *fetcher
+	accuser *accuser
+	signer  *signer
+	lanes   *lanes
+	carry   *carry
+	checks  *checks
+	intake  *intake
+}
+
+// receiveParcel takes a parcel that a record or an outcome names, or that its
+// sender offers within its quota.
+func (f *follower) receiveParcel(from int, u *message.Unpacked, raw []byte) {
+	f.fetcher.arrived(u.Name)
+	offered := from == u.Sender && u.Batch >= f.signer.floor() && u.Batch <= f.signer.next()+2
+	p := f.lanes.parcels[u.Name]
+	switch {
+	case p != nil:
+	case f.restoring || f.lanes.Awaited(u.Ref()) != 0 || f.carry.carries(u.Name),
+		offered && f.intake.fits(f.intake.taken, u.Parcel, u.Batch):
+		p = f.addParcel(u, raw, offered)
+	case f.fetcher.retrieved(u.Name):
+		f.store(u.Batch, u.Name, raw)
+	}
+	if p != nil && offered {
+		f.intake.ask(p)
+	}
+}
+
+// addParcel charges a parcel to its sender only if it came from there. A parcel
+// is not signed, so a liar can hold one that names any sender.
+func (f *follower) addParcel(u *message.Unpacked, raw []byte, fromSender bool) *parcel {
+	p := &parcel{Parcel: u.Parcel}
+	if !f.restoring && u.Batch >= f.signer.next() {
+		p.requests = u.Requests
+	}
+	f.lanes.parcels[p.Name] = p
+	if fromSender {
+		f.intake.taken.charge(p.Parcel, p.Batch)
+	}
+	f.store(p.Batch, p.Name, raw)
+	f.checks.addHolders(p, f.lanes.Awaited(p.Ref()))
+	f.completed(f.lanes.AddParcel(p.Parcel))
+	return p
+}
+
+// receiveReminder takes a front door's reminder. It travels behind the parcel, so
+// a parcel that is not here by now was lost.
+func (f *follower) receiveReminder(from int, names message.Asking) {
+	for _, name := range names {
+		if p := f.lanes.parcels[name]; p == nil {
+			f.fetcher.fetchLost(from, name)
+		} else if p.Sender == from {
+			f.intake.ask(p)
+		}
+	}
+}
+
+func (f *follower) receiveRecord(c *lane.Record, raw []byte) {
+	if !f.lanes.isLive(c.Batch) || f.lanes.Has(c.Name) {
+		return
+	}
+	f.intake.countHolds(&c.Head)
+	// A liar can fill its lane with one fork and report another. From the close,
+	// what a report names is therefore taken in any case; each chain has a cap of its own.
+	wanted := f.fetcher.arrived(c.Name)
+	needed := wanted.reported && f.passed(f.Policy.Close(f.signer.next()))
+	if !f.restoring && !needed && !f.lanes.HasRoom(c) {
+		f.fetcher.decline(c.Name, wanted)
+		return
+	}
+	wanted.above = wanted.above.Plus(c.Load())
+	if c.Seq > 0 && wanted.above.Fits(f.Policy) {
+		f.fetcher.expect(c.Parent, wanted)
+	}
+	if rival, forked := f.lanes.Rival(c); forked {
+		f.accuser.accuse(c.Operator, message.Record, &Accuse{Stored: rival, Second: raw})
+	}
+	f.store(c.Batch, c.Name, raw)
+	f.completed(f.lanes.AddRecord(c))
+}
+
+// completed acts on records whose ancestors and parcels are all here.
+func (f *follower) completed(links []*lane.Link) {
+	for _, link := range links {
+		for _, parcel := range link.Parcels {
+			if link.Operator == f.Self {
+				f.intake.noteOwnHold(link.Batch, f.lanes.parcels[parcel.Name])
+			}
+		}
+		for _, slot := range link.Yes {
+			f.checks.review(slot)
+		}
+		for _, no := range link.No {
+			f.checks.review(no.Slot)
+		}
+	}
+}

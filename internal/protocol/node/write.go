@@ -1,0 +1,74 @@
+package node
+
+import (
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/lane"
+	"github.com/lantern-trust/lantern/internal/protocol/message"
+)
+
+// A writer puts this operator's holds, verdicts and signature into its lane.
+type writer struct {
+	*env
+	peers    *peers
+	signer   *signer
+	lanes    *lanes
+	checks   *checks
+	intake   *intake
+	follower *follower
+
+	writeAt time.Time
+}
+
+// write writes at once after a quiet spell, and otherwise at its pace.
+func (w *writer) write() {
+	if w.peers.recovering() || len(w.intake.asked)+len(w.checks.yes)+len(w.checks.no) == 0 || !w.due(w.writeAt) {
+		return
+	}
+	if w.flush() {
+		w.writeAt = w.now.Add(w.pace.write)
+	}
+	if len(w.intake.asked) > 0 {
+		w.due(w.now.Add(w.pace.write))
+	}
+}
+
+// flush writes all that waits, and reports whether there was anything.
+func (w *writer) flush() (wrote bool) {
+	for w.writeRecord() {
+		wrote = true
+	}
+	return wrote
+}
+
+func (w *writer) writeRecord() bool {
+	c := &lane.Record{Operator: w.Self, Batch: w.lanes.own()}
+	var load lane.Load
+	tip := w.lanes.Tip(w.Self, c.Batch)
+	if tip != nil {
+		c.Seq, c.Parent, load = tip.Seq+1, tip.Name, tip.Load
+	}
+	if head := w.signer.head; head != nil && c.Batch == head.Number+1 && (tip == nil || tip.Cosignature == nil) {
+		c.Cosignature = head.signatureOf(w.Self)
+	}
+	c.Holds = w.intake.takeHolds(c.Batch, load)
+	yes, no := w.checks.yes, w.checks.no
+	c.Yes, c.No = yes[:min(len(yes), lane.MaxVerdicts)], no[:min(len(no), lane.MaxVerdicts)]
+	if !load.Plus(c.Load()).Fits(w.Policy) {
+		for i := range c.No {
+			c.No[i].Detail = "" // Their room runs out first.
+		}
+	}
+	if len(c.Holds)+len(c.Yes)+len(c.No) == 0 && c.Cosignature == nil || !load.Plus(c.Load()).Fits(w.Policy) {
+		return false
+	}
+	w.checks.yes, w.checks.no = yes[len(c.Yes):], no[len(c.No):]
+
+	raw := message.Join(message.Record, c.Seal(w.Policy, w.signMessage))
+	w.store(c.Batch, c.Name, raw)
+	w.send(w.others(), raw)
+	w.intake.countHolds(&c.Head)
+	w.follower.completed(w.lanes.Write(c))
+	w.checks.examine() // so that the next holds find these in the backlog
+	return true
+}
