@@ -160,6 +160,9 @@ func (p *Policy) Close(batch uint64) time.Time {
 	return time.Unix(p.Start.Unix()+int64(batch+1)*int64(p.Period/time.Second), 0).UTC()
 }
 
+// Opening returns when a batch opens: at the start, or as the one before closes.
+func (p *Policy) Opening(batch uint64) time.Time { return p.Close(batch).Add(-p.Period) }
+
 // NotAfter returns the last second in which a batch's entries are valid.
 func (p *Policy) NotAfter(batch uint64) time.Time {
 	return p.Close(batch + uint64(p.WindowLength)).Add(-time.Second)

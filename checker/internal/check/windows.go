@@ -77,7 +77,7 @@ func (c *checker) addSignature(w *window, raw []byte, seen time.Time) (int, erro
 	c.count("window signatures", 1)
 	c.verified[sum], w.signers = operator, w.signers|format.SetOf(operator)
 	closed := c.policy.Close(w.Number)
-	if signedAt.Before(closed) && !(c.liars | c.wrongClocks).Has(operator) {
+	if !signedAt.IsZero() && signedAt.Before(closed) && !(c.liars | c.wrongClocks).Has(operator) {
 		c.violate("P3/early", "operator %d signed window %d at %v, before its close", operator, w.Number, signedAt)
 	}
 	if w.Number >= c.run.FirstBatch && c.disabledThroughout(closed, seen).Has(operator) {
@@ -159,6 +159,6 @@ func (c *checker) checkChain() {
 
 func extends(w, before *format.Window) bool {
 	kept := before.Batches[w.Oldest()-before.Oldest():]
-	return w.Previous == before.Hash && slices.Equal(kept, w.Batches[:len(w.Batches)-1]) &&
+	return w.Previous == before.Hash && w.Follows(before) && slices.Equal(kept, w.Batches[:len(w.Batches)-1]) &&
 		w.Newest().Start >= before.Size && (w.Size > before.Size || w.Root == before.Root)
 }

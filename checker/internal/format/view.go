@@ -7,10 +7,7 @@ import (
 	"io"
 )
 
-const (
-	signatureSize  = 4849
-	maxPlainBundle = 16_777_472
-)
+const maxPlainBundle = 16_777_472
 
 // A SignedWindow is a window with signatures that have not been verified.
 type SignedWindow struct {
@@ -42,7 +39,7 @@ func (p *Policy) parseSigned(raw []byte) (s SignedWindow, err error) {
 	}
 	var last byte
 	for n := r.uint(1); n > 0; n-- {
-		if signature := r.take(signatureSize); !r.failed {
+		if signature := r.take(s.SignatureSize()); !r.failed {
 			r.require(signature[0] > last)
 			last, s.Signatures = signature[0], append(s.Signatures, signature)
 		}

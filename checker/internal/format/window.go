@@ -3,6 +3,7 @@ package format
 import (
 	"errors"
 	"fmt"
+	"math"
 	"math/bits"
 	"slices"
 	"time"
@@ -26,6 +27,26 @@ type Window struct {
 	Hash, Previous, Root Hash
 	Number, Size         uint64
 	Batches              []Batch // oldest first
+	// Boundary is the first batch in format 2. In a window of format 1 it is
+	// above every batch.
+	Boundary uint64
+}
+
+// SignatureSize returns the size of an operator's signature on w.
+func (w *Window) SignatureSize() uint64 {
+	if w.signsSubtree() {
+		return 7269
+	}
+	return 4849
+}
+
+func (w *Window) signsSubtree() bool {
+	return w.Number >= w.Boundary && len(w.Batches) > 0 && w.Newest().End > w.Newest().Start
+}
+
+// Follows reports whether w keeps the boundary of the window before it.
+func (w *Window) Follows(before *Window) bool {
+	return w.Boundary == before.Boundary || w.Boundary == w.Number && before.Boundary == math.MaxUint64
 }
 
 // Oldest returns the number of the first batch that w lists.
@@ -37,12 +58,19 @@ func (w *Window) Newest() Batch { return w.Batches[len(w.Batches)-1] }
 // ParseWindow reads a window, and checks its policy hash and its layout.
 func (p *Policy) ParseWindow(raw []byte) (*Window, error) {
 	r := reader{rest: raw}
-	r.require(r.uint(1) == 0x11 && r.hash() == p.Hash)
-	w := &Window{Hash: Sum(p.message("window", raw))}
+	version := r.uint(1)
+	r.require((version == 0x11 || version == 0x12) && r.hash() == p.Hash)
+	w := &Window{Hash: Sum(p.message("window", raw)), Boundary: math.MaxUint64}
 	w.Number, w.Size, w.Root, w.Previous = r.uint(8), r.uint(8), r.hash(), r.hash()
 	r.take(64) // the cut and the outcomes
+	if version == 0x12 {
+		inForce, amendment := r.hash(), r.hash()
+		w.Boundary = r.uint(8)
+		r.require(inForce == p.Hash && amendment == Hash{} && w.Boundary <= w.Number)
+	}
 	for n := r.uint(2); n > 0 && !r.failed; n-- {
 		w.Batches = append(w.Batches, Batch{r.uint(8), r.uint(8), r.hash()})
+		r.require(version == 0x11 || r.hash() == Hash{}) // no revocations
 	}
 	if r.end() != nil {
 		return nil, errors.New("the window is malformed, or is of another policy")
@@ -55,10 +83,13 @@ func (p *Policy) ParseWindow(raw []byte) (*Window, error) {
 
 func (w *Window) checkLayout() error {
 	var size uint64
-	if w.Oldest() > 0 {
-		size = w.Batches[0].Start
-	}
 	for i, b := range w.Batches {
+		if w.Oldest()+uint64(i) >= w.Boundary {
+			size++ // at least one null entry
+		}
+		if i == 0 && w.Oldest() > 0 {
+			size = max(size, b.Start)
+		}
 		if b.End < b.Start || b.End >= maxLogSize || b.Start != place(size, b.End-b.Start) {
 			return fmt.Errorf("window %d misplaces batch %d", w.Number, w.Oldest()+uint64(i))
 		}
@@ -80,26 +111,42 @@ func place(size, count uint64) uint64 {
 }
 
 // SignedMessages returns what an operator signs for w: the input of its window
-// signature, and of its checkpoint cosignature.
-func (p *Policy) SignedMessages(w *Window, operator int, timestamp uint64) [2][]byte {
-	return [2][]byte{
+// signature, of its checkpoint cosignature and, if w has one, of its subtree signature.
+func (p *Policy) SignedMessages(w *Window, operator int, timestamp uint64) [][]byte {
+	messages := [][]byte{
 		p.message("window signature", be(8, w.Number), w.Hash[:]),
-		slices.Concat([]byte("subtree/v1\n\x00"), vector(1, p.Operators[operator-1].cosigner), be(8, timestamp),
-			vector(1, oidName+p.caID+".0.1"), be(8, 0), be(8, w.Size), w.Root[:]),
+		p.cosigned(operator, timestamp, Batch{0, w.Size, w.Root}),
 	}
+	if w.signsSubtree() {
+		messages = append(messages, p.cosigned(operator, 0, w.Newest()))
+	}
+	return messages
 }
 
-// VerifySignature checks both parts of a signature on w. It returns the signer,
-// and the time on the signer's clock.
-func (p *Policy) VerifySignature(w *Window, raw []byte) (int, time.Time, error) {
+func (p *Policy) cosigned(operator int, timestamp uint64, b Batch) []byte {
+	return slices.Concat([]byte("subtree/v1\n\x00"), vector(1, p.Operators[operator-1].cosigner), be(8, timestamp),
+		vector(1, oidName+p.caID+".0.1"), be(8, b.Start), be(8, b.End), b.Head[:])
+}
+
+// VerifySignature checks every part of a signature on w. It returns the signer,
+// and the time on the signer's clock, which is zero if it signed after a later window.
+func (p *Policy) VerifySignature(w *Window, raw []byte) (operator int, signedAt time.Time, err error) {
 	r, size := reader{rest: raw}, uint64(mldsa.MLDSA44().SignatureSize())
-	operator, first, timestamp, second := int(r.uint(1)), r.take(size), r.uint(8), r.take(size)
+	operator, first, timestamp := int(r.uint(1)), r.take(size), r.uint(8)
+	parts := [][]byte{first, r.take(size)}
+	if w.signsSubtree() {
+		parts = append(parts, r.take(size))
+	}
 	if r.end() != nil || !p.Members().Has(operator) {
-		return 0, time.Time{}, errors.New("the signature is malformed, or is not by an operator")
+		return 0, signedAt, errors.New("the signature is malformed, or is not by an operator")
 	}
-	key, signed := p.Operators[operator-1].cosignKey, p.SignedMessages(w, operator, timestamp)
-	if mldsa.Verify(key, signed[0], first, nil) != nil || mldsa.Verify(key, signed[1], second, nil) != nil {
-		return 0, time.Time{}, fmt.Errorf("operator %d's signature on window %d does not verify", operator, w.Number)
+	for i, message := range p.SignedMessages(w, operator, timestamp) {
+		if mldsa.Verify(p.Operators[operator-1].cosignKey, message, parts[i], nil) != nil {
+			return 0, signedAt, fmt.Errorf("operator %d's signature on window %d does not verify", operator, w.Number)
+		}
 	}
-	return operator, time.Unix(int64(timestamp), 0), nil
+	if timestamp != 0 {
+		signedAt = time.Unix(int64(timestamp), 0)
+	}
+	return operator, signedAt, nil
 }

@@ -39,8 +39,9 @@ const (
 
 func (c Class) String() string { return [classes]string{"control", "bulk"}[c] }
 
-// protocol is the class's ALPN name, which carries the version of the framing.
-func (c Class) protocol() string { return "lantern/1 " + c.String() }
+// protocol is the class's ALPN name, which carries the version of the messages.
+// Releases that differ in it do not connect, so to each the other is simply down.
+func (c Class) protocol() string { return "lantern/2 " + c.String() }
 
 // A Handler takes what peers send.
 type Handler interface {

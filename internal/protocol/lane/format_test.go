@@ -161,3 +161,29 @@ func FuzzParseCut(f *testing.F) {
 		}
 	})
 }
+
+func TestACutsFormatAndTimeAreNotTheLiars(t *testing.T) {
+	p, _ := policytest.New(policy.Policy{}, 7)
+	closed := p.Close(5).Unix()
+	for name, c := range map[string]struct {
+		clocks []int64 // after the close; -1 for a report in format 1
+		format window.Format
+		time   int64
+	}{
+		"two fast liars":      {[]int64{1 << 30, 3, 1 << 30, 1, 2}, window.Format2, 3},
+		"two slow liars":      {[]int64{-100, 300, -100, 100, 200}, window.Format2, 100},
+		"six reports":         {[]int64{1 << 30, 3, 1 << 30, 1, 2, 4}, window.Format2, 4},
+		"two hold it back":    {[]int64{-1, 7, -1, 8, 9}, window.Format2, 7},
+		"two bring it about":  {[]int64{-1, 7, -1, 8, -1}, window.Format1, 0},
+		"the first release's": {[]int64{-1, -1, -1, -1, -1}, window.Format1, 0},
+	} {
+		cut := lanetest.Cut(5, []int{1, 2, 3, 4, 5, 6}[:len(c.clocks)]...)
+		for i, clock := range c.clocks {
+			cut[i].Format1, cut[i].Clock = clock == -1, closed+clock
+		}
+		cut, err := lane.ParseCut(p, cut.Marshal())
+		if err != nil || cut.Format(p) != c.format || cut.Time(p) != closed+c.time {
+			t.Errorf("%s: format %d at %d: %v", name, cut.Format(p), cut.Time(p)-closed, err)
+		}
+	}
+}

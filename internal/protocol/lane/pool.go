@@ -19,6 +19,7 @@ type Link struct {
 	Batch    uint64
 	Seq      int
 	Yes      []Slot
+	Checked  int64 // the date of Yes, in Unix seconds
 	No       []SlotRefusal
 
 	// Set on completion.
@@ -194,7 +195,7 @@ func (p *Pool) AddRecord(c *Record) []*Link {
 	if s := c.Cosignature; s != nil {
 		link.Cosignature = new(s.Clone())
 	}
-	link.Yes = make([]Slot, len(c.Yes))
+	link.Yes, link.Checked = make([]Slot, len(c.Yes)), c.date(p.policy)
 	for i, id := range c.Yes {
 		link.Yes[i] = p.acquire(id, c.Operator)
 	}

@@ -1,8 +1,10 @@
 package lane
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"unique"
 
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
@@ -24,6 +26,9 @@ const maxRecords = 1 << 18
 
 // A Record is one link of a lane.
 type Record struct {
+	// Format1 marks a record of the first release, which has no date.
+	Format1 bool
+
 	Operator int
 	Batch    uint64
 	Seq      int      // 0 for a lane's first record
@@ -33,6 +38,10 @@ type Record struct {
 	Yes         []request.ID
 	No          []Refusal
 	Cosignature *window.Signature // the author's, on window Batch-1
+
+	// Checked dates every yes of the record, in Unix seconds: none rests on an older
+	// CAA check. Zero stands for the opening of the oldest request's batch t.
+	Checked int64
 
 	// Head is the signed part, and what a receipt quotes. It commits to all the
 	// fields above. Seal and ParseRecord set it, and Name, its hash.
@@ -49,6 +58,10 @@ type Refusal struct {
 // Seal signs the record and returns its encoding.
 func (c *Record) Seal(p *policy.Policy, sign func(message []byte) []byte) []byte {
 	var w wire.Writer
+	if !c.Format1 {
+		w.Format2()
+		w.Time(c.Checked)
+	}
 	w.U8(c.Operator)
 	w.U64(c.Batch)
 	w.U32(c.Seq)
@@ -70,7 +83,11 @@ func (c *Record) Seal(p *policy.Policy, sign func(message []byte) []byte) []byte
 	}
 	w.Bool(c.Cosignature != nil)
 	if c.Cosignature != nil {
-		w = c.Cosignature.Append(w)
+		signature := c.Cosignature.Append(nil)
+		if !c.Format1 {
+			w.U16(len(signature))
+		}
+		w.Raw(signature)
 	}
 	message := c.setHead(p, w)
 	c.Head.Signature = sign(message)
@@ -93,7 +110,11 @@ func (c *Record) setHead(p *policy.Policy, unsigned []byte) []byte {
 // ParseRecord decodes a record. The caller checks Head.Signature.
 func ParseRecord(p *policy.Policy, body []byte) (*Record, error) {
 	r := wire.NewReader(body)
-	c := &Record{Operator: r.Operator(p), Batch: r.Batch(), Seq: r.U32(), Parent: r.Hash()}
+	c := &Record{Format1: !r.Format2()}
+	if !c.Format1 {
+		c.Checked = r.Time()
+	}
+	c.Operator, c.Batch, c.Seq, c.Parent = r.Operator(p), r.Batch(), r.U32(), r.Hash()
 	if (c.Seq == 0) != (c.Parent == mtc.Hash{}) {
 		r.Fail("only a lane's first record has no parent")
 	}
@@ -114,7 +135,11 @@ func ParseRecord(p *policy.Policy, body []byte) (*Record, error) {
 		c.No[i].Verdict = ReadNo(r)
 	}
 	if r.Bool() {
-		cosignature := ReadCosignature(r)
+		size := window.SignatureSize
+		if !c.Format1 {
+			size = r.U16()
+		}
+		cosignature := ReadCosignature(r, size)
 		if c.Cosignature = &cosignature; cosignature.Operator != c.Operator {
 			r.Fail("another operator's signature on a window")
 		}
@@ -126,6 +151,15 @@ func ParseRecord(p *policy.Policy, body []byte) (*Record, error) {
 	c.setHead(p, body[:len(body)-len(signature)])
 	c.Head.Signature = signature
 	return c, nil
+}
+
+// date returns the date of the record's yeses.
+func (c *Record) date(p *policy.Policy) int64 {
+	if c.Checked != 0 || len(c.Yes) == 0 {
+		return c.Checked
+	}
+	oldest := slices.MinFunc(c.Yes, func(a, b request.ID) int { return cmp.Compare(a.Batch(), b.Batch()) })
+	return p.Opening(oldest.Batch()).Unix()
 }
 
 // Load returns how much of its lane's cap the record takes.
@@ -184,8 +218,8 @@ func ReadNo(r *wire.Reader) request.Verdict {
 }
 
 // ReadCosignature decodes an operator's signature on a window.
-func ReadCosignature(r *wire.Reader) window.Signature {
-	s, err := window.ParseSignature(r.Raw(window.SignatureSize))
+func ReadCosignature(r *wire.Reader, size int) window.Signature {
+	s, err := window.ParseSignature(r.Raw(size))
 	if err != nil {
 		r.Fail("%w", err)
 	}

@@ -2,24 +2,34 @@ package lane
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/window"
 )
 
 // A Report is an operator's signed statement, at the close of a batch, of the
 // tips that it has of everyone's lanes for that batch and the one before. An
 // honest operator has synced each tip, its ancestors and their parcels.
 type Report struct {
+	// Format1 marks a report of the first release, which has no clock.
+	Format1 bool
+
 	Operator  int
 	Batch     uint64
 	Tips      []mtc.Hash
+	Clock     int64 // the operator's, in Unix seconds
 	Signature []byte
 }
 
 func (c *Report) unsigned() wire.Writer {
 	var w wire.Writer
+	if !c.Format1 {
+		w.Format2()
+		w.Time(c.Clock)
+	}
 	w.U8(c.Operator)
 	w.U64(c.Batch)
 	w.Hashes(c.Tips)
@@ -32,7 +42,12 @@ func (c *Report) Message(p *policy.Policy) []byte { return p.Message("report", c
 func (c *Report) Marshal() []byte { return append(c.unsigned(), c.Signature...) }
 
 func readReport(p *policy.Policy, r *wire.Reader) *Report {
-	return &Report{Operator: r.Operator(p), Batch: r.Batch(), Tips: r.Hashes(2 * len(p.Operators)), Signature: r.Signature()}
+	c := &Report{Format1: !r.Format2()}
+	if !c.Format1 {
+		c.Clock = r.Time()
+	}
+	c.Operator, c.Batch, c.Tips, c.Signature = r.Operator(p), r.Batch(), r.Hashes(2*len(p.Operators)), r.Signature()
+	return c
 }
 
 // ParseReport decodes a report. The caller checks its signature.
@@ -59,6 +74,33 @@ func (c Cut) Reporters() (set policy.Set) {
 		set = set.With(report.Operator)
 	}
 	return set
+}
+
+// Format returns the format that the cut calls for: format 2 once more than f of
+// its reports are in it. The first release cannot read such a cut, so it holds no
+// lock on one, and f liars can neither bring the change about nor hold it back.
+func (c Cut) Format(p *policy.Policy) window.Format {
+	upgraded := 0
+	for _, report := range c {
+		if !report.Format1 {
+			upgraded++
+		}
+	}
+	if upgraded > p.Faults() {
+		return window.Format2
+	}
+	return window.Format1
+}
+
+// Time returns the median of the reporters' clocks, in Unix seconds, which liars
+// cannot move beyond an honest one. No report is taken to be older than the close.
+func (c Cut) Time(p *policy.Policy) int64 {
+	clocks := make([]int64, len(c))
+	for i, report := range c {
+		clocks[i] = report.Clock
+	}
+	slices.Sort(clocks)
+	return max(clocks[len(c)/2], p.Close(c.Batch()).Unix())
 }
 
 func (c Cut) Marshal() []byte {

@@ -26,7 +26,7 @@ func (c *Cosignature) Marshal() []byte {
 
 func parseCosignature(body []byte) (*Cosignature, error) {
 	r := wire.NewReader(body)
-	return &Cosignature{r.Batch(), lane.ReadCosignature(r)}, r.Done()
+	return &Cosignature{r.Batch(), lane.ReadCosignature(r, r.Len())}, r.Done()
 }
 
 // Asking names parcels for which their sender still lacks a receipt.

@@ -10,10 +10,14 @@ import (
 
 // A count is the verdicts and holds in the union of some chains, on top of what
 // the last outcome list carried over. Reading more links only adds to it, so a
-// rehearsal's count serves any cut that has all of the rehearsal's links.
+// rehearsal's count serves any cut that has all of the rehearsal's links, and
+// by whose time the same yeses are too old.
 type count struct {
 	tips   []*lane.Link
 	chains map[laneKey][]*lane.Link // one chain of each lane, by Seq
+
+	age      ageFilter
+	affirmed []*lane.Link // those whose yeses count
 
 	marks      []marks // by slot
 	objections []objection
@@ -49,6 +53,7 @@ type carried struct {
 // newCount starts from the verdicts that the last outcome list recorded.
 func newCount(in *Input) *count {
 	c := &count{chains: map[laneKey][]*lane.Link{}, held: map[*lane.Parcel]bool{}, objections: make([]objection, 1)}
+	c.age = newAgeFilter(in.horizon())
 	c.grow(in.Tallied.Cap())
 	if in.Outcomes == nil {
 		return c
@@ -62,7 +67,13 @@ func newCount(in *Input) *count {
 		if o.State == Included {
 			again.validators = o.Yes
 		}
-		c.marks[slot], c.carried = marks{yes: o.Yes, carried: true}, append(c.carried, again)
+		var yes policy.Set
+		for operator := range o.Yes.All() {
+			if c.age.takes(in.Outcomes.DateOf(in.Policy, operator, o.ID.Batch())) {
+				yes = yes.With(operator)
+			}
+		}
+		c.marks[slot], c.carried = marks{yes: yes, carried: true}, append(c.carried, again)
 		for _, no := range o.No {
 			c.object(slot, no)
 		}
@@ -115,9 +126,12 @@ func (c *count) read(in *Input) {
 
 func (c *count) readLink(link *lane.Link, tallied lane.SlotSet) {
 	isNew := func(s lane.Slot) bool { return !tallied.Has(s) }
-	yes := policy.Set(0).With(link.Operator)
-	for _, slot := range link.Yes {
-		c.marks[slot].yes |= yes
+	if len(link.Yes) > 0 && c.age.takes(link.Checked) {
+		yes := policy.Set(0).With(link.Operator)
+		for _, slot := range link.Yes {
+			c.marks[slot].yes |= yes
+		}
+		c.affirmed = append(c.affirmed, link)
 	}
 	for _, no := range link.No {
 		if isNew(no.Slot) || c.marks[no.Slot].carried {

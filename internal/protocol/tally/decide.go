@@ -28,7 +28,7 @@ type item struct {
 // what the last batch carried over, in its order; then new requests, by parcel
 // and position.
 func (c *Cache) decide(in *Input) *decision {
-	if c.count == nil || !c.count.isWithin(in.Tips) {
+	if c.count == nil || !c.count.isWithin(in.Tips) || !c.count.age.moveTo(in.horizon()) {
 		c.count = newCount(in)
 	}
 	c.count.read(in)
@@ -86,7 +86,7 @@ func (d *decision) lastChance(r carried, signers policy.Set) {
 	}
 	state := Rejected
 	switch yes := d.marks[r.parcel.Slots[r.position]].yes; {
-	case r.validators != 0 && yes == r.validators:
+	case r.validators != 0 && (yes&^r.validators == 0 || yes.Len() < d.Policy.Quorum):
 		return
 	case yes.Len() >= d.Policy.Quorum:
 		state = Included

@@ -12,6 +12,7 @@ import (
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/window"
 )
 
 // maxPages keeps a header within one message. It allows 128 million outcomes.
@@ -23,15 +24,28 @@ const maxPages = 250_000
 type Header struct {
 	Name mtc.Hash
 
+	Format    window.Format
 	Batch     uint64
 	Previous  mtc.Hash
 	Reporters policy.Set // of the batch's cut
 	Edge      mtc.Edge   // of the log, after the batch
 	PageNames []mtc.Hash
+
+	// In format 2: the cut's time, and for each operator the date of its oldest yes
+	// to a new request. That stands for every yes of its that the list carries over.
+	Time    int64
+	Checked Dates
 }
 
 func (h *Header) Marshal() []byte {
 	var w wire.Writer
+	if h.Format == window.Format2 {
+		w.Format2()
+		w.Time(h.Time)
+		for _, date := range h.Checked {
+			w.Time(date)
+		}
+	}
 	w.U64(h.Batch)
 	w.Hash(h.Previous)
 	w.U64(uint64(h.Reporters))
@@ -46,10 +60,15 @@ func (h *Header) setName(p *policy.Policy) { h.Name = wire.Name(p, "outcome list
 // ParseHeader decodes the header of an outcome list.
 func ParseHeader(p *policy.Policy, body []byte) (*Header, error) {
 	r := wire.NewReader(body)
-	h := &Header{
-		Batch: r.Batch(), Previous: r.Hash(), Reporters: policy.Set(r.U64()),
-		Edge: mtc.Edge{Size: r.U64(), Hashes: r.Hashes(64)}, PageNames: r.Hashes(maxPages),
+	h := &Header{Format: window.Format1}
+	if r.Format2() {
+		h.Format, h.Time = window.Format2, r.Time()
+		for i := range h.Checked {
+			h.Checked[i] = r.Time()
+		}
 	}
+	h.Batch, h.Previous, h.Reporters = r.Batch(), r.Hash(), policy.Set(r.U64())
+	h.Edge, h.PageNames = mtc.Edge{Size: r.U64(), Hashes: r.Hashes(64)}, r.Hashes(maxPages)
 	if err := r.Done(); err != nil {
 		return nil, fmt.Errorf("outcome list: %w", err)
 	}
@@ -85,7 +104,7 @@ func newList(p *policy.Policy, header Header, count int, outcome func(int) Outco
 // Empty returns the list of a batch in which nothing was requested, for a log
 // that has the given edge. A history made by other means can end in such lists.
 func Empty(p *policy.Policy, batch uint64, previous mtc.Hash, edge mtc.Edge) *List {
-	return newList(p, Header{Batch: batch, Previous: previous, Edge: edge}, 0, nil)
+	return newList(p, Header{Format: window.Format1, Batch: batch, Previous: previous, Edge: edge}, 0, nil)
 }
 
 // Carried yields the outcomes that the next tally looks at again.

@@ -10,6 +10,7 @@ import (
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/window"
 )
 
 // naive is the tally's rule, written over request IDs and whole records: no
@@ -20,15 +21,62 @@ type naive struct {
 	parcels map[mtc.Hash]*lane.Parcel
 	tallied map[request.ID]bool
 	last    []tally.Outcome
+
+	// Of this cut, and the dates that the last list gave its operators' yeses.
+	format window.Format
+	now    int64
+	dates  map[int]int64
+}
+
+func (n *naive) counts(date int64) bool { return n.format != window.Format2 || n.now-date <= 8*3600 }
+
+func (n *naive) dateOf(c *lane.Record) int64 {
+	date := c.Checked
+	for _, id := range c.Yes {
+		if opening := n.policy.Opening(id.Batch()).Unix(); c.Format1 && (date == 0 || opening < date) {
+			date = opening
+		}
+	}
+	return date
+}
+
+// fresh returns the yeses of a carried outcome that still count.
+func (n *naive) fresh(o tally.Outcome) (yes policy.Set) {
+	for operator := range o.Yes.All() {
+		date, ok := n.dates[operator]
+		if !ok {
+			date = n.policy.Opening(o.ID.Batch()).Unix()
+		}
+		if n.counts(date) {
+			yes = yes.With(operator)
+		}
+	}
+	return yes
+}
+
+func (n *naive) noteDates(tips []mtc.Hash, outcomes []tally.Outcome) {
+	n.dates = map[int]int64{}
+	first := map[request.ID]bool{}
+	for _, o := range outcomes {
+		first[o.ID] = o.FirstChance && n.format == window.Format2
+	}
+	for _, tip := range tips {
+		for c := n.records[tip]; c != nil; c = n.records[c.Parent] {
+			if date := n.dateOf(c); n.counts(date) && slices.ContainsFunc(c.Yes, func(id request.ID) bool { return first[id] }) {
+				n.dates[c.Operator] = min(cmp.Or(n.dates[c.Operator], date), date)
+			}
+		}
+	}
 }
 
 func (n *naive) tally(batch uint64, tips []mtc.Hash) (outcomes []tally.Outcome) {
 	said, held, signers := n.read(batch, tips)
 	for _, o := range n.last {
 		before := o.Yes
+		o.Yes = n.fresh(o)
 		o.Finding = sum(o.Finding, said[o.ID])
 		short := o.State == tally.Included && o.FirstChance && (before&signers).Len() < n.policy.Quorum
-		if o.State == tally.Waiting || short && o.Yes != before {
+		if o.State == tally.Waiting || short && o.Yes&^before != 0 && o.Yes.Len() >= n.policy.Quorum {
 			if o.FirstChance, o.State = false, tally.Rejected; o.Yes.Len() >= n.policy.Quorum {
 				o.State = tally.Included
 			}
@@ -51,6 +99,7 @@ func (n *naive) tally(batch uint64, tips []mtc.Hash) (outcomes []tally.Outcome) 
 		}
 	}
 	n.last = outcomes
+	n.noteDates(tips, outcomes)
 	return outcomes
 }
 
@@ -59,8 +108,11 @@ func (n *naive) read(batch uint64, tips []mtc.Hash) (said map[request.ID]tally.F
 	parcels := map[*lane.Parcel]bool{}
 	for _, tip := range tips {
 		for c := n.records[tip]; c != nil; c = n.records[c.Parent] {
+			counts := n.counts(n.dateOf(c))
 			for _, id := range c.Yes {
-				said[id] = sum(said[id], tally.Finding{Yes: policy.Set(0).With(c.Operator)})
+				if counts {
+					said[id] = sum(said[id], tally.Finding{Yes: policy.Set(0).With(c.Operator)})
+				}
 			}
 			for _, no := range c.No {
 				said[no.ID] = sum(said[no.ID], tally.Finding{No: []lane.Objection{{Operator: c.Operator, Verdict: no.Verdict}}})

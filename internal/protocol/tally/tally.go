@@ -23,8 +23,10 @@ type Input struct {
 	Policy    *policy.Policy
 	Cut       mtc.Hash
 	Reporters policy.Set
-	Tips      []*lane.Link // that the cut's reports name, in any order
-	Tallied   lane.SlotSet // the requests that an earlier outcome list has
+	Format    window.Format // that the cut calls for
+	Time      int64         // the cut's, in Unix seconds
+	Tips      []*lane.Link  // that the cut's reports name, in any order
+	Tallied   lane.SlotSet  // the requests that an earlier outcome list has
 
 	// The batch before; all nil for batch 0.
 	Window   *window.Window
@@ -54,16 +56,20 @@ func Run(in *Input, cache *Cache) *Result {
 	d := cache.decide(in)
 	bundles := cache.build(in.Policy.Template(in.batch()), d.entries)
 
-	header := Header{Batch: in.batch(), Reporters: in.Reporters}
+	format := in.format()
+	header := Header{Format: format, Batch: in.batch(), Reporters: in.Reporters}
+	if format == window.Format2 {
+		header.Time, header.Checked = in.Time, d.dates()
+	}
 	if in.Outcomes != nil {
 		header.Previous, header.Edge = in.Outcomes.Name, in.Outcomes.Edge
 	}
 	outline := bundle.OutlineOf(bundles)
 	var head mtc.Subtree
-	header.Edge, head = header.Edge.AppendBatch(outline.Full, outline.Last)
+	header.Edge, head = format.AppendBatch(header.Edge, outline.Full, outline.Last)
 	outcomes := newList(in.Policy, header, len(d.items), d.outcome)
 	return &Result{
-		Window:   window.Next(in.Policy, in.Window, head, header.Edge, in.Cut, outcomes.Name),
+		Window:   format.Next(in.Policy, in.Window, head, header.Edge, in.Cut, outcomes.Name),
 		Bundles:  bundles,
 		Outcomes: outcomes,
 		Tallied:  in.Tallied,

@@ -70,7 +70,10 @@ func (w *world) addParcel(batch uint64) lane.ParcelRef {
 }
 
 func (w *world) addRecord(batch uint64, operator int, parent *lane.Record) *lane.Record {
-	c := lane.Record{Operator: operator, Batch: batch}
+	c := lane.Record{Operator: operator, Batch: batch, Format1: w.format != window.Format2 || w.IntN(8) == 0}
+	if !c.Format1 {
+		c.Checked = w.now - w.Int64N(9*3600)
+	}
 	if w.IntN(2) == 0 {
 		c.Holds = append(c.Holds, w.addParcel(batch))
 	}
@@ -119,7 +122,7 @@ func (w *world) cut(batch uint64) (tips []mtc.Hash) {
 func (o *operator) input(w *world, tips []mtc.Hash) *tally.Input {
 	in := &tally.Input{
 		Policy: w.policy, Tallied: o.pool.Tallied(), Window: o.window, Outcomes: o.history.Last(),
-		Carried: map[mtc.Hash]*lane.Parcel{}, Signed: isValid,
+		Carried: map[mtc.Hash]*lane.Parcel{}, Signed: isValid, Format: w.format, Time: w.now,
 	}
 	for _, i := range w.Perm(len(tips)) {
 		in.Tips = append(in.Tips, o.pool.Complete(tips[i]))
@@ -135,7 +138,9 @@ func (o *operator) tally(w *world, tips []mtc.Hash) *tally.Result {
 		o.inbox[i]()
 	}
 	var cache tally.Cache
-	tally.Rehearse(o.input(w, tips[:w.IntN(len(tips)+1)]), &cache)
+	rehearsal := o.input(w, tips[:w.IntN(len(tips)+1)])
+	rehearsal.Format, rehearsal.Time = window.Format2, w.now+w.Int64N(3600)-1800
+	tally.Rehearse(rehearsal, &cache)
 	result := tally.Run(o.input(w, tips), &cache)
 	o.inbox, o.window, o.history = nil, result.Window, o.history.With(w.policy, result.Outcomes)
 	o.pool.MarkTallied(result.Tallied)
@@ -198,6 +203,9 @@ func TestAgainstNaiveTally(t *testing.T) {
 			}
 			included := map[request.ID]bool{}
 			for batch := range uint64(8) {
+				if w.now = max(w.now, w.policy.Close(batch).Unix()) + w.Int64N(2*3600); batch >= seed%9 {
+					w.format = window.Format2
+				}
 				tips := w.cut(batch)
 				want, a, b := w.tally(batch, tips), w.operators[0].tally(w, tips), w.operators[1].tally(w, tips)
 				if w.compare(t, batch, a, want); a.Window.Hash() != b.Window.Hash() {

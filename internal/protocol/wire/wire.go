@@ -20,6 +20,10 @@ func Name(p *policy.Policy, label string, body []byte) mtc.Hash {
 	return sha256.Sum256(p.Message(label, digest[:]))
 }
 
+// format2 starts a record, a report or the header of an outcome list in format 2.
+// In format 1 those start with an operator's number or a zero.
+const format2 = 0x82
+
 // A Writer appends fields to a message.
 type Writer []byte
 
@@ -30,6 +34,9 @@ func (w *Writer) U64(v uint64)    { *w = binary.BigEndian.AppendUint64(*w, v) }
 func (w *Writer) Raw(b []byte)    { *w = append(*w, b...) }
 func (w *Writer) Hash(h mtc.Hash) { *w = append(*w, h[:]...) }
 
+// Time appends a time in Unix seconds, or the nearest that Reader.Time takes.
+func (w *Writer) Time(t int64) { w.U64(uint64(min(max(t, 0), 1<<40-1))) }
+
 func (w *Writer) Bool(v bool) {
 	if v {
 		w.U8(1)
@@ -37,6 +44,9 @@ func (w *Writer) Bool(v bool) {
 		w.U8(0)
 	}
 }
+
+// Format2 marks what follows as being in format 2.
+func (w *Writer) Format2() { w.U8(format2) }
 
 // Bytes appends b with its length.
 func (w *Writer) Bytes(b []byte) {
@@ -101,6 +111,22 @@ func (r *Reader) U32() int          { return int(r.uint(4)) }
 func (r *Reader) U64() uint64       { return r.uint(8) }
 func (r *Reader) Bytes() []byte     { return r.Raw(r.U32()) }
 func (r *Reader) Signature() []byte { return r.Raw(ed25519.SignatureSize) }
+
+// Format2 reports whether the mark of format 2 comes next, and takes it if so.
+func (r *Reader) Format2() bool { return len(r.rest) > 0 && r.rest[0] == format2 && r.U8() == format2 }
+
+// Len returns how many bytes are left.
+func (r *Reader) Len() int { return len(r.rest) }
+
+// Time reads a time in Unix seconds. They fit 40 bits, so sums cannot overflow.
+func (r *Reader) Time() int64 {
+	t := r.U64()
+	if t>>40 != 0 {
+		r.Fail("time %d is out of range", t)
+		return 0
+	}
+	return int64(t)
+}
 
 func (r *Reader) Bool() bool {
 	v := r.U8()

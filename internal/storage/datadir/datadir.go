@@ -6,6 +6,7 @@
 package datadir
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -22,18 +23,26 @@ import (
 )
 
 const (
-	version      = 1
+	// version is raised by Open, so that an earlier release refuses the directory
+	// and does not take messages that it cannot read for damage.
+	version = 2
+
 	identityFile = "identity.json"
 )
 
 // ErrLocked means that another process has the directory open.
 var ErrLocked = errors.New("in use by another process")
 
-// identity is the content of identityFile, which is written last and only once.
+// identity is the content of identityFile, which is written last.
 type identity struct {
 	Version  int      `json:"version"`
 	Policy   mtc.Hash `json:"policy"`
 	Operator int      `json:"operator"`
+}
+
+func (id identity) marshal() []byte {
+	data, _ := json.Marshal(id) // It has only numbers and a hash.
+	return append(data, '\n')
 }
 
 // A Dir is an open data directory. Its fields are the paths of its folders.
@@ -80,15 +89,11 @@ func Init(dir string, p *policy.Policy, number int) error {
 }
 
 func writeIdentity(dir wal.FS, id identity) error {
-	data, err := json.Marshal(id)
-	if err != nil {
-		return err
-	}
 	f, err := dir.Create(identityFile)
 	if err != nil {
 		return err
 	}
-	_, err = f.WriteAt(append(data, '\n'), 0)
+	_, err = f.WriteAt(id.marshal(), 0)
 	return errors.Join(err, f.Sync(), f.Close(), dir.Sync())
 }
 
@@ -105,8 +110,8 @@ func Check(dir string, p *policy.Policy, number int) error {
 	switch err := json.Unmarshal(data, &id); {
 	case err != nil:
 		return fmt.Errorf("data directory %s: %w: %s: %w", dir, wal.ErrDamaged, identityFile, err)
-	case id.Version != version:
-		return fmt.Errorf("data directory %s has version %d, and this release reads version %d", dir, id.Version, version)
+	case id.Version < 1 || id.Version > version:
+		return fmt.Errorf("data directory %s has version %d, and this release reads versions 1 to %d", dir, id.Version, version)
 	case id.Policy != p.Hash():
 		return fmt.Errorf("data directory %s was made for policy %v, but the policy file has hash %v", dir, id.Policy, p.Hash())
 	case id.Operator != number:
@@ -131,9 +136,30 @@ func Open(dir string, p *policy.Policy, number int) (*Dir, error) {
 	if err != nil {
 		return nil, fmt.Errorf("data directory %s: %w", dir, err)
 	}
+	if err := raiseVersion(lock.Name(), identity{version, p.Hash(), number}); err != nil {
+		return nil, errors.Join(fmt.Errorf("data directory %s: %w", dir, err), lock.Close())
+	}
 	d := Layout(dir)
 	d.lock = lock
 	return d, nil
+}
+
+// raiseVersion rewrites the identity in place, since the file is also the lock.
+// Only one byte changes, so a power cut leaves one version or the other.
+func raiseVersion(path string, id identity) error {
+	old, err := os.ReadFile(path)
+	if err != nil || bytes.Equal(old, id.marshal()) {
+		return err
+	}
+	f, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	n, err := f.Write(id.marshal())
+	if err == nil {
+		err = f.Truncate(int64(n))
+	}
+	return errors.Join(err, f.Sync(), f.Close())
 }
 
 // Lock takes a file or directory for this process, until the result is closed.

@@ -2,6 +2,7 @@ package datadir_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -48,7 +49,7 @@ func TestOpenRefuses(t *testing.T) {
 		"`lantern init`":        os.RemoveAll,
 		"folder wal is missing": func(dir string) error { return os.Remove(filepath.Join(dir, "wal")) },
 		"damaged":               identity(""),
-		"has version 2":         identity(`{"version":2}`),
+		"has version 3":         identity(`{"version":3}`),
 		"was made for policy":   replace(other, 2),
 		"belongs to operator 3": replace(p, 3),
 	} {
@@ -59,5 +60,22 @@ func TestOpenRefuses(t *testing.T) {
 		if _, err := datadir.Open(dir, p, 2); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
+	}
+}
+
+func TestOpenRaisesTheVersion(t *testing.T) {
+	p, _ := policytest.New(policy.Policy{}, 4)
+	dir := t.TempDir()
+	path, text := filepath.Join(dir, "identity.json"), `{"version":%d,"policy":"`+p.Hash().String()+`","operator":2}`+"\n"
+	if err := errors.Join(datadir.Init(dir, p, 2), os.WriteFile(path, fmt.Appendf(nil, text, 1), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	d, err := datadir.Open(dir, p, 2)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer d.Close()
+	if got, _ := os.ReadFile(path); string(got) != fmt.Sprintf(text, 2) {
+		t.Errorf("the identity is %s", got)
 	}
 }
