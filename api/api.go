@@ -38,6 +38,8 @@ type Health struct {
 	Peers      []Peer   `json:"peers"`
 	// Failing is "disk" or "resolver or network" while the operator's own is.
 	Failing string `json:"failing,omitempty"`
+	// Problems lists what is broken besides: damaged files, and recent panics.
+	Problems []string `json:"problems,omitempty"`
 	// Allowances lists the settings in force that are meant only for tests.
 	Allowances []string `json:"allowances,omitempty"`
 }
@@ -72,10 +74,10 @@ func (h *Health) Active() policy.Set {
 // Deadline is how long after its close a batch may take to be published.
 const Deadline = 10 * time.Minute
 
-// Fresh reports whether the operator takes part in issuance, and has every
-// window that was due by now.
+// Fresh reports whether the operator takes part in issuance, has nothing broken,
+// and has every window that was due by now.
 func (h *Health) Fresh(p *policy.Policy, now time.Time) bool {
-	return !h.Recovering && now.Sub(p.Close(h.Published)) <= Deadline
+	return !h.Recovering && h.Failing == "" && len(h.Problems) == 0 && now.Sub(p.Close(h.Published)) <= Deadline
 }
 
 // Evidence lists an operator's proofs that another has lied. Each can be

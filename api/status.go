@@ -42,6 +42,18 @@ type Status struct {
 // rejected, or its certificate is here.
 func (s *Status) Settled() bool { return s.State == Rejected || len(s.Certificate) > 0 }
 
+// Size returns about how many bytes s takes.
+func (s *Status) Size() int {
+	size := 256 + len(s.Certificate)
+	for _, name := range s.Names {
+		size += 16 + len(name)
+	}
+	for _, v := range s.Verdicts {
+		size += 64 + len(v.Detail)
+	}
+	return size
+}
+
 // A Verdict is what one operator found when it checked a request.
 type Verdict struct {
 	Operator int    `json:"operator"`

@@ -112,6 +112,21 @@ groups:
           summary: "{{ $labels.instance }} cannot fetch {{ $value }} batches."
           runbook: Stale mirror
 
+      - alert: LanternPanic
+        expr: increase(lantern_panics_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "A call to the {{ $labels.listener }} listener of {{ $labels.instance }} has panicked."
+          runbook: A handler panicked
+
+      - alert: LanternDamage
+        expr: lantern_problems > 0
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} stays broken: see problems in /v1/health."
+          runbook: Damaged files
+
       - alert: LanternEvidenceOfLying
         expr: lantern_evidence > 0 or lantern_log_forks > 0
         labels: {severity: page}

@@ -153,3 +153,20 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket}
             exp_annotations: {summary: "50% of requests get no receipt here.", runbook: Validation is behind}
+  - interval: 1m
+    input_series:
+      - {series: 'lantern_panics_total{instance="a",listener="public"}', values: '0x9 1x9'}
+      - {series: 'lantern_problems{instance="a"}', values: '0x9 1x15'}
+    alert_rule_test:
+      - {alertname: LanternPanic, eval_time: 9m}
+      - alertname: LanternPanic
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {instance: a, listener: public, severity: ticket}
+            exp_annotations: {summary: "A call to the public listener of a has panicked.", runbook: A handler panicked}
+      - {alertname: LanternDamage, eval_time: 15m}
+      - alertname: LanternDamage
+        eval_time: 21m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: page}
+            exp_annotations: {summary: "a stays broken: see problems in /v1/health.", runbook: Damaged files}

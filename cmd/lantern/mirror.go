@@ -50,6 +50,7 @@ GET /v1/health answers 200 while the mirror is fresh and has every live batch.`,
 	flags.StringVar(&c.TLSCert, "tls-cert", "", "serve HTTPS with the certificate chain in this PEM `file`")
 	flags.StringVar(&c.TLSKey, "tls-key", "", "the PEM `file` with that certificate's key")
 	flags.StringSliceVar(&proxies, "trusted-proxy", nil, "the address `prefix` of a reverse proxy, whose X-Forwarded-For tells readers apart")
+	flags.Uint32Var(&c.MemoryMiB, "memory-mib", daemon.DefaultMemoryMiB, "the memory for readers' connections and answers; each connection takes 32 KiB, or 56 with TLS")
 	flags.Uint64Var(&c.Store.RetainBatches, "retain-batches", 0, "keep the entries of only this many batches, at least a window's worth (default: all)")
 	flags.IntVar(&c.Limits.MiBPerSecond, "mib-per-second", 4096, "the most to send to readers; a quarter of it is for history")
 	cobra.CheckErr(cmd.MarkFlagRequired("data"))

@@ -13,8 +13,8 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// A describer turns outcomes into what an owner is told. It serves one call,
-// whose requests mostly share a few parcels.
+// A describer turns outcomes into what an owner is told. It serves one turn of a
+// call, whose requests mostly share a few parcels.
 type describer struct {
 	*session
 	parcels map[mtc.Hash][]byte
@@ -24,6 +24,22 @@ type describer struct {
 type settled struct {
 	batch uint64
 	tally.Outcome
+}
+
+func (d *describer) describe(f finding) (*api.Status, error) {
+	switch {
+	case f.err != nil:
+		return nil, f.err
+	case f.pending != nil:
+		return d.pending(*f.pending), nil
+	}
+	var found []settled
+	for batch, o := range f.history.Find(f.id) {
+		if o.State != tally.Waiting {
+			found = append(found, settled{batch, o})
+		}
+	}
+	return d.settled(found, f.history.Last().Batch)
 }
 
 // request reads a request back from its parcel.
@@ -37,7 +53,7 @@ func (d *describer) request(o tally.Outcome) (*request.Request, error) {
 		if err != nil {
 			return nil, err
 		}
-		if d.parcels == nil || len(d.parcels) == 16 {
+		if d.parcels == nil || len(d.parcels) == 4 {
 			d.parcels = map[mtc.Hash][]byte{}
 		}
 		d.parcels[o.Parcel] = body

@@ -49,6 +49,11 @@ func (o *Operator) currentHealth() api.Health {
 	health.Release = version.String()
 	health.Recovering = health.Recovering || !o.servesLog()
 	health.Evidence, health.Allowances = len(o.Evidence()), o.config.Validation.Allowances(o.policy)
+	for _, err := range []error{o.monitor.Err()} {
+		if err != nil {
+			health.Problems = append(health.Problems, err.Error())
+		}
+	}
 	if last := o.lastFailure.Load(); last != nil && time.Since(last.at) < 10*reopenPause {
 		health.Failing = last.cause()
 	} else if o.validator.Failing() {

@@ -10,7 +10,7 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// counters are the metrics of events. Those of state are in package admin.
+// counters are the metrics of events. Those of state are in gauges.go.
 type counters struct {
 	acknowledged, refused       prometheus.Counter
 	included, rejected, waiting prometheus.Counter

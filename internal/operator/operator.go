@@ -18,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lantern-trust/lantern/internal/acme"
+	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/log/mirror"
 	"github.com/lantern-trust/lantern/internal/operator/config"
@@ -50,6 +51,7 @@ type Operator struct {
 	evidence  *cabinet
 	metrics   *prometheus.Registry
 	counters  counters
+	monitor   *serve.Monitor
 	parts     parts
 
 	session            atomic.Pointer[session] // nil while the node is being opened
@@ -73,7 +75,7 @@ func Open(c *config.Config, log *slog.Logger, wrap Parts) (_ *Operator, err erro
 		return nil, fmt.Errorf("the policy asks for tally version %d, and this release has only %d", p.TallyVersion, tally.Version)
 	}
 	o := &Operator{config: c, policy: p, number: id.Number, log: log, metrics: prometheus.NewRegistry()}
-	o.counters = newCounters(o.metrics)
+	o.counters, o.monitor = newCounters(o.metrics), serve.NewMonitor(log, o.metrics)
 	for peer := range p.Members().All() {
 		o.badMessages[peer].Interval = time.Minute
 	}
@@ -119,7 +121,7 @@ func (o *Operator) Run(ctx context.Context) (err error) {
 	}
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return o.runNode(ctx) })
-	g.Go(func() error { return o.network.Run(ctx, peers, o.parts.inbox, o.peerCalls()) })
+	g.Go(func() error { return o.network.Run(ctx, peers, o.parts.inbox, o.monitor.Guard("peer", o.peerCalls())) })
 	g.Go(func() error { return o.validator.Run(ctx) })
 	g.Go(func() error { return o.acme.Run(ctx) })
 	g.Go(func() error { return o.evidence.run(ctx) })

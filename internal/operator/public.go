@@ -1,8 +1,8 @@
 package operator
 
 import (
+	"cmp"
 	"context"
-	"net"
 	"net/http"
 	"time"
 
@@ -10,11 +10,14 @@ import (
 	"github.com/lantern-trust/lantern/internal/acme"
 	"github.com/lantern-trust/lantern/internal/base/admin"
 	"github.com/lantern-trust/lantern/internal/base/serve"
-	"github.com/lantern-trust/lantern/internal/base/source"
 	"github.com/lantern-trust/lantern/internal/log/logserver"
 	"github.com/lantern-trust/lantern/internal/log/statuspage"
 	"github.com/lantern-trust/lantern/internal/operator/frontdoor"
+	"github.com/lantern-trust/lantern/internal/storage/datadir"
 )
+
+// defaultMemoryMiB is the public listener's budget. It holds 10,000 polls.
+const defaultMemoryMiB = 512
 
 func (o *Operator) publicHandler(now func() time.Time) http.Handler {
 	mux := http.NewServeMux()
@@ -34,7 +37,7 @@ func (o *Operator) publicHandler(now func() time.Time) http.Handler {
 		w.Header().Set("Retry-After", "1")
 		http.Error(w, "this operator is catching up with the others", http.StatusServiceUnavailable)
 	})
-	return source.Behind(o.config.Listen.TrustedProxies, mux)
+	return mux
 }
 
 // servesLog reports whether the log has caught up since the process started.
@@ -57,20 +60,16 @@ func (o *Operator) servesLog() bool {
 }
 
 func (o *Operator) servePublic(ctx context.Context) error {
-	listener, err := serve.Listen(o.config.Listen.Public, o.config.TLS.Certificate, o.config.TLS.Key, o.log)
-	if err != nil {
-		return err
-	}
-	return serve.HTTP(ctx, listener, o.parts.public, o.log)
+	c := o.config
+	return serve.Server{
+		Name: "public", Address: c.Listen.Public, Certificate: c.TLS.Certificate, Key: c.TLS.Key,
+		Proxies: c.Listen.TrustedProxies, Memory: int64(cmp.Or(c.Listen.MemoryMiB, defaultMemoryMiB)) << 20, Monitor: o.monitor,
+	}.Run(ctx, o.parts.public)
 }
 
 func (o *Operator) serveAdmin(ctx context.Context) error {
-	listener, err := net.Listen("tcp", o.config.Listen.Admin)
-	if err != nil {
-		return err
-	}
-	o.metrics.MustRegister(admin.Operator(o.policy, o.Health), admin.Validator(o.validator.Stats))
-	mux := admin.Handler(o.metrics, o.config.Data)
+	o.metrics.MustRegister(issuanceGauges(o.policy, o.Health), validationGauges(o.validator.Stats))
+	mux := admin.Handler(o.metrics, func() (free, size uint64, err error) { return datadir.Space(o.config.Data) })
 	mux.Handle(api.PathHealth, o.parts.public)
-	return serve.HTTP(ctx, listener, mux, o.log)
+	return admin.Server(o.config.Listen.Admin, o.monitor).Run(ctx, mux)
 }

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"iter"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
@@ -13,8 +14,10 @@ import (
 const (
 	// barrierTimeout bounds the wait for peers to confirm that a request is unknown.
 	barrierTimeout = 3 * time.Second
-	// lookupTurn is how many IDs a call may look up before it queues again.
+	// A call looks up lookupTurn IDs, or builds about turnBytes of answers,
+	// before it queues again.
 	lookupTurn = 64
+	turnBytes  = 128 << 10
 )
 
 // Changed implements frontdoor.Issuer.
@@ -23,30 +26,61 @@ func (o *Operator) Changed() <-chan struct{} { return o.changed.wait() }
 // Evidence implements frontdoor.Issuer.
 func (o *Operator) Evidence() [][]byte { return o.evidence.all() }
 
-// Status implements frontdoor.Issuer.
-func (o *Operator) Status(ctx context.Context, ids ...request.ID) ([]*api.Status, []error) {
-	l := &lookup{ids: ids, statuses: make([]*api.Status, len(ids)), errs: make([]error, len(ids))}
-	left := make([]int, len(ids))
-	for i := range left {
-		left[i] = i
+// Status returns all at once what Statuses yields. It is for a few IDs.
+func (o *Operator) Status(ctx context.Context, ids ...request.ID) (statuses []*api.Status, errs []error) {
+	for status, err := range o.Statuses(ctx, ids) {
+		statuses, errs = append(statuses, status), append(errs, err)
 	}
-	var err error
-	if l.session, err = o.ready(); err == nil {
-		left, err = l.run(ctx, left)
-	}
-	for _, i := range left {
-		l.errs[i] = err
-	}
-	return l.statuses, l.errs
+	return statuses, errs
 }
 
-// A lookup is one call of Status. Its methods take the indexes of the IDs that
-// have no answer yet, and return those that still have none.
+// Statuses implements frontdoor.Issuer.
+func (o *Operator) Statuses(ctx context.Context, ids []request.ID) iter.Seq2[*api.Status, error] {
+	return func(yield func(*api.Status, error) bool) {
+		l := &lookup{ids: ids, findings: make([]finding, len(ids))}
+		left := make([]int, len(ids))
+		for i := range left {
+			left[i] = i
+		}
+		var err error
+		if l.session, err = o.ready(); err == nil {
+			left, err = l.run(ctx, left)
+		}
+		for _, i := range left {
+			l.findings[i].err = err
+		}
+		for rest := l.findings; len(rest) > 0; {
+			turn := l.describeSome(ctx, rest)
+			for _, a := range turn {
+				if !yield(a.status, a.err) {
+					return
+				}
+			}
+			rest = rest[len(turn):]
+		}
+	}
+}
+
+// A lookup is one call of Statuses. Its methods take the indexes of the IDs that
+// have no finding yet, and return those that still have none.
 type lookup struct {
-	describer
+	*session
 	ids      []request.ID
-	statuses []*api.Status
-	errs     []error
+	findings []finding
+}
+
+// A finding is what a status is built from. It is small, and a status with many
+// long names is not.
+type finding struct {
+	id      request.ID
+	history tally.History // if it has settled the request
+	pending *tally.Outcome
+	err     error
+}
+
+type described struct {
+	status *api.Status
+	err    error
 }
 
 // run also returns the answer for whatever is left. A request is unknown only
@@ -90,9 +124,9 @@ func (l *lookup) find(ctx context.Context, left []int) (_ []int, barrier uint64,
 		case len(history) > 0 && l.ids[i].Batch() < history[0].Batch:
 			// A list that is gone may have settled the request, whatever the lanes
 			// say of a copy that came later.
-			l.errs[i] = api.ErrExpired
+			l.findings[i].err = api.ErrExpired
 		case isPending:
-			l.statuses[i] = l.pending(o)
+			l.findings[i].pending = &o
 		default:
 			return false
 		}
@@ -107,7 +141,7 @@ func (l *lookup) find(ctx context.Context, left []int) (_ []int, barrier uint64,
 func (l *lookup) inTurns(ctx context.Context, left []int, answer func(i int) bool) (rest []int, _ error) {
 	for done := 0; done < len(left); done += lookupTurn {
 		if l.lookups.Acquire(ctx, 1) != nil {
-			return append(rest, left[done:]...), &api.RetryError{Reason: "the call was cancelled"}
+			return append(rest, left[done:]...), errCancelled()
 		}
 		for _, i := range left[done:min(done+lookupTurn, len(left))] {
 			if !answer(i) {
@@ -119,22 +153,39 @@ func (l *lookup) inTurns(ctx context.Context, left []int, answer func(i int) boo
 	return rest, nil
 }
 
-// findSettled answers an ID if a list has settled it, and reports whether one has.
+// findSettled reports whether a list has settled an ID.
 func (l *lookup) findSettled(history tally.History, i int) bool {
 	if history.Halves(l.ids[i]) {
-		l.errs[i] = api.ErrExpired
+		l.findings[i].err = api.ErrExpired
 		return true
 	}
-	var found []settled
-	for batch, o := range history.Find(l.ids[i]) {
+	for _, o := range history.Find(l.ids[i]) {
 		if o.State != tally.Waiting {
-			found = append(found, settled{batch, o})
+			l.findings[i] = finding{id: l.ids[i], history: history}
+			return true
 		}
 	}
-	if found != nil {
-		l.statuses[i], l.errs[i] = l.settled(found, history.Last().Batch)
+	return false
+}
+
+// describeSome answers the first finding, and as many more as make a turn.
+func (l *lookup) describeSome(ctx context.Context, findings []finding) (turn []described) {
+	if findings[0].err != nil {
+		return []described{{err: findings[0].err}}
 	}
-	return found != nil
+	if l.lookups.Acquire(ctx, 1) != nil {
+		return []described{{err: errCancelled()}}
+	}
+	defer l.lookups.Release(1)
+	d := describer{session: l.session}
+	for size := 0; len(turn) < min(len(findings), lookupTurn) && size < turnBytes; {
+		status, err := d.describe(findings[len(turn)])
+		turn = append(turn, described{status, err})
+		if status != nil {
+			size += status.Size()
+		}
+	}
+	return turn
 }
 
 func (s *session) awaitBarrier(ctx context.Context, barrier uint64) bool {
@@ -152,3 +203,5 @@ func (s *session) awaitBarrier(ctx context.Context, barrier uint64) bool {
 		}
 	}
 }
+
+func errCancelled() error { return &api.RetryError{Reason: "the call was cancelled"} }

@@ -11,64 +11,82 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/base/version"
-	"github.com/lantern-trust/lantern/internal/storage/datadir"
 )
 
+// memory is the listener's budget. Its callers are few.
+const memory = 16 << 20
+
+// Server returns the settings of an admin listener.
+func Server(address string, monitor *serve.Monitor) serve.Server {
+	return serve.Server{Name: "admin", Address: address, Memory: memory, Monitor: monitor}
+}
+
 // Handler serves /metrics and /debug/pprof/. It adds to the registry the
-// metrics of the process, and of the disk that holds dataDir.
-func Handler(registry *prometheus.Registry, dataDir string) *http.ServeMux {
+// metrics of the process, and of the disk whose room space tells.
+func Handler(registry *prometheus.Registry, space func() (free, size uint64, err error)) *http.ServeMux {
 	registry.MustRegister(
 		collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
-		collector(func(m metrics) {
-			m.with("version", version.String()).gauge("build_info", "Always 1, with the release as a label.", 1)
+		Collector(func(m Metrics) {
+			m.With("version", version.String()).Gauge("build_info", "Always 1, with the release as a label.", 1)
 			// A disk that does not answer is shown as full.
-			free, size, _ := datadir.Space(dataDir)
-			m.gauge("disk_free_bytes", "Room left on the data directory's file system.", float64(free))
-			m.gauge("disk_size_bytes", "Size of the data directory's file system.", float64(size))
+			free, size, _ := space()
+			m.Gauge("disk_free_bytes", "Room left on the data directory's file system.", float64(free))
+			m.Gauge("disk_size_bytes", "Size of the data directory's file system.", float64(size))
 		}),
 	)
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
-	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8}))
+	mux.HandleFunc("/debug/pprof/", func(w http.ResponseWriter, r *http.Request) {
+		if err := serve.Charge(r.Context(), memory/4); err != nil { // a profile takes megabytes
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		pprof.Index(w, r)
+	})
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	return mux
 }
 
-// collector returns a Collector that calls collect at every scrape.
-func collector(collect func(metrics)) prometheus.Collector {
-	return prometheus.CollectorFunc(func(ch chan<- prometheus.Metric) { collect(metrics{ch: ch}) })
+// Collector returns a Collector that calls collect at every scrape.
+func Collector(collect func(Metrics)) prometheus.Collector {
+	return prometheus.CollectorFunc(func(ch chan<- prometheus.Metric) { collect(Metrics{ch: ch}) })
 }
 
-// metrics emits the values of one scrape.
-type metrics struct {
+// Metrics emits the values of one scrape. Names get the prefix "lantern_".
+type Metrics struct {
 	ch     chan<- prometheus.Metric
 	labels prometheus.Labels
 }
 
-func (m metrics) with(label, value string) metrics {
-	return metrics{m.ch, prometheus.Labels{label: value}}
+// With returns m with one label.
+func (m Metrics) With(label, value string) Metrics {
+	return Metrics{m.ch, prometheus.Labels{label: value}}
 }
 
-func (m metrics) emit(kind prometheus.ValueType, name, help string, value float64) {
+func (m Metrics) emit(kind prometheus.ValueType, name, help string, value float64) {
 	m.ch <- prometheus.MustNewConstMetric(prometheus.NewDesc("lantern_"+name, help, nil, m.labels), kind, value)
 }
 
-func (m metrics) gauge(name, help string, value float64) {
+// Gauge emits a value that goes up and down.
+func (m Metrics) Gauge(name, help string, value float64) {
 	m.emit(prometheus.GaugeValue, name, help, value)
 }
 
-func (m metrics) counter(name, help string, value uint64) {
+// Counter emits a count, and adds "_total" to its name.
+func (m Metrics) Counter(name, help string, value uint64) {
 	m.emit(prometheus.CounterValue, name+"_total", help, float64(value))
 }
 
-func (m metrics) flag(name, help string, set bool) {
+// Flag emits 1 or 0.
+func (m Metrics) Flag(name, help string, set bool) {
 	value := 0.0
 	if set {
 		value = 1
 	}
-	m.gauge(name, help, value)
+	m.Gauge(name, help, value)
 }

@@ -1,108 +1,139 @@
 // Package serve runs the HTTP listeners of operators and mirrors.
+//
+// A listener has one budget of memory, which pays for its connections, for what
+// it reads from them, and for what its handlers build and hold. When that runs
+// out, the clients that the listener has waited for longest lose their
+// connections, so that no crowd of idle or slow ones can shut out a prompt one.
+// Handlers set no deadlines, and need only call [Charge] and [MayHold].
 package serve
 
 import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
-	"sync/atomic"
-	"syscall"
+	"net/netip"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"github.com/lantern-trust/lantern/internal/base/source"
 )
 
 const (
+	// TransferTimeout is how long a client has to send its body, and to take each
+	// part of the answer.
+	TransferTimeout = 30 * time.Second
 	// drainTime is how long calls in progress have to answer at shutdown.
 	drainTime = time.Second
-	// reloadInterval is how soon a renewed certificate is noticed.
-	reloadInterval = time.Minute
-	// maxFiles bounds the memory of connections where the limit on files is higher.
-	maxFiles = 1 << 16
 )
 
-// Listen listens for the public. Given a certificate chain and its key, as
-// PEM files, it speaks TLS, and follows changes to the files.
-func Listen(address, certificate, key string, log *slog.Logger) (net.Listener, error) {
-	ln, err := net.Listen("tcp", address)
+// ErrBusy is the error of [Charge], and of reading a body, when the listener
+// has no room. The caller should be told to try later.
+var ErrBusy = errors.New("too many bytes are in flight")
+
+// A Server is the settings of one listener.
+type Server struct {
+	Name    string // in metrics and the log
+	Address string
+	// Certificate and Key are PEM files. With them the listener speaks TLS, and
+	// follows changes to the files.
+	Certificate, Key string
+	// Proxies are those whose X-Forwarded-For names a call's source.
+	Proxies []netip.Prefix
+	// Memory is the budget, in bytes.
+	Memory  int64
+	Monitor *Monitor
+}
+
+// A Listener is a Server whose address is bound.
+type Listener struct {
+	net.Listener
+	server Server
+	budget *budget
+}
+
+// Listen binds the server's address.
+func (s Server) Listen() (*Listener, error) {
+	b := newBudget(s.Memory, s.Certificate != "")
+	ln, err := s.listen(b)
 	if err != nil {
 		return nil, err
 	}
-	if ln = source.Limit(ln, connections()); certificate == "" {
-		return ln, nil
-	}
-	pair := &keyPair{certificate: certificate, key: key, log: log, reloads: rate.Sometimes{Interval: reloadInterval}}
-	if err := pair.load(); err != nil {
-		return nil, errors.Join(err, ln.Close())
-	}
-	return tls.NewListener(ln, &tls.Config{GetCertificate: pair.get}), nil
+	s.Monitor.watch(s.Name, b)
+	return &Listener{ln, s, b}, nil
 }
 
-// connections returns the public's share of the process's files. The rest is
-// for the disk, the peers and validation, which strangers must not be able to stop.
-func connections() *source.Budget {
-	files := int64(maxFiles)
-	var limit syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) == nil {
-		files = int64(min(limit.Cur, maxFiles))
-	}
-	return &source.Budget{Common: files * 3 / 4, Reserve: files / 32, Little: 32}
-}
-
-type keyPair struct {
-	certificate, key string
-	log              *slog.Logger
-	reloads          rate.Sometimes
-	current          atomic.Pointer[tls.Certificate]
-}
-
-func (p *keyPair) load() error {
-	pair, err := tls.LoadX509KeyPair(p.certificate, p.key)
+// Run listens, and then serves.
+func (s Server) Run(ctx context.Context, h http.Handler) error {
+	ln, err := s.Listen()
 	if err != nil {
-		return fmt.Errorf("loading the TLS certificate %s: %w", p.certificate, err)
+		return err
 	}
-	p.current.Store(&pair)
-	return nil
+	return ln.Serve(ctx, h)
 }
 
-func (p *keyPair) get(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-	p.reloads.Do(func() {
-		if err := p.load(); err != nil {
-			p.log.Warn("keeping the old TLS certificate", "error", err)
-		}
-	})
-	return p.current.Load(), nil
-}
-
-// HTTP serves h on ln until ctx ends, which also ends every request's context.
-// It sets no deadline on a body or a response: a handler must set its own.
-func HTTP(ctx context.Context, ln net.Listener, h http.Handler, log *slog.Logger) error {
+// Serve serves h until ctx ends, which also ends every call's context.
+func (l *Listener) Serve(ctx context.Context, h http.Handler) error {
+	s := l.server
 	server := &http.Server{
-		Handler:           h,
-		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelDebug),
+		Handler:     source.Behind(s.Proxies, metered(s.Monitor.Guard(s.Name, h))),
+		BaseContext: func(net.Listener) context.Context { return ctx },
+		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
+			return context.WithValue(ctx, connKey{}, unwrap(c))
+		},
+		ConnState: func(c net.Conn, state http.ConnState) {
+			if state == http.StateIdle {
+				unwrap(c).endCall()
+			}
+		},
+		// With panics caught, what is left is strangers' failed handshakes.
+		ErrorLog:          slog.NewLogLogger(s.Monitor.log.Handler(), slog.LevelDebug),
 		ReadHeaderTimeout: 10 * time.Second,
+		ReadTimeout:       TransferTimeout, // net/http lifts it at the body's end
 		IdleTimeout:       2 * time.Minute,
 		MaxHeaderBytes:    16 << 10,
 	}
 	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(ln) }()
+	go func() { failed <- server.Serve(l.Listener) }()
 	select {
 	case err := <-failed:
 		return errors.Join(err, server.Close())
 	case <-ctx.Done():
 	}
-	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTime)
-	defer cancel()
-	if server.Shutdown(drain) != nil {
-		_ = server.Close() // what is cut off can be retried or resumed
-	}
+	// Server.Shutdown would drop a call that arrives on a connection that is
+	// already accepted, and some clients do not try again.
+	server.SetKeepAlivesEnabled(false)
+	_ = l.Close()
 	<-failed
+	for end := time.Now().Add(drainTime); l.budget.connections() > 0 && time.Now().Before(end); {
+		time.Sleep(drainTime / 100)
+	}
+	_ = server.Close() // what is cut off can be retried or resumed
 	return nil
+}
+
+type connKey struct{}
+
+func unwrap(c net.Conn) *conn {
+	if secure, ok := c.(*tls.Conn); ok {
+		c = secure.NetConn()
+	}
+	return c.(*conn)
+}
+
+// Charge pays for n bytes that a handler is about to build, until its call ends.
+// ctx is the call's. The error is ErrBusy. Outside a Server it always succeeds.
+func Charge(ctx context.Context, n int) error {
+	if c, ok := ctx.Value(connKey{}).(*conn); ok && !c.budget.charge(c, int64(n), forAnswers) {
+		return ErrBusy
+	}
+	return nil
+}
+
+// MayHold reports whether there is room to keep a call open until there is news.
+// If not, the handler should answer at once. ctx is the call's.
+func MayHold(ctx context.Context) bool {
+	c, ok := ctx.Value(connKey{}).(*conn)
+	return !ok || c.budget.mayHold(c)
 }

@@ -1,9 +1,6 @@
 package source_test
 
 import (
-	"errors"
-	"io"
-	"net"
 	"net/http"
 	"net/netip"
 	"testing"
@@ -56,37 +53,5 @@ func TestReserveIsForThoseWhoHaveLittle(t *testing.T) {
 	}
 	if b.Return(flood, 10); !b.Take(owner, 7) {
 		t.Error("what was returned cannot be taken")
-	}
-}
-
-func TestConnectionOverTheBudgetIsClosed(t *testing.T) {
-	ln, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer ln.Close()
-	accepted := make(chan net.Conn, 3)
-	go func() {
-		limited := source.Limit(ln, &source.Budget{Common: 1})
-		for c, err := limited.Accept(); err == nil; c, err = limited.Accept() {
-			accepted <- c
-		}
-	}()
-	dial := func() net.Conn {
-		c, err := net.Dial("tcp", ln.Addr().String())
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(func() { c.Close() })
-		return c
-	}
-	dial()
-	if _, err := dial().Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
-		t.Fatalf("the second connection gives %v", err)
-	}
-	(<-accepted).Close()
-	third, served := dial(), <-accepted
-	if err := served.Close(); err != nil || served.RemoteAddr().String() != third.LocalAddr().String() {
-		t.Errorf("once there is room, the connection from %v is served", served.RemoteAddr())
 	}
 }

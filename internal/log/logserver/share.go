@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	listener "github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/base/source"
 )
 
@@ -79,7 +80,7 @@ type reader struct {
 // succeeds, the caller must call leave.
 func (s *share) admit(w http.ResponseWriter, r *http.Request, cost int) (*reader, error) {
 	rd := &reader{ResponseWriter: w, control: http.NewResponseController(w), share: s}
-	if !s.enter(r, rd) {
+	if listener.Charge(r.Context(), cost+chunkSize) != nil || !s.enter(r, rd) {
 		s.refused.Add(1)
 		return nil, errBusy
 	}

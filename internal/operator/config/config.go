@@ -60,6 +60,9 @@ type Listen struct {
 	// TrustedProxies are the reverse proxies before Public whose X-Forwarded-For
 	// header names a request's source.
 	TrustedProxies []netip.Prefix `toml:"trusted_proxies,omitempty"`
+	// MemoryMiB is Public's budget for connections, bodies and answers. Zero
+	// takes the operator's default.
+	MemoryMiB int `toml:"memory_mib,omitempty"`
 }
 
 // TLS is the public listener's certificate chain and key, as PEM files.
@@ -146,6 +149,8 @@ func (c *Config) check() error {
 		return errors.New("peer: a number appears twice")
 	case (c.TLS.Certificate == "") != (c.TLS.Key == ""):
 		return errors.New("tls: set both certificate and key, or neither")
+	case c.Listen.MemoryMiB != 0 && (c.Listen.MemoryMiB < 32 || c.Listen.MemoryMiB > 1<<20):
+		return fmt.Errorf("listen.memory_mib: %d is not from 32 to %d", c.Listen.MemoryMiB, 1<<20)
 	case c.Intake.Rate < 0:
 		return fmt.Errorf("intake.rate: %d is negative", c.Intake.Rate)
 	case c.Intake.PerSource < 0:

@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"iter"
 	"math"
 	"net/http"
 	"runtime"
@@ -32,9 +33,9 @@ type Issuer interface {
 	// receipt means the same for that request; or, if all of them have lapsed,
 	// an *api.Problem.
 	Submit(ctx context.Context, reqs []*request.Request) ([]*request.Receipt, error)
-	// Status returns, for each ID, a status or else api.ErrUnknown,
-	// api.ErrExpired or an *api.RetryError.
-	Status(ctx context.Context, ids ...request.ID) ([]*api.Status, []error)
+	// Statuses yields, for each ID in turn, a status or else api.ErrUnknown,
+	// api.ErrExpired or an *api.RetryError. It builds only a few at a time.
+	Statuses(ctx context.Context, ids []request.ID) iter.Seq2[*api.Status, error]
 	// Changed returns a channel that is closed at the next publication or new
 	// signature.
 	Changed() <-chan struct{}
@@ -42,24 +43,10 @@ type Issuer interface {
 	Evidence() [][]byte
 }
 
-// Bounds on the work in flight. Beyond them the door says "try later", except
-// to sources that have little in flight.
-const (
-	// maxRequests is about three CPU-seconds of signature checks. A longer
-	// queue would only hold requests whose senders had moved on.
-	maxRequests = 50_000
-	maxBytes    = 64 << 20
-	// freeBytes of each body are not counted, so that a few slow bulk senders
-	// cannot keep out an owner with one request.
-	freeBytes = 4 << 10
-	// maxHeld leaves half of a process's 20,000 files for other connections.
-	// Further status calls are answered at once.
-	maxHeld = 10_000
-
-	// transferTimeout is how long a caller has to send its body, and to take
-	// ours.
-	transferTimeout = 30 * time.Second
-)
+// maxRequests bounds the requests in flight. Beyond it the door says "try later",
+// except to sources that have few. It is about three CPU-seconds of signature
+// checks: a longer queue would only hold requests whose senders had moved on.
+const maxRequests = 50_000
 
 type door struct {
 	*http.ServeMux
@@ -71,9 +58,9 @@ type door struct {
 	policyFile []byte
 	// verifiers has one for each core that may check signatures. Waiting for
 	// one is the door's only queue.
-	verifiers      chan *request.Verifier
-	requests, held *source.Budget
-	allowance      allowance
+	verifiers chan *request.Verifier
+	requests  *source.Budget
+	allowance allowance
 }
 
 // Patterns returns the [http.ServeMux] patterns under which to mount the door.
@@ -83,7 +70,7 @@ func Patterns() []string {
 
 // New returns the API of issuer. now is the operator's clock, and
 // perSource the requests that one source may submit in a batch, or zero for the
-// default. The server should have no read or write timeout: the door sets its own.
+// default. Package serve bounds its memory, and sets its deadlines.
 func New(p *policy.Policy, rules *validate.Rules, issuer Issuer, now func() time.Time, perSource int) http.Handler {
 	d := &door{
 		ServeMux:   http.NewServeMux(),
@@ -95,18 +82,21 @@ func New(p *policy.Policy, rules *validate.Rules, issuer Issuer, now func() time
 		// A burst must leave a core for holds and votes.
 		verifiers: make(chan *request.Verifier, max(1, runtime.GOMAXPROCS(0)-1)),
 		requests:  &source.Budget{Common: maxRequests, Reserve: maxRequests / 4, Little: api.MaxBulk},
-		held:      &source.Budget{Common: maxHeld, Reserve: maxHeld / 8, Little: 16},
 		allowance: allowance{each: cmp.Or(int64(perSource), max(int64(p.Capacity/sourcesPerBatch), api.MaxBulk))},
 	}
 	for range cap(d.verifiers) {
 		d.verifiers <- request.NewVerifier(p)
 	}
-	d.Handle("POST "+api.PathRequests, withBody(d.submit))
-	d.Handle("POST "+api.PathStatus, withBody(d.bulkStatus))
-	d.HandleFunc("GET "+api.PathRequests+"/{id}", func(w http.ResponseWriter, r *http.Request) {
-		status, err := d.status(r)
-		reply(w, status, err)
+	d.HandleFunc("POST "+api.PathRequests, func(w http.ResponseWriter, r *http.Request) {
+		body, err := readBody(w, r)
+		var response any
+		if err == nil {
+			response, err = d.submit(r, body)
+		}
+		reply(w, response, err)
 	})
+	d.HandleFunc("POST "+api.PathStatus, d.serveBulkStatus)
+	d.HandleFunc("GET "+api.PathRequests+"/{id}", d.serveStatus)
 	d.HandleFunc("GET "+api.PathPolicy, d.servePolicy)
 	d.HandleFunc("GET "+api.PathHealth, d.serveHealth)
 	d.HandleFunc("GET "+api.PathEvidence, func(w http.ResponseWriter, _ *http.Request) {
@@ -143,11 +133,14 @@ func reply(w http.ResponseWriter, body any, err error) {
 }
 
 func writeJSON(w http.ResponseWriter, code int, body any) {
+	writeHeader(w, code)
+	_ = json.NewEncoder(w).Encode(body) // fails only if the caller has gone
+}
+
+func writeHeader(w http.ResponseWriter, code int) {
 	h := w.Header()
 	h.Set("Content-Type", "application/json")
 	h.Set("Cache-Control", "no-store")
 	h.Set("X-Content-Type-Options", "nosniff")
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(transferTimeout))
 	w.WriteHeader(code)
-	_ = json.NewEncoder(w).Encode(body) // fails only if the caller has gone
 }

@@ -15,10 +15,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/iotest"
 	"testing/synctest"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/operator/issuertest"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -144,28 +146,23 @@ func (s stuck) Submit(context.Context, []*request.Request) ([]*request.Receipt, 
 	return nil, s.err
 }
 
-func TestOverloadIsRefusedAndPasses(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		issuer := stuck{issuertest.New(t, policy.Policy{}), make(chan struct{}), errors.New("/private/path: disk full")}
-		door, one := issuer.Serve(issuer), submission(issuer.Requests("a.test")...).Bytes()
-		padded := slices.Concat(one, bytes.Repeat([]byte(" "), api.MaxBodySize-len(one)))
-		for range 16 { // 64 MiB
-			go call(door, api.PathRequests, bytes.NewReader(padded))
-		}
-		synctest.Wait()
-		w := call(door, api.PathRequests, bytes.NewReader(padded))
+func TestNoRoomMeansTryLater(t *testing.T) {
+	issuer := issuertest.New(t, policy.Policy{})
+	for _, path := range []string{api.PathRequests, api.PathStatus} {
+		w := call(issuer.Serve(issuer), path, iotest.ErrReader(serve.ErrBusy))
 		if problem := decode[api.Problem](t, w, 503); problem.RetryAfter < 1 || w.Header().Get("Retry-After") == "" {
 			t.Errorf("got %+v and %v", problem, w.Header())
 		}
-		query := slices.Concat(encode(api.StatusQuery{IDs: []request.ID{{}}}), padded[len(padded)/2:])
-		decode[api.StatusResponse](t, call(door, api.PathStatus, bytes.NewReader(query)), 200)
-		time.AfterFunc(time.Second, func() { close(issuer.release) })
-		decode[api.Problem](t, call(door, api.PathRequests, bytes.NewReader(one)), 500) // it reached the issuer
-		synctest.Wait()
-		if problem := decode[api.Problem](t, call(door, api.PathRequests, bytes.NewReader(padded)), 500); strings.Contains(problem.Detail, "private") {
-			t.Errorf("the issuer's own error got out: %v", problem)
-		}
-	})
+	}
+}
+
+func TestIssuersOwnErrorStaysPrivate(t *testing.T) {
+	issuer := stuck{issuertest.New(t, policy.Policy{}), make(chan struct{}), errors.New("/private/path: disk full")}
+	close(issuer.release)
+	w := call(issuer.Serve(issuer), api.PathRequests, submission(issuer.Requests("a.test")...))
+	if problem := decode[api.Problem](t, w, 500); strings.Contains(problem.Detail, "private") {
+		t.Errorf("the issuer's own error got out: %v", problem)
+	}
 }
 
 func TestStatusIsHeldUntilSettled(t *testing.T) {

@@ -1,10 +1,8 @@
 package frontdoor_test
 
 import (
-	"bytes"
 	"errors"
 	"net/http"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -21,21 +19,6 @@ func from(address string, door http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		r.RemoteAddr = address
 		door.ServeHTTP(w, r)
-	})
-}
-
-func TestFloodLeavesRoomForAnotherSource(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		issuer := stuck{issuertest.New(t, policy.Policy{}), make(chan struct{}), errors.New("it reached the issuer")}
-		door, one := issuer.Serve(issuer), submission(issuer.Requests("a.test")...).Bytes()
-		padded := slices.Concat(one, bytes.Repeat([]byte(" "), api.MaxBodySize-len(one)))
-		for range 16 { // 64 MiB
-			go call(door, api.PathRequests, bytes.NewReader(padded))
-		}
-		synctest.Wait()
-		time.AfterFunc(time.Second, func() { close(issuer.release) })
-		decode[api.Problem](t, call(door, api.PathRequests, bytes.NewReader(padded[:500_000])), 503)
-		decode[api.Problem](t, call(from("198.51.100.1:1", door), api.PathRequests, bytes.NewReader(padded[:500_000])), 500)
 	})
 }
 

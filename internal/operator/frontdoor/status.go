@@ -1,44 +1,103 @@
 package frontdoor
 
 import (
+	"context"
+	"encoding/json"
+	"io"
+	"iter"
 	"net/http"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
-	"github.com/lantern-trust/lantern/internal/base/source"
+	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/request"
 )
 
-func (d *door) status(r *http.Request) (*api.Status, error) {
-	var id request.ID
-	if err := id.UnmarshalText([]byte(r.PathValue("id"))); err != nil {
-		return nil, malformed("%v", err)
+// A status call pays for each ID, and for its answers until it has paid for as
+// many as can exist at a time.
+const (
+	costOfID      = 1 << 10
+	answersAtOnce = 512 << 10
+)
+
+func (d *door) serveStatus(w http.ResponseWriter, r *http.Request) {
+	ids := make([]request.ID, 1)
+	if err := ids[0].UnmarshalText([]byte(r.PathValue("id"))); err != nil {
+		reply(w, nil, malformed("%v", err))
+		return
 	}
-	wait, err := waitOf(r)
-	if err != nil {
-		return nil, err
+	if err := d.prepare(r, ids); err != nil {
+		reply(w, nil, err)
+		return
 	}
-	statuses, errs := d.await(r, wait, id)
-	return statuses[0], errs[0]
+	for status, err := range d.statuses(r.Context(), ids) {
+		reply(w, status, err)
+	}
 }
 
-func (d *door) bulkStatus(r *http.Request, body []byte) (any, error) {
+// serveBulkStatus writes each result as it is built. All of them together can
+// take 60 MB.
+func (d *door) serveBulkStatus(w http.ResponseWriter, r *http.Request) {
 	var in api.StatusQuery
-	if err := decodeBulk(body, &in, &in.IDs, "ids"); err != nil {
-		return nil, err
+	body, err := readBody(w, r)
+	if err == nil {
+		err = decodeBulk(body, &in, &in.IDs, "ids")
 	}
-	wait, err := waitOf(r)
+	if err == nil {
+		err = d.prepare(r, in.IDs)
+	}
 	if err != nil {
-		return nil, err
+		reply(w, nil, err)
+		return
 	}
-	statuses, errs := d.await(r, wait, in.IDs...)
-	results := make([]api.StatusResult, len(statuses))
-	for i, status := range statuses {
-		if results[i].Status = status; status == nil {
-			results[i].Problem = api.NewProblem(errs[i])
+	writeHeader(w, http.StatusOK)
+	encoder, before := json.NewEncoder(w), `{"results":[`
+	for status, err := range d.statuses(r.Context(), in.IDs) {
+		result := api.StatusResult{Status: status}
+		if status == nil {
+			result.Problem = api.NewProblem(err)
+		}
+		_, _ = io.WriteString(w, before) // Encode reports a failure.
+		if encoder.Encode(result) != nil {
+			return // the caller has gone
+		}
+		before = ","
+	}
+	_, _ = io.WriteString(w, "]}\n")
+}
+
+// statuses yields the issuer's answers, as far as the listener has room for them.
+func (d *door) statuses(ctx context.Context, ids []request.ID) iter.Seq2[*api.Status, error] {
+	return func(yield func(*api.Status, error) bool) {
+		paid := 0
+		for status, err := range d.issuer.Statuses(ctx, ids) {
+			if status != nil && paid < answersAtOnce {
+				cost := 3 * status.Size() // with its JSON
+				if full := serve.Charge(ctx, cost); full != nil {
+					status, err, cost = nil, tryLater(full.Error(), time.Second), 0
+				}
+				paid += cost
+			}
+			if !yield(status, err) {
+				return
+			}
 		}
 	}
-	return api.StatusResponse{Results: results}, nil
+}
+
+// prepare pays for a call's IDs, and holds it for as long as it asks.
+func (d *door) prepare(r *http.Request, ids []request.ID) error {
+	wait, err := waitOf(r)
+	if err != nil {
+		return err
+	}
+	if err := serve.Charge(r.Context(), len(ids)*costOfID); err != nil {
+		return tryLater(err.Error(), time.Second)
+	}
+	if wait > 0 && serve.MayHold(r.Context()) {
+		d.await(r.Context(), wait, ids)
+	}
+	return nil
 }
 
 func waitOf(r *http.Request) (time.Duration, error) {
@@ -53,38 +112,30 @@ func waitOf(r *http.Request) (time.Duration, error) {
 	return min(wait, api.MaxWait), nil
 }
 
-// await returns the statuses as soon as one is settled, or after wait. A
-// request can settle only when the issuer changes, so in between a held call
-// is a parked goroutine and nothing more.
-func (d *door) await(r *http.Request, wait time.Duration, ids ...request.ID) ([]*api.Status, []error) {
-	ctx, from := r.Context(), source.Of(r.RemoteAddr)
-	if wait == 0 || !d.held.Take(from, 1) {
-		return d.issuer.Status(ctx, ids...)
-	}
-	defer d.held.Return(from, 1)
-
+// await returns as soon as a request is settled, or after wait. A request can
+// settle only when the issuer changes, so in between a held call is a parked
+// goroutine and nothing more.
+func (d *door) await(ctx context.Context, wait time.Duration, ids []request.ID) {
 	timeout := time.NewTimer(wait)
 	defer timeout.Stop()
 	for {
 		changed := d.issuer.Changed() // before looking, so that no change is missed
-		statuses, errs := d.issuer.Status(ctx, ids...)
-		if !worthHolding(statuses) {
-			return statuses, errs
+		if !d.worthHolding(ctx, ids) {
+			return
 		}
 		select {
 		case <-changed:
 		case <-timeout.C:
-			return d.issuer.Status(ctx, ids...) // verdicts arrive without a change
+			return
 		case <-ctx.Done():
-			return statuses, errs
+			return
 		}
 	}
 }
 
 // worthHolding reports whether some request is known and none is settled.
-func worthHolding(statuses []*api.Status) bool {
-	known := false
-	for _, status := range statuses {
+func (d *door) worthHolding(ctx context.Context, ids []request.ID) (known bool) {
+	for status := range d.issuer.Statuses(ctx, ids) {
 		if status != nil && status.Settled() {
 			return false
 		}

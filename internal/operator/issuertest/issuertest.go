@@ -6,6 +6,7 @@ package issuertest
 import (
 	"context"
 	"crypto"
+	"iter"
 	"log/slog"
 	"slices"
 	"sync"
@@ -142,6 +143,11 @@ func (i *Issuer) Status(_ context.Context, ids ...request.ID) ([]*api.Status, []
 		}
 	}
 	return statuses, errs
+}
+
+// Statuses implements frontdoor.Issuer.
+func (i *Issuer) Statuses(ctx context.Context, ids []request.ID) iter.Seq2[*api.Status, error] {
+	return byStatus{i}.Statuses(ctx, ids)
 }
 
 func (i *Issuer) status(r *record) (*api.Status, error) {

@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/x509"
+	"iter"
 	"log/slog"
 	"math"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/log/logserver"
 	"github.com/lantern-trust/lantern/internal/operator/frontdoor"
 	"github.com/lantern-trust/lantern/internal/validate"
@@ -20,12 +22,32 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
+// A Fake is an *Issuer, or a wrapper that changes some of its answers.
+type Fake interface {
+	frontdoor.Issuer
+	Status(ctx context.Context, ids ...request.ID) ([]*api.Status, []error)
+}
+
+// byStatus answers through Status, so that a wrapper has one method to change.
+type byStatus struct{ Fake }
+
+func (b byStatus) Statuses(ctx context.Context, ids []request.ID) iter.Seq2[*api.Status, error] {
+	return func(yield func(*api.Status, error) bool) {
+		statuses, errs := b.Status(ctx, ids...)
+		for n := range ids {
+			if !yield(statuses[n], errs[n]) {
+				return
+			}
+		}
+	}
+}
+
 // Serve returns an operator's public handler: the real front door before
 // issuer, which may be i or a lying wrapper of it, and i's log.
-func (i *Issuer) Serve(issuer frontdoor.Issuer) http.Handler {
+func (i *Issuer) Serve(issuer Fake) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", logserver.New(i.Store, logserver.Limits{}, slog.New(slog.DiscardHandler)))
-	door := frontdoor.New(i.Policy, validate.DefaultRules(i.Policy), issuer, time.Now, math.MaxInt)
+	door := frontdoor.New(i.Policy, validate.DefaultRules(i.Policy), byStatus{issuer}, time.Now, math.MaxInt)
 	for _, pattern := range frontdoor.Patterns() {
 		mux.Handle(pattern, door)
 	}

@@ -11,8 +11,31 @@ import (
 	"time"
 )
 
-// maxHandshakes bounds the connections that have yet to show who they are.
-const maxHandshakes = 512
+// The connections that have yet to show who they are, and what each may send.
+// An honest handshake takes 3 kB, and TLS itself would buffer a hundred times that.
+const (
+	maxHandshakes     = 512
+	maxHandshakeBytes = 16 << 10
+)
+
+// A stranger is a connection that may send only so much until it is known.
+type stranger struct {
+	net.Conn
+	left  int
+	known bool // set before a second goroutine reads
+}
+
+func (s *stranger) Read(b []byte) (int, error) {
+	if s.known {
+		return s.Conn.Read(b)
+	}
+	if s.left == 0 {
+		return 0, fmt.Errorf("the handshake is over %d bytes", maxHandshakeBytes)
+	}
+	n, err := s.Conn.Read(b[:min(len(b), s.left)])
+	s.left -= n
+	return n, err
+}
 
 // accept serves ln until ctx ends.
 func (n *Network) accept(ctx context.Context, ln net.Listener, h Handler, server *rpcServer) error {
@@ -47,7 +70,7 @@ func (n *Network) accept(ctx context.Context, ln net.Listener, h Handler, server
 		wg.Go(func() {
 			defer raw.Close()
 			defer end()
-			n.serve(ctx, handshake, tls.Server(raw, config), h, server)
+			n.serve(ctx, handshake, tls.Server(&stranger{Conn: raw, left: maxHandshakeBytes}, config), h, server)
 		})
 	}
 }
@@ -59,6 +82,7 @@ func (n *Network) serve(ctx, handshake context.Context, conn *tls.Conn, h Handle
 		n.refusals.Do(func() { n.log.Warn("refused a connection", "from", conn.RemoteAddr().String(), "error", err) })
 		return
 	}
+	conn.NetConn().(*stranger).known = true
 	state := conn.ConnectionState()
 	l, _ := n.identify(state) // the handshake has checked it
 	if state.NegotiatedProtocol == rpcProtocol && stop() {

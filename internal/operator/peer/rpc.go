@@ -20,6 +20,8 @@ const (
 	// left to queue them: it counts those that wait as open streams, and stalls
 	// for good once maxCalls are waiting.
 	maxOutgoing = maxCalls - 16
+	// bodyTimeout is how long a peer has to send a request's body.
+	bodyTimeout = 30 * time.Second
 )
 
 func http2Config() *http.HTTP2Config {
@@ -106,6 +108,7 @@ func (n *Network) newRPCServer(ctx context.Context, addr net.Addr, rpc http.Hand
 		Handler:        rpc,
 		HTTP2:          http2Config(),
 		MaxHeaderBytes: 16 << 10,
+		ReadTimeout:    bodyTimeout,
 		ErrorLog:       slog.NewLogLogger(n.log.Handler(), slog.LevelDebug),
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			l, _ := n.identify(conn.(*tls.Conn).ConnectionState())

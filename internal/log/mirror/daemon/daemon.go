@@ -3,11 +3,11 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"net/netip"
 	"os"
@@ -19,7 +19,6 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/admin"
 	"github.com/lantern-trust/lantern/internal/base/serve"
-	"github.com/lantern-trust/lantern/internal/base/source"
 	"github.com/lantern-trust/lantern/internal/log/logserver"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/log/mirror"
@@ -27,6 +26,9 @@ import (
 	"github.com/lantern-trust/lantern/internal/storage/datadir"
 	"github.com/lantern-trust/lantern/policy"
 )
+
+// DefaultMemoryMiB keeps a mirror within 256 MiB, with room for the garbage collector.
+const DefaultMemoryMiB = 96
 
 // Config holds a mirror's settings.
 type Config struct {
@@ -36,6 +38,7 @@ type Config struct {
 	Listen          string
 	TLSCert, TLSKey string         // optional, for Listen
 	TrustedProxies  []netip.Prefix // whose X-Forwarded-For names a reader
+	MemoryMiB       uint32         // Listen's budget, or zero for the default
 	Admin           string         // optional, for metrics and profiles
 	Store           logstore.Config
 	Limits          logserver.Limits
@@ -56,6 +59,7 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 		return err
 	}
 	metrics := prometheus.NewRegistry()
+	monitor := serve.NewMonitor(log, metrics)
 	follower, err := mirror.New(store, c.Sources, mirror.Options{Logger: log, Metrics: metrics})
 	if err != nil {
 		return err
@@ -66,25 +70,23 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 	public := http.NewServeMux()
 	public.Handle("/", reads)
 	public.Handle(statuspage.Pattern, statuspage.New(store, nil, time.Now))
-	public.Handle("GET "+api.PathHealth, healthHandler(store, follower))
+	public.Handle("GET "+api.PathHealth, healthHandler(store, follower, monitor))
 	public.HandleFunc("GET "+api.PathPolicy, func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(c.Policy.Marshal()) })
 
-	listener, err := serve.Listen(c.Listen, c.TLSCert, c.TLSKey, log)
+	listener, err := serve.Server{
+		Name: "public", Address: c.Listen, Certificate: c.TLSCert, Key: c.TLSKey, Proxies: c.TrustedProxies,
+		Memory: int64(cmp.Or(c.MemoryMiB, DefaultMemoryMiB)) << 20, Monitor: monitor,
+	}.Listen()
 	if err != nil {
 		return err
 	}
 	log.Info("mirror is serving", "address", listener.Addr().String(), "windows", store.Count(), "sources", len(follower.Sources()))
 	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.Go(func() error { return serve.HTTP(ctx, listener, source.Behind(c.TrustedProxies, public), log) })
+	tasks.Go(func() error { return listener.Serve(ctx, public) })
 	tasks.Go(func() error { follower.Run(ctx); return nil })
 	if c.Admin != "" {
-		tasks.Go(func() error {
-			listener, err := net.Listen("tcp", c.Admin)
-			if err != nil {
-				return err
-			}
-			return serve.HTTP(ctx, listener, admin.Handler(metrics, c.Data), log)
-		})
+		space := func() (free, size uint64, err error) { return datadir.Space(c.Data) }
+		tasks.Go(func() error { return admin.Server(c.Admin, monitor).Run(ctx, admin.Handler(metrics, space)) })
 	}
 	return tasks.Wait()
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/log/mirror"
 	"github.com/lantern-trust/lantern/mtc"
@@ -24,10 +25,13 @@ type Health struct {
 	Sources        []mirror.SourceStatus `json:"sources"`
 }
 
-func healthHandler(store *logstore.Store, follower *mirror.Follower) http.HandlerFunc {
+func healthHandler(store *logstore.Store, follower *mirror.Follower, monitor *serve.Monitor) http.HandlerFunc {
 	return func(w http.ResponseWriter, _ *http.Request) {
 		h := health(store, time.Now())
 		h.Sources = follower.Sources()
+		if err := monitor.Err(); err != nil && h.Problem == "" {
+			h.Problem = err.Error()
+		}
 		w.Header().Set("Content-Type", "application/json")
 		w.Header().Set("Cache-Control", "no-store")
 		if h.Problem != "" {

@@ -1,0 +1,201 @@
+package serve
+
+import (
+	"container/list"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/base/source"
+)
+
+// What a connection costs with a small call in progress: two goroutines' stacks
+// and its buffers.
+const (
+	plainCost  = 32 << 10
+	secureCost = 56 << 10
+)
+
+// A share is how many sixteenths of a budget may be in use for a purpose to get
+// more. Each purpose so leaves room for those that matter more. The last
+// sixteenth is only for sources that have little.
+type share int64
+
+const (
+	forHolding share = 10
+	forAnswers share = 12
+	forBodies  share = 14
+	forSmall   share = 15 // a connection, and a call of up to smallCall
+	whole      share = 16
+)
+
+const (
+	smallCall = 128 << 10
+	// A source has little while it has at most one part in littlePart.
+	littlePart = 64
+	// grace is how long a connection is safe from large calls, which would
+	// otherwise cut each other off and never finish.
+	grace = time.Second
+	// candidates is how many of the longest waiting are compared to find a victim.
+	candidates = 16
+)
+
+// A budget is a listener's memory. It is safe for concurrent use.
+type budget struct {
+	size, connCost int64
+
+	mu      sync.Mutex
+	used    int64
+	held    map[source.Source]int64
+	waiting list.List // of *conn: those that wait for their clients, longest first
+	idle    int64     // the part of used that they hold
+
+	open, evicted, refused int64
+}
+
+func newBudget(size int64, secure bool) *budget {
+	b := &budget{size: size, connCost: plainCost, held: map[source.Source]int64{}}
+	if secure {
+		b.connCost = secureCost
+	}
+	// A quarter of the process's files is kept for the disk, the peers and
+	// validation, which strangers must not be able to stop.
+	var files syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil {
+		b.connCost = max(b.connCost, size/int64(min(files.Cur, 1<<30)*3/4))
+	}
+	return b
+}
+
+func (b *budget) part(s share) int64 { return b.size / int64(whole) * int64(s) }
+
+// admit returns raw as a connection of the budget, or nil if there is no room.
+func (b *budget) admit(raw net.Conn) *conn {
+	c := &conn{Conn: raw, budget: b, source: source.Of(raw.RemoteAddr().String())}
+	if !b.charge(c, b.connCost, forSmall) {
+		return nil
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.open++
+	b.setWaiting(c, forHead, true)
+	return c
+}
+
+// charge gives c n more bytes, if there is room or some can be made.
+func (b *budget) charge(c *conn, n int64, purpose share) bool {
+	victims, ok := b.take(c, n, purpose)
+	for _, victim := range victims {
+		_ = victim.Conn.Close() // its goroutine finds out, and ends
+	}
+	return ok
+}
+
+func (b *budget) take(c *conn, n int64, purpose share) (victims []*conn, ok bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if c.closed {
+		return nil, false
+	}
+	before := time.Now()
+	if c.cost+n <= b.connCost+smallCall {
+		purpose = forSmall
+	} else {
+		before = before.Add(-grace)
+	}
+	if b.hasLittle(c.source, n) {
+		purpose = whole
+	}
+	for b.used+n > b.part(purpose) {
+		victim := b.victim(c, before)
+		// Nobody is cut off for a charge that would fail all the same.
+		if victim == nil || b.used-b.idle+n > b.part(purpose) {
+			b.refused++
+			return victims, false
+		}
+		b.release(victim)
+		b.evicted++
+		victims = append(victims, victim)
+	}
+	b.add(c, n)
+	return victims, true
+}
+
+func (b *budget) mayHold(c *conn) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	purpose := forHolding
+	if b.hasLittle(c.source, 0) {
+		purpose++ // not all that is left, since many sources may have little
+	}
+	return b.used-b.idle <= b.part(purpose)
+}
+
+func (b *budget) connections() int64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.open
+}
+
+// The methods below need mu.
+
+func (b *budget) hasLittle(s source.Source, more int64) bool {
+	return b.held[s]+more <= b.size/littlePart
+}
+
+// victim returns a connection other than spared that has waited since before a
+// time, or nil. Of the longest waiting, it is the one whose source has most.
+func (b *budget) victim(spared *conn, before time.Time) (victim *conn) {
+	at := b.waiting.Front()
+	for i := 0; i < candidates && at != nil; i, at = i+1, at.Next() {
+		c := at.Value.(*conn)
+		if c.since.After(before) {
+			break
+		}
+		if c != spared && (victim == nil || b.held[c.source] > b.held[victim.source]) {
+			victim = c
+		}
+	}
+	return victim
+}
+
+// add changes what c costs.
+func (b *budget) add(c *conn, n int64) {
+	c.cost += n
+	b.used += n
+	if c.place != nil {
+		b.idle += n
+	}
+	b.held[c.source] += n
+	if b.held[c.source] == 0 {
+		delete(b.held, c.source)
+	}
+}
+
+// setWaiting notes whether c waits for its client for one reason.
+func (b *budget) setWaiting(c *conn, why wait, waits bool) {
+	c.waits &^= why
+	if waits && !c.closed {
+		c.waits |= why
+	}
+	switch {
+	case c.waits != 0 && c.place == nil:
+		c.place, c.since = b.waiting.PushBack(c), time.Now()
+		b.idle += c.cost
+	case c.waits == 0 && c.place != nil:
+		b.waiting.Remove(c.place)
+		c.place = nil
+		b.idle -= c.cost
+	}
+}
+
+// release takes back all that c has, for good.
+func (b *budget) release(c *conn) {
+	if !c.closed {
+		b.setWaiting(c, c.waits, false)
+		b.add(c, -c.cost)
+		c.closed = true
+		b.open--
+	}
+}

@@ -1,0 +1,56 @@
+package operator
+
+import (
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/admin"
+	"github.com/lantern-trust/lantern/internal/validate"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// issuanceGauges returns the metrics of an operator's part in issuance.
+func issuanceGauges(p *policy.Policy, health func() api.Health) prometheus.Collector {
+	return admin.Collector(func(m admin.Metrics) {
+		h := health()
+		m.Flag("recovering", "1 until the operator has heard from enough peers to take part.", h.Recovering)
+		m.Gauge("problems", "Faults that health lists: damaged files, and recent panics.", float64(len(h.Problems)))
+		m.Gauge("round", "The round of agreement on the next window.", float64(h.Round))
+		m.Gauge("backlog", "Requests that await this operator's verdict.", float64(h.Backlog))
+		m.Gauge("evidence", "Proofs held that an operator contradicted itself.", float64(h.Evidence))
+		m.Gauge("lab_allowances", "Settings in force that are meant only for tests.", float64(len(h.Allowances)))
+		m.Gauge("spare_operators", "Operators taking part, as seen from here, less the quorum.", float64(h.Active().Len()-p.Quorum))
+		for _, peer := range h.Peers {
+			m := m.With("peer", strconv.Itoa(peer.Operator))
+			m.Flag("peer_up", "1 if the peer has been heard from lately.", peer.Up)
+			m.Flag("peer_recovering", "1 if the peer says that it is recovering.", peer.Recovering)
+			m.Gauge("peer_clock_offset_seconds", "The peer's clock less ours, when it was last heard.", peer.ClockOffset.Seconds())
+			m.Gauge("peer_windows", "How many windows the peer says that it has.", float64(peer.Published))
+			m.Counter("peer_verdicts", "The peer's verdicts on settled requests.", peer.Verdicts)
+			m.Counter("peer_disagreements", "The peer's verdicts that went against the outcome.", peer.Disagreements)
+		}
+	})
+}
+
+// validationGauges returns the metrics of an operator's own checks.
+func validationGauges(stats func() validate.Stats) prometheus.Collector {
+	return admin.Collector(func(m admin.Metrics) {
+		s := stats()
+		m.Flag("validation_failing", "1 while this operator's own resolver or network is failing.", s.Failing)
+		m.Gauge("validation_pending", "Requests and ACME challenges with no last verdict yet.", float64(s.Pending))
+		m.Gauge("validation_lookups", "Names that are waiting for the resolver.", float64(s.Lookups))
+		m.Gauge("validation_connections", "Names that are waiting for a site.", float64(s.Connections))
+		m.Gauge("validation_observation_bytes", "Disk used by observations.", float64(s.ObservationBytes))
+		m.Gauge("validation_suffix_list_age_seconds", "Time since the Public Suffix List in force was published.", time.Since(s.SuffixList).Seconds())
+		for result, count := range map[string]uint64{"yes": s.Yes, "no": s.No, "dropped": s.Dropped} {
+			m.With("result", result).Counter("validation_results", "Checks that have ended.", count)
+		}
+		m.Counter("validation_attempts", "Attempts at a name.", s.Attempts)
+		m.Counter("validation_retries", "Attempts after the first.", s.Retries)
+		m.Counter("validation_throttled", "Attempts at which a site asked for a pause.", s.Throttled)
+		m.Counter("validation_observations_lost", "Observations that could not be stored.", s.ObservationsLost)
+	})
+}
