@@ -2,11 +2,16 @@ module github.com/lantern-trust/lantern
 
 go 1.26.0
 
+// Browsers take such certificates, so validation must when a site redirects to HTTPS.
+godebug x509negativeserial=1
+
 require (
 	filippo.io/edwards25519 v1.2.0
+	github.com/andybalholm/brotli v1.3.0
 	github.com/cloudflare/circl v1.6.5
 	github.com/klauspost/compress v1.20.5
 	github.com/pelletier/go-toml/v2 v2.4.3
+	github.com/refraction-networking/utls v1.8.2
 	github.com/spf13/cobra v1.10.2
 	github.com/weppos/publicsuffix-go v0.50.4
 	golang.org/x/crypto v0.60.0

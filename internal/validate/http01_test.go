@@ -17,6 +17,7 @@ import (
 
 	"github.com/miekg/dns"
 
+	"github.com/lantern-trust/lantern/internal/validate/guard"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -59,6 +60,14 @@ func TestHTTP01Framing(t *testing.T) {
 		"until the close": {"HTTP/1.0 200 OK\r\n\r\n@", outcome{}},
 		"chunked":         {"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n57\r\n@\r\n0\r\n\r\n", outcome{}},
 		"early hints":     {"HTTP/1.1 103 Early Hints\r\n\r\nHTTP/1.1 200 OK\r\nContent-Length: 87\r\n\r\n@", outcome{}},
+		"LF alone":        {"\r\nHTTP/1.1 200\nContent-Length: 87\n\n@", outcome{}},
+		"odd headers":     {"HTTP/1.1 200 OK\r\n Folded\r\nNo colon\r\nA b: \x00\r\n: x\r\ncontent-length : 87, 87\r\n\r\n@ and more", outcome{}},
+		"a long header":   {"HTTP/1.1 200 OK\r\nA: " + strings.Repeat("b", 20_000) + "\r\n\r\n@", outcome{}},
+		"odd codings":     {"HTTP/1.1 200 OK\r\nTransfer-Encoding: identity\r\nContent-Encoding: UTF-8\r\n\r\n@", outcome{}},
+		"chunks, twice":   {"HTTP/1.1 200 OK\r\nContent-Length: 5\r\n" + strings.Repeat("Transfer-Encoding: Chunked\r\n", 2) + "\r\n57\r\n@\r\n0\r\n\r\n", outcome{}},
+		"two lengths":     {"HTTP/1.1 200 OK\r\nContent-Length: 87\r\nContent-Length: 88\r\n\r\n@!", outcome{problem: request.Connection, detail: "Content-Length"}},
+		"not in gzip":     {"HTTP/1.1 200 OK\r\nContent-Encoding: gzip\r\n\r\n@", outcome{problem: request.IncorrectResponse, detail: "gzip"}},
+		"cut in a chunk":  {"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n60\r\n@", outcome{problem: request.Connection, detail: "closed", retried: true}},
 		"cut short":       {"HTTP/1.1 200 OK\r\nContent-Length: 99\r\n\r\n@", outcome{problem: request.Connection, detail: "closed", retried: true}},
 		"cut in a header": {"HTTP/1.1 200 OK\r\nContent-Le", outcome{problem: request.Connection, detail: "closed", retried: true}},
 		"cut in the code": {"HTTP/1.1 2", outcome{problem: request.Connection, detail: "closed", retried: true}},
@@ -132,7 +141,11 @@ func TestHTTP01Redirects(t *testing.T) {
 		{302, "ftp://b.test/", refused("neither http nor https")},
 		{302, "/again", refused("makes a loop")},
 		{302, "", refused("not a URL")},
-		{302, "/?a HTTP/1.0", refused("not a URL")},
+		{302, "http://b.test/?a HTTP/1.0", outcome{}}, // the space is escaped
+		{302, "http://B.test/caf\xe9/100%?q=é", outcome{}},
+		{302, "http://my_site.b.test/", outcome{}},
+		{302, "http://bücher.test/", outcome{}},
+		{302, "https://s3.amazonaws.com/bucket/", outcome{}},
 		{302, "/" + strings.Repeat("x", 2000), refused("longer than 2000")},
 		{302, "http://192.0.2.1/", refused("not to a public DNS name")},
 		{302, "http://[2001:db8::1]/", refused("not to a public DNS name")},
@@ -147,6 +160,9 @@ func TestHTTP01Redirects(t *testing.T) {
 				out.WriteHeader(c.status)
 			})
 			w.zone("b.test. A 192.0.2.2", "private.test. A 10.0.0.1")
+			for _, host := range []string{"my_site.b.test", "xn--bcher-kva.test", "s3.amazonaws.com"} {
+				w.site(host, reply(200, w.response(r, "a.test")))
+			}
 			for _, host := range []string{"b.test", "b.test:80", "b.test:443", "b.test:8080"} {
 				w.serve(host, reply(200, w.response(r, "a.test")))
 			}
@@ -216,11 +232,39 @@ func TestAddresses(t *testing.T) {
 			}
 		})
 	}
-	run(t, "a retry takes the next address", func(w *world) {
-		r := w.honestSites("a.test")
-		w.zone("a.test. A 192.0.2.2")
-		w.route(four, failWith(syscall.ECONNREFUSED))
+	for name, dead := range map[string]guard.DialFunc{"refuse": failWith(syscall.ECONNREFUSED), "drop packets": dropPackets} {
+		run(t, "all addresses but the last "+name, func(w *world) {
+			w.config.Timeout.Duration = 4 * time.Second
+			r := w.request(request.HTTP01, "a.test")
+			w.serve("a.test", w.honest(r, "a.test"))
+			for i := range 7 {
+				w.zone(fmt.Sprint("a.test. A 192.0.2.", 10+i))
+				w.route(fmt.Sprint("192.0.2.", 10+i), dead)
+			}
+			w.zone("a.test. A 192.0.2.99")
+			w.check(r, outcome{})
+		})
+	}
+	run(t, "a retry takes further addresses", func(w *world) {
+		r := w.request(request.HTTP01, "a.test")
+		w.serve("a.test", w.honest(r, "a.test"))
+		for i := range 20 {
+			w.zone(fmt.Sprint("a.test. A 192.0.2.", 10+i))
+			w.route(fmt.Sprint("192.0.2.", 10+i), failWith(syscall.ECONNREFUSED))
+		}
+		w.zone("a.test. A 192.0.2.99")
 		w.check(r, outcome{retried: true})
+	})
+	run(t, "a slow address is not cut off for a dead one", func(w *world) {
+		w.config.Timeout.Duration = 4 * time.Second
+		r := w.request(request.HTTP01, "a.test")
+		w.zone("a.test. AAAA " + six)
+		w.site("a.test", func(out http.ResponseWriter, in *http.Request) {
+			time.Sleep(2500 * time.Millisecond)
+			w.honest(r, "a.test")(out, in)
+		})
+		w.route(four, dropPackets)
+		w.check(r, outcome{})
 	})
 	run(t, "AAAA is reserved, and A fails once", func(w *world) {
 		r, failed := w.honestSites("a.test"), new(atomic.Bool)

@@ -19,7 +19,7 @@ func FuzzResponse(f *testing.F) {
 		resp, err := get(struct {
 			io.Reader
 			io.Writer
-		}{bytes.NewReader(raw), io.Discard}, "a.test", "/")
+		}{bytes.NewReader(raw), io.Discard}, "a.test", "/", "")
 		if err != nil {
 			return
 		}
@@ -40,12 +40,12 @@ func FuzzRedirect(f *testing.F) {
 	}
 	c := Client{HTTPPort: 80, HTTPSPort: 443, CheckHost: rules.BuiltInSuffixes([]string{"test"}).Host}
 	f.Fuzz(func(t *testing.T, header string) {
-		to, failure := c.follow(location{url: &url.URL{Scheme: "http", Host: "a.test", Path: "/"}}, header, nil)
+		to, failure := c.follow(new(trail), location{url: &url.URL{Scheme: "http", Host: "a.test", Path: "/"}}, &response{location: header, cookies: []string{header}})
 		if failure != nil {
 			return
 		}
 		uri := to.url.RequestURI()
-		if to.port != 80 && to.port != 443 || uri[0] != '/' || strings.ContainsAny(uri+to.url.Host, " \r\n\x00") {
+		if to.port != 80 && to.port != 443 || uri[0] != '/' || strings.ContainsAny(uri+to.url.Host, " \r\n\x00") || strings.ContainsAny(to.cookies, "\r\n\x00") {
 			t.Fatalf("%q leads to %q at %q, port %d", header, uri, to.url.Host, to.port)
 		}
 	})

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
-	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"fmt"
@@ -15,6 +14,7 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 	"golang.org/x/crypto/cryptobyte/asn1"
 
+	"github.com/lantern-trust/lantern/internal/base/tlshello"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -27,17 +27,13 @@ const (
 
 // TLSALPN01 makes the handshake of RFC 8737 section 3, and sends nothing after it.
 func (c *Client) TLSALPN01(ctx context.Context, v *Visit) *Failure {
-	var state tls.ConnectionState
-	failure := c.converse(ctx, v, v.Addresses, c.HTTPSPort, func(conn net.Conn) error {
-		secured, err := handshake(conn, v.Name, alpnProtocol)
-		if err == nil {
-			state = secured.ConnectionState()
-		}
-		return err
+	secured, failure := converse(ctx, c, v, v.Addresses, c.HTTPSPort, func(conn net.Conn) (*tlshello.Conn, error) {
+		return handshake(conn, v.Name, alpnProtocol)
 	})
 	if failure != nil {
 		return failure
 	}
+	state := secured.ConnectionState()
 	if state.NegotiatedProtocol != alpnProtocol {
 		return final(request.TLS, "the server did not choose the protocol %s", alpnProtocol)
 	}
@@ -45,14 +41,9 @@ func (c *Client) TLSALPN01(ctx context.Context, v *Visit) *Failure {
 }
 
 // handshake does not verify the certificate: the site is here to get one.
-// crypto/tls bounds the size of what the server may send.
-func handshake(conn net.Conn, name, protocol string) (*tls.Conn, error) {
-	secured := tls.Client(conn, &tls.Config{
-		ServerName:         name,
-		NextProtos:         []string{protocol},
-		MinVersion:         tls.VersionTLS12,
-		InsecureSkipVerify: true,
-	})
+// The library bounds the size of what the server may send.
+func handshake(conn net.Conn, name, protocol string) (*tlshello.Conn, error) {
+	secured := tlshello.Unverified(conn, name, protocol)
 	if err := secured.Handshake(); err != nil {
 		return nil, fmt.Errorf("%w: %w", errHandshake, err)
 	}

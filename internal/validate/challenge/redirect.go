@@ -1,0 +1,147 @@
+package challenge
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/cookiejar"
+	"net/netip"
+	"net/url"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/net/idna"
+
+	"github.com/lantern-trust/lantern/request"
+)
+
+const (
+	maxRedirects = 10
+	maxURLSize   = 2000
+)
+
+// A location is a URL that may be fetched.
+type location struct {
+	url     *url.URL
+	host    string // a DNS name, in lower case
+	port    uint16
+	cookies string
+}
+
+// A trail is what a visit keeps as it follows redirects.
+type trail struct {
+	visited []string       // each a URL and its cookies
+	jar     *cookiejar.Jar // nil until a cookie is set
+}
+
+func (l location) key() string { return l.url.String() + " " + l.cookies }
+
+func isRedirect(status int) bool {
+	switch status {
+	case http.StatusMovedPermanently, http.StatusFound, http.StatusTemporaryRedirect, http.StatusPermanentRedirect:
+		return true
+	}
+	return false
+}
+
+// follow returns where a redirect leads, if validation may go there.
+func (c *Client) follow(t *trail, from location, resp *response) (location, *Failure) {
+	refuse := func(why string) (location, *Failure) {
+		return location{}, final(request.Connection, "a redirect to %.60q %s", resp.location, why)
+	}
+	if len(resp.location) > maxURLSize {
+		return refuse(fmt.Sprintf("is longer than %d bytes", maxURLSize))
+	}
+	u, err := from.url.Parse(escape(resp.location))
+	if err != nil || resp.location == "" {
+		return refuse("is not a URL")
+	}
+	t.visited = append(t.visited, from.key())
+	host, port := asciiHost(u.Hostname()), u.Port()
+	u.Host, u.Fragment, u.User = strings.TrimSuffix(host+":"+port, ":"), "", nil
+	to := location{url: u, host: strings.TrimSuffix(host, "."), cookies: t.cookies(from.url, resp.cookies, u)}
+	to.port = c.port(u.Scheme, port)
+	switch {
+	case u.Scheme != "http" && u.Scheme != "https":
+		return refuse("is neither http nor https")
+	case to.port == 0:
+		return refuse("is to a port other than 80 and 443")
+	case c.CheckHost(to.host) != nil:
+		return refuse("is not to a public DNS name")
+	case slices.Contains(t.visited, to.key()):
+		return refuse("makes a loop")
+	case len(t.visited) > maxRedirects:
+		return refuse(fmt.Sprintf("is one too many: the limit is %d", maxRedirects))
+	}
+	return to, nil
+}
+
+// unescaped matches a byte that a URL cannot have, or a percent sign with what follows.
+var unescaped = regexp.MustCompile(`[^!-~]|%(?:[[:xdigit:]]{2})?`)
+
+// escape mends what servers leave raw in a Location, as browsers do.
+func escape(location string) string {
+	return unescaped.ReplaceAllStringFunc(location, func(s string) string {
+		if len(s) == 3 && s[0] == '%' {
+			return s
+		}
+		return url.PathEscape(s)
+	})
+}
+
+// asciiHost writes a host in lower case, and a Unicode one in Punycode if it can.
+func asciiHost(host string) string {
+	if strings.ContainsFunc(host, func(r rune) bool { return r >= 0x80 }) {
+		if encoded, err := idna.Lookup.ToASCII(host); err == nil {
+			return encoded
+		}
+	}
+	return strings.ToLower(host)
+}
+
+// cookies stores those that a response has set, and returns the header for the next
+// URL. Some hosts turn away robots by a redirect that only a cookie gets past.
+func (t *trail) cookies(from *url.URL, set []string, to *url.URL) string {
+	if t.jar == nil && len(set) == 0 {
+		return ""
+	}
+	if t.jar == nil {
+		t.jar, _ = cookiejar.New(nil) // it cannot fail
+	}
+	t.jar.SetCookies(from, (&http.Response{Header: http.Header{"Set-Cookie": set}}).Cookies())
+	var pairs []string
+	for _, cookie := range t.jar.Cookies(to) {
+		pairs = append(pairs, cookie.String())
+	}
+	return strings.Join(pairs, "; ")
+}
+
+// port returns the port to dial for a URL's, which the configuration may have moved,
+// or else zero.
+func (c *Client) port(scheme, port string) uint16 {
+	switch {
+	case port == "" && scheme == "http", port == "80", port == strconv.Itoa(int(c.HTTPPort)):
+		return c.HTTPPort
+	case port == "", port == "443", port == strconv.Itoa(int(c.HTTPSPort)):
+		return c.HTTPSPort
+	}
+	return 0
+}
+
+// relocate finds the addresses of a redirect's host, in a visit that began then.
+func (c *Client) relocate(ctx context.Context, v *Visit, host string, began time.Time) ([]netip.Addr, *Failure) {
+	if host == v.Name {
+		return v.Addresses, nil
+	}
+	left := time.Until(v.Deadline)
+	s := c.Resolver.Begin(ctx, left)
+	defer s.Close()
+	addrs, failure := c.Locate(s, host, v.Attempt)
+	if failure != nil && failure.Cause == Silent && left < v.Deadline.Sub(began)/2 {
+		return nil, &Failure{Problem: request.Connection, Cause: Silent, Detail: "timed out, after slow answers on the way"}
+	}
+	return addrs, failure
+}

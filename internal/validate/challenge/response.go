@@ -1,0 +1,201 @@
+package challenge
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httputil"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/lantern-trust/lantern/request"
+)
+
+const (
+	// maxBodySize is the size from which a body, once decoded, is too long.
+	maxBodySize = 128
+	// maxEncodedSize leaves room for a compressor's headers, such as a file name.
+	maxEncodedSize = 1024
+	// maxResponseSize bounds all that is read from a connection, headers included.
+	maxResponseSize = 32 << 10
+)
+
+// readers holds *bufio.Reader.
+var readers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, 1024) }}
+
+// A response is the part of an HTTP response that validation looks at.
+//
+// net/http is not used to read it. It refuses a response for one odd header, as a
+// proxy must and no browser does, and such a site could never be certified.
+type response struct {
+	status     int
+	location   string
+	retryAfter string
+	cookies    []string
+	body       []byte // of a 200 only, decoded, and at most maxBodySize
+
+	length  int64 // or -1
+	chunked bool
+	codings []string // in the order in which they were applied
+}
+
+// get makes one HTTP/1.1 request, on a connection that is not used again: on a
+// shared host, bytes that one tenant sent late would pass for the next name's answer.
+func get(conn io.ReadWriter, host, uri, cookies string) (*response, error) {
+	if cookies != "" {
+		cookies = "Cookie: " + cookies + "\r\n"
+	}
+	message := "GET " + uri + " HTTP/1.1\r\nHost: " + host + "\r\n" + cookies +
+		"User-Agent: Lantern validator\r\nAccept: */*\r\nConnection: close\r\n\r\n"
+	if _, err := io.WriteString(conn, message); err != nil {
+		return nil, err
+	}
+	in := &input{limited: io.LimitedReader{R: conn, N: maxResponseSize}}
+	r := readers.Get().(*bufio.Reader)
+	r.Reset(in)
+	defer func() {
+		r.Reset(nil)
+		readers.Put(r)
+	}()
+	resp, err := readResponse(r)
+	switch {
+	case in.limited.N == 0:
+		return nil, final(request.Unauthorized, "the response's headers are larger than %d KiB", maxResponseSize>>10)
+	case err != nil && in.err != nil && !errors.As(err, new(*Failure)):
+		return nil, in.err
+	}
+	return resp, err
+}
+
+// An input remembers why its connection ended, so that a response that was cut
+// short is not called malformed, which would be a final no.
+type input struct {
+	limited io.LimitedReader
+	err     error
+}
+
+func (in *input) Read(b []byte) (n int, _ error) {
+	n, in.err = in.limited.Read(b)
+	return n, in.err
+}
+
+func readResponse(r *bufio.Reader) (*response, error) {
+	for {
+		resp := &response{length: -1}
+		if err := resp.readHead(r); err != nil {
+			return nil, err
+		}
+		switch {
+		case resp.status == http.StatusOK:
+			return resp, resp.readBody(r)
+		case resp.status/100 != 1 || resp.status == http.StatusSwitchingProtocols:
+			return resp, nil
+		}
+		// It was an interim response, such as 103 Early Hints.
+	}
+}
+
+func (resp *response) readHead(r *bufio.Reader) error {
+	for {
+		line, err := readLine(r)
+		switch {
+		case err != nil:
+			return err
+		case resp.status != 0 && len(line) == 0:
+			return nil
+		case resp.status != 0:
+			err = resp.readHeader(line)
+		case len(line) > 0:
+			resp.status, err = parseStatus(line)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// readLine returns a line without its LF or CRLF. It is good until the next read.
+func readLine(r *bufio.Reader) ([]byte, error) {
+	line, err := r.ReadSlice('\n')
+	if errors.Is(err, bufio.ErrBufferFull) {
+		var rest []byte
+		line = bytes.Clone(line)
+		rest, err = r.ReadBytes('\n')
+		line = append(line, rest...)
+	}
+	return bytes.TrimRight(line, "\r\n"), err
+}
+
+func parseStatus(line []byte) (int, error) {
+	version, rest, _ := bytes.Cut(line, []byte(" "))
+	code, _, _ := bytes.Cut(bytes.TrimSpace(rest), []byte(" "))
+	status, _ := strconv.Atoi(string(code))
+	if len(version) < 5 || !bytes.EqualFold(version[:5], []byte("HTTP/")) || len(code) != 3 || status < 100 {
+		return 0, fmt.Errorf("it begins %.40q", line)
+	}
+	return status, nil
+}
+
+// readHeader passes over what it has no use for, however malformed. Like a browser,
+// it refuses two headers that disagree on where the answer is.
+func (resp *response) readHeader(line []byte) error {
+	name, value, _ := bytes.Cut(line, []byte(":"))
+	name, value = bytes.TrimRight(name, " \t"), bytes.Trim(value, " \t")
+	is := func(known string) bool { return len(name) == len(known) && strings.EqualFold(string(name), known) }
+	switch {
+	case is("Content-Length"):
+		for text := range strings.SplitSeq(string(value), ",") {
+			length, err := strconv.ParseUint(strings.TrimSpace(text), 10, 63)
+			if err != nil || resp.length >= 0 && resp.length != int64(length) {
+				return errors.New("its Content-Length is not one number")
+			}
+			resp.length = int64(length)
+		}
+	case is("Location"):
+		if resp.location != "" && resp.location != string(value) {
+			return errors.New("it has two Locations")
+		}
+		resp.location = string(value)
+	case is("Transfer-Encoding"), is("Content-Encoding"):
+		for coding := range strings.SplitSeq(strings.ToLower(string(value)), ",") {
+			coding = strings.TrimSpace(coding)
+			if decoderFor(coding) != nil {
+				resp.codings = append(resp.codings, coding)
+			}
+			resp.chunked = resp.chunked || coding == "chunked" && is("Transfer-Encoding")
+		}
+	case is("Retry-After"):
+		resp.retryAfter = string(value)
+	case is("Set-Cookie"):
+		resp.cookies = append(resp.cookies, string(value))
+	}
+	return nil
+}
+
+func (resp *response) readBody(r *bufio.Reader) error {
+	var body io.Reader = r
+	size := int64(maxBodySize)
+	if len(resp.codings) > 0 {
+		size = maxEncodedSize
+	}
+	sized := !resp.chunked && resp.length >= 0
+	if sized {
+		size = min(size, resp.length)
+	} else if resp.chunked {
+		body = httputil.NewChunkedReader(r)
+	}
+	buffer := bytes.NewBuffer(make([]byte, 0, size+bytes.MinRead))
+	n, err := buffer.ReadFrom(io.LimitReader(body, size))
+	switch {
+	case err != nil:
+		return err
+	case sized && n < size:
+		return io.ErrUnexpectedEOF
+	}
+	resp.body, err = decode(buffer.Bytes(), resp.codings)
+	return err
+}
