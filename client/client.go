@@ -2,8 +2,8 @@
 //
 // [Client.Obtain] does the whole job: it puts the challenge responses up,
 // submits the request, waits, and returns a certificate that it has verified.
-// A provider with many sites signs them together with [request.Sign], and uses
-// [Client.Submit] and [Client.Wait].
+// [Client.ObtainAll] does it for many sites in one batch. [Client.Submit] and
+// [Client.Wait] are the steps, for a provider that keeps its own books.
 //
 // A Client trusts the policy file and no single operator. It checks receipts
 // and certificates itself, and believes a refusal or a rejection only from

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/request"
 )
 
 // A RefusedError means that more operators than may be lying would not take a
@@ -35,6 +36,13 @@ func (e *RefusedError) Is(target error) bool {
 	return target == api.ErrExpired
 }
 
+// stale reports whether a new request for the same names may yet be taken.
+func (e *RefusedError) stale() bool {
+	return !slices.ContainsFunc(slices.Collect(maps.Values(e.Problems)), func(p *api.Problem) bool { return !isStale(p) })
+}
+
+func isStale(p *api.Problem) bool { return p.Type == api.TypeExpired || p.Type == api.TypeLapsed }
+
 // A RejectedError means that more operators than may be lying report the
 // request as rejected. That is final.
 type RejectedError struct {
@@ -54,6 +62,16 @@ func (e *RejectedError) Error() string {
 		fmt.Fprintf(&b, "\n  operator %d: %v", v.Operator, v)
 	}
 	return b.String()
+}
+
+// noes counts the operators that found fault with the site or the request.
+func (e *RejectedError) noes() (count int) {
+	for _, v := range e.Status.Verdicts {
+		if !v.Yes && v.Problem != request.ServerInternal.String() {
+			count++
+		}
+	}
+	return count
 }
 
 // An UnusableError means that the request is in the log, but too few of its

@@ -12,6 +12,7 @@ import (
 
 // A watch is one request that is being waited for.
 type watch struct {
+	index   int
 	req     *request.Request
 	id      request.ID
 	outcome *Outcome

@@ -21,6 +21,9 @@ import (
 
 const challengePath = "/.well-known/acme-challenge/"
 
+// hookTimeout keeps one DNS hook that hangs from holding up every other order.
+const hookTimeout = 10 * time.Minute
+
 // A Challenge is what must be shown for one name, as in RFC 8555, section 8.
 type Challenge struct {
 	Name             string // as in the request: a wildcard keeps its "*."
@@ -176,12 +179,14 @@ func (h DNSHook) Remove(ctx context.Context, challenges []Challenge) error {
 }
 
 func (h DNSHook) run(ctx context.Context, verb string, c Challenge) error {
+	ctx, cancel := context.WithTimeout(ctx, hookTimeout)
+	defer cancel()
 	record := "_acme-challenge." + strings.TrimPrefix(c.Name, "*.") + "."
 	cmd := exec.CommandContext(ctx, h.Program, verb, record, request.TXTValue(c.KeyAuthorization))
 	cmd.Stdout, cmd.Stderr = h.Output, h.Output
 	cmd.WaitDelay = time.Second // a child of the hook may keep its output open
 	if err := cmd.Run(); err != nil && !errors.Is(err, exec.ErrWaitDelay) {
-		return fmt.Errorf("DNS hook (%s %s): %w", verb, record, err)
+		return fmt.Errorf("DNS hook (%s %s): %w", verb, record, errors.Join(err, ctx.Err()))
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/base64"
 	"fmt"
+	"maps"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -36,19 +37,24 @@ type Ack struct {
 // is harmless: it is settled once.
 func (c *Client) Submit(ctx context.Context, first int, reqs ...*request.Request) []Ack {
 	acks := make([]Ack, len(reqs))
+	c.submit(ctx, first, reqs, acks, func([]int) {})
+	return acks
+}
+
+// submit fills in acks, and tells answered of each as soon as it is there.
+func (c *Client) submit(ctx context.Context, first int, reqs []*request.Request, acks []Ack, answered func(indices []int)) {
 	var group errgroup.Group
 	group.SetLimit(parallelCalls)
 	for start := 0; start < len(reqs); {
 		end := start + fit(reqs[start:])
-		s := &submission{Client: c, rota: c.newRota(first)}
+		s := &submission{Client: c, rota: c.newRota(first), answered: answered}
 		for i := start; i < end; i++ {
-			s.open = append(s.open, &item{req: reqs[i], id: reqs[i].ID(c.policy), ack: &acks[i]})
+			s.open = append(s.open, &item{index: i, req: reqs[i], id: reqs[i].ID(c.policy), ack: &acks[i]})
 		}
 		group.Go(func() error { s.run(ctx); return nil })
 		start = end
 	}
 	_ = group.Wait()
-	return acks
 }
 
 // fit returns how many of reqs go in one call.
@@ -67,12 +73,14 @@ func fit(reqs []*request.Request) int {
 // Only the goroutine in run touches it, and its items' answers.
 type submission struct {
 	*Client
-	rota    *rota
-	open    []*item // without an answer yet
-	lastErr error   // the latest setback, to explain giving up
+	rota     *rota
+	open     []*item // without an answer yet
+	answered func(indices []int)
+	lastErr  error // the latest setback, to explain giving up
 }
 
 type item struct {
+	index    int
 	req      *request.Request
 	id       request.ID
 	ack      *Ack
@@ -126,6 +134,7 @@ func (s *submission) run(ctx context.Context) {
 			for _, it := range s.open {
 				it.ack.Err = explain(ctx.Err(), "receipt", s.lastErr)
 			}
+			s.sweep()
 			return
 		}
 	}
@@ -169,17 +178,30 @@ func (s *submission) receive(r reply) {
 		}
 	}
 
-	var open []*item // a new slice: calls in flight have the old one
 	batch := s.policy.OpenBatch(time.Now())
 	for _, it := range s.open {
 		if !it.answered() && it.req.Expired(s.policy, batch) {
 			it.ack.Err = explain(api.ErrExpired, "receipt", s.lastErr)
 		}
-		if !it.answered() {
+	}
+	s.sweep()
+}
+
+// sweep hands over the items that have their answers.
+func (s *submission) sweep() {
+	var open []*item // a new slice: calls in flight have the old one
+	var answered []int
+	for _, it := range s.open {
+		if it.answered() {
+			answered = append(answered, it.index)
+		} else {
 			open = append(open, it)
 		}
 	}
 	s.open = open
+	if len(answered) > 0 {
+		s.answered(answered)
+	}
 }
 
 // answer takes what one operator said of one request.
@@ -196,7 +218,12 @@ func (s *submission) answer(it *item, operator int, receipt *request.Receipt, er
 	if it.refusals == nil {
 		it.refusals = make(map[int]*api.Problem)
 	}
-	if it.refusals[operator] = problem; len(it.refusals) > s.policy.Faults() {
-		it.ack.Err = &RefusedError{Problems: it.refusals}
+	it.refusals[operator] = problem
+	// The two kinds are counted apart, or liars could make an honest "too late"
+	// pass for "never", and the other way round.
+	alike := maps.Clone(it.refusals)
+	maps.DeleteFunc(alike, func(_ int, other *api.Problem) bool { return isStale(other) != isStale(problem) })
+	if len(alike) > s.policy.Faults() {
+		it.ack.Err = &RefusedError{Problems: alike}
 	}
 }

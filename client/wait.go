@@ -44,17 +44,22 @@ type Outcome struct {
 // verifies, or enough of them agree that it never will, or ctx ends.
 func (c *Client) Wait(ctx context.Context, reqs ...*request.Request) []Outcome {
 	outcomes := make([]Outcome, len(reqs))
+	c.wait(ctx, reqs, outcomes, func([]int) {})
+	return outcomes
+}
+
+// wait fills in outcomes, and tells ended of each as soon as it is there.
+func (c *Client) wait(ctx context.Context, reqs []*request.Request, outcomes []Outcome, ended func(indices []int)) {
 	watched := make([]*watch, len(reqs))
 	for i, r := range reqs {
-		watched[i] = &watch{req: r, id: r.ID(c.policy), outcome: &outcomes[i]}
+		watched[i] = &watch{index: i, req: r, id: r.ID(c.policy), outcome: &outcomes[i]}
 	}
 	var group sync.WaitGroup
 	for chunk := range slices.Chunk(watched, api.MaxBulk) {
-		v := &vigil{Client: c, rota: c.newRota(0), open: chunk, began: time.Now(), lag: rand.N(c.policy.Period / spread), grace: minGrace}
+		v := &vigil{Client: c, rota: c.newRota(0), open: chunk, ended: ended, began: time.Now(), lag: rand.N(c.policy.Period / spread), grace: minGrace}
 		group.Go(func() { v.run(ctx) })
 	}
 	group.Wait()
-	return outcomes
 }
 
 // A vigil waits for one call's worth of requests, on one goroutine.
@@ -62,6 +67,7 @@ type vigil struct {
 	*Client
 	rota     *rota
 	open     []*watch // without an outcome yet
+	ended    func(indices []int)
 	began    time.Time
 	lag      time.Duration // its own share of the spread
 	grace    time.Duration
@@ -76,13 +82,28 @@ func (v *vigil) run(ctx context.Context) {
 			for _, w := range v.open {
 				w.outcome.Err = explain(ctx.Err(), "outcome", v.lastErr)
 			}
+			v.sweep()
 			return
 		}
 		hold, resume := v.pace(time.Now())
 		if next = (time.Time{}); v.ask(ctx, v.rota.take(), hold) {
 			next = resume
 		}
-		v.open = slices.DeleteFunc(v.open, (*watch).done)
+		v.sweep()
+	}
+}
+
+// sweep hands over the requests that have their outcomes.
+func (v *vigil) sweep() {
+	var ended []int
+	for _, w := range v.open {
+		if w.done() {
+			ended = append(ended, w.index)
+		}
+	}
+	v.open = slices.DeleteFunc(v.open, (*watch).done)
+	if len(ended) > 0 {
+		v.ended(ended)
 	}
 }
 
