@@ -1,7 +1,6 @@
 package userfile
 
 import (
-	"crypto"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
@@ -11,23 +10,30 @@ import (
 
 	"golang.org/x/crypto/cryptobyte"
 	"golang.org/x/crypto/cryptobyte/asn1"
-
-	"github.com/lantern-trust/lantern/mtc"
 )
 
-// Certificate returns the DER of the first certificate in data, unparsed.
+// The endings of PEM blocks' types.
+const (
+	kindCertificate = "CERTIFICATE"
+	kindCSR         = "CERTIFICATE REQUEST"
+	kindPrivateKey  = "PRIVATE KEY"
+	kindPublicKey   = "PUBLIC KEY"
+)
+
+// Certificate returns the DER of the first certificate in data, unparsed. The
+// rest are its chain.
 func Certificate(data []byte) ([]byte, error) {
-	block, err := findBlock(data, "CERTIFICATE")
+	blocks, err := findBlocks(data, kindCertificate)
 	if err != nil {
 		return nil, err
 	}
-	return block.Bytes, nil
+	return blocks[0].Bytes, nil
 }
 
-// CSR parses the first certificate signing request in data, without checking
-// its signature.
+// CSR parses the one certificate signing request in data, without checking its
+// signature.
 func CSR(data []byte) (*x509.CertificateRequest, error) {
-	block, err := findBlock(data, "CERTIFICATE REQUEST")
+	block, err := onlyBlock(data, kindCSR)
 	if err != nil {
 		return nil, err
 	}
@@ -38,89 +44,48 @@ func CSR(data []byte) (*x509.CertificateRequest, error) {
 	return csr, nil
 }
 
-// PrivateKey parses the first private key in data: PKCS #8, PKCS #1 or SEC 1.
-func PrivateKey(data []byte) (crypto.Signer, error) {
-	block, err := findBlock(data, "PRIVATE KEY")
+func onlyBlock(data []byte, kind string) (*pem.Block, error) {
+	blocks, err := findBlocks(data, kind)
 	if err != nil {
 		return nil, err
 	}
-	if block.Type == "ENCRYPTED PRIVATE KEY" || strings.Contains(block.Headers["Proc-Type"], "ENCRYPTED") {
-		return nil, errors.New("the key is encrypted: decrypt it with openssl pkey")
+	if len(blocks) > 1 {
+		return nil, fmt.Errorf("the file has %d %s blocks, and only one can be used: put that one in a file of its own", len(blocks), kind)
 	}
-	if block.Type == "OPENSSH PRIVATE KEY" {
-		return nil, errors.New("the key is in OpenSSH's format, want PKCS #8")
-	}
-	if key, err := x509.ParseECPrivateKey(block.Bytes); err == nil {
-		return key, nil
-	}
-	if key, err := x509.ParsePKCS1PrivateKey(block.Bytes); err == nil {
-		return key, nil
-	}
-	key, err := x509.ParsePKCS8PrivateKey(block.Bytes)
-	if err != nil {
-		return nil, errors.New("not an RSA, ECDSA or Ed25519 private key in PKCS #8, PKCS #1 or SEC 1")
-	}
-	signer, ok := key.(crypto.Signer)
-	if !ok {
-		return nil, fmt.Errorf("a key of type %T cannot sign", key)
-	}
-	return signer, nil
+	return blocks[0], nil
 }
 
-// findBlock returns the first PEM block whose type ends in kind. A file that is
-// one DER value counts as a block of that kind.
-func findBlock(data []byte, kind string) (*pem.Block, error) {
+// findBlocks returns the PEM blocks, at least one, whose types end in one of
+// kinds. A file that is one DER value counts as a block with no type.
+func findBlocks(data []byte, kinds ...string) (blocks []*pem.Block, _ error) {
 	if s := cryptobyte.String(data); s.SkipASN1(asn1.SEQUENCE) && s.Empty() {
-		return &pem.Block{Type: kind, Bytes: data}, nil
+		return []*pem.Block{{Bytes: data}}, nil
 	}
 	var others []string
-	for _, text := range strings.Split(strings.Join(lines(data), "\n"), "-----BEGIN ")[1:] {
+	whole := strings.Join(lines(data), "\n")
+	for _, text := range strings.Split(whole, "-----BEGIN ")[1:] {
 		// Blocks are decoded one by one, since pem.Decode passes over a damaged
 		// block, and would give the next certificate of a chain in its place.
 		found, _, _ := strings.Cut(text, "-----")
-		if !strings.HasSuffix(found, kind) {
+		i := slices.IndexFunc(kinds, func(kind string) bool { return strings.HasSuffix(found, kind) })
+		if i < 0 {
 			others = append(others, found[:min(len(found), 40)])
 			continue
 		}
 		block, _ := pem.Decode([]byte("-----BEGIN " + text))
-		if block == nil {
-			return nil, fmt.Errorf("the %s block is damaged or cut short", kind)
+		if block == nil || block.Type != found {
+			return nil, fmt.Errorf("the %s block is damaged or cut short", kinds[i])
 		}
-		return block, nil
+		blocks = append(blocks, block)
 	}
-	if len(others) > 0 {
-		return nil, fmt.Errorf("want a %s, found %q", kind, slices.Compact(others[:min(len(others), 4)]))
+	wanted := strings.Join(kinds, " or a ")
+	switch {
+	case strings.Count(whole, "-----END ") > len(blocks)+len(others):
+		return nil, errors.New("a block is damaged: it has an END line and no BEGIN line")
+	case len(blocks) > 0:
+		return blocks, nil
+	case len(others) > 0:
+		return nil, fmt.Errorf("want a %s, found %q", wanted, slices.Compact(others[:min(len(others), 4)]))
 	}
-	return nil, fmt.Errorf("want a %s in PEM or DER, found neither", kind)
-}
-
-// PublicKey returns the DER SubjectPublicKeyInfo of the key in data, which may
-// be a public key, a private key, a signing request or a certificate.
-func PublicKey(data []byte) ([]byte, error) {
-	if key, err := PrivateKey(data); err == nil {
-		return x509.MarshalPKIXPublicKey(key.Public())
-	}
-	if csr, err := CSR(data); err == nil {
-		return csr.RawSubjectPublicKeyInfo, nil
-	}
-	if der, err := Certificate(data); err == nil {
-		if c, err := mtc.ParseCertificate(der); err == nil {
-			return c.PublicKey, nil
-		}
-		if c, err := x509.ParseCertificate(der); err == nil {
-			return c.RawSubjectPublicKeyInfo, nil
-		}
-	}
-	block, err := findBlock(data, "PUBLIC KEY")
-	if err != nil {
-		return nil, err
-	}
-	if key, err := x509.ParsePKCS1PublicKey(block.Bytes); err == nil {
-		return x509.MarshalPKIXPublicKey(key)
-	}
-	// Only the form is checked: the log has keys that crypto/x509 does not know.
-	if err := mtc.CheckSubject(block.Bytes, []string{"any"}); err != nil {
-		return nil, fmt.Errorf("not a key, signing request or certificate: %w", err)
-	}
-	return block.Bytes, nil
+	return nil, fmt.Errorf("want a %s in PEM or DER, found neither", wanted)
 }

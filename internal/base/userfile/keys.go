@@ -1,0 +1,134 @@
+package userfile
+
+import (
+	"bytes"
+	"crypto"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cloudflare/circl/pki"
+	"github.com/cloudflare/circl/sign"
+
+	"github.com/lantern-trust/lantern/mtc"
+)
+
+// PrivateKey parses the one private key in data: PKCS #8, PKCS #1 or SEC 1.
+func PrivateKey(data []byte) (crypto.Signer, error) {
+	block, err := onlyBlock(data, kindPrivateKey)
+	if err != nil {
+		return nil, err
+	}
+	return parsePrivateKey(block)
+}
+
+func parsePrivateKey(block *pem.Block) (crypto.Signer, error) {
+	if block.Type == "ENCRYPTED PRIVATE KEY" || strings.Contains(block.Headers["Proc-Type"], "ENCRYPTED") {
+		return nil, errors.New("the key is encrypted: decrypt it with openssl pkey")
+	}
+	if block.Type == "OPENSSH PRIVATE KEY" {
+		return nil, errors.New("the key is in OpenSSH's format, want PKCS #8")
+	}
+	if key, err := x509.ParseECPrivateKey(block.Bytes); err == nil {
+		return key, nil
+	}
+	if key, err := x509.ParsePKCS1PrivateKey(block.Bytes); err == nil {
+		return key, nil
+	}
+	key, err := x509.ParsePKCS8PrivateKey(block.Bytes)
+	if err != nil {
+		if key, err := pki.UnmarshalPKIXPrivateKey(block.Bytes); err == nil && strings.HasPrefix(key.Scheme().Name(), "ML-DSA") {
+			return key, nil
+		}
+		return nil, errors.New("not an RSA, ECDSA or Ed25519 private key in PKCS #8, PKCS #1 or SEC 1, nor an ML-DSA key with its seed in PKCS #8")
+	}
+	signer, ok := key.(crypto.Signer)
+	if !ok {
+		return nil, errors.New("the key is for key exchange, and cannot sign")
+	}
+	return signer, nil
+}
+
+// SPKI returns the public half of a key from [PrivateKey], as a DER
+// SubjectPublicKeyInfo.
+func SPKI(key crypto.Signer) ([]byte, error) {
+	if public, ok := key.Public().(sign.PublicKey); ok {
+		return pki.MarshalPKIXPublicKey(public)
+	}
+	return x509.MarshalPKIXPublicKey(key.Public())
+}
+
+// EncodePrivateKey returns a key from [PrivateKey] as PKCS #8 in PEM.
+func EncodePrivateKey(key crypto.Signer) (text []byte, err error) {
+	block := &pem.Block{Type: kindPrivateKey}
+	if private, ok := key.(sign.PrivateKey); ok {
+		block.Bytes, err = pki.MarshalPKIXPrivateKey(private)
+	} else {
+		block.Bytes, err = x509.MarshalPKCS8PrivateKey(key)
+	}
+	return pem.EncodeToMemory(block), err
+}
+
+// PublicKey is [PublicKeys] for a file that must have only one key.
+func PublicKey(data []byte) ([]byte, error) {
+	keys, err := PublicKeys(data)
+	if err != nil {
+		return nil, err
+	}
+	if len(keys) > 1 {
+		return nil, fmt.Errorf("the file has %d different keys, and only one can be used: put that one in a file of its own", len(keys))
+	}
+	return keys[0], nil
+}
+
+// PublicKeys returns the DER SubjectPublicKeyInfo of each different key in data,
+// which may hold public keys, private keys, signing requests and certificates.
+// The keys of the CAs in a chain are left out.
+func PublicKeys(data []byte) (keys [][]byte, _ error) {
+	blocks, err := findBlocks(data, kindPublicKey, kindPrivateKey, kindCSR, kindCertificate)
+	if err != nil {
+		return nil, err
+	}
+	for i, block := range blocks {
+		key, isCA, err := publicKeyOf(block)
+		if err != nil {
+			return nil, fmt.Errorf("block %d: %w", i+1, err)
+		}
+		inChain := isCA && i > 0 && blocks[i-1].Type == block.Type
+		if !inChain && !slices.ContainsFunc(keys, func(k []byte) bool { return bytes.Equal(k, key) }) {
+			keys = append(keys, key)
+		}
+	}
+	return keys, nil
+}
+
+func publicKeyOf(block *pem.Block) (spki []byte, isCA bool, _ error) {
+	key, err := parsePrivateKey(block)
+	if err == nil {
+		spki, err = SPKI(key)
+	}
+	if err == nil || strings.HasSuffix(block.Type, kindPrivateKey) {
+		return spki, false, err
+	}
+	if csr, err := x509.ParseCertificateRequest(block.Bytes); err == nil {
+		return csr.RawSubjectPublicKeyInfo, false, nil
+	}
+	if c, err := mtc.ParseCertificate(block.Bytes); err == nil {
+		return c.PublicKey, false, nil
+	}
+	if c, err := x509.ParseCertificate(block.Bytes); err == nil {
+		return c.RawSubjectPublicKeyInfo, c.IsCA, nil
+	}
+	if key, err := x509.ParsePKCS1PublicKey(block.Bytes); err == nil {
+		spki, err = x509.MarshalPKIXPublicKey(key)
+		return spki, false, err
+	}
+	// Only the form is checked: the log has keys that crypto/x509 does not know.
+	if err := mtc.CheckSubject(block.Bytes, []string{"any"}); err != nil {
+		return nil, false, fmt.Errorf("not a key, signing request or certificate: %w", err)
+	}
+	return block.Bytes, false, nil
+}

@@ -1,0 +1,67 @@
+package userfile
+
+import (
+	"bytes"
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/x509"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cloudflare/circl/sign/schemes"
+)
+
+func TestEveryKeyOfAFileIsUsedOrRefused(t *testing.T) {
+	var keys []crypto.Signer
+	var want [][]byte
+	for i := range 5 {
+		keys = append(keys, must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)))
+		want = append(want, must(SPKI(keys[i])))
+	}
+	certificate := func(key crypto.Signer, isCA bool) string {
+		template := &x509.Certificate{IsCA: isCA, BasicConstraintsValid: true}
+		return armour("CERTIFICATE", must(x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)))
+	}
+	private := string(must(EncodePrivateKey(keys[0])))
+	request := armour("CERTIFICATE REQUEST", must(x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{}, keys[2])))
+	chain := certificate(keys[3], false) + certificate(keys[4], true)
+	all := private + armour("PUBLIC KEY", want[1]) + request + chain + private
+	for form, text := range saved(all) {
+		if got, err := PublicKeys([]byte(text)); err != nil || !slices.EqualFunc(got, want[:4], bytes.Equal) {
+			t.Errorf("%s: got %d keys, want all but the CA's: %v", form, len(got), err)
+		}
+	}
+	if got, err := PublicKey([]byte(chain)); err != nil || !bytes.Equal(got, want[3]) {
+		t.Errorf("a chain's key is not its leaf's: %v", err)
+	}
+
+	public := func(text string) error { _, err := PublicKeys([]byte(text)); return err }
+	_, several := PublicKey([]byte(all))
+	_, twoKeys := PrivateKey([]byte(private + string(must(EncodePrivateKey(keys[1])))))
+	_, twoRequests := CSR([]byte(request + request))
+	for want, err := range map[string]error{
+		"4 different keys":              several,
+		"2 PRIVATE KEY blocks":          twoKeys,
+		"2 CERTIFICATE REQUEST blocks":  twoRequests,
+		"block 2: the key is encrypted": public(private + armour("ENCRYPTED PRIVATE KEY", []byte{1})),
+		"cut short":                     public(private + request[:100]),
+		"no BEGIN line":                 public(private + request[1:]),
+	} {
+		if err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
+
+func TestMLDSAKeys(t *testing.T) {
+	for _, name := range []string{"ML-DSA-44", "ML-DSA-65", "ML-DSA-87"} {
+		public, private := schemes.ByName(name).DeriveKey(make([]byte, 32))
+		spki, err := PublicKey(must(EncodePrivateKey(private)))
+		if err != nil || !bytes.HasSuffix(spki, must(public.MarshalBinary())) {
+			t.Errorf("%s: another key, or %v", name, err)
+		}
+	}
+}
