@@ -24,7 +24,7 @@ func main() {
 		if !cmd.SilenceUsage {
 			fmt.Fprintf(os.Stderr, "Usage: %s\nFor more, add --help.\n", cmd.UseLine())
 		}
-		os.Exit(1)
+		os.Exit(exitStatus(cmd, err))
 	}
 }
 
@@ -45,10 +45,11 @@ func newRootCommand() *cobra.Command {
 				cmd.SilenceUsage = true // the command line has parsed
 				return run(cmd, args)
 			}
+			refuseRepeats(cmd)
 			root.AddCommand(cmd)
 		}
 	}
-	group("For site owners:", newRequestCommand(), newRebuildCommand(), newWatchCommand())
+	group("For site owners:", newRequestCommand(), newRenewCommand(), newRebuildCommand(), newWatchCommand())
 	group("For relying parties:", newVerifyCommand(), newHeadsCommand(), newInspectCommand())
 	group("For mirrors and auditors:", newMirrorCommand(), newExportCommand(), newAuditCommand(), newEvidenceCommand(), newVkeysCommand())
 	group("For operators:", newKeygenCommand(), newPolicyCommand(), newInitCommand(), newOperatorCommand(),

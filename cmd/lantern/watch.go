@@ -54,18 +54,23 @@ that covers one. With --follow, go on to each new batch as it is published.
 It reads and verifies whole batches, about 55 bytes an entry, so no source can
 hide an entry or learn the domains. A mirror close by makes it quick.
 
-If any --key is given and another key is found, the exit status is 1.`,
+Exit status:
+  0  the log was searched to its end, and has no key that you did not list
+  1  it has a key that you did not list; only if any --key is given
+  2  could not check: bad input, or the log cannot be read or is out of date`,
+		Annotations: map[string]string{failureStatus: "2"},
 		Example: `  lantern watch --policy policy.toml --key key.pem example.com
   lantern watch --policy policy.toml --source http://127.0.0.1:8080 --from 0 --follow --json example.com`,
 		RunE: f.run,
 	}
 	f.addTo(cmd)
 	flags := cmd.Flags()
-	flags.StringArrayVar(&f.keys, "key", nil, "a key of yours: a key, CSR or certificate `file`, or a key's hash as printed")
+	flags.StringArrayVar(&f.keys, "key", nil, "keys of yours: a `file` of keys, CSRs or certificates, or a key's hash as printed")
 	flags.StringVar(&f.namesFile, "names-file", "", "a `file` with more domains")
 	flags.Uint64Var(&f.from, "from", 0, "the first `batch` to search; 0 is all history (default: the oldest live batch)")
 	flags.BoolVar(&f.follow, "follow", false, "keep running, and report new entries")
 	flags.BoolVar(&f.json, "json", false, "write one JSON object for each entry")
+	refuseEmpty(cmd)
 	return cmd
 }
 
@@ -83,7 +88,14 @@ func (f *watchFlags) run(cmd *cobra.Command, args []string) error {
 	}
 	var batches, entries, unknown int
 	progress := newProgress(cmd)
-	w.Warn = func(err error) { cmd.PrintErrln("warning:", err) }
+	var doubt error // that the newest batches were among those searched
+	w.Warn = func(err error) {
+		if f.follow {
+			cmd.PrintErrln("warning:", err)
+		} else {
+			doubt = fmt.Errorf("newer entries may have been missed: %w", err)
+		}
+	}
 	w.Report = func(batch, newest uint64, found []logsearch.Sighting) error {
 		for _, s := range found {
 			if entries++; !s.KnownKey {
@@ -100,8 +112,10 @@ func (f *watchFlags) run(cmd *cobra.Command, args []string) error {
 		}
 		return nil
 	}
-	if err = log.Watch(cmd.Context(), w); err == nil && unknown > 0 && len(f.keys) > 0 {
-		err = fmt.Errorf("%d entries have a key that you did not list", unknown)
+	err = log.Watch(cmd.Context(), w)
+	err = errors.Join(err, doubt)
+	if unknown > 0 && len(f.keys) > 0 { // which stands, whatever could not be checked
+		return exitError{1, errors.Join(fmt.Errorf("%d entries have a key that you did not list", unknown), err)}
 	}
 	return err
 }
@@ -125,14 +139,17 @@ func (f *watchFlags) read(args []string) (w logsearch.Watch, err error) {
 	}
 	for _, key := range f.keys {
 		var hash mtc.Hash
-		if hash.UnmarshalText([]byte(key)) != nil {
-			spki, err := userfile.Load(key, userfile.PublicKey)
-			if err != nil {
-				return w, err
-			}
-			hash = sha256.Sum256(spki)
+		if hash.UnmarshalText([]byte(key)) == nil {
+			w.KnownKeys = append(w.KnownKeys, hash)
+			continue
 		}
-		w.KnownKeys = append(w.KnownKeys, hash)
+		keys, err := userfile.Load(key, userfile.PublicKeys)
+		if err != nil {
+			return w, err
+		}
+		for _, spki := range keys {
+			w.KnownKeys = append(w.KnownKeys, sha256.Sum256(spki))
+		}
 	}
 	return w, nil
 }

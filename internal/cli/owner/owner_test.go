@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"encoding/json"
 	"encoding/pem"
 	"errors"
@@ -14,9 +15,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/cloudflare/circl/sign/mldsa/mldsa65"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/client"
@@ -26,25 +30,29 @@ import (
 	"github.com/lantern-trust/lantern/policy"
 )
 
-// A site is an owner with a web root, and a consortium on a simulated clock.
-type site struct {
+// A world is an owner with a web root, and a consortium on a simulated clock.
+type world struct {
 	*testing.T
 	Job
 	issuer *issuertest.Issuer
 	net    *issuertest.Network
 	root   string
 	said   strings.Builder
+	bad    sync.Map // names
 }
 
-func simulate(t *testing.T, name string, test func(*site)) {
+func simulate(t *testing.T, name string, test func(*world)) {
+	simulateUnder(t, name, policy.Policy{}, test)
+}
+
+func simulateUnder(t *testing.T, name string, template policy.Policy, test func(*world)) {
 	t.Run(name, func(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
-			s := &site{T: t, issuer: issuertest.New(t, policy.Policy{}), root: t.TempDir()}
+			s := &world{T: t, issuer: issuertest.New(t, template), root: t.TempDir()}
 			s.net = s.issuer.Network()
 			s.Job = Job{
-				Policy: s.issuer.Policy, Solver: client.WebRoot(s.root), Names: []string{"a.test"},
-				Dir: filepath.Join(t.TempDir(), "out"), Progress: &s.said,
-				Client: client.Options{HTTP: &http.Client{Transport: s.net}},
+				Options:   Options{Policy: s.issuer.Policy, Progress: &s.said, Client: client.Options{HTTP: &http.Client{Transport: s.net}}},
+				Challenge: Challenge{WebRoot: s.root}, Names: []string{"a.test"}, Dir: filepath.Join(t.TempDir(), "out"),
 			}
 			test(s)
 		})
@@ -59,7 +67,7 @@ func must[T any](v T, err error) T {
 }
 
 // issue runs the job through a close.
-func (s *site) issue() *mtc.Certificate {
+func (s *world) issue() *mtc.Certificate {
 	s.Helper()
 	go s.issuer.RunBatch(s.Context(), issuertest.Everyone)
 	path, err := Run(s.Context(), s.Job)
@@ -70,7 +78,7 @@ func (s *site) issue() *mtc.Certificate {
 	return must(mtc.ParseCertificate(must(userfile.Load(path, userfile.Certificate))))
 }
 
-func (s *site) interrupt() {
+func (s *world) interrupt() {
 	s.Helper()
 	ctx, cancel := context.WithTimeout(s.Context(), 5*time.Minute)
 	defer cancel()
@@ -80,7 +88,7 @@ func (s *site) interrupt() {
 	s.wantLeft(1, true)
 }
 
-func (s *site) wantLeft(responses int, pending bool) {
+func (s *world) wantLeft(responses int, pending bool) {
 	s.Helper()
 	up, _ := os.ReadDir(filepath.Join(s.root, ".well-known/acme-challenge"))
 	if _, err := os.Stat(filepath.Join(s.Dir, pendingFile)); len(up) != responses || (err == nil) != pending {
@@ -88,7 +96,7 @@ func (s *site) wantLeft(responses int, pending bool) {
 	}
 }
 
-func (s *site) wantSaid(phrases ...string) {
+func (s *world) wantSaid(phrases ...string) {
 	s.Helper()
 	for _, phrase := range phrases {
 		if !strings.Contains(s.said.String(), phrase) {
@@ -97,7 +105,7 @@ func (s *site) wantSaid(phrases ...string) {
 	}
 }
 
-func (s *site) file(data []byte) string {
+func (s *world) file(data []byte) string {
 	path := filepath.Join(s.TempDir(), "file")
 	if err := os.WriteFile(path, data, 0o600); err != nil {
 		s.Fatal(err)
@@ -110,7 +118,7 @@ func csr(template x509.CertificateRequest) []byte {
 }
 
 func TestRun(t *testing.T) {
-	simulate(t, "first run and renewal", func(s *site) {
+	simulate(t, "first run and renewal", func(s *world) {
 		s.Operator, s.net.Handlers[1] = 1, nil
 		first := s.issue()
 		s.wantSaid("Operator 1: ", "Receipt verified", "Waiting: batch 0 closes", "Issued and verified")
@@ -123,7 +131,7 @@ func TestRun(t *testing.T) {
 			s.Error("the renewal has another key, or is no newer")
 		}
 	})
-	simulate(t, "a second run at once", func(s *site) {
+	simulate(t, "a second run at once", func(s *world) {
 		other := s.Job
 		other.Names, other.Progress = []string{"b.test"}, new(strings.Builder)
 		time.AfterFunc(time.Minute, func() {
@@ -133,14 +141,29 @@ func TestRun(t *testing.T) {
 		})
 		s.issue()
 	})
-	simulate(t, "rejected", func(s *site) {
+	simulate(t, "rejected", func(s *world) {
 		go s.issuer.RunBatch(s.Context(), issuertest.Set(1, 2, 3, 4))
 		if _, err := Run(s.Context(), s.Job); !errors.As(err, new(*client.RejectedError)) {
 			s.Errorf("got %v", err)
 		}
 		s.wantLeft(0, false)
 	})
-	simulate(t, "files as people save them", func(s *site) {
+	simulate(t, "a common name that is not among the names", func(s *world) {
+		subject := pkix.Name{CommonName: "shop.test", Organization: []string{"Shop Ltd."}}
+		s.Names, s.CSR = nil, s.file(csr(x509.CertificateRequest{Subject: subject, DNSNames: []string{"www.shop.test"}}))
+		if cert := s.issue(); !slices.Equal(cert.Names, []string{"shop.test", "www.shop.test"}) {
+			s.Errorf("got %v", cert.Names)
+		}
+		s.wantSaid(`will not have the CSR's ["Shop Ltd."]`)
+	})
+	simulate(t, "an ML-DSA key", func(s *world) {
+		_, key := mldsa65.Scheme().DeriveKey(make([]byte, mldsa65.SeedSize))
+		s.Key = s.file(must(userfile.EncodePrivateKey(key)))
+		if cert := s.issue(); !isKey(key, cert.PublicKey) {
+			s.Error("the certificate has another key")
+		}
+	})
+	simulate(t, "files as people save them", func(s *world) {
 		der := csr(x509.CertificateRequest{DNSNames: []string{"WWW.a.test"}})
 		block := pem.EncodeToMemory(&pem.Block{Type: "NEW CERTIFICATE REQUEST", Bytes: der})
 		s.CSR = s.file([]byte("Here it is:\r\n" + strings.ReplaceAll(string(block), "\n", "\r\n")))
@@ -156,7 +179,7 @@ func TestRun(t *testing.T) {
 }
 
 func TestResume(t *testing.T) {
-	simulate(t, "with a receipt", func(s *site) {
+	simulate(t, "with a receipt", func(s *world) {
 		s.interrupt()
 		s.issue()
 		s.wantSaid("Resuming")
@@ -164,14 +187,14 @@ func TestResume(t *testing.T) {
 			s.Errorf("the request was sent again:\n%s", &s.said)
 		}
 	})
-	simulate(t, "after a publication", func(s *site) {
+	simulate(t, "after a publication", func(s *world) {
 		s.interrupt()
 		s.issuer.RunBatch(s.Context(), issuertest.Everyone)
 		if cert := s.issue(); !cert.NotBefore.Equal(s.Policy.Close(0)) {
 			s.Errorf("got a certificate of %v", cert.NotBefore)
 		}
 	})
-	simulate(t, "too late", func(s *site) {
+	simulate(t, "too late", func(s *world) {
 		honest := s.net.Handlers
 		s.net.Handlers = nil
 		s.interrupt()
@@ -181,16 +204,16 @@ func TestResume(t *testing.T) {
 			s.issuer.RunBatch(s.Context(), 0)
 		}
 		s.issue()
-		s.wantSaid("too old to resume")
+		s.wantSaid("Sending a new one")
 	})
-	simulate(t, "not, if it is doomed", func(s *site) {
+	simulate(t, "not, if it is doomed", func(s *world) {
 		time.AfterFunc(time.Second, func() { s.issuer.Judge(0, "", s.issuer.Pending()...) })
 		s.interrupt()
 		s.wantSaid("add --new")
 		s.New = true
 		s.issue()
 	})
-	simulate(t, "with other names", func(s *site) {
+	simulate(t, "with other names", func(s *world) {
 		s.interrupt()
 		s.Names = []string{"b.test"}
 		if cert := s.issue(); cert.Names[0] != "b.test" {
@@ -203,19 +226,27 @@ func TestBadInputNamesItsCause(t *testing.T) {
 	damaged := csr(x509.CertificateRequest{DNSNames: []string{"a.test"}})
 	damaged[len(damaged)-1] ^= 1
 	key := must(x509.MarshalPKCS8PrivateKey(issuertest.NewKey()))
-	for cause, spoil := range map[string]func(*site){
-		"no names":           func(s *site) { s.Names = nil },
-		"not a DNS name":     func(s *site) { s.Names = []string{"../a.test"} },
-		"use --dns-hook":     func(s *site) { s.Names = []string{"a.test", "*.a.test"} },
-		"no operator 8":      func(s *site) { s.Operator = 8 },
-		"does not verify":    func(s *site) { s.CSR = s.file(damaged) },
-		"IP address":         func(s *site) { s.CSR = s.file(csr(x509.CertificateRequest{IPAddresses: []net.IP{net.IPv6loopback}})) },
-		"no such file":       func(s *site) { s.Key = filepath.Join(s.root, "absent") },
-		"two different keys": func(s *site) { s.Key, s.Account = s.file(key), s.file(key) },
-		"web root":           func(s *site) { s.Solver = client.WebRoot(filepath.Join(s.root, "absent")) },
-		"rejectedIdentifier": func(s *site) { s.Names = []string{"a.internal"} },
+	extension := func(s *world, value []byte, id ...int) string {
+		return s.file(csr(x509.CertificateRequest{ExtraExtensions: []pkix.Extension{{Id: id, Value: value}}}))
+	}
+	for cause, spoil := range map[string]func(*world){
+		"no names":           func(s *world) { s.Names = nil },
+		"not a DNS name":     func(s *world) { s.Names = []string{"../a.test"} },
+		"use --dns-hook":     func(s *world) { s.Names = []string{"a.test", "*.a.test"} },
+		"no operator 8":      func(s *world) { s.Operator = 8 },
+		"does not verify":    func(s *world) { s.CSR = s.file(damaged) },
+		"IP address":         func(s *world) { s.CSR = s.file(csr(x509.CertificateRequest{IPAddresses: []net.IP{net.IPv6loopback}})) },
+		"Must-Staple":        func(s *world) { s.CSR = extension(s, []byte{0x30, 3, 2, 1, 5}, 1, 3, 6, 1, 5, 5, 7, 1, 24) },
+		"a CA's certificate": func(s *world) { s.CSR = extension(s, []byte{0x30, 3, 1, 1, 0xff}, 2, 5, 29, 19) },
+		"only DNS names":     func(s *world) { s.CSR = extension(s, []byte{0x30, 3, 0x88, 1, 42}, 2, 5, 29, 17) },
+		"only you can":       func(s *world) { s.Key, s.NewKey = s.file(key), true },
+		"path of a program":  func(s *world) { s.Challenge = Challenge{DNSHook: "/bin/sh hook.sh"} },
+		"no such file":       func(s *world) { s.Key = filepath.Join(s.root, "absent") },
+		"two different keys": func(s *world) { s.Key, s.Account = s.file(key), s.file(key) },
+		"web root":           func(s *world) { s.WebRoot = filepath.Join(s.root, "absent") },
+		"rejectedIdentifier": func(s *world) { s.Names = []string{"a.internal"} },
 	} {
-		simulate(t, "case", func(s *site) {
+		simulate(t, "case", func(s *world) {
 			spoil(s)
 			if _, err := Run(s.Context(), s.Job); err == nil || !strings.Contains(err.Error(), cause) {
 				s.Errorf("got %v, want %q", err, cause)
@@ -225,8 +256,8 @@ func TestBadInputNamesItsCause(t *testing.T) {
 }
 
 func TestProgressSaysEachThingOnce(t *testing.T) {
-	simulate(t, "verdicts", func(s *site) {
-		p := newProgress(s.Policy, &s.said)
+	simulate(t, "verdicts", func(s *world) {
+		p := newProgress(s.Policy, newPrinter(&s.said))
 		status := &api.Status{Verdicts: []api.Verdict{{Operator: 1, Yes: true}, {Operator: 99, Yes: true}, {Operator: 2, Problem: "dns", Detail: "SERVFAIL"}}}
 		for range 2 {
 			p.observe(client.Exchange{Statuses: []*api.Status{status}, Errs: []error{nil}})

@@ -2,16 +2,10 @@ package owner
 
 import (
 	"bytes"
-	"context"
-	"crypto/x509"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 
-	"github.com/lantern-trust/lantern/client"
-	"github.com/lantern-trust/lantern/internal/base/userfile"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -25,6 +19,9 @@ type pending struct {
 	ID      request.ID       `json:"id"`
 	Request []byte           `json:"request"`
 	Receipt *request.Receipt `json:"receipt,omitempty"`
+	// Settings, if set, replace the site's once they have brought a certificate, so that a
+	// mistake in a later command cannot stop its renewals.
+	Settings string `json:"settings,omitempty"`
 
 	request *request.Request
 }
@@ -45,50 +42,43 @@ func parsePending(data []byte) (p *pending, err error) {
 	return p, err
 }
 
-func (p *pending) save(path string) error {
+// asksFor reports whether the request is for the same as r, under policy p.
+func (p *pending) asksFor(policy *policy.Policy, r *request.Request) bool {
+	old := p.request
+	return old.ID(policy) == p.ID && old.Method == r.Method && slices.Equal(old.Names, r.Names) &&
+		bytes.Equal(old.Key, r.Key) && bytes.Equal(old.Account, r.Account)
+}
+
+// answeredBy reports whether k is the certificate that the request asked for.
+func (p *pending) answeredBy(policy *policy.Policy, k *kept) bool {
+	return p.request.ID(policy) == p.ID && !k.NotBefore.Before(policy.Close(p.request.Batch)) &&
+		slices.Equal(k.Names, p.request.Names) && bytes.Equal(k.PublicKey, p.request.Key)
+}
+
+func (s *site) loadPending() (err error) {
+	if s.pending, err = load(s.folder, pendingFile, parsePending); err != nil {
+		return fmt.Errorf("%w; delete the file to start a new request", err)
+	}
+	return nil
+}
+
+// savePending makes p the site's request. It also makes last the keys that were
+// made for it, so it must come before anyone hears of the request.
+func (s *site) savePending(p *pending) error {
+	s.pending = p
+	if !s.recorded {
+		settings, err := s.settings.marshal()
+		if err != nil {
+			return err
+		}
+		p.Settings = string(settings)
+	}
 	data, err := json.MarshalIndent(p, "", "  ")
 	if err != nil {
 		return err
 	}
-	return writeFile(path, append(data, '\n'), 0o644)
-}
-
-// resumable returns the interrupted request, if there is one and it asks for
-// what this run does.
-func (r *run) resumable(ctx context.Context) (*pending, error) {
-	p, err := userfile.Load(r.path(pendingFile), parsePending)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
-		return nil, fmt.Errorf("%w; delete the file to start a new request", err)
+	if err := s.write(pendingFile, append(data, '\n')); err != nil {
+		return err
 	}
-	account, err := x509.MarshalPKIXPublicKey(r.account.Public())
-	if err != nil {
-		return nil, err
-	}
-	old := p.request
-	if r.New || old.ID(r.Policy) != p.ID || old.Method != r.Solver.Method() || !slices.Equal(old.Names, r.names) ||
-		!bytes.Equal(old.Key, r.subject) || !bytes.Equal(old.Account, account) {
-		r.abandon(ctx, p)
-		return nil, nil
-	}
-	if p.Receipt != nil && p.Receipt.Verify(r.Policy, p.ID) != nil {
-		p.Receipt = nil // submitting again gets another
-	}
-	return p, nil
-}
-
-// abandon takes down an earlier request's responses, if this run's solver can.
-func (r *run) abandon(ctx context.Context, p *pending) {
-	r.progress.printf("Dropping the unfinished request %v, and starting anew.", p.ID)
-	if p.request.Method != r.Solver.Method() {
-		return
-	}
-	challenges, err := client.Challenges(r.Policy, p.request)
-	if err == nil {
-		err = r.Solver.Remove(ctx, challenges)
-	}
-	if err != nil {
-		r.progress.printf("Warning: its challenge responses are still up: %v", err)
-	}
+	return s.sync("")
 }

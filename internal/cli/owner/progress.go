@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"sync"
 	"time"
 
@@ -18,28 +17,17 @@ import (
 // reminderGap is how long a wait may go unmentioned, at the least.
 const reminderGap = 10 * time.Minute
 
-// progress tells the user what is new in each call. It writes whole lines, so
-// that a terminal and a cron job's mail read alike.
+// progress tells the owner of one request what is new in each call.
 type progress struct {
+	*printer
 	policy *policy.Policy
-	out    io.Writer
 
-	mu       sync.Mutex
-	lastLine time.Time
-	said     map[string]bool
-	yes      policy.Set
-	batch    uint64 // of the receipt
+	mu    sync.Mutex
+	yes   policy.Set
+	batch uint64 // of the receipt
 }
 
-func newProgress(p *policy.Policy, out io.Writer) *progress {
-	return &progress{policy: p, out: out, said: make(map[string]bool)}
-}
-
-func (p *progress) printf(format string, args ...any) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.line(fmt.Sprintf(format, args...))
-}
+func newProgress(p *policy.Policy, out *printer) *progress { return &progress{policy: p, printer: out} }
 
 func (p *progress) acknowledged(ack client.Ack) {
 	var holders policy.Set
@@ -54,7 +42,7 @@ func (p *progress) acknowledged(ack client.Ack) {
 func (p *progress) waitFor(receipt *request.Receipt) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.batch = receipt.Batch
+	p.batch, p.yes = receipt.Batch, 0
 	p.remind()
 }
 
@@ -62,19 +50,30 @@ func (p *progress) waitFor(receipt *request.Receipt) {
 func (p *progress) observe(x client.Exchange) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	err := cmp.Or(x.Err, errors.Join(x.Errs...))
-	switch {
-	case errors.Is(err, context.DeadlineExceeded):
-		p.once("Operator %d does not answer; trying another.", x.Operator)
-	case errors.As(err, new(*api.Problem)): // a refusal, which is told in full if it stands
-	case err != nil:
-		p.once("Operator %d: %v; trying another.", x.Operator, err)
-	case x.Statuses != nil:
+	if err := cmp.Or(x.Err, errors.Join(x.Errs...)); err != nil {
+		p.setback(x.Operator, err)
+	} else if x.Statuses != nil {
 		p.status(x.Statuses[0])
-		if time.Since(p.lastLine) >= reminderGap && !x.Statuses[0].Settled() {
+		if p.silence() >= reminderGap && !x.Statuses[0].Settled() {
 			p.remind()
 		}
 	}
+}
+
+// setback says why an operator did not answer a call, if err is set.
+func (p *printer) setback(operator int, err error) {
+	switch {
+	case errors.Is(err, context.DeadlineExceeded):
+		p.once("Operator %d does not answer; trying another.", operator)
+	case errors.As(err, new(*api.Problem)): // a refusal, which is told in full if it stands
+	case err != nil:
+		p.once("Operator %d: %v; trying another.", operator, err)
+	}
+}
+
+func closing(p *policy.Policy, batch uint64) string {
+	closes := p.Close(batch)
+	return fmt.Sprintf("Waiting: batch %d closes at %s, in %v.", batch, closes.Local().Format("15:04:05 MST"), time.Until(closes).Round(time.Second))
 }
 
 // The methods below need mu.
@@ -98,7 +97,7 @@ func (p *progress) status(s *api.Status) {
 	}
 	if yes != p.yes {
 		p.yes = yes
-		p.line(fmt.Sprintf("Validated by operators %v (%d are needed).", yes, p.policy.Quorum))
+		p.printf("Validated by operators %v (%d are needed).", yes, p.policy.Quorum)
 	}
 	if finalNo.Len() > p.policy.Faults() {
 		p.once("With so many against it, expect a rejection at the close. To try again sooner: interrupt, fix the cause, and add --new.")
@@ -112,22 +111,8 @@ func (p *progress) remind() {
 	now := time.Now()
 	batch := max(p.batch, p.policy.OpenBatch(now))
 	if batch > p.batch+1 {
-		p.line("The batch has closed; waiting for the outcome.")
+		p.printf("The batch has closed; waiting for the outcome.")
 		return
 	}
-	closes := p.policy.Close(batch)
-	p.line(fmt.Sprintf("Waiting: batch %d closes at %s, in %v.", batch, closes.Local().Format("15:04:05 MST"), closes.Sub(now).Round(time.Second)))
-}
-
-// once prints a line unless it has been printed before.
-func (p *progress) once(format string, args ...any) {
-	if text := fmt.Sprintf(format, args...); !p.said[text] {
-		p.said[text] = true
-		p.line(text)
-	}
-}
-
-func (p *progress) line(text string) {
-	p.lastLine = time.Now()
-	_, _ = fmt.Fprintln(p.out, text) // the job goes on without a reader
+	p.printf("%s", closing(p.policy, batch))
 }

@@ -1,0 +1,97 @@
+package owner
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// examine reads and tidies a site, and reports whether it is due.
+func (r *renewer) examine(ctx context.Context, v *visit) (due bool, err error) {
+	if err := v.checkTrusted(); err != nil {
+		return false, err
+	}
+	unreadable := v.loadSettings()
+	all, err := v.certificates()
+	if len(all) > 0 {
+		v.result.describe(all[0])
+	}
+	switch {
+	case unreadable != nil || err != nil:
+		return false, errors.Join(unreadable, err)
+	case len(all) == 0 && v.has(certificateFile) && v.pending == nil && v.settings == nil:
+		return false, fmt.Errorf("%s is not a Lantern certificate", v.path(certificateFile))
+	case len(all) > 0 && !all[0].issuedUnder(r.Policy):
+		return false, errors.New("its certificate was issued under another policy: give that one, or run lantern request")
+	}
+	// A site that cannot be renewed is reported now, and not only when it is due.
+	if v.settings == nil {
+		if err := r.adopt(v.site, all); err != nil {
+			return false, err
+		}
+	}
+	v.reloads = commands(v.settings.Reload, r.Reload)
+	newest, err := v.tidy(ctx, all)
+	if err != nil {
+		return false, err
+	}
+	return r.Force || v.pending != nil || newest == nil || !time.Now().Before(v.result.Due) || !slices.Equal(newest.Names, v.settings.Names), nil
+}
+
+// loadSettings reads the settings of the site's unfinished request, or else its own.
+func (s *site) loadSettings() (err error) {
+	if err := s.loadPending(); err != nil {
+		return err
+	}
+	if s.pending == nil || s.pending.Settings == "" {
+		s.settings, err = load(s.folder, settingsFile, parseSettings)
+		s.recorded = s.settings != nil
+		return err
+	}
+	if s.settings, err = parseSettings([]byte(s.pending.Settings)); err != nil {
+		return fmt.Errorf("%s: %w; delete the file to start a new request", s.path(pendingFile), err)
+	}
+	return nil
+}
+
+// adopt makes settings for a directory that has a certificate or a request, but
+// no record of how it was asked for.
+func (r *renewer) adopt(s *site, all []*kept) error {
+	r.mu.Lock()
+	r.adopted = true
+	r.mu.Unlock()
+	if r.ways() == 0 {
+		return fmt.Errorf("it has no %s to say how to answer its challenge: add --standalone, --webroot or --dns-hook", settingsFile)
+	}
+	s.settings = &settings{Challenge: r.Challenge}
+	if !s.has(accountFile) {
+		if r.Account == "" {
+			return fmt.Errorf("it has no %s: add the --account that it was requested with", accountFile)
+		}
+		s.settings.Account = r.Account
+	}
+	var key []byte
+	if s.pending != nil {
+		s.settings.Names, key = slices.Clone(s.pending.request.Names), s.pending.request.Key
+	} else {
+		s.settings.Names, key = slices.Clone(all[0].Names), all[0].PublicKey
+	}
+	if s.findKey(key, keyFile) == nil {
+		s.settings.PublicKey = base64.StdEncoding.EncodeToString(key)
+	}
+	return s.settings.check()
+}
+
+// due returns when to renew: from day 6 to day 8 of 14, as operators tell ACME
+// clients. The point is drawn from the certificate, so that every run agrees on
+// it, and sites that were made together drift apart.
+func (k *kept) due() time.Time {
+	hash := sha256.Sum256(k.compact)
+	seventh := k.NotAfter.Sub(k.NotBefore) / 7
+	return k.NotBefore.Add(3*seventh + time.Duration(binary.BigEndian.Uint64(hash[:])%uint64(max(seventh, 1)))).Truncate(time.Second)
+}

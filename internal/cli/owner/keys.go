@@ -1,0 +1,102 @@
+package owner
+
+import (
+	"bytes"
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/ed25519"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/rsa"
+	"encoding/base64"
+
+	"github.com/cloudflare/circl/sign"
+
+	"github.com/lantern-trust/lantern/internal/base/userfile"
+)
+
+// account returns the key that signs the site's requests.
+func (s *site) account() (crypto.Signer, error) {
+	if s.settings.Account != "" {
+		return s.readKey(s.settings.Account)
+	}
+	return s.ownKey(accountFile, nil)
+}
+
+// subject returns the key to certify, as a SubjectPublicKeyInfo. A change of key
+// that has begun goes on until it has its certificate.
+func (s *site) subject(change bool) (spki []byte, err error) {
+	var key crypto.Signer
+	switch {
+	case s.settings.PublicKey != "":
+		return base64.StdEncoding.DecodeString(s.settings.PublicKey)
+	case s.settings.Key != "":
+		key, err = s.readKey(s.settings.Key)
+	case s.has(nextKeyFile) || change && s.has(keyFile):
+		old, _ := s.readKey(keyFile) // only its kind matters
+		key, err = s.ownKey(nextKeyFile, old)
+	default:
+		key, err = s.ownKey(keyFile, nil)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return userfile.SPKI(key)
+}
+
+func (f *folder) readKey(file string) (crypto.Signer, error) {
+	return userfile.Load(f.path(file), userfile.PrivateKey)
+}
+
+// ownKey reads one of the directory's keys, or makes it if there is no such file.
+func (s *site) ownKey(file string, like crypto.Signer) (crypto.Signer, error) {
+	if s.has(file) {
+		return s.readKey(file)
+	}
+	key, err := newKey(like)
+	if err != nil {
+		return nil, err
+	}
+	text, err := userfile.EncodePrivateKey(key)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.writeSecret(file, text); err != nil {
+		return nil, err
+	}
+	s.say("Made a key, %s.", s.path(file))
+	return key, nil
+}
+
+// newKey returns a key of the same kind and size as like; for nil, of P-256.
+func newKey(like crypto.Signer) (crypto.Signer, error) {
+	switch like := like.(type) {
+	case *ecdsa.PrivateKey:
+		return ecdsa.GenerateKey(like.Curve, rand.Reader)
+	case *rsa.PrivateKey:
+		return rsa.GenerateKey(rand.Reader, like.N.BitLen())
+	case ed25519.PrivateKey:
+		_, key, err := ed25519.GenerateKey(rand.Reader)
+		return key, err
+	case sign.PrivateKey:
+		_, key, err := like.Scheme().GenerateKey()
+		return key, err
+	}
+	return ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+}
+
+// findKey returns in PEM the private half of spki, if one of the files has it.
+func (f *folder) findKey(spki []byte, files ...string) []byte {
+	for _, file := range files {
+		if key, err := f.readKey(file); err == nil && isKey(key, spki) {
+			text, _ := userfile.EncodePrivateKey(key) // it was read from that form
+			return text
+		}
+	}
+	return nil
+}
+
+func isKey(key crypto.Signer, spki []byte) bool {
+	its, err := userfile.SPKI(key)
+	return err == nil && bytes.Equal(its, spki)
+}

@@ -1,0 +1,104 @@
+package owner
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"slices"
+	"time"
+)
+
+// publish brings the files that servers read into line with the certificates
+// that the site keeps, which are newest first, and drops those that have
+// expired. It touches nothing that is right already.
+func (s *site) publish(all []*kept, now time.Time) error {
+	newest, live := all[0], all[:1:1]
+	for _, k := range all[1:] {
+		if now.Before(k.NotAfter) {
+			live = append(live, k)
+		} else if err := errors.Join(s.remove(k.file(standaloneSuffix)), s.remove(k.file(compactSuffix))); err != nil {
+			return err
+		}
+	}
+	if s.findKey(newest.PublicKey, nextKeyFile) != nil {
+		if err := os.Rename(s.path(nextKeyFile), s.path(keyFile)); err != nil {
+			return err
+		}
+	}
+
+	type derived struct {
+		file  string
+		data  []byte
+		write func(string, []byte) error
+	}
+	files := []derived{{serverFile, s.toServe(live, now), s.writeSecret}}
+	if len(live) > 1 {
+		files = append(files, derived{previousFile, encodeCertificate(previous(live, now).compact), s.write})
+	}
+	if newest.standalone != nil {
+		files = append(files, derived{standaloneFile, encodeCertificate(newest.standalone), s.write})
+	} else if err := s.dropStandaloneUnlessLike(live); err != nil {
+		return err
+	}
+	files = append(files, derived{certificateFile, encodeCertificate(newest.compact), s.write})
+	for _, d := range files {
+		if s.holds(d.file, d.data) {
+			continue
+		}
+		if err := s.oweReload(); err != nil {
+			return err
+		}
+		if err := d.write(d.file, d.data); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// dropStandaloneUnlessLike removes standalone.pem unless it is a live
+// certificate for the newest one's key, which a server may go on using.
+func (s *site) dropStandaloneUnlessLike(live []*kept) error {
+	for _, k := range live {
+		if k.standalone != nil && bytes.Equal(k.PublicKey, live[0].PublicKey) && s.holds(standaloneFile, encodeCertificate(k.standalone)) {
+			return nil
+		}
+	}
+	return s.remove(standaloneFile)
+}
+
+// lag is how far behind a client may be, and still have a batch: one day of 14.
+func (k *kept) lag() time.Duration { return k.NotAfter.Sub(k.NotBefore) / 14 }
+
+func (k *kept) widelyKnown(now time.Time) bool { return now.Sub(k.NotBefore) >= k.lag() }
+
+func (k *kept) nearlyOver(now time.Time) bool { return k.NotAfter.Sub(now) < k.lag() }
+
+// previous returns the older certificate that clients who are behind can check.
+// That is not the last but one, if a site was renewed twice in a day.
+func previous(live []*kept, now time.Time) *kept {
+	for _, k := range live[1:] {
+		if k.widelyKnown(now) {
+			return k
+		}
+	}
+	return live[len(live)-1]
+}
+
+// toServe returns the certificate and key for a server that cannot choose for
+// each client: the newest compact form that nearly all clients can check, and
+// failing that the standalone form, which needs no recent batch.
+func (s *site) toServe(live []*kept, now time.Time) []byte {
+	newest := live[0]
+	for _, k := range live {
+		lacksName := slices.ContainsFunc(newest.Names, func(name string) bool { return !slices.Contains(k.Names, name) })
+		// Where the owner holds the key, the server has only the newest.
+		hasKey := len(k.key) > 0 && len(newest.key) > 0 || len(k.key) == len(newest.key) && bytes.Equal(k.PublicKey, newest.PublicKey)
+		if k.widelyKnown(now) && (k == newest || !k.nearlyOver(now) && !lacksName && hasKey && k.issuedUnder(s.Policy)) {
+			return k.withKey(k.compact)
+		}
+	}
+	if newest.standalone != nil {
+		return newest.withKey(newest.standalone)
+	}
+	return newest.withKey(newest.compact)
+}

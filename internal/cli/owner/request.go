@@ -1,0 +1,114 @@
+package owner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/lantern-trust/lantern/client"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// A Job is one certificate to get. Paths that are not needed are empty.
+type Job struct {
+	Options
+	Challenge
+	// Names are as typed. Those of NamesFile and of CSR are added to them.
+	Names     []string
+	NamesFile string
+	// At most one of CSR and Key gives the key to certify. Without either it
+	// is the directory's own, which is made on first use. So is the Account.
+	CSR, Key, Account string
+	// NewKey replaces the directory's own key, now and at each renewal.
+	NewKey bool
+	// Reload is a shell command that has the server read its files again.
+	Reload string
+	// Dir holds the job's files. The default is named after the first name.
+	Dir string
+	// New drops an interrupted request instead of resuming it.
+	New bool
+}
+
+// Run gets the certificate, and returns the path of its PEM file. If ctx ends
+// first, running the same job again carries on with the same request.
+func Run(ctx context.Context, job Job) (path string, err error) {
+	session, err := newSession(job.Options)
+	if err != nil {
+		return "", err
+	}
+	defer session.Close()
+	settings, err := job.read(session.printer)
+	if err != nil {
+		return "", err
+	}
+	solver, err := session.solver(settings.Challenge)
+	if err != nil {
+		return "", err
+	}
+	s := &site{session: session, settings: settings, reloads: commands(job.Reload), say: session.printf}
+	if err := os.MkdirAll(job.Dir, 0o755); err != nil {
+		return "", err
+	}
+	if s.folder, err = openFolder(job.Dir); errors.Is(err, errBusy) {
+		return "", fmt.Errorf("%s: %w: wait for it, stop it, or give this one its own --out", job.Dir, err)
+	} else if err != nil {
+		return "", err
+	}
+	defer s.Close()
+	if err := s.takeOver(); err != nil {
+		return "", err
+	}
+	if err := s.obtain(ctx, solver, !job.New); err != nil {
+		return "", err
+	}
+	if err := s.reload(ctx, s); err != nil {
+		return "", fmt.Errorf("the certificate is in %s, but %w", s.dir, err)
+	}
+	return s.path(certificateFile), nil
+}
+
+// takeOver makes safe what the directory has, before the request changes it.
+func (s *site) takeOver() error {
+	all, err := s.certificates()
+	if err != nil {
+		return err
+	}
+	if other, err := os.ReadFile(s.path(certificateFile)); len(all) == 0 && err == nil { // another CA's
+		if err := s.write(previousFile, other); err != nil {
+			return err
+		}
+	}
+	if old, _ := load(s.folder, settingsFile, parseSettings); old != nil && old.Reload != "" && s.settings.Reload == "" {
+		s.printf("Note: without --reload, renewals will no longer run %q.", old.Reload)
+	}
+	return s.loadPending()
+}
+
+func (s *site) obtain(ctx context.Context, solver client.Solver, resume bool) error {
+	progress := newProgress(s.Policy, s.printer)
+	s.connect(progress.observe)
+	s.printf("Requesting %s by %v.", strings.Join(s.settings.Names, ", "), solver.Method())
+	order, err := s.order(ctx, solver, s.settings.NewKey && s.has(certificateFile), resume)
+	if err != nil {
+		return err
+	}
+	if order.Receipt != nil {
+		progress.waitFor(order.Receipt)
+	}
+	save := order.Acknowledged
+	order.Acknowledged = func(ack client.Ack) error {
+		defer progress.acknowledged(ack)
+		return save(ack)
+	}
+	der, err := s.client.Obtain(ctx, order)
+	k, err := s.conclude(ctx, der, err)
+	if err != nil {
+		return err
+	}
+	s.printf("Issued and verified: entry %d, validated by operators %v, valid until %s.",
+		k.Index, policy.Set(k.Validators), k.NotAfter.UTC().Format(time.RFC3339))
+	return nil
+}

@@ -1,0 +1,78 @@
+package owner
+
+import (
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/lantern-trust/lantern/internal/base/tomlfile"
+	"github.com/lantern-trust/lantern/internal/base/userfile"
+	"github.com/lantern-trust/lantern/request"
+)
+
+const settingsHeader = "# How `lantern renew` renews this certificate. `lantern request` wrote this, and you may edit it.\n"
+
+// settings are all that it takes to ask for a site's certificate again. Relative
+// paths start from the site's directory.
+type settings struct {
+	Names []string `toml:"names"`
+	Challenge
+	// At most one of Key and PublicKey is set. With neither, the key is the
+	// directory's own, and NewKey replaces it at each renewal.
+	Key       string `toml:"key,omitempty"`
+	PublicKey string `toml:"public_key,omitempty"` // base64 of a SubjectPublicKeyInfo
+	NewKey    bool   `toml:"new_key,omitempty"`
+	Account   string `toml:"account,omitempty"`
+	Reload    string `toml:"reload,omitempty"` // for the shell
+}
+
+func parseSettings(data []byte) (*settings, error) {
+	s := new(settings)
+	if err := tomlfile.Decode(data, s); err != nil {
+		return nil, err
+	}
+	if s.ways() != 1 {
+		return nil, errors.New("exactly one of standalone, webroot and dns_hook must be set")
+	}
+	if _, err := base64.StdEncoding.DecodeString(s.PublicKey); err != nil {
+		return nil, fmt.Errorf("public_key: %w", err)
+	}
+	return s, s.check()
+}
+
+// check refuses settings that cannot work, and puts the names in a request's form.
+func (s *settings) check() (err error) {
+	for i, typed := range s.Names {
+		if s.Names[i], err = userfile.Name(typed); err != nil {
+			return err
+		}
+	}
+	slices.Sort(s.Names)
+	s.Names = slices.Compact(s.Names)
+	switch {
+	case len(s.Names) == 0:
+		return errors.New("no names")
+	case len(s.Names) > request.MaxNames:
+		return fmt.Errorf("%d names: a certificate holds at most %d", len(s.Names), request.MaxNames)
+	case strings.HasPrefix(s.Names[0], "*.") && s.DNSHook == "": // wildcards sort first
+		return fmt.Errorf("%s: a wildcard can be validated only through DNS: use --dns-hook", s.Names[0])
+	case s.DNSWait.Duration < 0:
+		return fmt.Errorf("the wait for DNS, %v, is negative", s.DNSWait)
+	case s.DNSWait.Duration > 0 && s.DNSHook == "":
+		return errors.New("dns_wait has an effect only with dns_hook")
+	case s.Key != "" && s.PublicKey != "":
+		return errors.New("a key and a CSR's key are both given, and a certificate has one")
+	case s.NewKey && s.Key+s.PublicKey != "":
+		return errors.New("a new key is asked for, but this site's key came from --key or --csr: only you can replace it")
+	}
+	return nil
+}
+
+func (s *settings) marshal() ([]byte, error) {
+	text, err := toml.Marshal(s)
+	return append([]byte(settingsHeader), text...), err
+}
