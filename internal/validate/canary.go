@@ -2,22 +2,15 @@ package validate
 
 import (
 	"context"
-	"crypto/rand"
-	"errors"
-	"fmt"
 	"log/slog"
 	"net/netip"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/miekg/dns"
-
 	"github.com/lantern-trust/lantern/internal/validate/challenge"
-	"github.com/lantern-trust/lantern/internal/validate/resolver"
-	"github.com/lantern-trust/lantern/internal/validate/schedule"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -25,12 +18,8 @@ const (
 	probeGap     = 50 * time.Millisecond  // between probes, however many failures wait for one
 	failingGap   = 500 * time.Millisecond // likewise, while probes fail
 	idleGap      = 30 * time.Second       // between probes that nothing waits for
+	dnssecGap    = time.Second            // between looks at whether the resolver still validates
 	maxProbeTime = 3 * time.Second
-
-	// The network is at fault if none of the last few hosts that passed a
-	// challenge takes a connection. Hosts do go away, so in time they are forgotten.
-	landmarkCount = 4
-	landmarkLife  = 10 * time.Minute
 )
 
 // A canary tells the operator's own failures from those of sites. A lookup or a
@@ -39,7 +28,8 @@ const (
 // verdict, and is tried afresh once probes succeed. Nor does a lookup's silence
 // count if the resolver was dropping queries, which one probe would not show.
 //
-// Nothing else stops meanwhile: a right or wrong answer shows that it could be had.
+// Nothing else stops meanwhile, since a right or wrong answer shows that it could be
+// had. But a resolver that has stopped validating DNSSEC is believed in nothing.
 type canary struct {
 	sites   *challenge.Client
 	zone    string
@@ -47,11 +37,13 @@ type canary struct {
 	log     *slog.Logger
 	wake    chan struct{}
 	failing atomic.Bool
+	hosts   liveHosts
+	// signed says that the resolver must vouch for the zone. A lab's zone may be
+	// unsigned, so there it is set only once the resolver has done so.
+	signed bool
 
 	mu          sync.Mutex
 	doubts      []doubt
-	landmarks   []netip.AddrPort // of distinct hosts, oldest first
-	lastPassed  time.Time        // when a site last passed
 	lastDoubt   time.Time
 	lastShort   time.Time // when a shortage was last logged
 	lastDropped time.Time // likewise, dropped queries
@@ -59,10 +51,21 @@ type canary struct {
 
 // A doubt is a failure that may be the operator's own.
 type doubt struct {
-	check   *check
 	failure *challenge.Failure
-	since   time.Time // when its step began
+	since   time.Time    // when its step began
+	wanted  func() bool  // asked while the doubt waits out an outage
+	rule    func(ruling) // called once, unless the canary stops; must not block
 }
+
+// A ruling says whose fault a failure was.
+type ruling uint8
+
+const (
+	sitesFault ruling = iota // count it
+	ourFault                 // the outage is over: try afresh
+	unsure                   // the resolver was dropping queries: try later, and count nothing
+	unwanted                 // nobody needs to know any more
+)
 
 // A watch is the state of one thing that the canary probes.
 type watch struct {
@@ -72,8 +75,14 @@ type watch struct {
 	doubts  []doubt
 }
 
-func newCanary(sites *challenge.Client, cfg Config, log *slog.Logger) *canary {
-	return &canary{sites: sites, zone: cfg.CanaryZone, timeout: min(cfg.Timeout.Duration, maxProbeTime), log: log, wake: make(chan struct{}, 1)}
+func newCanary(p *policy.Policy, sites *challenge.Client, cfg Config, log *slog.Logger) *canary {
+	c := &canary{
+		sites: sites, zone: cfg.CanaryZone, timeout: min(cfg.Timeout.Duration, maxProbeTime), log: log,
+		wake: make(chan struct{}, 1), signed: len(p.TestSuffixes) == 0,
+		hosts: liveHosts{steadyAfter: max(2*p.Period, hostLife)},
+	}
+	sites.Resolver.Trust(!c.signed)
+	return c
 }
 
 func (c *canary) doubt(d doubt) {
@@ -87,14 +96,7 @@ func (c *canary) doubt(d doubt) {
 }
 
 // reached notes a host that has passed a challenge.
-func (c *canary) reached(addr netip.AddrPort) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.lastPassed = time.Now()
-	if !slices.ContainsFunc(c.landmarks, func(l netip.AddrPort) bool { return l.Addr() == addr.Addr() }) {
-		c.landmarks = append(c.landmarks[max(0, len(c.landmarks)+1-landmarkCount):], addr)
-	}
-}
+func (c *canary) reached(addr netip.AddrPort) { c.hosts.passed(addr, time.Now()) }
 
 // shortOf logs, now and then, that the machine could not open a connection.
 func (c *canary) shortOf(detail string) {
@@ -126,15 +128,35 @@ func (c *canary) run(ctx context.Context) {
 			}
 		}
 		// The resolver needs the network, so its probe speaks for both.
-		err := probeResolver(ctx, c.sites.Resolver, c.zone, c.timeout)
+		err := c.checkDNSSEC(ctx)
+		if err == nil {
+			err = probeResolver(ctx, c.sites.Resolver, c.zone, c.timeout)
+		}
 		c.conclude(ctx, &lookups, err)
 		if err == nil && (network.failing || len(network.doubts) > 0) {
-			err = c.probeNetwork(ctx, since)
+			err = c.hosts.probe(ctx, c.sites.Guard, since, c.timeout)
 		}
 		c.conclude(ctx, &network, err)
 		c.failing.Store(err != nil)
 		c.rest(ctx, err != nil)
 	}
+}
+
+// checkDNSSEC trusts the resolver, or stops trusting it, by whether it vouches for
+// the canary zone. It reports why it is not trusted.
+func (c *canary) checkDNSSEC(ctx context.Context) error {
+	secure, err := vouchesFor(ctx, c.sites.Resolver, c.zone, c.timeout)
+	c.signed = c.signed || secure
+	if err == nil {
+		c.sites.Resolver.Trust(secure || !c.signed)
+	}
+	switch {
+	case c.sites.Resolver.Trusted():
+		return nil
+	case err != nil:
+		return err
+	}
+	return errNoDNSSECFor(c.zone)
 }
 
 // conclude settles the doubts that waited for a probe.
@@ -148,11 +170,11 @@ func (c *canary) conclude(ctx context.Context, w *watch, err error) {
 		}
 		w.failing = true
 		w.doubts = slices.DeleteFunc(w.doubts, func(d doubt) bool {
-			unwanted := d.check.Priority() == schedule.Unwanted
-			if unwanted {
-				d.check.Drop()
+			wanted := d.wanted()
+			if !wanted {
+				d.rule(unwanted)
 			}
-			return unwanted
+			return !wanted
 		})
 		return
 	case w.failing:
@@ -161,59 +183,37 @@ func (c *canary) conclude(ctx context.Context, w *watch, err error) {
 	}
 	for _, d := range w.doubts {
 		switch {
-		case d.since.Before(w.cleared):
-			d.check.enqueue()
+		case d.since.Before(w.cleared), d.failure.Distrusted:
+			d.rule(ourFault)
 		case d.failure.Problem == request.DNS && d.failure.Cause == challenge.Silent && c.sites.Resolver.DroppedSince(d.since):
 			c.warn(&c.lastDropped, "this operator's resolver is dropping queries; lookups are slowed, and names that do not answer get no verdict")
-			d.check.excuse()
+			d.rule(unsure)
 		default:
-			d.check.blame(d.failure)
+			d.rule(sitesFault)
 		}
 	}
 	w.doubts = nil
 }
 
+// rest waits for the next reason to probe.
 func (c *canary) rest(ctx context.Context, failing bool) {
-	wait := func(d time.Duration, early <-chan struct{}) {
+	idle := func(d time.Duration, early <-chan struct{}) bool {
 		select {
 		case <-time.After(d):
+			return true
 		case <-early:
 		case <-ctx.Done():
 		}
+		return false
 	}
 	if failing {
-		wait(failingGap, nil)
+		idle(failingGap, nil)
 		return
 	}
-	wait(probeGap, nil)
-	wait(idleGap, c.wake)
-}
-
-// probeResolver asks for a name that no cache can hold, so that the resolver
-// must reach the zone's name servers to deny it.
-func probeResolver(ctx context.Context, client *resolver.Client, zone string, timeout time.Duration) error {
-	s := client.Begin(ctx, timeout)
-	defer s.Close()
-	if _, err := s.Get("lantern-canary-"+strings.ToLower(rand.Text())+"."+zone, dns.TypeA); err != nil {
-		return fmt.Errorf("a made-up name under %s: %w", zone, err)
-	}
-	return nil
-}
-
-// probeNetwork catches what DNS cannot, such as a firewall that has closed port 80.
-// A site that has passed since the last failure is proof enough.
-func (c *canary) probeNetwork(ctx context.Context, since time.Time) error {
-	c.mu.Lock()
-	landmarks, passed := slices.Clone(c.landmarks), c.lastPassed
-	c.mu.Unlock()
-	if len(landmarks) < landmarkCount || passed.After(since) || time.Since(passed) > landmarkLife {
-		return nil
-	}
-	for _, addr := range slices.Backward(landmarks) {
-		if conn, err := c.sites.Guard.Dial(ctx, addr, time.Now().Add(c.timeout)); err == nil {
-			conn.Close()
-			return nil
+	idle(probeGap, nil)
+	for range idleGap / dnssecGap {
+		if !idle(dnssecGap, c.wake) || c.checkDNSSEC(ctx) != nil {
+			return
 		}
 	}
-	return errors.New("none of the hosts that last passed a challenge takes a connection")
 }

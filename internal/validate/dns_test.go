@@ -163,6 +163,23 @@ func TestCAALookupFailureForbids(t *testing.T) {
 			m.Truncated, m.Answer = true, m.Answer[:1]
 			return true
 		}, failed("malformed")},
+		"empty, with no recursion": {func(m *dns.Msg, _ bool) bool {
+			m.RecursionAvailable, m.Answer = false, nil
+			return true
+		}, failed("does not recurse")},
+		"empty, with no SOA": {func(m *dns.Msg, _ bool) bool {
+			m.RecursionAvailable, m.Answer = true, nil
+			return true
+		}, failed("denies nothing")},
+		"NXDOMAIN, with no SOA": {func(m *dns.Msg, _ bool) bool {
+			m.RecursionAvailable, m.Rcode, m.Answer = true, dns.RcodeNameError, nil
+			return true
+		}, failed("denies nothing")},
+		"denied by another zone": {func(m *dns.Msg, _ bool) bool {
+			soa, _ := dns.NewRR("b.test. SOA ns.test. admin.test. 1 1 1 1 1")
+			m.RecursionAvailable, m.Answer, m.Ns = true, nil, []dns.RR{soa}
+			return true
+		}, failed("denies nothing")},
 		"SERVFAIL": {servfail, failed("CAA lookup failed: SERVFAIL")},
 		"silence":  {silence, failed("no answer in time")},
 		"bogus": {func(m *dns.Msg, tcp bool) bool {

@@ -2,16 +2,24 @@ package validate
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"strings"
+	"time"
 
 	"github.com/miekg/dns"
 
+	"github.com/lantern-trust/lantern/internal/validate/resolver"
 	"github.com/lantern-trust/lantern/policy"
 )
 
 // ErrNoDNSSEC marks a resolver that works, but does not check signatures.
 var ErrNoDNSSEC = errors.New("does not validate DNSSEC")
+
+func errNoDNSSECFor(zone string) error {
+	return fmt.Errorf("%w for the zone %s; turn validation on (in unbound, set auto-trust-anchor-file), or name a signed canary_zone", ErrNoDNSSEC, zone)
+}
 
 // ProbeDNSSEC reports why the configured resolver is not fit to validate with:
 // it does not answer, cannot reach the canary zone, or does not vouch for that
@@ -27,14 +35,26 @@ func ProbeDNSSEC(ctx context.Context, p *policy.Policy, cfg Config) error {
 	if err := probeResolver(ctx, client, cfg.CanaryZone, timeout); err != nil {
 		return fmt.Errorf("the resolver at %s does not work (%w); check that it is running, allows this machine and can reach the internet", cfg.Resolver, err)
 	}
-	s := client.Begin(ctx, timeout)
-	defer s.Close()
-	answer, err := s.Get(cfg.CanaryZone, dns.TypeSOA)
-	switch {
+	switch secure, err := vouchesFor(ctx, client, cfg.CanaryZone, timeout); {
 	case err != nil:
 		return fmt.Errorf("the resolver at %s cannot find the zone %s (%w); check its trust anchor and this machine's clock", cfg.Resolver, cfg.CanaryZone, err)
-	case !answer.Secure:
-		return fmt.Errorf("the resolver at %s %w for the zone %s; turn validation on (in unbound, set auto-trust-anchor-file), or name a signed canary_zone", cfg.Resolver, ErrNoDNSSEC, cfg.CanaryZone)
+	case !secure:
+		return fmt.Errorf("the resolver at %s %w", cfg.Resolver, errNoDNSSECFor(cfg.CanaryZone))
 	}
 	return nil
+}
+
+// probeResolver asks for a name that no cache can hold, so that the resolver
+// must reach the zone's name servers to deny it.
+func probeResolver(ctx context.Context, client *resolver.Client, zone string, timeout time.Duration) error {
+	if _, err := client.Probe(ctx, "lantern-canary-"+strings.ToLower(rand.Text())+"."+zone, dns.TypeA, timeout); err != nil {
+		return fmt.Errorf("a made-up name under %s: %w", zone, err)
+	}
+	return nil
+}
+
+// vouchesFor reports whether the resolver has verified a zone's signatures.
+func vouchesFor(ctx context.Context, client *resolver.Client, zone string, timeout time.Duration) (bool, error) {
+	answer, err := client.Probe(ctx, zone, dns.TypeSOA, timeout)
+	return answer.Secure, err
 }

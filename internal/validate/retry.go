@@ -42,12 +42,29 @@ func (c *check) failed(f *challenge.Failure, started time.Time) schedule.Outcome
 	if f.Problem == request.Unauthorized {
 		c.blame(f) // the site itself reported an error
 	} else {
-		v.canary.doubt(doubt{check: c, failure: f, since: started})
+		v.canary.doubt(doubt{
+			failure: f, since: started,
+			wanted: func() bool { return c.Priority() != schedule.Unwanted },
+			rule:   func(r ruling) { c.ruled(r, f) },
+		})
 	}
 	if f.Cause == challenge.Silent {
 		return schedule.Outcome{Signal: schedule.Silent}
 	}
 	return schedule.Outcome{}
+}
+
+func (c *check) ruled(r ruling, f *challenge.Failure) {
+	switch r {
+	case sitesFault:
+		c.blame(f)
+	case ourFault:
+		c.enqueue()
+	case unsure:
+		c.excuse()
+	case unwanted:
+		c.Drop()
+	}
 }
 
 // blame counts a passing failure against the name.

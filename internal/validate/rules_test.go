@@ -63,17 +63,21 @@ func TestWeakKeysAreRefused(t *testing.T) {
 	}
 }
 
+func writeBlocklist(t *testing.T, keys int) (path string) {
+	var list []byte
+	for i := range keys {
+		list = fmt.Appendf(list, "%x\n", sha256.Sum256(fmt.Append(nil, i)))
+	}
+	path = filepath.Join(t.TempDir(), "list")
+	if err := os.WriteFile(path, list, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
 func TestPublicCANeedsDebiansList(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "list")
 	for keys, enough := range map[int]bool{0: false, 10: false, minBlocked: true} {
-		var list []byte
-		for i := range keys {
-			list = fmt.Appendf(list, "%x\n", sha256.Sum256(fmt.Append(nil, i)))
-		}
-		if err := os.WriteFile(path, list, 0o600); err != nil {
-			t.Fatal(err)
-		}
-		if _, err := LoadRules(new(policy.Policy), Config{BlockedKeys: []string{path}}); (err == nil) != enough {
+		if _, err := LoadRules(new(policy.Policy), Config{BlockedKeys: []string{writeBlocklist(t, keys)}}); (err == nil) != enough {
 			t.Errorf("with %d keys: %v", keys, err)
 		}
 	}

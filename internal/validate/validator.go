@@ -133,7 +133,7 @@ func newValidator(p *policy.Policy, cfg Config, dir string, log *slog.Logger, di
 		Resolver: v.resolver, Guard: guard.New(dial, cfg.AllowRanges), CheckHost: v.checkHost,
 		HTTPPort: uint16(cfg.HTTPPort), HTTPSPort: uint16(cfg.HTTPSPort),
 	}
-	v.canary = newCanary(v.sites, cfg, log)
+	v.canary = newCanary(p, v.sites, cfg, log)
 	v.prompt = v.newTier(maxLookups*3/4, cfg.MaxConnections*3/4, 32)
 	// Few answers come to widen a target's bound in this tier, so it starts wider.
 	v.patient = v.newTier(maxLookups/4, cfg.MaxConnections/4, 128)

@@ -124,7 +124,7 @@ func TestNoVerdictWhileTheFaultIsOurs(t *testing.T) {
 		"the resolver fails":     breakResolver(servfail),
 		"the resolver is silent": breakResolver(silence),
 		"a firewall closes": func(w *world, broken bool) {
-			for i := range landmarkCount + 1 {
+			for i := range probedHosts + 1 {
 				if w.route(fmt.Sprint("192.0.2.", i+1), nil); broken {
 					w.route(fmt.Sprint("192.0.2.", i+1), failWith(syscall.ENETUNREACH))
 				}
@@ -134,8 +134,8 @@ func TestNoVerdictWhileTheFaultIsOurs(t *testing.T) {
 		run(t, name, func(w *world) {
 			w.config.Timeout.Duration = time.Second
 			v, _ := w.start()
-			for i := range landmarkCount {
-				name := fmt.Sprintf("landmark%d.test", i)
+			for i := range probedHosts {
+				name := fmt.Sprintf("live%d.test", i)
 				r := w.request(request.HTTP01, name)
 				w.zone(fmt.Sprintf("%s. A 192.0.2.%d", name, i+2))
 				w.serve(name, w.honest(r, name))
@@ -145,7 +145,7 @@ func TestNoVerdictWhileTheFaultIsOurs(t *testing.T) {
 			var need atomic.Int32
 			good := w.submit(v, w.honestSites("a.test"), urgent)
 			dropped := w.submit(v, w.honestSites("b.test"), func() Need { return Need(need.Load()) })
-			w.await("both attempts have failed", func() bool { s := v.Stats(); return s.Failing && s.Attempts >= landmarkCount+2 })
+			w.await("both attempts have failed", func() bool { s := v.Stats(); return s.Failing && s.Attempts >= probedHosts+2 })
 			need.Store(int32(Unwanted))
 			w.await("the unwanted job is dropped", func() bool { return v.Stats().Dropped == 1 })
 			set(w, false)

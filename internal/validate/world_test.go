@@ -157,7 +157,7 @@ func (w *world) resolve(reply *dns.Msg) {
 			}
 		}
 		if len(reply.Answer) == aliases {
-			header := dns.RR_Header{Name: "test.", Rrtype: dns.TypeSOA, Class: dns.ClassINET, Ttl: 60}
+			header := dns.RR_Header{Name: ".", Rrtype: dns.TypeSOA, Class: dns.ClassINET, Ttl: 60}
 			reply.Ns = []dns.RR{&dns.SOA{Hdr: header, Ns: "ns.test.", Mbox: "admin.test.", Minttl: 60}}
 		}
 		if records == nil {

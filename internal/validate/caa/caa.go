@@ -116,7 +116,7 @@ func (c *Checker) Permit(set Set, a Applicant) error {
 		case "iodef", "contactemail", "contactphone", "issuemail", "issuevmc":
 			// Understood, and no restriction on certificates for TLS.
 		default:
-			if record.Flag&criticalFlag != 0 {
+			if record.Flag&criticalFlag != 0 || record.Tag == "" {
 				return fmt.Errorf("a CAA record has the unknown critical tag %.20q; remove it or clear its flag", record.Tag)
 			}
 		}

@@ -32,6 +32,19 @@ type Failure struct {
 	Cause      Cause
 	Detail     string        // does not repeat the name; a site's bytes are cut short and quoted
 	RetryAfter time.Duration // what a throttling site asked for, if anything
+	// FreshAfter is set if a final failure rests on records that the resolver may have
+	// kept from before the owner's edit. A lookup that much later settles it.
+	FreshAfter time.Duration
+	Distrusted bool // the resolver was not believed, which is no fault of the name's
+}
+
+// maxCacheTime is how long a resolver is taken to keep an answer at most.
+const maxCacheTime = time.Minute
+
+// FromCache marks a final failure that rests on a DNS answer with the given TTL.
+func (f *Failure) FromCache(ttl time.Duration) *Failure {
+	f.FreshAfter = min(ttl, maxCacheTime) + time.Second // a TTL is rounded down
+	return f
 }
 
 func (f *Failure) Error() string { return f.Problem.String() + ": " + f.Detail }
@@ -42,7 +55,7 @@ func final(problem request.Problem, format string, args ...any) *Failure {
 
 // LookupFailure describes an error from the resolver, which may always pass.
 func LookupFailure(err error) *Failure {
-	f := &Failure{Problem: request.DNS, Cause: Passing, Detail: err.Error()}
+	f := &Failure{Problem: request.DNS, Cause: Passing, Detail: err.Error(), Distrusted: errors.Is(err, resolver.ErrDistrusted)}
 	if errors.Is(err, resolver.ErrTimeout) {
 		f.Cause = Silent
 	}

@@ -12,8 +12,12 @@ import (
 // maxAliases bounds a chain of CNAME records.
 const maxAliases = 12
 
-// ErrTimeout means that the resolver did not reply in time.
-var ErrTimeout = errors.New("no answer in time")
+var (
+	// ErrTimeout means that the resolver did not reply in time.
+	ErrTimeout = errors.New("no answer in time")
+	// ErrDistrusted means that the resolver is not known to validate DNSSEC.
+	ErrDistrusted = errors.New("this operator's resolver is not validating DNSSEC")
+)
 
 // An Answer is what the DNS holds for one name and type.
 type Answer struct {
@@ -47,13 +51,21 @@ func parseAnswer(packet []byte, name string, qtype uint16) (Answer, error) {
 	if len(a.Records) == 0 {
 		soa, denied := first[*dns.SOA](m.Ns)
 		_, referred := first[*dns.NS](m.Ns)
+		end := dns.Fqdn(name)
+		if len(a.Aliases) > 0 {
+			end = a.Aliases[len(a.Aliases)-1]
+		}
 		switch {
-		case denied:
+		case denied && dns.IsSubDomain(soa.Hdr.Name, end):
 			ttl = min(ttl, soa.Hdr.Ttl, soa.Minttl) // RFC 2308 section 5
-		case referred && !a.NoName && len(a.Aliases) == 0:
-			return Answer{}, errors.New("a referral, where a recursive resolver would answer")
+		case len(a.Aliases) > 0:
+			ttl, a.unfinished = 0, true
+		case referred && !a.NoName, !m.RecursionAvailable:
+			return Answer{}, errors.New("no answer, from a server that does not recurse")
+		case qtype == dns.TypeCAA: // the one denial that permits something
+			return Answer{}, errors.New("an empty answer that lacks the zone's SOA record, and so denies nothing")
 		default:
-			ttl, a.unfinished = 0, !a.NoName && len(a.Aliases) > 0
+			ttl = 0
 		}
 	}
 	a.TTL = time.Duration(ttl) * time.Second

@@ -1,17 +1,15 @@
 // Package resolver asks the operator's own DNSSEC-validating resolver.
 //
-// All queries share a few long-lived UDP sockets. A reply counts only if it
-// comes from the resolver's address and repeats both the random ID and the
-// question. That does not stop a forger on the path, but neither would fresh
-// ports: a stub takes the resolver's word on DNSSEC, so the path must be trusted.
+// A reply counts only if it comes from the resolver's address, to the query's port,
+// and repeats both the random ID and the question. That stops a forger off the path.
+// One on it cannot be stopped: a stub takes the resolver's word on DNSSEC.
 package resolver
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
-	"net"
 	"net/netip"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,7 +19,6 @@ import (
 )
 
 const (
-	socketCount   = 4   // spreads the load over the resolver's threads
 	maxTCPQueries = 256 // bounds open files when every answer is truncated
 	resendBackoff = 4   // the resolver does its own retrying, so most resends are wasted
 	minResend     = 250 * time.Millisecond
@@ -39,13 +36,13 @@ const (
 
 // A Client talks to one resolver. It is safe for concurrent use.
 type Client struct {
-	server   netip.AddrPort
-	dialTCP  guard.DialFunc
-	tcpSlots chan struct{}
-	sockets  []*socket
-	readers  sync.WaitGroup
-	latency  atomic.Int64 // moving average, in nanoseconds
-	gauge    gauge
+	server     netip.AddrPort
+	dialTCP    guard.DialFunc
+	tcpSlots   chan struct{}
+	ports      ports
+	distrusted atomic.Bool
+	latency    atomic.Int64 // moving average, in nanoseconds
+	gauge      gauge
 }
 
 // Dial opens the sockets, from source if it is set and of the server's family.
@@ -53,29 +50,28 @@ type Client struct {
 func Dial(server netip.AddrPort, source netip.Addr) (*Client, error) {
 	c := &Client{server: server, dialTCP: guard.From(source), tcpSlots: make(chan struct{}, maxTCPQueries)}
 	c.gauge.pace.Store(maxPace)
-	var from *net.UDPAddr
-	if source.BitLen() == server.Addr().BitLen() {
-		from = net.UDPAddrFromAddrPort(netip.AddrPortFrom(source, 0))
-	}
-	for range socketCount {
-		conn, err := net.DialUDP("udp", from, net.UDPAddrFromAddrPort(server))
-		if err != nil {
-			c.Close()
-			return nil, fmt.Errorf("opening a socket to the resolver: %w", err)
-		}
-		s := newSocket(conn, &c.gauge)
-		c.sockets = append(c.sockets, s)
-		c.readers.Go(s.read)
+	if err := c.ports.open(server, source, &c.gauge); err != nil {
+		return nil, fmt.Errorf("opening a socket to the resolver: %w", err)
 	}
 	return c, nil
 }
 
 // Close closes the sockets.
-func (c *Client) Close() {
-	for _, s := range c.sockets {
-		s.conn.Close()
-	}
-	c.readers.Wait()
+func (c *Client) Close() { c.ports.close() }
+
+// Trust says whether the resolver is believed, as it is at first. While it is not,
+// every lookup but a probe fails with ErrDistrusted.
+func (c *Client) Trust(trusted bool) { c.distrusted.Store(!trusted) }
+
+// Trusted reports what Trust last said.
+func (c *Client) Trusted() bool { return !c.distrusted.Load() }
+
+// Probe asks one question of the resolver, trusted or not.
+func (c *Client) Probe(ctx context.Context, name string, qtype uint16, timeout time.Duration) (Answer, error) {
+	s := c.Begin(ctx, timeout)
+	defer s.Close()
+	s.probe = true
+	return s.Get(name, qtype)
 }
 
 // resendAfter is how long a reply may take before its query is presumed lost.

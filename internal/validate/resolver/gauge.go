@@ -53,11 +53,13 @@ func (g *gauge) sample(s *socket) {
 	}
 	control := &query{name: ".", qtype: dns.TypeNS}
 	_ = control.pack() // the root's name fits
+	s.retain()
 	s.register(control)
 	s.write(control.packet)
 	before := g.answered.Load()
 	time.AfterFunc(controlWait, func() {
 		s.forget(control)
+		s.release()
 		g.note(control.reply.Load() == nil, g.answered.Load()-before)
 	})
 }

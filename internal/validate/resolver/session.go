@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"time"
@@ -26,6 +25,7 @@ type Session struct {
 	deadline time.Time
 	resendAt time.Time
 	interval time.Duration // from the last sending to resendAt
+	probe    bool          // it tests the resolver, and so does not need to trust it
 }
 
 // Begin starts a session, which must be closed.
@@ -35,7 +35,7 @@ func (c *Client) Begin(ctx context.Context, timeout time.Duration) *Session {
 	return &Session{
 		ctx:      ctx,
 		client:   c,
-		socket:   c.sockets[rand.N(len(c.sockets))],
+		socket:   c.ports.take(),
 		queries:  make([]*query, 0, 4),
 		wake:     make(chan struct{}, 1),
 		timer:    time.NewTimer(interval),
@@ -54,6 +54,7 @@ func (s *Session) Close() {
 			s.socket.forget(q)
 		}
 	}
+	s.socket.release()
 }
 
 // Secure reports whether the resolver verified, by DNSSEC, every answer that was read.
@@ -101,6 +102,9 @@ func (s *Session) get(name string, qtype uint16, deadline time.Time) (Answer, er
 		if answer.Aliases = slices.Concat(chain, answer.Aliases); len(answer.Aliases) > maxAliases {
 			err = errAliasLoop
 		}
+	}
+	if !s.probe && !s.client.Trusted() {
+		err = ErrDistrusted
 	}
 	if err != nil {
 		return Answer{}, fmt.Errorf("%s lookup failed: %w", dns.TypeToString[qtype], err)

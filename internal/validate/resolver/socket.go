@@ -6,8 +6,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 
-	"github.com/miekg/dns"
 	"golang.org/x/net/ipv4"
 )
 
@@ -15,13 +15,15 @@ const (
 	receiveBuffer = 4 << 20 // a burst of replies must not overflow it
 	readBatch     = 16      // replies for one system call
 	maxTrain      = 8       // queries, likewise
+	maxReplySize  = 1500    // above what queries allow
 )
 
 // A socket carries the queries of many sessions.
 type socket struct {
 	conn   *net.UDPConn
 	gauge  *gauge
-	trains bool // the kernel can cut one write into packets
+	trains bool         // the kernel can cut one write into packets
+	users  atomic.Int32 // it is closed when the last has released it
 
 	mu      sync.Mutex
 	waiting map[queryKey]*query
@@ -30,6 +32,14 @@ type socket struct {
 func newSocket(conn *net.UDPConn, g *gauge) *socket {
 	_ = conn.SetReadBuffer(receiveBuffer) // with less, more queries are resent
 	return &socket{conn: conn, gauge: g, trains: takesTrains(conn), waiting: make(map[queryKey]*query)}
+}
+
+func (s *socket) retain() { s.users.Add(1) }
+
+func (s *socket) release() {
+	if s.users.Add(-1) == 0 {
+		s.conn.Close()
+	}
 }
 
 // register gives q an unpredictable ID that no waiting query for the same
@@ -89,7 +99,7 @@ func (s *socket) read() {
 	conn := ipv4.NewPacketConn(s.conn) // reading a batch is the same in both families
 	replies := make([]ipv4.Message, readBatch)
 	for i := range replies {
-		replies[i].Buffers = [][]byte{make([]byte, dns.MaxMsgSize)}
+		replies[i].Buffers = [][]byte{make([]byte, maxReplySize)}
 	}
 	for {
 		n, err := conn.ReadBatch(replies, 0)
@@ -97,7 +107,11 @@ func (s *socket) read() {
 			return
 		}
 		for _, reply := range replies[:max(n, 0)] {
-			s.deliver(reply.Buffers[0][:reply.N])
+			packet := reply.Buffers[0][:reply.N]
+			if len(packet) == maxReplySize {
+				packet[2] |= truncatedBit // by the kernel
+			}
+			s.deliver(packet)
 		}
 	}
 }
