@@ -41,7 +41,7 @@ func Build(ctx context.Context, dir string, p *policy.Policy, k []*keys.Keys, sp
 	if err != nil {
 		return nil, err
 	}
-	a := &Author{Policy: p, Keys: k, Seed: spec.Seed}
+	a := &Author{Policy: p, Keys: k, Seed: spec.Seed, Format: window.Format2}
 	writes, live := errgroup.WithContext(ctx)
 	writes.SetLimit(min(2*runtime.GOMAXPROCS(0), 16))
 	for n := uint64(0); n < spec.Batches && live.Err() == nil; n++ {

@@ -7,8 +7,6 @@ import (
 	"hash/crc32"
 	"time"
 
-	"github.com/cloudflare/circl/sign/mldsa/mldsa44"
-
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/window"
@@ -44,8 +42,7 @@ func (k keyring) Sign(message []byte) ([]byte, error) {
 func (k keyring) Cosign(w *window.Window, now time.Time) (window.Signature, error) {
 	k.process.run.auditCosign(k.process, w, now)
 	hash := w.Hash()
-	both := k.sign(hash[:], window.SignatureSize-1)
-	return window.Signature{Operator: k.process.number, Window: both[:mldsa44.SignatureSize], Checkpoint: both[mldsa44.SignatureSize:]}, nil
+	return window.ParseSignature(append([]byte{byte(k.process.number)}, k.sign(hash[:], w.SignatureSize()-1)...))
 }
 
 func (k keyring) sign(message []byte, size int) []byte {

@@ -75,7 +75,7 @@ func (c *closer) report() {
 		return
 	}
 	c.writer.flush()
-	r := &lane.Report{Operator: c.Self, Batch: c.batch}
+	r := &lane.Report{Operator: c.Self, Batch: c.batch, Clock: c.clock.Unix()}
 	for _, tip := range c.lanes.reportable() {
 		r.Tips = append(r.Tips, tip.Name)
 	}

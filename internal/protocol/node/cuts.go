@@ -100,6 +100,7 @@ func (c *closer) evaluate(name mtc.Hash) (*candidate, agree.Progress) {
 	if !c.busy {
 		in := c.tallyInput(tips)
 		in.Cut, in.Reporters = name, cut.reports.Reporters()
+		in.Format, in.Time = cut.reports.Format(c.Policy), cut.reports.Time(c.Policy)
 		c.busy = true
 		c.compute(&Tally{Input: in, Cache: c.cache})
 	}
@@ -165,5 +166,7 @@ func (c *closer) rehearse() {
 		return
 	}
 	c.rehearsals, c.busy = due, true
-	c.compute(&Rehearse{Input: c.tallyInput(c.lanes.reportable()), Cache: c.cache, Last: due > 1})
+	in := c.tallyInput(c.lanes.reportable())
+	in.Format, in.Time = window.Format2, c.Policy.Close(c.batch).Unix()
+	c.compute(&Rehearse{Input: in, Cache: c.cache, Last: due > 1})
 }

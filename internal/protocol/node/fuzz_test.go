@@ -62,8 +62,8 @@ func FuzzLiars(f *testing.F) {
 		}
 		s.run(p.Period, nothing)
 		for _, c := range s.closer.candidates {
-			if c.result != nil && c.result.Window.Size > 0 {
-				t.Errorf("two liars have put %d entries in the log", c.result.Window.Size)
+			if c.result != nil && c.result.Window.Head().Size() > 0 {
+				t.Errorf("two liars have put %d entries in the log", c.result.Window.Head().Size())
 			}
 		}
 	})
