@@ -14,6 +14,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/operator/config"
 	"github.com/lantern-trust/lantern/internal/storage/datadir"
 	"github.com/lantern-trust/lantern/internal/validate/observe"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -82,6 +83,15 @@ func printObservation(w io.Writer, o observe.Observation) {
 		line("request", o.Request)
 	} else {
 		line("order", o.Order)
+	}
+	if o.Account != "" {
+		line("account", o.Account)
+	}
+	if o.Key != (mtc.Hash{}) {
+		line("key", o.Key)
+	}
+	if o.CAAOnly {
+		line("scope", "CAA only; the challenge was passed earlier")
 	}
 	for _, record := range o.Records {
 		line("record", record)

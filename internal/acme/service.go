@@ -41,7 +41,7 @@ type Issuer interface {
 // A Validator tries challenges. Its methods are those of [validate.Validator].
 type Validator interface {
 	SubmitChallenge(validate.Challenge)
-	Link(id request.ID, order mtc.Hash)
+	Vouch(job validate.Job, order mtc.Hash, checked int64)
 	CheckName(name string) error
 	Domain(name string) string
 	CheckKey(spki []byte) error

@@ -242,13 +242,17 @@ func (w *witness) judge(job validate.Job) {
 		w.Logger.Error("no verdict on an ACME order, which cannot be read", "request", job.ID, "error", err)
 		return
 	}
-	w.Validator.Link(job.ID, id)
 	if verdict := w.Validator.CheckRequest(r); !verdict.Yes() {
 		job.Done(verdict)
 		return
 	}
 	_, sealed := splitProof(r.Proof)
-	job.Done(w.verdictOn(o, sealed))
+	if verdict := w.verdictOn(o, sealed); !verdict.Yes() {
+		job.Done(verdict)
+		return
+	}
+	// No challenge of an order is tried before its batch opens.
+	w.Validator.Vouch(job, id, w.Policy.Close(r.Batch).Add(-w.Policy.Period).Unix())
 }
 
 // park sets a job aside if one of its challenges is still being tried, as at an

@@ -189,7 +189,7 @@ func (e eyes) SubmitChallenge(c validate.Challenge) {
 	time.AfterFunc(delay, func() { c.Done(verdict) })
 }
 
-func (eyes) Link(request.ID, mtc.Hash) {}
+func (eyes) Vouch(job validate.Job, _ mtc.Hash, _ int64) { job.Done(request.Verdict{}) }
 
 func (w *world) Latest() *window.Signed {
 	w.mu.Lock()

@@ -98,7 +98,7 @@ func Open(c *config.Config, log *slog.Logger, wrap Parts) (_ *Operator, err erro
 	if o.network, err = peer.New(p, id.Number, id.Keys.Peer, c.PeerAddresses(), log); err != nil {
 		return nil, err
 	}
-	if o.validator, err = validate.New(p, c.Validation, o.dir.Observations, log); err != nil {
+	if o.validator, err = validate.New(p, c.Validation, wrap.Disk, o.dir.Observations, log); err != nil {
 		return nil, err
 	}
 	if err = o.openACME(wrap, id.Keys.Secret("ACME seals")); err != nil {

@@ -65,7 +65,7 @@ func startValidator(b *testing.B, name string, p *policy.Policy) *validate.Valid
 	var config validate.Config
 	must(0, child.Start())
 	must(0, settings.Decode(&config))
-	v := must(validate.New(p, config, b.TempDir(), slog.Default()))
+	v := must(validate.New(p, config, nil, b.TempDir(), slog.Default()))
 	var running sync.WaitGroup
 	running.Go(func() { must(0, v.Run(b.Context())) })
 	b.Cleanup(func() {
@@ -182,7 +182,7 @@ func urgent() validate.Need { return validate.Urgent }
 func BenchmarkQueue(b *testing.B) {
 	pop := populate("clean-http", time.Now())
 	jobs, _ := makeJobs(pop, 10_000)
-	v := must(validate.New(pop.Policy(), validate.Config{Resolver: "127.0.0.1:9"}, b.TempDir(), slog.Default()))
+	v := must(validate.New(pop.Policy(), validate.Config{Resolver: "127.0.0.1:9"}, nil, b.TempDir(), slog.Default()))
 	var before, after runtime.MemStats
 	runtime.GC()
 	runtime.ReadMemStats(&before)

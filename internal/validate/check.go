@@ -3,7 +3,6 @@ package validate
 import (
 	"context"
 	"fmt"
-	"hash/maphash"
 	"net/netip"
 	"strings"
 	"time"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/validate/caa"
 	"github.com/lantern-trust/lantern/internal/validate/challenge"
-	"github.com/lantern-trust/lantern/internal/validate/observe"
 	"github.com/lantern-trust/lantern/internal/validate/resolver"
 	"github.com/lantern-trust/lantern/internal/validate/schedule"
 	"github.com/lantern-trust/lantern/request"
@@ -29,6 +27,8 @@ type check struct {
 	failures  uint8 // attempts that count towards maxFailures
 	silences  uint8 // those of them that timed out
 	throttles uint8
+	counted   bool // by the meter
+	refreshed bool // it has waited for the resolver's cache
 
 	// What this attempt's lookups found. With addresses, the visit is next.
 	dnssec    bool
@@ -38,15 +38,13 @@ type check struct {
 
 func (c *check) name() string { return c.order.names[c.index] }
 
-func (c *check) Cohort() uint32 { return c.order.cohort }
-
-// Priority lets a name that has failed once go before those that keep failing.
+// Priority lets a name that has been silent once go before those that stay so.
 func (c *check) Priority() schedule.Priority {
 	if c.order.over.Load() {
 		return schedule.Unwanted
 	}
 	priority := schedule.Priority(c.order.need())
-	if c.failures > 1 {
+	if c.silences > 1 {
 		return max(priority, schedule.Spare)
 	}
 	return priority
@@ -56,60 +54,64 @@ func (c *check) Drop() { c.order.abandon() }
 
 // enqueue puts the check in the pool for its next step.
 func (c *check) enqueue() {
-	v := c.order.v
-	pools := v.prompt
-	if c.silences > 0 {
-		pools = v.patient
+	o, v := c.order, c.order.v
+	ticket := schedule.Ticket{Account: o.turns, Cohort: o.cohort, Weight: 1, Live: o.isChallenge()}
+	switch {
+	case ticket.Live, c.failures > 0:
+	case c.index > 0:
+		ticket.Cohort = min(o.cohort, cohort(o.chance, begun))
+	case !o.spread.Load():
+		ticket.Weight = uint8(len(o.names))
 	}
-	if c.addresses == nil {
-		pools.lookups.Add(c, v.domainKey(c.name()), c.order.account)
+	pools := v.prompt
+	if c.addresses != nil {
+		if ticket.Target = v.hostKey(c.addresses); c.silences > 0 {
+			pools = v.patient
+		}
+		pools.visits.Add(c, ticket)
 		return
 	}
-	// IPv4 comes last, and is the better sign of a shared host.
-	pools.visits.Add(c, maphash.Comparable(v.seed, hostOf(c.addresses[len(c.addresses)-1])), c.order.account)
-}
-
-// hostOf takes a /64 for one host, since one may answer at all of its addresses.
-func hostOf(addr netip.Addr) netip.Addr {
-	prefix, _ := addr.Prefix(min(64, addr.BitLen())) // the length is in range
-	return prefix.Addr()
+	// Name servers fail for many names at once, and a lookup takes no socket. So its
+	// first retry does not queue with the names that are silent for good.
+	if ticket.Target = v.domainKey(c.name()); c.silences > 1 {
+		pools = v.patient
+	}
+	pools.lookups.Add(c, ticket)
 }
 
 // Run takes the next step.
-func (c *check) Run(ctx context.Context, hurry time.Duration) schedule.Outcome {
+func (c *check) Run(ctx context.Context) schedule.Signal {
 	var (
-		started = time.Now()
+		o       = c.order
+		step    = step{started: time.Now(), stalled: o.v.meter.stalled()}
 		hops    []challenge.Hop
 		failure *challenge.Failure
 	)
 	if c.addresses != nil {
-		hops, failure = c.visit(ctx, started.Add(c.timeout(hurry)))
-	} else if failure = c.lookUp(ctx, c.timeout(hurry)); failure == nil && c.addresses != nil {
-		c.enqueue()
-		return schedule.Outcome{Signal: schedule.Answered}
+		c.count()
+		if o.pressed() {
+			defer time.AfterFunc(o.v.linger(), o.queueOthers).Stop()
+		}
+		hops, failure = c.visit(ctx, step.started.Add(o.timeout))
+	} else {
+		if failure = c.lookUp(ctx); failure == nil && c.addresses != nil {
+			c.enqueue()
+			return schedule.Answered
+		}
+		c.count()
 	}
 	if ctx.Err() != nil {
-		return schedule.Outcome{}
+		return schedule.NoSignal
 	}
-	c.finishAttempt(hops, failure)
-	if failure == nil {
-		c.order.passed(c.index)
-		return schedule.Outcome{Signal: schedule.Answered}
-	}
-	return c.failed(failure, started)
+	return c.finish(hops, failure, &step)
 }
 
-// timeout doubles a hurried step's time after each silence, so that a slow site
-// passes in the end. It leaves a challenge time to give its reason.
-func (c *check) timeout(hurry time.Duration) time.Duration {
-	timeout := c.order.v.config.Timeout.Duration
-	if hurry > 0 {
-		timeout = min(timeout, hurry<<c.silences)
+// count tells the meter of a name, once.
+func (c *check) count() {
+	if !c.counted {
+		c.counted = true
+		c.order.v.meter.names.Add(1)
 	}
-	if c.order.isChallenge() {
-		timeout = min(timeout, time.Until(c.order.deadline)*3/4)
-	}
-	return timeout
 }
 
 func (c *check) response() (token, keyAuthorization string) {
@@ -119,14 +121,17 @@ func (c *check) response() (token, keyAuthorization string) {
 
 // lookUp asks all of an attempt's questions at once. It settles CAA, and then
 // either the dns-01 challenge or where the site is.
-func (c *check) lookUp(ctx context.Context, timeout time.Duration) (failure *challenge.Failure) {
+func (c *check) lookUp(ctx context.Context) (failure *challenge.Failure) {
 	v := c.order.v
 	host, wildcard := strings.CutPrefix(c.name(), "*.")
-	s := v.resolver.Begin(ctx, timeout)
+	s := v.resolver.Begin(ctx, c.order.timeout)
 	defer func() {
 		c.dnssec = s.Secure()
 		s.Close()
 	}()
+	if c.order.caaOnly {
+		return c.checkCAA(s, host, wildcard)
+	}
 	byDNS := c.order.method == request.DNS01
 	if byDNS {
 		s.Ask(challenge.TXTLabel+host, dns.TypeTXT)
@@ -157,7 +162,7 @@ func (c *check) checkCAA(s *resolver.Session, host string, wildcard bool) *chall
 		return challenge.LookupFailure(err)
 	}
 	c.records = appendRecords(c.records, set.Records)
-	err = o.v.caa.Permit(set, caa.Applicant{Wildcard: wildcard, Method: o.method.String(), Thumbprint: o.thumbprint})
+	err = o.v.caa.Permit(set, caa.Applicant{Wildcard: wildcard, Method: o.methodOf(c.index).String(), Thumbprint: o.account})
 	if err == nil {
 		return nil
 	}
@@ -192,15 +197,23 @@ func (c *check) visit(ctx context.Context, deadline time.Time) ([]challenge.Hop,
 	return visit.Hops, failure
 }
 
-// finishAttempt stores what the attempt saw and forgets it: a retry looks again.
-func (c *check) finishAttempt(hops []challenge.Hop, failure *challenge.Failure) {
-	seen := observe.Observation{Records: c.records, DNSSEC: c.dnssec, Addresses: c.addresses, Hops: hops}
-	if failure != nil {
-		seen.Problem, seen.Detail = failure.Problem.String(), c.refusal(failure).Detail
+// finish ends an attempt, and stores what it saw. A retry looks again, unless the
+// site only asked for a pause.
+func (c *check) finish(hops []challenge.Hop, failure *challenge.Failure, s *step) schedule.Signal {
+	o := c.order
+	seen := o.observation(c.index)
+	seen.Records, seen.DNSSEC, seen.Addresses, seen.Hops = c.records, c.dnssec, c.addresses, hops
+	o.v.counters.attempts.Add(1)
+	if failure == nil {
+		o.passed(seen)
+		return schedule.Answered
 	}
-	c.order.observe(c.index, &seen)
-	c.order.v.counters.attempts.Add(1)
-	c.records, c.addresses = nil, nil
+	seen.Problem, seen.Detail = failure.Problem.String(), c.refusal(failure).Detail
+	o.v.observations.Note(o.batch, seen)
+	if failure.Cause != challenge.Throttled || c.throttles >= quietThrottles {
+		c.records, c.addresses = nil, nil
+	}
+	return c.failed(failure, s)
 }
 
 func (c *check) refusal(failure *challenge.Failure) request.Verdict {

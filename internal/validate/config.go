@@ -42,7 +42,8 @@ type Config struct {
 	CanaryZone string `toml:"canary_zone,omitempty"`
 	// MaxConnections bounds the checks that are talking to sites. The default is 12,000.
 	MaxConnections int `toml:"max_connections,omitempty"`
-	// ObservationsMiB is the disk budget for observations. The default is 16,384.
+	// ObservationsMiB is the disk budget for observations of failed attempts. The
+	// default is 16,384. Those on which a yes rests are kept whatever they take.
 	ObservationsMiB int `toml:"observations_mib,omitempty"`
 
 	// AllowRanges are private or reserved ranges that sites may be in. For labs.

@@ -136,7 +136,7 @@ func TestDNSSEC(t *testing.T) {
 	}
 
 	// The control: with no DNSSEC, both alterations would have worked.
-	v := must(validate.New(p, settings(8), t.TempDir(), slog.New(slog.DiscardHandler)))
+	v := must(validate.New(p, settings(8), nil, t.TempDir(), slog.New(slog.DiscardHandler)))
 	running := make(chan error)
 	go func() { running <- v.Run(ctx) }()
 	for _, r := range requests[4:] {

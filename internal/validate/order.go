@@ -1,63 +1,22 @@
 package validate
 
 import (
-	"cmp"
-	"context"
-	"hash/maphash"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/validate/observe"
-	"github.com/lantern-trust/lantern/internal/validate/schedule"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
 )
 
-// maxSpread is how much older than a yes its oldest lookup may be. Past that all
-// names are checked again, so that a verdict's age stands for its checks' too.
-const maxSpread = time.Hour
-
-// An arrival is a job that has not had its first turn. Millions may be waiting,
-// so it holds nothing that can be worked out later.
-type arrival struct {
-	v   *Validator
-	job Job
-}
-
-func (a *arrival) Priority() schedule.Priority { return schedule.Priority(a.job.Need()) }
-
-func (a *arrival) Cohort() uint32 { return cohort(a.job.Batch, a.job.Reserve) }
-
-// cohort puts a batch's reserve after its other jobs, and before the next batch's.
-func cohort(batch uint64, reserve bool) uint32 {
-	if reserve {
-		return uint32(2*batch + 1)
-	}
-	return uint32(2 * batch)
-}
-
-func (a *arrival) Drop() { a.v.counters.end(&a.v.counters.dropped) }
-
-// Run applies the rules, and uses the same turn for the first name's lookups.
-func (a *arrival) Run(ctx context.Context, hurry time.Duration) schedule.Outcome {
-	v, r := a.v, a.job.Request
-	o := &order{
-		v: v, id: a.job.ID, batch: r.Batch, names: r.Names, method: r.Method,
-		account: maphash.Bytes(v.seed, r.Account), cohort: a.Cohort(), need: a.job.Need, done: a.job.Done,
-	}
-	verdict := cmp.Or(v.CheckRequest(r), checkMethod(r.Method))
-	var err error
-	if o.thumbprint, err = request.Thumbprint(r.Account); err != nil && verdict.Yes() {
-		verdict = request.Refusal(request.BadPublicKey, 0, err.Error())
-	}
-	if !verdict.Yes() {
-		o.refuse(verdict)
-		return schedule.Outcome{}
-	}
-	o.hash = r.OrderID(v.policy)
-	return o.begin().Run(ctx, hurry)
-}
+const (
+	// maxSpread is how much older than a yes its oldest lookup may be. Past that all
+	// names are checked again, so that a yes is not old when it is given.
+	maxSpread = time.Hour
+	// maxCached is how much older than a lookup a CAA answer from this process's cache may be.
+	maxCached = time.Minute
+)
 
 // An order turns the checks of a job's names, or of a challenge's one, into a verdict.
 //
@@ -67,51 +26,109 @@ type order struct {
 	v          *Validator
 	id         request.ID // zero for a challenge
 	hash       mtc.Hash   // from which tokens derive
-	batch      uint64
+	key        mtc.Hash   // zero for a challenge
+	batch      uint64     // in which it was made
+	chance     uint64     // a job's first
 	names      []string
-	thumbprint string
-	account    uint64 // its key in the pools
+	thumbprint string // of the account's key
+	account    string // what ends the account's URL
+	turns      uint64 // the account's key in the pools
 	cohort     uint32
-	deadline   time.Time // zero for a job
+	timeout    time.Duration // of each step
+	deadline   time.Time     // zero for a job
 	need       func() Need
 	done       func(request.Verdict)
 	method     request.Method
+	caaOnly    bool
+	methods    []request.Method     // by name, of a finalized ACME order
+	link       *observe.Observation // likewise: what ties it to its challenges
 	over       atomic.Bool
+	spread     atomic.Bool // the names after the first have been queued
 
-	mu       sync.Mutex // also keeps calls of done in order
-	unproved int        // names
-	began    time.Time
-	passing  *request.Verdict // the latest passing no
-	expiry   *time.Timer      // of a challenge
+	mu      sync.Mutex // also keeps calls of done in order
+	began   time.Time  // no CAA answer is older
+	passes  []*observe.Observation
+	passing *request.Verdict // the latest passing no
+	expiry  *time.Timer      // of a challenge
 }
 
 func (o *order) isChallenge() bool { return !o.deadline.IsZero() }
+
+// hasTime reports whether an attempt after the wait could still give its verdict.
+func (o *order) hasTime(wait time.Duration) bool {
+	return !o.isChallenge() || time.Until(o.deadline) > wait+o.v.linger()
+}
+
+func (o *order) methodOf(index uint8) request.Method {
+	if int(index) < len(o.methods) {
+		return o.methods[index]
+	}
+	return o.method
+}
 
 // begin returns the check of the first name.
 func (o *order) begin() *check {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.unproved, o.began = len(o.names), time.Now()
+	o.passes, o.began = nil, time.Now().Add(-maxCached)
+	o.spread.Store(len(o.names) == 1)
 	return &check{order: o}
 }
 
-// passed takes a name's success.
-func (o *order) passed(index uint8) {
+// queueOthers queues the names after the first, unless that has been done.
+func (o *order) queueOthers() {
+	if o.spread.Swap(true) {
+		return
+	}
+	for i := 1; i < len(o.names); i++ {
+		(&check{order: o, index: uint8(i)}).enqueue()
+	}
+}
+
+// pressed reports whether the other names could not all have their time, were they
+// to wait until a slow first name has had its own.
+func (o *order) pressed() bool {
+	return !o.spread.Load() && time.Until(o.v.policy.Close(o.chance+1)) < 3*o.timeout
+}
+
+// passed takes a name's success. After the last, the yes waits for its evidence.
+func (o *order) passed(seen *observe.Observation) {
 	o.mu.Lock()
-	o.unproved--
-	all, stale := o.unproved == 0, time.Since(o.began) > maxSpread
+	o.passes = append(o.passes, seen)
+	all, stale := len(o.passes) == len(o.names), time.Since(o.began) > maxSpread
+	if all {
+		o.passing = nil
+	}
 	o.mu.Unlock()
 	switch {
 	case all && stale:
 		o.begin().enqueue()
 	case all:
-		o.settle(request.Verdict{})
-	case index == 0:
-		for i := 1; i < len(o.names); i++ {
-			(&check{order: o, index: uint8(i)}).enqueue()
-		}
+		o.v.observations.Keep(o)
+	default:
+		o.queueOthers()
 	}
 }
+
+// Evidence implements observe.Yes.
+func (o *order) Evidence() (batch uint64, seen []*observe.Observation) {
+	if o.over.Load() || o.need() == Unwanted {
+		o.abandon()
+		return 0, nil
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, pass := range o.passes {
+		pass.Account, pass.Key = o.account, o.key
+	}
+	if o.link != nil {
+		return o.batch, append([]*observe.Observation{o.link}, o.passes...)
+	}
+	return o.batch, o.passes
+}
+
+// Kept implements observe.Yes. It is the only way to a yes.
+func (o *order) Kept() { o.settle(request.Verdict{Checked: o.began.Unix()}) }
 
 // warn takes a passing no. A job hears of the first only, since each costs room in a lane.
 func (o *order) warn(verdict request.Verdict) {
@@ -145,7 +162,9 @@ func (o *order) settle(verdict request.Verdict) {
 // refuse settles an order that breaks a rule.
 func (o *order) refuse(verdict request.Verdict) {
 	if int(verdict.Name) < len(o.names) {
-		o.observe(verdict.Name, &observe.Observation{Problem: verdict.Problem.String(), Detail: verdict.Detail})
+		seen := o.observation(verdict.Name)
+		seen.Problem, seen.Detail = verdict.Problem.String(), verdict.Detail
+		o.v.observations.Note(o.batch, seen)
 	}
 	o.settle(verdict)
 }
@@ -171,13 +190,15 @@ func (o *order) expireAtDeadline() {
 	})
 }
 
-// observe completes and stores an observation of one name.
-func (o *order) observe(index uint8, seen *observe.Observation) {
-	seen.Request, seen.Name, seen.Method, seen.Time = o.id, o.names[index], o.method.String(), observationTime()
+// observation begins one of a name.
+func (o *order) observation(index uint8) *observe.Observation {
+	seen := &observe.Observation{
+		Request: o.id, Name: o.names[index], Method: o.methodOf(index).String(), Time: observationTime(), CAAOnly: o.caaOnly,
+	}
 	if o.isChallenge() {
 		seen.Order = o.hash
 	}
-	o.v.observations.Add(o.batch, seen)
+	return seen
 }
 
 // observationTime leaves out digits that would only cost disk space.

@@ -14,44 +14,76 @@ const (
 	maxFailures = 4
 	// maxThrottles is larger, since a host that asks for a pause is alive and has many good names.
 	maxThrottles = 24
+	// quietThrottles are not reported: a busy host refuses a few names in a hundred, at random.
+	quietThrottles = 3
 	// backoff multiplies the wait after each failure.
 	backoff = 6
 )
 
+// A step is how one step of an attempt began.
+type step struct {
+	started time.Time
+	stalled time.Duration // by the meter
+}
+
 // failed decides what follows a failed attempt, and tells the pool how the target behaved.
-func (c *check) failed(f *challenge.Failure, started time.Time) schedule.Outcome {
+func (c *check) failed(f *challenge.Failure, s *step) schedule.Signal {
 	v := c.order.v
-	switch f.Cause {
-	case challenge.Final:
+	switch {
+	case f.Cause == challenge.Final && f.FreshAfter > 0 && c.awaitFresh(f.FreshAfter):
+		return schedule.Answered
+	case f.Cause == challenge.Final:
 		c.order.settle(c.refusal(f))
-		return schedule.Outcome{Signal: schedule.Answered}
-	case challenge.Local:
+		return schedule.Answered
+	case f.Cause == challenge.Local:
 		v.canary.shortOf(f.Detail)
-		time.AfterFunc(c.firstWait(), c.enqueue)
-		return schedule.Outcome{}
-	case challenge.Throttled:
-		v.counters.throttled.Add(1)
-		c.throttles++
-		least := c.firstWait() * time.Duration(c.throttles) / 8
-		wait := max(least, min(f.RetryAfter, v.policy.Period/2))
-		c.retry(f, c.throttles < maxThrottles, wait)
-		// The name waits as long as it was told. Its neighbours wait less, since
-		// any tenant of a host can speak for it.
-		return schedule.Outcome{Signal: schedule.Throttled, Pause: min(wait, c.firstWait())}
+		c.excuse()
+		return schedule.NoSignal
+	case f.Cause == challenge.Throttled:
+		c.throttled(f)
+		return schedule.Throttled
+	case f.Problem != request.Unauthorized && v.meter.stalled()-s.stalled > c.order.timeout/10:
+		c.excuse() // the answer may have come unread, or the site have tired of waiting
+		return schedule.NoSignal
 	}
 	if f.Problem == request.Unauthorized {
 		c.blame(f) // the site itself reported an error
 	} else {
 		v.canary.doubt(doubt{
-			failure: f, since: started,
+			failure: f, since: s.started,
 			wanted: func() bool { return c.Priority() != schedule.Unwanted },
 			rule:   func(r ruling) { c.ruled(r, f) },
 		})
 	}
-	if f.Cause == challenge.Silent {
-		return schedule.Outcome{Signal: schedule.Silent}
+	return schedule.NoSignal
+}
+
+// awaitFresh looks a name up once more, when the resolver's cache can no longer hide
+// an edit that its owner made before asking. It reports whether it will.
+func (c *check) awaitFresh(wait time.Duration) bool {
+	o := c.order
+	wait = min(wait, o.v.policy.Period/2)
+	if c.refreshed || !o.hasTime(wait) {
+		return false
 	}
-	return schedule.Outcome{}
+	c.refreshed = true
+	time.AfterFunc(wait, c.enqueue)
+	return true
+}
+
+// throttled waits as long as the site asked. The host's other names do not, since
+// any tenant can speak for it: the pool finds their pace.
+func (c *check) throttled(f *challenge.Failure) {
+	v := c.order.v
+	v.counters.throttled.Add(1)
+	c.throttles++
+	wait := max(c.firstWait()*time.Duration(c.throttles)/8, min(f.RetryAfter, v.policy.Period/2))
+	if c.throttles > quietThrottles || c.order.isChallenge() || wait > c.firstWait()+time.Second {
+		c.retry(f, c.throttles < maxThrottles, wait)
+		return
+	}
+	v.counters.retries.Add(1)
+	time.AfterFunc(wait+rand.N(wait/4), c.enqueue)
 }
 
 func (c *check) ruled(r ruling, f *challenge.Failure) {
@@ -80,18 +112,14 @@ func (c *check) blame(f *challenge.Failure) {
 	c.retry(f, c.failures < maxFailures, min(wait, c.order.v.policy.Period/2))
 }
 
-// excuse tries again after a silence that may be the resolver's. It counts no
-// failure, but the name may be silent as well, so it joins those that are.
-func (c *check) excuse() {
-	c.silences = max(c.silences, 1)
-	time.AfterFunc(c.firstWait(), c.enqueue)
-}
+// excuse tries again after a failure that may be this operator's. It uses up no try.
+func (c *check) excuse() { time.AfterFunc(c.firstWait(), c.enqueue) }
 
 // retry tries again after at least wait, if that is allowed and there is time.
 func (c *check) retry(f *challenge.Failure, allowed bool, wait time.Duration) {
 	o := c.order
 	wait += rand.N(wait / 4) // so that seven operators do not all come back at once
-	if !allowed || o.isChallenge() && time.Until(o.deadline) < wait+minHurry {
+	if !allowed || !o.hasTime(wait) {
 		o.settle(c.refusal(f))
 		return
 	}

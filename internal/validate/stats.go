@@ -10,6 +10,7 @@ type Stats struct {
 	Pending     int64 // jobs and challenges that have no last verdict yet
 	Lookups     int   // names that are waiting for the resolver
 	Connections int   // names that are waiting for a site
+	Capacity    int   // names a second
 	// Failing says that the operator's own resolver or network is, so that it is
 	// giving no verdict on names that do not answer.
 	Failing          bool
@@ -37,6 +38,7 @@ func (v *Validator) Stats() Stats {
 		Pending:     c.pending.Load(),
 		Lookups:     v.prompt.lookups.Running() + v.patient.lookups.Running(),
 		Connections: v.prompt.visits.Running() + v.patient.visits.Running(),
+		Capacity:    v.Capacity(),
 		Failing:     v.Failing(),
 		SuffixList:  v.SuffixListDate(),
 		Yes:         c.yes.Load(),

@@ -4,14 +4,16 @@
 // A request first meets the rules that need no network (package rules). Each name
 // then takes two steps, each of which waits its turn in a pool (package schedule):
 // the lookups, for CAA and for addresses or TXT records (packages resolver and
-// caa), and the visit to the site (packages challenge and guard). A failure that
-// may pass is tried again, and counts only if the canary shows that this
-// operator's own resolver and network were working. Package observe keeps what
-// each attempt saw.
+// caa), and the visit to the site (packages challenge and guard). A step always has
+// its whole time-out. A failure that may pass is tried again, and counts only if
+// this operator's own CPU, resolver and network were working. Package observe
+// keeps what each attempt saw, and no yes leaves before that is synced.
+//
+// The validator does not cope with too much work by hurrying. It says how much it
+// can take ([Validator.Capacity], [Validator.Claim]), so that no more is promised.
 package validate
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"hash/maphash"
@@ -20,56 +22,15 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/storage/disk"
 	"github.com/lantern-trust/lantern/internal/validate/caa"
 	"github.com/lantern-trust/lantern/internal/validate/challenge"
 	"github.com/lantern-trust/lantern/internal/validate/guard"
 	"github.com/lantern-trust/lantern/internal/validate/observe"
 	"github.com/lantern-trust/lantern/internal/validate/resolver"
 	"github.com/lantern-trust/lantern/internal/validate/schedule"
-	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
-	"github.com/lantern-trust/lantern/request"
 )
-
-// A Need says how much a verdict is still wanted.
-type Need int32
-
-// The needs, greatest first.
-const (
-	Urgent   = Need(schedule.Urgent)   // it can change the outcome
-	Spare    = Need(schedule.Spare)    // worth having, when nothing urgent waits
-	Unwanted = Need(schedule.Unwanted) // the job is dropped, with no further verdict
-)
-
-// A Job asks for a verdict on a request whose proof has been verified.
-type Job struct {
-	ID      request.ID
-	Request *request.Request
-	// Batch is the batch that took the request. Earlier batches' jobs go first,
-	// since they are nearer their last chance.
-	Batch uint64
-	// Reserve puts the job behind the others of its batch.
-	Reserve bool
-	// Need is asked often and under locks, so it should be an atomic load.
-	Need func() Need
-	// Done must not block. It gets at most one passing no, and then at most one
-	// yes or final no.
-	Done func(request.Verdict)
-}
-
-// A Challenge asks for a verdict on one name of an ACME order: the rules for
-// names, the challenge itself, and CAA.
-type Challenge struct {
-	Order      mtc.Hash
-	Batch      uint64 // the order's
-	Name       string // a wildcard keeps its "*."
-	Method     request.Method
-	Thumbprint string // of the account key
-	Deadline   time.Time
-	// Done must not block. It is called once, by the deadline. A ServerInternal
-	// that is not final means that this operator could not tell.
-	Done func(request.Verdict)
-}
 
 const (
 	// AccountPath, between an operator's URL and a thumbprint, makes an account's URI.
@@ -78,10 +39,8 @@ const (
 	// namesPerCore, a second, is about what a core can check. Lookups alone are
 	// cheaper, and a burst of them at full speed would flood the resolver.
 	namesPerCore = 5000
-	// maxLookups bounds the names that are waiting for the resolver.
-	maxLookups = 12_000
-	// minHurry leaves time for a lost SYN to be sent again.
-	minHurry = 1500 * time.Millisecond
+	// maxLookups bounds the names that are waiting for the resolver. Each has a goroutine, and no socket.
+	maxLookups = 24_000
 )
 
 // A tier has a pool for each step of a check.
@@ -100,6 +59,7 @@ type Validator struct {
 	observations *observe.Writer
 	seed         maphash.Seed
 	counters     counters
+	meter        meter
 
 	// Names that have met silence are retried in a tier of their own, where they
 	// take no slot from the rest.
@@ -108,21 +68,21 @@ type Validator struct {
 
 // New returns a Validator that keeps its observations in dir. It sends nothing,
 // and queues what is submitted, until Run is called.
-func New(p *policy.Policy, cfg Config, dir string, log *slog.Logger) (*Validator, error) {
-	return newValidator(p, cfg, dir, log, guard.From(cfg.SourceAddress))
+func New(p *policy.Policy, cfg Config, d disk.Disk, dir string, log *slog.Logger) (*Validator, error) {
+	return newValidator(p, cfg, d, dir, log, guard.From(cfg.SourceAddress))
 }
 
-func newValidator(p *policy.Policy, cfg Config, dir string, log *slog.Logger, dial guard.DialFunc) (*Validator, error) {
+func newValidator(p *policy.Policy, cfg Config, d disk.Disk, dir string, log *slog.Logger, dial guard.DialFunc) (*Validator, error) {
 	if err := cfg.Check(); err != nil {
 		return nil, fmt.Errorf("validation: %w", err)
 	}
 	cfg = cfg.withDefaults(p)
-	v := &Validator{policy: p, config: cfg, log: log, seed: maphash.MakeSeed()}
+	v := &Validator{policy: p, config: cfg, log: log, seed: maphash.MakeSeed(), meter: meter{origin: time.Now()}}
 	var err error
 	if v.Rules, err = LoadRules(p, cfg); err != nil {
 		return nil, fmt.Errorf("validation: %w", err)
 	}
-	if v.observations, err = observe.Open(dir, p, int64(cfg.ObservationsMiB)<<20, log); err != nil {
+	if v.observations, err = observe.Open(d, dir, p, int64(cfg.ObservationsMiB)<<20, log); err != nil {
 		return nil, fmt.Errorf("opening observations: %w", err)
 	}
 	if v.resolver, err = cfg.dialResolver(); err != nil {
@@ -134,27 +94,37 @@ func newValidator(p *policy.Policy, cfg Config, dir string, log *slog.Logger, di
 		HTTPPort: uint16(cfg.HTTPPort), HTTPSPort: uint16(cfg.HTTPSPort),
 	}
 	v.canary = newCanary(p, v.sites, cfg, log)
-	v.prompt = v.newTier(maxLookups*3/4, cfg.MaxConnections*3/4, 32)
-	// Few answers come to widen a target's bound in this tier, so it starts wider.
-	v.patient = v.newTier(maxLookups/4, cfg.MaxConnections/4, 128)
+	v.prompt = v.newTier(maxLookups*7/8, cfg.MaxConnections*7/8, 16)
+	v.patient = v.newTier(maxLookups/8, cfg.MaxConnections/8, 0)
 	return v, nil
 }
 
-func (v *Validator) newTier(lookups, visits, targetInitial int) tier {
+// newTier keeps one slot in so many for challenges, or none.
+func (v *Validator) newTier(lookups, visits, reserveOneIn int) tier {
 	pool := func(slots, runnablePerCore int, pace func() int) *schedule.Pool {
-		targetMax := max(1, slots/3)
-		return schedule.New(schedule.Limits{
-			Running:       slots,
-			Rate:          namesPerCore * runtime.GOMAXPROCS(0),
-			TargetInitial: min(targetInitial, targetMax),
-			TargetMax:     targetMax,
-			MinHurry:      minHurry,
-			Room:          schedule.RunQueueRoom(runnablePerCore),
-			Pace:          pace,
-		})
+		limits := schedule.Limits{
+			Slots:       slots,
+			Rate:        namesPerCore * runtime.GOMAXPROCS(0),
+			Window:      min(32, max(1, slots/4)),
+			TargetSlots: max(1, slots/4),
+			Linger:      v.linger(),
+			Timeout:     v.config.Timeout.Duration,
+			Memory:      2 * v.policy.Period,
+			Room:        schedule.RunQueueRoom(runnablePerCore),
+			Pace:        pace,
+		}
+		if reserveOneIn > 0 {
+			limits.Reserved = slots / reserveOneIn
+		}
+		return schedule.New(limits)
 	}
 	// When CPU is short, names that are half checked go first.
 	return tier{lookups: pool(lookups, 8, v.resolver.Pace), visits: pool(visits, 16, nil)}
+}
+
+// linger is longer than nearly every answer takes.
+func (v *Validator) linger() time.Duration {
+	return clamp(v.config.Timeout.Duration/15, 500*time.Millisecond, 2*time.Second)
 }
 
 func (v *Validator) pools() []*schedule.Pool {
@@ -170,6 +140,7 @@ func (v *Validator) Run(ctx context.Context) error {
 		checking.Go(func() { pool.Run(ctx) })
 	}
 	checking.Go(func() { v.canary.run(ctx) })
+	checking.Go(func() { v.measure(ctx) })
 	checking.Go(func() { v.keepFresh(ctx, v.log) })
 	writeCtx, stopWriting := context.WithCancel(context.WithoutCancel(ctx))
 	writing.Go(func() { v.observations.Run(writeCtx) })
@@ -179,47 +150,10 @@ func (v *Validator) Run(ctx context.Context) error {
 	return nil
 }
 
-// Submit queues a job. It never blocks.
-func (v *Validator) Submit(job Job) {
-	v.counters.pending.Add(1)
-	var domain uint64
-	if names := job.Request.Names; len(names) > 0 {
-		domain = v.domainKey(names[0])
-	}
-	v.prompt.lookups.Add(&arrival{v, job}, domain, maphash.Bytes(v.seed, job.Request.Account))
-}
-
-// SubmitChallenge queues a challenge. It never blocks, and does not call Done itself.
-func (v *Validator) SubmitChallenge(c Challenge) {
-	v.counters.pending.Add(1)
-	o := &order{
-		v: v, hash: c.Order, batch: c.Batch, names: []string{c.Name}, method: c.Method,
-		thumbprint: c.Thumbprint, account: maphash.String(v.seed, c.Thumbprint),
-		cohort:   cohort(v.policy.OpenBatch(time.Now()), false),
-		deadline: c.Deadline, need: func() Need { return Urgent }, done: c.Done,
-	}
-	if verdict := cmp.Or(v.checkNameAndMethod(c.Name, 0, c.Method), checkMethod(c.Method)); !verdict.Yes() {
-		go o.refuse(verdict)
-		return
-	}
-	o.expireAtDeadline()
-	o.begin().enqueue()
-}
-
-// Link notes that the challenges of an ACME order were made for a request.
-func (v *Validator) Link(id request.ID, order mtc.Hash) {
-	v.observations.Add(id.Batch(), &observe.Observation{Request: id, Order: order, Time: observationTime()})
-}
-
 // Yield starts nothing for d, to leave the CPU to more pressing work. It replaces
 // the last call, so zero ends a pause.
 func (v *Validator) Yield(d time.Duration) {
 	for _, pool := range v.pools() {
 		pool.Hold(d)
 	}
-}
-
-// domainKey stands for a name's name servers, which a stub resolver cannot see.
-func (v *Validator) domainKey(name string) uint64 {
-	return maphash.String(v.seed, v.RegisteredDomain(name))
 }

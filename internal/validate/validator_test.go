@@ -1,6 +1,7 @@
 package validate
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"net/http"
 	"slices"
@@ -87,7 +88,7 @@ func TestRetries(t *testing.T) {
 			out.WriteHeader(http.StatusTooManyRequests)
 		}, w.honest(r, "a.test")))
 		began := time.Now()
-		w.check(r, outcome{retried: true})
+		w.check(r, outcome{})
 		if waited := time.Since(began); waited < w.policy.Period/2 {
 			w.Errorf("came back after %v, before the longest pause allowed", waited)
 		}
@@ -97,7 +98,7 @@ func TestRetries(t *testing.T) {
 		r, c := w.honestSites("a.test"), make(verdicts, 1)
 		o := &order{
 			v: v, hash: r.OrderID(w.policy), names: r.Names, method: r.Method, thumbprint: w.thumbprint(r),
-			need: urgent, done: func(verdict request.Verdict) { c <- verdict },
+			timeout: patience, need: urgent, done: func(verdict request.Verdict) { c <- verdict },
 		}
 		first := o.begin()
 		o.began = o.began.Add(-2 * maxSpread)
@@ -190,7 +191,7 @@ func TestSilentHostHoldsUpNobody(t *testing.T) {
 	for i := range 100 {
 		w.expect(w.submit(v, w.honestSites(fmt.Sprintf("good%d.test", i)), urgent), outcome{})
 	}
-	if s := v.Stats(); len(w.dials()) != 32+100 || s.Pending != 1000 || s.Yes != 100 {
+	if s := v.Stats(); len(w.dials()) > w.config.MaxConnections/4+100 || s.Pending != 1000 || s.Yes != 100 {
 		t.Errorf("%d connections in all, and %+v", len(w.dials()), s)
 	}
 }
@@ -255,13 +256,18 @@ func TestObservations(t *testing.T) {
 	w.serve("a.test", failFirst(1, reply(502, ""), w.honest(r, "a.test")))
 	w.expect(w.submit(v, r, urgent), outcome{retried: true})
 	w.expect(w.submitChallenge(v, acme, patience), outcome{})
-	v.Link(acme.ID(w.policy), acme.OrderID(w.policy))
+	vouched := make(verdicts, 1)
+	v.Vouch(w.job(acme, vouched), acme.OrderID(w.policy), 1)
+	w.expect(vouched, outcome{})
 	stop()
 
 	var got []string
 	for _, r := range []*request.Request{r, acme} {
 		found, err := observe.ForRequest(w.dir, r.ID(w.policy))
 		w.must(err)
+		if last := found[len(found)-1]; last.Account != w.thumbprint(r) || last.Key != sha256.Sum256(r.Key) {
+			t.Errorf("the evidence does not name the account and the key: %+v", last)
+		}
 		for _, o := range found {
 			got = append(got, fmt.Sprintf("%s %s %q %v %v %d %q", o.Name, o.Method, o.Records, o.Addresses, o.Hops[0].Address, o.Hops[0].Status, o.Problem))
 		}

@@ -22,6 +22,7 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/storage/disk"
 	"github.com/lantern-trust/lantern/internal/validate/guard"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -39,6 +40,7 @@ type world struct {
 	testing.TB
 	policy *policy.Policy
 	config Config
+	disk   disk.Disk
 	dir    string
 	plain  *httptest.Server
 	secure *httptest.Server
@@ -227,7 +229,7 @@ func failWith(err error) guard.DialFunc {
 
 // start runs a Validator until stop is called or the test ends.
 func (w *world) start() (v *Validator, stop func()) {
-	v, err := newValidator(w.policy, w.config, w.dir, slog.New(slog.DiscardHandler), w.dial)
+	v, err := newValidator(w.policy, w.config, w.disk, w.dir, slog.New(slog.DiscardHandler), w.dial)
 	w.must(err)
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
@@ -303,8 +305,14 @@ type verdicts chan request.Verdict
 
 func (w *world) submit(v *Validator, r *request.Request, need func() Need) verdicts {
 	c := make(verdicts, 8)
-	v.Submit(Job{ID: r.ID(w.policy), Request: r, Need: need, Done: func(verdict request.Verdict) { c <- verdict }})
+	job := w.job(r, c)
+	job.Need = need
+	v.Submit(job)
 	return c
+}
+
+func (w *world) job(r *request.Request, c verdicts) Job {
+	return Job{ID: r.ID(w.policy), Request: r, Need: urgent, Done: func(verdict request.Verdict) { c <- verdict }}
 }
 
 func (w *world) next(c verdicts) request.Verdict {

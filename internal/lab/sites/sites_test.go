@@ -61,7 +61,7 @@ func verdicts(t *testing.T, n *Internet, pop *population.Population, operator in
 	if hasty {
 		config.Timeout.Duration = 500 * time.Millisecond
 	}
-	v, err := validate.New(pop.Policy(), config, t.TempDir(), slog.New(slog.DiscardHandler))
+	v, err := validate.New(pop.Policy(), config, nil, t.TempDir(), slog.New(slog.DiscardHandler))
 	check(t, err)
 	var running, waiting sync.WaitGroup
 	running.Go(func() { _ = v.Run(t.Context()) })

@@ -4,14 +4,17 @@ import (
 	"bytes"
 	"crypto/rand"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/storage/disk"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -21,16 +24,17 @@ const now = 1000
 
 func open(t *testing.T, dir string, budget int64) *Writer {
 	p, _ := policytest.New(policy.Policy{Start: time.Now().Add(-now * time.Hour).Truncate(time.Second)}, 7)
-	w, err := Open(dir, p, budget, slog.New(slog.DiscardHandler))
+	w, err := Open(nil, dir, p, budget, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}
+	t.Cleanup(w.files.close)
 	return w
 }
 
 func add(w *Writer, batch uint64, name string) request.ID {
-	id := (&request.Request{Batch: batch, Names: []string{name}}).ID(w.policy)
-	w.Add(batch, &Observation{Request: id, Time: time.Now(), Name: name})
+	id := (&request.Request{Batch: batch, Names: []string{name}}).ID(w.files.policy)
+	w.Note(batch, &Observation{Request: id, Time: time.Now(), Name: name})
 	return id
 }
 
@@ -45,10 +49,10 @@ func TestFailures(t *testing.T) {
 	dir := t.TempDir()
 	w := open(t, dir, 1<<20)
 	for i, name := range []string{"a.test", "b.test", "c.test", "d.test"} {
-		w.Add(now-1+uint64(i/2), &Observation{Time: time.Unix(int64(i), 0), Name: name, Problem: "dns"})
+		w.Note(now-1+uint64(i/2), &Observation{Time: time.Unix(int64(i), 0), Name: name, Problem: "dns"})
 	}
-	w.Add(now, &Observation{Time: time.Now(), Name: "liar.test", Records: []string{`","problem":"dns`}})
-	w.flush()
+	w.Note(now, &Observation{Time: time.Now(), Name: "liar.test", Records: []string{`","problem":"dns`}})
+	w.writeNotes()
 	if found, err := Failures(dir, 3); err != nil || len(found) != 3 || found[0].Name != "b.test" || found[2].Name != "d.test" {
 		t.Errorf("found %+v, %v", found, err)
 	}
@@ -60,10 +64,10 @@ func TestSearch(t *testing.T) {
 	id := add(w, now, "a.test")
 	add(w, now, "www.a.test")
 	add(w, now-1, "a.test")
-	w.Add(now, &Observation{Name: "liar.test", Detail: `","name":"a.test"`})
-	w.flush()
+	w.Note(now, &Observation{Name: "liar.test", Detail: `","name":"a.test"`})
+	w.writeNotes()
 	add(w, now, "a.test")
-	w.flush()
+	w.writeNotes()
 	expect(t, dir, "a.test", 3)
 	expect(t, dir, "b.test", 0)
 	if found, err := ForRequest(dir, id); err != nil || len(found) != 2 || found[0].Request != id {
@@ -71,7 +75,7 @@ func TestSearch(t *testing.T) {
 	}
 }
 
-func TestBudgetDropsTheOldest(t *testing.T) {
+func TestBudgetDropsTheOldestNotes(t *testing.T) {
 	const budget = 200 << 10
 	dir := t.TempDir()
 	for round := range 40 {
@@ -79,7 +83,7 @@ func TestBudgetDropsTheOldest(t *testing.T) {
 		for i := range 500 {
 			add(w, now-2+uint64(round/15), fmt.Sprintf("%d-%d.test", round, i))
 		}
-		w.flush()
+		w.writeNotes()
 		files, err := listFiles(dir)
 		var total int64
 		for _, f := range files {
@@ -96,24 +100,28 @@ func TestBudgetDropsTheOldest(t *testing.T) {
 func TestKeptUntilTheCertificateExpires(t *testing.T) {
 	dir := t.TempDir()
 	w := open(t, dir, 1<<20)
-	oldestLive := now - uint64(w.policy.WindowLength) - w.policy.Lifetime
-	add(w, oldestLive, "live.test")
-	add(w, oldestLive-1, "expired.test")
-	w.flush()
+	oldestLive := now - uint64(w.files.policy.WindowLength) - w.files.policy.Lifetime
+	w.Keep(&yes{batch: oldestLive, name: "live.test"})
+	w.Keep(&yes{batch: oldestLive - 1, name: "expired.test"})
+	w.writeEvidence()
+	w.files.budget = 1
+	add(w, now, "junk.test")
+	w.writeNotes()
 	expect(t, dir, "live.test", 1)
 	expect(t, dir, "expired.test", 0)
+	expect(t, dir, "junk.test", 0)
 }
 
 func TestTornAndDamagedFiles(t *testing.T) {
 	dir := t.TempDir()
 	w := open(t, dir, 1<<20)
 	add(w, now, "before.test")
-	w.flush()
-	whole := w.files[0].size
+	w.writeNotes()
+	whole := w.files.all[0].size
 	add(w, now, "torn.test")
-	w.flush()
-	path := w.files[0].path(dir)
-	for size := w.files[0].size - 1; size >= whole; size-- {
+	w.writeNotes()
+	path := w.files.all[0].path(dir)
+	for size := w.files.all[0].size - 1; size >= whole; size-- {
 		if err := os.Truncate(path, size); err != nil {
 			t.Fatal(err)
 		}
@@ -121,7 +129,7 @@ func TestTornAndDamagedFiles(t *testing.T) {
 	}
 	w = open(t, dir, 1<<20)
 	add(w, now, "after.test")
-	w.flush()
+	w.writeNotes()
 	if err := os.WriteFile(path, []byte(rand.Text()), 0o600); err != nil {
 		t.Fatal(err)
 	}
@@ -137,15 +145,67 @@ func TestFailingDiskLosesOnlyItsOwnTime(t *testing.T) {
 		t.Fatal(err)
 	}
 	add(w, now, "lost.test")
-	w.flush()
+	w.writeNotes()
 	if err := os.Mkdir(dir, 0o700); err != nil {
 		t.Fatal(err)
 	}
 	add(w, now, "kept.test")
-	w.flush()
+	w.writeNotes()
 	expect(t, dir, "kept.test", 1)
 	if _, lost := w.Usage(); lost != 1 {
 		t.Errorf("%d counted as lost", lost)
+	}
+}
+
+type yes struct {
+	batch          uint64
+	name           string
+	unwanted, kept bool
+}
+
+func (y *yes) Evidence() (uint64, []*Observation) {
+	if y.unwanted {
+		return 0, nil
+	}
+	return y.batch, []*Observation{{Name: y.name}}
+}
+
+func (y *yes) Kept() { y.kept = true }
+
+// A failingFile cannot be synced while its path is the broken one.
+type failingFile struct {
+	disk.File
+	broken *func(path string) bool
+}
+
+func (f failingFile) Sync() error {
+	if (*f.broken)(f.Name()) {
+		return syscall.EIO
+	}
+	return f.File.Sync()
+}
+
+func TestNoYesBeforeItsEvidenceIsSynced(t *testing.T) {
+	for _, part := range []string{"the file", "the folder"} {
+		dir := t.TempDir()
+		w := open(t, dir, 1<<20)
+		broken := func(path string) bool { return (path == dir) == (part == "the folder") }
+		w.files.disk = func(path string, flag int, perm fs.FileMode) (disk.File, error) {
+			f, err := os.OpenFile(path, flag, perm)
+			return failingFile{f, &broken}, err
+		}
+		waiting, dropped := &yes{batch: now, name: "a.test"}, &yes{batch: now, name: "b.test"}
+		w.Keep(waiting)
+		w.Keep(dropped)
+		if w.writeEvidence(); waiting.kept || !w.Failing() {
+			t.Fatalf("%s was not synced, and the yes left or nothing says so", part)
+		}
+		broken, dropped.unwanted = func(string) bool { return false }, true
+		if w.writeEvidence(); !waiting.kept || dropped.kept || w.Failing() {
+			t.Errorf("once %s could be synced: %+v and %+v", part, waiting, dropped)
+		}
+		expect(t, dir, "a.test", 1)
+		expect(t, dir, "b.test", 0)
 	}
 }
 

@@ -12,15 +12,15 @@ func TestOnlyATornEndIsNoDamage(t *testing.T) {
 	dir := t.TempDir()
 	w := open(t, dir, 1<<20)
 	add(w, now, "a.test")
-	w.flush()
+	w.writeNotes()
 	safe, _ := w.Usage()
 	for range 2 {
 		for i := range 5 {
 			add(w, now, fmt.Sprintf("%d.test", i))
 		}
-		w.flush()
+		w.writeNotes()
 	}
-	path := w.files[0].path(dir)
+	path := w.files.all[0].path(dir)
 	whole, err := os.ReadFile(path)
 	leave := func(parts ...[]byte) {
 		if err == nil {

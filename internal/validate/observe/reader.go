@@ -26,8 +26,13 @@ func ForRequest(dir string, id request.ID) ([]Observation, error) {
 	inBatch := func(batch uint64) bool { return batch == id.Batch() }
 	found, err := search(dir, inBatch, `"request":"`+id.String()+`"`)
 	if i := slices.IndexFunc(found, func(o Observation) bool { return o.Name == "" }); i >= 0 {
-		order, _ := found[i].Order.MarshalText() // cannot fail
-		found, err = search(dir, inBatch, `"order":"`+string(order)+`"`)
+		link := found[i]
+		order, _ := link.Order.MarshalText() // cannot fail
+		challenges, orderErr := search(dir, inBatch, `"order":"`+string(order)+`"`)
+		for i := range challenges {
+			challenges[i].Key = link.Key
+		}
+		found, err = append(challenges, found...), errors.Join(err, orderErr)
 	}
 	return slices.DeleteFunc(found, func(o Observation) bool { return o.Name == "" }), err
 }

@@ -1,169 +1,162 @@
 package observe
 
 import (
-	"bytes"
-	"cmp"
 	"context"
-	"encoding/json"
-	"errors"
-	"io/fs"
 	"log/slog"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/klauspost/compress/zstd"
-
+	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/storage/disk"
 	"github.com/lantern-trust/lantern/policy"
 )
 
 const (
-	flushInterval = 500 * time.Millisecond
-	// maxBuffered bounds the memory that a stalled disk can cost.
-	maxBuffered = 64 << 20
-	// filesInBudget sets the size of a file, and so how much is pruned at a time.
-	filesInBudget = 16
-	// window is how far back compression looks, and what a reader must hold.
-	window = 128 << 10
+	// notesInterval is the time between writes of notes, and between tries at a failing disk.
+	notesInterval = 500 * time.Millisecond
+	// maxNotes bounds the memory that a stalled disk can cost in notes.
+	maxNotes = 64 << 20
 )
 
-// A Writer stores observations within a disk budget. It is safe for concurrent use.
+// A Yes waits for its evidence to be on disk.
+type Yes interface {
+	// Evidence returns the batch in which the request was made, and what was
+	// seen. It returns no observations if the yes is no longer wanted.
+	Evidence() (batch uint64, seen []*Observation)
+	// Kept says that the evidence is synced. It must not block.
+	Kept()
+}
+
+// A Writer stores observations. It is safe for concurrent use.
 type Writer struct {
-	dir    string
-	policy *policy.Policy
-	budget int64
-	log    *slog.Logger
-	size   atomic.Int64
-	lost   atomic.Uint64
+	files   *files // belongs to Run
+	gap     time.Duration
+	log     *slog.Logger
+	wake    chan struct{}
+	lost    atomic.Uint64
+	failing atomic.Bool
 
 	mu       sync.Mutex
-	pending  map[uint64][]*Observation // by batch
-	buffered int
-
-	// These belong to Run.
-	text    bytes.Buffer
-	encoder *zstd.Encoder
-	files   []*file          // oldest first
-	current map[uint64]*file // by batch: those that may be appended to
-	failing bool
+	yeses    []Yes
+	notes    map[uint64][]*Observation // by batch
+	buffered int                       // the size of notes
 }
 
-// Open returns a Writer that keeps at most budget bytes in dir.
-func Open(dir string, p *policy.Policy, budget int64, log *slog.Logger) (*Writer, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, err
-	}
-	files, err := listFiles(dir)
+// Open returns a Writer for dir, in which notes may take budget bytes.
+func Open(d disk.Disk, dir string, p *policy.Policy, budget int64, log *slog.Logger) (*Writer, error) {
+	files, err := openFiles(d, dir, p, budget)
 	if err != nil {
 		return nil, err
 	}
-	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest),
-		zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(window), zstd.WithSingleSegment(false))
-	if err != nil {
-		return nil, err
-	}
-	w := &Writer{
-		dir: dir, policy: p, budget: budget, log: log, encoder: encoder, files: files,
-		pending: make(map[uint64][]*Observation), current: make(map[uint64]*file),
-	}
-	for _, f := range files {
-		w.size.Add(f.size)
-	}
-	return w, nil
+	return &Writer{
+		files: files, gap: min(max(p.Period/600, 10*time.Millisecond), 50*time.Millisecond), log: log,
+		wake: make(chan struct{}, 1), notes: make(map[uint64][]*Observation),
+	}, nil
 }
 
-// Add queues an observation of a request that was made in the given batch. It never
-// waits for the disk. It keeps o, since encoding many together is much cheaper.
-func (w *Writer) Add(batch uint64, o *Observation) {
+// Keep queues a yes. If the disk fails, the yes waits until it works again.
+func (w *Writer) Keep(yes Yes) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.buffered > maxBuffered {
+	if w.yeses = append(w.yeses, yes); len(w.yeses) == 1 {
+		select {
+		case w.wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// Note queues an observation on which no yes rests, of a request that was made in
+// the given batch. It keeps o, since encoding many together is much cheaper.
+func (w *Writer) Note(batch uint64, o *Observation) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.buffered > maxNotes {
 		w.lost.Add(1)
 		return
 	}
-	w.pending[batch] = append(w.pending[batch], o)
+	w.notes[batch] = append(w.notes[batch], o)
 	w.buffered += o.size()
 }
 
-// Usage returns the bytes on disk, and how many observations could not be written.
-func (w *Writer) Usage() (size int64, lost uint64) { return w.size.Load(), w.lost.Load() }
+// Usage returns the bytes on disk, and how many notes could not be written.
+func (w *Writer) Usage() (size int64, lost uint64) { return w.files.size.Load(), w.lost.Load() }
 
-// Run writes until ctx ends, and then writes what is left.
+// Failing reports whether yeses are waiting because the last write failed.
+func (w *Writer) Failing() bool { return w.failing.Load() }
+
+// Run writes until ctx ends, and then writes the notes that are left. A yes after
+// a quiet spell is synced at once, and those that follow share their syncs.
 func (w *Writer) Run(ctx context.Context) {
-	tick := time.NewTicker(flushInterval)
+	defer w.files.close()
+	tick := time.NewTicker(notesInterval)
 	defer tick.Stop()
-	for running := true; running; w.flush() {
+	for {
 		select {
+		case <-w.wake:
+			w.writeEvidence()
+			pace.For(ctx, w.gap)
 		case <-tick.C:
+			w.writeNotes()
+			if w.Failing() {
+				w.writeEvidence()
+			}
 		case <-ctx.Done():
-			running = false
-		}
-	}
-}
-
-func (w *Writer) flush() {
-	w.mu.Lock()
-	pending := w.pending
-	w.pending, w.buffered = make(map[uint64][]*Observation), 0
-	w.mu.Unlock()
-	for batch, observations := range pending {
-		w.text.Reset()
-		lines := json.NewEncoder(&w.text)
-		for _, o := range observations {
-			if lines.Encode(o) != nil {
-				w.lost.Add(1)
-			}
-		}
-		err := w.write(batch, w.encoder.EncodeAll(w.text.Bytes(), nil))
-		if err != nil {
-			w.lost.Add(uint64(len(observations)))
-			if !w.failing {
-				w.log.Error("observations are being lost", "error", err)
-			}
-		}
-		w.failing = err != nil
-	}
-	w.prune()
-}
-
-func (w *Writer) write(batch uint64, frame []byte) error {
-	f := w.current[batch]
-	if f == nil || f.size > w.budget/filesInBudget {
-		f = &file{batch: batch, stamp: time.Now().UnixNano()}
-	}
-	delete(w.current, batch)
-	out, err := os.OpenFile(f.path(w.dir), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	if err != nil {
-		return err
-	}
-	if at, listed := slices.BinarySearchFunc(w.files, f, byAge); !listed {
-		w.files = slices.Insert(w.files, at, f)
-	}
-	n, err := out.Write(frame)
-	f.size += int64(n)
-	w.size.Add(int64(n))
-	if err = cmp.Or(err, out.Close()); err == nil || n == 0 {
-		w.current[batch] = f
-	}
-	return err
-}
-
-// prune removes the oldest files while they are over budget or of no live certificate.
-func (w *Writer) prune() {
-	for len(w.files) > 0 {
-		f := w.files[0]
-		if w.size.Load() <= w.budget && time.Now().Before(w.policy.NotAfter(f.batch+w.policy.Lifetime)) {
+			w.writeNotes()
 			return
 		}
-		if err := os.Remove(f.path(w.dir)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			w.log.Error("old observations cannot be removed", "error", err)
+	}
+}
+
+func (w *Writer) writeEvidence() {
+	w.mu.Lock()
+	yeses := w.yeses
+	w.yeses = nil
+	w.mu.Unlock()
+	evidence := make(map[uint64][]*Observation)
+	yeses = slices.DeleteFunc(yeses, func(yes Yes) bool {
+		batch, seen := yes.Evidence()
+		if len(seen) > 0 {
+			evidence[batch] = append(evidence[batch], seen...)
 		}
-		if w.current[f.batch] == f {
-			delete(w.current, f.batch)
+		return len(seen) == 0
+	})
+	for batch, seen := range evidence {
+		if err := w.files.append(series{batch: batch}, seen); err != nil {
+			w.putBack(yeses, err)
+			return
 		}
-		w.files = w.files[1:]
-		w.size.Add(-f.size)
+	}
+	if w.failing.Swap(false) && len(yeses) > 0 {
+		w.log.Info("observations are being written again")
+	}
+	for _, yes := range yeses {
+		yes.Kept()
+	}
+}
+
+func (w *Writer) putBack(yeses []Yes, err error) {
+	if !w.failing.Swap(true) {
+		w.log.Error("observations cannot be written, so this operator says yes to nothing", "error", err)
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.yeses = append(yeses, w.yeses...)
+}
+
+func (w *Writer) writeNotes() {
+	w.mu.Lock()
+	notes := w.notes
+	w.notes, w.buffered = make(map[uint64][]*Observation), 0
+	w.mu.Unlock()
+	for batch, seen := range notes {
+		if w.Failing() || w.files.append(series{batch: batch, notes: true}, seen) != nil {
+			w.lost.Add(uint64(len(seen)))
+		}
+	}
+	if err := w.files.prune(); err != nil {
+		w.log.Error("old observations cannot be removed", "error", err)
 	}
 }

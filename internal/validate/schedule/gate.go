@@ -1,63 +1,142 @@
 package schedule
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
-// throttleStreak is how many refusals in a row show that a whole target is
-// throttling, and not one of its tenants.
-const throttleStreak = 8
-
-// A gate bounds the tasks in flight to one target. Like a TCP window, the bound
-// doubles each round trip while the target keeps up, and creeps once it has pushed back.
+// A gate stands before one target. Like a TCP window, its window doubles each
+// round trip while the target keeps up.
 type gate struct {
-	busy    int
-	bound   float64
+	target  uint64
+	running int // tasks in flight
+	working int // those of them that are not lingering
+	window  int
 	waiting queue
 	listed  bool // among the pool's ready gates
+	watched bool // likewise, its watched ones
 
-	cautious bool
-	refusals int // in a row
-	paused   bool
-	latency  time.Duration // of the slower recent answers
-	lastUsed time.Time
+	// A watched gate is measured in rounds.
+	began, ticked  time.Time
+	taken, refused int // tasks in this round
+	throttle       throttle
+	limit          float64 // tasks a second that the target is good for; zero if it keeps up
+	claimed        float64 // the weight of the claims that it would not have got through yet
 }
 
-func (g *gate) open() bool { return !g.paused && g.busy < int(g.bound) }
-
-func (g *gate) idle() bool { return g.busy == 0 && !g.paused && g.waiting.empty() }
-
-// answered widens the gate, if it is in use.
-func (g *gate) answered(took time.Duration, limit int) {
-	g.refusals = 0
-	g.latency = max(took, g.latency-g.latency/32)
-	if float64(2*g.busy) < g.bound {
-		return
+func (p *Pool) gate(target uint64) *gate {
+	g := p.gates[target]
+	if g == nil {
+		g = &gate{target: target, window: p.limits.Window}
+		p.gates[target] = g
 	}
-	step := 1.0
-	if g.cautious {
-		step = 1 / g.bound
-	}
-	g.bound = min(g.bound+step, float64(limit))
+	return g
 }
 
-// silent takes back growth, but no more: on a shared host silence is mostly one
+func (p *Pool) isOpen(g *gate) bool {
+	return g.working < g.window && g.running < p.limits.TargetSlots && g.throttle.open()
+}
+
+// enlist gives a gate a turn, if it has room and a queue.
+func (p *Pool) enlist(g *gate) {
+	if !g.listed && !g.waiting.empty() && p.isOpen(g) {
+		g.listed, p.ready = true, append(p.ready, g)
+	}
+}
+
+// nextGate takes the turn of the first ready gate that has not closed meanwhile.
+func (p *Pool) nextGate() *gate {
+	for len(p.ready) > 0 {
+		g := p.ready[0]
+		g.listed, p.ready = false, p.ready[1:]
+		if p.isOpen(g) {
+			return g
+		}
+	}
+	return nil
+}
+
+func (g *gate) enter() {
+	g.running++
+	g.working++
+	g.throttle.spend()
+}
+
+// linger takes back growth, but no more: on a shared host silence is mostly one
 // tenant's, and its neighbours must not pay for it.
-func (g *gate) silent(initial int) {
-	if g.bound >= float64(initial+1) {
-		g.bound--
+func (g *gate) linger(least int) {
+	g.working--
+	g.taken++
+	g.window = max(least, g.window-1)
+}
+
+// leave widens the window after an answer, if it is in use.
+func (g *gate) leave(signal Signal, lingered bool, widest int) {
+	if signal == Answered && 2*g.working >= g.window {
+		g.window++
+		if lingered {
+			g.window++ // it was only slow
+		}
+		g.window = min(g.window, widest)
+	}
+	g.running--
+	if signal == Throttled {
+		g.refused++
+	} else if !lingered {
+		g.taken++
+	}
+	if !lingered {
+		g.working--
 	}
 }
 
-// throttled narrows the gate, and reports whether it must also pause. The floor
-// bounds what one tenant's refusals can cost the others.
-func (g *gate) throttled(initial int) (pause bool) {
-	if g.paused {
-		return false // these set out before the pause
+func (p *Pool) watch(g *gate) {
+	if !g.watched {
+		now := time.Now()
+		g.watched, g.began, g.ticked, g.taken, g.refused = true, now, now, 0, min(g.refused, 1)
+		p.watched = append(p.watched, g)
 	}
-	floor := float64(max(1, initial/4))
-	g.bound = max(floor, g.bound-2)
-	if g.refusals++; g.refusals < throttleStreak {
-		return false
+}
+
+// reviewGates moves the watched gates on in time, and forgets those that have
+// nothing left to teach.
+func (p *Pool) reviewGates(now time.Time) {
+	crowded := false
+	p.watched = slices.DeleteFunc(p.watched, func(g *gate) bool {
+		elapsed := now.Sub(g.ticked).Seconds()
+		g.ticked, g.claimed = now, max(0, g.claimed-g.limit*elapsed)
+		ended := now.Sub(g.began) >= p.limits.Linger/2
+		if ended {
+			p.endRound(g, now)
+		}
+		g.throttle.refill(elapsed)
+		p.enlist(g)
+		crowded = crowded || g.limit > 0
+		if !ended || g.limit > 0 || !g.waiting.empty() || g.listed {
+			return false
+		}
+		if g.watched = false; g.running == 0 {
+			delete(p.gates, g.target)
+		}
+		return true
+	})
+	p.crowded.Store(crowded)
+}
+
+// endRound works out what a target is good for.
+func (p *Pool) endRound(g *gate, now time.Time) {
+	taken := float64(g.taken) / now.Sub(g.began).Seconds()
+	g.throttle.learn(taken, g.taken, g.refused, now)
+	if now.Sub(g.throttle.pushedAt) > p.limits.Memory {
+		g.throttle = throttle{}
 	}
-	g.bound, g.cautious, g.paused = max(floor, g.bound/2), true, true
-	return true
+	g.began, g.taken, g.refused = now, 0, 0
+	switch {
+	case g.waiting.choose().spare() || p.isOpen(g): // the queue, if any, is not the target's doing
+		g.limit = g.throttle.rate
+	case g.limit == 0:
+		g.limit = max(minRate, taken)
+	default:
+		g.limit = max(minRate, (g.limit+taken)/2)
+	}
 }

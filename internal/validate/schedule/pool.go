@@ -1,113 +1,66 @@
-// Package schedule runs tasks that wait on other people's machines, so that no
-// busy, silent or throttling target, and no account, holds up the rest.
-//
-// A waiting task costs one list node and no goroutine. Accounts take turns for
-// the pool's slots. A task whose target is at its bound steps aside into that
-// target's own queue, where accounts take turns again.
 package schedule
 
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
-// A Priority says how much a task is wanted.
-type Priority int
-
-// The priorities, highest first.
 const (
-	Urgent   Priority = iota
-	Spare             // runs only when nothing urgent could
-	Unwanted          // dropped
-)
-
-// A Task is one exchange with one target.
-type Task interface {
-	// Priority is asked whenever the task reaches the head of a queue. Like
-	// Drop, it is called under the pool's lock and must not call the pool.
-	Priority() Priority
-	// Cohort is asked when the task is added. An earlier cohort goes first, and
-	// accounts take turns within one.
-	Cohort() uint32
-	// Drop tells an unwanted task that it has left the pool.
-	Drop()
-	// Run does the work. If hurry is not zero, others are waiting for the slot,
-	// and the task should give up after that long.
-	Run(ctx context.Context, hurry time.Duration) Outcome
-}
-
-// An Outcome is what a task learned about its target's capacity.
-type Outcome struct {
-	Signal Signal
-	Pause  time.Duration // how long a throttling target asked to be left alone
-}
-
-// A Signal is how a target responded.
-type Signal int
-
-// The signals.
-const (
-	NoSignal Signal = iota
-	Answered
-	Silent
-	Throttled
-)
-
-// Limits size a pool.
-type Limits struct {
-	Running       int           // tasks in flight
-	Rate          int           // starts a second
-	TargetInitial int           // tasks in flight to a target that has not earned more
-	TargetMax     int           // and to one that has
-	MinHurry      time.Duration // the least time that a task is given
-	// Room says how many more tasks the CPU can take just now. It is called under the pool's lock.
-	Room func() int
-	// Pace, if set, lowers Rate to what the tasks' shared helper can take just now. It is called likewise.
-	Pace func() int
-}
-
-const (
-	burst       = 64               // starts that may come at once; a resolver's socket must hold their queries
-	maxCredit   = 8                // starts between two calls of Room
-	slowdown    = 5                // of Rate while there is no room: a busy process must not starve its tasks
-	forgetAfter = 30 * time.Second // an idle target's bound is stale by then
+	burst     = 64 // starts that may come at once; a resolver's socket must hold their queries
+	maxCredit = 8  // starts between two calls of Room
+	slowdown  = 5  // of Rate while there is no room: a busy process must not starve its tasks
+	tick      = 50 * time.Millisecond
 )
 
 // A Pool runs tasks within its Limits. It is safe for concurrent use.
 type Pool struct {
 	limits  Limits
 	workers sync.WaitGroup
+	crowded atomic.Bool // some gate has a limit
 
-	mu        sync.Mutex
-	ctx       context.Context // nil unless Run is running
-	arrivals  queue
-	ready     []*gate // those with room and a queue, which take turns
-	gates     map[uint64]*gate
-	running   int
-	idle      []worker
-	latency   time.Duration // moving average over all answers
-	paced     time.Time     // when the starts so far would have ended, at Rate
-	credit    int           // starts left from the last call of Room
+	mu       sync.Mutex
+	ctx      context.Context // nil unless Run is running
+	arrivals queue
+	gates    map[uint64]*gate
+	ready    []*gate // those with room and a queue, which take turns
+	watched  []*gate // those that have had a queue or a refusal, and are measured
+	running  int
+	idle     []*worker
+	young    []start // oldest first: the turns that may yet linger
+	turns    uint64  // so far
+	tenure   tenure
+	caughtUp bool // since the last call of Behind
+
+	paced     time.Time // when the starts so far would have ended, at Rate
+	credit    int       // starts left from the last call of Room
 	heldUntil time.Time
-	alarm     *time.Timer // calls dispatch
+	alarm     *time.Timer // calls update
 	alarmAt   time.Time
+}
+
+// A start names one turn of a worker.
+type start struct {
+	worker *worker
+	turn   uint64
+	at     time.Time
 }
 
 // New returns a pool that queues tasks until Run is called.
 func New(limits Limits) *Pool {
-	return &Pool{limits: limits, gates: make(map[uint64]*gate), paced: time.Now()}
+	return &Pool{limits: limits, gates: make(map[uint64]*gate), paced: time.Now(), tenure: tenure{timeout: limits.Timeout}}
 }
 
 // Run works until ctx ends, then waits for the tasks in flight.
 func (p *Pool) Run(ctx context.Context) {
 	p.update(func() { p.ctx = ctx })
-	sweep := time.NewTicker(forgetAfter)
-	defer sweep.Stop()
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
 	for ctx.Err() == nil {
 		select {
-		case <-sweep.C:
-			p.update(p.forgetIdleGates)
+		case <-ticker.C:
+			p.update(p.tick)
 		case <-ctx.Done():
 		}
 	}
@@ -115,9 +68,9 @@ func (p *Pool) Run(ctx context.Context) {
 	p.workers.Wait()
 }
 
-// Add queues a task. Target and account are hashes that outsiders cannot predict.
-func (p *Pool) Add(task Task, target, account uint64) {
-	it := &item{task: task, target: target, cohort: task.Cohort(), account: uint16(account % accountBuckets)}
+// Add queues a task.
+func (p *Pool) Add(task Task, t Ticket) {
+	it := &item{task: task, target: t.Target, cohort: t.Cohort, account: uint16(t.Account % accountBuckets), weight: t.Weight, live: t.Live}
 	p.update(func() { p.arrivals.push(it) })
 }
 
@@ -138,21 +91,30 @@ func (p *Pool) update(change func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	change()
-	for p.mayStart() {
+	for p.hasWork() {
+		now := time.Now()
+		if !p.mayStart(now) {
+			return
+		}
 		it, g := p.next()
 		if it == nil {
 			return
 		}
-		p.start(it, g)
+		p.start(it, g, now)
 	}
 }
 
+func (p *Pool) hasWork() bool {
+	work := len(p.ready) > 0 || !p.arrivals.empty()
+	p.caughtUp = p.caughtUp || !work
+	return work
+}
+
 // mayStart sets the alarm if only time stands in the way.
-func (p *Pool) mayStart() bool {
-	if p.ctx == nil || p.running >= p.limits.Running || len(p.ready) == 0 && p.arrivals.empty() {
+func (p *Pool) mayStart(now time.Time) bool {
+	if p.ctx == nil || p.running >= p.limits.Slots {
 		return false
 	}
-	now := time.Now()
 	wait := max(p.heldUntil.Sub(now), p.paced.Sub(now)-burst*time.Second/time.Duration(p.limits.Rate))
 	if wait <= 0 {
 		return true
@@ -170,60 +132,50 @@ func (p *Pool) mayStart() bool {
 // next returns a task whose gate has room, or nil. Those at a gate have had their
 // turn, so they go before arrivals, but not before more pressing ones.
 func (p *Pool) next() (*item, *gate) {
-	for len(p.ready) > 0 || !p.arrivals.empty() {
+	liveOnly := p.running >= p.limits.Slots-p.limits.Reserved
+	for p.hasWork() {
 		arrival := p.arrivals.choose()
+		if liveOnly && (arrival == noRank || !p.arrivals.peek().live) {
+			return nil, nil
+		}
 		if g := p.nextGate(); g != nil {
-			if waiting := g.waiting.choose(); waiting != noRank && waiting <= arrival {
+			switch waiting := g.waiting.choose(); {
+			case waiting == noRank, waiting.spare() && g.throttle.pushed:
+				// Other operators' urgent tasks need what such a target will take.
+			case waiting <= arrival && !liveOnly:
 				return g.waiting.pop(), g
+			default:
+				p.enlist(g)
 			}
-			p.enlist(g)
 		}
 		if arrival == noRank {
 			continue
 		}
 		it := p.arrivals.pop()
-		g := p.gates[it.target]
-		if g == nil {
-			g = &gate{bound: float64(p.limits.TargetInitial)}
-			p.gates[it.target] = g
-		}
-		if g.open() && g.waiting.empty() {
+		g := p.gate(it.target)
+		if p.isOpen(g) && (g.waiting.empty() && !g.throttle.pushed || it.live) {
 			return it, g
 		}
 		g.waiting.push(it)
+		p.watch(g)
+		p.enlist(g)
 	}
 	return nil, nil
 }
 
-// enlist gives a gate a turn, if it has room and a queue.
-func (p *Pool) enlist(g *gate) {
-	if !g.listed && g.open() && !g.waiting.empty() {
-		g.listed, p.ready = true, append(p.ready, g)
-	}
-}
-
-// nextGate takes the turn of the first ready gate that has not closed meanwhile.
-func (p *Pool) nextGate() *gate {
-	for len(p.ready) > 0 {
-		g := p.ready[0]
-		g.listed, p.ready = false, p.ready[1:]
-		if g.open() {
-			return g
-		}
-	}
-	return nil
-}
-
-func (p *Pool) start(it *item, g *gate) {
-	started := time.Now()
-	if p.paced.Before(started) {
-		p.paced = started
+func (p *Pool) start(it *item, g *gate, now time.Time) {
+	if p.paced.Before(now) {
+		p.paced = now
 	}
 	p.paced = p.paced.Add(p.gap())
 	p.running++
-	g.busy++
+	p.turns++
+	g.enter()
 	p.enlist(g)
-	p.worker() <- turn{it, g, p.hurry(g), started}
+	w := p.worker()
+	w.turn, w.gate, w.started, w.lingering, w.epoch = p.turns, g, now, false, p.tenure.begin(now)
+	p.young = append(p.young, start{w, w.turn, now})
+	w.tasks <- it.task
 }
 
 // gap is the time that one start takes from the pace.
@@ -241,45 +193,30 @@ func (p *Pool) gap() time.Duration {
 	return gap
 }
 
-// hurry makes silence cheap when slots are short: in a pool a quarter full,
-// or at a target that has a queue.
-func (p *Pool) hurry(g *gate) time.Duration {
-	if 4*p.running <= p.limits.Running && g.waiting.empty() {
-		return 0
-	}
-	return max(p.limits.MinHurry, 4*g.latency, 4*p.latency)
-}
-
-func (p *Pool) finish(target uint64, g *gate, outcome Outcome, took time.Duration) {
-	switch outcome.Signal {
-	case Answered:
-		p.latency += (took - p.latency) / 256
-		g.answered(took, p.limits.TargetMax)
-	case Silent:
-		g.silent(p.limits.TargetInitial)
-	case Throttled:
-		if g.throttled(p.limits.TargetInitial) {
-			time.AfterFunc(outcome.Pause, func() { p.update(func() { p.resume(g) }) })
-		}
-	}
+// finish ends a worker's turn.
+func (p *Pool) finish(w *worker, signal Signal, now time.Time) {
+	g := w.gate
+	w.turn, w.gate = 0, nil
 	p.running--
-	g.busy--
-	g.lastUsed = time.Now()
-	p.enlist(g)
-	if g.idle() && g.bound == float64(p.limits.TargetInitial) {
-		delete(p.gates, target) // there is nothing to remember
+	p.tenure.end(w.epoch, now.Sub(w.started))
+	g.leave(signal, w.lingering, p.limits.TargetSlots)
+	switch {
+	case signal == Throttled:
+		p.watch(g)
+	case g.running == 0 && !g.watched:
+		delete(p.gates, g.target) // there is nothing to remember
 	}
-}
-
-func (p *Pool) resume(g *gate) {
-	g.paused = false
 	p.enlist(g)
 }
 
-func (p *Pool) forgetIdleGates() {
-	for target, g := range p.gates {
-		if g.idle() && time.Since(g.lastUsed) >= forgetAfter {
-			delete(p.gates, target)
+// tick does what depends on time alone.
+func (p *Pool) tick() {
+	now := time.Now()
+	for ; len(p.young) > 0 && now.Sub(p.young[0].at) >= p.limits.Linger; p.young = p.young[1:] {
+		if w := p.young[0].worker; w.turn == p.young[0].turn {
+			w.lingering = true
+			w.gate.linger(p.limits.Window)
 		}
 	}
+	p.reviewGates(now)
 }

@@ -14,42 +14,37 @@ import (
 const (
 	roundTrip = 100 * time.Millisecond
 	timeout   = 30 * time.Second
+	memory    = 2 * time.Minute
 )
 
 // A load is a group of like tasks, and what became of them.
 type load struct {
 	takes    time.Duration
-	outcome  Outcome
+	signal   Signal
+	cohort   uint32
+	live     bool
 	priority atomic.Int32
 
 	mu                           sync.Mutex
 	running, peak, done, dropped int
-	timedOut                     int
 }
 
-func answering() *load { return &load{takes: roundTrip, outcome: Outcome{Signal: Answered}} }
+func answering() *load { return &load{takes: roundTrip, signal: Answered} }
 
-func silent() *load { return &load{takes: timeout, outcome: Outcome{Signal: Silent}} }
+func silent() *load { return &load{takes: timeout} }
 
 func (l *load) Priority() Priority { return Priority(l.priority.Load()) }
 
-func (l *load) Cohort() uint32 { return 0 }
-
 func (l *load) Drop() { l.count(func() { l.dropped++ }) }
 
-func (l *load) Run(ctx context.Context, hurry time.Duration) Outcome {
+func (l *load) Run(ctx context.Context) Signal {
 	l.count(func() { l.running++; l.peak = max(l.peak, l.running) })
 	defer l.count(func() { l.running--; l.done++ })
-	takes, outcome := l.takes, l.outcome
-	if hurry > 0 && hurry < takes {
-		takes, outcome = hurry, Outcome{Signal: Silent}
-		l.count(func() { l.timedOut++ })
-	}
 	select {
-	case <-time.After(takes):
+	case <-time.After(l.takes):
 	case <-ctx.Done():
 	}
-	return outcome
+	return l.signal
 }
 
 func (l *load) count(change func()) {
@@ -71,7 +66,10 @@ func (l *load) expectDone(t *testing.T, after time.Duration, want int) {
 
 func withPool(t *testing.T, test func(t *testing.T, p *Pool)) {
 	synctest.Test(t, func(t *testing.T) {
-		p := New(Limits{Running: 400, Rate: 10_000, TargetInitial: 8, TargetMax: 128, MinHurry: time.Second, Room: func() int { return 100 }})
+		p := New(Limits{
+			Slots: 410, Reserved: 10, Rate: 10_000, Window: 8, TargetSlots: 128, Linger: 2 * time.Second,
+			Timeout: timeout, Memory: memory, Room: func() int { return 100 },
+		})
 		go p.Run(t.Context())
 		synctest.Wait()
 		test(t, p)
@@ -81,7 +79,7 @@ func withPool(t *testing.T, test func(t *testing.T, p *Pool)) {
 // add queues n tasks of one account, spread over some targets from first on.
 func add(p *Pool, l *load, n int, first, targets, account uint64) {
 	for i := range uint64(n) {
-		p.Add(l, first+i%targets, account)
+		p.Add(l, Ticket{Target: first + i%targets, Account: account, Cohort: l.cohort, Weight: 1, Live: l.live})
 	}
 }
 
@@ -108,8 +106,6 @@ func TestSilentTargetDelaysNoOther(t *testing.T) {
 				t.Errorf("%d were in flight to the silent target", bad.peak)
 			}
 		})
-		// Its first tasks have their full time, and those that queued are hurried.
-		bad.expectDone(t, timeout+10*time.Second, 8+10*8)
 	})
 }
 
@@ -126,58 +122,38 @@ func TestAccountsTakeTurns(t *testing.T) {
 	}
 }
 
-// TestSilenceCostsLittle offers silent tasks that would fill the pool fifteen
-// times over if each had its full time, on the same hosts as good ones.
-func TestSilenceCostsLittle(t *testing.T) {
+func TestSilentTenantsDoNotCloseTheirHost(t *testing.T) {
 	withPool(t, func(t *testing.T, p *Pool) {
 		bad, good := silent(), answering()
-		for i := range uint64(12_000) {
-			add(p, bad, 1, i%5, 1, 0)
-			add(p, good, 4, i%5, 1, 0)
-			time.Sleep(5 * time.Millisecond)
+		for range 600 {
+			add(p, bad, 1, 0, 1, 0)
+			add(p, good, 9, 0, 1, 0)
+			time.Sleep(3 * roundTrip)
 		}
-		good.expectDone(t, roundTrip, 48_000)
-		if good.timedOut > 0 {
-			t.Errorf("%d good tasks were hurried too much", good.timedOut)
-		}
+		good.expectDone(t, roundTrip, 600*9)
 	})
 }
 
-func TestSlowTargetIsNotHurried(t *testing.T) {
+func TestSlowTargetEarnsItsBoundToo(t *testing.T) {
 	withPool(t, func(t *testing.T, p *Pool) {
 		slow := answering()
 		slow.takes = 10 * time.Second
 		add(p, slow, 500, 0, 1, 0)
-		slow.expectDone(t, 10*slow.takes, 500)
-		if slow.timedOut > 0 {
-			t.Errorf("%d timed out", slow.timedOut)
-		}
+		slow.expectDone(t, 7*slow.takes, 500)
 	})
 }
 
-func TestThrottlingPausesOnlyItsTarget(t *testing.T) {
+func TestLiveTasksFindASlotInAFullPool(t *testing.T) {
 	withPool(t, func(t *testing.T, p *Pool) {
-		refused, good := answering(), answering()
-		refused.outcome = Outcome{Signal: Throttled, Pause: time.Minute}
-		add(p, refused, throttleStreak, 0, 1, 0)
-		refused.expectDone(t, roundTrip, throttleStreak)
-		add(p, good, 1, 0, 1, 0)
-		add(p, good, 1, 1, 1, 0)
-		good.expectDone(t, time.Minute-time.Millisecond, 1)
-		good.expectDone(t, 2*roundTrip, 2)
-	})
-}
-
-func TestOneThrottlingTenantPausesNobody(t *testing.T) {
-	withPool(t, func(t *testing.T, p *Pool) {
-		refused, good := answering(), answering()
-		refused.outcome = Outcome{Signal: Throttled, Pause: time.Hour}
-		for range 1000 {
-			add(p, refused, 1, 0, 1, 0)
-			add(p, good, 4, 0, 1, 0)
-			time.Sleep(roundTrip / 4)
+		bad, live := silent(), answering()
+		bad.cohort, live.live = 1, true
+		add(p, bad, 10_000, 0, 10_000, 0)
+		time.Sleep(time.Second)
+		add(p, live, 20, 0, 20, 0)
+		live.expectDone(t, 2*roundTrip, 20)
+		if running := p.Running(); running != 400 {
+			t.Errorf("%d silent tasks are in flight", running)
 		}
-		good.expectDone(t, roundTrip, 4000)
 	})
 }
 
@@ -216,7 +192,7 @@ func TestIdleTargetsAreForgotten(t *testing.T) {
 	withPool(t, func(t *testing.T, p *Pool) {
 		l := answering()
 		add(p, l, 5000, 0, 50, 0)
-		l.expectDone(t, 2*forgetAfter, 5000)
+		l.expectDone(t, time.Minute, 5000)
 		p.update(func() {
 			if len(p.gates) > 0 {
 				t.Errorf("%d gates remain", len(p.gates))
@@ -225,11 +201,6 @@ func TestIdleTargetsAreForgotten(t *testing.T) {
 	})
 }
 
-// later is a load in the next cohort.
-type later struct{ *load }
-
-func (later) Cohort() uint32 { return 1 }
-
 func TestPromotedTaskIsSeenBehindEarlierSpareOnes(t *testing.T) {
 	withPool(t, func(t *testing.T, p *Pool) {
 		spare, promoted, flood := answering(), answering(), answering()
@@ -237,10 +208,9 @@ func TestPromotedTaskIsSeenBehindEarlierSpareOnes(t *testing.T) {
 		promoted.priority.Store(int32(Spare))
 		p.Hold(roundTrip)
 		add(p, spare, 1000, 0, 1000, 0)
-		p.Add(later{promoted}, 0, 0)
-		for target := range uint64(40_000) {
-			p.Add(later{flood}, target, 1)
-		}
+		promoted.cohort, flood.cohort = 1, 1
+		add(p, promoted, 1, 0, 1, 0)
+		add(p, flood, 40_000, 0, 40_000, 1)
 		promoted.expectDone(t, time.Second, 0)
 		promoted.priority.Store(int32(Urgent))
 		promoted.expectDone(t, 3*roundTrip, 1)
@@ -252,14 +222,12 @@ func TestQueuesAtTargetsYieldToMorePressingTasks(t *testing.T) {
 		t.Run(backlog, func(t *testing.T) {
 			withPool(t, func(t *testing.T, p *Pool) {
 				queued, pressing := answering(), answering()
-				var task Task = later{queued}
 				if backlog == "spare" {
-					task = queued
 					queued.priority.Store(int32(Spare))
+				} else {
+					queued.cohort = 1
 				}
-				for i := range uint64(40_000) {
-					p.Add(task, i%4, 0) // four targets can fill the pool
-				}
+				add(p, queued, 40_000, 0, 4, 0) // four targets can fill the pool
 				time.Sleep(time.Second)
 				add(p, pressing, 200, 0, 200, 0)
 				pressing.expectDone(t, 3*roundTrip, 200)

@@ -16,6 +16,8 @@ type item struct {
 	target  uint64
 	cohort  uint32
 	account uint16 // its bucket
+	weight  uint8
+	live    bool
 	next    *item
 }
 
@@ -45,11 +47,13 @@ func (l *list) pop() *item {
 // A rota lets accounts take turns.
 type rota struct {
 	cohort uint32
+	weight int
 	turns  list            // each account's oldest item
 	behind map[uint16]list // its other items; present if it has a turn and is not alone
 }
 
 func (r *rota) push(it *item) {
+	r.weight += int(it.weight)
 	if r.turns.head == nil {
 		r.turns.push(it) // most rotas never hold more, and need no map
 		return
@@ -71,6 +75,7 @@ func (r *rota) pop() *item {
 	if it == nil {
 		return nil
 	}
+	r.weight -= int(it.weight)
 	rest := r.behind[it.account]
 	if successor := rest.pop(); successor != nil {
 		r.turns.push(successor)
@@ -110,6 +115,9 @@ type rank uint64
 // noRank is that of an empty queue.
 const noRank rank = math.MaxUint64
 
+// spare reports whether a rank is that of nothing urgent.
+func (r rank) spare() bool { return r>>32 != rank(Urgent) }
+
 // reviewed is how many spare tasks are asked again each time that one is chosen.
 const reviewed = 8
 
@@ -138,6 +146,20 @@ func (q *queue) choose() rank {
 		q.file(from.pop(), priority)
 	}
 	return noRank
+}
+
+// weight returns that of the tasks that are not known to be spare.
+func (q *queue) weight() (total int) {
+	for i := range q.urgent {
+		total += q.urgent[i].weight
+	}
+	return total
+}
+
+// peek returns the task that was chosen.
+func (q *queue) peek() *item {
+	from, _ := q.source()
+	return (*from)[0].turns.head
 }
 
 // pop removes the task that was chosen.

@@ -1,0 +1,72 @@
+package validate
+
+import (
+	"context"
+	"hash/maphash"
+	"net/netip"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	// claimRoom is how much work may wait for one host or domain, in periods.
+	claimRoom = 0.3
+	// claimLookup bounds what a claim can add to the time for a receipt.
+	claimLookup = time.Second
+	// maxClaimed is how many of a request's domains are looked up.
+	maxClaimed = 4
+)
+
+// Crowded reports whether some host or domain has more names than it takes, or
+// has lately throttled. If none has, every claim is granted at once.
+func (v *Validator) Crowded() bool { return v.prompt.lookups.Crowded() || v.prompt.visits.Crowded() }
+
+// Claim asks whether the hosts and name servers of a request's names will get to
+// them in time, before anything is promised. It returns zero if so, and otherwise
+// how long to wait. Each front door has an equal share of what a host takes, since
+// none knows yet what the others have let in.
+func (v *Validator) Claim(ctx context.Context, names []string, visited bool) (wait time.Duration) {
+	within := time.Duration(claimRoom * float64(v.policy.Period))
+	weights, firsts := make(map[uint64]int, 1), make([]string, 0, 1)
+	for _, name := range names {
+		domain := v.domainKey(name)
+		if weights[domain] == 0 && len(firsts) < maxClaimed {
+			firsts = append(firsts, strings.TrimPrefix(name, "*."))
+		}
+		weights[domain] += len(v.policy.Operators)
+	}
+	for domain, weight := range weights {
+		if wait = v.prompt.lookups.Claim(domain, weight, within); wait > 0 {
+			return wait
+		}
+	}
+	if !visited || !v.prompt.visits.Crowded() {
+		return 0
+	}
+	s := v.resolver.Begin(ctx, min(claimLookup, v.policy.Period/16))
+	defer s.Close()
+	for _, name := range firsts {
+		s.AskAddresses(name)
+	}
+	for _, name := range firsts {
+		// A name that cannot be found will cost no host anything.
+		if addresses, failure := v.sites.Locate(s, name, 0); failure == nil {
+			wait = max(wait, v.prompt.visits.Claim(v.hostKey(addresses), len(names)*len(v.policy.Operators)/len(firsts), within))
+		}
+	}
+	return wait
+}
+
+// domainKey stands for a name's name servers, which a stub resolver cannot see.
+func (v *Validator) domainKey(name string) uint64 {
+	return maphash.String(v.seed, v.RegisteredDomain(name))
+}
+
+// hostKey stands for the host at a name's addresses, in whatever order they come. IPv4
+// is the better sign of a shared host, and one host may answer at all of a /64.
+func (v *Validator) hostKey(addresses []netip.Addr) uint64 {
+	addr := slices.MinFunc(addresses, netip.Addr.Compare)
+	prefix, _ := addr.Prefix(min(64, addr.BitLen())) // the length is in range
+	return maphash.Comparable(v.seed, prefix.Addr())
+}

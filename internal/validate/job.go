@@ -1,0 +1,201 @@
+package validate
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"hash/maphash"
+	"slices"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/validate/observe"
+	"github.com/lantern-trust/lantern/internal/validate/schedule"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// A Need says how much a verdict is still wanted.
+type Need int32
+
+// The needs, greatest first.
+const (
+	Urgent   = Need(schedule.Urgent)   // it can change the outcome
+	Spare    = Need(schedule.Spare)    // worth having, when nothing urgent waits
+	Unwanted = Need(schedule.Unwanted) // the job is dropped, with no further verdict
+)
+
+// A Job asks for a verdict on a request whose proof has been verified.
+type Job struct {
+	ID      request.ID
+	Request *request.Request
+	// Account is the thumbprint that ends the account's URL, if that is not its key's own.
+	Account string
+	// Batch is the batch that took the request. Earlier batches' jobs go first,
+	// since they are nearer their last chance.
+	Batch uint64
+	// Reserve puts the job behind the others of its batch.
+	Reserve bool
+	// CAAOnly renews a yes that this operator has given. The challenge is not
+	// tried again, since its response has come down.
+	CAAOnly bool
+	// Need is asked often and under locks, so it should be an atomic load.
+	Need func() Need
+	// Done must not block. It gets at most one passing no, and then at most one
+	// yes or final no. A yes comes only once its evidence is synced.
+	Done func(request.Verdict)
+}
+
+// A Challenge asks for a verdict on one name of an ACME order: the rules for
+// names, the challenge itself, and CAA.
+type Challenge struct {
+	Order      mtc.Hash
+	Batch      uint64 // the order's
+	Name       string // a wildcard keeps its "*."
+	Method     request.Method
+	Thumbprint string // of the account key
+	Account    string // as in a Job
+	// Deadline is when the verdict is due. A site has two thirds of the time until
+	// then, if that is less than the configured time-out.
+	Deadline time.Time
+	// Done must not block. It is called once, by the deadline, and with a yes only
+	// once its evidence is synced. A ServerInternal that is not final means that
+	// this operator could not tell.
+	Done func(request.Verdict)
+}
+
+// A stage orders the work of one batch.
+type stage uint32
+
+const (
+	live    stage = iota // a challenge, for which a client is waiting
+	begun                // the other names of a job whose first has passed
+	fresh                // a job's first name, and retries
+	reserve              // a job that other operators take first
+	stages
+)
+
+// cohort puts a batch's work in order, and before the next batch's.
+func cohort(batch uint64, s stage) uint32 { return uint32(batch)*uint32(stages) + uint32(s) }
+
+func (j *Job) cohort() uint32 {
+	if j.Reserve {
+		return cohort(j.Batch, reserve)
+	}
+	return cohort(j.Batch, fresh)
+}
+
+// Submit queues a job. It never blocks.
+func (v *Validator) Submit(job Job) {
+	v.counters.pending.Add(1)
+	r := job.Request
+	ticket := schedule.Ticket{Account: maphash.Bytes(v.seed, r.Account), Cohort: job.cohort(), Weight: uint8(len(r.Names))}
+	if len(r.Names) > 0 {
+		ticket.Target = v.domainKey(r.Names[0])
+	}
+	v.prompt.lookups.Add(&arrival{v, job}, ticket)
+}
+
+// An arrival is a job that has not had its first turn. Millions may be waiting,
+// so it holds nothing that can be worked out later.
+type arrival struct {
+	v   *Validator
+	job Job
+}
+
+func (a *arrival) Priority() schedule.Priority { return schedule.Priority(a.job.Need()) }
+
+func (a *arrival) Drop() { a.v.counters.end(&a.v.counters.dropped) }
+
+// Run applies the rules, and uses the same turn for the first name's lookups.
+func (a *arrival) Run(ctx context.Context) schedule.Signal {
+	o := a.open()
+	if o == nil {
+		return schedule.NoSignal
+	}
+	return o.begin().Run(ctx)
+}
+
+// open returns the job's order, or nil if it has refused it.
+func (a *arrival) open() *order {
+	o, verdict := a.v.orderOf(&a.job)
+	if verdict = cmp.Or(verdict, checkMethod(o.method)); !verdict.Yes() {
+		a.v.meter.names.Add(1)
+		o.refuse(verdict)
+		return nil
+	}
+	return o
+}
+
+// orderOf returns a job's order, and the verdict of the rules that need no network.
+func (v *Validator) orderOf(job *Job) (*order, request.Verdict) {
+	r := job.Request
+	o := &order{
+		v: v, id: job.ID, batch: r.Batch, names: r.Names, method: r.Method, caaOnly: job.CAAOnly, key: sha256.Sum256(r.Key),
+		turns: maphash.Bytes(v.seed, r.Account), cohort: job.cohort(), chance: job.Batch,
+		timeout: v.config.Timeout.Duration, need: job.Need, done: job.Done,
+	}
+	verdict := v.CheckRequest(r)
+	if !verdict.Yes() {
+		return o, verdict
+	}
+	thumbprint, err := request.Thumbprint(r.Account)
+	if err != nil {
+		return o, request.Refusal(request.BadPublicKey, 0, err.Error())
+	}
+	o.thumbprint, o.account, o.hash = thumbprint, cmp.Or(job.Account, thumbprint), r.OrderID(v.policy)
+	return o, verdict
+}
+
+// SubmitChallenge queues a challenge. It never blocks, and does not call Done itself.
+//
+// It goes before all jobs but those with less than half a period left, which a
+// flood of challenges would otherwise keep from their promised verdicts.
+func (v *Validator) SubmitChallenge(c Challenge) {
+	v.counters.pending.Add(1)
+	now := time.Now()
+	o := &order{
+		v: v, hash: c.Order, batch: c.Batch, names: []string{c.Name}, method: c.Method,
+		thumbprint: c.Thumbprint, account: cmp.Or(c.Account, c.Thumbprint), turns: maphash.String(v.seed, c.Thumbprint),
+		cohort:  cohort(v.policy.OpenBatch(now.Add(-v.policy.Period/2)), live),
+		timeout: min(v.config.Timeout.Duration, c.Deadline.Sub(now).Round(time.Millisecond)*2/3), deadline: c.Deadline,
+		need: func() Need { return Urgent }, done: c.Done,
+	}
+	if verdict := cmp.Or(v.checkNameAndMethod(c.Name, 0, c.Method), checkMethod(c.Method)); !verdict.Yes() {
+		go o.refuse(verdict)
+		return
+	}
+	o.expireAtDeadline()
+	o.begin().enqueue()
+}
+
+// Vouch gives the verdict on a finalized ACME order whose challenges this operator
+// has passed, the oldest of them with a CAA check at the given Unix time. Its
+// evidence ties the request and its key to those challenges. It never blocks.
+func (v *Validator) Vouch(job Job, of mtc.Hash, checked int64) {
+	if o := v.finalized(&job, of); o != nil {
+		o.began = time.Unix(checked, 0)
+		v.observations.Keep(o)
+	}
+}
+
+// RecheckCAA is like Vouch, but checks CAA afresh. It takes the method by which each
+// name was passed; where that is zero, a record that lists methods forbids.
+func (v *Validator) RecheckCAA(job Job, of mtc.Hash, methods []request.Method) {
+	job.CAAOnly = true
+	if o := v.finalized(&job, of); o != nil {
+		o.methods = slices.Clone(methods)
+		o.begin().enqueue()
+	}
+}
+
+// finalized returns an order that has the link as its first evidence, or nil if it has refused it.
+func (v *Validator) finalized(job *Job, of mtc.Hash) *order {
+	v.counters.pending.Add(1)
+	o, verdict := v.orderOf(job)
+	if !verdict.Yes() {
+		o.refuse(verdict)
+		return nil
+	}
+	o.link = &observe.Observation{Request: o.id, Order: of, Time: observationTime(), Account: o.account, Key: o.key}
+	return o
+}

@@ -1,0 +1,82 @@
+package validate
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/lantern-trust/lantern/request"
+)
+
+func TestSlowSiteHasItsWholeTimeAmongSilentOnes(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.config.Timeout.Duration, w.config.MaxConnections = 5*time.Minute, 64
+	v, _ := w.start()
+	for i := range 40 {
+		name, address := fmt.Sprintf("silent%d.test", i), fmt.Sprint("192.0.2.", 10+i)
+		w.zone(name + ". A " + address)
+		w.route(address, dropPackets)
+		w.submit(v, w.request(request.HTTP01, name), urgent)
+	}
+	w.await("most connections are taken", func() bool { return len(w.dials()) == 40 })
+	r := w.honestSites("slow.test")
+	w.serve("slow.test", func(out http.ResponseWriter, in *http.Request) {
+		time.Sleep(2 * time.Second)
+		w.honest(r, "slow.test")(out, in)
+	})
+	w.expect(w.submit(v, r, urgent), outcome{})
+	// At five minutes each, 53 connections do for less than a name a second.
+	w.await("the validator says how little it can take", func() bool { return v.Capacity() == 1 })
+}
+
+func TestSilenceDuringAStallIsNotTheSites(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.config.Timeout.Duration = 200 * time.Millisecond
+	v, _ := w.start()
+	r := w.honestSites("a.test")
+	w.serve("a.test", failFirst(2*maxFailures, func(out http.ResponseWriter, in *http.Request) {
+		v.meter.stalls.Add(int64(time.Second))
+		hang(out, in)
+	}, w.honest(r, "a.test")))
+	w.expect(w.submit(v, r, urgent), outcome{})
+}
+
+func TestOnlyAThrottlingHostsNamesAreTurnedAway(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	v, _ := w.start()
+	limit := rate.NewLimiter(20, 5)
+	var jobs []verdicts
+	for i := range 100 {
+		name := fmt.Sprintf("tenant%d.test", i)
+		r := w.honestSites(name)
+		w.serve(name, func(out http.ResponseWriter, in *http.Request) {
+			if limit.Allow() {
+				w.honest(r, name)(out, in)
+			} else {
+				out.WriteHeader(http.StatusTooManyRequests)
+			}
+		})
+		jobs = append(jobs, w.submit(v, r, urgent))
+	}
+	w.zone("elsewhere.test. A 192.0.2.2")
+	w.await("a claim is refused", func() bool { return v.Claim(t.Context(), []string{"tenant0.test"}, true) > 0 })
+	if v.Claim(t.Context(), []string{"elsewhere.test"}, true) > 0 || v.Claim(t.Context(), []string{"tenant0.test"}, false) > 0 {
+		t.Error("a name that will not be visited at that host was turned away")
+	}
+	limit.SetLimit(rate.Inf)
+	for _, job := range jobs {
+		verdict := w.next(job)
+		if !verdict.Yes() && !verdict.Final {
+			verdict = w.next(job)
+		}
+		if !verdict.Yes() {
+			t.Errorf("got %+v", verdict)
+		}
+	}
+}

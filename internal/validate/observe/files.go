@@ -1,0 +1,209 @@
+package observe
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/lantern-trust/lantern/internal/storage/disk"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+const (
+	// filesInBudget sets the size of a file of notes, and so how much is pruned at a time.
+	filesInBudget = 16
+	// window is how far back compression looks, and what a reader must hold.
+	window = 128 << 10
+	// maxOpen is more than the batches whose requests can be in hand at once, as a rule.
+	maxOpen = 16
+
+	notesMark = ".notes"
+	extension = ".v1.jsonl.zst"
+)
+
+// A series is one batch's evidence, or its notes.
+type series struct {
+	batch uint64
+	notes bool
+}
+
+// A file holds some of a series. Each run of the operator, and each failed write,
+// begins a new one, so only a file's end can be torn.
+type file struct {
+	series
+	stamp int64
+	size  int64
+	out   disk.File // while it is appended to
+}
+
+func (f *file) path(dir string) string {
+	name := fmt.Sprintf("%d-%d", f.batch, f.stamp)
+	if f.notes {
+		name += notesMark
+	}
+	return filepath.Join(dir, name+extension)
+}
+
+// listFiles returns the files in dir, oldest first.
+func listFiles(dir string) ([]*file, error) {
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	var files []*file
+	for _, entry := range entries {
+		f := &file{series: series{notes: strings.HasSuffix(entry.Name(), notesMark+extension)}}
+		if _, err := fmt.Sscanf(entry.Name(), "%d-%d", &f.batch, &f.stamp); err != nil || filepath.Base(f.path(dir)) != entry.Name() {
+			continue
+		}
+		if info, err := entry.Info(); err == nil { // or it has just been pruned
+			f.size = info.Size()
+			files = append(files, f)
+		}
+	}
+	slices.SortFunc(files, byAge)
+	return files, nil
+}
+
+func byAge(a, b *file) int {
+	return cmp.Or(cmp.Compare(a.batch, b.batch), cmp.Compare(a.stamp, b.stamp))
+}
+
+// files is the folder as its one writer sees it.
+type files struct {
+	disk   disk.Disk
+	dir    string
+	policy *policy.Policy
+	budget int64        // for notes
+	size   atomic.Int64 // of all
+
+	all     []*file // oldest first
+	current map[series]*file
+	encoder *zstd.Encoder
+	text    bytes.Buffer
+	frame   []byte
+}
+
+func openFiles(d disk.Disk, dir string, p *policy.Policy, budget int64) (*files, error) {
+	if err := d.MakeDir(dir, 0o700); err != nil {
+		return nil, err
+	}
+	all, err := listFiles(dir)
+	if err != nil {
+		return nil, err
+	}
+	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest),
+		zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(window), zstd.WithSingleSegment(false))
+	if err != nil {
+		return nil, err
+	}
+	s := &files{disk: d, dir: dir, policy: p, budget: budget, all: all, current: make(map[series]*file), encoder: encoder}
+	for _, f := range all {
+		s.size.Add(f.size)
+	}
+	return s, nil
+}
+
+// append adds one frame to a series, and syncs it unless it is of notes.
+func (s *files) append(to series, seen []*Observation) error {
+	s.text.Reset()
+	lines := json.NewEncoder(&s.text)
+	for _, o := range seen {
+		if err := lines.Encode(o); err != nil {
+			return err
+		}
+	}
+	s.frame = s.encoder.EncodeAll(s.text.Bytes(), s.frame[:0])
+	f, err := s.fileOf(to)
+	if err != nil {
+		return err
+	}
+	_, err = f.out.WriteAt(s.frame, f.size)
+	if err == nil && !to.notes {
+		err = f.out.Sync()
+	}
+	if err == nil && !to.notes && f.size == 0 {
+		err = s.disk.SyncDir(s.dir)
+	}
+	if err != nil {
+		_ = f.out.Truncate(f.size) // readers take a torn end for the end
+		s.finish(f)
+		return err
+	}
+	f.size += int64(len(s.frame))
+	s.size.Add(int64(len(s.frame)))
+	if to.notes && f.size > s.budget/filesInBudget {
+		s.finish(f)
+	}
+	return nil
+}
+
+func (s *files) fileOf(of series) (*file, error) {
+	if f := s.current[of]; f != nil {
+		return f, nil
+	}
+	if len(s.current) == maxOpen {
+		s.finish(s.all[slices.IndexFunc(s.all, func(f *file) bool { return f.out != nil })])
+	}
+	f := &file{series: of, stamp: time.Now().UnixNano()}
+	out, err := s.disk.Open(f.path(s.dir), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	at, _ := slices.BinarySearchFunc(s.all, f, byAge)
+	f.out, s.current[of], s.all = out, f, slices.Insert(s.all, at, f)
+	return f, nil
+}
+
+// finish appends no more to a file.
+func (s *files) finish(f *file) {
+	if f.out != nil {
+		_ = f.out.Close() // all that must last has been synced
+		f.out = nil
+		delete(s.current, f.series)
+	}
+}
+
+func (s *files) close() {
+	for _, f := range s.current {
+		s.finish(f)
+	}
+}
+
+// prune removes the files that are empty or of no live certificate, and the oldest
+// notes while they are over budget. Evidence is never removed to make room.
+func (s *files) prune() (err error) {
+	excess, now := -s.budget, time.Now()
+	for _, f := range s.all {
+		if f.notes {
+			excess += f.size
+		}
+	}
+	s.all = slices.DeleteFunc(s.all, func(f *file) bool {
+		live := now.Before(s.policy.NotAfter(f.batch + s.policy.Lifetime))
+		if live && f.size > 0 && (!f.notes || excess <= 0) {
+			return false
+		}
+		s.finish(f)
+		if removal := os.Remove(f.path(s.dir)); !errors.Is(removal, fs.ErrNotExist) {
+			err = errors.Join(err, removal)
+		}
+		if f.notes {
+			excess -= f.size
+		}
+		s.size.Add(-f.size)
+		return true
+	})
+	return err
+}

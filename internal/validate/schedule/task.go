@@ -1,0 +1,81 @@
+// Package schedule runs tasks that wait on other people's machines, so that no
+// busy, silent or throttling target, and no account, holds up the rest.
+//
+// A task that has started is never cut short. One that has not costs a list node
+// and no goroutine. Accounts take turns for the pool's slots. A task whose target
+// can take no more steps aside into that target's own queue, where accounts take
+// turns again. The pool measures what it and each target can do, so that its
+// owner need promise no more.
+package schedule
+
+import (
+	"context"
+	"time"
+)
+
+// A Priority says how much a task is wanted.
+type Priority int
+
+// The priorities, highest first.
+const (
+	Urgent   Priority = iota
+	Spare             // runs only when nothing urgent could
+	Unwanted          // dropped
+)
+
+// A Task is one exchange with one target.
+type Task interface {
+	// Priority is asked whenever the task reaches the head of a queue. Like
+	// Drop, it is called under the pool's lock and must not call the pool.
+	Priority() Priority
+	// Drop tells an unwanted task that it has left the pool.
+	Drop()
+	// Run does the work, within Limits.Timeout.
+	Run(ctx context.Context) Signal
+}
+
+// A Ticket is a task's place in a pool.
+type Ticket struct {
+	Target, Account uint64 // hashes that outsiders cannot predict
+	// An earlier Cohort goes first, and accounts take turns within one.
+	Cohort uint32
+	// Weight is how many tasks at the target this one stands for, itself included.
+	Weight uint8
+	// Live says that somebody is waiting for the result. It may take a reserved slot.
+	Live bool
+}
+
+// A Signal is how a target responded.
+type Signal int
+
+// The signals.
+const (
+	NoSignal Signal = iota
+	Answered
+	Throttled
+)
+
+// Limits size a pool.
+type Limits struct {
+	Slots    int // tasks in flight
+	Reserved int // those of the slots that are for live tasks only
+	Rate     int // starts a second
+
+	// A target's window is how many tasks it may be working on. It starts at
+	// Window, and grows with its answers.
+	Window int
+	// Linger is how long a task counts against the window. After that it is only
+	// waiting, and the target's other tenants should not wait with it.
+	Linger time.Duration
+	// TargetSlots bounds all of one target's tasks in flight.
+	TargetSlots int
+	// Timeout is how long a task that gets no answer takes.
+	Timeout time.Duration
+	// Memory is how long a target's throttling is remembered.
+	Memory time.Duration
+
+	// Room says how many more tasks the CPU can take just now. It is called under the pool's lock.
+	Room func() int
+	// Pace, if set, lowers Rate to what the tasks' shared helper can take just now. It is called likewise.
+	Pace func() int
+}
