@@ -17,7 +17,7 @@ const reloadInterval = time.Minute
 
 // listen returns the server's listener, whose connections come out of b.
 func (s *Server) listen(b *budget) (net.Listener, error) {
-	ln, err := bind(s.Address)
+	ln, err := s.bind()
 	if err != nil {
 		return nil, err
 	}
@@ -30,8 +30,6 @@ func (s *Server) listen(b *budget) (net.Listener, error) {
 	}
 	return tls.NewListener(ln, &tls.Config{GetCertificate: pair.get}), nil
 }
-
-func bind(address string) (net.Listener, error) { return net.Listen("tcp", address) }
 
 // A listener closes the connections that its budget has no room for.
 type listener struct {

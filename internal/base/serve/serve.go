@@ -36,6 +36,9 @@ var ErrBusy = errors.New("too many bytes are in flight")
 type Server struct {
 	Name    string // in metrics and the log
 	Address string
+	// Inherit takes the socket from systemd, if it passed one. Only one server
+	// of a process may.
+	Inherit bool
 	// Certificate and Key are PEM files. With them the listener speaks TLS, and
 	// follows changes to the files.
 	Certificate, Key string

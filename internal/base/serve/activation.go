@@ -1,0 +1,41 @@
+package serve
+
+import (
+	"fmt"
+	"net"
+
+	"github.com/coreos/go-systemd/v22/activation"
+)
+
+// bind listens on the server's address, or takes over the socket on which systemd
+// does. That one stays open while the process restarts, so clients wait in its
+// queue, where they would otherwise be refused.
+func (s *Server) bind() (net.Listener, error) {
+	if !s.Inherit {
+		return net.Listen("tcp", s.Address)
+	}
+	inherited, err := activation.Listeners()
+	switch {
+	case err != nil:
+		return nil, err
+	case len(inherited) == 0:
+		return net.Listen("tcp", s.Address)
+	case len(inherited) > 1 || inherited[0] == nil:
+		return nil, fmt.Errorf("the socket unit must have one line, ListenStream, for %s", s.Address)
+	}
+	return inherited[0], sameAddress(inherited[0].Addr(), s.Address)
+}
+
+// sameAddress keeps a socket unit from overruling the configuration unseen, as
+// by opening to the world what should be only for a proxy.
+func sameAddress(actual net.Addr, configured string) error {
+	want, err := net.ResolveTCPAddr("tcp", configured)
+	if err != nil {
+		return err
+	}
+	everywhere := func(ip net.IP) bool { return ip == nil || ip.IsUnspecified() }
+	if got, ok := actual.(*net.TCPAddr); ok && got.Port == want.Port && (got.IP.Equal(want.IP) || everywhere(got.IP) && everywhere(want.IP)) {
+		return nil
+	}
+	return fmt.Errorf("the socket unit listens on %v, and the configuration says %s: make them agree", actual, configured)
+}
