@@ -39,7 +39,7 @@ func (d *describer) describe(f finding) (*api.Status, error) {
 			found = append(found, settled{batch, o})
 		}
 	}
-	return d.settled(found, f.history.Last().Batch)
+	return d.settled(found, f.history)
 }
 
 // request reads a request back from its parcel.
@@ -84,7 +84,7 @@ func newStatus(state api.State, o tally.Outcome, names []string) *api.Status {
 }
 
 // settled describes a request with one outcome, or two if it was entered again.
-func (d *describer) settled(outcomes []settled, latest uint64) (*api.Status, error) {
+func (d *describer) settled(outcomes []settled, history tally.History) (*api.Status, error) {
 	first, last := outcomes[0], outcomes[len(outcomes)-1]
 	r, err := d.request(last.Outcome)
 	if err != nil {
@@ -105,7 +105,7 @@ func (d *describer) settled(outcomes []settled, latest uint64) (*api.Status, err
 			return nil, errFetching()
 		}
 	}
-	s.LastChancePassed = !last.FirstChance || last.batch < latest
+	s.LastChancePassed = !history.IsOpen(d.policy, last.ID)
 	switch {
 	case s.Certificate != nil:
 	case s.LastChancePassed:

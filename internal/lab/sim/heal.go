@@ -66,12 +66,12 @@ func (r *run) owed() string {
 		r.submit([]*site{r.probe})
 	}
 	for _, s := range r.sites {
-		mustBeUsable := s == r.probe || r.calm && s.good && s.promised
+		mustBeUsable := s == r.probe || s.good && (r.calm && s.promised || r.hasTimeLeft(s))
 		switch {
 		case s.promised && s.state == tally.Waiting:
 			return fmt.Sprintf("%v is not settled", s)
 		case !mustBeUsable || r.usable(s):
-		case s.state == tally.Included && r.audited > s.settled+2:
+		case s.state == tally.Included && r.audited > tally.LastBatch(r.policy, s.id)+1:
 			r.violate("P4 usable", "%v has entries %v, and too few of their validators have signed", s, s.entries)
 			fallthrough
 		default:
@@ -79,6 +79,12 @@ func (r *run) owed() string {
 		}
 	}
 	return ""
+}
+
+// hasTimeLeft reports whether a request has an entry, and the healed operators
+// have had a whole period in which to make it again.
+func (r *run) hasTimeLeft(s *site) bool {
+	return s.state == tally.Included && r.probe.Batch < tally.LastBatch(r.policy, s.id)
 }
 
 // behind returns the healed operators that are not yet running, or have not

@@ -94,9 +94,11 @@ func (r *run) auditVerdicts(s *site, o tally.Outcome) {
 }
 
 func (r *run) auditFate(s *site, list *tally.List, o tally.Outcome) {
-	again := s.state == tally.Included && o.State == tally.Included && list.Batch == s.settled+1
+	again := s.state == tally.Included && o.State == tally.Included && list.Batch <= tally.LastBatch(r.policy, s.id)
 	switch {
-	case again:
+	case s.state == tally.Included && o.Stranded():
+		r.Counts["stranded entries"]++
+	case again && o.Yes&^s.entries[len(s.entries)-1].validators != 0:
 		r.Counts["entered again"]++
 	case s.state != tally.Waiting:
 		r.violate("P4 final", "%v was settled in batch %d, and has another outcome in %d", s, s.settled, list.Batch)

@@ -26,17 +26,17 @@ type carry struct {
 	carried  map[mtc.Hash]*lane.Parcel
 	leftover *leftover // until then
 
-	// open has the requests on their last chance. undecided are those that may
+	// open has the requests on their last chance, or short of signers. undecided are those that may
 	// hold up a report.
-	open      map[lane.Slot]firstChance
+	open      map[lane.Slot]lastOutcome
 	undecided []lane.Slot
 	recountAt time.Time
 
 	scores [policy.MaxOperator + 1]tally.Score
 }
 
-// A firstChance is how the last batch left a request.
-type firstChance struct {
+// A lastOutcome is how the last batch left a request.
+type lastOutcome struct {
 	yes      policy.Set
 	included bool
 }
@@ -74,7 +74,7 @@ func (t *Settle) Run(p *policy.Policy) {
 			}
 			last = o.Parcel
 		}
-		if o.State == tally.Waiting || (o.Yes&t.Signers).Len() < p.Quorum {
+		if !o.Entered() || (o.Yes&t.Signers).Len() < p.Quorum {
 			left.open = append(left.open, o)
 		}
 	}
@@ -132,9 +132,9 @@ func (c *carry) finish(gone func(lane.Slot)) (requests []reopened, done bool) {
 	if len(left.missing) > 0 {
 		return nil, false
 	}
-	c.leftover, c.settled, c.open = nil, left.batch+1, map[lane.Slot]firstChance{}
+	c.leftover, c.settled, c.open = nil, left.batch+1, map[lane.Slot]lastOutcome{}
 	for _, o := range left.open {
-		if o.State == tally.Waiting || !c.signer.enough(o.Yes) { // More may have signed since.
+		if !o.Entered() || !c.signer.enough(o.Yes) { // More may have signed since.
 			requests = append(requests, c.reopen(o))
 		}
 	}
@@ -153,7 +153,7 @@ func (c *carry) reopen(o tally.Outcome) reopened {
 	if r.Parcel == nil {
 		r.Parcel, r.Position = p.Parcel, uint16(o.Position)
 	}
-	c.open[slot], c.undecided = firstChance{o.Yes, o.State == tally.Included}, append(c.undecided, slot)
+	c.open[slot], c.undecided = lastOutcome{o.Yes, o.Entered()}, append(c.undecided, slot)
 	return reopened{p, slot, unsaid}
 }
 

@@ -63,12 +63,13 @@ func (f *ageFilter) moveTo(horizon int64) bool {
 }
 
 // DateOf returns the date that an operator's yes has when the list carries it
-// over. In format 1 that is the opening of the request's batch t.
-func (h *Header) DateOf(p *policy.Policy, operator int, t uint64) int64 {
-	if h.Format == window.Format2 {
+// over. In format 1, and past the request's first chance, that is the opening of
+// its batch t.
+func (h *Header) DateOf(p *policy.Policy, operator int, o Outcome) int64 {
+	if h.Format == window.Format2 && o.FirstChance {
 		return h.Checked[operator]
 	}
-	return p.Opening(t).Unix()
+	return p.Opening(o.ID.Batch()).Unix()
 }
 
 // dates returns the date of each operator's oldest yes that counts for a request

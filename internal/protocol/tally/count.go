@@ -43,7 +43,7 @@ type objection struct {
 	next uint32
 }
 
-// carried is a request on its last chance.
+// carried is a request on its last chance, or one whose entry may be made again.
 type carried struct {
 	parcel     *lane.Parcel
 	validators policy.Set // of its entry, if it has one
@@ -64,12 +64,12 @@ func newCount(in *Input) *count {
 			parcel = in.Carried[o.Parcel]
 		}
 		slot, again := parcel.Slots[o.Position], carried{parcel: parcel, position: uint16(o.Position)}
-		if o.State == Included {
+		if o.Entered() {
 			again.validators = o.Yes
 		}
 		var yes policy.Set
 		for operator := range o.Yes.All() {
-			if c.age.takes(in.Outcomes.DateOf(in.Policy, operator, o.ID.Batch())) {
+			if c.age.takes(in.Outcomes.DateOf(in.Policy, operator, o)) {
 				yes = yes.With(operator)
 			}
 		}

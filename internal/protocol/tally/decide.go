@@ -1,6 +1,7 @@
 package tally
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
@@ -22,6 +23,7 @@ type item struct {
 	state       State
 	firstChance bool
 	entry       uint32
+	stranded    policy.Set // the validators of its earlier entry
 }
 
 // decide decides every request. The order of items and entries is canonical:
@@ -40,7 +42,11 @@ func (c *Cache) decide(in *Input) *decision {
 	d := &decision{Input: in, count: c.count, items: slices.Grow(c.items[:0], size), entries: slices.Grow(c.spare[:0], size)}
 	signers := in.signers()
 	for _, request := range d.carried {
-		d.lastChance(request, signers)
+		if request.validators == 0 {
+			d.lastChance(request)
+		} else {
+			d.again(request, signers)
+		}
 	}
 	for _, parcel := range d.parcels {
 		for position := range parcel.Slots {
@@ -78,17 +84,10 @@ func (d *decision) firstChance(parcel *lane.Parcel, position int) {
 	d.add(item{parcel: parcel, position: uint16(position), state: state, firstChance: true})
 }
 
-// lastChance decides a request that waited. It also enters again one whose
-// entry is short of signing validators, if more operators have said yes since.
-func (d *decision) lastChance(r carried, signers policy.Set) {
-	if (r.validators & signers).Len() >= d.Policy.Quorum {
-		return
-	}
+// lastChance decides a request that waited.
+func (d *decision) lastChance(r carried) {
 	state := Rejected
-	switch yes := d.marks[r.parcel.Slots[r.position]].yes; {
-	case r.validators != 0 && (yes&^r.validators == 0 || yes.Len() < d.Policy.Quorum):
-		return
-	case yes.Len() >= d.Policy.Quorum:
+	if d.marks[r.parcel.Slots[r.position]].yes.Len() >= d.Policy.Quorum {
 		state = Included
 	}
 	d.add(item{parcel: r.parcel, position: r.position, state: state})
@@ -106,6 +105,7 @@ func (d *decision) add(it item) {
 func (d *decision) outcome(i int) Outcome {
 	it := d.items[i]
 	m := d.marks[it.parcel.Slots[it.position]]
+	m.yes = cmp.Or(it.stranded, m.yes)
 	o := Outcome{
 		ID: it.parcel.IDs[it.position], State: it.state, FirstChance: it.firstChance,
 		Parcel: it.parcel.Name, Position: int(it.position), Entry: uint64(it.entry), Finding: Finding{Yes: m.yes},

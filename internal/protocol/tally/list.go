@@ -113,7 +113,7 @@ func (l *List) Carried(p *policy.Policy) iter.Seq[Outcome] {
 		members := p.Members()
 		for _, page := range l.Pages {
 			for i := range page.len() {
-				if page.carries(i, members) && !yield(page.outcome(i)) {
+				if o := page.outcome(i); l.carries(p, members, o) && !yield(o) {
 					return
 				}
 			}
@@ -217,24 +217,26 @@ func (h History) With(p *policy.Policy, l *List) History {
 	return append(slices.Clone(h[max(0, len(h)+1-HistoryLength(p)):]), l)
 }
 
-// Find yields a request's outcomes with their batches: none, one or two. An ID
-// begins with the first batch in which the request counts, so for most new
+// Find yields a request's outcomes with their batches, but for stranded lines.
+// An ID begins with the first batch in which the request counts, so for most new
 // requests there is no list to look in.
 func (h History) Find(id request.ID) iter.Seq2[uint64, Outcome] {
 	return func(yield func(uint64, Outcome) bool) {
 		if len(h) == 0 || id.Batch() > h.Last().Batch {
 			return
 		}
+		seen := false
 		for i := max(id.Batch(), h[0].Batch) - h[0].Batch; i < uint64(len(h)); i++ {
 			o, ok := h[i].Find(id)
-			if ok && (!yield(h[i].Batch, o) || !o.FirstChance) {
-				return
+			if !ok && seen || ok && !o.Stranded() && !yield(h[i].Batch, o) {
+				return // A request's lines are in consecutive lists.
 			}
+			seen = ok
 		}
 	}
 }
 
-// Halves reports whether the history has a request's last chance and not its first.
+// Halves reports whether the history has a request's later chances and not its first.
 // The list that is gone may have had an earlier entry, so the rest is no answer.
 func (h History) Halves(id request.ID) bool {
 	if len(h) == 0 || id.Batch() >= h[0].Batch {

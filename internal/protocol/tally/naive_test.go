@@ -16,11 +16,13 @@ import (
 // naive is the tally's rule, written over request IDs and whole records: no
 // slots, no pages and no cache.
 type naive struct {
-	policy  *policy.Policy
-	records map[mtc.Hash]*lane.Record
-	parcels map[mtc.Hash]*lane.Parcel
-	tallied map[request.ID]bool
-	last    []tally.Outcome
+	policy     *policy.Policy
+	records    map[mtc.Hash]*lane.Record
+	parcels    map[mtc.Hash]*lane.Parcel
+	tallied    map[request.ID]bool
+	last       []tally.Outcome
+	lastFormat window.Format
+	noes       map[request.ID][]lane.Objection // of this cut, also those that a yes beats
 
 	// Of this cut, and the dates that the last list gave its operators' yeses.
 	format window.Format
@@ -44,7 +46,7 @@ func (n *naive) dateOf(c *lane.Record) int64 {
 func (n *naive) fresh(o tally.Outcome) (yes policy.Set) {
 	for operator := range o.Yes.All() {
 		date, ok := n.dates[operator]
-		if !ok {
+		if !ok || !o.FirstChance {
 			date = n.policy.Opening(o.ID.Batch()).Unix()
 		}
 		if n.counts(date) {
@@ -72,16 +74,30 @@ func (n *naive) noteDates(tips []mtc.Hash, outcomes []tally.Outcome) {
 func (n *naive) tally(batch uint64, tips []mtc.Hash) (outcomes []tally.Outcome) {
 	said, held, signers := n.read(batch, tips)
 	for _, o := range n.last {
-		before := o.Yes
+		before, all := o.Yes, sum(tally.Finding{No: o.No}, tally.Finding{No: n.noes[o.ID]})
 		o.Yes = n.fresh(o)
 		o.Finding = sum(o.Finding, said[o.ID])
-		short := o.State == tally.Included && o.FirstChance && (before&signers).Len() < n.policy.Quorum
-		if o.State == tally.Waiting || short && o.Yes&^before != 0 && o.Yes.Len() >= n.policy.Quorum {
-			if o.FirstChance, o.State = false, tally.Rejected; o.Yes.Len() >= n.policy.Quorum {
-				o.State = tally.Included
+		entered := o.State == tally.Included || o.State == tally.Waiting && !o.FirstChance
+		lookedAt := o.FirstChance || n.lastFormat == window.Format2 && batch <= o.ID.Batch()+n.policy.Lifetime+2
+		short := entered && lookedAt && (before&signers).Len() < n.policy.Quorum
+		heard := before
+		for _, no := range all.No {
+			if no.Final {
+				heard = heard.With(no.Operator)
 			}
-			outcomes = append(outcomes, o)
 		}
+		switch waited := o.State == tally.Waiting && o.FirstChance; {
+		case (waited || short && o.Yes&^before != 0) && o.Yes.Len() >= n.policy.Quorum:
+			o.State = tally.Included
+		case waited:
+			o.State = tally.Rejected
+		case short && n.format == window.Format2 && batch < o.ID.Batch()+n.policy.Lifetime+2 && heard != n.policy.Members():
+			o.State, o.Finding = tally.Waiting, sum(tally.Finding{Yes: before}, tally.Finding{No: all.No})
+		default:
+			continue
+		}
+		o.FirstChance = false
+		outcomes = append(outcomes, o)
 	}
 	for _, parcel := range held {
 		for position, id := range parcel.IDs {
@@ -98,13 +114,13 @@ func (n *naive) tally(batch uint64, tips []mtc.Hash) (outcomes []tally.Outcome) 
 			outcomes[i].Entry, entries = entries, entries+1
 		}
 	}
-	n.last = outcomes
+	n.last, n.lastFormat = outcomes, n.format
 	n.noteDates(tips, outcomes)
 	return outcomes
 }
 
 func (n *naive) read(batch uint64, tips []mtc.Hash) (said map[request.ID]tally.Finding, held []*lane.Parcel, signers policy.Set) {
-	said = map[request.ID]tally.Finding{}
+	said, n.noes = map[request.ID]tally.Finding{}, map[request.ID][]lane.Objection{}
 	parcels := map[*lane.Parcel]bool{}
 	for _, tip := range tips {
 		for c := n.records[tip]; c != nil; c = n.records[c.Parent] {
@@ -115,7 +131,8 @@ func (n *naive) read(batch uint64, tips []mtc.Hash) (said map[request.ID]tally.F
 				}
 			}
 			for _, no := range c.No {
-				said[no.ID] = sum(said[no.ID], tally.Finding{No: []lane.Objection{{Operator: c.Operator, Verdict: no.Verdict}}})
+				n.noes[no.ID] = append(n.noes[no.ID], lane.Objection{Operator: c.Operator, Verdict: no.Verdict})
+				said[no.ID] = sum(said[no.ID], tally.Finding{No: n.noes[no.ID]})
 			}
 			for _, hold := range c.Holds {
 				parcels[n.parcels[hold.Name]] = true

@@ -162,11 +162,3 @@ func (g *Page) outcome(i int) Outcome {
 		Finding:     g.findings[u16(line, atFinding)],
 	}
 }
-
-// carries reports whether the next tally must look at the i'th outcome again:
-// it waits, or it is an entry that more operators may yet validate.
-func (g *Page) carries(i int, members policy.Set) bool {
-	line := g.line(i)
-	state := State(line[atState])
-	return state == Waiting || state == Included && line[atFirstChance] != 0 && g.findings[u16(line, atFinding)].Yes != members
-}
