@@ -15,14 +15,19 @@ import (
 const (
 	PathTip     = "/v1/tip"     // GET a Tip
 	PathView    = "/v1/view"    // GET an encoded window.View
+	PathUpdate  = "/v1/update"  // GET ?have={window.Summary} for what the view adds to that
 	PathWindows = "/v1/windows" // GET /{n} for an encoded window.Signed
 	PathBatches = "/v1/batches" // GET /{n}/outline and /{n}/bundles
 
 	// PathLog is the tlog-tiles prefix, which C2SP mtc-tlog names for the log's number.
 	PathLog        = "/1"
 	PathCheckpoint = PathLog + "/checkpoint"
+	PathLandmarks  = PathLog + "/landmarks"
 	PathTiles      = PathLog + "/tile"
 )
+
+// ETag returns the entity tag that stands for a hash.
+func ETag(hash mtc.Hash) string { return fmt.Sprintf(`"%x"`, hash[:16]) }
 
 // WindowPath returns the path of window n.
 func WindowPath(n uint64) string { return fmt.Sprintf("%s/%d", PathWindows, n) }

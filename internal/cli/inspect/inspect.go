@@ -153,7 +153,11 @@ func describeWindows(data []byte, p *policy.Policy) (d Description, err error) {
 		d.add("  Newest", "[%d, %d) with head %v", head.Start, head.End, head.Hash)
 		d.add("  Log", "size %d with root %v", s.Size, s.Root)
 		d.add("  Previous", "%v", s.Previous)
-		if err := s.Verify(p); err != nil {
+		verify := s.Verify
+		if s.IsBare() { // as a relying party keeps it
+			verify = s.VerifyBare
+		}
+		if err := verify(p); err != nil {
 			d.add("  Signers", "NOT VERIFIED: %v", err)
 		} else {
 			d.add("  Signers", "%v (verified)", s.Signers())

@@ -163,6 +163,13 @@ func (x *exporter) heads() error {
 	if err != nil {
 		return err
 	}
+	landmarks, err := x.store.Landmarks(x.latest.Window)
+	if err != nil {
+		return err
+	}
+	if err := x.write(api.PathLandmarks, landmarks); err != nil {
+		return err
+	}
 	if err := x.write(api.PathCheckpoint, x.latest.Checkpoint(x.store.Policy())); err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 
 	"github.com/lantern-trust/lantern/policy"
 )
@@ -45,6 +46,9 @@ type Client struct {
 	url    string
 	policy *policy.Policy
 	http   *http.Client
+
+	static atomic.Bool // it serves no updates, as an export does not
+	last   atomic.Pointer[taggedView]
 }
 
 // New returns a client of the source at base. If hc is nil, it makes its own.

@@ -10,14 +10,20 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	listener "github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/base/source"
+	"github.com/lantern-trust/lantern/window"
 )
+
+var errNoWindow = fmt.Errorf("%w: no window is published here yet", errNotFound)
 
 // A snapshot holds the documents that change, encoded once for all readers.
 type snapshot struct {
 	changed          <-chan struct{} // closed once the snapshot is out of date
 	tip              *document
-	view, checkpoint *document // nil before the first window
+	view, checkpoint *document   // nil before the first window
+	windows          window.View // of view
+	updateTag        string
 }
 
 func (s *Server) snapshot() *snapshot {
@@ -29,6 +35,8 @@ func (s *Server) snapshot() *snapshot {
 		if view := s.store.View(); len(view) > 0 {
 			s.current.view = mutable(view.Marshal(), typeBinary)
 			s.current.checkpoint = mutable(view[0].Checkpoint(s.store.Policy()), typeText)
+			s.current.windows, s.current.updateTag = view, api.ETag(view.Tag())
+			s.rush.see(view[0].Number)
 		}
 	}
 	return s.current
@@ -53,7 +61,7 @@ func (s *Server) serveHead(pick func(*snapshot) *document) handler {
 			if d := pick(s.snapshot()); d != nil {
 				return d, nil
 			}
-			return nil, fmt.Errorf("%w: no window is published here yet", errNotFound)
+			return nil, errNoWindow
 		})
 	}
 }
@@ -62,7 +70,7 @@ func (s *Server) serveHead(pick func(*snapshot) *document) handler {
 // With too many waiting it returns at once, and the reader merely polls.
 func (s *Server) await(r *http.Request, pick func(*snapshot) *document, wait time.Duration) {
 	from := source.Of(r.RemoteAddr)
-	if !s.waiters.Take(from, 1) {
+	if !listener.MayHold(r.Context()) || !s.waiters.Take(from, 1) {
 		return
 	}
 	defer s.waiters.Return(from, 1)
@@ -97,6 +105,32 @@ func (s *Server) serveWindow(w http.ResponseWriter, r *http.Request) error {
 			return immutable(signed.Marshal()), nil
 		}
 		return mutable(signed.Marshal(), typeBinary), nil
+	})
+}
+
+// serveUpdate serves what the view adds to a relying party's.
+func (s *Server) serveUpdate(w http.ResponseWriter, r *http.Request) error {
+	reader, err := window.ParseSummary(s.store.Policy(), r.URL.Query().Get("have"))
+	if err != nil {
+		return fmt.Errorf("%w: have: %w", errBadRequest, err)
+	}
+	return serve(w, r, s.heads, requestCost, func() (*document, error) {
+		now := s.snapshot()
+		if len(now.windows) == 0 {
+			return nil, errNoWindow
+		}
+		return &document{body: now.windows.MarshalUpdate(reader), contentType: typeBinary, cacheControl: revalidate, etag: now.updateTag}, nil
+	})
+}
+
+func (s *Server) serveLandmarks(w http.ResponseWriter, r *http.Request) error {
+	return serve(w, r, s.heads, requestCost, func() (*document, error) {
+		latest := s.store.Latest()
+		if latest == nil {
+			return nil, errNoWindow
+		}
+		list, err := s.store.Landmarks(latest.Window)
+		return mutable(list, typeText), err
 	})
 }
 

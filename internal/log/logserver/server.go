@@ -52,6 +52,7 @@ type Server struct {
 
 	mu      sync.Mutex
 	current *snapshot
+	rush    rush
 }
 
 // New returns a server of store, within limits that have passed Check.
@@ -65,9 +66,12 @@ func New(store *logstore.Store, limits Limits, log *slog.Logger) *Server {
 		history: newShare("history", quarter, limits.Readers),
 		waiters: &source.Budget{Common: int64(limits.Waiters - reserve), Reserve: int64(reserve), Little: 4},
 	}
+	s.rush = newRush(s.fresh.bytes, limits.RushMiBPerSecond<<20, store.Latest())
 	s.handle(api.PathTip, s.serveHead(func(now *snapshot) *document { return now.tip }))
 	s.handle(api.PathView, s.serveHead(func(now *snapshot) *document { return now.view }))
 	s.handle(api.PathCheckpoint, s.serveHead(func(now *snapshot) *document { return now.checkpoint }))
+	s.handle(api.PathUpdate, s.serveUpdate)
+	s.handle(api.PathLandmarks, s.serveLandmarks)
 	s.handle(api.PathWindows+"/{n}", s.serveWindow)
 	s.handle(api.PathBatches+"/{n}/outline", s.serveOutline)
 	s.handle(api.PathBatches+"/{n}/bundles", s.serveBundles)
@@ -145,8 +149,7 @@ func immutable(body []byte) *document {
 }
 
 func mutable(body []byte, contentType string) *document {
-	hash := mtc.LeafHash(body)
-	return &document{body: body, contentType: contentType, cacheControl: revalidate, etag: fmt.Sprintf(`"%x"`, hash[:16])}
+	return &document{body: body, contentType: contentType, cacheControl: revalidate, etag: api.ETag(mtc.LeafHash(body))}
 }
 
 // serve makes a document and sends it, all within a share.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 
@@ -197,5 +198,29 @@ func TestALongPollEndsAtTheChange(t *testing.T) {
 	}
 	if a := poll(api.PathTip, etag, func() { l.Sign(l.Author.Window, 0b1111110) }); !bytes.Contains(a.body, []byte("[1,2,3,4,5,6]")) {
 		t.Errorf("waiting for a signature: %s", a.body)
+	}
+}
+
+func TestLandmarksAndUpdates(t *testing.T) {
+	l := logtest.New(t, 1, 0, 300, 0, 3) // the first has left the window
+	if got, want := string(get(t, l.URL+api.PathLandmarks).body), "5 4\n1027\n813\n812\n258\n257\n"; got != want {
+		t.Errorf("landmarks %q, want %q", got, want)
+	}
+	ask := func(have string, tag mtc.Hash) (status, size int) {
+		w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, api.PathUpdate+"?have="+have, nil)
+		r.Header.Set("If-None-Match", api.ETag(tag))
+		l.Handler.ServeHTTP(w, r)
+		return w.Code, w.Body.Len()
+	}
+	held := l.View()
+	if status, size := ask(held.Summary().String(), held.Tag()); status != http.StatusNotModified || size > 0 {
+		t.Errorf("with nothing new: status %d, %d bytes", status, size)
+	}
+	l.Append(1, l.Policy().Members())
+	if status, size := ask(held.Summary().String(), held.Tag()); status != http.StatusOK || size > 17_500 {
+		t.Errorf("with a new batch: status %d, %d bytes", status, size)
+	}
+	if status, _ := ask("all", held.Tag()); status != http.StatusBadRequest {
+		t.Errorf("with a bad summary: status %d", status)
 	}
 }

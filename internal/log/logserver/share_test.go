@@ -183,3 +183,33 @@ func TestOneSourceCannotHoldEveryPoll(t *testing.T) {
 		}
 	})
 }
+
+func TestANewBatchIsSentInARush(t *testing.T) {
+	for name, c := range map[string]struct {
+		limits logserver.Limits
+		rush   float64 // MiB in the five seconds after publication
+	}{
+		"asked for":     {logserver.Limits{MiBPerSecond: 4, RushMiBPerSecond: 8}, 40},
+		"a plain bound": {logserver.Limits{MiBPerSecond: 4}, 10},
+	} {
+		l := logtest.New(t, 5000)
+		synctest.Test(t, func(t *testing.T) {
+			s := logserver.New(l.Store, c.limits, logtest.Logger(t))
+			ctx, stop := context.WithCancel(t.Context())
+			defer stop()
+			keepReading(ctx, s, 5, api.BundlesPath(0))
+			expect := func(when string, want float64) {
+				before := metric(t, s, "sent_bytes_total")
+				status(t, s, api.PathTip)
+				time.Sleep(5 * time.Second)
+				if mib := (metric(t, s, "sent_bytes_total") - before) / (1 << 20); mib < 0.85*want || mib > 1.1*want {
+					t.Errorf("%s: sent %.1f MiB in the five seconds %s, want %v", name, mib, when, want)
+				}
+			}
+			expect("before publication", 10)
+			l.Append(0, l.Policy().Members())
+			expect("after it", c.rush)
+			expect("after those", 10)
+		})
+	}
+}

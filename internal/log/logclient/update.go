@@ -1,0 +1,86 @@
+package logclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// Update is View for a relying party that holds a verified view, which may be
+// empty. It fetches only what that lacks. The result starts with the source's
+// newest window, may be bare, and may leave out older windows that add nothing.
+// If the source has neither the newest window held nor anything new, the error
+// is window.ErrBehind.
+func (c *Client) Update(ctx context.Context, held window.View) (window.View, error) {
+	if c.static.Load() {
+		return c.viewIfChanged(ctx)
+	}
+	view, err := c.update(ctx, held)
+	switch {
+	case errors.Is(err, window.ErrBehind):
+		return nil, window.ErrBehind
+	case errors.Is(err, errNotFound):
+		view, err = c.viewIfChanged(ctx)
+		c.static.Store(err == nil) // or else it has no window yet
+		return view, err
+	case errors.As(err, new(*WrongError)):
+		// An update from the other side of a fork fails too. The whole view proves it.
+		return c.View(ctx)
+	}
+	return view, err
+}
+
+func (c *Client) update(ctx context.Context, held window.View) (window.View, error) {
+	path, etag := api.PathUpdate, ""
+	if len(held) > 0 {
+		path, etag = fmt.Sprintf("%s?have=%v", path, held.Summary()), api.ETag(held.Tag())
+	}
+	view, _, err := c.conditional(ctx, path, etag, held, func(data []byte) (window.View, error) {
+		view, err := held.ParseUpdate(c.policy, data)
+		for i := 0; err == nil && i < len(view); i++ {
+			err = view[i].VerifyBare(c.policy)
+		}
+		return view.Bare(), err
+	})
+	return view, err
+}
+
+// A taggedView is the last view that a static source served.
+type taggedView struct {
+	view window.View
+	etag string
+}
+
+func (c *Client) viewIfChanged(ctx context.Context) (window.View, error) {
+	last := c.last.Load()
+	if last == nil {
+		last = new(taggedView)
+	}
+	view, etag, err := c.conditional(ctx, api.PathView, last.etag, last.view, func(data []byte) (window.View, error) {
+		return checkView(c.policy, data)
+	})
+	if err == nil {
+		c.last.Store(&taggedView{view, etag})
+	}
+	return view, err
+}
+
+// conditional fetches a view and its tag, or returns the one that etag stands for.
+func (c *Client) conditional(ctx context.Context, path, etag string, same window.View,
+	check func([]byte) (window.View, error),
+) (window.View, string, error) {
+	resp, err := c.open(ctx, path, etag)
+	if err != nil {
+		return nil, "", err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode == http.StatusNotModified {
+		return same, etag, nil
+	}
+	view, err := read(resp.Body, path, window.MaxViewSize(c.policy), check)
+	return view, resp.Header.Get("ETag"), err
+}
