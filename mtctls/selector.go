@@ -8,69 +8,167 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
+
+	"github.com/lantern-trust/lantern/mtc"
 )
 
-// DefaultLag is the Lag of a Selector that sets none.
-const DefaultLag = 24 * time.Hour
+// DefaultLag is the Lag of a Selector that sets none: a day, and the hour
+// between two updates.
+const DefaultLag = 25 * time.Hour
 
-// A Selector chooses among a server's certificates. A client accepts a new
-// certificate only once it has fetched that batch's window, so after a renewal
-// the older one stays in use for Lag, or for half of the time that it has left
-// if that is less.
+// A Selector chooses among a server's certificates, for any number of sites. It
+// serves the smallest that the client can check:
 //
-// The zero value is ready for use, and safe for concurrent use. A handshake
-// looks at every certificate, so a server with many sites keeps one for each.
+//  1. the newest compact certificate whose batch the client has;
+//  2. or else the newest standalone one, which needs only the policy;
+//  3. or else the one that is farthest from both ends of its validity.
+//
+// A client tells which batches it has in the trust_anchors extension: see
+// [Listener]. One that does not is taken to have those that are older than Lag.
+//
+// The zero value is ready for use, and safe for concurrent use.
 type Selector struct {
 	// Lag is how far behind a client's view may be. Zero means DefaultLag.
 	Lag time.Duration
 	// Now is the clock; nil means [time.Now].
 	Now func() time.Time
 
-	mu           sync.RWMutex
-	certificates []*tls.Certificate // newest first, each with its Leaf
+	mu     sync.RWMutex
+	byName map[string][]*choice // newest first
+	first  string               // the name that is served to a client which gives none
 }
 
-// Add makes a certificate available, and forgets those that have expired.
-// Adding the same one again changes nothing.
-func (s *Selector) Add(certificate tls.Certificate) (err error) {
+// A choice is one certificate, with its Leaf.
+type choice struct {
+	tls.Certificate
+	standalone bool
+	folder     string // that it was read from, if any
+}
+
+func newChoice(certificate tls.Certificate) (*choice, error) {
 	if len(certificate.Certificate) == 0 {
-		return errors.New("certificate chain is empty")
+		return nil, errors.New("certificate chain is empty")
 	}
-	if certificate.Leaf, err = x509.ParseCertificate(certificate.Certificate[0]); err != nil {
-		return err
+	leaf, err := x509.ParseCertificate(certificate.Certificate[0])
+	if err != nil {
+		return nil, err
 	}
+	certificate.Leaf = leaf
+	return &choice{Certificate: certificate, standalone: isStandalone(leaf.Raw)}, nil
+}
+
+func isStandalone(der []byte) bool {
+	c, err := mtc.ParseCertificate(der)
+	return err == nil && len(c.Signatures) > 0
+}
+
+// Add makes a certificate of either form available, and forgets those for its
+// names that have expired. Adding the same one again changes nothing.
+func (s *Selector) Add(certificate tls.Certificate) error {
+	c, err := newChoice(certificate)
+	if err == nil {
+		s.replace(nil, []*choice{c})
+	}
+	return err
+}
+
+// replace takes some certificates out and puts others in, in one step.
+func (s *Selector) replace(out, in []*choice) {
 	now := s.now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.certificates = append(slices.DeleteFunc(s.certificates, func(c *tls.Certificate) bool {
-		return now.After(c.Leaf.NotAfter) || bytes.Equal(c.Leaf.Raw, certificate.Leaf.Raw)
-	}), &certificate)
-	slices.SortStableFunc(s.certificates, func(a, b *tls.Certificate) int { return b.Leaf.NotBefore.Compare(a.Leaf.NotBefore) })
-	return nil
+	if s.byName == nil {
+		s.byName = make(map[string][]*choice)
+	}
+	for _, c := range out {
+		for _, name := range c.Leaf.DNSNames {
+			s.byName[name] = slices.DeleteFunc(s.byName[name], func(held *choice) bool { return held == c })
+			if len(s.byName[name]) == 0 {
+				delete(s.byName, name)
+			}
+		}
+	}
+	for _, c := range in {
+		for _, name := range c.Leaf.DNSNames {
+			choices := append(slices.DeleteFunc(s.byName[name], func(held *choice) bool {
+				return now.After(held.Leaf.NotAfter) || held.folder == c.folder && bytes.Equal(held.Leaf.Raw, c.Leaf.Raw)
+			}), c)
+			slices.SortStableFunc(choices, func(a, b *choice) int { return b.Leaf.NotBefore.Compare(a.Leaf.NotBefore) })
+			s.byName[name] = choices
+			if s.byName[s.first] == nil {
+				s.first = name
+			}
+		}
+	}
 }
 
-// GetCertificate is for [tls.Config.GetCertificate]. Among the certificates that
-// suit the client, it returns the one that is farthest from both ends of its
-// validity. Lag is far enough, and of equals the newest wins.
+// GetCertificate is for [tls.Config.GetCertificate].
 func (s *Selector) GetCertificate(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 	now := s.now()
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	var best *tls.Certificate
-	var widest time.Duration
-	for _, c := range s.certificates {
-		margin := min(now.Sub(c.Leaf.NotBefore), c.Leaf.NotAfter.Sub(now), cmp.Or(s.Lag, DefaultLag))
-		if (best == nil || margin > widest) && hello.SupportsCertificate(c) == nil {
-			best, widest = c, margin
+	hasBatch := s.batchesOf(hello, now)
+	var best *choice
+	var highest rank
+	for _, c := range s.named(hello.ServerName) {
+		if r := s.rank(c, hasBatch, now); (best == nil || r.above(highest)) && hello.SupportsCertificate(&c.Certificate) == nil {
+			best, highest = c, r
 		}
 	}
 	if best == nil {
 		return nil, fmt.Errorf("no certificate for %q suits the client", hello.ServerName)
 	}
-	return best, nil
+	return &best.Certificate, nil
 }
+
+// named returns the certificates for a name, and then those for its wildcard.
+func (s *Selector) named(name string) []*choice {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	name = cmp.Or(strings.ToLower(strings.TrimSuffix(name, ".")), s.first)
+	_, parent, _ := strings.Cut(name, ".")
+	return slices.Concat(s.byName[name], s.byName["*."+parent])
+}
+
+// batchesOf returns a function that tells whether a client has the batch which
+// closed at a given time.
+func (s *Selector) batchesOf(hello *tls.ClientHelloInfo, now time.Time) func(closed time.Time) bool {
+	if conn, ok := hello.Conn.(*helloConn); ok {
+		if anchors := conn.trustAnchors(); anchors != nil {
+			return func(closed time.Time) bool {
+				batch, ok := conn.policy.BatchOf(closed)
+				return ok && anchors.Has(batch)
+			}
+		}
+	}
+	return func(closed time.Time) bool { return now.Sub(closed) >= s.lag() }
+}
+
+// A rank orders certificates by the rules of [Selector].
+type rank struct {
+	rule   int
+	margin time.Duration // under the last rule
+}
+
+func (r rank) above(other rank) bool {
+	return r.rule < other.rule || r.rule == other.rule && r.margin > other.margin
+}
+
+func (s *Selector) rank(c *choice, hasBatch func(time.Time) bool, now time.Time) rank {
+	from, until := c.Leaf.NotBefore, c.Leaf.NotAfter
+	// A client's clock may be fast. Of 14 days, this leaves out the last 79 minutes.
+	lasts := until.Sub(now) > until.Sub(from)/256
+	switch {
+	case lasts && !c.standalone && hasBatch(from):
+		return rank{rule: 1}
+	case lasts && c.standalone:
+		return rank{rule: 2}
+	}
+	return rank{rule: 3, margin: min(now.Sub(from), until.Sub(now), s.lag())}
+}
+
+func (s *Selector) lag() time.Duration { return cmp.Or(s.Lag, DefaultLag) }
 
 func (s *Selector) now() time.Time {
 	if s.Now == nil {

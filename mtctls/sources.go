@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/log/logclient"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/verify"
 	"github.com/lantern-trust/lantern/window"
 )
@@ -32,6 +33,11 @@ type sourceList struct {
 
 	mu      sync.Mutex
 	setBack map[*logclient.Client]time.Time // when each was last of no help
+}
+
+func newSourceList(p *policy.Policy, options Options) (*sourceList, error) {
+	all, err := logclient.NewAll(options.Sources, p, options.HTTP)
+	return &sourceList{all: all, grudge: grudgePeriods * p.Period, setBack: make(map[*logclient.Client]time.Time)}, err
 }
 
 // order returns the sources at random, but for those that were lately of no
@@ -87,10 +93,10 @@ func (u *Updater) ask(ctx context.Context, r round) (asked int, _ error) {
 	for answered := 0; answered < len(order); {
 		var impatient <-chan time.Time
 		if asked < len(order) {
-			source := order[asked]
+			source, held := order[asked], u.verifier.View()
 			u.sources.note(source, false) // which stands if it stays silent
 			go func() {
-				view, err := source.View(ctx)
+				view, err := r.fetch(ctx, source, held)
 				answers <- answer{source, view, err}
 			}()
 			asked, impatient = asked+1, time.After(r.headStart)
@@ -112,6 +118,19 @@ func (u *Updater) ask(ctx context.Context, r round) (asked int, _ error) {
 		return asked, conflict
 	}
 	return asked, fmt.Errorf("no source gave a current view:\n%w", errors.Join(failures...))
+}
+
+// fetch returns what a source has to add to the view held.
+func (r round) fetch(ctx context.Context, source *logclient.Client, held window.View) (window.View, error) {
+	view, err := source.Update(ctx, held)
+	switch {
+	case !errors.Is(err, window.ErrBehind):
+		return view, err
+	case r.enough == nil:
+		return nil, fmt.Errorf("%w: %w", verify.ErrRollback, err)
+	}
+	// It has nothing new, but only its view can show whether it is on a fork.
+	return source.View(ctx)
 }
 
 // take merges one answer.

@@ -19,7 +19,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lantern-trust/lantern/internal/base/userfile"
-	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/verify"
 	"github.com/lantern-trust/lantern/window"
@@ -60,13 +59,12 @@ func NewUpdater(p *policy.Policy, options Options) (*Updater, error) {
 	if options.Now == nil {
 		options.Now = time.Now
 	}
-	sources, err := logclient.NewAll(options.Sources, p, options.HTTP)
+	sources, err := newSourceList(p, options)
 	if err != nil {
 		return nil, err
 	}
 	u := &Updater{
-		policy: p, verifier: verify.New(p), options: options,
-		sources: &sourceList{all: sources, grudge: grudgePeriods * p.Period, setBack: make(map[*logclient.Client]time.Time)},
+		policy: p, verifier: verify.New(p), options: options, sources: sources,
 		demand:  make(chan struct{}, 1),
 		demands: rate.NewLimiter(rate.Every(p.Period/demandsPerPeriod), demandBurst),
 	}

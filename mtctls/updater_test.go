@@ -2,6 +2,8 @@ package mtctls_test
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"net/http"
 	"net/http/httptest"
@@ -13,7 +15,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/mtctls"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/verify"
@@ -21,14 +25,16 @@ import (
 )
 
 // mirrors stands in for the network, which it keeps out of the fake clock's way.
-// A host serves what was last set for it, and one with nothing never answers.
+// A host serves what was last set for it: a view, or bytes at every path. One
+// with nothing never answers.
 type mirrors struct {
+	policy *policy.Policy
 	bodies sync.Map
 	calls  atomic.Int32
 }
 
 func (m *mirrors) serve(host string, windows ...*window.Signed) {
-	m.bodies.Store(host, window.View(windows).Marshal())
+	m.bodies.Store(host, window.View(windows))
 }
 
 func (m *mirrors) RoundTrip(r *http.Request) (*http.Response, error) {
@@ -37,6 +43,16 @@ func (m *mirrors) RoundTrip(r *http.Request) (*http.Response, error) {
 	if !ok {
 		<-r.Context().Done()
 		return nil, r.Context().Err()
+	}
+	if view, ok := body.(window.View); ok {
+		body = view.Marshal()
+		if r.URL.Path == api.PathUpdate {
+			have, err := window.ParseSummary(m.policy, r.URL.Query().Get("have"))
+			if err != nil {
+				return nil, err
+			}
+			body = view.MarshalUpdate(have)
+		}
 	}
 	w := httptest.NewRecorder()
 	_, err := w.Write(body.([]byte))
@@ -64,7 +80,8 @@ func check(t *testing.T, err error) {
 // inBubble runs f on a fake clock, with a CA whose batch 0 has just closed.
 func inBubble(t *testing.T, f func(*testing.T, *policytest.CA, *mirrors)) {
 	synctest.Test(t, func(t *testing.T) {
-		f(t, policytest.NewCA(policy.Policy{Start: time.Now().Add(-time.Hour)}), new(mirrors))
+		ca := policytest.NewCA(policy.Policy{Start: time.Now().Add(-time.Hour)})
+		f(t, ca, &mirrors{policy: ca.Policy})
 	})
 }
 
@@ -73,7 +90,7 @@ func TestMergesSourcesAmongBadOnes(t *testing.T) {
 		der := issue(t, ca, site).Certificate[0] // operators 1 to 5 validated it
 		m.serve("without-1", ca.Sign(2, 3, 4, 5, 6))
 		m.serve("without-2", ca.Sign(1, 3, 4, 5, 7))
-		m.serve("short", ca.Sign(1, 2))
+		m.serve("short", ca.Sign(2, 3))
 		m.bodies.Store("junk", []byte("<html>"))
 		m.bodies.Store("endless", make([]byte, 2*window.MaxViewSize(ca.Policy)))
 
@@ -151,5 +168,89 @@ func TestRunFollowsTheRhythm(t *testing.T) {
 		ca.Issue()
 		m.serve("mirror", ca.View()...)
 		after(38*time.Minute+31*time.Second, 2, 7)
+	})
+}
+
+// The update from a fork does not fit the view held, whichever side is ahead.
+func TestReportsForkAtAnotherHeight(t *testing.T) {
+	for _, order := range [][2]string{{"long", "short"}, {"short", "long"}} {
+		inBubble(t, func(t *testing.T, ca *policytest.CA, m *mirrors) {
+			fork, path := *ca, filepath.Join(t.TempDir(), "view")
+			issue(t, &fork, site)
+			ca.Issue()
+			ca.Issue()
+			m.serve("long", ca.View()...)
+			m.serve("short", fork.View()...)
+			check(t, m.updater(t, ca, path, order[0]).Refresh(t.Context()))
+			if err := m.updater(t, ca, path, order[1]).Refresh(t.Context()); !errors.As(err, new(*verify.ConflictError)) {
+				t.Errorf("%v: got %v", order, err)
+			}
+		})
+	}
+}
+
+func TestCertificatesCauseFewCalls(t *testing.T) {
+	inBubble(t, func(t *testing.T, ca *policytest.CA, m *mirrors) {
+		genuine := issue(t, ca, site).Certificate[0]
+		m.serve("mirror", ca.View()...)
+		unpublished := issue(t, ca, site).Certificate[0]
+		u := m.updater(t, ca, "", "mirror")
+
+		var crowd sync.WaitGroup
+		for range 50 {
+			crowd.Go(func() {
+				if err := u.Verify(t.Context(), genuine, site); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		if crowd.Wait(); m.calls.Load() != 1 {
+			t.Errorf("50 handshakes at once made %d calls", m.calls.Load())
+		}
+		for range 600 {
+			if err := u.Verify(t.Context(), unpublished, site); !errors.Is(err, verify.ErrWindowTooOld) {
+				t.Fatal(err)
+			}
+			time.Sleep(time.Second)
+		}
+		if calls := m.calls.Load(); calls > 13 {
+			t.Errorf("a certificate of no known batch caused %d calls in ten minutes", calls)
+		}
+		m.serve("mirror", ca.View()...)
+		time.Sleep(time.Minute)
+		check(t, u.Verify(t.Context(), unpublished, site))
+	})
+}
+
+func TestHandshakeOutwaitsNoSilentSource(t *testing.T) {
+	inBubble(t, func(t *testing.T, ca *policytest.CA, m *mirrors) {
+		state := tls.ConnectionState{ServerName: site, PeerCertificates: []*x509.Certificate{{Raw: issue(t, ca, site).Certificate[0]}}}
+		start := time.Now()
+		err := m.updater(t, ca, "", "silent").TLSConfig(nil).VerifyConnection(state)
+		if !errors.Is(err, verify.ErrWindowTooOld) || time.Since(start) > 5*time.Second {
+			t.Errorf("after %v: %v", time.Since(start), err)
+		}
+	})
+}
+
+func TestTrustAnchorsWaitForALateSigner(t *testing.T) {
+	inBubble(t, func(t *testing.T, ca *policytest.CA, m *mirrors) {
+		u := m.updater(t, ca, "", "unused")
+		expect := func(landmark uint64, view ...*window.Signed) {
+			t.Helper()
+			if len(view) > 0 {
+				check(t, u.Verifier().Update(view))
+			}
+			if got, ok := mtc.ParseTrustAnchors(ca.Policy.CAID, u.TrustAnchors()); !ok || !got.CA || got.Last != landmark {
+				t.Errorf("got %+v, want landmark %d", got, landmark)
+			}
+		}
+		expect(0)
+		ca.Issue()
+		expect(1, ca.View()...)
+		ca.Issue()
+		expect(1, ca.Sign(1, 2, 3, 4, 5, 6))
+		ca.Issue()
+		expect(3, ca.Sign(1, 2, 3, 4, 5, 6)) // operator 7 is down
 	})
 }

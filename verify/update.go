@@ -10,7 +10,7 @@ import (
 
 // Update verifies a view from any source and merges it with what is held, of
 // which nothing is ever taken back. The verifier keeps the view's windows, so
-// the caller must not change them.
+// the caller must not change them. They may be bare.
 //
 // A view with a bad signature, or with a window that lacks a quorum, changes
 // nothing. Nor does one that contradicts itself or the held view: that gives a
@@ -20,8 +20,13 @@ func (v *Verifier) Update(view window.View) error {
 	if len(view) == 0 {
 		return errors.New("view has no window")
 	}
-	for _, s := range view {
-		if err := s.Verify(v.policy); err != nil {
+	view = slices.Clone(view)
+	for i, s := range view {
+		verify := s.Verify
+		if s.IsBare() { // so that no part is kept unchecked
+			view[i], verify = s.Bare(), s.VerifyBare
+		}
+		if err := verify(v.policy); err != nil {
 			return err
 		}
 	}

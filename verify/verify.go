@@ -6,11 +6,15 @@
 // The last rule makes the operators that checked the domain and the operators
 // that vouch for the batch the same ones.
 //
+// That is the compact form. The standalone form carries the signatures of a quorum
+// of its validators on that head, so it needs no window.
+//
 // The package does no I/O and reads no clock outside the TLS hook. The caller
 // supplies views; package mtctls fetches them.
 package verify
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -23,6 +27,11 @@ import (
 	"github.com/lantern-trust/lantern/window"
 )
 
+// maxSlowClock is how far ahead of the clock a standalone certificate may start.
+// Its signatures prove that its batch has closed, but not how long ago: with no
+// bound, a clock that was reset would take every certificate ever issued.
+const maxSlowClock = time.Hour
+
 // Verifier verifies the certificates of one consortium. It is safe for
 // concurrent use, and Verify never waits for Update.
 type Verifier struct {
@@ -32,7 +41,8 @@ type Verifier struct {
 	view     atomic.Pointer[window.View] // never nil
 }
 
-// New returns a verifier that trusts nothing until its first Update.
+// New returns a verifier that trusts only standalone certificates until its first
+// Update.
 func New(p *policy.Policy) *Verifier {
 	v := &Verifier{policy: p}
 	v.view.Store(new(window.View))
@@ -44,8 +54,11 @@ func New(p *policy.Policy) *Verifier {
 // restart from being a rollback. The caller must not change it.
 func (v *Verifier) View() window.View { return *v.view.Load() }
 
-// Verify returns nil if the DER certificate is to be trusted for the DNS name at
-// the given time. As in crypto/x509, an empty name is not checked.
+// Verify returns nil if the DER certificate, of either form, is to be trusted for
+// the DNS name at the given time. As in crypto/x509, an empty name is not checked.
+//
+// No batch is signed before its close, so the time is taken to be no earlier than
+// the close of the newest window held.
 //
 // An error wraps one of this package's Err values, or is a *MissingSignersError.
 func (v *Verifier) Verify(der []byte, name string, now time.Time) error {
@@ -56,36 +69,49 @@ func (v *Verifier) Verify(der []byte, name string, now time.Time) error {
 	if c.CAID != v.policy.CAID {
 		return fmt.Errorf("%w: its issuer is CA %s, not %s", ErrInvalid, c.CAID, v.policy.CAID)
 	}
+	batch, ok := v.policy.BatchOf(c.NotBefore)
 	switch {
-	case now.Before(c.NotBefore):
-		return fmt.Errorf("%w: it is valid from %s", ErrNotYetValid, c.NotBefore.Format(time.RFC3339))
+	case !ok:
+		return fmt.Errorf("%w: no batch closed at %s", ErrInvalid, c.NotBefore.Format(time.RFC3339))
 	case now.Unix() > c.NotAfter.Unix():
 		return fmt.Errorf("%w: it was valid until %s", ErrExpired, c.NotAfter.Format(time.RFC3339))
 	case name != "" && !slices.ContainsFunc(c.Names, func(pattern string) bool { return matches(pattern, name) }):
 		return fmt.Errorf("%w: it is for %q, not %q", ErrWrongName, c.Names, name)
 	}
-	return v.verifyIssuance(c)
-}
-
-func (v *Verifier) verifyIssuance(c *mtc.Certificate) error {
-	batch, ok := v.policy.BatchOf(c.NotBefore)
-	if !ok {
-		return fmt.Errorf("%w: no batch closed at %s", ErrInvalid, c.NotBefore.Format(time.RFC3339))
-	}
 	view := v.View()
 	trusted, err := trustedHead(view, batch)
-	if err != nil {
+	standalone, early := len(c.Signatures) > 0, c.NotBefore.Sub(now)
+	switch {
+	case errors.Is(err, ErrWindowTooOld) && standalone && early <= maxSlowClock:
+		return v.verifySignatures(c)
+	case errors.Is(err, ErrWindowTooOld) && early > 0:
+		return fmt.Errorf("%w: it is valid from %s; if the clock is slow, the %w", ErrNotYetValid, c.NotBefore.Format(time.RFC3339), err)
+	case err != nil:
 		return err
 	}
 	head, err := c.Head()
-	if err != nil {
+	switch {
+	case err != nil:
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	case head != trusted:
+		return fmt.Errorf("%w: its proof does not lead to the signed head of batch %d", ErrInvalid, batch)
+	case standalone:
+		return v.verifySignatures(c)
+	}
+	return v.verifySigners(c, batch, view.Signers(batch))
+}
+
+// verifySignatures judges a standalone certificate by the signatures in it.
+func (v *Verifier) verifySignatures(c *mtc.Certificate) error {
+	if err := window.VerifyStandalone(v.policy, c); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	if head != trusted {
-		return fmt.Errorf("%w: its proof does not lead to the signed head of batch %d", ErrInvalid, batch)
-	}
+	return nil
+}
 
-	validators, signers := policy.Set(c.Validators)&v.policy.Members(), view.Signers(batch)
+// verifySigners judges a compact certificate by the signers of its batch.
+func (v *Verifier) verifySigners(c *mtc.Certificate, batch uint64, signers policy.Set) error {
+	validators := policy.Set(c.Validators) & v.policy.Members()
 	switch quorum := v.policy.Quorum; {
 	case validators.Len() < quorum:
 		return fmt.Errorf("%w: it has %d validators, want %d", ErrInvalid, validators.Len(), quorum)

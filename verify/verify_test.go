@@ -53,6 +53,8 @@ func TestNameAndDate(t *testing.T) {
 	der := ca.Issue(subject(t, firstFive, "*.wild.test", "k.test"))[0]
 	v, from, until := verify.New(ca.Policy), ca.Policy.Close(0), ca.Policy.Close(336)
 	wantError(t, "no view", v.Verify(der, "k.test", from), verify.ErrWindowTooOld)
+	wantError(t, "too early", v.Verify(der, "", from.Add(-1)), verify.ErrNotYetValid)
+	wantError(t, "too early, so worth a refresh", v.Verify(der, "", from.Add(-1)), verify.ErrWindowTooOld)
 	update(t, v, ca.Sign(1, 2, 3, 4, 5))
 
 	for _, name := range []string{"k.test", "K.Test.", "a.wild.test", ""} {
@@ -61,7 +63,7 @@ func TestNameAndDate(t *testing.T) {
 	for _, name := range []string{"a.k.test", "wild.test", ".wild.test", "a.b.wild.test", "\u212a.test", "k.test.."} {
 		wantError(t, name, v.Verify(der, name, from), verify.ErrWrongName)
 	}
-	wantError(t, "too early", v.Verify(der, "", from.Add(-1)), verify.ErrNotYetValid)
+	wantError(t, "a clock that the window shows to be slow", v.Verify(der, "", from.Add(-1)), nil)
 	wantError(t, "last moment", v.Verify(der, "", until.Add(-1)), nil)
 	wantError(t, "too late", v.Verify(der, "", until), verify.ErrExpired)
 }
@@ -143,12 +145,19 @@ func BenchmarkVerify(b *testing.B) {
 	}
 	certificates := ca.Issue(slices.Repeat([]policytest.Subject{subject(b, firstFive, site, "www."+site)}, 250_000)...)
 	der := certificates[12_345]
-	v, now := verify.New(ca.Policy), ca.Policy.Close(335)
-	update(b, v, ca.View()...)
-	b.ReportAllocs()
-	for b.Loop() {
-		if err := v.Verify(der, site, now); err != nil {
-			b.Fatal(err)
-		}
+	current, now := verify.New(ca.Policy), ca.Policy.Close(335)
+	update(b, current, ca.View()...)
+	run := func(form string, v *verify.Verifier, der []byte) {
+		b.Run(form, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				if err := v.Verify(der, site, now); err != nil {
+					b.Fatal(err)
+				}
+			}
+			b.ReportMetric(float64(len(der)), "bytes")
+		})
 	}
+	run("compact", current, der)
+	run("standalone", verify.New(ca.Policy), ca.Standalone(der))
 }

@@ -1,11 +1,18 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/cli/chromium"
+	"github.com/lantern-trust/lantern/internal/log/logsearch"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/window"
@@ -28,35 +35,100 @@ type trustedSubtree struct {
 }
 
 func newHeadsCommand() *cobra.Command {
-	var trust trustFlags
+	var (
+		trust trustFlags
+		dir   string
+	)
 	cmd := &cobra.Command{
-		Use:   "heads --policy FILE",
-		Short: "Export the live batch heads as trusted subtrees",
-		Long: `Print the head of every live batch that is not empty, as JSON, in the log's order.
+		Use:   "heads --policy FILE [--chromium DIR]",
+		Short: "Export the live batch heads, for Chromium or another verifier",
+		Long: `Verify the newest window, and print the head of every live batch that is not
+empty, as JSON, in the log's order.
 
 These are the trusted subtrees that a stock Merkle Tree Certificate verifier,
 such as BoringSSL's, is configured with. Such a verifier ignores a certificate's
 list of validators: a quorum validated and a quorum signed, but they need not be
 the same operators unless "signers" lists them all.
 
+--chromium writes the heads into a profile for Chromium ` + chromium.Versions + ` instead. It marks as
+revoked each entry whose signing validators are short of a quorum, and for that
+reads the batches that some operator has not signed. Run it again, and restart
+the browser, to trust later batches.
+
 ` + trustHelp,
-		Example: `  lantern heads --policy policy.toml --state lantern.view > heads.json`,
-		Args:    cobra.NoArgs,
+		Example: `  lantern heads --policy policy.toml --state lantern.view > heads.json
+  lantern heads --policy policy.toml --chromium ~/lantern-profile`,
+		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			p, u, err := trust.open()
-			if err == nil && trust.view == "" {
-				err = u.Refresh(cmd.Context())
+			p, err := trust.policy()
+			if err != nil {
+				return err
 			}
+			if cmd.Flags().Changed("chromium") {
+				return writeProfile(cmd, &trust, &chromium.Profile{Dir: dir, Policy: p})
+			}
+			view, err := trust.newest(cmd, p)
 			if err != nil {
 				return err
 			}
 			out := json.NewEncoder(cmd.OutOrStdout())
 			out.SetIndent("", "  ")
-			return out.Encode(subtreesOf(p, u.Verifier().View()))
+			return out.Encode(subtreesOf(p, view))
 		},
 	}
 	trust.addTo(cmd)
+	cmd.Flags().StringVar(&dir, "chromium", "", "write a Chromium profile into this `directory`, made if missing")
+	cobra.CheckErr(cmd.MarkFlagDirname("chromium"))
 	return cmd
+}
+
+// newest returns the view of --view, or else the best that the sources have.
+func (f *trustFlags) newest(cmd *cobra.Command, p *policy.Policy) (window.View, error) {
+	u, err := f.open(p)
+	if err == nil && f.view == "" {
+		err = u.Refresh(cmd.Context())
+	}
+	if err != nil {
+		return nil, err
+	}
+	view := u.Verifier().View()
+	next := view[0].Number + 1
+	if late := time.Since(p.Close(next)); late > api.Deadline {
+		cmd.PrintErrf("Warning: batch %d closed %v ago, and is not among these heads.\n", next, late.Round(time.Second))
+	}
+	return view, nil
+}
+
+func writeProfile(cmd *cobra.Command, trust *trustFlags, profile *chromium.Profile) (err error) {
+	if profile.Dir == "" {
+		return errors.New("--chromium needs a directory")
+	}
+	if trust.view == "" {
+		state, err := profile.StateFile()
+		if err != nil {
+			return err
+		}
+		trust.options.StateFile = cmp.Or(trust.options.StateFile, state)
+		if profile.Log, err = logsearch.Open(profile.Policy, trust.options.Sources); err != nil {
+			return err
+		}
+	}
+	view, err := trust.newest(cmd, profile.Policy)
+	if err != nil {
+		return err
+	}
+	progress := newProgress(cmd)
+	profile.Progress = func(done, total int) { progress("Read %d of the %d batches that lack a signature.", done, total) }
+	revoked, err := profile.Write(cmd.Context(), view, time.Now())
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(cmd.OutOrStdout(), `The profile trusts batches %d to %d. Entries revoked for lack of signing validators: %d.
+Start Chromium %s with it:
+
+  chromium --user-data-dir='%s' --enable-features=%s
+`, view[0].First(), view[0].Number, revoked, chromium.Versions, strings.ReplaceAll(profile.Dir, "'", `'\''`), chromium.Features)
+	return err
 }
 
 func subtreesOf(p *policy.Policy, view window.View) trustedSubtrees {

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/mtctls"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/verify"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -18,6 +21,7 @@ func newVerifyCommand() *cobra.Command {
 	var (
 		trust    trustFlags
 		name, at string
+		offline  bool
 	)
 	cmd := &cobra.Command{
 		Use:   "verify --policy FILE [--name NAME] CERTIFICATE",
@@ -26,8 +30,12 @@ func newVerifyCommand() *cobra.Command {
 proof leads to a signed batch head, and that a quorum of the operators which
 validated it have signed that head. The exit status is 0 only if all that holds.
 
+The standalone form carries those signatures, and needs only the policy. The
+compact form needs a window.
+
 ` + trustHelp,
 		Example: `  lantern verify --policy policy.toml --name example.com cert.pem
+  lantern verify --policy policy.toml --offline standalone.pem
   lantern verify --policy policy.toml --source https://mirror.example.org cert.pem
   lantern verify --policy policy.toml --view saved.view --at 2027-03-02T12:00:00Z cert.pem`,
 		Args: cobra.ExactArgs(1),
@@ -48,12 +56,14 @@ validated it have signed that head. The exit status is 0 only if all that holds.
 				}
 				trust.options.Now = func() time.Time { return now }
 			}
-			return trust.verify(cmd, der, name)
+			return trust.verify(cmd, der, name, offline)
 		},
 	}
 	trust.addTo(cmd)
 	cmd.Flags().StringVar(&name, "name", "", "a DNS `name` that the certificate must cover")
 	cmd.Flags().StringVar(&at, "at", "", "check at this `time` (RFC 3339) and not now")
+	cmd.Flags().BoolVar(&offline, "offline", false, "ask no one: use the policy alone, and --view or --state if given")
+	cmd.MarkFlagsMutuallyExclusive("offline", "source")
 	return cmd
 }
 
@@ -86,12 +96,8 @@ func (f *trustFlags) addTo(cmd *cobra.Command) {
 	cmd.MarkFlagsMutuallyExclusive("view", "state")
 }
 
-// open returns the policy, and an updater that holds --view or --state.
-func (f *trustFlags) open() (*policy.Policy, *mtctls.Updater, error) {
-	p, err := f.policy()
-	if err != nil {
-		return nil, nil, err
-	}
+// open returns an updater that holds --view or --state.
+func (f *trustFlags) open(p *policy.Policy) (*mtctls.Updater, error) {
 	u, err := mtctls.NewUpdater(p, f.options)
 	if err == nil && f.view != "" {
 		_, err = userfile.Load(f.view, func(data []byte) (window.View, error) {
@@ -102,18 +108,26 @@ func (f *trustFlags) open() (*policy.Policy, *mtctls.Updater, error) {
 			return view, u.Verifier().Update(view)
 		})
 	}
-	return p, u, err
+	return u, err
 }
 
-func (f *trustFlags) verify(cmd *cobra.Command, der []byte, name string) error {
-	p, u, err := f.open()
+// verify checks a certificate, with no network if offline is set.
+func (f *trustFlags) verify(cmd *cobra.Command, der []byte, name string, offline bool) error {
+	p, err := f.policy()
 	if err != nil {
 		return err
 	}
-	if f.view == "" {
-		err = u.Verify(cmd.Context(), der, name)
-	} else {
+	u, err := f.open(p)
+	if err != nil {
+		return err
+	}
+	if offline || f.view != "" {
 		err = u.Verifier().Verify(der, name, f.options.Now())
+	} else {
+		err = u.Verify(cmd.Context(), der, name)
+	}
+	if offline && errors.Is(err, verify.ErrWindowTooOld) && !errors.Is(err, verify.ErrNotYetValid) {
+		return fmt.Errorf("%w\nThis is the compact form. Check standalone.pem instead, or give --view", err)
 	}
 	if err != nil {
 		return err
@@ -122,8 +136,25 @@ func (f *trustFlags) verify(cmd *cobra.Command, der []byte, name string) error {
 	if err != nil {
 		return err
 	}
+	// A verifier takes a signed batch as proof that its clock is slow. This is no clock.
+	if cmd.Flags().Changed("at") && f.options.Now().Before(c.NotBefore) {
+		return fmt.Errorf("%w: it is valid from %s", verify.ErrNotYetValid, c.NotBefore.Format(time.RFC3339))
+	}
 	batch, _ := p.BatchOf(c.NotBefore)
+	signers := u.Verifier().View().Signers(batch) | cosigners(p, c)
 	_, err = fmt.Fprintf(cmd.OutOrStdout(), "Valid for %s until %s.\nOperators %v validated it and signed batch %d.\n",
-		strings.Join(c.Names, ", "), c.NotAfter.Format(time.RFC3339), policy.Set(c.Validators)&u.Verifier().View().Signers(batch), batch)
+		strings.Join(c.Names, ", "), c.NotAfter.Format(time.RFC3339), policy.Set(c.Validators)&signers, batch)
 	return err
+}
+
+// cosigners returns the operators that have a signature in a certificate.
+func cosigners(p *policy.Policy, c *mtc.Certificate) (set policy.Set) {
+	for _, o := range p.Operators {
+		for _, s := range c.Signatures {
+			if bytes.Equal(s.Cosigner, mtc.BinaryID(o.CosignerID)) {
+				set = set.With(o.Number)
+			}
+		}
+	}
+	return set
 }

@@ -51,7 +51,7 @@ func TestRelyingPartyCommands(t *testing.T) {
 	der := ca.Issue(policytest.Subject{Key: []byte("\x30\x05\x30\x00\x03\x01\x00"), Names: []string{"xn--bcher-kva.test"}, Validators: 0b1111110})[0]
 	view := ca.View().Marshal()
 	saveFiles(t, map[string][]byte{
-		"policy.toml": ca.Policy.Marshal(), "cert.der": der, "old.view": old,
+		"policy.toml": ca.Policy.Marshal(), "cert.der": der, "old.view": old, "standalone.der": ca.Standalone(der),
 		"cert.pem":    pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}),
 		"others.view": window.View{ca.Sign(3, 4, 5, 6, 7)}.Marshal(),
 		"four.window": ca.Sign(1, 2, 3, 4).Marshal(),
@@ -65,6 +65,10 @@ func TestRelyingPartyCommands(t *testing.T) {
 	expectRun(t, verify+"--view saved.view --name other.test cert.pem", false, "another name")
 	expectRun(t, verify+"--view saved.view --name= cert.pem", false, "not a DNS name")
 	expectRun(t, verify+"--view saved.view --at 2999-01-01T00:00:00Z cert.pem", false, "expired")
+	expectRun(t, verify+"--view saved.view --at 2001-01-01T00:00:00Z cert.pem", false, "not yet valid")
+	expectRun(t, verify+"--offline standalone.der", true, "1, 2, 3, 4, 5 validated it and signed batch 1")
+	expectRun(t, verify+"--offline cert.pem", false, "This is the compact form")
+	expectRun(t, verify+"--offline --state saved.view cert.pem", true, "Valid for")
 	expectRun(t, verify+"--view old.view cert.pem", false, "too old")
 	expectRun(t, verify+"--view others.view cert.pem", false, "no signature from operator 1, 2")
 	expectRun(t, verify+"--view missing.view cert.pem", false, "missing.view")

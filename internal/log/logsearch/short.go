@@ -1,0 +1,29 @@
+package logsearch
+
+import (
+	"context"
+	"runtime"
+	"slices"
+
+	"github.com/lantern-trust/lantern/bundle"
+	"github.com/lantern-trust/lantern/internal/log/logclient"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// Short searches live batches of a verified view for the entries of which fewer
+// than a quorum of validators have signed the batch. It reports each batch in
+// order, with the ascending indexes of those entries.
+func (l *Log) Short(ctx context.Context, view window.View, batches []uint64, report func(batch uint64, indexes []uint64) error) error {
+	find := func(b *logclient.Batch, i int, c *bundle.Contents) (indexes []uint64, _ error) {
+		signers := view.Signers(b.Number)
+		for j, data := range c.Entries {
+			if e, err := mtc.ParseEntry(data); err != nil || (policy.Set(e.Validators)&signers).Len() < l.policy.Quorum {
+				indexes = append(indexes, b.Head.Start+uint64(i*bundle.Width+j))
+			}
+		}
+		return indexes, nil
+	}
+	return scan(ctx, l, view[0], slices.Values(batches), min(runtime.GOMAXPROCS(0), 8), find, report)
+}

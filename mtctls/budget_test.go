@@ -1,0 +1,116 @@
+package mtctls_test
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"strconv"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/history"
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/log/logserver"
+	"github.com/lantern-trust/lantern/internal/log/logstore"
+	"github.com/lantern-trust/lantern/internal/log/logtest"
+	"github.com/lantern-trust/lantern/mtctls"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// A meter takes one relying party's calls to the operators, which all serve one
+// log with the real server. It counts them, and their bytes with the headers.
+type meter struct {
+	server http.Handler
+
+	mu           sync.Mutex
+	down         policy.Set // the odd ones refuse connections, and the even ones are silent
+	calls, bytes int
+}
+
+func (m *meter) RoundTrip(r *http.Request) (*http.Response, error) {
+	port, _ := strconv.Atoi(r.URL.Port())
+	m.mu.Lock()
+	m.calls++
+	down := m.down.Has(port - 8000)
+	m.mu.Unlock()
+	if down && port%2 == 0 {
+		<-r.Context().Done()
+	}
+	if down {
+		return nil, errors.New("down")
+	}
+	w := httptest.NewRecorder()
+	m.server.ServeHTTP(w, r)
+	response := w.Result()
+	asked, _ := httputil.DumpRequest(r, false)
+	answered, err := httputil.DumpResponse(response, true)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.bytes += len(asked) + len(answered)
+	return response, err
+}
+
+// reset returns the counts so far, and takes some operators down.
+func (m *meter) reset(down policy.Set) (calls, bytes int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	calls, bytes, m.calls, m.bytes, m.down = m.calls, m.bytes, 0, 0, down
+	return calls, bytes
+}
+
+func TestHourlyUpdateStaysWithinItsBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, keys := policytest.New(policy.Policy{Start: time.Now().Add(-time.Hour)}, 7)
+		store, err := logstore.Open(t.TempDir(), p, logstore.Config{}, logtest.Logger(t))
+		check(t, err)
+		author, server := &history.Author{Policy: p, Keys: keys}, logserver.New(store, logserver.Limits{}, logtest.Logger(t))
+		author.Next(0)
+		check(t, author.Publish(store, author.Window, nil, p.Members()))
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		parties := make(map[*meter]*mtctls.Updater) // several, since each draws its own sources
+		for range 8 {
+			m := &meter{server: server}
+			parties[m], err = mtctls.NewUpdater(p, mtctls.Options{HTTP: &http.Client{Transport: m}})
+			check(t, err)
+			go parties[m].Run(ctx, func(error) {})
+		}
+		time.Sleep(time.Hour)
+
+		const sixAndSeven = policy.Set(0b11000000)
+		for _, phase := range []struct {
+			name       string
+			hours      int
+			down, late policy.Set
+		}{{"all up", 3, 0, 0}, {"two sign late", 3, 0, sixAndSeven}, {"two down", 30, sixAndSeven, 0}, {"both back", 2, 0, 0}} {
+			var mostCalls, mostBytes, allCalls int
+			for range phase.hours {
+				for m := range parties {
+					m.reset(phase.down)
+				}
+				time.Sleep(time.Second)
+				bundles := author.Next(0)
+				check(t, author.Publish(store, author.Window, bundles, p.Members()&^phase.down&^phase.late))
+				time.Sleep(2 * time.Minute)
+				check(t, author.Publish(store, author.Window, bundles, p.Members()&^phase.down))
+				time.Sleep(58*time.Minute - time.Second)
+				for m, u := range parties {
+					if got := u.Verifier().View().Signers(author.Window.Number); got != p.Members()&^phase.down {
+						t.Fatalf("%s: batch %d is signed by %v", phase.name, author.Window.Number, got)
+					}
+					calls, bytes := m.reset(phase.down)
+					mostCalls, mostBytes, allCalls = max(mostCalls, calls), max(mostBytes, bytes), allCalls+calls
+				}
+			}
+			t.Logf("%s: at most %d bytes and %d calls an hour, and %.2f calls on average",
+				phase.name, mostBytes, mostCalls, float64(allCalls)/float64(phase.hours*len(parties)))
+			if mostCalls > 3 || mostBytes > 20_000 {
+				t.Errorf("%s: over the budget of 20 kB and 3 calls", phase.name)
+			}
+		}
+	})
+}

@@ -1,0 +1,76 @@
+package mtctls_test
+
+import (
+	"bytes"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/mtctls"
+)
+
+func certificatePEM(c tls.Certificate) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: c.Certificate[0]})
+}
+
+func keyPEM(t *testing.T, c tls.Certificate) []byte {
+	der, err := x509.MarshalPKCS8PrivateKey(c.PrivateKey)
+	check(t, err)
+	return pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der})
+}
+
+func TestWatchFollowsFolders(t *testing.T) {
+	inBubble(t, func(t *testing.T, ca *policytest.CA, _ *mirrors) {
+		dir := t.TempDir()
+		write := func(name string, parts ...[]byte) {
+			check(t, os.MkdirAll(filepath.Dir(filepath.Join(dir, name)), 0o700))
+			check(t, os.WriteFile(filepath.Join(dir, name), bytes.Join(parts, nil), 0o600))
+		}
+		selector, reports := &mtctls.Selector{Lag: time.Nanosecond}, make(chan error, 100)
+		expect := func(name string, want tls.Certificate, fault string) {
+			t.Helper()
+			time.Sleep(time.Minute)
+			synctest.Wait()
+			got, err := selector.GetCertificate(&tls.ClientHelloInfo{ServerName: name, SupportedVersions: []uint16{tls.VersionTLS13}})
+			if (err != nil) != (want.Certificate == nil) || err == nil && !bytes.Equal(got.Certificate[0], want.Certificate[0]) {
+				t.Fatalf("%s: not the certificate expected; error %v", name, err)
+			}
+			if fault != "" && (len(reports) != 1 || !strings.Contains((<-reports).Error(), fault)) || len(reports) > 0 {
+				t.Fatalf("%s: want one report only for the fault %q", name, fault)
+			}
+		}
+		first, second, wild := issue(t, ca, site), issue(t, ca, site), issue(t, ca, "*.wild.test")
+		time.Sleep(3 * time.Hour)
+
+		write("a/cert.pem", bytes.ReplaceAll(certificatePEM(first), []byte("\n"), []byte("\r\n")))
+		write("a/privkey.pem", []byte("\ufeff"), keyPEM(t, first))
+		write("a/csr.pem", []byte("-----BEGIN CERTIFICATE REQUEST-----\n-----END CERTIFICATE REQUEST-----\n"))
+		if selector.Watch(t.Context(), nil, filepath.Join(dir, "missing")) == nil {
+			t.Error("a missing directory is no error")
+		}
+		check(t, selector.Watch(t.Context(), func(err error) { reports <- err }, dir))
+		expect("Site.Test.", first, "")
+		expect("", first, "")
+
+		write("a/cert.pem", certificatePEM(second)[:100])
+		expect(site, first, "damaged")
+		write("a/cert.pem", certificatePEM(second))
+		expect(site, first, "no .pem file has a key")
+		write("a/privkey.pem", keyPEM(t, second))
+		expect(site, second, "")
+
+		write("b/certs/1.pem", certificatePEM(wild), keyPEM(t, wild))
+		write("b/previous.pem", certificatePEM(first)) // whose key is gone
+		expect("x.wild.test", wild, "")
+		expect("x.y.wild.test", tls.Certificate{}, "")
+		check(t, os.RemoveAll(filepath.Join(dir, "a")))
+		expect(site, tls.Certificate{}, "")
+	})
+}
