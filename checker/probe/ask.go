@@ -25,7 +25,7 @@ type asker struct {
 	// The most windows that it ever said it had published. It does not fall when
 	// the operator loses its disk, so an answer from before it has caught up shows.
 	published uint64
-	last      map[uint64]summary // by site, so that only changes are written
+	last      map[subject]summary // so that only changes are written
 }
 
 // A summary has what may change in an answer. Of a pending request it leaves out
@@ -68,24 +68,24 @@ func (a *asker) ask(ctx context.Context, sample []request) {
 	}
 	for i, r := range sample {
 		if i < len(answer.Results) {
-			a.note(r.site, answer.Results[i])
+			a.note(r.subject, answer.Results[i])
 		} else {
-			a.note(r.site, result{Problem: answer.problem})
+			a.note(r.subject, result{Problem: answer.problem})
 		}
 	}
 }
 
-func (a *asker) note(site uint64, r result) {
+func (a *asker) note(about subject, r result) {
 	var status struct{ State string }
 	_ = json.Unmarshal(r.Status, &status) // absent beside a problem
 	now := summary{problem: r.Problem.Type, published: a.published}
 	if status.State == "included" || status.State == "rejected" {
 		now = summary{settled: format.Sum(r.Status)}
 	}
-	if a.last[site] != now {
-		a.last[site] = now
+	if a.last[about] != now {
+		a.last[about] = now
 		a.write(map[string]any{
-			"type": "status", "time": time.Now(), "site": site, "operator": a.operator,
+			"type": "status", "time": time.Now(), "site": about.site, "attempt": about.attempt, "operator": a.operator,
 			"published": a.published, "status": r.Status, "error": r.Problem.Type,
 		})
 	}

@@ -46,8 +46,8 @@ func main() {
 }
 
 type request struct {
-	site uint64
-	id   string
+	subject
+	id string
 }
 
 type probe struct {
@@ -101,7 +101,7 @@ func (p *probe) askWhileFollowing(ctx context.Context, header *record.Line, in *
 	}
 	for i, operator := range policy.Operators {
 		if !slices.Contains(header.Liars, i+1) {
-			a := &asker{probe: p, operator: i + 1, url: operator.URL, last: map[uint64]summary{}}
+			a := &asker{probe: p, operator: i + 1, url: operator.URL, last: map[subject]summary{}}
 			askers.Go(func() { a.run(ctx) })
 			watch(fmt.Sprint("operator-", i+1), operator.URL)
 		}
@@ -114,18 +114,19 @@ func (p *probe) askWhileFollowing(ctx context.Context, header *record.Line, in *
 
 // follow collects the acknowledged requests, until the record's end line.
 func (p *probe) follow(in *json.Decoder) error {
-	ids := map[uint64]string{}
+	ids := map[subject]string{}
 	for {
 		var l record.Line
 		if err := in.Decode(&l); err != nil || l.Type == "end" {
 			return err
 		}
+		about := subject{l.Site, l.Attempt}
 		if l.ID != "" { // of a request, or of an ACME order's acknowledgement
-			ids[l.Site] = l.ID
+			ids[about] = l.ID
 		}
-		if l.Type == "ack" && l.Receipt != nil && ids[l.Site] != "" {
+		if l.Type == "ack" && l.Receipt != nil && ids[about] != "" {
 			p.mu.Lock()
-			p.acknowledged = append(p.acknowledged, request{l.Site, ids[l.Site]})
+			p.acknowledged = append(p.acknowledged, request{about, ids[about]})
 			p.mu.Unlock()
 		}
 	}
@@ -172,4 +173,10 @@ func (g growing) Read(b []byte) (int, error) {
 func rest(ctx context.Context) bool {
 	time.Sleep(pause)
 	return ctx.Err() == nil
+}
+
+// A subject is one attempt of one site.
+type subject struct {
+	site    uint64
+	attempt int
 }

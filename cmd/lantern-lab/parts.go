@@ -103,7 +103,7 @@ of the hosts. It prints the [validation] table that each operator needs.`,
 				return err
 			}
 		}
-		fmt.Fprintf(cmd.OutOrStdout(), "# observe with --sites %s\n", strings.Join(placement.Remote(), ","))
+		fmt.Fprintf(cmd.OutOrStdout(), "# load and observe with --sites %s\n", strings.Join(placement.Remote(), ","))
 		<-cmd.Context().Done()
 		return nil
 	})
@@ -111,16 +111,18 @@ of the hosts. It prints the [validation] table that each operator needs.`,
 
 func newLoadCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "load SCENARIO --policy FILE --findings FILE",
+		Use:   "load SCENARIO --policy FILE --sites URL,... --findings FILE",
 		Short: "Send a scenario's requests, or a share of them, and verify the outcomes",
 	}
 	findings := cmd.Flags().String("findings", "", "write what was found to this `file`, for the judge")
 	var shard population.Shard
 	cmd.Flags().TextVar(&shard, "shard", population.Shard{Count: 1}, "send share `I/N` of the load, where I is from 1 to N")
-	require(cmd, "findings")
+	urls := cmd.Flags().StringSlice("sites", nil, "the `URL` of every machine of the sites")
+	require(cmd, "findings", "sites")
 	return partCommand(cmd, new([]string), func(p part) error {
 		owners, err := load.New(load.Options{
-			Scenario: p.scenario, Population: p.population, Keys: p.population.SubjectKeys(), Shard: shard, Record: p.record,
+			Scenario: p.scenario, Population: p.population, Keys: p.population.SubjectKeys(),
+			Sites: sites.Remote(*urls), Shard: shard, Record: p.record,
 		})
 		if err != nil {
 			return err

@@ -42,8 +42,8 @@ func TestPartsRunByThemselves(t *testing.T) {
 	}
 	var parts errgroup.Group
 	for _, args := range [][]string{
-		{"load", "--shard", "1/2", "--findings", file("1.json")},
-		{"load", "--shard", "2/2", "--findings", file("2.json")},
+		{"load", "--sites", lab.Sites.URL(), "--shard", "1/2", "--findings", file("1.json")},
+		{"load", "--sites", lab.Sites.URL(), "--shard", "2/2", "--findings", file("2.json")},
 		{"observe", "--sites", lab.Sites.URL(), "--mirrors", lab.MirrorURLs()[0], "--extra-batches", "1", "--findings", file("seen.json")},
 	} {
 		parts.Go(func() error {

@@ -15,25 +15,53 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 )
 
+// variation is how the command line changes a scenario.
+type variation struct {
+	seed    uint64
+	scale   float64
+	changes []string
+}
+
+func (v *variation) define(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.Uint64Var(&v.seed, "seed", 0, "draw other sites and keys, from seed `N` (default: the scenario's)")
+	flags.Float64Var(&v.scale, "scale", 1, "multiply the load, its bursts and floods, and the hosts' limits by this `factor`")
+	flags.StringArrayVar(&v.changes, "set", nil, "change the scenario by a `line` of TOML, such as consortium.cores=2")
+}
+
+func (v *variation) read(cmd *cobra.Command, path string) (*scenario.Scenario, error) {
+	s, err := scenario.Read(path, v.changes...)
+	if err != nil {
+		return nil, err
+	}
+	if cmd.Flags().Changed("seed") {
+		s.Seed = v.seed
+	}
+	return s, s.Scale(v.scale)
+}
+
 // runFlags are what run and node have in common.
 type runFlags struct {
 	rig.Options
+	variation
 	report, record string
 	recordEvery    int
 }
 
 func (f *runFlags) define(cmd *cobra.Command) {
+	f.variation.define(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&f.report, "report", "", "write the report to this JSON `file`")
 	flags.StringVar(&f.record, "record", "", "write what everyone saw to this `directory`")
 	flags.IntVar(&f.recordEvery, "record-every", 1, "record one site in `N`")
 	flags.StringVar(&f.Lantern, "lantern", "", "the lantern `binary` to try (default: the one beside this program, or else build it)")
+	flags.StringVar(&f.Lab, "lab", "", "the lantern-lab `binary` that plays operators with hooks (default: this one)")
 }
 
 // perform reads the scenario, and calls try with the record open. If try gives a
 // report, perform delivers it, and fails if it has a violation.
 func (f *runFlags) perform(cmd *cobra.Command, path, recorder string, try func(*scenario.Scenario) (*judge.Report, error)) error {
-	s, err := scenario.Read(path)
+	s, err := f.read(cmd, path)
 	if err != nil {
 		return err
 	}

@@ -37,7 +37,7 @@ type checker struct {
 	// mu guards these three during the first pass, after which they are fixed.
 	mu        sync.Mutex
 	observed  map[string][]*record.Line // the few lines about windows and faults, by type
-	sites     map[uint64]*site
+	sites     map[uint64][]*site        // the attempts of each
 	bySubject map[format.Hash]*site
 
 	// What the observed lines come to; fixed before the later passes.
@@ -72,21 +72,22 @@ func Run(files []*record.File, options Options) (*Report, error) {
 	c.checkDecisions()
 	c.checkChain()
 
-	// An ACME order's IDs, and so its right answers, are known only from its ack.
-	if err := record.Scan(files, record.Handlers{"entries": c.readEntries, "ack": c.aboutSite(c.readAck)}); err != nil {
+	// An ACME order's IDs, and so its right answers, are known only from these.
+	second := record.Handlers{"entries": c.readEntries, "order": c.aboutRequest(c.readNewOrder), "ack": c.aboutRequest(c.readAck)}
+	if err := record.Scan(files, second); err != nil {
 		return nil, err
 	}
 	err = record.Scan(files, record.Handlers{
 		"shown":    c.aboutSite(c.readShown),
 		"caa":      c.aboutSite(c.readCAA),
-		"status":   c.aboutSite(c.readStatus),
-		"obtained": c.aboutSite(c.readObtained),
+		"status":   c.aboutRequest(c.readStatus),
+		"obtained": c.aboutRequest(c.readObtained),
 	})
 	if err != nil {
 		return nil, err
 	}
 	c.checkEntries()
-	for _, s := range c.sites {
+	for _, s := range c.bySubject {
 		c.checkValidation(s)
 		c.checkOutcome(s)
 	}
@@ -116,7 +117,7 @@ func newChecker(files []*record.File, options Options) (*checker, error) {
 	return &checker{
 		Options: options, Report: newReport(run.Scenario), run: run, policy: p, liars: liars,
 		receipts: format.ReceiptVerifier{Policy: p},
-		observed: map[string][]*record.Line{}, sites: map[uint64]*site{}, bySubject: map[format.Hash]*site{},
+		observed: map[string][]*record.Line{}, sites: map[uint64][]*site{}, bySubject: map[format.Hash]*site{},
 		windows: map[format.Hash]*window{}, batches: map[uint64]*batch{}, signers: map[head]format.Set{},
 		verified: map[format.Hash]int{}, disabled: map[int]spans{},
 	}, nil
@@ -151,15 +152,18 @@ func (c *checker) checkRun(files []*record.File) {
 		}
 	}
 	good, failed, refused := 0, 0, 0
-	for _, s := range c.sites {
-		if s.expect != "issued" {
+	for _, attempts := range c.sites {
+		if attempts[0].expect != "issued" {
 			continue
 		}
-		if good++; len(s.certified) == 0 || s.isACME() && !s.obtained {
-			failed++
-			if s.refused && !s.acknowledged {
-				refused++
-			}
+		good++
+		if slices.ContainsFunc(attempts, func(s *site) bool { return len(s.certified) > 0 && (s.obtained || !s.isACME()) }) {
+			continue
+		}
+		failed++
+		acknowledged := slices.ContainsFunc(attempts, func(s *site) bool { return s.acknowledged })
+		if !acknowledged && slices.ContainsFunc(attempts, func(s *site) bool { return s.refused }) {
+			refused++
 		}
 	}
 	c.count("requests", len(c.sites))

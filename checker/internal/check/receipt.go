@@ -31,6 +31,16 @@ func (c *checker) readAck(s *site, l *record.Line) {
 	}
 }
 
+// readNewOrder notes an ACME order, whose ID ends its URL.
+func (c *checker) readNewOrder(s *site, l *record.Line) {
+	var order format.Hash
+	if order.UnmarshalText([]byte(path.Base(l.Order))) == nil {
+		s.orders = append(s.orders, order)
+	} else if !c.liars.Has(l.Operator) {
+		c.violate("record/inconsistent", "%v: the URL %q does not end in an order's ID", s, l.Order)
+	}
+}
+
 // readOrder learns the IDs of an ACME order, and reports whether its owner was
 // promised anything. A lying front door promises only what its receipt proves.
 func (c *checker) readOrder(s *site, l *record.Line) bool {

@@ -11,9 +11,11 @@ import (
 	"github.com/lantern-trust/lantern/checker/internal/record"
 )
 
-// A site is one request, and all that the record says about it.
+// A site is one request, and all that the record says about it. An owner who gives
+// up on a request makes another attempt, with the same number and another key.
 type site struct {
 	number         uint64
+	attempt        int
 	expect, method string
 	names          []string
 	subject        format.Hash // of its key and names
@@ -25,9 +27,10 @@ type site struct {
 
 	mu sync.Mutex // guards the rest during the later passes
 
-	shown     []int64    // for each name and operator, the Unix nanoseconds of the first right answer
-	forbidden format.Set // operators that CAA told not to issue
-	saidYes   format.Set // operators that a status credits with a yes
+	orders    []format.Hash // that its owner made through ACME, with this key in mind
+	shown     []int64       // for each name and operator, the Unix nanoseconds of the first right answer
+	forbidden format.Set    // operators that CAA told not to issue
+	saidYes   format.Set    // operators that a status credits with a yes
 
 	logged    placements // its entries in the log
 	certified placements // those of its certificates that verify
@@ -63,7 +66,7 @@ func (c *checker) readRequest(l *record.Line) {
 		return
 	}
 	s := &site{
-		number: l.Site, expect: l.Expect, method: l.Method, names: l.Names, sent: l.Time.UTC(),
+		number: l.Site, attempt: l.Attempt, expect: l.Expect, method: l.Method, names: l.Names, sent: l.Time.UTC(),
 		subject: format.Subject(l.Key, l.Names), keyHash: format.Sum(l.Key), thumbprint: thumbprint,
 		shown: make([]int64, len(l.Names)*len(c.policy.Operators)),
 	}
@@ -76,22 +79,40 @@ func (c *checker) readRequest(l *record.Line) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.sites[s.number] != nil {
-		c.violate("record/inconsistent", "%v has two requests", s)
+	if c.find(l) != nil || c.bySubject[s.subject] != nil {
+		c.violate("record/inconsistent", "%v has two requests in one attempt, or with one key", s)
 	}
-	c.sites[s.number], c.bySubject[s.subject] = s, s
+	c.sites[s.number], c.bySubject[s.subject] = append(c.sites[s.number], s), s
 }
 
-// aboutSite makes a handler that is called with the line's site, locked.
+func (c *checker) find(l *record.Line) *site {
+	for _, s := range c.sites[l.Site] {
+		if s.attempt == l.Attempt {
+			return s
+		}
+	}
+	return nil
+}
+
+// aboutRequest makes a handler that is called with the line's request, locked.
+func (c *checker) aboutRequest(handle func(*site, *record.Line)) func(*record.Line) {
+	return c.aboutSite(func(s *site, l *record.Line) {
+		if s.attempt == l.Attempt {
+			handle(s, l)
+		}
+	})
+}
+
+// aboutSite makes a handler that is called with each request of the line's site, locked.
 func (c *checker) aboutSite(handle func(*site, *record.Line)) func(*record.Line) {
 	return func(l *record.Line) {
-		s := c.sites[l.Site]
-		if s == nil {
-			c.violate("record/inconsistent", "a line of type %s is about site %d, which has no request", l.Type, l.Site)
-			return
+		if c.find(l) == nil {
+			c.violate("record/inconsistent", "a line of type %s is about site %d, which has no such request", l.Type, l.Site)
 		}
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		handle(s, l)
+		for _, s := range c.sites[l.Site] {
+			s.mu.Lock()
+			handle(s, l)
+			s.mu.Unlock()
+		}
 	}
 }

@@ -31,15 +31,19 @@ func (c *checker) readShown(s *site, l *record.Line) {
 	}
 }
 
+// isRight reports whether an answer is for the site's request. An ACME order may
+// use any method. If none was acknowledged, any of those made may be in the log.
 func (s *site) isRight(l *record.Line) bool {
-	if !s.hasID() {
+	orders := s.orders
+	if s.hasID() {
+		orders = []format.Hash{s.order}
+	}
+	if orders == nil { // the record is from before there were order lines
 		return strings.HasSuffix(l.Answer, "."+s.thumbprint)
 	}
-	method := s.method
-	if s.isACME() {
-		method = "http-01"
-	}
-	return l.Method == method && l.Answer == format.Answer(method, s.order, l.Name, s.thumbprint)
+	return (s.isACME() || l.Method == s.method) && slices.ContainsFunc(orders, func(order format.Hash) bool {
+		return l.Answer == format.Answer(l.Method, order, l.Name, s.thumbprint)
+	})
 }
 
 // readCAA applies RFC 8659 to a name's only record.
@@ -95,13 +99,13 @@ func (c *checker) verify(s *site, cert *format.Certificate) error {
 func (c *checker) checkValidation(s *site) {
 	for _, p := range slices.Concat(s.logged, s.certified) {
 		signed := c.batches[p.batch].seen.Add(skew).UnixNano()
-		if blind := p.validators &^ c.liars &^ c.validated(s, signed); blind != 0 {
-			c.violate("P1/unvalidated", "%v: batch %d names operators %v, which had not been shown every right answer, or which CAA forbade", s, p.batch, blind)
+		if unshown := p.validators &^ c.liars &^ c.validated(s, signed); unshown != 0 {
+			c.violate("P1/unvalidated", "%v: batch %d names operators %v, which had not been shown every right answer, or which CAA forbade", s, p.batch, unshown)
 			return
 		}
 	}
-	if blind := s.saidYes &^ c.liars &^ c.validated(s, math.MaxInt64); blind != 0 {
-		c.violate("P1/unvalidated", "%v: a status has a yes from operators %v, which the site gave no grounds", s, blind)
+	if unshown := s.saidYes &^ c.liars &^ c.validated(s, math.MaxInt64); unshown != 0 {
+		c.violate("P1/unvalidated", "%v: a status has a yes from operators %v, which the site gave no grounds", s, unshown)
 	}
 	if s.expect == "rejected" && len(s.certified) > 0 {
 		c.violate("P1/wrongly-issued", "%v should have been rejected", s)

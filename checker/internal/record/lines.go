@@ -27,6 +27,7 @@ type Line struct {
 
 	// Clients.
 	Site        uint64
+	Attempt     int
 	Operator    int
 	Expect      string
 	Method      string

@@ -53,6 +53,16 @@ type Authorization struct {
 	Challenges []Challenge
 }
 
+// Err returns ErrInvalid, with the reason if one of the challenges has it.
+func (a *Authorization) Err() error {
+	for _, c := range a.Challenges {
+		if c.Error != nil {
+			return errors.Join(ErrInvalid, c.Error)
+		}
+	}
+	return ErrInvalid
+}
+
 // A Challenge is one way to meet it.
 type Challenge struct {
 	Type, URL, Status, Token, Validated string
@@ -115,10 +125,7 @@ func (a *Account) awaitAuthorization(ctx context.Context, url string) error {
 		case err != nil || authz.Status == "valid":
 			return err
 		case authz.Status != "pending":
-			if len(authz.Challenges) > 0 && authz.Challenges[0].Error != nil {
-				return errors.Join(ErrInvalid, authz.Challenges[0].Error)
-			}
-			return ErrInvalid
+			return authz.Err()
 		}
 		if !pace.For(ctx, max(resp.RetryAfter(), defaultPoll)) {
 			return ctx.Err()

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -52,6 +53,10 @@ type Options struct {
 	Hooks bool
 	// Placement spreads the cluster over machines. Without it, all is on loopback.
 	Placement *Placement
+
+	// Proxies are the addresses of the load, which names each owner's source.
+	// Without any, all clients are one source, which has no limit.
+	Proxies []netip.Prefix
 
 	Validation    func(operator int) validate.Config
 	BreakResolver func(operator int, broken bool) error

@@ -53,15 +53,10 @@ func (c *Cluster) strike(e scenario.Event, number int) (undo func() error, err e
 
 // undoAt undoes an event at the given time, unless it lasts for good.
 func (c *Cluster) undoAt(ctx context.Context, e scenario.Event, end time.Time, undo func() error) error {
-	if e.For.Duration == 0 && !restarts(e) || !pace.Until(ctx, end) {
+	if e.ForGood() || e.Action == scenario.SaveDisk || !pace.Until(ctx, end) {
 		return nil
 	}
 	return undo()
-}
-
-// restarts reports whether e is over as soon as its operators are started again.
-func restarts(e scenario.Event) bool {
-	return e.Action == scenario.Restart || e.Action == scenario.OldDisk || e.Action == scenario.EmptyDisk
 }
 
 // touched returns the operators on this machine that e acts on. A fault of the
@@ -116,18 +111,10 @@ func (c *Cluster) Play(ctx context.Context) {
 // missed reports whether e was over before this supervisor began, as it may be
 // when a machine comes back from a real power failure.
 func (c *Cluster) missed(e scenario.Event) bool {
-	forGood := e.For.Duration == 0 && !restarts(e) && e.Action != scenario.SaveDisk
-	return c.options.Placement != nil && !forGood && c.due(e).Add(e.For.Duration).Before(c.founded)
+	return c.options.Placement != nil && !e.ForGood() && c.due(e).Add(e.For.Duration).Before(c.founded)
 }
 
-// due returns the time of an event, or the earliest time of a triggered one.
-func (c *Cluster) due(e scenario.Event) time.Time {
-	t := c.Policy.Close(c.FirstBatch + e.Batch).Add(e.At.Duration)
-	if e.When == "" {
-		return t.Add(-c.Policy.Period)
-	}
-	return t
-}
+func (c *Cluster) due(e scenario.Event) time.Time { return e.Due(c.Policy, c.FirstBatch) }
 
 // play carries out one event, and closes struck once it has begun or never will.
 func (c *Cluster) play(ctx context.Context, e scenario.Event, number int, struck chan<- struct{}) error {

@@ -60,7 +60,11 @@ func (c *Cluster) configure(n *Node) error {
 		Validation: c.options.Validation(n.Number),
 	}
 	cfg.Validation.MaxConnections = c.options.Consortium.MaxConnections
-	// All of the lab's load comes from one address and a few accounts.
+	cfg.Validation.Timeout = c.options.Consortium.Timeout
+	if len(c.options.Proxies) > 0 {
+		cfg.Listen.TrustedProxies, cfg.Intake.PerSource = c.options.Proxies, 0
+	}
+	// A scenario's hour is over in minutes, and its providers have no overrides.
 	const unlimited = 1 << 30
 	limits := &cfg.ACME.Limits
 	limits.Account, limits.Domain, limits.Source, limits.NewAccounts = unlimited, unlimited, unlimited, unlimited

@@ -41,8 +41,37 @@ type Load struct {
 	Ack        Histogram `json:"ack"`          // from the first attempt
 	AckFromDue Histogram `json:"ack_from_due"` // from when the scenario wanted it sent
 	Download   Histogram `json:"download"`     // from the close to a verified certificate
+	// ReturningAck is AckFromDue for good requests of accounts whose last request
+	// passed, in the batches with a flood if there are any. A refusal counts as
+	// the time until its owner gave up.
+	ReturningAck Histogram `json:"returning_ack"`
+	// FaultAck is AckFromDue for the good requests that were due around each event
+	// that disables an operator, by the event's place in the scenario.
+	FaultAck Series[Histogram] `json:"fault_ack,omitempty"`
+	OrderAck Histogram         `json:"order_ack"` // from a good ACME order's start
+	// Orders counts the ACME orders of good sites, and LostOrders those that became invalid.
+	Orders     int `json:"orders"`
+	LostOrders int `json:"lost_orders"`
+	// GoodOffered counts good requests by the run's batch in which they were due,
+	// and GoodIssued by that of their certificate.
+	GoodOffered Series[int] `json:"good_offered,omitempty"`
+	GoodIssued  Series[int] `json:"good_issued,omitempty"`
+	// Reasons counts the noes that blame a site and were compared with its log.
+	Reasons      int       `json:"reasons"`
+	FalseReasons Violation `json:"false_reasons,omitzero"`
 	// Setbacks has the first few reasons why good requests failed.
 	Setbacks []string `json:"setbacks,omitempty"`
+}
+
+// A Series is a list that grows to fit.
+type Series[T any] []T
+
+// At returns element i.
+func (s *Series[T]) At(i int) *T {
+	if i >= len(*s) {
+		*s = append(*s, make([]T, i+1-len(*s))...)
+	}
+	return &(*s)[i]
 }
 
 // Outcomes counts the requests of one class of site.
@@ -54,6 +83,9 @@ type Outcomes struct {
 	Refused  int  `json:"refused"`
 	Unusable int  `json:"unusable"`
 	Deferred int  `json:"deferred"`
+	PutOff   int  `json:"put_off"` // told to come back, at least once
+	Renewed  int  `json:"renewed"` // given up on, for a new request
+	Unsent   int  `json:"unsent"`  // of those refused: the load was too far behind to send them
 }
 
 func (o *Outcomes) add(other *Outcomes) {
@@ -63,6 +95,9 @@ func (o *Outcomes) add(other *Outcomes) {
 	o.Refused += other.Refused
 	o.Unusable += other.Unusable
 	o.Deferred += other.Deferred
+	o.PutOff += other.PutOff
+	o.Renewed += other.Renewed
+	o.Unsent += other.Unsent
 }
 
 // Class returns the counts of a class, which it adds if it is new.
@@ -97,6 +132,21 @@ func (l *Load) merge(other Load) {
 	l.Ack.merge(other.Ack)
 	l.AckFromDue.merge(other.AckFromDue)
 	l.Download.merge(other.Download)
+	l.ReturningAck.merge(other.ReturningAck)
+	l.OrderAck.merge(other.OrderAck)
+	l.Orders += other.Orders
+	l.LostOrders += other.LostOrders
+	l.Reasons += other.Reasons
+	l.FalseReasons.Merge(other.FalseReasons)
+	for i, h := range other.FaultAck {
+		l.FaultAck.At(i).merge(h)
+	}
+	for i, count := range other.GoodOffered {
+		*l.GoodOffered.At(i) += count
+	}
+	for i, count := range other.GoodIssued {
+		*l.GoodIssued.At(i) += count
+	}
 	for _, reason := range other.Setbacks {
 		l.NoteSetback(reason)
 	}
@@ -122,6 +172,16 @@ type Batch struct {
 	Fetched   Seconds `json:"fetched_s"`
 	// Usable is when the last of its certificates that ever verified did.
 	Usable Seconds `json:"usable_s"`
+	// Sites counts those first entered in this batch, and Prompt those of them whose
+	// certificate verified within scenario.UsableWithin of its publication.
+	Sites  int `json:"sites"`
+	Prompt int `json:"prompt"`
+	// Signed is how long after publication each honest operator that was up was
+	// seen to have signed, or the end of the run if it never was.
+	Signed map[int]Seconds `json:"signed_s,omitempty"`
+	// GoodOffered and GoodIssued are this batch's part of the load's.
+	GoodOffered int `json:"good_offered"`
+	GoodIssued  int `json:"good_issued"`
 }
 
 // String describes the batch's publication.

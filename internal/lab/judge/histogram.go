@@ -40,22 +40,26 @@ func (h *Histogram) merge(other Histogram) {
 
 // Spread sums up a distribution, in seconds. A percentile is at most 1% too high.
 type Spread struct {
-	P50 float64 `json:"p50"`
-	P99 float64 `json:"p99"`
-	Max float64 `json:"max"`
+	Count int     `json:"count"`
+	P50   float64 `json:"p50"`
+	P99   float64 `json:"p99"`
+	Max   float64 `json:"max"`
 }
 
 // Spread returns the histogram's percentiles.
 func (h *Histogram) Spread() Spread {
-	return Spread{seconds(h.quantile(0.5)), seconds(h.quantile(0.99)), seconds(h.Max)}
+	return Spread{h.count(), seconds(h.quantile(0.5)), seconds(h.quantile(0.99)), seconds(h.Max)}
 }
 
-func (h *Histogram) quantile(q float64) time.Duration {
-	total := 0
+func (h *Histogram) count() (total int) {
 	for _, count := range h.Buckets {
 		total += count
 	}
-	left := int(math.Ceil(q * float64(total)))
+	return total
+}
+
+func (h *Histogram) quantile(q float64) time.Duration {
+	left := int(math.Ceil(q * float64(h.count())))
 	for _, bucket := range slices.Sorted(maps.Keys(h.Buckets)) {
 		if left -= h.Buckets[bucket]; left <= 0 {
 			return min(time.Duration(math.Pow(growth, float64(bucket))*float64(time.Microsecond)), h.Max)

@@ -33,8 +33,24 @@ type run struct {
 
 func (r *run) report(t *testing.T) *Report {
 	s, err := scenario.Parse([]byte(`
-		load = { sizes = [20000] }
-		bounds = { publish = "2s", on_time = 0.999, ack_p99 = "1s", ack_from_due = "2s", batch_entries = 19000, expired = 1 }`))
+		load = { sizes = [20000], batches = 3 }
+		[bounds]
+		publish = "2s"
+		on_time = 0.999
+		ack_p99 = "1s"
+		ack_from_due = "2s"
+		batch_entries = 19000
+		expired = 1
+		put_off = 0
+		lost_orders = 0
+		issued = 19998
+		goodput = 0.9
+		overloaded = [2]
+		usable = 0.9999
+		signature = "3s"
+		returning_p99 = "1s"
+		fault_ack_p99 = "1s"
+		order_p99 = "1s"`))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -44,11 +60,17 @@ func (r *run) report(t *testing.T) *Report {
 
 func goodRun() *run {
 	half := func() Findings {
-		return Findings{Version: Version, Load: Load{Planned: 20000, Timely: 10000, Classes: map[string]*Outcomes{
-			"honest": {Good: true, Offered: 10000, Issued: 9999, Refused: 1},
-		}}}
+		load := Load{
+			Planned: 20000, Timely: 10000, Orders: 100, GoodIssued: Series[int]{100, 100, 90},
+			Classes: map[string]*Outcomes{"honest": {Good: true, Offered: 10000, Issued: 9999, Refused: 1}},
+		}
+		for _, h := range []*Histogram{&load.Ack, &load.AckFromDue, &load.ReturningAck, &load.OrderAck, load.FaultAck.At(0)} {
+			h.Add(time.Second)
+		}
+		return Findings{Version: Version, Load: load}
 	}
-	return &run{first: half(), second: half(), seen: Findings{Log: &Log{Expired: 1, Batches: []Batch{{Entries: 19998, Published: 2}}}}}
+	batch := Batch{Entries: 19998, Published: 2, Sites: 10000, Prompt: 9999, Signed: map[int]Seconds{1: 3}}
+	return &run{first: half(), second: half(), seen: Findings{Log: &Log{Expired: 1, Batches: []Batch{batch, batch, batch}}}}
 }
 
 func TestReportHasTheDocumentedFigures(t *testing.T) {
@@ -79,6 +101,16 @@ func TestEachBoundIsEnforced(t *testing.T) {
 		"slow load":        {func(r *run) { r.second.Load.AckFromDue.Add(3 * time.Second) }, OutOfBounds},
 		"small batch":      {func(r *run) { r.seen.Log.Batches[0].Entries = 1 }, OutOfBounds},
 		"nothing expired":  {func(r *run) { r.seen.Log.Expired = 0 }, OutOfBounds},
+		"no receipt timed": {func(r *run) { r.first.Load.Ack, r.second.Load.Ack = Histogram{}, Histogram{} }, OutOfBounds},
+		"put off":          {func(r *run) { r.first.Load.Classes["honest"].PutOff++ }, OutOfBounds},
+		"lost order":       {func(r *run) { r.second.Load.LostOrders++ }, OutOfBounds},
+		"low goodput":      {func(r *run) { r.second.Load.GoodIssued[2]-- }, OutOfBounds},
+		"usable late":      {func(r *run) { r.seen.Log.Batches[1].Prompt-- }, OutOfBounds},
+		"late signer":      {func(r *run) { r.seen.Log.Batches[0].Signed[2] = 3.1 }, OutOfBounds},
+		"slow return":      {func(r *run) { r.second.Load.ReturningAck.Add(2 * time.Second) }, OutOfBounds},
+		"slow at a fault":  {func(r *run) { r.second.Load.FaultAck.At(1).Add(2 * time.Second) }, OutOfBounds},
+		"slow order":       {func(r *run) { r.second.Load.OrderAck.Add(2 * time.Second) }, OutOfBounds},
+		"false reason":     {func(r *run) { r.second.Load.FalseReasons.Count++ }, FalseReason},
 		"late":             {func(r *run) { r.seen.Log.Batches[0].Published = 2.001 }, Late},
 		"missing shard":    {func(r *run) { r.second = Findings{} }, IncompleteTrial},
 		"no load":          {func(r *run) { r.first, r.second = Findings{}, Findings{} }, IncompleteTrial},

@@ -18,6 +18,7 @@ import (
 type Report struct {
 	Version    int         `json:"version"`
 	Scenario   string      `json:"scenario"`
+	Seed       uint64      `json:"seed"`
 	Violations []Violation `json:"violations"`
 
 	Offered         int     `json:"offered"`
@@ -29,6 +30,16 @@ type Report struct {
 	Deferred        int     `json:"deferred"`
 	Unusable        int     `json:"unusable"`
 	OnTime          float64 `json:"on_time"`
+	PutOff          int     `json:"put_off"`
+	Renewed         int     `json:"renewed"`
+	Unsent          int     `json:"unsent"`
+	Orders          int     `json:"orders"`
+	LostOrders      int     `json:"lost_orders"`
+	Reasons         int     `json:"reasons"`
+	FalseReasons    int     `json:"false_reasons"`
+	Usable          float64 `json:"usable"`
+	Goodput         float64 `json:"goodput,omitempty"`
+	Overload        float64 `json:"overload,omitempty"`
 
 	CloseToPublish  Spread `json:"close_to_publish_s"`
 	CloseToFetched  Spread `json:"close_to_fetched_s"`
@@ -36,6 +47,10 @@ type Report struct {
 	CloseToDownload Spread `json:"close_to_download_s"`
 	Ack             Spread `json:"ack_s"`
 	AckFromDue      Spread `json:"ack_from_due_s"`
+	ReturningAck    Spread `json:"returning_ack_s"`
+	FaultAck        Spread `json:"fault_ack_s"`
+	OrderAck        Spread `json:"order_ack_s"`
+	Signature       Spread `json:"signature_s"`
 
 	IssuedPerSecond    float64              `json:"issued_per_s"`
 	IssuedPerCPUSecond float64              `json:"issued_per_operator_cpu_s"`
@@ -70,19 +85,24 @@ func NewReport(s *scenario.Scenario, f Findings, usage map[int]process.Usage, er
 			violations.Addf(IncompleteTrial, "%v", err)
 		}
 	}
-	r := &Report{Version: Version, Scenario: s.Name}
+	r := &Report{Version: Version, Scenario: s.Name, Seed: s.Seed}
 	r.countRequests(s, f.Load)
 	r.countUsage(usage)
 	if f.Log == nil {
 		violations.Addf(IncompleteTrial, "there are no findings from an observer")
 	} else {
 		r.timeBatches(*f.Log)
+		r.measureGoodput(s, f.Load)
 	}
 	if r.Offered != f.Load.Planned || r.Offered == 0 && s.Load.Size(0) > 0 {
 		violations.Addf(IncompleteTrial, "the findings cover %d requests, and the load planned %d", r.Offered, f.Load.Planned)
 	}
 	r.checkBatches(s, &violations)
 	r.checkRequests(s.Bounds, &violations)
+	r.checkTimes(s.Bounds, &violations)
+	if r.FalseReasons > s.Bounds.FalseReasons {
+		violations.add(Violation{Rule: FalseReason, Count: r.FalseReasons, Examples: f.Load.FalseReasons.Examples})
+	}
 	if s.Bounds.OnTime > 0 && f.Load.Timely == 0 {
 		violations.Addf(OutOfBounds, "on_time has a bound, but no request was acknowledged early enough to count")
 	}
@@ -103,6 +123,14 @@ func (r *Report) countRequests(s *scenario.Scenario, load Load) {
 	r.OnTime = 1 - ratio(float64(load.Missed), float64(load.Timely))
 	r.IssuedPerSecond = tenths(ratio(float64(r.Issued), float64(s.Load.Batches)*s.Consortium.Period.Seconds()))
 	r.Ack, r.AckFromDue, r.CloseToDownload = load.Ack.Spread(), load.AckFromDue.Spread(), load.Download.Spread()
+	r.PutOff, r.Renewed, r.Unsent = good.PutOff, good.Renewed, all.Unsent
+	r.Orders, r.LostOrders, r.Reasons, r.FalseReasons = load.Orders, load.LostOrders, load.Reasons, load.FalseReasons.Count
+	r.ReturningAck, r.OrderAck = load.ReturningAck.Spread(), load.OrderAck.Spread()
+	for _, h := range load.FaultAck {
+		if spread := h.Spread(); spread.P99 > r.FaultAck.P99 {
+			r.FaultAck = spread
+		}
+	}
 	r.CrossChecked, r.Followed, r.Setbacks, r.Classes = load.CrossChecked, load.Followed, load.Setbacks, load.Classes
 }
 
@@ -117,43 +145,37 @@ func (r *Report) countUsage(usage map[int]process.Usage) {
 }
 
 func (r *Report) timeBatches(log Log) {
-	var published, fetched, usable Histogram
+	var published, fetched, usable, signed Histogram
+	sites, prompt := 0, 0
 	for _, b := range log.Batches {
 		published.Add(b.Published.duration())
 		fetched.Add(b.Fetched.duration())
 		usable.Add(b.Usable.duration())
+		sites, prompt = sites+b.Sites, prompt+b.Prompt
+		for _, after := range b.Signed {
+			signed.Add(after.duration())
+		}
 	}
+	r.Signature, r.Usable = signed.Spread(), ratio(float64(prompt), float64(sites))
 	r.Log, r.CloseToPublish, r.CloseToFetched, r.CloseToUsable = log, published.Spread(), fetched.Spread(), usable.Spread()
 }
 
-func (r *Report) checkBatches(s *scenario.Scenario, v *Violations) {
-	for i, b := range r.Batches {
-		if b.Published.duration() > s.Bounds.Publish.Duration {
-			v.Addf(Late, "batch %d was published %v s after its close, past the bound of %v", b.Number, b.Published, s.Bounds.Publish)
+// measureGoodput compares the overloaded batches with the best two others in a
+// row. One alone may owe its size to the backlog of the one before.
+func (r *Report) measureGoodput(s *scenario.Scenario, load Load) {
+	var best, offered, issued float64
+	overloaded := func(i int) bool { return slices.Contains(s.Bounds.Overloaded, i) }
+	for i := range r.Batches {
+		b := &r.Batches[i]
+		b.GoodOffered, b.GoodIssued = *load.GoodOffered.At(i), *load.GoodIssued.At(i)
+		if overloaded(i) {
+			offered, issued = offered+float64(b.GoodOffered), issued+float64(b.GoodIssued)
+		} else if i > 0 && !overloaded(i-1) {
+			best = max(best, float64(b.GoodIssued+r.Batches[i-1].GoodIssued)/2)
 		}
-		if i < s.Load.Batches && b.Entries < s.Bounds.BatchEntries {
-			v.Addf(OutOfBounds, "batch %d has %d entries, fewer than %d", b.Number, b.Entries, s.Bounds.BatchEntries)
-		}
 	}
-	if r.Expired < s.Bounds.Expired {
-		v.Addf(OutOfBounds, "%d batches were followed until they expired, fewer than %d", r.Expired, s.Bounds.Expired)
-	}
-}
-
-func (r *Report) checkRequests(b scenario.Bounds, v *Violations) {
-	excused := min(float64(r.Refused), b.Refused*float64(r.Good))
-	if ratio(float64(r.failed)-excused, float64(r.Good)) > b.Failed {
-		v.Addf(OutOfBounds, "%d of %d good requests were not issued, more than a share of %v", r.failed, r.Good, b.Failed)
-	}
-	if r.OnTime < b.OnTime {
-		v.Addf(OutOfBounds, "%.5f of the timely requests made their batch, less than %v", r.OnTime, b.OnTime)
-	}
-	if b.AckP99.Duration > 0 && r.Ack.P99 > b.AckP99.Seconds() {
-		v.Addf(OutOfBounds, "the 99th percentile of acknowledgements is %v s, over %v", r.Ack.P99, b.AckP99)
-	}
-	if b.AckFromDue.Duration > 0 && r.AckFromDue.Max > b.AckFromDue.Seconds() {
-		v.Addf(OutOfBounds, "a request was acknowledged %v s after it was due, over %v", r.AckFromDue.Max, b.AckFromDue)
-	}
+	best *= float64(len(s.Bounds.Overloaded))
+	r.Goodput, r.Overload = ratio(issued, best), ratio(offered, max(best, issued))
 }
 
 // AddMirrors adds the verdict on the scenario's groups of mirrors.
@@ -201,32 +223,4 @@ func (r *Report) Err() error {
 		rules = append(rules, string(v.Rule))
 	}
 	return fmt.Errorf("scenario %s violated %s", r.Scenario, strings.Join(rules, ", "))
-}
-
-// Summary prints the report's main figures for a person.
-func (r *Report) Summary(w io.Writer) {
-	fmt.Fprintf(w, "%s: %d issued and %d rejected of %d requests, in %d batches\n", r.Scenario, r.Issued, r.Rejected, r.Offered, len(r.Batches))
-	fmt.Fprintf(w, "  of %d good requests: %d refused, %d wrongly rejected, %d deferred; %d unusable in all\n",
-		r.Good, r.Refused, r.WronglyRejected, r.Deferred, r.Unusable)
-	for _, row := range []struct {
-		name string
-		Spread
-	}{{"close to publication", r.CloseToPublish}, {"close to usable", r.CloseToUsable}, {"acknowledgement", r.Ack}} {
-		fmt.Fprintf(w, "  %-21s p50 %.3f s, p99 %.3f s, max %.3f s\n", row.name, row.P50, row.P99, row.Max)
-	}
-	if len(r.Operators) > 0 {
-		fmt.Fprintf(w, "  busiest operator: %.0f issued per CPU-second; peak memory %.0f MiB\n", r.IssuedPerCPUSecond, r.OperatorPeakRSSMiB)
-	}
-	if r.Mirrors != nil {
-		r.Mirrors.Summary(w)
-	}
-	for _, reason := range r.Setbacks {
-		fmt.Fprintf(w, "  setback: %s\n", reason)
-	}
-	for _, v := range r.Violations {
-		fmt.Fprintf(w, "  VIOLATION %s (%d):\n    %s\n", v.Rule, v.Count, strings.Join(v.Examples, "\n    "))
-	}
-	if len(r.Violations) == 0 {
-		fmt.Fprintln(w, "  no violation")
-	}
 }

@@ -26,6 +26,7 @@ const (
 	Unsettled       Rule = "P4/unsettled"
 	Forgotten       Rule = "P4/forgotten"
 	NoReason        Rule = "P4/no-reason"
+	FalseReason     Rule = "P4/false-reason"
 	OutcomesDiffer  Rule = "P4/outcomes-differ"
 	EnteredTwice    Rule = "P4/entered-twice"
 	WrongBytes      Rule = "P5/wrong-bytes"
@@ -64,9 +65,13 @@ func (v *Violations) add(more Violation) {
 	if i < 0 {
 		i, v.list = len(v.list), append(v.list, Violation{Rule: more.Rule})
 	}
-	all := &v.list[i]
-	all.Count += more.Count
-	all.Examples = append(all.Examples, more.Examples[:min(len(more.Examples), maxExamples-len(all.Examples))]...)
+	v.list[i].Merge(more)
+}
+
+// Merge adds more breaches of v's rule.
+func (v *Violation) Merge(more Violation) {
+	v.Count += more.Count
+	v.Examples = append(v.Examples, more.Examples[:min(len(more.Examples), maxExamples-len(v.Examples))]...)
 }
 
 // List returns the violations so far. It is never nil.

@@ -12,11 +12,16 @@ import (
 )
 
 // Verdict returns what the operator says of a request without checking it, if
-// it lies about that. With silent, it says nothing at all.
+// it lies about that. With silent, it says nothing at all. A request with no
+// method stands for a challenge of an ACME order.
 func (l *Liar) Verdict(r *request.Request) (v request.Verdict, lying, silent bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch n := max(r.Batch, l.height); {
+	case r.Method == request.ACME && l.tell(n, scenario.PassAndWithhold):
+		return request.Verdict{}, true, true
+	case r.Method == 0 && l.tells(n, scenario.PassAndWithhold):
+		return request.Verdict{}, true, false
 	case l.tell(n, scenario.RefuseAll):
 		return refusal(), true, false
 	case l.tell(n, scenario.ClaimChecks), l.tells(n, scenario.NeverSign):

@@ -2,9 +2,11 @@ package load
 
 import (
 	"context"
-	"crypto"
 	"crypto/sha256"
 	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
@@ -13,57 +15,179 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/judge"
 	"github.com/lantern-trust/lantern/internal/lab/population"
 	"github.com/lantern-trust/lantern/internal/lab/record"
+	"github.com/lantern-trust/lantern/internal/lab/sites"
 	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/verify"
 )
 
-// A wish is one site's wish for a certificate through ACME.
-type wish struct {
-	door         int
-	account, key crypto.Signer
-	names        []string
-	// The owner gives up after toPlace, or toCollect from the acknowledgement.
-	toPlace, toCollect time.Duration
-	// acknowledged is called once finalize has succeeded.
-	acknowledged func(door int, order *acmeclient.Order)
+// An orderer is the owner of one site, with a stock ACME client.
+type orderer struct {
+	*Load
+	*errand
+	habits
+	shelf shelf
+	placed
+	// began is when the present order was asked for, plus the time that putting
+	// its responses up took, which is the lab's doing.
+	began time.Time
+	// finalized says that this attempt's key has been sent, so another order needs another.
+	finalized bool
 }
 
 // order runs a site's ACME order, and calls free once it only has to wait.
-func (l *Load) order(ctx context.Context, site *population.Site, free func()) {
-	r := l.Population.Request(site)
-	r.Method, r.Key = request.ACME, l.Keys.SPKI(site)
-	l.recordRequest(site, r)
-
-	var t *ticket
-	started := time.Now()
-	der, door, err := l.stock.obtain(ctx, wish{
-		door: site.Door, account: l.Population.Account(site).Key, key: l.Keys.Signer(site), names: r.Names,
-		toPlace: l.Scenario.Load.RetryFor.Duration, toCollect: 2*l.policy.Period + l.Scenario.Load.Drain.Duration,
-		acknowledged: func(door int, order *acmeclient.Order) {
-			free()
-			l.recordAck(site, record.Ack{Operator: door, Receipt: order.Receipt, ID: order.Request, Order: order.URL})
-			t = new(l.acknowledged(site, started, order.Receipt))
-			t.id, t.key = order.Request, sha256.Sum256(r.Key)
-		},
-	})
-	l.recordObtained(site.Serial, der, err)
-	if t != nil && l.Record.Keeps(site.Serial) {
-		defer l.recordOutcome(ctx, *t)
+func (l *Load) order(ctx context.Context, e *errand, free func()) {
+	o := &orderer{Load: l, errand: e, habits: habitsOf(e.Client, l.policy.Period), shelf: shelf{&l.presenter, sites.Response{Site: e.Serial}}}
+	o.recordAttempt()
+	err := o.place(ctx)
+	if errors.Is(err, acmeclient.ErrInvalid) {
+		l.recordObtained(e.Serial, e.Attempt, nil, err)
+		l.offered(e)
+		o.reject(&ticket{}, err)
+		return
 	}
+	if err != nil {
+		l.recordAck(&e.Site, record.Ack{Operator: o.door, Error: err.Error()})
+		l.refused(e, errors.Join(errors.New("finalize was not acknowledged"), err))
+		return
+	}
+	free()
+	t := o.acknowledge()
+	der, err := o.collect(ctx)
+	l.recordObtained(e.Serial, e.Attempt, der, err)
 	switch {
-	case t == nil && errors.Is(err, acmeclient.ErrInvalid):
-		l.count(site, func(c *judge.Outcomes) { c.Offered++ })
-		l.rejected(site, &ticket{}, err.Error())
-	case t == nil:
-		l.recordAck(site, record.Ack{Operator: door, Error: record.Text(err)})
-		l.refused(site, errors.Join(errors.New("finalize was not acknowledged"), err))
 	case errors.Is(err, acmeclient.ErrInvalid):
-		l.rejected(site, t, err.Error())
+		o.lose()
+		o.reject(&t, err)
 	case err != nil:
-		l.violations.Addf(judge.Unsettled, "%s was finalized, and then: %v", site.Base(), err)
+		l.violations.Addf(judge.Unsettled, "%s was finalized, and then: %v", e.Base(), err)
 	default:
-		l.acceptOrder(ctx, door, site, t, der)
+		l.acceptOrder(ctx, o.door, &e.Site, &t, der)
 	}
+	if l.Record.Keeps(e.Serial) {
+		l.recordOutcome(ctx, t)
+	}
+}
+
+func (o *orderer) recordAttempt() {
+	r := o.Population.Request(&o.Site)
+	r.Method, r.Key = request.ACME, o.Keys.SPKI(&o.Site)
+	o.recordRequest(&o.Site, r)
+}
+
+// place gets an order acknowledged. If a front door fails, it starts again at the next.
+func (o *orderer) place(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, o.Scenario.Load.RetryFor.Duration)
+	defer cancel()
+	return o.failOver(ctx, o.Door, func(door int) error {
+		if o.finalized {
+			if o.Attempt+1 == population.MaxAttempts {
+				return errors.New("too many orders were left in doubt")
+			}
+			o.Attempt, o.finalized = o.Attempt+1, false
+			o.recordAttempt()
+		}
+		if err := o.validate(ctx, door); err != nil {
+			return err
+		}
+		o.finalized = true
+		return o.stock.finalize(ctx, &o.placed, o.Keys.Signer(&o.Site))
+	})
+}
+
+// failOver calls try with one door after another until it succeeds, or the CA
+// finds fault with the order itself. It waits as long as a refusal says.
+func (o *orderer) failOver(ctx context.Context, door int, try func(door int) error) error {
+	for ; ; door = o.stock.next(door) {
+		err := try(door)
+		if err == nil || errors.Is(err, acmeclient.ErrInvalid) {
+			return err
+		}
+		rest := stockBackoff
+		if problem, ok := errors.AsType[*acmeclient.Problem](err); ok && problem.RetryAfter > 0 {
+			o.errand.putOff, rest = true, problem.RetryAfter
+		}
+		if !pace.For(ctx, rest+rand.N(stockBackoff)) {
+			return fmt.Errorf("at operator %d: %w", door, err)
+		}
+	}
+}
+
+// validate makes an order and has its challenges tried.
+func (o *orderer) validate(ctx context.Context, door int) (err error) {
+	key := o.Population.Account(&o.Site).Key
+	o.door = door
+	if o.account, err = o.stock.account(ctx, door, key); err != nil {
+		return err
+	}
+	o.began = time.Now()
+	if o.placed.order, err = o.account.NewOrder(ctx, o.SortedNames()...); err == nil {
+		o.noteOrder()
+		err = o.solve(ctx)
+	}
+	if errors.Is(err, acmeclient.ErrInvalid) {
+		o.lose()
+	}
+	problem, _ := errors.AsType[*acmeclient.Problem](err)
+	switch {
+	case problem != nil && problem.Kind() == "accountDoesNotExist": // the door has lost its disk
+		o.stock.accounts.Delete(stockAccount{door, key})
+	case problem != nil && problem.Status >= http.StatusInternalServerError:
+		return problem // an outage, which is no verdict on the site
+	}
+	return err
+}
+
+func (o *orderer) noteOrder() {
+	if o.Record.Keeps(o.Serial) {
+		o.Record.Write("order", record.Order{Time: time.Now(), Site: o.Serial, Attempt: o.Attempt, Operator: o.door, Order: o.placed.order.URL})
+	}
+	o.countGood(func() { o.counts.Orders++ })
+}
+
+func (o *orderer) lose() { o.countGood(func() { o.counts.LostOrders++ }) }
+
+func (o *orderer) countGood(update func()) {
+	if good(&o.Site) {
+		o.count(&o.Site, func(*judge.Outcomes) { update() })
+	}
+}
+
+func (o *orderer) acknowledge() ticket {
+	order := o.placed.order
+	o.countGood(func() { o.counts.OrderAck.Add(time.Since(o.began)) })
+	o.recordAck(&o.Site, record.Ack{Operator: o.door, Receipt: order.Receipt, ID: order.Request, Order: order.URL})
+	t := o.acknowledged(o.errand, order.Receipt)
+	t.id, t.key = order.Request, sha256.Sum256(o.Keys.SPKI(&o.Site))
+	order.Receipt = nil // there may be 100,000 of these waiting
+	return t
+}
+
+// reject counts an invalid order. ACME gives only the commonest of the reasons.
+func (o *orderer) reject(t *ticket, err error) {
+	if problem, ok := errors.AsType[*acmeclient.Problem](err); ok && o.roster.has(o.door) {
+		o.doubt(o.Serial, api.Verdict{Problem: problem.Kind(), Detail: problem.Detail})
+	}
+	o.rejected(&o.Site, t, err.Error())
+}
+
+// collect returns the certificate of a finalized order, from any door.
+func (o *orderer) collect(ctx context.Context) (der []byte, err error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*o.policy.Period+o.Scenario.Load.Drain.Duration)
+	defer cancel()
+	err = o.failOver(ctx, o.door, func(door int) error {
+		if err := o.stock.move(ctx, &o.placed, door); err != nil {
+			return err
+		}
+		if err := o.awaitOrder(ctx); err != nil {
+			return err
+		}
+		chain, err := o.account.Collect(ctx, o.placed.order)
+		if err == nil {
+			der = chain[0]
+		}
+		return err
+	})
+	return der, err
 }
 
 // recordOutcome asks about an order that has ended, as about any other request.

@@ -79,7 +79,7 @@ func (l *Load) ask(ctx context.Context, m *member, tickets []ticket) []answer {
 		answers[i] = answer{&tickets[i], m, published, statuses[i], errs[i]}
 		if serial := tickets[i].serial; l.Record.Keeps(serial) {
 			l.Record.Write("status", record.Status{
-				Time: time.Now(), Site: serial, Operator: m.number, Published: published, Status: statuses[i], Error: errorType(errs[i]),
+				Time: time.Now(), Site: serial, Attempt: int(tickets[i].attempt), Operator: m.number, Published: published, Status: statuses[i], Error: errorType(errs[i]),
 			})
 		}
 	}
@@ -121,6 +121,9 @@ func (l *Load) settle(ctx context.Context, g *group) (soon, later *group) {
 		case askAtNextWindow:
 			later.tickets, later.window = append(later.tickets, *a.ticket), max(a.published, g.window+1)
 		case done:
+			if a.status != nil {
+				l.doubt(a.serial, a.status.Verdicts...)
+			}
 			if a.status != nil && (a.status.State == api.Rejected || a.serial.Index()%crossCheckEvery == 0) {
 				doubted = append(doubted, a)
 			}

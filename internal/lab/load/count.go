@@ -2,6 +2,7 @@ package load
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/judge"
@@ -13,6 +14,9 @@ import (
 // timelyMargin is how long before a close a request must be acknowledged for
 // the scenario's on_time bound to cover it.
 const timelyMargin = 30 * time.Second
+
+// Requests that are due from just before a fault until a while after it are timed apart.
+const beforeFault, afterFault = time.Second, 4 * time.Second
 
 func good(site *population.Site) bool { return site.Class.Expect == scenario.Issued }
 
@@ -31,30 +35,68 @@ func (l *Load) failed(site *population.Site, t *ticket, reason string, update fu
 			l.counts.Missed++
 		}
 		if c.Good {
-			l.counts.NoteSetback(fmt.Sprintf("%s (%s, %v): %.1000s", site.Base(), site.Class.Name, site.Method, reason))
+			l.counts.NoteSetback(fmt.Sprintf("%s (%s, %v): %.1000s", site.Base(), site.Class.Name, site.Method, strings.ReplaceAll(reason, "\n", ": ")))
 		}
 	})
 }
 
-func (l *Load) refused(site *population.Site, err error) {
-	l.failed(site, &ticket{}, "refused: "+err.Error(), func(c *judge.Outcomes) {
+// An errand is one owner's effort to get a receipt for one site.
+type errand struct {
+	population.Site
+	started   time.Time
+	returning bool // the account's last request had passed by then
+	putOff    bool
+}
+
+func (l *Load) begin(site population.Site) errand {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	timed := len(l.Scenario.Floods) == 0 || l.Population.Flooded(site.Serial.Batch())
+	return errand{Site: site, started: time.Now(), returning: timed && l.passed[site.Owner]}
+}
+
+// offered counts an errand that has ended, with a receipt or without.
+func (l *Load) offered(e *errand) {
+	waited := time.Since(e.Due)
+	l.count(&e.Site, func(c *judge.Outcomes) {
 		c.Offered++
-		c.Refused++
+		c.Renewed += min(e.Attempt, 1)
+		if e.putOff {
+			c.PutOff++
+		}
+		if !c.Good {
+			return
+		}
+		*l.counts.GoodOffered.At(e.Serial.Batch())++
+		if e.returning {
+			l.counts.ReturningAck.Add(waited)
+		}
+		for i, event := range l.Scenario.Events {
+			since := e.Due.Sub(event.Due(l.policy, l.Scenario.Load.First))
+			if event.Disables() && -beforeFault <= since && since < afterFault {
+				l.counts.FaultAck.At(i).Add(waited)
+			}
+		}
 	})
+}
+
+func (l *Load) refused(e *errand, err error) {
+	l.offered(e)
+	l.failed(&e.Site, &ticket{}, "refused: "+err.Error(), func(c *judge.Outcomes) { c.Refused++ })
 }
 
 // acknowledged starts a request's ticket. With no receipt, which ACME need not
 // give, the promise runs from the batch that is open.
-func (l *Load) acknowledged(site *population.Site, started time.Time, receipt *request.Receipt) ticket {
-	now := time.Now()
-	t := ticket{serial: site.Serial, batch: l.policy.OpenBatch(now)}
+func (l *Load) acknowledged(e *errand, receipt *request.Receipt) ticket {
+	l.offered(e)
+	now, site := time.Now(), &e.Site
+	t := ticket{serial: site.Serial, attempt: uint8(site.Attempt), batch: l.policy.OpenBatch(now)}
 	if receipt != nil {
 		t.batch = receipt.Batch
 	}
 	t.timely = good(site) && l.policy.Close(t.batch).Sub(now) >= timelyMargin
 	l.count(site, func(c *judge.Outcomes) {
-		c.Offered++
-		l.counts.Ack.Add(now.Sub(started))
+		l.counts.Ack.Add(now.Sub(e.started))
 		l.counts.AckFromDue.Add(now.Sub(site.Due))
 		if t.timely {
 			l.counts.Timely++
@@ -74,6 +116,10 @@ func (l *Load) issued(site *population.Site, t *ticket, batch uint64) {
 	l.followers.note(site.Serial, byAudit, endIssued)
 	l.count(site, func(c *judge.Outcomes) {
 		c.Issued++
+		l.passed[site.Owner] = true
+		if first := l.Scenario.Load.First; c.Good && batch >= first {
+			*l.counts.GoodIssued.At(int(batch - first))++
+		}
 		l.lastBatch = max(l.lastBatch, batch)
 		l.counts.Download.Add(time.Since(l.policy.Close(batch)))
 		if batch > t.batch {
@@ -87,7 +133,10 @@ func (l *Load) issued(site *population.Site, t *ticket, batch uint64) {
 
 func (l *Load) rejected(site *population.Site, t *ticket, reason string) {
 	l.followers.note(site.Serial, byAudit, endRejected)
-	l.failed(site, t, reason, func(c *judge.Outcomes) { c.Rejected++ })
+	l.failed(site, t, reason, func(c *judge.Outcomes) {
+		c.Rejected++
+		delete(l.passed, site.Owner)
+	})
 }
 
 func (l *Load) unusable(site *population.Site, t *ticket) {

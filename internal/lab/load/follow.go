@@ -44,7 +44,7 @@ const (
 
 // follow starts a follower, if the site is one of the few.
 func (l *Load) follow(ctx context.Context, site *population.Site, r *request.Request) {
-	serial, f := site.Serial, &l.followers
+	serial, attempt, f := site.Serial, site.Attempt, &l.followers
 	if serial.Index()%(1+l.Population.Count(serial.Batch())/followedEachBatch) != 0 {
 		return
 	}
@@ -56,7 +56,7 @@ func (l *Load) follow(ctx context.Context, site *population.Site, r *request.Req
 	f.ends[serial] = new([2]string)
 	f.running.Go(func() {
 		outcome := l.client.Wait(ctx, r)[0]
-		l.recordObtained(serial, outcome.Certificate, outcome.Err)
+		l.recordObtained(serial, attempt, outcome.Certificate, outcome.Err)
 		end := endIssued
 		if _, rejected := errors.AsType[*client.RejectedError](outcome.Err); rejected {
 			end = endRejected
@@ -69,10 +69,10 @@ func (l *Load) follow(ctx context.Context, site *population.Site, r *request.Req
 	})
 }
 
-func (l *Load) recordObtained(serial population.Serial, der []byte, err error) {
+func (l *Load) recordObtained(serial population.Serial, attempt int, der []byte, err error) {
 	if l.Record.Keeps(serial) {
 		_, rejected := errors.AsType[*client.RejectedError](err)
-		l.Record.Write("obtained", record.Obtained{Time: time.Now(), Site: serial, Certificate: der, Rejected: rejected, Error: record.Text(err)})
+		l.Record.Write("obtained", record.Obtained{Time: time.Now(), Site: serial, Attempt: attempt, Certificate: der, Rejected: rejected, Error: record.Text(err)})
 	}
 }
 

@@ -17,6 +17,7 @@ type ticket struct {
 	batch    uint64 // of its receipt
 	id       request.ID
 	key      mtc.Hash
+	attempt  uint8
 	timely   bool // it is good, and was acknowledged well before the close
 	included bool
 }

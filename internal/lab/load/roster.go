@@ -63,6 +63,10 @@ func (m *member) watch(ctx context.Context) {
 	}
 }
 
+func (r roster) has(number int) bool {
+	return slices.ContainsFunc(r, func(m *member) bool { return m.number == number })
+}
+
 // published returns the most windows that any member has.
 func (r roster) published() (most uint64) {
 	for _, m := range r {

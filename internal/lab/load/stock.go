@@ -3,9 +3,6 @@ package load
 import (
 	"context"
 	"crypto"
-	"errors"
-	"fmt"
-	"math/rand/v2"
 	"net/http"
 	"strings"
 	"sync"
@@ -15,7 +12,6 @@ import (
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/policy"
-	"github.com/lantern-trust/lantern/request"
 )
 
 const (
@@ -24,8 +20,7 @@ const (
 	stockDoubt = 10 * time.Second
 )
 
-// stock plays owners with stock ACME clients. One whose front door fails starts
-// again at the next, or, once its order is finalized, polls it there.
+// stock is what the owners with stock ACME clients share.
 type stock struct {
 	policy *policy.Policy
 	http   *http.Client
@@ -39,54 +34,6 @@ type stockAccount struct {
 	key  crypto.Signer
 }
 
-// obtain takes an order from start to end, and returns the certificate in DER
-// with the door that served it. The site answers any http-01 token by itself.
-func (s *stock) obtain(ctx context.Context, wish wish) (der []byte, door int, err error) {
-	var placed placed
-	placing, cancel := context.WithTimeout(ctx, wish.toPlace)
-	defer cancel()
-	_, err = s.failOver(placing, wish.door, func(door int) (err error) {
-		if placed, err = s.validate(placing, door, wish); err != nil {
-			return err
-		}
-		return s.finalize(placing, &placed, wish.key)
-	})
-	if err != nil {
-		return nil, wish.door, err
-	}
-	wish.acknowledged(placed.door, placed.order)
-	placed.order.Receipt = nil // there may be 100,000 of these waiting
-
-	ctx, cancel = context.WithTimeout(ctx, wish.toCollect)
-	defer cancel()
-	door, err = s.failOver(ctx, placed.door, func(door int) error {
-		if err := s.move(ctx, &placed, door); err != nil {
-			return err
-		}
-		chain, err := placed.account.Collect(ctx, placed.order)
-		if err == nil {
-			der = chain[0]
-		}
-		return err
-	})
-	return der, door, err
-}
-
-// failOver calls try with one door after another until it succeeds, or the CA
-// finds fault with the order itself. It returns the last door.
-func (s *stock) failOver(ctx context.Context, door int, try func(door int) error) (int, error) {
-	for {
-		err := try(door)
-		if err == nil || errors.Is(err, acmeclient.ErrInvalid) {
-			return door, err
-		}
-		if !pace.For(ctx, stockBackoff+rand.N(stockBackoff)) {
-			return door, fmt.Errorf("at operator %d: %w", door, err)
-		}
-		door = s.next(door)
-	}
-}
-
 func (s *stock) next(door int) int { return door%len(s.policy.Operators) + 1 }
 
 // A placed is an order, with the door at which its owner is asking about it.
@@ -94,25 +41,6 @@ type placed struct {
 	door    int
 	account *acmeclient.Account
 	order   *acmeclient.Order
-}
-
-// validate makes an order and has its challenges tried.
-func (s *stock) validate(ctx context.Context, door int, wish wish) (p placed, err error) {
-	p.door = door
-	if p.account, err = s.account(ctx, door, wish.account); err != nil {
-		return p, err
-	}
-	if p.order, err = p.account.NewOrder(ctx, wish.names...); err == nil {
-		err = p.account.Validate(ctx, p.order, request.HTTP01)
-	}
-	problem, _ := errors.AsType[*acmeclient.Problem](err)
-	switch {
-	case problem != nil && problem.Kind() == "accountDoesNotExist": // the door has lost its disk
-		s.accounts.Delete(stockAccount{door, wish.account})
-	case problem != nil && problem.Status >= http.StatusInternalServerError:
-		return p, problem // an outage, which is no verdict on the site
-	}
-	return p, err
 }
 
 // finalize gets an order acknowledged. A call that fails may yet have taken

@@ -21,6 +21,8 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/judge"
 	"github.com/lantern-trust/lantern/internal/lab/population"
 	"github.com/lantern-trust/lantern/internal/lab/record"
+	"github.com/lantern-trust/lantern/internal/lab/scenario"
+	"github.com/lantern-trust/lantern/internal/lab/sites"
 	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
@@ -117,7 +119,7 @@ func (a *audit) checkRun(ctx context.Context, b *logclient.Batch, first, end int
 		}
 		claims, serials = append(claims, c), append(serials, c.site.Serial)
 	}
-	var shown []policy.Set
+	var shown []sites.Marks
 	if !a.persist(ctx, b.Number, func(ctx context.Context, _ *source) (err error) {
 		shown, err = a.Sites.Shown(ctx, serials)
 		return err
@@ -127,11 +129,11 @@ func (a *audit) checkRun(ctx context.Context, b *logclient.Batch, first, end int
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for i, c := range claims {
-		if blind := c.validators &^ shown[i] &^ a.liars; blind != 0 {
+		if unshown := c.validators &^ shown[i].With(sites.Passed) &^ a.liars; unshown != 0 {
 			a.violations.Addf(judge.Unvalidated, "%s (%s) in batch %d names operators %v, which were not shown the right answer",
-				c.site.Base(), c.site.Class.Name, b.Number, blind)
+				c.site.Base(), c.site.Class.Name, b.Number, unshown)
 		}
-		if err := a.entered.add(c.site.Serial, entering{b.Number, c.validators}); err != nil {
+		if err := a.entered.add(c.site.Serial, c.site.Attempt, entering{b.Number, c.validators}); err != nil {
 			a.violations.Addf(judge.EnteredTwice, "%s: %v", c.site.Base(), err)
 		}
 	}
@@ -170,7 +172,7 @@ func (a *audit) identify(n uint64, raw []byte) (claim, error) {
 	switch {
 	case !ok || !slices.Equal(entry.Names, site.SortedNames()):
 		return claim{}, fmt.Errorf("no site asked for the names %q", entry.Names)
-	case entry.KeyHash != sha256.Sum256(a.Keys.SPKI(&site)):
+	case !a.findAttempt(&site, entry.KeyHash):
 		return claim{}, fmt.Errorf("%s asked for another key", site.Base())
 	case entry.CAID != a.policy.CAID || !entry.NotBefore.Equal(a.policy.Close(n)) || !entry.NotAfter.Equal(a.policy.NotAfter(n)):
 		return claim{}, fmt.Errorf("%s is from CA %s, valid from %v to %v", site.Base(), entry.CAID, entry.NotBefore, entry.NotAfter)
@@ -178,6 +180,14 @@ func (a *audit) identify(n uint64, raw []byte) (claim, error) {
 		return claim{}, fmt.Errorf("%s has the validators %v", site.Base(), validators)
 	}
 	return claim{site, validators}, nil
+}
+
+// findAttempt moves site on to the attempt that has a key, if there is one.
+func (a *audit) findAttempt(site *population.Site, key mtc.Hash) bool {
+	for site.Attempt < population.MaxAttempts && key != sha256.Sum256(a.Keys.SPKI(site)) {
+		site.Attempt++
+	}
+	return site.Attempt < population.MaxAttempts
 }
 
 // keepSample builds the certificate of a batch's first entry.
@@ -197,20 +207,37 @@ func (a *audit) keepSample(b *logclient.Batch, entries [][]byte, site *populatio
 	a.samples[b.Number] = der
 }
 
-// usable returns, for each batch, how long after its close the last of its sites
-// had a certificate that verified, from that batch or from a second entry.
-func (a *audit) usable() map[uint64]judge.Seconds {
-	last := make(map[uint64]judge.Seconds)
-	for story := range a.entered.stories() {
-		var times []judge.Seconds
+// usability is when the sites that were first entered in a batch had certificates
+// that verified, from that batch or from a second entry.
+type usability struct {
+	sites, prompt int
+	last          judge.Seconds // from the close, of those that ever had one
+}
+
+// usable returns the usability of each batch before end.
+func (a *audit) usable(end uint64) map[uint64]usability {
+	batches := make(map[uint64]usability)
+	for story, count := range a.entered.stories() {
+		n := story[0].batch
+		if n >= end {
+			continue
+		}
+		var times []time.Time
 		for _, e := range story {
 			if t, ok := a.ledger.usable(e.batch, e.validators); ok {
-				times = append(times, judge.Between(a.policy.Close(story[0].batch), t))
+				times = append(times, t)
 			}
 		}
+		u := batches[n]
+		u.sites += count
 		if times != nil {
-			last[story[0].batch] = max(last[story[0].batch], slices.Min(times))
+			first := slices.MinFunc(times, time.Time.Compare)
+			u.last = max(u.last, judge.Between(a.policy.Close(n), first))
+			if first.Sub(a.ledger.batch(n).published) <= scenario.UsableWithin {
+				u.prompt += count
+			}
 		}
+		batches[n] = u
 	}
-	return last
+	return batches
 }

@@ -21,22 +21,26 @@ type story [2]entering
 // A history keeps every site's story in four bytes, since few stories differ.
 type history struct {
 	population *population.Population
-	sites      map[int][]uint32 // by the serial's batch and index: a place in told
-	told       []story          // told[0] is that of a site with no entry
-	counts     []int            // of the sites that have each
+	sites      map[cohort][]uint32 // by the serial's index: a place in told
+	told       []story             // told[0] is that of a site with no entry
+	counts     []int               // of the sites that have each
 	places     map[story]uint32
 }
 
+// A cohort is one attempt of each site of a batch.
+type cohort struct{ batch, attempt int }
+
 func newHistory(p *population.Population) *history {
-	return &history{population: p, sites: make(map[int][]uint32), told: []story{{}}, counts: []int{0}, places: make(map[story]uint32)}
+	return &history{population: p, sites: make(map[cohort][]uint32), told: []story{{}}, counts: []int{0}, places: make(map[story]uint32)}
 }
 
 // add notes an entry, and fails if the site should not have it.
-func (h *history) add(serial population.Serial, e entering) error {
-	if h.sites[serial.Batch()] == nil {
-		h.sites[serial.Batch()] = make([]uint32, h.population.Count(serial.Batch()))
+func (h *history) add(serial population.Serial, attempt int, e entering) error {
+	c := cohort{serial.Batch(), attempt}
+	if h.sites[c] == nil {
+		h.sites[c] = make([]uint32, h.population.Count(serial.Batch()))
 	}
-	place := &h.sites[serial.Batch()][serial.Index()]
+	place := &h.sites[c][serial.Index()]
 	s := h.told[*place]
 	switch first := s[0]; {
 	case *place == 0:
@@ -55,11 +59,11 @@ func (h *history) add(serial population.Serial, e entering) error {
 	return nil
 }
 
-// stories yields each story that some site has.
-func (h *history) stories() iter.Seq[story] {
-	return func(yield func(story) bool) {
+// stories yields each story that some site has, and how many do.
+func (h *history) stories() iter.Seq2[story, int] {
+	return func(yield func(story, int) bool) {
 		for i, s := range h.told {
-			if h.counts[i] > 0 && !yield(s) {
+			if h.counts[i] > 0 && !yield(s, h.counts[i]) {
 				return
 			}
 		}

@@ -215,6 +215,13 @@ func (l *ledger) summary(n uint64) judge.Batch {
 	return judge.Batch{Number: n, Entries: b.head().Size(), Published: judge.Between(closed, b.published), Fetched: judge.Between(closed, b.fetched)}
 }
 
+// signedAt returns when an operator was first seen to have signed batch n, or zero.
+func (l *ledger) signedAt(operator int, n uint64) time.Time {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.since[place{operator, n}]
+}
+
 // usable returns when a quorum of some validators were first seen to have signed
 // batch n, and whether they have been.
 func (l *ledger) usable(n uint64, validators policy.Set) (time.Time, bool) {

@@ -16,6 +16,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/population"
 	"github.com/lantern-trust/lantern/internal/lab/record"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
+	"github.com/lantern-trust/lantern/internal/lab/sites"
 	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/policy"
 )
@@ -24,19 +25,16 @@ const (
 	retryInterval = 50 * time.Millisecond
 	// catchUp is how long, after the last batch, a source may take to serve all.
 	catchUp = time.Minute
+	// lastSignatures is how long it may then take all to sign.
+	lastSignatures = 10 * time.Second
 )
-
-// Sites is the log of what the sites showed, as package sites keeps it.
-type Sites interface {
-	Shown(context.Context, []population.Serial) ([]policy.Set, error)
-}
 
 // Options describe what to observe. Only Mirrors, Record and Published are optional.
 type Options struct {
 	Scenario   *scenario.Scenario
 	Population *population.Population
 	Keys       *population.SubjectKeys
-	Sites      Sites
+	Sites      sites.Control
 	Mirrors    []string // their URLs
 	Record     *record.Writer
 	// Published is told of each batch, in order, when it has been read whole.
@@ -91,6 +89,7 @@ func (o *Observer) Finish(ctx context.Context, end uint64) (judge.Findings, erro
 	overdue := o.policy.Close(end).Add(o.Scenario.Load.Drain.Duration - o.policy.Period)
 	if o.await(ctx, overdue, func() bool { return o.ledger.wholeBefore() >= end }) {
 		o.awaitSources(ctx, end)
+		o.await(ctx, time.Now().Add(lastSignatures), func() bool { return end == o.first || o.allSigned(end-1) })
 	} else {
 		end = o.ledger.wholeBefore()
 		o.violations.Addf(judge.Gap, "batch %d was never published whole", end)
@@ -106,11 +105,12 @@ func (o *Observer) Finish(ctx context.Context, end uint64) (judge.Findings, erro
 		return judge.Findings{}, context.Cause(ctx)
 	}
 	log := &judge.Log{Expired: o.checkLifetimes(end), LiesDetected: o.ledger.lies}
-	usable := o.audit.usable()
+	usable := o.audit.usable(end)
 	for n := o.first; n < end; n++ {
 		o.ledger.checkWhole(n)
 		b := o.ledger.summary(n)
-		b.Usable = max(b.Published, usable[n])
+		b.Usable, b.Sites, b.Prompt = max(b.Published, usable[n].last), usable[n].sites, usable[n].prompt
+		b.Signed = o.signatures(n, time.Now())
 		log.Batches = append(log.Batches, b)
 	}
 	return judge.Findings{Version: judge.Version, Violations: o.violations.List(), Log: log}, nil
@@ -139,7 +139,6 @@ func (o *Observer) awaitSources(ctx context.Context, end uint64) {
 
 // disables reports whether an event may keep an operator from ever catching up.
 func disables(e scenario.Event, operator int) bool {
-	fatal := []scenario.Action{scenario.Kill, scenario.Stop, scenario.Pause, scenario.PowerCut, scenario.FullDisk, scenario.FullFolder, scenario.Partition}
-	return operator != 0 && e.For.Duration == 0 && slices.Contains(fatal, e.Action) &&
+	return operator != 0 && e.ForGood() && e.Disables() &&
 		(e.Leader || slices.Contains(e.Operators, operator) || slices.Contains(e.Peers, operator))
 }

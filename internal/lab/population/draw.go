@@ -1,6 +1,7 @@
 package population
 
 import (
+	"cmp"
 	"math"
 	"sort"
 	"time"
@@ -70,7 +71,8 @@ func (d *dice) latency(l scenario.Latency) time.Duration {
 	}
 	const z99 = 2.326 // the standard normal distribution's 99th percentile
 	z := math.Sqrt2 * math.Erfinv(2*d.float()-1)
-	return time.Duration(float64(l.Median.Duration) * math.Pow(float64(l.P99.Duration)/float64(l.Median.Duration), z/z99))
+	drawn := time.Duration(float64(l.Median.Duration) * math.Pow(float64(l.P99.Duration)/float64(l.Median.Duration), z/z99))
+	return min(max(drawn, l.Min.Duration), cmp.Or(l.Max.Duration, math.MaxInt64))
 }
 
 // weights holds the running sums of some choices' weights.

@@ -10,7 +10,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
@@ -32,31 +32,47 @@ func (s Serial) Index() int { return int(uint32(s)) }
 
 // Population is the sites of one scenario. It is safe for concurrent use.
 type Population struct {
-	policy  *policy.Policy
-	seed    uint64
-	load    *scenario.Load
-	members []int
-	batches [][]Wave
+	policy   *policy.Policy
+	seed     uint64
+	scenario *scenario.Scenario
+	load     *scenario.Load
+	floods   []flood
+	members  []int
+	batches  [][]Wave
 
 	good, failing classes
 	names, keys   weights
 	methods       weights
 	doors         weights
-	accounts      []atomic.Pointer[Account] // filled on first use
+	clients       weights
+	accounts      sync.Map // by Owner: *Account, filled on first use
+	primes        func() *primePools
 }
 
 // Wave is a run of a batch's sites whose requests are sent at a steady rate.
 type Wave struct {
-	First, Count int // indices within the batch
-	failing      int // how many of them are not good
+	First, Count int    // indices within the batch
+	failing      int    // how many of them are not good
+	flood        *flood // if it is one; all then fail
 	start        time.Time
 	over         time.Duration
+}
+
+// A flood is a [[flood]] table, with a class for each of its behaviors.
+type flood struct {
+	*scenario.JunkFlood
+	number  int
+	classes classes
 }
 
 // classes is a choice among classes of site.
 type classes struct {
 	list    []*scenario.Class
 	weights weights
+}
+
+func (c *classes) add(class *scenario.Class) {
+	c.list, c.weights = append(c.list, class), c.weights.with(class.Share)
 }
 
 // New returns the population of a scenario that runs under policy p.
@@ -69,13 +85,22 @@ func New(s *scenario.Scenario, p *policy.Policy) (*Population, error) {
 	pop := &Population{
 		policy:   p,
 		seed:     s.Seed,
+		scenario: s,
 		load:     &s.Load,
 		members:  members,
 		names:    newWeights(s.Load.Names.Weights(scenario.NameCounts())),
 		keys:     newWeights(s.Load.Keys.Weights(scenario.KeyTypes())),
 		methods:  newWeights(s.Load.Methods.Weights(scenario.Methods())),
 		doors:    newWeights(s.Load.Operators),
-		accounts: make([]atomic.Pointer[Account], 2*s.Load.Accounts.Count),
+		clients:  newWeights(s.Load.Clients.Weights(scenario.Clients())),
+	}
+	pop.primes = sync.OnceValue(pop.drawPrimes)
+	for i := range s.Floods {
+		f := flood{JunkFlood: &s.Floods[i], number: i}
+		for _, behavior := range f.Behaviors {
+			f.classes.add(&scenario.Class{Name: "flood", Share: 1, Behavior: behavior, Expect: scenario.Rejected, Hops: 1})
+		}
+		pop.floods = append(pop.floods, f)
 	}
 	failingShare := pop.sortClasses(s.Classes)
 	for batch := range s.Load.Batches {
@@ -94,17 +119,14 @@ func (p *Population) sortClasses(all []scenario.Class) float64 {
 			group = &p.failing
 			failingShare += class.Share
 		}
-		group.list = append(group.list, class)
-		group.weights = group.weights.with(class.Share)
+		group.add(class)
 		unclaimed -= class.Share
 	}
-	honest := &scenario.Class{Name: string(scenario.Honest), Behavior: scenario.Honest, Expect: scenario.Issued}
-	p.good.list = append(p.good.list, honest)
-	p.good.weights = p.good.weights.with(max(unclaimed, 0))
+	p.good.add(&scenario.Class{Name: string(scenario.Honest), Share: max(unclaimed, 0), Behavior: scenario.Honest, Expect: scenario.Issued})
 	return failingShare
 }
 
-// plan lays out a batch: its steady load, then its bursts.
+// plan lays out a batch: its steady load, then its bursts and floods.
 func (p *Population) plan(batch int, failingShare float64) []Wave {
 	period := p.policy.Period
 	closes := p.policy.Close(p.load.First + uint64(batch))
@@ -129,8 +151,25 @@ func (p *Population) plan(batch int, failingShare float64) []Wave {
 		}
 		add(burst.Size, origin.Add(burst.At.Duration), burst.Over.Duration)
 	}
+	for i, f := range p.floods {
+		if slices.Contains(f.Batches, batch) {
+			waves = append(waves, Wave{First: next, Count: f.Size, flood: &p.floods[i], start: opens, over: period})
+			next += f.Size
+		}
+	}
 	return waves
 }
+
+// Scenario returns the scenario that the population is of.
+func (p *Population) Scenario() *scenario.Scenario { return p.scenario }
+
+// Flooded reports whether a batch has a flood.
+func (p *Population) Flooded(batch int) bool {
+	return slices.ContainsFunc(p.batches[batch], Wave.Flood)
+}
+
+// Flood reports whether the wave is a flood.
+func (w Wave) Flood() bool { return w.flood != nil }
 
 // Policy returns the policy that the scenario runs under.
 func (p *Population) Policy() *policy.Policy { return p.policy }
@@ -150,6 +189,14 @@ func (p *Population) Waves(batch int) []Wave { return p.batches[batch] }
 func (p *Population) Count(batch int) int {
 	last := p.batches[batch][len(p.batches[batch])-1]
 	return last.First + last.Count
+}
+
+// Total returns the number of sites in all batches.
+func (p *Population) Total() (sites int) {
+	for batch := range p.Batches() {
+		sites += p.Count(batch)
+	}
+	return sites
 }
 
 // Time returns when the request with the given index is due to be sent.

@@ -1,6 +1,7 @@
 package population
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,6 +16,9 @@ import (
 // Suffix is the top-level domain of every site.
 const Suffix = "test"
 
+// MaxAttempts is the most requests that an owner makes for one site.
+const MaxAttempts = 16
+
 // Site is one site and its owner's choices.
 type Site struct {
 	Serial Serial
@@ -23,30 +27,37 @@ type Site struct {
 	Method request.Method // of its challenges; never request.ACME
 	// Names is how many names it has. They are known by position: the base
 	// name, then www under it, then n2, n3 and so on.
-	Names    int
-	Wildcard bool // the last position is a wildcard under the base name instead
-	Host     int
+	Names      int
+	Wildcard   bool // the last position is a wildcard under the base name instead
+	Host       int
+	NameServer int
 	// Audience is the operators that are shown the class's behavior.
 	Audience policy.Set
 
 	ACME     bool
+	Client   scenario.Client // of an ACME owner
+	Owner    Owner
+	Flood    bool // its request is part of one
 	Provider bool // sent together with its neighbours in the batch
 	Resend   bool
 	Door     int // the operator that is tried first
+	// Attempt counts the requests that its owner has given up on. Each has a
+	// subject key of its own, so the log shows which of them an entry is for.
+	Attempt int
 
-	account    int
-	keyType    int // index in scenario.KeyTypes
-	nameServer int
-	domain     int    // -1 if the base name is a registered domain
-	word       uint64 // decides the base name's letters
-	oddName    int    // the position that behaves as its class, or -1 for all
+	keyType int    // index in scenario.KeyTypes
+	domain  int    // -1 if the base name is a registered domain
+	word    uint64 // decides the base name's letters
+	oddName int    // the position that behaves as its class, or -1 for all
 }
 
 // Site returns the site with the given serial, which must exist.
 func (p *Population) Site(serial Serial) Site {
 	wave, d := p.wave(serial), p.dice(siteStream, uint64(serial))
 	group := p.good
-	if wave.fails(serial.Index()) {
+	if wave.Flood() {
+		group = wave.flood.classes
+	} else if wave.fails(serial.Index()) {
 		group = p.failing
 	}
 	s := Site{
@@ -59,12 +70,13 @@ func (p *Population) Site(serial Serial) Site {
 		ACME:       d.chance(p.load.ACME),
 		Resend:     d.chance(p.load.Resend),
 		keyType:    d.choose(p.keys),
-		nameServer: d.zipf(p.load.NameServers),
+		NameServer: d.zipf(p.load.NameServers),
 		word:       d.next(),
 		domain:     -1,
 		oddName:    -1,
 	}
-	if s.ACME || s.Class.Behavior.NeedsHTTP() {
+	s.Names, s.Flood = cmp.Or(s.Class.Names, s.Names), wave.Flood()
+	if s.Class.Behavior.NeedsHTTP() {
 		s.Method = request.HTTP01
 	}
 	s.Wildcard = s.Method == request.DNS01 && d.chance(p.load.Wildcards)
@@ -77,17 +89,34 @@ func (p *Population) Site(serial Serial) Site {
 }
 
 // drawOwner picks the account and the front door. A provider has one of each
-// for a whole block of sites, and sends them when the block's first is due.
+// for a whole block of sites, and sends them when the block's first is due. So
+// does a flood.
 func (p *Population) drawOwner(s *Site, d *dice, wave Wave) {
 	first := max(wave.First, s.Serial.Index()/p.load.Bulk*p.load.Bulk)
 	block := p.dice(blockStream, uint64(NewSerial(s.Serial.Batch(), first)))
+	if f := wave.flood; f != nil {
+		s.ACME, s.Resend, s.Provider, s.Due = false, false, true, wave.Time(first)
+		s.Door = p.members[first/p.load.Bulk%len(p.members)]
+		s.Owner = Owner{kind: floodOwner + ownerKind(f.number), number: block.below(f.Accounts), sources: f.Sources}
+		return
+	}
+	junk := s.Class.Expect != scenario.Issued && d.chance(p.load.JunkAccounts)
 	if s.Provider = !s.ACME && block.chance(p.load.Providers); s.Provider {
 		d, s.Due = &block, wave.Time(first)
 	}
 	s.Door = p.members[d.choose(p.doors)]
-	s.account = 2 * d.zipf(p.load.Accounts)
-	if s.ACME || d.chance(p.load.P256Accounts) {
-		s.account++
+	s.Owner.number = d.zipf(p.load.Accounts)
+	switch {
+	case s.ACME && d.chance(p.load.RSAAccounts):
+		s.Owner.key = rsaAccount
+	case s.ACME || d.chance(p.load.P256Accounts):
+		s.Owner.key = p256Account
+	}
+	if junk {
+		s.Owner.kind = junkOwner
+	}
+	if s.ACME {
+		s.Client = scenario.Clients()[d.choose(p.clients)]
 	}
 }
 
@@ -116,6 +145,12 @@ func (p *Population) drawBehavior(s *Site, d *dice) {
 // behavior and latency, and not an honest site.
 func (s *Site) Shows(operator, position int) bool {
 	return s.Audience.Has(operator) && (s.oddName < 0 || s.oddName == position)
+}
+
+// ShowsAt is Shows for a name. In the DNS, a wildcard is its base name.
+func (s *Site) ShowsAt(operator int, name string) bool {
+	position, _ := s.split(strings.TrimSuffix(strings.TrimSuffix(name, s.Base()), "."))
+	return s.Shows(operator, position)
 }
 
 // Base returns the site's shortest name: word-batch-index.test, with a shared
@@ -222,7 +257,7 @@ func (s *Site) split(labels string) (position int, prefix string) {
 	return position, labels[:max(start-1, 0)]
 }
 
-// Request returns the site's request, without its key and proof. That is
+// Request returns the site's first request, without its key and proof. That is
 // enough for its OrderID.
 func (p *Population) Request(s *Site) *request.Request {
 	return &request.Request{
@@ -241,7 +276,7 @@ func (p *Population) HostLatency(s *Site) time.Duration {
 
 // NameServerLatency returns the time that the site's name server takes.
 func (p *Population) NameServerLatency(s *Site) time.Duration {
-	d := p.dice(nameServerStream, uint64(s.nameServer))
+	d := p.dice(nameServerStream, uint64(s.NameServer))
 	return d.latency(p.load.NameServerLatency)
 }
 

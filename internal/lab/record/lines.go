@@ -36,6 +36,7 @@ type CAA struct {
 type Request struct {
 	Time    time.Time         `json:"time"`
 	Site    population.Serial `json:"site"`
+	Attempt int               `json:"attempt,omitempty"`
 	Class   string            `json:"class"`
 	Expect  string            `json:"expect"`
 	Method  string            `json:"method"`
@@ -46,10 +47,20 @@ type Request struct {
 	Raw     []byte            `json:"raw,omitempty"`
 }
 
+// Order is an ACME order that has just been made.
+type Order struct {
+	Time     time.Time         `json:"time"`
+	Site     population.Serial `json:"site"`
+	Attempt  int               `json:"attempt,omitempty"`
+	Operator int               `json:"operator"`
+	Order    string            `json:"order"` // its URL
+}
+
 // Ack is the answer to a request that was sent: a receipt, or why there is none.
 type Ack struct {
 	Time     time.Time         `json:"time"`
 	Site     population.Serial `json:"site"`
+	Attempt  int               `json:"attempt,omitempty"`
 	Operator int               `json:"operator,omitempty"`
 	Receipt  *request.Receipt  `json:"receipt,omitempty"`
 	ID       request.ID        `json:"id,omitzero"`     // of an ACME order
@@ -61,6 +72,7 @@ type Ack struct {
 type Status struct {
 	Time      time.Time         `json:"time"`
 	Site      population.Serial `json:"site"`
+	Attempt   int               `json:"attempt,omitempty"`
 	Operator  int               `json:"operator"`
 	Published uint64            `json:"published"`
 	Status    *api.Status       `json:"status,omitempty"`
@@ -71,6 +83,7 @@ type Status struct {
 type Obtained struct {
 	Time        time.Time         `json:"time"`
 	Site        population.Serial `json:"site"`
+	Attempt     int               `json:"attempt,omitempty"`
 	Certificate []byte            `json:"certificate,omitempty"`
 	Rejected    bool              `json:"rejected,omitempty"`
 	Error       string            `json:"error,omitempty"`

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"time"
@@ -98,21 +99,50 @@ func (m Machines) start(s *scenario.Scenario, o Options, internet *sites.Placeme
 	}
 	o.Placement, o.BreakResolver = &m.Placement, internet.Remote().BreakResolver
 	o.Validation = func(number int) validate.Config { return validation[number] }
+	if o.Proxies, err = addresses(m.Load); err != nil {
+		return nil, err
+	}
 	if r, err = found(s, o); err != nil {
 		return nil, err
 	}
 	if slices.Contains(m.Sites, m.Here) {
-		bind := netip.MustParseAddr(cluster.ListenHost(m.Here))
-		r.Sites, err = sites.Listen(sites.Options{Operators: s.Consortium.Operators, Placement: internet, Bind: bind, Record: o.Record})
-		if err != nil {
+		if err := m.startSites(r, internet); err != nil {
 			return nil, errors.Join(err, r.Close())
 		}
-		r.Sites.Populate(r.population)
 	}
 	if err := r.Launch(); err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
 	return r, nil
+}
+
+// startSites keeps their log beside the policy, so that it outlives a power failure.
+func (m Machines) startSites(r *Rig, internet *sites.Placement) (err error) {
+	o := sites.Options{
+		Operators: len(m.Operators), Placement: internet, Bind: netip.MustParseAddr(cluster.ListenHost(m.Here)), Record: r.options.Record,
+	}
+	if internet.Local {
+		o.Only = 1 + slices.Index(m.Operators, m.Here)
+	}
+	if r.Sites, err = sites.Listen(o); err != nil {
+		return err
+	}
+	return r.Sites.PopulateDurably(r.population, filepath.Join(r.Dir, fmt.Sprintf("sites-%s-%d.log", m.Here, r.Policy.Start.Unix())))
+}
+
+// addresses returns those from which the hosts' calls may come.
+func addresses(hosts []string) ([]netip.Prefix, error) {
+	list := []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}
+	for _, host := range hosts {
+		found, err := net.DefaultResolver.LookupNetIP(context.Background(), "ip", host)
+		if err != nil {
+			return nil, fmt.Errorf("host of the load: %w", err)
+		}
+		for _, address := range found {
+			list = append(list, netip.PrefixFrom(address.Unmap(), address.Unmap().BitLen()))
+		}
+	}
+	return list, nil
 }
 
 // sendShard sends this host's share of the load, and then offers its findings

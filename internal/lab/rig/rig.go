@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/netip"
 
 	"github.com/lantern-trust/lantern/internal/lab/cluster"
 	"github.com/lantern-trust/lantern/internal/lab/population"
@@ -42,6 +43,9 @@ func Start(ctx context.Context, s *scenario.Scenario, o Options) (*Rig, error) {
 		return nil, err
 	}
 	o.Validation, o.BreakResolver = internet.Validation, internet.BreakResolver
+	if s.Load.Batches > 0 {
+		o.Proxies = []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}
+	}
 	r, err := found(s, o)
 	if err != nil {
 		internet.Close()

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/base/tomlfile"
@@ -29,15 +30,48 @@ type Bounds struct {
 	// Expired is the least number of batches that must be seen to verify in
 	// every window that lists them, and not in the next.
 	Expired int `toml:"expired"`
+
+	// FalseReasons is how many noes of honest operators may blame a site for
+	// something that its log does not have.
+	FalseReasons int `toml:"false_reasons"`
+	// PutOff is the share of good requests that may be told to come back, and
+	// LostOrders the share of good ACME orders that may become invalid.
+	PutOff     float64 `toml:"put_off"`
+	LostOrders float64 `toml:"lost_orders"`
+	// Issued is the least number of good requests that must be issued.
+	Issued int `toml:"issued"`
+	// Goodput is the least ratio of the good requests issued in a batch of
+	// Overloaded, on average, to those in the best two other batches in a row.
+	Goodput    float64 `toml:"goodput"`
+	Overloaded []int   `toml:"overloaded"`
+	// Usable is the least share of certificates that must verify within
+	// [UsableWithin] of their batch's publication.
+	Usable float64 `toml:"usable"`
+
+	// These are no bounds if they are zero.
+	Signature    tomlfile.Duration `toml:"signature"`     // from publication, for an honest operator that is up
+	ReturningP99 tomlfile.Duration `toml:"returning_p99"` // to a receipt, for an owner whose last request passed
+	FaultAckP99  tomlfile.Duration `toml:"fault_ack_p99"` // to a receipt, around each event that disables an operator
+	OrderP99     tomlfile.Duration `toml:"order_p99"`     // from a new ACME order to its acknowledgement
 }
+
+// UsableWithin is how soon after its publication a certificate should verify.
+const UsableWithin = 3 * time.Second
 
 func defaultBounds() Bounds {
-	return Bounds{Failed: 0.0001, Publish: tomlfile.Duration{Duration: 10 * time.Minute}}
+	return Bounds{Failed: 0.0001, PutOff: 1, LostOrders: 1, Publish: tomlfile.Duration{Duration: 10 * time.Minute}}
 }
 
-func (b Bounds) check() error {
-	if b.Publish.Duration <= 0 || b.AckP99.Duration < 0 || b.AckFromDue.Duration < 0 || b.Expired < 0 {
+func (b Bounds) check(batches int) error {
+	shortest := min(b.AckP99.Duration, b.AckFromDue.Duration, b.Signature.Duration, b.ReturningP99.Duration, b.FaultAckP99.Duration, b.OrderP99.Duration)
+	switch {
+	case b.Publish.Duration <= 0 || shortest < 0 || min(b.Expired, b.FalseReasons, b.Issued) < 0:
 		return errors.New("publish must be positive, and the other bounds cannot be negative")
+	case outside(b.Overloaded, batches) || b.Goodput > 0 && len(b.Overloaded) == 0:
+		return fmt.Errorf("overloaded, which goodput needs, must list some of the batches 0 to %d", batches-1)
 	}
-	return checkShares(map[string]float64{"failed": b.Failed, "refused": b.Refused, "on_time": b.OnTime})
+	return checkShares(map[string]float64{
+		"failed": b.Failed, "refused": b.Refused, "on_time": b.OnTime, "put_off": b.PutOff,
+		"lost_orders": b.LostOrders, "goodput": b.Goodput, "usable": b.Usable,
+	})
 }

@@ -23,6 +23,7 @@ type Class struct {
 	ToRandom int   `toml:"to_random"`
 	OneName  bool  `toml:"one_name"` // only one of a request's names shows it
 
+	Names   int               `toml:"names"`   // in each request; default: as the load's mix has it
 	Hosts   []int             `toml:"hosts"`   // keep the class on these hosts; 0 is the busiest
 	Latency Latency           `toml:"latency"` // added to each challenge response
 	Hops    int               `toml:"hops"`    // of Redirect and CNAME; default 1
@@ -64,16 +65,22 @@ const (
 	WrongAnswer  Behavior = "wrong-answer"
 	Impostor     Behavior = "impostor"
 	Silence      Behavior = "silence"
+	Firewall     Behavior = "firewall"
+	Parked       Behavior = "parked"
 	Reset        Behavior = "reset"
 	Endless      Behavior = "endless"
 )
 
 // Behaviors returns every behavior.
 func Behaviors() []Behavior {
+	return append([]Behavior{Honest, Redirect, RedirectHTTPS, CNAME, CAAAllow, Truncate, Throttle, Late, ShortLived}, failingBehaviors()...)
+}
+
+// failingBehaviors returns those that never pass.
+func failingBehaviors() []Behavior {
 	return []Behavior{
-		Honest, Redirect, RedirectHTTPS, CNAME, CAAAllow, Truncate, Throttle, Late, ShortLived,
 		RedirectLoop, CAAForbid, CAACritical, NXDomain, ServFail, DNSSilence,
-		NotFound, WrongAnswer, Impostor, Silence, Reset, Endless,
+		NotFound, WrongAnswer, Impostor, Silence, Firewall, Parked, Reset, Endless,
 	}
 }
 
@@ -81,7 +88,7 @@ func Behaviors() []Behavior {
 // that its sites use http-01.
 func (b Behavior) NeedsHTTP() bool {
 	return slices.Contains([]Behavior{
-		Redirect, RedirectHTTPS, Throttle, RedirectLoop, NotFound, Silence, Reset, Endless,
+		Redirect, RedirectHTTPS, Throttle, RedirectLoop, NotFound, Silence, Firewall, Parked, Reset, Endless,
 	}, b)
 }
 
@@ -132,7 +139,9 @@ func (c *Class) check(operators int, load Load) error {
 		return fmt.Errorf("hops must be between 1 and %d", maxHops)
 	case (c.Behavior == Late || c.Behavior == ShortLived) != (c.After.Duration > 0):
 		return fmt.Errorf("%s and %s need a positive after, and no other behavior takes one", Late, ShortLived)
-	case slices.ContainsFunc(c.Hosts, func(h int) bool { return h < 0 || h >= load.Hosts.Count }):
+	case c.Names < 0 || c.Names > MaxNames:
+		return fmt.Errorf("names must be between 1 and %d", MaxNames)
+	case outside(c.Hosts, load.Hosts.Count):
 		return fmt.Errorf("hosts must be between 0 and %d", load.Hosts.Count-1)
 	}
 	return errors.Join(checkMembers(operators, c.To...), c.Latency.check("latency"))

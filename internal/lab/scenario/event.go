@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/lantern-trust/lantern/internal/base/tomlfile"
+	"github.com/lantern-trust/lantern/policy"
 )
 
 // Event is one [[event]] table: a fault, its victims, and when it strikes.
@@ -96,6 +98,27 @@ func Steps() []Step {
 // Triggered reports whether e waits for a step of its operators, and not for
 // the clock.
 func (e Event) Triggered() bool { return e.When != "" && e.When != AtClose }
+
+// Disables reports whether e keeps its operators from taking part while it lasts.
+func (e Event) Disables() bool {
+	return slices.Contains([]Action{Kill, Stop, Restart, Pause, PowerCut, OldDisk, EmptyDisk, FullDisk, FullFolder, Partition}, e.Action)
+}
+
+// ForGood reports whether e is never undone. Some actions are over as soon as
+// their operators are started again.
+func (e Event) ForGood() bool {
+	return e.For.Duration == 0 && !slices.Contains([]Action{Restart, OldDisk, EmptyDisk, SaveDisk}, e.Action)
+}
+
+// Due returns the time of e, or its earliest if it is triggered, in a run whose
+// first batch has the given number.
+func (e Event) Due(p *policy.Policy, first uint64) time.Time {
+	t := p.Close(first + e.Batch).Add(e.At.Duration)
+	if e.When == "" {
+		return t.Add(-p.Period)
+	}
+	return t
+}
 
 // Check reports the first mistake in e, for a consortium of the given size.
 func (e Event) Check(operators int) error {

@@ -38,6 +38,12 @@ type Consortium struct {
 	Mirrors        int               `toml:"mirrors"`
 	MaxConnections int               `toml:"max_connections"` // each operator's, of [validation]
 	IntakeRate     int               `toml:"intake_rate"`     // each operator's [intake] rate
+	Timeout        tomlfile.Duration `toml:"timeout"`         // each operator's, of [validation]
+}
+
+// SiteTimeout returns the time that a site is promised for an answer.
+func (c *Consortium) SiteTimeout() time.Duration {
+	return cmp.Or(c.Timeout.Duration, min(max(c.Period.Duration/2, 2*time.Second), 30*time.Second))
 }
 
 // Link is the quality of the path between two operators.
@@ -97,6 +103,7 @@ const (
 	ClaimChecks        Lie = "claim-checks"
 	RefuseAll          Lie = "refuse-all"
 	AcknowledgeAndDrop Lie = "acknowledge-and-drop"
+	PassAndWithhold    Lie = "pass-and-withhold"
 	Equivocate         Lie = "equivocate"
 	ForkLane           Lie = "fork-lane"
 	Withhold           Lie = "withhold"
@@ -112,7 +119,7 @@ const (
 func Lies() []Lie {
 	return []Lie{
 		AddEntry, SwapKey, SwapName, ClaimChecks, RefuseAll, AcknowledgeAndDrop, Equivocate,
-		ForkLane, Withhold, NeverSign, Replay, Stall, Flood, LieToClients, CutBatches,
+		ForkLane, Withhold, NeverSign, Replay, Stall, Flood, LieToClients, CutBatches, PassAndWithhold,
 	}
 }
 
@@ -163,8 +170,8 @@ func (c *Consortium) check() error {
 		return fmt.Errorf("period is %v, but must be a positive number of whole seconds", c.Period)
 	case c.History > MaxHistory || c.HistoryEntries < 0 || c.HistoryEntries > MaxBatchSize:
 		return fmt.Errorf("history is limited to %d batches of 0 to %d entries", MaxHistory, MaxBatchSize)
-	case c.Cores < 0 || c.Mirrors < 0 || c.IntakeRate < 0:
-		return errors.New("cores, mirrors and intake_rate cannot be negative")
+	case c.Cores < 0 || c.Mirrors < 0 || c.IntakeRate < 0 || c.Timeout.Duration < 0:
+		return errors.New("cores, mirrors, intake_rate and timeout cannot be negative")
 	}
 	return nil
 }

@@ -41,7 +41,8 @@ type Load struct {
 	Keys      Mix       `toml:"keys"`
 	Wildcards float64   `toml:"wildcards"` // share of dns-01 requests
 	ACME      float64   `toml:"acme"`
-	Resend    float64   `toml:"resend"` // share sent again after their receipt
+	Clients   Mix       `toml:"clients"` // of ACME owners
+	Resend    float64   `toml:"resend"`  // share sent again after their receipt
 
 	// Providers is the share of requests that are sent Bulk at a time by one
 	// account, under one signature unless SignEach is set.
@@ -49,15 +50,20 @@ type Load struct {
 	Bulk      int     `toml:"bulk"`
 	SignEach  bool    `toml:"sign_each"`
 
-	P256Accounts  float64 `toml:"p256_accounts"`  // the others are Ed25519
+	P256Accounts float64 `toml:"p256_accounts"` // the others are Ed25519
+	RSAAccounts  float64 `toml:"rsa_accounts"`  // of ACME owners; the others are P-256
+	// JunkAccounts is the share of failing requests that come from accounts
+	// with no good ones.
+	JunkAccounts  float64 `toml:"junk_accounts"`
 	SharedDomains float64 `toml:"shared_domains"` // share of sites under one of Domains
 	Accounts      Zipf    `toml:"accounts"`
 	Domains       Zipf    `toml:"domains"`
 	Hosts         Zipf    `toml:"hosts"`
 	NameServers   Zipf    `toml:"name_servers"`
 	// Each host and name server has a latency of its own, drawn from these.
-	HostLatency       Latency `toml:"host_latency"`
-	NameServerLatency Latency `toml:"name_server_latency"`
+	HostLatency       Latency     `toml:"host_latency"`
+	NameServerLatency Latency     `toml:"name_server_latency"`
+	HostLimits        []HostLimit `toml:"host_limits"`
 
 	RetryFor tomlfile.Duration `toml:"retry_for"` // after which a request counts as refused
 	Drain    tomlfile.Duration `toml:"drain"`     // the longest wait for outcomes after the last batch
@@ -85,6 +91,8 @@ type Zipf struct {
 type Latency struct {
 	Median tomlfile.Duration `toml:"median"`
 	P99    tomlfile.Duration `toml:"p99"`
+	Min    tomlfile.Duration `toml:"min"`
+	Max    tomlfile.Duration `toml:"max"` // zero: none
 }
 
 // Methods returns the choices of Load.Methods.
@@ -92,6 +100,21 @@ func Methods() []string { return []string{"http-01", "dns-01", "tls-alpn-01"} }
 
 // KeyTypes returns the choices of Load.Keys.
 func KeyTypes() []string { return []string{"p256", "p384", "ed25519", "rsa2048", "ml-dsa-44"} }
+
+// A Client is the ACME software of an owner. docs/scenarios.md says how each polls.
+type Client = string
+
+// The clients.
+const (
+	Prompt     Client = "prompt"
+	Certbot    Client = "certbot"
+	Lego       Client = "lego"
+	Dehydrated Client = "dehydrated"
+	Caddy      Client = "caddy"
+)
+
+// Clients returns the choices of Load.Clients.
+func Clients() []Client { return []Client{Prompt, Certbot, Lego, Dehydrated, Caddy} }
 
 // NameCounts returns the choices of Load.Names.
 func NameCounts() []string {
@@ -152,6 +175,8 @@ func (l *Load) check(c Consortium) error {
 		return fmt.Errorf("operators needs %d weights, none negative and not all zero", c.Operators)
 	case l.Bulk < 1 || l.Bulk > MaxBulk:
 		return fmt.Errorf("bulk must be between 1 and %d", MaxBulk)
+	case slices.ContainsFunc(l.HostLimits, func(h HostLimit) bool { return h.Rate < 1 || h.Host < 0 || h.Host >= l.Hosts.Count }):
+		return fmt.Errorf("each of host_limits needs a positive rate, and a host between 0 and %d", l.Hosts.Count-1)
 	case l.RetryFor.Duration <= 0 || l.Drain.Duration <= 0:
 		return errors.New("retry_for and drain must be positive")
 	}
@@ -160,6 +185,7 @@ func (l *Load) check(c Consortium) error {
 		l.Names.check("names", NameCounts()),
 		l.Methods.check("methods", Methods()),
 		l.Keys.check("keys", KeyTypes()),
+		l.Clients.check("clients", Clients()),
 		l.Accounts.check("accounts", maxPool),
 		l.Domains.check("domains", maxPool),
 		l.Hosts.check("hosts", MaxHosts),
@@ -168,7 +194,7 @@ func (l *Load) check(c Consortium) error {
 		l.NameServerLatency.check("name_server_latency"),
 		checkShares(map[string]float64{
 			"wildcards": l.Wildcards, "acme": l.ACME, "resend": l.Resend, "providers": l.Providers,
-			"p256_accounts": l.P256Accounts, "shared_domains": l.SharedDomains,
+			"p256_accounts": l.P256Accounts, "rsa_accounts": l.RSAAccounts, "junk_accounts": l.JunkAccounts, "shared_domains": l.SharedDomains,
 		}),
 	)
 }
@@ -182,7 +208,7 @@ func (l *Load) checkBursts(period time.Duration) error {
 			return fmt.Errorf("burst %d: size must be at least 1, and %d at most for all bursts", i+1, MaxBatchSize)
 		case b.At.Duration < -period || b.At.Duration >= period || b.Over.Duration < 0 || b.Over.Duration > period:
 			return fmt.Errorf("burst %d: at and over must be within a period (%v)", i+1, period)
-		case slices.ContainsFunc(b.Batches, func(n int) bool { return n < 0 || n >= l.Batches }):
+		case outside(b.Batches, l.Batches):
 			return fmt.Errorf("burst %d: batches must be between 0 and %d", i+1, l.Batches-1)
 		}
 	}
@@ -226,6 +252,9 @@ func (z Zipf) check(key string, limit int) error {
 func (l Latency) check(key string) error {
 	if l.Median.Duration < 0 || l.P99.Duration != 0 && (l.Median.Duration == 0 || l.P99.Duration < l.Median.Duration) {
 		return fmt.Errorf("%s: median must be positive, and p99 no less than it", key)
+	}
+	if l.Min.Duration > l.Median.Duration || l.Max.Duration != 0 && l.Max.Duration < l.Median.Duration {
+		return fmt.Errorf("%s: median must be between min and max", key)
 	}
 	return nil
 }

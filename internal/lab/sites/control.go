@@ -10,19 +10,21 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lantern-trust/lantern/internal/lab/population"
-	"github.com/lantern-trust/lantern/policy"
 )
 
 // The control API takes and gives JSON, by POST.
 const (
 	pathShown    = "/v1/shown"
+	pathPresent  = "/v1/present"
 	pathResolver = "/v1/resolver"
 	pathPoint    = "/v1/point"
 	pathAdd      = "/v1/add-record"
 	pathRemove   = "/v1/remove-record"
 
-	maxControlSize = 1 << 20 // room for 40,000 serials
+	maxControlSize = 16 << 20
 	controlTimeout = time.Minute
 )
 
@@ -34,14 +36,8 @@ type resolverState struct {
 // controlHandler lets users set names only if it is private to this machine.
 func (n *Internet) controlHandler(private bool) http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("POST "+pathShown, query(func(serials []population.Serial) (any, error) {
-		sets, err := n.Shown(n.alive, serials)
-		masks := make([]uint64, len(sets))
-		for i, set := range sets {
-			masks[i] = uint64(set)
-		}
-		return masks, err
-	}))
+	mux.Handle("POST "+pathShown, query(func(serials []population.Serial) (any, error) { return n.Shown(n.alive, serials) }))
+	mux.Handle("POST "+pathPresent, command(func(list []Response) error { return n.Present(n.alive, list...) }))
 	mux.Handle("POST "+pathResolver, command(func(s resolverState) error { return n.BreakResolver(s.Operator, s.Broken) }))
 	if private {
 		mux.Handle("POST "+pathPoint, command(n.Point))
@@ -77,21 +73,38 @@ func query[In any](answer func(In) (any, error)) http.HandlerFunc {
 type Remote []string
 
 // Shown merges what the machines have logged.
-func (r Remote) Shown(ctx context.Context, serials []population.Serial) ([]policy.Set, error) {
-	sets := make([]policy.Set, len(serials))
-	for _, url := range r {
-		var masks []uint64
-		if err := post(ctx, url+pathShown, serials, &masks); err != nil {
-			return nil, err
+func (r Remote) Shown(ctx context.Context, serials []population.Serial) ([]Marks, error) {
+	each := make([][]Marks, len(r))
+	if err := r.all(func(i int, url string) error { return post(ctx, url+pathShown, serials, &each[i]) }); err != nil {
+		return nil, err
+	}
+	merged := make([]Marks, len(serials))
+	for i, list := range each {
+		if len(list) != len(serials) {
+			return nil, fmt.Errorf("asked %s about %d sites and got %d answers", r[i], len(serials), len(list))
 		}
-		if len(masks) != len(sets) {
-			return nil, fmt.Errorf("asked %s about %d sites and got %d answers", url, len(sets), len(masks))
-		}
-		for i, mask := range masks {
-			sets[i] |= policy.Set(mask)
+		for site, marks := range list {
+			for operator := range min(len(marks), len(merged[site])) {
+				marks[operator] |= merged[site][operator]
+			}
+			merged[site] = marks
 		}
 	}
-	return sets, nil
+	return merged, nil
+}
+
+// Present changes what owners have up, on every machine that can be reached.
+func (r Remote) Present(ctx context.Context, list ...Response) error {
+	return r.all(func(_ int, url string) error { return post(ctx, url+pathPresent, list, new(any)) })
+}
+
+// all calls every machine at once.
+func (r Remote) all(call func(i int, url string) error) error {
+	var calls errgroup.Group
+	for i, url := range r {
+		calls.Go(func() error { return call(i, url) })
+	}
+	return calls.Wait()
 }
 
 // BreakResolver makes an operator's resolver fail, or mends it.
@@ -109,12 +122,7 @@ func (r Remote) AddRecord(line string) error { return r.tell(pathAdd, line) }
 func (r Remote) RemoveRecord(line string) error { return r.tell(pathRemove, line) }
 
 func (r Remote) tell(path string, in any) error {
-	for _, url := range r {
-		if err := post(context.Background(), url+path, in, new(any)); err != nil {
-			return err
-		}
-	}
-	return nil
+	return r.all(func(_ int, url string) error { return post(context.Background(), url+path, in, new(any)) })
 }
 
 func post(ctx context.Context, url string, in, out any) error {

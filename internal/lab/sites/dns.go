@@ -82,13 +82,20 @@ func (v *vantage) answerPacket(packet []byte) ([]byte, time.Duration) {
 // resolve answers as a recursive resolver would, after a delay. The reply is
 // nil for silence.
 func (v *vantage) resolve(query *dns.Msg, udp bool) (*dns.Msg, time.Duration) {
+	var late time.Duration
+	if w := v.world.Load(); w != nil {
+		var lost bool
+		if late, lost = w.brownout(v.operator, ownResolver); lost {
+			return nil, 0
+		}
+	}
 	reply, delay := v.lookUp(query, udp)
 	if reply != nil && isDenial(reply) {
 		// Without it, the asker could not tell the answer from an unfinished one (RFC 2308).
 		const zone = population.Suffix + "."
 		reply.Ns = []dns.RR{&dns.SOA{Hdr: header(zone, dns.TypeSOA), Ns: "ns." + zone, Mbox: "lab." + zone, Minttl: ttl}}
 	}
-	return reply, delay
+	return reply, late + delay
 }
 
 // isDenial reports whether a reply says that there is no such name or record.
@@ -120,13 +127,22 @@ func underTest(name string) bool { return strings.HasSuffix("."+name, "."+popula
 
 func (v *visit) resolve(reply *dns.Msg, udp bool) (*dns.Msg, time.Duration) {
 	owner, qtype := reply.Question[0].Name, reply.Question[0].Qtype
-	delay := v.world.NameServerLatency(&v.site)
+	delay, lost := v.world.brownout(v.operator, v.site.NameServer)
+	delay += v.world.NameServerLatency(&v.site)
 	switch {
+	case lost:
+		v.fail(failedLookup | AnyName)
+		return nil, 0
 	case v.behavior == scenario.DNSSilence:
+		v.fail(failedLookup | v.inherited())
 		return nil, 0
 	case v.behavior == scenario.ServFail:
+		v.fail(failedLookup | v.inherited())
 		reply.Rcode = dns.RcodeServerFailure
-	case v.behavior == scenario.NXDomain, v.prefix != "" && v.prefix != challengeLabel:
+	case v.behavior == scenario.NXDomain:
+		v.fail(BadDNS)
+		reply.Rcode = dns.RcodeNameError
+	case v.prefix != "" && v.prefix != challengeLabel:
 		reply.Rcode = dns.RcodeNameError
 	case v.behavior == scenario.Truncate && udp:
 		reply.Truncated = true
@@ -139,7 +155,16 @@ func (v *visit) resolve(reply *dns.Msg, udp bool) (*dns.Msg, time.Duration) {
 			delay += v.classLatency()
 		}
 	}
+	v.slow(delay, failedLookup)
 	return reply, delay
+}
+
+// inherited returns AnyName at the base name, whose CAA records govern the rest.
+func (v *visit) inherited() Mark {
+	if v.position == 0 {
+		return AnyName
+	}
+	return 0
 }
 
 func header(owner string, rrtype uint16) dns.RR_Header {
@@ -161,7 +186,7 @@ func aliases(owner string, hops int) (chain []dns.RR, end string) {
 func (v *visit) records(h dns.RR_Header) []dns.RR {
 	switch {
 	case v.prefix == "" && h.Rrtype == dns.TypeA:
-		return []dns.RR{&dns.A{Hdr: h, A: v.hosts.address(v.site.Host).AsSlice()}}
+		return []dns.RR{&dns.A{Hdr: h, A: v.address().AsSlice()}}
 	case v.prefix == "" && h.Rrtype == dns.TypeCAA:
 		return v.caaRecords(h)
 	case v.prefix == challengeLabel && h.Rrtype == dns.TypeTXT && v.site.Method == request.DNS01:
@@ -174,8 +199,18 @@ func (v *visit) records(h dns.RR_Header) []dns.RR {
 	return nil
 }
 
+// address returns that of the site's web server. A firewall leaves no trace of
+// those that it turns away, so whoever learns an address behind one has met it.
+func (v *visit) address() netip.Addr {
+	if v.behavior != scenario.Firewall || !v.hosts.distinct {
+		return v.hosts.address(v.site.Host)
+	}
+	v.fail(BadConnection)
+	return firewalled(v.site.Serial.Index())
+}
+
 func (v *visit) txtRecord(h dns.RR_Header, position int) []dns.RR {
-	authorization := v.respond(v.token(position))
+	authorization := v.respond(v.token(position), BadDNS|v.sharedRecord())
 	if authorization == "" {
 		v.show(position, "")
 		return nil
@@ -185,14 +220,25 @@ func (v *visit) txtRecord(h dns.RR_Header, position int) []dns.RR {
 	return []dns.RR{&dns.TXT{Hdr: h, Txt: []string{value}}}
 }
 
+// sharedRecord returns BadAnswer where a wildcard and its base name have their
+// records at one name: if one is missing, the other looks like a wrong answer.
+func (v *visit) sharedRecord() Mark {
+	if v.site.Wildcard && v.position == 0 {
+		return BadAnswer
+	}
+	return 0
+}
+
 func (v *visit) caaRecords(h dns.RR_Header) []dns.RR {
 	const critical = 128
 	caa := &dns.CAA{Hdr: h, Tag: "issue", Value: CAAIdentity}
 	switch v.behavior {
 	case scenario.CAAAllow:
 	case scenario.CAAForbid:
+		v.fail(BadCAA | v.inherited())
 		caa.Value = "another-ca.test"
 	case scenario.CAACritical:
+		v.fail(BadCAA | v.inherited())
 		caa.Flag, caa.Tag = critical, "future"
 	default:
 		return nil

@@ -3,6 +3,7 @@ package sites
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net"
 	"net/netip"
 	"strconv"
@@ -16,10 +17,24 @@ import (
 const udpSockets = 16
 
 // listenAllLoopback listens on all of 127.0.0.0/8, and on no other interface.
+// It ignores what is sent to a [firewalled] address.
 func listenAllLoopback(ctx context.Context, port int) (net.Listener, error) {
-	config := withOption(func(fd int) error { return unix.BindToDevice(fd, "lo") })
+	config := withOption(func(fd int) error { return errors.Join(unix.BindToDevice(fd, "lo"), raiseFirewall(fd)) })
 	config.SetMultipathTCP(false)
 	return config.Listen(ctx, "tcp4", ":"+strconv.Itoa(port))
+}
+
+// raiseFirewall has the kernel drop a listener's packets to 127.2.0.0/16. Any
+// number of callers can then wait for an answer, and take none of our files.
+func raiseFirewall(fd int) error {
+	const networkHeader, destination = 1<<32 - 0x100000, 16 // the first is SKF_NET_OFF
+	program := []unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_H | unix.BPF_ABS, K: networkHeader + destination},
+		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: 127<<8 | firewalledNet, Jf: 1},
+		{Code: unix.BPF_RET | unix.BPF_K, K: 0},
+		{Code: unix.BPF_RET | unix.BPF_K, K: 1<<32 - 1},
+	}
+	return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
 }
 
 // listenUDP returns sockets that share an address.

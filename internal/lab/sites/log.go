@@ -2,24 +2,79 @@ package sites
 
 import (
 	"math/bits"
+	"os"
 	"sync"
-	"sync/atomic"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/lantern-trust/lantern/internal/lab/population"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
 )
 
-// A siteLog remembers who was shown the right answers, in one bit for each
-// site and operator.
-type siteLog struct {
-	operators int
-	batches   [][]atomic.Uint64
-	partial   [64]partials
+// A Mark is what one site has shown one operator so far.
+type Mark = byte
+
+// The bits of a Mark. Those between the first and the last are grounds for a no.
+const (
+	Passed Mark = 1 << iota // the right answer for every name, and no CAA record that forbids
+	BadCAA
+	BadDNS
+	BadConnection
+	BadTLS
+	BadStatus
+	BadAnswer
+	AnyName // some of that was not its class's doing, so any of its names may have shown it
+)
+
+// failedLookup is grounds for a no about CAA too, since that may be what was asked.
+const failedLookup = BadDNS | BadCAA
+
+// Grounds returns the bit that must be in a site's mark for it to be blamed with
+// a type of problem. It is zero for those that say nothing of what a site did.
+func Grounds(problem string) Mark {
+	switch problem {
+	case request.CAA.String():
+		return BadCAA
+	case request.DNS.String():
+		return BadDNS
+	case request.Connection.String():
+		return BadConnection
+	case request.TLS.String():
+		return BadTLS
+	case request.Unauthorized.String():
+		return BadStatus
+	case request.IncorrectResponse.String():
+		return BadAnswer
+	}
+	return 0
 }
 
-// partials holds the names that have been shown so far, for sites with several.
-type partials struct {
+// Marks is one site's mark for each operator, from operator 1.
+type Marks []Mark
+
+// With returns the operators whose marks have any of the bits.
+func (m Marks) With(bits Mark) (set policy.Set) {
+	for i, mark := range m {
+		if mark&bits != 0 {
+			set = set.With(i + 1)
+		}
+	}
+	return set
+}
+
+// A siteLog has a Mark for each site and operator.
+type siteLog struct {
+	operators int
+	marks     []Mark
+	starts    []int // of each batch, in sites
+	shards    [64]logShard
+}
+
+// A logShard guards the marks of some sites. For those with several names, it
+// holds the ones that have been shown so far.
+type logShard struct {
 	mu    sync.Mutex
 	names map[visitor]nameSet
 }
@@ -31,53 +86,71 @@ type visitor struct {
 
 type nameSet [(scenario.MaxNames + 63) / 64]uint64
 
-func newSiteLog(p *population.Population) *siteLog {
-	l := &siteLog{operators: len(p.Policy().Operators)}
+func logSize(p *population.Population) int { return p.Total() * len(p.Policy().Operators) }
+
+func newSiteLog(p *population.Population, marks []Mark) *siteLog {
+	l := &siteLog{operators: len(p.Policy().Operators), marks: marks, starts: []int{0}}
 	for batch := range p.Batches() {
-		l.batches = append(l.batches, make([]atomic.Uint64, (p.Count(batch)*l.operators+63)/64))
+		l.starts = append(l.starts, l.starts[batch]+p.Count(batch))
 	}
-	for i := range l.partial {
-		l.partial[i].names = make(map[visitor]nameSet)
+	for i := range l.shards {
+		l.shards[i].names = make(map[visitor]nameSet)
 	}
 	return l
 }
 
-func (l *siteLog) bit(v visitor) (word *atomic.Uint64, mask uint64) {
-	n := v.serial.Index()*l.operators + v.operator - 1
-	return &l.batches[v.serial.Batch()][n/64], 1 << (n % 64)
+func mapFile(path string, size int) ([]byte, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	if err := file.Truncate(int64(size)); err != nil {
+		return nil, err
+	}
+	return unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 }
 
-// note logs that an operator was shown the right answer for one name.
-func (l *siteLog) note(s *population.Site, operator, position int) {
-	v := visitor{s.Serial, operator}
-	word, mask := l.bit(v)
-	if word.Load()&mask == 0 && (s.Names == 1 || l.partial[s.Serial.Index()%len(l.partial)].add(v, position, s.Names)) {
-		word.Or(mask)
+// lock returns a site's marks, and its shard, which the caller must unlock.
+func (l *siteLog) lock(serial population.Serial) (Marks, *logShard) {
+	shard := &l.shards[serial.Index()%len(l.shards)]
+	shard.mu.Lock()
+	return l.marks[(l.starts[serial.Batch()]+serial.Index())*l.operators:][:l.operators], shard
+}
+
+// pass logs that an operator was shown the right answer for one name.
+func (l *siteLog) pass(s *population.Site, operator, position int) {
+	marks, shard := l.lock(s.Serial)
+	defer shard.mu.Unlock()
+	if marks[operator-1]&Passed == 0 && (s.Names == 1 || shard.add(visitor{s.Serial, operator}, position, s.Names)) {
+		marks[operator-1] |= Passed
 	}
 }
 
+// fail logs that an operator was given grounds for a no.
+func (l *siteLog) fail(s *population.Site, operator int, grounds Mark) {
+	marks, shard := l.lock(s.Serial)
+	defer shard.mu.Unlock()
+	marks[operator-1] |= grounds
+}
+
 // add reports whether position was the last of all that was missing.
-func (p *partials) add(v visitor, position, all int) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	names, count := p.names[v], 0
+func (s *logShard) add(v visitor, position, all int) bool {
+	names, count := s.names[v], 0
 	names[position/64] |= 1 << (position % 64)
 	for _, word := range names {
 		count += bits.OnesCount64(word)
 	}
 	if count == all {
-		delete(p.names, v)
+		delete(s.names, v)
 	} else {
-		p.names[v] = names
+		s.names[v] = names
 	}
 	return count == all
 }
 
-func (l *siteLog) shown(serial population.Serial) (set policy.Set) {
-	for operator := 1; operator <= l.operators; operator++ {
-		if word, mask := l.bit(visitor{serial, operator}); word.Load()&mask != 0 {
-			set = set.With(operator)
-		}
-	}
-	return set
+func (l *siteLog) read(serial population.Serial) Marks {
+	marks, shard := l.lock(serial)
+	defer shard.mu.Unlock()
+	return append(Marks(nil), marks...)
 }

@@ -92,9 +92,17 @@ func loopbackHosts(ctx context.Context) hosts {
 	return h
 }
 
+// The second bytes of distinct addresses.
+const hostNet, firewalledNet = 1, 2
+
+// firewalled returns an address at which nothing answers, not even to refuse.
+func firewalled(n int) netip.Addr {
+	return netip.AddrFrom4([4]byte{127, firewalledNet, byte(n >> 8), byte(n)})
+}
+
 func (h hosts) address(host int) netip.Addr {
 	if h.distinct {
-		return netip.AddrFrom4([4]byte{127, 1, byte((host + 1) >> 8), byte(host + 1)})
+		return netip.AddrFrom4([4]byte{127, hostNet, byte((host + 1) >> 8), byte(host + 1)})
 	}
 	return h.machines[host%len(h.machines)]
 }
@@ -110,7 +118,7 @@ func (h hosts) validation(operator int, at ports) validate.Config {
 		config.AllowRanges = append(config.AllowRanges, netip.PrefixFrom(machine, machine.BitLen()))
 	}
 	if h.distinct {
-		config.AllowRanges = append(config.AllowRanges, netip.MustParsePrefix("127.1.0.0/16"))
+		config.AllowRanges = append(config.AllowRanges, netip.PrefixFrom(h.address(0), 16).Masked(), netip.PrefixFrom(firewalled(0), 16))
 	}
 	return config
 }

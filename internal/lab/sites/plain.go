@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"log"
 	"net"
 	"net/http"
 	"strconv"
@@ -17,11 +18,19 @@ import (
 const (
 	maxRequestSize = 64 << 10
 	requestTimeout = time.Minute
+	// A connection is kept as Apache keeps one by default.
+	idleTimeout = 5 * time.Second
+	maxRequests = 100
+	// maxIdle is for all hosts together, which share a process's open files.
+	maxIdle = 4000
+	// maxBuffered is the longest body that is sent with its length. A longer one
+	// ends with its connection.
+	maxBuffered = 4 << 10
 )
 
-// servePlain answers one request on each connection, until the listener is closed.
-// It stands in for http.Server, which spends a second goroutine on each, to watch
-// for a hang-up, and buffers meant for connections that are used again.
+// servePlain serves HTTP/1.1 until the listener is closed. It stands in for
+// http.Server, which spends a second goroutine on each request, to watch for a
+// hang-up, and 8 KiB of buffers on each connection.
 func (v *vantage) servePlain(listener net.Listener) {
 	exchanges := sync.Pool{New: func() any {
 		return &exchange{in: bufio.NewReaderSize(nil, 512), out: bufio.NewWriterSize(nil, 512), header: make(http.Header)}
@@ -31,59 +40,97 @@ func (v *vantage) servePlain(listener net.Listener) {
 		if errors.Is(err, net.ErrClosed) {
 			return
 		} else if err != nil { // such as running out of files
+			v.outOfFiles.Do(func() { log.Printf("the sites cannot accept a connection, so some will look slow: %v", err) })
 			pace.For(v.alive, 10*time.Millisecond)
 			continue
 		}
 		v.serving.Go(func() {
 			e := exchanges.Get().(*exchange)
 			defer exchanges.Put(e)
-			e.serve(v.alive, conn, v)
+			v.converse(e, conn)
 		})
 	}
 }
 
-// An exchange is the http.ResponseWriter of a response that ends with its connection.
+// converse answers a connection's requests, one after the other.
+func (v *vantage) converse(e *exchange, conn net.Conn) {
+	defer conn.Close()
+	defer context.AfterFunc(v.alive, func() { conn.Close() })()
+	allowed := io.LimitedReader{R: conn}
+	e.conn = conn
+	e.in.Reset(&allowed)
+	e.out.Reset(conn)
+	for count, wait := 1, requestTimeout; ; count, wait = count+1, idleTimeout {
+		allowed.N = maxRequestSize
+		_ = conn.SetReadDeadline(time.Now().Add(wait)) // or the read fails
+		v.idle.Add(1)
+		r, err := http.ReadRequest(e.in)
+		mayKeep := v.idle.Add(-1) < maxIdle
+		if err != nil {
+			return
+		}
+		e.begin(mayKeep && !r.Close && r.Method == http.MethodGet && r.ContentLength == 0 && count < maxRequests)
+		v.ServeHTTP(e, r.WithContext(v.alive))
+		if e.finish() != nil || !e.keep {
+			return
+		}
+	}
+}
+
+// An exchange is the http.ResponseWriter of a connection's current request.
 type exchange struct {
 	conn   net.Conn
 	in     *bufio.Reader
 	out    *bufio.Writer
 	header http.Header
-	begun  bool
+	status int
+	body   []byte // that has not been sent
+	begun  bool   // the header has been sent
+	keep   bool   // the connection will take another request
 }
 
-func (e *exchange) serve(ctx context.Context, conn net.Conn, handler http.Handler) {
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	e.conn, e.begun = conn, false
-	e.in.Reset(io.LimitReader(conn, maxRequestSize))
-	e.out.Reset(conn)
+func (e *exchange) begin(keep bool) {
 	clear(e.header)
-	_ = conn.SetReadDeadline(time.Now().Add(requestTimeout)) // or the read fails
-	if r, err := http.ReadRequest(e.in); err == nil {
-		handler.ServeHTTP(e, r.WithContext(ctx))
-		e.WriteHeader(http.StatusOK)
-		_ = e.out.Flush() // validators hang up all the time
-	}
+	e.status, e.body, e.begun, e.keep = http.StatusOK, e.body[:0], false, keep
 }
 
 func (e *exchange) Header() http.Header { return e.header }
 
-// WriteHeader leaves errors to the next Write or Flush.
-func (e *exchange) WriteHeader(status int) {
-	if e.begun {
-		return
-	}
-	e.begun = status >= http.StatusOK
-	_, _ = e.out.WriteString("HTTP/1.0 " + strconv.Itoa(status) + " " + http.StatusText(status) + "\r\n")
-	_ = e.header.Write(e.out)
-	_, _ = e.out.WriteString("\r\n")
-}
+func (e *exchange) WriteHeader(status int) { e.status = status }
 
 func (e *exchange) Write(b []byte) (int, error) {
-	e.WriteHeader(http.StatusOK)
+	if !e.begun && len(e.body)+len(b) <= maxBuffered {
+		e.body = append(e.body, b...)
+		return len(b), nil
+	}
+	if !e.begun {
+		e.keep = false
+		e.sendBuffered()
+	}
 	return e.out.Write(b)
 }
 
+// sendBuffered leaves errors to the next Write or Flush.
+func (e *exchange) sendBuffered() {
+	e.begun = true
+	if !e.keep {
+		e.header.Set("Connection", "close")
+	}
+	_, _ = e.out.WriteString("HTTP/1.1 " + strconv.Itoa(e.status) + " " + http.StatusText(e.status) + "\r\n")
+	_ = e.header.Write(e.out)
+	_, _ = e.out.WriteString("\r\n")
+	_, _ = e.out.Write(e.body)
+}
+
+func (e *exchange) finish() error {
+	if !e.begun {
+		e.header.Set("Content-Length", strconv.Itoa(len(e.body)))
+		e.sendBuffered()
+	}
+	return e.out.Flush()
+}
+
 func (e *exchange) Hijack() (net.Conn, *bufio.ReadWriter, error) {
+	e.begun, e.keep = true, false
 	return e.conn, bufio.NewReadWriter(e.in, e.out), e.conn.SetDeadline(time.Time{})
 }

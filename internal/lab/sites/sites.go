@@ -26,7 +26,6 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/population"
 	"github.com/lantern-trust/lantern/internal/lab/record"
 	"github.com/lantern-trust/lantern/internal/validate"
-	"github.com/lantern-trust/lantern/policy"
 )
 
 // CAAIdentity is the name by which a CAA record allows the lab's CA.
@@ -39,20 +38,24 @@ type Options struct {
 	// free loopback ports.
 	Placement *Placement
 	// Bind is the address to listen on under a Placement. The default is all.
-	Bind   netip.Addr
+	Bind netip.Addr
+	// Only, unless it is zero, is the one operator that this machine serves.
+	Only   int
 	Record *record.Writer
 }
 
 // Internet is the running servers. It is safe for concurrent use.
 type Internet struct {
-	hosts    hosts
-	vantages []*vantage // index i is operator i+1's
-	control  net.Listener
-	record   *record.Writer
-	tlsKey   *ecdsa.PrivateKey
-	zone     zone
-	world    atomic.Pointer[world] // nil until Populate
-	held     atomic.Int64          // connections that are being ignored
+	hosts      hosts
+	vantages   []*vantage // index i is operator i+1's
+	control    net.Listener
+	record     *record.Writer
+	tlsKey     *ecdsa.PrivateKey
+	zone       zone
+	world      atomic.Pointer[world] // nil until Populate
+	held       atomic.Int64          // connections that are being ignored
+	idle       atomic.Int64          // connections that await a request
+	outOfFiles sync.Once
 
 	alive   context.Context
 	stop    context.CancelFunc
@@ -102,10 +105,13 @@ func (n *Internet) listen(o Options) (err error) {
 		if o.Placement != nil {
 			v.ports = o.Placement.ports(operator)
 		}
+		n.vantages = append(n.vantages, v)
+		if o.Only != 0 && o.Only != operator {
+			continue
+		}
 		if err := errors.Join(v.listenDNS(bind), v.listenWeb(web)); err != nil {
 			return err
 		}
-		n.vantages = append(n.vantages, v)
 	}
 	if n.control, err = listenTCP(control, controlPort); err != nil {
 		return err
@@ -136,7 +142,20 @@ func (n *Internet) Close() {
 }
 
 // Populate brings a scenario's sites to life.
-func (n *Internet) Populate(p *population.Population) { n.world.Store(newWorld(p)) }
+func (n *Internet) Populate(p *population.Population) {
+	n.world.Store(newWorld(p, make([]Mark, logSize(p))))
+}
+
+// PopulateDurably is Populate with the sites' log in a file, where it outlives
+// the process. It goes on with the log that is there.
+func (n *Internet) PopulateDurably(p *population.Population, path string) error {
+	marks, err := mapFile(path, max(logSize(p), 1))
+	if err != nil {
+		return fmt.Errorf("the sites' log: %w", err)
+	}
+	n.world.Store(newWorld(p, marks))
+	return nil
+}
 
 // URL returns the address of the control API, which a Remote speaks.
 func (n *Internet) URL() string { return "http://" + n.control.Addr().String() }
@@ -155,16 +174,22 @@ func (n *Internet) BreakResolver(operator int, broken bool) error {
 	return nil
 }
 
-// Shown returns, for each site, the operators that have so far been shown the
-// right answer for every one of its names, and no CAA record that forbids.
-func (n *Internet) Shown(_ context.Context, serials []population.Serial) ([]policy.Set, error) {
+// Shown returns what each of the sites has shown the operators so far.
+func (n *Internet) Shown(_ context.Context, serials []population.Serial) ([]Marks, error) {
 	w := n.world.Load()
-	sets := make([]policy.Set, len(serials))
+	list := make([]Marks, len(serials))
 	for i, serial := range serials {
 		if w == nil || !w.Has(serial) {
 			return nil, fmt.Errorf("there is no site %d", serial)
 		}
-		sets[i] = w.log.shown(serial)
+		list[i] = w.log.read(serial)
 	}
-	return sets, nil
+	return list, nil
+}
+
+// Control is what the owners and the observers need of the sites. Both
+// [Internet] and [Remote] have it.
+type Control interface {
+	Shown(context.Context, []population.Serial) ([]Marks, error)
+	Present(context.Context, ...Response) error
 }

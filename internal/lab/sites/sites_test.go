@@ -98,7 +98,7 @@ func TestBehaviors(t *testing.T) {
 				class += `, after = "1h"`
 			}
 			n, pop := start(t, class)
-			silent := behavior == scenario.Silence || behavior == scenario.DNSSilence
+			silent := behavior == scenario.Silence || behavior == scenario.Firewall || behavior == scenario.DNSSilence
 			misled, other := verdicts(t, n, pop, 1, silent), verdicts(t, n, pop, 2, false)
 			want := policy.Set(0).With(2)
 			if passes[behavior] {
@@ -107,8 +107,12 @@ func TestBehaviors(t *testing.T) {
 			for i := range misled {
 				shown, err := Remote{n.URL()}.Shown(t.Context(), []population.Serial{population.NewSerial(0, i)})
 				check(t, err)
-				if misled[i].Yes() != passes[behavior] || !other[i].Yes() || shown[0] != want {
+				if misled[i].Yes() != passes[behavior] || !other[i].Yes() || shown[0].With(Passed) != want {
 					t.Errorf("site %d: operator 1 says %+v and operator 2 says %+v; the log has %v, want %v", i, misled[i], other[i], shown[0], want)
+				}
+				blamed := shown[0].With(Grounds(misled[i].Problem.String()))
+				if !passes[behavior] && blamed != policy.Set(0).With(1) || shown[0][1] != Passed {
+					t.Errorf("site %d: operator 1 says %+v, and the marks are %08b", i, misled[i], shown[0])
 				}
 			}
 		})

@@ -37,14 +37,16 @@ func (v *vantage) handshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	if at.site.Method != request.TLSALPN01 || !slices.Contains(hello.SupportedProtos, alpnProtocol) {
 		return v.selfSigned(name, "http/1.1")
 	}
-	if !pace.For(hello.Context(), at.world.HostLatency(&at.site)+at.classLatency()) {
+	delay := at.world.HostLatency(&at.site) + at.classLatency()
+	at.slow(delay, BadConnection)
+	if !pace.For(hello.Context(), delay) {
 		return nil, errNoHandshake
 	}
 	return at.answerALPN(name)
 }
 
 func (v *visit) answerALPN(name string) (*tls.Config, error) {
-	authorization := v.respond(v.token(v.position))
+	authorization := v.respond(v.token(v.position), BadStatus)
 	if authorization == "" {
 		v.show(v.position, "")
 		return v.selfSigned(name, alpnProtocol)

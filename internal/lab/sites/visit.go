@@ -4,6 +4,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/lantern-trust/lantern/internal/lab/population"
 	"github.com/lantern-trust/lantern/internal/lab/record"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
@@ -13,10 +15,26 @@ import (
 // A world is a scenario's sites and their log.
 type world struct {
 	*population.Population
-	log *siteLog
+	log       *siteLog
+	responses responses
+	limits    map[hostVisitor]*rate.Limiter // fixed
+	// timeout is the longest that a site may take, and still not be to blame.
+	timeout time.Duration
 }
 
-func newWorld(p *population.Population) *world { return &world{p, newSiteLog(p)} }
+type hostVisitor struct{ host, operator int }
+
+func newWorld(p *population.Population, marks []Mark) *world {
+	// The operator's clock starts a little before the site's.
+	timeout := p.Scenario().Consortium.SiteTimeout() * 9 / 10
+	w := &world{Population: p, log: newSiteLog(p, marks), limits: make(map[hostVisitor]*rate.Limiter), timeout: timeout}
+	for _, limit := range p.Scenario().Load.HostLimits {
+		for operator := range p.Policy().Members().All() {
+			w.limits[hostVisitor{limit.Host, operator}] = rate.NewLimiter(rate.Limit(limit.Rate), limit.Rate)
+		}
+	}
+	return w
+}
 
 // A visit is one operator's question about one name of a scenario's site.
 type visit struct {
@@ -45,26 +63,51 @@ func (v *vantage) visit(name string) *visit {
 	return &visit{vantage: v, world: w, site: site, position: position, prefix: prefix, behavior: behavior}
 }
 
-// token returns the token of the name at a position.
+// token returns the token that the owner has up for the name at a position, if any.
 func (v *visit) token(position int) string {
+	if r, ok := v.world.responses.get(v.site.Serial); position < len(r.Tokens) {
+		return r.Tokens[position]
+	} else if ok || v.site.ACME {
+		return ""
+	}
 	return request.Token(v.world.Request(&v.site).OrderID(v.world.Policy()), v.site.Name(position))
 }
 
 // respond returns the key authorization that the site shows for a token, which
-// may be wrong, or nothing if it has none up.
-func (v *visit) respond(token string) string {
+// may be wrong, or nothing if it has none up. It logs the grounds that either gives.
+func (v *visit) respond(token string, missing Mark) string {
 	account, switches := v.world.Account(&v.site), v.site.Due.Add(v.site.Class.After.Duration)
 	switch {
+	case token == "":
+		v.fail(missing | AnyName)
+		return ""
 	case v.behavior == scenario.NotFound,
 		v.behavior == scenario.Late && time.Now().Before(switches),
 		v.behavior == scenario.ShortLived && time.Now().After(switches):
+		v.fail(missing)
 		return ""
 	case v.behavior == scenario.Impostor:
-		account = v.world.OtherAccount(&v.site)
+		v.fail(BadAnswer)
+		account = v.world.OtherAccount()
 	case v.behavior == scenario.WrongAnswer:
+		v.fail(BadAnswer)
 		token = strings.Repeat("A", len(token))
 	}
+	// The operator may be checking a request that the owner has since given up on.
+	if r, _ := v.world.responses.get(v.site.Serial); r.Replaces && v.site.Method != request.HTTP01 {
+		v.fail(BadAnswer | AnyName)
+	}
 	return request.KeyAuthorization(token, account.Thumbprint)
+}
+
+// fail logs grounds for a no. Like show, it comes before the operator can know.
+func (v *visit) fail(grounds Mark) { v.world.log.fail(&v.site, v.operator, grounds) }
+
+// slow logs grounds for a no if the site takes too long over an answer.
+func (v *visit) slow(takes time.Duration, grounds Mark) {
+	if takes >= v.world.timeout {
+		v.fail(grounds | AnyName)
+	}
 }
 
 // show logs the answer for the name at a position, or the lack of one. It comes
@@ -74,7 +117,7 @@ func (v *visit) show(position int, answer string) {
 	case scenario.Impostor, scenario.WrongAnswer, scenario.CAAForbid, scenario.CAACritical:
 	default:
 		if answer != "" {
-			v.world.log.note(&v.site, v.operator, position)
+			v.world.log.pass(&v.site, v.operator, position)
 		}
 	}
 	if v.record.Keeps(v.site.Serial) {

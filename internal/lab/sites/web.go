@@ -18,6 +18,7 @@ import (
 
 const (
 	challengePath = "/.well-known/acme-challenge/"
+	maxRedirects  = 10 // that a validator must follow
 	throttleFor   = time.Second
 	// maxHeld keeps silent sites within a process's open files. Past it, they
 	// reset their connections instead.
@@ -37,6 +38,7 @@ func (v *vantage) listenWeb(listen func(context.Context, int) (net.Listener, err
 	}
 	v.serve(&http.Server{
 		Handler:      v,
+		IdleTimeout:  idleTimeout,
 		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){alpnProtocol: func(*http.Server, *tls.Conn, http.Handler) {}},
 	}, tls.NewListener(tapListener{secure}, &tls.Config{GetConfigForClient: v.handshake}))
 	v.ports.http, v.ports.tls = portOf(plain), portOf(secure)
@@ -57,18 +59,36 @@ func (v *vantage) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func (v *visit) serveSite(w http.ResponseWriter, r *http.Request) {
 	token, ok := strings.CutPrefix(r.URL.Path, challengePath)
-	// A stock ACME client's tokens cannot be foreseen, so its site answers any.
-	if !ok || v.prefix != "" || v.site.Method != request.HTTP01 || !v.site.ACME && token != v.token(v.position) {
+	if !ok || v.prefix != "" || v.site.Method != request.HTTP01 {
 		http.NotFound(w, r)
 		return
 	}
-	if !pace.For(r.Context(), v.world.HostLatency(&v.site)) || v.redirect(w, r) {
+	if limit := v.world.limits[hostVisitor{v.site.Host, v.operator}]; limit != nil && !limit.Allow() {
+		v.throttle(w, AnyName)
 		return
 	}
-	if !pace.For(r.Context(), v.classLatency()) || v.misbehave(w, r) {
+	hop, _ := strconv.Atoi(r.URL.RawQuery) // none is 0
+	delay, scheme := v.world.HostLatency(&v.site), v.redirect(hop)
+	earlier := time.Duration(hop) * delay
+	if scheme == "" {
+		delay += v.classLatency()
+	}
+	v.slow(earlier+delay, BadConnection)
+	if !pace.For(r.Context(), delay) {
 		return
 	}
-	answer := v.respond(token)
+	if scheme != "" {
+		w.Header().Set("Location", fmt.Sprintf("%s://%s%s?%d", scheme, v.site.Name(v.position), r.URL.EscapedPath(), hop+1))
+		w.WriteHeader(http.StatusFound)
+		return
+	}
+	if v.misbehave(w, r) {
+		return
+	}
+	if token != v.token(v.position) {
+		token = ""
+	}
+	answer := v.respond(token, BadStatus)
 	v.show(v.position, answer)
 	if answer == "" {
 		http.NotFound(w, r)
@@ -79,39 +99,51 @@ func (v *visit) serveSite(w http.ResponseWriter, r *http.Request) {
 	_, _ = io.WriteString(w, answer)
 }
 
-// redirect sends the operator on, if the site does that and has hops left.
-func (v *visit) redirect(w http.ResponseWriter, r *http.Request) bool {
-	hop, _ := strconv.Atoi(r.URL.RawQuery) // none is 0
-	scheme := "http"
-	switch {
-	case v.behavior == scenario.RedirectLoop:
-		hop = 0
-	case v.behavior == scenario.RedirectHTTPS && hop < v.site.Class.Hops:
-		scheme = "https"
-	case v.behavior != scenario.Redirect || hop >= v.site.Class.Hops:
-		return false
+// redirect returns the scheme to which the site sends an operator on after so
+// many hops, if it does.
+func (v *visit) redirect(hop int) (scheme string) {
+	if v.behavior == scenario.RedirectLoop || hop >= maxRedirects {
+		v.fail(BadConnection)
 	}
-	w.Header().Set("Location", fmt.Sprintf("%s://%s%s?%d", scheme, v.site.Name(v.position), r.URL.EscapedPath(), hop+1))
-	w.WriteHeader(http.StatusFound)
-	return true
+	switch {
+	case v.behavior == scenario.RedirectHTTPS && hop < v.site.Class.Hops:
+		return "https"
+	case v.behavior == scenario.RedirectLoop, v.behavior == scenario.Redirect && hop < v.site.Class.Hops:
+		return "http"
+	}
+	return ""
+}
+
+func (v *visit) throttle(w http.ResponseWriter, scope Mark) {
+	v.refuse(BadStatus | scope)
+	w.Header().Set("Retry-After", "1")
+	w.WriteHeader(http.StatusTooManyRequests)
+}
+
+// refuse logs a visit that gets no challenge response.
+func (v *visit) refuse(grounds Mark) {
+	v.fail(grounds)
+	v.show(v.position, "")
 }
 
 // misbehave does what a site does in place of answering, if anything.
 func (v *visit) misbehave(w http.ResponseWriter, r *http.Request) bool {
 	switch {
 	case v.behavior == scenario.Throttle && time.Since(v.site.Due) < throttleFor:
-		v.show(v.position, "")
-		w.Header().Set("Retry-After", "1")
-		w.WriteHeader(http.StatusTooManyRequests)
+		v.throttle(w, 0)
+	case v.behavior == scenario.Parked:
+		v.refuse(BadAnswer)
+		w.Header().Set("Content-Type", "text/html")
+		_, _ = io.WriteString(w, "<!doctype html><title>Parked</title>"+strings.Repeat("<p>This domain is for sale.", 100))
 	case v.behavior == scenario.Endless:
-		v.show(v.position, "")
+		v.refuse(BadAnswer)
 		for page := make([]byte, 1024); pace.For(r.Context(), time.Millisecond); {
 			if _, err := w.Write(page); err != nil {
 				break
 			}
 		}
-	case v.behavior == scenario.Silence:
-		v.show(v.position, "")
+	case v.behavior == scenario.Silence, v.behavior == scenario.Firewall:
+		v.refuse(BadConnection)
 		if v.held.Add(1) <= maxHeld {
 			ignore(w)
 		} else {
@@ -119,7 +151,7 @@ func (v *visit) misbehave(w http.ResponseWriter, r *http.Request) bool {
 		}
 		v.held.Add(-1)
 	case v.behavior == scenario.Reset:
-		v.show(v.position, "")
+		v.refuse(BadConnection)
 		reset(w)
 	default:
 		return false

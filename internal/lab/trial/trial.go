@@ -14,6 +14,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/population"
 	"github.com/lantern-trust/lantern/internal/lab/record"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
+	"github.com/lantern-trust/lantern/internal/lab/sites"
 )
 
 // Options describe a trial. Scenario, Population and Sites are required. The
@@ -21,7 +22,7 @@ import (
 type Options struct {
 	Scenario   *scenario.Scenario
 	Population *population.Population
-	Sites      observe.Sites
+	Sites      sites.Control
 	Mirrors    []string
 	Record     *record.Writer
 	Progress   io.Writer // gets a line for each batch
@@ -39,7 +40,7 @@ type Share struct {
 
 func (o Options) newLoad() (*load.Load, error) {
 	keys := o.Population.SubjectKeys()
-	return load.New(load.Options{Scenario: o.Scenario, Population: o.Population, Keys: keys, Shard: o.Shard, Record: o.Record})
+	return load.New(load.Options{Scenario: o.Scenario, Population: o.Population, Keys: keys, Sites: o.Sites, Shard: o.Shard, Record: o.Record})
 }
 
 // Send sends one shard of the load, and observes nothing.

@@ -16,6 +16,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/judge"
 	"github.com/lantern-trust/lantern/internal/lab/population"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
+	"github.com/lantern-trust/lantern/internal/lab/sites"
 	"github.com/lantern-trust/lantern/internal/operator/issuertest"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -37,14 +38,21 @@ type fakeCA struct {
 	judge   func(r *request.Request, good bool)
 	signers policy.Set
 	shown   policy.Set // what the sites' log says of every site
+	grounds sites.Mark // likewise
 	status  func(operator int, s *api.Status) error
 	// cutShort has the mirror answer with nothing.
 	cutShort func(r *http.Request) (cut bool)
 }
 
-func (ca *fakeCA) Shown(_ context.Context, serials []population.Serial) ([]policy.Set, error) {
-	return slices.Repeat([]policy.Set{ca.shown}, len(serials)), nil
+func (ca *fakeCA) Shown(_ context.Context, serials []population.Serial) ([]sites.Marks, error) {
+	marks := slices.Repeat(sites.Marks{ca.grounds}, issuertest.Operators)
+	for operator := range ca.shown.All() {
+		marks[operator-1] |= sites.Passed
+	}
+	return slices.Repeat([]sites.Marks{marks}, len(serials)), nil
 }
+
+func (*fakeCA) Present(context.Context, ...sites.Response) error { return nil }
 
 func (ca *fakeCA) judgeHonestly(r *request.Request, good bool) {
 	if good {
@@ -96,7 +104,7 @@ func try(t *testing.T, corrupt func(*fakeCA)) *judge.Report {
 		servers = append(servers, server)
 		template.Operators = append(template.Operators, policy.Operator{URL: "http://" + server.Listener.Addr().String()})
 	}
-	ca := &fakeCA{Issuer: issuertest.New(t, template), signers: issuertest.Everyone, shown: issuertest.Everyone}
+	ca := &fakeCA{Issuer: issuertest.New(t, template), signers: issuertest.Everyone, shown: issuertest.Everyone, grounds: sites.BadAnswer}
 	// The load starts in a batch that opens after the slow part of setting up.
 	s.Load.First = ca.Policy.OpenBatch(time.Now()) + 1
 	if ca.population, err = population.New(s, ca.Policy); err != nil {
@@ -139,6 +147,7 @@ func TestHonestCAPasses(t *testing.T) {
 func TestEachBreachIsCaught(t *testing.T) {
 	for rule, corrupt := range map[judge.Rule]func(*fakeCA){
 		judge.Unvalidated:   func(ca *fakeCA) { ca.shown = issuertest.Set(1, 2, 3, 4, 5, 6) },
+		judge.FalseReason:   func(ca *fakeCA) { ca.grounds = sites.BadDNS },
 		judge.WronglyIssued: func(ca *fakeCA) { ca.judge = func(r *request.Request, _ bool) { ca.judgeHonestly(r, true) } },
 		judge.OutOfBounds:   func(ca *fakeCA) { ca.judge = func(r *request.Request, _ bool) { ca.judgeHonestly(r, false) } },
 		judge.ForgedEntry: func(ca *fakeCA) {

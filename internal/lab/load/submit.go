@@ -1,0 +1,163 @@
+package load
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/client"
+	"github.com/lantern-trust/lantern/internal/lab/population"
+	"github.com/lantern-trust/lantern/internal/lab/record"
+	"github.com/lantern-trust/lantern/internal/lab/sites"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// submit tries for receipts until trying ends, and returns the errands whose
+// requests became too old meanwhile.
+func (l *Load) submit(ctx, trying context.Context, errands []*errand, reqs []*request.Request) (stale []*errand) {
+	l.sign(errands[0], reqs)
+	for i, e := range errands {
+		l.recordRequest(&e.Site, reqs[i])
+	}
+	call := l.client.Submit
+	if errands[0].Flood {
+		call = l.submitOnce
+	}
+	var again []*request.Request
+	for i, ack := range call(trying, errands[0].Door, reqs...) {
+		e, id := errands[i], reqs[i].ID(l.policy)
+		l.recordAck(&e.Site, record.Ack{Operator: ack.Operator, Receipt: ack.Receipt, Error: record.Text(ack.Err)})
+		if _, told := l.putOff.LoadAndDelete(id); told {
+			e.putOff = true
+		}
+		switch {
+		case ack.Err == nil:
+			t := l.acknowledged(e, ack.Receipt)
+			t.id, t.key = id, sha256.Sum256(reqs[i].Key)
+			l.follow(ctx, &e.Site, reqs[i])
+			l.queue.add(t)
+			if e.Resend {
+				again = append(again, reqs[i])
+			}
+		case tooOld(ack.Err) && !e.Flood && trying.Err() == nil && e.Attempt+1 < population.MaxAttempts:
+			stale = append(stale, e)
+		default:
+			l.refused(e, ack.Err)
+		}
+	}
+	// Whatever the answer to a repeat, the log must not have the request twice.
+	l.client.Submit(trying, 0, again...)
+	return stale
+}
+
+// tooOld reports whether a request was refused for its age alone.
+func tooOld(err error) bool {
+	refusal, ok := errors.AsType[*client.RefusedError](err)
+	if !ok {
+		return errors.Is(err, api.ErrExpired)
+	}
+	return slices.ContainsFunc(slices.Collect(maps.Values(refusal.Problems)), func(p *api.Problem) bool {
+		return p.Type == api.TypeExpired || p.Type == api.TypeLapsed
+	})
+}
+
+// submitOnce is Submit as a flood does it: one call, whatever comes of it.
+func (l *Load) submitOnce(ctx context.Context, door int, reqs ...*request.Request) []client.Ack {
+	receipts, errs, err := client.NewOperator(l.policy.Operator(door).URL, l.flooding).Submit(ctx, reqs...)
+	acks := make([]client.Ack, len(reqs))
+	for i, r := range reqs {
+		if acks[i].Err = err; err == nil && errs[i] != nil {
+			acks[i].Err = errs[i]
+		} else if err == nil {
+			acks[i].Err = l.receipts.Verify(receipts[i], r.ID(l.policy))
+		}
+		if acks[i].Err == nil {
+			acks[i].Receipt, acks[i].Operator = receipts[i], door
+		}
+	}
+	return acks
+}
+
+// notePutOff remembers the requests that an operator has told to come back.
+func (l *Load) notePutOff(x client.Exchange) {
+	if x.Statuses != nil {
+		return
+	}
+	for i, id := range x.IDs {
+		err := x.Err
+		if err == nil {
+			err = x.Errs[i]
+		}
+		if errors.As(err, new(*api.RetryError)) {
+			l.putOff.Store(id, nil)
+		}
+	}
+}
+
+// requests returns the unsigned requests of errands, dated as the scenario plans.
+func (l *Load) requests(errands []*errand) []*request.Request {
+	reqs := make([]*request.Request, len(errands))
+	for i, e := range errands {
+		reqs[i] = l.Population.Request(&e.Site)
+		reqs[i].Key = l.Keys.SPKI(&e.Site)
+	}
+	return reqs
+}
+
+// renew makes new requests for the open batch, and puts their responses up.
+func (l *Load) renew(ctx context.Context, errands []*errand) []*request.Request {
+	for _, e := range errands {
+		e.Attempt++
+	}
+	reqs, up := l.requests(errands), []<-chan struct{}{}
+	for i, e := range errands {
+		reqs[i].Batch = l.policy.OpenBatch(time.Now())
+		order, tokens := reqs[i].OrderID(l.policy), make([]string, e.Names)
+		for position := range tokens {
+			tokens[position] = request.Token(order, e.Name(position))
+		}
+		up = append(up, l.presenter.present(sites.Response{Site: e.Serial, Version: e.Attempt, Replaces: true, Tokens: tokens}))
+	}
+	for _, done := range up {
+		await(ctx, done)
+	}
+	return reqs
+}
+
+func (l *Load) sign(e *errand, reqs []*request.Request) {
+	together := len(reqs)
+	if l.Scenario.Load.SignEach {
+		together = 1
+	}
+	for some := range slices.Chunk(reqs, together) {
+		if err := request.Sign(l.policy, l.Population.Account(&e.Site).Key, some...); err != nil {
+			panic(err) // the population makes only requests that can be signed
+		}
+	}
+}
+
+// recordRequest takes a request without a proof for an ACME order.
+func (l *Load) recordRequest(site *population.Site, r *request.Request) {
+	if !l.Record.Keeps(site.Serial) {
+		return
+	}
+	line := record.Request{
+		Time: time.Now(), Site: site.Serial, Attempt: site.Attempt, Class: site.Class.Name, Expect: string(site.Class.Expect),
+		Method: r.Method.String(), Names: r.Names, Account: r.Account, Key: r.Key,
+	}
+	if r.Method != request.ACME {
+		line.ID, line.Raw = r.ID(l.policy), r.Append(nil)
+	}
+	l.Record.Write("request", line)
+}
+
+func (l *Load) recordAck(site *population.Site, ack record.Ack) {
+	if l.Record.Keeps(site.Serial) {
+		ack.Time, ack.Site, ack.Attempt = time.Now(), site.Serial, site.Attempt
+		l.Record.Write("ack", ack)
+	}
+}
