@@ -165,7 +165,7 @@ func awaitProbe(ctx context.Context, t *testing.T, p *policy.Policy, settings va
 }
 
 // reservePorts returns ports for 127.0.0.2. At 127.0.0.1, their locks are in the way of UDP.
-func reservePorts(t *testing.T, n int) (ports []int) {
+func reservePorts(t testing.TB, n int) (ports []int) {
 	var reserved process.Ports
 	t.Cleanup(reserved.Close)
 	for range n {
@@ -176,12 +176,12 @@ func reservePorts(t *testing.T, n int) (ports []int) {
 
 // A zone is the key of the zone test, and the servers that run in its directory.
 type zone struct {
-	*testing.T
+	testing.TB
 	dir, key string
 }
 
-func newZone(t *testing.T) *zone {
-	z := &zone{T: t, dir: t.TempDir()}
+func newZone(t testing.TB) *zone {
+	z := &zone{TB: t, dir: t.TempDir()}
 	z.key = strings.TrimSpace(string(must(z.command("ldns-keygen", "-a", "ECDSAP256SHA256", "-k", "test.").Output())))
 	return z
 }
@@ -205,7 +205,7 @@ func (z *zone) sign(text string) string {
 	return string(must(z.command("ldns-signzone", "-f", "-", z.write("unsigned", "%s", text), z.key).Output()))
 }
 
-func (z *zone) serve(program, configuration string) {
+func (z *zone) serve(program, configuration string) *process.Process {
 	cmd := z.command(program, "-d", "-c", configuration)
 	cmd.Stderr = z.Output()
 	server := must(process.Start(cmd, nil))
@@ -214,6 +214,7 @@ func (z *zone) serve(program, configuration string) {
 			z.Errorf("%s: %v", program, err)
 		}
 	})
+	return server
 }
 
 func (z *zone) startNSD(port int, signed string) {
@@ -236,13 +237,13 @@ zone:
 }
 
 // startUnbound stubs the root too, and sends from loopback, so nothing can leave the machine.
-func (z *zone) startUnbound(port, nsdPort int, validating bool) {
+func (z *zone) startUnbound(port, nsdPort int, validating bool) *process.Process {
 	trust := `module-config: "iterator"`
 	if validating {
 		trust = fmt.Sprintf("trust-anchor-file: %q", filepath.Join(z.dir, z.key+".key"))
 	}
 	shipped := strings.Replace(string(must(os.ReadFile("../../deploy/unbound.conf"))), "interface: 127.0.0.1", "interface: 127.0.0.2", 1)
-	z.serve("unbound", z.write(fmt.Sprint(port, ".conf"), `%[1]s
+	return z.serve("unbound", z.write(fmt.Sprint(port, ".conf"), `%[1]s
   port: %[2]d
   %[3]s
   username: ""
