@@ -19,6 +19,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/mtctls"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/window"
 )
 
 // A meter takes one relying party's calls to the operators, which all serve one
@@ -67,7 +68,7 @@ func TestHourlyUpdateStaysWithinItsBudget(t *testing.T) {
 		p, keys := policytest.New(policy.Policy{Start: time.Now().Add(-time.Hour)}, 7)
 		store, err := logstore.Open(t.TempDir(), p, logstore.Config{}, logtest.Logger(t))
 		check(t, err)
-		author, server := &history.Author{Policy: p, Keys: keys}, logserver.New(store, logserver.Limits{}, logtest.Logger(t))
+		author, server := &history.Author{Policy: p, Keys: keys, Format: window.Format2}, logserver.New(store, logserver.Limits{}, logtest.Logger(t))
 		author.Next(0)
 		check(t, author.Publish(store, author.Window, nil, p.Members()))
 		ctx, stop := context.WithCancel(t.Context())

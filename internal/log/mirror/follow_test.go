@@ -205,6 +205,7 @@ func TestRetention(t *testing.T) {
 	pruning := logtest.NewCopy(t, l.Policy(), logstore.Config{RetainBatches: logtest.WindowLength})
 	follow(t, pruning, mirror.Options{}, l.URL)
 	awaitWhole(t, pruning, l)
+	logtest.Must(t, pruning.Prune()) // it may have copied an old batch before it served the newest
 	if _, _, _, err := pruning.Prove(1, 1024); !errors.Is(err, logstore.ErrPruned) {
 		t.Errorf("an old batch: %v", err)
 	}
