@@ -32,8 +32,8 @@ func sitesCommand(cmd *cobra.Command, run func(sites.Remote, []string) error) *c
 func newPointCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "point --dir DIR NAME [ADDRESS]",
-		Short: "Point a .test name, and all under it, at your own server",
-		Long: `Send the operators' checks of a .test name, and of all names under it, to your own
+		Short: "Point a name, and all under it, at your own server",
+		Long: `Send the operators' checks of any name, and of all names under it, to your own
 server. The loopback ADDRESS stands for port 80. With neither it nor --tls, the
 name is forgotten.`,
 		Example: "  lantern-lab point --dir lab shop.test 127.0.0.1:8080 --lie-to 6,7",
@@ -59,7 +59,7 @@ name is forgotten.`,
 func newDNSCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "dns --dir DIR (add | remove) RECORD",
-		Short: "Add or remove a DNS record under .test",
+		Short: "Add or remove a DNS record",
 		Long: `Add or remove a DNS record, written as in a zone file.
 
 "present NAME VALUE" and "cleanup NAME VALUE" add and remove a TXT record. Those

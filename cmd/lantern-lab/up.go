@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
+	"github.com/lantern-trust/lantern/internal/cli/chromium"
 	"github.com/lantern-trust/lantern/internal/lab/rig"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 )
@@ -19,6 +21,9 @@ func newUpCommand() *cobra.Command {
 		Long: `Found a consortium in a new directory, and run its operators, mirrors and
 simulated sites until interrupted. When all are ready, DIR/cluster.json has the
 policy's path, and each node's URLs, pid, data directory and command line.
+
+It prints commands to try, which end with a page open in Chromium. That page is
+served for every certificate in a folder under DIR/www.
 
 A node that you kill stays down. Its command line starts it again.`,
 		Example: "  lantern-lab up --dir /tmp/lab --period 5s",
@@ -51,7 +56,11 @@ A node that you kill stays down. Its command line starts it again.`,
 			return err
 		}
 		defer os.Remove(manifest)
-		printTour(cmd.OutOrStdout(), r, manifest)
+		site, err := startWeb(cmd.Context(), r.Policy, filepath.Join(r.Dir, webFolder), cmd.OutOrStdout())
+		if err != nil {
+			return err
+		}
+		printTour(cmd.OutOrStdout(), r, site, manifest)
 		<-cmd.Context().Done()
 		return nil
 	}
@@ -59,8 +68,12 @@ A node that you kill stays down. Its command line starts it again.`,
 }
 
 // printTour prints commands to try, which work as they stand.
-func printTour(w io.Writer, r *rig.Rig, manifest string) {
+func printTour(w io.Writer, r *rig.Rig, site *web, manifest string) {
 	lab, _ := os.Executable() // An empty name spoils only a hint.
+	browser := "chromium"
+	if os.Geteuid() == 0 {
+		browser += " --no-sandbox" // or it will not run as root
+	}
 	fmt.Fprintf(w, `%[1]d operators and %[2]d mirrors are running, and a batch closes every %[3]v.
 They are listed in %[4]s. Ctrl-C stops them.
 
@@ -77,7 +90,15 @@ Forbid a name by CAA, and see what each operator says:
   %[6]s dns --dir . add 'no.shop.test. CAA 0 issue "other.example"'
   %[7]s request --policy policy.toml --standalone 127.0.0.1:8080 no.shop.test
 
+Open a site in Chromium %[11]s. The lab serves a page for each certificate under %[12]s:
+
+  %[6]s point --dir . www.example.com 127.0.0.1:8080
+  %[7]s request --policy policy.toml --standalone 127.0.0.1:8080 --out %[12]s/example www.example.com
+  %[7]s heads --policy policy.toml --chromium profile
+  %[13]s --user-data-dir=profile --no-first-run --no-proxy-server --enable-features=%[14]s --host-resolver-rules='MAP www.example.com %[15]s, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1' %[16]swww.example.com
+
 Status page:     %[8]s/
 ACME directory:  %[9]s (its HTTPS root is %[10]s)
-`, len(r.Operators), len(r.Mirrors), r.Policy.Period, manifest, r.Dir, lab, r.Lantern, r.Operator(1).URL, r.Operator(1).ACME, r.TLSRoot)
+`, len(r.Operators), len(r.Mirrors), r.Policy.Period, manifest, r.Dir, lab, r.Lantern, r.Operator(1).URL, r.Operator(1).ACME, r.TLSRoot,
+		chromium.Versions, webFolder, browser, chromium.Features, site.secure, site.start)
 }

@@ -19,7 +19,8 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/rig"
 )
 
-// TestUp runs the commands that up prints, as they stand but for the port.
+// TestUp runs the commands that up prints, as they stand but for the port and
+// the browser's window.
 func TestUp(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
@@ -61,6 +62,10 @@ func TestUp(t *testing.T) {
 		if !strings.HasPrefix(line, "  ") {
 			continue
 		}
+		if strings.HasPrefix(line, "  chromium ") {
+			browse(ctx, t, dir, line, tour)
+			continue
+		}
 		command := exec.CommandContext(ctx, "sh", "-c", line)
 		command.Dir = dir
 		output, err := command.CombinedOutput()
@@ -69,7 +74,7 @@ func TestUp(t *testing.T) {
 		}
 		transcript += string(output)
 	}
-	if !strings.Contains(transcript, "shop.test/cert.pem") || !strings.Contains(transcript, "no: caa") {
+	if !strings.Contains(transcript, "shop.test/cert.pem") || !strings.Contains(transcript, "no: caa") || !served(tour) {
 		t.Errorf("the tour gave:\n%s", transcript)
 	}
 
@@ -80,4 +85,23 @@ func TestUp(t *testing.T) {
 			t.Errorf("process %d is still there", node.PID)
 		}
 	}
+}
+
+func served(tour string) bool {
+	text, _ := os.ReadFile(tour)
+	return bytes.Contains(text, []byte("Served the page of www.example.com"))
+}
+
+// browse runs the browser's command line until the lab has served it the page.
+func browse(ctx context.Context, t *testing.T, dir, line, tour string) {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	browser := exec.Command("sh", "-c", "exec "+strings.TrimSpace(line)+" --headless")
+	browser.Dir, browser.SysProcAttr = dir, &syscall.SysProcAttr{Setpgid: true}
+	if err := browser.Start(); err != nil {
+		t.Fatal(err)
+	}
+	pace.Poll(ctx, 50*time.Millisecond, func() bool { return served(tour) })
+	_ = syscall.Kill(-browser.Process.Pid, syscall.SIGKILL) // it may have failed already
+	_ = browser.Wait()
 }

@@ -124,7 +124,7 @@ func writeProfile(cmd *cobra.Command, trust *trustFlags, profile *chromium.Profi
 		return err
 	}
 	_, err = fmt.Fprintf(cmd.OutOrStdout(), `The profile trusts batches %d to %d. Entries revoked for lack of signing validators: %d.
-Start Chromium %s with it:
+Start Chromium %s with it. It reads the heads a moment after it starts, so reload a page that it refuses at first.
 
   chromium --user-data-dir='%s' --enable-features=%s
 `, view[0].First(), view[0].Number, revoked, chromium.Versions, strings.ReplaceAll(profile.Dir, "'", `'\''`), chromium.Features)

@@ -12,7 +12,6 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/lantern-trust/lantern/internal/base/pace"
-	"github.com/lantern-trust/lantern/internal/lab/population"
 	"github.com/lantern-trust/lantern/internal/lab/record"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 	"github.com/lantern-trust/lantern/request"
@@ -92,7 +91,7 @@ func (v *vantage) resolve(query *dns.Msg, udp bool) (*dns.Msg, time.Duration) {
 	reply, delay := v.lookUp(query, udp)
 	if reply != nil && isDenial(reply) {
 		// Without it, the asker could not tell the answer from an unfinished one (RFC 2308).
-		const zone = population.Suffix + "."
+		zone := topLevel(canonical(query.Question[0].Name)) + "."
 		reply.Ns = []dns.RR{&dns.SOA{Hdr: header(zone, dns.TypeSOA), Ns: "ns." + zone, Mbox: "lab." + zone, Minttl: ttl}}
 	}
 	return reply, late + delay
@@ -115,7 +114,7 @@ func (v *vantage) lookUp(query *dns.Msg, udp bool) (*dns.Msg, time.Duration) {
 		reply.Rcode = dns.RcodeServerFailure
 	} else if at := v.visit(name); at != nil {
 		return at.resolve(reply, udp)
-	} else if !underTest(name) {
+	} else if !v.zone.serves(name) {
 		reply.Rcode = dns.RcodeRefused
 	} else if w := v.world.Load(); w == nil || !w.IsDomain(name) {
 		v.zone.resolve(reply, v.hosts.machines[0])
@@ -123,7 +122,7 @@ func (v *vantage) lookUp(query *dns.Msg, udp bool) (*dns.Msg, time.Duration) {
 	return reply, 0
 }
 
-func underTest(name string) bool { return strings.HasSuffix("."+name, "."+population.Suffix) }
+func topLevel(name string) string { return name[strings.LastIndexByte(name, '.')+1:] }
 
 func (v *visit) resolve(reply *dns.Msg, udp bool) (*dns.Msg, time.Duration) {
 	owner, qtype := reply.Question[0].Name, reply.Question[0].Qtype

@@ -137,6 +137,7 @@ func TestUsersRecords(t *testing.T) {
 		t.Errorf("the answer is %v, want an alias and one value", answer)
 	}
 	check(t, remote.AddRecord("loop.test CNAME loop.test"))
+	check(t, remote.AddRecord("www.example.org A 127.0.0.1"))
 	check(t, remote.BreakResolver(2, true))
 	for _, c := range []struct {
 		operator int
@@ -144,6 +145,7 @@ func TestUsersRecords(t *testing.T) {
 		rcode    int
 	}{
 		{1, "test", dns.RcodeSuccess}, {1, "nobody.test", dns.RcodeNameError}, {1, "example.com", dns.RcodeRefused},
+		{1, "www.example.org", dns.RcodeSuccess}, {1, "org", dns.RcodeSuccess}, {1, "other.org", dns.RcodeNameError},
 		{1, "loop.test", dns.RcodeServerFailure}, {2, "acme.test", dns.RcodeServerFailure},
 	} {
 		if got := ask(t, n, c.operator, c.name, dns.TypeA).Rcode; got != c.rcode {
@@ -157,7 +159,7 @@ func TestBadCommandsAreRefused(t *testing.T) {
 	remote := Remote{n.URL()}
 	_, unknownSite := remote.Shown(t.Context(), []population.Serial{population.NewSerial(1, 0)})
 	for want, err := range map[string]error{
-		"not a name under .test": remote.AddRecord("example.com TXT x"),
+		"is not a DNS name":      remote.Point(Host{Name: "a..test", HTTP: "127.0.0.1:80"}),
 		"is not a record":        remote.AddRecord("a.test NOSUCH x"),
 		"$INCLUDE":               remote.AddRecord("$INCLUDE zone"),
 		"one line":               remote.AddRecord("a.test TXT x\nb.test TXT y"),

@@ -41,6 +41,7 @@ type zone struct {
 	mu      sync.RWMutex
 	hosts   map[string]Host
 	records map[string][]dns.RR // by lower-case owner, without the final dot
+	tops    map[string]bool     // the top-level domains of all that was ever set
 }
 
 // Point sends the operators' checks of a name to a user's server.
@@ -55,6 +56,7 @@ func (n *Internet) Point(h Host) error {
 	if z.hosts == nil {
 		z.hosts = make(map[string]Host)
 	}
+	z.open(h.Name)
 	if z.hosts[h.Name] = h; h.HTTP == "" && h.TLS == "" {
 		delete(z.hosts, h.Name)
 	}
@@ -78,6 +80,7 @@ func (z *zone) edit(line string, present bool) error {
 		z.records = make(map[string][]dns.RR)
 	}
 	owner := canonical(rr.Header().Name)
+	z.open(owner)
 	records := slices.DeleteFunc(z.records[owner], func(old dns.RR) bool { return dns.IsDuplicate(old, rr) })
 	if present {
 		records = append(records, rr)
@@ -104,8 +107,8 @@ func parseRecord(line string) (dns.RR, error) {
 func canonical(name string) string { return strings.TrimSuffix(strings.ToLower(name), ".") }
 
 func checkOwner(name string) error {
-	if _, ok := dns.IsDomainName(name); !ok || !underTest(name) {
-		return fmt.Errorf("%q is not a name under .%s", name, population.Suffix)
+	if _, ok := dns.IsDomainName(name); !ok {
+		return fmt.Errorf("%q is not a DNS name", name)
 	}
 	return nil
 }
@@ -115,6 +118,21 @@ func checkTarget(address string) error {
 		return fmt.Errorf("%q is not a loopback address and port, such as 127.0.0.1:8080", address)
 	}
 	return nil
+}
+
+// open makes the resolvers answer under a name's top-level domain. It needs mu.
+func (z *zone) open(name string) {
+	if z.tops == nil {
+		z.tops = make(map[string]bool)
+	}
+	z.tops[topLevel(name)] = true
+}
+
+// serves reports whether the resolvers answer for a name. They never ask others.
+func (z *zone) serves(name string) bool {
+	z.mu.RLock()
+	defer z.mu.RUnlock()
+	return topLevel(name) == population.Suffix || z.tops[topLevel(name)]
 }
 
 // host returns the host with the longest name that name is equal to or under.
@@ -162,7 +180,7 @@ func (z *zone) lookup(name string, qtype uint16) (records []dns.RR, alias *dns.C
 			alias = cname
 		}
 	}
-	return records, alias, z.records[name] != nil || name == population.Suffix
+	return records, alias, z.records[name] != nil || name == topLevel(name)
 }
 
 // forward passes a web request to the user's server, with its Host unchanged.

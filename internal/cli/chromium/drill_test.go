@@ -1,0 +1,220 @@
+//go:build drill
+
+package chromium_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/cli/chromium"
+	"github.com/lantern-trust/lantern/internal/lab/labtest"
+	"github.com/lantern-trust/lantern/internal/lab/process"
+	"github.com/lantern-trust/lantern/internal/lab/rig"
+	"github.com/lantern-trust/lantern/internal/lab/sites"
+	"github.com/lantern-trust/lantern/internal/log/logclient"
+	"github.com/lantern-trust/lantern/internal/log/logtest"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/mtctls"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/window"
+)
+
+const (
+	goodSite   = "www.example.com"
+	forgedSite = "pay.example.com" // as long as goodSite
+	narrowSite = "five.example.org"
+)
+
+// TestFromOrderToPage has certbot order certificates from a real cluster, mtctls
+// serve them from certbot's folder, and an unmodified Chromium open the sites.
+func TestFromOrderToPage(t *testing.T) {
+	requireVersion(t)
+	lab := labtest.Start(t, labtest.Options{TLS: true, Scenario: "[consortium]\nperiod = \"2s\"\nwindow = 336"})
+	var good, narrow string
+	var orders sync.WaitGroup
+	orders.Go(func() { good = order(t, lab, sites.Host{Name: goodSite}) })
+	orders.Go(func() { narrow = order(t, lab, sites.Host{Name: narrowSite, LieTo: policy.Set(0).With(6).With(7)}) })
+	if orders.Wait(); t.Failed() {
+		return
+	}
+	selector := new(mtctls.Selector)
+	logtest.Must(t, selector.Watch(t.Context(), func(err error) { t.Error(err) }, good, narrow))
+	genuine := load(t, good, goodSite)
+	logtest.Must(t, selector.Add(forge(t, genuine.Certificate[0])))
+	server := serve(t, lab.Policy, selector)
+
+	// The source withholds the signatures of one of narrowSite's five validators.
+	// It is one that goodSite can spare, so that the two differ only in that.
+	parsed, err := mtc.ParseCertificate(genuine.Certificate[0])
+	logtest.Must(t, err)
+	if policy.Set(parsed.Validators).Len() <= lab.Policy.Quorum {
+		t.Fatalf("only operators %v validated %s", policy.Set(parsed.Validators), goodSite)
+	}
+	profile := t.TempDir()
+	heads(t, lab, profile, "signing validators: 1.", "--source", withholding(t, lab, 1))
+	details := browse(t, profile, server, map[string]string{forgedSite: "ERR_CERT_AUTHORITY_INVALID", narrowSite: "ERR_CERT_REVOKED"})
+	// Without the issuer, the error would be the same and the detail another.
+	if !bytes.Contains(details, []byte("VerifySignedData failed")) {
+		t.Error("Chromium did not refuse the forgery for its proof")
+	}
+
+	heads(t, lab, profile, "signing validators: 0.")
+	browse(t, profile, server, map[string]string{forgedSite: "ERR_CERT_AUTHORITY_INVALID", narrowSite: ""})
+}
+
+// requireVersion fails for a browser that may read another draft.
+func requireVersion(t *testing.T) {
+	out, err := exec.Command("chromium", "--version").Output()
+	logtest.Must(t, err)
+	major := regexp.MustCompile(`Chromium (\d+)\.`).FindSubmatch(out)
+	if major == nil || !slices.Contains(strings.Fields(chromium.Versions), string(major[1])) {
+		t.Fatalf("profiles are written for Chromium %s, and this is %s. See journal/browser.md for what a later one needs", chromium.Versions, out)
+	}
+}
+
+// order returns certbot's folder of live certificates.
+func order(t *testing.T, lab *rig.Rig, host sites.Host) string {
+	var ports process.Ports
+	defer ports.Close()
+	address, err := ports.Reserve()
+	if host.HTTP = address; err == nil {
+		err = lab.Sites.Point(host)
+	}
+	if err != nil {
+		t.Error(err)
+		return ""
+	}
+	dir := t.TempDir()
+	ip, port, _ := net.SplitHostPort(address)
+	certbot := exec.CommandContext(t.Context(), "certbot", "certonly", "--server", lab.Operator(1).ACME, "-d", host.Name,
+		"--standalone", "--http-01-address", ip, "--http-01-port", port, "--non-interactive", "--agree-tos",
+		"--register-unsafely-without-email", "--config-dir", dir, "--work-dir", dir, "--logs-dir", dir)
+	certbot.Env = []string{"PATH=" + os.Getenv("PATH"), "REQUESTS_CA_BUNDLE=" + lab.TLSRoot}
+	if out, err := certbot.CombinedOutput(); err != nil {
+		t.Errorf("certbot: %v\n%s", err, out)
+	}
+	return filepath.Join(dir, "live")
+}
+
+func load(t *testing.T, live, name string) tls.Certificate {
+	c, err := tls.LoadX509KeyPair(filepath.Join(live, name, "cert.pem"), filepath.Join(live, name, "privkey.pem"))
+	logtest.Must(t, err)
+	return c
+}
+
+// forge puts another name and key into goodSite's certificate, and keeps its proof.
+func forge(t *testing.T, der []byte) tls.Certificate {
+	c, err := mtc.ParseCertificate(der)
+	logtest.Must(t, err)
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	logtest.Must(t, err)
+	spki, err := x509.MarshalPKIXPublicKey(key.Public())
+	logtest.Must(t, err)
+	der = bytes.Replace(bytes.Replace(der, c.PublicKey, spki, 1), []byte(goodSite), []byte(forgedSite), 1)
+	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}
+}
+
+// serve returns the address of an HTTPS server of every site.
+func serve(t *testing.T, p *policy.Policy, selector *mtctls.Selector) string {
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		fmt.Fprintf(w, "<title>Welcome to %s</title>", r.TLS.ServerName)
+	}))
+	server.Listener = tls.NewListener(mtctls.Listener(p, server.Listener), &tls.Config{GetCertificate: selector.GetCertificate})
+	server.Config.ErrorLog = log.New(io.Discard, "", 0)
+	server.Start()
+	t.Cleanup(server.Close)
+	return server.Listener.Addr().String()
+}
+
+// withholding returns the URL of a source whose view lacks an operator's signatures.
+func withholding(t *testing.T, lab *rig.Rig, operator int) string {
+	honest := lab.Operator(1).URL
+	client, err := logclient.New(honest, lab.Policy, nil)
+	logtest.Must(t, err)
+	var view window.View
+	logtest.Eventually(t, "all have signed", func() bool {
+		view, err = client.View(t.Context())
+		return err == nil && view[0].Signers() == lab.Policy.Members()
+	})
+	view[0].Signatures = slices.DeleteFunc(view[0].Signatures, func(s window.Signature) bool { return s.Operator == operator })
+	target, err := url.Parse(honest)
+	logtest.Must(t, err)
+	mux := http.NewServeMux()
+	mux.Handle(api.PathBatches+"/", httputil.NewSingleHostReverseProxy(target))
+	mux.HandleFunc(api.PathView, func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(view.Marshal()) })
+	return logtest.Serve(t, mux)
+}
+
+func heads(t *testing.T, lab *rig.Rig, profile, want string, args ...string) {
+	t.Helper()
+	args = append([]string{"heads", "--policy", lab.PolicyPath, "--chromium", profile}, args...)
+	if out, err := exec.Command(lab.Lantern, args...).CombinedOutput(); err != nil || !bytes.Contains(out, []byte(want)) {
+		t.Fatalf("lantern heads ended with %v, and must say %q:\n%s", err, want, out)
+	}
+}
+
+// browse starts Chromium, and waits until goodSite loads, which shows that it has
+// read the profile. Each other site must then fail with the given error, or load
+// if that is empty. It returns the browser's network log.
+func browse(t *testing.T, profile, server string, want map[string]string) []byte {
+	t.Helper()
+	netLog := filepath.Join(t.TempDir(), "net.json")
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	ctx, stop := chromedp.NewExecAllocator(ctx, chromedp.ExecPath("chromium"), chromedp.Headless, chromedp.NoSandbox,
+		chromedp.NoFirstRun, chromedp.UserDataDir(profile), chromedp.Flag("no-proxy-server", true),
+		chromedp.Flag("enable-features", chromium.Features), chromedp.Flag("log-net-log", netLog),
+		chromedp.Flag("host-resolver-rules", fmt.Sprintf("MAP *.example.com %[1]s, MAP *.example.org %[1]s, MAP * ~NOTFOUND", server)))
+	defer stop()
+	ctx, stopTab := chromedp.NewContext(ctx)
+	defer stopTab()
+	open := func(name string) error {
+		if _, err := chromedp.Run(ctx, chromedp.Navigate("https://"+name+"/")); err != nil {
+			return err
+		}
+		title, err := chromedp.Run(ctx, chromedp.Title())
+		if err == nil && title != "Welcome to "+name {
+			err = fmt.Errorf("the page's title is %q", title)
+		}
+		return err
+	}
+	var err error
+	if !pace.Poll(ctx, 200*time.Millisecond, func() bool { err = open(goodSite); return err == nil }) {
+		t.Fatalf("%s: %v", goodSite, err)
+	}
+	for name, code := range want {
+		if err := open(name); (err == nil) != (code == "") || !strings.Contains(fmt.Sprint(err), code) {
+			t.Errorf("%s: got %v, want %q", name, err, code)
+		}
+	}
+	logtest.Must(t, chromedp.Cancel(ctx))
+	details, err := os.ReadFile(netLog)
+	logtest.Must(t, err)
+	return details
+}
