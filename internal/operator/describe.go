@@ -142,8 +142,11 @@ func (d *describer) addEntry(s *api.Status, o settled, key []byte) error {
 }
 
 func rejection(operators, quorum int, f tally.Finding) string {
-	return fmt.Sprintf("%d of the %d operators validated the request, and %d must. %d said no, and %d gave no verdict in time.",
-		f.Yes.Len(), operators, quorum, len(f.No), operators-f.Yes.Len()-len(f.No))
+	text := fmt.Sprintf("%d of the %d operators validated the request, and %d must. %d said no", f.Yes.Len(), operators, quorum, len(f.No))
+	if len(f.No) > operators-quorum {
+		return text + ", which settles it."
+	}
+	return fmt.Sprintf("%s, and %d gave no verdict in time.", text, operators-f.Yes.Len()-len(f.No))
 }
 
 func errFetching() error {

@@ -24,6 +24,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/operator/config"
 	"github.com/lantern-trust/lantern/internal/operator/driver"
 	"github.com/lantern-trust/lantern/internal/operator/peer"
+	"github.com/lantern-trust/lantern/internal/operator/triage"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/internal/storage/datadir"
@@ -47,6 +48,7 @@ type Operator struct {
 	store     *logstore.Store
 	network   *peer.Network
 	validator *validate.Validator
+	record    *triage.Record
 	acme      *acme.Service
 	evidence  *cabinet
 	metrics   *prometheus.Registry
@@ -101,6 +103,7 @@ func Open(c *config.Config, log *slog.Logger, wrap Parts) (_ *Operator, err erro
 	if o.validator, err = validate.New(p, c.Validation, wrap.Disk, o.dir.Observations, log); err != nil {
 		return nil, err
 	}
+	o.record = triage.New()
 	if err = o.openACME(wrap, id.Keys.Secret("ACME seals")); err != nil {
 		return nil, err
 	}

@@ -82,7 +82,7 @@ func (o *Operator) runSession(ctx context.Context) error {
 	cores := runtime.GOMAXPROCS(0)
 	n, log, err := driver.Open(node.Config{
 		Policy: o.policy, Self: o.number, Keys: o.parts.keys,
-		Rate: o.intakeRate(), Boot: rand.Uint64() | 1, Log: o.log,
+		Boot: rand.Uint64() | 1, Log: o.log,
 	}, o.parts.wal, o.parts.now())
 	if err != nil {
 		return err
@@ -125,7 +125,7 @@ func (s *session) loop() error {
 			input()
 		}
 		s.node.Tick(s.parts.now())
-		s.node.SetImpaired(s.validator.Failing())
+		s.node.SetCapacity(s.validator.Capacity())
 		ready := s.node.Advance()
 		timer.Reset(ready.Wait)
 		if err := driver.Apply(ready, world{s}); err != nil {
@@ -155,7 +155,7 @@ func (s *session) updateView() {
 	last := now.Outcomes.Last()
 	published := last != old.Outcomes.Last()
 	news := published || now.Recovering != old.Recovering
-	if news || now.Confirmed != old.Confirmed || now.Closed != old.Closed {
+	if news || now.Confirmed != old.Confirmed || now.Closed != old.Closed || now.Pressure != old.Pressure {
 		s.view.Store(new(now))
 		s.confirmation.notify()
 	}

@@ -44,20 +44,6 @@ type answer struct {
 	err     error
 }
 
-// Refusal implements frontdoor.Issuer.
-func (o *Operator) Refusal(requests int) error {
-	s, err := o.ready()
-	if err == nil {
-		closed := s.view.Load().Closed
-		if closed.Reason == "" {
-			return nil
-		}
-		err = retry(&closed)
-	}
-	o.counters.submitted(requests, nil)
-	return err
-}
-
 // Submit implements frontdoor.Issuer.
 func (o *Operator) Submit(ctx context.Context, requests []*request.Request) (receipts []*request.Receipt, _ error) {
 	defer func() { o.counters.submitted(len(requests), receipts) }()

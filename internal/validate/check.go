@@ -65,7 +65,8 @@ func (c *check) enqueue() {
 	}
 	pools := v.prompt
 	if c.addresses != nil {
-		if ticket.Target = v.hostKey(c.addresses); c.silences > 0 {
+		ticket.Target = v.hostKey(c.addresses)
+		if c.silences > 1 || c.silences > 0 && !o.promising {
 			pools = v.patient
 		}
 		pools.visits.Add(c, ticket)
@@ -73,7 +74,8 @@ func (c *check) enqueue() {
 	}
 	// Name servers fail for many names at once, and a lookup takes no socket. So its
 	// first retry does not queue with the names that are silent for good.
-	if ticket.Target = v.domainKey(c.name()); c.silences > 1 {
+	ticket.Target = v.domainKey(c.name())
+	if c.silences > 1 {
 		pools = v.patient
 	}
 	pools.lookups.Add(c, ticket)

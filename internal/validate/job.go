@@ -35,6 +35,9 @@ type Job struct {
 	Batch uint64
 	// Reserve puts the job behind the others of its batch.
 	Reserve bool
+	// Promising says that another operator has passed it. It is then worth checking
+	// all of its names at once, ahead of jobs that may be junk.
+	Promising bool
 	// CAAOnly renews a yes that this operator has given. The challenge is not
 	// tried again, since its response has come down.
 	CAAOnly bool
@@ -68,7 +71,7 @@ type stage uint32
 
 const (
 	live    stage = iota // a challenge, for which a client is waiting
-	begun                // the other names of a job whose first has passed
+	begun                // a job of which a name has passed, here or elsewhere
 	fresh                // a job's first name, and retries
 	reserve              // a job that other operators take first
 	stages
@@ -78,8 +81,11 @@ const (
 func cohort(batch uint64, s stage) uint32 { return uint32(batch)*uint32(stages) + uint32(s) }
 
 func (j *Job) cohort() uint32 {
-	if j.Reserve {
+	switch {
+	case j.Reserve:
 		return cohort(j.Batch, reserve)
+	case j.Promising:
+		return cohort(j.Batch, begun)
 	}
 	return cohort(j.Batch, fresh)
 }
@@ -112,7 +118,11 @@ func (a *arrival) Run(ctx context.Context) schedule.Signal {
 	if o == nil {
 		return schedule.NoSignal
 	}
-	return o.begin().Run(ctx)
+	first := o.begin()
+	if o.promising {
+		o.queueOthers()
+	}
+	return first.Run(ctx)
 }
 
 // open returns the job's order, or nil if it has refused it.
@@ -130,7 +140,7 @@ func (a *arrival) open() *order {
 func (v *Validator) orderOf(job *Job) (*order, request.Verdict) {
 	r := job.Request
 	o := &order{
-		v: v, id: job.ID, batch: r.Batch, names: r.Names, method: r.Method, caaOnly: job.CAAOnly, key: sha256.Sum256(r.Key),
+		v: v, id: job.ID, batch: r.Batch, names: r.Names, method: r.Method, promising: job.Promising, caaOnly: job.CAAOnly, key: sha256.Sum256(r.Key),
 		turns: maphash.Bytes(v.seed, r.Account), cohort: job.cohort(), chance: job.Batch,
 		timeout: v.config.Timeout.Duration, need: job.Need, done: job.Done,
 	}

@@ -39,6 +39,7 @@ type order struct {
 	need       func() Need
 	done       func(request.Verdict)
 	method     request.Method
+	promising  bool
 	caaOnly    bool
 	methods    []request.Method     // by name, of a finalized ACME order
 	link       *observe.Observation // likewise: what ties it to its challenges

@@ -97,7 +97,7 @@ func (p *process) start() {
 	if p.liar != nil {
 		l.keys = p.liar.Keyring()
 	}
-	c := node.Config{Policy: r.policy, Self: p.number, Keys: l.keys, Rate: r.rate, Boot: r.rand.Uint64() | 1, Log: p.logger()}
+	c := node.Config{Policy: r.policy, Self: p.number, Keys: l.keys, Boot: r.rand.Uint64() | 1, Log: p.logger()}
 	var err error
 	p.reading("a start", func() error {
 		l.node, l.wal, err = driver.Open(c, p.disk, p.clock())
@@ -197,7 +197,11 @@ func (l *life) step() {
 	for _, input := range inputs {
 		input()
 	}
-	l.node.SetImpaired(l.knowsBlind && r.now < l.blindUntil)
+	if l.knowsBlind && r.now < l.blindUntil {
+		l.node.SetCapacity(0)
+	} else {
+		l.node.SetCapacity(r.rate)
+	}
 	ready := l.node.Advance()
 	if err := driver.Apply(ready, world{l}); l.alive() && err != nil {
 		l.fail(err)

@@ -27,6 +27,12 @@ type Issuer interface {
 	// Refusal refuses a number of requests unseen, with an *api.RetryError, if
 	// Submit would take none just now. It costs next to nothing.
 	Refusal(requests int) error
+	// Admit refuses a request by its sender's record, with an *api.RetryError, if
+	// there is no room for the likes of it. It costs less than checking a signature.
+	Admit(from source.Source, account []byte, names []string) error
+	// Claim returns, for each request whose proof is good, nil or else an
+	// *api.RetryError that says that its host has no room. It takes up to a second.
+	Claim(ctx context.Context, from source.Source, reqs []*request.Request) []error
 	// Submit takes 1 to api.MaxBulk requests whose proofs the caller has
 	// verified, and waits for their receipts, in order. Each must be in date:
 	// t <= open batch < t+k-1. Its error is an *api.RetryError, and a nil

@@ -35,7 +35,8 @@ func (d *door) submit(r *http.Request, body []byte) (any, error) {
 	defer d.requests.Return(from, count)
 
 	out := &api.SubmitResponse{Results: make([]api.SubmitResult, count)}
-	good, places, err := d.screenAll(r.Context(), in.Requests, out.Results)
+	good, places, err := d.screenAll(r.Context(), from, in.Requests, out.Results)
+	good, places = d.claim(r.Context(), from, good, places, out.Results)
 	if err != nil || len(good) == 0 {
 		return out, err
 	}
@@ -54,6 +55,20 @@ func (d *door) submit(r *http.Request, body []byte) (any, error) {
 		}
 	}
 	return out, nil
+}
+
+// claim leaves out the requests whose hosts have no room, and fills in their results.
+func (d *door) claim(ctx context.Context, from source.Source, reqs []*request.Request, places []int, results []api.SubmitResult) ([]*request.Request, []int) {
+	kept := 0
+	for n, err := range d.issuer.Claim(ctx, from, reqs) {
+		if err != nil {
+			results[places[n]].Problem = api.NewProblem(err)
+			continue
+		}
+		reqs[kept], places[kept] = reqs[n], places[n]
+		kept++
+	}
+	return reqs[:kept], places[:kept]
 }
 
 // forward submits requests, and charges their source for those that get receipts.
@@ -83,7 +98,7 @@ func (d *door) forward(ctx context.Context, from source.Source, reqs []*request.
 // screenAll returns the requests that may go to the issuer, and their places
 // in encoded. It fills in the results of the others, and all IDs. It stops
 // when the issuer closes, or the caller has gone, as one that has failed over will have.
-func (d *door) screenAll(ctx context.Context, encoded [][]byte, results []api.SubmitResult) (good []*request.Request, places []int, err error) {
+func (d *door) screenAll(ctx context.Context, from source.Source, encoded [][]byte, results []api.SubmitResult) (good []*request.Request, places []int, err error) {
 	i := 0
 	for chunk := range slices.Chunk(encoded, turn) {
 		if err := d.issuer.Refusal(len(encoded)); err != nil {
@@ -97,7 +112,7 @@ func (d *door) screenAll(ctx context.Context, encoded [][]byte, results []api.Su
 		}
 		for _, b := range chunk {
 			var r *request.Request
-			if r, results[i] = d.screen(verifier, b); r != nil {
+			if r, results[i] = d.screen(verifier, from, b); r != nil {
 				good, places = append(good, r), append(places, i)
 			}
 			i++
@@ -108,13 +123,17 @@ func (d *door) screenAll(ctx context.Context, encoded [][]byte, results []api.Su
 }
 
 // screen returns the request if it is good. The cheap checks come first.
-func (d *door) screen(verifier *request.Verifier, encoded []byte) (*request.Request, api.SubmitResult) {
+func (d *door) screen(verifier *request.Verifier, from source.Source, encoded []byte) (*request.Request, api.SubmitResult) {
 	r, err := request.Parse(encoded)
 	if err != nil {
 		return nil, api.SubmitResult{Problem: malformed("%v", err)}
 	}
 	result := api.SubmitResult{ID: r.ID(d.policy)}
 	if result.Problem = d.checkDate(r); result.Problem != nil {
+		return nil, result
+	}
+	if err := d.issuer.Admit(from, r.Account, r.Names); err != nil {
+		result.Problem = api.NewProblem(err)
 		return nil, result
 	}
 	if err := verifier.Verify(r, result.ID); err != nil {

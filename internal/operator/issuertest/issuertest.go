@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/source"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/operator/keys"
@@ -62,6 +63,14 @@ func New(t testing.TB, template policy.Policy) *Issuer {
 
 // Refusal implements frontdoor.Issuer.
 func (i *Issuer) Refusal(int) error { return nil }
+
+// Admit implements frontdoor.Issuer.
+func (i *Issuer) Admit(source.Source, []byte, []string) error { return nil }
+
+// Claim implements frontdoor.Issuer.
+func (i *Issuer) Claim(_ context.Context, _ source.Source, reqs []*request.Request) []error {
+	return make([]error, len(reqs))
+}
 
 // Submit packs the requests into one parcel, which the first five operators hold.
 func (i *Issuer) Submit(_ context.Context, reqs []*request.Request) ([]*request.Receipt, error) {

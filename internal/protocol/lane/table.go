@@ -85,6 +85,14 @@ func (t *Table) len() uint64 { return uint64(len(t.pages)*tablePage - len(t.free
 // Objections returns each operator's latest no on a request.
 func (t *Table) Objections(s Slot) []Objection { return slices.Clone(t.objections[s]) }
 
+// Objectors returns the operators that have said no to a request, finally or not.
+func (t *Table) Objectors(s Slot) (operators policy.Set) {
+	for _, o := range t.objections[s] {
+		operators = operators.With(o.Operator)
+	}
+	return operators
+}
+
 // Object notes a no.
 func (t *Table) Object(s Slot, o Objection) {
 	r := t.At(s)

@@ -31,26 +31,25 @@ func (s *stage) decideAsItStands() {
 }
 
 func TestHoldsCountTowardsTheBacklogAtOnce(t *testing.T) {
-	for impaired, want := range map[bool]int{false: 200, true: impairedBacklog} {
+	for capacity, want := range map[int]int{40: 200, 0: impairedBacklog} {
 		s := newStage(t, policy.Policy{Period: 10 * time.Second})
-		s.Rate = 40
 		s.recover()
-		s.SetImpaired(impaired)
+		s.SetCapacity(capacity)
 		for range 3 * lane.MaxHolds {
 			p := s.offered(1)
 			p.proofs = sound
 			s.intake.ask(p)
 		}
 		s.writer.flush()
-		if held := int(s.lanes.Tip(s.Self, 0).Load.Held); held != want || s.checks.backlog.total != want {
-			t.Errorf("impaired %v: %d are held and %d wait, want %d", impaired, held, s.checks.backlog.total, want)
+		if held := int(s.lanes.Tip(s.Self, 0).Load.Held); held != want || s.checks.backlog.names != want {
+			t.Errorf("capacity %v: %d are held and %d wait, want %d", capacity, held, s.checks.backlog.names, want)
 		}
 	}
 }
 
 func TestLateHoldNeedsTimeOrVerdicts(t *testing.T) {
 	s := newStage(t, policy.Policy{})
-	s.Rate = 1
+	s.SetCapacity(1)
 	lapses, passes := s.offered(1), s.offered(1)
 	write := func(c lane.Record) { s.Receive(c.Operator, &message.Message{Body: lanetest.Record(s.Policy, nil, c)}) }
 	expect := func(when string, lane uint64, p *parcel, want bool) {

@@ -1,9 +1,9 @@
 package node
 
 import (
-	"encoding/binary"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
 	"github.com/lantern-trust/lantern/policy"
@@ -27,13 +27,18 @@ type Check struct {
 	Batch   uint64 // of its first chance
 	// Reserve says that other operators take it first.
 	Reserve bool
+	// Promising says that another operator has passed it.
+	Promising bool
 
 	need     atomic.Int32
 	slot     lane.Slot
 	sender   uint8
-	vouched  bool // if not, it may be junk that only liars hold, and is never urgent
-	objected bool // it has given a passing no
-	counted  bool // it is in the backlog
+	names    uint8 // its weight in the backlog
+	withheld bool  // from the validator, until the scouts have spoken
+	overdue  bool  // they have had their time
+	vouched  bool  // if not, it may be junk that only liars hold, and is never urgent
+	objected bool  // it has given a passing no
+	counted  bool  // it is in the backlog
 }
 
 // Need says how much the verdict still matters. Any goroutine may ask.
@@ -46,29 +51,36 @@ type checks struct {
 	signer *signer
 	lanes  *lanes
 	carry  *carry
+	turns  *turns
 	// hasRoom reports whether a front door's parcel could be held just now.
 	hasRoom func(door int) bool
 
 	bySlot []*Check
 	queue  []*parcel // wanted, and not yet examined
 
-	backlog  backlog
-	verdicts [2]int // given in this batch, and in the last
+	waits   []wait // oldest first
+	backlog backlog
 
 	// The verdicts that wait for this operator's next record.
 	yes []request.ID
 	no  []lane.Refusal
 }
 
-// A backlog counts the urgent checks that have no verdict.
+// A backlog counts the urgent checks that have no verdict, and their names.
 type backlog struct {
-	total  int
-	byDoor [policy.MaxOperator + 1]int
+	checks, names int
+	byDoor        [policy.MaxOperator + 1]int // names
 }
 
-func (b *backlog) add(door, checks int) {
-	b.total += checks
-	b.byDoor[door] += checks
+func (b *backlog) add(door, names int) {
+	b.names += names
+	b.byDoor[door] += names
+}
+
+// A wait is the head start that one parcel's scouts have.
+type wait struct {
+	until time.Time
+	slots []lane.Slot
 }
 
 type proofState uint8
@@ -127,6 +139,10 @@ func (cs *checks) examine() {
 	if cs.peers.recovering() {
 		return
 	}
+	if cs.turns.callRoll() {
+		cs.reviewAll()
+	}
+	defer cs.endWaits()
 	for _, p := range cs.queue {
 		if cs.lanes.parcels[p.Name] != p {
 			continue
@@ -151,9 +167,6 @@ func (cs *checks) promote(p *parcel) {
 	for _, slot := range p.Slots {
 		if c := cs.at(slot); c != nil && !c.vouched && cs.lanes.vouched(p) {
 			c.vouched = true
-			if !c.objected {
-				cs.count(c)
-			}
 			cs.review(slot)
 		}
 	}
@@ -169,7 +182,33 @@ func (cs *checks) lacksCheck(slot lane.Slot) bool {
 		return false
 	}
 	r := cs.lanes.At(slot)
-	return cs.at(slot) == nil && !(r.Yes | r.No).Has(cs.Self)
+	return cs.at(slot) == nil && !cs.isMoot(r)
+}
+
+// isMoot reports whether this operator has had its last word, or f+1 have said no for good.
+func (cs *checks) isMoot(r *lane.Request) bool {
+	return (r.Yes | r.No).Has(cs.Self) || (r.No&^r.Yes).Len() > cs.Policy.Faults()
+}
+
+// uncounted returns the names that a hold of a parcel would add to the backlog.
+func (cs *checks) uncounted(p *parcel) (names int) {
+	for i, slot := range p.Slots {
+		if c := cs.at(slot); c != nil && !c.vouched {
+			names += int(c.names)
+		} else if cs.lacksCheck(slot) {
+			names += int(p.weight(i))
+		}
+	}
+	return names
+}
+
+// weight returns the names that a request leaves to be checked, as far as is known.
+// An ACME order's were checked before it was finalized.
+func (p *parcel) weight(position int) uint8 {
+	if p.requests == nil || p.requests[position] == nil || p.requests[position].Method == request.ACME {
+		return 1
+	}
+	return uint8(len(p.requests[position].Names))
 }
 
 func (cs *checks) at(slot lane.Slot) *Check {
@@ -180,36 +219,51 @@ func (cs *checks) at(slot lane.Slot) *Check {
 }
 
 func (cs *checks) begin(p *parcel) {
+	next, turn := cs.signer.next(), cs.turns.turnAt(p)
 	// What this operator had no room to hold must not overtake what it has promised.
-	reserve := cs.inReserve(p) || p.heldTo == 0 && !cs.hasRoom(p.Sender)
-	next := cs.signer.next()
+	last := turn == reserve || p.heldTo == 0 && !cs.hasRoom(p.Sender)
+	headStart := cs.turns.headStart(max(p.Batch, next))
 	for i, slot := range p.Slots {
-		if p.requests[i] == nil || !cs.needsCheck(p, slot) {
+		r := p.requests[i]
+		if r == nil || !cs.needsCheck(p, slot) {
 			continue
 		}
 		c := &Check{
-			ID: p.IDs[i], Request: p.requests[i], Batch: max(p.Batch, next), Reserve: reserve,
-			slot: slot, sender: uint8(p.Sender), vouched: cs.lanes.vouched(p),
+			ID: p.IDs[i], Request: r, Batch: max(p.Batch, next), Reserve: last,
+			slot: slot, sender: uint8(p.Sender), names: p.weight(i), vouched: cs.lanes.vouched(p),
 		}
 		if cs.lanes.IsTallied(slot) {
 			c.Batch = next - 1
 		}
+		c.withheld = turn != scout && headStart > 0 && !cs.lanes.IsTallied(slot) && r.Method != request.ACME
+		if !c.withheld {
+			cs.ready.Checks = append(cs.ready.Checks, c)
+		}
 		cs.bySlot = append(cs.bySlot, make([]*Check, max(0, int(slot)+1-len(cs.bySlot)))...)
-		cs.bySlot[slot], cs.ready.Checks = c, append(cs.ready.Checks, c)
-		cs.count(c)
+		cs.bySlot[slot] = c
 		cs.review(slot)
+	}
+	if turn != scout && headStart > 0 {
+		w := wait{cs.now.Add(headStart), p.Slots}
+		at := len(cs.waits)
+		for at > 0 && cs.waits[at-1].until.After(w.until) {
+			at--
+		}
+		cs.waits = slices.Insert(cs.waits, at, w)
 	}
 	p.wanted, p.requests = false, nil
 }
 
-// inReserve reports whether this operator puts a parcel behind the rest of its
-// batch. The parcel's name picks a quorum of the last window's signers to go
-// first. When CPU is short, the others then mostly find it decided; if all took
-// the same order, all would do the same work.
-func (cs *checks) inReserve(p *parcel) bool {
-	team := cs.signer.team()
-	rank := slices.Index(slices.Collect(team.All()), cs.Self)
-	return rank >= 0 && (rank+int(binary.BigEndian.Uint16(p.Name[:])))%team.Len() >= cs.Policy.Quorum
+// endWaits stops waiting for the scouts that have had their time.
+func (cs *checks) endWaits() {
+	for ; len(cs.waits) > 0 && cs.due(cs.waits[0].until); cs.waits = cs.waits[1:] {
+		for _, slot := range cs.waits[0].slots {
+			if c := cs.at(slot); c != nil && c.withheld {
+				c.overdue = true
+				cs.review(slot)
+			}
+		}
+	}
 }
 
 func (cs *checks) verdict(c *Check, v request.Verdict) {
@@ -217,8 +271,7 @@ func (cs *checks) verdict(c *Check, v request.Verdict) {
 		return
 	}
 	c.objected = true
-	cs.uncount(c)
-	cs.verdicts[0]++
+	cs.count(c, false)
 	cs.say(c.ID, v)
 }
 
@@ -231,8 +284,6 @@ func (cs *checks) say(id request.ID, v request.Verdict) {
 	v.Detail = request.Printable(v.Detail, request.MaxDetailSize)
 	cs.no = append(cs.no, lane.Refusal{ID: id, Verdict: v})
 }
-
-func (cs *checks) nextBatch() { cs.verdicts = [2]int{0, cs.verdicts[0]} }
 
 // resume takes up the requests that the last batch has left open.
 func (cs *checks) resume(open []reopened) {
@@ -259,16 +310,23 @@ func (cs *checks) review(slot lane.Slot) {
 	if c == nil {
 		return
 	}
-	r, need := cs.lanes.At(slot), Urgent
-	switch {
-	case (r.Yes | r.No).Has(cs.Self), cs.carry.active() && cs.lanes.IsTallied(slot) && !cs.carry.isOpen(slot):
+	r := cs.lanes.At(slot)
+	if cs.isMoot(r) || cs.carry.active() && cs.lanes.IsTallied(slot) && !cs.carry.isOpen(slot) {
 		cs.drop(slot)
 		return
-	case !c.vouched, cs.signer.enough(r.Yes), (r.No &^ r.Yes).Len() > cs.Policy.Faults():
+	}
+	// While f+1 say no, if only for now, all depends on their retries.
+	blocked := !c.objected && (cs.lanes.Objectors(slot)&^r.Yes).Len() > cs.Policy.Faults()
+	need := Urgent
+	if !c.vouched || blocked || cs.turns.enough(r.Yes) {
 		need = Spare
-		cs.uncount(c)
 	}
 	c.need.Store(int32(need))
+	cs.count(c, need == Urgent && !c.objected)
+	if c.withheld && !blocked && (r.Yes != 0 || c.overdue) {
+		c.withheld, c.Promising = false, r.Yes != 0
+		cs.ready.Checks = append(cs.ready.Checks, c)
+	}
 }
 
 func (cs *checks) reviewAll() {
@@ -280,7 +338,7 @@ func (cs *checks) reviewAll() {
 // drop cancels the check of a slot, if there is one.
 func (cs *checks) drop(slot lane.Slot) {
 	if c := cs.at(slot); c != nil {
-		cs.uncount(c)
+		cs.count(c, false)
 		c.need.Store(int32(Unwanted))
 		cs.bySlot[slot] = nil
 	}
@@ -292,16 +350,16 @@ func (cs *checks) dropAll() {
 	}
 }
 
-func (cs *checks) count(c *Check) {
-	if !c.counted {
-		c.counted = true
-		cs.backlog.add(int(c.sender), 1)
+// count puts a check in the backlog, or takes it out.
+func (cs *checks) count(c *Check, counted bool) {
+	if c.counted == counted {
+		return
 	}
-}
-
-func (cs *checks) uncount(c *Check) {
-	if c.counted {
-		c.counted = false
-		cs.backlog.add(int(c.sender), -1)
+	change := -1
+	if counted {
+		change = 1
 	}
+	c.counted = counted
+	cs.backlog.checks += change
+	cs.backlog.add(int(c.sender), change*int(c.names))
 }

@@ -109,7 +109,7 @@ func (g *gossip) beat() {
 func (g *gossip) heartbeatFor(p *remote) *message.Standing {
 	s := &message.Standing{
 		Stamp: message.Stamp{Boot: g.Boot, Serial: g.peers.serial}, Echo: p.heartbeat.Stamp, Clock: g.clock, Lag: p.lag,
-		Recovering: g.peers.recovering(), Busy: g.admission.isBusy(p.number), Published: g.signer.publishedCount(), Height: g.signer.next(),
+		Recovering: g.peers.recovering(), Pressure: g.admission.pressureOn(p.number), Published: g.signer.publishedCount(), Height: g.signer.next(),
 	}
 	for _, tip := range g.lanes.Tips(g.signer.floor(), g.signer.next()+1) {
 		s.Tips = append(s.Tips, message.Tip{Operator: tip.Operator, Batch: tip.Batch, Name: tip.Name})

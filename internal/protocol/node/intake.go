@@ -55,8 +55,10 @@ func (o *offer) has(operator int, batch uint64) bool {
 // fits reports whether a parcel is within its front door's quota for a batch.
 // Two liars then leave a third of each lane to the honest.
 func (in *intake) fits(s shares, c *lane.Parcel, batch uint64) bool {
-	return s[share{c.Sender, batch}]+uint64(c.Cost) <= in.Policy.Capacity/uint64(in.Policy.Faults()+1)
+	return s[share{c.Sender, batch}]+uint64(c.Cost) <= in.quota()
 }
+
+func (in *intake) quota() uint64 { return in.Policy.Capacity / uint64(in.Policy.Faults()+1) }
 
 func (s shares) charge(c *lane.Parcel, batch uint64) { s[share{c.Sender, batch}] += uint64(c.Cost) }
 
@@ -73,10 +75,15 @@ func (in *intake) closed() Refusal {
 		return Refusal{"this operator is catching up with the others", in.pause()}
 	case !in.peers.quorate:
 		return Refusal{"this operator cannot reach a quorum", in.pause()}
-	case in.admission.willing() < in.Policy.Quorum:
+	case in.admission.pressure() == message.Full:
 		return Refusal{"the operators have as many requests as they can take", in.pause() / 4}
 	}
 	return Refusal{}
+}
+
+// pressure is the quorum's, or that of this front door's quota.
+func (in *intake) pressure() message.Pressure {
+	return max(in.admission.pressure(), pressureOf(in.taken[share{in.Self, in.Policy.OpenBatch(in.clock)}], in.quota()))
 }
 
 func (in *intake) pause() time.Duration { return min(in.Policy.Period/8, 10*time.Second) }
@@ -194,7 +201,7 @@ func (in *intake) chaseOffers() {
 			return true
 		}
 		if age >= askInterval && !in.lanes.hasHolders(p) {
-			in.admission.stalled += len(p.IDs)
+			in.admission.stalled += in.checks.uncounted(p)
 		}
 		for operator := range in.Policy.Members().All() {
 			switch {

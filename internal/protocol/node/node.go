@@ -14,6 +14,7 @@
 //	signing.go   the last decided window: recorded, signed once, published
 //	lanes.go     everyone's lanes, and the parcels that they hold
 //	carry.go     what one batch leaves for the next
+//	turns.go     which operators validate a parcel first
 //	checks.go    which requests to validate, and how urgently
 //	admission.go whether there is time to validate more
 //	intake.go    a parcel is offered, held by a quorum, and receipted
@@ -44,8 +45,6 @@ type Config struct {
 	Policy *policy.Policy
 	Self   int
 	Keys   Keys
-	// Rate is how many requests a second the operator expects to validate.
-	Rate int
 	// Boot must differ at each start.
 	Boot uint64
 	Log  *slog.Logger
@@ -86,6 +85,7 @@ func newNode(c Config, clock time.Time) *Node {
 	n.lanes = newLanes(e, n.signer)
 	n.carry = &carry{env: e, signer: n.signer, lanes: n.lanes}
 	n.checks = &checks{env: e, peers: n.peers, signer: n.signer, lanes: n.lanes, carry: n.carry}
+	n.checks.turns = &turns{env: e, peers: n.peers, signer: n.signer}
 	n.admission = &admission{env: e, peers: n.peers, signer: n.signer, lanes: n.lanes, carry: n.carry, checks: n.checks}
 	n.checks.hasRoom = n.admission.hasRoomToHold
 	n.intake = &intake{
@@ -187,7 +187,6 @@ func (n *Node) decide(d *message.Decision, history tally.History) {
 		return
 	}
 	n.accuser.forget()
-	n.checks.nextBatch()
 	n.closer.open()
 	n.catchup.reached(d.Window.Number)
 	for from, m := range n.peers.takeEarly() {
@@ -210,8 +209,9 @@ func (n *Node) Offer(m *message.Message) *Refusal {
 // most one yes or final no.
 func (n *Node) Verdict(c *Check, v request.Verdict) { n.checks.verdict(c, v) }
 
-// SetImpaired says whether the validator finds its own resolver or network failing.
-func (n *Node) SetImpaired(impaired bool) { n.admission.setImpaired(impaired) }
+// SetCapacity says how many names a second the validator can take, by its own
+// measure. Zero says that its resolver, network or disk is failing.
+func (n *Node) SetCapacity(names int) { n.admission.setCapacity(names) }
 
 // Disconnected says that a peer's connection has ended.
 func (n *Node) Disconnected(peer int) { n.peers.find(peer).heard = time.Time{} }

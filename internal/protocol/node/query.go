@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
@@ -21,10 +22,12 @@ type Summary struct {
 	Confirmed uint64
 	// Closed is why any parcel would be refused, or zero.
 	Closed Refusal
+	// Pressure says which requests the front door should keep out.
+	Pressure message.Pressure
 }
 
 func (n *Node) Summary() Summary {
-	return Summary{n.peers.recovering(), n.signer.outcomes, n.peers.confirmed, n.intake.closed()}
+	return Summary{n.peers.recovering(), n.signer.outcomes, n.peers.confirmed, n.intake.closed(), n.intake.pressure()}
 }
 
 // Pending returns what the node knows of a request beyond its Outcomes: where it
@@ -69,7 +72,7 @@ type PeerHealth struct {
 }
 
 func (n *Node) Health() Health {
-	h := Health{Recovering: n.peers.recovering(), Published: n.signer.served, Round: n.closer.agreement.Round(), Backlog: n.checks.backlog.total}
+	h := Health{Recovering: n.peers.recovering(), Published: n.signer.served, Round: n.closer.agreement.Round(), Backlog: n.checks.backlog.checks}
 	for _, p := range n.peers.all {
 		peer := PeerHealth{
 			Operator: p.number, Up: n.peers.isUp(p), Recovering: p.heartbeat.Recovering, Published: p.heartbeat.Published,

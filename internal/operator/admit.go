@@ -1,0 +1,79 @@
+package operator
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/source"
+	"github.com/lantern-trust/lantern/internal/operator/triage"
+	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// maxClaims bounds the lookups that one call makes at once.
+const maxClaims = 256
+
+// Refusal implements frontdoor.Issuer.
+func (o *Operator) Refusal(requests int) error {
+	s, err := o.ready()
+	if err == nil {
+		closed := s.view.Load().Closed
+		if closed.Reason == "" {
+			return nil
+		}
+		err = retry(&closed)
+	}
+	o.counters.submitted(requests, nil)
+	return err
+}
+
+// Admit implements frontdoor.Issuer. As the backlog grows it turns away first what
+// has been failing, and then all but the accounts whose last request passed.
+func (o *Operator) Admit(from source.Source, account []byte, names []string) error {
+	s, err := o.ready()
+	if err != nil {
+		return err
+	}
+	pressure := s.view.Load().Pressure
+	if pressure == message.Easy {
+		return nil
+	}
+	pause := min(o.policy.Period/16, 5*time.Second)
+	switch grade := o.record.Grade(o.policy.OpenBatch(o.parts.now()), from, account, names); {
+	case grade == triage.Failing:
+		err = &api.RetryError{Reason: "the operators are busy, and recent requests of this account, name or address have failed", After: 2 * pause}
+	case grade == triage.Unknown && pressure > message.Pressed:
+		err = &api.RetryError{Reason: "the operators are busy, and take only accounts whose last request passed", After: pause}
+	default:
+		return nil
+	}
+	o.counters.submitted(1, nil)
+	return err
+}
+
+// Claim implements frontdoor.Issuer.
+func (o *Operator) Claim(ctx context.Context, from source.Source, requests []*request.Request) []error {
+	errs := make([]error, len(requests))
+	var claims errgroup.Group
+	claims.SetLimit(maxClaims)
+	crowded := o.validator.Crowded()
+	for i, r := range requests {
+		o.record.Sent(r.ID(o.policy), from)
+		if !crowded {
+			continue
+		}
+		claims.Go(func() error {
+			if wait := o.validator.Claim(ctx, r.Names, r.Method != request.DNS01); wait > 0 {
+				reason := "the site's host or name servers have more checks waiting than they will take in time"
+				errs[i] = &api.RetryError{Reason: reason, After: min(wait, o.policy.Period/4)}
+				o.counters.submitted(1, nil)
+			}
+			return nil
+		})
+	}
+	_ = claims.Wait() // none fails
+	return errs
+}

@@ -1,0 +1,88 @@
+package node
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// usualTimeout is the longest that a validator waits for a site, by default.
+const usualTimeout = 30 * time.Second
+
+// turns shares each parcel's checks among the operators. Nothing but speed and
+// cost depends on their agreeing.
+//
+// The parcel's name puts the team in an order. The first f+1 are its scouts, and
+// check it at once. The others follow at the first yes, so junk costs the
+// consortium f+1 checks and no more: that many noes settle it. Two liars among the
+// scouts still leave an honest yes, and if no scout speaks the others go in time
+// anyway. Those beyond the quorum put the parcel behind the rest of its batch.
+// When CPU is short they then mostly find it decided.
+type turns struct {
+	*env
+	peers  *peers
+	signer *signer
+
+	absent   policy.Set // those who have lately been down
+	pardonAt time.Time
+}
+
+// A turn is an operator's part in checking one parcel.
+type turn int
+
+const (
+	scout turn = iota
+	follow
+	reserve
+)
+
+// team returns those who can be expected to give verdicts and to sign the next window.
+func (t *turns) team() policy.Set { return t.signer.team() &^ t.absent }
+
+// enough reports whether an entry with these validators would verify at once. A yes
+// from one that has died since is worth nothing.
+func (t *turns) enough(validators policy.Set) bool {
+	return (validators & t.team()).Len() >= t.Policy.Quorum
+}
+
+// callRoll reports whether the team has changed. An operator leaves it at once,
+// and comes back only now and then, since each change costs a review of all checks.
+func (t *turns) callRoll() (changed bool) {
+	var absent policy.Set
+	for _, p := range t.peers.all {
+		if !t.peers.isUp(p) || p.heartbeat.Recovering {
+			absent = absent.With(p.number)
+		}
+	}
+	if t.now.Before(t.pardonAt) {
+		absent |= t.absent
+	} else {
+		t.pardonAt = t.now.Add(min(t.Policy.Period/16, 10*time.Second))
+	}
+	changed, t.absent = absent != t.absent, absent
+	return changed
+}
+
+func (t *turns) turnAt(p *parcel) turn {
+	team := t.team()
+	place := slices.Index(slices.Collect(team.All()), t.Self)
+	if place < 0 {
+		return follow
+	}
+	switch place = (place + int(binary.BigEndian.Uint16(p.Name[:]))) % team.Len(); {
+	case place <= t.Policy.Faults():
+		return scout
+	case place < t.Policy.Quorum:
+		return follow
+	}
+	return reserve
+}
+
+// headStart returns how long the scouts have for a parcel of a batch: time to find a
+// site silent, but never so much that a prompt site would miss the close for it.
+func (t *turns) headStart(batch uint64) time.Duration {
+	timeout := min(usualTimeout, t.Policy.Period/2)
+	return min(2*timeout, t.Policy.Close(batch).Sub(t.clock)-timeout/3)
+}
