@@ -30,11 +30,12 @@ type auditor struct {
 
 // A batch is what has been signed and published under one number.
 type batch struct {
-	window   *window.Window // the first that an honest operator signed
-	signers  policy.Set     // whether or not the signature got anywhere
-	served   policy.Set     // the signatures that honest operators have published
-	bundles  map[mtc.Hash][]bundle.Bundle
-	outcomes *tally.List
+	window    *window.Window // the first that an honest operator signed
+	signers   policy.Set     // whether or not the signature got anywhere
+	served    policy.Set     // the signatures that honest operators have published
+	bundles   map[mtc.Hash][]bundle.Bundle
+	outcomes  *tally.List
+	published time.Time // first, by an honest operator
 }
 
 // A statement is a place at which an operator may say only one thing.
@@ -212,6 +213,9 @@ func (r *run) auditPublish(p *process, w *window.Signed) {
 	}
 	if w.Signers().Len() < r.policy.Quorum {
 		r.violate("P5 checkable", "operator %d publishes window %d, signed by %v only", p.number, w.Number, w.Signers())
+	}
+	if b.served == 0 {
+		b.published = r.time()
 	}
 	b.served |= w.Signers()
 }
