@@ -58,3 +58,46 @@ seven reports, and often evidence, so it now prefers the others. Three single ru
 B was built first, and made the stalling liars' worst case worse. They send at nine tenths of the timeout. A tenth of
 1.5 s covers the trip, so under A their rounds succeeded, late. A tenth of 0.75 s does not, so under B both liars' rounds
 failed. The drill had been measuring a liar that was kinder than it could be. The first row was added to show what A really allowed.
+
+## Leaving a failed round at once
+
+The numbers above still left 3.4 to 3.9 s under liars, against a target of 2. Runs on real machines gave one bad close each,
+too few to tune by, so `BenchmarkClose` in the simulator now plays ten kinds of liar on the headline's map. It gave the same
+3.4 to 4.1 s, which is why we trusted it. Reading its traces showed four costs, of which the timeout was only one:
+
+1. A failed round was finished in full: a wait for the last prevotes, a trip of nil precommits, a wait for the last of those.
+2. An equivocator shows its votes to some only. Those who could have locked or decided learned it from the next heartbeat, up to 0.5 s later.
+3. The wait for a proposal that never comes was as long as that for the data behind one that has come.
+4. A fetch waited 100 ms for the data to arrive unasked.
+
+Nothing in Tendermint's safety depends on when a round is left, and the Spin model already lets any timer fire at any time. So the
+first f rounds are now *hasty*: an operator gives up as soon as no value can reach a quorum, and starts the next round on its own nil
+precommit. It passes on the quorum behind each lock and each decision.
+
+Worst of 100 or 200 simulated closes, in seconds. The last column is what was kept.
+
+| | Before | Hasty and passed on: 450, 750 ms | 400, 550 ms | 400, 600 ms, and a 25 ms grace |
+|---|---|---|---|---|
+| No liar | 0.56 | 0.57 | 0.57 | 0.57 |
+| One stalls | 1.28 | 1.11 | 1.05 | 1.06 |
+| One equivocates and forks | 1.74 | 1.87 | 1.50 | 1.59 |
+| One withholds | 2.05 | 1.65 | 1.80 | 1.75 |
+| Two stall | 2.55 | 1.69 | 1.62 | 1.62 |
+| Two pick cuts | 2.82 | 2.16 | 1.73 | 1.84 |
+| Two equivocate and fork | 3.69 | 1.58 | 1.65 | 1.46 |
+| Two equivocate and stall | 4.14 | 2.20 | 1.74 | 2.02 |
+| Two equivocate and withhold | 3.36 | 2.52 | 2.24 | 2.37 |
+
+The two times are for a proposal and for its data. 550 ms looks best here, but the simulator's tally is free and a real one is not.
+
+A hasty round waits 600 ms from its start for prevotes, however soon five that differ have come. Without that, two quick liars who
+vote nil would end an honest leader's round before the farthest honest vote arrived.
+
+Not built:
+
+- **Proposals for later rounds, sent ahead.** It saves one trip for each failed round, but a leader that has proposed cannot then
+  propose a value that was locked meanwhile, and three such proposals would look like f+1 operators in a later round.
+- **A leader that stays until it fails.** It makes a bad close rare and leaves the worst as it is, and who led is not agreed.
+- **Repair passes every 25 ms.** The worst case did not move, and each pass walks the lanes.
+
+These are the lab's liars. Two that share a large fork with exactly three honest operators can still make the other two fetch it.

@@ -167,7 +167,7 @@ func (l *Liar) filter(now time.Time, to int, m *message.Message) {
 	case agree.Votes:
 		l.sendVotes(to, body)
 	case *message.Cosignature:
-		l.sendLate(to, body.Number, body.Operator, m.Raw, agree.VoteTimeout)
+		l.sendLate(to, body.Number, body.Operator, m.Raw, signatureStall)
 	case *window.Signed:
 		l.sendWindow(to, body)
 	case *message.Standing:

@@ -199,10 +199,10 @@ func TestWithholderGivesDataToOnePeer(t *testing.T) {
 }
 
 func TestStallerIsJustInTime(t *testing.T) {
-	timeouts := map[message.Kind]time.Duration{
-		message.Proposal: agree.ProposeTimeout / 2, message.Votes: agree.VoteTimeout / 2,
-	}
-	for _, p := range play(t, scenario.Stall).sent {
+	s := play(t, scenario.Stall)
+	first := agree.TimeoutsOf(s.policy, 0)
+	timeouts := map[message.Kind]time.Duration{message.Proposal: first.Proposal, message.Votes: first.Votes}
+	for _, p := range s.sent {
 		if kind, _, _ := message.Split(p.Raw); p.After < timeouts[kind]/2 || p.After > timeouts[kind] {
 			t.Errorf("kind %d is held back for %v", kind, p.After)
 		}

@@ -12,6 +12,9 @@ import (
 	"github.com/lantern-trust/lantern/window"
 )
 
+// signatureStall stands in for a timeout: nobody gives up on a signature.
+const signatureStall = 500 * time.Millisecond
+
 // sendLate sends a signed statement. Stall holds back the operator's own until
 // just before the peer would give up on it.
 func (l *Liar) sendLate(to int, n uint64, author int, raw []byte, timeout time.Duration) {
@@ -38,7 +41,7 @@ func (l *Liar) sendProposal(to int, honest *agree.Proposal) {
 			l.sendData(to, p.Batch, l.invent(p.Batch, p.Cut, message.Cut, cut.Marshal()))
 		}
 	}
-	l.sendLate(to, p.Batch, p.Operator, message.Join(message.Proposal, p.Marshal()), agree.Timeout(l.policy, agree.ProposeTimeout, p.Round))
+	l.sendLate(to, p.Batch, p.Operator, message.Join(message.Proposal, p.Marshal()), agree.TimeoutsOf(l.policy, p.Round).Proposal)
 }
 
 // sendVotes passes on the others' votes, and the operator's own as its lies have it.
@@ -58,7 +61,7 @@ func (l *Liar) sendVotes(to int, votes agree.Votes) {
 	if !own.Value.IsNil() && l.tell(n, scenario.AddEntry) {
 		own.Value.Window = sha256.Sum256(own.Value.Window[:])
 	}
-	l.sendLate(to, n, l.self, l.vote(own), agree.Timeout(l.policy, agree.VoteTimeout, own.Round))
+	l.sendLate(to, n, l.self, l.vote(own), agree.TimeoutsOf(l.policy, own.Round).Votes)
 }
 
 // vote signs v as the operator's own.

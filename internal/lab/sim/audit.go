@@ -106,6 +106,9 @@ func (r *run) auditMessage(p *process, m *message.Message) moment {
 		return proposing
 	case agree.Votes:
 		v := b[0]
+		if len(b) > 1 {
+			break // a quorum, passed on
+		}
 		r.auditStatement(p, m, v.Batch, v.Round, int(v.Step))
 		if v.Round > 0 && v.Step == agree.Precommit && !v.Value.IsNil() {
 			r.Counts["locks after round 0"]++

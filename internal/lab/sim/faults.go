@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/simdisk"
-	"github.com/lantern-trust/lantern/internal/protocol/agree"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
@@ -180,16 +179,19 @@ func (r *run) loseOnlyCopy(p *process, _ time.Duration) {
 	}})
 }
 
+// deafness outlasts the wait for a proposal in the first rounds.
+const deafness = 1500 * time.Millisecond
+
 // hideDecision lets one operator decide in round 0 and tell nobody, while f others
 // miss the proposal. Only the locks of the rest then keep the value.
 func (r *run) hideDecision(p *process, d time.Duration) {
 	all := r.policy.Members()
 	r.traps = append(r.traps, trap{reporting, all, func(*process) {
 		deaf := r.some(r.honest()&^set(p.number), r.policy.Faults())
-		r.block(all, deaf, kinds(message.Proposal), agree.ProposeTimeout)
-		r.block(all, deaf, kinds(message.Status), 3*agree.ProposeTimeout)
+		r.block(all, deaf, kinds(message.Proposal), deafness)
+		r.block(all, deaf, kinds(message.Status), 3*deafness)
 		r.traps = append(r.traps, trap{prevoting, set(p.number), func(*process) {
-			r.after(0, func() { r.block(set(p.number), all, allKinds, d+4*agree.ProposeTimeout) })
+			r.after(0, func() { r.block(set(p.number), all, allKinds, d+4*deafness) })
 		}})
 	}})
 }

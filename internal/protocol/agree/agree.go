@@ -29,7 +29,8 @@ type Host interface {
 	// Propose and Vote sign the message in place, sync it, and then send it.
 	Propose(*Proposal)
 	Vote(*Vote)
-	// Keep syncs a quorum's prevotes, as one message, no later than the next vote.
+	// Keep syncs a quorum's prevotes, as one message, no later than the next vote,
+	// and passes them on: a liar may have shown its own to only some.
 	Keep(Votes)
 }
 
@@ -42,19 +43,6 @@ const (
 	Done
 )
 
-// The units of the timeouts.
-const (
-	ProposeTimeout = 1500 * time.Millisecond
-	VoteTimeout    = 500 * time.Millisecond
-)
-
-// Timeout returns how long a round waits. Faulty leaders can explain the failure
-// of f rounds, so f+1 get half a unit, which is ample across continents. If they
-// all fail, the network is slow, and each further round gets one unit more.
-func Timeout(p *policy.Policy, unit time.Duration, round int) time.Duration {
-	return max(unit/2, unit*time.Duration(round-p.Faults()))
-}
-
 // roundsAhead bounds the future rounds for which single messages are kept.
 const roundsAhead = 8
 
@@ -63,8 +51,8 @@ type round struct {
 	votes    [2]Votes // by step: each operator's first vote
 	quorum   [2]Votes // by step: a quorum for one value, if one is known
 
-	proposeBy time.Time
-	voteBy    [2]time.Time
+	began time.Time    // when this operator was ready for its proposal
+	voted [2]time.Time // by step: when a quorum had voted
 }
 
 func (r *round) vote(step Step, operator int) *Vote {
@@ -187,7 +175,7 @@ func (in *Instance) AddVotes(votes Votes) (news bool, conflicts [][2]*Vote) {
 // the next timeout, or the zero time.
 func (in *Instance) Advance(now time.Time, host Host) time.Time {
 	for in.decision == nil {
-		t := turn{Instance: in, host: host, now: now, r: in.at(in.round)}
+		t := turn{Instance: in, host: host, now: now, r: in.at(in.round), timeouts: TimeoutsOf(in.policy, in.round)}
 		if !t.skip() && !t.propose() && !t.prevote() && !t.precommit() && !t.leave() && !t.abstain() {
 			return t.wake
 		}
@@ -199,22 +187,24 @@ func (in *Instance) Advance(now time.Time, host Host) time.Time {
 // whether it acted.
 type turn struct {
 	*Instance
-	host Host
-	now  time.Time
-	r    *round
-	wake time.Time
+	host     Host
+	now      time.Time
+	r        *round
+	timeouts Timeouts
+	wake     time.Time
 }
 
 // expired starts a timer if it is not running, and reports whether it has run out.
-func (t *turn) expired(deadline *time.Time, unit time.Duration) bool {
-	if deadline.IsZero() {
-		*deadline = t.now.Add(Timeout(t.policy, unit, t.round))
+func (t *turn) expired(since *time.Time, timeout time.Duration) bool {
+	if since.IsZero() {
+		*since = t.now
 	}
-	if !t.now.Before(*deadline) {
+	deadline := since.Add(timeout)
+	if !t.now.Before(deadline) {
 		return true
 	}
 	if t.wake.IsZero() || deadline.Before(t.wake) {
-		t.wake = *deadline
+		t.wake = deadline
 	}
 	return false
 }
@@ -273,10 +263,16 @@ func (t *turn) prevote() bool {
 	if t.r.vote(Prevote, t.self) != nil {
 		return false
 	}
+	_, ready := t.host.Cut()
+	if ready && t.r.began.IsZero() {
+		t.r.began = t.now
+	}
 	if t.r.vote(Precommit, t.self) != nil {
 		return t.cast(Prevote, Value{}) // The first went with a disk, and peers may wait for it.
 	}
+	timeout := t.timeouts.Proposal
 	if c := t.r.proposal; c != nil {
+		timeout = t.timeouts.Data
 		window, progress := t.host.Yield(c.Cut)
 		value := Value{c.Cut, window}
 		switch {
@@ -289,13 +285,13 @@ func (t *turn) prevote() bool {
 			return t.cast(Prevote, value)
 		}
 	}
-	if _, ready := t.host.Cut(); !ready && t.round == 0 && len(t.r.votes[Prevote]) <= t.policy.Faults() {
+	if !ready && t.round == 0 && len(t.r.votes[Prevote]) <= t.policy.Faults() {
 		return false
 	}
 	// A leader that is known to be down costs no timeout. This is a guess, so it
 	// is made once for each leader, and the paper's liveness argument holds after.
 	down := t.r.proposal == nil && t.round < len(t.leaders) && !t.host.Reachable(t.Leader(t.round))
-	return (down || t.expired(&t.r.proposeBy, ProposeTimeout)) && t.cast(Prevote, Value{})
+	return (down || t.hopeless(Prevote) || t.expired(&t.r.began, timeout)) && t.cast(Prevote, Value{})
 }
 
 func (in *Instance) prevoted(round int, value Value) bool {
@@ -327,13 +323,15 @@ func (t *turn) precommit() bool {
 			return t.cast(Precommit, value)
 		}
 	}
-	return t.lapsed(Prevote) && t.cast(Precommit, Value{})
+	return (t.hopeless(Prevote) || t.lapsed(Prevote) && t.expired(&t.r.began, t.timeouts.Prevotes)) && t.cast(Precommit, Value{})
 }
 
 // leave starts the next round (lines 47 and 65). After a quorum for nil there is
-// nothing to wait for.
+// nothing to wait for, nor in a hasty round that this operator has given up.
 func (t *turn) leave() bool {
-	if t.r.quorum[Precommit] == nil && !t.lapsed(Precommit) {
+	own := t.r.vote(Precommit, t.self)
+	gaveUp := own != nil && (hasty(t.policy, t.round) && own.Value.IsNil() || t.hopeless(Precommit))
+	if !gaveUp && t.r.quorum[Precommit] == nil && !t.lapsed(Precommit) {
 		return false
 	}
 	t.round++
@@ -359,7 +357,21 @@ func (t *turn) abstain() bool {
 // lapsed reports whether a quorum has voted in a step, and the wait for the
 // others is over.
 func (t *turn) lapsed(step Step) bool {
-	return len(t.r.votes[step]) >= t.policy.Quorum && t.expired(&t.r.voteBy[step], VoteTimeout)
+	return len(t.r.votes[step]) >= t.policy.Quorum && t.expired(&t.r.voted[step], t.timeouts.Votes)
+}
+
+// hopeless reports whether a hasty round has too few votes left in a step to
+// give any value a quorum.
+func (t *turn) hopeless(step Step) bool {
+	votes, most := t.r.votes[step], 0
+	counts := map[Value]int{}
+	for _, v := range votes {
+		if !v.Value.IsNil() {
+			counts[v.Value]++
+			most = max(most, counts[v.Value])
+		}
+	}
+	return hasty(t.policy, t.round) && most+len(t.policy.Operators)-len(votes) < t.policy.Quorum
 }
 
 // Gossip returns what a peer may have missed and needs to go on: this round,

@@ -151,28 +151,48 @@ func TestMakesUpForALostPrevote(t *testing.T) {
 
 func TestTimeouts(t *testing.T) {
 	b := newBench(t)
-	b.propose(0, 'A', -1)
+	b.round = 1 // the first that is not hasty
+	wait := TimeoutsOf(b.policy, 1)
+	b.propose(1, 'A', -1)
 	b.progress = Missing
 	b.expect(0)
-	b.expect(ProposeTimeout/2 - 1)
+	b.expect(wait.Data - 1)
 	b.progress = Computing
 	b.expect(time.Hour)
 	b.progress = Missing
-	b.expect(0, "prevote 0 -")
-
-	b.AddVotes(votes(Prevote, 0, 'A', 1, 2))
-	b.expect(0)
-	b.expect(VoteTimeout/2, "precommit 0 -")
-
-	b.down = b.down.With(2)
-	b.AddVotes(votes(Precommit, 0, '-', 1, 3))
 	b.expect(0, "prevote 1 -")
+
+	b.AddVotes(votes(Prevote, 1, 'A', 1, 2))
+	b.expect(0)
+	b.expect(wait.Votes, "precommit 1 -")
+
+	b.down = b.down.With(3)
+	b.expect(time.Hour)
+	b.AddVotes(votes(Precommit, 1, '-', 1, 3))
+	b.expect(0, "prevote 2 -")
+}
+
+func TestHastyRoundIsLeftAtTheFirstSignOfFailure(t *testing.T) {
+	b := newBench(t)
+	b.AddVotes(votes(Prevote, 0, '-', 1))
+	b.expect(0) // That may be a liar.
+	b.AddVotes(votes(Prevote, 0, '-', 2))
+	b.propose(1, 'B', -1)
+	b.expect(0, "prevote 0 -", "precommit 0 -", "prevote 1 B")
+
+	b = newBench(t)
+	b.propose(0, 'A', -1)
+	b.AddVotes(votes(Prevote, 0, 'A', 1))
+	b.AddVotes(votes(Prevote, 0, '-', 2))
+	b.expect(0, "prevote 0 A")
+	b.expect(TimeoutsOf(b.policy, 0).Prevotes - 1) // A quick liar must not outrun a far operator.
+	b.expect(1, "precommit 0 -")
 }
 
 func TestTimeoutsGrowOnceFaultyLeadersCannotExplainThem(t *testing.T) {
 	b := newBench(t)
 	b.progress = Missing
-	for round, wait := range []time.Duration{ProposeTimeout / 2, ProposeTimeout / 2, ProposeTimeout, 2 * ProposeTimeout, 3 * ProposeTimeout} {
+	for round, wait := range []time.Duration{600 * time.Millisecond, 750 * time.Millisecond, 1500 * time.Millisecond, 3 * time.Second, 4500 * time.Millisecond} {
 		b.propose(round, 'A', -1)
 		b.expect(0)
 		b.expect(wait - 1)
@@ -192,7 +212,7 @@ func TestNoPrecommitForAnotherWindow(t *testing.T) {
 	b.propose(0, 'A', -1)
 	b.AddVotes(others)
 	b.expect(0, "prevote 0 A")
-	b.expect(VoteTimeout/2, "precommit 0 -")
+	b.expect(TimeoutsOf(b.policy, 0).Prevotes, "precommit 0 -")
 }
 
 func TestLiars(t *testing.T) {

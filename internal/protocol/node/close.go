@@ -183,7 +183,12 @@ func (c *closer) conclusion(signed *window.Signed) (_ *candidate, proof agree.Vo
 	return cut, proof, value.Window
 }
 
-func (c *closer) logDecision(cut *candidate) {
+// announce passes on a decision's precommits. A liar may have shown its own to
+// only some, and the others would wait for a heartbeat to bring them.
+func (c *closer) announce(cut *candidate, proof agree.Votes) {
+	if proof != nil {
+		c.send(c.others(), message.Join(message.Votes, proof.Marshal()))
+	}
 	since := func(t time.Time) time.Duration {
 		return (c.clock.Sub(c.Policy.Close(c.batch)) - c.now.Sub(t)).Round(time.Millisecond)
 	}
@@ -234,7 +239,7 @@ func (c *closer) Propose(p *agree.Proposal) {
 }
 
 func (c *closer) Keep(prevotes agree.Votes) {
-	c.store(prevotes[0].Batch, mtc.Hash{}, message.Join(message.Votes, prevotes.Marshal()))
+	c.state(prevotes[0].Batch, message.Votes, prevotes.Marshal())
 }
 
 func (c *closer) Vote(v *agree.Vote) {

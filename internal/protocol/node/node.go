@@ -160,7 +160,7 @@ func (n *Node) conclude() bool {
 		}
 		return false
 	}
-	n.closer.logDecision(c)
+	n.closer.announce(c, proof)
 	n.lanes.MarkTallied(c.result.Tallied)
 	n.decide(&message.Decision{Window: c.result.Window, Proof: proof}, n.signer.history.With(n.Policy, c.result.Outcomes))
 	return true

@@ -11,8 +11,8 @@ import (
 
 const (
 	repairInterval = 50 * time.Millisecond
-	reportGrace    = 100 * time.Millisecond // for a report's data to arrive unasked
-	restPerStep    = 2 * time.Microsecond   // about twenty times what a step of a search takes
+	reportGrace    = 25 * time.Millisecond // for a report's data to arrive unasked
+	restPerStep    = 2 * time.Microsecond  // about twenty times what a step of a search takes
 
 	// What may be asked for at once.
 	maxRun         = 1024 // ancestors
