@@ -1,6 +1,8 @@
 package main
 
 import (
+	"sync"
+
 	"github.com/spf13/cobra"
 
 	"github.com/lantern-trust/lantern/internal/operator/config"
@@ -22,5 +24,5 @@ func policyFlag(cmd *cobra.Command) policyLoader {
 	path := cmd.Flags().String("policy", "", "the consortium's policy `file`")
 	cobra.CheckErr(cmd.MarkFlagFilename("policy", "toml"))
 	cobra.CheckErr(cmd.MarkFlagRequired("policy"))
-	return func() (*policy.Policy, error) { return policy.Load(*path) }
+	return sync.OnceValues(func() (*policy.Policy, error) { return policy.Load(*path) }) // it may be a pipe
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"encoding/pem"
 	"fmt"
 
@@ -8,21 +9,27 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/base/userfile"
 	"github.com/lantern-trust/lantern/internal/log/logsearch"
+	"github.com/lantern-trust/lantern/mtctls"
 )
 
 func newRebuildCommand() *cobra.Command {
 	var (
-		source logFlags
-		q      logsearch.Query
-		key    string
-		batch  uint64
+		source     logFlags
+		q          logsearch.Query
+		key        string
+		batch      uint64
+		standalone bool
 	)
 	cmd := &cobra.Command{
 		Use:   "rebuild --policy FILE --key FILE",
 		Short: "Rebuild a lost certificate from the log and your public key",
 		Long: `Search the log, newest batch first, for an entry with your key. Build its
-certificate, verify it, and write it to standard output as PEM.`,
+certificate, verify it, and write it to standard output as PEM.
+
+With --standalone, write the form that also has five validators' signatures. It is
+some 12 kB larger, and verifies with the policy file alone.`,
 		Example: `  lantern rebuild --policy policy.toml --key key.pem > cert.pem
+  lantern rebuild --policy policy.toml --key key.pem --standalone > standalone.pem
   lantern rebuild --policy policy.toml --source https://mirror.example.net --key public.pem --name example.com`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
@@ -44,6 +51,9 @@ certificate, verify it, and write it to standard output as PEM.`,
 			progress := newProgress(cmd)
 			q.Progress = func(batch uint64) { progress("Searched back to batch %d.", batch) }
 			der, err := log.Rebuild(cmd.Context(), q)
+			if err == nil && standalone {
+				der, err = source.standalone(cmd.Context(), der)
+			}
 			if err != nil {
 				return err
 			}
@@ -54,6 +64,20 @@ certificate, verify it, and write it to standard output as PEM.`,
 	cmd.Flags().StringVar(&key, "key", "", "a `file` with the key: public, private, or in a CSR or an old certificate")
 	cmd.Flags().StringVar(&q.Name, "name", "", "a DNS `name` that the certificate must cover, if the key has several")
 	cmd.Flags().Uint64Var(&batch, "batch", 0, "the `number` of the one batch to search (default: every live batch)")
+	cmd.Flags().BoolVar(&standalone, "standalone", false, "write the standalone form")
 	cobra.CheckErr(cmd.MarkFlagRequired("key"))
+	refuseEmpty(cmd)
 	return cmd
+}
+
+func (f *logFlags) standalone(ctx context.Context, compact []byte) ([]byte, error) {
+	p, err := f.policy()
+	if err != nil {
+		return nil, err
+	}
+	builder, err := mtctls.NewBuilder(p, mtctls.Options{Sources: f.sources})
+	if err != nil {
+		return nil, err
+	}
+	return builder.Standalone(ctx, compact)
 }

@@ -15,6 +15,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/labtest"
 	"github.com/lantern-trust/lantern/internal/lab/rig"
@@ -125,6 +126,16 @@ func webRoot(u user) {
 	u.want(out, "Receipt verified", "validated by operators 1, 2, 3, 4, 5")
 	u.verify("root.test", "root.test")
 	u.want(u.lookUp(u.lab.URLs()[2], out), "Inclusion proof")
+	var rebuilt []byte
+	for deadline := time.Now().Add(10 * time.Second); len(rebuilt) == 0 && time.Now().Before(deadline); { // the mirror may lag
+		rebuilt, _ = u.command("rebuild", "--source", u.lab.MirrorURLs()[0], "--key", "root.test/key.pem", "--standalone").Output()
+	}
+	u.check(os.WriteFile(filepath.Join(u.dir, "rebuilt.pem"), rebuilt, 0o644))
+	for _, file := range []string{"root.test/standalone.pem", "rebuilt.pem"} {
+		if out, err := u.command("verify", "--offline", "--name", "root.test", file).CombinedOutput(); err != nil {
+			u.Errorf("%s: %v: %s", file, err, out)
+		}
+	}
 	if left, err := os.ReadDir(filepath.Join(root, ".well-known/acme-challenge")); err != nil || len(left) > 0 {
 		u.Errorf("left in the web root: %v, %v", left, err)
 	}

@@ -12,8 +12,10 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync/atomic"
 
 	"github.com/lantern-trust/lantern/client"
+	"github.com/lantern-trust/lantern/mtctls"
 	"github.com/lantern-trust/lantern/policy"
 )
 
@@ -29,7 +31,10 @@ type Options struct {
 type session struct {
 	Options
 	*printer
-	client *client.Client
+	client  *client.Client
+	builder *mtctls.Builder
+	// restUntil is when, in Unix nanoseconds, the builder may be used again.
+	restUntil atomic.Int64
 	// servers answer http-01, by address. They are started on one goroutine.
 	servers map[string]*http.Server
 }
@@ -38,7 +43,11 @@ func newSession(o Options) (*session, error) {
 	if o.Operator != 0 && o.Policy.Operator(o.Operator) == nil {
 		return nil, fmt.Errorf("the policy has no operator %d; it has %v", o.Operator, o.Policy.Members())
 	}
-	return &session{Options: o, printer: newPrinter(o.Progress), servers: make(map[string]*http.Server)}, nil
+	builder, err := mtctls.NewBuilder(o.Policy, mtctls.Options{HTTP: o.Client.HTTP})
+	if err != nil {
+		return nil, err
+	}
+	return &session{Options: o, builder: builder, printer: newPrinter(o.Progress), servers: make(map[string]*http.Server)}, nil
 }
 
 func (s *session) connect(observe func(client.Exchange)) {

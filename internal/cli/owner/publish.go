@@ -6,6 +6,8 @@ import (
 	"os"
 	"slices"
 	"time"
+
+	"github.com/lantern-trust/lantern/mtctls"
 )
 
 // publish brings the files that servers read into line with the certificates
@@ -66,8 +68,11 @@ func (s *site) dropStandaloneUnlessLike(live []*kept) error {
 	return s.remove(standaloneFile)
 }
 
-// lag is how far behind a client may be, and still have a batch: one day of 14.
-func (k *kept) lag() time.Duration { return k.NotAfter.Sub(k.NotBefore) / 14 }
+// lag is how far behind a client may be. For a certificate of 14 days it is what
+// a Go server allows, and for a lab's it is in proportion.
+func (k *kept) lag() time.Duration {
+	return time.Duration(float64(mtctls.DefaultLag) * k.NotAfter.Sub(k.NotBefore).Hours() / (14 * 24))
+}
 
 func (k *kept) widelyKnown(now time.Time) bool { return now.Sub(k.NotBefore) >= k.lag() }
 

@@ -8,11 +8,13 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -20,6 +22,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/operator/issuertest"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/window"
 )
 
 // Here a certificate lasts for 14 batches, so an hour stands for a day.
@@ -219,6 +222,35 @@ func TestKeepsWhatClientsNeed(t *testing.T) {
 		}
 		if len(keys) < 5 {
 			w.Errorf("%d keys in 40 days", len(keys))
+		}
+	})
+	simulateDays(t, "the standalone form, for the first day", func(w *world) {
+		honest := maps.Clone(w.net.Handlers)
+		var down atomic.Bool
+		for operator, handler := range honest {
+			w.net.Handlers[operator] = http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+				if down.Load() && strings.Contains(r.URL.Path, "/windows/") {
+					http.NotFound(out, r)
+				} else {
+					handler.ServeHTTP(out, r)
+				}
+			})
+		}
+		down.Store(true)
+		dir := filepath.Join(w.request("a.test"), "a.test")
+		if _, has := snapshot(dir)[standaloneFile]; has || len(w.served(dir).Signatures) > 0 {
+			w.Error("there is a standalone form, with no source for it")
+		}
+		down.Store(false)
+		w.renew(Renewal{}, dir)
+		for _, cert := range []*mtc.Certificate{w.served(dir), certificateIn(dir, standaloneFile)} {
+			if err := window.VerifyStandalone(w.Policy, cert); err != nil {
+				w.Error(err)
+			}
+		}
+		time.Sleep(day + day/10)
+		if w.renew(Renewal{}, dir); len(w.served(dir).Signatures) > 0 {
+			w.Error("the standalone form is served after a day")
 		}
 	})
 	simulate(t, "renewed twice in a day", func(w *world) {
