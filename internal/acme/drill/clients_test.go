@@ -5,12 +5,10 @@ package drill
 import (
 	"cmp"
 	"crypto/rand"
-	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"flag"
 	"fmt"
-	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -53,7 +51,7 @@ func TestStockClientsWithOneDownAndOneSlow(t *testing.T) {
 	tryClients(t, lab, policy.Set(0).With(6))
 }
 
-// tryClients has each client, at a front door of its own, obtain and renew a
+// tryClients has each client, at one of the first six front doors, obtain and renew a
 // certificate whose validators include the given ones.
 func tryClients(t *testing.T, lab *rig.Rig, validators policy.Set) {
 	var running sync.WaitGroup // and not t.Parallel, since they only wait
@@ -61,10 +59,13 @@ func tryClients(t *testing.T, lab *rig.Rig, validators policy.Set) {
 	for i, c := range []struct {
 		name  string
 		setUp setUp
-	}{{"certbot", certbot}, {"lego", lego}, {"dehydrated", dehydrated}, {"certmagic", certmagic}, {"xcrypto", xcrypto}} {
+	}{
+		{"certbot", certbot}, {"lego", lego}, {"dehydrated", dehydrated}, {"certmagic", certmagic}, {"xcrypto", xcrypto},
+		{"caddy", caddy}, {"acme-tiny", acmeTiny},
+	} {
 		running.Go(func() {
 			t.Run(c.name, func(t *testing.T) {
-				o := newOwner(t, lab, i+1, c.name+".test")
+				o := newOwner(t, lab, i%6+1, c.name+".test")
 				names, run := c.setUp(o)
 				first, second := o.verify(run(false), names...), o.verify(run(true), names...)
 				if second.Index <= first.Index {
@@ -156,12 +157,7 @@ func certmagic(o *owner) ([]string, func(bool) string) {
 
 // xcrypto is golang.org/x/crypto/acme, with dns-01.
 func xcrypto(o *owner) ([]string, func(bool) string) {
-	ctx, roots := o.Context(), x509.NewCertPool()
-	roots.AppendCertsFromPEM(must(os.ReadFile(o.lab.TLSRoot)))
-	c := &acme.Client{
-		Key: newKey(), DirectoryURL: o.directory,
-		HTTPClient: &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}},
-	}
+	ctx, c := o.Context(), &acme.Client{Key: newKey(), DirectoryURL: o.directory, HTTPClient: o.trustingClient()}
 	must(c.Register(ctx, &acme.Account{}, acme.AcceptTOS))
 	return []string{o.name}, func(bool) string {
 		order := must(c.AuthorizeOrder(ctx, acme.DomainIDs(o.name)))

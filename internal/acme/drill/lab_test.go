@@ -8,13 +8,18 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
 
+	"github.com/lantern-trust/lantern/client"
 	"github.com/lantern-trust/lantern/internal/lab/process"
 	"github.com/lantern-trust/lantern/internal/lab/rig"
 	"github.com/lantern-trust/lantern/internal/lab/sites"
@@ -54,8 +59,29 @@ func (o *owner) command(ctx context.Context, program string, args ...string) *ex
 	cmd.Env = []string{
 		"PATH=" + os.Getenv("PATH"), "HOME=" + o.dir,
 		"REQUESTS_CA_BUNDLE=" + o.lab.TLSRoot, "LEGO_CA_CERTIFICATES=" + o.lab.TLSRoot, "CURL_CA_BUNDLE=" + o.lab.TLSRoot,
+		"SSL_CERT_FILE=" + o.lab.TLSRoot,
 	}
 	return cmd
+}
+
+// trustingClient returns a client that trusts the lab's HTTPS root, if it has one.
+func (o *owner) trustingClient() *http.Client {
+	roots := x509.NewCertPool()
+	if o.lab.TLSRoot != "" {
+		roots.AppendCertsFromPEM(must(os.ReadFile(o.lab.TLSRoot)))
+	}
+	return &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}}
+}
+
+// awaitHealth returns once the operator with that admin URL takes part in issuance.
+func (o *owner) awaitHealth(admin string) {
+	o.eventually(func() error {
+		health, err := client.NewOperator(admin, nil).Health(o.Context())
+		if err == nil && health.Recovering {
+			err = errors.New("the operator is recovering")
+		}
+		return err
+	})
 }
 
 // build compiles the client in a folder beside these tests, and returns its path.

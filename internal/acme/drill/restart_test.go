@@ -1,0 +1,67 @@
+//go:build drill
+
+package drill
+
+import (
+	"errors"
+	"net"
+	"net/url"
+	"os"
+	"os/exec"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/lab/labtest"
+	"github.com/lantern-trust/lantern/internal/lab/process"
+)
+
+// TestDoorRestartsWhileCertbotWaits plays systemd's part: it keeps the listening
+// socket, and hands it to each life of the operator.
+func TestDoorRestartsWhileCertbotWaits(t *testing.T) {
+	t.Parallel()
+	lab := labtest.Start(t, labtest.Options{TLS: true, Scenario: "[consortium]\nperiod = '20s'"})
+	door := lab.Operator(1)
+	check(t, door.Stop())
+	listener := must(net.Listen("tcp", must(url.Parse(door.URL)).Host))
+	socket := must(listener.(*net.TCPListener).File())
+	defer socket.Close()
+	check(t, listener.Close())
+	start := func() *process.Process {
+		cmd := exec.Command("sh", append([]string{"-c", `LISTEN_PID=$$ LISTEN_FDS=1 exec "$@"`, "sh"}, door.Command...)...)
+		cmd.ExtraFiles, cmd.Stdout, cmd.Stderr = []*os.File{socket}, t.Output(), t.Output()
+		life := must(process.Start(cmd, nil))
+		t.Cleanup(life.Kill)
+		return life
+	}
+	life, o := start(), newOwner(t, lab, 1, "restart.test")
+	o.awaitHealth(door.Admin)
+
+	// certbot needs a few seconds to reach its wait, and the restarts a few more.
+	if closes := lab.Policy.Close(lab.Policy.OpenBatch(time.Now())); time.Until(closes) < 14*time.Second {
+		pace.Until(t.Context(), closes)
+	}
+	certbot := o.command(t.Context(), "certbot", o.certonly(o.name)...)
+	certbot.Stdout, certbot.Stderr = t.Output(), t.Output()
+	waiting := must(process.Start(certbot, nil))
+	defer waiting.Kill()
+	// Without a gap, certbot's next poll meets an operator that is recovering. With
+	// one, it first waits in the socket's queue.
+	for _, gap := range []time.Duration{0, 1500 * time.Millisecond} {
+		o.eventually(func() error {
+			if waiting.Running() && heldPolls(door.Admin) == 0 {
+				return errors.New("no poll is held")
+			}
+			return nil
+		})
+		if !waiting.Running() {
+			t.Fatalf("certbot ended before the restart: %v", waiting.Wait())
+		}
+		check(t, life.Stop(10*time.Second))
+		time.Sleep(gap)
+		life = start()
+		o.awaitHealth(door.Admin)
+	}
+	check(t, waiting.Wait())
+	o.verify(o.path("etc/live", o.name, "fullchain.pem"), o.name)
+}
