@@ -45,7 +45,17 @@ func (t *PrimeTest) Check(spki []byte) error {
 // n-1, so p divides 2^(n-1) - 1. Any other n that shares a factor with that number
 // is as unfit.
 func isPrimePower(n *big.Int) bool {
+	if x := quickFermat(n); x != nil && coprime(x, n) {
+		return false
+	}
+	return !coprime(fermat(n), n)
+}
+
+// fermat returns 2^(n-1) - 1, modulo n.
+func fermat(n *big.Int) *big.Int {
 	one := big.NewInt(1)
 	x := new(big.Int).Exp(big.NewInt(2), new(big.Int).Sub(n, one), n)
-	return x.GCD(nil, nil, x.Sub(x, one), n).Cmp(one) != 0
+	return x.Sub(x, one)
 }
+
+func coprime(a, b *big.Int) bool { return new(big.Int).GCD(nil, nil, a, b).BitLen() == 1 }

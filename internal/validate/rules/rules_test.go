@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"bytes"
 	"crypto/ecdh"
 	"crypto/ecdsa"
 	"crypto/ed25519"
@@ -201,6 +202,10 @@ func TestPrimeTest(t *testing.T) {
 		return new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), bits), big.NewInt(1))
 	}
 	p := must(rand.Prime(rand.Reader, 683))
+	root := must(rand.Prime(rand.Reader, 512))
+	for new(big.Int).Exp(root, big.NewInt(4), nil).BitLen() != 2048 {
+		root = must(rand.Prime(rand.Reader, 512))
+	}
 	test := new(PrimeTest)
 	for name, c := range map[string]struct {
 		key  []byte
@@ -208,6 +213,7 @@ func TestPrimeTest(t *testing.T) {
 	}{
 		"a prime":       {rsaKey(usualE, mersenne(2203)), "a prime or a power"},
 		"a cube":        {rsaKey(usualE, p, p, p), "a prime or a power"},
+		"2,048 bits":    {rsaKey(usualE, root, root, root, root), "a prime or a power"},
 		"a fifth power": {rsaKey(usualE, p, p, p, p, p), "a prime or a power"},
 		"a good key":    {spki(must(rsa.GenerateKey(rand.Reader, 2048)).Public()), ""},
 		"not RSA":       {ecdsaKey(elliptic.P256()), ""},
@@ -260,4 +266,24 @@ func BenchmarkPrimeTest(b *testing.B) {
 			b.Fatal("a good key failed")
 		}
 	}
+}
+
+// FuzzQuickFermat holds the assembly to math/big.
+func FuzzQuickFermat(f *testing.F) {
+	f.Add([]byte{0})
+	f.Add([]byte{0xff})
+	for range 20 {
+		f.Add([]byte(rand.Text()))
+	}
+	f.Fuzz(func(t *testing.T, pattern []byte) {
+		n := new(big.Int).SetBytes(bytes.Repeat(pattern, 256)[:min(len(pattern), 1)*256])
+		n.SetBit(n, 0, 1).SetBit(n, 2047, 1)
+		got, want := quickFermat(n), fermat(n)
+		if got == nil {
+			t.Skip("this processor has no quick way")
+		}
+		if want.Lsh(want, 2080).Mod(want, n); got.Cmp(want) != 0 {
+			t.Fatalf("for %x:\ngot  %x\nwant %x", n, got, want)
+		}
+	})
 }
