@@ -43,6 +43,9 @@ type Keys struct {
 	cosignSeed, peerSeed [seedSize]byte
 }
 
+// Signers implements message.Keys.
+func (k *Keys) Signers() (peer, cosign crypto.Signer) { return k.Peer, k.Cosign }
+
 // Generate returns new random keys.
 func Generate() *Keys {
 	var cosign, peer [seedSize]byte

@@ -5,7 +5,6 @@ import (
 	"crypto/ed25519"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/operator/keys"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/window"
 )
@@ -25,12 +24,18 @@ type Keyring interface {
 	Cosign(w *window.Window, now time.Time) (window.Signature, error)
 }
 
+// Keys are an operator's two keys, wherever they are kept.
+type Keys interface {
+	Signers() (peer, cosign crypto.Signer)
+}
+
 // NewVerifier returns the Verifier of a policy's keys.
 func NewVerifier(p *policy.Policy) Verifier { return verifier{p} }
 
 // NewKeyring returns the Keyring of operator self.
-func NewKeyring(p *policy.Policy, self int, k *keys.Keys) Keyring {
-	return keyring{verifier{p}, self, k}
+func NewKeyring(p *policy.Policy, self int, keys Keys) Keyring {
+	peer, cosign := keys.Signers()
+	return keyring{verifier{p}, self, peer, cosign}
 }
 
 type verifier struct{ policy *policy.Policy }
@@ -45,14 +50,14 @@ func (v verifier) Cosigned(w *window.Window, s window.Signature) bool {
 
 type keyring struct {
 	verifier
-	self int
-	keys *keys.Keys
+	self         int
+	peer, cosign crypto.Signer
 }
 
 func (k keyring) Sign(message []byte) ([]byte, error) {
-	return k.keys.Peer.Sign(nil, message, crypto.Hash(0))
+	return k.peer.Sign(nil, message, crypto.Hash(0))
 }
 
 func (k keyring) Cosign(w *window.Window, now time.Time) (window.Signature, error) {
-	return window.Sign(k.policy, w, k.self, k.keys.Cosign, now)
+	return window.Sign(k.policy, w, k.self, k.cosign, now)
 }
