@@ -32,7 +32,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.SetOut(os.Stdout) // or cobra's Print functions write to standard error
-	root.AddCommand(newDemoCommand(), newUpCommand(), newRunCommand(), newNodeCommand(), newOperatorCommand())
+	root.AddCommand(newDemoCommand(), newUpCommand(), newRunCommand(), newCompareCommand(), newNodeCommand(), newOperatorCommand())
 	root.AddCommand(newPointCommand(), newDNSCommand())
 	root.AddCommand(newSitesCommand(), newLoadCommand(), newObserveCommand(), newJudgeCommand())
 	root.AddCommand(newHistoryCommand(), newFleetCommand())

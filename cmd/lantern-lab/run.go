@@ -55,6 +55,7 @@ func (f *runFlags) define(cmd *cobra.Command) {
 	flags.StringVar(&f.record, "record", "", "write what everyone saw to this `directory`")
 	flags.IntVar(&f.recordEvery, "record-every", 1, "record one site in `N`")
 	flags.StringVar(&f.Lantern, "lantern", "", "the lantern `binary` to try (default: the one beside this program, or else build it)")
+	flags.StringVar(&f.Unbound.Config, "unbound", "", "give each operator a real unbound with this configuration `file`; needs port 53")
 	flags.StringVar(&f.Lab, "lab", "", "the lantern-lab `binary` that plays operators with hooks (default: this one)")
 }
 
@@ -101,12 +102,7 @@ there is any violation.`,
 			return err
 		}
 		return f.perform(cmd, args[0], "run", func(s *scenario.Scenario) (*judge.Report, error) {
-			r, err := rig.Start(cmd.Context(), s, f.Options)
-			if err != nil {
-				return nil, err
-			}
-			defer r.Close() // Its crashes are in the report.
-			return r.Drive(cmd.Context())
+			return rig.Run(cmd.Context(), s, f.Options)
 		})
 	}
 	return cmd

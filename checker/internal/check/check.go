@@ -91,6 +91,9 @@ func Run(files []*record.File, options Options) (*Report, error) {
 		c.checkValidation(s)
 		c.checkOutcome(s)
 	}
+	for _, attempts := range c.sites {
+		c.checkOneKey(attempts)
+	}
 	c.checkPublication()
 	c.checkRun(files)
 	return c.Report, nil

@@ -157,10 +157,27 @@ func (c *checker) checkAgainstLog(s *site, entries placements) {
 	if s.outcome.State != "" && s.outcome != want {
 		c.violate("P4/outcomes-differ", "%v is said to be %v, but by its entries it is %v", s, s.outcome, want)
 	}
-	if len(entries) > 2 || len(entries) == 2 && (entries[1].batch != entries[0].batch+1 || entries[1].validators&^entries[0].validators == 0) {
-		c.violate("P4/entered-twice", "%v has entries %v", s, entries)
+	for i := 1; i < len(entries); i++ {
+		late := s.hasID() && entries[i].batch > s.id.FirstBatch()+c.policy.Lifetime+2
+		if late || entries[i].batch == entries[i-1].batch || entries[i].validators&^entries[i-1].validators == 0 {
+			c.violate("P4/entered-twice", "%v has entries %v", s, entries)
+		}
 	}
 	if t := s.id.FirstBatch(); len(entries) > 0 && s.hasID() && (want.Batch < t || want.Batch > t+c.policy.Lifetime) {
 		c.violate("P1/replayed", "%v was made for batch %d, and entered in batch %d", s, t, want.Batch)
+	}
+}
+
+// checkOneKey tests that no ACME order is behind the entries of two keys.
+func (c *checker) checkOneKey(attempts []*site) {
+	entered := map[format.Hash]*site{}
+	for _, s := range attempts {
+		if s.ordered.IsZero() || len(s.logged)+len(s.certified)+len(s.told) == 0 {
+			continue
+		}
+		if other := entered[s.lastOrder]; other != nil {
+			c.violate("P4/two-keys", "%v has entries for the keys of attempts %d and %d, from one order", s, other.attempt, s.attempt)
+		}
+		entered[s.lastOrder] = s
 	}
 }

@@ -34,10 +34,12 @@ func (c *checker) readAck(s *site, l *record.Line) {
 // readNewOrder notes an ACME order, whose ID ends its URL.
 func (c *checker) readNewOrder(s *site, l *record.Line) {
 	var order format.Hash
-	if order.UnmarshalText([]byte(path.Base(l.Order))) == nil {
-		s.orders = append(s.orders, order)
-	} else if !c.liars.Has(l.Operator) {
+	err := order.UnmarshalText([]byte(path.Base(l.Order)))
+	if err != nil && !c.liars.Has(l.Operator) {
 		c.violate("record/inconsistent", "%v: the URL %q does not end in an order's ID", s, l.Order)
+	}
+	if l.Time.After(s.ordered) {
+		s.lastOrder, s.ordered = order, l.Time
 	}
 }
 

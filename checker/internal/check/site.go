@@ -27,10 +27,13 @@ type site struct {
 
 	mu sync.Mutex // guards the rest during the later passes
 
-	orders    []format.Hash // that its owner made through ACME, with this key in mind
-	shown     []int64       // for each name and operator, the Unix nanoseconds of the first right answer
-	forbidden format.Set    // operators that CAA told not to issue
-	saidYes   format.Set    // operators that a status credits with a yes
+	// A key is sent for the last ACME order that its owner made with it in mind, if any.
+	lastOrder format.Hash
+	ordered   time.Time
+
+	shown     []int64    // for each name and operator, the Unix nanoseconds of the first right answer
+	forbidden format.Set // operators that CAA told not to issue
+	saidYes   format.Set // operators that a status credits with a yes
 
 	logged    placements // its entries in the log
 	certified placements // those of its certificates that verify

@@ -32,18 +32,15 @@ func (c *checker) readShown(s *site, l *record.Line) {
 }
 
 // isRight reports whether an answer is for the site's request. An ACME order may
-// use any method. If none was acknowledged, any of those made may be in the log.
+// use any method, and may be in the log though it was never acknowledged.
 func (s *site) isRight(l *record.Line) bool {
-	orders := s.orders
+	order := s.lastOrder
 	if s.hasID() {
-		orders = []format.Hash{s.order}
-	}
-	if orders == nil { // the record is from before there were order lines
+		order = s.order
+	} else if s.ordered.IsZero() { // the record is from before there were order lines
 		return strings.HasSuffix(l.Answer, "."+s.thumbprint)
 	}
-	return (s.isACME() || l.Method == s.method) && slices.ContainsFunc(orders, func(order format.Hash) bool {
-		return l.Answer == format.Answer(l.Method, order, l.Name, s.thumbprint)
-	})
+	return (s.isACME() || l.Method == s.method) && l.Answer == format.Answer(l.Method, order, l.Name, s.thumbprint)
 }
 
 // readCAA applies RFC 8659 to a name's only record.

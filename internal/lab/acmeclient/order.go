@@ -53,14 +53,18 @@ type Authorization struct {
 	Challenges []Challenge
 }
 
-// Err returns ErrInvalid, with the reason if one of the challenges has it.
+// Err returns ErrInvalid, with the reason if one of the challenges has it. An
+// authorization that has only grown too old is no fault of the order's names.
 func (a *Authorization) Err() error {
+	if a.Status == "expired" {
+		return errors.New("the order has expired")
+	}
 	for _, c := range a.Challenges {
 		if c.Error != nil {
 			return errors.Join(ErrInvalid, c.Error)
 		}
 	}
-	return ErrInvalid
+	return fmt.Errorf("%w: an authorization is %s", ErrInvalid, a.Status)
 }
 
 // A Challenge is one way to meet it.

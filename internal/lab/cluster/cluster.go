@@ -58,6 +58,7 @@ type Options struct {
 	// Without any, all clients are one source, which has no limit.
 	Proxies []netip.Prefix
 
+	Unbound       Unbound // if it has a Config
 	Validation    func(operator int) validate.Config
 	BreakResolver func(operator int, broken bool) error
 	// Configure has the last word on each operator's configuration.
@@ -117,7 +118,7 @@ func (c *Cluster) Local() []*Node {
 
 // Launch starts the nodes of this machine, and does not wait for them.
 func (c *Cluster) Launch() error {
-	return atOnce(c.Local(), func(_ int, n *Node) error { return n.Start() })
+	return atOnce(append(c.resolvers(), c.Local()...), func(_ int, n *Node) error { return n.Start() })
 }
 
 // Start starts the nodes of this machine, and waits until they are ready.
@@ -182,7 +183,7 @@ func GetJSON(ctx context.Context, url string, v any) error {
 // Close kills every process, leaves the files, and returns the crashes.
 func (c *Cluster) Close() error {
 	c.stop()
-	_ = atOnce(c.Local(), func(_ int, n *Node) error { // It cannot fail.
+	_ = atOnce(append(c.resolvers(), c.Local()...), func(_ int, n *Node) error { // It cannot fail.
 		n.Kill()
 		return nil
 	})

@@ -61,6 +61,11 @@ func (c *Cluster) configure(n *Node) error {
 	}
 	cfg.Validation.MaxConnections = c.options.Consortium.MaxConnections
 	cfg.Validation.Timeout = c.options.Consortium.Timeout
+	if c.options.Unbound.Config != "" {
+		if cfg.Validation.Resolver, err = c.addResolver(n); err != nil {
+			return err
+		}
+	}
 	if len(c.options.Proxies) > 0 {
 		cfg.Listen.TrustedProxies, cfg.Intake.PerSource = c.options.Proxies, 0
 	}

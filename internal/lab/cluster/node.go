@@ -34,10 +34,11 @@ type Node struct {
 	Log     string   `json:"log"`
 	Command []string `json:"command"`
 
-	cluster *Cluster
-	local   bool     // it runs on this machine
-	cores   []int    // none: all
-	env     []string // beside the lab's own
+	cluster  *Cluster
+	local    bool     // it runs on this machine
+	cores    []int    // none: all
+	env      []string // beside the lab's own
+	resolver *Node    // of an operator that has a real one
 
 	// cutting is held from a power cut until the disk is as that leaves it.
 	cutting sync.Mutex
@@ -241,7 +242,11 @@ func (n *Node) Usage() process.Usage {
 	if n.life == nil {
 		return process.Usage{}
 	}
-	return n.past.Then(n.life.Usage())
+	usage := n.past.Then(n.life.Usage())
+	if n.resolver != nil {
+		usage.ResolverCPU = n.resolver.Usage().CPU
+	}
+	return usage
 }
 
 // LogTail returns the last lines of the node's output.

@@ -52,15 +52,16 @@ type Report struct {
 	OrderAck        Spread `json:"order_ack_s"`
 	Signature       Spread `json:"signature_s"`
 
-	IssuedPerSecond    float64              `json:"issued_per_s"`
-	IssuedPerCPUSecond float64              `json:"issued_per_operator_cpu_s"`
-	OperatorPeakRSSMiB float64              `json:"operator_peak_rss_mib"`
-	Operators          []Operator           `json:"operators"`
-	CrossChecked       int                  `json:"cross_checked"`
-	Followed           int                  `json:"followed"`
-	Setbacks           []string             `json:"setbacks,omitempty"`
-	Classes            map[string]*Outcomes `json:"classes"`
-	Mirrors            *fleet.Report        `json:"mirrors,omitempty"`
+	IssuedPerSecond         float64              `json:"issued_per_s"`
+	IssuedPerCPUSecond      float64              `json:"issued_per_operator_cpu_s"`
+	IssuedPerResolverSecond float64              `json:"issued_per_resolver_cpu_s,omitempty"`
+	OperatorPeakRSSMiB      float64              `json:"operator_peak_rss_mib"`
+	Operators               []Operator           `json:"operators"`
+	CrossChecked            int                  `json:"cross_checked"`
+	Followed                int                  `json:"followed"`
+	Setbacks                []string             `json:"setbacks,omitempty"`
+	Classes                 map[string]*Outcomes `json:"classes"`
+	Mirrors                 *fleet.Report        `json:"mirrors,omitempty"`
 	Log
 
 	failed int // good requests refused, rejected or left unusable
@@ -68,9 +69,10 @@ type Report struct {
 
 // Operator is what one operator consumed.
 type Operator struct {
-	Number     int     `json:"operator"`
-	CPU        float64 `json:"cpu_s"`
-	PeakRSSMiB float64 `json:"peak_rss_mib"`
+	Number      int     `json:"operator"`
+	CPU         float64 `json:"cpu_s"`
+	PeakRSSMiB  float64 `json:"peak_rss_mib"`
+	ResolverCPU float64 `json:"resolver_cpu_s,omitempty"`
 }
 
 // NewReport judges a run, given all its findings, each operator's usage, and
@@ -135,13 +137,14 @@ func (r *Report) countRequests(s *scenario.Scenario, load Load) {
 }
 
 func (r *Report) countUsage(usage map[int]process.Usage) {
-	busiest := 0.0
+	busiest, resolver := 0.0, 0.0
 	for _, number := range slices.Sorted(maps.Keys(usage)) {
-		o := Operator{number, seconds(usage[number].CPU), tenths(float64(usage[number].PeakRSS) / (1 << 20))}
-		r.Operators = append(r.Operators, o)
+		o := Operator{number, seconds(usage[number].CPU), tenths(float64(usage[number].PeakRSS) / (1 << 20)), seconds(usage[number].ResolverCPU)}
+		r.Operators, resolver = append(r.Operators, o), max(resolver, o.ResolverCPU)
 		busiest, r.OperatorPeakRSSMiB = max(busiest, o.CPU), max(r.OperatorPeakRSSMiB, o.PeakRSSMiB)
 	}
 	r.IssuedPerCPUSecond = tenths(ratio(float64(r.Issued), busiest))
+	r.IssuedPerResolverSecond = tenths(ratio(float64(r.Issued), resolver))
 }
 
 func (r *Report) timeBatches(log Log) {

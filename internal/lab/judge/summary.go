@@ -33,6 +33,7 @@ func (r *Report) Summary(w io.Writer) {
 		line(row.Count > 0, "%-21s p50 %.3f s, p99 %.3f s, max %.3f s", row.name, row.P50, row.P99, row.Max)
 	}
 	line(len(r.Operators) > 0, "busiest operator: %.0f issued per CPU-second; peak memory %.0f MiB", r.IssuedPerCPUSecond, r.OperatorPeakRSSMiB)
+	line(r.IssuedPerResolverSecond > 0, "busiest resolver: %.0f issued per CPU-second", r.IssuedPerResolverSecond)
 	if r.Mirrors != nil {
 		r.Mirrors.Summary(w)
 	}

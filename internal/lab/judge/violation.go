@@ -29,6 +29,7 @@ const (
 	FalseReason     Rule = "P4/false-reason"
 	OutcomesDiffer  Rule = "P4/outcomes-differ"
 	EnteredTwice    Rule = "P4/entered-twice"
+	TwoKeys         Rule = "P4/two-keys"
 	WrongBytes      Rule = "P5/wrong-bytes"
 	Stale           Rule = "P5/stale"
 	BadMirror       Rule = "P5/mirror-groups"

@@ -1,6 +1,7 @@
 package liar
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/x509"
 	"fmt"
@@ -35,6 +36,11 @@ func attackersKey() []byte {
 	return spki
 }
 
+// isForged reports whether a liar made r, which always has something of the attacker's.
+func isForged(r *request.Request) bool {
+	return bytes.Equal(r.Key, attackersKey()) || slices.Equal(r.Names, []string{victim})
+}
+
 // asAttacker signs requests with the attacker's account. Their proofs are then
 // good, and only validation stands in their way.
 func (l *Liar) asAttacker(requests ...*request.Request) []*request.Request {
@@ -59,12 +65,17 @@ func (l *Liar) pack(now time.Time, n uint64, requests []*request.Request) (*lane
 	return parcel, body
 }
 
+// mayForge reports whether lane n can still vouch for another forgery.
+func (l *Liar) mayForge(n uint64) bool {
+	return len(l.at(n).forged) < maxForged && l.at(n).epilogue == nil
+}
+
 // forge sends a parcel to all, and will vouch for it at the end of lane n.
 func (l *Liar) forge(now time.Time, n uint64, requests []*request.Request) {
-	b := l.at(n)
-	if len(b.forged) == maxForged || b.epilogue != nil {
+	if !l.mayForge(n) {
 		return
 	}
+	b := l.at(n)
 	if parcel, body := l.pack(now, n, requests); parcel != nil {
 		l.invent(n, parcel.Name, message.Parcel, body)
 		b.forged = append(b.forged, parcel)
@@ -73,12 +84,12 @@ func (l *Liar) forge(now time.Time, n uint64, requests []*request.Request) {
 
 // forgeEntry asks for a name that the attacker does not control.
 func (l *Liar) forgeEntry(now time.Time) {
-	if n := l.height; l.tell(n, scenario.AddEntry) {
+	if n := l.height; l.mayForge(n) && l.tell(n, scenario.AddEntry) {
 		l.forge(now, n, l.asAttacker(&request.Request{Batch: n, Key: attackersKey(), Names: []string{victim}}))
 	}
 }
 
-// forgeCopies alters a parcel's requests, whose sites have the challenge
+// forgeCopies alters real owners' requests, whose sites have the challenge
 // responses up. Each goes out twice: under the owner's proof, which no longer
 // fits, and under the attacker's.
 func (l *Liar) forgeCopies(now time.Time, parcel *message.Unpacked) {
@@ -86,9 +97,12 @@ func (l *Liar) forgeCopies(now time.Time, parcel *message.Unpacked) {
 	if n < l.height || len(b.copied) == maxCopied || b.copied[parcel.Name] || b.made[parcel.Name] != nil {
 		return
 	}
+	if !l.tells(n, scenario.SwapKey, scenario.SwapName) || len(parcel.Requests) == 0 || isForged(parcel.Requests[0]) {
+		return
+	}
 	b.copied[parcel.Name] = true
 	alter := func(lie scenario.Lie, change func(*request.Request)) {
-		if !l.tell(n, lie) {
+		if !l.mayForge(n) || !l.tell(n, lie) {
 			return
 		}
 		altered := make([]*request.Request, len(parcel.Requests))

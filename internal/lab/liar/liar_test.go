@@ -271,3 +271,21 @@ func TestFalseReceiptsFailOnlyInTheirHolds(t *testing.T) {
 		}
 	}
 }
+
+func TestSwapsPassOverOtherLiarsJunk(t *testing.T) {
+	s := play(t, scenario.SwapKey)
+	s.liar.Told()
+	receive := func(requests ...*request.Request) int {
+		body, _ := lane.Pack(2, 1, s.policy.Start, requests)
+		s.liar.Incoming(s.policy.Start, 2, message.Join(message.Parcel, body))
+		return s.liar.Told()[scenario.SwapKey]
+	}
+	for serial := range 2 * maxCopied {
+		if receive(s.liar.junk(1, serial)...) != 0 {
+			t.Fatal("copying junk counts as the lie")
+		}
+	}
+	if receive(s.request) != 1 {
+		t.Error("an owner's request was not copied")
+	}
+}

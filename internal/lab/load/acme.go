@@ -37,7 +37,7 @@ type orderer struct {
 // order runs a site's ACME order, and calls free once it only has to wait.
 func (l *Load) order(ctx context.Context, e *errand, free func()) {
 	o := &orderer{Load: l, errand: e, habits: habitsOf(e.Client, l.policy.Period), shelf: shelf{&l.presenter, sites.Response{Site: e.Serial}}}
-	o.recordAttempt()
+	o.recordAttempt(&o.Site)
 	err := o.place(ctx)
 	if errors.Is(err, acmeclient.ErrInvalid) {
 		l.recordObtained(e.Serial, e.Attempt, nil, err)
@@ -68,10 +68,18 @@ func (l *Load) order(ctx context.Context, e *errand, free func()) {
 	}
 }
 
-func (o *orderer) recordAttempt() {
-	r := o.Population.Request(&o.Site)
-	r.Method, r.Key = request.ACME, o.Keys.SPKI(&o.Site)
-	o.recordRequest(&o.Site, r)
+func (o *orderer) recordAttempt(site *population.Site) {
+	if o.Record.Keeps(site.Serial) {
+		r := o.Population.Request(site)
+		r.Method, r.Key = request.ACME, o.Keys.SPKI(site)
+		o.recordRequest(site, r)
+	}
+}
+
+func (o *orderer) recordOrder(site *population.Site) {
+	if o.Record.Keeps(site.Serial) {
+		o.Record.Write("order", record.Order{Time: time.Now(), Site: site.Serial, Attempt: site.Attempt, Operator: o.door, Order: o.placed.order.URL})
+	}
 }
 
 // place gets an order acknowledged. If a front door fails, it starts again at the next.
@@ -80,34 +88,66 @@ func (o *orderer) place(ctx context.Context) error {
 	defer cancel()
 	return o.failOver(ctx, o.Door, func(door int) error {
 		if o.finalized {
-			if o.Attempt+1 == population.MaxAttempts {
+			next := o.Attempt + 1
+			if o.Rivals {
+				next += next % 2
+			}
+			if next == population.MaxAttempts {
 				return errors.New("too many orders were left in doubt")
 			}
-			o.Attempt, o.finalized = o.Attempt+1, false
-			o.recordAttempt()
+			o.Attempt, o.finalized = next, false
+			o.recordAttempt(&o.Site)
 		}
 		if err := o.validate(ctx, door); err != nil {
 			return err
 		}
 		o.finalized = true
+		if o.Rivals && o.race(ctx) {
+			return nil
+		}
 		return o.stock.finalize(ctx, &o.placed, o.Keys.Signer(&o.Site))
 	})
 }
 
+// race finalizes the order with two keys at once, and reports whether either call
+// succeeded. The owner goes on with that one.
+func (o *orderer) race(ctx context.Context) bool {
+	rival := o.Site
+	rival.Attempt++
+	o.recordAttempt(&rival)
+	o.recordOrder(&rival)
+	rivalOrder, rivalErr := new(*o.placed.order), make(chan error)
+	go func() { rivalErr <- o.account.Finalize(ctx, rivalOrder, o.Keys.Signer(&rival)) }()
+	err := o.account.Finalize(ctx, o.placed.order, o.Keys.Signer(&o.Site))
+	if <-rivalErr == nil && err != nil {
+		o.Site, o.placed.order = rival, rivalOrder
+		return true
+	}
+	return err == nil
+}
+
 // failOver calls try with one door after another until it succeeds, or the CA
-// finds fault with the order itself. It waits as long as a refusal says.
+// finds fault with the order itself. It stays away from a door for as long as a
+// refusal there says.
 func (o *orderer) failOver(ctx context.Context, door int, try func(door int) error) error {
-	for ; ; door = o.stock.next(door) {
+	away := make(map[int]time.Time)
+	for {
 		err := try(door)
 		if err == nil || errors.Is(err, acmeclient.ErrInvalid) {
 			return err
 		}
-		rest := stockBackoff
+		failed := door
+		away[door] = time.Now()
 		if problem, ok := errors.AsType[*acmeclient.Problem](err); ok && problem.RetryAfter > 0 {
-			o.errand.putOff, rest = true, problem.RetryAfter
+			o.errand.putOff, away[door] = true, time.Now().Add(problem.RetryAfter)
 		}
-		if !pace.For(ctx, rest+rand.N(stockBackoff)) {
-			return fmt.Errorf("at operator %d: %w", door, err)
+		for other := o.stock.next(failed); other != failed; other = o.stock.next(other) {
+			if away[other].Before(away[door]) {
+				door = other
+			}
+		}
+		if !pace.For(ctx, max(stockBackoff, time.Until(away[door]))+rand.N(stockBackoff)) {
+			return fmt.Errorf("at operator %d: %w", failed, err)
 		}
 	}
 }
@@ -121,7 +161,8 @@ func (o *orderer) validate(ctx context.Context, door int) (err error) {
 	}
 	o.began = time.Now()
 	if o.placed.order, err = o.account.NewOrder(ctx, o.SortedNames()...); err == nil {
-		o.noteOrder()
+		o.recordOrder(&o.Site)
+		o.countGood(func() { o.counts.Orders++ })
 		err = o.solve(ctx)
 	}
 	if errors.Is(err, acmeclient.ErrInvalid) {
@@ -135,13 +176,6 @@ func (o *orderer) validate(ctx context.Context, door int) (err error) {
 		return problem // an outage, which is no verdict on the site
 	}
 	return err
-}
-
-func (o *orderer) noteOrder() {
-	if o.Record.Keeps(o.Serial) {
-		o.Record.Write("order", record.Order{Time: time.Now(), Site: o.Serial, Attempt: o.Attempt, Operator: o.door, Order: o.placed.order.URL})
-	}
-	o.countGood(func() { o.counts.Orders++ })
 }
 
 func (o *orderer) lose() { o.countGood(func() { o.counts.LostOrders++ }) }
@@ -217,6 +251,10 @@ func (l *Load) acceptOrder(ctx context.Context, door int, site *population.Site,
 	})
 	if err != nil {
 		l.violations.Addf(judge.BadCertificate, "%s, through ACME at operator %d: %v", site.Base(), door, err)
+		return
+	}
+	if batch > t.batch+1 { // Only its status shows whether that is a later entry, or a late one.
+		l.queue.add(*t)
 		return
 	}
 	l.issued(site, t, batch)

@@ -22,8 +22,8 @@ const (
 	// crossCheckEvery is the share of certificates, beside all rejections, on
 	// which a second operator is heard.
 	crossCheckEvery = 16
-	// signerGrace is how many windows after its last chance a certificate may
-	// still get its signers before it counts as unusable.
+	// signerGrace is how many windows after its second batch a certificate may
+	// still get its signers, with no entry to come, before it counts as unusable.
 	signerGrace = 2
 )
 

@@ -60,7 +60,9 @@ func (l *Load) offered(e *errand) {
 	waited := time.Since(e.Due)
 	l.count(&e.Site, func(c *judge.Outcomes) {
 		c.Offered++
-		c.Renewed += min(e.Attempt, 1)
+		if e.Attempt > 1 || e.Attempt == 1 && !e.Rivals {
+			c.Renewed++
+		}
 		if e.putOff {
 			c.PutOff++
 		}
@@ -109,9 +111,6 @@ func (l *Load) acknowledged(e *errand, receipt *request.Receipt) ticket {
 func (l *Load) issued(site *population.Site, t *ticket, batch uint64) {
 	if site.Class.Expect == scenario.Rejected {
 		l.violations.Addf(judge.WronglyIssued, "%s, of class %s, has a certificate", site.Base(), site.Class.Name)
-	}
-	if batch > t.batch+1 {
-		l.violations.Addf(judge.Unsettled, "%s has a receipt for batch %d, and a certificate from %d", site.Base(), t.batch, batch)
 	}
 	l.followers.note(site.Serial, byAudit, endIssued)
 	l.count(site, func(c *judge.Outcomes) {

@@ -136,6 +136,9 @@ func (a *audit) checkRun(ctx context.Context, b *logclient.Batch, first, end int
 		if err := a.entered.add(c.site.Serial, c.site.Attempt, entering{b.Number, c.validators}); err != nil {
 			a.violations.Addf(judge.EnteredTwice, "%s: %v", c.site.Base(), err)
 		}
+		if c.site.Rivals && a.entered.has(c.site.Serial, c.site.Attempt^1) {
+			a.violations.Addf(judge.TwoKeys, "%s has entries for two keys from one order", c.site.Base())
+		}
 	}
 }
 

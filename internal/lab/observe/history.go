@@ -8,22 +8,28 @@ import (
 	"github.com/lantern-trust/lantern/policy"
 )
 
-// An entering is one entry's batch and validators. The zero value is none.
+// extraBatches is how far past its lifetime a request may be entered again.
+const extraBatches = 2
+
+// An entering is one entry's batch and validators.
 type entering struct {
 	batch      uint64
 	validators policy.Set
 }
 
-// A story is how a site was entered in the log: once, or once more in the next
-// batch with further validators.
-type story [2]entering
+// A story is how a request was entered in the log: its last entry, after the
+// story at an earlier place.
+type story struct {
+	last   entering
+	before uint32
+}
 
-// A history keeps every site's story in four bytes, since few stories differ.
+// A history keeps every request's story in four bytes, since few stories differ.
 type history struct {
 	population *population.Population
 	sites      map[cohort][]uint32 // by the serial's index: a place in told
-	told       []story             // told[0] is that of a site with no entry
-	counts     []int               // of the sites that have each
+	told       []story             // told[0] is that of a request with no entry
+	counts     []int               // of the requests that have each
 	places     map[story]uint32
 }
 
@@ -34,22 +40,21 @@ func newHistory(p *population.Population) *history {
 	return &history{population: p, sites: make(map[cohort][]uint32), told: []story{{}}, counts: []int{0}, places: make(map[story]uint32)}
 }
 
-// add notes an entry, and fails if the site should not have it.
+// add notes an entry, and fails if the request should not have it. Each entry
+// after the first is in a later batch, and has a new validator.
 func (h *history) add(serial population.Serial, attempt int, e entering) error {
 	c := cohort{serial.Batch(), attempt}
 	if h.sites[c] == nil {
 		h.sites[c] = make([]uint32, h.population.Count(serial.Batch()))
 	}
 	place := &h.sites[c][serial.Index()]
-	s := h.told[*place]
-	switch first := s[0]; {
-	case *place == 0:
-		s[0] = e
-	case s[1] == entering{} && e.batch == first.batch+1 && e.validators&^first.validators != 0:
-		s[1] = e
-	default:
-		return fmt.Errorf("entered in batch %d by %v, and again in batch %d by %v", first.batch, first.validators, e.batch, e.validators)
+	if entries := h.entries(*place); entries != nil {
+		last, limit := entries[len(entries)-1], entries[0].batch+h.population.Policy().Lifetime+extraBatches
+		if e.batch <= last.batch || e.batch > limit || e.validators&^last.validators == 0 {
+			return fmt.Errorf("entered in batch %d by %v, and again in batch %d by %v", last.batch, last.validators, e.batch, e.validators)
+		}
 	}
+	s := story{e, *place}
 	if h.places[s] == 0 {
 		h.places[s], h.told, h.counts = uint32(len(h.told)), append(h.told, s), append(h.counts, 0)
 	}
@@ -59,11 +64,25 @@ func (h *history) add(serial population.Serial, attempt int, e entering) error {
 	return nil
 }
 
-// stories yields each story that some site has, and how many do.
-func (h *history) stories() iter.Seq2[story, int] {
-	return func(yield func(story, int) bool) {
-		for i, s := range h.told {
-			if h.counts[i] > 0 && !yield(s, h.counts[i]) {
+// has reports whether an attempt has an entry.
+func (h *history) has(serial population.Serial, attempt int) bool {
+	places := h.sites[cohort{serial.Batch(), attempt}]
+	return places != nil && places[serial.Index()] != 0
+}
+
+// entries returns those of the story at a place, oldest first.
+func (h *history) entries(place uint32) []entering {
+	if place == 0 {
+		return nil
+	}
+	return append(h.entries(h.told[place].before), h.told[place].last)
+}
+
+// stories yields the entries of each story that some request has, and how many do.
+func (h *history) stories() iter.Seq2[[]entering, int] {
+	return func(yield func([]entering, int) bool) {
+		for place, count := range h.counts {
+			if count > 0 && !yield(h.entries(uint32(place)), count) {
 				return
 			}
 		}

@@ -15,11 +15,13 @@ import (
 // index i holds those of operator i+1, which are the same in every call.
 //
 // Values that template leaves zero get the CA ID 32473.1, a start at the
-// beginning of 2027, the test suffix "test", and the policy's defaults. Where
+// beginning of 2027, the test suffix "test", production's lifetime of three
+// batches whatever the period, and the policy's other defaults. Where
 // template.Operators has an index i, operator i+1 takes its name, URL and peer
 // address. New panics if the result is not a valid policy.
 func New(template policy.Policy, operators int) (*policy.Policy, []*keys.Keys) {
 	template.CAID = cmp.Or(template.CAID, "32473.1")
+	template.Lifetime = cmp.Or(template.Lifetime, 3)
 	if template.Start.IsZero() {
 		template.Start = time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
 	}

@@ -34,9 +34,12 @@ type Site struct {
 	// Audience is the operators that are shown the class's behavior.
 	Audience policy.Set
 
-	ACME     bool
-	Client   scenario.Client // of an ACME owner
-	Owner    Owner
+	ACME   bool
+	Client scenario.Client // of an ACME owner
+	Owner  Owner
+	// Rivals says that its owner finalizes each order with the keys of two attempts
+	// at once: an even one, and the next.
+	Rivals   bool
 	Flood    bool // its request is part of one
 	Provider bool // sent together with its neighbours in the batch
 	Resend   bool
@@ -116,7 +119,7 @@ func (p *Population) drawOwner(s *Site, d *dice, wave Wave) {
 		s.Owner.kind = junkOwner
 	}
 	if s.ACME {
-		s.Client = scenario.Clients()[d.choose(p.clients)]
+		s.Client, s.Rivals = scenario.Clients()[d.choose(p.clients)], d.chance(p.load.Rivals)
 	}
 }
 

@@ -19,11 +19,13 @@ const slice = 5 * time.Millisecond
 type Usage struct {
 	CPU     time.Duration `json:"cpu_ns"`
 	PeakRSS int64         `json:"peak_rss_bytes"`
+	// ResolverCPU is that of an operator's resolver, if it is a process of its own.
+	ResolverCPU time.Duration `json:"resolver_cpu_ns,omitempty"`
 }
 
 // Then returns the usage of two processes that ran one after the other.
 func (u Usage) Then(next Usage) Usage {
-	return Usage{CPU: u.CPU + next.CPU, PeakRSS: max(u.PeakRSS, next.PeakRSS)}
+	return Usage{CPU: u.CPU + next.CPU, PeakRSS: max(u.PeakRSS, next.PeakRSS), ResolverCPU: u.ResolverCPU + next.ResolverCPU}
 }
 
 // A Process is a started child. It is safe for concurrent use, and every

@@ -9,11 +9,22 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/cluster"
 	"github.com/lantern-trust/lantern/internal/lab/fleet"
 	"github.com/lantern-trust/lantern/internal/lab/judge"
+	"github.com/lantern-trust/lantern/internal/lab/scenario"
 	"github.com/lantern-trust/lantern/internal/lab/trial"
 )
 
 // lastWords is how long the lies of a run's last batch may take to be reported.
 const lastWords = 10 * time.Second
+
+// Run starts a rig, drives it and closes it.
+func Run(ctx context.Context, s *scenario.Scenario, o Options) (*judge.Report, error) {
+	r, err := Start(ctx, s, o)
+	if err != nil {
+		return nil, err
+	}
+	defer r.Close() // Its crashes are in the report.
+	return r.Drive(ctx)
+}
 
 // Drive sends the scenario's load, makes its events happen, and judges what
 // follows. An error means that there is no verdict; a bad one is in the report.

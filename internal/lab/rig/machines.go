@@ -50,6 +50,9 @@ func (m Machines) Run(ctx context.Context, s *scenario.Scenario, o Options) (*ju
 		return nil, err
 	}
 	internet := &sites.Placement{Hosts: m.Sites, Port: m.Port + sitesPort, Local: slices.Equal(m.Sites, m.Operators)}
+	if o.Unbound.Config != "" && !internet.Local {
+		return nil, errors.New("real resolvers need the sites on the operators' own machines")
+	}
 	r, err := m.start(s, o, internet)
 	if err != nil {
 		return nil, err
@@ -127,7 +130,8 @@ func (m Machines) startSites(r *Rig, internet *sites.Placement) (err error) {
 	if r.Sites, err = sites.Listen(o); err != nil {
 		return err
 	}
-	return r.Sites.PopulateDurably(r.population, filepath.Join(r.Dir, fmt.Sprintf("sites-%s-%d.log", m.Here, r.Policy.Start.Unix())))
+	log := filepath.Join(r.Dir, fmt.Sprintf("sites-%s-%d.log", m.Here, r.Policy.Start.Unix()))
+	return errors.Join(r.Sites.PopulateDurably(r.population, log), r.serveAuthority())
 }
 
 // addresses returns those from which the hosts' calls may come.

@@ -53,15 +53,26 @@ func Start(ctx context.Context, s *scenario.Scenario, o Options) (*Rig, error) {
 	}
 	r.Sites = internet
 	internet.Populate(r.population)
+	if err := r.serveAuthority(); err != nil {
+		return nil, errors.Join(err, r.Close())
+	}
 	if err := r.Start(ctx); err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
 	return r, nil
 }
 
+// serveAuthority gives real resolvers, if the operators have them, servers to ask.
+func (r *Rig) serveAuthority() error {
+	if r.options.Unbound.Config == "" {
+		return nil
+	}
+	return r.Sites.ServeAuthority()
+}
+
 // found returns a rig that has no sites yet, and no process.
 func found(s *scenario.Scenario, o Options) (*Rig, error) {
-	o.Cluster, o.Seed = s.Cluster, s.Seed
+	o.Cluster, o.Seed, o.Unbound.Root = s.Cluster, s.Seed, sites.Root
 	if o.Progress != nil {
 		o.Report = func(f cluster.Fault) {
 			if !f.Routine() {

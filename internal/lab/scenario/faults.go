@@ -23,8 +23,12 @@ type Cluster struct {
 // MaxHistory is the most batches that may be made up for a run to start from.
 const MaxHistory = 10_000
 
+// productionLifetime is the policy's default for a period of an hour. Its default
+// for a short one is so long that a run would never see anything expire.
+const productionLifetime = 3
+
 // Consortium is the [consortium] table. Window, Lifetime, Patience and
-// Capacity go into the policy, and take the policy's defaults.
+// Capacity go into the policy, and all but Lifetime take the policy's defaults.
 type Consortium struct {
 	Operators      int               `toml:"operators"` // 3f+1; default 7
 	Period         tomlfile.Duration `toml:"period"`    // default 5s
@@ -162,6 +166,7 @@ func (c *Cluster) Check() error {
 
 func (c *Consortium) check() error {
 	c.Operators = cmp.Or(c.Operators, 7)
+	c.Lifetime = cmp.Or(c.Lifetime, productionLifetime)
 	c.Period = cmp.Or(c.Period, tomlfile.Duration{Duration: 5 * time.Second})
 	switch {
 	case c.Operators < 4 || c.Operators > 61 || c.Operators%3 != 1:

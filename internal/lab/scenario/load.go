@@ -42,7 +42,9 @@ type Load struct {
 	Wildcards float64   `toml:"wildcards"` // share of dns-01 requests
 	ACME      float64   `toml:"acme"`
 	Clients   Mix       `toml:"clients"` // of ACME owners
-	Resend    float64   `toml:"resend"`  // share sent again after their receipt
+	// Rivals is the share of ACME orders that are finalized with two keys at once.
+	Rivals float64 `toml:"rivals"`
+	Resend float64 `toml:"resend"` // share sent again after their receipt
 
 	// Providers is the share of requests that are sent Bulk at a time by one
 	// account, under one signature unless SignEach is set.
@@ -193,7 +195,7 @@ func (l *Load) check(c Consortium) error {
 		l.HostLatency.check("host_latency"),
 		l.NameServerLatency.check("name_server_latency"),
 		checkShares(map[string]float64{
-			"wildcards": l.Wildcards, "acme": l.ACME, "resend": l.Resend, "providers": l.Providers,
+			"wildcards": l.Wildcards, "acme": l.ACME, "rivals": l.Rivals, "resend": l.Resend, "providers": l.Providers,
 			"p256_accounts": l.P256Accounts, "rsa_accounts": l.RSAAccounts, "junk_accounts": l.JunkAccounts, "shared_domains": l.SharedDomains,
 		}),
 	)

@@ -33,7 +33,7 @@ func (v *vantage) listenDNS(address netip.Addr) (err error) {
 		var udp []*net.UDPConn
 		if udp, err = listenUDP(v.alive, netip.AddrPortFrom(address, uint16(portOf(tcp)))); err == nil {
 			v.ports.dns = portOf(tcp)
-			v.serveDNS(udp, tcp)
+			v.serveDNS(udp, tcp, v.resolve)
 			return nil
 		}
 		tcp.Close()
@@ -41,31 +41,36 @@ func (v *vantage) listenDNS(address netip.Addr) (err error) {
 	return err
 }
 
-func (v *vantage) serveDNS(udp []*net.UDPConn, tcp net.Listener) {
+// An answerer gives the reply of the server at an address, and how long that
+// takes. The reply is nil for silence.
+type answerer func(server netip.Addr, query *dns.Msg, udp bool) (*dns.Msg, time.Duration)
+
+func (n *Internet) serveDNS(udp []*net.UDPConn, tcp net.Listener, answer answerer) {
 	for _, conn := range udp {
-		v.serving.Go(func() { v.serveUDP(conn) })
-		context.AfterFunc(v.alive, func() { conn.Close() })
+		n.serving.Go(func() { serveUDP(conn, answer) })
+		context.AfterFunc(n.alive, func() { conn.Close() })
 	}
 	server := &dns.Server{Listener: tcp, Handler: dns.HandlerFunc(func(w dns.ResponseWriter, query *dns.Msg) {
-		if reply, delay := v.resolve(query, false); reply != nil && pace.For(v.alive, delay) {
+		server := w.LocalAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
+		if reply, delay := answer(server, query, false); reply != nil && pace.For(n.alive, delay) {
 			_ = w.WriteMsg(reply) // the asker may have gone
 		}
 	})}
-	v.serving.Go(func() { _ = server.ActivateAndServe() })
-	v.serving.Go(func() {
-		<-v.alive.Done()
+	n.serving.Go(func() { _ = server.ActivateAndServe() })
+	n.serving.Go(func() {
+		<-n.alive.Done()
 		_ = server.Shutdown() // fails only if it has not started, and then
 		tcp.Close()           // this stops it
 	})
 }
 
-// answerPacket returns the reply to a UDP packet, if it gets one.
-func (v *vantage) answerPacket(packet []byte) ([]byte, time.Duration) {
+// packet returns the reply to a UDP packet, if it gets one.
+func (answer answerer) packet(server netip.Addr, packet []byte) ([]byte, time.Duration) {
 	var query dns.Msg
 	if query.Unpack(packet) != nil {
 		return nil, 0
 	}
-	reply, delay := v.resolve(&query, true)
+	reply, delay := answer(server, &query, true)
 	if reply == nil {
 		return nil, 0
 	}
@@ -78,9 +83,8 @@ func (v *vantage) answerPacket(packet []byte) ([]byte, time.Duration) {
 	return packet, delay
 }
 
-// resolve answers as a recursive resolver would, after a delay. The reply is
-// nil for silence.
-func (v *vantage) resolve(query *dns.Msg, udp bool) (*dns.Msg, time.Duration) {
+// resolve answers as a recursive resolver would.
+func (v *vantage) resolve(_ netip.Addr, query *dns.Msg, udp bool) (*dns.Msg, time.Duration) {
 	var late time.Duration
 	if w := v.world.Load(); w != nil {
 		var lost bool
@@ -91,10 +95,13 @@ func (v *vantage) resolve(query *dns.Msg, udp bool) (*dns.Msg, time.Duration) {
 	reply, delay := v.lookUp(query, udp)
 	if reply != nil && isDenial(reply) {
 		// Without it, the asker could not tell the answer from an unfinished one (RFC 2308).
-		zone := topLevel(canonical(query.Question[0].Name)) + "."
-		reply.Ns = []dns.RR{&dns.SOA{Hdr: header(zone, dns.TypeSOA), Ns: "ns." + zone, Mbox: "lab." + zone, Minttl: ttl}}
+		reply.Ns = soa(topLevel(canonical(query.Question[0].Name)))
 	}
 	return reply, late + delay
+}
+
+func soa(zone string) []dns.RR {
+	return []dns.RR{&dns.SOA{Hdr: header(dns.Fqdn(zone), dns.TypeSOA), Ns: "ns.test.", Mbox: "lab.test.", Minttl: ttl}}
 }
 
 // isDenial reports whether a reply says that there is no such name or record.
@@ -128,6 +135,7 @@ func (v *visit) resolve(reply *dns.Msg, udp bool) (*dns.Msg, time.Duration) {
 	owner, qtype := reply.Question[0].Name, reply.Question[0].Qtype
 	delay, lost := v.world.brownout(v.operator, v.site.NameServer)
 	delay += v.world.NameServerLatency(&v.site)
+	named, hop := v.unalias(owner)
 	switch {
 	case lost:
 		v.fail(failedLookup | AnyName)
@@ -147,7 +155,7 @@ func (v *visit) resolve(reply *dns.Msg, udp bool) (*dns.Msg, time.Duration) {
 		reply.Truncated = true
 	default:
 		if v.behavior == scenario.CNAME {
-			reply.Answer, owner = aliases(owner, v.site.Class.Hops)
+			reply.Answer, owner = aliases(owner, named, hop, v.site.Class.Hops)
 		}
 		reply.Answer = append(reply.Answer, v.records(header(owner, qtype))...)
 		if qtype == dns.TypeTXT {
@@ -170,11 +178,25 @@ func header(owner string, rrtype uint16) dns.RR_Header {
 	return dns.RR_Header{Name: owner, Rrtype: rrtype, Class: dns.ClassINET, Ttl: ttl}
 }
 
-// aliases returns a chain of CNAME records from owner, and its end.
-func aliases(owner string, hops int) (chain []dns.RR, end string) {
+const aliasLabel = "alias"
+
+// unalias turns a visit to one of a site's aliases into one to the name that they
+// start at, which it returns with the number of hops so far.
+func (v *visit) unalias(owner string) (named string, hop int) {
+	label, rest, _ := strings.Cut(v.prefix, ".")
+	number, err := strconv.Atoi(strings.TrimPrefix(label, aliasLabel))
+	if v.behavior != scenario.CNAME || !strings.HasPrefix(label, aliasLabel) || err != nil {
+		return owner, 0
+	}
+	v.prefix = rest
+	return owner[len(label)+1:], number + 1
+}
+
+// aliases returns the rest of named's chain of CNAME records, from owner, and its end.
+func aliases(owner, named string, from, hops int) (chain []dns.RR, end string) {
 	end = owner
-	for hop := range hops {
-		next := "alias" + strconv.Itoa(hop) + "." + owner
+	for hop := from; hop < hops; hop++ {
+		next := aliasLabel + strconv.Itoa(hop) + "." + named
 		chain = append(chain, &dns.CNAME{Hdr: header(end, dns.TypeCNAME), Target: next})
 		end = next
 	}

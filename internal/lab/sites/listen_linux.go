@@ -38,8 +38,19 @@ func raiseFirewall(fd int) error {
 }
 
 // listenUDP returns sockets that share an address.
-func listenUDP(ctx context.Context, address netip.AddrPort) (conns []*net.UDPConn, err error) {
-	config := withOption(func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) })
+func listenUDP(ctx context.Context, address netip.AddrPort) ([]*net.UDPConn, error) {
+	return shareUDP(ctx, address, "")
+}
+
+// listenAllLoopbackUDP is listenUDP for all of 127.0.0.0/8, and no other interface.
+func listenAllLoopbackUDP(ctx context.Context, port uint16) ([]*net.UDPConn, error) {
+	return shareUDP(ctx, netip.AddrPortFrom(netip.IPv4Unspecified(), port), "lo")
+}
+
+func shareUDP(ctx context.Context, address netip.AddrPort, device string) (conns []*net.UDPConn, err error) {
+	config := withOption(func(fd int) error {
+		return errors.Join(unix.BindToDevice(fd, device), unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1))
+	})
 	for range udpSockets {
 		conn, err := config.ListenPacket(ctx, "udp4", address.String())
 		if err != nil {

@@ -19,3 +19,8 @@ func listenUDP(_ context.Context, address netip.AddrPort) ([]*net.UDPConn, error
 	conn, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(address))
 	return []*net.UDPConn{conn}, err
 }
+
+// listenAllLoopbackUDP fails, as listenAllLoopback does.
+func listenAllLoopbackUDP(context.Context, uint16) ([]*net.UDPConn, error) {
+	return nil, errors.ErrUnsupported
+}

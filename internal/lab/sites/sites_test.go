@@ -209,7 +209,7 @@ func FuzzResolver(f *testing.F) {
 		f.Add(packet)
 	}
 	f.Fuzz(func(t *testing.T, packet []byte) {
-		if reply, _ := n.vantages[0].answerPacket(packet); reply != nil {
+		if reply, _ := answerer(n.vantages[0].resolve).packet(loopback(), packet); reply != nil {
 			check(t, new(dns.Msg).Unpack(reply))
 		}
 	})

@@ -3,6 +3,7 @@ package sites
 import (
 	"errors"
 	"net"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -19,11 +20,17 @@ const (
 // serveUDP answers the queries on one socket until it is closed. It stands in
 // for dns.Server, which spends a goroutine and two system calls on each: here
 // delayed replies wait in a table, and packets move in batches.
-func (v *vantage) serveUDP(socket *net.UDPConn) {
+//
+// On a socket that is bound to many addresses, it tells answer which was asked.
+func serveUDP(socket *net.UDPConn, answer answerer) {
 	_ = socket.SetReadBuffer(udpBuffer) // with less, more queries are resent
 	conn, queries := ipv4.NewPacketConn(socket), make([]ipv4.Message, udpBatch)
+	shared := socket.LocalAddr().(*net.UDPAddr).IP.IsUnspecified() && conn.SetControlMessage(ipv4.FlagDst, true) == nil
 	for i := range queries {
 		queries[i].Buffers = [][]byte{make([]byte, maxQuerySize)}
+		if shared {
+			queries[i].OOB = ipv4.NewControlMessage(ipv4.FlagDst)
+		}
 	}
 	out := outbox{epoch: time.Now(), due: make(map[int64][]ipv4.Message)}
 	for {
@@ -32,8 +39,14 @@ func (v *vantage) serveUDP(socket *net.UDPConn) {
 			return
 		}
 		for _, query := range queries[:max(n, 0)] {
-			if reply, delay := v.answerPacket(query.Buffers[0][:query.N]); reply != nil {
-				out.add(ipv4.Message{Buffers: [][]byte{reply}, Addr: query.Addr}, delay)
+			var asked ipv4.ControlMessage
+			var from []byte
+			if shared && asked.Parse(query.OOB[:query.NN]) == nil {
+				from = (&ipv4.ControlMessage{Src: asked.Dst}).Marshal()
+			}
+			server, _ := netip.AddrFromSlice(asked.Dst.To4())
+			if reply, delay := answer.packet(server, query.Buffers[0][:query.N]); reply != nil {
+				out.add(ipv4.Message{Buffers: [][]byte{reply}, OOB: from, Addr: query.Addr}, delay)
 			}
 		}
 		for replies := out.takeDue(); len(replies) > 0; {
