@@ -56,10 +56,11 @@ func TestMirrorExportAndAudit(t *testing.T) {
 	expectRun(t, "audit"+policy+"--list empty.txt", false, "lists no URL")
 
 	older := l.Fork()
-	l.Append(10, l.Policy().Members())
+	l.Append(0, l.Policy().Members()) // Its null entry makes a new partial tile.
 	expectRun(t, "audit"+policy+"--grace 1ms "+export, false, "stale")
 	expectRun(t, "export"+policy+"--out www --data "+l.Dir, true, "up to window 3")
 	expectRun(t, "audit"+policy+"--json --sample 5 "+export, true, `"verdict":"ok"`)
+	expectRun(t, "audit"+policy+export, true, "checked 4 of 4 windows")
 	expectRun(t, "export"+policy+"--out www --data "+older.Dir, false, "already has window 3")
 
 	logtest.FlipBit(t, "www/1/tile/entries/004", 1)

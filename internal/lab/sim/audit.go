@@ -35,7 +35,8 @@ type batch struct {
 	served    policy.Set     // the signatures that honest operators have published
 	bundles   map[mtc.Hash][]bundle.Bundle
 	outcomes  *tally.List
-	published time.Time // first, by an honest operator
+	reported  []time.Time // the true times of honest operators' reports, in order
+	published time.Time   // first, by an honest operator
 }
 
 // A statement is a place at which an operator may say only one thing.
@@ -99,6 +100,9 @@ func (r *run) auditMessage(p *process, m *message.Message) moment {
 		}
 	case *lane.Report:
 		r.auditStatement(p, m, b.Batch, 0, 0)
+		if p.honest() {
+			r.batch(b.Batch).reported = append(r.batch(b.Batch).reported, r.time())
+		}
 		return reporting
 	case *agree.Proposal:
 		r.auditStatement(p, m, b.Batch, b.Round, 0)
@@ -169,6 +173,7 @@ func (r *run) auditCosign(p *process, w *window.Window, clock time.Time) {
 	if b.window == nil {
 		b.window = w
 		r.auditChain(w)
+		r.auditFormat(p, w)
 	}
 	switch {
 	case w.Hash() != b.window.Hash():

@@ -91,6 +91,7 @@ func (r *run) faults() []fault {
 			p.blindUntil, p.knowsBlind = r.now+d, true
 			r.impair(p, d+r.policy.Patience)
 		}},
+		{"old CAA checks", func(p *process, d time.Duration) { p.agedUntil = r.now + d; r.impair(p, d+r.policy.Patience) }},
 		{"wrong clock", r.skewClock},
 		{"isolation", func(p *process, d time.Duration) { r.partition(set(p.number), d) }},
 		{"partition", func(_ *process, d time.Duration) { r.partition(r.subset(), d) }},
@@ -112,6 +113,9 @@ func (r *run) faults() []fault {
 func (r *run) planFaults() {
 	if r.calm {
 		return
+	}
+	if r.oneIn(4) {
+		r.planUpgrade()
 	}
 	all := r.faults()
 	var kinds []fault

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/window"
 )
 
 // healingTime is how long the healed operators have for all that is demanded of
@@ -33,6 +34,7 @@ func (r *run) heal() {
 		p.disk.Fail(0, 0)
 		p.disk.SetCapacity(-1)
 		p.disk.Rot("", 0)
+		p.upgrade(0)
 		if r.stopped.Has(p.number) {
 			p.stop(0)
 		} else {
@@ -82,9 +84,9 @@ func (r *run) owed() string {
 }
 
 // hasTimeLeft reports whether a request has an entry, and the healed operators
-// have had a whole period in which to make it again.
+// have had a whole period in which to make it again. Format 1 promises that only in part.
 func (r *run) hasTimeLeft(s *site) bool {
-	return s.state == tally.Included && r.probe.Batch < tally.LastBatch(r.policy, s.id)
+	return s.state == tally.Included && r.batch(s.settled).window.Format == window.Format2 && r.probe.Batch < tally.LastBatch(r.policy, s.id)
 }
 
 // behind returns the healed operators that are not yet running, or have not

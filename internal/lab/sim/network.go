@@ -82,7 +82,8 @@ func (r *run) transmit(from *process, to int, class peer.Class, raw []byte) {
 	}
 	kind, _, _ := message.Split(raw)
 	path := &r.paths[from.number][to]
-	deliver := func() { r.deliver(from.number, to, raw) }
+	firstRelease := from.firstRelease
+	deliver := func() { r.deliver(from.number, to, firstRelease, raw) }
 	for _, t := range r.troubles {
 		if !t.to[from.number].Has(to) || t.kinds&(1<<kind) == 0 {
 			continue
@@ -101,8 +102,11 @@ func (r *run) transmit(from *process, to int, class peer.Class, raw []byte) {
 	r.after(path.last[class]-r.now, deliver)
 }
 
-func (r *run) deliver(from, to int, raw []byte) {
+func (r *run) deliver(from, to int, firstRelease bool, raw []byte) {
 	r.atPeer(from, to, func(l *life) {
+		if l.firstRelease != firstRelease {
+			return
+		}
 		m, err := message.Decode(r.policy, verifier{}, raw)
 		if err != nil {
 			if r.honest().Has(from) {

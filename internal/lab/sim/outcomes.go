@@ -68,6 +68,7 @@ func (r *run) auditList(b *batch) {
 		if o, ok := b.outcomes.Find(s.id); ok {
 			r.tracef("batch %d of %v: %v is in state %d, yes %v, no %v", number, b.outcomes.Reporters, s, o.State, o.Yes, o.No)
 			r.auditVerdicts(s, o)
+			r.auditAge(s, b.outcomes, o)
 			r.auditFate(s, b.outcomes, o)
 			if o.State == tally.Included {
 				subject, _ := mtc.AppendSubject(nil, s.Key, s.Names) // It has been in a parcel.

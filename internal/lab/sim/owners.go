@@ -33,19 +33,27 @@ type site struct {
 	id   request.ID
 	made time.Duration
 
-	answers policy.Set // are shown the right response
-	flaky   policy.Set // time out at first
-	silent  policy.Set // always time out
-	good    bool       // all are shown the right response at once
+	answers   policy.Set // are shown the right response
+	flaky     policy.Set // time out at first
+	silent    policy.Set // always time out
+	forbidden bool       // by its CAA records
+	good      bool       // all are shown the right response at once
 
 	saidYes, saidNo policy.Set
-	receipted       bool // the owner has a receipt
+	checked         [maxOperators + 1]int64 // when each operator last found that CAA allows it
+	receipted       bool                    // the owner has a receipt
 	fate
 }
 
 func (s *site) String() string { return fmt.Sprintf("request %.16v", s.id) }
 
-func (s *site) verdicts(operator int) (verdicts []request.Verdict) {
+func (s *site) verdicts(operator int, caaOnly bool) (verdicts []request.Verdict) {
+	switch {
+	case s.forbidden:
+		return []request.Verdict{{Problem: request.CAA, Final: true}}
+	case caaOnly:
+		return []request.Verdict{{}}
+	}
 	if (s.flaky | s.silent).Has(operator) {
 		verdicts = append(verdicts, request.Verdict{Problem: request.Connection, Detail: "timed out"})
 	}

@@ -25,7 +25,9 @@ type process struct {
 	run    *run
 	number int
 	peers  policy.Set // whom it talks to: everyone, unless it is a twin
-	liar   *attacker  // nil if it runs the honest code alone
+	// firstRelease says that it writes format 1, and has no connection with one that does not.
+	firstRelease bool
+	liar         *attacker // nil if it runs the honest code alone
 
 	disk *simdisk.Disk
 	ledger
@@ -52,6 +54,7 @@ type ailments struct {
 	pausedUntil time.Duration
 	slowUntil   time.Duration // its jobs and checks take far longer
 	blindUntil  time.Duration // its resolver is failing
+	agedUntil   time.Duration // its yeses rest on CAA checks that are too old
 	knowsBlind  bool          // and its validator says so
 	failLog     bool          // the next write to its public log fails
 	cutOnError  bool          // a failed write is the start of a power cut
@@ -97,7 +100,7 @@ func (p *process) start() {
 	if p.liar != nil {
 		l.keys = p.liar.Keyring()
 	}
-	c := node.Config{Policy: r.policy, Self: p.number, Keys: l.keys, Boot: r.rand.Uint64() | 1, Log: p.logger()}
+	c := node.Config{Policy: r.policy, Self: p.number, Keys: l.keys, Boot: r.rand.Uint64() | 1, Log: p.logger(), FirstRelease: p.firstRelease}
 	var err error
 	p.reading("a start", func() error {
 		l.node, l.wal, err = driver.Open(c, p.disk, p.clock())

@@ -15,6 +15,7 @@
 //	owners.go   requests, their sites, resends and look-ups
 //	audit.go    the checks on what operators sign
 //	outcomes.go the checks on what they publish
+//	upgrade.go  the way into format 2, and the age of a yes
 //	heal.go     the end of the storm, and the check on progress
 //
 // A run uses one goroutine and one random source, so it replays exactly.

@@ -26,6 +26,7 @@ func TestSeeds(t *testing.T) {
 	}
 	want := []string{
 		"entries", "rejections", "refusals", "entered again", "disks replaced", "damage met by a start", "locks after round 0", "look-ups that waited for peers",
+		"boundaries crossed", "format 1 closes ended by this release", "yeses renewed",
 		"evidence: records", "evidence: reports", "evidence: proposals", "evidence: votes",
 	}
 	for _, f := range new(run).faults() {

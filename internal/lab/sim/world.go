@@ -145,7 +145,11 @@ func (w world) Validate(c *node.Check) {
 	if w.honest() && w.run.byID[c.ID] == nil {
 		w.run.Counts[map[bool]string{true: "urgent", false: "spare"}[c.Need() == node.Urgent]+" checks of liars' requests"]++
 	}
-	w.attempt(c, w.run.siteOf(c.ID).verdicts(w.number))
+	s := w.run.siteOf(c.ID)
+	if c.CAAOnly && w.honest() && !s.saidYes.Has(w.number) {
+		w.run.violate("P1 validated", "operator %d leaves out the challenge of %v, which it has never passed", w.number, s)
+	}
+	w.attempt(c, s.verdicts(w.number, c.CAAOnly))
 }
 
 func (w world) attempt(c *node.Check, verdicts []request.Verdict) {
@@ -157,7 +161,8 @@ func (w world) attempt(c *node.Check, verdicts []request.Verdict) {
 			w.attempt(c, verdicts)
 		default:
 			w.run.siteOf(c.ID).visit(w.number, verdicts[0])
-			w.post(func() { w.node.Verdict(c, verdicts[0]) })
+			v := w.date(w.run.siteOf(c.ID), verdicts[0], c.CAAOnly)
+			w.post(func() { w.node.Verdict(c, v) })
 			if len(verdicts) > 1 {
 				w.attempt(c, verdicts[1:])
 			}

@@ -97,13 +97,12 @@ func (x *exporter) batch(n uint64) error {
 		return fmt.Errorf("the store is not complete: %w", err)
 	}
 	x.files.Go(func() error { return x.write(api.WindowPath(n), w.Marshal()) })
-	head, _ := w.Batch(n)
 	x.once(api.OutlinePath(n), func() ([]byte, error) {
 		outline, err := x.store.Outline(n)
 		return outline.Marshal(), err
 	})
-	if width := head.Size() % bundle.Width; width > 0 {
-		x.tile(api.Tile{Level: api.EntryLevel, Index: head.End / bundle.Width, Width: int(width)})
+	if width := w.Size % bundle.Width; width > 0 {
+		x.tile(api.Tile{Level: api.EntryLevel, Index: w.Size / bundle.Width, Width: int(width)})
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package lane
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/lantern-trust/lantern/mtc"
@@ -26,6 +27,7 @@ type Link struct {
 	Up          *Link
 	Parcels     []*Parcel
 	Cosignature *window.Signature // the first in the chain that ends here
+	Oldest      int64             // the date of the oldest yes in the chain that ends here
 	Load        Load              // of the chain that ends here; until then, its own
 
 	parent   mtc.Hash
@@ -295,6 +297,13 @@ func (p *Pool) attach(link *Link) bool {
 	}
 	if up != nil && up.Cosignature != nil {
 		link.Cosignature = up.Cosignature
+	}
+	link.Oldest = math.MaxInt64
+	if len(link.Yes) > 0 {
+		link.Oldest = link.Checked
+	}
+	if up != nil {
+		link.Oldest = min(link.Oldest, up.Oldest)
 	}
 	link.Up, link.Parcels, link.Load, link.holds, link.complete = up, parcels, load, nil, true
 	return true

@@ -179,7 +179,7 @@ func (c *carry) anyUndecided() bool {
 	}
 	c.recountAt = c.now.Add(c.pace.gossip)
 	for slot, yes := range c.recount() {
-		if !c.isDecided(slot, yes) {
+		if !c.isDecided(slot, yes&c.lanes.At(slot).Yes) { // The pool has forgotten those that are too old.
 			return true
 		}
 	}

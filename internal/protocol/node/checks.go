@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -29,6 +30,9 @@ type Check struct {
 	Reserve bool
 	// Promising says that another operator has passed it.
 	Promising bool
+	// CAAOnly says that this operator has said yes before, on a CAA check that has
+	// grown too old. The challenge is not visited again.
+	CAAOnly bool
 
 	need     atomic.Int32
 	slot     lane.Slot
@@ -62,7 +66,7 @@ type checks struct {
 	backlog backlog
 
 	// The verdicts that wait for this operator's next record.
-	yes []request.ID
+	yes yeses
 	no  []lane.Refusal
 }
 
@@ -229,7 +233,7 @@ func (cs *checks) begin(p *parcel) {
 			continue
 		}
 		c := &Check{
-			ID: p.IDs[i], Request: r, Batch: max(p.Batch, next), Reserve: last,
+			ID: p.IDs[i], Request: r, Batch: max(p.Batch, next), Reserve: last, CAAOnly: cs.yes.expired[p.IDs[i]],
 			slot: slot, sender: uint8(p.Sender), names: p.weight(i), vouched: cs.lanes.vouched(p),
 		}
 		if cs.lanes.IsTallied(slot) {
@@ -272,13 +276,15 @@ func (cs *checks) verdict(c *Check, v request.Verdict) {
 	}
 	c.objected = true
 	cs.count(c, false)
+	cs.yes.endRenewal(c.ID, cs.now)
+	cs.yes.urgent = cs.yes.urgent || v.Yes() && !c.CAAOnly && v.Checked != 0 && v.Checked < cs.horizon()
 	cs.say(c.ID, v)
 }
 
 // say queues a verdict for this operator's lane.
 func (cs *checks) say(id request.ID, v request.Verdict) {
 	if v.Yes() {
-		cs.yes = append(cs.yes, id)
+		cs.yes.add(id, cmp.Or(v.Checked, cs.Policy.Opening(id.Batch()).Unix()))
 		return
 	}
 	v.Detail = request.Printable(v.Detail, request.MaxDetailSize)
@@ -289,7 +295,7 @@ func (cs *checks) say(id request.ID, v request.Verdict) {
 func (cs *checks) resume(open []reopened) {
 	for _, r := range open {
 		if r.unsaid {
-			cs.say(cs.lanes.At(r.slot).ID, request.Verdict{})
+			cs.say(cs.lanes.At(r.slot).ID, request.Verdict{Checked: cs.yes.dateOf(r.slot)})
 		}
 		if cs.lacksCheck(r.slot) {
 			cs.want(r.parcel)
@@ -339,6 +345,7 @@ func (cs *checks) reviewAll() {
 func (cs *checks) drop(slot lane.Slot) {
 	if c := cs.at(slot); c != nil {
 		cs.count(c, false)
+		cs.yes.endRenewal(c.ID, cs.now)
 		c.need.Store(int32(Unwanted))
 		cs.bySlot[slot] = nil
 	}

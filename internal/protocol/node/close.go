@@ -25,6 +25,7 @@ type closer struct {
 	lanes   *lanes
 	carry   *carry
 	writer  *writer
+	aging   *aging
 
 	closing
 }
@@ -75,7 +76,7 @@ func (c *closer) report() {
 		return
 	}
 	c.writer.flush()
-	r := &lane.Report{Operator: c.Self, Batch: c.batch, Clock: c.clock.Unix()}
+	r := &lane.Report{Format1: c.FirstRelease, Operator: c.Self, Batch: c.batch, Clock: c.clock.Unix()}
 	for _, tip := range c.lanes.reportable() {
 		r.Tips = append(r.Tips, tip.Name)
 	}
@@ -105,6 +106,9 @@ func (c *closer) keepReport(r *lane.Report) {
 // delayed could still save a request on its last chance. At a normal close the
 // policy's patience ran out long ago.
 func (c *closer) mustWait() bool {
+	if c.aging.renewing() {
+		return true
+	}
 	if c.peers.quorate && c.due(c.peers.resumedAt.Add(c.Policy.Patience)) {
 		return false
 	}

@@ -98,6 +98,9 @@ func (f *follower) completed(links []*lane.Link) {
 				f.intake.noteOwnHold(link.Batch, f.lanes.parcels[parcel.Name])
 			}
 		}
+		if link.Operator == f.Self {
+			f.checks.yes.noteSaid(link)
+		}
 		for _, slot := range link.Yes {
 			f.checks.review(slot)
 		}

@@ -20,6 +20,7 @@
 //	intake.go    a parcel is offered, held by a quorum, and receipted
 //	follow.go    taking in records and parcels
 //	write.go     writing this operator's lane
+//	aging.go     yeses whose CAA checks have grown too old
 //	close.go     reports, a cut, and agreement on it; cuts.go tallies it
 //	catchup.go   skipping to a window that was published without this operator
 //	repair.go    working out what is missing
@@ -48,6 +49,9 @@ type Config struct {
 	// Boot must differ at each start.
 	Boot uint64
 	Log  *slog.Logger
+	// FirstRelease writes lanes and reports in format 1. It lets the simulator make
+	// the disks and locks that an upgrade starts from, and no operator sets it.
+	FirstRelease bool
 }
 
 // Keys checks operators' signatures, and signs with this one's peer key. The
@@ -71,6 +75,7 @@ type Node struct {
 	intake    *intake
 	follower  *follower
 	writer    *writer
+	aging     *aging
 	closer    *closer
 	catchup   *catchup
 	repairer  *repairer
@@ -96,8 +101,10 @@ func newNode(c Config, clock time.Time) *Node {
 		env: e, fetcher: n.fetcher, accuser: n.accuser, signer: n.signer, lanes: n.lanes, carry: n.carry, checks: n.checks, intake: n.intake,
 	}
 	n.writer = &writer{env: e, peers: n.peers, signer: n.signer, lanes: n.lanes, checks: n.checks, intake: n.intake, follower: n.follower}
+	n.aging = &aging{env: e, peers: n.peers, signer: n.signer, lanes: n.lanes, carry: n.carry, checks: n.checks, writer: n.writer}
 	n.closer = &closer{
 		env: e, peers: n.peers, fetcher: n.fetcher, accuser: n.accuser, signer: n.signer, lanes: n.lanes, carry: n.carry, writer: n.writer,
+		aging: n.aging,
 	}
 	n.catchup = &catchup{env: e, fetcher: n.fetcher, accuser: n.accuser, signer: n.signer}
 	n.repairer = &repairer{
@@ -125,6 +132,7 @@ func (n *Node) Advance() Ready {
 		n.signer.sign()
 		n.signer.publish()
 		n.carryOver()
+		n.aging.review()
 		n.closer.report()
 		n.closer.agree()
 	}

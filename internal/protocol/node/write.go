@@ -22,7 +22,7 @@ type writer struct {
 
 // write writes at once after a quiet spell, and otherwise at its pace.
 func (w *writer) write() {
-	if w.peers.recovering() || len(w.intake.asked)+len(w.checks.yes)+len(w.checks.no) == 0 || !w.due(w.writeAt) {
+	if w.peers.recovering() || len(w.intake.asked)+len(w.checks.yes.ids)+len(w.checks.no) == 0 || !w.due(w.writeAt) {
 		return
 	}
 	if w.flush() {
@@ -42,7 +42,7 @@ func (w *writer) flush() (wrote bool) {
 }
 
 func (w *writer) writeRecord() bool {
-	c := &lane.Record{Operator: w.Self, Batch: w.lanes.own()}
+	c := &lane.Record{Format1: w.FirstRelease, Operator: w.Self, Batch: w.lanes.own()}
 	var load lane.Load
 	tip := w.lanes.Tip(w.Self, c.Batch)
 	if tip != nil {
@@ -52,8 +52,8 @@ func (w *writer) writeRecord() bool {
 		c.Cosignature = head.signatureOf(w.Self)
 	}
 	c.Holds = w.intake.takeHolds(c.Batch, load)
-	yes, no := w.checks.yes, w.checks.no
-	c.Yes, c.No = yes[:min(len(yes), lane.MaxVerdicts)], no[:min(len(no), lane.MaxVerdicts)]
+	c.Yes, c.Checked = w.checks.yes.front()
+	c.No = w.checks.no[:min(len(w.checks.no), lane.MaxVerdicts)]
 	if !load.Plus(c.Load()).Fits(w.Policy) {
 		for i := range c.No {
 			c.No[i].Detail = "" // Their room runs out first.
@@ -62,7 +62,8 @@ func (w *writer) writeRecord() bool {
 	if len(c.Holds)+len(c.Yes)+len(c.No) == 0 && c.Cosignature == nil || !load.Plus(c.Load()).Fits(w.Policy) {
 		return false
 	}
-	w.checks.yes, w.checks.no = yes[len(c.Yes):], no[len(c.No):]
+	w.checks.yes.pop(len(c.Yes))
+	w.checks.no = w.checks.no[len(c.No):]
 
 	raw := message.Join(message.Record, c.Seal(w.Policy, w.signMessage))
 	w.store(c.Batch, c.Name, raw)

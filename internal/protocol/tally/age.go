@@ -1,12 +1,14 @@
 package tally
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -70,6 +72,15 @@ func (h *Header) DateOf(p *policy.Policy, operator int, o Outcome) int64 {
 		return h.Checked[operator]
 	}
 	return p.Opening(o.ID.Batch()).Unix()
+}
+
+// Oldest returns a date that no yes which the list carries over is older than.
+func (h *Header) Oldest(p *policy.Policy) int64 {
+	oldest := p.Opening(h.Batch - min(h.Batch, LastBatch(p, request.ID{}))).Unix()
+	for _, date := range h.Checked {
+		oldest = min(oldest, cmp.Or(date, oldest))
+	}
+	return oldest
 }
 
 // dates returns the date of each operator's oldest yes that counts for a request
