@@ -44,6 +44,8 @@ const (
 	// TipDepth is how many of the newest windows a Tip lists, beside those of
 	// the view, so that readers learn of signatures that come late.
 	TipDepth = 8
+	// MaxTipRuns is the most runs in Tip.Earlier. The last sums up all the rest.
+	MaxTipRuns = 64
 )
 
 // A Tip is a source's unsigned summary of what it serves. It only tells a
@@ -52,8 +54,18 @@ type Tip struct {
 	Policy mtc.Hash `json:"policy"`
 	// Windows is in descending order, and empty before the first window.
 	Windows []TipWindow `json:"windows"`
+	// Earlier says who has signed the live windows before the newest TipDepth, in
+	// descending order. An operator that has been away signs those late.
+	Earlier []TipRun `json:"earlier,omitempty"`
 	// RetainedFrom is the first batch whose entries the source means to keep.
 	RetainedFrom uint64 `json:"retained_from"`
+}
+
+// A TipRun names signatures that a source has on each of windows First to Last.
+type TipRun struct {
+	First   uint64     `json:"first"`
+	Last    uint64     `json:"last"`
+	Signers policy.Set `json:"signers"`
 }
 
 // A TipWindow names a window and the signatures that a source has on it.

@@ -132,6 +132,7 @@ func (o *Operator) Run(ctx context.Context) (err error) {
 	g.Go(func() error { return o.serveAdmin(ctx) })
 	g.Go(func() error { return o.followLog(ctx) })
 	g.Go(func() error { return o.watchLog(ctx) })
+	g.Go(func() error { return o.signMissed(ctx) })
 	g.Go(func() error { return paceCollector(ctx) })
 	return g.Wait()
 }

@@ -172,6 +172,7 @@ func (s *Store) Tip() *api.Tip {
 			list(w.Number)
 		}
 	}
+	tip.Earlier = s.earlier(newest + 1 - min(newest+1, api.TipDepth))
 	return tip
 }
 

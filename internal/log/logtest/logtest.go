@@ -84,13 +84,15 @@ func New(t testing.TB, sizes ...int) *Log { return NewWithPeriod(t, time.Hour, s
 // NewWithPeriod is New for a test that waits for a close.
 func NewWithPeriod(t testing.TB, period time.Duration, sizes ...int) *Log {
 	t.Helper()
+	start := time.Now().Truncate(time.Second).Add(-time.Duration(len(sizes)) * period)
+	return NewWithPolicy(t, policy.Policy{WindowLength: WindowLength, Start: start, Period: period}, sizes...)
+}
+
+// NewWithPolicy is New for a template of the caller's, which has no operators.
+func NewWithPolicy(t testing.TB, template policy.Policy, sizes ...int) *Log {
+	t.Helper()
 	mux := http.NewServeMux()
 	url := Serve(t, mux)
-	template := policy.Policy{
-		WindowLength: WindowLength,
-		Start:        time.Now().Truncate(time.Second).Add(-time.Duration(len(sizes)) * period),
-		Period:       period,
-	}
 	const operators = 7
 	for i := range operators {
 		template.Operators = append(template.Operators, policy.Operator{URL: fmt.Sprintf("%s/op%d", url, i+1)})

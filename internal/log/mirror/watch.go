@@ -32,7 +32,7 @@ func (f *Follower) watch(ctx context.Context, s *source) {
 	for ctx.Err() == nil {
 		next := time.Now().Add(idle)
 		tip, tag, err := f.poll(ctx, s, etag)
-		if tip != nil && (last == nil || !slices.Equal(tip.Windows, last.Windows)) {
+		if tip != nil && (last == nil || !slices.Equal(tip.Windows, last.Windows) || !slices.Equal(tip.Earlier, last.Earlier)) {
 			next = time.Now().Add(newsInterval)
 		}
 		if tip != nil {
@@ -74,7 +74,8 @@ func blameMissing(err error) error {
 
 // takeNews fetches the windows of a tip that the store lacks in any way.
 func (f *Follower) takeNews(ctx context.Context, s *source, tip *api.Tip) error {
-	if !slices.ContainsFunc(tip.Windows, f.store.Lacks) || !pace.For(ctx, f.options.Grace) {
+	windows := slices.Concat(tip.Windows, f.store.LacksSigners(tip))
+	if !slices.ContainsFunc(windows, f.store.Lacks) || !pace.For(ctx, f.options.Grace) {
 		return nil
 	}
 	select {
@@ -82,7 +83,7 @@ func (f *Follower) takeNews(ctx context.Context, s *source, tip *api.Tip) error 
 		defer func() { <-f.turn }()
 	case <-time.After(turnTimeout):
 	}
-	for _, listed := range tip.Windows {
+	for _, listed := range windows {
 		if !f.store.Lacks(listed) {
 			continue
 		}

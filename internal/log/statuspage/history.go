@@ -20,7 +20,8 @@ const sampleBundles = 4
 // A summary is what the overview shows of one batch.
 type summary struct {
 	Number, Size uint64
-	signers      policy.Set // of its own window; none if that is not held
+	held         policy.Set // the signatures on its own window; none if that is not held
+	signers      policy.Set // those of them that were made before the next window
 	// Within bounds the time from the close to the quorum's last signature. It
 	// is in whole seconds, and zero if the window is not held.
 	Within time.Duration
@@ -48,7 +49,7 @@ func (h *history) of(w *window.Signed) []summary {
 		n := w.First() + uint64(i)
 		s := h.known[n]
 		s.Number, s.Size = n, head.Size()
-		if h.store.WindowSigners(n) != s.signers {
+		if h.store.WindowSigners(n) != s.held {
 			h.readWindow(&s)
 		}
 		if s.sampled == 0 && s.Size > 0 {
@@ -71,12 +72,18 @@ func (h *history) readWindow(s *summary) {
 	}
 	var times []uint64
 	for _, signature := range w.Signatures {
-		times = append(times, binary.BigEndian.Uint64(signature.Checkpoint))
+		// One that signed the window after a later one gave no time, and was away.
+		if at := binary.BigEndian.Uint64(signature.Checkpoint); at != 0 {
+			times, s.signers = append(times, at), s.signers.With(signature.Operator)
+		}
+	}
+	if len(times) == 0 {
+		return
 	}
 	slices.Sort(times)
 	const longest = 1 << 30 // seconds; a lying signer can write any time
-	seconds := min(max(int64(times[p.Quorum-1])-p.Close(s.Number).Unix(), 0), longest)
-	s.signers, s.Within = w.Signers(), time.Duration(seconds+1)*time.Second
+	seconds := min(max(int64(times[min(p.Quorum, len(times))-1])-p.Close(s.Number).Unix(), 0), longest)
+	s.held, s.Within = w.Signers(), time.Duration(seconds+1)*time.Second
 }
 
 // sample counts the validators in a few bundles, spread evenly over the batch.

@@ -239,7 +239,7 @@ func (cs *checks) begin(p *parcel) {
 		if cs.lanes.IsTallied(slot) {
 			c.Batch = next - 1
 		}
-		c.withheld = turn != scout && headStart > 0 && !cs.lanes.IsTallied(slot) && r.Method != request.ACME
+		c.withheld = turn != scout && headStart > 0 && !cs.lanes.IsTallied(slot) && r.Method != request.ACME && !c.CAAOnly
 		if !c.withheld {
 			cs.ready.Checks = append(cs.ready.Checks, c)
 		}

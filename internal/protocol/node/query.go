@@ -7,6 +7,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/window"
 )
 
 // A Summary is what those who answer clients need of a node after each step.
@@ -18,6 +19,8 @@ type Summary struct {
 	// Outcomes are the lists of the published batches that are still kept. Their
 	// last batch never goes back.
 	Outcomes tally.History
+	// Published is the window of the last of Outcomes. Its decision is synced.
+	Published *window.Window
 	// Confirmed is the last [Node.Barrier] that has been passed.
 	Confirmed uint64
 	// Closed is why any parcel would be refused, or zero.
@@ -27,7 +30,7 @@ type Summary struct {
 }
 
 func (n *Node) Summary() Summary {
-	return Summary{n.peers.recovering(), n.signer.outcomes, n.peers.confirmed, n.intake.closed(), n.intake.pressure()}
+	return Summary{n.peers.recovering(), n.signer.outcomes, n.signer.newest, n.peers.confirmed, n.intake.closed(), n.intake.pressure()}
 }
 
 // Pending returns what the node knows of a request beyond its Outcomes: where it

@@ -25,6 +25,7 @@ type signer struct {
 	signers   policy.Set     // of published
 	served    uint64         // how many windows the public log has taken
 	outcomes  tally.History  // as history was when it last took a new one
+	newest    *window.Window // that one
 }
 
 // A head is the last window that this operator has decided, and the only one
@@ -176,7 +177,7 @@ func (s *signer) publish() {
 func (s *signer) logged(t *Publish) bool {
 	first := t.Signed.Window == s.head.Window && s.served <= s.head.Number
 	if s.served = max(s.served, t.Signed.Number+1); first {
-		s.outcomes = s.history
+		s.outcomes, s.newest = s.history, s.head.Window
 	}
 	return first
 }
