@@ -56,8 +56,8 @@ func (p *Policy) check() error {
 func (p *Policy) checkRhythm() error {
 	const maxPeriod = maxVerdictAge / (minLifetime + 1)
 	switch {
-	case p.Start.Unix() < 0 || p.Start.Year() > 9000 || p.Start.Nanosecond() != 0:
-		return fmt.Errorf("start %s must be a whole second in the years 1970 to 9000", p.Start.Format(time.RFC3339Nano))
+	case p.Start.Year() < 1990 || p.Start.Year() > 9000 || p.Start.Nanosecond() != 0:
+		return fmt.Errorf("start %s must be a whole second in the years 1990 to 9000", p.Start.Format(time.RFC3339Nano))
 	case p.Period < time.Second || p.Period > maxPeriod || p.Period%time.Second != 0:
 		return fmt.Errorf("period %v must be whole seconds, from 1s to %v", p.Period, maxPeriod)
 	case p.WindowLength < 1 || p.WindowLength > MaxWindowLength:
@@ -97,8 +97,8 @@ func (p *Policy) checkOperators() error {
 			owners[c] = o
 		}
 	}
-	if n := len(p.Operators); n%3 != 1 {
-		return fmt.Errorf("%d operators, want 3f+1 of them: 1, 4, 7, 10 and so on", n)
+	if n := len(p.Operators); n%3 != 1 || n < 4 {
+		return fmt.Errorf("%d operators, want 3f+1 of them, so that f may fail or lie: 4, 7, 10 and so on", n)
 	}
 	if want := 2*p.Faults() + 1; p.Quorum != want {
 		return fmt.Errorf("quorum %d, but %d operators need exactly %d", p.Quorum, len(p.Operators), want)
@@ -148,4 +148,23 @@ func isHostPort(s string) bool {
 	host, port, splitErr := net.SplitHostPort(s)
 	_, portErr := strconv.ParseUint(port, 10, 16)
 	return splitErr == nil && portErr == nil && isText(s) && host != "" && !strings.ContainsAny(host, "/ ")
+}
+
+// maxOperators keeps a quorum's signatures within the 65,535 bytes that a
+// standalone certificate has for them.
+const maxOperators = 37
+
+// CheckNew reports whether p is fit to found a consortium at the given time. These
+// limits do not hold for a policy that is already in use.
+func (p *Policy) CheckNew(now time.Time) error {
+	start := p.Start.Format(time.RFC3339)
+	switch {
+	case p.Start.Before(now.AddDate(-1, 0, 0)):
+		return fmt.Errorf("start %s is over a year ago: the operators would first have to publish %d empty batches", start, p.OpenBatch(now))
+	case p.Start.After(now.AddDate(10, 0, 0)):
+		return fmt.Errorf("start %s is over ten years ahead, and nothing is issued before it", start)
+	case len(p.Operators) > maxOperators:
+		return fmt.Errorf("%d operators, want at most %d: a standalone certificate has no room for a larger quorum's signatures", len(p.Operators), maxOperators)
+	}
+	return nil
 }

@@ -63,6 +63,8 @@ func TestHashCoversEveryValue(t *testing.T) {
 func TestErrorsNameTheCause(t *testing.T) {
 	for _, c := range []struct{ pattern, replacement, want string }{
 		{`quorum = 5`, "quorum = 4", "need exactly 5"},
+		{`(?s)\[\[operator\]\]\nnumber = 2.*`, "", "1 operators, want 3f+1 of them, so that"},
+		{`2027-`, "1970-", "years 1990 to 9000"},
 		{`quorum`, "qourum", `line 6: unknown key "qourum"`},
 		{`^version = 1`, "version = 2\nnew = 1", "version is 2"},
 		{`00:00Z`, "00:00", "with an offset"},
@@ -102,7 +104,7 @@ func TestRhythm(t *testing.T) {
 }
 
 func FuzzParse(f *testing.F) {
-	p, _ := policytest.New(policy.Policy{}, 1)
+	p, _ := policytest.New(policy.Policy{}, 4)
 	f.Add(p.Marshal())
 	f.Add(p.Operators[0].Marshal())
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -117,4 +119,21 @@ func FuzzParse(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestWhatIsUnfitForANewConsortium(t *testing.T) {
+	p, _ := policytest.New(policy.Policy{}, 4)
+	many, _ := policytest.New(policy.Policy{}, 40)
+	for want, err := range map[string]error{
+		"publish 17544 empty batches": p.CheckNew(p.Start.AddDate(2, 0, 0)),
+		"ten years ahead":             p.CheckNew(p.Start.AddDate(-11, 0, 0)),
+		"at most 37":                  many.CheckNew(p.Start),
+	} {
+		if err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+	if err := p.CheckNew(p.Start.Add(time.Hour)); err != nil {
+		t.Error(err)
+	}
 }

@@ -36,9 +36,9 @@ To start a scenario from such a log, set history and history_entries in its
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			const operators, century = 7, 100 * 365 * 24 * time.Hour
-			if template.Period <= 0 || spec.Batches == 0 || spec.Batches > uint64(century/2/template.Period) ||
+			if template.Period <= 0 || spec.Batches == 0 || spec.Batches > uint64(century/4/template.Period) ||
 				spec.Entries < 0 || spec.Entries > scenario.MaxBatchSize {
-				return fmt.Errorf("want at least one batch of 0 to %d entries, and at most 50 years of them", scenario.MaxBatchSize)
+				return fmt.Errorf("want at least one batch of 0 to %d entries, and at most 25 years of them", scenario.MaxBatchSize)
 			}
 			p, keys := policytest.New(policy.Policy{}, operators)
 			template.CAID, template.TestSuffixes, template.Operators = p.CAID, p.TestSuffixes, p.Operators

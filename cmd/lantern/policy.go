@@ -2,6 +2,7 @@ package main
 
 import (
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -43,10 +44,16 @@ operator should check its own keys in the file, and compare the hash that
 			if err != nil {
 				return err
 			}
+			if err := p.CheckNew(time.Now()); err != nil {
+				return err
+			}
 			if _, err := cmd.OutOrStdout().Write(p.Marshal()); err != nil {
 				return err
 			}
 			cmd.PrintErrf("Policy hash: %s\n", p.Hash())
+			if overdue := p.OpenBatch(time.Now()); overdue > 0 {
+				cmd.PrintErrf("The start is past: the operators will publish %d empty batches before they issue.\n", overdue)
+			}
 			return nil
 		},
 	}

@@ -93,7 +93,7 @@ func TestFoundingCeremony(t *testing.T) {
 		expectRun(t, line, true, "Wrote")
 		expectRun(t, line, false, "exists")
 	}
-	const assemble = "policy --ca-id 32473.1 --start 2027-03-01T00:00:00Z 1/operator.toml 2/operator.toml 3/operator.toml "
+	assemble := "policy --ca-id 32473.1 --start " + time.Now().UTC().Format(time.RFC3339) + " 1/operator.toml 2/operator.toml 3/operator.toml "
 	expectRun(t, assemble, false, "3 operators")
 	expectRun(t, assemble+"3/operator.toml", false, "same number")
 	file := expectRun(t, assemble+"4/operator.toml", true, "Policy hash")

@@ -94,6 +94,9 @@ func Open(c *config.Config, log *slog.Logger, wrap Parts) (_ *Operator, err erro
 	if o.store, err = logstore.Open(o.dir.Log, p, stored, log); err != nil {
 		return nil, err
 	}
+	if err = id.Keys.Dedicate(p, o.store.Count() > 0, log); err != nil {
+		return nil, err
+	}
 	if o.evidence, err = openCabinet(wrap.Disk, filepath.Join(c.Data, "evidence"), p, log); err != nil {
 		return nil, err
 	}

@@ -66,10 +66,6 @@ func newStore(dir string, p *policy.Policy, config Config, log *slog.Logger) *St
 	}
 }
 
-func (s *Store) format() string {
-	return fmt.Sprintf("lantern log store v1\npolicy %s\n", s.policy.Hash())
-}
-
 // prepare creates whatever is missing of a store. It makes none in a directory
 // that holds other things, which is most likely a mistyped path.
 func (s *Store) prepare() error {
@@ -88,11 +84,17 @@ func (s *Store) prepare() error {
 			return err
 		}
 	}
-	if fresh {
-		if err := s.config.Disk.SyncDir(filepath.Dir(s.dir)); err != nil {
+	intact, err := s.checkFormat()
+	if err != nil {
+		return err
+	}
+	if !intact {
+		if !fresh {
+			s.log.Error("the log's format file is damaged, and is written again", "path", path)
+		}
+		if err := errors.Join(s.config.Disk.SyncDir(filepath.Dir(s.dir)), s.writeFile(path, []byte(s.format()))); err != nil {
 			return err
 		}
-		return s.writeFile(path, []byte(s.format()))
 	}
 	// The last process may have died between naming a file and syncing the name,
 	// and what load finds counts as durable.
@@ -105,14 +107,12 @@ func (s *Store) prepare() error {
 }
 
 func (s *Store) load() error {
-	format, err := os.ReadFile(filepath.Join(s.dir, formatFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return errors.New("there is no log here")
-	} else if err != nil {
+	intact, err := s.checkFormat()
+	if err != nil {
 		return err
 	}
-	if string(format) != s.format() {
-		return fmt.Errorf("made for another policy or version: its format file says %.120q, want %q", format, s.format())
+	if !intact {
+		s.damaged = append(s.damaged, filepath.Join(s.dir, formatFile))
 	}
 	// Windows are listed first: beside a writer, every batch that one of them
 	// names is then in the second listing.
@@ -180,6 +180,7 @@ func (s *Store) loadWindows(numbers []uint64, outlines map[uint64]bool) error {
 		w, err := s.readWindow(n)
 		if isDamage(err) {
 			s.log.Error("stored window is damaged", "window", n, "error", err)
+			s.damaged = append(s.damaged, s.windowPath(n))
 			if n <= s.policy.OpenBatch(time.Now()) {
 				s.grow(n + 1) // a gap, rather than a window that never was
 			}

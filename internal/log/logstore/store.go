@@ -58,6 +58,7 @@ type Store struct {
 	config   Config
 	log      *slog.Logger
 	readOnly bool
+	damaged  []string // the paths of the files that were found so on opening
 
 	indexes  *cache[*batchIndex]   // by batch
 	opened   *cache[*openedBundle] // by the log index of the first entry

@@ -29,6 +29,9 @@ func (c *Config) Identity() (*Identity, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", c.Keys, err)
 	}
+	if err := k.Allows(p); err != nil {
+		return nil, fmt.Errorf("%s: %w", c.Keys, err)
+	}
 	for _, peer := range c.Peers {
 		if p.Operator(peer.Number) == nil {
 			return nil, fmt.Errorf("the configuration has an address for peer %d, but the policy's operators are %v", peer.Number, p.Members())

@@ -20,6 +20,7 @@ import (
 
 	"github.com/cloudflare/circl/sign/mldsa/mldsa44"
 
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 )
 
@@ -41,6 +42,10 @@ type Keys struct {
 	Peer crypto.Signer
 
 	cosignSeed, peerSeed [seedSize]byte
+
+	// Of keys from a file: its path, and the policy whose log it names, or zero.
+	path string
+	log  mtc.Hash
 }
 
 // Signers implements message.Keys.
@@ -83,6 +88,7 @@ func Load(path string) (*Keys, error) {
 	if err != nil {
 		return nil, fmt.Errorf("key file %s: %w", path, err)
 	}
+	k.path = path
 	return k, nil
 }
 
@@ -101,7 +107,13 @@ func parse(data []byte) (*Keys, error) {
 	if len(cosign) != seedSize || len(peer) != seedSize {
 		return nil, errors.New("want one ML-DSA-44 and one Ed25519 private key in PEM, as lantern keygen writes them")
 	}
-	return FromSeeds([seedSize]byte(cosign), [seedSize]byte(peer)), nil
+	log, err := parseLog(data)
+	if err != nil {
+		return nil, err
+	}
+	k := FromSeeds([seedSize]byte(cosign), [seedSize]byte(peer))
+	k.log = log
+	return k, nil
 }
 
 // Save writes the key file for its owner alone, and syncs it.
