@@ -182,3 +182,14 @@ func TestNoOrderWaitsForAnother(t *testing.T) {
 		}
 	})
 }
+
+func TestLiarsCannotMakeLateIntoNever(t *testing.T) {
+	simulate(t, "two refuse it, and only three others answer", func(t *testing.T, w *world) {
+		w.gate(func(*request.Request) error { return &api.Problem{Type: "rejectedIdentifier"} }, 1, 2)
+		w.gate(func(*request.Request) error { time.Sleep(time.Second); return api.ErrExpired }, 3, 4, 5)
+		w.set(nil, 6, 7)
+		if err := w.client.Submit(t.Context(), 1, w.Requests("a.test")...)[0].Err; !errors.Is(err, api.ErrExpired) {
+			t.Errorf("got %v", err)
+		}
+	})
+}
