@@ -21,7 +21,7 @@ const landmarkArc, landmarkGroupArc = ".1.", ".2."
 // is the empty log.
 func Landmark(batch uint64) uint64 { return batch + 1 }
 
-// LandmarkList returns the draft's list of active landmarks (section 6.3.3). The
+// LandmarkList returns the draft's list of active landmarks (section 6.4.3). The
 // batches are consecutive and end with batch newest, and the log had size before
 // them.
 //

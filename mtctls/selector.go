@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -98,10 +99,10 @@ func (s *Selector) replace(out, in []*choice) {
 			}), c)
 			slices.SortStableFunc(choices, func(a, b *choice) int { return b.Leaf.NotBefore.Compare(a.Leaf.NotBefore) })
 			s.byName[name] = choices
-			if s.byName[s.first] == nil {
-				s.first = name
-			}
 		}
+	}
+	if s.byName[s.first] == nil && len(s.byName) > 0 {
+		s.first = slices.Min(slices.Collect(maps.Keys(s.byName)))
 	}
 }
 

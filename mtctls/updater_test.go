@@ -70,7 +70,7 @@ func (m *mirrors) updater(t *testing.T, ca *policytest.CA, stateFile string, hos
 	return u
 }
 
-func check(t *testing.T, err error) {
+func check(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
