@@ -60,6 +60,32 @@ Both are within 1.25 times. The 6 ms added to an acknowledgement is like the 10 
 With 300 mirrors on 30 machines, each of three real batches of 250,000 reached the last mirror within 9.9 s. Publication
 stayed at 0.56 s or less. A reader that wants the whole new batch in those ten seconds takes its turn among the 300.
 
+## From 9.9 s to under 5
+
+The 9.9 s was the limit and nothing else: 4.5 GB through seven shares of 64 MiB/s is 9.5 s. Five seconds needs 1 Gbit/s from each of seven operators, or
+fewer bytes from them.
+
+| Option | Result |
+|---|---|
+| Lend the idle shares to the fresh one | 4.8 s at best by arithmetic, and 6.7 s with two operators down |
+| Smaller batches | An entry is 59.5 bytes, of which 32 are a key's hash |
+| Mirrors feed each other | Already possible with `--source`, and the way to go beyond 300. As a default it needs a list of mirrors that somebody keeps |
+| A higher limit at all times | Any reader could then take 2 Gbit/s during a close |
+| A larger bucket, filled while idle | One reader can keep it empty |
+| **Four times the rate, for five seconds after publication** | Chosen. No reader can start it or spend it early, and it falls as far from the next close as can be |
+
+`BenchmarkSpread` has 300 real mirror processes, and seven read interfaces in one process, on one 32-core machine with its files in memory. Other work kept the load
+average at 40 to 250, and the mirrors themselves need 75 CPU-seconds a batch. Seconds until the last mirror:
+
+| Case | First run | Second run |
+|---|---|---|
+| No rush | 10.5, 9.7 | |
+| Rush | 5.5, 5.1 | 3.3, 4.3, 4.7 |
+| Rush, two operators down | 4.7, 6.2 | 4.2, 3.9, 3.6 |
+
+The rates alone allow 2.4 s, and 3.4 s with two down. It was not run on separate machines, nor was acknowledgement timed during a rush. An operator with less than 2 Gbit/s
+will have its link full for those seconds, and should set the limit.
+
 ## One greedy reader
 
 Turns first went to connections, so a reader with many took most of a share, and could fill its room. A fixed limit for
