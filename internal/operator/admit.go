@@ -9,7 +9,7 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/source"
 	"github.com/lantern-trust/lantern/internal/operator/triage"
-	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/protocol/node"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -38,14 +38,14 @@ func (o *Operator) Admit(from source.Source, account []byte, names []string) err
 		return err
 	}
 	pressure := s.view.Load().Pressure
-	if pressure == message.Easy {
+	if pressure == node.Easy {
 		return nil
 	}
 	pause := min(o.policy.Period/16, 5*time.Second)
 	switch grade := o.record.Grade(o.policy.OpenBatch(o.parts.now()), from, account, names); {
 	case grade == triage.Failing:
 		err = &api.RetryError{Reason: "the operators are busy, and recent requests of this account, name or address have failed", After: 2 * pause}
-	case grade == triage.Unknown && pressure > message.Pressed:
+	case grade == triage.Unknown && pressure > node.Pressed:
 		err = &api.RetryError{Reason: "the operators are busy, and take only accounts whose last request passed", After: pause}
 	default:
 		return nil

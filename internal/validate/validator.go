@@ -105,8 +105,8 @@ func (v *Validator) newTier(lookups, visits, reserveOneIn int) tier {
 		limits := schedule.Limits{
 			Slots:       slots,
 			Rate:        namesPerCore * runtime.GOMAXPROCS(0),
-			Window:      min(32, max(1, slots/4)),
-			TargetSlots: max(1, slots/4),
+			Window:      min(max(slots/64, 4), 32),
+			TargetSlots: max(1, slots/2),
 			Linger:      v.linger(),
 			Timeout:     v.config.Timeout.Duration,
 			Memory:      2 * v.policy.Period,

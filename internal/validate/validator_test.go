@@ -187,11 +187,11 @@ func TestSilentHostHoldsUpNobody(t *testing.T) {
 		w.zone(name + ". A 192.0.2.9")
 		w.submit(v, w.request(request.HTTP01, name), urgent)
 	}
-	w.await("the host has its share", func() bool { return len(w.dials()) >= 32 })
+	w.await("the host has its share", func() bool { return len(w.dials()) >= 4 })
 	for i := range 100 {
 		w.expect(w.submit(v, w.honestSites(fmt.Sprintf("good%d.test", i)), urgent), outcome{})
 	}
-	if s := v.Stats(); len(w.dials()) > w.config.MaxConnections/4+100 || s.Pending != 1000 || s.Yes != 100 {
+	if s := v.Stats(); len(w.dials()) > w.config.MaxConnections/2+100 || s.Pending != 1000 || s.Yes != 100 {
 		t.Errorf("%d connections in all, and %+v", len(w.dials()), s)
 	}
 }

@@ -29,27 +29,18 @@ type Standing struct {
 	Lag   time.Duration // that Standing's Clock, less the sender's when it came
 
 	Recovering bool
-	Pressure   Pressure   // on the receiver's front door
-	Published  uint64     // how many windows it knows a quorum to have signed
-	Height     uint64     // the first batch that it has not decided
-	Signers    policy.Set // that it has on window Height-1
-	Tips       []Tip
+	// Backlog is the names that stand in the way of the receiver's front door, and
+	// Capacity the names that the sender can validate in a period. With none, it takes nothing.
+	Backlog, Capacity uint64
+	Published         uint64     // how many windows it knows a quorum to have signed
+	Height            uint64     // the first batch that it has not decided
+	Signers           policy.Set // that it has on window Height-1
+	Tips              []Tip
 
 	// Enclosed are messages that the receiver seems to lack. They travel inside,
 	// so that whoever has the Standing has them too. Marshal reads only Raw.
 	Enclosed []*Message
 }
-
-// A Pressure says how little room an operator has for more requests.
-type Pressure uint8
-
-// The pressures, least first.
-const (
-	Easy     Pressure = iota
-	Pressed           // no room for requests that are likely to fail
-	Strained          // room only for those that are likely to pass
-	Full
-)
 
 // A Stamp tells one Standing from all others of its sender.
 type Stamp struct {
@@ -70,7 +61,8 @@ func (s *Standing) Marshal() []byte {
 		w.U64(v)
 	}
 	w.Bool(s.Recovering)
-	w.U8(int(s.Pressure))
+	w.U64(s.Backlog)
+	w.U64(s.Capacity)
 	w.U64(s.Published)
 	w.U64(s.Height)
 	w.U64(uint64(s.Signers))
@@ -92,7 +84,8 @@ func parseStanding(p *policy.Policy, body []byte) (*Standing, error) {
 	s := &Standing{
 		Stamp: Stamp{r.U64(), r.U64()}, Echo: Stamp{r.U64(), r.U64()},
 		Clock: time.UnixMicro(int64(r.U64())), Lag: time.Duration(r.U64()),
-		Recovering: r.Bool(), Pressure: min(Pressure(r.U8()), Full), Published: r.Batch(), Height: r.Batch(), Signers: policy.Set(r.U64()),
+		Recovering: r.Bool(), Backlog: r.U64(), Capacity: r.U64(),
+		Published: r.Batch(), Height: r.Batch(), Signers: policy.Set(r.U64()),
 	}
 	s.Tips = make([]Tip, r.Count(4*len(p.Operators)))
 	for i := range s.Tips {

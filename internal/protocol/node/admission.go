@@ -3,8 +3,18 @@ package node
 import (
 	"slices"
 
-	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
+)
+
+// A Pressure says how little room the operators have for a front door's requests.
+type Pressure uint8
+
+// The pressures, least first.
+const (
+	Easy     Pressure = iota
+	Pressed           // no room for requests that are likely to fail
+	Strained          // room only for those that are likely to pass
+	Full
 )
 
 // How much work may wait, in periods. A request has at least a whole period, and
@@ -21,7 +31,7 @@ const (
 	joinRoom = 0.15
 )
 
-// The shares of a lane, or of a door's part of it, from which the stages begin too.
+// The shares of a batch, or of a door's part of it, from which the stages begin too.
 const (
 	pressedShare  = 3.0 / 4
 	strainedShare = 15.0 / 16
@@ -43,7 +53,8 @@ type admission struct {
 	checks *checks
 
 	capacity int // names a second
-	stalled  int // the names in this door's offers that needed a reminder and lack f+1 holders
+	// The names in this front door's offers: all so far, and those that have their answers.
+	offered, answered int
 }
 
 func (a *admission) setCapacity(capacity int) {
@@ -53,64 +64,76 @@ func (a *admission) setCapacity(capacity int) {
 	a.capacity = capacity
 }
 
-// hasRoom reports whether a backlog is under a share of a period's work. A front
-// door with little of the backlog is never refused for another's flood.
-func (a *admission) hasRoom(b *backlog, door int, periods float64) bool {
-	limit := int(periods * a.Policy.Period.Seconds() * float64(a.capacity))
+// perPeriod returns the names that the validator can take in a period.
+func (a *admission) perPeriod() float64 {
 	if a.capacity == 0 {
-		limit = impairedBacklog
+		return impairedBacklog / holdRoom
 	}
-	return periods > 0 && (b.names < limit || b.byDoor[door] <= limit/(2*len(a.Policy.Operators)))
+	return float64(a.capacity) * a.Policy.Period.Seconds()
 }
 
-func (a *admission) hasRoomToHold(door int) bool { return a.hasRoom(&a.checks.backlog, door, holdRoom) }
-
-// pressureOn tells a front door what to stop offering. Offers that the others have
-// not taken count as work to come, or they would pile up.
-func (a *admission) pressureOn(door int) message.Pressure {
-	expected := a.checks.backlog
-	expected.add(door, a.stalled)
-	var held uint64
-	if tip := a.lanes.Tip(a.Self, a.lanes.own()); tip != nil {
-		held = tip.Load.Held
-	}
-	switch {
-	case !a.hasRoom(&expected, door, offerRoom) || held >= a.Policy.Capacity:
-		return message.Full
-	case !a.hasRoom(&expected, door, strainedRoom):
-		return message.Strained
-	case !a.hasRoom(&expected, door, pressedRoom):
-		return max(message.Pressed, pressureOf(held, a.Policy.Capacity))
-	}
-	return pressureOf(held, a.Policy.Capacity)
+// inTheWay returns the names that count against a front door. One with little of the
+// backlog is never refused for another's flood.
+func (a *admission) inTheWay(b *backlog, door int) int {
+	return min(b.names, b.byDoor[door]*2*len(a.Policy.Operators))
 }
 
-// pressureOf keeps the end of a batch's room for the requests that are likely to pass.
-func pressureOf(used, room uint64) message.Pressure {
-	switch share := float64(used) / float64(room); {
-	case share >= strainedShare:
-		return message.Strained
-	case share >= pressedShare:
-		return message.Pressed
+func (a *admission) hasRoomToHold(door int) bool {
+	return float64(a.inTheWay(&a.checks.backlog, door)) < holdRoom*a.perPeriod()
+}
+
+// outlook returns what a heartbeat tells a front door.
+func (a *admission) outlook(door int) (backlog, capacity uint64) {
+	if tip := a.lanes.Tip(a.Self, a.lanes.own()); tip != nil && tip.Load.Held >= a.Policy.Capacity {
+		return 0, 0
 	}
-	return message.Easy
+	return uint64(a.inTheWay(&a.checks.backlog, door)), uint64(a.perPeriod())
 }
 
 // pressure returns the least that a quorum is under, for this front door. A parcel
 // that falls short of a receipt does harm: a single hold starts its requests' two
 // chances, and three oblige everyone to validate them.
-func (a *admission) pressure() message.Pressure {
-	all := append(make([]message.Pressure, 0, 16), a.pressureOn(a.Self))
+func (a *admission) pressure() Pressure {
+	backlog, capacity := a.outlook(a.Self)
+	all := append(make([]Pressure, 0, 16), a.pressureAt(backlog, capacity, a.answered))
 	for _, p := range a.peers.all {
 		if a.peers.isUp(p) {
-			all = append(all, p.heartbeat.Pressure)
+			all = append(all, a.pressureAt(p.heartbeat.Backlog, p.heartbeat.Capacity, p.answered))
 		}
 	}
 	if len(all) < a.Policy.Quorum {
-		return message.Full
+		return Full
 	}
 	slices.Sort(all)
 	return all[a.Policy.Quorum-1]
+}
+
+// pressureAt adds to an operator's backlog the offers that it may not have counted:
+// those beyond the answered ones. Other front doors are using the same room
+// meanwhile, so each name counts several times. To wait for the next heartbeat
+// instead would let in a whole burst.
+func (a *admission) pressureAt(backlog, capacity uint64, answered int) Pressure {
+	expected := float64(backlog) + float64((a.offered-answered)*(a.Policy.Faults()+1))
+	switch perPeriod := float64(capacity); {
+	case expected >= offerRoom*perPeriod:
+		return Full
+	case expected >= strainedRoom*perPeriod:
+		return Strained
+	case expected >= pressedRoom*perPeriod:
+		return Pressed
+	}
+	return Easy
+}
+
+// pressureOf keeps the end of a batch's room for the requests that are likely to pass.
+func pressureOf(used, room uint64) Pressure {
+	switch share := float64(used) / float64(room); {
+	case share >= strainedShare:
+		return Strained
+	case share >= pressedShare:
+		return Pressed
+	}
+	return Easy
 }
 
 // admit reports whether a parcel would be validated in time if it were held in
@@ -121,10 +144,14 @@ func (a *admission) admit(p *parcel, lane uint64, expected *backlog) bool {
 	if room > 0 && a.lanes.hasHolders(p) {
 		room += joinRoom
 	}
-	if !a.hasRoom(expected, p.Sender, room) {
+	after := *expected
+	after.add(p.Sender, a.checks.uncounted(p))
+	// An operator with next to nothing to do takes any one parcel, or a large one might never be held.
+	limit := room * a.perPeriod()
+	if room <= 0 || float64(a.inTheWay(&after, p.Sender)) > limit && float64(expected.names) > limit/4 {
 		return false
 	}
-	expected.add(p.Sender, a.checks.uncounted(p))
+	*expected = after
 	return true
 }
 

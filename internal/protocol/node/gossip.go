@@ -40,6 +40,7 @@ func (g *gossip) hear(p *remote, s *message.Standing) {
 		p.claim, p.greet = nil, true
 	}
 	p.heartbeat, p.heard, p.lag = s, g.now, s.Clock.Sub(g.clock)
+	p.answered = g.admission.answered
 	// From behind, this operator could not take in what was enclosed.
 	if p.claim == nil && s.Echo.Boot == g.Boot && s.Height <= g.signer.next() {
 		p.claim = s
@@ -109,8 +110,9 @@ func (g *gossip) beat() {
 func (g *gossip) heartbeatFor(p *remote) *message.Standing {
 	s := &message.Standing{
 		Stamp: message.Stamp{Boot: g.Boot, Serial: g.peers.serial}, Echo: p.heartbeat.Stamp, Clock: g.clock, Lag: p.lag,
-		Recovering: g.peers.recovering(), Pressure: g.admission.pressureOn(p.number), Published: g.signer.publishedCount(), Height: g.signer.next(),
+		Recovering: g.peers.recovering(), Published: g.signer.publishedCount(), Height: g.signer.next(),
 	}
+	s.Backlog, s.Capacity = g.admission.outlook(p.number)
 	for _, tip := range g.lanes.Tips(g.signer.floor(), g.signer.next()+1) {
 		s.Tips = append(s.Tips, message.Tip{Operator: tip.Operator, Batch: tip.Batch, Name: tip.Name})
 	}

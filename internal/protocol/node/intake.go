@@ -46,6 +46,7 @@ type share struct {
 type offer struct {
 	holds map[uint64][]request.Hold // by lane
 	made  time.Time
+	names int
 }
 
 func (o *offer) has(operator int, batch uint64) bool {
@@ -62,6 +63,15 @@ func (in *intake) quota() uint64 { return in.Policy.Capacity / uint64(in.Policy.
 
 func (s shares) charge(c *lane.Parcel, batch uint64) { s[share{c.Sender, batch}] += uint64(c.Cost) }
 
+// offered returns the cost of all front doors' parcels in a batch. It shows that the
+// batch is full sooner than heartbeats do.
+func (in *intake) offered(batch uint64) (cost uint64) {
+	for door := range in.Policy.Members().All() {
+		cost += in.taken[share{door, batch}]
+	}
+	return cost
+}
+
 func (in *intake) prune() {
 	old := func(s share, _ uint64) bool { return s.batch < in.signer.floor() }
 	maps.DeleteFunc(in.taken, old)
@@ -75,15 +85,16 @@ func (in *intake) closed() Refusal {
 		return Refusal{"this operator is catching up with the others", in.pause()}
 	case !in.peers.quorate:
 		return Refusal{"this operator cannot reach a quorum", in.pause()}
-	case in.admission.pressure() == message.Full:
+	case in.admission.pressure() == Full:
 		return Refusal{"the operators have as many requests as they can take", in.pause() / 4}
 	}
 	return Refusal{}
 }
 
-// pressure is the quorum's, or that of this front door's quota.
-func (in *intake) pressure() message.Pressure {
-	return max(in.admission.pressure(), pressureOf(in.taken[share{in.Self, in.Policy.OpenBatch(in.clock)}], in.quota()))
+// pressure is that on the quorum's time, on the batch's room or on this front door's quota.
+func (in *intake) pressure() Pressure {
+	open := in.Policy.OpenBatch(in.clock)
+	return max(in.admission.pressure(), pressureOf(in.offered(open), in.Policy.Capacity), pressureOf(in.taken[share{in.Self, open}], in.quota()))
 }
 
 func (in *intake) pause() time.Duration { return min(in.Policy.Period/8, 10*time.Second) }
@@ -96,6 +107,8 @@ func (in *intake) refusal(c *lane.Parcel) *Refusal {
 		return &Refusal{"earlier batches are overdue, or this operator's clock is wrong", in.pause()}
 	case !in.fits(in.taken, c, c.Batch):
 		return &Refusal{"this operator's share of the batch is full", in.Policy.Close(c.Batch).Sub(in.clock)}
+	case in.offered(c.Batch)+uint64(c.Cost) > in.Policy.Capacity:
+		return &Refusal{"the batch is full", in.Policy.Close(c.Batch).Sub(in.clock)}
 	case in.lanes.parcels[c.Name] != nil:
 		return &Refusal{"the same requests were sent at the same moment", 0}
 	}
@@ -103,7 +116,8 @@ func (in *intake) refusal(c *lane.Parcel) *Refusal {
 }
 
 func (in *intake) offer(p *parcel, raw []byte) {
-	p.proofs, p.offer = sound, &offer{holds: map[uint64][]request.Hold{}, made: in.now}
+	p.proofs, p.offer = sound, &offer{holds: map[uint64][]request.Hold{}, made: in.now, names: in.checks.uncounted(p)}
+	in.admission.offered += p.offer.names
 	in.offers = append(in.offers, p)
 	in.ask(p)
 	in.mention(in.others(), raw)
@@ -176,6 +190,7 @@ func (in *intake) countHolds(head *request.Hold) {
 }
 
 func (in *intake) answer(p *parcel, holds []request.Hold, refusal *Refusal) {
+	in.admission.answered += p.offer.names
 	p.offer, in.needsSync = nil, true
 	in.ready.Answers = append(in.ready.Answers, Answer{p.Name, holds, refusal})
 }
@@ -190,7 +205,6 @@ func (in *intake) chaseOffers() {
 	in.askAt = in.now.Add(askInterval / 2)
 	in.due(in.askAt)
 	reminders, own := map[int]message.Asking{}, in.lanes.own()
-	in.admission.stalled = 0
 	in.offers = slices.DeleteFunc(in.offers, func(p *parcel) bool {
 		if p.offer == nil {
 			return true
@@ -199,9 +213,6 @@ func (in *intake) chaseOffers() {
 		if age > offerTimeout || !in.peers.quorate || own > p.Batch+1 {
 			in.answer(p, nil, &Refusal{"too few operators took the request", time.Second})
 			return true
-		}
-		if age >= askInterval && !in.lanes.hasHolders(p) {
-			in.admission.stalled += in.checks.uncounted(p)
 		}
 		for operator := range in.Policy.Members().All() {
 			switch {

@@ -37,6 +37,7 @@ type remote struct {
 	number    int
 	heartbeat *message.Standing // its latest
 	heard     time.Time
+	answered  int // admission's count, when it was heard
 	early     []*message.Message
 
 	correspondent // to gossip

@@ -3,7 +3,6 @@ package node
 import (
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
@@ -26,7 +25,7 @@ type Summary struct {
 	// Closed is why any parcel would be refused, or zero.
 	Closed Refusal
 	// Pressure says which requests the front door should keep out.
-	Pressure message.Pressure
+	Pressure Pressure
 }
 
 func (n *Node) Summary() Summary {
