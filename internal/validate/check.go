@@ -158,10 +158,16 @@ func (c *check) lookUp(ctx context.Context) (failure *challenge.Failure) {
 
 func (c *check) checkCAA(s *resolver.Session, host string, wildcard bool) *challenge.Failure {
 	o := c.order
-	o.v.caa.Ask(s, host)
-	set, err := o.v.caa.Find(s, host)
+	var first *caa.Set
+	if c.index > 0 && !c.refreshed {
+		first = o.firstCAA.Load()
+	}
+	set, err := o.v.caa.Find(s, host, first)
 	if err != nil {
 		return challenge.LookupFailure(err)
+	}
+	if c.index == 0 && len(o.names) > 1 {
+		o.firstCAA.Store(set)
 	}
 	c.records = appendRecords(c.records, set.Records)
 	err = o.v.caa.Permit(set, caa.Applicant{Wildcard: wildcard, Method: o.methodOf(c.index).String(), Thumbprint: o.account})
@@ -171,7 +177,7 @@ func (c *check) checkCAA(s *resolver.Session, host string, wildcard bool) *chall
 	if set.Owner != host {
 		err = fmt.Errorf("at %.80s: %w", set.Owner, err)
 	}
-	return &challenge.Failure{Problem: request.CAA, Detail: err.Error()}
+	return (&challenge.Failure{Problem: request.CAA, Detail: err.Error()}).FromCache(time.Until(set.Expires))
 }
 
 // appendRecords adds records as a zone file has them, cut short.

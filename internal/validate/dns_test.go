@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -139,6 +140,58 @@ func TestCAAClimb(t *testing.T) {
 		w.zone("a.test. " + forbid)
 		w.expect(w.submit(v, r, urgent), forbidden)
 	})
+}
+
+func TestNamesOfARequestShareCAAAnswers(t *testing.T) {
+	t.Parallel()
+	for ttl, want := range map[int]int32{60: 1, 0: 3} {
+		run(t, fmt.Sprint("a TTL of ", ttl), func(w *world) {
+			var asked sync.Map // by ID, so that a resent query counts once
+			var count atomic.Int32
+			w.zone(fmt.Sprintf(`a.test. %d CAA 0 issue "lantern.test"`, ttl))
+			w.tamperWith("a.test.", dns.TypeCAA, func(m *dns.Msg, _ bool) bool {
+				if _, again := asked.LoadOrStore(m.Id, true); !again {
+					count.Add(1)
+				}
+				return true
+			})
+			w.check(w.honestSites("a.test", "mail.a.test", "www.a.test"), outcome{})
+			if count.Load() != want {
+				w.Errorf("a.test was asked about %d times, want %d", count.Load(), want)
+			}
+		})
+	}
+	run(t, "but not a closer set", func(w *world) {
+		w.zone(`a.test. CAA 0 issue "lantern.test"`, `www.a.test. CAA 0 issue ";"`)
+		w.check(w.honestSites("a.test", "www.a.test"), outcome{problem: request.CAA, name: 1})
+	})
+}
+
+// TestCachedAnswerIsNoFinalNo has the resolver give an old answer once.
+func TestCachedAnswerIsNoFinalNo(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		owner string
+		qtype uint16
+		old   string
+	}{
+		"no TXT record":    {"_acme-challenge.a.test.", dns.TypeTXT, "test. 5 SOA ns.test. admin.test. 1 1 1 1 5"},
+		"an earlier value": {"_acme-challenge.a.test.", dns.TypeTXT, "_acme-challenge.a.test. 10 TXT earlier"},
+		"another CA":       {"a.test.", dns.TypeCAA, `a.test. 10 CAA 0 issue "other.example"`},
+	} {
+		run(t, name, func(w *world) {
+			r := w.request(request.DNS01, "a.test")
+			w.zone("_acme-challenge.a.test. TXT " + w.txtValue(r, "a.test"))
+			old, err := dns.NewRR(c.old)
+			w.must(err)
+			var once sync.Once
+			w.tamperWith(c.owner, c.qtype, func(m *dns.Msg, _ bool) bool {
+				once.Do(func() { m.Rcode, m.Answer, m.Ns = dns.RcodeSuccess, []dns.RR{old}, []dns.RR{old} })
+				return true
+			})
+			w.check(r, outcome{})
+		})
+	}
 }
 
 func TestCAALookupFailureForbids(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/validate/caa"
 	"github.com/lantern-trust/lantern/internal/validate/observe"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
@@ -15,7 +16,7 @@ const (
 	// names are checked again, so that a yes is not old when it is given.
 	maxSpread = time.Hour
 	// maxCached is how much older than a lookup a CAA answer from this process's cache may be.
-	maxCached = time.Minute
+	maxCached = caa.MaxAge
 )
 
 // An order turns the checks of a job's names, or of a challenge's one, into a verdict.
@@ -44,7 +45,8 @@ type order struct {
 	methods    []request.Method     // by name, of a finalized ACME order
 	link       *observe.Observation // likewise: what ties it to its challenges
 	over       atomic.Bool
-	spread     atomic.Bool // the names after the first have been queued
+	spread     atomic.Bool             // the names after the first have been queued
+	firstCAA   atomic.Pointer[caa.Set] // the first name's, whose parents the others mostly share
 
 	mu      sync.Mutex // also keeps calls of done in order
 	began   time.Time  // no CAA answer is older

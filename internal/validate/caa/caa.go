@@ -7,19 +7,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
-
-	"github.com/miekg/dns"
-
-	"github.com/lantern-trust/lantern/internal/validate/resolver"
-)
-
-const (
-	// askAhead is how many levels of the climb are asked at once. Deeper names
-	// are rare, and must not multiply the queries of one request.
-	askAhead = 3
-	// maxCacheTime caps the TTL of a top-level domain's records.
-	maxCacheTime = time.Minute
 )
 
 // A Checker finds and judges CAA records. It is safe for concurrent use.
@@ -28,74 +15,13 @@ type Checker struct {
 	doors      []string // the URLs under which accounts are
 
 	// topLevel maps a top-level domain, where nearly every climb ends, to its
-	// cachedSet. What an owner can edit is asked afresh each time.
+	// level. What an owner can edit is asked afresh for each request.
 	topLevel sync.Map
-}
-
-type cachedSet struct {
-	records []dns.RR
-	expires time.Time
 }
 
 // New returns a Checker for a CA that owners name by any of the identities, and
 // whose accounts are at the front doors with these URLs. There must be a door.
 func New(identities, doors []string) *Checker { return &Checker{identities: identities, doors: doors} }
-
-// A Set is the relevant record set of a name: the closest that is not empty.
-type Set struct {
-	Owner   string // where it was found
-	Records []*dns.CAA
-}
-
-// Ask asks the first questions that Find will need.
-func (c *Checker) Ask(s *resolver.Session, name string) {
-	for range askAhead {
-		if _, cached := c.cached(name); cached || name == "" {
-			return
-		}
-		s.Ask(name, dns.TypeCAA)
-		_, name, _ = strings.Cut(name, ".")
-	}
-}
-
-// Find climbs from name, which has no wildcard label, towards the root (RFC 8659
-// section 3). A lookup that fails on the way is an error, which forbids issuance.
-func (c *Checker) Find(s *resolver.Session, name string) (Set, error) {
-	for ; name != ""; _, name, _ = strings.Cut(name, ".") {
-		records, err := c.lookup(s, name)
-		if err != nil {
-			return Set{Owner: name}, err
-		}
-		if len(records) > 0 {
-			set := Set{Owner: name}
-			for _, rr := range records {
-				set.Records = append(set.Records, rr.(*dns.CAA))
-			}
-			return set, nil
-		}
-	}
-	return Set{}, nil
-}
-
-func (c *Checker) lookup(s *resolver.Session, name string) ([]dns.RR, error) {
-	if records, ok := c.cached(name); ok {
-		return records, nil
-	}
-	answer, err := s.Get(name, dns.TypeCAA)
-	if err == nil && !strings.Contains(name, ".") {
-		c.topLevel.Store(strings.Clone(name), cachedSet{answer.Records, time.Now().Add(min(answer.TTL, maxCacheTime))})
-	}
-	return answer.Records, err
-}
-
-func (c *Checker) cached(name string) ([]dns.RR, bool) {
-	if strings.Contains(name, ".") {
-		return nil, false
-	}
-	entry, _ := c.topLevel.Load(name)
-	set, _ := entry.(cachedSet)
-	return set.records, time.Now().Before(set.expires)
-}
 
 // An Applicant is what records can set conditions on.
 type Applicant struct {
@@ -105,7 +31,7 @@ type Applicant struct {
 }
 
 // Permit reports why the set forbids issuing to the applicant.
-func (c *Checker) Permit(set Set, a Applicant) error {
+func (c *Checker) Permit(set *Set, a Applicant) error {
 	var issue, issueWild []string
 	for _, record := range set.Records {
 		switch strings.ToLower(record.Tag) {

@@ -84,7 +84,7 @@ func TestPermit(t *testing.T) {
 			set.Records = append(set.Records, rr.(*dns.CAA))
 		}
 		for kind, wildcard := range map[string]bool{plainOnly: false, wildcardOnly: true} {
-			err := newChecker().Permit(set, Applicant{Wildcard: wildcard, Method: "dns-01", Thumbprint: "me"})
+			err := newChecker().Permit(&set, Applicant{Wildcard: wildcard, Method: "dns-01", Thumbprint: "me"})
 			if (err == nil) != (want == both || want == kind) {
 				t.Errorf("%s: for a %s name got %v, but %s should pass", records, kind, err, want)
 			}
@@ -98,7 +98,7 @@ func FuzzIssueValue(f *testing.F) {
 		set := Set{Records: []*dns.CAA{{Tag: "issue", Value: value}}}
 		issuer, _, _ := strings.Cut(strings.ToLower(value), ";")
 		issuer = strings.Trim(issuer, " \t")
-		err := newChecker().Permit(set, Applicant{Method: "dns-01", Thumbprint: "me"})
+		err := newChecker().Permit(&set, Applicant{Method: "dns-01", Thumbprint: "me"})
 		if err == nil && issuer != "ca.example" && issuer != "other.example" {
 			t.Fatalf("%q permits", value)
 		}

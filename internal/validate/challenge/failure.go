@@ -43,7 +43,7 @@ const maxCacheTime = time.Minute
 
 // FromCache marks a final failure that rests on a DNS answer with the given TTL.
 func (f *Failure) FromCache(ttl time.Duration) *Failure {
-	f.FreshAfter = min(ttl, maxCacheTime) + time.Second // a TTL is rounded down
+	f.FreshAfter = min(max(ttl, 0), maxCacheTime) + time.Second // a TTL is rounded down
 	return f
 }
 
