@@ -121,8 +121,11 @@ func list(dir string) (files []file, folders []string, err error) {
 		if strings.HasPrefix(e.Name(), ".") || e.Type().IsRegular() && !isPEM {
 			continue
 		}
-		switch info, err := os.Stat(path); {
-		case err != nil: // it has just gone, or is a link to nothing
+		info, unreadable := os.Stat(path)
+		switch {
+		case errors.Is(unreadable, fs.ErrNotExist): // it has just gone, or is a link to nothing
+		case unreadable != nil:
+			err = errors.Join(err, unreadable)
 		case info.IsDir():
 			folders = append(folders, path)
 		case isPEM && info.Mode().IsRegular():

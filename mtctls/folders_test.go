@@ -73,6 +73,9 @@ func TestWatchFollowsFolders(t *testing.T) {
 		write("a/privkey.pem", keyPEM(t, second))
 		expect(site, second, "")
 
+		check(t, os.Symlink("loop.pem", filepath.Join(dir, "a/loop.pem")))
+		expect(site, second, "loop.pem")
+
 		write("b/certs/1.pem", certificatePEM(wild), keyPEM(t, wild))
 		write("b/previous.pem", certificatePEM(first)) // whose key is gone
 		expect("x.wild.test", wild, "")
