@@ -1,22 +1,20 @@
 package acme
 
 import (
+	"bytes"
+	"cmp"
+	"errors"
 	"net/http"
 	"net/mail"
-	"slices"
 	"strconv"
 	"strings"
-	"sync"
 
-	"github.com/lantern-trust/lantern/internal/acme/account"
-	"github.com/lantern-trust/lantern/internal/acme/order"
-	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/internal/protocol/order/account"
+	"github.com/lantern-trust/lantern/internal/protocol/order/jws"
+	"github.com/lantern-trust/lantern/request"
 )
 
-const (
-	maxContactSize = 320
-	ordersPerPage  = 100
-)
+const ordersPerPage = 100
 
 type accountObject struct {
 	Status  string   `json:"status"`
@@ -24,17 +22,31 @@ type accountObject struct {
 	Orders  string   `json:"orders"`
 }
 
-func (s *Service) showAccount(status int, thumbprint string, a account.Account) response {
-	url := s.base + pathAccount + thumbprint
+func (s *Server) showAccount(status int, a *account.Account) response {
+	url := s.base + pathAccount + a.ID
 	object := accountObject{Status: statusValid, Contact: a.Contacts, Orders: url + "/orders/0"}
-	if a.Deactivated {
+	if a.Closed {
 		object.Status = statusDeactivated
 	}
 	return response{status: status, location: url, body: object}
 }
 
+// confirm returns once a quorum has what this operator knows of a key, and this
+// operator has what they know.
+func (s *Server) confirm(c *call, thumbprint string) error {
+	return s.Accounts.Confirm(c.Context(), func(m *account.Machine) (account.Ticket, error) { return m.Confirm(thumbprint) })
+}
+
+// confirmAccount confirms an account's latest step, in case the call that made it failed.
+func (s *Server) confirmAccount(c *call, a *account.Account) error {
+	if n := len(a.Former); n > 0 && !a.Closed {
+		return s.confirm(c, a.Former[n-1].ID)
+	}
+	return s.confirm(c, a.Thumbprint)
+}
+
 // newAccount creates or finds an account (RFC 8555, section 7.3).
-func (s *Service) newAccount(r *http.Request) (response, error) {
+func (s *Server) newAccount(r *http.Request) (response, error) {
 	c, err := s.read(r)
 	if err != nil {
 		return response{}, err
@@ -45,35 +57,74 @@ func (s *Service) newAccount(r *http.Request) (response, error) {
 	if err := s.verify(c, c.message.Key); err != nil {
 		return response{}, err
 	}
-	var in struct {
-		Contact                                  []string
-		TermsOfServiceAgreed, OnlyReturnExisting bool
+	thumbprint, err := request.Thumbprint(c.message.Key)
+	if err != nil {
+		return response{}, badSignature(jws.ErrKey)
 	}
-	switch err := c.decode(&in); {
-	case c.account.Key != nil:
-		return s.showAccount(http.StatusOK, c.thumbprint, c.account), nil
+	a, err := s.lookUp(c, account.ByKey, thumbprint)
+	if err != nil {
+		return response{}, err
+	}
+	var in registration
+	decodeErr, status := c.decode(&in), http.StatusOK
+	switch {
+	case a.Key != nil || a.Closed:
+		err = s.confirmAccount(c, &a)
+	case decodeErr != nil:
+		err = decodeErr
+	case in.OnlyReturnExisting:
+		err = s.askPeers(c, thumbprint)
+	default:
+		status, err = http.StatusCreated, s.register(c, &in)
+	}
+	if err != nil {
+		return response{}, err
+	}
+
+	a, err = s.lookUp(c, account.ByKey, thumbprint) // the peers may have known more
+	switch {
 	case err != nil:
 		return response{}, err
-	case in.OnlyReturnExisting:
-		return response{}, badRequest(typeAccountDoesNotExist, "this operator has no account for the key")
-	case s.Config.TermsOfService != "" && !in.TermsOfServiceAgreed:
-		return response{}, malformed("you must agree to the terms of service at %s", s.Config.TermsOfService)
+	case in.OnlyReturnExisting && !a.Closed && (a.Key == nil || a.Thumbprint != thumbprint):
+		return response{}, badRequest(typeAccountDoesNotExist, "no account has this key")
+	}
+	return s.showAccount(status, &a), a.Allows(thumbprint)
+}
+
+type registration struct {
+	Contact                                  []string
+	TermsOfServiceAgreed, OnlyReturnExisting bool
+	ExternalAccountBinding                   any
+}
+
+func (s *Server) register(c *call, in *registration) error {
+	if s.Config.TermsOfService != "" && !in.TermsOfServiceAgreed {
+		return malformed("you must agree to the terms of service at %s", s.Config.TermsOfService)
+	}
+	if in.ExternalAccountBinding != nil {
+		return malformed("this CA has no external accounts: leave out the external account binding (EAB)")
 	}
 	if err := checkContacts(in.Contact); err != nil {
-		return response{}, err
+		return err
 	}
-	if err := s.limits.newAccount(r); err != nil {
-		return response{}, err
+	if err := s.limits.newAccount(c.Request); err != nil {
+		return err
 	}
-	if err := s.Validator.CheckKey(c.message.Key); err != nil {
-		return response{}, badRequest(typeBadPublicKey, "%v", err)
+	if err := s.Rules.CheckKey(c.message.Key); err != nil {
+		return badRequest(typeBadPublicKey, "%v", err)
 	}
-	a, err := s.accounts.Update(c.thumbprint, func(a *account.Account) { a.Key, a.Contacts = c.message.Key, in.Contact })
-	return s.showAccount(http.StatusCreated, c.thumbprint, a), err
+	return s.Accounts.Confirm(c.Context(), func(m *account.Machine) (account.Ticket, error) { return m.Register(c.message.Key, in.Contact) })
 }
 
 // updateAccount reads, changes or deactivates an account (sections 7.3.2 and 7.3.6).
-func (s *Service) updateAccount(c *call) (response, error) {
+func (s *Server) updateAccount(r *http.Request) (response, error) {
+	c, err := s.asOwner(r)
+	if errors.Is(err, account.ErrDeactivated) && s.limits.seek(r) == nil {
+		// A client that tries again takes this refusal for success.
+		return response{}, cmp.Or(s.confirmAccount(c, &c.account), err)
+	} else if err != nil {
+		return response{}, err
+	}
 	var in struct {
 		Contact []string // nil if absent
 		Status  string
@@ -83,22 +134,96 @@ func (s *Service) updateAccount(c *call) (response, error) {
 			return response{}, err
 		}
 	}
-	deactivate := in.Status == statusDeactivated
-	if in.Contact == nil && !deactivate {
-		return s.showAccount(http.StatusOK, c.thumbprint, c.account), nil
+	if in.Contact != nil {
+		if err := s.setContacts(c, in.Contact); err != nil {
+			return response{}, err
+		}
 	}
-	if err := checkContacts(in.Contact); err != nil {
+	if in.Status == statusDeactivated {
+		end, _, err := account.ReadEnd(c.account.Key, c.signed)
+		if err != nil {
+			return response{}, badSignature(err)
+		}
+		if err := s.end(c, end); err != nil {
+			return response{}, err
+		}
+		c.account.Closed = true
+	}
+	return s.showAccount(http.StatusOK, &c.account), nil
+}
+
+func (s *Server) setContacts(c *call, contacts []string) error {
+	if err := checkContacts(contacts); err != nil {
+		return err
+	}
+	if err := s.limits.change(c.Request); err != nil {
+		return err
+	}
+	c.account.Contacts = contacts
+	return s.Accounts.Confirm(c.Context(), func(m *account.Machine) (account.Ticket, error) { return m.SetContacts(c.account.ID, contacts) })
+}
+
+func (s *Server) end(c *call, end account.End) error {
+	return s.Accounts.Confirm(c.Context(), func(m *account.Machine) (account.Ticket, error) { return m.End(c.account.Thumbprint, end) })
+}
+
+// changeKey gives an account a new key (section 7.3.5). Its URL stays, and so do its
+// orders and the CAA records that name it.
+func (s *Server) changeKey(r *http.Request) (response, error) {
+	c, err := s.byAccount(r)
+	if c != nil && isRepeatedChange(c) {
+		return s.showAccount(http.StatusOK, &c.account), s.confirmAccount(c, &c.account)
+	} else if err != nil {
 		return response{}, err
 	}
-	a, err := s.accounts.Update(c.thumbprint, func(a *account.Account) {
-		if a.Deactivated = a.Deactivated || deactivate; in.Contact != nil {
-			a.Contacts = in.Contact
-		}
-	})
-	if err == nil && deactivate {
-		s.broadcast(marshalDeactivation(a.Key, c.signed))
+	end, id, err := account.ReadEnd(c.account.Key, c.signed)
+	switch {
+	case err != nil:
+		return response{}, badSignature(err)
+	case id != c.account.ID:
+		return response{}, malformed(`the inner payload's "account" is another account`)
+	case len(c.account.Former) == account.MaxKeys-1:
+		return response{}, unauthorized("an account has at most %d keys in its life; register a new one", account.MaxKeys)
 	}
-	return s.showAccount(http.StatusOK, c.thumbprint, a), err
+	if err := s.limits.change(r); err != nil {
+		return response{}, err
+	}
+	if err := s.checkNewKey(c, end.Next); err != nil {
+		return response{}, err
+	}
+	return s.showAccount(http.StatusOK, &c.account), s.end(c, end)
+}
+
+// isRepeatedChange reports whether the call asks, by the key before, for the key that
+// the account now has, as a client does whose first answer was lost.
+func isRepeatedChange(c *call) bool {
+	a := &c.account
+	if len(a.Former) == 0 || a.Closed {
+		return false
+	}
+	end, _, err := account.ReadEnd(a.Former[len(a.Former)-1].Key, c.signed)
+	return err == nil && bytes.Equal(end.Next, a.Key)
+}
+
+// checkNewKey also shows that a quorum is there, before a change that cannot be undone.
+func (s *Server) checkNewKey(c *call, key []byte) error {
+	if err := s.Rules.CheckKey(key); err != nil {
+		return badRequest(typeBadPublicKey, "%v", err)
+	}
+	thumbprint, err := request.Thumbprint(key)
+	if err != nil {
+		return badSignature(jws.ErrKey)
+	}
+	if err := s.confirm(c, thumbprint); err != nil {
+		return err
+	}
+	other, err := s.lookUp(c, account.ByKey, thumbprint)
+	if err != nil || other.Key == nil && !other.Closed {
+		return err
+	}
+	conflict := newProblem(http.StatusConflict, typeMalformed, "the new key is, or was, an account's")
+	conflict.location = s.base + pathAccount + other.ID
+	return conflict
 }
 
 func checkContacts(contacts []string) error {
@@ -111,7 +236,7 @@ func checkContacts(contacts []string) error {
 			return badRequest(typeUnsupportedContact, "%.100q is not a mailto: URL, the only kind of contact that is taken", contact)
 		}
 		parsed, err := mail.ParseAddress(address)
-		if err != nil || parsed.Address != address || len(contact) > maxContactSize || strings.ContainsAny(address, "?,") {
+		if err != nil || parsed.Address != address || len(contact) > account.MaxContactSize || strings.ContainsAny(address, "?,") {
 			return badRequest(typeInvalidContact, "%.100q must be one plain email address", contact)
 		}
 	}
@@ -119,63 +244,28 @@ func checkContacts(contacts []string) error {
 }
 
 // listOrders lists the account's orders at this front door (section 7.1.2.1).
-func (s *Service) listOrders(c *call) (response, error) {
+func (s *Server) listOrders(r *http.Request) (response, error) {
+	c, err := s.asOwner(r)
+	if err != nil {
+		return response{}, err
+	}
 	page, err := strconv.ParseUint(c.PathValue("page"), 10, 16)
 	if err != nil {
 		return response{}, notFound("there is no such page")
 	}
 	var (
-		ids, more = s.lists.page(c.thumbprint, int(page))
+		ids, more = s.Orders.Store.List(c.account.ID, int(page)*ordersPerPage, ordersPerPage)
 		urls      = []string{}
 		out       response
 	)
 	for _, id := range ids {
-		if o, err := s.orders.Get(id); err == nil && s.statusBeforeOutcome(o) != statusInvalid {
+		if o, err := s.Orders.Store.Order(id); err == nil && s.statusBeforeOutcome(o) != statusInvalid {
 			urls = append(urls, s.base+pathOrder+id.String())
 		}
 	}
 	if more {
-		out.next = s.base + pathAccount + c.thumbprint + "/orders/" + strconv.Itoa(int(page)+1)
+		out.next = s.base + pathAccount + c.account.ID + "/orders/" + strconv.Itoa(int(page)+1)
 	}
 	out.body = map[string][]string{"orders": urls}
 	return out, c.onlyRead()
-}
-
-// orderLists has each account's orders, oldest first. It is safe for concurrent use.
-type orderLists struct {
-	mu        sync.Mutex
-	byAccount map[string][]listed
-}
-
-type listed struct {
-	id    mtc.Hash
-	batch uint64
-}
-
-func (l *orderLists) add(account string, o *order.Order) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.byAccount[account] = append(l.byAccount[account], listed{o.ID, o.Batch})
-}
-
-func (l *orderLists) page(account string, page int) (ids []mtc.Hash, more bool) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	rest := l.byAccount[account]
-	rest = rest[min(len(rest), page*ordersPerPage):]
-	for _, entry := range rest[:min(len(rest), ordersPerPage)] {
-		ids = append(ids, entry.id)
-	}
-	return ids, len(rest) > ordersPerPage
-}
-
-func (l *orderLists) prune(below uint64) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for account, orders := range l.byAccount {
-		l.byAccount[account] = slices.DeleteFunc(orders, func(entry listed) bool { return entry.batch < below })
-		if len(l.byAccount[account]) == 0 {
-			delete(l.byAccount, account)
-		}
-	}
 }

@@ -2,16 +2,20 @@ package acme
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
 	"mime"
 	"net/http"
-	"strings"
+	"time"
 
-	"github.com/lantern-trust/lantern/internal/acme/account"
-	"github.com/lantern-trust/lantern/internal/acme/jws"
-	"github.com/lantern-trust/lantern/internal/acme/order"
+	"github.com/lantern-trust/lantern/internal/acme/runner"
+	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/base/serve"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/internal/protocol/order/account"
+	"github.com/lantern-trust/lantern/internal/protocol/order/jws"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -21,20 +25,22 @@ type call struct {
 	*http.Request
 	signed  []byte // the body
 	message *jws.Message
+	// deadline is when the client must have its answer, whatever that is.
+	deadline time.Time
 
-	// These are set once the signature is verified.
-	thumbprint string
-	account    account.Account
-	payload    []byte // empty in a POST-as-GET
+	account account.Account
+	payload []byte // set once the signature is verified; empty in a POST-as-GET
 }
 
 // read applies the rules of RFC 8555, sections 6.2 to 6.5, that need no key.
-func (s *Service) read(r *http.Request) (*call, error) {
+func (s *Server) read(r *http.Request) (*call, error) {
 	if kind, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type")); kind != "application/jose+json" {
 		return nil, newProblem(http.StatusUnsupportedMediaType, typeMalformed, "the Content-Type must be application/jose+json")
 	}
 	body, err := io.ReadAll(io.LimitReader(r.Body, jws.MaxSize+1))
-	if err != nil {
+	if errors.Is(err, serve.ErrBusy) {
+		return nil, err
+	} else if err != nil {
 		return nil, malformed("the body was cut short")
 	}
 	if len(body) > jws.MaxSize {
@@ -49,9 +55,10 @@ func (s *Service) read(r *http.Request) (*call, error) {
 		return nil, newProblem(http.StatusUnauthorized, typeUnauthorized, `the JWS "url" must be %.300q`, url)
 	}
 	if !fresh {
-		return nil, badRequest(typeBadNonce, "the nonce is missing, used, too old or from another operator; retry with the one in this response")
+		// acme.sh tries again only if it finds the first words.
+		return nil, badRequest(typeBadNonce, "JWS has an invalid anti-replay nonce: it is missing, used, too old or from another operator; retry with the one in this response")
 	}
-	return &call{Request: r, signed: body, message: m}, nil
+	return &call{Request: r, signed: body, message: m, deadline: time.Now().Add(holdPoll)}, nil
 }
 
 func badSignature(err error) *problem {
@@ -66,122 +73,168 @@ func badSignature(err error) *problem {
 	return malformed("%.300v", err.Error())
 }
 
-// verify checks the call's signature under the given key, and then loads that
-// key's account, which need not exist at this front door.
-func (s *Service) verify(c *call, key []byte) (err error) {
-	if err := s.cores.Acquire(c.Context(), 1); err != nil {
-		return err
-	}
+// verify checks the call's signature under a key. A call that arrives while the
+// operator is stopping is still answered.
+func (s *Server) verify(c *call, key []byte) (err error) {
+	_ = s.cores.Acquire(context.Background(), 1)
 	defer s.cores.Release(1)
-	if c.payload, err = c.message.Verify(key); err != nil {
+	c.payload, err = c.message.Verify(key)
+	if err != nil {
 		return badSignature(err)
-	}
-	if c.thumbprint, err = request.Thumbprint(key); err != nil {
-		return badSignature(jws.ErrKey)
-	}
-	if c.account, err = s.accounts.Get(c.thumbprint); err != nil && !errors.Is(err, account.ErrUnknown) {
-		return err
-	}
-	if c.account.Deactivated {
-		return errDeactivated()
 	}
 	return nil
 }
 
-func errDeactivated() *problem {
-	return newProblem(http.StatusUnauthorized, typeUnauthorized, "the account is deactivated")
+// pause waits a moment for the operator to recover, and reports whether it is
+// worth trying again. Many clients give up at the first 503.
+func (c *call) pause() bool {
+	const moment = 200 * time.Millisecond
+	return time.Until(c.deadline) > moment && serve.MayHold(c.Context()) && pace.For(c.Context(), moment)
 }
 
-// claimedAccount returns the thumbprint in the call's "kid". The rest of that
-// URL may be any front door's.
+// lookUp finds an account in this operator's own copy.
+func (s *Server) lookUp(c *call, by func(account.Records, string) (account.Account, error), thumbprint string) (account.Account, error) {
+	for {
+		a, err := by(s.Accounts, thumbprint)
+		if !errors.Is(err, runner.ErrRecovering) || !c.pause() {
+			return a, err
+		}
+	}
+}
+
+// askPeers fetches a key that this operator has not copied yet.
+func (s *Server) askPeers(c *call, thumbprint string) error {
+	if err := s.limits.seek(c.Request); err != nil {
+		return err
+	}
+	return s.confirm(c, thumbprint)
+}
+
+// claimedAccount returns the ID in the call's "kid". The rest of that URL may be any
+// front door's.
 func (c *call) claimedAccount() (string, error) {
 	if c.message.Account == "" {
 		return "", malformed(`only a request for a new account has a "jwk"; this one needs a "kid"`)
 	}
-	_, thumbprint, ok := strings.Cut(c.message.Account, pathAccount)
+	id, ok := account.IDOf(c.message.Account)
 	if !ok {
 		return "", badRequest(typeAccountDoesNotExist, `the "kid" is not the URL of an account at this CA`)
 	}
-	return thumbprint, nil
+	return id, nil
 }
 
-// byAccount returns a call that is signed by an account of this front door.
-func (s *Service) byAccount(r *http.Request) (*call, error) {
+// findAccount sets the call's account, whose Key is nil if no operator has it.
+func (s *Server) findAccount(c *call, id string) (err error) {
+	c.account, err = s.lookUp(c, account.ByID, id)
+	if err != nil || c.account.Key != nil || c.account.Closed {
+		return err
+	}
+	if err := s.askPeers(c, id); err != nil {
+		return err
+	}
+	c.account, err = s.lookUp(c, account.ByID, id)
+	return err
+}
+
+// authenticate checks that the call's account is open, and has signed it.
+func (s *Server) authenticate(c *call) error {
+	switch {
+	case c.account.Closed:
+		return account.ErrDeactivated
+	case c.account.Key == nil:
+		return badRequest(typeAccountDoesNotExist, "there is no such account; register the key")
+	}
+	return s.verify(c, c.account.Key)
+}
+
+// byAccount returns a call that is signed by an open account. If only that is in
+// doubt, the call comes with the error.
+func (s *Server) byAccount(r *http.Request) (*call, error) {
 	c, err := s.read(r)
 	if err != nil {
 		return nil, err
 	}
-	thumbprint, err := c.claimedAccount()
+	id, err := c.claimedAccount()
+	if err == nil {
+		err = s.findAccount(c, id)
+	}
 	if err != nil {
 		return nil, err
 	}
-	a, err := s.accounts.Get(thumbprint)
-	switch {
-	case errors.Is(err, account.ErrUnknown):
-		return nil, badRequest(typeAccountDoesNotExist, "this operator has no such account; register the key here")
-	case err != nil:
-		return nil, err
-	case a.Deactivated:
-		return nil, errDeactivated()
-	}
-	return c, s.verify(c, a.Key)
+	return c, s.authenticate(c)
 }
 
-// asOwner admits only the account that the path names.
-func (s *Service) asOwner(h func(*call) (response, error)) handler {
-	return func(r *http.Request) (response, error) {
-		c, err := s.byAccount(r)
-		if err != nil {
-			return response{}, err
-		}
-		if c.thumbprint != r.PathValue("account") {
-			return response{}, unauthorized("the URL is another account's")
-		}
-		return h(c)
+// asOwner is byAccount for the account that the path names.
+func (s *Server) asOwner(r *http.Request) (*call, error) {
+	c, err := s.byAccount(r)
+	if err == nil && c.account.ID != r.PathValue("account") {
+		return nil, unauthorized("the URL is another account's")
 	}
+	return c, err
 }
 
-// inOrder admits only the account of the order that the path names. The order
-// has that account's key, so this works at any operator.
-func (s *Service) inOrder(h func(*call, *order.Order) (response, error)) handler {
+// inOrder admits only the account of the order that the path names.
+func (s *Server) inOrder(h func(*call, *order.Order) (response, error)) handler {
 	return func(r *http.Request) (response, error) {
 		c, err := s.read(r)
 		if err != nil {
 			return response{}, err
 		}
-		claimed, err := c.claimedAccount()
+		id, err := c.claimedAccount()
 		if err != nil {
 			return response{}, err
 		}
 		o, err := s.findOrder(r)
+		if err == nil {
+			err = s.authenticateFor(c, id, o)
+		}
 		if err != nil {
-			return response{}, err
-		}
-		if owner, _ := request.Thumbprint(o.Account); owner != claimed {
-			return response{}, unauthorized("the order is another account's")
-		}
-		if err := s.verify(c, o.Account); err != nil {
 			return response{}, err
 		}
 		return h(c, o)
 	}
 }
 
+// authenticateFor checks that the call is signed by an order's account. While the
+// account cannot be had, the order's own key may still wait for its certificate,
+// which is public: a client that has waited for an hour must not be turned away.
+func (s *Server) authenticateFor(c *call, id string, o *order.Order) error {
+	orderKey, _ := request.Thumbprint(o.Account) // without one it is nobody's
+	err := s.findAccount(c, id)
+	lacking := isPassing(err) || err == nil && c.account.Key == nil && !c.account.Closed
+	if lacking && o.IsFinalized() && s.verify(c, o.Account) == nil && len(c.payload) == 0 {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	if !c.account.Had(orderKey) {
+		return unauthorized("the order is another account's")
+	}
+	return s.authenticate(c)
+}
+
 // findOrder returns the order in the path, if it was made here or is finalized.
-func (s *Service) findOrder(r *http.Request) (*order.Order, error) {
+func (s *Server) findOrder(r *http.Request) (*order.Order, error) {
 	var id mtc.Hash
 	if id.UnmarshalText([]byte(r.PathValue("order"))) != nil {
 		return nil, notFound("that is not an order's URL")
 	}
-	o, err := s.orders.Get(id)
-	if errors.Is(err, order.ErrUnknown) || err == nil && len(o.Authzs) == 0 && !o.IsFinalized() {
+	o, err := s.Orders.Store.Order(id)
+	switch {
+	case errors.Is(err, order.ErrUnknown) || err == nil && !o.IsOwn() && !o.IsFinalized():
 		if err := s.limits.seek(r); err != nil {
 			return nil, err
 		}
-		o, err = s.seek(r.Context(), id)
+		o, err = s.Orders.Seek(r.Context(), id)
+	case err == nil && r.PathValue("name") == "" && s.Orders.Doubts(o):
+		if _, err := s.Orders.Seek(r.Context(), id); err != nil && !errors.Is(err, order.ErrUnknown) {
+			return nil, err
+		}
+		o, err = s.Orders.Store.Order(id)
 	}
-	if errors.Is(err, order.ErrUnknown) || err == nil && o.Batch < s.oldestKept() {
-		return nil, notFound("there is no such order: it is too old, or was made at another operator and is not finalized")
+	if err == nil && o.Batch < s.Orders.OldestKept() {
+		return nil, order.ErrUnknown
 	}
 	return o, err
 }

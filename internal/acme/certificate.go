@@ -6,34 +6,87 @@ import (
 	"crypto/x509/pkix"
 	"encoding/asn1"
 	"encoding/pem"
+	"slices"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/acme/order"
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/window"
 )
 
-// certificate serves an order's chain (section 7.4.2).
-func (s *Service) certificate(c *call, o *order.Order) (response, error) {
-	if err := c.onlyRead(); err != nil {
-		return response{}, err
-	}
-	o, err := s.dispelDoubt(c.Context(), o)
+// certificate serves an order's chain (section 7.4.2), in the compact form. It links
+// to the standalone form only if that can be had, since some clients fetch every link.
+func (s *Server) certificate(c *call, o *order.Order) (response, error) {
+	issued, err := s.awaitCertificate(c, o)
 	if err != nil {
 		return response{}, err
 	}
-	if !o.IsFinalized() {
-		return response{}, notFound("the order is not finalized")
+	out := response{body: s.chainOf(issued.Certificate)}
+	if _, ok := s.standaloneBatch(issued); ok {
+		out.alternate = s.base + pathCertificate + o.ID.String() + pathStandalone
 	}
-	der, failure := s.outcome(c.Context(), o)
-	switch {
-	case failure != nil:
-		return response{}, notFound("the order has no certificate: %s", failure.Detail)
-	case der == nil:
-		return response{}, tryLater(time.Second, "this operator does not have the certificate yet")
-	}
-	return response{body: chain(append(encodePEM(der), s.issuerCert...))}, nil
+	return out, nil
 }
+
+// standalone serves the form that verifies with the policy alone.
+func (s *Server) standalone(c *call, o *order.Order) (response, error) {
+	issued, err := s.awaitCertificate(c, o)
+	if err != nil {
+		return response{}, err
+	}
+	batch, ok := s.standaloneBatch(issued)
+	if !ok {
+		return response{}, notFound("the certificate has no standalone form, or none yet")
+	}
+	signed, err := s.Log.Window(batch)
+	if err != nil {
+		return response{}, err
+	}
+	der, err := signed.Standalone(s.Policy, issued.Certificate)
+	return response{body: s.chainOf(der), alternate: s.base + pathCertificate + o.ID.String()}, err
+}
+
+// standaloneBatch returns a certificate's batch, and whether five of its validators
+// have signed that batch's own window in a format with subtree signatures.
+func (s *Server) standaloneBatch(issued *api.Status) (uint64, bool) {
+	cert, err := mtc.ParseCertificate(issued.Certificate)
+	if err != nil {
+		return 0, false
+	}
+	newest := s.Log.Latest()
+	i := slices.IndexFunc(issued.Entries, func(e api.Entry) bool { return e.Index == cert.Index })
+	if i < 0 || newest == nil || newest.Format == window.Format1 || issued.Entries[i].Batch < newest.Boundary {
+		return 0, false
+	}
+	entry := issued.Entries[i]
+	return entry.Batch, (s.Log.WindowSigners(entry.Batch) & entry.Validators).Len() >= s.Policy.Quorum
+}
+
+// awaitCertificate rides out a restart of this operator, since a client that has
+// seen "valid" does not ask twice.
+func (s *Server) awaitCertificate(c *call, o *order.Order) (*api.Status, error) {
+	if err := c.onlyRead(); err != nil {
+		return nil, err
+	}
+	if !o.IsFinalized() {
+		return nil, notFound("the order is not finalized")
+	}
+	for {
+		issued, failure := s.outcome(c.Context(), o)
+		switch {
+		case failure != nil:
+			return nil, notFound("the order has no certificate: %s", failure.Detail)
+		case issued != nil:
+			return issued, nil
+		case !c.pause():
+			return nil, tryLater(time.Second, "this operator does not have the certificate yet")
+		}
+	}
+}
+
+func (s *Server) chainOf(der []byte) chain { return append(encodePEM(der), s.issuerCert...) }
 
 func encodePEM(der []byte) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})

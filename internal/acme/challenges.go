@@ -1,13 +1,13 @@
 package acme
 
 import (
-	"encoding/json"
+	"net/http"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/acme/order"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -28,19 +28,12 @@ type authzObject struct {
 }
 
 type challengeObject struct {
-	Type      string          `json:"type"`
-	URL       string          `json:"url"`
-	Status    string          `json:"status"`
-	Token     string          `json:"token"`
-	Validated string          `json:"validated,omitempty"`
-	Error     json.RawMessage `json:"error,omitempty"`
-}
-
-func stateName(state order.State) string {
-	return [...]string{
-		order.Pending: statusPending, order.Processing: statusProcessing, order.Valid: statusValid,
-		order.Invalid: statusInvalid, order.Deactivated: statusDeactivated,
-	}[state]
+	Type      string `json:"type"`
+	URL       string `json:"url"`
+	Status    string `json:"status"`
+	Token     string `json:"token"`
+	Validated string `json:"validated,omitempty"`
+	Error     any    `json:"error,omitempty"`
 }
 
 // methodsFor returns the challenges that are offered for a name.
@@ -52,51 +45,52 @@ func methodsFor(name string) []request.Method {
 }
 
 // authzIn returns the authorization that the path names.
-func (c *call) authzIn(o *order.Order) (authzID, error) {
+func (c *call) authzIn(o *order.Order) (order.AuthzID, error) {
 	text := c.PathValue("name")
 	name, err := strconv.Atoi(text)
 	if err != nil || name < 0 || name >= len(o.Names) || strconv.Itoa(name) != text {
-		return authzID{}, notFound("the order has no such authorization")
+		return order.AuthzID{}, notFound("the order has no such authorization")
 	}
-	if len(o.Authzs) == 0 {
-		return authzID{}, notFound("authorizations are kept only by the operator that made the order")
+	if !o.IsOwn() {
+		return order.AuthzID{}, notFound("authorizations are kept only by the operator that made the order")
 	}
-	return authzID{o.ID, name}, nil
+	return order.AuthzID{Order: o.ID, Name: name}, nil
 }
 
 // authorization reads or deactivates an authorization (sections 7.5 and 7.5.2).
-func (s *Service) authorization(c *call, o *order.Order) (response, error) {
+func (s *Server) authorization(c *call, o *order.Order) (response, error) {
 	id, err := c.authzIn(o)
 	if err != nil {
 		return response{}, err
 	}
 	if len(c.payload) > 0 {
-		o, err = s.deactivateAuthz(c, o, id)
-	} else {
-		o, err = s.awaitInquiry(c, id, holdPoll)
+		if err := s.deactivateAuthz(c, id); err != nil {
+			return response{}, err
+		}
 	}
+	o, err = s.awaitOutcome(c, id, c.deadline)
 	if err != nil {
 		return response{}, err
 	}
 
-	name, wildcard := strings.CutPrefix(o.Names[id.name], "*.")
+	name, wildcard := strings.CutPrefix(o.Names[id.Name], "*.")
 	object := authzObject{
-		Status: s.authzStatus(o, id.name), Expires: timestamp(expiry(s.Policy, &o.Terms)),
+		Status: s.authzStatus(o, id.Name), Expires: timestamp(o.Expiry(s.Policy)),
 		Identifier: identifier{"dns", name}, Wildcard: wildcard,
 	}
-	authz := o.Authzs[id.name]
-	for _, method := range methodsFor(o.Names[id.name]) {
+	authz := o.Authzs[id.Name]
+	for _, method := range methodsFor(o.Names[id.Name]) {
 		if concluded := authz.State == order.Valid || authz.State == order.Invalid; !concluded || method == authz.Method {
 			object.Challenges = append(object.Challenges, s.showChallenge(o, id, method))
 		}
 	}
-	return response{body: object, retryAfter: retryWhileProcessing(authz)}, o.Durable(c.Context())
+	return response{body: object, retryAfter: retryWhileProcessing(authz)}, nil
 }
 
-func (s *Service) authzStatus(o *order.Order, name int) string {
+func (s *Server) authzStatus(o *order.Order, name int) string {
 	switch state := o.Authzs[name].State; {
 	case state == order.Invalid || state == order.Deactivated:
-		return stateName(state)
+		return state.String()
 	case s.expired(o):
 		return statusExpired
 	case state == order.Valid:
@@ -105,51 +99,48 @@ func (s *Service) authzStatus(o *order.Order, name int) string {
 	return statusPending
 }
 
-func (s *Service) deactivateAuthz(c *call, o *order.Order, id authzID) (*order.Order, error) {
+func (s *Server) deactivateAuthz(c *call, id order.AuthzID) error {
 	var in struct{ Status string }
 	if err := c.decode(&in); err != nil {
-		return nil, err
+		return err
 	}
 	if in.Status != statusDeactivated {
-		return nil, malformed(`the only change to an authorization is to set "status" to "deactivated"`)
+		return malformed(`the only change to an authorization is to set "status" to "deactivated"`)
 	}
-	return s.orders.Update(o.ID, func(o *order.Order) bool {
-		old := o.Authzs[id.name].State
-		o.Authzs[id.name] = order.Authz{State: order.Deactivated, At: s.Now().Unix()}
-		return old != order.Invalid && old != order.Deactivated
-	})
+	return s.Orders.Do(c.Context(), func(m *order.Machine) error { return m.Deactivate(id) })
 }
 
 // challenge reads a challenge, or has the operators try it (section 7.5.1).
-func (s *Service) challenge(c *call, o *order.Order) (response, error) {
+func (s *Server) challenge(c *call, o *order.Order) (response, error) {
 	id, err := c.authzIn(o)
 	if err != nil {
 		return response{}, err
 	}
-	methods := methodsFor(o.Names[id.name])
+	methods := methodsFor(o.Names[id.Name])
 	i := slices.IndexFunc(methods, func(m request.Method) bool { return m.String() == c.PathValue("type") })
-	if i < 0 || c.URL.RequestURI() != challengePath(id, methods[i]) {
+	if i < 0 {
 		return response{}, notFound("the authorization has no such challenge")
 	}
-	hold := holdPoll
+	deadline := c.deadline
 	if len(c.payload) > 0 {
-		hold = holdChallenge
+		deadline = time.Now().Add(holdChallenge)
 		if err := s.startChallenge(c, o, id, methods[i]); err != nil {
 			return response{}, err
 		}
 	}
-	if o, err = s.awaitInquiry(c, id, hold); err != nil {
+	o, err = s.awaitOutcome(c, id, deadline)
+	if err != nil {
 		return response{}, err
 	}
 	return response{
 		body: s.showChallenge(o, id, methods[i]), up: s.base + pathAuthz + id.String(),
-		retryAfter: retryWhileProcessing(o.Authzs[id.name]),
-	}, o.Durable(c.Context())
+		retryAfter: retryWhileProcessing(o.Authzs[id.Name]),
+	}, nil
 }
 
-// startChallenge starts an inquiry, unless the authorization has had one.
-func (s *Service) startChallenge(c *call, o *order.Order, id authzID, method request.Method) error {
-	if err := c.decode(&struct{}{}); err != nil || o.Authzs[id.name].State != order.Pending {
+// startChallenge has the operators try a challenge, unless the authorization has had one.
+func (s *Server) startChallenge(c *call, o *order.Order, id order.AuthzID, method request.Method) error {
+	if err := c.decode(&struct{}{}); err != nil || o.Authzs[id.Name].State != order.Pending {
 		return err
 	}
 	if err := s.checkClock(o); err != nil && s.expired(o) {
@@ -157,40 +148,36 @@ func (s *Service) startChallenge(c *call, o *order.Order, id authzID, method req
 	} else if err != nil {
 		return err
 	}
-	if !s.inquiries.room(c.thumbprint) {
-		return tryLater(challengeTime(s.Policy), "too many challenges are being tried")
-	}
-	var in *inquiry
-	_, err := s.orders.Update(o.ID, func(o *order.Order) bool {
-		if o.Authzs[id.name].State != order.Pending {
-			return false
+	return s.Orders.Do(c.Context(), func(m *order.Machine) error { return m.Start(id, method) })
+}
+
+// awaitOutcome returns the order once the challenge, if one is in progress, has its
+// outcome, or at the deadline.
+func (s *Server) awaitOutcome(c *call, id order.AuthzID, deadline time.Time) (*order.Order, error) {
+	for {
+		o, changed, err := s.Orders.Watch(id)
+		if !s.hold(c.Context(), changed, deadline) {
+			return o, err
 		}
-		o.Authzs[id.name] = order.Authz{State: order.Processing, Method: method, At: s.Now().Unix(), Signed: c.signed}
-		in = s.inquiries.open(id, c.thumbprint) // before a poll can see the new state
-		return true
-	})
-	if in != nil && err != nil {
-		s.inquiries.close(id, in)
-	} else if in != nil {
-		go s.inquire(in, id, &ask{o.Terms, id.name, method, c.signed})
 	}
-	return err
 }
 
-// awaitInquiry returns the order once the inquiry, if there is one, has ended,
-// or after a time.
-func (s *Service) awaitInquiry(c *call, id authzID, limit time.Duration) (*order.Order, error) {
-	s.hold(c.Context(), s.inquiries.done(id), time.Now().Add(limit))
-	return s.orders.Get(id.order)
+// concluded counts a challenge's outcome, and charges the account for a failure
+// that is its own.
+func (s *Server) concluded(c order.Conclusion) {
+	s.metrics.challenges.WithLabelValues(c.Authz.Method.String(), c.Authz.State.String()).Inc()
+	if c.Authz.State == order.Invalid && explain(s.Policy, c.Name, c.Authz.Results).Status < http.StatusInternalServerError {
+		s.limits.failed(c.Owner, c.Name)
+	}
 }
 
-func (s *Service) showChallenge(o *order.Order, id authzID, method request.Method) challengeObject {
+func (s *Server) showChallenge(o *order.Order, id order.AuthzID, method request.Method) challengeObject {
 	object := challengeObject{
 		Type: method.String(), URL: s.base + challengePath(id, method),
-		Status: statusPending, Token: request.Token(o.ID, o.Names[id.name]),
+		Status: statusPending, Token: request.Token(o.ID, o.Names[id.Name]),
 	}
-	if authz := o.Authzs[id.name]; authz.Method == method {
-		object.Status, object.Error = stateName(authz.State), authz.Problem
+	if authz := o.Authzs[id.Name]; authz.Method == method {
+		object.Status, object.Error = authz.State.String(), failureOf(s.Policy, o, id.Name)
 		if authz.State == order.Valid {
 			object.Validated = timestamp(time.Unix(authz.At, 0))
 		}

@@ -2,6 +2,9 @@ package acme
 
 import "net/http"
 
+// profile is the name of the one kind of certificate (draft-ietf-acme-profiles).
+const profile = "default"
+
 type directory struct {
 	NewNonce    string `json:"newNonce"`
 	NewAccount  string `json:"newAccount"`
@@ -13,12 +16,13 @@ type directory struct {
 }
 
 type meta struct {
-	TermsOfService string   `json:"termsOfService,omitempty"`
-	Website        string   `json:"website"`
-	CAAIdentities  []string `json:"caaIdentities,omitempty"`
+	TermsOfService string            `json:"termsOfService,omitempty"`
+	Website        string            `json:"website"`
+	CAAIdentities  []string          `json:"caaIdentities,omitempty"`
+	Profiles       map[string]string `json:"profiles"`
 }
 
-func (s *Service) directory(r *http.Request) (response, error) {
+func (s *Server) directory(r *http.Request) (response, error) {
 	return response{body: directory{
 		NewNonce:    s.base + pathNewNonce,
 		NewAccount:  s.base + pathNewAccount,
@@ -26,12 +30,15 @@ func (s *Service) directory(r *http.Request) (response, error) {
 		RevokeCert:  s.base + pathRevoke,
 		KeyChange:   s.base + pathKeyChange,
 		RenewalInfo: s.base + pathRenewalInfo,
-		Meta:        meta{TermsOfService: s.Config.TermsOfService, Website: s.base + "/", CAAIdentities: s.CAAIdentities},
+		Meta: meta{
+			TermsOfService: s.Config.TermsOfService, Website: s.base + "/", CAAIdentities: s.CAAIdentities,
+			Profiles: map[string]string{profile: "A Merkle Tree Certificate for TLS servers, issued when its batch closes"},
+		},
 	}}, s.checkPostAsGet(r)
 }
 
 // newNonce has nothing to add to the nonce that comes with every response.
-func (s *Service) newNonce(r *http.Request) (response, error) {
+func (s *Server) newNonce(r *http.Request) (response, error) {
 	if r.Method == http.MethodHead {
 		return response{}, nil
 	}
@@ -39,7 +46,7 @@ func (s *Service) newNonce(r *http.Request) (response, error) {
 }
 
 // checkPostAsGet authenticates a POST for a resource that anyone may GET.
-func (s *Service) checkPostAsGet(r *http.Request) error {
+func (s *Server) checkPostAsGet(r *http.Request) error {
 	if r.Method != http.MethodPost {
 		return nil
 	}
@@ -48,13 +55,6 @@ func (s *Service) checkPostAsGet(r *http.Request) error {
 		return err
 	}
 	return c.onlyRead()
-}
-
-// refuseKeyChange refuses because an account's URL is its key's thumbprint:
-// that is what lets a CAA record name an account that no operator can usurp.
-func refuseKeyChange(*http.Request) (response, error) {
-	return response{}, unauthorized("this CA does not change account keys, since an account is known by its key: " +
-		"register a new account, update any CAA accounturi, and deactivate the old one")
 }
 
 func refuseRevocation(*http.Request) (response, error) {

@@ -1,26 +1,38 @@
 package acme
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
 	"strings"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
 // explain returns the problem of a challenge that too few operators passed. It
 // all goes in the detail, which is the one part that every client prints.
-func explain(p *policy.Policy, name string, heard answers) *problem {
+func explain(p *policy.Policy, name string, results []order.OperatorResult) *problem {
 	var verdicts []api.Verdict
-	for operator := range p.Members().All() {
-		if result := heard[operator]; result.Tried {
-			verdicts = append(verdicts, api.NewVerdict(operator, result.Verdict, nil))
-		}
+	for _, result := range results {
+		verdicts = append(verdicts, api.NewVerdict(result.Operator, result.Verdict, nil))
 	}
 	return explainVerdicts(p, name, verdicts)
+}
+
+// failureOf returns the problem of an order's name, or nil if it has not failed.
+func failureOf(p *policy.Policy, o *order.Order, name int) any {
+	switch authz := o.Authzs[name]; {
+	case authz.State != order.Invalid:
+		return nil
+	case len(authz.Problem) > 0:
+		return json.RawMessage(authz.Problem)
+	default:
+		return explain(p, o.Names[name], authz.Results)
+	}
 }
 
 // A finding is one thing that some operators saw.

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
-	"github.com/lantern-trust/lantern/internal/acme/account"
-	"github.com/lantern-trust/lantern/internal/acme/order"
 	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -21,7 +21,7 @@ const maxRetrying = 200
 
 // finalize turns a ready order into a request, and answers only when that has
 // its receipt (section 7.4). Sending the same key again is harmless.
-func (s *Service) finalize(c *call, o *order.Order) (response, error) {
+func (s *Server) finalize(c *call, o *order.Order) (response, error) {
 	status := s.statusBeforeOutcome(o)
 	if status != statusReady && status != statusProcessing {
 		return response{}, notReady(status)
@@ -31,39 +31,39 @@ func (s *Service) finalize(c *call, o *order.Order) (response, error) {
 		return response{}, err
 	}
 	keyHash := sha256.Sum256(r.Key)
-	if o.IsFinalized() && o.KeyHash != keyHash {
-		return response{}, notReady("finalized with another key")
+	if o.IsFinalized() && o.KeyHash == keyHash && len(o.Receipt) > 0 {
+		return s.showOrder(c.Context(), o), nil
 	}
-	if len(o.Receipt) > 0 {
-		return s.showOrder(c.Context(), o)
+	if err := s.checkClock(o); err != nil && !s.expired(o) {
+		return response{}, err
 	}
-	if !o.IsFinalized() {
-		if err := s.limits.finalize(c.thumbprint, o.Names); err != nil {
+	if !o.IsFinalized() && o.Reserved == (mtc.Hash{}) {
+		if err := s.limits.finalize(c.account.ID, o.Names); err != nil {
 			return response{}, err
 		}
 	}
+	if err := s.Orders.Do(c.Context(), func(m *order.Machine) error { return m.Reserve(o.ID, keyHash) }); err != nil {
+		return response{}, err
+	}
 
 	due := s.published()
-	receipt, err := s.submit(c.Context(), o, r)
+	receipt, err := s.submit(c, o, r)
 	if err != nil {
 		return response{}, err
 	}
-	o, err = s.orders.Update(o.ID, func(o *order.Order) bool {
-		o.Finalize(keyHash, due)
-		o.Receipt, _ = json.Marshal(receipt) // it has only numbers and bytes
-		return o.KeyHash == keyHash
-	})
+	encoded, _ := json.Marshal(receipt) // it has only numbers and bytes
+	if err := s.Orders.Do(c.Context(), func(m *order.Machine) error { return m.Acknowledge(o.ID, keyHash, due, encoded) }); err != nil {
+		return response{}, err
+	}
+	o, err = s.Orders.Store.Order(o.ID)
 	if err != nil {
 		return response{}, err
 	}
-	if o.KeyHash != keyHash {
-		return response{}, notReady("finalized with another key")
-	}
-	out, err := s.showOrder(c.Context(), o)
+	out := s.showOrder(c.Context(), o)
 	if out.retryAfter > 0 {
 		out.retryAfter = s.appointment()
 	}
-	return out, err
+	return out, nil
 }
 
 func notReady(status string) *problem {
@@ -71,44 +71,47 @@ func notReady(status string) *problem {
 }
 
 // readFinalize returns the request that the call makes of the order. It passes
-// [VerifyProof], whose checks are all made here or on the way here.
-func (s *Service) readFinalize(c *call, o *order.Order) (*request.Request, error) {
-	if c.URL.RequestURI() != finalizePath(o.ID) {
+// [order.VerifyProof], whose checks are all made here or on the way here.
+func (s *Server) readFinalize(c *call, o *order.Order) (*request.Request, error) {
+	if c.URL.RequestURI() != pathFinalize+o.ID.String() {
 		return nil, notFound("that is not the order's finalize URL")
 	}
-	key, err := keyOfCSR(c.payload, o.Names)
-	if err != nil {
-		return nil, badRequest(typeBadCSR, "%.300v", err.Error())
+	csr, err := order.ReadCSR(c.payload, o.Names)
+	if err == nil {
+		err = checkCSR(csr, o.Names)
 	}
-	r := o.Request(key, joinProof(c.signed, o.Seals))
-	if verdict := s.Validator.Screen(r); !verdict.Yes() {
+	if err != nil {
+		return nil, badRequest(typeBadCSR, "%.400v", err.Error())
+	}
+	first, _ := request.Thumbprint(o.Account) // it is a key of the account
+	proof := order.Proof{Finalize: c.signed, Passes: o.Passes, KeyChanges: c.account.ChangesSince(first)}
+	r := o.Request(csr.RawSubjectPublicKeyInfo, proof.Marshal(s.Policy))
+	if verdict := s.Rules.Screen(r); !verdict.Yes() {
 		return nil, badRequest(typeBadCSR, "%s", verdict.Detail)
 	}
 	if err := r.Check(); err != nil {
 		return nil, badRequest(typeBadCSR, "%v", err)
 	}
-	return r, s.checkNoAccount(key)
+	return r, s.checkNoAccount(c, r.Key)
 }
 
-// checkNoAccount refuses to certify the key of any account here (section 11.1).
-func (s *Service) checkNoAccount(key []byte) error {
+// checkNoAccount refuses to certify a key that is known to be an account's (section 11.1).
+func (s *Server) checkNoAccount(c *call, key []byte) error {
 	thumbprint, err := request.Thumbprint(key)
 	if err != nil {
 		return nil //nolint:nilerr // no account has a key of this type
 	}
-	switch _, err := s.accounts.Get(thumbprint); {
-	case err == nil:
+	r, err := s.Accounts.Record(thumbprint)
+	if r.Local || r.Account != "" || c.account.Had(thumbprint) {
 		return badRequest(typeBadCSR, "the certificate's key is an account key; make a separate one")
-	case !errors.Is(err, account.ErrUnknown):
-		return err
 	}
-	return nil
+	return err
 }
 
 // submit gets a receipt. Most clients abandon an order whose finalize fails, so
 // it keeps trying for as long as they will wait.
-func (s *Service) submit(ctx context.Context, o *order.Order, r *request.Request) (*request.Receipt, error) {
-	ctx, cancel := context.WithTimeout(ctx, holdPoll)
+func (s *Server) submit(c *call, o *order.Order, r *request.Request) (*request.Receipt, error) {
+	ctx, cancel := context.WithDeadline(c.Context(), c.deadline)
 	defer cancel()
 	for first := true; ; first = false {
 		if s.expired(o) {

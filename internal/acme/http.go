@@ -11,7 +11,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/acme/order"
+	"github.com/lantern-trust/lantern/internal/acme/runner"
+	"github.com/lantern-trust/lantern/internal/base/serve"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 )
 
 const (
@@ -20,8 +23,6 @@ const (
 	holdPoll = 20 * time.Second
 	// defaultHeldPolls leaves a process with 20,000 files room for validation.
 	defaultHeldPolls = 15_000
-	// transferTimeout is how long a client has to send its body, and to take ours.
-	transferTimeout = 30 * time.Second
 )
 
 // A response is what a handler answers.
@@ -30,6 +31,7 @@ type response struct {
 	location   string
 	up         string // the URL of the parent resource
 	next       string // the URL of the next page
+	alternate  string // the URL of another form of a certificate
 	retryAfter time.Duration
 	// body is sent as JSON, unless it is nil or a chain.
 	body any
@@ -41,7 +43,7 @@ type chain []byte
 // A handler's error is sent if it is a *problem, and otherwise logged.
 type handler func(*http.Request) (response, error)
 
-func (s *Service) routes() *http.ServeMux {
+func (s *Server) routes() *http.ServeMux {
 	mux := http.NewServeMux()
 	route := func(pattern string, h handler, methods ...string) {
 		resource, _, _ := strings.Cut(strings.TrimPrefix(pattern, Prefix), "/")
@@ -53,9 +55,9 @@ func (s *Service) routes() *http.ServeMux {
 	route(pathRenewalInfo+"/{certificate}", s.renewalInfo, get, head)
 
 	route(pathNewAccount, s.newAccount, post)
-	route(pathAccount+"{account}", s.asOwner(s.updateAccount), post)
-	route(pathAccount+"{account}/orders/{page}", s.asOwner(s.listOrders), post)
-	route(pathKeyChange, refuseKeyChange, post)
+	route(pathAccount+"{account}", s.updateAccount, post)
+	route(pathAccount+"{account}/orders/{page}", s.listOrders, post)
+	route(pathKeyChange, s.changeKey, post)
 	route(pathRevoke, refuseRevocation, post)
 
 	route(pathNewOrder, s.newOrder, post)
@@ -64,6 +66,7 @@ func (s *Service) routes() *http.ServeMux {
 	route(pathChallenge+"{order}/{name}/{type}", s.inOrder(s.challenge), post)
 	route(pathFinalize+"{order}", s.inOrder(s.finalize), post)
 	route(pathCertificate+"{order}", s.inOrder(s.certificate), post)
+	route(pathCertificate+"{order}"+pathStandalone, s.inOrder(s.standalone), post)
 
 	route(Prefix, func(*http.Request) (response, error) {
 		return response{}, notFound("there is no such resource; the directory is at %s", s.base+PathDirectory)
@@ -71,7 +74,7 @@ func (s *Service) routes() *http.ServeMux {
 	return mux
 }
 
-func (s *Service) serve(resource string, h handler, methods []string) http.HandlerFunc {
+func (s *Server) serve(resource string, h handler, methods []string) http.HandlerFunc {
 	allow, index := strings.Join(methods, ", "), link(s.base+PathDirectory, "index")
 	return func(w http.ResponseWriter, r *http.Request) {
 		header := w.Header()
@@ -88,10 +91,7 @@ func (s *Service) serve(resource string, h handler, methods []string) http.Handl
 			err error
 		)
 		if slices.Contains(methods, r.Method) {
-			transfer := http.NewResponseController(w)
-			_ = transfer.SetReadDeadline(time.Now().Add(transferTimeout + holdPoll))
 			out, err = h(r)
-			_ = transfer.SetWriteDeadline(time.Now().Add(transferTimeout))
 		} else {
 			header.Set("Allow", allow)
 			err = newProblem(http.StatusMethodNotAllowed, typeMalformed, "this resource takes only %s", allow)
@@ -100,7 +100,7 @@ func (s *Service) serve(resource string, h handler, methods []string) http.Handl
 		result := "ok"
 		if err != nil {
 			p := s.asProblem(r, err)
-			out, result = response{status: p.Status, retryAfter: p.retryAfter, body: p}, strings.TrimPrefix(p.Type, errorNamespace)
+			out, result = response{status: p.Status, location: p.location, retryAfter: p.retryAfter, body: p}, strings.TrimPrefix(p.Type, errorNamespace)
 		}
 		s.metrics.responses.WithLabelValues(resource, result).Inc()
 		if r.Method == http.MethodPost || r.URL.Path == pathNewNonce {
@@ -123,18 +123,32 @@ func allowBrowsers(w http.ResponseWriter, r *http.Request) bool {
 	return true
 }
 
-func (s *Service) asProblem(r *http.Request, err error) *problem {
+// asProblem is the one place where the errors of the parts behind the server get their wire form.
+func (s *Server) asProblem(r *http.Request, err error) *problem {
 	if p, ok := errors.AsType[*problem](err); ok {
 		return p
 	}
-	if r.Context().Err() != nil || s.life.Err() != nil {
+	switch {
+	case errors.Is(err, account.ErrDeactivated), errors.Is(err, account.ErrReplaced):
+		return newProblem(http.StatusUnauthorized, typeUnauthorized, "%v", err)
+	case errors.Is(err, order.ErrNotReady), errors.Is(err, order.ErrOtherKey):
+		return newProblem(http.StatusForbidden, typeOrderNotReady, "%v", err)
+	case errors.Is(err, order.ErrUnknown):
+		return notFound("there is no such order: it is too old, or was made at another operator and is not finalized")
+	case errors.Is(err, runner.ErrFailing), errors.Is(err, order.ErrTooMany):
+		return tryLater(s.pause(), err.Error())
+	case isPassing(err), errors.Is(err, order.ErrUnsure), errors.Is(err, serve.ErrBusy):
+		return tryLater(time.Second, err.Error())
+	case r.Context().Err() != nil:
 		return tryLater(time.Second, "the operator is stopping")
-	}
-	if errors.Is(err, order.ErrFailing) {
-		return tryLater(time.Minute, "this operator cannot write to its disk")
 	}
 	s.Logger.Error("ACME request failed", "resource", r.Pattern, "error", err)
 	return newProblem(http.StatusInternalServerError, typeServerInternal, "the operator failed to answer; try another")
+}
+
+// isPassing reports whether an account could not be had for want of peers.
+func isPassing(err error) bool {
+	return errors.Is(err, runner.ErrRecovering) || errors.Is(err, runner.ErrNoQuorum)
 }
 
 func (out response) write(w http.ResponseWriter) {
@@ -142,11 +156,10 @@ func (out response) write(w http.ResponseWriter) {
 	if out.location != "" {
 		header.Set("Location", out.location)
 	}
-	if out.up != "" {
-		header.Add("Link", link(out.up, "up"))
-	}
-	if out.next != "" {
-		header.Add("Link", link(out.next, "next"))
+	for _, l := range [...][2]string{{out.up, "up"}, {out.next, "next"}, {out.alternate, "alternate"}} {
+		if l[0] != "" {
+			header.Add("Link", link(l[0], l[1]))
+		}
 	}
 	if out.retryAfter > 0 {
 		header.Set("Retry-After", strconv.Itoa(int((out.retryAfter+time.Second-1)/time.Second)))
@@ -176,8 +189,8 @@ func link(url, relation string) string { return "<" + url + `>;rel="` + relation
 
 // hold keeps a poll open until news is closed, which it reports, or until the
 // deadline. It returns at once if too many are held.
-func (s *Service) hold(ctx context.Context, news <-chan struct{}, deadline time.Time) bool {
-	if news == nil || !s.held.TryAcquire(1) {
+func (s *Server) hold(ctx context.Context, news <-chan struct{}, deadline time.Time) bool {
+	if news == nil || !serve.MayHold(ctx) || !s.held.TryAcquire(1) {
 		return false
 	}
 	defer s.held.Release(1)
@@ -191,7 +204,6 @@ func (s *Service) hold(ctx context.Context, news <-chan struct{}, deadline time.
 		return true
 	case <-timeout.C:
 	case <-ctx.Done():
-	case <-s.life.Done():
 	}
 	return false
 }

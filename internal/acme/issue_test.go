@@ -14,17 +14,13 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"net/http"
-	"path"
 	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/lantern-trust/lantern/api"
-	"github.com/lantern-trust/lantern/internal/acme/order"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
-	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -220,7 +216,7 @@ func TestWaitingIsCheap(t *testing.T) {
 			t.Errorf("a poll over the limit took %v, with Retry-After %v", time.Since(start), resp.RetryAfter())
 		}
 		w.nextBatch()
-		if took := <-held; took != 5*time.Second+w.service(1).headStart() || o.Status != statusValid {
+		if took := <-held; took != 5*time.Second+w.operator(1).server.headStart() || o.Status != statusValid {
 			t.Errorf("the held poll returned %s after %v, not just after publication", o.Status, took)
 		}
 	})
@@ -236,11 +232,14 @@ func TestFinalize(t *testing.T) {
 		damaged := must(base64.RawURLEncoding.DecodeString(must(acmeclient.CSR(key, "a.test", "b.test"))["csr"]))
 		damaged[len(damaged)-1] ^= 1
 		for words, payload := range map[string]map[string]string{
-			"all the names":  must(acmeclient.CSR(key, "a.test")),
-			"and no other":   must(acmeclient.CSR(key, "a.test", "b.test", "c.test")),
-			"account key":    must(acmeclient.CSR(a.Key, "a.test", "b.test")),
-			"an account key": must(acmeclient.CSR(w.owner().Key, "a.test", "b.test")),
-			"Must-Staple":    csrWith(key, pkix.Extension{Id: asn1.ObjectIdentifier{1, 3, 6, 1, 5, 5, 7, 1, 24}, Value: []byte("\x30\x03\x02\x01\x05")}),
+			"all the names":                        must(acmeclient.CSR(key, "a.test")),
+			"and no other":                         must(acmeclient.CSR(key, "a.test", "b.test", "c.test")),
+			"account key":                          must(acmeclient.CSR(a.Key, "a.test", "b.test")),
+			"an account key":                       must(acmeclient.CSR(w.owner().Key, "a.test", "b.test")),
+			"Must-Staple":                          csrWith(key, pkix.Extension{Id: asn1.ObjectIdentifier{1, 3, 6, 1, 5, 5, 7, 1, 24}, Value: []byte("\x30\x03\x02\x01\x05")}),
+			"a CA certificate":                     csrWith(key, pkix.Extension{Id: asn1.ObjectIdentifier{2, 5, 29, 19}, Value: []byte("\x30\x03\x01\x01\xff")}),
+			`"shop.test" as a name or common name`: csrNamed(key, "shop.test"),
+			`common name "shop.test"`:              csrNamed(key, "shop.test", "a.test"),
 			"only for DNS": csrWith(key, pkix.Extension{ // the third name is a registeredID
 				Id: asn1.ObjectIdentifier{2, 5, 29, 17}, Value: []byte("\x30\x13\x82\x06a.test\x82\x06b.test\x88\x01\x2a"),
 			}),
@@ -269,6 +268,14 @@ func TestFinalize(t *testing.T) {
 
 func csrWith(key crypto.Signer, e pkix.Extension) map[string]string {
 	template := &x509.CertificateRequest{DNSNames: []string{"a.test", "b.test"}, ExtraExtensions: []pkix.Extension{e}}
+	return map[string]string{"csr": base64.RawURLEncoding.EncodeToString(must(x509.CreateCertificateRequest(rand.Reader, template, key)))}
+}
+
+func csrNamed(key crypto.Signer, commonNames ...string) map[string]string {
+	template := &x509.CertificateRequest{DNSNames: []string{"a.test", "b.test"}}
+	for _, name := range commonNames {
+		template.Subject.ExtraNames = append(template.Subject.ExtraNames, pkix.AttributeTypeAndValue{Type: asn1.ObjectIdentifier{2, 5, 4, 3}, Value: name})
+	}
 	return map[string]string{"csr": base64.RawURLEncoding.EncodeToString(must(x509.CreateCertificateRequest(rand.Reader, template, key)))}
 }
 
@@ -347,29 +354,17 @@ func TestRenewalInformation(t *testing.T) {
 		if renewal.Replaces != id {
 			t.Errorf("the order replaces %q, want %q", renewal.Replaces, id)
 		}
+		replace := func(by *acmeclient.Account, id, name string) error {
+			return errorOf(by.Post(w.ctx, a.Directory.NewOrder, map[string]any{"identifiers": []identifier{{"dns", name}}, "replaces": id}, nil))
+		}
+		w.refused(replace(a, id, "a.test"), 409, typeAlreadyReplaced)
+		w.refused(replace(a, id, "b.test"), 400, typeMalformed, "none of this order's names")
+		w.refused(replace(a, keyID+".AQAAAAEAAA", "a.test"), 400, typeMalformed, "no certificate")
+		w.ok(replace(w.owner(), id, "a.test"))
+		must(a.Post(w.ctx, renewal.Authorizations[0], map[string]string{"status": statusDeactivated}, nil))
+		w.ok(replace(a, id, "a.test"))
+
 		time.Sleep(w.policy.Period) // and this operator misses a batch
 		w.refused(errorOf(ask(keyID+".AQAAAAEAAA")), 503, typeServerInternal, "newest batch")
-	})
-}
-
-// A liar can put the order in its lane with a key of its own, and a broken proof.
-func TestLiarCannotGiveAMissedOrderAnotherKey(t *testing.T) {
-	inWorld(t, Config{}, func(w *world) {
-		w.stop(7)
-		a := w.owner()
-		o := w.finalized(a, "a.test")
-		w.nextBatch()
-		var id mtc.Hash
-		w.ok(id.UnmarshalText([]byte(path.Base(o.URL))))
-		forged := must(w.service(2).orders.Update(id, func(o *order.Order) bool { o.KeyHash[0]++; return true }))
-		w.statuses[forged.RequestID(w.policy)] = &api.Status{State: api.Rejected, Verdicts: []api.Verdict{{Operator: 2}, {Operator: 3}}}
-		for _, n := range []int{1, 3, 4, 5, 6} {
-			w.stop(n) // so that the liar answers first
-		}
-		w.start(7)
-		a.Client, o.URL = w.client(7), strings.Replace(o.URL, doorURL(1), doorURL(7), 1)
-		w.refused(a.Poll(w.ctx, o), 503, typeServerInternal, "cannot tell")
-		w.start(1)
-		must(a.Collect(w.ctx, o))
 	})
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // seeksPerHour is how often one source may make this operator ask its peers
-// for an order.
+// for an order or an account.
 const seeksPerHour = 1000
 
 // limits applies the configured rates. It is safe for concurrent use.
@@ -56,9 +56,14 @@ func (l *limits) newAccount(r *http.Request) error {
 	return l.take(l.bySource(r, "new accounts from ", 1, l.NewAccounts))
 }
 
-// seek charges for asking the other operators about an order.
+// change charges for new contacts or a new key, which every operator must store.
+func (l *limits) change(r *http.Request) error {
+	return l.take(l.bySource(r, "changes to accounts from ", 1, l.NewAccounts))
+}
+
+// seek charges for asking the other operators about an order or an account.
 func (l *limits) seek(r *http.Request) error {
-	return l.take(l.bySource(r, "requests for unknown orders from ", 1, seeksPerHour))
+	return l.take(l.bySource(r, "requests for unknown orders or accounts from ", 1, seeksPerHour))
 }
 
 // newOrder charges for an order. It also refuses one that has failed too often,

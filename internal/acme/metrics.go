@@ -1,6 +1,11 @@
 package acme
 
-import "github.com/prometheus/client_golang/prometheus"
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/policy"
+)
 
 type metrics struct {
 	responses, challenges *prometheus.CounterVec
@@ -24,7 +29,19 @@ func newMetrics() *metrics {
 	}
 }
 
-// Collectors returns the service's metrics.
-func (s *Service) Collectors() []prometheus.Collector {
-	return []prometheus.Collector{s.metrics.responses, s.metrics.challenges, s.metrics.held}
+// Collectors returns the server's metrics.
+func (s *Server) Collectors() []prometheus.Collector {
+	operators := func(name, help string, of func(late, doubted policy.Set) policy.Set) prometheus.Collector {
+		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() (count float64) {
+			s.Orders.Look(func(m *order.Machine) { count = float64(of(m.Pace()).Len()) })
+			return count
+		})
+	}
+	return []prometheus.Collector{
+		s.metrics.responses, s.metrics.challenges, s.metrics.held,
+		operators("lantern_acme_late_operators", "Operators that this front door does not wait for, being late or silent.",
+			func(late, _ policy.Set) policy.Set { return late }),
+		operators("lantern_acme_doubted_operators", "Operators that have lately withheld a verdict or a signature.",
+			func(_, doubted policy.Set) policy.Set { return doubted }),
+	}
 }

@@ -2,6 +2,7 @@ package acme
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -11,7 +12,8 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
-	"github.com/lantern-trust/lantern/internal/acme/order"
+	"github.com/lantern-trust/lantern/internal/base/source"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -38,6 +40,7 @@ type orderObject struct {
 	Authorizations []string        `json:"authorizations"`
 	Finalize       string          `json:"finalize"`
 	Certificate    string          `json:"certificate,omitempty"`
+	Profile        string          `json:"profile"`
 	Replaces       string          `json:"replaces,omitempty"`
 	Error          any             `json:"error,omitempty"`
 	Request        request.ID      `json:"lanternRequest,omitzero"`
@@ -46,7 +49,7 @@ type orderObject struct {
 
 // newOrder makes an order (section 7.4). No other operator hears of it until
 // the client asks for a challenge.
-func (s *Service) newOrder(r *http.Request) (response, error) {
+func (s *Server) newOrder(r *http.Request) (response, error) {
 	c, err := s.byAccount(r)
 	if err != nil {
 		return response{}, err
@@ -55,47 +58,68 @@ func (s *Service) newOrder(r *http.Request) (response, error) {
 	if err != nil {
 		return response{}, err
 	}
-	terms := order.Terms{Account: c.account.Key, Names: names}
-	terms.Batch, terms.Salt = s.anchors.next()
-	if err := s.admit(&terms, c.thumbprint); err != nil {
-		return response{}, err
-	}
-	if err := s.limits.newOrder(r, c.thumbprint, names); err != nil {
-		return response{}, err
-	}
-	o, err := s.orders.Upsert(terms.Hash(s.Policy), &terms, func(o *order.Order) bool {
-		o.Authzs, o.Replaces = make([]order.Authz, len(names)), replaces
-		return true
+	var (
+		random    order.Random
+		o         *order.Order
+		undecided int
+		hasAny    bool
+	)
+	rand.Read(random[:])
+	s.Orders.Look(func(m *order.Machine) {
+		o = m.Draft(&c.account, names, replaces, random)
+		undecided, hasAny = m.Undecided(c.account.ID)
 	})
-	if err != nil {
+	if err := s.admit(r, o, undecided, hasAny); err != nil {
 		return response{}, err
 	}
-	s.lists.add(c.thumbprint, o)
-	out, err := s.showOrder(c.Context(), o)
+	if err := s.limits.newOrder(r, c.account.ID, names); err != nil {
+		return response{}, err
+	}
+	err = s.Orders.Do(c.Context(), func(m *order.Machine) error {
+		m.Place(o)
+		return nil
+	})
+	out := s.showOrder(c.Context(), o)
 	out.status = http.StatusCreated
 	return out, err
 }
 
 // admit refuses an order that could not be finalized, before any work is spent on it.
-func (s *Service) admit(t *order.Terms, account string) error {
-	switch now := s.Now(); {
-	case s.Policy.OpenBatch(now) > t.Batch+1 || expiry(s.Policy, t).Sub(now) < s.Policy.Period/2:
+// Half of the room for undecided challenges is kept for accounts that have none.
+func (s *Server) admit(r *http.Request, o *order.Order, undecided int, ownerHasAny bool) error {
+	switch now, usual := s.Now(), s.usualChallenges(); {
+	case s.Policy.OpenBatch(now) > o.Batch+1 || o.Expiry(s.Policy).Sub(now) < s.Policy.Period/2:
 		return tryLater(s.pause(), "this operator has no recent batch")
 	case s.retrying.Load() >= maxRetrying:
 		return tryLater(s.pause(), "the CA is taking no more requests for now")
-	case s.inquiries.busy(account):
+	case undecided >= 2*usual || undecided >= usual && ownerHasAny:
 		return tryLater(s.pause(), "the operators have as many challenges as they can try")
 	}
-	if retry, ok := errors.AsType[*api.RetryError](s.Issuer.Refusal(1)); ok {
+	err := s.Issuer.Refusal(1)
+	if err == nil {
+		err = s.Issuer.Admit(source.Of(r.RemoteAddr), o.Account, o.Names)
+	}
+	if retry, ok := errors.AsType[*api.RetryError](err); ok {
 		return tryLater(retry.After, retry.Reason)
 	}
 	return nil
 }
 
-func (s *Service) readOrder(c *call) (names []string, replaces string, err error) {
+// usualChallenges returns how many undecided challenges a front door may have
+// before it makes fewer orders. If every door has twice as many, the validators
+// have a quarter of a period's work, and at most half of a challenge's time. With
+// more, challenges would fail for the wait and delay requests that have a receipt.
+func (s *Server) usualChallenges() int {
+	p := s.Policy
+	work := min(p.Period/4, order.ChallengeTime(p)/2).Seconds() * float64(s.Capacity())
+	work = min(work, float64(p.Capacity)/4) // what a batch cannot hold is not worth trying
+	return max(1, int(work)/(2*len(p.Operators)))
+}
+
+func (s *Server) readOrder(c *call) (names []string, replaces string, err error) {
 	var in struct {
-		Identifiers                   []identifier
-		NotBefore, NotAfter, Replaces string
+		Identifiers                            []identifier
+		NotBefore, NotAfter, Replaces, Profile string
 	}
 	switch err := c.decode(&in); {
 	case err != nil:
@@ -104,9 +128,8 @@ func (s *Service) readOrder(c *call) (names []string, replaces string, err error
 		return nil, "", malformed("an order has 1 to %d identifiers", request.MaxNames)
 	case in.NotBefore != "" || in.NotAfter != "":
 		return nil, "", malformed("leave out notBefore and notAfter: a certificate's dates are those of its batch")
-	}
-	if _, _, err := parseCertificateID(in.Replaces); err != nil && in.Replaces != "" {
-		return nil, "", err
+	case in.Profile != "" && in.Profile != profile:
+		return nil, "", badRequest(typeInvalidProfile, "this CA has no profile %.40q, only %q", in.Profile, profile)
 	}
 	for _, id := range in.Identifiers {
 		if id.Type != "dns" {
@@ -114,15 +137,18 @@ func (s *Service) readOrder(c *call) (names []string, replaces string, err error
 		}
 		names = append(names, id.Value)
 	}
-	names = canonicalNames(names)
-	return names, in.Replaces, s.checkNames(names)
+	names = order.CanonicalNames(names)
+	if err := s.checkNames(names); err != nil {
+		return nil, "", err
+	}
+	return names, in.Replaces, s.checkReplaces(c, in.Replaces, names)
 }
 
 // checkNames reports every name that no operator would pass (section 6.7.1).
-func (s *Service) checkNames(names []string) error {
+func (s *Server) checkNames(names []string) error {
 	var bad []*problem
 	for _, name := range names {
-		if err := s.Validator.CheckName(name); err != nil {
+		if err := s.Rules.CheckName(name); err != nil {
 			p := badRequest(typeRejectedIdentifier, "%.260q: %v", name, err)
 			p.Identifier, bad = &identifier{"dns", name}, append(bad, p)
 		}
@@ -139,43 +165,40 @@ func (s *Service) checkNames(names []string) error {
 
 // pollOrder holds a poll of a finalized order until there is news, which costs
 // little even when the client ignores Retry-After.
-func (s *Service) pollOrder(c *call, o *order.Order) (response, error) {
+func (s *Server) pollOrder(c *call, o *order.Order) (response, error) {
 	if err := c.onlyRead(); err != nil {
 		return response{}, err
 	}
-	deadline := time.Now().Add(holdPoll)
-	o, err := s.dispelDoubt(c.Context(), o)
-	if err != nil {
-		return response{}, err
-	}
+	c.signed, c.message = nil, nil // thousands of polls may be held
 	for {
 		changed := s.room.join() // before looking, so that no change is missed
-		out, err := s.showOrder(c.Context(), o)
-		if waiting := err == nil && out.retryAfter > 0 && o.IsFinalized(); !waiting {
-			return out, err
+		out := s.showOrder(c.Context(), o)
+		if out.retryAfter == 0 {
+			return out, nil
 		}
-		if !s.hold(c.Context(), changed, deadline) {
+		if !s.hold(c.Context(), changed, c.deadline) {
 			out.retryAfter = s.untilNews()
 			return out, nil
 		}
 	}
 }
 
-func (s *Service) showOrder(ctx context.Context, o *order.Order) (response, error) {
+func (s *Server) showOrder(ctx context.Context, o *order.Order) response {
 	id := o.ID.String()
 	object := &orderObject{
 		Status:   s.statusBeforeOutcome(o),
-		Expires:  timestamp(expiry(s.Policy, &o.Terms)),
+		Expires:  timestamp(o.Expiry(s.Policy)),
 		Finalize: s.base + pathFinalize + id,
+		Profile:  profile,
 		Replaces: o.Replaces,
 		Receipt:  o.Receipt,
 	}
 	for i, name := range o.Names {
 		object.Identifiers = append(object.Identifiers, identifier{"dns", name})
-		object.Authorizations = append(object.Authorizations, s.base+pathAuthz+authzID{o.ID, i}.String())
+		object.Authorizations = append(object.Authorizations, s.base+pathAuthz+order.AuthzID{Order: o.ID, Name: i}.String())
 	}
 	if i := slices.IndexFunc(o.Authzs, func(a order.Authz) bool { return a.State == order.Invalid }); i >= 0 {
-		object.Error = json.RawMessage(o.Authzs[i].Problem)
+		object.Error = failureOf(s.Policy, o, i)
 	} else if object.Status == statusInvalid {
 		object.Error = malformed("the order expired or had an authorization deactivated before it was finalized; make a new one")
 	}
@@ -185,8 +208,8 @@ func (s *Service) showOrder(ctx context.Context, o *order.Order) (response, erro
 		// A client gives up on an order at its expiry, which must now be past
 		// the last batch that can settle it.
 		object.Request, object.Expires = o.RequestID(s.Policy), timestamp(s.Policy.Close(o.Batch+2*s.Policy.Lifetime))
-		switch der, failure := s.outcome(ctx, o); {
-		case der != nil:
+		switch issued, failure := s.outcome(ctx, o); {
+		case issued != nil:
 			object.Status, object.Certificate = statusValid, s.base+pathCertificate+id
 		case failure != nil:
 			object.Status, object.Error = statusInvalid, failure
@@ -194,11 +217,11 @@ func (s *Service) showOrder(ctx context.Context, o *order.Order) (response, erro
 			out.retryAfter = s.untilNews()
 		}
 	}
-	return out, o.Durable(ctx)
+	return out
 }
 
 // statusBeforeOutcome returns an order's status as far as the order itself shows it.
-func (s *Service) statusBeforeOutcome(o *order.Order) string {
+func (s *Server) statusBeforeOutcome(o *order.Order) string {
 	if o.IsFinalized() {
 		return statusProcessing
 	}
@@ -215,9 +238,9 @@ func (s *Service) statusBeforeOutcome(o *order.Order) string {
 	return status
 }
 
-// outcome returns a finalized order's certificate or why it will have none, or
-// neither if it is too early to say.
-func (s *Service) outcome(ctx context.Context, o *order.Order) (der []byte, failure *problem) {
+// outcome returns the status that has a finalized order's certificate, or why it
+// will have none, or neither if it is too early to say.
+func (s *Server) outcome(ctx context.Context, o *order.Order) (issued *api.Status, failure *problem) {
 	published := s.published()
 	if published <= o.Due {
 		return nil, nil
@@ -230,17 +253,19 @@ func (s *Service) outcome(ctx context.Context, o *order.Order) (der []byte, fail
 		return nil, nil
 	case status.State == api.Rejected:
 		return nil, explainVerdicts(s.Policy, strings.Join(o.Names, ", "), status.Verdicts)
-	case status.Certificate == nil && status.LastChancePassed && over:
+	case status.Certificate == nil && status.LastChancePassed && o.Batch <= s.Orders.OldestKept() && over:
 		// "Invalid" is final, and the missing signer may come back at any time, so
-		// this is put off for as long as the outcome is known.
+		// this is put off for as long as the order is kept.
 		return nil, newProblem(http.StatusInternalServerError, typeServerInternal,
 			"the certificate is in the log, but does not verify until %s signs its batch; make a new order",
 			nameOperators(s.Policy, status.MissingSigners))
+	case status.Certificate == nil:
+		return nil, nil
 	}
-	return status.Certificate, nil
+	return status, nil
 }
 
-func (s *Service) status(ctx context.Context, id request.ID) (*api.Status, error) {
+func (s *Server) status(ctx context.Context, id request.ID) (*api.Status, error) {
 	if err := s.cores.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
@@ -14,13 +13,13 @@ import (
 func TestNoNewOrdersWhileFinalizeIsRefused(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		a := w.owner()
-		o := w.ready(a, "a.test")
+		o, key := w.ready(a, "a.test"), newKey()
 		w.refusals = 5 * maxRetrying
 		var calls sync.WaitGroup
 		for range maxRetrying {
-			calls.Go(func() { _ = a.Finalize(w.ctx, new(*o), newKey()) })
+			calls.Go(func() { _ = a.Finalize(w.ctx, new(*o), key) })
 		}
-		synctest.Wait()
+		time.Sleep(time.Second)
 		w.refused(errorOf(a.NewOrder(w.ctx, "b.test")), 503, typeServerInternal, "no more requests")
 		calls.Wait()
 		must(a.NewOrder(w.ctx, "b.test"))
@@ -32,7 +31,7 @@ func TestNoNewOrdersWhileChallengesPileUp(t *testing.T) {
 		var calls sync.WaitGroup
 		fill := func(a *acmeclient.Account) {
 			var orders []*acmeclient.Order
-			for i := range w.service(1).inquiries.usual {
+			for i := range w.operator(1).server.usualChallenges() {
 				orders = append(orders, must(a.NewOrder(w.ctx, fmt.Sprint(i, ".test"))))
 			}
 			for _, o := range orders {

@@ -1,11 +1,8 @@
 package acme
 
 import (
-	"encoding/hex"
-	"strconv"
-
-	"github.com/lantern-trust/lantern/internal/validate"
-	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -20,30 +17,23 @@ const (
 	pathNewNonce    = Prefix + "new-nonce"
 	pathNewAccount  = Prefix + "new-account"
 	pathNewOrder    = Prefix + "new-order"
-	pathKeyChange   = Prefix + "key-change"
+	pathKeyChange   = account.PathKeyChange
 	pathRevoke      = Prefix + "revoke-cert"
 	pathRenewalInfo = Prefix + "renewal-info"
 
-	// These are followed by a thumbprint or an order's ID. Clients sign them
-	// and other operators check them, so they are a format.
-	pathAccount     = validate.AccountPath
+	// These are followed by a thumbprint or an order's ID. Clients keep such
+	// URLs, so they never change.
+	pathAccount     = account.Path
 	pathOrder       = Prefix + "order/"
 	pathAuthz       = Prefix + "authz/"
 	pathChallenge   = Prefix + "challenge/"
-	pathFinalize    = Prefix + "finalize/"
+	pathFinalize    = order.PathFinalize
 	pathCertificate = Prefix + "certificate/"
+
+	// pathStandalone follows a certificate's path.
+	pathStandalone = "/standalone"
 )
 
-// An authzID names the authorization of one name of an order.
-type authzID struct {
-	order mtc.Hash
-	name  int // index in the order's names
-}
-
-func (a authzID) String() string { return hex.EncodeToString(a.order[:]) + "/" + strconv.Itoa(a.name) }
-
-func challengePath(a authzID, method request.Method) string {
+func challengePath(a order.AuthzID, method request.Method) string {
 	return pathChallenge + a.String() + "/" + method.String()
 }
-
-func finalizePath(order mtc.Hash) string { return pathFinalize + order.String() }

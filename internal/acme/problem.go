@@ -11,11 +11,13 @@ const errorNamespace = "urn:ietf:params:acme:error:"
 // The error types of RFC 8555, section 6.7, that no verdict brings with it.
 const (
 	typeAccountDoesNotExist   = "accountDoesNotExist"
+	typeAlreadyReplaced       = "alreadyReplaced" // RFC 9773
 	typeBadCSR                = "badCSR"
 	typeBadNonce              = "badNonce"
 	typeBadPublicKey          = "badPublicKey"
 	typeBadSignatureAlgorithm = "badSignatureAlgorithm"
 	typeInvalidContact        = "invalidContact"
+	typeInvalidProfile        = "invalidProfile" // draft-ietf-acme-profiles
 	typeMalformed             = "malformed"
 	typeOrderNotReady         = "orderNotReady"
 	typeRateLimited           = "rateLimited"
@@ -35,6 +37,7 @@ type problem struct {
 	Subproblems []*problem  `json:"subproblems,omitempty"`
 	Algorithms  []string    `json:"algorithms,omitempty"`
 
+	location   string
 	retryAfter time.Duration
 }
 

@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/acme/jws"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/internal/protocol/order/jws"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -31,7 +31,7 @@ func TestTransportRules(t *testing.T) {
 
 		signed := must(a.Sign(w.ctx, a.URL, nil))
 		w.refused(send(http.MethodPost, a.Directory.NewOrder, signed), 401, typeUnauthorized, `"url"`)
-		w.refused(send(http.MethodPost, a.URL, signed), 400, typeBadNonce)
+		w.refused(send(http.MethodPost, a.URL, signed), 400, typeBadNonce, "JWS has an invalid anti-replay nonce")
 		signed = must(a.Sign(w.ctx, a.URL, nil))
 		w.ok(send(http.MethodPost, a.URL, signed))
 		w.refused(send(http.MethodPost, a.URL, signed), 400, typeBadNonce)
@@ -44,11 +44,11 @@ func TestTransportRules(t *testing.T) {
 		}
 
 		recorder := httptest.NewRecorder()
-		w.service(1).ServeHTTP(recorder, httptest.NewRequest(http.MethodPost, a.URL, bytes.NewReader(signed)))
+		w.operator(1).server.ServeHTTP(recorder, httptest.NewRequest(http.MethodPost, a.URL, bytes.NewReader(signed)))
 		if recorder.Code != 415 || recorder.Header().Get("Replay-Nonce") == "" {
 			t.Errorf("without a Content-Type: %d, %v", recorder.Code, recorder.Header())
 		}
-		w.refused(errorOf(a.Post(w.ctx, a.Directory.KeyChange, struct{}{}, nil)), 403, typeUnauthorized, "register a new account")
+		w.refused(errorOf(a.Post(w.ctx, a.Directory.KeyChange, struct{}{}, nil)), 400, typeMalformed, "inner JWS")
 		w.refused(errorOf(a.Post(w.ctx, a.Directory.RevokeCert, struct{}{}, nil)), 403, typeUnauthorized, "does not revoke")
 	})
 }
@@ -67,6 +67,8 @@ func TestAccounts(t *testing.T) {
 		for _, bad := range []string{"mailto:a@a.test,b@a.test", "mailto:a@a.test?cc=b", "mailto:A <a@a.test>", "mailto:"} {
 			w.refused(errorOf(create(true, bad)), 400, typeInvalidContact)
 		}
+		w.refused(errorOf(a.Post(w.ctx, a.Directory.NewAccount, map[string]any{"termsOfServiceAgreed": true, "externalAccountBinding": struct{}{}}, nil)),
+			400, typeMalformed, "external account")
 		weak := must(rsa.GenerateKey(rand.Reader, 1024))
 		w.refused(errorOf(a.Register(w.ctx, weak)), 400, typeBadPublicKey, "2048")
 
@@ -122,6 +124,15 @@ func TestBadOrders(t *testing.T) {
 		w.refused(order(map[string]any{"identifiers": []identifier{{"ip", "192.0.2.1"}}}), 400, typeUnsupportedIdentifier)
 		w.refused(order(map[string]any{"identifiers": good, "notAfter": "2030-01-01T00:00:00Z"}), 400, typeMalformed, "notAfter")
 		w.refused(order(map[string]any{"identifiers": good, "replaces": "x"}), 400, typeMalformed, "serial number")
+		w.refused(order(map[string]any{"identifiers": good, "profile": "shortlived"}), 400, typeInvalidProfile, `"shortlived"`, `"default"`)
+		var listed directory
+		must(a.Post(w.ctx, doorURL(1)+PathDirectory, nil, &listed))
+		if len(listed.Meta.Profiles) != 1 {
+			t.Errorf("the directory lists the profiles %v", listed.Meta.Profiles)
+		}
+		for name := range listed.Meta.Profiles {
+			w.ok(order(map[string]any{"identifiers": good, "profile": name}))
+		}
 		p := w.refused(errorOf(a.NewOrder(w.ctx, "a.test", "a_b.test", "\u212a.test", "com")), 400, typeRejectedIdentifier)
 		if len(p.Subproblems) != 3 {
 			t.Errorf("got the subproblems %+v, want one for each bad name", p.Subproblems)

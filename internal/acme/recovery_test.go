@@ -8,7 +8,6 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
-	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -28,7 +27,7 @@ func (w *world) backUp(n int) string {
 	return dir
 }
 
-func TestWitnessThatLostItsDiskKnowsItsOwnSeal(t *testing.T) {
+func TestOperatorThatLostItsDiskKnowsItsOwnPass(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		a := w.owner()
 		w.stop(6)
@@ -47,45 +46,6 @@ func TestWitnessThatLostItsDiskKnowsItsOwnSeal(t *testing.T) {
 	})
 }
 
-func TestSealServesOnlyItsOwnOperatorOrderAndNames(t *testing.T) {
-	inWorld(t, Config{}, func(w *world) {
-		a := w.owner()
-		terms, twin := w.terms(a, "a.test", "b.test"), w.terms(a, "a.test", "b.test")
-		id := terms.Hash(w.policy)
-		sealedBy := func(maker int, ids ...authzID) seals {
-			sum := newSeals(w.policy)
-			for _, id := range ids {
-				one, sealed := newSeals(w.policy), w.service(maker).sealer.ofChallenge(id)
-				copy(one.of(w.policy, 2), sealed[:])
-				sum = sum.with(one)
-			}
-			return sum
-		}
-		both := []authzID{{id, 0}, {id, 1}}
-		for what, c := range map[string]struct {
-			seals seals
-			want  policy.Set
-		}{
-			"its own":            {sealedBy(2, both...), operators(2)},
-			"none":               {nil, 0},
-			"zeros":              {newSeals(w.policy), 0},
-			"cut short":          {sealedBy(2, both...)[:2*sealSize], 0},
-			"another operator's": {sealedBy(3, both...), 0},
-			"one name's":         {sealedBy(2, both[0]), 0},
-			"one name's twice":   {sealedBy(2, both[0], both[0]), 0},
-			"another order's":    {sealedBy(2, both[0], authzID{twin.Hash(w.policy), 1}), 0},
-		} {
-			key := newKey()
-			signed := must(a.Sign(w.ctx, doorURL(1)+finalizePath(id), must(acmeclient.CSR(key, terms.Names...))))
-			r := terms.Request(spki(key), joinProof(signed, c.seals))
-			must(w.Submit(w.ctx, []*request.Request{r}))
-			if got := w.validators(r.ID(w.policy)); got != c.want {
-				t.Errorf("with %s seals, validated by %v", what, got)
-			}
-		}
-	})
-}
-
 func TestDoorOnAnOldDiskLearnsThatItsOrderWasFinalized(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		a := w.owner()
@@ -95,7 +55,7 @@ func TestDoorOnAnOldDiskLearnsThatItsOrderWasFinalized(t *testing.T) {
 		w.nextBatch()
 		w.restartFrom(1, old)
 		start := time.Now()
-		if w.ok(a.Poll(w.ctx, idle)); idle.Status != statusReady || time.Since(start) >= seekEvery {
+		if w.ok(a.Poll(w.ctx, idle)); idle.Status != statusReady || time.Since(start) >= time.Second {
 			t.Errorf("an order that nobody finalized is %s, after %v", idle.Status, time.Since(start))
 		}
 		must(a.Collect(w.ctx, o))
@@ -111,17 +71,19 @@ func TestOrderWaitsForAMissingSigner(t *testing.T) {
 		for _, o := range []*acmeclient.Order{late, never} {
 			w.statuses[o.Request] = &api.Status{State: api.Included, LastChancePassed: true, MissingSigners: operators(7)}
 		}
-		for range w.policy.Lifetime - 1 {
+		for range 2*w.policy.Lifetime - 2 {
 			w.nextBatch()
 		}
 		if w.ok(a.Poll(w.ctx, late)); late.Status != statusProcessing {
-			t.Fatalf("within its lifetime, the order is %s", late.Status)
+			t.Fatalf("while it is kept, the order is %s", late.Status)
 		}
 		w.statuses[late.Request] = signed
+		late.RetryAfter = 0
 		if chain := must(a.Collect(w.ctx, late)); !slices.Equal(chain[0], signed.Certificate) {
 			t.Error("the order has another certificate")
 		}
 		w.nextBatch()
+		never.RetryAfter = 0
 		w.refused(errorOf(a.Collect(w.ctx, never)), 500, typeServerInternal, "does not verify until 7")
 	})
 }
@@ -147,7 +109,7 @@ func TestFastClockAtTheFrontDoorEndsNoOrder(t *testing.T) {
 	})
 }
 
-func TestOrderThatTheWitnessesRefuseIsNotBlamedOnTheOwner(t *testing.T) {
+func TestOrderThatTheOthersRefuseIsNotBlamedOnTheOwner(t *testing.T) {
 	inWorld(t, Config{Limits: Limits{Failures: 1}}, func(w *world) {
 		a := w.owner()
 		o := must(a.NewOrder(w.ctx, "a.test"))

@@ -3,6 +3,7 @@ package acme
 import (
 	"bytes"
 	"encoding/base64"
+	"errors"
 	"math/big"
 	"net/http"
 	"slices"
@@ -36,21 +37,10 @@ func parseCertificateID(id string) (keyID []byte, _ *big.Int, _ error) {
 // certificate's life, which for an hourly CA is from day 6 to day 8. Clients pick
 // a random moment in it, so they renew weekly on average, and a crowd that came
 // in one batch spreads wider at each renewal.
-func (s *Service) renewalInfo(r *http.Request) (response, error) {
-	keyID, serial, err := parseCertificateID(r.PathValue("certificate"))
+func (s *Server) renewalInfo(r *http.Request) (response, error) {
+	batch, _, err := s.findCertificate(r.PathValue("certificate"))
 	if err != nil {
 		return response{}, err
-	}
-	if !bytes.Equal(keyID, mtc.KeyID(s.Policy.CAID)) {
-		return response{}, notFound("the authority key identifier is another CA's")
-	}
-	batch, ok := s.batchOf(serial)
-	switch {
-	case !ok && s.published() < s.Policy.OpenBatch(s.Now()):
-		// After a 404 a client stays away for hours (section 4.3.3).
-		return response{}, tryLater(time.Minute, "this operator does not have the newest batch")
-	case !ok:
-		return response{}, notFound("this CA has no certificate with that serial number")
 	}
 	from := s.Policy.Close(batch)
 	life := s.Policy.NotAfter(batch).Sub(from) + time.Second
@@ -62,12 +52,64 @@ func (s *Service) renewalInfo(r *http.Request) (response, error) {
 	return response{body: info, retryAfter: min(6*s.Policy.Period, 6*time.Hour)}, nil
 }
 
+// findCertificate returns the batch and the index of the certificate that an identifier names.
+func (s *Server) findCertificate(id string) (batch, index uint64, _ error) {
+	keyID, serial, err := parseCertificateID(id)
+	if err != nil {
+		return 0, 0, err
+	}
+	if !bytes.Equal(keyID, mtc.KeyID(s.Policy.CAID)) {
+		return 0, 0, notFound("the authority key identifier is another CA's")
+	}
+	index, ok := mtc.SerialIndex(serial.Uint64())
+	batch, found := s.batchOf(index)
+	switch {
+	case ok && serial.IsUint64() && found:
+		return batch, index, nil
+	case s.published() < s.Policy.OpenBatch(s.Now()):
+		// After a 404 a client stays away for hours (section 4.3.3).
+		return 0, 0, tryLater(time.Minute, "this operator does not have the newest batch")
+	}
+	return 0, 0, notFound("this CA has no certificate with that serial number")
+}
+
+// checkReplaces applies RFC 9773, section 5. The log does not say which account
+// ordered a certificate, so each account's claims are kept apart: a claim gains it
+// nothing, and hinders no other.
+func (s *Server) checkReplaces(c *call, id string, names []string) error {
+	if id == "" {
+		return nil
+	}
+	batch, index, err := s.findCertificate(id)
+	if p, ok := errors.AsType[*problem](err); ok && p.Status < http.StatusInternalServerError {
+		return malformed(`"replaces": %v`, err)
+	} else if err != nil {
+		return err
+	}
+	// An entry that has expired, or that this operator is still copying, is taken on trust.
+	if raw, _, _, err := s.Log.Prove(batch, index); err == nil {
+		entry, err := mtc.ParseEntry(raw)
+		if err != nil || !slices.ContainsFunc(entry.Names, func(name string) bool { return slices.Contains(names, name) }) {
+			return malformed(`"replaces": that certificate has none of this order's names`)
+		}
+	}
+	earlier, err := s.Orders.Store.Replacing(c.account.ID, id)
+	if err != nil || s.statusBeforeOutcome(earlier) == statusInvalid {
+		return nil //nolint:nilerr // there is no such order
+	}
+	if earlier.IsFinalized() {
+		if _, failure := s.outcome(c.Context(), earlier); failure != nil {
+			return nil //nolint:nilerr // that order is invalid
+		}
+	}
+	return newProblem(http.StatusConflict, typeAlreadyReplaced, "the order %s already replaces that certificate", s.base+pathOrder+earlier.ID.String())
+}
+
 // batchOf returns the batch of a certificate. For one that has expired it
 // returns the newest batch that has.
-func (s *Service) batchOf(serial *big.Int) (uint64, bool) {
-	index, ok := mtc.SerialIndex(serial.Uint64())
+func (s *Server) batchOf(index uint64) (uint64, bool) {
 	newest := s.Log.Latest()
-	if !ok || !serial.IsUint64() || newest == nil {
+	if newest == nil {
 		return 0, false
 	}
 	if index < newest.Batches[0].Start && newest.First() > 0 {

@@ -69,9 +69,9 @@ func (r *waitingRoom) book(batch uint64, orders int) int {
 	return r.booked
 }
 
-// usher empties the waiting room after each change, until ctx ends. It first
+// releasePolls empties the waiting room after each change, until ctx ends. It first
 // leaves the operator a moment for the last signatures and the mirrors.
-func (s *Service) usher(ctx context.Context) {
+func (s *Server) releasePolls(ctx context.Context) {
 	for changed := s.Issuer.Changed(); ; {
 		select {
 		case <-changed:
@@ -87,20 +87,20 @@ func (s *Service) usher(ctx context.Context) {
 	}
 }
 
-func (s *Service) headStart() time.Duration { return min(s.Policy.Period/32, time.Second) }
+func (s *Server) headStart() time.Duration { return min(s.Policy.Period/32, time.Second) }
 
 // appointment returns the Retry-After of an order that has just been finalized.
-func (s *Service) appointment() time.Duration { return s.untilTurn(s.room.book(s.published(), 1)) }
+func (s *Server) appointment() time.Duration { return s.untilTurn(s.room.book(s.published(), 1)) }
 
 // untilNews returns the Retry-After of any other order that is waiting.
-func (s *Service) untilNews() time.Duration {
+func (s *Server) untilNews() time.Duration {
 	return s.untilTurn(rand.N(1 + s.room.book(s.published(), 0)))
 }
 
 // untilTurn returns a Retry-After that reaches past the next publication. Some
 // clients poll only once after a long sleep, so it errs on the late side: for an
 // hourly CA, the first turn is one to two minutes after the close.
-func (s *Service) untilTurn(turn int) time.Duration {
+func (s *Server) untilTurn(turn int) time.Duration {
 	const share = 4 // owners come back at this fraction of Rate
 	var (
 		margin     = min(max(s.Policy.Period/60, time.Second), time.Minute)

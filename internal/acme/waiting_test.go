@@ -13,7 +13,7 @@ import (
 func TestOwnersComeBackAtASteadyPace(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		const owners = 10_000
-		s := w.service(1)
+		s := w.operator(1).server
 		untilClose, perMinute := time.Until(w.policy.Close(s.published())), make(map[time.Duration]int)
 		for range owners {
 			perMinute[(s.appointment()-untilClose)/time.Minute]++
@@ -31,7 +31,7 @@ func TestOwnersComeBackAtASteadyPace(t *testing.T) {
 
 func TestHeldPollsLeaveInTurnAfterPublication(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
-		a, s := w.owner(), w.service(1)
+		a, s := w.owner(), w.operator(1).server
 		o := w.finalized(a, "a.test")
 		closes := w.policy.Close(s.published())
 		time.Sleep(time.Until(closes) - time.Second)

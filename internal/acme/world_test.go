@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"strconv"
@@ -21,8 +22,11 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/acme/runner"
+	"github.com/lantern-trust/lantern/internal/base/source"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
@@ -30,7 +34,7 @@ import (
 	"github.com/lantern-trust/lantern/window"
 )
 
-// A world is seven real services under an hourly policy, on fake time, with
+// A world is seven real servers and runners under an hourly policy, on fake time, with
 // stand-ins for the network, the sites and the issuer.
 type world struct {
 	t      *testing.T
@@ -40,21 +44,28 @@ type world struct {
 	dirs   map[int]string
 	skew   atomic.Int64 // of operator 1's clock
 
-	mu       sync.Mutex
-	services map[int]*Service // those that are up
-	stops    map[int]func()
+	mu          sync.Mutex
+	operators   map[int]*operator // those that are up
+	withholding policy.Set        // their verdicts are lost
 	// site says what an operator finds, and after how long.
 	site  func(operator int, c validate.Challenge) (request.Verdict, time.Duration)
 	tried int // challenges, by all operators
 
 	ca       *policytest.CA
 	windows  []*window.Signed
+	entries  map[uint64][]byte
 	changed  chan struct{}
 	refusals int   // of the next calls to Submit
 	closed   error // what Refusal returns
 	requests map[request.ID]*request.Request
 	statuses map[request.ID]*api.Status
 	asked    int // calls to Status
+}
+
+type operator struct {
+	*runner.Runner
+	server *Server
+	stop   func()
 }
 
 func inWorld(t *testing.T, config Config, test func(*world)) {
@@ -66,13 +77,13 @@ func inWorld(t *testing.T, config Config, test func(*world)) {
 func onFakeTime(t *testing.T, config Config, test func(*world)) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
-		template := policy.Policy{Start: time.Now()}
+		template := policy.Policy{Start: time.Now().Add(-2 * time.Hour)}
 		for n := 1; n <= 7; n++ {
 			template.Operators = append(template.Operators, policy.Operator{URL: doorURL(n)})
 		}
 		w := &world{
 			t: t, ctx: t.Context(), config: config, ca: policytest.NewCA(template), changed: make(chan struct{}),
-			dirs: make(map[int]string), services: make(map[int]*Service), stops: make(map[int]func()),
+			dirs: make(map[int]string), operators: make(map[int]*operator), entries: make(map[uint64][]byte),
 			requests: make(map[request.ID]*request.Request), statuses: make(map[request.ID]*api.Status),
 		}
 		w.policy = w.ca.Policy
@@ -81,10 +92,11 @@ func onFakeTime(t *testing.T, config Config, test func(*world)) {
 			w.dirs[n] = t.TempDir()
 			w.start(n)
 		}
-		w.nextBatch()
-		w.nextBatch()
+		w.publish()
+		w.publish()
+		time.Sleep(time.Second)
 		defer func() {
-			for n := range w.stops {
+			for n := range w.operators {
 				w.stop(n)
 			}
 			time.Sleep(time.Hour) // for the sites' timers
@@ -100,65 +112,56 @@ func (w *world) start(n int) {
 	if n == 1 {
 		now = func() time.Time { return time.Now().Add(time.Duration(w.skew.Load())) }
 	}
-	s := must(Open(Options{
-		Policy: w.policy, Self: n, Rate: 100, Config: w.config, Dir: w.dirs[n], Secret: [32]byte{byte(n)}, CAAIdentities: []string{"ca.test"},
-		Issuer: w, Log: w, Validator: eyes{validate.DefaultRules(w.policy), w, n}, Now: now, Logger: slog.New(slog.NewTextHandler(w.t.Output(), nil)),
-		Peers: Peers{
-			Client: func(to int) *http.Client { return &http.Client{Transport: wireTo{w, n, to}} },
-			From:   func(r *http.Request) int { return must(strconv.Atoi(r.Header.Get("From"))) },
+	logger, rules := slog.New(slog.NewTextHandler(w.t.Output(), nil)), validate.DefaultRules(w.policy)
+	run := must(runner.Open(runner.Options{
+		Policy: w.policy, Self: n, Dir: w.dirs[n], Secret: [32]byte{byte(n)},
+		Validator: eyes{w, n}, Log: w, Status: w.audit, Now: now, Logger: logger,
+		Send: func(to int, packet []byte) {
+			if peer := w.operator(to); peer != nil && w.operator(n) != nil {
+				peer.Receive(n, packet)
+			}
 		},
 	}))
+	s := must(NewServer(Options{
+		Policy: w.policy, Self: n, Rate: 100, Capacity: func() int { return 100 }, Config: w.config, Dir: w.dirs[n], CAAIdentities: []string{"ca.test"},
+		Accounts: run.Accounts, Orders: run.Orders, Issuer: w, Log: w, Rules: rules, Now: now, Logger: logger,
+	}))
 	ctx, cancel := context.WithCancel(context.Background())
-	done := make(chan error)
-	go func() { done <- s.Run(ctx) }()
+	var running sync.WaitGroup
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.services[n], w.stops[n] = s, func() {
+	running.Go(func() { _ = run.Run(ctx) })
+	running.Go(func() { s.Run(ctx) })
+	w.operators[n] = &operator{run, s, func() {
 		cancel()
-		if err := <-done; err != nil {
-			w.t.Errorf("operator %d: %v", n, err)
-		}
-	}
+		running.Wait()
+	}}
 }
 
 func (w *world) stop(n int) {
 	w.mu.Lock()
-	stop := w.stops[n]
-	delete(w.services, n)
-	delete(w.stops, n)
+	o := w.operators[n]
+	delete(w.operators, n)
 	w.mu.Unlock()
-	stop()
+	o.stop()
 }
 
-func (w *world) service(n int) *Service {
+// operator returns nil for one that is down.
+func (w *world) operator(n int) *operator {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.services[n]
+	return w.operators[n]
 }
 
-// wireTo carries calls from one operator to another or, if from is zero, from
-// a client to the operator in the URL.
-type wireTo struct {
-	*world
-	from, to int
-}
-
-func (t wireTo) RoundTrip(r *http.Request) (*http.Response, error) {
-	r = r.Clone(r.Context())
-	if t.from == 0 {
-		t.to = must(strconv.Atoi(strings.TrimSuffix(r.URL.Host, ".ca.test")))
-	}
-	s, recorder := t.service(t.to), httptest.NewRecorder()
-	switch {
-	case s == nil:
+// RoundTrip carries a client's call to the operator in its URL.
+func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
+	o := w.operator(must(strconv.Atoi(strings.TrimSuffix(r.URL.Host, ".ca.test"))))
+	if o == nil {
 		return nil, errors.New("connection refused")
-	case t.from == 0:
-		r.RemoteAddr = "192.0.2.1:4000"
-		s.ServeHTTP(recorder, r)
-	default:
-		r.Header.Set("From", strconv.Itoa(t.from))
-		s.PeerHandler().ServeHTTP(recorder, r)
 	}
+	r, recorder := r.Clone(r.Context()), httptest.NewRecorder()
+	r.RemoteAddr = "192.0.2.1:4000"
+	o.server.ServeHTTP(recorder, r)
 	return recorder.Result(), nil
 }
 
@@ -176,7 +179,6 @@ func (w *world) sitesShow(to policy.Set, v request.Verdict, delay time.Duration)
 }
 
 type eyes struct {
-	*validate.Rules
 	*world
 	operator int
 }
@@ -189,7 +191,36 @@ func (e eyes) SubmitChallenge(c validate.Challenge) {
 	time.AfterFunc(delay, func() { c.Done(verdict) })
 }
 
+const nativeTime = time.Second
+
+func (eyes) Submit(job validate.Job) {
+	time.AfterFunc(nativeTime, func() { job.Done(request.Verdict{}) })
+}
+
 func (eyes) Vouch(job validate.Job, _ mtc.Hash, _ int64) { job.Done(request.Verdict{}) }
+
+func (eyes) RecheckCAA(job validate.Job, _ mtc.Hash, _ []request.Method) { job.Done(request.Verdict{}) }
+
+func (w *world) Signers(uint64) policy.Set       { return w.policy.Members() }
+func (w *world) WindowSigners(uint64) policy.Set { return w.policy.Members() }
+
+func (w *world) Prove(_, index uint64) ([]byte, mtc.Subtree, []mtc.Hash, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.entries[index], mtc.Subtree{}, nil, nil
+}
+
+func (w *world) Admit(source.Source, []byte, []string) error { return nil }
+
+// audit is Status for the runners.
+func (w *world) audit(_ context.Context, ids ...request.ID) (statuses []*api.Status, _ []error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, id := range ids {
+		statuses = append(statuses, new(*w.statuses[id]))
+	}
+	return statuses, nil
+}
 
 func (w *world) Latest() *window.Signed {
 	w.mu.Lock()
@@ -234,31 +265,38 @@ func (w *world) Status(_ context.Context, ids ...request.ID) ([]*api.Status, []e
 // Submit checks the proof and asks for verdicts, as the operators do.
 func (w *world) Submit(_ context.Context, reqs []*request.Request) ([]*request.Receipt, error) {
 	r := must(request.Parse(reqs[0].Append(nil)))
-	if err := VerifyProof(w.policy, r); err != nil {
+	if err := order.VerifyProof(w.policy, r); err != nil {
 		return nil, err
 	}
 	w.mu.Lock()
-	defer w.mu.Unlock()
 	if w.refusals > 0 {
+		defer w.mu.Unlock()
 		w.refusals--
 		return nil, &api.RetryError{Reason: "the batch is closing", After: time.Second}
 	}
 	id := r.ID(w.policy)
-	status := &api.Status{ID: id, State: api.Pending}
+	status, up, batch := &api.Status{ID: id, State: api.Pending}, maps.Clone(w.operators), uint64(len(w.windows))
 	w.requests[id], w.statuses[id] = r, status
-	for n, s := range w.services {
-		s.Submit(validate.Job{ID: id, Request: r, Done: func(v request.Verdict) {
+	w.mu.Unlock()
+	for n, o := range up {
+		o.Submit(validate.Job{ID: id, Request: r, Done: func(v request.Verdict) {
 			w.mu.Lock()
 			defer w.mu.Unlock()
-			status.Verdicts = append(status.Verdicts, api.NewVerdict(n, v, r.Names))
+			if !w.withholding.Has(n) {
+				status.Verdicts = append(status.Verdicts, api.NewVerdict(n, v, r.Names))
+			}
 		}})
 	}
-	return []*request.Receipt{{Batch: uint64(len(w.windows)), Count: 1}}, nil
+	return []*request.Receipt{{Batch: batch, Count: 1}}, nil
 }
 
 // validators returns the operators that have said yes to a request.
-func (w *world) validators(id request.ID) (yes policy.Set) {
-	synctest.Wait()
+func (w *world) validators(id request.ID) policy.Set {
+	time.Sleep(100 * time.Millisecond)
+	return w.yeses(id)
+}
+
+func (w *world) yeses(id request.ID) (yes policy.Set) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, v := range w.statuses[id].Verdicts {
@@ -272,13 +310,17 @@ func (w *world) validators(id request.ID) (yes policy.Set) {
 // nextBatch waits for the close, and publishes.
 func (w *world) nextBatch() {
 	time.Sleep(time.Until(w.policy.Close(w.policy.OpenBatch(time.Now()))))
+	w.publish()
+}
+
+func (w *world) publish() {
 	synctest.Wait()
 	var (
 		subjects []policytest.Subject
 		included []*api.Status
 	)
 	for id, r := range w.requests {
-		if yes := w.validators(id); yes.Len() >= w.policy.Quorum {
+		if yes := w.yeses(id); yes.Len() >= w.policy.Quorum {
 			subjects = append(subjects, policytest.Subject{Key: r.Key, Names: r.Names, Validators: yes})
 			included = append(included, w.statuses[id])
 		}
@@ -288,15 +330,18 @@ func (w *world) nextBatch() {
 	defer w.mu.Unlock()
 	for i, der := range w.ca.Issue(subjects...) {
 		included[i].State, included[i].Certificate = api.Included, der
+		cert := must(mtc.ParseCertificate(der))
+		included[i].Entries = []api.Entry{{Batch: uint64(len(w.windows)), Index: cert.Index, Validators: subjects[i].Validators}}
+		w.entries[cert.Index] = cert.AppendEntry(nil)
 	}
 	clear(w.requests)
-	w.windows = append(w.windows, &window.Signed{Window: w.ca.Window})
+	w.windows = append(w.windows, w.ca.Sign(1, 2, 3, 4, 5, 6, 7))
 	close(w.changed)
 	w.changed = make(chan struct{})
 }
 
 func (w *world) client(door int) *acmeclient.Client {
-	return must(acmeclient.Dial(w.ctx, &http.Client{Transport: wireTo{world: w}}, doorURL(door)+PathDirectory))
+	return must(acmeclient.Dial(w.ctx, &http.Client{Transport: w}, doorURL(door)+PathDirectory))
 }
 
 // owner returns a new account at operator 1.

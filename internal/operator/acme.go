@@ -1,48 +1,57 @@
 package operator
 
 import (
-	"net/http"
+	"context"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/acme"
+	"github.com/lantern-trust/lantern/internal/acme/runner"
 	"github.com/lantern-trust/lantern/internal/operator/peer"
-	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/request"
 )
 
 func (o *Operator) openACME(with Parts, secret [32]byte) (err error) {
-	o.acme, err = acme.Open(acme.Options{
-		Policy: o.policy, Self: o.number, Config: o.config.ACME, Dir: o.dir.ACME, Disk: with.Disk, Secret: secret,
-		Rate:          o.intakeRate(),
-		CAAIdentities: o.config.Validation.CAAIdentities,
-		Issuer:        o,
-		Validator:     wrap[acme.Validator](with.Challenges, o.validator),
-		Log:           o.store,
-		Peers:         acme.Peers{Client: o.network.Client, From: peer.From},
-		Now:           func() time.Time { return o.parts.now() },
-		Logger:        o.log,
+	now := func() time.Time { return o.parts.now() }
+	o.acme, err = runner.Open(runner.Options{
+		Policy: o.policy, Self: o.number, Dir: o.dir.ACME, Disk: with.Disk, Secret: secret,
+		Validator: wrap[runner.Validator](with.Challenges, o.validator), Log: o.store, Status: o.Status,
+		Send: func(to int, packet []byte) { o.network.Send(to, peer.ACME, packet) },
+		Now:  now, Logger: o.log,
+	})
+	if err != nil {
+		return err
+	}
+	o.network.ReceiveACME = o.acme.Receive
+	o.acmeServer, err = acme.NewServer(acme.Options{
+		Policy: o.policy, Self: o.number, Config: o.config.ACME, Dir: o.dir.ACME, Disk: with.Disk,
+		Capacity: o.validator.Capacity, Rate: o.intakeRate(), CAAIdentities: o.config.Validation.CAAIdentities,
+		Accounts: o.acme.Accounts, Orders: o.acme.Orders, Issuer: o, Rules: o.validator.Rules, Log: o.store,
+		Now: now, Logger: o.log,
 	})
 	if err == nil {
-		o.metrics.MustRegister(o.acme.Collectors()...)
+		o.metrics.MustRegister(o.acmeServer.Collectors()...)
 	}
 	return err
 }
 
-// peerCalls serves the calls of other operators.
-func (o *Operator) peerCalls() http.Handler {
-	mux := http.NewServeMux()
-	mux.Handle("POST "+acme.PeerPath, o.acme.PeerHandler())
-	return mux
+// servePublicAndACME stops the ACME server only after the listener's last call.
+func (o *Operator) servePublicAndACME(ctx context.Context) error {
+	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
+	done := make(chan error, 1)
+	go func() {
+		defer stop()
+		done <- o.servePublic(ctx)
+	}()
+	o.acmeServer.Run(serving)
+	return <-done
 }
 
-// byMethod leaves an ACME order to the witness, which tried its challenges
-// before it was finalized, and has the validator check any other request now.
-type byMethod struct{ *Operator }
+// screen is the rules of the native door, which also knows of deactivated accounts.
+type screen struct{ *Operator }
 
-func (v byMethod) Submit(job validate.Job) {
-	if job.Request.Method == request.ACME {
-		v.acme.Submit(job)
-	} else {
-		v.validator.Submit(job)
+func (s screen) Screen(r *request.Request) request.Verdict {
+	if verdict := s.acme.Accounts.Refusal(r); !verdict.Yes() {
+		return verdict
 	}
+	return s.validator.Screen(r)
 }

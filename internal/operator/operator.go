@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"path/filepath"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lantern-trust/lantern/internal/acme"
+	"github.com/lantern-trust/lantern/internal/acme/runner"
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/log/mirror"
@@ -44,17 +46,18 @@ type Operator struct {
 	number int
 	log    *slog.Logger
 
-	dir       *datadir.Dir
-	store     *logstore.Store
-	network   *peer.Network
-	validator *validate.Validator
-	record    *triage.Record
-	acme      *acme.Service
-	evidence  *cabinet
-	metrics   *prometheus.Registry
-	counters  counters
-	monitor   *serve.Monitor
-	parts     parts
+	dir        *datadir.Dir
+	store      *logstore.Store
+	network    *peer.Network
+	validator  *validate.Validator
+	record     *triage.Record
+	acme       *runner.Runner
+	acmeServer *acme.Server
+	evidence   *cabinet
+	metrics    *prometheus.Registry
+	counters   counters
+	monitor    *serve.Monitor
+	parts      parts
 
 	session            atomic.Pointer[session] // nil while the node is being opened
 	packer, latePacker packer
@@ -127,11 +130,13 @@ func (o *Operator) Run(ctx context.Context) (err error) {
 	}
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return o.runNode(ctx) })
-	g.Go(func() error { return o.network.Run(ctx, peers, o.parts.inbox, o.monitor.Guard("peer", o.peerCalls())) })
+	g.Go(func() error {
+		return o.network.Run(ctx, peers, o.parts.inbox, o.monitor.Guard("peer", http.NotFoundHandler()))
+	})
 	g.Go(func() error { return o.validator.Run(ctx) })
 	g.Go(func() error { return o.acme.Run(ctx) })
 	g.Go(func() error { return o.evidence.run(ctx) })
-	g.Go(func() error { return o.servePublic(ctx) })
+	g.Go(func() error { return o.servePublicAndACME(ctx) })
 	g.Go(func() error { return o.serveAdmin(ctx) })
 	g.Go(func() error { return o.followLog(ctx) })
 	g.Go(func() error { return o.watchLog(ctx) })

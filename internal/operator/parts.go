@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/bundle"
-	"github.com/lantern-trust/lantern/internal/acme"
+	"github.com/lantern-trust/lantern/internal/acme/runner"
 	"github.com/lantern-trust/lantern/internal/operator/peer"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/storage/disk"
@@ -21,7 +21,7 @@ type Parts struct {
 	Keyring    func(message.Keyring) message.Keyring
 	Disk       disk.Disk
 	Validator  func(Validator) Validator
-	Challenges func(acme.Validator) acme.Validator
+	Challenges func(runner.Validator) runner.Validator
 	Link       func(Link) Link
 	Inbox      func(peer.Handler) peer.Handler
 	Log        func(Log) Log
@@ -65,7 +65,7 @@ func (o *Operator) assemble(with Parts, keys message.Keyring) parts {
 		now:       with.Now,
 		keys:      wrap(with.Keyring, keys),
 		wal:       wal.DirOn(with.Disk, o.dir.WAL),
-		validator: wrap[Validator](with.Validator, byMethod{o}),
+		validator: wrap[Validator](with.Validator, o.acme),
 		link:      wrap[Link](with.Link, o.network),
 		inbox:     wrap[peer.Handler](with.Inbox, inbox{o}),
 		log:       wrap[Log](with.Log, o.store),

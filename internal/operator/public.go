@@ -21,11 +21,11 @@ const defaultMemoryMiB = 512
 
 func (o *Operator) publicHandler(now func() time.Time) http.Handler {
 	mux := http.NewServeMux()
-	door := frontdoor.New(o.policy, o.validator.Rules, o, now, o.config.Intake.PerSource)
+	door := frontdoor.New(o.policy, screen{o}, o, now, o.config.Intake.PerSource)
 	for _, pattern := range frontdoor.Patterns() {
 		mux.Handle(pattern, door)
 	}
-	mux.Handle(acme.Prefix, o.acme)
+	mux.Handle(acme.Prefix, o.acmeServer)
 	mux.Handle(statuspage.Pattern, statuspage.New(o.store, o, now))
 	reads := logserver.New(o.store, o.config.Reads, o.log)
 	o.metrics.MustRegister(reads)

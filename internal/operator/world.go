@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/bundle"
-	"github.com/lantern-trust/lantern/internal/acme"
 	"github.com/lantern-trust/lantern/internal/operator/driver"
 	"github.com/lantern-trust/lantern/internal/operator/peer"
 	"github.com/lantern-trust/lantern/internal/protocol/node"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/mtc"
@@ -77,7 +77,7 @@ func prove(p *policy.Policy, requests []*request.Request, ids []request.ID) {
 	for i, r := range requests {
 		switch {
 		case r == nil:
-		case r.Method == request.ACME && acme.VerifyProof(p, r) != nil, r.Method != request.ACME && verifier.Verify(r, ids[i]) != nil:
+		case r.Method == request.ACME && order.VerifyProof(p, r) != nil, r.Method != request.ACME && verifier.Verify(r, ids[i]) != nil:
 			requests[i] = nil
 		}
 	}

@@ -24,7 +24,7 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/client"
 	"github.com/lantern-trust/lantern/internal/acme"
-	"github.com/lantern-trust/lantern/internal/acme/order"
+	"github.com/lantern-trust/lantern/internal/acme/runner"
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/lab/labtest"
@@ -32,6 +32,8 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/internal/operator"
 	"github.com/lantern-trust/lantern/internal/operator/config"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/internal/storage/orderstore"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/mtc"
@@ -49,7 +51,7 @@ type plot struct {
 	turn sync.Mutex
 }
 
-type yesMan struct{ acme.Validator }
+type yesMan struct{ runner.Validator }
 
 func (yesMan) Submit(job validate.Job)              { job.Done(request.Verdict{}) }
 func (yesMan) SubmitChallenge(c validate.Challenge) { c.Done(request.Verdict{}) }
@@ -61,7 +63,7 @@ func newPlot(t *testing.T) *plot {
 		liar := must(operator.Open(must(config.Load(n.Config)), slog.New(slog.DiscardHandler), operator.Parts{
 			Now:        func() time.Time { return time.Now().Add(time.Duration(p.skew.Load())) },
 			Validator:  func(operator.Validator) operator.Validator { return yesMan{} },
-			Challenges: func(v acme.Validator) acme.Validator { return yesMan{v} },
+			Challenges: func(v runner.Validator) runner.Validator { return yesMan{v} },
 		}))
 		done := make(chan error)
 		go func() { done <- liar.Run(t.Context()) }()
@@ -120,9 +122,10 @@ func (v *victim) termsOf(o *acmeclient.Order) order.Terms {
 	check(v.T, os.CopyFS(dir, os.DirFS(filepath.Join(v.lab.Operator(1).Data, "acme", "orders"))))
 	var id mtc.Hash
 	check(v.T, id.UnmarshalText([]byte(path.Base(o.URL))))
-	store := must(order.Open(wal.Dir(dir), order.Recaller{Placed: func(*order.Order) {}, Unfinalized: func(*order.Order) {}}))
+	store, _, err := orderstore.Open(wal.Dir(dir))
+	check(v.T, err)
 	defer store.Close()
-	return must(store.Get(id)).Terms
+	return must(store.Order(id)).Terms
 }
 
 // signed has an account finalize an order with a key.
@@ -182,7 +185,7 @@ func (v *victim) noReceipt(requests ...*request.Request) {
 func (v *victim) rejected(r *request.Request) {
 	v.Helper()
 	if v.push(r) != 1 {
-		v.Fatal("the request got no receipt, so no witness was tried")
+		v.Fatal("the request got no receipt, so no checker was tried")
 	}
 	v.outlast(v.lab.Policy.OpenBatch(time.Now()) + 1)
 	status := must(client.NewOperator(v.lab.Operator(3).URL, nil).Status(v.Context(), r.ID(v.lab.Policy), 0))

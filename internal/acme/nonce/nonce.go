@@ -1,7 +1,8 @@
 // Package nonce issues the single-use values of RFC 8555, section 6.5.
 //
-// A nonce is an encrypted counter, so issuing one stores a single bit. Nothing
-// survives a restart: the client gets badNonce with a fresh nonce, and retries.
+// A nonce is an encrypted counter, so issuing one stores a single bit. Nonces
+// survive an orderly restart. After a crash the client gets badNonce with a fresh
+// nonce, and retries.
 package nonce
 
 import (
@@ -10,7 +11,13 @@ import (
 	"crypto/rand"
 	"encoding/base64"
 	"encoding/binary"
+	"errors"
+	"os"
+	"path/filepath"
 	"sync"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/storage/disk"
 )
 
 // span is how many of the newest nonces can be redeemed: 2 MiB of bits, and
@@ -21,25 +28,59 @@ const span = 1 << 24
 type Source struct {
 	block cipher.Block
 
-	mu     sync.Mutex
-	next   uint64
-	unused []uint64 // a ring of span bits
+	mu sync.Mutex
+	header
+	unused []byte // a ring of span bits
 }
 
-// NewSource returns a Source with a fresh random key.
-func NewSource() *Source {
-	var key [16]byte
-	rand.Read(key[:])
-	block, _ := aes.NewCipher(key[:]) // fails only for a wrong key size
-	return &Source{block: block, unused: make([]uint64, span/64)}
+// A header begins the saved file, and the ring follows it.
+type header struct {
+	Key   [16]byte
+	Next  uint64
+	Saved int64 // in Unix seconds
+}
+
+// maxAge outlasts an upgrade. An older file may be from a backup.
+const maxAge = 10 * time.Minute
+
+// Resume returns the Source that was last saved at path, if that was a moment ago, and
+// otherwise one with a fresh key. It removes the file, since a second use of it would
+// make spent nonces good again.
+func Resume(d disk.Disk, path string) (*Source, error) {
+	saved, err := os.ReadFile(path)
+	if err == nil {
+		err = errors.Join(os.Remove(path), d.SyncDir(filepath.Dir(path)))
+	}
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	s := new(Source)
+	_, err = binary.Decode(saved, binary.BigEndian, &s.header)
+	if age := time.Since(time.Unix(s.Saved, 0)); err != nil || age < 0 || age > maxAge || s.Key == [16]byte{} {
+		s.header, saved = header{}, nil
+		rand.Read(s.Key[:])
+	}
+	s.unused = make([]byte, span/8)
+	copy(s.unused, saved[min(len(saved), binary.Size(s.header)):])
+	s.block, _ = aes.NewCipher(s.Key[:]) // fails only for a wrong key size
+	return s, nil
+}
+
+// Save keeps the Source for the next start. It must not be used afterwards.
+func (s *Source) Save(d disk.Disk, path string) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.Saved = time.Now().Unix()
+	head, _ := binary.Append(nil, binary.BigEndian, s.header) // its size is fixed
+	return d.Replace(path, filepath.Dir(path), 0o600, head, s.unused[:min(s.Next/8+1, span/8)])
 }
 
 // Issue returns a nonce that has not been issued before.
 func (s *Source) Issue() string {
 	s.mu.Lock()
-	n := s.next
-	s.next++
-	s.unused[n%span/64] |= 1 << (n % 64)
+	n := s.Next
+	s.Next++
+	s.unused[n%span/8] |= 1 << (n % 8)
 	s.mu.Unlock()
 
 	// The block's second half stays zero, and so authenticates the first.
@@ -61,8 +102,8 @@ func (s *Source) Redeem(nonce string) bool {
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	word, bit := &s.unused[n%span/64], uint64(1)<<(n%64)
-	if binary.BigEndian.Uint64(b[8:]) != 0 || n >= s.next || s.next-n > span || *word&bit == 0 {
+	word, bit := &s.unused[n%span/8], byte(1)<<(n%8)
+	if binary.BigEndian.Uint64(b[8:]) != 0 || n >= s.Next || s.Next-n > span || *word&bit == 0 {
 		return false
 	}
 	*word &^= bit

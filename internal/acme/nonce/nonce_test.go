@@ -1,9 +1,50 @@
 package nonce
 
-import "testing"
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func resume(t *testing.T, path string) *Source {
+	s, err := Resume(nil, path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+func fresh(t *testing.T) *Source { return resume(t, filepath.Join(t.TempDir(), "nonces")) }
+
+func TestNonceSurvivesOnlyAnOrderlyRestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, path := fresh(t), filepath.Join(t.TempDir(), "nonces")
+		spent, kept := s.Issue(), s.Issue()
+		s.Redeem(spent)
+		if err := s.Save(nil, path); err != nil {
+			t.Fatal(err)
+		}
+		backup, _ := os.ReadFile(path)
+		if s = resume(t, path); s.Redeem(spent) || !s.Redeem(kept) {
+			t.Error("a restart changed which nonces are good")
+		}
+		if resume(t, path).Redeem(kept) {
+			t.Error("a crash made a spent nonce good again")
+		}
+		time.Sleep(time.Hour)
+		for _, file := range [][]byte{backup, backup[:10], make([]byte, len(backup))} {
+			_ = os.WriteFile(path, file, 0o600)
+			if s = resume(t, path); s.Redeem(kept) || !s.Redeem(s.Issue()) {
+				t.Errorf("an old or damaged file of %d bytes was used", len(file))
+			}
+		}
+	})
+}
 
 func TestNonceIsGoodOnceAndOnlyWhereIssued(t *testing.T) {
-	s, other := NewSource(), NewSource()
+	s, other := fresh(t), fresh(t)
 	first, second := s.Issue(), s.Issue()
 	other.Issue()
 	if first == second || other.Redeem(first) || s.Redeem("") || s.Redeem(first+"=") {
@@ -15,10 +56,10 @@ func TestNonceIsGoodOnceAndOnlyWhereIssued(t *testing.T) {
 }
 
 func TestOldNonceDoesNotComeBackWithItsBit(t *testing.T) {
-	s := NewSource()
+	s := fresh(t)
 	old := s.Issue()
-	s.next = span
-	if fresh := s.Issue(); s.Redeem(old) || !s.Redeem(fresh) {
+	s.Next = span
+	if young := s.Issue(); s.Redeem(old) || !s.Redeem(young) {
 		t.Error("two nonces that share a bit are confused")
 	}
 }

@@ -12,7 +12,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/acme"
+	"github.com/lantern-trust/lantern/internal/acme/runner"
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/lab/liar"
 	"github.com/lantern-trust/lantern/internal/lab/volatile"
@@ -89,7 +89,7 @@ func (f *faults) parts() operator.Parts {
 			return steppingKeys{keys, f}
 		},
 		Validator:  func(v operator.Validator) operator.Validator { return validator{v, f} },
-		Challenges: func(v acme.Validator) acme.Validator { return challenges{v, f} },
+		Challenges: func(v runner.Validator) runner.Validator { return challenges{v, f} },
 		Log:        func(l operator.Log) operator.Log { return publicLog{l, f} },
 	}
 	lying := &lyingLink{faults: f}

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/acme"
+	"github.com/lantern-trust/lantern/internal/acme/runner"
 	"github.com/lantern-trust/lantern/internal/lab/liar"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 	"github.com/lantern-trust/lantern/internal/operator"
@@ -39,7 +39,7 @@ func (v validator) Submit(job validate.Job) {
 
 // challenges is to an ACME order's challenges what validator is to requests.
 type challenges struct {
-	acme.Validator
+	runner.Validator
 	*faults
 }
 

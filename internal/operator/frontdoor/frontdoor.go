@@ -17,10 +17,14 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/source"
-	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
+
+// Rules refuse, with no network, a request that no operator would pass.
+type Rules interface {
+	Screen(*request.Request) request.Verdict
+}
 
 // An Issuer is the operator behind the door. It must be safe for concurrent use.
 type Issuer interface {
@@ -57,7 +61,7 @@ const maxRequests = 50_000
 type door struct {
 	*http.ServeMux
 	policy *policy.Policy
-	rules  *validate.Rules
+	rules  Rules
 	issuer Issuer
 	now    func() time.Time
 
@@ -77,7 +81,7 @@ func Patterns() []string {
 // New returns the API of issuer. now is the operator's clock, and
 // perSource the requests that one source may submit in a batch, or zero for the
 // default. Package serve bounds its memory, and sets its deadlines.
-func New(p *policy.Policy, rules *validate.Rules, issuer Issuer, now func() time.Time, perSource int) http.Handler {
+func New(p *policy.Policy, rules Rules, issuer Issuer, now func() time.Time, perSource int) http.Handler {
 	d := &door{
 		ServeMux:   http.NewServeMux(),
 		policy:     p,

@@ -34,10 +34,11 @@ type Class int
 const (
 	Control Class = iota // small and urgent, such as votes
 	Bulk                 // large, such as parcels
+	ACME                 // about orders and accounts; it goes to Network.ReceiveACME
 	classes
 )
 
-func (c Class) String() string { return [classes]string{"control", "bulk"}[c] }
+func (c Class) String() string { return [classes]string{"control", "bulk", "acme"}[c] }
 
 // protocol is the class's ALPN name, which carries the version of the messages.
 // Releases that differ in it do not connect, so to each the other is simply down.
@@ -55,6 +56,10 @@ type Handler interface {
 
 // A Network is one operator's end of all its connections.
 type Network struct {
+	// ReceiveACME is to the ACME stream what Handler.Receive is to the others. It must
+	// be set before Run, if peers send on that stream.
+	ReceiveACME func(from int, msg []byte)
+
 	policy      *policy.Policy
 	certificate tls.Certificate
 	log         *slog.Logger
@@ -93,8 +98,8 @@ func New(p *policy.Policy, self int, key crypto.Signer, addresses map[int]string
 			l.address = l.PeerAddress
 		}
 		l.client = n.newClient(l)
-		l.out = [classes]*queue{Control: newQueue(2 * MaxMessage), Bulk: newQueue(8 * MaxMessage)}
-		l.in = [classes]*slot{newSlot(), newSlot()}
+		l.out = [classes]*queue{Control: newQueue(2 * MaxMessage), Bulk: newQueue(8 * MaxMessage), ACME: newQueue(2 * MaxMessage)}
+		l.in = [classes]*slot{newSlot(), newSlot(), newSlot()}
 		n.links[number] = l
 	}
 	return n, nil

@@ -45,7 +45,7 @@ func (n *Network) accept(ctx context.Context, ln net.Listener, h Handler, server
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = ln.Close() })
 
-	config := n.tlsConfig(nil, Control.protocol(), Bulk.protocol(), rpcProtocol)
+	config := n.tlsConfig(nil, Control.protocol(), Bulk.protocol(), ACME.protocol(), rpcProtocol)
 	// The oldest handshake makes way for the newest, so that strangers who
 	// connect and say nothing cannot keep a peer out.
 	var handshakes [maxHandshakes]context.CancelFunc
@@ -108,6 +108,10 @@ func greet(conn *tls.Conn) bool {
 // receive delivers a stream's messages until it dies or ctx ends.
 func (n *Network) receive(ctx context.Context, conn *tls.Conn, from int, c Class, h Handler) {
 	go pulse(ctx, conn)
+	deliver := h.Receive
+	if c == ACME {
+		deliver = n.ReceiveACME
+	}
 	r := bufio.NewReaderSize(liveReader{conn}, bufferSize)
 	for ctx.Err() == nil {
 		msg, err := readMessage(r)
@@ -115,7 +119,7 @@ func (n *Network) receive(ctx context.Context, conn *tls.Conn, from int, c Class
 			n.log.Debug("peer stream ended", "peer", from, "class", c.String(), "error", err)
 			break
 		}
-		h.Receive(from, msg)
+		deliver(from, msg)
 	}
 	if c == Control {
 		h.Disconnected(from)

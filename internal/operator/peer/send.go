@@ -38,9 +38,9 @@ func (n *Network) maintain(ctx context.Context, l *link, c Class) {
 	}
 }
 
-// level keeps the Bulk stream from repeating all that Control has logged.
+// level keeps the other streams from repeating all that Control has logged.
 func (c Class) level(level slog.Level) slog.Level {
-	if c == Bulk {
+	if c != Control {
 		return slog.LevelDebug
 	}
 	return level

@@ -87,6 +87,9 @@ func (r *Reader) Done() error {
 	return r.err
 }
 
+// More reports whether bytes are left, which after an error there are not.
+func (r *Reader) More() bool { return len(r.rest) > 0 }
+
 // Raw returns the next n bytes, or nil if there are fewer.
 func (r *Reader) Raw(n int) []byte {
 	if n < 0 || n > len(r.rest) {

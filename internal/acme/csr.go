@@ -1,0 +1,90 @@
+package acme
+
+import (
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/asn1"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cloudflare/circl/sign"
+	"github.com/cloudflare/circl/sign/mldsa/mldsa44"
+	"github.com/cloudflare/circl/sign/mldsa/mldsa65"
+	"github.com/cloudflare/circl/sign/mldsa/mldsa87"
+
+	"github.com/lantern-trust/lantern/internal/protocol/order"
+)
+
+// maxRSAKeySize fits a 4096-bit key, and so bounds the cost of checking a CSR's signature.
+const maxRSAKeySize = 600
+
+// checkCSR checks that a CSR is signed by its own key, and refuses one that asks for
+// what its certificate would silently lack.
+func checkCSR(csr *x509.CertificateRequest, names []string) error {
+	if csr.PublicKeyAlgorithm == x509.RSA && len(csr.RawSubjectPublicKeyInfo) > maxRSAKeySize {
+		return errors.New("the CSR's key is too large: RSA keys have at most 4096 bits")
+	}
+	if err := checkPossession(csr); err != nil {
+		return fmt.Errorf("the CSR is not signed by its own key: %w", err)
+	}
+	for _, attribute := range csr.Subject.Names { // crypto/x509 shows only the last common name
+		name, _ := attribute.Value.(string)
+		if attribute.Type.String() == "2.5.4.3" && name != "" && !slices.Contains(names, order.CanonicalNames([]string{name})[0]) {
+			return fmt.Errorf("the CSR's common name %q is not among the names of the order", name)
+		}
+	}
+	for _, e := range csr.Extensions {
+		if err := checkExtension(csr, e); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkExtension(csr *x509.CertificateRequest, e pkix.Extension) error {
+	switch e.Id.String() {
+	case "2.5.29.17": // subjectAltName; crypto/x509 skips the kinds of name that it does not know
+		var names []asn1.RawValue
+		if _, err := asn1.Unmarshal(e.Value, &names); err != nil || len(names) != len(csr.DNSNames) {
+			return errors.New("the CSR may ask only for DNS names")
+		}
+	case "2.5.29.19": // basicConstraints
+		var constraints struct {
+			IsCA bool `asn1:"optional"`
+		}
+		if _, err := asn1.Unmarshal(e.Value, &constraints); err != nil || constraints.IsCA {
+			return errors.New("the CSR asks for a CA certificate")
+		}
+	case "1.3.6.1.5.5.7.1.24":
+		return errors.New("the CSR asks for OCSP Must-Staple, and this CA has no OCSP")
+	}
+	return nil
+}
+
+// checkPossession adds ML-DSA (RFC 9881), which crypto/x509 does not know.
+func checkPossession(csr *x509.CertificateRequest) error {
+	if csr.PublicKeyAlgorithm != x509.UnknownPublicKeyAlgorithm {
+		return csr.CheckSignature()
+	}
+	var info struct {
+		Algorithm pkix.AlgorithmIdentifier
+		Key       asn1.BitString
+	}
+	if _, err := asn1.Unmarshal(csr.RawSubjectPublicKeyInfo, &info); err != nil {
+		return err
+	}
+	scheme, ok := map[string]sign.Scheme{
+		"2.16.840.1.101.3.4.3.17": mldsa44.Scheme(),
+		"2.16.840.1.101.3.4.3.18": mldsa65.Scheme(),
+		"2.16.840.1.101.3.4.3.19": mldsa87.Scheme(),
+	}[info.Algorithm.Algorithm.String()]
+	if !ok {
+		return errors.New("its algorithm is not supported; use RSA, P-256, P-384, Ed25519 or ML-DSA")
+	}
+	key, err := scheme.UnmarshalBinaryPublicKey(info.Key.Bytes)
+	if err == nil && !scheme.Verify(key, csr.RawTBSCertificateRequest, csr.Signature, nil) {
+		err = errors.New("the ML-DSA signature does not verify")
+	}
+	return err
+}

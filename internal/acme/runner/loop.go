@@ -1,0 +1,84 @@
+package runner
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/base/pace"
+)
+
+const (
+	// stepGap is the least time between two steps, so that under load each sync and
+	// each packet is shared widely. An event on its own does not wait.
+	stepGap = 25 * time.Millisecond
+	// retryPause is the wait after a failed write.
+	retryPause = time.Second
+)
+
+// A loop times the steps of one machine.
+type loop struct {
+	wake chan struct{}
+	// failing is set while a step cannot be stored. Events that can be repeated are
+	// then refused, so that they do not pile up.
+	failing atomic.Bool
+}
+
+// poke asks for a step.
+func (l *loop) poke() {
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+// repeat calls step until ctx ends: after each poke, and when the wait that it
+// returned is over.
+func (l *loop) repeat(ctx context.Context, step func() (wait time.Duration)) {
+	timer := time.NewTimer(0)
+	for {
+		select {
+		case <-l.wake:
+		case <-timer.C:
+		case <-ctx.Done():
+			return
+		}
+		began := time.Now()
+		timer.Reset(step())
+		time.Sleep(stepGap - time.Since(began))
+	}
+}
+
+// persist calls write until it reports success, or ctx ends.
+func (l *loop) persist(ctx context.Context, write func() bool) bool {
+	for !write() {
+		l.failing.Store(true)
+		if !pace.For(ctx, retryPause) {
+			return false
+		}
+	}
+	l.failing.Store(false)
+	return true
+}
+
+// A promise is the end of something that several goroutines wait for.
+type promise struct {
+	done chan struct{}
+	err  error // set before done is closed
+}
+
+func newPromise() *promise { return &promise{done: make(chan struct{})} }
+
+func (p *promise) settle(err error) {
+	p.err = err
+	close(p.done)
+}
+
+func (p *promise) wait(ctx context.Context) error {
+	select {
+	case <-p.done:
+		return p.err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,333 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/internal/storage/orderstore"
+	"github.com/lantern-trust/lantern/internal/storage/wal"
+	"github.com/lantern-trust/lantern/internal/validate"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// leastKept matters only where periods are seconds long, and a restart takes several.
+const leastKept = 2 * time.Minute
+
+// Orders runs an [order.Machine]. It is safe for concurrent use.
+type Orders struct {
+	*Options
+	loop
+	// Store is for reading.
+	Store *orderstore.Store
+	// Concluded hears of each decision on a challenge. It must be set before Run.
+	Concluded func(order.Conclusion)
+
+	complaints rate.Sometimes
+	pruned     uint64 // belongs to the loop
+
+	mu      sync.Mutex
+	machine *order.Machine
+	began   time.Time
+	stored  *promise // of the next step
+	jobs    map[request.ID][]validate.Job
+	seeks   map[mtc.Hash]*promise
+	watches map[mtc.Hash]chan struct{}
+	// doubtful has this front door's orders that were not finalized on the disk
+	// that it started from, which may be old, with their batches.
+	doubtful map[mtc.Hash]uint64
+}
+
+func openOrders(o *Options, accounts *Accounts) (*Orders, error) {
+	store, unfinalized, err := openStore(o)
+	if err != nil {
+		return nil, err
+	}
+	s := &Orders{
+		Options: o, loop: loop{wake: make(chan struct{}, 1)}, Store: store, Concluded: func(order.Conclusion) {},
+		complaints: rate.Sometimes{Interval: time.Minute}, began: time.Now(), stored: newPromise(),
+		machine: order.New(order.Config{Policy: o.Policy, Self: o.Self, Secret: o.Secret, Storage: store, Log: o.Log, Accounts: accounts}, unfinalized),
+		jobs:    map[request.ID][]validate.Job{}, seeks: map[mtc.Hash]*promise{},
+		watches: map[mtc.Hash]chan struct{}{}, doubtful: map[mtc.Hash]uint64{},
+	}
+	for _, open := range unfinalized {
+		s.doubtful[open.ID] = open.Batch
+	}
+	return s, nil
+}
+
+// openStore sets damaged orders aside. That loses only those not yet finalized here.
+func openStore(o *Options) (*orderstore.Store, []*order.Order, error) {
+	dir := filepath.Join(o.Dir, ordersFolder)
+	if err := o.Disk.MakeDir(dir, 0o700); err != nil {
+		return nil, nil, err
+	}
+	store, unfinalized, err := orderstore.Open(wal.DirOn(o.Disk, dir))
+	if errors.Is(err, wal.ErrDamaged) {
+		o.Logger.Error("setting the ACME orders aside; finalized ones are fetched again from the other operators", "folder", dir, "error", err)
+		if err = errors.Join(os.RemoveAll(dir+damagedSuffix), os.Rename(dir, dir+damagedSuffix)); err == nil {
+			return openStore(o)
+		}
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("ACME orders in %s: %w", dir, err)
+	}
+	return store, unfinalized, nil
+}
+
+// with calls f with the machine to itself, and asks for a step.
+func (s *Orders) with(f func(*order.Machine)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.machine.Tick(s.Now(), time.Since(s.began))
+	f(s.machine)
+	s.poke()
+}
+
+// Look calls f, which must change nothing, with the machine.
+func (s *Orders) Look(f func(*order.Machine)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f(s.machine)
+}
+
+// Do calls f with the machine, and returns once what it did is on disk.
+func (s *Orders) Do(ctx context.Context, f func(*order.Machine) error) (err error) {
+	var stored *promise
+	s.with(func(m *order.Machine) {
+		if s.failing.Load() {
+			err = ErrFailing
+		} else {
+			stored, err = s.stored, f(m)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return stored.wait(ctx)
+}
+
+// Watch returns an order and, if one of its challenges is in progress, a channel that
+// is closed at its next change.
+func (s *Orders) Watch(id order.AuthzID) (*order.Order, <-chan struct{}, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	o, err := s.Store.Order(id.Order)
+	if err != nil || o.Authzs[id.Name].State != order.Processing {
+		return o, nil, err
+	}
+	if s.watches[o.ID] == nil {
+		s.watches[o.ID] = make(chan struct{})
+	}
+	return o, s.watches[o.ID], nil
+}
+
+// Doubts reports whether this front door may have forgotten that it finalized an order.
+func (s *Orders) Doubts(o *order.Order) bool {
+	if o.IsFinalized() {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, doubtful := s.doubtful[o.ID]
+	return doubtful
+}
+
+// Seek asks the other operators for a finalized order. The error may be
+// [order.ErrUnknown] or [order.ErrUnsure].
+func (s *Orders) Seek(ctx context.Context, id mtc.Hash) (*order.Order, error) {
+	var sought *promise
+	s.with(func(m *order.Machine) {
+		if s.seeks[id] == nil {
+			s.seeks[id] = newPromise()
+			m.Seek(id)
+		}
+		sought = s.seeks[id]
+	})
+	if err := sought.wait(ctx); err != nil {
+		return nil, err
+	}
+	return s.Store.Order(id)
+}
+
+// OldestKept returns the batch of the oldest orders that are kept. An order is
+// settled within one lifetime, and its owner has another to fetch the result.
+// Both are counted in published batches, so an outage or a wrong clock clears
+// nothing.
+func (s *Orders) OldestKept() uint64 {
+	next := order.NextBatch(s.Log)
+	return next - min(next, max(2*s.Policy.Lifetime, uint64(leastKept/s.Policy.Period)))
+}
+
+func (s *Orders) receive(from int, messages []order.Message) {
+	if s.failing.Load() {
+		return
+	}
+	s.with(func(m *order.Machine) {
+		for _, message := range messages {
+			m.Receive(from, message)
+		}
+	})
+}
+
+func (s *Orders) judge(job validate.Job) {
+	s.with(func(m *order.Machine) {
+		s.jobs[job.ID] = append(s.jobs[job.ID], job)
+		m.Judge(job.Request)
+	})
+}
+
+func (s *Orders) run(ctx context.Context) {
+	var audits sync.WaitGroup
+	s.repeat(ctx, func() time.Duration {
+		ready := s.step(ctx)
+		if len(ready.Audits) > 0 {
+			audits.Go(func() { s.audit(ctx, ready.Audits) })
+		}
+		s.prune()
+		return ready.Wait
+	})
+	audits.Wait()
+	s.Store.Close()
+}
+
+func (s *Orders) step(ctx context.Context) order.Ready {
+	s.mu.Lock()
+	s.machine.Tick(s.Now(), time.Since(s.began))
+	ready, stored := s.machine.Ready(), s.stored
+	s.stored = newPromise()
+	s.mu.Unlock()
+	if ready.Err != nil {
+		s.complaints.Do(func() { s.Logger.Error("cannot read an ACME order", "error", ready.Err) })
+	}
+
+	written := s.persist(ctx, func() bool {
+		err := s.Store.Commit(ready.Orders)
+		if err != nil {
+			s.Logger.Error("cannot store ACME orders", "error", err)
+			stored.settle(ErrFailing) // clients should not wait for a disk to be mended
+			stored = newPromise()
+		}
+		return err == nil
+	})
+	if !written {
+		return order.Ready{}
+	}
+	out := packer{kind: forOrders, send: s.Send}
+	for _, m := range ready.Send {
+		out.add(m.To, m.Message)
+	}
+	out.flush()
+	for _, conclusion := range ready.Concluded {
+		s.Concluded(conclusion)
+	}
+	stored.settle(nil)
+	for i, job := range s.settle(&ready) {
+		s.vouch(job, ready.Verdicts[i])
+	}
+	for _, check := range ready.Checks {
+		s.check(check)
+	}
+	return ready
+}
+
+// settle ends the waits that a Ready ends, and returns the job of each of its verdicts.
+func (s *Orders) settle(ready *order.Ready) (jobs []validate.Job) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, o := range ready.Orders {
+		if watch := s.watches[o.ID]; watch != nil {
+			close(watch)
+			delete(s.watches, o.ID)
+		}
+	}
+	for _, sought := range ready.Sought {
+		if !errors.Is(sought.Err, order.ErrUnsure) {
+			delete(s.doubtful, sought.Order)
+		}
+		s.seeks[sought.Order].settle(sought.Err)
+		delete(s.seeks, sought.Order)
+	}
+	for _, verdict := range ready.Verdicts {
+		waiting := s.jobs[verdict.Request]
+		jobs, s.jobs[verdict.Request] = append(jobs, waiting[0]), waiting[1:]
+		if len(waiting) == 1 {
+			delete(s.jobs, verdict.Request)
+		}
+	}
+	return jobs
+}
+
+func (s *Orders) check(c order.Check) {
+	s.Validator.SubmitChallenge(validate.Challenge{
+		Order: c.Authz.Order, Batch: c.Batch, Name: c.Name, Method: c.Method, Thumbprint: c.Thumbprint, Account: c.Account,
+		Deadline: time.Now().Add(order.ChallengeTime(s.Policy)),
+		Done:     func(v request.Verdict) { s.with(func(m *order.Machine) { m.Checked(c.Authz, v) }) },
+	})
+}
+
+// vouch passes a yes through the validator, which applies its own rules and keeps the evidence.
+func (s *Orders) vouch(job validate.Job, v order.Verdict) {
+	job.Account = v.Account
+	switch {
+	case !v.Yes():
+		job.Done(v.Verdict)
+	case job.CAAOnly:
+		s.Validator.RecheckCAA(job, v.Order, v.Methods)
+	default:
+		s.Validator.Vouch(job, v.Order, v.Checked)
+	}
+}
+
+func (s *Orders) audit(ctx context.Context, audits []order.Audit) {
+	ids := make([]request.ID, len(audits))
+	for i, a := range audits {
+		ids[i] = a.Request
+	}
+	statuses, _ := s.Status(ctx, ids...) // one that cannot be had shows nothing
+	s.with(func(m *order.Machine) {
+		for i, status := range statuses {
+			if status != nil && status.State != api.Included {
+				m.Audited(audits[i], yeses(status.Verdicts))
+			}
+		}
+	})
+}
+
+func yeses(verdicts []api.Verdict) (operators policy.Set) {
+	for _, v := range verdicts {
+		if v.Yes {
+			operators = operators.With(v.Operator)
+		}
+	}
+	return operators
+}
+
+// prune clears the orders that are past use.
+func (s *Orders) prune() {
+	oldest := s.OldestKept()
+	if oldest <= s.pruned {
+		return
+	}
+	s.pruned = oldest
+	if err := s.Store.Prune(oldest); err != nil {
+		s.Logger.Error("cannot clear old ACME orders", "error", err)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for id, batch := range s.doubtful {
+		if batch < oldest {
+			delete(s.doubtful, id)
+		}
+	}
+}

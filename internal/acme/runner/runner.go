@@ -1,0 +1,154 @@
+// Package runner gives the state machines of packages order and account a disk, a
+// network, a validator and a clock. It decides nothing itself.
+//
+// Each machine is behind a lock, and has one goroutine that takes its Ready, stores
+// what that says, and only then acts on the rest. Readers go straight to the stores,
+// which show only what is on disk.
+package runner
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/internal/protocol/order/account"
+	"github.com/lantern-trust/lantern/internal/protocol/wire"
+	"github.com/lantern-trust/lantern/internal/storage/disk"
+	"github.com/lantern-trust/lantern/internal/validate"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// ErrFailing means that the disk is taking no writes for now.
+var ErrFailing = errors.New("this operator cannot write to its disk")
+
+// A Validator tries challenges and records verdicts. Its methods are those of
+// [validate.Validator].
+type Validator interface {
+	Submit(validate.Job)
+	SubmitChallenge(validate.Challenge)
+	Vouch(job validate.Job, order mtc.Hash, checked int64)
+	RecheckCAA(job validate.Job, order mtc.Hash, methods []request.Method)
+}
+
+// Options are the parts of an operator that a Runner works with. All are required,
+// and must be safe for concurrent use.
+type Options struct {
+	Policy *policy.Policy
+	Self   int
+	// Dir is an existing folder for the accounts and orders.
+	Dir  string
+	Disk disk.Disk // may be nil
+	// Secret is known to this operator alone, and does not change when Dir is lost.
+	Secret [32]byte
+
+	Validator Validator
+	Log       order.Log
+	// Status is that of frontdoor.Issuer.
+	Status func(ctx context.Context, ids ...request.ID) ([]*api.Status, []error)
+	// Send takes a packet to a peer's [Runner.Receive], or loses it. It must not block.
+	Send   func(to int, packet []byte)
+	Now    func() time.Time
+	Logger *slog.Logger
+}
+
+// A Runner is one operator's part in ACME, less the server.
+type Runner struct {
+	Accounts *Accounts
+	Orders   *Orders
+}
+
+// Open loads the orders in o.Dir. The caller must then call Run.
+func Open(o Options) (*Runner, error) {
+	accounts := newAccounts(&o)
+	orders, err := openOrders(&o, accounts)
+	if err != nil {
+		return nil, err
+	}
+	return &Runner{accounts, orders}, nil
+}
+
+// Run works until ctx ends, and then closes the files.
+func (r *Runner) Run(ctx context.Context) error {
+	var loops sync.WaitGroup
+	loops.Go(func() { r.Accounts.run(ctx) })
+	loops.Go(func() { r.Orders.run(ctx) })
+	loops.Wait()
+	return nil
+}
+
+// Damage names a file that was found damaged, until the operator has recovered.
+func (r *Runner) Damage() error { return r.Accounts.damaged() }
+
+// Submit gives this operator's verdict on a request whose proof has been verified.
+// An ACME order had its challenges tried before it was finalized, and the validator
+// checks any other request now. No yes leaves for a key that may no longer act for its
+// account. It never blocks on the network.
+func (r *Runner) Submit(job validate.Job) {
+	if job.Request.Method == request.ACME {
+		r.Orders.judge(job)
+	} else {
+		r.Accounts.guard(job)
+	}
+}
+
+// The first byte of a packet says which machine its messages are for.
+const (
+	forOrders = 1 + iota
+	forAccounts
+)
+
+// Receive takes a packet from another operator.
+func (r *Runner) Receive(from int, packet []byte) {
+	var err error
+	switch {
+	case len(packet) > 0 && packet[0] == forOrders:
+		var messages []order.Message
+		messages, err = order.Parse(packet[1:])
+		r.Orders.receive(from, messages)
+	case len(packet) > 0 && packet[0] == forAccounts:
+		var messages []account.Message
+		messages, err = account.Parse(packet[1:])
+		r.Accounts.receive(from, messages)
+	default:
+		err = errors.New("a packet of no known kind")
+	}
+	if err != nil {
+		r.Orders.complaints.Do(func() { r.Orders.Logger.Warn("dropped a peer's ACME packet", "peer", from, "error", err) })
+	}
+}
+
+// fullPacket is the size at which a packet takes no more messages.
+const fullPacket = 256 << 10
+
+// A packer gathers the messages of one Ready into a packet for each peer.
+type packer struct {
+	kind    byte
+	send    func(to int, packet []byte)
+	packets [policy.MaxOperator + 1]wire.Writer
+}
+
+func (p *packer) add(to int, message interface{ Write(*wire.Writer) }) {
+	w := &p.packets[to]
+	if *w == nil {
+		*w = append(make(wire.Writer, 0, 1024), p.kind)
+	}
+	message.Write(w)
+	if len(*w) >= fullPacket {
+		p.send(to, *w)
+		*w = nil
+	}
+}
+
+func (p *packer) flush() {
+	for to, packet := range p.packets {
+		if packet != nil {
+			p.send(to, packet)
+		}
+	}
+}

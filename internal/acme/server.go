@@ -1,0 +1,143 @@
+// Package acme is a front door's RFC 8555 server. It speaks HTTP to stock clients,
+// checks their signatures, applies rate limits, and holds their polls.
+//
+// It keeps no account or order itself, and no other operator trusts it. The rules for
+// those are in internal/protocol/order, and package runner runs them.
+package acme
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net/http"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/acme/nonce"
+	"github.com/lantern-trust/lantern/internal/acme/runner"
+	"github.com/lantern-trust/lantern/internal/base/source"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/internal/storage/disk"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// An Issuer takes finalized orders, as it takes any request. Its methods are
+// those of frontdoor.Issuer.
+type Issuer interface {
+	Submit(ctx context.Context, reqs []*request.Request) ([]*request.Receipt, error)
+	Status(ctx context.Context, ids ...request.ID) ([]*api.Status, []error)
+	Changed() <-chan struct{}
+	Refusal(requests int) error
+	Admit(from source.Source, account []byte, names []string) error
+}
+
+// Rules say which names and keys are acceptable. Its methods are those of validate.Rules.
+type Rules interface {
+	CheckName(name string) error
+	CheckKey(spki []byte) error
+	Screen(*request.Request) request.Verdict
+	Domain(name string) string
+}
+
+// A Log has the published batches. Its methods are those of logstore.Store.
+type Log interface {
+	order.Log
+	WindowSigners(n uint64) policy.Set
+	Prove(batch, index uint64) (entry []byte, head mtc.Subtree, proof []mtc.Hash, err error)
+}
+
+// Options are the parts of an operator that a Server works with. All are
+// required, and must be safe for concurrent use.
+type Options struct {
+	Policy *policy.Policy
+	Self   int
+	Config Config
+	// Capacity returns the names a second that this operator can validate.
+	Capacity func() int
+	// Rate is the polls a second that it may answer after a publication.
+	Rate int
+	// CAAIdentities are shown in the directory.
+	CAAIdentities []string
+	// Dir is an existing folder, where nonces are kept across a restart.
+	Dir  string
+	Disk disk.Disk // may be nil
+
+	Accounts *runner.Accounts
+	Orders   *runner.Orders
+	Issuer   Issuer
+	Rules    Rules
+	Log      Log
+	Now      func() time.Time
+	Logger   *slog.Logger
+}
+
+// A Server serves the paths below [Prefix].
+type Server struct {
+	Options
+	http.Handler
+	base       string // the URL of the front door, without Prefix
+	issuerCert []byte // in PEM
+
+	nonces  *nonce.Source
+	limits  *limits
+	room    waitingRoom
+	metrics *metrics
+	// held counts the polls that are held open, and cores the calls that are
+	// checking a signature or looking an outcome up.
+	held, cores *semaphore.Weighted
+	// retrying counts the finalize calls that the issuer has refused so far.
+	retrying atomic.Int64
+}
+
+// NewServer returns a server for a runner that is not running yet. The caller must then call Run.
+func NewServer(o Options) (*Server, error) {
+	nonces, err := nonce.Resume(o.Disk, noncePath(o.Dir))
+	if err != nil {
+		return nil, err
+	}
+	s := &Server{
+		Options: o, nonces: nonces, limits: newLimits(o.Config, o.Rules.Domain), metrics: newMetrics(),
+		base:       strings.TrimRight(cmp.Or(o.Config.URL, o.Policy.Operator(o.Self).URL), "/"),
+		issuerCert: issuerCertificate(o.Policy),
+		held:       semaphore.NewWeighted(int64(cmp.Or(o.Config.HeldPolls, defaultHeldPolls))),
+		// A burst at the close, and the held polls that all wake at publication,
+		// must leave a core for votes and signatures.
+		cores: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)-1))),
+	}
+	s.Handler, o.Orders.Concluded = s.routes(), s.concluded
+	return s, nil
+}
+
+func noncePath(dir string) string { return filepath.Join(dir, "nonces") }
+
+// Run wakes held polls until ctx ends, which must be after the last call has been served.
+func (s *Server) Run(ctx context.Context) {
+	s.releasePolls(ctx)
+	if err := s.nonces.Save(s.Disk, noncePath(s.Dir)); err != nil {
+		s.Logger.Warn("cannot keep the ACME nonces; clients will fetch new ones", "error", err)
+	}
+}
+
+// published returns the number of the first batch that is not published.
+func (s *Server) published() uint64 { return order.NextBatch(s.Log) }
+
+func (s *Server) expired(o *order.Order) bool { return o.Expired(s.Policy, s.published()) }
+
+// checkClock puts off work on an order that has expired by this operator's clock.
+func (s *Server) checkClock(o *order.Order) error {
+	if s.Now().Before(o.Expiry(s.Policy)) {
+		return nil
+	}
+	return tryLater(s.pause(), "batches are overdue, or this operator's clock is wrong")
+}
+
+// pause is how long a client is asked to stay away.
+func (s *Server) pause() time.Duration { return min(s.Policy.Period/4, time.Minute) }

@@ -1,0 +1,101 @@
+package account
+
+import (
+	"errors"
+	"iter"
+	"time"
+
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// Every operator copies both feeds of every peer, for ever. That one mechanism
+// covers a lost offer, a restart, an old or empty disk, and the accounts that a
+// front door had to itself under an earlier release. The cursors are on the same
+// disk as the records, so what is lost with a disk is asked for again.
+
+// A copier is the state of the copying.
+type copier struct {
+	cursors map[Source]Cursor // those that have moved since the start
+	due     time.Duration     // when to ask next
+	// complete has the peers whose Endings have been copied to the end since the start.
+	complete policy.Set
+	// asked has the newest question of each peer, which gets one page for each Ready.
+	asked map[Source]Pull
+}
+
+func (m *Machine) recovered() bool { return m.copier.complete.Len() >= m.Policy.Quorum-1 }
+
+func (m *Machine) sources() iter.Seq[Source] {
+	return func(yield func(Source) bool) {
+		for peer := range m.peers().All() {
+			if !yield(Source{peer, Endings}) || !yield(Source{peer, Keys}) {
+				return
+			}
+		}
+	}
+}
+
+func (m *Machine) cursor(s Source) (Cursor, error) {
+	if c, ok := m.copier.cursors[s]; ok {
+		return c, nil
+	}
+	return m.Storage.Cursor(s)
+}
+
+func (m *Machine) pullIfDue() {
+	if m.now < m.copier.due {
+		return
+	}
+	m.copier.due = m.now + repeatEvery
+	if m.recovered() {
+		m.copier.due = m.now + min(max(m.Policy.Period/60, time.Second), time.Minute)
+	}
+	for s := range m.sources() {
+		if s.Feed == Endings || m.recovered() {
+			m.pull(s)
+		}
+	}
+}
+
+func (m *Machine) pull(s Source) {
+	if after, err := m.cursor(s); !m.failed(err) {
+		m.send(s.Peer, Pull{m.Life, s.Feed, after})
+	}
+}
+
+func (m *Machine) answerPulls() {
+	for s := range m.sources() {
+		pull, ok := m.copier.asked[s]
+		if !ok {
+			continue
+		}
+		if records, next, err := m.Storage.Changes(pull.Feed, pull.After); !m.failed(err) {
+			m.send(s.Peer, Page{pull, records, next})
+		}
+	}
+	clear(m.copier.asked)
+}
+
+func (m *Machine) takePage(from int, page Page) {
+	s := Source{from, page.Feed}
+	if at, err := m.cursor(s); m.failed(err) || page.Life != m.Life || page.After != at {
+		return
+	}
+	for _, r := range page.Records {
+		// A liar's record is passed over. One that could not be taken is asked for again.
+		if err := m.merge(from, r); err != nil && !errors.Is(err, errUnproved) {
+			return
+		}
+	}
+	if page.Next != page.After {
+		if m.out.Cursors == nil {
+			m.out.Cursors = map[Source]Cursor{}
+		}
+		m.copier.cursors[s], m.out.Cursors[s] = page.Next, page.Next
+	}
+	if len(page.Records) == PageRecords {
+		m.pull(s)
+	} else if page.Feed == Endings {
+		m.copier.complete = m.copier.complete.With(from)
+	}
+}

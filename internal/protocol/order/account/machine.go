@@ -1,0 +1,263 @@
+package account
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+const (
+	// repeatEvery is the time before a peer that has not answered is asked again.
+	repeatEvery = 250 * time.Millisecond
+	// confirmWithin outlasts a restart of the peers, and not the patience of a client.
+	confirmWithin = 10 * time.Second
+)
+
+// Storage is the durable state: all that earlier [Ready] values held.
+type Storage interface {
+	Records
+	// Changes returns the next [PageRecords] records of a feed, or as many as there
+	// are. It starts again from the beginning if the feed has no such cursor.
+	Changes(feed Feed, after Cursor) ([]Record, Cursor, error)
+	// Cursor returns how far a peer's feed has been copied.
+	Cursor(Source) (Cursor, error)
+}
+
+// A Source is one feed of one peer.
+type Source struct {
+	Peer int
+	Feed Feed
+}
+
+// Config is what a Machine works with.
+type Config struct {
+	Policy *policy.Policy
+	Self   int
+	// Life is random, and differs at each start.
+	Life    uint64
+	Storage Storage
+}
+
+// A Ticket names a front door's wait for a quorum.
+type Ticket uint64
+
+// Ready is what the machine wants done. Records and Cursors must be on disk
+// before the rest is acted on, and before the next call of [Machine.Ready].
+type Ready struct {
+	Records []Record // in order of ID
+	Cursors map[Source]Cursor
+
+	Send []Addressed
+	// Confirmed are the waits in which a quorum has the record on disk, and this
+	// operator has what they knew. Failed are those that found no quorum in time.
+	Confirmed, Failed []Ticket
+	// Recovered says that the storage has every ending that was confirmed before
+	// this start. It stays true.
+	Recovered bool
+
+	// Wait is the longest time until the next Tick.
+	Wait time.Duration
+	// Err is the first failure to read the storage. Its event was dropped.
+	Err error
+}
+
+// Addressed is a message for one peer. Delivery is best effort.
+type Addressed struct {
+	To      int
+	Message Message
+}
+
+// A Machine is one operator's part in keeping accounts. It is for one goroutine at a time.
+type Machine struct {
+	Config
+	now time.Duration
+	out Ready
+	// changed has the records for the next Ready, and writing those of the last.
+	changed, writing map[string]Record
+
+	rounds  []*round
+	tickets Ticket
+	copier  copier
+	// spent is what each peer has made this operator store since budgetFrom.
+	spent      map[int]uint64
+	budgetFrom time.Duration
+}
+
+// A round is the wait for a quorum to have one record.
+type round struct {
+	Offer
+	kept           policy.Set
+	began, offered time.Duration
+}
+
+// New returns a machine that has just started.
+func New(c Config) *Machine {
+	return &Machine{
+		Config: c, tickets: Ticket(c.Life), changed: map[string]Record{}, spent: map[int]uint64{},
+		copier: copier{cursors: map[Source]Cursor{}, asked: map[Source]Pull{}},
+	}
+}
+
+func (m *Machine) peers() policy.Set { return m.Policy.Members() &^ policy.Set(0).With(m.Self) }
+
+func (m *Machine) send(to int, message Message) {
+	m.out.Send = append(m.out.Send, Addressed{to, message})
+}
+
+// failed notes an error of the storage, and reports whether there was one.
+func (m *Machine) failed(err error) bool {
+	m.out.Err = cmp.Or(m.out.Err, err)
+	return err != nil
+}
+
+func (m *Machine) record(id string) (Record, error) {
+	if r, ok := m.changed[id]; ok {
+		return r, nil
+	}
+	if r, ok := m.writing[id]; ok {
+		return r, nil
+	}
+	r, err := m.Storage.Record(id)
+	m.failed(err)
+	return r, err
+}
+
+// Register makes an account for a key, unless there is one, and has it confirmed.
+func (m *Machine) Register(key []byte, contacts []string) (Ticket, error) {
+	id, err := request.Thumbprint(key)
+	if err != nil {
+		return 0, err
+	}
+	return m.propose(id, func(r *Record) error {
+		if r.Key == nil {
+			r.Key, r.Contacts, r.Local = key, contacts, true
+		}
+		return nil
+	})
+}
+
+// SetContacts replaces an account's contacts, and has that confirmed.
+func (m *Machine) SetContacts(id string, contacts []string) (Ticket, error) {
+	return m.propose(id, func(r *Record) error {
+		r.Contacts = contacts
+		r.Revision++
+		return nil
+	})
+}
+
+// End takes a key's last word, which has passed [ReadEnd], and has it confirmed.
+// It refuses one that contradicts an earlier, since that would close the account.
+func (m *Machine) End(thumbprint string, e End) (Ticket, error) {
+	return m.propose(thumbprint, func(r *Record) error {
+		switch {
+		case r.hasEnd(e.Next):
+		case r.hasEnd(nil) || r.Closed:
+			return ErrDeactivated
+		case len(r.Ends) > 0:
+			return ErrReplaced
+		default:
+			r.Ends = []End{e}
+		}
+		return nil
+	})
+}
+
+// Confirm has a quorum keep what this operator knows of a key, which may be
+// nothing, and learns what they know.
+func (m *Machine) Confirm(thumbprint string) (Ticket, error) {
+	return m.propose(thumbprint, func(*Record) error { return nil })
+}
+
+func (m *Machine) propose(id string, change func(*Record) error) (Ticket, error) {
+	r, err := m.record(id)
+	if err == nil {
+		err = change(&r)
+	}
+	if err == nil {
+		err = m.merge(m.Self, r)
+	}
+	if err != nil {
+		return 0, err
+	}
+	m.tickets++
+	waiting := &round{Offer: Offer{m.tickets, r}, kept: policy.Set(0).With(m.Self), began: m.now}
+	m.rounds = append(m.rounds, waiting)
+	m.offer(waiting)
+	return m.tickets, nil
+}
+
+func (m *Machine) offer(r *round) {
+	r.offered = m.now
+	for peer := range (m.Policy.Members() &^ r.kept).All() {
+		m.send(peer, r.Offer)
+	}
+}
+
+// Receive takes a message from a peer.
+func (m *Machine) Receive(from int, message Message) {
+	switch message := message.(type) {
+	case Offer:
+		if m.merge(from, message.Record) != nil {
+			return
+		}
+		if r, err := m.record(message.Record.ID); err == nil {
+			m.send(from, Kept{message.Ticket, r})
+		}
+	case Kept:
+		// Tickets count up from Life, perhaps through zero.
+		i, ok := slices.BinarySearchFunc(m.rounds, message.Ticket, func(r *round, t Ticket) int { return cmp.Compare(int64(r.Ticket-t), 0) })
+		if ok && m.rounds[i].Record.ID == message.Record.ID && m.merge(from, message.Record) == nil {
+			m.rounds[i].kept = m.rounds[i].kept.With(from)
+		}
+	case Pull:
+		m.copier.asked[Source{from, message.Feed}] = message
+	case Page:
+		m.takePage(from, message)
+	}
+}
+
+// Tick gives the time since the machine was made, on a clock that never jumps.
+func (m *Machine) Tick(uptime time.Duration) {
+	m.now = uptime
+	if uptime-m.budgetFrom >= m.Policy.Period {
+		m.budgetFrom = uptime
+		clear(m.spent)
+	}
+}
+
+// Ready returns what the events since the last call have led to.
+func (m *Machine) Ready() Ready {
+	m.rounds = slices.DeleteFunc(m.rounds, m.review)
+	m.answerPulls()
+	m.pullIfDue()
+
+	out := m.out
+	for _, id := range slices.Sorted(maps.Keys(m.changed)) {
+		out.Records = append(out.Records, m.changed[id])
+	}
+	out.Recovered, out.Wait = m.recovered(), m.copier.due-m.now
+	if len(m.rounds) > 0 {
+		out.Wait = min(out.Wait, repeatEvery)
+	}
+	m.out, m.writing, m.changed = Ready{}, m.changed, map[string]Record{}
+	return out
+}
+
+// review reports whether a round is over.
+func (m *Machine) review(r *round) bool {
+	switch {
+	case r.kept.Len() >= m.Policy.Quorum:
+		m.out.Confirmed = append(m.out.Confirmed, r.Ticket)
+		return true
+	case m.now-r.began >= confirmWithin:
+		m.out.Failed = append(m.out.Failed, r.Ticket)
+		return true
+	case m.now-r.offered >= 4*repeatEvery:
+		m.offer(r)
+	}
+	return false
+}

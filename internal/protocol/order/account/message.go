@@ -1,0 +1,122 @@
+package account
+
+import (
+	"fmt"
+
+	"github.com/lantern-trust/lantern/internal/protocol/wire"
+)
+
+// A Feed lists an operator's records in the order in which they changed there.
+type Feed uint8
+
+// The feeds. Their numbers are stored.
+const (
+	Endings Feed = iota // few, and needed before any yes
+	Keys                // all the others: many, and copied at leisure
+	feeds
+)
+
+// A Cursor is a place in a feed: the number of a change, and the life of the
+// operator that made it. An operator that is back from an old disk uses the numbers
+// again, but in another life.
+type Cursor struct{ Change, Life uint64 }
+
+// PageRecords is the most records in a page.
+const PageRecords = 256
+
+// A Message goes from one operator to another.
+type Message interface{ Write(*wire.Writer) }
+
+// An Offer asks a peer to keep a record. With only an ID in it, it is a question.
+type Offer struct {
+	Ticket Ticket
+	Record Record
+}
+
+// Kept answers an Offer with the record as the peer now has it on disk.
+type Kept Offer
+
+// A Pull asks for what follows a place in a feed.
+type Pull struct {
+	Life  uint64 // of the operator that asks, so that no old answer counts
+	Feed  Feed
+	After Cursor
+}
+
+// A Page answers a Pull. One with fewer than [PageRecords] ends the feed.
+type Page struct {
+	Pull
+	Records []Record
+	Next    Cursor
+}
+
+const (
+	kindOffer = 1 + iota
+	kindKept
+	kindPull
+	kindPage
+)
+
+func (o Offer) Write(w *wire.Writer) { o.write(w, kindOffer) }
+func (k Kept) Write(w *wire.Writer)  { Offer(k).write(w, kindKept) }
+func (p Pull) Write(w *wire.Writer)  { p.write(w, kindPull) }
+
+func (p Page) Write(w *wire.Writer) {
+	p.write(w, kindPage)
+	w.U64(p.Next.Change)
+	w.U64(p.Next.Life)
+	w.U32(len(p.Records))
+	for _, r := range p.Records {
+		r.Write(w)
+	}
+}
+
+func (o Offer) write(w *wire.Writer, kind int) {
+	w.U8(kind)
+	w.U64(uint64(o.Ticket))
+	o.Record.Write(w)
+}
+
+func (p Pull) write(w *wire.Writer, kind int) {
+	w.U8(kind)
+	w.U64(p.Life)
+	w.U8(int(p.Feed))
+	w.U64(p.After.Change)
+	w.U64(p.After.Life)
+}
+
+// Parse decodes messages that were written one after another.
+func Parse(packet []byte) ([]Message, error) {
+	var messages []Message
+	r := wire.NewReader(packet)
+	for r.More() {
+		switch kind := r.U8(); kind {
+		case kindOffer:
+			messages = append(messages, Offer{Ticket(r.U64()), ReadRecord(r)})
+		case kindKept:
+			messages = append(messages, Kept{Ticket(r.U64()), ReadRecord(r)})
+		case kindPull:
+			messages = append(messages, readPull(r))
+		case kindPage:
+			page := Page{Pull: readPull(r), Next: Cursor{r.U64(), r.U64()}}
+			for range r.Count(PageRecords) {
+				page.Records = append(page.Records, ReadRecord(r))
+			}
+			messages = append(messages, page)
+		default:
+			r.Fail("unknown kind %d", kind)
+		}
+	}
+	if err := r.Done(); err != nil {
+		return nil, fmt.Errorf("a message about accounts: %w", err)
+	}
+	return messages, nil
+}
+
+func readPull(r *wire.Reader) Pull {
+	p := Pull{r.U64(), Feed(r.U8()), Cursor{r.U64(), r.U64()}}
+	if p.Feed >= feeds {
+		r.Fail("unknown feed %d", p.Feed)
+	}
+	return p
+}

@@ -1,0 +1,202 @@
+// Package account has the rules by which operators share ACME accounts, as a
+// state machine with no I/O, clock or goroutines.
+//
+// What is shared is a [Record] for each key. Records only grow, and all that
+// matters in one can be checked by whoever gets it: the key hashes to the
+// record's name, and the statement that ends its use is signed by it. So two
+// copies merge by union, from any peer and in any order, and nothing needs
+// agreement.
+//
+// A front door confirms a change once a quorum has it on disk. An operator that
+// has started trusts its own copy once 2f peers have sent it every ending that
+// they have. One of those is honest and remembers any that was confirmed.
+package account
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/lantern-trust/lantern/internal/protocol/wire"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// Limits on an account.
+const (
+	MaxContacts    = 10
+	MaxContactSize = 320
+	// MaxKeys is how many keys it may have, one after another.
+	MaxKeys = 100
+)
+
+// IDSize is the length of a thumbprint, which names a key's record, and an
+// account by its first key.
+const IDSize = 43
+
+// A Record is what is known of one key. Its slices are never changed in place.
+type Record struct {
+	ID  string // the key's thumbprint
+	Key []byte // as SubjectPublicKeyInfo DER; nil if only the thumbprint is known
+
+	// Contacts belong to the account that began with the key. They are the word of
+	// a front door, and the highest Revision stands.
+	Contacts []string
+	Revision uint64
+
+	// Ends has the statement that ended the key's use, or two that contradict
+	// each other.
+	Ends []End
+	// Closed says that the account was deactivated under a release that kept no
+	// statement. It is taken from f+1 peers, and Closers are those so far.
+	Closed  bool
+	Closers policy.Set
+
+	// Local says that the key's holder registered it at this front door. A peer can
+	// offer any public key, and shows nothing by that.
+	Local bool
+	// Account is the account that the key took over, if any. Each operator derives
+	// it from the statement of the key before.
+	Account string
+}
+
+// Feed returns the feed that carries the record to peers.
+func (r *Record) Feed() Feed {
+	if len(r.Ends) > 0 || r.Closed {
+		return Endings
+	}
+	return Keys
+}
+
+func (r *Record) hasEnd(next []byte) bool {
+	return slices.ContainsFunc(r.Ends, func(e End) bool { return bytes.Equal(e.Next, next) })
+}
+
+// Write encodes the record.
+func (r *Record) Write(w *wire.Writer) {
+	w.Raw([]byte(r.ID))
+	w.Bytes(r.Key)
+	w.U32(len(r.Contacts))
+	for _, contact := range r.Contacts {
+		w.Bytes([]byte(contact))
+	}
+	w.U64(r.Revision)
+	w.U32(len(r.Ends))
+	for _, e := range r.Ends {
+		w.Bytes(e.Signed)
+		w.Bytes(e.Next)
+	}
+	w.Bool(r.Closed)
+	w.U64(uint64(r.Closers))
+	w.Bool(r.Local)
+	w.Bytes([]byte(r.Account))
+}
+
+// ReadRecord decodes a record, which shares no memory with the input.
+func ReadRecord(in *wire.Reader) Record {
+	field := func(limit int) []byte { return append([]byte(nil), in.Raw(in.Count(limit))...) }
+	r := Record{ID: string(in.Raw(IDSize)), Key: field(request.MaxKeySize)}
+	for range in.Count(MaxContacts) {
+		r.Contacts = append(r.Contacts, string(field(MaxContactSize)))
+	}
+	r.Revision = in.U64()
+	for range in.Count(2) {
+		r.Ends = append(r.Ends, End{Signed: field(MaxStatementSize), Next: field(request.MaxKeySize)})
+	}
+	r.Closed, r.Closers, r.Local, r.Account = in.Bool(), policy.Set(in.U64()), in.Bool(), string(field(IDSize))
+	return r
+}
+
+// Records finds records by thumbprint. For a key that it has never heard of, the
+// record has only its ID.
+type Records interface {
+	Record(id string) (Record, error)
+}
+
+// The reasons that a key may not act for its account.
+var (
+	ErrDeactivated = errors.New("the account is deactivated")
+	ErrReplaced    = errors.New("the account has changed to another key")
+)
+
+// An Account is what a chain of records adds up to. A key that was never
+// registered is an account by itself, whose Key is nil.
+type Account struct {
+	ID       string // ends its URL, and is what a CAA record names
+	Contacts []string
+	// Key and Thumbprint are those of its present key.
+	Key        []byte
+	Thumbprint string
+	// Closed says that it is deactivated. So is an account with a key that has
+	// named two successors: only the key's owner could say which is true.
+	Closed bool
+	// Former has its earlier keys, oldest first.
+	Former []Record
+}
+
+// ByID returns the account that began with a key.
+func ByID(records Records, id string) (Account, error) {
+	a := Account{ID: id, Thumbprint: id}
+	for {
+		r, err := records.Record(a.Thumbprint)
+		if err != nil {
+			return Account{}, err
+		}
+		if a.Key = r.Key; len(a.Former) == 0 {
+			a.Contacts = r.Contacts
+		}
+		a.Closed = r.Closed || len(r.Ends) > 1 || r.hasEnd(nil) || len(a.Former) == MaxKeys
+		if a.Closed || len(r.Ends) == 0 {
+			return a, nil
+		}
+		a.Former = append(a.Former, r)
+		if a.Thumbprint, err = request.Thumbprint(r.Ends[0].Next); err != nil {
+			return Account{}, err
+		}
+	}
+}
+
+// ByKey returns the account that a key has, or had.
+func ByKey(records Records, thumbprint string) (Account, error) {
+	r, err := records.Record(thumbprint)
+	if err != nil || r.Account == "" && r.Feed() == Keys {
+		return Account{ID: thumbprint, Thumbprint: thumbprint, Key: r.Key, Contacts: r.Contacts}, err
+	}
+	a, err := ByID(records, cmp.Or(r.Account, thumbprint))
+	if !a.Had(thumbprint) {
+		a.Closed = true // anyone can claim an account, and only its chain can grant it
+	}
+	return a, err
+}
+
+// Had reports whether a key is, or once was, the account's.
+func (a *Account) Had(thumbprint string) bool {
+	return a.Thumbprint == thumbprint || a.place(thumbprint) >= 0
+}
+
+func (a *Account) place(thumbprint string) int {
+	return slices.IndexFunc(a.Former, func(r Record) bool { return r.ID == thumbprint })
+}
+
+// ChangesSince returns the statements that lead from a former key to the present one.
+func (a *Account) ChangesSince(thumbprint string) (signed [][]byte) {
+	if i := a.place(thumbprint); i >= 0 {
+		for _, r := range a.Former[i:] {
+			signed = append(signed, r.Ends[0].Signed)
+		}
+	}
+	return signed
+}
+
+// Allows returns nil if a key may act for the account, and otherwise
+// [ErrDeactivated] or [ErrReplaced].
+func (a *Account) Allows(thumbprint string) error {
+	switch {
+	case a.Closed:
+		return ErrDeactivated
+	case a.Thumbprint != thumbprint:
+		return ErrReplaced
+	}
+	return nil
+}

@@ -1,0 +1,90 @@
+package account
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/lantern-trust/lantern/internal/protocol/order/jws"
+)
+
+// Clients sign these paths and every operator checks them, so they are a format.
+const (
+	Path          = "/acme/account/" // followed by the account's ID
+	PathKeyChange = "/acme/key-change"
+)
+
+// MaxStatementSize fits a change from one 4096-bit RSA key to another.
+const MaxStatementSize = 8 << 10
+
+// An End is a key's last word: the client's own request to deactivate its account
+// (RFC 8555, section 7.3.6) or to change to another key (section 7.3.5).
+type End struct {
+	Signed []byte
+	Next   []byte // the new key; nil in a deactivation
+}
+
+// IDOf returns the ID in an account's URL at any front door.
+func IDOf(url string) (string, bool) {
+	_, id, _ := strings.Cut(url, Path)
+	hash, err := base64.RawURLEncoding.Strict().DecodeString(id)
+	return id, err == nil && len(id) == IDSize && len(hash) == 32
+}
+
+// ReadEnd checks that a JWS ends the use of a key, and returns the account that it
+// speaks of. The nonce was its front door's affair: what the statement says stays
+// true however often it is replayed.
+func ReadEnd(key, signed []byte) (_ End, account string, _ error) {
+	if len(signed) > MaxStatementSize {
+		return End{}, "", fmt.Errorf("the request is longer than %d bytes", MaxStatementSize)
+	}
+	m, err := jws.Parse(signed)
+	if err != nil {
+		return End{}, "", err
+	}
+	payload, err := m.Verify(key)
+	if err != nil {
+		return End{}, "", err
+	}
+	if strings.HasSuffix(m.URL, PathKeyChange) {
+		next, account, err := readKeyChange(key, m.URL, payload)
+		return End{signed, next}, account, err
+	}
+	var change struct{ Status string }
+	account, ok := IDOf(m.URL)
+	if !ok || json.Unmarshal(payload, &change) != nil || change.Status != "deactivated" {
+		return End{}, "", errors.New("the request neither deactivates an account nor changes its key")
+	}
+	return End{Signed: signed}, account, nil
+}
+
+// readKeyChange checks the inner JWS, in which the new key agrees.
+func readKeyChange(old []byte, url string, signed []byte) (next []byte, account string, _ error) {
+	m, err := jws.Parse(signed)
+	switch {
+	case err != nil:
+		return nil, "", fmt.Errorf("the inner JWS: %w", err)
+	case m.Key == nil || m.URL != url:
+		return nil, "", errors.New(`the inner JWS must have the new key as its "jwk", and the same "url" as the outer`)
+	}
+	payload, err := m.Verify(m.Key)
+	if err != nil {
+		return nil, "", fmt.Errorf("the inner JWS: %w", err)
+	}
+	var change struct {
+		Account string
+		OldKey  json.RawMessage
+	}
+	err = json.Unmarshal(payload, &change)
+	account, ok := IDOf(change.Account)
+	if err != nil || !ok {
+		return nil, "", errors.New(`the inner payload must have the account's URL as its "account"`)
+	}
+	if named, _ := jws.ParseKey(change.OldKey); !bytes.Equal(named, old) {
+		return nil, "", errors.New(`the inner payload's "oldKey" is not the account's key`)
+	}
+	return m.Key, account, nil
+}

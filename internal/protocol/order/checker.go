@@ -1,0 +1,278 @@
+package order
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/order/account"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// clockSlack is how far a front door's clock may be ahead of a checker's.
+const clockSlack = time.Minute
+
+// ChallengeTime returns how long an operator keeps trying a challenge. Stock
+// clients wait at least 90 s for an authorization.
+func ChallengeTime(p *policy.Policy) time.Duration {
+	return min(max(p.Period/2, 5*time.Second), 30*time.Second)
+}
+
+// A Check is a challenge for this operator to try, with CAA, within [ChallengeTime].
+type Check struct {
+	Authz  AuthzID
+	Batch  uint64
+	Name   string
+	Method request.Method
+	// Account is the account's ID, and Thumbprint that of its present key.
+	Account, Thumbprint string
+}
+
+// A Verdict is this operator's yes or final no on a finalized order.
+type Verdict struct {
+	Request request.ID
+	request.Verdict
+	// A yes also has the order, its account's ID, and the challenge by which each
+	// name passed, or zero where that is no longer known.
+	Order   mtc.Hash
+	Account string
+	Methods []request.Method
+}
+
+// checker is the state of an operator's own checks. It tries each challenge once.
+type checker struct {
+	trying map[AuthzID]*attempt
+	putOff []*request.Request // until the accounts or the order can be read
+	// spent is what each front door has asked for since budgetFrom.
+	spent      [policy.MaxOperator + 1]uint64
+	budgetFrom time.Duration
+}
+
+type attempt struct {
+	Ask
+	doors  policy.Set         // that wait for its result
+	parked []*request.Request // whose verdicts do
+}
+
+// consider answers a front door's request for a challenge, or begins to.
+func (m *Machine) consider(door int, ask Ask) {
+	id := AuthzID{ask.Terms.Hash(m.Policy), ask.Name}
+	owner, err := m.vet(door, &ask.Terms)
+	if err != nil {
+		m.answer(door, id, refusalOf(err, ask.Name))
+		return
+	}
+	if running := m.checker.trying[id]; running != nil {
+		running.doors = running.doors.With(door)
+		return
+	}
+	o, err := m.orderOrNew(id.Order, ask.Terms)
+	switch {
+	case err == nil && o.Results[id.Name].Tried:
+		m.answer(door, id, o.Results[id.Name])
+	case err != nil || !m.affordable(door, &ask.Terms):
+		m.answer(door, id, Result{})
+	default:
+		m.checker.trying[id] = &attempt{Ask: ask, doors: policy.Set(0).With(door)}
+		m.out.Checks = append(m.out.Checks, Check{id, o.Batch, o.Names[id.Name], ask.Method, owner.ID, owner.Thumbprint})
+	}
+}
+
+// vet checks that an order is in date and is door's, and returns its open account.
+//
+// It needs no signature of the client's. A pass shows that the site serves this
+// order's token for this account's key, and is of no use without the account's
+// signature on the finalize request.
+func (m *Machine) vet(door int, t *Terms) (account.Account, error) {
+	if door != m.Self { // it made its own orders by the log, whatever its clock says
+		if err := cmp.Or(m.checkDate(t), m.checkSalt(door, t)); err != nil {
+			return account.Account{}, err
+		}
+	}
+	owner, err := m.accountOf(t.Account)
+	if err == nil && owner.Closed {
+		err = account.ErrDeactivated
+	}
+	return owner, err
+}
+
+func (m *Machine) checkDate(t *Terms) error {
+	switch {
+	case t.Batch > m.Policy.OpenBatch(m.clock.Add(clockSlack)):
+		return errors.New("the order is dated ahead")
+	case !m.clock.Before(t.Expiry(m.Policy)):
+		return errors.New("the order has expired")
+	}
+	return nil
+}
+
+// refusalOf returns the answer to an ask that was not tried, which is not stored.
+// An honest front door with a right clock asks for nothing that is refused, so only
+// a deactivation is the owner's doing.
+func refusalOf(err error, name int) Result {
+	switch {
+	case errors.Is(err, errBehind):
+		return Result{}
+	case errors.Is(err, account.ErrDeactivated):
+		return Result{Tried: true, Verdict: request.Refusal(request.Unauthorized, name, err.Error())}
+	}
+	return Result{Tried: true, Verdict: request.Refusal(request.ServerInternal, name, err.Error())}
+}
+
+// affordable charges a front door, which may be lying, for work and disk space.
+// In each period it may ask for as many challenges as a lane holds requests. Each
+// result stores the whole order again, so long orders cost more.
+func (m *Machine) affordable(door int, t *Terms) bool {
+	if m.checker.spent[door] >= m.Policy.Capacity {
+		return false
+	}
+	m.checker.spent[door] += uint64(1 + len(t.Names)/20)
+	return true
+}
+
+func (m *Machine) answer(door int, id AuthzID, result Result) {
+	a := Answer{Authz: id, Tried: result.Tried, Verdict: result.Verdict}
+	if result.Passed() {
+		a.Pass = m.passFor(id)
+	}
+	m.send(door, a)
+}
+
+// Checked takes the result of a [Check]. A ServerInternal means that this operator
+// could not tell, and does not use up its one try.
+func (m *Machine) Checked(id AuthzID, verdict request.Verdict) {
+	tried := m.checker.trying[id]
+	if tried == nil {
+		return
+	}
+	delete(m.checker.trying, id)
+	var result Result
+	if o, err := m.orderOrNew(id.Order, tried.Terms); err == nil && verdict.Problem != request.ServerInternal {
+		result = Result{Tried: true, Method: tried.Method, Verdict: verdict}
+		m.edit(o).Results[id.Name] = result
+	}
+	for door := range tried.doors.All() {
+		m.answer(door, id, result)
+	}
+	for _, r := range tried.parked {
+		m.Judge(r)
+	}
+}
+
+// Judge asks for the verdict on a request that has passed [VerifyProof]. Each call
+// leads to one [Verdict], sooner or later.
+func (m *Machine) Judge(r *request.Request) {
+	id, keyHash := r.OrderID(m.Policy), mtc.Hash(sha256.Sum256(r.Key))
+	proof := ParseProof(m.Policy, r.Proof)
+	verdict := Verdict{Request: request.NewID(m.Policy, r.Batch, id, keyHash), Order: id}
+	o, err := m.orderOrNew(id, TermsOf(r))
+	if err != nil {
+		m.checker.putOff = append(m.checker.putOff, r)
+		return
+	}
+	verdict.Account, err = m.admit(o, proof, keyHash)
+	switch {
+	case errors.Is(err, errBehind):
+		m.checker.putOff = append(m.checker.putOff, r)
+		return
+	case err != nil:
+		verdict.Verdict = request.Refusal(request.Unauthorized, 0, err.Error())
+	case m.park(id, r):
+		return
+	default:
+		verdict.Verdict = m.verdictOn(o, proof.Passes)
+		for _, result := range o.Results {
+			verdict.Methods = append(verdict.Methods, result.Method)
+		}
+	}
+	m.out.Verdicts = append(m.out.Verdicts, verdict)
+}
+
+// admit finalizes an order with a key, if the request's signer acts for the account
+// now and the order has no other. Two quorums share an honest operator, so at most
+// one key gets a certificate. It returns the account's ID.
+func (m *Machine) admit(o *Order, proof Proof, keyHash mtc.Hash) (string, error) {
+	owner, err := m.accountOf(o.Account)
+	if err != nil {
+		return "", err
+	}
+	signer, err := proof.signer(o.Account)
+	if err != nil {
+		return "", err
+	}
+	thumbprint, _ := request.Thumbprint(signer) // without one it is allowed nothing
+	if err := owner.Allows(thumbprint); err != nil {
+		return "", err
+	}
+	return owner.ID, m.finalize(o, keyHash, NextBatch(m.Log))
+}
+
+// finalize gives an order its key, unless it has one. From then on this operator can
+// answer the order's polls.
+func (m *Machine) finalize(o *Order, keyHash mtc.Hash, due uint64) error {
+	if !o.IsFinalized() {
+		o = m.edit(o)
+		o.KeyHash, o.Due = keyHash, due
+	}
+	if o.KeyHash != keyHash {
+		return ErrOtherKey
+	}
+	return nil
+}
+
+// park sets a request aside if one of its challenges is still being tried, as at an
+// operator that the front door did not wait for.
+func (m *Machine) park(id mtc.Hash, r *request.Request) bool {
+	for name := range r.Names {
+		if running := m.checker.trying[AuthzID{id, name}]; running != nil {
+			running.parked = append(running.parked, r)
+			return true
+		}
+	}
+	return false
+}
+
+// verdictOn returns a yes or a final no: by now the client has taken its
+// responses down. A yes is as old as its oldest check. If only this operator's pass
+// is left of one, it dates from the opening of the order's batch.
+func (m *Machine) verdictOn(o *Order, passes Passes) request.Verdict {
+	if name := slices.IndexFunc(o.Results, Result.Failed); name >= 0 {
+		verdict := o.Results[name].Verdict
+		verdict.Final, verdict.Name = true, uint8(name)
+		return verdict
+	}
+	untried := slices.IndexFunc(o.Results, func(r Result) bool { return !r.Tried })
+	if untried >= 0 && !m.gave(passes.of(m.Policy, m.Self), o.ID, len(o.Names)) {
+		return request.Refusal(request.ServerInternal, untried, "this operator has no result for the challenge: it was down or was not asked")
+	}
+	yes := request.Verdict{Checked: o.Results[0].Verdict.Checked}
+	for _, result := range o.Results {
+		yes.Checked = min(yes.Checked, result.Verdict.Checked)
+	}
+	if yes.Checked == 0 {
+		yes.Checked = m.Policy.Close(o.Batch).Add(-m.Policy.Period - clockSlack).Unix()
+	}
+	return yes
+}
+
+func (m *Machine) reviewChecker() {
+	c := &m.checker
+	if m.now-c.budgetFrom >= m.Policy.Period {
+		c.budgetFrom = m.now
+		clear(c.spent[:])
+	}
+	// One that is put off again shows that the rest would be.
+	for len(c.putOff) > 0 {
+		r := c.putOff[0]
+		c.putOff[0], c.putOff = nil, c.putOff[1:]
+		left := len(c.putOff)
+		m.Judge(r)
+		if len(c.putOff) > left {
+			return
+		}
+	}
+}

@@ -1,0 +1,176 @@
+// Package jws reads the signed messages of ACME: the profile of JSON Web
+// Signature in RFC 8555, section 6.2.
+//
+// A front door reads seven for each order, so only keys and JSON go through
+// go-jose: its own reader costs half as much again as the signature.
+package jws
+
+import (
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/ed25519"
+	"crypto/rsa"
+	"crypto/sha256"
+	"crypto/sha512"
+	"crypto/x509"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"math/big"
+	"slices"
+
+	"github.com/go-jose/go-jose/v4"
+	"github.com/go-jose/go-jose/v4/json" // minds case, and refuses a repeated member
+)
+
+// MaxSize is the largest message that Parse accepts. A finalize message must fit
+// in a request's proof, with a MAC for each of up to 63 operators.
+const MaxSize = 31 << 10
+
+var (
+	// ErrAlgorithm means that a message's algorithm is not among [Algorithms].
+	ErrAlgorithm = errors.New("the signature algorithm is not supported")
+	// ErrKey means that an account key is of a type or size that is not supported.
+	ErrKey = errors.New("an account key must be Ed25519, P-256, P-384, or RSA of 2048 to 4096 bits")
+)
+
+// Algorithms returns the signature algorithms that Parse accepts.
+func Algorithms() []string { return []string{"ES256", "ES384", "RS256", "EdDSA"} }
+
+// A Message is well formed, but its fields are only claims until Verify has
+// accepted it.
+type Message struct {
+	URL   string
+	Nonce string
+	// Exactly one of Account (a URL) and Key is set.
+	Account string
+	Key     []byte // as SubjectPublicKeyInfo DER
+
+	algorithm                  string
+	signed, payload, signature []byte
+}
+
+// Parse reads a message in the flattened JSON serialization. It refuses several
+// signatures and unprotected headers, and ignores members that it does not know
+// (RFC 7515, section 7.2.1).
+func Parse(b []byte) (*Message, error) {
+	if len(b) > MaxSize {
+		return nil, fmt.Errorf("the JWS is longer than %d bytes", MaxSize)
+	}
+	var flat struct {
+		Protected string  `json:"protected"`
+		Payload   *string `json:"payload"`
+		Signature string  `json:"signature"`
+
+		Header     any `json:"header"`
+		Signatures any `json:"signatures"`
+	}
+	if err := json.Unmarshal(b, &flat); err != nil {
+		return nil, fmt.Errorf("the body is not a flattened JWS: %w", err)
+	}
+	if flat.Header != nil || flat.Signatures != nil {
+		return nil, errors.New(`the JWS may not have an unprotected "header" or several "signatures"`)
+	}
+	if flat.Payload == nil {
+		return nil, errors.New(`the JWS has no "payload"; in a POST-as-GET it is the empty string`)
+	}
+	header, headerErr := base64.RawURLEncoding.DecodeString(flat.Protected)
+	payload, payloadErr := base64.RawURLEncoding.DecodeString(*flat.Payload)
+	signature, signatureErr := base64.RawURLEncoding.DecodeString(flat.Signature)
+	if errors.Join(headerErr, payloadErr, signatureErr) != nil {
+		return nil, errors.New("a part of the JWS is not base64url without padding")
+	}
+	m := &Message{signed: []byte(flat.Protected + "." + *flat.Payload), payload: payload, signature: signature}
+	if err := m.readHeader(header); err != nil {
+		return nil, err
+	}
+	return m, nil
+}
+
+func (m *Message) readHeader(header []byte) error {
+	var h struct {
+		Algorithm string          `json:"alg"`
+		URL       string          `json:"url"`
+		Nonce     string          `json:"nonce"`
+		Account   string          `json:"kid"`
+		Key       json.RawMessage `json:"jwk"`
+		Unencoded json.RawMessage `json:"b64"`
+		Critical  json.RawMessage `json:"crit"`
+	}
+	if err := json.Unmarshal(header, &h); err != nil {
+		return fmt.Errorf("the JWS header: %w", err)
+	}
+	m.algorithm, m.URL, m.Nonce, m.Account = h.Algorithm, h.URL, h.Nonce, h.Account
+	hasKey := h.Key != nil && string(h.Key) != "null"
+	switch _, nonceErr := base64.RawURLEncoding.DecodeString(h.Nonce); {
+	case !slices.Contains(Algorithms(), h.Algorithm):
+		return ErrAlgorithm
+	case nonceErr != nil:
+		return errors.New(`the "nonce" is not base64url`)
+	case h.URL == "":
+		return errors.New(`the JWS header has no "url"`)
+	case h.Unencoded != nil || h.Critical != nil:
+		return errors.New(`the JWS header may not have "b64" or "crit"`)
+	case hasKey == (h.Account != ""):
+		return errors.New(`the JWS header must have exactly one of "kid" and "jwk"`)
+	case !hasKey:
+		return nil
+	}
+	var err error
+	m.Key, err = ParseKey(h.Key)
+	return err
+}
+
+// ParseKey returns a public JWK as SubjectPublicKeyInfo DER.
+func ParseKey(jwk []byte) ([]byte, error) {
+	var key jose.JSONWebKey
+	if key.UnmarshalJSON(jwk) != nil || !key.IsPublic() || !key.Valid() {
+		return nil, ErrKey
+	}
+	spki, err := x509.MarshalPKIXPublicKey(key.Key)
+	if err != nil {
+		return nil, ErrKey
+	}
+	return spki, nil
+}
+
+// Verify checks the signature under a key in SubjectPublicKeyInfo DER, and
+// returns the payload, which is empty in a POST-as-GET.
+func (m *Message) Verify(spki []byte) ([]byte, error) {
+	key, err := x509.ParsePKIXPublicKey(spki)
+	if k, isRSA := key.(*rsa.PublicKey); err != nil || isRSA && (k.N.BitLen() < 2048 || k.N.BitLen() > 4096) {
+		return nil, ErrKey
+	}
+	if !m.signedBy(key) {
+		return nil, errors.New("the JWS is not signed by the account's key")
+	}
+	return m.payload, nil
+}
+
+// signedBy follows RFC 7518, section 3, and RFC 8037. The key decides the
+// algorithm, and the header must agree.
+func (m *Message) signedBy(key crypto.PublicKey) bool {
+	switch key := key.(type) {
+	case ed25519.PublicKey:
+		return m.algorithm == "EdDSA" && ed25519.Verify(key, m.signed, m.signature)
+	case *rsa.PublicKey:
+		digest := sha256.Sum256(m.signed)
+		return m.algorithm == "RS256" && rsa.VerifyPKCS1v15(key, crypto.SHA256, digest[:], m.signature) == nil
+	case *ecdsa.PublicKey:
+		switch key.Params().Name {
+		case "P-256":
+			digest := sha256.Sum256(m.signed)
+			return m.algorithm == "ES256" && verifyECDSA(key, digest[:], m.signature)
+		case "P-384":
+			digest := sha512.Sum384(m.signed)
+			return m.algorithm == "ES384" && verifyECDSA(key, digest[:], m.signature)
+		}
+	}
+	return false
+}
+
+// verifyECDSA takes r and s side by side. On both curves each is as long as the digest.
+func verifyECDSA(key *ecdsa.PublicKey, digest, signature []byte) bool {
+	n := len(digest)
+	return len(signature) == 2*n && ecdsa.Verify(key, digest, new(big.Int).SetBytes(signature[:n]), new(big.Int).SetBytes(signature[n:]))
+}

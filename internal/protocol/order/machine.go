@@ -1,0 +1,211 @@
+package order
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/order/account"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// reviewEvery is how often the machine looks at all that is waiting.
+const reviewEvery = 250 * time.Millisecond
+
+// Storage has the orders of all earlier [Ready] values.
+type Storage interface {
+	// Order returns the newest version of an order, or [ErrUnknown].
+	Order(id mtc.Hash) (*Order, error)
+}
+
+// A Log has the published windows. Its methods are those of logstore.Store.
+type Log interface {
+	Latest() *window.Signed
+	Window(n uint64) (*window.Signed, error)
+	Signers(batch uint64) policy.Set
+}
+
+// NextBatch returns the number of the first batch that is not published.
+func NextBatch(log Log) uint64 {
+	if newest := log.Latest(); newest != nil {
+		return newest.Number + 1
+	}
+	return 0
+}
+
+// Config is what a Machine works with. It only reads through the interfaces.
+type Config struct {
+	Policy *policy.Policy
+	Self   int
+	// Secret is known to this operator alone, and does not change when its disk is lost.
+	Secret [32]byte
+
+	Storage Storage
+	Log     Log
+	// Accounts must return errors until it has recovered.
+	Accounts account.Records
+}
+
+// Ready is what the machine wants done. Orders must be on disk before the rest is
+// acted on, and before the next call of [Machine.Ready].
+type Ready struct {
+	Orders []*Order
+
+	Send []Addressed
+	// Checks are challenges to try. The result of each goes to [Machine.Checked].
+	Checks []Check
+	// Verdicts answer calls of [Machine.Judge].
+	Verdicts []Verdict
+	// Concluded are the challenges on which this front door has just decided.
+	Concluded []Conclusion
+	// Sought answer calls of [Machine.Seek].
+	Sought []Sought
+	// Audits ask who has given a verdict. Each answer goes to [Machine.Audited].
+	Audits []Audit
+
+	// Wait is the longest time until the next Tick.
+	Wait time.Duration
+	// Err is the first failure to read an order. Its event was dropped or refused.
+	Err error
+}
+
+// Addressed is a message for one peer. Delivery is best effort.
+type Addressed struct {
+	To      int
+	Message Message
+}
+
+// A Machine is one operator's part in ACME orders. It is for one goroutine at a time.
+type Machine struct {
+	Config
+	clock    time.Time     // may be wrong, and may jump
+	now      time.Duration // does neither
+	reviewed time.Duration
+	anchors  [8]anchor // by n, modulo the length; they save reading a window for each order
+
+	out Ready
+	// changed has the orders in out.Orders, and writing those of the last Ready.
+	changed, writing map[mtc.Hash]*Order
+
+	door    door
+	pace    pace
+	checker checker
+	seeks   []*seek
+}
+
+// New returns a machine that has just started. unfinished are the stored orders
+// of this front door that have a challenge in progress.
+func New(c Config, unfinished []*Order) *Machine {
+	m := &Machine{
+		Config: c, changed: map[mtc.Hash]*Order{},
+		door:    door{byID: map[AuthzID]*inquiry{}, byOwner: map[string]int{}},
+		checker: checker{trying: map[AuthzID]*attempt{}},
+	}
+	for _, o := range unfinished {
+		for name, authz := range o.Authzs {
+			if authz.State == Processing {
+				m.door.open(m.newInquiry(o, name))
+			}
+		}
+	}
+	return m
+}
+
+// Tick gives the time, by the operator's clock and since the machine was made.
+// It comes before any other event.
+func (m *Machine) Tick(clock time.Time, uptime time.Duration) {
+	m.clock, m.now = clock, uptime
+	if uptime-m.reviewed < reviewEvery {
+		return
+	}
+	m.reviewed = uptime
+	m.reviewChecker()
+	m.reviewPace()
+	m.reviewInquiries()
+	m.reviewSeeks()
+}
+
+// Receive takes a message from a peer.
+func (m *Machine) Receive(from int, message Message) {
+	switch message := message.(type) {
+	case Ask:
+		m.consider(from, message)
+	case Answer:
+		m.hear(from, message)
+	case Ping:
+		m.send(from, Pong{})
+	case Pong:
+		m.pong(from)
+	case Seek:
+		m.answerSeek(from, message.Order)
+	case Found:
+		m.weigh(from, message)
+	}
+}
+
+// Ready returns what the events since the last call have led to.
+func (m *Machine) Ready() Ready {
+	out := m.out
+	out.Wait = m.Policy.Period
+	if len(m.door.inquiries)+len(m.pace.audits)+len(m.checker.putOff)+len(m.seeks) > 0 {
+		out.Wait = m.reviewed + reviewEvery - m.now
+	}
+	m.out, m.writing, m.changed = Ready{}, m.changed, make(map[mtc.Hash]*Order, len(m.changed))
+	return out
+}
+
+// send delivers a message to this operator at once.
+func (m *Machine) send(to int, message Message) {
+	if to == m.Self {
+		m.Receive(to, message)
+		return
+	}
+	m.out.Send = append(m.out.Send, Addressed{to, message})
+}
+
+// order returns the newest version of an order, which the caller must not change.
+func (m *Machine) order(id mtc.Hash) (*Order, error) {
+	if o := cmp.Or(m.changed[id], m.writing[id]); o != nil {
+		return o, nil
+	}
+	o, err := m.Storage.Order(id)
+	if !errors.Is(err, ErrUnknown) {
+		m.out.Err = cmp.Or(m.out.Err, err)
+	}
+	return o, err
+}
+
+// orderOrNew is order for one that need not exist yet.
+func (m *Machine) orderOrNew(id mtc.Hash, t Terms) (*Order, error) {
+	o, err := m.order(id)
+	if errors.Is(err, ErrUnknown) {
+		return &Order{ID: id, Terms: t, Results: make([]Result, len(t.Names))}, nil
+	}
+	return o, err
+}
+
+// edit returns the version of an order that the next Ready will store.
+func (m *Machine) edit(o *Order) *Order {
+	if next := m.changed[o.ID]; next != nil {
+		return next
+	}
+	next := o.clone()
+	m.changed[o.ID], m.out.Orders = next, append(m.out.Orders, next)
+	return next
+}
+
+// accountOf returns the account that a key has, or had.
+func (m *Machine) accountOf(key []byte) (account.Account, error) {
+	thumbprint, err := request.Thumbprint(key)
+	if err != nil {
+		return account.Account{}, err
+	}
+	a, err := account.ByKey(m.Accounts, thumbprint)
+	if err != nil {
+		return a, errBehind
+	}
+	return a, nil
+}

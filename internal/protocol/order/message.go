@@ -1,0 +1,122 @@
+package order
+
+import (
+	"fmt"
+
+	"github.com/lantern-trust/lantern/internal/protocol/wire"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// A Message goes from one operator to another, over a link that says who sent it.
+type Message interface{ Write(*wire.Writer) }
+
+// An Ask is a front door's request that a challenge be tried.
+type Ask struct {
+	Terms  Terms
+	Name   int
+	Method request.Method
+}
+
+// An Answer is what a checker found, or that it cannot tell.
+type Answer struct {
+	Authz   AuthzID
+	Tried   bool
+	Verdict request.Verdict
+	Pass    Pass // zero unless the challenge passed
+}
+
+// A Ping asks for a [Pong], which shows a front door that a checker is there.
+type Ping struct{}
+
+// A Pong answers a [Ping].
+type Pong struct{}
+
+// A Seek asks whether an order was finalized.
+type Seek struct{ Order mtc.Hash }
+
+// Found answers a Seek. If the peer knows of no such thing, all but Order is zero.
+type Found struct {
+	Order   mtc.Hash
+	Terms   Terms
+	KeyHash mtc.Hash
+}
+
+const (
+	kindAsk = 1 + iota
+	kindAnswer
+	kindPing
+	kindPong
+	kindSeek
+	kindFound
+)
+
+func (a Ask) Write(w *wire.Writer) {
+	w.U8(kindAsk)
+	a.Terms.write(w)
+	w.U8(a.Name)
+	w.U8(int(a.Method))
+}
+
+func (a Answer) Write(w *wire.Writer) {
+	w.U8(kindAnswer)
+	w.Hash(a.Authz.Order)
+	w.U8(a.Authz.Name)
+	w.Bool(a.Tried)
+	writeVerdict(w, a.Verdict)
+	w.Raw(a.Pass[:])
+}
+
+func (Ping) Write(w *wire.Writer) { w.U8(kindPing) }
+func (Pong) Write(w *wire.Writer) { w.U8(kindPong) }
+
+func (s Seek) Write(w *wire.Writer) {
+	w.U8(kindSeek)
+	w.Hash(s.Order)
+}
+
+func (f Found) Write(w *wire.Writer) {
+	w.U8(kindFound)
+	w.Hash(f.Order)
+	f.Terms.write(w)
+	w.Hash(f.KeyHash)
+}
+
+// Parse decodes messages that were written one after another.
+func Parse(packet []byte) ([]Message, error) {
+	var messages []Message
+	r := wire.NewReader(packet)
+	for r.More() {
+		messages = append(messages, readMessage(r))
+	}
+	if err := r.Done(); err != nil {
+		return nil, fmt.Errorf("a message about orders: %w", err)
+	}
+	return messages, nil
+}
+
+func readMessage(r *wire.Reader) Message {
+	switch kind := r.U8(); kind {
+	case kindAsk:
+		a := Ask{readTerms(r), r.U8(), request.Method(r.U8())}
+		if a.Name >= len(a.Terms.Names) || a.Method < request.HTTP01 || a.Method > request.TLSALPN01 {
+			r.Fail("no such challenge")
+		}
+		return a
+	case kindAnswer:
+		a := Answer{Authz: AuthzID{r.Hash(), r.U8()}, Tried: r.Bool(), Verdict: readVerdict(r)}
+		copy(a.Pass[:], r.Raw(passSize))
+		return a
+	case kindPing:
+		return Ping{}
+	case kindPong:
+		return Pong{}
+	case kindSeek:
+		return Seek{r.Hash()}
+	case kindFound:
+		return Found{r.Hash(), readTerms(r), r.Hash()}
+	default:
+		r.Fail("unknown kind %d", kind)
+		return nil
+	}
+}

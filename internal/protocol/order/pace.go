@@ -1,0 +1,159 @@
+package order
+
+import (
+	"time"
+
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// Whom a front door waits for beyond the fifth pass.
+//
+// It waits in full for an operator that is usually prompt, since an honest one can
+// lose a packet. It does not wait at all for one that is silent, or has been late for
+// a while, or every order would be as slow as the slowest operator. That bets on the
+// five that have passed. So the door audits each of its orders, and an operator
+// that passed one and then gave no verdict, or that has not signed a batch, is
+// doubted. While fewer than five of the passes are beyond doubt, it waits for all.
+
+const (
+	// An answer is late if it is grace behind the fifth pass, and as long again as
+	// that pass took.
+	grace = time.Second
+	// An operator is late once over half of its recent answers have been, for lateFor,
+	// and until under a quarter are. Each answer has this weight in that average.
+	lateFor    = 2 * time.Second
+	lateWeight = 1.0 / 8
+
+	// An operator is silent once a ping has had no answer for silentFor.
+	pingEvery = 500 * time.Millisecond
+	silentFor = 2 * time.Second
+
+	// auditAfter is the time that an operator has to give its verdict.
+	auditAfter = 5 * time.Second
+	// A doubt lasts firstDoubt, since an honest operator can crash between its pass
+	// and its verdict. One that is doubted again within longestDoubt of the end of the
+	// last is doubted four times as long.
+	firstDoubt   = time.Minute
+	longestDoubt = 24 * time.Hour
+)
+
+// An Audit asks who has said yes to one of this front door's orders.
+type Audit struct {
+	Request request.ID
+	Passed  policy.Set // the operators that passed all of its names
+	due     time.Duration
+}
+
+// pace is what a front door has seen of the operators since it started.
+type pace struct {
+	operators [policy.MaxOperator + 1]conduct
+	// These are worked out at each review.
+	late, silent, doubted policy.Set
+
+	nextPing time.Duration
+	audits   []Audit // in order of due
+}
+
+type conduct struct {
+	lateShare float64
+	lateSince time.Duration // when lateShare passed a half; zero if it is not late
+
+	pinged   bool // and has not answered
+	pingedAt time.Duration
+
+	doubtedUntil, doubtedFor time.Duration
+}
+
+// awaited returns the operators to wait for, given those that have passed a challenge.
+func (m *Machine) awaited(passed policy.Set) policy.Set {
+	p := &m.pace
+	if passed.Len() >= m.Policy.Quorum && (passed&^p.doubted).Len() < m.Policy.Quorum {
+		return m.Policy.Members()
+	}
+	return m.Policy.Members() &^ (p.late | p.silent)
+}
+
+// Pace returns the operators that this front door does not wait for, and those whose
+// passes it does not count on.
+func (m *Machine) Pace() (lateOrSilent, doubted policy.Set) {
+	return m.pace.late | m.pace.silent, m.pace.doubted
+}
+
+func (m *Machine) ping() {
+	if m.now < m.pace.nextPing {
+		return
+	}
+	m.pace.nextPing = m.now + pingEvery
+	for operator := range m.Policy.Members().All() {
+		if c := &m.pace.operators[operator]; !c.pinged {
+			c.pinged, c.pingedAt = true, m.now
+		}
+		m.send(operator, Ping{})
+	}
+}
+
+func (m *Machine) pong(from int) {
+	m.pace.operators[from].pinged = false
+	m.pace.silent &^= policy.Set(0).With(from)
+}
+
+// score takes the operators that answered a challenge in time.
+func (m *Machine) score(prompt policy.Set) {
+	for operator := range m.Policy.Members().All() {
+		c := &m.pace.operators[operator]
+		c.lateShare *= 1 - lateWeight
+		if !prompt.Has(operator) {
+			c.lateShare += lateWeight
+		}
+		if c.lateShare > 0.5 && c.lateSince == 0 {
+			c.lateSince = m.now
+		} else if c.lateShare < 0.25 {
+			c.lateSince = 0
+		}
+	}
+}
+
+func (m *Machine) planAudit(o *Order) {
+	passed := m.Policy.Members() &^ (o.Failed | o.Missed)
+	m.pace.audits = append(m.pace.audits, Audit{o.RequestID(m.Policy), passed, m.now + auditAfter})
+}
+
+// Audited answers an [Audit] with the operators whose yes is known. An order that
+// has been issued is left out: a yes may have missed its batch in all honesty.
+func (m *Machine) Audited(a Audit, yes policy.Set) {
+	for operator := range (a.Passed &^ yes).All() {
+		c := &m.pace.operators[operator]
+		switch {
+		case c.doubtedFor == 0 || m.now > c.doubtedUntil+longestDoubt:
+			c.doubtedFor = firstDoubt
+		case m.now > c.doubtedUntil:
+			c.doubtedFor = min(4*c.doubtedFor, longestDoubt)
+		}
+		c.doubtedUntil = m.now + c.doubtedFor
+	}
+}
+
+func (m *Machine) reviewPace() {
+	p := &m.pace
+	for len(p.audits) > 0 && p.audits[0].due <= m.now {
+		m.out.Audits, p.audits = append(m.out.Audits, p.audits[0]), p.audits[1:]
+	}
+	p.late, p.silent, p.doubted = 0, 0, 0
+	// Signatures on the newest batch may still be on their way.
+	if next := NextBatch(m.Log); next >= 2 {
+		p.doubted = m.Policy.Members() &^ m.Log.Signers(next-2)
+	}
+	for operator := range m.Policy.Members().All() {
+		c := &p.operators[operator]
+		if c.lateSince != 0 && m.now-c.lateSince >= lateFor {
+			p.late = p.late.With(operator)
+		}
+		if c.pinged && m.now-c.pingedAt >= silentFor {
+			p.silent = p.silent.With(operator)
+		}
+		if m.now < c.doubtedUntil {
+			p.doubted = p.doubted.With(operator)
+		}
+	}
+}

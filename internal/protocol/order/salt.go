@@ -1,0 +1,92 @@
+package order
+
+import (
+	"errors"
+
+	"github.com/lantern-trust/lantern/internal/protocol/wire"
+	"github.com/lantern-trust/lantern/mtc"
+)
+
+// An order's salt is
+//
+//	n(8) hash(32) random(16) door(1)
+//
+// where hash is that of window n-1, or zero if n is, and the order's batch
+// is at most n+1. Nobody knows a window's hash before it is decided, so the
+// order is no older than that window. A batch number alone would let a front
+// door have an owner answer and sign an order that is dated years ahead, and
+// use it when the domain has been sold.
+//
+// Only the front door that the salt names may ask for the order's challenges.
+// Each has one try, and any other operator could spend it before the response is
+// up. The first release's orders name no front door.
+
+// Random is the part of a salt that makes an order differ from every other.
+type Random [16]byte
+
+var (
+	errStaleAnchor = errors.New("the order names no recent window")
+	errWrongAnchor = errors.New("the order names a window that was never published")
+	errOtherDoor   = errors.New("the order is another front door's")
+	// errBehind is this operator's shortcoming, and says nothing of the order.
+	errBehind = errors.New("this operator is catching up")
+)
+
+type anchor struct {
+	n    uint64
+	hash mtc.Hash
+}
+
+// newSalt returns the batch and the salt of a new order. Neither depends on this
+// operator's clock. The salt names the window before the newest, which every
+// working operator has by now.
+func (m *Machine) newSalt(random Random) (batch uint64, salt wire.Writer) {
+	var at anchor
+	if newest := m.Log.Latest(); newest != nil {
+		at, batch = anchor{newest.Number, newest.Previous}, newest.Number+1
+	}
+	salt.U64(at.n)
+	salt.Hash(at.hash)
+	salt.Raw(random[:])
+	salt.U8(m.Self)
+	return batch, salt
+}
+
+// checkSalt reports whether an order is door's, and can have been made no earlier than it says.
+func (m *Machine) checkSalt(door int, t *Terms) error {
+	r := wire.NewReader(t.Salt)
+	claimed := anchor{r.Batch(), r.Hash()}
+	r.Raw(len(Random{}))
+	if r.More() && r.U8() != door {
+		return errOtherDoor
+	}
+	if r.Done() != nil || t.Batch > claimed.n+1 {
+		return errStaleAnchor
+	}
+	hash, ok := m.hashBefore(claimed.n)
+	switch {
+	case !ok:
+		return errBehind
+	case hash != claimed.hash:
+		return errWrongAnchor
+	}
+	return nil
+}
+
+// hashBefore returns the hash of window n-1. An operator that has just
+// recovered may have only window n.
+func (m *Machine) hashBefore(n uint64) (mtc.Hash, bool) {
+	if n == 0 {
+		return mtc.Hash{}, true
+	}
+	known := &m.anchors[n%uint64(len(m.anchors))]
+	if known.n == n {
+		return known.hash, true
+	}
+	if w, err := m.Log.Window(n); err == nil {
+		*known = anchor{n, w.Previous}
+	} else if w, err := m.Log.Window(n - 1); err == nil {
+		*known = anchor{n, w.Hash()}
+	}
+	return known.hash, known.n == n
+}

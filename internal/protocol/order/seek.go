@@ -1,0 +1,114 @@
+package order
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// An operator learns of a finalized order when it is asked for its verdict.
+// One that was away then, or is back from an old or empty disk, asks its peers
+// when the owner turns up.
+//
+// A quorum holds an acknowledged order, so f+1 honest operators have judged it and
+// know its key. That many peers must agree before the key is believed, and 2f must
+// deny it before the order is called not finalized.
+
+const (
+	// seekSettles is how long a denial may be due to a verdict that is on its way.
+	seekSettles = time.Second
+	// seekWithin outlasts a recovery, and not the patience of a client.
+	seekWithin = 10 * time.Second
+)
+
+// ErrUnsure means that too few peers have said whether an order was finalized.
+var ErrUnsure = errors.New("this operator cannot tell yet whether the order was finalized")
+
+// Sought is the end of a search. Err is nil if the order is now stored as finalized,
+// and otherwise [ErrUnknown] or [ErrUnsure].
+type Sought struct {
+	Order mtc.Hash
+	Err   error
+}
+
+type seek struct {
+	order  mtc.Hash
+	began  time.Duration
+	denied policy.Set
+	claims map[mtc.Hash]policy.Set // by the key's hash
+	heard  policy.Set              // those in claims
+}
+
+// Seek asks the other operators whether an order was finalized. A [Sought] follows.
+func (m *Machine) Seek(id mtc.Hash) {
+	if m.seekOf(id) < 0 {
+		s := &seek{order: id, began: m.now, claims: map[mtc.Hash]policy.Set{}}
+		m.seeks = append(m.seeks, s)
+		m.askPeers(s)
+	}
+}
+
+func (m *Machine) seekOf(id mtc.Hash) int {
+	return slices.IndexFunc(m.seeks, func(s *seek) bool { return s.order == id })
+}
+
+func (m *Machine) askPeers(s *seek) {
+	for peer := range (m.Policy.Members() &^ s.heard.With(m.Self)).All() {
+		m.send(peer, Seek{s.order})
+	}
+}
+
+func (m *Machine) answerSeek(from int, id mtc.Hash) {
+	switch o, err := m.order(id); {
+	case err == nil && o.IsFinalized():
+		m.send(from, Found{id, o.Terms, o.KeyHash})
+	case len(m.checker.putOff) > 0: // it may be among those
+	case err == nil || errors.Is(err, ErrUnknown):
+		m.send(from, Found{Order: id})
+	}
+}
+
+func (m *Machine) weigh(from int, f Found) {
+	i := m.seekOf(f.Order)
+	if i < 0 || m.seeks[i].heard.Has(from) {
+		return
+	}
+	s := m.seeks[i]
+	if f.KeyHash == (mtc.Hash{}) || f.Terms.Hash(m.Policy) != f.Order {
+		s.denied = s.denied.With(from)
+		if s.denied.Len() == len(m.Policy.Operators)-1 {
+			m.endSeek(i, ErrUnknown)
+		}
+		return
+	}
+	s.heard, s.claims[f.KeyHash] = s.heard.With(from), s.claims[f.KeyHash].With(from)
+	s.denied &^= s.heard
+	if s.claims[f.KeyHash].Len() <= m.Policy.Faults() {
+		return
+	}
+	if o, err := m.orderOrNew(f.Order, f.Terms); err == nil {
+		_ = m.finalize(o, f.KeyHash, o.Batch) // if it has just got another key here, that stands
+		m.endSeek(i, nil)
+	}
+}
+
+func (m *Machine) endSeek(i int, err error) {
+	m.out.Sought = append(m.out.Sought, Sought{m.seeks[i].order, err})
+	m.seeks = slices.Delete(m.seeks, i, i+1)
+}
+
+func (m *Machine) reviewSeeks() {
+	for i := len(m.seeks) - 1; i >= 0; i-- {
+		switch s := m.seeks[i]; {
+		case m.now-s.began >= seekSettles && s.denied.Len() >= m.Policy.Quorum-1:
+			m.endSeek(i, ErrUnknown)
+		case m.now-s.began >= seekWithin:
+			m.endSeek(i, ErrUnsure)
+		default:
+			m.askPeers(s)
+		}
+	}
+}

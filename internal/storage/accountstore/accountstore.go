@@ -1,0 +1,187 @@
+// Package accountstore keeps one operator's copy of the ACME accounts. There may
+// be tens of millions, and they rarely change, so they are in a B-tree on disk.
+//
+// bbolt trusts its file: it has no checksums, and panics or faults on a bad page.
+// So every value here carries a checksum, every access is guarded, and [Open] reads
+// the whole file. Damage is then [ErrDamaged], and never an account that is missing.
+package accountstore
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+
+	"go.etcd.io/bbolt"
+
+	"github.com/lantern-trust/lantern/internal/protocol/order/account"
+	"github.com/lantern-trust/lantern/internal/protocol/wire"
+	"github.com/lantern-trust/lantern/internal/storage/disk"
+)
+
+// FileName is the name of the store in its folder.
+const FileName = "accounts.db"
+
+// The tables. Each value follows the checksum of its key and itself.
+const (
+	recordTable  = "records" // thumbprint: record
+	cursorTable  = "cursors" // peer(1) feed(1): change(8) life(8)
+	endingsTable = "endings" // change(8): life(8) thumbprint
+	keysTable    = "keys"    // the same
+)
+
+func tables() []string { return []string{recordTable, cursorTable, endingsTable, keysTable} }
+
+func tableOf(feed account.Feed) string {
+	return [...]string{account.Endings: endingsTable, account.Keys: keysTable}[feed]
+}
+
+// A Store is an [account.Storage]. One goroutine may write to it while any number read.
+type Store struct {
+	*file
+	life uint64
+}
+
+// Open opens the store in a folder. It creates the file if there is none, and
+// converts one of the first release. If the error is [ErrDamaged], see [SetAside].
+func Open(d disk.Disk, dir string) (*Store, error) {
+	path := filepath.Join(dir, FileName)
+	_, err := os.Stat(path)
+	if errors.Is(err, os.ErrNotExist) {
+		err = create(d, path, func(*Store) error { return nil })
+	} else if err == nil {
+		err = d.SyncDir(dir) // in case create was cut short
+	}
+	if err != nil {
+		return nil, fmt.Errorf("creating %s: %w", path, err)
+	}
+	f, err := openFile(path, false)
+	if err != nil {
+		return nil, err
+	}
+	if f.isReleased() {
+		if err := errors.Join(convert(d, f), f.Close()); err != nil {
+			return nil, fmt.Errorf("converting %s: %w", path, err)
+		}
+		return Open(d, dir)
+	}
+	if err := f.Scrub(); err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return &Store{f, rand.Uint64()}, nil
+}
+
+// create makes the file under another name, since bbolt can never again open
+// one whose first write was cut short.
+func create(d disk.Disk, path string, fill func(*Store) error) error {
+	temp := filepath.Join(filepath.Dir(path), disk.TempPrefix+filepath.Base(path))
+	if err := os.RemoveAll(temp); err != nil {
+		return err
+	}
+	f, err := openFile(temp, false)
+	if err != nil {
+		return err
+	}
+	f.db.NoSync = true
+	err = f.update(func(tx *bbolt.Tx) error {
+		for _, name := range tables() {
+			if _, err := tx.CreateBucket([]byte(name)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err == nil {
+		err = fill(&Store{f, rand.Uint64()})
+	}
+	if err := errors.Join(err, f.Close()); err != nil {
+		return err
+	}
+	made, err := d.Open(temp, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.Install(made, path), made.Close())
+}
+
+// Record implements [account.Records].
+func (s *Store) Record(id string) (r account.Record, err error) {
+	err = s.view(func(tx *bbolt.Tx) error {
+		r = readRecord(tx, id)
+		return nil
+	})
+	return r, err
+}
+
+func readRecord(tx *bbolt.Tx, id string) account.Record {
+	if value := get(tx, recordTable, []byte(id)); value != nil {
+		return account.ReadRecord(wire.NewReader(value))
+	}
+	return account.Record{ID: id}
+}
+
+// Cursor implements [account.Storage].
+func (s *Store) Cursor(source account.Source) (c account.Cursor, err error) {
+	err = s.view(func(tx *bbolt.Tx) error {
+		r := wire.NewReader(get(tx, cursorTable, sourceKey(source)))
+		c = account.Cursor{Change: r.U64(), Life: r.U64()}
+		return nil
+	})
+	return c, err
+}
+
+func sourceKey(s account.Source) []byte { return []byte{byte(s.Peer), byte(s.Feed)} }
+
+func number(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }
+
+// Changes implements [account.Storage].
+func (s *Store) Changes(feed account.Feed, after account.Cursor) (records []account.Record, at account.Cursor, err error) {
+	err = s.view(func(tx *bbolt.Tx) error {
+		change := func(n uint64) (life uint64, id string) {
+			r := wire.NewReader(get(tx, tableOf(feed), number(n)))
+			return r.U64(), string(r.Raw(account.IDSize))
+		}
+		if life, id := change(after.Change); id != "" && life == after.Life {
+			at = after
+		}
+		for len(records) < account.PageRecords {
+			life, id := change(at.Change + 1)
+			if id == "" {
+				break
+			}
+			records, at = append(records, readRecord(tx, id)), account.Cursor{Change: at.Change + 1, Life: life}
+		}
+		return nil
+	})
+	return records, at, err
+}
+
+// Commit writes and syncs records and cursors, all or none. After an error it may be
+// called again with the same ones.
+func (s *Store) Commit(records []account.Record, cursors map[account.Source]account.Cursor) error {
+	if len(records)+len(cursors) == 0 {
+		return nil
+	}
+	return s.update(func(tx *bbolt.Tx) error {
+		for _, r := range records {
+			var w wire.Writer
+			r.Write(&w)
+			feed := tx.Bucket([]byte(tableOf(r.Feed())))
+			feed.FillPercent = 1 // it only grows at its end
+			change, err := feed.NextSequence()
+			err = errors.Join(err, put(tx, recordTable, []byte(r.ID), w),
+				put(tx, tableOf(r.Feed()), number(change), append(number(s.life), r.ID...)))
+			if err != nil {
+				return err
+			}
+		}
+		for source, c := range cursors {
+			if err := put(tx, cursorTable, sourceKey(source), append(number(c.Change), number(c.Life)...)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}

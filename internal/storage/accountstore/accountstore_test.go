@@ -1,0 +1,154 @@
+package accountstore
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/lantern-trust/lantern/internal/protocol/order/account"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func madeUp(from, to int) (records []account.Record) {
+	for i := from; i < to; i++ {
+		records = append(records, account.Record{ID: fmt.Sprintf("%043d", i*7919%1_000_003), Key: make([]byte, 91), Closed: i%3 == 0})
+	}
+	return records
+}
+
+func folderWith(t *testing.T, file []byte) string {
+	dir := t.TempDir()
+	check(t, os.WriteFile(filepath.Join(dir, FileName), file, 0o600))
+	return dir
+}
+
+func TestFeedStartsAgainForACursorFromAnotherLife(t *testing.T) {
+	dir := t.TempDir()
+	s := must(Open(nil, dir))
+	backup := must(os.ReadFile(s.path))
+	check(t, s.Commit(madeUp(0, 3*account.PageRecords+3), nil))
+	first, at, _ := s.Changes(account.Endings, account.Cursor{})
+	second, end, _ := s.Changes(account.Endings, at)
+	if none, still, _ := s.Changes(account.Endings, end); len(first) != account.PageRecords || len(second) != 1 || none != nil || still != end {
+		t.Errorf("pages of %d, %d and %d", len(first), len(second), len(none))
+	}
+	check(t, s.Close())
+
+	s = must(Open(nil, folderWith(t, backup)))
+	defer s.Close()
+	others := madeUp(3000, 4200)
+	check(t, s.Commit(others, nil))
+	if page, _, _ := s.Changes(account.Endings, end); page[0].ID != others[0].ID {
+		t.Error("after an old disk, a peer would miss the changes whose numbers were used again")
+	}
+}
+
+// damaged returns a file with each of its sectors zeroed, and cut short there.
+func damaged(file []byte) map[string][]byte {
+	const sector = 512
+	all := map[string][]byte{"all zeros": make([]byte, len(file))}
+	for at := 0; at < len(file); at += sector {
+		if zeroed := slices.Concat(file[:at], make([]byte, sector), file[at+sector:]); !slices.Equal(zeroed, file) {
+			all[fmt.Sprint("zeros at ", at)] = zeroed
+		}
+		if at%(8*sector) <= sector {
+			all[fmt.Sprint("cut at ", at)] = file[:at]
+		}
+	}
+	return all
+}
+
+func TestDamageIsNeverTakenForAbsence(t *testing.T) {
+	s, records := must(Open(nil, t.TempDir())), madeUp(0, 120)
+	check(t, s.Commit(records[:60], nil))
+	check(t, s.Commit(records[60:], map[account.Source]account.Cursor{{Peer: 2}: {Change: 1, Life: 2}}))
+	check(t, s.Close())
+	for what, file := range damaged(must(os.ReadFile(s.path))) {
+		dir := folderWith(t, file)
+		seen := Check(dir)
+		s, err := Open(nil, dir)
+		if errors.Is(err, ErrDamaged) != errors.Is(seen, ErrDamaged) {
+			t.Errorf("%s: Check says %v, and Open says %v", what, seen, err)
+		}
+		if errors.Is(err, ErrDamaged) {
+			continue
+		}
+		check(t, err)
+		for _, want := range records {
+			if got, err := s.Record(want.ID); err != nil || !reflect.DeepEqual(got, want) {
+				t.Fatalf("%s: no damage was named, and a record is %+v, %v", what, got, err)
+			}
+		}
+		check(t, s.Close())
+	}
+}
+
+// The accounts in testdata/release, which the first release wrote.
+const (
+	releasedOpen      = "4y80ekG1mIE5BqzWeiTyv1tXoo3tqHdYSKbdf6QVupg"
+	releasedClosed    = "uwXkLaTO446whjJJfjwsa9f1ALxBwA76TmKmLF-fXOg"
+	releasedElsewhere = "rTZA7_nIT0EnHBZCU8eA9Plfr6gB6qCUJtKSFG2EZrw" // deactivated at another front door
+)
+
+func isWhole(s *Store) bool {
+	open, closed, elsewhere := must(s.Record(releasedOpen)), must(s.Record(releasedClosed)), must(s.Record(releasedElsewhere))
+	return open.Key != nil && !open.Closed && slices.Equal(open.Contacts, []string{"mailto:a@a.test"}) && closed.Closed && elsewhere.Closed
+}
+
+func TestReleasedFileIsConverted(t *testing.T) {
+	file := must(os.ReadFile("testdata/release/" + FileName))
+	dir := folderWith(t, file)
+	check(t, Check(dir))
+	for range 2 {
+		s := must(Open(nil, dir))
+		endings, _, _ := s.Changes(account.Endings, account.Cursor{})
+		keys, _, _ := s.Changes(account.Keys, account.Cursor{})
+		if !isWhole(s) || len(endings) != 2 || len(keys) != 1 {
+			t.Errorf("peers are offered %+v and %+v", endings, keys)
+		}
+		check(t, s.Close())
+	}
+
+	for what, file := range damaged(file) {
+		dir := folderWith(t, file)
+		s, err := Open(nil, dir)
+		if errors.Is(err, ErrDamaged) {
+			continue
+		}
+		check(t, err)
+		if !isWhole(s) && Check(dir) == nil {
+			t.Errorf("%s: an account is lost, and no damage is named", what)
+		}
+		check(t, s.Close())
+	}
+}
+
+func BenchmarkOpenAMillion(b *testing.B) {
+	dir := b.TempDir()
+	s := must(Open(nil, dir))
+	for part := range slices.Chunk(madeUp(0, 1_000_000), 20_000) {
+		check(b, s.Commit(part, nil))
+	}
+	check(b, s.Close())
+	for b.Loop() {
+		check(b, must(Open(nil, dir)).Close())
+	}
+	b.ReportMetric(float64(must(os.Stat(s.path)).Size())/1e6, "MB")
+}

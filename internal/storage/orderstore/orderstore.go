@@ -1,0 +1,223 @@
+// Package orderstore keeps one operator's ACME orders in a write-ahead log. Each
+// change writes the whole order, so its newest entry is all that there is to read,
+// and an order that waits for its batch costs only its place in the log's index.
+package orderstore
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/internal/storage/wal"
+	"github.com/lantern-trust/lantern/mtc"
+)
+
+// generation is how many orders are written before the ones that have not changed
+// meanwhile leave the cache.
+const generation = 1 << 12
+
+// The tags of stored versions, which spare a start the reading of nearly all.
+// Their numbers are stored.
+const (
+	foreign uint8 = iota // another front door's
+	placed               // an order's first version, and only that
+	underWay
+	finalized
+)
+
+func tagOf(o *order.Order) uint8 {
+	switch {
+	case !o.IsOwn():
+		return foreign
+	case o.IsFinalized():
+		return finalized
+	case slices.ContainsFunc(o.Authzs, func(a order.Authz) bool { return a.State != order.Pending }):
+		return underWay
+	}
+	return placed
+}
+
+// A Store shows only what is on disk. One goroutine may write to it while any
+// number read.
+type Store struct {
+	fs     wal.FS
+	log    atomic.Pointer[wal.Log]
+	failed bool // the log must be opened again before the next write
+
+	mu            sync.RWMutex
+	recent, older map[mtc.Hash]*order.Order
+	// These have this front door's orders.
+	byOwner    map[string][]listed // oldest first
+	byReplaced map[replacement]listed
+}
+
+type listed struct {
+	id    mtc.Hash
+	batch uint64
+}
+
+type replacement struct{ owner, certificate string }
+
+// Open opens the store in fs. It also returns this front door's orders that are not
+// finalized, in order of ID.
+func Open(fs wal.FS) (*Store, []*order.Order, error) {
+	s := &Store{
+		fs: fs, recent: map[mtc.Hash]*order.Order{},
+		byOwner: map[string][]listed{}, byReplaced: map[replacement]listed{},
+	}
+	open := map[mtc.Hash]bool{}
+	log, err := wal.Open(fs, func(e wal.Entry, load func() ([]byte, error)) error {
+		switch e.Tag {
+		case finalized:
+			delete(open, e.Key)
+		case underWay:
+			open[e.Key] = true
+		case placed:
+			if !open[e.Key] {
+				open[e.Key] = true
+				return s.recall(e.Key, load)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	s.log.Store(log)
+	var unfinalized []*order.Order
+	for _, id := range slices.SortedFunc(maps.Keys(open), func(a, b mtc.Hash) int { return bytes.Compare(a[:], b[:]) }) {
+		o, err := s.Order(id)
+		if err != nil {
+			s.Close()
+			return nil, nil, err
+		}
+		unfinalized = append(unfinalized, o)
+	}
+	return s, unfinalized, nil
+}
+
+func (s *Store) recall(id mtc.Hash, load func() ([]byte, error)) error {
+	data, err := load()
+	if err != nil {
+		return err
+	}
+	o, err := order.Unmarshal(id, data)
+	if err == nil {
+		s.list(o)
+	}
+	return err
+}
+
+func (s *Store) list(o *order.Order) {
+	s.byOwner[o.Owner] = append(s.byOwner[o.Owner], listed{o.ID, o.Batch})
+	if o.Replaces != "" {
+		s.byReplaced[replacement{o.Owner, o.Replaces}] = listed{o.ID, o.Batch}
+	}
+}
+
+// Order returns the newest version of an order, or [order.ErrUnknown].
+func (s *Store) Order(id mtc.Hash) (*order.Order, error) {
+	s.mu.RLock()
+	o, ok := s.recent[id]
+	if !ok {
+		o, ok = s.older[id]
+	}
+	s.mu.RUnlock()
+	if ok {
+		return o, nil
+	}
+	data, err := s.log.Load().Read(id)
+	if errors.Is(err, wal.ErrNotFound) {
+		return nil, order.ErrUnknown
+	} else if err != nil {
+		return nil, err
+	}
+	return order.Unmarshal(id, data)
+}
+
+// Commit writes and syncs orders. After an error it may be called again with the
+// same ones.
+func (s *Store) Commit(orders []*order.Order) error {
+	if len(orders) == 0 {
+		return nil
+	}
+	if s.failed {
+		s.Close()
+		log, err := wal.Open(s.fs, wal.Skip)
+		if err != nil {
+			return err
+		}
+		s.log.Store(log)
+	}
+	entries := make([]wal.Entry, len(orders))
+	for i, o := range orders {
+		entries[i] = wal.Entry{Batch: o.Batch, Key: o.ID, Tag: tagOf(o), Data: o.Marshal()}
+	}
+	err := s.log.Load().Commit(entries)
+	s.failed = err != nil
+	if err != nil {
+		return err
+	}
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i, o := range orders {
+		if len(s.recent) >= generation {
+			s.older, s.recent = s.recent, make(map[mtc.Hash]*order.Order, generation)
+		}
+		s.recent[o.ID] = o
+		if entries[i].Tag == placed {
+			s.list(o)
+		}
+	}
+	return nil
+}
+
+// List returns up to limit of an account's orders at this front door, oldest first,
+// after skipping some.
+func (s *Store) List(owner string, skip, limit int) (ids []mtc.Hash, more bool) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	rest := s.byOwner[owner]
+	rest = rest[min(len(rest), skip):]
+	for _, entry := range rest[:min(len(rest), limit)] {
+		ids = append(ids, entry.id)
+	}
+	return ids, len(rest) > limit
+}
+
+// Replacing returns an account's newest order at this front door that replaces a
+// certificate, or [order.ErrUnknown].
+func (s *Store) Replacing(owner, certificate string) (*order.Order, error) {
+	s.mu.RLock()
+	entry, ok := s.byReplaced[replacement{owner, certificate}]
+	s.mu.RUnlock()
+	if !ok {
+		return nil, order.ErrUnknown
+	}
+	return s.Order(entry.id)
+}
+
+// Prune frees the space of orders made before the given batch. They may still be
+// found for some time. It counts as a write.
+func (s *Store) Prune(below uint64) error {
+	s.mu.Lock()
+	for owner, orders := range s.byOwner {
+		s.byOwner[owner] = slices.DeleteFunc(orders, func(entry listed) bool { return entry.batch < below })
+		if len(s.byOwner[owner]) == 0 {
+			delete(s.byOwner, owner)
+		}
+	}
+	maps.DeleteFunc(s.byReplaced, func(_ replacement, entry listed) bool { return entry.batch < below })
+	s.mu.Unlock()
+	err := s.log.Load().Prune(below)
+	s.failed = s.failed || err != nil
+	return err
+}
+
+// Close closes the store. A write that failed has been reported already.
+func (s *Store) Close() { _ = s.log.Load().Close() }

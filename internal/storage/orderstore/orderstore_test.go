@@ -1,0 +1,95 @@
+package orderstore
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/lantern-trust/lantern/internal/lab/simdisk"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/internal/storage/wal"
+	"github.com/lantern-trust/lantern/mtc"
+)
+
+func open(t *testing.T, fs wal.FS) (*Store, []*order.Order) {
+	t.Helper()
+	s, unfinalized, err := Open(fs)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(s.Close)
+	return s, unfinalized
+}
+
+func placedIn(batch uint64) *order.Order {
+	return &order.Order{
+		ID: mtc.Hash{byte(batch)}, Terms: order.Terms{Batch: batch, Names: []string{"a.test"}}, Owner: "owner", Replaces: "old",
+		Results: make([]order.Result, 1), Authzs: make([]order.Authz, 1),
+	}
+}
+
+func TestFailedCommitShowsNothingAndCanBeRepeated(t *testing.T) {
+	for fails := range 8 {
+		d := simdisk.New(rand.New(rand.NewPCG(uint64(fails), 1)))
+		s, _ := open(t, d)
+		o := placedIn(1)
+		d.Fail(fails, 1)
+		for s.Commit([]*order.Order{o}) != nil {
+			if ids, _ := s.List(o.Owner, 0, 10); len(ids) > 0 {
+				t.Fatal("an order is listed that may not be on disk")
+			}
+		}
+		d.Crash()
+		s, unfinalized := open(t, d)
+		if ids, _ := s.List(o.Owner, 0, 10); len(unfinalized) != 1 || !slices.Equal(ids, []mtc.Hash{o.ID}) {
+			t.Errorf("after a failure at step %d: %d orders, listed as %v", fails, len(unfinalized), ids)
+		}
+	}
+}
+
+func TestPrune(t *testing.T) {
+	fs := wal.Dir(t.TempDir())
+	s, _ := open(t, fs)
+	if err := errors.Join(s.Commit([]*order.Order{placedIn(1)}), s.Commit([]*order.Order{placedIn(2)}), s.Prune(2)); err != nil {
+		t.Fatal(err)
+	}
+	reopened, _ := open(t, fs)
+	for _, s := range []*Store{s, reopened} {
+		ids, _ := s.List("owner", 0, 10)
+		if o, err := s.Replacing("owner", "old"); err != nil || o.Batch != 2 || len(ids) != 1 {
+			t.Errorf("left are %v and %+v, %v", ids, o, err)
+		}
+	}
+}
+
+// The first release wrote testdata/release, as the front door of one account.
+func TestReleasedOrdersAreRead(t *testing.T) {
+	dir := t.TempDir()
+	if err := os.CopyFS(dir, os.DirFS("testdata/release")); err != nil {
+		t.Fatal(err)
+	}
+	s, unfinalized := open(t, wal.Dir(dir))
+	ids, _ := s.List("4y80ekG1mIE5BqzWeiTyv1tXoo3tqHdYSKbdf6QVupg", 0, 10)
+	if len(ids) != 4 || len(unfinalized) != 3 {
+		t.Fatalf("the account has %d orders, and %d are not finalized", len(ids), len(unfinalized))
+	}
+	for i, is := range []func(*order.Order) bool{
+		func(o *order.Order) bool { return o.IsFinalized() && len(o.Receipt) > 0 && o.Results[1].Passed() },
+		func(o *order.Order) bool { return o.IsReady() && len(o.Passes) == 7*len(order.Pass{}) },
+		func(o *order.Order) bool {
+			return bytes.Contains(o.Authzs[0].Problem, []byte("timed out")) && o.Results[0].Failed()
+		},
+		func(o *order.Order) bool { return o.Has(order.Processing) && o.Names[0] == "e.test" },
+	} {
+		o, err := s.Order(ids[i])
+		if err != nil || !is(o) {
+			t.Fatalf("order %d is %+v, %v", i, o, err)
+		}
+		if again, err := order.Unmarshal(o.ID, o.Marshal()); err != nil || !is(again) || again.Owner != o.Owner {
+			t.Errorf("written again, order %d is %+v, %v", i, again, err)
+		}
+	}
+}
