@@ -59,14 +59,15 @@ func (o *Operator) Claim(ctx context.Context, from source.Source, requests []*re
 	errs := make([]error, len(requests))
 	var claims errgroup.Group
 	claims.SetLimit(maxClaims)
-	crowded := o.validator.Crowded()
+	s, err := o.ready()
+	crowded := err == nil && o.validator.Crowded()
 	for i, r := range requests {
 		o.record.Sent(r.ID(o.policy), from)
 		if !crowded {
 			continue
 		}
 		claims.Go(func() error {
-			if wait := o.validator.Claim(ctx, r.Names, r.Method != request.DNS01); wait > 0 {
+			if wait := o.validator.Claim(ctx, r.Names, r.Method != request.DNS01, s.view.Load().Doors); wait > 0 {
 				reason := "the site's host or name servers have more checks waiting than they will take in time"
 				errs[i] = &api.RetryError{Reason: reason, After: min(wait, o.policy.Period/4)}
 				o.counters.submitted(1, nil)

@@ -155,7 +155,7 @@ func (s *session) updateView() {
 	last := now.Outcomes.Last()
 	published := last != old.Outcomes.Last()
 	news := published || now.Recovering != old.Recovering
-	if news || now.Confirmed != old.Confirmed || now.Closed != old.Closed || now.Pressure != old.Pressure {
+	if news || now.Confirmed != old.Confirmed || now.Closed != old.Closed || now.Pressure != old.Pressure || now.Doors != old.Doors {
 		s.view.Store(new(now))
 		s.confirmation.notify()
 	}

@@ -24,9 +24,9 @@ func (v *Validator) Crowded() bool { return v.prompt.lookups.Crowded() || v.prom
 
 // Claim asks whether the hosts and name servers of a request's names will get to
 // them in time, before anything is promised. It returns zero if so, and otherwise
-// how long to wait. Each front door has an equal share of what a host takes, since
-// none knows yet what the others have let in.
-func (v *Validator) Claim(ctx context.Context, names []string, visited bool) (wait time.Duration) {
+// how long to wait. No front door knows yet what the others have let in, so it
+// takes each of its own names to stand for one at each of so many doors.
+func (v *Validator) Claim(ctx context.Context, names []string, visited bool, doors int) (wait time.Duration) {
 	within := time.Duration(claimRoom * float64(v.policy.Period))
 	weights, firsts := make(map[uint64]int, 1), make([]string, 0, 1)
 	for _, name := range names {
@@ -34,7 +34,7 @@ func (v *Validator) Claim(ctx context.Context, names []string, visited bool) (wa
 		if weights[domain] == 0 && len(firsts) < maxClaimed {
 			firsts = append(firsts, strings.TrimPrefix(name, "*."))
 		}
-		weights[domain] += len(v.policy.Operators)
+		weights[domain] += doors
 	}
 	for domain, weight := range weights {
 		if wait = v.prompt.lookups.Claim(domain, weight, within); wait > 0 {
@@ -52,7 +52,7 @@ func (v *Validator) Claim(ctx context.Context, names []string, visited bool) (wa
 	for _, name := range firsts {
 		// A name that cannot be found will cost no host anything.
 		if addresses, failure := v.sites.Locate(s, name, 0); failure == nil {
-			wait = max(wait, v.prompt.visits.Claim(v.hostKey(addresses), len(names)*len(v.policy.Operators)/len(firsts), within))
+			wait = max(wait, v.prompt.visits.Claim(v.hostKey(addresses), len(names)*doors/len(firsts), within))
 		}
 	}
 	return wait

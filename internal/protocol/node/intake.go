@@ -72,6 +72,14 @@ func (in *intake) offered(batch uint64) (cost uint64) {
 	return cost
 }
 
+// doors is Summary.Doors.
+func (in *intake) doors() int {
+	open := in.Policy.OpenBatch(in.clock)
+	own := in.taken[share{in.Self, open}] + in.taken[share{in.Self, open - 1}]
+	all := uint64(len(in.Policy.Operators))
+	return int(min(all, (in.offered(open)+in.offered(open-1)+all)/(own+1)))
+}
+
 func (in *intake) prune() {
 	old := func(s share, _ uint64) bool { return s.batch < in.signer.floor() }
 	maps.DeleteFunc(in.taken, old)

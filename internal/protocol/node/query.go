@@ -26,10 +26,13 @@ type Summary struct {
 	Closed Refusal
 	// Pressure says which requests the front door should keep out.
 	Pressure Pressure
+	// Doors is how many front doors as busy as this one would bring all the requests
+	// that are coming, or the number of operators if that is less.
+	Doors int
 }
 
 func (n *Node) Summary() Summary {
-	return Summary{n.peers.recovering(), n.signer.outcomes, n.signer.newest, n.peers.confirmed, n.intake.closed(), n.intake.pressure()}
+	return Summary{n.peers.recovering(), n.signer.outcomes, n.signer.newest, n.peers.confirmed, n.intake.closed(), n.intake.pressure(), n.intake.doors()}
 }
 
 // Pending returns what the node knows of a request beyond its Outcomes: where it

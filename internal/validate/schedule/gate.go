@@ -5,13 +5,12 @@ import (
 	"time"
 )
 
-// A gate stands before one target. Like a TCP window, its window doubles each
-// round trip while the target keeps up.
+// A gate stands before one target, and lets through what its window and its throttle allow.
 type gate struct {
 	target  uint64
 	running int // tasks in flight
 	working int // those of them that are not lingering
-	window  int
+	window  window
 	waiting queue
 	listed  bool // among the pool's ready gates
 	watched bool // likewise, its watched ones
@@ -27,14 +26,14 @@ type gate struct {
 func (p *Pool) gate(target uint64) *gate {
 	g := p.gates[target]
 	if g == nil {
-		g = &gate{target: target, window: p.limits.Window}
+		g = &gate{target: target, window: window{size: p.limits.Window}}
 		p.gates[target] = g
 	}
 	return g
 }
 
 func (p *Pool) isOpen(g *gate) bool {
-	return g.working < g.window && g.running < p.limits.TargetSlots && g.throttle.open()
+	return g.working < g.window.size && g.running < p.limits.TargetSlots && g.throttle.open()
 }
 
 // enlist gives a gate a turn, if it has room and a queue.
@@ -62,22 +61,17 @@ func (g *gate) enter() {
 	g.throttle.spend()
 }
 
-// linger takes back growth, but no more: on a shared host silence is mostly one
-// tenant's, and its neighbours must not pay for it.
-func (g *gate) linger(least int) {
+func (g *gate) linger(limits *Limits) {
 	g.working--
 	g.taken++
-	g.window = max(least, g.window-1)
+	g.window.shrink(1, limits)
 }
 
-// leave widens the window after an answer, if it is in use.
-func (g *gate) leave(signal Signal, lingered bool, widest int) {
-	if signal == Answered && 2*g.working >= g.window {
-		g.window++
-		if lingered {
-			g.window++ // it was only slow
-		}
-		g.window = min(g.window, widest)
+func (g *gate) leave(signal Signal, took time.Duration, lingered bool, limits *Limits) {
+	if signal == Answered {
+		g.window.answered(took, g.working, limits)
+	} else if signal == NoSignal && !lingered {
+		g.window.shrink(failureCost, limits)
 	}
 	g.running--
 	if signal == Throttled {

@@ -199,7 +199,7 @@ func (p *Pool) finish(w *worker, signal Signal, now time.Time) {
 	w.turn, w.gate = 0, nil
 	p.running--
 	p.tenure.end(w.epoch, now.Sub(w.started))
-	g.leave(signal, w.lingering, p.limits.TargetSlots)
+	g.leave(signal, now.Sub(w.started), w.lingering, &p.limits)
 	switch {
 	case signal == Throttled:
 		p.watch(g)
@@ -215,7 +215,7 @@ func (p *Pool) tick() {
 	for ; len(p.young) > 0 && now.Sub(p.young[0].at) >= p.limits.Linger; p.young = p.young[1:] {
 		if w := p.young[0].worker; w.turn == p.young[0].turn {
 			w.lingering = true
-			w.gate.linger(p.limits.Window)
+			w.gate.linger(&p.limits)
 		}
 	}
 	p.reviewGates(now)

@@ -143,6 +143,39 @@ func TestSlowTargetEarnsItsBoundToo(t *testing.T) {
 	})
 }
 
+// A queueing load is for a server that answers one task at a time, a millisecond each.
+type queueing struct {
+	*load
+	free *time.Time
+}
+
+func (q queueing) Run(context.Context) Signal {
+	var wait time.Duration
+	q.count(func() {
+		q.running++
+		q.peak = max(q.peak, q.running)
+		wait = max(0, time.Until(*q.free)) + time.Millisecond
+		*q.free = time.Now().Add(wait)
+	})
+	time.Sleep(wait)
+	q.count(func() { q.running--; q.done++ })
+	return Answered
+}
+
+func TestWindowStopsGrowingWhenAnswersSlowDown(t *testing.T) {
+	withPool(t, func(t *testing.T, p *Pool) {
+		p.update(func() { p.limits.TargetSlots = 400 })
+		q := queueing{answering(), new(time.Time)}
+		for range 10_000 {
+			p.Add(q, Ticket{})
+		}
+		q.expectDone(t, 10*time.Second, 10_000)
+		if q.peak > 150 {
+			t.Errorf("%d were in flight at once", q.peak)
+		}
+	})
+}
+
 func TestLiveTasksFindASlotInAFullPool(t *testing.T) {
 	withPool(t, func(t *testing.T, p *Pool) {
 		bad, live := silent(), answering()
