@@ -60,35 +60,49 @@ func noteKey(o *policy.Operator) (name string, id, key []byte) {
 	return name, hash[:keyIDSize], key
 }
 
-// VerifyCheckpoint returns the log's size and root, if note is a checkpoint just
-// as [Signed.Checkpoint] writes it, with valid cosignatures from a quorum.
+// VerifyCheckpoint returns the log's size and root, if note is a checkpoint as
+// [Signed.Checkpoint] writes it, with valid cosignatures from a quorum, in any
+// order. As C2SP signed-note requires, it ignores signatures by other keys, such
+// as witnesses', and refuses a bad one by an operator's key.
 func VerifyCheckpoint(p *policy.Policy, note []byte) (size uint64, root mtc.Hash, err error) {
-	const textLines = 4
-	lines := strings.SplitN(string(note), "\n", textLines+len(p.Operators)+1)
-	if len(lines) <= textLines {
-		return 0, root, errors.New("checkpoint is cut short")
+	text, signatures, _ := strings.Cut(string(note), "\n\n")
+	fields := strings.Split(text, "\n")
+	if len(fields) != 3 || !strings.HasSuffix(signatures, "\n") {
+		return 0, root, errors.New("checkpoint is cut short or malformed")
 	}
 	// What fails to parse will differ from its encoding, below.
 	w := new(Window)
-	w.Size, _ = strconv.ParseUint(lines[1], 10, 64)
-	hash, _ := base64.StdEncoding.DecodeString(lines[2])
+	w.Size, _ = strconv.ParseUint(fields[1], 10, 64)
+	hash, _ := base64.StdEncoding.DecodeString(fields[2])
 	copy(w.Root[:], hash)
-
-	valid, signers := w.noteText(p), 0
-	for i := range p.Operators {
-		o := &p.Operators[i]
-		encoded, ok := strings.CutPrefix(lines[textLines+signers], "— "+mtc.NoteName(o.CosignerID)+" ")
-		signature, _ := base64.StdEncoding.DecodeString(encoded)
-		if ok && textLines+signers+1 < len(lines) && len(signature) > keyIDSize && w.cosignedBy(p, o, signature[keyIDSize:]) {
-			valid = appendNoteLine(valid, o, signature[keyIDSize:])
-			signers++
-		}
+	if !bytes.HasPrefix(note, w.noteText(p)) {
+		return 0, root, errors.New("checkpoint is malformed, or of another log")
 	}
-	switch {
-	case !bytes.Equal(valid, note):
-		return 0, root, errors.New("checkpoint is malformed, of another log, or has an invalid cosignature")
-	case signers < p.Quorum:
-		return 0, root, fmt.Errorf("checkpoint has %w: %d, want %d", ErrNoQuorum, signers, p.Quorum)
+
+	operators := map[string]*policy.Operator{} // by name and key ID
+	for i := range p.Operators {
+		name, id, _ := noteKey(&p.Operators[i])
+		operators[name+" "+string(id)] = &p.Operators[i]
+	}
+	var signers policy.Set
+	for line := range strings.Lines(signatures) {
+		rest, marked := strings.CutPrefix(strings.TrimSuffix(line, "\n"), "— ")
+		name, encoded, _ := strings.Cut(rest, " ")
+		signature, err := base64.StdEncoding.DecodeString(encoded)
+		if !marked || name == "" || err != nil || len(signature) <= keyIDSize {
+			return 0, root, errors.New("checkpoint has a malformed signature line")
+		}
+		o := operators[name+" "+string(signature[:keyIDSize])]
+		if o == nil {
+			continue
+		}
+		if !w.cosignedBy(p, o, signature[keyIDSize:]) {
+			return 0, root, fmt.Errorf("operator %d's cosignature on the checkpoint is invalid", o.Number)
+		}
+		signers = signers.With(o.Number)
+	}
+	if signers.Len() < p.Quorum {
+		return 0, root, fmt.Errorf("checkpoint has %w: %d, want %d", ErrNoQuorum, signers.Len(), p.Quorum)
 	}
 	return w.Size, w.Root, nil
 }

@@ -273,3 +273,14 @@ func FuzzEvidence(f *testing.F) {
 		}
 	})
 }
+
+func TestWitnessesMayAlsoSignTheCheckpoint(t *testing.T) {
+	l := logtest.New(t, 5)
+	line := "— witness.example " + strings.Repeat("A", 3240) + "\n" // as long as ML-DSA's
+	mux := http.NewServeMux()
+	mux.Handle("/", l.Handler)
+	mux.HandleFunc(api.PathCheckpoint, func(w http.ResponseWriter, _ *http.Request) {
+		_, _ = w.Write(append(l.Latest().Checkpoint(l.Policy()), strings.Repeat(line, 20)...))
+	})
+	expect(t, l, run(t, l, audit.Options{}, logtest.Serve(t, mux)), audit.OK, "")
+}

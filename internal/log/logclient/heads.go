@@ -97,8 +97,8 @@ func checkWindow(p *policy.Policy, n uint64, data []byte) (*window.Signed, error
 // Checkpoint returns the size of the log that the source's checkpoint vouches
 // for. It must have the root of any of the windows that has that size.
 func (c *Client) Checkpoint(ctx context.Context, windows ...*window.Signed) (uint64, error) {
-	const lineSize = 4 << 10
-	return fetch(ctx, c, api.PathCheckpoint, (1+len(c.policy.Operators))*lineSize, func(note []byte) (uint64, error) {
+	const lineSize, witnesses = 4 << 10, 100
+	return fetch(ctx, c, api.PathCheckpoint, (1+len(c.policy.Operators)+witnesses)*lineSize, func(note []byte) (uint64, error) {
 		size, root, err := window.VerifyCheckpoint(c.policy, note)
 		for _, w := range windows {
 			if err == nil && w.Size == size && w.Root != root {
