@@ -1,11 +1,14 @@
 package operator
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/log/logstore"
+	"github.com/lantern-trust/lantern/internal/operator/archive"
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
@@ -17,29 +20,33 @@ import (
 // call, whose requests mostly share a few parcels.
 type describer struct {
 	*session
+	reader  *archive.Reader
 	parcels map[mtc.Hash][]byte
-}
-
-// settled is an outcome that is not "waiting", with its batch.
-type settled struct {
-	batch uint64
-	tally.Outcome
 }
 
 func (d *describer) describe(f finding) (*api.Status, error) {
 	switch {
 	case f.err != nil:
 		return nil, f.err
+	case f.old:
+		return d.archived(f.id)
 	case f.pending != nil:
 		return d.pending(*f.pending), nil
 	}
-	var found []settled
+	var results []archive.Result
 	for batch, o := range f.history.Find(f.id) {
-		if o.State != tally.Waiting {
-			found = append(found, settled{batch, o})
-		}
+		results = append(results, archive.Result{Batch: batch, Outcome: o})
 	}
-	return d.settled(found, f.history)
+	last := results[len(results)-1]
+	r, err := d.request(last.Outcome)
+	if err != nil {
+		select {
+		case d.queries <- func() { d.node.Retrieve(last.Parcel) }:
+		default: // The owner will ask again.
+		}
+		return nil, errFetching()
+	}
+	return d.settled(r, results, f.history.IsOpen(d.policy, f.id))
 }
 
 // request reads a request back from its parcel.
@@ -83,31 +90,32 @@ func newStatus(state api.State, o tally.Outcome, names []string) *api.Status {
 	return s
 }
 
-// settled describes a request with one outcome, or two if it was entered again.
-func (d *describer) settled(outcomes []settled, history tally.History) (*api.Status, error) {
-	first, last := outcomes[0], outcomes[len(outcomes)-1]
-	r, err := d.request(last.Outcome)
-	if err != nil {
-		select {
-		case d.queries <- func() { d.node.Retrieve(last.Parcel) }:
-		default: // The owner will ask again.
-		}
-		return nil, errFetching()
-	}
+// settled describes a request that is rejected or has entries. While it is open,
+// it may be entered again.
+func (d *describer) settled(r *request.Request, results []archive.Result, open bool) (*api.Status, error) {
+	results = slices.DeleteFunc(results, func(o archive.Result) bool { return o.State == tally.Waiting })
+	first, last := results[0], results[len(results)-1]
 	s := newStatus(api.Included, last.Outcome, r.Names)
-	if s.Batch = &first.batch; first.State == tally.Rejected {
+	s.Batch = &first.Batch
+	if first.State == tally.Rejected {
 		s.State = api.Rejected
 		s.Detail = rejection(len(d.policy.Operators), d.policy.Quorum, first.Finding)
 		return s, nil
 	}
-	for _, o := range outcomes {
-		if err := d.addEntry(s, o, r.Key); err != nil {
+	pruned := false
+	for _, o := range results {
+		switch err := d.addEntry(s, o, r.Key); {
+		case errors.Is(err, logstore.ErrPruned):
+			pruned = true
+		case err != nil:
 			return nil, errFetching()
 		}
 	}
-	s.LastChancePassed = !history.IsOpen(d.policy, last.ID)
+	s.LastChancePassed = !open
 	switch {
 	case s.Certificate != nil:
+	case pruned:
+		s.Detail = "The certificate has expired, and this operator no longer keeps its entry."
 	case s.LastChancePassed:
 		s.Detail = "Too few of the entry's validators have signed its batch. Send a new request."
 	default:
@@ -118,25 +126,26 @@ func (d *describer) settled(outcomes []settled, history tally.History) (*api.Sta
 
 // addEntry adds an entry to a status, with its certificate if that is the first
 // to be usable.
-func (d *describer) addEntry(s *api.Status, o settled, key []byte) error {
-	w, err := d.store.Window(o.batch)
+func (d *describer) addEntry(s *api.Status, o archive.Result, key []byte) error {
+	w, err := d.store.Window(o.Batch)
 	if err != nil {
 		return err
 	}
-	head, _ := w.Batch(o.batch)
-	index, signers := head.Start+o.Entry, d.store.Signers(o.batch)
-	s.Entries = append(s.Entries, api.Entry{Batch: o.batch, Index: index, Validators: o.Yes})
+	head, _ := w.Batch(o.Batch)
+	index, signers := head.Start+o.Entry, d.store.Signers(o.Batch)|w.Signers()
+	s.Entries = append(s.Entries, api.Entry{Batch: o.Batch, Index: index, Validators: o.Yes})
 	if s.Certificate != nil {
 		return nil
 	}
-	if s.MissingSigners = o.Yes &^ signers; (o.Yes & signers).Len() < d.policy.Quorum {
+	if (o.Yes & signers).Len() < d.policy.Quorum {
+		s.MissingSigners = o.Yes &^ signers
 		return nil
 	}
-	entry, head, proof, err := d.store.Prove(o.batch, index)
+	s.MissingSigners = 0
+	entry, head, proof, err := d.store.Prove(o.Batch, index)
 	if err != nil {
 		return err
 	}
-	s.MissingSigners = 0
 	s.Certificate, err = mtc.NewCertificate(entry, key, index, head, proof)
 	return err
 }

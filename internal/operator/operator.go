@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"path/filepath"
 	"sync/atomic"
 	"time"
@@ -23,6 +22,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/log/mirror"
+	"github.com/lantern-trust/lantern/internal/operator/archive"
 	"github.com/lantern-trust/lantern/internal/operator/config"
 	"github.com/lantern-trust/lantern/internal/operator/driver"
 	"github.com/lantern-trust/lantern/internal/operator/peer"
@@ -48,6 +48,7 @@ type Operator struct {
 
 	dir        *datadir.Dir
 	store      *logstore.Store
+	archive    *archive.Archive
 	network    *peer.Network
 	validator  *validate.Validator
 	record     *triage.Record
@@ -106,6 +107,9 @@ func Open(c *config.Config, log *slog.Logger, wrap Parts) (_ *Operator, err erro
 	if o.network, err = peer.New(p, id.Number, id.Keys.Peer, c.PeerAddresses(), log); err != nil {
 		return nil, err
 	}
+	if err = o.openArchive(wrap); err != nil {
+		return nil, err
+	}
 	if o.validator, err = validate.New(p, c.Validation, wrap.Disk, o.dir.Observations, log); err != nil {
 		return nil, err
 	}
@@ -131,10 +135,11 @@ func (o *Operator) Run(ctx context.Context) (err error) {
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return o.runNode(ctx) })
 	g.Go(func() error {
-		return o.network.Run(ctx, peers, o.parts.inbox, o.monitor.Guard("peer", http.NotFoundHandler()))
+		return o.network.Run(ctx, peers, o.parts.inbox, o.monitor.Guard("peer", o.peerCalls()))
 	})
 	g.Go(func() error { return o.validator.Run(ctx) })
 	g.Go(func() error { return o.acme.Run(ctx) })
+	g.Go(func() error { return o.archive.Run(ctx) })
 	g.Go(func() error { return o.evidence.run(ctx) })
 	g.Go(func() error { return o.servePublicAndACME(ctx) })
 	g.Go(func() error { return o.serveAdmin(ctx) })

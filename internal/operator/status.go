@@ -73,6 +73,7 @@ type lookup struct {
 // long names is not.
 type finding struct {
 	id      request.ID
+	old     bool          // only the archive has all the lists that could have it
 	history tally.History // if it has settled the request
 	pending *tally.Outcome
 	err     error
@@ -121,10 +122,6 @@ func (l *lookup) find(ctx context.Context, left []int) (_ []int, barrier uint64,
 		o, isPending := pending[i]
 		switch {
 		case l.findSettled(history, i):
-		case len(history) > 0 && l.ids[i].Batch() < history[0].Batch:
-			// A list that is gone may have settled the request, whatever the lanes
-			// say of a copy that came later.
-			l.findings[i].err = api.ErrExpired
 		case isPending:
 			l.findings[i].pending = &o
 		default:
@@ -153,10 +150,11 @@ func (l *lookup) inTurns(ctx context.Context, left []int, answer func(i int) boo
 	return rest, nil
 }
 
-// findSettled reports whether a list has settled an ID.
+// findSettled reports whether the lists have the last word on an ID. For an old
+// request they do, whatever the lanes say of a copy that came later.
 func (l *lookup) findSettled(history tally.History, i int) bool {
-	if history.Halves(l.ids[i]) {
-		l.findings[i].err = api.ErrExpired
+	if len(history) > 0 && l.ids[i].Batch() < history[0].Batch {
+		l.findings[i] = finding{id: l.ids[i], old: true}
 		return true
 	}
 	for _, o := range history.Find(l.ids[i]) {
@@ -177,7 +175,8 @@ func (l *lookup) describeSome(ctx context.Context, findings []finding) (turn []d
 		return []described{{err: errCancelled()}}
 	}
 	defer l.lookups.Release(1)
-	d := describer{session: l.session}
+	d := describer{session: l.session, reader: l.archive.NewReader()}
+	defer d.reader.Close()
 	for size := 0; len(turn) < min(len(findings), lookupTurn) && size < turnBytes; {
 		status, err := d.describe(findings[len(turn)])
 		turn = append(turn, described{status, err})

@@ -24,8 +24,10 @@ type world struct{ *session }
 func (w world) Commit(entries []wal.Entry) error   { return w.wal.Commit(entries) }
 func (w world) Stage(entries []wal.Entry) error    { return w.wal.Stage(entries) }
 func (w world) Read(name mtc.Hash) ([]byte, error) { return w.wal.Read(name) }
-func (w world) Prune(below uint64) error           { return w.wal.Prune(below) }
 func (w world) Keep(proof []byte)                  { w.evidence.keep(proof) }
+
+// Prune spares what has yet to be archived, which a later call drops.
+func (w world) Prune(below uint64) error { return w.wal.Prune(min(below, w.archive.Needs())) }
 
 func (w world) StageBatch(of *window.Window, bundles []bundle.Bundle) error {
 	return w.parts.log.Stage(of, bundles)

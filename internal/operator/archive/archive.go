@@ -1,0 +1,211 @@
+// Package archive keeps the outcome of every request for [Retention] after it is
+// published, on disk, with the request itself less its proof. Those and the log
+// are all that an owner's answer is made from.
+//
+// It works beside the protocol, which never waits for it. It copies each list
+// from the write-ahead log, which is not pruned until it has, and fetches from
+// peers the lists that it missed or that have gone bad. Nothing fetched is taken
+// on trust: a signed window names the list's header, the header names its pages,
+// and a page has each request's ID, which is a hash of the request.
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/lantern-trust/lantern/internal/protocol/tally"
+	"github.com/lantern-trust/lantern/internal/storage/disk"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// Retention is how long an outcome is kept after its publication.
+const Retention = 7 * 24 * time.Hour
+
+// Folder is the archive's name in a data directory.
+const Folder = "outcomes"
+
+var (
+	// ErrNotYet means that a list which may have the outcome is still to be copied.
+	ErrNotYet = errors.New("the outcome list is not here yet")
+	// ErrGone means that the request is too old, or that no operator kept its list.
+	ErrGone = errors.New("the outcome list is no longer kept")
+	// ErrDamaged means that a file is not as it was written.
+	ErrDamaged = errors.New("damaged")
+)
+
+// A Log has the signed windows. It is a *logstore.Store.
+type Log interface {
+	Latest() *window.Signed
+	Window(n uint64) (*window.Signed, error)
+	Changed() <-chan struct{}
+}
+
+// Options are an archive's surroundings.
+type Options struct {
+	Policy *policy.Policy
+	Self   int
+	Dir    string // made if it is missing
+	Disk   disk.Disk
+	Log    Log
+	// Read returns a message from the write-ahead log, as wal.Log.Read does.
+	Read func(name mtc.Hash) ([]byte, error)
+	// Peer returns a client whose calls go to that operator's [Archive.ServeHTTP].
+	Peer   func(operator int) *http.Client
+	Logger *slog.Logger
+}
+
+// An Archive is safe for concurrent use.
+type Archive struct {
+	Options
+	toCopy, toFetch chan struct{} // each wakes its loop
+	serving         *rate.Limiter // of bytes sent to peers
+
+	mu sync.Mutex
+	// The lists from floor to next-1 are held, but for the gaps. Until dated is
+	// set, lists before floor may be owed too.
+	floor, next uint64
+	dated       bool
+	gaps        map[uint64]*gap
+	asked       *uint64 // a gap that an owner is waiting for
+	failure     error   // of the last write
+}
+
+// A gap is a list that is owed and not held.
+type gap struct {
+	damaged bool      // its file is there, and may have good parts
+	lost    bool      // so many peers lack it that nobody has it
+	triedAt time.Time // when it was found to be lost
+}
+
+// Open prepares an archive. It answers once Run has looked at the log.
+func Open(o Options) (*Archive, error) {
+	if err := o.Disk.MakeDir(o.Dir, 0o700); err != nil {
+		return nil, err
+	}
+	files, err := os.ReadDir(o.Dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, f := range files {
+		if strings.HasPrefix(f.Name(), disk.TempPrefix) {
+			_ = os.Remove(filepath.Join(o.Dir, f.Name())) // It does no harm if it stays.
+		}
+	}
+	// A file that was renamed and not synced must not let the write-ahead log go.
+	if err := o.Disk.SyncDir(o.Dir); err != nil {
+		return nil, err
+	}
+	return &Archive{
+		Options: o, gaps: map[uint64]*gap{}, serving: rate.NewLimiter(servingRate, maxSection),
+		toCopy: make(chan struct{}, 1), toFetch: make(chan struct{}, 1),
+	}, nil
+}
+
+func pathOf(dir string, batch uint64) string {
+	return filepath.Join(dir, strconv.FormatUint(batch, 10))
+}
+
+// batchesIn returns the batches that have files in dir.
+func batchesIn(dir string) (batches []uint64, _ error) {
+	files, err := os.ReadDir(dir)
+	for _, f := range files {
+		if n, err := strconv.ParseUint(f.Name(), 10, 64); err == nil {
+			batches = append(batches, n)
+		}
+	}
+	return batches, err
+}
+
+// Needs returns the first batch that the write-ahead log must keep for the archive.
+func (a *Archive) Needs() uint64 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	// A list can name a parcel from the batch before its oldest request's.
+	return a.next - min(a.next, uint64(tally.HistoryLength(a.Policy))+1)
+}
+
+// Missing returns how many lists are still to be fetched.
+func (a *Archive) Missing() (count int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, g := range a.gaps {
+		if !g.lost {
+			count++
+		}
+	}
+	return count
+}
+
+// Err says what is broken, for anyone to read, or returns nil.
+func (a *Archive) Err() error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.failure != nil {
+		return fmt.Errorf("the folder %s cannot be written", Folder)
+	}
+	for n, g := range a.gaps {
+		if g.damaged {
+			return fmt.Errorf("%s is %w, and is being fetched again", pathOf(Folder, n), ErrDamaged)
+		}
+	}
+	return nil
+}
+
+// holds returns nil if list n is held, and otherwise ErrNotYet or ErrGone. It
+// puts a list that is missing at the front of the queue.
+func (a *Archive) holds(n uint64) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	g := a.gaps[n]
+	switch {
+	case n < a.floor && a.dated:
+		return ErrGone
+	case n < a.floor || n >= a.next:
+		wake(a.toCopy)
+		return ErrNotYet
+	case g == nil:
+		return nil
+	}
+	a.asked = &n
+	wake(a.toFetch)
+	if g.lost {
+		return ErrGone
+	}
+	return ErrNotYet
+}
+
+// failedToRead notes an error in reading list n, and returns ErrNotYet if the
+// list will be fetched again.
+func (a *Archive) failedToRead(n uint64, err error) error {
+	missing := errors.Is(err, os.ErrNotExist)
+	if !missing && !errors.Is(err, ErrDamaged) {
+		return err
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.gaps[n] == nil && n >= a.floor {
+		a.Logger.Error("an archived outcome list is damaged, and will be fetched again", "batch", n, "error", err)
+		a.gaps[n] = &gap{damaged: !missing}
+		wake(a.toFetch)
+	}
+	return ErrNotYet
+}
+
+func wake(loop chan struct{}) {
+	select {
+	case loop <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,229 @@
+package archive
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"os"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/base/pace"
+)
+
+// PeerPattern is where peers ask for lists. The answer is sections of the file,
+// each after its size(4): the header, and then all from the given page up to the
+// index. 404 means that the operator lacks the list, and has no way to make it.
+const PeerPattern = "GET /outcomes/{batch}/{page}"
+
+const (
+	// turnTime is how long one peer may take, before the next goes on from there.
+	turnTime = 20 * time.Second
+	// lostPause is how often peers are asked again for a list that none had, if an
+	// owner wants it.
+	lostPause = 10 * time.Second
+	// servingRate is the bytes a second that all peers together can take.
+	servingRate = 64 << 20
+)
+
+var errNotHeld = errors.New("the peer does not have the list")
+
+// fillGaps fetches the missing lists: those that owners ask for, and then the newest.
+func (a *Archive) fillGaps(ctx context.Context) {
+	var peers []int // the last that was of use comes first
+	for number := range a.Policy.Members().All() {
+		if number != a.Self {
+			peers = append(peers, number)
+		}
+	}
+	// Operators that catch up together begin with different peers.
+	split := a.Self % max(len(peers), 1)
+	peers = slices.Concat(peers[split:], peers[:split])
+	for ctx.Err() == nil {
+		a.mu.Lock()
+		queue := slices.Sorted(maps.Keys(a.gaps))
+		a.mu.Unlock()
+		for len(queue) > 0 && ctx.Err() == nil {
+			a.fillAsked(ctx, peers)
+			if n := queue[len(queue)-1]; a.wanted(n, false) {
+				a.fill(ctx, n, peers)
+			}
+			queue = queue[:len(queue)-1]
+		}
+		if a.Missing() == 0 {
+			select {
+			case <-a.toFetch:
+			case <-ctx.Done():
+			}
+		}
+		pace.For(ctx, retryPause/4)
+	}
+}
+
+func (a *Archive) fillAsked(ctx context.Context, peers []int) {
+	a.mu.Lock()
+	asked := a.asked
+	a.asked = nil
+	a.mu.Unlock()
+	if asked != nil && a.wanted(*asked, true) {
+		a.fill(ctx, *asked, peers)
+	}
+}
+
+func (a *Archive) wanted(n uint64, asked bool) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	g := a.gaps[n]
+	return g != nil && (!g.lost || asked && time.Since(g.triedAt) > lostPause)
+}
+
+// fill tries once to get list n. It may reorder peers.
+func (a *Archive) fill(ctx context.Context, n uint64, peers []int) {
+	w, err := a.Log.Window(n)
+	if err != nil {
+		return // The log is fetching it.
+	}
+	j := &job{Archive: a, name: w.Outcomes}
+	defer j.close()
+	if j.salvage(ctx, n) == nil || j.drain(ctx.Err, &working{policy: a.Policy, read: a.Read}) == nil {
+		_ = j.finish() // It reports its own failure.
+		return
+	}
+	lacking := 0
+	for fruitless := 0; fruitless < len(peers) && ctx.Err() == nil; {
+		before := j.next()
+		err := j.fetch(ctx, peers[0], n)
+		if err == nil {
+			_ = j.finish()
+			return
+		}
+		a.Logger.Debug("cannot fetch an outcome list", "batch", n, "peer", peers[0], "error", err)
+		fruitless++
+		if j.next() > before {
+			fruitless, lacking = 0, 0
+		} else if errors.Is(err, errNotHeld) {
+			lacking++
+		}
+		copy(peers, append(slices.Clone(peers[1:]), peers[0]))
+	}
+	// A quorum computed the list. If so many lack it that one of them is an honest
+	// operator of that quorum, it is from before archives were kept.
+	if lacking >= a.Policy.Quorum-1 {
+		a.giveUp(n)
+	}
+}
+
+func (a *Archive) giveUp(n uint64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if g := a.gaps[n]; g != nil {
+		*g = gap{lost: true, triedAt: time.Now()}
+	}
+}
+
+// salvage takes the good front of a damaged file. If only its index was bad, that is all.
+func (j *job) salvage(ctx context.Context, n uint64) error {
+	f, err := openFile(j.Dir, n)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	return j.drain(ctx.Err, untrusted{j.Policy, f.section})
+}
+
+func (j *job) fetch(ctx context.Context, peer int, n uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, turnTime)
+	defer cancel()
+	call, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("https://peer/outcomes/%d/%d", n, j.next()), nil)
+	if err != nil {
+		return err
+	}
+	resp, err := j.Peer(peer).Do(call)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	switch resp.StatusCode {
+	case http.StatusOK:
+	case http.StatusNotFound:
+		return errNotHeld
+	default:
+		return errors.New(resp.Status)
+	}
+	stream := bufio.NewReader(resp.Body)
+	return j.drain(ctx.Err, untrusted{j.Policy, func(int) ([]byte, error) { return readSection(stream) }})
+}
+
+func readSection(stream io.Reader) ([]byte, error) {
+	var size uint32
+	if err := binary.Read(stream, binary.BigEndian, &size); err != nil {
+		return nil, err
+	}
+	if size > maxSection {
+		return nil, fmt.Errorf("a section of %d bytes is over the limit", size)
+	}
+	data := make([]byte, size)
+	_, err := io.ReadFull(stream, data)
+	return data, err
+}
+
+// ServeHTTP answers a peer's call of PeerPattern.
+func (a *Archive) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	n, badBatch := strconv.ParseUint(r.PathValue("batch"), 10, 64)
+	page, badPage := strconv.ParseUint(r.PathValue("page"), 10, 24)
+	if badBatch != nil || badPage != nil {
+		w.WriteHeader(http.StatusBadRequest)
+		return
+	}
+	if status := a.statusOf(n); status != http.StatusOK {
+		w.WriteHeader(status)
+		return
+	}
+	f, err := openFile(a.Dir, n)
+	if err == nil {
+		defer f.Close()
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(2 * turnTime))
+		err = a.send(r.Context(), w, f, int(page))
+	}
+	if errors.Is(err, ErrDamaged) || errors.Is(err, os.ErrNotExist) {
+		_ = a.failedToRead(n, err) // The peer finds the answer cut short.
+	}
+}
+
+func (a *Archive) statusOf(n uint64) int {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	switch g := a.gaps[n]; {
+	case n < a.floor && a.dated, g != nil && !g.damaged:
+		return http.StatusNotFound
+	case n < a.floor, n >= a.next, g != nil:
+		wake(a.toCopy)
+		return http.StatusServiceUnavailable
+	}
+	return http.StatusOK
+}
+
+func (a *Archive) send(ctx context.Context, w io.Writer, f *file, page int) error {
+	for i := headerSection; i < pageSection(f.pages); i = max(i+1, pageSection(page)) {
+		data, err := f.section(i)
+		if err == nil {
+			err = a.serving.WaitN(ctx, len(data))
+		}
+		if err == nil {
+			err = binary.Write(w, binary.BigEndian, uint32(len(data)))
+		}
+		if err == nil {
+			_, err = w.Write(data)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,164 @@
+package archive
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/lantern-trust/lantern/internal/protocol/tally"
+	"github.com/lantern-trust/lantern/internal/protocol/wire"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// A Result is an outcome, with the batch that has it.
+type Result struct {
+	Batch uint64
+	tally.Outcome
+}
+
+// A Reader looks up requests, for one goroutine. It keeps a few files open, and
+// the last page that it read, until Close.
+type Reader struct {
+	archive *Archive
+	files   map[uint64]*file
+
+	page   *tally.Page
+	pageOf [2]uint64 // its batch and number
+}
+
+// NewReader returns a Reader, which the caller must close.
+func (a *Archive) NewReader() *Reader { return &Reader{archive: a, files: map[uint64]*file{}} }
+
+// Close closes the reader's files.
+func (r *Reader) Close() {
+	for _, f := range r.files {
+		_ = f.Close() // it was only read
+	}
+	clear(r.files)
+}
+
+// Find returns a request, less its proof, and all its outcomes in order. Every
+// batch in which it could have had one must have been published. It returns none
+// only if the request was in no batch, and fails with ErrNotYet or ErrGone if the
+// archive cannot tell.
+func (r *Reader) Find(id request.ID) (found *request.Request, results []Result, _ error) {
+	var doubt error // why an earlier list could not be searched
+	for n := id.Batch(); n <= tally.LastBatch(r.archive.Policy, id); n++ {
+		if len(results) == 0 && n == id.Batch()+r.archive.Policy.Lifetime {
+			return nil, nil, doubt
+		}
+		o, encoded, err := r.findIn(n, id)
+		switch {
+		case err != nil && len(results) > 0:
+			return nil, nil, err
+		case err != nil: // A first chance in a later list would settle it.
+			if doubt == nil || errors.Is(doubt, ErrGone) {
+				doubt = err
+			}
+		case encoded == nil && len(results) > 0:
+			return found, results, nil
+		case encoded == nil:
+		case len(results) == 0 && !o.FirstChance:
+			return nil, nil, cmp.Or(doubt, ErrGone)
+		default:
+			if found, err = request.Parse(encoded); err != nil {
+				return nil, nil, err
+			}
+			results = append(results, Result{n, o})
+			if o.State == tally.Rejected {
+				return found, results, nil
+			}
+		}
+	}
+	return found, results, nil
+}
+
+// findIn returns a request's outcome in list n, and its encoding, or nil if the list has none.
+func (r *Reader) findIn(n uint64, id request.ID) (o tally.Outcome, encoded []byte, err error) {
+	if err := r.archive.holds(n); err != nil {
+		return o, nil, err
+	}
+	f, err := r.open(n)
+	if err == nil {
+		o, encoded, err = r.search(f, id)
+	}
+	if err != nil {
+		r.Close()
+		return o, nil, r.archive.failedToRead(n, err)
+	}
+	return o, encoded, nil
+}
+
+func (r *Reader) open(n uint64) (f *file, err error) {
+	const maxFiles = 8
+	if f = r.files[n]; f != nil {
+		return f, nil
+	}
+	if len(r.files) == maxFiles {
+		r.Close()
+	}
+	if f, err = openFile(r.archive.Dir, n); err == nil {
+		r.files[n] = f
+	}
+	return f, err
+}
+
+func (r *Reader) search(f *file, id request.ID) (o tally.Outcome, encoded []byte, _ error) {
+	hash := f.hash(id)
+	bucket, err := f.section(pageSection(f.pages) + f.bucket(hash))
+	if err != nil {
+		return o, nil, err
+	}
+	for cell := range slices.Chunk(bucket, cellSize) {
+		if len(cell) < cellSize || binary.BigEndian.Uint32(cell) != hash {
+			continue
+		}
+		number, line := int(binary.BigEndian.Uint32(cell[4:])), int(binary.BigEndian.Uint16(cell[8:]))
+		page, err := r.readPage(f, number)
+		if err != nil {
+			return o, nil, err
+		}
+		if line >= page.Len() {
+			return o, nil, f.damage("page %d has no line %d", number, line)
+		}
+		if o := page.Outcome(line); o.ID == id {
+			encoded, err := f.request(number, line)
+			return o, encoded, err
+		}
+	}
+	return o, nil, nil
+}
+
+func (r *Reader) readPage(f *file, number int) (*tally.Page, error) {
+	at := [2]uint64{f.batch, uint64(number)}
+	if r.page != nil && r.pageOf == at {
+		return r.page, nil
+	}
+	body, err := f.section(pageSection(number))
+	if err != nil {
+		return nil, err
+	}
+	if r.page, err = tally.ParsePage(r.archive.Policy, body); err != nil {
+		return nil, f.damage("%v", err)
+	}
+	r.pageOf = at
+	return r.page, nil
+}
+
+// request returns the encoded request of a line.
+func (f *file) request(page, line int) ([]byte, error) {
+	group, place := groupOf(line)
+	data, err := f.section(pageSection(page) + 1 + group)
+	if err != nil {
+		return nil, err
+	}
+	requests := wire.NewReader(data)
+	for range place {
+		requests.Bytes()
+	}
+	if encoded := requests.Bytes(); len(encoded) > 0 {
+		return encoded, nil
+	}
+	return nil, f.damage("page %d lacks the request of line %d", page, line)
+}

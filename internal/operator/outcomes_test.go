@@ -1,0 +1,34 @@
+package operator
+
+import (
+	"testing"
+
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/operator/archive"
+	"github.com/lantern-trust/lantern/internal/storage/wal"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+func TestPruneWaitsForTheArchive(t *testing.T) {
+	p, _ := policytest.New(policy.Policy{}, 7)
+	idle, err := archive.Open(archive.Options{Policy: p, Dir: t.TempDir()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	log, err := wal.Open(wal.Dir(t.TempDir()), wal.Skip)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer log.Close()
+	w, list := world{&session{Operator: &Operator{archive: idle}, wal: log}}, mtc.Hash{1}
+	if err := w.Stage([]wal.Entry{{Batch: 1, Key: list, Data: []byte("a list")}}); err != nil {
+		t.Fatal(err)
+	}
+	if err := w.Prune(100); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := w.Read(list); err != nil {
+		t.Errorf("a list that is not archived yet: %v", err)
+	}
+}

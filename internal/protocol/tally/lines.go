@@ -1,0 +1,15 @@
+package tally
+
+import "github.com/lantern-trust/lantern/policy"
+
+// Len returns the number of outcomes in the page.
+func (g *Page) Len() int { return g.len() }
+
+// Outcome returns the page's i'th outcome.
+func (g *Page) Outcome(i int) Outcome { return g.outcome(i) }
+
+// NewList returns the list that has the given outcomes, under a header whose
+// name and pages it fills in. It is for a history that is made by other means.
+func NewList(p *policy.Policy, header Header, outcomes []Outcome) *List {
+	return newList(p, header, len(outcomes), func(i int) Outcome { return outcomes[i] })
+}
