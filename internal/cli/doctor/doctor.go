@@ -56,8 +56,9 @@ func (e *exam) note(level Level, subject string, detail any, fix string) {
 	e.findings = append(e.findings, Finding{level, subject, fmt.Sprint(detail), fix})
 }
 
-// Examine checks the installation whose configuration is at path.
-func Examine(ctx context.Context, path string) []Finding {
+// Examine checks the installation whose configuration is at path. If quick
+// is set, it does not read the stored data.
+func Examine(ctx context.Context, path string, quick bool) []Finding {
 	var first exam
 	if !first.files(path) {
 		return first.findings
@@ -65,6 +66,9 @@ func Examine(ctx context.Context, path string) []Finding {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	groups := []func(*exam, context.Context){(*exam).machine, (*exam).listeners, (*exam).resolver, (*exam).peers}
+	if !quick {
+		groups = append(groups, (*exam).stored)
+	}
 	findings := make([][]Finding, len(groups))
 	var wg sync.WaitGroup
 	for i, group := range groups {

@@ -13,6 +13,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/sites"
 	"github.com/lantern-trust/lantern/internal/operator/config"
 	"github.com/lantern-trust/lantern/internal/storage/datadir"
+	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/policy"
 )
 
@@ -43,6 +44,33 @@ func install(t *testing.T, resolver string) *config.Config {
 	return c
 }
 
+// plant puts folders, and files of zeros, in the data directory.
+func plant(t *testing.T, c *config.Config, names ...string) {
+	for _, name := range names {
+		dir, file := filepath.Split(name)
+		must(t, os.MkdirAll(filepath.Join(c.Data, dir), 0o700))
+		if file != "" {
+			must(t, os.WriteFile(filepath.Join(c.Data, name), make([]byte, 100), 0o600))
+		}
+	}
+}
+
+// spoilWAL changes an entry of a kind that a start does not read.
+func spoilWAL(t *testing.T, c *config.Config) {
+	dir := datadir.Layout(c.Data).WAL
+	log, err := wal.Open(wal.Dir(dir), wal.Skip)
+	must(t, err)
+	must(t, log.Stage([]wal.Entry{{Key: [32]byte{1}, Data: []byte("good")}}))
+	must(t, log.Close())
+	must(t, wal.Check(dir))
+	paths, _ := filepath.Glob(filepath.Join(dir, "*"))
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
+		must(t, err)
+		must(t, os.WriteFile(path, []byte(strings.Replace(string(data), "good", "evil", 1)), 0o600))
+	}
+}
+
 func TestFindings(t *testing.T) {
 	internet, err := sites.Listen(sites.Options{Operators: 1})
 	must(t, err)
@@ -61,6 +89,11 @@ func TestFindings(t *testing.T) {
 		{func(c *config.Config) { c.Validation.HTTPPort = 8080 }, Warn, "uses port 8080 for port 80"},
 		{func(*config.Config) {}, Warn, "will not refuse Debian's weak keys"},
 		{func(c *config.Config) { c.Validation.BlockedKeys = []string{c.Keys} }, Fail, "line 1: not a SHA-256"},
+		{func(*config.Config) {}, OK, "none is damaged"},
+		{func(c *config.Config) { plant(t, c, "outcomes/7") }, Fail, "outcomes/7 is damaged"},
+		{func(c *config.Config) { plant(t, c, "log/format", "log/windows/", "log/batches/", "log/forks/") }, Fail, "log/format"},
+		{func(c *config.Config) { plant(t, c, "evidence/1-votes-2.evidence") }, Warn, "1-votes-2.evidence"},
+		{func(c *config.Config) { spoilWAL(t, c) }, Fail, "stored data is damaged"},
 		{func(c *config.Config) { c.Data = "" }, Fail, "data: not set"},
 		{func(c *config.Config) { must(t, os.Chmod(c.Keys, 0o640)) }, Fail, "chmod 600"},
 		{func(c *config.Config) { c.Peers[0].Number = 9 }, Fail, "address for peer 9"},
@@ -75,7 +108,7 @@ func TestFindings(t *testing.T) {
 		path := filepath.Join(t.TempDir(), "config.toml")
 		must(t, os.WriteFile(path, text, 0o600))
 
-		findings, found := Examine(t.Context(), path), false
+		findings, found := Examine(t.Context(), path, false), false
 		for _, f := range findings {
 			if f.Level == c.level && strings.Contains(f.String(), c.want) {
 				found = true

@@ -11,8 +11,10 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
+	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/client"
 	"github.com/lantern-trust/lantern/internal/cli/survey"
 	"github.com/lantern-trust/lantern/internal/log/logclient"
@@ -25,13 +27,17 @@ const renewWithin = 48 * time.Hour
 
 func (e *exam) listeners(ctx context.Context) {
 	me := e.Policy.Operator(e.Number)
-	if e.answersAt(ctx, "http://"+e.config.Listen.Admin) != nil {
+	health, err := e.healthAt(ctx, "http://"+e.config.Listen.Admin)
+	if err != nil {
 		e.ports()
-	} else if err := e.answersAt(ctx, me.URL); err != nil {
+	} else if _, err := e.healthAt(ctx, me.URL); err != nil {
 		e.note(Fail, "listeners", fmt.Sprintf("the operator is running, but not at its URL in the policy: %v", err),
 			"check listen.public, [tls], the name's DNS records, the firewall and any proxy")
 	} else {
 		e.ok("listeners", "the operator is running, and answers at %s", me.URL)
+	}
+	if err == nil {
+		e.faults(health)
 	}
 	if admin, err := net.ResolveTCPAddr("tcp", e.config.Listen.Admin); err == nil && !admin.IP.IsLoopback() {
 		e.note(Warn, "listeners", "listen.admin is not on loopback, and it asks for no password", "let only your monitoring reach "+e.config.Listen.Admin)
@@ -43,15 +49,26 @@ func (e *exam) listeners(ctx context.Context) {
 	}
 }
 
-// answersAt reports why this operator's health is not to be had at url.
-func (e *exam) answersAt(ctx context.Context, url string) error {
+// faults passes on what the running operator says is wrong with it.
+func (e *exam) faults(h *api.Health) {
+	const fix = "its log has the error: journalctl -u lantern -g level=ERROR"
+	if h.Failing != "" {
+		e.note(Fail, "health", "the operator's "+h.Failing+" is failing", fix)
+	}
+	for _, problem := range h.Problems {
+		e.note(Fail, "health", problem, fix)
+	}
+}
+
+// healthAt returns this operator's health, if it is to be had at url.
+func (e *exam) healthAt(ctx context.Context, url string) (*api.Health, error) {
 	hc := logclient.NewHTTPClient()
 	defer hc.CloseIdleConnections()
 	h, err := client.NewOperator(url, hc).Health(ctx)
 	if err == nil && (h.Operator != e.Number || h.Policy != e.Policy.Hash()) {
-		return fmt.Errorf("operator %d of policy %v answers there", h.Operator, h.Policy)
+		return nil, fmt.Errorf("operator %d of policy %v answers there", h.Operator, h.Policy)
 	}
-	return err
+	return h, err
 }
 
 // ports tries the addresses of an operator that is not running.
@@ -62,6 +79,8 @@ func (e *exam) ports() {
 		switch {
 		case errors.Is(err, fs.ErrPermission):
 			e.note(Warn, "listeners", err, "a low port takes CAP_NET_BIND_SERVICE, which lantern.service grants")
+		case errors.Is(err, syscall.EADDRINUSE) && l[0] == "public":
+			e.note(Warn, "listeners", err, "none is needed if systemd holds it for the operator: see `systemctl status lantern.socket`")
 		case err != nil:
 			e.note(Fail, "listeners", err, "change listen."+l[0]+", or stop what is using the address")
 		default:

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
@@ -116,6 +117,9 @@ func (r *Report) appraise(o *Operator, view window.View) {
 	}
 	if o.Disagreement = Median(shares); o.Disagreement != nil && *o.Disagreement > maxDisagreement {
 		r.warn("%s went against the outcome in %.0f%% of its verdicts", who, 100**o.Disagreement)
+	}
+	if o.Health != nil && len(o.Health.Problems) > 0 {
+		r.warn("%s says that it is broken: %.300q", who, strings.Join(o.Health.Problems, "; "))
 	}
 	if o.Health != nil && o.Health.Evidence > 0 && len(o.Proves) == 0 {
 		r.warn("%s claims evidence of lying, and shows none that holds", who)

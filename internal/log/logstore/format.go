@@ -54,9 +54,9 @@ func (s *Store) owner() (ours, theirs bool, err error) {
 	return false, false, err
 }
 
-// Check reads the format file of the store in dir, its live windows and the
-// outlines of its live batches, and names those that are damaged. It changes
-// nothing, and another process may be writing.
+// Check reads the format file of the store in dir, and its live windows and
+// batches, and names those that are damaged. It changes nothing, and another
+// process may be writing.
 func Check(dir string, p *policy.Policy) error {
 	s, err := OpenSnapshot(dir, p, slog.New(slog.DiscardHandler))
 	if err != nil {
@@ -64,7 +64,7 @@ func Check(dir string, p *policy.Policy) error {
 	}
 	for n := s.Count(); n > 0 && !s.Expired(n-1); n-- {
 		if r := s.record(n - 1); r.holding != holdsNothing && r.head.Size() > 0 {
-			if _, err := s.readIndex(n-1, r); isDamage(err) {
+			if isDamage(s.checksums(n-1, r)) {
 				s.damaged = append(s.damaged, s.heldPath(n-1, r))
 			}
 		}
@@ -73,4 +73,22 @@ func Check(dir string, p *policy.Policy) error {
 		return fmt.Errorf("%w: %d files of the log, such as %s", ErrDamaged, len(s.damaged), s.damaged[0])
 	}
 	return nil
+}
+
+// checksums reads all of batch n as of its record r.
+func (s *Store) checksums(n uint64, r record) error {
+	x, err := s.readIndex(n, r)
+	if err != nil {
+		return err
+	}
+	f, err := os.Open(s.heldPath(n, r))
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	var data []byte
+	for i := 0; err == nil && i < len(x.slots); i++ {
+		data, err = x.slots[i].read(f, x.roots[i], data[:0])
+	}
+	return err
 }

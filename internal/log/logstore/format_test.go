@@ -44,6 +44,14 @@ func TestALaterLayoutIsNotTakenForDamage(t *testing.T) {
 	}
 }
 
+func TestCheckReadsTheEntries(t *testing.T) {
+	l := logtest.New(t, 300)
+	l.Damage(0, 10)
+	if err := logstore.Check(l.Dir, l.Policy()); !errors.Is(err, logstore.ErrDamaged) {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestCheckNamesWindowsAndBatches(t *testing.T) {
 	for _, file := range []func(*logtest.Log) string{
 		func(l *logtest.Log) string { return filepath.Join(l.Dir, "windows", "0000000000") },

@@ -1,0 +1,80 @@
+package doctor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/lantern-trust/lantern/internal/acme/runner"
+	"github.com/lantern-trust/lantern/internal/log/logstore"
+	"github.com/lantern-trust/lantern/internal/operator/archive"
+	"github.com/lantern-trust/lantern/internal/protocol/evidence"
+	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/storage/datadir"
+	"github.com/lantern-trust/lantern/internal/storage/wal"
+	"github.com/lantern-trust/lantern/internal/validate/observe"
+)
+
+// A folder is a part of the data directory, and how to check it.
+type folder struct {
+	path  string
+	check func(path string) error
+	level Level // if it is damaged
+	fix   string
+}
+
+// stored reads what the operator has stored. It leaves out the log's expired
+// batches and the index of names, which the operator checks and mends by itself.
+func (e *exam) stored(context.Context) {
+	if datadir.Check(e.config.Data, e.Policy, e.Number) != nil {
+		return // It is reported with the machine.
+	}
+	const runbook = `; see "Damaged files" in docs/runbooks.md`
+	in := datadir.Layout(e.config.Data)
+	folders := []folder{
+		{in.WAL, wal.Check, Fail, `see "Lost disk" in docs/runbooks.md`},
+		{in.Log, e.checkLog, Fail, "the operator fetches it again" + runbook},
+		{filepath.Join(e.config.Data, archive.Folder), archive.Check, Fail, "delete the file and restart, and it is fetched again" + runbook},
+		{in.ACME, runner.Check, Fail, "restart the operator, which fetches the accounts again" + runbook},
+		{in.Observations, observe.Check, Warn, "keep the file: what comes before the damage can still be read"},
+		{filepath.Join(e.config.Data, "evidence"), e.checkEvidence, Warn, "get the proof again from another operator's /v1/evidence"},
+	}
+	errs := make([]error, len(folders))
+	var checks sync.WaitGroup
+	for i, f := range folders {
+		checks.Go(func() { errs[i] = f.check(f.path) })
+	}
+	checks.Wait()
+	for i, f := range folders {
+		if errs[i] != nil {
+			e.note(f.level, "files", fmt.Sprintf("in %s: %v", f.path, errs[i]), f.fix)
+		}
+	}
+	if len(e.findings) == 0 {
+		e.ok("files", "none is damaged")
+	}
+}
+
+func (e *exam) checkLog(dir string) error {
+	if files, err := os.ReadDir(dir); err == nil && len(files) == 0 {
+		return nil // The operator has never run.
+	}
+	return logstore.Check(dir, e.Policy)
+}
+
+func (e *exam) checkEvidence(dir string) (failures error) {
+	paths, _ := filepath.Glob(filepath.Join(dir, "*.evidence")) // It fails only on a bad pattern.
+	for _, path := range paths {
+		proof, err := os.ReadFile(path)
+		if err == nil {
+			_, err = evidence.Check(e.Policy, message.NewVerifier(e.Policy), proof)
+		}
+		if err != nil {
+			failures = errors.Join(failures, fmt.Errorf("%s: %w", filepath.Base(path), err))
+		}
+	}
+	return failures
+}
