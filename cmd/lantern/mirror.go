@@ -51,6 +51,7 @@ GET /v1/health answers 200 while the mirror is fresh and has every live batch.`,
 	flags.StringVar(&c.TLSKey, "tls-key", "", "the PEM `file` with that certificate's key")
 	flags.StringSliceVar(&proxies, "trusted-proxy", nil, "the address `prefix` of a reverse proxy, whose X-Forwarded-For tells readers apart")
 	flags.Uint32Var(&c.MemoryMiB, "memory-mib", daemon.DefaultMemoryMiB, "the memory for readers' connections and answers; each connection takes 32 KiB, or 56 with TLS")
+	flags.BoolVar(&c.NameIndex, "name-index", true, "keep an index of names for the status page, of 3 bytes a live entry")
 	flags.Uint64Var(&c.Store.RetainBatches, "retain-batches", 0, "keep the entries of only this many batches, at least a window's worth (default: all)")
 	flags.IntVar(&c.Limits.MiBPerSecond, "mib-per-second", 4096, "the most to send to readers; a quarter of it is for history")
 	cobra.CheckErr(cmd.MarkFlagRequired("data"))

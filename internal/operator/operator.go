@@ -22,6 +22,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/log/mirror"
+	"github.com/lantern-trust/lantern/internal/log/nameindex"
 	"github.com/lantern-trust/lantern/internal/operator/archive"
 	"github.com/lantern-trust/lantern/internal/operator/config"
 	"github.com/lantern-trust/lantern/internal/operator/driver"
@@ -49,6 +50,7 @@ type Operator struct {
 	dir        *datadir.Dir
 	store      *logstore.Store
 	archive    *archive.Archive
+	names      *nameindex.Index
 	network    *peer.Network
 	validator  *validate.Validator
 	record     *triage.Record
@@ -101,6 +103,10 @@ func Open(c *config.Config, log *slog.Logger, wrap Parts) (_ *Operator, err erro
 	if err = id.Keys.Dedicate(p, o.store.Count() > 0, log); err != nil {
 		return nil, err
 	}
+	indexed := c.Page.NameIndex == nil || *c.Page.NameIndex
+	if o.names, err = nameindex.Open(filepath.Join(c.Data, nameindex.Folder), indexed, o.store, log); err != nil {
+		return nil, err
+	}
 	if o.evidence, err = openCabinet(wrap.Disk, filepath.Join(c.Data, "evidence"), p, log); err != nil {
 		return nil, err
 	}
@@ -140,6 +146,7 @@ func (o *Operator) Run(ctx context.Context) (err error) {
 	g.Go(func() error { return o.validator.Run(ctx) })
 	g.Go(func() error { return o.acme.Run(ctx) })
 	g.Go(func() error { return o.archive.Run(ctx) })
+	g.Go(func() error { return o.names.Run(ctx) })
 	g.Go(func() error { return o.evidence.run(ctx) })
 	g.Go(func() error { return o.servePublicAndACME(ctx) })
 	g.Go(func() error { return o.serveAdmin(ctx) })

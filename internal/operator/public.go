@@ -10,6 +10,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/acme"
 	"github.com/lantern-trust/lantern/internal/base/admin"
 	"github.com/lantern-trust/lantern/internal/base/serve"
+	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/internal/log/logserver"
 	"github.com/lantern-trust/lantern/internal/log/statuspage"
 	"github.com/lantern-trust/lantern/internal/operator/frontdoor"
@@ -26,7 +27,9 @@ func (o *Operator) publicHandler(now func() time.Time) http.Handler {
 		mux.Handle(pattern, door)
 	}
 	mux.Handle(acme.Prefix, o.acmeServer)
-	mux.Handle(statuspage.Pattern, statuspage.New(o.store, o, now))
+	mux.Handle(statuspage.Pattern, statuspage.New(statuspage.Options{
+		Store: o.store, Names: o.names, Operator: o, HTTP: logclient.NewHTTPClient(), Now: now,
+	}))
 	reads := logserver.New(o.store, o.config.Reads, o.log)
 	o.metrics.MustRegister(reads)
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {

@@ -67,7 +67,8 @@ func newStore(dir string, p *policy.Policy, config Config, log *slog.Logger) *St
 }
 
 // prepare creates whatever is missing of a store. It makes none in a directory
-// that holds other things, which is most likely a mistyped path.
+// that holds other things, which is most likely a mistyped path. A mirror keeps
+// its index of names there.
 func (s *Store) prepare() error {
 	folders := []string{windowsDir, batchesDir, forksDir, incomingDir}
 	path := filepath.Join(s.dir, formatFile)
@@ -75,7 +76,7 @@ func (s *Store) prepare() error {
 	fresh := errors.Is(err, fs.ErrNotExist)
 	files, _ := os.ReadDir(s.dir) // what matters of its errors recurs below
 	for _, f := range files {
-		if fresh && !slices.Contains(folders, f.Name()) && f.Name() != "lost+found" {
+		if fresh && !slices.Contains(folders, f.Name()) && f.Name() != "lost+found" && f.Name() != "names" {
 			return fmt.Errorf("it is neither empty nor a log store: it holds %q", f.Name())
 		}
 	}

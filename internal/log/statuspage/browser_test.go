@@ -4,6 +4,7 @@ package statuspage
 
 import (
 	"context"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -18,7 +20,10 @@ import (
 	"time"
 
 	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
 
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/internal/operator/issuertest"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -38,7 +43,7 @@ func newBrowser(t *testing.T, screen string, width int64) *browser {
 	if err != nil {
 		t.Skip("chromium is not installed")
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
 	ctx, cancel = chromedp.NewExecAllocator(ctx, append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(program),
 		chromedp.NoSandbox, chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))...)
@@ -71,24 +76,46 @@ func (b *browser) follow(selector string) {
 	}
 }
 
+// lookUp pastes text into the box, and presses Enter.
 func (b *browser) lookUp(text string) {
 	b.Helper()
-	do(b, chromedp.SetValue(chromedp.CSS("textarea"), text))
-	b.follow("button")
+	b.paste(text)
+	if _, err := chromedp.RunResponse(b.ctx, chromedp.KeyEvent(kb.Enter)); err != nil {
+		b.Fatal(err)
+	}
+}
+
+func (b *browser) paste(text string) {
+	b.Helper()
+	quoted, _ := json.Marshal(text)
+	b.eval(fmt.Sprintf(`(document.querySelector("input").select(), document.querySelector("input").focus(), document.execCommand("insertText", false, %s))`, quoted))
+}
+
+// await waits until the page shows some words, or the browser's time is up.
+func (b *browser) await(phrase string) {
+	b.Helper()
+	for b.ctx.Err() == nil {
+		// It fails while a page is being replaced.
+		if text, _ := chromedp.Run(b.ctx, chromedp.Evaluate[string]("document.body.innerText")); strings.Contains(text, phrase) {
+			return
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+	b.Fatalf("the page never showed %q", phrase)
 }
 
 // see checks that the page has some words, is styled, and fits the screen.
 func (b *browser) see(name string, phrases ...string) {
 	b.Helper()
-	text := b.eval("document.body.textContent")
+	text := b.eval("document.body.innerText")
 	for _, phrase := range phrases {
 		if !strings.Contains(text, phrase) {
 			b.Errorf("%s: no %q in: %s", name, phrase, text)
 		}
 	}
 	got := b.eval(`[getComputedStyle(document.querySelector("main")).display, document.scripts.length,
-		performance.getEntriesByType("resource").length, document.documentElement.scrollWidth > innerWidth]`)
-	if got != "grid,0,0,false" {
+		performance.getEntriesByType("resource").filter(r => r.initiatorType != "fetch").length, document.documentElement.scrollWidth > innerWidth]`)
+	if got != "grid,1,0,false" {
 		b.Errorf("%s: layout, scripts, assets and overflow are %s", name, got)
 	}
 	if *pictures != "" {
@@ -98,14 +125,15 @@ func (b *browser) see(name string, phrases ...string) {
 	}
 }
 
-// secondsLeft returns what the countdown shows.
-func (b *browser) secondsLeft() int {
-	var minutes, seconds int
-	shown := b.eval(`getComputedStyle(document.querySelector(".countdown")).counterReset`)
-	if _, err := fmt.Sscanf(shown, "minutes %d seconds %d", &minutes, &seconds); err != nil {
-		b.Fatalf("the countdown is %q: %v", shown, err)
+// onScreens runs a test at a desk's width and at a phone's.
+func onScreens(t *testing.T, test func(*browser)) {
+	t.Parallel()
+	for screen, width := range map[string]int64{"wide": 1200, "narrow": 360} {
+		t.Run(screen, func(t *testing.T) {
+			t.Parallel()
+			test(newBrowser(t, screen, width))
+		})
 	}
-	return 60*minutes + seconds
 }
 
 // fullWindow returns a log that has rolled past one window, and a request that
@@ -129,45 +157,102 @@ func fullWindow(t *testing.T) (*issuertest.Issuer, *request.Request) {
 	return issuer, r
 }
 
-func TestInBrowser(t *testing.T) {
+func TestLookUpsInBrowser(t *testing.T) {
 	issuer, r := fullWindow(t)
 	statuses, _ := issuer.Status(t.Context(), r.ID(issuer.Policy))
 	var strays atomic.Int32
 	mux := http.NewServeMux()
-	mux.Handle(Pattern, New(issuer.Store, issuer, time.Now))
+	mux.Handle(Pattern, operatorPage(issuer))
 	mux.HandleFunc("/", func(http.ResponseWriter, *http.Request) { strays.Add(1) })
-	server := httptest.NewServer(mux)
-	defer server.Close()
-
-	for screen, width := range map[string]int64{"wide": 1200, "narrow": 360} {
-		t.Run(screen, func(t *testing.T) {
-			b := newBrowser(t, screen, width)
-			most := time.Until(issuer.Policy.Close(340))
-			do(b, chromedp.Navigate(server.URL))
-			b.see("overview", "Up to date", "batch 4", "batch 339")
-			if bars := b.eval(`document.querySelectorAll(".chart rect").length`); bars != strconv.Itoa(2*336) {
-				t.Errorf("the charts have %s bars", bars)
-			}
-			first := b.secondsLeft()
-			if least := time.Until(issuer.Policy.Close(340)); first < int(least.Seconds()) || first > int(most.Seconds())+1 {
-				t.Errorf("the countdown shows %d s, between %v and %v", first, most, least)
-			}
-			for b.secondsLeft() >= first { // until it ticks, or the browser's time is up
-				time.Sleep(100 * time.Millisecond)
-			}
-
-			b.lookUp(r.ID(issuer.Policy).String())
-			b.see("request", "Valid", markup, "signed batch head")
-			b.lookUp(asPEM("CERTIFICATE", statuses[0].Certificate))
-			b.see("certificate", "Valid", "not a validator", "this entry")
-			b.lookUp("Site3.test")
-			b.see("name", "batch 339")
-			b.follow("#older")
-			b.follow("#hits a")
-			b.see("entry", "Log entry", "site3.test")
-		})
+	url := logtest.Serve(t, mux)
+	var many []string
+	for i := range request.MaxNames {
+		many = append(many, fmt.Sprintf("%s%03d.test", strings.Repeat("a", 50), i))
 	}
-	if n := strays.Load(); n > 0 {
-		t.Errorf("the browser fetched %d other things", n)
-	}
+	large := policytest.NewCA(policy.Policy{}).Issue(policytest.Subject{Key: r.Key, Names: many, Validators: everyone})[0]
+
+	onScreens(t, func(b *browser) {
+		do(b, chromedp.Navigate(url))
+		b.await(" ago")
+		b.see("overview", "Issuing normally", "Newest batch: 339", "✓ operator-7", "batch 4")
+		if b.eval(`document.querySelector(".signers").getBoundingClientRect().bottom < innerHeight`) != "true" {
+			b.Error("the newest batch's signers are not on the first screen")
+		}
+		if bars := b.eval(`document.querySelectorAll(".chart rect").length`); bars != strconv.Itoa(2*336) {
+			b.Errorf("the charts have %s bars", bars)
+		}
+		countdown := func() string { return b.eval(`document.getElementById("countdown").textContent`) }
+		for first := countdown(); countdown() == first; { // until it ticks, or the browser's time is up
+			time.Sleep(100 * time.Millisecond)
+		}
+
+		steps := []struct {
+			name, text string
+			phrases    []string
+		}{
+			{"request", r.ID(issuer.Policy).String(), []string{markup, "Valid", "signed batch head"}},
+			{"certificate", asPEM("CERTIFICATE", statuses[0].Certificate), []string{"not a validator", "Valid", "this entry"}},
+			{"large", asPEM("CERTIFICATE", large), []string{many[99]}}, // too long for a link
+			{"key", asPEM("PRIVATE KEY", []byte("secret")), []string{"it was sent to this server", "not kept"}},
+			{"name", "https://Site3.test/a/page", []string{"Search older entries", "batch 339"}},
+		}
+		for _, step := range steps {
+			b.lookUp(step.text)
+			b.await(step.phrases[0])
+			b.see(step.name, step.phrases...)
+		}
+		b.follow("#older")
+		b.follow("#hits a")
+		b.see("entry", "Log entry", "site3.test")
+		b.eval("history.go(-2)")
+		for _, step := range slices.Backward(steps) {
+			b.await(step.phrases[0])
+			b.eval("history.back()")
+		}
+		b.await("Newest batch")
+		if n := strays.Load(); n > 0 {
+			b.Errorf("the browser fetched %d other things", n)
+		}
+	})
+}
+
+func TestOpenTabFollowsOrShowsItsAge(t *testing.T) {
+	onScreens(t, func(b *browser) {
+		world := &consortium{Issuer: newFixture(b.T, policy.Policy{}).Issuer}
+		server := httptest.NewServer(world.page(world.Store, 1))
+		defer server.Close()
+		do(b, chromedp.Navigate(server.URL))
+		b.paste("half.typ")
+		world.set(&world.down, 5, 6, 7)
+		b.await("Issuance has stopped")
+		b.see("stopped", "Operators 5, 6, 7 are unreachable")
+		world.set(&world.down, 7)
+		b.await("1 more can be lost")
+		b.see("one-down")
+		server.Close()
+		b.await("This page is out of date")
+		b.see("stale", " s ago")
+		if typed := b.eval(`document.querySelector("input").value`); typed != "half.typ" {
+			b.Errorf("the box has %q", typed)
+		}
+	})
+}
+
+func TestMirrorInBrowser(t *testing.T) {
+	onScreens(t, func(b *browser) {
+		f := newFixture(b.T, policy.Policy{})
+		world := &consortium{Issuer: f.Issuer, down: issuertest.Set(1, 7)}
+		do(b, chromedp.Navigate(logtest.Serve(b.T, world.page(copyOf(b.T, f.Store, 0), 0))))
+		b.lookUp(asPEM("CERTIFICATE", f.certificate))
+		b.see("behind", "This mirror is behind", "Ask an operator: operator-2")
+		b.lookUp(f.rejected.ID(f.Policy).String())
+		b.see("rejected", "Rejected", "To fix:")
+		b.lookUp(f.pending.ID(f.Policy).String())
+		b.see("pending", "Pending", "The certificate is due")
+
+		id := f.unusable().ID(f.Policy)
+		do(b, chromedp.Navigate(logtest.Serve(b.T, world.page(f.Store, 0))))
+		b.lookUp(id.String())
+		b.see("unusable", "Not usable yet", "Yet to sign: operator-7")
+	})
 }

@@ -1,11 +1,11 @@
 package statuspage
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/mtc"
@@ -20,58 +20,94 @@ type verdictRow struct {
 	Reason          string
 }
 
-// lookUpCertificate verifies a certificate as a browser with this copy of the
-// log would. Of one that fails, it shows only what the log bears out.
-func (s *server) lookUpCertificate(der []byte) *result {
+// certificate verifies a certificate as a browser with this copy of the log
+// would. Of one that fails, it shows only what the log bears out.
+func (l *lookUp) certificate(der []byte) *result {
 	cert, err := mtc.ParseCertificate(der)
 	if err != nil {
-		return failure(http.StatusBadRequest, "That is not a Lantern certificate: %v.", err)
+		return badCertificate.explain()
 	}
-	verifier, view := verify.New(s.policy), s.store.View()
+	verifier, view := verify.New(l.policy), l.Store.View()
 	if len(view) > 0 {
 		if err := verifier.Update(view); err != nil {
-			return failure(http.StatusInternalServerError, "This copy's own windows do not verify: %v.", err)
+			return failure(http.StatusInternalServerError, "This copy's own windows do not verify", err.Error())
 		}
 	}
 	r := &result{code: http.StatusOK, Facts: []fact{{Label: "Claims to be for", Value: strings.Join(cert.Names, ", ")}}}
-	if batch, head, ok := s.batchAt(cert.Index); ok {
+	if batch, head, ok := l.batchAt(cert.Index); ok {
 		if proven, err := cert.Head(); err == nil && proven == head {
-			r = s.describe(&cert.Entry, batch, draw(cert.AppendEntry(nil), cert.Index, head, cert.Proof))
+			r = l.describe(&cert.Entry, batch, draw(cert.AppendEntry(nil), cert.Index, head, cert.Proof))
 		}
 	}
-	r.Heading, r.State = "Certificate", state{"good", "Valid"}
-	if err := verifier.Verify(der, "", s.now()); err != nil {
-		r.State = state{"bad", "Does not verify: " + err.Error()}
+	r.Heading = "Certificate"
+	err = verifier.Verify(der, "", l.now.time)
+	unsigned, isUnsigned := errors.AsType[*verify.MissingSignersError](err)
+	switch {
+	case err == nil:
+		r.State = state{"good", "Valid"}
+	case isUnsigned:
+		l.unusable(r, unsigned.Batch, unsigned.Validators)
+	case errors.Is(err, verify.ErrWindowTooOld) && !errors.Is(err, verify.ErrNotYetValid):
+		batch, _ := l.policy.BatchOf(cert.NotBefore)
+		if !l.now.stopped() || l.now.behind() { // or else the batch cannot have been published
+			return l.cannotTell(r, fmt.Sprintf("The certificate claims batch %d, which is not here yet. That says nothing for it or against it.", batch))
+		}
+		r.State, r.Next = state{"bad", "Does not verify"}, []string{fmt.Sprintf("It claims batch %d, which is not published.", batch)}
+	case errors.Is(err, verify.ErrExpired):
+		r.State, r.Next = state{"bad", "Expired"}, []string{"It was valid until " + utc(cert.NotAfter) + ". Renew it."}
+	default:
+		r.State, r.Next = state{"bad", "Does not verify"}, []string{"Why: " + err.Error() + "."}
 	}
 	return r
 }
 
-// lookUpEntry shows the live entry at an index of the log.
-func (s *server) lookUpEntry(index uint64) *result {
-	batch, _, ok := s.batchAt(index)
-	if !ok {
-		return failure(http.StatusNotFound, "No live batch here has an entry %d.", index)
+// entry shows the live entry at an index of the log.
+func (l *lookUp) entry(index uint64) *result {
+	lacking := &result{code: http.StatusServiceUnavailable, Heading: "Log entry"}
+	batch, _, ok := l.batchAt(index)
+	if w := l.Store.Latest(); !ok && l.now.behind() && (w == nil || index >= w.Size) {
+		return l.cannotTell(lacking, l.now.lag())
+	} else if !ok {
+		return failure(http.StatusNotFound, fmt.Sprintf("No live batch has an entry %d", index))
 	}
-	b, head, proof, err := s.store.Prove(batch, index)
+	b, head, proof, err := l.Store.Prove(batch, index)
 	if err != nil {
-		return failure(http.StatusServiceUnavailable, "Batch %d cannot be read here just now.", batch)
+		return l.cannotTell(lacking, fmt.Sprintf("It has yet to copy batch %d.", batch))
 	}
 	entry, err := mtc.ParseEntry(b)
 	if err != nil {
-		return failure(http.StatusInternalServerError, "Entry %d does not parse: %v.", index, err)
+		return failure(http.StatusInternalServerError, fmt.Sprintf("Entry %d does not parse", index), err.Error())
 	}
-	r := s.describe(entry, batch, draw(b, index, head, proof))
+	r := l.describe(entry, batch, draw(b, index, head, proof))
 	r.Heading, r.State = "Log entry", state{"good", "In the log, and signed by its validators"}
-	validators := policy.Set(entry.Validators)
-	if signers := s.store.Signers(batch); (validators & signers).Len() < s.policy.Quorum {
-		r.State = state{"wait", fmt.Sprintf("In the log, but not usable: operators %v have not signed", validators&^signers)}
+	if validators := policy.Set(entry.Validators); (validators & l.Store.Signers(batch)).Len() < l.policy.Quorum {
+		l.unusable(r, batch, validators)
+	} else if l.now.time.After(entry.NotAfter) {
+		r.State = state{"bad", "Expired"}
 	}
 	return r
 }
 
+// unusable says who has yet to sign before browsers accept an entry.
+func (l *lookUp) unusable(r *result, batch uint64, validators policy.Set) {
+	signers := l.Store.Signers(batch)
+	var missing []string
+	for number := range (validators & l.policy.Members() &^ signers).All() {
+		missing = append(missing, fmt.Sprintf("%s (%s)", l.policy.Operator(number).Name, l.now.conditions[number]))
+	}
+	why := fmt.Sprintf("Browsers accept it once %d of its validators have signed batch %d, and %d have. Yet to sign: %s.",
+		l.policy.Quorum, batch, (validators & signers).Len(), strings.Join(missing, ", "))
+	if l.now.behind() {
+		l.cannotTell(r, why+" They may have signed a batch that is not here yet.")
+		return
+	}
+	r.State = state{"wait", "Not usable yet"}
+	r.Next = []string{why, "An operator signs as soon as it is back. Until then, keep serving the site's last certificate."}
+}
+
 // batchAt returns the live batch that holds an index of the log.
-func (s *server) batchAt(index uint64) (batch uint64, head mtc.Subtree, ok bool) {
-	w := s.store.Latest()
+func (l *lookUp) batchAt(index uint64) (batch uint64, head mtc.Subtree, ok bool) {
+	w := l.Store.Latest()
 	if w == nil {
 		return 0, head, false
 	}
@@ -83,16 +119,15 @@ func (s *server) batchAt(index uint64) (batch uint64, head mtc.Subtree, ok bool)
 }
 
 // describe shows an entry whose proof leads to the head of batch.
-func (s *server) describe(entry *mtc.Entry, batch uint64, proof *drawing) *result {
-	const layout = time.DateTime + " UTC"
+func (l *lookUp) describe(entry *mtc.Entry, batch uint64, proof *drawing) *result {
 	r := &result{code: http.StatusOK, Proof: proof, Facts: []fact{
 		{Label: "Names", Value: strings.Join(entry.Names, ", ")},
-		{Label: "Valid", Value: entry.NotBefore.UTC().Format(layout) + " to " + entry.NotAfter.UTC().Format(layout)},
+		{Label: "Valid", Value: utc(entry.NotBefore) + " to " + utc(entry.NotAfter)},
 		{Label: "Place", Value: fmt.Sprintf("entry %d, in batch %d", proof.Index, batch)},
 		{Label: "Key SHA-256", Value: entry.KeyHash.String(), Code: true},
 	}}
-	signers := s.store.Signers(batch)
-	for _, op := range s.policy.Operators {
+	signers := l.Store.Signers(batch)
+	for _, op := range l.policy.Operators {
 		row := verdictRow{Operator: op, Verdict: state{"plain", "not a validator"}, Signed: state{"bad", "not signed"}}
 		if policy.Set(entry.Validators).Has(op.Number) {
 			row.Verdict = state{"good", "yes"}
@@ -107,9 +142,9 @@ func (s *server) describe(entry *mtc.Entry, batch uint64, proof *drawing) *resul
 
 // addVerdicts adds an operator's account of the verdicts. A yes that the log
 // records stands, whatever the account says.
-func (s *server) addVerdicts(r *result, verdicts []api.Verdict) {
+func (l *lookUp) addVerdicts(r *result, verdicts []api.Verdict) {
 	if r.Rows == nil {
-		for _, op := range s.policy.Operators {
+		for _, op := range l.policy.Operators {
 			r.Rows = append(r.Rows, verdictRow{Operator: op, Verdict: state{"plain", "no verdict"}})
 		}
 	}

@@ -14,9 +14,22 @@ func formats() template.FuncMap {
 	return template.FuncMap{
 		"count": count,
 		"short": func(h mtc.Hash) string { return h.String()[:10] },
-		"utc":   func(t time.Time) string { return t.UTC().Format("2006-01-02 15:04:05 UTC") },
+		"utc":   utc,
 		"join":  strings.Join,
 	}
+}
+
+func utc(t time.Time) string { return t.UTC().Format("2006-01-02 15:04:05 UTC") }
+
+// about returns a length of time, roughly and in words.
+func about(d time.Duration) string {
+	switch d = max(d, 0); {
+	case d < 2*time.Minute:
+		return plural(uint64(d.Round(time.Second).Seconds()), "second", "seconds")
+	case d < 2*time.Hour:
+		return plural(uint64(d.Round(time.Minute).Minutes()), "minute", "minutes")
+	}
+	return plural(uint64(d.Round(time.Hour).Hours()), "hour", "hours")
 }
 
 // count returns n with its thousands set apart.

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/mtc"
@@ -44,18 +46,22 @@ func (h *history) of(w *window.Signed) []summary {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	summaries, known := make([]summary, len(w.Batches)), make(map[uint64]summary, len(w.Batches))
-	var decoder bundle.Decoder
+	var reads errgroup.Group // The first viewer after a start waits for them all.
+	reads.SetLimit(4)
 	for i, head := range w.Batches {
-		n := w.First() + uint64(i)
-		s := h.known[n]
+		n, s := w.First()+uint64(i), &summaries[i]
+		*s = h.known[n]
 		s.Number, s.Size = n, head.Size()
 		if h.store.WindowSigners(n) != s.held {
-			h.readWindow(&s)
+			reads.Go(func() error { h.readWindow(s); return nil })
 		}
 		if s.sampled == 0 && s.Size > 0 {
-			h.sample(&s, &decoder)
+			reads.Go(func() error { h.sample(s); return nil })
 		}
-		summaries[i], known[n] = s, s
+	}
+	_ = reads.Wait() // None fails.
+	for _, s := range summaries {
+		known[s.Number] = s
 	}
 	h.known = known
 	return summaries
@@ -87,12 +93,13 @@ func (h *history) readWindow(s *summary) {
 }
 
 // sample counts the validators in a few bundles, spread evenly over the batch.
-func (h *history) sample(s *summary, decoder *bundle.Decoder) {
+func (h *history) sample(s *summary) {
 	batch, err := h.store.OpenBatch(s.Number)
 	if err != nil {
 		return
 	}
 	defer batch.Close()
+	var decoder bundle.Decoder
 	total := bundle.Count(batch.Head)
 	picks := min(total, sampleBundles)
 	for pick := range picks {

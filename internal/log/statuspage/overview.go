@@ -1,7 +1,6 @@
 package statuspage
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -10,15 +9,17 @@ import (
 	"github.com/lantern-trust/lantern/policy"
 )
 
+// recentBatches is how many batches have a row each.
+const recentBatches = 5
+
 // An overview is the page's front.
 type overview struct {
-	State     state
-	Countdown countdown
-	// Refresh is the seconds until the page reloads itself, or 0 for never.
-	Refresh int
+	Close time.Time // the next
+	Left  float64   // seconds until then
 
 	// The rest is empty before the first batch.
-	Newest      *summary
+	Newest      *batchRow
+	Earlier     []batchRow // newest first
 	First       uint64
 	LiveEntries uint64
 	Slots       int // the charts' width, in batches
@@ -26,55 +27,48 @@ type overview struct {
 	Operators   []operatorRow
 }
 
-// A state is a headline, and the class that colours it.
+// A state is a few words, and the class that colours them.
 type state struct{ Class, Text string }
 
-// A countdown is an animation of one period's length, which is Elapsed seconds
-// in. It repeats, as the closes do, so it stays right without a reload.
-type countdown struct {
-	Close   time.Time
-	Length  int
-	Elapsed float64
+// A batchRow is a batch, and who has signed it.
+type batchRow struct {
+	summary
+	Closed  time.Time
+	Signed  int
+	Signers []signer // every operator
 }
 
-func (s *server) overview(now time.Time, health *api.Health, live bool) *overview {
-	p, latest := s.policy, s.store.Latest()
-	closes := p.Close(p.OpenBatch(now))
-	left := closes.Sub(now)
-	length := max(p.Period, left.Truncate(time.Second)+time.Second) // longer before the start
-	o := &overview{Countdown: countdown{Close: closes, Length: int(length.Seconds()), Elapsed: (length - left).Seconds()}}
-	if live {
-		o.Refresh = int(min(left+2*time.Second, 30*time.Second).Seconds())
-	}
+type signer struct {
+	policy.Operator
+	Signed bool
+}
+
+func (s *server) overview(now *situation) *overview {
+	p, latest := s.policy, s.Store.Latest()
+	o := &overview{Close: p.Close(p.OpenBatch(now.time))}
+	o.Left = o.Close.Sub(now.time).Seconds()
 	if latest == nil {
-		o.State = stateOf(p, 0, now)
 		return o
 	}
 
 	batches := s.history.of(latest)
-	o.State = stateOf(p, latest.Number+1, now)
-	o.Newest, o.First = &batches[len(batches)-1], latest.First()
-	o.Slots = len(batches)
+	var rows []batchRow
+	for _, b := range slices.Backward(batches[max(len(batches)-recentBatches, 0):]) {
+		row := batchRow{summary: b, Closed: p.Close(b.Number), Signed: b.held.Len()}
+		for _, op := range p.Operators {
+			row.Signers = append(row.Signers, signer{op, b.held.Has(op.Number)})
+		}
+		rows = append(rows, row)
+	}
+	o.Newest, o.Earlier, o.First, o.Slots = &rows[0], rows[1:], latest.First(), len(batches)
 	for _, b := range batches {
 		o.LiveEntries += b.Size
 	}
 	o.Size, o.Delay = sizeChart(p, batches), delayChart(batches)
 	for _, op := range p.Operators {
-		o.Operators = append(o.Operators, newOperatorRow(op, batches, health))
+		o.Operators = append(o.Operators, newOperatorRow(op, batches, now))
 	}
 	return o
-}
-
-// stateOf says how the next batch to be published stands against its deadline.
-func stateOf(p *policy.Policy, next uint64, now time.Time) state {
-	waited := now.Sub(p.Close(next))
-	switch {
-	case waited < 0:
-		return state{"good", "Up to date"}
-	case waited <= min(api.Deadline, p.Period):
-		return state{"wait", fmt.Sprintf("Waiting for batch %d", next)}
-	}
-	return state{"bad", fmt.Sprintf("Late: batch %d closed %v ago", next, waited.Round(time.Second))}
 }
 
 // warnings lists what every viewer should know. health is nil at a mirror.
@@ -82,10 +76,7 @@ func (s *server) warnings(health *api.Health) (warnings []string) {
 	if suffixes := s.policy.TestSuffixes; len(suffixes) > 0 {
 		warnings = append(warnings, "A test consortium: it certifies names under ."+strings.Join(suffixes, ", .")+".")
 	}
-	progress := s.store.Progress()
-	if progress.Forks > 0 {
-		warnings = append(warnings, "The log has forked: a quorum has signed a window that conflicts with those shown here.")
-	}
+	progress := s.Store.Progress()
 	if progress.Gaps > 0 {
 		warnings = append(warnings, "This copy of the log still lacks "+plural(progress.Gaps, "batch", "batches")+".")
 	}
@@ -97,6 +88,9 @@ func (s *server) warnings(health *api.Health) (warnings []string) {
 	}
 	if health.Failing != "" {
 		warnings = append(warnings, "This operator's "+health.Failing+" is failing.")
+	}
+	for _, problem := range health.Problems {
+		warnings = append(warnings, "This operator is broken: "+problem+".")
 	}
 	if health.Recovering {
 		warnings = append(warnings, "This operator is recovering, and takes no part in issuance yet.")
@@ -110,14 +104,14 @@ func (s *server) warnings(health *api.Health) (warnings []string) {
 // An operatorRow is one operator's part in the live batches.
 type operatorRow struct {
 	policy.Operator
-	Link              state // as this operator sees it; empty at a mirror
+	Link              state
 	Signed, Validated strip
 }
 
-func newOperatorRow(op policy.Operator, batches []summary, health *api.Health) operatorRow {
+func newOperatorRow(op policy.Operator, batches []summary, now *situation) operatorRow {
 	return operatorRow{
 		Operator: op,
-		Link:     linkOf(op.Number, health),
+		Link:     linkOf(op.Number, now),
 		Signed: newStrip(batches, func(b *summary) (part, whole int) {
 			if b.signers.Has(op.Number) {
 				part = 1
@@ -128,18 +122,15 @@ func newOperatorRow(op policy.Operator, batches []summary, health *api.Health) o
 	}
 }
 
-func linkOf(operator int, health *api.Health) state {
-	if health == nil {
-		return state{}
+func linkOf(operator int, now *situation) state {
+	switch c := now.conditions[operator]; {
+	case c == up:
+		return state{"good", string(c)}
+	case c == cutOff && now.stopped():
+		return state{"wait", "waiting for others"}
+	case c == unreachable || c == failing:
+		return state{"bad", string(c)}
+	default:
+		return state{"wait", string(c)}
 	}
-	i := slices.IndexFunc(health.Peers, func(peer api.Peer) bool { return peer.Operator == operator })
-	switch {
-	case operator == health.Operator:
-		return state{"plain", "this one"}
-	case i < 0 || !health.Peers[i].Up:
-		return state{"bad", "unreachable"}
-	case health.Peers[i].Recovering:
-		return state{"wait", "recovering"}
-	}
-	return state{"good", "up"}
 }

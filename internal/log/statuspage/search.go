@@ -12,22 +12,25 @@ import (
 
 	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
+	"github.com/lantern-trust/lantern/internal/log/nameindex"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 )
 
-// The log has no index of names, so a search reads it, newest first, a page at
-// a time. Searches take turns on one core, and have a budget of bundles that
-// keeps them to a fraction of it.
+// A search reads the bundles that the index of names points to, newest first, a
+// page at a time. A batch that the index lacks is read through. Searches take
+// turns on one core, and have a budget of bundles that keeps them to a fraction
+// of it. Once that is spent, pages are short.
 const (
 	pageBundles      = 40_000 // ten million entries
+	shortPage        = 200
 	pageHits         = 20
 	bundlesPerSecond = 2_000
 	bundleBurst      = 9 * pageBundles // a full window
 	turnTimeout      = 3 * time.Second
 )
 
-var errBusy = errors.New("too many searches are running here; try again in a minute, or at a mirror")
+var errBusy = errors.New("too many searches are running")
 
 // A search is one page of the entries that cover a name.
 type search struct {
@@ -36,12 +39,12 @@ type search struct {
 	// Newest and Oldest are the batches that it read, if Read is set.
 	Read           bool
 	Newest, Oldest uint64
-	Unread         int // of those batches, how many are not held here
+	Unread         uint64 // of those batches, how many are not held here
 	// Before is the index from which the next page goes on, or 0 at the end.
 	Before uint64
 
-	wanted  [2]string // the name, and the wildcard that covers it
-	bundles int       // read so far
+	wanted [2]string // the name, and the wildcard that covers it
+	left   int       // the bundles that it may yet read
 }
 
 type hit struct {
@@ -49,10 +52,12 @@ type hit struct {
 	Names        []string
 	NotAfter     time.Time
 	Validators   policy.Set
+	Usable       bool
 }
 
 type searcher struct {
 	store       *logstore.Store
+	index       *nameindex.Index
 	pageBundles int
 	budget      *rate.Limiter
 	turn        chan struct{} // held by the search that is using the fields below
@@ -61,9 +66,9 @@ type searcher struct {
 	decoder bundle.Decoder
 }
 
-func newSearcher(store *logstore.Store) *searcher {
+func newSearcher(store *logstore.Store, index *nameindex.Index) *searcher {
 	return &searcher{
-		store: store, pageBundles: pageBundles,
+		store: store, index: index, pageBundles: pageBundles,
 		budget: rate.NewLimiter(bundlesPerSecond, bundleBurst), turn: make(chan struct{}, 1),
 	}
 }
@@ -76,12 +81,10 @@ func (s *searcher) search(ctx context.Context, name string, before uint64) (*sea
 	case <-time.After(turnTimeout):
 		return nil, errBusy
 	}
-	if s.budget.Tokens() <= 0 {
-		return nil, errBusy
-	}
+	allowed := min(max(int(s.budget.Tokens()), shortPage), s.pageBundles)
 	_, parent, _ := strings.Cut(name, ".")
-	found := &search{Name: name, wanted: [2]string{name, "*." + parent}}
-	defer func() { s.budget.ReserveN(time.Now(), found.bundles) }()
+	found := &search{Name: name, wanted: [2]string{name, "*." + parent}, left: allowed}
+	defer func() { s.budget.ReserveN(time.Now(), allowed-found.left) }()
 
 	w := s.store.Latest()
 	if w == nil {
@@ -91,10 +94,11 @@ func (s *searcher) search(ctx context.Context, name string, before uint64) (*sea
 		if head.Start >= before {
 			continue
 		}
-		if found.Oldest = w.First() + uint64(i); !found.Read {
+		found.Oldest = w.First() + uint64(i)
+		if !found.Read {
 			found.Read, found.Newest = true, found.Oldest
 		}
-		if err := s.searchBatch(found, found.Oldest, before); err != nil {
+		if err := s.searchBatch(found, found.Oldest, head, before); err != nil {
 			found.Unread++
 		}
 		if found.Before > 0 || ctx.Err() != nil {
@@ -105,22 +109,29 @@ func (s *searcher) search(ctx context.Context, name string, before uint64) (*sea
 }
 
 // searchBatch sets found.Before if the page fills up.
-func (s *searcher) searchBatch(found *search, number, before uint64) error {
+func (s *searcher) searchBatch(found *search, number uint64, head mtc.Subtree, before uint64) error {
+	bundles, indexed := s.index.Bundles(number, head, found.wanted[:]...)
+	for i := 0; !indexed && i < bundle.Count(head); i++ {
+		bundles = append(bundles, i)
+	}
+	if len(bundles) == 0 {
+		return nil
+	}
 	batch, err := s.store.OpenBatch(number)
 	if err != nil {
 		return err
 	}
 	defer batch.Close()
-	for i := bundle.Count(batch.Head) - 1; i >= 0 && found.Before == 0; i-- {
+	for _, i := range slices.Backward(bundles) {
 		first := batch.Head.Start + uint64(i)*bundle.Width
-		if first >= before {
+		if first >= before || found.Before > 0 {
 			continue
 		}
-		if found.bundles == s.pageBundles {
+		if found.left == 0 {
 			found.Before = first + bundle.Width
 			return nil
 		}
-		found.bundles++
+		found.left--
 		if s.data, err = batch.Append(s.data[:0], i); err != nil {
 			return err
 		}
@@ -131,8 +142,8 @@ func (s *searcher) searchBatch(found *search, number, before uint64) error {
 	return nil
 }
 
-// searchBundle searches s.data. Nearly every bundle lacks the name's bytes
-// altogether, and costs no more than inflating it.
+// searchBundle searches s.data. A bundle that lacks the name's bytes altogether
+// costs no more than inflating it.
 func (s *searcher) searchBundle(found *search, batch, first, before uint64) error {
 	plain, err := s.decoder.Inflate(s.data)
 	if err != nil {
@@ -158,7 +169,11 @@ func (s *searcher) searchBundle(found *search, batch, first, before uint64) erro
 			found.Before = index + 1
 			return nil
 		}
-		found.Hits = append(found.Hits, hit{Batch: batch, Index: index, Names: entry.Names, NotAfter: entry.NotAfter, Validators: policy.Set(entry.Validators)})
+		validators := policy.Set(entry.Validators)
+		found.Hits = append(found.Hits, hit{
+			Batch: batch, Index: index, Names: entry.Names, NotAfter: entry.NotAfter, Validators: validators,
+			Usable: (validators & s.store.Signers(batch)).Len() >= s.store.Policy().Quorum,
+		})
 	}
 	return nil
 }

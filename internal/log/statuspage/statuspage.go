@@ -1,25 +1,31 @@
 // Package statuspage serves the page that people see at an operator's or a
-// mirror's URL: the countdown, the live batches, who signed and validated
-// them, and the look-up of a request, a name or a certificate.
+// mirror's URL: whether certificates are being issued, the live batches, who
+// signed and validated them, and the look-up of a request, a name or a certificate.
 //
-// The page is rendered here, as one document with no script and no other
-// asset. Its content security policy allows nothing else, so text from sites
-// and other operators could do no harm even if it escaped the templates.
+// The page is rendered here, as one document. Its one script only keeps it up to
+// date. The content security policy allows that script and the style by their
+// hashes, so text from sites and other operators could do no harm even if it
+// escaped the templates.
 package statuspage
 
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
+	"crypto/sha256"
 	"embed"
+	"encoding/base64"
+	"fmt"
 	"html/template"
 	"net/http"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
+	"github.com/lantern-trust/lantern/internal/log/nameindex"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -27,17 +33,27 @@ import (
 // Pattern is the [http.ServeMux] pattern under which to mount the page.
 const Pattern = "/{$}"
 
-// A page costs a few milliseconds, so this keeps viewers to a small share of
-// one core.
 const (
-	pagesPerSecond = 20
-	pageBurst      = 100
-	// transferTimeout is how long a viewer has to send a form, and to take a page.
-	transferTimeout = 30 * time.Second
+	// A look-up costs a few milliseconds, so this keeps viewers to a small share
+	// of one core.
+	lookUpsPerSecond = 20
+	lookUpBurst      = 100
+	// lookUpCost is the memory of a large result.
+	lookUpCost = 96 << 10
+	// frontLife is how long all viewers share one rendering of the front page.
+	frontLife = time.Second
+	// How often an open page fetches itself again, in seconds.
+	followFront, followResult = 5, 15
 )
 
-//go:embed templates
-var templates embed.FS
+var (
+	//go:embed templates/*.html
+	templates embed.FS
+	//go:embed templates/style.css
+	style string
+	//go:embed templates/follow.js
+	script string
+)
 
 // An Operator is what the page shows beyond the log.
 type Operator interface {
@@ -46,30 +62,39 @@ type Operator interface {
 	Health() api.Health
 }
 
-type server struct {
-	policy   *policy.Policy
-	store    *logstore.Store
-	operator Operator // nil at a mirror
-	now      func() time.Time
-
-	template *template.Template
-	pages    *rate.Limiter
-	history  *history
-	searcher *searcher
+// Options are what a page is made from.
+type Options struct {
+	Store    *logstore.Store
+	Names    *nameindex.Index // nil if it is switched off
+	Operator Operator         // nil at a mirror
+	HTTP     *http.Client     // for calls to the policy's operators
+	Now      func() time.Time
 }
 
-// New returns the page of the operator that keeps store, or of a mirror if
-// operator is nil.
-func New(store *logstore.Store, operator Operator, now func() time.Time) http.Handler {
+type server struct {
+	Options
+	policy *policy.Policy
+
+	template *template.Template
+	allowed  string // the content security policy
+	lookUps  *rate.Limiter
+	history  *history
+	searcher *searcher
+	reports  shared[map[int]*api.Health]
+	front    shared[[]byte]
+}
+
+// New returns the page of an operator or a mirror.
+func New(o Options) http.Handler {
 	s := &server{
-		policy:   store.Policy(),
-		store:    store,
-		operator: operator,
-		now:      now,
-		template: template.Must(template.New("page.html").Funcs(formats()).ParseFS(templates, "templates/*")),
-		pages:    rate.NewLimiter(pagesPerSecond, pageBurst),
-		history:  &history{store: store},
-		searcher: newSearcher(store),
+		Options:  o,
+		policy:   o.Store.Policy(),
+		template: template.Must(template.New("page.html").Funcs(formats()).ParseFS(templates, "templates/*.html")),
+		allowed: fmt.Sprintf("default-src 'none'; style-src %s; script-src %s; connect-src 'self'; img-src data:; "+
+			"form-action 'self'; base-uri 'none'; frame-ancestors 'none'", hashSource(style), hashSource(script)),
+		lookUps:  rate.NewLimiter(lookUpsPerSecond, lookUpBurst),
+		history:  &history{store: o.Store},
+		searcher: newSearcher(o.Store, o.Names),
 	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+Pattern, s.serve)
@@ -77,57 +102,110 @@ func New(store *logstore.Store, operator Operator, now func() time.Time) http.Ha
 	return mux
 }
 
+func hashSource(text string) string {
+	hash := sha256.Sum256([]byte(text))
+	return "'sha256-" + base64.StdEncoding.EncodeToString(hash[:]) + "'"
+}
+
 // A page is all that the templates are given. It has an overview or a result.
 type page struct {
-	Policy   *policy.Policy
-	Title    string
-	Nonce    string
-	Now      time.Time
+	Policy *policy.Policy
+	Title  string
+	Style  template.CSS
+	Script template.JS
+	Now    time.Time
+	Follow int // seconds, or 0 for a page that only shows its age
+
+	Headline *headline
 	Warnings []string
 	Overview *overview
 	Result   *result
 }
 
 func (s *server) serve(w http.ResponseWriter, r *http.Request) {
-	if !s.pages.Allow() {
-		w.Header().Set("Retry-After", "1")
-		http.Error(w, "The status page is busy. Try again in a moment.", http.StatusTooManyRequests)
-		return
-	}
-	control := http.NewResponseController(w)
-	_ = control.SetReadDeadline(time.Now().Add(transferTimeout))
-	r.Body = http.MaxBytesReader(w, r.Body, maxFormSize)
-
-	p := &page{Policy: s.policy, Title: "Mirror", Nonce: rand.Text(), Now: s.now()}
-	var health *api.Health
-	if s.operator != nil {
-		health = new(s.operator.Health())
-		p.Title = s.policy.Operator(health.Operator).Name
-	}
-	p.Warnings = s.warnings(health)
-	code := http.StatusOK
-	if p.Result = s.lookUp(r); p.Result != nil {
-		code = p.Result.code
-	} else {
-		p.Overview = s.overview(p.Now, health, r.Form.Has("live"))
-	}
-	_ = control.SetWriteDeadline(time.Now().Add(transferTimeout))
-	s.render(w, code, p)
-}
-
-func (s *server) render(w http.ResponseWriter, code int, p *page) {
-	var body bytes.Buffer
-	if err := s.template.Execute(&body, p); err != nil {
-		http.Error(w, err.Error(), http.StatusInternalServerError)
-		return
-	}
 	h := w.Header()
-	h.Set("Content-Type", "text/html; charset=utf-8")
-	h.Set("Content-Security-Policy", "default-src 'none'; style-src 'nonce-"+p.Nonce+
-		"'; img-src data:; form-action 'self'; base-uri 'none'; frame-ancestors 'none'")
+	h.Set("Content-Security-Policy", s.allowed)
 	h.Set("X-Content-Type-Options", "nosniff")
 	h.Set("Referrer-Policy", "no-referrer")
 	h.Set("Cache-Control", "no-store")
+
+	q := readQuery(w, r)
+	if r.Method == http.MethodPost {
+		// The form is posted so that a mistake stays out of addresses and logs. The
+		// answer is at an address, so that Back, Reload and links work.
+		if link := q.link(); len(link) <= maxLinkSize {
+			h.Set("Location", "./"+link) // relative, for a server behind a prefix
+			w.WriteHeader(http.StatusSeeOther)
+			return
+		}
+		h.Set("Cache-Control", "private, no-cache") // Back then shows the browser's copy.
+	}
+	var body []byte
+	code := http.StatusOK
+	switch {
+	case q.isEmpty():
+		body = s.front.get(s.Now, frontLife, func() []byte { return s.render(s.frontPage()) })
+	case !s.lookUps.Allow() || serve.Charge(r.Context(), lookUpCost) != nil:
+		h.Set("Retry-After", "1")
+		http.Error(w, "The status page is busy. Try again in a moment.", http.StatusTooManyRequests)
+		return
+	default:
+		p := s.resultPage(r.Context(), q)
+		code, body = p.Result.code, s.render(p)
+	}
+	h.Set("Content-Type", "text/html; charset=utf-8")
 	w.WriteHeader(code)
-	_, _ = body.WriteTo(w) // fails only if the viewer has gone
+	_, _ = w.Write(body) // fails only if the viewer has gone
+}
+
+func (s *server) newPage(now *situation) *page {
+	return &page{
+		Policy: s.policy, Title: now.title(), Style: template.CSS(style), Script: template.JS(script),
+		Now: now.time, Warnings: s.warnings(now.own),
+	}
+}
+
+func (s *server) frontPage() *page {
+	now := s.survey()
+	p := s.newPage(now)
+	p.Follow, p.Headline, p.Overview = followFront, now.headline(), s.overview(now)
+	return p
+}
+
+func (s *server) resultPage(ctx context.Context, q query) *page {
+	now := s.survey()
+	p := s.newPage(now)
+	p.Result = (&lookUp{server: s, now: now, query: q}).answer(ctx)
+	if p.Result.State.Class == "wait" {
+		p.Follow = followResult
+	}
+	if now.stopped() || now.forked {
+		p.Headline = now.headline()
+	}
+	return p
+}
+
+func (s *server) render(p *page) []byte {
+	var body bytes.Buffer
+	if err := s.template.Execute(&body, p); err != nil {
+		panic(err) // The templates are ours, and a buffer takes anything.
+	}
+	return body.Bytes()
+}
+
+// A shared is a value that is costly to make, and that all viewers may use for a while.
+type shared[T any] struct {
+	mu    sync.Mutex
+	made  time.Time
+	value T
+}
+
+func (s *shared[T]) get(now func() time.Time, life time.Duration, build func() T) T {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if now().Sub(s.made).Abs() >= life {
+		s.value = build()
+		s.made = now()
+	}
+	return s.value
 }

@@ -42,6 +42,7 @@ type Config struct {
 	TLS    TLS    `toml:"tls,omitempty"`
 	Peers  []Peer `toml:"peer,omitempty"`
 	Intake Intake `toml:"intake,omitempty"`
+	Page   Page   `toml:"status_page,omitempty"`
 
 	Validation validate.Config  `toml:"validation"`
 	ACME       acme.Config      `toml:"acme,omitempty"`
@@ -86,6 +87,12 @@ type Intake struct {
 	// PerSource is the requests that one source may submit through this
 	// operator's API in a batch. Zero takes a sixteenth of the policy's capacity.
 	PerSource int `toml:"per_source,omitempty"`
+}
+
+// Page holds the status page's settings.
+type Page struct {
+	// NameIndex keeps an index of the live entries' names, unless it is false.
+	NameIndex *bool `toml:"name_index,omitempty"`
 }
 
 // Load reads and checks the file at path, and none of the files that it names.

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -19,9 +20,11 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/admin"
 	"github.com/lantern-trust/lantern/internal/base/serve"
+	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/internal/log/logserver"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/log/mirror"
+	"github.com/lantern-trust/lantern/internal/log/nameindex"
 	"github.com/lantern-trust/lantern/internal/log/statuspage"
 	"github.com/lantern-trust/lantern/internal/storage/datadir"
 	"github.com/lantern-trust/lantern/policy"
@@ -40,6 +43,7 @@ type Config struct {
 	TrustedProxies  []netip.Prefix // whose X-Forwarded-For names a reader
 	MemoryMiB       uint32         // Listen's budget, or zero for the default
 	Admin           string         // optional, for metrics and profiles
+	NameIndex       bool           // for the status page
 	Store           logstore.Config
 	Limits          logserver.Limits
 }
@@ -58,6 +62,10 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
+	names, err := nameindex.Open(filepath.Join(c.Data, nameindex.Folder), c.NameIndex, store, log)
+	if err != nil {
+		return err
+	}
 	metrics := prometheus.NewRegistry()
 	monitor := serve.NewMonitor(log, metrics)
 	follower, err := mirror.New(store, c.Sources, mirror.Options{Logger: log, Metrics: metrics})
@@ -69,7 +77,7 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 
 	public := http.NewServeMux()
 	public.Handle("/", reads)
-	public.Handle(statuspage.Pattern, statuspage.New(store, nil, time.Now))
+	public.Handle(statuspage.Pattern, statuspage.New(statuspage.Options{Store: store, Names: names, HTTP: logclient.NewHTTPClient(), Now: time.Now}))
 	public.Handle("GET "+api.PathHealth, healthHandler(store, follower, monitor))
 	public.HandleFunc("GET "+api.PathPolicy, func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(c.Policy.Marshal()) })
 
@@ -84,6 +92,7 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return listener.Serve(ctx, public) })
 	tasks.Go(func() error { follower.Run(ctx); return nil })
+	tasks.Go(func() error { return names.Run(ctx) })
 	if c.Admin != "" {
 		space := func() (free, size uint64, err error) { return datadir.Space(c.Data) }
 		tasks.Go(func() error { return admin.Server(c.Admin, monitor).Run(ctx, admin.Handler(metrics, space)) })

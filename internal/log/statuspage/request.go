@@ -1,0 +1,201 @@
+package statuspage
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/client"
+	"github.com/lantern-trust/lantern/request"
+)
+
+const (
+	// A mirror asks another operator whenever one has failed or been silent for
+	// askAgain, and waits askTimeout for them all.
+	askAgain   = 250 * time.Millisecond
+	askTimeout = 6 * time.Second
+)
+
+// An account is one operator's word on a request.
+type account struct {
+	operator int
+	status   *api.Status
+	err      error
+}
+
+func (l *lookUp) request(ctx context.Context, id request.ID) *result {
+	a := l.ask(ctx, id)
+	var r *result
+	switch {
+	case errors.Is(a.err, api.ErrUnknown):
+		r = failure(http.StatusNotFound, "No such request is known", "Check the ID. If you never had a receipt for it, send the request again.")
+	case errors.Is(a.err, api.ErrExpired):
+		r = failure(http.StatusGone, "That request is too old", "Outcomes are kept for 7 days. If it was issued, look up its name to find its entry.")
+	case a.err != nil:
+		r = &result{code: http.StatusServiceUnavailable, State: state{"wait", "No operator can answer just now"}, Elsewhere: l.now.elsewhere(l.query.link())}
+		r.Next = []string{"Only operators know requests. Nothing is lost, and this page will ask again."}
+		if l.Operator != nil {
+			r.State.Text, r.Next[0] = "This operator cannot answer just now", "Why: "+api.NewProblem(a.err).Detail+". This page will ask again."
+		}
+	default:
+		r = l.outcome(id, a)
+	}
+	r.Heading, r.Facts = "Request", append(r.Facts, fact{Label: "Request ID", Value: id.String(), Code: true})
+	return r
+}
+
+func (l *lookUp) outcome(id request.ID, a account) *result {
+	status, r := a.status, &result{code: http.StatusOK}
+	switch {
+	case len(status.Certificate) > 0:
+		r = l.certificate(status.Certificate)
+	case status.State == api.Included && len(status.Entries) > 0:
+		r = l.entry(status.Entries[len(status.Entries)-1].Index)
+		if r.Elsewhere == nil && r.State.Class == "wait" {
+			r.Next = append(r.Next[:1], l.nextForUnusable(status))
+		}
+	case status.State == api.Rejected:
+		r.State, r.Next = state{"bad", "Rejected"}, l.nextForRejected(status)
+	default:
+		r.State, r.Next = state{"wait", "Pending"}, l.nextForPending(id, status)
+	}
+	if r.Proof == nil {
+		r.Facts = []fact{{Label: "Names", Value: strings.Join(status.Names, ", ")}}
+		if status.Batch != nil {
+			r.Facts = append(r.Facts, fact{Label: "Outcome", Value: string(status.State) + " in batch " + strconv.FormatUint(*status.Batch, 10)})
+		}
+	}
+	r.Facts = append(r.Facts, fact{Label: "Verdicts", Value: "as reported by " + l.policy.Operator(a.operator).Name})
+	l.addVerdicts(r, status.Verdicts)
+	return r
+}
+
+func (l *lookUp) nextForPending(id request.ID, status *api.Status) []string {
+	p, batch := l.policy, max(l.now.published, id.Batch())
+	var yes, no int
+	for _, v := range status.Verdicts {
+		if v.Yes {
+			yes++
+		} else if v.Final {
+			no++
+		}
+	}
+	when := fmt.Sprintf("when batch %d is published, just after it closes at %s (in %s)", batch, utc(p.Close(batch)), about(p.Close(batch).Sub(l.now.time)))
+	if l.now.stopped() {
+		when = "once issuance resumes"
+	} else if p.Close(batch).Before(l.now.time) {
+		when = fmt.Sprintf("when batch %d, which has closed, is published", batch)
+	}
+	switch {
+	case no > p.Faults():
+		return append([]string{fmt.Sprintf("%d operators have said no, so it will be rejected %s.", no, when)}, fixes(status.Verdicts)...)
+	case yes >= p.Quorum:
+		return []string{fmt.Sprintf("%d operators have validated it, and it takes %d. The certificate is due %s.", yes, p.Quorum, when),
+			"Leave the challenge responses up until you have it."}
+	}
+	return append([]string{
+		fmt.Sprintf("It takes %d operators to validate it, and %d have so far. With enough, the certificate is due %s.", p.Quorum, yes, when),
+		"A request gets two batches, and is then rejected. Leave the challenge responses up.",
+	}, fixes(status.Verdicts)...)
+}
+
+func (l *lookUp) nextForRejected(status *api.Status) []string {
+	next := fixes(status.Verdicts)
+	if len(next) == 0 {
+		next = []string{"Too few operators gave a verdict in time. None found a fault with the site."}
+	}
+	return slices.Concat([]string{status.Detail}, next, []string{"Then send a new request. This one is not tried again."})
+}
+
+func (l *lookUp) nextForUnusable(status *api.Status) string {
+	if status.LastChancePassed {
+		return "It will not be entered again. Send a new request, unless one of them is about to return."
+	}
+	next := l.policy.Close(l.policy.OpenBatch(l.now.time))
+	return fmt.Sprintf("Or, if another operator validates the site, it is entered again at the next close, %s. Leave the challenge responses up.", utc(next))
+}
+
+// fixes says what to put right, for each kind of no.
+func fixes(verdicts []api.Verdict) (advice []string) {
+	for _, v := range verdicts {
+		if v.Yes {
+			continue
+		}
+		fix := "To fix: " + strings.ReplaceAll(fixFor(v.Problem), "NAME", cmp.Or(v.Name, "the name"))
+		if !slices.Contains(advice, fix) {
+			advice = append(advice, fix)
+		}
+	}
+	return advice
+}
+
+func fixFor(problem string) string {
+	switch problem {
+	case request.CAA.String():
+		return "change the CAA records of NAME, or of a domain above it, to allow this CA and your account."
+	case request.DNS.String():
+		return "make NAME and its challenge record resolve from everywhere, with valid DNSSEC if it is signed."
+	case request.Connection.String():
+		return "open the challenge's port (80 or 443) on every address of NAME, to all countries."
+	case request.TLS.String():
+		return "make the server of NAME, and any that it redirects to, complete a TLS handshake."
+	case request.Unauthorized.String(), request.IncorrectResponse.String():
+		return "put up the challenge response for NAME on every server, before you send the request."
+	case request.RejectedIdentifier.String():
+		return "leave out NAME, which this CA does not certify."
+	case request.BadPublicKey.String():
+		return "make a new key: this one is weak, blocked, or of a kind that is not accepted."
+	case request.RateLimited.String():
+		return "wait before you ask for NAME again, and do not let its server throttle the operators."
+	case request.Malformed.String():
+		return "update the client, which sent a request that is not well formed."
+	}
+	return "nothing on your side. An operator had a fault of its own."
+}
+
+// ask returns an operator's account. Outcomes are not in the log, so a mirror asks
+// every operator if need be, those that are up first. It takes the first status,
+// and believes that there is none only from more than may be lying.
+func (l *lookUp) ask(ctx context.Context, id request.ID) account {
+	if l.Operator != nil {
+		statuses, errs := l.Operator.Status(ctx, id)
+		return account{l.now.own.Operator, statuses[0], errs[0]}
+	}
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	first, rest := slices.Collect(l.now.those(up).All()), slices.Collect((l.policy.Members() &^ l.now.those(up)).All())
+	rand.Shuffle(len(first), func(i, j int) { first[i], first[j] = first[j], first[i] })
+	queue := append(first, rest...)
+
+	accounts, denials := make(chan account, len(queue)), 0
+	for waiting := 0; waiting+len(queue) > 0; {
+		var again <-chan time.Time
+		if len(queue) > 0 {
+			go func(number int) {
+				status, err := client.NewOperator(l.policy.Operator(number).URL, l.HTTP).Status(ctx, id, 0)
+				accounts <- account{number, status, err}
+			}(queue[0])
+			queue, waiting, again = queue[1:], waiting+1, time.After(askAgain)
+		}
+		select {
+		case <-again:
+		case a := <-accounts:
+			waiting--
+			if errors.Is(a.err, api.ErrUnknown) || errors.Is(a.err, api.ErrExpired) {
+				denials++
+			}
+			if a.err == nil || denials > l.policy.Faults() {
+				return a
+			}
+		}
+	}
+	return account{err: &api.RetryError{}}
+}

@@ -1,0 +1,266 @@
+package statuspage
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/client"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+const (
+	// healthTimeout is how long the page waits for an operator's health, and
+	// reportLife how long it then keeps all that it was told.
+	healthTimeout = 1500 * time.Millisecond
+	reportLife    = 2 * time.Second
+)
+
+// A condition is how an operator stands, in words that follow "is".
+type condition string
+
+const (
+	up          condition = "up"
+	unreachable condition = "unreachable"
+	recovering  condition = "recovering"
+	failing     condition = "failing"
+	cutOff      condition = "cut off" // running, and in touch with less than a quorum
+)
+
+// A situation is what this server can tell of the consortium at one time. The
+// last batch does not tell it: that looks the same until the next is due.
+type situation struct {
+	policy *policy.Policy
+	time   time.Time
+	own    *api.Health // nil at a mirror
+	forked bool
+	heard  int // how many operators have reported
+
+	conditions map[int]condition
+	// This server has the first held batches. At least published exist.
+	held, published uint64
+}
+
+// survey asks the operators how they are. An operator that is in touch with a
+// quorum need not: one that is not has to find out whose fault that is.
+func (s *server) survey() *situation {
+	now := &situation{policy: s.policy, published: s.Store.Count(), forked: s.Store.Progress().Forks > 0}
+	reports := map[int]*api.Health{}
+	if s.Operator != nil {
+		now.own = new(s.Operator.Health())
+	}
+	if now.own == nil || now.own.Active().Len() < s.policy.Quorum {
+		maps.Copy(reports, s.reports.get(s.Now, reportLife, s.askHealth))
+	}
+	if now.own != nil {
+		reports[now.own.Operator] = now.own
+	}
+	if latest := s.Store.Latest(); latest != nil {
+		now.held = latest.Number + 1
+	}
+	now.time = s.Now()
+	now.weigh(reports)
+	return now
+}
+
+func (s *server) askHealth() map[int]*api.Health {
+	ctx, cancel := context.WithTimeout(context.Background(), healthTimeout)
+	defer cancel()
+	var (
+		mu      sync.Mutex
+		calls   sync.WaitGroup
+		reports = map[int]*api.Health{}
+	)
+	for _, op := range s.policy.Operators {
+		calls.Go(func() {
+			h, err := client.NewOperator(op.URL, s.HTTP).Health(ctx)
+			if err == nil && h.Operator == op.Number && h.Policy == s.policy.Hash() {
+				mu.Lock()
+				defer mu.Unlock()
+				reports[op.Number] = h
+			}
+		})
+	}
+	calls.Wait()
+	return reports
+}
+
+// weigh believes an operator about itself, and most of them about anything else.
+func (now *situation) weigh(reports map[int]*api.Health) {
+	now.heard, now.conditions = len(reports), map[int]condition{}
+	for number := range now.policy.Members().All() {
+		now.conditions[number] = conditionOf(now.policy, number, reports)
+	}
+	var counts []uint64
+	for _, h := range reports {
+		counts = append(counts, h.Published)
+	}
+	slices.Sort(counts)
+	if len(counts) > 0 {
+		now.published = max(now.published, min(counts[len(counts)/2], now.policy.OpenBatch(now.time)))
+	}
+}
+
+func conditionOf(p *policy.Policy, number int, reports map[int]*api.Health) condition {
+	if h := reports[number]; h != nil {
+		switch {
+		case h.Failing != "":
+			return failing
+		case h.Active().With(number).Len() < p.Quorum:
+			return cutOff
+		case h.Recovering:
+			return recovering
+		}
+		return up
+	}
+	var seenUp, seenReady int
+	for _, h := range reports {
+		if i := slices.IndexFunc(h.Peers, func(peer api.Peer) bool { return peer.Operator == number }); i >= 0 && h.Peers[i].Up {
+			seenUp++
+			if !h.Peers[i].Recovering {
+				seenReady++
+			}
+		}
+	}
+	switch {
+	case 2*seenReady > len(reports):
+		return up
+	case 2*seenUp > len(reports):
+		return recovering
+	}
+	return unreachable
+}
+
+// those returns the operators that are in any of the conditions.
+func (now *situation) those(conditions ...condition) (operators policy.Set) {
+	for number, c := range now.conditions {
+		if slices.Contains(conditions, c) {
+			operators = operators.With(number)
+		}
+	}
+	return operators
+}
+
+// stopped reports whether too few operators are up to issue.
+func (now *situation) stopped() bool { return now.heard > 0 && now.those(up).Len() < now.policy.Quorum }
+
+// behind reports whether batches are, or may well be, published that this server lacks.
+func (now *situation) behind() bool {
+	due := now.policy.OpenBatch(now.time)
+	return now.published > now.held || now.heard == 0 && due > now.held
+}
+
+func (now *situation) title() string {
+	if now.own == nil {
+		return "Mirror"
+	}
+	return now.policy.Operator(now.own.Operator).Name
+}
+
+// self names this server at the start of a sentence.
+func (now *situation) self() string {
+	if now.own == nil {
+		return "This mirror"
+	}
+	return "This operator"
+}
+
+// A headline says whether certificates are being issued, and why not.
+type headline struct {
+	state
+	Why       []string
+	Elsewhere []link
+}
+
+func (now *situation) headline() *headline {
+	p, spare := now.policy, now.those(up).Len()-now.policy.Quorum
+	waited := now.time.Sub(p.Close(now.published))
+	h := new(headline)
+	switch {
+	case now.forked:
+		h.state = state{"bad", "The log has forked"}
+		h.Why = []string{"A quorum has signed a window that conflicts with those shown here, so too many operators are faulty. Rely on none of it."}
+	case now.heard == 0:
+		h.state = state{"bad", "No operator answers"}
+		h.Why = []string{"Either issuance has stopped, or this mirror cannot reach the operators."}
+	case spare < 0:
+		h.state, h.Why = state{"bad", "Issuance has stopped"}, now.whyStopped()
+	case waited > min(api.Deadline, max(p.Period, 5*time.Second)):
+		h.state = state{"bad", fmt.Sprintf("Batch %d is late", now.published)}
+		h.Why = append([]string{fmt.Sprintf("It closed %s ago, and is not published.", about(waited))}, now.faults()...)
+	case now.those(up) != p.Members():
+		h.state = state{"wait", "Issuing, with no operator to spare"}
+		last := "If one more is lost, issuance stops."
+		if spare > 0 {
+			h.Text, last = "Issuing, with "+plural(uint64(spare), "operator", "operators")+" to spare", fmt.Sprintf("%d more can be lost.", spare)
+		}
+		h.Why = append(now.faults(), last)
+	default:
+		h.state = state{"good", "Issuing normally"}
+		h.Why = []string{fmt.Sprintf("All %d operators are up. It takes %d, so %d can be lost.", len(p.Operators), p.Quorum, spare)}
+	}
+	// Every copy is behind for a moment after each close.
+	if now.behind() && now.time.Sub(p.Close(now.held)) > min(time.Minute, max(p.Period, 5*time.Second)) {
+		if h.Class != "bad" {
+			h.state, h.Why = state{"wait", now.self() + " is behind"}, append([]string{h.Text + "."}, h.Why...)
+		}
+		h.Why, h.Elsewhere = append([]string{now.lag()}, h.Why...), now.elsewhere("")
+	}
+	return h
+}
+
+func (now *situation) whyStopped() []string {
+	p, running := now.policy, now.those(up, cutOff).Len()
+	why := []string{fmt.Sprintf("It takes %d of the %d operators, and only %d can take part.", p.Quorum, len(p.Operators), running)}
+	if running >= p.Quorum {
+		why = []string{fmt.Sprintf("It takes %d of the %d operators, and no %d can reach each other.", p.Quorum, len(p.Operators), p.Quorum)}
+	}
+	why = append(why, now.name(unreachable, recovering, failing)...)
+	if now.own != nil && now.heard == 1 && running <= 1 {
+		why = append(why, "If the fault is in this operator's own network, the others may be issuing without it.")
+	}
+	return append(why, "Certificates that are already issued stay valid, and requests with a receipt are kept.")
+}
+
+func (now *situation) faults() []string { return now.name(unreachable, cutOff, recovering, failing) }
+
+// name says which operators are in each of the conditions.
+func (now *situation) name(conditions ...condition) (sentences []string) {
+	for _, c := range conditions {
+		if those := now.those(c); those.Len() == 1 {
+			sentences = append(sentences, fmt.Sprintf("Operator %v is %s.", those, c))
+		} else if those.Len() > 1 {
+			sentences = append(sentences, fmt.Sprintf("Operators %v are %s.", those, c))
+		}
+	}
+	return sentences
+}
+
+// lag says how far behind this server is.
+func (now *situation) lag() string {
+	has := "no batch yet"
+	if now.held > 0 {
+		has = fmt.Sprintf("the batches up to %d", now.held-1)
+	}
+	if now.published > now.held {
+		return fmt.Sprintf("%s has %s, and batch %d is published.", now.self(), has, now.published-1)
+	}
+	return fmt.Sprintf("%s has %s, and batch %d has closed.", now.self(), has, now.policy.OpenBatch(now.time)-1)
+}
+
+type link struct{ Text, URL string }
+
+// elsewhere returns links to a page at the other operators: those that are up, if any is.
+func (now *situation) elsewhere(query string) (links []link) {
+	for _, op := range now.policy.Operators {
+		if (now.conditions[op.Number] == up || now.those(up) == 0) && (now.own == nil || op.Number != now.own.Operator) {
+			links = append(links, link{op.Name, strings.TrimSuffix(op.URL, "/") + "/" + query})
+		}
+	}
+	return links
+}

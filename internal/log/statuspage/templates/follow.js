@@ -1,0 +1,67 @@
+// Keeps an open page true. It fetches the page again and swaps in the parts that
+// are marked data-live, which leaves the look-up box alone. When that fails, or
+// the page does not follow, it says how old the page is.
+
+/** When the page on show was fetched. This clock also runs while a device sleeps. */
+let fetched = performance.timeOrigin;
+let tried = fetched;
+let fetching = false;
+
+/** @returns {number} the seconds between fetches, or 0 for none */
+const interval = () => Number(document.body.dataset.follow);
+
+/**
+ * @param {string} id
+ * @param {string} text
+ */
+function say(id, text) {
+  const element = document.getElementById(id);
+  if (element && element.textContent !== text) element.textContent = text;
+}
+
+/** @param {number} seconds */
+function inWords(seconds) {
+  if (seconds < 120) return `${Math.floor(seconds)} s`;
+  return seconds < 7200 ? `${Math.floor(seconds / 60)} min` : `${Math.floor(seconds / 3600)} h`;
+}
+
+async function refetch() {
+  tried = Date.now();
+  const call = new AbortController();
+  setTimeout(() => call.abort(), 10_000);
+  const response = await fetch(location.href, { signal: call.signal });
+  const fresh = new DOMParser().parseFromString(await response.text(), "text/html");
+  if (!fresh.getElementById("as-of")) return; // a proxy's error page, or "busy"
+  for (const part of document.querySelectorAll("[data-live]")) {
+    const next = fresh.getElementById(part.id);
+    if (next && part.innerHTML !== next.innerHTML) part.replaceWith(next); // or else focus and selection stay
+  }
+  document.title = fresh.title;
+  document.body.dataset.follow = fresh.body.dataset.follow;
+  fetched = Date.now();
+}
+
+function show() {
+  const age = Math.max(Date.now() - fetched, 0) / 1000;
+  const stale = interval() > 0 && age > 2 * interval() + 3;
+  say("age", `, ${inWords(age)} ago`);
+  say("stale", stale ? "This page is out of date: its server has not answered since the time above." : "");
+  document.getElementById("stale")?.toggleAttribute("hidden", !stale);
+  document.body.classList.toggle("stale", stale);
+
+  const left = Math.ceil(Number(document.getElementById("countdown")?.dataset.left) - age);
+  say("countdown", left >= 0 ? `, in ${Math.floor(left / 60)}:${String(left % 60).padStart(2, "0")}` : "");
+}
+
+async function tick() {
+  show();
+  if (fetching || document.hidden || interval() === 0 || Math.abs(Date.now() - tried) < interval() * 1000) return;
+  fetching = true;
+  await refetch().catch(() => {}); // The age tells of it.
+  fetching = false;
+  show();
+}
+
+document.addEventListener("visibilitychange", tick);
+setInterval(tick, 500);
+show();
