@@ -14,25 +14,11 @@ import (
 // A connection ends with a reset. An orderly close would hold its port in
 // TIME_WAIT for a minute, which caps one busy host at 470 checks a second.
 func From(source netip.Addr) DialFunc {
+	d := new(dialer)
 	return func(ctx context.Context, to netip.AddrPort, by time.Time) (net.Conn, error) {
 		if source.BitLen() != to.Addr().BitLen() {
-			return dial(ctx, netip.Addr{}, to, by)
+			return d.dial(ctx, netip.Addr{}, to, by)
 		}
-		return dial(ctx, source, to, by)
+		return d.dial(ctx, source, to, by)
 	}
-}
-
-// A watchedConn is closed when a context ends.
-type watchedConn struct {
-	net.Conn
-	stop func() bool
-}
-
-func watch(ctx context.Context, conn net.Conn) net.Conn {
-	return &watchedConn{conn, context.AfterFunc(ctx, func() { conn.Close() })}
-}
-
-func (c *watchedConn) Close() error {
-	c.stop()
-	return c.Conn.Close()
 }

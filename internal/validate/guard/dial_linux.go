@@ -3,85 +3,102 @@ package guard
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"net"
 	"net/netip"
-	"os"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// dial does without net.Dialer, which makes twice the system calls, to learn
-// addresses and set options that a validation has no use for.
-func dial(ctx context.Context, from netip.Addr, to netip.AddrPort, by time.Time) (net.Conn, error) {
-	family, address := sockaddr(to)
+// A dialer does without net.Dialer and the runtime's poller, which together would
+// add a tenth to an operator's CPU.
+type dialer struct{ poller poller }
+
+func (d *dialer) dial(ctx context.Context, from netip.Addr, to netip.AddrPort, by time.Time) (net.Conn, error) {
+	c, err := d.open(ctx, from, to)
+	if err != nil {
+		return nil, err
+	}
+	c.deadline = time.NewTimer(time.Until(by))
+	if err := c.awaitConnection(); err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (d *dialer) open(ctx context.Context, from netip.Addr, to netip.AddrPort) (*conn, error) {
+	family := unix.AF_INET6
+	if to.Addr().Is4() {
+		family = unix.AF_INET
+	}
 	fd, err := unix.Socket(family, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, err
 	}
-	if err = prepare(fd, from); err == nil {
-		err = unix.Connect(fd, address)
+	c := &conn{fd: fd, to: to, ctx: ctx, poller: &d.poller, readable: make(chan struct{}, 1), writable: make(chan struct{}, 1), drained: true}
+	err = c.prepare(from)
+	if err == nil {
+		err = c.connect()
 	}
-	if err != nil && !errors.Is(err, unix.EINPROGRESS) {
+	if err == nil || errors.Is(err, unix.EINPROGRESS) {
+		err = d.poller.add(c)
+	}
+	if err != nil {
 		_ = unix.Close(fd)
 		return nil, err
 	}
-	s := &socket{os.NewFile(uintptr(fd), "socket"), to}
-	conn := watch(ctx, s)
-	if err := s.awaitConnection(address, by); err != nil {
-		conn.Close()
-		return nil, err
-	}
-	return conn, nil
+	return c, nil
 }
 
-func prepare(fd int, from netip.Addr) error {
+// awaitConnection relies on Linux to say, at each further connect, how the first is doing.
+func (c *conn) awaitConnection() error {
+	for {
+		switch err := c.connect(); {
+		case errors.Is(err, unix.EISCONN):
+			return nil
+		case !errors.Is(err, unix.EALREADY):
+			return err
+		}
+		if err := c.wait(c.writable); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *conn) prepare(from netip.Addr) error {
 	err := cmp.Or(
-		unix.SetsockoptLinger(fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}),
+		c.setOption(unix.SOL_SOCKET, unix.SO_LINGER, 1, 0),
 		// The handshake's last ACK then rides on the request, and the reset stands
 		// in for those of the response.
-		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0))
+		c.setOption(unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0))
 	if err != nil || !from.IsValid() {
 		return err
 	}
 	// With the port chosen at connect, connections to different hosts can share one.
-	_, address := sockaddr(netip.AddrPortFrom(from, 0))
-	return cmp.Or(unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1), unix.Bind(fd, address))
+	return cmp.Or(c.setOption(unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1), c.address(unix.SYS_BIND, netip.AddrPortFrom(from, 0)))
 }
 
-func sockaddr(a netip.AddrPort) (family int, _ unix.Sockaddr) {
+func (c *conn) setOption(level, option uintptr, value ...int32) error {
+	_, _, errno := unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(c.fd), level, option, uintptr(unsafe.Pointer(&value[0])), uintptr(4*len(value)), 0)
+	return asError(errno)
+}
+
+func (c *conn) connect() error { return c.address(unix.SYS_CONNECT, c.to) }
+
+// address makes a system call that takes a sockaddr_in or a sockaddr_in6.
+func (c *conn) address(call uintptr, a netip.AddrPort) error {
+	var raw [unix.SizeofSockaddrInet6]byte
+	family, offset := uint16(unix.AF_INET6), 8
 	if a.Addr().Is4() {
-		return unix.AF_INET, &unix.SockaddrInet4{Addr: a.Addr().As4(), Port: int(a.Port())}
+		family, offset = unix.AF_INET, 4
 	}
-	return unix.AF_INET6, &unix.SockaddrInet6{Addr: a.Addr().As16(), Port: int(a.Port())}
-}
-
-// A socket is a net.Conn that does not know its own address.
-type socket struct {
-	*os.File
-	to netip.AddrPort
-}
-
-func (s *socket) LocalAddr() net.Addr  { return new(net.TCPAddr) }
-func (s *socket) RemoteAddr() net.Addr { return net.TCPAddrFromAddrPort(s.to) }
-
-// awaitConnection relies on Linux to say, at each further connect, how the first is doing.
-func (s *socket) awaitConnection(address unix.Sockaddr, by time.Time) error {
-	if errors.Is(s.SetDeadline(by), os.ErrNoDeadline) {
-		return unix.ENOMEM // the poller had no room for it
-	}
-	raw, err := s.SyscallConn()
-	if err != nil {
-		return err
-	}
-	var outcome error
-	err = raw.Write(func(fd uintptr) bool {
-		outcome = unix.Connect(int(fd), address)
-		return !errors.Is(outcome, unix.EALREADY)
-	})
-	if errors.Is(outcome, unix.EISCONN) {
-		outcome = nil
-	}
-	return cmp.Or(err, outcome)
+	binary.NativeEndian.PutUint16(raw[:], family)
+	binary.BigEndian.PutUint16(raw[2:], a.Port())
+	copy(raw[offset:], a.Addr().AsSlice())
+	_, err := c.call(call, raw[:])
+	return err
 }

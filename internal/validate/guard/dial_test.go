@@ -2,10 +2,14 @@ package guard
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"io"
 	"net"
 	"net/netip"
+	"os"
+	"slices"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -52,6 +56,10 @@ func TestConnectionHasItsSourceAndEndsWithItsContext(t *testing.T) {
 				t.Errorf("it came from %s", seen)
 			}
 			cancel()
+			if _, err := conn.Read(make([]byte, 1)); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+				t.Errorf("a read after the context's end: %v", err)
+			}
+			conn.Close()
 			if _, err := io.ReadAll(served); !errors.Is(err, syscall.ECONNRESET) {
 				t.Errorf("the server saw %v, want a reset", err)
 			}
@@ -65,4 +73,52 @@ func TestRefusalIsReportedByTheDial(t *testing.T) {
 	if _, err := From(netip.Addr{})(t.Context(), address, soon()); !errors.Is(err, syscall.ECONNREFUSED) {
 		t.Errorf("got %v", err)
 	}
+}
+
+// TestManyConnectionsKeepTheirBytes has descriptors used again while others wait,
+// and replies that come in pieces, late, or not at all.
+func TestManyConnectionsKeepTheirBytes(t *testing.T) {
+	ln, address := listen(t, "127.0.0.1:0")
+	go func() {
+		for served, err := ln.Accept(); err == nil; served, err = ln.Accept() {
+			go func() {
+				defer served.Close()
+				message := make([]byte, 26)
+				_, _ = io.ReadFull(served, message)
+				if message[0] == 'A' {
+					_, _ = io.Copy(io.Discard, served)
+				}
+				for piece := range slices.Chunk(message, 9) {
+					_, _ = served.Write(piece)
+					time.Sleep(time.Duration(message[1]%4) * time.Millisecond)
+				}
+			}()
+		}
+	}()
+	dial := From(netip.Addr{})
+	var callers sync.WaitGroup
+	for range 32 {
+		callers.Go(func() {
+			for range 25 {
+				conn, err := dial(t.Context(), address, soon())
+				if err != nil {
+					t.Error(err)
+					return
+				}
+				sent := rand.Text()
+				silent, deadline := sent[0] == 'A', soon()
+				if silent {
+					deadline = time.Now().Add(20 * time.Millisecond)
+				}
+				_, _ = io.WriteString(conn, sent)
+				_ = conn.SetDeadline(deadline)
+				got, err := io.ReadAll(conn)
+				if silent != errors.Is(err, os.ErrDeadlineExceeded) || !silent && (string(got) != sent || err != nil || time.Now().After(deadline)) {
+					t.Errorf("sent %s, and got %q and %v", sent, got, err)
+				}
+				conn.Close()
+			}
+		})
+	}
+	callers.Wait()
 }

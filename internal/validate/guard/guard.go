@@ -15,7 +15,8 @@ import (
 // ErrReserved is the refusal to dial an address.
 var ErrReserved = errors.New("private or reserved address")
 
-// A DialFunc opens a TCP connection by the given time. The end of ctx closes it.
+// A DialFunc opens a TCP connection by the given time. The connection is for one
+// goroutine, which must close it. The end of ctx fails any wait on it.
 type DialFunc func(ctx context.Context, to netip.AddrPort, by time.Time) (net.Conn, error)
 
 // A Guard dials public addresses only. It is safe for concurrent use.

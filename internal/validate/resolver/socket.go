@@ -7,15 +7,17 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/net/ipv4"
 )
 
 const (
-	receiveBuffer = 4 << 20 // a burst of replies must not overflow it
-	readBatch     = 16      // replies for one system call
-	maxTrain      = 8       // queries, likewise
-	maxReplySize  = 1500    // above what queries allow
+	receiveBuffer = 4 << 20              // a burst of replies must not overflow it
+	readBatch     = 16                   // replies for one system call
+	maxTrain      = 8                    // queries, likewise
+	readGap       = 2 * time.Millisecond // lets replies gather, so that a session wakes once for all of its own
+	maxReplySize  = 1500                 // above what queries allow
 )
 
 // A socket carries the queries of many sessions.
@@ -112,6 +114,9 @@ func (s *socket) read() {
 				packet[2] |= truncatedBit // by the kernel
 			}
 			s.deliver(packet)
+		}
+		if n < readBatch {
+			time.Sleep(readGap)
 		}
 	}
 }
