@@ -63,6 +63,10 @@ func (w *world) gate(refuse func(*request.Request) error, operators ...int) {
 	w.set(w.Serve(gate{w.Issuer, refuse}), operators...)
 }
 
+func refusing(problem string) http.Handler {
+	return answering(http.StatusOK, `{"results":[{"problem":{"type":"`+problem+`"}}]}`)
+}
+
 func (w *world) runBatches(t *testing.T, count int) {
 	for range count {
 		w.RunBatch(t.Context(), issuertest.Everyone)
@@ -100,7 +104,7 @@ func TestObtainCarriesOn(t *testing.T) {
 			}
 			return &api.Problem{Type: api.TypeLapsed}
 		}, all[2:]...)
-		w.gate(func(*request.Request) error { return &api.Problem{Type: "rejectedIdentifier"} }, 1, 2)
+		w.set(refusing("rejectedIdentifier"), 1, 2)
 		go w.runBatches(t, 2)
 		want(t, w, 1)
 	})
@@ -143,7 +147,7 @@ func TestObtainGivesUp(t *testing.T) {
 	})
 	simulate(t, "our clock is hours behind", func(t *testing.T, w *world) {
 		var replaced int
-		w.set(answering(http.StatusOK, `{"results":[{"problem":{"type":"expired"}}]}`), 1, 2, 3, 4, 5, 6, 7)
+		w.set(refusing(api.TypeExpired), 1, 2, 3, 4, 5, 6, 7)
 		_, err := w.client.Obtain(t.Context(), w.order(t, "a.test", new(board), &replaced))
 		if !errors.Is(err, api.ErrExpired) || replaced != 0 {
 			t.Errorf("got %v after %d new requests", err, replaced)
@@ -185,8 +189,8 @@ func TestNoOrderWaitsForAnother(t *testing.T) {
 
 func TestLiarsCannotMakeLateIntoNever(t *testing.T) {
 	simulate(t, "two refuse it, and only three others answer", func(t *testing.T, w *world) {
-		w.gate(func(*request.Request) error { return &api.Problem{Type: "rejectedIdentifier"} }, 1, 2)
-		w.gate(func(*request.Request) error { time.Sleep(time.Second); return api.ErrExpired }, 3, 4, 5)
+		w.set(refusing("rejectedIdentifier"), 1, 2)
+		w.set(refusing(api.TypeExpired), 3, 4, 5)
 		w.set(nil, 6, 7)
 		if err := w.client.Submit(t.Context(), 1, w.Requests("a.test")...)[0].Err; !errors.Is(err, api.ErrExpired) {
 			t.Errorf("got %v", err)

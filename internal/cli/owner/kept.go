@@ -121,6 +121,10 @@ func (s *site) keep(der []byte) (*kept, error) {
 	if err != nil {
 		return nil, err
 	}
+	der, err = cert.WithSignatures(nil) // it may have been rebuilt in the other form
+	if err != nil {
+		return nil, err
+	}
 	files := []string{keyFile, nextKeyFile}
 	if s.settings != nil && s.settings.Key != "" {
 		files = append(files, s.settings.Key)

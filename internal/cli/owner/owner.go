@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync"
 	"sync/atomic"
 
 	"github.com/lantern-trust/lantern/client"
@@ -35,7 +36,9 @@ type session struct {
 	builder *mtctls.Builder
 	// restUntil is when, in Unix nanoseconds, the builder may be used again.
 	restUntil atomic.Int64
-	// servers answer http-01, by address. They are started on one goroutine.
+	// abandoning keeps two DNS hooks from running at once.
+	abandoning sync.Mutex
+	// servers answer http-01, by address. They are started one at a time.
 	servers map[string]*http.Server
 }
 

@@ -319,6 +319,19 @@ func TestRecoversFromACrashAnywhere(t *testing.T) {
 	})
 }
 
+func TestKeyFilesTakeThePermissionsOfKeyPEM(t *testing.T) {
+	simulateDays(t, "through a change of key", func(w *world) {
+		dir := filepath.Join(w.request("a.test"), "a.test")
+		must(0, os.Chmod(filepath.Join(dir, keyFile), 0o640))
+		w.renew(Renewal{Force: true, NewKey: true}, dir)
+		for file, want := range map[string]fs.FileMode{keyFile: 0o640, serverFile: 0o640, accountFile: 0o600} {
+			if mode := must(os.Stat(filepath.Join(dir, file))).Mode(); mode != want {
+				w.Errorf("%s has mode %v, want %v", file, mode, want)
+			}
+		}
+	})
+}
+
 func TestReload(t *testing.T) {
 	simulateDays(t, "once for all sites, and until it works", func(w *world) {
 		log, broken := filepath.Join(w.TempDir(), "log"), filepath.Join(w.TempDir(), "broken")
@@ -371,12 +384,15 @@ func TestDirectoryWithNoSettings(t *testing.T) {
 
 func TestEachFailureNamesItsCause(t *testing.T) {
 	simulateDays(t, "and holds up no other site", func(w *world) {
-		top := w.request("good.test", "typo.test", "open.test", "locked.test", "moved.test")
+		top := w.request("good.test", "typo.test", "open.test", "locked.test", "moved.test", "theirs.test")
 		put("names = ['a.test']\nweb_root = '/'\n", top, "typo.test", settingsFile)
 		put("names = ['moved.test']\nwebroot = '/no/such/root'\n", top, "moved.test", settingsFile)
 		must(0, os.Chmod(filepath.Join(top, "open.test"), 0o777))
 		put("not ours", top, "other", certificateFile)
 		defer must(openFolder(filepath.Join(top, "locked.test"))).Close()
+		if os.Chown(filepath.Join(top, "theirs.test", settingsFile), 65534, -1) == nil { // only root can
+			w.wantState(w.renew(Renewal{}, top)["theirs.test"], Failed, "belongs to user 65534")
+		}
 		empty := w.TempDir()
 		results := w.renew(Renewal{Force: true}, top, empty, filepath.Join(top, "absent"))
 		w.wantState(results["good.test"], Renewed, "")

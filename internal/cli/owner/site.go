@@ -83,7 +83,9 @@ func (s *site) abandon(ctx context.Context, solver client.Solver) {
 	}
 	challenges, err := client.Challenges(s.Policy, s.pending.request)
 	if err == nil {
+		s.abandoning.Lock()
 		err = solver.Remove(ctx, challenges)
+		s.abandoning.Unlock()
 	}
 	if err != nil {
 		s.printf("Warning: %s: the challenge responses of an earlier request are still up: %v", s.dir, err)
