@@ -178,10 +178,11 @@ func TestRecipes(t *testing.T) {
 				if name == "haproxy" {
 					challenge = "--standalone=" + s.local
 				}
+				// The request's own reload brings in the second half. HAProxy would
+				// ignore another signal that came while it was still reloading.
+				s.configure(true)
 				s.run(lab.Lantern, "request", "--policy", lab.PolicyPath, challenge, "--out", filepath.Dir(s.pair), "--reload", s.reload, s.name)
 				first := s.write("first.pem", string(must(os.ReadFile(s.pair))))
-				s.configure(true)
-				s.run("sh", "-c", s.reload)
 				s.visit(first)
 
 				renew := []string{"renew", "--policy", lab.PolicyPath, s.path("sites")}
