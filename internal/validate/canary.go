@@ -2,6 +2,7 @@ package validate
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net/netip"
 	"slices"
@@ -42,11 +43,12 @@ type canary struct {
 	// unsigned, so there it is set only once the resolver has done so.
 	signed bool
 
-	mu          sync.Mutex
-	doubts      []doubt
-	lastDoubt   time.Time
-	lastShort   time.Time // when a shortage was last logged
-	lastDropped time.Time // likewise, dropped queries
+	mu           sync.Mutex
+	doubts       []doubt
+	lastDoubt    time.Time
+	lastShort    time.Time // when a shortage was last logged
+	lastUnsigned time.Time // likewise, a lack of DNSSEC
+	lastDropped  time.Time // likewise, dropped queries
 }
 
 // A doubt is a failure that may be the operator's own.
@@ -167,6 +169,9 @@ func (c *canary) conclude(ctx context.Context, w *watch, err error) {
 	case err != nil:
 		if !w.failing && !c.failing.Swap(true) {
 			c.log.Error("this operator's "+w.what+" is failing; names that do not answer get no verdict", "error", err)
+		}
+		if errors.Is(err, ErrNoDNSSEC) {
+			c.warn(&c.lastUnsigned, "this operator's resolver is not to be believed; no name gets a verdict", "error", err)
 		}
 		w.failing = true
 		w.doubts = slices.DeleteFunc(w.doubts, func(d doubt) bool {

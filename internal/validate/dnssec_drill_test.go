@@ -9,6 +9,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -66,8 +67,9 @@ func TestDNSSEC(t *testing.T) {
 		}
 	}
 	zone := newZone(t)
+	resolvers := make([]*process.Process, len(ports))
 	for i := 1; i < len(ports); i++ {
-		zone.startUnbound(ports[i], ports[0], i <= 7)
+		resolvers[i] = zone.startUnbound(ports[i], ports[0], i <= 7)
 	}
 	lab := labtest.Start(t, labtest.Options{
 		Scenario:  "[consortium]\nlifetime = 30",
@@ -118,6 +120,19 @@ func TestDNSSEC(t *testing.T) {
 		if rejected != (c.reason != "") || outcome.Err != nil && (!rejected || !strings.Contains(outcome.Err.Error(), c.reason)) {
 			t.Errorf("%s: want the reason %q", c.name, c.reason)
 		}
+	}
+
+	// Operator 2's resolver comes back without its trust anchor.
+	must(0, resolvers[2].Stop(10*time.Second))
+	zone.startUnbound(ports[2], ports[0], false)
+	for {
+		resp := must(http.DefaultClient.Do(must(http.NewRequestWithContext(ctx, http.MethodGet, lab.Operator(2).Admin+"/metrics", nil))))
+		metrics := string(must(io.ReadAll(resp.Body)))
+		resp.Body.Close()
+		if strings.Contains(metrics, "lantern_validation_failing 1") && strings.Contains(lab.Operator(2).LogTail(20), "does not validate DNSSEC") {
+			break
+		}
+		time.Sleep(100 * time.Millisecond)
 	}
 
 	node := lab.Operator(1)
