@@ -198,11 +198,15 @@ func browse(t *testing.T, profile, server string, want map[string]string) []byte
 		if _, err := chromedp.Run(ctx, chromedp.Navigate("https://"+name+"/")); err != nil {
 			return err
 		}
-		title, err := chromedp.Run(ctx, chromedp.Title())
-		if err == nil && title != "Welcome to "+name {
-			err = fmt.Errorf("the page's title is %q", title)
+		// Navigate may return at the load event of the error page before.
+		var title string
+		if !pace.Poll(ctx, 20*time.Millisecond, func() bool {
+			title, _ = chromedp.Run(ctx, chromedp.Title())
+			return title == "Welcome to "+name
+		}) {
+			return fmt.Errorf("the page's title is %q", title)
 		}
-		return err
+		return nil
 	}
 	var err error
 	if !pace.Poll(ctx, 200*time.Millisecond, func() bool { err = open(goodSite); return err == nil }) {
