@@ -88,7 +88,7 @@ func (f *faults) parts() operator.Parts {
 			}
 			return steppingKeys{keys, f}
 		},
-		Validator:  func(v operator.Validator) operator.Validator { return validator{v, f} },
+		Validator:  func(v operator.Validator) operator.Validator { return validator{dating{v, f}, f} },
 		Challenges: func(v runner.Validator) runner.Validator { return challenges{v, f} },
 		Log:        func(l operator.Log) operator.Log { return publicLog{l, f} },
 	}

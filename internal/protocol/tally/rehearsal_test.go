@@ -16,6 +16,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/window"
 )
 
 // A period is one batch's lanes, with the tips that they had after each parcel.
@@ -82,7 +83,7 @@ func (x *period) parcel(t testing.TB, number, size int) *lane.Parcel {
 }
 
 func (x *period) input(tips []*lane.Link) *tally.Input {
-	return &tally.Input{Policy: x.policy, Tips: tips, Tallied: x.pool.Tallied()}
+	return &tally.Input{Policy: x.policy, Tips: tips, Tallied: x.pool.Tallied(), Format: window.Format2, Time: x.policy.Close(0).Unix()}
 }
 
 func TestRehearsalsNeverChangeTheResult(t *testing.T) {
