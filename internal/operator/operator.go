@@ -119,6 +119,10 @@ func Open(c *config.Config, log *slog.Logger, wrap Parts) (_ *Operator, err erro
 	if o.validator, err = validate.New(p, c.Validation, wrap.Disk, o.dir.Observations, log); err != nil {
 		return nil, err
 	}
+	// A configuration that is refused above leaves the way back open.
+	if err = o.dir.Upgrade(); err != nil {
+		return nil, err
+	}
 	o.record = triage.New()
 	if err = o.openACME(wrap, id.Keys.Secret("ACME seals")); err != nil {
 		return nil, err

@@ -132,6 +132,7 @@ func start(t *testing.T, p *policy.Policy, dir string, clock time.Time, all map[
 	o.Keyring = message.NewKeyring(p, o.number, k)
 	o.dir, err = datadir.Open(dir, p, o.number)
 	check(t, err)
+	check(t, o.dir.Upgrade())
 	o.store, err = logstore.Open(o.dir.Log, p, logstore.Config{}, log)
 	check(t, err)
 	o.node, o.Log, err = driver.Open(node.Config{Policy: p, Self: o.number, Keys: o.Keyring, Boot: 1, Log: log}, wal.Dir(o.dir.WAL), clock)

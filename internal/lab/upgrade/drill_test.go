@@ -27,6 +27,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/rig"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 	"github.com/lantern-trust/lantern/internal/log/logclient"
+	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/window"
 )
@@ -175,6 +176,8 @@ bounds = { publish = "30s" }`)
 	first := c.Operator(1)
 	check(t, first.Stop())
 	c.run(c.release, "has version 2", "operator", "--config", first.Config)
+	check(t, os.WriteFile(filepath.Join(first.Data, "log", "format"), make([]byte, 93), 0o644))
+	check(t, errors.Join(first.Start(), first.AwaitReady(t.Context()), first.Stop(), logstore.Check(filepath.Join(first.Data, "log"), c.Policy)))
 	again := *c.Policy
 	again.Capacity++
 	refounded, err := policy.New(again)

@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	// version is raised by Open, so that an earlier release refuses the directory
+	// version is raised by Upgrade, so that an earlier release refuses the directory
 	// and does not take messages that it cannot read for damage.
 	version = 2
 
@@ -53,6 +53,7 @@ type Dir struct {
 	Observations string // what the validator saw
 
 	lock *os.File
+	id   identity
 }
 
 // Layout returns the paths in dir, for a reader that takes no lock.
@@ -136,17 +137,16 @@ func Open(dir string, p *policy.Policy, number int) (*Dir, error) {
 	if err != nil {
 		return nil, fmt.Errorf("data directory %s: %w", dir, err)
 	}
-	if err := raiseVersion(lock.Name(), identity{version, p.Hash(), number}); err != nil {
-		return nil, errors.Join(fmt.Errorf("data directory %s: %w", dir, err), lock.Close())
-	}
 	d := Layout(dir)
-	d.lock = lock
+	d.lock, d.id = lock, identity{version, p.Hash(), number}
 	return d, nil
 }
 
-// raiseVersion rewrites the identity in place, since the file is also the lock.
-// Only one byte changes, so a power cut leaves one version or the other.
-func raiseVersion(path string, id identity) error {
+// Upgrade must come before anything is written that an earlier release cannot read.
+// It rewrites the identity in place, since the file is also the lock. Only one byte
+// changes, so a power cut leaves one version or the other.
+func (d *Dir) Upgrade() error {
+	path, id := d.lock.Name(), d.id
 	old, err := os.ReadFile(path)
 	if err != nil || bytes.Equal(old, id.marshal()) {
 		return err

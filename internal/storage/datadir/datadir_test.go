@@ -63,7 +63,7 @@ func TestOpenRefuses(t *testing.T) {
 	}
 }
 
-func TestOpenRaisesTheVersion(t *testing.T) {
+func TestUpgradeRaisesTheVersion(t *testing.T) {
 	p, _ := policytest.New(policy.Policy{}, 4)
 	dir := t.TempDir()
 	path, text := filepath.Join(dir, "identity.json"), `{"version":%d,"policy":"`+p.Hash().String()+`","operator":2}`+"\n"
@@ -74,7 +74,9 @@ func TestOpenRaisesTheVersion(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer d.Close()
+	if err := errors.Join(d.Upgrade(), d.Close()); err != nil {
+		t.Fatal(err)
+	}
 	if got, _ := os.ReadFile(path); string(got) != fmt.Sprintf(text, 2) {
 		t.Errorf("the identity is %s", got)
 	}
