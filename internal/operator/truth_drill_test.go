@@ -1,0 +1,85 @@
+//go:build drill
+
+package operator_test
+
+import (
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/lab/cluster"
+	"github.com/lantern-trust/lantern/internal/lab/labtest"
+)
+
+// awaitAnswer waits until a URL answers with a status and some text.
+func awaitAnswer(t *testing.T, url string, code int, text string) {
+	t.Helper()
+	var body []byte
+	for range 200 {
+		if resp, err := http.Get(url); err == nil {
+			body, _ = io.ReadAll(resp.Body)
+			if resp.Body.Close(); resp.StatusCode == code && strings.Contains(string(body), text) {
+				return
+			}
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+	t.Fatalf("%s never answers %d with %q; its last answer ends: %s", url, code, text, body[max(len(body)-1000, 0):])
+}
+
+// The period is an hour, so that no batch is late.
+func TestStatusPagesSeeTheQuorumGo(t *testing.T) {
+	t.Parallel()
+	lab := labtest.Start(t, labtest.Options{Scenario: "consortium = { period = '1h', cores = 1, mirrors = 1 }"})
+	for down, headline := range []string{"Issuing normally", "1 more can be lost", "no operator to spare", "Issuance has stopped"} {
+		if down > 0 {
+			lab.Operator(8 - down).Kill()
+		}
+		began := time.Now()
+		for _, n := range []*cluster.Node{lab.Operator(1), lab.Mirrors[0]} {
+			awaitAnswer(t, n.URL, http.StatusOK, headline)
+			t.Logf("%s says %q after %v", n.Name, headline, time.Since(began).Round(100*time.Millisecond))
+		}
+	}
+}
+
+func TestDamageIsNamedAndMended(t *testing.T) {
+	t.Parallel()
+	lab := labtest.Start(t, labtest.Options{Scenario: "consortium = { period = '1s', lifetime = 3, cores = 1 }"})
+	id, victim := submit(t, lab, true, "damage.test"), lab.Operator(1)
+	issued := awaitOutcome(t, lab, 1, id)
+	time.Sleep(time.Until(lab.Policy.Close(id.Batch() + 7))) // Only the archive has it now.
+	awaitAnswer(t, victim.URL+"/?q=damage.test", http.StatusOK, "?entry=")
+
+	must(t, victim.Stop())
+	lists, _ := filepath.Glob(filepath.Join(victim.Data, "outcomes", "*"))
+	names, _ := filepath.Glob(filepath.Join(victim.Data, "names", "*"))
+	files := append(lists, filepath.Join(victim.Data, "log", "format"), filepath.Join(victim.Data, "acme", "accounts.db"))
+	for _, path := range append(names, files...) {
+		data, err := os.ReadFile(path)
+		must(t, err)
+		must(t, os.WriteFile(path, make([]byte, len(data)), 0o600))
+	}
+	report, _ := exec.Command(lab.Lantern, "doctor", "--config", victim.Config).CombinedOutput() // It exits with 1.
+	for _, path := range files {
+		if !strings.Contains(string(report), path) {
+			t.Errorf("doctor does not name %s:\n%s", path, report)
+		}
+	}
+
+	must(t, victim.Start())
+	if got := awaitOutcome(t, lab, 1, id); string(got.Certificate) != string(issued.Certificate) {
+		t.Errorf("after the damage the status is %+v", got)
+	}
+	awaitAnswer(t, victim.URL+"/?q=damage.test", http.StatusOK, "?entry=")
+	awaitAnswer(t, victim.URL+api.PathHealth, http.StatusOK, "")
+	if log := victim.LogTail(1000); !strings.Contains(log, `level=ERROR msg="an archived outcome list is damaged`) {
+		t.Errorf("the damage is not logged:\n%s", log)
+	}
+}
