@@ -24,7 +24,8 @@ func newRebuildCommand() *cobra.Command {
 		Use:   "rebuild --policy FILE --key FILE",
 		Short: "Rebuild a lost certificate from the log and your public key",
 		Long: `Search the log, newest batch first, for an entry with your key. Build its
-certificate, verify it, and write it to standard output as PEM.
+certificate, verify it, and write it to standard output as PEM. Give --name if you
+can: without it, the search may download the whole log.
 
 With --standalone, write the form that also has five validators' signatures. It is
 some 12 kB larger, and verifies with the policy file alone.`,
@@ -62,7 +63,7 @@ some 12 kB larger, and verifies with the policy file alone.`,
 	}
 	source.addTo(cmd)
 	cmd.Flags().StringVar(&key, "key", "", "a `file` with the key: public, private, or in a CSR or an old certificate")
-	cmd.Flags().StringVar(&q.Name, "name", "", "a DNS `name` that the certificate must cover, if the key has several")
+	cmd.Flags().StringVar(&q.Name, "name", "", "a DNS `name` that the certificate must cover; it makes the search much quicker")
 	cmd.Flags().Uint64Var(&batch, "batch", 0, "the `number` of the one batch to search (default: every live batch)")
 	cmd.Flags().BoolVar(&standalone, "standalone", false, "write the standalone form")
 	cobra.CheckErr(cmd.MarkFlagRequired("key"))

@@ -12,6 +12,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/internal/log/logserver"
+	"github.com/lantern-trust/lantern/internal/log/nameindex"
 	"github.com/lantern-trust/lantern/internal/log/statuspage"
 	"github.com/lantern-trust/lantern/internal/operator/frontdoor"
 	"github.com/lantern-trust/lantern/internal/storage/datadir"
@@ -30,6 +31,7 @@ func (o *Operator) publicHandler(now func() time.Time) http.Handler {
 	mux.Handle(statuspage.Pattern, statuspage.New(statuspage.Options{
 		Store: o.store, Names: o.names, Operator: o, HTTP: logclient.NewHTTPClient(), Now: now,
 	}))
+	mux.Handle(nameindex.Pattern, o.names)
 	reads := logserver.New(o.store, o.config.Reads, o.log)
 	o.metrics.MustRegister(reads)
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {

@@ -1,8 +1,8 @@
 // Package logsearch finds entries in the log, for their owners: by domain, to
 // watch for certificates that they did not ask for, and by key, to rebuild one.
 //
-// There is no index to trust. It reads every bundle and checks it against a
-// signed head, so no source can hide an entry of a batch that was searched.
+// No index is trusted. Before it says that there is no entry, it reads every bundle
+// and checks it against a signed head, so no source can hide one.
 package logsearch
 
 import (
@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"iter"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -97,9 +98,22 @@ func (l *Log) shuffled() []*source {
 // A finder returns what it wants of bundle i. It is called from many goroutines.
 type finder[T any] func(b *logclient.Batch, i int, c *bundle.Contents) ([]T, error)
 
-// scan searches the numbered batches, none after latest, several at a time,
+// between yields the whole of each batch from first to last, going up or down.
+func between(first, last uint64) iter.Seq[api.Stretch] {
+	return func(yield func(api.Stretch) bool) {
+		for n := first; yield(api.Stretch{Batch: n}) && n != last; {
+			if n < last {
+				n++
+			} else {
+				n--
+			}
+		}
+	}
+}
+
+// scan searches places in batches, none after latest, several at a time,
 // and reports what it finds in each, in order. It stops at report's first error.
-func scan[T any](ctx context.Context, l *Log, latest *window.Signed, numbers iter.Seq[uint64], parallel int,
+func scan[T any](ctx context.Context, l *Log, latest *window.Signed, places iter.Seq[api.Stretch], parallel int,
 	find finder[T], report func(batch uint64, found []T) error,
 ) error {
 	outer := ctx
@@ -107,14 +121,15 @@ func scan[T any](ctx context.Context, l *Log, latest *window.Signed, numbers ite
 	batches.SetLimit(parallel)
 	turn := make(chan struct{})
 	close(turn)
-	for n := range numbers {
+	for place := range places {
+		n := place.Batch
 		if ctx.Err() != nil {
 			break
 		}
 		mine, next := turn, make(chan struct{})
 		turn = next
 		batches.Go(func() error {
-			found, err := search(ctx, l, latest, n, find)
+			found, err := search(ctx, l, latest, place, find)
 			select {
 			case <-mine:
 			case <-ctx.Done():
@@ -133,18 +148,25 @@ func scan[T any](ctx context.Context, l *Log, latest *window.Signed, numbers ite
 	return cmp.Or(batches.Wait(), outer.Err())
 }
 
-func search[T any](ctx context.Context, l *Log, latest *window.Signed, n uint64, find finder[T]) (found []T, err error) {
+func search[T any](ctx context.Context, l *Log, latest *window.Signed, place api.Stretch, find finder[T]) (found []T, err error) {
 	var b *logclient.Batch
 	err = l.ask(ctx, func(ctx context.Context, c *logclient.Client) error {
-		head, err := headOf(ctx, c, latest, n)
+		head, err := headOf(ctx, c, latest, place.Batch)
 		if err == nil {
-			b, err = c.Batch(ctx, n, head)
+			b, err = c.Batch(ctx, place.Batch, head)
 		}
 		return err
 	})
 	var reader logclient.Reader
 	for next := 0; err == nil && next < bundle.Count(b.Head); {
 		end := min(next+runLength, bundle.Count(b.Head))
+		if len(place.Bundles) > 0 {
+			if !slices.Contains(place.Bundles, next) {
+				next++
+				continue
+			}
+			end = next + 1
+		}
 		err = l.ask(ctx, func(ctx context.Context, c *logclient.Client) error {
 			return reader.Bundles(ctx, c, b, next, end, func(i int, _ []byte, contents *bundle.Contents) error {
 				more, err := find(b, i, contents)

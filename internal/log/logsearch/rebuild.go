@@ -5,10 +5,14 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"net/url"
 	"slices"
+	"time"
 
+	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/mtc"
@@ -18,11 +22,13 @@ import (
 // A Query says which certificate to rebuild.
 type Query struct {
 	Key   []byte  // DER SubjectPublicKeyInfo
-	Name  string  // if set, the certificate must cover it
+	Name  string  // if set, the certificate must cover it, and a source's index may find it
 	Batch *uint64 // if set, the only batch to search
 	// Progress, if set, is told of each batch that has been searched.
 	Progress func(batch uint64)
 }
+
+const hintTimeout = 2 * time.Second
 
 var errFound = errors.New("found")
 
@@ -39,13 +45,9 @@ func (l *Log) Rebuild(ctx context.Context, q Query) (der []byte, err error) {
 		}
 		newest, oldest = *q.Batch, *q.Batch
 	}
-	numbers := func(yield func(uint64) bool) {
-		for n := newest; yield(n) && n > oldest; n-- {
-		}
-	}
 	var refusal error // of the newest certificate that was found
 	const parallel = 4
-	err = scan(ctx, l, latest, numbers, parallel, q.find, func(n uint64, found [][]byte) error {
+	report := func(n uint64, found [][]byte) error {
 		for _, der = range slices.Backward(found) {
 			err := l.heads.Verify(ctx, der, q.Name)
 			if err == nil {
@@ -57,11 +59,36 @@ func (l *Log) Rebuild(ctx context.Context, q Query) (der []byte, err error) {
 			q.Progress(n)
 		}
 		return nil
-	})
+	}
+	// A hint that is wrong costs only the time to find that out.
+	err = scan(ctx, l, latest, slices.Values(l.hint(ctx, q.Name, oldest, newest)), parallel, q.find, report)
+	if !errors.Is(err, errFound) {
+		err = scan(ctx, l, latest, between(newest, oldest), parallel, q.find, report)
+	}
 	if errors.Is(err, errFound) {
 		return der, nil
 	}
 	return nil, cmp.Or(err, refusal, fmt.Errorf("no entry in batches %d to %d has this key", oldest, newest))
+}
+
+// hint returns where one source says that a name's entries are, among some batches.
+// It returns nothing if there is no name, or if no source says.
+func (l *Log) hint(ctx context.Context, name string, oldest, newest uint64) []api.Stretch {
+	if name == "" {
+		return nil
+	}
+	for _, s := range l.shuffled() {
+		var hint api.Hint
+		call, cancel := context.WithTimeout(ctx, hintTimeout)
+		_, err := s.Raw(call, api.PathNames+"/"+url.PathEscape(name), api.MaxHintSize, func(data []byte) error { return json.Unmarshal(data, &hint) })
+		cancel()
+		if err == nil {
+			places := slices.DeleteFunc(hint.Places, func(p api.Stretch) bool { return p.Batch < oldest || p.Batch > newest })
+			slices.SortFunc(places, func(a, b api.Stretch) int { return cmp.Compare(b.Batch, a.Batch) })
+			return slices.CompactFunc(places, func(a, b api.Stretch) bool { return a.Batch == b.Batch })
+		}
+	}
+	return nil
 }
 
 func (q *Query) find(b *logclient.Batch, i int, c *bundle.Contents) (found [][]byte, _ error) {

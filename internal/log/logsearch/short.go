@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"slices"
 
+	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/mtc"
@@ -25,5 +26,9 @@ func (l *Log) Short(ctx context.Context, view window.View, batches []uint64, rep
 		}
 		return indexes, nil
 	}
-	return scan(ctx, l, view[0], slices.Values(batches), min(runtime.GOMAXPROCS(0), 8), find, report)
+	var places []api.Stretch
+	for _, n := range batches {
+		places = append(places, api.Stretch{Batch: n})
+	}
+	return scan(ctx, l, view[0], slices.Values(places), min(runtime.GOMAXPROCS(0), 8), find, report)
 }

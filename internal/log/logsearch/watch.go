@@ -90,12 +90,11 @@ func (l *Log) catchUp(ctx context.Context, w *Watch, m *matcher, latest *window.
 	if first > latest.Number+1 && !w.Follow {
 		return fmt.Errorf("batch %d does not exist yet: the newest is %d", first, latest.Number)
 	}
-	numbers := func(yield func(uint64) bool) {
-		for n := first; n <= latest.Number && yield(n); n++ {
-		}
+	if first > latest.Number {
+		return nil
 	}
 	// One more than the cores, since each also waits for its source.
-	return scan(ctx, l, latest, numbers, min(runtime.GOMAXPROCS(0), 7)+1, m.find, func(n uint64, found []Sighting) error {
+	return scan(ctx, l, latest, between(first, latest.Number), min(runtime.GOMAXPROCS(0), 7)+1, m.find, func(n uint64, found []Sighting) error {
 		if err := w.Report(n, latest.Number, found); err != nil {
 			return reportError{err}
 		}

@@ -16,6 +16,8 @@ import (
 	"strconv"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/mtc"
@@ -33,6 +35,7 @@ type Index struct {
 	dir   string
 	store *logstore.Store
 	log   *slog.Logger
+	hints *rate.Limiter
 	stale chan struct{} // a search has found a file missing
 }
 
@@ -41,7 +44,7 @@ func Open(dir string, on bool, store *logstore.Store, log *slog.Logger) (*Index,
 	if !on {
 		return nil, os.RemoveAll(dir)
 	}
-	return &Index{dir: dir, store: store, log: log, stale: make(chan struct{}, 1)}, nil
+	return &Index{dir: dir, store: store, log: log, hints: rate.NewLimiter(hintsPerSecond, hintBurst), stale: make(chan struct{}, 1)}, nil
 }
 
 func (x *Index) path(batch uint64) string { return filepath.Join(x.dir, strconv.FormatUint(batch, 10)) }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -82,8 +81,7 @@ func (s *searcher) search(ctx context.Context, name string, before uint64) (*sea
 		return nil, errBusy
 	}
 	allowed := min(max(int(s.budget.Tokens()), shortPage), s.pageBundles)
-	_, parent, _ := strings.Cut(name, ".")
-	found := &search{Name: name, wanted: [2]string{name, "*." + parent}, left: allowed}
+	found := &search{Name: name, wanted: nameindex.Covering(name), left: allowed}
 	defer func() { s.budget.ReserveN(time.Now(), allowed-found.left) }()
 
 	w := s.store.Latest()

@@ -77,6 +77,7 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 
 	public := http.NewServeMux()
 	public.Handle("/", reads)
+	public.Handle(nameindex.Pattern, names)
 	public.Handle(statuspage.Pattern, statuspage.New(statuspage.Options{Store: store, Names: names, HTTP: logclient.NewHTTPClient(), Now: time.Now}))
 	public.Handle("GET "+api.PathHealth, healthHandler(store, follower, monitor))
 	public.HandleFunc("GET "+api.PathPolicy, func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(c.Policy.Marshal()) })
