@@ -44,7 +44,9 @@ func TestStockClients(t *testing.T) {
 // A third operator can see no site, so every certificate needs the slow one.
 func TestStockClientsWithOneDownAndOneSlow(t *testing.T) {
 	t.Parallel()
-	lab := labtest.Start(t, labtest.Options{TLS: true, Hooks: true})
+	// An order must outlive its slow challenges, one after another. In production
+	// it has an hour or more, and three of these batches would give it five seconds.
+	lab := labtest.Start(t, labtest.Options{TLS: true, Hooks: true, Scenario: "[consortium]\nperiod = '5s'\nlifetime = 12"})
 	must(lab.Strike(scenario.Event{Action: scenario.Kill, Operators: []int{7}}))
 	must(lab.Strike(scenario.Event{Action: scenario.SlowValidation, Operators: []int{6}, Delay: tomlfile.Duration{Duration: 3 * time.Second}}))
 	check(t, lab.Sites.BreakResolver(5, true))

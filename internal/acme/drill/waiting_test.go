@@ -24,6 +24,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/population"
 	"github.com/lantern-trust/lantern/internal/lab/rig"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
+	"github.com/lantern-trust/lantern/internal/lab/sites"
 	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -37,10 +38,10 @@ var (
 // A crowd is the clients at one front door. Each crowd is a process, since
 // every client keeps a connection open.
 type crowd struct {
-	Scenario, Policy, Directory string
-	First                       uint64
-	Door                        int
-	Patient                     bool
+	Scenario, Policy, Directory, Sites string
+	First                              uint64
+	Door                               int
+	Patient                            bool
 }
 
 const crowdVariable = "LANTERN_DRILL_CROWD"
@@ -65,7 +66,7 @@ func TestWaitingOrders(t *testing.T) {
 	var crowds errgroup.Group
 	for _, n := range lab.Operators {
 		cmd := exec.CommandContext(t.Context(), must(os.Executable()))
-		plan := crowd{text, lab.PolicyPath, n.ACME, lab.FirstBatch, n.Number, *patient}
+		plan := crowd{text, lab.PolicyPath, n.ACME, lab.Sites.URL(), lab.FirstBatch, n.Number, *patient}
 		cmd.Env, cmd.Stderr = []string{crowdVariable + "=" + string(must(json.Marshal(plan)))}, t.Output()
 		crowds.Go(cmd.Run)
 	}
@@ -117,28 +118,35 @@ func heldPolls(admin string) int {
 func (c crowd) run() error {
 	s := must(scenario.Parse([]byte(c.Scenario)))
 	s.Load.First = c.First
-	sites := must(population.New(s, must(policy.Load(c.Policy))))
+	world := must(population.New(s, must(policy.Load(c.Policy))))
 	owners, ctx := errgroup.WithContext(context.Background())
 	door := must(acmeclient.Dial(ctx, &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1 << 15}}, c.Directory))
 	accounts := make(map[string]*acmeclient.Account)
-	for index := range sites.Count(0) {
-		site := sites.Site(population.NewSerial(0, index))
+	for index := range world.Count(0) {
+		site := world.Site(population.NewSerial(0, index))
 		if site.Door != c.Door {
 			continue
 		}
-		owner := sites.Account(&site)
+		owner := world.Account(&site)
 		if accounts[owner.Thumbprint] == nil {
 			accounts[owner.Thumbprint] = must(door.Register(ctx, owner.Key))
 		}
 		account := accounts[owner.Thumbprint]
 		pace.Until(ctx, site.Due)
-		owners.Go(func() error { return c.obtain(ctx, account, site.Base()) })
+		owners.Go(func() error { return c.obtain(ctx, account, &site) })
 	}
 	return owners.Wait()
 }
 
-func (c crowd) obtain(ctx context.Context, a *acmeclient.Account, name string) error {
-	o, err := a.NewOrder(ctx, name)
+func (c crowd) obtain(ctx context.Context, a *acmeclient.Account, site *population.Site) error {
+	var challenge acmeclient.Challenge
+	o, err := a.NewOrder(ctx, site.Base())
+	if err == nil {
+		challenge, err = a.Challenge(ctx, o.Authorizations[0], request.HTTP01)
+	}
+	if err == nil {
+		err = sites.Remote{c.Sites}.Present(ctx, sites.Response{Site: site.Serial, Tokens: []string{challenge.Token}})
+	}
 	if err == nil {
 		err = a.Validate(ctx, o, request.HTTP01)
 	}
