@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lantern-trust/lantern/internal/lab/sim"
+	"github.com/lantern-trust/lantern/internal/lab/sim/orders"
 )
 
 func newSimCommand() *cobra.Command {
@@ -31,7 +32,12 @@ promise. With the same build, a seed replays exactly.`,
 	workers := cmd.Flags().Uint("workers", uint(runtime.GOMAXPROCS(0)), "run `N` seeds at once")
 	limit := cmd.Flags().Int("max-failures", 1, "stop after `N` failing seeds")
 	trace := cmd.Flags().Bool("trace", false, "print every event of one seed")
+	acme := cmd.Flags().Bool("acme", false, "simulate ACME orders and accounts, and not the close of batches")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		run := sim.Run
+		if *acme {
+			run = orders.Run
+		}
 		first, last, err := parseSeeds(*seeds)
 		switch {
 		case err != nil:
@@ -41,9 +47,9 @@ promise. With the same build, a seed replays exactly.`,
 		case *trace && first != last:
 			return errors.New("--trace takes one seed")
 		case *trace:
-			return traceSeed(cmd.OutOrStdout(), first)
+			return traceSeed(cmd.OutOrStdout(), run, first)
 		}
-		return exploreSeeds(cmd, first, last, int(*workers), *limit)
+		return exploreSeeds(cmd, run, first, last, int(*workers), *limit)
 	}
 	return cmd
 }
@@ -61,21 +67,21 @@ func parseSeeds(text string) (first, last uint64, err error) {
 	return first, last, nil
 }
 
-func traceSeed(out io.Writer, seed uint64) error {
+func traceSeed(out io.Writer, run sim.Simulation, seed uint64) error {
 	buffered := bufio.NewWriter(out)
-	result := sim.Run(seed, buffered)
+	result := run(seed, buffered)
 	if err := buffered.Flush(); err != nil || result.Violation == nil {
 		return err
 	}
 	return result.Violation
 }
 
-func exploreSeeds(cmd *cobra.Command, first, last uint64, workers, limit int) error {
+func exploreSeeds(cmd *cobra.Command, run sim.Simulation, first, last uint64, workers, limit int) error {
 	// A run keeps a few megabytes and allocates far more.
 	debug.SetGCPercent(1000)
 	out, began := cmd.OutOrStdout(), time.Now()
 	ran, failed, counts := 0, 0, map[string]int{}
-	sim.Explore(cmd.Context(), first, last, workers, func(result sim.Result) bool {
+	sim.Explore(cmd.Context(), run, first, last, workers, func(result sim.Result) bool {
 		ran++
 		for name, count := range result.Counts {
 			counts[name] += count

@@ -12,7 +12,7 @@ func TestSeeds(t *testing.T) {
 	if testing.Short() {
 		last = 20
 	}
-	Explore(t.Context(), 1, last, runtime.GOMAXPROCS(0), func(result Result) bool {
+	Explore(t.Context(), Run, 1, last, runtime.GOMAXPROCS(0), func(result Result) bool {
 		if result.Violation != nil {
 			t.Errorf("%v\nreplay: go run ./cmd/lantern-lab sim --seeds %d --trace", result.Violation, result.Seed)
 		}

@@ -152,7 +152,10 @@ func (m *Machine) Checked(id AuthzID, verdict request.Verdict) {
 	delete(m.checker.trying, id)
 	var result Result
 	if o, err := m.orderOrNew(id.Order, tried.Terms); err == nil && verdict.Problem != request.ServerInternal {
-		result = Result{Tried: true, Method: tried.Method, Verdict: verdict}
+		result = Result{Tried: true, Verdict: verdict}
+		if verdict.Yes() {
+			result.Method = tried.Method
+		}
 		m.edit(o).Results[id.Name] = result
 	}
 	for door := range tried.doors.All() {
@@ -240,14 +243,16 @@ func (m *Machine) park(id mtc.Hash, r *request.Request) bool {
 // responses down. A yes is as old as its oldest check. If only this operator's pass
 // is left of one, it dates from the opening of the order's batch.
 func (m *Machine) verdictOn(o *Order, passes Passes) request.Verdict {
-	if name := slices.IndexFunc(o.Results, Result.Failed); name >= 0 {
+	// The pass beats a failure, which can only be a second try after a lost disk.
+	lacking := slices.IndexFunc(o.Results, func(r Result) bool { return !r.Passed() })
+	if lacking >= 0 && !m.gave(passes.of(m.Policy, m.Self), o.ID, len(o.Names)) {
+		name := slices.IndexFunc(o.Results, Result.Failed)
+		if name < 0 {
+			return request.Refusal(request.ServerInternal, lacking, "this operator has no result for the challenge: it was down or was not asked")
+		}
 		verdict := o.Results[name].Verdict
 		verdict.Final, verdict.Name = true, uint8(name)
 		return verdict
-	}
-	untried := slices.IndexFunc(o.Results, func(r Result) bool { return !r.Tried })
-	if untried >= 0 && !m.gave(passes.of(m.Policy, m.Self), o.ID, len(o.Names)) {
-		return request.Refusal(request.ServerInternal, untried, "this operator has no result for the challenge: it was down or was not asked")
 	}
 	yes := request.Verdict{Checked: o.Results[0].Verdict.Checked}
 	for _, result := range o.Results {

@@ -16,5 +16,6 @@
 //   - The finalize request is signed by the account's key, and covers both that
 //     ID, in its URL, and the subject key, in its CSR. See [VerifyProof].
 //
+// The scripts in testdata follow an order and an account through, message by message.
 // Package account has the rules for accounts.
 package order

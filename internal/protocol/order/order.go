@@ -108,7 +108,7 @@ func (o *Order) IsReady() bool {
 type Result struct {
 	// Tried is false if the operator has no opinion, which is not a no.
 	Tried   bool
-	Method  request.Method // zero in a pass from before methods were kept
+	Method  request.Method // of a pass, unless the first release stored it
 	Verdict request.Verdict
 }
 

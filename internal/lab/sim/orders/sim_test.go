@@ -1,0 +1,34 @@
+package orders
+
+import (
+	"runtime"
+	"testing"
+
+	"github.com/lantern-trust/lantern/internal/lab/sim"
+)
+
+func TestSeeds(t *testing.T) {
+	counts := map[string]int{}
+	sim.Explore(t.Context(), Run, 1, 100, runtime.GOMAXPROCS(0), func(result sim.Result) bool {
+		if result.Violation != nil {
+			t.Errorf("seed %d: %v", result.Seed, result.Violation)
+		}
+		for what, count := range result.Counts {
+			counts[what] += count
+		}
+		return !t.Failed()
+	})
+	for _, what := range []string{"orders issued", "orders sought", "endings confirmed", "lost disks", "plots: two keys", "plans: both"} {
+		if counts[what] == 0 && !t.Failed() {
+			t.Errorf("no seed had %s", what)
+		}
+	}
+}
+
+func TestSeedReplays(t *testing.T) {
+	for seed := range uint64(4) {
+		if a, b := Run(seed, nil), Run(seed, nil); a.Digest != b.Digest {
+			t.Errorf("seed %d ran in two ways", seed)
+		}
+	}
+}

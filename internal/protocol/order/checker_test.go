@@ -1,0 +1,158 @@
+package order_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/internal/protocol/order/account"
+	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// draft returns the terms of an order that operator 1 makes up.
+func (c *cast) draft(key *ordertest.Key, random byte) order.Terms {
+	return c.operators[1].machine.Draft(&account.Account{Key: key.SPKI}, []string{"a.test", "b.test"}, "", order.Random{random}).Terms
+}
+
+// ask returns what an operator does when another asks it for a challenge.
+func (c *cast) ask(door, checker int, terms order.Terms, name int) order.Ready {
+	m := c.operators[checker].machine
+	m.Receive(door, order.Ask{Terms: terms, Name: name, Method: request.DNS01})
+	return m.Ready()
+}
+
+func TestCheckerTriesOnlyOrdersInDateForTheirOwnDoor(t *testing.T) {
+	c, closed := newCast(), ordertest.NewKey("closed")
+	old := c.draft(c.key, 0)
+	for range c.policy.Lifetime {
+		c.log.Publish()
+		c.now += c.policy.Period
+	}
+	_, _ = c.operators[1].keeper.Register(closed.SPKI, nil)
+	_, _ = c.operators[1].keeper.End(closed.Thumbprint, closed.Deactivate(closed.Thumbprint))
+	c.settle()
+	with := func(change func(*order.Terms)) order.Terms {
+		terms := c.draft(c.key, 0)
+		change(&terms)
+		return terms
+	}
+	for want, terms := range map[string]order.Terms{
+		"expired":              old,
+		"dated ahead":          with(func(t *order.Terms) { t.Batch++ }),
+		"no recent window":     with(func(t *order.Terms) { t.Salt = old.Salt }),
+		"names no recent":      with(func(t *order.Terms) { t.Salt = nil }),
+		"never published":      with(func(t *order.Terms) { t.Salt[20] ^= 1 }),
+		"another front door's": with(func(t *order.Terms) { t.Salt[len(t.Salt)-1] = 3 }),
+		"deactivated":          c.draft(closed, 0),
+	} {
+		ready := c.ask(1, 2, terms, 0)
+		if len(ready.Checks)+len(ready.Orders) > 0 || !strings.Contains(ready.Send[0].Message.(order.Answer).Verdict.Detail, want) {
+			t.Errorf("got %+v, want a refusal with %q", ready, want)
+		}
+	}
+	if ready := c.ask(1, 2, with(func(t *order.Terms) { t.Salt[7] += 100 }), 0); len(ready.Checks) > 0 || ready.Send[0].Message.(order.Answer).Tried {
+		t.Errorf("for a window that it may lack: %+v", ready)
+	}
+	if released := with(func(t *order.Terms) { t.Salt = t.Salt[:len(t.Salt)-1] }); len(c.ask(1, 2, released, 0).Checks) != 1 {
+		t.Error("an order of the first release is not tried")
+	}
+
+	honest := c.draft(c.key, 0)
+	checks := slices.Concat(c.ask(1, 2, honest, 0).Checks, c.ask(1, 2, honest, 0).Checks)
+	c.operators[2].machine.Checked(checks[0].Authz, request.Refusal(request.DNS, 0, "no"))
+	if checks = append(checks, c.ask(1, 2, honest, 0).Checks...); len(checks) != 1 {
+		t.Errorf("one challenge was tried %d times", len(checks))
+	}
+}
+
+func TestDoorHasABudgetOfChallenges(t *testing.T) {
+	c := newCast()
+	p, _ := policytest.New(policy.Policy{Capacity: 100}, 4)
+	c.policy = p
+	c.start(c.operators[2])
+	c.settle()
+	tried := 0
+	for i := range 150 {
+		tried += len(c.ask(1, 2, c.draft(c.key, byte(i)), 0).Checks)
+	}
+	c.now += p.Period
+	c.settle()
+	if tried != 100 || len(c.ask(1, 2, c.draft(c.key, 200), 0).Checks) != 1 {
+		t.Errorf("%d challenges were tried in a period, or none in the next", tried)
+	}
+}
+
+func TestPassServesOnlyItsOwnOperatorOrderAndNames(t *testing.T) {
+	c := newCast()
+	terms, twin := c.draft(c.key, 0), c.draft(c.key, 1)
+	pass := func(maker int, terms order.Terms, name int) order.Pass {
+		m := c.operators[maker].machine
+		m.Checked(c.ask(1, maker, terms, name).Checks[0].Authz, request.Verdict{})
+		return m.Ready().Send[0].Message.(order.Answer).Pass
+	}
+	first, second := pass(2, terms, 0), pass(2, terms, 1)
+	for what, parts := range map[string][]order.Pass{
+		"its own":            {first, second},
+		"no":                 nil,
+		"another operator's": {pass(3, terms, 0), pass(3, terms, 1)},
+		"one name's":         {first},
+		"one name's twice":   {first, first},
+		"another order's":    {first, pass(2, twin, 1)},
+	} {
+		passes, subject := make(order.Passes, 2*len(first)), ordertest.NewKey("subject")
+		for _, part := range parts {
+			for i, b := range part {
+				passes[len(part)+i] ^= b
+			}
+		}
+		p := c.operators[2] // with an empty disk
+		p.orders = ordertest.Orders{}
+		c.now += time.Second
+		c.start(p)
+		c.settle()
+		p.machine.Judge(terms.Request(subject.SPKI, order.Proof{Passes: passes}.Marshal(c.policy)))
+		if v := p.machine.Ready().Verdicts[0]; v.Yes() != (what == "its own") {
+			t.Errorf("with %s passes: %+v", what, v)
+		}
+	}
+}
+
+func TestProofCoversTheWholeRequest(t *testing.T) {
+	c, subject, other := newCast(), ordertest.NewKey("subject"), ordertest.NewKey("other")
+	terms := c.draft(c.key, 0)
+	proofBy := func(signer *ordertest.Key, names []string, changes ...[]byte) []byte {
+		return order.Proof{Finalize: signer.Finalize(terms.Hash(c.policy), subject, names), KeyChanges: changes}.Marshal(c.policy)
+	}
+	good, change := *terms.Request(subject.SPKI, proofBy(c.key, terms.Names)), c.key.ChangeTo(c.key.Thumbprint, other).Signed
+	for _, r := range []*request.Request{&good, terms.Request(subject.SPKI, proofBy(other, terms.Names, change))} {
+		if err := order.VerifyProof(c.policy, r); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for what, alter := range map[string]func(*request.Request){
+		"key":         func(r *request.Request) { r.Key = other.SPKI },
+		"account":     func(r *request.Request) { r.Account = other.SPKI },
+		"names":       func(r *request.Request) { r.Names = []string{"a.test"} },
+		"batch":       func(r *request.Request) { r.Batch++ },
+		"salt":        func(r *request.Request) { r.Salt = slices.Concat(r.Salt, []byte{0}) },
+		"method":      func(r *request.Request) { r.Method = request.HTTP01 },
+		"signer":      func(r *request.Request) { r.Proof = proofBy(other, terms.Names) },
+		"list in CSR": func(r *request.Request) { r.Proof = proofBy(c.key, terms.Names[:1]) },
+		"key's change": func(r *request.Request) {
+			r.Proof = proofBy(other, terms.Names, subject.ChangeTo(c.key.Thumbprint, other).Signed)
+		},
+	} {
+		r := good
+		if alter(&r); order.VerifyProof(c.policy, &r) == nil {
+			t.Errorf("the proof passes with another %s", what)
+		}
+	}
+	if elsewhere, _ := policytest.New(policy.Policy{CAID: "32473.2"}, 4); order.VerifyProof(elsewhere, &good) == nil {
+		t.Error("the proof passes at another CA")
+	}
+}

@@ -1,0 +1,49 @@
+package order
+
+import (
+	"reflect"
+	"testing"
+
+	"github.com/lantern-trust/lantern/internal/protocol/wire"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/request"
+)
+
+func FuzzParse(f *testing.F) {
+	terms := Terms{Batch: 1, Account: []byte{2}, Salt: []byte{3}, Names: []string{"a.test"}}
+	var all wire.Writer
+	for _, m := range []Message{
+		Ask{terms, 0, request.DNS01}, Answer{Tried: true, Verdict: request.Refusal(request.DNS, 0, "no")},
+		Ping{}, Pong{}, Seek{mtc.Hash{1}}, Found{mtc.Hash{1}, terms, mtc.Hash{2}},
+	} {
+		m.Write(&all)
+		f.Add([]byte(all))
+	}
+	f.Fuzz(func(t *testing.T, packet []byte) {
+		messages, err := Parse(packet)
+		var again wire.Writer
+		for _, m := range messages {
+			m.Write(&again)
+		}
+		if err == nil && string(again) != string(packet) {
+			t.Errorf("%x is read as %+v", packet, messages)
+		}
+	})
+}
+
+func FuzzUnmarshal(f *testing.F) {
+	no := request.Refusal(request.DNS, 0, "no")
+	f.Add((&Order{
+		Terms: Terms{Names: []string{"a.test"}}, Results: []Result{{true, request.DNS01, request.Verdict{Checked: 7}}},
+		Authzs: []Authz{{State: Invalid, Results: []OperatorResult{{1, no}}}}, Owner: "owner",
+	}).Marshal())
+	f.Fuzz(func(t *testing.T, stored []byte) {
+		o, err := Unmarshal(mtc.Hash{}, stored)
+		if err != nil {
+			return
+		}
+		if again, err := Unmarshal(mtc.Hash{}, o.Marshal()); err != nil || !reflect.DeepEqual(o, again) {
+			t.Errorf("%+v is stored as %+v, %v", o, again, err)
+		}
+	})
+}

@@ -1,0 +1,73 @@
+// Package ordertest has what the rules for orders and accounts need around them in
+// a test or a simulation: a client's signed words, a log, and storage in memory. All
+// of it is deterministic.
+package ordertest
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"crypto/x509"
+	"encoding/base64"
+	"fmt"
+
+	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/internal/protocol/order/account"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/request"
+)
+
+const door = "https://ca.test"
+
+// A Key is an account key or a subject key.
+type Key struct {
+	SPKI       []byte
+	Thumbprint string
+	private    ed25519.PrivateKey
+}
+
+// NewKey returns the key of a given name.
+func NewKey(name ...any) *Key {
+	seed := sha256.Sum256(fmt.Appendln(nil, name...))
+	k := &Key{private: ed25519.NewKeyFromSeed(seed[:])}
+	k.SPKI, _ = x509.MarshalPKIXPublicKey(k.private.Public()) // neither fails for Ed25519
+	k.Thumbprint, _ = request.Thumbprint(k.SPKI)
+	return k
+}
+
+// Hash returns what an order keeps of its subject key.
+func (k *Key) Hash() mtc.Hash { return sha256.Sum256(k.SPKI) }
+
+func encode(b []byte) string { return base64.RawURLEncoding.EncodeToString(b) }
+
+func (k *Key) jwk() string {
+	return fmt.Sprintf(`{"kty":"OKP","crv":"Ed25519","x":%q}`, encode(k.private[ed25519.SeedSize:]))
+}
+
+// Sign returns a JWS for a path.
+func (k *Key) Sign(path, payload string) []byte { return k.sign(`"kid":"any"`, path, payload) }
+
+func (k *Key) sign(signer, path, payload string) []byte {
+	header, body := encode(fmt.Appendf(nil, `{"alg":"EdDSA",%s,"url":%q}`, signer, door+path)), encode([]byte(payload))
+	signature := ed25519.Sign(k.private, []byte(header+"."+body))
+	return fmt.Appendf(nil, `{"protected":%q,"payload":%q,"signature":%q}`, header, body, encode(signature))
+}
+
+// Finalize returns the request to finalize an order with a subject key.
+func (k *Key) Finalize(id mtc.Hash, subject *Key, names []string) []byte {
+	csr, err := x509.CreateCertificateRequest(nil, &x509.CertificateRequest{DNSNames: names}, subject.private)
+	if err != nil {
+		panic(err)
+	}
+	return k.Sign(order.PathFinalize+id.String(), fmt.Sprintf(`{"csr":%q}`, encode(csr)))
+}
+
+// Deactivate returns the statement that closes an account.
+func (k *Key) Deactivate(id string) account.End {
+	return account.End{Signed: k.Sign(account.Path+id, `{"status":"deactivated"}`)}
+}
+
+// ChangeTo returns the statement that hands an account to another key.
+func (k *Key) ChangeTo(id string, next *Key) account.End {
+	inner := next.sign(`"jwk":`+next.jwk(), account.PathKeyChange, fmt.Sprintf(`{"account":%q,"oldKey":%s}`, door+account.Path+id, k.jwk()))
+	return account.End{Signed: k.Sign(account.PathKeyChange, string(inner)), Next: next.SPKI}
+}

@@ -1,0 +1,352 @@
+package order_test
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/internal/protocol/order/account"
+	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// TestTranscripts runs the scripts in testdata, and compares all that the machines
+// ask for with what is written there. -rewrite brings them up to date. The commands:
+//
+//	register, deactivate, change-key   door=N: one owner's account
+//	order door=N names=(A,...)         its one order
+//	challenge name=I
+//	visit by=(N,...) [fail]            operators look at the site
+//	finalize key=K [to=(N,...)]        with to, the front door lies, and skips its own rule
+//	seek door=N
+//	stop N, start N, wipe N
+//	wait for=DURATION
+//
+// After each, the operators act until nothing is left to do. With quiet nothing is
+// shown. Pings, and copying that brings nothing new, never are.
+func TestTranscripts(t *testing.T) {
+	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
+		c := newCast()
+		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
+			c.script.Reset()
+			if err := c.obey(t, d); err != nil {
+				c.say("refused: %v", err)
+			}
+			if c.settle(); d.HasArg("quiet") {
+				return ""
+			}
+			return regexp.MustCompile(`(order|key) [0-9a-f]{6}\b`).ReplaceAllStringFunc(c.script.String(), c.nickname)
+		})
+	})
+}
+
+// A cast is four operators and an owner.
+type cast struct {
+	policy    *policy.Policy
+	log       ordertest.Log
+	now       time.Duration
+	operators [5]*player
+	script    strings.Builder
+	nicknames map[string]string
+
+	first, key *ordertest.Key
+	door       *player
+	order      *order.Order
+}
+
+type player struct {
+	number   int
+	orders   ordertest.Orders
+	accounts *ordertest.Accounts
+
+	machine   *order.Machine // nil while it is down
+	keeper    *account.Machine
+	started   time.Duration
+	recovered bool
+	checks    []order.Check
+}
+
+func (p *player) Record(id string) (account.Record, error) {
+	if !p.recovered {
+		return account.Record{}, fmt.Errorf("%d is recovering", p.number)
+	}
+	return p.accounts.Record(id)
+}
+
+func newCast() *cast {
+	c := &cast{first: ordertest.NewKey("first"), nicknames: map[string]string{}}
+	c.policy, _ = policytest.New(policy.Policy{}, 4)
+	c.key, c.log.Signing = c.first, c.policy.Members()
+	for n := range c.policy.Members().All() {
+		c.operators[n] = &player{number: n, orders: ordertest.Orders{}, accounts: new(ordertest.Accounts)}
+		c.start(c.operators[n])
+	}
+	c.settle()
+	return c
+}
+
+func (c *cast) start(p *player) {
+	p.machine = order.New(order.Config{Policy: c.policy, Self: p.number, Secret: [32]byte{byte(p.number)}, Storage: p.orders, Log: &c.log, Accounts: p}, nil)
+	p.keeper = account.New(account.Config{Policy: c.policy, Self: p.number, Life: uint64(c.now), Storage: p.accounts})
+	p.started, p.recovered = c.now, false
+}
+
+func (c *cast) say(format string, args ...any) { fmt.Fprintf(&c.script, format+"\n", args...) }
+
+// nickname keeps hashes out of the scripts.
+func (c *cast) nickname(words string) string {
+	if kind, _, _ := strings.Cut(words, " "); kind == "order" {
+		return "the order"
+	}
+	return c.nicknames[words]
+}
+
+func value(d *datadriven.TestData, key string) string {
+	arg, _ := d.Arg(key)
+	return arg.Vals[0]
+}
+
+func (c *cast) players(d *datadriven.TestData, key string) (players []*player) {
+	arg, _ := d.Arg(key)
+	for _, value := range arg.Vals {
+		n, _ := strconv.Atoi(value)
+		players = append(players, c.operators[n])
+	}
+	return players
+}
+
+func (c *cast) obey(t *testing.T, d *datadriven.TestData) (err error) {
+	id := c.first.Thumbprint
+	switch d.Cmd {
+	case "register":
+		_, err = c.players(d, "door")[0].keeper.Register(c.key.SPKI, nil)
+	case "deactivate":
+		_, err = c.players(d, "door")[0].keeper.End(c.key.Thumbprint, c.key.Deactivate(id))
+	case "change-key":
+		old := c.key
+		c.key = ordertest.NewKey("second")
+		_, err = c.players(d, "door")[0].keeper.End(old.Thumbprint, old.ChangeTo(id, c.key))
+	case "order":
+		names, _ := d.Arg("names")
+		c.door = c.players(d, "door")[0]
+		owner, _ := account.ByID(c.door, id)
+		c.order = c.door.machine.Draft(&owner, names.Vals, "", order.Random{})
+		c.door.machine.Place(c.order)
+	case "challenge":
+		name, _ := strconv.Atoi(value(d, "name"))
+		err = c.door.machine.Start(order.AuthzID{Order: c.order.ID, Name: name}, request.HTTP01)
+	case "visit":
+		for _, p := range c.players(d, "by") {
+			var verdict request.Verdict
+			if d.HasArg("fail") {
+				verdict = request.Refusal(request.Unauthorized, 0, "404")
+			}
+			p.machine.Checked(p.checks[0].Authz, verdict)
+			p.checks = p.checks[1:]
+		}
+	case "finalize":
+		err = c.finalize(value(d, "key"), c.players(d, "to"))
+	case "seek":
+		c.players(d, "door")[0].machine.Seek(c.order.ID)
+	case "stop", "start", "wipe":
+		n, _ := strconv.Atoi(d.CmdArgs[0].Key)
+		p := c.operators[n]
+		if d.Cmd == "wipe" {
+			p.orders, p.accounts = ordertest.Orders{}, new(ordertest.Accounts)
+		}
+		if c.now += time.Second; d.Cmd == "stop" {
+			p.machine = nil
+		} else {
+			c.start(p)
+		}
+	case "wait":
+		wait, _ := time.ParseDuration(value(d, "for"))
+		for end := c.now + wait; c.now < end; c.settle() {
+			c.now += 250 * time.Millisecond
+		}
+	default:
+		d.Fatalf(t, "unknown command")
+	}
+	return err
+}
+
+// finalize does the part of the server, and of the rest of the protocol.
+func (c *cast) finalize(name string, to []*player) error {
+	subject, o := ordertest.NewKey(name), c.door.orders[c.order.ID]
+	c.nicknames[fmt.Sprintf("key %.6v", subject.Hash())] = "key " + name
+	owner, _ := account.ByID(c.door, c.first.Thumbprint)
+	proof := order.Proof{Finalize: c.key.Finalize(o.ID, subject, o.Names), Passes: o.Passes, KeyChanges: owner.ChangesSince(c.first.Thumbprint)}
+	r := o.Request(subject.SPKI, proof.Marshal(c.policy))
+	if err := order.VerifyProof(c.policy, r); err != nil {
+		return err
+	}
+	if to == nil {
+		if err := c.door.machine.Reserve(o.ID, subject.Hash()); err != nil {
+			return err
+		}
+		c.settle()
+		to = c.operators[1:]
+	}
+	c.say("%d submits the order with key %s, and each holder checks the client's signature", c.door.number, name)
+	for _, p := range to {
+		if p.machine != nil {
+			p.machine.Judge(r)
+		}
+	}
+	return nil
+}
+
+func (c *cast) settle() {
+	for busy := true; busy; {
+		busy = false
+		for _, p := range c.operators[1:] {
+			if p.machine != nil {
+				p.machine.Tick(c.policy.Start.Add(c.now), c.now-p.started)
+				p.keeper.Tick(c.now - p.started)
+			}
+		}
+		for _, p := range c.operators[1:] {
+			if p.machine != nil {
+				accounts, orders := c.stepAccounts(p), c.stepOrders(p)
+				busy = busy || accounts || orders
+			}
+		}
+	}
+}
+
+// sent gathers the messages of one step that say the same.
+type sent struct {
+	words []string
+	to    map[string]policy.Set
+}
+
+func (s *sent) add(to int, words string) {
+	if !slices.Contains(s.words, words) {
+		s.words = append(s.words, words)
+	}
+	s.to[words] = s.to[words].With(to)
+}
+
+func (c *cast) tell(from int, s sent) {
+	for _, words := range s.words {
+		c.say("%d to %v: %s", from, s.to[words], words)
+	}
+}
+
+func (c *cast) stepAccounts(p *player) (busy bool) {
+	ready, out := p.keeper.Ready(), sent{to: map[string]policy.Set{}}
+	p.accounts.Commit(p.keeper.Life, ready)
+	for _, r := range ready.Records {
+		c.say("%d syncs %s", p.number, c.describeRecord(r))
+	}
+	for _, m := range ready.Send {
+		peer := c.operators[m.To]
+		switch message := m.Message.(type) {
+		case account.Offer:
+			out.add(m.To, "keep "+c.describeRecord(message.Record))
+		case account.Kept:
+			out.add(m.To, "kept")
+		case account.Pull:
+			if !p.recovered {
+				out.add(m.To, "which keys have ended?")
+			}
+		case account.Page:
+			if !peer.recovered {
+				out.add(m.To, fmt.Sprintf("here are all %d", len(message.Records)))
+			}
+		}
+		if peer.machine != nil {
+			peer.keeper.Receive(p.number, m.Message)
+		}
+	}
+	c.tell(p.number, out)
+	if ready.Recovered && !p.recovered {
+		c.say("%d has recovered", p.number)
+	}
+	p.recovered = ready.Recovered
+	for range ready.Confirmed {
+		c.say("%d confirms it to the client", p.number)
+	}
+	return len(ready.Send) > 0
+}
+
+func (c *cast) describeRecord(r account.Record) string {
+	words := "the first key"
+	if r.ID != c.first.Thumbprint {
+		words = "the second key"
+	}
+	for _, e := range r.Ends {
+		if e.Next == nil {
+			return words + ", with its signed deactivation"
+		}
+		return words + ", with its signed change to the second"
+	}
+	return words
+}
+
+func (c *cast) stepOrders(p *player) (busy bool) {
+	ready, out := p.machine.Ready(), sent{to: map[string]policy.Set{}}
+	for _, o := range ready.Orders {
+		c.say("%d syncs the order: %s", p.number, news(p.orders[o.ID], o))
+		p.orders[o.ID] = o
+	}
+	for _, m := range ready.Send {
+		if m.Message != (order.Ping{}) && m.Message != (order.Pong{}) {
+			out.add(m.To, ordertest.Describe(c.policy, m.Message))
+		}
+		if peer := c.operators[m.To]; peer.machine != nil {
+			peer.machine.Receive(p.number, m.Message)
+		}
+	}
+	c.tell(p.number, out)
+	for _, check := range ready.Checks {
+		c.say("%d sets out for %s", p.number, check.Name)
+		p.checks = append(p.checks, check)
+	}
+	for _, v := range ready.Verdicts {
+		if v.Yes() {
+			c.say("%d says yes", p.number)
+		} else {
+			c.say("%d says no: %s", p.number, v.Detail)
+		}
+	}
+	for _, s := range ready.Sought {
+		c.say("%d ends its search: %v", p.number, cmp.Or[any](s.Err, "found"))
+	}
+	return len(ready.Send) > 0
+}
+
+// news says how a version of an order differs from the one before.
+func news(old, o *order.Order) string {
+	before, after := facts(old), facts(o)
+	maps.DeleteFunc(after, func(fact string, _ bool) bool { return before[fact] })
+	return strings.Join(slices.Sorted(maps.Keys(after)), "; ")
+}
+
+func facts(o *order.Order) map[string]bool {
+	all := map[string]bool{}
+	if o == nil {
+		return all
+	}
+	for i, name := range o.Names {
+		all[name+" passed here"], all[name+" failed here"] = o.Results[i].Passed(), o.Results[i].Failed()
+		if o.IsOwn() {
+			all[fmt.Sprintf("%s is %v", name, o.Authzs[i].State)] = true
+		}
+	}
+	all[fmt.Sprintf("reserved for key %.6v", o.Reserved)] = o.Reserved != [32]byte{}
+	all[fmt.Sprintf("finalized with key %.6v", o.KeyHash)] = o.IsFinalized()
+	maps.DeleteFunc(all, func(_ string, holds bool) bool { return !holds })
+	return all
+}
