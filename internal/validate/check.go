@@ -28,6 +28,7 @@ type check struct {
 	silences  uint8 // those of them that timed out
 	throttles uint8
 	counted   bool // by the meter
+	glanced   bool // in vain
 	refreshed bool // it has waited for the resolver's cache
 
 	// What this attempt's lookups found. With addresses, the visit is next.
@@ -58,6 +59,8 @@ func (c *check) enqueue() {
 	ticket := schedule.Ticket{Account: o.turns, Cohort: o.cohort, Weight: 1, Live: o.isChallenge()}
 	switch {
 	case ticket.Live, c.failures > 0:
+	case c.glanced:
+		ticket.Cohort = max(o.cohort, cohort(o.chance, putOff))
 	case c.index > 0:
 		ticket.Cohort = min(o.cohort, cohort(o.chance, begun))
 	case !o.spread.Load():
@@ -89,14 +92,16 @@ func (c *check) Run(ctx context.Context) schedule.Signal {
 		hops    []challenge.Hop
 		failure *challenge.Failure
 	)
+	timeout := c.allowance()
 	if c.addresses != nil {
 		c.count()
-		if o.pressed() {
+		if timeout == o.timeout && o.pressed() {
 			defer time.AfterFunc(o.v.linger(), o.queueOthers).Stop()
 		}
-		hops, failure = c.visit(ctx, step.started.Add(o.timeout))
+		hops, failure = c.visit(ctx, step.started.Add(timeout))
 	} else {
-		if failure = c.lookUp(ctx); failure == nil && c.addresses != nil {
+		failure = c.lookUp(ctx, timeout)
+		if failure == nil && c.addresses != nil {
 			c.enqueue()
 			return schedule.Answered
 		}
@@ -105,7 +110,23 @@ func (c *check) Run(ctx context.Context) schedule.Signal {
 	if ctx.Err() != nil {
 		return schedule.NoSignal
 	}
+	if timeout < o.timeout && failure != nil && (failure.Cause == challenge.Silent || failure.Cause == challenge.Passing) {
+		c.glanced, c.records, c.addresses = true, nil, nil
+		c.enqueue()
+		return schedule.GaveUp
+	}
 	return c.finish(hops, failure, &step)
+}
+
+// allowance returns the whole time-out, unless the validator is swamped. A name
+// then gets a glance first, so that prompt sites do not miss their last chance
+// behind silent ones. A glance that fails is no attempt: it only puts the name off.
+func (c *check) allowance() time.Duration {
+	o := c.order
+	if !o.v.meter.swamped.Load() || c.glanced || c.failures > 0 || o.promising || o.isChallenge() {
+		return o.timeout
+	}
+	return min(o.timeout, o.v.linger())
 }
 
 // count tells the meter of a name, once.
@@ -123,10 +144,10 @@ func (c *check) response() (token, keyAuthorization string) {
 
 // lookUp asks all of an attempt's questions at once. It settles CAA, and then
 // either the dns-01 challenge or where the site is.
-func (c *check) lookUp(ctx context.Context) (failure *challenge.Failure) {
+func (c *check) lookUp(ctx context.Context, timeout time.Duration) (failure *challenge.Failure) {
 	v := c.order.v
 	host, wildcard := strings.CutPrefix(c.name(), "*.")
-	s := v.resolver.Begin(ctx, c.order.timeout)
+	s := v.resolver.Begin(ctx, timeout)
 	defer func() {
 		c.dnssec = s.Secure()
 		s.Close()

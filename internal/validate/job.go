@@ -73,6 +73,7 @@ const (
 	live    stage = iota // a challenge, for which a client is waiting
 	begun                // a job of which a name has passed, here or elsewhere
 	fresh                // a job's first name, and retries
+	putOff               // a name that did not answer a glance
 	reserve              // a job that other operators take first
 	stages
 )

@@ -33,6 +33,33 @@ func TestSlowSiteHasItsWholeTimeAmongSilentOnes(t *testing.T) {
 	w.await("the validator says how little it can take", func() bool { return v.Capacity() == 1 })
 }
 
+// TestSwampedValidatorFindsThePromptSites has more silent sites ahead of a good one
+// than can have their time while the test waits.
+func TestSwampedValidatorFindsThePromptSites(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.config.Timeout.Duration, w.config.MaxConnections = 5*time.Second, 32
+	v, _ := w.start()
+	v.Yield(time.Hour)
+	var silent []verdicts
+	for i := range 200 {
+		name, address := fmt.Sprintf("silent%d.test", i), fmt.Sprint("192.0.2.", 10+i%200)
+		w.zone(name + ". A " + address)
+		w.route(address, dropPackets)
+		silent = append(silent, w.submit(v, w.request(request.HTTP01, name), urgent))
+	}
+	good := w.submit(v, w.honestSites("good.test"), urgent)
+	v.Yield(0)
+	w.expect(good, outcome{})
+	blamed := 0
+	for _, job := range silent {
+		blamed += min(1, len(job))
+	}
+	if blamed > 2*w.config.MaxConnections {
+		t.Errorf("%d sites were blamed, more than can have had their time", blamed)
+	}
+}
+
 func TestSilenceDuringAStallIsNotTheSites(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)

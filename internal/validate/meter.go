@@ -6,6 +6,8 @@ import (
 	"runtime"
 	"sync/atomic"
 	"time"
+
+	"github.com/lantern-trust/lantern/internal/validate/schedule"
 )
 
 const (
@@ -21,8 +23,11 @@ type meter struct {
 	origin   time.Time
 	names    atomic.Int64 // that have reached the last step of their first attempt, since the last tick
 	capacity atomic.Int64
-	ticked   atomic.Int64 // since origin
-	stalls   atomic.Int64 // their total time, until then
+	// swamped says that silence has come upon work that was promised at a better
+	// rate, so that the slots will not be enough to give all of it its time.
+	swamped atomic.Bool
+	ticked  atomic.Int64 // since origin
+	stalls  atomic.Int64 // their total time, until then
 }
 
 // stalled returns for how long in all the process has been paused or starved of CPU.
@@ -73,7 +78,14 @@ func (v *Validator) measure(ctx context.Context) {
 		}
 		wasBehind = lookups || visits
 		rate := behind.rate(max(guessPerCore*float64(runtime.GOMAXPROCS(0)), all.rate(0)))
-		m.capacity.Store(int64(max(1, min(rate, v.prompt.lookups.Sustains(), v.prompt.visits.Sustains()))))
+		swamped := false
+		for _, pool := range []*schedule.Pool{v.prompt.lookups, v.prompt.visits} {
+			sustained := pool.Sustains()
+			rate = min(rate, sustained)
+			swamped = swamped || float64(pool.Queued()) > sustained*v.policy.Period.Seconds()/2
+		}
+		m.capacity.Store(int64(max(1, rate)))
+		m.swamped.Store(swamped)
 
 		select {
 		case <-ticker.C:

@@ -4,8 +4,8 @@
 // A request first meets the rules that need no network (package rules). Each name
 // then takes two steps, each of which waits its turn in a pool (package schedule):
 // the lookups, for CAA and for addresses or TXT records (packages resolver and
-// caa), and the visit to the site (packages challenge and guard). A step always has
-// its whole time-out. A failure that may pass is tried again, and counts only if
+// caa), and the visit to the site (packages challenge and guard). A failure that may pass
+// is tried again, and counts only if the step had its whole time-out while
 // this operator's own CPU, resolver and network were working. Package observe
 // keeps what each attempt saw, and no yes leaves before that is synced.
 //

@@ -1,14 +1,17 @@
 package frontdoor_test
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/source"
 	"github.com/lantern-trust/lantern/internal/operator/issuertest"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
 )
 
 // A closingIssuer is open for the first few times that it is asked.
@@ -41,5 +44,41 @@ func TestClosedIssuerCostsNoScreening(t *testing.T) {
 	decode[api.Problem](t, call(door, api.PathRequests, submission(issuer.Requests(names...)...)), 503)
 	if len(issuer.Pending()) > 0 || issuer.refused != len(names) {
 		t.Errorf("%d reached the issuer, and %d were counted", len(issuer.Pending()), issuer.refused)
+	}
+}
+
+// A pickyIssuer has no room for one account, nor for one name's host.
+type pickyIssuer struct{ *issuertest.Issuer }
+
+func (pickyIssuer) Admit(_ source.Source, _ []byte, names []string) error {
+	if names[0] == "failing.test" {
+		return &api.RetryError{Reason: "failing", After: 5 * time.Second}
+	}
+	return nil
+}
+
+func (pickyIssuer) Claim(_ context.Context, _ source.Source, reqs []*request.Request) (errs []error) {
+	for _, r := range reqs {
+		var err error
+		if r.Names[0] == "crowded.test" {
+			err = &api.RetryError{Reason: "crowded", After: 7 * time.Second}
+		}
+		errs = append(errs, err)
+	}
+	return errs
+}
+
+func TestEachRequestIsRefusedForItself(t *testing.T) {
+	issuer := pickyIssuer{issuertest.New(t, policy.Policy{})}
+	reqs := issuer.Requests("failing.test", "a.test", "crowded.test", "b.test")
+	out := decode[api.SubmitResponse](t, call(issuer.Serve(issuer), api.PathRequests, submission(reqs...)), 200)
+	for i, want := range []float64{5, 0, 7, 0} {
+		problem := out.Results[i].Problem
+		if (problem != nil) != (want > 0) || problem != nil && (problem.Type != api.TypeTryLater || problem.RetryAfter != want) {
+			t.Errorf("%v: got %+v", reqs[i].Names, problem)
+		}
+	}
+	if pending := issuer.Pending(); len(pending) != 2 {
+		t.Errorf("%d reached the issuer", len(pending))
 	}
 }

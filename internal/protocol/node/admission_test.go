@@ -76,3 +76,41 @@ func TestLateHoldNeedsTimeOrVerdicts(t *testing.T) {
 	expect("once included", 2, passes, true)
 	expect("once it has lapsed", 2, lapses, false)
 }
+
+func TestBacklogIsInNames(t *testing.T) {
+	s := newStage(t, policy.Policy{Period: 10 * time.Second})
+	s.recover()
+	s.SetCapacity(40)
+	for range 10 {
+		p := s.offered(1)
+		p.proofs, p.requests[0].Names = sound, make([]string, 50)
+		s.intake.ask(p)
+	}
+	if s.writer.flush(); s.checks.backlog.checks != 4 {
+		t.Errorf("%d requests of 50 names are held, with room for 200 names", s.checks.backlog.checks)
+	}
+}
+
+func TestDoorFeelsTheQuorumsPressure(t *testing.T) {
+	s := newStage(t, policy.Policy{})
+	s.SetCapacity(1000)
+	hear := func(backlogs ...uint64) {
+		for i, backlog := range backlogs {
+			s.Receive(2+i, &message.Message{Body: &message.Standing{Backlog: backlog, Capacity: 1000}})
+		}
+	}
+	expect := func(when string, want Pressure) {
+		t.Helper()
+		if got := s.Summary().Pressure; got != want {
+			t.Errorf("%s: the pressure is %d, want %d", when, got, want)
+		}
+	}
+	hear(0, 0, 0, 0, 1000, 1000)
+	expect("with two that say they are full", Easy)
+	hear(0, 0, 0, 250)
+	expect("with a third at a quarter", Pressed)
+	s.intake.offer(s.offered(20), nil)
+	expect("with an offer that it has not counted", Strained)
+	s.intake.offer(s.offered(40), nil)
+	expect("with another", Full)
+}

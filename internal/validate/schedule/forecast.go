@@ -22,11 +22,21 @@ func (p *Pool) Behind() bool {
 func (p *Pool) Sustains() float64 {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	mean := p.tenure.mean(time.Now())
+	if 2*p.running < p.limits.Slots { // a full pool starts nothing, and must not forget why
+		p.tenure.advance(time.Now())
+	}
+	mean := p.tenure.mean()
 	if mean <= 0 {
 		return math.Inf(1)
 	}
 	return float64(p.limits.Slots-p.limits.Reserved) / mean.Seconds()
+}
+
+// Queued returns the weight of the urgent tasks that wait for the pool itself.
+func (p *Pool) Queued() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.arrivals.weight()
 }
 
 // Crowded reports whether some target throttles, or has more tasks than it takes.
@@ -86,7 +96,6 @@ func (t *tenure) advance(now time.Time) {
 	}
 }
 
-func (t *tenure) mean(now time.Time) time.Duration {
-	t.advance(now)
+func (t *tenure) mean() time.Duration {
 	return (t.recent[0].time + t.recent[1].time) / time.Duration(max(1, t.recent[0].tasks+t.recent[1].tasks))
 }

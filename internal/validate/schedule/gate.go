@@ -70,7 +70,7 @@ func (g *gate) linger(limits *Limits) {
 func (g *gate) leave(signal Signal, took time.Duration, lingered bool, limits *Limits) {
 	if signal == Answered {
 		g.window.answered(took, g.working, limits)
-	} else if signal == NoSignal && !lingered {
+	} else if signal != Throttled && !lingered {
 		g.window.shrink(failureCost, limits)
 	}
 	g.running--

@@ -198,7 +198,9 @@ func (p *Pool) finish(w *worker, signal Signal, now time.Time) {
 	g := w.gate
 	w.turn, w.gate = 0, nil
 	p.running--
-	p.tenure.end(w.epoch, now.Sub(w.started))
+	if signal != GaveUp {
+		p.tenure.end(w.epoch, now.Sub(w.started))
+	}
 	g.leave(signal, now.Sub(w.started), w.lingering, &p.limits)
 	switch {
 	case signal == Throttled:

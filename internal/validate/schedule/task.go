@@ -1,7 +1,7 @@
 // Package schedule runs tasks that wait on other people's machines, so that no
 // busy, silent or throttling target, and no account, holds up the rest.
 //
-// A task that has started is never cut short. One that has not costs a list node
+// The pool never cuts a task short. One that has not started costs a list node
 // and no goroutine. Accounts take turns for the pool's slots. A task whose target
 // can take no more steps aside into that target's own queue, where accounts take
 // turns again. The pool measures what it and each target can do, so that its
@@ -53,6 +53,7 @@ const (
 	NoSignal Signal = iota
 	Answered
 	Throttled
+	GaveUp // the task left before its time-out, and will need all of it another time
 )
 
 // Limits size a pool.
