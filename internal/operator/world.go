@@ -127,16 +127,14 @@ func (p *pressing) add(jobs int, v *validate.Validator) {
 }
 
 func (w world) Validate(c *node.Check) {
-	account, names := c.Request.Account, c.Request.Names
 	job := validate.Job{
 		ID: c.ID, Request: c.Request, Batch: c.Batch, Reserve: c.Reserve, Promising: c.Promising, CAAOnly: c.CAAOnly,
 		Need: func() validate.Need { return validate.Need(c.Need()) },
 		Done: func(v request.Verdict) {
-			w.record.Note(c.Batch, c.ID, account, names, v)
+			w.record.Note(c.Batch, c.ID, c.Request.Account, c.Request.Names, v)
 			w.queueVerdict(c, v)
 		},
 	}
-	c.Request = nil
 	w.parts.validator.Submit(job)
 }
 

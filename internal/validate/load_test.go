@@ -49,13 +49,14 @@ func TestSwampedValidatorFindsThePromptSites(t *testing.T) {
 		silent = append(silent, w.submit(v, w.request(request.HTTP01, name), urgent))
 	}
 	good := w.submit(v, w.honestSites("good.test"), urgent)
+	began := time.Now()
 	v.Yield(0)
 	w.expect(good, outcome{})
-	blamed := 0
+	rounds, blamed := int(time.Since(began)/w.config.Timeout.Duration), 0
 	for _, job := range silent {
 		blamed += min(1, len(job))
 	}
-	if blamed > 2*w.config.MaxConnections {
+	if blamed > rounds*w.config.MaxConnections {
 		t.Errorf("%d sites were blamed, more than can have had their time", blamed)
 	}
 }

@@ -26,6 +26,9 @@ const (
 	strainedRoom = 0.3
 	offerRoom    = 0.4
 	holdRoom     = 0.5
+	// earlyRoom is added to the last two as a period opens, and falls to nothing at its
+	// close. When a flood turns out to be costly, it is what remains for good owners.
+	earlyRoom = 0.4
 	// joinRoom is added for a parcel that f+1 others hold. It is in the backlog
 	// already, and to refuse it would waste that work.
 	joinRoom = 0.15
@@ -72,14 +75,16 @@ func (a *admission) perPeriod() float64 {
 	return float64(a.capacity) * a.Policy.Period.Seconds()
 }
 
-// inTheWay returns the names that count against a front door. One with little of the
-// backlog is never refused for another's flood.
-func (a *admission) inTheWay(b *backlog, door int) int {
-	return min(b.names, b.byDoor[door]*2*len(a.Policy.Operators))
-}
+func (a *admission) periodsFor(names int) float64 { return float64(names) / a.perPeriod() }
 
-func (a *admission) hasRoomToHold(door int) bool {
-	return float64(a.inTheWay(&a.checks.backlog, door)) < holdRoom*a.perPeriod()
+// earlyBonus is room for the time that is left until the close. The earlier in a period
+// that work is promised, the longer it has.
+func (a *admission) earlyBonus() float64 {
+	if a.capacity == 0 {
+		return 0
+	}
+	left := a.Policy.Close(a.lanes.own()).Sub(a.clock).Seconds() / a.Policy.Period.Seconds()
+	return earlyRoom * min(max(left, 0), 1)
 }
 
 // outlook returns what a heartbeat tells a front door.
@@ -87,7 +92,7 @@ func (a *admission) outlook(door int) (backlog, capacity uint64) {
 	if tip := a.lanes.Tip(a.Self, a.lanes.own()); tip != nil && tip.Load.Held >= a.Policy.Capacity {
 		return 0, 0
 	}
-	return uint64(a.inTheWay(&a.checks.backlog, door)), uint64(a.perPeriod())
+	return uint64(a.checks.backlog.against(door, a.Policy)), uint64(a.perPeriod())
 }
 
 // pressure returns the least that a quorum is under, for this front door. A parcel
@@ -115,7 +120,7 @@ func (a *admission) pressure() Pressure {
 func (a *admission) pressureAt(backlog, capacity uint64, answered int) Pressure {
 	expected := float64(backlog) + float64((a.offered-answered)*(a.Policy.Faults()+1))
 	switch perPeriod := float64(capacity); {
-	case expected >= offerRoom*perPeriod:
+	case expected >= (offerRoom+a.earlyBonus())*perPeriod:
 		return Full
 	case expected >= strainedRoom*perPeriod:
 		return Strained
@@ -140,7 +145,10 @@ func pressureOf(used, room uint64) Pressure {
 // the given lane, and if so adds its work to the expected backlog. That is a whole
 // check of each name, though the scouts may spare this operator some.
 func (a *admission) admit(p *parcel, lane uint64, expected *backlog) bool {
-	room := holdRoom - a.timeLost(p, lane)
+	room := holdRoom + a.earlyBonus()
+	if lost, late := a.timeLost(p, lane); late {
+		room = holdRoom - lost
+	}
 	if room > 0 && a.lanes.hasHolders(p) {
 		room += joinRoom
 	}
@@ -148,7 +156,7 @@ func (a *admission) admit(p *parcel, lane uint64, expected *backlog) bool {
 	after.add(p.Sender, a.checks.uncounted(p))
 	// An operator with next to nothing to do takes any one parcel, or a large one might never be held.
 	limit := room * a.perPeriod()
-	if room <= 0 || float64(a.inTheWay(&after, p.Sender)) > limit && float64(expected.names) > limit/4 {
+	if room <= 0 || float64(after.against(p.Sender, a.Policy)) > limit && float64(expected.names) > limit/4 {
 		return false
 	}
 	*expected = after
@@ -158,18 +166,18 @@ func (a *admission) admit(p *parcel, lane uint64, expected *backlog) bool {
 // timeLost returns how much less than a whole period a parcel's requests have.
 // A hold that led to no receipt may have started their two chances in an earlier
 // batch, and a receipt now would not move the last.
-func (a *admission) timeLost(p *parcel, lane uint64) (periods float64) {
+func (a *admission) timeLost(p *parcel, lane uint64) (periods float64, late bool) {
 	for i, slot := range p.Slots {
 		if !a.lanes.IsTallied(slot) {
 			continue
 		}
 		switch batch, o, _ := a.signer.history.Latest(p.IDs[i]); {
 		case o.Lapsed(a.Policy), o.State == tally.Waiting && lane > batch+1:
-			return 1
+			return 1, true
 		case o.State == tally.Waiting && !a.carry.isDecided(slot, a.lanes.At(slot).Yes):
-			periods = 1 - a.Policy.Close(lane).Sub(a.clock).Seconds()/a.Policy.Period.Seconds()
+			periods, late = 1-a.Policy.Close(lane).Sub(a.clock).Seconds()/a.Policy.Period.Seconds(), true
 			a.checks.want(p) // Spare time may yet decide it, and this may be the only sound copy.
 		}
 	}
-	return periods
+	return periods, late
 }

@@ -34,6 +34,7 @@ func TestHoldsCountTowardsTheBacklogAtOnce(t *testing.T) {
 	for capacity, want := range map[int]int{40: 200, 0: impairedBacklog} {
 		s := newStage(t, policy.Policy{Period: 10 * time.Second})
 		s.recover()
+		s.Tick(s.Policy.Close(0).Add(-time.Millisecond))
 		s.SetCapacity(capacity)
 		for range 3 * lane.MaxHolds {
 			p := s.offered(1)
@@ -80,6 +81,7 @@ func TestLateHoldNeedsTimeOrVerdicts(t *testing.T) {
 func TestBacklogIsInNames(t *testing.T) {
 	s := newStage(t, policy.Policy{Period: 10 * time.Second})
 	s.recover()
+	s.Tick(s.Policy.Close(0).Add(-time.Millisecond))
 	s.SetCapacity(40)
 	for range 10 {
 		p := s.offered(1)
@@ -112,5 +114,7 @@ func TestDoorFeelsTheQuorumsPressure(t *testing.T) {
 	s.intake.offer(s.offered(20), nil)
 	expect("with an offer that it has not counted", Strained)
 	s.intake.offer(s.offered(40), nil)
-	expect("with another", Full)
+	expect("with another, as the period opens", Strained)
+	s.clock = s.Policy.Close(0).Add(-time.Second)
+	expect("just before the close", Full)
 }

@@ -22,8 +22,7 @@ const (
 
 // A Check is this operator's validation of one request.
 type Check struct {
-	ID request.ID
-	// Request is for the validator, which may take it and leave nil.
+	ID      request.ID
 	Request *request.Request
 	Batch   uint64 // of its first chance
 	// Reserve says that other operators take it first.
@@ -48,6 +47,9 @@ type Check struct {
 // Need says how much the verdict still matters. Any goroutine may ask.
 func (c *Check) Need() Need { return Need(c.need.Load()) }
 
+// visits reports whether the check tries a challenge, and is not merely the end of one.
+func (c *Check) visits() bool { return c.Request.Method != request.ACME && !c.CAAOnly }
+
 // checks decides which requests this operator validates, and how urgently.
 type checks struct {
 	*env
@@ -56,8 +58,8 @@ type checks struct {
 	lanes  *lanes
 	carry  *carry
 	turns  *turns
-	// hasRoom reports whether a front door's parcel could be held just now.
-	hasRoom func(door int) bool
+	// periodsFor returns how many periods' work some names are.
+	periodsFor func(names int) float64
 
 	bySlot []*Check
 	queue  []*parcel // wanted, and not yet examined
@@ -79,6 +81,12 @@ type backlog struct {
 func (b *backlog) add(door, names int) {
 	b.names += names
 	b.byDoor[door] += names
+}
+
+// against returns the names that count against a front door. One with little of the
+// backlog is never refused for another's flood.
+func (b *backlog) against(door int, p *policy.Policy) int {
+	return min(b.names, b.byDoor[door]*2*len(p.Operators))
 }
 
 // A wait is the head start that one parcel's scouts have.
@@ -225,8 +233,8 @@ func (cs *checks) at(slot lane.Slot) *Check {
 func (cs *checks) begin(p *parcel) {
 	next, turn := cs.signer.next(), cs.turns.turnAt(p)
 	// What this operator had no room to hold must not overtake what it has promised.
-	last := turn == reserve || p.heldTo == 0 && !cs.hasRoom(p.Sender)
-	headStart := cs.turns.headStart(max(p.Batch, next))
+	last := turn == reserve || p.heldTo == 0 && cs.periodsFor(cs.backlog.against(p.Sender, cs.Policy)) >= holdRoom
+	headStart := cs.turns.headStart(max(p.Batch, next), cs.periodsFor(cs.backlog.names))
 	for i, slot := range p.Slots {
 		r := p.requests[i]
 		if r == nil || !cs.needsCheck(p, slot) {
@@ -239,7 +247,7 @@ func (cs *checks) begin(p *parcel) {
 		if cs.lanes.IsTallied(slot) {
 			c.Batch = next - 1
 		}
-		c.withheld = turn != scout && headStart > 0 && !cs.lanes.IsTallied(slot) && r.Method != request.ACME && !c.CAAOnly
+		c.withheld = turn != scout && headStart > 0 && !cs.lanes.IsTallied(slot) && c.visits()
 		if !c.withheld {
 			cs.ready.Checks = append(cs.ready.Checks, c)
 		}
@@ -323,6 +331,9 @@ func (cs *checks) review(slot lane.Slot) {
 	}
 	// While f+1 say no, if only for now, all depends on their retries.
 	blocked := !c.objected && (cs.lanes.Objectors(slot)&^r.Yes).Len() > cs.Policy.Faults()
+	if blocked && !c.withheld && c.visits() {
+		c = cs.takeBack(c)
+	}
 	need := Urgent
 	if !c.vouched || blocked || cs.turns.enough(r.Yes) {
 		need = Spare
@@ -333,6 +344,17 @@ func (cs *checks) review(slot lane.Slot) {
 		c.withheld, c.Promising = false, r.Yes != 0
 		cs.ready.Checks = append(cs.ready.Checks, c)
 	}
+}
+
+// takeBack withdraws a check from the validator, and returns one that is withheld in
+// its place. Even as spare work, a silent site would keep a socket from urgent work.
+func (cs *checks) takeBack(c *Check) *Check {
+	cs.drop(c.slot)
+	cs.bySlot[c.slot] = &Check{
+		ID: c.ID, Request: c.Request, Batch: c.Batch, Reserve: c.Reserve,
+		slot: c.slot, sender: c.sender, names: c.names, vouched: c.vouched, withheld: true, overdue: true,
+	}
+	return cs.bySlot[c.slot]
 }
 
 func (cs *checks) reviewAll() {

@@ -113,6 +113,14 @@ func TestFollowingTheScouts(t *testing.T) {
 	f = newFollowed(t)
 	f.pass(time.Minute)
 	f.expect("when no scout speaks", true, 1)
+	first := f.started
+	f.started = nil
+	f.no(false, 2, 3, 4)
+	if f.expect("when they say no after all", false, 0); first.Need() != Unwanted {
+		t.Error("the check was not taken back")
+	}
+	f.yes(2)
+	f.expect("and one then says yes", true, 1)
 
 	f = newFollowed(t)
 	f.no(true, 2, 3, 4)

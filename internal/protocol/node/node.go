@@ -92,7 +92,7 @@ func newNode(c Config, clock time.Time) *Node {
 	n.checks = &checks{env: e, peers: n.peers, signer: n.signer, lanes: n.lanes, carry: n.carry}
 	n.checks.turns = &turns{env: e, peers: n.peers, signer: n.signer}
 	n.admission = &admission{env: e, peers: n.peers, signer: n.signer, lanes: n.lanes, carry: n.carry, checks: n.checks}
-	n.checks.hasRoom = n.admission.hasRoomToHold
+	n.checks.periodsFor = n.admission.periodsFor
 	n.intake = &intake{
 		env: e, peers: n.peers, signer: n.signer, lanes: n.lanes, checks: n.checks, admission: n.admission,
 		taken: shares{}, held: shares{},

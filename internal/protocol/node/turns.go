@@ -8,8 +8,12 @@ import (
 	"github.com/lantern-trust/lantern/policy"
 )
 
-// usualTimeout is the longest that a validator waits for a site, by default.
-const usualTimeout = 30 * time.Second
+const (
+	// usualTimeout is the longest that a validator waits for a site, by default.
+	usualTimeout = 30 * time.Second
+	// idleRoom, in periods, is a backlog that leaves time to spare.
+	idleRoom = 0.1
+)
 
 // turns shares each parcel's checks among the operators. Nothing but speed and
 // cost depends on their agreeing.
@@ -80,9 +84,15 @@ func (t *turns) turnAt(p *parcel) turn {
 	return reserve
 }
 
-// headStart returns how long the scouts have for a parcel of a batch: time to find a
-// site silent, but never so much that a prompt site would miss the close for it.
-func (t *turns) headStart(batch uint64) time.Duration {
-	timeout := min(usualTimeout, t.Policy.Period/2)
-	return min(2*timeout, t.Policy.Close(batch).Sub(t.clock)-timeout/3)
+// headStart returns how long the scouts have for a parcel of a batch: time to get
+// through a backlog like this operator's, and then to find a site silent.
+func (t *turns) headStart(batch uint64, backlog float64) time.Duration {
+	period := t.Policy.Period
+	timeout, untilClose := min(usualTimeout, period/2), t.Policy.Close(batch).Sub(t.clock)
+	// With time to spare, no prompt site should miss the close for it. Without, only the last chance matters.
+	latest := untilClose - timeout/3
+	if backlog > idleRoom {
+		latest = untilClose + period/4
+	}
+	return min(2*timeout+time.Duration(min(backlog, 1)*float64(period)), latest)
 }
