@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"encoding/base64"
 	"maps"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/checker/internal/format"
 	"github.com/lantern-trust/lantern/checker/internal/record"
 )
 
@@ -290,4 +292,41 @@ func TestSoundnessOfTheRecord(t *testing.T) {
 		{"record/inconsistent", "a cosignature is forged", func(d *doctor) { d.first("signature").flip("raw", 2000) }},
 		{"record/inconsistent", "a request is not what its line says", func(d *doctor) { d.first("request")["names"] = []string{"a.test"} }},
 	})
+}
+
+// An owner gives up on one order, and makes another with a new key.
+func TestSecondAttempt(t *testing.T) {
+	refused := func(d *doctor) {
+		other := maps.Clone(d.first("request", "site", d.ordered))
+		other["attempt"], other["key"] = 1, d.first("request", "site", d.good)["key"]
+		d.add("request", other)
+		d.add("order", line{"site": d.ordered, "attempt": 1, "operator": 1, "order": "http://door/order/" + strings.Repeat("ab", 32)})
+		d.add("ack", line{"site": d.ordered, "attempt": 1, "error": "busy"})
+	}
+	tryEach(t, []doctoring{
+		{"", "one attempt is refused", refused},
+		{"record/inconsistent", "a line about no attempt", func(d *doctor) { d.add("ack", line{"site": d.good, "attempt": 1, "error": "busy"}) }},
+	})
+}
+
+func TestOneOrderOneKey(t *testing.T) {
+	entered := func(order byte) *site {
+		return &site{names: []string{"a.test"}, lastOrder: format.Hash{order}, ordered: time.Now(), logged: placements{{}}}
+	}
+	lost := entered(1)
+	lost.logged = nil
+	for name, c := range map[string]struct {
+		attempts []*site
+		broken   bool
+	}{
+		"two orders, both entered": {[]*site{entered(1), entered(2)}, false},
+		"a race that one key won":  {[]*site{entered(1), lost}, false},
+		"a race that both won":     {[]*site{entered(1), entered(1)}, true},
+	} {
+		checker := &checker{Report: newReport("")}
+		checker.checkOneKey(c.attempts)
+		if broken := checker.Violations["P4/two-keys"] != nil; broken != c.broken {
+			t.Errorf("%s: broken is %v", name, broken)
+		}
+	}
 }

@@ -41,7 +41,7 @@ type Writer struct {
 }
 
 // Create starts the file dir/part.jsonl, which must not exist. Of each batch's
-// sites it keeps one in every. It returns nil if dir is empty.
+// sites it keeps about one in every. It returns nil if dir is empty.
 func Create(dir, part string, every int) (*Writer, error) {
 	if dir == "" {
 		return nil, nil
@@ -83,7 +83,9 @@ func (w *Writer) Begin(s *scenario.Scenario, p *policy.Policy, mirrors []string)
 
 // Keeps reports whether the lines about a site belong in the record.
 func (w *Writer) Keeps(serial population.Serial) bool {
-	return w != nil && serial.Index()%w.every == 0
+	// Scattered, since classes and shards of the load also go by the index.
+	const golden = 0x9e3779b97f4a7c15
+	return w != nil && (uint64(serial)*golden>>32)%uint64(w.every) == 0
 }
 
 // KeepsAll reports whether the record has every site.

@@ -50,6 +50,22 @@ func TestDefaults(t *testing.T) {
 	}
 }
 
+func TestChangesAndScale(t *testing.T) {
+	s, err := Read("../../../scenarios/flood.toml", "consortium.cores = 8", `load.retry_for = "1s"`)
+	if err := errors.Join(err, s.Scale(0.5)); err != nil {
+		t.Fatal(err)
+	}
+	if c := s.Consortium; c.Cores != 8 || c.Period.Minutes() != 1 || c.Lifetime != 3 || s.Load.RetryFor.Seconds() != 1 {
+		t.Errorf("the consortium is %+v, and the load %+v", c, s.Load)
+	}
+	if s.Load.Size(0) != 5000 || s.Floods[0].Size != 300_000 || s.Load.HostLimits[0].Rate != 50 || s.Scale(0) == nil {
+		t.Errorf("the load is %+v, and the floods %+v", s.Load, s.Floods)
+	}
+	if _, err := Parse(nil, "cores = 8"); err == nil || !strings.Contains(err.Error(), `the change "cores = 8"`) {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestMistakesAreNamed(t *testing.T) {
 	const class = "[[class]]\nshare = 0.6\nexpect = 'issued'\n"
 	for text, want := range map[string]string{
@@ -64,6 +80,9 @@ func TestMistakesAreNamed(t *testing.T) {
 		"[load]\nhosts = { count = 0 }":             "hosts: count",
 		"[load]\nhost_latency = { p99 = '1s' }":     "median must be positive",
 		"[[load.burst]]\nsize = 1\nat = '1h'":       "within a period",
+		"[[flood]]\nsize = 1\nbatches = [9]":        "batches must list",
+		"[[brownout]]\nloss = 1":                    "for must be positive",
+		"[bounds]\ngoodput = 0.9":                   "overloaded",
 		"[bounds]\nfailed = 2":                      "failed is 2",
 		"[[class]]\nshare = 0.1":                    "expect must be",
 		class + "behavior = 'rude'":                 `unknown behavior "rude"`,

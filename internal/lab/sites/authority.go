@@ -46,6 +46,7 @@ func (n *Internet) ServeAuthority() error {
 		tcp.Close()
 		return fmt.Errorf("name servers for a real resolver: %w", err)
 	}
+	n.authoritative.Store(true)
 	n.serveDNS(udp, tcp, n.answerWithAuthority)
 	return nil
 }

@@ -158,7 +158,8 @@ func (v *visit) resolve(reply *dns.Msg, udp bool) (*dns.Msg, time.Duration) {
 			reply.Answer, owner = aliases(owner, named, hop, v.site.Class.Hops)
 		}
 		reply.Answer = append(reply.Answer, v.records(header(owner, qtype))...)
-		if qtype == dns.TypeTXT {
+		// A real resolver times each server, and does not wait for the odd late answer.
+		if qtype == dns.TypeTXT && !v.authoritative.Load() {
 			delay += v.classLatency()
 		}
 	}

@@ -46,16 +46,17 @@ type Options struct {
 
 // Internet is the running servers. It is safe for concurrent use.
 type Internet struct {
-	hosts      hosts
-	vantages   []*vantage // index i is operator i+1's
-	control    net.Listener
-	record     *record.Writer
-	tlsKey     *ecdsa.PrivateKey
-	zone       zone
-	world      atomic.Pointer[world] // nil until Populate
-	held       atomic.Int64          // connections that are being ignored
-	idle       atomic.Int64          // connections that await a request
-	outOfFiles sync.Once
+	hosts         hosts
+	vantages      []*vantage // index i is operator i+1's
+	control       net.Listener
+	record        *record.Writer
+	tlsKey        *ecdsa.PrivateKey
+	zone          zone
+	world         atomic.Pointer[world] // nil until Populate
+	held          atomic.Int64          // connections that are being ignored
+	idle          atomic.Int64          // connections that await a request
+	authoritative atomic.Bool           // real resolvers are asking
+	outOfFiles    sync.Once
 
 	alive   context.Context
 	stop    context.CancelFunc
