@@ -177,7 +177,7 @@ func TestSettledInTwoBatches(t *testing.T) {
 			d.first("ack", "site", late)["time"] = d.policy.Start
 		}},
 		{"P4/forgotten", "expired within its lifetime", func(d *doctor) { d.add("status", line{"site": d.good, "operator": 1, "error": "expired"}) }},
-		{"", "expired after its lifetime", func(d *doctor) {
+		{"P4/forgotten", "expired after its lifetime", func(d *doctor) {
 			d.add("status", line{"site": d.good, "operator": 1, "error": "expired", "time": d.policy.Close(d.policy.Lifetime)})
 		}},
 		{"P4/no-reason", "rejected at once on two noes", func(d *doctor) {
@@ -329,4 +329,16 @@ func TestOneOrderOneKey(t *testing.T) {
 			t.Errorf("%s: broken is %v", name, broken)
 		}
 	}
+}
+
+func TestOutcomesAreKeptForSevenDays(t *testing.T) {
+	expired := func(after time.Duration) func(*doctor) {
+		return func(d *doctor) {
+			d.add("status", line{"site": d.good, "operator": 1, "error": "expired", "time": d.policy.Close(0).Add(after)})
+		}
+	}
+	tryEach(t, []doctoring{
+		{"P4/forgotten", "an hour too soon", expired(167 * time.Hour)},
+		{"", "after seven days", expired(168 * time.Hour)},
+	})
 }

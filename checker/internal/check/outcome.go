@@ -3,10 +3,14 @@ package check
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/lantern-trust/lantern/checker/internal/format"
 	"github.com/lantern-trust/lantern/checker/internal/record"
 )
+
+// outcomesKept is how long any operator must still give an outcome.
+const outcomesKept = 7 * 24 * time.Hour
 
 // answers is what a site's owner was told.
 type answers struct {
@@ -47,8 +51,8 @@ func (c *checker) readStatus(s *site, l *record.Line) {
 	case l.Error == "unknownRequest":
 		s.unknownAfter = max(s.unknownAfter, l.Published)
 		s.unknownTo |= format.SetOf(l.Operator)
-	case l.Error == "expired" && c.policy.OpenBatch(l.Time.Add(skew)) < s.id.FirstBatch()+c.policy.Lifetime:
-		c.violate("P4/forgotten", "%v: operator %d says that it has expired, within its lifetime", s, l.Operator)
+	case l.Error == "expired" && l.Time.Before(c.policy.Close(s.id.FirstBatch()).Add(outcomesKept)):
+		c.violate("P4/forgotten", "%v: operator %d says that it has expired, within %v of its batch", s, l.Operator, outcomesKept)
 	case status == nil:
 		c.count("statuses that an operator would not give", 1)
 	case status.ID != s.id.String():

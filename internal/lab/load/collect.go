@@ -139,9 +139,6 @@ func (l *Load) settle(ctx context.Context, g *group) (soon, later *group) {
 func (l *Load) hear(ctx context.Context, a answer) step {
 	site := l.Population.Site(a.serial)
 	switch {
-	case a.included && errors.Is(a.err, api.ErrExpired):
-		l.unusable(&site, a.ticket)
-		return done
 	case l.breach(&site, a):
 		return done
 	case a.err != nil:
@@ -170,7 +167,7 @@ func (l *Load) breach(site *population.Site, a answer) bool {
 	case errors.Is(a.err, api.ErrUnknown) && a.published > a.batch:
 		rule, what = judge.Forgotten, "does not know it"
 	case errors.Is(a.err, api.ErrExpired):
-		rule, what = judge.IncompleteTrial, "no longer remembers it: the load fell too far behind"
+		rule, what = judge.Forgotten, "no longer remembers it, though no run lasts the 7 days for which it must"
 	case a.err != nil, s.State == api.Pending && a.published <= a.batch+1:
 		return false
 	case s.State != api.Included && s.State != api.Rejected || s.Batch == nil:
