@@ -16,6 +16,9 @@ const (
 	headroomSeconds = 4
 	maxBusyHeadroom = 1 << 30 // caps the last of these
 	rateMemory      = 32      // seconds in the moving average, so that a burst does not count
+	// Go takes the headroom as a percentage, which is far too much if the live heap
+	// grows before the next look.
+	looksPerSecond = 10
 )
 
 // paceCollector sizes the garbage collector's headroom, unless GOGC does. Go's
@@ -27,12 +30,18 @@ func paceCollector(ctx context.Context) error {
 	}
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	var before, rate uint64
-	for tick := time.Tick(time.Second); ; {
+	var set int
+	for tick := time.Tick(time.Second / looksPerSecond); ; {
 		metrics.Read(samples)
 		live, allocated := samples[0].Value.Uint64(), samples[1].Value.Uint64()
-		rate, before = (rate*(rateMemory-1)+allocated-before)/rateMemory, allocated
+		const looks = rateMemory * looksPerSecond
+		rate, before = (rate*(looks-1)+(allocated-before)*looksPerSecond)/looks, allocated
 		headroom := min(max(rate*headroomSeconds, minHeadroom), maxBusyHeadroom)
-		debug.SetGCPercent(max(int(100*headroom/max(live, minHeadroom/4)), headroomPercent))
+		percent := max(int(100*headroom/max(live, minHeadroom/4)), headroomPercent)
+		if change := max(percent-set, set-percent); change > set/16 { // Each change stops the world.
+			debug.SetGCPercent(percent)
+			set = percent
+		}
 		select {
 		case <-ctx.Done():
 			return nil
