@@ -26,6 +26,9 @@ import (
 // writers is high because each file is synced, which is mostly waiting.
 const writers = 32
 
+// perFolder is how many tiles share a folder, by the form of their paths.
+const perFolder = 1000
+
 // Options say where and how to export.
 type Options struct {
 	Dir string
@@ -111,12 +114,21 @@ func (x *exporter) batch(n uint64) error {
 func (x *exporter) tiles(ctx context.Context) {
 	for level := api.EntryLevel; x.latest.Size>>(8*max(level, 0)) > 0; level++ {
 		hashes := x.latest.Size >> (8 * max(level, 0))
-		for first := uint64(0); first < hashes && ctx.Err() == nil; first += bundle.Width {
+		count := (hashes + bundle.Width - 1) / bundle.Width
+		for start := uint64(0); start < count && ctx.Err() == nil; start += writers * perFolder {
 			if x.Progress != nil {
-				x.Progress(level, first, hashes)
+				x.Progress(level, start*bundle.Width, hashes)
 			}
-			if width := min(hashes-first, bundle.Width); width == bundle.Width || level != api.EntryLevel {
-				x.tile(api.Tile{Level: level, Index: first / bundle.Width, Width: int(width)})
+			// Neighbours in this order are in different folders. Writers in one folder
+			// spend most of their time on the kernel's lock for it.
+			for i := uint64(0); i < writers*perFolder && ctx.Err() == nil; i++ {
+				index := start + i%writers*perFolder + i/writers
+				if index >= count {
+					continue
+				}
+				if width := min(hashes-index*bundle.Width, bundle.Width); width == bundle.Width || level != api.EntryLevel {
+					x.tile(api.Tile{Level: level, Index: index, Width: int(width)})
+				}
 			}
 		}
 	}
