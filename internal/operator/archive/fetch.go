@@ -116,7 +116,9 @@ func (a *Archive) fill(ctx context.Context, n uint64, peers []int) {
 	// operator of that quorum, it is from before archives were kept.
 	if lacking >= a.Policy.Quorum-1 {
 		a.giveUp(n)
+		return
 	}
+	pace.For(ctx, retryPause/4) // or peers that are down would be dialed without rest
 }
 
 func (a *Archive) giveUp(n uint64) {
