@@ -146,6 +146,7 @@ func TestDamagedAccountsAreNamedAndFetchedAgain(t *testing.T) {
 		}
 		w.start(1)
 		w.ok(os.Truncate(file(2), 0)) // under a running operator
+		must(w.client(2).Register(w.ctx, newKey()))
 		for door := 1; door <= 2; door++ {
 			must(w.at(door, a).NewOrder(w.ctx, "a.test"))
 			w.refused(errorOf(w.at(door, closed).NewOrder(w.ctx, "a.test")), 401, typeUnauthorized, "deactivated")

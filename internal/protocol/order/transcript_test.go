@@ -286,13 +286,13 @@ func (c *cast) describeRecord(r account.Record) string {
 	if r.ID != c.first.Thumbprint {
 		words = "the second key"
 	}
-	for _, e := range r.Ends {
-		if e.Next == nil {
-			return words + ", with its signed deactivation"
-		}
-		return words + ", with its signed change to the second"
+	switch {
+	case len(r.Ends) == 0:
+		return words
+	case r.Ends[0].Next == nil:
+		return words + ", with its signed deactivation"
 	}
-	return words
+	return words + ", with its signed change to the second"
 }
 
 func (c *cast) stepOrders(p *player) (busy bool) {

@@ -41,7 +41,8 @@ func tableOf(feed account.Feed) string {
 // A Store is an [account.Storage]. One goroutine may write to it while any number read.
 type Store struct {
 	*file
-	life uint64
+	life  uint64
+	cache cache
 }
 
 // Open opens the store in a folder. It creates the file if there is none, and
@@ -70,7 +71,7 @@ func Open(d disk.Disk, dir string) (*Store, error) {
 	if err := f.Scrub(); err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
-	return &Store{f, rand.Uint64()}, nil
+	return &Store{file: f, life: rand.Uint64()}, nil
 }
 
 // create makes the file under another name, since bbolt can never again open
@@ -94,7 +95,7 @@ func create(d disk.Disk, path string, fill func(*Store) error) error {
 		return nil
 	})
 	if err == nil {
-		err = fill(&Store{f, rand.Uint64()})
+		err = fill(&Store{file: f, life: rand.Uint64()})
 	}
 	if err := errors.Join(err, f.Close()); err != nil {
 		return err
@@ -107,11 +108,18 @@ func create(d disk.Disk, path string, fill func(*Store) error) error {
 }
 
 // Record implements [account.Records].
-func (s *Store) Record(id string) (r account.Record, err error) {
-	err = s.view(func(tx *bbolt.Tx) error {
+func (s *Store) Record(id string) (account.Record, error) {
+	r, ok, commits := s.cache.get(id)
+	if ok {
+		return r, nil
+	}
+	err := s.view(func(tx *bbolt.Tx) error {
 		r = readRecord(tx, id)
 		return nil
 	})
+	if err == nil {
+		s.cache.add(r, commits)
+	}
 	return r, err
 }
 
@@ -164,6 +172,7 @@ func (s *Store) Commit(records []account.Record, cursors map[account.Source]acco
 	if len(records)+len(cursors) == 0 {
 		return nil
 	}
+	defer s.cache.drop(records)
 	return s.update(func(tx *bbolt.Tx) error {
 		for _, r := range records {
 			var w wire.Writer

@@ -8,6 +8,7 @@ import (
 	"crypto/rand"
 	"crypto/rsa"
 	"crypto/x509"
+	"strings"
 	"testing"
 
 	"github.com/go-jose/go-jose/v4"
@@ -61,6 +62,33 @@ func FuzzAgainstJOSE(f *testing.F) {
 			}
 			if want, err := signed.Verify(key.Public()); err != nil || !bytes.Equal(payload, want) {
 				t.Errorf("got %q, and go-jose got %q, %v", payload, want, err)
+			}
+		}
+	})
+}
+
+// BenchmarkAgainstJOSE reads and checks a finalize request of the usual size.
+func BenchmarkAgainstJOSE(b *testing.B) {
+	key, _ := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	spki, _ := x509.MarshalPKIXPublicKey(key.Public())
+	options := new(jose.SignerOptions).WithHeader("url", strings.Repeat("u", 100)).WithHeader("kid", strings.Repeat("k", 80))
+	signer, _ := jose.NewSigner(jose.SigningKey{Algorithm: jose.ES256, Key: key}, options.WithHeader("nonce", strings.Repeat("n", 22)))
+	signed, _ := signer.Sign(make([]byte, 320))
+	message := signed.FullSerialize()
+	b.Run("own", func(b *testing.B) {
+		for b.Loop() {
+			m, _ := Parse([]byte(message))
+			if _, err := m.Verify(spki); err != nil {
+				b.Fatal(err)
+			}
+		}
+	})
+	b.Run("go-jose", func(b *testing.B) {
+		for b.Loop() {
+			m, _ := jose.ParseSignedJSON(message, []jose.SignatureAlgorithm{jose.ES256})
+			public, _ := x509.ParsePKIXPublicKey(spki)
+			if _, err := m.Verify(public); err != nil {
+				b.Fatal(err)
 			}
 		}
 	})

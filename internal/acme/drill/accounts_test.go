@@ -1,0 +1,88 @@
+//go:build drill
+
+package drill
+
+import (
+	"crypto"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/go-jose/go-jose/v4"
+
+	"github.com/lantern-trust/lantern/client"
+	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/internal/lab/labtest"
+	"github.com/lantern-trust/lantern/internal/lab/sites"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// TestAccountsOutliveTheirDoor follows two accounts of one front door through a key
+// change, a deactivation, the death of that door, and damage at two others.
+func TestAccountsOutliveTheirDoor(t *testing.T) {
+	t.Parallel()
+	lab := labtest.Start(t, labtest.Options{Scenario: "[consortium]\nperiod = \"3s\"\nlifetime = 10"})
+	ctx, name := t.Context(), "pinned.test"
+	at := func(door int) *acmeclient.Client {
+		return must(acmeclient.Dial(ctx, http.DefaultClient, lab.Operator(door).ACME))
+	}
+	open, closed := must(at(1).Register(ctx, newKey())), must(at(1).Register(ctx, newKey()))
+	check(t, lab.Sites.AddRecord(fmt.Sprintf(`%s CAA 0 issue "%s; accounturi=%s"`, name, sites.CAAIdentity, open.URL)))
+	must(closed.Post(ctx, closed.URL, map[string]string{"status": "deactivated"}, nil))
+	former := open.Key
+	changeKey(t, open, newKey())
+
+	o := must(open.NewOrder(ctx, name))
+	token := must(open.Challenge(ctx, o.Authorizations[0], request.DNS01)).Token
+	check(t, lab.Sites.AddRecord(txtRecord(name, request.TXTValue(request.KeyAuthorization(token, must(request.Thumbprint(spki(open.Key))))))))
+	check(t, open.Validate(ctx, o, request.DNS01))
+	check(t, open.Finalize(ctx, o, newKey()))
+	lab.Operator(1).Kill()
+
+	for n, damage := range map[int]func(file []byte) []byte{
+		2: func(file []byte) []byte { return file[:10_000] },
+		3: func(file []byte) []byte { return append(file[:8192:8192], make([]byte, len(file)-8192)...) },
+	} {
+		operator := lab.Operator(n)
+		file := filepath.Join(operator.Data, "acme", "accounts.db")
+		check(t, operator.Stop())
+		check(t, os.WriteFile(file, damage(must(os.ReadFile(file))), 0o600))
+		doctor := &owner{T: t, lab: lab, dir: t.TempDir()}
+		if out, _ := doctor.command(ctx, lab.Lantern, "doctor", "--config", operator.Config).CombinedOutput(); !strings.Contains(string(out), "accounts.db is damaged") {
+			t.Errorf("the doctor of operator %d says:\n%s", n, out)
+		}
+		check(t, operator.Start())
+		check(t, operator.AwaitReady(ctx))
+	}
+
+	for door := 2; door <= 4; door++ {
+		there := &acmeclient.Order{Status: "processing", URL: strings.Replace(o.URL, lab.Operator(1).URL, lab.Operator(door).URL, 1)}
+		open.Client, closed.Client = at(door), at(door)
+		must(open.Collect(ctx, there))
+		if _, err := closed.NewOrder(ctx, name); err == nil || !strings.Contains(err.Error(), "deactivated") {
+			t.Errorf("at operator %d, the deactivated account's order gets %v", door, err)
+		}
+		for want, key := range map[string]crypto.Signer{"deactivated": closed.Key, "another key": former} {
+			r := &request.Request{Batch: lab.Policy.OpenBatch(time.Now()), Method: request.DNS01, Key: spki(newKey()), Names: []string{name}}
+			check(t, request.Sign(lab.Policy, key, r))
+			_, refusals, err := client.NewOperator(lab.Operator(door).URL, nil).Submit(ctx, r)
+			if err = errors.Join(append(refusals, err)...); err == nil || !strings.Contains(err.Error(), want) {
+				t.Errorf("at operator %d, a native request gets %v, and not %q", door, err, want)
+			}
+		}
+	}
+}
+
+func changeKey(t *testing.T, a *acmeclient.Account, to crypto.Signer) {
+	options := (&jose.SignerOptions{EmbedJWK: true}).WithHeader("url", a.Directory.KeyChange)
+	signer := must(jose.NewSigner(jose.SigningKey{Algorithm: jose.ES256, Key: to}, options))
+	inner := must(signer.Sign(must(json.Marshal(map[string]any{"account": a.URL, "oldKey": jose.JSONWebKey{Key: a.Key.Public()}}))))
+	must(a.Post(t.Context(), a.Directory.KeyChange, json.RawMessage(inner.FullSerialize()), nil))
+	a.Key = to
+}
