@@ -19,6 +19,10 @@ const (
 	PathWindows = "/v1/windows" // GET /{n} for an encoded window.Signed
 	PathBatches = "/v1/batches" // GET /{n}/outline and /{n}/bundles
 
+	// PathAmendments has at /{k} the record of amendment k, counted from 1. An operator
+	// takes a POST of an encoded policy.Amendment.
+	PathAmendments = "/v1/amendments"
+
 	// PathLog is the tlog-tiles prefix, which C2SP mtc-tlog names for the log's number.
 	PathLog        = "/1"
 	PathCheckpoint = PathLog + "/checkpoint"

@@ -23,6 +23,7 @@ const (
 	minLifetime, maxLifetime = 3, 1000
 	minCapacity, maxCapacity = 3, 1 << 30
 	maxTestSuffixes          = 16
+	maxCAAIdentities         = 16
 	maxTextSize              = 255
 	// maxVerdictAge is how long the Baseline Requirements let a CAA check count.
 	maxVerdictAge = 8 * time.Hour
@@ -30,7 +31,7 @@ const (
 
 var suffixPattern = regexp.MustCompile(`^[a-z0-9-]{1,63}(\.[a-z0-9-]{1,63})*$`)
 
-func (p *Policy) check() error {
+func (p *Policy) checkValues() error {
 	if err := mtc.CheckCAID(p.CAID); err != nil {
 		return fmt.Errorf("CA %w", err)
 	}
@@ -44,6 +45,13 @@ func (p *Policy) check() error {
 		return fmt.Errorf("tally version %d is not positive", p.TallyVersion)
 	case len(p.TestSuffixes) > maxTestSuffixes:
 		return fmt.Errorf("%d test suffixes, want at most %d", len(p.TestSuffixes), maxTestSuffixes)
+	case len(p.CAAIdentities) > maxCAAIdentities:
+		return fmt.Errorf("%d CAA identities, want at most %d", len(p.CAAIdentities), maxCAAIdentities)
+	}
+	for _, identity := range p.CAAIdentities {
+		if len(identity) > maxTextSize || !suffixPattern.MatchString(identity) {
+			return fmt.Errorf("CAA identity %q must be a lower-case domain name with no dot at either end", identity)
+		}
 	}
 	for _, suffix := range p.TestSuffixes {
 		if len(suffix) > maxTextSize || !suffixPattern.MatchString(suffix) {
@@ -97,10 +105,15 @@ func (p *Policy) checkOperators() error {
 			owners[c] = o
 		}
 	}
+	return nil
+}
+
+// checkSeats is for a founding policy, in which no seat is empty.
+func (p *Policy) checkSeats() error {
 	if n := len(p.Operators); n%3 != 1 || n < 4 {
 		return fmt.Errorf("%d operators, want 3f+1 of them, so that f may fail or lie: 4, 7, 10 and so on", n)
 	}
-	if want := 2*p.Faults() + 1; p.Quorum != want {
+	if want := 2*(len(p.Operators)/3) + 1; p.Quorum != want {
 		return fmt.Errorf("quorum %d, but %d operators need exactly %d", p.Quorum, len(p.Operators), want)
 	}
 	return nil
@@ -124,6 +137,8 @@ func (o *Operator) check() error {
 		return errors.New("needs an ML-DSA-44 cosigning key and an Ed25519 peer key")
 	case !isBaseURL(o.URL):
 		return fmt.Errorf("URL %q must be like https://host[:port][/path], with no slash at the end", o.URL)
+	case o.ACMEURL != "" && !isBaseURL(o.ACMEURL):
+		return fmt.Errorf("ACME URL %q must be like https://host[:port][/path], with no slash at the end", o.ACMEURL)
 	case !isHostPort(o.PeerAddress):
 		return fmt.Errorf("peer address %q must be host:port", o.PeerAddress)
 	case o.CosignerID != "":

@@ -14,27 +14,33 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/lantern-trust/lantern/internal/base/tomlfile"
+	"github.com/lantern-trust/lantern/mtc"
 )
 
-// MaxSize is the size of the largest policy file that is parsed.
-const MaxSize = tomlfile.MaxSize
+const (
+	// MaxSize is the size of the largest founding policy file that is parsed.
+	MaxSize = tomlfile.MaxSize
+	// maxAmendedSize is that of a file with amendments.
+	maxAmendedSize = 64 << 20
+)
 
 const fileVersion = 1
 
 // policyFile is the layout of a policy file, and of the policy in JSON.
 type policyFile struct {
-	Version      int               `toml:"version" json:"version"`
-	CAID         string            `toml:"ca_id" json:"ca_id"`
-	Start        time.Time         `toml:"start" json:"start"`
-	Period       tomlfile.Duration `toml:"period" json:"period"`
-	WindowLength int               `toml:"window_length" json:"window_length"`
-	Quorum       int               `toml:"quorum" json:"quorum"`
-	Lifetime     uint64            `toml:"lifetime" json:"lifetime"`
-	Patience     tomlfile.Duration `toml:"patience" json:"patience"`
-	Capacity     uint64            `toml:"capacity" json:"capacity"`
-	TallyVersion int               `toml:"tally_version" json:"tally_version"`
-	TestSuffixes []string          `toml:"test_suffixes,omitempty" json:"test_suffixes,omitempty"`
-	Operators    []operatorFile    `toml:"operator" json:"operators"`
+	Version       int               `toml:"version" json:"version"`
+	CAID          string            `toml:"ca_id" json:"ca_id"`
+	Start         time.Time         `toml:"start" json:"start"`
+	Period        tomlfile.Duration `toml:"period" json:"period"`
+	WindowLength  int               `toml:"window_length" json:"window_length"`
+	Quorum        int               `toml:"quorum" json:"quorum"`
+	Lifetime      uint64            `toml:"lifetime" json:"lifetime"`
+	Patience      tomlfile.Duration `toml:"patience" json:"patience"`
+	Capacity      uint64            `toml:"capacity" json:"capacity"`
+	TallyVersion  int               `toml:"tally_version" json:"tally_version"`
+	TestSuffixes  []string          `toml:"test_suffixes,omitempty" json:"test_suffixes,omitempty"`
+	CAAIdentities []string          `toml:"caa_identities,omitempty" json:"caa_identities,omitempty"`
+	Operators     []operatorFile    `toml:"operator" json:"operators"`
 }
 
 type operatorFile struct {
@@ -42,6 +48,7 @@ type operatorFile struct {
 	Name        string `toml:"name" json:"name"`
 	CosignerID  string `toml:"cosigner_id,omitempty" json:"cosigner_id"`
 	URL         string `toml:"url" json:"url"`
+	ACMEURL     string `toml:"acme_url,omitempty" json:"acme_url,omitempty"`
 	PeerAddress string `toml:"peer_address" json:"peer_address"`
 	PeerKey     string `toml:"peer_key" json:"peer_key"`
 	CosignKey   string `toml:"cosign_key" json:"cosign_key"`
@@ -60,7 +67,7 @@ func Load(path string) (*Policy, error) {
 		return nil, fmt.Errorf("policy: %w", err)
 	}
 	defer f.Close()
-	data, err := io.ReadAll(io.LimitReader(f, MaxSize+1))
+	data, err := io.ReadAll(io.LimitReader(f, maxAmendedSize+1))
 	if err != nil {
 		return nil, fmt.Errorf("policy: %w", err)
 	}
@@ -71,9 +78,21 @@ func Load(path string) (*Policy, error) {
 	return p, nil
 }
 
-// Parse parses a policy file of at most MaxSize bytes. Unknown and repeated
-// keys are errors.
+// Parse parses a policy file, which has at most MaxSize bytes before its amendments.
+// Unknown and repeated keys are errors.
 func Parse(data []byte) (*Policy, error) {
+	founding, amendments, _ := bytes.Cut(data, []byte(amendmentsTable))
+	p, err := parseFounding(bytes.TrimSuffix(founding, []byte("\r")))
+	switch {
+	case err != nil:
+		return nil, err
+	case len(data) > maxAmendedSize:
+		return nil, fmt.Errorf("larger than %d bytes", maxAmendedSize)
+	}
+	return p.withAmendments(amendments)
+}
+
+func parseFounding(data []byte) (*Policy, error) {
 	var f policyFile
 	if err := decode(data, &f, &f.Version); err != nil {
 		return nil, err
@@ -90,7 +109,7 @@ func Parse(data []byte) (*Policy, error) {
 	p := Policy{
 		CAID: f.CAID, Start: f.Start, Period: f.Period.Duration, WindowLength: f.WindowLength,
 		Quorum: f.Quorum, Lifetime: f.Lifetime, Patience: f.Patience.Duration, Capacity: f.Capacity,
-		TestSuffixes: f.TestSuffixes, TallyVersion: f.TallyVersion,
+		TestSuffixes: f.TestSuffixes, TallyVersion: f.TallyVersion, CAAIdentities: f.CAAIdentities,
 	}
 	for _, of := range f.Operators {
 		o, err := of.operator()
@@ -102,14 +121,15 @@ func Parse(data []byte) (*Policy, error) {
 	return New(p)
 }
 
-// Marshal returns the policy file, with every value spelled out.
-func (p *Policy) Marshal() []byte { return encode(p.file()) }
+// Marshal returns the policy file, with every value spelled out. That of an amended
+// policy has the founding values, and then the amendments.
+func (p *Policy) Marshal() []byte { return p.appendAmendments(encode(p.Founding().file())) }
 
 func (p *Policy) file() policyFile {
 	f := policyFile{
 		Version: fileVersion, CAID: p.CAID, Start: p.Start, Period: tomlfile.Duration{Duration: p.Period}, WindowLength: p.WindowLength,
 		Quorum: p.Quorum, Lifetime: p.Lifetime, Patience: tomlfile.Duration{Duration: p.Patience}, Capacity: p.Capacity,
-		TestSuffixes: p.TestSuffixes, TallyVersion: p.TallyVersion,
+		TestSuffixes: p.TestSuffixes, TallyVersion: p.TallyVersion, CAAIdentities: p.CAAIdentities,
 	}
 	for _, o := range p.Operators {
 		f.Operators = append(f.Operators, o.file())
@@ -117,12 +137,15 @@ func (p *Policy) file() policyFile {
 	return f
 }
 
-// MarshalJSON returns the file's values and the hash, for display.
+// MarshalJSON returns p's values and the consortium's hash, for display.
 func (p *Policy) MarshalJSON() ([]byte, error) {
 	return json.Marshal(struct {
-		Hash string `json:"hash"`
+		Hash         string   `json:"hash"`
+		Revision     int      `json:"revision,omitempty"`
+		RevisionHash mtc.Hash `json:"revision_hash,omitzero"`
+		First        uint64   `json:"first_batch,omitempty"`
 		policyFile
-	}{p.hash.String(), p.file()})
+	}{p.hash.String(), p.link.revision, p.link.hash, p.link.first, p.file()})
 }
 
 // ParseOperator parses an operator's public file of at most MaxSize bytes.
@@ -141,7 +164,7 @@ func (o *Operator) Marshal() []byte {
 
 func (o *Operator) file() operatorFile {
 	return operatorFile{
-		Number: o.Number, Name: o.Name, CosignerID: o.CosignerID, URL: o.URL, PeerAddress: o.PeerAddress,
+		Number: o.Number, Name: o.Name, CosignerID: o.CosignerID, URL: o.URL, PeerAddress: o.PeerAddress, ACMEURL: o.ACMEURL,
 		PeerKey:   base64.StdEncoding.EncodeToString(o.PeerKey),
 		CosignKey: base64.StdEncoding.EncodeToString(o.CosignKey.Bytes()),
 	}
@@ -149,7 +172,7 @@ func (o *Operator) file() operatorFile {
 
 func (f operatorFile) operator() (o Operator, err error) {
 	o = Operator{
-		Number: f.Number, Name: f.Name, CosignerID: f.CosignerID, URL: f.URL, PeerAddress: f.PeerAddress,
+		Number: f.Number, Name: f.Name, CosignerID: f.CosignerID, URL: f.URL, PeerAddress: f.PeerAddress, ACMEURL: f.ACMEURL,
 		CosignKey: new(mldsa44.PublicKey),
 	}
 	if o.PeerKey, err = base64.StdEncoding.DecodeString(f.PeerKey); err != nil {

@@ -3,13 +3,16 @@
 // The policy file is the only thing that anyone must get from a source that
 // they trust. Its hash enters every signature, so parties whose policies differ
 // in any value accept nothing from each other.
+//
+// A quorum can change the policy by an [Amendment]. A Policy is then the newest
+// one that its holder knows, and [Policy.At] gives the one in force for any batch.
+// Package window has the chain that proves to a reader which amendments were made.
 package policy
 
 import (
 	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -34,10 +37,13 @@ type Operator struct {
 	URL string
 	// PeerAddress is the host:port at which other operators reach it.
 	PeerAddress string
+	// ACMEURL is the base URL of its ACME server, if that is not URL. A CAA
+	// accounturi must name an account under one of the two.
+	ACMEURL string
 }
 
-// Policy is the consortium's founding agreement. Get one from New, Parse or
-// Load, and do not change it afterwards.
+// Policy is the consortium's agreement. Get one from New, Parse, Load or
+// Amend, and do not change it afterwards.
 type Policy struct {
 	// CAID is the CA's trust anchor ID, such as "32473.1".
 	CAID string
@@ -47,7 +53,7 @@ type Policy struct {
 	Period time.Duration
 	// WindowLength is the number of batches that are valid at once. The default is 336.
 	WindowLength int
-	// Quorum is 2f+1, for 3f+1 operators.
+	// Quorum is 2f+1, for 3f+1 seats.
 	Quorum int
 	// Lifetime is the number of batches after its own in which a request still
 	// counts. The default is three hours' worth, within 3 to 1000.
@@ -62,37 +68,50 @@ type Policy struct {
 	TestSuffixes []string
 	// TallyVersion fixes the rule that turns verdicts into a batch. The default is 1.
 	TallyVersion int
-	// Operators is in ascending order of Number.
+	// CAAIdentities are the domain names by which CAA records allow this CA. If there
+	// are none, each operator's configuration gives them.
+	CAAIdentities []string
+	// Operators is in ascending order of Number. An amendment may leave up to f seats empty.
 	Operators []Operator
 
 	hash    mtc.Hash
 	members Set
+	link    link
 }
 
-// New returns a copy of p with defaults in place of zero values, or an error
-// that names the first value that is not allowed.
+// New returns a founding policy: a copy of p with defaults in place of zero values.
+// An error names the first value that is not allowed.
 func New(p Policy) (*Policy, error) {
+	p.normalize()
+	if err := p.checkValues(); err != nil {
+		return nil, err
+	}
+	if err := p.checkSeats(); err != nil {
+		return nil, err
+	}
+	p.hash, p.link = sha256.Sum256(p.canonical()), link{}
+	return &p, nil
+}
+
+// normalize gives p lists of its own, in order, and fills in the defaults.
+func (p *Policy) normalize() {
 	p.Start = p.Start.UTC()
 	p.TestSuffixes = slices.Compact(slices.Sorted(slices.Values(p.TestSuffixes)))
+	p.CAAIdentities = slices.Compact(slices.Sorted(slices.Values(p.CAAIdentities)))
 	p.Operators = slices.SortedFunc(slices.Values(p.Operators), func(a, b Operator) int {
 		return cmp.Compare(a.Number, b.Number)
 	})
 	p.fillDefaults()
-	if err := p.check(); err != nil {
-		return nil, err
-	}
 	p.members = 0
 	for _, o := range p.Operators {
 		p.members = p.members.With(o.Number)
 	}
-	p.hash = sha256.Sum256(p.canonical())
-	return &p, nil
 }
 
 func (p *Policy) fillDefaults() {
 	p.Period = cmp.Or(p.Period, time.Hour)
 	p.WindowLength = cmp.Or(p.WindowLength, 336)
-	p.Quorum = cmp.Or(p.Quorum, 2*p.Faults()+1)
+	p.Quorum = cmp.Or(p.Quorum, 2*((len(p.Operators)-1)/3)+1)
 	p.Lifetime = cmp.Or(p.Lifetime, uint64(min(max(3*time.Hour/p.Period, minLifetime), maxLifetime)))
 	p.Patience = cmp.Or(p.Patience, min(2*time.Minute, p.Period/2))
 	p.Capacity = cmp.Or(p.Capacity, 1_000_000)
@@ -107,41 +126,40 @@ func (p *Policy) fillDefaults() {
 // canonical returns the bytes that the policy's hash covers: every value, in
 // an encoding that owes nothing to the file's layout.
 func (p *Policy) canonical() []byte {
-	b := []byte(labelPrefix + "policy\x00")
-	number := func(n uint64) { b = binary.BigEndian.AppendUint64(b, n) }
-	text := func(s string) { b = append(binary.BigEndian.AppendUint16(b, uint16(len(s))), s...) }
-
-	text(p.CAID)
-	number(uint64(p.Start.Unix()))
-	number(uint64(p.Period.Milliseconds()))
-	number(uint64(p.WindowLength))
-	number(uint64(p.Quorum))
-	number(p.Lifetime)
-	number(uint64(p.Patience.Milliseconds()))
-	number(p.Capacity)
-	number(uint64(p.TallyVersion))
-	number(uint64(len(p.TestSuffixes)))
-	for _, suffix := range p.TestSuffixes {
-		text(suffix)
+	e := encoder(labelPrefix + "policy\x00")
+	e.text(p.CAID)
+	e.number(uint64(p.Start.Unix()))
+	e.number(uint64(p.Period.Milliseconds()))
+	e.number(uint64(p.WindowLength))
+	e.number(uint64(p.Quorum))
+	e.number(p.Lifetime)
+	e.number(uint64(p.Patience.Milliseconds()))
+	e.number(p.Capacity)
+	e.number(uint64(p.TallyVersion))
+	e.texts(p.TestSuffixes)
+	e.number(uint64(len(p.Operators)))
+	var acmeURLs []string
+	for i := range p.Operators {
+		e.operator(&p.Operators[i])
+		acmeURLs = append(acmeURLs, p.Operators[i].ACMEURL)
 	}
-	number(uint64(len(p.Operators)))
-	for _, o := range p.Operators {
-		number(uint64(o.Number))
-		text(o.Name)
-		text(o.CosignerID)
-		text(string(o.CosignKey.Bytes()))
-		text(string(o.PeerKey))
-		text(o.URL)
-		text(o.PeerAddress)
+	// A policy without these keeps the hash that the first release gave it.
+	if len(p.CAAIdentities) > 0 || cmp.Or(acmeURLs...) != "" {
+		e.texts(p.CAAIdentities)
+		e.texts(acmeURLs)
 	}
-	return b
+	return e
 }
 
-// Hash identifies the policy. It covers every value and nothing of the layout.
+// Hash identifies the consortium. It covers every value of the founding policy and
+// nothing of the layout, and no amendment changes it.
 func (p *Policy) Hash() mtc.Hash { return p.hash }
 
 // Faults returns f, the number of operators that may lie or fail.
-func (p *Policy) Faults() int { return (len(p.Operators) - 1) / 3 }
+func (p *Policy) Faults() int { return (p.Quorum - 1) / 2 }
+
+// Seats returns 3f+1, the number of operators when no seat is empty.
+func (p *Policy) Seats() int { return 3*p.Faults() + 1 }
 
 // Members returns the set of all operators.
 func (p *Policy) Members() Set { return p.members }

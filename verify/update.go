@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,39 +13,65 @@ import (
 // which nothing is ever taken back. The verifier keeps the view's windows, so
 // the caller must not change them. They may be bare.
 //
-// A view with a bad signature, or with a window that lacks a quorum, changes
-// nothing. Nor does one that contradicts itself or the held view: that gives a
+// A view with a bad signature, or with a window that lacks a quorum of the operators
+// in force or the amendments that it names, changes nothing.
+// Nor does one that contradicts itself or the held view: that gives a
 // *ConflictError. A view that is merely behind gives ErrRollback, but any
 // signatures that it adds are kept.
 func (v *Verifier) Update(view window.View) error {
 	if len(view) == 0 {
 		return errors.New("view has no window")
 	}
-	view = slices.Clone(view)
+	v.updating.Lock()
+	defer v.updating.Unlock()
+	held := v.View()
+	chain, err := mergeChains(held, held.Chain(v.policy), view.Chain(v.policy))
+	if err != nil {
+		return err
+	}
+	p, view := chain.Newest(v.policy), view.WithChain(chain)
 	for i, s := range view {
 		verify := s.Verify
 		if s.IsBare() { // so that no part is kept unchecked
 			view[i], verify = s.Bare(), s.VerifyBare
 		}
-		if err := verify(v.policy); err != nil {
+		if err := cmp.Or(s.CheckKnown(p), verify(p)); err != nil {
 			return err
 		}
 	}
 
-	v.updating.Lock()
-	defer v.updating.Unlock()
-	all := slices.Concat(v.View(), view)
-	for i, a := range all {
-		for _, b := range all[:i] {
-			if err := CheckAgreement(a, b); err != nil {
-				return err
-			}
-		}
+	all := slices.Concat(held, view)
+	if err := checkAll(all); err != nil {
+		return err
 	}
 	merged := window.NewView(all...)
 	v.view.Store(&merged)
 	if view[0].Number < merged[0].Number {
 		return fmt.Errorf("%w: it ends at batch %d, and window %d is held", ErrRollback, view[0].Number, merged[0].Number)
+	}
+	return nil
+}
+
+// mergeChains returns the longer of two chains, if they agree with each other and
+// with the windows held.
+func mergeChains(held window.View, ours, theirs *window.Chain) (*window.Chain, error) {
+	news := theirs.Beyond(ours)
+	switch {
+	case theirs.Policy().Hash() != ours.Policy().Hash():
+		return nil, window.ErrOtherPolicy
+	case len(news) == 0:
+		return ours, nil
+	}
+	return theirs, checkAll(slices.Concat(ours.Beyond(theirs), held, news[:1]))
+}
+
+func checkAll(windows []*window.Signed) error {
+	for i, a := range windows {
+		for _, b := range windows[:i] {
+			if err := CheckAgreement(a, b); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }

@@ -9,6 +9,9 @@
 // That is the compact form. The standalone form carries the signatures of a quorum
 // of its validators on that head, so it needs no window.
 //
+// Operators and their keys are those in force for the certificate's batch. A view
+// brings the amendments that it needs, so the founding policy is enough for ever.
+//
 // The package does no I/O and reads no clock outside the TLS hook. The caller
 // supplies views; package mtctls fetches them.
 package verify
@@ -54,6 +57,9 @@ func New(p *policy.Policy) *Verifier {
 // restart from being a rollback. The caller must not change it.
 func (v *Verifier) View() window.View { return *v.view.Load() }
 
+// Policy returns the newest policy that the verifier knows.
+func (v *Verifier) Policy() *policy.Policy { return v.View().Newest(v.policy) }
+
 // Verify returns nil if the DER certificate, of either form, is to be trusted for
 // the DNS name at the given time. As in crypto/x509, an empty name is not checked.
 //
@@ -83,7 +89,7 @@ func (v *Verifier) Verify(der []byte, name string, now time.Time) error {
 	standalone, early := len(c.Signatures) > 0, c.NotBefore.Sub(now)
 	switch {
 	case errors.Is(err, ErrWindowTooOld) && standalone && early <= maxSlowClock:
-		return v.verifySignatures(c)
+		return verifyAhead(view, view.Newest(v.policy), c, batch)
 	case errors.Is(err, ErrWindowTooOld) && early > 0:
 		return fmt.Errorf("%w: it is valid from %s; if the clock is slow, the %w", ErrNotYetValid, c.NotBefore.Format(time.RFC3339), err)
 	case err != nil:
@@ -96,23 +102,34 @@ func (v *Verifier) Verify(der []byte, name string, now time.Time) error {
 	case head != trusted:
 		return fmt.Errorf("%w: its proof does not lead to the signed head of batch %d", ErrInvalid, batch)
 	case standalone:
-		return v.verifySignatures(c)
+		return verifySignatures(view.Newest(v.policy), c)
 	}
-	return v.verifySigners(c, batch, view.Signers(batch))
+	return verifySigners(view.Newest(v.policy).At(batch), c, batch, view.Signers(batch))
+}
+
+// verifyAhead judges a standalone certificate of a batch that the view has not reached.
+// Far enough ahead, signatures that fail may be by keys which an amendment brought in.
+func verifyAhead(view window.View, p *policy.Policy, c *mtc.Certificate, batch uint64) error {
+	err := verifySignatures(p, c)
+	if err == nil || batch < policy.Delay || len(view) > 0 && batch-view[0].Number <= policy.Delay {
+		return err
+	}
+	return fmt.Errorf("%w, %w", err, errMayBeAmended)
 }
 
 // verifySignatures judges a standalone certificate by the signatures in it.
-func (v *Verifier) verifySignatures(c *mtc.Certificate) error {
-	if err := window.VerifyStandalone(v.policy, c); err != nil {
+func verifySignatures(p *policy.Policy, c *mtc.Certificate) error {
+	if err := window.VerifyStandalone(p, c); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	return nil
 }
 
-// verifySigners judges a compact certificate by the signers of its batch.
-func (v *Verifier) verifySigners(c *mtc.Certificate, batch uint64, signers policy.Set) error {
-	validators := policy.Set(c.Validators) & v.policy.Members()
-	switch quorum := v.policy.Quorum; {
+// verifySigners judges a compact certificate by the signers of its batch, for which
+// p is in force.
+func verifySigners(p *policy.Policy, c *mtc.Certificate, batch uint64, signers policy.Set) error {
+	validators := policy.Set(c.Validators) & p.Members()
+	switch quorum := p.Quorum; {
 	case validators.Len() < quorum:
 		return fmt.Errorf("%w: it has %d validators, want %d", ErrInvalid, validators.Len(), quorum)
 	case (validators & signers).Len() < quorum:

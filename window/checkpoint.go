@@ -29,11 +29,11 @@ func (w *Window) cosignedMessage(p *policy.Policy, o *policy.Operator, timestamp
 }
 
 // Checkpoint returns the log's C2SP checkpoint as of this window, as a note
-// with each signer's cosignature. Every signer must be an operator of p.
+// with each signer's cosignature. Every signer must be in force for it.
 func (s *Signed) Checkpoint(p *policy.Policy) []byte {
 	note := s.noteText(p)
 	for _, signature := range s.Signatures {
-		note = appendNoteLine(note, p.Operator(signature.Operator), signature.Checkpoint)
+		note = appendNoteLine(note, s.Under(p).Operator(signature.Operator), signature.Checkpoint)
 	}
 	return note
 }
@@ -63,7 +63,8 @@ func noteKey(o *policy.Operator) (name string, id, key []byte) {
 // VerifyCheckpoint returns the log's size and root, if note is a checkpoint as
 // [Signed.Checkpoint] writes it, with valid cosignatures from a quorum, in any
 // order. As C2SP signed-note requires, it ignores signatures by other keys, such
-// as witnesses', and refuses a bad one by an operator's key.
+// as witnesses', and refuses a bad one by an operator's key. A checkpoint names
+// no batch, so the operators are those of p itself.
 func VerifyCheckpoint(p *policy.Policy, note []byte) (size uint64, root mtc.Hash, err error) {
 	text, signatures, _ := strings.Cut(string(note), "\n\n")
 	fields := strings.Split(text, "\n")

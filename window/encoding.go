@@ -19,6 +19,7 @@ const (
 	signedV1 = 0x21
 	bareV1   = 0x22
 	viewV1   = 0x31
+	viewV2   = 0x32
 	deltaV1  = 0x41
 )
 

@@ -30,7 +30,8 @@ func (f Format) AppendBatch(edge mtc.Edge, bundles, last []mtc.Hash) (mtc.Edge, 
 }
 
 // Next returns the window after prev, which is nil for window 0 and is of no
-// later format. The batch and the edge are as AppendBatch returned them.
+// later format. The batch and the edge are as AppendBatch returned them. If the
+// window is to record an amendment, p is the policy that Amend gave.
 func (f Format) Next(p *policy.Policy, prev *Window, batch mtc.Subtree, edge mtc.Edge, cut, outcomes mtc.Hash) *Window {
 	w := &Window{Format: f, Policy: p.Hash(), Size: edge.Size, Root: edge.Root(), Cut: cut, Outcomes: outcomes}
 	if prev == nil {
@@ -41,7 +42,8 @@ func (f Format) Next(p *policy.Policy, prev *Window, batch mtc.Subtree, edge mtc
 	expired := max(len(prev.Batches)+1-p.WindowLength, 0)
 	w.Batches = slices.Concat(prev.Batches[expired:], []mtc.Subtree{batch})
 	if f == Format2 {
-		w.InForce, w.Boundary, w.Revocations = p.Hash(), w.Number, make([]mtc.Hash, len(w.Batches))
+		w.InForce, w.Amendment = p.At(w.Number).RevisionHash(), pendingHash(p, w.Number)
+		w.Boundary, w.Revocations = w.Number, make([]mtc.Hash, len(w.Batches))
 	}
 	if prev.Format == Format2 {
 		w.Boundary = prev.Boundary

@@ -52,9 +52,9 @@ type Signature struct {
 // has seen a later window passes the zero time, since a checkpoint's timestamp
 // says that the signer knew of no larger log.
 func Sign(p *policy.Policy, w *Window, operator int, key crypto.Signer, now time.Time) (Signature, error) {
-	o := p.Operator(operator)
+	o := w.Under(p).Operator(operator)
 	if o == nil {
-		return Signature{}, fmt.Errorf("signing window %d: the policy has no operator %d", w.Number, operator)
+		return Signature{}, fmt.Errorf("signing window %d: the policy in force has no operator %d", w.Number, operator)
 	}
 	signature, err := key.Sign(rand.Reader, w.message(p), crypto.Hash(0))
 	if err != nil {
@@ -88,7 +88,7 @@ func (w *Window) message(p *policy.Policy) []byte {
 func (s Signature) Verify(p *policy.Policy, w *Window) error { return s.verify(p, w, w.message(p)) }
 
 func (s Signature) verifyBare(p *policy.Policy, w *Window, message []byte) error {
-	o := p.Operator(s.Operator)
+	o := w.Under(p).Operator(s.Operator)
 	if o == nil {
 		return fmt.Errorf("window %d is signed by unknown operator %d", w.Number, s.Operator)
 	}
@@ -102,7 +102,7 @@ func (s Signature) verify(p *policy.Policy, w *Window, message []byte) error {
 	if err := s.verifyBare(p, w, message); err != nil {
 		return err
 	}
-	o := p.Operator(s.Operator)
+	o := w.Under(p).Operator(s.Operator)
 	if !w.cosignedBy(p, o, s.Checkpoint) {
 		return fmt.Errorf("operator %d's cosignature on the checkpoint of window %d is invalid", s.Operator, w.Number)
 	}

@@ -23,7 +23,7 @@ type Signed struct {
 
 // MaxSignedSize returns the size of the largest signed window under p.
 func MaxSignedSize(p *policy.Policy) int {
-	return 1 + 4 + headerSize + p.WindowLength*rowSize + 1 + len(p.Operators)*MaxSignatureSize
+	return 1 + 4 + headerSize + p.WindowLength*rowSize + 1 + p.Seats()*MaxSignatureSize
 }
 
 // Marshal returns the encoding of the window and its signatures. If any of them
@@ -88,7 +88,7 @@ func readSignatures(p *policy.Policy, w *Window, s cryptobyte.String, size int) 
 func (s *Signed) checkSigners(p *policy.Policy) error {
 	last := 0
 	for _, signature := range s.Signatures {
-		if !p.Members().Has(signature.Operator) {
+		if !s.Under(p).Members().Has(signature.Operator) {
 			return fmt.Errorf("window %d is signed by unknown operator %d", s.Number, signature.Operator)
 		}
 		if signature.Operator <= last {

@@ -35,7 +35,7 @@ func (s *Signed) Standalone(p *policy.Policy, der []byte) ([]byte, error) {
 	var chosen []mtc.SubtreeSignature
 	for _, signature := range s.Signatures {
 		if policy.Set(c.Validators).Has(signature.Operator) && len(signature.Subtree) > 0 && len(chosen) < p.Quorum {
-			cosigner := mtc.BinaryID(p.Operator(signature.Operator).CosignerID)
+			cosigner := mtc.BinaryID(s.Under(p).Operator(signature.Operator).CosignerID)
 			chosen = append(chosen, mtc.SubtreeSignature{Cosigner: cosigner, Signature: signature.Subtree})
 		}
 	}
@@ -46,9 +46,9 @@ func (s *Signed) Standalone(p *policy.Policy, der []byte) ([]byte, error) {
 }
 
 // VerifyStandalone returns nil if c is of p's CA, and a quorum of its own
-// validators have signed the subtree that its proof leads to. Other cosigners'
-// signatures are ignored, as the draft requires. It checks nothing that the
-// certificate says: package verify does.
+// validators have signed the subtree that its proof leads to, with the keys in force
+// for its batch. Other cosigners' signatures are ignored, as the draft requires. It
+// checks nothing that the certificate says: package verify does.
 func VerifyStandalone(p *policy.Policy, c *mtc.Certificate) error {
 	if c.CAID != p.CAID {
 		return fmt.Errorf("the certificate is of CA %s, not %s", c.CAID, p.CAID)
@@ -57,6 +57,8 @@ func VerifyStandalone(p *policy.Policy, c *mtc.Certificate) error {
 	if err != nil {
 		return err
 	}
+	batch, _ := p.BatchOf(c.NotBefore)
+	p = p.At(batch)
 	signers := 0
 	for number := range (policy.Set(c.Validators) & p.Members()).All() {
 		o := p.Operator(number)

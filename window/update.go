@@ -59,9 +59,9 @@ func ParseSummary(p *policy.Policy, text string) (summary Summary, _ error) {
 		first, second, _ := strings.Cut(part, "-")
 		number, badNumber := strconv.ParseUint(first, 10, 63)
 		signers, badSigners := strconv.ParseUint(second, 10, 64)
-		if badNumber != nil || badSigners != nil || len(summary) == len(p.Operators) ||
+		if badNumber != nil || badSigners != nil || len(summary) == maxWindows(p) ||
 			len(summary) > 0 && number >= summary[len(summary)-1].Number {
-			return nil, fmt.Errorf("want up to %d of WINDOW-SIGNERS in decimal, newest first, with commas between", len(p.Operators))
+			return nil, fmt.Errorf("want up to %d of WINDOW-SIGNERS in decimal, newest first, with commas between", maxWindows(p))
 		}
 		summary = append(summary, Held{number, policy.Set(signers)})
 	}
@@ -135,13 +135,14 @@ func (s *Signed) appendBase(dst []byte, reader Summary) (_, block []byte) {
 // holds v, and returns its windows made whole. It verifies no signature. The
 // result aliases b.
 func (v View) ParseUpdate(p *policy.Policy, b []byte) (View, error) {
+	p = v.Newest(p)
 	s := cryptobyte.String(b)
 	if _, err := readVersion(&s, "update", updateV1); err != nil {
 		return nil, err
 	}
 	var count uint8
-	if !s.ReadUint8(&count) || int(count) > len(p.Operators) {
-		return nil, fmt.Errorf("update has no count of up to %d windows", len(p.Operators))
+	if !s.ReadUint8(&count) || int(count) > maxWindows(p) {
+		return nil, fmt.Errorf("update has no count of up to %d windows", maxWindows(p))
 	}
 	var windows View
 	for range count {
@@ -154,7 +155,7 @@ func (v View) ParseUpdate(p *policy.Policy, b []byte) (View, error) {
 		if err != nil {
 			return nil, err
 		}
-		windows = append(windows, signed)
+		windows = append(windows, signed.WithChain(v.Chain(p)))
 	}
 	switch {
 	case !s.Empty():

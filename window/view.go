@@ -58,12 +58,22 @@ func (v View) Signers(batch uint64) policy.Set {
 	return signers
 }
 
-// MaxViewSize returns the size of the largest view under p.
-func MaxViewSize(p *policy.Policy) int { return 2 + len(p.Operators)*(4+MaxSignedSize(p)) }
+// maxWindows bounds a view, each of whose windows adds a signer.
+func maxWindows(p *policy.Policy) int { return p.Everyone().Len() }
 
-// Marshal returns the view's encoding.
+// MaxViewSize returns the size of the largest view in p's consortium, however it
+// comes to be amended.
+func MaxViewSize(p *policy.Policy) int {
+	return 3 + policy.MaxAmendments*(4+MaxRecordSize(p)) + policy.MaxOperator*(4+MaxSignedSize(p))
+}
+
+// Marshal returns the view's encoding, with the chain that its newest window carries.
 func (v View) Marshal() []byte {
-	b := []byte{viewV1, byte(len(v))}
+	b := []byte{viewV1}
+	if len(v) > 0 && v[0].chain != nil {
+		b = v[0].chain.appendTo([]byte{viewV2})
+	}
+	b = append(b, byte(len(v)))
 	for _, s := range v {
 		b = appendBlock(b, s.Marshal())
 	}
@@ -71,15 +81,22 @@ func (v View) Marshal() []byte {
 }
 
 // ParseView parses a view of policy p, which has at most MaxViewSize bytes and
-// at least one window. It verifies no signature. The result aliases b.
+// at least one window. It checks the records of any amendments, and verifies no
+// signature of the windows themselves. The result aliases b.
 func ParseView(p *policy.Policy, b []byte) (View, error) {
 	s := cryptobyte.String(b)
-	if _, err := readVersion(&s, "view", viewV1); err != nil {
+	version, err := readVersion(&s, "view", viewV1, viewV2)
+	chain := NewChain(p)
+	if version == viewV2 {
+		chain, err = readChain(p, &s)
+	}
+	if err != nil {
 		return nil, err
 	}
+	p = chain.Newest(p)
 	var count uint8
-	if !s.ReadUint8(&count) || count == 0 || int(count) > len(p.Operators) {
-		return nil, fmt.Errorf("view has %d windows, want 1 to %d", count, len(p.Operators))
+	if !s.ReadUint8(&count) || count == 0 || int(count) > maxWindows(p) {
+		return nil, fmt.Errorf("view has %d windows, want 1 to %d", count, maxWindows(p))
 	}
 	view := make(View, count)
 	for i := range view {
@@ -94,7 +111,7 @@ func ParseView(p *policy.Policy, b []byte) (View, error) {
 		if i > 0 && signed.Number >= view[i-1].Number {
 			return nil, errors.New("view's windows are not in descending order")
 		}
-		view[i] = signed
+		view[i] = signed.WithChain(chain)
 	}
 	if !s.Empty() {
 		return nil, errors.New("view has data after its last window")
@@ -103,4 +120,6 @@ func ParseView(p *policy.Policy, b []byte) (View, error) {
 }
 
 // IsView reports whether b starts as a view does.
-func IsView(b []byte) bool { return len(b) > 6 && b[0] == viewV1 && IsSigned(b[6:]) }
+func IsView(b []byte) bool {
+	return len(b) > 6 && (b[0] == viewV1 && IsSigned(b[6:]) || b[0] == viewV2 && b[6] == recordV1)
+}

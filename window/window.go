@@ -40,15 +40,18 @@ type Window struct {
 
 	// The rest is zero in format 1.
 
-	// InForce is the hash of the policy in force.
+	// InForce is the RevisionHash of the policy in force.
 	InForce mtc.Hash `json:"in_force,omitzero"`
-	// Amendment is the hash of an amendment that is on its way, or zero.
+	// Amendment is that of the policy which is on its way, or zero. The window that
+	// records an amendment has it, and so has the next.
 	Amendment mtc.Hash `json:"amendment,omitzero"`
 	// Boundary is the number of the log's first batch in format 2.
 	Boundary uint64 `json:"boundary,omitzero"`
 	// Revocations has, for each of Batches, the hash of the revocations that were
 	// decided in it, or zero if there are none.
 	Revocations []mtc.Hash `json:"revocations,omitempty"`
+
+	chain *Chain // nil if it is empty, or if the reader has not attached it
 }
 
 // liveCount returns how many batches w must list.
@@ -61,6 +64,9 @@ func (w *Window) check(p *policy.Policy) error {
 	if w.Policy != p.Hash() {
 		return fmt.Errorf("%w: %s, not %s", ErrOtherPolicy, w.Policy, p.Hash())
 	}
+	if err := w.checkInForce(w.chain.Newest(p)); err != nil {
+		return err
+	}
 	if len(w.Batches) != w.liveCount(p) {
 		return fmt.Errorf("window %d lists %d batches, want %d", w.Number, len(w.Batches), w.liveCount(p))
 	}
@@ -72,15 +78,13 @@ func (w *Window) check(p *policy.Policy) error {
 	return w.checkRanges()
 }
 
-// checkFormat2 refuses amendments and revocations, since to take such a window
+// checkFormat2 refuses revocations, since to take such a window
 // and not act on them would be to trust what the consortium has withdrawn.
 func (w *Window) checkFormat2() error {
 	isSet := func(h mtc.Hash) bool { return h != mtc.Hash{} }
 	switch {
 	case w.Boundary > w.Number || len(w.Revocations) != len(w.Batches):
 		return fmt.Errorf("window %d is of format 2, and its batches are not", w.Number)
-	case w.InForce != w.Policy || isSet(w.Amendment):
-		return fmt.Errorf("window %d amends the policy, which this release cannot follow", w.Number)
 	case slices.ContainsFunc(w.Revocations, isSet):
 		return fmt.Errorf("window %d has revocations, which this release cannot apply", w.Number)
 	}
@@ -146,6 +150,8 @@ func (w *Window) Extends(older *Window) error {
 		return fmt.Errorf("window %d does not come after window %d", w.Number, older.Number)
 	case w.FormatOf(older.Number) != older.FormatOf(older.Number), older.Format == Format2 && w.Boundary != older.Boundary:
 		return fmt.Errorf("windows %d and %d differ on where format 2 begins", older.Number, w.Number)
+	case !w.followsPolicyOf(older):
+		return fmt.Errorf("windows %d and %d differ on how the policy changes", older.Number, w.Number)
 	}
 	for i, batch := range w.Batches {
 		n := w.First() + uint64(i)

@@ -1,7 +1,8 @@
 package policytest
 
 import (
-	"github.com/lantern-trust/lantern/internal/operator/keys"
+	"slices"
+
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/window"
@@ -10,14 +11,15 @@ import (
 // CA issues batches with no requests, validation or agreement, for testing what
 // reads them. Its methods panic on bad arguments. A copy of a CA is a fork of it.
 type CA struct {
+	// Policy is the newest policy.
 	Policy *policy.Policy
 	// Format is that of the next batch: format 2, unless it is set before the first.
 	Format window.Format
 	// Window is the newest window, or nil before the first Issue.
 	Window *window.Window
 
-	keys []*keys.Keys
-	edge mtc.Edge
+	chain *window.Chain
+	edge  mtc.Edge
 }
 
 // Subject is what one certificate is to say.
@@ -29,17 +31,13 @@ type Subject struct {
 
 // NewCA returns a CA of seven operators, with the policy that New makes.
 func NewCA(template policy.Policy) *CA {
-	p, k := New(template, 7)
-	return &CA{Policy: p, Format: window.Format2, keys: k}
+	p, _ := New(template, 7)
+	return &CA{Policy: p, Format: window.Format2, chain: window.NewChain(p)}
 }
 
 // Issue appends the next batch, and returns each subject's DER certificate.
 func (ca *CA) Issue(subjects ...Subject) [][]byte {
-	var number uint64
-	if ca.Window != nil {
-		number = ca.Window.Number + 1
-	}
-	template := ca.Policy.Template(number)
+	template := ca.Policy.Template(ca.next())
 	entries, leaves := make([][]byte, len(subjects)), make([]mtc.Hash, len(subjects))
 	for i, s := range subjects {
 		entries[i] = template.AppendEntry(nil, must(mtc.AppendSubject(nil, s.Key, s.Names)), uint64(s.Validators))
@@ -66,17 +64,35 @@ func (ca *CA) Issue(subjects ...Subject) [][]byte {
 func (ca *CA) Sign(operators ...int) *window.Signed {
 	s := &window.Signed{Window: ca.Window}
 	for _, o := range operators {
-		signature := must(window.Sign(ca.Policy, ca.Window, o, ca.keys[o-1].Cosign, ca.Policy.Close(s.Number)))
+		signature := must(window.Sign(ca.Policy, ca.Window, o, KeysIn(ca.Policy.At(s.Number), o).Cosign, ca.Policy.Close(s.Number)))
 		s.Signatures = append(s.Signatures, signature)
 	}
-	return s
+	return s.WithChain(ca.chain)
+}
+
+// Amend is Issue for a batch whose window records an amendment with the given changes.
+func (ca *CA) Amend(changes []Change, subjects ...Subject) [][]byte {
+	a := Amendment(ca.Policy, changes...)
+	ca.Policy = must(ca.Policy.Amend(a, ca.next()))
+	certificates := ca.Issue(subjects...)
+	ca.chain = must(ca.chain.Extend(a, ca.View()[0]))
+	return certificates
+}
+
+func (ca *CA) next() uint64 {
+	if ca.Window == nil {
+		return 0
+	}
+	return ca.Window.Number + 1
 }
 
 // Standalone returns the standalone form of a certificate of the newest batch.
 func (ca *CA) Standalone(der []byte) []byte { return must(ca.View()[0].Standalone(ca.Policy, der)) }
 
 // View returns the view that holds only the newest window, signed by all.
-func (ca *CA) View() window.View { return window.View{ca.Sign(1, 2, 3, 4, 5, 6, 7)} }
+func (ca *CA) View() window.View {
+	return window.View{ca.Sign(slices.Collect(ca.Window.Under(ca.Policy).Members().All())...)}
+}
 
 func must[T any](value T, err error) T {
 	if err != nil {

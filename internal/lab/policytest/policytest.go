@@ -34,21 +34,24 @@ func New(template policy.Policy, operators int) (*policy.Policy, []*keys.Keys) {
 
 	var secrets []*keys.Keys
 	for i, g := range given {
-		number := i + 1
-		k := keys.FromSeeds(seed("cosign", number), seed("peer", number))
-		o := k.Public()
-		o.Number = number
-		o.Name = cmp.Or(g.Name, fmt.Sprintf("operator-%d", number))
-		o.URL = cmp.Or(g.URL, fmt.Sprintf("http://127.0.0.1:%d", 8000+number))
-		o.PeerAddress = cmp.Or(g.PeerAddress, fmt.Sprintf("127.0.0.1:%d", 7000+number))
-		template.Operators = append(template.Operators, o)
-		secrets = append(secrets, k)
+		template.Operators = append(template.Operators, describe(i+1, g))
+		secrets = append(secrets, Keys(i+1, 0))
 	}
 	p, err := policy.New(template)
 	if err != nil {
 		panic(fmt.Sprintf("policytest: %v", err))
 	}
 	return p, secrets
+}
+
+// describe returns an operator with its first keys, and with what given has of the rest.
+func describe(number int, given policy.Operator) policy.Operator {
+	o := Keys(number, 0).Public()
+	o.Number, o.ACMEURL = number, given.ACMEURL
+	o.Name = cmp.Or(given.Name, fmt.Sprintf("operator-%d", number))
+	o.URL = cmp.Or(given.URL, fmt.Sprintf("http://127.0.0.1:%d", 8000+number))
+	o.PeerAddress = cmp.Or(given.PeerAddress, fmt.Sprintf("127.0.0.1:%d", 7000+number))
+	return o
 }
 
 func seed(purpose string, operator int) [32]byte {
