@@ -126,7 +126,8 @@ func TestDNSSEC(t *testing.T) {
 	must(0, resolvers[2].Stop(10*time.Second))
 	zone.startUnbound(ports[2], ports[0], false)
 	for {
-		resp := must(http.DefaultClient.Do(must(http.NewRequestWithContext(ctx, http.MethodGet, lab.Operator(2).Admin+"/metrics", nil))))
+		resp, err := http.DefaultClient.Do(must(http.NewRequestWithContext(ctx, http.MethodGet, lab.Operator(2).Admin+"/metrics", nil)))
+		must(0, err)
 		metrics := string(must(io.ReadAll(resp.Body)))
 		resp.Body.Close()
 		if strings.Contains(metrics, "lantern_validation_failing 1") && strings.Contains(lab.Operator(2).LogTail(20), "does not validate DNSSEC") {
