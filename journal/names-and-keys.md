@@ -1,0 +1,42 @@
+# Names and keys
+
+A trial of the first release certified `*.sch.uk`, Ed25519 points of small order, prime RSA moduli and Debian's weak keys, and refused `github.io`.
+
+## A prime modulus costs an exponentiation
+
+If n is a power of the prime p, then p divides 2^(n-1) - 1. So one exponentiation and one GCD find primes and their powers together. Nothing cheaper is
+known to show that a number is composite. It takes 2.4 ms with `math/big`, and a whole request costs an operator about 0.55 ms. A quarter of the mixed load is RSA.
+
+| Who tests | Cost to the busiest operator, for each certificate | |
+|---|---|---|
+| Every operator | about 0.7 ms, by arithmetic | More than doubles its CPU. |
+| The front door, with `math/big` | 18% of one door's profile; a quarter by arithmetic, for a door with 30% of the load | |
+| The front door, with AVX-512 IFMA for 2,048 bits | a fifth of that: 0.53 ms a key against 2.4 to 2.8 (`BenchmarkPrimeTest`, with and without `-tags purego`) | Kept. |
+
+The door alone is enough because the test guards owners from their own software. A lying door can skip it, but only for a key that the owner has signed
+for, and an owner who wants a weak key can publish a strong one. An honest owner with a broken generator who also picks a lying door does get the certificate.
+
+The assembly is one Montgomery squaring, of 60 lines. It sees only public numbers, a fuzz target holds it to `math/big`, and `math/big` confirms any key that it fails.
+Sizes 3,072 and 4,096 stay on `math/big`: they are rare, and each would need a kernel of its own. Keys that passed are remembered, since accounts come back. The
+lab's subject keys never repeat, so that flatters no figure.
+
+## Debian's list
+
+The public lists are over 4 MiB each and could not be had here, nor could a licence for them be found, so none is shipped. A public CA refuses to start
+with fewer than 32,767 keys listed. That stops an operator from forgetting, or from listing only a few leaked keys. It does not prove that all five files are there: a known
+fingerprint from each would, and should replace the count once someone has the files. Only the three RSA sizes that those lists cover are accepted.
+
+The hash that `lantern inspect` prints is of the whole SubjectPublicKeyInfo, and Debian's lists hash the modulus. Both are 32 bytes, so a line cannot say which it is. A key is looked up both ways.
+
+## The suffix list
+
+`x/net/publicsuffix` cannot be refreshed, so the list now comes from `weppos/publicsuffix-go`. The fault with `*.sch.uk` was of a kind: `sch.uk` is no suffix by the list's
+algorithm, but everything below it is. The rule is now that no name with an ICANN rule below it may be certified or carry a wildcard. That also covers `*.kobe.jp` and `*.za`.
+
+A file is taken only if it has the private section's last line, since a download that was cut short would otherwise drop every later top-level domain.
+The operator does not fetch the list itself: that would be one more outside party able to change what all seven accept.
+
+## accounturi
+
+The release took any URL that ended in the thumbprint, because an operator cannot know another's `acme.url`. The choices were to put those URLs in the policy, which
+would make a change of host name a decision of the quorum, or in each configuration. They are in `acme_urls`, like `caa_identities`, and the policy's URLs always count.
