@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"runtime"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/acme"
@@ -9,6 +10,9 @@ import (
 	"github.com/lantern-trust/lantern/internal/operator/peer"
 	"github.com/lantern-trust/lantern/request"
 )
+
+// pollsPerCore, a second, is the pace at which held ACME polls are answered.
+const pollsPerCore = 1000
 
 func (o *Operator) openACME(with Parts, secret [32]byte) (err error) {
 	now := func() time.Time { return o.parts.now() }
@@ -24,7 +28,7 @@ func (o *Operator) openACME(with Parts, secret [32]byte) (err error) {
 	o.network.ReceiveACME = o.acme.Receive
 	o.acmeServer, err = acme.NewServer(acme.Options{
 		Policy: o.policy, Self: o.number, Config: o.config.ACME, Dir: o.dir.ACME, Disk: with.Disk,
-		Capacity: o.validator.Capacity, Rate: o.intakeRate(), CAAIdentities: o.config.Validation.CAAIdentities,
+		Capacity: o.validator.Capacity, Rate: pollsPerCore * runtime.GOMAXPROCS(0), CAAIdentities: o.config.Validation.CAAIdentities,
 		Accounts: o.acme.Accounts, Orders: o.acme.Orders, Issuer: o, Rules: o.validator.Rules, Log: o.store,
 		Now: now, Logger: o.log,
 	})

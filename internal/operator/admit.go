@@ -20,6 +20,7 @@ const maxClaims = 256
 func (o *Operator) Refusal(requests int) error {
 	s, err := o.ready()
 	if err == nil {
+		s.closing.wait()
 		closed := s.view.Load().Closed
 		if closed.Reason == "" {
 			return nil

@@ -23,7 +23,6 @@ import (
 )
 
 const (
-	ratePerCore = 1000 // the default of Intake.Rate
 	reopenPause = time.Second
 	queueLength = 64
 	// stepTime is how long the loop takes inputs before it acts on them.
@@ -50,6 +49,7 @@ type session struct {
 	jobs     sync.WaitGroup
 	cores    *semaphore.Weighted // for the jobs that are not urgent
 	pressing pressing
+	closing  closing
 	inFlight *semaphore.Weighted
 	lookups  *semaphore.Weighted // the cores that describe outcomes
 	verdicts verdictQueue
@@ -99,13 +99,10 @@ func (o *Operator) runSession(ctx context.Context) error {
 	err = s.loop()
 	o.session.Store(nil)
 	end()
+	s.closing.end(s)
 	n.Abandon()
 	s.jobs.Wait()
 	return cmp.Or(err, log.Close())
-}
-
-func (o *Operator) intakeRate() int {
-	return cmp.Or(o.config.Intake.Rate, ratePerCore*runtime.GOMAXPROCS(0))
 }
 
 func (s *session) loop() error {
@@ -125,6 +122,7 @@ func (s *session) loop() error {
 			input()
 		}
 		s.node.Tick(s.parts.now())
+		s.giveWayToClose()
 		s.node.SetCapacity(s.validator.Capacity())
 		ready := s.node.Advance()
 		timer.Reset(ready.Wait)

@@ -110,22 +110,6 @@ func (w world) perform(task node.Task) error {
 	return driver.Perform(w.policy, task, w)
 }
 
-// pressing counts the urgent jobs. While there is one, no validation starts.
-type pressing struct {
-	mu   sync.Mutex
-	jobs int
-}
-
-func (p *pressing) add(jobs int, v *validate.Validator) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.jobs += jobs; p.jobs == 0 {
-		v.Yield(0)
-	} else {
-		v.Yield(time.Second)
-	}
-}
-
 func (w world) Validate(c *node.Check) {
 	job := validate.Job{
 		ID: c.ID, Request: c.Request, Batch: c.Batch, Reserve: c.Reserve, Promising: c.Promising, CAAOnly: c.CAAOnly,

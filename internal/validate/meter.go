@@ -26,6 +26,7 @@ type meter struct {
 	// swamped says that silence has come upon work that was promised at a better
 	// rate, so that the slots will not be enough to give all of it its time.
 	swamped atomic.Bool
+	busy    atomic.Bool
 	ticked  atomic.Int64 // since origin
 	stalls  atomic.Int64 // their total time, until then
 }
@@ -76,6 +77,7 @@ func (v *Validator) measure(ctx context.Context) {
 		if wasBehind && (lookups || visits) { // in the first tick, little has come through yet
 			behind.add(names, elapsed.Seconds())
 		}
+		m.busy.Store(wasBehind && (lookups || visits))
 		wasBehind = lookups || visits
 		rate := behind.rate(max(guessPerCore*float64(runtime.GOMAXPROCS(0)), all.rate(0)))
 		swamped := false
@@ -94,6 +96,9 @@ func (v *Validator) measure(ctx context.Context) {
 		}
 	}
 }
+
+// Busy reports whether the validator has more work than it can do just now.
+func (v *Validator) Busy() bool { return v.meter.busy.Load() }
 
 // Capacity returns how many names a second the validator can take, by its recent
 // work. It is zero while its resolver, network or disk is failing.

@@ -79,10 +79,9 @@ type Peer struct {
 	Address string `toml:"address"`
 }
 
-// Intake limits what the operator promises to validate.
+// Intake limits what the operator's front door takes.
 type Intake struct {
-	// Rate is the requests a second that it can validate, and so will hold.
-	// Zero takes the operator's default.
+	// Rate is accepted and has no effect: an operator measures what it can validate.
 	Rate int `toml:"rate,omitempty"`
 	// PerSource is the requests that one source may submit through this
 	// operator's API in a batch. Zero takes a sixteenth of the policy's capacity.
@@ -158,8 +157,6 @@ func (c *Config) check() error {
 		return errors.New("tls: set both certificate and key, or neither")
 	case c.Listen.MemoryMiB != 0 && (c.Listen.MemoryMiB < 32 || c.Listen.MemoryMiB > 1<<20):
 		return fmt.Errorf("listen.memory_mib: %d is not from 32 to %d", c.Listen.MemoryMiB, 1<<20)
-	case c.Intake.Rate < 0:
-		return fmt.Errorf("intake.rate: %d is negative", c.Intake.Rate)
 	case c.Intake.PerSource < 0:
 		return fmt.Errorf("intake.per_source: %d is negative", c.Intake.PerSource)
 	}

@@ -47,7 +47,6 @@ func TestErrorsNameTheCause(t *testing.T) {
 		minimal + "timeout = 30":                            `"30": write it as in "30s"`,
 		minimal + `timeout = "1h"`:                          "validation.timeout",
 		minimal + "[tls]\nkey = 'k'":                        "both certificate and key",
-		minimal + "[intake]\nrate = -1":                     "intake.rate",
 		minimal + "[reads]\nreaders = -1":                   "reads:",
 		minimal + "[acme]\nurl = 'x'":                       "acme.url",
 		minimal + "[[peer]]\nnumber = 2\naddress = 'host'":  "peer 2: address",

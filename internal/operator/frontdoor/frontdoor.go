@@ -29,7 +29,8 @@ type Rules interface {
 // An Issuer is the operator behind the door. It must be safe for concurrent use.
 type Issuer interface {
 	// Refusal refuses a number of requests unseen, with an *api.RetryError, if
-	// Submit would take none just now. It costs next to nothing.
+	// Submit would take none just now. It costs next to nothing, but
+	// a busy operator first waits for a close that is under way.
 	Refusal(requests int) error
 	// Admit refuses a request by its sender's record, with an *api.RetryError, if
 	// there is no room for the likes of it. It costs less than checking a signature.

@@ -241,7 +241,7 @@ func (cs *checks) begin(p *parcel) {
 			continue
 		}
 		c := &Check{
-			ID: p.IDs[i], Request: r, Batch: max(p.Batch, next), Reserve: last, CAAOnly: cs.yes.expired[p.IDs[i]],
+			ID: p.IDs[i], Request: detach(r), Batch: max(p.Batch, next), Reserve: last, CAAOnly: cs.yes.expired[p.IDs[i]],
 			slot: slot, sender: uint8(p.Sender), names: p.weight(i), vouched: cs.lanes.vouched(p),
 		}
 		if cs.lanes.IsTallied(slot) {
@@ -264,6 +264,21 @@ func (cs *checks) begin(p *parcel) {
 		cs.waits = slices.Insert(cs.waits, at, w)
 	}
 	p.wanted, p.requests = false, nil
+}
+
+// detach copies a request out of its parcel, all of which one silent site would
+// otherwise keep in memory for two periods.
+func detach(r *request.Request) *request.Request {
+	own := *r
+	if r.Method != request.ACME {
+		own.Proof = nil // it has been checked
+	}
+	bytes := make([]byte, 0, len(own.Account)+len(own.Key)+len(own.Salt)+len(own.Proof))
+	for _, field := range []*[]byte{&own.Account, &own.Key, &own.Salt, &own.Proof} {
+		bytes = append(bytes, *field...)
+		*field = slices.Clip(bytes[len(bytes)-len(*field):])
+	}
+	return &own
 }
 
 // endWaits stops waiting for the scouts that have had their time.

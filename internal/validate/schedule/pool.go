@@ -115,6 +115,7 @@ func (p *Pool) mayStart(now time.Time) bool {
 	if p.ctx == nil || p.running >= p.limits.Slots {
 		return false
 	}
+	p.caughtUp = p.caughtUp || now.Before(p.heldUntil) // a hold says nothing of what the pool can do
 	wait := max(p.heldUntil.Sub(now), p.paced.Sub(now)-burst*time.Second/time.Duration(p.limits.Rate))
 	if wait <= 0 {
 		return true
