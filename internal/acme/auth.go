@@ -185,10 +185,11 @@ func (s *Server) inOrder(h func(*call, *order.Order) (response, error)) handler 
 			return response{}, err
 		}
 		o, err := s.findOrder(r)
-		if err == nil {
-			err = s.authenticateFor(c, id, o)
-		}
 		if err != nil {
+			return response{}, err
+		}
+		s.yieldToClose(c.Context(), o)
+		if err := s.authenticateFor(c, id, o); err != nil {
 			return response{}, err
 		}
 		return h(c, o)

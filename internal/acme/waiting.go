@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
 )
 
 // All the owners of a batch wait for one moment. If they came for their
@@ -84,6 +85,17 @@ func (s *Server) releasePolls(ctx context.Context) {
 			close(g.news)
 			pace.For(ctx, time.Duration(g.size)*time.Second/time.Duration(s.Rate))
 		}
+	}
+}
+
+// yieldToClose delays a call about an order that waits for the batch which is closing
+// now, before any work is spent on it. There is room to hold only some of the clients
+// that poll every second, and the signatures of the rest would take several cores.
+func (s *Server) yieldToClose(ctx context.Context, o *order.Order) {
+	batch := s.published()
+	since := s.Now().Sub(s.Policy.Close(batch))
+	if o.IsFinalized() && o.Due >= batch && since >= 0 && since < s.headStart() {
+		pace.For(ctx, jitter(s.headStart())-since)
 	}
 }
 

@@ -57,3 +57,19 @@ func TestHeldPollsLeaveInTurnAfterPublication(t *testing.T) {
 		}
 	})
 }
+
+func TestPollsThatCannotBeHeldStayOutOfTheClose(t *testing.T) {
+	inWorld(t, Config{HeldPolls: 1}, func(w *world) {
+		a, s := w.owner(), w.operator(1).server
+		o := w.finalized(a, "a.test")
+		s.held.TryAcquire(1)
+		closes := w.policy.Close(s.published())
+		for at, waits := range []bool{false, true, false} {
+			time.Sleep(time.Until(closes.Add(time.Duration(at-1) * 3 * time.Second)))
+			start := time.Now()
+			if w.ok(a.Poll(w.ctx, o)); (time.Since(start) >= s.headStart()) != waits {
+				t.Errorf("a poll %v after the close took %v", start.Sub(closes), time.Since(start))
+			}
+		}
+	})
+}

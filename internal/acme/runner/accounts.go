@@ -192,12 +192,12 @@ func (a *Accounts) serve(ctx context.Context, store *accountstore.Store) error {
 		}
 		a.poke()
 	}()
-	a.repeat(ctx, func() time.Duration {
-		wait := a.step(ctx, store)
+	a.repeat(ctx, func() (int, time.Duration) {
+		ready := a.step(ctx, store)
 		if store.Damage() != nil {
 			end()
 		}
-		return wait
+		return len(ready.Records), ready.Wait
 	})
 
 	a.mu.Lock()
@@ -211,7 +211,7 @@ func (a *Accounts) serve(ctx context.Context, store *accountstore.Store) error {
 	return errors.Join(store.Damage(), store.Close())
 }
 
-func (a *Accounts) step(ctx context.Context, store *accountstore.Store) time.Duration {
+func (a *Accounts) step(ctx context.Context, store *accountstore.Store) account.Ready {
 	a.mu.Lock()
 	a.machine.Tick(time.Since(a.began))
 	ready := a.machine.Ready()
@@ -225,7 +225,7 @@ func (a *Accounts) step(ctx context.Context, store *accountstore.Store) time.Dur
 		return err == nil || store.Damage() != nil
 	})
 	if !stored || store.Damage() != nil {
-		return 0
+		return account.Ready{}
 	}
 	out := packer{kind: forAccounts, send: a.Send}
 	for _, m := range ready.Send {
@@ -235,7 +235,7 @@ func (a *Accounts) step(ctx context.Context, store *accountstore.Store) time.Dur
 	for _, call := range a.settle(&ready, store) {
 		call()
 	}
-	return ready.Wait
+	return ready
 }
 
 // settle ends the waits that a Ready ends, and returns what was put off until recovery.

@@ -9,9 +9,11 @@ import (
 )
 
 const (
-	// stepGap is the least time between two steps, so that under load each sync and
-	// each packet is shared widely. An event on its own does not wait.
-	stepGap = 25 * time.Millisecond
+	// Steps keep a gap, so that under load each sync and each packet is shared widely.
+	// It is leastGap, and a millisecond more for each thing that the last step wrote,
+	// up to mostGap. An event on its own does not wait.
+	leastGap = 25 * time.Millisecond
+	mostGap  = 100 * time.Millisecond
 	// retryPause is the wait after a failed write.
 	retryPause = time.Second
 )
@@ -34,7 +36,7 @@ func (l *loop) poke() {
 
 // repeat calls step until ctx ends: after each poke, and when the wait that it
 // returned is over.
-func (l *loop) repeat(ctx context.Context, step func() (wait time.Duration)) {
+func (l *loop) repeat(ctx context.Context, step func() (wrote int, wait time.Duration)) {
 	timer := time.NewTimer(0)
 	for {
 		select {
@@ -44,8 +46,9 @@ func (l *loop) repeat(ctx context.Context, step func() (wait time.Duration)) {
 			return
 		}
 		began := time.Now()
-		timer.Reset(step())
-		time.Sleep(stepGap - time.Since(began))
+		wrote, wait := step()
+		timer.Reset(wait)
+		time.Sleep(min(leastGap+time.Duration(wrote)*time.Millisecond, mostGap) - time.Since(began))
 	}
 }
 

@@ -189,13 +189,13 @@ func (s *Orders) judge(job validate.Job) {
 
 func (s *Orders) run(ctx context.Context) {
 	var audits sync.WaitGroup
-	s.repeat(ctx, func() time.Duration {
+	s.repeat(ctx, func() (int, time.Duration) {
 		ready := s.step(ctx)
 		if len(ready.Audits) > 0 {
 			audits.Go(func() { s.audit(ctx, ready.Audits) })
 		}
 		s.prune()
-		return ready.Wait
+		return len(ready.Orders), ready.Wait
 	})
 	audits.Wait()
 	s.Store.Close()

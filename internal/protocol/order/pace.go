@@ -22,7 +22,7 @@ const (
 	grace = time.Second
 	// An operator is late once over half of its recent answers have been, for lateFor,
 	// and until under a quarter are. Each answer has this weight in that average.
-	lateFor    = 2 * time.Second
+	lateFor    = time.Second
 	lateWeight = 1.0 / 8
 
 	// An operator is silent once a ping has had no answer for silentFor.
