@@ -14,7 +14,8 @@ import (
 // a while, or every order would be as slow as the slowest operator. That bets on the
 // five that have passed. So the door audits each of its orders, and an operator
 // that passed one and then gave no verdict, or that has not signed a batch, is
-// doubted. While fewer than five of the passes are beyond doubt, it waits for all.
+// doubted. While fewer than five of the passes are beyond doubt, it waits for all
+// but those that have been silent for longer than it would wait.
 
 const (
 	// An answer is late if it is grace behind the fifth pass, and as long again as
@@ -49,7 +50,7 @@ type Audit struct {
 type pace struct {
 	operators [policy.MaxOperator + 1]conduct
 	// These are worked out at each review.
-	late, silent, doubted policy.Set
+	late, silent, gone, doubted policy.Set
 
 	nextPing time.Duration
 	audits   []Audit // in order of due
@@ -69,7 +70,7 @@ type conduct struct {
 func (m *Machine) awaited(passed policy.Set) policy.Set {
 	p := &m.pace
 	if passed.Len() >= m.Policy.Quorum && (passed&^p.doubted).Len() < m.Policy.Quorum {
-		return m.Policy.Members()
+		return m.Policy.Members() &^ p.gone
 	}
 	return m.Policy.Members() &^ (p.late | p.silent)
 }
@@ -96,6 +97,7 @@ func (m *Machine) ping() {
 func (m *Machine) pong(from int) {
 	m.pace.operators[from].pinged = false
 	m.pace.silent &^= policy.Set(0).With(from)
+	m.pace.gone &= m.pace.silent
 }
 
 // score takes the operators that answered a challenge in time.
@@ -139,7 +141,7 @@ func (m *Machine) reviewPace() {
 	for len(p.audits) > 0 && p.audits[0].due <= m.now {
 		m.out.Audits, p.audits = append(m.out.Audits, p.audits[0]), p.audits[1:]
 	}
-	p.late, p.silent, p.doubted = 0, 0, 0
+	p.late, p.silent, p.gone, p.doubted = 0, 0, 0, 0
 	// Signatures on the newest batch may still be on their way.
 	if next := NextBatch(m.Log); next >= 2 {
 		p.doubted = m.Policy.Members() &^ m.Log.Signers(next-2)
@@ -151,6 +153,9 @@ func (m *Machine) reviewPace() {
 		}
 		if c.pinged && m.now-c.pingedAt >= silentFor {
 			p.silent = p.silent.With(operator)
+		}
+		if c.pinged && m.now-c.pingedAt >= ChallengeTime(m.Policy) {
+			p.gone = p.gone.With(operator)
 		}
 		if m.now < c.doubtedUntil {
 			p.doubted = p.doubted.With(operator)
