@@ -33,6 +33,9 @@ const (
 // ETag returns the entity tag that stands for a hash.
 func ETag(hash mtc.Hash) string { return fmt.Sprintf(`"%x"`, hash[:16]) }
 
+// AmendmentPath returns the path of the record of amendment k.
+func AmendmentPath(k int) string { return fmt.Sprintf("%s/%d", PathAmendments, k) }
+
 // WindowPath returns the path of window n.
 func WindowPath(n uint64) string { return fmt.Sprintf("%s/%d", PathWindows, n) }
 

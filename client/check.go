@@ -66,6 +66,7 @@ func (c *Client) updateView(ctx context.Context, d *door) error {
 	if err != nil {
 		return err
 	}
+	c.newest(view.Chain(c.policy))
 	if err := c.verifier.Update(view); !errors.Is(err, verify.ErrRollback) {
 		return err
 	}

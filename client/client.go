@@ -7,7 +7,7 @@
 //
 // A Client trusts the policy file and no single operator. It checks receipts
 // and certificates itself, and believes a refusal or a rejection only from
-// more operators than may be lying.
+// more operators than may be lying. It follows amendments to the policy by itself.
 package client
 
 import (
@@ -25,6 +25,7 @@ import (
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/verify"
+	"github.com/lantern-trust/lantern/window"
 )
 
 // Options adjust a Client. The zero value is right for most.
@@ -55,23 +56,32 @@ type Exchange struct {
 	Errs     []error
 }
 
-// A Client talks to the operators of one policy. It is safe for concurrent use.
+// A Client talks to the operators of one consortium. It is safe for concurrent use.
 type Client struct {
-	policy   *policy.Policy
-	doors    []*door // in the policy's order
+	policy   *policy.Policy // as given, for what no amendment changes
+	options  Options
 	observe  func(Exchange)
-	receipts *request.ReceiptVerifier
 	verifier *verify.Verifier
+
+	mu       sync.Mutex
+	chain    *window.Chain
+	amended  *policy.Policy // the newest known
+	receipts *request.ReceiptVerifier
+	byNumber map[int]*door
 }
 
 // A door is the way to one operator.
 type door struct {
 	number int
+	url    string
 	api    *Operator
 	viewMu sync.Mutex // held while its view is fetched
 	// shunnedUntil, in Unix nanoseconds, sends later work elsewhere first, so
 	// that one call pays for finding out that an operator is dead.
 	shunnedUntil atomic.Int64
+
+	amendmentsMu    sync.Mutex // held while it is asked for amendments
+	askedAmendments time.Time
 }
 
 // New returns a client of the consortium that p describes.
@@ -79,19 +89,15 @@ func New(p *policy.Policy, options Options) *Client {
 	c := &Client{
 		policy:   p,
 		observe:  options.Observe,
+		options:  options,
+		chain:    window.NewChain(p),
+		amended:  p,
+		byNumber: make(map[int]*door),
 		receipts: request.NewReceiptVerifier(p),
 		verifier: verify.New(p),
 	}
 	if c.observe == nil {
 		c.observe = func(Exchange) {}
-	}
-	for _, op := range p.Operators {
-		url, ok := options.URLs[op.Number]
-		if !ok {
-			url = op.URL
-		}
-		operator := NewOperator(url, options.HTTP)
-		c.doors = append(c.doors, &door{number: op.Number, api: operator})
 	}
 	return c
 }

@@ -20,6 +20,8 @@ func (d *door) shun() { d.shunnedUntil.Store(time.Now().Add(shunTime).UnixNano()
 // A rota decides, for one job, which operator to call next and when.
 type rota struct {
 	queue []turn // operators with no call in flight, next first
+	doors func() []*door
+	known []*door // as doors last gave them
 }
 
 type turn struct {
@@ -33,8 +35,9 @@ type turn struct {
 func (c *Client) newRota(first int) *rota {
 	now := time.Now().UnixNano()
 	var ranks [3][]turn
-	for _, i := range rand.Perm(len(c.doors)) {
-		d, rank := c.doors[i], 1
+	doors := c.doors()
+	for _, i := range rand.Perm(len(doors)) {
+		d, rank := doors[i], 1
 		if d.shunnedUntil.Load() > now {
 			rank = 2
 		} else if d.number == first {
@@ -42,7 +45,7 @@ func (c *Client) newRota(first int) *rota {
 		}
 		ranks[rank] = append(ranks[rank], turn{door: d})
 	}
-	return &rota{queue: slices.Concat(ranks[:]...)}
+	return &rota{queue: slices.Concat(ranks[:]...), doors: c.doors, known: doors}
 }
 
 // ready returns when the next operator may be called. The queue must not be empty.
@@ -65,5 +68,18 @@ func (r *rota) giveBack(d *door, errs ...error) {
 		}
 	}
 	r.queue = append(r.queue, turn{door: d, notBefore: time.Now().Add(rest)})
+	r.amend()
 	slices.SortStableFunc(r.queue, func(a, b turn) int { return a.notBefore.Compare(b.notBefore) })
+}
+
+// amend drops the operators that are no longer in force, and queues the new ones.
+func (r *rota) amend() {
+	doors := r.doors()
+	r.queue = slices.DeleteFunc(r.queue, func(t turn) bool { return !slices.Contains(doors, t.door) })
+	for _, d := range doors {
+		if !slices.Contains(r.known, d) {
+			r.queue = append(r.queue, turn{door: d})
+		}
+	}
+	r.known = doors
 }

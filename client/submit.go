@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -104,7 +105,7 @@ func (s *submission) run(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var (
-		replies  = make(chan reply, len(s.doors))
+		replies  = make(chan reply, s.policy.Seats())
 		inFlight int
 		latest   *door // the last one called, while it has not replied
 		hedgeAt  time.Time
@@ -155,10 +156,13 @@ func (c *Client) send(ctx context.Context, d *door, items []*item) reply {
 		if receipt == nil {
 			continue
 		}
-		if x.Errs[i] = c.receipts.Verify(receipt, x.IDs[i]); x.Errs[i] != nil {
+		if x.Errs[i] = c.verifyReceipt(ctx, d, receipt, x.IDs[i]); x.Errs[i] != nil {
 			x.Receipts[i] = nil
 			d.shun()
 		}
+	}
+	if slices.ContainsFunc(x.Errs, isRefusal) {
+		c.askAmendments(ctx, d) // to know whose refusals count
 	}
 	return reply{door: d, items: items, Exchange: x}
 }
@@ -178,9 +182,9 @@ func (s *submission) receive(r reply) {
 		}
 	}
 
-	batch := s.policy.OpenBatch(time.Now())
+	p, batch := s.Policy(), s.policy.OpenBatch(time.Now())
 	for _, it := range s.open {
-		if !it.answered() && it.req.Expired(s.policy, batch) {
+		if !it.answered() && it.req.Expired(p, batch) {
 			it.ack.Err = explain(api.ErrExpired, "receipt", s.lastErr)
 		}
 	}
@@ -204,6 +208,15 @@ func (s *submission) sweep() {
 	}
 }
 
+// isRefusal reports whether an operator's answer says more than "not now".
+func isRefusal(err error) bool {
+	if err == nil {
+		return false
+	}
+	kind := api.NewProblem(err).Type
+	return kind != api.TypeTryLater && kind != request.ServerInternal.String()
+}
+
 // answer takes what one operator said of one request.
 func (s *submission) answer(it *item, operator int, receipt *request.Receipt, err error) {
 	if receipt != nil {
@@ -211,10 +224,10 @@ func (s *submission) answer(it *item, operator int, receipt *request.Receipt, er
 		return
 	}
 	s.lastErr = fmt.Errorf("operator %d: %w", operator, err)
-	problem := api.NewProblem(err)
-	if problem.Type == api.TypeTryLater || problem.Type == request.ServerInternal.String() {
+	if !isRefusal(err) {
 		return
 	}
+	problem, members := api.NewProblem(err), s.inForce().Members()
 	if it.refusals == nil {
 		it.refusals = make(map[int]*api.Problem)
 	}
@@ -222,7 +235,9 @@ func (s *submission) answer(it *item, operator int, receipt *request.Receipt, er
 	// The two kinds are counted apart, or liars could make an honest "too late"
 	// pass for "never", and the other way round.
 	alike := maps.Clone(it.refusals)
-	maps.DeleteFunc(alike, func(_ int, other *api.Problem) bool { return isStale(other) != isStale(problem) })
+	maps.DeleteFunc(alike, func(number int, other *api.Problem) bool {
+		return isStale(other) != isStale(problem) || !members.Has(number)
+	})
 	if len(alike) > s.policy.Faults() {
 		it.ack.Err = &RefusedError{Problems: alike}
 	}

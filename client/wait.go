@@ -137,7 +137,14 @@ func (v *vigil) ask(ctx context.Context, d *door, hold time.Duration) (quiet boo
 		return false
 	}
 
+	for i, status := range x.Statuses {
+		if kindOf(status, x.Errs[i]) != noClaim {
+			v.askAmendments(ctx, d) // to know whose claims count
+			break
+		}
+	}
 	quiet = x.Err == nil
+	inForce := v.inForce()
 	source := &viewSource{door: d}
 	for i, status := range x.Statuses {
 		w := v.open[i]
@@ -146,7 +153,7 @@ func (v *vigil) ask(ctx context.Context, d *door, hold time.Duration) (quiet boo
 				w.outcome.Certificate = status.Certificate
 			}
 			quiet = false
-		} else if w.hear(v.policy, d.number, status, x.Errs[i], x.End) || isRetry(x.Errs[i]) {
+		} else if w.hear(inForce, d.number, status, x.Errs[i], x.End) || isRetry(x.Errs[i]) {
 			quiet = false
 		}
 	}

@@ -83,7 +83,7 @@ func (b *Builder) gatheredOf(batch uint64) *gathered {
 // gather asks one source after another for window n, while g is short.
 func (b *Builder) gather(ctx context.Context, n uint64, g *gathered, short func() bool) {
 	g.failures = nil
-	order := b.sources.order()
+	order := b.sources.order(nil)
 	for _, source := range order[:min(len(order), maxAsked)] {
 		limited, cancel := context.WithTimeout(ctx, patientHeadStart)
 		signed, err := source.Window(limited, n)

@@ -28,7 +28,7 @@ const (
 
 // A sourceList orders sources by how they have behaved.
 type sourceList struct {
-	all    []*logclient.Client
+	all    *logclient.Sources
 	grudge time.Duration
 
 	mu      sync.Mutex
@@ -36,13 +36,13 @@ type sourceList struct {
 }
 
 func newSourceList(p *policy.Policy, options Options) (*sourceList, error) {
-	all, err := logclient.NewAll(options.Sources, p, options.HTTP)
+	all, err := logclient.NewSources(options.Sources, p, options.HTTP)
 	return &sourceList{all: all, grudge: grudgePeriods * p.Period, setBack: make(map[*logclient.Client]time.Time)}, err
 }
 
 // order returns the sources at random, but for those that were lately of no
 // help. They come last, the latest at the end.
-func (l *sourceList) order() []*logclient.Client {
+func (l *sourceList) order(held window.View) []*logclient.Client {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for source, when := range l.setBack {
@@ -50,7 +50,7 @@ func (l *sourceList) order() []*logclient.Client {
 			delete(l.setBack, source)
 		}
 	}
-	order := slices.Clone(l.all)
+	order := l.all.For(held)
 	rand.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
 	slices.SortStableFunc(order, func(a, b *logclient.Client) int { return l.setBack[a].Compare(l.setBack[b]) })
 	return order
@@ -85,7 +85,7 @@ type answer struct {
 func (u *Updater) ask(ctx context.Context, r round) (asked int, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
 	defer cancel()
-	order := u.sources.order()
+	order := u.sources.order(u.verifier.View())
 	order = order[:min(len(order), r.most)]
 	answers := make(chan answer, len(order))
 

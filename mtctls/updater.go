@@ -27,7 +27,7 @@ import (
 // Options adjust an Updater. The zero value asks the operators and stores nothing.
 type Options struct {
 	// Sources holds the URLs of mirrors or operators. None need be trusted.
-	// The default is the policy's operators.
+	// The default is the operators in force.
 	Sources []string
 	// StateFile, if set, keeps the view across restarts, so that a restart is
 	// not a rollback. One process at a time may use it.
@@ -89,7 +89,7 @@ func (u *Updater) Verifier() *verify.Verifier { return u.verifier }
 // complete reports whether every operator has signed the batch that closed last.
 func (u *Updater) complete() bool {
 	open := u.policy.OpenBatch(u.now())
-	return open > 0 && u.verifier.View().Signers(open-1) == u.policy.Members()
+	return open > 0 && u.verifier.Policy().At(open-1).Members()&^u.verifier.View().Signers(open-1) == 0
 }
 
 // Refresh asks sources until the view is complete, and merges their answers. It

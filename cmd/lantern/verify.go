@@ -75,7 +75,7 @@ func parseTime(flag, text string) (time.Time, error) {
 	return t, nil
 }
 
-const trustHelp = `Windows come from the policy's operators, from --source, or with no network from
+const trustHelp = `Windows come from the operators, from --source, or with no network from
 --view. Whatever their source, they count only with a quorum of signatures.`
 
 // trustFlags say which consortium to trust, and where its windows come from.
@@ -141,6 +141,7 @@ func (f *trustFlags) verify(cmd *cobra.Command, der []byte, name string, offline
 		return fmt.Errorf("%w: it is valid from %s", verify.ErrNotYetValid, c.NotBefore.Format(time.RFC3339))
 	}
 	batch, _ := p.BatchOf(c.NotBefore)
+	p = u.Verifier().Policy().At(batch)
 	signers := u.Verifier().View().Signers(batch) | cosigners(p, c)
 	_, err = fmt.Fprintf(cmd.OutOrStdout(), "Valid for %s until %s.\nOperators %v validated it and signed batch %d.\n",
 		strings.Join(c.Names, ", "), c.NotAfter.Format(time.RFC3339), policy.Set(c.Validators)&signers, batch)

@@ -42,7 +42,7 @@ func (p *Profile) short(ctx context.Context, view window.View) ([]Range, error) 
 	for i, head := range view[0].Batches {
 		n := view[0].First() + uint64(i)
 		switch signers := view.Signers(n); {
-		case head.Size() == 0 || signers == p.Policy.Members():
+		case head.Size() == 0 || view.Newest(p.Policy).At(n).Members()&^signers == 0:
 		case earlier[n].holdsFor(head, signers):
 			readings[n] = earlier[n]
 		default:
@@ -75,7 +75,7 @@ func (p *Profile) loadReadings() (readings map[uint64]reading) {
 func (p *Profile) read(ctx context.Context, view window.View, batches []uint64, into map[uint64]reading) error {
 	if p.Log == nil {
 		return fmt.Errorf("operator %v has not signed batch %d, so its entries must be read, and there is no source to ask",
-			p.Policy.Members()&^view.Signers(batches[0]), batches[0])
+			view.Newest(p.Policy).At(batches[0]).Members()&^view.Signers(batches[0]), batches[0])
 	}
 	done := 0
 	return p.Log.Short(ctx, view, batches, func(n uint64, indexes []uint64) error {

@@ -105,17 +105,24 @@ func describePolicy(data []byte) (d Description, err error) {
 	}
 	d.add("Kind", "policy")
 	d.add("Hash", "%v", p.Hash())
+	if p.Revision() > 0 {
+		d.add("Amendments", "%d, the last in force from batch %d", p.Revision(), p.First())
+		d.add("Revision hash", "%v", p.RevisionHash())
+	}
 	d.add("CA", "%s", p.CAID)
 	d.add("Log origin", "%s", window.Origin(p))
 	d.add("Start", "%s", p.Start.Format(time.RFC3339))
 	d.add("Period", "%v", p.Period)
 	d.add("Window", "%d batches", p.WindowLength)
-	d.add("Quorum", "%d of %d", p.Quorum, len(p.Operators))
+	d.add("Quorum", "%d of %d", p.Quorum, p.Seats())
 	d.add("Lifetime", "%d batches", p.Lifetime)
 	d.add("Patience", "%v", p.Patience)
 	d.add("Capacity", "%d requests", p.Capacity)
 	d.add("Tally version", "%d", p.TallyVersion)
 	d.add("Test suffixes", "%s", cmp.Or(strings.Join(p.TestSuffixes, ", "), "none"))
+	if len(p.CAAIdentities) > 0 {
+		d.add("CAA identities", "%s", strings.Join(p.CAAIdentities, ", "))
+	}
 	for i := range p.Operators {
 		d.addOperator(&p.Operators[i])
 	}
@@ -125,6 +132,9 @@ func describePolicy(data []byte) (d Description, err error) {
 func (d *Description) addOperator(o *policy.Operator) {
 	d.add(fmt.Sprintf("Operator %d", o.Number), "%s", o.Name)
 	d.add("  URL", "%s", o.URL)
+	if o.ACMEURL != "" {
+		d.add("  ACME URL", "%s", o.ACMEURL)
+	}
 	d.add("  Peer address", "%s", o.PeerAddress)
 	d.add("  Cosigner ID", "%s", cmp.Or(o.CosignerID, "the default"))
 	d.add("  Keys' hash", "%x", sha256.Sum256(append(o.CosignKey.Bytes(), o.PeerKey...)))
@@ -153,6 +163,9 @@ func describeWindows(data []byte, p *policy.Policy) (d Description, err error) {
 		d.add("  Newest", "[%d, %d) with head %v", head.Start, head.End, head.Hash)
 		d.add("  Log", "size %d with root %v", s.Size, s.Root)
 		d.add("  Previous", "%v", s.Previous)
+		if amendments := s.Under(p).Revision(); amendments > 0 {
+			d.add("  Policy", "as of amendment %d", amendments)
+		}
 		verify := s.Verify
 		if s.IsBare() { // as a relying party keeps it
 			verify = s.VerifyBare

@@ -85,7 +85,7 @@ func (p *progress) status(s *api.Status) {
 	yes, finalNo := p.yes, policy.Set(0)
 	for _, v := range s.Verdicts {
 		switch {
-		case p.policy.Operator(v.Operator) == nil:
+		case v.Operator < 1 || v.Operator > policy.MaxOperator: // it may be a newcomer
 		case v.Yes:
 			yes = yes.With(v.Operator)
 		case v.Final:

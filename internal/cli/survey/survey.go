@@ -8,6 +8,7 @@ package survey
 import (
 	"context"
 	"errors"
+	"net/http"
 	"sync"
 	"time"
 
@@ -90,8 +91,15 @@ type Operator struct {
 	Health *api.Health        `json:"health"`
 }
 
-// Take asks the operators and the given mirrors, until ctx ends.
+// Take asks the operators in force and the given mirrors, until ctx ends.
 func Take(ctx context.Context, p *policy.Policy, mirrors []string) (*Report, error) {
+	hc := logclient.NewHTTPClient()
+	defer hc.CloseIdleConnections()
+	newest, err := newestPolicy(ctx, p, hc)
+	if err != nil {
+		return nil, err
+	}
+	p = newest.At(p.OpenBatch(time.Now()))
 	r := &Report{Version: 1, Time: time.Now().UTC(), Policy: p.Hash(), Mirrors: make([]Source, len(mirrors))}
 	var sources []*Source
 	r.Operators = make([]Operator, len(p.Operators))
@@ -104,12 +112,10 @@ func Take(ctx context.Context, p *policy.Policy, mirrors []string) (*Report, err
 		sources = append(sources, &r.Mirrors[i])
 	}
 
-	hc := logclient.NewHTTPClient()
-	defer hc.CloseIdleConnections()
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	for i, s := range sources {
-		log, err := logclient.New(s.URL, p, hc)
+		log, err := logclient.New(s.URL, newest, hc)
 		if err != nil {
 			return nil, err
 		}
@@ -125,6 +131,20 @@ func Take(ctx context.Context, p *policy.Policy, mirrors []string) (*Report, err
 	wg.Wait()
 	r.judge(p, sources)
 	return r, nil
+}
+
+// newestPolicy leaves most of the time for the survey itself.
+func newestPolicy(ctx context.Context, p *policy.Policy, hc *http.Client) (*policy.Policy, error) {
+	operators, err := logclient.NewSources(nil, p, hc)
+	if err != nil {
+		return nil, err
+	}
+	patience := 2 * time.Second
+	if deadline, ok := ctx.Deadline(); ok {
+		patience = time.Until(deadline) / 4
+	}
+	newest, _ := operators.Newest(ctx, patience) // silence is the survey's to report
+	return newest, nil
 }
 
 func (o *Operator) ask(ctx context.Context, p *policy.Policy, c *client.Operator) {

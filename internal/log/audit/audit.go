@@ -42,7 +42,7 @@ func (v Verdict) rank() int { return slices.Index([]Verdict{OK, Stale, Unreachab
 type Options struct {
 	Policy *policy.Policy
 	// Sources are examined. References only tell how far the log has come.
-	// Both default to the policy's operators.
+	// Both default to the operators in force.
 	Sources, References []string
 
 	// Sample, if not zero, is how many bundles to check at each source.
@@ -89,11 +89,15 @@ func Run(ctx context.Context, o Options) ([]Result, error) {
 	if o.Sample < 0 || o.Grace < 0 || o.Timeout < 0 {
 		return nil, errors.New("the sample, the grace and the timeout cannot be negative")
 	}
-	sources, err := logclient.NewAll(o.Sources, o.Policy, o.HTTP)
+	inForce, err := o.policyInForce(ctx)
 	if err != nil {
 		return nil, err
 	}
-	references, err := logclient.NewAll(o.References, o.Policy, o.HTTP)
+	sources, err := logclient.NewAll(o.Sources, inForce, o.HTTP)
+	if err != nil {
+		return nil, err
+	}
+	references, err := logclient.NewAll(o.References, inForce, o.HTTP)
 	if err != nil {
 		return nil, err
 	}
@@ -122,6 +126,19 @@ func Run(ctx context.Context, o Options) ([]Result, error) {
 		}
 	}
 	return results, nil
+}
+
+// policyInForce says whom to examine or to refer to, where the options leave that open.
+func (o *Options) policyInForce(ctx context.Context) (*policy.Policy, error) {
+	if len(o.Sources) > 0 && len(o.References) > 0 {
+		return o.Policy, nil
+	}
+	operators, err := logclient.NewSources(nil, o.Policy, o.HTTP)
+	if err != nil {
+		return nil, err
+	}
+	newest, _ := operators.Newest(ctx, o.Timeout/5) // silence is for the exams to judge
+	return newest.At(newest.OpenBatch(time.Now())), nil
 }
 
 // A subject is where a certificate says that its entry is.

@@ -22,8 +22,8 @@ import (
 
 const (
 	evidenceVersion = 1
-	// MaxEvidenceSize has room for the largest bundle, in base64.
-	MaxEvidenceSize = 32 << 20
+	// MaxEvidenceSize has room for the largest bundle or view, in base64.
+	MaxEvidenceSize = 64 << 20
 )
 
 // Evidence shows, with the policy file alone, that something is not the log.
@@ -55,9 +55,33 @@ func (a accusation) Error() string { return a.evidence.Reason }
 func newEvidence(p *policy.Policy, source string, reason error, windows ...*window.Signed) *Evidence {
 	e := &Evidence{Version: evidenceVersion, Policy: p.Hash(), Source: source, Time: time.Now().UTC(), Reason: reason.Error()}
 	for _, w := range windows {
-		e.Windows = append(e.Windows, w.Marshal())
+		e.Windows = append(e.Windows, marshalWindow(p, w))
 	}
 	return e
+}
+
+// marshalWindow makes a view of a window that needs amendments, so that they go with it.
+func marshalWindow(p *policy.Policy, w *window.Signed) []byte {
+	if w.Chain(p).Len() > 0 {
+		return window.View{w}.Marshal()
+	}
+	return w.Marshal()
+}
+
+// checkWindow reads what marshalWindow wrote. Either side of a fork must pass, so it
+// goes by the founding policy.
+func checkWindow(p *policy.Policy, data []byte) (w *window.Signed, err error) {
+	p = p.Founding()
+	view := make(window.View, 1)
+	if window.IsView(data) {
+		view, err = window.ParseView(p, data)
+	} else {
+		view[0], err = window.ParseSigned(p, data)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return view[0], view[0].VerifyBare(p)
 }
 
 // Save writes the evidence to a new file in dir, and returns its path.
@@ -97,10 +121,7 @@ func (e *Evidence) Check(ctx context.Context, p *policy.Policy) (string, error) 
 	}
 	var windows []*window.Signed
 	for _, data := range e.Windows {
-		w, err := window.ParseSigned(p, data)
-		if err == nil {
-			err = w.Verify(p)
-		}
+		w, err := checkWindow(p, data)
 		if err != nil {
 			return "", fmt.Errorf("the evidence rests on a bad window: %w", err)
 		}
@@ -125,6 +146,10 @@ func (e *Evidence) Check(ctx context.Context, p *policy.Policy) (string, error) 
 
 // replay makes the check that reads path, given the windows that it needs.
 func (e *exam) replay(ctx context.Context, path string, windows []*window.Signed) (err error) {
+	// The auditor knew these amendments. The last may itself be the wrong answer.
+	for err == nil {
+		_, err = e.client.Extend(ctx, e.client.Chain())
+	}
 	var n uint64
 	switch _, notWindow := fmt.Sscanf(path, api.PathWindows+"/%d", &n); {
 	case path == api.PathView:

@@ -3,12 +3,14 @@ package audit
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/window"
@@ -96,6 +98,10 @@ func (e *exam) accuse(err error, answers map[string][]byte, windows ...*window.S
 	evidence := newEvidence(e.Policy, e.client.URL(), err, windows...)
 	evidence.Path, evidence.Answers = wrong.Path, map[string][]byte{}
 	maps.Copy(evidence.Answers, answers)
+	chain := e.client.Chain()
+	for k := 1; k <= chain.Len(); k++ {
+		evidence.Answers[api.AmendmentPath(k)] = chain.MarshalRecord(k)
+	}
 	evidence.Answers[wrong.Path] = wrong.Served
 	return accusation{evidence}
 }
@@ -154,7 +160,25 @@ func (e *exam) checkHeads(ctx context.Context) error {
 	if err := e.note(e.ask(ctx, e.checkTip)); err != nil || e.top == nil {
 		return err
 	}
+	if err := e.note(e.ask(ctx, e.checkAmendments)); err != nil {
+		return err
+	}
 	return e.ask(ctx, e.checkCheckpoint)
+}
+
+// checkAmendments checks the record of each amendment that the source's view has.
+func (e *exam) checkAmendments(ctx context.Context) error {
+	chain := e.top.Chain(e.Policy)
+	for k := range chain.Len() {
+		served, err := e.client.Extend(ctx, chain.Prefix(k))
+		if err != nil {
+			return fmt.Errorf("amendment %d: %w", k+1, err)
+		}
+		if err := e.compare(served.Window(), chain.Prefix(k+1).Window()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkCheckpoint holds the checkpoint to a view that is as new, since a batch

@@ -67,6 +67,9 @@ func Run(ctx context.Context, store *logstore.Store, o Options) (*window.Signed,
 			break
 		}
 	}
+	for k := range x.latest.Chain(store.Policy()).Len() {
+		x.once(api.AmendmentPath(k+1), func() ([]byte, error) { return store.Record(k + 1) })
+	}
 	x.tiles(live)
 	if err := errors.Join(x.files.Wait(), ctx.Err()); err != nil {
 		return nil, err
@@ -80,7 +83,7 @@ func (x *exporter) claimDir() error {
 	held, err := policy.Load(x.file(api.PathPolicy))
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return x.write(api.PathPolicy, p.Marshal())
+		return x.write(api.PathPolicy, p.Founding().Marshal())
 	case err != nil:
 		return err
 	case held.Hash() != p.Hash():

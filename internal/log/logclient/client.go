@@ -46,6 +46,7 @@ type Client struct {
 	url    string
 	policy *policy.Policy
 	http   *http.Client
+	known  *knowledge
 
 	static atomic.Bool // it serves no updates, as an export does not
 	last   atomic.Pointer[taggedView]
@@ -53,36 +54,19 @@ type Client struct {
 
 // New returns a client of the source at base. If hc is nil, it makes its own.
 func New(base string, p *policy.Policy, hc *http.Client) (*Client, error) {
-	u, err := url.Parse(base)
-	if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" || u.User != nil || strings.ContainsAny(base, "?#") {
-		return nil, fmt.Errorf("source %q: want an http or https URL with no user, query or fragment", base)
+	clients, err := NewAll([]string{base}, p, hc)
+	if err != nil {
+		return nil, err
 	}
-	if hc == nil {
-		hc = NewHTTPClient()
-	}
-	return &Client{url: strings.TrimRight(base, "/"), policy: p, http: hc}, nil
+	return clients[0], nil
 }
 
-// NewAll returns a client of each distinct URL, or of each operator if there
-// are no URLs. They share hc, which may be nil.
-func NewAll(urls []string, p *policy.Policy, hc *http.Client) ([]*Client, error) {
-	if len(urls) == 0 {
-		for _, o := range p.Operators {
-			urls = append(urls, o.URL)
-		}
+func checkURL(base string) error {
+	u, err := url.Parse(base)
+	if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" || u.User != nil || strings.ContainsAny(base, "?#") {
+		return fmt.Errorf("source %q: want an http or https URL with no user, query or fragment", base)
 	}
-	var clients []*Client
-	seen := make(map[string]bool)
-	for _, u := range urls {
-		c, err := New(u, p, hc)
-		if err != nil {
-			return nil, err
-		}
-		if hc = c.http; !seen[c.url] {
-			clients, seen[c.url] = append(clients, c), true
-		}
-	}
-	return clients, nil
+	return nil
 }
 
 // NewHTTPClient returns an HTTP client fit for parallel reads from sources

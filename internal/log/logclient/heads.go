@@ -1,6 +1,7 @@
 package logclient
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -45,12 +46,12 @@ func parseTip(p *policy.Policy, data []byte) (*api.Tip, error) {
 	if tip.Policy != p.Hash() {
 		return nil, fmt.Errorf("the source has policy %s, not %s", tip.Policy, p.Hash())
 	}
-	if most := api.TipDepth + len(p.Operators); len(tip.Windows) > most {
+	if most := api.TipDepth + policy.MaxOperator; len(tip.Windows) > most {
 		return nil, fmt.Errorf("it lists %d windows, want at most %d", len(tip.Windows), most)
 	}
 	for i, w := range tip.Windows {
-		if w.Signers&^p.Members() != 0 || i > 0 && w.Number >= tip.Windows[i-1].Number {
-			return nil, fmt.Errorf("window %d is out of order or has unknown signers", w.Number)
+		if w.Signers.Len() > p.Seats() || i > 0 && w.Number >= tip.Windows[i-1].Number {
+			return nil, fmt.Errorf("window %d is out of order or has too many signers", w.Number)
 		}
 	}
 	return tip, nil
@@ -58,32 +59,31 @@ func parseTip(p *policy.Policy, data []byte) (*api.Tip, error) {
 
 // View returns the source's view, in which a quorum has signed every window.
 func (c *Client) View(ctx context.Context) (window.View, error) {
-	return fetch(ctx, c, api.PathView, window.MaxViewSize(c.policy), func(data []byte) (window.View, error) {
-		return checkView(c.policy, data)
-	})
+	return fetch(ctx, c, api.PathView, window.MaxViewSize(c.policy), c.checkView)
 }
 
-func checkView(p *policy.Policy, data []byte) (window.View, error) {
-	view, err := window.ParseView(p, data)
+// checkView needs to fetch nothing, since a view has its amendments in it.
+func (c *Client) checkView(data []byte) (window.View, error) {
+	view, err := window.ParseView(c.policy, data)
 	if err != nil {
 		return nil, err
 	}
-	for _, w := range view {
-		if err := w.Verify(p); err != nil {
-			return nil, err
-		}
-	}
-	return view, nil
+	chain := c.known.add(view.Chain(c.policy))
+	return verified(chain.Newest(c.policy), chain, view, (*window.Signed).Verify)
 }
 
 // Window returns window n, signed by a quorum.
 func (c *Client) Window(ctx context.Context, n uint64) (*window.Signed, error) {
-	return fetch(ctx, c, api.WindowPath(n), window.MaxSignedSize(c.policy), func(data []byte) (*window.Signed, error) {
-		return checkWindow(c.policy, n, data)
+	data, err := fetch(ctx, c, api.WindowPath(n), window.MaxSignedSize(c.policy), unchecked)
+	if err != nil {
+		return nil, err
+	}
+	return following(ctx, c, api.WindowPath(n), data, func(p *policy.Policy, chain *window.Chain, data []byte) (*window.Signed, error) {
+		return checkWindow(p, chain, n, data)
 	})
 }
 
-func checkWindow(p *policy.Policy, n uint64, data []byte) (*window.Signed, error) {
+func checkWindow(p *policy.Policy, chain *window.Chain, n uint64, data []byte) (*window.Signed, error) {
 	w, err := window.ParseSigned(p, data)
 	if err != nil {
 		return nil, err
@@ -91,22 +91,45 @@ func checkWindow(p *policy.Policy, n uint64, data []byte) (*window.Signed, error
 	if w.Number != n {
 		return nil, fmt.Errorf("it is window %d", w.Number)
 	}
-	return w, w.Verify(p)
+	view, err := verified(p, chain, window.View{w}, (*window.Signed).Verify)
+	if err != nil {
+		return nil, err
+	}
+	return view[0], nil
 }
 
 // Checkpoint returns the size of the log that the source's checkpoint vouches
 // for. It must have the root of any of the windows that has that size.
 func (c *Client) Checkpoint(ctx context.Context, windows ...*window.Signed) (uint64, error) {
 	const lineSize, witnesses = 4 << 10, 100
-	return fetch(ctx, c, api.PathCheckpoint, (1+len(c.policy.Operators)+witnesses)*lineSize, func(note []byte) (uint64, error) {
-		size, root, err := window.VerifyCheckpoint(c.policy, note)
+	for _, w := range windows {
+		c.known.add(w.Chain(c.policy))
+	}
+	return fetch(ctx, c, api.PathCheckpoint, (1+c.policy.Seats()+witnesses)*lineSize, func(note []byte) (uint64, error) {
+		return checkCheckpoint(c.Chain().Newest(c.policy), note, windows)
+	})
+}
+
+// checkCheckpoint tries each policy in turn, since a checkpoint names none. One that
+// a window shows to have been replaced can vouch only for a smaller log.
+func checkCheckpoint(newest *policy.Policy, note []byte, windows []*window.Signed) (size uint64, firstErr error) {
+	for p := range newest.History() {
+		size, root, err := window.VerifyCheckpoint(p, note)
 		for _, w := range windows {
-			if err == nil && w.Size == size && w.Root != root {
-				err = fmt.Errorf("a quorum cosigned it, but it has another root than window %d", w.Number)
+			switch {
+			case err != nil:
+			case w.Size == size && w.Root != root:
+				return 0, fmt.Errorf("a quorum cosigned it, but it has another root than window %d", w.Number)
+			case w.Size <= size && w.Under(newest).Revision() > p.Revision():
+				err = fmt.Errorf("its signers are not those in force since window %d", w.Number)
 			}
 		}
-		return size, err
-	})
+		if err == nil {
+			return size, nil
+		}
+		firstErr = cmp.Or(firstErr, err)
+	}
+	return 0, firstErr
 }
 
 // Raw returns the document at path, of at most limit bytes, if check passes it.

@@ -7,6 +7,7 @@ import (
 	"net/http"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -39,14 +40,21 @@ func (c *Client) update(ctx context.Context, held window.View) (window.View, err
 	if len(held) > 0 {
 		path, etag = fmt.Sprintf("%s?have=%v", path, held.Summary()), api.ETag(held.Tag())
 	}
-	view, _, err := c.conditional(ctx, path, etag, held, func(data []byte) (window.View, error) {
-		view, err := held.ParseUpdate(c.policy, data)
-		for i := 0; err == nil && i < len(view); i++ {
-			err = view[i].VerifyBare(c.policy)
+	data, _, err := c.conditional(ctx, path, etag)
+	switch {
+	case err != nil:
+		return nil, err
+	case data == nil:
+		return held, nil
+	}
+	c.known.set(held.Chain(c.policy))
+	return following(ctx, c, path, data, func(p *policy.Policy, chain *window.Chain, data []byte) (window.View, error) {
+		view, err := held.ParseUpdate(p, data)
+		if err != nil {
+			return nil, err
 		}
-		return view.Bare(), err
+		return verified(p, chain, view.Bare(), (*window.Signed).VerifyBare)
 	})
-	return view, err
 }
 
 // A taggedView is the last view that a static source served.
@@ -60,27 +68,32 @@ func (c *Client) viewIfChanged(ctx context.Context) (window.View, error) {
 	if last == nil {
 		last = new(taggedView)
 	}
-	view, etag, err := c.conditional(ctx, api.PathView, last.etag, last.view, func(data []byte) (window.View, error) {
-		return checkView(c.policy, data)
-	})
-	if err == nil {
-		c.last.Store(&taggedView{view, etag})
+	data, etag, err := c.conditional(ctx, api.PathView, last.etag)
+	switch {
+	case err != nil:
+		return nil, err
+	case data == nil:
+		return last.view, nil
 	}
-	return view, err
+	view, err := c.checkView(data)
+	if err != nil {
+		return nil, &WrongError{Path: api.PathView, Served: data, Err: err}
+	}
+	c.last.Store(&taggedView{view, etag})
+	return view, nil
 }
 
-// conditional fetches a view and its tag, or returns the one that etag stands for.
-func (c *Client) conditional(ctx context.Context, path, etag string, same window.View,
-	check func([]byte) (window.View, error),
-) (window.View, string, error) {
+// conditional fetches a view or an update, and its tag. It returns nil if that is
+// still what etag stands for.
+func (c *Client) conditional(ctx context.Context, path, etag string) (data []byte, tag string, err error) {
 	resp, err := c.open(ctx, path, etag)
 	if err != nil {
 		return nil, "", err
 	}
 	defer resp.Body.Close()
 	if resp.StatusCode == http.StatusNotModified {
-		return same, etag, nil
+		return nil, etag, nil
 	}
-	view, err := read(resp.Body, path, window.MaxViewSize(c.policy), check)
-	return view, resp.Header.Get("ETag"), err
+	data, err = read(resp.Body, path, window.MaxViewSize(c.policy), unchecked)
+	return data, resp.Header.Get("ETag"), err
 }

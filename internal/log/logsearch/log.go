@@ -13,7 +13,7 @@ import (
 	"iter"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -37,25 +37,18 @@ const (
 type Log struct {
 	policy  *policy.Policy
 	heads   *mtctls.Updater
-	sources []*source
+	sources *logclient.Sources
+	failed  sync.Map // by client: whether its last call did, so that others are asked first
 }
 
-type source struct {
-	*logclient.Client
-	failed atomic.Bool // its last call did, so others are asked first
-}
-
-// Open returns the log at the given URLs, or at the policy's operators.
+// Open returns the log at the given URLs, or at the operators in force.
 func Open(p *policy.Policy, urls []string) (*Log, error) {
 	hc := logclient.NewHTTPClient()
-	clients, err := logclient.NewAll(urls, p, hc)
+	sources, err := logclient.NewSources(urls, p, hc)
 	if err != nil {
 		return nil, err
 	}
-	l := &Log{policy: p}
-	for _, c := range clients {
-		l.sources = append(l.sources, &source{Client: c})
-	}
+	l := &Log{policy: p, sources: sources}
 	l.heads, err = mtctls.NewUpdater(p, mtctls.Options{Sources: urls, HTTP: hc})
 	return l, err
 }
@@ -69,9 +62,10 @@ func (l *Log) ask(ctx context.Context, call func(context.Context, *logclient.Cli
 		failures = nil
 		for _, s := range l.shuffled() {
 			limited, cancel := context.WithTimeout(ctx, callTimeout)
-			err := call(limited, s.Client)
+			err := call(limited, s)
 			cancel()
-			if s.failed.Store(err != nil); err == nil || ctx.Err() != nil {
+			l.failed.Store(s, err != nil)
+			if err == nil || ctx.Err() != nil {
 				return ctx.Err()
 			}
 			failures = append(failures, fmt.Errorf("%s: %w", s.URL(), err))
@@ -83,13 +77,14 @@ func (l *Log) ask(ctx context.Context, call func(context.Context, *logclient.Cli
 	return errors.Join(failures...)
 }
 
-func (l *Log) shuffled() []*source {
-	var good, bad []*source
-	for _, i := range rand.Perm(len(l.sources)) {
-		if s := l.sources[i]; s.failed.Load() {
-			bad = append(bad, s)
+func (l *Log) shuffled() []*logclient.Client {
+	var good, bad []*logclient.Client
+	all := l.sources.For(l.heads.Verifier().View())
+	for _, i := range rand.Perm(len(all)) {
+		if failed, _ := l.failed.Load(all[i]); failed == true {
+			bad = append(bad, all[i])
 		} else {
-			good = append(good, s)
+			good = append(good, all[i])
 		}
 	}
 	return append(good, bad...)

@@ -18,7 +18,7 @@ import (
 // order, with the ascending indexes of those entries.
 func (l *Log) Short(ctx context.Context, view window.View, batches []uint64, report func(batch uint64, indexes []uint64) error) error {
 	find := func(b *logclient.Batch, i int, c *bundle.Contents) (indexes []uint64, _ error) {
-		signers := view.Signers(b.Number)
+		signers := view.Signers(b.Number) & view.Newest(l.policy).At(b.Number).Members()
 		for j, data := range c.Entries {
 			if e, err := mtc.ParseEntry(data); err != nil || (policy.Set(e.Validators)&signers).Len() < l.policy.Quorum {
 				indexes = append(indexes, b.Head.Start+uint64(i*bundle.Width+j))

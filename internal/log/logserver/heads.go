@@ -101,7 +101,7 @@ func (s *Server) serveWindow(w http.ResponseWriter, r *http.Request) error {
 		if err != nil {
 			return nil, err
 		}
-		if signed.Signers() == s.store.Policy().Members() {
+		if signed.Signers() == signed.Under(s.store.Policy()).Members() {
 			return immutable(signed.Marshal()), nil
 		}
 		return mutable(signed.Marshal(), typeBinary), nil

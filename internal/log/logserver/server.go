@@ -71,6 +71,7 @@ func New(store *logstore.Store, limits Limits, log *slog.Logger) *Server {
 	s.handle(api.PathView, s.serveHead(func(now *snapshot) *document { return now.view }))
 	s.handle(api.PathCheckpoint, s.serveHead(func(now *snapshot) *document { return now.checkpoint }))
 	s.handle(api.PathUpdate, s.serveUpdate)
+	s.handle(api.PathAmendments+"/{k}", s.serveRecord)
 	s.handle(api.PathLandmarks, s.serveLandmarks)
 	s.handle(api.PathWindows+"/{n}", s.serveWindow)
 	s.handle(api.PathBatches+"/{n}/outline", s.serveOutline)

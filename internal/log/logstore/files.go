@@ -19,6 +19,7 @@ const (
 	formatFile    = "format"
 	windowsDir    = "windows"
 	batchesDir    = "batches"
+	amendmentsDir = "amendments"
 	forksDir      = "forks"
 	incomingDir   = "incoming"
 	outlineSuffix = ".outline"

@@ -16,6 +16,7 @@ import (
 	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/window"
 )
 
 // Cache budgets, in bytes. The bundles of a batch of 250,000 fit, because all
@@ -53,7 +54,7 @@ func OpenSnapshot(dir string, p *policy.Policy, log *slog.Logger) (*Store, error
 }
 
 func newStore(dir string, p *policy.Policy, config Config, log *slog.Logger) *Store {
-	return &Store{
+	s := &Store{
 		dir: dir, policy: p, config: config, log: log,
 		indexes:  newCache[*batchIndex](indexCacheSize),
 		opened:   newCache[*openedBundle](bundleCacheSize),
@@ -64,13 +65,15 @@ func newStore(dir string, p *policy.Policy, config Config, log *slog.Logger) *St
 		nodes:    make(map[nodeID]mtc.Hash),
 		changed:  make(chan struct{}),
 	}
+	s.chain.Store(window.NewChain(p))
+	return s
 }
 
 // prepare creates whatever is missing of a store. It makes none in a directory
 // that holds other things, which is most likely a mistyped path. A mirror keeps
 // its index of names there.
 func (s *Store) prepare() error {
-	folders := []string{windowsDir, batchesDir, forksDir, incomingDir}
+	folders := []string{windowsDir, batchesDir, amendmentsDir, forksDir, incomingDir}
 	path := filepath.Join(s.dir, formatFile)
 	_, err := os.Stat(path)
 	fresh := errors.Is(err, fs.ErrNotExist)
@@ -123,6 +126,9 @@ func (s *Store) load() error {
 	}
 	outlines, err := s.listBatches()
 	if err != nil {
+		return err
+	}
+	if err := s.loadChain(); err != nil {
 		return err
 	}
 	if err := s.loadWindows(numbers, outlines); err != nil {

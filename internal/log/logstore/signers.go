@@ -12,15 +12,20 @@ import (
 
 // Unsigned returns, newest first, the served live windows before head that an
 // operator has not signed. It lists only those that head is tied to by an unbroken
-// chain of hashes, so whoever has decided on head has decided on them too.
+// chain of hashes, so whoever has decided on head has decided on them too. It
+// stops where the operator had another cosigning key, or no seat.
 func (s *Store) Unsigned(operator int, head *window.Window) (numbers []uint64) {
-	hash := head.Hash()
+	hash, p := head.Hash(), s.Policy()
+	now := p.At(head.Number).Operator(operator)
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	if head.Number >= s.count() || s.records[head.Number].windowHash != hash {
+	if now == nil || head.Number >= s.count() || s.records[head.Number].windowHash != hash {
 		return nil
 	}
 	for n := head.Number; n > head.First() && s.records[n].hasWindow; n-- {
+		if then := p.At(n - 1).Operator(operator); then == nil || then != now && !then.CosignKey.Equal(now.CosignKey) {
+			break
+		}
 		if r := &s.records[n-1]; r.visible() && r.signers != 0 && !r.signers.Has(operator) {
 			numbers = append(numbers, n-1)
 		}

@@ -6,6 +6,7 @@
 //	windows/N                window N with every signature seen so far
 //	batches/N-HEAD           the outline and bundles of batch N
 //	batches/N-HEAD.outline   what is left of batch N after pruning
+//	amendments/K             the record of the policy's K-th amendment
 //	forks/N-HASH             a signed window that contradicts the others
 //	incoming/                files being written, and unfinished copies
 //
@@ -24,6 +25,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/storage/disk"
@@ -65,6 +67,9 @@ type Store struct {
 	decoders sync.Pool             // of *bundle.Decoder
 	builders sync.Pool             // of *bundle.Builder
 
+	amending sync.Mutex // held while chain grows
+	chain    atomic.Pointer[window.Chain]
+
 	// writers serializes changes to the files of one number, so that mu is
 	// never held across a sync. Take it before mu.
 	writers [64]sync.Mutex
@@ -102,9 +107,6 @@ const (
 
 // visible reports whether the window may be served.
 func (r *record) visible() bool { return r.hasWindow && r.holding != holdsNothing }
-
-// Policy returns the policy of the log.
-func (s *Store) Policy() *policy.Policy { return s.policy }
 
 // Latest returns the newest window that is served, or nil if there is none.
 func (s *Store) Latest() *window.Signed {

@@ -16,6 +16,9 @@ import (
 // or adds its signatures to those already stored. Numbers may skip. The window
 // is served at once if its batch is staged, held or empty, and otherwise when
 // the batch has been copied. After an error, calling it again is safe.
+//
+// The store takes the amendments that the window carries. If one that it names is
+// neither among them nor held, the error is ErrNotYet.
 func (s *Store) Publish(w *window.Signed) error {
 	defer s.lockWriter(w.Number)()
 	err := s.publish(w)
@@ -42,6 +45,11 @@ func (s *Store) keepFork(w *window.Signed) error {
 }
 
 func (s *Store) publish(w *window.Signed) error {
+	chain, err := s.chainFor(w)
+	if err != nil {
+		return err
+	}
+	w = w.WithChain(chain)
 	if s.record(w.Number).hasWindow {
 		held, err := s.readWindow(w.Number)
 		switch {
@@ -58,9 +66,12 @@ func (s *Store) publish(w *window.Signed) error {
 	}
 
 	s.mu.Lock()
-	err := s.learn(w.Window)
+	err = s.learn(w.Window)
 	s.mu.Unlock()
 	if err != nil {
+		return err
+	}
+	if err := s.keepChain(chain); err != nil {
 		return err
 	}
 	data := w.Marshal()
@@ -114,14 +125,18 @@ func (s *Store) readWindow(n uint64) (*window.Signed, error) {
 	if end < 0 || binary.BigEndian.Uint32(data[end:]) != checksum(0, data[:end]) {
 		return nil, fmt.Errorf("%w: wrong checksum", errCorrupt)
 	}
-	w, err := window.ParseSigned(s.policy, data[:end])
+	chain := s.Chain()
+	w, err := window.ParseSigned(chain.Policy(), data[:end])
+	if err == nil {
+		err = w.CheckKnown(chain.Policy())
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errCorrupt, err)
 	}
 	if w.Number != n {
 		return nil, fmt.Errorf("%w: holds window %d", errCorrupt, w.Number)
 	}
-	return w, nil
+	return w.WithChain(chain), nil
 }
 
 // The methods below need mu.

@@ -113,16 +113,39 @@ func NewWithPolicy(t testing.TB, template policy.Policy, sizes ...int) *Log {
 func (l *Log) Append(size int, signers policy.Set) *window.Window {
 	l.t.Helper()
 	bundles := l.Author.Next(size)
-	Must(l.t, l.Author.Publish(l.Store, l.Author.Window, bundles, signers))
+	Must(l.t, l.Stage(l.Author.Window, bundles))
+	l.Sign(l.Author.Window, signers)
 	return l.Author.Window
 }
 
 // Sign adds signatures to a window.
 func (l *Log) Sign(w *window.Window, signers policy.Set) {
 	l.t.Helper()
-	signed, err := l.Author.Sign(w, signers)
+	p, signed := l.Author.Policy, &window.Signed{Window: w}
+	for number := range (signers & w.Under(p).Members()).All() {
+		signature, err := window.Sign(p, w, number, policytest.KeysIn(w.Under(p), number).Cosign, p.Close(w.Number))
+		Must(l.t, err)
+		signed.Signatures = append(signed.Signatures, signature)
+	}
+	Must(l.t, l.PublishUnder(p, signed))
+}
+
+// Everyone stands for all the operators in force, as the signers of a window.
+const Everyone = ^policy.Set(0)
+
+// Amend publishes an empty batch whose window records an amendment.
+func (l *Log) Amend(changes ...policytest.Change) {
+	l.t.Helper()
+	l.Enact(policytest.Amendment(l.Author.Policy, changes...))
+}
+
+// Enact is Amend for an amendment that is already signed.
+func (l *Log) Enact(a *policy.Amendment) {
+	l.t.Helper()
+	next, err := l.Author.Policy.Amend(a, l.Count())
 	Must(l.t, err)
-	Must(l.t, l.Publish(signed))
+	l.Author.Policy = next
+	l.Append(0, Everyone)
 }
 
 // Fork returns a log that is the same so far, and whose next entries differ.
@@ -131,7 +154,7 @@ func (l *Log) Fork() *Log {
 	dir, author := l.t.TempDir(), *l.Author
 	Must(l.t, history.Plant(l.Dir, dir))
 	author.Seed++
-	return &Log{Copy: Open(l.t, dir, l.Policy(), logstore.Config{}), Author: &author}
+	return &Log{Copy: Open(l.t, dir, l.Policy().Founding(), logstore.Config{}), Author: &author}
 }
 
 // Serve serves h on loopback until the test ends, and returns its URL.

@@ -23,6 +23,8 @@ import (
 
 // Options are a follower's settings. Only Logger is required.
 type Options struct {
+	// Self is the number of the operator that follows, which is no source for itself.
+	Self int
 	// Grace is how long to leave something new before fetching it. An operator
 	// sets it, since it normally computes each batch and window itself.
 	Grace time.Duration
@@ -42,6 +44,7 @@ type Options struct {
 // A Follower copies into one store.
 type Follower struct {
 	store   *logstore.Store
+	roster  *logclient.Sources
 	sources *sourceSet
 	options Options
 	log     *slog.Logger
@@ -50,10 +53,10 @@ type Follower struct {
 	readers sync.Pool     // of *logclient.Reader
 }
 
-// New returns a follower of the sources at urls, or of the policy's operators
+// New returns a follower of the sources at urls, or of the operators in force
 // if there are none.
 func New(store *logstore.Store, urls []string, options Options) (*Follower, error) {
-	clients, err := logclient.NewAll(urls, store.Policy(), options.HTTP)
+	roster, err := logclient.NewSources(urls, store.Policy(), options.HTTP)
 	if err != nil {
 		return nil, err
 	}
@@ -61,10 +64,11 @@ func New(store *logstore.Store, urls []string, options Options) (*Follower, erro
 	options.ScrubInterval = cmp.Or(options.ScrubInterval, 24*store.Policy().Period)
 	f := &Follower{
 		store: store, options: options, log: options.Logger,
-		sources: newSourceSet(clients, options.Timeout, options.Logger),
+		roster: roster, sources: &sourceSet{timeout: options.Timeout, log: options.Logger},
 		turn:    make(chan struct{}, 1),
 		readers: sync.Pool{New: func() any { return new(logclient.Reader) }},
 	}
+	f.sources.replace(f.clients())
 	if options.Metrics != nil {
 		err = options.Metrics.Register(f.sources)
 	}
@@ -85,9 +89,7 @@ func Follow(ctx context.Context, store *logstore.Store, urls []string, options O
 // source or of the disk, and tries again.
 func (f *Follower) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
-	for _, s := range f.sources.all {
-		tasks.Go(func() { f.watch(ctx, s) })
-	}
+	tasks.Go(func() { f.watchAll(ctx) })
 	tasks.Go(func() { f.fillGaps(ctx) })
 	tasks.Go(func() { f.scrub(ctx) })
 	tasks.Go(func() { f.prune(ctx) })

@@ -67,19 +67,11 @@ func (s *source) cost(now time.Time) time.Duration {
 
 // A sourceSet chooses among sources by how they have behaved.
 type sourceSet struct {
-	all     []*source
 	timeout time.Duration
 	log     *slog.Logger
 
-	mu sync.Mutex
-}
-
-func newSourceSet(clients []*logclient.Client, timeout time.Duration, log *slog.Logger) *sourceSet {
-	set := &sourceSet{timeout: timeout, log: log}
-	for _, c := range clients {
-		set.all = append(set.all, &source{client: c})
-	}
-	return set
+	mu  sync.Mutex
+	all []*source
 }
 
 // ask makes the call to one source after another, best first, until it

@@ -49,7 +49,8 @@ func (s *source) status() SourceStatus {
 }
 
 // Describe implements prometheus.Collector.
-func (set *sourceSet) Describe(ch chan<- *prometheus.Desc) { prometheus.DescribeByCollect(set, ch) }
+// It describes nothing ahead, since the sources may change.
+func (set *sourceSet) Describe(chan<- *prometheus.Desc) {}
 
 // Collect implements prometheus.Collector.
 func (set *sourceSet) Collect(ch chan<- prometheus.Metric) {

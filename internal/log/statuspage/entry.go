@@ -1,6 +1,7 @@
 package statuspage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -27,7 +28,7 @@ func (l *lookUp) certificate(der []byte) *result {
 	if err != nil {
 		return badCertificate.explain()
 	}
-	verifier, view := verify.New(l.policy), l.Store.View()
+	verifier, view := verify.New(l.now.newest), l.Store.View()
 	if len(view) > 0 {
 		if err := verifier.Update(view); err != nil {
 			return failure(http.StatusInternalServerError, "This copy's own windows do not verify", err.Error())
@@ -48,7 +49,7 @@ func (l *lookUp) certificate(der []byte) *result {
 	case isUnsigned:
 		l.unusable(r, unsigned.Batch, unsigned.Validators)
 	case errors.Is(err, verify.ErrWindowTooOld) && !errors.Is(err, verify.ErrNotYetValid):
-		batch, _ := l.policy.BatchOf(cert.NotBefore)
+		batch, _ := l.now.policy.BatchOf(cert.NotBefore)
 		if !l.now.stopped() || l.now.behind() { // or else the batch cannot have been published
 			return l.cannotTell(r, fmt.Sprintf("The certificate claims batch %d, which is not here yet. That says nothing for it or against it.", batch))
 		}
@@ -80,7 +81,7 @@ func (l *lookUp) entry(index uint64) *result {
 	}
 	r := l.describe(entry, batch, draw(b, index, head, proof))
 	r.Heading, r.State = "Log entry", state{"good", "In the log, and signed by its validators"}
-	if validators := policy.Set(entry.Validators); (validators & l.Store.Signers(batch)).Len() < l.policy.Quorum {
+	if validators := policy.Set(entry.Validators); (validators & l.Store.Signers(batch)).Len() < l.now.policy.Quorum {
 		l.unusable(r, batch, validators)
 	} else if l.now.time.After(entry.NotAfter) {
 		r.State = state{"bad", "Expired"}
@@ -92,11 +93,12 @@ func (l *lookUp) entry(index uint64) *result {
 func (l *lookUp) unusable(r *result, batch uint64, validators policy.Set) {
 	signers := l.Store.Signers(batch)
 	var missing []string
-	for number := range (validators & l.policy.Members() &^ signers).All() {
-		missing = append(missing, fmt.Sprintf("%s (%s)", l.policy.Operator(number).Name, l.now.conditions[number]))
+	then := l.now.newest.At(batch)
+	for number := range (validators & then.Members() &^ signers).All() {
+		missing = append(missing, fmt.Sprintf("%s (%s)", then.Operator(number).Name, cmp.Or(l.now.conditions[number], "no longer an operator")))
 	}
 	why := fmt.Sprintf("Browsers accept it once %d of its validators have signed batch %d, and %d have. Yet to sign: %s.",
-		l.policy.Quorum, batch, (validators & signers).Len(), strings.Join(missing, ", "))
+		l.now.policy.Quorum, batch, (validators & signers).Len(), strings.Join(missing, ", "))
 	if l.now.behind() {
 		l.cannotTell(r, why+" They may have signed a batch that is not here yet.")
 		return
@@ -127,7 +129,7 @@ func (l *lookUp) describe(entry *mtc.Entry, batch uint64, proof *drawing) *resul
 		{Label: "Key SHA-256", Value: entry.KeyHash.String(), Code: true},
 	}}
 	signers := l.Store.Signers(batch)
-	for _, op := range l.policy.Operators {
+	for _, op := range l.now.newest.At(batch).Operators {
 		row := verdictRow{Operator: op, Verdict: state{"plain", "not a validator"}, Signed: state{"bad", "not signed"}}
 		if policy.Set(entry.Validators).Has(op.Number) {
 			row.Verdict = state{"good", "yes"}
@@ -144,7 +146,7 @@ func (l *lookUp) describe(entry *mtc.Entry, batch uint64, proof *drawing) *resul
 // records stands, whatever the account says.
 func (l *lookUp) addVerdicts(r *result, verdicts []api.Verdict) {
 	if r.Rows == nil {
-		for _, op := range l.policy.Operators {
+		for _, op := range l.now.policy.Operators {
 			r.Rows = append(r.Rows, verdictRow{Operator: op, Verdict: state{"plain", "no verdict"}})
 		}
 	}

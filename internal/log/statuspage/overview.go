@@ -1,6 +1,7 @@
 package statuspage
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -44,7 +45,7 @@ type signer struct {
 }
 
 func (s *server) overview(now *situation) *overview {
-	p, latest := s.policy, s.Store.Latest()
+	p, latest := now.policy, s.Store.Latest()
 	o := &overview{Close: p.Close(p.OpenBatch(now.time))}
 	o.Left = o.Close.Sub(now.time).Seconds()
 	if latest == nil {
@@ -55,7 +56,7 @@ func (s *server) overview(now *situation) *overview {
 	var rows []batchRow
 	for _, b := range slices.Backward(batches[max(len(batches)-recentBatches, 0):]) {
 		row := batchRow{summary: b, Closed: p.Close(b.Number), Signed: b.held.Len()}
-		for _, op := range p.Operators {
+		for _, op := range now.newest.At(b.Number).Operators {
 			row.Signers = append(row.Signers, signer{op, b.held.Has(op.Number)})
 		}
 		rows = append(rows, row)
@@ -73,8 +74,13 @@ func (s *server) overview(now *situation) *overview {
 
 // warnings lists what every viewer should know. health is nil at a mirror.
 func (s *server) warnings(health *api.Health) (warnings []string) {
-	if suffixes := s.policy.TestSuffixes; len(suffixes) > 0 {
+	newest := s.Store.Policy()
+	if suffixes := newest.TestSuffixes; len(suffixes) > 0 {
 		warnings = append(warnings, "A test consortium: it certifies names under ."+strings.Join(suffixes, ", .")+".")
+	}
+	if opens := newest.Opening(newest.First()); newest.Revision() > 0 && s.Now().Before(opens) {
+		warnings = append(warnings, fmt.Sprintf("Amendment %d comes into force with batch %d, at %s. The operators will then be %v.",
+			newest.Revision(), newest.First(), utc(opens), newest.Members()))
 	}
 	progress := s.Store.Progress()
 	if progress.Gaps > 0 {
@@ -109,6 +115,12 @@ type operatorRow struct {
 }
 
 func newOperatorRow(op policy.Operator, batches []summary, now *situation) operatorRow {
+	ifSeated := func(b *summary, whole int) int {
+		if now.newest.At(b.Number).Members().Has(op.Number) {
+			return whole
+		}
+		return 0
+	}
 	return operatorRow{
 		Operator: op,
 		Link:     linkOf(op.Number, now),
@@ -116,9 +128,9 @@ func newOperatorRow(op policy.Operator, batches []summary, now *situation) opera
 			if b.signers.Has(op.Number) {
 				part = 1
 			}
-			return part, min(b.signers.Len(), 1)
+			return part, ifSeated(b, min(b.signers.Len(), 1))
 		}),
-		Validated: newStrip(batches, func(b *summary) (part, whole int) { return b.validated[op.Number], b.sampled }),
+		Validated: newStrip(batches, func(b *summary) (part, whole int) { return b.validated[op.Number], ifSeated(b, b.sampled) }),
 	}
 }
 

@@ -73,13 +73,13 @@ func (l *lookUp) outcome(id request.ID, a account) *result {
 			r.Facts = append(r.Facts, fact{Label: "Outcome", Value: string(status.State) + " in batch " + strconv.FormatUint(*status.Batch, 10)})
 		}
 	}
-	r.Facts = append(r.Facts, fact{Label: "Verdicts", Value: "as reported by " + l.policy.Operator(a.operator).Name})
+	r.Facts = append(r.Facts, fact{Label: "Verdicts", Value: "as reported by " + l.now.policy.Operator(a.operator).Name})
 	l.addVerdicts(r, status.Verdicts)
 	return r
 }
 
 func (l *lookUp) nextForPending(id request.ID, status *api.Status) []string {
-	p, batch := l.policy, max(l.now.published, id.Batch())
+	p, batch := l.now.policy, max(l.now.published, id.Batch())
 	var yes, no int
 	for _, v := range status.Verdicts {
 		if v.Yes {
@@ -119,7 +119,7 @@ func (l *lookUp) nextForUnusable(status *api.Status) string {
 	if status.LastChancePassed {
 		return "It will not be entered again. Send a new request, unless one of them is about to return."
 	}
-	next := l.policy.Close(l.policy.OpenBatch(l.now.time))
+	next := l.now.policy.Close(l.now.policy.OpenBatch(l.now.time))
 	return fmt.Sprintf("Or, if another operator validates the site, it is entered again at the next close, %s. Leave the challenge responses up.", utc(next))
 }
 
@@ -171,7 +171,7 @@ func (l *lookUp) ask(ctx context.Context, id request.ID) account {
 	}
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	first, rest := slices.Collect(l.now.those(up).All()), slices.Collect((l.policy.Members() &^ l.now.those(up)).All())
+	first, rest := slices.Collect(l.now.those(up).All()), slices.Collect((l.now.policy.Members() &^ l.now.those(up)).All())
 	rand.Shuffle(len(first), func(i, j int) { first[i], first[j] = first[j], first[i] })
 	queue := append(first, rest...)
 
@@ -180,7 +180,7 @@ func (l *lookUp) ask(ctx context.Context, id request.ID) account {
 		var again <-chan time.Time
 		if len(queue) > 0 {
 			go func(number int) {
-				status, err := client.NewOperator(l.policy.Operator(number).URL, l.HTTP).Status(ctx, id, 0)
+				status, err := client.NewOperator(l.now.policy.Operator(number).URL, l.HTTP).Status(ctx, id, 0)
 				accounts <- account{number, status, err}
 			}(queue[0])
 			queue, waiting, again = queue[1:], waiting+1, time.After(askAgain)
@@ -192,7 +192,7 @@ func (l *lookUp) ask(ctx context.Context, id request.ID) account {
 			if errors.Is(a.err, api.ErrUnknown) || errors.Is(a.err, api.ErrExpired) {
 				denials++
 			}
-			if a.err == nil || denials > l.policy.Faults() {
+			if a.err == nil || denials > l.now.policy.Faults() {
 				return a
 			}
 		}

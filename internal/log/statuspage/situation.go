@@ -35,7 +35,8 @@ const (
 // A situation is what this server can tell of the consortium at one time. The
 // last batch does not tell it: that looks the same until the next is due.
 type situation struct {
-	policy *policy.Policy
+	policy *policy.Policy // in force
+	newest *policy.Policy
 	time   time.Time
 	own    *api.Health // nil at a mirror
 	forked bool
@@ -49,12 +50,12 @@ type situation struct {
 // survey asks the operators how they are. An operator that is in touch with a
 // quorum need not: one that is not has to find out whose fault that is.
 func (s *server) survey() *situation {
-	now := &situation{policy: s.policy, published: s.Store.Count(), forked: s.Store.Progress().Forks > 0}
+	now := &situation{policy: s.inForce(), newest: s.Store.Policy(), published: s.Store.Count(), forked: s.Store.Progress().Forks > 0}
 	reports := map[int]*api.Health{}
 	if s.Operator != nil {
 		now.own = new(s.Operator.Health())
 	}
-	if now.own == nil || now.own.Active().Len() < s.policy.Quorum {
+	if now.own == nil || now.own.Active().Len() < now.policy.Quorum {
 		maps.Copy(reports, s.reports.get(s.Now, reportLife, s.askHealth))
 	}
 	if now.own != nil {
@@ -76,10 +77,11 @@ func (s *server) askHealth() map[int]*api.Health {
 		calls   sync.WaitGroup
 		reports = map[int]*api.Health{}
 	)
-	for _, op := range s.policy.Operators {
+	p := s.inForce()
+	for _, op := range p.Operators {
 		calls.Go(func() {
 			h, err := client.NewOperator(op.URL, s.HTTP).Health(ctx)
-			if err == nil && h.Operator == op.Number && h.Policy == s.policy.Hash() {
+			if err == nil && h.Operator == op.Number && h.Policy == p.Hash() {
 				mu.Lock()
 				defer mu.Unlock()
 				reports[op.Number] = h
@@ -159,7 +161,10 @@ func (now *situation) title() string {
 	if now.own == nil {
 		return "Mirror"
 	}
-	return now.policy.Operator(now.own.Operator).Name
+	if self := now.newest.Latest(now.own.Operator); self != nil {
+		return self.Name
+	}
+	return fmt.Sprint("Operator ", now.own.Operator) // a newcomer, whose log does not name it yet
 }
 
 // self names this server at the start of a sentence.

@@ -73,7 +73,6 @@ type Options struct {
 
 type server struct {
 	Options
-	policy *policy.Policy
 
 	template *template.Template
 	allowed  string // the content security policy
@@ -88,7 +87,6 @@ type server struct {
 func New(o Options) http.Handler {
 	s := &server{
 		Options:  o,
-		policy:   o.Store.Policy(),
 		template: template.Must(template.New("page.html").Funcs(formats()).ParseFS(templates, "templates/*.html")),
 		allowed: fmt.Sprintf("default-src 'none'; style-src %s; script-src %s; connect-src 'self'; img-src data:; "+
 			"form-action 'self'; base-uri 'none'; frame-ancestors 'none'", hashSource(style), hashSource(script)),
@@ -100,6 +98,12 @@ func New(o Options) http.Handler {
 	mux.HandleFunc("GET "+Pattern, s.serve)
 	mux.HandleFunc("POST "+Pattern, s.serve)
 	return mux
+}
+
+// inForce returns the policy of the open batch.
+func (s *server) inForce() *policy.Policy {
+	p := s.Store.Policy()
+	return p.At(p.OpenBatch(s.Now()))
 }
 
 func hashSource(text string) string {
@@ -160,7 +164,7 @@ func (s *server) serve(w http.ResponseWriter, r *http.Request) {
 
 func (s *server) newPage(now *situation) *page {
 	return &page{
-		Policy: s.policy, Title: now.title(), Style: template.CSS(style), Script: template.JS(script),
+		Policy: now.policy, Title: now.title(), Style: template.CSS(style), Script: template.JS(script),
 		Now: now.time, Warnings: s.warnings(now.own),
 	}
 }

@@ -1,0 +1,110 @@
+package logstore
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// A window is stored only after the records of the amendments that it names, so a
+// store can prove the policy of every window that it serves.
+
+// Policy returns the newest policy of the log, which may not be in force yet.
+func (s *Store) Policy() *policy.Policy { return s.Chain().Newest(s.policy) }
+
+// Chain returns the amendments that the store holds.
+func (s *Store) Chain() *window.Chain { return s.chain.Load() }
+
+// Record returns the record of amendment k, once a window that names it is served.
+func (s *Store) Record(k int) ([]byte, error) {
+	chain := s.View().Chain(s.policy)
+	if k < 1 || k > chain.Len() {
+		return nil, notYet("amendment", uint64(k))
+	}
+	return chain.MarshalRecord(k), nil
+}
+
+// PublishUnder is Publish for an operator, whose window carries no chain. If it names
+// the next amendment as on its way, that is taken from p and recorded with it.
+func (s *Store) PublishUnder(p *policy.Policy, w *window.Signed) error {
+	chain := s.Chain()
+	if pending := p.Pending(w.Number); pending != nil && pending.Revision() == chain.Len()+1 {
+		longer, err := chain.Extend(pending.Amendment(), w)
+		if err != nil {
+			return fmt.Errorf("recording amendment %d: %w", pending.Revision(), err)
+		}
+		w = w.WithChain(longer)
+	}
+	return s.Publish(w)
+}
+
+// chainFor returns the chain that the store has once it takes w.
+func (s *Store) chainFor(w *window.Signed) (*window.Chain, error) {
+	chain, theirs := s.Chain(), w.Chain(s.policy)
+	if len(theirs.Beyond(chain)) > 0 {
+		if len(chain.Beyond(theirs)) > 0 {
+			return nil, fmt.Errorf("%w: window %d follows other amendments than those held here", ErrConflict, w.Number)
+		}
+		chain = theirs
+	}
+	p := chain.Newest(s.policy)
+	for _, held := range append(window.View{w}, s.View()...) {
+		if err := held.CheckKnown(p); errors.Is(err, window.ErrNotInForce) {
+			return nil, fmt.Errorf("%w: %w", ErrConflict, err)
+		}
+	}
+	if err := w.CheckKnown(chain.Policy()); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNotYet, err)
+	}
+	return chain, nil
+}
+
+// keepChain durably stores the records of chain that the store lacks.
+func (s *Store) keepChain(chain *window.Chain) error {
+	if chain.Len() == 0 {
+		return nil
+	}
+	s.amending.Lock()
+	defer s.amending.Unlock()
+	held := s.Chain()
+	if len(chain.Beyond(held)) > 0 && len(held.Beyond(chain)) > 0 {
+		return fmt.Errorf("%w: there are two amendments of one policy", ErrConflict)
+	}
+	for k := held.Len() + 1; k <= chain.Len(); k++ {
+		if err := s.writeFile(s.recordPath(k), chain.MarshalRecord(k)); err != nil {
+			return fmt.Errorf("storing amendment %d: %w", k, err)
+		}
+		s.chain.Store(chain.Prefix(k))
+	}
+	return nil
+}
+
+// loadChain reads the records up to the first that is missing or damaged. The windows
+// that need a later one then count as damaged, and bring it back when they are fetched.
+func (s *Store) loadChain() error {
+	for k := 1; ; k++ {
+		data, err := os.ReadFile(s.recordPath(k))
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		if err != nil && !isDamage(err) {
+			return err
+		}
+		chain, err := s.Chain().ExtendEncoded(data)
+		if err != nil {
+			s.log.Error("stored amendment is damaged", "amendment", k, "error", err)
+			s.damaged = append(s.damaged, s.recordPath(k))
+			return nil
+		}
+		s.chain.Store(chain)
+	}
+}
+
+func (s *Store) recordPath(k int) string {
+	return filepath.Join(s.dir, amendmentsDir, fmt.Sprintf("%03d", k))
+}
