@@ -32,7 +32,7 @@ func (o *Operator) Refusal(requests int) error {
 }
 
 // Admit implements frontdoor.Issuer. As the backlog grows it turns away first what
-// has been failing, and then all but the accounts whose last request passed.
+// has been failing, and then all but the accounts that have been passing.
 func (o *Operator) Admit(from source.Source, account []byte, names []string) error {
 	s, err := o.ready()
 	if err != nil {
@@ -47,12 +47,17 @@ func (o *Operator) Admit(from source.Source, account []byte, names []string) err
 	case grade == triage.Failing:
 		err = &api.RetryError{Reason: "the operators are busy, and recent requests of this account, name or address have failed", After: 2 * pause}
 	case grade == triage.Unknown && pressure > node.Pressed:
-		err = &api.RetryError{Reason: "the operators are busy, and take only accounts whose last request passed", After: pause}
+		err = &api.RetryError{Reason: "the operators are busy, and take only accounts whose recent requests passed", After: pause}
 	default:
 		return nil
 	}
 	o.counters.submitted(1, nil)
 	return err
+}
+
+// hostRoom returns how many periods' work may wait for a host, ahead of a request.
+func hostRoom(grade triage.Grade) float64 {
+	return [...]float64{triage.Failing: 0.15, triage.Unknown: 0.25, triage.Passing: 0.35}[grade]
 }
 
 // Claim implements frontdoor.Issuer.
@@ -68,9 +73,10 @@ func (o *Operator) Claim(ctx context.Context, from source.Source, requests []*re
 			continue
 		}
 		claims.Go(func() error {
-			if wait := o.validator.Claim(ctx, r.Names, r.Method != request.DNS01, s.view.Load().Doors); wait > 0 {
+			room := hostRoom(o.record.Grade(o.policy.OpenBatch(o.parts.now()), from, r.Account, r.Names)) * float64(o.policy.Period)
+			if wait := o.validator.Claim(ctx, r.Names, r.Method != request.DNS01, s.view.Load().Doors, time.Duration(room)); wait > 0 {
 				reason := "the site's host or name servers have more checks waiting than they will take in time"
-				errs[i] = &api.RetryError{Reason: reason, After: min(wait, o.policy.Period/4)}
+				errs[i] = &api.RetryError{Reason: reason, After: min(wait, o.policy.Period/16)}
 				o.counters.submitted(1, nil)
 			}
 			return nil

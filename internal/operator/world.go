@@ -111,11 +111,15 @@ func (w world) perform(task node.Task) error {
 }
 
 func (w world) Validate(c *node.Check) {
+	objected := false
 	job := validate.Job{
 		ID: c.ID, Request: c.Request, Batch: c.Batch, Reserve: c.Reserve, Promising: c.Promising, CAAOnly: c.CAAOnly,
 		Need: func() validate.Need { return validate.Need(c.Need()) },
 		Done: func(v request.Verdict) {
-			w.record.Note(c.Batch, c.ID, c.Request.Account, c.Request.Names, v)
+			if v.Yes() || !objected {
+				w.record.Note(c.Batch, c.ID, c.Request.Account, c.Request.Names, v)
+			}
+			objected = true
 			w.queueVerdict(c, v)
 		},
 	}

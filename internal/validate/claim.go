@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// claimRoom is how much work may wait for one host or domain, in periods.
-	claimRoom = 0.3
 	// claimLookup bounds what a claim can add to the time for a receipt.
 	claimLookup = time.Second
 	// maxClaimed is how many of a request's domains are looked up.
@@ -23,11 +21,10 @@ const (
 func (v *Validator) Crowded() bool { return v.prompt.lookups.Crowded() || v.prompt.visits.Crowded() }
 
 // Claim asks whether the hosts and name servers of a request's names will get to
-// them in time, before anything is promised. It returns zero if so, and otherwise
+// them within some time, before anything is promised. It returns zero if so, and otherwise
 // how long to wait. No front door knows yet what the others have let in, so it
 // takes each of its own names to stand for one at each of so many doors.
-func (v *Validator) Claim(ctx context.Context, names []string, visited bool, doors int) (wait time.Duration) {
-	within := time.Duration(claimRoom * float64(v.policy.Period))
+func (v *Validator) Claim(ctx context.Context, names []string, visited bool, doors int, within time.Duration) (wait time.Duration) {
 	weights, firsts := make(map[uint64]int, 1), make([]string, 0, 1)
 	for _, name := range names {
 		domain := v.domainKey(name)

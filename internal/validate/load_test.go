@@ -93,8 +93,8 @@ func TestOnlyAThrottlingHostsNamesAreTurnedAway(t *testing.T) {
 		jobs = append(jobs, w.submit(v, r, urgent))
 	}
 	w.zone("elsewhere.test. A 192.0.2.2")
-	w.await("a claim is refused", func() bool { return v.Claim(t.Context(), []string{"tenant0.test"}, true, 7) > 0 })
-	if v.Claim(t.Context(), []string{"elsewhere.test"}, true, 7) > 0 || v.Claim(t.Context(), []string{"tenant0.test"}, false, 7) > 0 {
+	w.await("a claim is refused", func() bool { return v.Claim(t.Context(), []string{"tenant0.test"}, true, 7, time.Second/3) > 0 })
+	if v.Claim(t.Context(), []string{"elsewhere.test"}, true, 7, time.Second/3) > 0 || v.Claim(t.Context(), []string{"tenant0.test"}, false, 7, time.Second/3) > 0 {
 		t.Error("a name that will not be visited at that host was turned away")
 	}
 	limit.SetLimit(rate.Inf)

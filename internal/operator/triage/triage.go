@@ -22,7 +22,7 @@ type Grade int
 const (
 	Failing Grade = iota // its account, one of its names or its source has been failing
 	Unknown
-	Passing // its account's last request passed
+	Passing // one of its account's last three requests passed
 )
 
 const (
@@ -35,8 +35,8 @@ const (
 // A Record is safe for concurrent use.
 type Record struct {
 	seed   maphash.Seed
-	passed set // accounts
-	failed set // accounts and names, each with its span
+	passed table // accounts, with the failures that each may still have
+	failed table // accounts and names, each with its span
 
 	// senders has the sources of some requests that await a verdict: the high 48
 	// bits of the ID's hash, and then the source's place in sources.
@@ -48,7 +48,7 @@ type Record struct {
 
 // New returns an empty record. It has room for 8 million accounts that pass.
 func New() *Record {
-	return &Record{seed: maphash.MakeSeed(), passed: make(set, 1<<21), failed: make(set, 1<<18)}
+	return &Record{seed: maphash.MakeSeed(), passed: make(table, 1<<21), failed: make(table, 1<<18)}
 }
 
 // Grade grades a request that comes while a batch is open. An account that passes
@@ -75,7 +75,7 @@ func (t *Record) Sent(id request.ID, from source.Source) {
 	t.senders[uint16(h)].Store(h>>16<<16 | uint64(t.place(from)))
 }
 
-// Note takes this operator's verdict on a request.
+// Note takes this operator's first verdict on a request, and a later yes.
 func (t *Record) Note(open uint64, id request.ID, account []byte, names []string, v request.Verdict) {
 	if v.Problem == request.ServerInternal {
 		return
@@ -83,18 +83,18 @@ func (t *Record) Note(open uint64, id request.ID, account []byte, names []string
 	t.noteSource(open, id, v)
 	who := maphash.Bytes(t.seed, account)
 	if v.Yes() {
-		t.passed.add(who)
-		t.failed.remove(t.dated(who, open))
-		t.failed.remove(t.dated(who, open-span))
+		t.passed.add(who, maxCount)
+		t.failed.add(t.dated(who, open), -maxCount)
+		t.failed.add(t.dated(who, open-span), -maxCount)
 		return
 	}
-	// A large provider always has a few sites that fail, so one failure only ends its favour.
-	if !t.passed.remove(who) {
-		t.failed.add(t.dated(who, open))
+	// A large provider always has a few sites that fail, and they are slow to show it.
+	if t.passed.add(who, -1) == 0 {
+		t.failed.add(t.dated(who, open), 1)
 	}
 	// Anyone can get a wrong answer from another's name, but not make it stop answering.
 	if (v.Problem == request.Connection || v.Problem == request.DNS) && !v.Final && int(v.Name) < len(names) {
-		t.failed.add(t.dated(maphash.String(t.seed, names[v.Name]), open))
+		t.failed.add(t.dated(maphash.String(t.seed, names[v.Name]), open), 1)
 	}
 }
 

@@ -37,7 +37,8 @@ func TestAccounts(t *testing.T) {
 		problem request.Problem
 		want    Grade
 	}{
-		{request.ServerInternal, Unknown}, {request.CAA, Failing}, {0, Passing}, {request.CAA, Unknown}, {request.CAA, Failing},
+		{request.ServerInternal, Unknown}, {request.CAA, Failing}, {0, Passing},
+		{request.CAA, Passing}, {request.CAA, Passing}, {request.CAA, Unknown}, {request.CAA, Failing},
 	} {
 		h.request("192.0.2.1", "alice", "a.test", step.problem, true)
 		h.expect(open, "192.0.2.2", "alice", "b.test", step.want)
