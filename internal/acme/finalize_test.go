@@ -32,7 +32,7 @@ func TestRacingFinalizeCallsMakeOneRequest(t *testing.T) {
 		)
 		for range 8 {
 			calls.Go(func() {
-				if err := a.Finalize(w.ctx, new(*o), newKey()); err == nil {
+				if err := a.Finalize(w.ctx, copyOf(o), newKey()); err == nil {
 					won.Add(1)
 				} else {
 					w.refused(err, 403, typeOrderNotReady, "another key")

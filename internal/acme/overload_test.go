@@ -17,7 +17,7 @@ func TestNoNewOrdersWhileFinalizeIsRefused(t *testing.T) {
 		w.refusals = 5 * maxRetrying
 		var calls sync.WaitGroup
 		for range maxRetrying {
-			calls.Go(func() { _ = a.Finalize(w.ctx, new(*o), key) })
+			calls.Go(func() { _ = a.Finalize(w.ctx, copyOf(o), key) })
 		}
 		time.Sleep(time.Second)
 		w.refused(errorOf(a.NewOrder(w.ctx, "b.test")), 503, typeServerInternal, "no more requests")

@@ -13,6 +13,7 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -383,6 +384,11 @@ func (w *world) refused(err error, status int, kind string, words ...string) acm
 		}
 	}
 	return *p
+}
+
+// copyOf returns enough of an order for another goroutine to finalize it.
+func copyOf(o *acmeclient.Order) *acmeclient.Order {
+	return &acmeclient.Order{Finalize: o.Finalize, Identifiers: slices.Clone(o.Identifiers)}
 }
 
 func errorOf[T any](_ T, err error) error { return err }

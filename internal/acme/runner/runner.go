@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -103,20 +104,28 @@ const (
 	forAccounts
 )
 
-// Receive takes a packet from another operator.
+// turn is how many messages a peer hands over before it queues for the machine again.
+const turn = 64
+
+// Receive takes a packet from another operator. With one call at a time for each, a
+// liar gets one core and its turns.
 func (r *Runner) Receive(from int, packet []byte) {
 	var err error
 	switch {
-	case len(packet) > 0 && packet[0] == forOrders:
+	case len(packet) > 0 && packet[0] == forOrders && len(packet) <= 2*fullPacket:
 		var messages []order.Message
 		messages, err = order.Parse(packet[1:])
-		r.Orders.receive(from, messages)
+		for part := range slices.Chunk(messages, turn) {
+			r.Orders.receive(from, part)
+		}
 	case len(packet) > 0 && packet[0] == forAccounts:
 		var messages []account.Message
 		messages, err = account.Parse(packet[1:])
-		r.Accounts.receive(from, messages)
+		for part := range slices.Chunk(messages, turn) {
+			r.Accounts.receive(from, part)
+		}
 	default:
-		err = errors.New("a packet of no known kind")
+		err = errors.New("a packet of no known kind, or too long")
 	}
 	if err != nil {
 		r.Orders.complaints.Do(func() { r.Orders.Logger.Warn("dropped a peer's ACME packet", "peer", from, "error", err) })

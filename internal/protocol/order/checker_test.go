@@ -156,3 +156,15 @@ func TestProofCoversTheWholeRequest(t *testing.T) {
 		t.Error("the proof passes at another CA")
 	}
 }
+
+func TestFloodOfQuestionsGetsFewAnswers(t *testing.T) {
+	m := newCast().operators[1].machine
+	for range 10_000 {
+		m.Receive(2, order.Seek{})
+		m.Receive(2, order.Ping{})
+	}
+	m.Receive(3, order.Ping{})
+	if sent := m.Ready().Send; len(sent) > 500 || sent[len(sent)-1].To != 3 {
+		t.Errorf("%d answers, the last to %d", len(sent), sent[len(sent)-1].To)
+	}
+}

@@ -90,10 +90,11 @@ type Machine struct {
 	// changed has the orders in out.Orders, and writing those of the last Ready.
 	changed, writing map[mtc.Hash]*Order
 
-	door    door
-	pace    pace
-	checker checker
-	seeks   []*seek
+	door      door
+	pace      pace
+	checker   checker
+	seeks     []*seek
+	questions [policy.MaxOperator + 1]int // by peer, since the last Ready
 }
 
 // New returns a machine that has just started. unfinished are the stored orders
@@ -136,18 +137,30 @@ func (m *Machine) Receive(from int, message Message) {
 	case Answer:
 		m.hear(from, message)
 	case Ping:
-		m.send(from, Pong{})
+		if m.mayAsk(from) {
+			m.send(from, Pong{})
+		}
 	case Pong:
 		m.pong(from)
 	case Seek:
-		m.answerSeek(from, message.Order)
+		if m.mayAsk(from) {
+			m.answerSeek(from, message.Order)
+		}
 	case Found:
 		m.weigh(from, message)
 	}
 }
 
+// mayAsk bounds a peer's pings and seeks for each Ready, since an answer can be far larger.
+func (m *Machine) mayAsk(from int) bool {
+	const most = 256
+	m.questions[from]++
+	return m.questions[from] <= most
+}
+
 // Ready returns what the events since the last call have led to.
 func (m *Machine) Ready() Ready {
+	clear(m.questions[:])
 	out := m.out
 	out.Wait = m.Policy.Period
 	if len(m.door.inquiries)+len(m.pace.audits)+len(m.checker.putOff)+len(m.seeks) > 0 {

@@ -157,3 +157,18 @@ func FuzzPacket(f *testing.F) {
 		}
 	})
 }
+
+func TestFloodOfOffersCostsLittle(t *testing.T) {
+	o, k := newOperator(), ordertest.NewKey(1)
+	forged := recordOf(k, ordertest.NewKey(2).Deactivate(k.Thumbprint))
+	for range 10_000 {
+		o.Receive(2, account.Offer{Record: forged})
+		o.Receive(3, account.Offer{Record: recordOf(k)})
+	}
+	if answers := len(o.step().Send); answers > 2000 {
+		t.Errorf("%d answers in one step", answers)
+	}
+	if ended := recordOf(k, k.Deactivate(k.Thumbprint)); o.offer(2, ended) || !o.offer(3, ended) {
+		t.Error("the forger's statements are still read, or another peer's are not")
+	}
+}

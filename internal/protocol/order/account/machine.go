@@ -15,6 +15,8 @@ const (
 	repeatEvery = 250 * time.Millisecond
 	// confirmWithin outlasts a restart of the peers, and not the patience of a client.
 	confirmWithin = 10 * time.Second
+	// maxOffers is how many of one peer's a Ready answers. An answer can be far larger.
+	maxOffers = 1024
 )
 
 // Storage is the durable state: all that earlier [Ready] values held.
@@ -85,6 +87,7 @@ type Machine struct {
 	// spent is what each peer has made this operator store since budgetFrom.
 	spent      map[int]uint64
 	budgetFrom time.Duration
+	offers     [policy.MaxOperator + 1]int // by peer, since the last Ready
 }
 
 // A round is the wait for a quorum to have one record.
@@ -201,7 +204,8 @@ func (m *Machine) offer(r *round) {
 func (m *Machine) Receive(from int, message Message) {
 	switch message := message.(type) {
 	case Offer:
-		if m.merge(from, message.Record) != nil {
+		m.offers[from]++
+		if m.offers[from] > maxOffers || m.merge(from, message.Record) != nil {
 			return
 		}
 		if r, err := m.record(message.Record.ID); err == nil {
@@ -232,6 +236,7 @@ func (m *Machine) Tick(uptime time.Duration) {
 // Ready returns what the events since the last call have led to.
 func (m *Machine) Ready() Ready {
 	m.rounds = slices.DeleteFunc(m.rounds, m.review)
+	clear(m.offers[:])
 	m.answerPulls()
 	m.pullIfDue()
 

@@ -15,6 +15,8 @@ const (
 	// least leastBudget.
 	budgetUnit  = 256
 	leastBudget = 100_000
+	// maxForgeries statements that do not verify use that up. An honest peer sends none.
+	maxForgeries = 64
 	// maxRevisionStep keeps a liar from using up an account's revisions.
 	maxRevisionStep = 1 << 20
 )
@@ -46,7 +48,7 @@ func (m *Machine) merge(from int, theirs Record) error {
 		r.Closers = r.Closers.With(from)
 		r.Closed = r.Closers.Len() > m.Policy.Faults()
 	}
-	successors, err := m.mergeEnds(&r, theirs.Ends)
+	successors, err := m.mergeEnds(from, &r, theirs.Ends)
 	if err != nil {
 		return err
 	}
@@ -54,7 +56,7 @@ func (m *Machine) merge(from int, theirs Record) error {
 	if r.Write(&after); bytes.Equal(before, after) {
 		return nil
 	}
-	if from != m.Self && m.spent[from] > budgetUnit*max(m.Policy.Capacity, leastBudget) {
+	if m.isOverBudget(from) {
 		return errOverBudget
 	}
 	m.spent[from] += uint64(max(len(after), budgetUnit))
@@ -64,6 +66,10 @@ func (m *Machine) merge(from int, theirs Record) error {
 	m.changed[r.ID] = r
 	return nil
 }
+
+func (m *Machine) budget() uint64 { return budgetUnit * max(m.Policy.Capacity, leastBudget) }
+
+func (m *Machine) isOverBudget(from int) bool { return from != m.Self && m.spent[from] > m.budget() }
 
 // hasNewerContacts breaks a tie between two changes the same way everywhere.
 // Registering again changes nothing.
@@ -76,13 +82,17 @@ func hasNewerContacts(theirs, ours Record) bool {
 
 // mergeEnds adds the statements that say something new. It returns the records of
 // the keys that they hand the account to.
-func (m *Machine) mergeEnds(r *Record, ends []End) (successors []Record, _ error) {
+func (m *Machine) mergeEnds(from int, r *Record, ends []End) (successors []Record, _ error) {
 	for _, claimed := range ends {
 		if len(r.Ends) == 2 || r.hasEnd(claimed.Next) {
 			continue
 		}
+		if m.isOverBudget(from) {
+			return nil, errOverBudget
+		}
 		e, account, err := ReadEnd(r.Key, claimed.Signed)
 		if err != nil || !bytes.Equal(e.Next, claimed.Next) {
+			m.spent[from] += m.budget() / maxForgeries
 			return nil, errUnproved
 		}
 		r.Ends = append(slices.Clip(r.Ends), e)
