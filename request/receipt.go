@@ -30,14 +30,19 @@ type Hold struct {
 	Signature []byte     // Ed25519, by the operator's peer key, on Message
 }
 
-// Message returns the bytes that the operator signs.
+// Message returns the bytes that the operator signs. They name the policy in force
+// for the batch, so holds made under two policies never add up to a receipt.
 func (h *Hold) Message(p *policy.Policy) []byte {
+	if p = p.At(h.Batch); p.Revision() > 0 {
+		inForce := p.RevisionHash()
+		return p.Message("amended lane", h.appendUnsigned(inForce[:]))
+	}
 	return p.Message("lane", h.appendUnsigned(nil))
 }
 
 // Verify checks the hold's signature.
 func (h *Hold) Verify(p *policy.Policy) error {
-	op := p.Operator(h.Operator)
+	op := p.At(h.Batch).Operator(h.Operator)
 	if op == nil {
 		return fmt.Errorf("hold is from operator %d, which the policy does not list", h.Operator)
 	}
@@ -120,8 +125,8 @@ func (r *Receipt) Verify(p *policy.Policy, id ID) error {
 }
 
 func (r *Receipt) verify(p *policy.Policy, id ID, verifyHold func(*Hold) error) error {
-	if t := id.Batch(); r.Batch < t || r.Batch >= t+p.Lifetime {
-		return fmt.Errorf("receipt is for batch %d, not one from %d to %d", r.Batch, t, t+p.Lifetime-1)
+	if t := id.Batch(); !id.CountsIn(p, r.Batch) {
+		return fmt.Errorf("receipt is for batch %d, not one from %d to %d", r.Batch, t, t+p.At(t).Lifetime-1)
 	}
 	if r.Index < 0 || r.Index >= r.Count || r.Count != int(uint32(r.Count)) {
 		return fmt.Errorf("receipt places the request at %d of %d", r.Index, r.Count)
@@ -182,7 +187,7 @@ func (v *ReceiptVerifier) verifyHold(h *Hold) error {
 	good := v.good[key]
 	v.mu.Unlock()
 	// The encoding has only the low byte of the operator's number.
-	if good && v.policy.Operator(h.Operator) != nil {
+	if good && v.policy.At(h.Batch).Operator(h.Operator) != nil {
 		return nil
 	}
 	if err := h.Verify(v.policy); err != nil {

@@ -130,7 +130,14 @@ func (r *Request) Check() error {
 // Expired reports whether it is too late to submit r while batch open is open.
 // A receipt promises two batches, and both must be within r's lifetime.
 func (r *Request) Expired(p *policy.Policy, open uint64) bool {
-	return open >= r.Batch+p.Lifetime-1
+	return open >= r.Batch+p.At(r.Batch).Lifetime-1
+}
+
+// CountsIn reports whether the request may have its first chance in batch n. It
+// keeps the lifetime of its own batch, whatever amendments follow.
+func (id ID) CountsIn(p *policy.Policy, n uint64) bool {
+	t := id.Batch()
+	return t <= n && n < t+p.At(t).Lifetime
 }
 
 // OrderID hashes all of r but its subject key and proof, which an ACME client

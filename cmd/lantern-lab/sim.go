@@ -33,10 +33,15 @@ promise. With the same build, a seed replays exactly.`,
 	limit := cmd.Flags().Int("max-failures", 1, "stop after `N` failing seeds")
 	trace := cmd.Flags().Bool("trace", false, "print every event of one seed")
 	acme := cmd.Flags().Bool("acme", false, "simulate ACME orders and accounts, and not the close of batches")
+	amend := cmd.Flags().Bool("amend", false, "let the consortium amend its policy during each run")
+	cmd.MarkFlagsMutuallyExclusive("acme", "amend")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		run := sim.Run
 		if *acme {
 			run = orders.Run
+		}
+		if *amend {
+			run = sim.RunAmendments
 		}
 		first, last, err := parseSeeds(*seeds)
 		switch {

@@ -26,7 +26,7 @@ Operators keep such files in the evidence folder of their data directory.`,
 			}
 			for _, path := range paths {
 				finding, err := userfile.Load(path, func(proof []byte) (evidence.Finding, error) {
-					return evidence.Check(p, message.NewVerifier(p), proof)
+					return evidence.Check(p, message.NewVerifier(), proof)
 				})
 				if err != nil {
 					return err

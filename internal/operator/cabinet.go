@@ -67,7 +67,7 @@ func openCabinet(d disk.Disk, dir string, p *policy.Policy, log *slog.Logger) (*
 }
 
 func (c *cabinet) add(proof []byte) (f evidence.Finding, added bool, err error) {
-	if f, err = evidence.Check(c.policy, message.NewVerifier(c.policy), proof); err != nil {
+	if f, err = evidence.Check(c.policy, message.NewVerifier(), proof); err != nil {
 		return f, false, err
 	}
 	c.mu.Lock()

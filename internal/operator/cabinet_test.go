@@ -25,7 +25,7 @@ func twoProposals() (open func(string, disk.Disk) (*cabinet, error), proof []byt
 	p, keys := policytest.New(policy.Policy{}, 7)
 	propose := func(cut byte) []byte {
 		c := &agree.Proposal{Operator: 1, ValidRound: -1, Cut: mtc.Hash{cut}}
-		c.Signature, _ = message.NewKeyring(p, 1, keys[0]).Sign(c.Message(p))
+		c.Signature, _ = message.NewKeyring(1, keys[0]).Sign(p, c.Message(p))
 		return message.Join(message.Proposal, c.Marshal())
 	}
 	return func(dir string, d disk.Disk) (*cabinet, error) {

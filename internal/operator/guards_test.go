@@ -20,7 +20,7 @@ func TestOnlyWellSignedMessagesReachTheNode(t *testing.T) {
 	p, keys := policytest.New(policy.Policy{}, 4)
 	var logged bytes.Buffer
 	o := &Operator{policy: p, log: slog.New(slog.NewTextHandler(&logged, nil))}
-	o.parts.keys = message.NewKeyring(p, 1, keys[0])
+	o.parts.keys = message.NewKeyring(1, keys[0])
 	s := &session{Operator: o, ctx: t.Context(), urgent: make(chan func(), 2)}
 	o.session.Store(s)
 	for signer, want := range []int{0, 1} { // Operator 2's report, signed by 1 and then by 2.

@@ -42,11 +42,11 @@ func (o *Operator) signMissedNow(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		signature, err := o.parts.keys.Cosign(w.Window, time.Time{})
+		signature, err := o.parts.keys.Cosign(view.Policy, w.Window, time.Time{})
 		if err != nil {
 			return err
 		}
-		if !o.parts.keys.Cosigned(w.Window, signature) {
+		if !o.parts.keys.Cosigned(view.Policy, w.Window, signature) {
 			return fmt.Errorf("the key made a bad signature on window %d", n)
 		}
 		if err := o.parts.log.Publish(w.Merge(signature)); err != nil {

@@ -127,7 +127,7 @@ func Open(c *config.Config, log *slog.Logger, wrap Parts) (_ *Operator, err erro
 	if err = o.openACME(wrap, id.Keys.Secret("ACME seals")); err != nil {
 		return nil, err
 	}
-	o.parts = o.assemble(wrap, message.NewKeyring(p, id.Number, id.Keys))
+	o.parts = o.assemble(wrap, message.NewKeyring(id.Number, id.Keys))
 	return o, nil
 }
 

@@ -67,8 +67,8 @@ func (w world) SendStored(to int, name mtc.Hash) {
 	})
 }
 
-func (w world) Cosign(of *window.Window, at time.Time) (window.Signature, error) {
-	return w.parts.keys.Cosign(of, at)
+func (w world) Cosign(p *policy.Policy, of *window.Window, at time.Time) (window.Signature, error) {
+	return w.parts.keys.Cosign(p, of, at)
 }
 
 func (w world) Prove(requests []*request.Request, ids []request.ID) { prove(w.policy, requests, ids) }
@@ -107,7 +107,7 @@ func (w world) perform(task node.Task) error {
 		}
 		defer w.cores.Release(1)
 	}
-	return driver.Perform(w.policy, task, w)
+	return driver.Perform(task, w)
 }
 
 func (w world) Validate(c *node.Check) {

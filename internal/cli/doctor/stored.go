@@ -70,7 +70,7 @@ func (e *exam) checkEvidence(dir string) (failures error) {
 	for _, path := range paths {
 		proof, err := os.ReadFile(path)
 		if err == nil {
-			_, err = evidence.Check(e.Policy, message.NewVerifier(e.Policy), proof)
+			_, err = evidence.Check(e.Policy, message.NewVerifier(), proof)
 		}
 		if err != nil {
 			failures = errors.Join(failures, fmt.Errorf("%s: %w", filepath.Base(path), err))

@@ -178,7 +178,7 @@ const maxProofs = 64
 func (o *Operator) examine(ctx context.Context, p *policy.Policy, c *client.Operator) {
 	proofs, _ := c.Evidence(ctx)
 	for _, proof := range proofs[:min(len(proofs), maxProofs)] {
-		if finding, err := evidence.Check(p, message.NewVerifier(p), proof); err == nil {
+		if finding, err := evidence.Check(p, message.NewVerifier(), proof); err == nil {
 			o.Proves = append(o.Proves, finding)
 		}
 	}

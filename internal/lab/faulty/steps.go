@@ -10,6 +10,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/agree"
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -101,10 +102,10 @@ type steppingKeys struct {
 	*faults
 }
 
-func (k steppingKeys) Cosign(w *window.Window, now time.Time) (window.Signature, error) {
+func (k steppingKeys) Cosign(p *policy.Policy, w *window.Window, now time.Time) (window.Signature, error) {
 	k.mu.Lock()
 	k.notify(Notice{Decided: &Decision{w.Number, w.Hash()}})
 	k.mu.Unlock()
 	k.take(scenario.Decided, w.Number)
-	return k.Keyring.Cosign(w, now)
+	return k.Keyring.Cosign(p, w, now)
 }

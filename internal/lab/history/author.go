@@ -44,7 +44,7 @@ func (a *Author) Next(entries int) []bundle.Bundle {
 	outline := bundle.OutlineOf(bundles)
 	edge, head := a.Format.AppendBatch(edge, outline.Full, outline.Last)
 	list := tally.Empty(a.Policy, number, previous, edge)
-	kept := a.Lists[max(len(a.Lists)+1-tally.HistoryLength(a.Policy), 0):]
+	kept := a.Lists[max(len(a.Lists)+1-tally.HistoryLength(a.Policy, list.Batch), 0):]
 	a.Lists = append(kept[:len(kept):len(kept)], list)
 	a.Window = a.Format.Next(a.Policy, a.Window, head, edge, mtc.Hash{}, list.Name)
 	return bundles

@@ -71,6 +71,9 @@ func New(p *policy.Policy, self int, keys message.Keyring, script []scenario.Lia
 	return &Liar{policy: p, self: self, keys: keys, script: script, batches: map[uint64]*batch{}, told: map[scenario.Lie]int{}}
 }
 
+// Follow has the liar go on under an amended policy. It must not overlap another call.
+func (l *Liar) Follow(p *policy.Policy) { l.policy = p }
+
 // tells reports whether the script has any of the lies for batch n.
 func (l *Liar) tells(n uint64, lies ...scenario.Lie) bool {
 	return slices.ContainsFunc(l.script, func(s scenario.Liar) bool {
@@ -180,7 +183,7 @@ func (l *Liar) filter(now time.Time, to int, m *message.Message) {
 func (l *Liar) send(to int, raw []byte) { l.out = append(l.out, Packet{To: to, Raw: raw}) }
 
 func (l *Liar) broadcast(raw []byte) {
-	for peer := range l.policy.Members().All() {
+	for peer := range l.policy.Everyone().All() {
 		if peer != l.self {
 			l.send(peer, raw)
 		}
@@ -246,7 +249,7 @@ func (l *Liar) serveInventions(to int, wanted message.Fetching) {
 
 // rank returns a peer's place among the peers, in an order that turns with each batch.
 func (l *Liar) rank(peer int, n uint64) int {
-	peers := slices.DeleteFunc(slices.Collect(l.policy.Members().All()), func(o int) bool { return o == l.self })
+	peers := slices.DeleteFunc(slices.Collect(l.policy.Everyone().All()), func(o int) bool { return o == l.self })
 	return (slices.Index(peers, peer) + int(n%uint64(len(peers)))) % len(peers)
 }
 
@@ -255,6 +258,6 @@ func (l *Liar) fooled(peer int, n uint64) bool { return l.rank(peer, n)%2 == 1 }
 
 // sign signs with the peer key. A key in memory cannot fail.
 func (l *Liar) sign(m []byte) []byte {
-	signature, _ := l.keys.Sign(m)
+	signature, _ := l.keys.Sign(l.policy, m)
 	return signature
 }

@@ -36,7 +36,7 @@ func play(t *testing.T, lies ...scenario.Lie) *stage {
 	p, secrets := policytest.New(policy.Policy{}, 7)
 	s := &stage{T: t, policy: p, keys: map[int]message.Keyring{}}
 	for i, k := range secrets {
-		s.keys[i+1] = message.NewKeyring(p, i+1, k)
+		s.keys[i+1] = message.NewKeyring(i+1, k)
 	}
 	s.liar = New(p, self, s.keys[self], []scenario.Liar{{Operator: self, Lies: lies}})
 
@@ -55,7 +55,7 @@ func play(t *testing.T, lies ...scenario.Lie) *stage {
 	var cut lane.Cut
 	for operator := 1; operator <= p.Quorum; operator++ {
 		report := &lane.Report{Operator: operator, Tips: []mtc.Hash{record.Name}}
-		report.Signature, _ = s.keys[operator].Sign(report.Message(p))
+		report.Signature, _ = s.keys[operator].Sign(p, report.Message(p))
 		cut = append(cut, report)
 	}
 	proposal := &agree.Proposal{Operator: self, ValidRound: -1, Cut: cut.Name(p)}
@@ -149,7 +149,7 @@ func TestEquivocatorVotesAsEachPeerDoes(t *testing.T) {
 	s := play(t, scenario.Equivocate)
 	for peer := 2; peer <= 3; peer++ {
 		v := &agree.Vote{Operator: peer, Value: agree.Value{Cut: mtc.Hash{byte(peer)}}}
-		v.Signature, _ = s.keys[peer].Sign(v.Message(s.policy))
+		v.Signature, _ = s.keys[peer].Sign(s.policy, v.Message(s.policy))
 		s.sent = append(s.sent, s.liar.Incoming(s.policy.Start, peer, message.Join(message.Votes, agree.Votes{v}.Marshal()))...)
 		if got := s.heard(peer, message.Votes); len(got) != 1 || got[0].Body.(agree.Votes)[0].Value != v.Value {
 			t.Errorf("operator %d did not hear just its own vote back", peer)
@@ -242,9 +242,9 @@ func TestVerdictsAndSignatures(t *testing.T) {
 		s := play(t, lie)
 		edge, head := mtc.Edge{}.AppendBatch(nil, nil)
 		w := window.Next(s.policy, nil, head, edge, mtc.Hash{}, mtc.Hash{})
-		signature, err := s.liar.Keyring().Cosign(w, s.policy.Start)
+		signature, err := s.liar.Keyring().Cosign(s.policy, w, s.policy.Start)
 		v, lying, silent := s.liar.Verdict(s.request)
-		if got := (conduct{lying && !silent && v.Yes(), v.Final, silent, s.keys[2].Cosigned(w, signature)}); got != want || err != nil {
+		if got := (conduct{lying && !silent && v.Yes(), v.Final, silent, s.keys[2].Cosigned(s.policy, w, signature)}); got != want || err != nil {
 			t.Errorf("%s: %+v, %v; want %+v", lie, got, err, want)
 		}
 	}
@@ -264,7 +264,7 @@ func TestFalseReceiptsFailOnlyInTheirHolds(t *testing.T) {
 		for i := range receipt.Holds {
 			hold := &receipt.Holds[i]
 			hold.Operator = i + 1
-			hold.Signature, _ = s.keys[i+1].Sign(hold.Message(s.policy))
+			hold.Signature, _ = s.keys[i+1].Sign(s.policy, hold.Message(s.policy))
 		}
 		if err := receipt.Verify(s.policy, id); err != nil {
 			t.Errorf("turn %d, with true holds: %v", turn, err)

@@ -9,6 +9,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/agree"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -109,7 +110,7 @@ type keyring struct {
 	liar *Liar
 }
 
-func (k keyring) Cosign(w *window.Window, now time.Time) (window.Signature, error) {
+func (k keyring) Cosign(p *policy.Policy, w *window.Window, now time.Time) (window.Signature, error) {
 	k.liar.mu.Lock()
 	lying := k.liar.tell(w.Number, scenario.NeverSign) || k.liar.tell(w.Number, scenario.AddEntry)
 	k.liar.mu.Unlock()
@@ -121,5 +122,5 @@ func (k keyring) Cosign(w *window.Window, now time.Time) (window.Signature, erro
 		other.Size, other.Root = head.End, mtc.LeafHash(w.Root[:])
 		w = &other
 	}
-	return k.Keyring.Cosign(w, now)
+	return k.Keyring.Cosign(p, w, now)
 }

@@ -137,7 +137,7 @@ load = { sizes = [50, 50] }`})
 	var accused policy.Set
 	for _, n := range lab.Operators {
 		for _, proof := range must(client.NewOperator(n.URL, nil).Evidence(t.Context()))(t) {
-			accused |= must(evidence.Check(lab.Policy, message.NewVerifier(lab.Policy), proof))(t).Operators
+			accused |= must(evidence.Check(lab.Policy, message.NewVerifier(), proof))(t).Operators
 		}
 	}
 	if accused != policy.Set(0).With(1).With(6) {

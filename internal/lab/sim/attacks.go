@@ -109,14 +109,14 @@ func (a *attacker) receive(from int, m *message.Message) {
 		}
 	case *lane.Record:
 		if a.sayLate && len(b.Yes) > 0 && a.run.honest().Has(b.Operator) {
-			a.broadcast(&lane.Record{Batch: b.Batch + 1, Yes: b.Yes}, a.run.policy.Members())
+			a.broadcast(&lane.Record{Batch: b.Batch + 1, Yes: b.Yes}, a.run.everyone)
 		}
 	}
 }
 
 func (a *attacker) emit(packets []liar.Packet) {
 	for _, packet := range packets {
-		m, err := message.Parse(a.run.policy, packet.Raw)
+		m, err := message.Parse(a.run.newest, packet.Raw)
 		if err != nil {
 			continue
 		}
@@ -200,18 +200,20 @@ func (a *attacker) openLane(batch uint64) {
 		for i := range junk {
 			junk[i] = r.newRequest(fmt.Sprintf("junk%dx%d.test", target, i))
 		}
-		a.hold(target, junk)
+		if r.newest.Everyone().Has(target) {
+			a.hold(target, junk)
+		}
 	}
 }
 
 func (a *attacker) sign(statement []byte) []byte {
-	signature, _ := keyring{process: a.process}.Sign(statement) // It cannot fail.
+	signature, _ := keyring{process: a.process}.Sign(a.run.newest, statement) // It cannot fail.
 	return signature
 }
 
 func (a *attacker) broadcast(c *lane.Record, to policy.Set) {
 	c.Operator = a.number
-	raw := message.Join(message.Record, c.Seal(a.run.policy, a.sign))
+	raw := message.Join(message.Record, c.Seal(a.run.newest, a.sign))
 	for peer := range to.All() {
 		a.transmit(peer, raw)
 	}

@@ -80,7 +80,7 @@ func (r *run) auditSend(p *process, raw []byte) moment {
 		return noMoment
 	}
 	if !bytes.Equal(raw, r.last) {
-		m, err := message.Parse(r.policy, raw)
+		m, err := message.Parse(r.newest, raw)
 		if err != nil {
 			r.violate("bad message", "from operator %d: %v", p.number, err)
 			return noMoment
@@ -94,6 +94,7 @@ func (r *run) auditMessage(p *process, m *message.Message) moment {
 	switch b := m.Body.(type) {
 	case *lane.Record:
 		r.auditStatement(p, m, b.Batch, b.Seq, 0)
+		r.noteYeses(b)
 		if len(b.Holds) > 0 {
 			r.auditHolds(b)
 			return holding
@@ -129,6 +130,7 @@ func (r *run) auditMessage(p *process, m *message.Message) moment {
 
 // auditStatement finds every contradiction, also one that no peer saw both sides of.
 func (r *run) auditStatement(p *process, m *message.Message, batch uint64, place, step int) {
+	r.auditSince(p, batch)
 	key := statement{m.Kind, p.number, batch, place, step}
 	if first := r.said[key]; first != nil && !bytes.Equal(first, m.Raw) && p.sound(batch) {
 		r.violate("contradiction", "operator %d has a sound disk, and signed a second %s", p.number, describe(m))
@@ -140,7 +142,7 @@ func (r *run) auditStatement(p *process, m *message.Message, batch uint64, place
 func (r *run) auditHolds(c *lane.Record) {
 	for _, parcel := range c.Holds {
 		key := hold{parcel.Name, c.Batch}
-		if r.holders[key] = r.holders[key].With(c.Operator); (r.holders[key] | r.liars).Len() >= r.policy.Quorum {
+		if r.holders[key] = r.holders[key].With(c.Operator); (r.holders[key] | r.liarsIn(c.Batch)).Len() >= r.policy.Quorum {
 			for _, s := range r.parcels[parcel.Name] {
 				r.promise(s, c.Batch)
 			}
@@ -152,7 +154,7 @@ func (r *run) auditEvidence(keeper *process, proof []byte) {
 	if !keeper.honest() {
 		return
 	}
-	finding, err := evidence.Check(r.policy, verifier{}, proof)
+	finding, err := evidence.Check(r.newest, verifier{}, proof)
 	if err != nil {
 		r.violate("evidence", "operator %d keeps a proof that shows nothing: %v", keeper.number, err)
 	}
@@ -169,6 +171,7 @@ func (r *run) auditCosign(p *process, w *window.Window, clock time.Time) {
 	if !p.honest() {
 		return
 	}
+	r.auditSince(p, w.Number)
 	r.tracef("%d signs window %d, %.8v", p.number, w.Number, w.Hash())
 	if b.window == nil {
 		b.window = w
@@ -182,7 +185,7 @@ func (r *run) auditCosign(p *process, w *window.Window, clock time.Time) {
 		r.violate("P2 recorded", "operator %d signed window %d before writing the decision", p.number, w.Number)
 	case clock.Before(r.policy.Close(w.Number)):
 		r.violate("P3 not early", "operator %d signed window %d before its close", p.number, w.Number)
-	case !p.staged[w.Hash()] && (b.signers|r.liars).Len() < r.policy.Quorum:
+	case !p.staged[w.Hash()] && (b.signers|r.liarsIn(w.Number)).Len() < r.policy.Quorum:
 		r.violate("P3 whole", "operator %d helps to publish window %d, and lacks its entries", p.number, w.Number)
 	}
 	if b.signers = b.signers.With(p.number); p.forgetful && w.Number >= p.trustedAt {
@@ -197,7 +200,7 @@ func (r *run) auditChain(w *window.Window) {
 		return
 	}
 	last := r.batch(w.Number - 1)
-	if (last.signers|r.liars).Len() < r.policy.Quorum || w.Previous != last.window.Hash() || w.Extends(last.window) != nil {
+	if (last.signers|r.liarsIn(w.Number-1)).Len() < r.policy.Quorum || w.Previous != last.window.Hash() || w.Extends(last.window) != nil {
 		r.violate("P3 no gaps", "window %d does not follow a published window", w.Number)
 	}
 }
@@ -215,7 +218,7 @@ func (r *run) auditPublish(p *process, w *window.Signed) {
 	r.tracef("%d publishes window %d, signed by %v", p.number, w.Number, w.Signers())
 	b := r.batch(w.Number)
 	for _, s := range w.Signatures {
-		if b.window == nil || !(verifier{}).Cosigned(b.window, s) {
+		if b.window == nil || !(verifier{}).Cosigned(r.newest, b.window, s) {
 			r.violate("P5 checkable", "operator %d publishes window %d with a bad signature by %d", p.number, w.Number, s.Operator)
 		}
 	}
@@ -226,4 +229,5 @@ func (r *run) auditPublish(p *process, w *window.Signed) {
 		b.published = r.time()
 	}
 	b.served |= w.Signers()
+	r.notePublished(p, w)
 }

@@ -65,7 +65,7 @@ func (r *run) faults() []fault {
 		{"kill", (*process).stop},
 		{"power cut", (*process).cutPower},
 		{"power cut of several", func(p *process, d time.Duration) { r.each(r.subset().With(p.number), (*process).cutPower, d) }},
-		{"power cut of all", func(_ *process, d time.Duration) { r.each(r.policy.Members(), (*process).cutPower, d) }},
+		{"power cut of all", func(_ *process, d time.Duration) { r.each(r.everyone, (*process).cutPower, d) }},
 		{"power cut at a write", func(p *process, _ time.Duration) {
 			p.disk.Fail(r.rand.IntN(12), math.MaxInt32)
 			p.cutOnError = true
@@ -114,7 +114,7 @@ func (r *run) planFaults() {
 	if r.calm {
 		return
 	}
-	if r.oneIn(4) {
+	if r.oneIn(4) && r.left == 0 {
 		r.planUpgrade()
 	}
 	all := r.faults()
@@ -140,7 +140,7 @@ func (r *run) planFaults() {
 			if r.oneIn(3) {
 				strike(pick(r, r.processes...))
 			} else {
-				r.traps = append(r.traps, trap{r.anyMoment(), r.policy.Members(), strike})
+				r.traps = append(r.traps, trap{r.anyMoment(), r.everyone, strike})
 			}
 		})
 	}
@@ -164,7 +164,7 @@ func (p *process) wipe(down time.Duration) { p.forget(nil, ledger{staged: map[mt
 // what the doomed operators say: with one of the healed deaf to the proposal,
 // that includes the last prevote of a quorum.
 func (r *run) loseOnlyCopy(p *process, _ time.Duration) {
-	all, victim := r.policy.Members(), set(p.number)
+	all, victim := r.everyone, set(p.number)
 	if r.oneIn(2) {
 		r.block(victim, all, kinds(message.Parcel, message.Record), r.storm)
 	}
@@ -189,7 +189,7 @@ const deafness = 1500 * time.Millisecond
 // hideDecision lets one operator decide in round 0 and tell nobody, while f others
 // miss the proposal. Only the locks of the rest then keep the value.
 func (r *run) hideDecision(p *process, d time.Duration) {
-	all := r.policy.Members()
+	all := r.everyone
 	r.traps = append(r.traps, trap{reporting, all, func(*process) {
 		deaf := r.some(r.honest()&^set(p.number), r.policy.Faults())
 		r.block(all, deaf, kinds(message.Proposal), deafness)
@@ -204,7 +204,7 @@ func (r *run) hideDecision(p *process, d time.Duration) {
 func (r *run) rollBack(p *process, d time.Duration) {
 	backup, then := p.disk.Snapshot(), p.clone()
 	r.after(r.mostlyShort(r.storm), func() {
-		r.traps = append(r.traps, trap{r.anyMoment(), r.policy.Members(), func(*process) { p.forget(backup, then, d) }})
+		r.traps = append(r.traps, trap{r.anyMoment(), r.everyone, func(*process) { p.forget(backup, then, d) }})
 	})
 }
 
@@ -236,7 +236,7 @@ func (r *run) skewClock(p *process, d time.Duration) {
 
 // partition cuts one side off from the other, in one direction or in both.
 func (r *run) partition(side policy.Set, d time.Duration) {
-	rest, directions := r.policy.Members()&^side, pick(r, 1, 2, 3, 3)
+	rest, directions := r.everyone&^side, pick(r, 1, 2, 3, 3)
 	if directions&1 != 0 {
 		r.block(side, rest, allKinds, d)
 	}
@@ -257,9 +257,9 @@ func (r *run) block(from, to policy.Set, kinds uint32, d time.Duration) {
 // afflictPaths puts a trouble on all paths, or on some.
 func (r *run) afflictPaths(t trouble, d time.Duration) {
 	everywhere := r.oneIn(4)
-	for from := range r.policy.Members().All() {
+	for from := range r.everyone.All() {
 		if t.to[from] = r.subset(); everywhere {
-			t.to[from] = r.policy.Members()
+			t.to[from] = r.everyone
 		}
 	}
 	r.afflict(&t, d)

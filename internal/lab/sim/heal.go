@@ -25,7 +25,7 @@ func (r *run) heal() {
 		return
 	}
 	if r.ended, r.storm = true, r.now; !r.liarsStay {
-		r.stopped = r.policy.Members() &^ r.healed
+		r.stopped = r.everyone &^ r.healed
 	}
 	r.tracef("the storm is over for %v", r.healed)
 	r.troubles, r.traps = nil, nil
@@ -60,10 +60,13 @@ func (r *run) watch() {
 // owed returns the first thing that the healed operators have yet to do, or "".
 func (r *run) owed() string {
 	open := r.policy.OpenBatch(r.time())
+	if owed := r.owedAmendment(); owed != "" {
+		return owed
+	}
 	if behind := r.behind(open); behind != 0 {
 		return fmt.Sprintf("%v are recovering or lack batch %d; %d batches are published", behind, open-1, r.audited)
 	}
-	if r.probe == nil || !r.probe.promised && r.probe.Expired(r.policy, open) {
+	if r.probe == nil || !r.probe.promised && r.probe.Expired(r.newest, open) {
 		r.probe = r.newSite()
 		r.submit([]*site{r.probe})
 	}
@@ -73,7 +76,7 @@ func (r *run) owed() string {
 		case s.promised && s.state == tally.Waiting:
 			return fmt.Sprintf("%v is not settled", s)
 		case !mustBeUsable || r.usable(s):
-		case s.state == tally.Included && r.audited > tally.LastBatch(r.policy, s.id)+1:
+		case s.state == tally.Included && r.audited > tally.LastBatch(r.newest, s.id)+1:
 			r.violate("P4 usable", "%v has entries %v, and too few of their validators have signed", s, s.entries)
 			fallthrough
 		default:
@@ -86,14 +89,14 @@ func (r *run) owed() string {
 // hasTimeLeft reports whether a request has an entry, and the healed operators
 // have had a whole period in which to make it again. Format 1 promises that only in part.
 func (r *run) hasTimeLeft(s *site) bool {
-	return s.state == tally.Included && r.batch(s.settled).window.Format == window.Format2 && r.probe.Batch < tally.LastBatch(r.policy, s.id)
+	return s.state == tally.Included && r.batch(s.settled).window.Format == window.Format2 && r.probe.Batch < tally.LastBatch(r.newest, s.id)
 }
 
 // behind returns the healed operators that are not yet running, or have not
 // published all closed batches.
 func (r *run) behind(open uint64) (behind policy.Set) {
 	for _, p := range r.processes {
-		if l := p.life; r.healed.Has(p.number) && (l == nil || r.now < p.pausedUntil || l.node.Summary().Recovering || l.node.Health().Published < open) {
+		if l := p.life; (r.healed & r.newest.Members()).Has(p.number) && (l == nil || r.now < p.pausedUntil || l.node.Summary().Recovering || l.node.Health().Published < open) {
 			behind = behind.With(p.number)
 		}
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/lantern-trust/lantern/policy"
 )
 
-const maxOperators = 7
+const maxOperators = 7 + maxAmendments
 
 // A network keeps each stream in order and loses nothing, but for its troubles.
 type network struct {
@@ -46,8 +46,8 @@ func kinds(list ...message.Kind) (bits uint32) {
 
 func (r *run) layNetwork() {
 	far := pick(r, 2*time.Millisecond, 30*time.Millisecond, 120*time.Millisecond)
-	for from := range r.policy.Members().All() {
-		for to := range r.policy.Members().All() {
+	for from := range r.everyone.All() {
+		for to := range r.everyone.All() {
 			r.paths[from][to].latency = r.between(far/10, far)
 		}
 	}
@@ -68,7 +68,7 @@ func (r *run) splitTwins() {
 	for i, p := range r.processes[1:] {
 		if twin := r.processes[i]; twin.number == p.number {
 			p.peers = r.subset()
-			twin.peers = r.policy.Members()&^p.peers | r.few()
+			twin.peers = r.everyone&^p.peers | r.few()
 			r.tracef("the twins of %d talk to %v and to %v", p.number, p.peers, twin.peers)
 		}
 	}
@@ -107,9 +107,9 @@ func (r *run) deliver(from, to int, firstRelease bool, raw []byte) {
 		if l.firstRelease != firstRelease {
 			return
 		}
-		m, err := message.Decode(r.policy, verifier{}, raw)
+		m, err := message.Decode(l.node.Summary().Policy, verifier{}, raw)
 		if err != nil {
-			if r.honest().Has(from) {
+			if _, err := message.Decode(r.newest, verifier{}, raw); err != nil && r.honest().Has(from) {
 				r.violate("bad message", "from operator %d: %v", from, err)
 			}
 			return

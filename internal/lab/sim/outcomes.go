@@ -60,7 +60,7 @@ func (r *run) auditOutcomes(l *life) {
 
 // auditList also works out the batch's entries from the owners' own requests.
 func (r *run) auditList(b *batch) {
-	if r.Counts["batches"]++; b.outcomes.Reporters.Len() < r.policy.Quorum {
+	if r.Counts["batches"]++; (b.outcomes.Reporters & r.newest.At(b.window.Number).Members()).Len() < r.policy.Quorum {
 		r.violate("P4 cut", "batch %d was made from the reports of %v only", b.window.Number, b.outcomes.Reporters)
 	}
 	number, entries := b.window.Number, map[uint64][]byte{}
@@ -68,6 +68,7 @@ func (r *run) auditList(b *batch) {
 		if o, ok := b.outcomes.Find(s.id); ok {
 			r.tracef("batch %d of %v: %v is in state %d, yes %v, no %v", number, b.outcomes.Reporters, s, o.State, o.Yes, o.No)
 			r.auditVerdicts(s, o)
+			r.auditTenure(s, b.outcomes, o)
 			r.auditAge(s, b.outcomes, o)
 			r.auditFate(s, b.outcomes, o)
 			if o.State == tally.Included {
@@ -95,7 +96,7 @@ func (r *run) auditVerdicts(s *site, o tally.Outcome) {
 }
 
 func (r *run) auditFate(s *site, list *tally.List, o tally.Outcome) {
-	again := s.state == tally.Included && o.State == tally.Included && list.Batch <= tally.LastBatch(r.policy, s.id)
+	again := s.state == tally.Included && o.State == tally.Included && list.Batch <= tally.LastBatch(r.newest, s.id)
 	switch {
 	case s.state == tally.Included && o.Stranded():
 		r.Counts["stranded entries"]++

@@ -40,8 +40,9 @@ type site struct {
 	good      bool       // all are shown the right response at once
 
 	saidYes, saidNo policy.Set
-	checked         [maxOperators + 1]int64 // when each operator last found that CAA allows it
-	receipted       bool                    // the owner has a receipt
+	checked         [maxOperators + 1]int64  // when each operator last found that CAA allows it
+	saidIn          [maxOperators + 1]uint64 // the last lane in which each operator said yes
+	receipted       bool                     // the owner has a receipt
 	fate
 }
 
@@ -89,7 +90,7 @@ func (r *run) newRequest(name string) *request.Request {
 }
 
 func (r *run) newSite() *site {
-	s := &site{Request: r.newRequest(fmt.Sprintf("site%d.test", len(r.sites))), made: r.now, answers: r.policy.Members(), good: true}
+	s := &site{Request: r.newRequest(fmt.Sprintf("site%d.test", len(r.sites))), made: r.now, answers: r.everyone, good: true}
 	s.id = s.ID(r.policy)
 	r.sites, r.byID[s.id] = append(r.sites, s), s
 	return s
@@ -129,7 +130,7 @@ func (r *run) order() {
 // submit tries one front door after another, until the requests have a receipt
 // or are too old.
 func (r *run) submit(sites []*site) {
-	if !sites[0].receipted && !sites[0].Expired(r.policy, r.policy.OpenBatch(r.time())) {
+	if !sites[0].receipted && !sites[0].Expired(r.newest, r.policy.OpenBatch(r.time())) {
 		r.offer(pick(r, r.processes...), sites)
 		r.after(r.between(300*time.Millisecond, 2*time.Second), func() { r.submit(sites) })
 	}
@@ -156,7 +157,7 @@ func (r *run) offer(door *process, sites []*site) {
 
 func (p *process) pack(sender int, stamp time.Time, requests []*request.Request) *message.Message {
 	body, _ := lane.Pack(sender, p.run.policy.OpenBatch(p.clock()), stamp, requests)
-	m, err := message.Parse(p.run.policy, message.Join(message.Parcel, body))
+	m, err := message.Parse(p.run.newest, message.Join(message.Parcel, body))
 	if err != nil {
 		panic(err)
 	}
@@ -166,7 +167,7 @@ func (p *process) pack(sender int, stamp time.Time, requests []*request.Request)
 func (r *run) receipt(door *process, parcel mtc.Hash, holds []request.Hold) {
 	var holders policy.Set
 	for _, h := range holds {
-		if h.Batch == holds[0].Batch && slices.Contains(h.Parcels, parcel) && (verifier{}).Signed(h.Operator, h.Message(r.policy), h.Signature) {
+		if h.Batch == holds[0].Batch && slices.Contains(h.Parcels, parcel) && (verifier{}).Signed(r.newest.At(h.Batch), h.Operator, h.Message(r.newest), h.Signature) {
 			holders = holders.With(h.Operator)
 		}
 	}

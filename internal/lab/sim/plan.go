@@ -47,7 +47,7 @@ func (r *run) drawPlan() {
 	if r.liarsStay {
 		liars = r.policy.Faults()
 	}
-	r.liars = r.some(r.policy.Members(), liars)
+	r.liars = r.some(r.everyone, liars)
 	for liar := range r.liars.All() {
 		if r.oneIn(3) {
 			r.twins = r.twins.With(liar)
@@ -63,9 +63,10 @@ func (r *run) drawPlan() {
 func (r *run) found(template policy.Policy, operators int) {
 	template.WindowLength, template.Lifetime = 4, 3
 	r.policy, _ = policytest.New(template, operators)
+	r.newest, r.everyone = r.policy, r.policy.Members()
 }
 
-func (r *run) honest() policy.Set { return r.policy.Members() &^ r.liars }
+func (r *run) honest() policy.Set { return r.everyone &^ r.liars }
 
 func (r *run) oneIn(n int) bool { return r.rand.IntN(n) == 0 }
 
@@ -88,7 +89,7 @@ func (r *run) some(of policy.Set, n int) (drawn policy.Set) {
 }
 
 // subset draws any subset of the operators.
-func (r *run) subset() policy.Set { return policy.Set(r.rand.Uint64()) & r.policy.Members() }
+func (r *run) subset() policy.Set { return policy.Set(r.rand.Uint64()) & r.everyone }
 
 // few draws a subset with about one operator in four.
 func (r *run) few() policy.Set { return policy.Set(r.rand.Uint64()) & r.subset() }

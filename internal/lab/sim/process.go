@@ -18,6 +18,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/window"
 )
 
 // A process is one machine that runs an operator's key.
@@ -38,15 +39,19 @@ type process struct {
 	trustedAt uint64
 	forgetful bool
 	metRot    bool // it has read a damaged byte
+
+	kept     *policy.Policy // beside its keys; nil while it is waiting to be given one
+	keysFrom int            // the first revision of the policy whose keys it has
 }
 
 // A ledger is what is on a process's disk, as far as the auditor cares.
 type ledger struct {
 	staged  map[mtc.Hash]bool // the windows whose batches are in its log
 	decided uint64            // how many batches its write-ahead log may have as decided
+	chain   *window.Chain     // in its log, or nil
 }
 
-func (l ledger) clone() ledger { return ledger{maps.Clone(l.staged), l.decided} }
+func (l ledger) clone() ledger { return ledger{maps.Clone(l.staged), l.decided, l.chain} }
 
 // ailments are the faults that a process suffers while it runs.
 type ailments struct {
@@ -67,6 +72,7 @@ type life struct {
 	wal  *wal.Log
 	keys message.Keyring
 
+	since   uint64
 	heard   policy.Set // the peers whose standing it has had
 	inbox   []func()
 	alarm   time.Duration // of the earliest step on the agenda that waits for no input; 0 if none
@@ -76,8 +82,11 @@ type life struct {
 
 func (r *run) addProcess(number int) {
 	p := &process{
-		run: r, number: number, peers: r.policy.Members(),
+		run: r, number: number, peers: r.everyone,
 		disk: simdisk.New(rand.New(rand.NewPCG(r.rand.Uint64(), 0))), ledger: ledger{staged: map[mtc.Hash]bool{}},
+	}
+	if r.policy.Members().Has(number) {
+		p.kept = r.policy
 	}
 	if (r.liars &^ r.twins).Has(number) {
 		p.liar = drawAttacker(p)
@@ -92,7 +101,7 @@ func (p *process) clock() time.Time { return p.run.time().Add(p.skew) }
 
 func (p *process) start() {
 	r := p.run
-	if p.life != nil || r.stopped.Has(p.number) {
+	if p.life != nil || p.kept == nil || r.stopped.Has(p.number) {
 		return
 	}
 	r.tracef("%d starts", p.number)
@@ -100,7 +109,10 @@ func (p *process) start() {
 	if p.liar != nil {
 		l.keys = p.liar.Keyring()
 	}
-	c := node.Config{Policy: r.policy, Self: p.number, Keys: l.keys, Boot: r.rand.Uint64() | 1, Log: p.logger(), FirstRelease: p.firstRelease}
+	c := node.Config{
+		Policy: p.kept, Since: p.kept.First(), Self: p.number, Keys: l.keys,
+		Boot: r.rand.Uint64() | 1, Log: p.logger(), FirstRelease: p.firstRelease,
+	}
 	var err error
 	p.reading("a start", func() error {
 		l.node, l.wal, err = driver.Open(c, p.disk, p.clock())
@@ -113,7 +125,10 @@ func (p *process) start() {
 	if p.trustedAt == math.MaxUint64 {
 		p.trustedAt = r.proposed + 1
 	}
-	p.life = l
+	if p.chain != nil {
+		l.node.Follow(p.chain)
+	}
+	p.life, l.since = l, c.Since
 	p.life.post(func() {})
 }
 
@@ -206,6 +221,7 @@ func (l *life) step() {
 		l.node.SetCapacity(r.rate)
 	}
 	ready := l.node.Advance()
+	r.notePolicy(l.node.Summary().Policy)
 	if err := driver.Apply(ready, world{l}); l.alive() && err != nil {
 		l.fail(err)
 	}
@@ -220,6 +236,7 @@ func (l *life) step() {
 			}
 		})
 	}
+	l.keepPolicy()
 	if l.honest() {
 		r.auditOutcomes(l)
 		l.answerLookups()

@@ -60,8 +60,8 @@ func TestPowerCutAtEachStepOfAClose(t *testing.T) {
 
 func TestFifthOperatorLosesTheDataOfItsReport(t *testing.T) {
 	rehearse(t, 3, 7, 7*time.Second, func(r *run) {
-		r.block(set(6, 7), r.policy.Members(), allKinds, r.storm)
-		r.block(set(1), r.policy.Members(), kinds(message.Parcel, message.Record), r.storm)
+		r.block(set(6, 7), r.everyone, allKinds, r.storm)
+		r.block(set(1), r.everyone, kinds(message.Parcel, message.Record), r.storm)
 		r.after(4*time.Second, func() { r.offer(r.processes[0], []*site{r.newSite()}) })
 		r.after(6*time.Second, func() { r.processes[0].wipe(time.Second) })
 	})
@@ -71,11 +71,11 @@ func TestThirdOperatorLosesThePrevotesOfItsLock(t *testing.T) {
 	rehearse(t, 12, 4, 12*time.Second, func(r *run) {
 		r.after(4900*time.Millisecond, func() {
 			r.block(set(4), set(2, 3), kinds(message.Votes), r.storm)
-			r.block(r.policy.Members(), set(3), kinds(message.Proposal), r.storm)
-			r.block(r.policy.Members(), r.policy.Members(), kinds(message.Status), r.storm)
+			r.block(r.everyone, set(3), kinds(message.Proposal), r.storm)
+			r.block(r.everyone, r.everyone, kinds(message.Status), r.storm)
 		})
 		r.at(precommitting, func(p *process) {
-			r.block(r.policy.Members(), r.policy.Members(), kinds(message.Proposal), r.storm)
+			r.block(r.everyone, r.everyone, kinds(message.Proposal), r.storm)
 			r.after(3*time.Second, func() {
 				p.wipe(0)
 				r.heal()
@@ -88,7 +88,7 @@ func TestThirdOperatorLosesThePrevotesOfItsLock(t *testing.T) {
 // fall out of work before it can validate that, for longer than the patience.
 func lastChanceOutage(t *testing.T, outage func(*run, *process)) {
 	rehearse(t, 12, 4, 12*time.Second, func(r *run) {
-		r.block(set(4), r.policy.Members(), allKinds, r.storm)
+		r.block(set(4), r.everyone, allKinds, r.storm)
 		r.processes[0].blindUntil = 5500 * time.Millisecond
 		r.after(4*time.Second, func() { r.offer(r.processes[1], []*site{r.newSite()}) })
 		r.after(5490*time.Millisecond, func() { outage(r, r.processes[0]) })
@@ -98,7 +98,7 @@ func lastChanceOutage(t *testing.T, outage func(*run, *process)) {
 func TestRecoveryOutlastsPatience(t *testing.T) {
 	lastChanceOutage(t, func(r *run, p *process) {
 		p.stop(0)
-		r.block(set(1), r.policy.Members(), allKinds, r.storm)
+		r.block(set(1), r.everyone, allKinds, r.storm)
 	})
 }
 

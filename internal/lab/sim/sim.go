@@ -16,6 +16,7 @@
 //	audit.go    the checks on what operators sign
 //	outcomes.go the checks on what they publish
 //	upgrade.go  the way into format 2, and the age of a yes
+//	amend.go    amendments, and the keys that they leave behind
 //	heal.go     the end of the storm, and the check on progress
 //
 // A run uses one goroutine and one random source, so it replays exactly.
@@ -56,7 +57,7 @@ func (v *Violation) Error() string { return fmt.Sprintf("%s, at %v: %s", v.Check
 type run struct {
 	Result
 	plan
-	policy *policy.Policy
+	policy *policy.Policy // the founding one
 	rand   *rand.Rand
 	trace  io.Writer // or nil
 
@@ -71,6 +72,7 @@ type run struct {
 	owners
 	auditor
 	healing
+	amending
 }
 
 // Run simulates one seed. If trace is not nil, it gets a line for each event.
@@ -100,7 +102,7 @@ func (r *run) play(script func()) (result Result) {
 		}
 	}()
 	r.layNetwork()
-	for number := range r.policy.Members().All() {
+	for number := range r.everyone.All() {
 		r.addProcess(number)
 		if r.twins.Has(number) {
 			r.addProcess(number)

@@ -53,3 +53,26 @@ func TestSeedsReplayExactly(t *testing.T) {
 		t.Errorf("12 seeds gave %d different runs", len(digests))
 	}
 }
+
+func TestAmendments(t *testing.T) {
+	last, counts := uint64(120), map[string]int{}
+	if testing.Short() {
+		last = 15
+	}
+	Explore(t.Context(), RunAmendments, 1, last, runtime.GOMAXPROCS(0), func(result Result) bool {
+		if result.Violation != nil {
+			t.Errorf("%v\nreplay: go run ./cmd/lantern-lab sim --amend --seeds %d --trace", result.Violation, result.Seed)
+		}
+		for name, count := range result.Counts {
+			counts[name] += count
+		}
+		return true
+	})
+	for _, name := range []string{
+		"amendments", "amendments taken: false", "keys lost", "messages by retired keys", "entries that name a newcomer in its first batch",
+	} {
+		if counts[name] == 0 && !testing.Short() {
+			t.Errorf("no run had %q", name)
+		}
+	}
+}

@@ -22,7 +22,7 @@ func TestUpgradeAtEachStepOfAClose(t *testing.T) {
 					p.firstRelease = true
 				}
 				r.after(6*time.Second, func() {
-					r.traps = append(r.traps, trap{m, set(1), func(*process) { r.each(r.policy.Members(), (*process).upgrade, time.Second) }})
+					r.traps = append(r.traps, trap{m, set(1), func(*process) { r.each(r.everyone, (*process).upgrade, time.Second) }})
 				})
 			})
 			if first, last := r.batch(0).window, r.batch(r.audited-1).window; result.Violation != nil || first.Format != window.Format1 || last.Format != window.Format2 {

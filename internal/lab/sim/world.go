@@ -13,6 +13,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/node"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/window"
 )
@@ -54,7 +55,12 @@ func (w world) StageBatch(of *window.Window, bundles []bundle.Bundle) error {
 }
 
 func (w world) Publish(signed *window.Signed) error {
-	return w.writeLog(publishing, func() { w.run.auditPublish(w.process, signed) })
+	return w.writeLog(publishing, func() {
+		if chain := signed.Chain(w.run.policy); w.chain == nil || chain.Len() > w.chain.Len() {
+			w.chain = chain
+		}
+		w.run.auditPublish(w.process, signed)
+	})
 }
 
 // writeLog writes to the public log. A write that fails may have taken effect.
@@ -80,7 +86,7 @@ func (w world) Send(to int, class peer.Class, raw []byte) {
 		}
 		w.run.transmit(w.process, to, class, raw)
 		// A trap springs at any point of a broadcast, which goes by ascending number.
-		if rest := w.run.policy.Members() &^ set(w.number) >> (to + 1); rest == 0 || w.run.oneIn(3) {
+		if rest := w.run.everyone &^ set(w.number) >> (to + 1); rest == 0 || w.run.oneIn(3) {
 			w.reach(at)
 		}
 	}
@@ -97,8 +103,8 @@ func (w world) SendStored(to int, name mtc.Hash) {
 	}
 }
 
-func (w world) Cosign(of *window.Window, at time.Time) (window.Signature, error) {
-	return w.keys.Cosign(of, at)
+func (w world) Cosign(p *policy.Policy, of *window.Window, at time.Time) (window.Signature, error) {
+	return w.keys.Cosign(p, of, at)
 }
 
 func (w world) Prove(requests []*request.Request, ids []request.ID) {
@@ -119,7 +125,7 @@ func (w world) Answer(a node.Answer) {
 // tasks overtake each other and the loop at both points.
 func (w world) Start(task node.Task) {
 	w.after(w.delay(20*time.Millisecond), func() {
-		err := driver.Perform(w.run.policy, task, w)
+		err := driver.Perform(task, w)
 		w.after(w.delay(20*time.Millisecond), func() { w.post(func() { w.node.Done(task, err) }) })
 	})
 }

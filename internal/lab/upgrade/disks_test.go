@@ -84,7 +84,7 @@ func readLog(t *testing.T, p *policy.Policy, dir string) (locked mtc.Hash, held 
 		if err != nil {
 			return err
 		}
-		m, err := message.Decode(p, message.NewVerifier(p), raw)
+		m, err := message.Decode(p, message.NewVerifier(), raw)
 		if err != nil {
 			return err
 		}
@@ -129,7 +129,7 @@ func start(t *testing.T, p *policy.Policy, dir string, clock time.Time, all map[
 	o := &operator{t: t, policy: p, all: all}
 	o.number, err = k.Number(p)
 	check(t, errors.Join(err, k.Dedicate(p, true, log)))
-	o.Keyring = message.NewKeyring(p, o.number, k)
+	o.Keyring = message.NewKeyring(o.number, k)
 	o.dir, err = datadir.Open(dir, p, o.number)
 	check(t, err)
 	check(t, o.dir.Upgrade())
@@ -166,7 +166,7 @@ func (o *operator) SendStored(to int, name mtc.Hash) {
 }
 
 func (o *operator) Start(task node.Task) {
-	o.post(func() { o.node.Done(task, driver.Perform(o.policy, task, o)) })
+	o.post(func() { o.node.Done(task, driver.Perform(task, o)) })
 }
 
 func (o *operator) Validate(c *node.Check) { o.post(func() { o.node.Verdict(c, request.Verdict{}) }) }

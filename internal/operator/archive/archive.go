@@ -133,7 +133,7 @@ func (a *Archive) Needs() uint64 {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	// A list can name a parcel from the batch before its oldest request's.
-	return a.next - min(a.next, uint64(tally.HistoryLength(a.Policy))+1)
+	return max(tally.FirstKept(a.Policy, a.next), 2) - 2
 }
 
 // Missing returns how many lists are still to be fetched.

@@ -99,7 +99,7 @@ func (a *Archive) copy(ctx context.Context, n uint64) (held bool, _ error) {
 func (a *Archive) expire(latest uint64) {
 	oldest, dated := a.oldestOwed(latest)
 	// An answer needs all the lists from the batch for which the request was made.
-	floor := oldest - min(oldest, uint64(tally.HistoryLength(a.Policy)))
+	floor := max(tally.FirstKept(a.Policy, oldest), 1) - 1
 
 	a.mu.Lock()
 	if a.dated && (!dated || floor <= a.floor) {

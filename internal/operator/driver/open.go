@@ -101,6 +101,11 @@ func (v *inventory) restore(c node.Config, clock time.Time, read reader) (*node.
 	if err != nil {
 		return nil, err
 	}
+	if saved.Decision != nil {
+		if c.Policy, err = Newer(c.Policy, saved.Decision.Policy); err != nil {
+			return nil, err
+		}
+	}
 	return node.Restore(c, clock, saved, func(floor uint64, add func(*message.Message)) error {
 		if err := v.replayLanes(c.Policy, read, saved.History.Last(), floor, add); err != nil {
 			return err
@@ -114,6 +119,17 @@ func (v *inventory) restore(c node.Config, clock time.Time, read reader) (*node.
 		}
 		return nil
 	})
+}
+
+// Newer returns the later of two policies, if one is an amended form of the other.
+func Newer(p, q *policy.Policy) (*policy.Policy, error) {
+	switch {
+	case p.Extends(q):
+		return p, nil
+	case q.Extends(p):
+		return q, nil
+	}
+	return nil, fmt.Errorf("policies %v and %v have different histories of amendments", p.RevisionHash(), q.RevisionHash())
 }
 
 // replayLanes takes what is not below the floor in the order in which it came,
@@ -157,8 +173,8 @@ func (v *inventory) saved(p *policy.Policy, read reader) (saved node.Saved, _ er
 		return saved, err
 	}
 	saved.Decision = m.Body.(*message.Decision)
-	name := saved.Decision.Window.Outcomes
-	for range node.ListsKept(p, saved.Decision.Window.Number) {
+	p, name := saved.Decision.Policy, saved.Decision.Window.Outcomes
+	for range tally.HistoryLength(p, saved.Decision.Window.Number) {
 		list, err := loadList(p, read, name)
 		if err != nil {
 			return saved, fmt.Errorf("%w: outcome list %v: %w", wal.ErrDamaged, name, err)

@@ -53,7 +53,7 @@ func check(t testing.TB, err error) {
 
 func newScribe(t testing.TB, fs wal.FS) *scribe {
 	p, keys := policytest.New(policy.Policy{Lifetime: 3}, 7)
-	n, log, err := Open(node.Config{Policy: p, Self: 1, Keys: message.NewKeyring(p, 1, keys[0]), Boot: 1, Log: slog.New(slog.DiscardHandler)}, fs, p.Start)
+	n, log, err := Open(node.Config{Policy: p, Self: 1, Keys: message.NewKeyring(1, keys[0]), Boot: 1, Log: slog.New(slog.DiscardHandler)}, fs, p.Start)
 	check(t, err)
 	s := &scribe{Node: n, t: t, log: log}
 	small, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
@@ -95,7 +95,7 @@ func (s *scribe) step() {
 			if rehearsal, ok := task.(*node.Rehearse); ok {
 				s.rehearsed = rehearsal.Input
 			} else {
-				check(s.t, Perform(s.Policy, task, s))
+				check(s.t, Perform(task, s))
 			}
 			s.Done(task, nil)
 		}
@@ -158,7 +158,7 @@ func (s *scribe) close() {
 	s.rehearsed.Cut, s.rehearsed.Reporters = cut.Name(s.Policy), cut.Reporters()
 	signed.Window = tally.Run(s.rehearsed, &tally.Cache{}).Window
 	s.hear(message.Cut, cut.Marshal())
-	own, err := s.Keys.(message.Keyring).Cosign(signed.Window, s.Policy.Start)
+	own, err := s.Keys.(message.Keyring).Cosign(s.Policy, signed.Window, s.Policy.Start)
 	check(s.t, err)
 	for i := range signed.Signatures {
 		own.Operator = signed.Signatures[i].Operator // A node does not check its own disk's signatures.

@@ -30,16 +30,16 @@ type Tools interface {
 	// Keep stores a proof that an operator lied.
 	Keep(evidence []byte)
 	// Cosign signs a window with the operator's signing key.
-	Cosign(*window.Window, time.Time) (window.Signature, error)
+	Cosign(*policy.Policy, *window.Window, time.Time) (window.Signature, error)
 	// Prove leaves nil in the place of each request that its owner did not make.
 	Prove([]*request.Request, []request.ID)
 }
 
 // Perform does a task, and fills in its results. It does not touch the node.
-func Perform(p *policy.Policy, task node.Task, with Tools) (err error) {
+func Perform(task node.Task, with Tools) (err error) {
 	switch t := task.(type) {
 	case *node.Prove:
-		return prove(p, t, with)
+		return prove(t, with)
 	case *node.Rehearse:
 		tally.Rehearse(t.Input, t.Cache)
 	case *node.Tally:
@@ -51,11 +51,11 @@ func Perform(p *policy.Policy, task node.Task, with Tools) (err error) {
 	case *node.Index:
 		t.List.Index()
 	case *node.Sign:
-		t.Signature, err = with.Cosign(t.Window, t.At)
+		t.Signature, err = with.Cosign(t.Policy, t.Window, t.At)
 	case *node.Publish:
-		return with.Publish(t.Signed)
+		return with.Publish(t.Signed.WithChain(t.Chain))
 	case *node.Settle:
-		t.Run(p)
+		t.Run()
 		return with.Prune(t.PruneBelow)
 	case *node.Accuse:
 		return accuse(t, with)
@@ -65,9 +65,9 @@ func Perform(p *policy.Policy, task node.Task, with Tools) (err error) {
 	return err
 }
 
-func prove(p *policy.Policy, t *node.Prove, with Tools) error {
+func prove(t *node.Prove, with Tools) error {
 	if t.Requests == nil {
-		m, err := load(p, with.Read, t.Parcel)
+		m, err := load(t.Policy, with.Read, t.Parcel)
 		if err != nil {
 			return ignoreNotFound(err) // pruned, from the node too
 		}

@@ -78,12 +78,12 @@ type Instance struct {
 	decision Votes
 }
 
-// New starts the agreement on a batch. The operators in lively, those whose
+// New starts the agreement on a batch, for which p is in force. The operators in lively, those whose
 // reports made the last cut, lead first: an operator that is down or slow does
 // not get to lead round 0 in its turn.
 func New(p *policy.Policy, self int, batch uint64, lively policy.Set) *Instance {
 	in := &Instance{policy: p, self: self, batch: batch, rounds: map[int]*round{}, highest: map[int]int{}}
-	for _, set := range []policy.Set{lively, p.Members() &^ lively} {
+	for _, set := range []policy.Set{lively & p.Members(), p.Members() &^ lively} {
 		operators := slices.Collect(set.All())
 		for i := range operators {
 			in.leaders = append(in.leaders, operators[(batch+uint64(i))%uint64(len(operators))])

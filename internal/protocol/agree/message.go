@@ -106,7 +106,7 @@ func (votes Votes) Marshal() []byte {
 // ParseVotes decodes votes. The caller checks their signatures.
 func ParseVotes(p *policy.Policy, body []byte) (Votes, error) {
 	r := wire.NewReader(body)
-	votes := make(Votes, r.Count(len(p.Operators)))
+	votes := make(Votes, r.Count(p.Seats()))
 	for i := range votes {
 		v := &Vote{Operator: r.Operator(p), Batch: r.Batch(), Round: r.U32()}
 		if r.Bool() {

@@ -33,7 +33,7 @@ func newSigners() signers {
 }
 
 func (k signers) sign(operator int, m []byte) []byte {
-	signature, _ := message.NewKeyring(k.policy, operator, k.keys[operator-1]).Sign(m)
+	signature, _ := message.NewKeyring(operator, k.keys[operator-1]).Sign(k.policy, m)
 	return signature
 }
 
@@ -63,7 +63,7 @@ func (k signers) vote(s statement) []byte {
 }
 
 func (k signers) check(proof []byte) (Finding, error) {
-	return Check(k.policy, message.NewVerifier(k.policy), proof)
+	return Check(k.policy, message.NewVerifier(), proof)
 }
 
 func TestOnlyTwoAnswersAtOnePlaceConvict(t *testing.T) {

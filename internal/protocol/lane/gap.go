@@ -32,7 +32,7 @@ func (p *Pool) gap(name mtc.Hash) (gap Gap) {
 	var walked []*Link
 	for ; link != nil && !link.complete && link.search != p.search; link = p.links[link.parent] {
 		gap.Steps += 1 + len(link.holds)
-		if gap.Above = gap.Above.Plus(link.Load); !gap.Above.Fits(p.policy) {
+		if gap.Above = gap.Above.Plus(link.Load); !gap.Above.Fits(p.policy.At(link.Batch)) {
 			// This tip is hopeless, but must not hide the gap of one further down.
 			return Gap{Steps: gap.Steps}
 		}

@@ -13,7 +13,6 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -44,9 +43,8 @@ type Parcel struct {
 	IDs   []request.ID
 	Slots []Slot // set by the Pool
 
-	earliest, latest uint64 // the range of its requests' t
-	subjects         []byte
-	subjectEnds      []uint32
+	subjects    []byte
+	subjectEnds []uint32
 }
 
 // Pack encodes a parcel with as many of the requests as fit, and returns how
@@ -101,7 +99,6 @@ func ParseParcel(p *policy.Policy, body []byte) (*Parcel, []*request.Request, er
 	requests := make([]*request.Request, len(encoded))
 	parcel.IDs = make([]request.ID, len(encoded))
 	parcel.subjectEnds = make([]uint32, len(encoded))
-	parcel.earliest = math.MaxUint64
 	subjects := make([]byte, 0, 96*len(encoded))
 	for i, b := range encoded {
 		r, err := request.Parse(b)
@@ -112,7 +109,6 @@ func ParseParcel(p *policy.Policy, body []byte) (*Parcel, []*request.Request, er
 			return nil, nil, fmt.Errorf("parcel: request %d: %w", i, err)
 		}
 		requests[i], parcel.IDs[i], parcel.subjectEnds[i] = r, r.ID(p), uint32(len(subjects))
-		parcel.earliest, parcel.latest = min(parcel.earliest, r.Batch), max(parcel.latest, r.Batch)
 	}
 	parcel.subjects = slices.Clone(subjects)
 	parcel.Cost = max(len(encoded), len(body)/1024)
@@ -153,7 +149,7 @@ func (c *Parcel) Subject(i int) []byte {
 // CountsIn reports whether the parcel may be held in batch n, and every request
 // in it counts there.
 func (c *Parcel) CountsIn(p *policy.Policy, n uint64) bool {
-	return c.Ref().fits(n) && c.latest <= n && n < c.earliest+p.Lifetime
+	return c.Ref().fits(n) && !slices.ContainsFunc(c.IDs, func(id request.ID) bool { return !id.CountsIn(p, n) })
 }
 
 // Compare gives the canonical order of parcels. It is close to the order of

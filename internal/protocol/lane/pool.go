@@ -27,6 +27,7 @@ type Link struct {
 	Up          *Link
 	Parcels     []*Parcel
 	Cosignature *window.Signature // the first in the chain that ends here
+	Amendment   []byte            // the last in the chain that ends here
 	Oldest      int64             // the date of the oldest yes in the chain that ends here
 	Load        Load              // of the chain that ends here; until then, its own
 
@@ -64,7 +65,8 @@ type laneState struct {
 type Pool struct {
 	Table
 
-	policy  *policy.Policy
+	policy  *policy.Policy // the newest
+	tenure  Tenure         // of the verdicts in Table
 	lanes   map[laneKey]*laneState
 	links   map[mtc.Hash]*Link
 	parcels map[mtc.Hash]*Parcel
@@ -124,7 +126,7 @@ func (p *Pool) Tip(operator int, batch uint64) *Link {
 // Tips returns the tips of everyone's lanes for batches first to last.
 func (p *Pool) Tips(first, last uint64) (tips []*Link) {
 	for batch := first; batch <= last; batch++ {
-		for operator := range p.policy.Members().All() {
+		for operator := range p.policy.At(batch).Members().All() {
 			if tip := p.Tip(operator, batch); tip != nil {
 				tips = append(tips, tip)
 			}
@@ -156,7 +158,8 @@ func (p *Pool) Admits(c *Report) bool {
 // of all that it holds in two lanes.
 func (p *Pool) HasRoom(c *Record) bool {
 	load := p.lane(c.Operator, c.Batch).load.Plus(c.Load())
-	return load.Fits(p.policy) && load.Stated <= 3*p.len()+overhead && p.strangers[c.Operator] <= 2*p.policy.Capacity
+	inForce := p.policy.At(c.Batch)
+	return load.Fits(inForce) && load.Stated <= 3*p.len()+overhead && p.strangers[c.Operator] <= 2*inForce.Capacity
 }
 
 // Rival returns the name of another record at c's place in its lane, if any.
@@ -197,6 +200,7 @@ func (p *Pool) AddRecord(c *Record) []*Link {
 	if s := c.Cosignature; s != nil {
 		link.Cosignature = new(s.Clone())
 	}
+	link.Amendment = slices.Clone(c.Amendment)
 	link.Yes, link.Checked = make([]Slot, len(c.Yes)), c.date(p.policy)
 	for i, id := range c.Yes {
 		link.Yes[i] = p.acquire(id, c.Operator)
@@ -292,11 +296,14 @@ func (p *Pool) attach(link *Link) bool {
 			return false
 		}
 	}
-	if !load.Fits(p.policy) {
+	if !load.Fits(p.policy.At(link.Batch)) {
 		return false
 	}
 	if up != nil && up.Cosignature != nil {
 		link.Cosignature = up.Cosignature
+	}
+	if up != nil && link.Amendment == nil {
+		link.Amendment = up.Amendment
 	}
 	link.Oldest = math.MaxInt64
 	if len(link.Yes) > 0 {
@@ -311,6 +318,9 @@ func (p *Pool) attach(link *Link) bool {
 
 // note enters a link's verdicts in the table.
 func (p *Pool) note(link *Link) {
+	if !p.tenure.Counts(link) {
+		return
+	}
 	for _, s := range link.Yes {
 		r := p.At(s)
 		r.Yes = r.Yes.With(link.Operator)

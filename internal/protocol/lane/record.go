@@ -2,6 +2,7 @@ package lane
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -38,6 +39,7 @@ type Record struct {
 	Yes         []request.ID
 	No          []Refusal
 	Cosignature *window.Signature // the author's, on window Batch-1
+	Amendment   []byte            // encoded, for the tally to take; not in format 1
 
 	// Checked dates every yes of the record, in Unix seconds: none rests on an older
 	// CAA check. Zero stands for the opening of the oldest request's batch t.
@@ -88,6 +90,9 @@ func (c *Record) Seal(p *policy.Policy, sign func(message []byte) []byte) []byte
 			w.U16(len(signature))
 		}
 		w.Raw(signature)
+	}
+	if c.Amendment != nil {
+		w.Bytes(c.Amendment)
 	}
 	message := c.setHead(p, w)
 	c.Head.Signature = sign(message)
@@ -144,6 +149,11 @@ func ParseRecord(p *policy.Policy, body []byte) (*Record, error) {
 			r.Fail("another operator's signature on a window")
 		}
 	}
+	if r.Len() > ed25519.SignatureSize && !c.Format1 {
+		if c.Amendment = r.Bytes(); len(c.Amendment) == 0 || len(c.Amendment) > p.MaxAmendmentSize() {
+			r.Fail("an amendment of %d bytes", len(c.Amendment))
+		}
+	}
 	signature := r.Signature()
 	if err := r.Done(); err != nil {
 		return nil, fmt.Errorf("lane record: %w", err)
@@ -164,7 +174,7 @@ func (c *Record) date(p *policy.Policy) int64 {
 
 // Load returns how much of its lane's cap the record takes.
 func (c *Record) Load() Load {
-	load := Load{Records: 1, Stated: uint64(4 + len(c.Holds) + len(c.Yes) + len(c.No))}
+	load := Load{Records: 1, Stated: uint64(4 + len(c.Holds) + len(c.Yes) + len(c.No)), Details: uint64(len(c.Amendment))}
 	if c.Cosignature != nil {
 		load.Stated += 32
 	}
@@ -182,7 +192,7 @@ type Load struct {
 	Records uint64
 	Held    uint64 // the cost of the parcels that it names
 	Stated  uint64 // its verdicts, and a little for each record
-	Details uint64 // the bytes of its noes' details
+	Details uint64 // the bytes of its noes' details, and of amendments
 }
 
 func (l Load) Plus(m Load) Load {
@@ -192,7 +202,7 @@ func (l Load) Plus(m Load) Load {
 // overhead is the room for a lane's records themselves, beside their verdicts.
 const overhead = 4 * maxRecords
 
-// Fits reports whether a lane of this load is within the cap. The room for
+// Fits reports whether a lane of this load is within the cap of the policy in force for it. The room for
 // verdicts is for two on each request of a full batch and of both liars' lanes.
 func (l Load) Fits(p *policy.Policy) bool {
 	return l.Records <= maxRecords && l.Held <= p.Capacity && l.Stated <= 8*p.Capacity+overhead && l.Details <= 128*p.Capacity+overhead

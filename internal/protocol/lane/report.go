@@ -46,7 +46,7 @@ func readReport(p *policy.Policy, r *wire.Reader) *Report {
 	if !c.Format1 {
 		c.Clock = r.Time()
 	}
-	c.Operator, c.Batch, c.Tips, c.Signature = r.Operator(p), r.Batch(), r.Hashes(2*len(p.Operators)), r.Signature()
+	c.Operator, c.Batch, c.Tips, c.Signature = r.Operator(p), r.Batch(), r.Hashes(2*p.Seats()), r.Signature()
 	return c
 }
 
@@ -115,7 +115,7 @@ func (c Cut) Marshal() []byte {
 // ParseCut decodes a cut. The caller checks the reports' signatures.
 func ParseCut(p *policy.Policy, body []byte) (Cut, error) {
 	r := wire.NewReader(body)
-	cut := make(Cut, r.Count(len(p.Operators)))
+	cut := make(Cut, r.Count(p.Seats()))
 	for i := range cut {
 		cut[i] = readReport(p, r)
 		if i > 0 && (cut[i].Operator <= cut[i-1].Operator || cut[i].Batch != cut[0].Batch) {

@@ -1,6 +1,8 @@
 package message
 
 import (
+	"slices"
+
 	"github.com/lantern-trust/lantern/internal/protocol/agree"
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
@@ -72,12 +74,19 @@ func parseFetching(body []byte) (Fetching, error) {
 	return f, r.Done()
 }
 
+// A ChainRecord proves an amendment to a peer that lacks it: see [window.Chain].
+type ChainRecord []byte
+
 // A Decision is an operator's record that a number is this window, and no other.
 type Decision struct {
 	Window *window.Window
 	// Proof is the quorum of precommits, or nil if a quorum's signatures on the
 	// window came first.
 	Proof agree.Votes
+	// Policy is the newest that Window names. The amendments behind it are stored
+	// with each decision, so that the last is enough to read the rest of the disk.
+	// Marshal takes nil for the founding policy.
+	Policy *policy.Policy
 }
 
 func (d *Decision) Marshal() []byte {
@@ -87,18 +96,38 @@ func (d *Decision) Marshal() []byte {
 	if d.Proof != nil {
 		w.Bytes(d.Proof.Marshal())
 	}
+	if d.Policy != nil {
+		for _, p := range slices.Backward(slices.Collect(d.Policy.History())[:d.Policy.Revision()]) {
+			w.U64(p.First() - policy.Delay)
+			w.Bytes(p.Amendment().Marshal())
+		}
+	}
 	return w
 }
 
 func parseDecision(p *policy.Policy, body []byte) (*Decision, error) {
 	r := wire.NewReader(body)
-	var d Decision
+	d, decided := Decision{Policy: p.Founding()}, r.Bytes()
+	var proof []byte
+	if r.Bool() {
+		proof = r.Bytes()
+	}
+	for r.More() {
+		recorded := r.Batch()
+		a, err := policy.ParseAmendment(r.Bytes())
+		if err != nil {
+			return nil, err
+		}
+		if d.Policy, err = d.Policy.Amend(a, recorded); err != nil {
+			return nil, err
+		}
+	}
 	var err error
-	if d.Window, err = window.Parse(p, r.Bytes()); err != nil {
+	if d.Window, err = window.Parse(d.Policy, decided); err != nil {
 		return nil, err
 	}
-	if r.Bool() {
-		if d.Proof, err = agree.ParseVotes(p, r.Bytes()); err != nil {
+	if proof != nil {
+		if d.Proof, err = agree.ParseVotes(d.Policy, proof); err != nil {
 			return nil, err
 		}
 	}

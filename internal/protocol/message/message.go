@@ -40,14 +40,17 @@ const (
 	Fetch                     // Fetching
 	Status                    // *Standing
 	Decided                   // *Decision; stored and never sent
+	Amended                   // ChainRecord; sent and never stored
 )
 
 // A Message is decoded, and its signatures are good. The exceptions are a
-// parcel's proofs and a lone signature on a window, which need more context.
+// parcel's proofs, a lone signature on a window and a ChainRecord, which need more context.
 type Message struct {
 	Kind Kind
 	Raw  []byte
 	Body any // aliases Raw
+	// Policy is the newest that its reader knew. A later one may give a batch other keys.
+	Policy *policy.Policy
 }
 
 // Unpacked is a parcel with its requests.
@@ -90,7 +93,7 @@ func Parse(p *policy.Policy, raw []byte) (*Message, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Message{Kind: kind, Raw: raw}
+	m := &Message{Kind: kind, Raw: raw, Policy: p}
 	if m.Body, err = parseBody(p, kind, body); err != nil {
 		return nil, err
 	}
@@ -128,6 +131,8 @@ func parseBody(p *policy.Policy, kind Kind, body []byte) (any, error) {
 		return parseStanding(p, body)
 	case Decided:
 		return parseDecision(p, body)
+	case Amended:
+		return ChainRecord(body), nil
 	}
 	return nil, fmt.Errorf("message of unknown kind %d", kind)
 }
@@ -136,25 +141,25 @@ func (m *Message) verify(p *policy.Policy, v Verifier) error {
 	good := true
 	switch b := m.Body.(type) {
 	case *lane.Record:
-		good = v.Signed(b.Operator, b.Head.Message(p), b.Head.Signature)
+		good = v.Signed(p.At(b.Batch), b.Operator, b.Head.Message(p), b.Head.Signature)
 	case *lane.Report:
-		good = v.Signed(b.Operator, b.Message(p), b.Signature)
+		good = v.Signed(p.At(b.Batch), b.Operator, b.Message(p), b.Signature)
 	case lane.Cut:
 		for _, report := range b {
-			good = good && v.Signed(report.Operator, report.Message(p), report.Signature)
+			good = good && v.Signed(p.At(report.Batch), report.Operator, report.Message(p), report.Signature)
 		}
 	case *agree.Proposal:
-		good = v.Signed(b.Operator, b.Message(p), b.Signature)
+		good = v.Signed(p.At(b.Batch), b.Operator, b.Message(p), b.Signature)
 	case agree.Votes:
 		for _, vote := range b {
-			good = good && v.Signed(vote.Operator, vote.Message(p), vote.Signature)
+			good = good && v.Signed(p.At(vote.Batch), vote.Operator, vote.Message(p), vote.Signature)
 		}
 	case *window.Signed:
 		if len(b.Signatures) < p.Quorum {
 			return window.ErrNoQuorum
 		}
 		for _, s := range b.Signatures {
-			good = good && v.Cosigned(b.Window, s)
+			good = good && v.Cosigned(p, b.Window, s)
 		}
 	case *Standing:
 		for _, enclosed := range b.Enclosed {

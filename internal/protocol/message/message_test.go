@@ -23,7 +23,7 @@ func samples() (*policytest.CA, map[Kind][]byte) {
 	p, signed := ca.Policy, ca.Sign(1, 2, 3, 4, 5)
 	_, keys := policytest.New(policy.Policy{}, 7)
 	sign := func(operator int, m []byte) []byte {
-		signature, _ := NewKeyring(p, operator, keys[operator-1]).Sign(m)
+		signature, _ := NewKeyring(operator, keys[operator-1]).Sign(p, m)
 		return signature
 	}
 	cut, votes := lanetest.Cut(0, 1, 2, 3, 4, 5), agree.Votes{}
@@ -45,7 +45,7 @@ func samples() (*policytest.CA, map[Kind][]byte) {
 		Header: tally.Empty(p, 0, mtc.Hash{}, mtc.Edge{}).Marshal(), Page: make([]byte, 12),
 		Window: signed.Marshal(), Signature: (&Cosignature{0, signed.Signatures[0]}).Marshal(),
 		Ask: Asking{{1}}.Marshal(), Fetch: Fetching{{mtc.Hash{1}, 2}}.Marshal(),
-		Status: standing.Marshal(), Decided: (&Decision{ca.Window, votes}).Marshal(),
+		Status: standing.Marshal(), Decided: (&Decision{Window: ca.Window, Proof: votes}).Marshal(),
 	}
 	for kind, body := range all {
 		all[kind] = Join(kind, body)
@@ -63,7 +63,7 @@ func TestEveryKindDecodesWholeOrNotAtAll(t *testing.T) {
 	ca, all := samples()
 	for kind := Parcel; kind <= Decided; kind++ {
 		raw := all[kind]
-		m, err := Decode(ca.Policy, NewVerifier(ca.Policy), raw)
+		m, err := Decode(ca.Policy, NewVerifier(), raw)
 		if err != nil {
 			t.Fatalf("kind %d: %v", kind, err)
 		}
@@ -87,12 +87,12 @@ func TestEverySignatureIsChecked(t *testing.T) {
 		for back := 1; back <= signed; back += 1 + signed/40 {
 			changed := slices.Clone(raw)
 			changed[len(raw)-back] ^= 1
-			if _, err := Decode(ca.Policy, NewVerifier(ca.Policy), changed); err == nil {
+			if _, err := Decode(ca.Policy, NewVerifier(), changed); err == nil {
 				t.Errorf("kind %d is accepted with byte %d changed", kind, len(raw)-back)
 			}
 		}
 		other, _ := policytest.New(policy.Policy{Capacity: 99}, 7) // with the same keys
-		if _, err := Decode(other, NewVerifier(other), raw); err == nil {
+		if _, err := Decode(other, NewVerifier(), raw); err == nil {
 			t.Errorf("kind %d is accepted under another policy", kind)
 		}
 	}
@@ -111,7 +111,7 @@ func TestRefusals(t *testing.T) {
 		"over the limit of 512":  enclosing(all[Report], MaxEnclosed+1),
 		"over the limit of 2048": Join(Fetch, make(Fetching, MaxNames+1).Marshal()),
 	} {
-		if _, err := Decode(ca.Policy, NewVerifier(ca.Policy), raw); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := Decode(ca.Policy, NewVerifier(), raw); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}
@@ -124,7 +124,7 @@ func FuzzDecode(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, raw []byte) {
 		m, errParse := Parse(ca.Policy, raw)
-		if _, err := Decode(ca.Policy, NewVerifier(ca.Policy), raw); err == nil && errParse != nil {
+		if _, err := Decode(ca.Policy, NewVerifier(), raw); err == nil && errParse != nil {
 			t.Errorf("decoded what does not parse: %v", errParse)
 		}
 		if errParse == nil {

@@ -35,6 +35,7 @@ type Standing struct {
 	Published         uint64     // how many windows it knows a quorum to have signed
 	Height            uint64     // the first batch that it has not decided
 	Signers           policy.Set // that it has on window Height-1
+	Amendments        int        // how many records of the chain it has
 	Tips              []Tip
 
 	// Enclosed are messages that the receiver seems to lack. They travel inside,
@@ -66,6 +67,7 @@ func (s *Standing) Marshal() []byte {
 	w.U64(s.Published)
 	w.U64(s.Height)
 	w.U64(uint64(s.Signers))
+	w.U8(s.Amendments)
 	w.U32(len(s.Tips))
 	for _, tip := range s.Tips {
 		w.U8(tip.Operator)
@@ -85,9 +87,9 @@ func parseStanding(p *policy.Policy, body []byte) (*Standing, error) {
 		Stamp: Stamp{r.U64(), r.U64()}, Echo: Stamp{r.U64(), r.U64()},
 		Clock: time.UnixMicro(int64(r.U64())), Lag: time.Duration(r.U64()),
 		Recovering: r.Bool(), Backlog: r.U64(), Capacity: r.U64(),
-		Published: r.Batch(), Height: r.Batch(), Signers: policy.Set(r.U64()),
+		Published: r.Batch(), Height: r.Batch(), Signers: policy.Set(r.U64()), Amendments: r.U8(),
 	}
-	s.Tips = make([]Tip, r.Count(4*len(p.Operators)))
+	s.Tips = make([]Tip, r.Count(4*p.Seats()))
 	for i := range s.Tips {
 		s.Tips[i] = Tip{r.Operator(p), r.Batch(), r.Hash()}
 	}

@@ -102,7 +102,7 @@ func (a *admission) pressure() Pressure {
 	backlog, capacity := a.outlook(a.Self)
 	all := append(make([]Pressure, 0, 16), a.pressureAt(backlog, capacity, a.answered))
 	for _, p := range a.peers.all {
-		if a.peers.isUp(p) {
+		if a.peers.isUp(p) && a.Policy.Members().Has(p.number) {
 			all = append(all, a.pressureAt(p.heartbeat.Backlog, p.heartbeat.Capacity, p.answered))
 		}
 	}

@@ -110,7 +110,7 @@ func (a *aging) review() {
 		return
 	}
 	a.lookedAt, a.batch, own.urgent = a.clock, next, false
-	maps.DeleteFunc(own.expired, func(id request.ID, _ bool) bool { return id.Batch()+a.Policy.Lifetime < next })
+	maps.DeleteFunc(own.expired, func(id request.ID, _ bool) bool { return id.Batch()+a.Policy.At(id.Batch()).Lifetime < next })
 	if a.oldest() < a.horizon() {
 		a.writer.flush()
 		a.expire()

@@ -37,8 +37,9 @@ type carry struct {
 
 // A lastOutcome is how the last batch left a request.
 type lastOutcome struct {
-	yes      policy.Set
-	included bool
+	yes        policy.Set // that still count
+	validators policy.Set
+	included   bool
 }
 
 // A leftover is what a published batch leaves for the next.
@@ -59,12 +60,12 @@ func (c *carry) start() {
 	list := c.signer.history.Last()
 	// Owners may ask about any list in the history, whose parcels can be two
 	// batches older still.
-	kept := uint64(tally.HistoryLength(c.Policy)) + 1
-	c.env.start(&Settle{List: list, Signers: c.signer.signers, PruneBelow: list.Batch - min(list.Batch, kept)})
+	c.env.start(&Settle{Policy: c.Policy, List: list, Signers: c.signer.signers, PruneBelow: max(tally.FirstKept(c.Policy, list.Batch), 2) - 2})
 }
 
 // Run reads what the list leaves for the next batch.
-func (t *Settle) Run(p *policy.Policy) {
+func (t *Settle) Run() {
+	p := t.Policy
 	left := &leftover{batch: t.List.Batch, parcels: map[mtc.Hash]*lane.Parcel{}, scores: t.List.Scores(p)}
 	var last mtc.Hash
 	for o := range t.List.Carried(p) {
@@ -132,9 +133,10 @@ func (c *carry) finish(gone func(lane.Slot)) (requests []reopened, done bool) {
 	if len(left.missing) > 0 {
 		return nil, false
 	}
+	c.lanes.Enter(left.batch + 1)
 	c.leftover, c.settled, c.open = nil, left.batch+1, map[lane.Slot]lastOutcome{}
 	for _, o := range left.open {
-		if !o.Entered() || !c.signer.enough(o.Yes) { // More may have signed since.
+		if !o.Entered() || !c.signer.haveSigned(o.Yes) { // More may have signed since.
 			requests = append(requests, c.reopen(o))
 		}
 	}
@@ -145,22 +147,23 @@ func (c *carry) reopen(o tally.Outcome) reopened {
 	p := c.lanes.parcels[o.Parcel]
 	slot := p.Slots[o.Position]
 	r := c.lanes.At(slot)
-	unsaid := r.Yes.Has(c.Self) && !o.Yes.Has(c.Self)
-	r.Yes |= o.Yes
-	for _, no := range o.No {
+	counting := c.signer.history.Last().Counting(c.lanes.Tenure(), o)
+	unsaid := r.Yes.Has(c.Self) && !counting.Yes.Has(c.Self)
+	r.Yes |= counting.Yes
+	for _, no := range counting.No {
 		c.lanes.Object(slot, no)
 	}
 	if r.Parcel == nil {
 		r.Parcel, r.Position = p.Parcel, uint16(o.Position)
 	}
-	c.open[slot], c.undecided = lastOutcome{o.Yes, o.Entered()}, append(c.undecided, slot)
+	c.open[slot], c.undecided = lastOutcome{counting.Yes, o.Yes, o.Entered()}, append(c.undecided, slot)
 	return reopened{p, slot, unsaid}
 }
 
 // isOpen reports whether a verdict on a tallied request can still help its owner.
 func (c *carry) isOpen(slot lane.Slot) bool {
 	first, ok := c.open[slot]
-	return ok && (!first.included || !c.signer.enough(first.yes))
+	return ok && (!first.included || !c.signer.haveSigned(first.validators))
 }
 
 // anyUndecided reports whether a report made now could leave a request on its
@@ -194,7 +197,7 @@ func (c *carry) recount() map[lane.Slot]policy.Set {
 		yes[slot] = first.yes
 	}
 	for _, link := range c.lanes.reportable() {
-		for ; link != nil; link = link.Up {
+		for ; link != nil && c.lanes.Tenure().Counts(link); link = link.Up {
 			for _, slot := range link.Yes {
 				if set, ok := yes[slot]; ok {
 					yes[slot] = set.With(link.Operator)
@@ -209,5 +212,6 @@ func (c *carry) recount() map[lane.Slot]policy.Set {
 // passing no counts: its operator has had its try.
 func (c *carry) isDecided(slot lane.Slot, yes policy.Set) bool {
 	against := slices.DeleteFunc(c.lanes.Objections(slot), func(o lane.Objection) bool { return yes.Has(o.Operator) })
-	return c.signer.enough(yes) || len(against) > c.Policy.Faults()
+	signed := c.open[slot].included && c.signer.haveSigned(c.open[slot].validators)
+	return signed || c.signer.enough(yes) || len(against) > c.Policy.Faults()
 }

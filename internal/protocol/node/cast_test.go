@@ -58,7 +58,7 @@ func newCast(t *testing.T) *cast {
 	c := &cast{t: t, policy: p, clock: p.Start}
 	c.names = map[string]string{}
 	for i, key := range keys {
-		a := &actor{cast: c, number: i + 1, Keyring: message.NewKeyring(p, i+1, key)}
+		a := &actor{cast: c, number: i + 1, Keyring: message.NewKeyring(i+1, key)}
 		c.actors = append(c.actors, a)
 		a.start(true)
 	}
@@ -73,7 +73,7 @@ func (c *cast) check(err error) {
 }
 
 func (c *cast) parse(raw []byte) *message.Message {
-	m, err := message.Decode(c.policy, message.NewVerifier(c.policy), raw)
+	m, err := message.Decode(c.policy, message.NewVerifier(), raw)
 	c.check(err)
 	return m
 }
@@ -151,7 +151,7 @@ func (a *actor) Start(task node.Task) {
 		a.crash()
 	}
 	if a.node != nil {
-		err := driver.Perform(a.policy, task, a)
+		err := driver.Perform(task, a)
 		a.events = append(a.events, func() { a.node.Done(task, err) })
 	}
 }

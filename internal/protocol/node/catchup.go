@@ -7,7 +7,6 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/mtc"
-	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -82,7 +81,7 @@ func (c *catchup) receivePage(page *tally.Page, raw []byte) {
 // complete returns the window ahead and its outcome lists, once all are here.
 func (c *catchup) complete() (*window.Window, tally.History) {
 	w := c.ahead
-	if w == nil || !c.stale || w.Number == c.signer.next() && !c.due(c.since.Add(catchupGrace)) {
+	if w == nil || !c.stale || w.CheckKnown(c.newest) != nil || w.Number == c.signer.next() && !c.due(c.since.Add(catchupGrace)) {
 		return nil, nil
 	}
 	c.stale, c.fetcher.suspect = false, true
@@ -100,7 +99,7 @@ func (c *catchup) assemble(name mtc.Hash) (history tally.History) {
 	for _, list := range c.signer.history {
 		known[list.Name] = list
 	}
-	for left := ListsKept(c.Policy, c.ahead.Number); left > 0; left-- {
+	for left := tally.HistoryLength(c.newest, c.ahead.Number); left > 0; left-- {
 		list := known[name]
 		if list == nil {
 			header := c.headers[name]
@@ -120,9 +119,4 @@ func (c *catchup) assemble(name mtc.Hash) (history tally.History) {
 	}
 	slices.Reverse(history)
 	return history
-}
-
-// ListsKept returns how many outcome lists a node has once a batch is decided.
-func ListsKept(p *policy.Policy, batch uint64) int {
-	return int(min(batch+1, uint64(tally.HistoryLength(p))))
 }

@@ -106,7 +106,7 @@ const (
 
 // prove has a parcel's proofs checked.
 func (cs *checks) prove(p *parcel) {
-	task := &Prove{Parcel: p.Name, IDs: p.IDs, Requests: p.requests}
+	task := &Prove{Policy: cs.newest, Parcel: p.Name, IDs: p.IDs, Requests: p.requests}
 	p.requests, p.proofs = nil, proving
 	if task.Requests == nil {
 		cs.start(task) // It reads the disk.
@@ -325,12 +325,19 @@ func (cs *checks) resume(open []reopened) {
 		}
 	}
 	// The parcel that an outcome names may be a liar's copy, with a broken proof.
+	if len(open) > 0 {
+		cs.wantAll()
+	}
+	cs.reviewAll()
+}
+
+// wantAll looks again for work in every parcel that an honest operator holds.
+func (cs *checks) wantAll() {
 	for _, c := range cs.lanes.Parcels() {
-		if p := cs.lanes.parcels[c.Name]; len(open) > 0 && cs.lanes.vouched(p) {
+		if p := cs.lanes.parcels[c.Name]; cs.lanes.vouched(p) {
 			cs.want(p)
 		}
 	}
-	cs.reviewAll()
 }
 
 // review brings a check's need up to date with what the others have said.

@@ -68,7 +68,7 @@ func (c *closer) reportOf(operator int) *report {
 	return nil
 }
 
-func (c *closer) mayAct() bool { return !c.peers.recovering() && c.carry.active() }
+func (c *closer) mayAct() bool { return !c.peers.recovering() && c.carry.active() && c.serves(c.batch) }
 
 // report closes this operator's lane and names the tips that it has.
 func (c *closer) report() {
@@ -80,7 +80,7 @@ func (c *closer) report() {
 	for _, tip := range c.lanes.reportable() {
 		r.Tips = append(r.Tips, tip.Name)
 	}
-	r.Signature = c.signMessage(r.Message(c.Policy))
+	r.Signature = c.signMessage(c.batch, r.Message(c.Policy))
 	c.keepReport(r)
 	c.state(c.batch, message.Report, r.Marshal())
 }
@@ -238,7 +238,7 @@ func (c *closer) Propose(p *agree.Proposal) {
 	if cut := c.candidate(p.Cut); cut != nil && cut.reports != nil {
 		c.send(c.others(), message.Join(message.Cut, cut.reports.Marshal()))
 	}
-	p.Signature = c.signMessage(p.Message(c.Policy))
+	p.Signature = c.signMessage(c.batch, p.Message(c.Policy))
 	c.state(p.Batch, message.Proposal, p.Marshal())
 }
 
@@ -247,6 +247,6 @@ func (c *closer) Keep(prevotes agree.Votes) {
 }
 
 func (c *closer) Vote(v *agree.Vote) {
-	v.Signature = c.signMessage(v.Message(c.Policy))
+	v.Signature = c.signMessage(c.batch, v.Message(c.Policy))
 	c.state(v.Batch, message.Votes, agree.Votes{v}.Marshal())
 }

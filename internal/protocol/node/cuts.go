@@ -118,10 +118,10 @@ func (c *closer) takeSignatures(tips []*lane.Link) {
 }
 
 func (c *closer) tallyInput(tips []*lane.Link) *tally.Input {
-	in := &tally.Input{Policy: c.Policy, Tips: tips, Tallied: c.lanes.Tallied()}
+	in := &tally.Input{Policy: c.newest.At(c.batch + 1), Tips: tips, Tallied: c.lanes.Tallied()}
 	if head := c.signer.head; head != nil {
 		in.Window, in.Outcomes, in.Carried = head.Window, c.signer.history.Last(), c.carry.carried
-		in.Signed = func(s window.Signature) bool { return c.Keys.Cosigned(in.Window, s) }
+		in.Signed = func(s window.Signature) bool { return c.Keys.Cosigned(in.Policy, in.Window, s) }
 	}
 	return in
 }

@@ -14,8 +14,12 @@ const maxUnsynced = 1 << 20
 
 // An env is what every part has: the configuration, the time, and the next Ready.
 type env struct {
+	// Config.Policy is kept at the one in force for the first batch that is not
+	// decided. For a later batch, ask newest.
 	Config
-	pace pace
+	newest *policy.Policy
+	roster policy.Set
+	pace   pace
 
 	clock time.Time // the wall clock, which closes batches
 	now   time.Time // follows it, but never backwards: for timers
@@ -36,7 +40,7 @@ type pace struct {
 
 func newEnv(c Config, clock time.Time) *env {
 	period := c.Policy.Period
-	return &env{Config: c, clock: clock, now: clock, pace: pace{
+	return &env{Config: c, newest: c.Policy, clock: clock, now: clock, pace: pace{
 		write:  min(max(period/600, 10*time.Millisecond), 100*time.Millisecond),
 		gossip: min(max(period/10, 100*time.Millisecond), 500*time.Millisecond),
 		ripen:  min(max(period/20, 100*time.Millisecond), 2*time.Second),
@@ -86,8 +90,11 @@ func (e *env) store(batch uint64, name mtc.Hash, raw []byte) {
 	}
 }
 
-// others returns every operator but this one.
-func (e *env) others() policy.Set { return e.Policy.Members() &^ only(e.Self) }
+// others returns every peer, those about to join and those just gone among them.
+func (e *env) others() policy.Set { return e.roster &^ only(e.Self) }
+
+// serves reports whether this operator may hold, vote and sign in a batch.
+func (e *env) serves(batch uint64) bool { return batch >= e.Since && e.Keys.Serves(e.newest.At(batch)) }
 
 func only(operator int) policy.Set { return policy.Set(0).With(operator) }
 
@@ -124,9 +131,9 @@ func (e *env) start(t Task) {
 // compute starts a task that needs only the processor.
 func (e *env) compute(t Task) { e.ready.Tasks = append(e.ready.Tasks, t) }
 
-// signMessage signs with the peer key.
-func (e *env) signMessage(message []byte) []byte {
-	signature, err := e.Keys.Sign(message)
+// signMessage signs with the peer key of a batch.
+func (e *env) signMessage(batch uint64, message []byte) []byte {
+	signature, err := e.Keys.Sign(e.newest.At(batch), message)
 	if err != nil {
 		e.fail(fmt.Errorf("%w: %w", ErrKey, err))
 	}

@@ -80,7 +80,7 @@ func (f *follower) receiveRecord(c *lane.Record, raw []byte) {
 		return
 	}
 	wanted.above = wanted.above.Plus(c.Load())
-	if c.Seq > 0 && wanted.above.Fits(f.Policy) {
+	if c.Seq > 0 && wanted.above.Fits(f.newest.At(c.Batch)) {
 		f.fetcher.expect(c.Parent, wanted)
 	}
 	if rival, forked := f.lanes.Rival(c); forked {

@@ -17,8 +17,12 @@ import (
 // liars takes any signature of operators 6 and 7 as good, and any report.
 type liars struct{ reports bool }
 
-func (v liars) Signed(operator int, _, _ []byte) bool            { return v.reports || operator >= liar-1 }
-func (liars) Cosigned(_ *window.Window, s window.Signature) bool { return s.Operator >= liar-1 }
+func (v liars) Signed(_ *policy.Policy, operator int, _, _ []byte) bool {
+	return v.reports || operator >= liar-1
+}
+func (liars) Cosigned(_ *policy.Policy, _ *window.Window, s window.Signature) bool {
+	return s.Operator >= liar-1
+}
 
 // FuzzLiars plays two liars' messages through a close. They always get their
 // records into the cut, so that the tally reads them. The node must neither
@@ -44,7 +48,7 @@ func FuzzLiars(f *testing.F) {
 		f.Add(message.Join(message.Parcel, body), message.Join(message.Record, record.Seal(p, lanetest.Unsigned)), other)
 	}
 	f.Fuzz(func(t *testing.T, a, b, c []byte) {
-		s := stageOf(t, p, message.NewKeyring(p, 1, keys[0]))
+		s := stageOf(t, p, message.NewKeyring(1, keys[0]))
 		s.recover()
 		s.run(p.Period/2, nothing)
 		for _, raw := range [][]byte{a, b, c} {
@@ -58,7 +62,7 @@ func FuzzLiars(f *testing.F) {
 			for _, tip := range s.lanes.Tips(0, 0) {
 				report.Tips = append(report.Tips, tip.Name)
 			}
-			s.Receive(reporter, &message.Message{Body: report})
+			s.Receive(reporter, &message.Message{Policy: s.Policy, Body: report})
 		}
 		s.run(p.Period, nothing)
 		for _, c := range s.closer.candidates {

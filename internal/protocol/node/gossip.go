@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/policy"
 )
 
 // gossip sends each peer a heartbeat a few times a second, with whatever it seems
@@ -12,6 +13,7 @@ import (
 type gossip struct {
 	*env
 	peers     *peers
+	amender   *amender
 	signer    *signer
 	lanes     *lanes
 	admission *admission
@@ -32,6 +34,7 @@ type correspondent struct {
 	ripeAt         time.Time
 
 	greet, greeted bool // it has restarted, and is answered at once, once a round
+	taught         bool // it has sent a record of the chain in this round
 }
 
 // hear takes a peer's newest heartbeat, after the messages that it enclosed.
@@ -56,15 +59,16 @@ func (g *gossip) hear(p *remote, s *message.Standing) {
 // it asked. That ends a recovery, and lets it call a request unknown.
 func (g *gossip) confirm() {
 	ps := g.peers
-	rounds := make([]uint64, 0, len(ps.all))
 	for _, p := range ps.all {
 		if p.claim != nil && g.covers(p) {
 			p.confirmed, p.claim = max(p.confirmed, p.claim.Echo.Serial), nil
 		}
-		rounds = append(rounds, p.confirmed)
 	}
-	slices.Sort(rounds)
-	confirmed := rounds[len(rounds)-(g.Policy.Quorum-1)]
+	// Receipts may be for the next batch too, and another policy may be in force for it.
+	var confirmed uint64
+	if next := g.signer.next(); next >= g.Since {
+		confirmed = min(g.confirmedBy(g.Policy), g.confirmedBy(g.newest.At(next+1)))
+	}
 	if ps.recovering() && confirmed > 0 {
 		ps.resume()
 		g.Log.Info("recovered", "batch", g.signer.next())
@@ -79,6 +83,21 @@ func (g *gossip) confirm() {
 			g.Log.Warn("too few operators are reachable", "reachable", up, "quorum", g.Policy.Quorum)
 		}
 	}
+}
+
+// confirmedBy returns the last round that a quorum of a policy's operators have
+// confirmed, this one among them if it is a member.
+func (g *gossip) confirmedBy(p *policy.Policy) uint64 {
+	rounds := make([]uint64, 0, 16)
+	for number := range p.Members().All() {
+		if peer := g.peers.find(number); peer != nil {
+			rounds = append(rounds, peer.confirmed)
+		} else {
+			rounds = append(rounds, g.peers.serial)
+		}
+	}
+	slices.Sort(rounds)
+	return rounds[len(rounds)-p.Quorum]
 }
 
 // covers reports whether the windows, a peer's lanes and this operator's own are
@@ -102,7 +121,8 @@ func (g *gossip) beat() {
 			p.greet, p.greeted = false, !round
 		}
 		if round {
-			p.budget = fetchBudget
+			p.budget, p.taught = fetchBudget, false
+			g.amender.tutor(p)
 		}
 	}
 }
@@ -110,7 +130,8 @@ func (g *gossip) beat() {
 func (g *gossip) heartbeatFor(p *remote) *message.Standing {
 	s := &message.Standing{
 		Stamp: message.Stamp{Boot: g.Boot, Serial: g.peers.serial}, Echo: p.heartbeat.Stamp, Clock: g.clock, Lag: p.lag,
-		Recovering: g.peers.recovering(), Published: g.signer.publishedCount(), Height: g.signer.next(),
+		Recovering: g.peers.recovering() || !g.serves(g.signer.next()), Published: g.signer.publishedCount(), Height: g.signer.next(),
+		Amendments: g.amender.chain.Len(),
 	}
 	s.Backlog, s.Capacity = g.admission.outlook(p.number)
 	for _, tip := range g.lanes.Tips(g.signer.floor(), g.signer.next()+1) {

@@ -56,17 +56,19 @@ func (o *offer) has(operator int, batch uint64) bool {
 // fits reports whether a parcel is within its front door's quota for a batch.
 // Two liars then leave a third of each lane to the honest.
 func (in *intake) fits(s shares, c *lane.Parcel, batch uint64) bool {
-	return s[share{c.Sender, batch}]+uint64(c.Cost) <= in.quota()
+	return s[share{c.Sender, batch}]+uint64(c.Cost) <= in.quota(batch)
 }
 
-func (in *intake) quota() uint64 { return in.Policy.Capacity / uint64(in.Policy.Faults()+1) }
+func (in *intake) quota(batch uint64) uint64 {
+	return in.newest.At(batch).Capacity / uint64(in.Policy.Faults()+1)
+}
 
 func (s shares) charge(c *lane.Parcel, batch uint64) { s[share{c.Sender, batch}] += uint64(c.Cost) }
 
 // offered returns the cost of all front doors' parcels in a batch. It shows that the
 // batch is full sooner than heartbeats do.
 func (in *intake) offered(batch uint64) (cost uint64) {
-	for door := range in.Policy.Members().All() {
+	for door := range in.roster.All() {
 		cost += in.taken[share{door, batch}]
 	}
 	return cost
@@ -91,6 +93,8 @@ func (in *intake) closed() Refusal {
 	switch {
 	case in.peers.recovering():
 		return Refusal{"this operator is catching up with the others", in.pause()}
+	case !in.serves(in.lanes.own()):
+		return Refusal{"the policy in force does not list this operator's keys", in.pause()}
 	case !in.peers.quorate:
 		return Refusal{"this operator cannot reach a quorum", in.pause()}
 	case in.admission.pressure() == Full:
@@ -102,7 +106,7 @@ func (in *intake) closed() Refusal {
 // pressure is that on the quorum's time, on the batch's room or on this front door's quota.
 func (in *intake) pressure() Pressure {
 	open := in.Policy.OpenBatch(in.clock)
-	return max(in.admission.pressure(), pressureOf(in.offered(open), in.Policy.Capacity), pressureOf(in.taken[share{in.Self, open}], in.quota()))
+	return max(in.admission.pressure(), pressureOf(in.offered(open), in.Policy.Capacity), pressureOf(in.taken[share{in.Self, open}], in.quota(open)))
 }
 
 func (in *intake) pause() time.Duration { return min(in.Policy.Period/8, 10*time.Second) }
@@ -156,7 +160,7 @@ func (in *intake) takeHolds(batch uint64, load lane.Load) (holds []lane.ParcelRe
 			if in.now.Before(p.askedTo) {
 				return false
 			}
-		case p.CountsIn(in.Policy, batch) && in.fits(in.held, p.Parcel, batch) && load.Held+uint64(p.Cost) <= in.Policy.Capacity &&
+		case p.CountsIn(in.newest, batch) && in.fits(in.held, p.Parcel, batch) && load.Held+uint64(p.Cost) <= in.newest.At(batch).Capacity &&
 			in.admission.admit(p, batch, &expected):
 			in.held.charge(p.Parcel, batch)
 			load.Held += uint64(p.Cost)
@@ -222,7 +226,7 @@ func (in *intake) chaseOffers() {
 			in.answer(p, nil, &Refusal{"too few operators took the request", time.Second})
 			return true
 		}
-		for operator := range in.Policy.Members().All() {
+		for operator := range in.roster.All() {
 			switch {
 			case age < askInterval || p.offer.has(operator, own):
 			case operator == in.Self:

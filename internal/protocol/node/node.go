@@ -19,6 +19,7 @@
 //	admission.go whether there is time to validate more
 //	intake.go    a parcel is offered, held by a quorum, and receipted
 //	follow.go    taking in records and parcels
+//	amend.go     the policy as it changes, and the amendment that this operator offers
 //	write.go     writing this operator's lane
 //	aging.go     yeses whose CAA checks have grown too old
 //	close.go     reports, a cut, and agreement on it; cuts.go tallies it
@@ -39,13 +40,18 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/window"
 )
 
 // Config is what a Node is made from.
 type Config struct {
+	// Policy is the newest that the operator knows of. The node learns of later ones.
 	Policy *policy.Policy
-	Self   int
-	Keys   Keys
+	// Since is the first batch that the operator may take part in. Keys that have
+	// left could be a quorum of an earlier policy, with an operator that has forgotten.
+	Since uint64
+	Self  int
+	Keys  Keys
 	// Boot must differ at each start.
 	Boot uint64
 	Log  *slog.Logger
@@ -58,7 +64,8 @@ type Config struct {
 // key that signs windows is out of a node's reach: see [Sign].
 type Keys interface {
 	message.Verifier
-	Sign(message []byte) ([]byte, error)
+	Serves(*policy.Policy) bool
+	Sign(p *policy.Policy, message []byte) ([]byte, error)
 }
 
 // A Node is the state machine. It is for one goroutine at a time.
@@ -74,6 +81,7 @@ type Node struct {
 	admission *admission
 	intake    *intake
 	follower  *follower
+	amender   *amender
 	writer    *writer
 	aging     *aging
 	closer    *closer
@@ -84,7 +92,7 @@ type Node struct {
 
 func newNode(c Config, clock time.Time) *Node {
 	e := newEnv(c, clock)
-	n := &Node{env: e, peers: newPeers(e), accuser: &accuser{env: e}}
+	n := &Node{env: e, peers: &peers{env: e}, accuser: &accuser{env: e}}
 	n.fetcher = newFetcher(e, n.peers)
 	n.signer = &signer{env: e, peers: n.peers}
 	n.lanes = newLanes(e, n.signer)
@@ -100,7 +108,8 @@ func newNode(c Config, clock time.Time) *Node {
 	n.follower = &follower{
 		env: e, fetcher: n.fetcher, accuser: n.accuser, signer: n.signer, lanes: n.lanes, carry: n.carry, checks: n.checks, intake: n.intake,
 	}
-	n.writer = &writer{env: e, peers: n.peers, signer: n.signer, lanes: n.lanes, checks: n.checks, intake: n.intake, follower: n.follower}
+	n.amender = &amender{env: e, peers: n.peers, signer: n.signer, lanes: n.lanes, chain: window.NewChain(c.Policy)}
+	n.writer = &writer{env: e, amender: n.amender, peers: n.peers, signer: n.signer, lanes: n.lanes, checks: n.checks, intake: n.intake, follower: n.follower}
 	n.aging = &aging{env: e, peers: n.peers, signer: n.signer, lanes: n.lanes, carry: n.carry, checks: n.checks, writer: n.writer}
 	n.closer = &closer{
 		env: e, peers: n.peers, fetcher: n.fetcher, accuser: n.accuser, signer: n.signer, lanes: n.lanes, carry: n.carry, writer: n.writer,
@@ -110,7 +119,8 @@ func newNode(c Config, clock time.Time) *Node {
 	n.repairer = &repairer{
 		env: e, peers: n.peers, fetcher: n.fetcher, signer: n.signer, lanes: n.lanes, carry: n.carry, closer: n.closer, catchup: n.catchup,
 	}
-	n.gossip = &gossip{env: e, peers: n.peers, signer: n.signer, lanes: n.lanes, admission: n.admission, closer: n.closer}
+	n.gossip = &gossip{env: e, amender: n.amender, peers: n.peers, signer: n.signer, lanes: n.lanes, admission: n.admission, closer: n.closer}
+	n.amender.enter()
 	n.closer.open()
 	return n
 }
@@ -130,7 +140,9 @@ func (n *Node) Advance() Ready {
 	for moved := true; moved && n.ready.Err == nil; moved = n.conclude() || n.skipAhead() {
 		n.gossip.confirm()
 		n.signer.sign()
-		n.signer.publish()
+		if t := n.signer.publish(); t != nil {
+			n.amender.publish(t)
+		}
 		n.carryOver()
 		n.aging.review()
 		n.closer.report()
@@ -150,6 +162,9 @@ func (n *Node) carryOver() {
 	if reopened, done := n.carry.finish(n.checks.drop); done {
 		n.peers.resume()
 		n.checks.resume(reopened)
+		if n.Policy.First() == n.signer.next() {
+			n.checks.wantAll() // What it said with old keys is void.
+		}
 	}
 }
 
@@ -157,7 +172,7 @@ func (n *Node) carryOver() {
 // or signatures, and this operator has the same batch on disk.
 func (n *Node) conclude() bool {
 	c, proof, agreed := n.closer.conclusion(n.catchup.ahead)
-	if c == nil {
+	if c == nil || !n.amender.admits(c.result.Policy, c.result.Window) {
 		return false
 	}
 	if c.window != agreed {
@@ -170,7 +185,7 @@ func (n *Node) conclude() bool {
 	}
 	n.closer.announce(c, proof)
 	n.lanes.MarkTallied(c.result.Tallied)
-	n.decide(&message.Decision{Window: c.result.Window, Proof: proof}, n.signer.history.With(n.Policy, c.result.Outcomes))
+	n.decide(&message.Decision{Window: c.result.Window, Proof: proof, Policy: c.result.Policy}, n.signer.history.With(n.Policy, c.result.Outcomes))
 	return true
 }
 
@@ -183,7 +198,7 @@ func (n *Node) skipAhead() bool {
 		return false
 	}
 	n.Log.Info("caught up", "from_batch", n.signer.next(), "to_batch", w.Number+1)
-	n.decide(&message.Decision{Window: w}, history)
+	n.decide(&message.Decision{Window: w, Policy: n.newest.At(w.Number + policy.Delay)}, history)
 	n.lanes.Recheck()
 	return true
 }
@@ -194,6 +209,7 @@ func (n *Node) decide(d *message.Decision, history tally.History) {
 		n.fail(err)
 		return
 	}
+	n.amender.learn(d.Policy)
 	n.accuser.forget()
 	n.closer.open()
 	n.catchup.reached(d.Window.Number)
@@ -222,7 +238,22 @@ func (n *Node) Verdict(c *Check, v request.Verdict) { n.checks.verdict(c, v) }
 func (n *Node) SetCapacity(names int) { n.admission.setCapacity(names) }
 
 // Disconnected says that a peer's connection has ended.
-func (n *Node) Disconnected(peer int) { n.peers.find(peer).heard = time.Time{} }
+func (n *Node) Disconnected(peer int) {
+	if p := n.peers.find(peer); p != nil {
+		p.heard = time.Time{}
+	}
+}
+
+// Amend puts an amendment in this operator's lanes until a window records it, or none
+// can. It takes the place of any other that waits here. An error says why it is refused.
+func (n *Node) Amend(a *policy.Amendment) error { return n.amender.offer(a) }
+
+// Follow takes the chain of amendments that the operator's public log has.
+func (n *Node) Follow(chain *window.Chain) {
+	if n.amender.follow(chain) {
+		n.catchup.stale = true
+	}
+}
 
 // Done takes a task of an earlier Ready, with its results filled in. A task that
 // has failed stops the node.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"time"
@@ -44,15 +45,17 @@ type remote struct {
 	supplier      // to the fetcher
 }
 
-func newPeers(e *env) *peers {
-	ps := &peers{env: e}
-	for number := range e.others().All() {
-		ps.all = append(ps.all, &remote{number: number, heartbeat: &message.Standing{}})
+// seat makes the given operators the peers, and keeps what it knows of those who stay.
+func (ps *peers) seat(roster policy.Set) {
+	ps.roster = roster
+	var all []*remote
+	for number := range ps.others().All() {
+		all = append(all, cmp.Or(ps.find(number), &remote{number: number, heartbeat: &message.Standing{}}))
 	}
-	return ps
+	ps.all = all
 }
 
-// find returns nil for this operator, and for the 0 that stands for its disk.
+// find returns nil for this operator, for one that has left, and for the 0 that stands for its disk.
 func (ps *peers) find(number int) *remote {
 	if i := slices.IndexFunc(ps.all, func(p *remote) bool { return p.number == number }); i >= 0 {
 		return ps.all[i]
@@ -62,7 +65,7 @@ func (ps *peers) find(number int) *remote {
 
 func (ps *peers) isUp(p *remote) bool { return ps.now.Before(p.heard.Add(silence)) }
 
-// up returns the operators that have been heard from lately, and this one.
+// up returns the operators in force that have been heard from lately, and this one.
 func (ps *peers) up() policy.Set {
 	up := only(ps.Self)
 	for _, p := range ps.all {
@@ -70,7 +73,7 @@ func (ps *peers) up() policy.Set {
 			up = up.With(p.number)
 		}
 	}
-	return up
+	return up & ps.Policy.Members()
 }
 
 // recovering reports whether the operator has yet to catch up after its start.

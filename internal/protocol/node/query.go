@@ -5,6 +5,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/window"
 )
@@ -29,10 +30,16 @@ type Summary struct {
 	// Doors is how many front doors as busy as this one would bring all the requests
 	// that are coming, or the number of operators if that is less.
 	Doors int
+	// Policy is the newest that the node knows, and Windows how many it knows to be published.
+	Policy  *policy.Policy
+	Windows uint64
 }
 
 func (n *Node) Summary() Summary {
-	return Summary{n.peers.recovering(), n.signer.outcomes, n.signer.newest, n.peers.confirmed, n.intake.closed(), n.intake.pressure(), n.intake.doors()}
+	return Summary{
+		n.peers.recovering(), n.signer.outcomes, n.signer.latest, n.peers.confirmed, n.intake.closed(), n.intake.pressure(), n.intake.doors(),
+		n.newest, n.signer.publishedCount(),
+	}
 }
 
 // Pending returns what the node knows of a request beyond its Outcomes: where it
@@ -79,6 +86,9 @@ type PeerHealth struct {
 func (n *Node) Health() Health {
 	h := Health{Recovering: n.peers.recovering(), Published: n.signer.served, Round: n.closer.agreement.Round(), Backlog: n.checks.backlog.checks}
 	for _, p := range n.peers.all {
+		if !n.Policy.Members().Has(p.number) {
+			continue
+		}
 		peer := PeerHealth{
 			Operator: p.number, Up: n.peers.isUp(p), Recovering: p.heartbeat.Recovering, Published: p.heartbeat.Published,
 			Score: n.carry.scores[p.number],

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"errors"
+
 	"github.com/lantern-trust/lantern/internal/protocol/agree"
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
@@ -10,6 +12,9 @@ import (
 
 // Receive takes a message from a peer, whose signatures have been checked.
 func (n *Node) Receive(from int, m *message.Message) {
+	if from != 0 && n.peers.find(from) == nil || !n.isInForce(m) {
+		return
+	}
 	n.fetcher.suspect = true
 	if batch, ok := closeOf(m); ok && batch != n.signer.next() {
 		if batch == n.signer.next()+1 {
@@ -40,10 +45,39 @@ func (n *Node) Receive(from int, m *message.Message) {
 		n.catchup.receiveHeader(b, m.Raw)
 	case *tally.Page:
 		n.catchup.receivePage(b, m.Raw)
+	case message.ChainRecord:
+		n.receiveChainRecord(n.peers.find(from), b)
 	case message.Fetching:
 		n.repairer.serve(n.peers.find(from), b)
 	case *message.Standing:
 		n.receiveHeartbeat(n.peers.find(from), b)
+	}
+}
+
+// isInForce reports whether a message was checked against the keys that this node
+// knows for its batch. The node may have learned of an amendment since the check.
+func (n *Node) isInForce(m *message.Message) bool {
+	batch, signed := closeOf(m)
+	switch b := m.Body.(type) {
+	case *message.Cosignature:
+		return true // It is checked later.
+	case *lane.Record:
+		batch, signed = b.Batch, true
+	case *window.Signed:
+		err := b.CheckKnown(n.newest)
+		return err == nil || errors.Is(err, window.ErrUnknownPolicy) && b.InForce == n.newest.RevisionHash()
+	}
+	return !signed || m.Policy.At(batch).RevisionHash() == n.newest.At(batch).RevisionHash()
+}
+
+// receiveChainRecord checks one record of a peer in a round, since that is slow.
+func (n *Node) receiveChainRecord(p *remote, record message.ChainRecord) {
+	if p.taught {
+		return
+	}
+	p.taught = true
+	if chain, err := n.amender.chain.ExtendEncoded(record); err == nil {
+		n.Follow(chain)
 	}
 }
 

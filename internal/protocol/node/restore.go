@@ -11,7 +11,7 @@ import (
 // Saved is the last decision that a node has written. It is zero if there is none.
 type Saved struct {
 	Decision  *message.Decision
-	History   tally.History  // [ListsKept] lists, ending with the decision's
+	History   tally.History  // [tally.HistoryLength] lists, ending with the decision's
 	Published *window.Signed // the last that was written, if any
 }
 
@@ -30,10 +30,12 @@ func Restore(c Config, clock time.Time, saved Saved, replay func(floor uint64, a
 		s.served, s.outcomes = s.head.Number, s.history[:len(s.history)-1]
 		n.catchup.receiveWindow(saved.Published)
 	}
+	n.amender.enter()
 	if err := replay(n.signer.floor(), func(m *message.Message) { n.Receive(0, m) }); err != nil {
 		return nil, err
 	}
 	n.restoring = false
+	n.amender.recall()
 	n.Log.Info("restored", "batch", n.signer.next(), "parcels", len(n.lanes.parcels))
 	return n, nil
 }

@@ -25,7 +25,7 @@ type signer struct {
 	signers   policy.Set     // of published
 	served    uint64         // how many windows the public log has taken
 	outcomes  tally.History  // as history was when it last took a new one
-	newest    *window.Window // that one
+	latest    *window.Window // that one
 }
 
 // A head is the last window that this operator has decided, and the only one
@@ -67,12 +67,18 @@ func (s *signer) publishedCount() uint64 {
 }
 
 // team returns the operators that can be expected to sign the next window: those
-// who signed the last.
+// who signed the last and are still in force, and those who have joined since.
 func (s *signer) team() policy.Set {
 	if s.published == nil {
 		return s.Policy.Members()
 	}
-	return s.signers
+	return s.Policy.Members() & (s.signers | ^s.Policy.At(s.published.Number).Members())
+}
+
+// haveSigned reports whether an entry of the last published batch verifies. The
+// signature of an operator that has left since goes on counting.
+func (s *signer) haveSigned(validators policy.Set) bool {
+	return (validators & s.signers).Len() >= s.Policy.Quorum
 }
 
 // enough reports whether an entry with these validators would verify, if the
@@ -108,7 +114,9 @@ func (s *signer) contradicts(w *window.Window) bool {
 }
 
 // hasSigned reports whether this operator owes no signature.
-func (s *signer) hasSigned() bool { return s.head == nil || s.head.signatureOf(s.Self) != nil }
+func (s *signer) hasSigned() bool {
+	return s.head == nil || s.head.signatureOf(s.Self) != nil || !s.serves(s.head.Number)
+}
 
 func (s *signer) sign() {
 	h := s.head
@@ -116,7 +124,7 @@ func (s *signer) sign() {
 		return
 	}
 	h.signing = true
-	s.start(&Sign{Window: h.Window, At: s.clock})
+	s.start(&Sign{Policy: s.newest, Window: h.Window, At: s.clock})
 }
 
 // signed takes this operator's signature, and reports whether it is on the head.
@@ -146,7 +154,7 @@ func (s *signer) addIfGood(signature window.Signature) bool {
 	if s.head.signatureOf(signature.Operator) != nil {
 		return true
 	}
-	good := s.Policy.Operator(signature.Operator) != nil && s.Keys.Cosigned(s.head.Window, signature)
+	good := s.Keys.Cosigned(s.newest, s.head.Window, signature)
 	if good {
 		s.add(signature)
 	}
@@ -160,16 +168,16 @@ func (s *signer) add(signatures ...window.Signature) {
 	}
 }
 
-// publish gives the head to the log at its quorum's last signature, and again
-// at each later one.
-func (s *signer) publish() {
+// publish returns the task that gives the head to the log: at its quorum's last
+// signature, and again at each later one.
+func (s *signer) publish() *Publish {
 	h := s.head
 	if h == nil || len(h.Signatures) < s.Policy.Quorum || h.offered == h.Signers() {
-		return
+		return nil
 	}
 	s.published, s.signers, h.offered = h.Signed, h.Signers(), h.Signers()
 	s.store(h.Number, mtc.Hash{}, message.Join(message.Window, h.Marshal()))
-	s.start(&Publish{Signed: h.Signed})
+	return &Publish{Signed: h.Signed}
 }
 
 // logged notes that the log serves a window, and reports whether that is the
@@ -177,7 +185,7 @@ func (s *signer) publish() {
 func (s *signer) logged(t *Publish) bool {
 	first := t.Signed.Window == s.head.Window && s.served <= s.head.Number
 	if s.served = max(s.served, t.Signed.Number+1); first {
-		s.outcomes, s.newest = s.history, s.head.Window
+		s.outcomes, s.latest = s.history, s.head.Window
 	}
 	return first
 }

@@ -30,7 +30,7 @@ type stage struct {
 
 func newStage(t testing.TB, base policy.Policy) *stage {
 	p, keys := policytest.New(base, 7)
-	return stageOf(t, p, message.NewKeyring(p, 1, keys[0]))
+	return stageOf(t, p, message.NewKeyring(1, keys[0]))
 }
 
 func stageOf(t testing.TB, p *policy.Policy, keys message.Keyring) *stage {
@@ -65,7 +65,7 @@ func (s *stage) perform(task Task) {
 	case *Tally:
 		t.Result = tally.Run(t.Input, t.Cache)
 	case *Settle:
-		t.Run(s.Policy)
+		t.Run()
 	case *Sign:
 		s.signed = append(s.signed, t.Window)
 		return
@@ -93,7 +93,7 @@ func (s *stage) run(d time.Duration, lie func()) {
 					s.Receive(p.number, s.parse(raw))
 				}
 			}
-			s.Receive(p.number, &message.Message{Body: &message.Standing{Tips: s.tips[p.number]}})
+			s.Receive(p.number, &message.Message{Policy: s.Policy, Body: &message.Standing{Tips: s.tips[p.number]}})
 		}
 		for _, task := range s.tasks {
 			s.perform(task)

@@ -31,6 +31,7 @@ func (relaxed) Urgent() bool { return false }
 // nil in the place of each that was not.
 type Prove struct {
 	relaxed
+	Policy *policy.Policy
 	Parcel mtc.Hash
 	IDs    []request.ID
 	// Requests is nil if they are to be read from the stored parcel, and stays
@@ -79,6 +80,7 @@ type Index struct {
 // task it starts after the writes before it are synced: the decision among them.
 type Sign struct {
 	urgent
+	Policy    *policy.Policy
 	Window    *window.Window
 	At        time.Time
 	Signature window.Signature // the result
@@ -88,12 +90,14 @@ type Sign struct {
 type Publish struct {
 	urgent
 	Signed *window.Signed
+	Chain  *window.Chain // the amendments behind it, as far as the node can prove them
 }
 
 // Settle is a call of Run. It also drops from the write-ahead log what belongs
 // to batches below PruneBelow.
 type Settle struct {
 	relaxed
+	Policy     *policy.Policy
 	List       *tally.List
 	Signers    policy.Set
 	PruneBelow uint64

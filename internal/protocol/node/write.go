@@ -16,13 +16,15 @@ type writer struct {
 	checks   *checks
 	intake   *intake
 	follower *follower
+	amender  *amender
 
 	writeAt time.Time
 }
 
 // write writes at once after a quiet spell, and otherwise at its pace.
 func (w *writer) write() {
-	if w.peers.recovering() || len(w.intake.asked)+len(w.checks.yes.ids)+len(w.checks.no) == 0 || !w.due(w.writeAt) {
+	waiting := len(w.intake.asked) + len(w.checks.yes.ids) + len(w.checks.no) + len(w.amender.unwritten())
+	if w.peers.recovering() || waiting == 0 || !w.serves(w.lanes.own()) || !w.due(w.writeAt) {
 		return
 	}
 	if w.flush() {
@@ -35,14 +37,15 @@ func (w *writer) write() {
 
 // flush writes all that waits, and reports whether there was anything.
 func (w *writer) flush() (wrote bool) {
-	for w.writeRecord() {
+	for w.serves(w.lanes.own()) && w.writeRecord() {
 		wrote = true
 	}
 	return wrote
 }
 
 func (w *writer) writeRecord() bool {
-	c := &lane.Record{Format1: w.FirstRelease, Operator: w.Self, Batch: w.lanes.own()}
+	c := &lane.Record{Format1: w.FirstRelease, Operator: w.Self, Batch: w.lanes.own(), Amendment: w.amender.unwritten()}
+	inForce := w.newest.At(c.Batch)
 	var load lane.Load
 	tip := w.lanes.Tip(w.Self, c.Batch)
 	if tip != nil {
@@ -54,18 +57,18 @@ func (w *writer) writeRecord() bool {
 	c.Holds = w.intake.takeHolds(c.Batch, load)
 	c.Yes, c.Checked = w.checks.yes.front()
 	c.No = w.checks.no[:min(len(w.checks.no), lane.MaxVerdicts)]
-	if !load.Plus(c.Load()).Fits(w.Policy) {
+	if !load.Plus(c.Load()).Fits(inForce) {
 		for i := range c.No {
 			c.No[i].Detail = "" // Their room runs out first.
 		}
 	}
-	if len(c.Holds)+len(c.Yes)+len(c.No) == 0 && c.Cosignature == nil || !load.Plus(c.Load()).Fits(w.Policy) {
+	if len(c.Holds)+len(c.Yes)+len(c.No)+len(c.Amendment) == 0 && c.Cosignature == nil || !load.Plus(c.Load()).Fits(inForce) {
 		return false
 	}
 	w.checks.yes.pop(len(c.Yes))
 	w.checks.no = w.checks.no[len(c.No):]
 
-	raw := message.Join(message.Record, c.Seal(w.Policy, w.signMessage))
+	raw := message.Join(message.Record, c.Seal(inForce, func(head []byte) []byte { return w.signMessage(c.Batch, head) }))
 	w.store(c.Batch, c.Name, raw)
 	w.send(w.others(), raw)
 	w.intake.countHolds(&c.Head)

@@ -14,7 +14,9 @@ import (
 
 // LastBatch returns the last batch that can have an outcome for a request. That
 // leaves two more tries for an entry made at the latest possible last chance.
-func LastBatch(p *policy.Policy, id request.ID) uint64 { return id.Batch() + p.Lifetime + 2 }
+func LastBatch(p *policy.Policy, id request.ID) uint64 {
+	return id.Batch() + p.At(id.Batch()).Lifetime + 2
+}
 
 // Stranded reports whether the line only keeps an earlier entry in view. Its
 // Yes is that entry's validators.
@@ -43,7 +45,7 @@ func (h History) IsOpen(p *policy.Policy, id request.ID) bool {
 		return false
 	}
 	o, ok := last.Find(id)
-	return ok && last.carries(p, p.Members(), o)
+	return ok && last.carries(p, p.At(last.Batch).Members(), o)
 }
 
 // again decides a request whose last entry is in the batch before, or stranded.
@@ -54,7 +56,7 @@ func (d *decision) again(r carried, signers policy.Set) {
 	case m.yes&^r.validators != 0 && m.yes.Len() >= d.Policy.Quorum:
 		it.state = Included
 		d.add(it)
-	case d.format() == window.Format2 && d.batch() < LastBatch(d.Policy, r.parcel.IDs[r.position]) && r.validators|m.no != d.Policy.Members():
+	case d.format() == window.Format2 && d.batch() < LastBatch(d.Policy, r.parcel.IDs[r.position]) && d.Policy.At(d.batch()).Members()&^(r.validators|m.no) != 0:
 		it.stranded = r.validators
 		d.add(it)
 	}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
 	"github.com/lantern-trust/lantern/policy"
-	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -76,7 +75,7 @@ func (h *Header) DateOf(p *policy.Policy, operator int, o Outcome) int64 {
 
 // Oldest returns a date that no yes which the list carries over is older than.
 func (h *Header) Oldest(p *policy.Policy) int64 {
-	oldest := p.Opening(h.Batch - min(h.Batch, LastBatch(p, request.ID{}))).Unix()
+	oldest := p.Opening(max(FirstKept(p, h.Batch), 1) - 1).Unix()
 	for _, date := range h.Checked {
 		oldest = min(oldest, cmp.Or(date, oldest))
 	}

@@ -16,6 +16,7 @@ type count struct {
 	tips   []*lane.Link
 	chains map[laneKey][]*lane.Link // one chain of each lane, by Seq
 
+	tenure   lane.Tenure
 	age      ageFilter
 	affirmed []*lane.Link // those whose yeses count
 
@@ -53,7 +54,7 @@ type carried struct {
 // newCount starts from the verdicts that the last outcome list recorded.
 func newCount(in *Input) *count {
 	c := &count{chains: map[laneKey][]*lane.Link{}, held: map[*lane.Parcel]bool{}, objections: make([]objection, 1)}
-	c.age = newAgeFilter(in.horizon())
+	c.age, c.tenure = newAgeFilter(in.horizon()), lane.TenureIn(in.Policy, in.batch())
 	c.grow(in.Tallied.Cap())
 	if in.Outcomes == nil {
 		return c
@@ -67,6 +68,7 @@ func newCount(in *Input) *count {
 		if o.Entered() {
 			again.validators = o.Yes
 		}
+		o.Finding = in.Outcomes.Counting(c.tenure, o)
 		var yes policy.Set
 		for operator := range o.Yes.All() {
 			if c.age.takes(in.Outcomes.DateOf(in.Policy, operator, o)) {
@@ -107,6 +109,9 @@ func (c *count) read(in *Input) {
 	c.grow(in.Tallied.Cap())
 	c.tips = slices.SortedFunc(slices.Values(in.Tips), func(a, b *lane.Link) int { return b.Seq - a.Seq })
 	for _, tip := range c.tips {
+		if !c.tenure.Counts(tip) {
+			continue
+		}
 		key := laneKey{tip.Operator, tip.Batch}
 		chain := c.chains[key]
 		var path []*lane.Link

@@ -12,6 +12,7 @@ import (
 type decision struct {
 	*Input
 	*count
+	signers policy.Set // of the last window, as far as the cut shows
 	items   []item
 	entries []entry
 }
@@ -40,12 +41,12 @@ func (c *Cache) decide(in *Input) *decision {
 		size += len(parcel.Slots)
 	}
 	d := &decision{Input: in, count: c.count, items: slices.Grow(c.items[:0], size), entries: slices.Grow(c.spare[:0], size)}
-	signers := in.signers()
+	d.signers = in.signers()
 	for _, request := range d.carried {
 		if request.validators == 0 {
 			d.lastChance(request)
 		} else {
-			d.again(request, signers)
+			d.again(request, d.signers)
 		}
 	}
 	for _, parcel := range d.parcels {
@@ -69,8 +70,8 @@ func (in *Input) signers() (signers policy.Set) {
 
 // firstChance decides a request that no earlier cut had, if it counts in this batch.
 func (d *decision) firstChance(parcel *lane.Parcel, position int) {
-	slot, t := parcel.Slots[position], parcel.IDs[position].Batch()
-	if d.Tallied.Has(slot) || d.batch() < t || d.batch() >= t+d.Policy.Lifetime {
+	slot := parcel.Slots[position]
+	if d.Tallied.Has(slot) || !parcel.IDs[position].CountsIn(d.Policy, d.batch()) {
 		return
 	}
 	d.Tallied.Add(slot)

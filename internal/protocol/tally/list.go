@@ -35,6 +35,8 @@ type Header struct {
 	// to a new request. That stands for every yes of its that the list carries over.
 	Time    int64
 	Checked Dates
+	// Unproven are the newcomers that no cut has yet shown to sign a window.
+	Unproven policy.Set
 }
 
 func (h *Header) Marshal() []byte {
@@ -45,6 +47,7 @@ func (h *Header) Marshal() []byte {
 		for _, date := range h.Checked {
 			w.Time(date)
 		}
+		w.U64(uint64(h.Unproven))
 	}
 	w.U64(h.Batch)
 	w.Hash(h.Previous)
@@ -66,6 +69,7 @@ func ParseHeader(p *policy.Policy, body []byte) (*Header, error) {
 		for i := range h.Checked {
 			h.Checked[i] = r.Time()
 		}
+		h.Unproven = policy.Set(r.U64())
 	}
 	h.Batch, h.Previous, h.Reporters = r.Batch(), r.Hash(), policy.Set(r.U64())
 	h.Edge, h.PageNames = mtc.Edge{Size: r.U64(), Hashes: r.Hashes(64)}, r.Hashes(maxPages)
@@ -110,7 +114,7 @@ func Empty(p *policy.Policy, batch uint64, previous mtc.Hash, edge mtc.Edge) *Li
 // Carried yields the outcomes that the next tally looks at again.
 func (l *List) Carried(p *policy.Policy) iter.Seq[Outcome] {
 	return func(yield func(Outcome) bool) {
-		members := p.Members()
+		members := p.At(l.Batch).Members()
 		for _, page := range l.Pages {
 			for i := range page.len() {
 				if o := page.outcome(i); l.carries(p, members, o) && !yield(o) {
@@ -200,9 +204,23 @@ func (l *List) Find(id request.ID) (Outcome, bool) {
 // A History is the outcome lists of consecutive batches, oldest first.
 type History []*List
 
-// HistoryLength returns how many lists an operator keeps. Replay needs the last
-// k-1; the rest let an owner collect an outcome of a request's last batch.
-func HistoryLength(p *policy.Policy) int { return int(p.Lifetime) + 2 }
+// FirstKept returns the oldest list that an operator keeps with that of a batch.
+// For a lifetime of k it keeps k+2. Replay needs the last k-1; the rest let an owner
+// collect an outcome of a request's last batch. Each request keeps the lifetime of
+// its own batch, so after an amendment the history grows by one list at a time.
+func FirstKept(p *policy.Policy, batch uint64) uint64 {
+	first, end := batch, batch+1
+	for q := range p.At(batch).History() {
+		if t := max(q.First(), batch-min(batch, q.Lifetime+1)); t < end {
+			first = t
+		}
+		end = q.First()
+	}
+	return first
+}
+
+// HistoryLength returns how many lists an operator has once a batch is decided.
+func HistoryLength(p *policy.Policy, batch uint64) int { return int(batch + 1 - FirstKept(p, batch)) }
 
 // Last returns the newest list, or nil.
 func (h History) Last() *List {
@@ -214,7 +232,7 @@ func (h History) Last() *List {
 
 // With returns h and one more list, less any that is no longer kept. It leaves h as it is.
 func (h History) With(p *policy.Policy, l *List) History {
-	return append(slices.Clone(h[max(0, len(h)+1-HistoryLength(p)):]), l)
+	return append(slices.Clone(h[max(0, len(h)+1-HistoryLength(p, l.Batch)):]), l)
 }
 
 // Find yields a request's outcomes with their batches, but for stranded lines.

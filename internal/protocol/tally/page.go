@@ -128,7 +128,7 @@ func ParsePage(p *policy.Policy, body []byte) (*Page, error) {
 	for i := range page.findings {
 		f := &page.findings[i]
 		f.Yes = policy.Set(r.U64())
-		for range r.Count(len(p.Operators)) {
+		for range r.Count(p.Seats()) {
 			f.No = append(f.No, lane.Objection{Operator: r.Operator(p), Verdict: lane.ReadNo(r)})
 		}
 	}

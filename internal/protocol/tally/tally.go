@@ -20,7 +20,7 @@ const Version = 1
 // Input is all that the tally of one batch reads. None of it may change while
 // the tally runs.
 type Input struct {
-	Policy    *policy.Policy
+	Policy    *policy.Policy // with the amendments that earlier windows have recorded, and no others
 	Cut       mtc.Hash
 	Reporters policy.Set
 	Format    window.Format // that the cut calls for
@@ -44,6 +44,7 @@ func (in *Input) batch() uint64 {
 
 // Result is a batch, ready to be voted on.
 type Result struct {
+	Policy   *policy.Policy // Input.Policy, amended if Window records an amendment
 	Window   *window.Window
 	Bundles  []bundle.Bundle
 	Outcomes *List
@@ -58,7 +59,9 @@ func Run(in *Input, cache *Cache) *Result {
 
 	format := in.format()
 	header := Header{Format: format, Batch: in.batch(), Reporters: in.Reporters}
+	amended := in.Policy
 	if format == window.Format2 {
+		amended, header.Unproven = d.amend()
 		header.Time, header.Checked = in.Time, d.dates()
 	}
 	if in.Outcomes != nil {
@@ -69,7 +72,8 @@ func Run(in *Input, cache *Cache) *Result {
 	header.Edge, head = format.AppendBatch(header.Edge, outline.Full, outline.Last)
 	outcomes := newList(in.Policy, header, len(d.items), d.outcome)
 	return &Result{
-		Window:   format.Next(in.Policy, in.Window, head, header.Edge, in.Cut, outcomes.Name),
+		Policy:   amended,
+		Window:   format.Next(amended, in.Window, head, header.Edge, in.Cut, outcomes.Name),
 		Bundles:  bundles,
 		Outcomes: outcomes,
 		Tallied:  in.Tallied,

@@ -154,10 +154,11 @@ func (r *Reader) Batch() uint64 {
 	return n
 }
 
-// Operator reads the number of one of the policy's operators.
+// Operator reads the number of an operator of p or of a policy before it. Whether
+// that is in force for a batch is part of checking its signature.
 func (r *Reader) Operator(p *policy.Policy) int {
 	n := r.U8()
-	if p.Operator(n) == nil {
+	if !p.Everyone().Has(n) {
 		r.Fail("no operator has number %d", n)
 		return 0
 	}
