@@ -49,8 +49,8 @@ type Message struct {
 	Kind Kind
 	Raw  []byte
 	Body any // aliases Raw
-	// Policy is the newest that its reader knew. A later one may give a batch other keys.
-	Policy *policy.Policy
+	// Revision is that of the policy that it was read under. A later one may give a batch other keys.
+	Revision int
 }
 
 // Unpacked is a parcel with its requests.
@@ -93,7 +93,7 @@ func Parse(p *policy.Policy, raw []byte) (*Message, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Message{Kind: kind, Raw: raw, Policy: p}
+	m := &Message{Kind: kind, Raw: raw, Revision: p.Revision()}
 	if m.Body, err = parseBody(p, kind, body); err != nil {
 		return nil, err
 	}

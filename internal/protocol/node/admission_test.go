@@ -52,7 +52,7 @@ func TestLateHoldNeedsTimeOrVerdicts(t *testing.T) {
 	s := newStage(t, policy.Policy{})
 	s.SetCapacity(1)
 	lapses, passes := s.offered(1), s.offered(1)
-	write := func(c lane.Record) { s.Receive(c.Operator, &message.Message{Policy: s.Policy, Body: lanetest.Record(s.Policy, nil, c)}) }
+	write := func(c lane.Record) { s.Receive(c.Operator, &message.Message{Body: lanetest.Record(s.Policy, nil, c)}) }
 	expect := func(when string, lane uint64, p *parcel, want bool) {
 		t.Helper()
 		if got := s.admission.admit(p, lane, &backlog{}); got != want {
@@ -98,7 +98,7 @@ func TestDoorFeelsTheQuorumsPressure(t *testing.T) {
 	s.SetCapacity(1000)
 	hear := func(backlogs ...uint64) {
 		for i, backlog := range backlogs {
-			s.Receive(2+i, &message.Message{Policy: s.Policy, Body: &message.Standing{Backlog: backlog, Capacity: 1000}})
+			s.Receive(2+i, &message.Message{Body: &message.Standing{Backlog: backlog, Capacity: 1000}})
 		}
 	}
 	expect := func(when string, want Pressure) {

@@ -80,7 +80,7 @@ func (f *followed) advance() {
 
 func (f *followed) write(c lane.Record) {
 	f.tips[c.Operator] = lanetest.Record(f.Policy, f.tips[c.Operator], c)
-	f.Receive(c.Operator, &message.Message{Policy: s.Policy, Body: f.tips[c.Operator]})
+	f.Receive(c.Operator, &message.Message{Body: f.tips[c.Operator]})
 	f.advance()
 }
 

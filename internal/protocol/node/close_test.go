@@ -16,7 +16,7 @@ func TestCutLeavesOutAnOperatorCaughtLying(t *testing.T) {
 	expect := func(when string, want bool, reporters ...int) {
 		t.Helper()
 		for _, r := range lanetest.Cut(0, reporters...) {
-			s.Receive(r.Operator, &message.Message{Policy: s.Policy, Body: r})
+			s.Receive(r.Operator, &message.Message{Body: r})
 		}
 		s.closer.agree()
 		name, _ := s.closer.Cut()
@@ -26,7 +26,7 @@ func TestCutLeavesOutAnOperatorCaughtLying(t *testing.T) {
 	}
 	expect("at first", true, liar, 2, 3, 4, 5)
 	for fork := range byte(2) {
-		s.Receive(liar, &message.Message{Policy: s.Policy, Body: lanetest.Record(s.Policy, nil, lane.Record{Operator: liar, Yes: []request.ID{{fork}}})})
+		s.Receive(liar, &message.Message{Body: lanetest.Record(s.Policy, nil, lane.Record{Operator: liar, Yes: []request.ID{{fork}}})})
 	}
 	expect("with a fork, and no report to spare", true)
 	expect("with one to spare", false, 6)

@@ -40,7 +40,7 @@ func (s *stage) pour(records int, fill flood) (tip *lane.Record, taken int) {
 			fill(&c, r*lane.MaxVerdicts+i)
 		}
 		tip = lanetest.Record(s.Policy, tip, c)
-		if s.Receive(liar, &message.Message{Policy: s.Policy, Body: tip}); s.lanes.Has(tip.Name) {
+		if s.Receive(liar, &message.Message{Body: tip}); s.lanes.Has(tip.Name) {
 			taken++
 		}
 	}
@@ -54,7 +54,7 @@ func TestVerdictsOnNoRequestAreTakenOnlyForAClose(t *testing.T) {
 	}
 	tip := lanetest.Record(s.Policy, nil, lane.Record{Operator: liar, Yes: []request.ID{{1}}})
 	s.has[2][tip.Name] = message.Join(message.Record, tip.Seal(s.Policy, lanetest.Unsigned))
-	s.Receive(2, &message.Message{Policy: s.Policy, Body: &lane.Report{Operator: 2, Tips: []mtc.Hash{tip.Name}}})
+	s.Receive(2, &message.Message{Body: &lane.Report{Operator: 2, Tips: []mtc.Hash{tip.Name}}})
 	if s.run(time.Minute-time.Second, nothing); s.lanes.Has(tip.Name) {
 		t.Error("an early report brings in more")
 	}

@@ -62,7 +62,7 @@ func FuzzLiars(f *testing.F) {
 			for _, tip := range s.lanes.Tips(0, 0) {
 				report.Tips = append(report.Tips, tip.Name)
 			}
-			s.Receive(reporter, &message.Message{Policy: s.Policy, Body: report})
+			s.Receive(reporter, &message.Message{Body: report})
 		}
 		s.run(p.Period, nothing)
 		for _, c := range s.closer.candidates {

@@ -67,7 +67,7 @@ func (n *Node) isInForce(m *message.Message) bool {
 		err := b.CheckKnown(n.newest)
 		return err == nil || errors.Is(err, window.ErrUnknownPolicy) && b.InForce == n.newest.RevisionHash()
 	}
-	return !signed || m.Policy.At(batch).RevisionHash() == n.newest.At(batch).RevisionHash()
+	return !signed || m.Revision >= n.newest.At(batch).Revision()
 }
 
 // receiveChainRecord checks one record of a peer in a round, since that is slow.

@@ -32,7 +32,7 @@ func TestLiarCannotKeepAnOperatorFromCatchingUp(t *testing.T) {
 	for how, lie := range map[string]func(*stage, mtc.Hash){
 		"as a tip": func(s *stage, name mtc.Hash) { s.tips[liar] = []message.Tip{{Operator: liar, Name: name}} },
 		"as a parcel": func(s *stage, name mtc.Hash) {
-			s.Receive(liar, &message.Message{Policy: s.Policy, Body: message.Asking{name}})
+			s.Receive(liar, &message.Message{Body: message.Asking{name}})
 		},
 	} {
 		s := newStage(t, policy.Policy{})
@@ -46,7 +46,7 @@ func TestLiarCannotKeepAnOperatorFromCatchingUp(t *testing.T) {
 			}
 		}
 		s.run(5*time.Second, func() { lie(s, list) })
-		s.Receive(2, &message.Message{Policy: s.Policy, Body: &window.Signed{Window: w}})
+		s.Receive(2, &message.Message{Body: &window.Signed{Window: w}})
 		if s.run(time.Minute, func() { lie(s, list) }); s.signer.next() != 2 {
 			t.Errorf("a liar names the outcome list %s, and the operator stays at batch %d", how, s.signer.next())
 		}
@@ -62,7 +62,7 @@ func TestRemindersOfNoParcelLeaveNothingBehind(t *testing.T) {
 			for i := range names {
 				names[i], serial = numbered(serial), serial+1
 			}
-			s.Receive(liar, &message.Message{Policy: s.Policy, Body: names})
+			s.Receive(liar, &message.Message{Body: names})
 		}
 	})
 	if len(s.fetcher.wants) > 0 || fetched == 0 || fetched > 2*message.MaxNames {
@@ -77,7 +77,7 @@ func TestReportPassesTheCapByOneChain(t *testing.T) {
 	for fork := range 2 * len(s.Policy.Operators) {
 		report.Tips = append(report.Tips, s.chain(fork, capacity).Name)
 	}
-	s.Receive(liar, &message.Message{Policy: s.Policy, Body: report})
+	s.Receive(liar, &message.Message{Body: report})
 	s.run(10*time.Second, nothing)
 	taken := 0
 	for name := range s.has[liar] {
@@ -99,7 +99,7 @@ func TestLongGapDelaysOnlyThePeerThatNamesIt(t *testing.T) {
 			c.Holds[j] = lane.ParcelRef{Name: numbered(i*lane.MaxHolds + j), Cost: 1}
 		}
 		tip = lanetest.Record(s.Policy, tip, c)
-		s.Receive(liar, &message.Message{Policy: s.Policy, Body: tip})
+		s.Receive(liar, &message.Message{Body: tip})
 	}
 	s.tips[liar] = []message.Tip{{Operator: liar, Name: tip.Name}}
 	s.run(5*time.Second, nothing)
@@ -107,7 +107,7 @@ func TestLongGapDelaysOnlyThePeerThatNamesIt(t *testing.T) {
 	for i := range 5 {
 		lost := lanetest.Record(s.Policy, nil, lane.Record{Operator: 2 + i})
 		s.has[lost.Operator][lost.Name] = message.Join(message.Record, lost.Seal(s.Policy, lanetest.Unsigned))
-		s.Receive(lost.Operator, &message.Message{Policy: s.Policy, Body: &lane.Report{Operator: lost.Operator, Tips: []mtc.Hash{lost.Name}}})
+		s.Receive(lost.Operator, &message.Message{Body: &lane.Report{Operator: lost.Operator, Tips: []mtc.Hash{lost.Name}}})
 		if s.run(reportGrace+2*repairInterval, nothing); !s.lanes.Has(lost.Name) {
 			t.Fatalf("what operator %d has reported is not fetched in time", lost.Operator)
 		}

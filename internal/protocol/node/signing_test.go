@@ -53,8 +53,8 @@ func TestStopsWhenAQuorumComputedAnotherWindow(t *testing.T) {
 		precommits = append(precommits, &agree.Vote{Operator: r.Operator, Step: agree.Precommit, Value: value})
 	}
 	s.Tick(s.Policy.Close(0))
-	s.Receive(2, &message.Message{Policy: s.Policy, Body: cut})
-	s.Receive(2, &message.Message{Policy: s.Policy, Body: precommits})
+	s.Receive(2, &message.Message{Body: cut})
+	s.Receive(2, &message.Message{Body: precommits})
 	var err error
 	for i := 0; i < 10 && err == nil; i++ {
 		err = s.step()
@@ -73,7 +73,7 @@ func TestAForkIsKeptAsEvidenceAndNotFollowed(t *testing.T) {
 		for operator := 2; operator <= 6; operator++ {
 			signed.Signatures = append(signed.Signatures, window.Signature{Operator: operator})
 		}
-		return &message.Message{Policy: s.Policy, Body: signed}
+		return &message.Message{Body: signed}
 	}
 	for _, length := range []int{1, 2, 3} { // of the other log; this operator's has 2
 		s := newStage(t, policy.Policy{})
