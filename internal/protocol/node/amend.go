@@ -49,6 +49,10 @@ func (a *amender) learn(p *policy.Policy) {
 // enter works out the policy in force, and who the peers are.
 func (a *amender) enter() {
 	a.Policy = a.newest.At(a.signer.next())
+	a.signer.fresh = 0
+	if a.Policy.First() >= a.signer.publishedCount() {
+		a.signer.fresh = a.Policy.Joined() | a.Policy.Rekeyed()
+	}
 	a.peers.seat(Roster(a.newest, max(a.signer.publishedCount(), a.Since)))
 }
 

@@ -23,6 +23,7 @@ type signer struct {
 
 	published *window.Signed // head or the window before, with a quorum's signatures
 	signers   policy.Set     // of published
+	fresh     policy.Set     // those whose keys came into force after it
 	served    uint64         // how many windows the public log has taken
 	outcomes  tally.History  // as history was when it last took a new one
 	latest    *window.Window // that one
@@ -67,12 +68,12 @@ func (s *signer) publishedCount() uint64 {
 }
 
 // team returns the operators that can be expected to sign the next window: those
-// who signed the last and are still in force, and those who have joined since.
+// who signed the last and are still in force, and those whose keys are new since.
 func (s *signer) team() policy.Set {
 	if s.published == nil {
 		return s.Policy.Members()
 	}
-	return s.Policy.Members() & (s.signers | ^s.Policy.At(s.published.Number).Members())
+	return s.Policy.Members() & (s.signers | s.fresh)
 }
 
 // haveSigned reports whether an entry of the last published batch verifies. The
