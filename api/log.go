@@ -17,7 +17,7 @@ const (
 	PathView    = "/v1/view"    // GET an encoded window.View
 	PathUpdate  = "/v1/update"  // GET ?have={window.Summary} for what the view adds to that
 	PathWindows = "/v1/windows" // GET /{n} for an encoded window.Signed
-	PathBatches = "/v1/batches" // GET /{n}/outline and /{n}/bundles
+	PathBatches = "/v1/batches" // GET /{n}/outline, /{n}/bundles and /{n}/revocations
 
 	// PathAmendments has at /{k} the record of amendment k, counted from 1. An operator
 	// takes a POST of an encoded policy.Amendment.
@@ -41,6 +41,9 @@ func WindowPath(n uint64) string { return fmt.Sprintf("%s/%d", PathWindows, n) }
 
 // OutlinePath returns the path of the outline of batch n.
 func OutlinePath(n uint64) string { return fmt.Sprintf("%s/%d/outline", PathBatches, n) }
+
+// RevocationsPath returns the path of the revocation list of batch n, if it has one.
+func RevocationsPath(n uint64) string { return fmt.Sprintf("%s/%d/revocations", PathBatches, n) }
 
 // BundlesPath returns the path of the bulk read of batch n.
 func BundlesPath(n uint64) string { return fmt.Sprintf("%s/%d/bundles", PathBatches, n) }

@@ -71,7 +71,7 @@ func NewUpdater(p *policy.Policy, options Options) (*Updater, error) {
 	if options.StateFile == "" {
 		return u, nil
 	}
-	if u.saved, err = userfile.Read(options.StateFile); errors.Is(err, fs.ErrNotExist) {
+	if u.saved, err = userfile.ReadView(options.StateFile); errors.Is(err, fs.ErrNotExist) {
 		return u, nil
 	}
 	if err == nil {

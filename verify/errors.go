@@ -17,6 +17,8 @@ var (
 	ErrNotYetValid = errors.New("certificate is not yet valid")
 	// ErrExpired means that it is out of date, or its batch has left the window.
 	ErrExpired = errors.New("certificate has expired")
+	// ErrRevoked means that the consortium has taken it back. The error is a *RevokedError.
+	ErrRevoked = errors.New("certificate is revoked")
 	// ErrWrongName means that it does not cover the name.
 	ErrWrongName = errors.New("certificate is for another name")
 	// ErrWindowTooOld means that it claims a batch after the newest window held.
@@ -28,6 +30,18 @@ var errMayBeAmended = errors.New("unless the policy has been amended since the w
 
 // ErrRollback is wrapped by Update for a view older than the one held.
 var ErrRollback = errors.New("view is out of date")
+
+// RevokedError says how a certificate was revoked. It wraps ErrRevoked.
+type RevokedError struct{ window.Revocation }
+
+func (e *RevokedError) Error() string {
+	if e.Key {
+		return fmt.Sprintf("%v: batch %d lists its key as compromised", ErrRevoked, e.Batch)
+	}
+	return fmt.Sprintf("%v: batch %d took it back", ErrRevoked, e.Batch)
+}
+
+func (e *RevokedError) Unwrap() error { return ErrRevoked }
 
 // MissingSignersError means that a certificate is in its batch, but too few of
 // its validators are known to have signed that. A newer view may have them.

@@ -14,7 +14,8 @@ import (
 // the caller must not change them. They may be bare.
 //
 // A view with a bad signature, or with a window that lacks a quorum of the operators
-// in force or the amendments that it names, changes nothing.
+// in force or the amendments that it names, changes nothing. Nor does one that lacks a
+// revocation list which is not held either: that gives [window.ErrMissingList].
 // Nor does one that contradicts itself or the held view: that gives a
 // *ConflictError. A view that is merely behind gives ErrRollback, but any
 // signatures that it adds are kept.
@@ -44,7 +45,11 @@ func (v *Verifier) Update(view window.View) error {
 	if err := checkAll(all); err != nil {
 		return err
 	}
-	merged := window.NewView(all...)
+	merged := window.NewView(all...).WithLists(held, view[0].Lists()...)
+	if err := merged[0].CheckLists(); err != nil {
+		return err
+	}
+	merged[0].Revoked() // merged now, so that no handshake waits for it
 	v.view.Store(&merged)
 	if view[0].Number < merged[0].Number {
 		return fmt.Errorf("%w: it ends at batch %d, and window %d is held", ErrRollback, view[0].Number, merged[0].Number)

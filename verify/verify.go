@@ -9,6 +9,10 @@
 // That is the compact form. The standalone form carries the signatures of a quorum
 // of its validators on that head, so it needs no window.
 //
+// A certificate of either form is refused if a revocation list of the newest known
+// window has its index or its key. A verifier knows of no revocation after that
+// window, and with no window it knows of none at all.
+//
 // Operators and their keys are those in force for the certificate's batch. A view
 // brings the amendments that it needs, so the founding policy is enough for ever.
 //
@@ -17,6 +21,7 @@
 package verify
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -89,7 +94,7 @@ func (v *Verifier) Verify(der []byte, name string, now time.Time) error {
 	standalone, early := len(c.Signatures) > 0, c.NotBefore.Sub(now)
 	switch {
 	case errors.Is(err, ErrWindowTooOld) && standalone && early <= maxSlowClock:
-		return verifyAhead(view, view.Newest(v.policy), c, batch)
+		return cmp.Or(checkRevoked(view, c), verifyAhead(view, view.Newest(v.policy), c, batch))
 	case errors.Is(err, ErrWindowTooOld) && early > 0:
 		return fmt.Errorf("%w: it is valid from %s; if the clock is slow, the %w", ErrNotYetValid, c.NotBefore.Format(time.RFC3339), err)
 	case err != nil:
@@ -101,10 +106,24 @@ func (v *Verifier) Verify(der []byte, name string, now time.Time) error {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	case head != trusted:
 		return fmt.Errorf("%w: its proof does not lead to the signed head of batch %d", ErrInvalid, batch)
-	case standalone:
+	}
+	if err := checkRevoked(view, c); err != nil {
+		return err
+	}
+	if standalone {
 		return verifySignatures(view.Newest(v.policy), c)
 	}
 	return verifySigners(view.Newest(v.policy).At(batch), c, batch, view.Signers(batch))
+}
+
+func checkRevoked(view window.View, c *mtc.Certificate) error {
+	if len(view) == 0 {
+		return nil
+	}
+	if how, revoked := view[0].Revocation(c.Index, c.KeyHash); revoked {
+		return &RevokedError{how}
+	}
+	return nil
 }
 
 // verifyAhead judges a standalone certificate of a batch that the view has not reached.

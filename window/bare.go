@@ -89,7 +89,7 @@ func (w *Window) fill(p *policy.Policy, base *Window) error {
 		if !ok {
 			return fmt.Errorf("the delta to window %d leaves out batch %d, which window %d does not list", w.Number, n, base.Number)
 		}
-		batches, revocations = append(batches, batch), append(revocations, base.revocations(n))
+		batches, revocations = append(batches, batch), append(revocations, base.RevocationsOf(n))
 	}
 	w.Batches = append(batches, w.Batches...)
 	if w.Format == Format2 {

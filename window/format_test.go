@@ -80,7 +80,7 @@ func TestWhatCannotBeActedOnIsRefused(t *testing.T) {
 	} {
 		ca := rolled()
 		change(ca.Window)
-		if w, err := window.Parse(ca.Policy, ca.Window.Marshal()); err == nil && w.CheckKnown(ca.Policy) == nil {
+		if w, err := window.Parse(ca.Policy, ca.Window.Marshal()); err == nil && w.CheckKnown(ca.Policy) == nil && w.CheckLists() == nil {
 			t.Errorf("%s: accepted", name)
 		}
 	}

@@ -16,7 +16,7 @@ import (
 )
 
 // An update is what a source's view adds to a reader's: for one new batch, a row
-// and the window signatures.
+// and the window signatures, and its revocation list if that is small.
 const updateV1 = 0x42
 
 // ErrBehind is the error for an update from a source that lacks the reader's
@@ -113,7 +113,7 @@ func (v View) MarshalUpdate(reader Summary) []byte {
 	for _, s := range sent {
 		b = appendBlock(s.appendBase(b, reader))
 	}
-	return b
+	return appendLists(b, v[0].listsFor(reader))
 }
 
 // appendBase appends the place of the reader's window that s is told relative to,
@@ -158,12 +158,12 @@ func (v View) ParseUpdate(p *policy.Policy, b []byte) (View, error) {
 		windows = append(windows, signed.WithChain(v.Chain(p)))
 	}
 	switch {
-	case !s.Empty():
-		return nil, errors.New("update has data after its last window")
+	case count == 0 && !s.Empty():
+		return nil, errors.New("update has data and no window")
 	case count == 0:
 		return nil, ErrBehind
 	}
-	return windows, nil
+	return windows.readLists(s)
 }
 
 func (v View) complete(p *policy.Policy, base int, block []byte) (*Signed, error) {
@@ -175,5 +175,5 @@ func (v View) complete(p *policy.Policy, base int, block []byte) (*Signed, error
 	if err != nil || signed.Hash() != held.Hash() {
 		return signed, err
 	}
-	return held.Merge(signed.Signatures...).Bare(), nil
+	return held.Merge(signed.Signatures...).Bare().carrying(nil), nil
 }

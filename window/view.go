@@ -61,14 +61,22 @@ func (v View) Signers(batch uint64) policy.Set {
 // maxWindows bounds a view, each of whose windows adds a signer.
 func maxWindows(p *policy.Policy) int { return p.Everyone().Len() }
 
-// MaxViewSize returns the size of the largest view in p's consortium, however it
-// comes to be amended.
+// MaxViewSize returns the size of the largest view that a source serves in p's
+// consortium, however it comes to be amended.
 func MaxViewSize(p *policy.Policy) int {
-	return 3 + policy.MaxAmendments*(4+MaxRecordSize(p)) + policy.MaxOperator*(4+MaxSignedSize(p))
+	return 3 + policy.MaxAmendments*(4+MaxRecordSize(p)) + policy.MaxOperator*(4+MaxSignedSize(p)) + maxSentLists
 }
 
-// Marshal returns the view's encoding, with the chain that its newest window carries.
+// Marshal returns the view's encoding, with the chain and the revocation lists that
+// its newest window carries.
 func (v View) Marshal() []byte {
+	if len(v) == 0 {
+		return v.marshalWindows()
+	}
+	return appendLists(v.marshalWindows(), v[0].Lists())
+}
+
+func (v View) marshalWindows() []byte {
 	b := []byte{viewV1}
 	if len(v) > 0 && v[0].chain != nil {
 		b = v[0].chain.appendTo([]byte{viewV2})
@@ -80,8 +88,8 @@ func (v View) Marshal() []byte {
 	return b
 }
 
-// ParseView parses a view of policy p, which has at most MaxViewSize bytes and
-// at least one window. It checks the records of any amendments, and verifies no
+// ParseView parses a view of policy p, which has at least one window.
+// It checks the records of any amendments, and verifies no
 // signature of the windows themselves. The result aliases b.
 func ParseView(p *policy.Policy, b []byte) (View, error) {
 	s := cryptobyte.String(b)
@@ -113,10 +121,7 @@ func ParseView(p *policy.Policy, b []byte) (View, error) {
 		}
 		view[i] = signed.WithChain(chain)
 	}
-	if !s.Empty() {
-		return nil, errors.New("view has data after its last window")
-	}
-	return view, nil
+	return view.readLists(s)
 }
 
 // IsView reports whether b starts as a view does.

@@ -51,7 +51,8 @@ type Window struct {
 	// decided in it, or zero if there are none.
 	Revocations []mtc.Hash `json:"revocations,omitempty"`
 
-	chain *Chain // nil if it is empty, or if the reader has not attached it
+	chain   *Chain   // nil if it is empty, or if the reader has not attached it
+	carried *carried // likewise
 }
 
 // liveCount returns how many batches w must list.
@@ -78,15 +79,13 @@ func (w *Window) check(p *policy.Policy) error {
 	return w.checkRanges()
 }
 
-// checkFormat2 refuses revocations, since to take such a window
-// and not act on them would be to trust what the consortium has withdrawn.
 func (w *Window) checkFormat2() error {
 	isSet := func(h mtc.Hash) bool { return h != mtc.Hash{} }
 	switch {
 	case w.Boundary > w.Number || len(w.Revocations) != len(w.Batches):
 		return fmt.Errorf("window %d is of format 2, and its batches are not", w.Number)
-	case slices.ContainsFunc(w.Revocations, isSet):
-		return fmt.Errorf("window %d has revocations, which this release cannot apply", w.Number)
+	case slices.ContainsFunc(w.Revocations[:max(w.Boundary, w.First())-w.First()], isSet):
+		return fmt.Errorf("window %d has revocations in a batch of format 1", w.Number)
 	}
 	return nil
 }
@@ -124,14 +123,6 @@ func (w *Window) First() uint64 { return w.Number + 1 - uint64(len(w.Batches)) }
 // Head returns the range and head of w's own batch, the newest.
 func (w *Window) Head() mtc.Subtree { return w.Batches[len(w.Batches)-1] }
 
-// revocations returns the hash of the revocations of batch n, which w lists.
-func (w *Window) revocations(n uint64) mtc.Hash {
-	if w.Format != Format2 {
-		return mtc.Hash{}
-	}
-	return w.Revocations[n-w.First()]
-}
-
 // Batch returns the range and head of batch n, if w lists it.
 func (w *Window) Batch(n uint64) (mtc.Subtree, bool) {
 	if n < w.First() || n > w.Number {
@@ -155,7 +146,7 @@ func (w *Window) Extends(older *Window) error {
 	}
 	for i, batch := range w.Batches {
 		n := w.First() + uint64(i)
-		if old, ok := older.Batch(n); ok && (old != batch || older.revocations(n) != w.revocations(n)) {
+		if old, ok := older.Batch(n); ok && (old != batch || older.RevocationsOf(n) != w.RevocationsOf(n)) {
 			return fmt.Errorf("windows %d and %d have different heads for batch %d", older.Number, w.Number, n)
 		}
 	}

@@ -27,11 +27,12 @@ func newVerifyCommand() *cobra.Command {
 		Use:   "verify --policy FILE [--name NAME] CERTIFICATE",
 		Short: "Check a certificate as a relying party would",
 		Long: `Check that a certificate, in PEM or DER, is in date and for the name, that its
-proof leads to a signed batch head, and that a quorum of the operators which
-validated it have signed that head. The exit status is 0 only if all that holds.
+proof leads to a signed batch head, that a quorum of the operators which
+validated it have signed that head, and that it is not revoked. The exit status
+is 0 only if all that holds.
 
-The standalone form carries those signatures, and needs only the policy. The
-compact form needs a window.
+The compact form needs a window. The standalone form carries the signatures, so
+--offline can check it by the policy alone, for all but revocation.
 
 ` + trustHelp,
 		Example: `  lantern verify --policy policy.toml --name example.com cert.pem
@@ -99,16 +100,23 @@ func (f *trustFlags) addTo(cmd *cobra.Command) {
 // open returns an updater that holds --view or --state.
 func (f *trustFlags) open(p *policy.Policy) (*mtctls.Updater, error) {
 	u, err := mtctls.NewUpdater(p, f.options)
-	if err == nil && f.view != "" {
-		_, err = userfile.Load(f.view, func(data []byte) (window.View, error) {
-			view, err := window.ParseView(p, data)
-			if err != nil {
-				return nil, err
-			}
-			return view, u.Verifier().Update(view)
-		})
+	if err != nil || f.view == "" {
+		return u, err
 	}
-	return u, err
+	data, err := userfile.ReadView(f.view)
+	if err != nil {
+		return nil, err
+	}
+	view, err := window.ParseView(p, data)
+	if err == nil {
+		err = u.Verifier().Update(view)
+	}
+	if errors.Is(err, window.ErrMissingList) {
+		return nil, fmt.Errorf("%s: %w\nA file that --state wrote has them all", f.view, err)
+	} else if err != nil {
+		return nil, fmt.Errorf("%s: %w", f.view, err)
+	}
+	return u, nil
 }
 
 // verify checks a certificate, with no network if offline is set.
@@ -121,10 +129,9 @@ func (f *trustFlags) verify(cmd *cobra.Command, der []byte, name string, offline
 	if err != nil {
 		return err
 	}
-	if offline || f.view != "" {
-		err = u.Verifier().Verify(der, name, f.options.Now())
-	} else {
-		err = u.Verify(cmd.Context(), der, name)
+	err = u.Verifier().Verify(der, name, f.options.Now())
+	if !offline && f.view == "" && (err == nil || verify.NeedsView(err)) {
+		err = f.verifyAfresh(cmd, u, der, name)
 	}
 	if offline && errors.Is(err, verify.ErrWindowTooOld) && !errors.Is(err, verify.ErrNotYetValid) {
 		return fmt.Errorf("%w\nThis is the compact form. Check standalone.pem instead, or give --view", err)
@@ -143,9 +150,34 @@ func (f *trustFlags) verify(cmd *cobra.Command, der []byte, name string, offline
 	batch, _ := p.BatchOf(c.NotBefore)
 	p = u.Verifier().Policy().At(batch)
 	signers := u.Verifier().View().Signers(batch) | cosigners(p, c)
-	_, err = fmt.Fprintf(cmd.OutOrStdout(), "Valid for %s until %s.\nOperators %v validated it and signed batch %d.\n",
-		strings.Join(c.Names, ", "), c.NotAfter.Format(time.RFC3339), policy.Set(c.Validators)&signers, batch)
+	_, err = fmt.Fprintf(cmd.OutOrStdout(), "Valid for %s until %s.\nOperators %v validated it and signed batch %d.\n%s\n",
+		strings.Join(c.Names, ", "), c.NotAfter.Format(time.RFC3339), policy.Set(c.Validators)&signers, batch, knownUntil(p, u.Verifier().View()))
 	return err
+}
+
+// verifyAfresh asks the sources even about a certificate that verifies, since only
+// the newest window shows that it has not been revoked.
+func (f *trustFlags) verifyAfresh(cmd *cobra.Command, u *mtctls.Updater, der []byte, name string) error {
+	stale := u.Refresh(cmd.Context())
+	err := u.Verifier().Verify(der, name, f.options.Now())
+	switch {
+	case stale == nil:
+		return err
+	case err != nil || errors.As(stale, new(*verify.ConflictError)):
+		return errors.Join(err, stale)
+	case u.Verifier().View() == nil:
+		return fmt.Errorf("cannot tell whether it is revoked: %w\nWith --offline, all else is checked", stale)
+	}
+	cmd.PrintErrf("Warning: %v\n", stale)
+	return nil
+}
+
+// knownUntil says how far a view knows of revocations.
+func knownUntil(p *policy.Policy, view window.View) string {
+	if len(view) == 0 {
+		return "It may have been revoked: only a window can tell."
+	}
+	return fmt.Sprintf("Not revoked as of batch %d, which closed at %s.", view[0].Number, p.Close(view[0].Number).UTC().Format(time.RFC3339))
 }
 
 // cosigners returns the operators that have a signature in a certificate.

@@ -18,18 +18,23 @@ import (
 const MaxSize = 16 << 20
 
 // Read returns the contents of the file at path, which may be a pipe.
-func Read(path string) ([]byte, error) {
+func Read(path string) ([]byte, error) { return readUpTo(path, MaxSize) }
+
+// ReadView is Read for a saved view, which has every live revocation list in it.
+func ReadView(path string) ([]byte, error) { return readUpTo(path, 1<<30) }
+
+func readUpTo(path string, limit int) ([]byte, error) {
 	f, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer f.Close()
-	data, err := io.ReadAll(io.LimitReader(f, MaxSize+1))
+	data, err := io.ReadAll(io.LimitReader(f, int64(limit)+1))
 	if err != nil {
 		return nil, err
 	}
-	if len(data) > MaxSize {
-		return nil, fmt.Errorf("%s is larger than %d MiB", path, MaxSize>>20)
+	if len(data) > limit {
+		return nil, fmt.Errorf("%s is larger than %d MiB", path, limit>>20)
 	}
 	return data, nil
 }

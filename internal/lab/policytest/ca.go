@@ -5,6 +5,7 @@ import (
 
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/revocation"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -20,6 +21,7 @@ type CA struct {
 
 	chain *window.Chain
 	edge  mtc.Edge
+	lists []*revocation.List
 }
 
 // Subject is what one certificate is to say.
@@ -67,7 +69,14 @@ func (ca *CA) Sign(operators ...int) *window.Signed {
 		signature := must(window.Sign(ca.Policy, ca.Window, o, KeysIn(ca.Policy.At(s.Number), o).Cosign, ca.Policy.Close(s.Number)))
 		s.Signatures = append(s.Signatures, signature)
 	}
-	return s.WithChain(ca.chain)
+	return window.View{s.WithChain(ca.chain)}.WithLists(nil, ca.lists...)[0]
+}
+
+// Revoke is Issue for a batch with a revocation list.
+func (ca *CA) Revoke(list *revocation.List, subjects ...Subject) [][]byte {
+	certificates := ca.Issue(subjects...)
+	ca.Window, ca.lists = ca.Window.Revoking(list), append(slices.Clip(ca.lists), list)
+	return certificates
 }
 
 // Amend is Issue for a batch whose window records an amendment with the given changes.

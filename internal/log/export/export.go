@@ -19,6 +19,7 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/window"
 )
@@ -96,7 +97,7 @@ func (x *exporter) claimDir() error {
 	return nil
 }
 
-// batch writes window n, its outline, and the entry tile that was partial then.
+// batch writes window n, its outline, its revocations, and the entry tile that was partial then.
 func (x *exporter) batch(n uint64) error {
 	w, err := x.store.Window(n)
 	if err != nil {
@@ -107,6 +108,12 @@ func (x *exporter) batch(n uint64) error {
 		outline, err := x.store.Outline(n)
 		return outline.Marshal(), err
 	})
+	if w.RevocationsOf(n) != (mtc.Hash{}) {
+		x.once(api.RevocationsPath(n), func() ([]byte, error) {
+			list, err := x.store.Revocations(n)
+			return list.Marshal(), err
+		})
+	}
 	if width := w.Size % bundle.Width; width > 0 {
 		x.tile(api.Tile{Level: api.EntryLevel, Index: w.Size / bundle.Width, Width: int(width)})
 	}
@@ -190,7 +197,7 @@ func (x *exporter) heads() error {
 	if err := x.write(api.PathTip, tip); err != nil {
 		return err
 	}
-	return x.write(api.PathView, x.store.View().Marshal())
+	return x.write(api.PathView, x.store.View().MarshalServed())
 }
 
 func (x *exporter) file(path string) string { return filepath.Join(x.Dir, filepath.FromSlash(path)) }

@@ -47,6 +47,7 @@ type Client struct {
 	policy *policy.Policy
 	http   *http.Client
 	known  *knowledge
+	lists  *fetchedLists
 
 	static atomic.Bool // it serves no updates, as an export does not
 	last   atomic.Pointer[taggedView]

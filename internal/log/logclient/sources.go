@@ -17,6 +17,7 @@ type Sources struct {
 	urls   []string
 	http   *http.Client
 	known  *knowledge
+	lists  *fetchedLists
 
 	mu      sync.Mutex
 	clients map[string]*Client // by URL
@@ -32,7 +33,10 @@ func NewSources(urls []string, p *policy.Policy, hc *http.Client) (*Sources, err
 			return nil, err
 		}
 	}
-	return &Sources{policy: p, urls: urls, http: hc, known: &knowledge{chain: window.NewChain(p)}, clients: make(map[string]*Client)}, nil
+	return &Sources{
+		policy: p, urls: urls, http: hc, clients: make(map[string]*Client),
+		known: &knowledge{chain: window.NewChain(p)}, lists: newFetchedLists(),
+	}, nil
 }
 
 // NewAll returns the clients of NewSources, for a reader that has no window yet.
@@ -65,7 +69,7 @@ func (s *Sources) For(view window.View) (clients []*Client) {
 	for _, u := range urls {
 		u = strings.TrimRight(u, "/")
 		if s.clients[u] == nil {
-			s.clients[u] = &Client{url: u, policy: s.policy, http: s.http, known: s.known}
+			s.clients[u] = &Client{url: u, policy: s.policy, http: s.http, known: s.known, lists: s.lists}
 		}
 		if !slices.Contains(clients, s.clients[u]) {
 			clients = append(clients, s.clients[u])

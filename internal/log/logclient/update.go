@@ -14,9 +14,19 @@ import (
 // Update is View for a relying party that holds a verified view, which may be
 // empty. It fetches only what that lacks. The result starts with the source's
 // newest window, may be bare, and may leave out older windows that add nothing.
+// Unless it is behind the view held, it carries every revocation list that it names.
 // If the source has neither the newest window held nor anything new, the error
 // is window.ErrBehind.
 func (c *Client) Update(ctx context.Context, held window.View) (window.View, error) {
+	view, err := c.news(ctx, held)
+	if err != nil {
+		return nil, err
+	}
+	return c.withLists(ctx, view, held)
+}
+
+// news is Update with only the lists that the source sends along.
+func (c *Client) news(ctx context.Context, held window.View) (window.View, error) {
 	if c.static.Load() {
 		return c.viewIfChanged(ctx)
 	}
@@ -30,7 +40,7 @@ func (c *Client) Update(ctx context.Context, held window.View) (window.View, err
 		return view, err
 	case errors.As(err, new(*WrongError)):
 		// An update from the other side of a fork fails too. The whole view proves it.
-		return c.View(ctx)
+		return c.view(ctx)
 	}
 	return view, err
 }

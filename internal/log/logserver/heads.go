@@ -33,7 +33,7 @@ func (s *Server) snapshot() *snapshot {
 		tip, _ := json.Marshal(s.store.Tip()) // numbers, hashes and sets cannot fail
 		s.current = &snapshot{changed: changed, tip: mutable(tip, typeJSON)}
 		if view := s.store.View(); len(view) > 0 {
-			s.current.view = mutable(view.Marshal(), typeBinary)
+			s.current.view = mutable(view.MarshalServed(), typeBinary)
 			s.current.checkpoint = mutable(view[0].Checkpoint(s.store.Policy()), typeText)
 			s.current.windows, s.current.updateTag = view, api.ETag(view.Tag())
 			s.rush.see(view[0].Number)
@@ -57,7 +57,11 @@ func (s *Server) serveHead(pick func(*snapshot) *document) handler {
 		if seconds > 0 {
 			s.await(r, pick, min(time.Duration(seconds)*time.Second, api.MaxWait))
 		}
-		return serve(w, r, s.heads, requestCost, func() (*document, error) {
+		from := s.heads
+		if d := pick(s.snapshot()); d != nil && !d.knownTo(r) {
+			from = s.shareFor(len(d.body))
+		}
+		return serve(w, r, from, requestCost, func() (*document, error) {
 			if d := pick(s.snapshot()); d != nil {
 				return d, nil
 			}

@@ -76,6 +76,7 @@ func New(store *logstore.Store, limits Limits, log *slog.Logger) *Server {
 	s.handle(api.PathWindows+"/{n}", s.serveWindow)
 	s.handle(api.PathBatches+"/{n}/outline", s.serveOutline)
 	s.handle(api.PathBatches+"/{n}/bundles", s.serveBundles)
+	s.handle(api.PathBatches+"/{n}/revocations", s.serveRevocations)
 	s.handle(api.PathTiles+"/", s.serveTile)
 	return s
 }

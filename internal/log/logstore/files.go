@@ -16,13 +16,14 @@ import (
 )
 
 const (
-	formatFile    = "format"
-	windowsDir    = "windows"
-	batchesDir    = "batches"
-	amendmentsDir = "amendments"
-	forksDir      = "forks"
-	incomingDir   = "incoming"
-	outlineSuffix = ".outline"
+	formatFile     = "format"
+	windowsDir     = "windows"
+	batchesDir     = "batches"
+	amendmentsDir  = "amendments"
+	revocationsDir = "revocations"
+	forksDir       = "forks"
+	incomingDir    = "incoming"
+	outlineSuffix  = ".outline"
 )
 
 // errCorrupt marks stored bytes that fail a check.

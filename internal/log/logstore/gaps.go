@@ -74,6 +74,11 @@ func (s *Store) Progress() Progress {
 			p.MissingEntries += g.Head.End - g.Head.Start
 		}
 	}
+	for n := range s.lists.missing {
+		if !s.gap(n).open() {
+			p.Gaps++
+		}
+	}
 	return p
 }
 

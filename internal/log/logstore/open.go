@@ -61,6 +61,7 @@ func newStore(dir string, p *policy.Policy, config Config, log *slog.Logger) *St
 		decoders: sync.Pool{New: func() any { return new(bundle.Decoder) }},
 		builders: sync.Pool{New: func() any { return new(bundle.Builder) }},
 		staged:   make(map[uint64][]mtc.Hash),
+		lists:    newRevocations(),
 		forks:    make(map[string]bool),
 		nodes:    make(map[nodeID]mtc.Hash),
 		changed:  make(chan struct{}),
@@ -73,7 +74,7 @@ func newStore(dir string, p *policy.Policy, config Config, log *slog.Logger) *St
 // that holds other things, which is most likely a mistyped path. A mirror keeps
 // its index of names there.
 func (s *Store) prepare() error {
-	folders := []string{windowsDir, batchesDir, amendmentsDir, forksDir, incomingDir}
+	folders := []string{windowsDir, batchesDir, amendmentsDir, revocationsDir, forksDir, incomingDir}
 	path := filepath.Join(s.dir, formatFile)
 	_, err := os.Stat(path)
 	fresh := errors.Is(err, fs.ErrNotExist)
@@ -129,6 +130,9 @@ func (s *Store) load() error {
 		return err
 	}
 	if err := s.loadChain(); err != nil {
+		return err
+	}
+	if err := s.loadLists(); err != nil {
 		return err
 	}
 	if err := s.loadWindows(numbers, outlines); err != nil {

@@ -7,14 +7,15 @@
 //	batches/N-HEAD           the outline and bundles of batch N
 //	batches/N-HEAD.outline   what is left of batch N after pruning
 //	amendments/K             the record of the policy's K-th amendment
+//	revocations/N-HASH       the revocation list of batch N
 //	forks/N-HASH             a signed window that contradicts the others
 //	incoming/                files being written, and unfinished copies
 //
 // The window is the commit point. A batch file may be put in place at any
 // time, and means nothing until a signed window names its head; a window is
-// served only once its own batch is held. Nothing here is precious: every
-// byte can be fetched again and checked, so damage is handled by turning the
-// damaged part into a [Gap] for the follower to fill.
+// served only once its own batch, and every revocation list that it names, is
+// held. Nothing here is precious: every byte can be fetched again and checked, so
+// damage is handled by turning the damaged part into a [Gap] for the follower to fill.
 //
 // A store starts no goroutines and holds no file open. Its methods are safe
 // for concurrent use. The caller keeps other writers out of the directory.
@@ -79,6 +80,7 @@ type Store struct {
 	complete uint64                // no record below this is a gap
 	staged   map[uint64][]mtc.Hash // batch files whose window has not come
 	forks    map[string]bool       // the names of the files in forks/
+	lists    revocations
 	view     window.View
 	changed  chan struct{}
 	nodes    map[nodeID]mtc.Hash // tree hashes above tile level 1
@@ -87,11 +89,13 @@ type Store struct {
 // A record is what the store knows of one batch and its window.
 type record struct {
 	head     mtc.Subtree
-	known    bool // head comes from a signed window
+	list     mtc.Hash // of its revocations
+	known    bool     // head and list come from a signed window
 	holding  holding
 	revision uint32 // counts changes of holding, to tell stale readers from damage
 
 	hasWindow  bool
+	awaitsList bool       // the window names a revocation list that is missing
 	windowHash mtc.Hash   // zero if neither the window nor its successor was read
 	signers    policy.Set // zero for an expired window that was never read
 }
@@ -106,7 +110,7 @@ const (
 )
 
 // visible reports whether the window may be served.
-func (r *record) visible() bool { return r.hasWindow && r.holding != holdsNothing }
+func (r *record) visible() bool { return r.hasWindow && r.holding != holdsNothing && !r.awaitsList }
 
 // Latest returns the newest window that is served, or nil if there is none.
 func (s *Store) Latest() *window.Signed {
@@ -218,6 +222,7 @@ func (s *Store) notify() {
 	for s.complete < s.count() && !s.gap(s.complete).open() {
 		s.complete++
 	}
+	s.countLists()
 	close(s.changed)
 	s.changed = make(chan struct{})
 }

@@ -45,11 +45,11 @@ func (s *Store) KeepOutline(g Gap, outline bundle.Outline) error {
 	return nil
 }
 
-// Scrub reads window n and its batch from disk, past every cache, and checks
+// Scrub reads window n, its batch and its list from disk, past every cache, and checks
 // each entry by hash. Damage becomes a gap and is not an error. Scrub tells
 // pace of each stretch of bytes that it has read, and stops if pace fails.
 func (s *Store) Scrub(n uint64, pace func(bytes int) error) error {
-	err := errors.Join(s.scrubWindow(n, pace), s.scrubBatch(n, pace))
+	err := errors.Join(s.scrubWindow(n, pace), s.scrubBatch(n, pace), s.scrubList(n, pace))
 	if errors.Is(err, ErrNotYet) {
 		return nil
 	}

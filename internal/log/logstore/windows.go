@@ -14,8 +14,8 @@ import (
 
 // Publish durably stores a window whose signatures the caller has verified,
 // or adds its signatures to those already stored. Numbers may skip. The window
-// is served at once if its batch is staged, held or empty, and otherwise when
-// the batch has been copied. After an error, calling it again is safe.
+// is served at once if its batch is staged, held or empty, and so are its
+// revocation lists; otherwise, when they have been copied. After an error, calling it again is safe.
 //
 // The store takes the amendments that the window carries. If one that it names is
 // neither among them nor held, the error is ErrNotYet.
@@ -156,8 +156,8 @@ func (s *Store) learn(w *window.Window) error {
 	}
 	oldest := w.First()
 	for i, head := range w.Batches {
-		if r := &s.records[oldest+uint64(i)]; r.known && r.head != head {
-			return fmt.Errorf("%w: window %d has another head for batch %d", ErrConflict, w.Number, oldest+uint64(i))
+		if r := &s.records[oldest+uint64(i)]; r.known && (r.head != head || r.list != w.RevocationsOf(oldest+uint64(i))) {
+			return fmt.Errorf("%w: window %d has another head or other revocations for batch %d", ErrConflict, w.Number, oldest+uint64(i))
 		}
 	}
 
@@ -167,6 +167,7 @@ func (s *Store) learn(w *window.Window) error {
 	for i, head := range w.Batches {
 		if n := oldest + uint64(i); !s.records[n].known {
 			s.settle(n, head)
+			s.settleList(n, w.RevocationsOf(n))
 		}
 	}
 	return nil
@@ -189,11 +190,11 @@ func (s *Store) settle(n uint64, head mtc.Subtree) {
 // admit notes that w is on disk and, if it may be served, offers it to the view.
 func (s *Store) admit(w *window.Signed) {
 	r := &s.records[w.Number]
-	r.hasWindow, r.signers = true, w.Signers()
+	r.hasWindow, r.signers, r.awaitsList = true, w.Signers(), s.awaitLists(w)
 	if !r.visible() {
 		return
 	}
 	// Signatures only accumulate, so a window that has left the view can
 	// return only by gaining one, which brings it here again.
-	s.view = window.NewView(append(window.View{w}, s.view...)...)
+	s.view = s.withLists(window.NewView(append(window.View{w}, s.view...)...))
 }

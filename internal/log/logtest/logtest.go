@@ -16,6 +16,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/logserver"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/revocation"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -116,6 +117,17 @@ func (l *Log) Append(size int, signers policy.Set) *window.Window {
 	Must(l.t, l.Stage(l.Author.Window, bundles))
 	l.Sign(l.Author.Window, signers)
 	return l.Author.Window
+}
+
+// Revoke is Append, signed by all, for a batch with a revocation list.
+func (l *Log) Revoke(size int, list *revocation.List) *window.Window {
+	l.t.Helper()
+	bundles := l.Author.Next(size)
+	w := l.Author.Window.Revoking(list)
+	l.Author.Window = w
+	Must(l.t, l.StageRevocations(w.Number, list))
+	Must(l.t, l.Author.Publish(l.Store, w, bundles, w.Under(l.Author.Policy).Members()))
+	return w
 }
 
 // Sign adds signatures to a window.

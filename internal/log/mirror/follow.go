@@ -91,6 +91,7 @@ func (f *Follower) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { f.watchAll(ctx) })
 	tasks.Go(func() { f.fillGaps(ctx) })
+	tasks.Go(func() { f.fillLists(ctx) })
 	tasks.Go(func() { f.scrub(ctx) })
 	tasks.Go(func() { f.prune(ctx) })
 	tasks.Go(func() { f.showProgress(ctx) })

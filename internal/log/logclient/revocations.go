@@ -1,0 +1,93 @@
+package logclient
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/revocation"
+	"github.com/lantern-trust/lantern/window"
+)
+
+const (
+	// parallelLists is how many lists are asked of one source at once.
+	parallelLists = 4
+	// listPatience is how long a client leaves the lists to another that is fetching them.
+	listPatience = 2 * time.Second
+)
+
+// Revocations returns the list of batch n, which a window names by this hash.
+func (c *Client) Revocations(ctx context.Context, n uint64, hash mtc.Hash) (*revocation.List, error) {
+	return fetch(ctx, c, api.RevocationsPath(n), revocation.MaxSize, func(data []byte) (*revocation.List, error) {
+		return revocation.ParseHashed(hash, data)
+	})
+}
+
+// fetchedLists is the live lists that some clients have fetched together. So a reader
+// that asks several sources at once downloads a large list once, and a reader that is
+// cut short keeps the lists that it got.
+type fetchedLists struct {
+	turn chan struct{} // holds a token while a client fetches
+
+	mu      sync.Mutex
+	byBatch map[uint64]*revocation.List
+}
+
+func newFetchedLists() *fetchedLists {
+	return &fetchedLists{turn: make(chan struct{}, 1), byBatch: make(map[uint64]*revocation.List)}
+}
+
+func (f *fetchedLists) add(n uint64, list *revocation.List) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.byBatch[n] = list
+}
+
+// attach returns the view with those of its lists that are here or in held.
+func (f *fetchedLists) attach(view, held window.View) window.View {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	var lists []*revocation.List
+	for n, list := range f.byBatch {
+		if lists = append(lists, list); n < view[0].First() {
+			delete(f.byBatch, n)
+		}
+	}
+	return view.WithLists(held, lists...)
+}
+
+// withLists returns a verified view with every list that it names, and fetches those
+// that neither it nor held has. A view that is behind the one held needs none.
+func (c *Client) withLists(ctx context.Context, view, held window.View) (window.View, error) {
+	view = c.lists.attach(view, held)
+	if view[0].CheckLists() == nil || len(held) > 0 && view[0].Number < held[0].Number {
+		return view, nil
+	}
+	select {
+	case c.lists.turn <- struct{}{}:
+		defer func() { <-c.lists.turn }()
+	case <-time.After(listPatience):
+	case <-ctx.Done():
+	}
+	view = c.lists.attach(view, held)
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(parallelLists)
+	missing := view[0].MissingLists()
+	lists := make([]*revocation.List, len(missing))
+	for i, n := range missing {
+		calls.Go(func() (err error) {
+			if lists[i], err = c.Revocations(ctx, n, view[0].RevocationsOf(n)); err == nil {
+				c.lists.add(n, lists[i])
+			}
+			return err
+		})
+	}
+	if err := calls.Wait(); err != nil {
+		return nil, err
+	}
+	return view.WithLists(held, lists...), nil
+}
