@@ -160,7 +160,9 @@ func (c *checker) checkRun(files []*record.File) {
 			continue
 		}
 		good++
-		if slices.ContainsFunc(attempts, func(s *site) bool { return len(s.certified) > 0 && (s.obtained || !s.isACME()) }) {
+		// A later attempt makes up for a refusal, and not for a receipt that came to nothing.
+		broken := slices.ContainsFunc(attempts, func(s *site) bool { return s.acknowledged && !s.issued() })
+		if !broken && slices.ContainsFunc(attempts, (*site).issued) {
 			continue
 		}
 		failed++

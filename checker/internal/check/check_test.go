@@ -309,6 +309,20 @@ func TestSecondAttempt(t *testing.T) {
 	})
 }
 
+func TestAnotherAttemptExcusesOnlyARefusal(t *testing.T) {
+	issued := &site{expect: "issued", certified: placements{{}}}
+	issued.acknowledged = true
+	for _, acknowledged := range []bool{false, true} {
+		first := &site{expect: "issued"}
+		first.acknowledged, first.refused = acknowledged, !acknowledged
+		c := &checker{Report: newReport(""), sites: map[uint64][]*site{1: {first, issued}}}
+		c.checkRun(nil)
+		if failed := c.Violations["P4/good-failed"] != nil; failed != acknowledged {
+			t.Errorf("the first attempt is acknowledged: %v, and counts as failed: %v", acknowledged, failed)
+		}
+	}
+}
+
 func TestOneOrderOneKey(t *testing.T) {
 	entered := func(order byte) *site {
 		return &site{names: []string{"a.test"}, lastOrder: format.Hash{order}, ordered: time.Now(), logged: placements{{}}}

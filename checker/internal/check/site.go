@@ -119,3 +119,6 @@ func (c *checker) aboutSite(handle func(*site, *record.Line)) func(*record.Line)
 		}
 	}
 }
+
+// issued reports whether the request's owner has a certificate that verifies.
+func (s *site) issued() bool { return len(s.certified) > 0 && (s.obtained || !s.isACME()) }
