@@ -1,5 +1,7 @@
 # Keeping failures away from good requests
 
+The shortened time-outs and the pauses for 429 that are described here were the first release's. [admission.md](admission.md) says why they went.
+
 A fifth of requests fail, many by silence. If half of those were silent, then at 14,000 a second and a 30 s time-out they would hold
 42,000 sockets, and a process has 20,000. So silence has to be cut short, without rejecting sites that are only slow.
 
