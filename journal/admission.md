@@ -101,7 +101,8 @@ The record is not saved. A restarted door treats everyone as new, and a client t
 
 With one core each and ten times the load, publication took 1.5 and 1.8 s. Validation already paused for the tally, but the door did not, and refusing
 took a sixth of the core. A busy operator's door and validator now both wait from the close until publication, for at most 2 s. Nothing that they
-could do in that time would be in that batch.
+could do in that time would be in that batch. The same run on another seed then took 0.77 s at worst, and neither rejected any of its 120,000 to 140,000
+acknowledged good requests.
 
 ## Evidence
 

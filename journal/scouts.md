@@ -15,7 +15,7 @@ is the last without scouts.
 | `overload.toml`'s mix, half of it junk: 50,000 good requests in one period of 120 s, one core each | | |
 | Issued per CPU-second of the busiest operator | 777 | 913 |
 | Noes given | 328,564 | 183,235 |
-| Connections open at one operator, a minute in | 1,839 | 1,249 |
+| Connections open at one operator, 45 s in | 1,839 | 1,249 |
 | Good requests deferred to the next batch | 292 | 309 |
 | Worst publication | 0.85 s | 0.68 s |
 | `hard-day.toml` at 7%, periods of 60 s, one operator down and one 20 s slow | | |
