@@ -187,7 +187,7 @@ func (o *Operator) newRequest(ctx context.Context, path string, in any) (*http.R
 	if in == nil {
 		return http.NewRequestWithContext(ctx, http.MethodGet, o.url+path, nil)
 	}
-	body, err := json.Marshal(in)
+	body, contentType, err := encodeBody(in)
 	if err != nil {
 		return nil, err
 	}
@@ -195,11 +195,19 @@ func (o *Operator) newRequest(ctx context.Context, path string, in any) (*http.R
 	if err != nil {
 		return nil, err
 	}
-	req.Header.Set("Content-Type", "application/json")
+	req.Header.Set("Content-Type", contentType)
 	// Every call may be repeated. This lets net/http do so when it finds that
 	// an idle connection has died, and is not sent.
 	req.Header["Idempotency-Key"] = nil
 	return req, nil
+}
+
+func encodeBody(in any) (body []byte, contentType string, err error) {
+	if body, ok := in.(binaryBody); ok {
+		return body, "application/octet-stream", nil
+	}
+	body, err = json.Marshal(in)
+	return body, "application/json", err
 }
 
 // failure returns the error that a failed call stands for.

@@ -28,7 +28,10 @@ func (c *Client) newest(chain *window.Chain) (*policy.Policy, *request.ReceiptVe
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if p := chain.Newest(c.amended); p != c.amended {
-		c.chain, c.amended, c.receipts = chain, p, request.NewReceiptVerifier(p)
+		c.amended, c.receipts = p, request.NewReceiptVerifier(p)
+	}
+	if chain != nil && chain.Len() > c.chain.Len() && c.amended.Extends(chain.Policy()) {
+		c.chain = chain
 	}
 	return c.amended, c.receipts
 }

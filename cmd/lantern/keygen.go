@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 func newKeygenCommand() *cobra.Command {
 	var (
 		name, url, peerAddress, cosignerID, dir string
+		acmeURL, keepCosign, keepPeer           string
 		number                                  int
 	)
 	cmd := &cobra.Command{
@@ -22,17 +24,20 @@ func newKeygenCommand() *cobra.Command {
 		Long: `Make an operator's keys, and write two files:
 
   operator.key   the private keys, which never leave this operator
-  operator.toml  the public part, for whoever runs "lantern policy"
+  operator.toml  the public part, for "lantern policy" or "lantern amend draft"
 
 An existing key file is never replaced.`,
 		Example: `  lantern keygen --name "Example Trust" --number 3 \
     --url https://ca.example.org --peer-address ca.example.org:7000 --out /etc/lantern`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			k := keys.Generate()
+			k, err := makeKeys(keepCosign, keepPeer)
+			if err != nil {
+				return err
+			}
 			o := k.Public()
 			o.Number, o.Name, o.CosignerID = number, name, cosignerID
-			o.URL, o.PeerAddress = strings.TrimRight(url, "/"), peerAddress
+			o.URL, o.ACMEURL, o.PeerAddress = strings.TrimRight(url, "/"), strings.TrimRight(acmeURL, "/"), peerAddress
 			if err := o.Check(); err != nil {
 				return err
 			}
@@ -59,9 +64,28 @@ An existing key file is never replaced.`,
 	flags.StringVar(&url, "url", "", "where the operator will serve the public API and the log")
 	flags.StringVar(&peerAddress, "peer-address", "", "the `host:port` at which other operators will reach it")
 	flags.StringVar(&cosignerID, "cosigner-id", "", "the operator's ID in checkpoints (default: one derived from the CA's ID)")
+	flags.StringVar(&acmeURL, "acme-url", "", "where it will serve ACME (default: at --url)")
+	flags.StringVar(&keepCosign, "keep-cosign-key", "", "rotate only the peer key: take the cosigning key from this key `file`")
+	flags.StringVar(&keepPeer, "keep-peer-key", "", "rotate only the cosigning key: take the peer key from this key `file`")
+	cmd.MarkFlagsMutuallyExclusive("keep-cosign-key", "keep-peer-key")
 	flags.StringVar(&dir, "out", ".", "the `directory` to write to")
 	for _, required := range []string{"name", "number", "url", "peer-address"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(required))
 	}
 	return cmd
+}
+
+// makeKeys returns new keys, but for the one that is to be kept from either file.
+func makeKeys(keepCosign, keepPeer string) (*keys.Keys, error) {
+	if keepCosign == "" && keepPeer == "" {
+		return keys.Generate(), nil
+	}
+	old, err := keys.Load(cmp.Or(keepCosign, keepPeer))
+	switch {
+	case err != nil:
+		return nil, err
+	case keepCosign != "":
+		return old.WithNewPeerKey(), nil
+	}
+	return old.WithNewCosignKey(), nil
 }

@@ -40,12 +40,8 @@ func newRootCommand() *cobra.Command {
 	group := func(title string, commands ...*cobra.Command) {
 		root.AddGroup(&cobra.Group{ID: title, Title: title})
 		for _, cmd := range commands {
-			run := cmd.RunE
-			cmd.GroupID, cmd.RunE = title, func(cmd *cobra.Command, args []string) error {
-				cmd.SilenceUsage = true // the command line has parsed
-				return run(cmd, args)
-			}
-			refuseRepeats(cmd)
+			cmd.GroupID = title
+			prepare(cmd)
 			root.AddCommand(cmd)
 		}
 	}
@@ -53,6 +49,19 @@ func newRootCommand() *cobra.Command {
 	group("For relying parties:", newVerifyCommand(), newHeadsCommand(), newInspectCommand())
 	group("For mirrors and auditors:", newMirrorCommand(), newExportCommand(), newAuditCommand(), newEvidenceCommand(), newVkeysCommand())
 	group("For operators:", newKeygenCommand(), newPolicyCommand(), newInitCommand(), newOperatorCommand(),
-		newDoctorCommand(), newStatusCommand(), newObservationsCommand())
+		newDoctorCommand(), newStatusCommand(), newAmendCommand(), newObservationsCommand())
 	return root
+}
+
+// prepare gives cmd and its subcommands what all have in common.
+func prepare(cmd *cobra.Command) {
+	run := cmd.RunE
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		cmd.SilenceUsage = true // the command line has parsed
+		return run(cmd, args)
+	}
+	refuseRepeats(cmd)
+	for _, sub := range cmd.Commands() {
+		prepare(sub)
+	}
 }

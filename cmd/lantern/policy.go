@@ -30,9 +30,7 @@ operator should check its own keys in the file, and compare the hash that
 			if draft.Start, err = parseTime("--start", start); err != nil {
 				return err
 			}
-			for i, suffix := range draft.TestSuffixes {
-				draft.TestSuffixes[i] = strings.ToLower(strings.Trim(suffix, "."))
-			}
+			draft.TestSuffixes, draft.CAAIdentities = lowerNames(draft.TestSuffixes), lowerNames(draft.CAAIdentities)
 			for _, path := range paths {
 				o, err := userfile.Load(path, policy.ParseOperator)
 				if err != nil {
@@ -66,9 +64,18 @@ operator should check its own keys in the file, and compare the hash that
 	flags.Uint64Var(&draft.Lifetime, "lifetime", 0, "batches for which a request counts (default: three hours' worth)")
 	flags.DurationVar(&draft.Patience, "patience", 0, "wait for verdicts after an outage (default 2m, at most half a period)")
 	flags.Uint64Var(&draft.Capacity, "capacity", 0, "requests that an operator may hold in one batch (default 1000000)")
+	flags.StringSliceVar(&draft.CAAIdentities, "caa-identity", nil, "a domain `name` by which CAA records allow this CA; may be repeated")
 	flags.StringSliceVar(&draft.TestSuffixes, "test-suffix", nil, "a non-public `suffix` to certify, for tests only")
 	for _, required := range []string{"ca-id", "start"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(required))
 	}
 	return cmd
+}
+
+// lowerNames returns domain names as a policy spells them.
+func lowerNames(typed []string) (names []string) {
+	for _, name := range typed {
+		names = append(names, strings.ToLower(strings.Trim(name, ".")))
+	}
+	return names
 }

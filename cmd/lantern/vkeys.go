@@ -1,6 +1,8 @@
 package main
 
 import (
+	"time"
+
 	"github.com/spf13/cobra"
 
 	"github.com/lantern-trust/lantern/window"
@@ -14,6 +16,9 @@ func newVkeysCommand() *cobra.Command {
 them, a tool that knows ML-DSA-44 cosignatures can verify the log's checkpoint.
 Have it ask for a quorum of them: no one key speaks for the log.
 
+The keys are those of the policy file. Such tools do not follow amendments:
+after one, give this command the file that "lantern amend fetch" prints.
+
 "lantern inspect" shows the policy's quorum, and the log's origin.`,
 		Example: "  lantern vkeys --policy policy.toml > lantern.vkeys",
 		Args:    cobra.NoArgs,
@@ -24,7 +29,7 @@ Have it ask for a quorum of them: no one key speaks for the log.
 		if err != nil {
 			return err
 		}
-		for _, o := range p.Operators {
+		for _, o := range p.At(p.OpenBatch(time.Now())).Operators {
 			cmd.Println(window.VerifierKey(&o))
 		}
 		return nil

@@ -105,7 +105,7 @@ func NewServer(o Options) (*Server, error) {
 	}
 	s := &Server{
 		Options: o, nonces: nonces, limits: newLimits(o.Config, o.Rules.Domain), metrics: newMetrics(),
-		base:       strings.TrimRight(cmp.Or(o.Config.URL, o.Policy.Operator(o.Self).URL), "/"),
+		base:       strings.TrimRight(cmp.Or(o.Config.URL, o.Policy.Operator(o.Self).ACMEURL, o.Policy.Operator(o.Self).URL), "/"),
 		issuerCert: issuerCertificate(o.Policy),
 		held:       semaphore.NewWeighted(int64(cmp.Or(o.Config.HeldPolls, defaultHeldPolls))),
 		// A burst at the close, and the held polls that all wake at publication,

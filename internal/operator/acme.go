@@ -28,7 +28,7 @@ func (o *Operator) openACME(with Parts, secret [32]byte) (err error) {
 	o.network.ReceiveACME = o.acme.Receive
 	o.acmeServer, err = acme.NewServer(acme.Options{
 		Policy: o.policy, Self: o.number, Config: o.config.ACME, Dir: o.dir.ACME, Disk: with.Disk,
-		Capacity: o.validator.Capacity, Rate: pollsPerCore * runtime.GOMAXPROCS(0), CAAIdentities: o.config.Validation.CAAIdentities,
+		Capacity: o.validator.Capacity, Rate: pollsPerCore * runtime.GOMAXPROCS(0), CAAIdentities: o.config.Validation.Identities(o.policy),
 		Accounts: o.acme.Accounts, Orders: o.acme.Orders, Issuer: o, Rules: o.validator.Rules, Log: o.store,
 		Now: now, Logger: o.log,
 	})

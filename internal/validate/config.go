@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/netip"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -22,7 +23,8 @@ type Config struct {
 	// DNSSEC-validating resolver, on this machine or across a trusted link.
 	Resolver string `toml:"resolver"`
 	// CAAIdentities are the domain names by which CAA records allow this CA.
-	// With none, every issue record forbids.
+	// With none, every issue record forbids. If the policy has any, this and
+	// ACMEURLs are ignored, so that operators cannot disagree.
 	CAAIdentities []string `toml:"caa_identities"`
 	// ACMEURLs are the front doors that have another URL than the policy's. A CAA
 	// accounturi names an account only under these and the policy's.
@@ -107,15 +109,30 @@ func (c Config) dialResolver() (*resolver.Client, error) {
 	return resolver.Dial(address, c.SourceAddress)
 }
 
+// Identities returns the CAA identities: the policy's, or else the configuration's.
+func (c Config) Identities(p *policy.Policy) []string {
+	if len(p.CAAIdentities) > 0 {
+		return p.CAAIdentities
+	}
+	return c.CAAIdentities
+}
+
 // Doors returns the URLs of the consortium's front doors, with no slash at the end.
+// Former ones are among them: a CAA record that names an account under one still means
+// that account's key.
 func (c Config) Doors(p *policy.Policy) (urls []string) {
-	for _, o := range p.Operators {
-		urls = append(urls, strings.TrimRight(o.URL, "/"))
+	for q := range p.History() {
+		for _, o := range q.Operators {
+			urls = append(urls, o.URL, cmp.Or(o.ACMEURL, o.URL))
+		}
 	}
-	for _, door := range c.ACMEURLs {
-		urls = append(urls, strings.TrimRight(door, "/"))
+	if len(p.CAAIdentities) == 0 {
+		for _, door := range c.ACMEURLs {
+			urls = append(urls, strings.TrimRight(door, "/"))
+		}
 	}
-	return urls
+	slices.Sort(urls)
+	return slices.Compact(urls)
 }
 
 // Allowances describes the settings in force that only a lab should have.

@@ -88,7 +88,7 @@ func newValidator(p *policy.Policy, cfg Config, d disk.Disk, dir string, log *sl
 	if v.resolver, err = cfg.dialResolver(); err != nil {
 		return nil, err
 	}
-	v.caa = caa.New(cfg.CAAIdentities, cfg.Doors(p))
+	v.caa = caa.New(cfg.Identities(p), cfg.Doors(p))
 	v.sites = &challenge.Client{
 		Resolver: v.resolver, Guard: guard.New(dial, cfg.AllowRanges), CheckHost: v.checkHost,
 		HTTPPort: uint16(cfg.HTTPPort), HTTPSPort: uint16(cfg.HTTPSPort),

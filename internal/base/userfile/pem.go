@@ -44,6 +44,9 @@ func CSR(data []byte) (*x509.CertificateRequest, error) {
 	return csr, nil
 }
 
+// Blocks returns the PEM blocks, at least one, whose types end in one of kinds.
+func Blocks(data []byte, kinds ...string) ([]*pem.Block, error) { return findBlocks(data, kinds...) }
+
 func onlyBlock(data []byte, kind string) (*pem.Block, error) {
 	blocks, err := findBlocks(data, kind)
 	if err != nil {

@@ -119,11 +119,14 @@ func (e *exam) resolver(ctx context.Context) {
 	default:
 		e.note(Fail, "resolver", err, "")
 	}
-	if len(e.config.Validation.CAAIdentities) == 0 {
+	if len(e.config.Validation.Identities(e.Policy)) == 0 {
 		e.note(Warn, "caa", "this operator will refuse every domain that has a CAA issue record", "set validation.caa_identities to the consortium's")
 	}
+	if v := e.config.Validation; len(e.Policy.CAAIdentities) > 0 && len(v.CAAIdentities)+len(v.ACMEURLs) > 0 {
+		e.note(Warn, "caa", "validation.caa_identities and acme_urls are ignored, since the policy has CAA identities", "remove them")
+	}
 	if door := strings.TrimRight(e.config.ACME.URL, "/"); door != "" && !slices.Contains(e.config.Validation.Doors(e.Policy), door) {
-		e.note(Warn, "caa", "a CAA accounturi under acme.url will name no account", "have every operator add "+door+" to validation.acme_urls")
+		e.note(Warn, "caa", "a CAA accounturi under acme.url will name no account", "put "+door+" in the policy, with lantern amend draft --acme-url")
 	}
 	e.lists()
 }

@@ -137,7 +137,12 @@ func (d *Description) addOperator(o *policy.Operator) {
 	}
 	d.add("  Peer address", "%s", o.PeerAddress)
 	d.add("  Cosigner ID", "%s", cmp.Or(o.CosignerID, "the default"))
-	d.add("  Keys' hash", "%x", sha256.Sum256(append(o.CosignKey.Bytes(), o.PeerKey...)))
+	d.add("  Keys' hash", "%s", KeysHash(o))
+}
+
+// KeysHash returns the hash by which people compare an operator's two public keys.
+func KeysHash(o *policy.Operator) string {
+	return fmt.Sprintf("%x", sha256.Sum256(append(o.CosignKey.Bytes(), o.PeerKey...)))
 }
 
 func describeWindows(data []byte, p *policy.Policy) (d Description, err error) {

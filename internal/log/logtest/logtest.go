@@ -148,16 +148,16 @@ const Everyone = ^policy.Set(0)
 // Amend publishes an empty batch whose window records an amendment.
 func (l *Log) Amend(changes ...policytest.Change) {
 	l.t.Helper()
-	l.Enact(policytest.Amendment(l.Author.Policy, changes...))
+	l.Enact(policytest.Amendment(l.Author.Policy, changes...), Everyone)
 }
 
-// Enact is Amend for an amendment that is already signed.
-func (l *Log) Enact(a *policy.Amendment) {
+// Enact is Amend for an amendment that is already approved, and for given signers.
+func (l *Log) Enact(a *policy.Amendment, signers policy.Set) {
 	l.t.Helper()
 	next, err := l.Author.Policy.Amend(a, l.Count())
 	Must(l.t, err)
 	l.Author.Policy = next
-	l.Append(0, Everyone)
+	l.Append(0, signers)
 }
 
 // Fork returns a log that is the same so far, and whose next entries differ.

@@ -123,7 +123,11 @@ func (k *Keys) Save(path string) error {
 	if err != nil {
 		return fmt.Errorf("key file: %w", err)
 	}
-	_, err = f.Write(slices.Concat(encode(cosignPrefix, k.cosignSeed), encode(peerPrefix, k.peerSeed)))
+	text := slices.Concat(encode(cosignPrefix, k.cosignSeed), encode(peerPrefix, k.peerSeed))
+	if k.log != (mtc.Hash{}) {
+		text = fmt.Appendf(text, "\n%s%s\n", logPrefix, k.log)
+	}
+	_, err = f.Write(text)
 	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return fmt.Errorf("key file: %w", errors.Join(err, os.Remove(path)))
 	}

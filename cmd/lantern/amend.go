@@ -1,0 +1,234 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/google/renameio/v2/maybe"
+	"github.com/spf13/cobra"
+
+	"github.com/lantern-trust/lantern/internal/cli/amend"
+	"github.com/lantern-trust/lantern/internal/operator/keys"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+func newAmendCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "amend",
+		Short: "Change the policy: operators, keys, addresses and limits",
+		Long: `Change the policy. Anyone drafts an amendment, a quorum of the operators sign it
+offline, and anyone submits it. The holder of each new key signs it too.
+
+The next window records it, and it is in force two batches later. Verifiers,
+mirrors and owners follow by themselves, from the policy file that they have.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	cmd.AddCommand(newAmendDraftCommand(), newAmendShowCommand(), newAmendSignCommand(), newAmendSubmitCommand(), newAmendFetchCommand())
+	return cmd
+}
+
+// consortiumFlags gives cmd the flags --policy and --source.
+func consortiumFlags(cmd *cobra.Command) func() (*policy.Policy, *amend.Consortium, error) {
+	load := policyFlag(cmd)
+	sources := cmd.Flags().StringSlice("source", nil, "the `URL` of a mirror or operator to ask about amendments; may be repeated (default: the operators)")
+	return func() (*policy.Policy, *amend.Consortium, error) {
+		p, err := load()
+		if err != nil {
+			return nil, nil, err
+		}
+		c, err := amend.Reach(p, *sources)
+		return p, c, err
+	}
+}
+
+func newAmendDraftCommand() *cobra.Command {
+	var (
+		changes amend.Changes
+		expires time.Duration
+		offline bool
+		out     string
+	)
+	cmd := &cobra.Command{
+		Use:   "draft --policy FILE --out FILE CHANGE...",
+		Short: "Write an unsigned amendment of the newest policy",
+		Example: `  lantern amend draft --policy policy.toml --remove 3 --add newcomer/operator.toml --out replace.amendment
+  lantern amend draft --policy policy.toml --update new/operator.toml --out rotate.amendment
+  lantern amend draft --policy policy.toml --url 2=https://ca.example.net --capacity 2000000 --out move.amendment`,
+		Args: cobra.NoArgs,
+	}
+	reach := consortiumFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		p, c, err := reach()
+		if err == nil && !offline {
+			p, err = c.Newest(cmd.Context())
+		}
+		if err != nil {
+			return err
+		}
+		if expires < p.Period {
+			return fmt.Errorf("--expires %v leaves no batch to record it: the period is %v", expires, p.Period)
+		}
+		if _, err := os.Lstat(out); err == nil {
+			return fmt.Errorf("%s exists, and may have signatures: choose another --out, or move it away", out)
+		}
+		changes.CAAIdentities = lowerNames(changes.CAAIdentities)
+		proposal, err := amend.Draft(p, changes, time.Now().Add(expires))
+		if err != nil {
+			return err
+		}
+		cmd.Print(proposal.Explain(time.Now()))
+		return maybe.WriteFile(out, proposal.Marshal(), 0o644)
+	}
+	flags := cmd.Flags()
+	flags.IntSliceVar(&changes.Remove, "remove", nil, "empty the seat of the operator with this `number`")
+	flags.StringArrayVar(&changes.Add, "add", nil, "seat the newcomer whose public `file` this is")
+	flags.StringArrayVar(&changes.Update, "update", nil, "give a member the keys, name and addresses in this public `file`")
+	flags.StringArrayVar(&changes.Names, "name", nil, "rename an operator: `NUMBER=NAME`")
+	flags.StringArrayVar(&changes.URLs, "url", nil, "move an operator's public interface: `NUMBER=URL`")
+	flags.StringArrayVar(&changes.ACMEURLs, "acme-url", nil, "move an operator's ACME server: `NUMBER=URL`, or NUMBER= for its own URL")
+	flags.StringArrayVar(&changes.PeerAddresses, "peer-address", nil, "move an operator's peer address: `NUMBER=HOST:PORT`")
+	flags.Uint64Var(&changes.Capacity, "capacity", 0, "requests that an operator may hold in one batch")
+	flags.Uint64Var(&changes.Lifetime, "lifetime", 0, "batches for which a request counts")
+	flags.DurationVar(&changes.Patience, "patience", 0, "wait for verdicts after an outage")
+	flags.StringSliceVar(&changes.CAAIdentities, "caa-identity", nil, "a domain `name` by which CAA records allow this CA; give the whole new list")
+	flags.DurationVar(&expires, "expires", 7*24*time.Hour, "how long the operators have to sign and submit it")
+	flags.BoolVar(&offline, "offline", false, "ask no one: the policy file has every amendment so far")
+	flags.StringVar(&out, "out", "", "the `file` to write")
+	cobra.CheckErr(cmd.MarkFlagRequired("out"))
+	cmd.MarkFlagsMutuallyExclusive("offline", "source")
+	return cmd
+}
+
+func newAmendShowCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "show --policy FILE AMENDMENT...",
+		Short:   "Say what an amendment changes, and who has signed it",
+		Long:    "Say what an amendment changes, and who has signed any of the given copies of it.\nIt needs no network.",
+		Example: "  lantern amend show --policy policy.toml replace.amendment",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	load := policyFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
+		proposal, err := loadProposal(load, paths)
+		if err == nil {
+			cmd.Print(proposal.Explain(time.Now()))
+		}
+		return err
+	}
+	return cmd
+}
+
+func loadProposal(load policyLoader, paths []string) (*amend.Proposal, error) {
+	p, err := load()
+	if err != nil {
+		return nil, err
+	}
+	return amend.Load(p, paths...)
+}
+
+func newAmendSignCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "sign --policy FILE --key FILE AMENDMENT",
+		Short: "Add an operator's signature to an amendment's file",
+		Long: `Add a signature to an amendment's file, with no network. A key in force approves
+the amendment. A key that the amendment brings in proves that you have it.
+
+An approval cannot be taken back before the amendment expires, so first read
+what "lantern amend show" says.`,
+		Example: "  lantern amend sign --policy policy.toml --key operator.key replace.amendment",
+		Args:    cobra.ExactArgs(1),
+	}
+	load := policyFlag(cmd)
+	keyPath := cmd.Flags().String("key", "", "the operator's key `file`")
+	cobra.CheckErr(cmd.MarkFlagRequired("key"))
+	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
+		proposal, err := loadProposal(load, paths)
+		if err != nil {
+			return err
+		}
+		k, err := keys.Load(*keyPath)
+		if err != nil {
+			return err
+		}
+		added, err := proposal.Sign(k)
+		if err != nil {
+			return err
+		}
+		if err := maybe.WriteFile(paths[0], proposal.Marshal(), 0o644); err != nil {
+			return err
+		}
+		cmd.Print(proposal.Explain(time.Now()), "\n")
+		for _, line := range added {
+			cmd.Println(line)
+		}
+		return nil
+	}
+	return cmd
+}
+
+func newAmendSubmitCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "submit --policy FILE AMENDMENT...",
+		Short: "Give a signed amendment to the operators, and wait until it is recorded",
+		Long: `Give an amendment to the operators, with the signatures of all the given copies of
+it. The exit status is 0 once a signed window has recorded it, which takes until
+the next close.`,
+		Example: "  lantern amend submit --policy policy.toml signed/*.amendment",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	reach := consortiumFlags(cmd)
+	noWait := cmd.Flags().Bool("no-wait", false, "stop once an operator says that it has taken the amendment")
+	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
+		p, c, err := reach()
+		if err != nil {
+			return err
+		}
+		proposal, err := amend.Load(p, paths...)
+		if err != nil {
+			return err
+		}
+		if err := c.Submit(cmd.Context(), proposal, cmd.OutOrStdout()); err != nil || *noWait {
+			return err
+		}
+		cmd.Printf("Waiting for a window to record it. The next close is at %s.\n", p.Close(p.OpenBatch(time.Now())).Format(time.RFC3339))
+		made, err := c.Await(cmd.Context(), proposal)
+		if err != nil {
+			return err
+		}
+		cmd.Printf("Window %d recorded it as amendment %d. It is in force from batch %d, which opens at %s.\n",
+			made.First()-policy.Delay, made.Revision(), made.First(), made.Opening(made.First()).Format(time.RFC3339))
+		return nil
+	}
+	return cmd
+}
+
+func newAmendFetchCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "fetch --policy FILE",
+		Short: "Print the policy file with every amendment so far",
+		Long: `Print the policy file with every amendment that the log has recorded. It serves
+wherever the founding file does. A newcomer starts from it, and so does an
+operator that is rebuilt.`,
+		Example: "  lantern amend fetch --policy policy.toml > current.toml",
+		Args:    cobra.NoArgs,
+	}
+	reach := consortiumFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		_, c, err := reach()
+		if err != nil {
+			return err
+		}
+		p, err := c.Newest(cmd.Context())
+		if err != nil {
+			return err
+		}
+		if _, err := cmd.OutOrStdout().Write(p.Marshal()); err != nil {
+			return err
+		}
+		cmd.PrintErrf("Amendments: %d. Revision hash: %s\n", p.Revision(), p.RevisionHash())
+		return nil
+	}
+	return cmd
+}
