@@ -72,7 +72,9 @@ func (w *amendedWorld) acknowledge(rw http.ResponseWriter, _ *http.Request) {
 		hold.Signature, _ = policytest.Keys(number, 0).Peer.Sign(nil, hold.Message(p), crypto.Hash(0))
 		receipt.Holds = append(receipt.Holds, hold)
 	}
-	_ = json.NewEncoder(rw).Encode(api.NewSubmitResponse([]request.ID{id}, []*request.Receipt{receipt}, []error{nil}))
+	response := api.SubmitResponse{Results: []api.SubmitResult{{ID: id}}}
+	response.SetReceipt(0, receipt)
+	_ = json.NewEncoder(rw).Encode(response)
 }
 
 func refuse(rw http.ResponseWriter, _ *http.Request) {
