@@ -2,6 +2,7 @@ package request
 
 import (
 	"bytes"
+	"cmp"
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/ed25519"
@@ -12,7 +13,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"strings"
 
+	"github.com/cloudflare/circl/pki"
+	"github.com/cloudflare/circl/sign"
 	"golang.org/x/crypto/cryptobyte"
 
 	"github.com/lantern-trust/lantern/mtc"
@@ -25,11 +29,11 @@ var errAccountType = errors.New("account key must be Ed25519, P-256, P-384, or R
 // signature covers the Merkle root of the IDs, and each proof is that
 // signature and a path, so the requests can travel together or apart.
 func Sign(p *policy.Policy, account crypto.Signer, reqs ...*Request) error {
-	spki, err := x509.MarshalPKIXPublicKey(account.Public())
+	spki, err := marshalKey(account.Public())
 	if err != nil {
 		return errAccountType
 	}
-	_, hash, err := parseAccount(spki)
+	_, hash, err := parseSigner(spki, len(reqs) > 0 && reqs[0].ByKey())
 	if err != nil {
 		return err
 	}
@@ -53,17 +57,40 @@ func Sign(p *policy.Policy, account crypto.Signer, reqs ...*Request) error {
 		return fmt.Errorf("signing with the account key: %w", err)
 	}
 	for i, r := range reqs {
-		path := tree.Proof(i)
-		proof := make([]byte, 0, 10+len(signature)+len(path)*len(mtc.Hash{}))
-		proof = binary.BigEndian.AppendUint32(proof, uint32(len(reqs)))
-		proof = binary.BigEndian.AppendUint32(proof, uint32(i))
-		r.Proof = appendHashes(appendBytes16(proof, signature), path)
+		r.Proof = appendProof(len(reqs), i, signature, tree.Proof(i))
 	}
 	return nil
 }
 
+func appendProof(count, index int, signature []byte, path []mtc.Hash) []byte {
+	proof := make([]byte, 0, 10+len(signature)+len(path)*len(mtc.Hash{}))
+	proof = binary.BigEndian.AppendUint32(proof, uint32(count))
+	proof = binary.BigEndian.AppendUint32(proof, uint32(index))
+	return appendHashes(appendBytes16(proof, signature), path)
+}
+
+func marshalKey(key crypto.PublicKey) ([]byte, error) {
+	if key, ok := key.(sign.PublicKey); ok {
+		return pki.MarshalPKIXPublicKey(key)
+	}
+	return x509.MarshalPKIXPublicKey(key)
+}
+
+// parseSigner is parseAccount, unless the key is a certificate's and signs its
+// revocation. Every key that can be certified must be able to do that.
+func parseSigner(spki []byte, certified bool) (crypto.PublicKey, crypto.Hash, error) {
+	key, hash, err := parseAccount(spki)
+	if err == nil || !certified {
+		return key, hash, err
+	}
+	if key, bad := pki.UnmarshalPKIXPublicKey(spki); bad == nil && strings.HasPrefix(key.Scheme().Name(), "ML-DSA-") {
+		return key, 0, nil
+	}
+	return nil, 0, err
+}
+
 // signedBytes returns what goes into the account's signature algorithm: the
-// message itself for Ed25519, whose hash is zero, and its digest for the rest.
+// message itself for Ed25519 and ML-DSA, whose hash is zero, and its digest for the rest.
 func signedBytes(p *policy.Policy, hash crypto.Hash, count uint32, root mtc.Hash) []byte {
 	message := p.Message("account", append(binary.BigEndian.AppendUint32(nil, count), root[:]...))
 	if hash == 0 {
@@ -114,7 +141,8 @@ type Verifier struct {
 // NewVerifier returns a Verifier for requests under policy p.
 func NewVerifier(p *policy.Policy) *Verifier { return &Verifier{policy: p} }
 
-// Verify checks that r's account signed id, which must be r's ID.
+// Verify checks that r's account signed id, which must be r's ID. For a part of a
+// [Decision] it checks the approvals, of those in force in r's batch.
 func (v *Verifier) Verify(r *Request, id ID) error {
 	if r.Method == ACME {
 		return errors.New("an ACME order is accepted only through ACME")
@@ -129,14 +157,22 @@ func (v *Verifier) Verify(r *Request, id ID) error {
 		return errors.New("proof is not a signature and a path")
 	}
 	v.path = splitHashes(v.path[:0], s)
-	root, err := mtc.EvaluateProof(mtc.LeafHash(id[:]), uint64(index), uint64(count), v.path)
+	leaf := id[:]
+	if r.Method == Approval {
+		leaf = r.Revocation.List.Marshal()
+	}
+	root, err := mtc.EvaluateProof(mtc.LeafHash(leaf), uint64(index), uint64(count), v.path)
 	if err != nil {
 		return fmt.Errorf("proof's path: %w", err)
+	}
+	if r.Method == Approval {
+		approved, err := parseApprovals(signature)
+		return cmp.Or(err, approved.verify(v.policy.At(r.Batch), approvalMessage(v.policy, count, root)))
 	}
 	if root == v.root && count == v.count && bytes.Equal(r.Account, v.account) && bytes.Equal(signature, v.signature) {
 		return nil
 	}
-	if err := v.checkSignature(r.Account, signature, count, root); err != nil {
+	if err := v.checkSignature(r, signature, count, root); err != nil {
 		return err
 	}
 	v.account, v.signature = append(v.account[:0], r.Account...), append(v.signature[:0], signature...)
@@ -144,8 +180,8 @@ func (v *Verifier) Verify(r *Request, id ID) error {
 	return nil
 }
 
-func (v *Verifier) checkSignature(account, signature []byte, count uint32, root mtc.Hash) error {
-	key, hash, err := parseAccount(account)
+func (v *Verifier) checkSignature(r *Request, signature []byte, count uint32, root mtc.Hash) error {
+	key, hash, err := parseSigner(r.Account, r.ByKey())
 	if err != nil {
 		return err
 	}
@@ -157,6 +193,8 @@ func (v *Verifier) checkSignature(account, signature []byte, count uint32, root 
 		ok = ecdsa.VerifyASN1(key, signed, signature)
 	case *rsa.PublicKey:
 		ok = rsa.VerifyPKCS1v15(key, hash, signed, signature) == nil
+	case sign.PublicKey:
+		ok = key.Scheme().Verify(key, signed, signature, nil)
 	}
 	if !ok {
 		return errors.New("the account's signature does not verify: the request was changed, or made for another policy file")

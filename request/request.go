@@ -21,6 +21,8 @@ import (
 
 const version = 1
 
+var errCutShort = errors.New("request is cut short")
+
 // Limits on the fields of a request.
 const (
 	MaxNames     = 100
@@ -44,14 +46,20 @@ const (
 	// ACME marks an order that was validated beforehand, challenge by
 	// challenge. Its Proof is the finalize JWS.
 	ACME
+	// Signature and Approval are for a [Revocation] alone.
+	Signature
+	Approval
 )
+
+// IsChallenge reports whether operators visit the names when they get the request.
+func (m Method) IsChallenge() bool { return HTTP01 <= m && m <= TLSALPN01 }
 
 // String returns the method's name, such as "http-01".
 func (m Method) String() string {
-	if m < HTTP01 || m > ACME {
+	if m < HTTP01 || m > Approval {
 		return fmt.Sprintf("method %d", uint8(m))
 	}
-	return [...]string{HTTP01: "http-01", DNS01: "dns-01", TLSALPN01: "tls-alpn-01", ACME: "acme"}[m]
+	return [...]string{HTTP01: "http-01", DNS01: "dns-01", TLSALPN01: "tls-alpn-01", ACME: "acme", Signature: "signature", Approval: "approval"}[m]
 }
 
 // An ID names a request: its batch number, then a hash of everything that
@@ -80,7 +88,7 @@ func (id *ID) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// A Request asks for one certificate.
+// A Request asks for one certificate, or for a revocation.
 //
 // Its other methods require a request that passes [Request.Check], as all
 // that come from [Parse] or have been through [Sign] do.
@@ -94,17 +102,28 @@ type Request struct {
 	Names   []string // in ascending byte order, without repeats
 	Salt    []byte   // makes the challenge tokens differ between orders
 	Proof   []byte   // shows that the account asked for this; see Sign
+
+	Revocation *Revocation // nil in a request for a certificate
 }
 
 // Check reports whether r can be encoded and turned into a log entry. It
 // looks at structure alone, so that its answer never changes between
 // releases: which names and keys deserve a certificate is for verdicts.
 func (r *Request) Check() error {
+	if r.Revocation != nil {
+		if err := r.checkRevocation(); err != nil {
+			return err
+		}
+	}
 	switch {
 	case r.Batch > math.MaxUint32:
 		return fmt.Errorf("batch number %d is too large", r.Batch)
-	case r.Method < HTTP01 || r.Method > ACME:
+	case r.Method < HTTP01 || r.Method > Approval:
 		return fmt.Errorf("unknown %v", r.Method)
+	case r.Method > ACME && r.Revocation == nil:
+		return fmt.Errorf("the method %v is only for revocations", r.Method)
+	case r.Method == Approval:
+		return nil
 	case len(r.Account) == 0 || len(r.Account) > MaxKeySize:
 		return fmt.Errorf("account key is %d bytes, not 1 to %d", len(r.Account), MaxKeySize)
 	case len(r.Key) == 0 || len(r.Key) > MaxKeySize:
@@ -170,7 +189,7 @@ func (r *Request) Append(dst []byte) []byte {
 
 // Size returns the length of the request's encoding.
 func (r *Request) Size() int {
-	size := 14 + len(r.Account) + len(r.Salt) + len(r.Key) + len(r.Proof)
+	size := 14 + len(r.Account) + len(r.Salt) + len(r.Key) + len(r.Proof) + r.Revocation.size()
 	for _, name := range r.Names {
 		size += 1 + len(name)
 	}
@@ -178,7 +197,11 @@ func (r *Request) Size() int {
 }
 
 func (r *Request) appendOrder(dst []byte) []byte {
-	dst = binary.BigEndian.AppendUint32(append(dst, version), uint32(r.Batch))
+	first := byte(version)
+	if r.Revocation != nil {
+		first = versionRevocation
+	}
+	dst = binary.BigEndian.AppendUint32(r.Revocation.append(append(dst, first)), uint32(r.Batch))
 	dst = appendBytes16(append(dst, byte(r.Method)), r.Account)
 	dst = append(append(dst, byte(len(r.Salt))), r.Salt...)
 	dst = append(dst, byte(len(r.Names)))
@@ -199,22 +222,31 @@ func Parse(b []byte) (*Request, error) {
 	if len(b) > MaxSize {
 		return nil, fmt.Errorf("request is %d bytes, over the limit of %d", len(b), MaxSize)
 	}
-	if len(b) > 0 && b[0] != version {
-		return nil, fmt.Errorf("request has version %d, not %d", b[0], version)
-	}
 	var (
 		s     = cryptobyte.String(b)
 		r     = new(Request)
+		first uint8
 		batch uint32
+		err   error
 	)
-	ok := s.Skip(1) && s.ReadUint32(&batch) && s.ReadUint8((*uint8)(&r.Method)) &&
+	switch {
+	case !s.ReadUint8(&first) || first == version:
+	case first == versionRevocation:
+		r.Revocation, err = readRevocation(&s)
+	default:
+		err = fmt.Errorf("request has version %d, not %d or %d", first, version, versionRevocation)
+	}
+	if err != nil {
+		return nil, err
+	}
+	ok := s.ReadUint32(&batch) && s.ReadUint8((*uint8)(&r.Method)) &&
 		s.ReadUint16LengthPrefixed((*cryptobyte.String)(&r.Account)) &&
 		s.ReadUint8LengthPrefixed((*cryptobyte.String)(&r.Salt)) &&
 		readNames(&s, &r.Names) &&
 		s.ReadUint16LengthPrefixed((*cryptobyte.String)(&r.Key)) &&
 		s.ReadUint16LengthPrefixed((*cryptobyte.String)(&r.Proof))
 	if !ok {
-		return nil, errors.New("request is cut short")
+		return nil, errCutShort
 	}
 	if !s.Empty() {
 		return nil, fmt.Errorf("request is followed by %d more bytes", len(s))

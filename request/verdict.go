@@ -22,12 +22,13 @@ const (
 	IncorrectResponse
 	RateLimited
 	ServerInternal
+	AlreadyRevoked
 )
 
 // String returns the last part of the ACME error type, such as "caa", and ""
 // for no problem.
 func (p Problem) String() string {
-	if p > ServerInternal {
+	if p > AlreadyRevoked {
 		return fmt.Sprintf("problem%d", uint8(p))
 	}
 	return [...]string{
@@ -42,6 +43,7 @@ func (p Problem) String() string {
 		IncorrectResponse:  "incorrectResponse",
 		RateLimited:        "rateLimited",
 		ServerInternal:     "serverInternal",
+		AlreadyRevoked:     "alreadyRevoked",
 	}[p]
 }
 

@@ -42,6 +42,8 @@ type Parcel struct {
 
 	IDs   []request.ID
 	Slots []Slot // set by the Pool
+	// Revocations has, by position, those of the requests that are one. It is nil if none is.
+	Revocations []*request.Revocation
 
 	subjects    []byte
 	subjectEnds []uint32
@@ -102,8 +104,15 @@ func ParseParcel(p *policy.Policy, body []byte) (*Parcel, []*request.Request, er
 	subjects := make([]byte, 0, 96*len(encoded))
 	for i, b := range encoded {
 		r, err := request.Parse(b)
-		if err == nil {
+		switch {
+		case err != nil:
+		case r.Revocation == nil:
 			subjects, err = mtc.AppendSubject(subjects, r.Key, r.Names)
+		case parcel.Revocations == nil:
+			parcel.Revocations = make([]*request.Revocation, len(encoded))
+			fallthrough
+		default:
+			parcel.Revocations[i] = r.Revocation
 		}
 		if err != nil {
 			return nil, nil, fmt.Errorf("parcel: request %d: %w", i, err)
@@ -144,6 +153,14 @@ func (c *Parcel) Subject(i int) []byte {
 		return c.subjects[:c.subjectEnds[0]]
 	}
 	return c.subjects[c.subjectEnds[i-1]:c.subjectEnds[i]]
+}
+
+// Revocation returns what the i'th request revokes, or nil if it asks for a certificate.
+func (c *Parcel) Revocation(i int) *request.Revocation {
+	if c.Revocations == nil {
+		return nil
+	}
+	return c.Revocations[i]
 }
 
 // CountsIn reports whether the parcel may be held in batch n, and every request

@@ -1,0 +1,243 @@
+package request
+
+import (
+	"crypto"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/cloudflare/circl/sign/mldsa/mldsa44"
+	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/revocation"
+)
+
+const decisionVersion = 0x73
+
+// MaxDecisionSize is the size of the largest encoded decision.
+const MaxDecisionSize = 8 << 20
+
+// ErrUnapproved is the error for a decision that more signatures would make valid.
+var ErrUnapproved = errors.New("too few operators have approved the decision")
+
+// A Decision is the operators' own resolve to revoke a list, or to ask that its
+// certificates be renewed first. Each approves it offline, with one signature
+// however long the list is.
+type Decision struct {
+	List *revocation.List
+	// RenewFrom and RenewBy, if they are set, make the decision a notice. It revokes
+	// nothing, and asks owners to renew between those times, in whole seconds.
+	RenewFrom, RenewBy time.Time
+
+	approvals approvals
+}
+
+// IsNotice reports whether d only asks for early renewal.
+func (d *Decision) IsNotice() bool { return !d.RenewBy.IsZero() }
+
+// Approvers returns the operators whose approvals d carries, valid or not.
+func (d *Decision) Approvers() (set policy.Set) {
+	for operator := range d.approvals {
+		set = set.With(operator)
+	}
+	return set
+}
+
+// Approve adds an operator's approval, made with its cosigning key.
+func (d *Decision) Approve(p *policy.Policy, operator int, cosignKey crypto.Signer) error {
+	message := d.message(p)
+	signature, err := cosignKey.Sign(rand.Reader, message, crypto.Hash(0))
+	if err != nil {
+		return fmt.Errorf("approving the decision: %w", err)
+	}
+	added := approvals{operator: signature}
+	if added.valid(p, message) == 0 {
+		return fmt.Errorf("the key is not the one that the policy has for operator %d", operator)
+	}
+	d.approvals = d.approvals.with(added)
+	return nil
+}
+
+// Merge adds the valid approvals of another copy of the decision.
+func (d *Decision) Merge(p *policy.Policy, other *Decision) error {
+	if !slices.Equal(d.message(p), other.message(p)) {
+		return errors.New("the decisions are not the same")
+	}
+	for operator := range other.Approved(p).All() {
+		d.approvals = d.approvals.with(approvals{operator: other.approvals[operator]})
+	}
+	return nil
+}
+
+// Approved returns the operators of p whose approvals verify.
+func (d *Decision) Approved(p *policy.Policy) policy.Set { return d.approvals.valid(p, d.message(p)) }
+
+// Verify returns nil if a quorum of p's operators have approved d.
+func (d *Decision) Verify(p *policy.Policy) error { return d.approvals.verify(p, d.message(p)) }
+
+func (d *Decision) message(p *policy.Policy) []byte {
+	if d.IsNotice() {
+		hash := d.List.Hash()
+		return p.Message("renewal notice", d.appendTimes(hash[:]))
+	}
+	parts := split(d.List)
+	return approvalMessage(p, uint32(len(parts)), treeOf(parts).Root())
+}
+
+func approvalMessage(p *policy.Policy, count uint32, root mtc.Hash) []byte {
+	return p.Message("revocation approval", append(binary.BigEndian.AppendUint32(nil, count), root[:]...))
+}
+
+// Requests returns the requests that carry out d, counting from a batch. Each
+// has a part of the list, with the approvals and a path to what they sign.
+func (d *Decision) Requests(p *policy.Policy, batch uint64) ([]*Request, error) {
+	if d.IsNotice() {
+		return nil, errors.New("the decision asks for renewal, and revokes nothing")
+	}
+	if err := d.Verify(p.At(batch)); err != nil {
+		return nil, err
+	}
+	quorum := approvals{}
+	for _, operator := range slices.Collect(d.Approved(p.At(batch)).All())[:p.Quorum] {
+		quorum[operator] = d.approvals[operator]
+	}
+	parts, signatures := split(d.List), quorum.append(nil)
+	tree, requests := treeOf(parts), make([]*Request, len(parts))
+	for i, part := range parts {
+		proof := appendProof(len(parts), i, signatures, tree.Proof(i))
+		requests[i] = &Request{Batch: batch, Method: Approval, Revocation: &Revocation{List: part}, Proof: proof}
+		if err := requests[i].Check(); err != nil {
+			return nil, err
+		}
+	}
+	return requests, nil
+}
+
+// split cuts a list into parts that each fit a request. Approvals sign the parts,
+// so this is a format.
+func split(list *revocation.List) (parts []*revocation.List) {
+	const room = MaxListSize - 2*revocation.MaxRangeSize
+	for keys := range slices.Chunk(list.Keys(), room/mtc.HashSize) {
+		parts = append(parts, revocation.New(nil, keys))
+	}
+	varint := func(n uint64) int { return bits.Len64(n)/7 + 1 }
+	var ranges []revocation.Range
+	var size int
+	var end uint64
+	for r := range list.Ranges() {
+		ranges, size, end = append(ranges, r), size+varint(2*(r.Start-end)+1), r.End
+		if r.End-r.Start > 1 {
+			size += varint(r.End - r.Start)
+		}
+		if size >= room || r.End == list.End() {
+			parts = append(parts, revocation.New(ranges, nil))
+			ranges, size, end = ranges[:0], 0, 0
+		}
+	}
+	return parts
+}
+
+func treeOf(parts []*revocation.List) *mtc.Tree {
+	leaves := make([]mtc.Hash, len(parts))
+	for i, part := range parts {
+		leaves[i] = mtc.LeafHash(part.Marshal())
+	}
+	return mtc.NewTree(leaves)
+}
+
+// Marshal returns the decision's encoding.
+func (d *Decision) Marshal() []byte {
+	b := binary.BigEndian.AppendUint32(d.appendTimes([]byte{decisionVersion}), uint32(d.List.Size()))
+	return d.approvals.append(append(b, d.List.Marshal()...))
+}
+
+func (d *Decision) appendTimes(dst []byte) []byte {
+	if !d.IsNotice() {
+		return append(dst, make([]byte, 16)...)
+	}
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(dst, uint64(d.RenewFrom.Unix())), uint64(d.RenewBy.Unix()))
+}
+
+// ParseDecision decodes a decision, and checks no signature. The result aliases b.
+func ParseDecision(b []byte) (d *Decision, err error) {
+	var (
+		s        = cryptobyte.String(b)
+		version  uint8
+		from, by uint64
+		size     uint32
+		list     []byte
+	)
+	switch {
+	case len(b) > MaxDecisionSize:
+		return nil, fmt.Errorf("decision is over the limit of %d bytes", MaxDecisionSize)
+	case !s.ReadUint8(&version) || version != decisionVersion:
+		return nil, errors.New("not a decision to revoke or renew")
+	case !s.ReadUint64(&from) || !s.ReadUint64(&by) || !s.ReadUint32(&size) || size == 0 || !s.ReadBytes(&list, int(size)):
+		return nil, errors.New("decision is cut short")
+	case from|by != 0 && (from >= by || by >= 1<<33):
+		return nil, errors.New("decision's time for renewal is empty, or too far off")
+	}
+	d = new(Decision)
+	if by != 0 {
+		d.RenewFrom, d.RenewBy = time.Unix(int64(from), 0).UTC(), time.Unix(int64(by), 0).UTC()
+	}
+	if d.List, err = revocation.Parse(list); err != nil {
+		return nil, err
+	}
+	if d.approvals, err = parseApprovals(s); err != nil {
+		return nil, err
+	}
+	return d, nil
+}
+
+// approvals are ML-DSA-44 signatures, by operator.
+type approvals map[int][]byte
+
+func (a approvals) with(more approvals) approvals {
+	all := approvals{}
+	maps.Copy(all, a)
+	maps.Copy(all, more)
+	return all
+}
+
+func (a approvals) append(dst []byte) []byte {
+	for _, operator := range slices.Sorted(maps.Keys(a)) {
+		dst = append(append(dst, byte(operator)), a[operator]...)
+	}
+	return dst
+}
+
+func parseApprovals(b []byte) (approvals, error) {
+	a, last := approvals{}, 0
+	for one := range slices.Chunk(b, 1+mldsa44.SignatureSize) {
+		operator := int(one[0])
+		if len(one) <= mldsa44.SignatureSize || operator <= last || operator > policy.MaxOperator {
+			return nil, errors.New("an approval is cut short, repeated or out of order")
+		}
+		a[operator], last = one[1:], operator
+	}
+	return a, nil
+}
+
+func (a approvals) valid(p *policy.Policy, message []byte) (set policy.Set) {
+	for operator, signature := range a {
+		if o := p.Operator(operator); o != nil && mldsa44.Verify(o.CosignKey, message, nil, signature) {
+			set = set.With(operator)
+		}
+	}
+	return set
+}
+
+func (a approvals) verify(p *policy.Policy, message []byte) error {
+	if count := a.valid(p, message).Len(); count < p.Quorum {
+		return fmt.Errorf("%w: %d of those in force have, and %d must", ErrUnapproved, count, p.Quorum)
+	}
+	return nil
+}
