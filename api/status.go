@@ -5,7 +5,7 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// A State is how far a request has come. Included and Rejected are final.
+// A State is how far a request has come. All but Pending are final.
 type State string
 
 // The states of a request.
@@ -13,6 +13,7 @@ const (
 	Pending  State = "pending"
 	Included State = "included"
 	Rejected State = "rejected"
+	Revoked  State = "revoked" // a revocation, which the list of Status.Batch has
 )
 
 // Status is one operator's account of a request. Only the certificate can be
@@ -39,8 +40,10 @@ type Status struct {
 }
 
 // Settled reports whether there is nothing left to wait for: the request is
-// rejected, or its certificate is here.
-func (s *Status) Settled() bool { return s.State == Rejected || len(s.Certificate) > 0 }
+// rejected, or its certificate or revocation is here.
+func (s *Status) Settled() bool {
+	return s.State == Rejected || s.State == Revoked || len(s.Certificate) > 0
+}
 
 // Size returns about how many bytes s takes.
 func (s *Status) Size() int {
@@ -71,7 +74,7 @@ func NewVerdict(operator int, v request.Verdict, names []string) Verdict {
 		return Verdict{Operator: operator, Yes: true}
 	}
 	out := Verdict{Operator: operator, Final: v.Final, Problem: v.Problem.String(), Detail: v.Detail}
-	if int(v.Name) < len(names) && v.Problem != request.BadPublicKey {
+	if int(v.Name) < len(names) && v.Problem != request.BadPublicKey && v.Problem != request.AlreadyRevoked {
 		out.Name = names[v.Name]
 	}
 	return out

@@ -11,6 +11,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/revocation"
 	"github.com/lantern-trust/lantern/verify"
 )
 
@@ -21,6 +22,9 @@ const viewTimeout = 10 * time.Second
 type viewSource struct {
 	door  *door
 	asked bool
+
+	list   *revocation.List // the last that it was asked for
+	listOf uint64           // its batch, plus one
 }
 
 // check returns nil if der is the certificate that r asked for, and verifies.

@@ -16,10 +16,11 @@ type watch struct {
 	req     *request.Request
 	id      request.ID
 	outcome *Outcome
+	revoked bool
 	claims  map[int]claim // each operator's latest, if it was bad news
 }
 
-func (w *watch) done() bool { return w.outcome.Certificate != nil || w.outcome.Err != nil }
+func (w *watch) done() bool { return w.outcome.Certificate != nil || w.revoked || w.outcome.Err != nil }
 
 // A claim is one operator's word that no certificate will come. Unlike a
 // certificate it cannot be checked, so claims are counted.

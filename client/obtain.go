@@ -198,13 +198,17 @@ func (p *pursuit) end(ctx context.Context, group []*attempt) {
 
 // deservesAnother reports whether a new request could fare better than the last.
 func (p *pursuit) deservesAnother(a *attempt) bool {
+	return a.Account != nil && a.letDowns+1 < maxLetDowns && p.cameToNothing(a.Request, a.result.Err)
+}
+
+// cameToNothing reports whether a request failed through no fault of its owner.
+func (c *Client) cameToNothing(r *request.Request, err error) bool {
 	// One request a period at most: if our clock is hours behind, each is too old.
-	if a.Account == nil || a.letDowns+1 >= maxLetDowns || a.Request.Batch >= p.policy.OpenBatch(time.Now()) {
+	if r.Batch >= c.policy.OpenBatch(time.Now()) {
 		return false
 	}
-	err := a.result.Err
 	if rejection, ok := errors.AsType[*RejectedError](err); ok {
-		return rejection.noes() <= p.policy.Faults()
+		return rejection.noes() <= c.policy.Faults()
 	}
 	if refusal, ok := errors.AsType[*RefusedError](err); ok {
 		return refusal.stale()

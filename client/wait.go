@@ -34,6 +34,8 @@ const (
 // An Outcome is how one request ended.
 type Outcome struct {
 	Certificate []byte // verified, in DER; nil if Err is set
+	// Batch is, for a revocation, the one whose signed list has it.
+	Batch uint64
 	// Err is a *RejectedError or an *UnusableError, or wraps api.ErrUnknown,
 	// api.ErrExpired or the context's error.
 	Err error
@@ -151,6 +153,11 @@ func (v *vigil) ask(ctx context.Context, d *door, hold time.Duration) (quiet boo
 		if status != nil && len(status.Certificate) > 0 {
 			if x.Errs[i] = v.check(ctx, source, w.req, status.Certificate); x.Errs[i] == nil {
 				w.outcome.Certificate = status.Certificate
+			}
+			quiet = false
+		} else if status != nil && status.State == api.Revoked {
+			if x.Errs[i] = v.checkRevoked(ctx, source, w.req, status.Batch); x.Errs[i] == nil {
+				w.revoked, w.outcome.Batch = true, *status.Batch
 			}
 			quiet = false
 		} else if w.hear(inForce, d.number, status, x.Errs[i], x.End) || isRetry(x.Errs[i]) {

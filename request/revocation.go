@@ -38,6 +38,9 @@ type Revocation struct {
 	// Origin is the request that the entries were made for, so that any which it
 	// gains later are revoked too. It is zero where operators have no record of it.
 	Origin ID
+	// Warrant, if it is set, is a recent request of Account's for all the names. That
+	// is how an ACME client, which has no challenge for a revocation, shows control.
+	Warrant ID
 }
 
 // ByKey reports whether r is a revocation that its certificate's own key signs.
@@ -57,9 +60,11 @@ func (r *Request) checkRevocation() error {
 	case !r.Method.IsChallenge() && len(r.Salt) > 0:
 		return errors.New("only a revocation that is shown by a challenge has a salt")
 	case r.Method == Approval:
-		if len(r.Account)+len(r.Key)+len(r.Names) > 0 || r.Revocation.Origin != (ID{}) {
-			return errors.New("the operators' revocation has no account, key, names or origin")
+		if len(r.Account)+len(r.Key)+len(r.Names) > 0 || *r.Revocation != (Revocation{List: list}) {
+			return errors.New("the operators' revocation has no account, key, names, origin or warrant")
 		}
+	case r.Revocation.Warrant != (ID{}) && (r.ByKey() || r.Method.IsChallenge()):
+		return errors.New("only a revocation that an account signs has a warrant")
 	case list.Count() == 0 || list.Count() > MaxOwnEntries:
 		return fmt.Errorf("revocation names %d entries, not 1 to %d", list.Count(), MaxOwnEntries)
 	case len(keys) > 1 || len(keys) == 1 && (!r.ByKey() || keys[0] != mtc.Hash(sha256.Sum256(r.Key))):
@@ -72,20 +77,20 @@ func (v *Revocation) size() int {
 	if v == nil {
 		return 0
 	}
-	return len(v.Origin) + 2 + v.List.Size()
+	return len(v.Origin) + len(v.Warrant) + 2 + v.List.Size()
 }
 
 func (v *Revocation) append(dst []byte) []byte {
 	if v == nil {
 		return dst
 	}
-	return appendBytes16(append(dst, v.Origin[:]...), v.List.Marshal())
+	return appendBytes16(append(append(dst, v.Origin[:]...), v.Warrant[:]...), v.List.Marshal())
 }
 
 func readRevocation(s *cryptobyte.String) (v *Revocation, err error) {
 	var list cryptobyte.String
 	v = new(Revocation)
-	if !s.CopyBytes(v.Origin[:]) || !s.ReadUint16LengthPrefixed(&list) {
+	if !s.CopyBytes(v.Origin[:]) || !s.CopyBytes(v.Warrant[:]) || !s.ReadUint16LengthPrefixed(&list) {
 		return nil, errCutShort
 	}
 	v.List, err = revocation.Parse(bytes.Clone(list)) // It outlives its parcel's bytes.

@@ -8,7 +8,6 @@ import (
 	"cmp"
 	"iter"
 	"slices"
-	"sort"
 
 	"github.com/lantern-trust/lantern/mtc"
 )
@@ -90,15 +89,8 @@ func Merge(lists ...*List) *List {
 
 // HasIndex reports whether the entry at index is revoked.
 func (l *List) HasIndex(index uint64) bool {
-	if index >= l.End() {
-		return false
-	}
-	after := sort.Search(len(l.marks), func(i int) bool { return l.marks[i].from > index })
-	for at := l.marks[after-1]; ; {
-		if r, _ := at.next(l.encoded); index < r.End {
-			return index >= r.Start
-		}
-	}
+	_, ok := l.rangeOf(index)
+	return ok
 }
 
 // HasKey reports whether the key with this hash is listed as compromised.

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"runtime"
 	"time"
@@ -25,7 +26,7 @@ func (o *Operator) openACME(with Parts, secret [32]byte) (err error) {
 	if err != nil {
 		return err
 	}
-	o.network.ReceiveACME = o.acme.Receive
+	o.network.ReceiveACME, o.judge = o.acme.Receive, o.newJudge()
 	o.acmeServer, err = acme.NewServer(acme.Options{
 		Policy: o.policy, Self: o.number, Config: o.config.ACME, Dir: o.dir.ACME, Disk: with.Disk,
 		Capacity: o.validator.Capacity, Rate: pollsPerCore * runtime.GOMAXPROCS(0), CAAIdentities: o.config.Validation.Identities(o.policy),
@@ -50,11 +51,14 @@ func (o *Operator) servePublicAndACME(ctx context.Context) error {
 	return <-done
 }
 
-// screen is the rules of the native door, which also knows of deactivated accounts.
+// screen is the rules of the native door, which also knows of deactivated accounts and listed keys.
 type screen struct{ *Operator }
 
 func (s screen) Screen(r *request.Request) request.Verdict {
-	if verdict := s.acme.Accounts.Refusal(r); !verdict.Yes() {
+	if r.Revocation != nil {
+		return s.judge.Screen(r)
+	}
+	if verdict := cmp.Or(s.acme.Accounts.Refusal(r), s.judge.ScreenKey(r.Key)); !verdict.Yes() {
 		return verdict
 	}
 	return s.validator.Screen(r)

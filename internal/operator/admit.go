@@ -69,7 +69,7 @@ func (o *Operator) Claim(ctx context.Context, from source.Source, requests []*re
 	crowded := err == nil && o.validator.Crowded()
 	for i, r := range requests {
 		o.record.Sent(r.ID(o.policy), from)
-		if !crowded {
+		if !crowded || r.Revocation != nil {
 			continue
 		}
 		claims.Go(func() error {

@@ -100,7 +100,13 @@ func (d *describer) settled(r *request.Request, results []archive.Result, open b
 	if first.State == tally.Rejected {
 		s.State = api.Rejected
 		s.Detail = rejection(len(d.policy.Operators), d.policy.Quorum, first.Finding)
+		if first.Barred(d.policy.Quorum) {
+			s.Detail = barred(r)
+		}
 		return s, nil
+	}
+	if first.State == tally.Revoked {
+		return revoked(s, r, first), nil
 	}
 	pruned := false
 	for _, o := range results {

@@ -14,6 +14,7 @@ import (
 type counters struct {
 	acknowledged, refused       prometheus.Counter
 	included, rejected, waiting prometheus.Counter
+	revoked                     prometheus.Counter
 	publication                 prometheus.Histogram
 }
 
@@ -27,7 +28,7 @@ func newCounters(registry prometheus.Registerer) counters {
 	}, []string{"state"}).WithLabelValues
 	return counters{
 		acknowledged: submissions("acknowledged"), refused: submissions("refused"),
-		included: outcomes("included"), rejected: outcomes("rejected"), waiting: outcomes("waiting"),
+		included: outcomes("included"), rejected: outcomes("rejected"), waiting: outcomes("waiting"), revoked: outcomes("revoked"),
 		publication: with.NewHistogram(prometheus.HistogramOpts{
 			Name: "lantern_publication_seconds", Help: "Time from a batch's close to its publication here.",
 			Buckets: []float64{0.1, 0.25, 0.5, 1, 2.5, 5, 10, 30, 60, 300, 600},
@@ -53,5 +54,6 @@ func (c counters) followed(list *tally.List, afterClose time.Duration) {
 	c.included.Add(float64(counts[tally.Included]))
 	c.rejected.Add(float64(counts[tally.Rejected]))
 	c.waiting.Add(float64(counts[tally.Waiting]))
+	c.revoked.Add(float64(counts[tally.Revoked]))
 	c.publication.Observe(afterClose.Seconds())
 }

@@ -27,6 +27,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/operator/config"
 	"github.com/lantern-trust/lantern/internal/operator/driver"
 	"github.com/lantern-trust/lantern/internal/operator/peer"
+	"github.com/lantern-trust/lantern/internal/operator/revoke"
 	"github.com/lantern-trust/lantern/internal/operator/triage"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
@@ -56,6 +57,7 @@ type Operator struct {
 	record     *triage.Record
 	acme       *runner.Runner
 	acmeServer *acme.Server
+	judge      *revoke.Judge
 	evidence   *cabinet
 	metrics    *prometheus.Registry
 	counters   counters
@@ -149,6 +151,7 @@ func (o *Operator) Run(ctx context.Context) (err error) {
 	})
 	g.Go(func() error { return o.validator.Run(ctx) })
 	g.Go(func() error { return o.acme.Run(ctx) })
+	g.Go(func() error { return o.judge.Run(ctx) })
 	g.Go(func() error { return o.archive.Run(ctx) })
 	g.Go(func() error { return o.names.Run(ctx) })
 	g.Go(func() error { return o.evidence.run(ctx) })

@@ -65,7 +65,7 @@ func (o *Operator) assemble(with Parts, keys message.Keyring) parts {
 		now:       with.Now,
 		keys:      wrap(with.Keyring, keys),
 		wal:       wal.DirOn(with.Disk, o.dir.WAL),
-		validator: wrap[Validator](with.Validator, o.acme),
+		validator: wrap[Validator](with.Validator, o.judge),
 		link:      wrap[Link](with.Link, o.network),
 		inbox:     wrap[peer.Handler](with.Inbox, inbox{o}),
 		log:       wrap[Log](with.Log, o.store),

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/operator/driver"
 	"github.com/lantern-trust/lantern/internal/operator/peer"
 	"github.com/lantern-trust/lantern/internal/protocol/node"
@@ -29,8 +28,11 @@ func (w world) Keep(proof []byte)                  { w.evidence.keep(proof) }
 // Prune spares what has yet to be archived, which a later call drops.
 func (w world) Prune(below uint64) error { return w.wal.Prune(min(below, w.archive.Needs())) }
 
-func (w world) StageBatch(of *window.Window, bundles []bundle.Bundle) error {
-	return w.parts.log.Stage(of, bundles)
+func (w world) StageBatch(t *node.StageBatch) error {
+	if err := w.store.StageRevocations(t.Window.Number, t.Revocations); err != nil {
+		return err
+	}
+	return w.parts.log.Stage(t.Window, t.Bundles)
 }
 
 func (w world) Publish(signed *window.Signed) error {

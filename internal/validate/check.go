@@ -179,6 +179,9 @@ func (c *check) lookUp(ctx context.Context, timeout time.Duration) (failure *cha
 
 func (c *check) checkCAA(s *resolver.Session, host string, wildcard bool) *challenge.Failure {
 	o := c.order
+	if o.revokes {
+		return nil
+	}
 	var first *caa.Set
 	if c.index > 0 && !c.refreshed {
 		first = o.firstCAA.Load()

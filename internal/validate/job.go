@@ -141,7 +141,7 @@ func (a *arrival) open() *order {
 func (v *Validator) orderOf(job *Job) (*order, request.Verdict) {
 	r := job.Request
 	o := &order{
-		v: v, id: job.ID, batch: r.Batch, names: r.Names, method: r.Method, promising: job.Promising, caaOnly: job.CAAOnly, key: sha256.Sum256(r.Key),
+		v: v, id: job.ID, batch: r.Batch, names: r.Names, method: r.Method, promising: job.Promising, caaOnly: job.CAAOnly, revokes: r.Revocation != nil, key: sha256.Sum256(r.Key),
 		turns: maphash.Bytes(v.seed, r.Account), cohort: job.cohort(), chance: job.Batch,
 		timeout: v.config.Timeout.Duration, need: job.Need, done: job.Done,
 	}

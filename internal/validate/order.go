@@ -42,6 +42,7 @@ type order struct {
 	method     request.Method
 	promising  bool
 	caaOnly    bool
+	revokes    bool                 // CAA has no say
 	methods    []request.Method     // by name, of a finalized ACME order
 	link       *observe.Observation // likewise: what ties it to its challenges
 	over       atomic.Bool

@@ -55,13 +55,13 @@ func (r *Rules) checkRequest(req *request.Request, checkKey func(spki []byte) er
 			return verdict
 		}
 	}
-	if err := checkKey(req.Key); err != nil {
+	if err := checkKey(req.Key); err != nil && req.Revocation == nil {
 		return request.Refusal(request.BadPublicKey, 0, err.Error())
 	}
 	if err := checkKey(req.Account); err != nil {
 		return request.Refusal(request.BadPublicKey, 0, "the account: "+err.Error())
 	}
-	if rules.SameKey(req.Key, req.Account) {
+	if rules.SameKey(req.Key, req.Account) && req.Revocation == nil {
 		return request.Refusal(request.BadPublicKey, 0, "the certificate's key is the account key; make a separate one")
 	}
 	return request.Verdict{}

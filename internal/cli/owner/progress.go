@@ -21,13 +21,16 @@ const reminderGap = 10 * time.Minute
 type progress struct {
 	*printer
 	policy *policy.Policy
+	retry  string // how to send a new request
 
 	mu    sync.Mutex
 	yes   policy.Set
 	batch uint64 // of the receipt
 }
 
-func newProgress(p *policy.Policy, out *printer) *progress { return &progress{policy: p, printer: out} }
+func newProgress(p *policy.Policy, out *printer) *progress {
+	return &progress{policy: p, printer: out, retry: "add --new"}
+}
 
 func (p *progress) acknowledged(ack client.Ack) {
 	var holders policy.Set
@@ -100,7 +103,7 @@ func (p *progress) status(s *api.Status) {
 		p.printf("Validated by operators %v (%d are needed).", yes, p.policy.Quorum)
 	}
 	if finalNo.Len() > p.policy.Faults() {
-		p.once("With so many against it, expect a rejection at the close. To try again sooner: interrupt, fix the cause, and add --new.")
+		p.once("With so many against it, expect a rejection at the close. To try again sooner: interrupt, fix the cause, and %s.", p.retry)
 	}
 	if s.State == api.Included && s.MissingSigners != 0 {
 		p.once("In the log; waiting for operators %v to sign.", s.MissingSigners)

@@ -5,7 +5,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/lab/simdisk"
 	"github.com/lantern-trust/lantern/internal/operator/driver"
 	"github.com/lantern-trust/lantern/internal/operator/peer"
@@ -47,10 +46,10 @@ func (w world) Commit(entries []wal.Entry) error {
 	return err
 }
 
-func (w world) StageBatch(of *window.Window, bundles []bundle.Bundle) error {
+func (w world) StageBatch(t *node.StageBatch) error {
 	return w.writeLog(staging, func() {
-		w.staged[of.Hash()] = true
-		w.run.auditStage(w.process, of, bundles)
+		w.staged[t.Window.Hash()] = true
+		w.run.auditStage(w.process, t.Window, t.Bundles)
 	})
 }
 

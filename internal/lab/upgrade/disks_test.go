@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/operator/driver"
 	"github.com/lantern-trust/lantern/internal/operator/keys"
@@ -175,7 +174,8 @@ func (o *operator) Keep([]byte)            { o.t.Error("the upgrade makes an ope
 
 func (o *operator) Publish(w *window.Signed) error { return o.store.Publish(w) }
 
-func (o *operator) StageBatch(w *window.Window, bundles []bundle.Bundle) error {
+func (o *operator) StageBatch(t *node.StageBatch) error {
+	w, bundles := t.Window, t.Bundles
 	return o.store.Stage(w, bundles)
 }
 

@@ -1,6 +1,7 @@
 // Package archive keeps the outcome of every request for [Retention] after it is
-// published, on disk, with the request itself less its proof. Those and the log
-// are all that an owner's answer is made from.
+// published, and for as long as its batch is live, on disk, with the request itself
+// less its proof. Those and the log are all that an owner's answer is made from, and
+// they say which account can revoke an entry.
 //
 // It works beside the protocol, which never waits for it. It copies each list
 // from the write-ahead log, which is not pruned until it has, and fetches from
@@ -30,7 +31,7 @@ import (
 	"github.com/lantern-trust/lantern/window"
 )
 
-// Retention is how long an outcome is kept after its publication.
+// Retention is the least time that an outcome is kept after its publication.
 const Retention = 7 * 24 * time.Hour
 
 // Folder is the archive's name in a data directory.

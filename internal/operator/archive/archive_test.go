@@ -55,7 +55,7 @@ type world struct {
 }
 
 func newWorld(t testing.TB, period time.Duration) *world {
-	p, _ := policytest.New(policy.Policy{Lifetime: 3, Period: period}, 7)
+	p, _ := policytest.New(policy.Policy{Lifetime: 3, Period: period, WindowLength: 24}, 7)
 	return &world{
 		t: t, policy: p, changed: make(chan struct{}),
 		stored: map[mtc.Hash][]byte{}, peers: map[int]http.Handler{}, want: map[request.ID][]Result{},

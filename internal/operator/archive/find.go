@@ -42,9 +42,14 @@ func (r *Reader) Close() {
 // batch in which it could have had one must have been published. It returns none
 // only if the request was in no batch, and fails with ErrNotYet or ErrGone if the
 // archive cannot tell.
-func (r *Reader) Find(id request.ID) (found *request.Request, results []Result, _ error) {
+func (r *Reader) Find(id request.ID) (*request.Request, []Result, error) {
+	return r.FindThrough(id, tally.LastBatch(r.archive.Policy, id))
+}
+
+// FindThrough is Find in the batches up to one that has been published.
+func (r *Reader) FindThrough(id request.ID, last uint64) (found *request.Request, results []Result, _ error) {
 	var doubt error // why an earlier list could not be searched
-	for n := id.Batch(); n <= tally.LastBatch(r.archive.Policy, id); n++ {
+	for n := id.Batch(); n <= min(last, tally.LastBatch(r.archive.Policy, id)); n++ {
 		if len(results) == 0 && n == id.Batch()+r.archive.Policy.Lifetime {
 			return nil, nil, doubt
 		}
@@ -70,6 +75,9 @@ func (r *Reader) Find(id request.ID) (found *request.Request, results []Result, 
 				return found, results, nil
 			}
 		}
+	}
+	if found == nil {
+		return nil, nil, doubt
 	}
 	return found, results, nil
 }

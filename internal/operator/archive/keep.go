@@ -98,6 +98,7 @@ func (a *Archive) copy(ctx context.Context, n uint64) (held bool, _ error) {
 // signed windows, so a wrong clock here can lose nothing.
 func (a *Archive) expire(latest uint64) {
 	oldest, dated := a.oldestOwed(latest)
+	oldest = min(oldest, latest-min(latest, uint64(a.Policy.WindowLength-1))) // a live entry's account can revoke it
 	// An answer needs all the lists from the batch for which the request was made.
 	floor := max(tally.FirstKept(a.Policy, oldest), 1) - 1
 

@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/lab/simdisk"
 	"github.com/lantern-trust/lantern/internal/operator/peer"
@@ -67,16 +66,16 @@ func newScribe(t testing.TB, fs wal.FS) *scribe {
 	return s
 }
 
-func (s *scribe) Commit(entries []wal.Entry) error                 { return s.log.Commit(entries) }
-func (s *scribe) Stage(entries []wal.Entry) error                  { return s.log.Stage(entries) }
-func (s *scribe) Prune(below uint64) error                         { return s.log.Prune(below) }
-func (s *scribe) Start(task node.Task)                             { s.tasks = append(s.tasks, task) }
-func (s *scribe) Send(int, peer.Class, []byte)                     {}
-func (s *scribe) SendStored(int, mtc.Hash)                         {}
-func (s *scribe) Answer(node.Answer)                               {}
-func (s *scribe) Validate(*node.Check)                             {}
-func (s *scribe) StageBatch(*window.Window, []bundle.Bundle) error { return nil }
-func (s *scribe) Publish(*window.Signed) error                     { return nil }
+func (s *scribe) Commit(entries []wal.Entry) error  { return s.log.Commit(entries) }
+func (s *scribe) Stage(entries []wal.Entry) error   { return s.log.Stage(entries) }
+func (s *scribe) Prune(below uint64) error          { return s.log.Prune(below) }
+func (s *scribe) Start(task node.Task)              { s.tasks = append(s.tasks, task) }
+func (s *scribe) Send(int, peer.Class, []byte)      {}
+func (s *scribe) SendStored(int, mtc.Hash)          {}
+func (s *scribe) Answer(node.Answer)                {}
+func (s *scribe) Validate(*node.Check)              {}
+func (s *scribe) StageBatch(*node.StageBatch) error { return nil }
+func (s *scribe) Publish(*window.Signed) error      { return nil }
 
 func (s *scribe) hear(kind message.Kind, body []byte) {
 	m, err := message.Parse(s.Policy, message.Join(kind, body))

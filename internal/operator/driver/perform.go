@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/protocol/evidence"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/node"
@@ -25,7 +24,7 @@ type Tools interface {
 	Stage([]wal.Entry) error
 	Prune(below uint64) error
 	// StageBatch and Publish are those of the public log.
-	StageBatch(*window.Window, []bundle.Bundle) error
+	StageBatch(*node.StageBatch) error
 	Publish(*window.Signed) error
 	// Keep stores a proof that an operator lied.
 	Keep(evidence []byte)
@@ -45,7 +44,7 @@ func Perform(task node.Task, with Tools) (err error) {
 	case *node.Tally:
 		t.Result = tally.Run(t.Input, t.Cache)
 	case *node.StageBatch:
-		return with.StageBatch(t.Window, t.Bundles)
+		return with.StageBatch(t)
 	case *node.StageOutcomes:
 		return with.Stage(entries(node.ListWrites(t.List)))
 	case *node.Index:

@@ -50,6 +50,8 @@ type Issuer interface {
 	// Changed returns a channel that is closed at the next publication or new
 	// signature.
 	Changed() <-chan struct{}
+	// Origin fails with an *api.Problem or an *api.RetryError.
+	Origin(index uint64) (*api.Origin, error)
 	Health() api.Health
 	Evidence() [][]byte
 }
@@ -76,7 +78,7 @@ type door struct {
 
 // Patterns returns the [http.ServeMux] patterns under which to mount the door.
 func Patterns() []string {
-	return []string{api.PathRequests, api.PathRequests + "/", api.PathPolicy, api.PathHealth, api.PathEvidence}
+	return []string{api.PathRequests, api.PathRequests + "/", api.PathPolicy, api.PathHealth, api.PathEvidence, api.PathOrigins + "/"}
 }
 
 // New returns the API of issuer. now is the operator's clock, and
@@ -108,12 +110,23 @@ func New(p *policy.Policy, rules Rules, issuer Issuer, now func() time.Time, per
 	})
 	d.HandleFunc("POST "+api.PathStatus, d.serveBulkStatus)
 	d.HandleFunc("GET "+api.PathRequests+"/{id}", d.serveStatus)
+	d.HandleFunc("GET "+api.PathOrigins+"/{index}", d.serveOrigin)
 	d.HandleFunc("GET "+api.PathPolicy, d.servePolicy)
 	d.HandleFunc("GET "+api.PathHealth, d.serveHealth)
 	d.HandleFunc("GET "+api.PathEvidence, func(w http.ResponseWriter, _ *http.Request) {
 		reply(w, api.Evidence{Evidence: append([][]byte{}, issuer.Evidence()...)}, nil)
 	})
 	return d
+}
+
+func (d *door) serveOrigin(w http.ResponseWriter, r *http.Request) {
+	index, err := strconv.ParseUint(r.PathValue("index"), 10, 64)
+	if err != nil {
+		reply(w, nil, malformed("an entry's index is a decimal number"))
+		return
+	}
+	origin, err := d.issuer.Origin(index)
+	reply(w, origin, err)
 }
 
 func (d *door) servePolicy(w http.ResponseWriter, _ *http.Request) {

@@ -132,15 +132,21 @@ func (d *door) screen(verifier *request.Verifier, from source.Source, encoded []
 	if result.Problem = d.checkDate(r); result.Problem != nil {
 		return nil, result
 	}
-	if err := d.issuer.Admit(from, r.Account, r.Names); err != nil {
-		result.Problem = api.NewProblem(err)
-		return nil, result
+	// A revocation without a challenge is screened whole below, so none that passes is junk.
+	if r.Method.IsChallenge() {
+		if err := d.issuer.Admit(from, r.Account, r.Names); err != nil {
+			result.Problem = api.NewProblem(err)
+			return nil, result
+		}
 	}
 	if err := verifier.Verify(r, result.ID); err != nil {
 		result.Problem = &api.Problem{Type: request.Unauthorized.String(), Detail: err.Error()}
 		return nil, result
 	}
-	if v := api.NewVerdict(0, d.rules.Screen(r), r.Names); !v.Yes {
+	if v := api.NewVerdict(0, d.rules.Screen(r), r.Names); !v.Yes && !v.Final {
+		result.Problem = api.NewProblem(tryLater(v.Detail, time.Second))
+		return nil, result
+	} else if !v.Yes {
 		result.Problem = &api.Problem{Type: v.Problem, Name: v.Name, Detail: v.Detail}
 		return nil, result
 	}

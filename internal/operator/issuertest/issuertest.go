@@ -203,3 +203,8 @@ func check(t testing.TB, err error) {
 		t.Fatal(err)
 	}
 }
+
+// Origin implements frontdoor.Issuer, for an operator that has no record of requests.
+func (*Issuer) Origin(index uint64) (*api.Origin, error) {
+	return &api.Origin{Indexes: []uint64{index}}, nil
+}

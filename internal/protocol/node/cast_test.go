@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/lab/simdisk"
 	"github.com/lantern-trust/lantern/internal/operator/driver"
@@ -156,12 +155,12 @@ func (a *actor) Start(task node.Task) {
 	}
 }
 
-func (a *actor) Validate(c *node.Check)                           { a.checks = append(a.checks, c) }
-func (a *actor) Answer(node.Answer)                               {}
-func (a *actor) Keep([]byte)                                      {}
-func (a *actor) Prove([]*request.Request, []request.ID)           {}
-func (a *actor) Publish(*window.Signed) error                     { return nil }
-func (a *actor) StageBatch(*window.Window, []bundle.Bundle) error { return nil }
+func (a *actor) Validate(c *node.Check)                 { a.checks = append(a.checks, c) }
+func (a *actor) Answer(node.Answer)                     {}
+func (a *actor) Keep([]byte)                            {}
+func (a *actor) Prove([]*request.Request, []request.ID) {}
+func (a *actor) Publish(*window.Signed) error           { return nil }
+func (a *actor) StageBatch(*node.StageBatch) error      { return nil }
 
 func (a *actor) say(format string, args ...any) {
 	if a.shown.Has(a.number) {

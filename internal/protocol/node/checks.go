@@ -48,7 +48,7 @@ type Check struct {
 func (c *Check) Need() Need { return Need(c.need.Load()) }
 
 // visits reports whether the check tries a challenge, and is not merely the end of one.
-func (c *Check) visits() bool { return c.Request.Method != request.ACME && !c.CAAOnly }
+func (c *Check) visits() bool { return c.Request.Method.IsChallenge() && !c.CAAOnly }
 
 // checks decides which requests this operator validates, and how urgently.
 type checks struct {
@@ -217,7 +217,7 @@ func (cs *checks) uncounted(p *parcel) (names int) {
 // weight returns the names that a request leaves to be checked, as far as is known.
 // An ACME order's were checked before it was finalized.
 func (p *parcel) weight(position int) uint8 {
-	if p.requests == nil || p.requests[position] == nil || p.requests[position].Method == request.ACME {
+	if p.requests == nil || p.requests[position] == nil || !p.requests[position].Method.IsChallenge() {
 		return 1
 	}
 	return uint8(len(p.requests[position].Names))

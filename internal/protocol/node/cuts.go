@@ -120,7 +120,7 @@ func (c *closer) takeSignatures(tips []*lane.Link) {
 func (c *closer) tallyInput(tips []*lane.Link) *tally.Input {
 	in := &tally.Input{Policy: c.newest.At(c.batch + 1), Tips: tips, Tallied: c.lanes.Tallied()}
 	if head := c.signer.head; head != nil {
-		in.Window, in.Outcomes, in.Carried = head.Window, c.signer.history.Last(), c.carry.carried
+		in.Window, in.Outcomes, in.History, in.Carried = head.Window, c.signer.history.Last(), c.signer.history, c.carry.carried
 		in.Signed = func(s window.Signature) bool { return c.Keys.Cosigned(in.Policy, in.Window, s) }
 	}
 	return in
@@ -142,7 +142,7 @@ func (c *closer) tallied(t *Tally) {
 	}
 	cut, result := c.candidate(t.Input.Cut), t.Result
 	cut.result, cut.window, cut.tallied, cut.unstaged = result, result.Window.Hash(), c.now, 2
-	c.start(&StageBatch{Window: result.Window, Bundles: result.Bundles})
+	c.start(&StageBatch{Window: result.Window, Bundles: result.Bundles, Revocations: result.Revocations})
 	c.start(&StageOutcomes{Cut: cut.name, List: result.Outcomes})
 	c.compute(&Index{List: result.Outcomes})
 }

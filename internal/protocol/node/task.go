@@ -9,6 +9,7 @@ import (
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/revocation"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -59,8 +60,9 @@ type Tally struct {
 // StageBatch puts a batch in the public log, where nobody sees it yet.
 type StageBatch struct {
 	urgent
-	Window  *window.Window
-	Bundles []bundle.Bundle
+	Window      *window.Window
+	Bundles     []bundle.Bundle
+	Revocations *revocation.List
 }
 
 // StageOutcomes puts the [ListWrites] of a cut's outcomes in the write-ahead log.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/revocation"
 )
 
 // A decision applies the rules to a count.
@@ -15,6 +16,7 @@ type decision struct {
 	signers policy.Set // of the last window, as far as the cut shows
 	items   []item
 	entries []entry
+	revoked *revocation.List
 }
 
 // An item is one outcome, before it is encoded.
@@ -54,6 +56,7 @@ func (c *Cache) decide(in *Input) *decision {
 			d.firstChance(parcel, position)
 		}
 	}
+	d.revoke()
 	c.items = d.items
 	return d
 }

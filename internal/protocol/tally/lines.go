@@ -2,6 +2,9 @@ package tally
 
 import "github.com/lantern-trust/lantern/policy"
 
+// PageSize is the number of outcomes in a full page.
+const PageSize = pageSize
+
 // Len returns the number of outcomes in the page.
 func (g *Page) Len() int { return g.len() }
 

@@ -135,12 +135,12 @@ type Score struct {
 // requests do not count: they would blame those who answered for those who did not.
 func (l *List) Scores(p *policy.Policy) (scores [policy.MaxOperator + 1]Score) {
 	for _, page := range l.Pages {
-		uses := make([][Rejected + 1]uint64, len(page.findings))
+		uses := make([][Revoked + 1]uint64, len(page.findings))
 		for i := range page.len() {
 			uses[u16(page.line(i), atFinding)][page.line(i)[atState]]++
 		}
 		for i, finding := range page.findings {
-			if (Outcome{State: Rejected, Finding: finding}).Lapsed(p) {
+			if len(finding.No) <= p.Faults() {
 				uses[i][Rejected] = 0
 			}
 			count := func(operator int, against State) {
@@ -159,7 +159,7 @@ func (l *List) Scores(p *policy.Policy) (scores [policy.MaxOperator + 1]Score) {
 }
 
 // Counts returns how many of the list's outcomes are in each state.
-func (l *List) Counts() (counts [Rejected + 1]int) {
+func (l *List) Counts() (counts [Revoked + 1]int) {
 	for _, page := range l.Pages {
 		for i := range page.len() {
 			counts[page.line(i)[atState]]++

@@ -19,6 +19,7 @@ const (
 	Waiting State = iota
 	Included
 	Rejected
+	Revoked // a revocation, that the batch's list carries out
 )
 
 // An Outcome is one line of an outcome list.
@@ -34,7 +35,9 @@ type Outcome struct {
 
 // Lapsed reports whether the request was rejected for want of verdicts, and not
 // because f+1 operators said no.
-func (o Outcome) Lapsed(p *policy.Policy) bool { return o.State == Rejected && len(o.No) <= p.Faults() }
+func (o Outcome) Lapsed(p *policy.Policy) bool {
+	return o.State == Rejected && len(o.No) <= p.Faults() && !o.Barred(p.Quorum)
+}
 
 // A Finding is the operators' verdicts on a request. For an included one, Yes
 // is its entry's validators.
@@ -77,6 +80,7 @@ type Page struct {
 	parcels  []mtc.Hash
 	findings []Finding
 	lines    []byte
+	keys     []mtc.Hash // see addKeys
 }
 
 // encodePage encodes outcomes first to end-1. lines is an empty buffer.
@@ -135,9 +139,12 @@ func ParsePage(p *policy.Policy, body []byte) (*Page, error) {
 	page.lines = r.Raw(r.Count(pageSize) * lineSize)
 	for i := range page.len() {
 		line := page.line(i)
-		if State(line[atState]) > Rejected || u16(line, atParcel) >= len(page.parcels) || u16(line, atFinding) >= len(page.findings) {
+		if State(line[atState]) > Revoked || u16(line, atParcel) >= len(page.parcels) || u16(line, atFinding) >= len(page.findings) {
 			r.Fail("line %d is out of range", i)
 		}
+	}
+	if len(page.lines) == 0 && r.More() {
+		page.keys = r.Hashes(keysPerPage)
 	}
 	if err := r.Done(); err != nil {
 		return nil, fmt.Errorf("outcome page: %w", err)

@@ -11,6 +11,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/revocation"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -31,6 +32,7 @@ type Input struct {
 	// The batch before; all nil for batch 0.
 	Window   *window.Window
 	Outcomes *List
+	History  History                     // the lists that are kept, ending with Outcomes
 	Carried  map[mtc.Hash]*lane.Parcel   // the parcels of its carried outcomes
 	Signed   func(window.Signature) bool // checks a signature on Window
 }
@@ -49,6 +51,8 @@ type Result struct {
 	Bundles  []bundle.Bundle
 	Outcomes *List
 	Tallied  lane.SlotSet // Input.Tallied and the requests of Outcomes
+
+	Revocations *revocation.List
 }
 
 // Run tallies a batch. It takes over in.Tallied. The cache saves time and has
@@ -71,12 +75,15 @@ func Run(in *Input, cache *Cache) *Result {
 	var head mtc.Subtree
 	header.Edge, head = format.AppendBatch(header.Edge, outline.Full, outline.Last)
 	outcomes := newList(in.Policy, header, len(d.items), d.outcome)
+	outcomes.addKeys(in.Policy, d.revoked.Keys())
 	return &Result{
 		Policy:   amended,
-		Window:   format.Next(amended, in.Window, head, header.Edge, in.Cut, outcomes.Name),
+		Window:   format.Next(amended, in.Window, head, header.Edge, in.Cut, outcomes.Name).Revoking(d.revoked),
 		Bundles:  bundles,
 		Outcomes: outcomes,
 		Tallied:  in.Tallied,
+
+		Revocations: d.revoked,
 	}
 }
 

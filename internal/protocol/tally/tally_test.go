@@ -155,7 +155,7 @@ func (o *operator) tally(w *world, tips []mtc.Hash) *tally.Result {
 
 func (w *world) compare(t *testing.T, batch uint64, got *tally.Result, want []tally.Outcome) {
 	var leaves []mtc.Hash
-	var counts [tally.Rejected + 1]int
+	var counts [tally.Revoked + 1]int
 	for _, o := range want {
 		if found, _ := got.Outcomes.Find(o.ID); fmt.Sprint(found) != fmt.Sprint(o) {
 			t.Fatalf("batch %d has\n%+v, want\n%+v", batch, found, o)

@@ -1,0 +1,254 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/base/userfile"
+	"github.com/lantern-trust/lantern/internal/log/logclient"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/revocation"
+)
+
+// ErrAlreadyRevoked means that more operators than may be lying found nothing left to revoke.
+var ErrAlreadyRevoked = errors.New("already revoked")
+
+// A Revocation is an owner's wish to take a certificate back.
+type Revocation struct {
+	Certificate []byte // in DER, in either form
+	// Signer is the certificate's key, or the account that ordered it. With a Solver,
+	// it is any key that could be an account's.
+	Signer crypto.Signer
+	// Solver, if set, shows control of all the certificate's names.
+	Solver Solver
+	// Compromised also lists the key, which then fails in every certificate, and is
+	// never certified again. Signer must be that key.
+	Compromised bool
+	// Operator is the one to try first; 0 means any.
+	Operator int
+	// Acknowledged, if set, is told of each receipt. From then on a revocation
+	// without a Solver goes ahead whether or not anyone waits for it.
+	Acknowledged func(Ack)
+}
+
+// Revoke revokes a certificate, with any other that the same request has or will have.
+// It returns the batch whose signed list has them, which it has checked. Its errors
+// are [ErrAlreadyRevoked], and those of [Client.Submit], [Client.Wait] and the solver.
+func (c *Client) Revoke(ctx context.Context, v Revocation) (batch uint64, err error) {
+	for try := 1; ; try++ {
+		r, err := c.NewRevocation(ctx, v)
+		if err != nil {
+			return 0, err
+		}
+		outcome := c.revokeOnce(ctx, v, r)
+		if try == maxLetDowns || ctx.Err() != nil || !c.cameToNothing(r, outcome.Err) {
+			return outcome.Batch, outcome.Err
+		}
+	}
+}
+
+func (c *Client) revokeOnce(ctx context.Context, v Revocation, r *request.Request) (outcome Outcome) {
+	if v.Solver != nil {
+		challenges, err := Challenges(c.policy, r)
+		if err != nil {
+			return Outcome{Err: err}
+		}
+		defer func() {
+			outcome.Err = errors.Join(outcome.Err, v.Solver.Remove(context.WithoutCancel(ctx), challenges))
+		}()
+		if err := v.Solver.Present(ctx, challenges); err != nil {
+			return Outcome{Err: err}
+		}
+	}
+	return c.carryOut(ctx, v.Operator, []*request.Request{r}, v.Acknowledged)[0]
+}
+
+// carryOut submits revocations and waits for them.
+func (c *Client) carryOut(ctx context.Context, first int, reqs []*request.Request, acknowledged func(Ack)) []Outcome {
+	outcomes := make([]Outcome, len(reqs))
+	var held []int
+	for i, ack := range c.Submit(ctx, first, reqs...) {
+		if outcomes[i].Err = ack.Err; ack.Err != nil {
+			continue
+		}
+		held = append(held, i)
+		if acknowledged != nil {
+			acknowledged(ack)
+		}
+	}
+	for n, outcome := range c.Wait(ctx, pick(reqs, held)...) {
+		outcomes[held[n]] = outcome
+	}
+	for i := range outcomes {
+		if c.isAlreadyRevoked(outcomes[i].Err) {
+			outcomes[i].Err = ErrAlreadyRevoked
+		}
+	}
+	return outcomes
+}
+
+func (c *Client) isAlreadyRevoked(err error) bool {
+	var problems []string
+	if refusal, ok := errors.AsType[*RefusedError](err); ok {
+		for _, problem := range refusal.Problems {
+			problems = append(problems, problem.Type)
+		}
+	} else if rejection, ok := errors.AsType[*RejectedError](err); ok {
+		for _, v := range rejection.Status.Verdicts {
+			problems = append(problems, v.Problem)
+		}
+	}
+	return len(slices.DeleteFunc(problems, func(p string) bool { return p != request.AlreadyRevoked.String() })) > c.policy.Faults()
+}
+
+// NewRevocation returns the signed request for a revocation, counting from the
+// batch that is open now. It asks the operators which entries to name.
+func (c *Client) NewRevocation(ctx context.Context, v Revocation) (*request.Request, error) {
+	cert, err := mtc.ParseCertificate(v.Certificate)
+	if err != nil {
+		return nil, err
+	}
+	if cert.CAID != c.policy.CAID {
+		return nil, fmt.Errorf("the certificate is from CA %s, and the policy is of CA %s", cert.CAID, c.policy.CAID)
+	}
+	r := &request.Request{Batch: c.policy.OpenBatch(time.Now()), Method: request.Signature, Key: cert.PublicKey, Names: cert.Names}
+	if r.Account, err = userfile.SPKI(v.Signer); err != nil {
+		return nil, err
+	}
+	if v.Solver != nil {
+		r.Method, r.Salt = v.Solver.Method(), make([]byte, 16)
+		_, _ = rand.Read(r.Salt) // never fails
+	}
+	var keys []mtc.Hash
+	if v.Compromised {
+		if v.Solver != nil || !bytes.Equal(r.Account, r.Key) {
+			return nil, errors.New("only the certificate's own key can declare itself compromised")
+		}
+		keys = append(keys, cert.KeyHash)
+	}
+	origin, err := c.origin(ctx, cert.Index)
+	if err != nil {
+		return nil, err
+	}
+	r.Revocation = origin.Revocation(keys...)
+	return r, request.Sign(c.policy, v.Signer, r)
+}
+
+// origin returns what more operators than may be lying say of an entry. It asks all
+// at once, and again until that many agree.
+func (c *Client) origin(ctx context.Context, index uint64) (*api.Origin, error) {
+	type answer struct {
+		operator int
+		origin   *api.Origin
+		err      error
+	}
+	var setback error
+	for ; ctx.Err() == nil; pace.For(ctx, minRest) {
+		round, cancel := context.WithTimeout(ctx, viewTimeout)
+		doors := c.doors()
+		answers := make(chan answer, len(doors))
+		for _, d := range doors {
+			go func() {
+				c.askAmendments(round, d)
+				origin, err := d.api.Origin(round, index)
+				answers <- answer{d.number, origin, err}
+			}()
+		}
+		agreeing, refusal := map[string]int{}, &RefusedError{Problems: map[int]*api.Problem{}}
+		for range doors {
+			a := <-answers
+			problem, refused := errors.AsType[*api.Problem](a.err)
+			switch {
+			case c.inForce().Operator(a.operator) == nil:
+			case a.err == nil:
+				said := fmt.Sprint(*a.origin)
+				if agreeing[said]++; agreeing[said] > c.policy.Faults() {
+					cancel()
+					return a.origin, nil
+				}
+			case refused && problem.Type == request.Malformed.String():
+				if refusal.Problems[a.operator] = problem; len(refusal.Problems) > c.policy.Faults() {
+					cancel()
+					return nil, refusal
+				}
+			default:
+				setback = fmt.Errorf("operator %d: %w", a.operator, a.err)
+			}
+		}
+		cancel()
+	}
+	return nil, explain(ctx.Err(), "agreed account of the certificate", setback)
+}
+
+// Origin asks what it takes to revoke the entry at an index of the log.
+func (o *Operator) Origin(ctx context.Context, index uint64) (*api.Origin, error) {
+	origin := new(api.Origin)
+	if err := o.call(ctx, fmt.Sprintf("%s/%d", api.PathOrigins, index), nil, origin, 0); err != nil {
+		return nil, err
+	}
+	return origin, nil
+}
+
+// Enact carries out the operators' decision to revoke, and returns the last batch
+// whose list has a part of it. Parts that are already revoked are left out, so
+// after any failure it can be called again.
+func (c *Client) Enact(ctx context.Context, d *request.Decision, acknowledged func(Ack)) (last uint64, _ error) {
+	for _, door := range c.doors() {
+		c.askAmendments(ctx, door)
+	}
+	reqs, err := d.Requests(c.inForce(), c.policy.OpenBatch(time.Now()))
+	if err != nil {
+		return 0, err
+	}
+	failure := ErrAlreadyRevoked
+	for _, outcome := range c.carryOut(ctx, 0, reqs, acknowledged) {
+		switch {
+		case outcome.Err == nil:
+			last, failure = max(last, outcome.Batch), nil
+		case !errors.Is(outcome.Err, ErrAlreadyRevoked):
+			return 0, outcome.Err
+		}
+	}
+	return last, failure
+}
+
+// checkRevoked returns nil if a batch's signed list has all that r revokes.
+func (c *Client) checkRevoked(ctx context.Context, source *viewSource, r *request.Request, batch *uint64) error {
+	if r.Revocation == nil || batch == nil {
+		return errors.New("the status is not this request's")
+	}
+	if source.listOf != *batch+1 {
+		list, err := c.fetchList(ctx, source.door, *batch)
+		if err != nil {
+			return fmt.Errorf("fetching the list of batch %d: %w", *batch, err)
+		}
+		source.list, source.listOf = list, *batch+1
+	}
+	if !source.list.Includes(r.Revocation.List) {
+		return fmt.Errorf("the list of batch %d lacks the revocation", *batch)
+	}
+	return nil
+}
+
+func (c *Client) fetchList(ctx context.Context, d *door, batch uint64) (*revocation.List, error) {
+	ctx, cancel := context.WithTimeout(ctx, viewTimeout)
+	defer cancel()
+	log, err := logclient.New(d.api.url, c.inForce(), d.api.http)
+	if err != nil {
+		return nil, err
+	}
+	w, err := log.Window(ctx, batch)
+	if err != nil {
+		return nil, err
+	}
+	return log.Revocations(ctx, batch, w.RevocationsOf(batch))
+}

@@ -1,0 +1,52 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lantern-trust/lantern/internal/cli/owner"
+)
+
+func newRevokeCommand() *cobra.Command {
+	var (
+		f   ownerFlags
+		job owner.Revocation
+	)
+	cmd := &cobra.Command{
+		Use:   "revoke --policy FILE (--key KEY | --standalone ADDRESS | --webroot DIR | --dns-hook PROGRAM) CERT",
+		Short: "Take a certificate back",
+		Long: `Revoke a certificate. Sign with its key or with the account that ordered it. If
+you have neither, show control of all its names, as for lantern request.
+
+The next batch lists it, usually within the hour, and the command waits to check
+that. With --key you may interrupt the wait once there is a receipt. Revocation
+cannot be undone.
+
+With --compromised, every certificate that has the key fails, whoever ordered it,
+and the key is never certified again.`,
+		Example: `  lantern revoke --policy policy.toml --key example.com/key.pem --compromised example.com/cert.pem
+  lantern revoke --policy policy.toml --key example.com/account.key example.com/cert.pem
+  lantern revoke --policy policy.toml --webroot /var/www/html stranger.pem`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return f.run(cmd, func(ctx context.Context, options owner.Options) error {
+				job.Options, job.Challenge, job.Certificate = options, f.challenge, args[0]
+				result, err := owner.Revoke(ctx, job)
+				if err != nil {
+					return err
+				}
+				_, err = fmt.Fprintln(cmd.OutOrStdout(), result)
+				return err
+			})
+		},
+	}
+	f.addTo(cmd)
+	cmd.Flags().StringVar(&job.Key, "key", "", "the private key `file` of the certificate, or of the account that ordered it")
+	cmd.Flags().BoolVar(&job.Compromised, "compromised", false, "revoke the key too, for ever; --key must be the certificate's")
+	cmd.MarkFlagsOneRequired("key", "standalone", "webroot", "dns-hook")
+	cmd.MarkFlagsMutuallyExclusive("key", "standalone", "webroot", "dns-hook")
+	refuseEmpty(cmd)
+	return cmd
+}

@@ -1,0 +1,48 @@
+package operator
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/operator/archive"
+	"github.com/lantern-trust/lantern/internal/operator/revoke"
+	"github.com/lantern-trust/lantern/request"
+)
+
+func (o *Operator) newJudge() *revoke.Judge {
+	return revoke.New(revoke.Options{
+		Log: o.store, Names: o.names, Archive: o.archive, Accounts: o.acme.Accounts, Validate: o.acme.Submit,
+		Now: func() time.Time { return o.parts.now() }, Logger: o.log,
+	})
+}
+
+// Origin implements frontdoor.Issuer.
+func (o *Operator) Origin(index uint64) (*api.Origin, error) {
+	s, err := o.ready()
+	if err != nil || !o.servesLog() {
+		return nil, errCatchingUp()
+	}
+	if s.lookups.Acquire(s.ctx, 1) != nil {
+		return nil, errCatchingUp()
+	}
+	defer s.lookups.Release(1)
+	return o.judge.Origin(index)
+}
+
+// revoked describes a revocation that has been carried out.
+func revoked(s *api.Status, r *request.Request, o archive.Result) *api.Status {
+	s.State, s.Detail = api.Revoked, fmt.Sprintf("The list of batch %d has the revocation.", o.Batch)
+	if len(r.Revocation.List.Keys()) > 0 {
+		s.Detail += " No key that it lists will be certified again."
+	}
+	return s
+}
+
+// barred says why a request was rejected although a quorum said yes.
+func barred(r *request.Request) string {
+	if r.Revocation != nil {
+		return "The operators approved the revocation, but the lists of both its batches were full. Send it again."
+	}
+	return "The key was revoked as compromised while the request waited. Make a new key."
+}

@@ -1,0 +1,180 @@
+// Package revoke gives an operator's own verdict on a revocation, and keeps it from
+// saying yes to a key that has been listed.
+//
+// A verdict rests on the operator's log and its archive of outcomes, both of which
+// are checked against signed windows, so no peer can sway it. While either lacks
+// what a verdict needs, the operator waits and does not say no.
+package revoke
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/log/logstore"
+	"github.com/lantern-trust/lantern/internal/log/nameindex"
+	"github.com/lantern-trust/lantern/internal/operator/archive"
+	"github.com/lantern-trust/lantern/internal/protocol/order/account"
+	"github.com/lantern-trust/lantern/internal/protocol/tally"
+	"github.com/lantern-trust/lantern/internal/validate"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// retryPause is the time between two looks at the jobs that have to wait.
+const retryPause = 200 * time.Millisecond
+
+// Options are the parts of an operator that a Judge works with.
+type Options struct {
+	Log      *logstore.Store
+	Names    *nameindex.Index // may be nil
+	Archive  *archive.Archive
+	Accounts account.Records
+	// Validate gives the verdict on a request's names and account.
+	Validate func(validate.Job)
+	Now      func() time.Time
+	Logger   *slog.Logger
+}
+
+// A Judge is safe for concurrent use.
+type Judge struct {
+	Options
+	wake       chan struct{}
+	complaints rate.Sometimes
+
+	mu    sync.Mutex
+	queue []task
+}
+
+// A task gives a job's verdict, or returns why it cannot yet.
+type task struct {
+	need func() validate.Need
+	try  func() error
+}
+
+// New returns a judge. Only while Run runs does it decide revocations.
+func New(o Options) *Judge {
+	return &Judge{Options: o, wake: make(chan struct{}, 1), complaints: rate.Sometimes{Interval: time.Minute}}
+}
+
+// Submit takes any request whose proof has been verified. It never blocks.
+func (j *Judge) Submit(job validate.Job) {
+	if job.Request.Revocation != nil {
+		j.enqueue(task{job.Need, func() error { return j.decide(job) }})
+		return
+	}
+	key, id, done, need := job.Request.Key, job.ID, job.Done, job.Need
+	job.Done = func(v request.Verdict) {
+		if !v.Yes() {
+			done(v)
+		} else if j.confirm(id, key, v, done) != nil {
+			j.enqueue(task{need, func() error { return j.confirm(id, key, v, done) }})
+		}
+	}
+	j.Validate(job)
+}
+
+// confirm passes a yes on once every list that the tally does not read is known
+// to lack the key.
+func (j *Judge) confirm(id request.ID, key []byte, yes request.Verdict, done func(request.Verdict)) error {
+	unseen := tally.FirstUnseen(id)
+	switch listed, err := j.Log.KeyListed(sha256.Sum256(key), max(unseen, 1)-1); {
+	case listed:
+		done(keyListed())
+	case err != nil && unseen > 0:
+		return err
+	default:
+		done(yes)
+	}
+	return nil
+}
+
+func keyListed() request.Verdict {
+	return request.Refusal(request.BadPublicKey, 0, "the key has been revoked as compromised; make a new key")
+}
+
+// ScreenKey refuses, for a front door, a key that is known to be listed.
+func (j *Judge) ScreenKey(spki []byte) request.Verdict {
+	if listed, _ := j.Log.KeyListed(sha256.Sum256(spki), 0); listed {
+		return keyListed()
+	}
+	return request.Verdict{}
+}
+
+// Screen is a front door's verdict on a revocation, short of any challenge. A no
+// that is not final means "try later".
+func (j *Judge) Screen(r *request.Request) request.Verdict {
+	verdict, err := j.examine(r)
+	if err != nil {
+		j.note(err)
+		return request.Verdict{Problem: request.ServerInternal, Detail: "this operator is fetching the certificate's batch"}
+	}
+	return verdict
+}
+
+func (j *Judge) decide(job validate.Job) error {
+	verdict, err := j.examine(job.Request)
+	switch {
+	case err != nil:
+	case !verdict.Yes():
+		job.Done(verdict)
+	case job.Request.Method.IsChallenge() && !job.CAAOnly:
+		j.Validate(job)
+	default:
+		job.Done(request.Verdict{Checked: j.Now().Unix()})
+	}
+	return err
+}
+
+func (j *Judge) enqueue(t task) {
+	j.mu.Lock()
+	j.queue = append(j.queue, t)
+	j.mu.Unlock()
+	select {
+	case j.wake <- struct{}{}:
+	default:
+	}
+}
+
+// Run works until ctx ends, and then returns nil. It uses one core, whatever comes.
+func (j *Judge) Run(ctx context.Context) error {
+	var waiting []task
+	for {
+		if len(waiting) > 0 {
+			pace.For(ctx, retryPause)
+		} else {
+			select {
+			case <-j.wake:
+			case <-ctx.Done():
+			}
+		}
+		j.mu.Lock()
+		tasks := append(waiting, j.queue...)
+		j.queue, waiting = nil, nil
+		j.mu.Unlock()
+		for _, t := range tasks {
+			if ctx.Err() != nil || t.need() == validate.Unwanted {
+				continue
+			}
+			if err := t.try(); err != nil {
+				j.note(err)
+				waiting = append(waiting, t)
+			}
+		}
+		if ctx.Err() != nil {
+			return nil
+		}
+	}
+}
+
+// note logs why a verdict has to wait, unless that is in the course of things.
+func (j *Judge) note(err error) {
+	if !errors.Is(err, archive.ErrNotYet) && !errors.Is(err, logstore.ErrNotYet) {
+		j.complaints.Do(func() { j.Logger.Warn("a revocation has to wait for its verdict", "error", err) })
+	}
+}
