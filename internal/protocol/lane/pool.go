@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"unique"
 
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
@@ -39,8 +40,8 @@ type Link struct {
 
 // A SlotRefusal is a Refusal in a Link.
 type SlotRefusal struct {
-	Slot Slot
-	request.Verdict
+	Slot   Slot
+	Reason Reason
 }
 
 type laneKey struct {
@@ -207,7 +208,7 @@ func (p *Pool) AddRecord(c *Record) []*Link {
 	}
 	link.No = make([]SlotRefusal, len(c.No))
 	for i, no := range c.No {
-		link.No[i] = SlotRefusal{p.acquire(no.ID, c.Operator), no.Verdict}
+		link.No[i] = SlotRefusal{p.acquire(no.ID, c.Operator), unique.Make(no.Verdict)}
 	}
 	for _, h := range c.Holds {
 		if p.parcels[h.Name] == nil {
@@ -326,6 +327,6 @@ func (p *Pool) note(link *Link) {
 		r.Yes = r.Yes.With(link.Operator)
 	}
 	for _, no := range link.No {
-		p.Object(no.Slot, Objection{link.Operator, no.Verdict})
+		p.object(no.Slot, link.Operator, no.Reason)
 	}
 }

@@ -3,6 +3,7 @@ package lane
 import (
 	"hash/maphash"
 	"slices"
+	"unique"
 
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -35,14 +36,9 @@ type Request struct {
 	// stranger is the operator whose verdict brought in the ID, for as long as no
 	// parcel or outcome list has had it.
 	stranger uint8
+	noes     NoList
 	refs     uint32
 	next     Slot // with the same hash; its own slot ends the chain
-}
-
-// An Objection is one operator's no.
-type Objection struct {
-	Operator int
-	request.Verdict
 }
 
 const tablePage = 1024
@@ -51,19 +47,19 @@ const tablePage = 1024
 // for as long as one does.
 type Table struct {
 	// chains is keyed by a short hash. Keyed by ID, it would be as large as the pages.
-	chains     map[uint32]Slot
-	seed       maphash.Seed
-	pages      []*[tablePage]Request
-	free       []Slot
-	objections map[Slot][]Objection
-	strangers  [policy.MaxOperator + 1]uint64
+	chains    map[uint32]Slot
+	seed      maphash.Seed
+	pages     []*[tablePage]Request
+	free      []Slot
+	noes      Noes
+	strangers [policy.MaxOperator + 1]uint64
 
 	tallied    SlotSet // the requests that an outcome list has
 	wasTallied func(request.ID) bool
 }
 
 func newTable(wasTallied func(request.ID) bool) Table {
-	return Table{chains: map[uint32]Slot{}, seed: maphash.MakeSeed(), objections: map[Slot][]Objection{}, wasTallied: wasTallied}
+	return Table{chains: map[uint32]Slot{}, seed: maphash.MakeSeed(), wasTallied: wasTallied}
 }
 
 // At returns the request in a slot.
@@ -83,27 +79,28 @@ func (t *Table) hash(id request.ID) uint32 { return uint32(maphash.Bytes(t.seed,
 func (t *Table) len() uint64 { return uint64(len(t.pages)*tablePage - len(t.free)) }
 
 // Objections returns each operator's latest no on a request.
-func (t *Table) Objections(s Slot) []Objection { return slices.Clone(t.objections[s]) }
+func (t *Table) Objections(s Slot) []Objection { return slices.Collect(t.noes.All(t.At(s).noes)) }
 
 // Objectors returns the operators that have said no to a request, finally or not.
 func (t *Table) Objectors(s Slot) (operators policy.Set) {
-	for _, o := range t.objections[s] {
+	for o := range t.noes.All(t.At(s).noes) {
 		operators = operators.With(o.Operator)
 	}
 	return operators
 }
 
 // Object notes a no.
-func (t *Table) Object(s Slot, o Objection) {
+func (t *Table) Object(s Slot, o Objection) { t.object(s, o.Operator, unique.Make(o.Verdict)) }
+
+func (t *Table) object(s Slot, operator int, reason Reason) {
 	r := t.At(s)
-	if r.No.Has(o.Operator) {
+	if r.No.Has(operator) {
 		return
 	}
-	if o.Final {
-		r.No = r.No.With(o.Operator)
+	if reason.Value().Final {
+		r.No = r.No.With(operator)
 	}
-	others := slices.DeleteFunc(t.objections[s], func(old Objection) bool { return old.Operator == o.Operator })
-	t.objections[s] = append(others, o)
+	*t.noes.Of(&r.noes, operator) = reason
 }
 
 // Tallied returns a copy of the set of requests that an outcome list has.
@@ -185,7 +182,7 @@ func (t *Table) release(s Slot) bool {
 	}
 	t.unchain(s)
 	t.recognize(r)
-	delete(t.objections, s)
+	t.noes.Remove(&r.noes, ^policy.Set(0))
 	t.tallied.remove(s)
 	*r = Request{}
 	t.free = append(t.free, s)

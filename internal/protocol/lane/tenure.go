@@ -1,8 +1,6 @@
 package lane
 
 import (
-	"slices"
-
 	"github.com/lantern-trust/lantern/policy"
 )
 
@@ -59,10 +57,8 @@ func (p *Pool) Enter(batch uint64) bool {
 		for i := range page {
 			page[i].Yes &^= void
 			page[i].No &^= void
+			p.noes.Remove(&page[i].noes, void)
 		}
-	}
-	for slot, objections := range p.objections {
-		p.objections[slot] = slices.DeleteFunc(objections, func(o Objection) bool { return void.Has(o.Operator) })
 	}
 	for operator := range void.All() { // New keys may have spoken already.
 		for _, lane := range []uint64{batch - 1, batch, batch + 1} {

@@ -3,9 +3,11 @@ package tally
 import (
 	"cmp"
 	"slices"
+	"unique"
 
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
 )
 
 // A count is the verdicts and holds in the union of some chains, on top of what
@@ -20,11 +22,11 @@ type count struct {
 	age      ageFilter
 	affirmed []*lane.Link // those whose yeses count
 
-	marks      []marks // by slot
-	objections []objection
-	carried    []carried
-	held       map[*lane.Parcel]bool
-	parcels    []*lane.Parcel // those held that have a new request, in canonical order
+	marks   []marks // by slot
+	noes    lane.Noes
+	carried []carried
+	held    map[*lane.Parcel]bool
+	parcels []*lane.Parcel // those held that have a new request, in canonical order
 }
 
 type laneKey struct {
@@ -35,13 +37,8 @@ type laneKey struct {
 // marks are the verdicts on one request.
 type marks struct {
 	yes, no policy.Set // no has only the final ones
-	lastNo  uint32     // the head of its chain in count.objections; 0 ends a chain
+	noes    lane.NoList
 	carried bool
-}
-
-type objection struct {
-	lane.Objection
-	next uint32
 }
 
 // carried is a request on its last chance, or one whose entry may be made again.
@@ -53,7 +50,7 @@ type carried struct {
 
 // newCount starts from the verdicts that the last outcome list recorded.
 func newCount(in *Input) *count {
-	c := &count{chains: map[laneKey][]*lane.Link{}, held: map[*lane.Parcel]bool{}, objections: make([]objection, 1)}
+	c := &count{chains: map[laneKey][]*lane.Link{}, held: map[*lane.Parcel]bool{}}
 	c.age, c.tenure = newAgeFilter(in.horizon()), lane.TenureIn(in.Policy, in.batch())
 	c.grow(in.Tallied.Cap())
 	if in.Outcomes == nil {
@@ -77,7 +74,7 @@ func newCount(in *Input) *count {
 		}
 		c.marks[slot], c.carried = marks{yes: yes, carried: true}, append(c.carried, again)
 		for _, no := range o.No {
-			c.object(slot, no)
+			c.object(slot, no.Operator, unique.Make(no.Verdict))
 		}
 	}
 	return c
@@ -140,7 +137,7 @@ func (c *count) readLink(link *lane.Link, tallied lane.SlotSet) {
 	}
 	for _, no := range link.No {
 		if isNew(no.Slot) || c.marks[no.Slot].carried {
-			c.object(no.Slot, lane.Objection{Operator: link.Operator, Verdict: no.Verdict})
+			c.object(no.Slot, link.Operator, no.Reason)
 		}
 	}
 	for _, parcel := range link.Parcels {
@@ -154,20 +151,20 @@ func (c *count) readLink(link *lane.Link, tallied lane.SlotSet) {
 
 // object notes a no. Of an operator's noes it keeps one, however many a liar
 // gives: a final one if there is any, and of those the one that sorts first.
-func (c *count) object(slot lane.Slot, o lane.Objection) {
-	m := &c.marks[slot]
-	if o.Final {
-		m.no = m.no.With(o.Operator)
+func (c *count) object(slot lane.Slot, operator int, reason lane.Reason) {
+	m, no := &c.marks[slot], reason.Value()
+	if no.Final {
+		m.no = m.no.With(operator)
 	}
-	for at := m.lastNo; at != 0; at = c.objections[at].next {
-		if old := &c.objections[at].Objection; old.Operator == o.Operator {
-			order := cmp.Or(cmp.Compare(o.Problem, old.Problem), cmp.Compare(o.Name, old.Name), cmp.Compare(o.Detail, old.Detail))
-			if o.Final && !old.Final || o.Final == old.Final && order < 0 {
-				*old = o
-			}
-			return
-		}
+	kept := c.noes.Of(&m.noes, operator)
+	if *kept == (lane.Reason{}) || outranks(no, kept.Value()) {
+		*kept = reason
 	}
-	c.objections = append(c.objections, objection{o, m.lastNo})
-	m.lastNo = uint32(len(c.objections) - 1)
+}
+
+func outranks(a, b request.Verdict) bool {
+	if a.Final != b.Final {
+		return a.Final
+	}
+	return cmp.Or(cmp.Compare(a.Problem, b.Problem), cmp.Compare(a.Name, b.Name), cmp.Compare(a.Detail, b.Detail)) < 0
 }

@@ -114,8 +114,8 @@ func (d *decision) outcome(i int) Outcome {
 		ID: it.parcel.IDs[it.position], State: it.state, FirstChance: it.firstChance,
 		Parcel: it.parcel.Name, Position: int(it.position), Entry: uint64(it.entry), Finding: Finding{Yes: m.yes},
 	}
-	for at := m.lastNo; at != 0; at = d.objections[at].next {
-		if no := d.objections[at].Objection; !m.yes.Has(no.Operator) {
+	for no := range d.noes.All(m.noes) {
+		if !m.yes.Has(no.Operator) {
 			o.No = append(o.No, no)
 		}
 	}
