@@ -86,6 +86,8 @@ func (c vector) run(p *policy.Policy, read func(string) []byte) (result string, 
 		return "window-too-old", err
 	case errors.Is(err, verify.ErrExpired):
 		return "expired", err
+	case errors.Is(err, verify.ErrRevoked):
+		return "revoked", err
 	case errors.Is(err, verify.ErrWrongName):
 		return "wrong-name", err
 	case errors.As(err, new(*verify.MissingSignersError)):

@@ -38,6 +38,7 @@ func writeVectors(t *testing.T) {
 	w.at("a clock before the close, and no window that shows it to be slow", "not-yet-valid", -time.Second, der, oldView)
 	w.standalone(w.read(der), view, &fork)
 	w.later(old, der, view)
+	w.revocations()
 
 	text, err := json.MarshalIndent(w.vectors, "", "  ")
 	wantError(t, "encoding", err, nil)

@@ -133,9 +133,12 @@ func (v View) WithLists(other View, more ...*revocation.List) View {
 	for i, s := range v {
 		with[i] = s.carrying(nil)
 	}
-	if len(other) > 0 && slices.Equal(lists, other[0].Lists()) {
-		with[0] = v[0].carrying(other[0].carried) // which need not be merged again
-	} else if len(lists) > 0 {
+	switch { // the same lists need not be merged again
+	case len(other) > 0 && slices.Equal(lists, other[0].Lists()):
+		with[0] = v[0].carrying(other[0].carried)
+	case slices.Equal(lists, v[0].Lists()):
+		with[0] = v[0]
+	case len(lists) > 0:
 		with[0] = v[0].carrying(&carried{lists: lists})
 	}
 	return with

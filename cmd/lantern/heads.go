@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/logsearch"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/revocation"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -26,6 +28,9 @@ type trustedSubtrees struct {
 	Window    uint64           `json:"window"`
 	Closed    time.Time        `json:"closed"`
 	Subtrees  []trustedSubtree `json:"subtrees"`
+	// A certificate in those subtrees fails if either of these has it.
+	Revoked     []revocation.Range `json:"revoked"`
+	RevokedKeys []mtc.Hash         `json:"revoked_keys"`
 }
 
 type trustedSubtree struct {
@@ -43,7 +48,8 @@ func newHeadsCommand() *cobra.Command {
 		Use:   "heads --policy FILE [--chromium DIR]",
 		Short: "Export the live batch heads, for Chromium or another verifier",
 		Long: `Verify the newest window, and print the head of every live batch that is not
-empty, as JSON, in the log's order.
+empty, as JSON, in the log's order. The verifier must also refuse the ranges of
+indexes in "revoked", and the keys whose SHA-256 is in "revoked_keys".
 
 These are the trusted subtrees that a stock Merkle Tree Certificate verifier,
 such as BoringSSL's, is configured with. Such a verifier ignores a certificate's
@@ -51,9 +57,10 @@ list of validators: a quorum validated and a quorum signed, but they need not be
 the same operators unless "signers" lists them all.
 
 --chromium writes the heads into a profile for Chromium ` + chromium.Versions + ` instead. It marks as
-revoked each entry whose signing validators are short of a quorum, and for that
-reads the batches that some operator has not signed. Run it again, and restart
-the browser, to trust later batches.
+revoked what the consortium has revoked, and each entry whose signing validators
+are short of a quorum. For that it reads, once, the batches that some operator
+has not signed, and every live batch while any key is listed as compromised. Run
+it again, and restart the browser, to learn of later batches and revocations.
 
 ` + trustHelp,
 		Example: `  lantern heads --policy policy.toml --state lantern.view > heads.json
@@ -118,16 +125,19 @@ func writeProfile(cmd *cobra.Command, trust *trustFlags, profile *chromium.Profi
 		return err
 	}
 	progress := newProgress(cmd)
-	profile.Progress = func(done, total int) { progress("Read %d of the %d batches that lack a signature.", done, total) }
-	revoked, err := profile.Write(cmd.Context(), view, time.Now())
+	profile.Progress = func(done, total int) {
+		progress("Read %d of the %d batches that may have entries to refuse.", done, total)
+	}
+	short, err := profile.Write(cmd.Context(), view, time.Now())
 	if err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(cmd.OutOrStdout(), `The profile trusts batches %d to %d. Entries revoked for lack of signing validators: %d.
+	_, err = fmt.Fprintf(cmd.OutOrStdout(), `The profile trusts batches %d to %d, less %d revoked indexes and %d compromised keys.
+Entries revoked for lack of signing validators: %d.
 Start Chromium %s with it. It reads the heads a moment after it starts, so reload a page that it refuses at first.
 
   chromium --user-data-dir='%s' --enable-features=%s
-`, view[0].First(), view[0].Number, revoked, chromium.Versions, strings.ReplaceAll(profile.Dir, "'", `'\''`), chromium.Features)
+`, view[0].First(), view[0].Number, view[0].Revoked().Count(), len(view[0].Revoked().Keys()), short, chromium.Versions, strings.ReplaceAll(profile.Dir, "'", `'\''`), chromium.Features)
 	return err
 }
 
@@ -135,6 +145,7 @@ func subtreesOf(p *policy.Policy, view window.View) trustedSubtrees {
 	w := view[0]
 	all := trustedSubtrees{
 		Version: 1, CAID: p.CAID, LogNumber: mtc.LogNumber, Window: w.Number, Closed: p.Close(w.Number), Subtrees: []trustedSubtree{},
+		Revoked: slices.AppendSeq([]revocation.Range{}, w.Revoked().Ranges()), RevokedKeys: append([]mtc.Hash{}, w.Revoked().Keys()...),
 	}
 	for i, head := range w.Batches {
 		if batch := w.First() + uint64(i); head.Size() > 0 {

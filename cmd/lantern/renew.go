@@ -26,8 +26,9 @@ func newRenewCommand() *cobra.Command {
 		Short: "Renew the certificates that are due",
 		Long: `Renew what is due in directories that lantern request made, or in folders of
 them, all in one batch. A certificate is due at a random point from its 6th to
-its 8th day. Run this every few hours: each run also retries what failed, resumes
-what was interrupted, and moves server.pem on to a certificate once it is a day old.
+its 8th day, and at once if it is revoked; a compromised key is replaced. Run this
+every few hours: each run also retries what failed, resumes what was interrupted,
+and moves server.pem on to a certificate once it is a day old.
 
 Each site is renewed as its renewal.toml says. --standalone, --webroot,
 --dns-hook and --account are for directories that have no such file.
@@ -36,7 +37,7 @@ Exit status:
   0  every site is renewed, not due, or in use by another run
   1  nothing was tried: the command line or the policy file is wrong
   2  a site or a reload command failed, and the next run tries again
-  3  a site failed whose certificate has under a day left`,
+  3  a site failed whose certificate is revoked, or has under a day left`,
 		Example: `  lantern renew --policy policy.toml /etc/lantern/sites
   lantern renew --policy policy.toml --force --new-key /etc/lantern/sites/example.com`,
 		Args: cobra.MinimumNArgs(1),
@@ -86,7 +87,9 @@ func (r *renewalReport) add(result owner.Result) {
 	case result.State == owner.Busy:
 		r.printf("busy     %s: another run is using it", result.Dir)
 	case result.State == owner.Failed:
-		if !result.NotAfter.IsZero() {
+		if result.Revoked {
+			result.Dir += " (REVOKED)"
+		} else if !result.NotAfter.IsZero() {
 			result.Dir += " (valid until " + result.NotAfter.Format(time.RFC3339) + ")"
 		}
 		r.printf("FAILED   %s: %s", result.Dir, strings.ReplaceAll(result.Error, "\n", "\n         "))
@@ -114,7 +117,7 @@ func (r *renewalReport) end(err error) error {
 	err = errors.Join(err, r.err)
 	switch {
 	case r.urgent > 0:
-		return exitError{3, errors.Join(fmt.Errorf("%d failed, and %d of those have under a day left", failed, r.urgent), err)}
+		return exitError{3, errors.Join(fmt.Errorf("%d failed, and %d of those are revoked or have under a day left", failed, r.urgent), err)}
 	case failed > 0:
 		return exitError{2, errors.Join(fmt.Errorf("%d failed; the next run tries again", failed), err)}
 	case err != nil:

@@ -51,6 +51,9 @@ func newWatchCommand() *cobra.Command {
 		Long: `List every live entry for the domains and their subdomains, and every wildcard
 that covers one. With --follow, go on to each new batch as it is published.
 
+A revoked entry is marked so, and with --follow it is listed again when that
+happens. An unknown key counts all the same: whoever had it may have used it.
+
 It reads and verifies whole batches, about 55 bytes an entry, so no source can
 hide an entry or learn the domains. A mirror close by makes it quick.
 
@@ -112,6 +115,7 @@ func (f *watchFlags) run(cmd *cobra.Command, args []string) error {
 		}
 		return nil
 	}
+	w.Revoked = func(s logsearch.Sighting) error { return f.print(cmd.OutOrStdout(), s) }
 	err = log.Watch(cmd.Context(), w)
 	err = errors.Join(err, doubt)
 	if unknown > 0 && len(f.keys) > 0 { // which stands, whatever could not be checked
@@ -162,7 +166,11 @@ func (f *watchFlags) print(out io.Writer, s logsearch.Sighting) error {
 	if s.KnownKey {
 		mark = "known key"
 	}
-	_, err := fmt.Fprintf(out, "%-11s  %s  batch %d  entry %d  %s  %q\n",
-		mark, s.KeyHash, s.Batch, s.Index, s.NotBefore.Format(time.RFC3339), strings.Join(s.Names, " "))
+	var revoked string
+	if s.Revoked != nil {
+		revoked = fmt.Sprintf("  revoked in batch %d", s.Revoked.Batch)
+	}
+	_, err := fmt.Fprintf(out, "%-11s  %s  batch %d  entry %d  %s  %q%s\n",
+		mark, s.KeyHash, s.Batch, s.Index, s.NotBefore.Format(time.RFC3339), strings.Join(s.Names, " "), revoked)
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"compress/gzip"
 	"errors"
 	"io"
+	"slices"
 )
 
 const maxPlainBundle = 16_777_472
@@ -28,6 +29,13 @@ func (p *Policy) ParseView(raw []byte) (view []SignedWindow, err error) {
 		view = append(view, signed)
 	}
 	r.require(len(view) > 0 && len(view) <= len(p.Operators))
+	for len(r.rest) > 0 && !r.failed {
+		list := r.vector(4)
+		if _, err := ParseRevocations(list); err != nil {
+			return nil, err
+		}
+		r.require(slices.Contains(view[0].Lists, Sum(list)))
+	}
 	return view, r.end()
 }
 

@@ -27,6 +27,8 @@ type Window struct {
 	Hash, Previous, Root Hash
 	Number, Size         uint64
 	Batches              []Batch // oldest first
+	// Lists has, in format 2, the hash of each batch's revocation list, or zero.
+	Lists []Hash
 	// Boundary is the first batch in format 2. In a window of format 1 it is
 	// above every batch.
 	Boundary uint64
@@ -44,8 +46,13 @@ func (w *Window) signsSubtree() bool {
 	return w.Number >= w.Boundary && len(w.Batches) > 0 && w.Newest().End > w.Newest().Start
 }
 
-// Follows reports whether w keeps the boundary of the window before it.
+// Follows reports whether w keeps the boundary and the revocations of the window before it.
 func (w *Window) Follows(before *Window) bool {
+	for n := w.Oldest(); n <= before.Number; n++ {
+		if w.List(n) != before.List(n) {
+			return false
+		}
+	}
 	return w.Boundary == before.Boundary || w.Boundary == w.Number && before.Boundary == math.MaxUint64
 }
 
@@ -70,7 +77,10 @@ func (p *Policy) ParseWindow(raw []byte) (*Window, error) {
 	}
 	for n := r.uint(2); n > 0 && !r.failed; n-- {
 		w.Batches = append(w.Batches, Batch{r.uint(8), r.uint(8), r.hash()})
-		r.require(version == 0x11 || r.hash() == Hash{}) // no revocations
+		if version == 0x12 {
+			w.Lists = append(w.Lists, r.hash())
+			r.require(w.Number+1-n >= w.Boundary || w.Lists[len(w.Lists)-1] == Hash{})
+		}
 	}
 	if r.end() != nil {
 		return nil, errors.New("the window is malformed, or is of another policy")

@@ -3,7 +3,8 @@
 //
 // Chromium takes a list of heads on trust, and knows nothing of operators. So the
 // heads come from a verified view, and each entry that lacks a quorum of
-// validators among its batch's signers is marked as revoked.
+// validators among its batch's signers is marked as revoked, beside those that the
+// consortium has revoked.
 package chromium
 
 import (
@@ -17,6 +18,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/log/logsearch"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/revocation"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -39,10 +41,13 @@ func (p *Profile) own(kind string) string {
 // StateFile makes the directory, and returns the place in it for a view.
 func (p *Profile) StateFile() (string, error) { return p.own("view"), os.MkdirAll(p.Dir, 0o700) }
 
-// Write makes the profile trust a verified view, and returns the number of entries
-// that it marked as revoked. If it cannot tell which those are, it leaves the
-// profile as it was.
-func (p *Profile) Write(ctx context.Context, view window.View, now time.Time) (revoked uint64, err error) {
+// Write makes the profile trust a verified view, less what that revokes, and returns
+// the number of entries that it marked for lack of signing validators. If it cannot
+// tell which entries to mark, it leaves the profile as it was.
+func (p *Profile) Write(ctx context.Context, view window.View, now time.Time) (short uint64, err error) {
+	if err := view[0].CheckLists(); err != nil {
+		return 0, err
+	}
 	if err := os.MkdirAll(p.Dir, 0o700); err != nil {
 		return 0, err
 	}
@@ -53,15 +58,20 @@ func (p *Profile) Write(ctx context.Context, view window.View, now time.Time) (r
 	if err != nil {
 		return 0, err
 	}
-	for _, f := range files(p.Policy, view[0].Window, ranges, now) {
+	compromised, err := p.compromised(ctx, view)
+	if err != nil {
+		return 0, err
+	}
+	revoked := revocation.Merge(view[0].Revoked(), revocation.New(ranges, nil), revocation.New(compromised, nil))
+	for _, f := range files(p.Policy, view[0].Window, revoked, now) {
 		if err := writeFile(filepath.Join(p.Dir, f.component, componentVersion, f.name), f.data); err != nil {
 			return 0, err
 		}
 	}
 	for _, r := range ranges {
-		revoked += r.End - r.Start
+		short += r.End - r.Start
 	}
-	return revoked, nil
+	return short, nil
 }
 
 // checkComponents refuses a profile in which Chromium would pass ours over.

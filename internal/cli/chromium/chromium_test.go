@@ -15,6 +15,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/revocation"
 )
 
 // TestRevokesWhatLacksSigningValidators looks at the bytes; the drill shows that
@@ -91,7 +92,7 @@ func TestRevokesWhatLacksSigningValidators(t *testing.T) {
 }
 
 func TestRuns(t *testing.T) {
-	if got, want := runs([]uint64{1, 2, 3, 5, 7, 8}), []Range{{1, 4}, {5, 6}, {7, 9}}; !slices.Equal(got, want) {
+	if got, want := runs([]uint64{1, 2, 3, 5, 7, 8}), []revocation.Range{{Start: 1, End: 4}, {Start: 5, End: 6}, {Start: 7, End: 9}}; !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }

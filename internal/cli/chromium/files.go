@@ -8,6 +8,7 @@ import (
 
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/revocation"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -40,7 +41,7 @@ type file struct {
 
 // files returns a profile's files. All that changes from one window to the next
 // is in one of them, so that no head is ever trusted without its revoked ranges.
-func files(p *policy.Policy, w *window.Window, revoked []Range, now time.Time) []file {
+func files(p *policy.Policy, w *window.Window, revoked *revocation.List, now time.Time) []file {
 	return []file{
 		{issuersComponent, "crs.pb", rootStore()},
 		{issuersComponent, "mtc_config.pb", issuers(p, now)},
@@ -70,9 +71,9 @@ func issuers(p *policy.Policy, now time.Time) []byte {
 	)
 }
 
-// heads needs the revoked ranges in order and apart, since Chromium consults only
+// heads relies on a list's ranges being in order and apart, since Chromium consults only
 // one of them for a serial number.
-func heads(p *policy.Policy, w *window.Window, revoked []Range, now time.Time) []byte {
+func heads(p *policy.Policy, w *window.Window, revoked *revocation.List, now time.Time) []byte {
 	log := slices.Concat(
 		number(1, mtc.LogNumber),
 		message(2, number(2, mtc.Landmark(w.First())), number(3, mtc.Landmark(w.Number))), // active landmarks
@@ -83,7 +84,7 @@ func heads(p *policy.Policy, w *window.Window, revoked []Range, now time.Time) [
 		}
 	}
 	var ranges []byte
-	for _, r := range revoked {
+	for r := range revoked.Ranges() {
 		ranges = append(ranges, message(4, number(1, mtc.Serial(r.Start)), number(2, mtc.Serial(r.End)))...)
 	}
 	return slices.Concat(

@@ -11,21 +11,16 @@ import (
 
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/revocation"
 	"github.com/lantern-trust/lantern/window"
 )
-
-// A Range is the entries from index Start of the log up to End, without End.
-type Range struct {
-	Start uint64 `json:"start"`
-	End   uint64 `json:"end"`
-}
 
 // A reading is what a batch's entries showed. Readings are kept in the profile,
 // so that an operator's outage costs each run one batch and not the whole window.
 type reading struct {
-	Head    mtc.Subtree `json:"head"`
-	Signers policy.Set  `json:"signers"`
-	Short   []Range     `json:"short"`
+	Head    mtc.Subtree        `json:"head"`
+	Signers policy.Set         `json:"signers"`
+	Short   []revocation.Range `json:"short"`
 }
 
 // holdsFor reports whether reading the batch again would show the same.
@@ -36,7 +31,7 @@ func (r reading) holdsFor(head mtc.Subtree, signers policy.Set) bool {
 // short returns the live entries that lack a quorum of signing validators. A
 // batch that all have signed has none, since every entry has a quorum of
 // validators, and it is not read.
-func (p *Profile) short(ctx context.Context, view window.View) ([]Range, error) {
+func (p *Profile) short(ctx context.Context, view window.View) ([]revocation.Range, error) {
 	earlier, readings := p.loadReadings(), make(map[uint64]reading)
 	var unread []uint64
 	for i, head := range view[0].Batches {
@@ -56,7 +51,7 @@ func (p *Profile) short(ctx context.Context, view window.View) ([]Range, error) 
 			return nil, err
 		}
 	}
-	var all []Range
+	var all []revocation.Range
 	for _, n := range slices.Sorted(maps.Keys(readings)) {
 		all = append(all, readings[n].Short...)
 	}
@@ -87,14 +82,11 @@ func (p *Profile) read(ctx context.Context, view window.View, batches []uint64, 
 	})
 }
 
-// runs returns the fewest ranges that hold just the given ascending indexes.
-func runs(indexes []uint64) (ranges []Range) {
-	for _, i := range indexes {
-		if last := len(ranges) - 1; last >= 0 && ranges[last].End == i {
-			ranges[last].End++
-		} else {
-			ranges = append(ranges, Range{i, i + 1})
-		}
+// runs returns the fewest ranges that hold just the given indexes.
+func runs(indexes []uint64) []revocation.Range {
+	ranges := make([]revocation.Range, len(indexes))
+	for i, index := range indexes {
+		ranges[i] = revocation.One(index)
 	}
-	return ranges
+	return slices.Collect(revocation.New(ranges, nil).Ranges())
 }

@@ -171,6 +171,9 @@ func describeWindows(data []byte, p *policy.Policy) (d Description, err error) {
 		if amendments := s.Under(p).Revision(); amendments > 0 {
 			d.add("  Policy", "as of amendment %d", amendments)
 		}
+		if all := s.Revoked(); all != nil {
+			d.add("  Revoked", "%d indexes and %d keys, in %d lists that are in this file", all.Count(), len(all.Keys()), len(s.Lists()))
+		}
 		verify := s.Verify
 		if s.IsBare() { // as a relying party keeps it
 			verify = s.VerifyBare

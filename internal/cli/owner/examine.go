@@ -18,6 +18,7 @@ func (r *renewer) examine(ctx context.Context, v *visit) (due bool, err error) {
 	}
 	unreadable := v.loadSettings()
 	all, err := v.certificates()
+	v.markRevoked(ctx, all)
 	if len(all) > 0 {
 		v.result.describe(all[0])
 	}
@@ -40,7 +41,8 @@ func (r *renewer) examine(ctx context.Context, v *visit) (due bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	return r.Force || v.pending != nil || newest == nil || !time.Now().Before(v.result.Due) || !slices.Equal(newest.Names, v.settings.Names), nil
+	return r.Force || v.pending != nil || newest == nil || newest.revoked ||
+		!time.Now().Before(v.result.Due) || !slices.Equal(newest.Names, v.settings.Names), nil
 }
 
 // loadSettings reads the settings of the site's unfinished request, or else its own.

@@ -28,6 +28,7 @@ type kept struct {
 	compact    []byte // DER
 	standalone []byte // DER; nil until it has been fetched
 	key        []byte // PEM; nil if only the owner has it
+	revoked    bool
 }
 
 func parseKept(data []byte) (*kept, error) {

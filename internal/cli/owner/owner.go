@@ -32,8 +32,9 @@ type Options struct {
 type session struct {
 	Options
 	*printer
-	client  *client.Client
-	builder *mtctls.Builder
+	client      *client.Client
+	builder     *mtctls.Builder
+	revocations revocations
 	// restUntil is when, in Unix nanoseconds, the builder may be used again.
 	restUntil atomic.Int64
 	// abandoning keeps two DNS hooks from running at once.
@@ -50,7 +51,9 @@ func newSession(o Options) (*session, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &session{Options: o, builder: builder, printer: newPrinter(o.Progress), servers: make(map[string]*http.Server)}, nil
+	s := &session{Options: o, builder: builder, printer: newPrinter(o.Progress), servers: make(map[string]*http.Server)}
+	s.revocations.updater, err = mtctls.NewUpdater(o.Policy, mtctls.Options{HTTP: o.Client.HTTP})
+	return s, err
 }
 
 func (s *session) connect(observe func(client.Exchange)) {

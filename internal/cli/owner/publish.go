@@ -12,13 +12,22 @@ import (
 
 // publish brings the files that servers read into line with the certificates
 // that the site keeps, which are newest first, and drops those that have
-// expired. It touches nothing that is right already.
+// expired or been revoked. It touches nothing that is right already.
 func (s *site) publish(all []*kept, now time.Time) error {
 	newest, live := all[0], all[:1:1]
+	var over []*kept
 	for _, k := range all[1:] {
-		if now.Before(k.NotAfter) {
+		if now.Before(k.NotAfter) && !k.revoked {
 			live = append(live, k)
-		} else if err := errors.Join(s.remove(k.file(standaloneSuffix)), s.remove(k.file(compactSuffix))); err != nil {
+		} else {
+			over = append(over, k)
+		}
+	}
+	if err := s.dropRevokedPrevious(over); err != nil {
+		return err
+	}
+	for _, k := range over {
+		if err := errors.Join(s.remove(k.file(standaloneSuffix)), s.remove(k.file(compactSuffix))); err != nil {
 			return err
 		}
 	}
@@ -57,6 +66,14 @@ func (s *site) publish(all []*kept, now time.Time) error {
 	return nil
 }
 
+// dropRevokedPrevious removes previous.pem if it is a revoked one of these certificates.
+func (s *site) dropRevokedPrevious(over []*kept) error {
+	if !slices.ContainsFunc(over, func(k *kept) bool { return k.revoked && s.holds(previousFile, encodeCertificate(k.compact)) }) {
+		return nil
+	}
+	return errors.Join(s.oweReload(), s.remove(previousFile))
+}
+
 // dropStandaloneUnlessLike removes standalone.pem unless it is a live
 // certificate for the newest one's key, which a server may go on using.
 func (s *site) dropStandaloneUnlessLike(live []*kept) error {
@@ -91,14 +108,16 @@ func previous(live []*kept, now time.Time) *kept {
 
 // toServe returns the certificate and key for a server that cannot choose for
 // each client: the newest compact form that nearly all clients can check, and
-// failing that the standalone form, which needs no recent batch.
+// failing that the standalone form, which needs no recent batch. Any other is
+// better than one that is revoked.
 func (s *site) toServe(live []*kept, now time.Time) []byte {
 	newest := live[0]
 	for _, k := range live {
 		lacksName := slices.ContainsFunc(newest.Names, func(name string) bool { return !slices.Contains(k.Names, name) })
 		// Where the owner holds the key, the server has only the newest.
 		hasKey := len(k.key) > 0 && len(newest.key) > 0 || len(k.key) == len(newest.key) && bytes.Equal(k.PublicKey, newest.PublicKey)
-		if k.widelyKnown(now) && (k == newest || !k.nearlyOver(now) && !lacksName && hasKey && k.issuedUnder(s.Policy)) {
+		standsIn := k != newest && !lacksName && hasKey && k.issuedUnder(s.Policy)
+		if newest.revoked && standsIn || k.widelyKnown(now) && !k.revoked && (k == newest || standsIn && !k.nearlyOver(now)) {
 			return k.withKey(k.compact)
 		}
 	}

@@ -217,7 +217,7 @@ func (r *renewer) report(result Result, err error) {
 		result.State = Busy
 	} else if err != nil {
 		result.State, result.Error = Failed, err.Error()
-		result.Urgent = !result.NotAfter.IsZero() && time.Now().After(result.urgentFrom)
+		result.Urgent = result.Revoked || !result.NotAfter.IsZero() && time.Now().After(result.urgentFrom)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()

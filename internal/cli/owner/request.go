@@ -58,7 +58,7 @@ func Run(ctx context.Context, job Job) (path string, err error) {
 		return "", err
 	}
 	defer s.Close()
-	if err := s.takeOver(); err != nil {
+	if err := s.takeOver(ctx); err != nil {
 		return "", err
 	}
 	if err := s.obtain(ctx, solver, !job.New); err != nil {
@@ -71,11 +71,12 @@ func Run(ctx context.Context, job Job) (path string, err error) {
 }
 
 // takeOver makes safe what the directory has, before the request changes it.
-func (s *site) takeOver() error {
+func (s *site) takeOver(ctx context.Context) error {
 	all, err := s.certificates()
 	if err != nil {
 		return err
 	}
+	s.markRevoked(ctx, all)                                                              // which shows if the key must change
 	if other, err := os.ReadFile(s.path(certificateFile)); len(all) == 0 && err == nil { // another CA's
 		if err := s.write(previousFile, other); err != nil {
 			return err

@@ -33,7 +33,7 @@ func (s *site) order(ctx context.Context, solver client.Solver, changeKey, resum
 	if o.Account, err = s.account(); err != nil {
 		return o, err
 	}
-	subject, err := s.subject(changeKey)
+	subject, err := s.soundSubject(changeKey)
 	if err != nil {
 		return o, err
 	}
@@ -110,6 +110,7 @@ func (s *site) conclude(ctx context.Context, der []byte, err error) (*kept, erro
 	if err != nil {
 		return nil, err
 	}
+	s.markRevoked(ctx, all[1:])
 	return s.tidy(ctx, all)
 }
 

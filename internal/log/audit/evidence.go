@@ -63,7 +63,7 @@ func newEvidence(p *policy.Policy, source string, reason error, windows ...*wind
 // marshalWindow makes a view of a window that needs amendments, so that they go with it.
 func marshalWindow(p *policy.Policy, w *window.Signed) []byte {
 	if w.Chain(p).Len() > 0 {
-		return window.View{w}.Marshal()
+		return window.View{w}.MarshalServed()
 	}
 	return w.Marshal()
 }
@@ -150,16 +150,19 @@ func (e *exam) replay(ctx context.Context, path string, windows []*window.Signed
 	for err == nil {
 		_, err = e.client.Extend(ctx, e.client.Chain())
 	}
-	var n uint64
+	var n, batch uint64
+	_, notList := fmt.Sscanf(path, api.PathBatches+"/%d/revocations", &batch)
 	switch _, notWindow := fmt.Sscanf(path, api.PathWindows+"/%d", &n); {
 	case path == api.PathView:
-		_, err = e.client.View(ctx)
+		_, err = e.client.Windows(ctx)
 	case path == api.PathTip:
 		_, _, err = e.client.Tip(ctx, "", 0)
 	case path == api.PathCheckpoint:
 		_, err = e.client.Checkpoint(ctx, windows...)
 	case notWindow == nil:
 		_, err = e.client.Window(ctx, n)
+	case notList == nil && len(windows) > 0:
+		err = e.checkList(ctx, windows[0], batch)
 	case len(windows) > 0:
 		err = e.replayEntries(ctx, path, windows[0], windows[len(windows)-1])
 	}

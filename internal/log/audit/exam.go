@@ -142,7 +142,7 @@ func (e *exam) faultless() bool {
 // checkHeads checks the view, and that the tip and the checkpoint keep up with it.
 func (e *exam) checkHeads(ctx context.Context) error {
 	err := e.ask(ctx, func(ctx context.Context) error {
-		view, err := e.client.View(ctx)
+		view, err := e.client.Windows(ctx)
 		if err != nil && !errors.Is(err, logclient.ErrMissing) {
 			return err
 		}
@@ -161,6 +161,9 @@ func (e *exam) checkHeads(ctx context.Context) error {
 		return err
 	}
 	if err := e.note(e.ask(ctx, e.checkAmendments)); err != nil {
+		return err
+	}
+	if err := e.checkLiveLists(ctx); err != nil {
 		return err
 	}
 	return e.ask(ctx, e.checkCheckpoint)
@@ -184,7 +187,7 @@ func (e *exam) checkAmendments(ctx context.Context) error {
 // checkCheckpoint holds the checkpoint to a view that is as new, since a batch
 // may have come since the exam began.
 func (e *exam) checkCheckpoint(ctx context.Context) error {
-	view, err := e.client.View(ctx)
+	view, err := e.client.Windows(ctx)
 	if err != nil {
 		return err
 	}

@@ -100,6 +100,11 @@ func (e *exam) checkBatch(ctx context.Context, tree *tree, w *window.Signed, cou
 	if wanted && e.subject.head != head {
 		return fmt.Errorf("%w: its proof does not lead to the signed head of batch %d", ErrNotInLog, w.Number)
 	}
+	if w.Number < e.top.First() { // the live lists have been checked
+		if err := e.note(e.checkList(ctx, w, w.Number)); err != nil {
+			return err
+		}
+	}
 	if count == everyBundle && head.Size() == 0 {
 		return e.checkPadding(ctx, tree, w)
 	}
@@ -140,7 +145,7 @@ func (e *exam) checkBatch(ctx context.Context, tree *tree, w *window.Signed, cou
 func (e *exam) expired(ctx context.Context, n uint64) bool {
 	ctx, cancel := context.WithTimeout(ctx, e.Timeout)
 	defer cancel()
-	view, err := e.client.View(ctx)
+	view, err := e.client.Windows(ctx)
 	return err == nil && n < view[0].First()
 }
 

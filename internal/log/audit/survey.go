@@ -40,7 +40,7 @@ func survey(ctx context.Context, o *Options, references, sources []*logclient.Cl
 	views, errs := make([]window.View, len(clients)), make([]error, len(clients))
 	var calls sync.WaitGroup
 	for i, c := range clients {
-		calls.Go(func() { views[i], errs[i] = c.View(ctx) })
+		calls.Go(func() { views[i], errs[i] = c.Windows(ctx) })
 	}
 	calls.Wait()
 	for i, c := range clients {

@@ -60,15 +60,15 @@ func parseTip(p *policy.Policy, data []byte) (*api.Tip, error) {
 // View returns the source's view, in which a quorum has signed every window,
 // with its revocation lists.
 func (c *Client) View(ctx context.Context) (window.View, error) {
-	view, err := c.view(ctx)
+	view, err := c.Windows(ctx)
 	if err != nil {
 		return nil, err
 	}
 	return c.withLists(ctx, view, nil)
 }
 
-// view is View with only the lists that the source sends along.
-func (c *Client) view(ctx context.Context) (window.View, error) {
+// Windows is View with only the lists that the source sends along.
+func (c *Client) Windows(ctx context.Context) (window.View, error) {
 	return fetch(ctx, c, api.PathView, window.MaxViewSize(c.policy), c.checkView)
 }
 

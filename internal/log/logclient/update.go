@@ -40,7 +40,7 @@ func (c *Client) news(ctx context.Context, held window.View) (window.View, error
 		return view, err
 	case errors.As(err, new(*WrongError)):
 		// An update from the other side of a fork fails too. The whole view proves it.
-		return c.view(ctx)
+		return c.Windows(ctx)
 	}
 	return view, err
 }

@@ -26,6 +26,11 @@ func (l *Log) Short(ctx context.Context, view window.View, batches []uint64, rep
 		}
 		return indexes, nil
 	}
+	return scanLive(ctx, l, view, batches, find, report)
+}
+
+// scanLive is scan for the whole of some batches that a view lists.
+func scanLive[T any](ctx context.Context, l *Log, view window.View, batches []uint64, find finder[T], report func(uint64, []T) error) error {
 	var places []api.Stretch
 	for _, n := range batches {
 		places = append(places, api.Stretch{Batch: n})

@@ -2,6 +2,7 @@ package logsearch
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,6 +30,8 @@ type Sighting struct {
 	NotBefore  time.Time  `json:"not_before"`
 	NotAfter   time.Time  `json:"not_after"`
 	Validators policy.Set `json:"validators"`
+	// Revoked is set if a live list covers the entry.
+	Revoked *window.Revocation `json:"revoked,omitempty"`
 }
 
 // A Watch says what to look for, and whom to tell.
@@ -44,8 +47,12 @@ type Watch struct {
 
 	// Report is told of each batch in order, even one with no sighting.
 	Report func(batch, newest uint64, found []Sighting) error
+	// Revoked, if set, is told when an entry that was reported has since been revoked.
+	Revoked func(Sighting) error
 	// Warn is told when the log cannot be read, or may be out of date.
 	Warn func(error)
+
+	valid []Sighting // reported, live, and not revoked
 }
 
 // Watch searches up to the newest batch, or with Follow until ctx ends.
@@ -93,14 +100,42 @@ func (l *Log) catchUp(ctx context.Context, w *Watch, m *matcher, latest *window.
 	if first > latest.Number {
 		return nil
 	}
+	if err := w.review(latest); err != nil {
+		return reportError{err}
+	}
 	// One more than the cores, since each also waits for its source.
 	return scan(ctx, l, latest, between(first, latest.Number), min(runtime.GOMAXPROCS(0), 7)+1, m.find, func(n uint64, found []Sighting) error {
+		for i := range found {
+			if !found[i].mark(latest) && w.Follow && w.Revoked != nil {
+				w.valid = append(w.valid, found[i])
+			}
+		}
 		if err := w.Report(n, latest.Number, found); err != nil {
 			return reportError{err}
 		}
 		w.From = new(n + 1)
 		return nil
 	})
+}
+
+// mark notes whether a window's lists cover s, and reports that.
+func (s *Sighting) mark(latest *window.Signed) bool {
+	how, revoked := latest.Revocation(s.Index, s.KeyHash)
+	if revoked {
+		s.Revoked = &how
+	}
+	return revoked
+}
+
+// review tells of the entries reported earlier that a new window revokes.
+func (w *Watch) review(latest *window.Signed) (err error) {
+	w.valid = slices.DeleteFunc(w.valid, func(s Sighting) bool {
+		if s.mark(latest) {
+			err = cmp.Or(err, w.Revoked(s))
+		}
+		return s.Revoked != nil || s.Batch < latest.First()
+	})
+	return err
 }
 
 // A matcher finds the entries of some domains.

@@ -12,6 +12,7 @@ import (
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/verify"
+	"github.com/lantern-trust/lantern/window"
 )
 
 // A verdictRow is one operator's part in one request or entry.
@@ -43,7 +44,10 @@ func (l *lookUp) certificate(der []byte) *result {
 	r.Heading = "Certificate"
 	err = verifier.Verify(der, "", l.now.time)
 	unsigned, isUnsigned := errors.AsType[*verify.MissingSignersError](err)
+	revoked, isRevoked := errors.AsType[*verify.RevokedError](err)
 	switch {
+	case isRevoked:
+		l.revoked(r, revoked.Revocation)
 	case err == nil:
 		r.State = state{"good", "Valid"}
 	case isUnsigned:
@@ -81,12 +85,24 @@ func (l *lookUp) entry(index uint64) *result {
 	}
 	r := l.describe(entry, batch, draw(b, index, head, proof))
 	r.Heading, r.State = "Log entry", state{"good", "In the log, and signed by its validators"}
-	if validators := policy.Set(entry.Validators); (validators & l.Store.Signers(batch)).Len() < l.now.policy.Quorum {
+	validators := policy.Set(entry.Validators)
+	if how, revoked := l.Store.Latest().Revocation(index, entry.KeyHash); revoked {
+		l.revoked(r, how)
+	} else if (validators & l.Store.Signers(batch)).Len() < l.now.policy.Quorum {
 		l.unusable(r, batch, validators)
 	} else if l.now.time.After(entry.NotAfter) {
 		r.State = state{"bad", "Expired"}
 	}
 	return r
+}
+
+// revoked says when and how a certificate was taken back.
+func (l *lookUp) revoked(r *result, how window.Revocation) {
+	when := fmt.Sprintf("batch %d, which closed at %s", how.Batch, utc(l.now.policy.Close(how.Batch)))
+	r.State, r.Next = state{"bad", "Revoked"}, []string{"It was revoked in " + when + ". That is final: request a new certificate."}
+	if how.Key {
+		r.Next = []string{"Its key was listed as compromised in " + when + ". Make a new key, and request a certificate for that."}
+	}
 }
 
 // unusable says who has yet to sign before browsers accept an entry.

@@ -52,6 +52,7 @@ type hit struct {
 	NotAfter     time.Time
 	Validators   policy.Set
 	Usable       bool
+	Revoked      bool
 }
 
 type searcher struct {
@@ -168,8 +169,9 @@ func (s *searcher) searchBundle(found *search, batch, first, before uint64) erro
 			return nil
 		}
 		validators := policy.Set(entry.Validators)
+		_, revoked := s.store.Latest().Revocation(index, entry.KeyHash)
 		found.Hits = append(found.Hits, hit{
-			Batch: batch, Index: index, Names: entry.Names, NotAfter: entry.NotAfter, Validators: validators,
+			Batch: batch, Index: index, Names: entry.Names, NotAfter: entry.NotAfter, Validators: validators, Revoked: revoked,
 			Usable: (validators & s.store.Signers(batch)).Len() >= s.store.Policy().Quorum,
 		})
 	}

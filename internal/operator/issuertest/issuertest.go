@@ -21,6 +21,7 @@ import (
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/revocation"
 )
 
 // Operators is the size of the consortium, and Everyone is all of it.
@@ -39,7 +40,8 @@ type Issuer struct {
 
 	mu       sync.Mutex
 	known    map[request.ID]*record
-	accepted []*record // for the next batch
+	accepted []*record        // for the next batch
+	revoked  *revocation.List // by the next batch
 	edge     mtc.Edge
 	changed  chan struct{}
 }

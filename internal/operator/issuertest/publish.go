@@ -8,6 +8,7 @@ import (
 	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/revocation"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -28,10 +29,18 @@ func (i *Issuer) Publish(signers policy.Set) {
 	for n, r := range included {
 		r.status.Entries = []api.Entry{{Batch: batch, Index: head.Start + uint64(n), Validators: validators(r)}}
 	}
-	w := window.Format2.Next(i.Policy, previous, head, edge, mtc.Hash{}, mtc.Hash{})
-	i.edge = edge
+	w := window.Format2.Next(i.Policy, previous, head, edge, mtc.Hash{}, mtc.Hash{}).Revoking(i.revoked)
+	check(i.t, i.Store.StageRevocations(batch, i.revoked))
+	i.edge, i.revoked = edge, nil
 	check(i.t, i.Store.Stage(w, bundles))
 	i.sign(w, signers)
+}
+
+// TakeBack adds to the revocation list of the next batch.
+func (i *Issuer) TakeBack(list *revocation.List) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	i.revoked = revocation.Merge(i.revoked, list)
 }
 
 // Sign adds signatures to the newest window.

@@ -1,0 +1,58 @@
+package chromium
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/log/logsearch"
+	"github.com/lantern-trust/lantern/internal/log/logtest"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/revocation"
+)
+
+func TestRevokesWhatTheListsCover(t *testing.T) {
+	l := logtest.New(t, 600)
+	log, err := logsearch.Open(l.Policy(), nil)
+	logtest.Must(t, err)
+	var reads int
+	profile := &Profile{Dir: t.TempDir(), Policy: l.Policy(), Log: log, Progress: func(int, int) { reads++ }}
+	keyOf := func(batch uint64, i int) *revocation.List {
+		return revocation.New(nil, []mtc.Hash{sha256.Sum256(l.Author.Site(batch, i).Key)})
+	}
+	expect := func(when string, wantReads int, want ...revocation.Range) {
+		t.Helper()
+		now := time.Now()
+		reads = 0
+		_, err := profile.Write(t.Context(), l.View(), now)
+		logtest.Must(t, err)
+		data, err := os.ReadFile(filepath.Join(profile.Dir, headsComponent, componentVersion, "mtc_metadata.pb"))
+		logtest.Must(t, err)
+		if reads != wantReads || !bytes.Equal(data, heads(l.Policy(), l.Latest().Window, revocation.New(want, nil), now)) {
+			t.Fatalf("%s: read %d batches, want %d; or other ranges than %v are revoked", when, reads, wantReads, want)
+		}
+	}
+	first := l.Latest().Head().Start
+	some := revocation.Range{Start: first + 10, End: first + 20}
+	second := l.Revoke(300, revocation.New([]revocation.Range{some}, nil)).Head().Start
+	expect("a range", 0, some)
+	l.Revoke(0, keyOf(0, 20))
+	some.End++
+	expect("a key", 2, some)
+	l.Revoke(1, keyOf(1, 299))
+	expect("another key", 1, some, revocation.One(second+299))
+	logtest.FlipBit(t, profile.digestsPath(1), 5)
+	expect("damaged digests", 1, some, revocation.One(second+299))
+
+	l.Append(1, l.Policy().Members())
+	profile.Log = nil
+	if _, err := profile.Write(t.Context(), l.View(), time.Now()); err == nil {
+		t.Error("wrote a profile without knowing which entries have the keys")
+	}
+	if _, err := os.Stat(profile.digestsPath(0)); err == nil {
+		t.Error("the digests of an expired batch are kept")
+	}
+}
