@@ -129,3 +129,11 @@ func (w *Window) followsPolicyOf(older *Window) bool {
 	}
 	return gap > policy.Delay
 }
+
+// Newest returns the newest policy known to a reader that holds p and s, which may be nil.
+func (s *Signed) Newest(p *policy.Policy) *policy.Policy {
+	if s == nil {
+		return p
+	}
+	return s.chain.Newest(p)
+}

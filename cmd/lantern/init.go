@@ -31,7 +31,7 @@ operator then learns what it needs from its peers before it signs anything.`,
 		if err := datadir.Init(c.Data, id.Policy, id.Number); err != nil {
 			return err
 		}
-		cmd.Printf("Created %s for operator %d (%s) under policy %v.\n", c.Data, id.Number, id.Policy.Operator(id.Number).Name, id.Policy.Hash())
+		cmd.Printf("Created %s for operator %d (%s) under policy %v.\n", c.Data, id.Number, id.Policy.Latest(id.Number).Name, id.Policy.Hash())
 		return nil
 	}
 	return cmd

@@ -75,7 +75,7 @@ func (s *Server) authorization(c *call, o *order.Order) (response, error) {
 
 	name, wildcard := strings.CutPrefix(o.Names[id.Name], "*.")
 	object := authzObject{
-		Status: s.authzStatus(o, id.Name), Expires: timestamp(o.Expiry(s.Policy)),
+		Status: s.authzStatus(o, id.Name), Expires: timestamp(o.Expiry(s.newest())),
 		Identifier: identifier{"dns", name}, Wildcard: wildcard,
 	}
 	authz := o.Authzs[id.Name]
@@ -166,7 +166,7 @@ func (s *Server) awaitOutcome(c *call, id order.AuthzID, deadline time.Time) (*o
 // that is its own.
 func (s *Server) concluded(c order.Conclusion) {
 	s.metrics.challenges.WithLabelValues(c.Authz.Method.String(), c.Authz.State.String()).Inc()
-	if c.Authz.State == order.Invalid && explain(s.Policy, c.Name, c.Authz.Results).Status < http.StatusInternalServerError {
+	if c.Authz.State == order.Invalid && explain(s.newest(), c.Name, c.Authz.Results).Status < http.StatusInternalServerError {
 		s.limits.failed(c.Owner, c.Name)
 	}
 }
@@ -177,7 +177,7 @@ func (s *Server) showChallenge(o *order.Order, id order.AuthzID, method request.
 		Status: statusPending, Token: request.Token(o.ID, o.Names[id.Name]),
 	}
 	if authz := o.Authzs[id.Name]; authz.Method == method {
-		object.Status, object.Error = authz.State.String(), failureOf(s.Policy, o, id.Name)
+		object.Status, object.Error = authz.State.String(), failureOf(s.newest(), o, id.Name)
 		if authz.State == order.Valid {
 			object.Validated = timestamp(time.Unix(authz.At, 0))
 		}

@@ -23,6 +23,10 @@ type meta struct {
 }
 
 func (s *Server) directory(r *http.Request) (response, error) {
+	identities := s.newest().At(s.published()).CAAIdentities
+	if len(identities) == 0 {
+		identities = s.CAAIdentities
+	}
 	return response{body: directory{
 		NewNonce:    s.base + pathNewNonce,
 		NewAccount:  s.base + pathNewAccount,
@@ -31,7 +35,7 @@ func (s *Server) directory(r *http.Request) (response, error) {
 		KeyChange:   s.base + pathKeyChange,
 		RenewalInfo: s.base + pathRenewalInfo,
 		Meta: meta{
-			TermsOfService: s.Config.TermsOfService, Website: s.base + "/", CAAIdentities: s.CAAIdentities,
+			TermsOfService: s.Config.TermsOfService, Website: s.base + "/", CAAIdentities: identities,
 			Profiles: map[string]string{profile: "A Merkle Tree Certificate for TLS servers, issued when its batch closes"},
 		},
 	}}, s.checkPostAsGet(r)

@@ -88,7 +88,7 @@ func (s *Server) newOrder(r *http.Request) (response, error) {
 // Half of the room for undecided challenges is kept for accounts that have none.
 func (s *Server) admit(r *http.Request, o *order.Order, undecided int, ownerHasAny bool) error {
 	switch now, usual := s.Now(), s.usualChallenges(); {
-	case s.Policy.OpenBatch(now) > o.Batch+1 || o.Expiry(s.Policy).Sub(now) < s.Policy.Period/2:
+	case s.Policy.OpenBatch(now) > o.Batch+1 || o.Expiry(s.newest()).Sub(now) < s.Policy.Period/2:
 		return tryLater(s.pause(), "this operator has no recent batch")
 	case s.retrying.Load() >= maxRetrying:
 		return tryLater(s.pause(), "the CA is taking no more requests for now")
@@ -110,7 +110,7 @@ func (s *Server) admit(r *http.Request, o *order.Order, undecided int, ownerHasA
 // have a quarter of a period's work, and at most half of a challenge's time. With
 // more, challenges would fail for the wait and delay requests that have a receipt.
 func (s *Server) usualChallenges() int {
-	p := s.Policy
+	p := s.newest()
 	work := min(p.Period/4, order.ChallengeTime(p)/2).Seconds() * float64(s.Capacity())
 	work = min(work, float64(p.Capacity)/4) // what a batch cannot hold is not worth trying
 	return max(1, int(work)/(2*len(p.Operators)))
@@ -187,7 +187,7 @@ func (s *Server) showOrder(ctx context.Context, o *order.Order) response {
 	id := o.ID.String()
 	object := &orderObject{
 		Status:   s.statusBeforeOutcome(o),
-		Expires:  timestamp(o.Expiry(s.Policy)),
+		Expires:  timestamp(o.Expiry(s.newest())),
 		Finalize: s.base + pathFinalize + id,
 		Profile:  profile,
 		Replaces: o.Replaces,
@@ -198,7 +198,7 @@ func (s *Server) showOrder(ctx context.Context, o *order.Order) response {
 		object.Authorizations = append(object.Authorizations, s.base+pathAuthz+order.AuthzID{Order: o.ID, Name: i}.String())
 	}
 	if i := slices.IndexFunc(o.Authzs, func(a order.Authz) bool { return a.State == order.Invalid }); i >= 0 {
-		object.Error = failureOf(s.Policy, o, i)
+		object.Error = failureOf(s.newest(), o, i)
 	} else if object.Status == statusInvalid {
 		object.Error = malformed("the order expired or had an authorization deactivated before it was finalized; make a new one")
 	}
@@ -207,7 +207,7 @@ func (s *Server) showOrder(ctx context.Context, o *order.Order) response {
 	if o.IsFinalized() {
 		// A client gives up on an order at its expiry, which must now be past
 		// the last batch that can settle it.
-		object.Request, object.Expires = o.RequestID(s.Policy), timestamp(s.Policy.Close(o.Batch+2*s.Policy.Lifetime))
+		object.Request, object.Expires = o.RequestID(s.Policy), timestamp(s.Policy.Close(o.Batch+2*s.newest().At(o.Batch).Lifetime))
 		switch issued, failure := s.outcome(ctx, o); {
 		case issued != nil:
 			object.Status, object.Certificate = statusValid, s.base+pathCertificate+id
@@ -246,19 +246,19 @@ func (s *Server) outcome(ctx context.Context, o *order.Order) (issued *api.Statu
 		return nil, nil
 	}
 	status, err := s.status(ctx, o.RequestID(s.Policy))
-	switch over := published > o.Batch+s.Policy.Lifetime; {
+	switch over := published > o.Batch+s.newest().At(o.Batch).Lifetime; {
 	case errors.Is(err, api.ErrExpired) || errors.Is(err, api.ErrUnknown) && over:
 		return nil, notFound("the order is too old for this operator to know its outcome; make a new one")
 	case status == nil:
 		return nil, nil
 	case status.State == api.Rejected:
-		return nil, explainVerdicts(s.Policy, strings.Join(o.Names, ", "), status.Verdicts)
+		return nil, explainVerdicts(s.newest(), strings.Join(o.Names, ", "), status.Verdicts)
 	case status.Certificate == nil && status.LastChancePassed && o.Batch <= s.Orders.OldestKept() && over:
 		// "Invalid" is final, and the missing signer may come back at any time, so
 		// this is put off for as long as the order is kept.
 		return nil, newProblem(http.StatusInternalServerError, typeServerInternal,
 			"the certificate is in the log, but does not verify until %s signs its batch; make a new order",
-			nameOperators(s.Policy, status.MissingSigners))
+			nameOperators(s.newest(), status.MissingSigners))
 	case status.Certificate == nil:
 		return nil, nil
 	}

@@ -64,7 +64,7 @@ type Options struct {
 	Capacity func() int
 	// Rate is the polls a second that it may answer after a publication.
 	Rate int
-	// CAAIdentities are shown in the directory.
+	// CAAIdentities are shown in the directory, unless the policy in force has some.
 	CAAIdentities []string
 	// Dir is an existing folder, where nonces are kept across a restart.
 	Dir  string
@@ -105,7 +105,7 @@ func NewServer(o Options) (*Server, error) {
 	}
 	s := &Server{
 		Options: o, nonces: nonces, limits: newLimits(o.Config, o.Rules.Domain), metrics: newMetrics(),
-		base:       strings.TrimRight(cmp.Or(o.Config.URL, o.Policy.Operator(o.Self).ACMEURL, o.Policy.Operator(o.Self).URL), "/"),
+		base:       strings.TrimRight(cmp.Or(o.Config.URL, o.Policy.Operator(o.Self).ACMEURL, o.Policy.Latest(o.Self).ACMEURL, o.Policy.Latest(o.Self).URL), "/"),
 		issuerCert: issuerCertificate(o.Policy),
 		held:       semaphore.NewWeighted(int64(cmp.Or(o.Config.HeldPolls, defaultHeldPolls))),
 		// A burst at the close, and the held polls that all wake at publication,
@@ -129,11 +129,14 @@ func (s *Server) Run(ctx context.Context) {
 // published returns the number of the first batch that is not published.
 func (s *Server) published() uint64 { return order.NextBatch(s.Log) }
 
-func (s *Server) expired(o *order.Order) bool { return o.Expired(s.Policy, s.published()) }
+// newest returns the policy as the log has amended it.
+func (s *Server) newest() *policy.Policy { return s.Log.Latest().Newest(s.Policy) }
+
+func (s *Server) expired(o *order.Order) bool { return o.Expired(s.newest(), s.published()) }
 
 // checkClock puts off work on an order that has expired by this operator's clock.
 func (s *Server) checkClock(o *order.Order) error {
-	if s.Now().Before(o.Expiry(s.Policy)) {
+	if s.Now().Before(o.Expiry(s.newest())) {
 		return nil
 	}
 	return tryLater(s.pause(), "batches are overdue, or this operator's clock is wrong")

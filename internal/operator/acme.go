@@ -18,7 +18,7 @@ const pollsPerCore = 1000
 func (o *Operator) openACME(with Parts, secret [32]byte) (err error) {
 	now := func() time.Time { return o.parts.now() }
 	o.acme, err = runner.Open(runner.Options{
-		Policy: o.policy, Self: o.number, Dir: o.dir.ACME, Disk: with.Disk, Secret: secret,
+		Policy: o.Newest(), Self: o.number, Dir: o.dir.ACME, Disk: with.Disk, Secret: secret,
 		Validator: wrap[runner.Validator](with.Challenges, o.validator), Log: o.store, Status: o.Status,
 		Send: func(to int, packet []byte) { o.network.Send(to, peer.ACME, packet) },
 		Now:  now, Logger: o.log,
@@ -28,8 +28,8 @@ func (o *Operator) openACME(with Parts, secret [32]byte) (err error) {
 	}
 	o.network.ReceiveACME, o.judge = o.acme.Receive, o.newJudge()
 	o.acmeServer, err = acme.NewServer(acme.Options{
-		Policy: o.policy, Self: o.number, Config: o.config.ACME, Dir: o.dir.ACME, Disk: with.Disk,
-		Capacity: o.validator.Capacity, Rate: pollsPerCore * runtime.GOMAXPROCS(0), CAAIdentities: o.config.Validation.Identities(o.policy),
+		Policy: o.Newest(), Self: o.number, Config: o.config.ACME, Dir: o.dir.ACME, Disk: with.Disk,
+		Capacity: o.validator.Capacity, Rate: pollsPerCore * runtime.GOMAXPROCS(0), CAAIdentities: o.config.Validation.CAAIdentities,
 		Accounts: o.acme.Accounts, Orders: o.acme.Orders, Issuer: o, Rules: o.validator.Rules, Log: o.store,
 		Now: now, Logger: o.log,
 	})

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/base/pace"
@@ -30,7 +31,7 @@ const (
 type cabinet struct {
 	disk   disk.Disk
 	dir    string
-	policy *policy.Policy
+	policy atomic.Pointer[policy.Policy]
 	log    *slog.Logger
 
 	mu       sync.Mutex
@@ -49,7 +50,8 @@ func openCabinet(d disk.Disk, dir string, p *policy.Policy, log *slog.Logger) (*
 	if err := errors.Join(err, d.SyncDir(dir)); err != nil {
 		return nil, err
 	}
-	c := &cabinet{disk: d, dir: dir, policy: p, log: log, unfiled: map[string][]byte{}}
+	c := &cabinet{disk: d, dir: dir, log: log, unfiled: map[string][]byte{}}
+	c.follow(p)
 	for _, file := range files {
 		if strings.HasPrefix(file.Name(), disk.TempPrefix) {
 			_ = os.Remove(filepath.Join(dir, file.Name())) // It does no harm if it stays.
@@ -66,8 +68,10 @@ func openCabinet(d disk.Disk, dir string, p *policy.Policy, log *slog.Logger) (*
 	return c, nil
 }
 
+func (c *cabinet) follow(newest *policy.Policy) { c.policy.Store(newest) }
+
 func (c *cabinet) add(proof []byte) (f evidence.Finding, added bool, err error) {
-	if f, err = evidence.Check(c.policy, message.NewVerifier(), proof); err != nil {
+	if f, err = evidence.Check(c.policy.Load(), message.NewVerifier(), proof); err != nil {
 		return f, false, err
 	}
 	c.mu.Lock()

@@ -46,7 +46,7 @@ func (d *describer) describe(f finding) (*api.Status, error) {
 		}
 		return nil, errFetching()
 	}
-	return d.settled(r, results, f.history.IsOpen(d.policy, f.id))
+	return d.settled(r, results, f.history.IsOpen(d.view.Load().Policy, f.id))
 }
 
 // request reads a request back from its parcel.
@@ -65,7 +65,7 @@ func (d *describer) request(o tally.Outcome) (*request.Request, error) {
 		}
 		d.parcels[o.Parcel] = body
 	}
-	return lane.RequestAt(d.policy, body, o.Position)
+	return lane.RequestAt(d.view.Load().Policy, body, o.Position)
 }
 
 func (d *describer) pending(o tally.Outcome) *api.Status {
@@ -99,7 +99,7 @@ func (d *describer) settled(r *request.Request, results []archive.Result, open b
 	s.Batch = &first.Batch
 	if first.State == tally.Rejected {
 		s.State = api.Rejected
-		s.Detail = rejection(len(d.policy.Operators), d.policy.Quorum, first.Finding)
+		s.Detail = rejection(len(d.Newest().At(first.Batch).Operators), d.policy.Quorum, first.Finding)
 		if first.Barred(d.policy.Quorum) {
 			s.Detail = barred(r)
 		}

@@ -31,10 +31,13 @@ func (o *Operator) signMissedNow(ctx context.Context) error {
 		return nil
 	}
 	view := s.view.Load()
-	if view.Recovering || view.Published == nil {
+	if view.Recovering || view.Published == nil || view.Published.Number < o.member.since {
 		return nil
 	}
 	for _, n := range o.store.Unsigned(o.number, view.Published) {
+		if !o.parts.keys.Serves(view.Policy.At(n)) {
+			continue
+		}
 		w, err := o.store.Window(n)
 		if errors.Is(err, logstore.ErrNotYet) || ctx.Err() != nil {
 			continue

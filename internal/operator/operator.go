@@ -29,7 +29,6 @@ import (
 	"github.com/lantern-trust/lantern/internal/operator/peer"
 	"github.com/lantern-trust/lantern/internal/operator/revoke"
 	"github.com/lantern-trust/lantern/internal/operator/triage"
-	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/internal/storage/datadir"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
@@ -44,8 +43,9 @@ const copyGrace = 2 * time.Second
 // An Operator is a running member of the consortium. It is a frontdoor.Issuer.
 type Operator struct {
 	config *config.Config
-	policy *policy.Policy
+	policy *policy.Policy // from its file, for what no amendment changes: see Newest
 	number int
+	member membership
 	log    *slog.Logger
 
 	dir        *datadir.Dir
@@ -86,7 +86,7 @@ func Open(c *config.Config, log *slog.Logger, wrap Parts) (_ *Operator, err erro
 	}
 	o := &Operator{config: c, policy: p, number: id.Number, log: log, metrics: prometheus.NewRegistry()}
 	o.counters, o.monitor = newCounters(o.metrics), serve.NewMonitor(log, o.metrics)
-	for peer := range p.Members().All() {
+	for peer := range o.badMessages {
 		o.badMessages[peer].Interval = time.Minute
 	}
 	if o.dir, err = datadir.Open(c.Data, p, id.Number); err != nil {
@@ -102,9 +102,10 @@ func Open(c *config.Config, log *slog.Logger, wrap Parts) (_ *Operator, err erro
 	if o.store, err = logstore.Open(o.dir.Log, p, stored, log); err != nil {
 		return nil, err
 	}
-	if err = id.Keys.Dedicate(p, o.store.Count() > 0, log); err != nil {
+	if err = o.join(id); err != nil {
 		return nil, err
 	}
+	p = o.Newest()
 	indexed := c.Page.NameIndex == nil || *c.Page.NameIndex
 	if o.names, err = nameindex.Open(filepath.Join(c.Data, nameindex.Folder), indexed, o.store, log); err != nil {
 		return nil, err
@@ -129,8 +130,8 @@ func Open(c *config.Config, log *slog.Logger, wrap Parts) (_ *Operator, err erro
 	if err = o.openACME(wrap, id.Keys.Secret("ACME seals")); err != nil {
 		return nil, err
 	}
-	o.parts = o.assemble(wrap, message.NewKeyring(id.Number, id.Keys))
-	return o, nil
+	o.parts = o.assemble(wrap, id.Keyring())
+	return o, o.applyPolicy()
 }
 
 // Run serves until ctx ends, and then returns nil.
@@ -158,6 +159,7 @@ func (o *Operator) Run(ctx context.Context) (err error) {
 	g.Go(func() error { return o.servePublicAndACME(ctx) })
 	g.Go(func() error { return o.serveAdmin(ctx) })
 	g.Go(func() error { return o.followLog(ctx) })
+	g.Go(func() error { return o.followPolicy(ctx) })
 	g.Go(func() error { return o.watchLog(ctx) })
 	g.Go(func() error { return o.signMissed(ctx) })
 	g.Go(func() error { return paceCollector(ctx) })
@@ -167,13 +169,7 @@ func (o *Operator) Run(ctx context.Context) (err error) {
 // followLog copies from the other operators whatever batches this one did not
 // compute itself.
 func (o *Operator) followLog(ctx context.Context) error {
-	var sources []string
-	for _, operator := range o.policy.Operators {
-		if operator.Number != o.number {
-			sources = append(sources, operator.URL)
-		}
-	}
-	return mirror.Follow(ctx, o.store, sources, mirror.Options{Grace: copyGrace, Logger: o.log, Metrics: o.metrics})
+	return mirror.Follow(ctx, o.store, nil, mirror.Options{Self: o.number, Grace: copyGrace, Logger: o.log, Metrics: o.metrics})
 }
 
 // watchLog passes the log's changes on to those who wait for a certificate.

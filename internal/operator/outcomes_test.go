@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/log/logstore"
+	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/internal/operator/archive"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/mtc"
@@ -12,7 +14,7 @@ import (
 
 func TestPruneWaitsForTheArchive(t *testing.T) {
 	p, _ := policytest.New(policy.Policy{}, 7)
-	idle, err := archive.Open(archive.Options{Policy: p, Dir: t.TempDir()})
+	idle, err := archive.Open(archive.Options{Policy: p, Dir: t.TempDir(), Log: logtest.NewCopy(t, p, logstore.Config{})})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -81,12 +81,13 @@ func (o *Operator) runNode(ctx context.Context) error {
 func (o *Operator) runSession(ctx context.Context) error {
 	cores := runtime.GOMAXPROCS(0)
 	n, log, err := driver.Open(node.Config{
-		Policy: o.policy, Self: o.number, Keys: o.parts.keys,
+		Policy: o.Newest(), Since: o.member.since, Self: o.number, Keys: o.parts.keys,
 		Boot: rand.Uint64() | 1, Log: o.log,
 	}, o.parts.wal, o.parts.now())
 	if err != nil {
 		return err
 	}
+	n.Follow(o.store.Chain())
 	ctx, end := context.WithCancel(ctx)
 	s := &session{
 		Operator: o, ctx: ctx, node: n, wal: log, offers: map[mtc.Hash]chan<- node.Answer{},
@@ -94,8 +95,9 @@ func (o *Operator) runSession(ctx context.Context) error {
 		cores: semaphore.NewWeighted(int64(max(1, cores-1))), inFlight: semaphore.NewWeighted(maxInFlight),
 		lookups: semaphore.NewWeighted(int64(max(1, cores-1))),
 	}
-	s.view.Store(&node.Summary{Recovering: true})
+	s.view.Store(&node.Summary{Recovering: true, Policy: n.Summary().Policy})
 	o.session.Store(s)
+	o.changed.notify()
 	err = s.loop()
 	o.session.Store(nil)
 	end()
@@ -152,8 +154,8 @@ func (s *session) updateView() {
 	old, now := s.view.Load(), s.node.Summary()
 	last := now.Outcomes.Last()
 	published := last != old.Outcomes.Last()
-	news := published || now.Recovering != old.Recovering
-	if news || now.Confirmed != old.Confirmed || now.Closed != old.Closed || now.Pressure != old.Pressure || now.Doors != old.Doors {
+	news := published || now.Recovering != old.Recovering || now.Policy != old.Policy
+	if news || now.Confirmed != old.Confirmed || now.Closed != old.Closed || now.Pressure != old.Pressure || now.Doors != old.Doors || now.Windows != old.Windows {
 		s.view.Store(new(now))
 		s.confirmation.notify()
 	}
@@ -209,7 +211,7 @@ func (in inbox) Receive(from int, raw []byte) {
 	if s == nil {
 		return
 	}
-	m, err := message.Decode(in.policy, in.parts.keys, raw)
+	m, err := message.Decode(s.view.Load().Policy, in.parts.keys, raw)
 	if err != nil {
 		in.badMessages[from].Do(func() { in.log.Warn("dropped a peer's message", "peer", from, "error", err) })
 		return

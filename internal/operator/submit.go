@@ -158,7 +158,7 @@ func (o *Operator) collectHolds(body []byte) (*lane.Parcel, []request.Hold, erro
 	if err != nil {
 		return nil, nil, err
 	}
-	m, err := message.Parse(o.policy, message.Join(message.Parcel, body))
+	m, err := message.Parse(s.view.Load().Policy, message.Join(message.Parcel, body))
 	if err != nil {
 		return nil, nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/operator/driver"
 	"github.com/lantern-trust/lantern/internal/operator/peer"
 	"github.com/lantern-trust/lantern/internal/protocol/node"
@@ -36,7 +37,10 @@ func (w world) StageBatch(t *node.StageBatch) error {
 }
 
 func (w world) Publish(signed *window.Signed) error {
-	if err := w.parts.log.Publish(signed); err != nil {
+	switch err := w.parts.log.Publish(signed); {
+	case errors.Is(err, logstore.ErrNotYet):
+		return nil // The log lacks an earlier amendment, and its follower will bring both.
+	case err != nil:
 		return err
 	}
 	// A recovery publishes old windows again, which is no news.

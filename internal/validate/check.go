@@ -186,7 +186,7 @@ func (c *check) checkCAA(s *resolver.Session, host string, wildcard bool) *chall
 	if c.index > 0 && !c.refreshed {
 		first = o.firstCAA.Load()
 	}
-	set, err := o.v.caa.Find(s, host, first)
+	set, err := o.v.caa.Load().Find(s, host, first)
 	if err != nil {
 		return challenge.LookupFailure(err)
 	}
@@ -194,7 +194,7 @@ func (c *check) checkCAA(s *resolver.Session, host string, wildcard bool) *chall
 		o.firstCAA.Store(set)
 	}
 	c.records = appendRecords(c.records, set.Records)
-	err = o.v.caa.Permit(set, caa.Applicant{Wildcard: wildcard, Method: o.methodOf(c.index).String(), Thumbprint: o.account})
+	err = o.v.caa.Load().Permit(set, caa.Applicant{Wildcard: wildcard, Method: o.methodOf(c.index).String(), Thumbprint: o.account})
 	if err == nil {
 		return nil
 	}

@@ -20,6 +20,7 @@ import (
 	"log/slog"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/storage/disk"
@@ -53,7 +54,7 @@ type Validator struct {
 	policy       *policy.Policy
 	config       Config
 	resolver     *resolver.Client
-	caa          *caa.Checker
+	caa          atomic.Pointer[caa.Checker]
 	sites        *challenge.Client
 	canary       *canary
 	observations *observe.Writer
@@ -88,7 +89,7 @@ func newValidator(p *policy.Policy, cfg Config, d disk.Disk, dir string, log *sl
 	if v.resolver, err = cfg.dialResolver(); err != nil {
 		return nil, err
 	}
-	v.caa = caa.New(cfg.Identities(p), cfg.Doors(p))
+	v.Follow(p)
 	v.sites = &challenge.Client{
 		Resolver: v.resolver, Guard: guard.New(dial, cfg.AllowRanges), CheckHost: v.checkHost,
 		HTTPPort: uint16(cfg.HTTPPort), HTTPSPort: uint16(cfg.HTTPSPort),
@@ -156,4 +157,9 @@ func (v *Validator) Yield(d time.Duration) {
 	for _, pool := range v.pools() {
 		pool.Hold(d)
 	}
+}
+
+// Follow takes the CAA identities and the front doors of a policy that has come into force.
+func (v *Validator) Follow(p *policy.Policy) {
+	v.caa.Store(caa.New(v.config.Identities(p), v.config.Doors(p)))
 }

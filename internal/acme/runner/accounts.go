@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/storage/accountstore"
 	"github.com/lantern-trust/lantern/internal/validate"
@@ -214,6 +215,7 @@ func (a *Accounts) serve(ctx context.Context, store *accountstore.Store) error {
 func (a *Accounts) step(ctx context.Context, store *accountstore.Store) account.Ready {
 	a.mu.Lock()
 	a.machine.Tick(time.Since(a.began))
+	a.machine.Follow(a.Log.Latest().Newest(a.Policy), order.NextBatch(a.Log))
 	ready := a.machine.Ready()
 	a.mu.Unlock()
 

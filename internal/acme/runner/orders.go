@@ -166,7 +166,11 @@ func (s *Orders) Seek(ctx context.Context, id mtc.Hash) (*order.Order, error) {
 // nothing.
 func (s *Orders) OldestKept() uint64 {
 	next := order.NextBatch(s.Log)
-	return next - min(next, max(2*s.Policy.Lifetime, uint64(leastKept/s.Policy.Period)))
+	var longest uint64
+	for p := range s.Log.Latest().Newest(s.Policy).History() {
+		longest = max(longest, p.Lifetime)
+	}
+	return next - min(next, max(2*longest, uint64(leastKept/s.Policy.Period)))
 }
 
 func (s *Orders) receive(from int, messages []order.Message) {

@@ -54,7 +54,7 @@ func Run(ctx context.Context, c *config.Config, log *slog.Logger, orders io.Read
 		return fmt.Errorf("reading the first settings: %w", err)
 	}
 	if len(f.current.Liars) > 0 {
-		f.liar = liar.New(id.Policy, id.Number, message.NewKeyring(id.Number, id.Keys), f.current.Liars)
+		f.liar = liar.New(id.Policy, id.Number, id.Keyring(), f.current.Liars)
 		go pace.Poll(ctx, confession, f.confess)
 	}
 	if f.disk, err = volatile.New(c.Data, f.diskFault); err != nil {

@@ -90,6 +90,9 @@ type gap struct {
 	triedAt time.Time // when it was found to be lost
 }
 
+// newest returns the policy as the log has amended it.
+func (a *Archive) newest() *policy.Policy { return a.Log.Latest().Newest(a.Policy) }
+
 // Open prepares an archive. It answers once Run has looked at the log.
 func Open(o Options) (*Archive, error) {
 	if err := o.Disk.MakeDir(o.Dir, 0o700); err != nil {
@@ -134,7 +137,7 @@ func (a *Archive) Needs() uint64 {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	// A list can name a parcel from the batch before its oldest request's.
-	return max(tally.FirstKept(a.Policy, a.next), 2) - 2
+	return max(tally.FirstKept(a.newest(), a.next), 2) - 2
 }
 
 // Missing returns how many lists are still to be fetched.

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/policy"
 )
 
 // PeerPattern is where peers ask for lists. The answer is sections of the file,
@@ -34,18 +35,25 @@ const (
 
 var errNotHeld = errors.New("the peer does not have the list")
 
-// fillGaps fetches the missing lists: those that owners ask for, and then the newest.
-func (a *Archive) fillGaps(ctx context.Context) {
-	var peers []int // the last that was of use comes first
-	for number := range a.Policy.Members().All() {
+func (a *Archive) peersIn(p *policy.Policy) (peers []int) {
+	for number := range p.Members().All() {
 		if number != a.Self {
 			peers = append(peers, number)
 		}
 	}
 	// Operators that catch up together begin with different peers.
 	split := a.Self % max(len(peers), 1)
-	peers = slices.Concat(peers[split:], peers[:split])
+	return slices.Concat(peers[split:], peers[:split])
+}
+
+// fillGaps fetches the missing lists: those that owners ask for, and then the newest.
+func (a *Archive) fillGaps(ctx context.Context) {
+	var peers []int // the last that was of use comes first
+	revision := -1
 	for ctx.Err() == nil {
+		if p := a.newest(); p.Revision() != revision {
+			peers, revision = a.peersIn(p), p.Revision()
+		}
 		a.mu.Lock()
 		queue := slices.Sorted(maps.Keys(a.gaps))
 		a.mu.Unlock()
@@ -91,7 +99,7 @@ func (a *Archive) fill(ctx context.Context, n uint64, peers []int) {
 	}
 	j := &job{Archive: a, name: w.Outcomes}
 	defer j.close()
-	if j.salvage(ctx, n) == nil || j.drain(ctx.Err, &working{policy: a.Policy, read: a.Read}) == nil {
+	if j.salvage(ctx, n) == nil || j.drain(ctx.Err, &working{policy: a.newest(), read: a.Read}) == nil {
 		_ = j.finish() // It reports its own failure.
 		return
 	}
@@ -136,7 +144,7 @@ func (j *job) salvage(ctx context.Context, n uint64) error {
 		return err
 	}
 	defer f.Close()
-	return j.drain(ctx.Err, untrusted{j.Policy, f.section})
+	return j.drain(ctx.Err, untrusted{j.newest(), f.section})
 }
 
 func (j *job) fetch(ctx context.Context, peer int, n uint64) error {
@@ -159,7 +167,7 @@ func (j *job) fetch(ctx context.Context, peer int, n uint64) error {
 		return errors.New(resp.Status)
 	}
 	stream := bufio.NewReader(resp.Body)
-	return j.drain(ctx.Err, untrusted{j.Policy, func(int) ([]byte, error) { return readSection(stream) }})
+	return j.drain(ctx.Err, untrusted{j.newest(), func(int) ([]byte, error) { return readSection(stream) }})
 }
 
 func readSection(stream io.Reader) ([]byte, error) {

@@ -43,14 +43,14 @@ func (r *Reader) Close() {
 // only if the request was in no batch, and fails with ErrNotYet or ErrGone if the
 // archive cannot tell.
 func (r *Reader) Find(id request.ID) (*request.Request, []Result, error) {
-	return r.FindThrough(id, tally.LastBatch(r.archive.Policy, id))
+	return r.FindThrough(id, tally.LastBatch(r.archive.newest(), id))
 }
 
 // FindThrough is Find in the batches up to one that has been published.
 func (r *Reader) FindThrough(id request.ID, last uint64) (found *request.Request, results []Result, _ error) {
 	var doubt error // why an earlier list could not be searched
-	for n := id.Batch(); n <= min(last, tally.LastBatch(r.archive.Policy, id)); n++ {
-		if len(results) == 0 && n == id.Batch()+r.archive.Policy.Lifetime {
+	for n := id.Batch(); n <= min(last, tally.LastBatch(r.archive.newest(), id)); n++ {
+		if len(results) == 0 && n == id.Batch()+r.archive.newest().At(id.Batch()).Lifetime {
 			return nil, nil, doubt
 		}
 		o, encoded, err := r.findIn(n, id)
@@ -147,7 +147,7 @@ func (r *Reader) readPage(f *file, number int) (*tally.Page, error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.page, err = tally.ParsePage(r.archive.Policy, body); err != nil {
+	if r.page, err = tally.ParsePage(r.archive.newest(), body); err != nil {
 		return nil, f.damage("%v", err)
 	}
 	r.pageOf = at

@@ -85,7 +85,7 @@ func (a *Archive) copy(ctx context.Context, n uint64) (held bool, _ error) {
 	}
 	j := &job{Archive: a, name: w.Outcomes}
 	defer j.close()
-	switch err := j.drain(ctx.Err, &working{policy: a.Policy, read: a.Read}); {
+	switch err := j.drain(ctx.Err, &working{policy: a.newest(), read: a.Read}); {
 	case errors.Is(err, wal.ErrNotFound), errors.Is(err, wal.ErrDamaged):
 		return false, nil
 	case err != nil:
@@ -100,7 +100,7 @@ func (a *Archive) expire(latest uint64) {
 	oldest, dated := a.oldestOwed(latest)
 	oldest = min(oldest, latest-min(latest, uint64(a.Policy.WindowLength-1))) // a live entry's account can revoke it
 	// An answer needs all the lists from the batch for which the request was made.
-	floor := max(tally.FirstKept(a.Policy, oldest), 1) - 1
+	floor := max(tally.FirstKept(a.newest(), oldest), 1) - 1
 
 	a.mu.Lock()
 	if a.dated && (!dated || floor <= a.floor) {

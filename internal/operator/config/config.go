@@ -37,6 +37,8 @@ type Config struct {
 	Policy string `toml:"policy"` // the consortium's policy file
 	Keys   string `toml:"keys"`   // the key file from "lantern keygen"
 	Data   string `toml:"data"`   // the directory that "lantern init" creates
+	// NextKeys is a second key file, whose keys an amendment is to put in place of the first's.
+	NextKeys string `toml:"next_keys,omitempty"`
 
 	Listen Listen `toml:"listen"`
 	TLS    TLS    `toml:"tls,omitempty"`
@@ -109,7 +111,7 @@ func parse(data []byte, dir string) (*Config, error) {
 		return nil, err
 	}
 	c.Listen.Admin = cmp.Or(c.Listen.Admin, DefaultAdmin)
-	paths := []*string{&c.Policy, &c.Keys, &c.Data, &c.TLS.Certificate, &c.TLS.Key, &c.Validation.PublicSuffixList}
+	paths := []*string{&c.Policy, &c.Keys, &c.NextKeys, &c.Data, &c.TLS.Certificate, &c.TLS.Key, &c.Validation.PublicSuffixList}
 	for i := range c.Validation.BlockedKeys {
 		paths = append(paths, &c.Validation.BlockedKeys[i])
 	}

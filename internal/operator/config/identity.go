@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/lantern-trust/lantern/internal/operator/keys"
+	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/policy"
 )
 
@@ -12,6 +13,24 @@ type Identity struct {
 	Policy *policy.Policy
 	Keys   *keys.Keys
 	Number int
+	// Next is nil unless the keys are being replaced.
+	Next *keys.Keys
+}
+
+// AllKeys returns Keys, and Next if there is one.
+func (id *Identity) AllKeys() []*keys.Keys {
+	if id.Next == nil {
+		return []*keys.Keys{id.Keys}
+	}
+	return []*keys.Keys{id.Keys, id.Next}
+}
+
+// Keyring returns what signs with them.
+func (id *Identity) Keyring() message.Keyring {
+	if id.Next == nil {
+		return message.NewKeyring(id.Number, id.Keys)
+	}
+	return message.NewKeyring(id.Number, id.Keys, id.Next)
 }
 
 // Identity reads the policy and key files, and checks that they go with each
@@ -33,9 +52,19 @@ func (c *Config) Identity() (*Identity, error) {
 		return nil, fmt.Errorf("%s: %w", c.Keys, err)
 	}
 	for _, peer := range c.Peers {
-		if p.Operator(peer.Number) == nil {
+		if !p.Everyone().Has(peer.Number) {
 			return nil, fmt.Errorf("the configuration has an address for peer %d, but the policy's operators are %v", peer.Number, p.Members())
 		}
 	}
-	return &Identity{Policy: p, Keys: k, Number: number}, nil
+	id := &Identity{Policy: p, Keys: k, Number: number}
+	if c.NextKeys == "" {
+		return id, nil
+	}
+	if id.Next, err = keys.Load(c.NextKeys); err != nil {
+		return nil, fmt.Errorf("next_keys: %w", err)
+	}
+	if err := id.Next.Allows(p); err != nil {
+		return nil, fmt.Errorf("%s: %w", c.NextKeys, err)
+	}
+	return id, nil
 }

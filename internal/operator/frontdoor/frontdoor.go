@@ -52,6 +52,10 @@ type Issuer interface {
 	Changed() <-chan struct{}
 	// Origin fails with an *api.Problem or an *api.RetryError.
 	Origin(index uint64) (*api.Origin, error)
+	// Newest returns the policy as it has been amended.
+	Newest() *policy.Policy
+	// Amend takes an amendment for the log. Its error is an *api.RetryError or an *api.Problem.
+	Amend(context.Context, *policy.Amendment) error
 	Health() api.Health
 	Evidence() [][]byte
 }
@@ -68,7 +72,6 @@ type door struct {
 	issuer Issuer
 	now    func() time.Time
 
-	policyFile []byte
 	// verifiers has one for each core that may check signatures. Waiting for
 	// one is the door's only queue.
 	verifiers chan *request.Verifier
@@ -78,7 +81,7 @@ type door struct {
 
 // Patterns returns the [http.ServeMux] patterns under which to mount the door.
 func Patterns() []string {
-	return []string{api.PathRequests, api.PathRequests + "/", api.PathPolicy, api.PathHealth, api.PathEvidence, api.PathOrigins + "/"}
+	return []string{api.PathRequests, api.PathRequests + "/", api.PathPolicy, api.PathHealth, api.PathEvidence, api.PathOrigins + "/", "POST " + api.PathAmendments}
 }
 
 // New returns the API of issuer. now is the operator's clock, and
@@ -86,12 +89,11 @@ func Patterns() []string {
 // default. Package serve bounds its memory, and sets its deadlines.
 func New(p *policy.Policy, rules Rules, issuer Issuer, now func() time.Time, perSource int) http.Handler {
 	d := &door{
-		ServeMux:   http.NewServeMux(),
-		policy:     p,
-		rules:      rules,
-		issuer:     issuer,
-		now:        now,
-		policyFile: p.Marshal(),
+		ServeMux: http.NewServeMux(),
+		policy:   p,
+		rules:    rules,
+		issuer:   issuer,
+		now:      now,
 		// A burst must leave a core for holds and votes.
 		verifiers: make(chan *request.Verifier, max(1, runtime.GOMAXPROCS(0)-1)),
 		requests:  &source.Budget{Common: maxRequests, Reserve: maxRequests / 4, Little: api.MaxBulk},
@@ -111,6 +113,7 @@ func New(p *policy.Policy, rules Rules, issuer Issuer, now func() time.Time, per
 	d.HandleFunc("POST "+api.PathStatus, d.serveBulkStatus)
 	d.HandleFunc("GET "+api.PathRequests+"/{id}", d.serveStatus)
 	d.HandleFunc("GET "+api.PathOrigins+"/{index}", d.serveOrigin)
+	d.HandleFunc("POST "+api.PathAmendments, d.serveAmendment)
 	d.HandleFunc("GET "+api.PathPolicy, d.servePolicy)
 	d.HandleFunc("GET "+api.PathHealth, d.serveHealth)
 	d.HandleFunc("GET "+api.PathEvidence, func(w http.ResponseWriter, _ *http.Request) {
@@ -132,7 +135,7 @@ func (d *door) serveOrigin(w http.ResponseWriter, r *http.Request) {
 func (d *door) servePolicy(w http.ResponseWriter, _ *http.Request) {
 	w.Header().Set("Content-Type", "application/toml")
 	w.Header().Set("Cache-Control", "public, max-age=300")
-	_, _ = w.Write(d.policyFile)
+	_, _ = w.Write(d.issuer.Newest().Marshal())
 }
 
 func (d *door) serveHealth(w http.ResponseWriter, _ *http.Request) {

@@ -199,6 +199,17 @@ func (i *Issuer) Health() api.Health {
 // Evidence implements frontdoor.Issuer.
 func (*Issuer) Evidence() [][]byte { return nil }
 
+// Newest implements frontdoor.Issuer.
+func (i *Issuer) Newest() *policy.Policy { return i.Policy }
+
+// Amend implements frontdoor.Issuer. It checks an amendment, and records none.
+func (i *Issuer) Amend(_ context.Context, a *policy.Amendment) error {
+	if err := a.Verify(i.Policy); err != nil {
+		return &api.Problem{Type: request.Unauthorized.String(), Detail: err.Error()}
+	}
+	return nil
+}
+
 func check(t testing.TB, err error) {
 	if err != nil {
 		t.Helper()

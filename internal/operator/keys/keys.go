@@ -46,6 +46,8 @@ type Keys struct {
 	// Of keys from a file: its path, and the policy whose log it names, or zero.
 	path string
 	log  mtc.Hash
+	// pledges are the amended policies that it names.
+	pledges []mtc.Hash
 }
 
 // Signers implements message.Keys.
@@ -112,7 +114,7 @@ func parse(data []byte) (*Keys, error) {
 		return nil, err
 	}
 	k := FromSeeds([seedSize]byte(cosign), [seedSize]byte(peer))
-	k.log = log
+	k.log, k.pledges = log, parsePledges(data)
 	return k, nil
 }
 
@@ -153,13 +155,16 @@ func (k *Keys) Public() policy.Operator {
 	}
 }
 
-// Number returns the number of the operator that has these keys in p.
+// Number returns the number of the operator that has these keys in p, or had them
+// in a policy before it.
 func (k *Keys) Number(p *policy.Policy) (int, error) {
 	public := k.Public()
-	for _, o := range p.Operators {
-		if o.PeerKey.Equal(public.PeerKey) && o.CosignKey.Equal(public.CosignKey) {
-			return o.Number, nil
+	for q := range p.History() {
+		for _, o := range q.Operators {
+			if o.PeerKey.Equal(public.PeerKey) && o.CosignKey.Equal(public.CosignKey) {
+				return o.Number, nil
+			}
 		}
 	}
-	return 0, fmt.Errorf("no operator in policy %s has these keys", p.Hash())
+	return 0, fmt.Errorf("no operator in policy %s has these keys; if an amendment lists them, get the policy file with `lantern amend fetch`", p.RevisionHash())
 }

@@ -12,11 +12,10 @@ package peer
 import (
 	"context"
 	"crypto"
-	"crypto/tls"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -60,47 +59,37 @@ type Network struct {
 	// be set before Run, if peers send on that stream.
 	ReceiveACME func(from int, msg []byte)
 
-	policy      *policy.Policy
-	certificate tls.Certificate
-	log         *slog.Logger
-	links       map[int]*link  // by operator number; fixed by New
-	refusals    rate.Sometimes // strangers must not flood the log
+	policy    *policy.Policy // for the consortium's hash
+	self      int
+	addresses map[int]string
+	log       *slog.Logger
+	refusals  rate.Sometimes // strangers must not flood the log
+
+	roster  atomic.Pointer[roster]
+	changed chan struct{} // holds a token if Run has yet to see the roster
 }
 
-// A link is all that concerns one peer.
+// A link is all that concerns one peer, until it loses a key or changes its address.
 type link struct {
-	*policy.Operator
+	Number  int
 	address string
 	client  *http.Client
 	out     [classes]*queue
 	in      [classes]*slot
 	rpc     *slot
+
+	retired context.Context // ends with the link
+	retire  context.CancelFunc
 }
 
 // New returns the network of operator self, whose peer key is key. Peers are
 // dialed at their addresses in the policy, unless addresses has another.
 func New(p *policy.Policy, self int, key crypto.Signer, addresses map[int]string, log *slog.Logger) (*Network, error) {
-	if me := p.Operator(self); me == nil || !me.PeerKey.Equal(key.Public()) {
-		return nil, fmt.Errorf("peer: the key is not that of operator %d in the policy", self)
-	}
-	certificate, err := newCertificate(p, key)
-	if err != nil {
-		return nil, fmt.Errorf("peer: %w", err)
-	}
-	n := &Network{policy: p, certificate: certificate, log: log, links: map[int]*link{}}
+	n := &Network{policy: p, self: self, addresses: addresses, log: log, changed: make(chan struct{}, 1)}
 	n.refusals.Interval = time.Minute
-	for number := range p.Members().All() {
-		if number == self {
-			continue
-		}
-		l := &link{Operator: p.Operator(number), address: addresses[number], rpc: newSlot()}
-		if l.address == "" {
-			l.address = l.PeerAddress
-		}
-		l.client = n.newClient(l)
-		l.out = [classes]*queue{Control: newQueue(2 * MaxMessage), Bulk: newQueue(8 * MaxMessage), ACME: newQueue(2 * MaxMessage)}
-		l.in = [classes]*slot{newSlot(), newSlot(), newSlot()}
-		n.links[number] = l
+	n.roster.Store(&roster{})
+	if err := n.Follow(p, p.First(), p.Members(), key); err != nil {
+		return nil, err
 	}
 	return n, nil
 }
@@ -110,15 +99,7 @@ func New(p *policy.Policy, self int, key crypto.Signer, addresses map[int]string
 // returned.
 func (n *Network) Run(ctx context.Context, ln net.Listener, h Handler, rpc http.Handler) error {
 	g, ctx := errgroup.WithContext(ctx)
-	for _, l := range n.links {
-		defer l.client.CloseIdleConnections()
-		for c := range classes {
-			g.Go(func() error {
-				n.maintain(ctx, l, c)
-				return nil
-			})
-		}
-	}
+	g.Go(func() error { return n.dialAll(ctx) })
 	server := n.newRPCServer(ctx, ln.Addr(), rpc)
 	g.Go(func() error { return server.run(ctx) })
 	g.Go(func() error { return n.accept(ctx, ln, h, server) })
@@ -128,7 +109,7 @@ func (n *Network) Run(ctx context.Context, ln net.Listener, h Handler, rpc http.
 // Send queues msg, which must not change afterwards, for a peer. The message
 // is dropped if the queue is full or the peer cannot be reached.
 func (n *Network) Send(to int, c Class, msg []byte) {
-	if l := n.links[to]; l != nil {
+	if l := n.link(to); l != nil {
 		l.out[c].push(item{msg: msg})
 	}
 }
@@ -137,14 +118,19 @@ func (n *Network) Send(to int, c Class, msg []byte) {
 // its turn comes, so that a backlog takes no memory. If load returns nil,
 // nothing is sent.
 func (n *Network) SendLazy(to int, load func() []byte) {
-	if l := n.links[to]; l != nil {
+	if l := n.link(to); l != nil {
 		l.out[Bulk].push(item{load: load})
 	}
 }
 
 // Client returns a client whose requests, for any https URL, go to the rpc
 // handler of the given peer. The caller sets their deadlines and size limits.
-func (n *Network) Client(to int) *http.Client { return n.links[to].client }
+func (n *Network) Client(to int) *http.Client {
+	if l := n.link(to); l != nil {
+		return l.client
+	}
+	return &http.Client{Transport: noPeer(to)}
+}
 
 // A Reading is what one connection to a peer showed.
 type Reading struct {
@@ -155,7 +141,7 @@ type Reading struct {
 // Probe connects to a peer and hangs up. It needs no Run, and does not disturb
 // the connections of a running operator that has the same key.
 func (n *Network) Probe(ctx context.Context, to int) (Reading, error) {
-	conn, reading, err := n.dialStream(ctx, n.links[to], Control)
+	conn, reading, err := n.dialStream(ctx, n.link(to), Control)
 	if err == nil {
 		hangUp(conn)
 	}

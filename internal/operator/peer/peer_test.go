@@ -145,7 +145,7 @@ func newPair(t testing.TB, delay time.Duration) *pair {
 func (x *pair) start(t testing.TB, self int, ln net.Listener) *node {
 	n := newNode(t, x.policy, x.keys[self-1], self, "127.0.0.1:0")
 	if self != 2 {
-		n.links[2].address = x.wire.Addr().String()
+		n.link(2).address = x.wire.Addr().String()
 	}
 	return n.run(ln)
 }
@@ -283,7 +283,7 @@ func TestRefusals(t *testing.T) {
 		*keys.Keys
 	}{"stranger": {x.policy, keys.Generate()}, "other policy": {other, x.keys[0]}, "itself": {x.policy, x.keys[1]}} {
 		n := newNode(t, x.policy, x.keys[0], 1, address)
-		n.certificate, err = newCertificate(claim.Policy, claim.Peer)
+		n.roster.Load().certificate, err = newCertificate(claim.Policy, claim.Peer)
 		must(t, err)
 		if _, err := n.Probe(t.Context(), 2); err == nil {
 			t.Errorf("%s was let in", name)
@@ -300,7 +300,7 @@ func TestNewestConnectionWinsAndIsBounded(t *testing.T) {
 	x.a.stop()
 	x.wantMessage(nil)
 	open := func(msg string) net.Conn {
-		conn, _, err := x.a.dialStream(t.Context(), x.a.links[2], Control)
+		conn, _, err := x.a.dialStream(t.Context(), x.a.link(2), Control)
 		must(t, err)
 		must(t, errors.Join(writeUint(conn, uint32(beat)), writeMessage(conn, []byte(msg))))
 		t.Cleanup(func() { hangUp(conn) })

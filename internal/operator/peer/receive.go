@@ -45,7 +45,6 @@ func (n *Network) accept(ctx context.Context, ln net.Listener, h Handler, server
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = ln.Close() })
 
-	config := n.tlsConfig(nil, Control.protocol(), Bulk.protocol(), ACME.protocol(), rpcProtocol)
 	// The oldest handshake makes way for the newest, so that strangers who
 	// connect and say nothing cannot keep a peer out.
 	var handshakes [maxHandshakes]context.CancelFunc
@@ -67,6 +66,7 @@ func (n *Network) accept(ctx context.Context, ln net.Listener, h Handler, server
 		}
 		handshake, end := context.WithTimeout(ctx, handshakeTimeout)
 		handshakes[i] = end
+		config := n.tlsConfig(nil, Control.protocol(), Bulk.protocol(), ACME.protocol(), rpcProtocol)
 		wg.Go(func() {
 			defer raw.Close()
 			defer end()
@@ -84,7 +84,12 @@ func (n *Network) serve(ctx, handshake context.Context, conn *tls.Conn, h Handle
 	}
 	conn.NetConn().(*stranger).known = true
 	state := conn.ConnectionState()
-	l, _ := n.identify(state) // the handshake has checked it
+	l, err := n.identify(state)
+	if err != nil {
+		return // Its key has been retired since the handshake.
+	}
+	ctx, cancel := l.within(ctx)
+	defer cancel()
 	if state.NegotiatedProtocol == rpcProtocol && stop() {
 		l.rpc.hold(ctx, conn, func(ctx context.Context) { server.serve(ctx, conn) })
 	}

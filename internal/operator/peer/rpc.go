@@ -111,7 +111,10 @@ func (n *Network) newRPCServer(ctx context.Context, addr net.Addr, rpc http.Hand
 		ReadTimeout:    bodyTimeout,
 		ErrorLog:       slog.NewLogLogger(n.log.Handler(), slog.LevelDebug),
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
-			l, _ := n.identify(conn.(*tls.Conn).ConnectionState())
+			l, err := n.identify(conn.(*tls.Conn).ConnectionState())
+			if err != nil {
+				return ctx // It is being cut.
+			}
 			return context.WithValue(ctx, callerKey{}, l.Number)
 		},
 	}}

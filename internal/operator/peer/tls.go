@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"crypto"
+	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
@@ -46,10 +47,9 @@ func (n *Network) identify(state tls.ConnectionState) (*link, error) {
 	if theirs != n.policy.Hash() {
 		return nil, &PolicyError{Theirs: theirs, Ours: n.policy.Hash()}
 	}
-	for _, l := range n.links {
-		if l.PeerKey.Equal(leaf.PublicKey) {
-			return l, nil
-		}
+	key, _ := leaf.PublicKey.(ed25519.PublicKey)
+	if l := n.roster.Load().byKey[string(key)]; l != nil {
+		return l, nil
 	}
 	return nil, ErrWrongKey
 }
@@ -58,7 +58,7 @@ func (n *Network) identify(state tls.ConnectionState) (*link, error) {
 func (n *Network) tlsConfig(want *link, protocols ...string) *tls.Config {
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
-		Certificates:                []tls.Certificate{n.certificate},
+		Certificates:                []tls.Certificate{n.roster.Load().certificate},
 		NextProtos:                  protocols,
 		ClientAuth:                  tls.RequireAnyClientCert,
 		SessionTicketsDisabled:      true,
@@ -66,7 +66,7 @@ func (n *Network) tlsConfig(want *link, protocols ...string) *tls.Config {
 		InsecureSkipVerify:          true, // VerifyConnection pins the key instead
 		VerifyConnection: func(state tls.ConnectionState) error {
 			got, err := n.identify(state)
-			if err == nil && want != nil && got != want {
+			if err == nil && want != nil && got.Number != want.Number {
 				return fmt.Errorf("%w: operator %d answered", ErrWrongKey, got.Number)
 			}
 			return err

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"bytes"
 	"errors"
 
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
@@ -102,6 +101,9 @@ func (a *amender) offer(amendment *policy.Amendment) error {
 	if known := a.newest.Amendment(); known != nil && known.Hash() == amendment.Hash() && a.newest.First() > a.signer.next() {
 		return nil // It was sent to several operators, and another was quicker.
 	}
+	if a.offered != nil && a.offered.Hash() == amendment.Hash() && !a.Policy.Close(a.lanes.own()).After(amendment.Expires()) {
+		return nil
+	}
 	if !a.serves(a.lanes.own()) {
 		return errors.New("the policy in force does not list this operator's keys")
 	}
@@ -128,7 +130,8 @@ func (a *amender) recall() {
 	}
 }
 
-// unwritten returns the amendment that this operator's lane should have and lacks, or nil.
+// unwritten returns the amendment that this operator's lane should have and lacks, or
+// nil. A lane gets only one, or anyone could fill it by submitting two in turn.
 func (a *amender) unwritten() []byte {
 	batch := a.lanes.own()
 	if a.offered == nil || a.FirstRelease || a.Policy.Close(batch).After(a.offered.Expires()) {
@@ -136,7 +139,7 @@ func (a *amender) unwritten() []byte {
 	}
 	load := lane.Load{Details: uint64(len(a.encoded))}
 	if tip := a.lanes.Tip(a.Self, batch); tip != nil {
-		if bytes.Equal(tip.Amendment, a.encoded) || !load.Plus(tip.Load).Fits(a.newest.At(batch)) {
+		if tip.Amendment != nil || !load.Plus(tip.Load).Fits(a.newest.At(batch)) {
 			return nil
 		}
 	}

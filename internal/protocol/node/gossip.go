@@ -64,10 +64,11 @@ func (g *gossip) confirm() {
 			p.confirmed, p.claim = max(p.confirmed, p.claim.Echo.Serial), nil
 		}
 	}
-	// Receipts may be for the next batch too, and another policy may be in force for it.
 	var confirmed uint64
-	if next := g.signer.next(); next >= g.Since {
-		confirmed = min(g.confirmedBy(g.Policy), g.confirmedBy(g.newest.At(next+1)))
+	if g.Policy.First() >= g.Since {
+		// A receipt may be for the next batch, under another policy. Recovery, which is
+		// round 1, must not wait for that quorum: its newcomers wait for this batch.
+		confirmed = min(g.confirmedBy(g.Policy), max(g.confirmedBy(g.newest.At(g.signer.next()+1)), 1))
 	}
 	if ps.recovering() && confirmed > 0 {
 		ps.resume()

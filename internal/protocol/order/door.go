@@ -2,6 +2,7 @@ package order
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/mtc"
@@ -23,6 +24,8 @@ var (
 	ErrTooMany  = errors.New("too many challenges are being tried")
 	ErrNotReady = errors.New("the order is not ready")
 	ErrOtherKey = errors.New("the order is finalized with another key")
+	// ErrPassersLeft spares the owner a receipt that could only end in a rejection.
+	ErrPassersLeft = fmt.Errorf("%w: too few of the operators that passed it are still members; make a new order", ErrNotReady)
 )
 
 // Draft returns a new order that is not yet placed.
@@ -84,6 +87,8 @@ func (m *Machine) Reserve(id, keyHash mtc.Hash) error {
 		return m.finalize(o, keyHash, o.Due)
 	case !o.IsReady():
 		return ErrNotReady
+	case m.countedOn(o).Len() < m.Policy.Quorum:
+		return ErrPassersLeft
 	case o.Reserved == mtc.Hash{}:
 		m.edit(o).Reserved = keyHash
 	case o.Reserved != keyHash:

@@ -46,8 +46,8 @@ type inquiry struct {
 	began, asked time.Duration
 	// overdue is when those that have not answered become late. It is set by the
 	// pass that makes a quorum.
-	overdue           time.Duration
-	concluded, scored bool
+	overdue                    time.Duration
+	decided, concluded, scored bool
 }
 
 func (m *Machine) newInquiry(o *Order, name int) *inquiry {
@@ -68,14 +68,13 @@ func (in *inquiry) heard() policy.Set { return in.passed | in.failed }
 // decided reports whether no further answer can change the outcome, if only the
 // passes of some operators count.
 func (m *Machine) decided(in *inquiry, counted policy.Set) bool {
-	hopeless := in.failed | m.Policy.Members()&^counted
-	return (in.passed&counted).Len() >= m.Policy.Quorum || hopeless.Len() > m.Policy.Faults()
+	return (in.passed&counted).Len() >= m.Policy.Quorum || (counted&^in.failed).Len() < m.Policy.Quorum
 }
 
 func (m *Machine) ask(in *inquiry) {
 	in.asked = m.now
 	m.ping()
-	for operator := range (m.Policy.Members() &^ in.heard()).All() {
+	for operator := range (m.members &^ in.heard()).All() {
 		m.send(operator, in.ask)
 	}
 }
@@ -86,10 +85,9 @@ func (m *Machine) hear(from int, a Answer) {
 	if in == nil || !a.Tried || in.heard().Has(from) {
 		return
 	}
-	wasDecided := m.decided(in, m.Policy.Members())
 	if a.Verdict.Yes() {
 		in.passed = in.passed.With(from)
-		copy(in.passes.of(m.Policy, from), a.Pass[:])
+		in.passes = in.passes.add(m.Policy, from, a.Pass)
 	} else {
 		in.failed, in.noes = in.failed.With(from), append(in.noes, OperatorResult{from, a.Verdict})
 	}
@@ -99,7 +97,8 @@ func (m *Machine) hear(from int, a Answer) {
 	if in.concluded {
 		return
 	}
-	if !wasDecided && m.decided(in, m.Policy.Members()) {
+	if !in.decided && m.decided(in, m.lasting) {
+		in.decided = true
 		m.door.undecided--
 	}
 	m.concludeIfEnough(in)
@@ -114,7 +113,7 @@ func (m *Machine) reviewInquiries() {
 		if !in.concluded && m.now-in.asked >= askEvery {
 			m.ask(in)
 		}
-		if !in.scored && in.overdue != 0 && (m.now >= in.overdue || in.heard() == m.Policy.Members()) {
+		if !in.scored && in.overdue != 0 && (m.now >= in.overdue || m.members&^in.heard() == 0) {
 			in.scored = true
 			m.score(in.heard())
 		}
@@ -143,16 +142,32 @@ func (m *Machine) concludeIfEnough(in *inquiry) {
 		return
 	}
 	// All names of an order must pass at the same operators.
-	if o, err := m.order(in.id.Order); err == nil && enough(m.Policy.Members()&^(o.Failed|o.Missed)) {
+	if o, err := m.order(in.id.Order); err == nil && enough(m.countedOn(o)) {
 		m.conclude(in, o)
 	} else if err != nil && waited >= 2*patience {
 		m.close(in)
 	}
 }
 
+// countedOn returns the operators that have passed every valid name of an order, and
+// would be in force for both of its chances.
+func (m *Machine) countedOn(o *Order) policy.Set {
+	return m.lasting &^ (o.Failed | o.Missed | m.lateTo(o))
+}
+
+// lateTo returns the operators that have joined since a name of an order passed.
+func (m *Machine) lateTo(o *Order) (late policy.Set) {
+	for operator := range (m.members &^ m.Policy.Founding().Members()).All() {
+		if o.Has(Valid) && o.Passes.of(m.Policy, operator) == nil {
+			late = late.With(operator)
+		}
+	}
+	return late
+}
+
 func (m *Machine) close(in *inquiry) {
 	in.concluded = true
-	if !m.decided(in, m.Policy.Members()) {
+	if !in.decided {
 		m.door.undecided--
 	}
 	m.door.byOwner[in.owner]--
@@ -168,10 +183,11 @@ func (m *Machine) conclude(in *inquiry, o *Order) {
 	}
 	o = m.edit(o)
 	outcome := Authz{State: Valid, Method: in.ask.Method, At: m.clock.Unix()}
-	if (in.passed &^ (o.Failed | o.Missed)).Len() >= m.Policy.Quorum {
-		o.Passes = in.passes.with(o.Passes)
+	if (in.passed & m.countedOn(o)).Len() >= m.Policy.Quorum {
+		o.Missed |= in.passed & m.lateTo(o)
+		o.Passes = in.passes.with(m.Policy, o.Passes)
 		o.Failed |= in.failed
-		o.Missed |= m.Policy.Members() &^ in.heard()
+		o.Missed |= m.members &^ in.heard()
 	} else {
 		// The order is over, and its other names are told on their own merits.
 		outcome.State, outcome.Results = Invalid, in.resultsFor(o)

@@ -84,7 +84,10 @@ type Machine struct {
 	clock    time.Time     // may be wrong, and may jump
 	now      time.Duration // does neither
 	reviewed time.Duration
-	anchors  [8]anchor // by n, modulo the length; they save reading a window for each order
+	// members are the operators in force. Only those of lasting are so in the next batch
+	// too, when a request that is made now has its last chance.
+	members, lasting policy.Set
+	anchors          [8]anchor // by n, modulo the length; they save reading a window for each order
 
 	out Ready
 	// changed has the orders in out.Orders, and writing those of the last Ready.
@@ -105,6 +108,7 @@ func New(c Config, unfinished []*Order) *Machine {
 		door:    door{byID: map[AuthzID]*inquiry{}, byOwner: map[string]int{}},
 		checker: checker{trying: map[AuthzID]*attempt{}},
 	}
+	m.followPolicy()
 	for _, o := range unfinished {
 		for name, authz := range o.Authzs {
 			if authz.State == Processing {
@@ -123,10 +127,19 @@ func (m *Machine) Tick(clock time.Time, uptime time.Duration) {
 		return
 	}
 	m.reviewed = uptime
+	m.followPolicy()
 	m.reviewChecker()
 	m.reviewPace()
 	m.reviewInquiries()
 	m.reviewSeeks()
+}
+
+// followPolicy keeps Policy at the newest that the log has.
+func (m *Machine) followPolicy() {
+	next := NextBatch(m.Log)
+	m.Policy = m.Log.Latest().Newest(m.Policy)
+	m.members = m.Policy.At(next).Members()
+	m.lasting = m.members & m.Policy.At(next+1).Members()
 }
 
 // Receive takes a message from a peer.

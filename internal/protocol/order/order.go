@@ -41,11 +41,15 @@ func (t *Terms) Hash(p *policy.Policy) mtc.Hash { return t.Request(nil, nil).Ord
 
 // Expiry returns the time from which the order cannot be finalized: when its
 // request would be [request.Request.Expired].
-func (t *Terms) Expiry(p *policy.Policy) time.Time { return p.Close(t.Batch + p.Lifetime - 2) }
+func (t *Terms) Expiry(p *policy.Policy) time.Time {
+	return p.Close(t.Batch + p.At(t.Batch).Lifetime - 2)
+}
 
 // Expired is [Terms.Expiry] by the log, which is final, so that a wrong clock
 // ends no order. next is the first batch that is not published.
-func (t *Terms) Expired(p *policy.Policy, next uint64) bool { return next >= t.Batch+p.Lifetime-1 }
+func (t *Terms) Expired(p *policy.Policy, next uint64) bool {
+	return next >= t.Batch+p.At(t.Batch).Lifetime-1
+}
 
 // An Order is what one operator knows of an order. A version that has left the
 // machine never changes.

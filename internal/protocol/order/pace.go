@@ -70,9 +70,9 @@ type conduct struct {
 func (m *Machine) awaited(passed policy.Set) policy.Set {
 	p := &m.pace
 	if passed.Len() >= m.Policy.Quorum && (passed&^p.doubted).Len() < m.Policy.Quorum {
-		return m.Policy.Members() &^ p.gone
+		return m.members &^ p.gone
 	}
-	return m.Policy.Members() &^ (p.late | p.silent)
+	return m.members &^ (p.late | p.silent)
 }
 
 // Pace returns the operators that this front door does not wait for, and those whose
@@ -86,7 +86,7 @@ func (m *Machine) ping() {
 		return
 	}
 	m.pace.nextPing = m.now + pingEvery
-	for operator := range m.Policy.Members().All() {
+	for operator := range m.members.All() {
 		if c := &m.pace.operators[operator]; !c.pinged {
 			c.pinged, c.pingedAt = true, m.now
 		}
@@ -102,7 +102,7 @@ func (m *Machine) pong(from int) {
 
 // score takes the operators that answered a challenge in time.
 func (m *Machine) score(prompt policy.Set) {
-	for operator := range m.Policy.Members().All() {
+	for operator := range m.members.All() {
 		c := &m.pace.operators[operator]
 		c.lateShare *= 1 - lateWeight
 		if !prompt.Has(operator) {
@@ -117,7 +117,7 @@ func (m *Machine) score(prompt policy.Set) {
 }
 
 func (m *Machine) planAudit(o *Order) {
-	passed := m.Policy.Members() &^ (o.Failed | o.Missed)
+	passed := m.countedOn(o)
 	m.pace.audits = append(m.pace.audits, Audit{o.RequestID(m.Policy), passed, m.now + auditAfter})
 }
 
@@ -144,9 +144,9 @@ func (m *Machine) reviewPace() {
 	p.late, p.silent, p.gone, p.doubted = 0, 0, 0, 0
 	// Signatures on the newest batch may still be on their way.
 	if next := NextBatch(m.Log); next >= 2 {
-		p.doubted = m.Policy.Members() &^ m.Log.Signers(next-2)
+		p.doubted = m.Policy.At(next-2).Members() &^ m.Log.Signers(next-2)
 	}
-	for operator := range m.Policy.Members().All() {
+	for operator := range m.members.All() {
 		c := &p.operators[operator]
 		if c.lateSince != 0 && m.now-c.lateSince >= lateFor {
 			p.late = p.late.With(operator)

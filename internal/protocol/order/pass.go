@@ -41,24 +41,53 @@ func (m *Machine) gave(claimed []byte, order mtc.Hash, names int) bool {
 	return hmac.Equal(claimed, want[:])
 }
 
-// Passes has a [Pass] for each operator, in the policy's order. A front door cannot
-// check them, and need not: a wrong one only fails its own maker.
+// Passes has a [Pass] for each founding operator, in the policy's order, and then
+// the number and the pass of any that have joined since. A front door cannot check
+// them, and need not: a wrong one only fails its own maker.
 type Passes []byte
 
-func passesSize(p *policy.Policy) int { return passSize * len(p.Operators) }
+const namedPassSize = 1 + passSize
 
-// of returns an operator's place in s, or nil if s is of the wrong length.
+// passesSize returns the size of the founders' passes.
+func passesSize(p *policy.Policy) int { return passSize * p.Seats() }
+
+// named returns the part of s after the founders'.
+func (s Passes) named(p *policy.Policy) []byte {
+	rest := s[min(len(s), passesSize(p)):]
+	return rest[:len(rest)-len(rest)%namedPassSize]
+}
+
+// of returns an operator's place in s, or nil if it has none.
 func (s Passes) of(p *policy.Policy, operator int) []byte {
-	if len(s) != passesSize(p) {
+	if len(s) < passesSize(p) {
 		return nil
 	}
-	i := slices.IndexFunc(p.Operators, func(o policy.Operator) bool { return o.Number == operator })
-	return s[i*passSize:][:passSize]
+	if i := slices.IndexFunc(p.Founding().Operators, func(o policy.Operator) bool { return o.Number == operator }); i >= 0 {
+		return s[i*passSize:][:passSize]
+	}
+	for named := range slices.Chunk(s.named(p), namedPassSize) {
+		if int(named[0]) == operator {
+			return named[1:]
+		}
+	}
+	return nil
+}
+
+// add adds an operator's pass for one more name, in place if it can.
+func (s Passes) add(p *policy.Policy, operator int, pass Pass) Passes {
+	if place := s.of(p, operator); place != nil {
+		subtle.XORBytes(place, place, pass[:])
+		return s
+	}
+	return append(append(s, byte(operator)), pass[:]...)
 }
 
 // with returns the passes of more names, and changes neither argument.
-func (s Passes) with(more Passes) Passes {
+func (s Passes) with(p *policy.Policy, more Passes) Passes {
 	sum := slices.Clone(s)
-	subtle.XORBytes(sum, s, more)
+	subtle.XORBytes(sum, s[:passesSize(p)], more)
+	for named := range slices.Chunk(more.named(p), namedPassSize) {
+		sum = sum.add(p, int(named[0]), Pass(named[1:]))
+	}
 	return sum
 }

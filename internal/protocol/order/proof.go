@@ -22,7 +22,8 @@ import (
 const PathFinalize = "/acme/finalize/"
 
 // A Proof is the proof of an ACME request. Its encoding is Finalize, a zero byte,
-// which JSON never has, Passes, and each of KeyChanges with its length.
+// which JSON never has, the founders' Passes, and each of KeyChanges with its length.
+// Any other passes follow in the form of one more, which begins with a zero.
 type Proof struct {
 	Finalize []byte // the client's JWS
 	Passes   Passes
@@ -39,6 +40,9 @@ func (proof Proof) Marshal(p *policy.Policy) []byte {
 	for _, signed := range proof.KeyChanges {
 		w.Bytes(signed)
 	}
+	if named := proof.Passes.named(p); len(named) > 0 {
+		w.Bytes(append([]byte{0}, named...))
+	}
 	return w
 }
 
@@ -48,7 +52,12 @@ func ParseProof(p *policy.Policy, b []byte) Proof {
 	r := wire.NewReader(rest)
 	proof := Proof{Finalize: signed, Passes: r.Raw(passesSize(p))}
 	for r.More() {
-		proof.KeyChanges = append(proof.KeyChanges, r.Bytes())
+		part := r.Bytes()
+		if named, ok := bytes.CutPrefix(part, []byte{0}); ok && !r.More() {
+			proof.Passes = append(proof.Passes, named...)
+		} else {
+			proof.KeyChanges = append(proof.KeyChanges, part)
+		}
 	}
 	return proof
 }

@@ -56,7 +56,7 @@ func (m *Machine) seekOf(id mtc.Hash) int {
 }
 
 func (m *Machine) askPeers(s *seek) {
-	for peer := range (m.Policy.Members() &^ s.heard.With(m.Self)).All() {
+	for peer := range (m.members &^ s.heard.With(m.Self)).All() {
 		m.send(peer, Seek{s.order})
 	}
 }
@@ -79,7 +79,7 @@ func (m *Machine) weigh(from int, f Found) {
 	s := m.seeks[i]
 	if f.KeyHash == (mtc.Hash{}) || f.Terms.Hash(m.Policy) != f.Order {
 		s.denied = s.denied.With(from)
-		if s.denied.Len() == len(m.Policy.Operators)-1 {
+		if m.members&^s.denied.With(m.Self) == 0 {
 			m.endSeek(i, ErrUnknown)
 		}
 		return

@@ -76,6 +76,10 @@ type Addressed struct {
 // A Machine is one operator's part in keeping accounts. It is for one goroutine at a time.
 type Machine struct {
 	Config
+	// The operators in force, and those in force for the batch after. A record is
+	// confirmed by a quorum of each.
+	members, coming policy.Set
+
 	now time.Duration
 	out Ready
 	// changed has the records for the next Ready, and writing those of the last.
@@ -100,12 +104,18 @@ type round struct {
 // New returns a machine that has just started.
 func New(c Config) *Machine {
 	return &Machine{
-		Config: c, tickets: Ticket(c.Life), changed: map[string]Record{}, spent: map[int]uint64{},
+		Config: c, members: c.Policy.Members(), coming: c.Policy.Members(),
+		tickets: Ticket(c.Life), changed: map[string]Record{}, spent: map[int]uint64{},
 		copier: copier{cursors: map[Source]Cursor{}, asked: map[Source]Pull{}},
 	}
 }
 
-func (m *Machine) peers() policy.Set { return m.Policy.Members() &^ policy.Set(0).With(m.Self) }
+// Follow gives the newest policy, and the first batch that is not published.
+func (m *Machine) Follow(p *policy.Policy, next uint64) {
+	m.Policy, m.members, m.coming = p, p.At(next).Members(), p.At(next+1).Members()
+}
+
+func (m *Machine) peers() policy.Set { return (m.members | m.coming) &^ policy.Set(0).With(m.Self) }
 
 func (m *Machine) send(to int, message Message) {
 	m.out.Send = append(m.out.Send, Addressed{to, message})
@@ -195,7 +205,7 @@ func (m *Machine) propose(id string, change func(*Record) error) (Ticket, error)
 
 func (m *Machine) offer(r *round) {
 	r.offered = m.now
-	for peer := range (m.Policy.Members() &^ r.kept).All() {
+	for peer := range (m.peers() &^ r.kept).All() {
 		m.send(peer, r.Offer)
 	}
 }
@@ -255,7 +265,7 @@ func (m *Machine) Ready() Ready {
 // review reports whether a round is over.
 func (m *Machine) review(r *round) bool {
 	switch {
-	case r.kept.Len() >= m.Policy.Quorum:
+	case min((r.kept&m.members).Len(), (r.kept&m.coming).Len()) >= m.Policy.Quorum:
 		m.out.Confirmed = append(m.out.Confirmed, r.Ticket)
 		return true
 	case m.now-r.began >= confirmWithin:

@@ -1,0 +1,153 @@
+package operator
+
+import (
+	"context"
+	"crypto"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/operator/config"
+	"github.com/lantern-trust/lantern/internal/protocol/node"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// membership is an operator's place in a consortium whose policy changes.
+type membership struct {
+	identity *config.Identity
+	// since is the first batch that the keys may sign for, as their files had it at the start.
+	since uint64
+
+	// These belong to followPolicy.
+	newest, inForce *policy.Policy
+	roster          policy.Set
+
+	unpledged atomic.Pointer[error] // why the key files lack the policy in force
+}
+
+// Newest implements frontdoor.Issuer. It is the newest policy that the log proves, or the
+// policy file's if that is newer.
+func (o *Operator) Newest() *policy.Policy { return o.store.Policy() }
+
+// join readies the keys, once the log is open. An operator whose policy file is ahead
+// of its log is new or rebuilt, and takes no part under an earlier policy.
+func (o *Operator) join(id *config.Identity) error {
+	o.member.identity = id
+	for _, k := range id.AllKeys() {
+		if err := k.Dedicate(id.Policy, o.store.Count() > 0, o.log); err != nil {
+			return err
+		}
+		if id.Policy.Revision() > o.store.Chain().Len() {
+			if err := k.Pledge(id.Policy); err != nil {
+				return err
+			}
+		}
+		since, err := k.Since(o.Newest())
+		if err != nil {
+			return err
+		}
+		o.member.since = max(o.member.since, since)
+	}
+	return nil
+}
+
+// followPolicy passes each amendment on to the operator's parts, until ctx ends.
+func (o *Operator) followPolicy(ctx context.Context) error {
+	for {
+		changed := o.changed.wait()
+		if err := o.applyPolicy(); err != nil {
+			return err
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (o *Operator) applyPolicy() error {
+	m, chain := &o.member, o.store.Chain()
+	newest, published := chain.Newest(o.policy), m.since
+	if latest := o.store.Latest(); latest != nil {
+		published = max(published, latest.Number+1)
+	}
+	if s := o.session.Load(); s != nil {
+		view := s.view.Load()
+		published = max(published, view.Windows)
+		if view.Policy.Revision() > newest.Revision() {
+			newest = view.Policy
+		} else if view.Policy.Revision() < newest.Revision() {
+			s.post(s.urgent, func() { s.node.Follow(chain) })
+		}
+	}
+	o.pledge(chain.Policy().At(published))
+	inForce, roster := newest.At(published), node.Roster(newest, published)
+	if m.newest != nil && newest.Revision() <= m.newest.Revision() && inForce.Revision() <= m.inForce.Revision() && roster == m.roster {
+		return nil
+	}
+	if m.inForce != nil && inForce.Revision() > m.inForce.Revision() {
+		o.log.Info("an amendment is in force", "revision", inForce.Revision(), "first_batch", inForce.First(), "operators", inForce.Members())
+	}
+	m.newest, m.inForce, m.roster = newest, inForce, roster
+	o.validator.Follow(inForce)
+	o.evidence.follow(newest)
+	var keys []crypto.Signer
+	for _, k := range m.identity.AllKeys() {
+		keys = append(keys, k.Peer)
+	}
+	return o.network.Follow(newest, published, roster, keys...)
+}
+
+// pledge has the key files name the policy in force. A failure is no reason to stop
+// issuing: it would matter only if the disk were lost too.
+func (o *Operator) pledge(inForce *policy.Policy) {
+	var err error
+	for _, k := range o.member.identity.AllKeys() {
+		err = errors.Join(err, k.Pledge(inForce))
+	}
+	if old := o.member.unpledged.Swap(&err); err != nil && (old == nil || *old == nil) {
+		o.log.Error("cannot record the policy in force", "error", err)
+	}
+}
+
+// membershipProblem returns what the operator's people must do about the policy, or nil.
+func (o *Operator) membershipProblem() error {
+	p := o.Newest()
+	switch err := o.member.unpledged.Load(); {
+	case !p.Members().Has(o.number):
+		return fmt.Errorf("an amendment has removed this operator; it can be stopped once batch %d is published", p.First())
+	case !o.parts.keys.Serves(p):
+		return errors.New("an amendment gives this operator keys that it does not have: set next_keys, and restart")
+	case err != nil && *err != nil:
+		return errors.New("the key file does not name the policy in force: see the operator's log")
+	}
+	return nil
+}
+
+// Amend implements frontdoor.Issuer.
+func (o *Operator) Amend(ctx context.Context, a *policy.Amendment) error {
+	s, err := o.ready()
+	if err != nil {
+		return err
+	}
+	// Anyone can send one, so the loop gets only what a quorum has approved.
+	if s.lookups.Acquire(ctx, 1) != nil {
+		return errCancelled()
+	}
+	p := s.view.Load().Policy
+	refusal := a.Verify(p)
+	s.lookups.Release(1)
+	if refusal == nil || p.Revision() > 0 && p.Amendment().Hash() == a.Hash() {
+		if err := s.ask(func(n *node.Node) { refusal = n.Amend(a) }); err != nil {
+			return err
+		}
+	}
+	if refusal != nil {
+		return &api.Problem{Type: request.Unauthorized.String(), Detail: refusal.Error()}
+	}
+	o.log.Info("took an amendment", "amendment", a.Hash(), "approvers", a.Approvers())
+	return nil
+}

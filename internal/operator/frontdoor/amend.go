@@ -1,0 +1,23 @@
+package frontdoor
+
+import (
+	"io"
+	"net/http"
+
+	"github.com/lantern-trust/lantern/policy"
+)
+
+func (d *door) serveAmendment(w http.ResponseWriter, r *http.Request) {
+	limit := d.policy.MaxAmendmentSize()
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, int64(limit)))
+	if err != nil {
+		reply(w, nil, malformed("cannot read an amendment of at most %d bytes: %v", limit, err))
+		return
+	}
+	a, err := policy.ParseAmendment(body)
+	if err != nil {
+		reply(w, nil, malformed("%v", err))
+		return
+	}
+	reply(w, struct{}{}, d.issuer.Amend(r.Context(), a))
+}
