@@ -12,6 +12,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
 	"github.com/lantern-trust/lantern/internal/protocol/lane/lanetest"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/protocol/node"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -22,6 +23,7 @@ func TestOnlyWellSignedMessagesReachTheNode(t *testing.T) {
 	o := &Operator{policy: p, log: slog.New(slog.NewTextHandler(&logged, nil))}
 	o.parts.keys = message.NewKeyring(1, keys[0])
 	s := &session{Operator: o, ctx: t.Context(), urgent: make(chan func(), 2)}
+	s.view.Store(&node.Summary{Policy: p})
 	o.session.Store(s)
 	for signer, want := range []int{0, 1} { // Operator 2's report, signed by 1 and then by 2.
 		report := &lane.Report{Operator: 2}

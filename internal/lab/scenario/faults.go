@@ -18,6 +18,7 @@ type Cluster struct {
 	Events       []Event       `toml:"event"`
 	Liars        []Liar        `toml:"liar"`
 	MirrorGroups []MirrorGroup `toml:"mirror"`
+	Amendments   []Amendment   `toml:"amendment"`
 }
 
 // MaxHistory is the most batches that may be made up for a run to start from.
@@ -69,6 +70,9 @@ type Network struct {
 // Between returns the link from one operator to another.
 func (n *Network) Between(from, to int) Link {
 	link := n.Link
+	if last := max(len(n.RoundTrips), len(n.Losses), len(n.Bandwidths)); last > 0 {
+		from, to = min(from, last), min(to, last) // A newcomer is where the last founder is.
+	}
 	if n.RoundTrips != nil {
 		link.RoundTrip = tomlfile.Duration{Duration: time.Duration(n.RoundTrips[from-1][to-1] * float64(time.Millisecond))}
 	}
@@ -146,8 +150,11 @@ func (c *Cluster) Check() error {
 	if err := c.Network.check(n); err != nil {
 		return fmt.Errorf("[network]: %w", err)
 	}
+	if err := c.checkAmendments(); err != nil {
+		return err
+	}
 	for i, e := range c.Events {
-		if err := e.Check(n); err != nil {
+		if err := e.Check(c.Everyone()); err != nil {
 			return fmt.Errorf("[[event]] %d: %w", i+1, err)
 		}
 	}
