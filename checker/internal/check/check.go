@@ -58,12 +58,13 @@ func Run(files []*record.File, options Options) (*Report, error) {
 		return nil, err
 	}
 	first := record.Handlers{"request": c.readRequest}
-	for _, kind := range []string{"window", "signature", "seen", "served", "view", "fault"} {
+	for _, kind := range []string{"amendment", "window", "signature", "seen", "served", "view", "fault"} {
 		first[kind] = c.keep
 	}
 	if err := record.Scan(files, first); err != nil {
 		return nil, err
 	}
+	c.readAmendments()
 	c.readFaults()
 	c.poolSignatures()
 	c.checkViews(c.readViews())

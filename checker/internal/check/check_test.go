@@ -73,7 +73,7 @@ func TestValidatedAndSigned(t *testing.T) {
 			d.statuses(late)[0]["entries"] = []line{{"batch": 0, "index": 3}}
 		}},
 		{"P1/replayed", "entered after its lifetime", func(d *doctor) {
-			d.statuses(d.rejected)[0]["entries"] = []line{{"batch": d.policy.Lifetime + 1, "index": 999}}
+			d.statuses(d.rejected)[0]["entries"] = []line{{"batch": d.policy.Lifetime(0) + 1, "index": 999}}
 		}},
 		{"P1/bad-certificate", "the proof is altered", func(d *doctor) { d.statuses(d.good)[0].flip("certificate", 3) }},
 		{"P1/bad-certificate", "it is another site's", func(d *doctor) {
@@ -178,7 +178,7 @@ func TestSettledInTwoBatches(t *testing.T) {
 		}},
 		{"P4/forgotten", "expired within its lifetime", func(d *doctor) { d.add("status", line{"site": d.good, "operator": 1, "error": "expired"}) }},
 		{"P4/forgotten", "expired after its lifetime", func(d *doctor) {
-			d.add("status", line{"site": d.good, "operator": 1, "error": "expired", "time": d.policy.Close(d.policy.Lifetime)})
+			d.add("status", line{"site": d.good, "operator": 1, "error": "expired", "time": d.policy.Close(d.policy.Lifetime(0))})
 		}},
 		{"P4/no-reason", "rejected at once on two noes", func(d *doctor) {
 			for _, status := range d.statuses(d.rejected) {

@@ -38,8 +38,8 @@ func (c *checker) readFaults() {
 	since := map[int]time.Time{}
 	recovers := func(operator int, at time.Time) {
 		c.disabled[operator] = append(c.disabled[operator], settled(since[operator], at))
-		hadQuorum := c.quorumWithout(down)
-		if down &^= format.SetOf(operator); !hadQuorum && c.quorumWithout(down) {
+		hadQuorum := c.quorumWithout(down, at)
+		if down &^= format.SetOf(operator); !hadQuorum && c.quorumWithout(down, at) {
 			c.outages = append(c.outages, settled(lostQuorum, at))
 		}
 	}
@@ -50,7 +50,7 @@ func (c *checker) readFaults() {
 		case disabling(action) && over && down.Has(l.Operator):
 			recovers(l.Operator, l.Time)
 		case disabling(action) && !over:
-			if c.quorumWithout(down) {
+			if c.quorumWithout(down, l.Time) {
 				lostQuorum = l.Time
 			}
 			down, since[l.Operator] = down|format.SetOf(l.Operator), l.Time
@@ -64,8 +64,8 @@ func (c *checker) readFaults() {
 	c.count("outages", len(c.outages))
 }
 
-func (c *checker) quorumWithout(down format.Set) bool {
-	return (c.policy.Members() &^ down).Len() >= c.policy.Quorum
+func (c *checker) quorumWithout(down format.Set, at time.Time) bool {
+	return (c.policy.MembersAt(c.policy.OpenBatch(at)) &^ down).Len() >= c.policy.Quorum
 }
 
 // disabledThroughout returns the honest operators that could not write to their

@@ -108,7 +108,7 @@ func (c *checker) checkRejection(s *site, operator int, g grounds) {
 		c.violate("P4/no-reason", "%v: operator %d says that it is rejected, and that %v said yes", s, operator, g.yes)
 	}
 	// No cut before batch t can have the request, so batch t is a first chance.
-	if s.outcome.Batch == s.id.FirstBatch() && c.quorumWithout(g.finalNo) {
+	if s.outcome.Batch == s.id.FirstBatch() && g.finalNo.Len() <= len(c.policy.Operators)-c.policy.Quorum {
 		c.violate("P4/no-reason", "%v was rejected at its first chance, with final noes from only %v", s, g.finalNo)
 	}
 	if s.grounds != nil && *s.grounds != g {
@@ -162,12 +162,12 @@ func (c *checker) checkAgainstLog(s *site, entries placements) {
 		c.violate("P4/outcomes-differ", "%v is said to be %v, but by its entries it is %v", s, s.outcome, want)
 	}
 	for i := 1; i < len(entries); i++ {
-		late := s.hasID() && entries[i].batch > s.id.FirstBatch()+c.policy.Lifetime+2
+		late := s.hasID() && entries[i].batch > s.id.FirstBatch()+c.policy.Lifetime(s.id.FirstBatch())+2
 		if late || entries[i].batch == entries[i-1].batch || entries[i].validators&^entries[i-1].validators == 0 {
 			c.violate("P4/entered-twice", "%v has entries %v", s, entries)
 		}
 	}
-	if t := s.id.FirstBatch(); len(entries) > 0 && s.hasID() && (want.Batch < t || want.Batch > t+c.policy.Lifetime) {
+	if t := s.id.FirstBatch(); len(entries) > 0 && s.hasID() && (want.Batch < t || want.Batch > t+c.policy.Lifetime(t)) {
 		c.violate("P1/replayed", "%v was made for batch %d, and entered in batch %d", s, t, want.Batch)
 	}
 }

@@ -71,7 +71,6 @@ func (c *checker) readRequest(l *record.Line) {
 	s := &site{
 		number: l.Site, attempt: l.Attempt, expect: l.Expect, method: l.Method, names: l.Names, sent: l.Time.UTC(),
 		subject: format.Subject(l.Key, l.Names), keyHash: format.Sum(l.Key), thumbprint: thumbprint,
-		shown: make([]int64, len(l.Names)*len(c.policy.Operators)),
 	}
 	if !s.isACME() {
 		r, err := c.policy.ParseRequest(l.Raw)

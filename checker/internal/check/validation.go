@@ -18,14 +18,17 @@ const (
 
 func (c *checker) readShown(s *site, l *record.Line) {
 	name := slices.Index(s.names, l.Name)
-	if name < 0 || !c.policy.Members().Has(l.Operator) {
+	if name < 0 || !c.policy.Everyone().Has(l.Operator) {
 		c.violate("record/inconsistent", "%v showed %q to operator %d", s, l.Name, l.Operator)
 		return
 	}
 	if l.Behavior == "caa-forbid" || l.Behavior == "caa-critical" {
 		s.forbidden |= format.SetOf(l.Operator)
 	}
-	first := &s.shown[name*len(c.policy.Operators)+l.Operator-1]
+	if s.shown == nil {
+		s.shown = make([]int64, len(s.names)*c.policy.Highest())
+	}
+	first := &s.shown[name*c.policy.Highest()+l.Operator-1]
 	if at := l.Time.UnixNano(); s.isRight(l) && (*first == 0 || at < *first) {
 		*first = at
 	}
@@ -111,10 +114,13 @@ func (c *checker) checkValidation(s *site) {
 
 // validated returns the operators that had grounds for a yes by the given time.
 func (c *checker) validated(s *site, by int64) format.Set {
-	set := c.policy.Members() &^ s.forbidden
+	if s.shown == nil {
+		return 0
+	}
+	set := c.policy.Everyone() &^ s.forbidden
 	for i, at := range s.shown {
 		if at == 0 || at > by {
-			set &^= format.SetOf(i%len(c.policy.Operators) + 1)
+			set &^= format.SetOf(i%c.policy.Highest() + 1)
 		}
 	}
 	return set

@@ -34,6 +34,26 @@ type batch struct {
 	leaves map[uint64][]format.Hash // runs of leaf hashes, by the log index of the first
 }
 
+// readAmendments follows the policy through every record that any source showed.
+func (c *checker) readAmendments() {
+	read := map[format.Hash]bool{}
+	for _, l := range slices.Concat(c.inOrder("amendment"), c.inOrder("view")) {
+		records := [][]byte{l.Raw}
+		if l.Type == "view" {
+			records = format.Records(l.Raw)
+		}
+		for _, raw := range records {
+			if sum := format.Sum(raw); !read[sum] {
+				read[sum] = true
+				if err := c.policy.Amend(raw); err != nil {
+					c.violate("P2/bad-amendment", "from %s: %v", l.Source, err)
+				}
+			}
+		}
+	}
+	c.count("amendments", c.policy.Amendments())
+}
+
 // poolSignatures verifies every signature that the observers got from any source.
 func (c *checker) poolSignatures() {
 	for _, l := range c.inOrder("window") {

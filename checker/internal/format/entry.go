@@ -66,7 +66,7 @@ func (p *Policy) ParseEntry(raw []byte) (*Entry, error) {
 	e.keyAlgorithm, _ = r.skip(1).element()
 	e.keyHash = r.enter().hash()
 	e.readExtensions(r)
-	if !bytes.Equal(raw, p.encodeEntry(e)) || len(e.Names) == 0 || e.Validators&^p.Members() != 0 {
+	if !bytes.Equal(raw, p.encodeEntry(e)) || len(e.Names) == 0 || e.Validators&^p.MembersAt(e.Batch) != 0 {
 		return nil, fmt.Errorf("the entry for %q is not in the documented form", e.Names)
 	}
 	return e, nil

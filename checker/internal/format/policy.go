@@ -23,10 +23,10 @@ type Policy struct {
 	Start        time.Time
 	Period       time.Duration
 	WindowLength uint64
-	Lifetime     uint64
 	Quorum       int
-	Operators    []Operator // Operators[i] has the number i+1
+	Operators    []Operator // the founders: Operators[i] has the number i+1
 
+	revisions     []revision // the founding one first
 	caID          string
 	validatorsOID []byte
 	keyID         []byte
@@ -54,7 +54,6 @@ func ParsePolicy(text string) (*Policy, error) {
 		Start:        value(top, "start", func(s string) (time.Time, error) { return time.Parse(time.RFC3339, s) }),
 		Period:       value(top, "period", time.ParseDuration),
 		WindowLength: top.number("window_length"),
-		Lifetime:     top.number("lifetime"),
 		Quorum:       int(top.number("quorum")),
 	}
 	p.validatorsOID = value(top, "ca_id", validatorsOID)
@@ -63,8 +62,11 @@ func ParsePolicy(text string) (*Policy, error) {
 	if top.err != nil {
 		return nil, fmt.Errorf("policy: %w", top.err)
 	}
+	var acmeURLs []string
 	for i, section := range sections[1:] {
-		encoded, err := p.addOperator(parseTable(section))
+		t := parseTable(section)
+		acmeURLs = append(acmeURLs, t.values["acme_url"])
+		encoded, err := p.addOperator(t)
 		if err != nil {
 			return nil, fmt.Errorf("policy: operator %d: %w", i+1, err)
 		}
@@ -73,25 +75,36 @@ func ParsePolicy(text string) (*Policy, error) {
 	if n := len(p.Operators); n > 63 || n%3 != 1 || p.Quorum != n-n/3 || p.Period < time.Second {
 		return nil, fmt.Errorf("policy: %d operators, a quorum of %d and a period of %v are not allowed", n, p.Quorum, p.Period)
 	}
+	if identities := top.list("caa_identities"); len(identities) > 0 || strings.Join(acmeURLs, "") != "" {
+		hashed = slices.Concat(hashed, counted(identities), counted(acmeURLs))
+	}
 	p.Hash = Sum(hashed)
+	founding := revision{hash: p.Hash, lifetime: top.number("lifetime"), operators: map[int]Operator{}}
+	for i, o := range p.Operators {
+		founding.members, founding.operators[i+1] = founding.members|SetOf(i+1), o
+	}
+	p.revisions = []revision{founding}
 	return p, nil
 }
 
 // hashedRules returns what the policy hash covers before the operators.
 func (p *Policy) hashedRules(top *table) []byte {
-	suffixes := strings.FieldsFunc(top.values["test_suffixes"], func(r rune) bool { return strings.ContainsRune(`[]'", `, r) })
-	slices.Sort(suffixes)
-	suffixes = slices.Compact(suffixes)
 	out := append([]byte("lantern/v1 policy\x00"), vector(2, p.caID)...)
 	for _, n := range []uint64{
-		uint64(p.Start.Unix()), uint64(p.Period.Milliseconds()), p.WindowLength, uint64(p.Quorum), p.Lifetime,
+		uint64(p.Start.Unix()), uint64(p.Period.Milliseconds()), p.WindowLength, uint64(p.Quorum), top.number("lifetime"),
 		uint64(value(top, "patience", time.ParseDuration).Milliseconds()),
-		top.number("capacity"), top.number("tally_version"), uint64(len(suffixes)),
+		top.number("capacity"), top.number("tally_version"),
 	} {
 		out = append(out, be(8, n)...)
 	}
-	for _, suffix := range suffixes {
-		out = append(out, vector(2, suffix)...)
+	return append(out, counted(top.list("test_suffixes"))...)
+}
+
+// counted encodes a list of texts after their number.
+func counted(texts []string) []byte {
+	out := be(8, uint64(len(texts)))
+	for _, text := range texts {
+		out = append(out, vector(2, text)...)
 	}
 	return out
 }
@@ -136,9 +149,6 @@ func keyID(caID string) ([]byte, error) {
 // Close returns the time at which batch n closes.
 func (p *Policy) Close(n uint64) time.Time { return p.Start.Add(time.Duration(n+1) * p.Period) }
 
-// Members returns the set of all operators.
-func (p *Policy) Members() Set { return (1<<len(p.Operators) - 1) << 1 }
-
 func (p *Policy) message(label string, body ...[]byte) []byte {
 	return slices.Concat([]byte("lantern/v1 "+label+"\x00"), p.Hash[:], slices.Concat(body...))
 }
@@ -173,6 +183,13 @@ func value[T any](t *table, key string, parse func(string) (T, error)) T {
 
 func (t *table) text(key string) string {
 	return value(t, key, func(s string) (string, error) { return s, nil })
+}
+
+// list returns an optional array of names, in byte order and without repeats.
+func (t *table) list(key string) []string {
+	names := strings.FieldsFunc(t.values[key], func(r rune) bool { return strings.ContainsRune(`[]'", `, r) })
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 func (t *table) number(key string) uint64 {

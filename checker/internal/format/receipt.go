@@ -26,7 +26,7 @@ type ReceiptVerifier struct {
 // Verify checks that r is a receipt for id, and returns who signed it.
 func (v *ReceiptVerifier) Verify(r *Receipt, id ID) (holders Set, err error) {
 	p := v.Policy
-	if t := id.FirstBatch(); r.Batch < t || r.Batch >= t+p.Lifetime {
+	if t := id.FirstBatch(); r.Batch < t || r.Batch >= t+p.Lifetime(t) {
 		return 0, fmt.Errorf("batch %d is outside the request's lifetime", r.Batch)
 	}
 	root, err := climb(Leaf(id[:]), r.Index, r.Count, r.Path)
@@ -57,7 +57,8 @@ func (v *ReceiptVerifier) verifyHold(hold []byte, batch uint64, parcel Hash) (in
 	}
 	r.hash() // the rest of the lane record
 	signature := r.take(ed25519.SignatureSize)
-	if r.end() != nil || !v.Policy.Members().Has(operator) {
+	inForce := v.Policy.at(batch)
+	if r.end() != nil || !inForce.members.Has(operator) {
 		return 0, errors.New("a hold is malformed, or is not by an operator")
 	}
 	if held != batch || !slices.Contains(parcels, parcel) {
@@ -65,8 +66,12 @@ func (v *ReceiptVerifier) verifyHold(hold []byte, batch uint64, parcel Hash) (in
 	}
 	sum := Sum(hold)
 	if _, ok := v.verified.Load(sum); !ok {
-		signed := v.Policy.message("lane", hold[:len(hold)-len(signature)])
-		if !ed25519.Verify(v.Policy.Operators[operator-1].peerKey, signed, signature) {
+		unsigned := hold[:len(hold)-len(signature)]
+		signed := v.Policy.message("lane", unsigned)
+		if inForce.hash != v.Policy.Hash {
+			signed = v.Policy.message("amended lane", inForce.hash[:], unsigned)
+		}
+		if !ed25519.Verify(inForce.operators[operator].peerKey, signed, signature) {
 			return 0, fmt.Errorf("operator %d's hold does not verify", operator)
 		}
 		v.verified.Store(sum, nil)

@@ -16,10 +16,25 @@ type SignedWindow struct {
 	Signatures [][]byte
 }
 
+// Records returns those of the amendments in a view.
+func Records(view []byte) [][]byte { return (&reader{rest: view}).records() }
+
+// records reads a view up to its windows.
+func (r *reader) records() (records [][]byte) {
+	version := r.uint(1)
+	if version == 0x32 {
+		for n := r.uint(1); n > 0; n-- {
+			records = append(records, r.vector(4))
+		}
+	}
+	r.require(version == 0x31 || len(records) > 0)
+	return records
+}
+
 // ParseView reads a view. It has at least one window, and the newest is first.
 func (p *Policy) ParseView(raw []byte) (view []SignedWindow, err error) {
 	r := reader{rest: raw}
-	r.require(r.uint(1) == 0x31)
+	amendments := len(r.records())
 	for n := r.uint(1); n > 0 && !r.failed; n-- {
 		signed, err := p.parseSigned(r.vector(4))
 		if err != nil {
@@ -28,7 +43,7 @@ func (p *Policy) ParseView(raw []byte) (view []SignedWindow, err error) {
 		r.require(len(view) == 0 || signed.Number < view[len(view)-1].Number)
 		view = append(view, signed)
 	}
-	r.require(len(view) > 0 && len(view) <= len(p.Operators))
+	r.require(len(view) > 0 && len(view) <= len(p.Operators)+amendments*(len(p.Operators)-p.Quorum))
 	for len(r.rest) > 0 && !r.failed {
 		list := r.vector(4)
 		if _, err := ParseRevocations(list); err != nil {

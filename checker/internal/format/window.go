@@ -32,6 +32,8 @@ type Window struct {
 	// Boundary is the first batch in format 2. In a window of format 1 it is
 	// above every batch.
 	Boundary uint64
+
+	inForce, onItsWay Hash // of policies
 }
 
 // SignatureSize returns the size of an operator's signature on w.
@@ -67,13 +69,13 @@ func (p *Policy) ParseWindow(raw []byte) (*Window, error) {
 	r := reader{rest: raw}
 	version := r.uint(1)
 	r.require((version == 0x11 || version == 0x12) && r.hash() == p.Hash)
-	w := &Window{Hash: Sum(p.message("window", raw)), Boundary: math.MaxUint64}
+	w := &Window{Hash: Sum(p.message("window", raw)), Boundary: math.MaxUint64, inForce: p.Hash}
 	w.Number, w.Size, w.Root, w.Previous = r.uint(8), r.uint(8), r.hash(), r.hash()
 	r.take(64) // the cut and the outcomes
 	if version == 0x12 {
-		inForce, amendment := r.hash(), r.hash()
+		w.inForce, w.onItsWay = r.hash(), r.hash()
 		w.Boundary = r.uint(8)
-		r.require(inForce == p.Hash && amendment == Hash{} && w.Boundary <= w.Number)
+		r.require(w.Boundary <= w.Number)
 	}
 	for n := r.uint(2); n > 0 && !r.failed; n-- {
 		w.Batches = append(w.Batches, Batch{r.uint(8), r.uint(8), r.hash()})
@@ -123,18 +125,19 @@ func place(size, count uint64) uint64 {
 // SignedMessages returns what an operator signs for w: the input of its window
 // signature, of its checkpoint cosignature and, if w has one, of its subtree signature.
 func (p *Policy) SignedMessages(w *Window, operator int, timestamp uint64) [][]byte {
+	o := p.at(w.Number).operators[operator]
 	messages := [][]byte{
 		p.message("window signature", be(8, w.Number), w.Hash[:]),
-		p.cosigned(operator, timestamp, Batch{0, w.Size, w.Root}),
+		p.cosigned(o, timestamp, Batch{0, w.Size, w.Root}),
 	}
 	if w.signsSubtree() {
-		messages = append(messages, p.cosigned(operator, 0, w.Newest()))
+		messages = append(messages, p.cosigned(o, 0, w.Newest()))
 	}
 	return messages
 }
 
-func (p *Policy) cosigned(operator int, timestamp uint64, b Batch) []byte {
-	return slices.Concat([]byte("subtree/v1\n\x00"), vector(1, p.Operators[operator-1].cosigner), be(8, timestamp),
+func (p *Policy) cosigned(o Operator, timestamp uint64, b Batch) []byte {
+	return slices.Concat([]byte("subtree/v1\n\x00"), vector(1, o.cosigner), be(8, timestamp),
 		vector(1, oidName+p.caID+".0.1"), be(8, b.Start), be(8, b.End), b.Head[:])
 }
 
@@ -147,11 +150,14 @@ func (p *Policy) VerifySignature(w *Window, raw []byte) (operator int, signedAt 
 	if w.signsSubtree() {
 		parts = append(parts, r.take(size))
 	}
-	if r.end() != nil || !p.Members().Has(operator) {
-		return 0, signedAt, errors.New("the signature is malformed, or is not by an operator")
+	if r.end() != nil || !p.MembersAt(w.Number).Has(operator) {
+		return 0, signedAt, errors.New("the signature is malformed, or is not by an operator in force")
+	}
+	if err := p.checkRevisions(w); err != nil {
+		return 0, signedAt, err
 	}
 	for i, message := range p.SignedMessages(w, operator, timestamp) {
-		if mldsa.Verify(p.Operators[operator-1].cosignKey, message, parts[i], nil) != nil {
+		if mldsa.Verify(p.at(w.Number).operators[operator].cosignKey, message, parts[i], nil) != nil {
 			return 0, signedAt, fmt.Errorf("operator %d's signature on window %d does not verify", operator, w.Number)
 		}
 	}

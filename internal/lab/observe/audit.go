@@ -179,7 +179,7 @@ func (a *audit) identify(n uint64, raw []byte) (claim, error) {
 		return claim{}, fmt.Errorf("%s asked for another key", site.Base())
 	case entry.CAID != a.policy.CAID || !entry.NotBefore.Equal(a.policy.Close(n)) || !entry.NotAfter.Equal(a.policy.NotAfter(n)):
 		return claim{}, fmt.Errorf("%s is from CA %s, valid from %v to %v", site.Base(), entry.CAID, entry.NotBefore, entry.NotAfter)
-	case validators.Len() < a.policy.Quorum || validators&^a.policy.Members() != 0:
+	case validators.Len() < a.policy.Quorum || validators&^a.newest().At(n).Members() != 0:
 		return claim{}, fmt.Errorf("%s has the validators %v", site.Base(), validators)
 	}
 	return claim{site, validators}, nil

@@ -67,10 +67,15 @@ func newLedger(o *Observer) *ledger {
 // admit takes a source's answer for window n. Every good signature is pooled,
 // even if the answer as a whole is wrong.
 func (l *ledger) admit(source string, n uint64, data []byte, now time.Time) (*window.Signed, error) {
-	w, err := window.ParseSigned(l.policy, data)
+	chain := l.chain.Load()
+	w, err := window.ParseSigned(chain.Policy(), data)
+	if err == nil {
+		err = w.CheckKnown(chain.Policy())
+	}
 	if err != nil {
 		return nil, err
 	}
+	w = w.WithChain(chain)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	hash := w.Hash()

@@ -26,7 +26,9 @@ func newBench() bench {
 	fork := *ca
 	ca.Issue()
 	certificates := fork.Issue(policytest.Subject{Key: issuertest.SPKI(issuertest.NewKey()), Names: []string{"a.test"}, Validators: issuertest.Everyone})
-	return bench{newLedger(&Observer{policy: ca.Policy, liars: issuertest.Set(6, 7)}), ca, &fork, certificates[0]}
+	o := &Observer{policy: ca.Policy, liars: issuertest.Set(6, 7)}
+	o.chain.Store(window.NewChain(ca.Policy))
+	return bench{newLedger(o), ca, &fork, certificates[0]}
 }
 
 // show has a source serve a window some time after its close.

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/base/pace"
@@ -19,6 +20,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/sites"
 	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/window"
 )
 
 const (
@@ -44,15 +46,19 @@ type Options struct {
 // An Observer watches one run.
 type Observer struct {
 	Options
-	policy     *policy.Policy
+	policy     *policy.Policy // the founding one
+	chain      atomic.Pointer[window.Chain]
 	first      uint64
 	liars      policy.Set
 	http       *http.Client
-	sources    []*source
 	ledger     *ledger
 	audit      *audit
 	violations judge.Violations
 
+	amending sync.Mutex // held while chain and sources grow
+	sources  []*source
+
+	start    func(*source)
 	stop     context.CancelFunc
 	watching sync.WaitGroup
 }
@@ -64,23 +70,34 @@ func Start(ctx context.Context, options Options) (*Observer, error) {
 		o.liars = o.liars.With(liar)
 	}
 	o.ledger, o.audit = newLedger(o), newAudit(o)
+	o.chain.Store(window.NewChain(o.policy))
+	ctx, o.stop = context.WithCancel(ctx)
+	o.start = func(s *source) {
+		o.watching.Go(func() { s.watch(ctx) })
+		o.watching.Go(func() { s.readAll(ctx) })
+	}
+	if err := o.addFirstSources(); err != nil {
+		o.stop()
+		return nil, err
+	}
+	o.watching.Go(func() { o.audit.run(ctx) })
+	return o, nil
+}
+
+func (o *Observer) addFirstSources() error {
+	o.amending.Lock()
+	defer o.amending.Unlock()
 	for _, op := range o.policy.Operators {
 		if err := o.addSource(fmt.Sprintf("operator-%d", op.Number), op.URL, op.Number); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	for i, url := range o.Mirrors {
 		if err := o.addSource(fmt.Sprintf("mirror-%d", i+1), url, 0); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	ctx, o.stop = context.WithCancel(ctx)
-	for _, s := range o.sources {
-		o.watching.Go(func() { s.watch(ctx) })
-		o.watching.Go(func() { s.readAll(ctx) })
-	}
-	o.watching.Go(func() { o.audit.run(ctx) })
-	return o, nil
+	return nil
 }
 
 // Finish waits until every batch before end is published, audited and served by
@@ -126,7 +143,7 @@ func (o *Observer) await(ctx context.Context, deadline time.Time, done func() bo
 // and that the scenario has not put out of action for good.
 func (o *Observer) awaitSources(ctx context.Context, end uint64) {
 	deadline := time.Now().Add(catchUp)
-	for _, s := range o.sources {
+	for _, s := range o.serving() {
 		if s.liar || slices.ContainsFunc(o.Scenario.Events, func(e scenario.Event) bool { return disables(e, s.operator) }) {
 			continue
 		}

@@ -16,7 +16,7 @@ const recovery = 10 * time.Second
 // ones that no event disables at the time. Events that strike whoever leads excuse
 // that many more.
 func (o *Observer) signers(n uint64) (due policy.Set, excused int) {
-	due = o.policy.Members() &^ o.liars
+	due = o.newest().At(n).Members() &^ o.liars
 	from, to := o.policy.Close(n), o.ledger.batch(n).published.Add(time.Second)
 	for _, e := range o.Scenario.Events {
 		begins := e.Due(o.policy, o.first)

@@ -49,15 +49,20 @@ type sighting struct {
 	first time.Time
 }
 
+// addSource starts to watch a source. It needs amending.
 func (o *Observer) addSource(name, url string, operator int) error {
 	client, err := logclient.New(url, o.policy, o.http)
+	if err != nil {
+		return err
+	}
 	s := &source{
 		Observer: o, name: name, operator: operator, liar: o.liars.Has(operator), client: client,
 		wake: make(chan struct{}, 1), shown: make(map[uint64]sighting),
 	}
 	s.servedBefore.Store(o.first)
 	o.sources = append(o.sources, s)
-	return err
+	o.start(s)
+	return nil
 }
 
 // watch fetches each window, and each new signature, as soon as the source has it.
@@ -97,6 +102,18 @@ func (s *source) sighting(n uint64) sighting {
 func (s *source) fetchWindow(ctx context.Context, n uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
+	for {
+		chain := s.chain.Load()
+		if err := s.fetchOnce(ctx, n); !errors.Is(err, window.ErrUnknownPolicy) {
+			return err
+		}
+		if err := s.learn(ctx, chain); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *source) fetchOnce(ctx context.Context, n uint64) error {
 	_, err := s.client.Raw(ctx, api.WindowPath(n), window.MaxSignedSize(s.policy), func(data []byte) error {
 		now := time.Now()
 		w, err := s.ledger.admit(s.name, n, data, now)

@@ -96,6 +96,13 @@ type Window struct {
 	Raw    []byte    `json:"raw"`
 }
 
+// Amendment is the record of an amendment, the first time that it is seen.
+type Amendment struct {
+	Time   time.Time `json:"time"`
+	Source string    `json:"source"`
+	Raw    []byte    `json:"raw"`
+}
+
 // Signature is a signature on a window, the first time that it is seen.
 type Signature struct {
 	Time   time.Time `json:"time"`

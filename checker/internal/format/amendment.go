@@ -1,0 +1,187 @@
+package format
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"maps"
+	"math/bits"
+	"slices"
+
+	"filippo.io/mldsa"
+)
+
+// A revision is the policy from one batch on.
+type revision struct {
+	hash            Hash
+	first, lifetime uint64
+	members         Set
+	operators       map[int]Operator
+}
+
+// at returns the revision in force for a batch.
+func (p *Policy) at(batch uint64) *revision {
+	i := len(p.revisions) - 1
+	for p.revisions[i].first > batch {
+		i--
+	}
+	return &p.revisions[i]
+}
+
+// MembersAt returns the operators in force for a batch.
+func (p *Policy) MembersAt(batch uint64) Set { return p.at(batch).members }
+
+// Lifetime returns that of a request which was made for batch t.
+func (p *Policy) Lifetime(t uint64) uint64 { return p.at(t).lifetime }
+
+// Everyone returns all who have been operators.
+func (p *Policy) Everyone() (s Set) {
+	for _, r := range p.revisions {
+		s |= r.members
+	}
+	return s
+}
+
+// Highest returns the highest number that any operator has had.
+func (p *Policy) Highest() int { return bits.Len64(uint64(p.Everyone())) - 1 }
+
+// Amendments counts those that have been applied.
+func (p *Policy) Amendments() int { return len(p.revisions) - 1 }
+
+// checkRevisions tests that w names the policy in force, and any that is on its way.
+func (p *Policy) checkRevisions(w *Window) error {
+	now, soon := p.at(w.Number).hash, p.at(w.Number+2).hash
+	if soon == now {
+		soon = Hash{}
+	}
+	if w.inForce != now || w.onItsWay != soon {
+		return fmt.Errorf("window %d names other policies than the amendments give", w.Number)
+	}
+	return nil
+}
+
+// An amendment is a change with its signatures, none of them checked.
+type amendment struct {
+	hash, amends      Hash
+	expiry, lifetime  uint64
+	members           Set
+	described         map[int]Operator
+	approvals, proofs map[int][]byte
+}
+
+func (p *Policy) parseAmendment(raw []byte) (*amendment, error) {
+	r := reader{rest: raw}
+	r.require(r.uint(1) == 0x51 && r.hash() == p.Hash)
+	a := &amendment{amends: r.hash(), expiry: r.uint(8), lifetime: r.uint(8), described: map[int]Operator{}}
+	r.take(3 * 8) // patience, capacity and the tally's version
+	for n := r.uint(8); n > 0 && !r.failed; n-- {
+		r.vector(2) // a CAA identity
+	}
+	a.members = Set(r.uint(8))
+	for n := r.uint(8); n > 0 && !r.failed; n-- {
+		number, _, id := r.uint(8), r.vector(2), r.vector(2)
+		cosignKey, err := mldsa.NewPublicKey(mldsa.MLDSA44(), r.vector(2))
+		peerKey, url, _, _ := r.vector(2), r.vector(2), r.vector(2), r.vector(2)
+		r.require(err == nil && len(peerKey) == ed25519.PublicKeySize && number < 64 && a.members.Has(int(number)))
+		a.described[int(number)] = Operator{string(url), oidName + string(id), cosignKey, peerKey}
+	}
+	a.hash = Sum(p.message("amendment", raw[:len(raw)-len(r.rest)]))
+	a.approvals, a.proofs = r.signatures(cosignSize), r.signatures(cosignSize+ed25519.SignatureSize)
+	return a, r.end()
+}
+
+const cosignSize = 2420
+
+// signatures reads a set of operators, and so many bytes for each.
+func (r *reader) signatures(size uint64) map[int][]byte {
+	all := map[int][]byte{}
+	for s := r.uint(8); s != 0; s &= s - 1 {
+		all[bits.TrailingZeros64(s)] = r.take(size)
+	}
+	return all
+}
+
+// Amend checks the record of an amendment and applies it, unless it is one that p has.
+// Nothing else may use p meanwhile.
+func (p *Policy) Amend(record []byte) error {
+	r := reader{rest: record}
+	r.require(r.uint(1) == 0x52)
+	a, err := p.parseAmendment(r.vector(4))
+	bare := reader{rest: r.vector(4)}
+	bare.require(bare.uint(1) == 0x22)
+	w, badWindow := p.ParseWindow(bare.vector(4))
+	signatures := map[int][]byte{}
+	for n := bare.uint(1); n > 0; n-- {
+		operator := int(bare.uint(1))
+		signatures[operator] = bare.take(cosignSize)
+	}
+	if err := errors.Join(err, badWindow, r.end(), bare.end()); err != nil {
+		return err
+	}
+	before := p.at(w.Number)
+	next := p.revise(before, a, w)
+	switch {
+	case a.amends != before.hash || w.inForce != before.hash || next == nil:
+		return fmt.Errorf("window %d does not record its amendment, or not under the policy in force", w.Number)
+	case !before.signedByQuorum(p.Quorum, signatures, p.message("window signature", be(8, w.Number), w.Hash[:])):
+		return fmt.Errorf("window %d lacks a quorum of good signatures", w.Number)
+	case !before.signedByQuorum(p.Quorum, a.approvals, p.message("amendment approval", a.hash[:])):
+		return errors.New("the amendment lacks a quorum of good approvals")
+	case slices.ContainsFunc(p.revisions, func(known revision) bool { return known.hash == next.hash }):
+		return nil
+	case before != &p.revisions[len(p.revisions)-1]:
+		return fmt.Errorf("window %d records a second amendment of one policy", w.Number)
+	}
+	if err := p.checkSeats(before, next, a); err != nil {
+		return err
+	}
+	p.revisions = append(p.revisions, *next)
+	return nil
+}
+
+// revise returns the revision that w names as on its way, if a makes it in time.
+func (p *Policy) revise(before *revision, a *amendment, w *Window) *revision {
+	next := &revision{lifetime: a.lifetime, members: a.members, operators: maps.Clone(before.operators)}
+	maps.Copy(next.operators, a.described)
+	maps.DeleteFunc(next.operators, func(number int, _ Operator) bool { return !a.members.Has(number) })
+	for next.first = max(w.Number+1, before.first+2); next.first <= w.Number+2; next.first++ {
+		next.hash = Sum(p.message("amended policy", before.hash[:], a.hash[:], be(8, next.first)))
+		if next.hash == w.onItsWay && uint64(p.Close(next.first-2).Unix()) <= a.expiry && len(next.operators) == a.members.Len() {
+			return next
+		}
+	}
+	return nil
+}
+
+func (r *revision) signedByQuorum(quorum int, signatures map[int][]byte, message []byte) bool {
+	for number, signature := range signatures {
+		if o, ok := r.operators[number]; !ok || mldsa.Verify(o.cosignKey, message, signature, nil) != nil {
+			return false
+		}
+	}
+	return len(signatures) >= quorum
+}
+
+// checkSeats tests how many seats change, and that each new key is in its operator's hands.
+func (p *Policy) checkSeats(before, next *revision, a *amendment) error {
+	joined, left := next.members&^before.members, before.members&^next.members
+	changed, message := max(joined.Len(), left.Len()), p.message("amendment proof", a.hash[:])
+	for number, o := range a.described {
+		old, stays := before.operators[number]
+		if stays && old.cosignKey.Equal(o.cosignKey) && old.peerKey.Equal(o.peerKey) {
+			continue
+		}
+		if stays {
+			changed++
+		}
+		proof := a.proofs[number]
+		if proof == nil || mldsa.Verify(o.cosignKey, message, proof[:cosignSize], nil) != nil || !ed25519.Verify(o.peerKey, message, proof[cosignSize:]) {
+			return fmt.Errorf("operator %d has not proved that it has its new keys", number)
+		}
+	}
+	seats := len(p.Operators)
+	if changed > seats-p.Quorum || next.members.Len() > seats || (next.members&^joined).Len() < p.Quorum || joined&p.Everyone() != 0 {
+		return fmt.Errorf("operators %v may not follow operators %v", next.members, before.members)
+	}
+	return nil
+}
