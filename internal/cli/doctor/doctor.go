@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/operator/config"
+	"github.com/lantern-trust/lantern/policy"
 )
 
 // A Level says how bad a finding is.
@@ -44,6 +45,7 @@ const timeout = 20 * time.Second
 // An exam is one group of checks, and what it has found.
 type exam struct {
 	*config.Identity
+	inForce  *policy.Policy
 	config   *config.Config
 	findings []Finding
 }
@@ -73,7 +75,7 @@ func Examine(ctx context.Context, path string, quick bool) []Finding {
 	var wg sync.WaitGroup
 	for i, group := range groups {
 		wg.Go(func() {
-			e := exam{config: first.config, Identity: first.Identity}
+			e := exam{config: first.config, Identity: first.Identity, inForce: first.inForce}
 			group(&e, ctx)
 			findings[i] = e.findings
 		})
@@ -94,7 +96,10 @@ func (e *exam) files(path string) bool {
 		e.note(Fail, "identity", err, "")
 		return false
 	}
-	p := e.Policy
+	if !e.amendments() {
+		return false
+	}
+	p := e.inForce
 	e.ok("policy", "%v: %d of %d operators, every %v", p.Hash(), p.Quorum, len(p.Operators), p.Period)
 	e.ok("keys", "those of operator %d, %s", e.Number, p.Operator(e.Number).Name)
 	for _, allowance := range e.config.Validation.Allowances(p) {

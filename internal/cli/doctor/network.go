@@ -26,7 +26,7 @@ import (
 const renewWithin = 48 * time.Hour
 
 func (e *exam) listeners(ctx context.Context) {
-	me := e.Policy.Operator(e.Number)
+	me := e.inForce.Operator(e.Number)
 	health, err := e.healthAt(ctx, "http://"+e.config.Listen.Admin)
 	if err != nil {
 		e.ports()
@@ -151,8 +151,8 @@ func (e *exam) lists() {
 
 // peers connects to each peer as the operator does, which also shows its clock.
 func (e *exam) peers(ctx context.Context) {
-	p := e.Policy
-	network, err := peer.New(p, e.Number, e.Keys.Peer, e.config.PeerAddresses(), slog.New(slog.DiscardHandler))
+	p := e.inForce
+	network, err := peer.New(p, e.Number, e.keysUnder(p).Peer, e.config.PeerAddresses(), slog.New(slog.DiscardHandler))
 	if err != nil {
 		e.note(Fail, "peers", err, "")
 		return
@@ -202,7 +202,7 @@ func peerFix(err error) string {
 }
 
 func (e *exam) quorum(peers int) {
-	p := e.Policy
+	p := e.inForce
 	detail := fmt.Sprintf("%d of %d peers answer, and it takes %d", peers, len(p.Operators)-1, p.Quorum-1)
 	switch {
 	case peers < p.Quorum-1 && time.Now().Before(p.Start):

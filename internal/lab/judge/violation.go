@@ -22,6 +22,7 @@ const (
 	Gap             Rule = "P3/gap"
 	Early           Rule = "P3/early"
 	Late            Rule = "P3/late"
+	NotAmended      Rule = "P3/not-amended"
 	Partial         Rule = "P3/partial"
 	Unsettled       Rule = "P4/unsettled"
 	Forgotten       Rule = "P4/forgotten"

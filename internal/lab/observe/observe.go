@@ -121,6 +121,7 @@ func (o *Observer) Finish(ctx context.Context, end uint64) (judge.Findings, erro
 	if ctx.Err() != nil {
 		return judge.Findings{}, context.Cause(ctx)
 	}
+	o.checkAmendments(end)
 	log := &judge.Log{Expired: o.checkLifetimes(end), LiesDetected: o.ledger.lies}
 	usable := o.audit.usable(end)
 	for n := o.first; n < end; n++ {
