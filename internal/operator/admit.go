@@ -2,6 +2,8 @@ package operator
 
 import (
 	"context"
+	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,16 +18,54 @@ import (
 // maxClaims bounds the lookups that one call makes at once.
 const maxClaims = 256
 
+// An entrance is the room that the node has for the front door, as of its last step.
+type entrance struct {
+	room  [3]atomic.Int64 // by grade
+	doors atomic.Int64
+	// When each grade's present spell of refusals began, and when its last one was. Unix nanoseconds.
+	since, last [3]atomic.Int64
+}
+
+func (e *entrance) update(now *node.Summary) {
+	for grade, names := range now.Room {
+		e.room[grade].Store(int64(names))
+	}
+	e.doors.Store(int64(now.Doors))
+}
+
+func (s *session) hasRoom(grade triage.Grade) bool {
+	return s.entrance.room[grade].Load() > s.packer.expected.Load()
+}
+
+// turnAway returns the refusal for a grade. Those who are refused come back, at every
+// door, so the longer that an overload has lasted the longer they are told to wait.
+func (s *session) turnAway(grade triage.Grade) error {
+	e, now, period := &s.entrance, time.Now().UnixNano(), s.policy.Period
+	least := min(period/32, 2*time.Second) << (triage.Passing - grade)
+	if time.Duration(now-e.last[grade].Swap(now)) > least {
+		e.since[grade].Store(now)
+	}
+	wait := max(least, min(time.Duration(now-e.since[grade].Load())/4, period/4))
+	return &api.RetryError{After: (wait + rand.N(wait/2)).Round(time.Millisecond), Reason: [...]string{
+		triage.Failing: "the operators are busy, and recent requests of this account, name or address have failed",
+		triage.Unknown: "the operators are busy, and take only accounts whose recent requests passed",
+		triage.Passing: "the operators have as many requests as they can take",
+	}[grade]}
+}
+
 // Refusal implements frontdoor.Issuer.
 func (o *Operator) Refusal(requests int) error {
 	s, err := o.ready()
 	if err == nil {
 		s.closing.wait()
-		closed := s.view.Load().Closed
-		if closed.Reason == "" {
+		switch closed := s.view.Load().Closed; {
+		case closed.Reason != "":
+			err = retry(&closed)
+		case !s.hasRoom(triage.Passing):
+			err = s.turnAway(triage.Passing)
+		default:
 			return nil
 		}
-		err = retry(&closed)
 	}
 	o.counters.submitted(requests, nil)
 	return err
@@ -38,22 +78,20 @@ func (o *Operator) Admit(from source.Source, account []byte, names []string) err
 	if err != nil {
 		return err
 	}
-	pressure := s.view.Load().Pressure
-	if pressure == node.Easy {
+	s.closing.wait()
+	if s.hasRoom(triage.Failing) {
 		return nil
 	}
-	pause := min(o.policy.Period/16, 5*time.Second)
-	switch grade := o.record.Grade(o.policy.OpenBatch(o.parts.now()), from, account, names); {
-	case grade == triage.Failing:
-		err = &api.RetryError{Reason: "the operators are busy, and recent requests of this account, name or address have failed", After: 2 * pause}
-	case grade == triage.Unknown && pressure > node.Pressed:
-		err = &api.RetryError{Reason: "the operators are busy, and take only accounts whose recent requests passed", After: pause}
-	default:
+	grade := o.record.Grade(o.policy.OpenBatch(o.parts.now()), from, account, names)
+	if s.hasRoom(grade) {
 		return nil
 	}
 	o.counters.submitted(1, nil)
-	return err
+	return s.turnAway(grade)
 }
+
+// Expect implements frontdoor.Issuer.
+func (o *Operator) Expect(names int) { o.packer.expected.Add(int64(names)) }
 
 // hostRoom returns how many periods' work may wait for a host, ahead of a request.
 func hostRoom(grade triage.Grade) float64 {
@@ -74,7 +112,7 @@ func (o *Operator) Claim(ctx context.Context, from source.Source, requests []*re
 		}
 		claims.Go(func() error {
 			room := hostRoom(o.record.Grade(o.policy.OpenBatch(o.parts.now()), from, r.Account, r.Names)) * float64(o.policy.Period)
-			if wait := o.validator.Claim(ctx, r.Names, r.Method != request.DNS01, s.view.Load().Doors, time.Duration(room)); wait > 0 {
+			if wait := o.validator.Claim(ctx, r.Names, r.Method != request.DNS01, int(s.entrance.doors.Load()), time.Duration(room)); wait > 0 {
 				reason := "the site's host or name servers have more checks waiting than they will take in time"
 				errs[i] = &api.RetryError{Reason: reason, After: min(wait, o.policy.Period/16)}
 				o.counters.submitted(1, nil)

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/protocol/node"
+	"github.com/lantern-trust/lantern/internal/operator/triage"
 	"github.com/lantern-trust/lantern/internal/validate"
 )
 
@@ -53,7 +53,7 @@ func (s *session) giveWayToClose() {
 		return
 	}
 	c.next, c.until = published+1, s.policy.Close(published).Add(min(s.policy.Period/16, maxGiveWay))
-	if now.Before(c.until) && (view.Pressure > node.Easy || s.validator.Busy()) {
+	if now.Before(c.until) && (!s.hasRoom(triage.Failing) || s.validator.Busy()) {
 		c.over.Store(new(make(chan struct{})))
 		s.pressing.add(1, s.validator)
 	}

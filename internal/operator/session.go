@@ -50,6 +50,7 @@ type session struct {
 	cores    *semaphore.Weighted // for the jobs that are not urgent
 	pressing pressing
 	closing  closing
+	entrance entrance
 	inFlight *semaphore.Weighted
 	lookups  *semaphore.Weighted // the cores that describe outcomes
 	verdicts verdictQueue
@@ -152,10 +153,11 @@ func (s *session) nextInput(began time.Time) func() {
 
 func (s *session) updateView() {
 	old, now := s.view.Load(), s.node.Summary()
+	s.entrance.update(&now)
 	last := now.Outcomes.Last()
 	published := last != old.Outcomes.Last()
 	news := published || now.Recovering != old.Recovering || now.Policy != old.Policy
-	if news || now.Confirmed != old.Confirmed || now.Closed != old.Closed || now.Pressure != old.Pressure || now.Doors != old.Doors || now.Windows != old.Windows {
+	if news || now.Confirmed != old.Confirmed || now.Closed != old.Closed || now.Windows != old.Windows {
 		s.view.Store(new(now))
 		s.confirmation.notify()
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
@@ -25,6 +26,8 @@ const (
 
 // A packer gathers the requests of concurrent calls into parcels.
 type packer struct {
+	expected atomic.Int64 // the names that the front door has let in, and that have no answer yet
+
 	mu      sync.Mutex
 	waiting []item
 	last    time.Time // when a parcel last left

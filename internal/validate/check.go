@@ -26,6 +26,7 @@ type check struct {
 
 	failures  uint8 // attempts that count towards maxFailures
 	silences  uint8 // those of them that timed out
+	unheard   bool  // one of those was a visit
 	throttles uint8
 	counted   bool // by the meter
 	glanced   bool // in vain
@@ -45,7 +46,7 @@ func (c *check) Priority() schedule.Priority {
 		return schedule.Unwanted
 	}
 	priority := schedule.Priority(c.order.need())
-	if c.silences > 1 {
+	if c.silences > 1 && !c.order.isPromising() {
 		return max(priority, schedule.Spare)
 	}
 	return priority
@@ -69,7 +70,7 @@ func (c *check) enqueue() {
 	pools := v.prompt
 	if c.addresses != nil {
 		ticket.Target = v.hostKey(c.addresses)
-		if c.silences > 1 || c.silences > 0 && !o.promising {
+		if c.unheard && !o.isPromising() {
 			pools = v.patient
 		}
 		pools.visits.Add(c, ticket)
@@ -78,7 +79,7 @@ func (c *check) enqueue() {
 	// Name servers fail for many names at once, and a lookup takes no socket. So its
 	// first retry does not queue with the names that are silent for good.
 	ticket.Target = v.domainKey(c.name())
-	if c.silences > 1 {
+	if c.silences > 1 && !o.isPromising() {
 		pools = v.patient
 	}
 	pools.lookups.Add(c, ticket)
@@ -123,7 +124,7 @@ func (c *check) Run(ctx context.Context) schedule.Signal {
 // behind silent ones. A glance that fails is no attempt: it only puts the name off.
 func (c *check) allowance() time.Duration {
 	o := c.order
-	if !o.v.meter.swamped.Load() || c.glanced || c.failures > 0 || o.promising || o.isChallenge() {
+	if !o.v.meter.swamped.Load() || c.glanced || c.failures > 0 || o.isPromising() || o.isChallenge() {
 		return o.timeout
 	}
 	return min(o.timeout, o.v.linger())

@@ -35,9 +35,9 @@ type Job struct {
 	Batch uint64
 	// Reserve puts the job behind the others of its batch.
 	Reserve bool
-	// Promising says that another operator has passed it. It is then worth checking
-	// all of its names at once, ahead of jobs that may be junk.
-	Promising bool
+	// Promising, if set, reports whether another operator has passed it. It is then worth
+	// checking all of its names at once, and again after silence, ahead of jobs that may be junk.
+	Promising func() bool
 	// CAAOnly renews a yes that this operator has given. The challenge is not
 	// tried again, since its response has come down.
 	CAAOnly bool
@@ -85,7 +85,7 @@ func (j *Job) cohort() uint32 {
 	switch {
 	case j.Reserve:
 		return cohort(j.Batch, reserve)
-	case j.Promising:
+	case j.Promising != nil && j.Promising():
 		return cohort(j.Batch, begun)
 	}
 	return cohort(j.Batch, fresh)
@@ -120,7 +120,7 @@ func (a *arrival) Run(ctx context.Context) schedule.Signal {
 		return schedule.NoSignal
 	}
 	first := o.begin()
-	if o.promising {
+	if o.isPromising() {
 		o.queueOthers()
 	}
 	return first.Run(ctx)

@@ -40,7 +40,7 @@ type order struct {
 	need       func() Need
 	done       func(request.Verdict)
 	method     request.Method
-	promising  bool
+	promising  func() bool
 	caaOnly    bool
 	revokes    bool                 // CAA has no say
 	methods    []request.Method     // by name, of a finalized ACME order
@@ -57,6 +57,8 @@ type order struct {
 }
 
 func (o *order) isChallenge() bool { return !o.deadline.IsZero() }
+
+func (o *order) isPromising() bool { return o.promising != nil && o.promising() }
 
 // hasTime reports whether an attempt after the wait could still give its verdict.
 func (o *order) hasTime(wait time.Duration) bool {

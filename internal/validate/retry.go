@@ -108,6 +108,7 @@ func (c *check) blame(f *challenge.Failure) {
 	c.failures++
 	if f.Cause == challenge.Silent {
 		c.silences++
+		c.unheard = c.unheard || f.Problem != request.DNS
 	}
 	c.retry(f, c.failures < maxFailures, min(wait, c.order.v.policy.Period/2))
 }

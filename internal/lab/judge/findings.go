@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
+	"strings"
 	"time"
 )
 
@@ -111,10 +113,15 @@ func (l *Load) Class(name string, good bool) *Outcomes {
 	return l.Classes[name]
 }
 
-// NoteSetback keeps a reason why a good request failed, if there is room.
+func isRefusal(setback string) bool { return strings.Contains(setback, "): refused: ") }
+
+// NoteSetback keeps a reason why a good request failed, if there is room. Refusals
+// make way for the rest, which are rarer and worse.
 func (l *Load) NoteSetback(reason string) {
 	if len(l.Setbacks) < maxExamples {
 		l.Setbacks = append(l.Setbacks, reason)
+	} else if i := slices.IndexFunc(l.Setbacks, isRefusal); i >= 0 && !isRefusal(reason) {
+		l.Setbacks[i] = reason
 	}
 }
 

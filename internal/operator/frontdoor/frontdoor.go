@@ -35,6 +35,9 @@ type Issuer interface {
 	// Admit refuses a request by its sender's record, with an *api.RetryError, if
 	// there is no room for the likes of it. It costs less than checking a signature.
 	Admit(from source.Source, account []byte, names []string) error
+	// Expect counts names that are on their way to Submit against the issuer's room,
+	// until they are taken off by a negative number.
+	Expect(names int)
 	// Claim returns, for each request whose proof is good, nil or else an
 	// *api.RetryError that says that its host has no room. It takes up to a second.
 	Claim(ctx context.Context, from source.Source, reqs []*request.Request) []error

@@ -14,22 +14,26 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// A closingIssuer is open for the first few times that it is asked.
-type closingIssuer struct {
+// A fillingIssuer has room for so many names.
+type fillingIssuer struct {
 	*issuertest.Issuer
-	open, refused int
+	room, refused int
 }
 
-func (i *closingIssuer) Refusal(requests int) error {
-	if i.open--; i.open >= 0 {
+func (i *fillingIssuer) Refusal(requests int) error {
+	if i.room > 0 {
 		return nil
 	}
 	i.refused += requests
 	return &api.RetryError{Reason: "busy", After: 3 * time.Second}
 }
 
-func TestClosedIssuerCostsNoScreening(t *testing.T) {
-	issuer := &closingIssuer{Issuer: issuertest.New(t, policy.Policy{})}
+func (i *fillingIssuer) Admit(source.Source, []byte, []string) error { return i.Refusal(1) }
+
+func (i *fillingIssuer) Expect(names int) { i.room -= names }
+
+func TestFullIssuerCostsNoScreening(t *testing.T) {
+	issuer := &fillingIssuer{Issuer: issuertest.New(t, policy.Policy{})}
 	door := issuer.Serve(issuer)
 	problem := decode[api.Problem](t, call(door, api.PathRequests, strings.NewReader("not even, JSON")), 503)
 	if problem.RetryAfter != 3 || issuer.refused != 2 {
@@ -40,10 +44,15 @@ func TestClosedIssuerCostsNoScreening(t *testing.T) {
 	for i := range 200 {
 		names = append(names, fmt.Sprintf("site%d.test", i))
 	}
-	issuer.open, issuer.refused = 2, 0 // it closes in the middle of the call
-	decode[api.Problem](t, call(door, api.PathRequests, submission(issuer.Requests(names...)...)), 503)
-	if len(issuer.Pending()) > 0 || issuer.refused != len(names) {
-		t.Errorf("%d reached the issuer, and %d were counted", len(issuer.Pending()), issuer.refused)
+	reqs := issuer.Requests(names...)
+	reqs[199].Proof[0] ^= 1
+	issuer.room, issuer.refused = 70, 0 // it fills in the middle of the call
+	out := decode[api.SubmitResponse](t, call(door, api.PathRequests, submission(reqs...)), 200)
+	if len(issuer.Pending()) != 70 || issuer.refused != 130 || issuer.room != 70 {
+		t.Errorf("%d reached the issuer, %d were counted as refused, and it has room for %d", len(issuer.Pending()), issuer.refused, issuer.room)
+	}
+	if problem := out.Results[199].Problem; problem.Type != api.TypeTryLater {
+		t.Errorf("a request for which there was no room was screened: %+v", problem)
 	}
 }
 

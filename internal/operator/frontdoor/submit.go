@@ -36,9 +36,13 @@ func (d *door) submit(r *http.Request, body []byte) (any, error) {
 
 	out := &api.SubmitResponse{Results: make([]api.SubmitResult, count)}
 	good, places, err := d.screenAll(r.Context(), from, in.Requests, out.Results)
+	defer d.issuer.Expect(-countNames(good))
+	if err != nil {
+		return nil, err
+	}
 	good, places = d.claim(r.Context(), from, good, places, out.Results)
-	if err != nil || len(good) == 0 {
-		return out, err
+	if len(good) == 0 {
+		return out, nil
 	}
 	receipts, err := d.forward(r.Context(), from, good)
 	if err != nil && !errors.As(err, new(*api.Problem)) && len(good) == len(in.Requests) {
@@ -55,6 +59,13 @@ func (d *door) submit(r *http.Request, body []byte) (any, error) {
 		}
 	}
 	return out, nil
+}
+
+func countNames(reqs []*request.Request) (names int) {
+	for _, r := range reqs {
+		names += len(r.Names)
+	}
+	return names
 }
 
 // claim leaves out the requests whose hosts have no room, and fills in their results.
@@ -96,23 +107,23 @@ func (d *door) forward(ctx context.Context, from source.Source, reqs []*request.
 }
 
 // screenAll returns the requests that may go to the issuer, and their places
-// in encoded. It fills in the results of the others, and all IDs. It stops
-// when the issuer closes, or the caller has gone, as one that has failed over will have.
+// in encoded. It fills in the results of the others, and all IDs. Each that
+// it returns has its room at the issuer, so that no screening is wasted. It stops when
+// the caller has gone, as one that has failed over will have.
 func (d *door) screenAll(ctx context.Context, from source.Source, encoded [][]byte, results []api.SubmitResult) (good []*request.Request, places []int, err error) {
 	i := 0
 	for chunk := range slices.Chunk(encoded, turn) {
-		if err := d.issuer.Refusal(len(encoded)); err != nil {
-			return nil, nil, err
-		}
 		var verifier *request.Verifier
 		select {
 		case verifier = <-d.verifiers:
 		case <-ctx.Done():
-			return nil, nil, tryLater("the call was cancelled", 0)
+			return good, places, tryLater("the call was cancelled", 0)
 		}
 		for _, b := range chunk {
 			var r *request.Request
-			if r, results[i] = d.screen(verifier, from, b); r != nil {
+			r, results[i] = d.screen(verifier, from, b)
+			if r != nil {
+				d.issuer.Expect(len(r.Names))
 				good, places = append(good, r), append(places, i)
 			}
 			i++

@@ -69,6 +69,9 @@ func (i *Issuer) Refusal(int) error { return nil }
 // Admit implements frontdoor.Issuer.
 func (i *Issuer) Admit(source.Source, []byte, []string) error { return nil }
 
+// Expect implements frontdoor.Issuer.
+func (i *Issuer) Expect(int) {}
+
 // Claim implements frontdoor.Issuer.
 func (i *Issuer) Claim(_ context.Context, _ source.Source, reqs []*request.Request) []error {
 	return make([]error, len(reqs))

@@ -1,43 +1,38 @@
 package node
 
 import (
+	"math"
 	"slices"
 
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 )
 
-// A Pressure says how little room the operators have for a front door's requests.
-type Pressure uint8
-
-// The pressures, least first.
-const (
-	Easy     Pressure = iota
-	Pressed           // no room for requests that are likely to fail
-	Strained          // room only for those that are likely to pass
-	Full
-)
+// Room is how many more names a front door may let in: of requests that are likely to
+// fail, of unknown ones, and of those that are likely to pass.
+type Room [3]int
 
 // How much work may wait, in periods. A request has at least a whole period, and
 // older ones go first, so half a period's work leaves a wide margin.
 const (
 	// Front doors stop by stages, and before the holds do, so that the parcels
 	// already on their way still get theirs.
-	pressedRoom  = 0.2
-	strainedRoom = 0.3
-	offerRoom    = 0.4
-	holdRoom     = 0.5
+	failingRoom = 0.2
+	unknownRoom = 0.3
+	passingRoom = 0.4
+	holdRoom    = 0.5
 	// earlyRoom is added to the last two as a period opens, and falls to nothing at its
 	// close. When a flood turns out to be costly, it is what remains for good owners.
+	// The first two get a third of it.
 	earlyRoom = 0.4
 	// joinRoom is added for a parcel that f+1 others hold. It is in the backlog
 	// already, and to refuse it would waste that work.
 	joinRoom = 0.15
 )
 
-// The shares of a batch, or of a door's part of it, from which the stages begin too.
+// The shares of a batch, or of a door's part of it, that those first two may fill.
 const (
-	pressedShare  = 3.0 / 4
-	strainedShare = 15.0 / 16
+	failingShare = 3.0 / 4
+	unknownShare = 15.0 / 16
 )
 
 // impairedBacklog is all the room that there is while the operator's resolver,
@@ -55,9 +50,8 @@ type admission struct {
 	carry  *carry
 	checks *checks
 
-	capacity int // names a second
-	// The names in this front door's offers: all so far, and those that have their answers.
-	offered, answered int
+	capacity  int // names a second
+	receipted int // the names in this front door's offers that have had receipts
 }
 
 func (a *admission) setCapacity(capacity int) {
@@ -95,50 +89,49 @@ func (a *admission) outlook(door int) (backlog, capacity uint64) {
 	return uint64(a.checks.backlog.against(door, a.Policy)), uint64(a.perPeriod())
 }
 
-// pressure returns the least that a quorum is under, for this front door. A parcel
-// that falls short of a receipt does harm: a single hold starts its requests' two
-// chances, and three oblige everyone to validate them.
-func (a *admission) pressure() Pressure {
+func (a *admission) room() Room {
+	bonus := a.earlyBonus()
+	return Room{a.quorumRoom(failingRoom + bonus/3), a.quorumRoom(unknownRoom + bonus/3), a.quorumRoom(passingRoom + bonus)}
+}
+
+// wouldHold reports whether a quorum has room to hold a parcel. One that falls short of
+// a receipt does harm: a single hold starts its requests' two chances, and three
+// oblige everyone to validate them.
+func (a *admission) wouldHold() bool { return a.quorumRoom(holdRoom+a.earlyBonus()) > 0 }
+
+// quorumRoom returns the names that this front door may add, before fewer than a quorum
+// have a backlog of under so many periods.
+func (a *admission) quorumRoom(periods float64) int {
 	backlog, capacity := a.outlook(a.Self)
-	all := append(make([]Pressure, 0, 16), a.pressureAt(backlog, capacity, a.answered))
+	names := append(make([]int, 0, 16), a.share(periods, backlog, capacity))
 	for _, p := range a.peers.all {
 		if a.peers.isUp(p) && a.Policy.Members().Has(p.number) {
-			all = append(all, a.pressureAt(p.heartbeat.Backlog, p.heartbeat.Capacity, p.answered))
+			names = append(names, a.share(periods, p.heartbeat.Backlog, p.heartbeat.Capacity)-(a.receipted-p.receipted))
 		}
 	}
-	if len(all) < a.Policy.Quorum {
-		return Full
+	spare := len(names) - a.Policy.Quorum
+	if spare < 0 {
+		return 0
 	}
-	slices.Sort(all)
-	return all[a.Policy.Quorum-1]
+	slices.Sort(names)
+	return max(0, names[spare])
 }
 
-// pressureAt adds to an operator's backlog the offers that it may not have counted:
-// those beyond the answered ones. Other front doors are using the same room
-// meanwhile, so each name counts several times. To wait for the next heartbeat
-// instead would let in a whole burst.
-func (a *admission) pressureAt(backlog, capacity uint64, answered int) Pressure {
-	expected := float64(backlog) + float64((a.offered-answered)*(a.Policy.Faults()+1))
-	switch perPeriod := float64(capacity); {
-	case expected >= (offerRoom+a.earlyBonus())*perPeriod:
-		return Full
-	case expected >= strainedRoom*perPeriod:
-		return Strained
-	case expected >= pressedRoom*perPeriod:
-		return Pressed
-	}
-	return Easy
+// share returns this front door's part of what an operator has left, since other
+// doors are using it too. To use all, and stop at the next heartbeat, would let in
+// a whole burst.
+func (a *admission) share(periods float64, backlog, capacity uint64) int {
+	left := (periods*float64(capacity) - float64(backlog)) / float64(a.Policy.Faults()+1)
+	return int(math.Ceil(min(max(left, 0), math.MaxInt32)))
 }
 
-// pressureOf keeps the end of a batch's room for the requests that are likely to pass.
-func pressureOf(used, room uint64) Pressure {
-	switch share := float64(used) / float64(room); {
-	case share >= strainedShare:
-		return Strained
-	case share >= pressedShare:
-		return Pressed
+// keepBack closes the end of a batch to all but the requests that are likely to pass.
+func (r *Room) keepBack(used, capacity uint64) {
+	for stage, share := range [...]float64{failingShare, unknownShare} {
+		if float64(used) >= share*float64(capacity) {
+			r[stage] = 0
+		}
 	}
-	return Easy
 }
 
 // admit reports whether a parcel would be validated in time if it were held in

@@ -93,28 +93,29 @@ func TestBacklogIsInNames(t *testing.T) {
 	}
 }
 
-func TestDoorFeelsTheQuorumsPressure(t *testing.T) {
+func TestDoorHasTheRoomOfAQuorum(t *testing.T) {
 	s := newStage(t, policy.Policy{})
 	s.SetCapacity(1000)
 	hear := func(backlogs ...uint64) {
 		for i, backlog := range backlogs {
-			s.Receive(2+i, &message.Message{Body: &message.Standing{Backlog: backlog, Capacity: 1000}})
+			s.Receive(2+i, &message.Message{Body: &message.Standing{Backlog: backlog, Capacity: 3000}})
 		}
 	}
-	expect := func(when string, want Pressure) {
+	expect := func(when string, want Room) {
 		t.Helper()
-		if got := s.Summary().Pressure; got != want {
-			t.Errorf("%s: the pressure is %d, want %d", when, got, want)
+		for stage, got := range s.Summary().Room {
+			if got < want[stage] || got > want[stage]+1 {
+				t.Errorf("%s: stage %d has room for %d, want %d", when, stage, got, want[stage])
+			}
 		}
 	}
-	hear(0, 0, 0, 0, 1000, 1000)
-	expect("with two that say they are full", Easy)
-	hear(0, 0, 0, 250)
-	expect("with a third at a quarter", Pressed)
-	s.intake.offer(s.offered(20), nil)
-	expect("with an offer that it has not counted", Strained)
-	s.intake.offer(s.offered(40), nil)
-	expect("with another, as the period opens", Strained)
-	s.clock = s.Policy.Close(0).Add(-time.Second)
-	expect("just before the close", Full)
+	hear(0, 0, 0, 0, 3000, 3000)
+	expect("as the period opens, with two that say they are full", Room{333, 433, 800})
+	s.clock = s.Policy.Close(0).Add(-time.Millisecond)
+	hear(0, 0, 0, 750)
+	expect("at the close, with a third at a quarter", Room{0, 50, 150})
+	p := s.offered(60)
+	s.intake.offer(p, nil)
+	s.intake.answer(p, nil, nil)
+	expect("with a receipt that it has not counted", Room{0, 0, 90})
 }

@@ -27,25 +27,27 @@ type Check struct {
 	Batch   uint64 // of its first chance
 	// Reserve says that other operators take it first.
 	Reserve bool
-	// Promising says that another operator has passed it.
-	Promising bool
 	// CAAOnly says that this operator has said yes before, on a CAA check that has
 	// grown too old. The challenge is not visited again.
 	CAAOnly bool
 
-	need     atomic.Int32
-	slot     lane.Slot
-	sender   uint8
-	names    uint8 // its weight in the backlog
-	withheld bool  // from the validator, until the scouts have spoken
-	overdue  bool  // they have had their time
-	vouched  bool  // if not, it may be junk that only liars hold, and is never urgent
-	objected bool  // it has given a passing no
-	counted  bool  // it is in the backlog
+	need      atomic.Int32
+	promising atomic.Bool
+	slot      lane.Slot
+	sender    uint8
+	names     uint8 // its weight in the backlog
+	withheld  bool  // from the validator, until the scouts have spoken
+	overdue   bool  // they have had their time
+	vouched   bool  // if not, it may be junk that only liars hold, and is never urgent
+	objected  bool  // it has given a passing no
+	counted   bool  // it is in the backlog
 }
 
 // Need says how much the verdict still matters. Any goroutine may ask.
 func (c *Check) Need() Need { return Need(c.need.Load()) }
+
+// Promising reports whether another operator has passed the request. Any goroutine may ask.
+func (c *Check) Promising() bool { return c.promising.Load() }
 
 // visits reports whether the check tries a challenge, and is not merely the end of one.
 func (c *Check) visits() bool { return c.Request.Method.IsChallenge() && !c.CAAOnly }
@@ -361,9 +363,10 @@ func (cs *checks) review(slot lane.Slot) {
 		need = Spare
 	}
 	c.need.Store(int32(need))
+	c.promising.Store(r.Yes != 0)
 	cs.count(c, need == Urgent && !c.objected)
 	if c.withheld && !blocked && (r.Yes != 0 || c.overdue) {
-		c.withheld, c.Promising = false, r.Yes != 0
+		c.withheld = false
 		cs.ready.Checks = append(cs.ready.Checks, c)
 	}
 }

@@ -111,7 +111,7 @@ func TestFollowingTheScouts(t *testing.T) {
 	f.expect("after one yes", true, 1)
 
 	f = newFollowed(t)
-	f.pass(time.Minute)
+	f.pass(2 * time.Minute)
 	f.expect("when no scout speaks", true, 1)
 	first := f.started
 	f.started = nil
@@ -124,12 +124,12 @@ func TestFollowingTheScouts(t *testing.T) {
 
 	f = newFollowed(t)
 	f.no(true, 2, 3, 4)
-	f.pass(time.Minute)
+	f.pass(2 * time.Minute)
 	f.expect("after three final noes", false, 0)
 
 	f = newFollowed(t)
 	f.no(false, 2, 3, 4)
-	f.pass(time.Minute)
+	f.pass(2 * time.Minute)
 	f.expect("after three passing noes", false, 0)
 	f.yes(3)
 	f.expect("when one of them turns to yes", true, 1)

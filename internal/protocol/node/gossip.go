@@ -43,7 +43,7 @@ func (g *gossip) hear(p *remote, s *message.Standing) {
 		p.claim, p.greet = nil, true
 	}
 	p.heartbeat, p.heard, p.lag = s, g.now, s.Clock.Sub(g.clock)
-	p.answered = g.admission.answered
+	p.receipted = g.admission.receipted
 	// From behind, this operator could not take in what was enclosed.
 	if p.claim == nil && s.Echo.Boot == g.Boot && s.Height <= g.signer.next() {
 		p.claim = s

@@ -97,16 +97,18 @@ func (in *intake) closed() Refusal {
 		return Refusal{"the policy in force does not list this operator's keys", in.pause()}
 	case !in.peers.quorate:
 		return Refusal{"this operator cannot reach a quorum", in.pause()}
-	case in.admission.pressure() == Full:
+	case !in.admission.wouldHold():
 		return Refusal{"the operators have as many requests as they can take", in.pause() / 4}
 	}
 	return Refusal{}
 }
 
-// pressure is that on the quorum's time, on the batch's room or on this front door's quota.
-func (in *intake) pressure() Pressure {
-	open := in.Policy.OpenBatch(in.clock)
-	return max(in.admission.pressure(), pressureOf(in.offered(open), in.Policy.Capacity), pressureOf(in.taken[share{in.Self, open}], in.quota(open)))
+// room is what the quorum has time for, within the batch's capacity and this front door's quota.
+func (in *intake) room() Room {
+	open, room := in.Policy.OpenBatch(in.clock), in.admission.room()
+	room.keepBack(in.offered(open), in.Policy.Capacity)
+	room.keepBack(in.taken[share{in.Self, open}], in.quota(open))
+	return room
 }
 
 func (in *intake) pause() time.Duration { return min(in.Policy.Period/8, 10*time.Second) }
@@ -129,7 +131,6 @@ func (in *intake) refusal(c *lane.Parcel) *Refusal {
 
 func (in *intake) offer(p *parcel, raw []byte) {
 	p.proofs, p.offer = sound, &offer{holds: map[uint64][]request.Hold{}, made: in.now, names: in.checks.uncounted(p)}
-	in.admission.offered += p.offer.names
 	in.offers = append(in.offers, p)
 	in.ask(p)
 	in.mention(in.others(), raw)
@@ -202,7 +203,9 @@ func (in *intake) countHolds(head *request.Hold) {
 }
 
 func (in *intake) answer(p *parcel, holds []request.Hold, refusal *Refusal) {
-	in.admission.answered += p.offer.names
+	if refusal == nil {
+		in.admission.receipted += p.offer.names
+	}
 	p.offer, in.needsSync = nil, true
 	in.ready.Answers = append(in.ready.Answers, Answer{p.Name, holds, refusal})
 }

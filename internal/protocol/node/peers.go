@@ -38,7 +38,7 @@ type remote struct {
 	number    int
 	heartbeat *message.Standing // its latest
 	heard     time.Time
-	answered  int // admission's count, when it was heard
+	receipted int // admission's count, when it was heard
 	early     []*message.Message
 
 	correspondent // to gossip

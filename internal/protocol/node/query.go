@@ -25,8 +25,9 @@ type Summary struct {
 	Confirmed uint64
 	// Closed is why any parcel would be refused, or zero.
 	Closed Refusal
-	// Pressure says which requests the front door should keep out.
-	Pressure Pressure
+	// Room is for the front door to keep to, less the names that it has let in and
+	// that have no answer yet.
+	Room Room
 	// Doors is how many front doors as busy as this one would bring all the requests
 	// that are coming, or the number of operators if that is less.
 	Doors int
@@ -37,7 +38,7 @@ type Summary struct {
 
 func (n *Node) Summary() Summary {
 	return Summary{
-		n.peers.recovering(), n.signer.outcomes, n.signer.latest, n.peers.confirmed, n.intake.closed(), n.intake.pressure(), n.intake.doors(),
+		n.peers.recovering(), n.signer.outcomes, n.signer.latest, n.peers.confirmed, n.intake.closed(), n.intake.room(), n.intake.doors(),
 		n.newest, n.signer.publishedCount(),
 	}
 }

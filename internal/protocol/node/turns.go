@@ -11,6 +11,8 @@ import (
 const (
 	// usualTimeout is the longest that a validator waits for a site, by default.
 	usualTimeout = 30 * time.Second
+	// followTime is enough for a scout to check a prompt site, and then for its followers to.
+	followTime = 3 * time.Second
 	// idleRoom, in periods, is a backlog that leaves time to spare.
 	idleRoom = 0.1
 )
@@ -85,14 +87,13 @@ func (t *turns) turnAt(p *parcel) turn {
 }
 
 // headStart returns how long the scouts have for a parcel of a batch: time to get
-// through a backlog like this operator's, and then to find a site silent.
+// through a backlog like this operator's, and then to find a site silent. One of them
+// is honest, so a good request rarely waits for it to run out.
 func (t *turns) headStart(batch uint64, backlog float64) time.Duration {
 	period := t.Policy.Period
 	timeout, untilClose := min(usualTimeout, period/2), t.Policy.Close(batch).Sub(t.clock)
-	// With time to spare, no prompt site should miss the close for it. Without, only the last chance matters.
-	latest := untilClose - timeout/3
-	if backlog > idleRoom {
-		latest = untilClose + period/4
+	if untilClose < min(period/16, followTime) && backlog < idleRoom {
+		return 0 // A prompt site should not miss the close for it.
 	}
-	return min(2*timeout+time.Duration(min(backlog, 1)*float64(period)), latest)
+	return min(3*timeout+time.Duration(min(backlog, 1)*float64(period)), untilClose+period/4)
 }

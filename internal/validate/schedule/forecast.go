@@ -25,11 +25,11 @@ func (p *Pool) Sustains() float64 {
 	if 2*p.running < p.limits.Slots { // a full pool starts nothing, and must not forget why
 		p.tenure.advance(time.Now())
 	}
-	mean := p.tenure.mean()
-	if mean <= 0 {
-		return math.Inf(1)
+	tasks, held := p.tenure.total()
+	if held <= time.Duration(p.limits.Slots)*p.limits.Timeout/32 {
+		return math.Inf(1) // a few stragglers in an idle pool say nothing of what will come
 	}
-	return float64(p.limits.Slots-p.limits.Reserved) / mean.Seconds()
+	return float64(p.limits.Slots-p.limits.Reserved) * float64(tasks) / held.Seconds()
 }
 
 // Queued returns the weight of the urgent tasks that wait for the pool itself.
@@ -61,7 +61,7 @@ func (p *Pool) Claim(target uint64, weight int, within time.Duration) (wait time
 	return 0
 }
 
-// A tenure is the mean time for which recent tasks hold their slots. A task counts
+// A tenure is the time for which recent tasks hold their slots. A task counts
 // as taking the whole time-out until it has ended.
 type tenure struct {
 	timeout time.Duration
@@ -96,6 +96,6 @@ func (t *tenure) advance(now time.Time) {
 	}
 }
 
-func (t *tenure) mean() time.Duration {
-	return (t.recent[0].time + t.recent[1].time) / time.Duration(max(1, t.recent[0].tasks+t.recent[1].tasks))
+func (t *tenure) total() (tasks int, held time.Duration) {
+	return t.recent[0].tasks + t.recent[1].tasks, t.recent[0].time + t.recent[1].time
 }

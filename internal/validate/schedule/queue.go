@@ -119,7 +119,7 @@ const noRank rank = math.MaxUint64
 func (r rank) spare() bool { return r>>32 != rank(Urgent) }
 
 // reviewed is how many spare tasks are asked again each time that one is chosen.
-const reviewed = 8
+const reviewed = 3
 
 // A queue yields urgent tasks before spare ones, and drops the unwanted.
 type queue struct {
