@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
-# Checks lantern.pml with Spin. Each case either holds in every state, or must
+# Checks the models with Spin. Each case either holds in every state, or must
 # break, and then its shortest counterexample is printed. Needs spin and gcc.
 #   model/check.sh                                   all cases
 #   model/check.sh holds F=2 LIARS=1 FORGETFUL=1     one case of your own
 set -euo pipefail
-model=$(realpath "$(dirname "$0")/lantern.pml")
+models=$(realpath "$(dirname "$0")")
 
 cases=(
 	# Within the fault limit, with any number of crashes.
@@ -28,18 +28,23 @@ cases=(
 	"breaks F=1 LIARS=1 NO_VOTE_SYNC ROUNDS=1 PROMISE=AGREEMENT"
 	"breaks F=1 FORGETFUL=1 NO_RECOVERY PROMISE=SIGN_ONCE"
 	"breaks F=1 FORGETFUL=1 EARLY_TRUST PROMISE=SIGN_ONCE"
+	# A change of operators, in handover.pml.
+	"holds HANDOVER FORGETFUL=1"
+	"breaks HANDOVER FORGETFUL=1 NO_PLEDGE"
+	"breaks HANDOVER NO_TENURE"
 )
 
 # check holds|breaks SETTING...
 check() {
-	local want=$1 got=unfinished search=-DDFS
+	local want=$1 got=unfinished search=-DDFS model=lantern.pml
 	shift
+	[[ $1 != HANDOVER ]] || model=handover.pml
 	[[ $want == holds ]] || search=-DBFS
 	work=$(mktemp -d)
 	trap 'rm -rf "$work"' EXIT
 	cd "$work"
-	cp "$model" .
-	spin "${@/#/-D}" -a lantern.pml
+	cp "$models/$model" .
+	spin "${@/#/-D}" -a "$model"
 	gcc -O2 -w -DSAFETY -DNOREDUCE -DMEMLIM="${MEMORY_MIB:-4096}" "$search" -o pan pan.c
 	./pan -w24 >out
 	if grep -q 'assertion violated' out; then

@@ -122,7 +122,7 @@ func (p *Proposal) Sign(k *keys.Keys) (added []string, err error) {
 		}
 		added = append(added, fmt.Sprintf("Approved as operator %d (%s).", o.Number, o.Name))
 	}
-	if number, err := k.Number(p.After); err == nil && p.newKeys().Has(number) {
+	if number, err := k.Number(p.After); err == nil && p.newKeys().Has(number) && k.Are(p.After.Operator(number)) {
 		if a, err = a.Prove(p.Before, number, k.Cosign, k.Peer); err != nil {
 			return nil, err
 		}

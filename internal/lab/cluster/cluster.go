@@ -116,9 +116,12 @@ func (c *Cluster) Local() []*Node {
 	return slices.DeleteFunc(slices.Concat(c.Operators, c.Mirrors), func(n *Node) bool { return !n.local })
 }
 
+// founders is Local without the operators that amendments admit.
+func (c *Cluster) founders() []*Node { return slices.DeleteFunc(c.Local(), (*Node).isNewcomer) }
+
 // Launch starts the nodes of this machine, and does not wait for them.
 func (c *Cluster) Launch() error {
-	return atOnce(append(c.resolvers(), c.Local()...), func(_ int, n *Node) error { return n.Start() })
+	return atOnce(append(c.resolvers(), c.founders()...), func(_ int, n *Node) error { return n.Start() })
 }
 
 // Start starts the nodes of this machine, and waits until they are ready.
@@ -127,7 +130,7 @@ func (c *Cluster) Start(ctx context.Context) error {
 		return err
 	}
 	waits, ctx := errgroup.WithContext(ctx)
-	for _, n := range c.Local() {
+	for _, n := range c.founders() {
 		waits.Go(func() error { return n.AwaitReady(ctx) })
 	}
 	return waits.Wait()

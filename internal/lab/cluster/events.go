@@ -80,7 +80,7 @@ func (c *Cluster) reportEvent(e scenario.Event, number int, prefix string) {
 	}
 }
 
-// Play makes the options' events happen, and returns when all are over. If ctx
+// Play makes the options' events and amendments happen, and returns when all are over. If ctx
 // ends first, faults in progress stay. What goes wrong is left for Audit.
 func (c *Cluster) Play(ctx context.Context) {
 	events := c.options.Events
@@ -90,6 +90,7 @@ func (c *Cluster) Play(ctx context.Context) {
 	}
 	slices.SortStableFunc(order, func(i, j int) int { return c.due(events[i]).Compare(c.due(events[j])) })
 	var playing sync.WaitGroup
+	playing.Go(func() { c.amendAll(ctx) })
 	for _, i := range order {
 		e := events[i]
 		if len(c.touched(e)) == 0 || c.missed(e) {

@@ -30,6 +30,7 @@ const (
 	decideAction = "decide"        // an operator with hooks is about to sign the window in Detail
 	stepAction   = "reached"       // the step that an event waits for
 	lossAction   = "lost-unsynced" // what a power cut took
+	amendAction  = "amend"         // an amendment is recorded, and in force from Batch
 	crashAction  = "crash"         // a process ended by itself
 	errorAction  = "error"         // an event failed, as a stop does if it is not clean
 )
@@ -71,6 +72,10 @@ func Audit(s scenario.Cluster, faults []Fault) []error {
 		if !slices.ContainsFunc(faults, func(f Fault) bool { return f.Event == i+1 }) {
 			errs = append(errs, fmt.Errorf("event %d (%s in batch %d) never happened", i+1, e.Action, e.Batch))
 		}
+	}
+	made := slices.DeleteFunc(slices.Clone(faults), func(f Fault) bool { return f.Action != amendAction })
+	if len(made) < len(s.Amendments) {
+		errs = append(errs, fmt.Errorf("amendment %d was never recorded", len(made)+1))
 	}
 	for _, l := range s.Liars {
 		did := func(action, detail string) bool {

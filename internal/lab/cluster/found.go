@@ -118,20 +118,30 @@ func (c *Cluster) writePolicy() (err error) {
 		Capacity:     table.Capacity,
 		TestSuffixes: []string{"test"},
 	}
-	for i, place := range c.places {
-		seed := func(purpose string) [32]byte {
-			return sha256.Sum256(fmt.Appendf(nil, "lantern-lab %d %d %s", o.Seed, i+1, purpose))
-		}
-		k := keys.FromSeeds(seed("cosign"), seed("peer"))
-		member := k.Public()
-		member.Number, member.Name = i+1, OperatorName(i+1)
-		member.URL, member.PeerAddress = place.public.url(), place.peer.dial
-		c.Keys, template.Operators = append(c.Keys, k), append(template.Operators, member)
+	for i := range c.places {
+		c.Keys = append(c.Keys, c.keysOf(i+1, ""))
+	}
+	for i, k := range c.Keys[:table.Operators] {
+		template.Operators = append(template.Operators, c.describe(i+1, k))
 	}
 	if c.Policy, err = policy.New(template); err != nil {
 		return fmt.Errorf("[consortium]: %w", err)
 	}
 	return ReplaceFile(c.PolicyPath, c.Policy.Marshal())
+}
+
+func (c *Cluster) keysOf(number int, generation string) *keys.Keys {
+	seed := func(purpose string) [32]byte {
+		return sha256.Sum256(fmt.Appendf(nil, "lantern-lab %d %d %s%s", c.options.Seed, number, generation, purpose))
+	}
+	return keys.FromSeeds(seed("cosign"), seed("peer"))
+}
+
+func (c *Cluster) describe(number int, k *keys.Keys) policy.Operator {
+	member, at := k.Public(), c.places[number-1]
+	member.Number, member.Name = number, OperatorName(number)
+	member.URL, member.PeerAddress = at.public.url(), at.peer.dial
+	return member
 }
 
 // OperatorName returns the name of an operator's node and directory.
@@ -177,7 +187,7 @@ func (c *Cluster) newOperator(number int, at place) *Node {
 	if want := o.Consortium.Cores; want > 0 {
 		n.env = []string{"GOMAXPROCS=" + strconv.Itoa(want)}
 		// Pinning is of use only if every operator can have cores of its own.
-		if all := process.Cores(); o.Placement == nil && len(all) >= want*o.Consortium.Operators {
+		if all := process.Cores(); o.Placement == nil && len(all) >= want*o.Everyone() {
 			n.cores = all[(number-1)*want:][:want]
 		}
 	}

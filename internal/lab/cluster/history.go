@@ -28,7 +28,7 @@ func (c *Cluster) plantHistory(nodes []*Node) error {
 	}
 	defer os.RemoveAll(source)
 	spec := history.Spec{Batches: c.FirstBatch, Entries: c.options.Consortium.HistoryEntries, Seed: c.options.Seed}
-	past, err := history.Build(c.alive, source, c.Policy, c.Keys, spec)
+	past, err := history.Build(c.alive, source, c.Policy, c.Keys[:len(c.Policy.Operators)], spec)
 	if err != nil {
 		return err
 	}

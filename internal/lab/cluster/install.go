@@ -29,7 +29,7 @@ func (c *Cluster) install() error {
 				return err
 			}
 		}
-		if _, err := os.Stat(n.Data); errors.Is(err, fs.ErrNotExist) {
+		if _, err := os.Stat(n.Data); errors.Is(err, fs.ErrNotExist) && !n.isNewcomer() {
 			fresh = append(fresh, n)
 		}
 	}
@@ -53,7 +53,7 @@ func (c *Cluster) configure(n *Node) error {
 		return err
 	}
 	cfg := &config.Config{
-		Policy: c.PolicyPath, Keys: filepath.Join(dir, "keys.pem"), Data: n.Data,
+		Policy: c.PolicyPath, Keys: n.keyFile(), Data: n.Data,
 		Listen:     config.Listen{Public: at.public.listen, Peer: at.peer.listen, Admin: at.admin.listen},
 		Peers:      peers,
 		Intake:     config.Intake{Rate: c.options.Consortium.IntakeRate, PerSource: math.MaxInt32}, // one host plays every client
@@ -82,6 +82,12 @@ func (c *Cluster) configure(n *Node) error {
 	if err := c.Keys[n.Number-1].Save(cfg.Keys); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
+	if c.options.Rotates(n.Number) {
+		cfg.NextKeys = n.nextKeyFile()
+		if err := c.nextKeys(n.Number).Save(cfg.NextKeys); err != nil {
+			return err
+		}
+	}
 	text, err := cfg.Marshal()
 	if err != nil {
 		return err
@@ -91,6 +97,9 @@ func (c *Cluster) configure(n *Node) error {
 
 // initData runs the command that a person would run on a new disk.
 func (n *Node) initData() error {
+	if err := n.givePolicy(); err != nil {
+		return err
+	}
 	output, err := exec.Command(n.cluster.Lantern, "init", "--config", n.Config).CombinedOutput()
 	if err != nil {
 		return fmt.Errorf("lantern init for %s: %w: %s", n.Name, err, output)

@@ -36,8 +36,8 @@ func (c *Cluster) newNetwork() *network {
 		return w
 	}
 	w.paths, w.relays = map[route]*relay.Path{}, map[route]*relay.Relay{}
-	for from := range c.Policy.Members().All() {
-		for to := range c.Policy.Members().All() {
+	for from := 1; from <= o.Everyone(); from++ {
+		for to := 1; to <= o.Everyone(); to++ {
 			seed := o.Seed<<12 | uint64(from<<6|to)
 			w.paths[route{from, to}] = relay.NewPath(quality(w.table.Between(from, to)), seed)
 		}

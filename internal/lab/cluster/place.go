@@ -49,6 +49,8 @@ func (o *Options) check() error {
 		return fmt.Errorf("there are ports for at most %d mirrors", (PortsUsed-mirrorPorts)/portsPerNode-1)
 	case len(o.MirrorGroups) > 0:
 		return errors.New("[[mirror]] groups run on one machine only; on several, use lantern-lab fleet")
+	case len(o.Amendments) > 0:
+		return errors.New("[[amendment]] tables run on one machine only")
 	case o.TLS:
 		return errors.New("HTTPS for ACME is offered on one machine only")
 	}
@@ -88,7 +90,7 @@ func fixed(host string, port int) endpoint {
 }
 
 func (c *Cluster) placeOperators() (err error) {
-	c.places = make([]place, c.options.Consortium.Operators)
+	c.places = make([]place, c.options.Everyone())
 	for i := range c.places {
 		at := &c.places[i]
 		if p := c.options.Placement; p != nil {

@@ -18,7 +18,6 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 	"github.com/lantern-trust/lantern/internal/lab/sites"
 	"github.com/lantern-trust/lantern/policy"
-	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/verify"
 )
 
@@ -53,7 +52,6 @@ type Load struct {
 	transports       []*http.Transport
 	client           *client.Client
 	flooding         *http.Client
-	receipts         *request.ReceiptVerifier
 	stock            *stock
 	polling          []chan struct{} // by door, from 1: a slot for each poll of an order
 	sending, waiting chan struct{}   // a slot for each owner
@@ -61,6 +59,7 @@ type Load struct {
 	reasons          reasonCheck
 	putOff           sync.Map // of request.ID: requests whose owners have been told to come back
 	roster           roster
+	receipts         sync.Map // by policy: *request.ReceiptVerifier
 	queue            queue
 	followers        followers
 	violations       judge.Violations
@@ -83,7 +82,7 @@ func New(o Options) (*Load, error) {
 	}
 	l.counts.Planned = o.Population.Total()
 	l.client = client.New(p, client.Options{HTTP: l.newHTTPClient(maxConnections), Observe: l.notePutOff})
-	l.flooding, l.receipts = l.newHTTPClient(maxConnections/4), request.NewReceiptVerifier(p)
+	l.flooding = l.newHTTPClient(maxConnections / 4)
 	l.stock = &stock{policy: p, http: l.newHTTPClient(maxConnections + maxPolling)}
 	for range len(p.Operators) + 1 {
 		l.polling = append(l.polling, make(chan struct{}, maxPolling/len(p.Operators)))

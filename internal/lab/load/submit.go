@@ -73,13 +73,20 @@ func (l *Load) submitOnce(ctx context.Context, door int, reqs ...*request.Reques
 		if acks[i].Err = err; err == nil && errs[i] != nil {
 			acks[i].Err = errs[i]
 		} else if err == nil {
-			acks[i].Err = l.receipts.Verify(receipts[i], r.ID(l.policy))
+			acks[i].Err = l.verifyReceipt(receipts[i], r.ID(l.policy))
 		}
 		if acks[i].Err == nil {
 			acks[i].Receipt, acks[i].Operator = receipts[i], door
 		}
 	}
 	return acks
+}
+
+// verifyReceipt goes by the policy that the client has come to know.
+func (l *Load) verifyReceipt(r *request.Receipt, id request.ID) error {
+	p := l.client.Policy()
+	v, _ := remember(&l.receipts, p, func() (*request.ReceiptVerifier, error) { return request.NewReceiptVerifier(p), nil })
+	return v.Verify(r, id)
 }
 
 // notePutOff remembers the requests that an operator has told to come back.

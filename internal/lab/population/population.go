@@ -243,3 +243,6 @@ func (s *Shard) UnmarshalText(text []byte) error {
 func (p *Population) Sends(shard Shard, serial Serial) bool {
 	return shard.Count == 0 || serial.Index()/p.load.Bulk%shard.Count == shard.Index
 }
+
+// Visitors returns how many operators may visit a site, newcomers among them.
+func (p *Population) Visitors() int { return p.scenario.Everyone() }

@@ -38,7 +38,7 @@ type Rig struct {
 // Start starts the scenario's sites, operators and mirrors, and returns when
 // all are ready. The caller must Close the rig.
 func Start(ctx context.Context, s *scenario.Scenario, o Options) (*Rig, error) {
-	internet, err := sites.Listen(sites.Options{Operators: s.Consortium.Operators, Record: o.Record})
+	internet, err := sites.Listen(sites.Options{Operators: s.Everyone(), Record: o.Record})
 	if err != nil {
 		return nil, err
 	}

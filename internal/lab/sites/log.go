@@ -86,10 +86,10 @@ type visitor struct {
 
 type nameSet [(scenario.MaxNames + 63) / 64]uint64
 
-func logSize(p *population.Population) int { return p.Total() * len(p.Policy().Operators) }
+func logSize(p *population.Population) int { return p.Total() * p.Visitors() }
 
 func newSiteLog(p *population.Population, marks []Mark) *siteLog {
-	l := &siteLog{operators: len(p.Policy().Operators), marks: marks, starts: []int{0}}
+	l := &siteLog{operators: p.Visitors(), marks: marks, starts: []int{0}}
 	for batch := range p.Batches() {
 		l.starts = append(l.starts, l.starts[batch]+p.Count(batch))
 	}

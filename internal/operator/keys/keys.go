@@ -155,13 +155,18 @@ func (k *Keys) Public() policy.Operator {
 	}
 }
 
+// Are reports whether these are both of an operator's keys.
+func (k *Keys) Are(o *policy.Operator) bool {
+	public := k.Public()
+	return o.PeerKey.Equal(public.PeerKey) && o.CosignKey.Equal(public.CosignKey)
+}
+
 // Number returns the number of the operator that has these keys in p, or had them
 // in a policy before it.
 func (k *Keys) Number(p *policy.Policy) (int, error) {
-	public := k.Public()
 	for q := range p.History() {
 		for _, o := range q.Operators {
-			if o.PeerKey.Equal(public.PeerKey) && o.CosignKey.Equal(public.CosignKey) {
+			if k.Are(&o) {
 				return o.Number, nil
 			}
 		}

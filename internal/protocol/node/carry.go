@@ -8,6 +8,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
 )
 
 // sweepBudget is about ten milliseconds' work.
@@ -46,8 +47,9 @@ type lastOutcome struct {
 type leftover struct {
 	batch   uint64
 	parcels map[mtc.Hash]*lane.Parcel
-	missing []mtc.Hash      // those of them that are still nil
-	open    []tally.Outcome // waiting, or short of signing validators
+	missing []mtc.Hash          // those of them that are still nil
+	open    []tally.Outcome     // waiting, or short of signing validators
+	late    map[request.ID]bool // those of open that are past their first chance
 	scores  [policy.MaxOperator + 1]tally.Score
 }
 
@@ -66,7 +68,7 @@ func (c *carry) start() {
 // Run reads what the list leaves for the next batch.
 func (t *Settle) Run() {
 	p := t.Policy
-	left := &leftover{batch: t.List.Batch, parcels: map[mtc.Hash]*lane.Parcel{}, scores: t.List.Scores(p)}
+	left := &leftover{batch: t.List.Batch, parcels: map[mtc.Hash]*lane.Parcel{}, late: map[request.ID]bool{}, scores: t.List.Scores(p)}
 	var last mtc.Hash
 	for o := range t.List.Carried(p) {
 		if o.Parcel != last {
@@ -77,6 +79,9 @@ func (t *Settle) Run() {
 		}
 		if !o.Entered() || (o.Yes&t.Signers).Len() < p.Quorum {
 			left.open = append(left.open, o)
+			if !o.FirstChance {
+				left.late[o.ID] = true
+			}
 		}
 	}
 	t.left = left
@@ -98,6 +103,14 @@ func (c *carry) settle(t *Settle) bool {
 func (c *carry) carries(parcel mtc.Hash) bool {
 	_, ok := c.carried[parcel]
 	return ok
+}
+
+// needs reports whether a parcel must outlive its lanes: it is carried, or it has an
+// entry that is still short of signers. The carried copy of that may be a liar's, with
+// a broken proof, and an operator with new keys must validate the request again.
+func (c *carry) needs(parcel *lane.Parcel) bool {
+	late := c.leftover.late
+	return c.carries(parcel.Name) || len(late) > 0 && slices.ContainsFunc(parcel.IDs, func(id request.ID) bool { return late[id] })
 }
 
 // missing returns the carried parcels that are not here.

@@ -35,7 +35,6 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/protocol/lane"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/policy"
@@ -296,7 +295,7 @@ func (n *Node) Done(task Task, err error) {
 // prune runs only between a publication and the next tally, since it frees the
 // slots that a tally's result is written in.
 func (n *Node) prune() {
-	n.lanes.prune(func(c *lane.Parcel) bool { return n.carry.carries(c.Name) })
+	n.lanes.prune(n.carry.needs)
 	n.intake.prune()
 	n.fetcher.suspect = true
 }
