@@ -293,7 +293,7 @@ func (w *world) Submit(_ context.Context, reqs []*request.Request) ([]*request.R
 
 // validators returns the operators that have said yes to a request.
 func (w *world) validators(id request.ID) policy.Set {
-	time.Sleep(100 * time.Millisecond)
+	time.Sleep(time.Second)
 	return w.yeses(id)
 }
 
