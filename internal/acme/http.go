@@ -21,8 +21,6 @@ const (
 	// holdPoll is how long a poll may be held open. Clients give up on a call
 	// after 30 s.
 	holdPoll = 20 * time.Second
-	// defaultHeldPolls leaves a process with 20,000 files room for validation.
-	defaultHeldPolls = 15_000
 )
 
 // A response is what a handler answers.
@@ -35,6 +33,8 @@ type response struct {
 	retryAfter time.Duration
 	// body is sent as JSON, unless it is nil or a chain.
 	body any
+	// held, if set, asks that the answer be put off if there is room.
+	held *heldPoll
 }
 
 // A chain is certificates in PEM.
@@ -46,8 +46,7 @@ type handler func(*http.Request) (response, error)
 func (s *Server) routes() *http.ServeMux {
 	mux := http.NewServeMux()
 	route := func(pattern string, h handler, methods ...string) {
-		resource, _, _ := strings.Cut(strings.TrimPrefix(pattern, Prefix), "/")
-		mux.Handle(pattern, s.serve(resource, h, methods))
+		mux.Handle(pattern, s.serve(h, methods))
 	}
 	const get, head, post = http.MethodGet, http.MethodHead, http.MethodPost
 	route(PathDirectory, s.directory, get, head, post)
@@ -74,7 +73,7 @@ func (s *Server) routes() *http.ServeMux {
 	return mux
 }
 
-func (s *Server) serve(resource string, h handler, methods []string) http.HandlerFunc {
+func (s *Server) serve(h handler, methods []string) http.HandlerFunc {
 	allow, index := strings.Join(methods, ", "), link(s.base+PathDirectory, "index")
 	return func(w http.ResponseWriter, r *http.Request) {
 		header := w.Header()
@@ -97,17 +96,25 @@ func (s *Server) serve(resource string, h handler, methods []string) http.Handle
 			err = newProblem(http.StatusMethodNotAllowed, typeMalformed, "this resource takes only %s", allow)
 		}
 
-		result := "ok"
-		if err != nil {
-			p := s.asProblem(r, err)
-			out, result = response{status: p.Status, location: p.location, retryAfter: p.retryAfter, body: p}, strings.TrimPrefix(p.Type, errorNamespace)
+		if out.held == nil || !s.park(w, r, out.held) {
+			s.answer(w, r.Pattern, r.Method == http.MethodPost || r.URL.Path == pathNewNonce, out, s.asProblem(r.Context(), r.Pattern, err))
 		}
-		s.metrics.responses.WithLabelValues(resource, result).Inc()
-		if r.Method == http.MethodPost || r.URL.Path == pathNewNonce {
-			header.Set("Replay-Nonce", s.nonces.Issue())
-		}
-		out.write(w)
 	}
+}
+
+// answer sends a problem or, if that is nil, a response.
+func (s *Server) answer(w http.ResponseWriter, pattern string, withNonce bool, out response, p *problem) {
+	result := "ok"
+	if p != nil {
+		out = response{status: p.Status, location: p.location, retryAfter: p.retryAfter, body: p}
+		result = strings.TrimPrefix(p.Type, errorNamespace)
+	}
+	resource, _, _ := strings.Cut(strings.TrimPrefix(pattern, Prefix), "/")
+	s.metrics.responses.WithLabelValues(resource, result).Inc()
+	if withNonce {
+		w.Header().Set("Replay-Nonce", s.nonces.Issue())
+	}
+	out.write(w)
 }
 
 // allowBrowsers lets a page from any origin be a client (RFC 8555, section
@@ -124,8 +131,8 @@ func allowBrowsers(w http.ResponseWriter, r *http.Request) bool {
 }
 
 // asProblem is the one place where the errors of the parts behind the server get their wire form.
-func (s *Server) asProblem(r *http.Request, err error) *problem {
-	if p, ok := errors.AsType[*problem](err); ok {
+func (s *Server) asProblem(ctx context.Context, pattern string, err error) *problem {
+	if p, ok := errors.AsType[*problem](err); ok || err == nil {
 		return p
 	}
 	switch {
@@ -139,10 +146,10 @@ func (s *Server) asProblem(r *http.Request, err error) *problem {
 		return tryLater(s.pause(), err.Error())
 	case isPassing(err), errors.Is(err, order.ErrUnsure), errors.Is(err, serve.ErrBusy):
 		return tryLater(time.Second, err.Error())
-	case r.Context().Err() != nil:
+	case ctx.Err() != nil:
 		return tryLater(time.Second, "the operator is stopping")
 	}
-	s.Logger.Error("ACME request failed", "resource", r.Pattern, "error", err)
+	s.Logger.Error("ACME request failed", "resource", pattern, "error", err)
 	return newProblem(http.StatusInternalServerError, typeServerInternal, "the operator failed to answer; try another")
 }
 
@@ -187,10 +194,10 @@ func (out response) write(w http.ResponseWriter) {
 
 func link(url, relation string) string { return "<" + url + `>;rel="` + relation + `"` }
 
-// hold keeps a poll open until news is closed, which it reports, or until the
+// hold keeps a poll of a challenge open until news is closed, which it reports, or until the
 // deadline. It returns at once if too many are held.
 func (s *Server) hold(ctx context.Context, news <-chan struct{}, deadline time.Time) bool {
-	if news == nil || !serve.MayHold(ctx) || !s.held.TryAcquire(1) {
+	if news == nil || !time.Now().Before(deadline) || !serve.MayHold(ctx) || !s.held.TryAcquire(1) {
 		return false
 	}
 	defer s.held.Release(1)

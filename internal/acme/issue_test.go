@@ -207,6 +207,11 @@ func TestWaitingIsCheap(t *testing.T) {
 			t.Errorf("an early poll was held for %v, and the issuer was asked %d times", took, w.asked)
 		}
 
+		time.AfterFunc(time.Second, w.notify)
+		if took := poll(); took != holdPoll {
+			t.Errorf("after news that was not its own, a poll was held for %v", took)
+		}
+
 		time.Sleep(time.Until(closes) - 5*time.Second)
 		held := make(chan time.Duration)
 		go func() { held <- poll() }()

@@ -163,24 +163,18 @@ func (s *Server) checkNames(names []string) error {
 	return p
 }
 
-// pollOrder holds a poll of a finalized order until there is news, which costs
+// pollOrder asks to hold a poll of a finalized order until there is news, which costs
 // little even when the client ignores Retry-After.
 func (s *Server) pollOrder(c *call, o *order.Order) (response, error) {
 	if err := c.onlyRead(); err != nil {
 		return response{}, err
 	}
-	c.signed, c.message = nil, nil // thousands of polls may be held
-	for {
-		changed := s.room.join() // before looking, so that no change is missed
-		out := s.showOrder(c.Context(), o)
-		if out.retryAfter == 0 {
-			return out, nil
-		}
-		if !s.hold(c.Context(), changed, c.deadline) {
-			out.retryAfter = s.untilNews()
-			return out, nil
-		}
+	news := s.room.join() // before looking, so that no change is missed
+	out := s.showOrder(c.Context(), o)
+	if out.retryAfter > 0 {
+		out.held = &heldPoll{o.ID, news, c.deadline}
 	}
+	return out, nil
 }
 
 func (s *Server) showOrder(ctx context.Context, o *order.Order) response {

@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"math"
 	"net/http"
 	"path/filepath"
 	"runtime"
@@ -107,7 +108,7 @@ func NewServer(o Options) (*Server, error) {
 		Options: o, nonces: nonces, limits: newLimits(o.Config, o.Rules.Domain), metrics: newMetrics(),
 		base:       strings.TrimRight(cmp.Or(o.Config.URL, o.Policy.Operator(o.Self).ACMEURL, o.Policy.Latest(o.Self).ACMEURL, o.Policy.Latest(o.Self).URL), "/"),
 		issuerCert: issuerCertificate(o.Policy),
-		held:       semaphore.NewWeighted(int64(cmp.Or(o.Config.HeldPolls, defaultHeldPolls))),
+		held:       semaphore.NewWeighted(int64(cmp.Or(o.Config.HeldPolls, math.MaxInt32))),
 		// A burst at the close, and the held polls that all wake at publication,
 		// must leave a core for votes and signatures.
 		cores: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)-1))),

@@ -3,12 +3,15 @@ package acme
 import (
 	"context"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/mtc"
 )
 
 // All the owners of a batch wait for one moment. If they came for their
@@ -30,13 +33,14 @@ type waitingRoom struct {
 }
 
 type group struct {
-	size int
-	last time.Time // when its last poll came
-	news chan struct{}
+	size    int
+	last    time.Time // when its last poll came
+	news    context.Context
+	release context.CancelFunc
 }
 
-// join returns a channel that is closed some time after the issuer's next change.
-func (r *waitingRoom) join() <-chan struct{} {
+// join returns a context that ends some time after the issuer's next change.
+func (r *waitingRoom) join() context.Context {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := time.Now()
@@ -44,7 +48,8 @@ func (r *waitingRoom) join() <-chan struct{} {
 		r.groups = slices.Delete(r.groups, 0, 1) // its polls have timed out
 	}
 	if len(r.groups) == 0 || r.groups[len(r.groups)-1].size == groupSize {
-		r.groups = append(r.groups, &group{news: make(chan struct{})})
+		news, release := context.WithCancel(context.Background())
+		r.groups = append(r.groups, &group{news: news, release: release})
 	}
 	g := r.groups[len(r.groups)-1]
 	g.size, g.last = g.size+1, now
@@ -70,6 +75,48 @@ func (r *waitingRoom) book(batch uint64, orders int) int {
 	return r.booked
 }
 
+// A heldPoll is all that is kept of a poll while it waits. There may be tens of thousands.
+type heldPoll struct {
+	order    mtc.Hash
+	news     context.Context
+	deadline time.Time
+}
+
+// park answers a poll when there is news or at its deadline, and reports whether there
+// was room for that.
+func (s *Server) park(w http.ResponseWriter, r *http.Request, poll *heldPoll) bool {
+	if !s.held.TryAcquire(1) {
+		return false
+	}
+	s.metrics.held.Inc()
+	until, cancel := context.WithDeadline(poll.news, poll.deadline)
+	leave := func() {
+		cancel()
+		s.metrics.held.Dec()
+		s.held.Release(1)
+	}
+	parked := serve.Park(until, w, r, func(w http.ResponseWriter, last bool) context.Context {
+		cancel()
+		ctx, news, out := context.Background(), s.room.join(), response{}
+		o, err := s.Orders.Store.Order(poll.order)
+		if err == nil {
+			out = s.showOrder(ctx, o)
+		}
+		// Some clients sleep for minutes after any answer, so news of others is none.
+		if out.retryAfter > 0 && !last && time.Now().Before(poll.deadline) {
+			until, cancel = context.WithDeadline(news, poll.deadline)
+			return until
+		}
+		leave()
+		s.answer(w, pathOrder, true, out, s.asProblem(ctx, pathOrder, err))
+		return nil
+	})
+	if !parked {
+		leave()
+	}
+	return parked
+}
+
 // releasePolls empties the waiting room after each change, until ctx ends. It first
 // leaves the operator a moment for the last signatures and the mirrors.
 func (s *Server) releasePolls(ctx context.Context) {
@@ -82,7 +129,7 @@ func (s *Server) releasePolls(ctx context.Context) {
 		pace.For(ctx, s.headStart())
 		changed = s.Issuer.Changed()
 		for _, g := range s.room.takeAll() {
-			close(g.news)
+			g.release()
 			pace.For(ctx, time.Duration(g.size)*time.Second/time.Duration(s.Rate))
 		}
 	}

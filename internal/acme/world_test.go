@@ -189,7 +189,8 @@ func (e eyes) SubmitChallenge(c validate.Challenge) {
 	defer e.mu.Unlock()
 	e.tried++
 	verdict, delay := e.site(e.operator, c)
-	time.AfterFunc(delay, func() { c.Done(verdict) })
+	// Timers that fire at once crash the race detector on fake time (go.dev/issue/78156).
+	time.AfterFunc(max(delay, time.Millisecond), func() { c.Done(verdict) })
 }
 
 const nativeTime = time.Second
@@ -315,6 +316,7 @@ func (w *world) nextBatch() {
 }
 
 func (w *world) publish() {
+	defer w.notify()
 	synctest.Wait()
 	var (
 		subjects []policytest.Subject
@@ -337,6 +339,11 @@ func (w *world) publish() {
 	}
 	clear(w.requests)
 	w.windows = append(w.windows, w.ca.Sign(1, 2, 3, 4, 5, 6, 7))
+}
+
+func (w *world) notify() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	close(w.changed)
 	w.changed = make(chan struct{})
 }

@@ -18,7 +18,8 @@ import (
 	"github.com/lantern-trust/lantern/internal/storage/datadir"
 )
 
-// defaultMemoryMiB is the public listener's budget. It holds 10,000 polls.
+// defaultMemoryMiB is the public listener's budget. It holds 10,000 status calls, or
+// several times as many ACME polls.
 const defaultMemoryMiB = 512
 
 func (o *Operator) publicHandler(now func() time.Time) http.Handler {

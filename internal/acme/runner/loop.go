@@ -37,18 +37,17 @@ func (l *loop) poke() {
 // repeat calls step until ctx ends: after each poke, and when the wait that it
 // returned is over.
 func (l *loop) repeat(ctx context.Context, step func() (wrote int, wait time.Duration)) {
-	timer := time.NewTimer(0)
-	for {
-		select {
-		case <-l.wake:
-		case <-timer.C:
-		case <-ctx.Done():
-			return
-		}
+	for ctx.Err() == nil {
 		began := time.Now()
 		wrote, wait := step()
-		timer.Reset(wait)
 		time.Sleep(min(leastGap+time.Duration(wrote)*time.Millisecond, mostGap) - time.Since(began))
+		if left := wait - time.Since(began); left > 0 {
+			select {
+			case <-l.wake:
+			case <-time.After(left):
+			case <-ctx.Done():
+			}
+		}
 	}
 }
 

@@ -43,7 +43,7 @@ const (
 
 // A budget is a listener's memory. It is safe for concurrent use.
 type budget struct {
-	size, connCost int64
+	size, connCost, parkedCost int64
 
 	mu      sync.Mutex
 	used    int64
@@ -55,15 +55,16 @@ type budget struct {
 }
 
 func newBudget(size int64, secure bool) *budget {
-	b := &budget{size: size, connCost: plainCost, held: map[source.Source]int64{}}
+	b := &budget{size: size, connCost: plainCost, parkedCost: plainParkedCost, held: map[source.Source]int64{}}
 	if secure {
-		b.connCost = secureCost
+		b.connCost, b.parkedCost = secureCost, secureParkedCost
 	}
 	// A quarter of the process's files is kept for the disk, the peers and
 	// validation, which strangers must not be able to stop.
 	var files syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil {
-		b.connCost = max(b.connCost, size/int64(min(files.Cur, 1<<30)*3/4))
+		fileCost := size / int64(min(files.Cur, 1<<30)*3/4)
+		b.connCost, b.parkedCost = max(b.connCost, fileCost), max(b.parkedCost, fileCost)
 	}
 	return b
 }

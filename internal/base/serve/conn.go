@@ -32,7 +32,8 @@ const (
 // A conn is a connection that is paid for.
 type conn struct {
 	net.Conn
-	budget *budget
+	budget  *budget
+	serving *serving
 
 	inCall      atomic.Bool
 	headBytes   atomic.Int64 // read since the last call

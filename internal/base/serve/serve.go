@@ -4,7 +4,7 @@
 // it reads from them, and for what its handlers build and hold. When that runs
 // out, the clients that the listener has waited for longest lose their
 // connections, so that no crowd of idle or slow ones can shut out a prompt one.
-// Handlers set no deadlines, and need only call [Charge] and [MayHold].
+// Handlers set no deadlines, and need only call [Charge], and [MayHold] or [Park].
 package serve
 
 import (
@@ -79,10 +79,12 @@ func (s Server) Run(ctx context.Context, h http.Handler) error {
 // Serve serves h until ctx ends, which also ends every call's context.
 func (l *Listener) Serve(ctx context.Context, h http.Handler) error {
 	s := l.server
+	parent := &serving{ctx, func(h http.Handler) http.Handler { return s.Monitor.Guard(s.Name, h) }}
 	server := &http.Server{
-		Handler:     source.Behind(s.Proxies, metered(s.Monitor.Guard(s.Name, h))),
+		Handler:     source.Behind(s.Proxies, metered(parent.guard(h))),
 		BaseContext: func(net.Listener) context.Context { return ctx },
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
+			unwrap(c).serving = parent
 			return context.WithValue(ctx, connKey{}, unwrap(c))
 		},
 		ConnState: func(c net.Conn, state http.ConnState) {

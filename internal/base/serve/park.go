@@ -1,0 +1,121 @@
+package serve
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+)
+
+// What a parked call costs: its connection, and no goroutine or buffer of net/http's.
+const (
+	plainParkedCost  = 4 << 10
+	secureParkedCost = 10 << 10
+)
+
+// A Waker goes on with a parked call. It answers on w and returns nil, or, unless this
+// is its last chance, writes nothing and returns what to wait for next.
+type Waker func(w http.ResponseWriter, last bool) (until context.Context)
+
+// Park keeps a call open, at a small part of the cost of a handler that waits. The
+// handler must have read the body, and must return if Park reports true. When until
+// ends or the server stops, wake is called on a goroutine of its own, with the
+// headers that w had. The connection is closed after the answer.
+//
+// Park reports false if there is no room. Outside a [Server] it waits, and answers on w.
+func Park(until context.Context, w http.ResponseWriter, r *http.Request, wake Waker) bool {
+	c, ok := r.Context().Value(connKey{}).(*conn)
+	if !ok {
+		for ; until != nil; until = wake(w, r.Context().Err() != nil) {
+			select {
+			case <-until.Done():
+			case <-r.Context().Done():
+			}
+		}
+		return true
+	}
+	if !c.budget.mayHold(c) {
+		return false
+	}
+	p := &parked{serving: c.serving, method: r.Method, path: r.URL.Path, wake: wake, header: w.Header()}
+	var err error
+	p.conn, _, err = http.NewResponseController(w).Hijack()
+	if err != nil {
+		return false
+	}
+	c.park()
+	p.wait(until)
+	return true
+}
+
+type parked struct {
+	*serving
+	conn         net.Conn
+	method, path string
+	header       http.Header
+	wake         Waker
+}
+
+func (p *parked) wait(until context.Context) {
+	until, stopWaiting := context.WithCancel(until)
+	unwatch := context.AfterFunc(p.ctx, stopWaiting)
+	context.AfterFunc(until, func() {
+		unwatch()
+		if next := p.resume(); next != nil {
+			p.wait(next)
+		} else {
+			_ = p.conn.Close()
+		}
+	})
+}
+
+func (p *parked) resume() (next context.Context) {
+	defer func() { _ = recover() }() // the guard has reported it
+	w := &lateWriter{header: p.header}
+	p.guard(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		next = p.wake(w, p.ctx.Err() != nil)
+	})).ServeHTTP(w, &http.Request{Method: p.method, URL: &url.URL{Path: p.path}})
+	if next == nil {
+		w.send(p.conn)
+	}
+	return next
+}
+
+// serving is what a parked call needs of the server that took it.
+type serving struct {
+	ctx   context.Context
+	guard func(http.Handler) http.Handler
+}
+
+func (c *conn) park() {
+	b := c.budget
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !c.closed {
+		b.setWaiting(c, c.waits, false)
+		b.add(c, b.parkedCost-c.cost)
+	}
+}
+
+// A lateWriter is the http.ResponseWriter of a parked call.
+type lateWriter struct {
+	header http.Header
+	status int
+	bytes.Buffer
+}
+
+func (w *lateWriter) Header() http.Header    { return w.header }
+func (w *lateWriter) WriteHeader(status int) { w.status = status }
+
+func (w *lateWriter) send(to io.Writer) {
+	response := http.Response{
+		ProtoMajor: 1, ProtoMinor: 1, StatusCode: max(w.status, http.StatusOK), Header: w.header,
+		ContentLength: int64(w.Len()), Body: io.NopCloser(w), Close: true,
+	}
+	buffered := bufio.NewWriter(to)
+	_ = response.Write(buffered) // both fail only if the client has gone
+	_ = buffered.Flush()
+}
