@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"strings"
 	"time"
 
@@ -29,6 +30,11 @@ operator should check its own keys in the file, and compare the hash that
 		RunE: func(cmd *cobra.Command, paths []string) (err error) {
 			if draft.Start, err = parseTime("--start", start); err != nil {
 				return err
+			}
+			for _, name := range []string{"period", "window", "quorum", "lifetime", "patience", "capacity"} {
+				if f := cmd.Flag(name); f.Changed && f.Value.String() == f.DefValue { // A policy reads zero as its default.
+					return fmt.Errorf("--%s cannot be zero; leave it out for the default", name)
+				}
 			}
 			draft.TestSuffixes, draft.CAAIdentities = lowerNames(draft.TestSuffixes), lowerNames(draft.CAAIdentities)
 			for _, path := range paths {

@@ -14,8 +14,8 @@ const (
 	minHeadroom     = 256 << 20
 	headroomPercent = 25
 	headroomSeconds = 4
-	maxBusyHeadroom = 1 << 30 // caps the last of these
-	rateMemory      = 32      // seconds in the moving average, so that a burst does not count
+	maxBusyHeadroom = 512 << 20 // caps the last of these
+	rateMemory      = 32        // seconds in the moving average, so that a burst does not count
 	// Go takes the headroom as a percentage, which is far too much if the live heap
 	// grows before the next look.
 	looksPerSecond = 10

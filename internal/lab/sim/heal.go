@@ -76,7 +76,7 @@ func (r *run) owed() string {
 		case s.promised && s.state == tally.Waiting:
 			return fmt.Sprintf("%v is not settled", s)
 		case !mustBeUsable || r.usable(s):
-		case s.state == tally.Included && r.audited > tally.LastBatch(r.newest, s.id)+1:
+		case s.state == tally.Included && (r.audited > tally.LastBatch(r.newest, s.id)+1 || r.calm && s.promised && r.audited > s.settled+2):
 			r.violate("P4 usable", "%v has entries %v, and too few of their validators have signed", s, s.entries)
 			fallthrough
 		default:

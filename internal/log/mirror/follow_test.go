@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -235,4 +236,23 @@ func TestGraceLeavesNewBatchesToTheOperator(t *testing.T) {
 	if c.Count() != 2 {
 		t.Error("took a new window within the grace")
 	}
+}
+
+func TestAFollowerPrunesByItself(t *testing.T) {
+	t.Parallel()
+	l := logtest.NewWithPeriod(t, time.Second, 300, 300)
+	c := logtest.NewCopy(t, l.Policy(), logstore.Config{RetainBatches: logtest.WindowLength})
+	follow(t, c, mirror.Options{}, l.URL)
+	awaitWhole(t, c, l)
+	if _, err := os.Stat(c.BatchFile(0)); err != nil {
+		t.Fatal(err)
+	}
+	file := c.BatchFile(0)
+	for range logtest.WindowLength {
+		l.Append(300, l.Policy().Members())
+	}
+	logtest.Eventually(t, "the oldest batch is gone", func() bool {
+		_, err := os.Stat(file)
+		return errors.Is(err, os.ErrNotExist)
+	})
 }
