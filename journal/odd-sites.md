@@ -12,7 +12,7 @@ The rule: within the stated limits, a response that a browser or curl reaches pa
 | A redirect to itself that sets a cookie | It looked like a loop | A cookie jar for the visit |
 | Some dead addresses | One address of each family in an attempt, each with half the time | A race, in which a slow address is never cut off for another |
 
-Still failing: a target whose certificate `crypto/x509` cannot parse for another reason, or has an ML-DSA key, which browsers do not take yet either. A TLS client that never reads the
-certificate would pass both, and is not worth owning. A body that begins with a byte order mark fails too, because RFC 8555 says that it must equal the key authorization.
+Still failing: a target whose certificate `crypto/x509` cannot parse for another reason, such as a name that is not ASCII, or has an RSA-PSS or ML-DSA key. curl reaches the first two. A TLS client that never reads the
+certificate would pass them all, and is not worth owning. A body that begins with a byte order mark fails too, because RFC 8555 says that it must equal the key authorization.
 
 The race keeps three connections open at most. With no bound, a name with sixteen addresses that accept and hang would take sixteen sockets for one slot.

@@ -1,6 +1,6 @@
 # The cost of a check: what is ours, and what a library would cost
 
-The aim was twice the certificates for each CPU-second on mixed traffic, and 1.65 times on the clean load. **Both are missed.** The steps here won back about what the new checks cost.
+The aim was twice the certificates for each CPU-second on mixed traffic, and 1.65 times on the clean load. **Both are missed.** The steps here won back less than this release's new work costs.
 All figures are from a 32-core AMD EPYC machine with a load average of 45 to 250, with the variants run at the same time.
 
 ## Where the CPU goes
@@ -40,6 +40,20 @@ So the old dialer barely earned its place. The profile said why: the cost was no
 | And raw system calls for DNS queries | 426, 445 | 139, 124 | Not kept |
 
 At a load of 250 the poller gained only 0 to 4%, since threads that never get to sleep are cheap to wake. It was not measured on an idle machine. It adds about 15 ms to the median check.
+
+## The whole operator
+
+Issued per CPU-second of the busiest operator, with both builds running at once, on new seeds. The newer build has all of this release's other changes up to
+"Give the changes to validation in the changelog", and the slower of the two prime tests.
+
+| | First release | Now | Load |
+|---|---|---|---|
+| The mix, 600 good requests a second | 898 | 868 | 55 |
+| The mix at 1,500, with both starved of CPU and refusing or rejecting | 1,543 | 1,190 | 247 |
+| Clean, 1,250 a second, twice | 2,579, 2,172 | 2,354, 2,081 | 63, 148 |
+| Clean, 2,000 a second, twice (the first on a slightly earlier build) | 2,880, 2,534 | 2,625, 2,563 | 67, 138 |
+
+In profiles of one clean pair, TCP to sites fell from 6,112 samples to 5,366, while evidence on disk rose from 245 to 1,157, and the loop, the door and the rest by about 1,000 more.
 
 ## Weighed, and not built
 

@@ -17,8 +17,8 @@ const (
 	limbMask = 1<<limbBits - 1
 )
 
-// limbs is a number of up to 2,080 bits, lowest limb first.
-type limbs [40]uint64
+// limbs is a number of up to 2,080 bits, lowest limb first, and then a zero.
+type limbs [41]uint64
 
 // montgomerySquare sets x to x*x / 2^2080 modulo n, where inverse is -1/n modulo
 // 2^52. Given an x below 4n, the result is below 2n, in limbs of up to 60 bits.
@@ -32,7 +32,7 @@ func quickFermat(n *big.Int) *big.Int {
 	if !cpu.X86.HasAVX512IFMA || n.BitLen() != 2048 {
 		return nil
 	}
-	one := new(big.Int).Lsh(big.NewInt(1), limbBits*uint(len(limbs{})))
+	one := new(big.Int).Lsh(big.NewInt(1), 40*limbBits)
 	one.Mod(one, n)
 	x, modulus := toLimbs(one), toLimbs(n)
 	inverse := modulus[0]
@@ -42,9 +42,9 @@ func quickFermat(n *big.Int) *big.Int {
 	exponent := new(big.Int).SetBit(n, 0, 0)
 	for i := exponent.BitLen() - 1; i >= 0; i-- {
 		montgomerySquare(&x, &modulus, -inverse&limbMask)
-		double, carry := exponent.Bit(i)&1, uint64(0)
+		double, carry := exponent.Bit(i), uint64(0)
 		for j := range x {
-			carry += x[j] << double
+			carry += x[j] << (double & 1)
 			x[j], carry = carry&limbMask, carry>>limbBits
 		}
 	}

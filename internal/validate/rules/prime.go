@@ -10,12 +10,13 @@ import (
 
 // A PrimeTest finds RSA moduli that are a prime or a power of one, whose private
 // key anyone can work out. Nothing quicker than an exponentiation shows that a
-// number is neither, so it remembers keys that passed: accounts come back.
+// number is neither, so it remembers keys that passed: accounts come back, and so
+// do requests that were put off.
 //
 // The zero value is ready, and it is safe for concurrent use.
 type PrimeTest struct {
 	mu     sync.Mutex
-	passed [1 << 14][sha256.Size]byte // each in the place that its first bytes give
+	passed [1 << 18][16]byte // the end of a key's hash, in the place that its start gives
 }
 
 // Check tests a DER SubjectPublicKeyInfo that [Key] has accepted.
@@ -25,9 +26,10 @@ func (t *PrimeTest) Check(spki []byte) error {
 		return nil
 	}
 	sum := sha256.Sum256(key)
-	place := &t.passed[int(binary.BigEndian.Uint16(sum[:]))%len(t.passed)]
+	place := &t.passed[binary.BigEndian.Uint32(sum[:])%uint32(len(t.passed))]
+	mark := [16]byte(sum[16:])
 	t.mu.Lock()
-	known := *place == sum
+	known := *place == mark
 	t.mu.Unlock()
 	if known {
 		return nil
@@ -37,7 +39,7 @@ func (t *PrimeTest) Check(spki []byte) error {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	*place = sum
+	*place = mark
 	return nil
 }
 
