@@ -159,6 +159,10 @@ func (e *exam) replay(ctx context.Context, path string, windows []*window.Signed
 		_, _, err = e.client.Tip(ctx, "", 0)
 	case path == api.PathCheckpoint:
 		_, err = e.client.Checkpoint(ctx, windows...)
+	case path == api.PathLandmarks:
+		err = e.checkLandmarks(ctx)
+	case strings.HasPrefix(path, api.PathUpdate):
+		_, err = e.client.Changes(ctx, windows)
 	case notWindow == nil:
 		_, err = e.client.Window(ctx, n)
 	case notList == nil && len(windows) > 0:

@@ -163,6 +163,14 @@ func (e *exam) checkHeads(ctx context.Context) error {
 	if err := e.note(e.ask(ctx, e.checkAmendments)); err != nil {
 		return err
 	}
+	if err := e.note(e.ask(ctx, e.checkUpdates)); err != nil {
+		return err
+	}
+	if e.top.Format != window.Format1 { // the first release serves no landmarks
+		if err := e.note(e.ask(ctx, e.checkLandmarks)); err != nil {
+			return err
+		}
+	}
 	if err := e.checkLiveLists(ctx); err != nil {
 		return err
 	}

@@ -30,11 +30,11 @@ func (c *Client) news(ctx context.Context, held window.View) (window.View, error
 	if c.static.Load() {
 		return c.viewIfChanged(ctx)
 	}
-	view, err := c.update(ctx, held)
+	view, err := c.Changes(ctx, held)
 	switch {
 	case errors.Is(err, window.ErrBehind):
 		return nil, window.ErrBehind
-	case errors.Is(err, errNotFound):
+	case errors.Is(err, ErrNoUpdates):
 		view, err = c.viewIfChanged(ctx)
 		c.static.Store(err == nil) // or else it has no window yet
 		return view, err
@@ -45,13 +45,19 @@ func (c *Client) news(ctx context.Context, held window.View) (window.View, error
 	return view, err
 }
 
-func (c *Client) update(ctx context.Context, held window.View) (window.View, error) {
+// ErrNoUpdates means that a source serves no updates: it is an export, or has no window.
+var ErrNoUpdates = errors.New("the source serves no updates")
+
+// Changes returns the source's own update for held, and falls back on nothing.
+func (c *Client) Changes(ctx context.Context, held window.View) (window.View, error) {
 	path, etag := api.PathUpdate, ""
 	if len(held) > 0 {
 		path, etag = fmt.Sprintf("%s?have=%v", path, held.Summary()), api.ETag(held.Tag())
 	}
 	data, _, err := c.conditional(ctx, path, etag)
 	switch {
+	case errors.Is(err, errNotFound):
+		return nil, ErrNoUpdates
 	case err != nil:
 		return nil, err
 	case data == nil:
