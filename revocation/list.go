@@ -6,8 +6,10 @@ package revocation
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"iter"
 	"slices"
+	"sort"
 
 	"github.com/lantern-trust/lantern/mtc"
 )
@@ -95,8 +97,12 @@ func (l *List) HasIndex(index uint64) bool {
 
 // HasKey reports whether the key with this hash is listed as compromised.
 func (l *List) HasKey(key mtc.Hash) bool {
-	_, found := slices.BinarySearchFunc(l.Keys(), key, compareKeys)
-	return found
+	keys, prefix := l.Keys(), binary.BigEndian.Uint64(key[:])
+	first := sort.Search(len(keys), func(i int) bool {
+		other := binary.BigEndian.Uint64(keys[i][:]) // which nearly always decides, and is quicker
+		return other > prefix || other == prefix && compareKeys(keys[i], key) >= 0
+	})
+	return first < len(keys) && keys[first] == key
 }
 
 func compareKeys(a, b mtc.Hash) int { return bytes.Compare(a[:], b[:]) }

@@ -139,3 +139,23 @@ func BenchmarkNew(b *testing.B) {
 	}
 	b.ReportMetric(float64(l.Size())/float64(l.Count()), "bytes/certificate")
 }
+
+func BenchmarkLookUp(b *testing.B) {
+	keys := make([]mtc.Hash, 16_800)
+	for i := range keys {
+		keys[i] = mtc.LeafHash([]byte{byte(i), byte(i >> 8)})
+	}
+	l, asked := New(scattered(840_000), keys[:8400]), uint64(0)
+	b.Run("index", func(b *testing.B) {
+		for b.Loop() {
+			asked = (asked + 51_914_857) % 84e6
+			l.HasIndex(asked)
+		}
+	})
+	b.Run("key", func(b *testing.B) {
+		for b.Loop() {
+			asked++
+			l.HasKey(keys[asked%16_800])
+		}
+	})
+}

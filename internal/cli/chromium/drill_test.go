@@ -46,25 +46,30 @@ import (
 )
 
 const (
-	goodSite   = "www.example.com"
-	forgedSite = "pay.example.com" // as long as goodSite
-	narrowSite = "five.example.org"
+	goodSite    = "www.example.com"
+	forgedSite  = "pay.example.com" // as long as goodSite
+	narrowSite  = "five.example.org"
+	revokedSite = "old.example.com"
+	stolenSite  = "key.example.com"
 )
 
 // TestFromOrderToPage has certbot order certificates from a real cluster, mtctls
-// serve them from certbot's folder, and an unmodified Chromium open the sites.
+// serve them from certbot's folder, and an unmodified Chromium open the sites,
+// until their owners revoke them.
 func TestFromOrderToPage(t *testing.T) {
 	requireVersion(t)
 	lab := labtest.Start(t, labtest.Options{TLS: true, Scenario: "[consortium]\nperiod = \"2s\"\nwindow = 336"})
-	var good, narrow string
+	var good, narrow, revoked, stolen string
 	var orders sync.WaitGroup
-	orders.Go(func() { good = order(t, lab, sites.Host{Name: goodSite}) })
-	orders.Go(func() { narrow = order(t, lab, sites.Host{Name: narrowSite, LieTo: policy.Set(0).With(6).With(7)}) })
+	orders.Go(func() { good = order(t, lab, sites.Host{Name: goodSite}, 1) })
+	orders.Go(func() { narrow = order(t, lab, sites.Host{Name: narrowSite, LieTo: policy.Set(0).With(6).With(7)}, 1) })
+	orders.Go(func() { revoked = order(t, lab, sites.Host{Name: revokedSite}, 1) })
+	orders.Go(func() { stolen = order(t, lab, sites.Host{Name: stolenSite}, 2) })
 	if orders.Wait(); t.Failed() {
 		return
 	}
 	selector := new(mtctls.Selector)
-	logtest.Must(t, selector.Watch(t.Context(), func(err error) { t.Error(err) }, good, narrow))
+	logtest.Must(t, selector.Watch(t.Context(), func(err error) { t.Error(err) }, good, narrow, revoked, stolen))
 	genuine := load(t, good, goodSite)
 	logtest.Must(t, selector.Add(forge(t, genuine.Certificate[0])))
 	server := serve(t, lab.Policy, selector)
@@ -85,7 +90,27 @@ func TestFromOrderToPage(t *testing.T) {
 	}
 
 	heads(t, lab, profile, "signing validators: 0.")
-	browse(t, profile, server, map[string]string{forgedSite: "ERR_CERT_AUTHORITY_INVALID", narrowSite: ""})
+	browse(t, profile, server, map[string]string{forgedSite: "ERR_CERT_AUTHORITY_INVALID", narrowSite: "", revokedSite: "", stolenSite: ""})
+
+	// stolenSite serves its second certificate, which only the key ties to the first.
+	revoke(t, lab, revoked, revokedSite)
+	revoke(t, lab, stolen, stolenSite, "--compromised")
+	logtest.Eventually(t, "lantern verify refuses it", func() bool {
+		out, _ := exec.Command(lab.Lantern, "verify", "--policy", lab.PolicyPath, filepath.Join(stolen, stolenSite, "cert.pem")).CombinedOutput()
+		return bytes.Contains(out, []byte("lists its key as compromised"))
+	})
+	heads(t, lab, profile, "1 compromised keys")
+	browse(t, profile, server, map[string]string{revokedSite: "ERR_CERT_REVOKED", stolenSite: "ERR_CERT_REVOKED", narrowSite: ""})
+}
+
+// revoke revokes the first certificate that certbot got for a site.
+func revoke(t *testing.T, lab *rig.Rig, live, name string, args ...string) {
+	t.Helper()
+	archive := filepath.Join(live, "..", "archive", name)
+	args = append(args, "--policy", lab.PolicyPath, "--key", filepath.Join(archive, "privkey1.pem"), filepath.Join(archive, "cert1.pem"))
+	if out, err := exec.Command(lab.Lantern, append([]string{"revoke"}, args...)...).CombinedOutput(); err != nil {
+		t.Fatalf("lantern revoke: %v\n%s", err, out)
+	}
 }
 
 // requireVersion fails for a browser that may read another draft.
@@ -98,8 +123,8 @@ func requireVersion(t *testing.T) {
 	}
 }
 
-// order returns certbot's folder of live certificates.
-func order(t *testing.T, lab *rig.Rig, host sites.Host) string {
+// order gets so many certificates for one key, and returns certbot's folder of live ones.
+func order(t *testing.T, lab *rig.Rig, host sites.Host, count int) string {
 	var ports process.Ports
 	defer ports.Close()
 	address, err := ports.Reserve()
@@ -112,12 +137,14 @@ func order(t *testing.T, lab *rig.Rig, host sites.Host) string {
 	}
 	dir := t.TempDir()
 	ip, port, _ := net.SplitHostPort(address)
-	certbot := exec.CommandContext(t.Context(), "certbot", "certonly", "--server", lab.Operator(1).ACME, "-d", host.Name,
-		"--standalone", "--http-01-address", ip, "--http-01-port", port, "--non-interactive", "--agree-tos",
-		"--register-unsafely-without-email", "--config-dir", dir, "--work-dir", dir, "--logs-dir", dir)
-	certbot.Env = []string{"PATH=" + os.Getenv("PATH"), "REQUESTS_CA_BUNDLE=" + lab.TLSRoot}
-	if out, err := certbot.CombinedOutput(); err != nil {
-		t.Errorf("certbot: %v\n%s", err, out)
+	for range count {
+		certbot := exec.CommandContext(t.Context(), "certbot", "certonly", "--server", lab.Operator(1).ACME, "-d", host.Name,
+			"--standalone", "--http-01-address", ip, "--http-01-port", port, "--non-interactive", "--agree-tos", "--reuse-key", "--force-renewal",
+			"--register-unsafely-without-email", "--config-dir", dir, "--work-dir", dir, "--logs-dir", dir)
+		certbot.Env = []string{"PATH=" + os.Getenv("PATH"), "REQUESTS_CA_BUNDLE=" + lab.TLSRoot}
+		if out, err := certbot.CombinedOutput(); err != nil {
+			t.Errorf("certbot: %v\n%s", err, out)
+		}
 	}
 	return filepath.Join(dir, "live")
 }
