@@ -81,7 +81,7 @@ func (l *Liar) fork(r lane.Record) {
 }
 
 func (l *Liar) seal(r *lane.Record) []byte {
-	body := r.Seal(l.policy, l.sign)
+	body := r.Sign(l.policy, l.sign)
 	return l.invent(r.Batch, r.Name, message.Record, body)
 }
 

@@ -173,8 +173,8 @@ func (l *Liar) filter(now time.Time, to int, m *message.Message) {
 		l.sendLate(to, body.Number, body.Operator, m.Raw, signatureStall)
 	case *window.Signed:
 		l.sendWindow(to, body)
-	case *message.Standing:
-		l.sendStanding(now, to, body)
+	case *message.Heartbeat:
+		l.sendHeartbeat(now, to, body)
 	default:
 		l.send(to, m.Raw)
 	}
@@ -190,9 +190,9 @@ func (l *Liar) broadcast(raw []byte) {
 	}
 }
 
-// sendStanding keeps the heartbeat from giving the lies away. It also drives
+// sendHeartbeat keeps the heartbeat from giving the lies away. It also drives
 // the lies that answer no message.
-func (l *Liar) sendStanding(now time.Time, to int, s *message.Standing) {
+func (l *Liar) sendHeartbeat(now time.Time, to int, s *message.Heartbeat) {
 	l.height = s.Height
 	maps.DeleteFunc(l.batches, func(n uint64, _ *batch) bool { return n+memory < l.height })
 	for _, m := range s.Enclosed {

@@ -48,9 +48,9 @@ func play(t *testing.T, lies ...scenario.Lie) *stage {
 	body, _ := lane.Pack(self, 0, p.Start, []*request.Request{s.request})
 	parcel, _, _ := lane.ParseParcel(p, body)
 	record := &lane.Record{Operator: self, Holds: []lane.ParcelRef{parcel.Ref()}, Yes: parcel.IDs}
-	s.say(message.Status, (&message.Standing{}).Marshal())
+	s.say(message.Status, (&message.Heartbeat{}).Marshal())
 	s.say(message.Parcel, body)
-	s.say(message.Record, record.Seal(p, s.liar.sign))
+	s.say(message.Record, record.Sign(p, s.liar.sign))
 
 	var cut lane.Cut
 	for operator := 1; operator <= p.Quorum; operator++ {
@@ -212,7 +212,7 @@ func TestStallerIsJustInTime(t *testing.T) {
 func TestReplay(t *testing.T) {
 	s := play(t, scenario.Replay)
 	s.sent = nil
-	s.say(message.Status, (&message.Standing{Height: 1}).Marshal())
+	s.say(message.Status, (&message.Heartbeat{Height: 1}).Marshal())
 	repacked := slices.ContainsFunc(s.heard(2, message.Parcel), func(m *message.Message) bool {
 		u := m.Body.(*message.Unpacked)
 		return u.Batch == 1 && u.IDs[0] == s.request.ID(s.policy)

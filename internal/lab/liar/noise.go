@@ -73,7 +73,7 @@ func (l *Liar) flood(now time.Time) {
 		copy(orphan.Yes[i][4:], noise[:])
 		orphan.Yes[i][4], orphan.Yes[i][5] = byte(i), byte(i>>8)
 	}
-	l.broadcast(message.Join(message.Record, orphan.Seal(l.policy, l.sign)))
+	l.broadcast(message.Join(message.Record, orphan.Sign(l.policy, l.sign)))
 
 	if tip := l.at(n).tip; tip != nil { // a small question with a huge answer
 		everything := slices.Repeat(message.Fetching{{Name: tip.Name, Ancestors: 1<<16 - 1}}, message.MaxNames)

@@ -209,7 +209,7 @@ func (r *run) haunt(through int, batch uint64, yes []request.ID) {
 		vote := &agree.Vote{Operator: ghost, Batch: batch}
 		vote.Signature = signed(vote.Message(p))
 		for _, raw := range [][]byte{
-			message.Join(message.Record, record.Seal(pick(r, p, p.Previous()), signed)),
+			message.Join(message.Record, record.Sign(pick(r, p, p.Previous()), signed)),
 			message.Join(message.Votes, agree.Votes{vote}.Marshal()),
 		} {
 			to := pick(r, r.processes...)

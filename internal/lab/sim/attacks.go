@@ -156,13 +156,13 @@ func (a *attacker) rewrite(to int, m *message.Message) []*message.Message {
 				return nil
 			}
 		}
-	case *message.Standing:
-		return a.rewriteStanding(to, b)
+	case *message.Heartbeat:
+		return a.rewriteHeartbeat(to, b)
 	}
 	return []*message.Message{m}
 }
 
-func (a *attacker) rewriteStanding(to int, s *message.Standing) (out []*message.Message) {
+func (a *attacker) rewriteHeartbeat(to int, s *message.Heartbeat) (out []*message.Message) {
 	if a.opened <= s.Height && !s.Recovering {
 		a.opened = s.Height + 1
 		a.openLane(s.Height)
@@ -213,7 +213,7 @@ func (a *attacker) sign(statement []byte) []byte {
 
 func (a *attacker) broadcast(c *lane.Record, to policy.Set) {
 	c.Operator = a.number
-	raw := message.Join(message.Record, c.Seal(a.run.newest, a.sign))
+	raw := message.Join(message.Record, c.Sign(a.run.newest, a.sign))
 	for peer := range to.All() {
 		a.transmit(peer, raw)
 	}

@@ -170,8 +170,8 @@ func describe(m *message.Message) string {
 		return fmt.Sprintf("signature of %d on %d", b.Operator, b.Number)
 	case message.Fetching:
 		return fmt.Sprintf("fetch %.8v", b)
-	case *message.Standing:
-		line := fmt.Sprintf("standing: height %d, published %d, recovering %t", b.Height, b.Published, b.Recovering)
+	case *message.Heartbeat:
+		line := fmt.Sprintf("heartbeat: height %d, published %d, recovering %t", b.Height, b.Published, b.Recovering)
 		for _, enclosed := range b.Enclosed {
 			line += "\n\t\t" + describe(enclosed)
 		}

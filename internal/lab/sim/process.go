@@ -73,7 +73,7 @@ type life struct {
 	keys message.Keyring
 
 	since   uint64
-	heard   policy.Set // the peers whose standing it has had
+	heard   policy.Set // the peers whose heartbeat it has had
 	inbox   []func()
 	alarm   time.Duration // of the earliest step on the agenda that waits for no input; 0 if none
 	lookups []lookup

@@ -133,7 +133,7 @@ func (s *scribe) fill(requests int) {
 		}
 		for record.Operator = range s.Policy.Members().All() {
 			s.tips[record.Operator] = lanetest.Record(s.Policy, s.tips[record.Operator], record)
-			s.hear(message.Record, s.tips[record.Operator].Seal(s.Policy, lanetest.Unsigned))
+			s.hear(message.Record, s.tips[record.Operator].Sign(s.Policy, lanetest.Unsigned))
 			for ; len(bodies) > 0; bodies = bodies[1:] { // once a record has named them
 				s.hear(message.Parcel, bodies[0])
 			}

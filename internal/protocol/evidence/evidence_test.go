@@ -39,7 +39,7 @@ func (k signers) sign(operator int, m []byte) []byte {
 
 func (k signers) record(s statement) []byte {
 	c := &lane.Record{Operator: s.operator, Batch: s.batch, Seq: s.place, Parent: mtc.Hash{1}, Yes: []request.ID{{s.says}}}
-	return message.Join(message.Record, c.Seal(k.policy, func(m []byte) []byte { return k.sign(s.operator, m) }))
+	return message.Join(message.Record, c.Sign(k.policy, func(m []byte) []byte { return k.sign(s.operator, m) }))
 }
 
 // report has no place, so it takes that as another batch.

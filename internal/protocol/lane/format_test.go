@@ -32,7 +32,7 @@ func fullRecord() *lane.Record {
 
 func TestRecordNameCoversEveryByte(t *testing.T) {
 	p, c := consortium(), fullRecord()
-	body := c.Seal(p, lanetest.Unsigned)
+	body := c.Sign(p, lanetest.Unsigned)
 	if got, err := lane.ParseRecord(p, body); err != nil || got.Name != c.Name {
 		t.Fatalf("parsed %v, %v", got, err)
 	}
@@ -58,7 +58,7 @@ func TestMalformedRecords(t *testing.T) {
 	} {
 		c := fullRecord()
 		change(c)
-		if _, err := lane.ParseRecord(p, c.Seal(p, lanetest.Unsigned)); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := lane.ParseRecord(p, c.Sign(p, lanetest.Unsigned)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}
@@ -132,16 +132,16 @@ func FuzzParseParcel(f *testing.F) {
 
 func FuzzParseRecord(f *testing.F) {
 	p, c := consortium(), fullRecord()
-	f.Add(c.Seal(p, lanetest.Unsigned))
+	f.Add(c.Sign(p, lanetest.Unsigned))
 	c.Cosignature = nil
-	f.Add(c.Seal(p, lanetest.Unsigned))
+	f.Add(c.Sign(p, lanetest.Unsigned))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		c, err := lane.ParseRecord(p, b)
 		if err != nil {
 			return
 		}
 		signature := c.Head.Signature
-		if !bytes.Equal(c.Seal(p, func([]byte) []byte { return signature }), b) {
+		if !bytes.Equal(c.Sign(p, func([]byte) []byte { return signature }), b) {
 			t.Error("a record has two encodings")
 		}
 	})

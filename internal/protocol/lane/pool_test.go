@@ -67,7 +67,7 @@ func TestLyingRecordsNeverComplete(t *testing.T) {
 		first := lanetest.Record(p, nil, holding(large))
 		second := lanetest.Record(p, first, holding(small))
 		lie(second, large)
-		second.Seal(p, lanetest.Unsigned)
+		second.Sign(p, lanetest.Unsigned)
 		pool.AddParcel(small)
 		pool.AddParcel(large)
 		pool.AddRecord(first)

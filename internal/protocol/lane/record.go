@@ -57,8 +57,8 @@ type Refusal struct {
 	request.Verdict
 }
 
-// Seal signs the record and returns its encoding.
-func (c *Record) Seal(p *policy.Policy, sign func(message []byte) []byte) []byte {
+// Sign signs the record and returns its encoding.
+func (c *Record) Sign(p *policy.Policy, sign func(message []byte) []byte) []byte {
 	var w wire.Writer
 	if !c.Format1 {
 		w.Format2()

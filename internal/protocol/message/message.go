@@ -38,7 +38,7 @@ const (
 	Signature                 // *Cosignature
 	Ask                       // Asking
 	Fetch                     // Fetching
-	Status                    // *Standing
+	Status                    // *Heartbeat
 	Decided                   // *Decision; stored and never sent
 	Amended                   // ChainRecord; sent and never stored
 )
@@ -128,7 +128,7 @@ func parseBody(p *policy.Policy, kind Kind, body []byte) (any, error) {
 	case Fetch:
 		return parseFetching(body)
 	case Status:
-		return parseStanding(p, body)
+		return parseHeartbeat(p, body)
 	case Decided:
 		return parseDecision(p, body)
 	case Amended:
@@ -161,7 +161,7 @@ func (m *Message) verify(p *policy.Policy, v Verifier) error {
 		for _, s := range b.Signatures {
 			good = good && v.Cosigned(p, b.Window, s)
 		}
-	case *Standing:
+	case *Heartbeat:
 		for _, enclosed := range b.Enclosed {
 			if err := enclosed.verify(p, v); err != nil {
 				return err

@@ -34,18 +34,18 @@ func samples() (*policytest.CA, map[Kind][]byte) {
 	}
 	proposal := &agree.Proposal{Operator: 2, Round: 1}
 	proposal.Signature = sign(2, proposal.Message(p))
-	standing := &Standing{
+	heartbeat := &Heartbeat{
 		Stamp: Stamp{1, 2}, Echo: Stamp{3, 4}, Clock: p.Start, Lag: -5, Published: 6, Height: 7, Tips: []Tip{{Operator: 1}},
 		Enclosed: []*Message{{Raw: Join(Votes, votes.Marshal())}},
 	}
 	all := map[Kind][]byte{
 		Parcel: lanetest.Parcel(0, 0, lanetest.Request(0, 0)),
-		Record: (&lane.Record{Operator: 3, Yes: []request.ID{{1}}}).Seal(p, func(m []byte) []byte { return sign(3, m) }),
+		Record: (&lane.Record{Operator: 3, Yes: []request.ID{{1}}}).Sign(p, func(m []byte) []byte { return sign(3, m) }),
 		Report: cut[0].Marshal(), Cut: cut.Marshal(), Proposal: proposal.Marshal(), Votes: votes.Marshal(),
 		Header: tally.Empty(p, 0, mtc.Hash{}, mtc.Edge{}).Marshal(), Page: make([]byte, 12),
 		Window: signed.Marshal(), Signature: (&Cosignature{0, signed.Signatures[0]}).Marshal(),
 		Ask: Asking{{1}}.Marshal(), Fetch: Fetching{{mtc.Hash{1}, 2}}.Marshal(),
-		Status: standing.Marshal(), Decided: (&Decision{Window: ca.Window, Proof: votes}).Marshal(),
+		Status: heartbeat.Marshal(), Decided: (&Decision{Window: ca.Window, Proof: votes}).Marshal(),
 	}
 	for kind, body := range all {
 		all[kind] = Join(kind, body)
@@ -101,7 +101,7 @@ func TestEverySignatureIsChecked(t *testing.T) {
 func TestRefusals(t *testing.T) {
 	ca, all := samples()
 	enclosing := func(raw []byte, times int) []byte {
-		return Join(Status, (&Standing{Enclosed: slices.Repeat([]*Message{{Raw: raw}}, times)}).Marshal())
+		return Join(Status, (&Heartbeat{Enclosed: slices.Repeat([]*Message{{Raw: raw}}, times)}).Marshal())
 	}
 	for want, raw := range map[string][]byte{
 		"has version 2":          {2, byte(Ask), 0, 0, 0, 0},

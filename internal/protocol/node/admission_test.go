@@ -98,7 +98,7 @@ func TestDoorHasTheRoomOfAQuorum(t *testing.T) {
 	s.SetCapacity(1000)
 	hear := func(backlogs ...uint64) {
 		for i, backlog := range backlogs {
-			s.Receive(2+i, &message.Message{Body: &message.Standing{Backlog: backlog, Capacity: 3000}})
+			s.Receive(2+i, &message.Message{Body: &message.Heartbeat{Backlog: backlog, Capacity: 3000}})
 		}
 	}
 	expect := func(when string, want Room) {

@@ -53,7 +53,7 @@ func TestVerdictsOnNoRequestAreTakenOnlyForAClose(t *testing.T) {
 		t.Fatalf("%d records were taken, want twice the capacity and one more", taken)
 	}
 	tip := lanetest.Record(s.Policy, nil, lane.Record{Operator: liar, Yes: []request.ID{{1}}})
-	s.has[2][tip.Name] = message.Join(message.Record, tip.Seal(s.Policy, lanetest.Unsigned))
+	s.has[2][tip.Name] = message.Join(message.Record, tip.Sign(s.Policy, lanetest.Unsigned))
 	s.Receive(2, &message.Message{Body: &lane.Report{Operator: 2, Tips: []mtc.Hash{tip.Name}}})
 	if s.run(time.Minute-time.Second, nothing); s.lanes.Has(tip.Name) {
 		t.Error("an early report brings in more")

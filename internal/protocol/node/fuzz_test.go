@@ -43,9 +43,9 @@ func FuzzLiars(f *testing.F) {
 		message.Join(message.Cut, lanetest.Cut(0, 3, 4, 5, 6, 7).Marshal()),
 		message.Join(message.Ask, message.Asking{parcel.Name}.Marshal()),
 		message.Join(message.Fetch, message.Fetching{{Name: parcel.Name, Ancestors: 2}}.Marshal()),
-		message.Join(message.Status, (&message.Standing{Height: 1, Tips: []message.Tip{{Operator: liar}}}).Marshal()),
+		message.Join(message.Status, (&message.Heartbeat{Height: 1, Tips: []message.Tip{{Operator: liar}}}).Marshal()),
 	} {
-		f.Add(message.Join(message.Parcel, body), message.Join(message.Record, record.Seal(p, lanetest.Unsigned)), other)
+		f.Add(message.Join(message.Parcel, body), message.Join(message.Record, record.Sign(p, lanetest.Unsigned)), other)
 	}
 	f.Fuzz(func(t *testing.T, a, b, c []byte) {
 		s := stageOf(t, p, message.NewKeyring(1, keys[0]))

@@ -24,8 +24,8 @@ type gossip struct {
 
 // A correspondent is a peer as gossip knows it.
 type correspondent struct {
-	lag       time.Duration     // its clock less ours, less the trip here
-	claim     *message.Standing // its oldest answer that is not yet confirmed
+	lag       time.Duration      // its clock less ours, less the trip here
+	claim     *message.Heartbeat // its oldest answer that is not yet confirmed
 	confirmed uint64
 
 	// Its tips ripen for a while before they are fetched, since most of what
@@ -38,7 +38,7 @@ type correspondent struct {
 }
 
 // hear takes a peer's newest heartbeat, after the messages that it enclosed.
-func (g *gossip) hear(p *remote, s *message.Standing) {
+func (g *gossip) hear(p *remote, s *message.Heartbeat) {
 	if s.Stamp.Boot != p.heartbeat.Stamp.Boot {
 		p.claim, p.greet = nil, true
 	}
@@ -128,8 +128,8 @@ func (g *gossip) beat() {
 	}
 }
 
-func (g *gossip) heartbeatFor(p *remote) *message.Standing {
-	s := &message.Standing{
+func (g *gossip) heartbeatFor(p *remote) *message.Heartbeat {
+	s := &message.Heartbeat{
 		Stamp: message.Stamp{Boot: g.Boot, Serial: g.peers.serial}, Echo: p.heartbeat.Stamp, Clock: g.clock, Lag: p.lag,
 		Recovering: g.peers.recovering() || !g.serves(g.signer.next()), Published: g.signer.publishedCount(), Height: g.signer.next(),
 		Amendments: g.amender.chain.Len(),
@@ -152,12 +152,12 @@ func (g *gossip) heartbeatFor(p *remote) *message.Standing {
 
 // missed reports whether a peer made its heartbeat after everything that this
 // operator sent up to the given round had reached it, or been lost.
-func (g *gossip) missed(s *message.Standing, serial uint64) bool {
+func (g *gossip) missed(s *message.Heartbeat, serial uint64) bool {
 	return s.Recovering || s.Echo.Boot == g.Boot && s.Echo.Serial > serial
 }
 
 // encloseHead adds what a peer lacks of the last decision.
-func (g *gossip) encloseHead(s *message.Standing, enclose func([]byte)) {
+func (g *gossip) encloseHead(s *message.Heartbeat, enclose func([]byte)) {
 	h := g.signer.head
 	if h == nil || s.Height >= h.Number && !g.missed(s, h.changed) {
 		return

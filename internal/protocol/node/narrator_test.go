@@ -141,7 +141,7 @@ func (c *cast) describe(raw []byte) string {
 		return "fetch"
 	case message.Asking:
 		return "reminder"
-	case *message.Standing:
+	case *message.Heartbeat:
 		text := fmt.Sprintf("heartbeat: %d published", b.Published)
 		if b.Recovering {
 			text += ", recovering"

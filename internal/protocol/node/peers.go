@@ -36,7 +36,7 @@ type peers struct {
 // A remote is what this operator knows of a peer.
 type remote struct {
 	number    int
-	heartbeat *message.Standing // its latest
+	heartbeat *message.Heartbeat // its latest
 	heard     time.Time
 	receipted int // admission's count, when it was heard
 	early     []*message.Message
@@ -50,7 +50,7 @@ func (ps *peers) seat(roster policy.Set) {
 	ps.roster = roster
 	var all []*remote
 	for number := range ps.others().All() {
-		all = append(all, cmp.Or(ps.find(number), &remote{number: number, heartbeat: &message.Standing{}}))
+		all = append(all, cmp.Or(ps.find(number), &remote{number: number, heartbeat: &message.Heartbeat{}}))
 	}
 	ps.all = all
 }

@@ -49,7 +49,7 @@ func (n *Node) Receive(from int, m *message.Message) {
 		n.receiveChainRecord(n.peers.find(from), b)
 	case message.Fetching:
 		n.repairer.serve(n.peers.find(from), b)
-	case *message.Standing:
+	case *message.Heartbeat:
 		n.receiveHeartbeat(n.peers.find(from), b)
 	}
 }
@@ -99,7 +99,7 @@ func closeOf(m *message.Message) (batch uint64, ok bool) {
 	return 0, false
 }
 
-func (n *Node) receiveHeartbeat(p *remote, s *message.Standing) {
+func (n *Node) receiveHeartbeat(p *remote, s *message.Heartbeat) {
 	if last := p.heartbeat.Stamp; s.Stamp.Boot == last.Boot && s.Stamp.Serial < last.Serial {
 		return
 	}

@@ -18,7 +18,7 @@ import (
 func (s *stage) chain(fork, length int) (tip *lane.Record) {
 	for range length {
 		tip = lanetest.Record(s.Policy, tip, lane.Record{Operator: liar, Holds: []lane.ParcelRef{{Name: numbered(fork), Cost: 1}}})
-		s.has[liar][tip.Name] = message.Join(message.Record, tip.Seal(s.Policy, lanetest.Unsigned))
+		s.has[liar][tip.Name] = message.Join(message.Record, tip.Sign(s.Policy, lanetest.Unsigned))
 	}
 	return tip
 }
@@ -106,7 +106,7 @@ func TestLongGapDelaysOnlyThePeerThatNamesIt(t *testing.T) {
 
 	for i := range 5 {
 		lost := lanetest.Record(s.Policy, nil, lane.Record{Operator: 2 + i})
-		s.has[lost.Operator][lost.Name] = message.Join(message.Record, lost.Seal(s.Policy, lanetest.Unsigned))
+		s.has[lost.Operator][lost.Name] = message.Join(message.Record, lost.Sign(s.Policy, lanetest.Unsigned))
 		s.Receive(lost.Operator, &message.Message{Body: &lane.Report{Operator: lost.Operator, Tips: []mtc.Hash{lost.Name}}})
 		if s.run(reportGrace+2*repairInterval, nothing); !s.lanes.Has(lost.Name) {
 			t.Fatalf("what operator %d has reported is not fetched in time", lost.Operator)

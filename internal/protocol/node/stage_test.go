@@ -93,7 +93,7 @@ func (s *stage) run(d time.Duration, lie func()) {
 					s.Receive(p.number, s.parse(raw))
 				}
 			}
-			s.Receive(p.number, &message.Message{Body: &message.Standing{Tips: s.tips[p.number]}})
+			s.Receive(p.number, &message.Message{Body: &message.Heartbeat{Tips: s.tips[p.number]}})
 		}
 		for _, task := range s.tasks {
 			s.perform(task)

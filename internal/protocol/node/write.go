@@ -68,7 +68,7 @@ func (w *writer) writeRecord() bool {
 	w.checks.yes.pop(len(c.Yes))
 	w.checks.no = w.checks.no[len(c.No):]
 
-	raw := message.Join(message.Record, c.Seal(inForce, func(head []byte) []byte { return w.signMessage(c.Batch, head) }))
+	raw := message.Join(message.Record, c.Sign(inForce, func(head []byte) []byte { return w.signMessage(c.Batch, head) }))
 	w.store(c.Batch, c.Name, raw)
 	w.send(w.others(), raw)
 	w.intake.countHolds(&c.Head)

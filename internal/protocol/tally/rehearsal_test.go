@@ -54,7 +54,7 @@ func newPeriod(t testing.TB, parcels, each int) *period {
 			if tip := x.pool.Tip(operator, 0); tip != nil {
 				record.Seq, record.Parent = tip.Seq+1, tip.Name
 			}
-			record.Seal(p, func([]byte) []byte { return make([]byte, ed25519.SignatureSize) })
+			record.Sign(p, func([]byte) []byte { return make([]byte, ed25519.SignatureSize) })
 			x.pool.AddRecord(record)
 		}
 		x.tips = append(x.tips, x.pool.Tips(0, 0))

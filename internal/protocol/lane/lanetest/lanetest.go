@@ -43,7 +43,7 @@ func Record(p *policy.Policy, parent *lane.Record, c lane.Record) *lane.Record {
 	if parent != nil {
 		c.Operator, c.Batch, c.Seq, c.Parent = parent.Operator, parent.Batch, parent.Seq+1, parent.Name
 	}
-	c.Seal(p, Unsigned)
+	c.Sign(p, Unsigned)
 	return &c
 }
 

@@ -10,23 +10,23 @@ import (
 	"github.com/lantern-trust/lantern/policy"
 )
 
-// MaxEnclosed is the most messages that a Standing encloses.
+// MaxEnclosed is the most messages that a Heartbeat encloses.
 const MaxEnclosed = 512
 
-// Enclosable reports whether a Standing may enclose a message of that kind.
+// Enclosable reports whether a Heartbeat may enclose a message of that kind.
 func Enclosable(kind Kind) bool {
 	return slices.Contains([]Kind{Report, Proposal, Votes, Window, Signature}, kind)
 }
 
-// A Standing says where its sender is. Each operator sends one to each peer a
-// few times a second. It is the heartbeat, it shows the receiver what it has
+// A Heartbeat says where its sender is. Each operator sends one to each peer a
+// few times a second. It shows that the sender is up and what the receiver has
 // missed, and it is the answer to a peer that is recovering.
-type Standing struct {
+type Heartbeat struct {
 	Stamp Stamp
-	Echo  Stamp // of the receiver's latest Standing: this one was made after it
+	Echo  Stamp // of the receiver's latest Heartbeat: this one was made after it
 
 	Clock time.Time
-	Lag   time.Duration // that Standing's Clock, less the sender's when it came
+	Lag   time.Duration // that Heartbeat's Clock, less the sender's when it came
 
 	Recovering bool
 	// Backlog is the names that stand in the way of the receiver's front door, and
@@ -39,11 +39,11 @@ type Standing struct {
 	Tips              []Tip
 
 	// Enclosed are messages that the receiver seems to lack. They travel inside,
-	// so that whoever has the Standing has them too. Marshal reads only Raw.
+	// so that whoever has the Heartbeat has them too. Marshal reads only Raw.
 	Enclosed []*Message
 }
 
-// A Stamp tells one Standing from all others of its sender.
+// A Stamp tells one Heartbeat from all others of its sender.
 type Stamp struct {
 	Boot   uint64 // random at each start
 	Serial uint64
@@ -56,7 +56,7 @@ type Tip struct {
 	Name     mtc.Hash
 }
 
-func (s *Standing) Marshal() []byte {
+func (s *Heartbeat) Marshal() []byte {
 	var w wire.Writer
 	for _, v := range []uint64{s.Stamp.Boot, s.Stamp.Serial, s.Echo.Boot, s.Echo.Serial, uint64(s.Clock.UnixMicro()), uint64(s.Lag)} {
 		w.U64(v)
@@ -81,9 +81,9 @@ func (s *Standing) Marshal() []byte {
 	return w
 }
 
-func parseStanding(p *policy.Policy, body []byte) (*Standing, error) {
+func parseHeartbeat(p *policy.Policy, body []byte) (*Heartbeat, error) {
 	r := wire.NewReader(body)
-	s := &Standing{
+	s := &Heartbeat{
 		Stamp: Stamp{r.U64(), r.U64()}, Echo: Stamp{r.U64(), r.U64()},
 		Clock: time.UnixMicro(int64(r.U64())), Lag: time.Duration(r.U64()),
 		Recovering: r.Bool(), Backlog: r.U64(), Capacity: r.U64(),
@@ -96,7 +96,7 @@ func parseStanding(p *policy.Policy, body []byte) (*Standing, error) {
 	for range r.Count(MaxEnclosed) {
 		raw := r.Bytes()
 		if kind, _, _ := Split(raw); !Enclosable(kind) {
-			return nil, fmt.Errorf("a standing cannot enclose a message of kind %d", kind)
+			return nil, fmt.Errorf("a heartbeat cannot enclose a message of kind %d", kind)
 		}
 		m, err := Parse(p, raw)
 		if err != nil {
