@@ -34,6 +34,12 @@ Approvals alone prove nothing to a reader: five honest operators may approve two
 For the same reason a verifier does not take window n until it has the amendment. If it did, it would go on accepting
 standalone certificates of batch n + 2 by keys that the window in its hand says are withdrawn.
 
+## A refusal hid a fork
+
+At first a window under a replaced policy was simply invalid. That was safe, and a step back: two quorums that parted before an
+amendment used to be reported as a fork, and from the amendment on one side only looked like a source serving garbage. Now a reader
+that gets such a window reads that source's view as a reader with no amendments would. If it has a quorum there, it is kept as evidence.
+
 ## Smaller choices
 
 - **An amendment is a difference**, with no room for the values that never change. A whole policy would be 10 kB more each time,

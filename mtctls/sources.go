@@ -124,6 +124,8 @@ func (u *Updater) ask(ctx context.Context, r round) (asked int, _ error) {
 func (r round) fetch(ctx context.Context, source *logclient.Client, held window.View) (window.View, error) {
 	view, err := source.Update(ctx, held)
 	switch {
+	case errors.Is(err, window.ErrNotInForce) && len(held) > 0:
+		return rival(ctx, source, held, err)
 	case !errors.Is(err, window.ErrBehind):
 		return view, err
 	case r.enough == nil:
@@ -131,6 +133,16 @@ func (r round) fetch(ctx context.Context, source *logclient.Client, held window.
 	}
 	// It has nothing new, but only its view can show whether it is on a fork.
 	return source.View(ctx)
+}
+
+// rival returns the view of a source that is under another policy, if that is sure to
+// conflict with the view held. Otherwise it returns the source's refusal.
+func rival(ctx context.Context, source *logclient.Client, held window.View, refusal error) (window.View, error) {
+	view, err := source.Rival(ctx)
+	if err != nil || !errors.Is(view[0].CheckKnown(held.Chain(source.Chain().Policy()).Policy()), window.ErrNotInForce) {
+		return nil, refusal
+	}
+	return view, nil
 }
 
 // take merges one answer.

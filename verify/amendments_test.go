@@ -116,8 +116,14 @@ func TestDepartedKeysCountForNothingLater(t *testing.T) {
 		fork.Issue()
 	}
 	forged := fork.Standalone(fork.Issue(validatedBy(1, 2, 3, 4, 5))[0])
-	if err := v.Update(fork.View()); !errors.Is(err, window.ErrNotInForce) {
+	if err := v.Update(fork.View()); !errors.As(err, new(*verify.ConflictError)) {
 		t.Errorf("a later window under the old policy: %v", err)
+	}
+	if err := verify.New(ca.Policy).Update(fork.View()); !errors.Is(err, window.ErrNotInForce) {
+		t.Errorf("the same, to a verifier that has only the amended policy file: %v", err)
+	}
+	if err := v.Update(window.View{fork.Sign(1, 2, 3, 4)}); !errors.Is(err, window.ErrNotInForce) {
+		t.Errorf("the same with four signatures, which prove no fork: %v", err)
 	}
 	if err := v.Verify(forged, "a.test", founding.Close(fork.Window.Number)); !errors.Is(err, verify.ErrInvalid) {
 		t.Errorf("a later certificate under the old policy: %v", err)

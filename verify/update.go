@@ -30,6 +30,9 @@ func (v *Verifier) Update(view window.View) error {
 	if err != nil {
 		return err
 	}
+	if err := checkIgnored(chain, view[0]); err != nil {
+		return err
+	}
 	p, view := chain.Newest(v.policy), view.WithChain(chain)
 	for i, s := range view {
 		verify := s.Verify
@@ -68,6 +71,17 @@ func mergeChains(held window.View, ours, theirs *window.Chain) (*window.Chain, e
 		return ours, nil
 	}
 	return theirs, checkAll(slices.Concat(ours.Beyond(theirs), held, news[:1]))
+}
+
+// checkIgnored returns a *ConflictError if s goes on as though one of chain's
+// amendments had not been made, and a quorum of the policy before that has signed it.
+func checkIgnored(chain *window.Chain, s *window.Signed) error {
+	p := chain.Policy()
+	if errors.Is(s.CheckKnown(p), window.ErrNotInForce) && s.VerifyBare(p.Founding()) == nil {
+		ignored := chain.Beyond(s.Chain(p))
+		return checkAll(append(ignored[:min(len(ignored), 1)], s.Bare()))
+	}
+	return nil
 }
 
 func checkAll(windows []*window.Signed) error {

@@ -137,3 +137,12 @@ func (s *Signed) Newest(p *policy.Policy) *policy.Policy {
 	}
 	return s.chain.Newest(p)
 }
+
+// MarshalAlone returns what a reader with only the founding policy needs to check s:
+// its encoding or, if it carries amendments, that of the view which has just s.
+func (s *Signed) MarshalAlone() []byte {
+	if s.chain == nil {
+		return s.Marshal()
+	}
+	return View{s}.Marshal()
+}

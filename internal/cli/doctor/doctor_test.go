@@ -71,6 +71,15 @@ func spoilWAL(t *testing.T, c *config.Config) {
 	}
 }
 
+// amend gives the operator a policy file with one amendment, which is not in force yet.
+func amend(t *testing.T, c *config.Config, change policytest.Change) {
+	p, err := policy.Load(c.Policy)
+	must(t, err)
+	p, err = p.Amend(policytest.Amendment(p, change), 0)
+	must(t, err)
+	must(t, os.WriteFile(c.Policy, p.Marshal(), 0o600))
+}
+
 func TestFindings(t *testing.T) {
 	internet, err := sites.Listen(sites.Options{Operators: 1})
 	must(t, err)
@@ -94,6 +103,12 @@ func TestFindings(t *testing.T) {
 		{func(c *config.Config) { plant(t, c, "log/format", "log/windows/", "log/batches/", "log/forks/") }, Fail, "log/format"},
 		{func(c *config.Config) { plant(t, c, "evidence/1-votes-2.evidence") }, Warn, "1-votes-2.evidence"},
 		{func(c *config.Config) { spoilWAL(t, c) }, Fail, "stored data is damaged"},
+		{func(c *config.Config) { amend(t, c, policytest.Rotate(1)) }, Fail, "from batch 2 the policy has other keys"},
+		{func(c *config.Config) {
+			amend(t, c, policytest.Rotate(1))
+			c.NextKeys = c.Keys + ".next"
+			must(t, policytest.Keys(1, 1).Save(c.NextKeys))
+		}, OK, "1, the last in force from batch 2"},
 		{func(c *config.Config) { c.Data = "" }, Fail, "data: not set"},
 		{func(c *config.Config) { must(t, os.Chmod(c.Keys, 0o640)) }, Fail, "chmod 600"},
 		{func(c *config.Config) { c.Peers[0].Number = 9 }, Fail, "address for peer 9"},

@@ -55,20 +55,12 @@ func (a accusation) Error() string { return a.evidence.Reason }
 func newEvidence(p *policy.Policy, source string, reason error, windows ...*window.Signed) *Evidence {
 	e := &Evidence{Version: evidenceVersion, Policy: p.Hash(), Source: source, Time: time.Now().UTC(), Reason: reason.Error()}
 	for _, w := range windows {
-		e.Windows = append(e.Windows, marshalWindow(p, w))
+		e.Windows = append(e.Windows, w.MarshalAlone())
 	}
 	return e
 }
 
-// marshalWindow makes a view of a window that needs amendments, so that they go with it.
-func marshalWindow(p *policy.Policy, w *window.Signed) []byte {
-	if w.Chain(p).Len() > 0 {
-		return window.View{w}.MarshalServed()
-	}
-	return w.Marshal()
-}
-
-// checkWindow reads what marshalWindow wrote. Either side of a fork must pass, so it
+// checkWindow reads what MarshalAlone wrote. Either side of a fork must pass, so it
 // goes by the founding policy.
 func checkWindow(p *policy.Policy, data []byte) (w *window.Signed, err error) {
 	p = p.Founding()

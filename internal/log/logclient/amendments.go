@@ -62,6 +62,14 @@ func (c *Client) Extend(ctx context.Context, chain *window.Chain) (*window.Chain
 	return longer, nil
 }
 
+// Rival returns the view of a source whose answer gave [window.ErrNotInForce], checked
+// as by a reader that knows of no amendment. It is evidence of a fork, and no more.
+func (c *Client) Rival(ctx context.Context) (window.View, error) {
+	founding := c.policy.Founding()
+	unaware := &Client{url: c.url, policy: founding, http: c.http, known: &knowledge{chain: window.NewChain(founding)}}
+	return unaware.Windows(ctx)
+}
+
 // following checks an answer that has windows in it, and fetches amendments for as
 // long as the check finds one missing. A source that does not have it is behind.
 func following[T any](ctx context.Context, c *Client, path string, data []byte,

@@ -35,7 +35,7 @@ func (s *Store) keepFork(w *window.Signed) error {
 	if s.Progress().Forks >= maxForks {
 		return nil
 	}
-	if err := s.writeFile(filepath.Join(s.dir, forksDir, name), w.Marshal()); err != nil {
+	if err := s.writeFile(filepath.Join(s.dir, forksDir, name), w.MarshalAlone()); err != nil {
 		return err
 	}
 	s.mu.Lock()

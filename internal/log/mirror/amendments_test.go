@@ -21,6 +21,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/mirror"
 	"github.com/lantern-trust/lantern/mtctls"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/verify"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -152,6 +153,29 @@ func TestAStoreTakesNothingUnderAReplacedPolicy(t *testing.T) {
 	logtest.Must(t, err)
 	if err := logtest.NewCopy(t, founding, logstore.Config{}).Publish(alone); !errors.Is(err, logstore.ErrNotYet) {
 		t.Errorf("a window without its amendment: %v", err)
+	}
+}
+
+func TestAQuorumThatIgnoresAnAmendmentIsAFork(t *testing.T) {
+	l := logtest.New(t, 5)
+	founding, c, unamended := l.Policy(), emptyCopy(t, l), l.Fork()
+	replace(t, l, 1, 8)
+	for range 3 {
+		unamended.Append(0, logtest.Everyone)
+	}
+	_, stop := follow(t, c, mirror.Options{})
+	awaitWhole(t, c, l)
+	stop()
+	follow(t, c, mirror.Options{}, unamended.URL)
+	logtest.Eventually(t, "the mirror has the evidence", func() bool { return c.Progress().Forks > 0 })
+	if c.Latest().Hash() != l.Latest().Hash() {
+		t.Errorf("the mirror went over to window %d of the fork", c.Latest().Number)
+	}
+
+	u, err := mtctls.NewUpdater(founding, mtctls.Options{Sources: []string{unamended.URL}})
+	logtest.Must(t, errors.Join(err, u.Verifier().Update(l.View())))
+	if err := u.Refresh(t.Context()); !errors.As(err, new(*verify.ConflictError)) {
+		t.Errorf("the updater says: %v", err)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
+	"github.com/lantern-trust/lantern/window"
 )
 
 const (
@@ -103,8 +104,20 @@ func (f *Follower) takeNews(ctx context.Context, s *source, tip *api.Tip) error 
 	return nil
 }
 
+// keepRival has the store keep, as evidence of a fork, the newest window of a source
+// that has a quorum under another policy.
+func (f *Follower) keepRival(ctx context.Context, s *source) {
+	view, err := s.client.Rival(ctx)
+	if err == nil && errors.Is(view[0].CheckKnown(f.store.Policy()), window.ErrNotInForce) {
+		f.log.Error("a quorum has signed a window that ignores an amendment", "source", s.client.URL(), "error", f.store.Publish(view[0]))
+	}
+}
+
 func (f *Follower) copyWindow(ctx context.Context, s *source, n uint64) error {
 	w, err := s.client.Window(ctx, n)
+	if errors.Is(err, window.ErrNotInForce) {
+		f.keepRival(ctx, s)
+	}
 	if err != nil {
 		return err
 	}
