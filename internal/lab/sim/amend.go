@@ -12,7 +12,6 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/policy"
-	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -183,24 +182,22 @@ func (r *run) owedAmendment() string {
 	return ""
 }
 
-// noteYeses also lets every key that is no longer in force repeat what an honest
-// operator has said, and say yes to all that it has refused.
+// noteYeses takes a record that has reached an operator with a good signature.
 func (r *run) noteYeses(c *lane.Record) {
 	for _, id := range c.Yes {
 		s := r.siteOf(id)
 		s.saidIn[c.Operator] = max(s.saidIn[c.Operator], c.Batch)
 	}
-	ids := slices.Clone(c.Yes)
-	for _, no := range c.No {
-		ids = append(ids, no.ID)
-	}
-	r.haunt(c.Operator, c.Batch, ids)
 }
 
-// haunt speaks with retired keys, through an operator that has stayed.
-func (r *run) haunt(through int, batch uint64, yes []request.ID) {
-	p := r.newest.At(batch)
-	if len(yes) == 0 || !r.oneIn(3) {
+// haunt has retired keys vote, and say yes to every request that a record has a
+// verdict on. They speak through the record's operator.
+func (r *run) haunt(c *lane.Record) {
+	p, batch, through, yes := r.newest.At(c.Batch), c.Batch, c.Operator, slices.Clone(c.Yes)
+	for _, no := range c.No {
+		yes = append(yes, no.ID)
+	}
+	if p.Revision() == 0 || len(yes) == 0 || !r.oneIn(3) {
 		return
 	}
 	for ghost := range (p.Left() | p.Rekeyed()).All() {

@@ -94,7 +94,7 @@ func (r *run) auditMessage(p *process, m *message.Message) moment {
 	switch b := m.Body.(type) {
 	case *lane.Record:
 		r.auditStatement(p, m, b.Batch, b.Seq, 0)
-		r.noteYeses(b)
+		r.haunt(b)
 		if len(b.Holds) > 0 {
 			r.auditHolds(b)
 			return holding

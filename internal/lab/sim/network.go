@@ -117,6 +117,9 @@ func (r *run) deliver(from, to int, firstRelease bool, raw []byte) {
 		if r.trace != nil {
 			r.tracef("%d→%d %s", from, to, describe(m))
 		}
+		if c, ok := m.Body.(*lane.Record); ok {
+			r.noteYeses(c)
+		}
 		if m.Kind == message.Status {
 			l.heard = l.heard.With(from)
 		}

@@ -11,6 +11,7 @@
 #   - text in the file
 #   + what takes its place
 #   test ./PACKAGE TEST   that catches it; without this line, the simulation must
+#   sim FLAG              of that simulation, such as --amend
 set -euo pipefail
 self=$(realpath "$0")
 bugs=$(dirname "$self")/bugs
@@ -30,7 +31,7 @@ verdict() {
 	exit "$1"
 }
 
-bug='' file='' old='' entries=() catcher=()
+bug='' file='' old='' entries=() catcher=() flags=()
 while read -r key value; do
 	[[ $key == bug ]] && bug=$value
 	[[ $bug == "$name" ]] || continue
@@ -46,6 +47,7 @@ while read -r key value; do
 		[[ $text == *"$old"* ]] || verdict 1 "STALE: the code no longer has: $old"
 		printf '%s\n' "${text/"$old"/"$value"}" >"$file"
 		;;
+	sim) flags=("$value") ;;
 	test) read -ra catcher <<<"$value" ;;
 	esac
 done < <(cat "$bugs"/*.txt)
@@ -59,6 +61,6 @@ if ((${#catcher[@]})); then
 	verdict 0 "${catcher[1]}"
 fi
 go build -overlay "$work/overlay.json" -o "$work/lab" ./cmd/lantern-lab || verdict 1 "STALE: it does not build"
-"$work/lab" sim --seeds "${SEEDS:-1..5000}" --workers 4 >"$work/out" 2>&1 || true
+"$work/lab" sim "${flags[@]}" --seeds "${SEEDS:-1..5000}" --workers 4 >"$work/out" 2>&1 || true
 caught=$(grep -m 1 '^seed ' "$work/out") || verdict 1 MISSED
 verdict 0 "${caught:0:120}"

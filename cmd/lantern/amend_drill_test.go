@@ -1,0 +1,164 @@
+//go:build drill
+
+package main
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/cluster"
+	"github.com/lantern-trust/lantern/internal/lab/labtest"
+	"github.com/lantern-trust/lantern/internal/lab/rig"
+	"github.com/lantern-trust/lantern/internal/log/logclient"
+	"github.com/lantern-trust/lantern/internal/operator/config"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// A handbook runs the commands of docs/runbooks.md on the machines of a cluster.
+type handbook struct {
+	*testing.T
+	*rig.Rig
+	text      string
+	amendment []byte // the file that is being handed round
+}
+
+// run runs a section's i'th block of commands, in a machine's folder.
+func (h *handbook) run(machine int, section string, i int) {
+	h.Helper()
+	_, text, _ := strings.Cut(h.text, "\n## "+section+"\n")
+	text, _, _ = strings.Cut(text, "\n## ")
+	script := regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(text, -1)[i][1]
+	n := h.Operator(machine)
+	script = strings.NewReplacer(
+		"https://ca.example.org", n.URL, "ca.example.org:7000", h.Policy.Operator(machine).PeerAddress, "sudo -u lantern ", "", "systemctl", ":",
+	).Replace(script)
+	file := h.path(machine, "change.amendment")
+	if h.amendment != nil {
+		h.must(os.WriteFile(file, h.amendment, 0o644))
+	}
+	cmd := exec.CommandContext(h.Context(), "bash", "-ec", script)
+	cmd.Dir, cmd.Env = filepath.Dir(n.Config), append(os.Environ(), "PATH="+filepath.Dir(h.Lantern)+":"+os.Getenv("PATH"))
+	if out, err := cmd.CombinedOutput(); err != nil {
+		h.Fatalf("%s, on machine %d: %v\n%s\n%s", section, machine, err, script, out)
+	}
+	h.amendment, _ = os.ReadFile(file)
+	h.must(os.RemoveAll(file))
+	if strings.Contains(script, ": start") || strings.Contains(script, ": restart") {
+		h.restart(machine)
+	}
+}
+
+func (h *handbook) path(machine int, name string) string {
+	return filepath.Join(filepath.Dir(h.Operator(machine).Config), name)
+}
+
+func (h *handbook) must(err error) {
+	h.Helper()
+	if err != nil {
+		h.Fatal(err)
+	}
+}
+
+func (h *handbook) restart(machine int) {
+	h.must(h.Operator(machine).Stop())
+	h.must(h.Operator(machine).Start())
+}
+
+// pass returns the policy that some machines' signatures make.
+func (h *handbook) pass(machines ...int) *policy.Policy {
+	h.Helper()
+	for _, machine := range machines {
+		h.run(machine, "Pass an amendment", 0)
+	}
+	h.run(1, "Pass an amendment", 1)
+	h.amendment = nil
+	h.run(1, "Get the current policy file", 0)
+	p, err := policy.Load(h.path(1, "policy.toml"))
+	h.must(err)
+	return p
+}
+
+// await waits for a window under p that all of its operators have signed.
+func (h *handbook) await(p *policy.Policy, members int) {
+	h.Helper()
+	source, err := logclient.New(h.Operator(1).URL, p, logclient.NewHTTPClient())
+	h.must(err)
+	from := max(p.First(), p.OpenBatch(time.Now()))
+	for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(100 * time.Millisecond) {
+		view, err := source.View(h.Context())
+		if err == nil && len(view) > 0 && view[0].Number >= from && view[0].Signers() == p.Members() && len(p.Operators) == members {
+			return
+		} else if time.Now().After(deadline) {
+			h.Fatalf("operators %v have signed no window from %d on, or are not %d: %v", p.Members(), from, members, err)
+		}
+	}
+}
+
+// TestRunbooksForAmendments takes one consortium through them all.
+func TestRunbooksForAmendments(t *testing.T) {
+	text, err := os.ReadFile("../../docs/runbooks.md")
+	h := &handbook{T: t, text: string(text)}
+	h.must(err)
+	h.Rig = labtest.Start(t, labtest.Options{Scenario: `consortium = { period = "2s" }`, Configure: func(_ int, c *config.Config) {
+		founding, err := os.ReadFile(c.Policy)
+		h.must(err)
+		c.Policy, c.Keys = filepath.Join(filepath.Dir(c.Keys), "policy.toml"), filepath.Join(filepath.Dir(c.Keys), "operator.key")
+		h.must(cluster.ReplaceFile(c.Policy, founding))
+	}})
+	const current = "Get the current policy file"
+
+	section := "An operator is compromised"
+	h.run(1, section, 0)
+	h.await(h.pass(1, 2, 4, 5, 6), 6) // Operator 3 is still running, with its keys.
+	h.run(1, section, 1)
+	h.Operator(3).Kill()
+	h.must(os.RemoveAll(h.Operator(3).Data))
+	h.must(os.Remove(h.path(3, "operator.key")))
+	h.run(3, section, 2)
+	p := h.pass(1, 2, 4, 5, 6, 3)
+	h.run(3, current, 0)
+	h.run(3, section, 3)
+	h.await(p, 7)
+
+	h.Operator(4).Kill()
+	h.must(os.Remove(h.path(4, "operator.key")))
+	h.run(4, "A key is lost", 0)
+	p = h.pass(1, 2, 3, 5, 6, 4)
+	h.run(4, current, 0)
+	h.restart(4)
+	h.await(p, 7)
+
+	h.run(5, "Rotate a key", 0)
+	p = h.pass(1, 2, 3, 4, 5)
+	h.await(p, 7)
+	h.run(5, current, 0)
+	h.run(5, "Rotate a key", 1)
+	h.await(p, 7)
+
+	h.run(1, "A member leaves", 0)
+	p = h.pass(1, 2, 3, 4, 5)
+	h.await(p, 6)
+	if health, err := h.Operator(6).Health(t.Context()); err != nil || !strings.Contains(strings.Join(health.Problems, ""), "can be stopped") {
+		t.Errorf("the operator that has left says %q, %v", health.Problems, err)
+	}
+
+	// Operator 7 has only ever had the founding file. With an empty disk, that is too old.
+	h.Operator(7).Kill()
+	h.must(os.RemoveAll(h.Operator(7).Data))
+	h.must(exec.Command(h.Lantern, "init", "--config", h.Operator(7).Config).Run())
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	out, _ := exec.CommandContext(ctx, h.Lantern, "operator", "--config", h.Operator(7).Config).CombinedOutput()
+	if !strings.Contains(string(out), "have served under amended policy") {
+		t.Fatalf("a rebuilt operator started from the founding policy:\n%s", out)
+	}
+	h.run(7, current, 0)
+	h.restart(7)
+	h.await(p, 6)
+}
