@@ -202,9 +202,7 @@ func (o *Operator) Origin(ctx context.Context, index uint64) (*api.Origin, error
 // whose list has a part of it. Parts that are already revoked are left out, so
 // after any failure it can be called again.
 func (c *Client) Enact(ctx context.Context, d *request.Decision, acknowledged func(Ack)) (last uint64, _ error) {
-	for _, door := range c.doors() {
-		c.askAmendments(ctx, door)
-	}
+	c.askAllAmendments(ctx)
 	reqs, err := d.Requests(c.inForce(), c.policy.OpenBatch(time.Now()))
 	if err != nil {
 		return 0, err

@@ -3,6 +3,7 @@ package request
 import (
 	"crypto"
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -41,6 +42,17 @@ type Decision struct {
 
 // IsNotice reports whether d only asks for early renewal.
 func (d *Decision) IsNotice() bool { return !d.RenewBy.IsZero() }
+
+// RenewAt returns when a notice asks that the certificate at an index be renewed,
+// if it names it. The moments are spread evenly over the notice's time. d may be nil.
+func (d *Decision) RenewAt(index uint64) (at time.Time, named bool) {
+	if d == nil || !d.IsNotice() || !d.List.HasIndex(index) {
+		return time.Time{}, false
+	}
+	hash := sha256.Sum256(binary.BigEndian.AppendUint64(nil, index))
+	offset, _ := bits.Mul64(binary.BigEndian.Uint64(hash[:]), uint64(d.RenewBy.Unix()-d.RenewFrom.Unix()))
+	return time.Unix(d.RenewFrom.Unix()+int64(offset), 0).UTC(), true
+}
 
 // Approvers returns the operators whose approvals d carries, valid or not.
 func (d *Decision) Approvers() (set policy.Set) {

@@ -34,7 +34,8 @@ promise. With the same build, a seed replays exactly.`,
 	trace := cmd.Flags().Bool("trace", false, "print every event of one seed")
 	acme := cmd.Flags().Bool("acme", false, "simulate ACME orders and accounts, and not the close of batches")
 	amend := cmd.Flags().Bool("amend", false, "let the consortium amend its policy during each run")
-	cmd.MarkFlagsMutuallyExclusive("acme", "amend")
+	revoke := cmd.Flags().Bool("revoke", false, "revoke certificates and keys during each run")
+	cmd.MarkFlagsMutuallyExclusive("acme", "amend", "revoke")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		run := sim.Run
 		if *acme {
@@ -42,6 +43,9 @@ promise. With the same build, a seed replays exactly.`,
 		}
 		if *amend {
 			run = sim.RunAmendments
+		}
+		if *revoke {
+			run = sim.RunRevocations
 		}
 		first, last, err := parseSeeds(*seeds)
 		switch {

@@ -25,7 +25,9 @@ that. With --key you may interrupt the wait once there is a receipt. Revocation
 cannot be undone.
 
 With --compromised, every certificate that has the key fails, whoever ordered it,
-and the key is never certified again.`,
+and the key is never certified again.
+
+The commands below are for operators, who can revoke anything if a quorum approve.`,
 		Example: `  lantern revoke --policy policy.toml --key example.com/key.pem --compromised example.com/cert.pem
   lantern revoke --policy policy.toml --key example.com/account.key example.com/cert.pem
   lantern revoke --policy policy.toml --webroot /var/www/html stranger.pem`,
@@ -48,5 +50,6 @@ and the key is never certified again.`,
 	cmd.MarkFlagsOneRequired("key", "standalone", "webroot", "dns-hook")
 	cmd.MarkFlagsMutuallyExclusive("key", "standalone", "webroot", "dns-hook")
 	refuseEmpty(cmd)
+	cmd.AddCommand(newDecisionDraftCommand(), newDecisionShowCommand(), newDecisionSignCommand(), newDecisionSubmitCommand())
 	return cmd
 }

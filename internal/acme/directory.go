@@ -60,7 +60,3 @@ func (s *Server) checkPostAsGet(r *http.Request) error {
 	}
 	return c.onlyRead()
 }
-
-func refuseRevocation(*http.Request) (response, error) {
-	return response{}, unauthorized("this CA does not revoke certificates through ACME: the certificate stays valid until it expires")
-}

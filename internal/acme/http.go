@@ -57,7 +57,7 @@ func (s *Server) routes() *http.ServeMux {
 	route(pathAccount+"{account}", s.updateAccount, post)
 	route(pathAccount+"{account}/orders/{page}", s.listOrders, post)
 	route(pathKeyChange, s.changeKey, post)
-	route(pathRevoke, refuseRevocation, post)
+	route(pathRevoke, s.revoke, post)
 
 	route(pathNewOrder, s.newOrder, post)
 	route(pathOrder+"{order}", s.inOrder(s.pollOrder), post)

@@ -18,7 +18,7 @@ const (
 	pathNewAccount  = Prefix + "new-account"
 	pathNewOrder    = Prefix + "new-order"
 	pathKeyChange   = account.PathKeyChange
-	pathRevoke      = Prefix + "revoke-cert"
+	pathRevoke      = order.PathRevoke
 	pathRenewalInfo = Prefix + "renewal-info"
 
 	// These are followed by a thumbprint or an order's ID. Clients keep such

@@ -49,7 +49,7 @@ func TestTransportRules(t *testing.T) {
 			t.Errorf("without a Content-Type: %d, %v", recorder.Code, recorder.Header())
 		}
 		w.refused(errorOf(a.Post(w.ctx, a.Directory.KeyChange, struct{}{}, nil)), 400, typeMalformed, "inner JWS")
-		w.refused(errorOf(a.Post(w.ctx, a.Directory.RevokeCert, struct{}{}, nil)), 403, typeUnauthorized, "does not revoke")
+		w.refused(errorOf(a.Post(w.ctx, a.Directory.RevokeCert, struct{}{}, nil)), 400, typeMalformed, "certificate")
 	})
 }
 

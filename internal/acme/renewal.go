@@ -36,19 +36,24 @@ func parseCertificateID(id string) (keyID []byte, _ *big.Int, _ error) {
 // renewalInfo suggests when to renew (RFC 9773): in the middle seventh of the
 // certificate's life, which for an hourly CA is from day 6 to day 8. Clients pick
 // a random moment in it, so they renew weekly on average, and a crowd that came
-// in one batch spreads wider at each renewal.
+// in one batch spreads wider at each renewal. The window of a revoked certificate
+// is in the past, and that of one in the operators' notice is short.
 func (s *Server) renewalInfo(r *http.Request) (response, error) {
-	batch, _, err := s.findCertificate(r.PathValue("certificate"))
+	batch, index, err := s.findCertificate(r.PathValue("certificate"))
 	if err != nil {
 		return response{}, err
 	}
 	from := s.Policy.Close(batch)
 	life := s.Policy.NotAfter(batch).Sub(from) + time.Second
 	start := from.Add(life / 7 * 3).Round(time.Second)
+	length := max(life/7, time.Second)
+	if at, ok := s.Revoker.RenewEarly(index); ok && at.Before(start.Add(length)) {
+		start, length = at, min(s.Policy.Period, 30*time.Minute)
+	}
 
 	var info renewalInfo
 	info.SuggestedWindow.Start = timestamp(start)
-	info.SuggestedWindow.End = timestamp(start.Add(max(life/7, time.Second)))
+	info.SuggestedWindow.End = timestamp(start.Add(length))
 	return response{body: info, retryAfter: min(6*s.Policy.Period, 6*time.Hour)}, nil
 }
 

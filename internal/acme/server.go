@@ -75,6 +75,7 @@ type Options struct {
 	Orders   *runner.Orders
 	Issuer   Issuer
 	Rules    Rules
+	Revoker  Revoker
 	Log      Log
 	Now      func() time.Time
 	Logger   *slog.Logger

@@ -45,6 +45,8 @@ type world struct {
 	dirs   map[int]string
 	skew   atomic.Int64 // of operator 1's clock
 
+	revoker revoker
+
 	mu          sync.Mutex
 	operators   map[int]*operator // those that are up
 	withholding policy.Set        // their verdicts are lost
@@ -125,7 +127,7 @@ func (w *world) start(n int) {
 	}))
 	s := must(NewServer(Options{
 		Policy: w.policy, Self: n, Rate: 100, Capacity: func() int { return 100 }, Config: w.config, Dir: w.dirs[n], CAAIdentities: []string{"ca.test"},
-		Accounts: run.Accounts, Orders: run.Orders, Issuer: w, Log: w, Rules: rules, Now: now, Logger: logger,
+		Accounts: run.Accounts, Orders: run.Orders, Issuer: w, Log: w, Rules: rules, Revoker: &w.revoker, Now: now, Logger: logger,
 	}))
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
@@ -280,6 +282,9 @@ func (w *world) Submit(_ context.Context, reqs []*request.Request) ([]*request.R
 	status, up, batch := &api.Status{ID: id, State: api.Pending}, maps.Clone(w.operators), uint64(len(w.windows))
 	w.requests[id], w.statuses[id] = r, status
 	w.mu.Unlock()
+	if r.Revocation != nil {
+		clear(up) // Its verdicts are not the runner's.
+	}
 	for n, o := range up {
 		o.Submit(validate.Job{ID: id, Request: r, Done: func(v request.Verdict) {
 			w.mu.Lock()

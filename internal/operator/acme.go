@@ -26,11 +26,11 @@ func (o *Operator) openACME(with Parts, secret [32]byte) (err error) {
 	if err != nil {
 		return err
 	}
-	o.network.ReceiveACME, o.judge = o.acme.Receive, o.newJudge()
+	o.network.ReceiveACME, o.judge = o.acme.Receive, o.newJudge(with)
 	o.acmeServer, err = acme.NewServer(acme.Options{
 		Policy: o.Newest(), Self: o.number, Config: o.config.ACME, Dir: o.dir.ACME, Disk: with.Disk,
 		Capacity: o.validator.Capacity, Rate: pollsPerCore * runtime.GOMAXPROCS(0), CAAIdentities: o.config.Validation.CAAIdentities,
-		Accounts: o.acme.Accounts, Orders: o.acme.Orders, Issuer: o, Rules: o.validator.Rules, Log: o.store,
+		Accounts: o.acme.Accounts, Orders: o.acme.Orders, Issuer: o, Rules: acmeRules{o.validator.Rules, o.judge}, Revoker: o.judge, Log: o.store,
 		Now: now, Logger: o.log,
 	})
 	if err == nil {

@@ -27,6 +27,7 @@ func (o *Operator) openArchive(with Parts) (err error) {
 func (o *Operator) peerCalls() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle(archive.PeerPattern, o.archive)
+	mux.Handle("GET "+api.PathNotice, o.judge.Board)
 	return mux
 }
 

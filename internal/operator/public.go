@@ -33,6 +33,7 @@ func (o *Operator) publicHandler(now func() time.Time) http.Handler {
 		Store: o.store, Names: o.names, Operator: o, HTTP: logclient.NewHTTPClient(), Now: now,
 	}))
 	mux.Handle(nameindex.Pattern, o.names)
+	mux.Handle(api.PathNotice, o.judge.Board)
 	reads := logserver.New(o.store, o.config.Reads, o.log)
 	o.metrics.MustRegister(reads)
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {

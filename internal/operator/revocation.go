@@ -1,20 +1,34 @@
 package operator
 
 import (
+	"cmp"
 	"fmt"
+	"path/filepath"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/operator/archive"
 	"github.com/lantern-trust/lantern/internal/operator/revoke"
+	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/request"
 )
 
-func (o *Operator) newJudge() *revoke.Judge {
+func (o *Operator) newJudge(with Parts) *revoke.Judge {
 	return revoke.New(revoke.Options{
 		Log: o.store, Names: o.names, Archive: o.archive, Accounts: o.acme.Accounts, Validate: o.acme.Submit,
-		Now: func() time.Time { return o.parts.now() }, Logger: o.log,
+		Board: revoke.OpenBoard(with.Disk, filepath.Join(o.config.Data, revoke.NoticeFile), o.store, o.log),
+		Now:   func() time.Time { return o.parts.now() }, Logger: o.log,
 	})
+}
+
+// acmeRules are the validator's, and also refuse listed keys.
+type acmeRules struct {
+	*validate.Rules
+	judge *revoke.Judge
+}
+
+func (r acmeRules) Screen(req *request.Request) request.Verdict {
+	return cmp.Or(r.judge.ScreenKey(req.Key), r.Rules.Screen(req))
 }
 
 // Origin implements frontdoor.Issuer.

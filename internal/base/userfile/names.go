@@ -3,6 +3,7 @@ package userfile
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 	"unicode"
@@ -40,19 +41,30 @@ func Name(typed string) (string, error) {
 	return name, nil
 }
 
-// Names parses a list of names that white space or commas set apart, and in
-// which # starts a comment. It returns them as Name does, sorted and unique.
+// Words yields, with its line's number, each word of a list that white space or commas
+// set apart, and in which # starts a comment.
+func Words(data []byte) iter.Seq2[int, string] {
+	return func(yield func(int, string) bool) {
+		for i, line := range lines(data) {
+			line, _, _ = strings.Cut(line, "#")
+			for word := range strings.FieldsFuncSeq(line, func(r rune) bool { return r == ',' || unicode.IsSpace(r) }) {
+				if !yield(i+1, word) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Names parses a list of names, as Words reads it. It returns them as Name does, sorted and unique.
 func Names(data []byte) ([]string, error) {
 	var names []string
-	for i, line := range lines(data) {
-		line, _, _ = strings.Cut(line, "#")
-		for typed := range strings.FieldsFuncSeq(line, func(r rune) bool { return r == ',' || unicode.IsSpace(r) }) {
-			name, err := Name(typed)
-			if err != nil {
-				return nil, fmt.Errorf("line %d: %w", i+1, err)
-			}
-			names = append(names, name)
+	for line, typed := range Words(data) {
+		name, err := Name(typed)
+		if err != nil {
+			return nil, fmt.Errorf("line %d: %w", line, err)
 		}
+		names = append(names, name)
 	}
 	if len(names) == 0 {
 		return nil, errors.New("the list has no names")

@@ -19,6 +19,7 @@ func (r *renewer) examine(ctx context.Context, v *visit) (due bool, err error) {
 	unreadable := v.loadSettings()
 	all, err := v.certificates()
 	v.markRevoked(ctx, all)
+	r.markEarly(ctx, all)
 	if len(all) > 0 {
 		v.result.describe(all[0])
 	}
@@ -95,5 +96,9 @@ func (r *renewer) adopt(s *site, all []*kept) error {
 func (k *kept) due() time.Time {
 	hash := sha256.Sum256(k.compact)
 	seventh := k.NotAfter.Sub(k.NotBefore) / 7
-	return k.NotBefore.Add(3*seventh + time.Duration(binary.BigEndian.Uint64(hash[:])%uint64(max(seventh, 1)))).Truncate(time.Second)
+	due := k.NotBefore.Add(3*seventh + time.Duration(binary.BigEndian.Uint64(hash[:])%uint64(max(seventh, 1)))).Truncate(time.Second)
+	if !k.early.IsZero() && k.early.Before(due) {
+		return k.early
+	}
+	return due
 }

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/lantern-trust/lantern/internal/base/userfile"
 	"github.com/lantern-trust/lantern/mtc"
@@ -29,6 +30,7 @@ type kept struct {
 	standalone []byte // DER; nil until it has been fetched
 	key        []byte // PEM; nil if only the owner has it
 	revoked    bool
+	early      time.Time // when the operators want it renewed, if they have asked
 }
 
 func parseKept(data []byte) (*kept, error) {

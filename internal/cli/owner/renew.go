@@ -44,6 +44,7 @@ type renewer struct {
 	*Renewal
 	session *session
 	tally   *tally
+	notice  notice
 
 	mu      sync.Mutex // held for the rest, the session's solvers, and Report
 	locks   int        // that may yet be held

@@ -22,6 +22,7 @@ type fate struct {
 type entry struct {
 	batch      uint64
 	validators policy.Set
+	index      uint64
 }
 
 func (r *run) promise(s *site, batch uint64) {
@@ -79,13 +80,14 @@ func (r *run) auditList(b *batch) {
 		r.auditPromise(s)
 	}
 	r.auditEntries(b, entries)
+	r.auditRevocations(b)
 }
 
 func (r *run) auditVerdicts(s *site, o tally.Outcome) {
 	if unearned := o.Yes & r.honest() &^ s.saidYes; unearned != 0 {
 		r.violate("P1 validated", "%v names %v, whose checks did not pass", s, unearned)
 	}
-	if o.State == tally.Included && o.Yes.Len() < r.policy.Quorum {
+	if (o.State == tally.Included || o.State == tally.Revoked) && o.Yes.Len() < r.policy.Quorum {
 		r.violate("P1 validated", "%v is included on the word of %v only", s, o.Yes)
 	}
 	for _, no := range o.No {
@@ -110,7 +112,7 @@ func (r *run) auditFate(s *site, list *tally.List, o tally.Outcome) {
 	switch o.State {
 	case tally.Included:
 		r.Counts["entries"]++
-		s.entries = append(s.entries, entry{list.Batch, o.Yes})
+		s.entries = append(s.entries, entry{list.Batch, o.Yes, r.batch(list.Batch).window.Head().Start + o.Entry})
 	case tally.Rejected:
 		r.Counts["rejections"]++
 		if s.good && s.promised && !r.excuses(s, list) {
@@ -176,5 +178,5 @@ func (r *run) usable(s *site) bool {
 			return true
 		}
 	}
-	return false
+	return s.state == tally.Revoked
 }

@@ -90,7 +90,11 @@ func (r *run) newRequest(name string) *request.Request {
 }
 
 func (r *run) newSite() *site {
-	s := &site{Request: r.newRequest(fmt.Sprintf("site%d.test", len(r.sites))), made: r.now, answers: r.everyone, good: true}
+	return r.addSite(r.newRequest(fmt.Sprintf("site%d.test", len(r.sites))))
+}
+
+func (r *run) addSite(q *request.Request) *site {
+	s := &site{Request: q, made: r.now, answers: r.everyone, good: true}
 	s.id = s.ID(r.policy)
 	r.sites, r.byID[s.id] = append(r.sites, s), s
 	return s

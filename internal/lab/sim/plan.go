@@ -61,7 +61,7 @@ func (r *run) drawPlan() {
 
 // found makes the policy, with a window and a memory that a storm can outlast.
 func (r *run) found(template policy.Policy, operators int) {
-	template.WindowLength, template.Lifetime = 4, 3
+	template.WindowLength, template.Lifetime = max(4, r.windowLength), 3
 	r.policy, _ = policytest.New(template, operators)
 	r.newest, r.everyone = r.policy, r.policy.Members()
 }

@@ -73,6 +73,7 @@ type run struct {
 	auditor
 	healing
 	amending
+	revoking
 }
 
 // Run simulates one seed. If trace is not nil, it gets a line for each event.

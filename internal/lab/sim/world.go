@@ -50,6 +50,7 @@ func (w world) StageBatch(t *node.StageBatch) error {
 	return w.writeLog(staging, func() {
 		w.staged[t.Window.Hash()] = true
 		w.run.auditStage(w.process, t.Window, t.Bundles)
+		w.run.noteList(t.Revocations)
 	})
 }
 
@@ -162,9 +163,10 @@ func (w world) attempt(c *node.Check, verdicts []request.Verdict) {
 	w.after(w.delay(w.run.policy.Patience/2), func() {
 		switch {
 		case c.Need() == node.Unwanted:
-		case w.run.now < w.blindUntil || began < w.pausedUntil:
+		case w.run.now < w.blindUntil || began < w.pausedUntil || w.lacksLists(c):
 			w.attempt(c, verdicts)
 		default:
+			verdicts = w.run.judge(c, verdicts)
 			w.run.siteOf(c.ID).visit(w.number, verdicts[0])
 			v := w.date(w.run.siteOf(c.ID), verdicts[0], c.CAAOnly)
 			w.post(func() { w.node.Verdict(c, v) })

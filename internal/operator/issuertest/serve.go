@@ -51,6 +51,7 @@ func (i *Issuer) Serve(issuer Fake) http.Handler {
 	for _, pattern := range frontdoor.Patterns() {
 		mux.Handle(pattern, door)
 	}
+	mux.HandleFunc("GET "+api.PathNotice, func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte("{}")) })
 	return mux
 }
 

@@ -70,10 +70,8 @@ func (q *inquiry) check(r *request.Request) error {
 		return q.unlessBehind(r.Batch, refuse(request.ServerInternal, "nothing can be revoked until the operators have all upgraded"))
 	}
 	var err error
-	if r.Method != request.Approval {
+	if r.Method != request.Approval { // whose proof is all its authority
 		err = q.checkOwner(r, id)
-	} else if bad := request.NewVerifier(q.policy).Verify(r, id); bad != nil { // Those who approved may have left.
-		err = refuse(request.Unauthorized, "%v", bad)
 	}
 	if err == nil && !q.isNews(list) {
 		return refuse(request.AlreadyRevoked, "it is already revoked, or has expired")

@@ -35,6 +35,7 @@ type Options struct {
 	Names    *nameindex.Index // may be nil
 	Archive  *archive.Archive
 	Accounts account.Records
+	Board    *Board
 	// Validate gives the verdict on a request's names and account.
 	Validate func(validate.Job)
 	Now      func() time.Time
@@ -144,7 +145,7 @@ func (j *Judge) enqueue(t task) {
 // Run works until ctx ends, and then returns nil. It uses one core, whatever comes.
 func (j *Judge) Run(ctx context.Context) error {
 	var waiting []task
-	for {
+	for ctx.Err() == nil {
 		if len(waiting) > 0 {
 			pace.For(ctx, retryPause)
 		} else {
@@ -166,10 +167,8 @@ func (j *Judge) Run(ctx context.Context) error {
 				waiting = append(waiting, t)
 			}
 		}
-		if ctx.Err() != nil {
-			return nil
-		}
 	}
+	return nil
 }
 
 // note logs why a verdict has to wait, unless that is in the course of things.

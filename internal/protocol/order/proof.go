@@ -85,6 +85,9 @@ func VerifyProof(p *policy.Policy, r *request.Request) error {
 	if r.Method != request.ACME {
 		return fmt.Errorf("a request by %v is not an ACME order", r.Method)
 	}
+	if r.Revocation != nil {
+		return VerifyRevocation(p, r)
+	}
 	proof := ParseProof(p, r.Proof)
 	signer, err := proof.signer(r.Account)
 	if err != nil {

@@ -1,0 +1,93 @@
+//go:build drill
+
+package drill
+
+import (
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/big"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/labtest"
+	"github.com/lantern-trust/lantern/mtc"
+)
+
+func (o *owner) revoke(chain string, args ...string) []string {
+	return o.certbot("revoke", append([]string{"--cert-path", chain, "--no-delete-after-revoke"}, args...)...)
+}
+
+// fails reads certbot's log, since some releases cannot print a server's error.
+func (o *owner) fails(args []string, want string) {
+	o.Helper()
+	out, err := o.command(o.Context(), "certbot", args...).CombinedOutput()
+	if log := must(os.ReadFile(o.path("log/letsencrypt.log"))); err == nil || !strings.Contains(string(log), want) {
+		o.Errorf("certbot ended with %v, and must fail saying %q:\n%s", err, want, out)
+	}
+}
+
+// awaitRevoked also checks that renewal information then says to renew now.
+func (o *owner) awaitRevoked(chain string, cert *mtc.Certificate) {
+	o.Helper()
+	o.eventually(func() error {
+		out, err := o.command(o.Context(), o.lab.Lantern, "verify", "--policy", o.lab.PolicyPath, "--name", cert.Names[0], chain).CombinedOutput()
+		if err == nil || !strings.Contains(string(out), "revoked") {
+			return fmt.Errorf("lantern verify: %s", out)
+		}
+		encode := base64.RawURLEncoding.EncodeToString
+		id := encode(mtc.KeyID(cert.CAID)) + "." + encode(new(big.Int).SetUint64(mtc.Serial(cert.Index)).Bytes())
+		resp, err := o.trustingClient().Get(strings.TrimSuffix(o.directory, "directory") + "renewal-info/" + id)
+		check(o.T, err)
+		defer resp.Body.Close()
+		var info struct{ SuggestedWindow struct{ End time.Time } }
+		check(o.T, json.NewDecoder(resp.Body).Decode(&info))
+		if end := info.SuggestedWindow.End; end.IsZero() || end.After(time.Now()) {
+			return errors.New("the suggested window is not in the past")
+		}
+		return nil
+	})
+}
+
+func TestCertbotRevokes(t *testing.T) {
+	t.Parallel()
+	lab := labtest.Start(t, labtest.Options{TLS: true})
+	story := func(name string, tell func(o *owner, chain string, cert *mtc.Certificate)) {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			o := newOwner(t, lab, 1, name+".test")
+			o.run("certbot", o.certonly(o.name)...)
+			chain := o.path("etc/live", o.name, "fullchain.pem")
+			tell(o, chain, o.verify(chain, o.name))
+		})
+	}
+	story("account", func(o *owner, chain string, cert *mtc.Certificate) {
+		o.run("certbot", o.revoke(chain, "--reason", "superseded")...)
+		o.awaitRevoked(chain, cert)
+		o.fails(o.revoke(chain), "already revoked")
+	})
+	story("key", func(o *owner, chain string, cert *mtc.Certificate) {
+		key := o.path("etc/live", o.name, "privkey.pem")
+		finder := newOwner(o.T, lab, 2, "finder.test")
+		// To match the key, certbot has OpenSSL load the certificate, as a server would.
+		lenient := "OPENSSL_CONF=" + must(filepath.Abs("../../../deploy/servers/haproxy-openssl.cnf"))
+		finder.run("env", append([]string{lenient, "certbot"}, finder.revoke(chain, "--key-path", key, "--reason", "keycompromise")...)...)
+		o.awaitRevoked(chain, cert)
+		o.fails(append(o.certonly(o.name), "--force-renewal", "--reuse-key"), "revoked as compromised")
+	})
+	story("names", func(o *owner, chain string, cert *mtc.Certificate) {
+		heir := newOwner(o.T, lab, 3, o.name)
+		heir.run("certbot", heir.certbot("register", "--agree-tos", "--register-unsafely-without-email")...)
+		heir.fails(heir.revoke(chain), "neither the certificate's key nor the account")
+		heir.run("certbot", heir.certonly(o.name)...)
+		heirs := heir.path("etc/live", o.name, "fullchain.pem")
+		o.fails(o.revoke(heirs), "older than the certificate")
+		heir.run("certbot", heir.revoke(chain)...)
+		o.awaitRevoked(chain, cert)
+		heir.verify(heirs, o.name)
+	})
+}

@@ -1,0 +1,141 @@
+package acme
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/request"
+)
+
+const (
+	typeAlreadyRevoked      = "alreadyRevoked"
+	typeBadRevocationReason = "badRevocationReason"
+
+	// warrantSearch is how many of an account's newest orders may show its control of names.
+	warrantSearch = 200
+)
+
+// A Revoker knows what can be revoked, and by whom. Its methods are those of revoke.Judge.
+type Revoker interface {
+	Origin(index uint64) (*api.Origin, error)
+	Screen(*request.Request) request.Verdict
+	RenewEarly(index uint64) (at time.Time, ok bool)
+}
+
+// revoke turns the call into a request, and answers when that has its receipt
+// (section 7.6). The call has then passed the checks that every operator makes.
+func (s *Server) revoke(r *http.Request) (response, error) {
+	c, signer, err := s.bySigner(r)
+	if err != nil {
+		return response{}, err
+	}
+	cert, reason, err := order.ReadRevocation(s.Policy, c.payload)
+	switch {
+	case err != nil:
+		return response{}, malformed("%.300v", err.Error())
+	case !slices.Contains([]int{0, order.KeyCompromise, 3, 4, 5}, reason):
+		return response{}, badRequest(typeBadRevocationReason,
+			"the reason must be 0 (unspecified), 1 (keyCompromise), 3 (affiliationChanged), 4 (superseded) or 5 (cessationOfOperation)")
+	case c.message.Key != nil && !bytes.Equal(signer, cert.PublicKey):
+		return response{}, unauthorized(`the "jwk" is not the certificate's key`)
+	}
+	var keys []mtc.Hash
+	if reason == order.KeyCompromise && bytes.Equal(signer, cert.PublicKey) {
+		keys = append(keys, cert.KeyHash)
+	}
+	for {
+		err := s.submitRevocation(c, signer, cert, keys)
+		if refusal, ok := errors.AsType[*api.Problem](err); ok && refusal.Type != api.TypeLapsed {
+			return response{}, notFound("%s", refusal.Detail)
+		} else if ok {
+			return response{}, tryLater(s.Policy.Period, refusal.Detail)
+		}
+		retry, ok := errors.AsType[*api.RetryError](err)
+		if !ok {
+			return response{}, err
+		}
+		if !c.pause() {
+			return response{}, tryLater(retry.After, retry.Reason)
+		}
+	}
+}
+
+// bySigner returns a call that an open account, or the key in its header, has signed.
+func (s *Server) bySigner(r *http.Request) (_ *call, key []byte, _ error) {
+	c, err := s.read(r)
+	if err != nil {
+		return nil, nil, err
+	}
+	if c.message.Key != nil {
+		return c, c.message.Key, s.verify(c, c.message.Key)
+	}
+	id, err := c.claimedAccount()
+	if err == nil {
+		err = s.findAccount(c, id)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	return c, c.account.Key, s.authenticate(c)
+}
+
+func (s *Server) submitRevocation(c *call, signer []byte, cert *mtc.Certificate, keys []mtc.Hash) error {
+	origin, err := s.Revoker.Origin(cert.Index)
+	if err != nil {
+		return err
+	}
+	r := &request.Request{
+		Batch: s.Policy.OpenBatch(s.Now()), Method: request.ACME, Account: signer, Key: cert.PublicKey, Names: cert.Names,
+		Revocation: origin.Revocation(keys...), Proof: c.signed,
+	}
+	if err := r.Check(); err != nil {
+		return malformed("%.300v", err.Error())
+	}
+	verdict := s.Revoker.Screen(r)
+	if verdict.Problem == request.Unauthorized && !r.ByKey() {
+		if r.Revocation.Warrant = s.findWarrant(c, cert.Names); r.Revocation.Warrant != (request.ID{}) {
+			verdict = s.Revoker.Screen(r)
+		}
+	}
+	switch {
+	case verdict.Yes():
+	case !verdict.Final:
+		return &api.RetryError{Reason: verdict.Detail}
+	case verdict.Problem == request.AlreadyRevoked:
+		return badRequest(typeAlreadyRevoked, "the certificate is already revoked")
+	default:
+		return unauthorized("%s. Another account can revoke it once it has got a newer certificate for all its names at this front door", verdict.Detail)
+	}
+	ctx, cancel := context.WithDeadline(c.Context(), c.deadline)
+	defer cancel()
+	_, err = s.Issuer.Submit(ctx, []*request.Request{r})
+	return err
+}
+
+// findWarrant returns the request of the account's newest issued order for all the
+// names, or zero. An authorization here serves one order, so only that can show
+// the other operators that the account has control.
+func (s *Server) findWarrant(c *call, names []string) request.ID {
+	if s.limits.seek(c.Request) != nil {
+		return request.ID{}
+	}
+	ids, _ := s.Orders.Store.List(c.account.ID, 0, math.MaxInt32)
+	for _, id := range slices.Backward(ids[max(0, len(ids)-warrantSearch):]) {
+		o, err := s.Orders.Store.Order(id)
+		if err != nil || !o.IsFinalized() || slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(o.Names, name) }) {
+			continue
+		}
+		if issued, _ := s.outcome(c.Context(), o); issued != nil {
+			return o.RequestID(s.Policy)
+		}
+	}
+	return request.ID{}
+}

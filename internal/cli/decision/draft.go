@@ -1,0 +1,205 @@
+// Package decision drafts, explains and reads the operators' own decisions to revoke,
+// or to ask for early renewal, for `lantern revoke`.
+package decision
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/userfile"
+	"github.com/lantern-trust/lantern/internal/log/logstore"
+	"github.com/lantern-trust/lantern/internal/operator/archive"
+	"github.com/lantern-trust/lantern/internal/protocol/tally"
+	"github.com/lantern-trust/lantern/internal/storage/datadir"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/revocation"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// maxNoticeSize leaves room for approvals, and for base64, in one call.
+const maxNoticeSize = api.MaxBodySize * 2 / 3
+
+// A Draft says what a decision is to cover.
+type Draft struct {
+	Data string // an operator's data directory, which is only read
+
+	// Batches and Indexes are numbers, or two joined by a hyphen for those and all between.
+	Batches, Indexes []string
+	IndexFiles       []string // with more Indexes
+	KeyFiles         []string // with public keys or certificates
+
+	// Notice asks for renewal from Start on, at Rate certificates in a batch. Zero is
+	// a quarter of the policy's capacity, which leaves room for the usual load.
+	Notice bool
+	Start  time.Time
+	Rate   uint64
+
+	Notes io.Writer
+}
+
+// Make returns the decision, with no approvals.
+func (d Draft) Make(p *policy.Policy) (*request.Decision, error) {
+	store, err := logstore.OpenSnapshot(datadir.Layout(d.Data).Log, p, slog.New(slog.DiscardHandler))
+	if err != nil {
+		return nil, fmt.Errorf("--data wants an operator's data directory: %w", err)
+	}
+	latest := store.Latest()
+	if latest == nil {
+		return nil, errors.New("the log has no batch yet")
+	}
+	list, err := d.read(latest.Window)
+	if err == nil {
+		list, err = d.addReentries(store, latest.Window, list)
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case list == nil:
+		return nil, errors.New("there is nothing to decide: what was named has no live entry")
+	case store.Revoked().Includes(list):
+		return nil, errors.New("there is nothing to decide: all of it is already revoked")
+	case d.Notice:
+		return d.notice(store.Policy(), list)
+	case list.Size() > request.MaxDecisionSize*7/8:
+		return nil, fmt.Errorf("the list takes %d bytes: split it among decisions of up to %d", list.Size(), request.MaxDecisionSize*7/8)
+	}
+	return &request.Decision{List: list}, nil
+}
+
+func (d Draft) notice(p *policy.Policy, list *revocation.List) (*request.Decision, error) {
+	if d.Rate == 0 {
+		d.Rate = max(p.Capacity/4, 1)
+	}
+	switch {
+	case len(list.Keys()) > 0:
+		return nil, errors.New("a notice names entries, not keys")
+	case list.Size() > maxNoticeSize:
+		return nil, fmt.Errorf("the list takes %d bytes, and a notice has room for %d: name whole ranges", list.Size(), maxNoticeSize)
+	case d.Rate > p.Capacity:
+		return nil, fmt.Errorf("--rate %d is more than the operators can take: the policy's capacity is %d", d.Rate, p.Capacity)
+	}
+	from, batches := time.Unix(d.Start.Unix(), 0).UTC(), (list.Count()+d.Rate-1)/d.Rate
+	if batches > uint64(p.WindowLength) {
+		return nil, fmt.Errorf("at %d in a batch that takes %d batches, and a certificate lasts %d: raise --rate", d.Rate, batches, p.WindowLength)
+	}
+	return &request.Decision{List: list, RenewFrom: from, RenewBy: from.Add(time.Duration(batches) * p.Period)}, nil
+}
+
+func (d Draft) read(w *window.Window) (*revocation.List, error) {
+	batches, err := parseRanges(d.Batches)
+	if err != nil {
+		return nil, fmt.Errorf("--batch: %w", err)
+	}
+	ranges, err := parseRanges(d.Indexes)
+	if err != nil {
+		return nil, fmt.Errorf("--index: %w", err)
+	}
+	for _, path := range d.IndexFiles {
+		more, err := readIndexes(path)
+		if err != nil {
+			return nil, err
+		}
+		ranges = append(ranges, more...)
+	}
+	for _, span := range batches {
+		if span.Start < w.First() || span.End-1 > w.Number {
+			return nil, fmt.Errorf("--batch: only batches %d to %d are live", w.First(), w.Number)
+		}
+		for n := span.Start; n < span.End; n++ {
+			head, _ := w.Batch(n)
+			ranges = append(ranges, revocation.Range{Start: head.Start, End: head.End})
+		}
+	}
+	for i, r := range ranges {
+		if r.End > w.Size {
+			return nil, fmt.Errorf("the log has no index %d: it ends at %d", r.End-1, w.Size-1)
+		}
+		ranges[i].Start = max(r.Start, w.Batches[0].Start)
+	}
+	var keys []mtc.Hash
+	for _, path := range d.KeyFiles {
+		found, err := userfile.Load(path, userfile.PublicKeys)
+		if err != nil {
+			return nil, err
+		}
+		for _, spki := range found {
+			keys = append(keys, sha256.Sum256(spki))
+		}
+	}
+	return revocation.New(ranges, keys), nil
+}
+
+func readIndexes(path string) (ranges []revocation.Range, _ error) {
+	data, err := userfile.Read(path)
+	if err != nil {
+		return nil, err
+	}
+	for line, word := range userfile.Words(data) {
+		one, err := parseRanges([]string{word})
+		if err != nil {
+			return nil, fmt.Errorf("%s: line %d: %w", path, line, err)
+		}
+		ranges = append(ranges, one...)
+	}
+	return ranges, nil
+}
+
+func parseRanges(words []string) (ranges []revocation.Range, _ error) {
+	for _, word := range words {
+		left, right, isRange := strings.Cut(word, "-")
+		if !isRange {
+			right = left
+		}
+		first, badFirst := strconv.ParseUint(left, 10, 48)
+		last, badLast := strconv.ParseUint(right, 10, 48)
+		if badFirst != nil || badLast != nil || last < first {
+			return nil, fmt.Errorf("%.40q is not a number, or a range such as 10-19", word)
+		}
+		ranges = append(ranges, revocation.Range{Start: first, End: last + 1})
+	}
+	return ranges, nil
+}
+
+// addReentries adds the other entries of each request that the list has one of.
+func (d Draft) addReentries(store *logstore.Store, w *window.Window, list *revocation.List) (*revocation.List, error) {
+	from := w.Number + 1
+	for r := range list.Ranges() {
+		from = w.First() + uint64(slices.IndexFunc(w.Batches, func(b mtc.Subtree) bool { return r.Start < b.End }))
+		break
+	}
+	groups, unread, err := archive.Reentered(filepath.Join(d.Data, archive.Folder), store, w, from)
+	if err != nil {
+		return nil, err
+	}
+	var others []revocation.Range
+	for _, group := range groups {
+		if slices.ContainsFunc(group, list.HasIndex) {
+			for _, index := range group {
+				others = append(others, revocation.One(index))
+			}
+		}
+	}
+	whole := revocation.Merge(list, revocation.New(others, nil))
+	if added := whole.Count() - list.Count(); added > 0 {
+		_, _ = fmt.Fprintf(d.Notes, "Added %d entries that the same requests have in other batches.\n", added)
+	}
+	recent, _ := w.Batch(max(w.First(), tally.FirstKept(store.Policy(), w.Number)))
+	if unread = slices.DeleteFunc(unread, func(n uint64) bool { return n == w.Number }); len(unread) > 0 {
+		_, _ = fmt.Fprintf(d.Notes, "This operator lacks the outcomes of %d batches, from %d on, so second entries there are not included.\n", len(unread), unread[0])
+	}
+	if list.End() > recent.Start && !d.Notice {
+		_, _ = fmt.Fprintln(d.Notes, "The newest of these requests may yet be entered again. Once this is carried out, draft the same again to be sure that nothing is left.")
+	}
+	return whole, nil
+}

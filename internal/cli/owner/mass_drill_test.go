@@ -1,0 +1,106 @@
+//go:build drill
+
+package owner_test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/base/userfile"
+	"github.com/lantern-trust/lantern/internal/lab/labtest"
+	"github.com/lantern-trust/lantern/mtc"
+)
+
+// runbook returns the blocks of commands in one section of the runbooks.
+func (u user) runbook(title string) (blocks []string) {
+	text, err := os.ReadFile("../../../docs/runbooks.md")
+	u.check(err)
+	_, section, _ := strings.Cut(string(text), "\n## "+title+"\n")
+	section, _, _ = strings.Cut(section, "\n## ")
+	for _, match := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(section, -1) {
+		blocks = append(blocks, match[1])
+	}
+	return blocks
+}
+
+// as runs commands as one operator would.
+func (u user) as(operator int, ok bool, commands string) string {
+	u.Helper()
+	key := filepath.Join(u.TempDir(), "operator.key")
+	u.check(u.lab.Keys[operator-1].Save(key))
+	cmd := exec.CommandContext(u.Context(), "sh", "-ec", commands)
+	cmd.Dir = u.dir
+	cmd.Env = []string{"PATH=" + filepath.Dir(u.lab.Lantern), "KEY=" + key, "DATA=" + u.lab.Operator(operator).Data}
+	out, err := cmd.CombinedOutput()
+	if u.Logf("%s", out); (err == nil) != ok {
+		u.Fatalf("%s: %v", commands, err)
+	}
+	return string(out)
+}
+
+func (u user) index(dir string) uint64 {
+	der, err := userfile.Load(filepath.Join(u.dir, dir, "cert.pem"), userfile.Certificate)
+	u.check(err)
+	cert, err := mtc.ParseCertificate(der)
+	u.check(err)
+	return cert.Index
+}
+
+func TestMassRevocationRunbook(t *testing.T) {
+	lab := labtest.Start(t, labtest.Options{})
+	u := user{t, lab, t.TempDir()}
+	u.check(os.Symlink(lab.PolicyPath, filepath.Join(u.dir, "policy.toml")))
+	t.Run("sites", func(t *testing.T) {
+		for _, name := range []string{"prompt.test", "absent.test", "sound.test"} {
+			root := u.webRoot(name, 0)
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				user{t, lab, u.dir}.request(true, "--webroot", root, name)
+			})
+		}
+	})
+	old, sound := u.index("prompt.test"), u.index("sound.test")
+	affected := fmt.Sprintf("\ufeff# from the fault's report\r\n%d\r\n%[2]d-%[2]d\r\n", old, u.index("absent.test"))
+	u.check(os.WriteFile(filepath.Join(u.dir, "affected.txt"), []byte(affected), 0o600))
+	steps := u.runbook("Mass revocation")
+	if len(steps) != 6 {
+		t.Fatalf("the runbook has %d blocks of commands", len(steps))
+	}
+	decide := func(draft, sign, submit string) string {
+		u.as(1, true, draft)
+		for operator := 2; operator <= 5; operator++ {
+			u.as(operator, true, sign)
+		}
+		u.want(u.as(1, false, submit), "4 of those in force have, and 5 must")
+		u.want(u.as(6, true, sign), "Approved by operators 2, 3, 4, 5, 6")
+		return u.as(1, true, submit)
+	}
+
+	lab.Operator(7).Kill()
+	u.want(decide(steps[0], steps[1], steps[2]), "Operators 1, 2, 3, 4, 5, 6 now ask")
+	u.check(lab.Operator(7).Start())
+	time.Sleep(2 * lab.Policy.Period) // until the notice's time is over
+	out, err := u.command("renew", "--timeout", "1m", "prompt.test", "sound.test").CombinedOutput()
+	if u.check(err); u.index("prompt.test") == old || u.index("sound.test") != sound {
+		t.Fatalf("lantern renew must renew only the site that the notice names:\n%s", out)
+	}
+	if _, err := os.Stat(filepath.Join(lab.Operator(7).Data, "notice")); err != nil {
+		t.Errorf("the operator that was down has not fetched the notice: %v", err)
+	}
+	u.verify("absent.test", "absent.test")
+
+	lab.Operator(2).Kill()
+	lab.Operator(3).Kill()
+	u.want(decide(steps[3], steps[4], steps[5]), "All of it is revoked")
+	u.refused("absent.test", "absent.test")
+	u.verify("prompt.test", "prompt.test")
+	u.verify("sound.test", "sound.test")
+	u.want(u.as(1, true, steps[5]), "Nothing to do")
+	u.want(u.as(1, false, strings.Replace(steps[3], "revoke.decision", "again.decision", 1)), "nothing to decide")
+}

@@ -1,0 +1,193 @@
+package revoke
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/log/logstore"
+	"github.com/lantern-trust/lantern/internal/storage/disk"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// NoticeFile is the notice's name in a data directory.
+const NoticeFile = "notice"
+
+// A Board keeps the newest notice in which a quorum ask for early renewal, and serves
+// it to owners and peers. A notice proves itself, so it needs no agreement: anyone
+// may bring one, and the one that starts last stands. It is safe for concurrent use.
+type Board struct {
+	log    *logstore.Store
+	disk   disk.Disk
+	path   string
+	logger *slog.Logger
+
+	mu     sync.Mutex // held while a notice is checked and written
+	posted atomic.Pointer[posting]
+}
+
+type posting struct {
+	*request.Decision
+	body []byte // an api.Notice
+}
+
+// OpenBoard reads the notice at path. If that is missing or bad, the peers have it.
+func OpenBoard(d disk.Disk, path string, log *logstore.Store, logger *slog.Logger) *Board {
+	b := &Board{log: log, disk: d, path: path, logger: logger}
+	body, err := os.ReadFile(path)
+	if err == nil {
+		err = b.take(body, false)
+	}
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		logger.Warn("ignoring the stored notice of early renewal", "error", err)
+	}
+	return b
+}
+
+// Notice returns the notice, or nil.
+func (b *Board) Notice() *request.Decision {
+	if p := b.posted.Load(); p != nil {
+		return p.Decision
+	}
+	return nil
+}
+
+// take makes an encoded api.Notice the board's, unless it is empty.
+func (b *Board) take(body []byte, save bool) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	var in api.Notice
+	if err := json.Unmarshal(body, &in); err != nil || in.Decision == nil {
+		return refuseNotice(err)
+	}
+	d, err := in.Verify(b.log.Policy())
+	if err != nil {
+		return refuseNotice(err)
+	}
+	if held := b.Notice(); held != nil && !d.RenewFrom.After(held.RenewFrom) {
+		if d.List.Hash() == held.List.Hash() && d.RenewFrom.Equal(held.RenewFrom) && d.RenewBy.Equal(held.RenewBy) {
+			return nil
+		}
+		return refuseNotice(fmt.Errorf("only a notice that starts after %s can replace the present one", held.RenewFrom.Format(time.RFC3339)))
+	}
+	body, _ = json.Marshal(in) // It has only bytes.
+	if save {
+		if err := b.disk.Replace(b.path, filepath.Dir(b.path), 0o600, body); err != nil {
+			return err
+		}
+		b.logger.Info("asking owners to renew early", "entries", d.List.Count(), "from", d.RenewFrom, "by", d.RenewBy)
+	}
+	b.posted.Store(&posting{d, body})
+	return nil
+}
+
+func refuseNotice(err error) error {
+	if err == nil {
+		return nil
+	}
+	return &api.Problem{Type: request.Malformed.String(), Detail: request.Printable(err.Error(), request.MaxDetailSize)}
+}
+
+// ServeHTTP serves api.PathNotice.
+func (b *Board) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Cache-Control", "no-store")
+	answer := []byte("{}")
+	switch r.Method {
+	case http.MethodGet:
+		after, _ := strconv.ParseInt(r.URL.Query().Get("after"), 10, 64)
+		if p := b.posted.Load(); p != nil && p.RenewFrom.Unix() > after && !b.isSpent(p.Decision) {
+			answer = p.body
+		}
+	case http.MethodPost:
+		body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, api.MaxBodySize))
+		if err = refuseNotice(err); err == nil {
+			err = b.take(body, true)
+		}
+		if err != nil {
+			problem := api.NewProblem(err)
+			w.WriteHeader(problem.StatusCode())
+			answer, _ = json.Marshal(problem) // It has only text and a number.
+		}
+	default:
+		w.Header().Set("Allow", "GET, POST")
+		w.WriteHeader(http.StatusMethodNotAllowed)
+	}
+	_, _ = w.Write(answer) // fails only if the caller has gone
+}
+
+// isSpent reports whether all that a notice names has expired.
+func (b *Board) isSpent(d *request.Decision) bool {
+	latest := b.log.Latest()
+	return latest != nil && d.List.End() <= latest.Batches[0].Start
+}
+
+// Run asks each peer for a newer notice now and then, until ctx ends, and returns nil.
+// peer returns a client whose calls go to that operator's board.
+func (b *Board) Run(ctx context.Context, self int, peer func(operator int) *http.Client) error {
+	for pace.For(ctx, min(b.log.Policy().Period, 5*time.Minute)) {
+		for operator := range b.log.Policy().Members().All() {
+			if operator == self {
+				continue
+			}
+			if err := b.fetch(ctx, peer(operator)); err != nil {
+				b.logger.Debug("cannot fetch a notice of early renewal", "peer", operator, "error", err)
+			}
+		}
+	}
+	return nil
+}
+
+func (b *Board) fetch(ctx context.Context, peer *http.Client) error {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	call, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://peer"+api.NoticePath(b.Notice()), nil)
+	if err != nil {
+		return err
+	}
+	resp, err := peer.Do(call)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(resp.Body, api.MaxBodySize))
+	if err != nil {
+		return err
+	}
+	return b.take(body, true)
+}
+
+// RenewEarly returns when the certificate at an index should be replaced, if it is
+// revoked or the operators have asked for that.
+func (j *Judge) RenewEarly(index uint64) (at time.Time, ok bool) {
+	if j.isRevoked(index) {
+		return j.Now().Add(-time.Hour), true
+	}
+	return j.Board.Notice().RenewAt(index)
+}
+
+func (j *Judge) isRevoked(index uint64) bool {
+	revoked := j.Log.Revoked()
+	if revoked.HasIndex(index) || len(revoked.Keys()) == 0 {
+		return revoked.HasIndex(index)
+	}
+	q, err := j.inquire()
+	if err != nil {
+		return false
+	}
+	defer q.reader.Close()
+	e, err := q.entryAt(index)
+	return err == nil && revoked.HasKey(e.KeyHash)
+}
