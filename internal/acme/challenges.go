@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// holdChallenge is how long the request for a challenge waits for the
-	// outcome. Clients ask for their challenges one after another, so it is short.
+	// holdChallenge is how long the request for an order's last challenge waits for the
+	// outcome, which saves a poll. Clients ask for their challenges one after another.
 	holdChallenge = time.Second
 	// challengeRetry can be short too, since the poll that follows is held.
 	challengeRetry = time.Second
@@ -80,7 +80,7 @@ func (s *Server) authorization(c *call, o *order.Order) (response, error) {
 	}
 	authz := o.Authzs[id.Name]
 	for _, method := range methodsFor(o.Names[id.Name]) {
-		if concluded := authz.State == order.Valid || authz.State == order.Invalid; !concluded || method == authz.Method {
+		if concluded := authz.State >= order.Valid && authz.State != order.Deactivated; !concluded || method == authz.Method {
 			object.Challenges = append(object.Challenges, s.showChallenge(o, id, method))
 		}
 	}
@@ -89,7 +89,7 @@ func (s *Server) authorization(c *call, o *order.Order) (response, error) {
 
 func (s *Server) authzStatus(o *order.Order, name int) string {
 	switch state := o.Authzs[name].State; {
-	case state == order.Invalid || state == order.Deactivated:
+	case state > order.Valid:
 		return state.String()
 	case s.expired(o):
 		return statusExpired
@@ -123,7 +123,10 @@ func (s *Server) challenge(c *call, o *order.Order) (response, error) {
 	}
 	deadline := c.deadline
 	if len(c.payload) > 0 {
-		deadline = time.Now().Add(holdChallenge)
+		deadline = time.Now()
+		if !slices.ContainsFunc(o.Authzs[id.Name+1:], func(a order.Authz) bool { return a.State == order.Pending }) {
+			deadline = deadline.Add(holdChallenge)
+		}
 		if err := s.startChallenge(c, o, id, methods[i]); err != nil {
 			return response{}, err
 		}
@@ -148,7 +151,8 @@ func (s *Server) startChallenge(c *call, o *order.Order, id order.AuthzID, metho
 	} else if err != nil {
 		return err
 	}
-	return s.Orders.Do(c.Context(), func(m *order.Machine) error { return m.Start(id, method) })
+	usual := s.usualChallenges()
+	return s.Orders.Do(c.Context(), func(m *order.Machine) error { return m.Start(id, method, 4*m.Load(o.Owner).Undecided > usual) })
 }
 
 // awaitOutcome returns the order once the challenge, if one is in progress, has its

@@ -26,6 +26,8 @@ func explain(p *policy.Policy, name string, results []order.OperatorResult) *pro
 // failureOf returns the problem of an order's name, or nil if it has not failed.
 func failureOf(p *policy.Policy, o *order.Order, name int) any {
 	switch authz := o.Authzs[name]; {
+	case authz.State == order.Skipped:
+		return malformed("%s was not tried: another name of the order has failed, and the CA is busy", o.Names[name])
 	case authz.State != order.Invalid:
 		return nil
 	case len(authz.Problem) > 0:

@@ -34,6 +34,11 @@ func (s *Server) finalize(c *call, o *order.Order) (response, error) {
 	if o.IsFinalized() && o.KeyHash == keyHash && len(o.Receipt) > 0 {
 		return s.showOrder(c.Context(), o), nil
 	}
+	// Without the passes, a copy of the request would lose the yes of an operator that has
+	// lost its disk. This operator then has the order from f+1 peers that have judged it.
+	if o.IsFinalized() && o.KeyHash == keyHash && len(o.Passes) == 0 {
+		return response{}, tryLater(time.Second, "this operator cannot get the order a receipt; repeat the call at another, or poll the order")
+	}
 	if err := s.checkClock(o); err != nil && !s.expired(o) {
 		return response{}, err
 	}

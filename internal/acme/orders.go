@@ -59,17 +59,16 @@ func (s *Server) newOrder(r *http.Request) (response, error) {
 		return response{}, err
 	}
 	var (
-		random    order.Random
-		o         *order.Order
-		undecided int
-		hasAny    bool
+		random order.Random
+		o      *order.Order
+		load   order.Load
 	)
 	rand.Read(random[:])
 	s.Orders.Look(func(m *order.Machine) {
 		o = m.Draft(&c.account, names, replaces, random)
-		undecided, hasAny = m.Undecided(c.account.ID)
+		load = m.Load(c.account.ID)
 	})
-	if err := s.admit(r, o, undecided, hasAny); err != nil {
+	if err := s.admit(r, o, load); err != nil {
 		return response{}, err
 	}
 	if err := s.limits.newOrder(r, c.account.ID, names); err != nil {
@@ -85,14 +84,13 @@ func (s *Server) newOrder(r *http.Request) (response, error) {
 }
 
 // admit refuses an order that could not be finalized, before any work is spent on it.
-// Half of the room for undecided challenges is kept for accounts that have none.
-func (s *Server) admit(r *http.Request, o *order.Order, undecided int, ownerHasAny bool) error {
-	switch now, usual := s.Now(), s.usualChallenges(); {
+func (s *Server) admit(r *http.Request, o *order.Order, load order.Load) error {
+	switch now := s.Now(); {
 	case s.Policy.OpenBatch(now) > o.Batch+1 || o.Expiry(s.newest()).Sub(now) < s.Policy.Period/2:
 		return tryLater(s.pause(), "this operator has no recent batch")
 	case s.retrying.Load() >= maxRetrying:
 		return tryLater(s.pause(), "the CA is taking no more requests for now")
-	case undecided >= 2*usual || undecided >= usual && ownerHasAny:
+	case s.isFull(load):
 		return tryLater(s.pause(), "the operators have as many challenges as they can try")
 	}
 	err := s.Issuer.Refusal(1)
@@ -104,6 +102,19 @@ func (s *Server) admit(r *http.Request, o *order.Order, undecided int, ownerHasA
 	}
 	return nil
 }
+
+// isFull reports whether this front door has used its own room for challenges, and the
+// others have left none. Half of the room is kept for accounts with none in flight.
+func (s *Server) isFull(load order.Load) bool {
+	room := s.usualChallenges()
+	if !load.OwnerHasAny {
+		room *= 2
+	}
+	return load.Undecided >= room && (load.Trying >= room*len(s.Policy.Operators) || load.Undecided >= maxShares*room)
+}
+
+// maxShares is how many doors' room one may use. Its own validator may be the fastest.
+const maxShares = 3
 
 // usualChallenges returns how many undecided challenges a front door may have
 // before it makes fewer orders. If every door has twice as many, the validators

@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -46,6 +49,29 @@ func TestLateOperatorIsAwaitedOnlyWhileOthersWithhold(t *testing.T) {
 		time.Sleep(6 * time.Second)
 		if got := w.slowest(time.Second); got < 20*time.Second {
 			t.Errorf("with two withholding, orders waited only %v", got)
+		}
+	})
+}
+
+func TestVerdictsThatComeLateEndTheDoubt(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		doubted := func() (set policy.Set) {
+			w.operator(1).Orders.Look(func(m *order.Machine) { _, set = m.Pace() })
+			return set
+		}
+		w.withholding = operators(5, 6)
+		o := w.finalized(w.owner(), "a.test")
+		if time.Sleep(7 * time.Second); doubted() != operators(5, 6) {
+			t.Errorf("it doubts %v", doubted())
+		}
+		w.mu.Lock()
+		w.statuses[o.Request].Verdicts = append(w.statuses[o.Request].Verdicts, api.Verdict{Operator: 5, Yes: true})
+		w.mu.Unlock()
+		for _, wait := range []time.Duration{6 * time.Second, 80 * time.Second} {
+			time.Sleep(wait)
+			if w.ready(w.owner(), "b.test"); doubted() != operators(6) {
+				t.Errorf("once 5 has given its verdict, it doubts %v", doubted())
+			}
 		}
 	})
 }

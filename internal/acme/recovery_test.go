@@ -3,6 +3,7 @@ package acme
 import (
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -42,6 +43,26 @@ func TestOperatorThatLostItsDiskKnowsItsOwnPass(t *testing.T) {
 		w.ok(a.Finalize(w.ctx, o, newKey()))
 		if got := w.validators(o.Request); got != operators(1, 2, 3, 4, 5) || w.tried != tried {
 			t.Errorf("validated by %v, after %d more tries; want the five that saw it pass", got, w.tried-tried)
+		}
+	})
+}
+
+func TestFinalizeRepeatedElsewhereKeepsThePasses(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a, key := w.owner(), newKey()
+		o := w.ready(a, "a.test")
+		w.ok(a.Finalize(w.ctx, o, key))
+		w.validators(o.Request)
+		w.stop(1)
+		w.restartFrom(4, t.TempDir())
+		repeat := func(door int) error {
+			there := copyOf(o)
+			there.Finalize = strings.Replace(o.Finalize, doorURL(1), doorURL(door), 1)
+			return w.at(door, a).Finalize(w.ctx, there, key)
+		}
+		w.refused(repeat(4), 503, typeServerInternal, "at another")
+		if w.ok(repeat(2)); !w.validators(o.Request).Has(4) {
+			t.Errorf("the second copy was validated by %v", w.validators(o.Request))
 		}
 	})
 }

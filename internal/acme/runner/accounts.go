@@ -29,6 +29,8 @@ type Accounts struct {
 	loop
 	// trusted is the store, once it has recovered.
 	trusted atomic.Pointer[accountstore.Store]
+	// posted has the look-ups of callers that must not wait for the disk.
+	posted queue
 
 	mu      sync.Mutex
 	machine *account.Machine // nil while the store is being opened
@@ -124,14 +126,16 @@ func (a *Accounts) guard(job validate.Job) {
 	key, done := job.Request.Account, job.Done
 	job.Done = func(verdict request.Verdict) {
 		if verdict.Yes() {
-			a.ifAllowed(key, done, func(string) { done(verdict) })
+			a.posted.add(func() { a.ifAllowed(key, done, func(string) { done(verdict) }) })
 		} else {
 			done(verdict)
 		}
 	}
-	a.ifAllowed(key, done, func(id string) {
-		job.Account = id
-		a.Validator.Submit(job)
+	a.posted.add(func() {
+		a.ifAllowed(key, done, func(id string) {
+			job.Account = id
+			a.Validator.Submit(job)
+		})
 	})
 }
 

@@ -2,6 +2,7 @@ package runner
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -61,6 +62,40 @@ func (l *loop) persist(ctx context.Context, write func() bool) bool {
 	}
 	l.failing.Store(false)
 	return true
+}
+
+// A queue calls functions in order, on a goroutine that lives while there are any.
+type queue struct {
+	mu      sync.Mutex
+	waiting []func()
+	running bool
+}
+
+// add never waits for an earlier function.
+func (q *queue) add(f func()) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.waiting = append(q.waiting, f)
+	if !q.running {
+		q.running = true
+		go q.run()
+	}
+}
+
+func (q *queue) run() {
+	for calls := q.take(); calls != nil; calls = q.take() {
+		for _, f := range calls {
+			f()
+		}
+	}
+}
+
+func (q *queue) take() (calls []func()) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	calls, q.waiting = q.waiting, nil
+	q.running = calls != nil
+	return calls
 }
 
 // A promise is the end of something that several goroutines wait for.

@@ -33,6 +33,7 @@ type Orders struct {
 	// Concluded hears of each decision on a challenge. It must be set before Run.
 	Concluded func(order.Conclusion)
 
+	posted     queue
 	complaints rate.Sometimes
 	pruned     uint64 // belongs to the loop
 
@@ -93,6 +94,9 @@ func (s *Orders) with(f func(*order.Machine)) {
 	f(s.machine)
 	s.poke()
 }
+
+// post is with for callers that must never wait: the node's loop, and the validator.
+func (s *Orders) post(f func(*order.Machine)) { s.posted.add(func() { s.with(f) }) }
 
 // Look calls f, which must change nothing, with the machine.
 func (s *Orders) Look(f func(*order.Machine)) {
@@ -185,7 +189,7 @@ func (s *Orders) receive(from int, messages []order.Message) {
 }
 
 func (s *Orders) judge(job validate.Job) {
-	s.with(func(m *order.Machine) {
+	s.post(func(m *order.Machine) {
 		s.jobs[job.ID] = append(s.jobs[job.ID], job)
 		m.Judge(job.Request)
 	})
@@ -276,7 +280,7 @@ func (s *Orders) check(c order.Check) {
 	s.Validator.SubmitChallenge(validate.Challenge{
 		Order: c.Authz.Order, Batch: c.Batch, Name: c.Name, Method: c.Method, Thumbprint: c.Thumbprint, Account: c.Account,
 		Deadline: time.Now().Add(order.ChallengeTime(s.Policy)),
-		Done:     func(v request.Verdict) { s.with(func(m *order.Machine) { m.Checked(c.Authz, v) }) },
+		Done:     func(v request.Verdict) { s.post(func(m *order.Machine) { m.Checked(c.Authz, v) }) },
 	})
 }
 
@@ -301,7 +305,9 @@ func (s *Orders) audit(ctx context.Context, audits []order.Audit) {
 	statuses, _ := s.Status(ctx, ids...) // one that cannot be had shows nothing
 	s.with(func(m *order.Machine) {
 		for i, status := range statuses {
-			if status != nil && status.State != api.Included {
+			if status == nil || status.State == api.Included {
+				m.Audited(audits[i], audits[i].Passed)
+			} else {
 				m.Audited(audits[i], yeses(status.Verdicts))
 			}
 		}

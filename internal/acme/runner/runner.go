@@ -89,7 +89,7 @@ func (r *Runner) Damage() error { return r.Accounts.damaged() }
 // Submit gives this operator's verdict on a request whose proof has been verified.
 // An ACME order had its challenges tried before it was finalized, and the validator
 // checks any other request now. No yes leaves for a key that may no longer act for its
-// account. It never blocks on the network.
+// account. The node's loop calls it, so it waits for no lock of a machine and no disk.
 func (r *Runner) Submit(job validate.Job) {
 	if job.Request.Method == request.ACME {
 		r.Orders.judge(job)

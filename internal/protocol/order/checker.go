@@ -61,12 +61,16 @@ type attempt struct {
 // consider answers a front door's request for a challenge, or begins to.
 func (m *Machine) consider(door int, ask Ask) {
 	id := AuthzID{ask.Terms.Hash(m.Policy), ask.Name}
+	running := m.checker.trying[id]
+	if running != nil && running.doors.Has(door) {
+		return
+	}
 	owner, err := m.vet(door, &ask.Terms)
 	if err != nil {
 		m.answer(door, id, refusalOf(err, ask.Name))
 		return
 	}
-	if running := m.checker.trying[id]; running != nil {
+	if running != nil {
 		running.doors = running.doors.With(door)
 		return
 	}
@@ -211,7 +215,13 @@ func (m *Machine) admit(o *Order, proof Proof, keyHash mtc.Hash) (string, error)
 	if err := owner.Allows(thumbprint); err != nil {
 		return "", err
 	}
-	return owner.ID, m.finalize(o, keyHash, NextBatch(m.Log))
+	if err := m.finalize(o, keyHash, NextBatch(m.Log)); err != nil {
+		return "", err
+	}
+	if len(o.Passes) == 0 { // for a client that repeats its finalize here
+		m.edit(o).Passes = slices.Clone(proof.Passes)
+	}
+	return owner.ID, nil
 }
 
 // finalize gives an order its key, unless it has one. From then on this operator can

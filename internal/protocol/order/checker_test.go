@@ -10,6 +10,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -166,5 +167,37 @@ func TestFloodOfQuestionsGetsFewAnswers(t *testing.T) {
 	m.Receive(3, order.Ping{})
 	if sent := m.Ready().Send; len(sent) > 500 || sent[len(sent)-1].To != 3 {
 		t.Errorf("%d answers, the last to %d", len(sent), sent[len(sent)-1].To)
+	}
+}
+
+// countedReads is a storage that counts them.
+type countedReads struct {
+	ordertest.Orders
+	reads int
+}
+
+func (s *countedReads) Order(id mtc.Hash) (*order.Order, error) {
+	s.reads++
+	return s.Orders.Order(id)
+}
+
+func TestWaitingForAnOperatorReadsNothing(t *testing.T) {
+	c := newCast()
+	p, store := c.operators[1], &countedReads{Orders: c.operators[1].orders}
+	p.machine.Storage = store
+	o := p.machine.Draft(&account.Account{Key: c.key.SPKI}, []string{"a.test"}, "", order.Random{})
+	id := order.AuthzID{Order: o.ID}
+	p.machine.Place(o)
+	_ = p.machine.Start(id, request.DNS01, false)
+	c.settle()
+	for _, p := range c.operators[1:4] {
+		p.machine.Checked(id, request.Verdict{})
+	}
+	c.settle()
+	for store.reads = 0; c.now < 20*time.Second; c.settle() {
+		c.now += time.Second / 4
+	}
+	if store.reads > 0 || !p.orders[o.ID].Has(order.Processing) {
+		t.Errorf("%d reads, and the order is %+v", store.reads, p.orders[o.ID])
 	}
 }

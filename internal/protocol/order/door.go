@@ -41,14 +41,25 @@ func (m *Machine) Draft(owner *account.Account, names []string, replaces string,
 // Place stores a draft. No other operator hears of it until the client asks for a challenge.
 func (m *Machine) Place(draft *Order) { m.edit(draft) }
 
-// Undecided returns how many of this front door's challenges could still go either
-// way, and whether an account has any in flight.
-func (m *Machine) Undecided(owner string) (all int, ownerHasAny bool) {
-	return m.door.undecided, m.door.byOwner[owner] > 0
+// Load is how much work is in flight.
+type Load struct {
+	// Undecided are this front door's challenges that could still go either way, and
+	// Trying those of all front doors that this operator is trying.
+	Undecided, Trying int
+	OwnerHasAny       bool
+}
+
+// Load returns the load, as one account meets it.
+func (m *Machine) Load(owner string) Load {
+	return Load{m.door.undecided, len(m.checker.trying), m.door.byOwner[owner] > 0}
 }
 
 // Start has every operator try a challenge, unless the authorization has had one.
-func (m *Machine) Start(id AuthzID, method request.Method) error {
+//
+// If the front door is frugal, an order's first challenge goes alone. The others follow
+// once an honest operator has passed it, and are given up if it fails. Most orders that
+// fail are from forgotten clients, and each then costs one name.
+func (m *Machine) Start(id AuthzID, method request.Method, frugal bool) error {
 	o, err := m.order(id.Order)
 	if err != nil || o.Authzs[id.Name].State != Pending {
 		return err
@@ -58,9 +69,14 @@ func (m *Machine) Start(id AuthzID, method request.Method) error {
 	}
 	o = m.edit(o)
 	o.Authzs[id.Name] = Authz{State: Processing, Method: method, At: m.clock.Unix()}
-	in := m.newInquiry(o, id.Name)
-	m.door.open(in)
-	m.ask(in)
+	switch in := m.open(o, id.Name); {
+	case frugal && o.Has(Invalid):
+		m.giveUp(in, o)
+	case frugal && !in.promising && in.open > 1:
+		in.held = append(in.held, in)
+	default:
+		m.launch(in)
+	}
 	return nil
 }
 
@@ -70,7 +86,7 @@ func (m *Machine) Deactivate(id AuthzID) error {
 	if err != nil {
 		return err
 	}
-	if state := o.Authzs[id.Name].State; state != Invalid && state != Deactivated {
+	if state := o.Authzs[id.Name].State; state <= Valid {
 		m.edit(o).Authzs[id.Name] = Authz{State: Deactivated, At: m.clock.Unix()}
 	}
 	return nil

@@ -110,7 +110,7 @@ func Unmarshal(id mtc.Hash, b []byte) (*Order, error) {
 	}
 	for range r.Count(len(o.Names)) {
 		a := Authz{State: State(r.U8()), Method: request.Method(r.U8()), At: int64(r.U64())}
-		if a.State > Deactivated {
+		if a.State > Skipped {
 			r.Fail("unknown state %d", a.State)
 		}
 		r.Bytes()

@@ -4,14 +4,18 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
 const (
-	// askEvery is how often an inquiry repeats its question to those that have no
-	// result. That covers a lost message, and a restart at either end.
-	askEvery = 2 * time.Second
+	// An inquiry repeats its question to those that have no result, first after askAfter,
+	// and then whenever it has lasted twice as long. That covers a lost message, and a
+	// restart at either end.
+	askAfter = 2 * time.Second
+	// maxAskGap is the longest between two questions.
+	maxAskGap = 8 * time.Second
 	// answerGrace is the time for a result to be synced and sent.
 	answerGrace = 2 * time.Second
 )
@@ -29,8 +33,21 @@ type door struct {
 	inquiries []*inquiry
 	byID      map[AuthzID]*inquiry
 
-	byOwner   map[string]int // those not concluded
-	undecided int
+	// These have the inquiries that are not concluded.
+	byOwner   map[string]int
+	byOrder   map[mtc.Hash]*siblings
+	undecided int // of those that are launched
+}
+
+// siblings is what the inquiries of one order share.
+type siblings struct {
+	open int
+	// lost is [Machine.lostTo] of the order, so that waiting reads nothing.
+	lost policy.Set
+	// promising says that an honest operator has passed one name. Until then, held are
+	// not launched.
+	promising bool
+	held      []*inquiry
 }
 
 // An inquiry is a front door's wait for the operators' results on one challenge.
@@ -38,29 +55,48 @@ type inquiry struct {
 	id    AuthzID
 	ask   Ask
 	owner string
+	*siblings
 
 	passed, failed policy.Set
 	noes           []OperatorResult
 	passes         Passes
 
-	began, asked time.Duration
+	launched       bool
+	began, nextAsk time.Duration
 	// overdue is when those that have not answered become late. It is set by the
 	// pass that makes a quorum.
 	overdue                    time.Duration
 	decided, concluded, scored bool
 }
 
-func (m *Machine) newInquiry(o *Order, name int) *inquiry {
-	return &inquiry{
-		id: AuthzID{o.ID, name}, ask: Ask{o.Terms, name, o.Authzs[name].Method}, owner: o.Owner,
-		passes: make(Passes, passesSize(m.Policy)), began: m.now, asked: m.now - askEvery,
+// open returns a new inquiry, for the caller to launch, hold or give up.
+func (m *Machine) open(o *Order, name int) *inquiry {
+	d := &m.door
+	if d.byOrder[o.ID] == nil {
+		d.byOrder[o.ID] = &siblings{lost: m.lostTo(o), promising: o.Has(Valid)}
 	}
-}
-
-func (d *door) open(in *inquiry) {
+	in := &inquiry{
+		id: AuthzID{o.ID, name}, ask: Ask{o.Terms, name, o.Authzs[name].Method}, owner: o.Owner,
+		siblings: d.byOrder[o.ID], passes: make(Passes, passesSize(m.Policy)),
+	}
 	d.inquiries, d.byID[in.id] = append(d.inquiries, in), in
 	d.byOwner[in.owner]++
-	d.undecided++
+	in.open++
+	return in
+}
+
+func (m *Machine) launch(in *inquiry) {
+	in.launched, in.began = true, m.now
+	m.door.undecided++
+	m.ask(in)
+}
+
+func (m *Machine) launchHeld(s *siblings) {
+	held := s.held
+	s.promising, s.held = true, nil
+	for _, in := range held {
+		m.launch(in)
+	}
 }
 
 func (in *inquiry) heard() policy.Set { return in.passed | in.failed }
@@ -72,7 +108,7 @@ func (m *Machine) decided(in *inquiry, counted policy.Set) bool {
 }
 
 func (m *Machine) ask(in *inquiry) {
-	in.asked = m.now
+	in.nextAsk = m.now + min(max(askAfter, m.now-in.began), maxAskGap)
 	m.ping()
 	for operator := range (m.members &^ in.heard()).All() {
 		m.send(operator, in.ask)
@@ -82,7 +118,7 @@ func (m *Machine) ask(in *inquiry) {
 // hear takes an operator's answer. Its first result stands.
 func (m *Machine) hear(from int, a Answer) {
 	in := m.door.byID[a.Authz]
-	if in == nil || !a.Tried || in.heard().Has(from) {
+	if in == nil || !in.launched || !a.Tried || in.heard().Has(from) {
 		return
 	}
 	if a.Verdict.Yes() {
@@ -93,6 +129,9 @@ func (m *Machine) hear(from int, a Answer) {
 	}
 	if in.overdue == 0 && in.passed.Len() >= m.Policy.Quorum {
 		in.overdue = m.now + max(grace, m.now-in.began)
+	}
+	if in.passed.Len() > m.Policy.Faults() {
+		m.launchHeld(in.siblings)
 	}
 	if in.concluded {
 		return
@@ -106,11 +145,11 @@ func (m *Machine) hear(from int, a Answer) {
 
 func (m *Machine) reviewInquiries() {
 	m.door.inquiries = slices.DeleteFunc(m.door.inquiries, func(in *inquiry) bool {
-		if !in.concluded {
+		if in.launched && !in.concluded {
 			m.ping()
 			m.concludeIfEnough(in)
 		}
-		if !in.concluded && m.now-in.asked >= askEvery {
+		if in.launched && !in.concluded && m.now >= in.nextAsk {
 			m.ask(in)
 		}
 		if !in.scored && in.overdue != 0 && (m.now >= in.overdue || m.members&^in.heard() == 0) {
@@ -134,26 +173,20 @@ func (m *Machine) reviewInquiries() {
 // outage and not the owner's fault, and it goes on as long again.
 func (m *Machine) concludeIfEnough(in *inquiry) {
 	waited, patience := m.now-in.began, ChallengeTime(m.Policy)+answerGrace
-	enough := func(counted policy.Set) bool {
-		awaited := m.awaited(in.passed&counted) & counted &^ in.heard()
-		return waited >= 2*patience || m.decided(in, counted) && (awaited == 0 || waited >= patience)
-	}
-	if in.heard().Len() <= m.Policy.Faults() && waited < 2*patience {
-		return
-	}
-	// All names of an order must pass at the same operators.
-	if o, err := m.order(in.id.Order); err == nil && enough(m.countedOn(o)) {
-		m.conclude(in, o)
-	} else if err != nil && waited >= 2*patience {
-		m.close(in)
+	counted := m.lasting &^ in.lost // all names of an order must pass at the same operators
+	awaited := m.awaited(in.passed&counted) & counted &^ in.heard()
+	enough := m.decided(in, counted) && (awaited == 0 || waited >= patience)
+	if enough && in.heard().Len() > m.Policy.Faults() || waited >= 2*patience {
+		m.conclude(in)
 	}
 }
 
 // countedOn returns the operators that have passed every valid name of an order, and
 // would be in force for both of its chances.
-func (m *Machine) countedOn(o *Order) policy.Set {
-	return m.lasting &^ (o.Failed | o.Missed | m.lateTo(o))
-}
+func (m *Machine) countedOn(o *Order) policy.Set { return m.lasting &^ m.lostTo(o) }
+
+// lostTo returns the operators that have not passed some valid name of an order.
+func (m *Machine) lostTo(o *Order) policy.Set { return o.Failed | o.Missed | m.lateTo(o) }
 
 // lateTo returns the operators that have joined since a name of an order passed.
 func (m *Machine) lateTo(o *Order) (late policy.Set) {
@@ -166,20 +199,27 @@ func (m *Machine) lateTo(o *Order) (late policy.Set) {
 }
 
 func (m *Machine) close(in *inquiry) {
+	d := &m.door
 	in.concluded = true
-	if !in.decided {
-		m.door.undecided--
+	if in.launched && !in.decided {
+		d.undecided--
 	}
-	m.door.byOwner[in.owner]--
-	if m.door.byOwner[in.owner] == 0 {
-		delete(m.door.byOwner, in.owner)
+	d.byOwner[in.owner]--
+	if d.byOwner[in.owner] == 0 {
+		delete(d.byOwner, in.owner)
+	}
+	in.open--
+	if in.open == 0 {
+		delete(d.byOrder, in.id.Order)
 	}
 }
 
-func (m *Machine) conclude(in *inquiry, o *Order) {
+func (m *Machine) conclude(in *inquiry) {
 	m.close(in)
-	if o.Authzs[in.id.Name].State != Processing {
-		return // the client has given it up
+	o, err := m.order(in.id.Order)
+	if err != nil || o.Authzs[in.id.Name].State != Processing { // the client may have given it up
+		m.launchHeld(in.siblings)
+		return
 	}
 	o = m.edit(o)
 	outcome := Authz{State: Valid, Method: in.ask.Method, At: m.clock.Unix()}
@@ -191,9 +231,22 @@ func (m *Machine) conclude(in *inquiry, o *Order) {
 	} else {
 		// The order is over, and its other names are told on their own merits.
 		outcome.State, outcome.Results = Invalid, in.resultsFor(o)
+		for _, held := range in.held {
+			m.giveUp(held, o)
+		}
+		in.held = nil
 	}
 	o.Authzs[in.id.Name] = outcome
+	in.lost = m.lostTo(o)
 	m.out.Concluded = append(m.out.Concluded, Conclusion{o.Owner, o.Names[in.id.Name], outcome})
+}
+
+// giveUp ends an inquiry that was never launched.
+func (m *Machine) giveUp(in *inquiry, o *Order) {
+	m.close(in)
+	if authz := &m.edit(o).Authzs[in.id.Name]; authz.State == Processing {
+		authz.State, authz.At = Skipped, m.clock.Unix()
+	}
 }
 
 // resultsFor returns the results as they count for an order, by operator.

@@ -105,14 +105,15 @@ type Machine struct {
 func New(c Config, unfinished []*Order) *Machine {
 	m := &Machine{
 		Config: c, changed: map[mtc.Hash]*Order{},
-		door:    door{byID: map[AuthzID]*inquiry{}, byOwner: map[string]int{}},
+		door:    door{byID: map[AuthzID]*inquiry{}, byOwner: map[string]int{}, byOrder: map[mtc.Hash]*siblings{}},
 		checker: checker{trying: map[AuthzID]*attempt{}},
 	}
 	m.followPolicy()
 	for _, o := range unfinished {
 		for name, authz := range o.Authzs {
 			if authz.State == Processing {
-				m.door.open(m.newInquiry(o, name))
+				m.open(o, name).launched = true // the first review asks
+				m.door.undecided++
 			}
 		}
 	}
@@ -123,11 +124,15 @@ func New(c Config, unfinished []*Order) *Machine {
 // It comes before any other event.
 func (m *Machine) Tick(clock time.Time, uptime time.Duration) {
 	m.clock, m.now = clock, uptime
-	if uptime-m.reviewed < reviewEvery {
-		return
+	if m.now-m.reviewed >= reviewEvery {
+		m.followPolicy()
 	}
-	m.reviewed = uptime
-	m.followPolicy()
+}
+
+// review looks at all that is waiting. There may be 40,000 inquiries, so it reads no
+// order for one that goes on waiting.
+func (m *Machine) review() {
+	m.reviewed = m.now
 	m.reviewChecker()
 	m.reviewPace()
 	m.reviewInquiries()
@@ -173,6 +178,9 @@ func (m *Machine) mayAsk(from int) bool {
 
 // Ready returns what the events since the last call have led to.
 func (m *Machine) Ready() Ready {
+	if m.now-m.reviewed >= reviewEvery {
+		m.review()
+	}
 	clear(m.questions[:])
 	out := m.out
 	out.Wait = m.Policy.Period

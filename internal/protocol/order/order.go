@@ -69,7 +69,8 @@ type Order struct {
 	Owner    string // the account's ID
 	Replaces string // the certificate that the client says it is renewing
 	Authzs   []Authz
-	// Passes has what the operators gave for the Authzs that are valid.
+	// Passes has what the operators gave for the Authzs that are valid. Other operators
+	// keep those of the request that they judged.
 	Passes Passes
 	// Failed and Missed are the operators that failed one of those, and that had no
 	// result for one. The front door counts on neither.
@@ -132,11 +133,13 @@ const (
 	Valid
 	Invalid
 	Deactivated
+	// Skipped is invalid without having been tried, since another name had failed.
+	Skipped
 )
 
 // String returns the state's name in RFC 8555, section 7.1.6.
 func (s State) String() string {
-	return [...]string{"pending", "processing", "valid", "invalid", "deactivated"}[s]
+	return [...]string{"pending", "processing", "valid", "invalid", "deactivated", "invalid"}[s]
 }
 
 // An Authz is the front door's account of one name.

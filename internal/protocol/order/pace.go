@@ -30,10 +30,13 @@ const (
 	pingEvery = 500 * time.Millisecond
 	silentFor = 2 * time.Second
 
-	// auditAfter is the time that an operator has to give its verdict.
-	auditAfter = 5 * time.Second
-	// A doubt lasts firstDoubt, since an honest operator can crash between its pass
-	// and its verdict. One that is doubted again within longestDoubt of the end of the
+	// auditAfter is the time that an operator has to give its verdict. After that it is
+	// doubted until the verdict comes, as that of a busy one does. After withheldAfter
+	// the verdict counts as withheld.
+	auditAfter    = 5 * time.Second
+	withheldAfter = time.Minute
+	// The doubt then lasts firstDoubt, since an honest operator can crash between its pass
+	// and its verdict. One that withholds again within longestDoubt of the end of the
 	// last is doubted four times as long.
 	firstDoubt   = time.Minute
 	longestDoubt = 24 * time.Hour
@@ -44,6 +47,8 @@ type Audit struct {
 	Request request.ID
 	Passed  policy.Set // the operators that passed all of its names
 	due     time.Duration
+	// owedSince is set in an audit that follows up one operator's missing verdict.
+	owedSince time.Duration
 }
 
 // pace is what a front door has seen of the operators since it started.
@@ -63,6 +68,7 @@ type conduct struct {
 	pinged   bool // and has not answered
 	pingedAt time.Duration
 
+	owes                     bool // a verdict, which an audit is following up
 	doubtedUntil, doubtedFor time.Duration
 }
 
@@ -118,22 +124,47 @@ func (m *Machine) score(prompt policy.Set) {
 
 func (m *Machine) planAudit(o *Order) {
 	passed := m.countedOn(o)
-	m.pace.audits = append(m.pace.audits, Audit{o.RequestID(m.Policy), passed, m.now + auditAfter})
+	m.pace.audits = append(m.pace.audits, Audit{Request: o.RequestID(m.Policy), Passed: passed, due: m.now + auditAfter})
 }
 
-// Audited answers an [Audit] with the operators whose yes is known. An order that
-// has been issued is left out: a yes may have missed its batch in all honesty.
+// Audited answers an [Audit] with the operators whose yes is known. If that cannot be
+// had, or the order has been issued, give all: a yes may miss its batch in all honesty.
 func (m *Machine) Audited(a Audit, yes policy.Set) {
-	for operator := range (a.Passed &^ yes).All() {
-		c := &m.pace.operators[operator]
-		switch {
-		case c.doubtedFor == 0 || m.now > c.doubtedUntil+longestDoubt:
-			c.doubtedFor = firstDoubt
-		case m.now > c.doubtedUntil:
-			c.doubtedFor = min(4*c.doubtedFor, longestDoubt)
+	missing := a.Passed &^ yes
+	if a.owedSince != 0 {
+		for operator := range a.Passed.All() {
+			m.followUp(a, operator, missing != 0)
 		}
-		c.doubtedUntil = m.now + c.doubtedFor
+		return
 	}
+	if missing.Len() > m.Policy.Faults() || missing.Has(m.Self) {
+		return // that is no lie: this operator is behind, or all are
+	}
+	a.owedSince = m.now
+	for operator := range missing.All() {
+		if !m.pace.operators[operator].owes {
+			m.followUp(a, operator, true)
+		}
+	}
+}
+
+func (m *Machine) followUp(a Audit, operator int, missing bool) {
+	c := &m.pace.operators[operator]
+	c.owes = missing && m.now-a.owedSince < min(withheldAfter, m.Policy.Period/2)
+	if c.owes {
+		a.Passed, a.due = policy.Set(0).With(operator), m.now+auditAfter
+		m.pace.audits = append(m.pace.audits, a)
+	}
+	if c.owes || !missing {
+		return
+	}
+	switch {
+	case c.doubtedFor == 0 || m.now > c.doubtedUntil+longestDoubt:
+		c.doubtedFor = firstDoubt
+	case m.now > c.doubtedUntil:
+		c.doubtedFor = min(4*c.doubtedFor, longestDoubt)
+	}
+	c.doubtedUntil = m.now + c.doubtedFor
 }
 
 func (m *Machine) reviewPace() {
@@ -157,7 +188,7 @@ func (m *Machine) reviewPace() {
 		if c.pinged && m.now-c.pingedAt >= ChallengeTime(m.Policy) {
 			p.gone = p.gone.With(operator)
 		}
-		if m.now < c.doubtedUntil {
+		if c.owes || m.now < c.doubtedUntil {
 			p.doubted = p.doubted.With(operator)
 		}
 	}

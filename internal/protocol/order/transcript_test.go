@@ -145,7 +145,7 @@ func (c *cast) obey(t *testing.T, d *datadriven.TestData) (err error) {
 		c.door.machine.Place(c.order)
 	case "challenge":
 		name, _ := strconv.Atoi(value(d, "name"))
-		err = c.door.machine.Start(order.AuthzID{Order: c.order.ID, Name: name}, request.HTTP01)
+		err = c.door.machine.Start(order.AuthzID{Order: c.order.ID, Name: name}, request.HTTP01, false)
 	case "visit":
 		for _, p := range c.players(d, "by") {
 			var verdict request.Verdict

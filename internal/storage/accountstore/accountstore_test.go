@@ -9,7 +9,9 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lantern-trust/lantern/internal/lab/volatile/volatiletest"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
+	"github.com/lantern-trust/lantern/internal/storage/disk"
 )
 
 func must[T any](v T, err error) T {
@@ -57,6 +59,44 @@ func TestFeedStartsAgainForACursorFromAnotherLife(t *testing.T) {
 	check(t, s.Commit(others, nil))
 	if page, _, _ := s.Changes(account.Endings, end); page[0].ID != others[0].ID {
 		t.Error("after an old disk, a peer would miss the changes whose numbers were used again")
+	}
+}
+
+func TestAnAccountSurvivesEveryFault(t *testing.T) {
+	volatiletest.Strike(t, []string{FileName}, func(t *testing.T) volatiletest.Trial {
+		stored, records := false, madeUp(0, 1)
+		work := func(dir string, d disk.Disk) error {
+			s, err := Open(d, dir)
+			if err != nil {
+				return err
+			}
+			if s.db.NoSync || s.db.NoGrowSync { // bbolt syncs by itself, out of reach of any Disk
+				t.Error("a commit would not be synced")
+			}
+			err = s.Commit(records, nil)
+			stored = err == nil
+			return errors.Join(err, s.Close())
+		}
+		return volatiletest.Trial{Work: work, Check: func(dir string) {
+			s := must(Open(nil, dir))
+			defer s.Close()
+			if r, err := s.Record(records[0].ID); stored && !r.Closed {
+				t.Errorf("the account is %+v, %v", r, err)
+			}
+		}}
+	})
+}
+
+// A disk that is copied on write has no room even for an overwrite.
+func TestOpeningWritesNothing(t *testing.T) {
+	dir := t.TempDir()
+	open := func() []byte {
+		s := must(Open(nil, dir))
+		check(t, s.Close())
+		return must(os.ReadFile(s.path))
+	}
+	if first, second := open(), open(); !slices.Equal(first, second) {
+		t.Error("the file has changed")
 	}
 }
 

@@ -18,7 +18,7 @@ import (
 
 // generation is how many orders are written before the ones that have not changed
 // meanwhile leave the cache.
-const generation = 1 << 12
+const generation = 1 << 15
 
 // The tags of stored versions, which spare a start the reading of nearly all.
 // Their numbers are stored.
@@ -167,7 +167,7 @@ func (s *Store) Commit(orders []*order.Order) error {
 	defer s.mu.Unlock()
 	for i, o := range orders {
 		if len(s.recent) >= generation {
-			s.older, s.recent = s.recent, make(map[mtc.Hash]*order.Order, generation)
+			s.older, s.recent = s.recent, map[mtc.Hash]*order.Order{}
 		}
 		s.recent[o.ID] = o
 		if entries[i].Tag == placed {

@@ -50,6 +50,29 @@ func TestFailedCommitShowsNothingAndCanBeRepeated(t *testing.T) {
 	}
 }
 
+func TestCommittedMeansItSurvivesAPowerFailure(t *testing.T) {
+	for after := range 24 {
+		d := simdisk.New(rand.New(rand.NewPCG(2, uint64(after))))
+		s, _ := open(t, d)
+		d.Fail(after, 1)
+		var durable uint64
+		for o := placedIn(1); ; durable = o.Due {
+			o = new(*o)
+			if o.Due++; s.Commit([]*order.Order{o}) != nil {
+				break
+			}
+		}
+		d.Crash()
+		s, _ = open(t, d)
+		if o, err := s.Order(placedIn(1).ID); durable > 0 && (err != nil || o.Due < durable) {
+			t.Errorf("failing after %d steps: version %d was durable, and now there is %+v, %v", after, durable, o, err)
+		}
+		if files, _ := d.List(); len(files) > 1 {
+			t.Errorf("one batch has the files %v", files)
+		}
+	}
+}
+
 func TestPrune(t *testing.T) {
 	fs := wal.Dir(t.TempDir())
 	s, _ := open(t, fs)

@@ -205,7 +205,7 @@ func (w *wish) answerChallenges(o *order.Order) {
 		switch id := (order.AuthzID{Order: o.ID, Name: name}); authz.State {
 		case order.Pending:
 			w.door.wake()
-			_ = w.door.orders.Start(id, request.HTTP01) // it is asked again if need be
+			_ = w.door.orders.Start(id, request.HTTP01, w.plan != laggard && o.ID[0]%2 == 0) // it is asked again if need be
 		case order.Valid:
 			delete(w.responses, id)
 		}
