@@ -12,15 +12,15 @@ known to show that a number is composite. It takes 2.4 ms with `math/big`, and a
 | Every operator | about 0.7 ms, by arithmetic | More than doubles its CPU. |
 | The front door, with `math/big` | 18% of one door's profile; a quarter by arithmetic, for a door with 30% of the load | |
 | The front door, with AVX-512 IFMA for 2,048 bits | a fifth of that: 0.53 ms a key against 2.4 to 2.8 (`BenchmarkPrimeTest`, with and without `-tags purego`) | Still 21% of the busiest door's profile on separate machines, where refused requests came back, and 7 to 11% on `hard-day`. |
-| That, with the lowest limb on a shorter path, and 16 times the memory of keys that passed | 0.45 ms against 0.62, by turns on a busier machine | Kept. |
+| That, with the lowest limb on a shorter path, and 16 times the memory of keys that passed | 0.45 ms against 0.62, by turns on a busier machine | |
 | Three chosen operators, just before their yes | 3/7 of the keys that pass: 34% of those offered on the mix, and 21% on `hard-day`, against the busiest door's 30% | Not built. It needs all three honest, tests a key three times, and refuses only after the receipt. |
+| Every operator, just before its yes, eight keys side by side | 0.28 ms a key that passes, on a busy machine; nothing for junk, or at the native door | Kept. |
 
-The door alone is enough because the test guards owners from their own software. A lying door can skip it, but only for a key that the owner has signed
-for, and an owner who wants a weak key can publish a strong one. An honest owner with a broken generator who also picks a lying door does get the certificate.
+At first the door alone made the test, on the argument that it only guards owners from their own software. But then one lying operator could
+have a key certified for which anyone can sign, and no other rule rests on one operator. See [cpu-second-round.md](cpu-second-round.md) for the price.
 
-The assembly is one Montgomery squaring, of 100 lines. It sees only public numbers, a fuzz target holds it to `math/big`, and `math/big` confirms any key that it fails.
-Eight keys side by side, one in each lane, should be about twice as fast again for bulk calls; that was not built.
-Sizes 3,072 and 4,096 stay on `math/big`: they are rare, and each would need a kernel of its own. Keys that passed are remembered, since accounts and refused requests come back. The
+The assembly multiplies blocks of ten limbs, with one key in each of eight lanes, so it serves all three sizes. It sees only public numbers, a fuzz target holds it to
+`math/big`, and `math/big` confirms any key that it fails. Keys that passed are remembered, since accounts come back. The
 lab's subject keys never repeat, so that flatters no figure.
 
 ## Debian's list

@@ -69,7 +69,7 @@ func TestRulesOnACluster(t *testing.T) {
 		{name: "site.test", key: []byte(mldsa44 + strings.Repeat("k", 1312))},
 		{name: "site.test", key: leaked, refusal: "weak or leaked"},
 		{name: "site.test", key: spki(make(ed25519.PublicKey, 32)), refusal: "small order"},
-		{name: "site.test", key: spki(&rsa.PublicKey{N: must(rand.Prime(rand.Reader, 2048)), E: 65537}), refusal: "a prime"},
+		{name: "site.test", key: spki(&rsa.PublicKey{N: must(rand.Prime(rand.Reader, 2048)), E: 65537}), rejected: "a prime"},
 		{name: "*.sch.uk", refusal: "public suffix"},
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)

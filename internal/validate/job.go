@@ -145,7 +145,7 @@ func (v *Validator) orderOf(job *Job) (*order, request.Verdict) {
 		turns: maphash.Bytes(v.seed, r.Account), cohort: job.cohort(), chance: job.Batch,
 		timeout: v.config.Timeout.Duration, need: job.Need, done: job.Done,
 	}
-	verdict := v.CheckRequest(r)
+	verdict := v.Screen(r)
 	if !verdict.Yes() {
 		return o, verdict
 	}
@@ -154,6 +154,7 @@ func (v *Validator) orderOf(job *Job) (*order, request.Verdict) {
 		return o, request.Refusal(request.BadPublicKey, 0, err.Error())
 	}
 	o.thumbprint, o.account, o.hash = thumbprint, cmp.Or(job.Account, thumbprint), r.OrderID(v.policy)
+	o.untested = v.untestedKeys(r)
 	return o, verdict
 }
 
@@ -185,7 +186,7 @@ func (v *Validator) SubmitChallenge(c Challenge) {
 func (v *Validator) Vouch(job Job, of mtc.Hash, checked int64) {
 	if o := v.finalized(&job, of); o != nil {
 		o.began = time.Unix(checked, 0)
-		v.observations.Keep(o)
+		o.approve()
 	}
 }
 

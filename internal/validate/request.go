@@ -9,6 +9,9 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
+// ofAccount begins a refusal that is about the account's key.
+const ofAccount = "the account: "
+
 // CheckName reports why the CA cannot certify a name.
 func (r *Rules) CheckName(name string) error { return r.suffixes().Name(name) }
 
@@ -37,16 +40,9 @@ func (r *Rules) checkKeyQuickly(spki []byte) error {
 	return cmp.Or(rules.Key(spki), r.lists.Load().blocked.Check(spki))
 }
 
-// Screen is CheckRequest for a front door, which also makes the slow test of RSA
-// keys. That test guards owners from their own software, so one operator's is enough.
-func (r *Rules) Screen(req *request.Request) request.Verdict { return r.checkRequest(req, r.CheckKey) }
-
-// CheckRequest applies the rules that need no network. It returns a yes or a final no.
-func (r *Rules) CheckRequest(req *request.Request) request.Verdict {
-	return r.checkRequest(req, r.checkKeyQuickly)
-}
-
-func (r *Rules) checkRequest(req *request.Request, checkKey func(spki []byte) error) request.Verdict {
+// Screen applies the rules that need no network, and returns a yes or a final no.
+// It leaves out the slow test of RSA keys, which comes last before an operator's yes.
+func (r *Rules) Screen(req *request.Request) request.Verdict {
 	if len(req.Names) == 0 || len(req.Names) > request.MaxNames {
 		return request.Refusal(request.Malformed, 0, fmt.Sprintf("a request must have 1 to %d names", request.MaxNames))
 	}
@@ -55,11 +51,11 @@ func (r *Rules) checkRequest(req *request.Request, checkKey func(spki []byte) er
 			return verdict
 		}
 	}
-	if err := checkKey(req.Key); err != nil && req.Revocation == nil {
+	if err := r.checkKeyQuickly(req.Key); err != nil && req.Revocation == nil {
 		return request.Refusal(request.BadPublicKey, 0, err.Error())
 	}
-	if err := checkKey(req.Account); err != nil {
-		return request.Refusal(request.BadPublicKey, 0, "the account: "+err.Error())
+	if err := r.checkKeyQuickly(req.Account); err != nil {
+		return request.Refusal(request.BadPublicKey, 0, ofAccount+err.Error())
 	}
 	if rules.SameKey(req.Key, req.Account) && req.Revocation == nil {
 		return request.Refusal(request.BadPublicKey, 0, "the certificate's key is the account key; make a separate one")

@@ -28,7 +28,7 @@ type Rules struct {
 	policy *policy.Policy
 	config Config
 	lists  atomic.Pointer[lists]
-	primes rules.PrimeTest
+	primes *rules.PrimeTest
 }
 
 // lists are replaced whole.
@@ -40,7 +40,7 @@ type lists struct {
 
 // DefaultRules returns rules with the built-in suffix list and no blocked keys.
 func DefaultRules(p *policy.Policy) *Rules {
-	r := &Rules{policy: p}
+	r := &Rules{policy: p, primes: rules.NewPrimeTest()}
 	r.lists.Store(&lists{suffixes: rules.BuiltInSuffixes(p.TestSuffixes)})
 	return r
 }
@@ -48,7 +48,7 @@ func DefaultRules(p *policy.Policy) *Rules {
 // LoadRules reads the lists that cfg names. Its errors begin with the setting to
 // correct. Only under a policy with test suffixes may Debian's weak keys be missing.
 func LoadRules(p *policy.Policy, cfg Config) (*Rules, error) {
-	r := &Rules{policy: p, config: cfg}
+	r := &Rules{policy: p, config: cfg, primes: rules.NewPrimeTest()}
 	if err := r.read(); err != nil {
 		return nil, err
 	}

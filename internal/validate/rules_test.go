@@ -3,6 +3,7 @@ package validate
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/rand"
 	"crypto/rsa"
 	"crypto/sha256"
 	"crypto/x509"
@@ -35,10 +36,11 @@ func TestBlockedKeyIsRefused(t *testing.T) {
 	}
 }
 
-// TestWeakKeysAreRefused holds accounts to the rule for subject keys.
+// TestWeakKeysAreRefused holds accounts to the rule for subject keys, on each way to a yes.
 func TestWeakKeysAreRefused(t *testing.T) {
 	w := newWorld(t)
-	rules := DefaultRules(w.policy)
+	v, stop := w.start()
+	defer stop()
 	prime := new(big.Int).Lsh(big.NewInt(3), 2046)
 	for prime.SetBit(prime, 0, 1); !prime.ProbablyPrime(0); {
 		prime.Add(prime, big.NewInt(2))
@@ -50,16 +52,44 @@ func TestWeakKeysAreRefused(t *testing.T) {
 	} {
 		spki, err := x509.MarshalPKIXPublicKey(key)
 		w.must(err)
-		subject, account := w.request(request.HTTP01, "a.test"), w.request(request.HTTP01, "a.test")
-		subject.Key, account.Account = spki, spki
-		for _, verdict := range []request.Verdict{rules.Screen(subject), rules.Screen(account)} {
-			if verdict.Problem != request.BadPublicKey || !strings.Contains(verdict.Detail, want) {
-				t.Errorf("got %+v, want %q", verdict, want)
-			}
+		for _, set := range []func(*request.Request){
+			func(r *request.Request) { r.Key = spki },
+			func(r *request.Request) { r.Account = spki },
+		} {
+			r, refused := w.request(request.HTTP01, "a.test"), outcome{problem: request.BadPublicKey, detail: want}
+			set(r)
+			verdicts := make(verdicts, 1)
+			v.Vouch(w.job(r, verdicts), r.OrderID(w.policy), 1)
+			w.expect(verdicts, refused)
+			v.RecheckCAA(w.job(r, verdicts), r.OrderID(w.policy), nil)
+			w.expect(verdicts, refused)
 		}
-		if rules.CheckKey(spki) == nil {
+		r := w.honestSites("a.test")
+		r.Key = spki
+		w.expect(w.submit(v, r, urgent), outcome{problem: request.BadPublicKey, detail: want})
+		if v.CheckKey(spki) == nil {
 			t.Errorf("%s: ACME would take the account", want)
 		}
+	}
+}
+
+func TestJunkCostsNoSlowTest(t *testing.T) {
+	w := newWorld(t)
+	key, err := rsa.GenerateKey(rand.Reader, 2048)
+	w.must(err)
+	junk, good := w.request(request.HTTP01, "nowhere.test"), w.honestSites("a.test")
+	junk.Key, err = x509.MarshalPKIXPublicKey(key.Public())
+	w.must(err)
+	good.Key = junk.Key
+	v, stop := w.start()
+	defer stop()
+	w.expect(w.submit(v, junk, urgent), outcome{problem: request.DNS})
+	if !v.Screen(junk).Yes() || !v.primes.Due(junk.Key) {
+		t.Error("the key of a request that failed was tested")
+	}
+	w.expect(w.submit(v, good, urgent), outcome{})
+	if v.primes.Due(good.Key) {
+		t.Error("the key was not tested, or is not remembered")
 	}
 }
 

@@ -3,9 +3,6 @@ package frontdoor_test
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
-	"crypto/rsa"
-	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -71,8 +68,6 @@ func TestEachRequestIsAnsweredByItself(t *testing.T) {
 		}
 		return r
 	}
-	prime, _ := rand.Prime(rand.Reader, 2048)
-	primeKey, _ := x509.MarshalPKIXPublicKey(&rsa.PublicKey{N: prime, E: 65537})
 	changed := issuer.Requests("a.test")[0]
 	changed.Names = []string{"b.test"}
 	cases := []struct {
@@ -84,7 +79,6 @@ func TestEachRequestIsAnsweredByItself(t *testing.T) {
 		{&request.Request{}, "malformed"},
 		{signed(func(r *request.Request) { r.Names = []string{"*.a.test"} }), "rejectedIdentifier"},
 		{signed(func(r *request.Request) { r.Key = issuertest.SPKI(account) }), "badPublicKey"},
-		{signed(func(r *request.Request) { r.Key = primeKey }), "badPublicKey"},
 		{signed(func(r *request.Request) { r.Method = request.ACME }), "unauthorized"},
 		{signed(func(r *request.Request) { r.Batch += 2 }), api.TypeTryLater},
 		{signed(func(r *request.Request) { r.Batch -= issuer.Policy.Lifetime - 1 }), api.TypeExpired},

@@ -2,96 +2,120 @@
 
 #include "textflag.h"
 
-// Each of these works on forty limbs, in five registers.
-#define LOAD(p, a, b, c, d, e) \
-	VMOVDQU64 0(p), a; VMOVDQU64 64(p), b; VMOVDQU64 128(p), c; VMOVDQU64 192(p), d; VMOVDQU64 256(p), e
-#define CLEAR(a, b, c, d, e) \
-	VPXORQ a, a, a; VPXORQ b, b, b; VPXORQ c, c, c; VPXORQ d, d, d; VPXORQ e, e, e
+// Z0 to Z19 are the limbs of t, Z20 to Z29 those of one factor, and Z30 is one limb of the other.
 
-// These add to a-e one half of each product of k and a limb of x (Z5-Z9) or n (Z10-Z14).
-#define TIMES_X(half, k, a, b, c, d, e) \
-	half k, Z5, a; half k, Z6, b; half k, Z7, c; half k, Z8, d; half k, Z9, e
-#define TIMES_N(half, k, a, b, c, d, e) \
-	half k, Z10, a; half k, Z11, b; half k, Z12, c; half k, Z13, d; half k, Z14, e
+// TEN applies OP to each limb of the block at p, and a register.
+#define TEN(OP, at, p, t0, t1, t2, t3, t4, t5, t6, t7, t8, t9) \
+	OP((at+0)(p), t0); OP((at+64)(p), t1); OP((at+128)(p), t2); OP((at+192)(p), t3); OP((at+256)(p), t4); \
+	OP((at+320)(p), t5); OP((at+384)(p), t6); OP((at+448)(p), t7); OP((at+512)(p), t8); OP((at+576)(p), t9)
 
-#define INVERSE Z15
-#define ZERO    Z16
-#define LIMB    Z17 // of x
-#define Q       Z18
-#define LOWEST  Z19
-#define NEXT    Z25
-#define TEMP    Z26
-#define MASK    Z27
-#define ONES    Z28
-#define N0      Z29
-#define N1      Z30
+#define LOAD(m, r) VMOVDQU64 m, r
+#define STORE(m, r) VMOVDQU64 r, m
 
-// func montgomerySquare(x, n *limbs, inverse uint64)
-//
-// For each limb of x, the sum (Z0-Z4) gains x times that limb, and then the multiple Q
-// of n that clears its lowest limb, which is dropped. Each Q waits for the last, so that
-// limb is worked out apart, by a shorter way, in every lane of LOWEST.
-TEXT ·montgomerySquare(SB), NOSPLIT, $0-24
-	MOVQ         x+0(FP), SI
-	MOVQ         n+8(FP), DI
-	MOVQ         inverse+16(FP), AX
-	VPBROADCASTQ AX, INVERSE
-	MOVQ         $(1<<52-1), AX
-	VPBROADCASTQ AX, MASK
-	VPSRLQ       $51, MASK, ONES
-	VPXORQ       ZERO, ZERO, ZERO
-	VPBROADCASTQ 0(DI), N0
-	VPBROADCASTQ 8(DI), N1
-	LOAD(SI, Z5, Z6, Z7, Z8, Z9)
-	LOAD(DI, Z10, Z11, Z12, Z13, Z14)
-	CLEAR(Z0, Z1, Z2, Z3, Z4)
-	VPBROADCASTQ (SI), LIMB
-	TIMES_X(VPMADD52LUQ, LIMB, Z0, Z1, Z2, Z3, Z4)
-	VPBROADCASTQ X0, LOWEST
-	MOVQ         $1, CX
+// HALF adds the low or the high halves of ten products.
+#define HALF(OP, t0, t1, t2, t3, t4, t5, t6, t7, t8, t9) \
+	OP Z20, Z30, t0; OP Z21, Z30, t1; OP Z22, Z30, t2; OP Z23, Z30, t3; OP Z24, Z30, t4; \
+	OP Z25, Z30, t5; OP Z26, Z30, t6; OP Z27, Z30, t7; OP Z28, Z30, t8; OP Z29, Z30, t9
 
-limb:
-	VPXORQ      Q, Q, Q
-	VPMADD52LUQ INVERSE, LOWEST, Q
+#define ROW(t0, t1, t2, t3, t4, t5, t6, t7, t8, t9, t10) \
+	HALF(VPMADD52LUQ, t0, t1, t2, t3, t4, t5, t6, t7, t8, t9); \
+	HALF(VPMADD52HUQ, t1, t2, t3, t4, t5, t6, t7, t8, t9, t10)
 
-	// Z20-Z24 gather what belongs one limb up. The limb after the last is zero.
-	CLEAR(Z20, Z21, Z22, Z23, Z24)
-	TIMES_X(VPMADD52HUQ, LIMB, Z20, Z21, Z22, Z23, Z24)
-	VPBROADCASTQ (SI)(CX*8), LIMB
-	TIMES_X(VPMADD52LUQ, LIMB, Z20, Z21, Z22, Z23, Z24)
+#define MULTIPLY(at, t0, t1, t2, t3, t4, t5, t6, t7, t8, t9, t10) \
+	VMOVDQU64 at(DX), Z30; \
+	ROW(t0, t1, t2, t3, t4, t5, t6, t7, t8, t9, t10)
 
-	// The next lowest limb. Clearing this one rounds it up, which gives the carry.
-	VPADDQ       MASK, LOWEST, LOWEST
-	VPSRLQ       $52, LOWEST, LOWEST
-	VPBROADCASTQ X20, TEMP
-	VPERMQ       Z0, ONES, NEXT
-	VPMADD52HUQ  Q, N0, TEMP
-	VPMADD52LUQ  Q, N1, LOWEST
-	VPADDQ       NEXT, TEMP, TEMP
-	VPADDQ       TEMP, LOWEST, LOWEST
+#define CANCEL(at, t0, t1, t2, t3, t4, t5, t6, t7, t8, t9, t10) \
+	VPXORQ Z30, Z30, Z30; \
+	VPMADD52LUQ Z31, t0, Z30; \
+	VMOVDQU64 Z30, at(DX); \
+	ROW(t0, t1, t2, t3, t4, t5, t6, t7, t8, t9, t10); \
+	VPSRLQ $52, t0, t0; \
+	VPADDQ t0, t1, t1
 
-	TIMES_N(VPMADD52LUQ, Q, Z0, Z1, Z2, Z3, Z4)
-	TIMES_N(VPMADD52HUQ, Q, Z20, Z21, Z22, Z23, Z24)
-	VALIGNQ $1, Z0, Z1, Z0
-	VALIGNQ $1, Z1, Z2, Z1
-	VALIGNQ $1, Z2, Z3, Z2
-	VALIGNQ $1, Z3, Z4, Z3
-	VALIGNQ $1, Z4, ZERO, Z4
-	VPADDQ  Z20, Z0, Z0
-	VPADDQ  Z21, Z1, Z1
-	VPADDQ  Z22, Z2, Z2
-	VPADDQ  Z23, Z3, Z3
-	VPADDQ  Z24, Z4, Z4
-
-	INCQ CX
-	CMPQ CX, $40
-	JLE  limb
-
-	VMOVDQU64 Z0, 0(SI)
-	VMOVDQU64 Z1, 64(SI)
-	VMOVDQU64 Z2, 128(SI)
-	VMOVDQU64 Z3, 192(SI)
-	VMOVDQU64 Z4, 256(SI)
-	VMOVQ     X19, 0(SI)  // LOWEST
+// func multiplyAdd(t *[2]block, a, b *block)
+TEXT ·multiplyAdd(SB), NOSPLIT, $0-24
+	MOVQ t+0(FP), DI
+	MOVQ a+8(FP), SI
+	MOVQ b+16(FP), DX
+	TEN(LOAD, 0, DI, Z0, Z1, Z2, Z3, Z4, Z5, Z6, Z7, Z8, Z9)
+	TEN(LOAD, 640, DI, Z10, Z11, Z12, Z13, Z14, Z15, Z16, Z17, Z18, Z19)
+	TEN(LOAD, 0, SI, Z20, Z21, Z22, Z23, Z24, Z25, Z26, Z27, Z28, Z29)
+	MULTIPLY(0, Z0, Z1, Z2, Z3, Z4, Z5, Z6, Z7, Z8, Z9, Z10)
+	MULTIPLY(64, Z1, Z2, Z3, Z4, Z5, Z6, Z7, Z8, Z9, Z10, Z11)
+	MULTIPLY(128, Z2, Z3, Z4, Z5, Z6, Z7, Z8, Z9, Z10, Z11, Z12)
+	MULTIPLY(192, Z3, Z4, Z5, Z6, Z7, Z8, Z9, Z10, Z11, Z12, Z13)
+	MULTIPLY(256, Z4, Z5, Z6, Z7, Z8, Z9, Z10, Z11, Z12, Z13, Z14)
+	MULTIPLY(320, Z5, Z6, Z7, Z8, Z9, Z10, Z11, Z12, Z13, Z14, Z15)
+	MULTIPLY(384, Z6, Z7, Z8, Z9, Z10, Z11, Z12, Z13, Z14, Z15, Z16)
+	MULTIPLY(448, Z7, Z8, Z9, Z10, Z11, Z12, Z13, Z14, Z15, Z16, Z17)
+	MULTIPLY(512, Z8, Z9, Z10, Z11, Z12, Z13, Z14, Z15, Z16, Z17, Z18)
+	MULTIPLY(576, Z9, Z10, Z11, Z12, Z13, Z14, Z15, Z16, Z17, Z18, Z19)
+	TEN(STORE, 0, DI, Z0, Z1, Z2, Z3, Z4, Z5, Z6, Z7, Z8, Z9)
+	TEN(STORE, 640, DI, Z10, Z11, Z12, Z13, Z14, Z15, Z16, Z17, Z18, Z19)
 	VZEROUPPER
+	RET
+
+// func cancel(t *[2]block, q, n *block, inverse *limb)
+TEXT ·cancel(SB), NOSPLIT, $0-32
+	MOVQ t+0(FP), DI
+	MOVQ q+8(FP), DX
+	MOVQ n+16(FP), SI
+	MOVQ inverse+24(FP), AX
+	VMOVDQU64 (AX), Z31
+	TEN(LOAD, 0, DI, Z0, Z1, Z2, Z3, Z4, Z5, Z6, Z7, Z8, Z9)
+	TEN(LOAD, 640, DI, Z10, Z11, Z12, Z13, Z14, Z15, Z16, Z17, Z18, Z19)
+	TEN(LOAD, 0, SI, Z20, Z21, Z22, Z23, Z24, Z25, Z26, Z27, Z28, Z29)
+	CANCEL(0, Z0, Z1, Z2, Z3, Z4, Z5, Z6, Z7, Z8, Z9, Z10)
+	CANCEL(64, Z1, Z2, Z3, Z4, Z5, Z6, Z7, Z8, Z9, Z10, Z11)
+	CANCEL(128, Z2, Z3, Z4, Z5, Z6, Z7, Z8, Z9, Z10, Z11, Z12)
+	CANCEL(192, Z3, Z4, Z5, Z6, Z7, Z8, Z9, Z10, Z11, Z12, Z13)
+	CANCEL(256, Z4, Z5, Z6, Z7, Z8, Z9, Z10, Z11, Z12, Z13, Z14)
+	CANCEL(320, Z5, Z6, Z7, Z8, Z9, Z10, Z11, Z12, Z13, Z14, Z15)
+	CANCEL(384, Z6, Z7, Z8, Z9, Z10, Z11, Z12, Z13, Z14, Z15, Z16)
+	CANCEL(448, Z7, Z8, Z9, Z10, Z11, Z12, Z13, Z14, Z15, Z16, Z17)
+	CANCEL(512, Z8, Z9, Z10, Z11, Z12, Z13, Z14, Z15, Z16, Z17, Z18)
+	CANCEL(576, Z9, Z10, Z11, Z12, Z13, Z14, Z15, Z16, Z17, Z18, Z19)
+	TEN(STORE, 640, DI, Z10, Z11, Z12, Z13, Z14, Z15, Z16, Z17, Z18, Z19)
+	VZEROUPPER
+	RET
+
+// func double(t *block, limbs int)
+TEXT ·double(SB), NOSPLIT, $0-16
+	MOVQ t+0(FP), DI
+	MOVQ limbs+8(FP), CX
+	JMP  test
+
+next:
+	VPSLLQ    $1, (DI), Z16
+	VMOVDQU64 Z16, (DI)
+	ADDQ      $64, DI
+
+test:
+	DECQ CX
+	JGE  next
+	RET
+
+// func carry(x, t *block, limbs int, shift *limb)
+TEXT ·carry(SB), NOSPLIT, $0-32
+	MOVQ         x+0(FP), DI
+	MOVQ         t+8(FP), SI
+	MOVQ         limbs+16(FP), CX
+	MOVQ         shift+24(FP), AX
+	VMOVDQU64    (AX), Z16
+	MOVQ         $0xfffffffffffff, AX
+	VPBROADCASTQ AX, Z17
+	VPXORQ       Z18, Z18, Z18
+
+next:
+	VMOVDQU64 (SI), Z19
+	VPSLLVQ   Z16, Z19, Z19
+	VPADDQ    Z18, Z19, Z19
+	VPSRLQ    $52, Z19, Z18
+	VPANDQ    Z17, Z19, Z19
+	VMOVDQU64 Z19, (DI)
+	ADDQ      $64, SI
+	ADDQ      $64, DI
+	DECQ      CX
+	JNZ       next
 	RET

@@ -4,4 +4,4 @@ package rules
 
 import "math/big"
 
-func quickFermat(*big.Int) *big.Int { return nil }
+func quickFermat([]*big.Int) []*big.Int { return nil }

@@ -13,7 +13,9 @@ import (
 	"encoding/asn1"
 	"encoding/hex"
 	"math/big"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/cloudflare/circl/sign/mldsa/mldsa44"
@@ -206,7 +208,7 @@ func TestPrimeTest(t *testing.T) {
 	for new(big.Int).Exp(root, big.NewInt(4), nil).BitLen() != 2048 {
 		root = must(rand.Prime(rand.Reader, 512))
 	}
-	test := new(PrimeTest)
+	test := NewPrimeTest()
 	for name, c := range map[string]struct {
 		key  []byte
 		want string
@@ -259,31 +261,58 @@ func BenchmarkRSAKey(b *testing.B) {
 	}
 }
 
+// BenchmarkPrimeTest tests a full group.
 func BenchmarkPrimeTest(b *testing.B) {
-	n := must(rsa.GenerateKey(rand.Reader, 2048)).N
+	moduli := slices.Repeat([]*big.Int{must(rsa.GenerateKey(rand.Reader, 2048)).N}, lanes)
 	for b.Loop() {
-		if isPrimePower(n) {
+		if slices.Contains(arePrimePowers(moduli), true) {
 			b.Fatal("a good key failed")
 		}
 	}
 }
 
+// TestKeysTestedTogetherGetTheirOwnAnswers has more keys than lanes, of two sizes.
+func TestKeysTestedTogetherGetTheirOwnAnswers(t *testing.T) {
+	test := NewPrimeTest()
+	wants := make(map[string]string)
+	for i := range 5 * lanes {
+		bits := 600 + 600*(i%2)
+		key, want := rsaKey(usualE, must(rand.Prime(rand.Reader, bits/2)), must(rand.Prime(rand.Reader, bits/2))), ""
+		if i%3 == 0 {
+			key, want = rsaKey(usualE, must(rand.Prime(rand.Reader, bits))), "a prime or a power"
+		}
+		wants[string(key)] = want
+	}
+	var calls sync.WaitGroup
+	for key, want := range wants {
+		calls.Go(func() { expect(t, "a key", test.Check([]byte(key)), want) })
+	}
+	calls.Wait()
+}
+
 // FuzzQuickFermat holds the assembly to math/big.
 func FuzzQuickFermat(f *testing.F) {
-	f.Add([]byte{0})
-	f.Add([]byte{0xff})
-	for range 20 {
-		f.Add([]byte(rand.Text()))
+	for size := range uint8(3) {
+		f.Add([]byte{0}, size)
+		f.Add([]byte{0xff}, size)
+		f.Add([]byte(rand.Text()), size)
 	}
-	f.Fuzz(func(t *testing.T, pattern []byte) {
-		n := new(big.Int).SetBytes(bytes.Repeat(pattern, 256)[:min(len(pattern), 1)*256])
-		n.SetBit(n, 0, 1).SetBit(n, 2047, 1)
-		got, want := quickFermat(n), fermat(n)
+	f.Fuzz(func(t *testing.T, pattern []byte, size uint8) {
+		length := 256 + 128*int(size%3)
+		var moduli []*big.Int
+		for lane := range lanes {
+			n := new(big.Int).SetBytes(bytes.Repeat(pattern, length+lane)[min(len(pattern), 1)*lane:][:min(len(pattern), 1)*length])
+			moduli = append(moduli, n.SetBit(n, 0, 1).SetBit(n, 8*length-1, 1))
+		}
+		got := quickFermat(moduli)
 		if got == nil {
 			t.Skip("this processor has no quick way")
 		}
-		if want.Lsh(want, 2080).Mod(want, n); got.Cmp(want) != 0 {
-			t.Fatalf("for %x:\ngot  %x\nwant %x", n, got, want)
+		for lane, n := range moduli {
+			want := fermat(n)
+			if want.Lsh(want, uint(length/64*520)).Mod(want, n); got[lane].Cmp(want) != 0 {
+				t.Fatalf("for %x:\ngot  %x\nwant %x", n, got[lane], want)
+			}
 		}
 	})
 }
