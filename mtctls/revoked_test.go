@@ -5,10 +5,16 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"golang.org/x/time/rate"
+
+	"github.com/lantern-trust/lantern/internal/log/logserver"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/mtctls"
 	"github.com/lantern-trust/lantern/revocation"
@@ -75,4 +81,49 @@ func TestEachListIsDownloadedOnce(t *testing.T) {
 			t.Errorf("after list %d, not %d are revoked", i, revoked)
 		}
 	}
+}
+
+// A slowLink carries the answers of a handler at 64 kB a second, for all calls together.
+type slowLink struct {
+	handler http.Handler
+	rate    *rate.Limiter
+	bytes   atomic.Int64
+}
+
+func (l *slowLink) RoundTrip(r *http.Request) (*http.Response, error) {
+	answer := httptest.NewRecorder()
+	l.handler.ServeHTTP(answer, r)
+	resp := answer.Result()
+	out, in := io.Pipe()
+	resp.Body = out
+	go func() {
+		for packet := range slices.Chunk(answer.Body.Bytes(), l.rate.Burst()) {
+			if err := l.rate.WaitN(r.Context(), len(packet)); err != nil {
+				in.CloseWithError(err)
+				return
+			}
+			l.bytes.Add(int64(len(packet)))
+			_, _ = in.Write(packet)
+		}
+		in.Close()
+	}()
+	return resp, nil
+}
+
+func TestALargeListComesOnceOverASlowLink(t *testing.T) {
+	l := logtest.New(t, 5)
+	list := everyThird(0, 1_300_000)
+	l.Revoke(1, list)
+	synctest.Test(t, func(t *testing.T) {
+		link := &slowLink{handler: logserver.New(l.Store, logserver.Limits{}, logtest.Logger(t)), rate: rate.NewLimiter(64e3, 1500)}
+		u, err := mtctls.NewUpdater(l.Policy(), mtctls.Options{
+			Sources: []string{"http://a.test", "http://b.test", "http://c.test"}, HTTP: &http.Client{Transport: link},
+			Now: func() time.Time { return l.Policy().Close(1) },
+		})
+		logtest.Must(t, err)
+		logtest.Must(t, u.Refresh(t.Context()))
+		if got := link.bytes.Load(); got > int64(list.Size())*11/10 {
+			t.Errorf("a list of %d bytes took %d", list.Size(), got)
+		}
+	})
 }

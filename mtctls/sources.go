@@ -83,7 +83,7 @@ type answer struct {
 
 // ask merges the answers of sources, and returns how many it asked.
 func (u *Updater) ask(ctx context.Context, r round) (asked int, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
+	ctx, cancel := u.sources.all.WithTimeout(ctx, roundTimeout)
 	defer cancel()
 	order := u.sources.order(u.verifier.View())
 	order = order[:min(len(order), r.most)]

@@ -2,12 +2,15 @@ package logclient
 
 import (
 	"context"
+	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/revocation"
 	"github.com/lantern-trust/lantern/window"
@@ -16,13 +19,21 @@ import (
 const (
 	// parallelLists is how many lists are asked of one source at once.
 	parallelLists = 4
-	// listPatience is how long a client leaves the lists to another that is fetching them.
-	listPatience = 2 * time.Second
+	// A client leaves the lists to another that is fetching them, until they have
+	// stalled for listPatience or it has waited for maxListPatience.
+	listPatience, maxListPatience = 2 * time.Second, 30 * time.Second
+	// maxListTime is how long lists that keep arriving can put a timeout off.
+	maxListTime = 10 * time.Minute
 )
 
 // Revocations returns the list of batch n, which a window names by this hash.
 func (c *Client) Revocations(ctx context.Context, n uint64, hash mtc.Hash) (*revocation.List, error) {
-	return fetch(ctx, c, api.RevocationsPath(n), revocation.MaxSize, func(data []byte) (*revocation.List, error) {
+	resp, err := c.open(ctx, api.RevocationsPath(n), "")
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	return read(io.TeeReader(resp.Body, c.lists), api.RevocationsPath(n), revocation.MaxSize, func(data []byte) (*revocation.List, error) {
 		return revocation.ParseHashed(hash, data)
 	})
 }
@@ -31,7 +42,8 @@ func (c *Client) Revocations(ctx context.Context, n uint64, hash mtc.Hash) (*rev
 // that asks several sources at once downloads a large list once, and a reader that is
 // cut short keeps the lists that it got.
 type fetchedLists struct {
-	turn chan struct{} // holds a token while a client fetches
+	turn    chan struct{} // holds a token while a client fetches
+	arrived atomic.Int64  // bytes
 
 	mu      sync.Mutex
 	byBatch map[uint64]*revocation.List
@@ -39,6 +51,33 @@ type fetchedLists struct {
 
 func newFetchedLists() *fetchedLists {
 	return &fetchedLists{turn: make(chan struct{}, 1), byBatch: make(map[uint64]*revocation.List)}
+}
+
+// Write counts the bytes of lists as they arrive.
+func (f *fetchedLists) Write(b []byte) (int, error) {
+	f.arrived.Add(int64(len(b)))
+	return len(b), nil
+}
+
+// whileArriving returns a context that ends once no byte of a list has come in a whole
+// step, or after most.
+func (f *fetchedLists) whileArriving(ctx context.Context, step, most time.Duration) (context.Context, context.CancelFunc) {
+	ctx, stop := context.WithTimeout(ctx, most)
+	ctx, stall := context.WithCancelCause(ctx)
+	go func() {
+		before := f.arrived.Load()
+		for pace.For(ctx, step) && f.arrived.Load() > before {
+			before = f.arrived.Load()
+		}
+		stall(context.DeadlineExceeded)
+	}()
+	return ctx, stop
+}
+
+// WithTimeout is context.WithTimeout, but for the time in which revocation lists are
+// arriving from s. On a slow link, a large list could otherwise never be had.
+func (s *Sources) WithTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	return s.lists.whileArriving(ctx, timeout, maxListTime)
 }
 
 func (f *fetchedLists) add(n uint64, list *revocation.List) {
@@ -67,11 +106,12 @@ func (c *Client) withLists(ctx context.Context, view, held window.View) (window.
 	if view[0].CheckLists() == nil || len(held) > 0 && view[0].Number < held[0].Number {
 		return view, nil
 	}
+	patient, stop := c.lists.whileArriving(ctx, listPatience, maxListPatience)
+	defer stop()
 	select {
 	case c.lists.turn <- struct{}{}:
 		defer func() { <-c.lists.turn }()
-	case <-time.After(listPatience):
-	case <-ctx.Done():
+	case <-patient.Done():
 	}
 	view = c.lists.attach(view, held)
 	calls, ctx := errgroup.WithContext(ctx)
