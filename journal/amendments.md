@@ -70,4 +70,3 @@ the oldest request that is still within its own batch's lifetime, and so grows b
   and the tally may still enter it a second time.
 - An ACME order that is finalized in the last instant of batch n may get its receipt in n+1. If window n removes one of exactly five passers,
   and the order also misses its first chance, it is rejected.
-- A front door's default allowance for each source, and the time for which observations are kept, go by the policy at the last start.

@@ -89,7 +89,7 @@ func newValidator(p *policy.Policy, cfg Config, d disk.Disk, dir string, log *sl
 	if v.resolver, err = cfg.dialResolver(); err != nil {
 		return nil, err
 	}
-	v.Follow(p)
+	v.followCAA(p)
 	v.sites = &challenge.Client{
 		Resolver: v.resolver, Guard: guard.New(dial, cfg.AllowRanges), CheckHost: v.checkHost,
 		HTTPPort: uint16(cfg.HTTPPort), HTTPSPort: uint16(cfg.HTTPSPort),
@@ -159,7 +159,12 @@ func (v *Validator) Yield(d time.Duration) {
 	}
 }
 
-// Follow takes the CAA identities and the front doors of a policy that has come into force.
+// Follow takes a policy that has come into force.
 func (v *Validator) Follow(p *policy.Policy) {
+	v.followCAA(p)
+	v.observations.Follow(p)
+}
+
+func (v *Validator) followCAA(p *policy.Policy) {
 	v.caa.Store(caa.New(v.config.Identities(p), v.config.Doors(p)))
 }

@@ -160,11 +160,11 @@ func (l *life) keepPolicy() {
 	}
 }
 
-// copyChain stands in for the log's follower. It is slow, so that what operators
-// tell each other is tried first.
+// copyChain stands in for the log's follower. It serves only an operator that
+// knows none of the honest ones that remain: any other must learn from its peers.
 func (r *run) copyChain() {
 	for _, p := range r.processes {
-		if l := p.life; l != nil && r.chain != nil {
+		if l := p.life; l != nil && r.chain != nil && l.node.Summary().Policy.Members()&r.newest.Members()&r.honest()&^set(p.number) == 0 {
 			l.post(func() { l.node.Follow(r.chain) })
 		}
 	}

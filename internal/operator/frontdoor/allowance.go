@@ -1,10 +1,13 @@
 package frontdoor
 
 import (
+	"cmp"
 	"math"
 	"sync"
 
+	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/source"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -16,19 +19,20 @@ const sourcesPerBatch = 16
 // A request needs no registered account, and takes its room before anyone knows
 // whether it is junk.
 type allowance struct {
-	each int64
+	configured int64 // or zero, for a share of the batch's capacity
 
 	mu     sync.Mutex
 	batch  uint64
 	budget *source.Budget
 }
 
-// of returns the budget of the open batch.
-func (a *allowance) of(batch uint64) *source.Budget {
+// of returns the budget of the open batch. Its Little is what one source may take.
+func (a *allowance) of(p *policy.Policy, batch uint64) *source.Budget {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.budget == nil || batch > a.batch {
-		a.batch, a.budget = batch, &source.Budget{Reserve: math.MaxInt64, Little: a.each}
+		each := cmp.Or(a.configured, max(int64(p.At(batch).Capacity/sourcesPerBatch), api.MaxBulk))
+		a.batch, a.budget = batch, &source.Budget{Reserve: math.MaxInt64, Little: each}
 	}
 	return a.budget
 }

@@ -5,7 +5,6 @@
 package frontdoor
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"iter"
@@ -100,7 +99,7 @@ func New(p *policy.Policy, rules Rules, issuer Issuer, now func() time.Time, per
 		// A burst must leave a core for holds and votes.
 		verifiers: make(chan *request.Verifier, max(1, runtime.GOMAXPROCS(0)-1)),
 		requests:  &source.Budget{Common: maxRequests, Reserve: maxRequests / 4, Little: api.MaxBulk},
-		allowance: allowance{each: cmp.Or(int64(perSource), max(int64(p.Capacity/sourcesPerBatch), api.MaxBulk))},
+		allowance: allowance{configured: int64(perSource)},
 	}
 	for range cap(d.verifiers) {
 		d.verifiers <- request.NewVerifier(p)

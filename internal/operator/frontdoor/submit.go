@@ -86,12 +86,12 @@ func (d *door) claim(ctx context.Context, from source.Source, reqs []*request.Re
 func (d *door) forward(ctx context.Context, from source.Source, reqs []*request.Request) ([]*request.Receipt, error) {
 	now := d.now()
 	open := d.policy.OpenBatch(now)
-	budget, cost := d.allowance.of(open), int64(0)
+	budget, cost := d.allowance.of(d.issuer.Newest(), open), int64(0)
 	for _, r := range reqs {
 		cost += costOf(r)
 	}
 	if !budget.Take(from, cost) {
-		reason := fmt.Sprintf("%v may submit %d requests here in one batch; try another operator", from, d.allowance.each)
+		reason := fmt.Sprintf("%v may submit %d requests here in one batch; try another operator", from, budget.Little)
 		return nil, tryLater(reason, d.policy.Close(open).Sub(now))
 	}
 	receipts, err := d.issuer.Submit(ctx, reqs)

@@ -84,9 +84,9 @@ func byAge(a, b *file) int {
 type files struct {
 	disk   disk.Disk
 	dir    string
-	policy *policy.Policy
-	budget int64        // for notes
-	size   atomic.Int64 // of all
+	policy atomic.Pointer[policy.Policy] // the one in force
+	budget int64                         // for notes
+	size   atomic.Int64                  // of all
 
 	all     []*file // oldest first
 	current map[series]*file
@@ -108,7 +108,8 @@ func openFiles(d disk.Disk, dir string, p *policy.Policy, budget int64) (*files,
 	if err != nil {
 		return nil, err
 	}
-	s := &files{disk: d, dir: dir, policy: p, budget: budget, all: all, current: make(map[series]*file), encoder: encoder}
+	s := &files{disk: d, dir: dir, budget: budget, all: all, current: make(map[series]*file), encoder: encoder}
+	s.policy.Store(p)
 	for _, f := range all {
 		s.size.Add(f.size)
 	}
@@ -191,7 +192,8 @@ func (s *files) prune() (err error) {
 		}
 	}
 	s.all = slices.DeleteFunc(s.all, func(f *file) bool {
-		live := now.Before(s.policy.NotAfter(f.batch + s.policy.Lifetime))
+		p := s.policy.Load()
+		live := now.Before(p.NotAfter(f.batch + p.At(f.batch).Lifetime))
 		if live && f.size > 0 && (!f.notes || excess <= 0) {
 			return false
 		}

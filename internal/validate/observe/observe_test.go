@@ -33,7 +33,7 @@ func open(t *testing.T, dir string, budget int64) *Writer {
 }
 
 func add(w *Writer, batch uint64, name string) request.ID {
-	id := (&request.Request{Batch: batch, Names: []string{name}}).ID(w.files.policy)
+	id := (&request.Request{Batch: batch, Names: []string{name}}).ID(w.files.policy.Load())
 	w.Note(batch, &Observation{Request: id, Time: time.Now(), Name: name})
 	return id
 }
@@ -100,7 +100,7 @@ func TestBudgetDropsTheOldestNotes(t *testing.T) {
 func TestKeptUntilTheCertificateExpires(t *testing.T) {
 	dir := t.TempDir()
 	w := open(t, dir, 1<<20)
-	oldestLive := now - uint64(w.files.policy.WindowLength) - w.files.policy.Lifetime
+	oldestLive := now - uint64(w.files.policy.Load().WindowLength) - w.files.policy.Load().Lifetime
 	w.Keep(&yes{batch: oldestLive, name: "live.test"})
 	w.Keep(&yes{batch: oldestLive - 1, name: "expired.test"})
 	w.writeEvidence()

@@ -160,3 +160,6 @@ func (w *Writer) writeNotes() {
 		w.log.Error("old observations cannot be removed", "error", err)
 	}
 }
+
+// Follow takes a policy that has come into force, whose lifetime may be another.
+func (w *Writer) Follow(p *policy.Policy) { w.files.policy.Store(p) }
