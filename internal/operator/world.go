@@ -77,7 +77,9 @@ func (w world) Cosign(p *policy.Policy, of *window.Window, at time.Time) (window
 	return w.parts.keys.Cosign(p, of, at)
 }
 
-func (w world) Prove(requests []*request.Request, ids []request.ID) { prove(w.policy, requests, ids) }
+func (w world) Prove(requests []*request.Request, ids []request.ID) {
+	prove(w.view.Load().Policy, requests, ids)
+}
 
 // prove is driver.Tools.Prove, for requests through either door.
 func prove(p *policy.Policy, requests []*request.Request, ids []request.ID) {

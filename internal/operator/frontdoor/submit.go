@@ -150,6 +150,9 @@ func (d *door) screen(verifier *request.Verifier, from source.Source, encoded []
 			return nil, result
 		}
 	}
+	if r.Method == request.Approval {
+		verifier = request.NewVerifier(d.issuer.Newest()) // The approvers may have changed since the start.
+	}
 	if err := verifier.Verify(r, result.ID); err != nil {
 		result.Problem = &api.Problem{Type: request.Unauthorized.String(), Detail: err.Error()}
 		return nil, result
