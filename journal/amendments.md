@@ -61,7 +61,7 @@ the oldest request that is still within its own batch's lifetime, and so grows b
 |---|---|---|
 | 6 of 2,800 | **A deadlock.** Recovery waited for a quorum of the next policy too. Its newcomer could not start until the window was published, which the recovering operators had to sign. | Only "unknown" needs both quorums. |
 | 1 of 3,300 | An operator with new keys could not validate a stranded entry again: the carried copy of its request was a liar's, with a broken proof, and the sound one was pruned. | Parcels with such a request are kept. |
-| 1 of 3,750 | The same, after a restart, which reloads only the carried copy. It needs no amendment: a liar spoils a copy, says yes and never signs, while an honest operator cannot validate for two batches and then restarts. | **Open.** The owner is told that the entry is unusable. The tally could prefer a copy that f+1 hold. |
+| 2 of 6,700 | The same for a newcomer, and after a restart: each has only the carried copy. So the first fix was of the input and not of the kind, and the restart needs no amendment at all. | An outcome names a copy that f+1 hold, if its cut has one. The order of entries is unchanged, so rehearsals stay useful. |
 | 1 of 3,750 | The auditor missed a record whose sync had failed and that peers fetched later. | The auditor notes records as they arrive. |
 
 ## Left as it is

@@ -25,7 +25,7 @@ type count struct {
 	marks   []marks // by slot
 	noes    lane.Noes
 	carried []carried
-	held    map[*lane.Parcel]bool
+	holders map[*lane.Parcel]policy.Set
 	parcels []*lane.Parcel // those held that have a new request, in canonical order
 }
 
@@ -50,7 +50,7 @@ type carried struct {
 
 // newCount starts from the verdicts that the last outcome list recorded.
 func newCount(in *Input) *count {
-	c := &count{chains: map[laneKey][]*lane.Link{}, held: map[*lane.Parcel]bool{}}
+	c := &count{chains: map[laneKey][]*lane.Link{}, holders: map[*lane.Parcel]policy.Set{}}
 	c.age, c.tenure = newAgeFilter(in.horizon()), lane.TenureIn(in.Policy, in.batch())
 	c.grow(in.Tallied.Cap())
 	if in.Outcomes == nil {
@@ -141,11 +141,10 @@ func (c *count) readLink(link *lane.Link, tallied lane.SlotSet) {
 		}
 	}
 	for _, parcel := range link.Parcels {
-		if !c.held[parcel] {
-			if c.held[parcel] = true; slices.ContainsFunc(parcel.Slots, isNew) {
-				c.parcels = append(c.parcels, parcel)
-			}
+		if c.holders[parcel] == 0 && slices.ContainsFunc(parcel.Slots, isNew) {
+			c.parcels = append(c.parcels, parcel)
 		}
+		c.holders[parcel] = c.holders[parcel].With(link.Operator)
 	}
 }
 

@@ -51,11 +51,13 @@ func (c *Cache) decide(in *Input) *decision {
 			d.again(request, d.signers)
 		}
 	}
+	fresh := len(d.items)
 	for _, parcel := range d.parcels {
 		for position := range parcel.Slots {
 			d.firstChance(parcel, position)
 		}
 	}
+	d.preferSoundCopies(d.items[fresh:])
 	d.revoke()
 	c.items = d.items
 	return d

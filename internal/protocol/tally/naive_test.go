@@ -22,6 +22,7 @@ type naive struct {
 	tallied    map[request.ID]bool
 	last       []tally.Outcome
 	lastFormat window.Format
+	holders    map[*lane.Parcel]policy.Set     // in this cut
 	noes       map[request.ID][]lane.Objection // of this cut, also those that a yes beats
 
 	// Of this cut, and the dates that the last list gave its operators' yeses.
@@ -104,7 +105,12 @@ func (n *naive) tally(batch uint64, tips []mtc.Hash) (outcomes []tally.Outcome) 
 			if !n.tallied[id] && id.Batch() <= batch && batch < id.Batch()+n.policy.Lifetime {
 				n.tallied[id] = true
 				f := sum(said[id])
-				outcomes = append(outcomes, tally.Outcome{ID: id, State: n.firstState(f), FirstChance: true, Parcel: parcel.Name, Position: position, Finding: f})
+				o := tally.Outcome{ID: id, State: n.firstState(f), FirstChance: true, Parcel: parcel.Name, Position: position, Finding: f}
+				sound := func(c *lane.Parcel) bool { return n.holders[c].Len() > n.policy.Faults() && slices.Contains(c.IDs, id) }
+				if i := slices.IndexFunc(held, sound); i >= 0 && n.format == window.Format2 {
+					o.Parcel, o.Position = held[i].Name, slices.Index(held[i].IDs, id)
+				}
+				outcomes = append(outcomes, o)
 			}
 		}
 	}
@@ -121,7 +127,7 @@ func (n *naive) tally(batch uint64, tips []mtc.Hash) (outcomes []tally.Outcome) 
 
 func (n *naive) read(batch uint64, tips []mtc.Hash) (said map[request.ID]tally.Finding, held []*lane.Parcel, signers policy.Set) {
 	said, n.noes = map[request.ID]tally.Finding{}, map[request.ID][]lane.Objection{}
-	parcels := map[*lane.Parcel]bool{}
+	n.holders = map[*lane.Parcel]policy.Set{}
 	for _, tip := range tips {
 		for c := n.records[tip]; c != nil; c = n.records[c.Parent] {
 			counts := n.counts(n.dateOf(c))
@@ -135,14 +141,14 @@ func (n *naive) read(batch uint64, tips []mtc.Hash) (said map[request.ID]tally.F
 				said[no.ID] = sum(said[no.ID], tally.Finding{No: n.noes[no.ID]})
 			}
 			for _, hold := range c.Holds {
-				parcels[n.parcels[hold.Name]] = true
+				n.holders[n.parcels[hold.Name]] |= policy.Set(0).With(c.Operator)
 			}
 			if c.Batch == batch && c.Cosignature != nil && isValid(*c.Cosignature) {
 				signers = signers.With(c.Operator)
 			}
 		}
 	}
-	return said, slices.SortedFunc(maps.Keys(parcels), (*lane.Parcel).Compare), signers
+	return said, slices.SortedFunc(maps.Keys(n.holders), (*lane.Parcel).Compare), signers
 }
 
 func (n *naive) firstState(f tally.Finding) tally.State {

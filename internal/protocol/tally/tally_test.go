@@ -77,6 +77,9 @@ func (w *world) addRecord(batch uint64, operator int, parent *lane.Record) *lane
 	if w.IntN(2) == 0 {
 		c.Holds = append(c.Holds, w.addParcel(batch))
 	}
+	if others := w.lanes[batch]; len(others) > 0 && w.IntN(2) == 0 {
+		c.Holds = append(c.Holds, others[w.IntN(len(others))].Holds...)
+	}
 	for _, r := range w.requests[max(0, len(w.requests)-6*w.size):] {
 		switch w.IntN(8) {
 		case 0, 1, 2:
