@@ -25,6 +25,7 @@ type Findings struct {
 	Violations []Violation `json:"violations"`
 	Load       Load        `json:"load"`
 	Log        *Log        `json:"log,omitempty"`
+	Revoked    []Revoked   `json:"revoked,omitempty"`
 }
 
 // Load is what became of the requests.
@@ -213,6 +214,7 @@ func Merge(parts ...Findings) Findings {
 			violations.add(v)
 		}
 		all.Load.merge(part.Load)
+		all.Revoked = append(all.Revoked, part.Revoked...)
 		if part.Log != nil && all.Log != nil {
 			violations.Addf(IncompleteTrial, "there are findings from two observers")
 		} else if part.Log != nil {

@@ -62,6 +62,7 @@ type Report struct {
 	Setbacks                []string             `json:"setbacks,omitempty"`
 	Classes                 map[string]*Outcomes `json:"classes"`
 	Mirrors                 *fleet.Report        `json:"mirrors,omitempty"`
+	Revoked                 []Revoked            `json:"revoked,omitempty"`
 	Log
 
 	failed int // good requests refused, rejected or left unusable
@@ -87,7 +88,7 @@ func NewReport(s *scenario.Scenario, f Findings, usage map[int]process.Usage, er
 			violations.Addf(IncompleteTrial, "%v", err)
 		}
 	}
-	r := &Report{Version: Version, Scenario: s.Name, Seed: s.Seed}
+	r := &Report{Version: Version, Scenario: s.Name, Seed: s.Seed, Revoked: f.Revoked}
 	r.countRequests(s, f.Load)
 	r.countUsage(usage)
 	if f.Log == nil {

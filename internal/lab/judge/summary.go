@@ -34,6 +34,9 @@ func (r *Report) Summary(w io.Writer) {
 	}
 	line(len(r.Operators) > 0, "busiest operator: %.0f issued per CPU-second; peak memory %.0f MiB", r.IssuedPerCPUSecond, r.OperatorPeakRSSMiB)
 	line(r.IssuedPerResolverSecond > 0, "busiest resolver: %.0f issued per CPU-second", r.IssuedPerResolverSecond)
+	for _, list := range r.Revoked {
+		line(true, "%v", list)
+	}
 	if r.Mirrors != nil {
 		r.Mirrors.Summary(w)
 	}

@@ -43,6 +43,8 @@ type Options struct {
 	Sites      sites.Control
 	Shard      population.Shard
 	Record     *record.Writer
+	// Verified, if it is set, is told of each certificate.
+	Verified func(*population.Site, []byte)
 }
 
 // A Load is one process's share of the requests.

@@ -26,6 +26,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/revocation"
 )
 
 // auditRun is how many bundles are fetched, and asked of the sites, at once.
@@ -40,10 +41,11 @@ type audit struct {
 	mu      sync.Mutex
 	entered *history
 	samples map[uint64][]byte // a certificate from each batch that has one
+	lists   map[uint64]*revocation.List
 }
 
 func newAudit(o *Observer) *audit {
-	a := &audit{Observer: o, entered: newHistory(o.Population), samples: make(map[uint64][]byte)}
+	a := &audit{Observer: o, entered: newHistory(o.Population), samples: make(map[uint64][]byte), lists: make(map[uint64]*revocation.List)}
 	a.next.Store(o.first)
 	return a
 }
@@ -79,6 +81,11 @@ func (a *audit) check(ctx context.Context, n uint64) {
 	head := a.ledger.batch(n).head()
 	var b *logclient.Batch
 	if !a.persist(ctx, n, func(ctx context.Context, s *source) (err error) {
+		if hash := a.ledger.batch(n).window.RevocationsOf(n); hash != (mtc.Hash{}) {
+			if a.lists[n], err = s.client.Revocations(ctx, n, hash); err != nil {
+				return err
+			}
+		}
 		b, err = s.client.Batch(ctx, n, head)
 		return err
 	}) {

@@ -17,7 +17,7 @@ func (o *Observer) checkLifetimes(end uint64) (expired int) {
 	verifiedFrom := make(map[uint64]uint64) // by batch
 	for n := o.first; n < end; n++ {
 		w := o.ledger.batch(n).window
-		if err := verifier.Update(window.View{w}); err != nil {
+		if err := verifier.Update(window.View{w}.WithLists(verifier.View(), o.audit.lists[n])); err != nil {
 			o.violations.Addf(judge.TwoHeads, "a relying party refuses window %d: %v", n, err)
 			break
 		}
@@ -27,6 +27,9 @@ func (o *Observer) checkLifetimes(end uint64) (expired int) {
 				continue
 			}
 			err := verifier.Verify(der, "", o.policy.Close(n))
+			if errors.Is(err, verify.ErrRevoked) && len(o.Scenario.Revocations) > 0 {
+				continue // Package revoker judges that.
+			}
 			_, before := verifiedFrom[b]
 			if _, early := errors.AsType[*verify.MissingSignersError](err); err != nil && (before || !early) {
 				o.violations.Addf(judge.WrongLifetime, "a certificate of batch %d fails in window %d: %v", b, n, err)

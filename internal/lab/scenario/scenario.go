@@ -18,11 +18,12 @@ type Scenario struct {
 	Name string `toml:"name"` // default: the file's name
 	Seed uint64 `toml:"seed"` // decides every site and request
 	Cluster
-	Load      Load        `toml:"load"`
-	Classes   []Class     `toml:"class"`
-	Floods    []JunkFlood `toml:"flood"`
-	Brownouts []Brownout  `toml:"brownout"`
-	Bounds    Bounds      `toml:"bounds"`
+	Load        Load         `toml:"load"`
+	Classes     []Class      `toml:"class"`
+	Floods      []JunkFlood  `toml:"flood"`
+	Brownouts   []Brownout   `toml:"brownout"`
+	Revocations []Revocation `toml:"revocation"`
+	Bounds      Bounds       `toml:"bounds"`
 }
 
 // Read reads and checks the scenario file at path.
@@ -67,6 +68,9 @@ func Parse(data []byte, changes ...string) (*Scenario, error) {
 		if err := b.check(s); err != nil {
 			return nil, fmt.Errorf("[[brownout]] %d: %w", i+1, err)
 		}
+	}
+	if err := s.checkRevocations(); err != nil {
+		return nil, err
 	}
 	if err := s.Bounds.check(s.Load.Batches); err != nil {
 		return nil, fmt.Errorf("[bounds]: %w", err)

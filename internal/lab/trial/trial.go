@@ -7,14 +7,17 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"sync"
 
 	"github.com/lantern-trust/lantern/internal/lab/judge"
 	"github.com/lantern-trust/lantern/internal/lab/load"
 	"github.com/lantern-trust/lantern/internal/lab/observe"
 	"github.com/lantern-trust/lantern/internal/lab/population"
 	"github.com/lantern-trust/lantern/internal/lab/record"
+	"github.com/lantern-trust/lantern/internal/lab/revoker"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 	"github.com/lantern-trust/lantern/internal/lab/sites"
+	"github.com/lantern-trust/lantern/internal/operator/keys"
 )
 
 // Options describe a trial. Scenario, Population and Sites are required. The
@@ -24,6 +27,7 @@ type Options struct {
 	Population *population.Population
 	Sites      sites.Control
 	Mirrors    []string
+	Keys       []*keys.Keys // of the founding operators, for their revocations
 	Record     *record.Writer
 	Progress   io.Writer // gets a line for each batch
 	// Shard is this process's part of the load. Others then waits for what
@@ -39,8 +43,8 @@ type Share struct {
 }
 
 func (o Options) newLoad() (*load.Load, error) {
-	keys := o.Population.SubjectKeys()
-	return load.New(load.Options{Scenario: o.Scenario, Population: o.Population, Keys: keys, Sites: o.Sites, Shard: o.Shard, Record: o.Record})
+	subjects := o.Population.SubjectKeys()
+	return load.New(load.Options{Scenario: o.Scenario, Population: o.Population, Keys: subjects, Sites: o.Sites, Shard: o.Shard, Record: o.Record})
 }
 
 // Send sends one shard of the load, and observes nothing.
@@ -60,6 +64,13 @@ func Run(ctx context.Context, o Options) (judge.Findings, error) {
 	if err != nil {
 		return judge.Findings{}, err
 	}
+	revocations, err := revoker.New(o.Scenario, o.Population, owners.Keys, o.Keys)
+	if err != nil {
+		return judge.Findings{}, err
+	}
+	if len(o.Scenario.Revocations) > 0 {
+		owners.Verified = revocations.Offer
+	}
 	observer, err := observe.Start(ctx, observe.Options{
 		Scenario: o.Scenario, Population: o.Population, Keys: owners.Keys, Sites: o.Sites, Mirrors: o.Mirrors, Record: o.Record,
 		Published: func(b judge.Batch) {
@@ -72,8 +83,12 @@ func Run(ctx context.Context, o Options) (judge.Findings, error) {
 	if err != nil {
 		return judge.Findings{}, err
 	}
+	var revoked Share
+	var revoking sync.WaitGroup
+	revoking.Go(func() { revoked.Findings, revoked.LastBatch = revocations.Run(ctx) })
 	sent, loadErr := owners.Run(ctx)
-	last := owners.LastBatch()
+	revoking.Wait()
+	sent, last := judge.Merge(sent, revoked.Findings), max(owners.LastBatch(), revoked.LastBatch)
 	if o.Others != nil && loadErr == nil {
 		for _, share := range o.Others(ctx) {
 			sent, last = judge.Merge(sent, share.Findings), max(last, share.LastBatch)
