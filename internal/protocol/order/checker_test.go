@@ -201,3 +201,27 @@ func TestWaitingForAnOperatorReadsNothing(t *testing.T) {
 		t.Errorf("%d reads, and the order is %+v", store.reads, p.orders[o.ID])
 	}
 }
+
+func TestRefusalOfOneNameIsNotBlamedOnTheSiteAtTheNext(t *testing.T) {
+	c := newCast()
+	door := c.operators[1]
+	o := door.machine.Draft(&account.Account{Key: c.key.SPKI}, []string{"a.test", "b.test"}, "", order.Random{})
+	door.machine.Place(o)
+	for name, refusing := range []int{4, 3} {
+		id := order.AuthzID{Order: o.ID, Name: name}
+		_ = door.machine.Start(id, request.DNS01, false)
+		door.machine.Receive(refusing, order.Answer{Authz: id, Tried: true, Verdict: request.Refusal(request.ServerInternal, name, "the order has expired")})
+		c.settle()
+		for _, p := range c.operators[1:] {
+			p.machine.Checked(id, request.Verdict{})
+		}
+		c.settle()
+	}
+	second := door.orders[o.ID].Authzs[1]
+	blames := func(r order.OperatorResult) bool {
+		return !r.Verdict.Yes() && r.Verdict.Problem != request.ServerInternal
+	}
+	if second.State != order.Invalid || slices.ContainsFunc(second.Results, blames) {
+		t.Errorf("the second name is %+v", second)
+	}
+}

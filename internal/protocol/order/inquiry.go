@@ -101,6 +101,16 @@ func (m *Machine) launchHeld(s *siblings) {
 
 func (in *inquiry) heard() policy.Set { return in.passed | in.failed }
 
+// blaming returns the operators whose no is about the site or its owner.
+func (in *inquiry) blaming() (operators policy.Set) {
+	for _, no := range in.noes {
+		if no.Verdict.Problem != request.ServerInternal {
+			operators = operators.With(no.Operator)
+		}
+	}
+	return operators
+}
+
 // decided reports whether no further answer can change the outcome, if only the
 // passes of some operators count.
 func (m *Machine) decided(in *inquiry, counted policy.Set) bool {
@@ -226,8 +236,8 @@ func (m *Machine) conclude(in *inquiry) {
 	if (in.passed & m.countedOn(o)).Len() >= m.Policy.Quorum {
 		o.Missed |= in.passed & m.lateTo(o)
 		o.Passes = in.passes.with(m.Policy, o.Passes)
-		o.Failed |= in.failed
-		o.Missed |= m.members &^ in.heard()
+		o.Failed |= in.blaming()
+		o.Missed |= m.members &^ (in.passed | in.blaming())
 	} else {
 		// The order is over, and its other names are told on their own merits.
 		outcome.State, outcome.Results = Invalid, in.resultsFor(o)
