@@ -145,10 +145,12 @@ func TestHeadlineKnowsBeforeABatchIsLate(t *testing.T) {
 		"one is alone": {apart: set(1), phrases: []string{"with 1 operator to spare", "Operator 1 is cut off"}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, policy.Policy{})
-			world := &consortium{Issuer: f.Issuer, down: c.down, apart: c.apart, failing: c.failing, liars: c.liars}
-			wantText(t, submit(world.page(f.Store, 1), nil), 200, c.phrases...)
-			wantText(t, submit(world.page(f.Store, 0), nil), 200, c.phrases...)
+			synctest.Test(t, func(t *testing.T) {
+				f := newFixture(t, policy.Policy{})
+				world := &consortium{Issuer: f.Issuer, down: c.down, apart: c.apart, failing: c.failing, liars: c.liars}
+				wantText(t, submit(world.page(f.Store, 1), nil), 200, c.phrases...)
+				wantText(t, submit(world.page(f.Store, 0), nil), 200, c.phrases...)
+			})
 		})
 	}
 	f := newFixture(t, policy.Policy{})

@@ -80,7 +80,7 @@ func (p planted) test(pkg, name string) {
 func (p planted) expect(out []byte, err error, failure string) {
 	caught := regexp.MustCompile(failure).Find(out)
 	if err == nil || caught == nil {
-		p.Fatalf("it is not caught; the output ends:\n%s", out[max(0, len(out)-500):])
+		p.Fatalf("%s is not caught; the output ends:\n%s", filepath.Base(p.Name()), out[max(0, len(out)-500):])
 	}
 	p.Logf("%s: %.160s", filepath.Base(p.Name()), bytes.Join(bytes.Fields(caught), []byte(" ")))
 }
