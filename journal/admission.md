@@ -64,6 +64,14 @@ Two faults in measuring, both found by watching the metric during a run:
   next period's burst came.
 - A pool that is full of silence starts nothing, so its recent charges aged out, and it seemed to have no limit.
 
+**A wrong guess:** that a validator with no queue is keeping up. With the machine at a load average of 500, operators cleared about 150 names a second, went on
+giving receipts for six batches, and 26,317 of 60,000 good requests were rejected. We infer that the work was stuck on its way to the validators and back, so that
+the guess stood: 32,000 names a second, for 32 cores. The node now watches its own backlog too. Once more is waiting than was promised in the last quarter of a period,
+one and a half times the rate at which it clears becomes a ceiling, which lifts slowly.
+
+To try it, all seven were moved onto one busy core as the first batch closed. Without the ceiling 7,483 good requests were rejected, over at least two batches. With it 3,823
+were, all at one close. No admission can save what was promised before such a cut. In the small flood the ceiling raised a returning owner's p99 from 1.1 to 2.2 s.
+
 ## From the backlog to the door
 
 Each step was measured with `junk-overload.toml`, four seeds at once. Its last batches offer five or six times what the sockets can do.
@@ -78,8 +86,12 @@ and they were validated all the same. The rate can pass 100% because the record 
 
 A hold also now counts the parcel itself. Before, every door that had little in the backlog could add one parcel of any size.
 
-One later run of that scenario, at a load average of 128, rejected 22 good requests. We did not find why. Two changes followed that bear on it: checks that three
-have objected to no longer hold sockets as spare work ([scouts.md](scouts.md)), and the first fault above was fixed.
+Later, on eight cores at twice the load, a door spent a fifth of its CPU on primality tests of RSA keys. It opened, began to screen every waiting call, closed, and threw
+the work away, and the next door did the same. It now sets room aside for each request before screening it, and refuses only what it has not screened. It also refused
+110,000 requests a second, the same ones again and again, so the time to come back now grows to a quarter of the overload's age.
+
+Three later runs of the small scenarios rejected good requests for want of verdicts: 22 at a load average of 128, and a few when it was over 300 and closes took seconds.
+With periods of 10 s, a stall of the machine is a large part of the margin. We did not find the cause of the first.
 
 ## Whom to refuse
 
@@ -94,6 +106,8 @@ failures are in separate tables, so no flood evicts a good account. It rests on 
 
 **A wrong guess** was behind the second row: that junk admitted at the old rate had filled the room. That does happen, and the change stays, since work promised
 early has more time. But most owners were waiting because their accounts had one dead site each, whose no came seconds after its neighbours' yeses.
+
+At full size, with 300,000 junk requests in each period of 44 s and two cores each, that p99 was 1.3 s.
 
 The record is not saved. A restarted door treats everyone as new, and a client that it refuses asks another.
 

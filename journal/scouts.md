@@ -33,9 +33,10 @@ requests that may be junk. And a rejection now usually shows three operators' re
 | Rule | Verdict |
 |---|---|
 | A few seconds | Not built. Silence is the costly junk, and takes 30 s to show. |
-| Two time-outs, but not into the last 10 s before the close | Kept while there is CPU to spare. A prompt site then never misses a close for the scouts. |
-| The same under load | The scouts had not started when the time ran out, so all seven visited. |
-| That, plus the operator's own backlog, up to a quarter of a period past the close | Kept under load, when only the last chance matters. |
+| Two time-outs, but not into the last 10 s before the close | Tried, and measured above. Under load the scouts had not started when it ran out. And the silent sites of each period's last 40 s were visited by all, which used up the sockets on `hard-day.toml` at full size. |
+| Three time-outs and the operator's own backlog, up to a quarter of a period past the close | Kept. One scout is honest, so a good request hardly ever waits for the timer, and junk is in no hurry. With time to spare, nothing waits in the last 3 s before a close. |
+
+With the last rule and the door's reserved room, `junk-overload.toml` issued 4,600 to 5,600 of its good requests, against 3,500 to 3,600.
 
 ## Noes that are not final
 

@@ -51,6 +51,7 @@ type admission struct {
 	checks *checks
 
 	capacity  int // names a second
+	progress  progress
 	receipted int // the names in this front door's offers that have had receipts
 }
 
@@ -59,6 +60,7 @@ func (a *admission) setCapacity(capacity int) {
 		a.peers.resume()
 	}
 	a.capacity = capacity
+	a.progress.observe(a.now, a.Policy.Period, &a.checks.backlog)
 }
 
 // perPeriod returns the names that the validator can take in a period.
@@ -66,7 +68,7 @@ func (a *admission) perPeriod() float64 {
 	if a.capacity == 0 {
 		return impairedBacklog / holdRoom
 	}
-	return float64(a.capacity) * a.Policy.Period.Seconds()
+	return a.progress.bound(float64(a.capacity)) * a.Policy.Period.Seconds()
 }
 
 func (a *admission) periodsFor(names int) float64 { return float64(names) / a.perPeriod() }

@@ -119,3 +119,29 @@ func TestDoorHasTheRoomOfAQuorum(t *testing.T) {
 	s.intake.answer(p, nil, nil)
 	expect("with a receipt that it has not counted", Room{0, 0, 90})
 }
+
+func TestBacklogThatDoesNotMoveOverrulesTheValidator(t *testing.T) {
+	const claimed = 30_000
+	s := newStage(t, policy.Policy{Period: 32 * time.Second})
+	run := func(seconds, entered, cleared int) (rate float64) {
+		for b := &s.checks.backlog; seconds > 0; seconds-- {
+			b.entered, b.cleared, b.names = b.entered+entered, b.cleared+cleared, b.names+entered-cleared
+			s.Tick(s.clock.Add(time.Second))
+			s.SetCapacity(claimed)
+		}
+		return s.admission.perPeriod() / 32
+	}
+	if rate := run(20, 2000, 2000); rate != claimed {
+		t.Errorf("while it keeps up, the rate is %v", rate)
+	}
+	if rate := run(12, 2000, 200); rate != 300 {
+		t.Errorf("while it clears 200 a second, the rate is %v", rate)
+	}
+	s.checks.backlog.names = 0
+	if rate := run(4, 0, 0); rate > 600 {
+		t.Errorf("just after its backlog has lapsed, the rate is %v", rate)
+	}
+	if rate := run(64, 0, 0); rate != claimed {
+		t.Errorf("two periods later, the rate is %v", rate)
+	}
+}

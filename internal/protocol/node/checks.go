@@ -77,7 +77,9 @@ type checks struct {
 // A backlog counts the urgent checks that have no verdict, and their names.
 type backlog struct {
 	checks, names int
-	byDoor        [policy.MaxOperator + 1]int // names
+	// All the names that have joined it, and all that have left it in time.
+	entered, cleared int
+	byDoor           [policy.MaxOperator + 1]int // names
 }
 
 func (b *backlog) add(door, names int) {
@@ -412,6 +414,9 @@ func (cs *checks) count(c *Check, counted bool) {
 	change := -1
 	if counted {
 		change = 1
+		cs.backlog.entered += int(c.names)
+	} else if !cs.lanes.IsTallied(c.slot) || cs.carry.isOpen(c.slot) {
+		cs.backlog.cleared += int(c.names)
 	}
 	c.counted = counted
 	cs.backlog.checks += change

@@ -16,7 +16,7 @@
 //	carry.go     what one batch leaves for the next
 //	turns.go     which operators validate a parcel first
 //	checks.go    which requests to validate, and how urgently
-//	admission.go whether there is time to validate more
+//	admission.go whether there is time to validate more; progress.go checks its rate
 //	intake.go    a parcel is offered, held by a quorum, and receipted
 //	follow.go    taking in records and parcels
 //	amend.go     the policy as it changes, and the amendment that this operator offers

@@ -28,6 +28,9 @@ const (
 	// maxOpen is more than the batches whose requests can be in hand at once, as a rule.
 	maxOpen = 16
 
+	// lateEntries is how many batches past its lifetime a request may be entered again.
+	lateEntries = 2
+
 	notesMark = ".notes"
 	extension = ".v1.jsonl.zst"
 )
@@ -193,7 +196,7 @@ func (s *files) prune() (err error) {
 	}
 	s.all = slices.DeleteFunc(s.all, func(f *file) bool {
 		p := s.policy.Load()
-		live := now.Before(p.NotAfter(f.batch + p.At(f.batch).Lifetime))
+		live := now.Before(p.NotAfter(f.batch + p.At(f.batch).Lifetime + lateEntries))
 		if live && f.size > 0 && (!f.notes || excess <= 0) {
 			return false
 		}
