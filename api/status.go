@@ -45,6 +45,18 @@ func (s *Status) Settled() bool {
 	return s.State == Rejected || s.State == Revoked || len(s.Certificate) > 0
 }
 
+// Barred reports whether the request was rejected although a quorum said yes, as
+// when its key is listed while it waits. Detail then has the reason.
+func (s *Status) Barred(quorum int) bool {
+	yes := 0
+	for _, v := range s.Verdicts {
+		if v.Yes {
+			yes++
+		}
+	}
+	return s.State == Rejected && yes >= quorum
+}
+
 // Size returns about how many bytes s takes.
 func (s *Status) Size() int {
 	size := 256 + len(s.Certificate)

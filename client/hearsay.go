@@ -8,6 +8,7 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/verify"
 )
 
 // A watch is one request that is being waited for.
@@ -39,6 +40,7 @@ const (
 	unusable // unsigned still, after the policy's patience
 	expired
 	unknown
+	withdrawn // its certificate was revoked before the owner could collect it
 )
 
 func kindOf(status *api.Status, err error) claimKind {
@@ -47,6 +49,8 @@ func kindOf(status *api.Status, err error) claimKind {
 		return expired
 	case errors.Is(err, api.ErrUnknown):
 		return unknown
+	case errors.Is(err, verify.ErrRevoked):
+		return withdrawn
 	case status == nil:
 		return noClaim
 	case status.State == api.Rejected:
@@ -96,6 +100,8 @@ func (w *watch) conclude(p *policy.Policy, kind claimKind) error {
 		return &RejectedError{Status: account}
 	case kind == unusable && oneIsHonest:
 		return &UnusableError{Status: account}
+	case kind == withdrawn && oneIsHonest:
+		return verify.ErrRevoked
 	case kind == expired && oneIsHonest:
 		return api.ErrExpired
 	case kind == unknown && len(accounts) >= p.Quorum:

@@ -12,6 +12,7 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/verify"
 )
 
 const (
@@ -33,11 +34,11 @@ const (
 
 // An Outcome is how one request ended.
 type Outcome struct {
-	Certificate []byte // verified, in DER; nil if Err is set
+	Certificate []byte // verified, in DER; nil if Err is set, and for a revocation
 	// Batch is, for a revocation, the one whose signed list has it.
 	Batch uint64
 	// Err is a *RejectedError or an *UnusableError, or wraps api.ErrUnknown,
-	// api.ErrExpired or the context's error.
+	// api.ErrExpired, verify.ErrRevoked or the context's error.
 	Err error
 }
 
@@ -153,6 +154,8 @@ func (v *vigil) ask(ctx context.Context, d *door, hold time.Duration) (quiet boo
 		if status != nil && len(status.Certificate) > 0 {
 			if x.Errs[i] = v.check(ctx, source, w.req, status.Certificate); x.Errs[i] == nil {
 				w.outcome.Certificate = status.Certificate
+			} else if errors.Is(x.Errs[i], verify.ErrRevoked) {
+				w.hear(inForce, d.number, status, x.Errs[i], x.End)
 			}
 			quiet = false
 		} else if status != nil && status.State == api.Revoked {

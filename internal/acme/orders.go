@@ -256,6 +256,8 @@ func (s *Server) outcome(ctx context.Context, o *order.Order) (issued *api.Statu
 		return nil, notFound("the order is too old for this operator to know its outcome; make a new one")
 	case status == nil:
 		return nil, nil
+	case status.Barred(s.Policy.Quorum):
+		return nil, badRequest(typeBadPublicKey, "%s", status.Detail)
 	case status.State == api.Rejected:
 		return nil, explainVerdicts(s.newest(), strings.Join(o.Names, ", "), status.Verdicts)
 	case status.Certificate == nil && status.LastChancePassed && o.Batch <= s.Orders.OldestKept() && over:

@@ -18,7 +18,7 @@ func (o *Operator) openArchive(with Parts) (err error) {
 		Log: o.store, Read: o.readWAL, Peer: o.network.Client, Logger: o.log,
 	})
 	o.metrics.MustRegister(admin.Collector(func(m admin.Metrics) {
-		m.Gauge("outcome_lists_missing", "Outcome lists of the last 7 days that are still to be fetched.", float64(o.archive.Missing()))
+		m.Gauge("outcome_lists_missing", "Outcome lists of live batches and the last 7 days that are still to be fetched.", float64(o.archive.Missing()))
 	}))
 	return err
 }

@@ -120,6 +120,10 @@ func TestUpgrade(t *testing.T) {
 		t.Parallel()
 		b.switchOneByOne(t)
 	})
+	t.Run("an old certificate is revoked", func(t *testing.T) {
+		t.Parallel()
+		b.revokeOldCertificate(t)
+	})
 	for _, step := range scenario.Steps() {
 		t.Run("power cut when "+string(step), func(t *testing.T) {
 			t.Parallel()

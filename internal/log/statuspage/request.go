@@ -62,6 +62,10 @@ func (l *lookUp) outcome(id request.ID, a account) *result {
 		if r.Elsewhere == nil && r.State.Class == "wait" {
 			r.Next = append(r.Next[:1], l.nextForUnusable(status))
 		}
+	case status.State == api.Revoked:
+		r.State, r.Next = state{"good", "The revocation is done"}, []string{status.Detail}
+	case status.Barred(l.now.policy.Quorum):
+		r.State, r.Next = state{"bad", "Rejected"}, []string{status.Detail}
 	case status.State == api.Rejected:
 		r.State, r.Next = state{"bad", "Rejected"}, l.nextForRejected(status)
 	default:

@@ -36,7 +36,7 @@ import (
 
 const five, seven policy.Set = 0b111110, 0b11111110
 
-// A world is a judge with a real log and archive, on fake time. Every challenge passes.
+// A world is a judge with a real log and archive, on fake time.
 type world struct {
 	*testing.T
 	*Judge
@@ -44,7 +44,8 @@ type world struct {
 	author  *history.Author
 	dir     string
 	records records
-	mu      sync.Mutex // for Stored
+	site    request.Verdict // what every challenge comes to
+	mu      sync.Mutex      // for Stored
 }
 
 type records map[string]account.Record
@@ -74,7 +75,7 @@ func inWorld(t *testing.T, test func(*world)) {
 			Log: store, Accounts: w.records, Now: time.Now, Logger: logger,
 			Names:    must(nameindex.Open(t.TempDir(), true, store, logger)),
 			Board:    OpenBoard(nil, filepath.Join(t.TempDir(), NoticeFile), store, logger),
-			Validate: func(job validate.Job) { job.Done(request.Verdict{Checked: 1}) },
+			Validate: func(job validate.Job) { job.Done(w.site) },
 			Archive: must(archive.Open(archive.Options{
 				Policy: p, Self: 1, Dir: w.dir, Log: store, Logger: logger, Read: w.read, Peer: func(int) *http.Client { panic("no list is missing") },
 			})),
@@ -181,6 +182,8 @@ func TestWhoMayRevoke(t *testing.T) {
 		w.want(forged, "not a request for this key and these names")
 		forged.Names = site.Names
 		w.want(forged, "")
+		w.site = request.Refusal(request.Unauthorized, 0, "404")
+		w.want(forged, "404")
 		forged.Revocation.Origin = request.ID{}
 		w.want(forged, "the origin must be")
 
