@@ -125,7 +125,9 @@ func (w world) Validate(c *node.Check) {
 		Need: func() validate.Need { return validate.Need(c.Need()) },
 		Done: func(v request.Verdict) {
 			if v.Yes() || !objected {
-				w.record.Note(c.Batch, c.ID, c.Request.Account, c.Request.Names, v)
+				if c.Request.Revocation == nil || !v.Yes() { // A revocation earns no favour: see revoke.Judge.Sweep.
+					w.record.Note(c.Batch, c.ID, c.Request.Account, c.Request.Names, v)
+				}
 			}
 			objected = true
 			w.queueVerdict(c, v)

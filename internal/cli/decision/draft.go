@@ -18,7 +18,6 @@ import (
 	"github.com/lantern-trust/lantern/internal/base/userfile"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/operator/archive"
-	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/internal/storage/datadir"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
@@ -194,12 +193,8 @@ func (d Draft) addReentries(store *logstore.Store, w *window.Window, list *revoc
 	if added := whole.Count() - list.Count(); added > 0 {
 		_, _ = fmt.Fprintf(d.Notes, "Added %d entries that the same requests have in other batches.\n", added)
 	}
-	recent, _ := w.Batch(max(w.First(), tally.FirstKept(store.Policy(), w.Number)))
 	if unread = slices.DeleteFunc(unread, func(n uint64) bool { return n == w.Number }); len(unread) > 0 {
 		_, _ = fmt.Fprintf(d.Notes, "This operator lacks the outcomes of %d batches, from %d on, so second entries there are not included.\n", len(unread), unread[0])
-	}
-	if list.End() > recent.Start && !d.Notice {
-		_, _ = fmt.Fprintln(d.Notes, "The newest of these requests may yet be entered again. Once this is carried out, draft the same again to be sure that nothing is left.")
 	}
 	return whole, nil
 }

@@ -81,7 +81,7 @@ func (r *run) revoke(target *site) {
 	case 1:
 		q.Method = request.HTTP01
 	case 2:
-		if target.entries[len(ranges)-1].batch+1 >= q.Batch { // For an older one, the runbook has the draft made again.
+		if target.entries[len(ranges)-1].batch+1 >= q.Batch { // For an older one the tally needs the operators' sweep.
 			q = &request.Request{Batch: q.Batch, Method: request.Approval, Revocation: &request.Revocation{List: q.Revocation.List}}
 		}
 	}

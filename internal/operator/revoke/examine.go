@@ -138,6 +138,9 @@ func (q *inquiry) checkOwner(r *request.Request, id request.ID) error {
 			return refuse(request.Malformed, "the list leaves out entry %d, which the same request has", e.index)
 		}
 	}
+	if slices.ContainsFunc(indexes, q.Log.Revoked().HasIndex) {
+		return nil // It needs no authority: see Sweep.
+	}
 	return q.checkSigner(r, origin.Account, indexes)
 }
 

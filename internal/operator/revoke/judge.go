@@ -12,6 +12,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -47,6 +48,7 @@ type Judge struct {
 	Options
 	wake       chan struct{}
 	complaints rate.Sometimes
+	sweepTo    atomic.Uint64 // how many windows [Judge.Sweep] must look at
 
 	mu    sync.Mutex
 	queue []task
@@ -127,6 +129,9 @@ func (j *Judge) decide(job validate.Job) error {
 	case job.Request.Method.IsChallenge() && !job.CAAOnly:
 		j.Validate(job)
 	default:
+		if job.Request.Method == request.Approval {
+			j.sweepTo.Store(max(j.sweepTo.Load(), job.Batch+2)) // both its chances
+		}
 		job.Done(request.Verdict{Checked: j.Now().Unix()})
 	}
 	return err

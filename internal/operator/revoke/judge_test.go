@@ -142,7 +142,7 @@ func (w *world) revocation(signer string, of *request.Request, index uint64, key
 
 func (w *world) submit(r *request.Request) <-chan request.Verdict {
 	verdicts := make(chan request.Verdict, 1)
-	w.Submit(validate.Job{ID: r.ID(w.Policy), Request: r, Need: func() validate.Need { return validate.Urgent }, Done: func(v request.Verdict) { verdicts <- v }})
+	w.Submit(validate.Job{ID: r.ID(w.Policy), Request: r, Batch: r.Batch, Need: func() validate.Need { return validate.Urgent }, Done: func(v request.Verdict) { verdicts <- v }})
 	return verdicts
 }
 
@@ -321,6 +321,50 @@ func TestOnlyAQuorumsNoticeIsPosted(t *testing.T) {
 		w.Board = OpenBoard(nil, w.Board.path, w.Judge.Log, w.Logger)
 		if at, early := w.RenewEarly(index); !early || at.Before(now) || !at.Before(now.Add(time.Hour)) {
 			w.Errorf("after a restart, renewal is at %v, %v", at, early)
+		}
+	})
+}
+
+func TestWhatADecisionLeavesOverIsRevoked(t *testing.T) {
+	inWorld(t, func(w *world) {
+		site, spared := w.order("owner", "site", "a.test"), w.order("owner", "spared", "b.test")
+		w.Say(site, five)
+		w.Say(spared, five)
+		one := w.next()
+		list := revocation.New([]revocation.Range{revocation.One(one)}, nil)
+		w.Absent = 1 << 1
+		w.Say(site, seven)
+		w.Say(spared, seven)
+		two := w.next()
+		for range 6 {
+			w.next()
+		}
+		submitted := make(chan *request.Request, 10)
+		go func() {
+			_ = w.Sweep(w.Context(), func(_ context.Context, requests []*request.Request) ([]*request.Receipt, error) {
+				for _, r := range requests {
+					submitted <- r
+				}
+				return nil, nil
+			})
+		}()
+		decision := &request.Request{Batch: w.Open(), Method: request.Approval, Revocation: &request.Revocation{List: list}}
+		w.want(decision, "")
+		w.Say(decision, seven)
+		w.next()
+		if len(submitted) != 1 {
+			w.Fatalf("%d revocations follow the decision", len(submitted))
+		}
+		r := <-submitted
+		if w.want(r, ""); request.NewVerifier(w.Policy).Verify(r, r.ID(w.Policy)) != nil {
+			w.Error("the proof is bad")
+		}
+		w.want(w.revocation("thief", spared, two+1), "neither")
+		w.Say(r, seven)
+		w.next()
+		w.next()
+		if revoked := w.Judge.Log.Revoked(); !revoked.HasIndex(two) || revoked.Count() != 2 || len(submitted) > 0 {
+			w.Errorf("%v are revoked, and %d more are asked for", slices.Collect(revoked.Ranges()), len(submitted))
 		}
 	})
 }
