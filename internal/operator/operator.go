@@ -58,7 +58,7 @@ type Operator struct {
 	acme       *runner.Runner
 	acmeServer *acme.Server
 	judge      *revoke.Judge
-	evidence   *cabinet
+	evidence   *evidenceStore
 	metrics    *prometheus.Registry
 	counters   counters
 	monitor    *serve.Monitor
@@ -110,7 +110,7 @@ func Open(c *config.Config, log *slog.Logger, wrap Parts) (_ *Operator, err erro
 	if o.names, err = nameindex.Open(filepath.Join(c.Data, nameindex.Folder), indexed, o.store, log); err != nil {
 		return nil, err
 	}
-	if o.evidence, err = openCabinet(wrap.Disk, filepath.Join(c.Data, "evidence"), p, log); err != nil {
+	if o.evidence, err = openEvidence(wrap.Disk, filepath.Join(c.Data, "evidence"), p, log); err != nil {
 		return nil, err
 	}
 	if o.network, err = peer.New(p, id.Number, id.Keys.Peer, c.PeerAddresses(), log); err != nil {
@@ -127,6 +127,7 @@ func Open(c *config.Config, log *slog.Logger, wrap Parts) (_ *Operator, err erro
 		return nil, err
 	}
 	o.record = triage.New()
+	// The label is part of the key behind MACs that are in stored requests, so it cannot change.
 	if err = o.openACME(wrap, id.Keys.Secret("ACME seals")); err != nil {
 		return nil, err
 	}

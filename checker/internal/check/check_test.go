@@ -40,10 +40,10 @@ func tryEach(t *testing.T, cases []doctoring) {
 }
 
 func TestValidatedAndSigned(t *testing.T) {
-	blind := func(d *doctor) { d.drop("shown", "site", d.good, "operator", 3) }
+	unasked := func(d *doctor) { d.drop("shown", "site", d.good, "operator", 3) }
 	tryEach(t, []doctoring{
-		{"P1/unvalidated", "a validator never asked", blind},
-		{"", "a liar never asked", func(d *doctor) { blind(d); d.declareLiar(3) }},
+		{"P1/unvalidated", "a validator never asked", unasked},
+		{"", "a liar never asked", func(d *doctor) { unasked(d); d.declareLiar(3) }},
 		{"P1/unvalidated", "a validator saw another site's answer", func(d *doctor) {
 			shown := d.all("shown", "operator", 3)
 			change(d.all("shown", "site", d.good, "operator", 3), "answer", shown[len(shown)-1]["answer"])

@@ -76,11 +76,11 @@ func (l *Liar) fork(r lane.Record) {
 	for _, refused := range no {
 		r.Yes = append(r.Yes, refused.ID)
 	}
-	l.seal(&r)
+	l.signRecord(&r)
 	b.twins[name] = r.Name
 }
 
-func (l *Liar) seal(r *lane.Record) []byte {
+func (l *Liar) signRecord(r *lane.Record) []byte {
 	body := r.Sign(l.policy, l.sign)
 	return l.invent(r.Batch, r.Name, message.Record, body)
 }
@@ -143,7 +143,7 @@ func (l *Liar) closeLane(n uint64) *lane.Record {
 	for _, parcel := range b.forged {
 		r.Holds, r.Yes = append(r.Holds, parcel.Ref()), append(r.Yes, parcel.IDs...)
 	}
-	l.broadcast(l.seal(r))
+	l.broadcast(l.signRecord(r))
 	b.epilogue = r
 	return r
 }

@@ -88,7 +88,7 @@ func (r *run) faults() []fault {
 		{"pause of several", func(p *process, d time.Duration) { r.each(r.subset().With(p.number), (*process).pause, d) }},
 		{"slow machine", func(p *process, d time.Duration) { p.slowUntil = r.now + d; r.impair(p, d+4*r.policy.Period) }},
 		{"broken resolver", func(p *process, d time.Duration) {
-			p.blindUntil, p.knowsBlind = r.now+d, true
+			p.failingUntil, p.saysFailing = r.now+d, true
 			r.impair(p, d+r.policy.Patience)
 		}},
 		{"old CAA checks", func(p *process, d time.Duration) { p.agedUntil = r.now + d; r.impair(p, d+r.policy.Patience) }},

@@ -55,14 +55,14 @@ func (l ledger) clone() ledger { return ledger{maps.Clone(l.staged), l.decided, 
 
 // ailments are the faults that a process suffers while it runs.
 type ailments struct {
-	skew        time.Duration
-	pausedUntil time.Duration
-	slowUntil   time.Duration // its jobs and checks take far longer
-	blindUntil  time.Duration // its resolver is failing
-	agedUntil   time.Duration // its yeses rest on CAA checks that are too old
-	knowsBlind  bool          // and its validator says so
-	failLog     bool          // the next write to its public log fails
-	cutOnError  bool          // a failed write is the start of a power cut
+	skew         time.Duration
+	pausedUntil  time.Duration
+	slowUntil    time.Duration // its jobs and checks take far longer
+	failingUntil time.Duration // its resolver is failing
+	agedUntil    time.Duration // its yeses rest on CAA checks that are too old
+	saysFailing  bool          // and its validator says so
+	failLog      bool          // the next write to its public log fails
+	cutOnError   bool          // a failed write is the start of a power cut
 }
 
 // A life is a process from one start to the next crash.
@@ -215,7 +215,7 @@ func (l *life) step() {
 	for _, input := range inputs {
 		input()
 	}
-	if l.knowsBlind && r.now < l.blindUntil {
+	if l.saysFailing && r.now < l.failingUntil {
 		l.node.SetCapacity(0)
 	} else {
 		l.node.SetCapacity(r.rate)

@@ -19,20 +19,20 @@ const rotFrom = 40
 // every promise.
 func (p *process) rot(down time.Duration) {
 	r, files := p.run, p.disk.Snapshot()
-	var sealed []string
+	var finished []string
 	newest := ""
 	for _, name := range slices.Sorted(maps.Keys(files)) {
 		if strings.HasSuffix(name, "-000000000000.wal") {
 			name, newest = newest, name
 		}
 		if strings.HasSuffix(name, ".wal") {
-			sealed = append(sealed, name)
+			finished = append(finished, name)
 		}
 	}
-	if len(sealed) == 0 {
+	if len(finished) == 0 {
 		return
 	}
-	name := pick(r, sealed...)
+	name := pick(r, finished...)
 	p.disk.Rot(name, int64(rotFrom+r.rand.IntN(len(files[name])-rotFrom)))
 	if !r.oneIn(4) {
 		p.stop(down)

@@ -89,7 +89,7 @@ func TestThirdOperatorLosesThePrevotesOfItsLock(t *testing.T) {
 func lastChanceOutage(t *testing.T, outage func(*run, *process)) {
 	rehearse(t, 12, 4, 12*time.Second, func(r *run) {
 		r.block(set(4), r.everyone, allKinds, r.storm)
-		r.processes[0].blindUntil = 5500 * time.Millisecond
+		r.processes[0].failingUntil = 5500 * time.Millisecond
 		r.after(4*time.Second, func() { r.offer(r.processes[1], []*site{r.newSite()}) })
 		r.after(5490*time.Millisecond, func() { outage(r, r.processes[0]) })
 	})
@@ -139,7 +139,7 @@ func TestBrokenCopyDoesNotHideTheOwners(t *testing.T) {
 		r.corrupt(4, tricks{spoil: true}, scenario.AcknowledgeAndDrop)
 		r.calm = true // Nothing excuses a rejection.
 		r.after(4*time.Second, func() { r.offer(r.processes[1], []*site{r.newSite()}) })
-		r.processes[0].blindUntil = 6 * time.Second
+		r.processes[0].failingUntil = 6 * time.Second
 		r.at(signing, func(p *process) { p.stop(0) })
 	})
 }
@@ -150,7 +150,7 @@ func TestYesInTheNextLaneEndsNoWait(t *testing.T) {
 		r.calm = true
 		r.after(4*time.Second, func() { r.offer(r.processes[1], []*site{r.newSite()}) })
 		for _, p := range r.processes {
-			p.blindUntil = r.storm
+			p.failingUntil = r.storm
 		}
 		r.after(4900*time.Millisecond, func() { r.partition(set(1, 2), r.storm) })
 	})

@@ -64,7 +64,7 @@ func TestALongOutageAgesEveryYes(t *testing.T) {
 			for _, p := range r.processes {
 				p.firstRelease = c.firstRelease
 			}
-			r.processes[2].blindUntil, r.processes[3].blindUntil = 61*time.Second, 61*time.Second
+			r.processes[2].failingUntil, r.processes[3].failingUntil = 61*time.Second, 61*time.Second
 			r.after(10*time.Second, offer(&carried))
 			r.after(70*time.Second, offer(&first))
 			r.after(70*time.Second, offer(&forbidden))

@@ -163,7 +163,7 @@ func (w world) attempt(c *node.Check, verdicts []request.Verdict) {
 	w.after(w.delay(w.run.policy.Patience/2), func() {
 		switch {
 		case c.Need() == node.Unwanted:
-		case w.run.now < w.blindUntil || began < w.pausedUntil || w.lacksLists(c):
+		case w.run.now < w.failingUntil || began < w.pausedUntil || w.lacksLists(c):
 			w.attempt(c, verdicts)
 		default:
 			verdicts = w.run.judge(c, verdicts)

@@ -16,10 +16,10 @@ import (
 
 // knowledge is what all sources together showed of the log when the audit began.
 type knowledge struct {
-	at        time.Time
-	windows   []*window.Signed // one for each number seen; all agree
-	view      window.View      // of all that agree
-	witnesses []string         // the references that showed a view
+	at       time.Time
+	windows  []*window.Signed // one for each number seen; all agree
+	view     window.View      // of all that agree
+	answered []string         // the references that showed a view
 	// wrong holds, by URL, what is proven against the views. It is not left to
 	// the exams, since a source may show its other face there.
 	wrong map[string]*Evidence
@@ -47,7 +47,7 @@ func survey(ctx context.Context, o *Options, references, sources []*logclient.Cl
 		if errs[i] != nil { // any failure but a wrong answer is for the exam to judge
 			k.wrong[c.URL()] = (&exam{Options: o, client: c}).evidence(errs[i])
 		} else if k.wrong[c.URL()] = k.add(o.Policy, c.URL(), views[i]); k.wrong[c.URL()] == nil && i < len(references) {
-			k.witnesses = append(k.witnesses, c.URL())
+			k.answered = append(k.answered, c.URL())
 		}
 	}
 	return k
@@ -91,7 +91,7 @@ func (k *knowledge) lag(p *policy.Policy, source string, view window.View) error
 	}
 	// With no reference to go by, there is still the schedule. Other sources
 	// will not do: they may all have stopped together.
-	alone := !slices.ContainsFunc(k.witnesses, func(witness string) bool { return witness != source })
+	alone := !slices.ContainsFunc(k.answered, func(reference string) bool { return reference != source })
 	if late := k.at.Sub(p.Close(published)); alone && late > api.Deadline {
 		return stalef("it lacks batch %d, which closed %v ago", published, late.Round(time.Second))
 	}

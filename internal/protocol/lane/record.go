@@ -46,7 +46,7 @@ type Record struct {
 	Checked int64
 
 	// Head is the signed part, and what a receipt quotes. It commits to all the
-	// fields above. Seal and ParseRecord set it, and Name, its hash.
+	// fields above. Sign and ParseRecord set it, and Name, its hash.
 	Head request.Hold
 	Name mtc.Hash
 }

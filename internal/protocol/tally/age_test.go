@@ -35,9 +35,9 @@ func TestAYesCountsForEightHours(t *testing.T) {
 					record.Format1, record.Checked = true, 0
 				}
 			}
-			sealed := lanetest.Record(w.policy, nil, record)
-			o.pool.AddRecord(sealed)
-			tips = append(tips, sealed.Name)
+			signed := lanetest.Record(w.policy, nil, record)
+			o.pool.AddRecord(signed)
+			tips = append(tips, signed.Name)
 		}
 		w.format, w.now = c.format, start+c.cut
 		if got, _ := o.tally(w, tips).Outcomes.Find(parcel.IDs[0]); got.State != c.want {

@@ -38,7 +38,7 @@ func Parse(p *policy.Policy, body []byte) *lane.Parcel {
 // Unsigned stands in for a signer where no signature is checked.
 func Unsigned([]byte) []byte { return make([]byte, ed25519.SignatureSize) }
 
-// Record seals c as the record after parent, or as a lane's first if that is nil.
+// Record signs c as the record after parent, or as a lane's first if that is nil.
 func Record(p *policy.Policy, parent *lane.Record, c lane.Record) *lane.Record {
 	if parent != nil {
 		c.Operator, c.Batch, c.Seq, c.Parent = parent.Operator, parent.Batch, parent.Seq+1, parent.Name

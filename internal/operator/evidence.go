@@ -21,14 +21,14 @@ import (
 )
 
 const (
-	// proofsPerCharge bounds the cabinet. One proof convicts; a few show a habit.
+	// proofsPerCharge bounds the store. One proof convicts; a few show a habit.
 	proofsPerCharge = 3
 	refilePause     = time.Second
 )
 
-// A cabinet keeps proofs that operators have lied, a file each, until someone
+// An evidenceStore keeps proofs that operators have lied, a file each, until someone
 // removes the file.
-type cabinet struct {
+type evidenceStore struct {
 	disk   disk.Disk
 	dir    string
 	policy atomic.Pointer[policy.Policy]
@@ -42,7 +42,7 @@ type cabinet struct {
 	unfiled map[string][]byte // by path: the proofs that are not yet on disk
 }
 
-func openCabinet(d disk.Disk, dir string, p *policy.Policy, log *slog.Logger) (*cabinet, error) {
+func openEvidence(d disk.Disk, dir string, p *policy.Policy, log *slog.Logger) (*evidenceStore, error) {
 	if err := d.MakeDir(dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -50,8 +50,8 @@ func openCabinet(d disk.Disk, dir string, p *policy.Policy, log *slog.Logger) (*
 	if err := errors.Join(err, d.SyncDir(dir)); err != nil {
 		return nil, err
 	}
-	c := &cabinet{disk: d, dir: dir, log: log, unfiled: map[string][]byte{}}
-	c.follow(p)
+	s := &evidenceStore{disk: d, dir: dir, log: log, unfiled: map[string][]byte{}}
+	s.follow(p)
 	for _, file := range files {
 		if strings.HasPrefix(file.Name(), disk.TempPrefix) {
 			_ = os.Remove(filepath.Join(dir, file.Name())) // It does no harm if it stays.
@@ -59,70 +59,70 @@ func openCabinet(d disk.Disk, dir string, p *policy.Policy, log *slog.Logger) (*
 		}
 		proof, err := os.ReadFile(filepath.Join(dir, file.Name()))
 		if err == nil {
-			_, _, err = c.add(proof)
+			_, _, err = s.add(proof)
 		}
 		if err != nil {
 			log.Warn("skipped an evidence file", "file", file.Name(), "error", err)
 		}
 	}
-	return c, nil
+	return s, nil
 }
 
-func (c *cabinet) follow(newest *policy.Policy) { c.policy.Store(newest) }
+func (s *evidenceStore) follow(newest *policy.Policy) { s.policy.Store(newest) }
 
-func (c *cabinet) add(proof []byte) (f evidence.Finding, added bool, err error) {
-	if f, err = evidence.Check(c.policy.Load(), message.NewVerifier(), proof); err != nil {
+func (s *evidenceStore) add(proof []byte) (f evidence.Finding, added bool, err error) {
+	if f, err = evidence.Check(s.policy.Load(), message.NewVerifier(), proof); err != nil {
 		return f, false, err
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	alike := slices.DeleteFunc(slices.Clone(c.findings), func(g evidence.Finding) bool { return g.Operators != f.Operators || g.Kind != f.Kind })
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	alike := slices.DeleteFunc(slices.Clone(s.findings), func(g evidence.Finding) bool { return g.Operators != f.Operators || g.Kind != f.Kind })
 	if len(alike) >= proofsPerCharge || slices.Contains(alike, f) {
 		return f, false, nil
 	}
-	c.proofs, c.findings = append(c.proofs, proof), append(c.findings, f)
+	s.proofs, s.findings = append(s.proofs, proof), append(s.findings, f)
 	return f, true, nil
 }
 
 // keep files a proof. A failure is logged, and is no reason to stop issuing.
-func (c *cabinet) keep(proof []byte) {
-	f, added, err := c.add(proof)
+func (s *evidenceStore) keep(proof []byte) {
+	f, added, err := s.add(proof)
 	if added {
-		path := filepath.Join(c.dir, fmt.Sprintf("%d-%s-%x.evidence", f.Batch, f.Kind, uint64(f.Operators)))
-		c.log.Error("an operator has contradicted itself", "finding", f, "file", path)
-		c.filing.Lock()
-		c.unfiled[path] = proof
-		c.filing.Unlock()
-		err = c.file()
+		path := filepath.Join(s.dir, fmt.Sprintf("%d-%s-%x.evidence", f.Batch, f.Kind, uint64(f.Operators)))
+		s.log.Error("an operator has contradicted itself", "finding", f, "file", path)
+		s.filing.Lock()
+		s.unfiled[path] = proof
+		s.filing.Unlock()
+		err = s.file()
 	}
 	if err != nil {
-		c.log.Error("cannot keep evidence", "error", err)
+		s.log.Error("cannot keep evidence", "error", err)
 	}
 }
 
 // file writes the proofs that are only in memory.
-func (c *cabinet) file() error {
-	c.filing.Lock()
-	defer c.filing.Unlock()
-	for path, proof := range c.unfiled {
-		if err := c.disk.Replace(path, c.dir, 0o600, proof); err != nil {
+func (s *evidenceStore) file() error {
+	s.filing.Lock()
+	defer s.filing.Unlock()
+	for path, proof := range s.unfiled {
+		if err := s.disk.Replace(path, s.dir, 0o600, proof); err != nil {
 			return err
 		}
-		delete(c.unfiled, path)
+		delete(s.unfiled, path)
 	}
 	return nil
 }
 
 // run tries again what keep could not write, until ctx ends.
-func (c *cabinet) run(ctx context.Context) error {
+func (s *evidenceStore) run(ctx context.Context) error {
 	for pace.For(ctx, refilePause) {
-		_ = c.file() // keep has logged the first failure.
+		_ = s.file() // keep has logged the first failure.
 	}
 	return nil
 }
 
-func (c *cabinet) all() [][]byte {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return slices.Clone(c.proofs)
+func (s *evidenceStore) all() [][]byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.proofs)
 }

@@ -20,16 +20,16 @@ import (
 	"github.com/lantern-trust/lantern/policy"
 )
 
-// twoProposals returns a way to open a cabinet in a data directory, and a proof for it.
-func twoProposals() (open func(string, disk.Disk) (*cabinet, error), proof []byte) {
+// twoProposals returns a way to open the evidence in a data directory, and a proof for it.
+func twoProposals() (open func(string, disk.Disk) (*evidenceStore, error), proof []byte) {
 	p, keys := policytest.New(policy.Policy{}, 7)
 	propose := func(cut byte) []byte {
 		c := &agree.Proposal{Operator: 1, ValidRound: -1, Cut: mtc.Hash{cut}}
 		c.Signature, _ = message.NewKeyring(1, keys[0]).Sign(p, c.Message(p))
 		return message.Join(message.Proposal, c.Marshal())
 	}
-	return func(dir string, d disk.Disk) (*cabinet, error) {
-		return openCabinet(d, filepath.Join(dir, "evidence"), p, slog.New(slog.DiscardHandler))
+	return func(dir string, d disk.Disk) (*evidenceStore, error) {
+		return openEvidence(d, filepath.Join(dir, "evidence"), p, slog.New(slog.DiscardHandler))
 	}, evidence.New(propose(1), propose(2))
 }
 
