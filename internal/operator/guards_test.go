@@ -54,7 +54,9 @@ func TestOnlyTheOwnersOwnRequestsAreProven(t *testing.T) {
 		}
 		spoil(r)
 		requests := []*request.Request{r}
-		world{&session{Operator: &Operator{policy: p}}}.Prove(requests, []request.ID{r.ID(p)})
+		w := world{new(session)}
+		w.view.Store(&node.Summary{Policy: p})
+		w.Prove(requests, []request.ID{r.ID(p)})
 		if proven := requests[0] != nil; proven != (name == "") {
 			t.Errorf("%q: proven is %t", name, proven)
 		}
