@@ -64,6 +64,11 @@ the oldest request that is still within its own batch's lifetime, and so grows b
 | 2 of 6,700 | The same for a newcomer, and after a restart: each has only the carried copy. So the first fix was of the input and not of the kind, and the restart needs no amendment at all. | An outcome names a copy that f+1 hold, if its cut has one. The order of entries is unchanged, so rehearsals stay useful. |
 | 1 of 3,750 | The auditor missed a record whose sync had failed and that peers fetched later. | The auditor notes records as they arrive. |
 
+## What real processes found
+
+`scenarios/ci/replace-operator.toml` passed, and its slowest acknowledgement took 15 s. Those were ACME owners at the evicted operator, which
+waited 10 s for a quorum that no longer answers it before it refused an account. It now refuses at once, and the slowest takes 3.9 s.
+
 ## Left as it is
 
 - The next cut cannot show a departed operator's signature on window n+1, since it has no lane. An entry that needs that signature verifies,

@@ -268,7 +268,7 @@ func (m *Machine) review(r *round) bool {
 	case min((r.kept&m.members).Len(), (r.kept&m.coming).Len()) >= m.Policy.Quorum:
 		m.out.Confirmed = append(m.out.Confirmed, r.Ticket)
 		return true
-	case m.now-r.began >= confirmWithin:
+	case m.now-r.began >= confirmWithin, !(m.members | m.coming).Has(m.Self): // Nobody answers one that has left.
 		m.out.Failed = append(m.out.Failed, r.Ticket)
 		return true
 	case m.now-r.offered >= 4*repeatEvery:
