@@ -135,13 +135,18 @@ func TestLocksKeepAHiddenDecision(t *testing.T) {
 }
 
 func TestBrokenCopyDoesNotHideTheOwners(t *testing.T) {
-	rehearse(t, 12, 4, 12*time.Second, func(r *run) {
-		r.corrupt(4, tricks{spoil: true}, scenario.AcknowledgeAndDrop)
-		r.calm = true // Nothing excuses a rejection.
-		r.after(4*time.Second, func() { r.offer(r.processes[1], []*site{r.newSite()}) })
-		r.processes[0].failingUntil = 6 * time.Second
-		r.at(signing, func(p *process) { p.stop(0) })
-	})
+	for _, format1 := range []bool{false, true} { // In format 1, the outcome names the broken copy.
+		rehearse(t, 12, 4, 12*time.Second, func(r *run) {
+			r.corrupt(4, tricks{spoil: true}, scenario.AcknowledgeAndDrop)
+			for _, p := range r.processes {
+				p.firstRelease = format1
+			}
+			r.calm = true // Nothing excuses a rejection.
+			r.after(4*time.Second, func() { r.offer(r.processes[1], []*site{r.newSite()}) })
+			r.processes[0].failingUntil = 6 * time.Second
+			r.at(signing, func(p *process) { p.stop(0) })
+		})
+	}
 }
 
 func TestYesInTheNextLaneEndsNoWait(t *testing.T) {
