@@ -8,7 +8,7 @@ key and a cosigner. It ignores the validator list. So a certificate could load w
 | Option | Result |
 |---|---|
 | A CA key, so that standalone certificates load | Not built. One key and one mirror could then issue, and by Chromium's source the key alone once its issuer list is 70 days old. The field may not be empty, so it holds six bytes that are no key |
-| List only the batches that all seven have signed | Needs no entries. But with one operator down no new site loads, and the brief promises service with two down |
+| List only the batches that all seven have signed | Needs no entries. But with one operator down no new site loads, and Lantern promises service with two down |
 | List every head, and revoke the entries that are short | **Chosen.** The promise holds exactly. It costs reading the batches that someone has not signed |
 
 Every entry has five validators, so a batch that all have signed is never read. The rest are read once, and the result is kept in the

@@ -102,7 +102,7 @@ would have operators accept proofs that the checker, or anyone's standard librar
 
 ## On an idle machine
 
-43e5f88 and a27e8a3 by turns, in a fresh 32-core sandbox. Each has its own lab, so the SOA record is part of the gain. Every run issued all, with no violation.
+43e5f88 and a27e8a3 by turns, on an idle 32-core machine. Each has its own lab, so the SOA record is part of the gain. Every run issued all, with no violation.
 
 | | Before | After |
 |---|---|---|

@@ -83,7 +83,7 @@ measured on separate machines, and these runs say nothing of their disks.
 | Real power loss of one machine, and of two | 2.6; 2.7, 2.4 |
 | Of all seven at once | 4.2, 3.7, 3.2, 2.2, 2.1, 2.3, 2.1 |
 
-In an idle sandbox, by turns, the benchmark took 2.75, 2.82 and 2.67 s cold before, and 0.99, 0.83 and 1.03 s after.
+On an idle machine, by turns, the benchmark took 2.75, 2.82 and 2.67 s cold before, and 0.99, 0.83 and 1.03 s after.
 
 ## Damage
 
