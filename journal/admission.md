@@ -70,7 +70,8 @@ the guess stood: 32,000 names a second, for 32 cores. The node now watches its o
 one and a half times the rate at which it clears becomes a ceiling, which lifts slowly.
 
 To try it, all seven were moved onto one busy core as the first batch closed. Without the ceiling 7,483 good requests were rejected, over at least two batches. With it 3,823
-were, all at one close. No admission can save what was promised before such a cut. In the small flood the ceiling raised a returning owner's p99 from 1.1 to 2.2 s.
+were, all at one close. No admission can save what was promised before such a cut. Moved onto two cores in the second period, and in another run onto three, they issued a third to a
+half as much, and rejected none. In the small flood the ceiling raised a returning owner's p99 from 1.1 to 2.2 s.
 
 ## From the backlog to the door
 
