@@ -29,3 +29,12 @@ func Poll(ctx context.Context, interval time.Duration, done func() bool) bool {
 	}
 	return true
 }
+
+// Beat is the time between the moments at which pollers look for packets.
+const Beat = 4 * time.Millisecond
+
+// ToBeat returns the time until the first beat that is more than d away. Pollers
+// that keep to the beat wake an idle process once between them, and not once each.
+func ToBeat(d time.Duration) time.Duration {
+	return d + Beat - (time.Duration(time.Now().UnixNano())+d)%Beat
+}

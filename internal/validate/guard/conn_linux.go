@@ -18,19 +18,24 @@ import (
 // Its system calls are raw, since none can block. The runtime would otherwise wake
 // its monitor for them, and hand their processors to other threads.
 type conn struct {
-	fd                 int
-	to                 netip.AddrPort
-	ctx                context.Context
-	poller             *poller
+	fd       int
+	to       netip.AddrPort
+	ctx      context.Context
+	poller   *poller
+	*signals // nil once closed
+	expired  bool
+	drained  bool // there is nothing to read until the poller says so
+}
+
+// signals end a conn's waits. They are used again, and may then give a needless one.
+type signals struct {
 	readable, writable chan struct{}
 	deadline           *time.Timer
-	expired, closed    bool
-	drained            bool // there is nothing to read until the poller says so
 }
 
 // call makes a system call that takes the socket, a buffer and its length.
 func (c *conn) call(call uintptr, b []byte) (int, error) {
-	if c.closed {
+	if c.signals == nil {
 		return 0, net.ErrClosed
 	}
 	n, _, errno := unix.RawSyscall(call, uintptr(c.fd), uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)))
@@ -62,7 +67,7 @@ func (c *conn) wait(ready <-chan struct{}) error {
 
 func (c *conn) Read(b []byte) (int, error) {
 	for {
-		if c.drained {
+		if c.drained && c.signals != nil {
 			if err := c.wait(c.readable); err != nil {
 				return 0, err
 			}
@@ -90,20 +95,24 @@ func (c *conn) Write(b []byte) (written int, err error) {
 }
 
 func (c *conn) Close() error {
-	if c.closed {
+	if c.signals == nil {
 		return net.ErrClosed
 	}
 	c.deadline.Stop()
 	c.poller.remove(c)
 	_, err := c.call(unix.SYS_CLOSE, nil)
-	c.closed = true
+	c.poller.spare.Put(c.signals)
+	c.signals = nil
 	return err
 }
 
 func (c *conn) SetDeadline(t time.Time) error {
-	if t.IsZero() {
+	switch {
+	case c.signals == nil:
+		return net.ErrClosed
+	case t.IsZero():
 		c.deadline.Stop()
-	} else {
+	default:
 		c.deadline.Reset(time.Until(t))
 	}
 	c.expired = false

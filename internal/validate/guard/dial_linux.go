@@ -22,7 +22,7 @@ func (d *dialer) dial(ctx context.Context, from netip.Addr, to netip.AddrPort, b
 	if err != nil {
 		return nil, err
 	}
-	c.deadline = time.NewTimer(time.Until(by))
+	c.deadline.Reset(time.Until(by))
 	if err := c.awaitConnection(); err != nil {
 		c.Close()
 		return nil, err
@@ -39,7 +39,7 @@ func (d *dialer) open(ctx context.Context, from netip.Addr, to netip.AddrPort) (
 	if err != nil {
 		return nil, err
 	}
-	c := &conn{fd: fd, to: to, ctx: ctx, poller: &d.poller, readable: make(chan struct{}, 1), writable: make(chan struct{}, 1), drained: true}
+	c := &conn{fd: fd, to: to, ctx: ctx, poller: &d.poller, signals: d.poller.signals(), drained: true}
 	err = c.prepare(from)
 	if err == nil {
 		err = c.connect()

@@ -6,24 +6,32 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/lantern-trust/lantern/internal/base/pace"
 )
 
-const (
-	// The time between looks is the least while they find something, and doubles while they do not.
-	minGap = 2 * time.Millisecond
-	maxGap = 16 * time.Millisecond
-)
+// maxDoze bounds the time between looks, which grows while they find nothing.
+const maxDoze = 3 * pace.Beat
 
 // A poller wakes the goroutines that wait for sockets. It looks every few
 // milliseconds, which no check will miss, so that a thread wakes once for many
 // packets and not once for each. The zero value is ready. It has a goroutine and a
 // file only while it has sockets.
 type poller struct {
+	spare sync.Pool // of *signals
+
 	mu      sync.Mutex
 	running bool
 	epoll   int
 	conns   []*conn // by file descriptor
 	count   int
+}
+
+func (p *poller) signals() *signals {
+	if s, ok := p.spare.Get().(*signals); ok {
+		return s
+	}
+	return &signals{make(chan struct{}, 1), make(chan struct{}, 1), time.NewTimer(time.Hour)}
 }
 
 func (p *poller) add(c *conn) error {
@@ -63,9 +71,9 @@ func (p *poller) remove(c *conn) {
 
 func (p *poller) run(epoll int) {
 	events := make([]unix.EpollEvent, 256)
-	for gap := minGap; ; {
-		time.Sleep(gap)
-		gap = min(2*gap, maxGap)
+	for doze := time.Duration(0); ; {
+		time.Sleep(pace.ToBeat(doze))
+		doze = min(doze+pace.Beat/2, maxDoze)
 		for n := len(events); n == len(events); {
 			found, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
 			if errno != 0 {
@@ -77,7 +85,7 @@ func (p *poller) run(epoll int) {
 				return
 			}
 			if n > 0 {
-				gap = minGap
+				doze = 0
 			}
 		}
 	}

@@ -33,34 +33,31 @@ type Answer struct {
 
 // parseAnswer reads a whole reply, of at most 64 KiB, to a question about name.
 func parseAnswer(packet []byte, name string, qtype uint16) (Answer, error) {
-	var m dns.Msg
-	if err := m.Unpack(packet); err != nil || m.Truncated {
+	var r reply
+	if !r.read(packet) {
 		return Answer{}, errors.New("a malformed answer")
 	}
-	if m.Rcode != dns.RcodeSuccess && m.Rcode != dns.RcodeNameError {
-		return Answer{}, rcodeError(&m)
+	if r.rcode != dns.RcodeSuccess && r.rcode != dns.RcodeNameError {
+		return Answer{}, rcodeError(r.rcode, packet)
 	}
-	a := Answer{NoName: m.Rcode == dns.RcodeNameError, Secure: m.AuthenticatedData}
-	if err := a.collect(m.Answer, dns.Fqdn(name), qtype); err != nil {
+	a, end := Answer{NoName: r.rcode == dns.RcodeNameError, Secure: r.secure}, dns.Fqdn(name)
+	if err := a.collect(r.answers, end, qtype); err != nil {
 		return Answer{}, err
 	}
 	ttl := ^uint32(0)
-	for _, rr := range m.Answer {
+	for _, rr := range r.answers {
 		ttl = min(ttl, rr.Header().Ttl)
 	}
 	if len(a.Records) == 0 {
-		soa, denied := first[*dns.SOA](m.Ns)
-		_, referred := first[*dns.NS](m.Ns)
-		end := dns.Fqdn(name)
 		if len(a.Aliases) > 0 {
 			end = a.Aliases[len(a.Aliases)-1]
 		}
 		switch {
-		case denied && dns.IsSubDomain(soa.Hdr.Name, end):
-			ttl = min(ttl, soa.Hdr.Ttl, soa.Minttl) // RFC 2308 section 5
+		case r.denies(end):
+			ttl = min(ttl, r.zoneTTL)
 		case len(a.Aliases) > 0:
 			ttl, a.unfinished = 0, true
-		case referred && !a.NoName, !m.RecursionAvailable:
+		case r.referred && !a.NoName, !r.recursed:
 			return Answer{}, errors.New("no answer, from a server that does not recurse")
 		case qtype == dns.TypeCAA: // the one denial that permits something
 			return Answer{}, errors.New("an empty answer that lacks the zone's SOA record, and so denies nothing")
@@ -97,21 +94,14 @@ func (a *Answer) collect(section []dns.RR, owner string, qtype uint16) error {
 var errAliasLoop = errors.New("a CNAME loop or overlong chain")
 
 // rcodeError adds the resolver's extended error (RFC 8914), such as "DNSSEC Bogus".
-func rcodeError(m *dns.Msg) error {
-	if opt := m.IsEdns0(); opt != nil {
-		if extended, ok := first[*dns.EDNS0_EDE](opt.Option); ok {
-			return fmt.Errorf("%s (%s)", dns.RcodeToString[m.Rcode], dns.ExtendedErrorCodeToString[extended.InfoCode])
+func rcodeError(rcode int, packet []byte) error {
+	var m dns.Msg
+	if m.Unpack(packet) == nil && m.IsEdns0() != nil {
+		for _, option := range m.IsEdns0().Option {
+			if extended, ok := option.(*dns.EDNS0_EDE); ok {
+				return fmt.Errorf("%s (%s)", dns.RcodeToString[rcode], dns.ExtendedErrorCodeToString[extended.InfoCode])
+			}
 		}
 	}
-	return errors.New(dns.RcodeToString[m.Rcode])
-}
-
-// first returns the first item of type T.
-func first[T, I any](items []I) (found T, ok bool) {
-	for _, item := range items {
-		if found, ok = any(item).(T); ok {
-			break
-		}
-	}
-	return found, ok
+	return errors.New(dns.RcodeToString[rcode])
 }

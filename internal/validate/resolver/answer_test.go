@@ -1,6 +1,9 @@
 package resolver
 
 import (
+	"bytes"
+	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/miekg/dns"
@@ -23,6 +26,13 @@ func FuzzReply(f *testing.F) {
 		}
 		f.Add(packet)
 	}
+	soa := &dns.SOA{Hdr: dns.RR_Header{Name: "test.", Rrtype: dns.TypeSOA, Ttl: 90}, Ns: "ns.test.", Mbox: "x.test.", Minttl: 60}
+	m.Answer, m.Ns = nil, []dns.RR{soa}
+	denial, err := m.SetEdns0(1232, false).Pack()
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Add(denial)
 	f.Fuzz(func(t *testing.T, packet []byte) {
 		if _, _, ok := splitReply(packet); !ok {
 			return
@@ -31,6 +41,7 @@ func FuzzReply(f *testing.F) {
 		if err != nil {
 			return
 		}
+		compareWithLibrary(t, packet)
 		if packet[2]&truncatedBit != 0 || len(answer.Aliases) > maxAliases || answer.unfinished && len(answer.Aliases) == 0 {
 			t.Fatalf("accepted %+v", answer)
 		}
@@ -40,4 +51,40 @@ func FuzzReply(f *testing.F) {
 			}
 		}
 	})
+}
+
+// compareWithLibrary takes a reply that was accepted.
+func compareWithLibrary(t *testing.T, packet []byte) {
+	var (
+		got reply
+		m   dns.Msg
+	)
+	_, question, _ := splitReply(packet)
+	if m.Unpack(packet) != nil || !got.read(packet) || slices.Max(question[:len(question)-4]) >= pointerBits {
+		return // no query has a pointer, so no such reply is delivered
+	}
+	want := reply{rcode: m.Rcode, recursed: m.RecursionAvailable, secure: m.AuthenticatedData, answers: m.Answer}
+	for _, rr := range m.Ns {
+		want.referred = want.referred || rr.Header().Rrtype == dns.TypeNS
+		if soa, ok := rr.(*dns.SOA); ok && want.zone == "" {
+			want.zone, want.zoneTTL = soa.Hdr.Name, min(soa.Hdr.Ttl, soa.Minttl)
+		}
+	}
+	if got.zoneTTL != want.zoneTTL && !bytes.Equal(repack(&m), packet) {
+		want.zoneTTL = got.zoneTTL // the library takes an SOA record that is cut short
+	}
+	if !reflect.DeepEqual(got, want) {
+		t.Fatalf("got %+v, want %+v", got, want)
+	}
+	for _, name := range []string{"a.test.", "atest.", `a\.test.`, "A.TEST.", "."} {
+		if got.denies(name) != (want.zone == "." || want.zone != "" && dns.IsSubDomain(want.zone, name)) {
+			t.Errorf("the zone %q denies %q: %v", got.zone, name, got.denies(name))
+		}
+	}
+}
+
+func repack(m *dns.Msg) []byte {
+	m.Compress = true
+	packet, _ := m.Pack() // none is as good as another
+	return packet
 }

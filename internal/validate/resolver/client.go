@@ -10,6 +10,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net/netip"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -43,6 +45,7 @@ type Client struct {
 	distrusted atomic.Bool
 	latency    atomic.Int64 // moving average, in nanoseconds
 	gauge      gauge
+	sessions   sync.Pool // closed ones, with their queries' buffers
 }
 
 // Dial opens the sockets, from source if it is set and of the server's family.
@@ -85,20 +88,17 @@ func (c *Client) noteLatency(d time.Duration) {
 	c.latency.Store(average + (int64(d)-average)/64)
 }
 
-type queryKey struct {
-	id       uint16
-	question string // in wire form
-}
-
 // A query is one question on its way. It belongs to a Session; the socket's
 // reader only stores the reply and wakes the session.
 type query struct {
-	name   string
-	qtype  uint16
-	key    queryKey
-	packet []byte
-	wake   chan<- struct{}
-	reply  atomic.Pointer[[]byte]
+	name    string // fully qualified
+	qtype   uint16
+	id      uint16
+	packet  []byte
+	wake    chan<- struct{}
+	next    *query // that waits with the same ID
+	reply   []byte
+	replied atomic.Bool // reply is set
 
 	sent   bool // and not yet presumed lost
 	done   bool // answer and err are set
@@ -108,15 +108,18 @@ type query struct {
 
 // pack builds the query's packet, all but the ID.
 func (q *query) pack() error {
-	packet := make([]byte, headerSize+len(q.name)+2+4+len(edns))
+	size := headerSize + len(q.name) + 1 + 4 + len(edns)
+	packet := slices.Grow(q.packet, size)[:size]
 	copy(packet[2:], queryHeader)
-	end, err := dns.PackDomainName(dns.Fqdn(q.name), packet, headerSize, nil, false)
+	end, err := dns.PackDomainName(q.name, packet, headerSize, nil, false)
 	if err != nil {
 		return err
 	}
 	packet = binary.BigEndian.AppendUint16(packet[:end], q.qtype)
 	packet = binary.BigEndian.AppendUint16(packet, dns.ClassINET)
-	q.key.question = string(packet[headerSize:])
 	q.packet = append(packet, edns...)
 	return nil
 }
+
+// question returns the question in wire form.
+func (q *query) question() []byte { return q.packet[headerSize : len(q.packet)-len(edns)] }

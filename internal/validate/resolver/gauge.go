@@ -55,12 +55,12 @@ func (g *gauge) sample(s *socket) {
 	_ = control.pack() // the root's name fits
 	s.retain()
 	s.register(control)
-	s.write(control.packet)
+	s.pipe.send([][]byte{control.packet})
 	before := g.answered.Load()
 	time.AfterFunc(controlWait, func() {
 		s.forget(control)
 		s.release()
-		g.note(control.reply.Load() == nil, g.answered.Load()-before)
+		g.note(!control.replied.Load(), g.answered.Load()-before)
 	})
 }
 

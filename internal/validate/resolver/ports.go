@@ -57,14 +57,13 @@ func (p *ports) renew(l *lease) error {
 	if p.closed {
 		return errors.New("the client is closed")
 	}
-	conn, err := net.DialUDP("udp", p.from, p.to)
+	s, err := dialSocket(p.from, p.to, p.gauge)
 	if err != nil {
 		return err
 	}
 	if l.socket != nil {
 		l.release()
 	}
-	s := newSocket(conn, p.gauge)
 	s.retain()
 	*l = lease{s, sessionsPerPort, time.Now().Add(portLife)}
 	if len(p.all) == cap(p.all) {
@@ -93,7 +92,7 @@ func (p *ports) close() {
 	p.mu.Lock()
 	p.closed = true
 	for _, s := range p.all {
-		s.conn.Close()
+		s.close()
 	}
 	p.mu.Unlock()
 	p.readers.Wait()

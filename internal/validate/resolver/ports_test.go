@@ -20,14 +20,16 @@ func TestPortsChange(t *testing.T) {
 		s := c.ports.take()
 		sessions[s]++
 		if sessions[s] > sessionsPerPort {
-			t.Fatalf("%d sessions had the port %v", sessions[s], s.conn.LocalAddr())
+			t.Fatalf("%d sessions had one port", sessions[s])
 		}
 		s.release()
 	}
-	if err := waiting.conn.SetReadBuffer(receiveBuffer); err != nil {
-		t.Errorf("a socket was closed under its session: %v", err)
+	if !isOpen(waiting) {
+		t.Error("a socket was closed under its session")
 	}
-	if finished.conn.SetReadBuffer(receiveBuffer) == nil {
+	if isOpen(finished) {
 		t.Error("a socket was left open")
 	}
 }
+
+func isOpen(s *socket) bool { return s.pipe.receive(func([][]byte) {}) }

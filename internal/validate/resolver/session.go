@@ -1,12 +1,14 @@
 package resolver
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/miekg/dns"
@@ -32,29 +34,36 @@ type Session struct {
 func (c *Client) Begin(ctx context.Context, timeout time.Duration) *Session {
 	now := time.Now()
 	interval := min(c.resendAfter(), timeout/4)
-	return &Session{
+	s, _ := c.sessions.Get().(*Session)
+	if s == nil {
+		s = &Session{wake: make(chan struct{}, 1), timer: time.NewTimer(interval)}
+	}
+	*s = Session{
 		ctx:      ctx,
 		client:   c,
 		socket:   c.ports.take(),
-		queries:  make([]*query, 0, 4),
-		wake:     make(chan struct{}, 1),
-		timer:    time.NewTimer(interval),
+		queries:  s.queries[:0],
+		wake:     s.wake,
+		timer:    s.timer,
 		started:  now,
 		deadline: now.Add(timeout),
 		resendAt: now.Add(interval),
 		interval: interval,
 	}
+	return s
 }
 
-// Close abandons the questions that are still open.
+// Close abandons the questions that are still open. The session must not be used
+// again, but its answers may be.
 func (s *Session) Close() {
 	s.timer.Stop()
 	for _, q := range s.queries {
-		if q.reply.Load() == nil {
+		if !q.replied.Load() {
 			s.socket.forget(q)
 		}
 	}
 	s.socket.release()
+	s.client.sessions.Put(s)
 }
 
 // Secure reports whether the resolver verified, by DNSSEC, every answer that was read.
@@ -73,13 +82,27 @@ func (s *Session) Secure() bool {
 func (s *Session) Ask(name string, qtype uint16) { s.ask(name, qtype) }
 
 func (s *Session) ask(name string, qtype uint16) *query {
+	name = strings.TrimSuffix(name, ".")
+	var qualified string
 	for _, q := range s.queries {
-		if q.name == name && q.qtype == qtype {
+		if q.name[:len(q.name)-1] != name {
+			continue
+		}
+		if q.qtype == qtype {
 			return q
 		}
+		qualified = q.name
 	}
-	q := &query{name: name, qtype: qtype, wake: s.wake}
-	s.queries = append(s.queries, q)
+	if qualified == "" {
+		qualified = name + "."
+	}
+	s.queries = slices.Grow(s.queries, 1)[:len(s.queries)+1]
+	q := s.queries[len(s.queries)-1] // an earlier session may have left one
+	if q == nil {
+		q = new(query)
+		s.queries[len(s.queries)-1] = q
+	}
+	*q = query{name: qualified, qtype: qtype, wake: s.wake, packet: q.packet[:0], reply: q.reply[:0]}
 	if err := q.pack(); err != nil {
 		q.done, q.err = true, errors.New("the name does not fit in a query")
 		return q
@@ -181,7 +204,7 @@ func (s *Session) waitFor(deadline time.Time, condition func() bool) bool {
 func (s *Session) send() {
 	packets := make([][]byte, 0, maxTrain)
 	for _, q := range s.queries {
-		if !q.sent && !q.done && q.reply.Load() == nil {
+		if !q.sent && !q.done && !q.replied.Load() {
 			q.sent, packets = true, append(packets, q.packet)
 		}
 	}
@@ -201,13 +224,12 @@ func (s *Session) ready(q *query) bool {
 	if q.done {
 		return true
 	}
-	reply := q.reply.Load()
-	if reply == nil {
+	if !q.replied.Load() {
 		return false
 	}
 	q.done = true
 	s.client.noteLatency(time.Since(s.started))
-	packet := *reply
+	packet := q.reply
 	if packet[2]&truncatedBit != 0 {
 		if packet, q.err = s.overTCP(q); q.err != nil {
 			q.err = errors.New("the answer was truncated, and TCP failed")
@@ -240,7 +262,7 @@ func (s *Session) overTCP(q *query) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if id, question, ok := splitReply(packet); !ok || (queryKey{id, string(question)}) != q.key {
+	if id, question, ok := splitReply(packet); !ok || id != q.id || !bytes.Equal(question, q.question()) {
 		return nil, errors.New("the reply is to another question")
 	}
 	return packet, nil

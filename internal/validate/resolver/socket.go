@@ -1,46 +1,68 @@
 package resolver
 
 import (
+	"bytes"
 	"encoding/binary"
-	"errors"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/net/ipv4"
+	"github.com/lantern-trust/lantern/internal/base/pace"
 )
 
 const (
-	receiveBuffer = 4 << 20              // a burst of replies must not overflow it
-	readBatch     = 16                   // replies for one system call
-	maxTrain      = 8                    // queries, likewise
-	readGap       = 2 * time.Millisecond // lets replies gather, so that a session wakes once for all of its own
-	maxReplySize  = 1500                 // above what queries allow
+	receiveBuffer = 4 << 20 // a burst of replies must not overflow it
+	maxTrain      = 8       // queries for one system call
+	maxReplySize  = 1500    // above what queries allow
+	// maxDoze bounds the time between looks at a socket on which nothing has been sent for a while.
+	maxDoze = 64 * time.Millisecond
 )
 
 // A socket carries the queries of many sessions.
 type socket struct {
-	conn   *net.UDPConn
-	gauge  *gauge
-	trains bool         // the kernel can cut one write into packets
-	users  atomic.Int32 // it is closed when the last has released it
+	pipe    *pipe
+	gauge   *gauge
+	users   atomic.Int32  // it is closed when the last has released it
+	stirred chan struct{} // by a query, or by its closing
 
 	mu      sync.Mutex
-	waiting map[queryKey]*query
+	waiting map[uint16]*query // by ID: the first of a list
+	waking  []chan<- struct{} // belongs to read
 }
 
-func newSocket(conn *net.UDPConn, g *gauge) *socket {
+func dialSocket(from, to *net.UDPAddr, g *gauge) (*socket, error) {
+	conn, err := net.DialUDP("udp", from, to)
+	if err != nil {
+		return nil, err
+	}
 	_ = conn.SetReadBuffer(receiveBuffer) // with less, more queries are resent
-	return &socket{conn: conn, gauge: g, trains: takesTrains(conn), waiting: make(map[queryKey]*query)}
+	pipe, err := newPipe(conn)
+	if err != nil {
+		return nil, err
+	}
+	return &socket{pipe: pipe, gauge: g, stirred: make(chan struct{}, 1), waiting: make(map[uint16]*query)}, nil
 }
 
 func (s *socket) retain() { s.users.Add(1) }
 
 func (s *socket) release() {
 	if s.users.Add(-1) == 0 {
-		s.conn.Close()
+		s.close()
+	}
+}
+
+func (s *socket) close() {
+	s.pipe.close()
+	signal(s.stirred)
+}
+
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
 	}
 }
 
@@ -50,98 +72,102 @@ func (s *socket) register(q *query) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for {
-		q.key.id = uint16(rand.Uint32()) // ChaCha8, seeded by the system
-		if s.waiting[q.key] == nil {
+		q.id = uint16(rand.Uint32()) // ChaCha8, seeded by the system
+		q.next = s.waiting[q.id]
+		if q.next.find(q.question()) == nil {
 			break
 		}
 	}
-	s.waiting[q.key] = q
-	binary.BigEndian.PutUint16(q.packet, q.key.id)
+	s.waiting[q.id] = q
+	binary.BigEndian.PutUint16(q.packet, q.id)
 }
 
+// find returns the query, in the list that begins with q, that asks a question.
+func (q *query) find(question []byte) *query {
+	for q != nil && !bytes.Equal(q.question(), question) {
+		q = q.next
+	}
+	return q
+}
+
+// forget ends the socket's use of q.
 func (s *socket) forget(q *query) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.waiting[q.key] == q {
-		delete(s.waiting, q.key)
+	s.unlink(s.waiting[q.id], q)
+}
+
+// unlink takes q out of the list for its ID, which begins with first.
+func (s *socket) unlink(first, q *query) {
+	switch {
+	case first != q:
+		for at := first; at != nil; at = at.next {
+			if at.next == q {
+				at.next = q.next
+			}
+		}
+	case q.next != nil:
+		s.waiting[q.id] = q.next
+	default:
+		delete(s.waiting, q.id)
 	}
 }
 
-// send sends packets in order. Those about one name have one size, and go
-// through the kernel as a train, for little more than the cost of one.
 func (s *socket) send(packets [][]byte) {
-	for len(packets) > 0 {
-		train := packets[:trainLength(packets)]
-		packets = packets[len(train):]
-		if len(train) == 1 || !s.trains || writeTrain(s.conn, train) != nil {
-			for _, packet := range train {
-				s.write(packet)
-			}
-		}
-		for range train {
-			s.gauge.sample(s)
-		}
-	}
-}
-
-// trainLength counts the packets that have the size of the first, and then one shorter.
-func trainLength(packets [][]byte) int {
-	size, n := len(packets[0]), 1
-	for n < min(len(packets), maxTrain) && len(packets[n-1]) == size && len(packets[n]) <= size {
-		n++
-	}
-	return n
-}
-
-// write treats an error as a lost packet. It usually reports an earlier packet,
-// sent while the resolver was restarting.
-func (s *socket) write(packet []byte) { _, _ = s.conn.Write(packet) }
-
-func (s *socket) read() {
-	conn := ipv4.NewPacketConn(s.conn) // reading a batch is the same in both families
-	replies := make([]ipv4.Message, readBatch)
-	for i := range replies {
-		replies[i].Buffers = [][]byte{make([]byte, maxReplySize)}
-	}
-	for {
-		n, err := conn.ReadBatch(replies, 0)
-		if errors.Is(err, net.ErrClosed) {
-			return
-		}
-		for _, reply := range replies[:max(n, 0)] {
-			packet := reply.Buffers[0][:reply.N]
-			if len(packet) == maxReplySize {
-				packet[2] |= truncatedBit // by the kernel
-			}
-			s.deliver(packet)
-		}
-		if n < readBatch {
-			time.Sleep(readGap)
-		}
-	}
-}
-
-func (s *socket) deliver(packet []byte) {
-	id, question, ok := splitReply(packet)
-	if !ok {
+	if len(packets) == 0 {
 		return
 	}
+	s.pipe.send(packets)
+	signal(s.stirred)
+	for range packets {
+		s.gauge.sample(s)
+	}
+}
+
+// read looks for replies at each beat, so that a session wakes once for all of its own,
+// and less and less often while no query is sent. It returns when the socket is closed.
+func (s *socket) read() {
+	var doze time.Duration
+	timer, deliver := time.NewTimer(pace.ToBeat(0)), s.deliver
+	for open := true; open; open = s.pipe.receive(deliver) {
+		select {
+		case <-timer.C:
+			doze = min(doze+doze/8+time.Millisecond/2, maxDoze)
+		case <-s.stirred:
+			doze = 0
+			time.Sleep(pace.ToBeat(0))
+		}
+		timer.Reset(pace.ToBeat(doze))
+	}
+}
+
+func (s *socket) deliver(packets [][]byte) {
+	answered := int64(0)
 	s.mu.Lock()
-	q := s.waiting[queryKey{id, string(question)}]
-	if q != nil {
-		delete(s.waiting, q.key)
+	for _, packet := range packets {
+		id, question, ok := splitReply(packet)
+		first := s.waiting[id]
+		q := first.find(question)
+		if !ok || q == nil {
+			continue
+		}
+		if len(packet) == maxReplySize {
+			packet[2] |= truncatedBit // by the kernel
+		}
+		s.unlink(first, q)
+		if !slices.Contains(s.waking, q.wake) {
+			s.waking = append(s.waking, q.wake)
+		}
+		q.reply = append(q.reply, packet...)
+		q.replied.Store(true) // its session may use it again from here on
+		answered++
 	}
 	s.mu.Unlock()
-	if q == nil {
-		return
+	s.gauge.answered.Add(answered)
+	for _, wake := range s.waking {
+		signal(wake)
 	}
-	s.gauge.answered.Add(1)
-	reply := append([]byte(nil), packet...)
-	q.reply.Store(&reply)
-	select {
-	case q.wake <- struct{}{}:
-	default:
-	}
+	s.waking = s.waking[:0]
 }
 
 // splitReply finds the ID and the question of a reply.

@@ -1,37 +1,38 @@
 package resolver
 
 import (
-	"bytes"
-	"net"
+	"slices"
 	"testing"
-	"time"
+
+	"github.com/miekg/dns"
 )
 
-func TestPacketsArriveAsTheyWereSent(t *testing.T) {
-	server, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer server.Close()
-	var packets [][]byte
-	for i, size := range []int{40, 40, 40, 30, 30, 50, 20, 20, 20, 20, 20, 20, 20, 20, 20, 20, 20, 21} {
-		packets = append(packets, bytes.Repeat([]byte{byte(i)}, size))
-	}
-	for _, trains := range []bool{true, false} {
-		conn, err := net.DialUDP("udp", nil, server.LocalAddr().(*net.UDPAddr))
-		if err != nil {
+// TestQueriesShareAnID fills the IDs so densely that many have a list.
+func TestQueriesShareAnID(t *testing.T) {
+	s := &socket{gauge: new(gauge), waiting: make(map[uint16]*query)}
+	queries, wake := make([]*query, 50_000), make(chan struct{}, 1)
+	for i := range queries {
+		queries[i] = &query{name: "a.test.", qtype: dns.TypeA + uint16(i%5), wake: wake}
+		if err := queries[i].pack(); err != nil {
 			t.Fatal(err)
 		}
-		s := newSocket(conn, new(gauge))
-		s.trains = s.trains && trains
-		s.send(packets)
-		conn.Close()
-		_ = server.SetReadDeadline(time.Now().Add(time.Minute))
-		for _, want := range packets {
-			got := make([]byte, 1024)
-			if n, err := server.Read(got); !bytes.Equal(got[:n], want) {
-				t.Fatalf("trains %v: got %v and %v, want %v", trains, got[:n], err, want)
-			}
+		s.register(queries[i])
+	}
+	for i, q := range queries {
+		forgotten, reply := i%3 == 0, slices.Clone(q.packet)
+		if forgotten {
+			s.forget(q)
 		}
+		reply[2] |= responseBit
+		if q.replied.Load() {
+			t.Fatalf("query %d took another's reply", i)
+		}
+		s.deliver([][]byte{reply, reply})
+		if q.replied.Load() == forgotten || !forgotten && !slices.Equal(q.reply, reply) {
+			t.Fatalf("query %d has the reply %x", i, q.reply)
+		}
+	}
+	if len(s.waiting) != 0 {
+		t.Errorf("%d IDs are still taken", len(s.waiting))
 	}
 }
