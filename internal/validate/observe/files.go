@@ -1,9 +1,7 @@
 package observe
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -94,7 +92,7 @@ type files struct {
 	all     []*file // oldest first
 	current map[series]*file
 	encoder *zstd.Encoder
-	text    bytes.Buffer
+	text    []byte
 	frame   []byte
 }
 
@@ -121,14 +119,11 @@ func openFiles(d disk.Disk, dir string, p *policy.Policy, budget int64) (*files,
 
 // append adds one frame to a series, and syncs it unless it is of notes.
 func (s *files) append(to series, seen []*Observation) error {
-	s.text.Reset()
-	lines := json.NewEncoder(&s.text)
+	s.text = s.text[:0]
 	for _, o := range seen {
-		if err := lines.Encode(o); err != nil {
-			return err
-		}
+		s.text = o.appendLine(s.text)
 	}
-	s.frame = s.encoder.EncodeAll(s.text.Bytes(), s.frame[:0])
+	s.frame = s.encoder.EncodeAll(s.text, s.frame[:0])
 	f, err := s.fileOf(to)
 	if err != nil {
 		return err
