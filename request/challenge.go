@@ -71,5 +71,5 @@ func point(spki []byte, prefix string, size int) ([]byte, bool) {
 
 func digest(b []byte) string {
 	sum := sha256.Sum256(b)
-	return base64.RawURLEncoding.EncodeToString(sum[:])
+	return string(base64.RawURLEncoding.AppendEncode(make([]byte, 0, 43), sum[:]))
 }

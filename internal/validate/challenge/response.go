@@ -24,8 +24,8 @@ const (
 	maxResponseSize = 32 << 10
 )
 
-// readers holds *bufio.Reader.
-var readers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, 1024) }}
+// inputs holds *input.
+var inputs = sync.Pool{New: func() any { return &input{buffered: bufio.NewReaderSize(nil, 1024)} }}
 
 // A response is the part of an HTTP response that validation looks at.
 //
@@ -46,22 +46,25 @@ type response struct {
 // get makes one HTTP/1.1 request, on a connection that is not used again: on a
 // shared host, bytes that one tenant sent late would pass for the next name's answer.
 func get(conn io.ReadWriter, host, uri, cookies string) (*response, error) {
-	if cookies != "" {
-		cookies = "Cookie: " + cookies + "\r\n"
+	in := inputs.Get().(*input)
+	defer func() {
+		in.limited.R = nil
+		inputs.Put(in)
+	}()
+	in.request = in.request[:0]
+	for _, text := range []string{"GET ", uri, " HTTP/1.1\r\nHost: ", host, "\r\n"} {
+		in.request = append(in.request, text...)
 	}
-	message := "GET " + uri + " HTTP/1.1\r\nHost: " + host + "\r\n" + cookies +
-		"User-Agent: Lantern validator\r\nAccept: */*\r\nConnection: close\r\n\r\n"
-	if _, err := io.WriteString(conn, message); err != nil {
+	if cookies != "" {
+		in.request = fmt.Appendf(in.request, "Cookie: %s\r\n", cookies)
+	}
+	in.request = append(in.request, "User-Agent: Lantern validator\r\nAccept: */*\r\nConnection: close\r\n\r\n"...)
+	if _, err := conn.Write(in.request); err != nil {
 		return nil, err
 	}
-	in := &input{limited: io.LimitedReader{R: conn, N: maxResponseSize}}
-	r := readers.Get().(*bufio.Reader)
-	r.Reset(in)
-	defer func() {
-		r.Reset(nil)
-		readers.Put(r)
-	}()
-	resp, err := readResponse(r)
+	in.limited, in.err = io.LimitedReader{R: conn, N: maxResponseSize}, nil
+	in.buffered.Reset(in)
+	resp, err := readResponse(in.buffered)
 	switch {
 	case in.limited.N == 0:
 		return nil, final(request.Unauthorized, "the response's headers are larger than %d KiB", maxResponseSize>>10)
@@ -76,6 +79,9 @@ func get(conn io.ReadWriter, host, uri, cookies string) (*response, error) {
 type input struct {
 	limited io.LimitedReader
 	err     error
+
+	buffered *bufio.Reader // of this input
+	request  []byte        // scratch
 }
 
 func (in *input) Read(b []byte) (n int, _ error) {
@@ -188,14 +194,19 @@ func (resp *response) readBody(r *bufio.Reader) error {
 	} else if resp.chunked {
 		body = httputil.NewChunkedReader(r)
 	}
-	buffer := bytes.NewBuffer(make([]byte, 0, size+bytes.MinRead))
-	n, err := buffer.ReadFrom(io.LimitReader(body, size))
+	buffer, n := make([]byte, size), 0
+	var err error
+	for n < len(buffer) && err == nil { // io.ReadFull would not tell the body's end from a chunk that was cut short
+		var more int
+		more, err = body.Read(buffer[n:])
+		n += more
+	}
 	switch {
-	case err != nil:
+	case err != nil && !errors.Is(err, io.EOF):
 		return err
-	case sized && n < size:
+	case sized && n < len(buffer):
 		return io.ErrUnexpectedEOF
 	}
-	resp.body, err = decode(buffer.Bytes(), resp.codings)
+	resp.body, err = decode(buffer[:n], resp.codings)
 	return err
 }

@@ -83,7 +83,7 @@ func hasROCAForm(n *big.Int) bool {
 func hasCloseFactors(n *big.Int) bool {
 	// Big numbers are dear, and these moduli rule out all but one a in thousands.
 	moduli := [...]uint{64, 63, 65, 11, 17, 19, 23, 29, 31, 37}
-	root := new(big.Int).Sqrt(n)
+	root := sqrt(n)
 	var ruledOut [fermatRounds + 1]bool
 	for _, m := range moduli {
 		a, rest, squares := remainder(root, m), remainder(n, m), squaresModulo(m)
@@ -107,8 +107,25 @@ func isSquare(n *big.Int) bool {
 	if n.Sign() < 0 {
 		return false
 	}
-	root := new(big.Int).Sqrt(n)
+	root := sqrt(n)
 	return root.Mul(root, root).Cmp(n) == 0
+}
+
+// sqrt rounds down. It starts from the root of n's top half, and so needs one
+// long division where math/big needs ten.
+func sqrt(n *big.Int) *big.Int {
+	if n.BitLen() <= 64 {
+		return new(big.Int).Sqrt(n)
+	}
+	shift, one := uint(n.BitLen()/4), big.NewInt(1)
+	scratch := new(big.Int).Rsh(n, 2*shift)
+	root := sqrt(scratch)
+	root.Add(root, one).Lsh(root, shift)
+	root.Add(root, scratch.Quo(n, root)).Rsh(root, 1) // Newton's step never ends too low
+	for scratch.Mul(root, root).Cmp(n) > 0 {
+		root.Sub(root, one)
+	}
+	return root
 }
 
 // squaresModulo marks the squares modulo m, which is at most 65.
