@@ -12,6 +12,7 @@ import (
 	"crypto/x509/pkix"
 	"encoding/asn1"
 	"encoding/hex"
+	"fmt"
 	"math/big"
 	"slices"
 	"strings"
@@ -238,6 +239,18 @@ func TestCloseFactors(t *testing.T) {
 	}
 }
 
+func TestSqrt(t *testing.T) {
+	for bits := uint(1); bits < 2100; bits += 7 {
+		root := must(rand.Int(rand.Reader, new(big.Int).Lsh(big.NewInt(1), bits)))
+		square := new(big.Int).Mul(root, root)
+		for _, n := range []*big.Int{square, new(big.Int).Sub(square, big.NewInt(int64(root.Sign()))), root} {
+			if got, want := sqrt(n), new(big.Int).Sqrt(n); got.Cmp(want) != 0 {
+				t.Fatalf("for %x: got %x, want %x", n, got, want)
+			}
+		}
+	}
+}
+
 // FuzzKey checks that crypto/x509 can read every classical key that is accepted.
 func FuzzKey(f *testing.F) {
 	f.Add(ecdsaKey(elliptic.P256()))
@@ -261,13 +274,20 @@ func BenchmarkRSAKey(b *testing.B) {
 	}
 }
 
-// BenchmarkPrimeTest tests a full group.
-func BenchmarkPrimeTest(b *testing.B) {
-	moduli := slices.Repeat([]*big.Int{must(rsa.GenerateKey(rand.Reader, 2048)).N}, lanes)
-	for b.Loop() {
-		if slices.Contains(arePrimePowers(moduli), true) {
-			b.Fatal("a good key failed")
+// BenchmarkFermat gives the time for as many keys as there are lanes.
+func BenchmarkFermat(b *testing.B) {
+	n := must(rsa.GenerateKey(rand.Reader, 2048)).N
+	b.Run("big", func(b *testing.B) {
+		for b.Loop() {
+			fermat(n)
 		}
+	})
+	for _, k := range kernels() {
+		b.Run(fmt.Sprint("lanes=", k.lanes), func(b *testing.B) {
+			for b.Loop() {
+				k.fermat(slices.Repeat([]*big.Int{n}, k.lanes))
+			}
+		})
 	}
 }
 
@@ -304,14 +324,16 @@ func FuzzQuickFermat(f *testing.F) {
 			n := new(big.Int).SetBytes(bytes.Repeat(pattern, length+lane)[min(len(pattern), 1)*lane:][:min(len(pattern), 1)*length])
 			moduli = append(moduli, n.SetBit(n, 0, 1).SetBit(n, 8*length-1, 1))
 		}
-		got := quickFermat(moduli)
-		if got == nil {
+		if kernels() == nil {
 			t.Skip("this processor has no quick way")
 		}
-		for lane, n := range moduli {
-			want := fermat(n)
-			if want.Lsh(want, uint(length/64*520)).Mod(want, n); got[lane].Cmp(want) != 0 {
-				t.Fatalf("for %x:\ngot  %x\nwant %x", n, got[lane], want)
+		for _, k := range kernels() {
+			for lane, got := range k.fermat(moduli[:k.lanes]) {
+				n := moduli[lane]
+				want := fermat(n)
+				if want.Lsh(want, uint(k.limbs(8*length)*k.limbBits)).Mod(want, n); got.Cmp(want) != 0 {
+					t.Fatalf("with %d lanes, for %x:\ngot  %x\nwant %x", k.lanes, n, got, want)
+				}
 			}
 		}
 	})
