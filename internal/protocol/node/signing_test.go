@@ -43,6 +43,21 @@ func TestSignsNothingThatContradictsItsRecord(t *testing.T) {
 	}
 }
 
+// A step that sends anything syncs in any case, and the simulator has hardly any other.
+func TestTheKeyIsAskedOnlyAfterTheRecord(t *testing.T) {
+	s := newStage(t, policy.Policy{Period: time.Second})
+	s.recover()
+	s.clock = s.Policy.Close(0).Add(time.Second)
+	s.takeReady()
+	if err := s.signer.decide(s.emptyBatch(nil, nil, 1)); err != nil {
+		t.Fatal(err)
+	}
+	s.signer.sign()
+	if ready := s.takeReady(); len(ready.Tasks) != 1 || len(ready.Writes) != 1 {
+		t.Errorf("%d signatures are asked for, after %d writes; want one of each", len(ready.Tasks), len(ready.Writes))
+	}
+}
+
 func TestStopsWhenAQuorumComputedAnotherWindow(t *testing.T) {
 	s := newStage(t, policy.Policy{Period: time.Second})
 	s.recover()

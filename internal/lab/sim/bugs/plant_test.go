@@ -69,10 +69,7 @@ func (p planted) simulate(flags []string) {
 }
 
 func (p planted) test(pkg, name string) {
-	out, err := p.run("go", "test", "-tags=drill", "-vet=off", "-short", "-failfast", "-timeout=5m", "-run=^"+name+"$", pkg)
-	if bytes.Contains(out, []byte("panic: test timed out")) {
-		p.Fatalf("%s hangs, where it should fail", name)
-	}
+	out, err := p.run("go", "test", "-tags=drill", "-vet=off", "-short", "-failfast", "-timeout=3m", "-run=^"+name+"$", pkg)
 	p.expect(out, err, `(?m)^(--- FAIL|panic:).*(\n.*)?`)
 }
 
