@@ -35,18 +35,14 @@ type setUp func(*owner) (names []string, run func(renew bool) string)
 
 func TestStockClients(t *testing.T) {
 	t.Parallel()
-	lab := labtest.Start(t, labtest.Options{
-		TLS: true, Scenario: fmt.Sprintf("[consortium]\nperiod = %q", cmp.Or(*period, 5*time.Second)),
-	})
+	lab := labtest.Start(t, labtest.Options{TLS: true, Scenario: consortium(cmp.Or(*period, 5*time.Second))})
 	tryClients(t, lab, 0)
 }
 
 // A third operator can see no site, so every certificate needs the slow one.
 func TestStockClientsWithOneDownAndOneSlow(t *testing.T) {
 	t.Parallel()
-	// An order must outlive its slow challenges, one after another. In production
-	// it has an hour or more, and three of these batches would give it five seconds.
-	lab := labtest.Start(t, labtest.Options{TLS: true, Hooks: true, Scenario: "[consortium]\nperiod = '5s'\nlifetime = 12"})
+	lab := labtest.Start(t, labtest.Options{TLS: true, Hooks: true, Scenario: consortium(5 * time.Second)})
 	must(lab.Strike(scenario.Event{Action: scenario.Kill, Operators: []int{7}}))
 	must(lab.Strike(scenario.Event{Action: scenario.SlowValidation, Operators: []int{6}, Delay: tomlfile.Duration{Duration: 3 * time.Second}}))
 	check(t, lab.Sites.BreakResolver(5, true))
@@ -185,7 +181,7 @@ func txtRecord(name, value string) string {
 
 func TestCertbotShowsWhatEachOperatorSaw(t *testing.T) {
 	t.Parallel()
-	lab := labtest.Start(t, labtest.Options{TLS: true})
+	lab := labtest.Start(t, labtest.Options{TLS: true, Scenario: consortium(5 * time.Second)})
 	o := newOwner(t, lab, 1, "blocked.test")
 	check(t, lab.Sites.Point(sites.Host{Name: o.name, HTTP: o.address(), LieTo: policy.Set(0).With(2).With(4).With(6)}))
 	out, err := o.command(t.Context(), "certbot", o.certonly(o.name)...).CombinedOutput()

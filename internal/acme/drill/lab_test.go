@@ -12,12 +12,14 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/lantern-trust/lantern/client"
 	"github.com/lantern-trust/lantern/internal/lab/process"
@@ -25,6 +27,12 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/sites"
 	"github.com/lantern-trust/lantern/mtc"
 )
+
+// consortium returns a scenario in which a stock client has time for its order. In
+// production an order lasts an hour or more, and the lab's default would give it one period.
+func consortium(period time.Duration) string {
+	return fmt.Sprintf("[consortium]\nperiod = %q\nlifetime = 12\n", period)
+}
 
 // An owner has a folder, a name and a loopback address that stands for the name's
 // ports 80 and 443.

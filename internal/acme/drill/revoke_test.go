@@ -55,7 +55,7 @@ func (o *owner) awaitRevoked(chain string, cert *mtc.Certificate) {
 
 func TestCertbotRevokes(t *testing.T) {
 	t.Parallel()
-	lab := labtest.Start(t, labtest.Options{TLS: true})
+	lab := labtest.Start(t, labtest.Options{TLS: true, Scenario: consortium(5 * time.Second)})
 	story := func(name string, tell func(o *owner, chain string, cert *mtc.Certificate)) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

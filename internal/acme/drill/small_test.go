@@ -68,7 +68,7 @@ func caddy(o *owner) ([]string, func(bool) string) {
 // Debian's uacme trusts only the machine's roots, so its lab speaks plain HTTP.
 func TestUacme(t *testing.T) {
 	t.Parallel()
-	lab := labtest.Start(t, labtest.Options{Scenario: fmt.Sprintf("[consortium]\nperiod = %q", cmp.Or(*period, 3*time.Second))})
+	lab := labtest.Start(t, labtest.Options{Scenario: consortium(cmp.Or(*period, 3*time.Second))})
 	o := newOwner(t, lab, 1, "uacme.test")
 	hook := o.write("hook", fmt.Sprintf(`#!/bin/sh
 [ "$2" = http-01 ] || exit 1

@@ -58,7 +58,7 @@ const (
 // until their owners revoke them.
 func TestFromOrderToPage(t *testing.T) {
 	requireVersion(t)
-	lab := labtest.Start(t, labtest.Options{TLS: true, Scenario: "[consortium]\nperiod = \"2s\"\nwindow = 336"})
+	lab := labtest.Start(t, labtest.Options{TLS: true, Scenario: "[consortium]\nperiod = \"2s\"\nlifetime = 12\nwindow = 336"})
 	var good, narrow, revoked, stolen string
 	var orders sync.WaitGroup
 	orders.Go(func() { good = order(t, lab, sites.Host{Name: goodSite}, 1) })

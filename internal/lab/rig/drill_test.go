@@ -66,7 +66,8 @@ func goodRequest(t *testing.T, lab *rig.Rig, name string) *request.Request {
 func published(t *testing.T, n *cluster.Node) uint64 { return must(n.Health(t.Context()))(t).Published }
 
 func TestWithThreeDownNothingIsAcknowledgedOrPublished(t *testing.T) {
-	lab := labtest.Start(t, labtest.Options{Scenario: "[consortium]\nperiod = '2s'"})
+	// The request must outlive the outage, or its owner gives up before three periods are over.
+	lab := labtest.Start(t, labtest.Options{Scenario: "[consortium]\nperiod = '2s'\nlifetime = 12"})
 	owner := client.New(lab.Policy, client.Options{})
 	pace.Until(t.Context(), lab.Policy.Close(0).Add(time.Second))
 	before := goodRequest(t, lab, "before.test")
