@@ -3,9 +3,11 @@
 package operator_test
 
 import (
+	"bytes"
 	"errors"
 	"net/http"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -15,6 +17,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/labtest"
 	"github.com/lantern-trust/lantern/internal/lab/rig"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -36,6 +39,23 @@ func awaitOutcome(t *testing.T, lab *rig.Rig, operator int, id request.ID) *api.
 	return nil
 }
 
+// sameIssuance reports whether a later answer has the same certificate, or that of
+// another of the request's entries. A second entry is made while a validator is down,
+// and the first becomes usable when that validator returns.
+func sameIssuance(later, first *api.Status) bool {
+	a, errA := mtc.ParseCertificate(first.Certificate)
+	b, errB := mtc.ParseCertificate(later.Certificate)
+	n := min(len(first.Entries), len(later.Entries))
+	if errA != nil || errB != nil || !slices.Equal(first.Entries[:n], later.Entries[:n]) {
+		return false
+	}
+	if a.Index == b.Index {
+		return bytes.Equal(first.Certificate, later.Certificate)
+	}
+	return a.KeyHash == b.KeyHash && slices.Equal(a.Names, b.Names) &&
+		slices.ContainsFunc(later.Entries, func(e api.Entry) bool { return e.Index == b.Index })
+}
+
 func TestOutcomeOutlivesAnOutageAndALostDisk(t *testing.T) {
 	t.Parallel()
 	lab := labtest.Start(t, labtest.Options{Scenario: "consortium = { period = '2s', lifetime = 3, cores = 2 }"})
@@ -52,7 +72,7 @@ func TestOutcomeOutlivesAnOutageAndALostDisk(t *testing.T) {
 	}
 	same := func(operator int) {
 		t.Helper()
-		if got := awaitOutcome(t, lab, operator, good); !reflect.DeepEqual(got.Certificate, issued.Certificate) {
+		if got := awaitOutcome(t, lab, operator, good); !sameIssuance(got, issued) {
 			t.Errorf("operator %d gives %+v", operator, got)
 		}
 		if got := awaitOutcome(t, lab, operator, bad); !reflect.DeepEqual(got, rejected) {
