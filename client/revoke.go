@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
@@ -152,16 +153,18 @@ func (c *Client) origin(ctx context.Context, index uint64) (*api.Origin, error) 
 		err      error
 	}
 	var setback error
+	var calls sync.WaitGroup
+	defer calls.Wait()
 	for ; ctx.Err() == nil; pace.For(ctx, minRest) {
 		round, cancel := context.WithTimeout(ctx, viewTimeout)
 		doors := c.doors()
 		answers := make(chan answer, len(doors))
 		for _, d := range doors {
-			go func() {
+			calls.Go(func() {
 				c.askAmendments(round, d)
 				origin, err := d.api.Origin(round, index)
 				answers <- answer{d.number, origin, err}
-			}()
+			})
 		}
 		agreeing, refusal := map[string]int{}, &RefusedError{Problems: map[int]*api.Problem{}}
 		for range doors {

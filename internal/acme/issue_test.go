@@ -350,6 +350,10 @@ func TestRenewalInformation(t *testing.T) {
 			got.End != timestamp(leaf.NotBefore.AddDate(0, 0, 8)) || resp.RetryAfter() != 6*time.Hour {
 			t.Errorf("for a certificate from %v: %+v, and Retry-After %v", leaf.NotBefore, got, resp.RetryAfter())
 		}
+		w.revoker.renewAt = leaf.NotBefore.Add(time.Hour)
+		if w.ok(json.Unmarshal(must(ask(id)).Body, &info)); info.SuggestedWindow.Start != timestamp(w.revoker.renewAt) {
+			t.Errorf("when the operators ask for %v: %+v", w.revoker.renewAt, info.SuggestedWindow)
+		}
 		w.refused(errorOf(ask(strings.Replace(id, keyID, "AAAA", 1))), 404, typeMalformed, "another CA")
 		w.refused(errorOf(ask(keyID+".AQAAAAEAAA")), 404, typeMalformed, "no certificate")
 		w.refused(errorOf(ask("no-dot")), 400, typeMalformed)

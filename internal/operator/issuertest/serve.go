@@ -72,7 +72,14 @@ func (i *Issuer) Network() *Network {
 }
 
 // RoundTrip implements http.RoundTripper.
-func (n *Network) RoundTrip(r *http.Request) (*http.Response, error) {
+func (n *Network) RoundTrip(r *http.Request) (_ *http.Response, err error) {
+	defer func() {
+		if cause := recover(); cause == http.ErrAbortHandler { //nolint:errorlint // It is panicked bare.
+			err = http.ErrAbortHandler
+		} else if cause != nil {
+			panic(cause)
+		}
+	}()
 	at := slices.IndexFunc(n.Policy.Operators, func(o policy.Operator) bool { return o.URL == "http://"+r.URL.Host })
 	handler := n.Handlers[at+1]
 	if handler == nil {

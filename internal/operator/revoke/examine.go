@@ -120,7 +120,7 @@ func (q *inquiry) checkOwner(r *request.Request, id request.ID) error {
 		return q.checkUnrecorded(r, indexes)
 	}
 	origin, entries, err := q.entriesOf(r.Revocation.Origin)
-	if errors.Is(err, archive.ErrGone) && r.Revocation.Origin.Batch()+q.policy.Lifetime >= q.window.First() && q.mayBeRecorded(indexes[0]) {
+	if errors.Is(err, archive.ErrGone) && tally.LastBatch(q.policy, r.Revocation.Origin) >= q.window.First() && q.mayBeRecorded(indexes[0]) {
 		return archive.ErrNotYet // Its peers may only have been catching up too.
 	} else if err != nil && !errors.Is(err, archive.ErrGone) {
 		return err

@@ -101,6 +101,12 @@ func (w *world) read(name mtc.Hash) ([]byte, error) {
 	return w.Stored[name], nil
 }
 
+func (w *world) Say(r *request.Request, yes policy.Set) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.Script.Say(r, yes)
+}
+
 func (w *world) tally() *tally.Result {
 	w.mu.Lock()
 	defer w.mu.Unlock()

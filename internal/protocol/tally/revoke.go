@@ -3,6 +3,7 @@ package tally
 import (
 	"slices"
 
+	"github.com/lantern-trust/lantern/internal/protocol/lane"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/revocation"
@@ -33,9 +34,13 @@ func (o Outcome) Barred(quorum int) bool { return o.State == Rejected && o.Yes.L
 // revoke takes the items, in which a revocation with enough yeses is still Included,
 // and makes the batch's list. It then drops or rejects what that forbids.
 func (d *decision) revoke() {
-	granted := d.grant()
+	var granted []*request.Revocation
+	asked := d.hasRevocations()
+	if asked {
+		granted = d.grant()
+	}
 	listed := d.listedKeys(granted)
-	if len(granted) == 0 && len(listed) == 0 && !slices.ContainsFunc(d.entries, entry.isRevocation) {
+	if !asked && len(listed) == 0 {
 		return
 	}
 	ended := d.cover(granted)
@@ -60,7 +65,11 @@ func (d *decision) revoke() {
 
 func (it item) revocation() *request.Revocation { return it.parcel.Revocation(int(it.position)) }
 
-func (e entry) isRevocation() bool { return e.parcel.Revocation(int(e.position)) != nil }
+// hasRevocations spares most batches a pass over their items.
+func (d *decision) hasRevocations() bool {
+	return slices.ContainsFunc(d.parcels, func(p *lane.Parcel) bool { return p.Revocations != nil }) ||
+		slices.ContainsFunc(d.carried, func(r carried) bool { return r.parcel.Revocations != nil })
+}
 
 func (d *decision) wasEntered(id request.ID) bool {
 	o, ok := d.Outcomes.Find(id)
