@@ -53,7 +53,7 @@ func (u user) index(dir string) uint64 {
 }
 
 func TestMassRevocationRunbook(t *testing.T) {
-	lab := labtest.Start(t, labtest.Options{})
+	lab := labtest.Start(t, labtest.Options{Scenario: `consortium = { period = "3s" }`})
 	u := user{t, lab, t.TempDir()}
 	u.check(os.Symlink(lab.PolicyPath, filepath.Join(u.dir, "policy.toml")))
 	t.Run("sites", func(t *testing.T) {

@@ -40,7 +40,7 @@ func (u user) saveKey(file string, key crypto.Signer) {
 }
 
 func TestRevokeCommand(t *testing.T) {
-	lab := labtest.Start(t, labtest.Options{})
+	lab := labtest.Start(t, labtest.Options{Scenario: `consortium = { period = "3s" }`})
 	t.Run("all up", func(t *testing.T) {
 		for name, story := range map[string]func(user){"by key": byKey, "by names": byNames, "compromised": compromised} {
 			t.Run(name, func(t *testing.T) {
