@@ -19,6 +19,10 @@ import (
 // door stops making orders.
 const maxRetrying = 200
 
+// lately is how old a sign of life may be for a request to be submitted. A busy front
+// door has a newer one of each operator that is up.
+const lately = time.Second
+
 // finalize turns a ready order into a request, and answers only when that has
 // its receipt (section 7.4). Sending the same key again is harmless.
 func (s *Server) finalize(c *call, o *order.Order) (response, error) {
@@ -125,9 +129,13 @@ func (s *Server) submit(c *call, o *order.Order, r *request.Request) (*request.R
 		if err := s.checkClock(o); err != nil {
 			return nil, err
 		}
+		if err := s.awaitPassers(ctx, o, time.Now().Add(-lately)); err != nil {
+			return nil, err
+		}
 		receipts, err := s.Issuer.Submit(ctx, []*request.Request{r})
 		if err == nil && receipts[0] != nil {
-			return receipts[0], nil
+			// Those that are up now get the request, and their verdicts need no more checks.
+			return receipts[0], s.awaitPassers(ctx, o, time.Now())
 		}
 		if p, ok := errors.AsType[*api.Problem](err); ok && p.Type == api.TypeLapsed {
 			return nil, notReady("invalid (an earlier finalize reached a batch, and too few operators gave a verdict)")
@@ -144,4 +152,19 @@ func (s *Server) submit(c *call, o *order.Order, r *request.Request) (*request.R
 			return nil, tryLater(retry.After, retry.Reason)
 		}
 	}
+}
+
+// awaitPassers returns once five operators that passed the order have been up since a time.
+// One that missed the challenge cannot take their place, so otherwise the client does better to
+// repeat the call, or to order again, than to wait for a batch that will reject it.
+func (s *Server) awaitPassers(ctx context.Context, o *order.Order, since time.Time) error {
+	for pause := 20 * time.Millisecond; !s.Orders.PassersUp(o, since); pause = min(pause+pause/4, lately/2) {
+		if s.expired(o) {
+			return notReady(statusExpired)
+		}
+		if !pace.For(ctx, pause) {
+			return tryLater(lately, "too few of the operators that passed this order are up; repeat the call, or make a new order")
+		}
+	}
+	return nil
 }

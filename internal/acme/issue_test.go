@@ -302,7 +302,9 @@ func TestRejectedOrderGivesTheVerdicts(t *testing.T) {
 		o := w.ready(a, "a.test")
 		w.start(6)
 		w.start(7)
-		w.stop(5) // never more than two are down, but only four of its validators are left
+		w.mu.Lock()
+		w.withholding = operators(5) // so only four of those that passed it give a verdict
+		w.mu.Unlock()
 		w.ok(a.Finalize(w.ctx, o, newKey()))
 		w.nextBatch()
 		w.refused(errorOf(a.Collect(w.ctx, o)), 500, typeServerInternal, "4 of 7", "has no result", "the CA's fault")

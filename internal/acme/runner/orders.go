@@ -121,6 +121,12 @@ func (s *Orders) Do(ctx context.Context, f func(*order.Machine) error) (err erro
 	return stored.wait(ctx)
 }
 
+// PassersUp is [order.Machine.PassersUp] since a time. It waits for no disk.
+func (s *Orders) PassersUp(o *order.Order, since time.Time) (up bool) {
+	s.with(func(m *order.Machine) { up = m.PassersUp(o, time.Since(since)) })
+	return up
+}
+
 // Watch returns an order and, if one of its challenges is in progress, a channel that
 // is closed at its next change.
 func (s *Orders) Watch(id order.AuthzID) (*order.Order, <-chan struct{}, error) {

@@ -14,8 +14,9 @@ import (
 // a while, or every order would be as slow as the slowest operator. That bets on the
 // five that have passed. So the door audits each of its orders, and an operator
 // that passed one and then gave no verdict, or that has not signed a batch, is
-// doubted. While fewer than five of the passes are beyond doubt, it waits for all
-// but those that have been silent for longer than it would wait.
+// doubted. While fewer than five of the passes are beyond doubt and from operators
+// that still answer, it waits for all but those that have been silent for longer
+// than it would wait.
 
 const (
 	// An answer is late if it is grace behind the fifth pass, and as long again as
@@ -29,6 +30,8 @@ const (
 	// An operator is silent once a ping has had no answer for silentFor.
 	pingEvery = 500 * time.Millisecond
 	silentFor = 2 * time.Second
+	// rollEvery takes the place of pingEvery while a client waits for the answers.
+	rollEvery = 100 * time.Millisecond
 
 	// auditAfter is the time that an operator has to give its verdict. After that it is
 	// doubted until the verdict comes, as that of a busy one does. After withheldAfter
@@ -57,8 +60,8 @@ type pace struct {
 	// These are worked out at each review.
 	late, silent, gone, doubted policy.Set
 
-	nextPing time.Duration
-	audits   []Audit // in order of due
+	nextPing time.Duration // pingEvery after the last
+	audits   []Audit       // in order of due
 }
 
 type conduct struct {
@@ -67,6 +70,8 @@ type conduct struct {
 
 	pinged   bool // and has not answered
 	pingedAt time.Duration
+	ponged   bool // ever
+	pongedAt time.Duration
 
 	owes                     bool // a verdict, which an audit is following up
 	doubtedUntil, doubtedFor time.Duration
@@ -75,7 +80,7 @@ type conduct struct {
 // awaited returns the operators to wait for, given those that have passed a challenge.
 func (m *Machine) awaited(passed policy.Set) policy.Set {
 	p := &m.pace
-	if passed.Len() >= m.Policy.Quorum && (passed&^p.doubted).Len() < m.Policy.Quorum {
+	if passed.Len() >= m.Policy.Quorum && (passed&^(p.doubted|p.silent)).Len() < m.Policy.Quorum {
 		return m.members &^ p.gone
 	}
 	return m.members &^ (p.late | p.silent)
@@ -85,6 +90,30 @@ func (m *Machine) awaited(passed policy.Set) policy.Set {
 // passes it does not count on.
 func (m *Machine) Pace() (lateOrSilent, doubted policy.Set) {
 	return m.pace.late | m.pace.silent, m.pace.doubted
+}
+
+// PassersUp reports whether five operators that passed a ready order have answered a ping
+// within the given time, and pings again if not. Without them a receipt is likely to end in a
+// rejection, since no other operator can say yes.
+func (m *Machine) PassersUp(o *Order, within time.Duration) bool {
+	passers := m.countedOn(o)
+	var up policy.Set
+	for operator := range passers.All() {
+		if len(o.Passes) > 0 && !o.Passes.has(m.Policy, operator) { // all that another front door knows
+			passers &^= policy.Set(0).With(operator)
+		} else if c := &m.pace.operators[operator]; operator == m.Self || c.ponged && m.now-c.pongedAt <= within {
+			up = up.With(operator)
+		}
+	}
+	// If all passed it, the receipt itself shows that five are up.
+	if passers == m.lasting || up.Len() >= m.Policy.Quorum {
+		return true
+	}
+	if m.now >= m.pace.nextPing-pingEvery+rollEvery {
+		m.pace.nextPing = m.now
+		m.ping()
+	}
+	return false
 }
 
 func (m *Machine) ping() {
@@ -101,7 +130,8 @@ func (m *Machine) ping() {
 }
 
 func (m *Machine) pong(from int) {
-	m.pace.operators[from].pinged = false
+	c := &m.pace.operators[from]
+	c.pinged, c.ponged, c.pongedAt = false, true, m.now
 	m.pace.silent &^= policy.Set(0).With(from)
 	m.pace.gone &= m.pace.silent
 }
