@@ -36,8 +36,8 @@ After the three changes, three runs of three issued all 900.
 ## What cannot be fixed
 
 An operator that never saw the challenge has nothing to remember. So an order needs five of those that passed it to give a
-verdict and sign. With 6 and 7 down for the challenge and 5 down afterwards, it is rejected, though no more than two were down at
-once (`TestRejectedOrderGivesTheVerdicts`). The door cannot know at finalize who will stay up, and refusing every order with
+verdict and sign. With 6 and 7 down for the challenge and 5 down from just after the [receipt](acme-passers.md), it is rejected, though no more than two were down at
+once. The door cannot know at finalize who will stay up, and refusing every order with
 only five passes would stop ACME whenever two are down.
 
 ## More of the same kind

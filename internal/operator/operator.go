@@ -106,6 +106,9 @@ func Open(c *config.Config, log *slog.Logger, wrap Parts) (_ *Operator, err erro
 		return nil, err
 	}
 	p = o.Newest()
+	if err = c.CheckDoor(p); err != nil {
+		return nil, err
+	}
 	indexed := c.Page.NameIndex == nil || *c.Page.NameIndex
 	if o.names, err = nameindex.Open(filepath.Join(c.Data, nameindex.Folder), indexed, o.store, log); err != nil {
 		return nil, err

@@ -50,10 +50,11 @@ func TestRulesOnACluster(t *testing.T) {
 		body.Close()
 	}))
 	defer site.Close()
-	lab := labtest.Start(t, labtest.Options{Configure: func(_ int, c *config.Config) { c.Validation.BlockedKeys = []string{blocked} }})
+	lab := labtest.Start(t, labtest.Options{TLS: true, Configure: func(_ int, c *config.Config) { c.Validation.BlockedKeys = []string{blocked} }})
 	p := lab.Policy
 	must(0, lab.Sites.Point(sites.Host{Name: "site.test", HTTP: site.Listener.Addr().String()}))
-	for name, door := range map[string]string{"ours": p.Operator(4).URL, "theirs": "https://other-ca.example"} {
+	acme := strings.TrimSuffix(lab.Operator(2).ACME, "/acme/directory")
+	for name, door := range map[string]string{"ours": p.Operator(4).URL, "acme": acme, "theirs": "https://other-ca.example"} {
 		must(0, lab.Sites.AddRecord(fmt.Sprintf(`%s.site.test. CAA 0 issue "%s; accounturi=%s"`, name, sites.CAAIdentity, door+validate.AccountPath+thumbprint)))
 	}
 
@@ -65,6 +66,7 @@ func TestRulesOnACluster(t *testing.T) {
 	}{
 		{name: "moved.site.test"},
 		{name: "ours.site.test"},
+		{name: "acme.site.test"},
 		{name: "theirs.site.test", rejected: "accounturi"},
 		{name: "site.test", key: []byte(mldsa44 + strings.Repeat("k", 1312))},
 		{name: "site.test", key: leaked, refusal: "weak or leaked"},

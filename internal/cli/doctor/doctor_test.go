@@ -109,6 +109,7 @@ func TestFindings(t *testing.T) {
 			c.NextKeys = c.Keys + ".next"
 			must(t, policytest.Keys(1, 1).Save(c.NextKeys))
 		}, OK, "1, the last in force from batch 2"},
+		{func(c *config.Config) { c.ACME.URL = "https://acme.example" }, Fail, "would name no account"},
 		{func(c *config.Config) { c.Data = "" }, Fail, "data: not set"},
 		{func(c *config.Config) { must(t, os.Chmod(c.Keys, 0o640)) }, Fail, "chmod 600"},
 		{func(c *config.Config) { c.Peers[0].Number = 9 }, Fail, "address for peer 9"},

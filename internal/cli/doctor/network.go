@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"net"
-	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -125,8 +124,8 @@ func (e *exam) resolver(ctx context.Context) {
 	if v := e.config.Validation; len(e.Policy.CAAIdentities) > 0 && len(v.CAAIdentities)+len(v.ACMEURLs) > 0 {
 		e.note(Warn, "caa", "validation.caa_identities and acme_urls are ignored, since the policy has CAA identities", "remove them")
 	}
-	if door := strings.TrimRight(e.config.ACME.URL, "/"); door != "" && !slices.Contains(e.config.Validation.Doors(e.Policy), door) {
-		e.note(Warn, "caa", "a CAA accounturi under acme.url will name no account", "put "+door+" in the policy, with lantern amend draft --acme-url")
+	if err := e.config.CheckDoor(e.Policy); err != nil {
+		e.note(Fail, "caa", err, "")
 	}
 	e.lists()
 }

@@ -141,6 +141,9 @@ func (c *Cluster) describe(number int, k *keys.Keys) policy.Operator {
 	member, at := k.Public(), c.places[number-1]
 	member.Number, member.Name = number, OperatorName(number)
 	member.URL, member.PeerAddress = at.public.url(), at.peer.dial
+	if c.options.TLS {
+		member.ACMEURL = "https://" + at.https.dial
+	}
 	return member
 }
 

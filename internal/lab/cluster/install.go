@@ -73,9 +73,6 @@ func (c *Cluster) configure(n *Node) error {
 	const unlimited = 1 << 30
 	limits := &cfg.ACME.Limits
 	limits.Account, limits.Domain, limits.Source, limits.NewAccounts = unlimited, unlimited, unlimited, unlimited
-	if c.options.TLS {
-		cfg.ACME.URL = "https://" + at.https.dial
-	}
 	if c.options.Configure != nil {
 		c.options.Configure(n.Number, cfg)
 	}

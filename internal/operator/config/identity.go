@@ -2,6 +2,8 @@ package config
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/lantern-trust/lantern/internal/operator/keys"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
@@ -67,4 +69,18 @@ func (c *Config) Identity() (*Identity, error) {
 		return nil, fmt.Errorf("%s: %w", c.NextKeys, err)
 	}
 	return id, nil
+}
+
+// CheckDoor refuses an acme.url that is not one of the consortium's under the newest policy.
+// Its accounts would have URLs that no CAA accounturi can name, and their orders would be rejected.
+func (c *Config) CheckDoor(p *policy.Policy) error {
+	door := strings.TrimRight(c.ACME.URL, "/")
+	if door == "" || slices.Contains(c.Validation.Doors(p), door) {
+		return nil
+	}
+	fix := "remove it, and give it to `lantern amend draft --acme-url`"
+	if len(p.CAAIdentities) == 0 {
+		fix = "have every operator add it to validation.acme_urls; or " + fix
+	}
+	return fmt.Errorf("acme.url: the policy does not have %s, so a CAA accounturi under it would name no account: %s", door, fix)
 }
