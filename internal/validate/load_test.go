@@ -1,13 +1,17 @@
 package validate
 
 import (
+	"context"
 	"fmt"
+	"net"
 	"net/http"
+	"net/netip"
 	"testing"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/lantern-trust/lantern/internal/validate/guard"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -67,10 +71,12 @@ func TestSilenceDuringAStallIsNotTheSites(t *testing.T) {
 	w.config.Timeout.Duration = 200 * time.Millisecond
 	v, _ := w.start()
 	r := w.honestSites("a.test")
-	w.serve("a.test", failFirst(2*maxFailures, func(out http.ResponseWriter, in *http.Request) {
+	// The stall begins with the visit, since on a busy machine the site's handler may not run in time.
+	w.route(siteAddress, func(ctx context.Context, _ netip.AddrPort, by time.Time) (net.Conn, error) {
 		v.meter.stalls.Add(int64(time.Second))
-		hang(out, in)
-	}, w.honest(r, "a.test")))
+		return guard.From(netip.Addr{})(ctx, w.plain.Listener.Addr().(*net.TCPAddr).AddrPort(), by)
+	})
+	w.serve("a.test", failFirst(2*maxFailures, hang, w.honest(r, "a.test")))
 	w.expect(w.submit(v, r, urgent), outcome{})
 }
 

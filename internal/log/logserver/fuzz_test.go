@@ -37,7 +37,10 @@ func FuzzRead(f *testing.F) {
 			}
 			r.Header = http.Header{"Accept-Encoding": {encoding}, "If-None-Match": {etag}}
 			w := httptest.NewRecorder()
-			if server.ServeHTTP(w, r); w.Code == http.StatusInternalServerError {
+			if aborted(server, w, r) && ctx.Err() == nil {
+				t.Errorf("%s: aborted while the reader was still there", target)
+			}
+			if w.Code == http.StatusInternalServerError {
 				t.Errorf("%s: %s", target, w.Body)
 			}
 		}

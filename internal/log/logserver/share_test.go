@@ -21,12 +21,20 @@ import (
 // These tests run on synctest's clock, so their times are exact.
 
 func call(ctx context.Context, s http.Handler, w http.ResponseWriter, path string) {
+	aborted(s, w, httptest.NewRequestWithContext(ctx, http.MethodGet, path, nil))
+}
+
+// aborted serves a call, and reports whether the handler had the connection cut.
+func aborted(s http.Handler, w http.ResponseWriter, r *http.Request) (cut bool) {
 	defer func() {
-		if r := recover(); r != nil && r != http.ErrAbortHandler { //nolint:errorlint // it is a panic's value
-			panic(r)
+		value := recover()
+		cut = value == http.ErrAbortHandler //nolint:errorlint // it is a panic's value
+		if value != nil && !cut {
+			panic(value)
 		}
 	}()
-	s.ServeHTTP(w, httptest.NewRequestWithContext(ctx, http.MethodGet, path, nil))
+	s.ServeHTTP(w, r)
+	return false
 }
 
 func status(t *testing.T, s http.Handler, path string) int {
