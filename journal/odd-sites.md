@@ -5,7 +5,7 @@ The rule: within the stated limits, a response that a browser or curl reaches pa
 | What failed | Why | Now |
 |---|---|---|
 | nginx with a Lantern certificate | `crypto/tls` always sends `signature_algorithms_cert`, and OpenSSL then finds no certificate to send | uTLS, whose plain hello lacks it |
-| A negative serial | `crypto/x509` | `godebug x509negativeserial=1`, which applies to the whole program |
+| A negative serial | `crypto/x509` | `godebug x509negativeserial=1`, which applies to the whole program. Each command repeats it as `//go:debug`, since `go install ...@version` ignores the line in `go.mod` |
 | One malformed header; `Transfer-Encoding: identity` | `http.ReadResponse` refuses what could smuggle a request through a proxy | A reader of our own, which looks at six headers. The connection is never used again, so there is nothing to smuggle. |
 | Compression that was not asked for | | Decoded, once the whole body is in hand: a brotli window is 16 MiB, and must not be held while a site stalls |
 | `s3.amazonaws.com`, underscores, Unicode, raw spaces in a `Location` | A redirect's host was held to the rules for certified names | It needs only a public top-level domain |

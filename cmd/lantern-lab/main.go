@@ -1,3 +1,6 @@
+// As in go.mod, whose godebug line `go install ...@version` ignores.
+//go:debug x509negativeserial=1
+
 // Lantern-lab runs Lantern against a simulated internet, under load and faults.
 package main
 

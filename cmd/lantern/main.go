@@ -1,3 +1,6 @@
+// As in go.mod, whose godebug line `go install ...@version` ignores.
+//go:debug x509negativeserial=1
+
 // Lantern runs an operator or a mirror of the certificate authority, and
 // requests, verifies and audits its certificates.
 package main
