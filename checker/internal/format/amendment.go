@@ -166,11 +166,16 @@ func (r *revision) signedByQuorum(quorum int, signatures map[int][]byte, message
 func (p *Policy) checkSeats(before, next *revision, a *amendment) error {
 	joined, left := next.members&^before.members, before.members&^next.members
 	changed, message := max(joined.Len(), left.Len()), p.message("amendment proof", a.hash[:])
+	keyed := 0
 	for number, o := range a.described {
+		if p.reuses(before, number, o) {
+			return fmt.Errorf("operator %d has a key or a cosigner ID that is not its own, or was retired", number)
+		}
 		old, stays := before.operators[number]
 		if stays && old.cosignKey.Equal(o.cosignKey) && old.peerKey.Equal(o.peerKey) {
 			continue
 		}
+		keyed++
 		if stays {
 			changed++
 		}
@@ -179,9 +184,28 @@ func (p *Policy) checkSeats(before, next *revision, a *amendment) error {
 			return fmt.Errorf("operator %d has not proved that it has its new keys", number)
 		}
 	}
+	if len(a.proofs) != keyed {
+		return errors.New("the amendment has a proof from an operator with no new key")
+	}
 	seats := len(p.Operators)
 	if changed > seats-p.Quorum || next.members.Len() > seats || (next.members&^joined).Len() < p.Quorum || joined&p.Everyone() != 0 {
 		return fmt.Errorf("operators %v may not follow operators %v", next.members, before.members)
 	}
 	return nil
+}
+
+// reuses reports whether o, as a new description of an operator, has a key or a
+// cosigner ID that another has had, or a key of its own that was retired.
+func (p *Policy) reuses(before *revision, number int, o Operator) bool {
+	own, stays := before.operators[number]
+	newCosignKey, newPeerKey := !stays || !own.cosignKey.Equal(o.cosignKey), !stays || !own.peerKey.Equal(o.peerKey)
+	for _, r := range p.revisions {
+		for n, old := range r.operators {
+			if (n == number) != (old.cosigner == o.cosigner) ||
+				newCosignKey && old.cosignKey.Equal(o.cosignKey) || newPeerKey && old.peerKey.Equal(o.peerKey) {
+				return true
+			}
+		}
+	}
+	return false
 }
