@@ -14,12 +14,12 @@ known to show that a number is composite. It takes 2.4 ms with `math/big`, and a
 | The front door, with AVX-512 IFMA for 2,048 bits | a fifth of that: 0.53 ms a key against 2.4 to 2.8 (`BenchmarkPrimeTest`, with and without `-tags purego`) | Still 21% of the busiest door's profile on separate machines, where refused requests came back, and 7 to 11% on `hard-day`. |
 | That, with the lowest limb on a shorter path, and 16 times the memory of keys that passed | 0.45 ms against 0.62, by turns on a busier machine | |
 | Three chosen operators, just before their yes | 3/7 of the keys that pass: 34% of those offered on the mix, and 21% on `hard-day`, against the busiest door's 30% | Not built. It needs all three honest, tests a key three times, and refuses only after the receipt. |
-| Every operator, just before its yes, eight keys side by side | 0.28 ms a key that passes, on a busy machine; nothing for junk, or at the native door | Kept. |
+| Every operator, just before its yes, eight keys side by side | 0.28 ms a key that passes, on a busy machine; nothing for junk, or at the native door | Kept, but skipped after three yeses. |
 
 At first the door alone made the test, on the argument that it only guards owners from their own software. But then one lying operator could
 have a key certified for which anyone can sign, and no other rule rests on one operator. See [cpu-second-round.md](cpu-second-round.md) for the price.
 
-The assembly multiplies blocks of ten limbs, with one key in each of eight lanes, so it serves all three sizes. It sees only public numbers, a fuzz target holds it to
+The assembly, for AVX-512 and for AVX2, has one key in each lane, and serves all three sizes. It sees only public numbers, a fuzz target holds it to
 `math/big`, and `math/big` confirms any key that it fails. Keys that passed are remembered, since accounts come back. The
 lab's subject keys never repeat, so that flatters no figure.
 

@@ -2,45 +2,74 @@ package validate
 
 import (
 	"bytes"
+	"math/rand/v2"
+	"time"
 
 	"github.com/lantern-trust/lantern/request"
 )
 
-// keys are copies of a request's keys, so that the request need not be kept for them.
-type keys struct{ subject, account []byte }
+// attestedEvery is how often a follower looks for the others' yeses.
+const attestedEvery = 100 * time.Millisecond
 
-// untestedKeys returns nil if neither of a request's keys is due for the slow test.
+// A keyTest is the slow test that is due for one or both of a request's keys.
+//
+// It depends on nothing but the request, so one honest operator's is enough. The first
+// honest operator to say yes has heard at most f yeses, and so always makes it.
+type keyTest struct {
+	subject, account []byte // copies, so that the request need not be kept
+	attested         func() bool
+	follows          bool
+}
+
+// untestedKeys returns nil if neither of a job's keys is due for the slow test.
 // A revocation's subject key is not being certified, and may well be weak.
-func (r *Rules) untestedKeys(req *request.Request) *keys {
-	var k keys
+func (r *Rules) untestedKeys(job *Job) *keyTest {
+	t, req := keyTest{attested: job.Attested, follows: job.Follows}, job.Request
 	if req.Revocation == nil && r.primes.Due(req.Key) {
-		k.subject = bytes.Clone(req.Key)
+		t.subject = bytes.Clone(req.Key)
 	}
 	if r.primes.Due(req.Account) {
-		k.account = bytes.Clone(req.Account)
+		t.account = bytes.Clone(req.Account)
 	}
-	if k.subject == nil && k.account == nil {
+	if t.subject == nil && t.account == nil {
 		return nil
 	}
-	return new(k)
+	return new(t)
 }
 
 // approve takes an order that has passed all but the slow test of its keys, on which
 // junk must cost nothing, and sends it on to its yes. It never blocks.
+//
+// A follower gives the scouts a moment to finish, unless a close is near. The moment is
+// random, so that if a scout fails, one follower stands in for it and not all.
 func (o *order) approve() {
-	if o.untested == nil {
-		o.v.observations.Keep(o)
-		return
+	now, wait := time.Now(), time.Duration(0)
+	if o.untested != nil && o.untested.follows {
+		p, linger := o.v.policy, o.v.linger()
+		wait = min(linger+rand.N(linger), p.Close(p.OpenBatch(now)).Sub(now)-linger)
 	}
-	go func() {
-		if o.need() == Unwanted {
-			o.abandon()
-		} else if err := o.v.primes.Check(o.untested.subject); err != nil {
-			o.refuse(request.Refusal(request.BadPublicKey, 0, err.Error()))
-		} else if err := o.v.primes.Check(o.untested.account); err != nil {
-			o.refuse(request.Refusal(request.BadPublicKey, 0, ofAccount+err.Error()))
-		} else {
-			o.v.observations.Keep(o)
-		}
-	}()
+	o.approveBy(now.Add(wait))
+}
+
+func (o *order) approveBy(t time.Time) {
+	switch test := o.untested; {
+	case test == nil, test.attested != nil && test.attested():
+		o.v.observations.Keep(o)
+	case time.Until(t) > attestedEvery:
+		time.AfterFunc(attestedEvery, func() { o.approveBy(t) })
+	default:
+		go o.testKeys()
+	}
+}
+
+func (o *order) testKeys() {
+	if o.need() == Unwanted {
+		o.abandon()
+	} else if err := o.v.primes.Check(o.untested.subject); err != nil {
+		o.refuse(request.Refusal(request.BadPublicKey, 0, err.Error()))
+	} else if err := o.v.primes.Check(o.untested.account); err != nil {
+		o.refuse(request.Refusal(request.BadPublicKey, 0, ofAccount+err.Error()))
+	} else {
+		o.v.observations.Keep(o)
+	}
 }

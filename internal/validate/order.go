@@ -45,7 +45,7 @@ type order struct {
 	revokes    bool                 // CAA has no say
 	methods    []request.Method     // by name, of a finalized ACME order
 	link       *observe.Observation // likewise: what ties it to its challenges
-	untested   *keys                // nil, unless one is due for the slow test
+	untested   *keyTest             // nil, unless one is due for the slow test
 	over       atomic.Bool
 	spread     atomic.Bool             // the names after the first have been queued
 	firstCAA   atomic.Pointer[caa.Set] // the first name's, whose parents the others mostly share

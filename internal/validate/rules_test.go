@@ -41,10 +41,7 @@ func TestWeakKeysAreRefused(t *testing.T) {
 	w := newWorld(t)
 	v, stop := w.start()
 	defer stop()
-	prime := new(big.Int).Lsh(big.NewInt(3), 2046)
-	for prime.SetBit(prime, 0, 1); !prime.ProbablyPrime(0); {
-		prime.Add(prime, big.NewInt(2))
-	}
+	prime := largePrime()
 	for want, key := range map[string]any{
 		"small order":        append(ed25519.PublicKey{1}, make([]byte, 31)...),
 		"exponent":           &rsa.PublicKey{N: prime, E: 3},
@@ -70,6 +67,32 @@ func TestWeakKeysAreRefused(t *testing.T) {
 		if v.CheckKey(spki) == nil {
 			t.Errorf("%s: ACME would take the account", want)
 		}
+	}
+}
+
+func largePrime() *big.Int {
+	prime := new(big.Int).Lsh(big.NewInt(3), 2046)
+	for prime.SetBit(prime, 0, 1); !prime.ProbablyPrime(0); {
+		prime.Add(prime, big.NewInt(2))
+	}
+	return prime
+}
+
+// TestOnlyAnAttestedKeyIsSpared uses a prime, so that the verdict shows whether it was tested.
+func TestOnlyAnAttestedKeyIsSpared(t *testing.T) {
+	w := newWorld(t)
+	r := w.honestSites("a.test")
+	var err error
+	r.Key, err = x509.MarshalPKIXPublicKey(&rsa.PublicKey{N: largePrime(), E: 65537})
+	w.must(err)
+	v, stop := w.start()
+	defer stop()
+	for attested, want := range map[bool]outcome{true: {}, false: {problem: request.BadPublicKey, detail: "a prime"}} {
+		verdicts := make(verdicts, 1)
+		job := w.job(r, verdicts)
+		job.Follows, job.Attested = true, func() bool { return attested }
+		v.Submit(job)
+		w.expect(verdicts, want)
 	}
 }
 

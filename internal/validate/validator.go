@@ -1,5 +1,5 @@
 // Package validate is one operator's own check that a request's account controls
-// its names. Nothing that it learns comes from, or goes to, another operator.
+// its names. Nothing that it learns of a name comes from, or goes to, another operator.
 //
 // A request first meets the rules that need no network (package rules). Each name
 // then takes two steps, each of which waits its turn in a pool (package schedule):

@@ -27,12 +27,15 @@ type Check struct {
 	Batch   uint64 // of its first chance
 	// Reserve says that other operators take it first.
 	Reserve bool
+	// Follows says that the scouts began it earlier.
+	Follows bool
 	// CAAOnly says that this operator has said yes before, on a CAA check that has
 	// grown too old. The challenge is not visited again.
 	CAAOnly bool
 
 	need      atomic.Int32
 	promising atomic.Bool
+	attested  atomic.Bool
 	slot      lane.Slot
 	sender    uint8
 	names     uint8 // its weight in the backlog
@@ -48,6 +51,10 @@ func (c *Check) Need() Need { return Need(c.need.Load()) }
 
 // Promising reports whether another operator has passed the request. Any goroutine may ask.
 func (c *Check) Promising() bool { return c.promising.Load() }
+
+// Attested reports whether f+1 other operators have passed the request, and so an
+// honest one has. Any goroutine may ask.
+func (c *Check) Attested() bool { return c.attested.Load() }
 
 // visits reports whether the check tries a challenge, and is not merely the end of one.
 func (c *Check) visits() bool { return c.Request.Method.IsChallenge() && !c.CAAOnly }
@@ -252,6 +259,7 @@ func (cs *checks) begin(p *parcel) {
 			c.Batch = next - 1
 		}
 		c.withheld = turn != scout && headStart > 0 && !cs.lanes.IsTallied(slot) && c.visits()
+		c.Follows = c.withheld
 		if !c.withheld {
 			cs.ready.Checks = append(cs.ready.Checks, c)
 		}
@@ -366,6 +374,7 @@ func (cs *checks) review(slot lane.Slot) {
 	}
 	c.need.Store(int32(need))
 	c.promising.Store(r.Yes != 0)
+	c.attested.Store(r.Yes.Len() > cs.Policy.Faults())
 	cs.count(c, need == Urgent && !c.objected)
 	if c.withheld && !blocked && (r.Yes != 0 || c.overdue) {
 		c.withheld = false
@@ -378,7 +387,7 @@ func (cs *checks) review(slot lane.Slot) {
 func (cs *checks) takeBack(c *Check) *Check {
 	cs.drop(c.slot)
 	cs.bySlot[c.slot] = &Check{
-		ID: c.ID, Request: c.Request, Batch: c.Batch, Reserve: c.Reserve,
+		ID: c.ID, Request: c.Request, Batch: c.Batch, Reserve: c.Reserve, Follows: c.Follows,
 		slot: c.slot, sender: c.sender, names: c.names, vouched: c.vouched, withheld: true, overdue: true,
 	}
 	return cs.bySlot[c.slot]
