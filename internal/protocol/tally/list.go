@@ -254,16 +254,6 @@ func (h History) Find(id request.ID) iter.Seq2[uint64, Outcome] {
 	}
 }
 
-// Halves reports whether the history has a request's later chances and not its first.
-// The list that is gone may have had an earlier entry, so the rest is no answer.
-func (h History) Halves(id request.ID) bool {
-	if len(h) == 0 || id.Batch() >= h[0].Batch {
-		return false
-	}
-	o, ok := h[0].Find(id)
-	return ok && !o.FirstChance
-}
-
 // Latest returns a request's last outcome so far, and its batch.
 func (h History) Latest(id request.ID) (batch uint64, o Outcome, found bool) {
 	for batch, o = range h.Find(id) {

@@ -204,7 +204,7 @@ func TestAgainstNaiveTally(t *testing.T) {
 			if seed < 2 { // several bundles and pages
 				w = newWorld(seed, lane.MaxParcelRequests)
 			}
-			included, first := map[request.ID]bool{}, map[request.ID]uint64{}
+			included := map[request.ID]bool{}
 			for batch := range uint64(8) {
 				if w.now = max(w.now, w.policy.Close(batch).Unix()) + w.Int64N(2*3600); batch >= seed%9 {
 					w.format = window.Format2
@@ -217,13 +217,6 @@ func TestAgainstNaiveTally(t *testing.T) {
 				for _, o := range want {
 					seen[fmt.Sprint(o.State, o.FirstChance, included[o.ID])] = true
 					included[o.ID] = o.Entered()
-					if o.FirstChance {
-						first[o.ID] = batch
-					}
-					whole := w.operators[0].history
-					if (tally.History{a.Outcomes}).Halves(o.ID) == o.FirstChance || whole.Halves(o.ID) != (first[o.ID] < whole[0].Batch) {
-						t.Fatalf("batch %d: a history is wrong about having half of %v", batch, o.ID)
-					}
 				}
 			}
 		})
