@@ -114,6 +114,7 @@ func TestFindings(t *testing.T) {
 		{func(c *config.Config) { must(t, os.Chmod(c.Keys, 0o640)) }, Fail, "chmod 600"},
 		{func(c *config.Config) { c.Peers[0].Number = 9 }, Fail, "address for peer 9"},
 		{func(c *config.Config) { c.Data += "-unmounted" }, Fail, "lantern init"},
+		{func(c *config.Config) { c.Listen.Public = taken.Addr().String() }, Warn, "lantern.socket"},
 		{func(c *config.Config) { c.Listen.Peer = taken.Addr().String() }, Fail, "change listen.peer"},
 		{func(c *config.Config) { c.TLS = config.TLS{Certificate: c.Policy, Key: c.Keys} }, Fail, "matching PEM files"},
 	} {
