@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"os"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -37,6 +39,9 @@ GET /v1/health answers 200 while the mirror is fresh and has every live batch.`,
 					return fmt.Errorf("--trusted-proxy %q: want a prefix such as 127.0.0.1/32 or 10.0.0.0/8", text)
 				}
 				c.TrustedProxies = append(c.TrustedProxies, proxy)
+			}
+			if os.Getenv("GOMEMLIMIT") == "" {
+				debug.SetMemoryLimit(c.MemoryLimit())
 			}
 			return daemon.Run(cmd.Context(), c, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)))
 		},

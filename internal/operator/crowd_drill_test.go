@@ -117,6 +117,7 @@ func TestCrowdsAtTheListeners(t *testing.T) {
 	}
 	crowd("idle connections at a mirror", lab.Mirrors[0], 256, "GET /v1/tip HTTP/1.1\r\nHost: a\r\n\r\n")
 	crowd("long headers at a mirror", lab.Mirrors[0], 256, "GET /v1/tip HTTP/1.1\r\n"+strings.Repeat("Field: value\r\n", 1000))
+	crowd("many tiny fields at a mirror", lab.Mirrors[0], 256, "GET /v1/tip HTTP/1.1\r\n"+strings.Repeat("A: b\r\n", 2500))
 	crowd("slow ACME bodies", lab.Operator(2), 640,
 		"POST /acme/new-order HTTP/1.1\r\nHost: a\r\nContent-Type: application/jose+json\r\nContent-Length: 60000\r\n\r\n"+strings.Repeat(" ", 50_000))
 

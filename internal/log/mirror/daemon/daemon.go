@@ -48,6 +48,12 @@ type Config struct {
 	Limits          logserver.Limits
 }
 
+func (c Config) budget() int64 { return int64(cmp.Or(c.MemoryMiB, DefaultMemoryMiB)) << 20 }
+
+// MemoryLimit returns the soft limit for a process that is only this mirror. Without
+// one, the garbage collector would let a full budget double, and more.
+func (c Config) MemoryLimit() int64 { return c.budget() + c.budget()/3 + 80<<20 }
+
 // Run runs a mirror until ctx ends.
 func Run(ctx context.Context, c Config, log *slog.Logger) error {
 	if err := errors.Join(c.Limits.Check(), os.MkdirAll(c.Data, 0o755)); err != nil {
@@ -84,7 +90,7 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 
 	listener, err := serve.Server{
 		Name: "public", Address: c.Listen, Certificate: c.TLSCert, Key: c.TLSKey, Proxies: c.TrustedProxies,
-		Memory: int64(cmp.Or(c.MemoryMiB, DefaultMemoryMiB)) << 20, Monitor: monitor,
+		Memory: c.budget(), Monitor: monitor,
 	}.Listen()
 	if err != nil {
 		return err

@@ -1,0 +1,39 @@
+package operator
+
+import (
+	"context"
+	"runtime"
+	"runtime/debug"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestCollectorsLimitFollowsTheLiveHeap(t *testing.T) {
+	t.Setenv("GOGC", "")
+	defer debug.SetGCPercent(debug.SetGCPercent(100))
+	const none = 1 << 40
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(none))
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		go func() { _ = paceCollector(ctx) }()
+		look := func() int64 {
+			runtime.GC()
+			time.Sleep(time.Second)
+			return debug.SetMemoryLimit(-1)
+		}
+		small := look()
+		if small < minHeadroom || small > 2*maxBusyHeadroom {
+			t.Errorf("with a small heap, the limit is %d MiB", small>>20)
+		}
+		live := make([]byte, minHeadroom/2)
+		if large := look(); large < small+int64(len(live))/2 {
+			t.Errorf("the limit went from %d to %d MiB", small>>20, large>>20)
+		}
+		runtime.KeepAlive(live)
+		if stop(); look() != none {
+			t.Error("the limit outlives its keeper")
+		}
+	})
+}
