@@ -130,8 +130,7 @@ func Open(c *config.Config, log *slog.Logger, wrap Parts) (_ *Operator, err erro
 		return nil, err
 	}
 	o.record = triage.New()
-	// The label is part of the key behind MACs that are in stored requests, so it cannot change.
-	if err = o.openACME(wrap, id.Keys.Secret("ACME seals")); err != nil {
+	if err = o.openACME(wrap, id.PassSecret()); err != nil {
 		return nil, err
 	}
 	o.parts = o.assemble(wrap, id.Keyring())

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -25,6 +26,13 @@ func (id *Identity) AllKeys() []*keys.Keys {
 		return []*keys.Keys{id.Keys}
 	}
 	return []*keys.Keys{id.Keys, id.Next}
+}
+
+// PassSecret returns the key of the MACs by which the operator knows its own ACME
+// passes. It comes from the newest keys: whoever has retired ones could otherwise
+// make the operator say yes to any name.
+func (id *Identity) PassSecret() [32]byte {
+	return cmp.Or(id.Next, id.Keys).Secret("ACME seals") // Stored requests depend on this label.
 }
 
 // Keyring returns what signs with them.

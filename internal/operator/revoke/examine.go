@@ -8,6 +8,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/operator/archive"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/mtc"
@@ -116,6 +117,9 @@ func (q *inquiry) checkOwner(r *request.Request, id request.ID) error {
 	if len(indexes) == 0 {
 		return refuse(request.Malformed, "the certificate has expired")
 	}
+	if err := q.checkAsked(r, indexes); err != nil {
+		return err
+	}
 	if r.Revocation.Origin == (request.ID{}) {
 		return q.checkUnrecorded(r, indexes)
 	}
@@ -142,6 +146,29 @@ func (q *inquiry) checkOwner(r *request.Request, id request.ID) error {
 		return nil // It needs no authority: see Sweep.
 	}
 	return q.checkSigner(r, origin.Account, indexes)
+}
+
+// checkAsked ties a list to the one certificate that an ACME client signed for. Its
+// word has no date, and any operator can send it again beside a later entry for the key.
+func (q *inquiry) checkAsked(r *request.Request, indexes []uint64) error {
+	if r.Method != request.ACME {
+		return nil
+	}
+	asked, err := order.AskedToRevoke(q.policy, r)
+	if err != nil {
+		return refuse(request.Malformed, "%v", err)
+	}
+	batch, live := q.batchOf(asked)
+	if !live {
+		return refuse(request.Malformed, "the certificate has expired")
+	}
+	for _, index := range indexes {
+		// With an origin, all are checked to be its entries. Without, see twins.
+		if other, _ := q.batchOf(index); r.Revocation.Origin == (request.ID{}) && (other+1 < batch || other > batch+1) {
+			return refuse(request.Unauthorized, "entry %d was not made with the certificate", index)
+		}
+	}
+	return nil
 }
 
 func (q *inquiry) mayBeRecorded(index uint64) bool {

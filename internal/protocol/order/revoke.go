@@ -45,25 +45,31 @@ func ReadRevocation(p *policy.Policy, payload []byte) (_ *mtc.Certificate, reaso
 // client did not call compromised, nor leave out one that it did. Whether the signer
 // has the right, and whether the rest of the list belongs, is for verdicts.
 func VerifyRevocation(p *policy.Policy, r *request.Request) error {
+	_, err := AskedToRevoke(p, r)
+	return err
+}
+
+// AskedToRevoke is [VerifyRevocation], and also returns the index that the client named.
+func AskedToRevoke(p *policy.Policy, r *request.Request) (index uint64, _ error) {
 	m, err := jws.Parse(r.Proof)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	if !strings.HasSuffix(m.URL, PathRevoke) {
-		return errors.New("the revocation was signed for another URL")
+		return 0, errors.New("the revocation was signed for another URL")
 	}
 	payload, err := m.Verify(r.Account)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	cert, reason, err := ReadRevocation(p, payload)
 	switch list := r.Revocation.List; {
 	case err != nil:
-		return err
+		return 0, err
 	case !list.HasIndex(cert.Index) || !bytes.Equal(cert.PublicKey, r.Key):
-		return errors.New("the client asked to revoke another certificate")
+		return 0, errors.New("the client asked to revoke another certificate")
 	case list.HasKey(cert.KeyHash) != (reason == KeyCompromise && r.ByKey()):
-		return fmt.Errorf("the list of keys does not follow from the client's reason, %d", reason)
+		return 0, fmt.Errorf("the list of keys does not follow from the client's reason, %d", reason)
 	}
-	return nil
+	return cert.Index, nil
 }

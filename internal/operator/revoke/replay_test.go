@@ -1,0 +1,63 @@
+package revoke
+
+import (
+	"encoding/base64"
+	"fmt"
+	"testing"
+
+	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// askToRevoke returns an ACME client's request to revoke the newest batch's entry at index.
+func (w *world) askToRevoke(signer string, of *request.Request, index uint64) []byte {
+	latest := w.Judge.Log.Latest()
+	entry, _, proof, err := w.Judge.Log.Prove(latest.Number, index)
+	if err != nil {
+		w.Fatal(err)
+	}
+	der := must(mtc.NewCertificate(entry, of.Key, index, latest.Head(), proof))
+	return ordertest.NewKey(signer).Sign(order.PathRevoke, fmt.Sprintf(`{"certificate":%q,"reason":4}`, base64.RawURLEncoding.EncodeToString(der)))
+}
+
+// wantRefused checks that an operator would refuse either the proof or the request.
+func (w *world) wantRefused(r *request.Request) {
+	w.Helper()
+	if r.Check() == nil && order.VerifyProof(w.Policy, r) == nil && (<-w.submit(r)).Yes() {
+		w.Error("the client's word on one certificate revokes another")
+	}
+}
+
+func TestAnOldACMERevocationEndsNoLaterCertificate(t *testing.T) {
+	t.Run("expired", func(t *testing.T) {
+		inWorld(t, func(w *world) {
+			old, expired := w.issue("owner", "site", "a.test")
+			signed := w.askToRevoke("owner", old, expired)
+			for range w.Policy.WindowLength {
+				w.next()
+			}
+			renewed, index := w.issue("owner", "site", "b.test")
+			r := naming(w.revocation("owner", renewed, index), expired, index)
+			r.Method, r.Proof = request.ACME, signed
+			w.wantRefused(r)
+		})
+	})
+	t.Run("format 1", func(t *testing.T) {
+		inWorld(t, func(w *world) {
+			w.Format = window.Format1
+			old, unrecorded := w.issue("owner", "site", "a.test")
+			signed := w.askToRevoke("site", old, unrecorded)
+			w.Format = window.Format2
+			for range 5 {
+				w.next()
+			}
+			_, index := w.issue("owner", "site", "a.test")
+			r := naming(w.revocation("site", old, unrecorded), unrecorded, index)
+			r.Method, r.Proof = request.ACME, signed
+			w.wantRefused(r)
+		})
+	})
+}
