@@ -335,7 +335,7 @@ func TestKeyFilesTakeThePermissionsOfKeyPEM(t *testing.T) {
 func TestReload(t *testing.T) {
 	simulateDays(t, "once for all sites, and until it works", func(w *world) {
 		log, broken := filepath.Join(w.TempDir(), "log"), filepath.Join(w.TempDir(), "broken")
-		w.Reload = fmt.Sprintf("test ! -e %q && grep -c '' >> %q", broken, log)
+		w.Reload = fmt.Sprintf("test ! -e %q && n=0 && while read -r site; do n=$((n+1)); done && echo $n >> %q", broken, log)
 		top := w.request("a.test", "b.test")
 		time.Sleep(2 * day)
 		w.renew(Renewal{}, top)
