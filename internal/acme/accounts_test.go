@@ -168,6 +168,11 @@ func TestKeyChange(t *testing.T) {
 		w.refused(w.changeKey(a, a.Key), 409, typeMalformed, "an account's")
 		w.refused(w.changeKey(a, second, a.URL, other.URL), 400, typeMalformed, "another account")
 		w.refused(errorOf(a.Post(w.ctx, a.Directory.KeyChange, keyChange(other, second, other.URL, a.URL), nil)), 400, typeMalformed, "oldKey")
+		var forged, genuine map[string]string
+		w.ok(json.Unmarshal(keyChange(a, second), &forged))
+		w.ok(json.Unmarshal(keyChange(a, newKey()), &genuine))
+		forged["signature"] = genuine["signature"]
+		w.refused(errorOf(a.Post(w.ctx, a.Directory.KeyChange, forged, nil)), 400, typeMalformed, "inner JWS")
 		w.ok(w.changeKey(a, second))
 		w.ok(w.changeKey(a, second)) // as if the answer had been lost
 		w.refused(w.changeKey(a, newKey()), 400, typeMalformed, "not signed by")

@@ -18,6 +18,10 @@ import (
 // maxClaims bounds the lookups that one call makes at once.
 const maxClaims = 256
 
+// passingWait bounds the wait of an owner who may be good. A flood keeps every grade's
+// spell going, since a call is refused before its grade is known.
+const passingWait = 3 * time.Second
+
 // An entrance is the room that the node has for the front door, as of its last step.
 type entrance struct {
 	room  [3]atomic.Int64 // by grade
@@ -45,7 +49,11 @@ func (s *session) turnAway(grade triage.Grade) error {
 	if time.Duration(now-e.last[grade].Swap(now)) > least {
 		e.since[grade].Store(now)
 	}
-	wait := max(least, min(time.Duration(now-e.since[grade].Load())/4, period/4))
+	most := period / 4
+	if grade == triage.Passing {
+		most = min(most, passingWait)
+	}
+	wait := max(least, min(time.Duration(now-e.since[grade].Load())/4, most))
 	return &api.RetryError{After: (wait + rand.N(wait/2)).Round(time.Millisecond), Reason: [...]string{
 		triage.Failing: "the operators are busy, and recent requests of this account, name or address have failed",
 		triage.Unknown: "the operators are busy, and take only accounts whose recent requests passed",
