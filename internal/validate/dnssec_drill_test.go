@@ -25,6 +25,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/client"
+	"github.com/lantern-trust/lantern/internal/lab/cluster"
 	"github.com/lantern-trust/lantern/internal/lab/labtest"
 	"github.com/lantern-trust/lantern/internal/lab/process"
 	"github.com/lantern-trust/lantern/internal/operator/config"
@@ -136,15 +137,23 @@ func TestDNSSEC(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 	}
 
-	node := lab.Operator(1)
-	must(0, node.Stop())
-	for key, want := range map[string][]string{
-		requests[2].ID(p).String(): {"allowed.test  http-01  passed", `CAA 0 issue "lantern.test"`, "every answer was verified", "status 200"},
-		"Rewritten.TEST.":          {"rewritten.test  http-01  dns", "SERVFAIL"},
+	// An operator need not check what others have settled, so ask one that gave a verdict.
+	checker := func(r *request.Request) *cluster.Node {
+		status := must(client.NewOperator(lab.Operator(1).URL, http.DefaultClient).Status(ctx, r.ID(p), 0))
+		return lab.Operator(status.Verdicts[0].Operator)
+	}
+	for _, c := range []struct {
+		node *cluster.Node
+		key  string
+		want []string
+	}{
+		{checker(requests[2]), requests[2].ID(p).String(), []string{"allowed.test  http-01  passed", `CAA 0 issue "lantern.test"`, "every answer was verified", "status 200"}},
+		{checker(requests[4]), "Rewritten.TEST.", []string{"rewritten.test  http-01  dns", "SERVFAIL"}},
 	} {
-		out, err := exec.CommandContext(ctx, lab.Lantern, "observations", "--config", node.Config, key).CombinedOutput()
-		t.Logf("lantern observations %s\n%s", key, out)
-		for _, phrase := range want {
+		must(0, c.node.Stop())
+		out, err := exec.CommandContext(ctx, lab.Lantern, "observations", "--config", c.node.Config, c.key).CombinedOutput()
+		t.Logf("lantern observations %s\n%s", c.key, out)
+		for _, phrase := range c.want {
 			if err != nil || !strings.Contains(string(out), phrase) {
 				t.Errorf("want %q; the command returned %v", phrase, err)
 			}
