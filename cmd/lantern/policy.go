@@ -32,7 +32,7 @@ operator should check its own keys in the file, and compare the hash that
 				return err
 			}
 			for _, name := range []string{"period", "window", "quorum", "lifetime", "patience", "capacity"} {
-				if f := cmd.Flag(name); f.Changed && f.Value.String() == f.DefValue { // A policy reads zero as its default.
+				if f := cmd.Flag(name); f.Changed && strings.TrimSuffix(f.Value.String(), "s") == "0" { // A policy reads zero as its default.
 					return fmt.Errorf("--%s cannot be zero; leave it out for the default", name)
 				}
 			}
