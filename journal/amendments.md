@@ -75,3 +75,9 @@ waited 10 s for a quorum that no longer answers it before it refused an account.
   and the tally may still enter it a second time.
 - An ACME order that is finalized in the last instant of batch n may get its receipt in n+1. If window n removes one of exactly five passers,
   and the order also misses its first chance, it is rejected.
+
+## A stall that is not explained
+
+At 3424908, `lantern-lab sim --amend --seeds 101199` fails `progress`; the 1,198 seeds before it, from 100001, pass. There are four operators. Window 1
+records new keys for operator 4, and operator 1 loses its disk twice, once before that window and once after. No later window is published in three minutes.
+No safety check fails. Whether the run is past its one fault, or the handover has a deadlock, is not known.
