@@ -135,6 +135,7 @@ func (c *check) count() {
 	if !c.counted {
 		c.counted = true
 		c.order.v.meter.names.Add(1)
+		c.order.start()
 	}
 }
 

@@ -48,6 +48,9 @@ type Job struct {
 	CAAOnly bool
 	// Need is asked often and under locks, so it should be an atomic load.
 	Need func() Need
+	// Started, if set, is called for a name when its first visit begins, or its first
+	// attempt ends without one. Names that a verdict makes needless never start. It must not block.
+	Started func()
 	// Done must not block. It gets at most one passing no, and then at most one
 	// yes or final no. A yes comes only once its evidence is synced.
 	Done func(request.Verdict)
@@ -62,9 +65,11 @@ type Challenge struct {
 	Method     request.Method
 	Thumbprint string // of the account key
 	Account    string // as in a Job
-	// Deadline is when the verdict is due. A site has two thirds of the time until
-	// then, if that is less than the configured time-out.
+	// Deadline is when the verdict is due. It shortens no step: a site that has not
+	// had the whole time-out by then is not blamed.
 	Deadline time.Time
+	// Started is as in a Job.
+	Started func()
 	// Done must not block. It is called once, by the deadline, and with a yes only
 	// once its evidence is synced. A ServerInternal that is not final means that
 	// this operator could not tell.
@@ -136,6 +141,7 @@ func (a *arrival) open() *order {
 	o, verdict := a.v.orderOf(&a.job)
 	if verdict = cmp.Or(verdict, checkMethod(o.method)); !verdict.Yes() {
 		a.v.meter.names.Add(1)
+		o.start()
 		o.refuse(verdict)
 		return nil
 	}
@@ -148,7 +154,7 @@ func (v *Validator) orderOf(job *Job) (*order, request.Verdict) {
 	o := &order{
 		v: v, id: job.ID, batch: r.Batch, names: r.Names, method: r.Method, promising: job.Promising, caaOnly: job.CAAOnly, revokes: r.Revocation != nil, key: sha256.Sum256(r.Key),
 		turns: maphash.Bytes(v.seed, r.Account), cohort: job.cohort(), chance: job.Batch,
-		timeout: v.config.Timeout.Duration, need: job.Need, done: job.Done,
+		timeout: v.config.Timeout.Duration, need: job.Need, started: job.Started, done: job.Done,
 	}
 	verdict := v.Screen(r)
 	if !verdict.Yes() {
@@ -174,11 +180,14 @@ func (v *Validator) SubmitChallenge(c Challenge) {
 		v: v, hash: c.Order, batch: c.Batch, names: []string{c.Name}, method: c.Method,
 		thumbprint: c.Thumbprint, account: cmp.Or(c.Account, c.Thumbprint), turns: maphash.String(v.seed, c.Thumbprint),
 		cohort:  cohort(v.policy.OpenBatch(now.Add(-v.policy.Period/2)), live),
-		timeout: min(v.config.Timeout.Duration, c.Deadline.Sub(now).Round(time.Millisecond)*2/3), deadline: c.Deadline,
-		need: func() Need { return Urgent }, done: c.Done,
+		timeout: v.config.Timeout.Duration, deadline: c.Deadline,
+		need: func() Need { return Urgent }, started: c.Started, done: c.Done,
 	}
 	if verdict := cmp.Or(v.checkNameAndMethod(c.Name, 0, c.Method), checkMethod(c.Method)); !verdict.Yes() {
-		go o.refuse(verdict)
+		go func() {
+			o.start()
+			o.refuse(verdict)
+		}()
 		return
 	}
 	o.expireAtDeadline()

@@ -103,7 +103,7 @@ func (v *Validator) Busy() bool { return v.meter.busy.Load() }
 // Capacity returns how many names a second the validator can take, by its recent
 // work. It is zero while its resolver, network or disk is failing.
 func (v *Validator) Capacity() int {
-	if v.Failing() || v.observations.Failing() {
+	if !v.Sound() {
 		return 0
 	}
 	return int(v.meter.capacity.Load())

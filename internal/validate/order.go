@@ -38,6 +38,7 @@ type order struct {
 	timeout    time.Duration // of each step
 	deadline   time.Time     // zero for a job
 	need       func() Need
+	started    func()
 	done       func(request.Verdict)
 	method     request.Method
 	promising  func() bool
@@ -47,6 +48,7 @@ type order struct {
 	link       *observe.Observation // likewise: what ties it to its challenges
 	untested   *keyTest             // nil, unless one is due for the slow test
 	over       atomic.Bool
+	again      atomic.Bool             // its names are being checked a second time
 	spread     atomic.Bool             // the names after the first have been queued
 	firstCAA   atomic.Pointer[caa.Set] // the first name's, whose parents the others mostly share
 
@@ -60,6 +62,13 @@ type order struct {
 func (o *order) isChallenge() bool { return !o.deadline.IsZero() }
 
 func (o *order) isPromising() bool { return o.promising != nil && o.promising() }
+
+// start says that one of its names has begun.
+func (o *order) start() {
+	if o.started != nil && !o.again.Load() {
+		o.started()
+	}
+}
 
 // hasTime reports whether an attempt after the wait could still give its verdict.
 func (o *order) hasTime(wait time.Duration) bool {
@@ -109,6 +118,7 @@ func (o *order) passed(seen *observe.Observation) {
 	o.mu.Unlock()
 	switch {
 	case all && stale:
+		o.again.Store(true)
 		o.begin().enqueue()
 	case all:
 		o.approve()

@@ -159,6 +159,15 @@ func (v *Validator) Yield(d time.Duration) {
 	}
 }
 
+// Sound reports whether the validator's resolver, network and disk are working.
+func (v *Validator) Sound() bool { return !v.Failing() && !v.observations.Failing() }
+
+// Sockets returns how many checks may be talking to sites at once.
+func (v *Validator) Sockets() int { return v.config.MaxConnections }
+
+// Timeout returns the time that a name has for its lookups, and again for its visit.
+func (v *Validator) Timeout() time.Duration { return v.config.Timeout.Duration }
+
 // Follow takes a policy that has come into force.
 func (v *Validator) Follow(p *policy.Policy) {
 	v.followCAA(p)

@@ -196,6 +196,21 @@ func TestSilentHostHoldsUpNobody(t *testing.T) {
 	}
 }
 
+func TestEachNameStartsOnce(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	v, _ := w.start()
+	r, c := w.honestSites("a.test", "b.test", "c.test"), make(verdicts, 8)
+	w.serve("b.test", failFirst(2, reply(503, ""), w.honest(r, "b.test")))
+	var started atomic.Int32
+	job := w.job(r, c)
+	job.Started = func() { started.Add(1) }
+	v.Submit(job)
+	if w.expect(c, outcome{retried: true}); started.Load() != 3 {
+		t.Errorf("%d names started", started.Load())
+	}
+}
+
 func TestYield(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
@@ -234,9 +249,19 @@ func TestChallenge(t *testing.T) {
 		w.expect(w.submitChallenge(v, w.honestSites("a.test"), patience), outcome{problem: request.CAA})
 	})
 	run(t, "names silence before the deadline", func(w *world) {
+		w.config.Timeout.Duration = 2 * time.Second
 		v, _ := w.start()
 		w.site("a.test", hang)
-		w.expect(w.submitChallenge(v, w.request(request.HTTP01, "a.test"), 3*time.Second), outcome{problem: request.Connection, detail: "timed out"})
+		if got := w.next(w.submitChallenge(v, w.request(request.HTTP01, "a.test"), 3*time.Second)); got.Problem != request.Connection || !strings.Contains(got.Detail, "timed out") {
+			w.Errorf("got %+v", got)
+		}
+	})
+	run(t, "blames no site that has not had the whole time-out", func(w *world) {
+		v, _ := w.start()
+		w.site("a.test", hang)
+		if got := w.next(w.submitChallenge(v, w.request(request.HTTP01, "a.test"), time.Second)); got.Problem != request.ServerInternal || got.Final {
+			w.Errorf("got %+v", got)
+		}
 	})
 	run(t, "blames nobody for our resolver", func(w *world) {
 		w.change(func() { w.tamper = servfail })
