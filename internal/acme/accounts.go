@@ -23,7 +23,7 @@ type accountObject struct {
 }
 
 func (s *Server) showAccount(status int, a *account.Account) response {
-	url := s.base + pathAccount + a.ID
+	url := s.base() + pathAccount + a.ID
 	object := accountObject{Status: statusValid, Contact: a.Contacts, Orders: url + "/orders/0"}
 	if a.Closed {
 		object.Status = statusDeactivated
@@ -222,7 +222,7 @@ func (s *Server) checkNewKey(c *call, key []byte) error {
 		return err
 	}
 	conflict := newProblem(http.StatusConflict, typeMalformed, "the new key is, or was, an account's")
-	conflict.location = s.base + pathAccount + other.ID
+	conflict.location = s.base() + pathAccount + other.ID
 	return conflict
 }
 
@@ -260,11 +260,11 @@ func (s *Server) listOrders(r *http.Request) (response, error) {
 	)
 	for _, id := range ids {
 		if o, err := s.Orders.Store.Order(id); err == nil && s.statusBeforeOutcome(o) != statusInvalid {
-			urls = append(urls, s.base+pathOrder+id.String())
+			urls = append(urls, s.base()+pathOrder+id.String())
 		}
 	}
 	if more {
-		out.next = s.base + pathAccount + c.account.ID + "/orders/" + strconv.Itoa(int(page)+1)
+		out.next = s.base() + pathAccount + c.account.ID + "/orders/" + strconv.Itoa(int(page)+1)
 	}
 	out.body = map[string][]string{"orders": urls}
 	return out, c.onlyRead()

@@ -51,8 +51,8 @@ func (s *Server) read(r *http.Request) (*call, error) {
 		return nil, badSignature(err)
 	}
 	fresh := s.nonces.Redeem(m.Nonce) // a nonce is spent once it has appeared
-	if url := s.base + r.URL.RequestURI(); m.URL != url {
-		return nil, newProblem(http.StatusUnauthorized, typeUnauthorized, `the JWS "url" must be %.300q`, url)
+	if path := r.URL.RequestURI(); !s.isOwnURL(m.URL, path) {
+		return nil, newProblem(http.StatusUnauthorized, typeUnauthorized, `the JWS "url" must be %.300q`, s.base()+path)
 	}
 	if !fresh {
 		// acme.sh tries again only if it finds the first words.

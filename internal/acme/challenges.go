@@ -136,7 +136,7 @@ func (s *Server) challenge(c *call, o *order.Order) (response, error) {
 		return response{}, err
 	}
 	return response{
-		body: s.showChallenge(o, id, methods[i]), up: s.base + pathAuthz + id.String(),
+		body: s.showChallenge(o, id, methods[i]), up: s.base() + pathAuthz + id.String(),
 		retryAfter: retryWhileProcessing(o.Authzs[id.Name]),
 	}, nil
 }
@@ -177,7 +177,7 @@ func (s *Server) concluded(c order.Conclusion) {
 
 func (s *Server) showChallenge(o *order.Order, id order.AuthzID, method request.Method) challengeObject {
 	object := challengeObject{
-		Type: method.String(), URL: s.base + challengePath(id, method),
+		Type: method.String(), URL: s.base() + challengePath(id, method),
 		Status: statusPending, Token: request.Token(o.ID, o.Names[id.Name]),
 	}
 	if authz := o.Authzs[id.Name]; authz.Method == method {

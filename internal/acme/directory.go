@@ -1,6 +1,12 @@
 package acme
 
-import "net/http"
+import (
+	"cmp"
+	"net/http"
+	"strings"
+
+	"github.com/lantern-trust/lantern/policy"
+)
 
 // profile is the name of the one kind of certificate (draft-ietf-acme-profiles).
 const profile = "default"
@@ -22,20 +28,54 @@ type meta struct {
 	Profiles       map[string]string `json:"profiles"`
 }
 
+// base returns the URL of this front door in the policy in force, without [Prefix].
+func (s *Server) base() string {
+	newest := s.newest()
+	return cmp.Or(s.baseUnder(newest.At(s.published())), s.baseUnder(newest))
+}
+
+// baseUnder returns "" for a policy from before this operator joined.
+func (s *Server) baseUnder(p *policy.Policy) string {
+	url := s.Config.URL
+	if self := p.Latest(s.Self); self != nil {
+		url = cmp.Or(url, self.ACMEURL, self.URL)
+	}
+	return strings.TrimRight(url, "/")
+}
+
+// isOwnURL reports whether a URL is that of a path at this front door. When the door
+// moves, its new URL counts at once, and the old one while its orders are kept.
+func (s *Server) isOwnURL(url, path string) bool {
+	base, ok := strings.CutSuffix(url, path)
+	if !ok || base == "" {
+		return false
+	}
+	for p := range s.newest().History() {
+		if base == s.baseUnder(p) {
+			return true
+		}
+		if p.First() <= s.Orders.OldestKept() {
+			break
+		}
+	}
+	return false
+}
+
 func (s *Server) directory(r *http.Request) (response, error) {
 	identities := s.newest().At(s.published()).CAAIdentities
 	if len(identities) == 0 {
 		identities = s.CAAIdentities
 	}
+	base := s.base()
 	return response{body: directory{
-		NewNonce:    s.base + pathNewNonce,
-		NewAccount:  s.base + pathNewAccount,
-		NewOrder:    s.base + pathNewOrder,
-		RevokeCert:  s.base + pathRevoke,
-		KeyChange:   s.base + pathKeyChange,
-		RenewalInfo: s.base + pathRenewalInfo,
+		NewNonce:    base + pathNewNonce,
+		NewAccount:  base + pathNewAccount,
+		NewOrder:    base + pathNewOrder,
+		RevokeCert:  base + pathRevoke,
+		KeyChange:   base + pathKeyChange,
+		RenewalInfo: base + pathRenewalInfo,
 		Meta: meta{
-			TermsOfService: s.Config.TermsOfService, Website: s.base + "/", CAAIdentities: identities,
+			TermsOfService: s.Config.TermsOfService, Website: base + "/", CAAIdentities: identities,
 			Profiles: map[string]string{profile: "A Merkle Tree Certificate for TLS servers, issued when its batch closes"},
 		},
 	}}, s.checkPostAsGet(r)

@@ -68,18 +68,18 @@ func (s *Server) routes() *http.ServeMux {
 	route(pathCertificate+"{order}"+pathStandalone, s.inOrder(s.standalone), post)
 
 	route(Prefix, func(*http.Request) (response, error) {
-		return response{}, notFound("there is no such resource; the directory is at %s", s.base+PathDirectory)
+		return response{}, notFound("there is no such resource; the directory is at %s", s.base()+PathDirectory)
 	}, get, head, post)
 	return mux
 }
 
 func (s *Server) serve(h handler, methods []string) http.HandlerFunc {
-	allow, index := strings.Join(methods, ", "), link(s.base+PathDirectory, "index")
+	allow := strings.Join(methods, ", ")
 	return func(w http.ResponseWriter, r *http.Request) {
 		header := w.Header()
 		header.Set("Cache-Control", "no-store")
 		if r.Pattern != PathDirectory {
-			header.Set("Link", index)
+			header.Set("Link", link(s.base()+PathDirectory, "index"))
 		}
 		if r.Header.Get("Origin") != "" && allowBrowsers(w, r) {
 			return

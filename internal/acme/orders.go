@@ -193,14 +193,14 @@ func (s *Server) showOrder(ctx context.Context, o *order.Order) response {
 	object := &orderObject{
 		Status:   s.statusBeforeOutcome(o),
 		Expires:  timestamp(o.Expiry(s.newest())),
-		Finalize: s.base + pathFinalize + id,
+		Finalize: s.base() + pathFinalize + id,
 		Profile:  profile,
 		Replaces: o.Replaces,
 		Receipt:  o.Receipt,
 	}
 	for i, name := range o.Names {
 		object.Identifiers = append(object.Identifiers, identifier{"dns", name})
-		object.Authorizations = append(object.Authorizations, s.base+pathAuthz+order.AuthzID{Order: o.ID, Name: i}.String())
+		object.Authorizations = append(object.Authorizations, s.base()+pathAuthz+order.AuthzID{Order: o.ID, Name: i}.String())
 	}
 	if i := slices.IndexFunc(o.Authzs, func(a order.Authz) bool { return a.State == order.Invalid }); i >= 0 {
 		object.Error = failureOf(s.newest(), o, i)
@@ -208,14 +208,14 @@ func (s *Server) showOrder(ctx context.Context, o *order.Order) response {
 		object.Error = malformed("the order expired or had an authorization deactivated before it was finalized; make a new one")
 	}
 
-	out := response{location: s.base + pathOrder + id, body: object}
+	out := response{location: s.base() + pathOrder + id, body: object}
 	if o.IsFinalized() {
 		// A client gives up on an order at its expiry, which must now be past
 		// the last batch that can settle it.
 		object.Request, object.Expires = o.RequestID(s.Policy), timestamp(s.Policy.Close(o.Batch+2*s.newest().At(o.Batch).Lifetime))
 		switch issued, failure := s.outcome(ctx, o); {
 		case issued != nil:
-			object.Status, object.Certificate = statusValid, s.base+pathCertificate+id
+			object.Status, object.Certificate = statusValid, s.base()+pathCertificate+id
 		case failure != nil:
 			object.Status, object.Error = statusInvalid, failure
 		default:

@@ -13,7 +13,6 @@ import (
 	"net/http"
 	"path/filepath"
 	"runtime"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -85,7 +84,6 @@ type Options struct {
 type Server struct {
 	Options
 	http.Handler
-	base       string // the URL of the front door, without Prefix
 	issuerCert []byte // in PEM
 
 	nonces  *nonce.Source
@@ -107,7 +105,6 @@ func NewServer(o Options) (*Server, error) {
 	}
 	s := &Server{
 		Options: o, nonces: nonces, limits: newLimits(o.Config, o.Rules.Domain), metrics: newMetrics(),
-		base:       strings.TrimRight(cmp.Or(o.Config.URL, o.Policy.Operator(o.Self).ACMEURL, o.Policy.Latest(o.Self).ACMEURL, o.Policy.Latest(o.Self).URL), "/"),
 		issuerCert: issuerCertificate(o.Policy),
 		held:       semaphore.NewWeighted(int64(cmp.Or(o.Config.HeldPolls, math.MaxInt32))),
 		// A burst at the close, and the held polls that all wake at publication,
