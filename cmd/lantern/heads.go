@@ -15,6 +15,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/cli/chromium"
 	"github.com/lantern-trust/lantern/internal/log/logsearch"
 	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/mtctls"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/revocation"
 	"github.com/lantern-trust/lantern/window"
@@ -41,11 +42,12 @@ type trustedSubtree struct {
 
 func newHeadsCommand() *cobra.Command {
 	var (
-		trust trustFlags
-		dir   string
+		trust  trustFlags
+		dir    string
+		follow bool
 	)
 	cmd := &cobra.Command{
-		Use:   "heads --policy FILE [--chromium DIR]",
+		Use:   "heads --policy FILE [--chromium DIR [--follow]]",
 		Short: "Export the live batch heads, for Chromium or another verifier",
 		Long: `Verify the newest window, and print the head of every live batch that is not
 empty, as JSON, in the log's order. The verifier must also refuse the ranges of
@@ -59,12 +61,14 @@ the same operators unless "signers" lists them all.
 --chromium writes the heads into a profile for Chromium ` + chromium.Versions + ` instead. It marks as
 revoked what the consortium has revoked, and each entry whose signing validators
 are short of a quorum. For that it reads, once, the batches that some operator
-has not signed, and every live batch while any key is listed as compromised. Run
-it again, and restart the browser, to learn of later batches and revocations.
+has not signed, and every live batch while any key is listed as compromised.
+
+With --follow it keeps running, and writes the profile again at every batch.
+Chromium reads the profile when it starts, so restart the browser once a day.
 
 ` + trustHelp,
 		Example: `  lantern heads --policy policy.toml --state lantern.view > heads.json
-  lantern heads --policy policy.toml --chromium ~/lantern-profile`,
+  lantern heads --policy policy.toml --chromium ~/lantern-profile --follow`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			p, err := trust.policy()
@@ -72,25 +76,29 @@ it again, and restart the browser, to learn of later batches and revocations.
 				return err
 			}
 			if cmd.Flags().Changed("chromium") {
-				return writeProfile(cmd, &trust, &chromium.Profile{Dir: dir, Policy: p})
+				return writeProfile(cmd, &trust, &chromium.Profile{Dir: dir, Policy: p}, follow)
+			} else if follow {
+				return errors.New("--follow needs --chromium")
 			}
-			view, err := trust.newest(cmd, p)
+			u, err := trust.newest(cmd, p)
 			if err != nil {
 				return err
 			}
 			out := json.NewEncoder(cmd.OutOrStdout())
 			out.SetIndent("", "  ")
-			return out.Encode(subtreesOf(p, view))
+			return out.Encode(subtreesOf(p, u.Verifier().View()))
 		},
 	}
 	trust.addTo(cmd)
 	cmd.Flags().StringVar(&dir, "chromium", "", "write a Chromium profile into this `directory`, made if missing")
+	cmd.Flags().BoolVar(&follow, "follow", false, "keep the profile up to date, until interrupted")
+	cmd.MarkFlagsMutuallyExclusive("follow", "view")
 	cobra.CheckErr(cmd.MarkFlagDirname("chromium"))
 	return cmd
 }
 
-// newest returns the view of --view, or else the best that the sources have.
-func (f *trustFlags) newest(cmd *cobra.Command, p *policy.Policy) (window.View, error) {
+// newest returns an updater with the view of --view, or else the best that the sources have.
+func (f *trustFlags) newest(cmd *cobra.Command, p *policy.Policy) (*mtctls.Updater, error) {
 	u, err := f.open(p)
 	if err == nil && f.view == "" {
 		err = u.Refresh(cmd.Context())
@@ -103,10 +111,10 @@ func (f *trustFlags) newest(cmd *cobra.Command, p *policy.Policy) (window.View, 
 	if late := time.Since(p.Close(next)); late > api.Deadline {
 		cmd.PrintErrf("Warning: batch %d closed %v ago, and is not among these heads.\n", next, late.Round(time.Second))
 	}
-	return view, nil
+	return u, nil
 }
 
-func writeProfile(cmd *cobra.Command, trust *trustFlags, profile *chromium.Profile) (err error) {
+func writeProfile(cmd *cobra.Command, trust *trustFlags, profile *chromium.Profile, follow bool) (err error) {
 	if profile.Dir == "" {
 		return errors.New("--chromium needs a directory")
 	}
@@ -120,11 +128,11 @@ func writeProfile(cmd *cobra.Command, trust *trustFlags, profile *chromium.Profi
 			return err
 		}
 	}
-	view, err := trust.newest(cmd, profile.Policy)
+	u, err := trust.newest(cmd, profile.Policy)
 	if err != nil {
 		return err
 	}
-	progress := newProgress(cmd)
+	view, progress := u.Verifier().View(), newProgress(cmd)
 	profile.Progress = func(done, total int) {
 		progress("Read %d of the %d batches that may have entries to refuse.", done, total)
 	}
@@ -138,6 +146,9 @@ Start Chromium %s with it. It reads the heads a moment after it starts, so reloa
 
   chromium --user-data-dir='%s' --enable-features=%s
 `, view[0].First(), view[0].Number, view[0].Revoked().Count(), len(view[0].Revoked().Keys()), short, chromium.Versions, strings.ReplaceAll(profile.Dir, "'", `'\''`), chromium.Features)
+	if err == nil && follow {
+		profile.Follow(cmd.Context(), u, view, func(err error) { cmd.PrintErrf("Warning: the profile is falling behind: %v\n", err) })
+	}
 	return err
 }
 

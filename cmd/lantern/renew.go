@@ -31,7 +31,9 @@ every few hours: each run also retries what failed, resumes what was interrupted
 and moves server.pem on to a certificate once it is a day old.
 
 Each site is renewed as its renewal.toml says. --standalone, --webroot,
---dns-hook and --account are for directories that have no such file.
+--dns-hook, --account, --key and --csr are for directories that have no such
+file. A site that lantern install made is renewed by its ACME client: this
+verifies what that has written, and fails if it is overdue.
 
 Exit status:
   0  every site is renewed, not due, or in use by another run
@@ -55,6 +57,8 @@ Exit status:
 	flags.BoolVar(&renewal.NewKey, "new-key", false, "replace the key of each site that is renewed")
 	flags.StringVar(&renewal.Reload, "reload", "", "a shell `command` to run once after any files have changed, beside each site's own")
 	flags.StringVar(&renewal.Account, "account", "", "the account's private key `file`, for a directory with no renewal.toml and no account.key")
+	flags.StringVar(&renewal.Key, "key", "", "the certificate's private key `file`, for a directory with no renewal.toml and no key.pem")
+	flags.StringVar(&renewal.CSR, "csr", "", "the signing request `file`, for such a directory whose key is kept elsewhere")
 	flags.BoolVar(&report.json, "json", false, "write one JSON object for each site")
 	refuseEmpty(cmd)
 	return cmd

@@ -72,7 +72,7 @@ func TestFromOrderToPage(t *testing.T) {
 	logtest.Must(t, selector.Watch(t.Context(), func(err error) { t.Error(err) }, good, narrow, revoked, stolen))
 	genuine := load(t, good, goodSite)
 	logtest.Must(t, selector.Add(forge(t, genuine.Certificate[0])))
-	server := serve(t, lab.Policy, selector)
+	server := serve(t, lab.Policy, selector.GetCertificate)
 
 	// The source withholds the signatures of one of narrowSite's five validators.
 	// It is one that goodSite can spare, so that the two differ only in that.
@@ -126,7 +126,7 @@ func requireVersion(t *testing.T) {
 // order gets so many certificates for one key, and returns certbot's folder of live ones.
 func order(t *testing.T, lab *rig.Rig, host sites.Host, count int) string {
 	var ports process.Ports
-	defer ports.Close()
+	t.Cleanup(ports.Close)
 	address, err := ports.Reserve()
 	if host.HTTP = address; err == nil {
 		err = lab.Sites.Point(host)
@@ -138,15 +138,19 @@ func order(t *testing.T, lab *rig.Rig, host sites.Host, count int) string {
 	dir := t.TempDir()
 	ip, port, _ := net.SplitHostPort(address)
 	for range count {
-		certbot := exec.CommandContext(t.Context(), "certbot", "certonly", "--server", lab.Operator(1).ACME, "-d", host.Name,
-			"--standalone", "--http-01-address", ip, "--http-01-port", port, "--non-interactive", "--agree-tos", "--reuse-key", "--force-renewal",
-			"--register-unsafely-without-email", "--config-dir", dir, "--work-dir", dir, "--logs-dir", dir)
-		certbot.Env = []string{"PATH=" + os.Getenv("PATH"), "REQUESTS_CA_BUNDLE=" + lab.TLSRoot}
-		if out, err := certbot.CombinedOutput(); err != nil {
-			t.Errorf("certbot: %v\n%s", err, out)
-		}
+		certbot(t, lab, dir, "certonly", "-d", host.Name, "--standalone", "--http-01-address", ip, "--http-01-port", port,
+			"--agree-tos", "--reuse-key", "--register-unsafely-without-email")
 	}
 	return filepath.Join(dir, "live")
+}
+
+func certbot(t *testing.T, lab *rig.Rig, dir string, args ...string) {
+	cmd := exec.CommandContext(t.Context(), "certbot", append(args, "--server", lab.Operator(1).ACME, "--non-interactive", "--force-renewal",
+		"--config-dir", dir, "--work-dir", dir, "--logs-dir", dir)...)
+	cmd.Env = []string{"PATH=" + os.Getenv("PATH"), "REQUESTS_CA_BUNDLE=" + lab.TLSRoot}
+	if out, err := cmd.CombinedOutput(); err != nil {
+		t.Errorf("certbot: %v\n%s", err, out)
+	}
 }
 
 func load(t *testing.T, live, name string) tls.Certificate {
@@ -168,11 +172,11 @@ func forge(t *testing.T, der []byte) tls.Certificate {
 }
 
 // serve returns the address of an HTTPS server of every site.
-func serve(t *testing.T, p *policy.Policy, selector *mtctls.Selector) string {
+func serve(t *testing.T, p *policy.Policy, choose func(*tls.ClientHelloInfo) (*tls.Certificate, error)) string {
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprintf(w, "<title>Welcome to %s</title>", r.TLS.ServerName)
 	}))
-	server.Listener = tls.NewListener(mtctls.Listener(p, server.Listener), &tls.Config{GetCertificate: selector.GetCertificate})
+	server.Listener = tls.NewListener(mtctls.Listener(p, server.Listener), &tls.Config{GetCertificate: choose})
 	server.Config.ErrorLog = log.New(io.Discard, "", 0)
 	server.Start()
 	t.Cleanup(server.Close)

@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/base64"
@@ -38,6 +39,9 @@ func (r *renewer) examine(ctx context.Context, v *visit) (due bool, err error) {
 		}
 	}
 	v.reloads = commands(v.settings.Reload, r.Reload)
+	if v.settings.Certificate != "" {
+		return false, v.follow(ctx, all)
+	}
 	newest, err := v.tidy(ctx, all)
 	if err != nil {
 		return false, err
@@ -84,8 +88,14 @@ func (r *renewer) adopt(s *site, all []*kept) error {
 	} else {
 		s.settings.Names, key = slices.Clone(all[0].Names), all[0].PublicKey
 	}
-	if s.findKey(key, keyFile) == nil {
+	switch {
+	case s.findKey(key, keyFile) != nil:
+	case r.Key != "" && s.findKey(key, r.Key) != nil:
+		s.settings.Key = r.Key
+	case bytes.Equal(key, r.csrKey):
 		s.settings.PublicKey = base64.StdEncoding.EncodeToString(key)
+	default:
+		return fmt.Errorf("its certificate's key is not in %s: add the --key or --csr that it was requested with", keyFile)
 	}
 	return s.settings.check()
 }

@@ -34,7 +34,7 @@ const (
 	serverFile      = "server.pem"
 )
 
-var errBusy = errors.New("another lantern request or renew is using it")
+var errBusy = errors.New("another lantern request, install or renew is using it")
 
 // leftover matches the temporary files of writes that were cut off.
 var leftover = regexp.MustCompile(`^\.[\w.-]+\.(pem|key|toml|json)\d+$`)
@@ -107,7 +107,7 @@ func (f *folder) write(file string, data []byte) error {
 }
 
 // writeSecret is write for a file with the certificate's key. Whoever may read
-// key.pem may read it too: that is how an owner lets a server in.
+// key.pem, or with none server.pem, may read it too: that is how an owner lets a server in.
 func (f *folder) writeSecret(file string, data []byte) error {
 	path := f.path(file)
 	out, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithStaticPermissions(0o600))
@@ -115,7 +115,11 @@ func (f *folder) writeSecret(file string, data []byte) error {
 		return err
 	}
 	defer func() { _ = out.Cleanup() }()
-	if model, err := os.Stat(f.path(keyFile)); err == nil && file != accountFile {
+	model, err := os.Stat(f.path(keyFile))
+	if err != nil {
+		model, err = os.Stat(f.path(serverFile))
+	}
+	if err == nil && file != accountFile {
 		owner := model.Sys().(*syscall.Stat_t)
 		// Without the right to give the file away, it stays ours alone.
 		if out.Chown(int(owner.Uid), int(owner.Gid)) == nil {

@@ -49,9 +49,14 @@ func (j *Job) read(out *printer) (s *settings, err error) {
 	if len(s.Names) == 0 {
 		return nil, errors.New("no names: give them as arguments, in --names-file or in --csr")
 	}
-	first, _ := userfile.Name(s.Names[0]) // check reports the error
-	j.Dir = cmp.Or(j.Dir, strings.Replace(first, "*", "_", 1))
+	j.Dir = dirFor(j.Dir, s.Names[0])
 	return s, s.check()
+}
+
+// dirFor returns the directory that the user gave, or else one for a site's first name.
+func dirFor(given, typed string) string {
+	name, _ := userfile.Name(typed) // settings.check reports the error
+	return cmp.Or(given, strings.Replace(name, "*", "_", 1))
 }
 
 // pinKey checks a key file, if one is given, and returns a path for renewals.

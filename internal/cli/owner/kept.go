@@ -128,11 +128,7 @@ func (s *site) keep(der []byte) (*kept, error) {
 	if err != nil {
 		return nil, err
 	}
-	files := []string{keyFile, nextKeyFile}
-	if s.settings != nil && s.settings.Key != "" {
-		files = append(files, s.settings.Key)
-	}
-	k := &kept{Certificate: cert, compact: der, key: s.findKey(cert.PublicKey, files...)}
+	k := &kept{Certificate: cert, compact: der, key: s.keyOf(cert)}
 	if !s.has(keptDir) {
 		if err := errors.Join(os.Mkdir(s.path(keptDir), 0o755), s.sync("")); err != nil {
 			return nil, err
@@ -142,4 +138,34 @@ func (s *site) keep(der []byte) (*kept, error) {
 		return nil, err
 	}
 	return k, s.sync(keptDir)
+}
+
+// keyOf returns a certificate's key in PEM, if the site has it.
+func (s *site) keyOf(cert *mtc.Certificate) []byte {
+	files := []string{keyFile, nextKeyFile}
+	if s.settings != nil && s.settings.Key != "" {
+		files = append(files, s.settings.Key)
+	}
+	return s.findKey(cert.PublicKey, files...)
+}
+
+// addKeys completes the certificates that were kept before the site had their key.
+func (s *site) addKeys(all []*kept) error {
+	for _, k := range all {
+		if len(k.key) > 0 {
+			continue
+		}
+		if k.key = s.keyOf(k.Certificate); k.key == nil {
+			continue
+		}
+		if k.standalone != nil {
+			if err := s.writeSecret(k.file(standaloneSuffix), k.withKey(k.standalone)); err != nil {
+				return err
+			}
+		}
+		if err := s.writeSecret(k.file(compactSuffix), k.withKey(k.compact)); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -1,5 +1,5 @@
-// Package owner is the site owner's side of `lantern request` and `lantern
-// renew`. It keeps each certificate's files in a directory, resumes a request
+// Package owner is the site owner's side of `lantern request`, `install` and
+// `renew`. It keeps each certificate's files in a directory, resumes a request
 // that was interrupted, and reports progress. Package client does the talking.
 //
 // Wherever a run is cut off, the next finishes its work. A request and its key

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/mtctls"
 )
 
@@ -107,22 +108,39 @@ func previous(live []*kept, now time.Time) *kept {
 }
 
 // toServe returns the certificate and key for a server that cannot choose for
-// each client: the newest compact form that nearly all clients can check, and
-// failing that the standalone form, which needs no recent batch. Any other is
-// better than one that is revoked.
+// each client: the newest compact form that nearly all clients can check. Failing
+// that it is the one that most can, which is the oldest, in the standalone form,
+// which needs no recent batch. Any other is better than one that is revoked.
 func (s *site) toServe(live []*kept, now time.Time) []byte {
-	newest := live[0]
+	newest, oldest := live[0], live[0]
+	needed := newest.Names
+	if s.settings.Certificate != "" {
+		needed = s.settings.Names // a name that the owner did not ask for hurries nothing
+	}
 	for _, k := range live {
-		lacksName := slices.ContainsFunc(newest.Names, func(name string) bool { return !slices.Contains(k.Names, name) })
+		_, lacksName := lacking(k.Certificate, needed)
 		// Where the owner holds the key, the server has only the newest.
 		hasKey := len(k.key) > 0 && len(newest.key) > 0 || len(k.key) == len(newest.key) && bytes.Equal(k.PublicKey, newest.PublicKey)
 		standsIn := k != newest && !lacksName && hasKey && k.issuedUnder(s.Policy)
-		if newest.revoked && standsIn || k.widelyKnown(now) && !k.revoked && (k == newest || standsIn && !k.nearlyOver(now)) {
+		fit := !k.revoked && (k == newest || standsIn && !k.nearlyOver(now))
+		if newest.revoked && standsIn || fit && k.widelyKnown(now) {
 			return k.withKey(k.compact)
+		} else if fit {
+			oldest = k
 		}
 	}
-	if newest.standalone != nil {
-		return newest.withKey(newest.standalone)
+	if oldest.standalone != nil {
+		return oldest.withKey(oldest.standalone)
 	}
-	return newest.withKey(newest.compact)
+	return oldest.withKey(oldest.compact)
+}
+
+// lacking returns one of the names that is not in a certificate, if any is not.
+func lacking(cert *mtc.Certificate, names []string) (string, bool) {
+	for _, name := range names {
+		if !slices.Contains(cert.Names, name) {
+			return name, true
+		}
+	}
+	return "", false
 }

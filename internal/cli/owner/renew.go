@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lantern-trust/lantern/client"
+	"github.com/lantern-trust/lantern/internal/base/userfile"
 )
 
 const (
@@ -27,10 +28,10 @@ type Renewal struct {
 	NewKey bool // changes the key of each site that is renewed
 	// Reload is run after any site has changed, beside the sites' own commands.
 	Reload string
-	// Challenge and Account are for directories that record no settings. They
+	// Challenge and the files are for directories that record no settings. They
 	// are recorded there once they have brought a certificate.
 	Challenge
-	Account string
+	Account, Key, CSR string
 
 	// Report is given each site's result as soon as it has one, one at a time.
 	Report func(Result)
@@ -45,6 +46,7 @@ type renewer struct {
 	session *session
 	tally   *tally
 	notice  notice
+	csrKey  []byte // the public key of CSR
 
 	mu      sync.Mutex // held for the rest, the session's solvers, and Report
 	locks   int        // that may yet be held
@@ -76,8 +78,8 @@ func Renew(ctx context.Context, renewal Renewal) error {
 		group.Go(func() error { r.visit(ctx, dir); return nil })
 	}
 	_ = group.Wait()
-	if !r.adopted && (r.ways() > 0 || r.Account != "") {
-		r.session.printf("Note: every site has its own %s, so none needed --standalone, --webroot, --dns-hook or --account.", settingsFile)
+	if !r.adopted && (r.ways() > 0 || r.Account+r.Key+r.CSR != "") {
+		r.session.printf("Note: every site has its own %s, so none needed --standalone, --webroot, --dns-hook, --account, --key or --csr.", settingsFile)
 	}
 
 	err = r.reload(ctx) // what has changed already should not wait for the batch
@@ -106,6 +108,16 @@ func newRenewer(renewal Renewal) (r *renewer, err error) {
 	}
 	if r.Account, err = pinKey(r.Account); err != nil {
 		return nil, err
+	}
+	if r.Key, err = pinKey(r.Key); err != nil {
+		return nil, err
+	}
+	if r.CSR != "" {
+		csr, err := userfile.Load(r.CSR, parseCSR)
+		if err != nil {
+			return nil, err
+		}
+		r.csrKey = csr.RawSubjectPublicKeyInfo
 	}
 	var files syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {

@@ -3,7 +3,9 @@ package owner
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -253,6 +255,12 @@ func TestKeepsWhatClientsNeed(t *testing.T) {
 			w.Error("the standalone form is served after a day")
 		}
 	})
+	simulate(t, "renewed on its first day", func(w *world) {
+		first := w.issue()
+		if w.issue(); w.served(w.Dir).Index != first.Index {
+			w.Error("the certificate that browsers have heard of is out of service")
+		}
+	})
 	simulate(t, "renewed twice in a day", func(w *world) {
 		first := w.issue()
 		for range 25 {
@@ -324,6 +332,8 @@ func TestKeyFilesTakeThePermissionsOfKeyPEM(t *testing.T) {
 		dir := filepath.Join(w.request("a.test"), "a.test")
 		must(0, os.Chmod(filepath.Join(dir, keyFile), 0o640))
 		w.renew(Renewal{Force: true, NewKey: true}, dir)
+		time.Sleep(2 * day) // server.pem then has the new key
+		w.renew(Renewal{}, dir)
 		for file, want := range map[string]fs.FileMode{keyFile: 0o640, serverFile: 0o640, accountFile: 0o600} {
 			if mode := must(os.Stat(filepath.Join(dir, file))).Mode(); mode != want {
 				w.Errorf("%s has mode %v, want %v", file, mode, want)
@@ -367,11 +377,17 @@ func TestDirectoryWithNoSettings(t *testing.T) {
 			} else {
 				w.wantState(w.renew(adopt, dir)["a.test"], Failed, "add the --account")
 				adopt.Account = w.file([]byte(made[accountFile]))
+				adopt.Key = adopt.Account
+				if w.wantState(w.renew(adopt, dir)["a.test"], Failed, "add the --key or --csr"); snapshot(dir)[serverFile] != "" {
+					w.Error("there is a server.pem, with no key for it")
+				}
+				adopt.Key = w.file([]byte(made[keyFile]))
 			}
 			first := certificateIn(dir, certificateFile)
 			w.wantState(w.renew(Renewal{}, dir)["a.test"], Failed, "add --standalone, --webroot or --dns-hook")
 			w.wantState(w.renew(adopt, dir)["a.test"], NotDue, "")
 			for _, r := range []Renewal{adopt, {}} {
+				must(tls.LoadX509KeyPair(filepath.Join(dir, serverFile), filepath.Join(dir, serverFile)))
 				time.Sleep(8 * day)
 				w.wantState(w.renew(r, dir)["a.test"], Renewed, "")
 			}
@@ -380,6 +396,18 @@ func TestDirectoryWithNoSettings(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestDirectoryWithNoSettingsAndACSR(t *testing.T) {
+	simulateDays(t, "goes on without its key", func(w *world) {
+		dir := filepath.Join(w.request("a.test"), "a.test")
+		key := must(userfile.Load(filepath.Join(dir, keyFile), userfile.PrivateKey))
+		csr := w.file(must(x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{DNSNames: []string{"a.test"}}, key)))
+		for _, file := range []string{keyFile, settingsFile, serverFile, keptDir} {
+			must(0, os.RemoveAll(filepath.Join(dir, file)))
+		}
+		w.wantState(w.renew(Renewal{Challenge: w.Challenge, CSR: csr, Force: true}, dir)["a.test"], Renewed, "")
+	})
 }
 
 func TestEachFailureNamesItsCause(t *testing.T) {

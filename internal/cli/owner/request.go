@@ -48,13 +48,8 @@ func Run(ctx context.Context, job Job) (path string, err error) {
 	if err != nil {
 		return "", err
 	}
-	s := &site{session: session, settings: settings, reloads: commands(job.Reload), say: session.printf}
-	if err := os.MkdirAll(job.Dir, 0o755); err != nil {
-		return "", err
-	}
-	if s.folder, err = openFolder(job.Dir); errors.Is(err, errBusy) {
-		return "", fmt.Errorf("%s: %w: wait for it, stop it, or give this one its own --out", job.Dir, err)
-	} else if err != nil {
+	s, err := session.openSite(job.Dir, settings)
+	if err != nil {
 		return "", err
 	}
 	defer s.Close()
@@ -68,6 +63,18 @@ func Run(ctx context.Context, job Job) (path string, err error) {
 		return "", fmt.Errorf("the certificate is in %s, but %w", s.dir, err)
 	}
 	return s.path(certificateFile), nil
+}
+
+// openSite makes or opens the directory of a run's one site.
+func (s *session) openSite(dir string, wanted *settings) (*site, error) {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return nil, err
+	}
+	f, err := openFolder(dir)
+	if errors.Is(err, errBusy) {
+		return nil, fmt.Errorf("%s: %w: wait for it, stop it, or give this one its own --out", dir, err)
+	}
+	return &site{session: s, folder: f, settings: wanted, reloads: commands(wanted.Reload), say: s.printf}, err
 }
 
 // takeOver makes safe what the directory has, before the request changes it.

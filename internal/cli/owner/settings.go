@@ -14,13 +14,16 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-const settingsHeader = "# How `lantern renew` renews this certificate. `lantern request` wrote this, and you may edit it.\n"
+const settingsHeader = "# How `lantern renew` renews this certificate. You may edit this.\n"
 
 // settings are all that it takes to ask for a site's certificate again. Relative
 // paths start from the site's directory.
 type settings struct {
 	Names []string `toml:"names"`
+	// Either the site answers a Challenge, or another program keeps its newest
+	// certificate in the file Certificate, and that one's key in Key.
 	Challenge
+	Certificate string `toml:"certificate,omitempty"`
 	// At most one of Key and PublicKey is set. With neither, the key is the
 	// directory's own, and NewKey replaces it at each renewal.
 	Key       string `toml:"key,omitempty"`
@@ -35,8 +38,8 @@ func parseSettings(data []byte) (*settings, error) {
 	if err := tomlfile.Decode(data, s); err != nil {
 		return nil, err
 	}
-	if s.ways() != 1 {
-		return nil, errors.New("exactly one of standalone, webroot and dns_hook must be set")
+	if s.ways()+min(len(s.Certificate), 1) != 1 {
+		return nil, errors.New("exactly one of standalone, webroot, dns_hook and certificate must be set")
 	}
 	if _, err := base64.StdEncoding.DecodeString(s.PublicKey); err != nil {
 		return nil, fmt.Errorf("public_key: %w", err)
@@ -58,7 +61,9 @@ func (s *settings) check() (err error) {
 		return errors.New("no names")
 	case len(s.Names) > request.MaxNames:
 		return fmt.Errorf("%d names: a certificate holds at most %d", len(s.Names), request.MaxNames)
-	case strings.HasPrefix(s.Names[0], "*.") && s.DNSHook == "": // wildcards sort first
+	case s.Certificate != "" && s.Key == "":
+		return errors.New("certificate needs key, the file with its private key")
+	case strings.HasPrefix(s.Names[0], "*.") && s.DNSHook+s.Certificate == "": // wildcards sort first
 		return fmt.Errorf("%s: a wildcard can be validated only through DNS: use --dns-hook", s.Names[0])
 	case s.DNSWait.Duration < 0:
 		return fmt.Errorf("the wait for DNS, %v, is negative", s.DNSWait)

@@ -121,6 +121,9 @@ func (s *site) tidy(ctx context.Context, all []*kept) (*kept, error) {
 	if len(all) == 0 {
 		return nil, nil
 	}
+	if err := s.addKeys(all); err != nil {
+		return all[0], err
+	}
 	if err := s.addStandalone(ctx, all[0]); err != nil {
 		return all[0], err
 	}

@@ -1,0 +1,143 @@
+package owner
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/base/userfile"
+	"github.com/lantern-trust/lantern/mtc"
+)
+
+// overdueLags is how much time, in lags, may be left when another program's
+// renewal counts as failed. Its successor needs one before it is served.
+const overdueLags = 3
+
+// An Installation is a site whose certificates another program gets, such as an
+// ACME client. Such a program checks nothing, and overwrites the certificate that
+// browsers still need, so the server must not read its files.
+type Installation struct {
+	Options
+	Certificate, Key string   // the other program's files
+	Names            []string // that each certificate must have
+	Reload, Dir      string   // as in a Job
+}
+
+// Install takes in the certificate that the files have now, and has each later
+// renewal take in the next. It returns the path of the file to serve.
+func Install(ctx context.Context, job Installation) (path string, err error) {
+	session, err := newSession(job.Options)
+	if err != nil {
+		return "", err
+	}
+	defer session.Close()
+	wanted := &settings{Names: slices.Clone(job.Names), Reload: job.Reload}
+	if wanted.Certificate, err = filepath.Abs(job.Certificate); err != nil {
+		return "", err
+	}
+	if wanted.Key, err = pinKey(job.Key); err != nil {
+		return "", err
+	}
+	if err := wanted.check(); err != nil {
+		return "", err
+	}
+	s, err := session.openSite(dirFor(job.Dir, job.Names[0]), wanted)
+	if err != nil {
+		return "", err
+	}
+	defer s.Close()
+	if err := s.takeOver(ctx); err != nil {
+		return "", err
+	}
+	if s.pending != nil {
+		return "", fmt.Errorf("%s has an unfinished lantern request: let it finish, or delete %s", s.dir, pendingFile)
+	}
+	all, err := s.certificates()
+	if err != nil {
+		return "", err
+	}
+	s.markRevoked(ctx, all)
+	if all, err = s.takeIn(ctx, all); err != nil {
+		return "", err
+	}
+	if err := s.saveSettings(); err != nil {
+		return "", err
+	}
+	if _, err := s.tidy(ctx, all); err != nil {
+		return "", err
+	}
+	if err := s.reload(ctx, s); err != nil {
+		return "", err
+	}
+	return s.path(serverFile), s.checkRenewed(all[0], time.Now())
+}
+
+// takeIn keeps the other program's certificate, if it is new and sound, and returns
+// all that the site then keeps. After an error those are as they were.
+func (s *site) takeIn(ctx context.Context, all []*kept) ([]*kept, error) {
+	file := s.path(s.settings.Certificate)
+	der, err := userfile.Load(file, userfile.Certificate)
+	if err != nil {
+		return all, err
+	}
+	cert, err := mtc.ParseCertificate(der)
+	if err != nil {
+		return all, fmt.Errorf("%s is not a Lantern certificate: %w", file, err)
+	}
+	if name, lacks := lacking(cert, s.settings.Names); lacks {
+		return all, fmt.Errorf("%s is not for %s, so it is not served", file, name)
+	}
+	if compact, _ := cert.WithSignatures(nil); len(all) > 0 && bytes.Equal(compact, all[0].compact) {
+		return all, nil
+	}
+	if s.findKey(cert.PublicKey, s.settings.Key) == nil {
+		return all, fmt.Errorf("%s is not for the key in %s, so it is not served", file, s.path(s.settings.Key))
+	}
+	s.newestWindow(ctx) // so that a revocation is known
+	if err := s.revocations.updater.Verify(ctx, der, ""); err != nil {
+		return all, fmt.Errorf("%s does not verify, so it is not served: %w", file, err)
+	}
+	if len(all) > 0 && newestFirst(&kept{Certificate: cert}, all[0]) >= 0 {
+		return all, fmt.Errorf("%s is no newer than %s, so it is not served", file, s.path(certificateFile))
+	}
+	k, err := s.keep(der)
+	if err != nil {
+		return all, err
+	}
+	return slices.Insert(all, 0, k), nil
+}
+
+// checkRenewed fails if the other program should have replaced the newest certificate by now.
+func (s *site) checkRenewed(newest *kept, now time.Time) error {
+	var why string
+	switch {
+	case newest.revoked:
+		why = "it is revoked"
+	case !newest.early.IsZero() && !now.Before(newest.early):
+		why = "the operators are going to revoke it"
+	case newest.NotAfter.Sub(now) < overdueLags*newest.lag():
+		why = "it is nearly over"
+	default:
+		return nil
+	}
+	return fmt.Errorf("have your ACME client renew %s now: %s", s.path(s.settings.Certificate), why)
+}
+
+// follow is a renewal's work for an installed site. A certificate that is refused
+// does not stop the others from moving on.
+func (v *visit) follow(ctx context.Context, all []*kept) error {
+	before := len(all)
+	all, refused := v.takeIn(ctx, all)
+	newest, err := v.tidy(ctx, all)
+	if newest == nil || err != nil {
+		return errors.Join(refused, err)
+	}
+	if v.result.describe(newest); len(all) > before {
+		v.result.State = Renewed
+	}
+	return errors.Join(refused, v.checkRenewed(newest, time.Now()))
+}
