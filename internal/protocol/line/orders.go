@@ -1,0 +1,29 @@
+package line
+
+import (
+	"time"
+
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// Orders is a front door's line, as its ACME server uses it. An order stands in it once,
+// before its first challenge. It is safe for concurrent use, and no method blocks.
+type Orders interface {
+	// Join takes a place for an order that has so many names to check. turn is called
+	// at most once: with true when a quorum has room for them, or with false if a full
+	// line drops the place. It is called on another goroutine with no lock held, and must
+	// not block. leave gives the place up, and reports whether that was in time to
+	// stop the call.
+	Join(o Owner, names int, turn func(granted bool)) (leave func() bool)
+	// Expect returns how long an order of this owner would wait, if it joined now.
+	Expect(o Owner) time.Duration
+	// Note takes the end of an order's challenges: all passed, or one failed by the
+	// fault of its site.
+	Note(o Owner, passed bool)
+	// Lag adds to the names that this operator passed over ChallengeSpan ago, and on which
+	// fewer than a quorum have answered. A negative number takes them off again. They
+	// count as waiting, so that turns follow the fifth validator whatever liars claim.
+	Lag(names int)
+	// Up returns the operators in force that have been heard from lately, and this one.
+	Up() policy.Set
+}

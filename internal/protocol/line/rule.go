@@ -1,0 +1,75 @@
+package line
+
+import "time"
+
+const (
+	// ChallengeSpan is the Span of the rule for ACME challenges, whose clients are waiting.
+	ChallengeSpan = 5 * time.Second
+	// minSpan is a few heartbeats, by which front doors learn of room.
+	minSpan = 2 * time.Second
+
+	fullFloor = 1024
+	// impairedFloor is all the room that there is while the operator's resolver,
+	// network or disk fails. It is not none, in case only the probes of them do.
+	impairedFloor = 16
+)
+
+// HoldSpan returns the Span of the rule for holds. A request has at least a period,
+// so its promise is kept even if the operator slows to a tenth of its pace.
+func HoldSpan(period time.Duration) time.Duration { return max(period/30, minSpan) }
+
+// A Validator is what the rule needs to know of one.
+type Validator struct {
+	Sound   bool // its resolver, network and disk are working
+	Sockets int
+}
+
+// Floor returns the names that may be promised with no work to show, and are due within
+// some time. A socket gets through a name a minute even if every site is silent.
+func (v Validator) Floor(within time.Duration) int {
+	if !v.Sound {
+		return impairedFloor
+	}
+	return min(max(v.Sockets*max(int(within/time.Minute), 1), impairedFloor), fullFloor)
+}
+
+// Room is the rule: there may be as many names waiting as were done lately, plus a
+// floor. It returns how many more, which may be negative. The allowance grows as work
+// is done, as a TCP window does, and so needs no rate and no forecast.
+func (v Validator) Room(waiting, done, floor int) int {
+	if !v.Sound {
+		done = 0 // Attempts that fail at once show nothing.
+	}
+	return done + floor - waiting
+}
+
+// A Recent counts what happened in the last Span, to within a sixteenth of it.
+type Recent struct {
+	Span time.Duration
+
+	parts [16]int
+	last  int64 // the number of the newest part
+	sum   int
+}
+
+// Add counts n more.
+func (r *Recent) Add(now time.Time, n int) {
+	r.Sum(now)
+	r.parts[r.last%int64(len(r.parts))] += n
+	r.sum += n
+}
+
+// Sum returns the count. If the clock steps back, it starts again.
+func (r *Recent) Sum(now time.Time) int {
+	size := int64(len(r.parts))
+	part := now.UnixNano() / (int64(r.Span) / size)
+	if part < r.last-1 || part >= r.last+size {
+		*r = Recent{Span: r.Span, last: part}
+	}
+	for r.last < part {
+		r.last++
+		r.sum -= r.parts[r.last%size]
+		r.parts[r.last%size] = 0
+	}
+	return r.sum
+}
