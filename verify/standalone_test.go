@@ -1,10 +1,13 @@
 package verify_test
 
 import (
+	"crypto"
+	"crypto/rand"
 	"testing"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/verify"
@@ -81,4 +84,31 @@ func TestBareWindowsAreVerified(t *testing.T) {
 	}
 	update(t, v, ca.View().Bare()...)
 	wantError(t, "a good one", v.Verify(der, site, ca.Policy.Close(0)), nil)
+}
+
+// A verifier with no window has nothing but the dates to tell it that a batch, and so the
+// keys that were in force for it, are history.
+func TestStandaloneLastsNoLongerThanItsBatch(t *testing.T) {
+	ca := policytest.NewCA(policy.Policy{})
+	p, key := ca.Policy, ordertest.NewKey("thief").SPKI
+	signed := func(notAfter time.Time) []byte {
+		subject, _ := mtc.AppendSubject(nil, key, []string{site})
+		entry := mtc.NewTemplate(p.CAID, p.Close(1), notAfter).AppendEntry(nil, subject, uint64(firstFive))
+		head := mtc.Subtree{Start: 8, End: 9, Hash: mtc.LeafHash(entry)}
+		der, err := mtc.NewCertificate(entry, key, head.Start, head, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		s := new(window.Signed)
+		for number := range firstFive.All() {
+			message := mtc.CosignedMessage(p.Operator(number).CosignerID, p.CAID, 0, head)
+			signature, _ := policytest.Keys(number, 0).Cosign.Sign(rand.Reader, message, crypto.Hash(0))
+			s.Signatures = append(s.Signatures, window.Signature{Operator: number, Subtree: signature})
+		}
+		return signedBy(t, p, s, der, firstFive)
+	}
+	v, end := verify.New(p), p.NotAfter(1)
+	wantError(t, "the policy's end", v.Verify(signed(end), site, end), nil)
+	wantError(t, "a second more", v.Verify(signed(end.Add(time.Second)), site, end), verify.ErrInvalid)
+	wantError(t, "ten years more", v.Verify(signed(end.AddDate(10, 0, 0)), site, end.AddDate(3, 0, 0)), verify.ErrInvalid)
 }

@@ -84,6 +84,9 @@ func (v *Verifier) Verify(der []byte, name string, now time.Time) error {
 	switch {
 	case !ok:
 		return fmt.Errorf("%w: no batch closed at %s", ErrInvalid, c.NotBefore.Format(time.RFC3339))
+	case !c.NotAfter.Equal(v.policy.NotAfter(batch)):
+		// Or keys that were retired long ago could date a certificate back, and let it last.
+		return fmt.Errorf("%w: it ends at %s, unlike those of batch %d", ErrInvalid, c.NotAfter.Format(time.RFC3339), batch)
 	case now.Unix() > c.NotAfter.Unix():
 		return fmt.Errorf("%w: it was valid until %s", ErrExpired, c.NotAfter.Format(time.RFC3339))
 	case name != "" && !slices.ContainsFunc(c.Names, func(pattern string) bool { return matches(pattern, name) }):
