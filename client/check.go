@@ -13,6 +13,7 @@ import (
 	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/revocation"
 	"github.com/lantern-trust/lantern/verify"
+	"github.com/lantern-trust/lantern/window"
 )
 
 const viewTimeout = 10 * time.Second
@@ -29,6 +30,9 @@ type viewSource struct {
 
 // check returns nil if der is the certificate that r asked for, and verifies.
 func (c *Client) check(ctx context.Context, source *viewSource, r *request.Request, der []byte) error {
+	if r.Revocation != nil {
+		return errors.New("a certificate is no answer to a revocation")
+	}
 	cert, err := mtc.ParseCertificate(der)
 	if err != nil {
 		return err
@@ -60,14 +64,15 @@ func (c *Client) check(ctx context.Context, source *viewSource, r *request.Reque
 }
 
 func (c *Client) updateView(ctx context.Context, d *door) error {
-	ctx, cancel := context.WithTimeout(ctx, viewTimeout)
-	defer cancel()
-	log, err := logclient.New(d.api.url, c.policy, d.api.http)
+	ctx, log, cancel, err := c.readLog(ctx, d)
 	if err != nil {
 		return err
 	}
-	view, err := log.View(ctx)
-	if err != nil {
+	defer cancel()
+	view, err := log.Update(ctx, c.verifier.View())
+	if errors.Is(err, window.ErrBehind) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	c.newest(view.Chain(c.policy))
@@ -75,4 +80,15 @@ func (c *Client) updateView(ctx context.Context, d *door) error {
 		return err
 	}
 	return nil // another operator was ahead, and this one's signatures are kept
+}
+
+// readLog returns a reader of an operator's log, and a context for it that outlasts
+// viewTimeout while revocation lists are arriving: a large one may take minutes.
+func (c *Client) readLog(ctx context.Context, d *door) (context.Context, *logclient.Client, context.CancelFunc, error) {
+	source, err := logclient.NewSources([]string{d.api.url}, c.inForce(), d.api.http)
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	ctx, cancel := source.WithTimeout(ctx, viewTimeout)
+	return ctx, source.For(c.verifier.View())[0], cancel, nil
 }

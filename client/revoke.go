@@ -14,13 +14,13 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/base/userfile"
-	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/revocation"
 )
 
-// ErrAlreadyRevoked means that more operators than may be lying found nothing left to revoke.
+// ErrAlreadyRevoked means that the signed lists, or more operators than may be lying, show
+// nothing left to revoke.
 var ErrAlreadyRevoked = errors.New("already revoked")
 
 // A Revocation is an owner's wish to take a certificate back.
@@ -90,25 +90,36 @@ func (c *Client) carryOut(ctx context.Context, first int, reqs []*request.Reques
 		outcomes[held[n]] = outcome
 	}
 	for i := range outcomes {
-		if c.isAlreadyRevoked(outcomes[i].Err) {
+		if c.isAlreadyRevoked(ctx, reqs[i], outcomes[i].Err) {
 			outcomes[i].Err = ErrAlreadyRevoked
 		}
 	}
 	return outcomes
 }
 
-func (c *Client) isAlreadyRevoked(err error) bool {
-	var problems []string
+// isAlreadyRevoked reports whether a revocation failed only because there was nothing to do.
+// Each problem in a refusal is one operator's own word. A rejection's verdicts may all be
+// a liar's account of them, so only the signed lists can bear those out.
+func (c *Client) isAlreadyRevoked(ctx context.Context, r *request.Request, err error) bool {
+	already := request.AlreadyRevoked.String()
 	if refusal, ok := errors.AsType[*RefusedError](err); ok {
+		saying := 0
 		for _, problem := range refusal.Problems {
-			problems = append(problems, problem.Type)
+			if problem.Type == already {
+				saying++
+			}
 		}
-	} else if rejection, ok := errors.AsType[*RejectedError](err); ok {
-		for _, v := range rejection.Status.Verdicts {
-			problems = append(problems, v.Problem)
-		}
+		return saying > c.policy.Faults()
 	}
-	return len(slices.DeleteFunc(problems, func(p string) bool { return p != request.AlreadyRevoked.String() })) > c.policy.Faults()
+	rejection, ok := errors.AsType[*RejectedError](err)
+	if !ok || !slices.ContainsFunc(rejection.Status.Verdicts, func(v api.Verdict) bool { return v.Problem == already }) {
+		return false
+	}
+	return slices.ContainsFunc(c.doors(), func(d *door) bool {
+		_ = c.updateView(ctx, d) // The next operator may have it.
+		view := c.verifier.View()
+		return len(view) > 0 && view[0].Revoked().Includes(r.Revocation.List)
+	})
 }
 
 // NewRevocation returns the signed request for a revocation, counting from the
@@ -241,12 +252,11 @@ func (c *Client) checkRevoked(ctx context.Context, source *viewSource, r *reques
 }
 
 func (c *Client) fetchList(ctx context.Context, d *door, batch uint64) (*revocation.List, error) {
-	ctx, cancel := context.WithTimeout(ctx, viewTimeout)
-	defer cancel()
-	log, err := logclient.New(d.api.url, c.inForce(), d.api.http)
+	ctx, log, cancel, err := c.readLog(ctx, d)
 	if err != nil {
 		return nil, err
 	}
+	defer cancel()
 	w, err := log.Window(ctx, batch)
 	if err != nil {
 		return nil, err

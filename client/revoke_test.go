@@ -3,7 +3,10 @@ package client_test
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"errors"
+	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"testing"
@@ -11,6 +14,7 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/client"
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/revocation"
@@ -80,6 +84,102 @@ func TestWaitEndsIfTheCertificateIsRevoked(t *testing.T) {
 		defer cancel()
 		if outcome := w.client.Wait(ctx, r)[0]; !errors.Is(outcome.Err, verify.ErrRevoked) {
 			t.Errorf("got %+v", outcome)
+		}
+	})
+}
+
+func TestACertificateIsNoProofOfARevocation(t *testing.T) {
+	simulate(t, "renewed meanwhile", func(t *testing.T, w *world) {
+		_, wish := w.issued(t)
+		r, err := w.client.NewRevocation(t.Context(), wish)
+		if err != nil {
+			t.Fatal(err)
+		}
+		renewal := w.Requests("a.test")[0]
+		renewal.Key = r.Key
+		_, refused := w.Submit(t.Context(), []*request.Request{renewal})
+		w.RunBatch(t.Context(), everyone)
+		if _, err := w.Submit(t.Context(), []*request.Request{r}); err != nil || refused != nil {
+			t.Fatal(err, refused)
+		}
+		renewed := w.certificateOf(t, renewal)
+		w.set(w.Serve(liar{Issuer: w.Issuer, status: func(s *api.Status) error {
+			*s = api.Status{State: api.Included, Certificate: renewed}
+			return nil
+		}}), 7)
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Minute)
+		defer cancel()
+		if outcome := w.client.Wait(ctx, r)[0]; !errors.Is(outcome.Err, context.DeadlineExceeded) {
+			t.Errorf("with nothing revoked, the wait comes to %+v", outcome)
+		}
+	})
+}
+
+// Honest operators of two releases may word a rejection differently, and then the
+// commonest account of it is the liars'.
+func TestARejectionIsNoProofOfAnEarlierRevocation(t *testing.T) {
+	for _, listed := range []bool{false, true} {
+		simulate(t, fmt.Sprint("listed=", listed), func(t *testing.T, w *world) {
+			cert, wish := w.issued(t)
+			for operator := 1; operator <= 7; operator++ {
+				w.set(w.Serve(liar{Issuer: w.Issuer, receipt: func(*request.Receipt) {}, status: func(s *api.Status) error {
+					*s = api.Status{ID: s.ID, State: api.Rejected, Detail: fmt.Sprint(operator % 6)}
+					for number := 1; number <= 7; number++ {
+						s.Verdicts = append(s.Verdicts, api.NewVerdict(number, request.Refusal(request.AlreadyRevoked, 0, ""), nil))
+					}
+					return nil
+				}}), operator)
+			}
+			if listed {
+				w.TakeBack(revocation.New([]revocation.Range{revocation.One(cert.Index)}, nil))
+				w.RunBatch(t.Context(), everyone)
+			}
+			if _, err := w.client.Revoke(t.Context(), wish); err == nil || errors.Is(err, client.ErrAlreadyRevoked) != listed {
+				t.Errorf("got %v", err)
+			}
+		})
+	}
+}
+
+// A slowLink passes an answer on at 8 KiB a second.
+type slowLink struct{ http.RoundTripper }
+
+type slowBody struct {
+	io.ReadCloser
+	ctx context.Context
+}
+
+func (l slowLink) RoundTrip(r *http.Request) (*http.Response, error) {
+	resp, err := l.RoundTripper.RoundTrip(r)
+	if err == nil {
+		resp.Body = slowBody{resp.Body, r.Context()}
+	}
+	return resp, err
+}
+
+func (b slowBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p[:min(len(p), 8<<10)])
+	if !pace.For(b.ctx, time.Duration(n)*time.Second/(8<<10)) {
+		return 0, b.ctx.Err()
+	}
+	return n, err
+}
+
+func TestLargeListsDoNotKeepAnOwnerFromItsCertificate(t *testing.T) {
+	simulate(t, "on a slow link", func(t *testing.T, w *world) {
+		keys := make([]mtc.Hash, 10_000) // forty seconds' worth
+		for i := range keys {
+			keys[i] = sha256.Sum256(fmt.Append(nil, i))
+		}
+		w.TakeBack(revocation.New(nil, keys))
+		w.RunBatch(t.Context(), everyone)
+		r := w.acknowledged(t)
+		w.RunBatch(t.Context(), everyone)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		slow := client.New(w.Policy, client.Options{HTTP: &http.Client{Transport: slowLink{w.net}}})
+		if outcome := slow.Wait(ctx, r)[0]; outcome.Err != nil {
+			t.Error(outcome.Err)
 		}
 	})
 }
