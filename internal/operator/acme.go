@@ -58,7 +58,7 @@ func (s screen) Screen(r *request.Request) request.Verdict {
 	if r.Revocation != nil {
 		return s.judge.Screen(r)
 	}
-	if verdict := cmp.Or(s.acme.Accounts.Refusal(r), s.judge.ScreenKey(r.Key)); !verdict.Yes() {
+	if verdict := cmp.Or(s.acme.Accounts.Refusal(r), s.judge.ScreenSubject(r.Key)); !verdict.Yes() {
 		return verdict
 	}
 	return s.validator.Screen(r)

@@ -16,8 +16,9 @@ import (
 func (o *Operator) newJudge(with Parts) *revoke.Judge {
 	return revoke.New(revoke.Options{
 		Log: o.store, Names: o.names, Archive: o.archive, Accounts: o.acme.Accounts, Validate: o.acme.Submit,
-		Board: revoke.OpenBoard(with.Disk, filepath.Join(o.config.Data, revoke.NoticeFile), o.store, o.log),
-		Now:   func() time.Time { return o.parts.now() }, Logger: o.log,
+		Board:  revoke.OpenBoard(with.Disk, filepath.Join(o.config.Data, revoke.NoticeFile), o.store, o.log),
+		Domain: o.validator.RegisteredDomain,
+		Now:    func() time.Time { return o.parts.now() }, Logger: o.log,
 	})
 }
 
@@ -28,7 +29,7 @@ type acmeRules struct {
 }
 
 func (r acmeRules) Screen(req *request.Request) request.Verdict {
-	return cmp.Or(r.judge.ScreenKey(req.Key), r.Rules.Screen(req))
+	return cmp.Or(r.judge.ScreenSubject(req.Key), r.Rules.Screen(req))
 }
 
 // Origin implements frontdoor.Issuer.

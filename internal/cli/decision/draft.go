@@ -19,6 +19,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/operator/archive"
 	"github.com/lantern-trust/lantern/internal/storage/datadir"
+	"github.com/lantern-trust/lantern/internal/validate/rules"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -134,6 +135,9 @@ func (d Draft) read(w *window.Window) (*revocation.List, error) {
 		}
 		for _, spki := range found {
 			keys = append(keys, sha256.Sum256(spki))
+			if rules.OneForm(spki) != nil { // Operators could not tell its usual form from its hash.
+				keys = append(keys, sha256.Sum256(rules.Twin(spki)))
+			}
 		}
 	}
 	return revocation.New(ranges, keys), nil

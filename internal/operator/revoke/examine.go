@@ -1,6 +1,7 @@
 package revoke
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -121,9 +122,9 @@ func (q *inquiry) checkOwner(r *request.Request, id request.ID) error {
 		return err
 	}
 	if r.Revocation.Origin == (request.ID{}) {
-		return q.checkUnrecorded(r, indexes)
+		return cmp.Or(checkExpired(r, indexes, maxBundles), q.checkUnrecorded(r, indexes))
 	}
-	origin, entries, err := q.entriesOf(r.Revocation.Origin)
+	origin, entries, expired, err := q.entriesOf(r.Revocation.Origin)
 	if errors.Is(err, archive.ErrGone) && tally.LastBatch(q.policy, r.Revocation.Origin) >= q.window.First() && q.mayBeRecorded(indexes[0]) {
 		return archive.ErrNotYet // Its peers may only have been catching up too.
 	} else if err != nil && !errors.Is(err, archive.ErrGone) {
@@ -131,6 +132,9 @@ func (q *inquiry) checkOwner(r *request.Request, id request.ID) error {
 	}
 	if origin == nil || !slices.Equal(origin.Key, r.Key) || !slices.Equal(origin.Names, r.Names) {
 		return refuse(request.Malformed, "the origin is not a request for this key and these names")
+	}
+	if err := checkExpired(r, indexes, expired); err != nil {
+		return err
 	}
 	for _, index := range indexes {
 		if !slices.ContainsFunc(entries, func(e entry) bool { return e.index == index }) {
@@ -146,6 +150,15 @@ func (q *inquiry) checkOwner(r *request.Request, id request.ID) error {
 		return nil // It needs no authority: see Sweep.
 	}
 	return q.checkSigner(r, origin.Account, indexes)
+}
+
+// checkExpired refuses padding. An entry may expire while its request's others are being
+// revoked, and then can no longer be checked, but a list has no more of those than the request had.
+func checkExpired(r *request.Request, live []uint64, most int) error {
+	if r.Revocation.List.Count() > uint64(len(live)+most) {
+		return refuse(request.Malformed, "the list names expired entries that are not the certificate's")
+	}
+	return nil
 }
 
 // checkAsked ties a list to the one certificate that an ACME client signed for. Its
@@ -233,7 +246,7 @@ func (q *inquiry) checkWarrant(r *request.Request, index uint64) error {
 	if issued, _ := q.batchOf(index); id.Batch() <= issued || id.Batch()+WarrantLife < r.Batch {
 		return refuse(request.Unauthorized, "the order that shows control of the names is older than the certificate, or than %d batches", WarrantLife)
 	}
-	warrant, entries, err := q.entriesOf(id)
+	warrant, entries, _, err := q.entriesOf(id)
 	if err != nil && !errors.Is(err, archive.ErrGone) {
 		return err
 	}

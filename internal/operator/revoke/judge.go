@@ -24,6 +24,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/internal/validate"
+	"github.com/lantern-trust/lantern/internal/validate/rules"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -39,8 +40,10 @@ type Options struct {
 	Board    *Board
 	// Validate gives the verdict on a request's names and account.
 	Validate func(validate.Job)
-	Now      func() time.Time
-	Logger   *slog.Logger
+	// Domain returns the registered domain of a name, to which a revocation is charged.
+	Domain func(name string) string
+	Now    func() time.Time
+	Logger *slog.Logger
 }
 
 // A Judge is safe for concurrent use.
@@ -49,6 +52,7 @@ type Judge struct {
 	wake       chan struct{}
 	complaints rate.Sometimes
 	sweepTo    atomic.Uint64 // how many windows [Judge.Sweep] must look at
+	room       room
 
 	mu    sync.Mutex
 	queue []task
@@ -62,13 +66,20 @@ type task struct {
 
 // New returns a judge. Only while Run runs does it decide revocations.
 func New(o Options) *Judge {
-	return &Judge{Options: o, wake: make(chan struct{}, 1), complaints: rate.Sometimes{Interval: time.Minute}}
+	return &Judge{
+		Options: o, wake: make(chan struct{}, 1), complaints: rate.Sometimes{Interval: time.Minute},
+		room: room{pools: map[poolName]*pool{}},
+	}
 }
 
 // Submit takes any request whose proof has been verified. It never blocks.
 func (j *Judge) Submit(job validate.Job) {
 	if job.Request.Revocation != nil {
 		j.enqueue(task{job.Need, func() error { return j.decide(job) }})
+		return
+	}
+	if err := rules.OneForm(job.Request.Key); err != nil {
+		job.Done(request.Refusal(request.BadPublicKey, 0, err.Error()))
 		return
 	}
 	key, id, done, need := job.Request.Key, job.ID, job.Done, job.Need
@@ -86,7 +97,7 @@ func (j *Judge) Submit(job validate.Job) {
 // to lack the key.
 func (j *Judge) confirm(id request.ID, key []byte, yes request.Verdict, done func(request.Verdict)) error {
 	unseen := tally.FirstUnseen(id)
-	switch listed, err := j.Log.KeyListed(sha256.Sum256(key), max(unseen, 1)-1); {
+	switch listed, err := j.isListed(key, max(unseen, 1)-1); {
 	case listed:
 		done(keyListed())
 	case err != nil && unseen > 0:
@@ -101,9 +112,26 @@ func keyListed() request.Verdict {
 	return request.Refusal(request.BadPublicKey, 0, "the key has been revoked as compromised; make a new key")
 }
 
-// ScreenKey refuses, for a front door, a key that is known to be listed.
+// isListed is logstore.Store.KeyListed for a key and its twin.
+func (j *Judge) isListed(spki []byte, through uint64) (bool, error) {
+	listed, err := j.Log.KeyListed(sha256.Sum256(spki), through)
+	if twin := rules.Twin(spki); !listed && twin != nil {
+		listed, _ = j.Log.KeyListed(sha256.Sum256(twin), through) // It knows no less than the first look.
+	}
+	return listed, err
+}
+
+// ScreenSubject is ScreenKey for a key that is to be certified.
+func (j *Judge) ScreenSubject(spki []byte) request.Verdict {
+	if err := rules.OneForm(spki); err != nil {
+		return request.Refusal(request.BadPublicKey, 0, err.Error())
+	}
+	return j.ScreenKey(spki)
+}
+
+// ScreenKey refuses, for a front door, a key that is known to be listed, in any form.
 func (j *Judge) ScreenKey(spki []byte) request.Verdict {
-	if listed, _ := j.Log.KeyListed(sha256.Sum256(spki), 0); listed {
+	if listed, _ := j.isListed(spki, 0); listed {
 		return keyListed()
 	}
 	return request.Verdict{}
@@ -117,11 +145,17 @@ func (j *Judge) Screen(r *request.Request) request.Verdict {
 		j.note(err)
 		return request.Verdict{Problem: request.ServerInternal, Detail: "this operator is fetching the certificate's batch"}
 	}
+	if verdict.Yes() && r.Method != request.Approval && !j.room.welcomes(j.Log.Policy().OpenBatch(j.Now()), j.Domain(r.Names[0]), r) {
+		return request.Verdict{Problem: request.RateLimited, Detail: noRoom(r)}
+	}
 	return verdict
 }
 
 func (j *Judge) decide(job validate.Job) error {
 	verdict, err := j.examine(job.Request)
+	if job.Request.Method != request.Approval && !job.CAAOnly { // which renews a yes that was charged
+		job.Done = j.charging(job)
+	}
 	switch {
 	case err != nil:
 	case !verdict.Yes():
@@ -135,6 +169,17 @@ func (j *Judge) decide(job validate.Job) error {
 		job.Done(request.Verdict{Checked: j.Now().Unix()})
 	}
 	return err
+}
+
+// charging returns a job's Done, with a yes made to depend on room in the batch's list.
+// A revocation that fails its challenge must cost the domain nothing.
+func (j *Judge) charging(job validate.Job) func(request.Verdict) {
+	return func(v request.Verdict) {
+		if r := job.Request; v.Yes() && !j.room.take(job.Batch, j.Domain(r.Names[0]), r) {
+			v = request.Refusal(request.RateLimited, 0, noRoom(r))
+		}
+		job.Done(v)
+	}
 }
 
 func (j *Judge) enqueue(t task) {

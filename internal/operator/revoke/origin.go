@@ -83,7 +83,7 @@ func (q *inquiry) recorded(index uint64) (*api.Origin, error) {
 	var entries []entry
 	id, err := q.reader.RequestOf(batch, index-head.Start)
 	if err == nil {
-		_, entries, err = q.entriesOf(id)
+		_, entries, _, err = q.entriesOf(id)
 	}
 	if errors.Is(err, archive.ErrGone) {
 		return nil, nil
@@ -97,15 +97,20 @@ func (q *inquiry) recorded(index uint64) (*api.Origin, error) {
 	return origin, nil
 }
 
-// entriesOf returns a request, or nil if no batch has had it, and its live entries.
-func (q *inquiry) entriesOf(id request.ID) (_ *request.Request, entries []entry, _ error) {
+// entriesOf returns a request, or nil if no batch has had it, its live entries, and
+// how many others it had.
+func (q *inquiry) entriesOf(id request.ID) (_ *request.Request, entries []entry, expired int, _ error) {
 	r, results, err := q.reader.FindThrough(id, q.window.Number)
 	for _, result := range results {
-		if head, live := q.window.Batch(result.Batch); live && result.State == tally.Included {
+		switch head, live := q.window.Batch(result.Batch); {
+		case result.State != tally.Included:
+		case live:
 			entries = append(entries, entry{result.Batch, head.Start + result.Entry})
+		default:
+			expired++
 		}
 	}
-	return r, entries, err
+	return r, entries, expired, err
 }
 
 // twins returns an index, and those with the same key and names in the batches

@@ -68,7 +68,7 @@ func (j *Judge) leftovers() (requests []*request.Request, _ error) {
 		} else if origin == nil {
 			continue
 		}
-		of, _, err := q.entriesOf(origin.Request)
+		of, _, _, err := q.entriesOf(origin.Request)
 		if err != nil {
 			return nil, err
 		}

@@ -1,0 +1,63 @@
+package rules
+
+import (
+	"bytes"
+	"crypto/elliptic"
+	"crypto/rsa"
+	"crypto/x509"
+	"fmt"
+	"math/big"
+)
+
+// A list of compromised keys has the hash of one SubjectPublicKeyInfo, and a private key
+// opens several. [Twin] finds the other that is usual, and [OneForm] rules out the rest.
+
+// Twin returns another DER SubjectPublicKeyInfo that the same private key opens: the
+// modulus with the usual exponent, or the negated point. It is nil if there is none.
+func Twin(spki []byte) []byte {
+	algorithm, key, _ := splitKey(spki)
+	switch algorithm {
+	case algorithmRSA:
+		if n, ok := unusualRSA(key); ok {
+			twin, _ := x509.MarshalPKIXPublicKey(&rsa.PublicKey{N: n, E: usualE}) // nil if it fails
+			return twin
+		}
+	case algorithmP256:
+		return negated(elliptic.P256().Params(), spki, key)
+	case algorithmP384:
+		return negated(elliptic.P384().Params(), spki, key)
+	case algorithmEd25519:
+		twin := bytes.Clone(spki)
+		twin[len(twin)-1] ^= 0x80 // the sign of x
+		return twin
+	}
+	return nil
+}
+
+func negated(curve *elliptic.CurveParams, spki, point []byte) []byte {
+	size := curve.BitSize / 8
+	if len(point) != 1+2*size {
+		return nil
+	}
+	twin := bytes.Clone(spki)
+	encoded := twin[len(twin)-size:]
+	y := new(big.Int).SetBytes(encoded)
+	y.Sub(curve.P, y).FillBytes(encoded)
+	return twin
+}
+
+// OneForm refuses, for a certificate, an RSA key with an unusual exponent. If it were
+// listed, no hash would show that another key has its modulus.
+func OneForm(spki []byte) error {
+	if algorithm, key, _ := splitKey(spki); algorithm == algorithmRSA {
+		if _, unusual := unusualRSA(key); unusual {
+			return fmt.Errorf("the RSA exponent of a certificate's key must be %d; make a new key", usualE)
+		}
+	}
+	return nil
+}
+
+func unusualRSA(key []byte) (modulus *big.Int, _ bool) {
+	n, e, ok := parseRSA(key)
+	return n, ok && e.Cmp(big.NewInt(usualE)) != 0
+}
