@@ -112,6 +112,9 @@ func printObservation(w io.Writer, o observe.Observation) {
 			line("connect", cmp.Or(hop.Error, hop.Address.String()))
 		}
 	}
+	if o.Omitted > 0 {
+		line("omitted", fmt.Sprintf("%d records, addresses or hops, for lack of room", o.Omitted))
+	}
 	if o.Detail != "" {
 		line("reason", o.Detail)
 	}

@@ -162,7 +162,7 @@ func (w *world) resolve(reply *dns.Msg) {
 			header := dns.RR_Header{Name: ".", Rrtype: dns.TypeSOA, Class: dns.ClassINET, Ttl: 60}
 			reply.Ns = []dns.RR{&dns.SOA{Hdr: header, Ns: "ns.test.", Mbox: "admin.test.", Minttl: 60}}
 		}
-		if records == nil {
+		if records == nil && dns.CountLabel(owner) > 1 { // every top-level domain exists
 			reply.Rcode = dns.RcodeNameError
 		}
 		return

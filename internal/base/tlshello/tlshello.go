@@ -7,6 +7,7 @@
 package tlshello
 
 import (
+	"fmt"
 	"net"
 
 	tls "github.com/refraction-networking/utls"
@@ -14,6 +15,21 @@ import (
 
 // A Conn has the methods of a connection of crypto/tls.
 type Conn = tls.Conn
+
+// maxURIs bounds the names of that kind in a chain. Parsed, one takes seventy times its
+// bytes, for as long as the server keeps the connection open.
+const maxURIs = 64
+
+func checkSize(state tls.ConnectionState) error {
+	uris := 0
+	for _, cert := range state.PeerCertificates {
+		uris += len(cert.URIs)
+	}
+	if uris > maxURIs {
+		return fmt.Errorf("the certificates name more than %d URIs", maxURIs)
+	}
+	return nil
+}
 
 // Unverified returns the client's side of a connection to the server called name,
 // offering the given ALPN protocols. It takes any certificate whose key the server
@@ -24,6 +40,7 @@ func Unverified(conn net.Conn, name string, protocols ...string) *Conn {
 		NextProtos:         protocols,
 		MinVersion:         tls.VersionTLS12,
 		InsecureSkipVerify: true,
+		VerifyConnection:   checkSize,
 		// Nothing secret is sent, so a post-quantum share would only cost time.
 		CurvePreferences: []tls.CurveID{tls.X25519, tls.CurveP256, tls.CurveP384, tls.CurveP521},
 		// Chromium's, which has some without forward secrecy.

@@ -104,3 +104,12 @@ func FuzzIssueValue(f *testing.F) {
 		}
 	})
 }
+
+func TestLittleIsKeptForSiblings(t *testing.T) {
+	large := []dns.RR{&dns.CAA{Tag: "iodef", Value: strings.Repeat("a", maxShared)}}
+	set := &Set{climb: append(make([]level, 100), level{name: "a.test", records: large}, level{name: "test"})}
+	kept := set.ForSiblings().climb
+	if len(kept) > askAhead || kept[len(kept)-1].name != "test" || kept[len(kept)-2].records != nil {
+		t.Errorf("kept %d levels", len(kept))
+	}
+}

@@ -1,6 +1,7 @@
 package caa
 
 import (
+	"errors"
 	"strings"
 	"time"
 
@@ -13,6 +14,8 @@ const (
 	// askAhead is how many levels of the climb are asked at once. Deeper names
 	// are rare, and must not multiply the queries of one request.
 	askAhead = 3
+	// maxShared is the memory for one request's records, enough for a dozen.
+	maxShared = 2 << 10
 	// MaxAge caps the TTL for which an answer is used again.
 	MaxAge = time.Minute
 )
@@ -31,6 +34,18 @@ type level struct {
 	name    string
 	records []dns.RR
 	expires time.Time
+}
+
+// ForSiblings returns as much of the set as is worth keeping for Find while a request's
+// other names wait: the levels nearest the root, unless their owner has made them large.
+func (s *Set) ForSiblings() *Set {
+	kept := new(Set)
+	for _, l := range s.climb[max(len(s.climb)-askAhead-1, 0):] {
+		if resolver.Size(l.records) <= maxShared {
+			kept.climb = append(kept.climb, l)
+		}
+	}
+	return kept
 }
 
 // Find climbs from name, which has no wildcard label, towards the root (RFC 8659
@@ -68,6 +83,11 @@ func (c *Checker) lookup(s *resolver.Session, name string, sibling *Set, now tim
 		return l, nil
 	}
 	answer, err := s.Get(name, dns.TypeCAA)
+	if err == nil && answer.NoName && parent(name) == "" {
+		// Only names under a real top-level domain get this far. A resolver that denies
+		// it does not see the DNS as it is, and may have missed the records below too.
+		err = errors.New("CAA lookup failed: NXDOMAIN for the top-level domain")
+	}
 	l := level{name, answer.Records, time.Now().Add(min(answer.TTL, MaxAge))}
 	if err == nil && parent(name) == "" {
 		l.name = strings.Clone(name)

@@ -5,6 +5,7 @@ package challenge
 
 import (
 	"net/netip"
+	"sync"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/validate/guard"
@@ -19,6 +20,9 @@ type Client struct {
 	HTTPSPort uint16
 	// CheckHost reports why a redirect may not lead to a host.
 	CheckHost func(host string) error
+
+	room     room
+	decoding sync.Mutex // sites have one decoder, and so one core, between them
 }
 
 // A Visit is one attempt at a site. The caller sets all but Hops.
@@ -31,6 +35,8 @@ type Visit struct {
 	Attempt          int       // retries move on to a host's other addresses
 
 	Hops []Hop // the connections that failed or gave an answer, in that order
+
+	stay *stay
 }
 
 // A Hop is one connection of a visit.

@@ -5,6 +5,7 @@ import (
 	"compress/flate"
 	"compress/gzip"
 	"compress/zlib"
+	"errors"
 	"io"
 	"slices"
 
@@ -22,16 +23,20 @@ const (
 // decode undoes compression, which some servers apply unasked, and returns at most
 // maxBodySize bytes. It has the whole body, so that no decoder holds its memory
 // while a site is slow.
-func decode(body []byte, codings []string) ([]byte, error) {
+func (c *Client) decode(body []byte, codings []string) ([]byte, *Failure) {
 	if len(codings) > maxCodings {
 		return nil, final(request.IncorrectResponse, "the body is compressed more than %d times", maxCodings)
 	}
+	c.decoding.Lock()
+	defer c.decoding.Unlock()
 	for _, coding := range slices.Backward(codings) {
 		r, err := decoderFor(coding)(body)
 		if err == nil {
 			body, err = io.ReadAll(io.LimitReader(r, maxEncodedSize))
 		}
-		if err != nil {
+		if errors.Is(err, zstd.ErrDecoderSizeExceeded) {
+			return nil, final(request.IncorrectResponse, "the body is %d bytes or more, and must be the key authorization alone", maxBodySize)
+		} else if err != nil {
 			return nil, final(request.IncorrectResponse, "the body is said to be in %s, and is not, or is too long", coding)
 		}
 	}
@@ -51,11 +56,31 @@ func decoderFor(coding string) func([]byte) (io.Reader, error) {
 			return flate.NewReader(bytes.NewReader(b)), nil // as IIS sends it
 		}
 	case "br":
-		return func(b []byte) (io.Reader, error) { return brotli.NewReader(bytes.NewReader(b)), nil }
+		return func(b []byte) (io.Reader, error) { return brotli.NewReader(bytes.NewReader(narrowBrotli(b))), nil }
 	case "zstd":
-		return func(b []byte) (io.Reader, error) {
-			return zstd.NewReader(bytes.NewReader(b), zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxZstdWindow))
-		}
+		return unzstd
 	}
 	return nil
+}
+
+// narrowBrotli lowers a stream's window to at most 256 KiB. A decoder fills its whole
+// window, of up to 16 MiB, before it returns a byte. The window has no effect on an
+// output that is shorter than it (RFC 7932 sections 4 and 9.1).
+func narrowBrotli(b []byte) []byte {
+	const long, size, narrowest = 0b0001, 0b1110, 0b0010
+	if len(b) == 0 || b[0]&long == 0 || b[0]&size == 0 {
+		return b
+	}
+	return append([]byte{b[0]&^size | narrowest}, b[1:]...)
+}
+
+// unzstd decodes into a buffer of its own, where a stream would allocate the window.
+func unzstd(b []byte) (io.Reader, error) {
+	d, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxZstdWindow), zstd.WithDecodeAllCapLimit(true))
+	if err != nil {
+		return nil, err
+	}
+	defer d.Close()
+	plain, err := d.DecodeAll(b, make([]byte, 0, maxEncodedSize))
+	return bytes.NewReader(plain), err
 }

@@ -98,7 +98,7 @@ func converse[T any](ctx context.Context, c *Client, v *Visit, addrs []netip.Add
 		return race(ctx, c, v, interleave(addrs), port, talk)
 	}
 	only := call[T]{to: netip.AddrPortFrom(addrs[0], port)}
-	only.run(ctx, c, v.Deadline, v.Deadline, talk)
+	only.run(ctx, c, v.stay, v.Deadline, v.Deadline, talk)
 	v.Hops = append(v.Hops, only.hop())
 	return only.answer, only.failure
 }
@@ -109,6 +109,7 @@ func race[T any](ctx context.Context, c *Client, v *Visit, addrs []netip.Addr, p
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var (
+		stay     = v.stay
 		deadline = v.Deadline
 		share    = time.Until(deadline) / time.Duration(2*len(addrs))
 		ended    = make(chan *call[T], len(addrs))
@@ -123,7 +124,7 @@ func race[T any](ctx context.Context, c *Client, v *Visit, addrs []netip.Addr, p
 				dialBy = time.Now().Add(min(maxDial, maxAtOnce*share, time.Until(deadline)))
 			}
 			go func() {
-				one.run(ctx, c, dialBy, deadline, talk)
+				one.run(ctx, c, stay, dialBy, deadline, talk)
 				ended <- one
 			}()
 			addrs, open, next = addrs[1:], open+1, time.After(min(maxHeadStart, share))
@@ -156,7 +157,7 @@ func (c *call[T]) weight() (weight int) {
 	return weight
 }
 
-func (c *call[T]) run(ctx context.Context, client *Client, dialBy, endBy time.Time, talk func(net.Conn) (T, error)) {
+func (c *call[T]) run(ctx context.Context, client *Client, s *stay, dialBy, endBy time.Time, talk func(net.Conn) (T, error)) {
 	conn, err := client.Guard.Dial(ctx, c.to, dialBy)
 	if err != nil {
 		c.failure = connectionFailure(c.to, fmt.Errorf("%w: %w", errDial, err))
@@ -165,7 +166,7 @@ func (c *call[T]) run(ctx context.Context, client *Client, dialBy, endBy time.Ti
 	defer conn.Close()
 	err = conn.SetDeadline(endBy)
 	if err == nil {
-		c.answer, err = talk(conn)
+		c.answer, err = talk(&meteredConn{Conn: conn, stay: s})
 	}
 	c.failure, c.answered = errors.AsType[*Failure](err)
 	if err == nil {

@@ -23,7 +23,11 @@ func FuzzResponse(f *testing.F) {
 		if err != nil {
 			return
 		}
-		failure := judge(resp, "token.print")
+		var failure *Failure
+		if resp.body, failure = new(Client).decode(resp.body, resp.codings); failure != nil {
+			return
+		}
+		failure = judge(resp, "token.print")
 		if failure == nil && (!bytes.Contains(raw, []byte("200")) || !bytes.HasPrefix(resp.body, []byte("token.print"))) {
 			t.Fatalf("%q passes", raw)
 		}

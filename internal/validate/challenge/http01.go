@@ -18,6 +18,12 @@ import (
 // HTTP01 fetches the challenge response of RFC 8555 section 8.3, following
 // redirects as the Baseline Requirements allow (section 3.2.2.4.19).
 func (c *Client) HTTP01(ctx context.Context, v *Visit) *Failure {
+	v.stay = c.room.enter(ctx)
+	defer v.stay.leave()
+	return v.stay.explain(c.browse(v.stay.ctx, v))
+}
+
+func (c *Client) browse(ctx context.Context, v *Visit) *Failure {
 	var (
 		began = time.Now()
 		addrs = v.Addresses
@@ -46,9 +52,10 @@ func (c *Client) HTTP01(ctx context.Context, v *Visit) *Failure {
 }
 
 func (c *Client) fetch(ctx context.Context, v *Visit, at location, addrs []netip.Addr, redirected bool) (*response, *Failure) {
+	stay := v.stay
 	resp, failure := converse(ctx, c, v, addrs, at.port, func(conn net.Conn) (_ *response, err error) {
 		if at.url.Scheme == "https" {
-			conn, err = handshake(conn, at.host, "http/1.1")
+			conn, err = handshake(stay, conn, at.host, "http/1.1")
 		}
 		if err != nil {
 			return nil, err
@@ -61,6 +68,9 @@ func (c *Client) fetch(ctx context.Context, v *Visit, at location, addrs []netip
 	}
 	if redirected {
 		last.URL = fmt.Sprintf("%.200s", at.url)
+	}
+	if failure == nil && len(resp.codings) > 0 && resp.status == http.StatusOK {
+		resp.body, failure = c.decode(resp.body, resp.codings)
 	}
 	return resp, failure
 }

@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"golang.org/x/net/idna"
 
@@ -92,14 +93,17 @@ func escape(location string) string {
 	})
 }
 
-// asciiHost writes a host in lower case, and a Unicode one in Punycode if it can.
+// asciiHost writes a host in lower case, and a Unicode one in Punycode. It returns
+// nothing for one that has no such form: both conversions would make up a name for it.
 func asciiHost(host string) string {
-	if strings.ContainsFunc(host, func(r rune) bool { return r >= 0x80 }) {
-		if encoded, err := idna.Lookup.ToASCII(host); err == nil {
-			return encoded
-		}
+	if !strings.ContainsFunc(host, func(r rune) bool { return r >= utf8.RuneSelf }) {
+		return strings.ToLower(host)
 	}
-	return strings.ToLower(host)
+	encoded, err := idna.Lookup.ToASCII(host)
+	if err != nil || !utf8.ValidString(host) {
+		return ""
+	}
+	return encoded
 }
 
 // cookies stores those that a response has set, and returns the header for the next

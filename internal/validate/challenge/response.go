@@ -22,6 +22,8 @@ const (
 	maxEncodedSize = 1024
 	// maxResponseSize bounds all that is read from a connection, headers included.
 	maxResponseSize = 32 << 10
+	// maxCookies are taken from one response. A jar spends hundreds of bytes on the shortest.
+	maxCookies = 20
 )
 
 // inputs holds *input.
@@ -36,7 +38,7 @@ type response struct {
 	location   string
 	retryAfter string
 	cookies    []string
-	body       []byte // of a 200 only, decoded, and at most maxBodySize
+	body       []byte // of a 200 only: at most maxBodySize, or maxEncodedSize if it has codings
 
 	length  int64 // or -1
 	chunked bool
@@ -176,7 +178,7 @@ func (resp *response) readHeader(line []byte) error {
 		}
 	case is("Retry-After"):
 		resp.retryAfter = string(value)
-	case is("Set-Cookie"):
+	case is("Set-Cookie") && len(resp.cookies) < maxCookies:
 		resp.cookies = append(resp.cookies, string(value))
 	}
 	return nil
@@ -207,6 +209,6 @@ func (resp *response) readBody(r *bufio.Reader) error {
 	case sized && n < len(buffer):
 		return io.ErrUnexpectedEOF
 	}
-	resp.body, err = decode(buffer[:n], resp.codings)
-	return err
+	resp.body = buffer[:n]
+	return nil
 }

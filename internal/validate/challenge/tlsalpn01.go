@@ -27,11 +27,14 @@ const (
 
 // TLSALPN01 makes the handshake of RFC 8737 section 3, and sends nothing after it.
 func (c *Client) TLSALPN01(ctx context.Context, v *Visit) *Failure {
-	secured, failure := converse(ctx, c, v, v.Addresses, c.HTTPSPort, func(conn net.Conn) (*tlshello.Conn, error) {
-		return handshake(conn, v.Name, alpnProtocol)
+	stay := c.room.enter(ctx)
+	defer stay.leave()
+	v.stay = stay
+	secured, failure := converse(stay.ctx, c, v, v.Addresses, c.HTTPSPort, func(conn net.Conn) (*tlshello.Conn, error) {
+		return handshake(stay, conn, v.Name, alpnProtocol)
 	})
 	if failure != nil {
-		return failure
+		return stay.explain(failure)
 	}
 	state := secured.ConnectionState()
 	if state.NegotiatedProtocol != alpnProtocol {
@@ -41,8 +44,10 @@ func (c *Client) TLSALPN01(ctx context.Context, v *Visit) *Failure {
 }
 
 // handshake does not verify the certificate: the site is here to get one.
-// The library bounds the size of what the server may send.
-func handshake(conn net.Conn, name, protocol string) (*tlshello.Conn, error) {
+func handshake(s *stay, conn net.Conn, name, protocol string) (*tlshello.Conn, error) {
+	if err := s.charge(handshakeCost); err != nil {
+		return nil, err
+	}
 	secured := tlshello.Unverified(conn, name, protocol)
 	if err := secured.Handshake(); err != nil {
 		return nil, fmt.Errorf("%w: %w", errHandshake, err)

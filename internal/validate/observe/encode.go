@@ -37,6 +37,9 @@ func (o *Observation) appendLine(b []byte) []byte {
 	}
 	b = appendList(b, `,"addresses":`, o.Addresses, appendAddress)
 	b = appendList(b, `,"hops":`, o.Hops, appendHop)
+	if o.Omitted != 0 {
+		b = strconv.AppendInt(append(b, `,"omitted":`...), int64(o.Omitted), 10)
+	}
 	b = appendText(b, `,"problem":`, o.Problem)
 	b = appendText(b, `,"detail":`, o.Detail)
 	return append(b, "}\n"...)

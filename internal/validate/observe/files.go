@@ -45,6 +45,7 @@ type file struct {
 	series
 	stamp int64
 	size  int64
+	lines int64     // that this run has written
 	out   disk.File // while it is appended to
 }
 
@@ -120,8 +121,9 @@ func openFiles(d disk.Disk, dir string, p *policy.Policy, budget int64) (*files,
 // append adds one frame to a series, and syncs it unless it is of notes.
 func (s *files) append(to series, seen []*Observation) error {
 	s.text = s.text[:0]
+	room := s.roomIn(to)
 	for _, o := range seen {
-		s.text = o.appendLine(s.text)
+		s.text = o.within(room).appendLine(s.text)
 	}
 	s.frame = s.encoder.EncodeAll(s.text, s.frame[:0])
 	f, err := s.fileOf(to)
@@ -141,11 +143,29 @@ func (s *files) append(to series, seen []*Observation) error {
 		return err
 	}
 	f.size += int64(len(s.frame))
+	f.lines += int64(len(seen))
 	s.size.Add(int64(len(s.frame)))
 	if to.notes && f.size > s.budget/filesInBudget {
 		s.finish(f)
 	}
 	return nil
+}
+
+// roomIn returns what sites may add to each of the next lines of a series.
+func (s *files) roomIn(of series) int {
+	if of.notes {
+		return noteRoom
+	}
+	var excess int64
+	for _, f := range s.all {
+		if f.series == of && f.lines > 0 {
+			excess += f.size - f.lines*usualLine
+		}
+	}
+	if excess > maxExcess {
+		return briefRoom
+	}
+	return passRoom
 }
 
 func (s *files) fileOf(of series) (*file, error) {

@@ -34,6 +34,7 @@ type Observation struct {
 	DNSSEC    bool            `json:"dnssec,omitempty"`  // the resolver verified every answer
 	Addresses []netip.Addr    `json:"addresses,omitempty"`
 	Hops      []challenge.Hop `json:"hops,omitempty"`
+	Omitted   int             `json:"omitted,omitempty"` // how many of those, and of the hops' URLs, had no room
 
 	Problem string `json:"problem,omitempty"` // none if the attempt passed
 	Detail  string `json:"detail,omitempty"`

@@ -16,8 +16,10 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// maxLineSize is well above the largest observation.
-const maxLineSize = 64 << 10
+// maxLineSize is well above the largest observation that any release has written.
+const maxLineSize = 512 << 10
+
+var errBadLine = errors.New("the file has a line that is no observation")
 
 // ForRequest returns the attempts made for a request, oldest first. It reads one
 // batch's files, and may run beside a Writer. With an error, it returns all that
@@ -83,7 +85,7 @@ func searchFile(path string, member []byte) ([]Observation, error) {
 	}
 	defer in.Close()
 	found, err := scan(in, member)
-	if err != nil && onlyZerosLeft(in) {
+	if err != nil && !errors.Is(err, errBadLine) && onlyZerosLeft(in) {
 		return found, nil
 	}
 	return found, err
@@ -100,28 +102,35 @@ func onlyZerosLeft(in *os.File) bool {
 	return errors.Is(err, io.EOF)
 }
 
-// scan takes a torn last frame, from a crash or a write under way, as the end.
+// scan takes a torn last frame, from a crash or a write under way, as the end. A line
+// that it cannot read is an error, and hides no other.
 func scan(in io.Reader, member []byte) ([]Observation, error) {
 	decoder, err := zstd.NewReader(in, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(window))
 	if err != nil {
 		return nil, err
 	}
 	defer decoder.Close()
-	var found []Observation
+	var (
+		found  []Observation
+		damage error
+	)
 	text := bufio.NewReaderSize(decoder, maxLineSize)
 	for {
 		line, err := text.ReadSlice('\n')
-		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-			return found, nil
-		}
-		if err == nil && bytes.Contains(line, member) {
-			var o Observation
-			if err = json.Unmarshal(line, &o); err == nil {
-				found = append(found, o)
-			}
-		}
-		if err != nil {
+		switch {
+		case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF):
+			return found, damage
+		case errors.Is(err, bufio.ErrBufferFull):
+			damage = errBadLine
+		case err != nil:
 			return found, fmt.Errorf("the file is damaged: %w", err)
+		case bytes.Contains(line, member):
+			var o Observation
+			if json.Unmarshal(line, &o) == nil {
+				found = append(found, o)
+			} else {
+				damage = errBadLine
+			}
 		}
 	}
 }

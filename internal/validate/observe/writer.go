@@ -71,6 +71,7 @@ func (w *Writer) Keep(yes Yes) {
 // Note queues an observation on which no yes rests, of a request that was made in
 // the given batch. It keeps o, since encoding many together is much cheaper.
 func (w *Writer) Note(batch uint64, o *Observation) {
+	o = o.within(noteRoom)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.buffered > maxNotes {

@@ -12,6 +12,9 @@ import (
 // maxAliases bounds a chain of CNAME records.
 const maxAliases = 12
 
+// maxAddresses of one answer are kept. Visits try far fewer.
+const maxAddresses = 64
+
 var (
 	// ErrTimeout means that the resolver did not reply in time.
 	ErrTimeout = errors.New("no answer in time")
@@ -29,6 +32,31 @@ type Answer struct {
 
 	// unfinished marks a chain that ends in neither records nor their denial.
 	unfinished bool
+}
+
+// Size returns about the memory that the records of an Answer take.
+func Size(records []dns.RR) (size int) {
+	const record, text = 96, 16
+	for _, rr := range records {
+		size += record
+		switch rr := rr.(type) {
+		case *dns.CAA:
+			size += len(rr.Tag) + len(rr.Value)
+		case *dns.TXT:
+			for _, s := range rr.Txt {
+				size += text + len(s)
+			}
+		}
+	}
+	return size
+}
+
+func (a *Answer) size() int {
+	size := Size(a.Records)
+	for _, alias := range a.Aliases {
+		size += len(alias)
+	}
+	return size
 }
 
 // parseAnswer reads a whole reply, of at most 64 KiB, to a question about name.
@@ -79,7 +107,8 @@ func (a *Answer) collect(section []dns.RR, owner string, qtype uint16) error {
 			}
 			if alias, ok := rr.(*dns.CNAME); ok {
 				target = strings.ToLower(alias.Target)
-			} else if rr.Header().Rrtype == qtype {
+			} else if rr.Header().Rrtype == qtype && (len(a.Records) < maxAddresses || qtype != dns.TypeA && qtype != dns.TypeAAAA) {
+				rr.Header().Name = owner // one copy: two bytes of a reply can stand for a thousand
 				a.Records = append(a.Records, rr)
 			}
 		}

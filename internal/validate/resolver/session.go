@@ -14,6 +14,16 @@ import (
 	"github.com/miekg/dns"
 )
 
+const (
+	// maxHeld bounds the memory of a session's answers, which a name's owner chooses,
+	// and can make it hold until the deadline. It is enough for 200 dns-01 records.
+	maxHeld = 32 << 10
+	// usualQueries keep their buffers for the next session.
+	usualQueries = 8
+)
+
+var errTooLarge = fmt.Errorf("the name's records take more than %d KiB; remove those that are not needed", maxHeld>>10)
+
 // A Session asks questions side by side under one deadline, from one goroutine.
 // Names are in lower case. Errors do not repeat the name.
 type Session struct {
@@ -27,6 +37,7 @@ type Session struct {
 	deadline time.Time
 	resendAt time.Time
 	interval time.Duration // from the last sending to resendAt
+	held     int           // the size of its answers
 	probe    bool          // it tests the resolver, and so does not need to trust it
 }
 
@@ -237,6 +248,14 @@ func (s *Session) ready(q *query) bool {
 		}
 	}
 	q.answer, q.err = parseAnswer(packet, q.name, q.qtype)
+	if size := q.answer.size(); s.held+size > maxHeld {
+		q.answer, q.err = Answer{}, errTooLarge
+	} else {
+		s.held += size
+	}
+	if len(s.queries) > usualQueries {
+		q.reply = nil
+	}
 	return true
 }
 

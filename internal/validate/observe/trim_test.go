@@ -1,0 +1,101 @@
+package observe
+
+import (
+	"bytes"
+	"crypto/rand"
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/lantern-trust/lantern/internal/validate/challenge"
+)
+
+func noise(size int) (text string) {
+	for len(text) < size {
+		text += rand.Text()
+	}
+	return text[:size]
+}
+
+// padded returns an observation that is as long as a site can make it.
+func padded(name string, text func(size int) string) *Observation {
+	o := &Observation{Name: name}
+	for i := range 21 {
+		o.Records = append(o.Records, text(512>>(i%6)))
+	}
+	for i := range 176 {
+		addr := netip.AddrFrom4([4]byte{192, 0, 2, byte(i)})
+		o.Addresses = append(o.Addresses, addr)
+		o.Hops = append(o.Hops, challenge.Hop{Address: netip.AddrPortFrom(addr, 80), URL: text(200), Error: text(100)})
+	}
+	o.Hops[175].Error, o.Hops[175].Status = "", 200
+	return o
+}
+
+func TestASiteCannotMakeALineLong(t *testing.T) {
+	o := padded("a.test", func(size int) string { return strings.Repeat("<", size/6) })
+	whole := o.appendLine(nil)
+	for _, room := range []int{briefRoom, passRoom, noteRoom} {
+		cut := o.within(room)
+		if line := cut.appendLine(nil); len(line) > room*3/2+200 {
+			t.Errorf("with room for %d bytes, a line has %d", room, len(line))
+		}
+		if last := cut.Hops[len(cut.Hops)-1]; last.Address != o.Hops[175].Address || last.Status != 200 || !slices.Contains(cut.Records, o.Records[20]) && room > briefRoom {
+			t.Errorf("with room for %d bytes, the answer is lost: %+v", room, cut)
+		}
+		if gone := 21 + 2*176 - len(cut.Records) - len(cut.Hops) - len(cut.Addresses); cut.Omitted < gone {
+			t.Errorf("%d are gone, and %d counted", gone, cut.Omitted)
+		}
+	}
+	if !bytes.Equal(o.appendLine(nil), whole) {
+		t.Error("the caller's observation was changed")
+	}
+}
+
+type fixedYes []*Observation
+
+func (y fixedYes) Evidence() (uint64, []*Observation) { return now, y }
+func (fixedYes) Kept()                                {}
+
+func TestPaddedEvidenceSpendsABatchsExcessOnly(t *testing.T) {
+	dir := t.TempDir()
+	w := open(t, dir, 1<<20)
+	round := func() (perName int64) {
+		const names = 300
+		var y fixedYes
+		for i := range names {
+			y = append(y, padded(fmt.Sprintf("%d.test", i), noise))
+		}
+		before, _ := w.Usage()
+		w.Keep(y)
+		w.writeEvidence()
+		after, _ := w.Usage()
+		return (after - before) / names
+	}
+	if size := round(); size < 4*usualLine || size > passRoom {
+		t.Errorf("at first a name takes %d bytes", size)
+	}
+	w.files.all[0].size += maxExcess // as after many such rounds
+	if size := round(); size > 2*usualLine {
+		t.Errorf("past the excess a name takes %d bytes", size)
+	}
+	if w.files.roomIn(series{batch: now + 1}) != passRoom {
+		t.Error("the next batch has less room too")
+	}
+}
+
+func TestNoLineHidesLaterOnes(t *testing.T) {
+	encoder := open(t, t.TempDir(), 0).files.encoder
+	long := func(size int) string { return `{"name":"a.test","detail":"` + strings.Repeat("a", size) + `"}` }
+	for _, test := range []struct {
+		line  string
+		found int
+	}{{long(200 << 10), 2}, {long(2 * maxLineSize), 1}, {`{"name":"a.test",`, 1}} {
+		file := encoder.EncodeAll([]byte(test.line+"\n"+long(1)+"\n"), nil)
+		if found, err := scan(bytes.NewReader(file), []byte(`"name":"a.test"`)); len(found) != test.found || (err == nil) != (test.found == 2) {
+			t.Errorf("after a line of %d bytes: found %d, %v", len(test.line), len(found), err)
+		}
+	}
+}
