@@ -1,96 +1,181 @@
 /*
  * A change of operators. Window n records an amendment, and batch n+2 is the first
- * under it. lantern.pml shows that one set of operators signs one window for a
- * number. This asks whether two sets can: README.md has the cases.
+ * under it. lantern.pml shows that one set of operators agrees on one window. This
+ * asks whether keys that have left can help to a second, and whether the handover
+ * always ends. README.md has the cases.
  *
- * Four seats and a quorum of three. Operator 0 is a liar that the amendment
- * evicts, and operator 4 takes its seat. Each of windows n, n+1 and n+2 is either
- * of the history with the amendment, or of the one without. An honest operator
- * signs one window for a number, and only on top of a published one. A liar has
- * signed everything.
+ * Four seats and a quorum of three. The amendment evicts operator 0, and operator 4
+ * takes its seat. Agreement is one vote for each batch, which stands for a lock.
+ *
+ * For ONE_HEAD, operator 0 is a liar that has voted for, signed and echoed everything,
+ * and nothing that was ever signed is lost. For PROGRESS it is gone, so that the others
+ * are exactly a quorum, there are no rivals, and what only a lost disk had is lost.
  */
 
-#ifndef FORGETFUL
-#define FORGETFUL 0 /* how many lose their disk */
-#endif
 #define QUORUM 3
-#define WINDOWS 3
 #define OLD 15 /* operators 0 to 3 */
 #define NEW 30 /* operators 1 to 4 */
 
-/* The two histories. In a set of them, each is a bit. */
-#define AMENDED 1
-#define PLAIN 2
+/* The windows. Both of n+1 follow N, and so both carry the amendment. */
+#define N 0
+#define PLAIN 1 /* a rival of N, without the amendment */
+#define A 2
+#define B 3
+#define FIRST 4 /* n+2, on A */
+#define NONE 5
+#define batch(w) (w / 2)
+#define parent(w) (w == FIRST -> A : (w >= A -> N : NONE))
 
-#ifdef NO_TENURE /* the evicted key goes on counting */
-#define members(h, w) (h == AMENDED && w == 2 -> OLD | NEW : OLD)
+#ifdef PROGRESS
+#define LIARS 0
 #else
-#define members(h, w) (h == AMENDED && w == 2 -> NEW : OLD)
+#define LIARS 1
 #endif
 
-byte liars = 1, lost;
-byte amended[WINDOWS], plain[WINDOWS]; /* the honest signers of each window */
+#ifdef NO_TENURE /* the evicted key goes on counting */
+#define members(b) (b >= 2 -> OLD | NEW : OLD)
+#else
+#define members(b) (b >= 2 -> NEW : OLD)
+#endif
+
+byte voted[5], signers[5]; /* by window: sets of operators */
+bool lost;
+
+/* By operator, on its disk: its last decided window, how many batches it has
+ * decided, and how many of those it has with a quorum's signatures. */
+byte head[5] = NONE, height[5], published[5];
+bool hasVoted[5]; /* in the batch at its height */
+/* Beside its disk: whether its key file or its policy file has the amendment. */
+bool pledged[5], given[5];
+byte up = 14, recovered = 14;
 
 #define size(s) (((s) & 1) + ((s) >> 1 & 1) + ((s) >> 2 & 1) + ((s) >> 3 & 1) + ((s) >> 4 & 1))
-#define signers(h, w) ((h == AMENDED -> amended[w] : plain[w]) | liars)
-#define published(h, w) (size(signers(h, w) & members(h, w)) >= QUORUM)
+#define quorum(s, b) (size(((s) | LIARS) & members(b)) >= QUORUM)
+#define isSigned(w) quorum(signers[w], batch(w))
+#define in(s) ((s) >> self & 1)
+#define anyone(count, b) (count[1] > b || count[2] > b || count[3] > b || count[4] > b)
 
-/* Once the amendment is in force, the new policy has all of its tolerance again. */
-#define IN_FORCE published(AMENDED, 1)
+#ifdef PROGRESS
+#define decidable(w) (quorum(voted[w], batch(w)) || anyone(height, batch(w)))
+#define publishable(w) (isSigned(w) || anyone(published, batch(w)))
+#define mayLoseDisk true
+#else
+#define decidable(w) (quorum(voted[w], batch(w)) || isSigned(w))
+#define publishable(w) isSigned(w)
+#ifdef EARLY_LOSS
+#define mayLoseDisk isSigned(A)
+#else
+#define mayLoseDisk isSigned(FIRST) /* Until then, the evicted liar is the one fault. */
+#endif
+#endif
 
-/* No two windows are published for one number, and none under the new policy
- * that lacks a quorum of its own operators. */
-#define ONE_HEAD (!(published(AMENDED, 0) && published(PLAIN, 0)) && !(published(AMENDED, 1) && published(PLAIN, 1)) && \
-	!(published(AMENDED, 2) && published(PLAIN, 2)) && (!published(AMENDED, 2) || size(signers(AMENDED, 2) & NEW) >= QUORUM))
+/* A peer's answer counts if it shows nothing that this operator lacks. */
+#define echo(p) (height[p] <= height[self] && published[p] <= published[self] -> up & 1 << p : 0)
+#define echoes (echo(1) | echo(2) | echo(3) | echo(4))
 
-inline sign(h, w) {
-	d_step {
-		next == w && w >= since && members(h, w) >> self & 1 && (w == 0 || published(h, (w + 2) % 3)) && (history == 0 || history == h) ->
-		printf("operator %d signs window n+%d, %c the amendment\n", self, w, (h == AMENDED -> '+' : '-'));
-		if
-		:: h == AMENDED -> amended[w] = amended[w] | 1 << self
-		:: else -> plain[w] = plain[w] | 1 << self
-		fi;
-		history = h;
-		next++;
+/* The rule: an operator that starts with the amendment needs the echoes of a quorum
+ * of the new policy, as well as those of the policy in force. */
+#if defined(NO_ECHO) || defined(BAR)
+#define confirmed quorum(echoes, height[self])
+#else
+#define confirmed (quorum(echoes, height[self]) && (!given[self] || size(echoes & NEW) >= QUORUM))
+#endif
+
+#ifdef BAR /* in its place, such an operator takes no part before n+2 */
+#define serves(b) (in(recovered & members(b)) && (!given[self] || b >= 2))
+#else
+#define serves(b) in(recovered & members(b))
+#endif
+
+#define ONE_HEAD (!(isSigned(N) && isSigned(PLAIN)) && !(isSigned(A) && isSigned(B)) && \
+	(!isSigned(FIRST) || size(signers[FIRST] & NEW) >= QUORUM))
+
+#define follows(w) (in(up) && head[self] == parent(w) && published[self] == batch(w) && !(w == PLAIN && given[self]))
+#define tell(deed, w) printf(deed, self, batch(w), 'a' + w % 2)
+
+inline act(w) {
+	if
+	:: d_step {
+		follows(w) && serves(batch(w)) && !hasVoted[self] ->
+		tell("operator %d votes for window n+%d%c\n", w);
+		voted[w] = voted[w] | 1 << self;
+		hasVoted[self] = true
+	}
+	:: d_step {
+		follows(w) && decidable(w) ->
+		head[self] = w;
+		height[self]++;
+		hasVoted[self] = false
+	}
+	:: d_step {
+		head[self] == w && serves(batch(w)) && !in(signers[w]) ->
+		tell("operator %d signs window n+%d%c\n", w);
+		signers[w] = signers[w] | 1 << self;
 		assert(ONE_HEAD)
 	}
+	:: d_step {
+		head[self] == w && published[self] == batch(w) && publishable(w) ->
+		tell("operator %d publishes window n+%d%c\n", w);
+		published[self]++;
+#ifndef NO_PLEDGE
+		pledged[self] = published[self] >= 2 || pledged[self]
+#endif
+	}
+	fi
 }
 
-/* A window with a quorum of signatures is a decision. A pledge names the amendment. */
-inline adopt(h) {
+/* An empty disk, or a backup from before window n or from just after it. An
+ * operator whose key is pledged does not start without the amendment. */
+inline loseDisk(backup, fetches) {
 	d_step {
-		next < WINDOWS && published(h, next % WINDOWS) && (history == 0 || history == h) ->
-		history = h;
-		next++
+		!lost && in(up) && mayLoseDisk && backup <= published[self] && (!fetches || anyone(published, 0)) ->
+		printf("operator %d loses its disk; backup %d, fetched policy %d, pledged %d\n", self, backup, fetches, pledged[self]);
+		lost = true;
+		recovered = recovered & ~(1 << self);
+		given[self] = given[self] || pledged[self] || fetches || backup;
+		head[self] = (backup -> N : NONE);
+		height[self] = backup;
+		published[self] = backup;
+		hasVoted[self] = false;
+#ifdef PROGRESS
+		for (w : N .. FIRST) {
+			voted[w] = voted[w] & ~(1 << self);
+			signers[w] = signers[w] & ~(1 << self)
+		}
+		w = 0
+#endif
 	}
 }
 
 active [4] proctype operator() {
-	byte self = _pid + 1, next, history, since;
+	byte self = _pid + 1, w;
 end:
 	do
-	:: sign(AMENDED, 0)
-	:: sign(AMENDED, 1)
-	:: sign(AMENDED, 2)
-	:: sign(PLAIN, 0)
-	:: sign(PLAIN, 1)
-	:: sign(PLAIN, 2)
-	:: adopt(AMENDED)
-	:: adopt(PLAIN)
-	/* It is rebuilt, and is given the policy in force. It hears only whom the
-	 * network chooses, so it may take any window for the newest. */
-	:: d_step {
-		IN_FORCE && lost < FORGETFUL && next > 0 ->
-		printf("operator %d loses its disk\n", self);
-		lost++;
-		next = 0;
-#ifdef NO_PLEDGE
-		history = 0
-#else
-		history = AMENDED;
-		since = 2
+	:: act(N)
+	:: act(A)
+	:: act(FIRST)
+#ifndef PROGRESS
+	:: act(PLAIN)
+	:: act(B)
 #endif
+	:: d_step {
+		!in(up) && anyone(published, 0) ->
+		printf("operator %d fetches the policy, and joins\n", self);
+		up = up | 1 << self;
+		given[self] = true
 	}
+	:: d_step {
+		in(up & ~recovered) && confirmed ->
+		printf("operator %d recovers in batch n+%d\n", self, height[self]);
+		recovered = recovered | 1 << self
+	}
+	:: loseDisk(0, false)
+#ifndef NO_FETCH
+	:: loseDisk(0, true)
+	:: loseDisk(1, false)
+#endif
+#ifdef PROGRESS
+	:: timeout -> assert(published[self] == 3); break
+#endif
 	od
 }

@@ -17,8 +17,8 @@ import (
 // membership is an operator's place in a consortium whose policy changes.
 type membership struct {
 	identity *config.Identity
-	// since is the first batch that the keys may sign for, as their files had it at the start.
-	since uint64
+	// given is the newest policy that it had at its start.
+	given *policy.Policy
 
 	// These belong to followPolicy.
 	newest, inForce *policy.Policy
@@ -31,24 +31,16 @@ type membership struct {
 // policy file's if that is newer.
 func (o *Operator) Newest() *policy.Policy { return o.store.Policy() }
 
-// join readies the keys, once the log is open. An operator whose policy file is ahead
-// of its log is new or rebuilt, and takes no part under an earlier policy.
+// join readies the keys, once the log is open.
 func (o *Operator) join(id *config.Identity) error {
-	o.member.identity = id
+	o.member.identity, o.member.given = id, o.Newest()
 	for _, k := range id.AllKeys() {
 		if err := k.Dedicate(id.Policy, o.store.Count() > 0, o.log); err != nil {
 			return err
 		}
-		if id.Policy.Revision() > o.store.Chain().Len() {
-			if err := k.Pledge(id.Policy); err != nil {
-				return err
-			}
-		}
-		since, err := k.Since(o.Newest())
-		if err != nil {
+		if err := k.CheckPledges(o.member.given); err != nil {
 			return err
 		}
-		o.member.since = max(o.member.since, since)
 	}
 	return nil
 }
@@ -70,7 +62,7 @@ func (o *Operator) followPolicy(ctx context.Context) error {
 
 func (o *Operator) applyPolicy() error {
 	m, chain := &o.member, o.store.Chain()
-	newest, published := chain.Newest(o.policy), m.since
+	newest, published := chain.Newest(o.policy), max(m.given.First(), policy.Delay)-policy.Delay
 	if latest := o.store.Latest(); latest != nil {
 		published = max(published, latest.Number+1)
 	}
@@ -84,7 +76,10 @@ func (o *Operator) applyPolicy() error {
 		}
 	}
 	o.pledge(chain.Policy().At(published))
-	inForce, roster := newest.At(published), node.Roster(newest, published)
+	// The node recovers on the word of the given policy's operators, so keys that this
+	// policy has replaced must not get to speak for their operators.
+	peersFrom := max(published, m.given.First())
+	inForce, roster := newest.At(published), node.Roster(newest, peersFrom)
 	if m.newest != nil && newest.Revision() <= m.newest.Revision() && inForce.Revision() <= m.inForce.Revision() && roster == m.roster {
 		return nil
 	}
@@ -98,7 +93,7 @@ func (o *Operator) applyPolicy() error {
 	for _, k := range m.identity.AllKeys() {
 		keys = append(keys, k.Peer)
 	}
-	return o.network.Follow(newest, published, roster, keys...)
+	return o.network.Follow(newest, peersFrom, roster, keys...)
 }
 
 // pledge has the key files name the policy in force. A failure is no reason to stop

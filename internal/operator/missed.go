@@ -31,7 +31,7 @@ func (o *Operator) signMissedNow(ctx context.Context) error {
 		return nil
 	}
 	view := s.view.Load()
-	if view.Recovering || view.Published == nil || view.Published.Number < o.member.since {
+	if view.Recovering || view.Published == nil {
 		return nil
 	}
 	for _, n := range o.store.Unsigned(o.number, view.Published) {

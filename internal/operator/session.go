@@ -82,7 +82,7 @@ func (o *Operator) runNode(ctx context.Context) error {
 func (o *Operator) runSession(ctx context.Context) error {
 	cores := runtime.GOMAXPROCS(0)
 	n, log, err := driver.Open(node.Config{
-		Policy: o.Newest(), Since: o.member.since, Self: o.number, Keys: o.parts.keys,
+		Policy: o.Newest(), Self: o.number, Keys: o.parts.keys,
 		Boot: rand.Uint64() | 1, Log: o.log,
 	}, o.parts.wal, o.parts.now())
 	if err != nil {

@@ -20,7 +20,7 @@ func (e *exam) amendments() bool {
 		e.Policy = store.Policy()
 	}
 	newest := e.Policy
-	if _, err := e.Keys.Since(newest); err != nil {
+	if err := e.Keys.CheckPledges(newest); err != nil {
 		e.note(Fail, "keys", err, "")
 		return false
 	}

@@ -23,6 +23,8 @@ type amending struct {
 	everyone policy.Set     // those who may ever join among them
 	chain    *window.Chain  // the longest that an honest operator has published
 
+	scripted bool // no fault is drawn for a handover
+
 	left   int                 // how many amendments are still to be made
 	rivals []*policy.Amendment // of which one is to be recorded
 	made   []*policy.Amendment
@@ -111,8 +113,8 @@ func (r *run) propose() {
 func (r *run) loseKeys(operator int) {
 	r.Counts["keys lost"]++
 	r.each(set(operator), func(p *process, _ time.Duration) {
-		p.kept, p.keysFrom = nil, r.newest.Revision()+1
-		p.stop(0)
+		p.pledged, p.keysFrom = nil, r.newest.Revision()+1
+		p.shutDown(0)
 	}, 0)
 }
 
@@ -134,6 +136,7 @@ func (r *run) notePolicy(p *policy.Policy) {
 			q.liar.Follow(p)
 		}
 	}
+	r.disturbHandover(p)
 }
 
 // notePublished gives the policy to those who wait for it, once the log proves it.
@@ -144,20 +147,12 @@ func (r *run) notePublished(by *process, w *window.Signed) {
 	r.chain = by.chain
 	p := r.chain.Policy()
 	for _, q := range r.processes {
-		if q.kept == nil && p.Members().Has(q.number) {
-			q.kept = p
+		if q.file == nil && p.Members().Has(q.number) {
+			q.file = p
 			r.after(r.mostlyShort(r.policy.Period), q.start)
 		}
 	}
 	r.tracef("window %d proves amendment %d", w.Number, p.Revision())
-}
-
-// keepPolicy keeps a policy beside the keys once it is in force, as the operator does.
-func (l *life) keepPolicy() {
-	s := l.node.Summary()
-	if inForce := s.Policy.At(s.Windows); l.kept != nil && inForce.Revision() > l.kept.Revision() {
-		l.kept = inForce
-	}
 }
 
 // copyChain stands in for the log's follower. It serves only an operator that
@@ -225,9 +220,10 @@ func (r *run) slip(from int, to *process, stale *policy.Policy, raw []byte) {
 	}
 }
 
-// auditSince checks that an operator signs nothing under an earlier policy than it started with.
+// auditSince checks that an operator signs only with keys in force, and nothing from
+// before the window that recorded the policy that it started with.
 func (r *run) auditSince(p *process, batch uint64) {
-	if l := p.life; l != nil && p.honest() && (batch < l.since || !l.keys.Serves(r.newest.At(batch))) {
+	if l := p.life; l != nil && p.honest() && (batch+policy.Delay < l.since || !l.keys.Serves(r.newest.At(batch))) {
 		r.violate("in force", "operator %d signs for batch %d, with a policy in force from %d", p.number, batch, l.since)
 	}
 }

@@ -210,9 +210,11 @@ func (r *run) rollBack(p *process, d time.Duration) {
 
 // forget replaces a process's disk, if the limit of f faulty operators allows.
 // The operator counts against it until it has signed the window after the first
-// that is proposed after its restart: see journal/model.md.
+// that is proposed after its restart: see journal/model.md. An evicted liar counts
+// until the first window without it is published.
 func (p *process) forget(backup simdisk.Snapshot, then ledger, down time.Duration) {
-	r, faulty := p.run, p.run.liars.With(p.number)
+	r := p.run
+	faulty := r.liarsIn(max(r.audited, 1) - 1).With(p.number)
 	for _, q := range r.processes {
 		if q.forgetful {
 			faulty = faulty.With(q.number)
@@ -225,6 +227,7 @@ func (p *process) forget(backup simdisk.Snapshot, then ledger, down time.Duratio
 	r.tracef("%d loses its disk", p.number)
 	p.disk.Restore(backup)
 	p.ledger, p.forgetful, p.trustedAt, p.cutOnError = then, true, math.MaxUint64, false
+	p.rebuild()
 	p.stop(down)
 }
 

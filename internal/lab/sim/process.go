@@ -39,9 +39,7 @@ type process struct {
 	trustedAt uint64
 	forgetful bool
 	metRot    bool // it has read a damaged byte
-
-	kept     *policy.Policy // beside its keys; nil while it is waiting to be given one
-	keysFrom int            // the first revision of the policy whose keys it has
+	papers
 }
 
 // A ledger is what is on a process's disk, as far as the auditor cares.
@@ -86,7 +84,7 @@ func (r *run) addProcess(number int) {
 		disk: simdisk.New(rand.New(rand.NewPCG(r.rand.Uint64(), 0))), ledger: ledger{staged: map[mtc.Hash]bool{}},
 	}
 	if r.policy.Members().Has(number) {
-		p.kept = r.policy
+		p.file = r.policy
 	}
 	if (r.liars &^ r.twins).Has(number) {
 		p.liar = drawAttacker(p)
@@ -101,7 +99,7 @@ func (p *process) clock() time.Time { return p.run.time().Add(p.skew) }
 
 func (p *process) start() {
 	r := p.run
-	if p.life != nil || p.kept == nil || r.stopped.Has(p.number) {
+	if p.life != nil || r.stopped.Has(p.number) || !p.hasPapers() {
 		return
 	}
 	r.tracef("%d starts", p.number)
@@ -110,7 +108,7 @@ func (p *process) start() {
 		l.keys = p.liar.Keyring()
 	}
 	c := node.Config{
-		Policy: p.kept, Since: p.kept.First(), Self: p.number, Keys: l.keys,
+		Policy: p.given(), Self: p.number, Keys: l.keys,
 		Boot: r.rand.Uint64() | 1, Log: p.logger(), FirstRelease: p.firstRelease,
 	}
 	var err error
@@ -128,7 +126,7 @@ func (p *process) start() {
 	if p.chain != nil {
 		l.node.Follow(p.chain)
 	}
-	p.life, l.since = l, c.Since
+	p.life, l.since = l, c.Policy.First()
 	p.life.post(func() {})
 }
 
@@ -236,7 +234,7 @@ func (l *life) step() {
 			}
 		})
 	}
-	l.keepPolicy()
+	l.pledge()
 	if l.honest() {
 		r.auditOutcomes(l)
 		l.answerLookups()

@@ -17,6 +17,7 @@
 //	outcomes.go the checks on what they publish
 //	upgrade.go  the way into format 2, and the age of a yes
 //	amend.go    amendments, and the keys that they leave behind
+//	handover.go policy files, pledges, and the faults of a handover
 //	heal.go     the end of the storm, and the check on progress
 //
 // A run uses one goroutine and one random source, so it replays exactly.

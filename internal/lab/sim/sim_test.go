@@ -70,6 +70,7 @@ func TestAmendments(t *testing.T) {
 	})
 	for _, name := range []string{
 		"amendments", "amendments taken: false", "keys lost", "messages by retired keys", "entries that name a newcomer in its first batch",
+		"blows in a handover", "operators gone before the handover", "starts refused for an old policy file",
 	} {
 		if counts[name] == 0 && !testing.Short() {
 			t.Errorf("no run had %q", name)

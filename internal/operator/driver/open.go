@@ -12,6 +12,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/node"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
+	"github.com/lantern-trust/lantern/internal/protocol/wire"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
@@ -63,12 +64,18 @@ func (v *inventory) add(e wal.Entry, load func() ([]byte, error)) (err error) {
 
 type reader func(mtc.Hash) ([]byte, error)
 
+// load returns nil for a parcel whose sender p does not know. Earlier releases stored a
+// newcomer's before the decision that admits it. If a lane holds it, it is fetched again.
 func load(p *policy.Policy, read reader, name mtc.Hash) (*message.Message, error) {
 	raw, err := read(name)
 	if err != nil {
 		return nil, err
 	}
-	return message.Parse(p, raw)
+	m, err := message.Parse(p, raw)
+	if kind, _, _ := message.Split(raw); kind == message.Parcel && errors.Is(err, wire.ErrUnknownOperator) {
+		return nil, nil
+	}
+	return m, err
 }
 
 // loadAhead bounds the messages that are being loaded, or wait to be used.
@@ -89,7 +96,7 @@ func loadEach(p *policy.Policy, read reader, names []mtc.Hash, use func(*message
 	for result := range ahead {
 		m, err := result()
 		first = cmp.Or(first, err)
-		if first == nil {
+		if first == nil && m != nil {
 			use(m)
 		}
 	}
@@ -101,17 +108,18 @@ func (v *inventory) restore(c node.Config, clock time.Time, read reader) (*node.
 	if err != nil {
 		return nil, err
 	}
+	p := c.Policy
 	if saved.Decision != nil {
-		if c.Policy, err = Newer(c.Policy, saved.Decision.Policy); err != nil {
+		if p, err = Newer(p, saved.Decision.Policy); err != nil {
 			return nil, err
 		}
 	}
 	return node.Restore(c, clock, saved, func(floor uint64, add func(*message.Message)) error {
-		if err := v.replayLanes(c.Policy, read, saved.History.Last(), floor, add); err != nil {
+		if err := v.replayLanes(p, read, saved.History.Last(), floor, add); err != nil {
 			return err
 		}
 		for _, raw := range v.statements {
-			m, err := message.Parse(c.Policy, raw)
+			m, err := message.Parse(p, raw)
 			if err != nil {
 				return err
 			}

@@ -218,3 +218,20 @@ func TestAStartReadsOnlyWhatIsLiveAndHidesNoDamage(t *testing.T) {
 		t.Error("the log has nothing old")
 	}
 }
+
+func TestAStartPassesOverAParcelOfANewcomerThatItDoesNotKnow(t *testing.T) {
+	fs := simdisk.New(nil)
+	s := newScribe(t, fs)
+	body, _ := lane.Pack(8, 0, time.UnixMicro(1), []*request.Request{s.request(1000)})
+	check(t, s.log.Commit(entries([]node.Write{{Name: mtc.Hash{8}, Raw: message.Join(message.Parcel, body)}})))
+	s.fill(1)
+	s.Tick(s.Policy.Start.Add(time.Minute))
+	s.step()
+	check(t, s.log.Close())
+
+	n, _, err := Open(s.Config, fs, s.Policy.Start)
+	check(t, err)
+	if _, ok := n.Pending(s.request(0).ID(s.Policy)); !ok {
+		t.Error("what was stored after that parcel is gone")
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
@@ -12,8 +13,12 @@ import (
 
 // Keys that have left the consortium do not go away. With a few operators that were
 // cut off, and one that has lost its disk, they are a quorum of an old policy. So the
-// key file gains a line for each amended policy that comes into force, and from then
-// on the keys sign under no earlier one. The line outlives the data directory.
+// key file gains a line for each amended policy that comes into force. The line outlives
+// the data directory, and the operator does not start without that policy. It then signs
+// nothing until the operators of that policy have told it where the log is.
+//
+// A line says no more than that. Earlier releases also wrote it for a policy that was
+// still on its way, and the keys may be needed to bring that policy into force.
 const pledgePrefix = "Signs under no policy before "
 
 // parsePledges returns the policies that a key file names. A line that a power cut
@@ -28,29 +33,27 @@ func parsePledges(data []byte) (pledges []mtc.Hash) {
 	return pledges
 }
 
-// Since returns the first batch for which the keys may sign. It is an error if p is
-// older than a policy that they have pledged themselves to.
-func (k *Keys) Since(p *policy.Policy) (batch uint64, err error) {
-	firsts := map[mtc.Hash]uint64{}
+// CheckPledges returns an error if p is older than a policy that the key file names,
+// or a rival of it.
+func (k *Keys) CheckPledges(p *policy.Policy) error {
+	known := map[mtc.Hash]bool{}
 	for q := range p.History() {
-		firsts[q.RevisionHash()] = q.First()
+		known[q.RevisionHash()] = true
 	}
 	for _, pledge := range k.pledges {
-		first, ok := firsts[pledge]
-		if !ok {
-			return 0, fmt.Errorf("the keys in %s have served under amended policy %v, which neither the policy file nor the log has: "+
+		if !known[pledge] {
+			return fmt.Errorf("the keys in %s have served under amended policy %v, which neither the policy file nor the log has: "+
 				"get the current policy file with `lantern amend fetch`", k.path, pledge)
 		}
-		batch = max(batch, first)
 	}
-	return batch, nil
+	return nil
 }
 
-// Pledge records in the key file that the keys sign under no policy before p. Calls
-// of it and of Since must not overlap.
+// Pledge records in the key file that p has come into force. Calls of it and of
+// CheckPledges must not overlap.
 func (k *Keys) Pledge(p *policy.Policy) error {
-	if since, err := k.Since(p); err != nil || since >= p.First() {
-		return nil //nolint:nilerr // It has pledged itself to p, or to a later one.
+	if p.Revision() == 0 || slices.Contains(k.pledges, p.RevisionHash()) || k.CheckPledges(p) != nil {
+		return nil //nolint:nilerr // It names p, or a later one.
 	}
 	line := pledgePrefix + p.RevisionHash().String()
 	f, err := os.OpenFile(k.path, os.O_WRONLY|os.O_APPEND, 0)

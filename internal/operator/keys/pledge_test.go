@@ -22,13 +22,13 @@ func TestKeysSignUnderNoEarlierPolicy(t *testing.T) {
 	if err := f.load().Pledge(amended); err != nil {
 		t.Fatal(err)
 	}
-	if since, err := f.load().Since(amended); since != 12 || err != nil {
-		t.Errorf("the keys sign from batch %d: %v", since, err)
+	if err := f.load().CheckPledges(amended); err != nil {
+		t.Errorf("the keys refused their policy: %v", err)
 	}
-	if _, err := f.load().Since(f.first); err == nil {
+	if err := f.load().CheckPledges(f.first); err == nil {
 		t.Error("the keys took the founding policy")
 	}
-	if _, err := f.load().Since(rival); err == nil {
+	if err := f.load().CheckPledges(rival); err == nil {
 		t.Error("the keys took a rival of their policy")
 	}
 }

@@ -52,7 +52,7 @@ func (a *amender) enter() {
 	if a.Policy.First() >= a.signer.publishedCount() {
 		a.signer.fresh = a.Policy.Joined() | a.Policy.Rekeyed()
 	}
-	a.peers.seat(Roster(a.newest, max(a.signer.publishedCount(), a.Since)))
+	a.peers.seat(Roster(a.newest, max(a.signer.publishedCount(), a.given.First())))
 }
 
 // Roster returns the operators worth talking to for one that has published some

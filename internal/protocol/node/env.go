@@ -17,6 +17,7 @@ type env struct {
 	// Config.Policy is kept at the one in force for the first batch that is not
 	// decided. For a later batch, ask newest.
 	Config
+	given  *policy.Policy // Config.Policy as it was at the start
 	newest *policy.Policy
 	roster policy.Set
 	pace   pace
@@ -40,7 +41,7 @@ type pace struct {
 
 func newEnv(c Config, clock time.Time) *env {
 	period := c.Policy.Period
-	return &env{Config: c, newest: c.Policy, clock: clock, now: clock, pace: pace{
+	return &env{Config: c, given: c.Policy, newest: c.Policy, clock: clock, now: clock, pace: pace{
 		write:  min(max(period/600, 10*time.Millisecond), 100*time.Millisecond),
 		gossip: min(max(period/10, 100*time.Millisecond), 500*time.Millisecond),
 		ripen:  min(max(period/20, 100*time.Millisecond), 2*time.Second),
@@ -93,8 +94,11 @@ func (e *env) store(batch uint64, name mtc.Hash, raw []byte) {
 // others returns every peer, those about to join and those just gone among them.
 func (e *env) others() policy.Set { return e.roster &^ only(e.Self) }
 
-// serves reports whether this operator may hold, vote and sign in a batch.
-func (e *env) serves(batch uint64) bool { return batch >= e.Since && e.Keys.Serves(e.newest.At(batch)) }
+// serves reports whether this operator may hold, vote and sign in a batch. One that
+// starts with an amendment knows that all before the window that recorded it is published.
+func (e *env) serves(batch uint64) bool {
+	return batch+policy.Delay >= e.given.First() && e.Keys.Serves(e.newest.At(batch))
+}
 
 func only(operator int) policy.Set { return policy.Set(0).With(operator) }
 

@@ -65,9 +65,10 @@ func (g *gossip) confirm() {
 		}
 	}
 	var confirmed uint64
-	if g.Policy.First() >= g.Since {
+	if g.Policy.First() >= g.given.First() || g.handoverIsOpen() {
 		// A receipt may be for the next batch, under another policy. Recovery, which is
-		// round 1, must not wait for that quorum: its newcomers wait for this batch.
+		// round 1, must not wait for that quorum if this operator has only decided the
+		// amendment: its newcomers wait for that window to be published.
 		confirmed = min(g.confirmedBy(g.Policy), max(g.confirmedBy(g.newest.At(g.signer.next()+1)), 1))
 	}
 	if ps.recovering() && confirmed > 0 {
@@ -86,9 +87,26 @@ func (g *gossip) confirm() {
 	}
 }
 
-// confirmedBy returns the last round that a quorum of a policy's operators have
+// handoverIsOpen reports whether this operator may take part under an earlier policy
+// than it was given. It may be needed to bring that policy into force.
+//
+// But keys that have left do not go away. With a few operators that were cut off, and
+// this one back from an old disk, they are a quorum of the old policy, and could sign a
+// second window n+1. So all but f of the new policy's operators must have answered. If
+// that policy has published anything, an honest one of them is ahead, and its answer
+// does not count until this operator has caught up. The keys of one that is leaving are
+// among those that this guards against, so it need not wait.
+func (g *gossip) handoverIsOpen() bool {
+	leaving := !g.given.Members().Has(g.Self)
+	return g.serves(g.signer.next()) && (leaving || g.rounds(g.given)[g.given.Faults()] > 0)
+}
+
+// confirmedBy returns the last round that a quorum of a policy's operators have confirmed.
+func (g *gossip) confirmedBy(p *policy.Policy) uint64 { return g.rounds(p)[len(p.Operators)-p.Quorum] }
+
+// rounds returns in order the last round that each of a policy's operators has
 // confirmed, this one among them if it is a member.
-func (g *gossip) confirmedBy(p *policy.Policy) uint64 {
+func (g *gossip) rounds(p *policy.Policy) []uint64 {
 	rounds := make([]uint64, 0, 16)
 	for number := range p.Members().All() {
 		if peer := g.peers.find(number); peer != nil {
@@ -98,7 +116,7 @@ func (g *gossip) confirmedBy(p *policy.Policy) uint64 {
 		}
 	}
 	slices.Sort(rounds)
-	return rounds[len(rounds)-p.Quorum]
+	return rounds
 }
 
 // covers reports whether the windows, a peer's lanes and this operator's own are

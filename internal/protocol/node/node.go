@@ -44,13 +44,11 @@ import (
 
 // Config is what a Node is made from.
 type Config struct {
-	// Policy is the newest that the operator knows of. The node learns of later ones.
+	// Policy is the newest that the operator's policy file or its public log has. The
+	// node learns of later ones. If this one is not yet in force, see gossip.handoverIsOpen.
 	Policy *policy.Policy
-	// Since is the first batch that the operator may take part in. Keys that have
-	// left could be a quorum of an earlier policy, with an operator that has forgotten.
-	Since uint64
-	Self  int
-	Keys  Keys
+	Self   int
+	Keys   Keys
 	// Boot must differ at each start.
 	Boot uint64
 	Log  *slog.Logger

@@ -61,6 +61,9 @@ func (n *Node) isInForce(m *message.Message) bool {
 	switch b := m.Body.(type) {
 	case *message.Cosignature:
 		return true // It is checked later.
+	case *message.Unpacked:
+		// A restart may know no more than the last decision does, and must read the parcel.
+		return n.newest.At(n.signer.next() + 1).Everyone().Has(b.Sender)
 	case *lane.Record:
 		batch, signed = b.Batch, true
 	case *window.Signed:

@@ -14,6 +14,9 @@ import (
 	"github.com/lantern-trust/lantern/policy"
 )
 
+// ErrUnknownOperator says that a message names an operator that the policy has never had.
+var ErrUnknownOperator = errors.New("no operator has number")
+
 // Name returns the name of an object of the given kind.
 func Name(p *policy.Policy, label string, body []byte) mtc.Hash {
 	digest := sha256.Sum256(body)
@@ -159,7 +162,7 @@ func (r *Reader) Batch() uint64 {
 func (r *Reader) Operator(p *policy.Policy) int {
 	n := r.U8()
 	if !p.Everyone().Has(n) {
-		r.Fail("no operator has number %d", n)
+		r.Fail("%w %d", ErrUnknownOperator, n)
 		return 0
 	}
 	return n
