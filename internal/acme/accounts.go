@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"math"
 	"net/http"
 	"net/mail"
 	"strconv"
@@ -14,7 +15,14 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-const ordersPerPage = 100
+const (
+	ordersPerPage = 100
+	// bytesPerAccount is how much a source may have stored for each new account that it is
+	// allowed, with all its changes. One with a 4096-bit key and a contact takes 750.
+	bytesPerAccount = 1024
+	// priceWhenShort keeps the second half of a front door's budget for sources that ask little.
+	priceWhenShort = 25
+)
 
 type accountObject struct {
 	Status  string   `json:"status"`
@@ -31,18 +39,53 @@ func (s *Server) showAccount(status int, a *account.Account) response {
 	return response{status: status, location: url, body: object}
 }
 
-// confirm returns once a quorum has what this operator knows of a key, and this
-// operator has what they know.
-func (s *Server) confirm(c *call, thumbprint string) error {
-	return s.Accounts.Confirm(c.Context(), func(m *account.Machine) (account.Ticket, error) { return m.Confirm(thumbprint) })
+// propose returns once a quorum has a change, and this operator has what they know of its key.
+func (s *Server) propose(c *call, change func(*account.Machine) (account.Ticket, error)) error {
+	err := s.Accounts.Confirm(c.Context(), change)
+	if errors.Is(err, account.ErrFull) {
+		return tryLater(s.pause(), err.Error())
+	}
+	return err
+}
+
+func (s *Server) ask(c *call, thumbprint string) error {
+	return s.propose(c, func(m *account.Machine) (account.Ticket, error) { return m.Ask(thumbprint) })
 }
 
 // confirmAccount confirms an account's latest step, in case the call that made it failed.
 func (s *Server) confirmAccount(c *call, a *account.Account) error {
+	thumbprint := a.Thumbprint
 	if n := len(a.Former); n > 0 && !a.Closed {
-		return s.confirm(c, a.Former[n-1].ID)
+		thumbprint = a.Former[n-1].ID
 	}
-	return s.confirm(c, a.Thumbprint)
+	// Peers that lack the record charge it to this front door, wherever it came from.
+	r, err := s.Accounts.Record(thumbprint)
+	if err == nil && !r.Local {
+		err = s.limits.seek(c.Request)
+	}
+	if extra := len(r.Marshal()) - bytesPerAccount; err == nil && extra > 0 {
+		err = s.charge(c, extra)
+	}
+	if err != nil {
+		return err
+	}
+	return s.propose(c, func(m *account.Machine) (account.Ticket, error) { return m.Confirm(thumbprint) })
+}
+
+// charge counts bytes that every operator will keep for ever against the call's source.
+func (s *Server) charge(c *call, size int) error {
+	if s.Accounts.IsShort() {
+		size *= priceWhenShort
+	}
+	charge := s.limits.bySource(c.Request, "bytes of accounts and their changes from ", size, s.limits.NewAccounts)
+	charge.PerHour = min(charge.PerHour, math.MaxInt32) * bytesPerAccount
+	return s.limits.take(charge)
+}
+
+// sizeOf returns about how much a record takes on the disk, beyond its statements.
+func sizeOf(key []byte, contacts []string) int {
+	const keysAndFeed = 128
+	return keysAndFeed + len((&account.Record{Key: key, Contacts: contacts}).Marshal())
 }
 
 // newAccount creates or finds an account (RFC 8555, section 7.3).
@@ -110,10 +153,24 @@ func (s *Server) register(c *call, in *registration) error {
 	if err := s.limits.newAccount(c.Request); err != nil {
 		return err
 	}
-	if err := s.Rules.CheckKey(c.message.Key); err != nil {
+	if err := s.checkKey(c.message.Key); err != nil {
+		return err
+	}
+	if err := s.charge(c, sizeOf(c.message.Key, in.Contact)); err != nil {
+		return err
+	}
+	return s.propose(c, func(m *account.Machine) (account.Ticket, error) { return m.Register(c.message.Key, in.Contact) })
+}
+
+// checkKey refuses a key that is not fit to be an account's.
+func (s *Server) checkKey(key []byte) error {
+	if err := s.Rules.CheckKey(key); err != nil {
 		return badRequest(typeBadPublicKey, "%v", err)
 	}
-	return s.Accounts.Confirm(c.Context(), func(m *account.Machine) (account.Ticket, error) { return m.Register(c.message.Key, in.Contact) })
+	if verdict := s.Revoker.ScreenKey(key); !verdict.Yes() {
+		return badRequest(typeBadPublicKey, "%s", verdict.Detail)
+	}
+	return nil
 }
 
 // updateAccount reads, changes or deactivates an account (sections 7.3.2 and 7.3.6).
@@ -143,6 +200,8 @@ func (s *Server) updateAccount(r *http.Request) (response, error) {
 		end, _, err := account.ReadEnd(c.account.Key, c.signed)
 		if err != nil {
 			return response{}, badSignature(err)
+		} else if end.Next != nil {
+			return response{}, malformed("a key change must be sent to %s", s.base()+pathKeyChange)
 		}
 		if err := s.end(c, end); err != nil {
 			return response{}, err
@@ -159,12 +218,24 @@ func (s *Server) setContacts(c *call, contacts []string) error {
 	if err := s.limits.change(c.Request); err != nil {
 		return err
 	}
+	if err := s.charge(c, sizeOf(nil, contacts)); err != nil {
+		return err
+	}
+	if err := s.checkStillAllowed(c); err != nil {
+		return err
+	}
 	c.account.Contacts = contacts
-	return s.Accounts.Confirm(c.Context(), func(m *account.Machine) (account.Ticket, error) { return m.SetContacts(c.account.ID, contacts) })
+	return s.propose(c, func(m *account.Machine) (account.Ticket, error) { return m.SetContacts(c.account.ID, contacts) })
 }
 
 func (s *Server) end(c *call, end account.End) error {
-	return s.Accounts.Confirm(c.Context(), func(m *account.Machine) (account.Ticket, error) { return m.End(c.account.Thumbprint, end) })
+	if err := s.charge(c, len(end.Signed)+2*len(end.Next)); err != nil {
+		return err
+	}
+	if err := s.checkStillAllowed(c); err != nil {
+		return err
+	}
+	return s.propose(c, func(m *account.Machine) (account.Ticket, error) { return m.End(c.account.Thumbprint, end) })
 }
 
 // changeKey gives an account a new key (section 7.3.5). Its URL stays, and so do its
@@ -188,10 +259,13 @@ func (s *Server) changeKey(r *http.Request) (response, error) {
 	if err := s.limits.change(r); err != nil {
 		return response{}, err
 	}
-	if err := s.checkNewKey(c, end.Next); err != nil {
-		return response{}, err
+	if err = s.checkNewKey(c, end.Next); err == nil {
+		err = s.end(c, end)
 	}
-	return s.showAccount(http.StatusOK, &c.account), s.end(c, end)
+	if err != nil && !isPassing(err) && s.refresh(c) == nil && isRepeatedChange(c) { // made at another front door
+		err = s.confirmAccount(c, &c.account)
+	}
+	return s.showAccount(http.StatusOK, &c.account), err
 }
 
 // isRepeatedChange reports whether the call asks, by the key before, for the key that
@@ -205,16 +279,15 @@ func isRepeatedChange(c *call) bool {
 	return err == nil && bytes.Equal(end.Next, a.Key)
 }
 
-// checkNewKey also shows that a quorum is there, before a change that cannot be undone.
 func (s *Server) checkNewKey(c *call, key []byte) error {
-	if err := s.Rules.CheckKey(key); err != nil {
-		return badRequest(typeBadPublicKey, "%v", err)
+	if err := s.checkKey(key); err != nil {
+		return err
 	}
 	thumbprint, err := request.Thumbprint(key)
 	if err != nil {
 		return badSignature(jws.ErrKey)
 	}
-	if err := s.confirm(c, thumbprint); err != nil {
+	if err := s.ask(c, thumbprint); err != nil {
 		return err
 	}
 	other, err := s.lookUp(c, account.ByKey, thumbprint)

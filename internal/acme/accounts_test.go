@@ -3,6 +3,7 @@ package acme
 import (
 	"crypto"
 	"encoding/json"
+	"errors"
 	"os"
 	"path"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/acme/runner"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/storage/accountstore"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/request"
@@ -51,6 +53,17 @@ func (w *world) changeKey(a *acmeclient.Account, to crypto.Signer, edits ...stri
 	return errorOf(a.Post(w.ctx, a.Directory.KeyChange, keyChange(a, to, edits...), nil))
 }
 
+// endAlone has one operator store an account's deactivation, while it has no quorum.
+func (w *world) endAlone(door int, a *acmeclient.Account) {
+	options := new(jose.SignerOptions).WithHeader("url", a.URL).WithHeader("kid", a.URL)
+	signer := must(jose.NewSigner(jose.SigningKey{Algorithm: jose.ES256, Key: a.Key}, options))
+	end := account.End{Signed: []byte(must(signer.Sign([]byte(`{"status":"deactivated"}`))).FullSerialize())}
+	err := w.operator(door).Accounts.Confirm(w.ctx, func(m *account.Machine) (account.Ticket, error) { return m.End(path.Base(a.URL), end) })
+	if !errors.Is(err, runner.ErrNoQuorum) {
+		w.t.Fatalf("with no quorum: %v", err)
+	}
+}
+
 func TestAccountIsConfirmedOnlyByAQuorum(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		a, key := w.owner(), newKey()
@@ -60,6 +73,7 @@ func TestAccountIsConfirmedOnlyByAQuorum(t *testing.T) {
 		for range 2 { // the second time, this operator has both
 			w.refused(errorOf(w.client(1).Register(w.ctx, key)), 503, typeServerInternal, "too few operators")
 			w.refused(w.deactivate(a), 503, typeServerInternal, "too few operators")
+			w.endAlone(1, a) // as if the peers had gone between its question and its offer
 		}
 		w.start(5)
 		must(w.client(1).Register(w.ctx, key))

@@ -107,7 +107,33 @@ func (s *Server) askPeers(c *call, thumbprint string) error {
 	if err := s.limits.seek(c.Request); err != nil {
 		return err
 	}
-	return s.confirm(c, thumbprint)
+	return s.ask(c, thumbprint)
+}
+
+// refresh brings the call's account up to date with a quorum. Any front door may have
+// missed a change, and must do this before it takes a step that cannot be undone.
+func (s *Server) refresh(c *call) error {
+	for asked := ""; asked != c.account.Thumbprint && !c.account.Closed; {
+		asked = c.account.Thumbprint
+		if err := s.ask(c, asked); err != nil {
+			return err
+		}
+		a, err := s.lookUp(c, account.ByID, c.account.ID)
+		if err != nil {
+			return err
+		}
+		c.account = a
+	}
+	return nil
+}
+
+// checkStillAllowed checks with a quorum that the key which signed a call still acts for its account.
+func (s *Server) checkStillAllowed(c *call) error {
+	signer := c.account.Thumbprint
+	if err := s.refresh(c); err != nil {
+		return err
+	}
+	return c.account.Allows(signer)
 }
 
 // claimedAccount returns the ID in the call's "kid". The rest of that URL may be any
@@ -144,7 +170,31 @@ func (s *Server) authenticate(c *call) error {
 	case c.account.Key == nil:
 		return badRequest(typeAccountDoesNotExist, "there is no such account; register the key")
 	}
-	return s.verify(c, c.account.Key)
+	tried := c.account.Thumbprint
+	wrong := s.verify(c, c.account.Key)
+	if wrong == nil {
+		return s.checkNotListed(c)
+	}
+	// The refusal is final, and this may be the account's new key.
+	if err := s.limits.seek(c.Request); err != nil {
+		return err
+	}
+	if err := s.refresh(c); err != nil {
+		return err
+	}
+	if c.account.Allows(tried) == nil {
+		return wrong
+	}
+	return s.authenticate(c)
+}
+
+// checkNotListed lets an account whose key is known to be compromised order nothing.
+// It may still revoke, change its key and be deactivated.
+func (s *Server) checkNotListed(c *call) error {
+	if c.URL.Path != pathNewOrder || s.Revoker.ScreenKey(c.account.Key).Yes() {
+		return nil
+	}
+	return badRequest(typeBadPublicKey, "the account's key has been revoked as compromised; change it, or register a new account")
 }
 
 // byAccount returns a call that is signed by an open account. If only that is in
@@ -209,10 +259,13 @@ func (s *Server) authenticateFor(c *call, id string, o *order.Order) error {
 	if err != nil {
 		return err
 	}
+	if err := s.authenticate(c); err != nil {
+		return err
+	}
 	if !c.account.Had(orderKey) {
 		return unauthorized("the order is another account's")
 	}
-	return s.authenticate(c)
+	return nil
 }
 
 // findOrder returns the order in the path, if it was made here or is finalized.

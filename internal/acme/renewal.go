@@ -82,7 +82,8 @@ func (s *Server) findCertificate(id string) (batch, index uint64, _ error) {
 // ordered a certificate, so each account's claims are kept apart: a claim gains it
 // nothing, and hinders no other.
 func (s *Server) checkReplaces(c *call, id string, names []string) error {
-	if id == "" {
+	// An owner who moves to this CA renews another's certificate.
+	if keyID, _, err := parseCertificateID(id); id == "" || err == nil && !bytes.Equal(keyID, mtc.KeyID(s.Policy.CAID)) {
 		return nil
 	}
 	batch, index, err := s.findCertificate(id)

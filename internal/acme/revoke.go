@@ -27,6 +27,7 @@ const (
 type Revoker interface {
 	Origin(index uint64) (*api.Origin, error)
 	Screen(*request.Request) request.Verdict
+	ScreenKey(spki []byte) request.Verdict
 	RenewEarly(index uint64) (at time.Time, ok bool)
 }
 
@@ -81,10 +82,13 @@ func (s *Server) bySigner(r *http.Request) (_ *call, key []byte, _ error) {
 	if err == nil {
 		err = s.findAccount(c, id)
 	}
-	if err != nil {
-		return nil, nil, err
+	if err == nil {
+		err = s.authenticate(c)
 	}
-	return c, c.account.Key, s.authenticate(c)
+	if err == nil {
+		err = s.checkStillAllowed(c) // or the others would reject what has had its 200
+	}
+	return c, c.account.Key, err
 }
 
 func (s *Server) submitRevocation(c *call, signer []byte, cert *mtc.Certificate, keys []mtc.Hash) error {

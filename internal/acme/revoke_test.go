@@ -1,6 +1,7 @@
 package acme
 
 import (
+	"bytes"
 	"encoding/base64"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 type revoker struct {
 	verdict request.Verdict
 	renewAt time.Time
+	listed  []byte // a compromised key
 }
 
 func (r *revoker) Origin(index uint64) (*api.Origin, error) {
@@ -20,6 +22,13 @@ func (r *revoker) Origin(index uint64) (*api.Origin, error) {
 }
 func (r *revoker) Screen(*request.Request) request.Verdict { return r.verdict }
 func (r *revoker) RenewEarly(uint64) (time.Time, bool)     { return r.renewAt, !r.renewAt.IsZero() }
+
+func (r *revoker) ScreenKey(spki []byte) request.Verdict {
+	if bytes.Equal(spki, r.listed) {
+		return request.Refusal(request.BadPublicKey, 0, "the key has been revoked as compromised")
+	}
+	return request.Verdict{}
+}
 
 func TestRevocation(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {

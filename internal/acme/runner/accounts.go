@@ -3,6 +3,7 @@ package runner
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/storage/accountstore"
 	"github.com/lantern-trust/lantern/internal/validate"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -27,27 +29,39 @@ var (
 type Accounts struct {
 	*Options
 	loop
-	// trusted is the store, once it has recovered.
-	trusted atomic.Pointer[accountstore.Store]
+	// store is nil while it is being opened. It is trusted once it has been scrubbed and
+	// has recovered, and until then only for the keys in checked.
+	store   atomic.Pointer[accountstore.Store]
+	trusted atomic.Bool
+	checked checked
+	silent  atomic.Uint64 // a policy.Set
 	// posted has the look-ups of callers that must not wait for the disk.
 	posted queue
 
 	mu      sync.Mutex
 	machine *account.Machine // nil while the store is being opened
 	began   time.Time
-	tickets map[account.Ticket]*promise
-	later   []func() // to call after the recovery
+	tickets map[account.Ticket]func(error)
+	later   []func() // to call again when more is known
+	retried time.Time
 	damage  error
 }
 
 func newAccounts(o *Options) *Accounts {
-	return &Accounts{Options: o, loop: loop{wake: make(chan struct{}, 1)}, tickets: map[account.Ticket]*promise{}}
+	return &Accounts{Options: o, loop: loop{wake: make(chan struct{}, 1)}, tickets: map[account.Ticket]func(error){}}
 }
 
-// Record implements [account.Records]. Its error may be [ErrRecovering].
+// Record implements [account.Records]. Its error may be [ErrRecovering]: it is then
+// asking the other operators, and a call a moment later may succeed.
 func (a *Accounts) Record(id string) (account.Record, error) {
-	store := a.trusted.Load()
+	store := a.store.Load()
 	if store == nil {
+		return account.Record{}, ErrRecovering
+	}
+	if !a.trusted.Load() && !a.checked.has(id) {
+		if a.checked.begin(id) {
+			a.posted.add(func() { a.check(id) })
+		}
 		return account.Record{}, ErrRecovering
 	}
 	r, err := store.Record(id)
@@ -58,32 +72,67 @@ func (a *Accounts) Record(id string) (account.Record, error) {
 	return r, nil
 }
 
+// check asks a quorum about one key.
+func (a *Accounts) check(id string) {
+	err := a.propose(func(m *account.Machine) (account.Ticket, error) { return m.Ask(id) }, func(err error) {
+		if a.checked.end(id, err == nil); err == nil {
+			a.retried = time.Time{}
+		}
+	})
+	if err != nil {
+		a.checked.end(id, false)
+	}
+}
+
+// Problem returns why this operator can neither confirm an account nor, perhaps, give a
+// verdict, or nil. It waits for no lock and no disk.
+func (a *Accounts) Problem() error {
+	switch silent := policy.Set(a.silent.Load()); {
+	case a.failing.Load():
+		return fmt.Errorf("accounts cannot be confirmed: %w", ErrFailing)
+	case a.store.Load() == nil:
+		return errors.New("the accounts are not open, so this operator confirms none and says yes to nothing")
+	case silent != 0 && a.trusted.Load():
+		return fmt.Errorf("accounts cannot be confirmed: operators %v do not answer", silent)
+	case silent != 0:
+		return fmt.Errorf("this operator confirms no account and says yes to nothing: it must ask the others first, and operators %v do not answer", silent)
+	}
+	return nil
+}
+
+// IsShort is that of [account.Machine].
+func (a *Accounts) IsShort() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.machine != nil && a.machine.IsShort()
+}
+
 // Confirm makes one proposal to the machine, and waits until a quorum has it on disk.
 func (a *Accounts) Confirm(ctx context.Context, propose func(*account.Machine) (account.Ticket, error)) error {
-	confirmation, err := a.propose(propose)
-	if err != nil {
+	confirmation := newPromise()
+	if err := a.propose(propose, confirmation.settle); err != nil {
 		return err
 	}
 	return confirmation.wait(ctx)
 }
 
-func (a *Accounts) propose(propose func(*account.Machine) (account.Ticket, error)) (*promise, error) {
+// propose calls done later, with the lock held, unless it returns an error.
+func (a *Accounts) propose(propose func(*account.Machine) (account.Ticket, error), done func(error)) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	defer a.poke()
 	switch {
 	case a.failing.Load():
-		return nil, ErrFailing
+		return ErrFailing
 	case a.machine == nil:
-		return nil, ErrRecovering
+		return ErrRecovering
 	}
 	a.machine.Tick(time.Since(a.began))
 	ticket, err := propose(a.machine)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		a.tickets[ticket] = done
 	}
-	a.tickets[ticket] = newPromise()
-	return a.tickets[ticket], nil
+	return err
 }
 
 func (a *Accounts) receive(from int, messages []account.Message) {
@@ -101,6 +150,9 @@ func (a *Accounts) receive(from int, messages []account.Message) {
 // Refusal returns a final no if a request's key may no longer act for its account, and
 // otherwise, or if that is not known yet, a yes.
 func (a *Accounts) Refusal(r *request.Request) request.Verdict {
+	if !a.trusted.Load() {
+		return request.Verdict{}
+	}
 	_, verdict, _ := a.lookUp(r.Account)
 	return verdict
 }
@@ -139,7 +191,7 @@ func (a *Accounts) guard(job validate.Job) {
 	})
 }
 
-// ifAllowed calls one of two functions, now or after the recovery.
+// ifAllowed calls one of two functions, now or once the account is known.
 func (a *Accounts) ifAllowed(key []byte, refuse func(request.Verdict), proceed func(id string)) {
 	switch id, verdict, err := a.lookUp(key); {
 	case err != nil:
@@ -188,35 +240,47 @@ func (a *Accounts) run(ctx context.Context) {
 func (a *Accounts) serve(ctx context.Context, store *accountstore.Store) error {
 	a.mu.Lock()
 	a.machine, a.began = account.New(account.Config{Policy: a.Policy, Self: a.Self, Life: rand.Uint64(), Storage: store}), time.Now()
+	a.machine.Follow(a.Log.Latest().Newest(a.Policy), order.NextBatch(a.Log))
+	a.store.Store(store)
 	a.mu.Unlock()
 
 	ctx, end := context.WithCancel(ctx)
 	defer end()
+	var scrubbed atomic.Bool
 	go func() {
-		for pace.For(ctx, max(a.Policy.Period, time.Minute)) && store.Scrub() == nil {
+		for store.Scrub() == nil {
+			scrubbed.Store(true)
+			if a.poke(); !pace.For(ctx, max(a.Policy.Period, time.Minute)) {
+				break
+			}
 		}
 		a.poke()
 	}()
 	a.repeat(ctx, func() (int, time.Duration) {
-		ready := a.step(ctx, store)
+		ready := a.step(ctx, store, scrubbed.Load())
 		if store.Damage() != nil {
 			end()
+		}
+		if !a.trusted.Load() {
+			ready.Wait = min(ready.Wait, retryPause)
 		}
 		return len(ready.Records), ready.Wait
 	})
 
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.trusted.Store(nil)
-	for _, confirmation := range a.tickets {
-		confirmation.settle(ErrRecovering)
+	a.store.Store(nil)
+	a.trusted.Store(false)
+	for _, done := range a.tickets {
+		done(ErrRecovering)
 	}
+	a.checked.forget()
 	clear(a.tickets)
 	a.machine = nil
 	return errors.Join(store.Damage(), store.Close())
 }
 
-func (a *Accounts) step(ctx context.Context, store *accountstore.Store) account.Ready {
+func (a *Accounts) step(ctx context.Context, store *accountstore.Store, scrubbed bool) account.Ready {
 	a.mu.Lock()
 	a.machine.Tick(time.Since(a.began))
 	a.machine.Follow(a.Log.Latest().Newest(a.Policy), order.NextBatch(a.Log))
@@ -238,27 +302,32 @@ func (a *Accounts) step(ctx context.Context, store *accountstore.Store) account.
 		out.add(m.To, m.Message)
 	}
 	out.flush()
-	for _, call := range a.settle(&ready, store) {
+	for _, call := range a.settle(&ready, scrubbed) {
 		call()
 	}
 	return ready
 }
 
-// settle ends the waits that a Ready ends, and returns what was put off until recovery.
-func (a *Accounts) settle(ready *account.Ready, store *accountstore.Store) (later []func()) {
+// settle ends the waits that a Ready ends, and returns what is worth trying again.
+func (a *Accounts) settle(ready *account.Ready, scrubbed bool) (later []func()) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if ready.Recovered {
-		a.trusted.Store(store)
-		later, a.later, a.damage = a.later, nil, nil
-	}
 	end := func(tickets []account.Ticket, err error) {
 		for _, ticket := range tickets {
-			a.tickets[ticket].settle(err)
+			a.tickets[ticket](err)
 			delete(a.tickets, ticket)
 		}
 	}
 	end(ready.Confirmed, nil)
 	end(ready.Failed, ErrNoQuorum)
+	a.silent.Store(uint64(ready.Silent))
+	if ready.Recovered && scrubbed {
+		a.trusted.Store(true)
+		a.checked.forget()
+		a.damage = nil
+	}
+	if a.trusted.Load() || time.Since(a.retried) >= retryPause {
+		later, a.later, a.retried = a.later, nil, time.Now()
+	}
 	return later
 }

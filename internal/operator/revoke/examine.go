@@ -222,7 +222,7 @@ func (q *inquiry) checkSigner(r *request.Request, orderer []byte, indexes []uint
 	return q.checkAccount(orderer, r.Account, "the signer is neither the certificate's key nor the account that ordered it")
 }
 
-// checkAccount checks that a signer is the present key of the account that has, or had, another.
+// checkAccount checks that a signer may revoke for the account that has, or had, another.
 func (q *inquiry) checkAccount(key, signer []byte, otherwise string) error {
 	theirs, _ := request.Thumbprint(key) // It has been validated.
 	owner, err := account.ByKey(q.Accounts, theirs)
@@ -233,7 +233,7 @@ func (q *inquiry) checkAccount(key, signer []byte, otherwise string) error {
 	if bad != nil || !owner.Had(signers) {
 		return refuse(request.Unauthorized, "%s", otherwise)
 	}
-	if err := owner.Allows(signers); err != nil {
+	if err := owner.AllowsRevoking(signers, q.window.Number+1); err != nil {
 		return refuse(request.Unauthorized, "%v", err)
 	}
 	return nil

@@ -202,6 +202,15 @@ func TestWhoMayRevoke(t *testing.T) {
 		w.want(w.revocation("owner", site, index), "another key")
 		w.records[successor] = account.Record{Ends: []account.End{{}}}
 		w.want(w.revocation("heir", site, index), "deactivated")
+
+		// Each may still revoke while the change is fresh.
+		lately := w.Judge.Log.Latest().Number
+		w.records[successor] = account.Record{Ends: []account.End{{}}, Ended: lately}
+		w.want(w.revocation("heir", site, index), "")
+		w.want(w.revocation("owner", site, index), "deactivated")
+		w.records[old] = account.Record{Ends: []account.End{{Next: key("heir")}}, Ended: lately}
+		w.want(w.revocation("owner", site, index), "")
+		w.want(w.revocation("thief", site, index), "neither")
 	})
 }
 

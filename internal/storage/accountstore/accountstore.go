@@ -2,8 +2,8 @@
 // be tens of millions, and they rarely change, so they are in a B-tree on disk.
 //
 // bbolt trusts its file: it has no checksums, and panics or faults on a bad page.
-// So every value here carries a checksum, every access is guarded, and [Open] reads
-// the whole file. Damage is then [ErrDamaged], and never an account that is missing.
+// So every value here carries a checksum, every access is guarded, and Scrub reads
+// the whole file. After that, damage is [ErrDamaged], and never an account that is missing.
 package accountstore
 
 import (
@@ -47,6 +47,7 @@ type Store struct {
 
 // Open opens the store in a folder. It creates the file if there is none, and
 // converts one of the first release. If the error is [ErrDamaged], see [SetAside].
+// It reads no records, so until Scrub has returned, one may be missing unnoticed.
 func Open(d disk.Disk, dir string) (*Store, error) {
 	path := filepath.Join(dir, FileName)
 	_, err := os.Stat(path)
@@ -68,7 +69,7 @@ func Open(d disk.Disk, dir string) (*Store, error) {
 		}
 		return Open(d, dir)
 	}
-	if err := f.Scrub(); err != nil {
+	if err := f.view(f.checkFrame); err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
 	return &Store{file: f, life: rand.Uint64()}, nil
@@ -125,7 +126,7 @@ func (s *Store) Record(id string) (account.Record, error) {
 
 func readRecord(tx *bbolt.Tx, id string) account.Record {
 	if value := get(tx, recordTable, []byte(id)); value != nil {
-		return account.ReadRecord(wire.NewReader(value))
+		return account.Unmarshal(value)
 	}
 	return account.Record{ID: id}
 }
@@ -175,12 +176,10 @@ func (s *Store) Commit(records []account.Record, cursors map[account.Source]acco
 	defer s.cache.drop(records)
 	return s.update(func(tx *bbolt.Tx) error {
 		for _, r := range records {
-			var w wire.Writer
-			r.Write(&w)
 			feed := tx.Bucket([]byte(tableOf(r.Feed())))
 			feed.FillPercent = 1 // it only grows at its end
 			change, err := feed.NextSequence()
-			err = errors.Join(err, put(tx, recordTable, []byte(r.ID), w),
+			err = errors.Join(err, put(tx, recordTable, []byte(r.ID), r.Marshal()),
 				put(tx, tableOf(r.Feed()), number(change), append(number(s.life), r.ID...)))
 			if err != nil {
 				return err

@@ -124,8 +124,13 @@ func TestDamageIsNeverTakenForAbsence(t *testing.T) {
 		dir := folderWith(t, file)
 		seen := Check(dir)
 		s, err := Open(nil, dir)
+		if err == nil {
+			if err = s.Scrub(); err != nil {
+				check(t, s.Close())
+			}
+		}
 		if errors.Is(err, ErrDamaged) != errors.Is(seen, ErrDamaged) {
-			t.Errorf("%s: Check says %v, and Open says %v", what, seen, err)
+			t.Errorf("%s: Check says %v, and Open and Scrub say %v", what, seen, err)
 		}
 		if errors.Is(err, ErrDamaged) {
 			continue

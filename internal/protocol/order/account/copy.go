@@ -12,18 +12,44 @@ import (
 // covers a lost offer, a restart, an old or empty disk, and the accounts that a
 // front door had to itself under an earlier release. The cursors are on the same
 // disk as the records, so what is lost with a disk is asked for again.
+//
+// Liars can put a long queue of junk in the feeds, and so nothing waits for a copy:
+// until it is complete, an operator asks a quorum about each key that it meets.
 
 // A copier is the state of the copying.
 type copier struct {
 	cursors map[Source]Cursor // those that have moved since the start
 	due     time.Duration     // when to ask next
 	// complete has the peers whose Endings have been copied to the end since the start.
-	complete policy.Set
+	complete  policy.Set
+	recovered bool
+	// unanswered counts, for each peer, the times that it was due to be asked since it
+	// last answered.
+	unanswered [policy.MaxOperator + 1]int
 	// asked has the newest question of each peer, which gets one page for each Ready.
 	asked map[Source]Pull
 }
 
-func (m *Machine) recovered() bool { return m.copier.complete.Len() >= m.Policy.Quorum-1 }
+func (m *Machine) recovered() bool {
+	m.copier.recovered = m.copier.recovered || (m.copier.complete&m.peers()).Len() >= m.Policy.Quorum-1
+	return m.copier.recovered
+}
+
+// silentAfter is how many questions in a row a peer that is silent has left unanswered.
+const silentAfter = 3
+
+// silent returns the peers that do not answer, unless the others make a quorum.
+func (m *Machine) silent() (silent policy.Set) {
+	for peer := range m.peers().All() {
+		if m.copier.unanswered[peer] >= silentAfter {
+			silent = silent.With(peer)
+		}
+	}
+	if m.isQuorum(^silent) {
+		return 0
+	}
+	return silent
+}
 
 func (m *Machine) sources() iter.Seq[Source] {
 	return func(yield func(Source) bool) {
@@ -50,12 +76,21 @@ func (m *Machine) pullIfDue() {
 	if m.recovered() {
 		m.copier.due = m.now + min(max(m.Policy.Period/60, time.Second), time.Minute)
 	}
+	for peer := range m.peers().All() {
+		m.copier.unanswered[peer]++
+	}
 	for s := range m.sources() {
-		if s.Feed == Endings || m.recovered() {
+		switch {
+		case m.isSpent(s.Peer, purse(s.Feed)):
+			m.send(s.Peer, Offer{Record: Record{ID: nobody}}) // only to hear from it
+		case s.Feed == Endings || m.recovered():
 			m.pull(s)
 		}
 	}
 }
+
+// nobody is the thumbprint of no known key.
+const nobody = "AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA"
 
 func (m *Machine) pull(s Source) {
 	if after, err := m.cursor(s); !m.failed(err) {
@@ -83,7 +118,7 @@ func (m *Machine) takePage(from int, page Page) {
 	}
 	for _, r := range page.Records {
 		// A liar's record is passed over. One that could not be taken is asked for again.
-		if err := m.merge(from, r); err != nil && !errors.Is(err, errUnproved) {
+		if err := m.merge(from, purse(page.Feed), r); err != nil && !errors.Is(err, errUnproved) {
 			return
 		}
 	}

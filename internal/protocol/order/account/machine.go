@@ -2,6 +2,7 @@ package account
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -58,8 +59,13 @@ type Ready struct {
 	// operator has what they knew. Failed are those that found no quorum in time.
 	Confirmed, Failed []Ticket
 	// Recovered says that the storage has every ending that was confirmed before
-	// this start. It stays true.
+	// this start. It stays true. Until then a record can be trusted only after a
+	// [Machine.Ask] about its key.
 	Recovered bool
+
+	// Silent are the peers that have left this operator's last questions unanswered, if
+	// the rest are no quorum.
+	Silent policy.Set
 
 	// Wait is the longest time until the next Tick.
 	Wait time.Duration
@@ -79,6 +85,7 @@ type Machine struct {
 	// The operators in force, and those in force for the batch after. A record is
 	// confirmed by a quorum of each.
 	members, coming policy.Set
+	next            uint64 // the first batch that is not published
 
 	now time.Duration
 	out Ready
@@ -88,31 +95,22 @@ type Machine struct {
 	rounds  []*round
 	tickets Ticket
 	copier  copier
-	// spent is what each peer has made this operator store since budgetFrom.
-	spent      map[int]uint64
-	budgetFrom time.Duration
-	offers     [policy.MaxOperator + 1]int // by peer, since the last Ready
-}
-
-// A round is the wait for a quorum to have one record.
-type round struct {
-	Offer
-	kept           policy.Set
-	began, offered time.Duration
+	budget  budget
+	offers  [policy.MaxOperator + 1]int // by peer, since the last Ready
 }
 
 // New returns a machine that has just started.
 func New(c Config) *Machine {
 	return &Machine{
-		Config: c, members: c.Policy.Members(), coming: c.Policy.Members(),
-		tickets: Ticket(c.Life), changed: map[string]Record{}, spent: map[int]uint64{},
+		Config: c, members: c.Policy.Members(), coming: c.Policy.Members(), next: c.Policy.First(),
+		tickets: Ticket(c.Life), changed: map[string]Record{},
 		copier: copier{cursors: map[Source]Cursor{}, asked: map[Source]Pull{}},
 	}
 }
 
 // Follow gives the newest policy, and the first batch that is not published.
 func (m *Machine) Follow(p *policy.Policy, next uint64) {
-	m.Policy, m.members, m.coming = p, p.At(next).Members(), p.At(next+1).Members()
+	m.Policy, m.next, m.members, m.coming = p, next, p.At(next).Members(), p.At(next+1).Members()
 }
 
 func (m *Machine) peers() policy.Set { return (m.members | m.coming) &^ policy.Set(0).With(m.Self) }
@@ -185,29 +183,26 @@ func (m *Machine) Confirm(thumbprint string) (Ticket, error) {
 	return m.propose(thumbprint, func(*Record) error { return nil })
 }
 
+// Ask learns what a quorum knows of a key. It offers nothing, so it costs this operator
+// none of its budget at its peers.
+func (m *Machine) Ask(thumbprint string) (Ticket, error) {
+	return m.begin(Record{ID: thumbprint}).Ticket, nil
+}
+
 func (m *Machine) propose(id string, change func(*Record) error) (Ticket, error) {
 	r, err := m.record(id)
 	if err == nil {
 		err = change(&r)
 	}
 	if err == nil {
-		err = m.merge(m.Self, r)
+		err = m.merge(m.Self, offered, r)
 	}
-	if err != nil {
+	if errors.Is(err, errOverBudget) {
+		return 0, ErrFull
+	} else if err != nil {
 		return 0, err
 	}
-	m.tickets++
-	waiting := &round{Offer: Offer{m.tickets, r}, kept: policy.Set(0).With(m.Self), began: m.now}
-	m.rounds = append(m.rounds, waiting)
-	m.offer(waiting)
-	return m.tickets, nil
-}
-
-func (m *Machine) offer(r *round) {
-	r.offered = m.now
-	for peer := range (m.peers() &^ r.kept).All() {
-		m.send(peer, r.Offer)
-	}
+	return m.begin(r).Ticket, nil
 }
 
 // Receive takes a message from a peer.
@@ -215,21 +210,19 @@ func (m *Machine) Receive(from int, message Message) {
 	switch message := message.(type) {
 	case Offer:
 		m.offers[from]++
-		if m.offers[from] > maxOffers || m.merge(from, message.Record) != nil {
+		if m.offers[from] > maxOffers || m.merge(from, offered, message.Record) != nil {
 			return
 		}
 		if r, err := m.record(message.Record.ID); err == nil {
 			m.send(from, Kept{message.Ticket, r})
 		}
 	case Kept:
-		// Tickets count up from Life, perhaps through zero.
-		i, ok := slices.BinarySearchFunc(m.rounds, message.Ticket, func(r *round, t Ticket) int { return cmp.Compare(int64(r.Ticket-t), 0) })
-		if ok && m.rounds[i].Record.ID == message.Record.ID && m.merge(from, message.Record) == nil {
-			m.rounds[i].kept = m.rounds[i].kept.With(from)
-		}
+		m.copier.unanswered[from] = 0
+		m.takeKept(from, message)
 	case Pull:
 		m.copier.asked[Source{from, message.Feed}] = message
 	case Page:
+		m.copier.unanswered[from] = 0
 		m.takePage(from, message)
 	}
 }
@@ -237,9 +230,8 @@ func (m *Machine) Receive(from int, message Message) {
 // Tick gives the time since the machine was made, on a clock that never jumps.
 func (m *Machine) Tick(uptime time.Duration) {
 	m.now = uptime
-	if uptime-m.budgetFrom >= m.Policy.Period {
-		m.budgetFrom = uptime
-		clear(m.spent)
+	if uptime-m.budget.since >= m.Policy.Period {
+		m.budget = budget{since: uptime}
 	}
 }
 
@@ -255,24 +247,10 @@ func (m *Machine) Ready() Ready {
 		out.Records = append(out.Records, m.changed[id])
 	}
 	out.Recovered, out.Wait = m.recovered(), m.copier.due-m.now
+	out.Silent = m.silent()
 	if len(m.rounds) > 0 {
 		out.Wait = min(out.Wait, repeatEvery)
 	}
 	m.out, m.writing, m.changed = Ready{}, m.changed, map[string]Record{}
 	return out
-}
-
-// review reports whether a round is over.
-func (m *Machine) review(r *round) bool {
-	switch {
-	case min((r.kept&m.members).Len(), (r.kept&m.coming).Len()) >= m.Policy.Quorum:
-		m.out.Confirmed = append(m.out.Confirmed, r.Ticket)
-		return true
-	case m.now-r.began >= confirmWithin, !(m.members | m.coming).Has(m.Self): // Nobody answers one that has left.
-		m.out.Failed = append(m.out.Failed, r.Ticket)
-		return true
-	case m.now-r.offered >= 4*repeatEvery:
-		m.offer(r)
-	}
-	return false
 }

@@ -5,71 +5,92 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/lantern-trust/lantern/internal/protocol/wire"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
-const (
-	// A peer can make up keys without end. In a period it may have this operator
-	// store budgetUnit bytes for each request of the policy's capacity, and for at
-	// least leastBudget.
-	budgetUnit  = 256
-	leastBudget = 100_000
-	// maxForgeries statements that do not verify use that up. An honest peer sends none.
-	maxForgeries = 64
-	// maxRevisionStep keeps a liar from using up an account's revisions.
-	maxRevisionStep = 1 << 20
-)
+// maxRevisionStep keeps a liar from using up an account's revisions.
+const maxRevisionStep = 1 << 20
 
-var (
-	errUnproved   = errors.New("the record has a key or a statement that does not verify")
-	errOverBudget = errors.New("the peer has sent too many new records in this period")
-)
+var errUnproved = errors.New("the record has a key or a statement that does not verify")
 
-// merge adds what another copy of a record has to this operator's own.
-func (m *Machine) merge(from int, theirs Record) error {
+// merge adds what another copy of a record has to this operator's own, if a purse
+// can pay for it.
+func (m *Machine) merge(from int, p purse, theirs Record) error {
+	return m.mergeWithin(from, p, !m.isSpent(from, p), theirs)
+}
+
+// mergeAnswer is merge for a record that this operator asked for. It cannot do without
+// the key and its statements, and its own questions bound their cost.
+func (m *Machine) mergeAnswer(from int, theirs Record) error {
+	p := purse(theirs.Feed())
+	if m.isSpent(from, p) {
+		theirs.Contacts, theirs.Revision = nil, 0
+	}
+	return m.mergeWithin(from, p, true, theirs)
+}
+
+func (m *Machine) mergeWithin(from int, p purse, affordable bool, theirs Record) error {
 	r, err := m.record(theirs.ID)
 	if err != nil {
 		return err
 	}
-	var before, after wire.Writer
-	r.Write(&before)
+	before, feed := r.Marshal(), r.Feed()
 
 	if r.Key == nil && theirs.Key != nil {
 		if id, _ := request.Thumbprint(theirs.Key); id != r.ID {
 			return errUnproved
 		}
-		r.Key, r.Contacts, r.Local = theirs.Key, theirs.Contacts, theirs.Local && from == m.Self
+		r.Key, r.Contacts, r.Local = canonical(theirs.Key), theirs.Contacts, theirs.Local && from == m.Self
 	}
 	if r.Key != nil && hasNewerContacts(theirs, r) {
 		r.Contacts, r.Revision = theirs.Contacts, theirs.Revision
 	}
 	if theirs.Closed && !r.Closed {
-		r.Closers = r.Closers.With(from)
-		r.Closed = r.Closers.Len() > m.Policy.Faults()
+		m.countCloser(&r, from)
 	}
-	successors, err := m.mergeEnds(from, &r, theirs.Ends)
-	if err != nil {
-		return err
+	var successors []Record
+	for _, e := range theirs.Ends {
+		if len(r.Ends) == 2 || r.hasEnd(e.Next) {
+			continue
+		}
+		if !affordable || m.isSpent(from, forged) {
+			return errOverBudget
+		}
+		if successors, err = m.addEnd(from, &r, e, successors); err != nil {
+			return err
+		}
+	}
+	if r.Feed() != feed {
+		r.Ended = m.next
 	}
 
-	if r.Write(&after); bytes.Equal(before, after) {
+	if bytes.Equal(before, r.Marshal()) {
 		return nil
 	}
-	if m.isOverBudget(from) {
+	if !affordable {
 		return errOverBudget
 	}
-	m.spent[from] += uint64(max(len(after), budgetUnit))
-	for _, next := range successors {
-		m.changed[next.ID] = next
+	for _, changed := range append(successors, r) {
+		m.spend(from, p, max(len(changed.Marshal()), budgetUnit))
+		m.changed[changed.ID] = changed
 	}
-	m.changed[r.ID] = r
 	return nil
 }
 
-func (m *Machine) budget() uint64 { return budgetUnit * max(m.Policy.Capacity, leastBudget) }
-
-func (m *Machine) isOverBudget(from int) bool { return from != m.Self && m.spent[from] > m.budget() }
+// countCloser counts a peer's word that an account is closed. The word of an operator
+// that has since left, or changed its key, counts no longer.
+func (m *Machine) countCloser(r *Record, from int) {
+	then, now := m.Policy.At(r.Counted), m.Policy.At(m.next)
+	var closers policy.Set
+	for n := range (r.Closers & then.Members() & m.members).All() {
+		if then.Operator(n).PeerKey.Equal(now.Operator(n).PeerKey) {
+			closers = closers.With(n)
+		}
+	}
+	r.Closers, r.Counted = closers.With(from)&m.members, now.First()
+	r.Closed = r.Closers.Len() > m.Policy.Faults()
+}
 
 // hasNewerContacts breaks a tie between two changes the same way everywhere.
 // Registering again changes nothing.
@@ -80,37 +101,26 @@ func hasNewerContacts(theirs, ours Record) bool {
 	return theirs.Revision > ours.Revision && theirs.Revision-ours.Revision <= maxRevisionStep
 }
 
-// mergeEnds adds the statements that say something new. It returns the records of
-// the keys that they hand the account to.
-func (m *Machine) mergeEnds(from int, r *Record, ends []End) (successors []Record, _ error) {
-	for _, claimed := range ends {
-		if len(r.Ends) == 2 || r.hasEnd(claimed.Next) {
-			continue
-		}
-		if m.isOverBudget(from) {
-			return nil, errOverBudget
-		}
-		e, account, err := ReadEnd(r.Key, claimed.Signed)
-		if err != nil || !bytes.Equal(e.Next, claimed.Next) {
-			m.spent[from] += m.budget() / maxForgeries
-			return nil, errUnproved
-		}
-		r.Ends = append(slices.Clip(r.Ends), e)
-		if e.Next == nil {
-			continue
-		}
-		id, err := request.Thumbprint(e.Next)
-		if err != nil {
-			return nil, errUnproved
-		}
-		next, err := m.record(id)
-		if err != nil {
-			return nil, err
-		}
-		if next.Account == "" {
-			next.Key, next.Account = e.Next, account
-			successors = append(successors, next)
-		}
+// addEnd adds a statement to r. If that hands the account to another key, it appends
+// that key's record to successors.
+func (m *Machine) addEnd(from int, r *Record, claimed End, successors []Record) ([]Record, error) {
+	e, account, err := ReadEnd(r.Key, claimed.Signed)
+	if err != nil || !bytes.Equal(e.Next, claimed.Next) {
+		m.spend(from, forged, 1)
+		return nil, errUnproved
 	}
-	return successors, nil
+	r.Ends = append(slices.Clip(r.Ends), e)
+	if e.Next == nil {
+		return successors, nil
+	}
+	id, err := request.Thumbprint(e.Next)
+	if err != nil {
+		return nil, errUnproved
+	}
+	next, err := m.record(id)
+	if err != nil || next.Account != "" {
+		return successors, err
+	}
+	next.Key, next.Account = e.Next, account
+	return append(successors, next), nil
 }

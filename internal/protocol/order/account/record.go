@@ -9,7 +9,8 @@
 //
 // A front door confirms a change once a quorum has it on disk. An operator that
 // has started trusts its own copy once 2f peers have sent it every ending that
-// they have. One of those is honest and remembers any that was confirmed.
+// they have, and until then each record that 2f peers have answered for. One of
+// those is honest and remembers any ending that was confirmed.
 package account
 
 import (
@@ -59,6 +60,11 @@ type Record struct {
 	// Account is the account that the key took over, if any. Each operator derives
 	// it from the statement of the key before.
 	Account string
+
+	// These are stored and never sent. Ended is the first batch that was not published
+	// when this operator learnt that the key's use had ended. Counted is the first
+	// batch of the policy under which Closers spoke.
+	Ended, Counted uint64
 }
 
 // Feed returns the feed that carries the record to peers.
@@ -73,7 +79,26 @@ func (r *Record) hasEnd(next []byte) bool {
 	return slices.ContainsFunc(r.Ends, func(e End) bool { return bytes.Equal(e.Next, next) })
 }
 
-// Write encodes the record.
+// Marshal encodes the record for the disk.
+func (r *Record) Marshal() []byte {
+	var w wire.Writer
+	if r.Write(&w); r.Ended+r.Counted > 0 {
+		w.U64(r.Ended)
+		w.U64(r.Counted)
+	}
+	return w
+}
+
+// Unmarshal decodes a record from the disk, on which an earlier release may have left
+// a key in another encoding.
+func Unmarshal(stored []byte) Record {
+	in := wire.NewReader(stored)
+	r := ReadRecord(in)
+	r.Key, r.Ended, r.Counted = canonical(r.Key), in.U64(), in.U64()
+	return r
+}
+
+// Write encodes the record for a peer.
 func (r *Record) Write(w *wire.Writer) {
 	w.Raw([]byte(r.ID))
 	w.Bytes(r.Key)
@@ -133,6 +158,8 @@ type Account struct {
 	Closed bool
 	// Former has its earlier keys, oldest first.
 	Former []Record
+
+	ended uint64 // as in the record of its last key
 }
 
 // ByID returns the account that began with a key.
@@ -143,7 +170,7 @@ func ByID(records Records, id string) (Account, error) {
 		if err != nil {
 			return Account{}, err
 		}
-		if a.Key = r.Key; len(a.Former) == 0 {
+		if a.Key, a.ended = r.Key, r.Ended; len(a.Former) == 0 {
 			a.Contacts = r.Contacts
 		}
 		a.Closed = r.Closed || len(r.Ends) > 1 || r.hasEnd(nil) || len(a.Former) == MaxKeys
@@ -199,4 +226,19 @@ func (a *Account) Allows(thumbprint string) error {
 		return ErrReplaced
 	}
 	return nil
+}
+
+// AllowsRevoking is Allows, except that a key which the account has had may still revoke
+// until the second batch after its end is published. Owners revoke and then at once change
+// or close the account, and operators hear of the two in either order. It takes the first
+// batch that is not published.
+func (a *Account) AllowsRevoking(thumbprint string, next uint64) error {
+	ended := a.ended
+	if i := a.place(thumbprint); i >= 0 {
+		ended = a.Former[i].Ended
+	}
+	if a.Had(thumbprint) && next <= ended+1 {
+		return nil
+	}
+	return a.Allows(thumbprint)
 }

@@ -2,6 +2,7 @@ package account
 
 import (
 	"bytes"
+	"crypto/x509"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
@@ -32,6 +33,24 @@ func IDOf(url string) (string, bool) {
 	_, id, _ := strings.Cut(url, Path)
 	hash, err := base64.RawURLEncoding.Strict().DecodeString(id)
 	return id, err == nil && len(id) == IDSize && len(hash) == 32
+}
+
+// canonical returns the one encoding of a key. An RSA key has many with the same
+// thumbprint, and a statement that verifies under one must verify for every operator.
+func canonical(key []byte) []byte {
+	const longestOnACurve = 120 // These have a thumbprint in one encoding only.
+	if len(key) <= longestOnACurve {
+		return key
+	}
+	parsed, err := x509.ParsePKIXPublicKey(key)
+	if err != nil {
+		return key
+	}
+	der, err := x509.MarshalPKIXPublicKey(parsed)
+	if err != nil {
+		return key
+	}
+	return der
 }
 
 // ReadEnd checks that a JWS ends the use of a key, and returns the account that it

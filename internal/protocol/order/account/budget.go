@@ -1,0 +1,66 @@
+package account
+
+import (
+	"errors"
+	"time"
+
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// Anyone can make up keys without end, so what each operator has this one store in a
+// period is capped. An honest operator passes on what liars gave it. That must not stop
+// its own clients, so each has several purses, and no confirmation or verdict waits on
+// one that another operator can empty.
+type purse uint8
+
+// The first purses have the numbers of the feeds, and pay for what is copied from those.
+const (
+	offered = purse(feeds) + iota // what it offered, as the front door
+	claimed                       // the look-ups that its word led to
+	forged                        // statements that do not verify; an honest peer sends none
+	purses
+)
+
+const (
+	// A front door may offer budgetUnit bytes for each request of the policy's capacity,
+	// and for at least leastBudget. No change costs less than budgetUnit.
+	budgetUnit  = 256
+	leastBudget = 100_000
+	// maxForgeries is how many a peer may send before its statements go unread.
+	maxForgeries = 64
+	// maxRecordSize is about the most that one answer can have this operator store.
+	maxRecordSize = 2*MaxStatementSize + MaxContacts*MaxContactSize
+)
+
+// ErrFull means that this front door has made all the changes that it may in a period.
+var ErrFull = errors.New("this operator has made as many changes to accounts as it may in one period")
+
+var errOverBudget = errors.New("the peer has sent too many new records in this period")
+
+// A budget is what has been spent since a time.
+type budget struct {
+	since time.Duration
+	spent [policy.MaxOperator + 1][purses]uint64
+}
+
+func (m *Machine) allowance(of int, p purse) uint64 {
+	whole := budgetUnit * max(m.Policy.Capacity, leastBudget)
+	switch {
+	case p == forged:
+		return maxForgeries
+	case p != offered:
+		return whole / 4
+	case of == m.Self:
+		return whole / 5 * 2 // two of its periods may fall in one of a peer's
+	}
+	return whole
+}
+
+func (m *Machine) isSpent(of int, p purse) bool { return m.budget.spent[of][p] >= m.allowance(of, p) }
+
+func (m *Machine) spend(of int, p purse, cost int) { m.budget.spent[of][p] += uint64(cost) }
+
+// IsShort reports whether this front door has used half of what it may in this period.
+func (m *Machine) IsShort() bool {
+	return 2*m.budget.spent[m.Self][offered] >= m.allowance(m.Self, offered)
+}

@@ -1,0 +1,227 @@
+package account_test
+
+import (
+	"crypto"
+	"crypto/rand"
+	"crypto/rsa"
+	"crypto/sha256"
+	"crypto/x509"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/protocol/order/account"
+	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
+	"github.com/lantern-trust/lantern/request"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// honest is operators 1 to 5 on a perfect network. The other two say what a test has them say.
+type honest struct {
+	operators [6]operator
+	now       time.Duration
+	confirmed []account.Ticket
+	liar      func(to int, m account.Addressed)
+}
+
+func newHonest() *honest {
+	h := &honest{liar: func(int, account.Addressed) {}}
+	for n := 1; n <= 5; n++ {
+		h.operators[n] = newOperator()
+		h.operators[n].Self = n
+	}
+	return h
+}
+
+func (h *honest) run(d time.Duration) {
+	for end := h.now + d; h.now < end; h.now += 50 * time.Millisecond {
+		for n := 1; n <= 5; n++ {
+			h.operators[n].Tick(h.now)
+			ready := h.operators[n].step()
+			h.confirmed = append(h.confirmed, ready.Confirmed...)
+			for _, m := range ready.Send {
+				if m.To <= 5 {
+					h.operators[m.To].Receive(n, m.Message)
+				} else {
+					h.liar(n, m)
+				}
+			}
+		}
+	}
+}
+
+// confirms reports whether a proposal is confirmed within a second.
+func (h *honest) confirms(ticket account.Ticket, err error) bool {
+	h.confirmed = nil
+	h.run(time.Second)
+	return err == nil && slices.Contains(h.confirmed, ticket)
+}
+
+func padded(name ...any) account.Record {
+	r := recordOf(ordertest.NewKey(name...))
+	r.Contacts = slices.Repeat([]string{strings.Repeat("a", account.MaxContactSize)}, account.MaxContacts)
+	return r
+}
+
+// rsaKeyChange returns the record of an RSA key that has been replaced, and that key with
+// a NULL after its bit string, which leaves its thumbprint the same.
+func rsaKeyChange() (_ account.Record, odd []byte) {
+	b64, key := base64.RawURLEncoding.EncodeToString, must(rsa.GenerateKey(rand.Reader, 2048))
+	der, next := must(x509.MarshalPKIXPublicKey(key.Public())), ordertest.NewKey("next")
+	id := must(request.Thumbprint(der))
+	inner := next.AgreeToSucceed(id, fmt.Sprintf(`{"kty":"RSA","e":"AQAB","n":%q}`, b64(key.N.Bytes())))
+	header := b64([]byte(`{"alg":"RS256","kid":"any","url":"https://ca.test` + account.PathKeyChange + `"}`))
+	digest := sha256.Sum256([]byte(header + "." + b64(inner)))
+	signed := must(json.Marshal(map[string]string{
+		"protected": header, "payload": b64(inner), "signature": b64(must(key.Sign(nil, digest[:], crypto.SHA256))),
+	}))
+	odd = append(slices.Clone(der), 5, 0)
+	odd[3] += 2
+	return account.Record{ID: id, Key: der, Ends: []account.End{{Signed: signed, Next: next.SPKI}}}, odd
+}
+
+func TestKeyIsKeptInOneEncoding(t *testing.T) {
+	changed, odd := rsaKeyChange()
+	poisoned := account.Record{ID: changed.ID, Key: odd}
+	o := newOperator()
+	o.offer(7, poisoned)
+	if !o.offer(2, changed) {
+		t.Error("after a liar's offer, an honest peer's statement is taken for a forgery")
+	}
+	if stored := account.Unmarshal(poisoned.Marshal()); !slices.Equal(stored.Key, changed.Key) {
+		t.Error("a key that an earlier release stored is not mended")
+	}
+}
+
+func TestWhatLiarsHavePassedOnStopsNoConfirmation(t *testing.T) {
+	h := newHonest()
+	for to := 1; to <= 5; to++ {
+		for liar := 6; liar <= 7; liar++ {
+			for n := range 8000 { // more than a budget
+				h.operators[to].Receive(liar, account.Offer{Record: padded(to, liar, n)})
+				if n%1000 == 0 {
+					h.operators[to].step()
+				}
+			}
+		}
+	}
+	h.run(2 * time.Minute)
+
+	k := ordertest.NewKey("owner")
+	if !h.confirms(h.operators[1].Register(k.SPKI, nil)) || !h.confirms(h.operators[2].End(k.Thumbprint, k.Deactivate(k.Thumbprint))) {
+		t.Fatal("an honest front door cannot have its changes confirmed")
+	}
+	// An operator that lacks the ending gets it by asking, whatever is ahead of it in the feeds.
+	rebuilt := h.operators[3]
+	*rebuilt.store = ordertest.Accounts{}
+	if rebuilt.step(); rebuilt.allows(k) != nil {
+		t.Fatal("the disk was not lost")
+	}
+	if !h.confirms(rebuilt.Ask(k.Thumbprint)) || rebuilt.allows(k) == nil {
+		t.Error("it does not learn of the deactivation")
+	}
+}
+
+func TestFeedHasABudget(t *testing.T) {
+	o, at := newOperator(), account.Cursor{}
+	for pages := 0; ; pages++ {
+		page := account.Page{Pull: account.Pull{Life: o.Life, Feed: account.Keys, After: at}, Next: account.Cursor{Change: at.Change + 1}}
+		for n := range account.PageRecords {
+			page.Records = append(page.Records, padded(pages, n))
+		}
+		o.Receive(7, page)
+		if at = o.step().Cursors[account.Source{Peer: 7, Feed: account.Keys}]; at != page.Next {
+			return
+		}
+		if pages > 8 {
+			t.Fatal("a peer's feed has had 8 MB stored in one period")
+		}
+	}
+}
+
+func TestDoorStopsBeforeItsPeersWouldStopIt(t *testing.T) {
+	o, peer := newOperator(), newOperator()
+	for n, short := 0, false; ; n++ {
+		r := padded(n)
+		if _, err := o.Register(r.Key, r.Contacts); errors.Is(err, account.ErrFull) {
+			if !short {
+				t.Error("it was never short before it was full")
+			}
+			return
+		}
+		if short = o.IsShort(); !peer.offer(2, r) || !peer.offer(2, padded(n, "in its next period")) {
+			t.Fatal("a peer has refused an honest front door")
+		}
+	}
+}
+
+func TestFalseClaimDelaysNoConfirmation(t *testing.T) {
+	h, lookUps := newHonest(), 0
+	h.liar = func(from int, m account.Addressed) {
+		if offer, ok := m.Message.(account.Offer); ok {
+			lookUps++
+			offer.Record.Account = ordertest.NewKey("another").Thumbprint
+			h.operators[from].Receive(m.To, account.Kept(offer))
+		}
+	}
+	k := ordertest.NewKey("owner")
+	if !h.confirms(h.operators[1].Register(k.SPKI, nil)) {
+		t.Error("the account is not confirmed")
+	}
+	if h.run(time.Minute); lookUps > 6 || h.operators[1].allows(k) != nil {
+		t.Errorf("after %d look-ups the key has %v", lookUps, h.operators[1].allows(k))
+	}
+}
+
+func TestOnlyKeysInForceCloseAnAccount(t *testing.T) {
+	for name, changes := range map[string][]policytest.Change{
+		"evicted": {policytest.Evict(6), policytest.Evict(7), policytest.Admit(8), policytest.Admit(9)},
+		"rekeyed": {policytest.Rotate(6), policytest.Rotate(7)},
+	} {
+		o, k := newOperator(), ordertest.NewKey(1)
+		closed := account.Record{ID: k.Thumbprint, Closed: true}
+		o.offer(6, closed)
+		o.offer(7, closed)
+		o.Follow(must(o.Policy.Amend(policytest.Amendment(o.Policy, changes...), 10)), 12)
+		for from := 2; from <= 4; from++ {
+			if o.offer(from, closed); (o.allows(k) != nil) != (from == 4) {
+				t.Errorf("with two %s, and the word of %d in force: %v", name, from-1, o.allows(k))
+			}
+		}
+	}
+}
+
+func TestFormerKeyMayRevokeForTwoBatches(t *testing.T) {
+	o, first, second := newOperator(), ordertest.NewKey(1), ordertest.NewKey(2)
+	mayRevoke := func(k *ordertest.Key, next uint64) bool {
+		r := must(o.store.Record(first.Thumbprint))
+		if stored := account.Unmarshal(r.Marshal()); stored.Ended != r.Ended {
+			t.Errorf("the disk has %+v", stored)
+		}
+		a := must(account.ByKey(o.store, first.Thumbprint))
+		return a.AllowsRevoking(k.Thumbprint, next) == nil
+	}
+	o.Follow(o.Policy, 10)
+	o.offer(2, recordOf(first, first.ChangeTo(first.Thumbprint, second)))
+	o.Follow(o.Policy, 20)
+	o.offer(2, recordOf(second, second.Deactivate(first.Thumbprint)))
+	if !mayRevoke(first, 11) || mayRevoke(first, 12) || !mayRevoke(second, 21) || mayRevoke(second, 22) || mayRevoke(ordertest.NewKey(3), 11) {
+		t.Error("a key may revoke for too long, or not long enough")
+	}
+	o.Follow(o.Policy, 30)
+	if o.offer(7, recordOf(first, first.Deactivate(first.Thumbprint))); mayRevoke(first, 30) {
+		t.Error("a second statement has given an old key its right back")
+	}
+}

@@ -1,0 +1,103 @@
+package account
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// A round is the wait for a quorum to have one record.
+type round struct {
+	Offer
+	kept           policy.Set
+	began, offered time.Duration
+	// claimants say that the key took over an account, which this operator has not seen
+	// proved. Their answers count once it has.
+	claimants policy.Set
+	// A round that nobody waits for looks into the claim of one peer in another.
+	parent   *round
+	claimant int
+}
+
+func (m *Machine) begin(r Record) *round {
+	m.tickets++
+	waiting := &round{Offer: Offer{m.tickets, r}, kept: policy.Set(0).With(m.Self), began: m.now}
+	m.rounds = append(m.rounds, waiting)
+	m.offer(waiting)
+	return waiting
+}
+
+func (m *Machine) offer(r *round) {
+	r.offered = m.now
+	for peer := range (m.peers() &^ r.kept &^ r.claimants).All() {
+		m.send(peer, r.Offer)
+	}
+}
+
+func (m *Machine) takeKept(from int, answer Kept) {
+	// Tickets count up from Life, perhaps through zero.
+	i, ok := slices.BinarySearchFunc(m.rounds, answer.Ticket, func(r *round, t Ticket) int { return cmp.Compare(int64(r.Ticket-t), 0) })
+	if !ok {
+		return
+	}
+	r, theirs := m.rounds[i], answer.Record
+	if r.Record.ID != theirs.ID || (r.kept | r.claimants).Has(from) || m.mergeAnswer(from, theirs) != nil {
+		return
+	}
+	switch ours, err := m.record(theirs.ID); {
+	case err != nil:
+	case theirs.Account == "" || ours.Account != "" || r.parent != nil:
+		r.kept = r.kept.With(from)
+	default:
+		r.claimants = r.claimants.With(from)
+		m.lookInto(theirs.Account, r, from)
+	}
+}
+
+// lookInto asks what became of the last key that this operator knows an account to have.
+func (m *Machine) lookInto(id string, parent *round, claimant int) {
+	a, err := ByID(recordsFunc(m.record), id)
+	if err != nil || a.Closed || len(id) != IDSize || m.isSpent(claimant, claimed) {
+		return
+	}
+	m.spend(claimant, claimed, maxRecordSize)
+	child := m.begin(Record{ID: a.Thumbprint})
+	child.parent, child.claimant = parent, claimant
+}
+
+type recordsFunc func(string) (Record, error)
+
+func (f recordsFunc) Record(id string) (Record, error) { return f(id) }
+
+// review reports whether a round is over.
+func (m *Machine) review(r *round) bool {
+	switch {
+	case m.isQuorum(r.kept) && r.parent != nil:
+		// If that led on, the claimant's next answer counts, or takes the next step.
+		if found, err := m.record(r.Record.ID); err == nil && len(found.Ends) > 0 {
+			r.parent.claimants &^= policy.Set(0).With(r.claimant)
+			m.send(r.claimant, r.parent.Offer)
+		}
+		return true
+	case m.isQuorum(r.kept):
+		m.out.Confirmed = append(m.out.Confirmed, r.Ticket)
+		return true
+	case m.now-r.began >= confirmWithin, !(m.members | m.coming).Has(m.Self): // Nobody answers one that has left.
+		if r.parent == nil {
+			m.out.Failed = append(m.out.Failed, r.Ticket)
+		}
+		for peer := range (m.peers() &^ r.kept &^ r.claimants).All() {
+			m.copier.unanswered[peer] = silentAfter
+		}
+		return true
+	case m.now-r.offered >= 4*repeatEvery:
+		m.offer(r)
+	}
+	return false
+}
+
+func (m *Machine) isQuorum(s policy.Set) bool {
+	return min((s&m.members).Len(), (s&m.coming).Len()) >= m.Policy.Quorum
+}
