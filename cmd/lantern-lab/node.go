@@ -2,11 +2,15 @@ package main
 
 import (
 	"fmt"
+	"os"
+	"os/exec"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/lantern-trust/lantern/internal/lab/judge"
+	"github.com/lantern-trust/lantern/internal/lab/process"
 	"github.com/lantern-trust/lantern/internal/lab/rig"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 )
@@ -42,7 +46,11 @@ The keys follow from the scenario's seed, so use a private network.`,
 	flags.StringSliceVar(&machines.Mirrors, "mirrors", nil, "the `hosts` of the scenario's mirrors, in order")
 	flags.StringSliceVar(&machines.Sites, "sites", nil, "the `hosts` that share the sites and resolvers")
 	flags.StringSliceVar(&machines.Load, "load", nil, "the `hosts` that share the load")
-	flags.IntVar(&machines.Port, "port", 9000, "the first of the 2,201 ports that are used")
+	flags.IntVar(&machines.Processes, "processes", 1, "share the load among `N` processes on each of its hosts")
+	flags.IntVar(&machines.Process, processFlag, 0, "which of those this is")
+	cobra.CheckErr(flags.MarkHidden(processFlag))
+	flags.StringVar(&machines.Guests, "guests", "", "the `host`, of those of --load, on which real clients order names under guest.test")
+	flags.IntVar(&machines.Port, "port", 9000, fmt.Sprintf("the first of the %d ports that are used", rig.PortsUsed))
 	flags.Int64Var(&start, "start", 0, "when the first batch opens, in Unix `seconds`; leave time for all to start")
 	flags.StringVar(&f.Dir, "dir", "", "the `directory` for the policy, configurations and logs")
 	flags.StringVar(&machines.Data, "data", "", "the `directory` for the nodes' disks (default: --dir)")
@@ -50,10 +58,40 @@ The keys follow from the scenario's seed, so use a private network.`,
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		f.Start = time.Unix(start, 0)
 		// A machine that has lost power starts a second file.
-		recorder := fmt.Sprintf("%s-%d", machines.Here, time.Now().Unix())
+		recorder := fmt.Sprintf("%s-%d-%d", machines.Here, machines.Process, time.Now().Unix())
 		return f.perform(cmd, args[0], recorder, func(s *scenario.Scenario) (*judge.Report, error) {
+			stop, err := startSiblings(cmd, machines)
+			defer stop()
+			if err != nil {
+				return nil, err
+			}
 			return machines.Run(cmd.Context(), s, f.Options)
 		})
 	}
 	return cmd
+}
+
+const processFlag = "process"
+
+// startSiblings runs this command again for each further process of the host's load.
+func startSiblings(cmd *cobra.Command, m rig.Machines) (stop func(), err error) {
+	var siblings []*process.Process
+	stop = func() {
+		for _, p := range siblings {
+			_ = p.Stop(5 * time.Second) // The judge misses the findings of one that failed.
+		}
+	}
+	if m.Process > 0 || !slices.Contains(m.Load, m.Here) {
+		return stop, nil
+	}
+	self, err := os.Executable()
+	for i := 1; i < min(m.Processes, rig.MaxProcesses) && err == nil; i++ {
+		sibling := exec.Command(self, append(slices.Clone(os.Args[1:]), fmt.Sprintf("--%s=%d", processFlag, i))...)
+		sibling.Stderr = cmd.ErrOrStderr()
+		var p *process.Process
+		if p, err = process.Start(sibling, nil); err == nil {
+			siblings = append(siblings, p)
+		}
+	}
+	return stop, err
 }

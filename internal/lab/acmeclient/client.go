@@ -15,16 +15,20 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/go-jose/go-jose/v4"
 	"github.com/go-jose/go-jose/v4/cryptosigner"
+
+	"github.com/lantern-trust/lantern/internal/base/pace"
 )
 
 const (
 	maxResponse = 1 << 20
 	// nonceTries covers a restart, which voids every nonce in store.
 	nonceTries = 5
+	retryPause = 250 * time.Millisecond
 	// callTimeout is as long as the least patient stock client waits.
 	callTimeout = 30 * time.Second
 )
@@ -57,6 +61,25 @@ func (r *Response) RetryAfter() time.Duration {
 	return time.Duration(seconds) * time.Second
 }
 
+// A Manner is how one owner's software makes its calls.
+type Manner struct {
+	FreshNonces bool          // it asks for a nonce before each message
+	Retries     int           // of a message that got a 5xx, or no answer
+	Calls       *atomic.Int32 // counts them, if it is set
+}
+
+type mannerKey struct{}
+
+// With returns a context whose calls are made in the given manner.
+func With(ctx context.Context, m Manner) context.Context {
+	return context.WithValue(ctx, mannerKey{}, m)
+}
+
+func mannerOf(ctx context.Context) Manner {
+	m, _ := ctx.Value(mannerKey{}).(Manner)
+	return m
+}
+
 // A Client speaks to one ACME server. It is safe for concurrent use.
 type Client struct {
 	http      *http.Client
@@ -85,6 +108,9 @@ func (c *Client) Send(ctx context.Context, method, url string, body []byte) (*Re
 		return nil, err
 	}
 	req.Header.Set("Content-Type", "application/jose+json")
+	if calls := mannerOf(ctx).Calls; calls != nil {
+		calls.Add(1)
+	}
 	raw, err := c.http.Do(req)
 	if err != nil {
 		return nil, err
@@ -107,7 +133,7 @@ func (c *Client) Send(ctx context.Context, method, url string, body []byte) (*Re
 	if problem != nil && problem.Kind() == "badNonce" {
 		c.nonces = nil
 	}
-	if nonce := resp.Header.Get("Replay-Nonce"); nonce != "" {
+	if nonce := resp.Header.Get("Replay-Nonce"); nonce != "" && method != http.MethodHead && !mannerOf(ctx).FreshNonces {
 		c.nonces = append(c.nonces, nonce)
 	}
 	if problem != nil {
@@ -117,23 +143,22 @@ func (c *Client) Send(ctx context.Context, method, url string, body []byte) (*Re
 }
 
 func (c *Client) nonce(ctx context.Context) (string, error) {
-	for {
-		c.mu.Lock()
-		if n := len(c.nonces) - 1; n >= 0 {
-			defer c.mu.Unlock()
-			nonce := c.nonces[n]
-			c.nonces = c.nonces[:n]
-			return nonce, nil
-		}
-		c.mu.Unlock()
-		resp, err := c.Send(ctx, http.MethodHead, c.Directory.NewNonce, nil)
-		if err != nil {
-			return "", err
-		}
-		if resp.Header.Get("Replay-Nonce") == "" {
-			return "", errors.New("the server gave no nonce")
-		}
+	c.mu.Lock()
+	if n := len(c.nonces) - 1; n >= 0 && !mannerOf(ctx).FreshNonces {
+		defer c.mu.Unlock()
+		nonce := c.nonces[n]
+		c.nonces = c.nonces[:n]
+		return nonce, nil
 	}
+	c.mu.Unlock()
+	resp, err := c.Send(ctx, http.MethodHead, c.Directory.NewNonce, nil)
+	if err != nil {
+		return "", err
+	}
+	if nonce := resp.Header.Get("Replay-Nonce"); nonce != "" {
+		return nonce, nil
+	}
+	return "", errors.New("the server gave no nonce")
 }
 
 // An Account is a key at one server. Until it has a URL, its messages carry the
@@ -187,13 +212,18 @@ func (a *Account) Sign(ctx context.Context, url string, payload any) ([]byte, er
 // Post signs and sends a payload, and decodes the answer into out unless that
 // is nil.
 func (a *Account) Post(ctx context.Context, url string, payload, out any) (*Response, error) {
-	for try := 1; ; try++ {
+	for try, retries := 1, mannerOf(ctx).Retries; ; try++ {
+		var resp *Response
 		signed, err := a.Sign(ctx, url, payload)
-		if err != nil {
-			return nil, err
+		if err == nil {
+			resp, err = a.Send(ctx, http.MethodPost, url, signed)
 		}
-		resp, err := a.Send(ctx, http.MethodPost, url, signed)
-		if p, ok := errors.AsType[*Problem](err); ok && p.Kind() == "badNonce" && try < nonceTries {
+		p, refused := errors.AsType[*Problem](err)
+		if refused && p.Kind() == "badNonce" && try < nonceTries {
+			continue
+		}
+		if err != nil && (!refused || p.Status >= http.StatusInternalServerError) && retries > 0 && pace.For(ctx, retryPause) {
+			retries--
 			continue
 		}
 		if err == nil && out != nil {

@@ -15,8 +15,9 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 )
 
-// Defaults of an event's delay.
+// Defaults of an event's delay, and of its share of the CPU.
 const (
+	slowShare      = 0.5
 	slowSync       = 200 * time.Millisecond
 	slowValidation = 20 * time.Second
 )
@@ -52,7 +53,7 @@ func (n *Node) strike(e scenario.Event) (undo func() error, err error) {
 	case scenario.Pause:
 		return infallible(n.pause()), nil
 	case scenario.SlowCPU:
-		return infallible(n.halveCPU()), nil
+		return infallible(n.slowCPU(cmp.Or(e.CPU, slowShare))), nil
 	case scenario.SlowDisk:
 		return n.add(&n.settings.SyncDelay, cmp.Or(e.Delay.Duration, slowSync)), nil
 	case scenario.SlowValidation:
@@ -88,11 +89,11 @@ func (n *Node) pause() (resume func()) {
 	return func() {}
 }
 
-func (n *Node) halveCPU() (undo func()) {
+func (n *Node) slowCPU(share float64) (undo func()) {
 	ctx, cancel := context.WithCancel(n.cluster.alive)
 	n.cluster.background.Go(func() {
 		for ctx.Err() == nil {
-			n.current().Stutter()
+			n.current().Stutter(share)
 		}
 	})
 	return cancel

@@ -25,7 +25,13 @@ func (r *Report) checkRequests(b scenario.Bounds, v *Violations) {
 		v.Addf(OutOfBounds, "%d of %d good requests were not issued, more than a share of %v", r.failed, r.Good, b.Failed)
 	}
 	if r.OnTime < b.OnTime {
-		v.Addf(OutOfBounds, "%.5f of the timely requests made their batch, less than %v", r.OnTime, b.OnTime)
+		v.Addf(OutOfBounds, "%.5f of the good requests were on time, less than %v", r.OnTime, b.OnTime)
+	}
+	if b.Calls > 0 && r.WaitingCalls > b.Calls {
+		v.Addf(OutOfBounds, "a native request that waited made %.2f calls, more than %v", r.WaitingCalls, b.Calls)
+	}
+	if b.MemoryMiB > 0 && r.OperatorPeakRSSMiB > b.MemoryMiB {
+		v.Addf(OutOfBounds, "an operator took %.0f MiB, more than %v", r.OperatorPeakRSSMiB, b.MemoryMiB)
 	}
 	if ratio(float64(r.PutOff), float64(r.Good)) > b.PutOff {
 		v.Addf(OutOfBounds, "%d of %d good requests were told to come back, more than a share of %v", r.PutOff, r.Good, b.PutOff)
@@ -55,6 +61,7 @@ func (r *Report) checkTimes(b scenario.Bounds, v *Violations) {
 		{"ack_p99", b.AckP99, r.Ack.Count, r.Ack.P99},
 		{"ack_from_due", b.AckFromDue, r.AckFromDue.Count, r.AckFromDue.Max},
 		{"returning_p99", b.ReturningP99, r.ReturningAck.Count, r.ReturningAck.P99},
+		{"new_p99", b.NewP99, r.NewAck.Count, r.NewAck.P99},
 		{"fault_ack_p99", b.FaultAckP99, r.FaultAck.Count, r.FaultAck.P99},
 		{"order_p99", b.OrderP99, r.OrderAck.Count, r.OrderAck.P99},
 		{"signature", b.Signature, r.Signature.Count, r.Signature.Max},

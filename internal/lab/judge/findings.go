@@ -32,10 +32,9 @@ type Findings struct {
 type Load struct {
 	Planned int                  `json:"planned"` // by the scenario, for all machines together
 	Classes map[string]*Outcomes `json:"classes,omitempty"`
-	// Timely counts the good requests acknowledged 30 s or more before a close,
-	// and Missed those of them that were not issued in that batch.
-	Timely int `json:"timely"`
-	Missed int `json:"missed"`
+	// OnTime counts the good requests that were issued by the first batch that
+	// closed 30 s or more after their first attempt.
+	OnTime int `json:"on_time"`
 	// CrossChecked counts outcomes that a second operator was asked for, and
 	// Followed those that a client got for itself from any operators.
 	CrossChecked int `json:"cross_checked"`
@@ -44,10 +43,19 @@ type Load struct {
 	Ack        Histogram `json:"ack"`          // from the first attempt
 	AckFromDue Histogram `json:"ack_from_due"` // from when the scenario wanted it sent
 	Download   Histogram `json:"download"`     // from the close to a verified certificate
-	// ReturningAck is AckFromDue for good requests of accounts whose last request
-	// passed, in the batches with a flood if there are any. A refusal counts as
-	// the time until its owner gave up.
+	// ReturningAck runs from when a good request was due to its receipt, or its first
+	// valid name, for accounts whose last request passed; and NewAck for those that
+	// have had no outcome. They cover the batches with a flood, if there are any.
+	// An owner that got neither waited Never.
 	ReturningAck Histogram `json:"returning_ack"`
+	NewAck       Histogram `json:"new_ack"`
+	// HeldUp has the waits that the load itself put owners to, but for the shortest.
+	HeldUp Histogram `json:"held_up"`
+	// Calls for good requests: by native ones that were put off, before their
+	// receipts; by ACME orders before theirs; and by those orders in all.
+	WaitingCalls  Mean `json:"waiting_calls"`
+	OrderCalls    Mean `json:"order_calls"`
+	AllOrderCalls Mean `json:"all_order_calls"`
 	// FaultAck is AckFromDue for the good requests that were due around each event
 	// that disables an operator, by the event's place in the scenario.
 	FaultAck Series[Histogram] `json:"fault_ack,omitempty"`
@@ -55,6 +63,11 @@ type Load struct {
 	// Orders counts the ACME orders of good sites, and LostOrders those that became invalid.
 	Orders     int `json:"orders"`
 	LostOrders int `json:"lost_orders"`
+	// Moved counts the good owners with stock clients whose front door was taken out.
+	Moved int `json:"moved"`
+	// Losses counts the good requests that were not issued, by cause, and LostNames their names.
+	Losses    map[string]int `json:"losses,omitempty"`
+	LostNames int            `json:"lost_names"`
 	// GoodOffered counts good requests by the run's batch in which they were due,
 	// and GoodIssued by that of their certificate.
 	GoodOffered Series[int] `json:"good_offered,omitempty"`
@@ -64,6 +77,27 @@ type Load struct {
 	FalseReasons Violation `json:"false_reasons,omitzero"`
 	// Setbacks has the first few reasons why good requests failed.
 	Setbacks []string `json:"setbacks,omitempty"`
+}
+
+// A Mean adds up counts.
+type Mean struct {
+	Sum   int `json:"sum"`
+	Count int `json:"count"`
+}
+
+// Add takes one count.
+func (m *Mean) Add(n int) { m.merge(Mean{n, 1}) }
+
+func (m *Mean) merge(other Mean) { m.Sum, m.Count = m.Sum+other.Sum, m.Count+other.Count }
+
+func (m Mean) value() float64 { return ratio(float64(m.Sum), float64(m.Count)) }
+
+// NoteLoss counts good requests that were not issued.
+func (l *Load) NoteLoss(cause string, count int) {
+	if l.Losses == nil {
+		l.Losses = make(map[string]int)
+	}
+	l.Losses[cause] += count
 }
 
 // A Series is a list that grows to fit.
@@ -89,6 +123,10 @@ type Outcomes struct {
 	PutOff   int  `json:"put_off"` // told to come back, at least once
 	Renewed  int  `json:"renewed"` // given up on, for a new request
 	Unsent   int  `json:"unsent"`  // of those refused: the load was too far behind to send them
+	// Abandoned were acknowledged, and then their clients exited at an error. Left
+	// had no outcome when their clients, or the run, stopped waiting.
+	Abandoned int `json:"abandoned"`
+	Left      int `json:"left_processing"`
 }
 
 func (o *Outcomes) add(other *Outcomes) {
@@ -101,6 +139,8 @@ func (o *Outcomes) add(other *Outcomes) {
 	o.PutOff += other.PutOff
 	o.Renewed += other.Renewed
 	o.Unsent += other.Unsent
+	o.Abandoned += other.Abandoned
+	o.Left += other.Left
 }
 
 // Class returns the counts of a class, which it adds if it is new.
@@ -133,8 +173,17 @@ func (l *Load) merge(other Load) {
 			l.Class(name, outcomes.Good).add(outcomes)
 		}
 	}
-	l.Timely += other.Timely
-	l.Missed += other.Missed
+	for cause, count := range other.Losses {
+		l.NoteLoss(cause, count)
+	}
+	l.OnTime += other.OnTime
+	l.Moved += other.Moved
+	l.LostNames += other.LostNames
+	l.WaitingCalls.merge(other.WaitingCalls)
+	l.OrderCalls.merge(other.OrderCalls)
+	l.AllOrderCalls.merge(other.AllOrderCalls)
+	l.NewAck.merge(other.NewAck)
+	l.HeldUp.merge(other.HeldUp)
 	l.CrossChecked += other.CrossChecked
 	l.Followed += other.Followed
 	l.Ack.merge(other.Ack)

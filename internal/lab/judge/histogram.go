@@ -10,6 +10,9 @@ import (
 // growth is the ratio between one bucket's limit and the next's.
 const growth = 1.01
 
+// Never stands for a wait that did not end.
+const Never = 24 * time.Hour
+
 // A Histogram holds any number of durations in a few kilobytes, so that
 // machines can add theirs together. The zero value is empty.
 type Histogram struct {

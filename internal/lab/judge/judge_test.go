@@ -29,6 +29,7 @@ func TestPercentilesAreNeverLowAndAtMostOnePercentHigh(t *testing.T) {
 type run struct {
 	first, second, seen Findings
 	errs                []error
+	extraMemory         int64
 }
 
 func (r *run) report(t *testing.T) *Report {
@@ -50,21 +51,24 @@ func (r *run) report(t *testing.T) *Report {
 		signature = "3s"
 		returning_p99 = "1s"
 		fault_ack_p99 = "1s"
+		new_p99 = "1s"
+		calls = 3
+		memory_mib = 300
 		order_p99 = "1s"`))
 	if err != nil {
 		t.Fatal(err)
 	}
-	usage := map[int]process.Usage{1: {CPU: time.Second, PeakRSS: 300 << 20}, 2: {CPU: 2 * time.Second, PeakRSS: 1 << 20}}
+	usage := map[int]process.Usage{1: {CPU: time.Second, PeakRSS: 300<<20 + r.extraMemory}, 2: {CPU: 2 * time.Second, PeakRSS: 1 << 20}}
 	return NewReport(s, Merge(r.first, r.second, r.seen), usage, r.errs)
 }
 
 func goodRun() *run {
 	half := func() Findings {
 		load := Load{
-			Planned: 20000, Timely: 10000, Orders: 100, GoodIssued: Series[int]{100, 100, 90},
+			Planned: 20000, OnTime: 9999, Orders: 100, GoodIssued: Series[int]{100, 100, 90},
 			Classes: map[string]*Outcomes{"honest": {Good: true, Offered: 10000, Issued: 9999, Refused: 1}},
 		}
-		for _, h := range []*Histogram{&load.Ack, &load.AckFromDue, &load.ReturningAck, &load.OrderAck, load.FaultAck.At(0)} {
+		for _, h := range []*Histogram{&load.Ack, &load.AckFromDue, &load.ReturningAck, &load.NewAck, &load.OrderAck, load.FaultAck.At(0)} {
 			h.Add(time.Second)
 		}
 		return Findings{Version: Version, Load: load}
@@ -95,8 +99,8 @@ func TestEachBoundIsEnforced(t *testing.T) {
 		want  Rule
 	}{
 		"one more failure": {func(r *run) { r.first.Load.Classes["honest"].Issued-- }, OutOfBounds},
-		"deferred":         {func(r *run) { r.second.Load.Missed = 21 }, OutOfBounds},
-		"none timely":      {func(r *run) { r.first.Load.Timely, r.second.Load.Timely = 0, 0 }, OutOfBounds},
+		"deferred":         {func(r *run) { r.second.Load.OnTime -= 19 }, OutOfBounds},
+		"none timely":      {func(r *run) { r.first.Load.OnTime, r.second.Load.OnTime = 0, 0 }, OutOfBounds},
 		"slow receipt":     {func(r *run) { r.second.Load.Ack.Add(1100 * time.Millisecond) }, OutOfBounds},
 		"slow load":        {func(r *run) { r.second.Load.AckFromDue.Add(3 * time.Second) }, OutOfBounds},
 		"small batch":      {func(r *run) { r.seen.Log.Batches[0].Entries = 1 }, OutOfBounds},
@@ -108,6 +112,9 @@ func TestEachBoundIsEnforced(t *testing.T) {
 		"usable late":      {func(r *run) { r.seen.Log.Batches[1].Prompt-- }, OutOfBounds},
 		"late signer":      {func(r *run) { r.seen.Log.Batches[0].Signed[2] = 3.1 }, OutOfBounds},
 		"slow return":      {func(r *run) { r.second.Load.ReturningAck.Add(2 * time.Second) }, OutOfBounds},
+		"never served":     {func(r *run) { r.second.Load.NewAck.Add(Never) }, OutOfBounds},
+		"many calls":       {func(r *run) { r.second.Load.WaitingCalls.Add(4) }, OutOfBounds},
+		"much memory":      {func(r *run) { r.extraMemory = 1 << 20 }, OutOfBounds},
 		"slow at a fault":  {func(r *run) { r.second.Load.FaultAck.At(1).Add(2 * time.Second) }, OutOfBounds},
 		"slow order":       {func(r *run) { r.second.Load.OrderAck.Add(2 * time.Second) }, OutOfBounds},
 		"false reason":     {func(r *run) { r.second.Load.FalseReasons.Count++ }, FalseReason},

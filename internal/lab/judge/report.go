@@ -35,6 +35,13 @@ type Report struct {
 	Unsent          int     `json:"unsent"`
 	Orders          int     `json:"orders"`
 	LostOrders      int     `json:"lost_orders"`
+	LostNames       int     `json:"lost_names"`
+	Abandoned       int     `json:"abandoned"`
+	Left            int     `json:"left_processing"`
+	Moved           int     `json:"moved"`
+	WaitingCalls    float64 `json:"waiting_calls"`
+	OrderCalls      float64 `json:"order_calls"`
+	AllOrderCalls   float64 `json:"all_order_calls"`
 	Reasons         int     `json:"reasons"`
 	FalseReasons    int     `json:"false_reasons"`
 	Usable          float64 `json:"usable"`
@@ -48,6 +55,8 @@ type Report struct {
 	Ack             Spread `json:"ack_s"`
 	AckFromDue      Spread `json:"ack_from_due_s"`
 	ReturningAck    Spread `json:"returning_ack_s"`
+	NewAck          Spread `json:"new_ack_s"`
+	HeldUp          Spread `json:"held_up_s"`
 	FaultAck        Spread `json:"fault_ack_s"`
 	OrderAck        Spread `json:"order_ack_s"`
 	Signature       Spread `json:"signature_s"`
@@ -59,13 +68,14 @@ type Report struct {
 	Operators               []Operator           `json:"operators"`
 	CrossChecked            int                  `json:"cross_checked"`
 	Followed                int                  `json:"followed"`
+	Losses                  map[string]int       `json:"losses,omitempty"`
 	Setbacks                []string             `json:"setbacks,omitempty"`
 	Classes                 map[string]*Outcomes `json:"classes"`
 	Mirrors                 *fleet.Report        `json:"mirrors,omitempty"`
 	Revoked                 []Revoked            `json:"revoked,omitempty"`
 	Log
 
-	failed int // good requests refused, rejected or left unusable
+	failed int // good requests that were not issued
 }
 
 // Operator is what one operator consumed.
@@ -106,9 +116,6 @@ func NewReport(s *scenario.Scenario, f Findings, usage map[int]process.Usage, er
 	if r.FalseReasons > s.Bounds.FalseReasons {
 		violations.add(Violation{Rule: FalseReason, Count: r.FalseReasons, Examples: f.Load.FalseReasons.Examples})
 	}
-	if s.Bounds.OnTime > 0 && f.Load.Timely == 0 {
-		violations.Addf(OutOfBounds, "on_time has a bound, but no request was acknowledged early enough to count")
-	}
 	r.Violations = violations.List()
 	return r
 }
@@ -123,7 +130,10 @@ func (r *Report) countRequests(s *scenario.Scenario, load Load) {
 	r.Offered, r.Issued, r.Rejected, r.Unusable = all.Offered, all.Issued, all.Rejected, all.Unusable
 	r.Good, r.WronglyRejected, r.Refused, r.Deferred = good.Offered, good.Rejected, good.Refused, good.Deferred
 	r.failed = good.Offered - good.Issued
-	r.OnTime = 1 - ratio(float64(load.Missed), float64(load.Timely))
+	r.OnTime = ratio(float64(load.OnTime), float64(good.Offered))
+	r.Abandoned, r.Left, r.Moved, r.LostNames, r.Losses = good.Abandoned, good.Left, load.Moved, load.LostNames, load.Losses
+	r.WaitingCalls, r.OrderCalls, r.AllOrderCalls = load.WaitingCalls.value(), load.OrderCalls.value(), load.AllOrderCalls.value()
+	r.NewAck, r.HeldUp = load.NewAck.Spread(), load.HeldUp.Spread()
 	r.IssuedPerSecond = tenths(ratio(float64(r.Issued), float64(s.Load.Batches)*s.Consortium.Period.Seconds()))
 	r.Ack, r.AckFromDue, r.CloseToDownload = load.Ack.Spread(), load.AckFromDue.Spread(), load.Download.Spread()
 	r.PutOff, r.Renewed, r.Unsent = good.PutOff, good.Renewed, all.Unsent

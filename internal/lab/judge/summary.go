@@ -1,50 +1,102 @@
 package judge
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 )
 
+// The summary has only so many causes of loss, and so much of each example. The report has all.
+const summaryCauses, summaryExample = 5, 200
+
 // Summary prints the report's main figures for a person.
 func (r *Report) Summary(w io.Writer) {
-	fmt.Fprintf(w, "%s, seed %d: %d issued and %d rejected of %d requests, in %d batches\n", r.Scenario, r.Seed, r.Issued, r.Rejected, r.Offered, len(r.Batches))
+	fmt.Fprintf(w, "%s, seed %d: %d issued (%.0f/s) and %d rejected of %d requests, in %d batches\n",
+		r.Scenario, r.Seed, r.Issued, r.IssuedPerSecond, r.Rejected, r.Offered, len(r.Batches))
 	line := func(show bool, format string, args ...any) {
 		if show {
 			fmt.Fprintf(w, "  "+format+"\n", args...)
 		}
 	}
-	line(true, "of %d good requests: %d refused, %d wrongly rejected, %d deferred, %d put off, %d renewed; %d unusable in all",
-		r.Good, r.Refused, r.WronglyRejected, r.Deferred, r.PutOff, r.Renewed, r.Unusable)
-	line(r.Unsent > 0, "the load fell behind, and never sent %d requests; they count as refused", r.Unsent)
-	line(r.Orders > 0, "of %d good ACME orders: %d lost", r.Orders, r.LostOrders)
-	line(r.Reasons > 0, "of %d reasons that blame a site: %d false by its log", r.Reasons, r.FalseReasons)
-	line(r.Issued > 0, "usable within %v of publication: %.4f%%", scenario.UsableWithin, 100*r.Usable)
+	line(true, "of %d good: %d refused, %d wrongly rejected, %d abandoned, %d left processing; %d put off, %d deferred, %d moved door",
+		r.Good, r.Refused, r.WronglyRejected, r.Abandoned, r.Left, r.PutOff, r.Deferred, r.Moved)
+	line(len(r.Losses) > 0, "lost, with %d names: %s", r.LostNames, commonest(r.Losses))
+	line(true, "on time %.3f%%; usable in %v %.3f%%; %d of %d orders invalid; %d of %d reasons false",
+		100*r.OnTime, scenario.UsableWithin, 100*r.Usable, r.LostOrders, r.Orders, r.FalseReasons, r.Reasons)
+	line(r.WaitingCalls+r.OrderCalls > 0, "calls to a receipt: %.1f if put off, %.1f for an order (%.1f to its end)", r.WaitingCalls, r.OrderCalls, r.AllOrderCalls)
 	line(r.Overload > 0, "at %.1f times the best rate of good requests: %.1f%% of that rate issued", r.Overload, 100*r.Goodput)
-	for _, row := range []struct {
-		name string
-		Spread
-	}{
-		{"close to publication", r.CloseToPublish}, {"close to usable", r.CloseToUsable}, {"then each signature", r.Signature},
-		{"acknowledgement", r.Ack}, {"  of returning owners", r.ReturningAck}, {"  at the worst fault", r.FaultAck}, {"  of ACME orders", r.OrderAck},
-	} {
-		line(row.Count > 0, "%-21s p50 %.3f s, p99 %.3f s, max %.3f s", row.name, row.P50, row.P99, row.Max)
-	}
-	line(len(r.Operators) > 0, "busiest operator: %.0f issued per CPU-second; peak memory %.0f MiB", r.IssuedPerCPUSecond, r.OperatorPeakRSSMiB)
-	line(r.IssuedPerResolverSecond > 0, "busiest resolver: %.0f issued per CPU-second", r.IssuedPerResolverSecond)
+	line(len(r.Batches) > 1 && len(r.Batches) <= 16, "good issued in each batch: %v", r.goodIssued())
+	line(true, "seconds, p50/p99/max:%s", spreads(
+		named{"publication", r.CloseToPublish}, named{"then signatures", r.Signature}, named{"download", r.CloseToDownload}, named{"receipt", r.Ack}))
+	line(r.Good > 0, " receipt or valid:%s", spreads(
+		named{"returning", r.ReturningAck}, named{"new", r.NewAck}, named{"at a fault", r.FaultAck}, named{"whole order", r.OrderAck}))
+	line(len(r.Operators) > 0, "busiest operator: %.0f issued per CPU-s; peak %.0f MiB; CPU-s of each: %v", r.IssuedPerCPUSecond, r.OperatorPeakRSSMiB, r.cpuSeconds())
+	line(r.IssuedPerResolverSecond > 0, "busiest resolver: %.0f issued per CPU-s", r.IssuedPerResolverSecond)
+	line(r.HeldUp.Count > 0, "the load itself held owners up %d times, for up to %.1f s; %d never sent", r.HeldUp.Count, r.HeldUp.Max, r.Unsent)
 	for _, list := range r.Revoked {
 		line(true, "%v", list)
 	}
 	if r.Mirrors != nil {
 		r.Mirrors.Summary(w)
 	}
-	for _, reason := range r.Setbacks {
-		line(true, "setback: %s", reason)
+	if len(r.Setbacks) > 0 {
+		line(true, "setback: %.*s", summaryExample, r.Setbacks[0])
 	}
 	for _, v := range r.Violations {
-		line(true, "VIOLATION %s (%d):\n    %s", v.Rule, v.Count, strings.Join(v.Examples, "\n    "))
+		examples := v.Examples
+		if v.Rule != OutOfBounds && v.Rule != IncompleteTrial { // whose examples are all different
+			examples = []string{fmt.Sprintf("%.*s", 2*summaryExample, strings.Join(examples, "; "))}
+		}
+		line(true, "VIOLATION %s (%d): %s", v.Rule, v.Count, strings.Join(examples, "; "))
 	}
 	line(len(r.Violations) == 0, "no violation")
+}
+
+type named struct {
+	name string
+	Spread
+}
+
+// spreads leaves out those with nothing measured.
+func spreads(list ...named) (text string) {
+	show := func(s float64) string {
+		if s >= Never.Seconds() {
+			return "never"
+		}
+		return fmt.Sprintf("%.2f", s)
+	}
+	for _, s := range list {
+		if s.Count > 0 {
+			text += fmt.Sprintf(" %s %s/%s/%s;", s.name, show(s.P50), show(s.P99), show(s.Max))
+		}
+	}
+	return strings.TrimSuffix(text, ";")
+}
+
+func commonest(counts map[string]int) string {
+	causes := slices.SortedFunc(maps.Keys(counts), func(a, b string) int { return cmp.Or(counts[b]-counts[a], strings.Compare(a, b)) })
+	causes = causes[:min(len(causes), summaryCauses)]
+	for i, cause := range causes {
+		causes[i] = fmt.Sprintf("%s: %d", cause, counts[cause])
+	}
+	return strings.Join(causes, ", ")
+}
+
+func (r *Report) goodIssued() (counts []int) {
+	for _, b := range r.Batches {
+		counts = append(counts, b.GoodIssued)
+	}
+	return counts
+}
+
+func (r *Report) cpuSeconds() (seconds []int) {
+	for _, o := range r.Operators {
+		seconds = append(seconds, int(o.CPU))
+	}
+	return seconds
 }

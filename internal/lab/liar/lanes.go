@@ -22,6 +22,9 @@ func (l *Liar) Verdict(r *request.Request) (v request.Verdict, lying, silent boo
 		return request.Verdict{}, true, true
 	case r.Method == 0 && l.tells(n, scenario.PassAndWithhold):
 		return request.Verdict{}, true, false
+	case l.tells(n, scenario.ClaimRoom):
+		// The operator has no work left, so it holds all. Its noes never leave.
+		return refusal(), true, r.Method == 0
 	case l.tell(n, scenario.RefuseAll):
 		return refusal(), true, false
 	case l.tell(n, scenario.ClaimChecks), l.tells(n, scenario.NeverSign):
@@ -49,17 +52,17 @@ func (l *Liar) sendRecord(to int, r *lane.Record, raw []byte) {
 		if b.tip == nil || b.tip.Seq < r.Seq {
 			b.tip = r
 		}
-		if l.tells(r.Batch, scenario.ForkLane) {
+		if l.tells(r.Batch, scenario.ForkLane, scenario.ClaimRoom) {
 			l.fork(*r)
 		}
-		if twin := l.asShown(to, r.Batch, r.Name); twin != r.Name && l.tell(r.Batch, scenario.ForkLane) {
+		if twin := l.asShown(to, r.Batch, r.Name); twin != r.Name && (l.tell(r.Batch, scenario.ClaimRoom) || l.tell(r.Batch, scenario.ForkLane)) {
 			raw = b.made[twin]
 		}
 	}
 	l.sendData(to, r.Batch, raw)
 }
 
-// fork extends a second lane, in which every verdict is the opposite.
+// fork extends a second lane, in which every verdict is the opposite, or is left out.
 func (l *Liar) fork(r lane.Record) {
 	b, name := l.at(r.Batch), r.Name
 	if _, done := b.twins[name]; done || b.made[name] != nil {
@@ -70,6 +73,9 @@ func (l *Liar) fork(r lane.Record) {
 	}
 	yes, no := r.Yes, r.No
 	r.Yes, r.No = nil, nil
+	if l.tells(r.Batch, scenario.ClaimRoom) {
+		yes, no = nil, nil
+	}
 	for _, id := range yes {
 		r.No = append(r.No, lane.Refusal{ID: id, Verdict: refusal()})
 	}
@@ -87,7 +93,7 @@ func (l *Liar) signRecord(r *lane.Record) []byte {
 
 // asShown returns the name by which a peer knows a record of lane n.
 func (l *Liar) asShown(peer int, n uint64, name mtc.Hash) mtc.Hash {
-	if twin, ok := l.at(n).twins[name]; ok && l.fooled(peer, n) {
+	if twin, ok := l.at(n).twins[name]; ok && (l.fooled(peer, n) || l.tells(n, scenario.ClaimRoom)) {
 		return twin
 	}
 	return name

@@ -25,6 +25,9 @@ import (
 // memory is for how many batches the liar remembers what it has said.
 const memory = 4
 
+// boundlessRoom is more names than any front door has.
+const boundlessRoom = 1 << 30
+
 // A Packet is a message to send in place of, or beside, an honest one.
 type Packet struct {
 	To    int
@@ -209,6 +212,9 @@ func (l *Liar) sendHeartbeat(now time.Time, to int, s *message.Heartbeat) {
 	})
 	for i, tip := range s.Tips {
 		s.Tips[i].Name = l.asShown(to, tip.Batch, tip.Name)
+	}
+	if l.tells(l.height, scenario.ClaimRoom) {
+		s.Backlog, s.Capacity = 0, boundlessRoom
 	}
 	l.send(to, message.Join(message.Status, s.Marshal()))
 

@@ -289,3 +289,16 @@ func TestSwapsPassOverOtherLiarsJunk(t *testing.T) {
 		t.Error("an owner's request was not copied")
 	}
 }
+
+func TestClaimRoomHoldsAndSaysNothing(t *testing.T) {
+	s := play(t, scenario.ClaimRoom)
+	for to := 2; to <= 7; to++ {
+		record := s.heard(to, message.Record)[0].Body.(*lane.Record)
+		if len(record.Holds) != 1 || len(record.Yes)+len(record.No) > 0 || !slices.Equal(s.report(to).Tips, []mtc.Hash{record.Name}) {
+			t.Errorf("operator %d got the record %+v, and the tips %v", to, record, s.report(to).Tips)
+		}
+		if beat := s.heard(to, message.Status)[0].Body.(*message.Heartbeat); beat.Capacity != boundlessRoom {
+			t.Errorf("operator %d heard of a capacity of %d", to, beat.Capacity)
+		}
+	}
+}

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
 	"time"
 
@@ -32,41 +31,70 @@ type orderer struct {
 	began time.Time
 	// finalized says that this attempt's key has been sent, so another order needs another.
 	finalized bool
+	moved     bool   // from a door that was out
+	step      string // that it has got to
 }
 
 // order runs a site's ACME order, and calls free once it only has to wait.
 func (l *Load) order(ctx context.Context, e *errand, free func()) {
 	o := &orderer{Load: l, errand: e, habits: habitsOf(e.Client, l.policy.Period), shelf: shelf{&l.presenter, sites.Response{Site: e.Serial}}}
+	ctx = acmeclient.With(ctx, acmeclient.Manner{FreshNonces: o.freshNonces, Retries: o.retries, Calls: &e.calls})
 	o.recordAttempt(&o.Site)
-	err := o.place(ctx)
-	if errors.Is(err, acmeclient.ErrInvalid) {
-		l.recordObtained(e.Serial, e.Attempt, nil, err)
-		l.offered(e)
-		o.reject(&ticket{}, err)
-		return
-	}
-	if err != nil {
-		l.recordAck(&e.Site, record.Ack{Operator: o.door, Error: err.Error()})
-		l.refused(e, errors.Join(errors.New("finalize was not acknowledged"), err))
+	if err := o.place(ctx); err != nil {
+		o.unplaced(ctx, err)
 		return
 	}
 	free()
 	t := o.acknowledge()
-	der, err := o.collect(ctx)
+	overdue := time.Now().Add(2*l.policy.Period + l.Scenario.Load.Drain.Duration)
+	der, err := o.collect(ctx, overdue)
+	o.countGood(func() { l.counts.AllOrderCalls.Add(int(e.calls.Load())) })
 	l.recordObtained(e.Serial, e.Attempt, der, err)
 	switch {
+	case err == nil:
+		l.acceptOrder(ctx, o.door, &e.Site, &t, der)
 	case errors.Is(err, acmeclient.ErrInvalid):
 		o.lose()
-		o.reject(&t, err)
-	case err != nil:
-		l.violations.Addf(judge.Unsettled, "%s was finalized, and then: %v", e.Base(), err)
+		o.reject(err)
+	case ctx.Err() != nil && l.cutShort(t.batch):
+		l.left(&e.Site, "processing at the end")
+	case !o.patient && ctx.Err() == nil && time.Now().Before(overdue):
+		l.failed(&e.Site, cause(o.step, err), "its client exited: "+err.Error(), func(c *judge.Outcomes) { c.Abandoned++ })
 	default:
-		l.acceptOrder(ctx, o.door, &e.Site, &t, der)
+		l.left(&e.Site, "processing at the end")
+		l.violations.Addf(judge.Unsettled, "%s was finalized, and then: %v", e.Base(), err)
 	}
 	if l.Record.Keeps(e.Serial) {
 		l.recordOutcome(ctx, t)
 	}
 }
+
+// unplaced counts an order that was never acknowledged.
+func (o *orderer) unplaced(ctx context.Context, err error) {
+	if errors.Is(err, acmeclient.ErrInvalid) {
+		o.recordObtained(o.Serial, o.Attempt, nil, err)
+		o.offered(o.errand)
+		o.reject(err)
+		return
+	}
+	o.recordAck(&o.Site, record.Ack{Operator: o.door, Error: err.Error()})
+	if errors.Is(err, errOutOfPatience) || ctx.Err() != nil && o.step == stepChallenge {
+		o.offered(o.errand)
+		o.left(&o.Site, cause(o.step, err))
+		return
+	}
+	o.refused(o.errand, cause(o.step, err), fmt.Errorf("%s, at %s: %w", o.Client, o.step, err))
+}
+
+// The steps of an order.
+const (
+	stepAccount   = "newAccount"
+	stepOrder     = "newOrder"
+	stepChallenge = "challenge"
+	stepFinalize  = "finalize"
+	stepPoll      = "order poll"
+	stepDownload  = "download"
+)
 
 func (o *orderer) recordAttempt(site *population.Site) {
 	if o.Record.Keeps(site.Serial) {
@@ -82,11 +110,16 @@ func (o *orderer) recordOrder(site *population.Site) {
 	}
 }
 
-// place gets an order acknowledged. If a front door fails, it starts again at the next.
+// place gets an order acknowledged. Only a client with no limits of its own has
+// an attempt cut off by the scenario's.
 func (o *orderer) place(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, o.Scenario.Load.RetryFor.Duration)
-	defer cancel()
-	return o.failOver(ctx, o.Door, func(door int) error {
+	giveUp := time.Now().Add(o.Scenario.Load.RetryFor.Duration)
+	if o.patient {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, giveUp)
+		defer cancel()
+	}
+	return o.persist(ctx, o.Door, giveUp, func(door int) error {
 		if o.finalized {
 			next := o.Attempt + 1
 			if o.Rivals {
@@ -101,11 +134,16 @@ func (o *orderer) place(ctx context.Context) error {
 		if err := o.validate(ctx, door); err != nil {
 			return err
 		}
-		o.finalized = true
+		o.finalized, o.step = true, stepFinalize
 		if o.Rivals && o.race(ctx) {
 			return nil
 		}
-		return o.stock.finalize(ctx, &o.placed, o.Keys.Signer(&o.Site))
+		key := o.Keys.Signer(&o.Site)
+		err := o.account.Finalize(ctx, o.placed.order, key)
+		if err != nil && o.changesDoor(door) {
+			return o.stock.finalizeAgain(ctx, &o.placed, key, err)
+		}
+		return err
 	})
 }
 
@@ -126,43 +164,18 @@ func (o *orderer) race(ctx context.Context) bool {
 	return err == nil
 }
 
-// failOver calls try with one door after another until it succeeds, or the CA
-// finds fault with the order itself. It stays away from a door for as long as a
-// refusal there says.
-func (o *orderer) failOver(ctx context.Context, door int, try func(door int) error) error {
-	away := make(map[int]time.Time)
-	for {
-		err := try(door)
-		if err == nil || errors.Is(err, acmeclient.ErrInvalid) {
-			return err
-		}
-		failed := door
-		away[door] = time.Now()
-		if problem, ok := errors.AsType[*acmeclient.Problem](err); ok && problem.RetryAfter > 0 {
-			o.errand.putOff, away[door] = true, time.Now().Add(problem.RetryAfter)
-		}
-		for other := o.stock.next(failed); other != failed; other = o.stock.next(other) {
-			if away[other].Before(away[door]) {
-				door = other
-			}
-		}
-		if !pace.For(ctx, max(stockBackoff, time.Until(away[door]))+rand.N(stockBackoff)) {
-			return fmt.Errorf("at operator %d: %w", failed, err)
-		}
-	}
-}
-
 // validate makes an order and has its challenges tried.
 func (o *orderer) validate(ctx context.Context, door int) (err error) {
 	key := o.Population.Account(&o.Site).Key
-	o.door = door
+	o.door, o.step = door, stepAccount
 	if o.account, err = o.stock.account(ctx, door, key); err != nil {
 		return err
 	}
-	o.began = time.Now()
+	o.began, o.step = time.Now(), stepOrder
 	if o.placed.order, err = o.account.NewOrder(ctx, o.SortedNames()...); err == nil {
 		o.recordOrder(&o.Site)
 		o.countGood(func() { o.counts.Orders++ })
+		o.step = stepChallenge
 		err = o.solve(ctx)
 	}
 	if errors.Is(err, acmeclient.ErrInvalid) {
@@ -197,23 +210,28 @@ func (o *orderer) acknowledge() ticket {
 }
 
 // reject counts an invalid order. ACME gives only the commonest of the reasons.
-func (o *orderer) reject(t *ticket, err error) {
+func (o *orderer) reject(err error) {
 	if problem, ok := errors.AsType[*acmeclient.Problem](err); ok && o.roster.has(o.door) {
 		o.doubt(o.Serial, api.Verdict{Problem: problem.Kind(), Detail: problem.Detail})
 	}
-	o.rejected(&o.Site, t, err.Error())
+	o.rejected(&o.Site, cause(o.step, err), err.Error())
 }
 
-// collect returns the certificate of a finalized order, from any door.
-func (o *orderer) collect(ctx context.Context) (der []byte, err error) {
-	ctx, cancel := context.WithTimeout(ctx, 2*o.policy.Period+o.Scenario.Load.Drain.Duration)
+// collect returns the certificate of a finalized order.
+func (o *orderer) collect(ctx context.Context, overdue time.Time) (der []byte, err error) {
+	ctx, cancel := context.WithDeadline(ctx, overdue)
 	defer cancel()
-	err = o.failOver(ctx, o.door, func(door int) error {
+	o.again = nil // A client that begins again has lost this order.
+	err = o.persist(ctx, o.door, overdue.Add(o.policy.Period), func(door int) error {
+		o.step = stepPoll
 		if err := o.stock.move(ctx, &o.placed, door); err != nil {
 			return err
 		}
 		if err := o.awaitOrder(ctx); err != nil {
 			return err
+		}
+		if o.placed.order.Status == "valid" {
+			o.step = stepDownload
 		}
 		chain, err := o.account.Collect(ctx, o.placed.order)
 		if err == nil {
@@ -249,6 +267,10 @@ func (l *Load) acceptOrder(ctx context.Context, door int, site *population.Site,
 		batch, err = l.verify(ctx, from, site, t, der)
 		return !errors.Is(err, errNoView) && (from.number == door || !verify.NeedsView(err))
 	})
+	if errors.Is(err, errNoView) && l.cutShort(t.batch) {
+		l.left(site, "unverified at the end")
+		return
+	}
 	if err != nil {
 		l.violations.Addf(judge.BadCertificate, "%s, through ACME at operator %d: %v", site.Base(), door, err)
 		return

@@ -143,16 +143,19 @@ func (l *Load) hear(ctx context.Context, a answer) step {
 		return done
 	case a.err != nil:
 		return askSoon
+	case a.status.State == api.Pending && l.cutShort(a.batch):
+		l.left(&site, "pending")
+		return done
 	case a.status.State == api.Pending:
 		return askAtNextWindow
 	case a.status.State == api.Rejected:
 		l.count(&site, func(*judge.Outcomes) { l.lastBatch = max(l.lastBatch, *a.status.Batch) })
-		l.rejected(&site, a.ticket, reasons(a.status))
+		l.rejected(&site, "rejected", reasons(a.status))
 		return done
 	case a.status.Certificate != nil:
 		return l.accept(ctx, &site, a)
 	case a.status.LastChancePassed && a.published > a.batch+1+signerGrace:
-		l.unusable(&site, a.ticket)
+		l.unusable(&site)
 		return done
 	}
 	a.included = true

@@ -3,6 +3,7 @@ package load
 import (
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/judge"
@@ -11,9 +12,12 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// timelyMargin is how long before a close a request must be acknowledged for
-// the scenario's on_time bound to cover it.
+// timelyMargin is how long before a close an owner must begin, to be owed a
+// certificate in that batch.
 const timelyMargin = 30 * time.Second
+
+// noticeable is the least delay of the load's own making that is counted.
+const noticeable = 250 * time.Millisecond
 
 // Requests that are due from just before a fault until a while after it are timed apart.
 const beforeFault, afterFault = time.Second, 4 * time.Second
@@ -27,14 +31,23 @@ func (l *Load) count(site *population.Site, update func(*judge.Outcomes)) {
 	update(l.counts.Class(site.Class.Name, good(site)))
 }
 
-// failed is count for a request that will have no certificate.
-func (l *Load) failed(site *population.Site, t *ticket, reason string, update func(*judge.Outcomes)) {
+// heldUp counts a wait that the load, and no operator, has put an owner to.
+func (l *Load) heldUp(d time.Duration) {
+	if d >= noticeable {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.counts.HeldUp.Add(d)
+	}
+}
+
+// failed is count for a request that will have no certificate. The cause is one
+// of a few, and the reason has the particulars.
+func (l *Load) failed(site *population.Site, cause, reason string, update func(*judge.Outcomes)) {
 	l.count(site, func(c *judge.Outcomes) {
 		update(c)
-		if t.timely {
-			l.counts.Missed++
-		}
 		if c.Good {
+			l.counts.NoteLoss(cause, 1)
+			l.counts.LostNames += site.Names
 			l.counts.NoteSetback(fmt.Sprintf("%s (%s, %v): %.1000s", site.Base(), site.Class.Name, site.Method, strings.ReplaceAll(reason, "\n", ": ")))
 		}
 	})
@@ -43,16 +56,34 @@ func (l *Load) failed(site *population.Site, t *ticket, reason string, update fu
 // An errand is one owner's effort to get a receipt for one site.
 type errand struct {
 	population.Site
-	started   time.Time
-	returning bool // the account's last request had passed by then
-	putOff    bool
+	started time.Time
+	// served is when it had its receipt, or its first valid name; or zero.
+	served time.Time
+	// standing has the waits of owners like this one, or is nil.
+	standing *judge.Histogram
+	putOff   atomic.Bool
+	calls    atomic.Int32
 }
 
-func (l *Load) begin(site population.Site) errand {
+func (l *Load) begin(site population.Site) *errand {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	timed := len(l.Scenario.Floods) == 0 || l.Population.Flooded(site.Serial.Batch())
-	return errand{Site: site, started: time.Now(), returning: timed && l.passed[site.Owner]}
+	e := &errand{Site: site, started: time.Now()}
+	switch passed, known := l.passed[site.Owner]; {
+	case len(l.Scenario.Floods) > 0 && !l.Population.Flooded(site.Serial.Batch()):
+	case passed:
+		e.standing = &l.counts.ReturningAck
+	case !known:
+		e.standing = &l.counts.NewAck
+	}
+	return e
+}
+
+// serve notes that the owner has been served, unless it was before.
+func (e *errand) serve() {
+	if e.served.IsZero() {
+		e.served = time.Now()
+	}
 }
 
 // offered counts an errand that has ended, with a receipt or without.
@@ -63,15 +94,17 @@ func (l *Load) offered(e *errand) {
 		if e.Attempt > 1 || e.Attempt == 1 && !e.Rivals {
 			c.Renewed++
 		}
-		if e.putOff {
+		if e.putOff.Load() {
 			c.PutOff++
 		}
 		if !c.Good {
 			return
 		}
 		*l.counts.GoodOffered.At(e.Serial.Batch())++
-		if e.returning {
-			l.counts.ReturningAck.Add(waited)
+		if e.standing != nil && e.served.IsZero() {
+			e.standing.Add(judge.Never)
+		} else if e.standing != nil {
+			e.standing.Add(e.served.Sub(e.Due))
 		}
 		for i, event := range l.Scenario.Events {
 			since := e.Due.Sub(event.Due(l.policy, l.Scenario.Load.First))
@@ -82,26 +115,30 @@ func (l *Load) offered(e *errand) {
 	})
 }
 
-func (l *Load) refused(e *errand, err error) {
+func (l *Load) refused(e *errand, cause string, err error) {
 	l.offered(e)
-	l.failed(&e.Site, &ticket{}, "refused: "+err.Error(), func(c *judge.Outcomes) { c.Refused++ })
+	l.failed(&e.Site, cause, "refused: "+err.Error(), func(c *judge.Outcomes) { c.Refused++ })
 }
 
 // acknowledged starts a request's ticket. With no receipt, which ACME need not
 // give, the promise runs from the batch that is open.
 func (l *Load) acknowledged(e *errand, receipt *request.Receipt) ticket {
+	e.serve()
 	l.offered(e)
 	now, site := time.Now(), &e.Site
-	t := ticket{serial: site.Serial, attempt: uint8(site.Attempt), batch: l.policy.OpenBatch(now)}
+	t := ticket{serial: site.Serial, attempt: uint8(site.Attempt), batch: l.policy.OpenBatch(now), owed: l.policy.OpenBatch(e.started.Add(timelyMargin))}
 	if receipt != nil {
 		t.batch = receipt.Batch
 	}
-	t.timely = good(site) && l.policy.Close(t.batch).Sub(now) >= timelyMargin
 	l.count(site, func(c *judge.Outcomes) {
 		l.counts.Ack.Add(now.Sub(e.started))
 		l.counts.AckFromDue.Add(now.Sub(site.Due))
-		if t.timely {
-			l.counts.Timely++
+		switch calls := int(e.calls.Load()); {
+		case c.Good && e.ACME:
+			l.counts.OrderCalls.Add(calls)
+			l.passed[site.Owner] = true // its names are valid
+		case c.Good && e.putOff.Load():
+			l.counts.WaitingCalls.Add(calls)
 		}
 	})
 	return t
@@ -124,22 +161,27 @@ func (l *Load) issued(site *population.Site, t *ticket, batch uint64) {
 		if batch > t.batch {
 			c.Deferred++
 		}
-		if batch > t.batch && t.timely {
-			l.counts.Missed++
+		if c.Good && batch <= t.owed {
+			l.counts.OnTime++
 		}
 	})
 }
 
-func (l *Load) rejected(site *population.Site, t *ticket, reason string) {
+func (l *Load) rejected(site *population.Site, cause, reason string) {
 	l.followers.note(site.Serial, byAudit, endRejected)
-	l.failed(site, t, reason, func(c *judge.Outcomes) {
+	l.failed(site, cause, reason, func(c *judge.Outcomes) {
 		c.Rejected++
-		delete(l.passed, site.Owner)
+		l.passed[site.Owner] = false
 	})
 }
 
-func (l *Load) unusable(site *population.Site, t *ticket) {
-	l.failed(site, t, "included, but its certificate never verified", func(c *judge.Outcomes) { c.Unusable++ })
+func (l *Load) unusable(site *population.Site) {
+	l.failed(site, "unusable", "included, but its certificate never verified", func(c *judge.Outcomes) { c.Unusable++ })
+}
+
+// left counts a request that had no outcome when its client, or the run, stopped waiting.
+func (l *Load) left(site *population.Site, cause string) {
+	l.failed(site, cause, "left with no outcome: "+cause, func(c *judge.Outcomes) { c.Left++ })
 }
 
 // abandon accounts for the requests that are still open at the end.
@@ -147,7 +189,9 @@ func (l *Load) abandon(tickets []ticket) {
 	for i := range tickets {
 		t := &tickets[i]
 		if site := l.Population.Site(t.serial); t.included {
-			l.unusable(&site, t)
+			l.unusable(&site)
+		} else if l.cutShort(t.batch) {
+			l.left(&site, "pending")
 		} else {
 			l.violations.Addf(judge.Unsettled, "%s has a receipt for batch %d, and no outcome at the end of the run", site.Base(), t.batch)
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -22,24 +23,68 @@ type habits struct {
 	tidy bool
 	// The waits before the first poll of the authorizations, and between later ones.
 	firstPoll, poll time.Duration
+	deaf            bool // it ignores Retry-After there
+	pollsChallenge  bool // and not its authorization
+	// backsOff clients take Retry-After only from the answer that starts a challenge.
+	// Each wait is half as long again, up to ten times that, and they stop at 100 times.
+	backsOff bool
+	// The most polls and time that the client gives its challenges; zero is no limit.
+	maxPolls int
+	maxTime  time.Duration
 	// ownPace is the wait between polls of the order, for clients that ignore Retry-After there.
 	ownPace time.Duration
-	deaf    bool // it ignores Retry-After for authorizations too
+
+	freshNonces bool
+	retries     int // of a call that got a 5xx or no answer
+	// again has the waits before each new order, after one that failed. With none it exits.
+	again []time.Duration
+	// patient is the lab's own client, which goes from door to door and heeds Retry-After.
+	patient bool
 }
 
 func habitsOf(c scenario.Client, period time.Duration) habits {
 	switch c {
 	case scenario.Certbot:
-		return habits{firstPoll: time.Second, poll: 3 * time.Second, ownPace: time.Second}
+		return habits{firstPoll: time.Second, poll: 3 * time.Second, maxPolls: 30, ownPace: time.Second}
 	case scenario.Lego:
 		// A sixtieth of the timeout that docs/acme.md gives for a period of an hour.
-		return habits{oneByOne: true, tidy: true, poll: 5 * time.Second, ownPace: period * 140 / 3600}
+		return habits{oneByOne: true, tidy: true, poll: 5 * time.Second, backsOff: true, ownPace: period * 140 / 3600}
 	case scenario.Dehydrated:
-		return habits{oneByOne: true, tidy: true, firstPoll: time.Second, poll: time.Second, ownPace: 2 * time.Second, deaf: true}
+		return habits{
+			oneByOne: true, tidy: true, firstPoll: time.Second, poll: time.Second, ownPace: 2 * time.Second,
+			deaf: true, pollsChallenge: true, freshNonces: true,
+		}
 	case scenario.Caddy:
-		return habits{tidy: true, firstPoll: 250 * time.Millisecond, poll: 250 * time.Millisecond}
+		return habits{
+			tidy: true, firstPoll: 250 * time.Millisecond, poll: 250 * time.Millisecond, maxTime: 5 * time.Minute,
+			retries: 2, again: []time.Duration{time.Minute, 2 * time.Minute, 2 * time.Minute, 5 * time.Minute},
+		}
 	}
-	return habits{tidy: true, poll: 20 * time.Millisecond}
+	return habits{tidy: true, poll: 20 * time.Millisecond, patient: true}
+}
+
+// A patience is one client's wait for the challenges that it has just started.
+type patience struct {
+	*habits
+	began time.Time
+	told  time.Duration // by the answer that started them, or zero
+	polls int
+}
+
+// next returns the wait before the next poll, given the Retry-After of the last,
+// or false if the client gives up.
+func (p *patience) next(retryAfter time.Duration) (time.Duration, bool) {
+	p.polls++
+	wait, limit := cmp.Or(retryAfter, p.poll), p.maxTime
+	switch unit := cmp.Or(p.told, p.poll); {
+	case p.polls == 1:
+		return p.firstPoll, true
+	case p.backsOff:
+		wait, limit = time.Duration(float64(unit)*min(math.Pow(1.5, float64(p.polls-2)), 10)), 100*unit
+	case p.deaf:
+		wait = p.poll
+	}
+	return wait, (p.maxPolls == 0 || p.polls <= p.maxPolls) && (limit == 0 || time.Since(p.began) < limit)
 }
 
 // A task is the challenge for one name of an order.
@@ -102,62 +147,83 @@ func (o *orderer) fetchTasks(ctx context.Context) (tasks []task, err error) {
 
 // try starts some challenges, and waits until all are valid or one is not.
 func (o *orderer) try(ctx context.Context, tasks []task) error {
+	p := patience{habits: &o.habits}
 	for i := range tasks {
 		t := &tasks[i]
-		if _, err := o.account.Post(ctx, t.URL, struct{}{}, &t.Challenge); err != nil {
+		resp, err := o.account.Post(ctx, t.URL, struct{}{}, &t.Challenge)
+		if err != nil {
 			return err
 		}
+		p.began, p.told = time.Now(), resp.RetryAfter()
 	}
 	if o.oneByOne && tasks[0].Status == "valid" {
-		o.shelf.takeDown(tasks[0].position)
+		o.pass(tasks[0])
 		return nil
 	}
-	for wait := o.firstPoll; len(tasks) > 0; {
+	for retryAfter := time.Duration(0); len(tasks) > 0; {
+		wait, ok := p.next(retryAfter)
+		if !ok {
+			return errOutOfPatience
+		}
 		if !pace.For(ctx, wait) {
 			return ctx.Err()
 		}
 		var err error
-		if tasks, wait, err = o.pollTasks(ctx, tasks); err != nil {
+		if tasks, retryAfter, err = o.pollTasks(ctx, tasks); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// pollTasks asks once about each, and returns those still pending and the next wait.
-func (o *orderer) pollTasks(ctx context.Context, tasks []task) (pending []task, wait time.Duration, err error) {
-	for _, t := range tasks {
-		var authz acmeclient.Authorization
-		resp, err := o.account.Post(ctx, t.authorization, nil, &authz)
-		if err != nil {
-			return nil, 0, err
-		}
-		if authz.Status == "pending" {
-			pending, wait = append(pending, t), max(wait, resp.RetryAfter())
-		} else if authz.Status != "valid" {
-			return nil, 0, authz.Err()
-		} else if o.tidy {
-			o.shelf.takeDown(t.position)
-		}
+// pass is for a name that the client has seen to be valid.
+func (o *orderer) pass(t task) {
+	if o.serve(); o.tidy {
+		o.shelf.takeDown(t.position)
 	}
-	if o.deaf {
-		wait = 0
-	}
-	return pending, cmp.Or(wait, o.poll), nil
 }
 
-// awaitOrder polls a finalized order until it is processing no more. A door may
-// hold each poll, so only so many are made at once.
+// pollTasks asks once about each, and returns those still pending and the longest Retry-After.
+func (o *orderer) pollTasks(ctx context.Context, tasks []task) (pending []task, retryAfter time.Duration, err error) {
+	for _, t := range tasks {
+		authz, told, err := o.pollTask(ctx, t)
+		switch {
+		case err != nil:
+			return nil, 0, err
+		case authz.Status == "pending" || authz.Status == "processing":
+			pending, retryAfter = append(pending, t), max(retryAfter, told)
+		case authz.Status != "valid":
+			return nil, 0, authz.Err()
+		default:
+			o.pass(t)
+		}
+	}
+	return pending, retryAfter, nil
+}
+
+// pollTask asks about the authorization, or about the challenge if the client does that.
+func (o *orderer) pollTask(ctx context.Context, t task) (authz acmeclient.Authorization, retryAfter time.Duration, err error) {
+	url, answer := t.authorization, any(&authz)
+	if o.pollsChallenge {
+		url, answer = t.URL, &t.Challenge
+	}
+	resp, err := o.account.Post(ctx, url, nil, answer)
+	if err != nil {
+		return authz, 0, err
+	}
+	if o.pollsChallenge {
+		authz = acmeclient.Authorization{Status: t.Status, Challenges: []acmeclient.Challenge{t.Challenge}}
+	}
+	return authz, resp.RetryAfter(), nil
+}
+
+// awaitOrder polls a finalized order until it is processing no more.
 func (o *orderer) awaitOrder(ctx context.Context) error {
-	order, slots := o.placed.order, o.polling[o.door]
-	for order.Status == "processing" {
+	for order := o.placed.order; order.Status == "processing"; {
 		if !pace.For(ctx, cmp.Or(o.ownPace, order.RetryAfter, o.poll)) {
 			return ctx.Err()
 		}
-		slots <- struct{}{}
-		err := o.account.Poll(ctx, order)
-		<-slots
-		if err != nil {
+		if err := o.account.Poll(ctx, order); err != nil {
 			return err
 		}
 	}

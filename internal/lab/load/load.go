@@ -5,7 +5,6 @@ package load
 
 import (
 	"context"
-	"net"
 	"net/http"
 	"sync"
 	"time"
@@ -21,19 +20,9 @@ import (
 	"github.com/lantern-trust/lantern/verify"
 )
 
-// These share a process's 20,000 open files with the sites.
-const (
-	maxConnections = 7000 // to all operators together, for new requests
-	maxPolling     = 3500 // likewise, for ACME orders that await their batch
-)
-
-const (
-	// maxSending is the most owners that have just begun, and maxWaiting the most
-	// that have no receipt yet. Beyond either the load falls behind.
-	maxSending = 4000
-	maxWaiting = 60_000
-	justBegun  = time.Second
-)
+// maxWaiting is the most owners of one process that have no receipt yet. Beyond
+// it the load falls behind, and says so.
+const maxWaiting = 250_000
 
 // Options describe a load. Scenario, Population, Keys and Sites are required.
 type Options struct {
@@ -50,28 +39,27 @@ type Options struct {
 // A Load is one process's share of the requests.
 type Load struct {
 	Options
-	policy           *policy.Policy
-	transports       []*http.Transport
-	client           *client.Client
-	flooding         *http.Client
-	stock            *stock
-	polling          []chan struct{} // by door, from 1: a slot for each poll of an order
-	sending, waiting chan struct{}   // a slot for each owner
-	presenter        presenter
-	reasons          reasonCheck
-	putOff           sync.Map // of request.ID: requests whose owners have been told to come back
-	roster           roster
-	receipts         sync.Map // by policy: *request.ReceiptVerifier
-	queue            queue
-	followers        followers
-	violations       judge.Violations
+	policy     *policy.Policy
+	transports []*http.Transport
+	client     *client.Client
+	flooding   *http.Client
+	stock      *stock
+	waiting    chan struct{} // a slot for each owner
+	presenter  presenter
+	reasons    reasonCheck
+	submitting sync.Map // by request.ID: *errand
+	roster     roster
+	receipts   sync.Map // by policy: *request.ReceiptVerifier
+	queue      queue
+	followers  followers
+	violations judge.Violations
 
 	verifier *verify.Verifier
 	updating sync.Mutex // held while a view is fetched for the verifier
 
 	mu        sync.Mutex
 	counts    judge.Load
-	passed    map[population.Owner]bool // whether an account's last outcome was a certificate
+	passed    map[population.Owner]bool // whether an account's last request passed, if it has had an outcome
 	lastBatch uint64                    // the highest that has an outcome or a certificate
 }
 
@@ -80,57 +68,41 @@ func New(o Options) (*Load, error) {
 	p := o.Population.Policy()
 	l := &Load{
 		Options: o, policy: p, verifier: verify.New(p), passed: make(map[population.Owner]bool),
-		sending: make(chan struct{}, maxSending), waiting: make(chan struct{}, maxWaiting),
+		waiting: make(chan struct{}, maxWaiting),
 	}
 	l.counts.Planned = o.Population.Total()
-	l.client = client.New(p, client.Options{HTTP: l.newHTTPClient(maxConnections), Observe: l.notePutOff})
-	l.flooding = l.newHTTPClient(maxConnections / 4)
-	l.stock = &stock{policy: p, http: l.newHTTPClient(maxConnections + maxPolling)}
-	for range len(p.Operators) + 1 {
-		l.polling = append(l.polling, make(chan struct{}, maxPolling/len(p.Operators)))
-	}
+	noOwner := func(time.Duration) {}
+	l.client = client.New(p, client.Options{HTTP: l.newHTTPClient(nativePool, l.heldUp), Observe: l.noteCall})
+	l.flooding = l.newHTTPClient(floodPool, noOwner)
+	l.stock = &stock{policy: p, http: l.newHTTPClient(acmePool, l.heldUp)}
 	var err error
-	l.roster, err = newRoster(p, o.Scenario.Lying(), l.newHTTPClient(maxConnections))
+	l.roster, err = newRoster(p, o.Scenario.Lying(), l.newHTTPClient(auditPool, noOwner))
 	return l, err
 }
 
-// newHTTPClient returns a client with connections of its own, so that a flood of
-// submissions does not hold up the questions about earlier ones.
-func (l *Load) newHTTPClient(connections int) *http.Client {
-	each := connections / len(l.policy.Operators)
-	transport := &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: callTimeout}).DialContext,
-		MaxConnsPerHost:     each,
-		MaxIdleConnsPerHost: each,
-		IdleConnTimeout:     time.Minute,
-	}
-	l.transports = append(l.transports, transport)
-	return &http.Client{Transport: proxy{transport}}
+// lastOfLoad returns the policy's number for the load's last batch.
+func (l *Load) lastOfLoad() uint64 {
+	return l.Scenario.Load.First + uint64(l.Scenario.Load.Batches) - 1
 }
 
-type sourceKey struct{}
-
-// from returns a context whose calls come from an owner's address.
-func from(ctx context.Context, owner population.Owner) context.Context {
-	return context.WithValue(ctx, sourceKey{}, owner.Source().String())
+// cutShort reports whether the run stops before the last chance of a request
+// with a receipt for the given batch.
+func (l *Load) cutShort(batch uint64) bool {
+	return l.Scenario.Load.StopAfter.Duration > 0 && batch >= l.lastOfLoad()
 }
 
-// A proxy names each call's source, as a reverse proxy before the operator would.
-type proxy struct{ next http.RoundTripper }
-
-func (p proxy) RoundTrip(r *http.Request) (*http.Response, error) {
-	if source, ok := r.Context().Value(sourceKey{}).(string); ok {
-		r = r.Clone(r.Context())
-		r.Header.Set("X-Forwarded-For", source)
+// Overdue returns when the load stops waiting for outcomes.
+func (l *Load) Overdue() time.Time {
+	plan := &l.Scenario.Load
+	if plan.StopAfter.Duration > 0 {
+		return l.policy.Close(l.lastOfLoad()).Add(plan.StopAfter.Duration)
 	}
-	return p.next.RoundTrip(r)
+	return l.policy.Close(l.lastOfLoad() + 1).Add(plan.Drain.Duration)
 }
 
 // Run sends the requests, and returns when each has its outcome or is overdue.
 func (l *Load) Run(ctx context.Context) (judge.Findings, error) {
-	plan := &l.Scenario.Load
-	overdue := l.policy.Close(plan.First + uint64(plan.Batches)).Add(plan.Drain.Duration)
-	alive, stop := context.WithDeadline(ctx, overdue)
+	alive, stop := context.WithDeadline(ctx, l.Overdue())
 	defer stop()
 
 	var background sync.WaitGroup
@@ -181,7 +153,7 @@ func (l *Load) Progress() (offered, issued, rejected, failed int) {
 	defer l.mu.Unlock()
 	for _, class := range l.counts.Classes {
 		offered, issued = offered+class.Offered, issued+class.Issued
-		rejected, failed = rejected+class.Rejected, failed+class.Refused+class.Unusable
+		rejected, failed = rejected+class.Rejected, failed+class.Refused+class.Unusable+class.Abandoned+class.Left
 	}
 	return offered, issued, rejected, failed
 }

@@ -15,10 +15,10 @@ import (
 type ticket struct {
 	serial   population.Serial
 	batch    uint64 // of its receipt
+	owed     uint64 // the last batch in which its certificate is on time
 	id       request.ID
 	key      mtc.Hash
 	attempt  uint8
-	timely   bool // it is good, and was acknowledged well before the close
 	included bool
 }
 

@@ -26,18 +26,16 @@ func (l *Load) sendAll(ctx context.Context) {
 	}
 }
 
-// sendWave goes through a wave a block at a time. A provider's sites in the
-// block make one call, or two if it has an account for junk. Each of the others
-// makes its own.
+// sendWave goes through this process's part of a wave, a block at a time. A
+// provider's sites in the block make one call, or two if it has an account for
+// junk. Each of the others makes its own.
 func (l *Load) sendWave(ctx context.Context, sending *sync.WaitGroup, batch int, wave population.Wave) {
 	bulk, end := l.Scenario.Load.Bulk, wave.First+wave.Count
 	for first := wave.First; first < end && ctx.Err() == nil; first = (first/bulk + 1) * bulk {
-		if !l.Population.Sends(l.Shard, population.NewSerial(batch, first)) {
-			continue
-		}
 		calls := [][]population.Site{nil, nil} // the provider's are due first
 		for index := first; index < min((first/bulk+1)*bulk, end); index++ {
 			switch site := l.Population.Site(population.NewSerial(batch, index)); {
+			case !l.Shard.Has(site.Owner):
 			case !site.Provider:
 				calls = append(calls, []population.Site{site})
 			case len(calls[0]) == 0 || calls[0][0].Owner == site.Owner:
@@ -58,14 +56,7 @@ func (l *Load) sendWave(ctx context.Context, sending *sync.WaitGroup, batch int,
 // admit waits until there is room for another owner, who must call free.
 func (l *Load) admit() (free func()) {
 	l.waiting <- struct{}{}
-	l.sending <- struct{}{}
-	begun := time.AfterFunc(justBegun, func() { <-l.sending })
-	return sync.OnceFunc(func() {
-		if begun.Stop() {
-			<-l.sending
-		}
-		<-l.waiting
-	})
+	return sync.OnceFunc(func() { <-l.waiting })
 }
 
 var errUnsent = errors.New("the load was too far behind to send it")
@@ -75,12 +66,15 @@ func (l *Load) send(ctx context.Context, sites []population.Site, free func()) {
 	defer free()
 	errands := make([]*errand, len(sites))
 	for i, site := range sites {
-		errands[i] = new(l.begin(site))
+		errands[i] = l.begin(site)
 	}
 	first, retryFor := errands[0], l.Scenario.Load.RetryFor.Duration
+	if !first.Flood {
+		l.heldUp(time.Since(first.Due))
+	}
 	if time.Since(first.Due) > retryFor {
 		for _, e := range errands {
-			l.refused(e, errUnsent)
+			l.refused(e, "never sent", errUnsent)
 			l.count(&e.Site, func(c *judge.Outcomes) { c.Unsent++ })
 		}
 		return

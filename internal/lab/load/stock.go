@@ -36,6 +36,17 @@ type stockAccount struct {
 
 func (s *stock) next(door int) int { return door%len(s.policy.Operators) + 1 }
 
+// soonest returns the door that may be asked first, given until when each is to be left alone.
+func (s *stock) soonest(failed int, away map[int]time.Time) int {
+	door := failed
+	for other := s.next(failed); other != failed; other = s.next(other) {
+		if away[other].Before(away[door]) {
+			door = other
+		}
+	}
+	return door
+}
+
 // A placed is an order, with the door at which its owner is asking about it.
 type placed struct {
 	door    int
@@ -43,11 +54,10 @@ type placed struct {
 	order   *acmeclient.Order
 }
 
-// finalize gets an order acknowledged. A call that fails may yet have taken
-// effect, and a new order would then bring a second certificate, so it first
-// repeats the call for a while, at the same door and the others by turns.
-func (s *stock) finalize(ctx context.Context, p *placed, key crypto.Signer) error {
-	err := p.account.Finalize(ctx, p.order, key)
+// finalizeAgain follows a finalize that failed. That may yet have taken effect,
+// and a new order would then bring a second certificate, so it first repeats the
+// call for a while, at the same door and the others by turns.
+func (s *stock) finalizeAgain(ctx context.Context, p *placed, key crypto.Signer, err error) error {
 	home, other := p.door, p.door
 	for giveUp, turn := time.Now().Add(stockDoubt), 0; err != nil && time.Now().Before(giveUp) && pace.For(ctx, stockBackoff); turn++ {
 		door := home

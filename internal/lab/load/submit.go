@@ -20,8 +20,11 @@ import (
 // requests became too old meanwhile.
 func (l *Load) submit(ctx, trying context.Context, errands []*errand, reqs []*request.Request) (stale []*errand) {
 	l.sign(errands[0], reqs)
+	ids := make([]request.ID, len(reqs))
 	for i, e := range errands {
 		l.recordRequest(&e.Site, reqs[i])
+		ids[i] = reqs[i].ID(l.policy)
+		l.submitting.Store(ids[i], e)
 	}
 	call := l.client.Submit
 	if errands[0].Flood {
@@ -29,11 +32,9 @@ func (l *Load) submit(ctx, trying context.Context, errands []*errand, reqs []*re
 	}
 	var again []*request.Request
 	for i, ack := range call(trying, errands[0].Door, reqs...) {
-		e, id := errands[i], reqs[i].ID(l.policy)
+		e, id := errands[i], ids[i]
 		l.recordAck(&e.Site, record.Ack{Operator: ack.Operator, Receipt: ack.Receipt, Error: record.Text(ack.Err)})
-		if _, told := l.putOff.LoadAndDelete(id); told {
-			e.putOff = true
-		}
+		l.submitting.Delete(id)
 		switch {
 		case ack.Err == nil:
 			t := l.acknowledged(e, ack.Receipt)
@@ -46,7 +47,7 @@ func (l *Load) submit(ctx, trying context.Context, errands []*errand, reqs []*re
 		case tooOld(ack.Err) && !e.Flood && trying.Err() == nil && e.Attempt+1 < population.MaxAttempts:
 			stale = append(stale, e)
 		default:
-			l.refused(e, ack.Err)
+			l.refused(e, "no receipt", ack.Err)
 		}
 	}
 	// Whatever the answer to a repeat, the log must not have the request twice.
@@ -89,18 +90,24 @@ func (l *Load) verifyReceipt(r *request.Receipt, id request.ID) error {
 	return v.Verify(r, id)
 }
 
-// notePutOff remembers the requests that an operator has told to come back.
-func (l *Load) notePutOff(x client.Exchange) {
+// noteCall counts a call for each request that has no receipt yet, and marks
+// those that were told to come back.
+func (l *Load) noteCall(x client.Exchange) {
 	if x.Statuses != nil {
 		return
 	}
 	for i, id := range x.IDs {
-		err := x.Err
+		found, ok := l.submitting.Load(id)
+		if !ok {
+			continue
+		}
+		e, err := found.(*errand), x.Err
+		e.calls.Add(1)
 		if err == nil {
 			err = x.Errs[i]
 		}
 		if errors.As(err, new(*api.RetryError)) {
-			l.putOff.Store(id, nil)
+			e.putOff.Store(true)
 		}
 	}
 }

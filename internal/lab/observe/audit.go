@@ -117,6 +117,9 @@ func (a *audit) checkRun(ctx context.Context, b *logclient.Batch, first, end int
 	var serials []population.Serial
 	for i, entry := range entries {
 		c, err := a.identify(b.Number, entry)
+		if errors.Is(err, errGuest) {
+			continue
+		}
 		if err != nil {
 			a.violations.Addf(judge.ForgedEntry, "entry %d of batch %d: %v", first*bundle.Width+i, b.Number, err)
 			continue
@@ -168,6 +171,8 @@ func (a *audit) fetchRun(ctx context.Context, b *logclient.Batch, first, end int
 	return entries, ok
 }
 
+var errGuest = errors.New("the entry is a guest's")
+
 // identify finds the site that asked for an entry of batch n.
 func (a *audit) identify(n uint64, raw []byte) (claim, error) {
 	entry, err := mtc.ParseEntry(raw)
@@ -176,6 +181,9 @@ func (a *audit) identify(n uint64, raw []byte) (claim, error) {
 	}
 	if len(entry.Names) == 0 {
 		return claim{}, errors.New("it has no name")
+	}
+	if a.Guests && !slices.ContainsFunc(entry.Names, func(name string) bool { return !strings.HasSuffix(name, "."+population.GuestDomain) }) {
+		return claim{}, errGuest
 	}
 	site, _, _, ok := a.Population.Lookup(strings.TrimPrefix(entry.Names[0], "*."))
 	validators := policy.Set(entry.Validators)

@@ -39,6 +39,9 @@ type Options struct {
 	Sites      sites.Control
 	Mirrors    []string // their URLs
 	Record     *record.Writer
+	// Guests says that real clients order names under population.GuestDomain.
+	// Their entries are not judged.
+	Guests bool
 	// Published is told of each batch, in order, when it has been read whole.
 	Published func(judge.Batch)
 }

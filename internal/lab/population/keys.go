@@ -31,11 +31,8 @@ type SubjectKeys struct {
 	types      []string
 }
 
-// SubjectKeys prepares the keys. With RSA among them it takes about a CPU-second.
+// SubjectKeys prepares the keys.
 func (p *Population) SubjectKeys() *SubjectKeys {
-	if p.load.Keys["rsa2048"] > 0 || p.load.RSAAccounts > 0 {
-		p.primes()
-	}
 	return &SubjectKeys{population: p, types: scenario.KeyTypes()}
 }
 

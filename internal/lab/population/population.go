@@ -238,10 +238,11 @@ func (s *Shard) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// Sends reports whether the shard sends the request of the given site. A
-// provider's requests stay together.
-func (p *Population) Sends(shard Shard, serial Serial) bool {
-	return shard.Count == 0 || serial.Index()/p.load.Bulk%shard.Count == shard.Index
+// Has reports whether the shard plays an owner. Each owner is in one process,
+// which so knows how its earlier requests ended.
+func (s Shard) Has(o Owner) bool {
+	d := dice(o.id())
+	return s.Count == 0 || d.below(s.Count) == s.Index
 }
 
 // Visitors returns how many operators may visit a site, newcomers among them.

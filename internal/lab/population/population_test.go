@@ -2,6 +2,9 @@ package population
 
 import (
 	"bytes"
+	"crypto"
+	"crypto/rsa"
+	"crypto/sha256"
 	"math"
 	"strings"
 	"testing"
@@ -124,6 +127,24 @@ func TestShardText(t *testing.T) {
 	for _, text := range []string{"", "0/3", "4/3", "1", "1/2/3", "-1/-1"} {
 		if s.UnmarshalText([]byte(text)) == nil {
 			t.Errorf("%q was accepted", text)
+		}
+	}
+}
+
+func BenchmarkRSASignature(b *testing.B) {
+	key, digest := new(Population).drawPrimes().accountKey(1), sha256.Sum256(nil)
+	for b.Loop() {
+		_, _ = key.Sign(nil, digest[:], crypto.SHA256)
+	}
+}
+
+func TestRSAKeysSignAndHaveAllTheirBits(t *testing.T) {
+	pools := newPopulation(t).primes()
+	for n := range 200 {
+		key, digest := pools.subjectKey(n*10_007), sha256.Sum256([]byte{byte(n)})
+		signature, err := key.Sign(nil, digest[:], crypto.SHA256)
+		if err != nil || key.public.N.BitLen() != rsaBits || rsa.VerifyPKCS1v15(&key.public, crypto.SHA256, digest[:], signature) != nil {
+			t.Fatalf("key %d has %d bits, and its signature is bad (%v)", n, key.public.N.BitLen(), err)
 		}
 	}
 }

@@ -6,74 +6,61 @@ import (
 	"errors"
 	"io"
 	"math/big"
+	"math/bits"
 	"slices"
-	"sync"
 )
 
-// Generating an RSA key takes about 100 ms. A modulus that is the product of
-// one prime from each of four pools looks the same from outside, and 256 small
-// primes give 16 million of them.
+// Generating an RSA key takes about 100 ms, and signing with it 1 ms. A modulus
+// that is the product of one word-sized prime from each of 32 pairs looks the
+// same from outside, takes microseconds to make and to sign with, and 64 primes
+// give four billion of them.
 const (
-	rsaFactors  = 4
-	rsaPoolSize = 64
+	rsaFactors  = rsaBits / 64
 	rsaBits     = 2048
 	rsaExponent = 65537
-	// The first few primes of the last pool are kept for accounts, whose keys
-	// may not be any subject's.
-	accountPrimes = 8
 )
 
-type primePools [rsaFactors][]*big.Int
+// A factor is a prime, and the private exponent modulo one less.
+type factor struct{ p, d uint64 }
 
-// drawPrimes takes about a CPU-second.
+type primePools [rsaFactors][2]factor
+
 func (p *Population) drawPrimes() *primePools {
-	pools := new(primePools)
-	var drawing sync.WaitGroup
+	pools, d := new(primePools), p.dice(primeStream, 0)
 	for i := range pools {
-		drawing.Go(func() {
-			d := p.dice(primeStream, uint64(i))
-			for range rsaPoolSize {
-				pools[i] = append(pools[i], d.largePrime(rsaBits/rsaFactors))
-			}
-		})
+		pools[i] = [2]factor{d.factor(), d.factor()}
 	}
-	drawing.Wait()
 	return pools
 }
 
-// largePrime returns a prime whose top three bits are set, so that a product
-// of four has all of their bits.
-func (d *dice) largePrime(bits int) *big.Int {
-	for b := make([]byte, bits/8); ; {
-		d.fill(b)
-		b[0], b[len(b)-1] = b[0]|0xe0, b[len(b)-1]|1
-		n := new(big.Int).SetBytes(b)
-		if n.ProbablyPrime(0) && new(big.Int).Mod(n, big.NewInt(rsaExponent)).Int64() != 1 {
-			return n
+// factor draws a prime whose top six bits are set, so that a product of 32 has
+// all of their bits.
+func (d *dice) factor() factor {
+	for {
+		p := d.next() | 0x3f<<58 | 1
+		if p%rsaExponent != 1 && new(big.Int).SetUint64(p).ProbablyPrime(0) {
+			return factor{p, new(big.Int).ModInverse(big.NewInt(rsaExponent), new(big.Int).SetUint64(p-1)).Uint64()}
 		}
 	}
 }
 
-func (p *primePools) accountKey(n int) *rsaKey { return p.key(n, p[rsaFactors-1][:accountPrimes]) }
+// An account's key may not be any subject's, so the two differ in their first factor.
+func (p *primePools) accountKey(n int) *rsaKey { return p.key(n << 1) }
 
-func (p *primePools) subjectKey(n int) *rsaKey { return p.key(n, p[rsaFactors-1][accountPrimes:]) }
+func (p *primePools) subjectKey(n int) *rsaKey { return p.key(n<<1 | 1) }
 
-func (p *primePools) key(n int, lastPool []*big.Int) *rsaKey {
-	k := &rsaKey{public: rsa.PublicKey{N: big.NewInt(1), E: rsaExponent}}
-	for i, pool := range p {
-		if i == rsaFactors-1 {
-			pool = lastPool
-		}
-		k.primes[i], n = pool[n%len(pool)], n/len(pool)
-		k.public.N.Mul(k.public.N, k.primes[i])
+func (p *primePools) key(n int) *rsaKey {
+	k, word := &rsaKey{public: rsa.PublicKey{N: big.NewInt(1), E: rsaExponent}}, new(big.Int)
+	for i := range p {
+		k.factors[i] = &p[i][n>>i&1]
+		k.public.N.Mul(k.public.N, word.SetUint64(k.factors[i].p))
 	}
 	return k
 }
 
-// An rsaKey signs by its four factors, which crypto/rsa does ten times slower.
 type rsaKey struct {
-	public rsa.PublicKey
-	primes [rsaFactors]*big.Int
+	public  rsa.PublicKey
+	factors [rsaFactors]*factor
 }
 
 func (k *rsaKey) Public() crypto.PublicKey { return &k.public }
@@ -88,14 +75,36 @@ func (k *rsaKey) Sign(_ io.Reader, digest []byte, options crypto.SignerOpts) ([]
 	}
 	padding := slices.Repeat([]byte{0xff}, rsaBits/8-3-len(sha256Prefix)-len(digest))
 	message := new(big.Int).SetBytes(slices.Concat([]byte{1}, padding, []byte("\x00"+sha256Prefix), digest))
-	one := big.NewInt(1)
 	signature, product := new(big.Int), big.NewInt(1)
-	for _, p := range k.primes {
-		d := new(big.Int).ModInverse(big.NewInt(rsaExponent), new(big.Int).Sub(p, one))
-		step := new(big.Int).Exp(message, d, p)
-		step.Sub(step, signature).Mul(step, new(big.Int).ModInverse(product, p)).Mod(step, p)
-		signature.Add(signature, step.Mul(step, product))
-		product.Mul(product, p)
+	var p, step, quotient, rest big.Int
+	reduce := func(x *big.Int) uint64 {
+		quotient.QuoRem(x, &p, &rest)
+		return rest.Uint64()
+	}
+	for _, f := range k.factors {
+		p.SetUint64(f.p)
+		missing, borrow := bits.Sub64(f.power(reduce(message), f.d), reduce(signature), 0)
+		missing += borrow * f.p
+		inverse := f.power(reduce(product), f.p-2)
+		signature.Add(signature, quotient.Mul(product, step.SetUint64(f.times(missing, inverse))))
+		product.Set(quotient.Mul(product, &p))
 	}
 	return signature.FillBytes(make([]byte, rsaBits/8)), nil
+}
+
+// times multiplies two numbers below the prime, modulo it.
+func (f *factor) times(a, b uint64) uint64 {
+	high, low := bits.Mul64(a, b)
+	_, rest := bits.Div64(high, low, f.p)
+	return rest
+}
+
+func (f *factor) power(base, exponent uint64) uint64 {
+	result := uint64(1)
+	for ; exponent > 0; exponent, base = exponent>>1, f.times(base, base) {
+		if exponent&1 == 1 {
+			result = f.times(result, base)
+		}
+	}
+	return result
 }

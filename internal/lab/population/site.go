@@ -16,6 +16,9 @@ import (
 // Suffix is the top-level domain of every site.
 const Suffix = "test"
 
+// GuestDomain has the names of real clients that join a run.
+const GuestDomain = "guest." + Suffix
+
 // MaxAttempts is the most requests that an owner makes for one site.
 const MaxAttempts = 16
 
@@ -101,6 +104,9 @@ func (p *Population) drawOwner(s *Site, d *dice, wave Wave) {
 		s.ACME, s.Resend, s.Provider, s.Due = false, false, true, wave.Time(first)
 		s.Door = p.members[first/p.load.Bulk%len(p.members)]
 		s.Owner = Owner{kind: floodOwner + ownerKind(f.number), number: block.below(f.Accounts), sources: f.Sources}
+		if block.chance(f.ACME) {
+			s.ACME, s.Provider, s.Client, s.Owner.key = true, false, scenario.Certbot, p256Account
+		}
 		return
 	}
 	junk := s.Class.Expect != scenario.Issued && d.chance(p.load.JunkAccounts)

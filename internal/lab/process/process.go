@@ -12,7 +12,7 @@ import (
 	"time"
 )
 
-// slice is how long a slowed process runs, and then stands still.
+// slice is how long a slowed process runs at a time.
 const slice = 5 * time.Millisecond
 
 // Usage is what a process has consumed.
@@ -143,12 +143,11 @@ func (p *Process) Pause() (resume func()) {
 	})
 }
 
-// Stutter pauses the process for one short slice of time and lets it run for
-// another. Called in a loop, it takes away half of the CPU, however many cores
-// the process has.
-func (p *Process) Stutter() {
+// Stutter pauses the process, and then lets it run for a short slice of time.
+// Called in a loop, it leaves it a share of the CPU, however many cores it has.
+func (p *Process) Stutter(share float64) {
 	resume := p.Pause()
-	time.Sleep(slice)
+	time.Sleep(time.Duration(float64(slice) * (1 - share) / share))
 	resume()
 	time.Sleep(slice)
 }

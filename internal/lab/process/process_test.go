@@ -48,7 +48,7 @@ func TestChildIsPinnedPausedAndMeasured(t *testing.T) {
 
 	stopped := func() bool { return strings.Contains(status(p.PID()), "(stopped)") }
 	resume := p.Pause()
-	p.Stutter() // must not end the longer pause
+	p.Stutter(0.5) // must not end the longer pause
 	eventually(t, "it stands still", stopped)
 	resume()
 	eventually(t, "it runs again", func() bool { return !stopped() })

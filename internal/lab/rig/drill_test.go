@@ -172,7 +172,7 @@ load = { sizes = [100], batches = 4 }`
 	hosts := strings.Fields("127.0.0.2 127.0.0.3 127.0.0.4 127.0.0.5 127.0.0.6 127.0.0.7 127.0.0.8")
 	machines := rig.Machines{
 		Placement: cluster.Placement{Operators: hosts, Mirrors: hosts[:1], Port: 10_000 + rand.IntN(4000)},
-		Sites:     hosts[1:3], Load: hosts[3:5],
+		Sites:     hosts[1:3], Load: hosts[3:5], Processes: 1,
 	}
 	dir := t.TempDir()
 	o := cluster.Options{

@@ -27,10 +27,19 @@ import (
 const (
 	sitesPort = cluster.PortsUsed
 	loadPort  = sitesPort + 200
+	guestPort = loadPort + MaxProcesses
+	// PortsUsed is the length of the range that a run takes on each machine.
+	PortsUsed = guestPort + guests
 )
 
-// lateShards is how long the judge waits for other machines' load after its own.
-const lateShards = 3 * time.Minute
+const (
+	// MaxProcesses is the most that share the load on one host.
+	MaxProcesses = 100
+	guests       = 10
+)
+
+// lateShards is how long the judge waits for other processes' findings once the load is overdue.
+const lateShards = time.Minute
 
 // Machines says which host plays which part of a scenario. A host may play
 // several. Each runs one process, with the same scenario, hosts and start time,
@@ -41,6 +50,12 @@ type Machines struct {
 	Sites []string
 	// Load share the requests. The first of them also observes and judges.
 	Load []string
+	// Processes is how many share the load on each of those hosts, and Process says
+	// which this is. Only the first plays the host's other parts.
+	Processes, Process int
+	// Guests, if it is set, is the host of Load on which real clients run. The
+	// names under N.guest.test are served there, at the Nth of the guests' ports.
+	Guests string
 }
 
 // Run plays the parts of the host Here. The judge returns its report when the
@@ -53,21 +68,25 @@ func (m Machines) Run(ctx context.Context, s *scenario.Scenario, o Options) (*ju
 	if o.Unbound.Config != "" && !internet.Local {
 		return nil, errors.New("real resolvers need the sites on the operators' own machines")
 	}
+	shard := population.Shard{Index: slices.Index(m.Load, m.Here)*m.Processes + m.Process, Count: len(m.Load) * m.Processes}
+	listen := m.loadEndpoint(cluster.ListenHost(m.Here), m.Process)
+	if m.Process > 0 {
+		m.Here = "" // so no other part is this process's
+	}
 	r, err := m.start(s, o, internet)
 	if err != nil {
 		return nil, err
 	}
 	defer r.Close() // Crashes are in the judge's report.
 
-	shard := population.Shard{Index: slices.Index(m.Load, m.Here), Count: len(m.Load)}
-	part := trial.Options{Sites: internet.Remote(), Shard: shard, Others: m.collectShards}
+	part := trial.Options{Sites: internet.Remote(), Shard: shard, Others: m.collectShards, Guests: m.Guests != ""}
 	if shard.Index == 0 {
 		return r.drive(ctx, part)
 	}
 	stop := r.begin(ctx, &part)
 	defer stop()
 	if shard.Index > 0 {
-		return nil, m.sendShard(ctx, part)
+		return nil, sendShard(ctx, listen, part)
 	}
 	<-ctx.Done()
 	return nil, nil
@@ -81,8 +100,12 @@ func (m Machines) check() error {
 		return errors.New("a host can be named only once for the sites, and once for the load")
 	case !slices.Contains(slices.Concat(m.Operators, m.Mirrors, m.Sites, m.Load), m.Here):
 		return fmt.Errorf("this host, %q, has no part", m.Here)
-	case m.Port < 1 || m.Port+loadPort > 1<<16-1:
-		return fmt.Errorf("the first port must be between 1 and %d", 1<<16-1-loadPort)
+	case m.Port < 1 || m.Port+PortsUsed > 1<<16:
+		return fmt.Errorf("the first port must be between 1 and %d", 1<<16-PortsUsed)
+	case m.Processes < 1 || m.Processes > MaxProcesses || m.Process < 0 || m.Process >= m.Processes:
+		return fmt.Errorf("a host has 1 to %d processes of the load", MaxProcesses)
+	case m.Guests != "" && !slices.Contains(m.Load, m.Guests):
+		return errors.New("the guests must be on one of the hosts of the load")
 	}
 	return nil
 }
@@ -130,6 +153,10 @@ func (m Machines) startSites(r *Rig, internet *sites.Placement) (err error) {
 	if r.Sites, err = sites.Listen(o); err != nil {
 		return err
 	}
+	for n := 0; m.Guests != "" && n < guests; n++ {
+		at := net.JoinHostPort(m.Guests, strconv.Itoa(m.Port+guestPort+n))
+		r.Sites.Admit(sites.Host{Name: fmt.Sprintf("%d.%s", n, population.GuestDomain), HTTP: at, TLS: at})
+	}
 	log := filepath.Join(r.Dir, fmt.Sprintf("sites-%s-%d.log", m.Here, r.Policy.Start.Unix()))
 	return errors.Join(r.Sites.PopulateDurably(r.population, log), r.serveAuthority())
 }
@@ -149,10 +176,14 @@ func addresses(hosts []string) ([]netip.Prefix, error) {
 	return list, nil
 }
 
-// sendShard sends this host's share of the load, and then offers its findings
+func (m Machines) loadEndpoint(host string, process int) string {
+	return net.JoinHostPort(host, strconv.Itoa(m.Port+loadPort+process))
+}
+
+// sendShard sends this process's share of the load, and then offers its findings
 // to the judge.
-func (m Machines) sendShard(ctx context.Context, part trial.Options) error {
-	ln, err := net.Listen("tcp", net.JoinHostPort(cluster.ListenHost(m.Here), strconv.Itoa(m.Port+loadPort)))
+func sendShard(ctx context.Context, listen string, part trial.Options) error {
+	ln, err := net.Listen("tcp", listen)
 	if err != nil {
 		return err
 	}
@@ -173,14 +204,14 @@ func (m Machines) sendShard(ctx context.Context, part trial.Options) error {
 	return nil
 }
 
-// collectShards fetches the other hosts' findings. Without one of them, the
+// collectShards fetches the other processes' findings. Without one of them, the
 // report shows fewer requests than were planned, which is a violation.
-func (m Machines) collectShards(ctx context.Context) (shares []trial.Share) {
-	ctx, cancel := context.WithTimeout(ctx, lateShards)
+func (m Machines) collectShards(ctx context.Context, overdue time.Time) (shares []trial.Share) {
+	ctx, cancel := context.WithDeadline(ctx, overdue.Add(lateShards))
 	defer cancel()
-	for _, host := range m.Load[1:] {
+	for i := 1; i < len(m.Load)*m.Processes; i++ {
 		var share trial.Share
-		url := "http://" + net.JoinHostPort(host, strconv.Itoa(m.Port+loadPort))
+		url := "http://" + m.loadEndpoint(m.Load[i/m.Processes], i%m.Processes)
 		if pace.Poll(ctx, 200*time.Millisecond, func() bool { return cluster.GetJSON(ctx, url, &share) == nil }) {
 			shares = append(shares, share)
 		}

@@ -15,8 +15,8 @@ type Bounds struct {
 	Failed float64 `toml:"failed"`
 	// Refused is the share of good requests that may be refused beside those.
 	Refused float64 `toml:"refused"`
-	// OnTime is the least share, of the good requests acknowledged 30 s or more
-	// before a close, that must make that batch.
+	// OnTime is the least share of good requests that must be issued by the first
+	// batch that closes 30 s or more after their first attempt.
 	OnTime float64 `toml:"on_time"`
 	// Publish is the longest time from a scheduled close to publication.
 	Publish tomlfile.Duration `toml:"publish"`
@@ -49,8 +49,11 @@ type Bounds struct {
 	Usable float64 `toml:"usable"`
 
 	// These are no bounds if they are zero.
+	Calls        float64           `toml:"calls"`         // before its receipt, on average, for a native request that had to wait
+	MemoryMiB    float64           `toml:"memory_mib"`    // of any operator
+	NewP99       tomlfile.Duration `toml:"new_p99"`       // to a receipt or valid, for an owner with no outcome yet
 	Signature    tomlfile.Duration `toml:"signature"`     // from publication, for an honest operator that is up
-	ReturningP99 tomlfile.Duration `toml:"returning_p99"` // to a receipt, for an owner whose last request passed
+	ReturningP99 tomlfile.Duration `toml:"returning_p99"` // likewise, for an owner whose last request passed
 	FaultAckP99  tomlfile.Duration `toml:"fault_ack_p99"` // to a receipt, around each event that disables an operator
 	OrderP99     tomlfile.Duration `toml:"order_p99"`     // from a new ACME order to its acknowledgement
 }
@@ -63,9 +66,9 @@ func defaultBounds() Bounds {
 }
 
 func (b Bounds) check(batches int) error {
-	shortest := min(b.AckP99.Duration, b.AckFromDue.Duration, b.Signature.Duration, b.ReturningP99.Duration, b.FaultAckP99.Duration, b.OrderP99.Duration)
+	shortest := min(b.AckP99.Duration, b.AckFromDue.Duration, b.Signature.Duration, b.ReturningP99.Duration, b.FaultAckP99.Duration, b.OrderP99.Duration, b.NewP99.Duration)
 	switch {
-	case b.Publish.Duration <= 0 || shortest < 0 || min(b.Expired, b.FalseReasons, b.Issued) < 0:
+	case b.Publish.Duration <= 0 || shortest < 0 || min(b.Expired, b.FalseReasons, b.Issued) < 0 || min(b.Calls, b.MemoryMiB) < 0:
 		return errors.New("publish must be positive, and the other bounds cannot be negative")
 	case outside(b.Overloaded, batches) || b.Goodput > 0 && len(b.Overloaded) == 0:
 		return fmt.Errorf("overloaded, which goodput needs, must list some of the batches 0 to %d", batches-1)

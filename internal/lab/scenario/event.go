@@ -28,6 +28,7 @@ type Event struct {
 	For tomlfile.Duration `toml:"for"`
 
 	Delay  tomlfile.Duration `toml:"delay"`   // of SlowDisk and SlowValidation
+	CPU    float64           `toml:"cpu"`     // of SlowCPU: the share that is left; default: half
 	Offset tomlfile.Duration `toml:"offset"`  // of ClockOffset
 	Peers  []int             `toml:"peers"`   // of Partition and Degrade; default: all the others
 	OneWay bool              `toml:"one_way"` // of Partition: Operators still hear Peers
@@ -135,6 +136,8 @@ func (e Event) Check(operators int) error {
 		return fmt.Errorf("at cannot be combined with when = %q", e.When)
 	case e.For.Duration < 0 || e.Delay.Duration < 0:
 		return errors.New("for and delay cannot be negative")
+	case e.CPU != 0 && (e.Action != SlowCPU || !(e.CPU >= 0.01 && e.CPU < 1)):
+		return errors.New("cpu is for slow-cpu, and is at least 0.01 and less than 1")
 	case e.Action == ClockOffset && e.Offset.Duration == 0:
 		return errors.New("clock-offset needs an offset")
 	case (e.Action == FullFolder) != (e.Folder != "") || e.Folder != "" && !slices.Contains(Folders(), e.Folder):

@@ -121,13 +121,14 @@ const (
 	Flood              Lie = "flood"
 	LieToClients       Lie = "lie-to-clients"
 	CutBatches         Lie = "cut-batches"
+	ClaimRoom          Lie = "claim-room"
 )
 
 // Lies returns every lie.
 func Lies() []Lie {
 	return []Lie{
 		AddEntry, SwapKey, SwapName, ClaimChecks, RefuseAll, AcknowledgeAndDrop, Equivocate,
-		ForkLane, Withhold, NeverSign, Replay, Stall, Flood, LieToClients, CutBatches, PassAndWithhold,
+		ForkLane, Withhold, NeverSign, Replay, Stall, Flood, LieToClients, CutBatches, PassAndWithhold, ClaimRoom,
 	}
 }
 

@@ -18,6 +18,8 @@ type JunkFlood struct {
 	// sent nothing else.
 	Sources  int `toml:"sources"`
 	Accounts int `toml:"accounts"`
+	// ACME is the share that is ordered through ACME.
+	ACME float64 `toml:"acme"`
 	// Behaviors are those of its sites, in equal shares.
 	Behaviors []Behavior `toml:"behaviors"`
 }
@@ -40,7 +42,7 @@ func (f *JunkFlood) check(s *Scenario) error {
 	case len(f.Behaviors) == 0 || slices.ContainsFunc(f.Behaviors, func(b Behavior) bool { return !slices.Contains(failingBehaviors(), b) }):
 		return fmt.Errorf("behaviors must list some of %v", failingBehaviors())
 	}
-	return nil
+	return checkShares(map[string]float64{"acme": f.ACME})
 }
 
 // Brownout is one [[brownout]] table: a time in which the DNS is slow, and

@@ -69,6 +69,9 @@ type Load struct {
 
 	RetryFor tomlfile.Duration `toml:"retry_for"` // after which a request counts as refused
 	Drain    tomlfile.Duration `toml:"drain"`     // the longest wait for outcomes after the last batch
+	// StopAfter, unless it is zero, ends the run that long after its last close at
+	// the latest. That batch's requests get no second chance.
+	StopAfter tomlfile.Duration `toml:"stop_after"`
 }
 
 // Burst is one [[load.burst]] table: extra good requests in a short time.
@@ -179,8 +182,8 @@ func (l *Load) check(c Consortium) error {
 		return fmt.Errorf("bulk must be between 1 and %d", MaxBulk)
 	case slices.ContainsFunc(l.HostLimits, func(h HostLimit) bool { return h.Rate < 1 || h.Host < 0 || h.Host >= l.Hosts.Count }):
 		return fmt.Errorf("each of host_limits needs a positive rate, and a host between 0 and %d", l.Hosts.Count-1)
-	case l.RetryFor.Duration <= 0 || l.Drain.Duration <= 0:
-		return errors.New("retry_for and drain must be positive")
+	case l.RetryFor.Duration <= 0 || l.Drain.Duration <= 0 || l.StopAfter.Duration < 0:
+		return errors.New("retry_for and drain must be positive, and stop_after cannot be negative")
 	}
 	return errors.Join(
 		l.checkBursts(c.Period.Duration),

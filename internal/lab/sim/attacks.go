@@ -70,9 +70,9 @@ func attackerOf(p *process, lies []scenario.Lie) *attacker {
 
 func drawAttacker(p *process) *attacker {
 	r := p.run
-	// A flood is about cost, which a fake clock does not see. The drills have one.
+	// A flood, and a claim of room, are about cost, which a fake clock does not see. The drills have them.
 	lies := slices.DeleteFunc(scenario.Lies(), func(lie scenario.Lie) bool {
-		return lie == scenario.Flood || !r.oneIn(5) && (lie != scenario.Equivocate || !r.oneIn(3))
+		return lie == scenario.Flood || lie == scenario.ClaimRoom || !r.oneIn(5) && (lie != scenario.Equivocate || !r.oneIn(3))
 	})
 	a := attackerOf(p, lies)
 	a.tricks = tricks{

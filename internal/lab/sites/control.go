@@ -28,6 +28,9 @@ const (
 	controlTimeout = time.Minute
 )
 
+// controlClient keeps enough connections for the calls that overlap on a long path.
+var controlClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 32, IdleConnTimeout: time.Minute}}
+
 type resolverState struct {
 	Operator int  `json:"operator"`
 	Broken   bool `json:"broken"`
@@ -136,7 +139,7 @@ func post(ctx context.Context, url string, in, out any) error {
 	if err != nil {
 		return err
 	}
-	resp, err := http.DefaultClient.Do(req)
+	resp, err := controlClient.Do(req)
 	if err != nil {
 		return fmt.Errorf("reaching the lab's sites: %w", err)
 	}

@@ -50,6 +50,12 @@ func (n *Internet) Point(h Host) error {
 	if err := errors.Join(checkOwner(h.Name), checkTarget(h.HTTP), checkTarget(h.TLS)); err != nil {
 		return err
 	}
+	n.Admit(h)
+	return nil
+}
+
+// Admit is Point for a server on any of the lab's machines. The control API does not offer it.
+func (n *Internet) Admit(h Host) {
 	z := &n.zone
 	z.mu.Lock()
 	defer z.mu.Unlock()
@@ -60,7 +66,6 @@ func (n *Internet) Point(h Host) error {
 	if z.hosts[h.Name] = h; h.HTTP == "" && h.TLS == "" {
 		delete(z.hosts, h.Name)
 	}
-	return nil
 }
 
 // AddRecord adds a DNS record, given as a line of a zone file.

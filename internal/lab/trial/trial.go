@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/judge"
 	"github.com/lantern-trust/lantern/internal/lab/load"
@@ -30,10 +31,11 @@ type Options struct {
 	Keys       []*keys.Keys // of the founding operators, for their revocations
 	Record     *record.Writer
 	Progress   io.Writer // gets a line for each batch
+	Guests     bool      // as in observe.Options
 	// Shard is this process's part of the load. Others then waits for what
 	// [Send] has returned on the other machines.
 	Shard  population.Shard
-	Others func(context.Context) []Share
+	Others func(ctx context.Context, overdue time.Time) []Share
 }
 
 // A Share is what became of one shard of the load.
@@ -72,7 +74,7 @@ func Run(ctx context.Context, o Options) (judge.Findings, error) {
 		owners.Verified = revocations.Offer
 	}
 	observer, err := observe.Start(ctx, observe.Options{
-		Scenario: o.Scenario, Population: o.Population, Keys: owners.Keys, Sites: o.Sites, Mirrors: o.Mirrors, Record: o.Record,
+		Scenario: o.Scenario, Population: o.Population, Keys: owners.Keys, Sites: o.Sites, Mirrors: o.Mirrors, Record: o.Record, Guests: o.Guests,
 		Published: func(b judge.Batch) {
 			if o.Progress != nil {
 				offered, issued, rejected, failed := owners.Progress()
@@ -90,7 +92,7 @@ func Run(ctx context.Context, o Options) (judge.Findings, error) {
 	revoking.Wait()
 	sent, last := judge.Merge(sent, revoked.Findings), max(owners.LastBatch(), revoked.LastBatch)
 	if o.Others != nil && loadErr == nil {
-		for _, share := range o.Others(ctx) {
+		for _, share := range o.Others(ctx, owners.Overdue()) {
 			sent, last = judge.Merge(sent, share.Findings), max(last, share.LastBatch)
 		}
 	}

@@ -1,0 +1,86 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/internal/lab/scenario"
+)
+
+// errOutOfPatience means that a client has reached its own limit on polls or time.
+var errOutOfPatience = errors.New("the client stopped waiting for a challenge")
+
+// persist calls try until it succeeds, the CA finds fault with the order itself,
+// or the owner's client would exit. It begins no new try after giveUp.
+func (o *orderer) persist(ctx context.Context, door int, giveUp time.Time, try func(door int) error) error {
+	var away map[int]time.Time // until when each door is best left alone
+	for {
+		err := try(door)
+		if err == nil || errors.Is(err, acmeclient.ErrInvalid) {
+			return err
+		}
+		failed, back := door, time.Now()
+		if problem, ok := errors.AsType[*acmeclient.Problem](err); ok && problem.RetryAfter > 0 {
+			o.putOff.Store(true)
+			back = back.Add(problem.RetryAfter)
+		}
+		var wait time.Duration
+		switch {
+		case o.changesDoor(door):
+			if away == nil {
+				away = make(map[int]time.Time)
+			}
+			away[failed] = back
+			door = o.stock.soonest(failed, away)
+			wait = max(stockBackoff, time.Until(away[door])) + rand.N(stockBackoff)
+		case len(o.again) > 0:
+			wait, o.again = o.again[0], o.again[1:]
+		default:
+			return fmt.Errorf("at operator %d: %w", failed, err)
+		}
+		if time.Until(giveUp) < wait || !pace.For(ctx, wait) {
+			return fmt.Errorf("at operator %d: %w", failed, err)
+		}
+	}
+}
+
+// changesDoor reports whether the owner goes on elsewhere after a failure at a
+// door. A stock client never does. But nothing can help it at a door that the
+// scenario has taken out, so its owner then moves it by hand, and that is counted.
+func (o *orderer) changesDoor(door int) bool {
+	if o.patient {
+		return true
+	}
+	out := !o.roster.has(door) || slices.ContainsFunc(o.Scenario.Events, func(e scenario.Event) bool {
+		since := time.Since(e.Due(o.policy, o.Scenario.Load.First))
+		return e.Disables() && (e.Leader || slices.Contains(e.Operators, door)) &&
+			since > -beforeFault && (e.ForGood() || since < e.For.Duration+callTimeout)
+	})
+	if out && !o.moved {
+		o.moved = true
+		o.countGood(func() { o.counts.Moved++ })
+	}
+	return out
+}
+
+// cause sums up in a few words why an owner got no further than a step.
+func cause(step string, err error) string {
+	problem, refused := errors.AsType[*acmeclient.Problem](err)
+	switch {
+	case errors.Is(err, errOutOfPatience):
+		return "out of polls at " + step
+	case errors.Is(err, acmeclient.ErrInvalid):
+		return "invalid at " + step
+	case refused:
+		return fmt.Sprintf("%d at %s", problem.Status, step)
+	case errors.Is(err, context.DeadlineExceeded):
+		return "timeout at " + step
+	}
+	return "no answer at " + step
+}

@@ -1,0 +1,106 @@
+package load
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/population"
+)
+
+// A pool is the connections for one kind of call, so that a flood of one kind
+// does not hold up another. The pools share a process's 20,000 open files.
+type pool struct {
+	calls    int // at once, in all
+	eachDoor int // at once, to one address
+	idle     int
+}
+
+var (
+	nativePool = pool{calls: 5000, eachDoor: 1500, idle: 1500}
+	acmePool   = pool{calls: 9000, eachDoor: 6000, idle: 3000}
+	floodPool  = pool{calls: 1750, eachDoor: 250, idle: 500}
+	auditPool  = pool{calls: 500, eachDoor: 100, idle: 200}
+)
+
+type sourceKey struct{}
+
+// from returns a context whose calls come from an owner's address.
+func from(ctx context.Context, owner population.Owner) context.Context {
+	return context.WithValue(ctx, sourceKey{}, owner.Source().String())
+}
+
+// A proxy names each call's source, as a reverse proxy before the operator would.
+// A real owner never waits for another's connection, so it tells of each such wait.
+type proxy struct {
+	pool
+	next   *http.Transport
+	waited func(time.Duration)
+	all    chan struct{}
+	doors  sync.Map // by address: chan struct{}
+}
+
+func (l *Load) newHTTPClient(p pool, waited func(time.Duration)) *http.Client {
+	transport := &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: callTimeout, KeepAlive: -1}).DialContext,
+		MaxConnsPerHost:     p.eachDoor,
+		MaxIdleConns:        p.idle,
+		MaxIdleConnsPerHost: p.idle,
+		IdleConnTimeout:     time.Minute,
+	}
+	l.transports = append(l.transports, transport)
+	return &http.Client{Transport: &proxy{pool: p, next: transport, waited: waited, all: make(chan struct{}, p.calls)}}
+}
+
+func (p *proxy) RoundTrip(r *http.Request) (*http.Response, error) {
+	ctx := r.Context()
+	if source, ok := ctx.Value(sourceKey{}).(string); ok {
+		r = r.Clone(ctx)
+		r.Header.Set("X-Forwarded-For", source)
+	}
+	door, _ := remember(&p.doors, r.URL.Host, func() (chan struct{}, error) { return make(chan struct{}, p.eachDoor), nil })
+	if !p.take(ctx, door) {
+		return nil, ctx.Err()
+	}
+	if !p.take(ctx, p.all) {
+		<-door
+		return nil, ctx.Err()
+	}
+	free := sync.OnceFunc(func() { _, _ = <-door, <-p.all })
+	resp, err := p.next.RoundTrip(r)
+	if err != nil {
+		free()
+		return nil, err
+	}
+	resp.Body = freeing{resp.Body, free}
+	return resp, nil
+}
+
+// take reports whether it got a slot before ctx ended.
+func (p *proxy) take(ctx context.Context, slots chan struct{}) bool {
+	select {
+	case slots <- struct{}{}:
+		return true
+	default:
+	}
+	defer func(began time.Time) { p.waited(time.Since(began)) }(time.Now())
+	select {
+	case slots <- struct{}{}:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+type freeing struct {
+	io.ReadCloser
+	free func()
+}
+
+func (f freeing) Close() error {
+	defer f.free()
+	return f.ReadCloser.Close()
+}
