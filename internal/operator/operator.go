@@ -51,6 +51,7 @@ type Operator struct {
 	dir        *datadir.Dir
 	store      *logstore.Store
 	archive    *archive.Archive
+	space      *space
 	names      *nameindex.Index
 	network    *peer.Network
 	validator  *validate.Validator
@@ -159,6 +160,7 @@ func (o *Operator) Run(ctx context.Context) (err error) {
 	g.Go(func() error { return o.judge.Sweep(ctx, o.Submit) })
 	g.Go(func() error { return o.judge.Board.Run(ctx, o.number, o.network.Client) })
 	g.Go(func() error { return o.archive.Run(ctx) })
+	g.Go(func() error { return o.space.run(ctx) })
 	g.Go(func() error { return o.names.Run(ctx) })
 	g.Go(func() error { return o.evidence.run(ctx) })
 	g.Go(func() error { return o.servePublicAndACME(ctx) })

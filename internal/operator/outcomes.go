@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"errors"
 	"net/http"
 	"path/filepath"
@@ -8,17 +9,22 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/admin"
 	"github.com/lantern-trust/lantern/internal/operator/archive"
+	"github.com/lantern-trust/lantern/internal/operator/peer"
+	"github.com/lantern-trust/lantern/internal/storage/datadir"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
 )
 
 func (o *Operator) openArchive(with Parts) (err error) {
+	o.space = &space{log: o.log, measure: func() (free, size uint64, err error) { return datadir.Space(o.config.Data) }}
 	o.archive, err = archive.Open(archive.Options{
 		Policy: o.policy, Self: o.number, Dir: filepath.Join(o.config.Data, archive.Folder), Disk: with.Disk,
-		Log: o.store, Read: o.readWAL, Peer: o.network.Client, Logger: o.log,
+		Log: o.store, Read: o.readWAL, Peer: o.network.Client, Caller: peer.From, Logger: o.log,
+		Short: func() bool { return o.space.look() != roomy },
 	})
 	o.metrics.MustRegister(admin.Collector(func(m admin.Metrics) {
 		m.Gauge("outcome_lists_missing", "Outcome lists of live batches and the last 7 days that are still to be fetched.", float64(o.archive.Missing()))
+		m.Gauge("disk_short", "1 while old outcomes are shed for want of disk, and 2 while only revocations are taken.", float64(o.space.shortage()))
 	}))
 	return err
 }
@@ -50,8 +56,8 @@ func (d *describer) archived(id request.ID) (*api.Status, error) {
 	case err != nil:
 		d.log.Error("cannot read the archive", "error", err)
 		return nil, err
-	case r == nil:
+	case len(results) == 0:
 		return nil, api.ErrUnknown
 	}
-	return d.settled(r, results, false)
+	return d.settled(cmp.Or(r, new(request.Request)), results, false) // A rejection can do without its names.
 }

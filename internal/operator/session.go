@@ -126,7 +126,7 @@ func (s *session) loop() error {
 		}
 		s.node.Tick(s.parts.now())
 		s.giveWayToClose()
-		s.node.SetCapacity(s.validator.Capacity())
+		s.node.SetCapacity(s.capacity())
 		ready := s.node.Advance()
 		timer.Reset(ready.Wait)
 		if err := driver.Apply(ready, world{s}); err != nil {

@@ -3,6 +3,9 @@
 // less its proof. Those and the log are all that an owner's answer is made from, and
 // they say which account can revoke an entry.
 //
+// Two things are not kept: in a flood, the requests that came to nothing, and on a disk
+// that is short of room, the lists that are older than [Retention].
+//
 // It works beside the protocol, which never waits for it. It copies each list
 // from the write-ahead log, which is not pruned until it has, and fetches from
 // peers the lists that it missed or that have gone bad. Nothing fetched is taken
@@ -63,15 +66,19 @@ type Options struct {
 	// Read returns a message from the write-ahead log, as wal.Log.Read does.
 	Read func(name mtc.Hash) ([]byte, error)
 	// Peer returns a client whose calls go to that operator's [Archive.ServeHTTP].
-	Peer   func(operator int) *http.Client
+	Peer func(operator int) *http.Client
+	// Caller returns the operator that has made a call of [Archive.ServeHTTP].
+	Caller func(*http.Request) int
 	Logger *slog.Logger
+	// Short, if it is set, reports whether the disk is short of room.
+	Short func() bool
 }
 
 // An Archive is safe for concurrent use.
 type Archive struct {
 	Options
-	toCopy, toFetch chan struct{} // each wakes its loop
-	serving         *rate.Limiter // of bytes sent to peers
+	toCopy, toFetch chan struct{}                         // each wakes its loop
+	serving         [policy.MaxOperator + 1]*rate.Limiter // of the bytes sent to each peer
 
 	mu sync.Mutex
 	// The lists from floor to next-1 are held, but for the gaps. Until dated is
@@ -111,10 +118,11 @@ func Open(o Options) (*Archive, error) {
 	if err := o.Disk.SyncDir(o.Dir); err != nil {
 		return nil, err
 	}
-	return &Archive{
-		Options: o, gaps: map[uint64]*gap{}, serving: rate.NewLimiter(servingRate, maxSection),
-		toCopy: make(chan struct{}, 1), toFetch: make(chan struct{}, 1),
-	}, nil
+	a := &Archive{Options: o, gaps: map[uint64]*gap{}, toCopy: make(chan struct{}, 1), toFetch: make(chan struct{}, 1)}
+	for peer := range a.serving {
+		a.serving[peer] = rate.NewLimiter(servingRate, maxSection)
+	}
+	return a, nil
 }
 
 func pathOf(dir string, batch uint64) string {

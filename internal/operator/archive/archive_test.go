@@ -191,6 +191,7 @@ func (w *world) start(o Options) (a *Archive, stop func()) {
 		o.Dir = w.t.TempDir()
 	}
 	o.Policy, o.Log, o.Logger = w.policy, w, slog.New(slog.DiscardHandler)
+	o.Caller = func(r *http.Request) int { return len(r.Header.Get("From")) }
 	o.Peer = func(to int) *http.Client { return &http.Client{Transport: link{w, to}} }
 	a, err := Open(o)
 	must(w.t, err)
@@ -450,7 +451,7 @@ func FuzzSources(f *testing.F) {
 	stored, err := openFile(a.Dir, 0)
 	must(f, err)
 	var stream bytes.Buffer
-	must(f, errors.Join(a.send(f.Context(), &stream, stored, 0), stored.Close()))
+	must(f, errors.Join(a.send(f.Context(), &stream, a.serving[0], stored, 0), stored.Close()))
 	f.Add(good)
 	f.Add(stream.Bytes())
 	f.Fuzz(func(t *testing.T, data []byte) {

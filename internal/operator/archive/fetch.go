@@ -14,6 +14,8 @@ import (
 	"strconv"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/policy"
 )
@@ -29,8 +31,8 @@ const (
 	// lostPause is how often peers are asked again for a list that none had, if an
 	// owner wants it.
 	lostPause = 10 * time.Second
-	// servingRate is the bytes a second that all peers together can take.
-	servingRate = 64 << 20
+	// servingRate is the bytes a second that one peer can take, whatever the others do.
+	servingRate = 32 << 20
 )
 
 var errNotHeld = errors.New("the peer does not have the list")
@@ -199,7 +201,7 @@ func (a *Archive) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err == nil {
 		defer f.Close()
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(2 * turnTime))
-		err = a.send(r.Context(), w, f, int(page))
+		err = a.send(r.Context(), w, a.serving[a.Caller(r)], f, int(page))
 	}
 	if errors.Is(err, ErrDamaged) || errors.Is(err, os.ErrNotExist) {
 		_ = a.failedToRead(n, err) // The peer finds the answer cut short.
@@ -219,11 +221,11 @@ func (a *Archive) statusOf(n uint64) int {
 	return http.StatusOK
 }
 
-func (a *Archive) send(ctx context.Context, w io.Writer, f *file, page int) error {
+func (a *Archive) send(ctx context.Context, w io.Writer, share *rate.Limiter, f *file, page int) error {
 	for i := headerSection; i < pageSection(f.pages); i = max(i+1, pageSection(page)) {
 		data, err := f.section(i)
 		if err == nil {
-			err = a.serving.WaitN(ctx, len(data))
+			err = share.WaitN(ctx, len(data))
 		}
 		if err == nil {
 			err = binary.Write(w, binary.BigEndian, uint32(len(data)))

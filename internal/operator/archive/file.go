@@ -21,7 +21,7 @@ import (
 //	table     for each section: offset(8) size(4) checksum(4)
 //	trailer   "lantern outcomes v1\n" pages(4) bucket bits(4) multiplier(8) checksum(4)
 //
-//	group     for each request: size(4) request, with an empty proof
+//	group     for each request: size(4) request, with an empty proof; or only a size of 0, see sparing
 //	bucket    for each outcome: hash of its ID(4) page(4) line(2)
 //
 // A checksum is a CRC-32C that starts from the batch's and the section's numbers,

@@ -41,7 +41,7 @@ func (r *Reader) Close() {
 // Find returns a request, less its proof, and all its outcomes in order. Every
 // batch in which it could have had one must have been published. It returns none
 // only if the request was in no batch, and fails with ErrNotYet or ErrGone if the
-// archive cannot tell.
+// archive cannot tell. The request is nil if it failed, and was not kept.
 func (r *Reader) Find(id request.ID) (*request.Request, []Result, error) {
 	return r.FindThrough(id, tally.LastBatch(r.archive.newest(), id))
 }
@@ -54,6 +54,7 @@ func (r *Reader) FindThrough(id request.ID, last uint64) (found *request.Request
 			return nil, nil, doubt
 		}
 		o, encoded, err := r.findIn(n, id)
+		listed := o.ID == id && id != request.ID{}
 		switch {
 		case err != nil && len(results) > 0:
 			return nil, nil, err
@@ -61,14 +62,16 @@ func (r *Reader) FindThrough(id request.ID, last uint64) (found *request.Request
 			if doubt == nil || errors.Is(doubt, ErrGone) {
 				doubt = err
 			}
-		case encoded == nil && len(results) > 0:
+		case !listed && len(results) > 0:
 			return found, results, nil
-		case encoded == nil:
+		case !listed:
 		case len(results) == 0 && !o.FirstChance:
 			return nil, nil, cmp.Or(doubt, ErrGone)
 		default:
-			if found, err = request.Parse(encoded); err != nil {
-				return nil, nil, err
+			if len(encoded) > 0 {
+				if found, err = request.Parse(encoded); err != nil {
+					return nil, nil, err
+				}
 			}
 			results = append(results, Result{n, o})
 			if o.State == tally.Rejected {
@@ -76,13 +79,14 @@ func (r *Reader) FindThrough(id request.ID, last uint64) (found *request.Request
 			}
 		}
 	}
-	if found == nil {
+	if len(results) == 0 {
 		return nil, nil, doubt
 	}
 	return found, results, nil
 }
 
-// findIn returns a request's outcome in list n, and its encoding, or nil if the list has none.
+// findIn returns a request's outcome in list n, which is zero if the list has none, and its
+// encoding if that is kept.
 func (r *Reader) findIn(n uint64, id request.ID) (o tally.Outcome, encoded []byte, err error) {
 	if err := r.archive.holds(n); err != nil {
 		return o, nil, err
@@ -132,6 +136,9 @@ func (r *Reader) search(f *file, id request.ID) (o tally.Outcome, encoded []byte
 		}
 		if o := page.Outcome(line); o.ID == id {
 			encoded, err := f.request(number, line)
+			if err == nil && len(encoded) == 0 && !hasFailed(r.archive.Policy, o) {
+				err = f.damage("page %d lacks the request of line %d", number, line)
+			}
 			return o, encoded, err
 		}
 	}
@@ -165,8 +172,5 @@ func (f *file) request(page, line int) ([]byte, error) {
 	for range place {
 		requests.Bytes()
 	}
-	if encoded := requests.Bytes(); len(encoded) > 0 {
-		return encoded, nil
-	}
-	return nil, f.damage("page %d lacks the request of line %d", page, line)
+	return requests.Bytes(), nil
 }

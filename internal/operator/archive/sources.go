@@ -16,7 +16,8 @@ import (
 // A source has a list, or the front of one. Pieces are asked for in order.
 type source interface {
 	header(name mtc.Hash) (*tally.Header, error)
-	piece(number int, name mtc.Hash) (*piece, error)
+	// piece leaves out the failed requests if it is sparing.
+	piece(number int, name mtc.Hash, sparing bool) (*piece, error)
 }
 
 // working is the write-ahead log as a source. It has checked what it reads.
@@ -46,7 +47,7 @@ func (s *working) header(name mtc.Hash) (*tally.Header, error) {
 	return tally.ParseHeader(s.policy, body)
 }
 
-func (s *working) piece(_ int, name mtc.Hash) (*piece, error) {
+func (s *working) piece(_ int, name mtc.Hash, sparing bool) (*piece, error) {
 	body, err := s.body(name)
 	if err != nil {
 		return nil, err
@@ -58,16 +59,22 @@ func (s *working) piece(_ int, name mtc.Hash) (*piece, error) {
 	for i := range p.groups {
 		p.groups[i] = p.groups[i][:0]
 	}
+	p.failed = 0
 	var encoded []byte
 	for line := range p.page.Len() {
-		r, err := s.request(p.page.Outcome(line))
+		o := p.page.Outcome(line)
+		failed := hasFailed(s.policy, o)
+		if failed && sparing {
+			p.keep(line, nil, failed)
+			continue
+		}
+		r, err := s.request(o)
 		if err != nil {
 			return nil, err
 		}
 		r.Proof = nil
 		encoded = r.Append(encoded[:0])
-		group, _ := groupOf(line)
-		(*wire.Writer)(&p.groups[group]).Bytes(encoded)
+		p.keep(line, encoded, failed)
 	}
 	return p, nil
 }
@@ -108,7 +115,7 @@ func (s untrusted) header(name mtc.Hash) (*tally.Header, error) {
 	return h, err
 }
 
-func (s untrusted) piece(number int, name mtc.Hash) (*piece, error) {
+func (s untrusted) piece(number int, name mtc.Hash, sparing bool) (*piece, error) {
 	body, err := s.section(pageSection(number))
 	if err != nil {
 		return nil, err
@@ -121,26 +128,32 @@ func (s untrusted) piece(number int, name mtc.Hash) (*piece, error) {
 		return nil, fmt.Errorf("page %d is not the one that the header names", number)
 	}
 	for group := range p.groups {
-		if p.groups[group], err = s.section(pageSection(number) + 1 + group); err != nil {
+		requests, err := s.section(pageSection(number) + 1 + group)
+		if err != nil {
 			return nil, err
 		}
-		if err := s.checkGroup(p, group); err != nil {
+		if err := s.takeGroup(p, group, wire.NewReader(requests), sparing); err != nil {
 			return nil, fmt.Errorf("page %d: %w", number, err)
 		}
 	}
 	return p, nil
 }
 
-func (s untrusted) checkGroup(p *piece, group int) error {
-	requests := wire.NewReader(p.groups[group])
+func (s untrusted) takeGroup(p *piece, group int, requests *wire.Reader, sparing bool) error {
 	for line := group; line < p.page.Len(); line += groupsPerPage {
-		r, err := request.Parse(requests.Bytes())
+		encoded, failed := requests.Bytes(), hasFailed(s.policy, p.page.Outcome(line))
+		if failed && sparing { // An older release sends it all the same.
+			p.keep(line, nil, failed)
+			continue
+		}
+		r, err := request.Parse(encoded)
 		if err != nil {
 			return err
 		}
 		if r.ID(s.policy) != p.page.Outcome(line).ID || len(r.Proof) > 0 {
 			return fmt.Errorf("line %d comes with another request than its own", line)
 		}
+		p.keep(line, encoded, failed)
 	}
 	return requests.Done()
 }
@@ -171,7 +184,7 @@ func (j *job) drain(stop func() error, from source) error {
 		j.writer = newWriter(j.Disk, j.Dir, header)
 	}
 	for w := j.writer; w.wants(); {
-		p, err := from.piece(w.written, header.PageNames[w.written])
+		p, err := from.piece(w.written, header.PageNames[w.written], w.sparing())
 		if err = errors.Join(err, stop()); err != nil {
 			return err
 		}

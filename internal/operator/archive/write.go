@@ -12,16 +12,37 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
 	"github.com/lantern-trust/lantern/internal/storage/disk"
+	"github.com/lantern-trust/lantern/policy"
 )
 
 // syncBytes is the most that is written between syncs. One sync of a whole large
 // list would hold up the write-ahead log's.
 const syncBytes = 8 << 20
 
+// failedRoom is the bytes of failed requests after which a list keeps no more of them. They
+// only give a rejection its names, and junk is free to make. A usual batch has a third of this.
+const failedRoom = 16 << 20
+
+// hasFailed reports whether nothing but a status rests on a line's request. One that waits
+// has a later line.
+func hasFailed(p *policy.Policy, o tally.Outcome) bool {
+	return o.State == tally.Waiting || o.State == tally.Rejected && !o.Barred(p.Quorum)
+}
+
 // A piece is a page with its requests.
 type piece struct {
 	page   *tally.Page
 	groups [groupsPerPage][]byte
+	failed int // the bytes of failed requests in it
+}
+
+// keep adds the next line's request, which is empty if it is not kept.
+func (p *piece) keep(line int, encoded []byte, failed bool) {
+	group, _ := groupOf(line)
+	(*wire.Writer)(&p.groups[group]).Bytes(encoded)
+	if failed {
+		p.failed += len(encoded)
+	}
 }
 
 // groupOf returns the group that has a line's request, and its place there.
@@ -37,6 +58,7 @@ type writer struct {
 	err    error
 
 	written         int // pages
+	failed          int // bytes
 	offset, flushed int64
 	rows            wire.Writer
 	buckets         []wire.Writer
@@ -57,7 +79,12 @@ func newWriter(d disk.Disk, dir string, h *tally.Header) *writer {
 // wants reports whether the writer can take another page.
 func (w *writer) wants() bool { return w.err == nil && w.written < w.pages }
 
+// sparing reports whether the next page leaves its failed requests out. That follows from the
+// pages before, so all operators keep the same, and a peer cannot pass off less.
+func (w *writer) sparing() bool { return w.failed >= failedRoom }
+
 func (w *writer) add(p *piece) {
+	w.failed += p.failed
 	for line := range p.page.Len() {
 		hash := w.hash(p.page.Outcome(line).ID)
 		bucket := &w.buckets[w.bucket(hash)]

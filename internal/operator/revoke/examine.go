@@ -118,14 +118,17 @@ func (q *inquiry) checkOwner(r *request.Request, id request.ID) error {
 	if len(indexes) == 0 {
 		return refuse(request.Malformed, "the certificate has expired")
 	}
-	if err := q.checkAsked(r, indexes); err != nil {
-		return err
-	}
 	if r.Revocation.Origin == (request.ID{}) {
-		return cmp.Or(checkExpired(r, indexes, maxBundles), q.checkUnrecorded(r, indexes))
+		return q.checkUnrecorded(r, indexes)
+	}
+	if err := q.checkAsked(r, nil); err != nil { // All the indexes are checked below to be the origin's.
+		return err
 	}
 	origin, entries, expired, err := q.entriesOf(r.Revocation.Origin)
 	if errors.Is(err, archive.ErrGone) && tally.LastBatch(q.policy, r.Revocation.Origin) >= q.window.First() && q.mayBeRecorded(indexes[0]) {
+		if q.isBeyondTally(r.Revocation.Origin, r) && !byOrderer(r) {
+			return q.checkUnrecorded(r, indexes) // It may have been shed for want of disk.
+		}
 		return archive.ErrNotYet // Its peers may only have been catching up too.
 	} else if err != nil && !errors.Is(err, archive.ErrGone) {
 		return err
@@ -176,8 +179,7 @@ func (q *inquiry) checkAsked(r *request.Request, indexes []uint64) error {
 		return refuse(request.Malformed, "the certificate has expired")
 	}
 	for _, index := range indexes {
-		// With an origin, all are checked to be its entries. Without, see twins.
-		if other, _ := q.batchOf(index); r.Revocation.Origin == (request.ID{}) && (other+1 < batch || other > batch+1) {
+		if other, _ := q.batchOf(index); other+1 < batch || other > batch+1 { // see twins
 			return refuse(request.Unauthorized, "entry %d was not made with the certificate", index)
 		}
 	}
@@ -189,8 +191,22 @@ func (q *inquiry) mayBeRecorded(index uint64) bool {
 	return ok && q.window.FormatOf(batch) == window.Format2
 }
 
-// checkUnrecorded is checkOwner for a certificate whose request nobody has kept.
+// isBeyondTally reports whether an origin is so old that no tally of r will look for its entries.
+func (q *inquiry) isBeyondTally(origin request.ID, r *request.Request) bool {
+	return tally.LastBatch(q.policy, origin)+1 < tally.FirstKept(q.policy, r.Batch)
+}
+
+// byOrderer reports whether a revocation rests on who ordered the certificate.
+func byOrderer(r *request.Request) bool {
+	return !r.ByKey() && !r.Method.IsChallenge() && r.Revocation.Warrant == request.ID{}
+}
+
+// checkUnrecorded is checkOwner by the log alone, for a certificate whose request was not
+// kept: by this operator, or by those that the owner asked.
 func (q *inquiry) checkUnrecorded(r *request.Request, indexes []uint64) error {
+	if err := cmp.Or(q.checkAsked(r, indexes), checkExpired(r, indexes, maxBundles)); err != nil {
+		return err
+	}
 	for _, index := range indexes {
 		e, err := q.entryAt(index)
 		if err != nil {
@@ -203,7 +219,7 @@ func (q *inquiry) checkUnrecorded(r *request.Request, indexes []uint64) error {
 	switch origin, err := q.recorded(indexes[0]); {
 	case err != nil:
 		return err
-	case origin != nil:
+	case origin != nil && (!q.isBeyondTally(origin.Request, r) || !r.Revocation.List.Includes(origin.Revocation().List)):
 		return refuse(request.Malformed, "the origin must be %v", origin.Request)
 	}
 	return q.checkSigner(r, nil, indexes)

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -45,6 +46,7 @@ type world struct {
 	dir     string
 	records records
 	site    request.Verdict // what every challenge comes to
+	short   atomic.Bool     // of disk
 	mu      sync.Mutex      // for Stored
 }
 
@@ -66,8 +68,12 @@ func must[T any](value T, err error) T {
 func key(name string) []byte { return ordertest.NewKey(name).SPKI }
 
 func inWorld(t *testing.T, test func(*world)) {
+	inWorldOf(t, policy.Policy{Period: time.Minute, WindowLength: 32}, test)
+}
+
+func inWorldOf(t *testing.T, shape policy.Policy, test func(*world)) {
 	synctest.Test(t, func(t *testing.T) {
-		p, keys := policytest.New(policy.Policy{Lifetime: 3, Start: time.Now(), Period: time.Minute, WindowLength: 32}, 7)
+		p, keys := policytest.New(policy.Policy{Lifetime: 3, Start: time.Now(), Period: shape.Period, WindowLength: shape.WindowLength}, 7)
 		w := &world{T: t, Script: tallytest.New(p), author: &history.Author{Policy: p, Keys: keys}, dir: t.TempDir(), records: records{}}
 		logger := slog.New(slog.DiscardHandler)
 		store := must(logstore.Open(t.TempDir(), p, logstore.Config{}, logger))
@@ -80,7 +86,7 @@ func inWorld(t *testing.T, test func(*world)) {
 			},
 			Validate: func(job validate.Job) { job.Done(w.site) },
 			Archive: must(archive.Open(archive.Options{
-				Policy: p, Self: 1, Dir: w.dir, Log: store, Logger: logger, Read: w.read, Peer: func(int) *http.Client { panic("no list is missing") },
+				Policy: p, Self: 1, Dir: w.dir, Log: store, Logger: logger, Read: w.read, Short: w.short.Load, Peer: func(int) *http.Client { panic("no list is missing") },
 			})),
 		})
 		ctx, cancel := context.WithCancel(t.Context())

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/policy"
 )
 
 // A writer puts this operator's holds, verdicts and signature into its lane.
@@ -43,6 +44,12 @@ func (w *writer) flush() (wrote bool) {
 	return wrote
 }
 
+// Every operator keeps every detail for two weeks, and a site chooses much of the text. So once
+// a lane has far more of them than a usual batch, the rest are cut to briefDetail.
+const briefDetail = 24
+
+func wordyRoom(p *policy.Policy) uint64 { return 8*p.Capacity + 1<<20 }
+
 func (w *writer) writeRecord() bool {
 	c := &lane.Record{Format1: w.FirstRelease, Operator: w.Self, Batch: w.lanes.own(), Amendment: w.amender.unwritten()}
 	inForce := w.newest.At(c.Batch)
@@ -57,6 +64,11 @@ func (w *writer) writeRecord() bool {
 	c.Holds = w.intake.takeHolds(c.Batch, load)
 	c.Yes, c.Checked = w.checks.yes.front()
 	c.No = w.checks.no[:min(len(w.checks.no), lane.MaxVerdicts)]
+	if load.Plus(c.Load()).Details > wordyRoom(inForce) {
+		for i, no := range c.No {
+			c.No[i].Detail = no.Detail[:min(len(no.Detail), briefDetail)]
+		}
+	}
 	if !load.Plus(c.Load()).Fits(inForce) {
 		for i := range c.No {
 			c.No[i].Detail = "" // Their room runs out first.

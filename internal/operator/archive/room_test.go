@@ -1,0 +1,140 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"reflect"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/protocol/lane/lanetest"
+	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/protocol/tally"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// junk returns pages of rejections of requests for a hundred long names: 12 MiB in each.
+func (w *world) junk(pages int) (outcomes []tally.Outcome) {
+	for n := range pages * tally.PageSize {
+		r := lanetest.Request(0, n)
+		for i := range request.MaxNames - 1 {
+			r.Names = append(r.Names, fmt.Sprintf("z%03d%s.test", i, strings.Repeat("a", 240)))
+		}
+		body := lanetest.Parcel(0, 1<<20+n, r)
+		parcel := lanetest.Parse(w.policy, body)
+		w.stored[parcel.Name] = message.Join(message.Parcel, body)
+		outcomes = append(outcomes, tally.Outcome{ID: parcel.IDs[0], State: tally.Rejected, FirstChance: true, Parcel: parcel.Name})
+	}
+	return outcomes
+}
+
+func TestAFloodIsNotKept(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, time.Hour)
+		junk, after := w.junk(4), w.outcomes(0, 2)
+		w.publish(0, append(junk, after...)...)
+		w.fill()
+		witness, _ := w.start(Options{Self: 2, Read: w.read})
+		absentee, _ := w.start(Options{Self: 1, Read: emptyWAL})
+		settle()
+		for _, a := range []*Archive{witness, absentee} {
+			if info, err := os.Stat(pathOf(a.Dir, 0)); err != nil || info.Size() > 2*failedRoom {
+				t.Fatalf("the list is %+v, %v", info, err)
+			}
+			for id, kept := range map[request.ID]bool{junk[0].ID: true, junk[len(junk)-1].ID: false, after[0].ID: true, after[1].ID: false} {
+				if r, results, err := find(a, id); err != nil || (r != nil) != kept || !reflect.DeepEqual(results, w.want[id]) {
+					t.Errorf("got %+v, %v; its request is kept: %t", results, err, r != nil)
+				}
+			}
+		}
+	})
+}
+
+func TestAPeerCannotPassOffLess(t *testing.T) {
+	w := newWorld(t, time.Hour)
+	w.fill(2)
+	from, name := &working{policy: w.policy, read: w.read}, w.windows[0].Outcomes
+	header, err := from.header(name)
+	must(t, err)
+	spare, err := from.piece(0, header.PageNames[0], true)
+	must(t, err)
+	peer := untrusted{w.policy, func(n int) ([]byte, error) {
+		return append([][]byte{nil, spare.page.Body}, spare.groups[:]...)[n], nil
+	}}
+	for _, sparing := range []bool{false, true} {
+		if _, err := peer.piece(0, header.PageNames[0], sparing); (err == nil) != sparing {
+			t.Errorf("when sparing is %t: %v", sparing, err)
+		}
+	}
+}
+
+func TestAShortDiskShedsTheOldestListsAndKeepsAWeek(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, dir := newWorld(t, time.Hour), t.TempDir()
+		w.policy, _ = policytest.New(policy.Policy{Lifetime: 3, Period: time.Hour}, 7)
+		var room atomic.Int64 // in files
+		room.Store(1000)
+		a, _ := w.start(Options{Self: 1, Dir: dir, Read: w.read, Short: func() bool {
+			batches, _ := batchesIn(dir)
+			return int64(len(batches)) > room.Load()
+		}})
+		var ids []request.ID
+		for n := range uint64(200) {
+			outcomes := w.outcomes(n, 1)
+			w.publish(0, outcomes...)
+			ids = append(ids, outcomes[0].ID)
+		}
+		for _, c := range []struct{ room, gone, kept int }{{190, 9, 10}, {0, 15, 199 - 7*24}} {
+			room.Store(int64(c.room))
+			settle()
+			_, _, gone := find(a, ids[c.gone])
+			if r, _, err := find(a, ids[c.kept]); r == nil || !errors.Is(gone, ErrGone) || a.Missing() > 0 {
+				t.Errorf("with room for %d, batch %d gives %v, and batch %d gives %v", c.room, c.gone, gone, c.kept, err)
+			}
+		}
+	})
+}
+
+// A sink is a peer that takes any answer at once.
+type sink struct{ http.ResponseWriter }
+
+func (sink) Write(b []byte) (int, error) { return len(b), nil }
+
+func TestOnePeerCannotHoldUpAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, time.Hour)
+		w.publish(0, w.junk(1)...)
+		w.fill()
+		a, _ := w.start(Options{Self: 2, Read: w.read})
+		settle()
+		mux := http.NewServeMux()
+		mux.Handle(PeerPattern, a)
+		ctx, stop := context.WithCancel(t.Context())
+		fetch := func(from string) {
+			call := httptest.NewRequestWithContext(ctx, http.MethodGet, "/outcomes/0/0", nil)
+			call.Header.Set("From", from)
+			mux.ServeHTTP(sink{httptest.NewRecorder()}, call)
+		}
+		var liars sync.WaitGroup
+		for range 64 {
+			liars.Go(func() { fetch("a liar") })
+		}
+		time.Sleep(time.Second)
+		began := time.Now()
+		if fetch("an honest peer"); time.Since(began) > time.Second {
+			t.Errorf("beside a liar's calls, a page takes %v", time.Since(began))
+		}
+		stop()
+		liars.Wait()
+	})
+}

@@ -1,0 +1,95 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/request"
+)
+
+const spacePause = time.Second
+
+// A shortage is how short of disk an operator is.
+type shortage int32
+
+const (
+	roomy shortage = iota
+	// short is when the archive sheds the lists that owners have had a week to read.
+	short
+	// nearlyFull is when the operator takes no new certificates. What is left holds the
+	// work that it has promised, and months of empty batches and revocations.
+	nearlyFull
+)
+
+func shortageOf(free, size uint64) shortage {
+	switch {
+	case free < min(size/20, 3<<30):
+		return nearlyFull
+	case free < min(size/10, 8<<30):
+		return short
+	}
+	return roomy
+}
+
+// A space watches the data directory's disk. It is safe for concurrent use.
+type space struct {
+	measure func() (free, size uint64, err error)
+	log     *slog.Logger
+	level   atomic.Int32
+}
+
+// look measures the disk afresh. If it cannot, what was known stands.
+func (s *space) look() shortage {
+	if free, size, err := s.measure(); err == nil {
+		if now := shortageOf(free, size); s.level.Swap(int32(now)) != int32(now) && now != roomy {
+			s.log.Warn(s.problem(now).Error(), "free_mib", free>>20)
+		}
+	}
+	return s.shortage()
+}
+
+func (s *space) shortage() shortage { return shortage(s.level.Load()) }
+
+func (s *space) run(ctx context.Context) error {
+	for s.look(); pace.For(ctx, spacePause); {
+		s.look()
+	}
+	return nil
+}
+
+// Err says, for anyone to read, what the operator has given up for want of disk, or returns nil.
+func (s *space) Err() error { return s.problem(s.shortage()) }
+
+func (*space) problem(level shortage) error {
+	switch level {
+	case short:
+		return errors.New("short of disk: it sheds outcomes that are over 7 days old")
+	case nearlyFull:
+		return errors.New("short of disk: it signs and revokes, and takes no new certificates")
+	}
+	return nil
+}
+
+// Full reports whether the operator takes only revocations.
+func (s *space) Full() bool { return s.shortage() == nearlyFull }
+
+// screen is a front door's answer, as far as the disk goes, to a request for a certificate.
+func (s *space) screen() request.Verdict {
+	if s.Full() {
+		return request.Verdict{Problem: request.ServerInternal, Detail: "this operator is short of disk, and takes only revocations"}
+	}
+	return request.Verdict{}
+}
+
+// capacity returns the names a second that the operator can take on. Peers hear of it, so
+// once three are nearly full no door lets in more than a trickle.
+func (o *Operator) capacity() int {
+	if o.space.Full() {
+		return 0
+	}
+	return o.validator.Capacity()
+}

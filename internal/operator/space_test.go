@@ -1,0 +1,26 @@
+package operator
+
+import (
+	"errors"
+	"log/slog"
+	"testing"
+)
+
+func TestAShortDiskIsNamedAndTakesNoCertificates(t *testing.T) {
+	var free uint64
+	var failure error
+	o := &Operator{space: &space{log: slog.New(slog.DiscardHandler), measure: func() (uint64, uint64, error) { return free, 110e9, failure }}}
+	for _, c := range []struct {
+		free uint64
+		want shortage
+	}{{50e9, roomy}, {7e9, short}, {2e9, nearlyFull}, {9e9, roomy}, {0, nearlyFull}} {
+		free = c.free
+		got, door := o.space.look(), o.space.screen()
+		if got != c.want || (o.space.Err() == nil) != (got == roomy) || door.Yes() == (got == nearlyFull) || door.Final {
+			t.Errorf("with %d bytes free the shortage is %d, health says %v, and the door %+v", free, got, o.space.Err(), door)
+		}
+	}
+	if free, failure = 50e9, errors.New("no answer"); o.space.look() != nearlyFull || o.capacity() != 0 {
+		t.Error("a disk that cannot be measured is taken to have room")
+	}
+}
