@@ -115,6 +115,13 @@ func (o *Operator) Health(ctx context.Context) (*api.Health, error) {
 	}
 	clean(&health.Failing)
 	clean(&health.Release)
+	for i := range health.Problems {
+		clean(&health.Problems[i])
+	}
+	for i := range health.Faults {
+		clean((*string)(&health.Faults[i].Kind))
+		clean(&health.Faults[i].Why)
+	}
 	for i := range health.Allowances {
 		clean(&health.Allowances[i])
 	}

@@ -55,13 +55,13 @@ groups:
           summary: "{{ $value }} requests await this operator's verdict."
           runbook: Validation is behind
 
-      - alert: LanternValidationFailing
-        expr: lantern_validation_failing == 1
-        for: 2m
+      - alert: LanternUnhealthy
+        expr: lantern_unhealthy == 1
+        for: 5m
         labels: {severity: page}
         annotations:
-          summary: "This operator's own resolver or network is failing."
-          runbook: Validation is behind
+          summary: "{{ $labels.instance }} is {{ $labels.fault }}: faults in /v1/health says why."
+          runbook: It is not healthy
 
       - alert: LanternSuffixListStale
         expr: lantern_validation_suffix_list_age_seconds > 90 * 86400
@@ -118,14 +118,6 @@ groups:
         annotations:
           summary: "A call to the {{ $labels.listener }} listener of {{ $labels.instance }} has panicked."
           runbook: A handler panicked
-
-      - alert: LanternDamage
-        expr: lantern_problems > 0
-        for: 10m
-        labels: {severity: page}
-        annotations:
-          summary: "{{ $labels.instance }} stays broken: see problems in /v1/health."
-          runbook: Damaged files
 
       - alert: LanternEvidenceOfLying
         expr: lantern_evidence > 0 or lantern_log_forks > 0

@@ -57,14 +57,15 @@ tests:
             exp_annotations: {summary: "60000 requests await this operator's verdict.", runbook: Validation is behind}
   - interval: 1m
     input_series:
-      - {series: 'lantern_validation_failing', values: '0x9 1x9'}
+      - {series: 'lantern_unhealthy{instance="a",fault="failing"}', values: '0x9 1x9'}
+      - {series: 'lantern_unhealthy{instance="a",fault="recovering"}', values: '0x9 1x2 0x9'}
     alert_rule_test:
-      - {alertname: LanternValidationFailing, eval_time: 10m}
-      - alertname: LanternValidationFailing
-        eval_time: 13m
+      - {alertname: LanternUnhealthy, eval_time: 13m}
+      - alertname: LanternUnhealthy
+        eval_time: 16m
         exp_alerts:
-          - exp_labels: {severity: page}
-            exp_annotations: {summary: "This operator's own resolver or network is failing.", runbook: Validation is behind}
+          - exp_labels: {instance: a, fault: failing, severity: page}
+            exp_annotations: {summary: "a is failing: faults in /v1/health says why.", runbook: It is not healthy}
   - interval: 1m
     input_series:
       - {series: lantern_validation_suffix_list_age_seconds, values: '7775700+60x10'}
@@ -156,7 +157,6 @@ tests:
   - interval: 1m
     input_series:
       - {series: 'lantern_panics_total{instance="a",listener="public"}', values: '0x9 1x9'}
-      - {series: 'lantern_problems{instance="a"}', values: '0x9 1x15'}
     alert_rule_test:
       - {alertname: LanternPanic, eval_time: 9m}
       - alertname: LanternPanic
@@ -164,9 +164,3 @@ tests:
         exp_alerts:
           - exp_labels: {instance: a, listener: public, severity: ticket}
             exp_annotations: {summary: "A call to the public listener of a has panicked.", runbook: A handler panicked}
-      - {alertname: LanternDamage, eval_time: 15m}
-      - alertname: LanternDamage
-        eval_time: 21m
-        exp_alerts:
-          - exp_labels: {instance: a, severity: page}
-            exp_annotations: {summary: "a stays broken: see problems in /v1/health.", runbook: Damaged files}

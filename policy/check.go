@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -180,6 +181,23 @@ func (p *Policy) CheckNew(now time.Time) error {
 		return fmt.Errorf("start %s is over ten years ahead, and nothing is issued before it", start)
 	case len(p.Operators) > maxOperators:
 		return fmt.Errorf("%d operators, want at most %d: a standalone certificate has no room for a larger quorum's signatures", len(p.Operators), maxOperators)
+	}
+	return p.CheckAddresses()
+}
+
+// CheckAddresses refuses two operators at one address, where at most one of them could
+// be reached. It is for drafts: a policy that has been signed stands as it is.
+func (p *Policy) CheckAddresses() error {
+	owners := map[string]*Operator{}
+	for i := range p.Operators {
+		o := &p.Operators[i]
+		for _, address := range []string{o.URL, cmp.Or(o.ACMEURL, o.URL), o.PeerAddress} {
+			key := strings.ToLower(address)
+			if other := owners[key]; other != nil && other != o {
+				return fmt.Errorf("operators %d (%s) and %d (%s) are both at %s", other.Number, other.Name, o.Number, o.Name, address)
+			}
+			owners[key] = o
+		}
 	}
 	return nil
 }

@@ -127,6 +127,9 @@ func TestWhatIsUnfitForANewConsortium(t *testing.T) {
 	for want, err := range map[string]error{
 		"publish 17544 empty batches": p.CheckNew(p.Start.AddDate(2, 0, 0)),
 		"ten years ahead":             p.CheckNew(p.Start.AddDate(-11, 0, 0)),
+		"are both at https://A.test":  sharing(policy.Operator{URL: "https://a.test"}, policy.Operator{URL: "https://A.test"}),
+		"are both at https://b.test":  sharing(policy.Operator{URL: "https://b.test"}, policy.Operator{ACMEURL: "https://b.test"}),
+		"are both at a.test:1":        sharing(policy.Operator{PeerAddress: "a.test:1"}, policy.Operator{PeerAddress: "a.test:1"}),
 		"at most 37":                  many.CheckNew(p.Start),
 	} {
 		if err == nil || !strings.Contains(err.Error(), want) {
@@ -136,4 +139,10 @@ func TestWhatIsUnfitForANewConsortium(t *testing.T) {
 	if err := p.CheckNew(p.Start.Add(time.Hour)); err != nil {
 		t.Error(err)
 	}
+}
+
+// sharing checks a new policy whose first operators have the given addresses.
+func sharing(given ...policy.Operator) error {
+	p := policytest.NewCA(policy.Policy{Operators: append(given, make([]policy.Operator, 7-len(given))...)}).Policy
+	return p.CheckNew(p.Start)
 }

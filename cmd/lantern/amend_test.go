@@ -38,6 +38,9 @@ func amendable(t *testing.T) (l *logtest.Log, url string) {
 		}
 		w.WriteHeader(http.StatusAccepted)
 	})
+	for _, alias := range []string{"/as2", "/as8"} {
+		mux.Handle(alias+"/", http.StripPrefix(alias, mux))
+	}
 	url = logtest.Serve(t, mux)
 	l.Amend(func(p *policy.Policy) { p.Operators[6].URL = url })
 	l.Append(0, logtest.Everyone)
@@ -56,12 +59,13 @@ func TestAmendingFromTheFoundingPolicy(t *testing.T) {
 			amend("sign "+file+" --key "+key+".key", true, "")
 		}
 	}
-	expectRun(t, "keygen --name New --number 8 --peer-address 127.0.0.1:7008 --out new --url "+url, true, "")
+	expectRun(t, "keygen --name New --number 8 --peer-address 127.0.0.1:7008 --out new --url "+url+"/as8", true, "")
 	amend("draft --remove 1 --add new/operator.toml --out a", true, "Operator 1 (operator-1) leaves.\n  Operator 8 (New) joins.")
 	amend("draft --capacity 500 --out a", false, "a exists")
 	amend("draft --capacity 500 --out rival", true, "The capacity changes from 1000000 to 500.")
 	amend("draft --remove 1,2,3 --out b", false, "at most 2 may at once")
 	amend("draft --remove 9 --out b", false, "no operator 9")
+	amend("draft --url 1="+url+" --out b", false, "are both at "+url)
 	amend("draft --out b", false, "changes nothing")
 	sign("rival", "1", "2", "3", "4", "5")
 
@@ -80,7 +84,7 @@ func TestAmendingFromTheFoundingPolicy(t *testing.T) {
 	amend("submit a copy", false, "it has already been made")
 	amend("submit rival", false, "another change to the same policy came first")
 
-	expectRun(t, "keygen --name operator-2 --number 2 --peer-address 127.0.0.1:7002 --out 2 --keep-cosign-key 2.key --url "+url, true, "")
+	expectRun(t, "keygen --name operator-2 --number 2 --peer-address 127.0.0.1:7002 --out 2 --keep-cosign-key 2.key --url "+url+"/as2", true, "")
 	said := amend("draft --update 2/operator.toml --caa-identity CA.example --acme-url 3=https://acme.example/ --out c", true, "gets a new peer key")
 	if text := string(said); strings.Contains(text, "cosigning") || !strings.Contains(text, "from none to ca.example.") {
 		t.Errorf("the draft says:\n%s", text)

@@ -23,8 +23,8 @@ func newExportCommand() *cobra.Command {
 		Long: `Write the log as tlog-tiles and windows, at the paths that a mirror serves.
 Tile clients, relying parties, mirrors and audits can all read the result.
 
-Run it again after each batch: it adds what is new, and replaces the heads last.
-The mirror or operator, and the web server, may keep running.`,
+Run it again after each batch: it adds what is new, mends what has been changed,
+and replaces the heads last. The mirror or operator, and the web server, may keep running.`,
 		Example: `  lantern export --policy policy.toml --data /var/lib/lantern-mirror --out /srv/www/lantern`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

@@ -68,6 +68,10 @@ func TestMirrorExportAndAudit(t *testing.T) {
 	evidence, _ := filepath.Glob("evidence/*.json")
 	expectRun(t, "audit"+policy+"--check-evidence "+evidence[0], true, "The evidence holds: /1/tile/entries/004 is wrong")
 	expectRun(t, "audit"+policy+"--check-evidence policy.toml", false, "not an audit's evidence")
+
+	logtest.FlipBit(t, "www/v1/policy", 1)
+	expectRun(t, "export"+policy+"--out www --data "+l.Dir, true, "up to window 3")
+	expectRun(t, "audit"+policy+export, true, "checked 4 of 4 windows")
 }
 
 func TestOwnersSearchTheLog(t *testing.T) {

@@ -3,6 +3,12 @@ package main
 import (
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/log/logtest"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/window"
 )
 
 func TestPolicyRefusesAZeroThatItWouldTakeForADefault(t *testing.T) {
@@ -13,5 +19,17 @@ func TestPolicyRefusesAZeroThatItWouldTakeForADefault(t *testing.T) {
 		if err := cmd.Execute(); err == nil || !strings.Contains(err.Error(), "cannot be zero") {
 			t.Errorf("%s: %v", flag, err)
 		}
+	}
+}
+
+func TestVkeysLeavesOutRetiredKeys(t *testing.T) {
+	t.Chdir(t.TempDir())
+	l := logtest.NewWithPolicy(t, policy.Policy{Start: time.Now().Add(-10 * time.Hour).Truncate(time.Second)}, 1)
+	founding := l.Policy().Founding()
+	saveFiles(t, map[string][]byte{"policy.toml": founding.Marshal()})
+	l.Amend(policytest.Rotate(3))
+	keys := string(expectRun(t, "vkeys --policy policy.toml", true, window.VerifierKey(founding.Operator(1))))
+	if strings.Contains(keys, window.VerifierKey(founding.Operator(3))) {
+		t.Error("operator 3's retired key is printed")
 	}
 }

@@ -27,7 +27,7 @@ func newStatusCommand() *cobra.Command {
 		Long: `Ask every operator in the policy how it is, and verify the newest window that
 each one serves. It needs no key, so anyone with the policy file can run it.
 
-The exit status is 1 if a batch is late, fewer than a quorum are ready, or two
+The exit status is 1 if a batch is late, fewer than a quorum are healthy, or two
 signed windows conflict.`,
 		Example: `  lantern status
   lantern status --policy policy.toml --mirror https://mirror.example.net --json`,

@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -16,8 +17,8 @@ func newVkeysCommand() *cobra.Command {
 them, a tool that knows ML-DSA-44 cosignatures can verify the log's checkpoint.
 Have it ask for a quorum of them: no one key speaks for the log.
 
-The keys are those of the policy file. Such tools do not follow amendments:
-after one, give this command the file that "lantern amend fetch" prints.
+The keys are those in force, by the amendments that the operators prove. Such
+tools do not follow amendments, so run this again after one.
 
 "lantern inspect" shows the policy's quorum, and the log's origin.`,
 		Example: "  lantern vkeys --policy policy.toml > lantern.vkeys",
@@ -29,7 +30,18 @@ after one, give this command the file that "lantern amend fetch" prints.
 		if err != nil {
 			return err
 		}
-		for _, o := range p.At(p.OpenBatch(time.Now())).Operators {
+		operators, err := logclient.NewSources(nil, p, logclient.NewHTTPClient())
+		if err != nil {
+			return err
+		}
+		if p, err = operators.Newest(cmd.Context(), 5*time.Second); err != nil {
+			cmd.PrintErrf("Warning: these keys may be retired, since %v\n", err)
+		}
+		inForce := p.At(p.OpenBatch(time.Now()))
+		if p.Revision() > inForce.Revision() {
+			cmd.PrintErrf("Warning: amendment %d is on its way. Run this again once batch %d is published.\n", p.Revision(), p.First())
+		}
+		for _, o := range inForce.Operators {
 			cmd.Println(window.VerifierKey(&o))
 		}
 		return nil

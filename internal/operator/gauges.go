@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"slices"
 	"strconv"
 	"time"
 
@@ -17,7 +18,11 @@ func issuanceGauges(p *policy.Policy, health func() api.Health) prometheus.Colle
 	return admin.Collector(func(m admin.Metrics) {
 		h := health()
 		m.Flag("recovering", "1 until the operator has heard from enough peers to take part.", h.Recovering)
-		m.Gauge("problems", "Faults that health lists: damaged files, and recent panics.", float64(len(h.Problems)))
+		for _, kind := range []api.FaultKind{api.Failing, api.Recovering, api.Isolated, api.Behind, api.Impaired} {
+			has := slices.ContainsFunc(h.Faults, func(f api.Fault) bool { return f.Kind == kind })
+			m.With("fault", string(kind)).Flag("unhealthy", "1 while health lists a fault of this kind.", has)
+		}
+		m.Gauge("problems", "What health lists as broken, such as damaged files.", float64(len(h.Problems)))
 		m.Gauge("round", "The round of agreement on the next window.", float64(h.Round))
 		m.Gauge("backlog", "Requests that await this operator's verdict.", float64(h.Backlog))
 		m.Gauge("evidence", "Proofs held that an operator contradicted itself.", float64(h.Evidence))

@@ -58,7 +58,10 @@ func (o *Operator) currentHealth() api.Health {
 		health.Failing = last.cause()
 	} else if o.validator.Failing() {
 		health.Failing = "resolver or network"
+	} else if !o.validator.Sound() { // no yes leaves until its observation is stored
+		health.Failing = "disk"
 	}
+	health.Faults = health.Diagnose(o.policy, o.parts.now())
 	return health
 }
 

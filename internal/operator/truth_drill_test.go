@@ -47,6 +47,32 @@ func TestStatusPagesSeeTheQuorumGo(t *testing.T) {
 			t.Logf("%s says %q after %v", n.Name, headline, time.Since(began).Round(100*time.Millisecond))
 		}
 	}
+	// An operator that cannot finish a batch says so itself.
+	survivor := lab.Operator(1)
+	const why = "it is in touch with 3 peers that take part"
+	awaitAnswer(t, survivor.URL+api.PathHealth, http.StatusServiceUnavailable, why)
+	awaitAnswer(t, survivor.Admin+"/metrics", http.StatusOK, `lantern_unhealthy{fault="isolated"} 1`)
+	for _, command := range []string{"status", "doctor"} {
+		if out, err := exec.Command(lab.Lantern, command, "--config", survivor.Config).CombinedOutput(); err == nil || !strings.Contains(string(out), why) {
+			t.Errorf("%s ends with %v, and must say why:\n%s", command, err, out)
+		}
+	}
+}
+
+func TestMissingFoldersComeBack(t *testing.T) {
+	t.Parallel()
+	lab := labtest.Start(t, labtest.Options{Scenario: "consortium = { period = '1s', lifetime = 3, cores = 1 }"})
+	id, victim := submit(t, lab, true, "missing.test"), lab.Operator(1)
+	issued := awaitOutcome(t, lab, 1, id)
+	must(t, victim.Stop())
+	for _, folder := range []string{"log", "acme", "observations"} {
+		must(t, os.RemoveAll(filepath.Join(victim.Data, folder)))
+	}
+	must(t, victim.Start())
+	awaitAnswer(t, victim.URL+api.PathHealth, http.StatusOK, "")
+	if got := awaitOutcome(t, lab, 1, id); string(got.Certificate) != string(issued.Certificate) {
+		t.Errorf("without its folders the status is %+v", got)
+	}
 }
 
 func TestDamageIsNamedAndMended(t *testing.T) {

@@ -39,6 +39,9 @@ func Draft(p *policy.Policy, c Changes, expires time.Time) (*Proposal, error) {
 	if err := c.describe(&next); err != nil {
 		return nil, err
 	}
+	if err := next.CheckAddresses(); err != nil {
+		return nil, err
+	}
 	a, err := p.Draft(next, expires)
 	if err != nil {
 		return nil, err

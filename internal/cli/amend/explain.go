@@ -3,11 +3,9 @@ package amend
 import (
 	"cmp"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/cli/inspect"
-	"github.com/lantern-trust/lantern/policy"
 )
 
 // Explain says in plain words all that the proposal changes, and what it still needs.
@@ -41,44 +39,17 @@ func (p *Proposal) Needs() string {
 	return text + "\n"
 }
 
-func (p *Proposal) changes() (lines []string) {
-	before, after := p.Before, p.After
-	differs := func(what string, was, is any) {
-		if was != is {
-			lines = append(lines, fmt.Sprintf("%s changes from %v to %v.", what, cmp.Or(fmt.Sprint(was), "none"), cmp.Or(fmt.Sprint(is), "none")))
+// changes lists what the proposal changes, and then what an approver must compare.
+func (p *Proposal) changes() []string {
+	lines := p.After.Changes()
+	for number := range (p.After.Joined() | p.After.Rekeyed()).All() {
+		o := p.After.Operator(number)
+		lines = append(lines, fmt.Sprintf("Operator %d will have:", number))
+		if p.After.Joined().Has(number) {
+			lines = append(lines, "  URL           "+o.URL, "  ACME URL      "+cmp.Or(o.ACMEURL, "the same"),
+				"  Peer address  "+o.PeerAddress, "  Cosigner ID   "+o.CosignerID)
 		}
+		lines = append(lines, "  Keys' hash    "+inspect.KeysHash(o))
 	}
-	for number := range after.Left().All() {
-		lines = append(lines, who(before.Operator(number))+" leaves.")
-	}
-	for number := range after.Joined().All() {
-		o := after.Operator(number)
-		lines = append(lines, who(o)+" joins.", "  URL           "+o.URL, "  ACME URL      "+cmp.Or(o.ACMEURL, "the same"),
-			"  Peer address  "+o.PeerAddress, "  Cosigner ID   "+o.CosignerID, "  Keys' hash    "+inspect.KeysHash(o))
-	}
-	for number := range (before.Members() & after.Members()).All() {
-		was, is := before.Operator(number), after.Operator(number)
-		if !was.CosignKey.Equal(is.CosignKey) {
-			lines = append(lines, who(was)+" gets a new cosigning key.")
-		}
-		if !was.PeerKey.Equal(is.PeerKey) {
-			lines = append(lines, who(was)+" gets a new peer key.")
-		}
-		if after.Rekeyed().Has(number) {
-			lines = append(lines, "  Keys' hash    "+inspect.KeysHash(is))
-		}
-		its := fmt.Sprintf("Operator %d's ", number)
-		differs(its+"name", was.Name, is.Name)
-		differs(its+"URL", was.URL, is.URL)
-		differs(its+"ACME URL", was.ACMEURL, is.ACMEURL)
-		differs(its+"peer address", was.PeerAddress, is.PeerAddress)
-	}
-	differs("The capacity", before.Capacity, after.Capacity)
-	differs("The lifetime of a request, in batches,", before.Lifetime, after.Lifetime)
-	differs("The patience", before.Patience, after.Patience)
-	differs("The tally's version", before.TallyVersion, after.TallyVersion)
-	differs("The list of CAA identities", strings.Join(before.CAAIdentities, ", "), strings.Join(after.CAAIdentities, ", "))
 	return lines
 }
-
-func who(o *policy.Operator) string { return fmt.Sprintf("Operator %d (%s)", o.Number, o.Name) }

@@ -1,8 +1,10 @@
 package doctor
 
 import (
+	"crypto/tls"
 	"fmt"
 	"net"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -87,6 +89,10 @@ func TestFindings(t *testing.T) {
 	taken, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	defer taken.Close()
+	firstRelease := httptest.NewUnstartedServer(nil)
+	firstRelease.TLS = &tls.Config{NextProtos: []string{"lantern/1 control"}}
+	firstRelease.StartTLS()
+	defer firstRelease.Close()
 
 	for _, c := range []struct {
 		spoil func(*config.Config)
@@ -102,6 +108,8 @@ func TestFindings(t *testing.T) {
 		{func(c *config.Config) { plant(t, c, "outcomes/7") }, Fail, "outcomes/7 is damaged"},
 		{func(c *config.Config) { plant(t, c, "log/format", "log/windows/", "log/batches/", "log/forks/") }, Fail, "log/format"},
 		{func(c *config.Config) { plant(t, c, "evidence/1-votes-2.evidence") }, Warn, "1-votes-2.evidence"},
+		{func(c *config.Config) { must(t, os.Remove(datadir.Layout(c.Data).ACME)) }, Warn, "acme is missing"},
+		{func(c *config.Config) { c.Peers[0].Address = firstRelease.Listener.Addr().String() }, Warn, "runs a release that cannot talk to this one"},
 		{func(c *config.Config) { spoilWAL(t, c) }, Fail, "stored data is damaged"},
 		{func(c *config.Config) { amend(t, c, policytest.Rotate(1)) }, Fail, "from batch 2 the policy has other keys"},
 		{func(c *config.Config) {

@@ -50,12 +50,19 @@ func (e *exam) listeners(ctx context.Context) {
 
 // faults passes on what the running operator says is wrong with it.
 func (e *exam) faults(h *api.Health) {
-	const fix = "its log has the error: journalctl -u lantern -g level=ERROR"
-	if h.Failing != "" {
-		e.note(Fail, "health", "the operator's "+h.Failing+" is failing", fix)
+	faults := h.Diagnose(e.inForce, time.Now())
+	for _, f := range faults {
+		switch {
+		case f.Kind == api.Failing || f.Kind == api.Impaired:
+			e.note(Fail, "health", f.Why, "its log has the error: journalctl -u lantern -g level=ERROR")
+		case time.Now().Before(e.inForce.Start):
+			e.note(Warn, "health", f.Why, "")
+		default:
+			e.note(Fail, "health", f.Why, `see "It is not healthy" in docs/runbooks.md`)
+		}
 	}
-	for _, problem := range h.Problems {
-		e.note(Fail, "health", problem, fix)
+	if len(faults) == 0 {
+		e.ok("health", "it takes part in issuance, and has nothing broken")
 	}
 }
 
@@ -166,16 +173,20 @@ func (e *exam) peers(ctx context.Context) {
 	wg.Wait()
 
 	var offsets []time.Duration
+	otherRelease := 0
 	for i, o := range p.Operators {
 		subject, r := fmt.Sprint("peer ", o.Number), readings[i]
-		if errs[i] != nil {
+		if speaksAnotherProtocol(errs[i]) {
+			otherRelease++
+			e.note(Warn, subject, o.Name+": it answers, and runs a release that cannot talk to this one", "none is needed during an upgrade: see CHANGELOG.md")
+		} else if errs[i] != nil {
 			e.note(Warn, subject, errs[i], peerFix(errs[i]))
 		} else if o.Number != e.Number {
 			e.ok(subject, "%s: round trip %v, clock %s", o.Name, r.RoundTrip.Round(100*time.Microsecond), survey.Skew(r.ClockOffset))
 			offsets = append(offsets, -r.ClockOffset)
 		}
 	}
-	e.quorum(len(offsets))
+	e.quorum(len(offsets) + otherRelease)
 	e.clock(offsets)
 }
 
@@ -188,6 +199,14 @@ func (e *exam) clock(offsets []time.Duration) {
 	} else {
 		e.ok("clock", "%s", detail)
 	}
+}
+
+// speaksAnotherProtocol reports whether a peer ended the handshake for want of a
+// common ALPN name. crypto/tls gives a remote alert no type.
+func speaksAnotherProtocol(err error) bool {
+	const noApplicationProtocol = tls.AlertError(120)
+	remote, ok := errors.AsType[*net.OpError](err)
+	return ok && remote.Err.Error() == noApplicationProtocol.Error()
 }
 
 func peerFix(err error) string {

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"github.com/lantern-trust/lantern/internal/acme/runner"
@@ -45,6 +47,10 @@ func (e *exam) stored(context.Context) {
 	errs := make([]error, len(folders))
 	var checks sync.WaitGroup
 	for i, f := range folders {
+		if _, err := os.Stat(f.path); errors.Is(err, fs.ErrNotExist) && slices.Contains(in.Replaceable(), f.path) {
+			e.note(Warn, "files", f.path+" is missing", "the operator makes it again when it starts"+runbook)
+			continue
+		}
 		checks.Go(func() { errs[i] = f.check(f.path) })
 	}
 	checks.Wait()

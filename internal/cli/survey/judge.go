@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
@@ -40,32 +39,49 @@ func (r *Report) judge(p *policy.Policy, sources []*Source) {
 		r.NextBatch = w.Number + 1
 	}
 	r.NextClose = p.Close(r.NextBatch)
-	if late := r.Time.Sub(r.NextClose); late > min(api.Deadline, max(p.Period, time.Minute)) {
-		r.problem("batch %d closed %v ago and is not published", r.NextBatch, late.Round(time.Second))
+	if api.Late(p, r.NextBatch, r.Time) {
+		r.problem("batch %d closed %v ago and is not published", r.NextBatch, r.Time.Sub(r.NextClose).Round(time.Second))
 	}
 	for _, s := range sources {
 		var has uint64
 		if s.Serves != nil {
 			has = *s.Serves + 1
 		}
-		if (s.State == OK || s.State == Isolated) && has+1 < r.NextBatch {
+		if (s.State == OK || s.State == Isolated || s.State == Impaired) && has+1 < r.NextBatch {
 			s.State = Behind
 		}
 	}
 	count := map[State]int{}
 	for i := range r.Operators {
-		r.appraise(&r.Operators[i], view)
-		count[r.Operators[i].State]++
+		o := &r.Operators[i]
+		if r.appraise(o, view); o.State == Behind && o.Serves != nil && *o.Serves+1 == r.NextBatch && api.Late(p, r.NextBatch, r.Time) {
+			count[OK]++ // it lacks only what all lack, which is a problem already
+		} else {
+			count[o.State]++
+		}
 	}
-	if waiting := count[Isolated] + count[Recovering]; count[OK] < p.Quorum {
-		r.problem("no quorum: it takes %d operators, and %d are ready, with %d more waiting for peers", p.Quorum, count[OK], waiting)
-	} else if count[OK] == p.Quorum {
+	switch ready := count[OK] + count[Impaired]; {
+	case ready < p.Quorum:
+		r.problem("no quorum: it takes %d operators, and %d are ready, with %d more waiting for peers", p.Quorum, ready, count[Isolated]+count[Recovering])
+	case count[OK] < p.Quorum:
+		r.problem("it takes %d operators, and only %d have nothing broken", p.Quorum, count[OK])
+	case ready == p.Quorum:
 		r.warn("no spare operator: one more failure stops issuance")
 	}
 	for _, m := range r.Mirrors {
 		r.warnOfState("mirror "+m.URL, m)
 	}
 	r.Healthy = len(r.Problems) == 0
+}
+
+// describeMembership tells of seats that are empty, and of an amendment on its way.
+func (r *Report) describeMembership(inForce, newest *policy.Policy) {
+	if held := len(inForce.Operators); held < inForce.Seats() {
+		r.warn("only %d of the %d seats are filled, and it still takes %d operators", held, inForce.Seats(), inForce.Quorum)
+	}
+	if newest.Revision() > inForce.Revision() {
+		r.Amendment = &Amendment{newest.Revision(), newest.First(), newest.Opening(newest.First()), newest.Changes()}
+	}
 }
 
 // merge returns the view of all that the sources serve, less what conflicts.
@@ -117,9 +133,6 @@ func (r *Report) appraise(o *Operator, view window.View) {
 	}
 	if o.Disagreement = Median(shares); o.Disagreement != nil && *o.Disagreement > maxDisagreement {
 		r.warn("%s went against the outcome in %.0f%% of its verdicts", who, 100**o.Disagreement)
-	}
-	if o.Health != nil && len(o.Health.Problems) > 0 {
-		r.warn("%s says that it is broken: %.300q", who, strings.Join(o.Health.Problems, "; "))
 	}
 	if o.Health != nil && o.Health.Evidence > 0 && len(o.Proves) == 0 {
 		r.warn("%s claims evidence of lying, and shows none that holds", who)

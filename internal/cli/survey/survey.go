@@ -9,6 +9,8 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -28,12 +30,14 @@ type State string
 // The states, worst first.
 const (
 	Unreachable State = "unreachable"
-	Wrong       State = "wrong"   // another operator or policy, or a window that does not verify
-	Failing     State = "failing" // its own disk, resolver or network, it says
-	Recovering  State = "recovering"
-	Behind      State = "behind"   // by more than one window
-	Isolated    State = "isolated" // in touch with less than a quorum
-	OK          State = "ok"
+	Wrong       State = "wrong" // another operator or policy, or a window that does not verify
+	// These are the kinds of api.Fault. A mirror can be Behind, by more than one window.
+	Failing          = State(api.Failing)
+	Recovering       = State(api.Recovering)
+	Isolated         = State(api.Isolated)
+	Behind           = State(api.Behind)
+	Impaired         = State(api.Impaired)
+	OK         State = "ok"
 )
 
 // A Report is the consortium's state at one time.
@@ -46,6 +50,8 @@ type Report struct {
 	// Problems stop issuance or break a promise. Warnings do neither yet.
 	Problems []string `json:"problems"`
 	Warnings []string `json:"warnings"`
+	// Amendment is the one that is recorded and not yet in force, if any.
+	Amendment *Amendment `json:"amendment,omitempty"`
 	// Window is the newest that verifies, or nil if there is none.
 	Window *Window `json:"window"`
 	// NextBatch is the first that is not published. NextClose may be past.
@@ -53,6 +59,14 @@ type Report struct {
 	NextClose time.Time  `json:"next_close"`
 	Operators []Operator `json:"operators"`
 	Mirrors   []Source   `json:"mirrors,omitempty"`
+}
+
+// An Amendment is a change of the policy that is on its way.
+type Amendment struct {
+	Number  int       `json:"number"`
+	Batch   uint64    `json:"batch"` // the first under it
+	Opens   time.Time `json:"opens"`
+	Changes []string  `json:"changes"`
 }
 
 // A Window describes a verified window.
@@ -130,6 +144,7 @@ func Take(ctx context.Context, p *policy.Policy, mirrors []string) (*Report, err
 	}
 	wg.Wait()
 	r.judge(p, sources)
+	r.describeMembership(p, newest)
 	return r, nil
 }
 
@@ -156,14 +171,13 @@ func (o *Operator) ask(ctx context.Context, p *policy.Policy, c *client.Operator
 		o.State, o.Error = Wrong, "it is on a different policy, whose hash is "+h.Policy.String()
 	case h.Operator != o.Number:
 		o.State, o.Error = Wrong, "another operator answers at its URL"
-	case h.Failing != "":
-		o.State, o.Health, o.Error = Failing, h, "its own "+h.Failing
-	case h.Recovering:
-		o.State, o.Health = Recovering, h
-	case h.Active().Len() < p.Quorum:
-		o.State, o.Health = Isolated, h
 	default:
 		o.Health = h
+		var why []string
+		for _, fault := range slices.Backward(h.Diagnose(p, time.Now())) {
+			o.State, why = State(fault.Kind), slices.Insert(why, 0, fault.Why)
+		}
+		o.Error = strings.Join(why, "; ")
 	}
 	if o.Health != nil && h.Evidence > 0 {
 		o.examine(ctx, p, c)

@@ -79,7 +79,7 @@ func TestReports(t *testing.T) {
 		text     string
 	}{
 		"all well": {0, func(*stage) {}, true, 0, "signed by 1, 2, 3, 4, 5, 6, 7"},
-		"late":     {11 * time.Minute, func(*stage) {}, false, 0, "batch 4 closed 11m"},
+		"late":     {11 * time.Minute, func(*stage) {}, false, 7, "batch 4 closed 11m"},
 		"two out":  {0, func(s *stage) { s.servers[1].Close(); s.health[2].Recovering = true }, true, 3, "no spare"},
 		"three out": {0, func(s *stage) {
 			s.views[1], s.health[2].Peers, s.health[3].Policy[0] = s.first, nil, ^s.health[3].Policy[0]
@@ -101,6 +101,12 @@ func TestReports(t *testing.T) {
 		"accused":  {0, func(s *stage) { s.accuse(2, 3, 4, 5) }, true, 2, "operator 1 has a clock that is 1m0s behind"},
 		"evidence": {0, func(s *stage) { s.health[5].Evidence = 1 }, true, 1, "operator 5 claims evidence of lying, and shows none"},
 		"failing":  {0, func(s *stage) { s.health[5].Failing = "disk" }, true, 1, "operator 5 is failing: its own disk"},
+		"impaired": {0, func(s *stage) { s.health[5].Problems = []string{"short of disk"} }, true, 1, "operator 5 is impaired: short of disk\nIssuing, with warnings."},
+		"three impaired": {0, func(s *stage) {
+			for n := range 3 {
+				s.health[1+n].Problems = []string{"short of disk"}
+			}
+		}, false, 3, "only 4 have nothing broken"},
 		"upgraded": {0, func(s *stage) { s.health[2].Release, s.health[5].Release = "v2", "v2" }, true, 0, "Release: v2 (at 2, 5)"},
 		"escapes":  {0, func(s *stage) { s.health[6].Allowances = []string{"\x1b[2J\nProblem: x"} }, true, 0, "Problem: x (at 6)"},
 	} {
@@ -120,6 +126,22 @@ func TestReports(t *testing.T) {
 				t.Errorf("want healthy %t, %d warnings and %q, got:\n%s", c.healthy, c.warnings, c.text, text)
 			}
 		})
+	}
+}
+
+func TestMembershipIsReported(t *testing.T) {
+	before := policytest.NewCA(policy.Policy{}).Policy
+	after, err := before.Amend(policytest.Amendment(before, policytest.Evict(4)), 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for text, in := range map[string]*policy.Policy{"Operator 4 (operator-4) leaves.": before, "only 6 of the 7 seats are filled": after} {
+		r := &Report{Healthy: true}
+		r.describeMembership(in, after)
+		var out strings.Builder
+		if err := r.WriteText(&out); err != nil || !strings.Contains(out.String(), text) || strings.Contains(out.String(), "Healthy.") {
+			t.Errorf("want %q, and not plain health, in:\n%s", text, &out)
+		}
 	}
 }
 

@@ -23,6 +23,12 @@ func (r *Report) WriteText(out io.Writer) error {
 		fmt.Fprintf(w, "Window\t%d, %s, with %d new entries; signed by %v\n", latest.Number, r.closing(latest.Closed), latest.Entries, latest.Signers)
 	}
 	fmt.Fprintf(w, "Next\tbatch %d %s\n", r.NextBatch, r.closing(r.NextClose))
+	if a := r.Amendment; a != nil {
+		fmt.Fprintf(w, "Amendment\t%d is on its way: in force from batch %d, at %s\n", a.Number, a.Batch, a.Opens.UTC().Format(time.RFC3339))
+		for _, change := range a.Changes {
+			fmt.Fprintf(w, "\t%s\n", plain(change))
+		}
+	}
 
 	fmt.Fprintln(w, "\nOPERATOR\tSTATE\tSERVES\tSIGNED\tPEERS\tBACKLOG\tCLOCK\tDISAGREES")
 	releases, allowances := claims{}, claims{}
@@ -58,7 +64,13 @@ func (r *Report) WriteText(out io.Writer) error {
 	for _, problem := range r.Problems {
 		fmt.Fprintln(w, "Problem:", plain(problem))
 	}
-	if r.Healthy {
+	switch {
+	case !r.Healthy:
+	case len(r.Warnings) > 0:
+		fmt.Fprintln(w, "Issuing, with warnings.")
+	case r.Amendment != nil:
+		fmt.Fprintln(w, "Healthy, with an amendment on its way.")
+	default:
 		fmt.Fprintln(w, "Healthy.")
 	}
 	return w.Flush()

@@ -9,12 +9,15 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/google/renameio/v2"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/bundle"
@@ -29,6 +32,12 @@ const writers = 32
 
 // perFolder is how many tiles share a folder, by the form of their paths.
 const perFolder = 1000
+
+// checkedFile is empty. Without it, every file is compared with the store.
+const checkedFile = ".checked"
+
+// rereadBatches is how many runs, one after each batch, read every file between them.
+const rereadBatches = 168
 
 // Options say where and how to export.
 type Options struct {
@@ -45,6 +54,8 @@ type exporter struct {
 	store  *logstore.Store
 	latest *window.Signed
 	files  *errgroup.Group
+	// checked is when the last whole run began, by the file system's clock.
+	checked time.Time
 }
 
 // Run brings the export up to date with a store that does not change, and
@@ -59,6 +70,14 @@ func Run(ctx context.Context, store *logstore.Store, o Options) (*window.Signed,
 	if err := x.claimDir(); err != nil {
 		return nil, err
 	}
+	if info, err := os.Stat(x.file(checkedFile)); err == nil {
+		x.checked = info.ModTime()
+	}
+	began, err := renameio.NewPendingFile(x.file(checkedFile), renameio.WithTempDir(x.Dir))
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = began.Cleanup() }()
 	var live context.Context
 	x.files, live = errgroup.WithContext(ctx)
 	x.files.SetLimit(writers)
@@ -75,23 +94,29 @@ func Run(ctx context.Context, store *logstore.Store, o Options) (*window.Signed,
 	if err := errors.Join(x.files.Wait(), ctx.Err()); err != nil {
 		return nil, err
 	}
-	return x.latest, x.heads()
+	if err := x.heads(); err != nil {
+		return nil, err
+	}
+	return x.latest, began.CloseAtomicallyReplace()
 }
 
 // claimDir refuses to mix two logs, or to take an export back in time.
 func (x *exporter) claimDir() error {
 	p := x.store.Policy()
 	held, err := policy.Load(x.file(api.PathPolicy))
+	data, _ := os.ReadFile(x.file(api.PathView)) // a missing or damaged view is replaced
+	view, unknown := window.ParseView(p, data)
 	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return x.write(api.PathPolicy, p.Founding().Marshal())
+	case errors.Is(err, fs.ErrNotExist), err != nil && unknown == nil: // the view shows whose export it is
+		if err := x.write(api.PathPolicy, p.Founding().Marshal()); err != nil {
+			return err
+		}
 	case err != nil:
 		return err
 	case held.Hash() != p.Hash():
 		return fmt.Errorf("%s is an export of another log, with policy %s", x.Dir, held.Hash())
 	}
-	data, _ := os.ReadFile(x.file(api.PathView)) // a missing or damaged view is replaced
-	if view, err := window.ParseView(p, data); err == nil && view[0].Number > x.latest.Number {
+	if unknown == nil && view[0].Number > x.latest.Number {
 		return fmt.Errorf("%s already has window %d, and the store only %d", x.Dir, view[0].Number, x.latest.Number)
 	}
 	return nil
@@ -162,9 +187,18 @@ func (x *exporter) tile(t api.Tile) {
 	}
 }
 
-// once writes a file that never changes, unless it is there or was pruned.
+// trusts reports whether a file that never changes needs no look. Reading all of a
+// log at every run would take longer than a period, so a run reads what has been touched
+// since the last began, and its share of the rest, for damage that the disk did.
+func (x *exporter) trusts(path string) bool {
+	var file unix.Stat_t
+	return unix.Stat(x.file(path), &file) == nil && time.Unix(file.Ctim.Unix()).Before(x.checked) &&
+		uint64(crc32.ChecksumIEEE([]byte(path)))%rereadBatches != x.latest.Number%rereadBatches
+}
+
+// once writes or mends a file that never changes, unless it was pruned.
 func (x *exporter) once(path string, contents func() ([]byte, error)) {
-	if _, err := os.Stat(x.file(path)); err == nil {
+	if x.trusts(path) {
 		return
 	}
 	x.files.Go(func() error {

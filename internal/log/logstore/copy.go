@@ -29,7 +29,11 @@ type Copy struct {
 // the caller has checked against g.Head. There must be only one Copy of a
 // batch at a time. The caller closes it.
 func (s *Store) BeginCopy(g Gap, outline bundle.Outline) (*Copy, error) {
-	f, err := s.config.Disk.Open(s.copyPath(g.Number, g.Head.Hash), os.O_RDWR|os.O_CREATE, 0o644)
+	var f disk.File
+	err := s.inIncoming(func() (err error) {
+		f, err = s.config.Disk.Open(s.copyPath(g.Number, g.Head.Hash), os.O_RDWR|os.O_CREATE, 0o644)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}

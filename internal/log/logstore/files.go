@@ -63,7 +63,17 @@ func parseBatchName(name string) (n uint64, head mtc.Hash, ok bool) {
 
 // writeFile durably replaces the file at path.
 func (s *Store) writeFile(path string, parts ...[]byte) error {
-	return s.config.Disk.Replace(path, filepath.Join(s.dir, incomingDir), 0o644, parts...)
+	return s.inIncoming(func() error { return s.config.Disk.Replace(path, filepath.Join(s.dir, incomingDir), 0o644, parts...) })
+}
+
+// inIncoming makes a write through incomingDir, which looks like scratch space and so
+// may have been cleared away.
+func (s *Store) inIncoming(write func() error) error {
+	err := write()
+	if errors.Is(err, fs.ErrNotExist) && os.Mkdir(filepath.Join(s.dir, incomingDir), 0o755) == nil {
+		return write()
+	}
+	return err
 }
 
 // remove deletes a file that is no longer needed. Failing only wastes space.

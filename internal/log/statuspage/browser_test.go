@@ -256,3 +256,30 @@ func TestMirrorInBrowser(t *testing.T) {
 		b.see("unusable", "Not usable yet", "Yet to sign: operator-7")
 	})
 }
+
+// An answer that is too long for an address is the one kind that the browser keeps.
+func TestLongAnswerFollowsAndKeepsItsAge(t *testing.T) {
+	t.Parallel()
+	b, f := newBrowser(t, "wide", 1200), newFixture(t, policy.Policy{})
+	world := &consortium{Issuer: f.Issuer}
+	var many []string
+	for i := range request.MaxNames {
+		many = append(many, fmt.Sprintf("%s%03d.test", strings.Repeat("a", 50), i))
+	}
+	large := policytest.NewCA(policy.Policy{}).Issue(policytest.Subject{Key: f.issued.Key, Names: many, Validators: everyone})[0]
+	do(b, chromedp.Navigate(logtest.Serve(t, world.page(f.Store, 0))))
+	b.lookUp(asPEM("CERTIFICATE", large))
+	b.await(", 4 s ago")
+	b.eval(`navigator.locks.request("out of the back/forward cache", () => new Promise(() => {})) && ""`)
+	b.lookUp("site1.test")
+	b.await("Searched batches")
+	b.eval("history.back()")
+	b.await(many[99])
+	b.await(" s ago")
+	if age, _ := strconv.Atoi(b.eval(`document.getElementById("age").textContent.match(/\d+/)`)); age < 4 {
+		t.Errorf("after Back, the answer is said to be %d s old", age)
+	}
+	world.set(&world.down, 5, 6, 7)
+	b.await("Issuance has stopped")
+	b.see("followed", many[99])
+}

@@ -49,7 +49,7 @@ func (l *lookUp) certificate(der []byte) *result {
 	case isRevoked:
 		l.revoked(r, revoked.Revocation)
 	case err == nil:
-		r.State = state{"good", "Valid"}
+		l.good(r, "Valid")
 	case isUnsigned:
 		l.unusable(r, unsigned.Batch, unsigned.Validators)
 	case errors.Is(err, verify.ErrWindowTooOld) && !errors.Is(err, verify.ErrNotYetValid):
@@ -84,7 +84,7 @@ func (l *lookUp) entry(index uint64) *result {
 		return failure(http.StatusInternalServerError, fmt.Sprintf("Entry %d does not parse", index), err.Error())
 	}
 	r := l.describe(entry, batch, draw(b, index, head, proof))
-	r.Heading, r.State = "Log entry", state{"good", "In the log, and signed by its validators"}
+	r.Heading = "Log entry"
 	validators := policy.Set(entry.Validators)
 	if how, revoked := l.Store.Latest().Revocation(index, entry.KeyHash); revoked {
 		l.revoked(r, how)
@@ -92,8 +92,22 @@ func (l *lookUp) entry(index uint64) *result {
 		l.unusable(r, batch, validators)
 	} else if l.now.time.After(entry.NotAfter) {
 		r.State = state{"bad", "Expired"}
+	} else {
+		l.good(r, "In the log, and signed by its validators")
 	}
 	return r
+}
+
+// good gives a certificate the answer that only the newest window of a sound log can bear out.
+func (l *lookUp) good(r *result, text string) {
+	switch {
+	case l.now.forked:
+		r.State, r.Next = state{"bad", "Cannot be relied on"}, []string{"It verifies on this side of the fork."}
+	case l.now.behind():
+		l.cannotTell(r, l.now.lag()+" The certificate verifies by those that are here, but a later one may have revoked it.")
+	default:
+		r.State = state{"good", text}
+	}
 }
 
 // revoked says when and how a certificate was taken back.
@@ -160,13 +174,17 @@ func (l *lookUp) describe(entry *mtc.Entry, batch uint64, proof *drawing) *resul
 
 // addVerdicts adds an operator's account of the verdicts. A yes that the log
 // records stands, whatever the account says.
-func (l *lookUp) addVerdicts(r *result, verdicts []api.Verdict) {
+func (l *lookUp) addVerdicts(r *result, status *api.Status) {
+	then := l.now.policy
+	if status.Batch != nil {
+		then = l.now.newest.At(*status.Batch)
+	}
 	if r.Rows == nil {
-		for _, op := range l.now.policy.Operators {
+		for _, op := range then.Operators {
 			r.Rows = append(r.Rows, verdictRow{Operator: op, Verdict: state{"plain", "no verdict"}})
 		}
 	}
-	for _, v := range verdicts {
+	for _, v := range status.Verdicts {
 		i := slices.IndexFunc(r.Rows, func(row verdictRow) bool { return row.Number == v.Operator })
 		if i < 0 || r.Rows[i].Verdict.Class == "good" {
 			continue

@@ -9,9 +9,8 @@ import (
 
 // A result is the answer to a look-up. What does not apply is empty.
 type result struct {
-	code    int
-	Heading string
-	// State's class is "wait" only if the answer may change by itself.
+	code      int
+	Heading   string
 	State     state
 	Next      []string // what happens next, or what to do
 	Elsewhere []link   // the same look-up at other servers
@@ -77,8 +76,8 @@ func (l *lookUp) name(ctx context.Context) *result {
 	}
 	r := &result{code: http.StatusOK, Heading: l.query.name, Search: found}
 	switch {
-	case l.now.behind() && l.query.before == nil:
-		return l.cannotTell(r, l.now.lag()+" Newer entries do not show here.")
+	case l.now.behind():
+		return l.cannotTell(r, l.now.lag()+" Newer entries and revocations do not show here.")
 	case found.Unread > 0:
 		return l.cannotTell(r, fmt.Sprintf("It has yet to copy %s, whose entries do not show here.", plural(found.Unread, "live batch", "live batches")))
 	case len(found.Hits) > 0:

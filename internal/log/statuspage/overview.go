@@ -10,8 +10,10 @@ import (
 	"github.com/lantern-trust/lantern/policy"
 )
 
-// recentBatches is how many batches have a row each.
-const recentBatches = 5
+const (
+	recentBatches = 5  // that have a row each
+	amendmentNews = 24 // batches for which an amendment in force is told of
+)
 
 // An overview is the page's front.
 type overview struct {
@@ -78,9 +80,14 @@ func (s *server) warnings(health *api.Health) (warnings []string) {
 	if suffixes := newest.TestSuffixes; len(suffixes) > 0 {
 		warnings = append(warnings, "A test consortium: it certifies names under ."+strings.Join(suffixes, ", .")+".")
 	}
-	if opens := newest.Opening(newest.First()); newest.Revision() > 0 && s.Now().Before(opens) {
-		warnings = append(warnings, fmt.Sprintf("Amendment %d comes into force with batch %d, at %s. The operators will then be %v.",
-			newest.Revision(), newest.First(), utc(opens), newest.Members()))
+	opens, changes := newest.Opening(newest.First()), strings.Join(newest.Changes(), " ")
+	switch {
+	case newest.Revision() == 0:
+	case s.Now().Before(opens):
+		warnings = append(warnings, fmt.Sprintf("Amendment %d comes into force with batch %d, at %s. %s The operators will then be %v.",
+			newest.Revision(), newest.First(), utc(opens), changes, newest.Members()))
+	case s.Now().Before(newest.Opening(newest.First() + amendmentNews)):
+		warnings = append(warnings, fmt.Sprintf("Amendment %d is in force since batch %d. %s", newest.Revision(), newest.First(), changes))
 	}
 	progress := s.Store.Progress()
 	if progress.Gaps > 0 {
@@ -92,14 +99,8 @@ func (s *server) warnings(health *api.Health) (warnings []string) {
 	if len(health.Allowances) > 0 {
 		warnings = append(warnings, "Settings meant only for tests are on: "+strings.Join(health.Allowances, "; ")+".")
 	}
-	if health.Failing != "" {
-		warnings = append(warnings, "This operator's "+health.Failing+" is failing.")
-	}
-	for _, problem := range health.Problems {
-		warnings = append(warnings, "This operator is broken: "+problem+".")
-	}
-	if health.Recovering {
-		warnings = append(warnings, "This operator is recovering, and takes no part in issuance yet.")
+	for _, fault := range health.Diagnose(newest, s.Now()) {
+		warnings = append(warnings, "This operator is not healthy: "+fault.Why+".")
 	}
 	if health.Evidence > 0 {
 		warnings = append(warnings, "This operator holds proof that an operator has lied: see "+api.PathEvidence+".")

@@ -143,7 +143,8 @@ func decodeBase64(text string) []byte {
 
 // parseText understands what people type and paste.
 func parseText(text string) query {
-	text = strings.Trim(text, " \t\r\n\"'`<>\u00a0\u200b\ufeff")
+	const around = " \t\r\n\"'`<>()‘’“”„«»\u00a0\u200b\ufeff"
+	text = strings.TrimRight(strings.TrimLeft(text, around), around+".,;")
 	var id request.ID
 	switch {
 	case text == "":

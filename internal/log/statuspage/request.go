@@ -36,7 +36,8 @@ func (l *lookUp) request(ctx context.Context, id request.ID) *result {
 	var r *result
 	switch {
 	case errors.Is(a.err, api.ErrUnknown):
-		r = failure(http.StatusNotFound, "No such request is known", "Check the ID. If you never had a receipt for it, send the request again.")
+		r = failure(http.StatusNotFound, "No such request is known", "Check the ID.",
+			"A request that got no receipt is not kept. If it was refused, fix the cause that your client gave. Otherwise send it again.")
 	case errors.Is(a.err, api.ErrExpired):
 		r = failure(http.StatusGone, "That request is too old", "Outcomes are kept for 7 days. If it was issued, look up its name to find its entry.")
 	case a.err != nil:
@@ -77,8 +78,8 @@ func (l *lookUp) outcome(id request.ID, a account) *result {
 			r.Facts = append(r.Facts, fact{Label: "Outcome", Value: string(status.State) + " in batch " + strconv.FormatUint(*status.Batch, 10)})
 		}
 	}
-	r.Facts = append(r.Facts, fact{Label: "Verdicts", Value: "as reported by " + l.now.policy.Operator(a.operator).Name})
-	l.addVerdicts(r, status.Verdicts)
+	r.Facts = append(r.Facts, fact{Label: "Verdicts", Value: "as reported by " + l.now.nameOf(a.operator)})
+	l.addVerdicts(r, status)
 	return r
 }
 
@@ -175,7 +176,8 @@ func (l *lookUp) ask(ctx context.Context, id request.ID) account {
 	}
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	first, rest := slices.Collect(l.now.those(up).All()), slices.Collect((l.now.policy.Members() &^ l.now.those(up)).All())
+	running := l.now.those(up, impaired)
+	first, rest := slices.Collect(running.All()), slices.Collect((l.now.policy.Members() &^ running).All())
 	rand.Shuffle(len(first), func(i, j int) { first[i], first[j] = first[j], first[i] })
 	queue := append(first, rest...)
 

@@ -29,7 +29,8 @@ const (
 	unreachable condition = "unreachable"
 	recovering  condition = "recovering"
 	failing     condition = "failing"
-	cutOff      condition = "cut off" // running, and in touch with less than a quorum
+	impaired    condition = "impaired" // taking part, with something broken
+	cutOff      condition = "cut off"  // running, and in touch with less than a quorum
 )
 
 // A situation is what this server can tell of the consortium at one time. The
@@ -43,21 +44,20 @@ type situation struct {
 	heard  int // how many operators have reported
 
 	conditions map[int]condition
+	reasons    map[int]string // by its own word, for an operator that is failing or impaired
 	// This server has the first held batches. At least published exist.
 	held, published uint64
 }
 
-// survey asks the operators how they are. An operator that is in touch with a
-// quorum need not: one that is not has to find out whose fault that is.
+// survey asks the operators how they are. An operator's links do not tell it that:
+// a peer that can give no verdict still sends heartbeats.
 func (s *server) survey() *situation {
 	now := &situation{policy: s.inForce(), newest: s.Store.Policy(), published: s.Store.Count(), forked: s.Store.Progress().Forks > 0}
 	reports := map[int]*api.Health{}
 	if s.Operator != nil {
 		now.own = new(s.Operator.Health())
 	}
-	if now.own == nil || now.own.Active().Len() < now.policy.Quorum {
-		maps.Copy(reports, s.reports.get(s.Now, reportLife, s.askHealth))
-	}
+	maps.Copy(reports, s.reports.get(s.Now, reportLife, s.askHealth))
 	if now.own != nil {
 		reports[now.own.Operator] = now.own
 	}
@@ -94,10 +94,7 @@ func (s *server) askHealth() map[int]*api.Health {
 
 // weigh believes an operator about itself, and most of them about anything else.
 func (now *situation) weigh(reports map[int]*api.Health) {
-	now.heard, now.conditions = len(reports), map[int]condition{}
-	for number := range now.policy.Members().All() {
-		now.conditions[number] = conditionOf(now.policy, number, reports)
-	}
+	now.heard, now.conditions, now.reasons = len(reports), map[int]condition{}, map[int]string{}
 	var counts []uint64
 	for _, h := range reports {
 		counts = append(counts, h.Published)
@@ -106,20 +103,39 @@ func (now *situation) weigh(reports map[int]*api.Health) {
 	if len(counts) > 0 {
 		now.published = max(now.published, min(counts[len(counts)/2], now.policy.OpenBatch(now.time)))
 	}
+	for number := range now.policy.Members().All() {
+		if h := reports[number]; h != nil {
+			now.conditions[number], now.reasons[number] = now.diagnose(h)
+		} else {
+			now.conditions[number] = hearsay(number, reports)
+		}
+	}
 }
 
-func conditionOf(p *policy.Policy, number int, reports map[int]*api.Health) condition {
-	if h := reports[number]; h != nil {
-		switch {
-		case h.Failing != "":
-			return failing
-		case h.Active().With(number).Len() < p.Quorum:
-			return cutOff
-		case h.Recovering:
-			return recovering
-		}
-		return up
+// diagnose puts an operator's faults as the page does. A batch that most of them lack
+// is left to the headline.
+func (now *situation) diagnose(h *api.Health) (c condition, reason string) {
+	faults := h.Diagnose(now.policy, now.time)
+	first := func(kind api.FaultKind) int {
+		return slices.IndexFunc(faults, func(f api.Fault) bool { return f.Kind == kind })
 	}
+	switch {
+	case first(api.Failing) >= 0:
+		return failing, faults[first(api.Failing)].Why
+	case first(api.Isolated) >= 0:
+		return cutOff, ""
+	case first(api.Recovering) >= 0:
+		return recovering, ""
+	case first(api.Behind) >= 0 && h.Published < now.published:
+		return failing, faults[first(api.Behind)].Why
+	case first(api.Impaired) >= 0:
+		return impaired, faults[first(api.Impaired)].Why
+	}
+	return up, ""
+}
+
+// hearsay returns what most operators say of one that has not answered.
+func hearsay(number int, reports map[int]*api.Health) condition {
 	var seenUp, seenReady int
 	for _, h := range reports {
 		if i := slices.IndexFunc(h.Peers, func(peer api.Peer) bool { return peer.Operator == number }); i >= 0 && h.Peers[i].Up {
@@ -149,7 +165,9 @@ func (now *situation) those(conditions ...condition) (operators policy.Set) {
 }
 
 // stopped reports whether too few operators are up to issue.
-func (now *situation) stopped() bool { return now.heard > 0 && now.those(up).Len() < now.policy.Quorum }
+func (now *situation) stopped() bool {
+	return now.heard > 0 && now.those(up, impaired).Len() < now.policy.Quorum
+}
 
 // behind reports whether batches are, or may well be, published that this server lacks.
 func (now *situation) behind() bool {
@@ -161,10 +179,15 @@ func (now *situation) title() string {
 	if now.own == nil {
 		return "Mirror"
 	}
-	if self := now.newest.Latest(now.own.Operator); self != nil {
-		return self.Name
+	return now.nameOf(now.own.Operator)
+}
+
+// nameOf names an operator, whether or not it has a seat now.
+func (now *situation) nameOf(number int) string {
+	if o := now.newest.Latest(number); o != nil {
+		return o.Name
 	}
-	return fmt.Sprint("Operator ", now.own.Operator) // a newcomer, whose log does not name it yet
+	return fmt.Sprint("Operator ", number) // a newcomer, whose log does not name it yet
 }
 
 // self names this server at the start of a sentence.
@@ -183,7 +206,7 @@ type headline struct {
 }
 
 func (now *situation) headline() *headline {
-	p, spare := now.policy, now.those(up).Len()-now.policy.Quorum
+	p, spare := now.policy, now.those(up, impaired).Len()-now.policy.Quorum
 	waited := now.time.Sub(p.Close(now.published))
 	h := new(headline)
 	switch {
@@ -195,14 +218,20 @@ func (now *situation) headline() *headline {
 		h.Why = []string{"Either issuance has stopped, or this mirror cannot reach the operators."}
 	case spare < 0:
 		h.state, h.Why = state{"bad", "Issuance has stopped"}, now.whyStopped()
-	case waited > min(api.Deadline, max(p.Period, 5*time.Second)):
+	case api.Late(p, now.published, now.time):
 		h.state = state{"bad", fmt.Sprintf("Batch %d is late", now.published)}
 		h.Why = append([]string{fmt.Sprintf("It closed %s ago, and is not published.", about(waited))}, now.faults()...)
-	case now.those(up) != p.Members():
+	case now.those(up).Len() < p.Quorum:
+		h.state = state{"bad", "Issuance is at risk"}
+		h.Why = append([]string{fmt.Sprintf("It takes %d operators, and only %d have nothing broken.", p.Quorum, now.those(up).Len())}, now.faults()...)
+	case now.those(up).Len() < p.Seats():
 		h.state = state{"wait", "Issuing, with no operator to spare"}
 		last := "If one more is lost, issuance stops."
 		if spare > 0 {
 			h.Text, last = "Issuing, with "+plural(uint64(spare), "operator", "operators")+" to spare", fmt.Sprintf("%d more can be lost.", spare)
+		}
+		if empty := p.Seats() - len(p.Operators); empty > 0 {
+			last = "The consortium has " + plural(uint64(empty), "empty seat", "empty seats") + ". " + last
 		}
 		h.Why = append(now.faults(), last)
 	default:
@@ -220,7 +249,7 @@ func (now *situation) headline() *headline {
 }
 
 func (now *situation) whyStopped() []string {
-	p, running := now.policy, now.those(up, cutOff).Len()
+	p, running := now.policy, now.those(up, impaired, cutOff).Len()
 	why := []string{fmt.Sprintf("It takes %d of the %d operators, and only %d can take part.", p.Quorum, len(p.Operators), running)}
 	if running >= p.Quorum {
 		why = []string{fmt.Sprintf("It takes %d of the %d operators, and no %d can reach each other.", p.Quorum, len(p.Operators), p.Quorum)}
@@ -232,7 +261,9 @@ func (now *situation) whyStopped() []string {
 	return append(why, "Certificates that are already issued stay valid, and requests with a receipt are kept.")
 }
 
-func (now *situation) faults() []string { return now.name(unreachable, cutOff, recovering, failing) }
+func (now *situation) faults() []string {
+	return now.name(unreachable, cutOff, recovering, failing, impaired)
+}
 
 // name says which operators are in each of the conditions.
 func (now *situation) name(conditions ...condition) (sentences []string) {
@@ -241,6 +272,11 @@ func (now *situation) name(conditions ...condition) (sentences []string) {
 			sentences = append(sentences, fmt.Sprintf("Operator %v is %s.", those, c))
 		} else if those.Len() > 1 {
 			sentences = append(sentences, fmt.Sprintf("Operators %v are %s.", those, c))
+		}
+		for number := range now.those(c).All() {
+			if reason := now.reasons[number]; reason != "" {
+				sentences = append(sentences, fmt.Sprintf("Operator %d says: %.160s.", number, reason))
+			}
 		}
 	}
 	return sentences
@@ -263,7 +299,7 @@ type link struct{ Text, URL string }
 // elsewhere returns links to a page at the other operators: those that are up, if any is.
 func (now *situation) elsewhere(query string) (links []link) {
 	for _, op := range now.policy.Operators {
-		if (now.conditions[op.Number] == up || now.those(up) == 0) && (now.own == nil || op.Number != now.own.Operator) {
+		if (now.those(up, impaired).Has(op.Number) || now.those(up, impaired) == 0) && (now.own == nil || op.Number != now.own.Operator) {
 			links = append(links, link{op.Name, strings.TrimSuffix(op.URL, "/") + "/" + query})
 		}
 	}

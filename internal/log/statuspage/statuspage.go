@@ -119,6 +119,8 @@ type page struct {
 	Script template.JS
 	Now    time.Time
 	Follow int // seconds, or 0 for a page that only shows its age
+	// Form is what to post to follow an answer that is too long to have an address.
+	Form string
 
 	Headline *headline
 	Warnings []string
@@ -180,8 +182,11 @@ func (s *server) resultPage(ctx context.Context, q query) *page {
 	now := s.survey()
 	p := s.newPage(now)
 	p.Result = (&lookUp{server: s, now: now, query: q}).answer(ctx)
-	if p.Result.State.Class == "wait" {
+	if q.mistake == "" {
 		p.Follow = followResult
+	}
+	if link := q.link(); len(link) > maxLinkSize {
+		p.Form = link[len("?"):]
 	}
 	if now.stopped() || now.forked {
 		p.Headline = now.headline()

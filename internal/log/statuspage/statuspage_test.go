@@ -38,14 +38,16 @@ var ownScript = `<script type="module">` + script + "</script>"
 // seconds, operator 7 neither validated nor signed.
 type fixture struct {
 	*issuertest.Issuer
-	issued, rejected, pending *request.Request
-	certificate               []byte
+	first, issued, rejected, pending *request.Request
+	certificate                      []byte
 }
 
 func newFixture(t testing.TB, template policy.Policy) *fixture {
 	template.Start = time.Now().Truncate(time.Second).Add(-2*time.Hour - 2*time.Second)
 	f := &fixture{Issuer: issuertest.New(t, template)}
-	f.Judge(everyone, "", f.Requests(append(names(9), "*.wild.test")...)...)
+	early := f.Requests(append(names(9), "*.wild.test")...)
+	f.first = early[0]
+	f.Judge(everyone, "", early...)
 	f.Publish(everyone)
 	reqs := f.Requests("issued.test", "rejected.test", "pending.test", "site1.test")
 	f.issued, f.rejected, f.pending = reqs[0], reqs[1], reqs[2]
@@ -131,23 +133,26 @@ func TestOverview(t *testing.T) {
 func TestHeadlineKnowsBeforeABatchIsLate(t *testing.T) {
 	set := issuertest.Set
 	for name, c := range map[string]struct {
-		down, apart, failing, liars policy.Set
-		phrases                     []string
+		down, apart, failing, short, liars policy.Set
+		phrases                            []string
 	}{
-		"all up":       {phrases: []string{"Issuing normally", "2 can be lost"}},
-		"two lie":      {liars: set(6, 7), phrases: []string{"Issuing normally"}},
-		"one down":     {down: set(7), phrases: []string{"with 1 operator to spare", "Operator 7 is unreachable. 1 more can be lost."}},
-		"two down":     {down: set(6, 7), phrases: []string{"no operator to spare", "Operators 6, 7 are unreachable"}},
-		"three down":   {down: set(5, 6, 7), phrases: []string{"Issuance has stopped", "only 4 can take part", "Operators 5, 6, 7 are unreachable"}},
-		"six down":     {down: set(2, 3, 4, 5, 6, 7), phrases: []string{"Issuance has stopped", "only 1 can take part"}},
-		"a full disk":  {down: set(6, 7), failing: set(1), phrases: []string{"Issuance has stopped", "Operator 1 is failing"}},
-		"split":        {apart: set(1, 2, 3), phrases: []string{"Issuance has stopped", "no 5 can reach each other"}},
-		"one is alone": {apart: set(1), phrases: []string{"with 1 operator to spare", "Operator 1 is cut off"}},
+		"all up":           {phrases: []string{"Issuing normally", "2 can be lost"}},
+		"two lie":          {liars: set(6, 7), phrases: []string{"Issuing normally"}},
+		"one down":         {down: set(7), phrases: []string{"with 1 operator to spare", "Operator 7 is unreachable. 1 more can be lost."}},
+		"two down":         {down: set(6, 7), phrases: []string{"no operator to spare", "Operators 6, 7 are unreachable"}},
+		"three down":       {down: set(5, 6, 7), phrases: []string{"Issuance has stopped", "only 4 can take part", "Operators 5, 6, 7 are unreachable"}},
+		"six down":         {down: set(2, 3, 4, 5, 6, 7), phrases: []string{"Issuance has stopped", "only 1 can take part"}},
+		"a full disk":      {down: set(6, 7), failing: set(1), phrases: []string{"Issuance has stopped", "Operator 1 is failing"}},
+		"three peers fail": {failing: set(5, 6, 7), phrases: []string{"Issuance has stopped", "Operator 6 says: its own disk is failing."}},
+		"one is short":     {short: set(4), phrases: []string{"!normally", "Operator 4 is impaired. Operator 4 says: short of disk."}},
+		"three are short":  {short: set(1, 4, 5), phrases: []string{"Issuance is at risk", "only 4 have nothing broken"}},
+		"split":            {apart: set(1, 2, 3), phrases: []string{"Issuance has stopped", "no 5 can reach each other"}},
+		"one is alone":     {apart: set(1), phrases: []string{"with 1 operator to spare", "Operator 1 is cut off"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				f := newFixture(t, policy.Policy{})
-				world := &consortium{Issuer: f.Issuer, down: c.down, apart: c.apart, failing: c.failing, liars: c.liars}
+				world := &consortium{Issuer: f.Issuer, down: c.down, apart: c.apart, failing: c.failing, short: c.short, liars: c.liars}
 				wantText(t, submit(world.page(f.Store, 1), nil), 200, c.phrases...)
 				wantText(t, submit(world.page(f.Store, 0), nil), 200, c.phrases...)
 			})
@@ -173,6 +178,8 @@ func TestLookUp(t *testing.T) {
 		}},
 		"pending":       {id(f.pending), 200, []string{"Pending", "pending.test", "due when batch 2 is published", "(in 60 minutes)"}},
 		"request's URL": {asking("https://ca.test/v1/requests/" + strings.ToUpper(f.pending.ID(f.Policy).String())), 200, []string{"Pending"}},
+		"as printed":    {asking(f.pending.ID(f.Policy).String() + "."), 200, []string{"Pending"}},
+		"curly quotes":  {asking("“site1.test”,"), 200, site1},
 		"unknown":       {asking(request.ID{}.String()), 404, []string{"No such request"}},
 		"certificate":   {asking("Mine:\r\n" + certificate), 200, []string{"Certificate Valid", "operator-7 not a validator"}},
 		"on one line":   {asking(strings.ReplaceAll(certificate+certificate, "\n", " ")), 200, []string{"Certificate Valid"}},
@@ -262,6 +269,10 @@ func TestMirrorThatIsBehindSaysSo(t *testing.T) {
 		wantText(t, submit(page, asking(f.issued.ID(f.Policy).String())), 200, "This mirror is behind", "included in batch 1")
 		if body := submit(page, asking("issued.test")).Body.String(); !strings.Contains(body, f.Policy.Operator(2).URL+"/?q=issued.test") {
 			t.Errorf("no link asks the same elsewhere: %s", body)
+		}
+		old, _ := f.Status(t.Context(), f.first.ID(f.Policy))
+		for _, q := range []url.Values{asking(asPEM("CERTIFICATE", old[0].Certificate)), asking("257"), {"q": {"site1.test"}, "before": {"300"}}} {
+			wantText(t, submit(page, q), 200, "This mirror is behind", "revo", "!Certificate Valid", "!signed by its validators")
 		}
 		wantText(t, submit(world.page(copyOf(t, f.Store, 1), 0), asking("site2.test")), 200, "This mirror is behind", "yet to copy 1 live batch")
 	})

@@ -20,7 +20,7 @@ import (
 
 // operatorPage returns operator 1's page, with every other operator up.
 func operatorPage(i *issuertest.Issuer) http.Handler {
-	return New(Options{Store: i.Store, Operator: i, Now: time.Now})
+	return New(Options{Store: i.Store, Operator: i, HTTP: &http.Client{Transport: &consortium{Issuer: i}}, Now: time.Now})
 }
 
 // A consortium is the operators as a page's calls find them.
@@ -30,6 +30,7 @@ type consortium struct {
 	down    policy.Set
 	apart   policy.Set // these reach each other and no other operator
 	failing policy.Set
+	short   policy.Set // of disk
 	hung    policy.Set // these answer for their health, and never for a request
 	liars   policy.Set // these deny every request, and claim many batches
 }
@@ -52,6 +53,9 @@ func (m member) Health() api.Health {
 	h := api.Health{Operator: m.number, Policy: m.Policy.Hash(), Published: m.Store.Count()}
 	if m.failing.Has(m.number) {
 		h.Failing = "disk"
+	}
+	if m.short.Has(m.number) {
+		h.Problems = []string{"short of disk"}
 	}
 	if m.liars.Has(m.number) {
 		h.Published += 100

@@ -62,7 +62,9 @@ func Layout(dir string) *Dir {
 	return &Dir{WAL: in("wal"), Log: in("log"), ACME: in("acme"), Observations: in("observations")}
 }
 
-func (d *Dir) folders() []string { return []string{d.WAL, d.Log, d.ACME, d.Observations} }
+// Replaceable returns the folders that Open makes again if they are missing. They
+// hold no promise of the operator's, and all but the observations come back from its peers.
+func (d *Dir) Replaceable() []string { return []string{d.Log, d.ACME, d.Observations} }
 
 // Init makes dir, which must be absent or empty, the data directory of the
 // operator with the given number.
@@ -78,7 +80,7 @@ func Init(dir string, p *policy.Policy, number int) error {
 	if slices.ContainsFunc(names, func(name string) bool { return name != "lost+found" }) {
 		return fmt.Errorf("data directory %s is not empty; to start afresh, move it aside first", dir)
 	}
-	for _, folder := range Layout(dir).folders() {
+	for _, folder := range append(Layout(dir).Replaceable(), Layout(dir).WAL) {
 		if err := os.Mkdir(folder, 0o700); err != nil {
 			return err
 		}
@@ -118,14 +120,10 @@ func Check(dir string, p *policy.Policy, number int) error {
 	case id.Operator != number:
 		return fmt.Errorf("data directory %s belongs to operator %d, but the key is that of operator %d", dir, id.Operator, number)
 	}
-	for _, folder := range Layout(dir).folders() {
-		if _, err := os.Stat(folder); errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("data directory %s: %w: the folder %s is missing", dir, wal.ErrDamaged, filepath.Base(folder))
-		} else if err != nil {
-			return err
-		}
+	if _, err = os.Stat(Layout(dir).WAL); errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("data directory %s: %w: the folder wal is missing", dir, wal.ErrDamaged)
 	}
-	return nil
+	return err
 }
 
 // Open checks dir and locks it, until Close or the end of the process.
@@ -139,6 +137,15 @@ func Open(dir string, p *policy.Policy, number int) (*Dir, error) {
 	}
 	d := Layout(dir)
 	d.lock, d.id = lock, identity{version, p.Hash(), number}
+	for _, folder := range d.Replaceable() {
+		err := os.Mkdir(folder, 0o700)
+		if err == nil {
+			err = wal.Dir(dir).Sync()
+		}
+		if err != nil && !errors.Is(err, fs.ErrExist) {
+			return nil, errors.Join(err, d.Close())
+		}
+	}
 	return d, nil
 }
 

@@ -36,6 +36,23 @@ func TestOneProcessAtATime(t *testing.T) {
 	}
 }
 
+func TestOpenMakesAgainWhatHoldsNoPromise(t *testing.T) {
+	p, _ := policytest.New(policy.Policy{}, 4)
+	for _, name := range []string{"log", "acme", "observations"} {
+		dir := t.TempDir()
+		if err := errors.Join(datadir.Init(dir, p, 2), os.Remove(filepath.Join(dir, name))); err != nil {
+			t.Fatal(err)
+		}
+		d, err := datadir.Open(dir, p, 2)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := os.Stat(filepath.Join(dir, name)); errors.Join(err, d.Close()) != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
 func TestOpenRefuses(t *testing.T) {
 	p, _ := policytest.New(policy.Policy{}, 4)
 	other, _ := policytest.New(policy.Policy{}, 7)

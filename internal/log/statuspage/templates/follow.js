@@ -2,8 +2,12 @@
 // are marked data-live, which leaves the look-up box alone. When that fails, or
 // the page does not follow, it says how old the page is.
 
+// Back may show the browser's own copy, which is as old as when it was first seen.
+const { made, form } = document.body.dataset;
+if (history.state?.made !== made) history.replaceState({ made, fetched: performance.timeOrigin }, "");
+
 /** When the page on show was fetched. This clock also runs while a device sleeps. */
-let fetched = performance.timeOrigin;
+let fetched = history.state.fetched;
 let tried = fetched;
 let fetching = false;
 
@@ -29,7 +33,7 @@ async function refetch() {
   tried = Date.now();
   const call = new AbortController();
   setTimeout(() => call.abort(), 10_000);
-  const response = await fetch(location.href, { signal: call.signal });
+  const response = await fetch(location.href, { signal: call.signal, method: form ? "POST" : "GET", body: form });
   const fresh = new DOMParser().parseFromString(await response.text(), "text/html");
   if (!fresh.getElementById("as-of")) return; // a proxy's error page, or "busy"
   for (const part of document.querySelectorAll("[data-live]")) {

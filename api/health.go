@@ -1,0 +1,108 @@
+package api
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// Health is an operator's own account of its state.
+type Health struct {
+	Operator   int      `json:"operator"`
+	Policy     mtc.Hash `json:"policy"`
+	Release    string   `json:"release,omitempty"`
+	Recovering bool     `json:"recovering"`
+	Published  uint64   `json:"published"` // count of windows
+	Round      int      `json:"round"`     // of agreement on the next window
+	Backlog    int      `json:"backlog"`   // requests that await this operator's verdict
+	Evidence   int      `json:"evidence"`  // count of proofs that an operator lied
+	Peers      []Peer   `json:"peers"`
+	// Failing names what of the operator's own keeps it from issuing, such as "disk".
+	Failing string `json:"failing,omitempty"`
+	// Problems lists what is broken besides: such as damaged files, or a disk that is nearly full.
+	Problems []string `json:"problems,omitempty"`
+	// Faults is what Diagnose says of the other fields. Earlier releases leave it out.
+	Faults []Fault `json:"faults,omitempty"`
+	// Allowances lists the settings in force that are meant only for tests.
+	Allowances []string `json:"allowances,omitempty"`
+}
+
+// A Peer is another operator, as this one sees it.
+type Peer struct {
+	Operator    int           `json:"operator"`
+	Up          bool          `json:"up"`
+	Recovering  bool          `json:"recovering"`
+	ClockOffset time.Duration `json:"clock_offset_ns"` // its clock less ours
+	Published   uint64        `json:"published"`
+	// Verdicts counts its verdicts on requests that verdicts settled, and
+	// Disagreements those that went against the outcome.
+	Verdicts      uint64 `json:"verdicts"`
+	Disagreements uint64 `json:"disagreements"`
+}
+
+// Active returns the operators that are taking part, as this one sees it.
+func (h *Health) Active() policy.Set {
+	var active policy.Set
+	if !h.Recovering && h.Failing == "" {
+		active = active.With(h.Operator)
+	}
+	for _, peer := range h.Peers {
+		if peer.Up && !peer.Recovering {
+			active = active.With(peer.Operator)
+		}
+	}
+	return active
+}
+
+// Deadline is how long after its close a batch may take to be published.
+const Deadline = 10 * time.Minute
+
+// Late reports whether a batch should have been published by now. Where periods are
+// short, as in a lab, it does not wait for the Deadline.
+func Late(p *policy.Policy, batch uint64, now time.Time) bool {
+	return now.Sub(p.Close(batch)) > min(Deadline, max(p.Period, time.Minute))
+}
+
+// A FaultKind is a way in which an operator is not healthy.
+type FaultKind string
+
+// The kinds of fault, with causes before their effects.
+const (
+	Failing    FaultKind = "failing"    // something of its own keeps it from issuing
+	Recovering FaultKind = "recovering" // it has not caught up since it started
+	Isolated   FaultKind = "isolated"   // it is in touch with less than a quorum
+	Behind     FaultKind = "behind"     // it lacks a batch that is late
+	Impaired   FaultKind = "impaired"   // it has Problems, and may be issuing all the same
+)
+
+// A Fault is one reason why an operator is not healthy.
+type Fault struct {
+	Kind FaultKind `json:"kind"`
+	Why  string    `json:"why"`
+}
+
+// Diagnose returns the operator's faults, in the order of their kinds. It is the one
+// definition of health, for an operator's own answer and for all who read that.
+func (h *Health) Diagnose(p *policy.Policy, now time.Time) (faults []Fault) {
+	if h.Failing != "" {
+		faults = append(faults, Fault{Failing, "its own " + h.Failing + " is failing"})
+	}
+	if h.Recovering {
+		faults = append(faults, Fault{Recovering, "it is catching up, and takes no part in issuance yet"})
+	}
+	if peers := h.Active().With(h.Operator).Len() - 1; peers < p.Quorum-1 {
+		faults = append(faults, Fault{Isolated, fmt.Sprintf("it is in touch with %d peers that take part, and it takes %d", peers, p.Quorum-1)})
+	}
+	if Late(p, h.Published, now) {
+		faults = append(faults, Fault{Behind, fmt.Sprintf("it lacks batch %d, which closed %v ago", h.Published, now.Sub(p.Close(h.Published)).Round(time.Second))})
+	}
+	for _, problem := range h.Problems {
+		faults = append(faults, Fault{Impaired, problem})
+	}
+	return faults
+}
+
+// Fresh reports whether the operator has no fault.
+func (h *Health) Fresh(p *policy.Policy, now time.Time) bool { return len(h.Diagnose(p, now)) == 0 }

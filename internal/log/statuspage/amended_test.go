@@ -1,0 +1,41 @@
+package statuspage
+
+import (
+	"context"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/log/logtest"
+	"github.com/lantern-trust/lantern/internal/operator/issuertest"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// A leaver is operator 7, which said no to a request in batch 0.
+type leaver struct{}
+
+func (leaver) Health() api.Health { return api.Health{Operator: 7} }
+
+func (leaver) Status(context.Context, ...request.ID) ([]*api.Status, []error) {
+	names := []string{"a.test"}
+	no := api.NewVerdict(7, request.Refusal(request.CAA, 0, "not for this CA"), names)
+	return []*api.Status{{State: api.Rejected, Batch: new(uint64(0)), Names: names, Verdicts: []api.Verdict{no}}}, []error{nil}
+}
+
+func TestThroughAnAmendment(t *testing.T) {
+	l := logtest.New(t, 1)
+	l.Amend(policytest.Evict(7), policytest.Admit(8))
+	p := l.Store.Policy()
+	at := func(batch uint64) http.Handler {
+		return New(Options{
+			Store: l.Store, Operator: leaver{}, HTTP: &http.Client{Transport: &issuertest.Network{Policy: p}},
+			Now: func() time.Time { return p.Opening(batch).Add(time.Second) },
+		})
+	}
+	const changes = "Operator 7 (operator-7) leaves. Operator 8 (operator-8) joins."
+	wantText(t, submit(at(p.First()-1), nil), 200, "Amendment 1 comes into force", changes)
+	wantText(t, submit(at(p.First()), nil), 200, "Amendment 1 is in force", changes)
+	wantText(t, submit(at(p.First()), asking(request.ID{}.String())), 200, "as reported by operator-7", "7 operator-7 no caa", "!8 operator-8")
+}
