@@ -5,11 +5,14 @@ import (
 	"crypto"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync/atomic"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/operator/config"
+	"github.com/lantern-trust/lantern/internal/operator/driver"
 	"github.com/lantern-trust/lantern/internal/protocol/node"
+	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -43,6 +46,17 @@ func (o *Operator) join(id *config.Identity) error {
 		}
 	}
 	return nil
+}
+
+// openNode starts the node from its write-ahead log. That may be old or empty, so the
+// node is given the newest policy of the policy file and the public log.
+func (o *Operator) openNode() (*node.Node, *wal.Log, error) {
+	c := node.Config{Policy: o.Newest(), Self: o.number, Keys: o.parts.keys, Boot: rand.Uint64() | 1, Log: o.log}
+	n, log, err := driver.Open(c, o.parts.wal, o.parts.now())
+	if err == nil {
+		n.Follow(o.store.Chain())
+	}
+	return n, log, err
 }
 
 // followPolicy passes each amendment on to the operator's parts, until ctx ends.

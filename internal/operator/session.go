@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math/rand/v2"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -81,14 +80,10 @@ func (o *Operator) runNode(ctx context.Context) error {
 
 func (o *Operator) runSession(ctx context.Context) error {
 	cores := runtime.GOMAXPROCS(0)
-	n, log, err := driver.Open(node.Config{
-		Policy: o.Newest(), Self: o.number, Keys: o.parts.keys,
-		Boot: rand.Uint64() | 1, Log: o.log,
-	}, o.parts.wal, o.parts.now())
+	n, log, err := o.openNode()
 	if err != nil {
 		return err
 	}
-	n.Follow(o.store.Chain())
 	ctx, end := context.WithCancel(ctx)
 	s := &session{
 		Operator: o, ctx: ctx, node: n, wal: log, offers: map[mtc.Hash]chan<- node.Answer{},

@@ -132,3 +132,34 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestRetiredKeysSignNothingInTheNewPolicysBatches(t *testing.T) {
+	founding, _ := policytest.New(policy.Policy{}, 7)
+	p, err := founding.Amend(policytest.Amendment(founding, policytest.Rotate(1), policytest.Evict(2)), 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for operator := 1; operator <= 3; operator++ {
+		sign := func(m []byte) []byte {
+			signature, _ := NewKeyring(operator, policytest.Keys(operator, 0)).Sign(founding, m)
+			return signature
+		}
+		for _, batch := range []uint64{p.First() - 1, p.First()} {
+			vote, proposal := &agree.Vote{Operator: operator, Batch: batch}, &agree.Proposal{Operator: operator, Batch: batch, ValidRound: -1}
+			cut := lanetest.Cut(batch, operator, 4, 5, 6, 7)
+			for _, r := range cut[1:] {
+				r.Signature, _ = NewKeyring(r.Operator, policytest.Keys(r.Operator, 0)).Sign(p, r.Message(p))
+			}
+			vote.Signature, proposal.Signature, cut[0].Signature = sign(vote.Message(p)), sign(proposal.Message(p)), sign(cut[0].Message(p))
+			for kind, body := range map[Kind][]byte{
+				Record: (&lane.Record{Operator: operator, Batch: batch}).Sign(p.At(batch), sign),
+				Report: cut[0].Marshal(), Cut: cut.Marshal(), Proposal: proposal.Marshal(), Votes: agree.Votes{vote}.Marshal(),
+			} {
+				_, err := Decode(p, NewVerifier(), Join(kind, body))
+				if inForce := operator == 3 || batch < p.First(); (err == nil) != inForce {
+					t.Errorf("kind %d in batch %d, with the first keys of operator %d: %v", kind, batch, operator, err)
+				}
+			}
+		}
+	}
+}

@@ -38,6 +38,8 @@ type yeses struct {
 	expired   map[request.ID]bool
 	renewedAt time.Time // when it last gained or lost one
 	urgent    bool      // a yes was too old when it was given
+
+	since uint64 // the first batch whose keys these may rest on: see checks.disown
 }
 
 func (y *yeses) add(id request.ID, date int64) {
@@ -140,7 +142,7 @@ func (a *aging) expire() {
 		if a.lanes.IsTallied(slot) && !a.carry.isOpen(slot) {
 			continue
 		}
-		if (r.Yes &^ fresh &^ r.No).Has(a.Self) && r.Parcel != nil {
+		if (r.Yes &^ fresh &^ r.No).Has(a.Self) && r.Parcel != nil && a.lanes.ownsWord(a.signer.next()) {
 			if own.expired == nil {
 				own.expired = map[request.ID]bool{}
 			}

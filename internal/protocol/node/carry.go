@@ -161,7 +161,7 @@ func (c *carry) reopen(o tally.Outcome) reopened {
 	slot := p.Slots[o.Position]
 	r := c.lanes.At(slot)
 	counting := c.signer.history.Last().Counting(c.lanes.Tenure(), o)
-	unsaid := r.Yes.Has(c.Self) && !counting.Yes.Has(c.Self)
+	unsaid := r.Yes.Has(c.Self) && !counting.Yes.Has(c.Self) && c.lanes.ownsWord(c.signer.next())
 	r.Yes |= counting.Yes
 	for _, no := range counting.No {
 		c.lanes.Object(slot, no)

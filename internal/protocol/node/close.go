@@ -59,6 +59,7 @@ func (c *closer) open() {
 	}
 	batch := c.signer.next()
 	c.closing = closing{batch: batch, agreement: agree.New(c.Policy, c.Self, batch, lively), cache: &tally.Cache{}}
+	c.aging.checks.disown()
 }
 
 func (c *closer) reportOf(operator int) *report {
@@ -99,6 +100,7 @@ func (c *closer) keepReport(r *lane.Report) {
 	c.reports = append(c.reports, &report{Report: r, came: c.now, serial: c.peers.serial})
 	if r.Operator == c.Self {
 		c.lanes.closed = r.Batch + 1
+		c.aging.checks.disown()
 	}
 }
 

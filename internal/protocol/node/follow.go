@@ -98,7 +98,7 @@ func (f *follower) completed(links []*lane.Link) {
 				f.intake.noteOwnHold(link.Batch, f.lanes.parcels[parcel.Name])
 			}
 		}
-		if link.Operator == f.Self {
+		if link.Operator == f.Self && f.lanes.ownsWord(link.Batch) {
 			f.checks.yes.noteSaid(link)
 		}
 		for _, slot := range link.Yes {

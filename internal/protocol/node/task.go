@@ -78,8 +78,8 @@ type Index struct {
 	List *tally.List
 }
 
-// Sign signs a window. It is the only use of the signing key, and like every
-// task it starts after the writes before it are synced: the decision among them.
+// Sign signs the window that the node has decided. Like every task, it starts after
+// the writes before it are synced: the decision among them.
 type Sign struct {
 	urgent
 	Policy    *policy.Policy
