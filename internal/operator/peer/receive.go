@@ -9,6 +9,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/lantern-trust/lantern/internal/base/source"
 )
 
 // The connections that have yet to show who they are, and what each may send.
@@ -45,10 +47,8 @@ func (n *Network) accept(ctx context.Context, ln net.Listener, h Handler, server
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = ln.Close() })
 
-	// The oldest handshake makes way for the newest, so that strangers who
-	// connect and say nothing cannot keep a peer out.
-	var handshakes [maxHandshakes]context.CancelFunc
-	for i := 0; ; i = (i + 1) % maxHandshakes {
+	var waiting lobby
+	for {
 		raw, err := ln.Accept()
 		switch {
 		case err == nil:
@@ -61,11 +61,7 @@ func (n *Network) accept(ctx context.Context, ln net.Listener, h Handler, server
 			time.Sleep(redialAfterFailure)
 			continue
 		}
-		if handshakes[i] != nil {
-			handshakes[i]()
-		}
-		handshake, end := context.WithTimeout(ctx, handshakeTimeout)
-		handshakes[i] = end
+		handshake, end := waiting.enter(ctx, source.Of(raw.RemoteAddr().String()))
 		config := n.tlsConfig(nil, Control.protocol(), Bulk.protocol(), ACME.protocol(), rpcProtocol)
 		wg.Go(func() {
 			defer raw.Close()
