@@ -23,11 +23,12 @@ const (
 type share int64
 
 const (
-	forHolding share = 10
-	forAnswers share = 12
-	forBodies  share = 14
-	forSmall   share = 15 // a connection, and a call of up to smallCall
-	whole      share = 16
+	forOneSource share = 8 // the large answers of one source, whatever else is in use
+	forHolding   share = 10
+	forAnswers   share = 12
+	forBodies    share = 14
+	forSmall     share = 15 // a connection, and a call of up to smallCall
+	whole        share = 16
 )
 
 const (
@@ -44,18 +45,20 @@ const (
 // A budget is a listener's memory. It is safe for concurrent use.
 type budget struct {
 	size, connCost, parkedCost int64
+	secure                     bool
 
 	mu      sync.Mutex
 	used    int64
 	held    map[source.Source]int64
-	waiting list.List // of *conn: those that wait for their clients, longest first
-	idle    int64     // the part of used that they hold
+	answers map[source.Source]int64 // the part of held that is large answers
+	waiting list.List               // of *conn: those that wait for their clients, longest first
+	idle    int64                   // the part of used that they hold
 
 	open, evicted, refused int64
 }
 
 func newBudget(size int64, secure bool) *budget {
-	b := &budget{size: size, connCost: plainCost, parkedCost: plainParkedCost, held: map[source.Source]int64{}}
+	b := &budget{size: size, secure: secure, connCost: plainCost, parkedCost: plainParkedCost, held: map[source.Source]int64{}, answers: map[source.Source]int64{}}
 	if secure {
 		b.connCost, b.parkedCost = secureCost, secureParkedCost
 	}
@@ -105,8 +108,13 @@ func (b *budget) take(c *conn, n int64, purpose share) (victims []*conn, ok bool
 	} else {
 		before = before.Add(-grace)
 	}
+	large := purpose == forAnswers
 	if b.hasLittle(c.source, n) {
 		purpose = whole
+	}
+	if large && b.answers[c.source]+n > b.part(forOneSource) {
+		b.refused++
+		return nil, false
 	}
 	for b.used+n > b.part(purpose) {
 		victim := b.victim(c, before)
@@ -120,6 +128,10 @@ func (b *budget) take(c *conn, n int64, purpose share) (victims []*conn, ok bool
 		victims = append(victims, victim)
 	}
 	b.add(c, n)
+	if large {
+		c.answers += n
+		b.answers[c.source] += n
+	}
 	return victims, true
 }
 
@@ -161,8 +173,14 @@ func (b *budget) victim(spared *conn, before time.Time) (victim *conn) {
 	return victim
 }
 
-// add changes what c costs.
+// add changes what c costs. That falls only when its call is over.
 func (b *budget) add(c *conn, n int64) {
+	if n < 0 && c.answers > 0 {
+		if b.answers[c.source] -= c.answers; b.answers[c.source] == 0 {
+			delete(b.answers, c.source)
+		}
+		c.answers = 0
+	}
 	c.cost += n
 	b.used += n
 	if c.place != nil {

@@ -13,11 +13,14 @@ import (
 
 // What is read costs more than its length, once it is parsed.
 const (
-	freeHead    = 4 << 10 // of a handshake and a header, in the connection's own cost
-	headFactor  = 12      // a header of many tiny fields
-	headerField = 128     // a parsed field, beside its text
-	freeHeader  = 2 << 10
-	bodyFactor  = 3 // a growing buffer, and what is decoded from it
+	freeHandshake   = 2 << 10 // bytes, in the connection's own cost
+	handshakeFactor = 16      // a hello of many tiny names
+	headerField     = 128     // a parsed field, beside its text
+	freeHeader      = 2 << 10 // of a header's cost, in the connection's own
+	bodyFactor      = 3       // a growing buffer, and what is decoded from it
+
+	// maxSealed is what TLS may read without yielding a byte: two whole records.
+	maxSealed = 34 << 10
 )
 
 // A wait is a set of things that a connection needs from its client.
@@ -36,16 +39,21 @@ type conn struct {
 	serving *serving
 
 	inCall      atomic.Bool
-	headBytes   atomic.Int64 // read since the last call
+	headCost    atomic.Int64 // of what has been read since the last call
+	lastLines   atomic.Int64 // in what net/http last read into its buffer
+	prepaid     atomic.Int64 // for this call's answer
+	sealed      atomic.Int64 // bytes that TLS has read since it yielded one
+	shaken      atomic.Bool  // it has yielded one
 	hasDeadline atomic.Bool  // for writing, set from above
 
 	// The budget's lock guards the rest.
-	source source.Source
-	cost   int64
-	closed bool
-	waits  wait
-	place  *list.Element // in the budget's waiting list
-	since  time.Time
+	source  source.Source
+	cost    int64
+	answers int64 // the part of cost that is large answers
+	closed  bool
+	waits   wait
+	place   *list.Element // in the budget's waiting list
+	since   time.Time
 }
 
 func (c *conn) setWaiting(why wait, waits bool) {
@@ -54,17 +62,34 @@ func (c *conn) setWaiting(why wait, waits bool) {
 	c.budget.setWaiting(c, why, waits)
 }
 
-// Read pays for a handshake and a header. A body is paid for as it is used.
+// Read pays for a TLS handshake, and bounds what TLS can be made to buffer after it.
 func (c *conn) Read(b []byte) (int, error) {
 	n, err := c.Conn.Read(b)
-	if c.inCall.Load() {
+	if !c.budget.secure {
 		return n, err
 	}
-	if due := min(int64(n), c.headBytes.Add(int64(n))-freeHead); due > 0 && !c.budget.charge(c, due*headFactor, forBodies) {
+	sealed := c.sealed.Add(int64(n))
+	if sealed-int64(n) > maxSealed {
 		_ = c.Close()
 		return 0, net.ErrClosed
 	}
+	if due := min(int64(n), sealed-freeHandshake); due > 0 && !c.shaken.Load() && !c.payOrClose(due*handshakeFactor) {
+		return 0, net.ErrClosed
+	}
 	return n, err
+}
+
+func (c *conn) payForHead(cost int64) bool {
+	due := min(cost, c.headCost.Add(cost)-freeHeader)
+	return due <= 0 || c.payOrClose(due)
+}
+
+func (c *conn) payOrClose(cost int64) bool {
+	paid := c.budget.charge(c, cost, forBodies)
+	if !paid {
+		_ = c.Close()
+	}
+	return paid
 }
 
 func (c *conn) Write(b []byte) (int, error) {
@@ -88,7 +113,6 @@ func (c *conn) Close() error {
 	return c.Conn.Close()
 }
 
-// CloseWrite lets net/http deliver a refusal to a client that is still sending.
 func (c *conn) CloseWrite() error {
 	if tcp, ok := c.Conn.(*net.TCPConn); ok {
 		return tcp.CloseWrite()
@@ -116,8 +140,10 @@ func (c *conn) beginCall(r *http.Request) {
 // endCall returns all that the call was charged.
 func (c *conn) endCall() {
 	c.inCall.Store(false)
-	c.headBytes.Store(0)
+	c.headCost.Store(0)
+	c.prepaid.Store(0)
 	c.reset(source.Of(c.RemoteAddr().String()), 0, forHead)
+	c.payForHead(c.lastLines.Load() * headerField) // they may be the next call's
 }
 
 // reset starts a new stage of the connection's life. The extra bytes are in
@@ -143,7 +169,7 @@ func metered(next http.Handler) http.Handler {
 		c.beginCall(r)
 		if r.Body != http.NoBody {
 			r = r.WithContext(r.Context()) // a copy, since net/http looks at its own body later
-			r.Body = body{r.Body, c}
+			r.Body = body{r.Body, c, r.ContentLength < 0}
 		}
 		next.ServeHTTP(w, r)
 	})
@@ -153,12 +179,17 @@ func metered(next http.Handler) http.Handler {
 // few silent connections use the budget up.
 type body struct {
 	io.ReadCloser
-	conn *conn
+	conn    *conn
+	chunked bool // it may end in a trailer
 }
 
 func (b body) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
-	if n > 0 && !b.conn.budget.charge(b.conn, int64(n)*bodyFactor, forBodies) {
+	cost := int64(n) * bodyFactor
+	if err == io.EOF && b.chunked {
+		cost += b.conn.lastLines.Load() * headerField
+	}
+	if cost > 0 && !b.conn.budget.charge(b.conn, cost, forBodies) {
 		return 0, ErrBusy
 	}
 	if err == io.EOF {

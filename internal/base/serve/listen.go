@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 )
 
@@ -21,20 +22,21 @@ func (s *Server) listen(b *budget) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	if ln = (listener{ln, b}); s.Certificate == "" {
-		return ln, nil
+	if s.Certificate == "" {
+		return listener{ln, b, nil}, nil
 	}
 	pair := &keyPair{certificate: s.Certificate, key: s.Key, log: s.Monitor.log, reloads: rate.Sometimes{Interval: reloadInterval}}
 	if err := pair.load(); err != nil {
 		return nil, errors.Join(err, ln.Close())
 	}
-	return tls.NewListener(ln, &tls.Config{GetCertificate: pair.get}), nil
+	return listener{ln, b, &tls.Config{GetCertificate: pair.get}}, nil
 }
 
 // A listener closes the connections that its budget has no room for.
 type listener struct {
 	net.Listener
 	budget *budget
+	tls    *tls.Config // or nil
 }
 
 func (l listener) Accept() (net.Conn, error) {
@@ -43,10 +45,30 @@ func (l listener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		if c := l.budget.admit(raw); c != nil {
-			return c, nil
+		c := l.budget.admit(raw)
+		if c == nil {
+			_ = raw.Close() // nothing was written
+			continue
 		}
-		_ = raw.Close() // nothing was written
+		limitUnsent(raw)
+		if l.tls != nil {
+			return stream{tls.Server(c, l.tls), c}, nil
+		}
+		return stream{c, c}, nil
+	}
+}
+
+// limitUnsent keeps the kernel from taking megabytes for a client that reads nothing.
+// What is on its way is not limited, so a distant client is no slower.
+func limitUnsent(c net.Conn) {
+	tcp, ok := c.(*net.TCPConn)
+	if !ok {
+		return
+	}
+	if raw, err := tcp.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { // where either fails, the kernel's own limit holds
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, freeWrite)
+		})
 	}
 }
 

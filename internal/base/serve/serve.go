@@ -9,7 +9,6 @@ package serve
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net"
@@ -120,19 +119,19 @@ func (l *Listener) Serve(ctx context.Context, h http.Handler) error {
 
 type connKey struct{}
 
-func unwrap(c net.Conn) *conn {
-	if secure, ok := c.(*tls.Conn); ok {
-		c = secure.NetConn()
-	}
-	return c.(*conn)
-}
+func unwrap(c net.Conn) *conn { return c.(stream).conn }
 
 // Charge pays for n bytes that a handler is about to build, until its call ends.
 // ctx is the call's. The error is ErrBusy. Outside a Server it always succeeds.
 func Charge(ctx context.Context, n int) error {
-	if c, ok := ctx.Value(connKey{}).(*conn); ok && !c.budget.charge(c, int64(n), forAnswers) {
+	c, ok := ctx.Value(connKey{}).(*conn)
+	if !ok {
+		return nil
+	}
+	if !c.budget.charge(c, int64(n), forAnswers) {
 		return ErrBusy
 	}
+	c.prepaid.Add(int64(n))
 	return nil
 }
 

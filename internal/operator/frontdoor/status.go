@@ -18,6 +18,10 @@ import (
 const (
 	costOfID      = 1 << 10
 	answersAtOnce = 512 << 10
+	// The issuer builds answers ahead of those that are written: up to answersAhead
+	// bytes, of at most largeAnswer each.
+	answersAhead = 128 << 10
+	largeAnswer  = 32 << 10
 )
 
 func (d *door) serveStatus(w http.ResponseWriter, r *http.Request) {
@@ -45,6 +49,9 @@ func (d *door) serveBulkStatus(w http.ResponseWriter, r *http.Request) {
 	}
 	if err == nil {
 		err = d.prepare(r, in.IDs)
+	}
+	if err == nil && serve.Charge(r.Context(), min(max(len(in.IDs)-1, 0)*largeAnswer, answersAhead)) != nil {
+		err = tryLater(serve.ErrBusy.Error(), time.Second)
 	}
 	if err != nil {
 		reply(w, nil, err)
