@@ -2,6 +2,7 @@ package bundle
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -11,6 +12,9 @@ import (
 
 	"github.com/lantern-trust/lantern/mtc"
 )
+
+// ErrTooLarge is the error for a bundle that inflates past a Decoder's limit.
+var ErrTooLarge = errors.New("too large")
 
 // Contents is a bundle, opened.
 type Contents struct {
@@ -22,6 +26,9 @@ type Contents struct {
 // A Decoder opens bundles. The zero value is ready to use, by one goroutine.
 // What it returns is valid until its next use.
 type Decoder struct {
+	// Limit, if it is set, is the most that a bundle may inflate to.
+	Limit int
+
 	in       bytes.Reader
 	gzip     gzip.Reader
 	plain    bytes.Buffer
@@ -90,11 +97,12 @@ func (d *Decoder) inflate(data []byte) error {
 	}
 	d.gzip.Multistream(false)
 	d.plain.Reset()
-	if _, err := d.plain.ReadFrom(io.LimitReader(&d.gzip, maxPlain+1)); err != nil {
+	limit := cmp.Or(d.Limit, maxPlain)
+	if _, err := d.plain.ReadFrom(io.LimitReader(&d.gzip, int64(limit)+1)); err != nil {
 		return err
 	}
-	if d.plain.Len() > maxPlain {
-		return fmt.Errorf("more than %d bytes", maxPlain)
+	if d.plain.Len() > limit {
+		return fmt.Errorf("%w: more than %d bytes", ErrTooLarge, limit)
 	}
 	if d.in.Len() > 0 {
 		return errors.New("bytes after the gzip member")

@@ -37,9 +37,24 @@ type Visit func(i int, data []byte, c *bundle.Contents) error
 // A Reader holds the buffers for reading bundles. The zero value is ready to
 // use, by one goroutine.
 type Reader struct {
-	frame   bytes.Buffer
+	workshop *Workshop // or nil
+	frame    bytes.Buffer
+	tools    tools
+}
+
+// tools open a bundle, and compress it again.
+type tools struct {
 	decoder bundle.Decoder
 	builder bundle.Builder
+}
+
+// A run is one call of Bundles.
+type run struct {
+	*Reader
+	ctx    context.Context
+	source *Client
+	batch  *Batch
+	visit  Visit
 }
 
 // Bundles visits bundles first to end-1 of a batch, in order. It uses the bulk
@@ -48,99 +63,132 @@ func (r *Reader) Bundles(ctx context.Context, c *Client, b *Batch, first, end in
 	if first == end {
 		return nil
 	}
+	run := run{r, ctx, c, b, visit}
 	resp, err := c.open(ctx, runPath(b.Number, first, end), "")
 	if errors.Is(err, errNotFound) {
-		return r.fromTiles(ctx, c, b, first, end, visit)
+		return run.fromTiles(first, end)
 	}
 	if err != nil {
 		return err
 	}
 	defer resp.Body.Close()
-	body := &cutDetector{Reader: resp.Body}
 	for i := first; i < end; i++ {
-		data, contents, err := r.next(body, b, i)
-		if body.err != nil {
-			return fmt.Errorf("batch %d, bundle %d: %w", b.Number, i, body.err)
-		}
-		if err != nil {
-			return r.wrong(b, i, err)
-		}
-		if err := visit(i, r.lean(data, contents), contents); err != nil {
+		if err := run.take(framed{b}, resp.Body, runPath(b.Number, i, i+1), i); err != nil {
 			return err
 		}
 	}
-	if extra, _ := io.CopyN(&r.frame, body, 1); extra > 0 {
-		return r.wrong(b, end-1, errors.New("the answer goes on after the last bundle"))
+	if extra, _ := io.CopyN(&r.frame, resp.Body, 1); extra > 0 {
+		return r.wrong(runPath(b.Number, end-1, end), errors.New("the answer goes on after the last bundle"))
 	}
 	return nil
-}
-
-// wrong blames the frame of bundle i, as if it alone had been asked for.
-func (r *Reader) wrong(b *Batch, i int, err error) error {
-	return &WrongError{Path: runPath(b.Number, i, i+1), Served: bytes.Clone(r.frame.Bytes()), Err: err}
 }
 
 func runPath(n uint64, first, end int) string {
 	return fmt.Sprintf("%s?from=%d&count=%d", api.BundlesPath(n), first, end-first)
 }
 
-func (r *Reader) next(body io.Reader, b *Batch, i int) ([]byte, *bundle.Contents, error) {
-	data, err := bundle.ReadFrame(body, &r.frame)
-	if errors.Is(err, io.EOF) {
-		return nil, nil, errors.New("the answer ends before the bundle does")
-	}
-	if err != nil {
-		return nil, nil, err
-	}
-	contents, err := r.decoder.Open(b.Outline, i, data)
-	return data, contents, err
-}
-
-// lean returns data, or a smaller encoding if data is oddly large. No hash
-// covers the compression, so a source could otherwise fill a mirror's disk.
-func (r *Reader) lean(data []byte, c *bundle.Contents) []byte {
-	if len(data) > len(c.Plain)/2 {
-		if again := r.builder.Encode(c.Entries).Data; len(again) < len(data) {
-			return again
-		}
-	}
-	return data
-}
-
-// A cutDetector tells a connection that broke, which is nobody's lie, from an
-// answer that was sent whole and is too short.
-type cutDetector struct {
-	io.Reader
-	err error
-}
-
-func (d *cutDetector) Read(b []byte) (int, error) {
-	n, err := d.Reader.Read(b)
-	if err != nil && !errors.Is(err, io.EOF) {
-		d.err = err
-	}
-	return n, err
-}
-
-func (r *Reader) fromTiles(ctx context.Context, c *Client, b *Batch, first, end int, visit Visit) error {
+func (r run) fromTiles(first, end int) error {
 	for i := first; i < end; i++ {
-		count, _ := b.Outline.Bundle(i)
-		tile := api.Tile{Level: api.EntryLevel, Index: b.Head.Start/bundle.Width + uint64(i), Width: count}
-		contents, err := fetch(ctx, c, tile.Path(), bundle.MaxSize, func(plain []byte) (*bundle.Contents, error) {
-			contents, err := r.decoder.Split(plain)
-			if err != nil {
-				return nil, err
-			}
-			return contents, b.Outline.Check(i, contents)
-		})
+		count, _ := r.batch.Outline.Bundle(i)
+		path := api.Tile{Level: api.EntryLevel, Index: r.batch.Head.Start/bundle.Width + uint64(i), Width: count}.Path()
+		resp, err := r.source.open(r.ctx, path, "")
 		if err != nil {
 			return err
 		}
-		if err := visit(i, r.builder.Encode(contents.Entries).Data, contents); err != nil {
+		err = r.take(tiled{r.batch}, resp.Body, path, i)
+		if resp.Body.Close(); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// take reads bundle i, checks it and visits it. path asks for that bundle alone.
+func (r run) take(f form, body io.Reader, path string, i int) error {
+	in := &intake{ctx: r.ctx, body: body, source: r.source, workshop: r.workshop}
+	defer in.leave()
+	served, err := f.read(in, &r.frame)
+	large := r.workshop != nil && in.read > smallBundle
+	if large {
+		defer func() { r.frame = bytes.Buffer{} }()
+	}
+	if in.cut != nil {
+		return fmt.Errorf("batch %d, bundle %d: %w", r.batch.Number, i, in.cut)
+	} else if err != nil {
+		return r.wrong(path, err)
+	}
+	open := func(t *tools) error {
+		data, contents, err := f.open(t, i, served)
+		if err != nil {
+			return r.wrong(path, err)
+		}
+		return r.visit(i, data, contents)
+	}
+	if !large {
+		if err := open(&r.tools); r.workshop == nil || !errors.Is(err, bundle.ErrTooLarge) {
+			return err
+		}
+	}
+	return r.workshop.use(open)
+}
+
+// wrong blames what was last read. Only a Reader with memory of its own keeps that.
+func (r *Reader) wrong(path string, err error) error {
+	if r.workshop != nil {
+		return &WrongError{Path: path, Err: err}
+	}
+	return &WrongError{Path: path, Served: bytes.Clone(r.frame.Bytes()), Err: err}
+}
+
+// A form is a way in which sources serve bundles.
+type form interface {
+	read(from io.Reader, into *bytes.Buffer) (served []byte, err error)
+	// open checks bundle i, and returns it as it should be stored.
+	open(t *tools, i int, served []byte) ([]byte, *bundle.Contents, error)
+}
+
+type framed struct{ *Batch }
+
+func (framed) read(from io.Reader, into *bytes.Buffer) ([]byte, error) {
+	data, err := bundle.ReadFrame(from, into)
+	if errors.Is(err, io.EOF) {
+		err = errors.New("the answer ends before the bundle does")
+	}
+	return data, err
+}
+
+// open finds a smaller encoding for data that is oddly large. No hash covers the
+// compression, so a source could otherwise fill a mirror's disk.
+func (b framed) open(t *tools, i int, data []byte) ([]byte, *bundle.Contents, error) {
+	c, err := t.decoder.Open(b.Outline, i, data)
+	if err == nil && len(data) > len(c.Plain)/2 {
+		if again := t.builder.Encode(c.Entries).Data; len(again) < len(data) {
+			data = again
+		}
+	}
+	return data, c, err
+}
+
+type tiled struct{ *Batch }
+
+func (tiled) read(from io.Reader, into *bytes.Buffer) ([]byte, error) {
+	into.Reset()
+	_, err := into.ReadFrom(io.LimitReader(from, bundle.MaxSize+1))
+	if into.Len() > bundle.MaxSize {
+		err = fmt.Errorf("longer than %d bytes", bundle.MaxSize)
+	}
+	return into.Bytes(), err
+}
+
+func (b tiled) open(t *tools, i int, plain []byte) ([]byte, *bundle.Contents, error) {
+	c, err := t.decoder.Split(plain)
+	if err == nil {
+		err = b.Outline.Check(i, c)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	return t.builder.Encode(c.Entries).Data, c, nil
 }
 
 // ReadBatch visits every entry of batch n with its index in the log, checked

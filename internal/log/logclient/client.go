@@ -49,7 +49,8 @@ type Client struct {
 	known  *knowledge
 	lists  *fetchedLists
 
-	static atomic.Bool // it serves no updates, as an export does not
+	large  chan struct{} // holds a token while a large bundle is on its way
+	static atomic.Bool   // it serves no updates, as an export does not
 	last   atomic.Pointer[taggedView]
 }
 

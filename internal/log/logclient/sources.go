@@ -69,7 +69,7 @@ func (s *Sources) For(view window.View) (clients []*Client) {
 	for _, u := range urls {
 		u = strings.TrimRight(u, "/")
 		if s.clients[u] == nil {
-			s.clients[u] = &Client{url: u, policy: s.policy, http: s.http, known: s.known, lists: s.lists}
+			s.clients[u] = &Client{url: u, policy: s.policy, http: s.http, known: s.known, lists: s.lists, large: make(chan struct{}, 1)}
 		}
 		if !slices.Contains(clients, s.clients[u]) {
 			clients = append(clients, s.clients[u])

@@ -40,11 +40,16 @@ func (s *Server) serveBundles(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	size := 0
+	size, largest := 0, 0
 	for i := first; i < end; i++ {
 		size += bundle.FrameHeaderSize + batch.Size(i)
+		largest = max(largest, bundle.FrameHeaderSize+batch.Size(i))
 	}
-	if immutable(nil).writeHeader(w, r, size) && sendBundles(rd, batch, first, end) != nil {
+	buffer := max(largest, min(size, chunkSize))
+	if err := rd.hold(buffer); err != nil {
+		return err
+	}
+	if immutable(nil).writeHeader(w, r, size) && sendBundles(rd, batch, first, end, make([]byte, 0, buffer)) != nil {
 		panic(http.ErrAbortHandler) // so that no cache keeps the part that was sent
 	}
 	return nil
@@ -62,8 +67,7 @@ func parseRun(r *http.Request, total int) (first, end int, err error) {
 	return first, first + min(count, total-first), err
 }
 
-func sendBundles(rd *reader, batch *logstore.Batch, first, end int) (err error) {
-	chunk := make([]byte, 0, chunkSize)
+func sendBundles(rd *reader, batch *logstore.Batch, first, end int, chunk []byte) (err error) {
 	for i := first; i < end; i++ {
 		if len(chunk)+bundle.FrameHeaderSize+batch.Size(i) > chunkSize {
 			if _, err := rd.Write(chunk); err != nil {

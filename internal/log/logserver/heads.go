@@ -31,10 +31,14 @@ func (s *Server) snapshot() *snapshot {
 	defer s.mu.Unlock()
 	if changed := s.store.Changed(); s.current == nil || s.current.changed != changed {
 		tip, _ := json.Marshal(s.store.Tip()) // numbers, hashes and sets cannot fail
-		s.current = &snapshot{changed: changed, tip: mutable(tip, typeJSON)}
+		former := s.current
+		s.current = &snapshot{changed: changed, tip: mutable(tip, typeJSON).forAll()}
 		if view := s.store.View(); len(view) > 0 {
-			s.current.view = mutable(view.MarshalServed(), typeBinary)
-			s.current.checkpoint = mutable(view[0].Checkpoint(s.store.Policy()), typeText)
+			s.current.view = mutable(view.MarshalServed(), typeBinary).forAll()
+			if former != nil && former.view != nil && former.view.etag == s.current.view.etag {
+				s.current.view = former.view // or slow readers would each keep a copy
+			}
+			s.current.checkpoint = mutable(view[0].Checkpoint(s.store.Policy()), typeText).forAll()
 			s.current.windows, s.current.updateTag = view, api.ETag(view.Tag())
 			s.rush.see(view[0].Number)
 		}

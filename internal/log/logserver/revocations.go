@@ -14,15 +14,22 @@ func (s *Server) serveRevocations(w http.ResponseWriter, r *http.Request) error 
 	if err != nil {
 		return err
 	}
-	list, err := s.store.Revocations(n)
-	switch {
-	case err != nil:
-		return err
-	case list == nil:
-		return fmt.Errorf("%w: batch %d revoked nothing", errNotFound, n)
+	load := func() (*document, error) {
+		list, err := s.store.Revocations(n)
+		if err == nil && list == nil {
+			err = fmt.Errorf("%w: batch %d revoked nothing", errNotFound, n)
+		}
+		return immutable(list.Marshal()), err
 	}
-	// However old it is, a reader can use no window that names a list until it has it.
-	return serve(w, r, s.shareFor(list.Size()), requestCost, func() (*document, error) { return immutable(list.Marshal()), nil })
+	if s.store.Expired(n) {
+		return serve(w, r, s.history, computeCost, load) // from the disk
+	}
+	// A live list is in memory, and a reader can use no window until it has them all.
+	d, err := load()
+	if err != nil {
+		return err
+	}
+	return serve(w, r, s.shareFor(len(d.body)), requestCost, func() (*document, error) { return d.forAll(), nil })
 }
 
 // shareFor returns the share for a document that relying parties need.

@@ -144,6 +144,7 @@ type document struct {
 	contentType, cacheControl string
 	encoding                  string // "gzip", or empty
 	etag                      string // only for what may change
+	shared                    bool   // the body is in memory whether or not anyone reads it
 }
 
 func immutable(body []byte) *document {
@@ -154,6 +155,11 @@ func mutable(body []byte, contentType string) *document {
 	return &document{body: body, contentType: contentType, cacheControl: revalidate, etag: api.ETag(mtc.LeafHash(body))}
 }
 
+func (d *document) forAll() *document {
+	d.shared = true
+	return d
+}
+
 // serve makes a document and sends it, all within a share.
 func serve(w http.ResponseWriter, r *http.Request, from *share, cost int, build func() (*document, error)) error {
 	rd, err := from.admit(w, r, cost)
@@ -161,7 +167,7 @@ func serve(w http.ResponseWriter, r *http.Request, from *share, cost int, build 
 		return err
 	}
 	defer rd.leave()
-	d, err := build()
+	d, err := rd.build(build)
 	if err != nil {
 		return err
 	}

@@ -41,6 +41,7 @@ type share struct {
 	name  string
 	bytes *rate.Limiter // serves its waiters in order
 	room  int
+	bench chan struct{} // holds a token while a document is being built
 
 	sent, refused, evicted atomic.Uint64
 
@@ -51,14 +52,15 @@ type share struct {
 
 // A party is the readers of one source.
 type party struct {
-	source  source.Source
-	turn    chan struct{} // holds a token while one of them waits for bytes
-	readers []*reader     // oldest first; the share's lock guards it
+	source   source.Source
+	turn     chan struct{} // holds a token while one of them waits for bytes
+	building chan struct{} // likewise, for the bench
+	readers  []*reader     // oldest first; the share's lock guards it
 }
 
 func newShare(name string, bytesPerSecond, room int) *share {
 	return &share{
-		name: name, room: room,
+		name: name, room: room, bench: make(chan struct{}, 1),
 		bytes:   rate.NewLimiter(rate.Limit(bytesPerSecond), max(bytesPerSecond/4, chunkSize)),
 		parties: make(map[source.Source]*party),
 	}
@@ -80,7 +82,7 @@ type reader struct {
 // succeeds, the caller must call leave.
 func (s *share) admit(w http.ResponseWriter, r *http.Request, cost int) (*reader, error) {
 	rd := &reader{ResponseWriter: w, control: http.NewResponseController(w), share: s}
-	if listener.Charge(r.Context(), cost+chunkSize) != nil || !s.enter(r, rd) {
+	if !s.enter(r, rd) {
 		s.refused.Add(1)
 		return nil, errBusy
 	}
@@ -99,7 +101,7 @@ func (s *share) enter(r *http.Request, rd *reader) bool {
 		return false
 	}
 	if s.parties[from] == nil {
-		s.parties[from] = &party{source: from, turn: make(chan struct{}, 1)}
+		s.parties[from] = &party{source: from, turn: make(chan struct{}, 1), building: make(chan struct{}, 1)}
 	}
 	rd.party = s.parties[from]
 	rd.ctx, rd.cancel = context.WithCancel(r.Context())
@@ -173,6 +175,33 @@ func (rd *reader) leave() {
 	rd.share.mu.Lock()
 	defer rd.share.mu.Unlock()
 	rd.share.remove(rd)
+}
+
+// hold pays the listener for memory that the response keeps until it ends.
+func (rd *reader) hold(bytes int) error {
+	if listener.Charge(rd.ctx, bytes) != nil {
+		rd.share.refused.Add(1)
+		return errBusy
+	}
+	return nil
+}
+
+// build makes a document and pays for it. Its size is not known beforehand, and can be
+// megabytes, so a share builds one at a time, and a source has one place in that queue.
+func (rd *reader) build(build func() (*document, error)) (*document, error) {
+	for _, turn := range []chan struct{}{rd.party.building, rd.share.bench} {
+		select {
+		case turn <- struct{}{}:
+			defer func() { <-turn }()
+		case <-rd.ctx.Done():
+			return nil, errBusy
+		}
+	}
+	d, err := build()
+	if err != nil || d.shared {
+		return d, err
+	}
+	return d, rd.hold(cap(d.body))
 }
 
 // pay waits until the share can afford so many bytes. A source has only one

@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -24,6 +25,8 @@ import (
 const (
 	indexCacheSize  = 16 << 20
 	bundleCacheSize = 96 << 20
+	// openingCost is what it can take to open a bundle of the longest names.
+	openingCost = 24 << 20
 )
 
 // Open opens the store in dir, and creates it if need be. It reads the live
@@ -54,10 +57,12 @@ func OpenSnapshot(dir string, p *policy.Policy, log *slog.Logger) (*Store, error
 }
 
 func newStore(dir string, p *policy.Policy, config Config, log *slog.Logger) *Store {
+	proofMemory := cmp.Or(config.ProofMemory, bundleCacheSize)
 	s := &Store{
 		dir: dir, policy: p, config: config, log: log,
 		indexes:  newCache[*batchIndex](indexCacheSize),
-		opened:   newCache[*openedBundle](bundleCacheSize),
+		opened:   newCache[*openedBundle](proofMemory),
+		opening:  make(chan struct{}, max(proofMemory/openingCost, 1)),
 		decoders: sync.Pool{New: func() any { return new(bundle.Decoder) }},
 		builders: sync.Pool{New: func() any { return new(bundle.Builder) }},
 		staged:   make(map[uint64][]mtc.Hash),

@@ -190,6 +190,11 @@ func (s *Store) Prove(batch, index uint64) (entry []byte, head mtc.Subtree, proo
 
 // openBundle opens and caches the bundle that starts at log index first.
 func (s *Store) openBundle(batch, first uint64) (*openedBundle, error) {
+	s.opening <- struct{}{}
+	defer func() { <-s.opening }()
+	if o, ok := s.opened.get(first); ok {
+		return o, nil
+	}
 	b, err := s.OpenBatch(batch)
 	if err != nil {
 		return nil, err

@@ -52,6 +52,9 @@ type Config struct {
 	// for all, or else at least one window's worth.
 	RetainBatches uint64    `toml:"retain_batches"`
 	Disk          disk.Disk `toml:"-"`
+	// ProofMemory is the bytes of opened bundles that Prove keeps, and about what it
+	// uses to open more. The default suits an operator.
+	ProofMemory int `toml:"-"`
 }
 
 // A Store is one copy of the log.
@@ -65,6 +68,7 @@ type Store struct {
 
 	indexes  *cache[*batchIndex]   // by batch
 	opened   *cache[*openedBundle] // by the log index of the first entry
+	opening  chan struct{}         // holds a token for each that is being opened
 	decoders sync.Pool             // of *bundle.Decoder
 	builders sync.Pool             // of *bundle.Builder
 

@@ -27,14 +27,15 @@ func (f *Follower) copyBatch(ctx context.Context, g logstore.Gap) error {
 	if err != nil {
 		return err
 	}
-	if !g.Entries {
+	// Old entries may never come, whatever a source claims to have. The outline at
+	// least completes the tree, and the gap stays open for them.
+	expired := f.store.Expired(g.Number)
+	if !g.Entries || g.Outline && expired && f.withheld.Load() {
 		return f.store.KeepOutline(g, batch.Outline)
 	}
 	err = f.copyEntries(ctx, g, batch)
-	// Entries that every source has pruned may never come. The outline at
-	// least completes the tree, and the gap stays open for them.
-	if errors.Is(err, errNoSource) && g.Outline && f.store.Expired(g.Number) && !f.sources.retains(g.Number) {
-		return errors.Join(err, f.store.KeepOutline(g, batch.Outline))
+	if expired && errors.Is(err, errNoSource) {
+		f.withheld.Store(true)
 	}
 	return err
 }

@@ -64,6 +64,10 @@ func (l *filler) start(ctx context.Context) <-chan time.Time {
 		if l.running > parallelGaps || l.running == parallelGaps && !newest {
 			break
 		}
+		// Old entries leave a place for the tree, since a source can offer them and stall.
+		if l.running >= parallelGaps-1 && !g.Window && !g.Outline && l.withheld.Load() && l.store.Expired(g.Number) {
+			continue
+		}
 		a := l.attempts[g.Number]
 		if a == nil {
 			a = &attempt{notBefore: now.Add(l.grace(g))}
@@ -111,7 +115,7 @@ func (l *filler) finish(ctx context.Context, r result) {
 		return
 	}
 	if !errors.Is(r.err, errNoSource) {
-		l.log.Error("cannot store a batch", "batch", r.number, "error", r.err)
+		l.cannotStore("a batch", r.err, "batch", r.number)
 	}
 	a.notBefore = time.Now().Add(pause(a.failures))
 	a.failures++

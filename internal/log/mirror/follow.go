@@ -10,9 +10,11 @@ package mirror
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -51,6 +53,9 @@ type Follower struct {
 
 	turn    chan struct{} // holds a token while some source's news is fetched
 	readers sync.Pool     // of *logclient.Reader
+
+	withheld atomic.Bool             // no source has served the entries of some expired batch
+	failure  atomic.Pointer[failure] // the latest
 }
 
 // New returns a follower of the sources at urls, or of the operators in force
@@ -62,11 +67,12 @@ func New(store *logstore.Store, urls []string, options Options) (*Follower, erro
 	}
 	options.Timeout = cmp.Or(options.Timeout, 10*time.Second)
 	options.ScrubInterval = cmp.Or(options.ScrubInterval, 24*store.Policy().Period)
+	workshop := logclient.NewWorkshop()
 	f := &Follower{
 		store: store, options: options, log: options.Logger,
 		roster: roster, sources: &sourceSet{timeout: options.Timeout, log: options.Logger},
 		turn:    make(chan struct{}, 1),
-		readers: sync.Pool{New: func() any { return new(logclient.Reader) }},
+		readers: sync.Pool{New: func() any { return workshop.NewReader() }},
 	}
 	f.sources.replace(f.clients())
 	if options.Metrics != nil {
@@ -100,3 +106,23 @@ func (f *Follower) Run(ctx context.Context) {
 
 // Sources returns the state of each source.
 func (f *Follower) Sources() []SourceStatus { return f.sources.status() }
+
+// A failure is one of this machine's own.
+type failure struct {
+	error
+	time time.Time
+}
+
+// cannotStore reports such a failure. Its work is tried again within maxPause.
+func (f *Follower) cannotStore(what string, err error, details ...any) {
+	f.log.Error("cannot store "+what, append(details, "error", err)...)
+	f.failure.Store(&failure{fmt.Errorf("it cannot store %s: see its log", what), time.Now()})
+}
+
+// Err returns an error while the follower keeps failing to store what it has fetched.
+func (f *Follower) Err() error {
+	if last := f.failure.Load(); last != nil && time.Since(last.time) < maxPause*3/2 {
+		return last.error
+	}
+	return nil
+}

@@ -16,7 +16,7 @@ func (f *Follower) fillLists(ctx context.Context) {
 		changed := f.store.Changed()
 		if err := f.copyLists(ctx); err != nil {
 			if !errors.Is(err, errNoSource) && ctx.Err() == nil {
-				f.log.Error("cannot store a revocation list", "error", err)
+				f.cannotStore("a revocation list", err)
 			}
 			pace.For(ctx, pause(min(failures, 4)))
 			failures++

@@ -159,7 +159,7 @@ func (set *sourceSet) judge(s *source, err error) {
 	case wrong:
 		set.log.Error("dropping a source that served something wrong", "source", s.client.URL(), "for", dropFor, "error", err)
 		s.wrong++
-		s.dropped, s.restUntil, s.lastError = true, now.Add(dropFor), err
+		s.dropped, s.restUntil, s.lastError = true, now.Add(dropFor), errors.New(err.Error()) // without what it served
 	case now.Before(s.restUntil): // calls in parallel fail together
 	default:
 		if s.failures == 0 {
@@ -219,13 +219,4 @@ func (set *sourceSet) offers(n need) bool {
 	defer set.mu.Unlock()
 	now := time.Now()
 	return slices.ContainsFunc(set.all, func(s *source) bool { return s.offers(n, now) })
-}
-
-// retains reports whether any source may still have the entries of batch n.
-func (set *sourceSet) retains(n uint64) bool {
-	set.mu.Lock()
-	defer set.mu.Unlock()
-	return slices.ContainsFunc(set.all, func(s *source) bool {
-		return s.tip != nil && !s.dropped && s.tip.RetainedFrom <= n
-	})
 }

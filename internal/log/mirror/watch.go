@@ -43,7 +43,7 @@ func (f *Follower) watch(ctx context.Context, s *source) {
 			etag, next = "", time.Now().Add(idle/10)
 		}
 		if isLocal(err) {
-			f.log.Error("cannot store a window", "error", err)
+			f.cannotStore("a window", err)
 			next = time.Now().Add(idle)
 		}
 		pace.For(ctx, max(time.Until(next), f.sources.rest(s)))

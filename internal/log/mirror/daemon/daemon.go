@@ -33,6 +33,9 @@ import (
 // DefaultMemoryMiB keeps a mirror within 256 MiB, with room for the garbage collector.
 const DefaultMemoryMiB = 96
 
+// proofMemory is for the status page, the only part of a mirror that proves entries.
+const proofMemory = 8 << 20
+
 // Config holds a mirror's settings.
 type Config struct {
 	Policy          *policy.Policy
@@ -64,6 +67,7 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 		return fmt.Errorf("data directory %s: %w", c.Data, err)
 	}
 	defer lock.Close()
+	c.Store.ProofMemory = proofMemory
 	store, err := logstore.Open(c.Data, c.Policy, c.Store, log)
 	if err != nil {
 		return err

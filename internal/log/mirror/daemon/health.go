@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -29,7 +30,7 @@ func healthHandler(store *logstore.Store, follower *mirror.Follower, monitor *se
 	return func(w http.ResponseWriter, _ *http.Request) {
 		h := health(store, time.Now())
 		h.Sources = follower.Sources()
-		if err := monitor.Err(); err != nil && h.Problem == "" {
+		if err := cmp.Or(follower.Err(), monitor.Err()); err != nil && h.Problem == "" {
 			h.Problem = err.Error()
 		}
 		w.Header().Set("Content-Type", "application/json")
