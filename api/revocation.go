@@ -1,11 +1,7 @@
 package api
 
 import (
-	"errors"
-	"fmt"
-
 	"github.com/lantern-trust/lantern/mtc"
-	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/revocation"
 )
@@ -32,33 +28,4 @@ func (o *Origin) Revocation(keys ...mtc.Hash) *request.Revocation {
 		ranges[i] = revocation.One(index)
 	}
 	return &request.Revocation{List: revocation.New(ranges, keys), Origin: o.Request}
-}
-
-// A Notice carries the newest [request.Decision] in which a quorum of operators ask
-// for early renewal. It can be checked with the policy alone.
-type Notice struct {
-	Decision []byte `json:"decision,omitempty"`
-}
-
-// NoticePath returns the path that has a notice only if it is newer than held, which may be nil.
-func NoticePath(held *request.Decision) string {
-	if held == nil {
-		return PathNotice
-	}
-	return fmt.Sprintf("%s?after=%d", PathNotice, held.RenewFrom.Unix())
-}
-
-// Verify returns the decision, if it is a notice that a quorum of p's operators have approved.
-func (n *Notice) Verify(p *policy.Policy) (*request.Decision, error) {
-	d, err := request.ParseDecision(n.Decision)
-	switch {
-	case err != nil:
-		return nil, err
-	case !d.IsNotice():
-		return nil, errors.New("the decision revokes, and is not a notice")
-	}
-	if err := d.Verify(p); err != nil {
-		return nil, err
-	}
-	return d, nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,33 +19,39 @@ const noticeTimeout = 5 * time.Second
 // Notice returns the newest decision in which the operators ask for early renewal,
 // or nil if there is none. [request.Decision.RenewAt] says what it asks of one
 // certificate. The error is set if no operator that is surely honest has answered.
-func (c *Client) Notice(ctx context.Context) (newest *request.Decision, err error) {
-	answers := 0
-	for _, turn := range c.newRota(0).queue {
-		d, failure := c.fetchNotice(ctx, turn.door, newest)
-		if failure != nil {
-			err = fmt.Errorf("operator %d: %w", turn.door.number, failure)
-			continue
+func (c *Client) Notice(ctx context.Context) (_ *request.Decision, err error) {
+	var poll api.NoticePoll
+	var asked, answered policy.Set
+	enough := func() bool { return (answered & c.inForce().Members()).Len() > c.policy.Faults() }
+	for !enough() || poll.InDoubt() {
+		queue := c.newRota(0).queue // An answer may have brought amendments.
+		i := slices.IndexFunc(queue, func(t turn) bool { return !asked.Has(t.door.number) })
+		if i < 0 {
+			break
 		}
-		if d != nil && (newest == nil || d.RenewFrom.After(newest.RenewFrom)) {
-			newest = d
-		}
-		if answers++; answers > c.policy.Faults() {
-			return newest, nil
+		d := queue[i].door
+		asked = asked.With(d.number)
+		if failure := c.askNotice(ctx, d, &poll); failure != nil {
+			err = fmt.Errorf("operator %d: %w", d.number, failure)
+		} else {
+			answered = answered.With(d.number)
 		}
 	}
-	return newest, err
+	if enough() {
+		err = nil
+	}
+	return poll.Newest, err
 }
 
-func (c *Client) fetchNotice(ctx context.Context, d *door, held *request.Decision) (*request.Decision, error) {
+func (c *Client) askNotice(ctx context.Context, d *door, poll *api.NoticePoll) error {
 	ctx, cancel := context.WithTimeout(ctx, noticeTimeout)
 	defer cancel()
 	var notice api.Notice
-	if err := d.api.call(ctx, api.NoticePath(held), nil, &notice, 0); err != nil || notice.Decision == nil {
-		return nil, err
+	if err := d.api.call(ctx, api.NoticePath(poll.Newest), nil, &notice, 0); err != nil || notice.Decision == nil {
+		return err
 	}
 	c.askAmendments(ctx, d)
-	return notice.Verify(c.inForce())
+	return poll.Hear(c.inForce(), d.number, &notice)
 }
 
 // Announce gives every operator a notice, and returns those that have taken it.

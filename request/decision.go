@@ -43,6 +43,11 @@ type Decision struct {
 // IsNotice reports whether d only asks for early renewal.
 func (d *Decision) IsNotice() bool { return !d.RenewBy.IsZero() }
 
+// SameAs reports whether two decisions are alike but for their approvals.
+func (d *Decision) SameAs(other *Decision) bool {
+	return d.List.Hash() == other.List.Hash() && d.RenewFrom.Equal(other.RenewFrom) && d.RenewBy.Equal(other.RenewBy)
+}
+
 // RenewAt returns when a notice asks that the certificate at an index be renewed,
 // if it names it. The moments are spread evenly over the notice's time. d may be nil.
 func (d *Decision) RenewAt(index uint64) (at time.Time, named bool) {
@@ -79,7 +84,7 @@ func (d *Decision) Approve(p *policy.Policy, operator int, cosignKey crypto.Sign
 
 // Merge adds the valid approvals of another copy of the decision.
 func (d *Decision) Merge(p *policy.Policy, other *Decision) error {
-	if !slices.Equal(d.message(p), other.message(p)) {
+	if !d.SameAs(other) {
 		return errors.New("the decisions are not the same")
 	}
 	for operator := range other.Approved(p).All() {

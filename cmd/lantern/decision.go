@@ -92,14 +92,25 @@ func withDecision(cmd *cobra.Command, run func(*policy.Policy, *request.Decision
 
 func newDecisionShowCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "show --policy FILE DECISION...",
+		Use:   "show --policy FILE [--data DIR] DECISION...",
 		Short: "For operators: say what a decision does, and who has signed any copy of it",
+		Long: `Say what a decision does, and who has signed any copy of it.
+
+With --data, also name the certificates that it covers, and count the sites that
+have renewed. That reads the log from the first of them on.`,
 		Args:  cobra.MinimumNArgs(1),
 	}
-	all := cmd.Flags().Bool("all", false, "list every range and key")
+	all := cmd.Flags().Bool("all", false, "list every range, key and certificate")
+	data := cmd.Flags().String("data", "", "an operator's data `directory`, which may be in use")
 	return withDecision(cmd, func(p *policy.Policy, d *request.Decision) error {
 		cmd.Print(decision.Explain(p, d, *all))
-		return nil
+		if *data == "" {
+			cmd.Println("Add --data to see whose certificates these are.")
+			return nil
+		}
+		sites, err := decision.Sites(p, d, *data, *all)
+		cmd.Print(sites)
+		return err
 	})
 }
 

@@ -50,14 +50,11 @@ type Draft struct {
 
 // Make returns the decision, with no approvals.
 func (d Draft) Make(p *policy.Policy) (*request.Decision, error) {
-	store, err := logstore.OpenSnapshot(datadir.Layout(d.Data).Log, p, slog.New(slog.DiscardHandler))
+	store, err := openLog(p, d.Data)
 	if err != nil {
-		return nil, fmt.Errorf("--data wants an operator's data directory: %w", err)
+		return nil, err
 	}
 	latest := store.Latest()
-	if latest == nil {
-		return nil, errors.New("the log has no batch yet")
-	}
 	list, err := d.read(latest.Window)
 	if err == nil {
 		list, err = d.addReentries(store, latest.Window, list)
@@ -75,6 +72,28 @@ func (d Draft) Make(p *policy.Policy) (*request.Decision, error) {
 		return nil, fmt.Errorf("the list takes %d bytes: split it among decisions of up to %d", list.Size(), request.MaxDecisionSize*7/8)
 	}
 	return &request.Decision{List: list}, nil
+}
+
+// openLog reads the log in an operator's data directory. It has a window.
+func openLog(p *policy.Policy, data string) (*logstore.Store, error) {
+	store, err := logstore.OpenSnapshot(datadir.Layout(data).Log, p, slog.New(slog.DiscardHandler))
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("--data wants an operator's data directory: %w", err)
+	case store.Latest() == nil:
+		return nil, errors.New("the log has no batch yet")
+	}
+	return store, nil
+}
+
+// firstBatch returns the first of w's batches that can have an entry of the list, or the one after them.
+func firstBatch(w *window.Window, list *revocation.List) uint64 {
+	for r := range list.Ranges() {
+		if i := slices.IndexFunc(w.Batches, func(b mtc.Subtree) bool { return r.Start < b.End }); i >= 0 {
+			return w.First() + uint64(i)
+		}
+	}
+	return w.Number + 1
 }
 
 func (d Draft) notice(p *policy.Policy, list *revocation.List) (*request.Decision, error) {
@@ -176,12 +195,7 @@ func parseRanges(words []string) (ranges []revocation.Range, _ error) {
 
 // addReentries adds the other entries of each request that the list has one of.
 func (d Draft) addReentries(store *logstore.Store, w *window.Window, list *revocation.List) (*revocation.List, error) {
-	from := w.Number + 1
-	for r := range list.Ranges() {
-		from = w.First() + uint64(slices.IndexFunc(w.Batches, func(b mtc.Subtree) bool { return r.Start < b.End }))
-		break
-	}
-	groups, unread, err := archive.Reentered(filepath.Join(d.Data, archive.Folder), store, w, from)
+	groups, unread, err := archive.Reentered(filepath.Join(d.Data, archive.Folder), store, w, firstBatch(w, list))
 	if err != nil {
 		return nil, err
 	}

@@ -333,7 +333,7 @@ func TestOnlyAQuorumsNoticeIsPosted(t *testing.T) {
 					w.Fatal(err)
 				}
 			}
-			return w.Board.take(must(json.Marshal(api.Notice{Decision: d.Marshal()})), true)
+			return w.Board.take(must(json.Marshal(api.Notice{Decision: d.Marshal()})))
 		}
 		now := time.Now()
 		if post(now, 4) == nil || post(time.Time{}, 5) == nil || w.Board.Notice() != nil {

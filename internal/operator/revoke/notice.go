@@ -27,14 +27,15 @@ const NoticeFile = "notice"
 
 // A Board keeps the newest notice in which a quorum ask for early renewal, and serves
 // it to owners and peers. A notice proves itself, so it needs no agreement: anyone
-// may bring one, and the one that starts last stands. It is safe for concurrent use.
+// may bring one, and the one that starts last stands, whatever becomes of its signers.
+// It is safe for concurrent use.
 type Board struct {
 	log    *logstore.Store
 	disk   disk.Disk
 	path   string
 	logger *slog.Logger
 
-	mu     sync.Mutex // held while a notice is checked and written
+	mu     sync.Mutex // held while a notice is written
 	posted atomic.Pointer[posting]
 }
 
@@ -46,14 +47,26 @@ type posting struct {
 // OpenBoard reads the notice at path. If that is missing or bad, the peers have it.
 func OpenBoard(d disk.Disk, path string, log *logstore.Store, logger *slog.Logger) *Board {
 	b := &Board{log: log, disk: d, path: path, logger: logger}
-	body, err := os.ReadFile(path)
-	if err == nil {
-		err = b.take(body, false)
-	}
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
+	if err := b.load(); err != nil && !errors.Is(err, os.ErrNotExist) {
 		logger.Warn("ignoring the stored notice of early renewal", "error", err)
 	}
 	return b
+}
+
+func (b *Board) load() error {
+	body, err := os.ReadFile(b.path)
+	if err != nil {
+		return err
+	}
+	var stored api.Notice
+	if err := json.Unmarshal(body, &stored); err != nil {
+		return err
+	}
+	d, err := stored.VerifyEver(b.log.Policy())
+	if err == nil {
+		b.posted.Store(&posting{d, body})
+	}
+	return err
 }
 
 // Notice returns the notice, or nil.
@@ -64,10 +77,8 @@ func (b *Board) Notice() *request.Decision {
 	return nil
 }
 
-// take makes an encoded api.Notice the board's, unless it is empty.
-func (b *Board) take(body []byte, save bool) error {
-	b.mu.Lock()
-	defer b.mu.Unlock()
+// take makes an encoded api.Notice the board's, if it proves itself.
+func (b *Board) take(body []byte) error {
 	var in api.Notice
 	if err := json.Unmarshal(body, &in); err != nil || in.Decision == nil {
 		return refuseNotice(err)
@@ -76,19 +87,22 @@ func (b *Board) take(body []byte, save bool) error {
 	if err != nil {
 		return refuseNotice(err)
 	}
-	if held := b.Notice(); held != nil && !d.RenewFrom.After(held.RenewFrom) {
-		if d.List.Hash() == held.List.Hash() && d.RenewFrom.Equal(held.RenewFrom) && d.RenewBy.Equal(held.RenewBy) {
-			return nil
-		}
+	return b.post(d)
+}
+
+func (b *Board) post(d *request.Decision) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if held := b.Notice(); held != nil && d.SameAs(held) {
+		return nil
+	} else if held != nil && !d.RenewFrom.After(held.RenewFrom) {
 		return refuseNotice(fmt.Errorf("only a notice that starts after %s can replace the present one", held.RenewFrom.Format(time.RFC3339)))
 	}
-	body, _ = json.Marshal(in) // It has only bytes.
-	if save {
-		if err := b.disk.Replace(b.path, filepath.Dir(b.path), 0o600, body); err != nil {
-			return err
-		}
-		b.logger.Info("asking owners to renew early", "entries", d.List.Count(), "from", d.RenewFrom, "by", d.RenewBy)
+	body, _ := json.Marshal(api.Notice{Decision: d.Marshal()}) // It has only bytes.
+	if err := b.disk.Replace(b.path, filepath.Dir(b.path), 0o600, body); err != nil {
+		return err
 	}
+	b.logger.Info("asking owners to renew early", "entries", d.List.Count(), "from", d.RenewFrom, "by", d.RenewBy)
 	b.posted.Store(&posting{d, body})
 	return nil
 }
@@ -114,7 +128,7 @@ func (b *Board) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case http.MethodPost:
 		body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, api.MaxBodySize))
 		if err = refuseNotice(err); err == nil {
-			err = b.take(body, true)
+			err = b.take(body)
 		}
 		if err != nil {
 			problem := api.NewProblem(err)
@@ -138,35 +152,47 @@ func (b *Board) isSpent(d *request.Decision) bool {
 // peer returns a client whose calls go to that operator's board.
 func (b *Board) Run(ctx context.Context, self int, peer func(operator int) *http.Client) error {
 	for pace.For(ctx, min(b.log.Policy().Period, 5*time.Minute)) {
-		for operator := range b.log.Policy().Members().All() {
-			if operator == self {
-				continue
-			}
-			if err := b.fetch(ctx, peer(operator)); err != nil {
-				b.logger.Debug("cannot fetch a notice of early renewal", "peer", operator, "error", err)
-			}
-		}
+		b.poll(ctx, self, peer)
 	}
 	return nil
 }
 
-func (b *Board) fetch(ctx context.Context, peer *http.Client) error {
+func (b *Board) poll(ctx context.Context, self int, peer func(operator int) *http.Client) {
+	var poll api.NoticePoll
+	p := b.log.Policy()
+	for operator := range p.Members().All() {
+		if operator == self {
+			continue
+		}
+		notice, err := b.fetch(ctx, peer(operator))
+		if err == nil {
+			err = poll.Hear(p, operator, notice)
+		}
+		if err != nil {
+			b.logger.Debug("cannot fetch a notice of early renewal", "peer", operator, "error", err)
+		}
+	}
+	if poll.Newest != nil {
+		if err := b.post(poll.Newest); err != nil {
+			b.logger.Debug("cannot take a peer's notice of early renewal", "error", err)
+		}
+	}
+}
+
+func (b *Board) fetch(ctx context.Context, peer *http.Client) (*api.Notice, error) {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
 	call, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://peer"+api.NoticePath(b.Notice()), nil)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	resp, err := peer.Do(call)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer resp.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(resp.Body, api.MaxBodySize))
-	if err != nil {
-		return err
-	}
-	return b.take(body, true)
+	notice := new(api.Notice)
+	return notice, json.NewDecoder(io.LimitReader(resp.Body, api.MaxBodySize)).Decode(notice)
 }
 
 // RenewEarly returns when the certificate at an index should be replaced, if it is

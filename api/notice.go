@@ -1,0 +1,107 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// A Notice carries the newest [request.Decision] in which a quorum of operators ask
+// for early renewal. It can be checked with the policy alone, until a signer is
+// replaced; then see [NoticePoll].
+type Notice struct {
+	Decision []byte `json:"decision,omitempty"`
+}
+
+// NoticePath returns the path that has a notice only if it is newer than held, which may be nil.
+func NoticePath(held *request.Decision) string {
+	if held == nil {
+		return PathNotice
+	}
+	return fmt.Sprintf("%s?after=%d", PathNotice, held.RenewFrom.Unix())
+}
+
+// Verify returns the decision, if it is a notice that a quorum of p's operators have approved.
+func (n *Notice) Verify(p *policy.Policy) (*request.Decision, error) {
+	d, err := request.ParseDecision(n.Decision)
+	switch {
+	case err != nil:
+		return nil, err
+	case !d.IsNotice():
+		return nil, errors.New("the decision revokes, and is not a notice")
+	}
+	if err := d.Verify(p); err != nil {
+		return nil, err
+	}
+	return d, nil
+}
+
+// VerifyEver is Verify under p or any policy before it. Retired keys can forge what passes,
+// so it is only for a notice that is known to have been taken while they were in force.
+func (n *Notice) VerifyEver(p *policy.Policy) (d *request.Decision, err error) {
+	for q := range p.History() {
+		if d, err = n.Verify(q); !errors.Is(err, request.ErrUnapproved) {
+			break
+		}
+	}
+	return d, err
+}
+
+// A NoticePoll finds the newest notice in operators' answers. One that the operators in force
+// have approved proves itself. One whose signers have since changed stands if more operators
+// serve it than may be lying. The zero value has heard nothing.
+type NoticePoll struct {
+	Newest *request.Decision // nil if none stands
+	// doubtful has what each operator served, if that did not prove itself.
+	doubtful map[int]*request.Decision
+}
+
+// Hear takes one operator's answer. p is the policy in force.
+func (poll *NoticePoll) Hear(p *policy.Policy, operator int, n *Notice) error {
+	if n.Decision == nil {
+		return nil
+	}
+	d, err := n.Verify(p)
+	if err != nil {
+		if d, err = n.VerifyEver(p); err != nil {
+			return err
+		}
+		if poll.vouch(p, operator, d) <= p.Faults() {
+			return nil
+		}
+	}
+	if poll.isNews(d) {
+		poll.Newest = d
+	}
+	return nil
+}
+
+// vouch notes that an operator serves d, and returns how many members of p do.
+func (poll *NoticePoll) vouch(p *policy.Policy, operator int, d *request.Decision) (count int) {
+	if poll.doubtful == nil {
+		poll.doubtful = map[int]*request.Decision{}
+	}
+	poll.doubtful[operator] = d
+	for member := range p.Members().All() {
+		if other := poll.doubtful[member]; other != nil && other.SameAs(d) {
+			count++
+		}
+	}
+	return count
+}
+
+func (poll *NoticePoll) isNews(d *request.Decision) bool {
+	return poll.Newest == nil || d.RenewFrom.After(poll.Newest.RenewFrom)
+}
+
+// InDoubt reports whether more answers might bear out a notice that is newer than Newest.
+func (poll *NoticePoll) InDoubt() bool {
+	for _, d := range poll.doubtful {
+		if poll.isNews(d) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,59 @@
+package decision
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/history"
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/log/logstore"
+	"github.com/lantern-trust/lantern/internal/log/logtest"
+	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
+	"github.com/lantern-trust/lantern/internal/protocol/tally/tallytest"
+	"github.com/lantern-trust/lantern/internal/storage/datadir"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/revocation"
+)
+
+func TestANoticeLeavesTimeForEveryTimer(t *testing.T) {
+	p, _ := policytest.New(policy.Policy{}, 7)
+	start := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	d, err := Draft{Start: start}.notice(p, revocation.New([]revocation.Range{revocation.One(1)}, nil))
+	logtest.Must(t, err)
+	if text := Explain(p, d, false); !strings.Contains(text, "Revoke no sooner than 2030-01-02T03:00:00Z") {
+		t.Errorf("a notice of an hour from %v says:\n%s", start, text)
+	}
+}
+
+func TestSitesAreNamedAndRenewalsCounted(t *testing.T) {
+	p, keys := policytest.New(policy.Policy{}, 7)
+	data, script, author := t.TempDir(), tallytest.New(p), &history.Author{Policy: p, Keys: keys}
+	logtest.Must(t, os.Mkdir(datadir.Layout(data).Log, 0o700))
+	log := logtest.Open(t, datadir.Layout(data).Log, p, logstore.Config{})
+	issue := func(name string) uint64 {
+		key := ordertest.NewKey(fmt.Sprint(script.Open())).SPKI
+		script.Say(&request.Request{Batch: script.Open(), Method: request.HTTP01, Account: key, Key: key, Names: []string{name}}, p.Members())
+		r := script.Close()
+		logtest.Must(t, author.Publish(log.Store, r.Window, r.Bundles, p.Members()))
+		return r.Window.Head().Start
+	}
+	issue("absent.test") // An older certificate is no renewal.
+	prompt, absent := issue("prompt.test"), issue("absent.test")
+	issue("sound.test")
+	issue("prompt.test")
+
+	d := &request.Decision{List: revocation.New([]revocation.Range{revocation.One(prompt), revocation.One(absent)}, nil)}
+	got, err := Sites(p, d, data, false)
+	want := fmt.Sprintf(`Live certificates that it covers: 2
+  %d prompt.test (renewed)
+  %d absent.test
+As of batch 4, 1 of their 2 sites have a newer certificate for the same names.
+`, prompt, absent)
+	if got != want || err != nil {
+		t.Errorf("got %v and:\n%s", err, got)
+	}
+}

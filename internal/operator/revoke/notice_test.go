@@ -1,0 +1,70 @@
+package revoke
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/client"
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/log/logtest"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/revocation"
+)
+
+type linkTo func(*http.Request) http.Handler
+
+func (l linkTo) RoundTrip(r *http.Request) (*http.Response, error) {
+	answer := httptest.NewRecorder()
+	l(r).ServeHTTP(answer, r)
+	return answer.Result(), nil
+}
+
+func TestANoticeOutlivesItsSigners(t *testing.T) {
+	log := logtest.NewWithPolicy(t, policy.Policy{Start: time.Now().Add(-9 * time.Hour / 2).Truncate(time.Second)}, 1)
+	founding := log.Policy()
+	board := func(path string) *Board { return OpenBoard(nil, path, log.Store, logtest.Logger(t)) }
+	signed := func(from time.Time) []byte {
+		d := &request.Decision{List: revocation.New([]revocation.Range{{Start: 0, End: 1 << 20}}, nil), RenewFrom: from, RenewBy: from.Add(time.Hour)}
+		for number := 1; number <= 5; number++ {
+			logtest.Must(t, d.Approve(founding, number, policytest.Keys(number, 0).Cosign))
+		}
+		return must(json.Marshal(api.Notice{Decision: d.Marshal()}))
+	}
+	from, path := time.Now().Truncate(time.Second), filepath.Join(t.TempDir(), NoticeFile)
+	logtest.Must(t, board(path).take(signed(from)))
+	log.Amend(policytest.Evict(1), policytest.Rotate(2))
+	log.Append(0, logtest.Everyone)
+
+	restarted, forged := board(path), signed(from.Add(time.Hour))
+	if restarted.Notice() == nil || restarted.take(forged) == nil {
+		t.Fatal("after a restart the notice is lost, or retired keys replace it")
+	}
+	empty, liar := board(filepath.Join(t.TempDir(), NoticeFile)), http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(forged) })
+	serving := map[int]http.Handler{1: liar, 2: liar, 3: liar, 4: restarted, 5: restarted, 6: restarted, 7: empty}
+
+	owner := client.New(founding, client.Options{HTTP: &http.Client{Transport: linkTo(func(r *http.Request) http.Handler {
+		for _, o := range founding.Operators {
+			if r.URL.Path == api.PathNotice && o.URL == r.URL.Scheme+"://"+r.URL.Host {
+				return serving[o.Number]
+			}
+		}
+		return log.Handler
+	})}})
+	for range 10 { // It asks in any order.
+		if d, err := owner.Notice(t.Context()); err != nil || d == nil || !d.RenewFrom.Equal(from) {
+			t.Fatalf("an owner gets %+v, %v", d, err)
+		}
+	}
+	empty.poll(t.Context(), 7, func(peer int) *http.Client {
+		return &http.Client{Transport: linkTo(func(*http.Request) http.Handler { return serving[peer] })}
+	})
+	if d := board(empty.path).Notice(); d == nil || !d.RenewFrom.Equal(from) {
+		t.Errorf("an operator that lacked it has %+v", d)
+	}
+}
