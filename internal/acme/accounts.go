@@ -59,7 +59,7 @@ func (s *Server) confirmAccount(c *call, a *account.Account) error {
 		thumbprint = a.Former[n-1].ID
 	}
 	// Peers that lack the record charge it to this front door, wherever it came from.
-	r, err := s.Accounts.Record(thumbprint)
+	r, err := s.record(c, thumbprint)
 	if err == nil && !r.Local {
 		err = s.limits.seek(c.Request)
 	}

@@ -47,10 +47,10 @@ func (s *Server) read(r *http.Request) (*call, error) {
 		return nil, newProblem(http.StatusRequestEntityTooLarge, typeMalformed, "the body is longer than %d bytes", jws.MaxSize)
 	}
 	m, err := jws.Parse(body)
+	fresh := m != nil && s.nonces.Redeem(m.Nonce) // a nonce is spent once it has appeared
 	if err != nil {
 		return nil, badSignature(err)
 	}
-	fresh := s.nonces.Redeem(m.Nonce) // a nonce is spent once it has appeared
 	if path := r.URL.RequestURI(); !s.isOwnURL(m.URL, path) {
 		return nil, newProblem(http.StatusUnauthorized, typeUnauthorized, `the JWS "url" must be %.300q`, s.base()+path)
 	}
@@ -94,10 +94,15 @@ func (c *call) pause() bool {
 
 // lookUp finds an account in this operator's own copy.
 func (s *Server) lookUp(c *call, by func(account.Records, string) (account.Account, error), thumbprint string) (account.Account, error) {
+	return by(account.RecordsFunc(func(id string) (account.Record, error) { return s.record(c, id) }), thumbprint)
+}
+
+// record waits, if this operator has to ask its peers first.
+func (s *Server) record(c *call, thumbprint string) (account.Record, error) {
 	for {
-		a, err := by(s.Accounts, thumbprint)
+		r, err := s.Accounts.Record(thumbprint)
 		if !errors.Is(err, runner.ErrRecovering) || !c.pause() {
-			return a, err
+			return r, err
 		}
 	}
 }

@@ -37,7 +37,8 @@ func parseCertificateID(id string) (keyID []byte, _ *big.Int, _ error) {
 // certificate's life, which for an hourly CA is from day 6 to day 8. Clients pick
 // a random moment in it, so they renew weekly on average, and a crowd that came
 // in one batch spreads wider at each renewal. The window of a revoked certificate
-// is in the past, and that of one in the operators' notice is short.
+// is in the past, and that of one in the operators' notice is short. While a revocation
+// is on its way, the client is asked back after the close.
 func (s *Server) renewalInfo(r *http.Request) (response, error) {
 	batch, index, err := s.findCertificate(r.PathValue("certificate"))
 	if err != nil {
@@ -54,7 +55,11 @@ func (s *Server) renewalInfo(r *http.Request) (response, error) {
 	var info renewalInfo
 	info.SuggestedWindow.Start = timestamp(start)
 	info.SuggestedWindow.End = timestamp(start.Add(length))
-	return response{body: info, retryAfter: min(6*s.Policy.Period, 6*time.Hour)}, nil
+	again := min(6*s.Policy.Period, 6*time.Hour)
+	if s.Revoker.IsPending(index) {
+		again = max(0, s.Policy.Close(s.published()).Sub(s.Now())) + jitter(s.pause())
+	}
+	return response{body: info, retryAfter: again}, nil
 }
 
 // findCertificate returns the batch and the index of the certificate that an identifier names.

@@ -28,6 +28,7 @@ type Revoker interface {
 	Origin(index uint64) (*api.Origin, error)
 	Screen(*request.Request) request.Verdict
 	ScreenKey(spki []byte) request.Verdict
+	IsPending(index uint64) bool
 	RenewEarly(index uint64) (at time.Time, ok bool)
 }
 
@@ -105,9 +106,10 @@ func (s *Server) submitRevocation(c *call, signer []byte, cert *mtc.Certificate,
 	}
 	verdict := s.Revoker.Screen(r)
 	if verdict.Problem == request.Unauthorized && !r.ByKey() {
-		if r.Revocation.Warrant = s.findWarrant(c, cert.Names); r.Revocation.Warrant != (request.ID{}) {
-			verdict = s.Revoker.Screen(r)
+		if err := s.showControl(c, r); err != nil {
+			return err
 		}
+		verdict = s.Revoker.Screen(r)
 	}
 	switch {
 	case verdict.Yes():
@@ -116,7 +118,7 @@ func (s *Server) submitRevocation(c *call, signer []byte, cert *mtc.Certificate,
 	case verdict.Problem == request.AlreadyRevoked:
 		return badRequest(typeAlreadyRevoked, "the certificate is already revoked")
 	default:
-		return unauthorized("%s. Another account can revoke it once it has got a newer certificate for all its names at this front door", verdict.Detail)
+		return unauthorized("%s. Another account can revoke it once it has valid authorizations for all its names at this front door", verdict.Detail)
 	}
 	ctx, cancel := context.WithDeadline(c.Context(), c.deadline)
 	defer cancel()
@@ -124,22 +126,53 @@ func (s *Server) submitRevocation(c *call, signer []byte, cert *mtc.Certificate,
 	return err
 }
 
-// findWarrant returns the request of the account's newest issued order for all the
-// names, or zero. An authorization here serves one order, so only that can show
-// the other operators that the account has control.
-func (s *Server) findWarrant(c *call, names []string) request.ID {
-	if s.limits.seek(c.Request) != nil {
-		return request.ID{}
+// showControl adds to a revocation whatever shows that the account controls its names:
+// valid authorizations, or else a certificate that it has lately got.
+func (s *Server) showControl(c *call, r *request.Request) error {
+	if err := s.limits.seek(c.Request); err != nil {
+		return err
 	}
+	var newest []*order.Order
 	ids, _ := s.Orders.Store.List(c.account.ID, 0, math.MaxInt32)
 	for _, id := range slices.Backward(ids[max(0, len(ids)-warrantSearch):]) {
-		o, err := s.Orders.Store.Order(id)
-		if err != nil || !o.IsFinalized() || slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(o.Names, name) }) {
+		if o, err := s.Orders.Store.Order(id); err == nil {
+			newest = append(newest, o)
+		}
+	}
+	if cited := s.authorizing(newest, r.Names); cited != nil {
+		return order.CiteOrders(r, cited)
+	}
+	for _, o := range newest {
+		if !o.IsFinalized() || slices.ContainsFunc(r.Names, func(name string) bool { return !slices.Contains(o.Names, name) }) {
 			continue
 		}
 		if issued, _ := s.outcome(c.Context(), o); issued != nil {
-			return o.RequestID(s.Policy)
+			r.Revocation.Warrant = o.RequestID(s.Policy)
+			break
 		}
 	}
-	return request.ID{}
+	return nil
+}
+
+// authorizing returns orders that have valid authorizations for all the names, each of which
+// the same quorum has passed, or nil.
+func (s *Server) authorizing(orders []*order.Order, names []string) (cited []mtc.Hash) {
+	lacking, passers := slices.Clone(names), s.newest().At(s.published()).Members()
+	for _, o := range orders {
+		left, before := passers&^(o.Failed|o.Missed), len(lacking)
+		if left.Len() < s.Policy.Quorum {
+			continue
+		}
+		lacking = slices.DeleteFunc(lacking, func(name string) bool {
+			i := slices.Index(o.Names, name)
+			return i >= 0 && o.IsOwn() && s.authzStatus(o, i) == statusValid
+		})
+		if len(lacking) < before {
+			cited, passers = append(cited, o.ID), left
+		}
+	}
+	if len(lacking) > 0 {
+		return nil
+	}
+	return cited
 }

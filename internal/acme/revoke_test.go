@@ -2,26 +2,37 @@ package acme
 
 import (
 	"bytes"
+	"crypto/x509"
 	"encoding/base64"
+	"net/http"
 	"testing"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/request"
 )
 
-// A revoker gives one answer to everything.
+// A revoker gives one answer to everything that has no warrant.
 type revoker struct {
 	verdict request.Verdict
 	renewAt time.Time
+	pending bool
 	listed  []byte // a compromised key
 }
 
 func (r *revoker) Origin(index uint64) (*api.Origin, error) {
 	return &api.Origin{Indexes: []uint64{index}}, nil
 }
-func (r *revoker) Screen(*request.Request) request.Verdict { return r.verdict }
-func (r *revoker) RenewEarly(uint64) (time.Time, bool)     { return r.renewAt, !r.renewAt.IsZero() }
+func (r *revoker) IsPending(uint64) bool { return r.pending }
+func (r *revoker) Screen(req *request.Request) request.Verdict {
+	if req.Revocation.Warrant != (request.ID{}) {
+		return request.Verdict{}
+	}
+	return r.verdict
+}
+func (r *revoker) RenewEarly(uint64) (time.Time, bool) { return r.renewAt, !r.renewAt.IsZero() }
 
 func (r *revoker) ScreenKey(spki []byte) request.Verdict {
 	if bytes.Equal(spki, r.listed) {
@@ -41,7 +52,10 @@ func TestRevocation(t *testing.T) {
 		}
 		w.refused(revoke(6), 400, typeBadRevocationReason, "superseded")
 		w.revoker.verdict = request.Refusal(request.Unauthorized, 0, "not yours")
+		owner := a
+		a = w.owner()
 		w.refused(revoke(0), 403, typeUnauthorized, "not yours")
+		a = owner
 		w.revoker.verdict = request.Refusal(request.AlreadyRevoked, 0, "")
 		w.refused(revoke(0), 400, typeAlreadyRevoked)
 		w.revoker.verdict = request.Verdict{Problem: request.ServerInternal, Detail: "fetching"}
@@ -58,6 +72,67 @@ func TestRevocation(t *testing.T) {
 		}
 		if revocations != 1 {
 			t.Errorf("%d revocations of the certificate alone were submitted", revocations)
+		}
+	})
+}
+
+func TestAccountWithValidAuthorizationsRevokes(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a, heir := w.owner(), w.owner()
+		o := w.finalized(a, "a.test", "b.test")
+		w.nextBatch()
+		payload := map[string]any{"certificate": base64.RawURLEncoding.EncodeToString(must(a.Collect(w.ctx, o))[0])}
+		revoke := func() error { return errorOf(heir.Post(w.ctx, heir.Directory.RevokeCert, payload, nil)) }
+		w.revoker.verdict = request.Refusal(request.Unauthorized, 0, "not yours")
+
+		w.ready(heir, "a.test")
+		must(heir.NewOrder(w.ctx, "b.test"))
+		givenUp := w.ready(heir, "b.test")
+		must(heir.Post(w.ctx, givenUp.Authorizations[0], map[string]string{"status": statusDeactivated}, nil))
+		w.refused(revoke(), 403, typeUnauthorized, "valid authorizations")
+
+		w.ready(heir, "b.test", "c.test")
+		w.ok(revoke())
+		if len(w.requests) != 1 {
+			t.Fatalf("%d requests were submitted", len(w.requests))
+		}
+		for _, r := range w.requests {
+			cited := must(order.CitedOrders(r))
+			if len(cited) != 2 {
+				t.Fatalf("the request cites %v", cited)
+			}
+			r.Proof = bytes.Replace(r.Proof, []byte(cited[0].String()), []byte(cited[1].String()), 1)
+			if order.VerifyProof(w.policy, r) == nil {
+				t.Error("a liar can send the same request with other orders")
+			}
+		}
+	})
+}
+
+func TestClientIsAskedBackAfterTheCloseThatMayRevoke(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		o := w.finalized(a, "a.test")
+		w.nextBatch()
+		o.RetryAfter = 0
+		leaf, encode := must(x509.ParseCertificate(must(a.Collect(w.ctx, o))[0])), base64.RawURLEncoding.EncodeToString
+		w.revoker.pending = true
+		resp := must(a.Send(w.ctx, http.MethodGet, a.Directory.RenewalInfo+"/"+encode(leaf.AuthorityKeyId)+"."+encode(leaf.SerialNumber.Bytes()), nil))
+		if late := time.Now().Add(resp.RetryAfter()).Sub(w.policy.Close(w.policy.OpenBatch(time.Now()))); late <= 0 || late > 3*time.Minute {
+			t.Errorf("it comes back %v after the close", late)
+		}
+	})
+}
+
+func TestOrderMayReplaceAnotherCAsCertificate(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		const theirs = "aYhba4dGQEHhs3uEe6CuLN4ByNQ.AIdlQyE"
+		a, o := w.owner(), new(acmeclient.Order)
+		must(a.Post(w.ctx, a.Directory.NewOrder, map[string]any{"identifiers": []identifier{{"dns", "a.test"}}, "replaces": theirs}, o))
+		w.ok(a.Validate(w.ctx, o, request.DNS01))
+		w.ok(a.Finalize(w.ctx, o, newKey()))
+		if o.Replaces != theirs || w.validators(o.Request) != w.policy.Members() {
+			t.Errorf("it replaces %q, and is validated by %v", o.Replaces, w.validators(o.Request))
 		}
 	})
 }

@@ -79,12 +79,19 @@ func TestCertbotRevokes(t *testing.T) {
 		o.awaitRevoked(chain, cert)
 		o.fails(append(o.certonly(o.name), "--force-renewal", "--reuse-key"), "revoked as compromised")
 	})
+	story("authorizations", func(o *owner, chain string, cert *mtc.Certificate) {
+		heir := newOwner(o.T, lab, 4, o.name)
+		heir.fails(append(heir.certonly(o.name), "-d", "nowhere.test"), "nowhere.test")
+		heir.run("certbot", heir.revoke(chain)...)
+		o.awaitRevoked(chain, cert)
+	})
 	story("names", func(o *owner, chain string, cert *mtc.Certificate) {
 		heir := newOwner(o.T, lab, 3, o.name)
 		heir.run("certbot", heir.certbot("register", "--agree-tos", "--register-unsafely-without-email")...)
 		heir.fails(heir.revoke(chain), "neither the certificate's key nor the account")
 		heir.run("certbot", heir.certonly(o.name)...)
 		heirs := heir.path("etc/live", o.name, "fullchain.pem")
+		time.Sleep(time.Duration(lab.Policy.Lifetime) * lab.Policy.Period) // for both owners' authorizations to expire
 		o.fails(o.revoke(heirs), "older than the certificate")
 		heir.run("certbot", heir.revoke(chain)...)
 		o.awaitRevoked(chain, cert)

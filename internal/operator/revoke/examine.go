@@ -231,7 +231,7 @@ func (q *inquiry) checkSigner(r *request.Request, orderer []byte, indexes []uint
 	case r.ByKey() || r.Method.IsChallenge():
 		return nil
 	case r.Revocation.Warrant != (request.ID{}):
-		return q.checkWarrant(r, indexes[0])
+		return q.checkControl(r, indexes[0])
 	case orderer == nil:
 		return refuse(request.Unauthorized, "no account is on record for this certificate; revoke it with its key, or by showing control of its names")
 	}

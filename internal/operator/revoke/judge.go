@@ -21,6 +21,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/log/nameindex"
 	"github.com/lantern-trust/lantern/internal/operator/archive"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/internal/validate"
@@ -37,6 +38,7 @@ type Options struct {
 	Names    *nameindex.Index // may be nil
 	Archive  *archive.Archive
 	Accounts account.Records
+	Orders   order.Storage
 	Board    *Board
 	// Validate gives the verdict on a request's names and account.
 	Validate func(validate.Job)
@@ -51,6 +53,7 @@ type Judge struct {
 	Options
 	wake       chan struct{}
 	complaints rate.Sometimes
+	pending    pending
 	sweepTo    atomic.Uint64 // how many windows [Judge.Sweep] must look at
 	room       room
 
@@ -75,11 +78,17 @@ func New(o Options) *Judge {
 // Submit takes any request whose proof has been verified. It never blocks.
 func (j *Judge) Submit(job validate.Job) {
 	if job.Request.Revocation != nil {
+		j.pending.add(job.Request.Revocation.List, j.Log.Policy().OpenBatch(j.Now()))
 		j.enqueue(task{job.Need, func() error { return j.decide(job) }})
 		return
 	}
 	if err := rules.OneForm(job.Request.Key); err != nil {
 		job.Done(request.Refusal(request.BadPublicKey, 0, err.Error()))
+		return
+	}
+	// An ACME order names its account by a key that may since have been changed.
+	if job.Request.Method != request.ACME && !j.ScreenKey(job.Request.Account).Yes() {
+		job.Done(request.Refusal(request.BadPublicKey, 0, "the account's key has been revoked as compromised; make a new key"))
 		return
 	}
 	key, id, done, need := job.Request.Key, job.ID, job.Done, job.Need
@@ -147,6 +156,9 @@ func (j *Judge) Screen(r *request.Request) request.Verdict {
 	}
 	if verdict.Yes() && r.Method != request.Approval && !j.room.welcomes(j.Log.Policy().OpenBatch(j.Now()), j.Domain(r.Names[0]), r) {
 		return request.Verdict{Problem: request.RateLimited, Detail: noRoom(r)}
+	}
+	if verdict.Yes() { // The client may ask when to renew as soon as it has its receipt.
+		j.pending.add(r.Revocation.List, j.Log.Policy().OpenBatch(j.Now()))
 	}
 	return verdict
 }

@@ -45,6 +45,9 @@ func ReadRevocation(p *policy.Policy, payload []byte) (_ *mtc.Certificate, reaso
 // client did not call compromised, nor leave out one that it did. Whether the signer
 // has the right, and whether the rest of the list belongs, is for verdicts.
 func VerifyRevocation(p *policy.Policy, r *request.Request) error {
+	if _, err := CitedOrders(r); err != nil {
+		return err
+	}
 	_, err := AskedToRevoke(p, r)
 	return err
 }

@@ -139,6 +139,12 @@ type Records interface {
 	Record(id string) (Record, error)
 }
 
+// RecordsFunc makes a function a [Records].
+type RecordsFunc func(id string) (Record, error)
+
+// Record calls f.
+func (f RecordsFunc) Record(id string) (Record, error) { return f(id) }
+
 // The reasons that a key may not act for its account.
 var (
 	ErrDeactivated = errors.New("the account is deactivated")

@@ -58,7 +58,7 @@ func (m *Machine) takeKept(from int, answer Kept) {
 
 // lookInto asks what became of the last key that this operator knows an account to have.
 func (m *Machine) lookInto(id string, parent *round, claimant int) {
-	a, err := ByID(recordsFunc(m.record), id)
+	a, err := ByID(RecordsFunc(m.record), id)
 	if err != nil || a.Closed || len(id) != IDSize || m.isSpent(claimant, claimed) {
 		return
 	}
@@ -66,10 +66,6 @@ func (m *Machine) lookInto(id string, parent *round, claimant int) {
 	child := m.begin(Record{ID: a.Thumbprint})
 	child.parent, child.claimant = parent, claimant
 }
-
-type recordsFunc func(string) (Record, error)
-
-func (f recordsFunc) Record(id string) (Record, error) { return f(id) }
 
 // review reports whether a round is over.
 func (m *Machine) review(r *round) bool {

@@ -52,7 +52,8 @@ type Message struct {
 
 // Parse reads a message in the flattened JSON serialization. It refuses several
 // signatures and unprotected headers, and ignores members that it does not know
-// (RFC 7515, section 7.2.1).
+// (RFC 7515, section 7.2.1). A message whose header is refused comes with the
+// error, for the sake of its nonce.
 func Parse(b []byte) (*Message, error) {
 	if len(b) > MaxSize {
 		return nil, fmt.Errorf("the JWS is longer than %d bytes", MaxSize)
@@ -81,10 +82,7 @@ func Parse(b []byte) (*Message, error) {
 		return nil, errors.New("a part of the JWS is not base64url without padding")
 	}
 	m := &Message{signed: []byte(flat.Protected + "." + *flat.Payload), payload: payload, signature: signature}
-	if err := m.readHeader(header); err != nil {
-		return nil, err
-	}
-	return m, nil
+	return m, m.readHeader(header)
 }
 
 func (m *Message) readHeader(header []byte) error {

@@ -2,7 +2,9 @@ package acme
 
 import (
 	"crypto"
+	"encoding/base64"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"path"
 	"strings"
@@ -118,4 +120,17 @@ func TestSourceIsChargedForTheBytesOfItsAccounts(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestNonceIsSpentByARefusedHeader(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		door, encode := w.client(1), base64.RawURLEncoding.EncodeToString
+		nonce := must(door.Send(w.ctx, http.MethodHead, door.Directory.NewNonce, nil)).Header.Get("Replay-Nonce")
+		send := func(algorithm string) error {
+			header := fmt.Appendf(nil, `{"alg":%q,"kid":"any","nonce":%q,"url":%q}`, algorithm, nonce, door.Directory.NewOrder)
+			return errorOf(door.Send(w.ctx, http.MethodPost, door.Directory.NewOrder, fmt.Appendf(nil, `{"protected":%q,"payload":""}`, encode(header))))
+		}
+		w.refused(send("none"), 400, typeBadSignatureAlgorithm)
+		w.refused(send("ES256"), 400, typeBadNonce)
+	})
 }

@@ -1,0 +1,120 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/protocol/order/account"
+	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// keepers are seven operators' accounts, in which no feed is ever copied.
+type keepers struct {
+	at  [8]*Accounts
+	cut atomic.Uint64 // a policy.Set
+}
+
+func withKeepers(t *testing.T, test func(*testing.T, *keepers)) {
+	synctest.Test(t, func(t *testing.T) {
+		p, _ := policytest.New(policy.Policy{}, 7)
+		k := new(keepers)
+		for n := 1; n <= 7; n++ {
+			k.at[n] = newAccounts(&Options{
+				Policy: p, Self: n, Dir: t.TempDir(), Log: new(ordertest.Log), Logger: slog.New(slog.DiscardHandler),
+				Send: func(to int, packet []byte) { k.carry(n, to, packet) },
+			})
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		var running sync.WaitGroup
+		defer running.Wait()
+		defer cancel()
+		for _, a := range k.at[1:] {
+			running.Go(func() { a.run(ctx) })
+		}
+		time.Sleep(time.Second)
+		test(t, k)
+	})
+}
+
+func (k *keepers) carry(from, to int, packet []byte) {
+	if cut := policy.Set(k.cut.Load()); cut.Has(from) || cut.Has(to) {
+		return
+	}
+	messages, _ := account.Parse(packet[1:])
+	for _, m := range messages {
+		if page, ok := m.(account.Page); ok {
+			page.Life++ // It answers, and counts for nothing.
+			m = page
+		}
+		k.at[to].receive(from, []account.Message{m})
+	}
+}
+
+func (k *keepers) cutOff(operators ...int) {
+	var cut policy.Set
+	for _, n := range operators {
+		cut = cut.With(n)
+	}
+	k.cut.Store(uint64(cut))
+}
+
+func TestVerdictsWaitForNoCopy(t *testing.T) {
+	withKeepers(t, func(t *testing.T, k *keepers) {
+		first, second, closed := ordertest.NewKey(1), ordertest.NewKey(2), ordertest.NewKey(3)
+		k.cutOff(1)
+		for key, end := range map[*ordertest.Key]account.End{first: first.ChangeTo(first.Thumbprint, second), closed: closed.Deactivate(closed.Thumbprint)} {
+			if err := errors.Join(
+				k.at[2].Confirm(t.Context(), func(m *account.Machine) (account.Ticket, error) { return m.Register(key.SPKI, nil) }),
+				k.at[2].Confirm(t.Context(), func(m *account.Machine) (account.Ticket, error) { return m.End(key.Thumbprint, end) }),
+			); err != nil {
+				t.Fatal(err)
+			}
+		}
+		k.cutOff(6, 7)
+
+		for _, c := range []struct {
+			key  *ordertest.Key
+			want string
+		}{{second, first.Thumbprint}, {first, account.ErrReplaced.Error()}, {closed, account.ErrDeactivated.Error()}} {
+			answer := make(chan string, 1)
+			k.at[1].ifAllowed(c.key.SPKI, func(v request.Verdict) { answer <- v.Detail }, func(id string) { answer <- id })
+			select {
+			case got := <-answer:
+				if got != c.want {
+					t.Errorf("got %q, want %q", got, c.want)
+				}
+			case <-time.After(time.Second):
+				t.Errorf("no answer, want %q", c.want)
+			}
+		}
+	})
+}
+
+func TestProblemNamesThoseWhoDoNotAnswer(t *testing.T) {
+	withKeepers(t, func(t *testing.T, k *keepers) {
+		after := func(cut ...int) error {
+			k.cutOff(cut...)
+			time.Sleep(5 * time.Second)
+			return k.at[1].Problem()
+		}
+		if err := after(6, 7); err != nil {
+			t.Errorf("with a quorum: %v", err)
+		}
+		if err := after(5, 6, 7); err == nil || !strings.Contains(err.Error(), policy.Set(k.cut.Load()).String()) {
+			t.Errorf("with no quorum: %v", err)
+		}
+		if err := after(); err != nil {
+			t.Errorf("afterwards: %v", err)
+		}
+	})
+}
