@@ -49,7 +49,7 @@ func (o *Operator) currentHealth() api.Health {
 	health.Release = version.String()
 	health.Recovering = health.Recovering || !o.servesLog()
 	health.Evidence, health.Allowances = len(o.Evidence()), o.config.Validation.Allowances(o.policy)
-	for _, err := range []error{o.monitor.Err(), o.archive.Err(), o.acme.Damage(), o.membershipProblem()} {
+	for _, err := range []error{o.monitor.Err(), o.archive.Err(), o.space.Err(), o.acme.Damage(), o.membershipProblem()} {
 		if err != nil {
 			health.Problems = append(health.Problems, err.Error())
 		}
@@ -58,7 +58,7 @@ func (o *Operator) currentHealth() api.Health {
 		health.Failing = last.cause()
 	} else if o.validator.Failing() {
 		health.Failing = "resolver or network"
-	} else if !o.validator.Sound() { // no yes leaves until its observation is stored
+	} else if !o.validator.Sound() || o.space.Full() { // no yes leaves until its observation is stored
 		health.Failing = "disk"
 	}
 	health.Faults = health.Diagnose(o.policy, o.parts.now())

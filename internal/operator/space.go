@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/base/pace"
-	"github.com/lantern-trust/lantern/request"
 )
 
 const spacePause = time.Second
@@ -76,14 +75,6 @@ func (*space) problem(level shortage) error {
 
 // Full reports whether the operator takes only revocations.
 func (s *space) Full() bool { return s.shortage() == nearlyFull }
-
-// screen is a front door's answer, as far as the disk goes, to a request for a certificate.
-func (s *space) screen() request.Verdict {
-	if s.Full() {
-		return request.Verdict{Problem: request.ServerInternal, Detail: "this operator is short of disk, and takes only revocations"}
-	}
-	return request.Verdict{}
-}
 
 // capacity returns the names a second that the operator can take on. Peers hear of it, so
 // once three are nearly full no door lets in more than a trickle.

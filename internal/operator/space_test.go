@@ -15,9 +15,9 @@ func TestAShortDiskIsNamedAndTakesNoCertificates(t *testing.T) {
 		want shortage
 	}{{50e9, roomy}, {7e9, short}, {2e9, nearlyFull}, {9e9, roomy}, {0, nearlyFull}} {
 		free = c.free
-		got, door := o.space.look(), o.space.screen()
-		if got != c.want || (o.space.Err() == nil) != (got == roomy) || door.Yes() == (got == nearlyFull) || door.Final {
-			t.Errorf("with %d bytes free the shortage is %d, health says %v, and the door %+v", free, got, o.space.Err(), door)
+		got := o.space.look()
+		if got != c.want || (o.space.Err() == nil) != (got == roomy) || o.space.Full() != (got == nearlyFull) {
+			t.Errorf("with %d bytes free the shortage is %d, and health says %v", free, got, o.space.Err())
 		}
 	}
 	if free, failure = 50e9, errors.New("no answer"); o.space.look() != nearlyFull || o.capacity() != 0 {

@@ -2,9 +2,11 @@ package revoke
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
+	"strconv"
 	"testing"
 	"time"
 
@@ -48,11 +50,13 @@ func TestANoticeOutlivesItsSigners(t *testing.T) {
 	empty, liar := board(filepath.Join(t.TempDir(), NoticeFile)), http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(forged) })
 	serving := map[int]http.Handler{1: liar, 2: liar, 3: liar, 4: restarted, 5: restarted, 6: restarted, 7: empty}
 
-	owner := client.New(founding, client.Options{HTTP: &http.Client{Transport: linkTo(func(r *http.Request) http.Handler {
-		for _, o := range founding.Operators {
-			if r.URL.Path == api.PathNotice && o.URL == r.URL.Scheme+"://"+r.URL.Host {
-				return serving[o.Number]
-			}
+	urls := map[int]string{}
+	for number := range serving {
+		urls[number] = fmt.Sprint("http://operator.test:", number)
+	}
+	owner := client.New(founding, client.Options{URLs: urls, HTTP: &http.Client{Transport: linkTo(func(r *http.Request) http.Handler {
+		if r.URL.Path == api.PathNotice {
+			return serving[must(strconv.Atoi(r.URL.Port()))]
 		}
 		return log.Handler
 	})}})
