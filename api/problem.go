@@ -23,6 +23,9 @@ var (
 type RetryError struct {
 	Reason string
 	After  time.Duration
+	// InLine says that the request has a place in this operator's line, which the same
+	// request takes up when it is sent here again. Another operator is no quicker.
+	InLine bool
 }
 
 func (e *RetryError) Error() string { return "try later: " + e.Reason }
@@ -44,6 +47,8 @@ type Problem struct {
 	Detail string `json:"detail"`
 	// RetryAfter is in seconds, and goes with TypeTryLater.
 	RetryAfter float64 `json:"retry_after,omitempty"`
+	// InLine is that of a RetryError.
+	InLine bool `json:"in_line,omitempty"`
 }
 
 func (p *Problem) Error() string {
@@ -60,7 +65,7 @@ func NewProblem(err error) *Problem {
 		return p
 	}
 	if retry, ok := errors.AsType[*RetryError](err); ok {
-		return &Problem{Type: TypeTryLater, Detail: retry.Reason, RetryAfter: retry.After.Seconds()}
+		return &Problem{Type: TypeTryLater, Detail: retry.Reason, RetryAfter: retry.After.Seconds(), InLine: retry.InLine}
 	}
 	switch {
 	case errors.Is(err, ErrUnknown):
@@ -81,7 +86,7 @@ func (p *Problem) Err() error {
 		return ErrExpired
 	case TypeTryLater:
 		seconds := min(max(p.RetryAfter, 0), math.MaxInt32)
-		return &RetryError{Reason: p.Detail, After: time.Duration(seconds * float64(time.Second))}
+		return &RetryError{Reason: p.Detail, After: time.Duration(seconds * float64(time.Second)), InLine: p.InLine}
 	}
 	return p
 }

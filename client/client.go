@@ -79,6 +79,8 @@ type door struct {
 	// shunnedUntil, in Unix nanoseconds, sends later work elsewhere first, so
 	// that one call pays for finding out that an operator is dead.
 	shunnedUntil atomic.Int64
+	// linedAt is when it last said that a request was in its line.
+	linedAt atomic.Int64
 
 	amendmentsMu    sync.Mutex // held while it is asked for amendments
 	askedAmendments time.Time

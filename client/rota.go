@@ -67,7 +67,11 @@ func (r *rota) giveBack(d *door, errs ...error) {
 			rest = max(rest, min(retry.After, maxRest))
 		}
 	}
-	r.queue = append(r.queue, turn{door: d, notBefore: time.Now().Add(rest)})
+	r.requeue(d, time.Now().Add(rest))
+}
+
+func (r *rota) requeue(d *door, notBefore time.Time) {
+	r.queue = append(r.queue, turn{door: d, notBefore: notBefore})
 	r.amend()
 	slices.SortStableFunc(r.queue, func(a, b turn) int { return a.notBefore.Compare(b.notBefore) })
 }

@@ -19,8 +19,8 @@ const (
 	// called as well. A receipt takes two round trips, under a second across
 	// continents; and two silent operators in a row must cost under five.
 	hedgeDelay    = 1500 * time.Millisecond
-	submitTimeout = 15 * time.Second
-	parallelCalls = 16 // of one Submit that does not fit in a call
+	submitTimeout = 15 * time.Second // beyond the wait
+	parallelCalls = 16               // of one Submit that does not fit in a call
 )
 
 // An Ack is the answer to one submitted request.
@@ -33,7 +33,7 @@ type Ack struct {
 
 // Submit gets a receipt for each of any number of signed requests. It starts at
 // the operator numbered first, or at any for 0, and moves on when one is dead,
-// slow, busy or gives no valid receipt. It keeps trying until a request is
+// slow or gives no valid receipt. In a busy operator's line it waits. It keeps trying until a request is
 // acknowledged, refused or out of date, or ctx ends. Sending a request twice
 // is harmless: it is settled once.
 func (c *Client) Submit(ctx context.Context, first int, reqs ...*request.Request) []Ack {
@@ -48,7 +48,7 @@ func (c *Client) submit(ctx context.Context, first int, reqs []*request.Request,
 	group.SetLimit(parallelCalls)
 	for start := 0; start < len(reqs); {
 		end := start + fit(reqs[start:])
-		s := &submission{Client: c, rota: c.newRota(first), answered: answered}
+		s := &submission{Client: c, rota: &queuer{rota: c.newRota(first), began: time.Now(), most: c.policy.Faults() + 1}, answered: answered}
 		for i := start; i < end; i++ {
 			s.open = append(s.open, &item{index: i, req: reqs[i], id: reqs[i].ID(c.policy), ack: &acks[i]})
 		}
@@ -74,7 +74,7 @@ func fit(reqs []*request.Request) int {
 // Only the goroutine in run touches it, and its items' answers.
 type submission struct {
 	*Client
-	rota     *rota
+	rota     *queuer
 	open     []*item // without an answer yet
 	answered func(indices []int)
 	lastErr  error // the latest setback, to explain giving up
@@ -93,6 +93,7 @@ func (it *item) answered() bool { return it.ack.Receipt != nil || it.ack.Err != 
 // A reply is a finished call.
 type reply struct {
 	door  *door
+	wait  time.Duration
 	items []*item
 	Exchange
 }
@@ -119,10 +120,13 @@ func (s *submission) run(ctx context.Context) {
 		case <-next:
 			if latest != nil {
 				latest.shun()
+				s.rota.leave(latest)
 			}
-			latest, hedgeAt = s.rota.take(), time.Now().Add(hedgeDelay)
+			var wait time.Duration
+			latest, wait = s.rota.take()
+			hedgeAt = time.Now().Add(wait - shortWait + hedgeDelay)
 			inFlight++
-			go func(d *door, items []*item) { replies <- s.send(ctx, d, items) }(latest, s.open)
+			go func(d *door, items []*item) { replies <- s.send(ctx, d, wait, items) }(latest, s.open)
 		case r := <-replies:
 			inFlight--
 			if r.door == latest {
@@ -142,15 +146,15 @@ func (s *submission) run(ctx context.Context) {
 }
 
 // send makes one call, and checks its receipts.
-func (c *Client) send(ctx context.Context, d *door, items []*item) reply {
-	ctx, cancel := context.WithTimeout(ctx, submitTimeout)
+func (c *Client) send(ctx context.Context, d *door, wait time.Duration, items []*item) reply {
+	ctx, cancel := context.WithTimeout(ctx, wait+submitTimeout)
 	defer cancel()
 	x := Exchange{Operator: d.number, Start: time.Now(), IDs: make([]request.ID, len(items))}
 	reqs := make([]*request.Request, len(items))
 	for i, it := range items {
 		reqs[i], x.IDs[i] = it.req, it.id
 	}
-	x.Receipts, x.Errs, x.Err = d.api.Submit(ctx, reqs...)
+	x.Receipts, x.Errs, x.Err = d.api.submit(ctx, wait, reqs)
 	x.End = time.Now()
 	for i, receipt := range x.Receipts {
 		if receipt == nil {
@@ -164,17 +168,16 @@ func (c *Client) send(ctx context.Context, d *door, items []*item) reply {
 	if slices.ContainsFunc(x.Errs, isRefusal) {
 		c.askAmendments(ctx, d) // to know whose refusals count
 	}
-	return reply{door: d, items: items, Exchange: x}
+	return reply{door: d, wait: wait, items: items, Exchange: x}
 }
 
 func (s *submission) receive(r reply) {
 	s.observe(r.Exchange)
+	s.rota.note(r)
 	if r.Err != nil {
 		r.door.shun()
-		s.rota.giveBack(r.door, r.Err)
 		s.lastErr = fmt.Errorf("operator %d: %w", r.Operator, r.Err)
 	} else {
-		s.rota.giveBack(r.door, r.Errs...)
 		for i, it := range r.items {
 			if !it.answered() {
 				s.answer(it, r.Operator, r.Receipts[i], r.Errs[i])

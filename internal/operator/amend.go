@@ -11,6 +11,7 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/operator/config"
 	"github.com/lantern-trust/lantern/internal/operator/driver"
+	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/node"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/policy"
@@ -51,7 +52,7 @@ func (o *Operator) join(id *config.Identity) error {
 // openNode starts the node from its write-ahead log. That may be old or empty, so the
 // node is given the newest policy of the policy file and the public log.
 func (o *Operator) openNode() (*node.Node, *wal.Log, error) {
-	c := node.Config{Policy: o.Newest(), Self: o.number, Keys: o.parts.keys, Boot: rand.Uint64() | 1, Log: o.log}
+	c := node.Config{Policy: o.Newest(), Self: o.number, Keys: o.parts.keys, Boot: message.NewBoot(rand.Uint64()), Log: o.log}
 	n, log, err := driver.Open(c, o.parts.wal, o.parts.now())
 	if err == nil {
 		n.Follow(o.store.Chain())

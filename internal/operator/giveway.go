@@ -2,75 +2,67 @@ package operator
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"github.com/lantern-trust/lantern/internal/operator/triage"
-	"github.com/lantern-trust/lantern/internal/validate"
 )
-
-// Go has no priorities, so the close comes first only if all else gives way to it.
 
 // maxGiveWay is short, since a close that drags on is not waiting for the CPU.
 const maxGiveWay = 2 * time.Second
 
-// pressing counts the reasons to give way. While there is one, no validation starts.
-type pressing struct {
+// A gate is how the close comes first. Go has no priorities, so while there is a reason to
+// give way no validation starts, no proof is checked at the door, and nobody has a turn.
+// Nothing that they could do meanwhile would be in time for that batch. The reasons are
+// a batch that has just closed and is not yet published, and each urgent task.
+type gate struct {
 	mu      sync.Mutex
 	reasons int
+	open    chan struct{} // nil while there are none
 }
 
-func (p *pressing) add(reasons int, v *validate.Validator) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.reasons += reasons
-	if p.reasons == 0 {
-		v.Yield(0)
-	} else {
-		v.Yield(time.Second)
-	}
-}
-
-// closing keeps a busy operator's front door and validator waiting from a close until
-// its publication. Nothing that they could do meanwhile would be in time for that batch.
-type closing struct {
-	next  uint64                        // the first batch whose close has not been seen; the loop's
-	until time.Time                     // likewise
-	over  atomic.Pointer[chan struct{}] // nil unless they are waiting
-}
-
-// giveWayToClose runs on the loop.
-func (s *session) giveWayToClose() {
-	c, view, now := &s.closing, s.view.Load(), s.parts.now()
-	var published uint64
-	if last := view.Outcomes.Last(); last != nil {
-		published = last.Batch + 1
-	}
-	if published >= c.next || now.After(c.until) {
-		c.end(s)
-	}
-	if published < c.next || now.Before(s.policy.Close(published)) {
+func (o *Operator) press(reasons int) {
+	g := &o.gate
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.reasons += reasons; g.reasons == 0 {
+		o.validator.Yield(0)
+		close(g.open)
+		g.open = nil
 		return
 	}
-	c.next, c.until = published+1, s.policy.Close(published).Add(min(s.policy.Period/16, maxGiveWay))
-	if now.Before(c.until) && (!s.hasRoom(triage.Failing) || s.validator.Busy()) {
-		c.over.Store(new(make(chan struct{})))
-		s.pressing.add(1, s.validator)
+	o.validator.Yield(maxGiveWay)
+	if g.open == nil {
+		g.open = make(chan struct{})
 	}
 }
 
-func (c *closing) end(s *session) {
-	if over := c.over.Swap(nil); over != nil {
-		close(*over)
-		s.pressing.add(-1, s.validator)
-	}
-}
-
-func (c *closing) wait() {
-	if over := c.over.Load(); over != nil {
+// GiveWay waits while the close needs the CPU, for two seconds at most.
+func (o *Operator) GiveWay() {
+	o.gate.mu.Lock()
+	open := o.gate.open
+	o.gate.mu.Unlock()
+	if open != nil {
 		select {
-		case <-*over:
-		case <-time.After(maxGiveWay): // the loop may be waiting for the disk
+		case <-open:
+		case <-time.After(maxGiveWay): // The loop may be waiting for the disk.
 		}
 	}
+}
+
+// watchClose runs on the loop.
+func (s *session) watchClose() {
+	var next uint64
+	if last := s.view.Load().Outcomes.Last(); last != nil {
+		next = last.Batch + 1
+	}
+	since := s.parts.now().Sub(s.policy.Close(next))
+	s.setClosing(since >= 0 && since < min(s.policy.Period/16, maxGiveWay))
+}
+
+func (s *session) setClosing(closing bool) {
+	switch {
+	case closing && !s.closing:
+		s.press(1)
+	case !closing && s.closing:
+		s.press(-1)
+	}
+	s.closing = closing
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
-	"github.com/lantern-trust/lantern/request"
 )
 
 // counters are the metrics of events. Those of state are in gauges.go.
@@ -34,18 +33,6 @@ func newCounters(registry prometheus.Registerer) counters {
 			Buckets: []float64{0.1, 0.25, 0.5, 1, 2.5, 5, 10, 30, 60, 300, 600},
 		}),
 	}
-}
-
-// submitted counts a call of Submit for n requests.
-func (c counters) submitted(n int, receipts []*request.Receipt) {
-	acknowledged := 0
-	for _, r := range receipts {
-		if r != nil {
-			acknowledged++
-		}
-	}
-	c.acknowledged.Add(float64(acknowledged))
-	c.refused.Add(float64(n - acknowledged))
 }
 
 // followed counts a batch that was published while the operator took part.

@@ -25,10 +25,10 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/nameindex"
 	"github.com/lantern-trust/lantern/internal/operator/archive"
 	"github.com/lantern-trust/lantern/internal/operator/config"
+	"github.com/lantern-trust/lantern/internal/operator/desk"
 	"github.com/lantern-trust/lantern/internal/operator/driver"
 	"github.com/lantern-trust/lantern/internal/operator/peer"
 	"github.com/lantern-trust/lantern/internal/operator/revoke"
-	"github.com/lantern-trust/lantern/internal/operator/triage"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/internal/storage/datadir"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
@@ -55,7 +55,7 @@ type Operator struct {
 	names      *nameindex.Index
 	network    *peer.Network
 	validator  *validate.Validator
-	record     *triage.Record
+	desk       *desk.Desk
 	acme       *runner.Runner
 	acmeServer *acme.Server
 	judge      *revoke.Judge
@@ -65,10 +65,11 @@ type Operator struct {
 	monitor    *serve.Monitor
 	parts      parts
 
-	session            atomic.Pointer[session] // nil while the node is being opened
-	packer, latePacker packer
-	changed            signal
-	health             healthCache
+	session atomic.Pointer[session] // nil while the node is being opened
+	packer  packer
+	gate    gate
+	changed signal
+	health  healthCache
 	// logCurrent is set once the log has caught up with the node, after a start.
 	logCurrent  atomic.Bool
 	lastFailure atomic.Pointer[failure]
@@ -130,7 +131,7 @@ func Open(c *config.Config, log *slog.Logger, wrap Parts) (_ *Operator, err erro
 	if err = o.dir.Upgrade(); err != nil {
 		return nil, err
 	}
-	o.record = triage.New()
+	o.openDesk()
 	if err = o.openACME(wrap, id.PassSecret()); err != nil {
 		return nil, err
 	}
@@ -155,6 +156,7 @@ func (o *Operator) Run(ctx context.Context) (err error) {
 		return o.network.Run(ctx, peers, o.parts.inbox, o.monitor.Guard("peer", o.peerCalls()))
 	})
 	g.Go(func() error { return o.validator.Run(ctx) })
+	g.Go(func() error { return o.desk.Run(ctx) })
 	g.Go(func() error { return o.acme.Run(ctx) })
 	g.Go(func() error { return o.judge.Run(ctx) })
 	g.Go(func() error { return o.judge.Sweep(ctx, o.Submit) })

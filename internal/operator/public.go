@@ -24,7 +24,7 @@ const defaultMemoryMiB = 512
 
 func (o *Operator) publicHandler(now func() time.Time) http.Handler {
 	mux := http.NewServeMux()
-	door := frontdoor.New(o.policy, screen{o}, o, now, o.config.Intake.PerSource)
+	door := frontdoor.New(o.policy, screen{o}, o.desk, o, now)
 	for _, pattern := range frontdoor.Patterns() {
 		mux.Handle(pattern, door)
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/operator/driver"
 	"github.com/lantern-trust/lantern/internal/operator/peer"
+	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/node"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
@@ -45,14 +46,11 @@ type session struct {
 	view         atomic.Pointer[node.Summary] // for those who cannot wait for the loop
 	confirmation signal
 
-	jobs     sync.WaitGroup
-	cores    *semaphore.Weighted // for the jobs that are not urgent
-	pressing pressing
-	closing  closing
-	entrance entrance
-	inFlight *semaphore.Weighted
-	lookups  *semaphore.Weighted // the cores that describe outcomes
-	verdicts verdictQueue
+	jobs    sync.WaitGroup
+	cores   *semaphore.Weighted // for the jobs that are not urgent
+	closing bool                // it is pressing for a close; only the loop touches it
+	lookups *semaphore.Weighted // the cores that describe outcomes
+	reports reports
 }
 
 // A failure is what ended a session.
@@ -88,7 +86,7 @@ func (o *Operator) runSession(ctx context.Context) error {
 	s := &session{
 		Operator: o, ctx: ctx, node: n, wal: log, offers: map[mtc.Hash]chan<- node.Answer{},
 		urgent: make(chan func(), queueLength), bulk: make(chan func(), queueLength), queries: make(chan func(), queueLength),
-		cores: semaphore.NewWeighted(int64(max(1, cores-1))), inFlight: semaphore.NewWeighted(maxInFlight),
+		cores:   semaphore.NewWeighted(int64(max(1, cores-1))),
 		lookups: semaphore.NewWeighted(int64(max(1, cores-1))),
 	}
 	s.view.Store(&node.Summary{Recovering: true, Policy: n.Summary().Policy})
@@ -97,7 +95,8 @@ func (o *Operator) runSession(ctx context.Context) error {
 	err = s.loop()
 	o.session.Store(nil)
 	end()
-	s.closing.end(s)
+	s.setClosing(false)
+	o.desk.Update(line.Names{}, 0)
 	n.Abandon()
 	s.jobs.Wait()
 	return cmp.Or(err, log.Close())
@@ -120,14 +119,15 @@ func (s *session) loop() error {
 			input()
 		}
 		s.node.Tick(s.parts.now())
-		s.giveWayToClose()
-		s.node.SetCapacity(s.capacity())
+		s.watchClose()
+		s.node.SetLoad(s.load())
 		ready := s.node.Advance()
 		timer.Reset(ready.Wait)
 		if err := driver.Apply(ready, world{s}); err != nil {
 			return err
 		}
 		s.updateView()
+		s.watchClose()
 	}
 }
 
@@ -148,11 +148,11 @@ func (s *session) nextInput(began time.Time) func() {
 
 func (s *session) updateView() {
 	old, now := s.view.Load(), s.node.Summary()
-	s.entrance.update(&now)
+	s.desk.Update(now.Credit, now.Up)
 	last := now.Outcomes.Last()
 	published := last != old.Outcomes.Last()
 	news := published || now.Recovering != old.Recovering || now.Policy != old.Policy
-	if news || now.Confirmed != old.Confirmed || now.Closed != old.Closed || now.Windows != old.Windows {
+	if news || now.Confirmed != old.Confirmed || now.Closed != old.Closed || now.Windows != old.Windows || now.Doors != old.Doors {
 		s.view.Store(new(now))
 		s.confirmation.notify()
 	}

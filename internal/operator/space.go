@@ -75,12 +75,3 @@ func (*space) problem(level shortage) error {
 
 // Full reports whether the operator takes only revocations.
 func (s *space) Full() bool { return s.shortage() == nearlyFull }
-
-// capacity returns the names a second that the operator can take on. Peers hear of it, so
-// once three are nearly full no door lets in more than a trickle.
-func (o *Operator) capacity() int {
-	if o.space.Full() {
-		return 0
-	}
-	return o.validator.Capacity()
-}

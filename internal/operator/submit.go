@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
@@ -17,53 +16,39 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-const (
-	// maxInFlight is the cost of the parcels that may be on their way to a
-	// receipt. It keeps the queues between operators short: requests wait here.
-	maxInFlight = 8192
-	maxQueueing = 5 * time.Second
-)
-
-// A packer gathers the requests of concurrent calls into parcels.
+// A packer gathers requests into parcels.
 type packer struct {
-	expected atomic.Int64 // the names that the front door has let in, and that have no answer yet
-
 	mu      sync.Mutex
 	waiting []item
 	last    time.Time // when a parcel last left
 	timed   bool      // a timer will send what is waiting
 }
 
-// An item is one request of a call to Submit.
+// An item is a request on its way to a parcel.
 type item struct {
 	request *request.Request
-	index   int
-	answers chan<- answer // has room for all of the call's
+	done    func(*request.Receipt, error)
 }
 
-type answer struct {
-	index   int
-	receipt *request.Receipt
-	err     error
-}
-
-// Submit implements frontdoor.Issuer.
-func (o *Operator) Submit(ctx context.Context, requests []*request.Request) (receipts []*request.Receipt, _ error) {
-	defer func() { o.counters.submitted(len(requests), receipts) }()
-	s, err := o.ready()
-	if err != nil {
-		return nil, err
+// Submit gets receipts for requests that stand in no line: finalized orders, and
+// revocations with no challenge. The caller has verified their proofs. Its error is
+// an *api.RetryError, and a nil receipt means the same for that request; or, if all of
+// them have lapsed, an *api.Problem.
+func (o *Operator) Submit(ctx context.Context, requests []*request.Request) ([]*request.Receipt, error) {
+	receipts, errs := make([]*request.Receipt, len(requests)), make(chan error, len(requests))
+	for i, r := range requests {
+		o.pack(r, func(receipt *request.Receipt, err error) {
+			receipts[i] = receipt
+			errs <- err
+		})
 	}
-	answers := make(chan answer, len(requests))
-	o.distribute(requests, s.view.Load().Outcomes, answers)
-	receipts = make([]*request.Receipt, len(requests))
 	var refusal error
 	for range requests {
 		select {
-		case a := <-answers:
+		case err := <-errs:
 			// The error stands for every request, so a final one yields to any other.
-			if receipts[a.index] = a.receipt; a.err != nil && !errors.As(refusal, new(*api.RetryError)) {
-				refusal = a.err
+			if err != nil && !errors.As(refusal, new(*api.RetryError)) {
+				refusal = err
 			}
 		case <-ctx.Done():
 			return nil, errCatchingUp()
@@ -75,30 +60,6 @@ func (o *Operator) Submit(ctx context.Context, requests []*request.Request) (rec
 	return receipts, nil
 }
 
-// distribute gives each request to a packer. Those on their last chance travel
-// apart, since their holds may have to wait, and one that has lapsed gets none.
-func (o *Operator) distribute(requests []*request.Request, history tally.History, answers chan<- answer) {
-	var usual, late []item
-	for i, r := range requests {
-		var outcome tally.Outcome
-		var tallied bool
-		if last := history.Last(); last != nil && r.Batch <= last.Batch {
-			_, outcome, tallied = history.Latest(r.ID(o.policy))
-		}
-		switch {
-		case outcome.Lapsed(o.policy):
-			detail := "the request has been rejected, because too few operators gave a verdict in time; make a new one"
-			answers <- answer{index: i, err: &api.Problem{Type: api.TypeLapsed, Detail: detail}}
-		case tallied && outcome.State == tally.Waiting:
-			late = append(late, item{r, i, answers})
-		default:
-			usual = append(usual, item{r, i, answers})
-		}
-	}
-	o.enqueue(&o.packer, usual)
-	o.enqueue(&o.latePacker, late)
-}
-
 // linger is the least time between two parcels that are not full. It bounds the
 // number of parcels in a batch, and a request on its own does not wait.
 func (o *Operator) linger() time.Duration {
@@ -106,14 +67,13 @@ func (o *Operator) linger() time.Duration {
 	return min(max(o.policy.Period/6000, least), 200*time.Millisecond)
 }
 
-func (o *Operator) enqueue(p *packer, items []item) {
+func (o *Operator) pack(r *request.Request, done func(*request.Receipt, error)) {
+	p := &o.packer
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, it := range items {
-		if p.waiting = append(p.waiting, it); len(p.waiting) == lane.MaxParcelRequests {
-			go o.offer(p.waiting)
-			p.waiting = nil
-		}
+	if p.waiting = append(p.waiting, item{r, done}); len(p.waiting) == lane.MaxParcelRequests {
+		go o.dispatch(p.waiting)
+		p.waiting = nil
 	}
 	if len(p.waiting) == 0 || p.timed {
 		return
@@ -124,54 +84,91 @@ func (o *Operator) enqueue(p *packer, items []item) {
 		items := p.waiting
 		p.waiting, p.timed, p.last = nil, false, time.Now()
 		p.mu.Unlock()
-		if len(items) > 0 {
-			o.offer(items)
-		}
+		o.dispatch(items)
 	})
 }
 
-// offer sends items in a parcel, and answers each.
-func (o *Operator) offer(items []item) {
-	requests := make([]*request.Request, len(items))
-	for i, it := range items {
-		requests[i] = it.request
-	}
-	now := o.parts.now()
-	body, packed := lane.Pack(o.number, o.policy.OpenBatch(now), now, requests)
-	if packed < len(items) {
-		go o.offer(items[packed:])
-	}
-	parcel, holds, err := o.collectHolds(body)
+// dispatch sorts items by what their holds may have to wait for, since a parcel is held
+// whole: room, or for those on their last chance, verdicts. One that has lapsed gets none.
+func (o *Operator) dispatch(items []item) {
+	s, err := o.ready()
 	if err != nil {
-		for _, it := range items[:packed] {
-			it.answers <- answer{index: it.index, err: err}
-		}
+		o.refuse(items, err)
 		return
 	}
-	tree := mtc.NewTree(parcel.Leaves())
-	for i, it := range items[:packed] {
-		it.answers <- answer{index: it.index, receipt: &request.Receipt{
-			Batch: holds[0].Batch, Digest: parcel.Digest, Count: packed, Index: i, Path: tree.Proof(i), Holds: holds,
-		}}
+	var usual, free, late, lapsed []item
+	history := s.view.Load().Outcomes
+	for _, it := range items {
+		var outcome tally.Outcome
+		var tallied bool
+		if last := history.Last(); last != nil && it.request.Batch <= last.Batch {
+			_, outcome, tallied = history.Latest(it.request.ID(o.policy))
+		}
+		switch {
+		case outcome.Lapsed(o.policy):
+			lapsed = append(lapsed, it)
+		case tallied && outcome.State == tally.Waiting:
+			late = append(late, it)
+		case it.request.Method.IsChallenge():
+			usual = append(usual, it)
+		default:
+			free = append(free, it)
+		}
+	}
+	detail := "the request has been rejected, because too few operators gave a verdict in time; make a new one"
+	o.refuse(lapsed, &api.Problem{Type: api.TypeLapsed, Detail: detail})
+	for _, items := range [][]item{free, late, usual} {
+		for len(items) > 0 {
+			now := o.parts.now()
+			body, packed := lane.Pack(o.number, o.policy.OpenBatch(now), now, firstParcel(items))
+			go s.offer(body, items[:packed])
+			items = items[packed:]
+		}
 	}
 }
 
-func (o *Operator) collectHolds(body []byte) (*lane.Parcel, []request.Hold, error) {
-	s, err := o.ready()
-	if err != nil {
-		return nil, nil, err
+// firstParcel returns the requests of as many items as one hold may promise to check.
+func firstParcel(items []item) (requests []*request.Request) {
+	names := 0
+	for _, it := range items {
+		if it.request.Method.IsChallenge() {
+			names += len(it.request.Names)
+		}
+		if names > node.MaxParcelNames {
+			break
+		}
+		requests = append(requests, it.request)
 	}
+	return requests
+}
+
+func (o *Operator) refuse(items []item, err error) {
+	o.counters.refused.Add(float64(len(items)))
+	for _, it := range items {
+		it.done(nil, err)
+	}
+}
+
+// offer sends a parcel, and answers each of its items.
+func (s *session) offer(body []byte, items []item) {
+	parcel, holds, err := s.collectHolds(body)
+	if err != nil {
+		s.refuse(items, err)
+		return
+	}
+	s.counters.acknowledged.Add(float64(len(items)))
+	tree := mtc.NewTree(parcel.Leaves())
+	for i, it := range items {
+		it.done(&request.Receipt{Batch: holds[0].Batch, Digest: parcel.Digest, Count: len(items), Index: i, Path: tree.Proof(i), Holds: holds}, nil)
+	}
+}
+
+func (s *session) collectHolds(body []byte) (*lane.Parcel, []request.Hold, error) {
 	m, err := message.Parse(s.view.Load().Policy, message.Join(message.Parcel, body))
 	if err != nil {
 		return nil, nil, err
 	}
 	parcel := m.Body.(*message.Unpacked).Parcel
-	queueing, cancel := context.WithTimeout(s.ctx, maxQueueing)
-	defer cancel()
-	if s.inFlight.Acquire(queueing, int64(parcel.Cost)) != nil {
-		return nil, nil, &api.RetryError{Reason: "requests are coming faster than the operators can take them", After: time.Second}
-	}
-	defer s.inFlight.Release(int64(parcel.Cost))
 	done := make(chan node.Answer, 1)
 	s.post(s.bulk, func() {
 		if refusal := s.node.Offer(m); refusal != nil {

@@ -107,8 +107,8 @@ func (w world) Start(task node.Task) {
 
 func (w world) perform(task node.Task) error {
 	if task.Urgent() {
-		w.pressing.add(1, w.validator)
-		defer w.pressing.add(-1, w.validator)
+		w.press(1)
+		defer w.press(-1)
 	} else {
 		if err := w.cores.Acquire(w.ctx, 1); err != nil {
 			return err
@@ -123,49 +123,64 @@ func (w world) Validate(c *node.Check) {
 	job := validate.Job{
 		ID: c.ID, Request: c.Request, Batch: c.Batch, Reserve: c.Reserve, Promising: c.Promising, CAAOnly: c.CAAOnly,
 		Follows: c.Follows, Attested: c.Attested,
-		Need: func() validate.Need { return validate.Need(c.Need()) },
+		Need:    func() validate.Need { return validate.Need(c.Need()) },
+		Started: func() { w.report(report{check: c, started: true}) },
 		Done: func(v request.Verdict) {
 			if v.Yes() || !objected {
-				if c.Request.Revocation == nil || !v.Yes() { // A revocation earns no favour: see revoke.Judge.Sweep.
-					w.record.Note(c.Batch, c.ID, c.Request.Account, c.Request.Names, v)
-				}
+				w.note(c, v)
 			}
 			objected = true
-			w.queueVerdict(c, v)
+			w.report(report{check: c, verdict: v})
 		},
 	}
 	w.parts.validator.Submit(job)
 }
 
-// verdictPause gathers verdicts, so that the loop does not wake for each one.
-const verdictPause = 5 * time.Millisecond
-
-type verdictQueue struct {
-	mu      sync.Mutex
-	waiting []verdict
-}
-
-type verdict struct {
-	check *node.Check
-	request.Verdict
-}
-
-func (s *session) queueVerdict(c *node.Check, v request.Verdict) {
-	q := &s.verdicts
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if q.waiting = append(q.waiting, verdict{c, v}); len(q.waiting) == 1 {
-		time.AfterFunc(verdictPause, func() { s.post(s.urgent, s.takeVerdicts) })
+// note adds a verdict to its owner's record. A revocation earns no favour: see revoke.Judge.Sweep.
+func (w world) note(c *node.Check, v request.Verdict) {
+	if v.Problem == request.ServerInternal || c.Request.Revocation != nil && v.Yes() {
+		return
+	}
+	if account, err := request.Thumbprint(c.Request.Account); err == nil {
+		w.desk.NoteRequest(c.ID, account, v.Yes())
 	}
 }
 
-func (s *session) takeVerdicts() {
-	q := &s.verdicts
+// reportPause gathers reports, so that the loop does not wake for each one.
+const reportPause = 5 * time.Millisecond
+
+type reports struct {
+	mu      sync.Mutex
+	waiting []report
+}
+
+// A report is the validator's news of a check: that a name has started, or else a verdict.
+type report struct {
+	check   *node.Check
+	started bool
+	verdict request.Verdict
+}
+
+func (s *session) report(f report) {
+	q := &s.reports
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.waiting = append(q.waiting, f); len(q.waiting) == 1 {
+		time.AfterFunc(reportPause, func() { s.post(s.urgent, s.takeReports) })
+	}
+}
+
+func (s *session) takeReports() {
+	q := &s.reports
 	q.mu.Lock()
 	waiting := q.waiting
 	q.waiting = nil
 	q.mu.Unlock()
-	for _, v := range waiting {
-		s.node.Verdict(v.check, v.Verdict)
+	for _, f := range waiting {
+		if f.started {
+			s.node.Started(f.check)
+		} else {
+			s.node.Verdict(f.check, f.verdict)
+		}
 	}
 }

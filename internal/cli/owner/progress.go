@@ -65,10 +65,13 @@ func (p *progress) observe(x client.Exchange) {
 
 // setback says why an operator did not answer a call, if err is set.
 func (p *printer) setback(operator int, err error) {
+	var retry *api.RetryError
 	switch {
 	case errors.Is(err, context.DeadlineExceeded):
 		p.once("Operator %d does not answer; trying another.", operator)
 	case errors.As(err, new(*api.Problem)): // a refusal, which is told in full if it stands
+	case errors.As(err, &retry) && retry.InLine:
+		p.once("The CA is busy; waiting in line at operator %d.", operator)
 	case err != nil:
 		p.once("Operator %d: %v; trying another.", operator, err)
 	}

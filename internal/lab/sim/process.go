@@ -12,6 +12,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/lab/simdisk"
 	"github.com/lantern-trust/lantern/internal/operator/driver"
+	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/node"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
@@ -109,7 +110,7 @@ func (p *process) start() {
 	}
 	c := node.Config{
 		Policy: p.given(), Self: p.number, Keys: l.keys,
-		Boot: r.rand.Uint64() | 1, Log: p.logger(), FirstRelease: p.firstRelease,
+		Boot: r.rand.Uint64() | 2, Log: p.logger(), FirstRelease: p.firstRelease,
 	}
 	var err error
 	p.reading("a start", func() error {
@@ -213,11 +214,7 @@ func (l *life) step() {
 	for _, input := range inputs {
 		input()
 	}
-	if l.saysFailing && r.now < l.failingUntil {
-		l.node.SetCapacity(0)
-	} else {
-		l.node.SetCapacity(r.rate)
-	}
+	l.node.SetLoad(node.Load{Validator: line.Validator{Sound: !l.saysFailing || r.now >= l.failingUntil, Sockets: r.rate}})
 	ready := l.node.Advance()
 	r.notePolicy(l.node.Summary().Policy)
 	if err := driver.Apply(ready, world{l}); l.alive() && err != nil {

@@ -155,6 +155,7 @@ func (w world) Validate(c *node.Check) {
 	if c.CAAOnly && w.honest() && !s.saidYes.Has(w.number) {
 		w.run.violate("P1 validated", "operator %d leaves out the challenge of %v, which it has never passed", w.number, s)
 	}
+	w.after(w.delay(20*time.Millisecond), func() { w.post(func() { w.node.Started(c) }) })
 	w.attempt(c, s.verdicts(w.number, c.CAAOnly))
 }
 

@@ -1,7 +1,7 @@
 // Package frontdoor serves an operator's public HTTP API, which docs/api.md
-// describes. It stands between the internet and the issuer: it bounds the work
-// in flight, lets through only requests that are signed and well formed, and
-// holds status calls open until there is news.
+// describes. It stands between the internet and the issuer: it lets into the
+// line only requests that are signed and well formed, and holds status calls open
+// until there is news.
 package frontdoor
 
 import (
@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
-	"github.com/lantern-trust/lantern/internal/base/source"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -27,25 +26,6 @@ type Rules interface {
 
 // An Issuer is the operator behind the door. It must be safe for concurrent use.
 type Issuer interface {
-	// Refusal refuses a number of requests unseen, with an *api.RetryError, if
-	// Submit would take none just now. It costs next to nothing, but
-	// a busy operator first waits for a close that is under way.
-	Refusal(requests int) error
-	// Admit refuses a request by its sender's record, with an *api.RetryError, if
-	// there is no room for the likes of it. It costs less than checking a signature.
-	Admit(from source.Source, account []byte, names []string) error
-	// Expect counts names that are on their way to Submit against the issuer's room,
-	// until they are taken off by a negative number.
-	Expect(names int)
-	// Claim returns, for each request whose proof is good, nil or else an
-	// *api.RetryError that says that its host has no room. It takes up to a second.
-	Claim(ctx context.Context, from source.Source, reqs []*request.Request) []error
-	// Submit takes 1 to api.MaxBulk requests whose proofs the caller has
-	// verified, and waits for their receipts, in order. Each must be in date:
-	// t <= open batch < t+k-1. Its error is an *api.RetryError, and a nil
-	// receipt means the same for that request; or, if all of them have lapsed,
-	// an *api.Problem.
-	Submit(ctx context.Context, reqs []*request.Request) ([]*request.Receipt, error)
 	// Statuses yields, for each ID in turn, a status or else api.ErrUnknown,
 	// api.ErrExpired or an *api.RetryError. It builds only a few at a time.
 	Statuses(ctx context.Context, ids []request.ID) iter.Seq2[*api.Status, error]
@@ -62,23 +42,16 @@ type Issuer interface {
 	Evidence() [][]byte
 }
 
-// maxRequests bounds the requests in flight. Beyond it the door says "try later",
-// except to sources that have few. It is about three CPU-seconds of signature
-// checks: a longer queue would only hold requests whose senders had moved on.
-const maxRequests = 50_000
-
 type door struct {
 	*http.ServeMux
 	policy *policy.Policy
 	rules  Rules
+	line   Line
 	issuer Issuer
 	now    func() time.Time
 
-	// verifiers has one for each core that may check signatures. Waiting for
-	// one is the door's only queue.
+	// verifiers has one for each core that may check signatures.
 	verifiers chan *request.Verifier
-	requests  *source.Budget
-	allowance allowance
 }
 
 // Patterns returns the [http.ServeMux] patterns under which to mount the door.
@@ -86,20 +59,18 @@ func Patterns() []string {
 	return []string{api.PathRequests, api.PathRequests + "/", api.PathPolicy, api.PathHealth, api.PathEvidence, api.PathOrigins + "/", "POST " + api.PathAmendments}
 }
 
-// New returns the API of issuer. now is the operator's clock, and
-// perSource the requests that one source may submit in a batch, or zero for the
-// default. Package serve bounds its memory, and sets its deadlines.
-func New(p *policy.Policy, rules Rules, issuer Issuer, now func() time.Time, perSource int) http.Handler {
+// New returns the API of issuer. now is the operator's clock. Package serve bounds its
+// memory, and sets its deadlines.
+func New(p *policy.Policy, rules Rules, line Line, issuer Issuer, now func() time.Time) http.Handler {
 	d := &door{
 		ServeMux: http.NewServeMux(),
 		policy:   p,
 		rules:    rules,
+		line:     line,
 		issuer:   issuer,
 		now:      now,
 		// A burst must leave a core for holds and votes.
 		verifiers: make(chan *request.Verifier, max(1, runtime.GOMAXPROCS(0)-1)),
-		requests:  &source.Budget{Common: maxRequests, Reserve: maxRequests / 4, Little: api.MaxBulk},
-		allowance: allowance{configured: int64(perSource)},
 	}
 	for range cap(d.verifiers) {
 		d.verifiers <- request.NewVerifier(p)

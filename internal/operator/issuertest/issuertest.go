@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
-	"github.com/lantern-trust/lantern/internal/base/source"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/operator/keys"
@@ -61,20 +60,6 @@ func New(t testing.TB, template policy.Policy) *Issuer {
 	store, err := logstore.Open(t.TempDir(), p, logstore.Config{}, slog.New(slog.DiscardHandler))
 	check(t, err)
 	return &Issuer{Policy: p, Store: store, t: t, keys: operatorKeys, known: make(map[request.ID]*record), changed: make(chan struct{})}
-}
-
-// Refusal implements frontdoor.Issuer.
-func (i *Issuer) Refusal(int) error { return nil }
-
-// Admit implements frontdoor.Issuer.
-func (i *Issuer) Admit(source.Source, []byte, []string) error { return nil }
-
-// Expect implements frontdoor.Issuer.
-func (i *Issuer) Expect(int) {}
-
-// Claim implements frontdoor.Issuer.
-func (i *Issuer) Claim(_ context.Context, _ source.Source, reqs []*request.Request) []error {
-	return make([]error, len(reqs))
 }
 
 // Submit packs the requests into one parcel, which the first five operators hold.

@@ -6,9 +6,9 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/x509"
+	"errors"
 	"iter"
 	"log/slog"
-	"math"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -25,6 +25,7 @@ import (
 // A Fake is an *Issuer, or a wrapper that changes some of its answers.
 type Fake interface {
 	frontdoor.Issuer
+	Submit(context.Context, []*request.Request) ([]*request.Receipt, error)
 	Status(ctx context.Context, ids ...request.ID) ([]*api.Status, []error)
 }
 
@@ -42,12 +43,37 @@ func (b byStatus) Statuses(ctx context.Context, ids []request.ID) iter.Seq2[*api
 	}
 }
 
+// noLine is a frontdoor.Line in which nobody waits.
+type noLine struct{ Fake }
+
+func (noLine) Recognize(_ context.Context, entries []frontdoor.Entry) ([]frontdoor.Greeting, error) {
+	return make([]frontdoor.Greeting, len(entries)), nil
+}
+
+func (l noLine) Enter(ctx context.Context, entries []frontdoor.Entry, _ time.Duration) ([]frontdoor.Result, error) {
+	reqs := make([]*request.Request, len(entries))
+	for n, e := range entries {
+		reqs[n] = e.Request
+	}
+	receipts, err := l.Submit(ctx, reqs)
+	if err != nil && !errors.As(err, new(*api.Problem)) {
+		return nil, err
+	}
+	results := make([]frontdoor.Result, len(entries))
+	for n := range results {
+		if results[n].Err = err; err == nil {
+			results[n].Receipt = receipts[n]
+		}
+	}
+	return results, nil
+}
+
 // Serve returns an operator's public handler: the real front door before
 // issuer, which may be i or a lying wrapper of it, and i's log.
 func (i *Issuer) Serve(issuer Fake) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", logserver.New(i.Store, logserver.Limits{}, slog.New(slog.DiscardHandler)))
-	door := frontdoor.New(i.Policy, validate.DefaultRules(i.Policy), byStatus{issuer}, time.Now, math.MaxInt)
+	door := frontdoor.New(i.Policy, validate.DefaultRules(i.Policy), noLine{issuer}, byStatus{issuer}, time.Now)
 	for _, pattern := range frontdoor.Patterns() {
 		mux.Handle(pattern, door)
 	}

@@ -9,9 +9,7 @@
 //	orders.go  the line as the ACME server sees it
 package line
 
-import (
-	"time"
-)
+import "time"
 
 const (
 	// paceSpan is how far back a line looks to say how fast it moves.
@@ -19,7 +17,7 @@ const (
 	// maxAway is the longest that an owner is told to stay away.
 	maxAway = 2 * time.Minute
 	// grace is how late an owner may come back, and still have its place.
-	grace = 30 * time.Second
+	grace = time.Minute
 )
 
 // An Owner is who takes turns. Source is a client's address or prefix, and Account
@@ -134,15 +132,21 @@ func (l *Line[T]) Leave(p *Place[T]) {
 	}
 }
 
-// Away says that a place's owner has stopped calling, and returns when it should come
-// back: a little before its turn. While a burst is young the line is still gathering
-// pace, so that is never more than twice what the owner has waited.
-func (l *Line[T]) Away(now time.Time, p *Place[T]) time.Duration {
-	after := min(l.Remaining(now, p)*3/4, 2*now.Sub(p.joined), maxAway)
-	p.expires = now.Add(after + grace)
-	p.leaf.setCalling(false)
-	return after
+// ComeBack returns when a place's owner should call again: a little before its turn.
+// While a burst is young the line is still gathering pace, so that is never more than
+// twice what the owner has waited.
+func (l *Line[T]) ComeBack(now time.Time, p *Place[T]) time.Duration {
+	return min(l.timeFor(now, min(p.due-l.turns, l.Len()))*3/4, 2*now.Sub(p.joined), maxAway).Round(time.Millisecond)
 }
+
+// Away says that a place's owner has stopped calling, and has been told ComeBack.
+func (l *Line[T]) Away(now time.Time, p *Place[T]) {
+	p.expires = now.Add(l.ComeBack(now, p) + grace)
+	l.Pause(p)
+}
+
+// Pause passes over a place until Back is called.
+func (l *Line[T]) Pause(p *Place[T]) { p.leaf.setCalling(false) }
 
 // Back says that a place's owner is calling again. If its account has passed or failed
 // meanwhile, the place moves to those of its kind.
@@ -173,7 +177,7 @@ func (l *Line[T]) Sweep(now time.Time) {
 	if now.Before(l.sweepAt) {
 		return
 	}
-	l.sweepAt = now.Add(grace / 4)
+	l.sweepAt = now.Add(grace / 8)
 	for _, p := range l.tickets {
 		if !p.expires.IsZero() && now.After(p.expires) {
 			l.Leave(p)
@@ -185,11 +189,6 @@ func (l *Line[T]) Sweep(now time.Time) {
 // present pace. It is advice to the owner, and nothing is promised by it.
 func (l *Line[T]) Expect(now time.Time, o Owner) time.Duration {
 	return l.timeFor(now, l.flows.ahead(l.path(o, l.record.Standing(o))))
-}
-
-// Remaining is Expect for a place that is in the line.
-func (l *Line[T]) Remaining(now time.Time, p *Place[T]) time.Duration {
-	return l.timeFor(now, min(p.due-l.turns, l.Len()))
 }
 
 func (l *Line[T]) timeFor(now time.Time, turns int) time.Duration {

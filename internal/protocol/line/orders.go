@@ -9,12 +9,12 @@ import (
 // Orders is a front door's line, as its ACME server uses it. An order stands in it once,
 // before its first challenge. It is safe for concurrent use, and no method blocks.
 type Orders interface {
-	// Join takes a place for an order that has so many names to check. turn is called
-	// at most once: with true when a quorum has room for them, or with false if a full
-	// line drops the place. It is called on another goroutine with no lock held, and must
-	// not block. leave gives the place up, and reports whether that was in time to
-	// stop the call.
-	Join(o Owner, names int, turn func(granted bool)) (leave func() bool)
+	// Join takes a place for an order with names to check, whose hosts are visited
+	// unless the challenge is by DNS. turn is called at most once: with true when a quorum
+	// has room for them, or with false if a full line drops the place. It is called on
+	// another goroutine with no lock held, and must not block. leave gives the place up,
+	// and reports whether that was in time to stop the call.
+	Join(o Owner, names []string, visited bool, turn func(granted bool)) (leave func() bool)
 	// Expect returns how long an order of this owner would wait, if it joined now.
 	Expect(o Owner) time.Duration
 	// Note takes the end of an order's challenges: all passed, or one failed by the

@@ -18,6 +18,9 @@ const (
 // so its promise is kept even if the operator slows to a tenth of its pace.
 func HoldSpan(period time.Duration) time.Duration { return max(period/30, minSpan) }
 
+// Names is a number of names at each of the two doors.
+type Names struct{ Requests, Challenges int }
+
 // A Validator is what the rule needs to know of one.
 type Validator struct {
 	Sound   bool // its resolver, network and disk are working

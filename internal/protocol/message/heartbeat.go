@@ -2,6 +2,7 @@ package message
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -29,8 +30,7 @@ type Heartbeat struct {
 	Lag   time.Duration // that Heartbeat's Clock, less the sender's when it came
 
 	Recovering bool
-	// Backlog is the names that stand in the way of the receiver's front door, and
-	// Capacity the names that the sender can validate in a period. With none, it takes nothing.
+	// Backlog and Capacity say how much room the sender has: see Room.
 	Backlog, Capacity uint64
 	Published         uint64     // how many windows it knows a quorum to have signed
 	Height            uint64     // the first batch that it has not decided
@@ -41,13 +41,34 @@ type Heartbeat struct {
 	// Enclosed are messages that the receiver seems to lack. They travel inside,
 	// so that whoever has the Heartbeat has them too. Marshal reads only Raw.
 	Enclosed []*Message
+
+	// Challenges is the sender's room for ACME challenges. It is sent only if Long
+	// is set, which needs a receiver that ReadsLong.
+	Challenges uint32
+	Long       bool
 }
+
+// Room returns how many more names the sender would hold for the receiver's front door.
+// Earlier releases send the names that they can validate in a period and the names that
+// wait, and hold up to half of the first.
+func (s *Heartbeat) Room() int {
+	return int(min(s.Capacity/2-min(s.Capacity/2, s.Backlog), math.MaxInt32))
+}
+
+// SetRoom says what Room returns, in terms that earlier releases read too.
+func (s *Heartbeat) SetRoom(names int) { s.Backlog, s.Capacity = 0, 2*uint64(max(names, 0)) }
 
 // A Stamp tells one Heartbeat from all others of its sender.
 type Stamp struct {
 	Boot   uint64 // random at each start
 	Serial uint64
 }
+
+// NewBoot makes a Boot of a random number. It is even, and those of earlier releases are odd.
+func NewBoot(random uint64) uint64 { return random&^1 | 2 }
+
+// ReadsLong reports whether the stamp's sender takes a Heartbeat that has Long set.
+func (s Stamp) ReadsLong() bool { return s.Boot != 0 && s.Boot%2 == 0 }
 
 // A Tip is the end of a lane, as far as the sender has it complete.
 type Tip struct {
@@ -78,6 +99,9 @@ func (s *Heartbeat) Marshal() []byte {
 	for _, m := range s.Enclosed {
 		w.Bytes(m.Raw)
 	}
+	if s.Long {
+		w.U32(int(s.Challenges))
+	}
 	return w
 }
 
@@ -103,6 +127,9 @@ func parseHeartbeat(p *policy.Policy, body []byte) (*Heartbeat, error) {
 			return nil, err
 		}
 		s.Enclosed = append(s.Enclosed, m)
+	}
+	if s.Long = r.More(); s.Long {
+		s.Challenges = uint32(r.U32())
 	}
 	return s, r.Done()
 }

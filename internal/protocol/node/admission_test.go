@@ -6,6 +6,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
 	"github.com/lantern-trust/lantern/internal/protocol/lane/lanetest"
+	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/mtc"
@@ -30,32 +31,153 @@ func (s *stage) decideAsItStands() {
 	s.decide(&message.Decision{Window: result.Window}, s.signer.history.With(s.Policy, result.Outcomes))
 }
 
-func TestHoldsCountTowardsTheBacklogAtOnce(t *testing.T) {
-	for capacity, want := range map[int]int{40: 200, 0: impairedBacklog} {
-		s := newStage(t, policy.Policy{Period: 10 * time.Second})
-		s.recover()
-		s.Tick(s.Policy.Close(0).Add(-time.Millisecond))
-		s.SetCapacity(capacity)
-		for range 3 * lane.MaxHolds {
-			p := s.offered(1)
+func (s *stage) setSockets(sockets int) {
+	s.SetLoad(Load{Validator: line.Validator{Sound: sockets > 0, Sockets: sockets}})
+}
+
+// scouted returns a sound parcel that operator 1 checks at once.
+func (s *stage) scouted(requests int) *parcel {
+	for {
+		if p := s.offered(requests); s.checks.turns.turnAt(p) == scout {
 			p.proofs = sound
-			s.intake.ask(p)
-		}
-		s.writer.flush()
-		if held := int(s.lanes.Tip(s.Self, 0).Load.Held); held != want || s.checks.backlog.names != want {
-			t.Errorf("capacity %v: %d are held and %d wait, want %d", capacity, held, s.checks.backlog.names, want)
+			return p
 		}
 	}
 }
 
+// busyStage has a period of a minute, so a span of two seconds, and a floor of as many names as sockets.
+func busyStage(t *testing.T, sockets int) *stage {
+	s := newStage(t, policy.Policy{Period: time.Minute})
+	s.recover()
+	s.setSockets(sockets)
+	s.run(repairInterval, nothing)
+	return s
+}
+
+// hold asks for holds of parcels, and returns the checks that begin and the requests that are held.
+func (s *stage) hold(parcels int, next func() *parcel) (checks []*Check, held int) {
+	var asked []*parcel
+	for range parcels {
+		asked = append(asked, next())
+		s.intake.ask(asked[len(asked)-1])
+	}
+	s.writer.flush()
+	for _, p := range asked {
+		if p.heldTo > 0 {
+			held += len(p.IDs)
+		}
+	}
+	return s.takeReady().Checks, held
+}
+
+func TestHoldsFollowTheNamesThatStart(t *testing.T) {
+	s := busyStage(t, 20)
+	one := func() *parcel { return s.scouted(1) }
+	checks, held := s.hold(100, one)
+	if held != 20 {
+		t.Fatalf("an idle operator holds %d, want its floor", held)
+	}
+	for _, c := range checks[:15] {
+		s.Started(c)
+	}
+	if _, held = s.hold(100, one); held != 30 {
+		t.Errorf("after 15 starts it holds %d more, want twice as many", held)
+	}
+	s.Tick(s.clock.Add(3 * time.Second))
+	if room := s.checks.backlog.room(checks[0].door()); room != 20-35 {
+		t.Errorf("a span later, with no more starts, it has room for %d", room)
+	}
+}
+
+func (c *Check) door() int { return int(c.sender) }
+
+func TestImpairedOperatorHoldsLittle(t *testing.T) {
+	s := busyStage(t, 0)
+	one := func() *parcel { return s.scouted(1) }
+	checks, held := s.hold(100, one)
+	for _, c := range checks {
+		s.Started(c)
+		s.Verdict(c, request.Verdict{Problem: request.ServerInternal})
+	}
+	if _, more := s.hold(100, one); held != 16 || more != 16 {
+		t.Errorf("it holds %d, and %d once those have failed", held, more)
+	}
+}
+
+func TestNamesWithoutVerdictsAreCapped(t *testing.T) {
+	s := busyStage(t, 20)
+	large := func() *parcel {
+		p := s.scouted(1)
+		p.requests[0].Names = make([]string, 10)
+		return p
+	}
+	var all []*Check
+	for range 20 { // Each first name starts, and its site is slow to answer.
+		checks, _ := s.hold(10, large)
+		for _, c := range checks {
+			s.Started(c)
+		}
+		all = append(all, checks...)
+	}
+	if len(all) != 8 {
+		t.Fatalf("%d requests of ten names are held, want four floors of names", len(all))
+	}
+	s.Verdict(all[0], request.Verdict{Problem: request.Unauthorized, Final: true})
+	if _, held := s.hold(10, large); held != 2 {
+		t.Errorf("after a verdict %d more are held, want 2", held)
+	}
+}
+
+func TestFinalizedOrderNeedsNoRoom(t *testing.T) {
+	s := busyStage(t, 20)
+	s.hold(100, func() *parcel { return s.scouted(1) })
+	_, held := s.hold(1, func() *parcel {
+		p := s.scouted(1)
+		p.requests[0].Method = request.ACME
+		return p
+	})
+	if held != 1 {
+		t.Error("a full operator does not hold it")
+	}
+}
+
+func TestHoldsFollowTheFifthValidator(t *testing.T) {
+	s := busyStage(t, 20)
+	p := s.scouted(20)
+	checks, _ := s.hold(1, func() *parcel { return p })
+	for _, c := range checks {
+		s.Verdict(c, request.Verdict{})
+	}
+	s.writer.flush()
+	say := func(operator int, yes []request.ID) {
+		record := lane.Record{Operator: operator, Holds: []lane.ParcelRef{p.Ref()}, Yes: yes}
+		s.Receive(operator, &message.Message{Body: lanetest.Record(s.Policy, nil, record)})
+	}
+	for operator := 2; operator <= 4; operator++ {
+		say(operator, p.IDs)
+	}
+	expect := func(when string, want int) {
+		t.Helper()
+		if room := s.checks.backlog.room(p.Sender); room != want {
+			t.Errorf("%s: room for %d, want %d", when, room, want)
+		}
+	}
+	s.run(time.Second, nothing)
+	expect("within a span of its yeses", 20)
+	s.run(2*time.Second, nothing)
+	expect("while only four have given verdicts", 0)
+	say(5, p.IDs[:5])
+	expect("when a fifth has given some", 5)
+}
+
 func TestLateHoldNeedsTimeOrVerdicts(t *testing.T) {
 	s := newStage(t, policy.Policy{})
-	s.SetCapacity(1)
+	s.setSockets(1)
 	lapses, passes := s.offered(1), s.offered(1)
 	write := func(c lane.Record) { s.Receive(c.Operator, &message.Message{Body: lanetest.Record(s.Policy, nil, c)}) }
 	expect := func(when string, lane uint64, p *parcel, want bool) {
 		t.Helper()
-		if got := s.admission.admit(p, lane, &backlog{}); got != want {
+		if got := s.admission.admit(p, lane, &ledger{}); got != want {
 			t.Errorf("%s: admitted is %v, want %v", when, got, want)
 		}
 	}
@@ -78,70 +200,44 @@ func TestLateHoldNeedsTimeOrVerdicts(t *testing.T) {
 	expect("once it has lapsed", 2, lapses, false)
 }
 
-func TestBacklogIsInNames(t *testing.T) {
-	s := newStage(t, policy.Policy{Period: 10 * time.Second})
-	s.recover()
-	s.Tick(s.Policy.Close(0).Add(-time.Millisecond))
-	s.SetCapacity(40)
-	for range 10 {
-		p := s.offered(1)
-		p.proofs, p.requests[0].Names = sound, make([]string, 50)
-		s.intake.ask(p)
-	}
-	if s.writer.flush(); s.checks.backlog.checks != 4 {
-		t.Errorf("%d requests of 50 names are held, with room for 200 names", s.checks.backlog.checks)
-	}
-}
-
 func TestDoorHasTheRoomOfAQuorum(t *testing.T) {
 	s := newStage(t, policy.Policy{})
-	s.SetCapacity(1000)
-	hear := func(backlogs ...uint64) {
-		for i, backlog := range backlogs {
-			s.Receive(2+i, &message.Message{Body: &message.Heartbeat{Backlog: backlog, Capacity: 3000}})
-		}
+	load := Load{Validator: line.Validator{Sound: true, Sockets: 1000}, Challenges: 60}
+	s.SetLoad(load)
+	hear := func(from int, h message.Heartbeat) { s.Receive(from, &message.Message{Body: &h}) }
+	hearRoom := func(from, requests, challenges int) {
+		h := message.Heartbeat{Long: true, Challenges: uint32(challenges)}
+		h.SetRoom(requests)
+		hear(from, h)
 	}
-	expect := func(when string, want Room) {
+	expect := func(when string, want line.Names) {
 		t.Helper()
-		for stage, got := range s.Summary().Room {
-			if got < want[stage] || got > want[stage]+1 {
-				t.Errorf("%s: stage %d has room for %d, want %d", when, stage, got, want[stage])
-			}
+		if got := s.admission.credit(1000); got != want {
+			t.Errorf("%s: the credit is %+v, want %+v", when, got, want)
 		}
 	}
-	hear(0, 0, 0, 0, 3000, 3000)
-	expect("as the period opens, with two that say they are full", Room{333, 433, 800})
-	s.clock = s.Policy.Close(0).Add(-time.Millisecond)
-	hear(0, 0, 0, 750)
-	expect("at the close, with a third at a quarter", Room{0, 50, 150})
-	p := s.offered(60)
-	s.intake.offer(p, nil)
-	s.intake.answer(p, nil, nil)
-	expect("with a receipt that it has not counted", Room{0, 0, 90})
+	hearRoom(2, 1<<30, 1<<30)
+	hearRoom(3, 1<<30, 1<<30)
+	hearRoom(4, 300, 30)
+	expect("with four up", line.Names{})
+	hearRoom(5, 90, 900)
+	hearRoom(6, 0, 0)
+	expect("with two that claim much", line.Names{Requests: 30, Challenges: 10})
+	load.Arrived = line.Names{Requests: 30, Challenges: 10}
+	s.SetLoad(load)
+	expect("once that has arrived, and before more heartbeats", line.Names{Requests: 30, Challenges: 10})
+	hear(7, message.Heartbeat{Capacity: 1000, Backlog: 350})
+	expect("with an earlier release", line.Names{Requests: 80, Challenges: 30})
 }
 
-func TestBacklogThatDoesNotMoveOverrulesTheValidator(t *testing.T) {
-	const claimed = 30_000
-	s := newStage(t, policy.Policy{Period: 32 * time.Second})
-	run := func(seconds, entered, cleared int) (rate float64) {
-		for b := &s.checks.backlog; seconds > 0; seconds-- {
-			b.entered, b.cleared, b.names = b.entered+entered, b.cleared+cleared, b.names+entered-cleared
-			s.Tick(s.clock.Add(time.Second))
-			s.SetCapacity(claimed)
+func TestEarlierReleaseGetsNoLongHeartbeat(t *testing.T) {
+	s := busyStage(t, 20)
+	for boot, want := range map[uint64]bool{0: false, 7: false, message.NewBoot(7): true} {
+		p := s.peers.find(2)
+		p.heartbeat = &message.Heartbeat{Stamp: message.Stamp{Boot: boot}}
+		got := s.parse(message.Join(message.Status, s.gossip.heartbeatFor(p).Marshal())).Body.(*message.Heartbeat)
+		if got.Long != want || got.Room() != 20 {
+			t.Errorf("boot %d: got %+v", boot, got)
 		}
-		return s.admission.perPeriod() / 32
-	}
-	if rate := run(20, 2000, 2000); rate != claimed {
-		t.Errorf("while it keeps up, the rate is %v", rate)
-	}
-	if rate := run(12, 2000, 200); rate != 300 {
-		t.Errorf("while it clears 200 a second, the rate is %v", rate)
-	}
-	s.checks.backlog.names = 0
-	if rate := run(4, 0, 0); rate > 600 {
-		t.Errorf("just after its backlog has lapsed, the rate is %v", rate)
-	}
-	if rate := run(64, 0, 0); rate != claimed {
-		t.Errorf("two periods later, the rate is %v", rate)
 	}
 }

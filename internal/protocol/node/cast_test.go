@@ -12,6 +12,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/simdisk"
 	"github.com/lantern-trust/lantern/internal/operator/driver"
 	"github.com/lantern-trust/lantern/internal/operator/peer"
+	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/node"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
@@ -109,7 +110,7 @@ func (a *actor) step() {
 	for _, event := range events {
 		event()
 	}
-	a.node.SetCapacity(1000)
+	a.node.SetLoad(node.Load{Validator: line.Validator{Sound: true, Sockets: 1000}})
 	ready := a.node.Advance()
 	a.narrate(ready)
 	a.check(driver.Apply(ready, a))

@@ -38,12 +38,13 @@ type Check struct {
 	attested  atomic.Bool
 	slot      lane.Slot
 	sender    uint8
-	names     uint8 // its weight in the backlog
+	names     uint8 // that it has to check
+	started   uint8 // of those
+	share     work  // its part of the backlog
 	withheld  bool  // from the validator, until the scouts have spoken
 	overdue   bool  // they have had their time
 	vouched   bool  // if not, it may be junk that only liars hold, and is never urgent
 	objected  bool  // it has given a passing no
-	counted   bool  // it is in the backlog
 }
 
 // Need says how much the verdict still matters. Any goroutine may ask.
@@ -67,37 +68,16 @@ type checks struct {
 	lanes  *lanes
 	carry  *carry
 	turns  *turns
-	// periodsFor returns how many periods' work some names are.
-	periodsFor func(names int) float64
 
 	bySlot []*Check
 	queue  []*parcel // wanted, and not yet examined
 
 	waits   []wait // oldest first
-	backlog backlog
+	backlog *backlog
 
 	// The verdicts that wait for this operator's next record.
 	yes yeses
 	no  []lane.Refusal
-}
-
-// A backlog counts the urgent checks that have no verdict, and their names.
-type backlog struct {
-	checks, names int
-	// All the names that have joined it, and all that have left it in time.
-	entered, cleared int
-	byDoor           [policy.MaxOperator + 1]int // names
-}
-
-func (b *backlog) add(door, names int) {
-	b.names += names
-	b.byDoor[door] += names
-}
-
-// against returns the names that count against a front door. One with little of the
-// backlog is never refused for another's flood.
-func (b *backlog) against(door int, p *policy.Policy) int {
-	return min(b.names, b.byDoor[door]*2*len(p.Operators))
 }
 
 // A wait is the head start that one parcel's scouts have.
@@ -165,6 +145,7 @@ func (cs *checks) examine() {
 	if cs.turns.callRoll() {
 		cs.reviewAll()
 	}
+	cs.backlog.ripen()
 	defer cs.endWaits()
 	for _, p := range cs.queue {
 		if cs.lanes.parcels[p.Name] != p {
@@ -225,11 +206,14 @@ func (cs *checks) uncounted(p *parcel) (names int) {
 	return names
 }
 
-// weight returns the names that a request leaves to be checked, as far as is known.
-// An ACME order's were checked before it was finalized.
+// weight returns the names that a request leaves to be visited, as far as is known.
+// A finalized order has none, nor has a revocation with no challenge.
 func (p *parcel) weight(position int) uint8 {
-	if p.requests == nil || p.requests[position] == nil || !p.requests[position].Method.IsChallenge() {
+	switch {
+	case p.requests == nil || p.requests[position] == nil:
 		return 1
+	case !p.requests[position].Method.IsChallenge():
+		return 0
 	}
 	return uint8(len(p.requests[position].Names))
 }
@@ -244,8 +228,8 @@ func (cs *checks) at(slot lane.Slot) *Check {
 func (cs *checks) begin(p *parcel) {
 	next, turn := cs.signer.next(), cs.turns.turnAt(p)
 	// What this operator had no room to hold must not overtake what it has promised.
-	last := turn == reserve || p.heldTo == 0 && cs.periodsFor(cs.backlog.against(p.Sender, cs.Policy)) >= holdRoom
-	headStart := cs.turns.headStart(max(p.Batch, next), cs.periodsFor(cs.backlog.names))
+	last := turn == reserve || p.heldTo == 0 && cs.backlog.room(p.Sender) <= 0
+	headStart := cs.turns.headStart(max(p.Batch, next), cs.backlog.isIdle())
 	for i, slot := range p.Slots {
 		r := p.requests[i]
 		if r == nil || !cs.needsCheck(p, slot) {
@@ -257,6 +241,9 @@ func (cs *checks) begin(p *parcel) {
 		}
 		if cs.lanes.IsTallied(slot) {
 			c.Batch = next - 1
+		}
+		if c.CAAOnly {
+			c.names = 0
 		}
 		c.withheld = turn != scout && headStart > 0 && !cs.lanes.IsTallied(slot) && c.visits()
 		c.Follows = c.withheld
@@ -305,12 +292,23 @@ func (cs *checks) endWaits() {
 	}
 }
 
+func (cs *checks) started(c *Check) {
+	cs.backlog.started.Add(cs.now, 1)
+	if c.started < c.names && cs.at(c.slot) == c {
+		c.started++
+		cs.count(c, c.share.checks > 0)
+	}
+}
+
 func (cs *checks) verdict(c *Check, v request.Verdict) {
 	if cs.at(c.slot) != c || !v.Yes() && !v.Final && c.objected {
 		return
 	}
 	c.objected = true
 	cs.count(c, false)
+	if v.Yes() && c.names > 0 {
+		cs.backlog.passed(c)
+	}
 	cs.yes.endRenewal(c.ID, cs.now)
 	cs.yes.urgent = cs.yes.urgent || v.Yes() && !c.CAAOnly && v.Checked != 0 && v.Checked < cs.horizon()
 	cs.say(c.ID, v)
@@ -354,6 +352,7 @@ func (cs *checks) wantAll() {
 
 // review brings a check's need up to date with what the others have said.
 func (cs *checks) review(slot lane.Slot) {
+	cs.backlog.review(slot)
 	c := cs.at(slot)
 	if c == nil {
 		return
@@ -375,11 +374,11 @@ func (cs *checks) review(slot lane.Slot) {
 	c.need.Store(int32(need))
 	c.promising.Store(r.Yes != 0)
 	c.attested.Store(r.Yes.Len() > cs.Policy.Faults())
-	cs.count(c, need == Urgent && !c.objected)
 	if c.withheld && !blocked && (r.Yes != 0 || c.overdue) {
 		c.withheld = false
 		cs.ready.Checks = append(cs.ready.Checks, c)
 	}
+	cs.count(c, need == Urgent && !c.objected)
 }
 
 // takeBack withdraws a check from the validator, and returns one that is withheld in
@@ -409,25 +408,38 @@ func (cs *checks) drop(slot lane.Slot) {
 	}
 }
 
+// forget drops all that is known of a slot, which is about to be used again.
+func (cs *checks) forget(slot lane.Slot) {
+	cs.drop(slot)
+	cs.backlog.endLag(slot)
+}
+
 func (cs *checks) dropAll() {
 	for slot := range cs.bySlot {
 		cs.drop(lane.Slot(slot))
 	}
 }
 
-// count puts a check in the backlog, or takes it out.
-func (cs *checks) count(c *Check, counted bool) {
-	if c.counted == counted {
-		return
-	}
-	change := -1
-	if counted {
-		change = 1
-		cs.backlog.entered += int(c.names)
+// count brings a check's part of the backlog up to date. It has none unless it is owed.
+func (cs *checks) count(c *Check, owed bool) {
+	var share work
+	if owed {
+		share = work{checks: 1, open: int32(c.names), waiting: int32(c.waiting())}
 	} else if !cs.lanes.IsTallied(c.slot) || cs.carry.isOpen(c.slot) {
-		cs.backlog.cleared += int(c.names)
+		cs.backlog.settled.Add(cs.now, int(c.share.open)) // What has lapsed was not done.
 	}
-	c.counted = counted
-	cs.backlog.checks += change
-	cs.backlog.add(int(c.sender), change*int(c.names))
+	cs.backlog.add(int(c.sender), share.less(c.share))
+	c.share = share
+}
+
+// waiting returns the names that wait for nothing but the validator. Until a request
+// has passed somewhere, its other names wait for its first.
+func (c *Check) waiting() uint8 {
+	switch {
+	case c.withheld:
+		return 0
+	case c.started <= 1 && !c.Promising():
+		return min(c.names, 1) - c.started
+	}
+	return c.names - c.started
 }

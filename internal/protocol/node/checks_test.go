@@ -51,7 +51,7 @@ type followed struct {
 func newFollowed(t *testing.T) *followed {
 	f := &followed{stage: newStage(t, policy.Policy{}), tips: map[int]*lane.Record{}}
 	f.recover()
-	f.SetCapacity(1000)
+	f.setSockets(1000)
 	f.pass(0)
 	for f.parcel == nil || f.checks.turns.turnAt(f.parcel) == scout {
 		f.parcel = f.offered(1)
@@ -98,8 +98,8 @@ func (f *followed) yes(operators ...int) {
 
 func (f *followed) expect(when string, started bool, backlog int) {
 	f.t.Helper()
-	if (f.started != nil) != started || f.checks.backlog.checks != backlog {
-		f.t.Errorf("%s: started is %v and %d wait, want %v and %d", when, f.started != nil, f.checks.backlog.checks, started, backlog)
+	if (f.started != nil) != started || int(f.checks.backlog.all.checks) != backlog {
+		f.t.Errorf("%s: started is %v and %d wait, want %v and %d", when, f.started != nil, f.checks.backlog.all.checks, started, backlog)
 	}
 }
 

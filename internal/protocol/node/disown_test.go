@@ -33,7 +33,7 @@ func newTheft(t *testing.T, batch uint64, keys ...message.Keys) *theft {
 	x := &theft{stage: stageOf(t, p, message.NewKeyring(1, keys...)), forged: lanetest.Request(batch, 1), tips: map[[2]uint64]*lane.Record{}}
 	x.id, x.decided = x.forged.ID(p), nothing
 	x.recover()
-	x.SetCapacity(1000)
+	x.setSockets(1000)
 	x.write(lane.Record{Operator: 2, Amendment: policytest.Amendment(p, policytest.Rotate(1)).Marshal()})
 	return x
 }

@@ -43,7 +43,7 @@ func (g *gossip) hear(p *remote, s *message.Heartbeat) {
 		p.claim, p.greet = nil, true
 	}
 	p.heartbeat, p.heard, p.lag = s, g.now, s.Clock.Sub(g.clock)
-	p.receipted = g.admission.receipted
+	p.arrived = g.admission.load.Arrived
 	// From behind, this operator could not take in what was enclosed.
 	if p.claim == nil && s.Echo.Boot == g.Boot && s.Height <= g.signer.next() {
 		p.claim = s
@@ -152,7 +152,9 @@ func (g *gossip) heartbeatFor(p *remote) *message.Heartbeat {
 		Recovering: g.peers.recovering() || !g.serves(g.signer.next()), Published: g.signer.publishedCount(), Height: g.signer.next(),
 		Amendments: g.amender.chain.Len(),
 	}
-	s.Backlog, s.Capacity = g.admission.outlook(p.number)
+	room := g.admission.roomFor(p.number)
+	s.SetRoom(room.Requests)
+	s.Challenges, s.Long = uint32(room.Challenges), p.heartbeat.Stamp.ReadsLong()
 	for _, tip := range g.lanes.Tips(g.signer.floor(), g.signer.next()+1) {
 		s.Tips = append(s.Tips, message.Tip{Operator: tip.Operator, Batch: tip.Batch, Name: tip.Name})
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
+	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -46,7 +47,6 @@ type share struct {
 type offer struct {
 	holds map[uint64][]request.Hold // by lane
 	made  time.Time
-	names int
 }
 
 func (o *offer) has(operator int, batch uint64) bool {
@@ -90,25 +90,31 @@ func (in *intake) prune() {
 
 // closed returns why any parcel would be refused just now, or zero.
 func (in *intake) closed() Refusal {
-	switch {
+	switch open := in.Policy.OpenBatch(in.clock); {
 	case in.peers.recovering():
 		return Refusal{"this operator is catching up with the others", in.pause()}
 	case !in.serves(in.lanes.own()):
 		return Refusal{"the policy in force does not list this operator's keys", in.pause()}
 	case !in.peers.quorate:
 		return Refusal{"this operator cannot reach a quorum", in.pause()}
-	case !in.admission.wouldHold():
-		return Refusal{"the operators have as many requests as they can take", in.pause() / 4}
+	case in.quotaLeft(open) == 0:
+		return Refusal{"this operator's share of the batch is full", in.pause()}
 	}
 	return Refusal{}
 }
 
-// room is what the quorum has time for, within the batch's capacity and this front door's quota.
-func (in *intake) room() Room {
-	open, room := in.Policy.OpenBatch(in.clock), in.admission.room()
-	room.keepBack(in.offered(open), in.Policy.Capacity)
-	room.keepBack(in.taken[share{in.Self, open}], in.quota(open))
-	return room
+func (in *intake) quotaLeft(batch uint64) uint64 {
+	return in.quota(batch) - min(in.taken[share{in.Self, batch}], in.quota(batch))
+}
+
+// credit is what a quorum has room for, within the batch's capacity and this front door's quota.
+func (in *intake) credit() line.Names {
+	if in.closed().Reason != "" {
+		return line.Names{}
+	}
+	open := in.Policy.OpenBatch(in.clock)
+	left := min(in.quotaLeft(open), in.Policy.Capacity-min(in.offered(open), in.Policy.Capacity))
+	return in.admission.credit(int(left))
 }
 
 func (in *intake) pause() time.Duration { return min(in.Policy.Period/8, 10*time.Second) }
@@ -130,7 +136,7 @@ func (in *intake) refusal(c *lane.Parcel) *Refusal {
 }
 
 func (in *intake) offer(p *parcel, raw []byte) {
-	p.proofs, p.offer = sound, &offer{holds: map[uint64][]request.Hold{}, made: in.now, names: in.checks.uncounted(p)}
+	p.proofs, p.offer = sound, &offer{holds: map[uint64][]request.Hold{}, made: in.now}
 	in.offers = append(in.offers, p)
 	in.ask(p)
 	in.mention(in.others(), raw)
@@ -151,7 +157,7 @@ func (in *intake) ask(p *parcel) {
 // chain so far has the given load.
 func (in *intake) takeHolds(batch uint64, load lane.Load) (holds []lane.ParcelRef) {
 	open := in.Policy.OpenBatch(in.clock) == batch
-	expected := in.checks.backlog
+	expected := in.checks.backlog.ledger
 	in.asked = slices.DeleteFunc(in.asked, func(p *parcel) bool {
 		switch {
 		case in.lanes.parcels[p.Name] != p || p.proofs == unsound || p.heldTo > batch:
@@ -203,9 +209,6 @@ func (in *intake) countHolds(head *request.Hold) {
 }
 
 func (in *intake) answer(p *parcel, holds []request.Hold, refusal *Refusal) {
-	if refusal == nil {
-		in.admission.receipted += p.offer.names
-	}
 	p.offer, in.needsSync = nil, true
 	in.ready.Answers = append(in.ready.Answers, Answer{p.Name, holds, refusal})
 }

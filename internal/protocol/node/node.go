@@ -15,8 +15,9 @@
 //	lanes.go     everyone's lanes, and the parcels that they hold
 //	carry.go     what one batch leaves for the next
 //	turns.go     which operators validate a parcel first
+//	backlog.go   the work that has been promised, and the rule for promising more
 //	checks.go    which requests to validate, and how urgently
-//	admission.go whether there is time to validate more; progress.go checks its rate
+//	admission.go which parcels to hold, and how much a front door may let in
 //	intake.go    a parcel is offered, held by a quorum, and receipted
 //	follow.go    taking in records and parcels
 //	amend.go     the policy as it changes, and the amendment that this operator offers
@@ -49,7 +50,7 @@ type Config struct {
 	Policy *policy.Policy
 	Self   int
 	Keys   Keys
-	// Boot must differ at each start.
+	// Boot must differ at each start: see [message.NewBoot].
 	Boot uint64
 	Log  *slog.Logger
 	// FirstRelease writes lanes and reports in format 1. It lets the simulator make
@@ -96,8 +97,8 @@ func newNode(c Config, clock time.Time) *Node {
 	n.carry = &carry{env: e, signer: n.signer, lanes: n.lanes}
 	n.checks = &checks{env: e, peers: n.peers, signer: n.signer, lanes: n.lanes, carry: n.carry}
 	n.checks.turns = &turns{env: e, peers: n.peers, signer: n.signer}
+	n.checks.backlog = newBacklog(e, n.lanes, n.carry)
 	n.admission = &admission{env: e, peers: n.peers, signer: n.signer, lanes: n.lanes, carry: n.carry, checks: n.checks}
-	n.checks.periodsFor = n.admission.periodsFor
 	n.intake = &intake{
 		env: e, peers: n.peers, signer: n.signer, lanes: n.lanes, checks: n.checks, admission: n.admission,
 		taken: shares{}, held: shares{},
@@ -156,7 +157,7 @@ func (n *Node) Advance() Ready {
 
 // carryOver makes the next batch active, once what the last one left is here.
 func (n *Node) carryOver() {
-	if reopened, done := n.carry.finish(n.checks.drop); done {
+	if reopened, done := n.carry.finish(n.checks.forget); done {
 		n.peers.resume()
 		n.checks.resume(reopened)
 		if n.Policy.First() == n.signer.next() {
@@ -230,9 +231,12 @@ func (n *Node) Offer(m *message.Message) *Refusal {
 // most one yes or final no.
 func (n *Node) Verdict(c *Check, v request.Verdict) { n.checks.verdict(c, v) }
 
-// SetCapacity says how many names a second the validator can take, by its own
-// measure. Zero says that its resolver, network or disk is failing.
-func (n *Node) SetCapacity(names int) { n.admission.setCapacity(names) }
+// Started says that the validator has begun one of a check's names: its visit, or its
+// lookup of TXT records. A first attempt that ends before that counts too.
+func (n *Node) Started(c *Check) { n.checks.started(c) }
+
+// SetLoad says how the validator and the front door stand.
+func (n *Node) SetLoad(l Load) { n.admission.setLoad(l) }
 
 // Disconnected says that a peer's connection has ended.
 func (n *Node) Disconnected(peer int) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/policy"
 )
@@ -38,7 +39,7 @@ type remote struct {
 	number    int
 	heartbeat *message.Heartbeat // its latest
 	heard     time.Time
-	receipted int // admission's count, when it was heard
+	arrived   line.Names // Load.Arrived, when it was heard
 	early     []*message.Message
 
 	correspondent // to gossip

@@ -11,7 +11,7 @@ func TestHoldsNoParcelWithABadProof(t *testing.T) {
 	for _, spoilt := range []bool{false, true} {
 		s := newStage(t, policy.Policy{})
 		s.recover()
-		s.SetCapacity(1000)
+		s.setSockets(1000)
 		s.run(repairInterval, nothing)
 		p := s.offered(2)
 		s.intake.ask(p)

@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
@@ -25,9 +26,10 @@ type Summary struct {
 	Confirmed uint64
 	// Closed is why any parcel would be refused, or zero.
 	Closed Refusal
-	// Room is for the front door to keep to, less the names that it has let in and
-	// that have no answer yet.
-	Room Room
+	// Credit is how many names the front door may have let in so far, counted as Load.Arrived is.
+	Credit line.Names
+	// Up is the operators in force that have been heard from lately, and this one.
+	Up policy.Set
 	// Doors is how many front doors as busy as this one would bring all the requests
 	// that are coming, or the number of operators if that is less.
 	Doors int
@@ -38,8 +40,8 @@ type Summary struct {
 
 func (n *Node) Summary() Summary {
 	return Summary{
-		n.peers.recovering(), n.signer.outcomes, n.signer.latest, n.peers.confirmed, n.intake.closed(), n.intake.room(), n.intake.doors(),
-		n.newest, n.signer.publishedCount(),
+		n.peers.recovering(), n.signer.outcomes, n.signer.latest, n.peers.confirmed, n.intake.closed(), n.intake.credit(),
+		n.peers.up(), n.intake.doors(), n.newest, n.signer.publishedCount(),
 	}
 }
 
@@ -56,6 +58,12 @@ func (n *Node) Pending(id request.ID) (tally.Outcome, bool) {
 		return o, true
 	}
 	return tally.Outcome{}, false
+}
+
+// Has reports whether some parcel has a request.
+func (n *Node) Has(id request.ID) bool {
+	slot, ok := n.lanes.Find(id)
+	return ok && n.lanes.At(slot).Parcel != nil
 }
 
 // Barrier returns a mark of the present. Once Confirmed has reached it, the node
@@ -85,7 +93,7 @@ type PeerHealth struct {
 }
 
 func (n *Node) Health() Health {
-	h := Health{Recovering: n.peers.recovering(), Published: n.signer.served, Round: n.closer.agreement.Round(), Backlog: n.checks.backlog.checks}
+	h := Health{Recovering: n.peers.recovering(), Published: n.signer.served, Round: n.closer.agreement.Round(), Backlog: int(n.checks.backlog.all.checks)}
 	for _, p := range n.peers.all {
 		if !n.Policy.Members().Has(p.number) {
 			continue

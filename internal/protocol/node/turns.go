@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/policy"
 )
 
@@ -13,8 +14,6 @@ const (
 	usualTimeout = 30 * time.Second
 	// followTime is enough for a scout to check a prompt site, and then for its followers to.
 	followTime = 3 * time.Second
-	// idleRoom, in periods, is a backlog that leaves time to spare.
-	idleRoom = 0.1
 )
 
 // turns shares each parcel's checks among the operators. Nothing but speed and
@@ -87,13 +86,17 @@ func (t *turns) turnAt(p *parcel) turn {
 }
 
 // headStart returns how long the scouts have for a parcel of a batch: time to get
-// through a backlog like this operator's, and then to find a site silent. One of them
+// through what they have promised, and then to find a site silent. One of them
 // is honest, so a good request rarely waits for it to run out.
-func (t *turns) headStart(batch uint64, backlog float64) time.Duration {
+func (t *turns) headStart(batch uint64, idle bool) time.Duration {
 	period := t.Policy.Period
 	timeout, untilClose := min(usualTimeout, period/2), t.Policy.Close(batch).Sub(t.clock)
-	if untilClose < min(period/16, followTime) && backlog < idleRoom {
+	if untilClose < min(period/16, followTime) && idle {
 		return 0 // A prompt site should not miss the close for it.
 	}
-	return min(3*timeout+time.Duration(min(backlog, 1)*float64(period)), untilClose+period/4)
+	start := 3 * timeout
+	if !idle {
+		start += line.HoldSpan(period)
+	}
+	return min(start, untilClose+period/4)
 }

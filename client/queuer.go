@@ -1,0 +1,76 @@
+package client
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// An operator may hold a call for shortWait, or for longWait once it has shown that it
+// is alive and has a line.
+const (
+	shortWait = 500 * time.Millisecond
+	longWait  = 20 * time.Second
+)
+
+// A queuer is a rota for a submission, which stays where it has a place in line. All
+// lines wait for the same validators, so to try another would only add to the load. But
+// an operator may lie, so each second long call that brings nothing adds one.
+type queuer struct {
+	*rota
+	began   time.Time
+	most    int     // the lines to be in: one of so many is honest
+	lines   []*door // that it is in
+	putOffs int
+}
+
+// next returns the index in the queue of the operator to call next.
+func (q *queuer) next() int {
+	if len(q.lines) < min(1+q.putOffs/2, q.most) {
+		return 0
+	}
+	return max(0, slices.IndexFunc(q.queue, func(t turn) bool { return slices.Contains(q.lines, t.door) }))
+}
+
+func (q *queuer) ready() time.Time { return q.queue[q.next()].notBefore }
+
+// take also returns how long the operator may hold the call.
+func (q *queuer) take() (*door, time.Duration) {
+	i := q.next()
+	d := q.queue[i].door
+	q.queue = slices.Delete(q.queue, i, i+1)
+	if slices.Contains(q.lines, d) || time.Since(time.Unix(0, d.linedAt.Load())) < hedgeDelay {
+		return d, longWait
+	}
+	return d, shortWait
+}
+
+// leave stops counting on an operator's line.
+func (q *queuer) leave(d *door) {
+	q.lines = slices.DeleteFunc(q.lines, func(other *door) bool { return other == d })
+}
+
+// note queues an operator again after a call. It is called back for the request
+// whose turn is soonest, and in any case before the wait so far has trebled.
+func (q *queuer) note(r reply) {
+	q.leave(r.door)
+	rest, inLine := 2*time.Since(q.began), false
+	for _, err := range r.Errs {
+		if retry, ok := errors.AsType[*api.RetryError](err); ok && retry.InLine {
+			rest, inLine = min(rest, retry.After), true
+		}
+	}
+	if !inLine {
+		q.giveBack(r.door, append([]error{r.Err}, r.Errs...)...)
+		return
+	}
+	q.lines = append(q.lines, r.door)
+	r.door.linedAt.Store(r.End.UnixNano())
+	if r.wait == longWait && !slices.ContainsFunc(r.Receipts, func(r *request.Receipt) bool { return r != nil }) {
+		q.putOffs++
+	}
+	q.requeue(r.door, time.Now().Add(max(min(rest, maxRest), time.Until(r.Start.Add(minRest)))))
+}

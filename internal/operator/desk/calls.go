@@ -1,0 +1,247 @@
+package desk
+
+import (
+	"context"
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/operator/frontdoor"
+	"github.com/lantern-trust/lantern/internal/protocol/line"
+	"github.com/lantern-trust/lantern/request"
+)
+
+const (
+	// maxDelay is how long a receipt waits for the rest of its call.
+	maxDelay = 3 * time.Second
+	// hedgeTime is how long a client waits at one door before it tries another too.
+	hedgeTime = 1500 * time.Millisecond
+	// fullPause is how long those that a full line turns away are told to wait, at least.
+	fullPause = 5 * time.Second
+)
+
+// A call is one Enter. The desk's lock guards it.
+type call struct {
+	results []frontdoor.Result
+	open    int
+	some    chan struct{} // has a value once there is a receipt
+	all     chan struct{} // closed once nothing is open
+
+	dismissed bool  // it is held no longer
+	closed    error // why the door was closed then, if it was
+}
+
+// A seat is a request's part in a call.
+type seat struct {
+	*call
+	index int
+}
+
+func (s seat) answer(receipt *request.Receipt, err error) {
+	s.results[s.index] = frontdoor.Result{Receipt: receipt, Err: err}
+	if s.open--; s.open == 0 {
+		close(s.all)
+	} else if receipt != nil && len(s.some) == 0 {
+		s.some <- struct{}{}
+	}
+}
+
+func (w *waiter) answer(receipt *request.Receipt, err error) {
+	for _, s := range w.seats {
+		s.answer(receipt, err)
+	}
+	w.seats = nil
+}
+
+func (d *Desk) errFull() error {
+	return &api.RetryError{Reason: "the line is full", After: (fullPause + rand.N(fullPause)).Round(time.Millisecond)}
+}
+
+// Recognize implements frontdoor.Line.
+func (d *Desk) Recognize(_ context.Context, entries []frontdoor.Entry) ([]frontdoor.Greeting, error) {
+	if err := d.operator.Closed(); err != nil {
+		return nil, err
+	}
+	d.operator.GiveWay()
+	greetings := make([]frontdoor.Greeting, len(entries))
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for i, e := range entries {
+		g := &greetings[i]
+		g.Known, g.Err = d.requests.Find(e.Ticket) != nil, d.checkAllowance(e.Source, e.Request)
+		if g.Err == nil && !g.Known && e.Request.Method.IsChallenge() && !d.requests.Admits(e.Owner) {
+			d.requests.dropped.Inc()
+			g.Err = d.errFull()
+		}
+	}
+	return greetings, nil
+}
+
+// Enter implements frontdoor.Line.
+func (d *Desk) Enter(ctx context.Context, entries []frontdoor.Entry, hold time.Duration) ([]frontdoor.Result, error) {
+	c := &call{results: make([]frontdoor.Result, len(entries)), open: len(entries), some: make(chan struct{}, 1), all: make(chan struct{})}
+	places := make([]*place, len(entries))
+	d.mu.Lock()
+	for i, e := range entries {
+		places[i] = d.seat(e, seat{c, i})
+	}
+	d.mu.Unlock()
+	for _, p := range places {
+		if p.Names == 0 {
+			d.pack(p)
+		}
+	}
+	c.hold(ctx, hold)
+	d.dismiss(c, places)
+	select {
+	case <-c.all: // Those that have had their turns get their answers within seconds.
+		return c.results, nil
+	case <-ctx.Done():
+		return nil, &api.RetryError{Reason: "the call was cancelled"}
+	}
+}
+
+// seat returns a request's place, which is new unless it is waiting already. A
+// revocation with no challenge costs no check, and stands in no line.
+func (d *Desk) seat(e frontdoor.Entry, s seat) *place {
+	r, p := e.Request, d.requests.Find(e.Ticket)
+	known := p != nil
+	if !known {
+		p = &place{Owner: e.Owner, Ticket: e.Ticket, Value: waiter{id: e.ID, visited: r.Method != request.DNS01}}
+	}
+	w := &p.Value
+	w.request, w.names, w.seats = r, r.Names, append(w.seats, s)
+	switch {
+	case known && !w.resting:
+		d.requests.Back(time.Now(), p)
+		d.nudge()
+	case !known && r.Method.IsChallenge():
+		p.Names = len(r.Names)
+		d.join(&d.requests, p)
+	}
+	return p
+}
+
+// hold waits for all of a call's answers, but not for long once some are receipts.
+func (c *call) hold(ctx context.Context, hold time.Duration) {
+	end, some := time.After(hold), c.some
+	for delay := (<-chan time.Time)(nil); ; {
+		select {
+		case <-some:
+			delay, some = time.After(maxDelay), nil
+			continue
+		case <-c.all:
+		case <-end:
+		case <-delay:
+		case <-ctx.Done():
+		}
+		return
+	}
+}
+
+// dismiss tells those of a call that are still waiting when to come back.
+func (d *Desk) dismiss(c *call, places []*place) {
+	closed := d.operator.Closed()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	c.dismissed, c.closed = true, closed
+	for _, p := range places {
+		if p.Waiting() {
+			d.putOff(p)
+		}
+	}
+}
+
+// putOff answers those of a waiting place's calls that are no longer held. It needs mu.
+func (d *Desk) putOff(p *place) {
+	w, now := &p.Value, time.Now()
+	w.seats = slices.DeleteFunc(w.seats, func(s seat) bool {
+		switch {
+		case !s.dismissed:
+			return false
+		case s.closed != nil:
+			s.answer(nil, s.closed)
+		default:
+			s.answer(nil, &api.RetryError{Reason: "the request is waiting in line", After: d.requests.ComeBack(now, p), InLine: true})
+		}
+		return true
+	})
+	if !w.calling() {
+		w.request, w.names = nil, nil
+		d.requests.Away(now, p)
+	}
+}
+
+// forward sends requests on that have had their turns. One that has waited may be in
+// line at other doors too. If a parcel has it, its owner is about to get a receipt
+// there and stop calling, so it rests, but only once: that answer may be lost.
+func (d *Desk) forward(turns []*place) {
+	within := d.operator.Newest().Period / 4
+	var waited []*place
+	var ids []request.ID
+	for _, p := range turns {
+		if time.Since(p.Joined()) < hedgeTime || p.Value.doubled {
+			d.claim(&d.requests, p, within, d.pack)
+		} else {
+			waited, ids = append(waited, p), append(ids, p.Value.id)
+		}
+	}
+	if len(ids) == 0 {
+		return
+	}
+	go func() {
+		for i, pending := range d.operator.Pending(ids) {
+			if p := waited[i]; pending {
+				p.Value.doubled = true
+				d.rest(&d.requests, p, maxDelay+hedgeTime)
+			} else {
+				d.claim(&d.requests, p, within, d.pack)
+			}
+		}
+	}()
+}
+
+// pack sends a request for its receipt, if its source's allowance covers it.
+func (d *Desk) pack(p *place) {
+	w, q := &p.Value, &d.requests
+	d.mu.Lock()
+	if err := d.checkAllowance(p.Source, w.request); err != nil {
+		defer d.mu.Unlock()
+		q.given -= p.Names
+		w.answer(nil, err)
+		return
+	}
+	refund := d.allowance.charge(p.Source, w.request)
+	d.senders[binary.LittleEndian.Uint16(w.id[len(w.id)-2:])] = sender{w.id, p.Source}
+	d.mu.Unlock()
+	if p.Names > 0 {
+		q.waits.Observe(time.Since(p.Joined()).Seconds())
+	}
+	d.operator.Pack(w.request, func(receipt *request.Receipt, err error) {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		if q.arrived += p.Names; err != nil {
+			refund()
+		}
+		w.answer(receipt, err)
+	})
+}
+
+// A sender is the source of a request that this door has let in.
+type sender struct {
+	id     request.ID
+	source string
+}
+
+// NoteRequest takes this operator's verdict on a request, through whichever door it came.
+func (d *Desk) NoteRequest(id request.ID, account string, passed bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	o := line.Owner{Account: account}
+	if s := d.senders[binary.LittleEndian.Uint16(id[len(id)-2:])]; s.id == id {
+		o.Source = s.source
+	}
+	d.record.Note(o, passed)
+}

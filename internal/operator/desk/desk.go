@@ -1,0 +1,236 @@
+// Package desk runs a front door's line. It gives the places of package line a clock,
+// a lock and callers, and hands out turns as the node finds room for them.
+//
+//	desk.go      turns, and the places that must rest before theirs
+//	calls.go     native calls, which are held while their requests wait
+//	orders.go    ACME orders, and the rule for their challenges
+//	allowance.go how much of a batch one source may fill
+//	metrics.go   the length of the line, and the wait
+package desk
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/line"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+const (
+	// maxPlaces is the length of each line. A place takes under 1 KiB.
+	maxPlaces = 1 << 17
+	// accounts is how many that have passed are remembered.
+	accounts = 8 << 20
+	// maxUnderWay is the names that may have had turns and not yet arrived. It keeps the
+	// queues between operators short.
+	maxUnderWay = 8192
+	// minRest bounds how often a place is looked at again.
+	minRest = time.Second
+)
+
+// An Operator is what a desk works for. It must be safe for concurrent use.
+type Operator interface {
+	// Closed returns an *api.RetryError if no request could get a receipt here just now.
+	Closed() error
+	// GiveWay waits while a close is under way.
+	GiveWay()
+	// Crowded reports whether some host has a queue. Claim then asks if the hosts of some names
+	// will get to them within a time, and if not says how long to wait. It takes up to a second.
+	Crowded() bool
+	Claim(names []string, visited bool, within time.Duration) time.Duration
+	// Pending reports, for each request, whether some parcel has it.
+	Pending([]request.ID) []bool
+	// Pack sends a request for a receipt, and later calls done on another goroutine.
+	Pack(r *request.Request, done func(*request.Receipt, error))
+	Newest() *policy.Policy
+}
+
+// Options are a desk's settings.
+type Options struct {
+	Now   func() time.Time // the operator's clock, for batches
+	Weigh func(line.Owner) line.Weights
+	// PerSource is the requests that one source may submit in a batch, or zero for the default.
+	PerSource int
+}
+
+// A Desk is safe for concurrent use.
+type Desk struct {
+	operator Operator
+	now      func() time.Time
+	wake     chan struct{}
+
+	mu               sync.Mutex
+	record           *line.Record
+	requests, orders queue
+	up               policy.Set
+	allowance        allowance
+	senders          [1 << 16]sender // by the first bytes of an ID
+	challenges       challenges
+}
+
+// A queue is a line, and the names that it has let in.
+type queue struct {
+	*line.Line[waiter]
+	meters
+	credit, given, arrived int
+}
+
+type place = line.Place[waiter]
+
+// A waiter is what a desk keeps with a place.
+type waiter struct {
+	names   []string // while its owner is calling
+	visited bool
+	resting bool // it may not have a turn yet, even if its owner is calling
+
+	// For a request:
+	request *request.Request // while its owner is calling
+	id      request.ID
+	seats   []seat // its calls
+	doubled bool   // it has been found in a parcel
+
+	turn func(granted bool) // for an order, until it leaves or is called
+}
+
+func (w *waiter) calling() bool { return len(w.seats) > 0 || w.turn != nil }
+
+// New returns a desk that gives no turn until Run is called.
+func New(o Operator, opts Options) *Desk {
+	d := &Desk{operator: o, now: opts.Now, wake: make(chan struct{}, 1), record: line.NewRecord(accounts)}
+	d.requests = queue{Line: line.New[waiter](maxPlaces, d.record, opts.Weigh), meters: newMeters("native")}
+	d.orders = queue{Line: line.New[waiter](maxPlaces, d.record, opts.Weigh), meters: newMeters("acme")}
+	d.allowance.configured, d.challenges.started.Span = opts.PerSource, line.ChallengeSpan
+	return d
+}
+
+// Run gives turns until ctx ends.
+func (d *Desk) Run(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-d.wake:
+		}
+		d.operator.GiveWay()
+		for _, p := range d.turns(&d.orders) {
+			d.claim(&d.orders, p, 2*line.ChallengeSpan, d.grant)
+		}
+		if turns := d.turns(&d.requests); len(turns) > 0 {
+			d.forward(turns)
+		}
+	}
+}
+
+func (d *Desk) nudge() {
+	select {
+	case d.wake <- struct{}{}:
+	default:
+	}
+}
+
+// Load returns what the node must be told: the room for challenges at a validator, and
+// the names that have arrived.
+func (d *Desk) Load(v line.Validator) (challenges int, arrived line.Names) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.challenges.room(v), line.Names{Requests: d.requests.arrived, Challenges: d.orders.arrived}
+}
+
+// Update takes what the node has made of that.
+func (d *Desk) Update(credit line.Names, up policy.Set) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.requests.credit, d.orders.credit, d.up = credit.Requests, credit.Challenges, up
+	if d.requests.Len()+d.orders.Len() > 0 {
+		d.nudge()
+	}
+}
+
+// room needs mu.
+func (d *Desk) room(q *queue) int {
+	room := min(q.credit, q.arrived+maxUnderWay) - q.given
+	if q == &d.orders {
+		room -= d.challenges.lagging
+	}
+	return room
+}
+
+// turns takes from a line as many places as there is room for.
+func (d *Desk) turns(q *queue) (turns []*place) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	now := time.Now()
+	q.Sweep(now)
+	for d.room(q) > 0 {
+		p := q.Next(now)
+		if p == nil {
+			break
+		}
+		q.given += p.Names
+		turns = append(turns, p)
+	}
+	return turns
+}
+
+// claim passes a turn on, unless its host has a queue. One host that takes few checks would
+// otherwise fill everyone's room, with promises that it does not let anyone keep.
+func (d *Desk) claim(q *queue, p *place, within time.Duration, then func(*place)) {
+	if !d.operator.Crowded() {
+		then(p)
+		return
+	}
+	go func() {
+		if wait := d.operator.Claim(p.Value.names, p.Value.visited, within); wait > 0 {
+			d.rest(q, p, min(wait, within/4))
+		} else {
+			then(p)
+		}
+	}()
+}
+
+// rest takes a turn back. The place is at the front again after a time, and until
+// then keeps nobody waiting.
+func (d *Desk) rest(q *queue, p *place, rest time.Duration) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	q.given -= p.Names
+	d.nudge()
+	if !p.Value.calling() {
+		return
+	}
+	if q.Restore(time.Now(), p); !p.Waiting() {
+		d.drop(q, p)
+		return
+	}
+	p.Value.resting = true
+	q.Pause(p)
+	d.putOff(p)
+	time.AfterFunc(max(rest, minRest), func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		if p.Value.resting = false; p.Waiting() && p.Value.calling() {
+			q.Back(time.Now(), p)
+			d.nudge()
+		}
+	})
+}
+
+// join needs mu.
+func (d *Desk) join(q *queue, p *place) {
+	if dropped := q.Join(time.Now(), p); dropped != nil {
+		d.drop(q, dropped)
+	}
+	d.nudge()
+}
+
+// drop tells the owner of a place that the line has no room for it. It needs mu.
+func (d *Desk) drop(q *queue, p *place) {
+	q.dropped.Inc()
+	if turn := p.Value.turn; turn != nil {
+		p.Value.turn = nil
+		go turn(false)
+	}
+	p.Value.answer(nil, d.errFull())
+}

@@ -1,0 +1,113 @@
+package desk
+
+import (
+	"sync"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/line"
+	"github.com/lantern-trust/lantern/internal/validate"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// arrivalTime is long enough for an order's challenges to reach the other operators.
+const arrivalTime = 500 * time.Millisecond
+
+// Join implements line.Orders.
+func (d *Desk) Join(o line.Owner, names []string, visited bool, turn func(granted bool)) (leave func() bool) {
+	p := &place{Owner: o, Names: len(names), Value: waiter{names: names, visited: visited, turn: turn}}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.join(&d.orders, p)
+	return func() bool {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		inTime := p.Value.turn != nil
+		p.Value.turn = nil
+		d.orders.Leave(p)
+		return inTime
+	}
+}
+
+// grant gives an order its turn, unless it has left.
+func (d *Desk) grant(p *place) {
+	d.mu.Lock()
+	turn := p.Value.turn
+	if p.Value.turn = nil; turn == nil {
+		d.orders.given -= p.Names
+	}
+	d.mu.Unlock()
+	if turn == nil {
+		return
+	}
+	d.orders.waits.Observe(time.Since(p.Joined()).Seconds())
+	time.AfterFunc(arrivalTime, func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.orders.arrived += p.Names
+	})
+	turn(true)
+}
+
+// Expect implements line.Orders.
+func (d *Desk) Expect(o line.Owner) time.Duration {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.orders.Expect(time.Now(), o)
+}
+
+// Note implements line.Orders.
+func (d *Desk) Note(o line.Owner, passed bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.record.Note(o, passed)
+}
+
+// Lag implements line.Orders.
+func (d *Desk) Lag(names int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.challenges.lagging += names
+}
+
+// Up implements line.Orders.
+func (d *Desk) Up() policy.Set {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.up
+}
+
+// challenges counts those at this operator's validator, from every door.
+type challenges struct {
+	waiting int
+	started line.Recent
+	lagging int // of this door's own
+}
+
+func (c *challenges) room(v line.Validator) int {
+	return v.Room(c.waiting, c.started.Sum(time.Now()), v.Floor(line.ChallengeSpan))
+}
+
+// Watch counts a challenge as waiting until it starts or ends. The validator must be
+// given the challenge that it returns.
+func (d *Desk) Watch(c validate.Challenge) validate.Challenge {
+	count := func(waiting, started int) {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.challenges.waiting += waiting
+		d.challenges.started.Add(time.Now(), started)
+	}
+	count(1, 0)
+	var once sync.Once
+	watched := c
+	watched.Started = func() {
+		if once.Do(func() { count(-1, 1) }); c.Started != nil {
+			c.Started()
+		}
+	}
+	watched.Done = func(v request.Verdict) {
+		once.Do(func() { count(-1, 0) })
+		c.Done(v)
+	}
+	return watched
+}

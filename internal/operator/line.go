@@ -1,0 +1,84 @@
+package operator
+
+import (
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/acme/runner"
+	"github.com/lantern-trust/lantern/internal/base/source"
+	"github.com/lantern-trust/lantern/internal/operator/desk"
+	"github.com/lantern-trust/lantern/internal/protocol/line"
+	"github.com/lantern-trust/lantern/internal/protocol/node"
+	"github.com/lantern-trust/lantern/internal/validate"
+	"github.com/lantern-trust/lantern/request"
+)
+
+func (o *Operator) openDesk() {
+	o.desk = desk.New(clerk{o}, desk.Options{
+		Now: func() time.Time { return o.parts.now() }, Weigh: o.config.ACME.Weigher(), PerSource: o.config.Intake.PerSource,
+	})
+	o.metrics.MustRegister(o.desk.Collectors()...)
+}
+
+// load is what the node is told before each step.
+func (o *Operator) load() node.Load {
+	l := node.Load{Validator: line.Validator{Sound: o.isSound(), Sockets: o.validator.Sockets()}}
+	l.Challenges, l.Arrived = o.desk.Load(l.Validator)
+	return l
+}
+
+// isSound reports whether the operator can take on work. A disk that is nearly full is
+// kept for what it has promised, and for revocations.
+func (o *Operator) isSound() bool { return !o.space.Full() && o.validator.Sound() }
+
+// Refusal implements acme.Issuer.
+func (o *Operator) Refusal(int) error { return clerk{o}.Closed() }
+
+// Admit implements acme.Issuer.
+func (o *Operator) Admit(source.Source, []byte, []string) error { return nil }
+
+// clerk is an operator as its desk sees it: a desk.Operator.
+type clerk struct{ *Operator }
+
+func (c clerk) Closed() error {
+	s, err := c.ready()
+	if err != nil {
+		return err
+	}
+	if closed := s.view.Load().Closed; closed.Reason != "" {
+		return retry(&closed)
+	}
+	return nil
+}
+
+func (c clerk) Crowded() bool { return c.validator.Crowded() }
+
+func (c clerk) Claim(names []string, visited bool, within time.Duration) time.Duration {
+	s, err := c.ready()
+	if err != nil {
+		return within
+	}
+	return c.validator.Claim(s.ctx, names, visited, s.view.Load().Doors, within)
+}
+
+func (c clerk) Pending(ids []request.ID) []bool {
+	found := make([]bool, len(ids))
+	s, err := c.ready()
+	if err != nil || s.ask(func(n *node.Node) {
+		for i, id := range ids {
+			found[i] = n.Has(id)
+		}
+	}) != nil {
+		return make([]bool, len(ids))
+	}
+	return found
+}
+
+func (c clerk) Pack(r *request.Request, done func(*request.Receipt, error)) { c.pack(r, done) }
+
+// watched is a validator whose challenges the desk counts.
+type watched struct {
+	runner.Validator
+	desk *desk.Desk
+}
+
+func (w watched) SubmitChallenge(c validate.Challenge) { w.Validator.SubmitChallenge(w.desk.Watch(c)) }

@@ -1,0 +1,146 @@
+package node
+
+import (
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/lane"
+	"github.com/lantern-trust/lantern/internal/protocol/line"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// openFloors is the floor of the names without a verdict, in floors of those that wait to start.
+const openFloors = 4
+
+// work is an amount of validation that this operator owes.
+type work struct {
+	checks  int32 // that are urgent, and have no verdict yet
+	open    int32 // their names
+	waiting int32 // those of them that wait to start, and the names that lag
+}
+
+func (w work) plus(v work) work {
+	return work{w.checks + v.checks, w.open + v.open, w.waiting + v.waiting}
+}
+
+func (w work) less(v work) work { return w.plus(work{-v.checks, -v.open, -v.waiting}) }
+
+// A ledger has the work that is owed, by the front door that brought it.
+type ledger struct {
+	all    work
+	byDoor [policy.MaxOperator + 1]work
+}
+
+func (l *ledger) add(door int, w work) {
+	l.all, l.byDoor[door] = l.all.plus(w), l.byDoor[door].plus(w)
+}
+
+// A backlog is the work that this operator has promised, and the work that it has
+// lately done. It applies the rule of package line twice. The names that wait to start
+// are limited by those started, which bounds the queue. The names with no verdict are
+// limited by those settled, which bounds what slow sites and the scouts keep out of it.
+type backlog struct {
+	*env
+	lanes *lanes
+	carry *carry
+
+	ledger
+	validator        line.Validator
+	started, settled line.Recent
+
+	// A request lags if this operator passed it a span ago, and a quorum has yet to give
+	// verdicts. Its names then count as waiting, so that holds follow the fifth
+	// validator, and not the fifth holder, who may be a liar that checks nothing.
+	lags   map[lane.Slot]*lag
+	unripe []*lag // oldest first
+}
+
+type lag struct {
+	slot        lane.Slot
+	from        time.Time
+	door, names uint8
+	counted     bool
+}
+
+func newBacklog(e *env, l *lanes, c *carry) *backlog {
+	return &backlog{
+		env: e, lanes: l, carry: c, lags: map[lane.Slot]*lag{},
+		started: line.Recent{Span: line.HoldSpan(e.Policy.Period)}, settled: line.Recent{Span: e.Policy.Period / 4},
+	}
+}
+
+func (b *backlog) floor() int { return b.validator.Floor(b.Policy.Period / 2) }
+
+func (b *backlog) isIdle() bool { return int(b.all.waiting) < b.floor() }
+
+func (b *backlog) busyDoors() (doors int) {
+	for door := range b.roster.All() {
+		if b.byDoor[door] != (work{}) {
+			doors++
+		}
+	}
+	return doors
+}
+
+// room returns how many more names may be promised to a front door. It may be negative.
+func (b *backlog) room(door int) int { return b.roomAfter(&b.ledger, door, false) }
+
+// roomAfter is room for another ledger, and for a parcel that may have twice the allowance.
+func (b *backlog) roomAfter(l *ledger, door int, doubled bool) int {
+	// A door with little of the backlog is never refused for another's flood.
+	against := func(all, own int32) int {
+		names := min(int(all), int(own)*2*len(b.Policy.Operators))
+		if doubled {
+			return names / 2
+		}
+		return names
+	}
+	own := l.byDoor[door]
+	return min(
+		b.validator.Room(against(l.all.waiting, own.waiting), b.started.Sum(b.now), b.floor()),
+		b.validator.Room(against(l.all.open, own.open), b.settled.Sum(b.now), openFloors*b.floor()),
+	)
+}
+
+// passed notes this operator's yes, which is about to go into its lane.
+func (b *backlog) passed(c *Check) {
+	if b.lags[c.slot] == nil && !b.hasVerdicts(c.slot) {
+		l := &lag{slot: c.slot, from: b.now.Add(b.started.Span), door: c.sender, names: c.names}
+		b.lags[c.slot], b.unripe = l, append(b.unripe, l)
+	}
+}
+
+// ripen counts the requests that have begun to lag. Nobody else owes a verdict on one
+// that too few hold, so a front door cannot make an operator lag by offering to it alone.
+func (b *backlog) ripen() {
+	for ; len(b.unripe) > 0 && !b.now.Before(b.unripe[0].from); b.unripe = b.unripe[1:] {
+		l := b.unripe[0]
+		if b.lags[l.slot] != l {
+			continue
+		}
+		if in := b.lanes.At(l.slot).Parcel; in != nil && b.lanes.parcels[in.Name] != nil && b.lanes.hasHolders(b.lanes.parcels[in.Name]) {
+			l.counted = true
+			b.add(int(l.door), work{waiting: int32(l.names)})
+		}
+	}
+}
+
+// review ends a request's lag, if the others have caught up.
+func (b *backlog) review(slot lane.Slot) {
+	if b.lags[slot] != nil && b.hasVerdicts(slot) {
+		b.endLag(slot)
+	}
+}
+
+// hasVerdicts reports whether a request needs no more first verdicts.
+func (b *backlog) hasVerdicts(slot lane.Slot) bool {
+	yes, objectors := b.lanes.At(slot).Yes, b.lanes.Objectors(slot)
+	return (yes|objectors).Len() >= b.Policy.Quorum || (objectors&^yes).Len() > b.Policy.Faults() ||
+		b.carry.active() && b.lanes.IsTallied(slot) && !b.carry.isOpen(slot)
+}
+
+func (b *backlog) endLag(slot lane.Slot) {
+	if l := b.lags[slot]; l != nil && l.counted {
+		b.add(int(l.door), work{waiting: -int32(l.names)})
+	}
+	delete(b.lags, slot)
+}
