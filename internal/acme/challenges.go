@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/base/source"
+	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -15,8 +17,9 @@ const (
 	// holdChallenge is how long the request for an order's last challenge waits for the
 	// outcome, which saves a poll. Clients ask for their challenges one after another.
 	holdChallenge = time.Second
-	// challengeRetry can be short too, since the poll that follows is held.
-	challengeRetry = time.Second
+	// firstRetry is the least Retry-After of the call that starts a challenge. lego waits for 100
+	// times that in all, and polls at once.
+	firstRetry = 4 * time.Second
 )
 
 type authzObject struct {
@@ -84,7 +87,7 @@ func (s *Server) authorization(c *call, o *order.Order) (response, error) {
 			object.Challenges = append(object.Challenges, s.showChallenge(o, id, method))
 		}
 	}
-	return response{body: object, retryAfter: retryWhileProcessing(authz)}, nil
+	return response{body: object, retryAfter: s.retryWhileProcessing(c, authz)}, nil
 }
 
 func (s *Server) authzStatus(o *order.Order, name int) string {
@@ -135,43 +138,52 @@ func (s *Server) challenge(c *call, o *order.Order) (response, error) {
 	if err != nil {
 		return response{}, err
 	}
-	return response{
-		body: s.showChallenge(o, id, methods[i]), up: s.base() + pathAuthz + id.String(),
-		retryAfter: retryWhileProcessing(o.Authzs[id.Name]),
-	}, nil
+	retryAfter := s.retryWhileProcessing(c, o.Authzs[id.Name])
+	if retryAfter > 0 && len(c.payload) > 0 {
+		retryAfter = max(retryAfter, firstRetry)
+	}
+	return response{body: s.showChallenge(o, id, methods[i]), up: s.base() + pathAuthz + id.String(), retryAfter: retryAfter}, nil
 }
 
-// startChallenge has the operators try a challenge, unless the authorization has had one.
+// startChallenge has the operators try a challenge at the order's turn, unless the authorization has had one.
 func (s *Server) startChallenge(c *call, o *order.Order, id order.AuthzID, method request.Method) error {
 	if err := c.decode(&struct{}{}); err != nil || o.Authzs[id.Name].State != order.Pending {
 		return err
 	}
-	if err := s.checkClock(o); err != nil && s.expired(o) {
+	if s.expired(o) {
 		return malformed("the order has expired; make a new one")
-	} else if err != nil {
-		return err
 	}
-	usual := s.usualChallenges()
-	return s.Orders.Do(c.Context(), func(m *order.Machine) error { return m.Start(id, method, 4*m.Load(o.Owner).Undecided > usual) })
+	return s.Orders.Start(c.Context(), o, id.Name, method, sourceOf(c.Request))
 }
+
+func sourceOf(r *http.Request) string { return source.Of(r.RemoteAddr).String() }
 
 // awaitOutcome returns the order once the challenge, if one is in progress, has its
 // outcome, or at the deadline.
 func (s *Server) awaitOutcome(c *call, id order.AuthzID, deadline time.Time) (*order.Order, error) {
 	for {
-		o, changed, err := s.Orders.Watch(id)
-		if !s.hold(c.Context(), changed, deadline) {
+		o, changed, err := s.Orders.Poll(id, sourceOf(c.Request))
+		if changed == nil || !time.Now().Before(deadline) {
 			return o, err
+		}
+		// One that is held to the end polls once more, which shows that its client is there.
+		if !s.hold(c.Context(), changed, deadline) && time.Now().Before(deadline) {
+			return o, nil
 		}
 	}
 }
 
-// concluded counts a challenge's outcome, and charges the account for a failure
-// that is its own.
+// concluded counts a challenge's outcome. It charges the account for a failure that is its
+// own, and tells the line how the order has fared.
 func (s *Server) concluded(c order.Conclusion) {
-	s.metrics.challenges.WithLabelValues(c.Authz.Method.String(), c.Authz.State.String()).Inc()
-	if c.Authz.State == order.Invalid && explain(s.newest(), c.Name, c.Authz.Results).Status < http.StatusInternalServerError {
-		s.limits.failed(c.Owner, c.Name)
+	o, authz := c.Order, c.Order.Authzs[c.Name]
+	s.metrics.challenges.WithLabelValues(authz.Method.String(), authz.State.String()).Inc()
+	failed := authz.State == order.Invalid && explain(s.newest(), o.Names[c.Name], authz.Results).Status < http.StatusInternalServerError
+	if failed {
+		s.limits.failed(o.Owner, o.Names[c.Name])
+	}
+	if failed || o.IsReady() {
+		s.Orders.Line.Note(line.Owner{Source: c.Source, Account: o.Owner}, !failed)
 	}
 }
 
@@ -189,9 +201,14 @@ func (s *Server) showChallenge(o *order.Order, id order.AuthzID, method request.
 	return object
 }
 
-func retryWhileProcessing(authz order.Authz) time.Duration {
-	if authz.State == order.Processing {
-		return challengeRetry
+// retryWhileProcessing returns a Retry-After. certbot polls only 30 times, and they must outlast
+// the line and the challenge. So unless this poll was held, the pause grows with the wait.
+func (s *Server) retryWhileProcessing(c *call, authz order.Authz) time.Duration {
+	switch {
+	case authz.State != order.Processing:
+		return 0
+	case !time.Now().Before(c.deadline):
+		return time.Second
 	}
-	return 0
+	return min(max(s.Now().Sub(time.Unix(authz.At, 0))/3, time.Second), 15*time.Second)
 }

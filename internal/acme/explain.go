@@ -63,10 +63,9 @@ func explainVerdicts(p *policy.Policy, subject string, verdicts []api.Verdict) *
 		}
 		findings[i].operators = findings[i].operators.With(operator)
 	}
-	// The commonest comes first and gives the type, so one liar cannot.
 	slices.SortStableFunc(findings, func(a, b finding) int { return b.operators.Len() - a.operators.Len() })
 
-	kind, hint := diagnose(p, findings, passed, heard)
+	kind, hint := diagnose(p, findings, passed)
 	parts := []string{fmt.Sprintf("%s: %d of %d operators passed it, and %d must", subject, passed.Len(), len(p.Operators), p.Quorum)}
 	for _, f := range findings {
 		seen := api.Problem{Type: f.verdict.Problem, Name: f.verdict.Name, Detail: f.verdict.Detail}
@@ -90,12 +89,20 @@ func explainVerdicts(p *policy.Policy, subject string, verdicts []api.Verdict) *
 
 // diagnose returns the problem's type and, where the pattern of results shows
 // more than any one of them, what to do about it.
-func diagnose(p *policy.Policy, findings []finding, passed, heard policy.Set) (kind, hint string) {
-	failed := heard.Len() - passed.Len()
-	if failed <= p.Faults() || findings[0].verdict.Problem == typeServerInternal {
+func diagnose(p *policy.Policy, findings []finding, passed policy.Set) (kind, hint string) {
+	// The commonest problem gives the type, so one liar cannot. Details differ more than problems do.
+	failed, blaming := 0, map[string]int{}
+	for _, f := range findings {
+		if problem := f.verdict.Problem; problem != typeServerInternal {
+			failed += f.operators.Len()
+			if blaming[problem] += f.operators.Len(); blaming[problem] > blaming[kind] {
+				kind = problem
+			}
+		}
+	}
+	if failed <= p.Faults() {
 		return typeServerInternal, "Too few operators could check, which is the CA's fault: try again later"
 	}
-	kind = findings[0].verdict.Problem
 	switch {
 	case strings.HasPrefix(kind, "problem"): // a number that this release does not know
 		return typeUnauthorized, ""

@@ -3,28 +3,16 @@ package acme
 import (
 	"context"
 	"crypto/sha256"
-	"encoding/json"
-	"errors"
 	"net/http"
 	"time"
 
-	"github.com/lantern-trust/lantern/api"
-	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
 )
 
-// maxRetrying is the number of finalize calls being retried at which the front
-// door stops making orders.
-const maxRetrying = 200
-
-// lately is how old a sign of life may be for a request to be submitted. A busy front
-// door has a newer one of each operator that is up.
-const lately = time.Second
-
-// finalize turns a ready order into a request, and answers only when that has
-// its receipt (section 7.4). Sending the same key again is harmless.
+// finalize turns a ready order into a request, and answers when that has its receipt (section
+// 7.4), or without one when the client can wait no longer. Sending the same key again is harmless.
 func (s *Server) finalize(c *call, o *order.Order) (response, error) {
 	status := s.statusBeforeOutcome(o)
 	if status != statusReady && status != statusProcessing {
@@ -43,9 +31,6 @@ func (s *Server) finalize(c *call, o *order.Order) (response, error) {
 	if o.IsFinalized() && o.KeyHash == keyHash && len(o.Passes) == 0 {
 		return response{}, tryLater(time.Second, "this operator cannot get the order a receipt; repeat the call at another, or poll the order")
 	}
-	if err := s.checkClock(o); err != nil && !s.expired(o) {
-		return response{}, err
-	}
 	if !o.IsFinalized() && o.Reserved == (mtc.Hash{}) {
 		if err := s.limits.finalize(c.account.ID, o.Names); err != nil {
 			return response{}, err
@@ -55,14 +40,14 @@ func (s *Server) finalize(c *call, o *order.Order) (response, error) {
 		return response{}, err
 	}
 
-	due := s.published()
-	receipt, err := s.submit(c, o, r)
-	if err != nil {
-		return response{}, err
-	}
-	encoded, _ := json.Marshal(receipt) // it has only numbers and bytes
-	if err := s.Orders.Do(c.Context(), func(m *order.Machine) error { return m.Acknowledge(o.ID, keyHash, due, encoded) }); err != nil {
-		return response{}, err
+	ctx, cancel := context.WithDeadline(c.Context(), c.deadline)
+	defer cancel()
+	select {
+	case <-s.submit(o, r):
+	case <-ctx.Done():
+		if err := s.postpone(ctx, o, r); err != nil {
+			return response{}, err
+		}
 	}
 	o, err = s.Orders.Store.Order(o.ID)
 	if err != nil {
@@ -73,6 +58,13 @@ func (s *Server) finalize(c *call, o *order.Order) (response, error) {
 		out.retryAfter = s.appointment()
 	}
 	return out, nil
+}
+
+// postpone puts a request on disk, also for a call that ends because the operator is stopping.
+func (s *Server) postpone(ctx context.Context, o *order.Order, r *request.Request) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*time.Second)
+	defer cancel()
+	return s.Orders.Do(ctx, func(m *order.Machine) error { return m.Postpone(o.ID, r) })
 }
 
 func notReady(status string) *problem {
@@ -115,56 +107,4 @@ func (s *Server) checkNoAccount(c *call, key []byte) error {
 		return badRequest(typeBadCSR, "the certificate's key is an account key; make a separate one")
 	}
 	return err
-}
-
-// submit gets a receipt. Most clients abandon an order whose finalize fails, so
-// it keeps trying for as long as they will wait.
-func (s *Server) submit(c *call, o *order.Order, r *request.Request) (*request.Receipt, error) {
-	ctx, cancel := context.WithDeadline(c.Context(), c.deadline)
-	defer cancel()
-	for first := true; ; first = false {
-		if s.expired(o) {
-			return nil, notReady(statusExpired)
-		}
-		if err := s.checkClock(o); err != nil {
-			return nil, err
-		}
-		if err := s.awaitPassers(ctx, o, time.Now().Add(-lately)); err != nil {
-			return nil, err
-		}
-		receipts, err := s.Issuer.Submit(ctx, []*request.Request{r})
-		if err == nil && receipts[0] != nil {
-			// Those that are up now get the request, and their verdicts need no more checks.
-			return receipts[0], s.awaitPassers(ctx, o, time.Now())
-		}
-		if p, ok := errors.AsType[*api.Problem](err); ok && p.Type == api.TypeLapsed {
-			return nil, notReady("invalid (an earlier finalize reached a batch, and too few operators gave a verdict)")
-		}
-		if first {
-			s.retrying.Add(1)
-			defer s.retrying.Add(-1)
-		}
-		retry, ok := errors.AsType[*api.RetryError](err)
-		if !ok {
-			retry = &api.RetryError{Reason: "too few operators took the request"}
-		}
-		if retry.After >= holdPoll || !pace.For(ctx, max(retry.After, jitter(250*time.Millisecond))) {
-			return nil, tryLater(retry.After, retry.Reason)
-		}
-	}
-}
-
-// awaitPassers returns once five operators that passed the order have been up since a time.
-// One that missed the challenge cannot take their place, so otherwise the client does better to
-// repeat the call, or to order again, than to wait for a batch that will reject it.
-func (s *Server) awaitPassers(ctx context.Context, o *order.Order, since time.Time) error {
-	for pause := 20 * time.Millisecond; !s.Orders.PassersUp(o, since); pause = min(pause+pause/4, lately/2) {
-		if s.expired(o) {
-			return notReady(statusExpired)
-		}
-		if !pace.For(ctx, pause) {
-			return tryLater(lately, "too few of the operators that passed this order are up; repeat the call, or make a new order")
-		}
-	}
-	return nil
 }

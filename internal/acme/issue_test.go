@@ -257,12 +257,10 @@ func TestFinalize(t *testing.T) {
 			w.refused(errorOf(a.Post(w.ctx, o.Finalize, payload, nil)), 400, typeBadCSR, words)
 		}
 
-		w.refusals = 100
-		if p := w.refused(a.Finalize(w.ctx, o, key), 503, typeServerInternal, "closing"); p.RetryAfter == 0 {
-			t.Error("a refusal has no Retry-After")
-		}
 		w.refusals = 3 // a passing refusal is ridden out
-		w.ok(a.Finalize(w.ctx, o, key))
+		if w.ok(a.Finalize(w.ctx, o, key)); o.Receipt == nil {
+			t.Error("it has no receipt")
+		}
 		w.ok(a.Finalize(w.ctx, o, key))
 		w.refused(a.Finalize(w.ctx, o, newKey()), 403, typeOrderNotReady, "another key")
 		if len(w.requests) != 1 {

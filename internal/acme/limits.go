@@ -2,6 +2,7 @@ package acme
 
 import (
 	"cmp"
+	"fmt"
 	"net/http"
 	"slices"
 	"time"
@@ -67,8 +68,8 @@ func (l *limits) seek(r *http.Request) error {
 }
 
 // newOrder charges for an order. It also refuses one that has failed too often,
-// or that could not be finalized.
-func (l *limits) newOrder(r *http.Request, account string, names []string) error {
+// or that could not be finalized. Each name counts scarcity times against its source.
+func (l *limits) newOrder(r *http.Request, account string, names []string, scarcity int) error {
 	ahead := l.byDomain(account, names)
 	for _, name := range names {
 		ahead = append(ahead, l.byFailure(account, name))
@@ -76,11 +77,15 @@ func (l *limits) newOrder(r *http.Request, account string, names []string) error
 	own, special := l.accounts[account]
 	charges := []limit.Charge{{Key: "names ordered by account " + account, Cost: len(names), PerHour: cmp.Or(own, l.Account)}}
 	if !special {
-		charges = append(charges, l.bySource(r, "names ordered from ", len(names), l.Source))
+		charges = append(charges, l.bySource(r, "names ordered from ", scarcity*len(names), l.Source))
 	}
 	all := append(ahead, charges...) // Retry-After must outlast every limit (RFC 8555, section 6.6)
 	if i, wait := l.table.Check(all...); wait > 0 {
-		return overLimit(all[i], wait)
+		p := overLimit(all[i], wait)
+		if all[i].Cost > len(names) {
+			p.Detail += fmt.Sprintf("; this front door is nearly full, and counts each name %d times", scarcity)
+		}
+		return p
 	}
 	return l.take(charges...)
 }

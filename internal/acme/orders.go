@@ -4,15 +4,13 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
-	"errors"
 	"net/http"
 	"slices"
-	"strings"
-	"sync"
 	"time"
 
-	"github.com/lantern-trust/lantern/api"
-	"github.com/lantern-trust/lantern/internal/base/source"
+	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/base/serve"
+	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -58,20 +56,17 @@ func (s *Server) newOrder(r *http.Request) (response, error) {
 	if err != nil {
 		return response{}, err
 	}
-	var (
-		random order.Random
-		o      *order.Order
-		load   order.Load
-	)
-	rand.Read(random[:])
-	s.Orders.Look(func(m *order.Machine) {
-		o = m.Draft(&c.account, names, replaces, random)
-		load = m.Load(c.account.ID)
-	})
-	if err := s.admit(r, o, load); err != nil {
+	if err := s.admit(c); err != nil {
 		return response{}, err
 	}
-	if err := s.limits.newOrder(r, c.account.ID, names); err != nil {
+	var (
+		random   order.Random
+		o        *order.Order
+		scarcity int
+	)
+	rand.Read(random[:])
+	s.Orders.Look(func(m *order.Machine) { o, scarcity = m.Draft(&c.account, names, replaces, random), m.Scarcity() })
+	if err := s.limits.newOrder(r, c.account.ID, names, scarcity); err != nil {
 		return response{}, err
 	}
 	err = s.Orders.Do(c.Context(), func(m *order.Machine) error {
@@ -83,48 +78,27 @@ func (s *Server) newOrder(r *http.Request) (response, error) {
 	return out, err
 }
 
-// admit refuses an order that could not be finalized, before any work is spent on it.
-func (s *Server) admit(r *http.Request, o *order.Order, load order.Load) error {
-	switch now := s.Now(); {
-	case s.Policy.OpenBatch(now) > o.Batch+1 || o.Expiry(s.newest()).Sub(now) < s.Policy.Period/2:
-		return tryLater(s.pause(), "this operator has no recent batch")
-	case s.retrying.Load() >= maxRetrying:
-		return tryLater(s.pause(), "the CA is taking no more requests for now")
-	case s.isFull(load):
-		return tryLater(s.pause(), "the operators have as many challenges as they can try")
+// admit holds a new order that could not be finalized, or would wait too long for its turn.
+// It refuses it only when the client can wait no longer, or there is no room to hold it.
+func (s *Server) admit(c *call) error {
+	for owner := (line.Owner{Source: sourceOf(c.Request), Account: c.account.ID}); ; {
+		var (
+			now, terms = s.Now(), order.Terms{Batch: s.published()}
+			reason     string
+		)
+		switch {
+		case s.Policy.OpenBatch(now) > terms.Batch+1 || terms.Expiry(s.newest()).Sub(now) < s.Policy.Period/2:
+			reason = "this operator has no recent batch"
+		case s.Orders.Line.Expect(owner) > s.Orders.LongestWait():
+			reason = "more orders are waiting than the operators can try in time"
+		default:
+			return nil
+		}
+		pause := min(jitter(time.Second/2), time.Until(c.deadline))
+		if pause <= 0 || !serve.MayHold(c.Context()) || !pace.For(c.Context(), pause) {
+			return tryLater(s.pause(), reason)
+		}
 	}
-	err := s.Issuer.Refusal(1)
-	if err == nil {
-		err = s.Issuer.Admit(source.Of(r.RemoteAddr), o.Account, o.Names)
-	}
-	if retry, ok := errors.AsType[*api.RetryError](err); ok {
-		return tryLater(retry.After, retry.Reason)
-	}
-	return nil
-}
-
-// isFull reports whether this front door has used its own room for challenges, and the
-// others have left none. Half of the room is kept for accounts with none in flight.
-func (s *Server) isFull(load order.Load) bool {
-	room := s.usualChallenges()
-	if !load.OwnerHasAny {
-		room *= 2
-	}
-	return load.Undecided >= room && (load.Trying >= room*len(s.Policy.Operators) || load.Undecided >= maxShares*room)
-}
-
-// maxShares is how many doors' room one may use. Its own validator may be the fastest.
-const maxShares = 3
-
-// usualChallenges returns how many undecided challenges a front door may have
-// before it makes fewer orders. If every door has twice as many, the validators
-// have a quarter of a period's work, and at most half of a challenge's time. With
-// more, challenges would fail for the wait and delay requests that have a receipt.
-func (s *Server) usualChallenges() int {
-	p := s.newest()
-	work := min(p.Period/4, order.ChallengeTime(p)/2).Seconds() * float64(s.Capacity())
-	work = min(work, float64(p.Capacity)/4) // what a batch cannot hold is not worth trying
-	return max(1, int(work)/(2*len(p.Operators)))
 }
 
 func (s *Server) readOrder(c *call) (names []string, replaces string, err error) {
@@ -180,6 +154,16 @@ func (s *Server) pollOrder(c *call, o *order.Order) (response, error) {
 	if err := c.onlyRead(); err != nil {
 		return response{}, err
 	}
+	if i := slices.IndexFunc(o.Authzs, func(a order.Authz) bool { return a.State == order.Processing }); i >= 0 {
+		// Some clients poll the order in place of its authorizations.
+		o, err := s.awaitOutcome(c, order.AuthzID{Order: o.ID, Name: i}, time.Now())
+		if err != nil {
+			return response{}, err
+		}
+		out := s.showOrder(c.Context(), o)
+		out.retryAfter = s.retryWhileProcessing(c, o.Authzs[i])
+		return out, nil
+	}
 	news := s.room.join() // before looking, so that no change is missed
 	out := s.showOrder(c.Context(), o)
 	if out.retryAfter > 0 {
@@ -204,30 +188,38 @@ func (s *Server) showOrder(ctx context.Context, o *order.Order) response {
 	}
 	if i := slices.IndexFunc(o.Authzs, func(a order.Authz) bool { return a.State == order.Invalid }); i >= 0 {
 		object.Error = failureOf(s.newest(), o, i)
+	} else if o.Abandoned != "" {
+		object.Error = abandoned(o.Abandoned)
 	} else if object.Status == statusInvalid {
 		object.Error = malformed("the order expired or had an authorization deactivated before it was finalized; make a new one")
 	}
 
 	out := response{location: s.base() + pathOrder + id, body: object}
-	if o.IsFinalized() {
+	if object.Status == statusProcessing {
 		// A client gives up on an order at its expiry, which must now be past
 		// the last batch that can settle it.
-		object.Request, object.Expires = o.RequestID(s.Policy), timestamp(s.Policy.Close(o.Batch+2*s.newest().At(o.Batch).Lifetime))
+		object.Expires = timestamp(s.Policy.Close(o.Batch + 2*s.newest().At(o.Batch).Lifetime))
 		switch issued, failure := s.outcome(ctx, o); {
 		case issued != nil:
 			object.Status, object.Certificate = statusValid, s.base()+pathCertificate+id
 		case failure != nil:
 			object.Status, object.Error = statusInvalid, failure
 		default:
-			out.retryAfter = s.untilNews()
+			out.retryAfter = s.untilNews(o)
 		}
+	}
+	if o.IsFinalized() {
+		object.Request = o.RequestID(s.Policy)
 	}
 	return out
 }
 
 // statusBeforeOutcome returns an order's status as far as the order itself shows it.
 func (s *Server) statusBeforeOutcome(o *order.Order) string {
-	if o.IsFinalized() {
+	if o.Abandoned != "" {
+		return statusInvalid
+	}
+	if o.IsFinalized() || len(o.Unsent) > 0 {
 		return statusProcessing
 	}
 	status := statusReady
@@ -241,47 +233,6 @@ func (s *Server) statusBeforeOutcome(o *order.Order) string {
 		}
 	}
 	return status
-}
-
-// outcome returns the status that has a finalized order's certificate, or why it
-// will have none, or neither if it is too early to say.
-func (s *Server) outcome(ctx context.Context, o *order.Order) (issued *api.Status, failure *problem) {
-	published := s.published()
-	if published <= o.Due {
-		return nil, nil
-	}
-	status, err := s.status(ctx, o.RequestID(s.Policy))
-	switch over := published > o.Batch+s.newest().At(o.Batch).Lifetime; {
-	case errors.Is(err, api.ErrExpired) || errors.Is(err, api.ErrUnknown) && over:
-		return nil, notFound("the order is too old for this operator to know its outcome; make a new one")
-	case status == nil:
-		return nil, nil
-	case status.Barred(s.Policy.Quorum):
-		return nil, badRequest(typeBadPublicKey, "%s", status.Detail)
-	case status.State == api.Rejected:
-		return nil, explainVerdicts(s.newest(), strings.Join(o.Names, ", "), status.Verdicts)
-	case status.Certificate == nil && status.LastChancePassed && o.Batch <= s.Orders.OldestKept() && over:
-		// "Invalid" is final, and the missing signer may come back at any time, so
-		// this is put off for as long as the order is kept.
-		return nil, newProblem(http.StatusInternalServerError, typeServerInternal,
-			"the certificate is in the log, but does not verify until %s signs its batch; make a new order",
-			nameOperators(s.newest(), status.MissingSigners))
-	case status.Certificate == nil:
-		return nil, nil
-	}
-	return status, nil
-}
-
-func (s *Server) status(ctx context.Context, id request.ID) (*api.Status, error) {
-	if err := s.cores.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	// A call that takes long is waiting for peers, and needs no core.
-	release := sync.OnceFunc(func() { s.cores.Release(1) })
-	defer release()
-	defer time.AfterFunc(50*time.Millisecond, release).Stop()
-	statuses, errs := s.Issuer.Status(ctx, id)
-	return statuses[0], errs[0]
 }
 
 func timestamp(t time.Time) string { return t.UTC().Format(time.RFC3339) }

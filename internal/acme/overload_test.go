@@ -1,57 +1,13 @@
 package acme
 
 import (
-	"fmt"
-	"strings"
-	"sync"
 	"testing"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/request"
 )
-
-func TestNoNewOrdersWhileFinalizeIsRefused(t *testing.T) {
-	inWorld(t, Config{}, func(w *world) {
-		a := w.owner()
-		o, key := w.ready(a, "a.test"), newKey()
-		w.refusals = 5 * maxRetrying
-		var calls sync.WaitGroup
-		for range maxRetrying {
-			calls.Go(func() { _ = a.Finalize(w.ctx, copyOf(o), key) })
-		}
-		time.Sleep(time.Second)
-		w.refused(errorOf(a.NewOrder(w.ctx, "b.test")), 503, typeServerInternal, "no more requests")
-		calls.Wait()
-		must(a.NewOrder(w.ctx, "b.test"))
-	})
-}
-
-func TestBusyDoorTriesOneNameOfAnOrderFirst(t *testing.T) {
-	inWorld(t, Config{}, func(w *world) {
-		a := w.owner()
-		w.site = func(_ int, c validate.Challenge) (request.Verdict, time.Duration) {
-			if strings.HasSuffix(c.Name, "dead.test") {
-				return timedOut, 20 * time.Second
-			}
-			return request.Verdict{}, time.Second
-		}
-		for range w.operator(1).server.usualChallenges()/4 + 1 {
-			o := must(a.NewOrder(w.ctx, "dead.test"))
-			go a.Validate(w.ctx, o, request.DNS01) //nolint:errcheck // it only keeps the door busy
-		}
-		w.finalized(a, "a.test", "b.test", "c.test")
-
-		tried, o := w.tried, must(a.NewOrder(w.ctx, "a.dead.test", "b.dead.test", "c.dead.test"))
-		w.refused(a.Validate(w.ctx, o, request.DNS01), 400, "connection", "a.dead.test")
-		w.refused(a.Validate(w.ctx, &acmeclient.Order{Authorizations: o.Authorizations[2:]}, request.DNS01), 400, typeMalformed, "was not tried")
-		if w.tried-tried != len(w.policy.Operators) {
-			t.Errorf("a dead order cost %d visits", w.tried-tried)
-		}
-	})
-}
 
 // The node's loop hands over the verdicts that it wants, and the close waits for that loop.
 func TestSubmitWaitsForNoMachine(t *testing.T) {
@@ -66,31 +22,42 @@ func TestSubmitWaitsForNoMachine(t *testing.T) {
 	})
 }
 
-func TestNoNewOrdersWhileChallengesPileUp(t *testing.T) {
+func TestFinalizeThatGetsNoReceiptInTimeGoesOnAcrossARestart(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
-		var calls sync.WaitGroup
-		fill := func(a *acmeclient.Account) {
-			var orders []*acmeclient.Order
-			for i := range maxShares * w.operator(1).server.usualChallenges() {
-				orders = append(orders, must(a.NewOrder(w.ctx, fmt.Sprint(i, ".test"))))
-			}
-			for _, o := range orders {
-				calls.Go(func() { _ = a.Validate(w.ctx, o, request.DNS01) })
-			}
-			time.Sleep(time.Second)
+		a, key := w.owner(), newKey()
+		o := w.ready(a, "a.test")
+		w.refuse(1000)
+		if w.ok(a.Finalize(w.ctx, o, key)); o.Status != statusProcessing || o.Receipt != nil {
+			t.Fatalf("the order is %s, with the receipt %v", o.Status, o.Receipt)
 		}
-		refused := func(a *acmeclient.Account) {
-			w.refused(errorOf(a.NewOrder(w.ctx, "a.test")), 503, typeServerInternal, "as many challenges")
+		w.refused(a.Finalize(w.ctx, copyOf(o), newKey()), 403, typeOrderNotReady, "another key")
+		w.restartFrom(1, w.dirs[1])
+		time.Sleep(time.Minute)
+		w.refuse(0)
+		time.Sleep(time.Minute)
+		w.nextBatch()
+		if must(a.Collect(w.ctx, o)); o.Receipt == nil {
+			t.Error("it has no receipt")
 		}
-		big, second := w.owner(), w.owner()
-		w.sitesShow(operators(6, 7), request.Verdict{}, 20*time.Second) // the other five decide
-		fill(big)
-		w.sitesShow(w.policy.Members(), request.Verdict{}, 20*time.Second)
-		fill(big)
-		refused(big)
-		fill(second)
-		refused(w.owner())
-		calls.Wait()
-		must(big.NewOrder(w.ctx, "a.test"))
 	})
+}
+
+func TestOrderThatNeverGetsAReceiptEnds(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		o := w.ready(a, "a.test")
+		w.refuse(1 << 30)
+		w.ok(a.Finalize(w.ctx, o, newKey()))
+		w.nextBatch()
+		w.nextBatch()
+		o.RetryAfter = 5 * time.Second
+		w.refused(errorOf(a.Collect(w.ctx, o)), 500, typeServerInternal, "expired before five operators took its request")
+	})
+}
+
+// refuse has the issuer refuse so many calls.
+func (w *world) refuse(calls int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.refusals = calls
 }

@@ -1,11 +1,14 @@
 package acme
 
 import (
+	"path"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/validate"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -21,13 +24,17 @@ func TestNoReceiptWhileTooFewPassersAreUp(t *testing.T) {
 				w.stop(6)
 				w.stop(7)
 				time.Sleep(down)
-				w.refused(a.Finalize(w.ctx, o, key), 503, typeServerInternal, "operators that passed this order")
+				if w.ok(a.Finalize(w.ctx, o, key)); o.Receipt != nil {
+					t.Error("it has a receipt")
+				}
 				if down > 0 && len(w.requests) > 0 {
 					t.Error("the request was submitted")
 				}
 				w.start(6)
-				w.ok(a.Finalize(w.ctx, o, key))
-				if yes := w.validators(o.Request); yes != operators(1, 2, 3, 4, 6) {
+				if w.ok(a.Finalize(w.ctx, o, key)); o.Receipt == nil {
+					t.Error("with five passers up, it has no receipt")
+				}
+				if yes := w.validators(o.Request); down > 0 && yes != operators(1, 2, 3, 4, 6) {
 					t.Errorf("validated by %v", yes)
 				}
 			})
@@ -67,6 +74,47 @@ func TestAnotherDoorGivesNoReceiptWhileTooFewPassersAreUp(t *testing.T) {
 		w.stop(1)
 		w.stop(7)
 		o.Finalize = strings.Replace(o.Finalize, doorURL(1), doorURL(2), 1)
-		w.refused(w.at(2, a).Finalize(w.ctx, o, key), 503, typeServerInternal, "operators that passed this order")
+		o.Receipt = nil
+		if w.ok(w.at(2, a).Finalize(w.ctx, o, key)); o.Receipt != nil {
+			t.Error("it has a receipt")
+		}
 	})
+}
+
+// An order with five passers is lost if one of them dies before the close.
+func TestOrderKeepsAValidatorToSpare(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		w.sitesShow(operators(6, 7), request.Verdict{}, 50*time.Second)
+		w.slowest(5 * time.Second) // The door learns that both are late.
+		a := w.owner()
+		o := w.ready(a, "a.test", "b.test")
+		stored := must(w.operator(1).Orders.Store.Order(idOf(o)))
+		if lost := stored.Failed | stored.Missed; lost.Len() > 1 {
+			t.Errorf("the order is valid without %v", lost)
+		}
+	})
+}
+
+func TestSixthThatMissesTheDeadlineIsNotWaitedFor(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		w.stop(7)
+		w.sitesShow(operators(6), request.Verdict{}, 10*time.Minute)
+		if first := w.slowest(2 * time.Second); first < 2*siteTimeout {
+			t.Errorf("the first orders waited only %v", first)
+		}
+		if later := w.slowest(time.Second); later > 2*time.Second {
+			t.Errorf("later ones waited %v", later)
+		}
+		w.sitesShow(operators(6), request.Verdict{}, 10*time.Second)
+		time.Sleep(2 * time.Minute)
+		w.slowest(2 * time.Second)
+		if time.Sleep(time.Minute); w.slowest(time.Second) < 10*time.Second {
+			t.Error("once it answers in time again, it is not waited for")
+		}
+	})
+}
+
+func idOf(o *acmeclient.Order) (id mtc.Hash) {
+	must(0, id.UnmarshalText([]byte(path.Base(o.URL))))
+	return id
 }

@@ -83,37 +83,33 @@ func TestDoorOnAnOldDiskLearnsThatItsOrderWasFinalized(t *testing.T) {
 	})
 }
 
-func TestOrderWaitsForAMissingSigner(t *testing.T) {
+func TestOrderWaitsForAMissingSignerUntilItsSecondBatch(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		a := w.owner()
 		late, never := w.finalized(a, "a.test"), w.finalized(a, "b.test")
 		w.nextBatch()
-		signed := w.statuses[late.Request]
+		signed := map[request.ID]*api.Status{}
 		for _, o := range []*acmeclient.Order{late, never} {
-			w.statuses[o.Request] = &api.Status{State: api.Included, LastChancePassed: true, MissingSigners: operators(7)}
+			signed[o.Request] = w.statuses[o.Request]
+			w.statuses[o.Request] = &api.Status{State: api.Included, Batch: &o.Receipt.Batch, MissingSigners: operators(7)}
 		}
-		for range 2*w.policy.Lifetime - 2 {
-			w.nextBatch()
+		time.Sleep(time.Minute)
+		w.ok(a.Poll(w.ctx, late))
+		w.nextBatch()
+		if w.ok(a.Poll(w.ctx, late)); late.Status != statusProcessing || late.RetryAfter > lastSignatures {
+			t.Fatalf("just after its second batch, the order is %s, with Retry-After %v", late.Status, late.RetryAfter)
 		}
-		if w.ok(a.Poll(w.ctx, late)); late.Status != statusProcessing {
-			t.Fatalf("while it is kept, the order is %s", late.Status)
-		}
-		w.statuses[late.Request] = signed
-		late.RetryAfter = 0
-		if chain := must(a.Collect(w.ctx, late)); !slices.Equal(chain[0], signed.Certificate) {
+		w.statuses[late.Request] = signed[late.Request]
+		if chain := must(a.Collect(w.ctx, late)); !slices.Equal(chain[0], signed[late.Request].Certificate) {
 			t.Error("the order has another certificate")
 		}
-		w.nextBatch()
-		never.RetryAfter = 0
+		if w.ok(a.Poll(w.ctx, never)); never.Status != statusInvalid {
+			t.Fatalf("a minute after its second batch, the order is %s", never.Status)
+		}
+		w.statuses[never.Request] = signed[never.Request]
+		w.restartFrom(1, w.dirs[1])
+		w.ok(a.Poll(w.ctx, never))
 		w.refused(errorOf(a.Collect(w.ctx, never)), 500, typeServerInternal, "does not verify until 7")
-	})
-}
-
-func TestDoorThatIsCatchingUpMakesNoOrders(t *testing.T) {
-	inWorld(t, Config{}, func(w *world) {
-		a := w.owner()
-		w.closed = &api.RetryError{Reason: "catching up", After: time.Second}
-		w.refused(errorOf(a.NewOrder(w.ctx, "a.test")), 503, typeServerInternal, "catching up")
 	})
 }
 
@@ -122,11 +118,12 @@ func TestFastClockAtTheFrontDoorEndsNoOrder(t *testing.T) {
 		a := w.owner()
 		ready, pending := w.ready(a, "a.test"), must(a.NewOrder(w.ctx, "b.test"))
 		w.skew.Store(int64(24 * time.Hour))
-		w.refused(a.Validate(w.ctx, pending, request.HTTP01), 503, typeServerInternal, "clock")
-		w.refused(a.Finalize(w.ctx, ready, newKey()), 503, typeServerInternal, "clock")
-		w.skew.Store(0)
 		w.ok(a.Validate(w.ctx, pending, request.HTTP01))
 		w.ok(a.Finalize(w.ctx, ready, newKey()))
+		w.skew.Store(0)
+		time.Sleep(time.Minute)
+		w.nextBatch()
+		must(a.Collect(w.ctx, ready))
 	})
 }
 
@@ -176,6 +173,6 @@ func TestAllNamesMustPassAtTheSameOperators(t *testing.T) {
 		w.sitesShow(operators(2, 5), timedOut, 0)
 		w.ok(a.Validate(w.ctx, half(o, 0), request.DNS01))
 		w.sitesShow(operators(7), timedOut, 0)
-		w.refused(a.Validate(w.ctx, o, request.DNS01), 400, "unauthorized", "another name of this order failed there", "timed out")
+		w.refused(a.Validate(w.ctx, o, request.DNS01), 400, "connection", "for a.test, another name of this order: timed out")
 	})
 }

@@ -13,7 +13,6 @@ import (
 	"net/http"
 	"path/filepath"
 	"runtime"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -21,7 +20,6 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/acme/nonce"
 	"github.com/lantern-trust/lantern/internal/acme/runner"
-	"github.com/lantern-trust/lantern/internal/base/source"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/storage/disk"
 	"github.com/lantern-trust/lantern/mtc"
@@ -35,8 +33,6 @@ type Issuer interface {
 	Submit(ctx context.Context, reqs []*request.Request) ([]*request.Receipt, error)
 	Status(ctx context.Context, ids ...request.ID) ([]*api.Status, []error)
 	Changed() <-chan struct{}
-	Refusal(requests int) error
-	Admit(from source.Source, account []byte, names []string) error
 }
 
 // Rules say which names and keys are acceptable. Its methods are those of validate.Rules.
@@ -60,8 +56,6 @@ type Options struct {
 	Policy *policy.Policy
 	Self   int
 	Config Config
-	// Capacity returns the names a second that this operator can validate.
-	Capacity func() int
 	// Rate is the polls a second that it may answer after a publication.
 	Rate int
 	// CAAIdentities are shown in the directory, unless the policy in force has some.
@@ -86,15 +80,14 @@ type Server struct {
 	http.Handler
 	issuerCert []byte // in PEM
 
-	nonces  *nonce.Source
-	limits  *limits
-	room    waitingRoom
-	metrics *metrics
+	nonces      *nonce.Source
+	limits      *limits
+	room        waitingRoom
+	submissions *submissions
+	metrics     *metrics
 	// held counts the polls that are held open, and cores the calls that are
 	// checking a signature or looking an outcome up.
 	held, cores *semaphore.Weighted
-	// retrying counts the finalize calls that the issuer has refused so far.
-	retrying atomic.Int64
 }
 
 // NewServer returns a server for a runner that is not running yet. The caller must then call Run.
@@ -104,7 +97,7 @@ func NewServer(o Options) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{
-		Options: o, nonces: nonces, limits: newLimits(o.Config, o.Rules.Domain), metrics: newMetrics(),
+		Options: o, nonces: nonces, limits: newLimits(o.Config, o.Rules.Domain), metrics: newMetrics(), submissions: newSubmissions(),
 		issuerCert: issuerCertificate(o.Policy),
 		held:       semaphore.NewWeighted(int64(cmp.Or(o.Config.HeldPolls, math.MaxInt32))),
 		// A burst at the close, and the held polls that all wake at publication,
@@ -117,9 +110,11 @@ func NewServer(o Options) (*Server, error) {
 
 func noncePath(dir string) string { return filepath.Join(dir, "nonces") }
 
-// Run wakes held polls until ctx ends, which must be after the last call has been served.
+// Run wakes held polls, and gets finalized orders their receipts, until ctx ends, which must be after the last call has been served.
 func (s *Server) Run(ctx context.Context) {
+	s.resumeSubmissions()
 	s.releasePolls(ctx)
+	s.submissions.stop()
 	if err := s.nonces.Save(s.Disk, noncePath(s.Dir)); err != nil {
 		s.Logger.Warn("cannot keep the ACME nonces; clients will fetch new ones", "error", err)
 	}
@@ -132,14 +127,6 @@ func (s *Server) published() uint64 { return order.NextBatch(s.Log) }
 func (s *Server) newest() *policy.Policy { return s.Log.Latest().Newest(s.Policy) }
 
 func (s *Server) expired(o *order.Order) bool { return o.Expired(s.newest(), s.published()) }
-
-// checkClock puts off work on an order that has expired by this operator's clock.
-func (s *Server) checkClock(o *order.Order) error {
-	if s.Now().Before(o.Expiry(s.newest())) {
-		return nil
-	}
-	return tryLater(s.pause(), "batches are overdue, or this operator's clock is wrong")
-}
 
 // pause is how long a client is asked to stay away.
 func (s *Server) pause() time.Duration { return min(s.Policy.Period/4, time.Minute) }

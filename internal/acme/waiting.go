@@ -2,6 +2,7 @@ package acme
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -30,6 +31,8 @@ type waitingRoom struct {
 	// to be published.
 	batch  uint64
 	booked int
+	// publishedAt has when each of the last few batches was first known to be published.
+	publishedAt map[uint64]time.Time
 }
 
 type group struct {
@@ -73,6 +76,21 @@ func (r *waitingRoom) book(batch uint64, orders int) int {
 	}
 	r.booked += orders
 	return r.booked
+}
+
+// age returns for how long a batch has been known to be published.
+func (r *waitingRoom) age(batch uint64) time.Duration {
+	const kept = 256
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.publishedAt == nil {
+		r.publishedAt = map[uint64]time.Time{}
+	}
+	if _, known := r.publishedAt[batch]; !known {
+		maps.DeleteFunc(r.publishedAt, func(old uint64, _ time.Time) bool { return old+kept < batch })
+		r.publishedAt[batch] = time.Now()
+	}
+	return time.Since(r.publishedAt[batch])
 }
 
 // A heldPoll is all that is kept of a poll while it waits. There may be tens of thousands.
@@ -126,6 +144,9 @@ func (s *Server) releasePolls(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+		if next := s.published(); next > 0 {
+			s.room.age(next - 1)
+		}
 		pace.For(ctx, s.headStart())
 		changed = s.Issuer.Changed()
 		for _, g := range s.room.takeAll() {
@@ -151,9 +172,14 @@ func (s *Server) headStart() time.Duration { return min(s.Policy.Period/32, time
 // appointment returns the Retry-After of an order that has just been finalized.
 func (s *Server) appointment() time.Duration { return s.untilTurn(s.room.book(s.published(), 1)) }
 
-// untilNews returns the Retry-After of any other order that is waiting.
-func (s *Server) untilNews() time.Duration {
-	return s.untilTurn(rand.N(1 + s.room.book(s.published(), 0)))
+// untilNews returns the Retry-After of any other order that is waiting. After two batches it can
+// only be waiting for a signature.
+func (s *Server) untilNews(o *order.Order) time.Duration {
+	wait := s.untilTurn(rand.N(1 + s.room.book(s.published(), 0)))
+	if o.IsFinalized() && s.published() > o.Due+1 {
+		return min(wait, lastSignatures)
+	}
+	return wait
 }
 
 // untilTurn returns a Retry-After that reaches past the next publication. Some

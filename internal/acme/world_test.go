@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto"
 	"crypto/ecdsa"
+	"crypto/ed25519"
 	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/x509"
@@ -24,7 +25,6 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/acme/runner"
-	"github.com/lantern-trust/lantern/internal/base/source"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
@@ -46,6 +46,7 @@ type world struct {
 	skew   atomic.Int64 // of operator 1's clock
 
 	revoker revoker
+	desk    desk
 
 	mu          sync.Mutex
 	operators   map[int]*operator // those that are up
@@ -58,8 +59,7 @@ type world struct {
 	windows  []*window.Signed
 	entries  map[uint64][]byte
 	changed  chan struct{}
-	refusals int   // of the next calls to Submit
-	closed   error // what Refusal returns
+	refusals int // of the next calls to Submit
 	requests map[request.ID]*request.Request
 	statuses map[request.ID]*api.Status
 	asked    int // calls to Status
@@ -89,7 +89,7 @@ func onFakeTime(t *testing.T, config Config, test func(*world)) {
 			dirs: make(map[int]string), operators: make(map[int]*operator), entries: make(map[uint64][]byte),
 			requests: make(map[request.ID]*request.Request), statuses: make(map[request.ID]*api.Status),
 		}
-		w.policy = w.ca.Policy
+		w.policy, w.desk.stopped = w.ca.Policy, map[int]time.Time{}
 		w.sitesShow(0, request.Verdict{}, 0)
 		for n := 1; n <= 7; n++ {
 			w.dirs[n] = t.TempDir()
@@ -111,6 +111,7 @@ func onFakeTime(t *testing.T, config Config, test func(*world)) {
 func doorURL(n int) string { return fmt.Sprintf("https://%d.ca.test", n) }
 
 func (w *world) start(n int) {
+	w.desk.set(func() { delete(w.desk.stopped, n) })
 	now := time.Now
 	if n == 1 {
 		now = func() time.Time { return time.Now().Add(time.Duration(w.skew.Load())) }
@@ -118,7 +119,7 @@ func (w *world) start(n int) {
 	logger, rules := slog.New(slog.NewTextHandler(w.t.Output(), nil)), validate.DefaultRules(w.policy)
 	run := must(runner.Open(runner.Options{
 		Policy: w.policy, Self: n, Dir: w.dirs[n], Secret: [32]byte{byte(n)},
-		Validator: eyes{w, n}, Log: w, Status: w.audit, Now: now, Logger: logger,
+		Validator: eyes{w, n}, Log: w, Line: &w.desk, Status: w.audit, Now: now, Logger: logger,
 		Send: func(to int, packet []byte) {
 			if peer := w.operator(to); peer != nil && w.operator(n) != nil {
 				peer.Receive(n, packet)
@@ -126,7 +127,7 @@ func (w *world) start(n int) {
 		},
 	}))
 	s := must(NewServer(Options{
-		Policy: w.policy, Self: n, Rate: 100, Capacity: func() int { return 100 }, Config: w.config, Dir: w.dirs[n], CAAIdentities: []string{"ca.test"},
+		Policy: w.policy, Self: n, Rate: 100, Config: w.config, Dir: w.dirs[n], CAAIdentities: []string{"ca.test"},
 		Accounts: run.Accounts, Orders: run.Orders, Issuer: w, Log: w, Rules: rules, Revoker: &w.revoker, Now: now, Logger: logger,
 	}))
 	ctx, cancel := context.WithCancel(context.Background())
@@ -142,6 +143,7 @@ func (w *world) start(n int) {
 }
 
 func (w *world) stop(n int) {
+	w.desk.set(func() { w.desk.stopped[n] = time.Now() })
 	w.mu.Lock()
 	o := w.operators[n]
 	delete(w.operators, n)
@@ -191,11 +193,19 @@ func (e eyes) SubmitChallenge(c validate.Challenge) {
 	defer e.mu.Unlock()
 	e.tried++
 	verdict, delay := e.site(e.operator, c)
+	if left := time.Until(c.Deadline); delay > left && delay <= 2*siteTimeout { // no site is slower than that
+		verdict, delay = request.Verdict{Problem: request.ServerInternal, Detail: "could not tell"}, left
+	}
 	// Timers that fire at once crash the race detector on fake time (go.dev/issue/78156).
 	time.AfterFunc(max(delay, time.Millisecond), func() { c.Done(verdict) })
 }
 
-const nativeTime = time.Second
+const (
+	nativeTime  = time.Second
+	siteTimeout = 30 * time.Second
+)
+
+func (eyes) Timeout() time.Duration { return siteTimeout }
 
 func (eyes) Submit(job validate.Job) {
 	time.AfterFunc(nativeTime, func() { job.Done(request.Verdict{}) })
@@ -213,8 +223,6 @@ func (w *world) Prove(_, index uint64) ([]byte, mtc.Subtree, []mtc.Hash, error) 
 	defer w.mu.Unlock()
 	return w.entries[index], mtc.Subtree{}, nil, nil
 }
-
-func (w *world) Admit(source.Source, []byte, []string) error { return nil }
 
 // audit is Status for the runners.
 func (w *world) audit(_ context.Context, ids ...request.ID) (statuses []*api.Status, _ []error) {
@@ -248,12 +256,6 @@ func (w *world) Changed() <-chan struct{} {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.changed
-}
-
-func (w *world) Refusal(int) error {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.closed
 }
 
 func (w *world) Status(_ context.Context, ids ...request.ID) ([]*api.Status, []error) {
@@ -294,7 +296,13 @@ func (w *world) Submit(_ context.Context, reqs []*request.Request) ([]*request.R
 			}
 		}})
 	}
-	return []*request.Receipt{{Batch: batch, Count: 1}}, nil
+	receipt := &request.Receipt{Batch: batch, Count: 1}
+	for _, n := range slices.Sorted(maps.Keys(up)) {
+		if len(receipt.Holds) < w.policy.Quorum {
+			receipt.Holds = append(receipt.Holds, request.Hold{Operator: n, Batch: batch, Parcels: []mtc.Hash{{}}, Signature: make([]byte, ed25519.SignatureSize)})
+		}
+	}
+	return []*request.Receipt{receipt}, nil
 }
 
 // validators returns the operators that have said yes to a request.

@@ -19,7 +19,7 @@ func (o *Operator) openACME(with Parts, secret [32]byte) (err error) {
 	now := func() time.Time { return o.parts.now() }
 	o.acme, err = runner.Open(runner.Options{
 		Policy: o.Newest(), Self: o.number, Dir: o.dir.ACME, Disk: with.Disk, Secret: secret,
-		Validator: wrap[runner.Validator](with.Challenges, o.validator), Log: o.store, Status: o.Status,
+		Validator: wrap[runner.Validator](with.Challenges, o.validator), Log: o.store, Line: o.desk, Status: o.Status,
 		Send: func(to int, packet []byte) { o.network.Send(to, peer.ACME, packet) },
 		Now:  now, Logger: o.log,
 	})
@@ -29,7 +29,7 @@ func (o *Operator) openACME(with Parts, secret [32]byte) (err error) {
 	o.network.ReceiveACME, o.judge = o.acme.Receive, o.newJudge(with)
 	o.acmeServer, err = acme.NewServer(acme.Options{
 		Policy: o.Newest(), Self: o.number, Config: o.config.ACME, Dir: o.dir.ACME, Disk: with.Disk,
-		Capacity: o.validator.Capacity, Rate: pollsPerCore * runtime.GOMAXPROCS(0), CAAIdentities: o.config.Validation.CAAIdentities,
+		Rate: pollsPerCore * runtime.GOMAXPROCS(0), CAAIdentities: o.config.Validation.CAAIdentities,
 		Accounts: o.acme.Accounts, Orders: o.acme.Orders, Issuer: o, Rules: acmeRules{o.validator.Rules, o.judge}, Revoker: o.judge, Log: o.store,
 		Now: now, Logger: o.log,
 	})

@@ -43,6 +43,8 @@ type Orders struct {
 	stored  *promise // of the next step
 	jobs    map[request.ID][]validate.Job
 	seeks   map[mtc.Hash]*promise
+	places  map[mtc.Hash]*place
+	unsent  []*order.Order // as of the start
 	watches map[mtc.Hash]chan struct{}
 	// doubtful has this front door's orders that were not finalized on the disk
 	// that it started from, which may be old, with their batches.
@@ -57,12 +59,19 @@ func openOrders(o *Options, accounts *Accounts) (*Orders, error) {
 	s := &Orders{
 		Options: o, loop: loop{wake: make(chan struct{}, 1)}, Store: store, Concluded: func(order.Conclusion) {},
 		complaints: rate.Sometimes{Interval: time.Minute}, began: time.Now(), stored: newPromise(),
-		machine: order.New(order.Config{Policy: o.Policy, Self: o.Self, Secret: o.Secret, Storage: store, Log: o.Log, Accounts: accounts}, unfinalized),
-		jobs:    map[request.ID][]validate.Job{}, seeks: map[mtc.Hash]*promise{},
+		machine: order.New(order.Config{
+			Policy: o.Policy, Self: o.Self, Secret: o.Secret, Timeout: o.Validator.Timeout(),
+			Storage: store, Log: o.Log, Accounts: accounts, Up: o.Line.Up,
+		}),
+		jobs: map[request.ID][]validate.Job{}, seeks: map[mtc.Hash]*promise{}, places: map[mtc.Hash]*place{},
 		watches: map[mtc.Hash]chan struct{}{}, doubtful: map[mtc.Hash]uint64{},
 	}
 	for _, open := range unfinalized {
-		s.doubtful[open.ID] = open.Batch
+		if len(open.Unsent) > 0 {
+			s.unsent = append(s.unsent, open)
+		} else {
+			s.doubtful[open.ID] = open.Batch
+		}
 	}
 	return s, nil
 }
@@ -88,10 +97,7 @@ func openStore(o *Options) (*orderstore.Store, []*order.Order, error) {
 
 // with calls f with the machine to itself, and asks for a step.
 func (s *Orders) with(f func(*order.Machine)) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.machine.Tick(s.Now(), time.Since(s.began))
-	f(s.machine)
+	s.Look(f)
 	s.poke()
 }
 
@@ -102,6 +108,7 @@ func (s *Orders) post(f func(*order.Machine)) { s.posted.add(func() { s.with(f) 
 func (s *Orders) Look(f func(*order.Machine)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.machine.Tick(s.Now(), time.Since(s.began))
 	f(s.machine)
 }
 
@@ -121,30 +128,64 @@ func (s *Orders) Do(ctx context.Context, f func(*order.Machine) error) (err erro
 	return stored.wait(ctx)
 }
 
-// PassersUp is [order.Machine.PassersUp] since a time. It waits for no disk.
-func (s *Orders) PassersUp(o *order.Order, since time.Time) (up bool) {
-	s.with(func(m *order.Machine) { up = m.PassersUp(o, time.Since(since)) })
-	return up
-}
-
-// Watch returns an order and, if one of its challenges is in progress, a channel that
-// is closed at its next change.
-func (s *Orders) Watch(id order.AuthzID) (*order.Order, <-chan struct{}, error) {
+// TakeUnsent returns, once, the orders whose requests the last run left without a receipt.
+func (s *Orders) TakeUnsent() (orders []*order.Order) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	o, err := s.Store.Order(id.Order)
-	if err != nil || o.Authzs[id.Name].State != order.Processing {
+	orders, s.unsent = s.unsent, nil
+	return orders
+}
+
+// PassersSeen is [order.Machine.PassersSeen] for a receipt that came at the given time. It waits for no disk.
+func (s *Orders) PassersSeen(o *order.Order, holders policy.Set, at time.Time) (seen bool) {
+	s.with(func(m *order.Machine) { seen = m.PassersSeen(o, holders, time.Since(at)) })
+	return seen
+}
+
+// Start is [order.Machine.Start] for a client at the given source, and puts the order in line.
+func (s *Orders) Start(ctx context.Context, o *order.Order, name int, method request.Method, source string) error {
+	return s.Do(ctx, func(m *order.Machine) error {
+		err := m.Start(order.AuthzID{Order: o.ID, Name: name}, method)
+		s.attend(m, o, method, source)
+		return err
+	})
+}
+
+// Poll returns an order and, if the challenge is in progress, a channel that is closed at the
+// order's next change, or sooner. It keeps the order in line for a client at the given source.
+func (s *Orders) Poll(id order.AuthzID, source string) (o *order.Order, changed <-chan struct{}, err error) {
+	inProgress := func() bool {
+		if o, err = s.Store.Order(id.Order); err == nil && !o.IsOwn() { // it has been cleared
+			err = order.ErrUnknown
+		}
+		return err == nil && o.Authzs[id.Name].State == order.Processing
+	}
+	if !inProgress() {
 		return o, nil, err
 	}
-	if s.watches[o.ID] == nil {
-		s.watches[o.ID] = make(chan struct{})
+	s.with(func(m *order.Machine) {
+		if s.attend(m, o, o.Authzs[id.Name].Method, source); s.watches[id.Order] == nil {
+			s.watches[id.Order] = make(chan struct{})
+		}
+		changed = s.watches[id.Order]
+	})
+	if !inProgress() { // the change came before the watch
+		s.Look(func(*order.Machine) { s.endWatch(id.Order) })
+		return o, nil, err
 	}
-	return o, s.watches[o.ID], nil
+	return o, changed, nil
+}
+
+func (s *Orders) endWatch(id mtc.Hash) {
+	if watch := s.watches[id]; watch != nil {
+		close(watch)
+		delete(s.watches, id)
+	}
 }
 
 // Doubts reports whether this front door may have forgotten that it finalized an order.
 func (s *Orders) Doubts(o *order.Order) bool {
-	if o.IsFinalized() {
+	if o.IsFinalized() || len(o.Unsent) > 0 {
 		return false
 	}
 	s.mu.Lock()
@@ -225,6 +266,9 @@ func (s *Orders) step(ctx context.Context) order.Ready {
 		s.complaints.Do(func() { s.Logger.Error("cannot read an ACME order", "error", ready.Err) })
 	}
 
+	if ready.Lag != 0 {
+		s.Line.Lag(ready.Lag)
+	}
 	written := s.persist(ctx, func() bool {
 		err := s.Store.Commit(ready.Orders)
 		if err != nil {
@@ -260,10 +304,7 @@ func (s *Orders) settle(ready *order.Ready) (jobs []validate.Job) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, o := range ready.Orders {
-		if watch := s.watches[o.ID]; watch != nil {
-			close(watch)
-			delete(s.watches, o.ID)
-		}
+		s.endWatch(o.ID)
 	}
 	for _, sought := range ready.Sought {
 		if !errors.Is(sought.Err, order.ErrUnsure) {
@@ -285,7 +326,7 @@ func (s *Orders) settle(ready *order.Ready) (jobs []validate.Job) {
 func (s *Orders) check(c order.Check) {
 	s.Validator.SubmitChallenge(validate.Challenge{
 		Order: c.Authz.Order, Batch: c.Batch, Name: c.Name, Method: c.Method, Thumbprint: c.Thumbprint, Account: c.Account,
-		Deadline: time.Now().Add(order.ChallengeTime(s.Policy)),
+		Deadline: time.Now().Add(order.ChallengeTime(s.Validator.Timeout())),
 		Done:     func(v request.Verdict) { s.post(func(m *order.Machine) { m.Checked(c.Authz, v) }) },
 	})
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
@@ -35,6 +36,7 @@ type Validator interface {
 	SubmitChallenge(validate.Challenge)
 	Vouch(job validate.Job, order mtc.Hash, checked int64)
 	RecheckCAA(job validate.Job, order mtc.Hash, methods []request.Method)
+	Timeout() time.Duration
 }
 
 // Options are the parts of an operator that a Runner works with. All are required,
@@ -50,6 +52,7 @@ type Options struct {
 
 	Validator Validator
 	Log       order.Log
+	Line      line.Orders
 	// Status is that of frontdoor.Issuer.
 	Status func(ctx context.Context, ids ...request.ID) ([]*api.Status, []error)
 	// Send takes a packet to a peer's [Runner.Receive], or loses it. It must not block.

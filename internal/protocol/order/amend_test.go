@@ -50,7 +50,7 @@ func TestPassersMustBeInForceForBothChances(t *testing.T) {
 		if c.newcomer {
 			o.Passes = o.Passes.add(p, 8, Pass{1})
 		}
-		m := New(Config{Policy: p, Self: 3, Storage: only{o}, Log: logAt(c.published)}, nil)
+		m := New(Config{Policy: p, Self: 3, Storage: only{o}, Log: logAt(c.published)})
 		if err := m.Reserve(o.ID, mtc.Hash{1}); !errors.Is(err, c.want) {
 			t.Errorf("%+v: %v", c, err)
 		}

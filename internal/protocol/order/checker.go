@@ -16,10 +16,10 @@ import (
 // clockSlack is how far a front door's clock may be ahead of a checker's.
 const clockSlack = time.Minute
 
-// ChallengeTime returns how long an operator keeps trying a challenge. Stock
-// clients wait at least 90 s for an authorization.
-func ChallengeTime(p *policy.Policy) time.Duration {
-	return min(max(p.Period/2, 5*time.Second), 30*time.Second)
+// ChallengeTime returns how long an operator keeps trying a challenge, given its validator's
+// time-out. That is one for the lookups, one for the visit, and time to wait for both.
+func ChallengeTime(timeout time.Duration) time.Duration {
+	return 2*timeout + max(timeout/3, 2*time.Second)
 }
 
 // A Check is a challenge for this operator to try, with CAA, within [ChallengeTime].
@@ -47,13 +47,14 @@ type Verdict struct {
 type checker struct {
 	trying map[AuthzID]*attempt
 	putOff []*request.Request // until the accounts or the order can be read
-	// spent is what each front door has asked for since budgetFrom.
-	spent      [policy.MaxOperator + 1]uint64
-	budgetFrom time.Duration
+	// By front door: what it has made this operator store, and its part of trying.
+	spent    [policy.MaxOperator + 1]budget
+	inFlight [policy.MaxOperator + 1]int
 }
 
 type attempt struct {
 	Ask
+	payer  int                // the door that asked first
 	doors  policy.Set         // that wait for its result
 	parked []*request.Request // whose verdicts do
 }
@@ -74,14 +75,19 @@ func (m *Machine) consider(door int, ask Ask) {
 		running.doors = running.doors.With(door)
 		return
 	}
-	o, err := m.orderOrNew(id.Order, ask.Terms)
-	switch {
+	o, first, err := m.orderToTry(id.Order, ask.Terms)
+	switch c := &m.checker; {
 	case err == nil && o.Results[id.Name].Tried:
 		m.answer(door, id, o.Results[id.Name])
-	case err != nil || !m.affordable(door, &ask.Terms):
+	case err != nil || c.inFlight[door] >= maxTrying || c.spent[door].debt(m.Policy, m.now) >= periodsOfCredit:
 		m.answer(door, id, Result{})
 	default:
-		m.checker.trying[id] = &attempt{Ask: ask, doors: policy.Set(0).With(door)}
+		c.spent[door].spend(m.Policy, m.now, o.costOfTry(first))
+		c.inFlight[door]++
+		if first && o.IsLong() {
+			m.edit(o) // so that its tries share one copy of its terms, and pay for one
+		}
+		c.trying[id] = &attempt{Ask: Ask{o.Terms, ask.Name, ask.Method}, payer: door, doors: policy.Set(0).With(door)}
 		m.out.Checks = append(m.out.Checks, Check{id, o.Batch, o.Names[id.Name], ask.Method, owner.ID, owner.Thumbprint})
 	}
 }
@@ -127,15 +133,12 @@ func refusalOf(err error, name int) Result {
 	return Result{Tried: true, Verdict: request.Refusal(request.ServerInternal, name, err.Error())}
 }
 
-// affordable charges a front door, which may be lying, for work and disk space.
-// In each period it may ask for as many challenges as a lane holds requests. Each
-// result stores the whole order again, so long orders cost more.
-func (m *Machine) affordable(door int, t *Terms) bool {
-	if m.checker.spent[door] >= m.Policy.Capacity {
-		return false
+// orderToTry returns the order that is asked about, and whether it is new here.
+func (m *Machine) orderToTry(id mtc.Hash, t Terms) (o *Order, first bool, err error) {
+	if o, err = m.order(id); errors.Is(err, ErrUnknown) {
+		return newOrder(id, t), true, nil
 	}
-	m.checker.spent[door] += uint64(1 + len(t.Names)/20)
-	return true
+	return o, false, err
 }
 
 func (m *Machine) answer(door int, id AuthzID, result Result) {
@@ -154,13 +157,16 @@ func (m *Machine) Checked(id AuthzID, verdict request.Verdict) {
 		return
 	}
 	delete(m.checker.trying, id)
+	m.checker.inFlight[tried.payer]--
 	var result Result
 	if o, err := m.orderOrNew(id.Order, tried.Terms); err == nil && verdict.Problem != request.ServerInternal {
 		result = Result{Tried: true, Verdict: verdict}
 		if verdict.Yes() {
 			result.Method = tried.Method
 		}
-		m.edit(o).Results[id.Name] = result
+		o = m.edit(o)
+		o.Results[id.Name] = result
+		m.checker.spent[tried.payer].spend(m.Policy, m.now, o.costOfDetails(id.Name))
 	}
 	for door := range tried.doors.All() {
 		m.answer(door, id, result)
@@ -276,10 +282,6 @@ func (m *Machine) verdictOn(o *Order, passes Passes) request.Verdict {
 
 func (m *Machine) reviewChecker() {
 	c := &m.checker
-	if m.now-c.budgetFrom >= m.Policy.Period {
-		c.budgetFrom = m.now
-		clear(c.spent[:])
-	}
 	// One that is put off again shows that the rest would be.
 	for len(c.putOff) > 0 {
 		r := c.putOff[0]

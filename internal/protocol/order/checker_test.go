@@ -1,6 +1,7 @@
 package order_test
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -68,23 +69,6 @@ func TestCheckerTriesOnlyOrdersInDateForTheirOwnDoor(t *testing.T) {
 	c.operators[2].machine.Checked(checks[0].Authz, request.Refusal(request.DNS, 0, "no"))
 	if checks = append(checks, c.ask(1, 2, honest, 0).Checks...); len(checks) != 1 {
 		t.Errorf("one challenge was tried %d times", len(checks))
-	}
-}
-
-func TestDoorHasABudgetOfChallenges(t *testing.T) {
-	c := newCast()
-	p, _ := policytest.New(policy.Policy{Capacity: 100}, 4)
-	c.policy = p
-	c.start(c.operators[2])
-	c.settle()
-	tried := 0
-	for i := range 150 {
-		tried += len(c.ask(1, 2, c.draft(c.key, byte(i)), 0).Checks)
-	}
-	c.now += p.Period
-	c.settle()
-	if tried != 100 || len(c.ask(1, 2, c.draft(c.key, 200), 0).Checks) != 1 {
-		t.Errorf("%d challenges were tried in a period, or none in the next", tried)
 	}
 }
 
@@ -188,7 +172,8 @@ func TestWaitingForAnOperatorReadsNothing(t *testing.T) {
 	o := p.machine.Draft(&account.Account{Key: c.key.SPKI}, []string{"a.test"}, "", order.Random{})
 	id := order.AuthzID{Order: o.ID}
 	p.machine.Place(o)
-	_ = p.machine.Start(id, request.DNS01, false)
+	_ = p.machine.Start(id, request.DNS01)
+	p.machine.Turn(o.ID, "")
 	c.settle()
 	for _, p := range c.operators[1:4] {
 		p.machine.Checked(id, request.Verdict{})
@@ -209,7 +194,8 @@ func TestRefusalOfOneNameIsNotBlamedOnTheSiteAtTheNext(t *testing.T) {
 	door.machine.Place(o)
 	for name, refusing := range []int{4, 3} {
 		id := order.AuthzID{Order: o.ID, Name: name}
-		_ = door.machine.Start(id, request.DNS01, false)
+		_ = door.machine.Start(id, request.DNS01)
+		door.machine.Turn(o.ID, "")
 		door.machine.Receive(refusing, order.Answer{Authz: id, Tried: true, Verdict: request.Refusal(request.ServerInternal, name, "the order has expired")})
 		c.settle()
 		for _, p := range c.operators[1:] {
@@ -223,5 +209,39 @@ func TestRefusalOfOneNameIsNotBlamedOnTheSiteAtTheNext(t *testing.T) {
 	}
 	if second.State != order.Invalid || slices.ContainsFunc(second.Results, blames) {
 		t.Errorf("the second name is %+v", second)
+	}
+}
+
+// The store is pruned under the machine, and its own result then stores the order anew.
+func TestOrderThatIsClearedDuringItsChallengeIsForgotten(t *testing.T) {
+	c := newCast()
+	door := c.operators[1]
+	o := door.machine.Draft(&account.Account{Key: c.key.SPKI}, []string{"a.test"}, "", order.Random{})
+	id := order.AuthzID{Order: o.ID}
+	door.machine.Place(o)
+	_ = door.machine.Start(id, request.DNS01)
+	door.machine.Turn(o.ID, "")
+	c.settle()
+	clear(door.orders)
+	for _, p := range c.operators[1:] {
+		p.machine.Checked(id, request.Verdict{})
+	}
+	c.settle()
+	for _, err := range []error{door.machine.Start(id, request.DNS01), door.machine.Deactivate(id)} {
+		if !errors.Is(err, order.ErrUnknown) {
+			t.Errorf("got %v", err)
+		}
+	}
+}
+
+func TestOnlyOperatorsInForceAreHeard(t *testing.T) {
+	c := newCast()
+	m, terms := c.operators[2].machine, c.draft(c.key, 0)
+	m.Seek(terms.Hash(c.policy))
+	for _, from := range []int{3, 9} {
+		m.Receive(from, order.Found{Order: terms.Hash(c.policy), Terms: terms, KeyHash: mtc.Hash{1}})
+	}
+	if ready := m.Ready(); len(ready.Orders) > 0 {
+		t.Error("one that has left helped to give an order its key")
 	}
 }

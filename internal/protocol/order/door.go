@@ -3,6 +3,7 @@ package order
 import (
 	"errors"
 	"fmt"
+	"iter"
 
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/mtc"
@@ -12,16 +13,8 @@ import (
 // The methods in this file are what a client does at its front door. Nothing
 // may be shown to the client before the next Ready is on disk.
 
-const (
-	// maxInquiries bounds the challenges that a front door has in flight, and
-	// maxOwnerInquiries those of one account.
-	maxInquiries      = 40_000
-	maxOwnerInquiries = maxInquiries / 8
-)
-
 // The refusals of a front door.
 var (
-	ErrTooMany  = errors.New("too many challenges are being tried")
 	ErrNotReady = errors.New("the order is not ready")
 	ErrOtherKey = errors.New("the order is finalized with another key")
 	// ErrPassersLeft spares the owner a receipt that could only end in a rejection.
@@ -39,50 +32,57 @@ func (m *Machine) Draft(owner *account.Account, names []string, replaces string,
 }
 
 // Place stores a draft. No other operator hears of it until the client asks for a challenge.
-func (m *Machine) Place(draft *Order) { m.edit(draft) }
-
-// Load is how much work is in flight.
-type Load struct {
-	// Undecided are this front door's challenges that could still go either way, and
-	// Trying those of all front doors that this operator is trying.
-	Undecided, Trying int
-	OwnerHasAny       bool
+func (m *Machine) Place(draft *Order) {
+	m.door.placed.spend(m.Policy, m.now, draft.costOfTry(true)+(len(draft.Names)-1)*draft.costOfTry(false))
+	m.edit(draft)
 }
 
-// Load returns the load, as one account meets it.
-func (m *Machine) Load(owner string) Load {
-	return Load{m.door.undecided, len(m.checker.trying), m.door.byOwner[owner] > 0}
+// Start takes the client's word that a response is up, unless the authorization has had a
+// challenge. It is then processing, and is tried at the order's [Machine.Turn].
+func (m *Machine) Start(id AuthzID, method request.Method) error {
+	o, err := m.ownOrder(id.Order)
+	if err == nil && o.Authzs[id.Name].State == Pending {
+		m.edit(o).Authzs[id.Name] = Authz{State: Processing, Method: method, At: m.clock.Unix()}
+	}
+	return err
 }
 
-// Start has every operator try a challenge, unless the authorization has had one.
-//
-// If the front door is frugal, an order's first challenge goes alone. The others follow
-// once an honest operator has passed it, and are given up if it fails. Most orders that
-// fail are from forgotten clients, and each then costs one name.
-func (m *Machine) Start(id AuthzID, method request.Method, frugal bool) error {
-	o, err := m.order(id.Order)
-	if err != nil || o.Authzs[id.Name].State != Pending {
-		return err
+// Waits reports whether an order has a challenge that is processing and is not being tried,
+// and whether the order has had a turn before.
+func (m *Machine) Waits(id mtc.Hash) (waits, hadTurn bool) {
+	o, err := m.ownOrder(id)
+	if err != nil {
+		return false, false
 	}
-	if len(m.door.byID) >= maxInquiries || m.door.byOwner[o.Owner] >= maxOwnerInquiries {
-		return ErrTooMany
+	for range m.untried(o) {
+		return true, m.door.byOrder[id] != nil || o.Has(Valid) || o.Has(Invalid)
 	}
-	o = m.edit(o)
-	o.Authzs[id.Name] = Authz{State: Processing, Method: method, At: m.clock.Unix()}
-	switch in := m.open(o, id.Name); {
-	case frugal && o.Has(Invalid):
-		m.giveUp(in, o)
-	case frugal && !in.promising && in.open > 1:
-		in.held = append(in.held, in)
-	default:
-		m.launch(in)
+	return false, false
+}
+
+// Turn has every operator try the challenges of an order that wait. Their time starts now.
+// source comes back in each [Conclusion].
+func (m *Machine) Turn(id mtc.Hash, source string) {
+	if o, err := m.ownOrder(id); err == nil {
+		for name := range m.untried(o) {
+			m.ask(m.open(o, name, source))
+		}
 	}
-	return nil
+}
+
+func (m *Machine) untried(o *Order) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for name := range o.Authzs {
+			if o.Authzs[name].State == Processing && m.door.byID[AuthzID{o.ID, name}] == nil && !yield(name) {
+				return
+			}
+		}
+	}
 }
 
 // Deactivate gives an authorization up, and so its order, unless that is finalized.
 func (m *Machine) Deactivate(id AuthzID) error {
-	o, err := m.order(id.Order)
+	o, err := m.ownOrder(id.Order)
 	if err != nil {
 		return err
 	}
@@ -113,6 +113,37 @@ func (m *Machine) Reserve(id, keyHash mtc.Hash) error {
 	return nil
 }
 
+// Postpone keeps the request that a reserved order became, until it has a receipt.
+func (m *Machine) Postpone(id mtc.Hash, r *request.Request) error {
+	o, err := m.order(id)
+	if err == nil && o.IsOwn() && len(o.Receipt)+len(o.Abandoned) == 0 {
+		m.edit(o).Unsent = r.Append(nil)
+	}
+	return err
+}
+
+// Withdraw ends the sending of a request that has no receipt. If it has reached this operator's
+// own verdict, the log will have its outcome. Otherwise the order is abandoned.
+func (m *Machine) Withdraw(id mtc.Hash, reason string) error {
+	o, err := m.order(id)
+	if err != nil {
+		return err
+	}
+	if m.edit(o).Unsent = nil; o.IsFinalized() {
+		return nil
+	}
+	return m.Abandon(id, reason)
+}
+
+// Abandon makes an order invalid for good, unless it is already.
+func (m *Machine) Abandon(id mtc.Hash, reason string) error {
+	o, err := m.order(id)
+	if err == nil && o.Abandoned == "" {
+		m.edit(o).Abandoned = reason
+	}
+	return err
+}
+
 // Acknowledge takes the receipt of a request that was submitted while due was the
 // first batch not published.
 func (m *Machine) Acknowledge(id, keyHash mtc.Hash, due uint64, receipt []byte) error {
@@ -124,7 +155,7 @@ func (m *Machine) Acknowledge(id, keyHash mtc.Hash, due uint64, receipt []byte) 
 		return err
 	}
 	o = m.edit(o)
-	o.Receipt = receipt
+	o.Receipt, o.Unsent = receipt, nil
 	if o.IsOwn() {
 		m.planAudit(o)
 	}

@@ -94,6 +94,10 @@ func (o *Order) writeAdditions(w *wire.Writer) {
 			writeVerdict(w, result.Verdict)
 		}
 	}
+	if len(o.Unsent)+len(o.Abandoned) > 0 {
+		w.Bytes(o.Unsent)
+		w.Bytes([]byte(o.Abandoned))
+	}
 }
 
 // Unmarshal decodes a stored order, which keeps b.
@@ -140,5 +144,8 @@ func (o *Order) readAdditions(r *wire.Reader) {
 		for range r.U8() {
 			o.Authzs[i].Results = append(o.Authzs[i].Results, OperatorResult{r.U8(), readVerdict(r)})
 		}
+	}
+	if r.More() {
+		o.Unsent, o.Abandoned = r.Bytes(), string(r.Bytes())
 	}
 }

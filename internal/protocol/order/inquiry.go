@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -20,83 +21,66 @@ const (
 	answerGrace = 2 * time.Second
 )
 
-// A Conclusion is a front door's decision on a challenge.
+// A Conclusion is a front door's decision on a challenge: the name is now Valid or Invalid.
 type Conclusion struct {
-	Owner, Name string
-	Authz       Authz // Valid or Invalid
+	Order  *Order
+	Name   int
+	Source string
 }
 
 // door is the state of a front door's inquiries.
 type door struct {
 	// inquiries are in the order of their start. One that is concluded stays until
-	// it has shown who was late.
+	// it has shown who was late, and who missed its deadline.
 	inquiries []*inquiry
 	byID      map[AuthzID]*inquiry
+	byOrder   map[mtc.Hash]*siblings // of the inquiries that are not concluded
 
-	// These have the inquiries that are not concluded.
-	byOwner   map[string]int
-	byOrder   map[mtc.Hash]*siblings
-	undecided int // of those that are launched
+	placed budget
+	lag    int // the sum of every [Ready.Lag]
 }
 
 // siblings is what the inquiries of one order share.
 type siblings struct {
-	open int
+	open   int
+	source string
 	// lost is [Machine.lostTo] of the order, so that waiting reads nothing.
 	lost policy.Set
-	// promising says that an honest operator has passed one name. Until then, held are
-	// not launched.
-	promising bool
-	held      []*inquiry
 }
 
 // An inquiry is a front door's wait for the operators' results on one challenge.
 type inquiry struct {
-	id    AuthzID
-	ask   Ask
-	owner string
+	id  AuthzID
+	ask Ask
 	*siblings
 
 	passed, failed policy.Set
 	noes           []OperatorResult
 	passes         Passes
 
-	launched       bool
 	began, nextAsk time.Duration
+	passedHere     time.Duration // when, if it has
+	// lastCall is when the order is about to expire, and cannot wait for a late operator.
+	lastCall time.Duration
 	// overdue is when those that have not answered become late. It is set by the
 	// pass that makes a quorum.
-	overdue                    time.Duration
-	decided, concluded, scored bool
+	overdue           time.Duration
+	concluded, scored bool
 }
 
-// open returns a new inquiry, for the caller to launch, hold or give up.
-func (m *Machine) open(o *Order, name int) *inquiry {
+func (m *Machine) open(o *Order, name int, source string) *inquiry {
 	d := &m.door
 	if d.byOrder[o.ID] == nil {
-		d.byOrder[o.ID] = &siblings{lost: m.lostTo(o), promising: o.Has(Valid)}
+		d.byOrder[o.ID] = &siblings{source: source, lost: m.lostTo(o)}
 	}
 	in := &inquiry{
-		id: AuthzID{o.ID, name}, ask: Ask{o.Terms, name, o.Authzs[name].Method}, owner: o.Owner,
+		id: AuthzID{o.ID, name}, ask: Ask{o.Terms, name, o.Authzs[name].Method},
 		siblings: d.byOrder[o.ID], passes: make(Passes, passesSize(m.Policy)),
+		began: m.now, lastCall: m.now + o.Expiry(m.Policy).Sub(m.clock) - m.Policy.Period/4,
 	}
 	d.inquiries, d.byID[in.id] = append(d.inquiries, in), in
-	d.byOwner[in.owner]++
 	in.open++
 	return in
-}
-
-func (m *Machine) launch(in *inquiry) {
-	in.launched, in.began = true, m.now
-	m.door.undecided++
-	m.ask(in)
-}
-
-func (m *Machine) launchHeld(s *siblings) {
-	held := s.held
-	s.promising, s.held = true, nil
-	for _, in := range held {
-		m.launch(in)
-	}
 }
 
 func (in *inquiry) heard() policy.Set { return in.passed | in.failed }
@@ -119,7 +103,6 @@ func (m *Machine) decided(in *inquiry, counted policy.Set) bool {
 
 func (m *Machine) ask(in *inquiry) {
 	in.nextAsk = m.now + min(max(askAfter, m.now-in.began), maxAskGap)
-	m.ping()
 	for operator := range (m.members &^ in.heard()).All() {
 		m.send(operator, in.ask)
 	}
@@ -128,50 +111,48 @@ func (m *Machine) ask(in *inquiry) {
 // hear takes an operator's answer. Its first result stands.
 func (m *Machine) hear(from int, a Answer) {
 	in := m.door.byID[a.Authz]
-	if in == nil || !in.launched || !a.Tried || in.heard().Has(from) {
+	if in == nil || !a.Tried || in.heard().Has(from) {
 		return
 	}
 	if a.Verdict.Yes() {
 		in.passed = in.passed.With(from)
 		in.passes = in.passes.add(m.Policy, from, a.Pass)
+		if from == m.Self {
+			in.passedHere = m.now
+		}
 	} else {
 		in.failed, in.noes = in.failed.With(from), append(in.noes, OperatorResult{from, a.Verdict})
 	}
 	if in.overdue == 0 && in.passed.Len() >= m.Policy.Quorum {
 		in.overdue = m.now + max(grace, m.now-in.began)
 	}
-	if in.passed.Len() > m.Policy.Faults() {
-		m.launchHeld(in.siblings)
+	if !in.concluded {
+		m.concludeIfEnough(in)
 	}
-	if in.concluded {
-		return
-	}
-	if !in.decided && m.decided(in, m.lasting) {
-		in.decided = true
-		m.door.undecided--
-	}
-	m.concludeIfEnough(in)
 }
 
+// patience is how long the answers to a challenge may take.
+func (m *Machine) patience() time.Duration { return ChallengeTime(m.Timeout) + answerGrace }
+
 func (m *Machine) reviewInquiries() {
+	lag := 0
 	m.door.inquiries = slices.DeleteFunc(m.door.inquiries, func(in *inquiry) bool {
-		if in.launched && !in.concluded {
-			m.ping()
+		if !in.concluded {
 			m.concludeIfEnough(in)
 		}
-		if in.launched && !in.concluded && m.now >= in.nextAsk {
+		if !in.concluded && m.now >= in.nextAsk {
 			m.ask(in)
 		}
-		if !in.scored && in.overdue != 0 && (m.now >= in.overdue || m.members&^in.heard() == 0) {
-			in.scored = true
-			m.score(in.heard())
+		if !in.concluded && in.passed.Has(m.Self) && m.now-in.passedHere >= line.ChallengeSpan && in.heard().Len() < m.Policy.Quorum {
+			lag++
 		}
-		over := in.concluded && (in.scored || in.overdue == 0)
+		over := m.learnFrom(in) && in.concluded
 		if over {
 			delete(m.door.byID, in.id)
 		}
 		return over
 	})
+	m.out.Lag, m.door.lag = lag-m.door.lag, lag
 }
 
 // concludeIfEnough decides a challenge, unless more answers are worth waiting for.
@@ -182,9 +163,12 @@ func (m *Machine) reviewInquiries() {
 // up to the challenge's deadline. If even then too few have an opinion, that is an
 // outage and not the owner's fault, and it goes on as long again.
 func (m *Machine) concludeIfEnough(in *inquiry) {
-	waited, patience := m.now-in.began, ChallengeTime(m.Policy)+answerGrace
+	waited, patience := m.now-in.began, m.patience()
 	counted := m.lasting &^ in.lost // all names of an order must pass at the same operators
 	awaited := m.awaited(in.passed&counted) & counted &^ in.heard()
+	if m.now >= in.lastCall {
+		awaited &^= m.pace.late
+	}
 	enough := m.decided(in, counted) && (awaited == 0 || waited >= patience)
 	if enough && in.heard().Len() > m.Policy.Faults() || waited >= 2*patience {
 		m.conclude(in)
@@ -195,8 +179,15 @@ func (m *Machine) concludeIfEnough(in *inquiry) {
 // would be in force for both of its chances.
 func (m *Machine) countedOn(o *Order) policy.Set { return m.lasting &^ m.lostTo(o) }
 
-// lostTo returns the operators that have not passed some valid name of an order.
-func (m *Machine) lostTo(o *Order) policy.Set { return o.Failed | o.Missed | m.lateTo(o) }
+// lostTo returns the operators that have not passed some valid name of an order. Once a name
+// has failed the order is over, and its other names are told on their own merits: some
+// clients order again with those that passed.
+func (m *Machine) lostTo(o *Order) policy.Set {
+	if o.Has(Invalid) {
+		return 0
+	}
+	return o.Failed | o.Missed | m.lateTo(o)
+}
 
 // lateTo returns the operators that have joined since a name of an order passed.
 func (m *Machine) lateTo(o *Order) (late policy.Set) {
@@ -208,69 +199,53 @@ func (m *Machine) lateTo(o *Order) (late policy.Set) {
 	return late
 }
 
-func (m *Machine) close(in *inquiry) {
-	d := &m.door
-	in.concluded = true
-	if in.launched && !in.decided {
-		d.undecided--
-	}
-	d.byOwner[in.owner]--
-	if d.byOwner[in.owner] == 0 {
-		delete(d.byOwner, in.owner)
-	}
-	in.open--
-	if in.open == 0 {
-		delete(d.byOrder, in.id.Order)
-	}
-}
-
 func (m *Machine) conclude(in *inquiry) {
-	m.close(in)
-	o, err := m.order(in.id.Order)
+	method := in.ask.Method
+	in.concluded, in.ask = true, Ask{}
+	if in.open--; in.open == 0 {
+		delete(m.door.byOrder, in.id.Order)
+	}
+	o, err := m.ownOrder(in.id.Order)
 	if err != nil || o.Authzs[in.id.Name].State != Processing { // the client may have given it up
-		m.launchHeld(in.siblings)
 		return
 	}
 	o = m.edit(o)
-	outcome := Authz{State: Valid, Method: in.ask.Method, At: m.clock.Unix()}
+	outcome := Authz{State: Valid, Method: method, At: m.clock.Unix(), Results: slices.Clone(in.noes)}
 	if (in.passed & m.countedOn(o)).Len() >= m.Policy.Quorum {
 		o.Missed |= in.passed & m.lateTo(o)
 		o.Passes = in.passes.with(m.Policy, o.Passes)
 		o.Failed |= in.blaming()
 		o.Missed |= m.members &^ (in.passed | in.blaming())
 	} else {
-		// The order is over, and its other names are told on their own merits.
-		outcome.State, outcome.Results = Invalid, in.resultsFor(o)
-		for _, held := range in.held {
-			m.giveUp(held, o)
-		}
-		in.held = nil
+		outcome.State, outcome.Results = Invalid, in.resultsFor(o, m.lostTo(o))
 	}
 	o.Authzs[in.id.Name] = outcome
 	in.lost = m.lostTo(o)
-	m.out.Concluded = append(m.out.Concluded, Conclusion{o.Owner, o.Names[in.id.Name], outcome})
+	m.out.Concluded = append(m.out.Concluded, Conclusion{o, in.id.Name, in.source})
 }
 
-// giveUp ends an inquiry that was never launched.
-func (m *Machine) giveUp(in *inquiry, o *Order) {
-	m.close(in)
-	if authz := &m.edit(o).Authzs[in.id.Name]; authz.State == Processing {
-		authz.State, authz.At = Skipped, m.clock.Unix()
-	}
-}
-
-// resultsFor returns the results as they count for an order, by operator.
-func (in *inquiry) resultsFor(o *Order) []OperatorResult {
+// resultsFor returns the results as they count for an order, by operator. One that is lost to
+// the order has what it found at the other name.
+func (in *inquiry) resultsFor(o *Order, lost policy.Set) []OperatorResult {
 	results := slices.Clone(in.noes)
-	for operator := range ((in.passed | o.Failed | o.Missed) &^ in.failed).All() {
+	for operator := range ((in.passed | lost) &^ in.failed).All() {
 		var verdict request.Verdict
-		if o.Failed.Has(operator) {
-			verdict = request.Verdict{Problem: request.Unauthorized, Detail: "another name of this order failed there"}
-		} else if o.Missed.Has(operator) {
-			verdict = request.Verdict{Problem: request.ServerInternal, Detail: "it has no result for another name of this order"}
+		if lost.Has(operator) {
+			verdict = o.whyLost(operator)
 		}
 		results = append(results, OperatorResult{operator, verdict})
 	}
 	slices.SortFunc(results, func(a, b OperatorResult) int { return a.Operator - b.Operator })
 	return results
+}
+
+func (o *Order) whyLost(operator int) request.Verdict {
+	for name, authz := range o.Authzs {
+		for _, no := range authz.Results {
+			if no.Operator == operator && authz.State == Valid {
+				return request.Refusal(no.Verdict.Problem, 0, "for "+o.Names[name]+", another name of this order: "+no.Verdict.Detail)
+			}
+		}
+	}
+	return request.Refusal(request.ServerInternal, 0, "it has no result for another name of this order")
 }

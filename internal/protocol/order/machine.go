@@ -42,11 +42,15 @@ type Config struct {
 	Self   int
 	// Secret is known to this operator alone, and does not change when its disk is lost.
 	Secret [32]byte
+	// Timeout is the validator's. See [ChallengeTime].
+	Timeout time.Duration
 
 	Storage Storage
 	Log     Log
 	// Accounts must return errors until it has recovered.
 	Accounts account.Records
+	// Up returns the operators that the node has heard from lately.
+	Up func() policy.Set
 }
 
 // Ready is what the machine wants done. Orders must be on disk before the rest is
@@ -65,6 +69,8 @@ type Ready struct {
 	Sought []Sought
 	// Audits ask who has given a verdict. Each answer goes to [Machine.Audited].
 	Audits []Audit
+	// Lag is for [line.Orders.Lag].
+	Lag int
 
 	// Wait is the longest time until the next Tick.
 	Wait time.Duration
@@ -100,23 +106,15 @@ type Machine struct {
 	questions [policy.MaxOperator + 1]int // by peer, since the last Ready
 }
 
-// New returns a machine that has just started. unfinished are the stored orders
-// of this front door that have a challenge in progress.
-func New(c Config, unfinished []*Order) *Machine {
+// New returns a machine that has just started. The challenges that were in progress wait for
+// [Machine.Turn].
+func New(c Config) *Machine {
 	m := &Machine{
 		Config: c, changed: map[mtc.Hash]*Order{},
-		door:    door{byID: map[AuthzID]*inquiry{}, byOwner: map[string]int{}, byOrder: map[mtc.Hash]*siblings{}},
+		door:    door{byID: map[AuthzID]*inquiry{}, byOrder: map[mtc.Hash]*siblings{}},
 		checker: checker{trying: map[AuthzID]*attempt{}},
 	}
 	m.followPolicy()
-	for _, o := range unfinished {
-		for name, authz := range o.Authzs {
-			if authz.State == Processing {
-				m.open(o, name).launched = true // the first review asks
-				m.door.undecided++
-			}
-		}
-	}
 	return m
 }
 
@@ -129,7 +127,7 @@ func (m *Machine) Tick(clock time.Time, uptime time.Duration) {
 	}
 }
 
-// review looks at all that is waiting. There may be 40,000 inquiries, so it reads no
+// review looks at all that is waiting. There may be 100,000 inquiries, so it reads no
 // order for one that goes on waiting.
 func (m *Machine) review() {
 	m.reviewed = m.now
@@ -149,6 +147,10 @@ func (m *Machine) followPolicy() {
 
 // Receive takes a message from a peer.
 func (m *Machine) Receive(from int, message Message) {
+	// One that has left may still look for its owners' orders. What else it says counts for nothing.
+	if _, seeks := message.(Seek); !seeks && !m.members.Has(from) {
+		return
+	}
 	switch message := message.(type) {
 	case Ask:
 		m.consider(from, message)
@@ -159,7 +161,7 @@ func (m *Machine) Receive(from int, message Message) {
 			m.send(from, Pong{})
 		}
 	case Pong:
-		m.pong(from)
+		m.pace.operators[from].pongedAt = m.now
 	case Seek:
 		if m.mayAsk(from) {
 			m.answerSeek(from, message.Order)
@@ -184,7 +186,7 @@ func (m *Machine) Ready() Ready {
 	clear(m.questions[:])
 	out := m.out
 	out.Wait = m.Policy.Period
-	if len(m.door.inquiries)+len(m.pace.audits)+len(m.checker.putOff)+len(m.seeks) > 0 {
+	if len(m.door.inquiries)+m.door.lag+len(m.pace.audits)+len(m.checker.putOff)+len(m.seeks) > 0 {
 		out.Wait = m.reviewed + reviewEvery - m.now
 	}
 	m.out, m.writing, m.changed = Ready{}, m.changed, make(map[mtc.Hash]*Order, len(m.changed))
@@ -212,11 +214,21 @@ func (m *Machine) order(id mtc.Hash) (*Order, error) {
 	return o, err
 }
 
+// ownOrder is order for one that this front door has placed. If that was cleared or lost,
+// the operator may have stored it again as a checker, with no authorizations.
+func (m *Machine) ownOrder(id mtc.Hash) (*Order, error) {
+	o, err := m.order(id)
+	if err == nil && !o.IsOwn() {
+		return nil, ErrUnknown
+	}
+	return o, err
+}
+
 // orderOrNew is order for one that need not exist yet.
 func (m *Machine) orderOrNew(id mtc.Hash, t Terms) (*Order, error) {
 	o, err := m.order(id)
 	if errors.Is(err, ErrUnknown) {
-		return &Order{ID: id, Terms: t, Results: make([]Result, len(t.Names))}, nil
+		return newOrder(id, t), nil
 	}
 	return o, err
 }

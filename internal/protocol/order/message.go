@@ -26,7 +26,7 @@ type Answer struct {
 	Pass    Pass // zero unless the challenge passed
 }
 
-// A Ping asks for a [Pong], which shows a front door that a checker is there.
+// A Ping asks for a [Pong], which shows a front door that a checker is there just now.
 type Ping struct{}
 
 // A Pong answers a [Ping].

@@ -80,6 +80,15 @@ type Order struct {
 	Reserved mtc.Hash
 	// Receipt is the request's receipt in JSON.
 	Receipt []byte
+	// Unsent is the request, if finalize was answered before it had its receipt.
+	Unsent []byte
+	// Abandoned says why an order that was processing has no certificate. It is kept because
+	// "invalid" is final, whatever becomes of the request. Any operator may have it.
+	Abandoned string
+}
+
+func newOrder(id mtc.Hash, t Terms) *Order {
+	return &Order{ID: id, Terms: t, Results: make([]Result, len(t.Names))}
 }
 
 func (o *Order) clone() *Order {
@@ -133,7 +142,7 @@ const (
 	Valid
 	Invalid
 	Deactivated
-	// Skipped is invalid without having been tried, since another name had failed.
+	// Skipped is invalid without having been tried. Only orders that the second release stored have it.
 	Skipped
 )
 
@@ -148,7 +157,7 @@ type Authz struct {
 	Method request.Method // of the challenge that the client answered, if any
 	// At is when the state last changed, in Unix seconds.
 	At int64
-	// Results has, if it is Invalid, the result of each operator that had one.
+	// Results has the result of each operator that had one, or only the noes if it is Valid.
 	Results []OperatorResult
 	// Problem takes their place in an order that the first release stored. It is
 	// a problem document.

@@ -1,6 +1,7 @@
 package order
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/lantern-trust/lantern/policy"
@@ -9,29 +10,26 @@ import (
 
 // Whom a front door waits for beyond the fifth pass.
 //
-// It waits in full for an operator that is usually prompt, since an honest one can
-// lose a packet. It does not wait at all for one that is silent, or has been late for
-// a while, or every order would be as slow as the slowest operator. That bets on the
-// five that have passed. So the door audits each of its orders, and an operator
-// that passed one and then gave no verdict, or that has not signed a batch, is
-// doubted. While fewer than five of the passes are beyond doubt and from operators
-// that still answer, it waits for all but those that have been silent for longer
-// than it would wait.
+// A stock client takes its response down at "valid", so nobody can make up a pass later, and
+// an order with just five passers is lost if one dies before the close. So the door wants six,
+// and waits for the sixth while it is up, unless it has been missing the deadline itself.
+//
+// With six, it still waits in full for an operator that is usually prompt, since an honest one
+// can lose a packet. It does not wait for one that has been late for a while, or every order
+// would be as slow as the slowest operator. That bets on those that have passed. So the door
+// audits each of its orders, and an operator that passed one and then gave no verdict, or that
+// has not signed a batch, is doubted. While fewer than five of the passes are beyond doubt and
+// from operators that are up, it also waits for those that have only lately fallen silent.
 
 const (
 	// An answer is late if it is grace behind the fifth pass, and as long again as
 	// that pass took.
 	grace = time.Second
-	// An operator is late once over half of its recent answers have been, for lateFor,
-	// and until under a quarter are. Each answer has this weight in that average.
-	lateFor    = time.Second
-	lateWeight = 1.0 / 8
+	// An operator is late once that has been its habit for lateFor.
+	lateFor = time.Second
 
-	// An operator is silent once a ping has had no answer for silentFor.
-	pingEvery = 500 * time.Millisecond
-	silentFor = 2 * time.Second
-	// rollEvery takes the place of pingEvery while a client waits for the answers.
-	rollEvery = 100 * time.Millisecond
+	// pingEvery is the least time between two roll calls.
+	pingEvery = 100 * time.Millisecond
 
 	// auditAfter is the time that an operator has to give its verdict. After that it is
 	// doubted until the verdict comes, as that of a busy one does. After withheldAfter
@@ -58,32 +56,52 @@ type Audit struct {
 type pace struct {
 	operators [policy.MaxOperator + 1]conduct
 	// These are worked out at each review.
-	late, silent, gone, doubted policy.Set
+	late, silent, doubted policy.Set
+	// gone have been silent for a site's time-out, and lagging miss the challenges' deadline.
+	gone, lagging policy.Set
 
-	nextPing time.Duration // pingEvery after the last
-	audits   []Audit       // in order of due
+	nextPing time.Duration
+	audits   []Audit // in order of due
 }
 
 type conduct struct {
-	lateShare float64
-	lateSince time.Duration // when lateShare passed a half; zero if it is not late
+	late, missing habit // of answering after the others, and after the deadline
 
-	pinged   bool // and has not answered
-	pingedAt time.Duration
-	ponged   bool // ever
-	pongedAt time.Duration
+	silentSince time.Duration // zero while it is up
+	pongedAt    time.Duration
 
 	owes                     bool // a verdict, which an audit is following up
 	doubtedUntil, doubtedFor time.Duration
 }
 
+// A habit begins once over half of the recent cases show it, and lasts until under a quarter do.
+type habit struct {
+	share float64
+	since time.Duration // zero if there is none
+}
+
+func (h *habit) note(shown bool, now time.Duration) {
+	const weight = 1.0 / 8
+	if h.share *= 1 - weight; shown {
+		h.share += weight
+	}
+	if h.share > 0.5 && h.since == 0 {
+		h.since = now
+	} else if h.share < 0.25 {
+		h.since = 0
+	}
+}
+
 // awaited returns the operators to wait for, given those that have passed a challenge.
 func (m *Machine) awaited(passed policy.Set) policy.Set {
-	p := &m.pace
-	if passed.Len() >= m.Policy.Quorum && (passed&^(p.doubted|p.silent)).Len() < m.Policy.Quorum {
-		return m.members &^ p.gone
+	switch p := &m.pace; {
+	case passed.Len() < m.Policy.Quorum:
+	case (passed &^ (p.doubted | p.silent)).Len() < m.Policy.Quorum:
+		return m.members &^ (p.gone | p.lagging)
+	case (passed &^ p.silent).Len() == m.Policy.Quorum:
+		return m.members &^ (p.silent | p.lagging)
 	}
-	return m.members &^ (p.late | p.silent)
+	return m.members &^ (m.pace.late | m.pace.silent)
 }
 
 // Pace returns the operators that this front door does not wait for, and those whose
@@ -92,64 +110,72 @@ func (m *Machine) Pace() (lateOrSilent, doubted policy.Set) {
 	return m.pace.late | m.pace.silent, m.pace.doubted
 }
 
-// PassersUp reports whether five operators that passed a ready order have answered a ping
-// within the given time, and pings again if not. Without them a receipt is likely to end in a
-// rejection, since no other operator can say yes.
-func (m *Machine) PassersUp(o *Order, within time.Duration) bool {
+// up returns the operators that the node has heard from. While it is cut off or starting, that
+// says nothing of the others.
+func (m *Machine) up() policy.Set {
+	if up := m.Up(); up.Len() >= m.Policy.Quorum {
+		return up
+	}
+	return m.members
+}
+
+// passers returns the operators that can say yes to a ready order.
+func (m *Machine) passers(o *Order) policy.Set {
 	passers := m.countedOn(o)
-	var up policy.Set
 	for operator := range passers.All() {
 		if len(o.Passes) > 0 && !o.Passes.has(m.Policy, operator) { // all that another front door knows
 			passers &^= policy.Set(0).With(operator)
-		} else if c := &m.pace.operators[operator]; operator == m.Self || c.ponged && m.now-c.pongedAt <= within {
-			up = up.With(operator)
 		}
 	}
-	// If all passed it, the receipt itself shows that five are up.
-	if passers == m.lasting || up.Len() >= m.Policy.Quorum {
+	return passers
+}
+
+// PassersUp reports whether five operators that passed a ready order are up. Without them a
+// receipt is likely to end in a rejection, since no other operator can say yes.
+func (m *Machine) PassersUp(o *Order) bool { return (m.passers(o) & m.Up()).Len() >= m.Policy.Quorum }
+
+// PassersSeen is [Machine.PassersUp] for a receipt of the given age, since the node takes
+// seconds to miss an operator. Five passers must be among its holders or have answered a ping
+// since. If not, it pings again.
+func (m *Machine) PassersSeen(o *Order, holders policy.Set, age time.Duration) bool {
+	passers, seen := m.passers(o), holders.With(m.Self)
+	for operator := range passers.All() {
+		if at := m.pace.operators[operator].pongedAt; at != 0 && m.now-at <= age {
+			seen = seen.With(operator)
+		}
+	}
+	if passers == m.lasting || (passers&seen).Len() >= m.Policy.Quorum {
 		return true
 	}
-	if m.now >= m.pace.nextPing-pingEvery+rollEvery {
-		m.pace.nextPing = m.now
-		m.ping()
+	if m.now >= m.pace.nextPing {
+		m.pace.nextPing = m.now + pingEvery
+		for operator := range m.members.All() {
+			m.send(operator, Ping{})
+		}
 	}
 	return false
 }
 
-func (m *Machine) ping() {
-	if m.now < m.pace.nextPing {
-		return
+// learnFrom notes who was late for a challenge that a quorum passed, and reports whether the
+// inquiry has nothing more to show. It then also notes who missed the deadline.
+func (m *Machine) learnFrom(in *inquiry) (done bool) {
+	if in.overdue == 0 {
+		return true
 	}
-	m.pace.nextPing = m.now + pingEvery
-	for operator := range m.members.All() {
-		if c := &m.pace.operators[operator]; !c.pinged {
-			c.pinged, c.pingedAt = true, m.now
-		}
-		m.send(operator, Ping{})
-	}
-}
-
-func (m *Machine) pong(from int) {
-	c := &m.pace.operators[from]
-	c.pinged, c.ponged, c.pongedAt = false, true, m.now
-	m.pace.silent &^= policy.Set(0).With(from)
-	m.pace.gone &= m.pace.silent
-}
-
-// score takes the operators that answered a challenge in time.
-func (m *Machine) score(prompt policy.Set) {
-	for operator := range m.members.All() {
-		c := &m.pace.operators[operator]
-		c.lateShare *= 1 - lateWeight
-		if !prompt.Has(operator) {
-			c.lateShare += lateWeight
-		}
-		if c.lateShare > 0.5 && c.lateSince == 0 {
-			c.lateSince = m.now
-		} else if c.lateShare < 0.25 {
-			c.lateSince = 0
+	unheard := m.members &^ in.heard()
+	if !in.scored && (m.now >= in.overdue || unheard == 0) {
+		in.scored = true
+		for operator := range m.members.All() {
+			m.pace.operators[operator].late.note(unheard.Has(operator), m.now)
 		}
 	}
+	if !in.scored || !in.concluded || unheard&^m.pace.silent != 0 && m.now-in.began < m.patience() {
+		return false
+	}
+	for operator := range (m.members &^ m.pace.silent).All() {
+		m.pace.operators[operator].missing.note(unheard.Has(operator), m.now)
+	}
+	return true
 }
 
 func (m *Machine) planAudit(o *Order) {
@@ -202,20 +228,22 @@ func (m *Machine) reviewPace() {
 	for len(p.audits) > 0 && p.audits[0].due <= m.now {
 		m.out.Audits, p.audits = append(m.out.Audits, p.audits[0]), p.audits[1:]
 	}
-	p.late, p.silent, p.gone, p.doubted = 0, 0, 0, 0
+	p.late, p.silent, p.gone, p.lagging, p.doubted = 0, m.members&^m.up(), 0, 0, 0
 	// Signatures on the newest batch may still be on their way.
 	if next := NextBatch(m.Log); next >= 2 {
 		p.doubted = m.Policy.At(next-2).Members() &^ m.Log.Signers(next-2)
 	}
 	for operator := range m.members.All() {
 		c := &p.operators[operator]
-		if c.lateSince != 0 && m.now-c.lateSince >= lateFor {
+		if c.late.since != 0 && m.now-c.late.since >= lateFor {
 			p.late = p.late.With(operator)
 		}
-		if c.pinged && m.now-c.pingedAt >= silentFor {
-			p.silent = p.silent.With(operator)
+		if c.missing.since != 0 && p.late.Has(operator) {
+			p.lagging = p.lagging.With(operator)
 		}
-		if c.pinged && m.now-c.pingedAt >= ChallengeTime(m.Policy) {
+		if !p.silent.Has(operator) {
+			c.silentSince = 0
+		} else if c.silentSince = cmp.Or(c.silentSince, m.now); m.now-c.silentSince >= m.Timeout {
 			p.gone = p.gone.With(operator)
 		}
 		if c.owes || m.now < c.doubtedUntil {

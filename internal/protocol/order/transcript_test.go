@@ -97,7 +97,10 @@ func newCast() *cast {
 }
 
 func (c *cast) start(p *player) {
-	p.machine = order.New(order.Config{Policy: c.policy, Self: p.number, Secret: [32]byte{byte(p.number)}, Storage: p.orders, Log: &c.log, Accounts: p}, nil)
+	p.machine = order.New(order.Config{
+		Policy: c.policy, Self: p.number, Secret: [32]byte{byte(p.number)}, Timeout: 30 * time.Second,
+		Storage: p.orders, Log: &c.log, Accounts: p, Up: c.policy.Members,
+	})
 	p.keeper = account.New(account.Config{Policy: c.policy, Self: p.number, Life: uint64(c.now), Storage: p.accounts})
 	p.started, p.recovered = c.now, false
 }
@@ -145,7 +148,8 @@ func (c *cast) obey(t *testing.T, d *datadriven.TestData) (err error) {
 		c.door.machine.Place(c.order)
 	case "challenge":
 		name, _ := strconv.Atoi(value(d, "name"))
-		err = c.door.machine.Start(order.AuthzID{Order: c.order.ID, Name: name}, request.HTTP01, false)
+		err = c.door.machine.Start(order.AuthzID{Order: c.order.ID, Name: name}, request.HTTP01)
+		c.door.machine.Turn(c.order.ID, "")
 	case "visit":
 		for _, p := range c.players(d, "by") {
 			var verdict request.Verdict

@@ -1,6 +1,6 @@
 // Package orderstore keeps one operator's ACME orders in a write-ahead log. Each
-// change writes the whole order, so its newest entry is all that there is to read,
-// and an order that waits for its batch costs only its place in the log's index.
+// change writes the whole order, unless that is long, so its newest entry is all that there
+// is to read, and an order that waits for its batch costs only its place in the log's index.
 package orderstore
 
 import (
@@ -16,9 +16,9 @@ import (
 	"github.com/lantern-trust/lantern/mtc"
 )
 
-// generation is how many orders are written before the ones that have not changed
+// generation is how many names' orders are written before the ones that have not changed
 // meanwhile leave the cache.
-const generation = 1 << 15
+const generation = 1 << 16
 
 // The tags of stored versions, which spare a start the reading of nearly all.
 // Their numbers are stored.
@@ -33,6 +33,8 @@ func tagOf(o *order.Order) uint8 {
 	switch {
 	case !o.IsOwn():
 		return foreign
+	case len(o.Unsent) > 0:
+		return underWay
 	case o.IsFinalized():
 		return finalized
 	case slices.ContainsFunc(o.Authzs, func(a order.Authz) bool { return a.State != order.Pending }):
@@ -49,10 +51,16 @@ type Store struct {
 	failed bool // the log must be opened again before the next write
 
 	mu            sync.RWMutex
-	recent, older map[mtc.Hash]*order.Order
+	recent, older map[mtc.Hash]stored
+	cached        int // the names in recent
 	// These have this front door's orders.
 	byOwner    map[string][]listed // oldest first
 	byReplaced map[replacement]listed
+}
+
+type stored struct {
+	*order.Order
+	inParts bool
 }
 
 type listed struct {
@@ -63,10 +71,10 @@ type listed struct {
 type replacement struct{ owner, certificate string }
 
 // Open opens the store in fs. It also returns this front door's orders that are not
-// finalized, in order of ID.
+// finalized or are unsent, in order of ID.
 func Open(fs wal.FS) (*Store, []*order.Order, error) {
 	s := &Store{
-		fs: fs, recent: map[mtc.Hash]*order.Order{},
+		fs: fs, recent: map[mtc.Hash]stored{},
 		byOwner: map[string][]listed{}, byReplaced: map[replacement]listed{},
 	}
 	open := map[mtc.Hash]bool{}
@@ -91,7 +99,9 @@ func Open(fs wal.FS) (*Store, []*order.Order, error) {
 	var unfinalized []*order.Order
 	for _, id := range slices.SortedFunc(maps.Keys(open), func(a, b mtc.Hash) int { return bytes.Compare(a[:], b[:]) }) {
 		o, err := s.Order(id)
-		if err != nil {
+		if errors.Is(err, order.ErrUnknown) { // some of its parts have been pruned
+			continue
+		} else if err != nil {
 			s.Close()
 			return nil, nil, err
 		}
@@ -121,22 +131,38 @@ func (s *Store) list(o *order.Order) {
 
 // Order returns the newest version of an order, or [order.ErrUnknown].
 func (s *Store) Order(id mtc.Hash) (*order.Order, error) {
+	o, err := s.find(id)
+	if errors.Is(err, wal.ErrNotFound) {
+		return nil, order.ErrUnknown
+	}
+	return o.Order, err
+}
+
+func (s *Store) find(id mtc.Hash) (stored, error) {
 	s.mu.RLock()
-	o, ok := s.recent[id]
+	cached, ok := s.recent[id]
 	if !ok {
-		o, ok = s.older[id]
+		cached, ok = s.older[id]
 	}
 	s.mu.RUnlock()
 	if ok {
-		return o, nil
+		return cached, nil
 	}
 	data, err := s.log.Load().Read(id)
-	if errors.Is(err, wal.ErrNotFound) {
-		return nil, order.ErrUnknown
-	} else if err != nil {
-		return nil, err
+	if err != nil {
+		return stored{}, err
 	}
-	return order.Unmarshal(id, data)
+	if data[0] == partMark {
+		return stored{}, wal.ErrNotFound
+	}
+	o, err := order.Unmarshal(id, data)
+	if err != nil || len(o.Names) > 0 {
+		return stored{Order: o}, err
+	}
+	if err := s.readParts(o); err != nil {
+		return stored{}, err
+	}
+	return stored{o, true}, nil
 }
 
 // Commit writes and syncs orders. After an error it may be called again with the
@@ -153,9 +179,15 @@ func (s *Store) Commit(orders []*order.Order) error {
 		}
 		s.log.Store(log)
 	}
-	entries := make([]wal.Entry, len(orders))
-	for i, o := range orders {
-		entries[i] = wal.Entry{Batch: o.Batch, Key: o.ID, Tag: tagOf(o), Data: o.Marshal()}
+	entries := make([]wal.Entry, 0, len(orders))
+	for _, o := range orders {
+		if !o.IsLong() {
+			entries = append(entries, wal.Entry{Batch: o.Batch, Key: o.ID, Tag: tagOf(o), Data: o.Marshal()})
+		} else if old, _ := s.find(o.ID); old.inParts {
+			entries = appendParts(entries, old.Order, o)
+		} else {
+			entries = appendParts(entries, nil, o)
+		}
 	}
 	err := s.log.Load().Commit(entries)
 	s.failed = err != nil
@@ -165,12 +197,15 @@ func (s *Store) Commit(orders []*order.Order) error {
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for i, o := range orders {
-		if len(s.recent) >= generation {
-			s.older, s.recent = s.recent, map[mtc.Hash]*order.Order{}
+	for _, o := range orders {
+		if s.cached >= generation {
+			s.older, s.recent, s.cached = s.recent, map[mtc.Hash]stored{}, 0
 		}
-		s.recent[o.ID] = o
-		if entries[i].Tag == placed {
+		if _, ok := s.recent[o.ID]; !ok {
+			s.cached += len(o.Names)
+		}
+		s.recent[o.ID] = stored{o, o.IsLong()}
+		if tagOf(o) == placed {
 			s.list(o)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/lantern-trust/lantern/internal/lab/simdisk"
@@ -114,5 +115,33 @@ func TestReleasedOrdersAreRead(t *testing.T) {
 		if again, err := order.Unmarshal(o.ID, o.Marshal()); err != nil || !is(again) || again.Owner != o.Owner {
 			t.Errorf("written again, order %d is %+v, %v", i, again, err)
 		}
+	}
+}
+
+func TestLongOrderIsWrittenInPartsAndReadWhole(t *testing.T) {
+	dir := t.TempDir()
+	s, _ := open(t, wal.Dir(dir))
+	o := placedIn(1)
+	o.Names, o.Results, o.Authzs = slices.Repeat([]string{strings.Repeat("a", 250)}, 100), make([]order.Result, 100), make([]order.Authz, 100)
+	// The release wrote it whole.
+	err := s.log.Load().Commit([]wal.Entry{{Batch: 1, Key: o.ID, Tag: placed, Data: o.Marshal()}})
+	for name := range o.Names {
+		for _, state := range []order.State{order.Processing, order.Valid} {
+			o = new(*o)
+			o.Results, o.Authzs = slices.Clone(o.Results), slices.Clone(o.Authzs)
+			o.Results[name].Tried, o.Authzs[name].State, o.Passes = true, state, []byte{byte(name)}
+			err = errors.Join(err, s.Commit([]*order.Order{o}))
+		}
+	}
+	reopened, unfinalized := open(t, wal.Dir(dir))
+	if err != nil || len(unfinalized) != 1 || !bytes.Equal(unfinalized[0].Marshal(), o.Marshal()) {
+		t.Fatalf("got %+v, %v", unfinalized, err)
+	}
+	if _, err := reopened.Order(partKey(o.ID, 0)); !errors.Is(err, order.ErrUnknown) {
+		t.Errorf("a part is taken for an order: %v", err)
+	}
+	files, _ := os.ReadDir(dir)
+	if info, _ := files[0].Info(); len(files) != 1 || info.Size() > 6*int64(len(o.Marshal())) {
+		t.Errorf("an order of %d bytes took %d", len(o.Marshal()), info.Size())
 	}
 }

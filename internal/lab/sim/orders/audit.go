@@ -134,6 +134,8 @@ func (r *run) auditPace(w *wish) {
 	case laggard:
 		r.require(issued, "lost-order", "an order is lost, with no liar")
 		r.require(since < 12*time.Second || w.validAt-w.answeredAt < time.Second, "waited", "an order waited %v for a laggard", w.validAt-w.answeredAt)
+	case spare:
+		r.require(issued && w.passers.Len() > r.policy.Quorum, "spare", "an order has only the passers %v", w.passers)
 	case both:
 		r.require(issued || since < 18*time.Second, "lost-order", "an order is lost %v after the withholding began", since)
 		if !issued {

@@ -11,6 +11,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/storage/orderstore"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -20,6 +21,7 @@ type operator struct {
 	number   int
 	disk     *simdisk.Disk
 	accounts *ordertest.Accounts
+	stopped  time.Duration
 	*process // nil while it is down
 }
 
@@ -71,7 +73,8 @@ func (o *operator) start() {
 		life: life, started: o.now, store: store,
 		orders: order.New(order.Config{
 			Policy: o.policy, Self: o.number, Secret: [32]byte{byte(o.number)}, Storage: store, Log: &o.log, Accounts: o,
-		}, unfinalized),
+			Timeout: period / 2, Up: o.up,
+		}),
 		keeper:  account.New(account.Config{Policy: o.policy, Self: o.number, Life: life, Storage: o.accounts}),
 		tickets: map[account.Ticket]func(bool){}, seeks: map[mtc.Hash][]func(error){}, doubtful: map[mtc.Hash]bool{},
 	}
@@ -88,8 +91,19 @@ func (o *operator) start() {
 
 func (o *operator) crash() {
 	o.logf("%d crashes", o.number)
-	o.process = nil
+	o.process, o.stopped = nil, o.now
 	o.disk.Crash()
+}
+
+// up is what the node's heartbeats would show.
+func (o *operator) up() policy.Set {
+	up := o.liars
+	for n := range o.honest.All() {
+		if peer := o.operators[n]; o.reaches(n, o.number) && (peer.process != nil || o.now < peer.stopped+2*time.Second) {
+			up = up.With(n)
+		}
+	}
+	return up
 }
 
 // wake comes before any event for the machines.

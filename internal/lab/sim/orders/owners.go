@@ -205,7 +205,12 @@ func (w *wish) answerChallenges(o *order.Order) {
 		switch id := (order.AuthzID{Order: o.ID, Name: name}); authz.State {
 		case order.Pending:
 			w.door.wake()
-			_ = w.door.orders.Start(id, request.HTTP01, w.plan != laggard && o.ID[0]%2 == 0) // it is asked again if need be
+			_ = w.door.orders.Start(id, request.HTTP01) // it is asked again if need be
+		case order.Processing:
+			if waits, hadTurn := w.door.orders.Waits(o.ID); waits && (hadTurn || w.plan != chaos || w.chance(0.3)) {
+				w.door.wake()
+				w.door.orders.Turn(o.ID, "")
+			}
 		case order.Valid:
 			delete(w.responses, id)
 		}

@@ -48,9 +48,13 @@ const (
 	// both has the liars and a slow operator. Orders may be lost only until the front
 	// door has had time to see the withholding.
 	both
+	// spare has two slow operators. Every order must have six passers.
+	spare
 )
 
-func (p plan) String() string { return [...]string{"chaos", "withholders", "laggard", "both"}[p] }
+func (p plan) String() string {
+	return [...]string{"chaos", "withholders", "laggard", "both", "spare"}[p]
+}
 
 // A run is one seed's world.
 type run struct {
@@ -108,7 +112,7 @@ func Run(seed uint64, trace io.Writer) sim.Result {
 
 // draw makes the plan, and returns the time of its end.
 func (r *run) draw() time.Duration {
-	r.plan = []plan{chaos, chaos, chaos, withholders, laggard, both}[r.rand.IntN(6)]
+	r.plan = []plan{chaos, chaos, chaos, withholders, laggard, both, spare}[r.rand.IntN(7)]
 	r.count("plans: " + r.plan.String())
 	r.honest = r.policy.Members()
 	liars := map[plan]int{chaos: r.rand.IntN(3), withholders: 2, both: 2}[r.plan]
@@ -117,8 +121,8 @@ func (r *run) draw() time.Duration {
 		r.honest &^= r.liars
 	}
 	r.withhold = r.plan != chaos
-	if r.plan == laggard || r.plan == both {
-		r.slow = r.slow.With(r.pick(r.honest))
+	for range map[plan]int{laggard: 1, both: 1, spare: 2}[r.plan] {
+		r.slow = r.slow.With(r.pick(r.honest &^ r.slow))
 	}
 	r.logf("plan %v; liars %v; slow %v", r.plan, r.liars, r.slow)
 	for n := range r.honest.All() {
