@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/acme/runner"
-	"github.com/lantern-trust/lantern/internal/base/source"
 	"github.com/lantern-trust/lantern/internal/operator/desk"
 	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/protocol/node"
@@ -29,12 +28,6 @@ func (o *Operator) load() node.Load {
 // isSound reports whether the operator can take on work. A disk that is nearly full is
 // kept for what it has promised, and for revocations.
 func (o *Operator) isSound() bool { return !o.space.Full() && o.validator.Sound() }
-
-// Refusal implements acme.Issuer.
-func (o *Operator) Refusal(int) error { return clerk{o}.Closed() }
-
-// Admit implements acme.Issuer.
-func (o *Operator) Admit(source.Source, []byte, []string) error { return nil }
 
 // clerk is an operator as its desk sees it: a desk.Operator.
 type clerk struct{ *Operator }
