@@ -2,7 +2,6 @@ package acme
 
 import (
 	"bytes"
-	"context"
 	"encoding/json"
 	"errors"
 	"io"
@@ -76,8 +75,11 @@ func badSignature(err error) *problem {
 // verify checks the call's signature under a key. A call that arrives while the
 // operator is stopping is still answered.
 func (s *Server) verify(c *call, key []byte) (err error) {
-	_ = s.cores.Acquire(context.Background(), 1)
-	defer s.cores.Release(1)
+	release, err := s.compute(rankOf(c.Pattern), c.deadline)
+	if err != nil {
+		return err
+	}
+	defer release()
 	c.payload, err = c.message.Verify(key)
 	if err != nil {
 		return badSignature(err)
@@ -243,7 +245,6 @@ func (s *Server) inOrder(h func(*call, *order.Order) (response, error)) handler 
 		if err != nil {
 			return response{}, err
 		}
-		s.yieldToClose(c.Context(), o)
 		if err := s.authenticateFor(c, id, o); err != nil {
 			return response{}, err
 		}

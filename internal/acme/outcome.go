@@ -74,11 +74,12 @@ func abandoned(reason string) *problem {
 }
 
 func (s *Server) status(ctx context.Context, id request.ID) (*api.Status, error) {
-	if err := s.cores.Acquire(ctx, 1); err != nil {
+	release, err := s.compute(polling, time.Now().Add(time.Second))
+	if err != nil {
 		return nil, err
 	}
 	// A call that takes long is waiting for peers, and needs no core.
-	release := sync.OnceFunc(func() { s.cores.Release(1) })
+	release = sync.OnceFunc(release)
 	defer release()
 	defer time.AfterFunc(50*time.Millisecond, release).Stop()
 	statuses, errs := s.Issuer.Status(ctx, id)

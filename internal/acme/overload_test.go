@@ -1,9 +1,13 @@
 package acme
 
 import (
+	"slices"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/request"
@@ -60,4 +64,40 @@ func (w *world) refuse(calls int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.refusals = calls
+}
+
+func TestOrdersUnderWayGetTheCPUFirst(t *testing.T) {
+	inWorld(t, Config{HeldPolls: 1}, func(w *world) {
+		a, s := w.owner(), w.operator(1).server
+		ready, pending := w.ready(a, "a.test"), must(a.NewOrder(w.ctx, "b.test"))
+		for s.cores.take(starting, time.Now()) {
+		}
+		var calls sync.WaitGroup
+		calls.Go(func() { w.refused(errorOf(a.NewOrder(w.ctx, "c.test")), 503, typeServerInternal, "busy") })
+		calls.Go(func() { w.ok(a.Poll(w.ctx, &acmeclient.Order{URL: pending.URL})) })
+		calls.Go(func() { must(a.Challenge(w.ctx, pending.Authorizations[0], request.DNS01)) })
+		calls.Go(func() { w.ok(a.Finalize(w.ctx, ready, newKey())) })
+		synctest.Wait()
+		for r := range ranks {
+			if n := s.cores.waiting[r].Len(); n != 1 {
+				t.Errorf("%d calls wait at rank %d", n, r)
+			}
+		}
+		calls.Wait() // At the deadline, only the new order is refused.
+
+		var served []rank
+		for _, r := range []rank{starting, polling, finishing, validating} {
+			calls.Go(func() {
+				if s.cores.take(r, time.Now().Add(time.Minute)) {
+					served = append(served, r)
+					s.cores.release()
+				}
+			})
+			synctest.Wait()
+		}
+		s.cores.release()
+		if calls.Wait(); !slices.Equal(served, []rank{finishing, validating, polling, starting}) {
+			t.Errorf("they were served in the order %v", served)
+		}
+	})
 }

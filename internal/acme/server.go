@@ -33,6 +33,7 @@ type Issuer interface {
 	Submit(ctx context.Context, reqs []*request.Request) ([]*request.Receipt, error)
 	Status(ctx context.Context, ids ...request.ID) ([]*api.Status, []error)
 	Changed() <-chan struct{}
+	GiveWay()
 }
 
 // Rules say which names and keys are acceptable. Its methods are those of validate.Rules.
@@ -85,9 +86,8 @@ type Server struct {
 	room        waitingRoom
 	submissions *submissions
 	metrics     *metrics
-	// held counts the polls that are held open, and cores the calls that are
-	// checking a signature or looking an outcome up.
-	held, cores *semaphore.Weighted
+	held        *semaphore.Weighted // the polls that are held open
+	cores       cores               // for checking a signature, or looking an outcome up
 }
 
 // NewServer returns a server for a runner that is not running yet. The caller must then call Run.
@@ -102,7 +102,7 @@ func NewServer(o Options) (*Server, error) {
 		held:       semaphore.NewWeighted(int64(cmp.Or(o.Config.HeldPolls, math.MaxInt32))),
 		// A burst at the close, and the held polls that all wake at publication,
 		// must leave a core for votes and signatures.
-		cores: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)-1))),
+		cores: cores{free: max(1, runtime.GOMAXPROCS(0)-1)},
 	}
 	s.Handler, o.Orders.Concluded = s.routes(), s.concluded
 	return s, nil

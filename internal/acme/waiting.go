@@ -156,17 +156,6 @@ func (s *Server) releasePolls(ctx context.Context) {
 	}
 }
 
-// yieldToClose delays a call about an order that waits for the batch which is closing
-// now, before any work is spent on it. There is room to hold only some of the clients
-// that poll every second, and the signatures of the rest would take several cores.
-func (s *Server) yieldToClose(ctx context.Context, o *order.Order) {
-	batch := s.published()
-	since := s.Now().Sub(s.Policy.Close(batch))
-	if o.IsFinalized() && o.Due >= batch && since >= 0 && since < s.headStart() {
-		pace.For(ctx, jitter(s.headStart())-since)
-	}
-}
-
 func (s *Server) headStart() time.Duration { return min(s.Policy.Period/32, time.Second) }
 
 // appointment returns the Retry-After of an order that has just been finalized.

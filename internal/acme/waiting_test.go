@@ -58,17 +58,16 @@ func TestHeldPollsLeaveInTurnAfterPublication(t *testing.T) {
 	})
 }
 
-func TestPollsThatCannotBeHeldStayOutOfTheClose(t *testing.T) {
+func TestCallsGiveWayToTheClose(t *testing.T) {
 	inWorld(t, Config{HeldPolls: 1}, func(w *world) {
-		a, s := w.owner(), w.operator(1).server
+		a := w.owner()
 		o := w.finalized(a, "a.test")
-		s.held.TryAcquire(1)
-		closes := w.policy.Close(s.published())
-		for at, waits := range []bool{false, true, false} {
-			time.Sleep(time.Until(closes.Add(time.Duration(at-1) * 3 * time.Second)))
+		w.operator(1).server.held.TryAcquire(1)
+		for _, closing := range []time.Duration{time.Second, 0} {
+			w.closing.Store(int64(closing))
 			start := time.Now()
-			if w.ok(a.Poll(w.ctx, o)); (time.Since(start) >= s.headStart()) != waits {
-				t.Errorf("a poll %v after the close took %v", start.Sub(closes), time.Since(start))
+			if w.ok(a.Poll(w.ctx, o)); time.Since(start) != closing {
+				t.Errorf("with %v of a close left, a poll took %v", closing, time.Since(start))
 			}
 		}
 	})

@@ -45,6 +45,7 @@ type world struct {
 	dirs   map[int]string
 	skew   atomic.Int64 // of operator 1's clock
 
+	closing atomic.Int64 // how long GiveWay takes
 	revoker revoker
 	desk    desk
 
@@ -257,6 +258,8 @@ func (w *world) Changed() <-chan struct{} {
 	defer w.mu.Unlock()
 	return w.changed
 }
+
+func (w *world) GiveWay() { time.Sleep(time.Duration(w.closing.Load())) }
 
 func (w *world) Status(_ context.Context, ids ...request.ID) ([]*api.Status, []error) {
 	w.mu.Lock()

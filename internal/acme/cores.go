@@ -1,0 +1,86 @@
+package acme
+
+import (
+	"container/list"
+	"strings"
+	"sync"
+	"time"
+)
+
+// A rank says which call goes first when the CPU is short: the nearer its order is to
+// a certificate, the sooner. More load must never mean fewer certificates.
+type rank int
+
+const (
+	finishing rank = iota // a finalize, a download, a revocation
+	validating
+	polling
+	starting // a new order, and all about accounts
+	ranks
+)
+
+func rankOf(pattern string) rank {
+	switch is := func(path string) bool { return strings.HasPrefix(pattern, path) }; {
+	case is(pathFinalize), is(pathCertificate), is(pathRevoke):
+		return finishing
+	case is(pathChallenge), is(pathAuthz):
+		return validating
+	case is(pathOrder):
+		return polling
+	}
+	return starting
+}
+
+// cores is a semaphore whose waiters go by rank, and then in order. It is safe for concurrent use.
+type cores struct {
+	mu      sync.Mutex
+	free    int
+	waiting [ranks]list.List // of chan struct{}
+}
+
+// compute waits for the close, and for a core, and returns what gives that back. Only a call that
+// would start something is refused for want of one. Any other goes ahead at its deadline.
+func (s *Server) compute(r rank, deadline time.Time) (release func(), err error) {
+	s.Issuer.GiveWay()
+	switch {
+	case s.cores.take(r, deadline):
+		return s.cores.release, nil
+	case r == starting:
+		return nil, tryLater(s.pause(), "this operator is busy with orders that are under way")
+	}
+	return func() {}, nil
+}
+
+// take reports whether it got a core by the deadline.
+func (c *cores) take(r rank, deadline time.Time) bool {
+	c.mu.Lock()
+	if c.free > 0 {
+		c.free--
+		c.mu.Unlock()
+		return true
+	}
+	given := make(chan struct{}, 1)
+	waiter := c.waiting[r].PushBack(given)
+	c.mu.Unlock()
+	select {
+	case <-given:
+		return true
+	case <-time.After(time.Until(deadline)):
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.waiting[r].Remove(waiter)
+		return len(given) > 0
+	}
+}
+
+func (c *cores) release() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for r := range ranks {
+		if first := c.waiting[r].Front(); first != nil {
+			c.waiting[r].Remove(first).(chan struct{}) <- struct{}{}
+			return
+		}
+	}
+	c.free++
+}
