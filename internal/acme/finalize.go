@@ -102,8 +102,8 @@ func (s *Server) checkNoAccount(c *call, key []byte) error {
 	if err != nil {
 		return nil //nolint:nilerr // no account has a key of this type
 	}
-	r, err := s.Accounts.Record(thumbprint)
-	if r.Local || r.Account != "" || c.account.Had(thumbprint) {
+	r, err := s.record(c, thumbprint)
+	if r.Local || r.Account != "" || len(r.Ends) > 0 || c.account.Had(thumbprint) {
 		return badRequest(typeBadCSR, "the certificate's key is an account key; make a separate one")
 	}
 	return err
