@@ -16,7 +16,7 @@ import (
 const (
 	// holdChallenge is how long the request for an order's last challenge waits for the
 	// outcome, which saves a poll. Clients ask for their challenges one after another.
-	holdChallenge = time.Second
+	holdChallenge = 3 * time.Second
 	// firstRetry is the least Retry-After of the call that starts a challenge. lego waits for 100
 	// times that in all, and polls at once.
 	firstRetry = 4 * time.Second
@@ -110,7 +110,7 @@ func (s *Server) deactivateAuthz(c *call, id order.AuthzID) error {
 	if in.Status != statusDeactivated {
 		return malformed(`the only change to an authorization is to set "status" to "deactivated"`)
 	}
-	return s.Orders.Do(c.Context(), func(m *order.Machine) error { return m.Deactivate(id) })
+	return s.Orders.Do(c.Context(), id.Order, func(m *order.Machine) error { return m.Deactivate(id) })
 }
 
 // challenge reads a challenge, or has the operators try it (section 7.5.1).
@@ -127,7 +127,7 @@ func (s *Server) challenge(c *call, o *order.Order) (response, error) {
 	deadline := c.deadline
 	if len(c.payload) > 0 {
 		deadline = time.Now()
-		if !slices.ContainsFunc(o.Authzs[id.Name+1:], func(a order.Authz) bool { return a.State == order.Pending }) {
+		if !slices.ContainsFunc(o.Authzs[:id.Name], isPending) && !slices.ContainsFunc(o.Authzs[id.Name+1:], isPending) {
 			deadline = deadline.Add(holdChallenge)
 		}
 		if err := s.startChallenge(c, o, id, methods[i]); err != nil {
@@ -155,6 +155,8 @@ func (s *Server) startChallenge(c *call, o *order.Order, id order.AuthzID, metho
 	}
 	return s.Orders.Start(c.Context(), o, id.Name, method, sourceOf(c.Request))
 }
+
+func isPending(a order.Authz) bool { return a.State == order.Pending }
 
 func sourceOf(r *http.Request) string { return source.Of(r.RemoteAddr).String() }
 

@@ -36,7 +36,7 @@ func (s *Server) finalize(c *call, o *order.Order) (response, error) {
 			return response{}, err
 		}
 	}
-	if err := s.Orders.Do(c.Context(), func(m *order.Machine) error { return m.Reserve(o.ID, keyHash) }); err != nil {
+	if err := s.Orders.Do(c.Context(), o.ID, func(m *order.Machine) error { return m.Reserve(o.ID, keyHash) }); err != nil {
 		return response{}, err
 	}
 
@@ -64,7 +64,7 @@ func (s *Server) finalize(c *call, o *order.Order) (response, error) {
 func (s *Server) postpone(ctx context.Context, o *order.Order, r *request.Request) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*time.Second)
 	defer cancel()
-	return s.Orders.Do(ctx, func(m *order.Machine) error { return m.Postpone(o.ID, r) })
+	return s.Orders.Do(ctx, o.ID, func(m *order.Machine) error { return m.Postpone(o.ID, r) })
 }
 
 func notReady(status string) *problem {

@@ -75,7 +75,7 @@ func (s *Server) resumeSubmissions() {
 func (s *Server) submit(o *order.Order, r *request.Request) <-chan struct{} {
 	return s.submissions.start(o.ID, func(ctx context.Context) {
 		end := s.insist(ctx, o, r)
-		for end != nil && errors.Is(s.Orders.Do(ctx, end), runner.ErrFailing) && pace.For(ctx, time.Second) {
+		for end != nil && errors.Is(s.Orders.Do(ctx, o.ID, end), runner.ErrFailing) && pace.For(ctx, time.Second) {
 		}
 	})
 }

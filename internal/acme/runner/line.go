@@ -59,7 +59,7 @@ func (s *Orders) attend(m *order.Machine, o *order.Order, method request.Method,
 // atPlace returns a function that never blocks, and has f called if the order still has that place.
 func (s *Orders) atPlace(id mtc.Hash, p *place, f func(*order.Machine, mtc.Hash, *place)) func() {
 	return func() {
-		s.post(func(m *order.Machine) {
+		s.post(id, func(m *order.Machine) {
 			if s.places[id] == p {
 				f(m, id, p)
 			}

@@ -101,8 +101,14 @@ func (s *Orders) with(f func(*order.Machine)) {
 	s.poke()
 }
 
-// post is with for callers that must never wait: the node's loop, and the validator.
-func (s *Orders) post(f func(*order.Machine)) { s.posted.add(func() { s.with(f) }) }
+// post is with for callers that must never wait, such as the validator and the line.
+// The order that f needs is read before the machine is taken.
+func (s *Orders) post(id mtc.Hash, f func(*order.Machine)) {
+	s.posted.add(func() {
+		s.Store.Warm(id)
+		s.with(f)
+	})
+}
 
 // Look calls f, which must change nothing, with the machine.
 func (s *Orders) Look(f func(*order.Machine)) {
@@ -112,8 +118,9 @@ func (s *Orders) Look(f func(*order.Machine)) {
 	f(s.machine)
 }
 
-// Do calls f with the machine, and returns once what it did is on disk.
-func (s *Orders) Do(ctx context.Context, f func(*order.Machine) error) (err error) {
+// Do calls f with the machine, and returns once what it did to an order is on disk.
+func (s *Orders) Do(ctx context.Context, id mtc.Hash, f func(*order.Machine) error) (err error) {
+	s.Store.Warm(id)
 	var stored *promise
 	s.with(func(m *order.Machine) {
 		if s.failing.Load() {
@@ -144,7 +151,7 @@ func (s *Orders) PassersSeen(o *order.Order, holders policy.Set, at time.Time) (
 
 // Start is [order.Machine.Start] for a client at the given source, and puts the order in line.
 func (s *Orders) Start(ctx context.Context, o *order.Order, name int, method request.Method, source string) error {
-	return s.Do(ctx, func(m *order.Machine) error {
+	return s.Do(ctx, o.ID, func(m *order.Machine) error {
 		err := m.Start(order.AuthzID{Order: o.ID, Name: name}, method)
 		s.attend(m, o, method, source)
 		return err
@@ -163,6 +170,7 @@ func (s *Orders) Poll(id order.AuthzID, source string) (o *order.Order, changed 
 	if !inProgress() {
 		return o, nil, err
 	}
+	s.Store.Warm(id.Order)
 	s.with(func(m *order.Machine) {
 		if s.attend(m, o, o.Authzs[id.Name].Method, source); s.watches[id.Order] == nil {
 			s.watches[id.Order] = make(chan struct{})
@@ -228,6 +236,16 @@ func (s *Orders) receive(from int, messages []order.Message) {
 	if s.failing.Load() {
 		return
 	}
+	for _, message := range messages {
+		switch message := message.(type) {
+		case order.Ask:
+			s.Store.Warm(message.Terms.Hash(s.Policy))
+		case order.Answer:
+			s.Store.Warm(message.Authz.Order)
+		case order.Seek:
+			s.Store.Warm(message.Order)
+		}
+	}
 	s.with(func(m *order.Machine) {
 		for _, message := range messages {
 			m.Receive(from, message)
@@ -236,9 +254,12 @@ func (s *Orders) receive(from int, messages []order.Message) {
 }
 
 func (s *Orders) judge(job validate.Job) {
-	s.post(func(m *order.Machine) {
-		s.jobs[job.ID] = append(s.jobs[job.ID], job)
-		m.Judge(job.Request)
+	s.posted.add(func() {
+		s.Store.Warm(job.Request.OrderID(s.Policy))
+		s.with(func(m *order.Machine) {
+			s.jobs[job.ID] = append(s.jobs[job.ID], job)
+			m.Judge(job.Request)
+		})
 	})
 }
 
@@ -327,7 +348,7 @@ func (s *Orders) check(c order.Check) {
 	s.Validator.SubmitChallenge(validate.Challenge{
 		Order: c.Authz.Order, Batch: c.Batch, Name: c.Name, Method: c.Method, Thumbprint: c.Thumbprint, Account: c.Account,
 		Deadline: time.Now().Add(order.ChallengeTime(s.Validator.Timeout())),
-		Done:     func(v request.Verdict) { s.post(func(m *order.Machine) { m.Checked(c.Authz, v) }) },
+		Done:     func(v request.Verdict) { s.post(c.Authz.Order, func(m *order.Machine) { m.Checked(c.Authz, v) }) },
 	})
 }
 

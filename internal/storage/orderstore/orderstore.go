@@ -138,16 +138,51 @@ func (s *Store) Order(id mtc.Hash) (*order.Order, error) {
 	return o.Order, err
 }
 
-func (s *Store) find(id mtc.Hash) (stored, error) {
+// Warm brings an order into the cache, for a caller that is about to read it under a lock.
+func (s *Store) Warm(id mtc.Hash) {
+	if _, ok := s.cachedVersion(id); ok {
+		return
+	}
+	o, err := s.read(id)
+	if err != nil {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.recent[id].Order == nil && s.older[id].Order == nil { // or it has changed meanwhile
+		s.cache(o)
+	}
+}
+
+func (s *Store) cachedVersion(id mtc.Hash) (stored, bool) {
 	s.mu.RLock()
-	cached, ok := s.recent[id]
+	defer s.mu.RUnlock()
+	o, ok := s.recent[id]
 	if !ok {
-		cached, ok = s.older[id]
+		o, ok = s.older[id]
 	}
-	s.mu.RUnlock()
-	if ok {
-		return cached, nil
+	return o, ok
+}
+
+// cache needs mu.
+func (s *Store) cache(o stored) {
+	if s.cached >= generation {
+		s.older, s.recent, s.cached = s.recent, make(map[mtc.Hash]stored, len(s.recent)), 0
 	}
+	before := len(s.recent)
+	if s.recent[o.ID] = o; len(s.recent) > before {
+		s.cached += len(o.Names)
+	}
+}
+
+func (s *Store) find(id mtc.Hash) (stored, error) {
+	if o, ok := s.cachedVersion(id); ok {
+		return o, nil
+	}
+	return s.read(id)
+}
+
+func (s *Store) read(id mtc.Hash) (stored, error) {
 	data, err := s.log.Load().Read(id)
 	if err != nil {
 		return stored{}, err
@@ -198,13 +233,7 @@ func (s *Store) Commit(orders []*order.Order) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, o := range orders {
-		if s.cached >= generation {
-			s.older, s.recent, s.cached = s.recent, map[mtc.Hash]stored{}, 0
-		}
-		if _, ok := s.recent[o.ID]; !ok {
-			s.cached += len(o.Names)
-		}
-		s.recent[o.ID] = stored{o, o.IsLong()}
+		s.cache(stored{o, o.IsLong()})
 		if tagOf(o) == placed {
 			s.list(o)
 		}

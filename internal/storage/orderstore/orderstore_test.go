@@ -145,3 +145,16 @@ func TestLongOrderIsWrittenInPartsAndReadWhole(t *testing.T) {
 		t.Errorf("an order of %d bytes took %d", len(o.Marshal()), info.Size())
 	}
 }
+
+func TestWarmOrderIsReadWithoutTheDisk(t *testing.T) {
+	dir, o := t.TempDir(), placedIn(1)
+	s, _ := open(t, wal.Dir(dir))
+	err := s.Commit([]*order.Order{o})
+	s, _ = open(t, wal.Dir(dir))
+	s.Warm(o.ID)
+	if got, readErr := s.Order(o.ID); errors.Join(err, readErr) != nil {
+		t.Fatal(err, readErr)
+	} else if again, _ := s.Order(o.ID); again != got {
+		t.Error("it was read again")
+	}
+}
