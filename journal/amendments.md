@@ -80,4 +80,4 @@ waited 10 s for a quorum that no longer answers it before it refused an account.
 
 At 3424908, `lantern-lab sim --amend --seeds 101199` fails `progress`; the 1,198 seeds before it, from 100001, pass. There are four operators. Window 1
 records new keys for operator 4, and operator 1 loses its disk twice, once before that window and once after. No later window is published in three minutes.
-No safety check fails. Whether the run is past its one fault, or the handover has a deadlock, is not known.
+No safety check fails. It was a deadlock of the handover: see [handover.md](handover.md), which also replaces the rule on pledged keys above.

@@ -9,7 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lantern-trust/lantern/internal/base/userfile"
 	"github.com/lantern-trust/lantern/internal/operator/keys"
+	"github.com/lantern-trust/lantern/policy"
 )
 
 func newKeygenCommand() *cobra.Command {
@@ -26,7 +28,8 @@ func newKeygenCommand() *cobra.Command {
   operator.key   the private keys, which never leave this operator
   operator.toml  the public part, for "lantern policy" or "lantern amend draft"
 
-An existing key file is never replaced.`,
+An existing key file is never replaced. If it is gone, the same operator's
+public file is.`,
 		Example: `  lantern keygen --name "Example Trust" --number 3 \
     --url https://ca.example.org --peer-address ca.example.org:7000 --out /etc/lantern`,
 		Args: cobra.NoArgs,
@@ -46,7 +49,9 @@ An existing key file is never replaced.`,
 			}
 			private, public := filepath.Join(dir, "operator.key"), filepath.Join(dir, "operator.toml")
 			if _, err := os.Lstat(public); err == nil {
-				return fmt.Errorf("%s exists: choose another --out, or move it away", public)
+				if old, err := userfile.Load(public, policy.ParseOperator); err != nil || old.Number != number {
+					return fmt.Errorf("%s exists, and is not operator %d's: choose another --out, or move it away", public, number)
+				}
 			}
 			if err := k.Save(private); err != nil {
 				return err

@@ -92,6 +92,11 @@ func TestFoundingCeremony(t *testing.T) {
 		line := fmt.Sprintf("keygen --name op%[1]d --number %[1]d --url https://%[1]d.test/ --peer-address %[1]d.test:7000 --out %[1]d", n)
 		expectRun(t, line, true, "Wrote")
 		expectRun(t, line, false, "exists")
+		if err := os.Remove(fmt.Sprint(n, "/operator.key")); err != nil { // The key is lost.
+			t.Fatal(err)
+		}
+		expectRun(t, strings.Replace(line, "--number ", "--number 1", 1), false, "is not operator 1")
+		expectRun(t, line, true, "Wrote")
 	}
 	assemble := "policy --ca-id 32473.1 --start " + time.Now().UTC().Format(time.RFC3339) + " 1/operator.toml 2/operator.toml 3/operator.toml "
 	expectRun(t, assemble, false, "3 operators")

@@ -39,14 +39,16 @@ var save = flag.Bool("save", false, "replace the disks in testdata")
 // builds are the folders that hold each build's lantern and lantern-lab.
 type builds struct{ release, current string }
 
-func build(t *testing.T) builds {
+func build(t *testing.T) builds { return buildFrom(t, releaseCommit) }
+
+func buildFrom(t *testing.T, commit string) builds {
 	dir := t.TempDir()
 	b := builds{filepath.Join(dir, "release"), filepath.Join(dir, "current")}
-	if exec.Command("git", "cat-file", "-e", releaseCommit).Run() != nil {
-		t.Skipf("this checkout lacks the release: run git fetch origin %s", releaseCommit)
+	if exec.Command("git", "cat-file", "-e", commit).Run() != nil {
+		t.Skipf("this checkout lacks the release: run git fetch origin %s", commit)
 	}
 	const script = `mkdir "$2" && git -C ../../.. archive "$1" | tar -x -C "$2" && go -C "$2" build -buildvcs=false -ldflags=-w -o "$3/" ./cmd/...`
-	if output, err := exec.Command("sh", "-c", script, "sh", releaseCommit, filepath.Join(dir, "source"), b.release).CombinedOutput(); err != nil {
+	if output, err := exec.Command("sh", "-c", script, "sh", commit, filepath.Join(dir, "source"), b.release).CombinedOutput(); err != nil {
 		t.Fatalf("building the release: %v\n%s", err, output)
 	}
 	for _, command := range []string{"lantern", "lantern-lab"} {

@@ -26,6 +26,7 @@ import (
 type cast struct {
 	t      *testing.T
 	policy *policy.Policy
+	newest *policy.Policy // that any of them knows
 	clock  time.Time
 	actors []*actor
 	losses []loss
@@ -45,6 +46,7 @@ type actor struct {
 	message.Keyring
 	*wal.Log
 	number int
+	file   *policy.Policy
 	disk   *simdisk.Disk
 	node   *node.Node // nil while it is down
 	doomed bool
@@ -55,10 +57,10 @@ type actor struct {
 
 func newCast(t *testing.T) *cast {
 	p, keys := policytest.New(policy.Policy{Period: 10 * time.Second, Lifetime: 3}, 4)
-	c := &cast{t: t, policy: p, clock: p.Start}
+	c := &cast{t: t, policy: p, newest: p, clock: p.Start}
 	c.names = map[string]string{}
 	for i, key := range keys {
-		a := &actor{cast: c, number: i + 1, Keyring: message.NewKeyring(i+1, key)}
+		a := &actor{cast: c, number: i + 1, Keyring: message.NewKeyring(i+1, key), file: p}
 		c.actors = append(c.actors, a)
 		a.start(true)
 	}
@@ -73,7 +75,7 @@ func (c *cast) check(err error) {
 }
 
 func (c *cast) parse(raw []byte) *message.Message {
-	m, err := message.Decode(c.policy, message.NewVerifier(), raw)
+	m, err := message.Decode(c.newest, message.NewVerifier(), raw)
 	c.check(err)
 	return m
 }
@@ -112,6 +114,9 @@ func (a *actor) step() {
 	}
 	a.node.SetLoad(node.Load{Validator: line.Validator{Sound: true, Sockets: 1000}})
 	ready := a.node.Advance()
+	if p := a.node.Summary().Policy; p.Revision() > a.newest.Revision() {
+		a.newest = p
+	}
 	a.narrate(ready)
 	a.check(driver.Apply(ready, a))
 }
@@ -122,7 +127,7 @@ func (a *actor) start(empty bool) {
 	}
 	a.boots++
 	var err error
-	config := node.Config{Policy: a.policy, Self: a.number, Keys: a.Keyring, Boot: a.boots, Log: slog.New(slog.DiscardHandler)}
+	config := node.Config{Policy: a.file, Self: a.number, Keys: a.Keyring, Boot: a.boots, Log: slog.New(slog.DiscardHandler)}
 	a.node, a.Log, err = driver.Open(config, a.disk, a.clock)
 	a.check(err)
 }

@@ -98,7 +98,7 @@ func (a *actor) narrate(r node.Ready) {
 
 // describe begins with the word by which a script names the kind of message.
 func (c *cast) describe(raw []byte) string {
-	m, err := message.Parse(c.policy, raw)
+	m, err := message.Parse(c.newest, raw)
 	c.check(err)
 	switch b := m.Body.(type) {
 	case *message.Unpacked:
@@ -107,6 +107,9 @@ func (c *cast) describe(raw []byte) string {
 		text := fmt.Sprintf("record %d of %d's lane for batch %d:", b.Seq, b.Operator, b.Batch)
 		for _, hold := range b.Holds {
 			text += " holds " + c.name("P", hold.Name)
+		}
+		if b.Amendment != nil {
+			text += " has an amendment"
 		}
 		if b.Cosignature != nil {
 			text += " has signed"
@@ -128,7 +131,13 @@ func (c *cast) describe(raw []byte) string {
 		}
 		return fmt.Sprintf("%s for %s in round %d", step, value, b[0].Round)
 	case *message.Decision:
-		return fmt.Sprintf("decision that batch %d is %s", b.Window.Number, c.name("W", b.Window.Hash()))
+		text := fmt.Sprintf("decision that batch %d is %s", b.Window.Number, c.name("W", b.Window.Hash()))
+		if next := b.Policy.Pending(b.Window.Number); next != nil {
+			text += fmt.Sprintf(", which seats %v from batch %d", next.Members(), next.First())
+		}
+		return text
+	case message.ChainRecord:
+		return "proof of an amendment"
 	case *message.Cosignature:
 		return fmt.Sprintf("signature on batch %d", b.Number)
 	case *window.Signed:

@@ -121,11 +121,19 @@ func (s *signer) hasSigned() bool {
 
 func (s *signer) sign() {
 	h := s.head
-	if s.hasSigned() || h.signing || s.peers.recovering() || !s.passed(s.Policy.Close(h.Number)) {
+	if s.hasSigned() || h.signing || s.peers.recovering() {
 		return
 	}
+	at := s.clock
+	if !s.passed(s.Policy.Close(h.Number)) {
+		if len(h.Signatures) < s.Policy.Quorum {
+			return
+		}
+		// Honest clocks among those have passed the close, so this one is slow. An entry may need its signature.
+		at = s.Policy.Close(h.Number)
+	}
 	h.signing = true
-	s.start(&Sign{Policy: s.newest, Window: h.Window, At: s.clock})
+	s.start(&Sign{Policy: s.newest, Window: h.Window, At: at})
 }
 
 // signed takes this operator's signature, and reports whether it is on the head.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/protocol/agree"
 	"github.com/lantern-trust/lantern/internal/protocol/lane/lanetest"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
@@ -107,5 +108,24 @@ func TestAForkIsKeptAsEvidenceAndNotFollowed(t *testing.T) {
 		if s.accused != 1 || s.catchup.ahead != nil {
 			t.Errorf("a fork of %d batches: %d proofs are kept, and it is followed: %t", length, s.accused, s.catchup.ahead != nil)
 		}
+	}
+}
+
+func TestASlowClockHoldsASignatureBackOnlyUntilAQuorumHasSigned(t *testing.T) {
+	s := newStage(t, policy.Policy{})
+	s.recover()
+	s.decide(s.emptyBatch(nil, nil, 1))
+	for operator := 2; operator <= 6; operator++ {
+		if s.run(time.Second, nothing); len(s.signed) > 0 {
+			t.Fatalf("it signed before its close, after %d others", operator-2)
+		}
+		signature, err := window.Sign(s.Policy, s.signer.head.Window, operator, policytest.Keys(operator, 0).Cosign, s.Policy.Close(0))
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.signer.receiveSignature(operator, signature)
+	}
+	if s.run(time.Second, nothing); len(s.signed) != 1 {
+		t.Errorf("after five others, it signed %d windows", len(s.signed))
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
 	"github.com/lantern-trust/lantern/internal/protocol/lane/lanetest"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
@@ -24,7 +25,8 @@ import (
 //	drop from=N to=(N,...) kinds=(K,...)   those messages are lost from now on
 //	heal             no more are
 //	crash op=N       the operator stops; with at=sign, when it is next about to sign
-//	start op=N       it starts again; with empty, on a new disk
+//	start op=N       it starts again; with empty, on a new disk; with current, from the newest policy
+//	evict op=N via=N an operator is given an amendment that empties a seat
 //
 // After each, the operators act until nothing is left to do. With show=(N,...)
 // only those are shown, and with quiet none. Heartbeats are shown only on request.
@@ -82,7 +84,12 @@ func (c *cast) obey(t *testing.T, d *datadriven.TestData) {
 		} else {
 			a.crash()
 		}
+	case "evict":
+		c.check(actor("via").node.Amend(policytest.Amendment(c.newest, policytest.Evict(actor("op").number))))
 	case "start":
+		if d.HasArg("current") {
+			actor("op").file = c.newest
+		}
 		actor("op").start(d.HasArg("empty"))
 	default:
 		d.Fatalf(t, "no command %q", d.Cmd)
