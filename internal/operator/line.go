@@ -14,6 +14,7 @@ import (
 func (o *Operator) openDesk() {
 	o.desk = desk.New(clerk{o}, desk.Options{
 		Now: func() time.Time { return o.parts.now() }, Weigh: o.config.ACME.Weigher(), PerSource: o.config.Intake.PerSource,
+		Short: func() bool { return o.space.shortage() != roomy },
 	})
 	o.metrics.MustRegister(o.desk.Collectors()...)
 }

@@ -17,7 +17,8 @@ type shortage int32
 
 const (
 	roomy shortage = iota
-	// short is when the archive sheds the lists that owners have had a week to read.
+	// short is when the archive sheds the lists that owners have had a week to read, and the
+	// door takes less from each source.
 	short
 	// nearlyFull is when the operator takes no new certificates. What is left holds the
 	// work that it has promised, and months of empty batches and revocations.
@@ -66,7 +67,7 @@ func (s *space) Err() error { return s.problem(s.shortage()) }
 func (*space) problem(level shortage) error {
 	switch level {
 	case short:
-		return errors.New("short of disk: it sheds outcomes that are over 7 days old")
+		return errors.New("short of disk: it sheds outcomes that are over 7 days old, and takes less from large senders")
 	case nearlyFull:
 		return errors.New("short of disk: it signs and revokes, and takes no new certificates")
 	}

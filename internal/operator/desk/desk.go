@@ -53,6 +53,8 @@ type Options struct {
 	Weigh func(line.Owner) line.Weights
 	// PerSource is the requests that one source may submit in a batch, or zero for the default.
 	PerSource int
+	// Short, if it is set, reports whether the operator is short of disk.
+	Short func() bool
 }
 
 // A Desk is safe for concurrent use.
@@ -101,7 +103,7 @@ func New(o Operator, opts Options) *Desk {
 	d := &Desk{operator: o, now: opts.Now, wake: make(chan struct{}, 1), record: line.NewRecord(accounts)}
 	d.requests = queue{Line: line.New[waiter](maxPlaces, d.record, opts.Weigh), meters: newMeters("native")}
 	d.orders = queue{Line: line.New[waiter](maxPlaces, d.record, opts.Weigh), meters: newMeters("acme")}
-	d.allowance.configured, d.challenges.started.Span = opts.PerSource, line.ChallengeSpan
+	d.allowance, d.challenges.started.Span = allowance{configured: opts.PerSource, short: opts.Short}, line.ChallengeSpan
 	return d
 }
 
