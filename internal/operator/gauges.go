@@ -46,7 +46,10 @@ func validationGauges(stats func() validate.Stats) prometheus.Collector {
 		s := stats()
 		m.Flag("validation_failing", "1 while this operator's own resolver or network is failing.", s.Failing)
 		m.Gauge("validation_pending", "Requests and ACME challenges with no last verdict yet.", float64(s.Pending))
-		m.Gauge("validation_capacity", "Names a second that the validator can take, by its recent work.", float64(s.Capacity))
+		for _, resource := range []string{"cpu", "sockets", "resolver", "hosts"} {
+			m.With("resource", resource).Flag("validation_scarce", "1 for what names are waiting for.", s.Scarce == resource)
+		}
+		m.Counter("validation_started", "Names whose first attempt has begun.", s.Started)
 		m.Gauge("validation_lookups", "Names that are waiting for the resolver.", float64(s.Lookups))
 		m.Gauge("validation_connections", "Names that are waiting for a site.", float64(s.Connections))
 		m.Gauge("validation_observation_bytes", "Disk used by observations.", float64(s.ObservationBytes))

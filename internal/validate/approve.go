@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/validate/rules"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -23,12 +24,12 @@ type keyTest struct {
 
 // untestedKeys returns nil if neither of a job's keys is due for the slow test.
 // A revocation's subject key is not being certified, and may well be weak.
-func (r *Rules) untestedKeys(job *Job) *keyTest {
+func untestedKeys(job *Job) *keyTest {
 	t, req := keyTest{attested: job.Attested, follows: job.Follows}, job.Request
-	if req.Revocation == nil && r.primes.Due(req.Key) {
+	if req.Revocation == nil && rules.IsRSA(req.Key) {
 		t.subject = bytes.Clone(req.Key)
 	}
-	if r.primes.Due(req.Account) {
+	if rules.IsRSA(req.Account) {
 		t.account = bytes.Clone(req.Account)
 	}
 	if t.subject == nil && t.account == nil {
@@ -58,18 +59,23 @@ func (o *order) approveBy(t time.Time) {
 	case time.Until(t) > attestedEvery:
 		time.AfterFunc(attestedEvery, func() { o.approveBy(t) })
 	default:
-		go o.testKeys()
+		o.testKeys()
 	}
 }
 
 func (o *order) testKeys() {
 	if o.need() == Unwanted {
 		o.abandon()
-	} else if err := o.v.primes.Check(o.untested.subject); err != nil {
-		o.refuse(request.Refusal(request.BadPublicKey, 0, err.Error()))
-	} else if err := o.v.primes.Check(o.untested.account); err != nil {
-		o.refuse(request.Refusal(request.BadPublicKey, 0, ofAccount+err.Error()))
-	} else {
-		o.v.observations.Keep(o)
+		return
 	}
+	o.v.crew.take(&Step{Kind: TestKeys, Key: o.untested.subject, AccountKey: o.untested.account}, whenDone(func(r *Result) {
+		switch {
+		case r.Lost:
+			o.testKeys()
+		case r.Failure != nil:
+			o.refuse(request.Refusal(r.Failure.Problem, 0, r.Failure.Detail))
+		default:
+			o.v.observations.Keep(o)
+		}
+	}))
 }

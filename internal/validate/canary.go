@@ -5,13 +5,11 @@ import (
 	"errors"
 	"log/slog"
 	"net/netip"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/validate/challenge"
-	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -23,11 +21,10 @@ const (
 	maxProbeTime = 3 * time.Second
 )
 
-// A canary tells the operator's own failures from those of sites. A lookup or a
+// A canary tells a prober's own failures from those of sites. A lookup or a
 // connection that fails counts against its name only if the next probe succeeds,
-// and none has failed since the attempt began. Otherwise the check waits, with no
-// verdict, and is tried afresh once probes succeed. Nor does a lookup's silence
-// count if the resolver was dropping queries, which one probe would not show.
+// and none has failed since the attempt began. Nor does a lookup's silence count if
+// the resolver was dropping queries, which one probe would not show.
 //
 // Nothing else stops meanwhile, since a right or wrong answer shows that it could be
 // had. But a resolver that has stopped validating DNSSEC is believed in nothing.
@@ -54,20 +51,9 @@ type canary struct {
 // A doubt is a failure that may be the operator's own.
 type doubt struct {
 	failure *challenge.Failure
-	since   time.Time    // when its step began
-	wanted  func() bool  // asked while the doubt waits out an outage
-	rule    func(ruling) // called once, unless the canary stops; must not block
+	since   time.Time   // when its step began
+	excused chan<- bool // has room for the answer
 }
-
-// A ruling says whose fault a failure was.
-type ruling uint8
-
-const (
-	sitesFault ruling = iota // count it
-	ourFault                 // the outage is over: try afresh
-	unsure                   // the resolver was dropping queries: try later, and count nothing
-	unwanted                 // nobody needs to know any more
-)
 
 // A watch is the state of one thing that the canary probes.
 type watch struct {
@@ -77,23 +63,31 @@ type watch struct {
 	doubts  []doubt
 }
 
-func newCanary(p *policy.Policy, sites *challenge.Client, cfg Config, log *slog.Logger) *canary {
+func newCanary(s Settings, sites *challenge.Client, log *slog.Logger) *canary {
 	c := &canary{
-		sites: sites, zone: cfg.CanaryZone, timeout: min(cfg.Timeout.Duration, maxProbeTime), log: log,
-		wake: make(chan struct{}, 1), signed: len(p.TestSuffixes) == 0,
-		hosts: liveHosts{steadyAfter: max(2*p.Period, hostLife)},
+		sites: sites, zone: s.CanaryZone, timeout: min(s.Timeout, maxProbeTime), log: log,
+		wake: make(chan struct{}, 1), signed: len(s.TestSuffixes) == 0,
+		hosts: liveHosts{steadyAfter: max(2*s.Period, hostLife)},
 	}
 	sites.Resolver.Trust(!c.signed)
 	return c
 }
 
-func (c *canary) doubt(d doubt) {
+// excuses waits for the next probe, and reports whether a failure may be this machine's.
+func (c *canary) excuses(ctx context.Context, f *challenge.Failure, since time.Time) bool {
+	excused := make(chan bool, 1)
 	c.mu.Lock()
-	c.doubts, c.lastDoubt = append(c.doubts, d), time.Now()
+	c.doubts, c.lastDoubt = append(c.doubts, doubt{f, since, excused}), time.Now()
 	c.mu.Unlock()
 	select {
 	case c.wake <- struct{}{}:
 	default:
+	}
+	select {
+	case is := <-excused:
+		return is
+	case <-ctx.Done():
+		return true
 	}
 }
 
@@ -174,28 +168,16 @@ func (c *canary) conclude(ctx context.Context, w *watch, err error) {
 			c.warn(&c.lastUnsigned, "this operator's resolver is not to be believed; no name gets a verdict", "error", err)
 		}
 		w.failing = true
-		w.doubts = slices.DeleteFunc(w.doubts, func(d doubt) bool {
-			wanted := d.wanted()
-			if !wanted {
-				d.rule(unwanted)
-			}
-			return !wanted
-		})
-		return
 	case w.failing:
 		c.log.Info("this operator's " + w.what + " is working")
 		w.failing, w.cleared = false, time.Now()
 	}
 	for _, d := range w.doubts {
-		switch {
-		case d.since.Before(w.cleared), d.failure.Distrusted:
-			d.rule(ourFault)
-		case d.failure.Problem == request.DNS && d.failure.Cause == challenge.Silent && c.sites.Resolver.DroppedSince(d.since):
+		dropped := d.failure.Problem == request.DNS && d.failure.Cause == challenge.Silent && c.sites.Resolver.DroppedSince(d.since)
+		if dropped {
 			c.warn(&c.lastDropped, "this operator's resolver is dropping queries; lookups are slowed, and names that do not answer get no verdict")
-			d.rule(unsure)
-		default:
-			d.rule(sitesFault)
 		}
+		d.excused <- dropped || w.failing || d.since.Before(w.cleared) || d.failure.Distrusted
 	}
 	w.doubts = nil
 }

@@ -41,15 +41,19 @@ func (v *Validator) Claim(ctx context.Context, names []string, visited bool, doo
 	if !visited || !v.prompt.visits.Crowded() {
 		return 0
 	}
-	s := v.resolver.Begin(ctx, min(claimLookup, v.policy.Period/16))
-	defer s.Close()
+	found := make(chan *Result, len(firsts))
+	ctx, cancel := context.WithTimeout(ctx, claimLookup)
+	defer cancel()
 	for _, name := range firsts {
-		s.AskAddresses(name)
+		v.crew.take(&Step{Kind: Locate, Name: name, Timeout: min(claimLookup, v.policy.Period/16)}, whenDone(func(r *Result) { found <- r }))
 	}
-	for _, name := range firsts {
-		// A name that cannot be found will cost no host anything.
-		if addresses, failure := v.sites.Locate(s, name, 0); failure == nil {
-			wait = max(wait, v.prompt.visits.Claim(v.hostKey(addresses), len(names)*doors/len(firsts), within))
+	for range firsts {
+		select {
+		case r := <-found:
+			if len(r.Addresses) > 0 { // A name that cannot be found will cost no host anything.
+				wait = max(wait, v.prompt.visits.Claim(v.hostKey(r.Addresses), len(names)*doors/len(firsts), within))
+			}
+		case <-ctx.Done():
 		}
 	}
 	return wait

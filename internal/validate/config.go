@@ -135,6 +135,15 @@ func (c Config) Doors(p *policy.Policy) (urls []string) {
 	return slices.Compact(urls)
 }
 
+// Settings returns what every checker of the operator goes by, under a policy.
+func (c Config) Settings(p *policy.Policy) Settings {
+	c = c.withDefaults(p)
+	return Settings{
+		Period: p.Period, Timeout: c.Timeout.Duration, TestSuffixes: p.TestSuffixes, CanaryZone: c.CanaryZone,
+		Identities: c.Identities(p), Doors: c.Doors(p),
+	}
+}
+
 // Allowances describes the settings in force that only a lab should have.
 func (c Config) Allowances(p *policy.Policy) []string {
 	var list []string
@@ -160,8 +169,12 @@ func (c Config) withDefaults(p *policy.Policy) Config {
 	}
 	c.CanaryZone = cmp.Or(c.CanaryZone, "com")
 	c.Timeout.Duration = cmp.Or(c.Timeout.Duration, clamp(p.Period/2, 2*time.Second, 30*time.Second))
-	c.MaxConnections = cmp.Or(c.MaxConnections, 12_000)
 	c.ObservationsMiB = cmp.Or(c.ObservationsMiB, 16<<10)
+	return c.withMachineDefaults()
+}
+
+func (c Config) withMachineDefaults() Config {
+	c.MaxConnections = cmp.Or(c.MaxConnections, 12_000)
 	c.HTTPPort = cmp.Or(c.HTTPPort, 80)
 	c.HTTPSPort = cmp.Or(c.HTTPSPort, 443)
 	return c

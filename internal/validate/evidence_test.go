@@ -54,8 +54,8 @@ func TestNoYesWithoutEvidence(t *testing.T) {
 			began := time.Now()
 			c := ask(w, v, w.honestSites("a.test"))
 			w.await("the write has failed", v.observations.Failing)
-			if len(c) > 0 || v.Capacity() > 0 {
-				w.Fatalf("with a full disk: %d verdicts, and room for %d names a second", len(c), v.Capacity())
+			if len(c) > 0 || v.Sound() {
+				w.Fatalf("with a full disk: %d verdicts, and sound is %v", len(c), v.Sound())
 			}
 			full.Store(false)
 			yes := w.next(c)

@@ -2,7 +2,6 @@ package validate
 
 import (
 	"cmp"
-	"context"
 	"crypto/sha256"
 	"hash/maphash"
 	"slices"
@@ -83,7 +82,6 @@ const (
 	live    stage = iota // a challenge, for which a client is waiting
 	begun                // a job of which a name has passed, here or elsewhere
 	fresh                // a job's first name, and retries
-	putOff               // a name that did not answer a glance
 	reserve              // a job that other operators take first
 	stages
 )
@@ -123,24 +121,25 @@ func (a *arrival) Priority() schedule.Priority { return schedule.Priority(a.job.
 
 func (a *arrival) Drop() { a.v.counters.end(&a.v.counters.dropped) }
 
-// Run applies the rules, and uses the same turn for the first name's lookups.
-func (a *arrival) Run(ctx context.Context) schedule.Signal {
+// Start applies the rules, and uses the same turn for the first name's lookups.
+func (a *arrival) Start(turn *schedule.Turn) {
 	o := a.open()
 	if o == nil {
-		return schedule.NoSignal
+		turn.Begin()
+		turn.End(schedule.NoSignal)
+		return
 	}
 	first := o.begin()
 	if o.isPromising() {
 		o.queueOthers()
 	}
-	return first.Run(ctx)
+	first.Start(turn)
 }
 
 // open returns the job's order, or nil if it has refused it.
 func (a *arrival) open() *order {
 	o, verdict := a.v.orderOf(&a.job)
 	if verdict = cmp.Or(verdict, checkMethod(o.method)); !verdict.Yes() {
-		a.v.meter.names.Add(1)
 		o.start()
 		o.refuse(verdict)
 		return nil
@@ -165,7 +164,7 @@ func (v *Validator) orderOf(job *Job) (*order, request.Verdict) {
 		return o, request.Refusal(request.BadPublicKey, 0, err.Error())
 	}
 	o.thumbprint, o.account, o.hash = thumbprint, cmp.Or(job.Account, thumbprint), r.OrderID(v.policy)
-	o.untested = v.untestedKeys(job)
+	o.untested = untestedKeys(job)
 	return o, verdict
 }
 

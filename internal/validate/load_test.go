@@ -33,36 +33,6 @@ func TestSlowSiteHasItsWholeTimeAmongSilentOnes(t *testing.T) {
 		w.honest(r, "slow.test")(out, in)
 	})
 	w.expect(w.submit(v, r, urgent), outcome{})
-	// At five minutes each, 53 connections do for less than a name a second.
-	w.await("the validator says how little it can take", func() bool { return v.Capacity() == 1 })
-}
-
-// TestSwampedValidatorFindsThePromptSites has more silent sites ahead of a good one
-// than can have their time while the test waits.
-func TestSwampedValidatorFindsThePromptSites(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t)
-	w.config.Timeout.Duration, w.config.MaxConnections = 5*time.Second, 32
-	v, _ := w.start()
-	v.Yield(time.Hour)
-	var silent []verdicts
-	for i := range 200 {
-		name, address := fmt.Sprintf("silent%d.test", i), fmt.Sprint("192.0.2.", 10+i%200)
-		w.zone(name + ". A " + address)
-		w.route(address, dropPackets)
-		silent = append(silent, w.submit(v, w.request(request.HTTP01, name), urgent))
-	}
-	good := w.submit(v, w.honestSites("good.test"), urgent)
-	began := time.Now()
-	v.Yield(0)
-	w.expect(good, outcome{})
-	rounds, blamed := int(time.Since(began)/w.config.Timeout.Duration), 0
-	for _, job := range silent {
-		blamed += min(1, len(job))
-	}
-	if blamed > rounds*w.config.MaxConnections {
-		t.Errorf("%d sites were blamed, more than can have had their time", blamed)
-	}
 }
 
 func TestSilenceDuringAStallIsNotTheSites(t *testing.T) {
@@ -73,7 +43,7 @@ func TestSilenceDuringAStallIsNotTheSites(t *testing.T) {
 	r := w.honestSites("a.test")
 	// The stall begins with the visit, since on a busy machine the site's handler may not run in time.
 	w.route(siteAddress, func(ctx context.Context, _ netip.AddrPort, by time.Time) (net.Conn, error) {
-		v.meter.stalls.Add(int64(time.Second))
+		v.prober.stalls.stalls.Add(int64(time.Second))
 		return guard.From(netip.Addr{})(ctx, w.plain.Listener.Addr().(*net.TCPAddr).AddrPort(), by)
 	})
 	w.serve("a.test", failFirst(2*maxFailures, hang, w.honest(r, "a.test")))

@@ -48,9 +48,8 @@ type order struct {
 	link       *observe.Observation // likewise: what ties it to its challenges
 	untested   *keyTest             // nil, unless one is due for the slow test
 	over       atomic.Bool
-	again      atomic.Bool             // its names are being checked a second time
-	spread     atomic.Bool             // the names after the first have been queued
-	firstCAA   atomic.Pointer[caa.Set] // the first name's, whose parents the others mostly share
+	again      atomic.Bool // its names are being checked a second time
+	spread     atomic.Bool // the names after the first have been queued
 
 	mu      sync.Mutex // also keeps calls of done in order
 	began   time.Time  // no CAA answer is older
@@ -65,6 +64,7 @@ func (o *order) isPromising() bool { return o.promising != nil && o.promising() 
 
 // start says that one of its names has begun.
 func (o *order) start() {
+	o.v.counters.started.Add(1)
 	if o.started != nil && !o.again.Load() {
 		o.started()
 	}

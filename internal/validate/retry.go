@@ -20,40 +20,21 @@ const (
 	backoff = 6
 )
 
-// A step is how one step of an attempt began.
-type step struct {
-	started time.Time
-	stalled time.Duration // by the meter
-}
-
 // failed decides what follows a failed attempt, and tells the pool how the target behaved.
-func (c *check) failed(f *challenge.Failure, s *step) schedule.Signal {
-	v := c.order.v
-	switch {
-	case f.Cause == challenge.Final && f.FreshAfter > 0 && c.awaitFresh(f.FreshAfter):
-		return schedule.Answered
+func (c *check) failed(r *Result) schedule.Signal {
+	switch f := r.Failure; {
+	case r.Ours:
+		time.AfterFunc(c.firstWait(), c.enqueue) // it uses up no try
 	case f.Cause == challenge.Final:
-		c.order.settle(c.refusal(f))
+		if f.FreshAfter == 0 || !c.awaitFresh(f.FreshAfter) {
+			c.order.settle(c.refusal(f))
+		}
 		return schedule.Answered
-	case f.Cause == challenge.Local:
-		v.canary.shortOf(f.Detail)
-		c.excuse()
-		return schedule.NoSignal
 	case f.Cause == challenge.Throttled:
 		c.throttled(f)
 		return schedule.Throttled
-	case f.Problem != request.Unauthorized && v.meter.stalled()-s.stalled > c.order.timeout/10:
-		c.excuse() // the answer may have come unread, or the site have tired of waiting
-		return schedule.NoSignal
-	}
-	if f.Problem == request.Unauthorized {
-		c.blame(f) // the site itself reported an error
-	} else {
-		v.canary.doubt(doubt{
-			failure: f, since: s.started,
-			wanted: func() bool { return c.Priority() != schedule.Unwanted },
-			rule:   func(r ruling) { c.ruled(r, f) },
-		})
+	default:
+		c.blame(f)
 	}
 	return schedule.NoSignal
 }
@@ -86,19 +67,6 @@ func (c *check) throttled(f *challenge.Failure) {
 	time.AfterFunc(wait+rand.N(wait/4), c.enqueue)
 }
 
-func (c *check) ruled(r ruling, f *challenge.Failure) {
-	switch r {
-	case sitesFault:
-		c.blame(f)
-	case ourFault:
-		c.enqueue()
-	case unsure:
-		c.excuse()
-	case unwanted:
-		c.Drop()
-	}
-}
-
 // blame counts a passing failure against the name.
 func (c *check) blame(f *challenge.Failure) {
 	wait := c.firstWait()
@@ -112,9 +80,6 @@ func (c *check) blame(f *challenge.Failure) {
 	}
 	c.retry(f, c.failures < maxFailures, min(wait, c.order.v.policy.Period/2))
 }
-
-// excuse tries again after a failure that may be this operator's. It uses up no try.
-func (c *check) excuse() { time.AfterFunc(c.firstWait(), c.enqueue) }
 
 // retry tries again after at least wait, if that is allowed and there is time.
 func (c *check) retry(f *challenge.Failure, allowed bool, wait time.Duration) {

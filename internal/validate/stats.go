@@ -10,9 +10,10 @@ type Stats struct {
 	Pending     int64 // jobs and challenges that have no last verdict yet
 	Lookups     int   // names that are waiting for the resolver
 	Connections int   // names that are waiting for a site
-	Capacity    int   // names a second
-	// Failing says that the operator's own resolver or network is, so that it is
-	// giving no verdict on names that do not answer.
+	// Scarce is what names are waiting for: "cpu", "sockets", "resolver", "hosts" or nothing.
+	Scarce string
+	// Failing says that the resolver or network of every checker is, or that there is none,
+	// so that the operator is giving no verdict on names that do not answer.
 	Failing          bool
 	ObservationBytes int64
 	SuffixList       time.Time // when the list in force was published
@@ -20,6 +21,7 @@ type Stats struct {
 	Yes              uint64
 	No               uint64 // last verdicts only
 	Dropped          uint64 // jobs that became unwanted
+	Started          uint64 // names
 	Attempts         uint64 // at a name
 	Retries          uint64
 	Throttled        uint64 // attempts at which a site asked for a pause
@@ -27,18 +29,19 @@ type Stats struct {
 }
 
 type counters struct {
-	pending                                        atomic.Int64
-	yes, no, dropped, attempts, retries, throttled atomic.Uint64
+	pending                                                 atomic.Int64
+	yes, no, dropped, started, attempts, retries, throttled atomic.Uint64
 }
 
 // Stats returns the current figures.
 func (v *Validator) Stats() Stats {
 	c := &v.counters
+	lookups, visits := v.prompt.lookups.State(), v.prompt.visits.State()
 	s := Stats{
 		Pending:     c.pending.Load(),
-		Lookups:     v.prompt.lookups.Running() + v.patient.lookups.Running(),
-		Connections: v.prompt.visits.Running() + v.patient.visits.Running(),
-		Capacity:    v.Capacity(),
+		Lookups:     lookups.Running + v.patient.lookups.State().Running,
+		Connections: visits.Running + v.patient.visits.State().Running,
+		Started:     c.started.Load(),
 		Failing:     v.Failing(),
 		SuffixList:  v.SuffixListDate(),
 		Yes:         c.yes.Load(),
@@ -48,12 +51,22 @@ func (v *Validator) Stats() Stats {
 		Retries:     c.retries.Load(),
 		Throttled:   c.throttled.Load(),
 	}
+	switch {
+	case visits.Full:
+		s.Scarce = "sockets"
+	case lookups.Full, lookups.Behind && v.crew.room().Paced:
+		s.Scarce = "resolver"
+	case lookups.Behind, visits.Behind:
+		s.Scarce = "cpu"
+	case lookups.Crowded, visits.Crowded:
+		s.Scarce = "hosts"
+	}
 	s.ObservationBytes, s.ObservationsLost = v.observations.Usage()
 	return s
 }
 
-// Failing is the field of Stats, at the cost of one load.
-func (v *Validator) Failing() bool { return v.canary.failing.Load() }
+// Failing is the field of Stats.
+func (v *Validator) Failing() bool { return v.crew.room().Failing }
 
 // end counts a job or challenge as over, in one of the totals.
 func (c *counters) end(total *atomic.Uint64) {

@@ -9,8 +9,9 @@
 // this operator's own CPU, resolver and network were working. Package observe
 // keeps what each attempt saw, and no yes leaves before that is synced.
 //
-// The validator does not cope with too much work by hurrying. It says how much it
-// can take ([Validator.Capacity], [Validator.Claim]), so that no more is promised.
+// A [Validator] decides what is tried and when, and so has each host's limits. Its
+// [Checker]s take the steps. It does not cope with too much work by hurrying: it says
+// when each name starts ([Job.Started]), so that no more is promised than gets done.
 package validate
 
 import (
@@ -18,17 +19,14 @@ import (
 	"fmt"
 	"hash/maphash"
 	"log/slog"
-	"runtime"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/storage/disk"
 	"github.com/lantern-trust/lantern/internal/validate/caa"
-	"github.com/lantern-trust/lantern/internal/validate/challenge"
 	"github.com/lantern-trust/lantern/internal/validate/guard"
 	"github.com/lantern-trust/lantern/internal/validate/observe"
-	"github.com/lantern-trust/lantern/internal/validate/resolver"
 	"github.com/lantern-trust/lantern/internal/validate/schedule"
 	"github.com/lantern-trust/lantern/policy"
 )
@@ -37,10 +35,7 @@ const (
 	// AccountPath, between an operator's URL and a thumbprint, makes an account's URI.
 	AccountPath = caa.AccountPath
 
-	// namesPerCore, a second, is about what a core can check. Lookups alone are
-	// cheaper, and a burst of them at full speed would flood the resolver.
-	namesPerCore = 5000
-	// maxLookups bounds the names that are waiting for the resolver. Each has a goroutine, and no socket.
+	// maxLookups bounds the names that are waiting for one checker's resolver. Each has a goroutine, and no socket.
 	maxLookups = 24_000
 )
 
@@ -53,14 +48,11 @@ type Validator struct {
 	log          *slog.Logger
 	policy       *policy.Policy
 	config       Config
-	resolver     *resolver.Client
-	caa          atomic.Pointer[caa.Checker]
-	sites        *challenge.Client
-	canary       *canary
+	crew         crew
+	prober       *Prober // this process's own; may be nil
 	observations *observe.Writer
 	seed         maphash.Seed
 	counters     counters
-	meter        meter
 
 	// Names that have met silence are retried in a tier of their own, where they
 	// take no slot from the rest.
@@ -78,7 +70,7 @@ func newValidator(p *policy.Policy, cfg Config, d disk.Disk, dir string, log *sl
 		return nil, fmt.Errorf("validation: %w", err)
 	}
 	cfg = cfg.withDefaults(p)
-	v := &Validator{policy: p, config: cfg, log: log, seed: maphash.MakeSeed(), meter: meter{origin: time.Now()}}
+	v := &Validator{policy: p, config: cfg, log: log, seed: maphash.MakeSeed()}
 	var err error
 	if v.Rules, err = LoadRules(p, cfg); err != nil {
 		return nil, fmt.Errorf("validation: %w", err)
@@ -86,41 +78,32 @@ func newValidator(p *policy.Policy, cfg Config, d disk.Disk, dir string, log *sl
 	if v.observations, err = observe.Open(d, dir, p, int64(cfg.ObservationsMiB)<<20, log); err != nil {
 		return nil, fmt.Errorf("opening observations: %w", err)
 	}
-	if v.resolver, err = cfg.dialResolver(); err != nil {
+	v.prompt = v.newTier(maxLookups*7/8, cfg.MaxConnections*7/8)
+	v.patient = v.newTier(maxLookups/8, cfg.MaxConnections/8)
+	v.crew.resized = v.resize
+	v.crew.review(slices.Clip)
+	if v.prober, err = newProber(cfg.Settings(p), cfg, v.Rules, log, dial); err != nil {
 		return nil, err
 	}
-	v.followCAA(p)
-	v.sites = &challenge.Client{
-		Resolver: v.resolver, Guard: guard.New(dial, cfg.AllowRanges), CheckHost: v.checkHost,
-		HTTPPort: uint16(cfg.HTTPPort), HTTPSPort: uint16(cfg.HTTPSPort),
-	}
-	v.canary = newCanary(p, v.sites, cfg, log)
-	v.prompt = v.newTier(maxLookups*7/8, cfg.MaxConnections*7/8, 16)
-	v.patient = v.newTier(maxLookups/8, cfg.MaxConnections/8, 0)
+	v.Hire(v.prober)
 	return v, nil
 }
 
-// newTier keeps one slot in so many for challenges, or none.
-func (v *Validator) newTier(lookups, visits, reserveOneIn int) tier {
-	pool := func(slots, runnablePerCore int, pace func() int) *schedule.Pool {
-		limits := schedule.Limits{
-			Slots:       slots,
-			Rate:        namesPerCore * runtime.GOMAXPROCS(0),
-			Window:      min(max(slots/64, 4), 32),
-			TargetSlots: max(1, slots/2),
-			Linger:      v.linger(),
-			Timeout:     v.config.Timeout.Duration,
-			Memory:      2 * v.policy.Period,
-			Room:        schedule.RunQueueRoom(runnablePerCore),
-			Pace:        pace,
-		}
-		if reserveOneIn > 0 {
-			limits.Reserved = slots / reserveOneIn
-		}
-		return schedule.New(limits)
+// newTier sets a target's limits by what one machine has, however many checkers there are.
+func (v *Validator) newTier(lookups, visits int) tier {
+	pool := func(slots int) *schedule.Pool {
+		return schedule.New(schedule.Limits{
+			Window: min(max(slots/64, 4), 32), TargetSlots: max(1, slots/2), Linger: v.linger(), Memory: 2 * v.policy.Period,
+		})
 	}
-	// When CPU is short, names that are half checked go first.
-	return tier{lookups: pool(lookups, 8, v.resolver.Pace), visits: pool(visits, 16, nil)}
+	return tier{pool(lookups), pool(visits)}
+}
+
+func (v *Validator) resize(total Room, checkers int) {
+	for t, eighths := range map[tier]int{v.prompt: 7, v.patient: 1} {
+		t.lookups.Resize(schedule.Size{Slots: checkers * maxLookups * eighths / 8, Ahead: total.Ahead})
+		t.visits.Resize(schedule.Size{Slots: total.Sockets * eighths / 8, Ahead: total.Ahead})
+	}
 }
 
 // linger is longer than nearly every answer takes.
@@ -135,13 +118,14 @@ func (v *Validator) pools() []*schedule.Pool {
 // Run works until ctx ends, and then releases all that New opened. Attempts that
 // it cuts short give no verdict. It may be called once.
 func (v *Validator) Run(ctx context.Context) error {
-	defer v.resolver.Close()
 	var checking, writing sync.WaitGroup
 	for _, pool := range v.pools() {
 		checking.Go(func() { pool.Run(ctx) })
 	}
-	checking.Go(func() { v.canary.run(ctx) })
-	checking.Go(func() { v.measure(ctx) })
+	if v.prober != nil {
+		checking.Go(func() { v.prober.Run(ctx) })
+	}
+	checking.Go(func() { v.crew.run(ctx) })
 	checking.Go(func() { v.keepFresh(ctx, v.log) })
 	writeCtx, stopWriting := context.WithCancel(context.WithoutCancel(ctx))
 	writing.Go(func() { v.observations.Run(writeCtx) })
@@ -163,17 +147,15 @@ func (v *Validator) Yield(d time.Duration) {
 func (v *Validator) Sound() bool { return !v.Failing() && !v.observations.Failing() }
 
 // Sockets returns how many checks may be talking to sites at once.
-func (v *Validator) Sockets() int { return v.config.MaxConnections }
+func (v *Validator) Sockets() int { return v.crew.room().Sockets }
 
 // Timeout returns the time that a name has for its lookups, and again for its visit.
 func (v *Validator) Timeout() time.Duration { return v.config.Timeout.Duration }
 
 // Follow takes a policy that has come into force.
 func (v *Validator) Follow(p *policy.Policy) {
-	v.followCAA(p)
+	if v.prober != nil {
+		v.prober.Follow(v.config.Settings(p))
+	}
 	v.observations.Follow(p)
-}
-
-func (v *Validator) followCAA(p *policy.Policy) {
-	v.caa.Store(caa.New(v.config.Identities(p), v.config.Doors(p)))
 }

@@ -42,6 +42,12 @@ func NewPrimeTest() *PrimeTest {
 	return &PrimeTest{cores: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)-1)), gathering: make(map[int]*group)}
 }
 
+// IsRSA reports whether a DER SubjectPublicKeyInfo is of the kind that a PrimeTest is for.
+func IsRSA(spki []byte) bool {
+	algorithm, _, _ := splitKey(spki)
+	return algorithm == algorithmRSA
+}
+
 // Due reports whether Check has any work to do for a key.
 func (t *PrimeTest) Due(spki []byte) bool {
 	algorithm, key, _ := splitKey(spki)

@@ -22,7 +22,6 @@ type load struct {
 	takes    time.Duration
 	signal   Signal
 	cohort   uint32
-	live     bool
 	priority atomic.Int32
 
 	mu                           sync.Mutex
@@ -36,6 +35,16 @@ func silent() *load { return &load{takes: timeout} }
 func (l *load) Priority() Priority { return Priority(l.priority.Load()) }
 
 func (l *load) Drop() { l.count(func() { l.dropped++ }) }
+
+func (l *load) Start(t *Turn) { take(t, l.Run) }
+
+// take begins a turn at once.
+func take(t *Turn, run func(context.Context) Signal) {
+	go func() {
+		t.Begin()
+		t.End(run(context.Background()))
+	}()
+}
 
 func (l *load) Run(ctx context.Context) Signal {
 	l.count(func() { l.running++; l.peak = max(l.peak, l.running) })
@@ -66,20 +75,20 @@ func (l *load) expectDone(t *testing.T, after time.Duration, want int) {
 
 func withPool(t *testing.T, test func(t *testing.T, p *Pool)) {
 	synctest.Test(t, func(t *testing.T) {
-		p := New(Limits{
-			Slots: 410, Reserved: 10, Rate: 10_000, Window: 8, TargetSlots: 128, Linger: 2 * time.Second,
-			Timeout: timeout, Memory: memory, Room: func() int { return 100 },
-		})
-		go p.Run(t.Context())
-		synctest.Wait()
+		p := New(Limits{Window: 8, TargetSlots: 128, Linger: 2 * time.Second, Memory: memory})
+		p.Resize(Size{Slots: 400, Ahead: 16})
+		ctx, stop := context.WithCancel(t.Context())
+		go p.Run(ctx)
 		test(t, p)
+		stop()
+		time.Sleep(2 * timeout) // for the turns in flight
 	})
 }
 
 // add queues n tasks of one account, spread over some targets from first on.
 func add(p *Pool, l *load, n int, first, targets, account uint64) {
 	for i := range uint64(n) {
-		p.Add(l, Ticket{Target: first + i%targets, Account: account, Cohort: l.cohort, Weight: 1, Live: l.live})
+		p.Add(l, Ticket{Target: first + i%targets, Account: account, Cohort: l.cohort, Weight: 1})
 	}
 }
 
@@ -149,6 +158,8 @@ type queueing struct {
 	free *time.Time
 }
 
+func (q queueing) Start(t *Turn) { take(t, q.Run) }
+
 func (q queueing) Run(context.Context) Signal {
 	var wait time.Duration
 	q.count(func() {
@@ -176,17 +187,17 @@ func TestWindowStopsGrowingWhenAnswersSlowDown(t *testing.T) {
 	})
 }
 
-func TestLiveTasksFindASlotInAFullPool(t *testing.T) {
+func TestEarlierCohortGetsTheNextSlotOfAFullPool(t *testing.T) {
 	withPool(t, func(t *testing.T, p *Pool) {
-		bad, live := silent(), answering()
-		bad.cohort, live.live = 1, true
+		bad, pressing := silent(), answering()
+		bad.cohort = 1
 		add(p, bad, 10_000, 0, 10_000, 0)
 		time.Sleep(time.Second)
-		add(p, live, 20, 0, 20, 0)
-		live.expectDone(t, 2*roundTrip, 20)
-		if running := p.Running(); running != 400 {
-			t.Errorf("%d silent tasks are in flight", running)
+		add(p, pressing, 20, 0, 20, 0)
+		if s := p.State(); s.Running != 400 || !s.Full {
+			t.Errorf("got %+v", s)
 		}
+		pressing.expectDone(t, timeout, 20)
 	})
 }
 
@@ -209,15 +220,26 @@ func TestPriorities(t *testing.T) {
 	})
 }
 
-func TestBusyCPUSlowsStarts(t *testing.T) {
+// A queued load does not begin its turns.
+type queued struct {
+	*load
+	turns chan *Turn
+}
+
+func (q queued) Start(t *Turn) { q.turns <- t }
+
+func TestPoolKeepsOnlyAFewAhead(t *testing.T) {
 	withPool(t, func(t *testing.T, p *Pool) {
-		var room atomic.Int64
-		p.update(func() { p.limits.Room = func() int { return int(room.Load()) } })
-		l := &load{}
-		add(p, l, 12_000, 0, 12_000, 0)
-		l.expectDone(t, time.Second, 1+(10_000+burst)/slowdown)
-		room.Store(100)
-		l.expectDone(t, time.Second, 12_000)
+		q := queued{answering(), make(chan *Turn, 100)}
+		for i := range uint64(100) {
+			p.Add(q, Ticket{Target: i})
+		}
+		for range 3 {
+			if time.Sleep(time.Second); len(q.turns) != 16 || !p.State().Behind {
+				t.Fatalf("%d are ahead, and %+v", len(q.turns), p.State())
+			}
+			(<-q.turns).Begin()
+		}
 	})
 }
 

@@ -17,7 +17,6 @@ type item struct {
 	cohort  uint32
 	account uint16 // its bucket
 	weight  uint8
-	live    bool
 	next    *item
 }
 
@@ -154,12 +153,6 @@ func (q *queue) weight() (total int) {
 		total += q.urgent[i].weight
 	}
 	return total
-}
-
-// peek returns the task that was chosen.
-func (q *queue) peek() *item {
-	from, _ := q.source()
-	return (*from)[0].turns.head
 }
 
 // pop removes the task that was chosen.

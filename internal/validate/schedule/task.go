@@ -4,14 +4,11 @@
 // The pool never cuts a task short. One that has not started costs a list node
 // and no goroutine. Accounts take turns for the pool's slots. A task whose target
 // can take no more steps aside into that target's own queue, where accounts take
-// turns again. The pool measures what it and each target can do, so that its
-// owner need promise no more.
+// turns again. A pool only gives turns: a [Starter], here or on another machine,
+// runs the tasks as its CPU allows.
 package schedule
 
-import (
-	"context"
-	"time"
-)
+import "time"
 
 // A Priority says how much a task is wanted.
 type Priority int
@@ -30,8 +27,8 @@ type Task interface {
 	Priority() Priority
 	// Drop tells an unwanted task that it has left the pool.
 	Drop()
-	// Run does the work, within Limits.Timeout.
-	Run(ctx context.Context) Signal
+	// Start gives the task its turn. It must not wait.
+	Start(*Turn)
 }
 
 // A Ticket is a task's place in a pool.
@@ -41,8 +38,6 @@ type Ticket struct {
 	Cohort uint32
 	// Weight is how many tasks at the target this one stands for, itself included.
 	Weight uint8
-	// Live says that somebody is waiting for the result. It may take a reserved slot.
-	Live bool
 }
 
 // A Signal is how a target responded.
@@ -53,15 +48,16 @@ const (
 	NoSignal Signal = iota
 	Answered
 	Throttled
-	GaveUp // the task left before its time-out, and will need all of it another time
 )
 
-// Limits size a pool.
-type Limits struct {
-	Slots    int // tasks in flight
-	Reserved int // those of the slots that are for live tasks only
-	Rate     int // starts a second
+// A Size is how much a pool may do at once.
+type Size struct {
+	Slots int // turns
+	Ahead int // those of them that have not begun
+}
 
+// Limits protect the targets, whatever a pool's size.
+type Limits struct {
 	// A target's window is how many tasks it may be working on. It starts at
 	// Window, and grows with its answers.
 	Window int
@@ -70,13 +66,6 @@ type Limits struct {
 	Linger time.Duration
 	// TargetSlots bounds all of one target's tasks in flight.
 	TargetSlots int
-	// Timeout is how long a task that gets no answer takes.
-	Timeout time.Duration
 	// Memory is how long a target's throttling is remembered.
 	Memory time.Duration
-
-	// Room says how many more tasks the CPU can take just now. It is called under the pool's lock.
-	Room func() int
-	// Pace, if set, lowers Rate to what the tasks' shared helper can take just now. It is called likewise.
-	Pace func() int
 }

@@ -20,6 +20,8 @@ type limited struct {
 	refused *atomic.Int64
 }
 
+func (l limited) Start(t *Turn) { take(t, l.Run) }
+
 func (l limited) Run(ctx context.Context) Signal {
 	if l.limit.Allow() {
 		return l.load.Run(ctx)
@@ -116,25 +118,6 @@ func TestClaimsAreGrantedAtTheTargetsRate(t *testing.T) {
 		l.expectDone(t, 2*within, granted)
 		if time.Sleep(2 * memory); p.Crowded() {
 			t.Error("the throttling is never forgotten")
-		}
-	})
-}
-
-func TestSilenceShowsBeforeTheSlotsAreFull(t *testing.T) {
-	withPool(t, func(t *testing.T, p *Pool) {
-		for i := range uint64(100) {
-			add(p, silent(), 1, i, 1, 0)
-			add(p, answering(), 3, i, 1, 0)
-		}
-		time.Sleep(time.Second)
-		// A quarter take 30 s, so 400 slots do for 53 a second.
-		if got := p.Sustains(); got < 50 || got > 55 || p.Behind() {
-			t.Errorf("sustains %.0f a second", got)
-		}
-		add(p, silent(), 1000, 0, 1000, 0)
-		p.Behind()
-		if time.Sleep(time.Second); !p.Behind() {
-			t.Error("a full pool with a queue is not behind")
 		}
 	})
 }

@@ -1,0 +1,99 @@
+package validate
+
+import (
+	"context"
+	"log/slog"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"github.com/lantern-trust/lantern/internal/validate/caa"
+	"github.com/lantern-trust/lantern/internal/validate/challenge"
+	"github.com/lantern-trust/lantern/internal/validate/guard"
+	"github.com/lantern-trust/lantern/internal/validate/resolver"
+	"github.com/lantern-trust/lantern/internal/validate/schedule"
+)
+
+const (
+	// namesPerCore, a second, is about what a core can check. Lookups alone are
+	// cheaper, and a burst of them at full speed would flood the resolver.
+	namesPerCore = 5000
+	// aheadPerCore is a few milliseconds of steps.
+	aheadPerCore = 32
+)
+
+// A Prober is the Checker that does the work, from this machine's resolver and
+// network. It is safe for concurrent use.
+type Prober struct {
+	rules    *Rules
+	sockets  int
+	resolver *resolver.Client
+	sites    *challenge.Client
+	caa      atomic.Pointer[caa.Checker]
+	firsts   firsts
+	canary   *canary
+	stalls   *stallMeter
+	// When CPU is short, the others go first: they finish what lookups began.
+	lookups, others *schedule.Starter
+}
+
+// NewProber returns a Prober that sends nothing, and queues its steps, until Run is called.
+// Of cfg it uses only what describes this machine.
+func NewProber(s Settings, cfg Config, rules *Rules, log *slog.Logger) (*Prober, error) {
+	return newProber(s, cfg, rules, log, guard.From(cfg.SourceAddress))
+}
+
+func newProber(s Settings, cfg Config, rules *Rules, log *slog.Logger, dial guard.DialFunc) (*Prober, error) {
+	cfg = cfg.withMachineDefaults()
+	client, err := cfg.dialResolver()
+	if err != nil {
+		return nil, err
+	}
+	p := &Prober{rules: rules, sockets: cfg.MaxConnections, resolver: client, stalls: newStallMeter()}
+	p.sites = &challenge.Client{
+		Resolver: client, Guard: guard.New(dial, cfg.AllowRanges), CheckHost: rules.checkHost,
+		HTTPPort: uint16(cfg.HTTPPort), HTTPSPort: uint16(cfg.HTTPSPort),
+	}
+	p.canary = newCanary(s, p.sites, log)
+	p.lookups = schedule.NewStarter(8, func() int { return min(fullPace(), client.Pace()) })
+	p.others = schedule.NewStarter(16, nil)
+	p.Follow(s)
+	return p, nil
+}
+
+func fullPace() int { return namesPerCore * runtime.GOMAXPROCS(0) }
+
+// Follow takes the settings under a new policy, which can change only those for CAA.
+func (p *Prober) Follow(s Settings) { p.caa.Store(caa.New(s.Identities, s.Doors)) }
+
+// Run works until ctx ends. Steps that it cuts short have no result. It may be called once.
+func (p *Prober) Run(ctx context.Context) {
+	defer p.resolver.Close()
+	var running sync.WaitGroup
+	for _, run := range []func(context.Context){p.lookups.Run, p.others.Run, p.canary.run, p.stalls.run} {
+		running.Go(func() { run(ctx) })
+	}
+	running.Wait()
+}
+
+// Take implements Checker.
+func (p *Prober) Take(s *Step, c Caller) {
+	starter := p.others
+	if s.Kind == LookUp {
+		starter = p.lookups
+	}
+	starter.Go(func(ctx context.Context) {
+		c.Begun()
+		if result := p.do(ctx, s); ctx.Err() == nil {
+			c.Done(result)
+		}
+	})
+}
+
+// Room implements Checker.
+func (p *Prober) Room() Room {
+	return Room{
+		Sockets: p.sockets, Ahead: aheadPerCore * runtime.GOMAXPROCS(0),
+		Failing: p.canary.failing.Load(), Paced: p.resolver.Pace() < fullPace(),
+	}
+}

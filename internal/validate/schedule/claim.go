@@ -1,0 +1,25 @@
+package schedule
+
+import "time"
+
+// Crowded reports whether some target throttles, or has more tasks than it takes.
+// If none does, every claim is granted.
+func (p *Pool) Crowded() bool { return p.crowded.Load() }
+
+// Claim asks for room at a target, for tasks that are yet to be added. It is
+// granted if the target will get through its queue, and through the earlier
+// claims, within the given time. Otherwise Claim returns how long to wait.
+func (p *Pool) Claim(target uint64, weight int, within time.Duration) (wait time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	g := p.gates[target]
+	if g == nil || g.limit == 0 {
+		return 0
+	}
+	ahead := time.Duration(max(g.claimed, float64(g.waiting.weight())) / g.limit * float64(time.Second))
+	if ahead > within {
+		return ahead - within/2
+	}
+	g.claimed += float64(weight)
+	return 0
+}
