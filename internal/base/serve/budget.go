@@ -118,6 +118,9 @@ func (b *budget) take(c *conn, n int64, purpose share) (victims []*conn, ok bool
 	}
 	for b.used+n > b.part(purpose) {
 		victim := b.victim(c, before)
+		if victim == nil {
+			victim = b.outsized(c, n)
+		}
 		// Nobody is cut off for a charge that would fail all the same.
 		if victim == nil || b.used-b.idle+n > b.part(purpose) {
 			b.refused++
@@ -171,6 +174,15 @@ func (b *budget) victim(spared *conn, before time.Time) (victim *conn) {
 		}
 	}
 	return victim
+}
+
+// outsized returns a waiting connection, however young, of a source that has over twice
+// what c's would with more bytes, or nil. To keep reconnecting must not keep the budget.
+func (b *budget) outsized(c *conn, more int64) *conn {
+	if victim := b.victim(c, time.Now()); victim != nil && b.held[victim.source] > 2*(b.held[c.source]+more) {
+		return victim
+	}
+	return nil
 }
 
 // add changes what c costs. That falls only when its call is over.

@@ -10,7 +10,10 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"github.com/lantern-trust/lantern/internal/base/source"
 )
 
 // live returns the heap that can be reached, and the stacks.
@@ -67,13 +70,17 @@ func TestConnectionsHoldNoMoreThanTheyAreCharged(t *testing.T) {
 					_, err := io.WriteString(c, text)
 					must(t, err)
 				}
-				for last := int64(0); f.used() != last; time.Sleep(50 * time.Millisecond) {
-					last = f.used()
+				// Measure while nothing is being read, and again if an answer is built but not yet written.
+				var held, charged int64
+				for settled := 0; settled < 2 || held > charged && settled < 10; settled++ {
+					charged = f.used()
+					time.Sleep(25 * time.Millisecond)
+					if held = live() - before; f.used() != charged {
+						settled = -1
+					}
 				}
-				held, charged := live()-before, f.used()
-				t.Logf("a connection holds %d KiB, and is charged %d", held/conns>>10, charged/conns>>10)
 				if held > charged {
-					t.Fail()
+					t.Errorf("a connection holds %d KiB, and is charged %d", held/conns>>10, charged/conns>>10)
 				}
 			})
 		}
@@ -96,4 +103,27 @@ func TestTLSCannotBeMadeToGatherMuch(t *testing.T) {
 	if n, _ := io.Copy(io.Discard, c); n > maxSealed+16<<10 {
 		t.Errorf("it read %d bytes", n)
 	}
+}
+
+func TestTwoSourcesCannotKeepAllLargeAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { // so that no grace runs out
+		const size, large = 96 << 20, 6 << 20
+		b := newBudget(size, false)
+		ask := func(from string) bool {
+			c := &conn{budget: b, source: source.Of(from + ":1")}
+			_, ok := b.take(c, large, forAnswers)
+			b.setWaiting(c, forSpace, ok)
+			return ok
+		}
+		for ask("192.0.2.1") {
+		}
+		if b.used > size/2 {
+			t.Errorf("one source has %d MiB", b.used>>20)
+		}
+		for ask("192.0.2.2") {
+		}
+		if !ask("192.0.2.3") {
+			t.Error("a third source gets nothing")
+		}
+	})
 }

@@ -2,6 +2,7 @@ package logclient
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -81,7 +82,7 @@ func (in *intake) Read(b []byte) (int, error) {
 		return 0, errOversize
 	}
 	n, err := in.body.Read(b)
-	if in.read += n; err != nil && err != io.EOF { //nolint:errorlint // as io.Reader has it
+	if in.read += n; err != nil && !errors.Is(err, io.EOF) {
 		in.cut = err
 	}
 	return n, err

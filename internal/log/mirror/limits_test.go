@@ -4,10 +4,12 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"strings"
+	"slices"
+	"strconv"
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/internal/log/mirror"
@@ -15,36 +17,26 @@ import (
 
 func TestOneSourceCannotKeepTheTreeIncomplete(t *testing.T) {
 	t.Parallel()
-	for name, withhold := range map[string]http.HandlerFunc{
-		"refuses": func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) },
-		"stalls":  func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() },
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			sizes := make([]int, 40)
-			for i := range sizes {
-				sizes[i] = 300
-			}
-			l := logtest.New(t, sizes...)
-			pruning := logtest.NewCopy(t, l.Policy(), logstore.Config{RetainBatches: logtest.WindowLength})
-			follow(t, pruning, mirror.Options{}, l.URL)
-			awaitWhole(t, pruning, l)
-			logtest.Must(t, pruning.Prune())
-			liar := logtest.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				if strings.HasSuffix(r.URL.Path, "/bundles") {
-					withhold(w, r)
-				} else {
-					l.Handler.ServeHTTP(w, r)
-				}
-			}))
-			c := emptyCopy(t, l)
-			follow(t, c, mirror.Options{Timeout: 500 * time.Millisecond}, pruning.URL, liar)
-			logtest.Eventually(t, "the tile of level 1 is served", func() bool {
-				_, err := c.HashTile(1, 0, int(l.Latest().Size>>8))
-				return err == nil
-			})
-		})
-	}
+	l := logtest.New(t, slices.Repeat([]int{300}, 30)...)
+	pruning := logtest.NewCopy(t, l.Policy(), logstore.Config{RetainBatches: logtest.WindowLength})
+	follow(t, pruning, mirror.Options{}, l.URL)
+	awaitWhole(t, pruning, l)
+	logtest.Must(t, pruning.Prune())
+	// The liar claims every entry. It refuses the newer ones, and stalls on the older for good.
+	liar := http.NewServeMux()
+	liar.Handle("/", l.Handler)
+	liar.HandleFunc(api.PathBatches+"/{n}/bundles", func(w http.ResponseWriter, r *http.Request) {
+		if n, _ := strconv.Atoi(r.PathValue("n")); n < 15 {
+			<-r.Context().Done()
+		}
+		w.WriteHeader(http.StatusServiceUnavailable)
+	})
+	c := emptyCopy(t, l)
+	follow(t, c, mirror.Options{Timeout: time.Hour}, pruning.URL, logtest.Serve(t, liar))
+	logtest.Eventually(t, "the tile of level 1 is served", func() bool {
+		_, err := c.HashTile(1, 0, int(l.Latest().Size>>8))
+		return err == nil
+	})
 }
 
 func TestCopiesTheLargestBundles(t *testing.T) {

@@ -168,7 +168,7 @@ func TestVisitsHoldNoMoreThanTheyAreCharged(t *testing.T) {
 				before := liveHeap()
 				var all sync.WaitGroup
 				for range visits {
-					all.Go(func() { c.HTTP01(t.Context(), visitTo(1)) })
+					all.Go(func() { _ = c.HTTP01(t.Context(), visitTo(1)) })
 				}
 				time.Sleep(10 * time.Second)
 				held := liveHeap() - before
