@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/lab/cluster"
 	"github.com/lantern-trust/lantern/internal/lab/labtest"
 	"github.com/lantern-trust/lantern/internal/lab/rig"
@@ -34,9 +35,10 @@ func (h *handbook) run(machine int, section string, i int) {
 	_, text, _ := strings.Cut(h.text, "\n## "+section+"\n")
 	text, _, _ = strings.Cut(text, "\n## ")
 	script := regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(text, -1)[i][1]
-	n := h.Operator(machine)
+	n, rename := h.Operator(machine), strings.NewReplacer("127.0.0.1", "localhost")
 	script = strings.NewReplacer(
 		"https://ca.example.org", n.URL, "ca.example.org:7000", h.Policy.Operator(machine).PeerAddress, "sudo -u lantern ", "", "systemctl", ":",
+		"chown lantern", "test -f", "https://ca.example.net", rename.Replace(n.URL), "ca.example.net:7000", rename.Replace(h.Policy.Operator(machine).PeerAddress),
 	).Replace(script)
 	file := h.path(machine, "change.amendment")
 	if h.amendment != nil {
@@ -100,19 +102,25 @@ func (h *handbook) await(p *policy.Policy, members int) {
 	}
 }
 
-// TestRunbooksForAmendments takes one consortium through them all.
-func TestRunbooksForAmendments(t *testing.T) {
+const current = "Get the current policy file"
+
+// newHandbook starts a consortium whose machines have their files as the docs lay them out.
+func newHandbook(t *testing.T, period string) *handbook {
 	text, err := os.ReadFile("../../docs/runbooks.md")
 	h := &handbook{T: t, text: string(text)}
 	h.must(err)
-	h.Rig = labtest.Start(t, labtest.Options{Scenario: `consortium = { period = "2s" }`, Configure: func(_ int, c *config.Config) {
+	h.Rig = labtest.Start(t, labtest.Options{Scenario: `consortium = { period = "` + period + `" }`, Configure: func(_ int, c *config.Config) {
 		founding, err := os.ReadFile(c.Policy)
 		h.must(err)
 		c.Policy, c.Keys = filepath.Join(filepath.Dir(c.Keys), "policy.toml"), filepath.Join(filepath.Dir(c.Keys), "operator.key")
 		h.must(cluster.ReplaceFile(c.Policy, founding))
 	}})
-	const current = "Get the current policy file"
+	return h
+}
 
+// TestRunbooksForAmendments takes one consortium through them all.
+func TestRunbooksForAmendments(t *testing.T) {
+	h := newHandbook(t, "2s")
 	section := "An operator is compromised"
 	h.run(1, section, 0)
 	h.await(h.pass(1, 2, 4, 5, 6), 6) // Operator 3 is still running, with its keys.
@@ -128,6 +136,7 @@ func TestRunbooksForAmendments(t *testing.T) {
 
 	h.Operator(4).Kill()
 	h.must(os.Remove(h.path(4, "operator.key")))
+	h.must(os.WriteFile(h.path(4, "operator.toml"), p.Operator(4).Marshal(), 0o644)) // as the founding left it
 	h.run(4, "A key is lost", 0)
 	p = h.pass(1, 2, 3, 5, 6, 4)
 	h.run(4, current, 0)
@@ -140,6 +149,9 @@ func TestRunbooksForAmendments(t *testing.T) {
 	h.run(5, current, 0)
 	h.run(5, "Rotate a key", 1)
 	h.await(p, 7)
+
+	h.run(2, "Move an operator", 0)
+	h.await(h.pass(1, 2, 3, 4, 5), 7)
 
 	h.run(1, "A member leaves", 0)
 	p = h.pass(1, 2, 3, 4, 5)
@@ -160,5 +172,31 @@ func TestRunbooksForAmendments(t *testing.T) {
 	}
 	h.run(7, current, 0)
 	h.restart(7)
+	h.await(p, 6)
+}
+
+// Two operators are down, so window n+1 needs the one that is leaving, and one that is rebuilt.
+func TestAHandoverOutlastsARestartAndALostDisk(t *testing.T) {
+	h := newHandbook(t, "5s")
+	h.Operator(2).Kill()
+	h.Operator(7).Kill()
+	h.run(1, "A member leaves", 0)
+	p := h.pass(1, 3, 4, 5, 6)
+	h.Operator(5).Kill()
+	h.restart(6)
+	h.must(os.RemoveAll(h.Operator(5).Data))
+	h.run(5, current, 0)
+	h.run(5, "An operator is compromised", 3) // init, and start
+
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	if !pace.Poll(ctx, 100*time.Millisecond, func() bool {
+		health, _ := h.Operator(1).Health(ctx)
+		return health.Published >= p.First()
+	}) {
+		t.Fatalf("window %d is not published", p.First()-1)
+	}
+	h.must(h.Operator(2).Start())
+	h.must(h.Operator(7).Start())
 	h.await(p, 6)
 }
