@@ -20,7 +20,7 @@ const (
 	// short is when the archive sheds the lists that owners have had a week to read, and the
 	// door takes less from each source.
 	short
-	// nearlyFull is when the operator takes no new certificates. What is left holds the
+	// nearlyFull is when the operator takes nothing that needs a check. What is left holds the
 	// work that it has promised, and months of empty batches and revocations.
 	nearlyFull
 )

@@ -4,6 +4,9 @@ import (
 	"errors"
 	"log/slog"
 	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/line"
 )
 
 func TestAShortDiskIsNamedAndTakesNoCertificates(t *testing.T) {
@@ -22,5 +25,8 @@ func TestAShortDiskIsNamedAndTakesNoCertificates(t *testing.T) {
 	}
 	if free, failure = 50e9, errors.New("no answer"); o.space.look() != nearlyFull || o.isSound() {
 		t.Error("a disk that cannot be measured is taken to have room")
+	}
+	if v := (line.Validator{Full: true, Sockets: 1000}); v.Room(0, 1000, v.Floor(time.Hour)) > 0 {
+		t.Error("a full disk has room for names")
 	}
 }

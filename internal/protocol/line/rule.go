@@ -24,13 +24,17 @@ type Names struct{ Requests, Challenges int }
 // A Validator is what the rule needs to know of one.
 type Validator struct {
 	Sound   bool // its resolver, network and disk are working
+	Full    bool // it is not sound, since its disk is kept for work that needs no check
 	Sockets int
 }
 
 // Floor returns the names that may be promised with no work to show, and are due within
 // some time. A socket gets through a name a minute even if every site is silent.
 func (v Validator) Floor(within time.Duration) int {
-	if !v.Sound {
+	switch {
+	case v.Full:
+		return 0
+	case !v.Sound:
 		return impairedFloor
 	}
 	return min(max(v.Sockets*max(int(within/time.Minute), 1), impairedFloor), fullFloor)
