@@ -1,15 +1,7 @@
 package account_test
 
 import (
-	"crypto"
-	"crypto/rand"
-	"crypto/rsa"
-	"crypto/sha256"
-	"crypto/x509"
-	"encoding/base64"
-	"encoding/json"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -18,7 +10,6 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
-	"github.com/lantern-trust/lantern/request"
 )
 
 func must[T any](v T, err error) T {
@@ -75,25 +66,8 @@ func padded(name ...any) account.Record {
 	return r
 }
 
-// rsaKeyChange returns the record of an RSA key that has been replaced, and that key with
-// a NULL after its bit string, which leaves its thumbprint the same.
-func rsaKeyChange() (_ account.Record, odd []byte) {
-	b64, key := base64.RawURLEncoding.EncodeToString, must(rsa.GenerateKey(rand.Reader, 2048))
-	der, next := must(x509.MarshalPKIXPublicKey(key.Public())), ordertest.NewKey("next")
-	id := must(request.Thumbprint(der))
-	inner := next.AgreeToSucceed(id, fmt.Sprintf(`{"kty":"RSA","e":"AQAB","n":%q}`, b64(key.N.Bytes())))
-	header := b64([]byte(`{"alg":"RS256","kid":"any","url":"https://ca.test` + account.PathKeyChange + `"}`))
-	digest := sha256.Sum256([]byte(header + "." + b64(inner)))
-	signed := must(json.Marshal(map[string]string{
-		"protected": header, "payload": b64(inner), "signature": b64(must(key.Sign(nil, digest[:], crypto.SHA256))),
-	}))
-	odd = append(slices.Clone(der), 5, 0)
-	odd[3] += 2
-	return account.Record{ID: id, Key: der, Ends: []account.End{{Signed: signed, Next: next.SPKI}}}, odd
-}
-
 func TestKeyIsKeptInOneEncoding(t *testing.T) {
-	changed, odd := rsaKeyChange()
+	changed, odd := ordertest.RSAKeyChange()
 	poisoned := account.Record{ID: changed.ID, Key: odd}
 	o := newOperator()
 	o.offer(7, poisoned)

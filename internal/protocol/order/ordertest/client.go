@@ -68,10 +68,10 @@ func (k *Key) Deactivate(id string) account.End {
 
 // ChangeTo returns the statement that hands an account to another key.
 func (k *Key) ChangeTo(id string, next *Key) account.End {
-	return account.End{Signed: k.Sign(account.PathKeyChange, string(next.AgreeToSucceed(id, k.jwk()))), Next: next.SPKI}
+	return account.End{Signed: k.Sign(account.PathKeyChange, string(next.agreeToSucceed(id, k.jwk()))), Next: next.SPKI}
 }
 
-// AgreeToSucceed returns the inner JWS of a change to this key.
-func (k *Key) AgreeToSucceed(id, oldJWK string) []byte {
+// agreeToSucceed returns the inner JWS of a change to this key.
+func (k *Key) agreeToSucceed(id, oldJWK string) []byte {
 	return k.sign(`"jwk":`+k.jwk(), account.PathKeyChange, fmt.Sprintf(`{"account":%q,"oldKey":%s}`, door+account.Path+id, oldJWK))
 }
