@@ -136,3 +136,18 @@ func TestOrderMayReplaceAnotherCAsCertificate(t *testing.T) {
 		}
 	})
 }
+
+func TestOneSourceListsOnlySoManyKeys(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a, key := w.owner(), newKey()
+		o := w.ready(a, "a.test")
+		w.ok(a.Finalize(w.ctx, o, key))
+		w.nextBatch()
+		payload := map[string]any{"certificate": base64.RawURLEncoding.EncodeToString(must(a.Collect(w.ctx, o))[0]), "reason": order.KeyCompromise}
+		holder := &acmeclient.Account{Client: a.Client, Key: key}
+		for range keysPerHour {
+			must(holder.Post(w.ctx, a.Directory.RevokeCert, payload, nil))
+		}
+		w.refused(errorOf(holder.Post(w.ctx, a.Directory.RevokeCert, payload, nil)), 429, typeRateLimited, "keys revoked")
+	})
+}

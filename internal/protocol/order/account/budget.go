@@ -9,15 +9,16 @@ import (
 
 // Anyone can make up keys without end, so what each operator has this one store in a
 // period is capped. An honest operator passes on what liars gave it. That must not stop
-// its own clients, so each has several purses, and no confirmation or verdict waits on
-// one that another operator can empty.
+// its own clients, so each has several purses, and a new account or change waits on
+// none that another operator can empty.
 type purse uint8
 
 // The first purses have the numbers of the feeds, and pay for what is copied from those.
 const (
-	offered = purse(feeds) + iota // what it offered, as the front door
-	claimed                       // the look-ups that its word led to
-	forged                        // statements that do not verify; an honest peer sends none
+	offered  = purse(feeds) + iota // what it offered, as the front door
+	answered                       // what it said of the keys that this operator asked about
+	claimed                        // the look-ups that its word led to
+	forged                         // statements that do not verify; an honest peer sends none
 	purses
 )
 

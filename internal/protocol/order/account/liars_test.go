@@ -199,3 +199,21 @@ func TestFormerKeyMayRevokeForTwoBatches(t *testing.T) {
 		t.Error("a second statement has given an old key its right back")
 	}
 }
+
+func TestAnswersHaveABudget(t *testing.T) {
+	o := newOperator()
+	answer := func(r account.Record) account.Record {
+		o.Receive(7, account.Kept{Ticket: must(o.Ask(r.ID)), Record: r})
+		o.step()
+		return must(o.store.Record(r.ID))
+	}
+	for n := 0; len(answer(padded(n)).Contacts) > 0; n++ {
+		if n > 2000 {
+			t.Fatal("a peer's answers have had 7 MB stored in one period")
+		}
+	}
+	open, closed := ordertest.NewKey("open"), ordertest.NewKey("closed")
+	if answer(recordOf(open)).Key == nil || answer(recordOf(closed, closed.Deactivate(closed.Thumbprint))).Key != nil {
+		t.Error("a bare key is refused, or a statement is still stored")
+	}
+}

@@ -20,14 +20,14 @@ func (m *Machine) merge(from int, p purse, theirs Record) error {
 	return m.mergeWithin(from, p, !m.isSpent(from, p), theirs)
 }
 
-// mergeAnswer is merge for a record that this operator asked for. It cannot do without
-// the key and its statements, and its own questions bound their cost.
+// mergeAnswer is merge for a record that this operator asked for. A bare key is always
+// affordable, so a spent purse puts off only the keys whose endings it has missed.
 func (m *Machine) mergeAnswer(from int, theirs Record) error {
-	p := purse(theirs.Feed())
-	if m.isSpent(from, p) {
+	spent := m.isSpent(from, answered)
+	if spent {
 		theirs.Contacts, theirs.Revision = nil, 0
 	}
-	return m.mergeWithin(from, p, true, theirs)
+	return m.mergeWithin(from, answered, !spent || len(theirs.Ends) == 0, theirs)
 }
 
 func (m *Machine) mergeWithin(from int, p purse, affordable bool, theirs Record) error {
