@@ -98,7 +98,7 @@ func newDecisionShowCommand() *cobra.Command {
 
 With --data, also name the certificates that it covers, and count the sites that
 have renewed. That reads the log from the first of them on.`,
-		Args:  cobra.MinimumNArgs(1),
+		Args: cobra.MinimumNArgs(1),
 	}
 	all := cmd.Flags().Bool("all", false, "list every range, key and certificate")
 	data := cmd.Flags().String("data", "", "an operator's data `directory`, which may be in use")
