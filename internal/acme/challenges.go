@@ -170,6 +170,9 @@ func (s *Server) awaitOutcome(c *call, id order.AuthzID, deadline time.Time) (*o
 		}
 		// One that is held to the end polls once more, which shows that its client is there.
 		if !s.hold(c.Context(), changed, deadline) && time.Now().Before(deadline) {
+			if c.Context().Err() != nil {
+				s.Orders.HangUp(o.ID)
+			}
 			return o, nil
 		}
 	}
@@ -196,7 +199,10 @@ func (s *Server) showChallenge(o *order.Order, id order.AuthzID, method request.
 	}
 	if authz := o.Authzs[id.Name]; authz.Method == method {
 		object.Status, object.Error = authz.State.String(), failureOf(s.newest(), o, id.Name)
-		if authz.State == order.Valid {
+		switch {
+		case authz.State == order.Processing && s.expired(o):
+			object.Status, object.Error = statusInvalid, abandoned("the order expired before the operators could try it")
+		case authz.State == order.Valid:
 			object.Validated = timestamp(time.Unix(authz.At, 0))
 		}
 	}

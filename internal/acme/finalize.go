@@ -53,6 +53,9 @@ func (s *Server) finalize(c *call, o *order.Order) (response, error) {
 	if err != nil {
 		return response{}, err
 	}
+	if o.Abandoned != "" {
+		return response{}, abandoned(o.Abandoned)
+	}
 	out := s.showOrder(c.Context(), o)
 	if out.retryAfter > 0 {
 		out.retryAfter = s.appointment()

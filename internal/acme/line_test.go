@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/validate"
@@ -20,6 +21,7 @@ import (
 type desk struct {
 	mu      sync.Mutex
 	shut    bool
+	closed  error
 	expect  time.Duration
 	waiting []*func(bool)
 	joins   int
@@ -123,16 +125,43 @@ func TestOrderWaitsOnceAndItsTimeStartsAtItsTurn(t *testing.T) {
 	})
 }
 
-func TestNoOrderWaitsLongerThanItsClient(t *testing.T) {
+func TestNoTurnComesWithoutRoom(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		a := w.owner()
 		w.desk.set(func() { w.desk.shut = true })
 		time.AfterFunc(time.Minute, func() { w.desk.call(false) })
-		start := time.Now()
-		w.ready(a, "a.test")
-		if took := time.Since(start); took < 200*time.Second || took > 202*time.Second || w.desk.length() > 0 || w.desk.joins != 2 {
-			t.Errorf("it took %v and %d places, and %d are left", took, w.desk.joins, w.desk.length())
+		ended := make(chan error)
+		go func() { ended <- a.Validate(w.ctx, must(a.NewOrder(w.ctx, "a.test")), request.DNS01) }()
+		if time.Sleep(10 * time.Minute); w.visits() > 0 || w.desk.length() != 1 {
+			t.Errorf("after it was dropped once, it has had %d visits, and has %d places", w.visits(), w.desk.length())
 		}
+		w.nextBatch()
+		w.nextBatch()
+		if err := <-ended; err == nil || !strings.Contains(err.Error(), "expired") {
+			t.Errorf("in the end: %v", err)
+		}
+	})
+}
+
+func TestClientThatHangsUpLeavesTheLineAtOnce(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		w.desk.set(func() { w.desk.shut = true })
+		ctx, cancel := context.WithTimeout(w.ctx, 10*time.Second)
+		defer cancel()
+		if _ = a.Validate(ctx, must(a.NewOrder(w.ctx, "a.test")), request.DNS01); w.desk.length() > 0 {
+			t.Error("it is still in line")
+		}
+	})
+}
+
+func TestDoorThatIsCatchingUpMakesNoOrders(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		w.desk.set(func() { w.desk.closed = &api.RetryError{Reason: "catching up", After: time.Second} })
+		w.refused(errorOf(a.NewOrder(w.ctx, "a.test")), 503, typeServerInternal, "catching up")
+		time.AfterFunc(10*time.Second, func() { w.desk.set(func() { w.desk.closed = nil }) })
+		must(a.NewOrder(w.ctx, "a.test"))
 	})
 }
 
@@ -168,6 +197,7 @@ func TestStockClientsOutlastTheLineAndTheSlowestSite(t *testing.T) {
 				o := must(a.NewOrder(w.ctx, "a.test"))
 				w.desk.set(func() { w.desk.shut = true })
 				w.sitesShow(w.policy.Members(), request.Verdict{}, 2*siteTimeout)
+				time.AfterFunc(longestWait, func() { w.desk.call(true) })
 				start, patience := time.Now(), 100*w.begin(a, o).RetryAfter()
 				var authz acmeclient.Authorization
 				for polls := 0; polls < 30 && authz.Status != statusValid; polls++ {

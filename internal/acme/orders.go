@@ -4,10 +4,12 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"slices"
 	"time"
 
+	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/protocol/line"
@@ -78,18 +80,24 @@ func (s *Server) newOrder(r *http.Request) (response, error) {
 	return out, err
 }
 
+// longestWait, in line, and a challenge's own time are as long as Caddy waits.
+const longestWait = 200 * time.Second
+
 // admit holds a new order that could not be finalized, or would wait too long for its turn.
 // It refuses it only when the client can wait no longer, or there is no room to hold it.
 func (s *Server) admit(c *call) error {
 	for owner := (line.Owner{Source: sourceOf(c.Request), Account: c.account.ID}); ; {
 		var (
 			now, terms = s.Now(), order.Terms{Batch: s.published()}
+			closed, _  = errors.AsType[*api.RetryError](s.Issuer.Closed())
 			reason     string
 		)
 		switch {
 		case s.Policy.OpenBatch(now) > terms.Batch+1 || terms.Expiry(s.newest()).Sub(now) < s.Policy.Period/2:
 			reason = "this operator has no recent batch"
-		case s.Orders.Line.Expect(owner) > s.Orders.LongestWait():
+		case closed != nil:
+			reason = closed.Reason
+		case s.Orders.Line.Expect(owner) > min(longestWait, s.Policy.Period/3):
 			reason = "more orders are waiting than the operators can try in time"
 		default:
 			return nil

@@ -34,6 +34,8 @@ type Issuer interface {
 	Status(ctx context.Context, ids ...request.ID) ([]*api.Status, []error)
 	Changed() <-chan struct{}
 	GiveWay()
+	// Closed returns an *api.RetryError if no request could get a receipt here just now.
+	Closed() error
 }
 
 // Rules say which names and keys are acceptable. Its methods are those of validate.Rules.

@@ -259,6 +259,8 @@ func (w *world) Changed() <-chan struct{} {
 	return w.changed
 }
 
+func (w *world) Closed() error { return with(&w.desk, func() error { return w.desk.closed }) }
+
 func (w *world) GiveWay() { time.Sleep(time.Duration(w.closing.Load())) }
 
 func (w *world) Status(_ context.Context, ids ...request.ID) ([]*api.Status, []error) {

@@ -30,7 +30,7 @@ func (o *Operator) openACME(with Parts, secret [32]byte) (err error) {
 	o.acmeServer, err = acme.NewServer(acme.Options{
 		Policy: o.Newest(), Self: o.number, Config: o.config.ACME, Dir: o.dir.ACME, Disk: with.Disk,
 		Rate: pollsPerCore * runtime.GOMAXPROCS(0), CAAIdentities: o.config.Validation.CAAIdentities,
-		Accounts: o.acme.Accounts, Orders: o.acme.Orders, Issuer: o, Rules: acmeRules{o.validator.Rules, o.judge}, Revoker: o.judge, Log: o.store,
+		Accounts: o.acme.Accounts, Orders: o.acme.Orders, Issuer: clerk{o}, Rules: acmeRules{o.validator.Rules, o.judge}, Revoker: o.judge, Log: o.store,
 		Now: now, Logger: o.log,
 	})
 	if err == nil {

@@ -11,82 +11,55 @@ import (
 
 // An order stands in the front door's line from its first challenge, for as long as its client
 // keeps calling. On disk it is only "processing", so one that lost its place, to a restart or
-// because its client went away, takes another at the next call.
+// because its client went away, takes another at the next call. No turn comes without room, however
+// long the wait: it would take the time of those that have had theirs.
 
 // clientGone outlasts the longest pause between two polls, which is lego's 45 s.
 const clientGone = 50 * time.Second
 
 type place struct {
-	owner          line.Owner
-	visited        bool // its first challenge is not in DNS
-	joined, called time.Time
-	leave          func() bool // nil after a full line has dropped it
-	timer          *time.Timer
+	source string
+	leave  func() bool
+	gone   *time.Timer
 }
-
-// LongestWait is how long an order may stand in line. Then its turn comes, room or not: with
-// a challenge's own time, that is as long as Caddy waits.
-func (s *Orders) LongestWait() time.Duration { return min(200*time.Second, s.Policy.Period/3) }
 
 // attend takes a client's call about an order's challenge, from the given source. The caller has the machine.
 func (s *Orders) attend(m *order.Machine, o *order.Order, method request.Method, source string) {
-	p := s.places[o.ID]
-	if p == nil {
-		switch waits, hadTurn := m.Waits(o.ID); {
-		case !waits:
-			return
-		case hadTurn:
-			m.Turn(o.ID, source)
+	if p := s.places[o.ID]; p != nil {
+		p.gone.Reset(clientGone)
+		return
+	}
+	switch waits, hadTurn := m.Waits(o.ID); {
+	case waits && hadTurn:
+		m.Turn(o.ID, source)
+	case waits:
+		p := &place{source: source}
+		s.places[o.ID] = p
+		p.gone = time.AfterFunc(clientGone, func() { s.endPlace(o.ID, p, false) })
+		p.leave = s.Line.Join(line.Owner{Source: source, Account: o.Owner}, o.Names, method != request.DNS01,
+			func(granted bool) { s.endPlace(o.ID, p, granted) })
+	}
+}
+
+// endPlace takes an order out of the line, if it still has that place. It never blocks.
+func (s *Orders) endPlace(id mtc.Hash, p *place, turn bool) {
+	s.post(id, func(m *order.Machine) {
+		if s.places[id] != p {
 			return
 		}
-		p = &place{owner: line.Owner{Source: source, Account: o.Owner}, visited: method != request.DNS01, joined: time.Now()}
-		s.places[o.ID] = p
-		p.timer = time.AfterFunc(min(clientGone, s.LongestWait()), s.atPlace(o.ID, p, s.reviewPlace))
-	}
-	if p.called = time.Now(); p.leave == nil {
-		granted := s.atPlace(o.ID, p, s.takeTurn)
-		dropped := s.atPlace(o.ID, p, func(*order.Machine, mtc.Hash, *place) { p.leave = nil })
-		p.leave = s.Line.Join(p.owner, o.Names, p.visited, func(ok bool) {
-			if ok {
-				granted()
-			} else {
-				dropped()
-			}
-		})
-	}
+		if s.vacate(id); turn {
+			m.Turn(id, p.source)
+		}
+	})
 }
 
-// atPlace returns a function that never blocks, and has f called if the order still has that place.
-func (s *Orders) atPlace(id mtc.Hash, p *place, f func(*order.Machine, mtc.Hash, *place)) func() {
-	return func() {
-		s.post(id, func(m *order.Machine) {
-			if s.places[id] == p {
-				f(m, id, p)
-			}
-		})
-	}
-}
+// HangUp takes an order out of the line, since its client has left in the middle of a call.
+func (s *Orders) HangUp(id mtc.Hash) { s.Look(func(*order.Machine) { s.vacate(id) }) }
 
-func (s *Orders) reviewPlace(m *order.Machine, id mtc.Hash, p *place) {
-	switch untilGone, untilTurn := clientGone-time.Since(p.called), s.LongestWait()-time.Since(p.joined); {
-	case untilGone <= 0:
-		s.vacate(id, p)
-		s.endWatch(id)
-	case untilTurn <= 0:
-		s.takeTurn(m, id, p)
-	default:
-		p.timer.Reset(min(untilGone, untilTurn))
-	}
-}
-
-func (s *Orders) takeTurn(m *order.Machine, id mtc.Hash, p *place) {
-	s.vacate(id, p)
-	m.Turn(id, p.owner.Source)
-}
-
-func (s *Orders) vacate(id mtc.Hash, p *place) {
-	delete(s.places, id)
-	if p.timer.Stop(); p.leave != nil {
+func (s *Orders) vacate(id mtc.Hash) {
+	if p := s.places[id]; p != nil {
+		delete(s.places, id)
+		p.gone.Stop()
 		p.leave()
 	}
 }

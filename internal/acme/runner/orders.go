@@ -165,7 +165,7 @@ func (s *Orders) Poll(id order.AuthzID, source string) (o *order.Order, changed 
 		if o, err = s.Store.Order(id.Order); err == nil && !o.IsOwn() { // it has been cleared
 			err = order.ErrUnknown
 		}
-		return err == nil && o.Authzs[id.Name].State == order.Processing
+		return err == nil && o.Authzs[id.Name].State == order.Processing && !o.Expired(s.Log.Latest().Newest(s.Policy), order.NextBatch(s.Log))
 	}
 	if !inProgress() {
 		return o, nil, err
@@ -407,5 +407,9 @@ func (s *Orders) prune() {
 		if batch < oldest {
 			delete(s.doubtful, id)
 		}
+	}
+	// An order that left the line never changes. A poll that is woken watches again.
+	for id := range s.watches {
+		s.endWatch(id)
 	}
 }
