@@ -60,6 +60,9 @@ func (o *Operator) currentHealth() api.Health {
 		health.Failing = "resolver or network"
 	} else if !o.validator.Sound() || o.space.Full() { // no yes leaves until its observation is stored
 		health.Failing = "disk"
+	} else if err := o.acme.Accounts.Problem(); err != nil && health.Active().Len() >= o.policy.Quorum && !health.Recovering {
+		// Otherwise the accounts only share the fault that the operator has anyway.
+		health.Failing, health.Problems = "account service", append(health.Problems, err.Error())
 	}
 	health.Faults = health.Diagnose(o.policy, o.parts.now())
 	return health

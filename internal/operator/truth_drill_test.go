@@ -3,6 +3,7 @@
 package operator_test
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -56,6 +57,33 @@ func TestStatusPagesSeeTheQuorumGo(t *testing.T) {
 		if out, err := exec.Command(lab.Lantern, command, "--config", survivor.Config).CombinedOutput(); err == nil || !strings.Contains(string(out), why) {
 			t.Errorf("%s ends with %v, and must say why:\n%s", command, err, out)
 		}
+	}
+}
+
+func TestOperatorThatCannotDoItsPartIsNotHealthy(t *testing.T) {
+	t.Parallel()
+	lab := labtest.Start(t, labtest.Options{Scenario: "consortium = { period = '1h', cores = 1 }"})
+	for _, n := range lab.Operators {
+		awaitAnswer(t, n.URL+api.PathHealth, http.StatusOK, "")
+	}
+	observations := filepath.Join(lab.Operator(2).Data, "observations")
+	must(t, os.RemoveAll(observations))
+	must(t, os.WriteFile(observations, nil, 0o600)) // no yes can be stored
+	for _, n := range []*cluster.Node{lab.Operator(3), lab.Operator(4)} {
+		accounts := filepath.Join(n.Data, "acme", "accounts.db")
+		must(t, n.Stop())
+		must(t, os.Remove(accounts))
+		must(t, os.Symlink("accounts.db", accounts)) // a loop, which can never be opened
+		must(t, n.Start())
+		awaitAnswer(t, n.URL+api.PathHealth, http.StatusServiceUnavailable, "its own account service is failing")
+	}
+	for i := range 8 { // so that operator 2 comes to check one
+		submit(t, lab, true, fmt.Sprintf("site%d.test", i))
+	}
+	awaitAnswer(t, lab.Operator(2).URL+api.PathHealth, http.StatusServiceUnavailable, "its own disk is failing")
+	awaitAnswer(t, lab.Operator(1).URL, http.StatusOK, "Operators 2, 3, 4 are failing")
+	if out, err := exec.Command(lab.Lantern, "status", "--policy", lab.PolicyPath).CombinedOutput(); err == nil {
+		t.Errorf("lantern status finds nothing wrong:\n%s", out)
 	}
 }
 

@@ -49,6 +49,28 @@ func TestStockClientsWithOneDownAndOneSlow(t *testing.T) {
 	tryClients(t, lab, policy.Set(0).With(6))
 }
 
+// keyFiles says where each client keeps its key, from its chain's folder. NAME is the site's.
+var keyFiles = map[string]string{"certbot": "privkey.pem", "lego": "NAME.key", "dehydrated": "privkey.pem", "acme-tiny": "site.key", "caddy": "NAME.key"}
+
+// install follows "Serving the certificate" of docs/acme.md, for a client that has a key
+// file. It returns a function that runs the timer, once the client has renewed.
+func (o *owner) install(chain, key string) func() {
+	if key == "" {
+		return func() {}
+	}
+	key, site := filepath.Join(filepath.Dir(chain), strings.ReplaceAll(key, "NAME", o.name)), o.path("site")
+	o.run(o.lab.Lantern, "install", "--policy", o.lab.PolicyPath, "--out", site, "--certificate", chain, "--key", key, o.name)
+	working := o.verify(filepath.Join(site, "server.pem"), o.name)
+	return func() {
+		o.run(o.lab.Lantern, "renew", "--policy", o.lab.PolicyPath, site)
+		newest, served := o.verify(filepath.Join(site, "cert.pem"), o.name), o.verify(filepath.Join(site, "server.pem"), o.name)
+		day := newest.NotAfter.Sub(newest.NotBefore) / 14
+		if newest.Index == working.Index || served.Index != working.Index && time.Since(newest.NotBefore) < day {
+			o.Errorf("entry %d worked; after the renewal the newest is %d, and %d is served", working.Index, newest.Index, served.Index)
+		}
+	}
+}
+
 // tryClients has each client, at one of the first six front doors, obtain and renew a
 // certificate whose validators include the given ones.
 func tryClients(t *testing.T, lab *rig.Rig, validators policy.Set) {
@@ -65,7 +87,10 @@ func tryClients(t *testing.T, lab *rig.Rig, validators policy.Set) {
 			t.Run(c.name, func(t *testing.T) {
 				o := newOwner(t, lab, i%6+1, c.name+".test")
 				names, run := c.setUp(o)
-				first, second := o.verify(run(false), names...), o.verify(run(true), names...)
+				chain := run(false)
+				first, moveOn := o.verify(chain, names...), o.install(chain, keyFiles[c.name])
+				second := o.verify(run(true), names...)
+				moveOn()
 				if second.Index <= first.Index {
 					t.Errorf("entry %d was renewed as entry %d", first.Index, second.Index)
 				}

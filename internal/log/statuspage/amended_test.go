@@ -27,7 +27,7 @@ func (leaver) Status(context.Context, ...request.ID) ([]*api.Status, []error) {
 func TestThroughAnAmendment(t *testing.T) {
 	l := logtest.New(t, 1)
 	l.Amend(policytest.Evict(7), policytest.Admit(8))
-	p := l.Store.Policy()
+	p := l.Policy()
 	at := func(batch uint64) http.Handler {
 		return New(Options{
 			Store: l.Store, Operator: leaver{}, HTTP: &http.Client{Transport: &issuertest.Network{Policy: p}},

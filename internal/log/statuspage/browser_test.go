@@ -38,14 +38,14 @@ type browser struct {
 	screen string
 }
 
-func newBrowser(t *testing.T, screen string, width int64) *browser {
+func newBrowser(t *testing.T, screen string, width int64, flags ...chromedp.ExecAllocatorOption) *browser {
 	program, err := exec.LookPath("chromium")
 	if err != nil {
 		t.Skip("chromium is not installed")
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
-	ctx, cancel = chromedp.NewExecAllocator(ctx, append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(program),
+	ctx, cancel = chromedp.NewExecAllocator(ctx, append(slices.Concat(chromedp.DefaultExecAllocatorOptions[:], flags), chromedp.ExecPath(program),
 		chromedp.NoSandbox, chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))...)
 	t.Cleanup(cancel)
 	ctx, cancel = chromedp.NewContext(ctx)
@@ -260,7 +260,7 @@ func TestMirrorInBrowser(t *testing.T) {
 // An answer that is too long for an address is the one kind that the browser keeps.
 func TestLongAnswerFollowsAndKeepsItsAge(t *testing.T) {
 	t.Parallel()
-	b, f := newBrowser(t, "wide", 1200), newFixture(t, policy.Policy{})
+	b, f := newBrowser(t, "wide", 1200, chromedp.Flag("disable-back-forward-cache", true)), newFixture(t, policy.Policy{})
 	world := &consortium{Issuer: f.Issuer}
 	var many []string
 	for i := range request.MaxNames {
@@ -270,7 +270,6 @@ func TestLongAnswerFollowsAndKeepsItsAge(t *testing.T) {
 	do(b, chromedp.Navigate(logtest.Serve(t, world.page(f.Store, 0))))
 	b.lookUp(asPEM("CERTIFICATE", large))
 	b.await(", 4 s ago")
-	b.eval(`navigator.locks.request("out of the back/forward cache", () => new Promise(() => {})) && ""`)
 	b.lookUp("site1.test")
 	b.await("Searched batches")
 	b.eval("history.back()")

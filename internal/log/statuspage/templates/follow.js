@@ -2,17 +2,27 @@
 // are marked data-live, which leaves the look-up box alone. When that fails, or
 // the page does not follow, it says how old the page is.
 
-// Back may show the browser's own copy, which is as old as when it was first seen.
 const { made, form } = document.body.dataset;
-if (history.state?.made !== made) history.replaceState({ made, fetched: performance.timeOrigin }, "");
 
 /** When the page on show was fetched. This clock also runs while a device sleeps. */
-let fetched = history.state.fetched;
+let fetched = firstSeen();
 let tried = fetched;
 let fetching = false;
 
 /** @returns {number} the seconds between fetches, or 0 for none */
 const interval = () => Number(document.body.dataset.follow);
+
+/**
+ * Back shows the browser's own copy of a posted answer, which is as old as when it
+ * was first seen. history.state will not do: setting it makes Chromium forget the post.
+ */
+function firstSeen() {
+  try {
+    return form ? Number((sessionStorage[made] ??= performance.timeOrigin)) : performance.timeOrigin;
+  } catch {
+    return Number(made); // storage is blocked, so go by the server's clock
+  }
+}
 
 /**
  * @param {string} id
