@@ -23,6 +23,8 @@ type Status struct {
 	State    State      `json:"state"`
 	Names    []string   `json:"names,omitempty"`
 	Verdicts []Verdict  `json:"verdicts,omitempty"`
+	// Revokes says that a pending request is a revocation.
+	Revokes bool `json:"revokes,omitempty"`
 	// Batch is the batch of the outcome, once there is one.
 	Batch *uint64 `json:"batch,omitempty"`
 	// Entries has one element for an included request, or two if it was

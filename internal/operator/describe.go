@@ -69,11 +69,13 @@ func (d *describer) request(o tally.Outcome) (*request.Request, error) {
 }
 
 func (d *describer) pending(o tally.Outcome) *api.Status {
-	var names []string
-	if r, err := d.request(o); err == nil { // it may have come just now, and not be synced yet
-		names = r.Names
+	r, err := d.request(o)
+	if err != nil { // it may have come just now, and not be synced yet
+		return newStatus(api.Pending, o, nil)
 	}
-	return newStatus(api.Pending, o, names)
+	s := newStatus(api.Pending, o, r.Names)
+	s.Revokes = r.Revocation != nil
+	return s
 }
 
 func newStatus(state api.State, o tally.Outcome, names []string) *api.Status {

@@ -39,7 +39,12 @@ func Revoke(ctx context.Context, job Revocation) (_ string, err error) {
 		return "", err
 	}
 	report := newProgress(s.Policy, s.printer)
-	s.connect(report.observe)
+	s.connect(func(x client.Exchange) {
+		if len(x.Receipts) == 1 && x.Receipts[0] != nil {
+			s.once("The revocation's ID is %v.", x.IDs[0])
+		}
+		report.observe(x)
+	})
 	v.Acknowledged, report.retry = report.acknowledged, "run the command again"
 
 	subject := fmt.Sprintf("certificate %d, for %s,", cert.Index, strings.Join(cert.Names, " "))

@@ -99,15 +99,18 @@ func (l *lookUp) nextForPending(id request.ID, status *api.Status) []string {
 	} else if p.Close(batch).Before(l.now.time) {
 		when = fmt.Sprintf("when batch %d, which has closed, is published", batch)
 	}
+	due, leave := "certificate", "Leave the challenge responses up until you have it."
+	if status.Revokes {
+		due, leave = "revocation", "Until then the certificate is valid. Leave any challenge responses up."
+	}
 	switch {
 	case no > p.Faults():
 		return append([]string{fmt.Sprintf("%d operators have said no, so it will be rejected %s.", no, when)}, fixes(status.Verdicts)...)
 	case yes >= p.Quorum:
-		return []string{fmt.Sprintf("%d operators have validated it, and it takes %d. The certificate is due %s.", yes, p.Quorum, when),
-			"Leave the challenge responses up until you have it."}
+		return []string{fmt.Sprintf("%d operators have validated it, and it takes %d. The %s is due %s.", yes, p.Quorum, due, when), leave}
 	}
 	return append([]string{
-		fmt.Sprintf("It takes %d operators to validate it, and %d have so far. With enough, the certificate is due %s.", p.Quorum, yes, when),
+		fmt.Sprintf("It takes %d operators to validate it, and %d have so far. With enough, the %s is due %s.", p.Quorum, yes, due, when),
 		"A request gets two batches, and is then rejected. Leave the challenge responses up.",
 	}, fixes(status.Verdicts)...)
 }

@@ -1,12 +1,17 @@
 package statuspage
 
 import (
+	"context"
+	"net/http"
 	"strconv"
 	"testing"
+	"time"
 
+	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/revocation"
 )
 
@@ -28,4 +33,19 @@ func TestWhatIsRevokedDoesNotLookGood(t *testing.T) {
 		wantText(t, submit(page, asking("issued.test")), 200, "revoked")
 		wantText(t, submit(page, asking("site2.test")), 200, "!revoked")
 	}
+}
+
+// A revoking operator says of every request that it is a revocation.
+type revoking struct{ *fixture }
+
+func (r revoking) Status(ctx context.Context, ids ...request.ID) ([]*api.Status, []error) {
+	statuses, errs := r.fixture.Status(ctx, ids...)
+	statuses[0].Revokes = true
+	return statuses, errs
+}
+
+func TestPendingRevocationPromisesNoCertificate(t *testing.T) {
+	f := newFixture(t, policy.Policy{})
+	page := New(Options{Store: f.Store, Operator: revoking{f}, HTTP: &http.Client{Transport: &consortium{Issuer: f.Issuer}}, Now: time.Now})
+	wantText(t, submit(page, asking(f.pending.ID(f.Policy).String())), 200, "The revocation is due", "!certificate is due")
 }
