@@ -29,7 +29,7 @@ parts for which the lists name it, and makes the scenario's events happen to its
 own operators. The [network] table is ignored: between machines, distance is real.
 
 If --sites is the same list as --operators, each operator finds every site on its
-own machine, and no validation crosses the network.
+own machine, as each worker does on its own, and no validation crosses the network.
 
 The first host of --load judges the run, writes the report and exits. The others
 run until they are interrupted. After a power failure, run the same command again.
@@ -43,6 +43,7 @@ The keys follow from the scenario's seed, so use a private network.`,
 	flags := cmd.Flags()
 	flags.StringVar(&machines.Here, "here", "", "this machine's `host`, as the lists spell it")
 	flags.StringSliceVar(&machines.Operators, "operators", nil, "the `hosts` of the operators, in order")
+	flags.StringSliceVar(&machines.Workers, "worker-hosts", nil, "the `hosts` of operator 1's workers, then of operator 2's, and so on (default: beside their cores)")
 	flags.StringSliceVar(&machines.Mirrors, "mirrors", nil, "the `hosts` of the scenario's mirrors, in order")
 	flags.StringSliceVar(&machines.Sites, "sites", nil, "the `hosts` that share the sites and resolvers")
 	flags.StringSliceVar(&machines.Load, "load", nil, "the `hosts` that share the load")

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"runtime/debug"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -20,17 +21,23 @@ type variation struct {
 	seed    uint64
 	scale   float64
 	changes []string
+	workers int
 }
 
 func (v *variation) define(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.Uint64Var(&v.seed, "seed", 0, "draw other sites and keys, from seed `N` (default: the scenario's)")
 	flags.Float64Var(&v.scale, "scale", 1, "multiply the load, its bursts and floods, and the hosts' limits by this `factor`")
+	flags.IntVar(&v.workers, "workers", 0, "give each operator `N` workers (default: as the scenario says)")
 	flags.StringArrayVar(&v.changes, "set", nil, "change the scenario by a `line` of TOML, such as consortium.cores=2")
 }
 
 func (v *variation) read(cmd *cobra.Command, path string) (*scenario.Scenario, error) {
-	s, err := scenario.Read(path, v.changes...)
+	changes := v.changes
+	if cmd.Flags().Changed("workers") {
+		changes = append(slices.Clip(changes), fmt.Sprintf("consortium.workers = %d", v.workers))
+	}
+	s, err := scenario.Read(path, changes...)
 	if err != nil {
 		return nil, err
 	}

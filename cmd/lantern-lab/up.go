@@ -36,6 +36,7 @@ A node that you kill stays down. Its command line starts it again.`,
 	flags.StringVar(&o.Dir, "dir", "", "a new `directory` for the policy, and each node's configuration, disk and log")
 	flags.DurationVar(&table.Period.Duration, "period", table.Period.Duration, "time between closes, in whole seconds")
 	flags.IntVar(&table.Operators, "operators", table.Operators, "number of operators: 4, 7, 10, ...")
+	flags.IntVar(&table.Workers, "workers", 0, "number of workers for each operator")
 	flags.IntVar(&table.Mirrors, "mirrors", 2, "number of mirrors")
 	flags.IntVar(&table.Window, "window", 336, "number of batches that are valid at once")
 	flags.Uint64Var(&table.History, "history", 0, "start with this many batches already published")

@@ -58,7 +58,7 @@ func Run(files []*record.File, options Options) (*Report, error) {
 		return nil, err
 	}
 	first := record.Handlers{"request": c.readRequest}
-	for _, kind := range []string{"amendment", "window", "signature", "seen", "served", "view", "fault"} {
+	for _, kind := range []string{"amendment", "window", "signature", "seen", "served", "view", "fault", "list", "revocation"} {
 		first[kind] = c.keep
 	}
 	if err := record.Scan(files, first); err != nil {
@@ -95,6 +95,7 @@ func Run(files []*record.File, options Options) (*Report, error) {
 	for _, attempts := range c.sites {
 		c.checkOneKey(attempts)
 	}
+	c.checkRevocations()
 	c.checkPublication()
 	c.checkRun(files)
 	return c.Report, nil

@@ -65,9 +65,9 @@ type doctor struct {
 	options  Options
 }
 
-func newDoctor() *doctor {
+func readRecord(file string) *doctor {
 	d := &doctor{options: Options{Deadline: 10 * time.Minute}}
-	in := json.NewDecoder(must(gzip.NewReader(bytes.NewReader(must(os.ReadFile("testdata/record.jsonl.gz"))))))
+	in := json.NewDecoder(must(gzip.NewReader(bytes.NewReader(must(os.ReadFile("testdata/" + file))))))
 	for in.More() {
 		var l line
 		if err := in.Decode(&l); err != nil {
@@ -77,6 +77,11 @@ func newDoctor() *doctor {
 	}
 	d.drop("end")
 	d.policy = must(format.ParsePolicy(d.first("run")["policy"].(string)))
+	return d
+}
+
+func newDoctor() *doctor {
+	d := readRecord("record.jsonl.gz")
 	d.good = d.first("request", "expect", "issued", "id", present)["site"]
 	d.rejected = d.first("request", "expect", "rejected", "id", present)["site"]
 	d.ordered = d.first("request", "expect", "issued", "method", "acme")["site"]

@@ -130,7 +130,8 @@ func (c *checker) checkOutcome(s *site) {
 	if settled {
 		c.count("requests "+s.outcome.State, 1)
 	}
-	if s.acknowledged && !settled {
+	// A run that stops at its last close gives that batch's requests no second chance.
+	if s.acknowledged && !settled && (!c.run.Stops || s.heldIn+1 < c.run.FirstBatch+c.run.Batches) {
 		c.violate("P4/unsettled", "%v was acknowledged, and has no outcome", s)
 	}
 	if settled && (c.batches[s.outcome.Batch] == nil || s.pendingAfter > s.outcome.Batch) {

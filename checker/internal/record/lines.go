@@ -18,6 +18,7 @@ type Line struct {
 	Policy     string
 	FirstBatch uint64 `json:"first_batch"`
 	Batches    uint64
+	Stops      bool
 	Every      int
 	Liars      []int
 	Mirrors    []string
@@ -43,6 +44,10 @@ type Line struct {
 	Status      *Status
 	Certificate []byte
 	Error       string
+
+	// Revocations.
+	By   string
+	Held []uint64
 
 	// Sites.
 	Name     string

@@ -63,7 +63,7 @@ func (r *Response) RetryAfter() time.Duration {
 
 // A Manner is how one owner's software makes its calls.
 type Manner struct {
-	FreshNonces bool          // it asks for a nonce before each message
+	FreshNonces bool          // it asks for a nonce before each message, and so takes badNonce as final
 	Retries     int           // of a message that got a 5xx, or no answer
 	Calls       *atomic.Int32 // counts them, if it is set
 }
@@ -219,7 +219,7 @@ func (a *Account) Post(ctx context.Context, url string, payload, out any) (*Resp
 			resp, err = a.Send(ctx, http.MethodPost, url, signed)
 		}
 		p, refused := errors.AsType[*Problem](err)
-		if refused && p.Kind() == "badNonce" && try < nonceTries {
+		if refused && p.Kind() == "badNonce" && try < nonceTries && !mannerOf(ctx).FreshNonces {
 			continue
 		}
 		if err != nil && (!refused || p.Status >= http.StatusInternalServerError) && retries > 0 && pace.For(ctx, retryPause) {

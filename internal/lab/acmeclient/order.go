@@ -45,6 +45,14 @@ type Order struct {
 	RetryAfter time.Duration `json:"-"`
 }
 
+// Err returns ErrInvalid, with the order's reason if it has one.
+func (o *Order) Err() error {
+	if o.Error != nil {
+		return errors.Join(ErrInvalid, o.Error)
+	}
+	return ErrInvalid
+}
+
 // An Authorization is the server's demand for proof of one name.
 type Authorization struct {
 	Status     string
@@ -179,10 +187,7 @@ func (a *Account) Collect(ctx context.Context, o *Order) ([][]byte, error) {
 		}
 	}
 	if o.Status != "valid" {
-		if o.Error != nil {
-			return nil, errors.Join(ErrInvalid, o.Error)
-		}
-		return nil, ErrInvalid
+		return nil, o.Err()
 	}
 	resp, err := a.Post(ctx, o.Certificate, nil, nil)
 	if err != nil {

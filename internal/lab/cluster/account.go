@@ -13,7 +13,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/process"
 )
 
-// An account is what one machine's supervisor knows of one of its operators.
+// An account is what one machine's supervisor knows of one of its operators or workers.
 // Across machines, it is served read-only to whoever judges the run.
 type account struct {
 	Since  int64         `json:"since"` // tells a supervisor from the one before a power failure
@@ -23,21 +23,35 @@ type account struct {
 
 func (c *Cluster) account(n *Node) account {
 	// A fault of no operator goes into the account of each, and is merged again.
-	faults := slices.DeleteFunc(c.Faults(), func(f Fault) bool { return f.Operator != 0 && f.Operator != n.Number })
+	faults := slices.DeleteFunc(c.Faults(), func(f Fault) bool { return f.Operator != 0 && (f.Operator != n.Number || f.Worker != n.Worker) })
 	return account{Since: c.founded.UnixNano(), Usage: n.Usage(), Faults: faults}
 }
 
+func (c *Cluster) accountable() []*Node { return slices.Concat(c.Operators, c.Workers) }
+
+func (c *Cluster) serveAccounts() error {
+	return atOnce(c.accountable(), func(_ int, n *Node) error {
+		if !n.local || c.options.Placement == nil {
+			return nil
+		}
+		return c.serveAccount(n)
+	})
+}
+
 func (c *Cluster) serveAccount(n *Node) error {
-	ln, err := net.Listen("tcp", c.places[n.Number-1].account.listen)
+	ln, err := net.Listen("tcp", n.at.account.listen)
 	if err != nil {
 		return err
 	}
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, _ *http.Request) {
-		_ = json.NewEncoder(w).Encode(c.account(n)) // The reader asks again.
-	})
+	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, c.account(n)) })
+	c.serveCredentials(mux, n)
 	c.serve(ln, mux)
 	return nil
+}
+
+func writeJSON(w http.ResponseWriter, v any) {
+	_ = json.NewEncoder(w).Encode(v) // The reader asks again.
 }
 
 // serve answers on ln until the cluster is closed.
@@ -48,11 +62,12 @@ func (c *Cluster) serve(ln net.Listener, h http.Handler) {
 }
 
 // Gather follows the accounts of all operators, on any machine, until the cluster
-// is closed. read returns the usage of each, and all faults in order of time. Of
+// is closed. read returns the usage of each with its workers, and all faults in order of time. Of
 // a machine that lost power, it has what was read by then.
 func (c *Cluster) Gather() (read func() (map[int]process.Usage, []Fault)) {
 	var mu sync.Mutex
-	accounts := make([][]account, len(c.Operators)) // the last from each of a node's supervisors
+	nodes := c.accountable()
+	accounts := make([][]account, len(nodes)) // the last from each of a node's supervisors
 	refresh := func(i int, n *Node) error {
 		a, err := c.fetchAccount(n)
 		mu.Lock()
@@ -62,7 +77,7 @@ func (c *Cluster) Gather() (read func() (map[int]process.Usage, []Fault)) {
 		}
 		return err
 	}
-	for i, n := range c.Operators {
+	for i, n := range nodes {
 		c.background.Go(func() {
 			for !n.local && pace.For(c.alive, time.Second) {
 				_ = refresh(i, n) // A machine may be down.
@@ -70,10 +85,10 @@ func (c *Cluster) Gather() (read func() (map[int]process.Usage, []Fault)) {
 		})
 	}
 	return func() (map[int]process.Usage, []Fault) {
-		_ = atOnce(c.Operators, refresh) // Likewise.
+		_ = atOnce(nodes, refresh) // Likewise.
 		mu.Lock()
 		defer mu.Unlock()
-		return addUp(accounts)
+		return addUp(nodes, accounts)
 	}
 }
 
@@ -81,16 +96,17 @@ func (c *Cluster) fetchAccount(n *Node) (a account, err error) {
 	if n.local {
 		return c.account(n), nil
 	}
-	err = GetJSON(c.alive, c.places[n.Number-1].account.url(), &a)
+	err = GetJSON(c.alive, n.at.account.url(), &a)
 	return a, err
 }
 
-func addUp(accounts [][]account) (map[int]process.Usage, []Fault) {
+func addUp(nodes []*Node, accounts [][]account) (map[int]process.Usage, []Fault) {
 	usage := map[int]process.Usage{}
 	var faults []Fault
 	for i, list := range accounts {
 		for _, a := range list {
-			usage[i+1], faults = usage[i+1].Then(a.Usage), append(faults, a.Faults...)
+			number := nodes[i].Number
+			usage[number], faults = usage[number].Then(a.Usage), append(faults, a.Faults...)
 		}
 	}
 	slices.SortStableFunc(faults, func(a, b Fault) int { return a.Time.Compare(b.Time) })

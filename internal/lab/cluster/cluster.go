@@ -58,9 +58,11 @@ type Options struct {
 	// Without any, all clients are one source, which has no limit.
 	Proxies []netip.Prefix
 
-	Unbound       Unbound // if it has a Config
-	Validation    func(operator int) validate.Config
-	BreakResolver func(operator int, broken bool) error
+	Unbound    Unbound // if it has a Config
+	Validation func(operator int) validate.Config
+	// WorkerValidation, if it is set, is Validation for a worker on the given host.
+	WorkerValidation func(operator int, host string) validate.Config
+	BreakResolver    func(operator int, broken bool) error
 	// Configure has the last word on each operator's configuration.
 	Configure func(operator int, c *config.Config)
 	// Report is told of each fault, from any goroutine.
@@ -74,6 +76,7 @@ type Cluster struct {
 	PolicyPath string
 	Keys       []*keys.Keys // index i is operator i+1, as in Operators
 	Operators  []*Node
+	Workers    []*Node // by operator
 	Mirrors    []*Node // those of the options
 	// FirstBatch is the policy's number for the run's first batch.
 	FirstBatch uint64
@@ -111,9 +114,9 @@ func urls(nodes []*Node) []string {
 	return list
 }
 
-// Local returns the operators and mirrors that run on this machine.
+// Local returns the operators, workers and mirrors that run on this machine.
 func (c *Cluster) Local() []*Node {
-	return slices.DeleteFunc(slices.Concat(c.Operators, c.Mirrors), func(n *Node) bool { return !n.local })
+	return slices.DeleteFunc(slices.Concat(c.Operators, c.Workers, c.Mirrors), func(n *Node) bool { return !n.local })
 }
 
 // founders is Local without the operators that amendments admit.
@@ -121,7 +124,7 @@ func (c *Cluster) founders() []*Node { return slices.DeleteFunc(c.Local(), (*Nod
 
 // Launch starts the nodes of this machine, and does not wait for them.
 func (c *Cluster) Launch() error {
-	return atOnce(append(c.resolvers(), c.founders()...), func(_ int, n *Node) error { return n.Start() })
+	return atOnce(append(c.resolvers(), c.founders()...), func(_ int, n *Node) error { return n.launch() })
 }
 
 // Start starts the nodes of this machine, and waits until they are ready.

@@ -59,9 +59,14 @@ func (c *Cluster) undoAt(ctx context.Context, e scenario.Event, end time.Time, u
 	return undo()
 }
 
-// touched returns the operators on this machine that e acts on. A fault of the
+// touched returns the nodes on this machine that e acts on. A fault of the
 // network touches all, since each has the relays of its own outgoing links.
 func (c *Cluster) touched(e scenario.Event) []*Node {
+	if len(e.Workers) > 0 {
+		return slices.DeleteFunc(slices.Clone(c.Workers), func(n *Node) bool {
+			return !n.local || !mayStrike(e, n.Number) || !slices.Contains(e.Workers, n.Worker)
+		})
+	}
 	return slices.DeleteFunc(slices.Clone(c.Operators), func(n *Node) bool {
 		return !n.local || !needsRelays(e) && !mayStrike(e, n.Number)
 	})
@@ -73,6 +78,12 @@ func (c *Cluster) reportEvent(e scenario.Event, number int, prefix string) {
 		f.Batch, f.Detail = new(c.FirstBatch+e.Batch), string(e.When)
 	}
 	f.Detail = cmp.Or(e.Folder, f.Detail)
+	if len(e.Workers) > 0 {
+		for _, n := range c.touched(e) {
+			c.report(Fault{Operator: n.Number, Worker: n.Worker, Action: "worker-" + f.Action, Event: number})
+		}
+		return
+	}
 	for _, f.Operator = range e.Operators {
 		if c.Operator(f.Operator).local {
 			c.report(f)

@@ -14,8 +14,9 @@ import (
 type Fault struct {
 	Time     time.Time `json:"time"`
 	Operator int       `json:"operator"`
-	// Action is an event's action, with "end-" before it when it is undone; or
-	// one of the actions below.
+	Worker   int       `json:"worker,omitempty"` // if it is about one of the operator's workers
+	// Action is an event's action, with "end-" before it when it is undone, and
+	// "worker-" before that if it strikes one; or one of the actions below.
 	Action string  `json:"action"`
 	Event  int     `json:"event,omitempty"`  // its place in the scenario, from 1
 	Batch  *uint64 `json:"batch,omitempty"`  // of a step, by the policy's numbers
@@ -40,6 +41,9 @@ func (f Fault) Routine() bool { return f.Action == lieAction || f.Action == deci
 
 func (f Fault) String() string {
 	text := strings.TrimSpace(fmt.Sprintf("%s operator %d: %s %s", f.Time.Format("15:04:05.000"), f.Operator, f.Action, f.Detail))
+	if f.Worker != 0 {
+		text += fmt.Sprintf(" (worker %d)", f.Worker)
+	}
 	if f.Batch != nil {
 		text += fmt.Sprintf(" (batch %d)", *f.Batch)
 	}

@@ -65,6 +65,9 @@ func (c *Cluster) found() error {
 	for i, place := range c.places {
 		c.Operators = append(c.Operators, c.newOperator(i+1, place))
 	}
+	if err := c.addWorkers(); err != nil {
+		return err
+	}
 	for i := 1; i <= o.Consortium.Mirrors; i++ {
 		place, err := c.placeMirror(i)
 		if err != nil {
@@ -81,13 +84,19 @@ func (c *Cluster) found() error {
 			return err
 		}
 	}
-	return c.install()
+	if err := c.install(); err != nil {
+		return err
+	}
+	if err := c.installWorkers(); err != nil {
+		return err
+	}
+	return c.serveAccounts()
 }
 
 // findBinaries finds those of the two binaries that this machine will run.
 func (c *Cluster) findBinaries() (err error) {
 	o := &c.options
-	if o.Placement != nil && !slices.Contains(slices.Concat(o.Placement.Operators, o.Placement.Mirrors), o.Placement.Here) {
+	if o.Placement != nil && !slices.Contains(slices.Concat(o.Placement.Operators, o.Placement.Workers, o.Placement.Mirrors), o.Placement.Here) {
 		return nil
 	}
 	bin := filepath.Join(c.Dir, "bin")
@@ -174,6 +183,7 @@ func (c *Cluster) newMirror(name string, public endpoint) (*Node, error) {
 func (c *Cluster) newOperator(number int, at place) *Node {
 	o := c.options
 	n := c.newNode(OperatorName(number), at.public)
+	n.at = at
 	n.Number, n.Admin, n.ACME = number, at.admin.url(), n.URL+acmeDirectory
 	if o.TLS {
 		n.ACME = "https://" + at.https.dial + acmeDirectory

@@ -24,11 +24,6 @@ func (c *Cluster) install() error {
 		if err := c.configure(n); err != nil {
 			return fmt.Errorf("configuring %s: %w", n.Name, err)
 		}
-		if c.options.Placement != nil {
-			if err := c.serveAccount(n); err != nil {
-				return err
-			}
-		}
 		if _, err := os.Stat(n.Data); errors.Is(err, fs.ErrNotExist) && !n.isNewcomer() {
 			fresh = append(fresh, n)
 		}
@@ -44,7 +39,7 @@ func (c *Cluster) install() error {
 }
 
 func (c *Cluster) configure(n *Node) error {
-	dir, at := filepath.Dir(n.Config), c.places[n.Number-1]
+	dir, at := filepath.Dir(n.Config), n.at
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
@@ -85,7 +80,7 @@ func (c *Cluster) configure(n *Node) error {
 			return err
 		}
 	}
-	text, err := cfg.Marshal()
+	text, err := n.marshal(cfg)
 	if err != nil {
 		return err
 	}

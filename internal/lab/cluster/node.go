@@ -21,20 +21,22 @@ import (
 // stopGrace is how long a clean stop may take.
 const stopGrace = 20 * time.Second
 
-// A Node is an operator or a mirror, through all the lives of its process. It
+// A Node is an operator, a worker or a mirror, through all the lives of its process. It
 // is safe for concurrent use.
 type Node struct {
 	Name    string   `json:"name"`
-	Number  int      `json:"number,omitempty"` // of an operator
+	Number  int      `json:"number,omitempty"` // of an operator, or of a worker's
+	Worker  int      `json:"worker,omitempty"` // counts from 1 for each operator
 	URL     string   `json:"url"`
 	ACME    string   `json:"acme_directory,omitempty"`
 	Admin   string   `json:"admin_url,omitempty"`
-	Data    string   `json:"data"`
+	Data    string   `json:"data,omitempty"`
 	Config  string   `json:"config,omitempty"`
 	Log     string   `json:"log"`
 	Command []string `json:"command"`
 
 	cluster  *Cluster
+	at       place
 	local    bool     // it runs on this machine
 	cores    []int    // none: all
 	env      []string // beside the lab's own
@@ -120,7 +122,7 @@ func (n *Node) watch(l *life, notices *io.PipeReader) {
 	doomed := l.doomed
 	n.mu.Unlock()
 	if !doomed {
-		n.cluster.report(Fault{Operator: n.Number, Action: crashAction, Detail: n.failure(fmt.Sprintf("ended by itself (%v)", err)).Error()})
+		n.cluster.report(Fault{Operator: n.Number, Worker: n.Worker, Action: crashAction, Detail: n.failure(fmt.Sprintf("ended by itself (%v)", err)).Error()})
 	}
 }
 
@@ -243,6 +245,9 @@ func (n *Node) Usage() process.Usage {
 		return process.Usage{}
 	}
 	usage := n.past.Then(n.life.Usage())
+	if n.Worker > 0 {
+		usage = process.Usage{WorkerCPU: usage.CPU, WorkerPeakRSS: usage.PeakRSS}
+	}
 	if n.resolver != nil {
 		usage.ResolverCPU = n.resolver.Usage().CPU
 	}

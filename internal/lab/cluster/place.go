@@ -11,8 +11,12 @@ import (
 type Placement struct {
 	Operators []string // the host of each
 	Mirrors   []string
+	// Workers has the host of each of operator 1's, then of operator 2's, and so
+	// on. Without any, each is beside its core.
+	Workers []string
 	// Port is the first of the PortsUsed. Each node has ten: operator N those
-	// from Port+10N, and mirror N those from Port+1000+10N.
+	// from Port+10N, mirror N those from Port+1000+10N, and the workers
+	// theirs in order from Port+300.
 	Port int
 
 	// Here is the host that this process runs on, as the lists spell it.
@@ -27,13 +31,17 @@ const (
 	peerPort
 	adminPort
 	accountPort
+	workersPort
 )
 
 const (
 	portsPerNode = 10
+	workerPorts  = 300
 	mirrorPorts  = 1000
 	// PortsUsed is the length of a Placement's range of ports.
 	PortsUsed = 2000
+	// MaxWorkers is the most that it has ports for.
+	MaxWorkers = (mirrorPorts - workerPorts) / portsPerNode
 )
 
 func (o *Options) check() error {
@@ -47,6 +55,10 @@ func (o *Options) check() error {
 			table.Operators, table.Mirrors, len(p.Operators), len(p.Mirrors))
 	case portsPerNode*(table.Mirrors+1) > PortsUsed-mirrorPorts:
 		return fmt.Errorf("there are ports for at most %d mirrors", (PortsUsed-mirrorPorts)/portsPerNode-1)
+	case len(p.Workers) > 0 && len(p.Workers) != table.Operators*table.Workers:
+		return fmt.Errorf("the scenario has %d workers in all, but there are hosts for %d", table.Operators*table.Workers, len(p.Workers))
+	case table.Workers > 0 && (portsPerNode*(table.Operators+1) > workerPorts || table.Operators*table.Workers > MaxWorkers):
+		return fmt.Errorf("there are ports for at most %d workers, of %d operators", MaxWorkers, workerPorts/portsPerNode-1)
 	case len(o.MirrorGroups) > 0:
 		return errors.New("[[mirror]] groups run on one machine only; on several, use lantern-lab fleet")
 	case len(o.Amendments) > 0:
@@ -72,9 +84,9 @@ func (e endpoint) host() string {
 	return host
 }
 
-// A place is an operator's listeners. Only a cluster with TLS uses https, and
+// A place is an operator's listeners, or a worker's. Only a cluster with TLS uses https, and
 // only one with a Placement uses account.
-type place struct{ public, peer, admin, https, account endpoint }
+type place struct{ public, peer, admin, https, account, workers endpoint }
 
 // ListenHost returns where a server on the given host binds: to every address,
 // unless the host is itself a loopback address.
@@ -89,20 +101,44 @@ func fixed(host string, port int) endpoint {
 	return endpoint{net.JoinHostPort(host, strconv.Itoa(port)), net.JoinHostPort(ListenHost(host), strconv.Itoa(port))}
 }
 
-func (c *Cluster) placeOperators() (err error) {
+func (c *Cluster) placeOperators() error {
 	c.places = make([]place, c.options.Everyone())
 	for i := range c.places {
 		at := &c.places[i]
 		if p := c.options.Placement; p != nil {
-			host, base := p.Operators[i], p.Port+portsPerNode*(i+1)
-			at.public, at.peer = fixed(host, base+publicPort), fixed(host, base+peerPort)
-			at.admin, at.account = fixed("127.0.0.1", base+adminPort), fixed(host, base+accountPort)
-			continue
+			*at = fixedPlace(p.Operators[i], p.Port+portsPerNode*(i+1))
+		} else if err := c.reserveAll(&at.public, &at.peer, &at.admin, &at.https, &at.workers); err != nil {
+			return err
 		}
-		for _, e := range []*endpoint{&at.public, &at.peer, &at.admin, &at.https} {
-			if *e, err = c.reserve(); err != nil {
-				return err
-			}
+	}
+	return nil
+}
+
+func fixedPlace(host string, base int) place {
+	return place{
+		public: fixed(host, base+publicPort), peer: fixed(host, base+peerPort), workers: fixed(host, base+workersPort),
+		admin: fixed("127.0.0.1", base+adminPort), account: fixed(host, base+accountPort),
+	}
+}
+
+// placeWorker places the i-th of all the workers.
+func (c *Cluster) placeWorker(i int) (at place, err error) {
+	p := c.options.Placement
+	if p == nil {
+		err = c.reserveAll(&at.public, &at.admin)
+		return at, err
+	}
+	host := p.Operators[i/c.options.Consortium.Workers]
+	if len(p.Workers) > 0 {
+		host = p.Workers[i]
+	}
+	return fixedPlace(host, p.Port+workerPorts+portsPerNode*i), nil
+}
+
+func (c *Cluster) reserveAll(endpoints ...*endpoint) (err error) {
+	for _, e := range endpoints {
+		if *e, err = c.reserve(); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -11,10 +11,13 @@ import (
 	"log"
 	"log/slog"
 	"net"
+	"net/http"
 	"net/http/httputil"
 	"net/url"
 	"path/filepath"
 	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/balance"
 )
 
 // serveTLS puts an HTTPS proxy before each operator, because stock ACME
@@ -29,13 +32,15 @@ func (c *Cluster) serveTLS() error {
 	if err := ReplaceFile(c.TLSRoot, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: root})); err != nil {
 		return err
 	}
+	workers := balance.New(c.Doors())
+	c.background.Go(func() { workers.Watch(c.alive) })
 	for _, at := range c.places {
 		ln, err := tls.Listen("tcp", at.https.listen, &tls.Config{Certificates: []tls.Certificate{certificate}})
 		if err != nil {
 			return err
 		}
 		proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: at.public.dial})
-		proxy.ErrorLog = silence()
+		proxy.ErrorLog, proxy.Transport = silence(), workers.Before(http.DefaultTransport)
 		c.serve(ln, proxy)
 	}
 	return nil

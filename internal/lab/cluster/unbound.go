@@ -46,7 +46,7 @@ func (c *Cluster) addResolver(n *Node) (address string, err error) {
 	if err != nil {
 		return "", err
 	}
-	dir, port := filepath.Dir(n.Config), firstResolverPort+n.Number
+	dir, port := filepath.Dir(n.Config), firstResolverPort+100*n.Worker+n.Number
 	path := filepath.Join(dir, "unbound.conf")
 	n.resolver = &Node{
 		Name: n.Name + "'s unbound", Log: filepath.Join(dir, "unbound.log"), Command: []string{program, "-d", "-c", path},
@@ -58,7 +58,7 @@ func (c *Cluster) addResolver(n *Node) (address string, err error) {
 
 // resolvers returns the real resolvers on this machine.
 func (c *Cluster) resolvers() (nodes []*Node) {
-	for _, n := range c.Operators {
+	for _, n := range c.accountable() {
 		if n.resolver != nil {
 			nodes = append(nodes, n.resolver)
 		}

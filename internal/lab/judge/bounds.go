@@ -70,6 +70,8 @@ func (r *Report) checkTimes(b scenario.Bounds, v *Violations) {
 		case c.bound.Duration == 0:
 		case c.count == 0:
 			v.Addf(OutOfBounds, "%s has a bound, but the run had nothing for it to measure", c.key)
+		case c.got >= Never.Seconds():
+			v.Addf(OutOfBounds, "%s is never, since over 1%% were not served", c.key)
 		case c.got > c.bound.Seconds():
 			v.Addf(OutOfBounds, "%s is %v s, over %v", c.key, c.got, c.bound)
 		}

@@ -3,12 +3,11 @@
 package judge
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
 	"os"
-	"slices"
-	"strings"
 	"time"
 )
 
@@ -75,8 +74,8 @@ type Load struct {
 	// Reasons counts the noes that blame a site and were compared with its log.
 	Reasons      int       `json:"reasons"`
 	FalseReasons Violation `json:"false_reasons,omitzero"`
-	// Setbacks has the first few reasons why good requests failed.
-	Setbacks []string `json:"setbacks,omitempty"`
+	// Setbacks has an example of each cause of Losses.
+	Setbacks map[string]string `json:"setbacks,omitempty"`
 }
 
 // A Mean adds up counts.
@@ -92,12 +91,13 @@ func (m *Mean) merge(other Mean) { m.Sum, m.Count = m.Sum+other.Sum, m.Count+oth
 
 func (m Mean) value() float64 { return ratio(float64(m.Sum), float64(m.Count)) }
 
-// NoteLoss counts good requests that were not issued.
-func (l *Load) NoteLoss(cause string, count int) {
+// NoteLoss counts good requests that were not issued, and keeps the first example of each cause.
+func (l *Load) NoteLoss(cause string, count int, example string) {
 	if l.Losses == nil {
-		l.Losses = make(map[string]int)
+		l.Losses, l.Setbacks = make(map[string]int), make(map[string]string)
 	}
 	l.Losses[cause] += count
+	l.Setbacks[cause] = cmp.Or(l.Setbacks[cause], example)
 }
 
 // A Series is a list that grows to fit.
@@ -154,18 +154,6 @@ func (l *Load) Class(name string, good bool) *Outcomes {
 	return l.Classes[name]
 }
 
-func isRefusal(setback string) bool { return strings.Contains(setback, "): refused: ") }
-
-// NoteSetback keeps a reason why a good request failed, if there is room. Refusals
-// make way for the rest, which are rarer and worse.
-func (l *Load) NoteSetback(reason string) {
-	if len(l.Setbacks) < maxExamples {
-		l.Setbacks = append(l.Setbacks, reason)
-	} else if i := slices.IndexFunc(l.Setbacks, isRefusal); i >= 0 && !isRefusal(reason) {
-		l.Setbacks[i] = reason
-	}
-}
-
 func (l *Load) merge(other Load) {
 	l.Planned = max(l.Planned, other.Planned)
 	for name, outcomes := range other.Classes {
@@ -174,7 +162,7 @@ func (l *Load) merge(other Load) {
 		}
 	}
 	for cause, count := range other.Losses {
-		l.NoteLoss(cause, count)
+		l.NoteLoss(cause, count, other.Setbacks[cause])
 	}
 	l.OnTime += other.OnTime
 	l.Moved += other.Moved
@@ -203,9 +191,6 @@ func (l *Load) merge(other Load) {
 	}
 	for i, count := range other.GoodIssued {
 		*l.GoodIssued.At(i) += count
-	}
-	for _, reason := range other.Setbacks {
-		l.NoteSetback(reason)
 	}
 }
 

@@ -69,7 +69,7 @@ type Report struct {
 	CrossChecked            int                  `json:"cross_checked"`
 	Followed                int                  `json:"followed"`
 	Losses                  map[string]int       `json:"losses,omitempty"`
-	Setbacks                []string             `json:"setbacks,omitempty"`
+	Setbacks                map[string]string    `json:"setbacks,omitempty"`
 	Classes                 map[string]*Outcomes `json:"classes"`
 	Mirrors                 *fleet.Report        `json:"mirrors,omitempty"`
 	Revoked                 []Revoked            `json:"revoked,omitempty"`
@@ -84,6 +84,9 @@ type Operator struct {
 	CPU         float64 `json:"cpu_s"`
 	PeakRSSMiB  float64 `json:"peak_rss_mib"`
 	ResolverCPU float64 `json:"resolver_cpu_s,omitempty"`
+	// WorkerCPU is that of all its workers, and WorkerPeakRSSMiB that of the largest.
+	WorkerCPU        float64 `json:"worker_cpu_s,omitempty"`
+	WorkerPeakRSSMiB float64 `json:"worker_peak_rss_mib,omitempty"`
 }
 
 // NewReport judges a run, given all its findings, each operator's usage, and
@@ -150,9 +153,10 @@ func (r *Report) countRequests(s *scenario.Scenario, load Load) {
 func (r *Report) countUsage(usage map[int]process.Usage) {
 	busiest, resolver := 0.0, 0.0
 	for _, number := range slices.Sorted(maps.Keys(usage)) {
-		o := Operator{number, seconds(usage[number].CPU), tenths(float64(usage[number].PeakRSS) / (1 << 20)), seconds(usage[number].ResolverCPU)}
+		u := usage[number]
+		o := Operator{number, seconds(u.CPU), mebibytes(u.PeakRSS), seconds(u.ResolverCPU), seconds(u.WorkerCPU), mebibytes(u.WorkerPeakRSS)}
 		r.Operators, resolver = append(r.Operators, o), max(resolver, o.ResolverCPU)
-		busiest, r.OperatorPeakRSSMiB = max(busiest, o.CPU), max(r.OperatorPeakRSSMiB, o.PeakRSSMiB)
+		busiest, r.OperatorPeakRSSMiB = max(busiest, o.CPU+o.WorkerCPU), max(r.OperatorPeakRSSMiB, o.PeakRSSMiB)
 	}
 	r.IssuedPerCPUSecond = tenths(ratio(float64(r.Issued), busiest))
 	r.IssuedPerResolverSecond = tenths(ratio(float64(r.Issued), resolver))
@@ -211,6 +215,8 @@ func ratio(a, b float64) float64 {
 	}
 	return a / b
 }
+
+func mebibytes(bytes int64) float64 { return tenths(float64(bytes) / (1 << 20)) }
 
 func tenths(x float64) float64 { return math.Round(10*x) / 10 }
 

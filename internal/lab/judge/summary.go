@@ -25,7 +25,9 @@ func (r *Report) Summary(w io.Writer) {
 	}
 	line(true, "of %d good: %d refused, %d wrongly rejected, %d abandoned, %d left processing; %d put off, %d deferred, %d moved door",
 		r.Good, r.Refused, r.WronglyRejected, r.Abandoned, r.Left, r.PutOff, r.Deferred, r.Moved)
-	line(len(r.Losses) > 0, "lost, with %d names: %s", r.LostNames, commonest(r.Losses))
+	if len(r.Losses) > 0 {
+		line(true, "lost, with %d names: %s", r.LostNames, r.losses())
+	}
 	line(true, "on time %.3f%%; usable in %v %.3f%%; %d of %d orders invalid; %d of %d reasons false",
 		100*r.OnTime, scenario.UsableWithin, 100*r.Usable, r.LostOrders, r.Orders, r.FalseReasons, r.Reasons)
 	line(r.WaitingCalls+r.OrderCalls > 0, "calls to a receipt: %.1f if put off, %.1f for an order (%.1f to its end)", r.WaitingCalls, r.OrderCalls, r.AllOrderCalls)
@@ -35,7 +37,9 @@ func (r *Report) Summary(w io.Writer) {
 		named{"publication", r.CloseToPublish}, named{"then signatures", r.Signature}, named{"download", r.CloseToDownload}, named{"receipt", r.Ack}))
 	line(r.Good > 0, " receipt or valid:%s", spreads(
 		named{"returning", r.ReturningAck}, named{"new", r.NewAck}, named{"at a fault", r.FaultAck}, named{"whole order", r.OrderAck}))
-	line(len(r.Operators) > 0, "busiest operator: %.0f issued per CPU-s; peak %.0f MiB; CPU-s of each: %v", r.IssuedPerCPUSecond, r.OperatorPeakRSSMiB, r.cpuSeconds())
+	cores, workers, workerMiB := r.usage()
+	line(len(r.Operators) > 0, "busiest operator: %.0f issued per CPU-s; peak %.0f MiB; CPU-s of each: %v", r.IssuedPerCPUSecond, r.OperatorPeakRSSMiB, cores)
+	line(workerMiB > 0, " workers: peak %.0f MiB; CPU-s for each operator: %v", workerMiB, workers)
 	line(r.IssuedPerResolverSecond > 0, "busiest resolver: %.0f issued per CPU-s", r.IssuedPerResolverSecond)
 	line(r.HeldUp.Count > 0, "the load itself held owners up %d times, for up to %.1f s; %d never sent", r.HeldUp.Count, r.HeldUp.Max, r.Unsent)
 	for _, list := range r.Revoked {
@@ -43,9 +47,6 @@ func (r *Report) Summary(w io.Writer) {
 	}
 	if r.Mirrors != nil {
 		r.Mirrors.Summary(w)
-	}
-	if len(r.Setbacks) > 0 {
-		line(true, "setback: %.*s", summaryExample, r.Setbacks[0])
 	}
 	for _, v := range r.Violations {
 		examples := v.Examples
@@ -78,13 +79,14 @@ func spreads(list ...named) (text string) {
 	return strings.TrimSuffix(text, ";")
 }
 
-func commonest(counts map[string]int) string {
-	causes := slices.SortedFunc(maps.Keys(counts), func(a, b string) int { return cmp.Or(counts[b]-counts[a], strings.Compare(a, b)) })
-	causes = causes[:min(len(causes), summaryCauses)]
-	for i, cause := range causes {
-		causes[i] = fmt.Sprintf("%s: %d", cause, counts[cause])
+// losses gives the commonest causes, and an example of the first.
+func (r *Report) losses() string {
+	causes := slices.SortedFunc(maps.Keys(r.Losses), func(a, b string) int { return cmp.Or(r.Losses[b]-r.Losses[a], strings.Compare(a, b)) })
+	var counted []string
+	for _, cause := range causes[:min(len(causes), summaryCauses)] {
+		counted = append(counted, fmt.Sprintf("%s: %d", cause, r.Losses[cause]))
 	}
-	return strings.Join(causes, ", ")
+	return fmt.Sprintf("%s\n   such as %.*s", strings.Join(counted, ", "), summaryExample, r.Setbacks[causes[0]])
 }
 
 func (r *Report) goodIssued() (counts []int) {
@@ -94,9 +96,10 @@ func (r *Report) goodIssued() (counts []int) {
 	return counts
 }
 
-func (r *Report) cpuSeconds() (seconds []int) {
+// usage returns each core's CPU-seconds, those of its workers, and the largest worker's memory.
+func (r *Report) usage() (cores, workers []int, workerMiB float64) {
 	for _, o := range r.Operators {
-		seconds = append(seconds, int(o.CPU))
+		cores, workers, workerMiB = append(cores, int(o.CPU)), append(workers, int(o.WorkerCPU)), max(workerMiB, o.WorkerPeakRSSMiB)
 	}
-	return seconds
+	return cores, workers, workerMiB
 }

@@ -78,7 +78,7 @@ func (o *orderer) unplaced(ctx context.Context, err error) {
 		return
 	}
 	o.recordAck(&o.Site, record.Ack{Operator: o.door, Error: err.Error()})
-	if errors.Is(err, errOutOfPatience) || ctx.Err() != nil && o.step == stepChallenge {
+	if errors.Is(err, errOutOfPatience) || ctx.Err() != nil && (o.step == stepChallenge || o.step == stepFinalize) {
 		o.offered(o.errand)
 		o.left(&o.Site, cause(o.step, err))
 		return
@@ -135,16 +135,37 @@ func (o *orderer) place(ctx context.Context) error {
 			return err
 		}
 		o.finalized, o.step = true, stepFinalize
-		if o.Rivals && o.race(ctx) {
-			return nil
+		if err := o.finalize(ctx); err != nil {
+			return err
 		}
-		key := o.Keys.Signer(&o.Site)
-		err := o.account.Finalize(ctx, o.placed.order, key)
-		if err != nil && o.changesDoor(door) {
-			return o.stock.finalizeAgain(ctx, &o.placed, key, err)
-		}
-		return err
+		return o.awaitReceipt(ctx)
 	})
+}
+
+func (o *orderer) finalize(ctx context.Context) error {
+	if o.Rivals && o.race(ctx) {
+		return nil
+	}
+	key := o.Keys.Signer(&o.Site)
+	err := o.account.Finalize(ctx, o.placed.order, key)
+	if err != nil && o.changesDoor(o.door) {
+		return o.stock.finalizeAgain(ctx, &o.placed, key, err)
+	}
+	return err
+}
+
+// awaitReceipt is for a door that answers a finalize before it has the receipt.
+func (o *orderer) awaitReceipt(ctx context.Context) error {
+	order := o.placed.order
+	unacknowledged := func() bool { return order.Request == request.ID{} }
+	if err := o.pollOrder(ctx, unacknowledged); err != nil || !unacknowledged() || order.Status == "valid" {
+		return err
+	}
+	o.lose()
+	if order.Error != nil && order.Error.Status >= http.StatusInternalServerError {
+		return order.Error
+	}
+	return order.Err()
 }
 
 // race finalizes the order with two keys at once, and reports whether either call
@@ -227,7 +248,7 @@ func (o *orderer) collect(ctx context.Context, overdue time.Time) (der []byte, e
 		if err := o.stock.move(ctx, &o.placed, door); err != nil {
 			return err
 		}
-		if err := o.awaitOrder(ctx); err != nil {
+		if err := o.pollOrder(ctx, func() bool { return true }); err != nil {
 			return err
 		}
 		if o.placed.order.Status == "valid" {

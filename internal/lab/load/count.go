@@ -46,9 +46,8 @@ func (l *Load) failed(site *population.Site, cause, reason string, update func(*
 	l.count(site, func(c *judge.Outcomes) {
 		update(c)
 		if c.Good {
-			l.counts.NoteLoss(cause, 1)
 			l.counts.LostNames += site.Names
-			l.counts.NoteSetback(fmt.Sprintf("%s (%s, %v): %.1000s", site.Base(), site.Class.Name, site.Method, strings.ReplaceAll(reason, "\n", ": ")))
+			l.counts.NoteLoss(cause, 1, fmt.Sprintf("%s (%s, %v): %.1000s", site.Base(), site.Class.Name, site.Method, strings.ReplaceAll(reason, "\n", ": ")))
 		}
 	})
 }
@@ -108,7 +107,7 @@ func (l *Load) offered(e *errand) {
 		}
 		for i, event := range l.Scenario.Events {
 			since := e.Due.Sub(event.Due(l.policy, l.Scenario.Load.First))
-			if event.Disables() && -beforeFault <= since && since < afterFault {
+			if (event.Disables() || len(event.Workers) > 0) && -beforeFault <= since && since < afterFault {
 				l.counts.FaultAck.At(i).Add(waited)
 			}
 		}

@@ -217,9 +217,9 @@ func (o *orderer) pollTask(ctx context.Context, t task) (authz acmeclient.Author
 	return authz, resp.RetryAfter(), nil
 }
 
-// awaitOrder polls a finalized order until it is processing no more.
-func (o *orderer) awaitOrder(ctx context.Context) error {
-	for order := o.placed.order; order.Status == "processing"; {
+// pollOrder polls a finalized order for as long as it is processing, and while says to.
+func (o *orderer) pollOrder(ctx context.Context, while func() bool) error {
+	for order := o.placed.order; order.Status == "processing" && while(); {
 		if !pace.For(ctx, cmp.Or(o.ownPace, order.RetryAfter, o.poll)) {
 			return ctx.Err()
 		}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lantern-trust/lantern/client"
 	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/lab/balance"
 	"github.com/lantern-trust/lantern/internal/lab/judge"
 	"github.com/lantern-trust/lantern/internal/lab/population"
 	"github.com/lantern-trust/lantern/internal/lab/record"
@@ -32,6 +33,7 @@ type Options struct {
 	Sites      sites.Control
 	Shard      population.Shard
 	Record     *record.Writer
+	Doors      map[string][]string // as for balance.New
 	// Verified, if it is set, is told of each certificate.
 	Verified func(*population.Site, []byte)
 }
@@ -40,6 +42,7 @@ type Options struct {
 type Load struct {
 	Options
 	policy     *policy.Policy
+	workers    *balance.Balancer
 	transports []*http.Transport
 	client     *client.Client
 	flooding   *http.Client
@@ -68,7 +71,7 @@ func New(o Options) (*Load, error) {
 	p := o.Population.Policy()
 	l := &Load{
 		Options: o, policy: p, verifier: verify.New(p), passed: make(map[population.Owner]bool),
-		waiting: make(chan struct{}, maxWaiting),
+		waiting: make(chan struct{}, maxWaiting), workers: balance.New(o.Doors),
 	}
 	l.counts.Planned = o.Population.Total()
 	noOwner := func(time.Duration) {}
@@ -76,7 +79,7 @@ func New(o Options) (*Load, error) {
 	l.flooding = l.newHTTPClient(floodPool, noOwner)
 	l.stock = &stock{policy: p, http: l.newHTTPClient(acmePool, l.heldUp)}
 	var err error
-	l.roster, err = newRoster(p, o.Scenario.Lying(), l.newHTTPClient(auditPool, noOwner))
+	l.roster, err = newRoster(p, o.Scenario.Lying(), &http.Client{Transport: l.newProxy(auditPool, noOwner)})
 	return l, err
 }
 
@@ -109,6 +112,7 @@ func (l *Load) Run(ctx context.Context) (judge.Findings, error) {
 	for _, m := range l.roster {
 		background.Go(func() { m.watch(alive) })
 	}
+	background.Go(func() { l.workers.Watch(alive) })
 	background.Go(func() { l.presenter.run(alive, l.Sites) })
 	background.Go(func() {
 		for pace.For(alive, time.Second) {

@@ -2,12 +2,12 @@ package load
 
 import (
 	"context"
-	"io"
 	"net"
 	"net/http"
 	"sync"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/lab/balance"
 	"github.com/lantern-trust/lantern/internal/lab/population"
 )
 
@@ -43,7 +43,7 @@ type proxy struct {
 	doors  sync.Map // by address: chan struct{}
 }
 
-func (l *Load) newHTTPClient(p pool, waited func(time.Duration)) *http.Client {
+func (l *Load) newProxy(p pool, waited func(time.Duration)) *proxy {
 	transport := &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: callTimeout, KeepAlive: -1}).DialContext,
 		MaxConnsPerHost:     p.eachDoor,
@@ -52,7 +52,12 @@ func (l *Load) newHTTPClient(p pool, waited func(time.Duration)) *http.Client {
 		IdleConnTimeout:     time.Minute,
 	}
 	l.transports = append(l.transports, transport)
-	return &http.Client{Transport: &proxy{pool: p, next: transport, waited: waited, all: make(chan struct{}, p.calls)}}
+	return &proxy{pool: p, next: transport, waited: waited, all: make(chan struct{}, p.calls)}
+}
+
+// newHTTPClient returns a client for owners, whose calls go to the operators' workers if there are any.
+func (l *Load) newHTTPClient(p pool, waited func(time.Duration)) *http.Client {
+	return &http.Client{Transport: l.workers.Before(l.newProxy(p, waited))}
 }
 
 func (p *proxy) RoundTrip(r *http.Request) (*http.Response, error) {
@@ -75,7 +80,7 @@ func (p *proxy) RoundTrip(r *http.Request) (*http.Response, error) {
 		free()
 		return nil, err
 	}
-	resp.Body = freeing{resp.Body, free}
+	resp.Body = balance.OnClose(resp.Body, free)
 	return resp, nil
 }
 
@@ -93,14 +98,4 @@ func (p *proxy) take(ctx context.Context, slots chan struct{}) bool {
 	case <-ctx.Done():
 		return false
 	}
-}
-
-type freeing struct {
-	io.ReadCloser
-	free func()
-}
-
-func (f freeing) Close() error {
-	defer f.free()
-	return f.ReadCloser.Close()
 }

@@ -85,6 +85,7 @@ func (a *audit) check(ctx context.Context, n uint64) {
 			if a.lists[n], err = s.client.Revocations(ctx, n, hash); err != nil {
 				return err
 			}
+			a.Record.Write("list", record.List{Time: time.Now(), Source: s.name, Batch: n, Raw: a.lists[n].Marshal()})
 		}
 		b, err = s.client.Batch(ctx, n, head)
 		return err

@@ -21,11 +21,17 @@ type Usage struct {
 	PeakRSS int64         `json:"peak_rss_bytes"`
 	// ResolverCPU is that of an operator's resolver, if it is a process of its own.
 	ResolverCPU time.Duration `json:"resolver_cpu_ns,omitempty"`
+	// WorkerCPU is that of all its workers, and WorkerPeakRSS that of the largest.
+	WorkerCPU     time.Duration `json:"worker_cpu_ns,omitempty"`
+	WorkerPeakRSS int64         `json:"worker_peak_rss_bytes,omitempty"`
 }
 
 // Then returns the usage of two processes that ran one after the other.
 func (u Usage) Then(next Usage) Usage {
-	return Usage{CPU: u.CPU + next.CPU, PeakRSS: max(u.PeakRSS, next.PeakRSS), ResolverCPU: u.ResolverCPU + next.ResolverCPU}
+	return Usage{
+		CPU: u.CPU + next.CPU, PeakRSS: max(u.PeakRSS, next.PeakRSS), ResolverCPU: u.ResolverCPU + next.ResolverCPU,
+		WorkerCPU: u.WorkerCPU + next.WorkerCPU, WorkerPeakRSS: max(u.WorkerPeakRSS, next.WorkerPeakRSS),
+	}
 }
 
 // A Process is a started child. It is safe for concurrent use, and every

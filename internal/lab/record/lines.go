@@ -89,6 +89,24 @@ type Obtained struct {
 	Error       string            `json:"error,omitempty"`
 }
 
+// Revocation is a revocation that was asked for, once its sender has had its answer.
+type Revocation struct {
+	Time    time.Time         `json:"time"`
+	By      string            `json:"by"`
+	Site    population.Serial `json:"site"`
+	Attempt int               `json:"attempt,omitempty"`
+	Raw     []byte            `json:"raw,omitempty"`  // the list that the operators decided on
+	Held    []uint64          `json:"held,omitempty"` // the batch of each of its receipts
+}
+
+// List is a batch's revocation list.
+type List struct {
+	Time   time.Time `json:"time"`
+	Source string    `json:"source"`
+	Batch  uint64    `json:"batch"`
+	Raw    []byte    `json:"raw"`
+}
+
 // Window is a window, the first time that it is seen.
 type Window struct {
 	Time   time.Time `json:"time"`

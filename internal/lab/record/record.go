@@ -75,10 +75,11 @@ func (w *Writer) Begin(s *scenario.Scenario, p *policy.Policy, mirrors []string)
 		Policy     string    `json:"policy"`
 		FirstBatch uint64    `json:"first_batch"`
 		Batches    int       `json:"batches"`
+		Stops      bool      `json:"stops,omitempty"`
 		Every      int       `json:"every"`
 		Liars      []int     `json:"liars,omitempty"`
 		Mirrors    []string  `json:"mirrors,omitempty"`
-	}{time.Now(), Version, s.Name, string(p.Marshal()), s.Load.First, s.Load.Batches, w.every, s.Lying(), mirrors})
+	}{time.Now(), Version, s.Name, string(p.Marshal()), s.Load.First, s.Load.Batches, s.Load.StopAfter.Duration > 0, w.every, s.Lying(), mirrors})
 }
 
 // Keeps reports whether the lines about a site belong in the record.

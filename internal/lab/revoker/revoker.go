@@ -14,6 +14,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/lab/judge"
 	"github.com/lantern-trust/lantern/internal/lab/population"
+	"github.com/lantern-trust/lantern/internal/lab/record"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 	"github.com/lantern-trust/lantern/internal/operator/keys"
 	"github.com/lantern-trust/lantern/mtc"
@@ -26,6 +27,8 @@ import (
 
 // A Revoker serves one run.
 type Revoker struct {
+	Record *record.Writer // may be nil
+
 	scenario   *scenario.Scenario
 	population *population.Population
 	subjects   *population.SubjectKeys
@@ -117,19 +120,29 @@ func (r *Revoker) play(ctx context.Context, v scenario.Revocation, dice *rand.Ra
 	}
 	for i, h := range holdings {
 		wish := client.Revocation{Certificate: h.der, Signer: r.subjects.Signer(&h.site), Compromised: i < v.Compromised}
+		by := "key"
 		switch i -= v.Compromised + v.ByKey; {
 		case i >= v.ByAccount:
 			wish.Signer = r.population.OtherAccount().Key
 			running.Go(func() { r.intrude(ctx, h, wish) })
 			continue
 		case i >= 0:
-			wish.Signer = r.population.Account(&h.site).Key
+			by, wish.Signer = "account", r.population.Account(&h.site).Key
+		case wish.Compromised:
+			by = "compromised"
 		}
-		running.Go(func() { r.revoke(ctx, h, wish) })
+		running.Go(func() { r.revoke(ctx, h, by, wish) })
+	}
+}
+
+func (r *Revoker) recordOwners(h holding, by string, receipts promise) {
+	if r.Record.Keeps(h.site.Serial) {
+		r.Record.Write("revocation", record.Revocation{Time: time.Now(), By: by, Site: h.site.Serial, Attempt: h.site.Attempt, Held: receipts})
 	}
 }
 
 func (r *Revoker) intrude(ctx context.Context, h holding, wish client.Revocation) {
+	defer r.recordOwners(h, "stranger", nil)
 	if _, err := r.client.Revoke(ctx, wish); !errors.As(err, new(*client.RefusedError)) && !errors.As(err, new(*client.RejectedError)) {
 		r.violations.Addf(judge.WronglyRevoked, "a stranger's revocation of %s ends with: %v", h.site.Base(), err)
 	}
@@ -138,10 +151,11 @@ func (r *Revoker) intrude(ctx context.Context, h holding, wish client.Revocation
 	r.spared = append(r.spared, h)
 }
 
-func (r *Revoker) revoke(ctx context.Context, h holding, wish client.Revocation) {
+func (r *Revoker) revoke(ctx context.Context, h holding, by string, wish client.Revocation) {
 	var receipts promise
 	wish.Acknowledged = receipts.note
 	batch, err := r.client.Revoke(ctx, wish)
+	r.recordOwners(h, by, receipts)
 	if !r.judge(h.site.Base(), receipts, batch, err) {
 		return
 	}
@@ -187,6 +201,7 @@ func (r *Revoker) decide(ctx context.Context, v scenario.Revocation, dice *rand.
 	}
 	var receipts promise
 	batch, failure := r.client.Enact(ctx, d, receipts.note)
+	r.Record.Write("revocation", record.Revocation{Time: time.Now(), By: "operators", Raw: d.List.Marshal(), Held: receipts})
 	if r.judge("the operators' decision", receipts, batch, errors.Join(err, failure)) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
@@ -194,14 +209,14 @@ func (r *Revoker) decide(ctx context.Context, v scenario.Revocation, dice *rand.
 	}
 }
 
-// A promise is the batch after that of the last of some receipts.
-type promise struct{ dueBy uint64 }
+// A promise is the batches of a revocation's receipts.
+type promise []uint64
 
-func (p *promise) note(ack client.Ack) { p.dueBy = max(p.dueBy, ack.Receipt.Batch+1) }
+func (p *promise) note(ack client.Ack) { *p = append(*p, ack.Receipt.Batch) }
 
 func (r *Revoker) judge(what string, p promise, batch uint64, err error) (revoked bool) {
-	if err != nil || batch > p.dueBy {
-		r.violations.Addf(judge.NotRevoked, "%s was due by batch %d, and came to batch %d: %v", what, p.dueBy, batch, err)
+	if err != nil || len(p) == 0 || batch > slices.Max(p)+1 {
+		r.violations.Addf(judge.NotRevoked, "%s has receipts for the batches %v, and came to batch %d: %v", what, p, batch, err)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -28,8 +28,10 @@ const (
 	sitesPort = cluster.PortsUsed
 	loadPort  = sitesPort + 200
 	guestPort = loadPort + MaxProcesses
+	// besidePort is the first for the sites that are beside workers.
+	besidePort = guestPort + 100
 	// PortsUsed is the length of the range that a run takes on each machine.
-	PortsUsed = guestPort + guests
+	PortsUsed = besidePort + 300
 )
 
 const (
@@ -65,6 +67,13 @@ func (m Machines) Run(ctx context.Context, s *scenario.Scenario, o Options) (*ju
 		return nil, err
 	}
 	internet := &sites.Placement{Hosts: m.Sites, Port: m.Port + sitesPort, Local: slices.Equal(m.Sites, m.Operators)}
+	if internet.Local {
+		for _, host := range m.Workers {
+			if !slices.Contains(internet.Hosts, host) {
+				internet.Hosts = append(slices.Clip(internet.Hosts), host)
+			}
+		}
+	}
 	if o.Unbound.Config != "" && !internet.Local {
 		return nil, errors.New("real resolvers need the sites on the operators' own machines")
 	}
@@ -98,7 +107,7 @@ func (m Machines) check() error {
 		return errors.New("the sites and the load each need at least one host")
 	case repeats(m.Sites) || repeats(m.Load):
 		return errors.New("a host can be named only once for the sites, and once for the load")
-	case !slices.Contains(slices.Concat(m.Operators, m.Mirrors, m.Sites, m.Load), m.Here):
+	case !slices.Contains(slices.Concat(m.Operators, m.Workers, m.Mirrors, m.Sites, m.Load), m.Here):
 		return fmt.Errorf("this host, %q, has no part", m.Here)
 	case m.Port < 1 || m.Port+PortsUsed > 1<<16:
 		return fmt.Errorf("the first port must be between 1 and %d", 1<<16-PortsUsed)
@@ -125,13 +134,23 @@ func (m Machines) start(s *scenario.Scenario, o Options, internet *sites.Placeme
 	}
 	o.Placement, o.BreakResolver = &m.Placement, internet.Remote().BreakResolver
 	o.Validation = func(number int) validate.Config { return validation[number] }
+	if internet.Local {
+		if err := m.checkWorkers(); err != nil {
+			return nil, err
+		}
+		o.WorkerValidation = func(number int, host string) validate.Config {
+			beside, _ := m.beside(internet, host)
+			config, _ := beside.Validation(number) // It has just worked for the operators.
+			return config
+		}
+	}
 	if o.Proxies, err = addresses(m.Load); err != nil {
 		return nil, err
 	}
 	if r, err = found(s, o); err != nil {
 		return nil, err
 	}
-	if slices.Contains(m.Sites, m.Here) {
+	if slices.Contains(internet.Hosts, m.Here) {
 		if err := m.startSites(r, internet); err != nil {
 			return nil, errors.Join(err, r.Close())
 		}
@@ -142,13 +161,36 @@ func (m Machines) start(s *scenario.Scenario, o Options, internet *sites.Placeme
 	return r, nil
 }
 
+// beside returns the sites on a host that has an operator or its workers, and
+// that operator. Each host has other ports, so that one machine can play them all.
+func (m Machines) beside(internet *sites.Placement, host string) (*sites.Placement, int) {
+	if i := slices.Index(m.Operators, host); i >= 0 {
+		return internet, i + 1
+	}
+	i, shifted := slices.Index(m.Workers, host), *internet
+	shifted.Shift = besidePort - sitesPort + sites.PortsPerOperator*i
+	return &shifted, m.operatorOf(i)
+}
+
+// operatorOf returns the operator of the i-th of all the workers.
+func (m Machines) operatorOf(i int) int { return 1 + i*len(m.Operators)/len(m.Workers) }
+
+func (m Machines) checkWorkers() error {
+	for i, host := range m.Workers {
+		if _, operator := m.beside(new(sites.Placement), host); operator != m.operatorOf(i) {
+			return fmt.Errorf("host %q has the sites of operator %d, so it cannot have a worker of operator %d", host, operator, m.operatorOf(i))
+		}
+	}
+	return nil
+}
+
 // startSites keeps their log beside the policy, so that it outlives a power failure.
 func (m Machines) startSites(r *Rig, internet *sites.Placement) (err error) {
 	o := sites.Options{
 		Operators: len(m.Operators), Placement: internet, Bind: netip.MustParseAddr(cluster.ListenHost(m.Here)), Record: r.options.Record,
 	}
 	if internet.Local {
-		o.Only = 1 + slices.Index(m.Operators, m.Here)
+		o.Placement, o.Only = m.beside(internet, m.Here)
 	}
 	if r.Sites, err = sites.Listen(o); err != nil {
 		return err

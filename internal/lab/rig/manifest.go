@@ -28,8 +28,9 @@ func (r *Rig) WriteManifest() (string, error) {
 		Sites     string `json:"sites"`
 		TLSRoot   string `json:"tls_root,omitempty"`
 		Operators []node `json:"operators"`
+		Workers   []node `json:"workers,omitempty"`
 		Mirrors   []node `json:"mirrors"`
-	}{1, r.PolicyPath, r.Lantern, r.Sites.URL(), r.TLSRoot, describe(r.Operators), describe(r.Mirrors)}, "", "  ")
+	}{1, r.PolicyPath, r.Lantern, r.Sites.URL(), r.TLSRoot, describe(r.Operators), describe(r.Workers), describe(r.Mirrors)}, "", "  ")
 	if err != nil {
 		return "", err
 	}

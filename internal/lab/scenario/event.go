@@ -16,6 +16,9 @@ type Event struct {
 	Operators []int  `toml:"operators"`
 	Leader    bool   `toml:"leader"` // instead of Operators: whoever first proposes for Batch
 
+	// Workers, if there are any, are struck in place of the cores. They count from 1 for each operator.
+	Workers []int `toml:"workers"`
+
 	// The event happens At after Batch opens, or after it closes if When is
 	// AtClose. With any other When, it happens as its operators take that step
 	// for Batch.
@@ -102,7 +105,7 @@ func (e Event) Triggered() bool { return e.When != "" && e.When != AtClose }
 
 // Disables reports whether e keeps its operators from taking part while it lasts.
 func (e Event) Disables() bool {
-	return slices.Contains([]Action{Kill, Stop, Restart, Pause, PowerCut, OldDisk, EmptyDisk, FullDisk, FullFolder, Partition}, e.Action)
+	return len(e.Workers) == 0 && slices.Contains([]Action{Kill, Stop, Restart, Pause, PowerCut, OldDisk, EmptyDisk, FullDisk, FullFolder, Partition}, e.Action)
 }
 
 // ForGood reports whether e is never undone. Some actions are over as soon as
@@ -151,4 +154,16 @@ func (e Event) Check(operators int) error {
 		return err
 	}
 	return checkMembers(operators, slices.Concat(e.Operators, e.Peers)...)
+}
+
+func (e Event) checkWorkers(each int) error {
+	actions := []Action{Kill, Stop, Restart, Pause, SlowCPU}
+	switch {
+	case len(e.Workers) == 0:
+	case slices.Min(e.Workers) < 1 || slices.Max(e.Workers) > each:
+		return fmt.Errorf("it names the workers %v, and each operator has %d", e.Workers, each)
+	case e.Triggered() || !slices.Contains(actions, e.Action):
+		return fmt.Errorf("an event for workers needs a time and not a step, and one of the actions %v", actions)
+	}
+	return nil
 }

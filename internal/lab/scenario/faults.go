@@ -24,6 +24,8 @@ type Cluster struct {
 // MaxHistory is the most batches that may be made up for a run to start from.
 const MaxHistory = 10_000
 
+const maxWorkers = 8
+
 // productionLifetime is the policy's default for a period of an hour. Its default
 // for a short one is so long that a run would never see anything expire.
 const productionLifetime = 3
@@ -41,6 +43,7 @@ type Consortium struct {
 	HistoryEntries int               `toml:"history_entries"` // in each of those
 	Cores          int               `toml:"cores"`           // of each operator; 0 shares them all
 	Mirrors        int               `toml:"mirrors"`
+	Workers        int               `toml:"workers"`         // of each founder; each checks sites and serves clients
 	MaxConnections int               `toml:"max_connections"` // each operator's, of [validation]
 	IntakeRate     int               `toml:"intake_rate"`     // each operator's [intake] rate
 	Timeout        tomlfile.Duration `toml:"timeout"`         // each operator's, of [validation]
@@ -155,7 +158,7 @@ func (c *Cluster) Check() error {
 		return err
 	}
 	for i, e := range c.Events {
-		if err := e.Check(c.Everyone()); err != nil {
+		if err := errors.Join(e.Check(c.Everyone()), e.checkWorkers(c.Consortium.Workers)); err != nil {
 			return fmt.Errorf("[[event]] %d: %w", i+1, err)
 		}
 	}
@@ -183,6 +186,8 @@ func (c *Consortium) check() error {
 		return fmt.Errorf("period is %v, but must be a positive number of whole seconds", c.Period)
 	case c.History > MaxHistory || c.HistoryEntries < 0 || c.HistoryEntries > MaxBatchSize:
 		return fmt.Errorf("history is limited to %d batches of 0 to %d entries", MaxHistory, MaxBatchSize)
+	case c.Workers < 0 || c.Workers > maxWorkers:
+		return fmt.Errorf("workers must be between 0 and %d", maxWorkers)
 	case c.Cores < 0 || c.Mirrors < 0 || c.IntakeRate < 0 || c.Timeout.Duration < 0:
 		return errors.New("cores, mirrors, intake_rate and timeout cannot be negative")
 	}

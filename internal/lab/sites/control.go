@@ -39,7 +39,7 @@ type resolverState struct {
 // controlHandler lets users set names only if it is private to this machine.
 func (n *Internet) controlHandler(private bool) http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("POST "+pathShown, query(func(serials []population.Serial) (any, error) { return n.Shown(n.alive, serials) }))
+	mux.Handle("POST "+pathShown, query(func(serials []population.Serial) (any, error) { return n.showing(serials) }))
 	mux.Handle("POST "+pathPresent, command(func(list []Response) error { return n.Present(n.alive, list...) }))
 	mux.Handle("POST "+pathResolver, command(func(s resolverState) error { return n.BreakResolver(s.Operator, s.Broken) }))
 	if private {
@@ -75,14 +75,44 @@ func query[In any](answer func(In) (any, error)) http.HandlerFunc {
 // methods are those of Internet.
 type Remote []string
 
+// A showing is one machine's log of some sites.
+type showing struct {
+	Marks   []Marks   `json:"marks"`
+	Partial []partial `json:"partial"`
+}
+
+// A partial is a site that has shown an operator only some of its names on one
+// machine. The operator's other workers may have been shown the rest.
+type partial struct {
+	Site     int     `json:"s"` // its place among those asked about
+	Operator int     `json:"o"`
+	Names    int     `json:"n"`
+	Shown    nameSet `json:"m"`
+}
+
+func (n *Internet) showing(serials []population.Serial) (s showing, err error) {
+	if s.Marks, err = n.Shown(n.alive, serials); err != nil {
+		return s, err
+	}
+	w := n.world.Load()
+	for i, serial := range serials {
+		for operator, names := range w.log.unfinished(serial) {
+			s.Partial = append(s.Partial, partial{i, operator, w.Site(serial).Names, names})
+		}
+	}
+	return s, nil
+}
+
 // Shown merges what the machines have logged.
 func (r Remote) Shown(ctx context.Context, serials []population.Serial) ([]Marks, error) {
-	each := make([][]Marks, len(r))
+	each := make([]showing, len(r))
 	if err := r.all(func(i int, url string) error { return post(ctx, url+pathShown, serials, &each[i]) }); err != nil {
 		return nil, err
 	}
 	merged := make([]Marks, len(serials))
-	for i, list := range each {
+	names := make(map[visitor]nameSet)
+	for i, machine := range each {
+		list := machine.Marks
 		if len(list) != len(serials) {
 			return nil, fmt.Errorf("asked %s about %d sites and got %d answers", r[i], len(serials), len(list))
 		}
@@ -92,13 +122,23 @@ func (r Remote) Shown(ctx context.Context, serials []population.Serial) ([]Marks
 			}
 			merged[site] = marks
 		}
+		for _, p := range machine.Partial {
+			v := visitor{serials[p.Site], p.Operator}
+			if names[v] = names[v].union(p.Shown); names[v].count() == p.Names {
+				merged[p.Site][p.Operator-1] |= Passed
+			}
+		}
 	}
 	return merged, nil
 }
 
 // Present changes what owners have up, on every machine that can be reached.
 func (r Remote) Present(ctx context.Context, list ...Response) error {
-	return r.all(func(_ int, url string) error { return post(ctx, url+pathPresent, list, new(any)) })
+	body, err := json.Marshal(list)
+	if err != nil {
+		return err
+	}
+	return r.all(func(_ int, url string) error { return send(ctx, url+pathPresent, body, new(any)) })
 }
 
 // all calls every machine at once.
@@ -129,12 +169,16 @@ func (r Remote) tell(path string, in any) error {
 }
 
 func post(ctx context.Context, url string, in, out any) error {
-	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
-	defer cancel()
 	body, err := json.Marshal(in)
 	if err != nil {
 		return err
 	}
+	return send(ctx, url, body, out)
+}
+
+func send(ctx context.Context, url string, body []byte, out any) error {
+	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
+	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
 	if err != nil {
 		return err

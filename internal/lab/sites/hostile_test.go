@@ -133,3 +133,18 @@ func TestTheRootRefersToTheSitesNameServer(t *testing.T) {
 		t.Errorf("%v says %v", server, reply)
 	}
 }
+
+func TestWorkersOnTwoMachinesPassASiteBetweenThem(t *testing.T) {
+	var machines Remote
+	for position := range 2 {
+		n, _, site := oneSite(t, "load.names = { 2 = 1 }")
+		n.world.Load().log.pass(&site, 1, position)
+		n.world.Load().log.pass(&site, 2, 0)
+		machines = append(machines, n.URL())
+	}
+	shown, err := machines.Shown(t.Context(), []population.Serial{0})
+	check(t, err)
+	if passed := shown[0].With(Passed); passed != policy.Set(0).With(1) {
+		t.Errorf("operators %v were shown both names", passed)
+	}
+}

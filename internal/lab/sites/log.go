@@ -86,6 +86,20 @@ type visitor struct {
 
 type nameSet [(scenario.MaxNames + 63) / 64]uint64
 
+func (s nameSet) union(other nameSet) nameSet {
+	for i := range s {
+		s[i] |= other[i]
+	}
+	return s
+}
+
+func (s nameSet) count() (n int) {
+	for _, word := range s {
+		n += bits.OnesCount64(word)
+	}
+	return n
+}
+
 func logSize(p *population.Population) int { return p.Total() * p.Visitors() }
 
 func newSiteLog(p *population.Population, marks []Mark) *siteLog {
@@ -136,11 +150,9 @@ func (l *siteLog) fail(s *population.Site, operator int, grounds Mark) {
 
 // add reports whether position was the last of all that was missing.
 func (s *logShard) add(v visitor, position, all int) bool {
-	names, count := s.names[v], 0
+	names := s.names[v]
 	names[position/64] |= 1 << (position % 64)
-	for _, word := range names {
-		count += bits.OnesCount64(word)
-	}
+	count := names.count()
 	if count == all {
 		delete(s.names, v)
 	} else {
@@ -153,4 +165,19 @@ func (l *siteLog) read(serial population.Serial) Marks {
 	marks, shard := l.lock(serial)
 	defer shard.mu.Unlock()
 	return append(Marks(nil), marks...)
+}
+
+// unfinished returns the names that a site has shown each operator that it has not shown all.
+func (l *siteLog) unfinished(serial population.Serial) (shown map[int]nameSet) {
+	marks, shard := l.lock(serial)
+	defer shard.mu.Unlock()
+	for i := range marks {
+		if names, ok := shard.names[visitor{serial, i + 1}]; ok {
+			if shown == nil {
+				shown = make(map[int]nameSet)
+			}
+			shown[i+1] = names
+		}
+	}
+	return shown
 }

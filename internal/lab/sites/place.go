@@ -17,7 +17,9 @@ type Placement struct {
 	Hosts []string `toml:"hosts"`
 	// Port is that of the control API. Operator N has three from Port+3N.
 	Port int `toml:"port"`
-	// Local says that each operator is on one of the Hosts, and finds all the
+	// Shift moves the operators' ports on this machine.
+	Shift int `toml:"-"`
+	// Local says that each operator, or worker, is on one of the Hosts, and finds all the
 	// sites and its resolver there, on loopback. It is for loads that the
 	// network between the machines cannot carry.
 	Local bool `toml:"local"`
@@ -26,10 +28,11 @@ type Placement struct {
 // ports are where one operator's traffic arrives.
 type ports struct{ dns, http, tls int }
 
-const portsPerOperator = 3
+// PortsPerOperator is how many ports the sites have for each.
+const PortsPerOperator = 3
 
 func (p *Placement) ports(operator int) ports {
-	first := p.Port + portsPerOperator*operator
+	first := p.Port + p.Shift + PortsPerOperator*operator
 	return ports{first, first + 1, first + 2}
 }
 
@@ -52,7 +55,7 @@ func (p *Placement) Remote() Remote {
 }
 
 func (p *Placement) resolve() (hosts, error) {
-	if highest := 1<<16 - portsPerOperator*(policy.MaxOperator+1); len(p.Hosts) == 0 || p.Port < 1 || p.Port > highest {
+	if highest := 1<<16 - PortsPerOperator*(policy.MaxOperator+1); len(p.Hosts) == 0 || p.Port < 1 || p.Port > highest {
 		return hosts{}, fmt.Errorf("sites need at least one host, and a port from 1 to %d", highest)
 	}
 	if p.Local {

@@ -28,7 +28,8 @@ type Options struct {
 	Population *population.Population
 	Sites      sites.Control
 	Mirrors    []string
-	Keys       []*keys.Keys // of the founding operators, for their revocations
+	Doors      map[string][]string // as in load.Options
+	Keys       []*keys.Keys        // of the founding operators, for their revocations
 	Record     *record.Writer
 	Progress   io.Writer // gets a line for each batch
 	Guests     bool      // as in observe.Options
@@ -46,7 +47,9 @@ type Share struct {
 
 func (o Options) newLoad() (*load.Load, error) {
 	subjects := o.Population.SubjectKeys()
-	return load.New(load.Options{Scenario: o.Scenario, Population: o.Population, Keys: subjects, Sites: o.Sites, Shard: o.Shard, Record: o.Record})
+	return load.New(load.Options{
+		Scenario: o.Scenario, Population: o.Population, Keys: subjects, Sites: o.Sites, Shard: o.Shard, Record: o.Record, Doors: o.Doors,
+	})
 }
 
 // Send sends one shard of the load, and observes nothing.
@@ -71,7 +74,7 @@ func Run(ctx context.Context, o Options) (judge.Findings, error) {
 		return judge.Findings{}, err
 	}
 	if len(o.Scenario.Revocations) > 0 {
-		owners.Verified = revocations.Offer
+		owners.Verified, revocations.Record = revocations.Offer, o.Record
 	}
 	observer, err := observe.Start(ctx, observe.Options{
 		Scenario: o.Scenario, Population: o.Population, Keys: owners.Keys, Sites: o.Sites, Mirrors: o.Mirrors, Record: o.Record, Guests: o.Guests,

@@ -1,0 +1,42 @@
+package check
+
+import "testing"
+
+func TestRevocations(t *testing.T) {
+	by := func(d *doctor, who string) line { return d.first("revocation", "by", who) }
+	for _, c := range []doctoring{
+		{"", "as it was", func(*doctor) {}},
+		{"P1/wrongly-revoked", "a stranger revokes", func(d *doctor) { by(d, "account")["by"] = "stranger" }},
+		{"P1/wrongly-revoked", "a key is listed unasked", func(d *doctor) { by(d, "compromised")["by"] = "key" }},
+		{"P1/wrongly-revoked", "no decision", func(d *doctor) { d.drop("revocation", "by", "operators") }},
+		{"P4/not-revoked", "an owner is ignored", func(d *doctor) {
+			l := by(d, "stranger")
+			l["by"], l["held"] = "key", by(d, "key")["held"]
+		}},
+		{"P4/not-revoked", "a key is not listed", func(d *doctor) { by(d, "key")["by"] = "compromised" }},
+		{"P4/not-revoked", "a decision comes late", func(d *doctor) { by(d, "operators")["held"] = []int{8} }},
+		{"P5/wrong-bytes", "another list", func(d *doctor) { d.first("list").flip("raw", 1) }},
+		{"record/incomplete", "no list", func(d *doctor) { d.drop("list") }},
+	} {
+		d := readRecord("revoke.gz")
+		c.alter(d)
+		if r := d.check(t); c.rule == "" && len(r.Violations) > 0 || c.rule != "" && r.Violations[c.rule] == nil {
+			t.Errorf("%s: want the violation %q, got:\n%v", c.name, c.rule, r)
+		}
+	}
+}
+
+func TestARunThatStopsOwesNoSecondChance(t *testing.T) {
+	unsettle := func(stops bool, batches int) func(*doctor) {
+		return func(d *doctor) {
+			d.drop("status", "site", d.rejected)
+			run := d.first("run")
+			run["stops"], run["batches"] = stops, batches
+		}
+	}
+	tryEach(t, []doctoring{
+		{"", "in its last batch", unsettle(true, 1)},
+		{"P4/unsettled", "in an earlier batch", unsettle(true, 3)},
+		{"P4/unsettled", "in a run that goes on", unsettle(false, 1)},
+	})
+}

@@ -1,0 +1,166 @@
+// Package balance is the load balancer before an operator's serving workers. It
+// has no sticky sessions, and does what HAProxy does with health checks,
+// redispatch, and the sessions of a failed server shut down.
+package balance
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/pace"
+)
+
+// A worker is down once it has failed so many checks in a row.
+const (
+	checkEvery   = 500 * time.Millisecond
+	checkTimeout = 2 * time.Second
+	failedChecks = 2
+)
+
+// A Balancer knows which workers are up. It is safe for concurrent use.
+type Balancer struct {
+	doors map[string][]*worker
+}
+
+type worker struct {
+	address string
+
+	mu   sync.Mutex
+	up   context.Context // ends when it is found to be down
+	down context.CancelFunc
+}
+
+// New returns a balancer, given the addresses of the workers behind each front
+// door's. All count as up until Watch finds otherwise.
+func New(doors map[string][]string) *Balancer {
+	b := &Balancer{doors: make(map[string][]*worker)}
+	for door, addresses := range doors {
+		for _, address := range addresses {
+			w := &worker{address: address}
+			w.up, w.down = context.WithCancel(context.Background())
+			b.doors[door] = append(b.doors[door], w)
+		}
+	}
+	return b
+}
+
+// Watch checks the workers until ctx ends.
+func (b *Balancer) Watch(ctx context.Context) {
+	client := &http.Client{Transport: new(http.Transport), Timeout: checkTimeout}
+	defer client.CloseIdleConnections()
+	var watching sync.WaitGroup
+	for _, workers := range b.doors {
+		for _, w := range workers {
+			watching.Go(func() { w.watch(ctx, client) })
+		}
+	}
+	watching.Wait()
+}
+
+func (w *worker) watch(ctx context.Context, client *http.Client) {
+	for failed := 0; pace.For(ctx, checkEvery); {
+		if failed++; w.answers(ctx, client) {
+			failed = 0
+		}
+		w.mu.Lock()
+		if failed >= failedChecks {
+			w.down()
+		} else if failed == 0 && w.up.Err() != nil {
+			w.up, w.down = context.WithCancel(context.Background())
+		}
+		w.mu.Unlock()
+	}
+}
+
+// answers takes any status, since an operator's health is the same at all its workers.
+func (w *worker) answers(ctx context.Context, client *http.Client) bool {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+w.address+api.PathHealth, nil)
+	if err != nil {
+		return false
+	}
+	resp, err := client.Do(req)
+	if err != nil {
+		return false
+	}
+	defer resp.Body.Close()
+	_, err = io.Copy(io.Discard, resp.Body)
+	return err == nil
+}
+
+func (w *worker) life() context.Context {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.up
+}
+
+// Before returns a transport that sends each call for a front door with workers
+// to one of them, and to another if that gives no answer.
+func (b *Balancer) Before(next http.RoundTripper) http.RoundTripper { return transport{b, next} }
+
+type transport struct {
+	*Balancer
+	next http.RoundTripper
+}
+
+func (t transport) RoundTrip(r *http.Request) (resp *http.Response, err error) {
+	workers := t.doors[r.URL.Host]
+	if len(workers) == 0 {
+		return t.next.RoundTrip(r)
+	}
+	err = errAllDown
+	body := r.Body
+	for _, i := range rand.Perm(len(workers)) {
+		life := workers[i].life()
+		if life.Err() != nil {
+			continue
+		}
+		if resp, err = t.send(life, r, body, workers[i].address); err == nil || r.Context().Err() != nil {
+			break
+		}
+		if r.Body != nil && r.Body != http.NoBody {
+			if r.GetBody == nil {
+				break
+			}
+			body, _ = r.GetBody() // It reads from memory.
+		}
+	}
+	return resp, err
+}
+
+var errAllDown = errors.New("none of the operator's workers is up")
+
+// send makes a call that ends if the worker goes down before it has begun to answer.
+func (t transport) send(life context.Context, r *http.Request, body io.ReadCloser, address string) (*http.Response, error) {
+	ctx, cancel := context.WithCancel(r.Context())
+	defer context.AfterFunc(life, cancel)()
+	out, url := r.WithContext(ctx), *r.URL
+	out.Host, url.Host = cmp.Or(r.Host, url.Host), address
+	out.URL, out.Body = &url, body
+	resp, err := t.next.RoundTrip(out)
+	if err != nil {
+		cancel()
+		return nil, err
+	}
+	resp.Body = OnClose(resp.Body, cancel)
+	return resp, nil
+}
+
+// OnClose returns a body that also calls done when it is closed.
+func OnClose(body io.ReadCloser, done func()) io.ReadCloser { return closing{body, done} }
+
+type closing struct {
+	io.ReadCloser
+	done func()
+}
+
+func (c closing) Close() error {
+	defer c.done()
+	return c.ReadCloser.Close()
+}
