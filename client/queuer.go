@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"time"
@@ -37,15 +38,19 @@ func (q *queuer) next() int {
 
 func (q *queuer) ready() time.Time { return q.queue[q.next()].notBefore }
 
-// take also returns how long the operator may hold the call.
-func (q *queuer) take() (*door, time.Duration) {
+// take also returns how long the operator may hold the call. That leaves time for
+// the answer before ctx ends, or receipts that were given would be lost.
+func (q *queuer) take(ctx context.Context) (*door, time.Duration) {
 	i := q.next()
 	d := q.queue[i].door
 	q.queue = slices.Delete(q.queue, i, i+1)
-	if slices.Contains(q.lines, d) || time.Since(time.Unix(0, d.linedAt.Load())) < hedgeDelay {
-		return d, longWait
+	if !slices.Contains(q.lines, d) && time.Since(time.Unix(0, d.linedAt.Load())) > hedgeDelay {
+		return d, shortWait
 	}
-	return d, shortWait
+	if deadline, ok := ctx.Deadline(); ok {
+		return d, min(max(time.Until(deadline)-shortWait, shortWait), longWait)
+	}
+	return d, longWait
 }
 
 // leave stops counting on an operator's line.
@@ -69,8 +74,8 @@ func (q *queuer) note(r reply) {
 	}
 	q.lines = append(q.lines, r.door)
 	r.door.linedAt.Store(r.End.UnixNano())
-	if r.wait == longWait && !slices.ContainsFunc(r.Receipts, func(r *request.Receipt) bool { return r != nil }) {
+	if r.wait > shortWait && !slices.ContainsFunc(r.Receipts, func(r *request.Receipt) bool { return r != nil }) {
 		q.putOffs++
 	}
-	q.requeue(r.door, time.Now().Add(max(min(rest, maxRest), time.Until(r.Start.Add(minRest)))))
+	q.requeue(r.door, time.Now().Add(max(min(rest, maxRest), time.Until(r.Start.Add(shortWait)))))
 }

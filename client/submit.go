@@ -123,7 +123,7 @@ func (s *submission) run(ctx context.Context) {
 				s.rota.leave(latest)
 			}
 			var wait time.Duration
-			latest, wait = s.rota.take()
+			latest, wait = s.rota.take(ctx)
 			hedgeAt = time.Now().Add(wait - shortWait + hedgeDelay)
 			inFlight++
 			go func(d *door, items []*item) { replies <- s.send(ctx, d, wait, items) }(latest, s.open)

@@ -24,8 +24,10 @@ import (
 
 const (
 	reopenPause = time.Second
-	queueLength = 64
-	// stepTime is how long the loop takes inputs before it acts on them.
+	// queueLength is enough for what peers send during a slow sync.
+	queueLength = 512
+	// stepTime is how long the loop takes inputs before it acts on them, or as long as its
+	// last effects took. All that came during a slow sync then goes into the next.
 	stepTime = 2 * time.Millisecond
 )
 
@@ -104,6 +106,7 @@ func (o *Operator) runSession(ctx context.Context) error {
 
 func (s *session) loop() error {
 	timer := time.NewTimer(0)
+	var applying time.Duration
 	for {
 		input := func() {}
 		select {
@@ -115,7 +118,7 @@ func (s *session) loop() error {
 		case input = <-s.queries:
 		}
 		s.node.Tick(s.parts.now())
-		for began := time.Now(); input != nil; input = s.nextInput(began) {
+		for until := time.Now().Add(max(stepTime, applying)); input != nil; input = s.nextInput(until) {
 			input()
 		}
 		s.node.Tick(s.parts.now())
@@ -123,17 +126,19 @@ func (s *session) loop() error {
 		s.node.SetLoad(s.load())
 		ready := s.node.Advance()
 		timer.Reset(ready.Wait)
+		began := time.Now()
 		if err := driver.Apply(ready, world{s}); err != nil {
 			return err
 		}
+		applying = time.Since(began)
 		s.updateView()
 		s.watchClose()
 	}
 }
 
 // nextInput returns an input that is waiting, urgent ones first, or nil.
-func (s *session) nextInput(began time.Time) func() {
-	if time.Since(began) > stepTime {
+func (s *session) nextInput(until time.Time) func() {
+	if time.Now().After(until) {
 		return nil
 	}
 	for _, queue := range []chan func(){s.urgent, s.bulk, s.queries} {

@@ -15,7 +15,7 @@ import (
 
 const (
 	// maxDelay is how long a receipt waits for the rest of its call.
-	maxDelay = 3 * time.Second
+	maxDelay = time.Second
 	// hedgeTime is how long a client waits at one door before it tries another too.
 	hedgeTime = 1500 * time.Millisecond
 	// fullPause is how long those that a full line turns away are told to wait, at least.

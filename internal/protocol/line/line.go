@@ -207,4 +207,4 @@ func (l *Line[T]) path(o Owner, s Standing) path {
 
 // standings share the turns first, so that no number of new accounts and addresses
 // can crowd out those that have passed, nor those the new ones.
-var standings = [...]step{Unknown: {"unknown", 4}, Passed: {"passed", 8}, Failed: {"failed", 1}}
+var standings = [...]step{Unknown: {"unknown", 4}, Passed: {"passed", 32}, Failed: {"failed", 1}}

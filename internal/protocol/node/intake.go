@@ -113,8 +113,10 @@ func (in *intake) credit() line.Names {
 		return line.Names{}
 	}
 	open := in.Policy.OpenBatch(in.clock)
-	left := min(in.quotaLeft(open), in.Policy.Capacity-min(in.offered(open), in.Policy.Capacity))
-	return in.admission.credit(int(left))
+	// Each door takes its part of the batch at a time. As one opens, all have lines, and
+	// would otherwise fill the lanes with different parcels, none held by a quorum.
+	left := in.Policy.Capacity - min(in.offered(open), in.Policy.Capacity)
+	return in.admission.credit(min(int(in.quotaLeft(open)), divideUp(int(left), len(in.Policy.Operators))))
 }
 
 func (in *intake) pause() time.Duration { return min(in.Policy.Period/8, 10*time.Second) }
