@@ -30,7 +30,8 @@ used to answer "has this key ended?", and 2f peers can be asked exactly that, wi
   needs only the door's own purse for offers, and the door stops at two fifths of it, since periods are not aligned.
   A half was my first guess: the last record overshoots.
 - Until the copy is complete and the file has been scrubbed, the first sight of a key starts a round, and the verdict follows it.
-  So the scrub left the start too.
+  So the scrub left the start too: opening a million accounts took 569 ms with the file in the page cache, and takes 7 ms
+  (`BenchmarkOpenAMillion`, both at once on three shared cores). I did not measure a cold disk.
 - A key's record does not prove which account it took over: its predecessor's does. A peer that names an account is not counted until
   that chain has been fetched. Waiting for every such claim would have let a liar delay each registration by a hundred rounds.
 - The same question keeps a door that slept through a key change from acting on the former key.
@@ -41,4 +42,5 @@ deactivation at the door and for a key change everywhere, with no check of the n
 ## What is left
 
 Accounts are kept for ever. Two liars can still have every operator store their budgets in each period, until they are evicted.
-Ending that needs accounts that expire.
+Once a disk is short the budgets fall to a hundredth, which leaves time for that.
+Ending it needs accounts that expire.

@@ -47,6 +47,8 @@ type Options struct {
 	// Dir is an existing folder for the accounts and orders.
 	Dir  string
 	Disk disk.Disk // may be nil
+	// ShortOfDisk, which may be nil, says when to store far fewer accounts.
+	ShortOfDisk func() bool
 	// Secret is known to this operator alone, and does not change when Dir is lost.
 	Secret [32]byte
 

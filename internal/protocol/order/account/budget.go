@@ -27,6 +27,8 @@ const (
 	// and for at least leastBudget. No change costs less than budgetUnit.
 	budgetUnit  = 256
 	leastBudget = 100_000
+	// crampedShare is what the budgets are divided by while the disk is short.
+	crampedShare = 100
 	// maxForgeries is how many a peer may send before its statements go unread.
 	maxForgeries = 64
 	// maxRecordSize is about the most that one answer can have this operator store.
@@ -46,6 +48,9 @@ type budget struct {
 
 func (m *Machine) allowance(of int, p purse) uint64 {
 	whole := budgetUnit * max(m.Policy.Capacity, leastBudget)
+	if m.Cramped {
+		whole /= crampedShare
+	}
 	switch {
 	case p == forged:
 		return maxForgeries

@@ -217,3 +217,16 @@ func TestAnswersHaveABudget(t *testing.T) {
 		t.Error("a bare key is refused, or a statement is still stored")
 	}
 }
+
+func TestShortDiskTakesLittleFromEachDoor(t *testing.T) {
+	o := newOperator()
+	o.Cramped = true
+	for n := 0; o.offer(7, padded(n)); n++ {
+		if n > 100 {
+			t.Fatal("a peer has had 300 kB stored in one period")
+		}
+	}
+	if !o.offer(2, recordOf(ordertest.NewKey("owner"))) {
+		t.Error("an honest door is refused too")
+	}
+}

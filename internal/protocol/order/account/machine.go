@@ -82,6 +82,9 @@ type Addressed struct {
 // A Machine is one operator's part in keeping accounts. It is for one goroutine at a time.
 type Machine struct {
 	Config
+	// Cramped says that the disk is short. The caller may set it at any time.
+	Cramped bool
+
 	// The operators in force, and those in force for the batch after. A record is
 	// confirmed by a quorum of each.
 	members, coming policy.Set
