@@ -95,14 +95,30 @@ func TestDamagedListsAreMended(t *testing.T) {
 	awaitWhole(t, c, l)
 	stop()
 	paths, _ := filepath.Glob(filepath.Join(c.Dir, "revocations", "*"))
-	logtest.FlipBit(t, paths[0], 1)
-	logtest.Must(t, c.Scrub(1, func(int) error { return nil }))
-	logtest.Must(t, os.Remove(paths[1]))
-
-	c = logtest.Open(t, c.Dir, l.Policy(), logstore.Config{})
-	if listed, _ := c.KeyListed(key, 1); !listed {
-		t.Error("the scrubber did not mend a list")
+	expired, live := paths[0], paths[1]
+	scrub := func(path string, n uint64) {
+		logtest.FlipBit(t, path, 1)
+		logtest.Must(t, c.Scrub(n, func(int) error { return nil }))
 	}
+
+	// A live list is written again from memory. An expired one may have to be fetched.
+	if scrub(live, l.Latest().Number-1); logtest.Open(t, c.Dir, l.Policy(), logstore.Config{}).Progress().Gaps != 0 {
+		t.Error("the scrubber did not mend a live list")
+	}
+	scrub(expired, 1)
+	if listed, err := c.KeyListed(key, 1); !listed && err == nil {
+		t.Error("a damaged list's key is said not to be listed")
+	}
+	_, stop = follow(t, c, mirror.Options{})
+	awaitWhole(t, c, l)
+	stop()
+	c = logtest.Open(t, c.Dir, l.Policy(), logstore.Config{})
+	if listed, _ := c.KeyListed(key, 1); !listed || c.Progress().Gaps != 0 {
+		t.Error("a damaged list was not mended")
+	}
+
+	logtest.Must(t, os.Remove(live))
+	c = logtest.Open(t, c.Dir, l.Policy(), logstore.Config{})
 	if got, want := c.Latest().Number, l.Latest().Number-2; got != want || c.Progress().Gaps != 1 {
 		t.Errorf("without a list it serves window %d, want %d, and has %d gaps", got, want, c.Progress().Gaps)
 	}
