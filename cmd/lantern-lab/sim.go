@@ -35,7 +35,8 @@ promise. With the same build, a seed replays exactly.`,
 	acme := cmd.Flags().Bool("acme", false, "simulate ACME orders and accounts, and not the close of batches")
 	amend := cmd.Flags().Bool("amend", false, "let the consortium amend its policy during each run")
 	revoke := cmd.Flags().Bool("revoke", false, "revoke certificates and keys during each run")
-	cmd.MarkFlagsMutuallyExclusive("acme", "amend", "revoke")
+	load := cmd.Flags().Bool("load", false, "offer more than the operators can check, and give checks a cost")
+	cmd.MarkFlagsMutuallyExclusive("acme", "amend", "revoke", "load")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		run := sim.Run
 		if *acme {
@@ -46,6 +47,9 @@ promise. With the same build, a seed replays exactly.`,
 		}
 		if *revoke {
 			run = sim.RunRevocations
+		}
+		if *load {
+			run = sim.RunLoad
 		}
 		first, last, err := parseSeeds(*seeds)
 		switch {

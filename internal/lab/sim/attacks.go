@@ -70,7 +70,7 @@ func attackerOf(p *process, lies []scenario.Lie) *attacker {
 
 func drawAttacker(p *process) *attacker {
 	r := p.run
-	// A flood, and a claim of room, are about cost, which a fake clock does not see. The drills have them.
+	// A flood, and a claim of room, are about cost, which this run does not see. The drills have both, and load.go the second.
 	lies := slices.DeleteFunc(scenario.Lies(), func(lie scenario.Lie) bool {
 		return lie == scenario.Flood || lie == scenario.ClaimRoom || !r.oneIn(5) && (lie != scenario.Equivocate || !r.oneIn(3))
 	})

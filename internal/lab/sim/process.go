@@ -12,7 +12,6 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/lab/simdisk"
 	"github.com/lantern-trust/lantern/internal/operator/driver"
-	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/node"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
@@ -214,7 +213,7 @@ func (l *life) step() {
 	for _, input := range inputs {
 		input()
 	}
-	l.node.SetLoad(node.Load{Validator: line.Validator{Sound: !l.saysFailing || r.now >= l.failingUntil, Sockets: r.rate}})
+	l.node.SetLoad(l.load())
 	ready := l.node.Advance()
 	r.notePolicy(l.node.Summary().Policy)
 	if err := driver.Apply(ready, world{l}); l.alive() && err != nil {

@@ -18,6 +18,7 @@
 //	upgrade.go  the way into format 2, and the age of a yes
 //	amend.go    amendments, and the keys that they leave behind
 //	handover.go policy files, pledges, and the faults of a handover
+//	load.go     too much work, and the lines; machine.go has what checks cost
 //	heal.go     the end of the storm, and the check on progress
 //
 // A run uses one goroutine and one random source, so it replays exactly.
@@ -75,6 +76,7 @@ type run struct {
 	healing
 	amending
 	revoking
+	loading
 }
 
 // Run simulates one seed. If trace is not nil, it gets a line for each event.

@@ -112,6 +112,7 @@ func (w world) Prove(requests []*request.Request, ids []request.ID) {
 }
 
 func (w world) Answer(a node.Answer) {
+	w.answered(a)
 	switch {
 	case w.run.parcels[a.Parcel] == nil: // a liar's own
 	case a.Refusal != nil:
@@ -150,6 +151,10 @@ func (w world) Validate(c *node.Check) {
 	}
 	if w.honest() && w.run.byID[c.ID] == nil {
 		w.run.Counts[map[bool]string{true: "urgent", false: "spare"}[c.Need() == node.Urgent]+" checks of liars' requests"]++
+	}
+	if m := w.run.machines[w.process]; m != nil {
+		m.queue = append(m.queue, c)
+		return
 	}
 	s := w.run.siteOf(c.ID)
 	if c.CAAOnly && w.honest() && !s.saidYes.Has(w.number) {

@@ -9,6 +9,8 @@ const (
 	minSpan = 2 * time.Second
 
 	fullFloor = 1024
+	// crawl, in names a second, is a hundredth of what one core checks.
+	crawl = 32
 	// impairedFloor is all the room that there is while the operator's resolver,
 	// network or disk fails. It is not none, in case only the probes of them do.
 	impairedFloor = 16
@@ -29,15 +31,14 @@ type Validator struct {
 }
 
 // Floor returns the names that may be promised with no work to show, and are due within
-// some time. A socket gets through a name a minute even if every site is silent.
+// some time: few enough for a crawling CPU, and for sockets that each get through
+// a name a minute, as they do if every site is silent.
 func (v Validator) Floor(within time.Duration) int {
-	switch {
-	case v.Full:
-		return 0
-	case !v.Sound:
+	if !v.Sound {
 		return impairedFloor
 	}
-	return min(max(v.Sockets*max(int(within/time.Minute), 1), impairedFloor), fullFloor)
+	bySockets, byCPU := v.Sockets*max(int(within/time.Minute), 1), int(crawl*within.Seconds())
+	return max(min(bySockets, byCPU, fullFloor), impairedFloor)
 }
 
 // Room is the rule: there may be as many names waiting as were done lately, plus a

@@ -145,16 +145,19 @@ func TestHoldsFollowTheFifthValidator(t *testing.T) {
 	s := busyStage(t, 20)
 	p := s.scouted(20)
 	checks, _ := s.hold(1, func() *parcel { return p })
-	for _, c := range checks {
-		s.Verdict(c, request.Verdict{})
-	}
-	s.writer.flush()
 	say := func(operator int, yes []request.ID) {
 		record := lane.Record{Operator: operator, Holds: []lane.ParcelRef{p.Ref()}, Yes: yes}
 		s.Receive(operator, &message.Message{Body: lanetest.Record(s.Policy, nil, record)})
 	}
 	for operator := 2; operator <= 4; operator++ {
 		say(operator, p.IDs)
+	}
+	for _, c := range checks {
+		s.Verdict(c, request.Verdict{})
+	}
+	s.writer.flush()
+	if b := s.checks.backlog; b.all.open != 20 || b.settled.Sum(s.now) != 0 {
+		t.Errorf("with four yeses, %d are open and %d settled", b.all.open, b.settled.Sum(s.now))
 	}
 	expect := func(when string, want int) {
 		t.Helper()

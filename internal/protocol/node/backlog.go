@@ -14,7 +14,7 @@ const openFloors = 4
 // work is an amount of validation that this operator owes.
 type work struct {
 	checks  int32 // that are urgent, and have no verdict yet
-	open    int32 // their names
+	open    int32 // their names, and those passed here that lack a quorum's verdicts
 	waiting int32 // those of them that wait to start, and the names that lag
 }
 
@@ -47,8 +47,8 @@ type backlog struct {
 	validator        line.Validator
 	started, settled line.Recent
 
-	// A request lags if this operator passed it a span ago, and a quorum has yet to give
-	// verdicts. Its names then count as waiting, so that holds follow the fifth
+	// A request that this operator has passed stays open until a quorum has given verdicts.
+	// After a span it lags, and counts as waiting too. Holds thus follow the fifth
 	// validator, and not the fifth holder, who may be a liar that checks nothing.
 	lags   map[lane.Slot]*lag
 	unripe []*lag // oldest first
@@ -58,7 +58,7 @@ type lag struct {
 	slot        lane.Slot
 	from        time.Time
 	door, names uint8
-	counted     bool
+	ripe        bool
 }
 
 func newBacklog(e *env, l *lanes, c *carry) *backlog {
@@ -101,32 +101,44 @@ func (b *backlog) roomAfter(l *ledger, door int, doubled bool) int {
 	)
 }
 
-// passed notes this operator's yes, which is about to go into its lane.
-func (b *backlog) passed(c *Check) {
-	if b.lags[c.slot] == nil && !b.hasVerdicts(c.slot) {
-		l := &lag{slot: c.slot, from: b.now.Add(b.started.Span), door: c.sender, names: c.names}
-		b.lags[c.slot], b.unripe = l, append(b.unripe, l)
+// awaitOthers keeps a request open that this operator has passed, and reports whether it
+// does. Nobody else owes a verdict on one that too few hold, so a front door cannot use up
+// an operator's room by offering to it alone.
+func (b *backlog) awaitOthers(c *Check) bool {
+	in := b.lanes.At(c.slot).Parcel
+	if in == nil || b.lags[c.slot] != nil || b.hasVerdicts(c.slot) {
+		return false
 	}
+	if p := b.lanes.parcels[in.Name]; p == nil || !b.lanes.hasHolders(p) {
+		return false
+	}
+	l := &lag{slot: c.slot, from: b.now.Add(b.started.Span), door: c.sender, names: c.names}
+	b.lags[c.slot], b.unripe = l, append(b.unripe, l)
+	b.add(int(l.door), work{open: int32(l.names)})
+	return true
 }
 
-// ripen counts the requests that have begun to lag. Nobody else owes a verdict on one
-// that too few hold, so a front door cannot make an operator lag by offering to it alone.
+// ripen counts the requests that have begun to lag.
 func (b *backlog) ripen() {
 	for ; len(b.unripe) > 0 && !b.now.Before(b.unripe[0].from); b.unripe = b.unripe[1:] {
-		l := b.unripe[0]
-		if b.lags[l.slot] != l {
-			continue
-		}
-		if in := b.lanes.At(l.slot).Parcel; in != nil && b.lanes.parcels[in.Name] != nil && b.lanes.hasHolders(b.lanes.parcels[in.Name]) {
-			l.counted = true
+		if l := b.unripe[0]; b.lags[l.slot] == l {
+			l.ripe = true
 			b.add(int(l.door), work{waiting: int32(l.names)})
 		}
 	}
 }
 
+// settle counts names that are open no longer, unless their request has lapsed.
+func (b *backlog) settle(slot lane.Slot, names int32) {
+	if !b.lanes.IsTallied(slot) || b.carry.isOpen(slot) {
+		b.settled.Add(b.now, int(names))
+	}
+}
+
 // review ends a request's lag, if the others have caught up.
 func (b *backlog) review(slot lane.Slot) {
-	if b.lags[slot] != nil && b.hasVerdicts(slot) {
+	if l := b.lags[slot]; l != nil && b.hasVerdicts(slot) {
+		b.settle(slot, int32(l.names))
 		b.endLag(slot)
 	}
 }
@@ -139,8 +151,14 @@ func (b *backlog) hasVerdicts(slot lane.Slot) bool {
 }
 
 func (b *backlog) endLag(slot lane.Slot) {
-	if l := b.lags[slot]; l != nil && l.counted {
-		b.add(int(l.door), work{waiting: -int32(l.names)})
+	l := b.lags[slot]
+	if l == nil {
+		return
 	}
+	gone := work{open: -int32(l.names)}
+	if l.ripe {
+		gone.waiting = gone.open
+	}
+	b.add(int(l.door), gone)
 	delete(b.lags, slot)
 }

@@ -305,9 +305,10 @@ func (cs *checks) verdict(c *Check, v request.Verdict) {
 		return
 	}
 	c.objected = true
-	cs.count(c, false)
-	if v.Yes() && c.names > 0 {
-		cs.backlog.passed(c)
+	if v.Yes() && c.names > 0 && cs.backlog.awaitOthers(c) {
+		cs.setShare(c, work{})
+	} else {
+		cs.count(c, false)
 	}
 	cs.yes.endRenewal(c.ID, cs.now)
 	cs.yes.urgent = cs.yes.urgent || v.Yes() && !c.CAAOnly && v.Checked != 0 && v.Checked < cs.horizon()
@@ -422,12 +423,15 @@ func (cs *checks) dropAll() {
 
 // count brings a check's part of the backlog up to date. It has none unless it is owed.
 func (cs *checks) count(c *Check, owed bool) {
-	var share work
 	if owed {
-		share = work{checks: 1, open: int32(c.names), waiting: int32(c.waiting())}
-	} else if !cs.lanes.IsTallied(c.slot) || cs.carry.isOpen(c.slot) {
-		cs.backlog.settled.Add(cs.now, int(c.share.open)) // What has lapsed was not done.
+		cs.setShare(c, work{checks: 1, open: int32(c.names), waiting: int32(c.waiting())})
+	} else {
+		cs.backlog.settle(c.slot, c.share.open)
+		cs.setShare(c, work{})
 	}
+}
+
+func (cs *checks) setShare(c *Check, share work) {
 	cs.backlog.add(int(c.sender), share.less(c.share))
 	c.share = share
 }
