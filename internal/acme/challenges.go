@@ -150,7 +150,7 @@ func (s *Server) startChallenge(c *call, o *order.Order, id order.AuthzID, metho
 	if err := c.decode(&struct{}{}); err != nil || o.Authzs[id.Name].State != order.Pending {
 		return err
 	}
-	if s.expired(o) {
+	if s.Orders.PastTrying(o) {
 		return malformed("the order has expired; make a new one")
 	}
 	return s.Orders.Start(c.Context(), o, id.Name, method, sourceOf(c.Request))
@@ -200,7 +200,7 @@ func (s *Server) showChallenge(o *order.Order, id order.AuthzID, method request.
 	if authz := o.Authzs[id.Name]; authz.Method == method {
 		object.Status, object.Error = authz.State.String(), failureOf(s.newest(), o, id.Name)
 		switch {
-		case authz.State == order.Processing && s.expired(o):
+		case authz.State == order.Processing && s.Orders.PastTrying(o):
 			object.Status, object.Error = statusInvalid, abandoned("the order expired before the operators could try it")
 		case authz.State == order.Valid:
 			object.Validated = timestamp(time.Unix(authz.At, 0))

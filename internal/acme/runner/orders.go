@@ -165,7 +165,7 @@ func (s *Orders) Poll(id order.AuthzID, source string) (o *order.Order, changed 
 		if o, err = s.Store.Order(id.Order); err == nil && !o.IsOwn() { // it has been cleared
 			err = order.ErrUnknown
 		}
-		return err == nil && o.Authzs[id.Name].State == order.Processing && !o.Expired(s.Log.Latest().Newest(s.Policy), order.NextBatch(s.Log))
+		return err == nil && o.Authzs[id.Name].State == order.Processing && !s.PastTrying(o)
 	}
 	if !inProgress() {
 		return o, nil, err
@@ -182,6 +182,11 @@ func (s *Orders) Poll(id order.AuthzID, source string) (o *order.Order, changed 
 		return o, nil, err
 	}
 	return o, changed, nil
+}
+
+// PastTrying is [order.Terms.PastTrying], now.
+func (s *Orders) PastTrying(o *order.Order) bool {
+	return o.PastTrying(s.Log.Latest().Newest(s.Policy), order.NextBatch(s.Log), s.Now())
 }
 
 func (s *Orders) endWatch(id mtc.Hash) {

@@ -51,6 +51,12 @@ func (t *Terms) Expired(p *policy.Policy, next uint64) bool {
 	return next >= t.Batch+p.At(t.Batch).Lifetime-1
 }
 
+// PastTrying reports whether a front door's log and clock agree that the order has expired.
+// While they differ it still asks, and the other operators decide.
+func (t *Terms) PastTrying(p *policy.Policy, next uint64, now time.Time) bool {
+	return t.Expired(p, next) && !now.Before(t.Expiry(p))
+}
+
 // An Order is what one operator knows of an order. A version that has left the
 // machine never changes.
 type Order struct {
