@@ -78,11 +78,13 @@ func TestOrdersUnderWayGetTheCPUFirst(t *testing.T) {
 		calls.Go(func() { must(a.Challenge(w.ctx, pending.Authorizations[0], request.DNS01)) })
 		calls.Go(func() { w.ok(a.Finalize(w.ctx, ready, newKey())) })
 		synctest.Wait()
+		s.cores.mu.Lock()
 		for r := range ranks {
 			if n := s.cores.waiting[r].Len(); n != 1 {
 				t.Errorf("%d calls wait at rank %d", n, r)
 			}
 		}
+		s.cores.mu.Unlock()
 		calls.Wait() // At the deadline, only the new order is refused.
 
 		var served []rank

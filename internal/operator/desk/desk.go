@@ -103,7 +103,7 @@ func New(o Operator, opts Options) *Desk {
 	d := &Desk{operator: o, now: opts.Now, wake: make(chan struct{}, 1), record: line.NewRecord(accounts)}
 	d.requests = queue{Line: line.New[waiter](maxPlaces, d.record, opts.Weigh), meters: newMeters("native")}
 	d.orders = queue{Line: line.New[waiter](maxPlaces, d.record, opts.Weigh), meters: newMeters("acme")}
-	d.allowance, d.challenges.started.Span = allowance{configured: opts.PerSource, short: opts.Short}, line.ChallengeSpan
+	d.allowance, d.challenges.started.Span = allowance{configured: opts.PerSource, short: opts.Short}, line.ChallengeSpan(o.Newest().Period)
 	return d
 }
 
@@ -117,7 +117,7 @@ func (d *Desk) Run(ctx context.Context) error {
 		}
 		d.operator.GiveWay()
 		for _, p := range d.turns(&d.orders) {
-			d.claim(&d.orders, p, 2*line.ChallengeSpan, d.grant)
+			d.claim(&d.orders, p, 2*d.challenges.started.Span, d.grant)
 		}
 		if turns := d.turns(&d.requests); len(turns) > 0 {
 			d.forward(turns)

@@ -85,7 +85,7 @@ type challenges struct {
 }
 
 func (c *challenges) room(v line.Validator) int {
-	return v.Room(c.waiting, c.started.Sum(time.Now()), v.Floor(3*line.ChallengeSpan))
+	return v.Room(c.waiting, c.started.Sum(time.Now()), v.Floor(3*c.started.Span))
 }
 
 // Watch counts a challenge as waiting until it starts or ends. The validator must be

@@ -3,8 +3,6 @@ package line
 import "time"
 
 const (
-	// ChallengeSpan is the Span of the rule for ACME challenges, whose clients are waiting.
-	ChallengeSpan = 5 * time.Second
 	// minSpan is a few heartbeats, by which front doors learn of room.
 	minSpan = 2 * time.Second
 
@@ -19,6 +17,10 @@ const (
 // HoldSpan returns the Span of the rule for holds. A request has at least a period,
 // so its promise is kept even if the operator slows to a tenth of its pace.
 func HoldSpan(period time.Duration) time.Duration { return max(period/30, minSpan) }
+
+// ChallengeSpan returns the Span of the rule for ACME challenges, whose clients are waiting.
+// They go before requests that have a receipt, so their queue must be a small part of a period.
+func ChallengeSpan(period time.Duration) time.Duration { return min(period/10, 5*time.Second) }
 
 // Names is a number of names at each of the two doors.
 type Names struct{ Requests, Challenges int }

@@ -143,7 +143,7 @@ func (m *Machine) reviewInquiries() {
 		if !in.concluded && m.now >= in.nextAsk {
 			m.ask(in)
 		}
-		if !in.concluded && in.passed.Has(m.Self) && m.now-in.passedHere >= line.ChallengeSpan && in.heard().Len() < m.Policy.Quorum {
+		if !in.concluded && in.passed.Has(m.Self) && m.now-in.passedHere >= max(line.ChallengeSpan(m.Policy.Period), answerGrace) && in.heard().Len() < m.Policy.Quorum {
 			lag++
 		}
 		over := m.learnFrom(in) && in.concluded
