@@ -63,10 +63,10 @@ func (s *Server) isOverdue(batch uint64) bool {
 
 // abandon returns the problem of an order that it has made invalid, or nil if that is not on disk.
 func (s *Server) abandon(ctx context.Context, o *order.Order, reason string) *problem {
-	if s.Orders.Do(ctx, o.ID, func(m *order.Machine) error { return m.Abandon(o.ID, reason) }) != nil {
-		return nil
+	if s.Orders.Do(ctx, o.ID, func(m *order.Machine) error { return m.Abandon(o.ID, reason) }) == nil {
+		return abandoned(reason)
 	}
-	return abandoned(reason)
+	return nil
 }
 
 func abandoned(reason string) *problem {

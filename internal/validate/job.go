@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/validate/observe"
 	"github.com/lantern-trust/lantern/internal/validate/schedule"
 	"github.com/lantern-trust/lantern/mtc"
@@ -170,15 +171,15 @@ func (v *Validator) orderOf(job *Job) (*order, request.Verdict) {
 
 // SubmitChallenge queues a challenge. It never blocks, and does not call Done itself.
 //
-// It goes before all jobs but those with less than half a period left, which a
-// flood of challenges would otherwise keep from their promised verdicts.
+// It goes before all jobs but those that are running out of time, which a flood of
+// challenges would otherwise keep from their promised verdicts.
 func (v *Validator) SubmitChallenge(c Challenge) {
 	v.counters.pending.Add(1)
 	now := time.Now()
 	o := &order{
 		v: v, hash: c.Order, batch: c.Batch, names: []string{c.Name}, method: c.Method,
 		thumbprint: c.Thumbprint, account: cmp.Or(c.Account, c.Thumbprint), turns: maphash.String(v.seed, c.Thumbprint),
-		cohort:  cohort(v.policy.OpenBatch(now.Add(-v.policy.Period/2)), live),
+		cohort:  cohort(v.policy.OpenBatch(now.Add(-v.challengesLead())), live),
 		timeout: v.config.Timeout.Duration, deadline: c.Deadline,
 		need: func() Need { return Urgent }, started: c.Started, done: c.Done,
 	}
@@ -191,6 +192,12 @@ func (v *Validator) SubmitChallenge(c Challenge) {
 	}
 	o.expireAtDeadline()
 	o.begin().enqueue()
+}
+
+// challengesLead is for how long after a close challenges still go before that batch's jobs.
+// It leaves those fifteen times what they should need, which is half of an hourly period.
+func (v *Validator) challengesLead() time.Duration {
+	return max(0, v.policy.Period-15*line.HoldSpan(v.policy.Period))
 }
 
 // Vouch gives the verdict on a finalized ACME order whose challenges this operator
