@@ -20,6 +20,9 @@ import (
 // joined with the server's *Problem, if there is one.
 var ErrInvalid = errors.New("the order is invalid")
 
+// ErrExpired means that an order grew too old before its names were valid.
+var ErrExpired = errors.New("the order has expired")
+
 // defaultPoll is the wait between polls when the server names none.
 const defaultPoll = 20 * time.Millisecond
 
@@ -65,7 +68,7 @@ type Authorization struct {
 // authorization that has only grown too old is no fault of the order's names.
 func (a *Authorization) Err() error {
 	if a.Status == "expired" {
-		return errors.New("the order has expired")
+		return ErrExpired
 	}
 	for _, c := range a.Challenges {
 		if c.Error != nil {

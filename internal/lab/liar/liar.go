@@ -26,7 +26,7 @@ import (
 const memory = 4
 
 // boundlessRoom is more names than any front door has.
-const boundlessRoom = 1 << 30
+const boundlessRoom = 1 << 28
 
 // A Packet is a message to send in place of, or beside, an honest one.
 type Packet struct {
@@ -214,7 +214,8 @@ func (l *Liar) sendHeartbeat(now time.Time, to int, s *message.Heartbeat) {
 		s.Tips[i].Name = l.asShown(to, tip.Batch, tip.Name)
 	}
 	if l.tells(l.height, scenario.ClaimRoom) {
-		s.Backlog, s.Capacity = 0, boundlessRoom
+		s.SetRoom(boundlessRoom)
+		s.Challenges = boundlessRoom
 	}
 	l.send(to, message.Join(message.Status, s.Marshal()))
 

@@ -297,8 +297,8 @@ func TestClaimRoomHoldsAndSaysNothing(t *testing.T) {
 		if len(record.Holds) != 1 || len(record.Yes)+len(record.No) > 0 || !slices.Equal(s.report(to).Tips, []mtc.Hash{record.Name}) {
 			t.Errorf("operator %d got the record %+v, and the tips %v", to, record, s.report(to).Tips)
 		}
-		if beat := s.heard(to, message.Status)[0].Body.(*message.Heartbeat); beat.Capacity != boundlessRoom {
-			t.Errorf("operator %d heard of a capacity of %d", to, beat.Capacity)
+		if beat := s.heard(to, message.Status)[0].Body.(*message.Heartbeat); beat.Room() != boundlessRoom {
+			t.Errorf("operator %d heard of room for %d", to, beat.Room())
 		}
 	}
 }

@@ -77,6 +77,8 @@ func cause(step string, err error) string {
 		return "out of polls at " + step
 	case errors.Is(err, acmeclient.ErrInvalid):
 		return "invalid at " + step
+	case errors.Is(err, acmeclient.ErrExpired):
+		return "expired at " + step
 	case refused:
 		return fmt.Sprintf("%d at %s", problem.Status, step)
 	case errors.Is(err, context.DeadlineExceeded):
