@@ -23,9 +23,6 @@ const (
 	maxPlaces = 1 << 17
 	// accounts is how many that have passed are remembered.
 	accounts = 8 << 20
-	// maxUnderWay is the names that may have had turns and not yet arrived. It keeps the
-	// queues between operators short.
-	maxUnderWay = 8192
 	// minRest bounds how often a place is looked at again.
 	minRest = time.Second
 )
@@ -152,7 +149,7 @@ func (d *Desk) Update(credit line.Names, up policy.Set) {
 
 // room needs mu.
 func (d *Desk) room(q *queue) int {
-	room := min(q.credit, q.arrived+maxUnderWay) - q.given
+	room := q.credit - q.given
 	if q == &d.orders {
 		room -= d.challenges.lagging
 	}

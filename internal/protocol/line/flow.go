@@ -159,14 +159,25 @@ func (t *flows[T]) ahead(path path) int {
 	}
 	for i := len(path) - 1; i >= 0; i-- {
 		if f := chain[i]; f != nil {
-			weights := f.weights
-			if chain[i+1] == nil {
-				weights += path[i].weight
-			}
-			turns = min(turns*weights/path[i].weight, float64(f.places+1))
+			turns += f.beside(chain[i+1], turns/path[i].weight)
 		}
 	}
 	return int(turns) - 1
+}
+
+// beside returns at most how many turns a flow's children have in some rounds, but for one
+// child, which may be nil. If there are many, it does not look at each.
+func (f *flow[T]) beside(own *flow[T], rounds float64) (turns float64) {
+	if len(f.all) > 16 {
+		own = cmp.Or(own, &flow[T]{})
+		return min(rounds*(f.weights-own.weight), float64(f.places-own.places))
+	}
+	for _, child := range f.all {
+		if child != own {
+			turns += min(rounds*child.weight, float64(child.places))
+		}
+	}
+	return turns
 }
 
 // byTag is a heap of flows, the next to have a turn first.

@@ -15,6 +15,8 @@ const (
 	askInterval  = 250 * time.Millisecond // between a front door's reminders
 	askLifetime  = time.Second            // how long a reminder is remembered
 	offerTimeout = 10 * time.Second
+	// maxUnderWay, in names, keeps the queues between operators short.
+	maxUnderWay = 8192
 )
 
 // intake is both ends of a receipt: the front door that offers a parcel, and
@@ -116,7 +118,7 @@ func (in *intake) credit() line.Names {
 	// Each door takes its part of the batch at a time. As one opens, all have lines, and
 	// would otherwise fill the lanes with different parcels, none held by a quorum.
 	left := in.Policy.Capacity - min(in.offered(open), in.Policy.Capacity)
-	return in.admission.credit(min(int(in.quotaLeft(open)), divideUp(int(left), len(in.Policy.Operators))))
+	return in.admission.credit(min(int(in.quotaLeft(open)), divideUp(int(left), len(in.Policy.Operators)), maxUnderWay))
 }
 
 func (in *intake) pause() time.Duration { return min(in.Policy.Period/8, 10*time.Second) }

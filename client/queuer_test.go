@@ -1,0 +1,67 @@
+package client_test
+
+import (
+	"context"
+	"net/http"
+	"testing"
+	"time"
+)
+
+// lined holds each call for as long as it asks, and gives receipts from some time on.
+func lined(honest http.Handler, until time.Time) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		wait, _ := time.ParseDuration(r.URL.Query().Get("wait"))
+		if time.Sleep(min(wait, time.Until(until))); time.Now().Before(until) {
+			answering(200, `{"results":[{"problem":{"type":"tryLater","in_line":true,"retry_after":3e7}}]}`)(w, r)
+		} else {
+			honest.ServeHTTP(w, r)
+		}
+	})
+}
+
+func TestSubmitWaitsInLine(t *testing.T) {
+	all := func(w *world, after time.Duration) {
+		w.set(lined(w.net.Handlers[1], time.Now().Add(after)), 1, 2, 3, 4, 5, 6, 7)
+	}
+	simulate(t, "it stays at one door", func(t *testing.T, w *world) {
+		all(w, 80*time.Second)
+		reqs, start := w.Requests("a.test"), time.Now()
+		w.wantReceipts(t, reqs, w.client.Submit(t.Context(), 3, reqs...))
+		for _, x := range w.exchanges {
+			if x.Operator != 3 || len(w.exchanges) != 3 || time.Since(start) != 80*time.Second {
+				t.Fatalf("%d calls took %v, and one went to operator %d", len(w.exchanges), time.Since(start), x.Operator)
+			}
+		}
+	})
+	simulate(t, "two that never give a turn are passed", func(t *testing.T, w *world) {
+		w.set(nil, 4, 5, 6, 7)
+		w.set(lined(nil, time.Now().Add(w.Policy.Period)), 1, 2)
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+		defer cancel()
+		reqs := w.Requests("a.test")
+		w.wantReceipts(t, reqs, w.client.Submit(ctx, 1, reqs...))
+	})
+	simulate(t, "one that falls silent is left", func(t *testing.T, w *world) {
+		first := lined(nil, time.Now().Add(time.Hour))
+		start := time.Now()
+		w.set(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
+			if time.Since(start) == 0 {
+				first.ServeHTTP(rw, r)
+			} else {
+				silence(rw, r)
+			}
+		}), 1)
+		reqs := w.Requests("a.test")
+		if w.wantReceipts(t, reqs, w.client.Submit(t.Context(), 1, reqs...)); time.Since(start) > 25*time.Second {
+			t.Errorf("it took %v", time.Since(start))
+		}
+	})
+	simulate(t, "no call is held past the deadline", func(t *testing.T, w *world) {
+		all(w, time.Hour)
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		if w.client.Submit(ctx, 1, w.Requests("a.test")...); len(w.exchanges) != 2 {
+			t.Errorf("%d calls were answered", len(w.exchanges))
+		}
+	})
+}

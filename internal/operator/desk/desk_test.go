@@ -1,0 +1,300 @@
+package desk
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/operator/frontdoor"
+	"github.com/lantern-trust/lantern/internal/protocol/line"
+	"github.com/lantern-trust/lantern/internal/validate"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// An office is a desk and the operator behind it, which gives a receipt to all that it is handed.
+type office struct {
+	*Desk
+	t      *testing.T
+	policy *policy.Policy
+
+	lock    sync.Mutex
+	credit  line.Names
+	packed  []string
+	closed  error
+	refusal error
+	queued  string // a name whose host has a queue
+	pending bool   // some parcel has every request
+}
+
+func inOffice(t *testing.T, perSource int, test func(*office)) {
+	synctest.Test(t, func(t *testing.T) {
+		o := &office{t: t}
+		o.policy, _ = policytest.New(policy.Policy{Start: time.Now()}, 7)
+		o.Desk = New(o, Options{Now: time.Now, PerSource: perSource, Weigh: func(line.Owner) line.Weights { return line.Weights{Source: 1, Account: 1} }})
+		go func() { _ = o.Run(t.Context()) }()
+		test(o)
+	})
+}
+
+func locked[T any](o *office, v *T) T {
+	o.lock.Lock()
+	defer o.lock.Unlock()
+	return *v
+}
+
+func set[T any](o *office, v *T, to T) {
+	o.lock.Lock()
+	defer o.lock.Unlock()
+	*v = to
+}
+
+func (o *office) Closed() error          { return locked(o, &o.closed) }
+func (o *office) GiveWay()               {}
+func (o *office) Crowded() bool          { return locked(o, &o.queued) != "" }
+func (o *office) Newest() *policy.Policy { return o.policy }
+
+func (o *office) Claim(names []string, _ bool, _ time.Duration) time.Duration {
+	if names[0] == locked(o, &o.queued) {
+		return 2 * time.Second
+	}
+	return 0
+}
+
+func (o *office) Pending(ids []request.ID) []bool {
+	return slices.Repeat([]bool{locked(o, &o.pending)}, len(ids))
+}
+
+func (o *office) Pack(r *request.Request, done func(*request.Receipt, error)) {
+	o.lock.Lock()
+	defer o.lock.Unlock()
+	if o.packed = append(o.packed, r.Names[0]); o.refusal != nil {
+		go done(nil, o.refusal)
+	} else {
+		go done(&request.Receipt{}, nil)
+	}
+}
+
+func (o *office) allow(requests, challenges int) {
+	o.credit.Requests += requests
+	o.credit.Challenges += challenges
+	o.Update(o.credit, 0)
+	synctest.Wait()
+}
+
+func (o *office) wantPacked(when string, want ...string) {
+	o.t.Helper()
+	synctest.Wait()
+	if got := locked(o, &o.packed); !slices.Equal(got, want) {
+		o.t.Fatalf("%s: %v are packed, want %v", when, got, want)
+	}
+}
+
+func entries(names ...string) (list []frontdoor.Entry) {
+	for _, name := range names {
+		e := frontdoor.Entry{
+			Owner: line.Owner{Source: "here", Account: name}, Ticket: sha256.Sum256([]byte(name)),
+			Request: &request.Request{Method: request.HTTP01, Names: []string{name}},
+		}
+		copy(e.ID[4:], e.Ticket[:])
+		list = append(list, e)
+	}
+	return list
+}
+
+// call enters requests. Its result waits for the answers, and says "receipt", "in line" or "refused" for each.
+func (o *office) call(ctx context.Context, hold time.Duration, list []frontdoor.Entry) (result func() string) {
+	answers := make(chan []string, 1)
+	go func() {
+		results, _ := o.Enter(ctx, list, hold)
+		var words []string
+		for _, r := range results {
+			switch retry, _ := errors.AsType[*api.RetryError](r.Err); {
+			case r.Receipt != nil:
+				words = append(words, "receipt")
+			case retry.InLine:
+				words = append(words, "in line")
+			default:
+				words = append(words, "refused")
+			}
+		}
+		answers <- words
+	}()
+	synctest.Wait()
+	return func() string { return fmt.Sprint(<-answers) }
+}
+
+func (o *office) want(result func() string, want string, after time.Duration) {
+	o.t.Helper()
+	began := time.Now()
+	if got := result(); got != want || time.Since(began) != after {
+		o.t.Fatalf("got %s after %v, want %s after %v", got, time.Since(began), want, after)
+	}
+}
+
+func TestRequestIsPackedOnlyWhileItsOwnerCalls(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		ctx := o.t.Context()
+		o.want(o.call(ctx, 4*time.Second, entries("senior")), "[in line]", 4*time.Second)
+		gone, cancel := context.WithCancel(ctx)
+		o.call(gone, time.Minute, entries("gone"))
+		cancel()
+		juniors := o.call(ctx, time.Minute, entries("a", "b"))
+		o.allow(1, 0)
+		o.wantPacked("while the first two are away", "a")
+
+		greetings, _ := o.Recognize(ctx, entries("senior", "stranger"))
+		if !greetings[0].Known || greetings[1].Known {
+			o.t.Errorf("got %+v", greetings)
+		}
+		senior := o.call(ctx, time.Minute, entries("senior", "senior"))
+		o.allow(1, 0)
+		o.want(senior, "[receipt receipt]", 0)
+		o.want(juniors, "[receipt in line]", maxDelay)
+		o.wantPacked("in the end", "a", "senior")
+	})
+}
+
+func TestRevocationStandsInNoLine(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		list := entries("a")
+		list[0].Request.Method = request.Approval
+		o.want(o.call(o.t.Context(), time.Minute, list), "[receipt]", 0)
+	})
+}
+
+func TestClosedDoorSendsItsLineElsewhere(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		waiting := o.call(o.t.Context(), time.Second, entries("a"))
+		set[error](o, &o.closed, &api.RetryError{Reason: "no quorum"})
+		o.want(waiting, "[refused]", time.Second)
+		if _, err := o.Recognize(o.t.Context(), entries("b")); err == nil {
+			o.t.Error("a closed door has proofs checked")
+		}
+	})
+}
+
+func TestHostWithAQueueHoldsUpNobodyElse(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		set(o, &o.queued, "crowded")
+		crowded := o.call(o.t.Context(), time.Minute, entries("crowded"))
+		other := o.call(o.t.Context(), time.Minute, entries("other"))
+		o.allow(1, 0)
+		o.want(other, "[receipt]", 0)
+		o.allow(1, 0)
+		time.Sleep(3 * time.Second)
+		set(o, &o.queued, "")
+		o.want(crowded, "[receipt]", time.Second)
+	})
+}
+
+func TestRequestInAParcelWaitsOnceForItsOtherReceipt(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		set(o, &o.pending, true)
+		ctx, cancel := context.WithCancel(o.t.Context())
+		o.call(ctx, time.Minute, entries("answered elsewhere"))
+		lost := o.call(o.t.Context(), time.Minute, entries("answer lost"))
+		time.Sleep(hedgeTime)
+		o.allow(2, 0)
+		cancel()
+		o.want(lost, "[receipt]", maxDelay+hedgeTime)
+		o.wantPacked("in the end", "answer lost")
+	})
+}
+
+func TestOneSourceCannotFillABatch(t *testing.T) {
+	inOffice(t, 2, func(o *office) {
+		ctx := o.t.Context()
+		o.allow(100, 0)
+		set[error](o, &o.refusal, &api.RetryError{Reason: "too few took it"})
+		o.want(o.call(ctx, time.Minute, entries("a", "b")), "[refused refused]", 0)
+		set(o, &o.refusal, nil)
+		o.want(o.call(ctx, time.Minute, entries("a", "b")), "[receipt receipt]", 0)
+		o.want(o.call(ctx, time.Minute, entries("c")), "[refused]", 0)
+		greetings, _ := o.Recognize(ctx, entries("c"))
+		if retry, ok := errors.AsType[*api.RetryError](greetings[0].Err); !ok || !time.Now().Add(retry.After).Equal(o.policy.Close(o.policy.OpenBatch(time.Now()))) {
+			o.t.Errorf("got %v", greetings[0].Err)
+		}
+		other := entries("c")
+		other[0].Source = "there"
+		o.want(o.call(ctx, time.Minute, other), "[receipt]", 0)
+		time.Sleep(o.policy.Period)
+		o.want(o.call(ctx, time.Minute, entries("d", "e")), "[receipt receipt]", 0)
+	})
+}
+
+func TestFullLineTellsThoseThatItDrops(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		o.mu.Lock()
+		o.requests.Line = line.New[waiter](3, o.record, func(line.Owner) line.Weights { return line.Weights{Source: 1, Account: 1} })
+		o.mu.Unlock()
+		greedy := o.call(o.t.Context(), time.Second, entries("a", "b", "c"))
+		if greetings, _ := o.Recognize(o.t.Context(), entries("a", "d")); greetings[0].Err != nil || greetings[1].Err == nil {
+			o.t.Errorf("got %+v", greetings)
+		}
+		modest := entries("e")
+		modest[0].Source = "there"
+		o.call(o.t.Context(), time.Second, modest)
+		o.want(greedy, "[in line in line refused]", time.Second)
+	})
+}
+
+func TestOrdersHaveTurnsAsThereIsRoom(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		turns := make(chan string, 4)
+		join := func(name string) func() bool {
+			return o.Join(line.Owner{Source: name, Account: name}, []string{name, "www"}, true, func(bool) { turns <- name })
+		}
+		want := func(when string, want int) {
+			o.t.Helper()
+			if synctest.Wait(); len(turns) != want {
+				o.t.Fatalf("%s: %d have had turns, want %d", when, len(turns), want)
+			}
+		}
+		first, second := join("a"), join("b")
+		join("c")
+		want("with no room", 0)
+		o.allow(100, 2)
+		want("with room for two names", 1)
+		if first() || !second() {
+			o.t.Error("only the second is in time to leave")
+		}
+		o.Lag(2)
+		o.allow(0, 2)
+		want("while names lag", 1)
+		o.Lag(-2)
+		o.allow(0, 0)
+		if want("when they have caught up", 2); <-turns+<-turns != "ac" {
+			o.t.Error("the wrong orders had turns")
+		}
+	})
+}
+
+func TestRoomForChallengesFollowsTheirStarts(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		want := func(when string, want int) {
+			o.t.Helper()
+			if room, _ := o.Load(line.Validator{Sound: true, Sockets: 20}); room != want {
+				o.t.Errorf("%s: room for %d, want %d", when, room, want)
+			}
+		}
+		watch := func() validate.Challenge { return o.Watch(validate.Challenge{Done: func(request.Verdict) {}}) }
+		starts, expires, _ := watch(), watch(), watch()
+		want("with three waiting", 17)
+		starts.Started()
+		starts.Done(request.Verdict{})
+		expires.Done(request.Verdict{})
+		expires.Started()
+		want("with one waiting and one started", 20)
+		time.Sleep(line.ChallengeSpan(o.policy.Period))
+		want("a span later", 19)
+	})
+}
