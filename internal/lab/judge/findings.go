@@ -202,6 +202,8 @@ type Log struct {
 	Expired int `json:"expired"`
 	// LiesDetected counts the wrong answers of declared liars.
 	LiesDetected int `json:"lies_detected"`
+	// LimitedVisits counts each operator's visits to the hosts that have limits.
+	LimitedVisits map[int]int `json:"limited_visits,omitempty"`
 }
 
 // Batch is one published batch. Its times count from the scheduled close.

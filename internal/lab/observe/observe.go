@@ -126,6 +126,7 @@ func (o *Observer) Finish(ctx context.Context, end uint64) (judge.Findings, erro
 	}
 	o.checkAmendments(end)
 	log := &judge.Log{Expired: o.checkLifetimes(end), LiesDetected: o.ledger.lies}
+	log.LimitedVisits = o.limitedVisits(ctx)
 	usable := o.audit.usable(end)
 	for n := o.first; n < end; n++ {
 		o.ledger.checkWhole(n)
@@ -135,6 +136,17 @@ func (o *Observer) Finish(ctx context.Context, end uint64) (judge.Findings, erro
 		log.Batches = append(log.Batches, b)
 	}
 	return judge.Findings{Version: judge.Version, Violations: o.violations.List(), Log: log}, nil
+}
+
+func (o *Observer) limitedVisits(ctx context.Context) map[int]int {
+	if len(o.Scenario.Load.HostLimits) == 0 {
+		return nil
+	}
+	visits, err := o.Sites.LimitedVisits(ctx)
+	if err != nil {
+		o.violations.Addf(judge.IncompleteTrial, "the visits to hosts with limits were not counted: %v", err)
+	}
+	return visits
 }
 
 func (o *Observer) await(ctx context.Context, deadline time.Time, done func() bool) bool {

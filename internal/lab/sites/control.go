@@ -19,6 +19,7 @@ import (
 const (
 	pathShown    = "/v1/shown"
 	pathPresent  = "/v1/present"
+	pathVisits   = "/v1/limited-visits"
 	pathResolver = "/v1/resolver"
 	pathPoint    = "/v1/point"
 	pathAdd      = "/v1/add-record"
@@ -40,6 +41,7 @@ type resolverState struct {
 func (n *Internet) controlHandler(private bool) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("POST "+pathShown, query(func(serials []population.Serial) (any, error) { return n.showing(serials) }))
+	mux.Handle("POST "+pathVisits, query(func(struct{}) (any, error) { return n.LimitedVisits(n.alive) }))
 	mux.Handle("POST "+pathPresent, command(func(list []Response) error { return n.Present(n.alive, list...) }))
 	mux.Handle("POST "+pathResolver, command(func(s resolverState) error { return n.BreakResolver(s.Operator, s.Broken) }))
 	if private {
@@ -139,6 +141,18 @@ func (r Remote) Present(ctx context.Context, list ...Response) error {
 		return err
 	}
 	return r.all(func(_ int, url string) error { return send(ctx, url+pathPresent, body, new(any)) })
+}
+
+// LimitedVisits adds up the machines' counts.
+func (r Remote) LimitedVisits(ctx context.Context) (map[int]int, error) {
+	each, visits := make([]map[int]int, len(r)), make(map[int]int)
+	err := r.all(func(i int, url string) error { return post(ctx, url+pathVisits, struct{}{}, &each[i]) })
+	for _, counts := range each {
+		for operator, count := range counts {
+			visits[operator] += count
+		}
+	}
+	return visits, err
 }
 
 // all calls every machine at once.

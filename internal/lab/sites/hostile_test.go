@@ -69,6 +69,9 @@ func TestHostLimitsEachOperator(t *testing.T) {
 	if status := connect(t, n, 2, site)(token); throttled == 0 || throttled > 18 || status != http.StatusOK {
 		t.Errorf("operator 1 was throttled %d times in 20, and operator 2 got %d", throttled, status)
 	}
+	if visits, err := (Remote{n.URL(), n.URL()}).LimitedVisits(t.Context()); err != nil || visits[1] != 2*20 || visits[2] != 2*1 {
+		t.Errorf("two such machines have had the visits %v (%v)", visits, err)
+	}
 	if m := marks(t, n); m[0] != Passed|BadStatus|AnyName || m[1] != Passed || m[2] != 0 {
 		t.Errorf("the marks are %08b", m)
 	}

@@ -188,9 +188,21 @@ func (n *Internet) Shown(_ context.Context, serials []population.Serial) ([]Mark
 	return list, nil
 }
 
+// LimitedVisits returns how often each operator has visited the hosts that have limits.
+func (n *Internet) LimitedVisits(context.Context) (map[int]int, error) {
+	visits := make(map[int]int)
+	if w := n.world.Load(); w != nil {
+		for v, l := range w.limits {
+			visits[v.operator] += int(l.visits.Load())
+		}
+	}
+	return visits, nil
+}
+
 // Control is what the owners and the observers need of the sites. Both
 // [Internet] and [Remote] have it.
 type Control interface {
 	Shown(context.Context, []population.Serial) ([]Marks, error)
 	Present(context.Context, ...Response) error
+	LimitedVisits(context.Context) (map[int]int, error)
 }

@@ -2,6 +2,7 @@ package sites
 
 import (
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -17,20 +18,31 @@ type world struct {
 	*population.Population
 	log       *siteLog
 	responses responses
-	limits    map[hostVisitor]*rate.Limiter // fixed
+	limits    map[hostVisitor]*limit // fixed
 	// timeout is the longest that a site may take, and still not be to blame.
 	timeout time.Duration
 }
 
 type hostVisitor struct{ host, operator int }
 
+// A limit is what a host allows one operator.
+type limit struct {
+	*rate.Limiter
+	visits atomic.Int64 // allowed or not
+}
+
+func (l *limit) allow() bool {
+	l.visits.Add(1)
+	return l.Allow()
+}
+
 func newWorld(p *population.Population, marks []Mark) *world {
 	// The operator's clock starts a little before the site's.
 	timeout := p.Scenario().Consortium.SiteTimeout() * 9 / 10
-	w := &world{Population: p, log: newSiteLog(p, marks), limits: make(map[hostVisitor]*rate.Limiter), timeout: timeout}
-	for _, limit := range p.Scenario().Load.HostLimits {
+	w := &world{Population: p, log: newSiteLog(p, marks), limits: make(map[hostVisitor]*limit), timeout: timeout}
+	for _, h := range p.Scenario().Load.HostLimits {
 		for operator := range p.Policy().Members().All() {
-			w.limits[hostVisitor{limit.Host, operator}] = rate.NewLimiter(rate.Limit(limit.Rate), limit.Rate)
+			w.limits[hostVisitor{h.Host, operator}] = &limit{Limiter: rate.NewLimiter(rate.Limit(h.Rate), h.Rate)}
 		}
 	}
 	return w

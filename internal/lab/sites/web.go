@@ -63,7 +63,7 @@ func (v *visit) serveSite(w http.ResponseWriter, r *http.Request) {
 		http.NotFound(w, r)
 		return
 	}
-	if limit := v.world.limits[hostVisitor{v.site.Host, v.operator}]; limit != nil && !limit.Allow() {
+	if limit := v.world.limits[hostVisitor{v.site.Host, v.operator}]; limit != nil && !limit.allow() {
 		v.throttle(w, AnyName)
 		return
 	}

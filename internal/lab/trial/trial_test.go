@@ -228,3 +228,5 @@ func TestCertificatesWithoutTheirSignersAreUnusable(t *testing.T) {
 		t.Errorf("the report is %+v", r)
 	}
 }
+
+func (*fakeCA) LimitedVisits(context.Context) (map[int]int, error) { return map[int]int{}, nil }
