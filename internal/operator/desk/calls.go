@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// maxDelay is how long a receipt waits for the rest of its call.
-	maxDelay = time.Second
 	// hedgeTime is how long a client waits at one door before it tries another too.
 	hedgeTime = 1500 * time.Millisecond
 	// fullPause is how long those that a full line turns away are told to wait, at least.
@@ -124,13 +122,13 @@ func (d *Desk) seat(e frontdoor.Entry, s seat) *place {
 	return p
 }
 
-// hold waits for all of a call's answers, but not for long once some are receipts.
+// hold waits for all of a call's answers, but for only a quarter as long once some are receipts.
 func (c *call) hold(ctx context.Context, hold time.Duration) {
 	end, some := time.After(hold), c.some
 	for delay := (<-chan time.Time)(nil); ; {
 		select {
 		case <-some:
-			delay, some = time.After(maxDelay), nil
+			delay, some = time.After(hold/4), nil
 			continue
 		case <-c.all:
 		case <-end:
@@ -195,7 +193,7 @@ func (d *Desk) forward(turns []*place) {
 		for i, pending := range d.operator.Pending(ids) {
 			if p := waited[i]; pending {
 				p.Value.doubled = true
-				d.rest(&d.requests, p, maxDelay+hedgeTime)
+				d.rest(&d.requests, p, 2*hedgeTime)
 			} else {
 				d.claim(&d.requests, p, within, d.pack)
 			}

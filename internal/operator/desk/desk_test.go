@@ -158,7 +158,7 @@ func TestRequestIsPackedOnlyWhileItsOwnerCalls(t *testing.T) {
 		senior := o.call(ctx, time.Minute, entries("senior", "senior"))
 		o.allow(1, 0)
 		o.want(senior, "[receipt receipt]", 0)
-		o.want(juniors, "[receipt in line]", maxDelay)
+		o.want(juniors, "[receipt in line]", time.Minute/4)
 		o.wantPacked("in the end", "a", "senior")
 	})
 }
@@ -205,7 +205,7 @@ func TestRequestInAParcelWaitsOnceForItsOtherReceipt(t *testing.T) {
 		time.Sleep(hedgeTime)
 		o.allow(2, 0)
 		cancel()
-		o.want(lost, "[receipt]", maxDelay+hedgeTime)
+		o.want(lost, "[receipt]", 2*hedgeTime)
 		o.wantPacked("in the end", "answer lost")
 	})
 }
