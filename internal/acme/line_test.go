@@ -220,7 +220,10 @@ func TestNewOrderIsHeldBeforeItIsRefused(t *testing.T) {
 			t.Errorf("it was refused after %v", took)
 		}
 		time.AfterFunc(15*time.Second, func() { w.desk.set(func() { w.desk.expect = 199 * time.Second }) })
-		must(a.NewOrder(w.ctx, "a.test"))
+		start = time.Now()
+		if must(a.NewOrder(w.ctx, "a.test")); time.Since(start) != holdPoll {
+			t.Errorf("it passed after %v, together with all others that were held", time.Since(start))
+		}
 	})
 }
 

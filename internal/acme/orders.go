@@ -90,6 +90,7 @@ func (s *Server) admit(c *call) error {
 		var (
 			now, terms = s.Now(), order.Terms{Batch: s.published()}
 			closed, _  = errors.AsType[*api.RetryError](s.Issuer.Closed())
+			pause      = min(jitter(time.Second/2), time.Until(c.deadline))
 			reason     string
 		)
 		switch {
@@ -98,11 +99,12 @@ func (s *Server) admit(c *call) error {
 		case closed != nil:
 			reason = closed.Reason
 		case s.Orders.Line.Expect(owner) > min(longestWait, s.Policy.Period/3):
-			reason = "more orders are waiting than the operators can try in time"
+			// It looks just once more. An order joins the line only some calls later, so all
+			// that are held would otherwise pass at the first dip, before any of them showed.
+			reason, pause = "more orders are waiting than the operators can try in time", time.Until(c.deadline)
 		default:
 			return nil
 		}
-		pause := min(jitter(time.Second/2), time.Until(c.deadline))
 		if pause <= 0 || !serve.MayHold(c.Context()) || !pace.For(c.Context(), pause) {
 			return tryLater(s.pause(), reason)
 		}
