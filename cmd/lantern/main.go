@@ -51,7 +51,7 @@ func newRootCommand() *cobra.Command {
 	group("For site owners:", newRequestCommand(), newInstallCommand(), newRenewCommand(), newRevokeCommand(), newRebuildCommand(), newWatchCommand())
 	group("For relying parties:", newVerifyCommand(), newHeadsCommand(), newInspectCommand())
 	group("For mirrors and auditors:", newMirrorCommand(), newExportCommand(), newAuditCommand(), newEvidenceCommand(), newVkeysCommand())
-	group("For operators:", newKeygenCommand(), newPolicyCommand(), newInitCommand(), newOperatorCommand(),
+	group("For operators:", newKeygenCommand(), newPolicyCommand(), newInitCommand(), newOperatorCommand(), newWorkerCommand(),
 		newDoctorCommand(), newStatusCommand(), newAmendCommand(), newObservationsCommand())
 	return root
 }

@@ -22,19 +22,26 @@ at any moment, by any means.`,
 		Args:    cobra.NoArgs,
 	}
 	path := configFlag(cmd)
-	var level slog.Level
-	cmd.Flags().TextVar(&level, "log-level", slog.LevelInfo, "log only from this `level` up: debug, info, warn or error")
+	logger := logFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		c, err := config.Load(*path)
 		if err != nil {
 			return err
 		}
-		log := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
-		o, err := operator.Open(c, log, operator.Parts{})
+		o, err := operator.Open(c, logger(), operator.Parts{})
 		if err != nil {
 			return err
 		}
 		return o.Run(cmd.Context())
 	}
 	return cmd
+}
+
+// logFlag adds --log-level, and returns what makes the logger once the flags are parsed.
+func logFlag(cmd *cobra.Command) func() *slog.Logger {
+	var level slog.Level
+	cmd.Flags().TextVar(&level, "log-level", slog.LevelInfo, "log only from this `level` up: debug, info, warn or error")
+	return func() *slog.Logger {
+		return slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
+	}
 }

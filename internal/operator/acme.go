@@ -55,6 +55,11 @@ func (o *Operator) servePublicAndACME(ctx context.Context) error {
 // screen is the rules of the native door, which also knows of deactivated accounts and listed keys.
 type screen struct{ *Operator }
 
+// Prove implements frontdoor.Rules. The approvers of a decision may have changed since the start.
+func (s screen) Prove(requests []*request.Request, ids []request.ID) []error {
+	return s.prove(s.Newest(), requests, ids)
+}
+
 func (s screen) Screen(r *request.Request) request.Verdict {
 	if r.Revocation != nil {
 		return s.judge.Screen(r)

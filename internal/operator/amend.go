@@ -103,6 +103,9 @@ func (o *Operator) applyPolicy() error {
 	}
 	m.newest, m.inForce, m.roster = newest, inForce, roster
 	o.validator.Follow(inForce)
+	if o.checkers != nil {
+		o.checkers.Follow(inForce)
+	}
 	o.evidence.follow(newest)
 	var keys []crypto.Signer
 	for _, k := range m.identity.AllKeys() {

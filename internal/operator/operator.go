@@ -33,6 +33,8 @@ import (
 	"github.com/lantern-trust/lantern/internal/storage/datadir"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/internal/validate"
+	"github.com/lantern-trust/lantern/internal/worker/checking"
+	"github.com/lantern-trust/lantern/internal/worker/hub"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/window"
 )
@@ -55,6 +57,8 @@ type Operator struct {
 	names      *nameindex.Index
 	network    *peer.Network
 	validator  *validate.Validator
+	hub        *hub.Hub // nil, like the next, unless it takes workers
+	checkers   *checking.Workers
 	desk       *desk.Desk
 	acme       *runner.Runner
 	acmeServer *acme.Server
@@ -127,6 +131,9 @@ func Open(c *config.Config, log *slog.Logger, wrap Parts) (_ *Operator, err erro
 	if o.validator, err = validate.New(p, c.Validation, wrap.Disk, o.dir.Observations, log); err != nil {
 		return nil, err
 	}
+	if err = o.openWorkers(p); err != nil {
+		return nil, err
+	}
 	// A configuration that is refused above leaves the way back open.
 	if err = o.dir.Upgrade(); err != nil {
 		return nil, err
@@ -156,6 +163,7 @@ func (o *Operator) Run(ctx context.Context) (err error) {
 		return o.network.Run(ctx, peers, o.parts.inbox, o.monitor.Guard("peer", o.peerCalls()))
 	})
 	g.Go(func() error { return o.validator.Run(ctx) })
+	g.Go(func() error { return o.serveWorkers(ctx) })
 	g.Go(func() error { return o.desk.Run(ctx) })
 	g.Go(func() error { return o.acme.Run(ctx) })
 	g.Go(func() error { return o.judge.Run(ctx) })

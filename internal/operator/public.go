@@ -68,6 +68,10 @@ func (o *Operator) servesLog() bool {
 
 func (o *Operator) servePublic(ctx context.Context) error {
 	c := o.config
+	if c.Listen.Public == "" {
+		<-ctx.Done()
+		return nil
+	}
 	return serve.Server{
 		Name: "public", Address: c.Listen.Public, Inherit: true, Certificate: c.TLS.Certificate, Key: c.TLS.Key,
 		Proxies: c.Listen.TrustedProxies, Memory: int64(cmp.Or(c.Listen.MemoryMiB, defaultMemoryMiB)) << 20, Monitor: o.monitor,

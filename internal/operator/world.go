@@ -9,7 +9,6 @@ import (
 	"github.com/lantern-trust/lantern/internal/operator/driver"
 	"github.com/lantern-trust/lantern/internal/operator/peer"
 	"github.com/lantern-trust/lantern/internal/protocol/node"
-	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/mtc"
@@ -78,16 +77,8 @@ func (w world) Cosign(p *policy.Policy, of *window.Window, at time.Time) (window
 }
 
 func (w world) Prove(requests []*request.Request, ids []request.ID) {
-	prove(w.view.Load().Policy, requests, ids)
-}
-
-// prove is driver.Tools.Prove, for requests through either door.
-func prove(p *policy.Policy, requests []*request.Request, ids []request.ID) {
-	verifier := request.NewVerifier(p)
-	for i, r := range requests {
-		switch {
-		case r == nil:
-		case r.Method == request.ACME && order.VerifyProof(p, r) != nil, r.Method != request.ACME && verifier.Verify(r, ids[i]) != nil:
+	for i, err := range w.prove(w.view.Load().Policy, requests, ids) {
+		if err != nil {
 			requests[i] = nil
 		}
 	}

@@ -70,7 +70,7 @@ func (o *order) testKeys() {
 	}
 	o.v.crew.take(&Step{Kind: TestKeys, Key: o.untested.subject, AccountKey: o.untested.account}, whenDone(func(r *Result) {
 		switch {
-		case r.Lost:
+		case r.Lost, r.Ours:
 			o.testKeys()
 		case r.Failure != nil:
 			o.refuse(request.Refusal(r.Failure.Problem, 0, r.Failure.Detail))

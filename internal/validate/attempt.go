@@ -37,6 +37,8 @@ func (p *Prober) do(ctx context.Context, s *Step) *Result {
 		session.AskAddresses(s.Name)
 		r.Addresses, r.Failure = p.sites.Locate(session, s.Name, 0)
 		return r // it blames nobody
+	default:
+		r.Failure = &challenge.Failure{Problem: request.ServerInternal, Cause: challenge.Local, Detail: "a step of an unknown kind; upgrade this worker"}
 	}
 	r.Ours = r.Failure != nil && p.isOurs(ctx, r.Failure, began, p.stalls.total()-stalled > s.Timeout/10)
 	return r

@@ -16,11 +16,12 @@ import (
 	"github.com/lantern-trust/lantern/policy"
 )
 
-// Config is the [validation] table of an operator's configuration. Only
-// Resolver is required; every other zero value is the safe default.
+// Config is the [validation] table of an operator's or a worker's configuration. Every
+// zero value is the safe default.
 type Config struct {
 	// Resolver is the IP address and port of the operator's own
-	// DNSSEC-validating resolver, on this machine or across a trusted link.
+	// DNSSEC-validating resolver, on this machine or across a trusted link. A process
+	// without one checks no site itself.
 	Resolver string `toml:"resolver"`
 	// CAAIdentities are the domain names by which CAA records allow this CA.
 	// With none, every issue record forbids. If the policy has any, this and
@@ -59,7 +60,7 @@ const minConnections = 16
 
 // Check reports the first setting that is wrong, by its key.
 func (c Config) Check() error {
-	if _, err := c.resolverAddress(); err != nil {
+	if _, err := c.resolverAddress(); err != nil && c.Resolver != "" {
 		return err
 	}
 	for _, identity := range c.CAAIdentities {
@@ -90,10 +91,20 @@ func (c Config) Check() error {
 	return nil
 }
 
-func (c Config) resolverAddress() (netip.AddrPort, error) {
-	if c.Resolver == "" {
-		return netip.AddrPort{}, errors.New(`resolver: not set; name your own validating resolver, such as "127.0.0.1:53"`)
+// CheckForWorker is Check, and also refuses the settings that a worker takes from its core.
+func (c Config) CheckForWorker() error {
+	for key, set := range map[string]bool{
+		"caa_identities": c.CAAIdentities != nil, "acme_urls": c.ACMEURLs != nil, "blocked_keys": c.BlockedKeys != nil,
+		"timeout": c.Timeout.Duration != 0, "canary_zone": c.CanaryZone != "", "observations_mib": c.ObservationsMiB != 0,
+	} {
+		if set {
+			return errors.New(key + ": set it at the core, and not at a worker")
+		}
 	}
+	return c.Check()
+}
+
+func (c Config) resolverAddress() (netip.AddrPort, error) {
 	address, err := netip.ParseAddrPort(c.Resolver)
 	if err != nil || address.Port() == 0 || address.Addr().Zone() != "" {
 		return netip.AddrPort{}, fmt.Errorf(`resolver: %q is not an IP address and port, such as "127.0.0.1:53"`, c.Resolver)
@@ -136,8 +147,8 @@ func (c Config) Doors(p *policy.Policy) (urls []string) {
 }
 
 // Settings returns what every checker of the operator goes by, under a policy.
-func (c Config) Settings(p *policy.Policy) Settings {
-	c = c.withDefaults(p)
+func (v *Validator) Settings(p *policy.Policy) Settings {
+	c := v.config
 	return Settings{
 		Period: p.Period, Timeout: c.Timeout.Duration, TestSuffixes: p.TestSuffixes, CanaryZone: c.CanaryZone,
 		Identities: c.Identities(p), Doors: c.Doors(p),

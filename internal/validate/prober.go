@@ -2,6 +2,7 @@ package validate
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"runtime"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/validate/guard"
 	"github.com/lantern-trust/lantern/internal/validate/resolver"
 	"github.com/lantern-trust/lantern/internal/validate/schedule"
+	"github.com/lantern-trust/lantern/policy"
 )
 
 const (
@@ -35,12 +37,20 @@ type Prober struct {
 	stalls   *stallMeter
 	// When CPU is short, the others go first: they finish what lookups began.
 	lookups, others *schedule.Starter
+	upkeep          []func(context.Context) // what Run runs
 }
 
-// NewProber returns a Prober that sends nothing, and queues its steps, until Run is called.
-// Of cfg it uses only what describes this machine.
-func NewProber(s Settings, cfg Config, rules *Rules, log *slog.Logger) (*Prober, error) {
-	return newProber(s, cfg, rules, log, guard.From(cfg.SourceAddress))
+// NewProber returns a worker's Prober, which sends nothing, and queues its steps, until Run is called.
+func NewProber(p *policy.Policy, s Settings, cfg Config, log *slog.Logger) (*Prober, error) {
+	rules := newRules(p, cfg, 0) // It needs only the suffixes, for redirects. The core has the lists of keys.
+	if err := rules.read(); err != nil {
+		return nil, fmt.Errorf("validation.%w", err)
+	}
+	prober, err := newProber(s, cfg, rules, log, guard.From(cfg.SourceAddress))
+	if err == nil {
+		prober.upkeep = append(prober.upkeep, func(ctx context.Context) { rules.keepFresh(ctx, log) })
+	}
+	return prober, err
 }
 
 func newProber(s Settings, cfg Config, rules *Rules, log *slog.Logger, dial guard.DialFunc) (*Prober, error) {
@@ -57,6 +67,7 @@ func newProber(s Settings, cfg Config, rules *Rules, log *slog.Logger, dial guar
 	p.canary = newCanary(s, p.sites, log)
 	p.lookups = schedule.NewStarter(8, func() int { return min(fullPace(), client.Pace()) })
 	p.others = schedule.NewStarter(16, nil)
+	p.upkeep = append(p.upkeep, p.lookups.Run, p.others.Run, p.canary.run, p.stalls.run)
 	p.Follow(s)
 	return p, nil
 }
@@ -70,7 +81,7 @@ func (p *Prober) Follow(s Settings) { p.caa.Store(caa.New(s.Identities, s.Doors)
 func (p *Prober) Run(ctx context.Context) {
 	defer p.resolver.Close()
 	var running sync.WaitGroup
-	for _, run := range []func(context.Context){p.lookups.Run, p.others.Run, p.canary.run, p.stalls.run} {
+	for _, run := range p.upkeep {
 		running.Go(func() { run(ctx) })
 	}
 	running.Wait()

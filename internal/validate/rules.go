@@ -29,6 +29,11 @@ type Rules struct {
 	config Config
 	lists  atomic.Pointer[lists]
 	primes *rules.PrimeTest
+	fewest int // blocked keys
+}
+
+func newRules(p *policy.Policy, cfg Config, fewestBlocked int) *Rules {
+	return &Rules{policy: p, config: cfg, primes: rules.NewPrimeTest(), fewest: fewestBlocked}
 }
 
 // lists are replaced whole.
@@ -40,7 +45,7 @@ type lists struct {
 
 // DefaultRules returns rules with the built-in suffix list and no blocked keys.
 func DefaultRules(p *policy.Policy) *Rules {
-	r := &Rules{policy: p, primes: rules.NewPrimeTest()}
+	r := newRules(p, Config{}, 0)
 	r.lists.Store(&lists{suffixes: rules.BuiltInSuffixes(p.TestSuffixes)})
 	return r
 }
@@ -48,7 +53,7 @@ func DefaultRules(p *policy.Policy) *Rules {
 // LoadRules reads the lists that cfg names. Its errors begin with the setting to
 // correct. Only under a policy with test suffixes may Debian's weak keys be missing.
 func LoadRules(p *policy.Policy, cfg Config) (*Rules, error) {
-	r := &Rules{policy: p, config: cfg, primes: rules.NewPrimeTest()}
+	r := newRules(p, cfg, minBlocked)
 	if err := r.read(); err != nil {
 		return nil, err
 	}
@@ -69,7 +74,7 @@ func (r *Rules) read() (err error) {
 	if err != nil {
 		return fmt.Errorf("blocked_keys: %w", err)
 	}
-	if len(l.blocked) < minBlocked && len(r.policy.TestSuffixes) == 0 {
+	if len(l.blocked) < r.fewest && len(r.policy.TestSuffixes) == 0 {
 		return fmt.Errorf("blocked_keys: %d keys are listed, too few to include Debian's weak keys, which a public CA must refuse; "+
 			"name the lists from github.com/CVE-2008-0166/dwk_blocklists, as docs/validation.md shows", len(l.blocked))
 	}

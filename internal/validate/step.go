@@ -45,37 +45,42 @@ const (
 	TestKeys                 // the slow test of RSA keys
 )
 
-// A Step is plain data, so that it can be sent to a worker.
+// A Step is plain data, so that it can be sent to a worker. The numbers are for that, and are never reused.
 type Step struct {
-	Kind            StepKind
-	Timeout         time.Duration
-	Key, AccountKey []byte // for TestKeys; either may be empty
+	Kind    StepKind      `cbor:"1,keyasint,omitempty"`
+	Timeout time.Duration `cbor:"2,keyasint,omitempty"`
 
-	Name       string // a wildcard keeps its "*."
-	Method     request.Method
-	Order      mtc.Hash // from which the token derives
-	Thumbprint string   // of the account's key
-	Account    string   // what ends the account's URL
-	Attempt    int      // retries move on to a host's other addresses
-	Addresses  []netip.Addr
+	Name       string         `cbor:"3,keyasint,omitempty"` // a wildcard keeps its "*."
+	Method     request.Method `cbor:"4,keyasint,omitempty"`
+	Order      mtc.Hash       `cbor:"5,keyasint"`           // from which the token derives
+	Thumbprint string         `cbor:"6,keyasint,omitempty"` // of the account's key
+	Account    string         `cbor:"7,keyasint,omitempty"` // what ends the account's URL
+	Attempt    int            `cbor:"8,keyasint,omitempty"` // retries move on to a host's other addresses
+	Addresses  []netip.Addr   `cbor:"9,keyasint,omitempty"`
 
-	CAAOnly, NoCAA bool
+	CAAOnly bool `cbor:"10,keyasint,omitempty"`
+	NoCAA   bool `cbor:"11,keyasint,omitempty"`
 	// First marks the first of several names. One that Follows it may use its CAA answers.
-	First, Follows bool
+	First   bool `cbor:"12,keyasint,omitempty"`
+	Follows bool `cbor:"13,keyasint,omitempty"`
+
+	// Either of the keys to test may be empty.
+	Key        []byte `cbor:"14,keyasint,omitempty"`
+	AccountKey []byte `cbor:"15,keyasint,omitempty"`
 }
 
 // A Result is what a step saw.
 type Result struct {
-	Failure *challenge.Failure
+	Failure *challenge.Failure `cbor:"1,keyasint,omitempty"`
 	// Ours says that the failure may be the checker's own, and so counts against nobody.
-	Ours bool
+	Ours bool `cbor:"2,keyasint,omitempty"`
 	// Lost says that the checker went away, and that nothing else here is set.
-	Lost bool
+	Lost bool `cbor:"-"`
 
-	DNSSEC    bool
-	Records   []string
-	Addresses []netip.Addr // if a visit is next
-	Hops      []challenge.Hop
+	DNSSEC    bool            `cbor:"3,keyasint,omitempty"`
+	Records   []string        `cbor:"4,keyasint,omitempty"`
+	Addresses []netip.Addr    `cbor:"5,keyasint,omitempty"` // if a visit is next
+	Hops      []challenge.Hop `cbor:"6,keyasint,omitempty"`
 }
 
 // Settings are what a Checker takes from its operator, so that all of them judge alike.

@@ -82,7 +82,10 @@ func newValidator(p *policy.Policy, cfg Config, d disk.Disk, dir string, log *sl
 	v.patient = v.newTier(maxLookups/8, cfg.MaxConnections/8)
 	v.crew.resized = v.resize
 	v.crew.review(slices.Clip)
-	if v.prober, err = newProber(cfg.Settings(p), cfg, v.Rules, log, dial); err != nil {
+	if cfg.Resolver == "" {
+		return v, nil
+	}
+	if v.prober, err = newProber(v.Settings(p), cfg, v.Rules, log, dial); err != nil {
 		return nil, err
 	}
 	v.Hire(v.prober)
@@ -155,7 +158,7 @@ func (v *Validator) Timeout() time.Duration { return v.config.Timeout.Duration }
 // Follow takes a policy that has come into force.
 func (v *Validator) Follow(p *policy.Policy) {
 	if v.prober != nil {
-		v.prober.Follow(v.config.Settings(p))
+		v.prober.Follow(v.Settings(p))
 	}
 	v.observations.Follow(p)
 }

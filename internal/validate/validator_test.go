@@ -307,15 +307,14 @@ b.test http-01 [] [192.0.2.1] 192.0.2.1:80 200 ""`
 
 func TestConfigCheck(t *testing.T) {
 	for key, edit := range map[string]func(*Config){
-		"resolver: not set": func(c *Config) { c.Resolver = "" },
-		"resolver":          func(c *Config) { c.Resolver = "dns.example:53" },
-		"caa_identities":    func(c *Config) { c.CAAIdentities = []string{"https://lantern.test"} },
-		"canary_zone":       func(c *Config) { c.CanaryZone = "com." },
-		"timeout":           func(c *Config) { c.Timeout.Duration = time.Hour },
-		"max_connections":   func(c *Config) { c.MaxConnections = 1 },
-		"observations_mib":  func(c *Config) { c.ObservationsMiB = -1 },
-		"http_port":         func(c *Config) { c.HTTPPort = 1 << 16 },
-		"https_port":        func(c *Config) { c.HTTPSPort = -1 },
+		"resolver":         func(c *Config) { c.Resolver = "dns.example:53" },
+		"caa_identities":   func(c *Config) { c.CAAIdentities = []string{"https://lantern.test"} },
+		"canary_zone":      func(c *Config) { c.CanaryZone = "com." },
+		"timeout":          func(c *Config) { c.Timeout.Duration = time.Hour },
+		"max_connections":  func(c *Config) { c.MaxConnections = 1 },
+		"observations_mib": func(c *Config) { c.ObservationsMiB = -1 },
+		"http_port":        func(c *Config) { c.HTTPPort = 1 << 16 },
+		"https_port":       func(c *Config) { c.HTTPSPort = -1 },
 	} {
 		c := Config{Resolver: "127.0.0.1:53"}
 		edit(&c)

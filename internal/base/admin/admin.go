@@ -24,13 +24,16 @@ func Server(address string, monitor *serve.Monitor) serve.Server {
 }
 
 // Handler serves /metrics and /debug/pprof/. It adds to the registry the
-// metrics of the process, and of the disk whose room space tells.
+// metrics of the process, and of the disk whose room space tells, unless that is nil.
 func Handler(registry *prometheus.Registry, space func() (free, size uint64, err error)) *http.ServeMux {
 	registry.MustRegister(
 		collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		Collector(func(m Metrics) {
 			m.With("version", version.String()).Gauge("build_info", "Always 1, with the release as a label.", 1)
+			if space == nil {
+				return
+			}
 			// A disk that does not answer is shown as full.
 			free, size, _ := space()
 			m.Gauge("disk_free_bytes", "Room left on the data directory's file system.", float64(free))

@@ -9,19 +9,19 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"net"
 	"net/netip"
 	"path/filepath"
-	"strconv"
 
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/lantern-trust/lantern/internal/acme"
+	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/base/tomlfile"
 	"github.com/lantern-trust/lantern/internal/base/userfile"
 	"github.com/lantern-trust/lantern/internal/log/logserver"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/validate"
+	"github.com/lantern-trust/lantern/internal/worker/hub"
 )
 
 const (
@@ -46,6 +46,7 @@ type Config struct {
 	Intake Intake `toml:"intake,omitempty"`
 	Page   Page   `toml:"status_page,omitempty"`
 
+	Workers    hub.Config       `toml:"workers,omitempty"`
 	Validation validate.Config  `toml:"validation"`
 	ACME       acme.Config      `toml:"acme,omitempty"`
 	Log        logstore.Config  `toml:"log,omitempty"`
@@ -54,7 +55,7 @@ type Config struct {
 
 // Listen holds the host:port of each listener.
 type Listen struct {
-	// Public serves the API, ACME, the log and the status page.
+	// Public serves the API, ACME, the log and the status page. An operator with workers may leave it to them.
 	Public string `toml:"public"`
 	// Peer serves the other operators.
 	Peer string `toml:"peer"`
@@ -111,7 +112,8 @@ func parse(data []byte, dir string) (*Config, error) {
 		return nil, err
 	}
 	c.Listen.Admin = cmp.Or(c.Listen.Admin, DefaultAdmin)
-	paths := []*string{&c.Policy, &c.Keys, &c.NextKeys, &c.Data, &c.TLS.Certificate, &c.TLS.Key, &c.Validation.PublicSuffixList}
+	c.Workers.Credentials = cmp.Or(c.Workers.Credentials, "workers")
+	paths := []*string{&c.Workers.Credentials, &c.Policy, &c.Keys, &c.NextKeys, &c.Data, &c.TLS.Certificate, &c.TLS.Key, &c.Validation.PublicSuffixList}
 	for i := range c.Validation.BlockedKeys {
 		paths = append(paths, &c.Validation.BlockedKeys[i])
 	}
@@ -142,23 +144,31 @@ func (c *Config) check() error {
 			return fmt.Errorf("%s: not set", s[0])
 		}
 	}
-	addresses := [][2]string{{"listen.public", c.Listen.Public}, {"listen.peer", c.Listen.Peer}, {"listen.admin", c.Listen.Admin}}
+	addresses := [][2]string{{"listen.peer", c.Listen.Peer}, {"listen.admin", c.Listen.Admin}}
+	if c.Workers.Listen != "" {
+		addresses = append(addresses, [2]string{"workers.listen", c.Workers.Listen})
+	}
+	if c.Workers.Listen == "" || c.Listen.Public != "" {
+		addresses = append(addresses, [2]string{"listen.public", c.Listen.Public})
+	}
 	for _, p := range c.Peers {
 		addresses = append(addresses, [2]string{fmt.Sprintf("peer %d: address", p.Number), p.Address})
 	}
 	for _, s := range addresses {
-		_, port, _ := net.SplitHostPort(s[1])
-		if _, err := strconv.ParseUint(port, 10, 16); err != nil {
-			return fmt.Errorf(`%s: %q is not a host and port, such as "192.0.2.1:7000" or ":7000"`, s[0], s[1])
+		if err := serve.CheckAddress(s[1]); err != nil {
+			return fmt.Errorf("%s: %w", s[0], err)
 		}
+	}
+	if err := serve.CheckMemory(c.Listen.MemoryMiB); err != nil {
+		return fmt.Errorf("listen.memory_mib: %w", err)
 	}
 	switch {
 	case len(c.PeerAddresses()) < len(c.Peers):
 		return errors.New("peer: a number appears twice")
 	case (c.TLS.Certificate == "") != (c.TLS.Key == ""):
 		return errors.New("tls: set both certificate and key, or neither")
-	case c.Listen.MemoryMiB != 0 && (c.Listen.MemoryMiB < 32 || c.Listen.MemoryMiB > 1<<20):
-		return fmt.Errorf("listen.memory_mib: %d is not from 32 to %d", c.Listen.MemoryMiB, 1<<20)
+	case c.Validation.Resolver == "" && c.Workers.Listen == "":
+		return errors.New(`validation.resolver: not set; name your own validating resolver, such as "127.0.0.1:53"`)
 	case c.Intake.PerSource < 0:
 		return fmt.Errorf("intake.per_source: %d is negative", c.Intake.PerSource)
 	}

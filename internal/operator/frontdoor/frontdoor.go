@@ -21,6 +21,8 @@ import (
 
 // Rules refuse, with no network, a request that no operator would pass.
 type Rules interface {
+	// Prove reports, for each request, why it is not its owner's.
+	Prove([]*request.Request, []request.ID) []error
 	Screen(*request.Request) request.Verdict
 }
 
@@ -50,8 +52,7 @@ type door struct {
 	issuer Issuer
 	now    func() time.Time
 
-	// verifiers has one for each core that may check signatures.
-	verifiers chan *request.Verifier
+	cores chan struct{} // has room for each call that may be checking signatures
 }
 
 // Patterns returns the [http.ServeMux] patterns under which to mount the door.
@@ -70,10 +71,7 @@ func New(p *policy.Policy, rules Rules, line Line, issuer Issuer, now func() tim
 		issuer:   issuer,
 		now:      now,
 		// A burst must leave a core for holds and votes.
-		verifiers: make(chan *request.Verifier, max(1, runtime.GOMAXPROCS(0)-1)),
-	}
-	for range cap(d.verifiers) {
-		d.verifiers <- request.NewVerifier(p)
+		cores: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)-1)),
 	}
 	d.HandleFunc("POST "+api.PathRequests, func(w http.ResponseWriter, r *http.Request) {
 		body, err := readBody(w, r)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -132,11 +133,15 @@ func (d *door) screenAll(ctx context.Context, s *submission) error {
 	}
 	for some := range slices.Chunk(strangers, chunk) {
 		select {
-		case verifier := <-d.verifiers:
-			for _, n := range some {
-				problems[n] = d.screen(verifier, s.entries[n])
+		case d.cores <- struct{}{}:
+			requests, ids := make([]*request.Request, len(some)), make([]request.ID, len(some))
+			for i, n := range some {
+				requests[i], ids[i] = s.entries[n].Request, s.entries[n].ID
 			}
-			d.verifiers <- verifier
+			for i, unproven := range d.rules.Prove(requests, ids) {
+				problems[some[i]] = d.screen(requests[i], unproven)
+			}
+			<-d.cores
 		case <-ctx.Done():
 			return tryLater("the call was cancelled", 0)
 		}
@@ -145,15 +150,14 @@ func (d *door) screenAll(ctx context.Context, s *submission) error {
 	return nil
 }
 
-// screen checks a request's proof, and the rules. A revocation with no challenge is
-// judged whole, so none that passes is junk.
-func (d *door) screen(verifier *request.Verifier, e Entry) *api.Problem {
-	r := e.Request
-	if r.Method == request.Approval {
-		verifier = request.NewVerifier(d.issuer.Newest()) // The approvers may have changed since the start.
+// screen takes what is wrong with a request's proof, and applies the rules. A revocation
+// with no challenge is judged whole, so none that passes is junk.
+func (d *door) screen(r *request.Request, unproven error) *api.Problem {
+	if r.Method == request.ACME {
+		unproven = errors.New("an ACME order is accepted only through ACME")
 	}
-	if err := verifier.Verify(r, e.ID); err != nil {
-		return &api.Problem{Type: request.Unauthorized.String(), Detail: err.Error()}
+	if unproven != nil {
+		return &api.Problem{Type: request.Unauthorized.String(), Detail: unproven.Error()}
 	}
 	switch v := api.NewVerdict(0, d.rules.Screen(r), r.Names); {
 	case v.Yes:

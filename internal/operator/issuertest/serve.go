@@ -18,6 +18,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/logserver"
 	"github.com/lantern-trust/lantern/internal/operator/frontdoor"
 	"github.com/lantern-trust/lantern/internal/validate"
+	"github.com/lantern-trust/lantern/internal/validate/proof"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -73,7 +74,7 @@ func (l noLine) Enter(ctx context.Context, entries []frontdoor.Entry, _ time.Dur
 func (i *Issuer) Serve(issuer Fake) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", logserver.New(i.Store, logserver.Limits{}, slog.New(slog.DiscardHandler)))
-	door := frontdoor.New(i.Policy, validate.DefaultRules(i.Policy), noLine{issuer}, byStatus{issuer}, time.Now)
+	door := frontdoor.New(i.Policy, rules{validate.DefaultRules(i.Policy), i.Policy}, noLine{issuer}, byStatus{issuer}, time.Now)
 	for _, pattern := range frontdoor.Patterns() {
 		mux.Handle(pattern, door)
 	}
@@ -166,4 +167,13 @@ func Set(operators ...int) (s policy.Set) {
 		s = s.With(operator)
 	}
 	return s
+}
+
+type rules struct {
+	*validate.Rules
+	policy *policy.Policy
+}
+
+func (r rules) Prove(requests []*request.Request, ids []request.ID) []error {
+	return proof.Check(r.policy, requests, ids)
 }

@@ -1,0 +1,24 @@
+package serve
+
+import (
+	"fmt"
+	"net"
+	"strconv"
+)
+
+// CheckAddress reports why a setting is not a host and port.
+func CheckAddress(address string) error {
+	_, port, _ := net.SplitHostPort(address)
+	if _, err := strconv.ParseUint(port, 10, 16); err != nil {
+		return fmt.Errorf(`%q is not a host and port, such as "192.0.2.1:7000" or ":7000"`, address)
+	}
+	return nil
+}
+
+// CheckMemory reports why a setting is neither a budget in MiB, nor zero for the default.
+func CheckMemory(mib int) error {
+	if mib != 0 && (mib < 32 || mib > 1<<20) {
+		return fmt.Errorf("%d is not from 32 to %d", mib, 1<<20)
+	}
+	return nil
+}

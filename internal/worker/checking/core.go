@@ -1,0 +1,252 @@
+package checking
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/validate"
+	"github.com/lantern-trust/lantern/internal/worker/credential"
+	"github.com/lantern-trust/lantern/internal/worker/hub"
+	"github.com/lantern-trust/lantern/internal/worker/link"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+const (
+	// proveWait is how long the core waits for a worker before it checks proofs itself.
+	proveWait = time.Second
+	// maxSockets and maxAhead bound what one worker can make the core keep track of.
+	maxSockets = 1 << 18
+	maxAhead   = 1 << 13
+)
+
+// A Validator takes checkers on. Its methods are those of validate.Validator.
+type Validator interface {
+	Hire(validate.Checker) (dismiss func())
+	Settings(*policy.Policy) validate.Settings
+}
+
+// Workers are a core's checking workers. It is safe for concurrent use.
+type Workers struct {
+	hub       *hub.Hub
+	validator Validator
+
+	mu      sync.Mutex
+	setup   *setup
+	present []*remote
+}
+
+// Accept has a hub give its checking workers to a validator, under a policy.
+func Accept(h *hub.Hub, v Validator, p *policy.Policy) *Workers {
+	w := &Workers{hub: h, validator: v}
+	w.Follow(p)
+	h.Handle(Path, credential.Check, link.Handler(Path, w.serve))
+	return w
+}
+
+// Follow takes a policy that has come into force.
+func (w *Workers) Follow(p *policy.Policy) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.setup = &setup{p.Marshal(), w.validator.Settings(p)}
+	for _, r := range w.present {
+		r.link.Send(&task{Setup: w.setup})
+	}
+}
+
+func (w *Workers) serve(ctx context.Context, l *link.Link[report, task]) error {
+	r := &remote{link: l, steps: map[uint64]pending{}, proofs: map[uint64]chan<- []string{}}
+	w.mu.Lock()
+	l.Send(&task{Setup: w.setup})
+	w.present = append(w.present, r)
+	w.mu.Unlock()
+
+	dismiss := func() {}
+	err := w.hub.Attend(ctx, r.trouble, func() error {
+		return l.Run(ctx, func(news *report) error {
+			if news.Room == nil {
+				return r.receive(news)
+			}
+			news.Room.Sockets, news.Room.Ahead = min(max(news.Room.Sockets, 0), maxSockets), min(max(news.Room.Ahead, 0), maxAhead)
+			if r.room.Swap(news.Room) == nil {
+				dismiss = w.validator.Hire(r)
+			}
+			return nil
+		})
+	})
+	dismiss()
+	w.mu.Lock()
+	w.present = slices.DeleteFunc(w.present, func(other *remote) bool { return other == r })
+	w.mu.Unlock()
+	r.loseAll()
+	return err
+}
+
+// Prove has the least busy worker check some requests' proofs, as proof.Check would. It
+// returns nil if there is none, or none answers in time.
+func (w *Workers) Prove(requests []*request.Request) []error {
+	w.mu.Lock()
+	var r *remote
+	if len(w.present) > 0 {
+		r = slices.MinFunc(w.present, func(a, b *remote) int { return cmp.Compare(a.proving.Load(), b.proving.Load()) })
+	}
+	w.mu.Unlock()
+	if r == nil {
+		return nil
+	}
+	return r.prove(requests)
+}
+
+// A remote is a worker, for the life of one link.
+type remote struct {
+	link    *link.Link[report, task]
+	room    atomic.Pointer[validate.Room] // nil until it is ready
+	proving atomic.Int64                  // requests
+
+	mu     sync.Mutex
+	last   uint64             // ID
+	steps  map[uint64]pending // nil once the link has broken
+	proofs map[uint64]chan<- []string
+}
+
+type pending struct {
+	validate.Caller
+	begun bool
+}
+
+// Room implements validate.Checker.
+func (r *remote) Room() validate.Room { return *r.room.Load() }
+
+func (r *remote) trouble() string {
+	switch room := r.room.Load(); {
+	case room == nil:
+		return "it is starting"
+	case room.Failing:
+		return "its resolver or network is failing"
+	}
+	return ""
+}
+
+// Take implements validate.Checker.
+func (r *remote) Take(s *validate.Step, c validate.Caller) {
+	r.mu.Lock()
+	if r.steps == nil {
+		r.mu.Unlock()
+		go pending{Caller: c}.end(&validate.Result{Lost: true})
+		return
+	}
+	r.last++
+	id := r.last
+	r.steps[id] = pending{Caller: c}
+	r.mu.Unlock()
+	r.link.Send(&task{ID: id, Step: s})
+}
+
+func (p pending) end(result *validate.Result) {
+	if !p.begun {
+		p.Begun()
+	}
+	p.Done(result)
+}
+
+func (r *remote) receive(news *report) error {
+	if news.Proofs != nil {
+		if answer := r.takeProof(news.ID); answer != nil {
+			answer <- news.Proofs
+		}
+		return nil
+	}
+	if err := checkResult(news.Result); err != nil {
+		return err
+	}
+	r.mu.Lock()
+	step, asked := r.steps[news.ID]
+	if news.Result != nil {
+		delete(r.steps, news.ID)
+	} else if asked {
+		r.steps[news.ID] = pending{step.Caller, true}
+	}
+	r.mu.Unlock()
+	switch {
+	case !asked:
+		return errors.New("it reported on a step that it does not have")
+	case news.Result != nil:
+		step.end(news.Result)
+	case !step.begun:
+		step.Begun()
+	}
+	return nil
+}
+
+// checkResult refuses a failure that would make no verdict, or a yes.
+func checkResult(r *validate.Result) error {
+	if r != nil && r.Failure != nil && (r.Failure.Problem < request.Malformed || r.Failure.Problem > request.ServerInternal) {
+		return fmt.Errorf("it reported a failure of the unknown kind %d", r.Failure.Problem)
+	}
+	return nil
+}
+
+// loseAll ends what the worker had, so that it goes to the others.
+func (r *remote) loseAll() {
+	r.mu.Lock()
+	steps, proofs := r.steps, r.proofs
+	r.steps, r.proofs = nil, nil
+	r.mu.Unlock()
+	for _, answer := range proofs {
+		answer <- nil
+	}
+	for _, step := range steps {
+		step.end(&validate.Result{Lost: true})
+	}
+}
+
+func (r *remote) prove(requests []*request.Request) []error {
+	r.proving.Add(int64(len(requests)))
+	defer r.proving.Add(-int64(len(requests)))
+	t, answer := &task{Prove: make([][]byte, len(requests))}, make(chan []string, 1)
+	size := 0
+	for i, req := range requests {
+		t.Prove[i] = req.Append(nil)
+		size += len(t.Prove[i])
+	}
+	r.mu.Lock()
+	if r.proofs == nil || size > link.MaxItem*3/4 {
+		r.mu.Unlock()
+		return nil
+	}
+	r.last++
+	t.ID, r.proofs[r.last] = r.last, answer
+	r.mu.Unlock()
+	r.link.Send(t)
+
+	var reasons []string
+	select {
+	case reasons = <-answer:
+	case <-time.After(proveWait):
+		r.takeProof(t.ID)
+	}
+	if len(reasons) != len(requests) {
+		return nil
+	}
+	errs := make([]error, len(requests))
+	for i, reason := range reasons {
+		if reason != "" {
+			errs[i] = errors.New(request.Printable(reason, request.MaxDetailSize))
+		}
+	}
+	return errs
+}
+
+func (r *remote) takeProof(id uint64) chan<- []string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	answer := r.proofs[id]
+	delete(r.proofs, id)
+	return answer
+}

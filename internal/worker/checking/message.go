@@ -1,0 +1,36 @@
+// Package checking lets workers check sites, keys and owners' signatures for a core.
+//
+// The core decides everything: what is tried and when, each host's limits, what a result
+// means, and what is stored. A worker only takes steps. So its work can go to another at
+// any moment, and nothing that it says after its link has broken is heard.
+//
+//	message.go  what the two ends say
+//	core.go     a worker, as a validate.Checker of the core's
+//	worker.go   the worker's end
+package checking
+
+import "github.com/lantern-trust/lantern/internal/validate"
+
+// Path is where a worker opens its link. Its number changes with the meaning of the messages.
+const Path = "/lantern.worker.v1/Check"
+
+// A task is from the core. The first is a setup, and each has one of the fields after ID.
+type task struct {
+	ID    uint64         `cbor:"1,keyasint,omitempty"`
+	Step  *validate.Step `cbor:"2,keyasint,omitempty"`
+	Prove [][]byte       `cbor:"3,keyasint,omitempty"` // requests
+	Setup *setup         `cbor:"4,keyasint,omitempty"`
+}
+
+type setup struct {
+	Policy   []byte
+	Settings validate.Settings
+}
+
+// A report is from the worker. With only an ID, it says that a step has begun.
+type report struct {
+	ID     uint64           `cbor:"1,keyasint,omitempty"`
+	Result *validate.Result `cbor:"2,keyasint,omitempty"`
+	Proofs []string         `cbor:"3,keyasint,omitempty"` // for each request, why it is not its owner's, or nothing
+	Room   *validate.Room   `cbor:"4,keyasint,omitempty"`
+}

@@ -1,0 +1,165 @@
+// Package hub is the listener at which an operator's core meets its workers. It admits
+// those whose credentials are listed, each to the paths of its roles.
+package hub
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/worker/credential"
+	"github.com/lantern-trust/lantern/internal/worker/link"
+)
+
+// rereadEvery is how soon a credential that is made or deleted takes effect.
+const rereadEvery = time.Second
+
+// Config is the [workers] table of an operator's configuration.
+type Config struct {
+	// Listen is the host:port that workers dial. Without it there are none.
+	Listen string `toml:"listen,omitempty"`
+	// Credentials is the folder that lists them. The default is "workers".
+	Credentials string `toml:"credentials,omitempty"`
+}
+
+// A Hub is safe for concurrent use, once its handlers are set.
+type Hub struct {
+	config     Config
+	log        *slog.Logger
+	mux        http.ServeMux
+	roster     atomic.Pointer[credential.Roster]
+	complaints rate.Sometimes
+	conns      sync.Map // of *tls.Conn that have made a call
+
+	mu    sync.Mutex
+	links []*Link
+}
+
+// A Link is a worker at work in one of its roles.
+type Link struct {
+	credential.Member
+	Role    credential.Role
+	Address string
+	Since   time.Time
+	// Trouble, if set, says what keeps it from its work, or nothing.
+	Trouble func() string
+}
+
+// New reads the credentials.
+func New(c Config, log *slog.Logger) (*Hub, error) {
+	h := &Hub{config: c, log: log, complaints: rate.Sometimes{Interval: time.Minute}}
+	return h, h.reread()
+}
+
+func (h *Hub) reread() error {
+	roster, err := credential.ReadRoster(h.config.Credentials)
+	h.roster.Store(roster)
+	h.conns.Range(func(conn, _ any) bool {
+		if _, listed := roster.Identify(new(conn.(*tls.Conn).ConnectionState())); !listed {
+			_ = conn.(*tls.Conn).NetConn().Close()
+		}
+		return true
+	})
+	if err != nil {
+		return fmt.Errorf("workers.credentials: %w", err)
+	}
+	return nil
+}
+
+type callerKey struct{}
+
+// Handle serves a pattern to the workers that have a role.
+func (h *Hub) Handle(pattern string, role credential.Role, handler http.Handler) {
+	h.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		m, listed := h.roster.Load().Identify(r.TLS)
+		if !listed || !m.May(role) {
+			http.Error(w, fmt.Sprintf("this worker's credential does not let it %s", role), http.StatusForbidden)
+			return
+		}
+		handler.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, Link{Member: m, Role: role, Address: r.RemoteAddr})))
+	})
+}
+
+// Attend shows the worker that made a call as at work, for as long as work takes. ctx is the call's.
+func (h *Hub) Attend(ctx context.Context, trouble func() string, work func() error) error {
+	l := ctx.Value(callerKey{}).(Link)
+	l.Since, l.Trouble = time.Now(), trouble
+	h.change(func() { h.links = append(h.links, &l) })
+	defer h.change(func() { h.links = slices.DeleteFunc(h.links, func(other *Link) bool { return other == &l }) })
+	h.log.Info("a worker has come", "worker", l.Name, "to", l.Role, "address", l.Address)
+	err := work()
+	h.log.Warn("a worker has gone", "worker", l.Name, "to", l.Role, "reason", err)
+	return err
+}
+
+func (h *Hub) change(f func()) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	f()
+}
+
+// Workers returns those that are listed, and the links of those that are here.
+func (h *Hub) Workers() (listed []credential.Member, links []*Link) {
+	h.change(func() { links = slices.Clone(h.links) })
+	return h.roster.Load().Members(), links
+}
+
+// Serve serves a listener until ctx ends.
+func (h *Hub) Serve(ctx context.Context, ln net.Listener) error {
+	server := &http.Server{
+		Handler: &h.mux, TLSConfig: h.tlsConfig(), HTTP2: link.Health(), Protocols: new(http.Protocols),
+		BaseContext: func(net.Listener) context.Context { return ctx }, ConnState: h.track,
+		ReadHeaderTimeout: 4 * time.Second, ErrorLog: slog.NewLogLogger(h.log.Handler(), slog.LevelDebug),
+	}
+	server.Protocols.SetHTTP2(true)
+	go func() {
+		for pace.For(ctx, rereadEvery) {
+			if err := h.reread(); err != nil {
+				h.complaints.Do(func() { h.log.Error("cannot read a worker's credential", "error", err) })
+			}
+		}
+		_ = server.Close()
+	}()
+	if err := server.ServeTLS(ln, "", ""); !errors.Is(err, http.ErrServerClosed) {
+		return fmt.Errorf("workers.listen: %w", err)
+	}
+	return nil
+}
+
+func (h *Hub) track(conn net.Conn, state http.ConnState) {
+	switch state {
+	case http.StateActive:
+		h.conns.Store(conn, nil)
+	case http.StateClosed:
+		h.conns.Delete(conn)
+	}
+}
+
+func (h *Hub) tlsConfig() *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, ClientAuth: tls.RequireAnyClientCert, SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+			if core := h.roster.Load().Core; core != nil {
+				return core, nil
+			}
+			return nil, errors.New("no worker has a credential")
+		},
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if _, listed := h.roster.Load().Identify(&state); !listed {
+				return errors.New("the worker's credential is not listed")
+			}
+			return nil
+		},
+	}
+}

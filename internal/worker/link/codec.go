@@ -1,0 +1,26 @@
+package link
+
+import (
+	"bytes"
+
+	"connectrpc.com/connect"
+)
+
+// A message is a sequence of CBOR items (RFC 8742).
+type message []byte
+
+// codec passes messages through.
+type codec struct{}
+
+func (codec) Name() string { return "cbor-seq" }
+
+func (codec) Marshal(m any) ([]byte, error) { return *m.(*message), nil }
+
+func (codec) Unmarshal(b []byte, m any) error {
+	*m.(*message) = bytes.Clone(b) // b goes back to a pool
+	return nil
+}
+
+func options() connect.Option {
+	return connect.WithOptions(connect.WithCodec(codec{}), connect.WithReadMaxBytes(fullMessage+MaxItem))
+}

@@ -1,0 +1,198 @@
+// Package link carries items both ways between an operator's core and one of its workers.
+//
+// A link is one Connect stream over HTTP/2. Items are CBOR, and a message has all that
+// were sent while the last was on its way, so that an item costs no system call of its
+// own. Nothing is sent twice: when a link breaks, each end forgets what was on it.
+package link
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/lantern-trust/lantern/internal/base/pace"
+)
+
+const (
+	// MaxItem is the size of the largest item.
+	MaxItem = 2 << 20
+	// fullMessage is the size at which a message takes no more items.
+	fullMessage = 256 << 10
+	// maxQueued is how many messages may wait for an end that is not reading.
+	maxQueued = 256
+	// gather is the least time between two messages that are not full.
+	gather = time.Millisecond
+)
+
+// Health returns the HTTP/2 settings of both ends, by which each gives the other
+// up within four seconds of its dying, hanging or being cut off.
+func Health() *http.HTTP2Config {
+	return &http.HTTP2Config{
+		SendPingTimeout: time.Second, PingTimeout: 3 * time.Second, WriteByteTimeout: 4 * time.Second,
+		MaxReceiveBufferPerConnection: 4<<20 - 1, MaxReceiveBufferPerStream: 4<<20 - 1,
+	}
+}
+
+// NewTransport returns a worker's way to its core, which it dials whatever a URL says.
+func NewTransport(core string, config *tls.Config) *http.Transport {
+	t := &http.Transport{TLSClientConfig: config, TLSHandshakeTimeout: 4 * time.Second, HTTP2: Health(), DisableCompression: true, Protocols: new(http.Protocols)}
+	t.Protocols.SetHTTP2(true)
+	t.DialContext = func(ctx context.Context, network, _ string) (net.Conn, error) {
+		return (&net.Dialer{Timeout: 4 * time.Second}).DialContext(ctx, network, core)
+	}
+	return t
+}
+
+// A Link sends items of type Out, and receives those of type In.
+type Link[In, Out any] struct {
+	stream stream
+	close  func() // ends the stream's waits
+	wake   chan struct{}
+
+	mu     sync.Mutex
+	queued []message
+	broken error
+}
+
+type stream interface {
+	Send(*message) error
+	Receive() (*message, error)
+}
+
+func newLink[In, Out any](s stream, close func()) *Link[In, Out] {
+	return &Link[In, Out]{stream: s, close: close, wake: make(chan struct{}, 1)}
+}
+
+// Dial begins a link to the core's handler at path. Run reports whether it could be made.
+func Dial[In, Out any](ctx context.Context, transport http.RoundTripper, path string) *Link[In, Out] {
+	ctx, cancel := context.WithCancel(ctx)
+	client := connect.NewClient[message, message](&http.Client{Transport: transport}, "https://core"+path, options(), connect.WithAcceptCompression("gzip", nil, nil))
+	s := client.CallBidiStream(ctx)
+	return newLink[In, Out](s, func() {
+		cancel()
+		_ = s.CloseRequest()
+	})
+}
+
+// Handler serves each link with a call of serve, which must call Run.
+func Handler[In, Out any](path string, serve func(context.Context, *Link[In, Out]) error) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var mu sync.Mutex // w must not be used once this call has returned
+		control := http.NewResponseController(w)
+		defer func() {
+			mu.Lock()
+			defer mu.Unlock()
+			control = nil
+		}()
+		interrupt := func() {
+			mu.Lock()
+			defer mu.Unlock()
+			if control != nil {
+				_, _ = control.SetReadDeadline(time.Unix(1, 0)), control.SetWriteDeadline(time.Unix(1, 0))
+			}
+		}
+		connect.NewBidiStreamHandler(path, func(ctx context.Context, s *connect.BidiStream[message, message]) error {
+			return serve(ctx, newLink[In, Out](s, interrupt))
+		}, options(), connect.WithCompression("gzip", nil, nil)).ServeHTTP(w, r)
+	})
+}
+
+// Send queues an item. It never blocks, and is safe for concurrent use. An item that
+// cannot be sent breaks the link.
+func (l *Link[In, Out]) Send(item *Out) {
+	encoded, err := cbor.Marshal(item)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch last := len(l.queued) - 1; {
+	case l.broken != nil:
+	case err != nil || len(encoded) > MaxItem:
+		l.fail(cmp.Or(err, fmt.Errorf("an item has %d bytes", len(encoded))))
+	case last >= 0 && len(l.queued[last]) < fullMessage:
+		l.queued[last] = append(l.queued[last], encoded...)
+	case len(l.queued) == maxQueued:
+		l.fail(errors.New("the other end is not reading"))
+	default:
+		l.queued = append(l.queued, encoded)
+		select {
+		case l.wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// Close breaks the link, for a reason that Run then returns.
+func (l *Link[In, Out]) Close(reason error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.fail(reason)
+}
+
+func (l *Link[In, Out]) fail(reason error) {
+	if l.broken == nil {
+		l.broken, l.queued = reason, nil
+		go l.close()
+	}
+}
+
+// Run sends what is queued, and calls receive with each item in turn, until the link
+// breaks, receive fails or ctx ends. It returns why.
+func (l *Link[In, Out]) Run(ctx context.Context, receive func(*In) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer context.AfterFunc(ctx, func() { l.Close(ctx.Err()) })()
+	var sending sync.WaitGroup
+	sending.Go(func() { l.flush(ctx) })
+	l.Close(l.read(receive))
+	cancel()
+	sending.Wait()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.broken
+}
+
+// flush begins with an empty message, since a stream opens at its first.
+func (l *Link[In, Out]) flush(ctx context.Context) {
+	for messages := []message{nil}; ; {
+		for _, m := range messages {
+			if l.stream.Send(&m) != nil {
+				return // Receive has the reason.
+			}
+		}
+		pace.For(ctx, gather)
+		select {
+		case <-l.wake:
+		case <-ctx.Done():
+			return
+		}
+		l.mu.Lock()
+		messages, l.queued = l.queued, nil
+		l.mu.Unlock()
+	}
+}
+
+func (l *Link[In, Out]) read(receive func(*In) error) error {
+	decoder, _ := cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid}.DecMode() // the options are valid
+	for {
+		m, err := l.stream.Receive()
+		if err != nil {
+			return err
+		}
+		for rest := []byte(*m); len(rest) > 0; {
+			item := new(In)
+			if rest, err = decoder.UnmarshalFirst(rest, item); err == nil {
+				err = receive(item)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+}

@@ -1,0 +1,69 @@
+// Package worker is the process behind `lantern worker`. It checks sites and serves
+// clients for one operator's core. It has no key of the policy's and no data, so it may
+// be started, stopped or lost at any time.
+//
+//	credential  how the two know each other
+//	hub         the core's listener for its workers
+//	link        the streams between them
+//	checking    both ends of checking
+package worker
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/lantern-trust/lantern/internal/base/admin"
+	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/base/serve"
+	"github.com/lantern-trust/lantern/internal/worker/checking"
+	"github.com/lantern-trust/lantern/internal/worker/credential"
+	"github.com/lantern-trust/lantern/internal/worker/link"
+)
+
+const redialPause = 250 * time.Millisecond
+
+// Run runs a worker until ctx ends.
+func Run(ctx context.Context, c *Config, log *slog.Logger) error {
+	own, err := credential.Load(c.Credential)
+	if err != nil {
+		return fmt.Errorf("credential: %w", err)
+	}
+	if c.Checks() && !own.May(credential.Check) {
+		return fmt.Errorf("validation.resolver is set, but the credential of %s does not let it check", own.Name)
+	}
+	if c.Serves() && !own.May(credential.Serve) {
+		return fmt.Errorf("listen.public is set, but the credential of %s does not let it serve", own.Name)
+	}
+	log.Info("starting", "worker", own.Name, "core", c.Core, "checks", c.Checks(), "serves", c.Listen.Public)
+	metrics := prometheus.NewRegistry()
+	monitor := serve.NewMonitor(log, metrics)
+	g, ctx := errgroup.WithContext(ctx)
+	if c.Checks() {
+		transport := link.NewTransport(c.Core, own.TLS())
+		defer transport.CloseIdleConnections()
+		g.Go(func() error {
+			keepUp(ctx, log, credential.Check, func() error { return checking.Work(ctx, transport, c.Validation, log) })
+			return nil
+		})
+	}
+	if c.Listen.Admin != "" {
+		g.Go(func() error { return admin.Server(c.Listen.Admin, monitor).Run(ctx, admin.Handler(metrics, nil)) })
+	}
+	return g.Wait()
+}
+
+// keepUp opens one link after another, until ctx ends.
+func keepUp(ctx context.Context, log *slog.Logger, role credential.Role, work func() error) {
+	complaints := rate.Sometimes{First: 3, Interval: 10 * time.Second}
+	for ok := true; ok; ok = pace.For(ctx, redialPause) {
+		if err := work(); ctx.Err() == nil {
+			complaints.Do(func() { log.Warn("no link to the core; trying again", "to", role, "error", err) })
+		}
+	}
+}
