@@ -10,7 +10,6 @@ import (
 	"github.com/lantern-trust/lantern/internal/operator/frontdoor"
 	"github.com/lantern-trust/lantern/internal/operator/issuertest"
 	"github.com/lantern-trust/lantern/internal/protocol/line"
-	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -52,7 +51,7 @@ func (r *countingRules) Screen(req *request.Request) request.Verdict {
 
 func TestPlaceInLineIsCheckedOnce(t *testing.T) {
 	issuer := issuertest.New(t, policy.Policy{})
-	still, rules := &stillLine{places: map[line.Ticket]bool{}}, &countingRules{Rules: validate.DefaultRules(issuer.Policy)}
+	still, rules := &stillLine{places: map[line.Ticket]bool{}}, &countingRules{Rules: issuer.Rules()}
 	door := frontdoor.New(issuer.Policy, rules, still, issuer, time.Now)
 	reqs := issuer.Requests("full.test", "a.test")
 	submit := func(query string) (answers []string) {

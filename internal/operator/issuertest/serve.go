@@ -74,7 +74,7 @@ func (l noLine) Enter(ctx context.Context, entries []frontdoor.Entry, _ time.Dur
 func (i *Issuer) Serve(issuer Fake) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", logserver.New(i.Store, logserver.Limits{}, slog.New(slog.DiscardHandler)))
-	door := frontdoor.New(i.Policy, rules{validate.DefaultRules(i.Policy), i.Policy}, noLine{issuer}, byStatus{issuer}, time.Now)
+	door := frontdoor.New(i.Policy, i.Rules(), noLine{issuer}, byStatus{issuer}, time.Now)
 	for _, pattern := range frontdoor.Patterns() {
 		mux.Handle(pattern, door)
 	}
@@ -168,6 +168,9 @@ func Set(operators ...int) (s policy.Set) {
 	}
 	return s
 }
+
+// Rules returns those of a front door with the built-in lists.
+func (i *Issuer) Rules() frontdoor.Rules { return rules{validate.DefaultRules(i.Policy), i.Policy} }
 
 type rules struct {
 	*validate.Rules
