@@ -16,6 +16,8 @@ import (
 const (
 	// burst is how many starts may come at once, at any pace. A resolver's socket must hold their queries.
 	burst = 64
+	// handful is how many start after each look at the CPU.
+	handful = burst / 4
 	// breather is how long a Starter waits when the CPU has no room.
 	breather = time.Millisecond
 	// maxIdle is how many goroutines may wait for a function. A new one for each would
@@ -86,10 +88,10 @@ func (s *Starter) Run(ctx context.Context) {
 // awaitRoom returns how many functions may start. It is never none, since a busy
 // process must not starve them.
 func (s *Starter) awaitRoom(ctx context.Context, limiter *rate.Limiter) int {
-	room := min(s.room(), burst/4)
+	room := min(s.room(), handful)
 	if room <= 0 {
 		pace.For(ctx, breather)
-		room = min(runtime.GOMAXPROCS(0), burst)
+		room = handful
 	}
 	if s.pace != nil {
 		limiter.SetLimit(rate.Limit(s.pace()))

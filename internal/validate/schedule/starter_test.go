@@ -2,7 +2,6 @@ package schedule
 
 import (
 	"context"
-	"runtime"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -11,10 +10,9 @@ import (
 
 func TestStarterKeepsToItsRoomAndPace(t *testing.T) {
 	const queued = 200_000
-	slowed := 1000 * min(runtime.GOMAXPROCS(0), burst)
 	for name, c := range map[string]struct{ room, pace, want int }{
 		"an idle CPU":     {100, 1 << 30, queued},
-		"a busy CPU":      {0, 1 << 30, slowed},
+		"a busy CPU":      {0, 1 << 30, handful * int(time.Second/breather)},
 		"a slow resolver": {100, 500, 500},
 	} {
 		synctest.Test(t, func(t *testing.T) {
