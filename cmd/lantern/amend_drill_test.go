@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -102,6 +103,19 @@ func (h *handbook) await(p *policy.Policy, members int) {
 	}
 }
 
+// awaitHandover waits for the last window before p is in force.
+func (h *handbook) awaitHandover(p *policy.Policy) {
+	h.Helper()
+	ctx, cancel := context.WithTimeout(h.Context(), 2*time.Minute)
+	defer cancel()
+	if !pace.Poll(ctx, 100*time.Millisecond, func() bool {
+		health, _ := h.Operator(1).Health(ctx)
+		return health.Published >= p.First()
+	}) {
+		h.Fatalf("window %d is not published", p.First()-1)
+	}
+}
+
 const current = "Get the current policy file"
 
 // newHandbook starts a consortium whose machines have their files as the docs lay them out.
@@ -187,16 +201,24 @@ func TestAHandoverOutlastsARestartAndALostDisk(t *testing.T) {
 	h.must(os.RemoveAll(h.Operator(5).Data))
 	h.run(5, current, 0)
 	h.run(5, "An operator is compromised", 3) // init, and start
-
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-	defer cancel()
-	if !pace.Poll(ctx, 100*time.Millisecond, func() bool {
-		health, _ := h.Operator(1).Health(ctx)
-		return health.Published >= p.First()
-	}) {
-		t.Fatalf("window %d is not published", p.First()-1)
-	}
+	h.awaitHandover(p)
 	h.must(h.Operator(2).Start())
 	h.must(h.Operator(7).Start())
 	h.await(p, 6)
+}
+
+// An operator moves only once its new address is in force. With two down, window n+1 needs
+// its answer to one that has restarted.
+func TestAMoveOutlastsARestart(t *testing.T) {
+	h := newHandbook(t, "5s")
+	h.Operator(6).Kill()
+	h.Operator(7).Kill()
+	vacant, err := net.Listen("tcp", "127.0.0.1:0")
+	h.must(err)
+	defer vacant.Close()
+	h.text = strings.ReplaceAll(h.text, "ca.example.net:7000", vacant.Addr().String())
+	h.run(2, "Move an operator", 0)
+	p := h.pass(1, 2, 3, 4, 5)
+	h.restart(3)
+	h.awaitHandover(p)
 }

@@ -55,6 +55,14 @@ func Rotate(operator int) Change {
 	}
 }
 
+// Move gives an operator another peer address.
+func Move(operator int, address string) Change {
+	return func(next *policy.Policy) {
+		i := slices.IndexFunc(next.Operators, func(o policy.Operator) bool { return o.Number == operator })
+		next.Operators[i].PeerAddress = address
+	}
+}
+
 // Draft returns an amendment of p with every proof of possession and no approval.
 // It expires a year after the start.
 func Draft(p *policy.Policy, changes ...Change) (*policy.Amendment, error) {

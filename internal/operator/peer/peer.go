@@ -73,6 +73,8 @@ type Network struct {
 type link struct {
 	Number  int
 	address string
+	former  string      // its address before a recent move, or empty
+	astray  atomic.Bool // the next dial goes there
 	client  *http.Client
 	out     [classes]*queue
 	in      [classes]*slot

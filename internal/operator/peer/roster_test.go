@@ -42,3 +42,21 @@ func TestPeersFollowAmendments(t *testing.T) {
 		t.Error("the evicted operator connects, or the newcomer does not")
 	}
 }
+
+// An operator that starts with an amendment cannot tell whether that is in force yet.
+func TestAPeerIsReachedBeforeAndAfterItsMove(t *testing.T) {
+	for _, hasMoved := range []bool{false, true} {
+		ln, vacant := listen(t, "127.0.0.1:0"), listen(t, "127.0.0.1:0")
+		before, after := ln.Addr().String(), vacant.Addr().String()
+		if must(t, vacant.Close()); hasMoved {
+			before, after = after, before
+		}
+		p, keys := policytest.New(policy.Policy{}, 4)
+		p, _ = p.Amend(policytest.Amendment(p, policytest.Move(2, before)), 0)
+		p, _ = p.Amend(policytest.Amendment(p, policytest.Move(2, after)), 10)
+		a, b := newNode(t, p, keys[0], 1, "127.0.0.1:0"), newNode(t, p, keys[1], 2, "127.0.0.1:0")
+		delete(a.addresses, 2)
+		must(t, a.Follow(p, p.First(), p.Members(), keys[0].Peer))
+		reach(a.run(listen(t, "127.0.0.1:0")), b.run(ln), Control)
+	}
+}

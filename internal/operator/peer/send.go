@@ -107,7 +107,7 @@ func (n *Network) dialStream(ctx context.Context, l *link, c Class) (*tls.Conn, 
 	clock, err := readUint[uint64](conn)
 	if err != nil {
 		hangUp(conn)
-		return nil, Reading{}, fmt.Errorf("operator %d at %s sent no greeting: %w", l.Number, l.address, err)
+		return nil, Reading{}, fmt.Errorf("operator %d at %s sent no greeting: %w", l.Number, conn.RemoteAddr(), err)
 	}
 	trip := time.Since(sent)
 	return conn, Reading{trip, time.Unix(0, int64(clock)).Sub(sent.Add(trip / 2))}, nil

@@ -76,9 +76,14 @@ func (n *Network) tlsConfig(want *link, protocols ...string) *tls.Config {
 
 func (n *Network) dial(ctx context.Context, l *link, protocol string) (*tls.Conn, error) {
 	dialer := tls.Dialer{Config: n.tlsConfig(l, protocol)}
-	conn, err := dialer.DialContext(ctx, "tcp", l.address)
+	address, astray := l.address, l.astray.Load()
+	if astray {
+		address = l.former
+	}
+	conn, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
-		return nil, fmt.Errorf("operator %d at %s: %w", l.Number, l.address, err)
+		l.astray.CompareAndSwap(astray, !astray && l.former != "")
+		return nil, fmt.Errorf("operator %d at %s: %w", l.Number, address, err)
 	}
 	return conn.(*tls.Conn), nil
 }
