@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/operator/archive"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
@@ -219,10 +220,19 @@ func (q *inquiry) checkUnrecorded(r *request.Request, indexes []uint64) error {
 	switch origin, err := q.recorded(indexes[0]); {
 	case err != nil:
 		return err
-	case origin != nil && (!q.isBeyondTally(origin.Request, r) || !r.Revocation.List.Includes(origin.Revocation().List)):
+	case origin != nil && !q.standsWithout(origin, r):
 		return refuse(request.Malformed, "the origin must be %v", origin.Request)
 	}
 	return q.checkSigner(r, nil, indexes)
+}
+
+// standsWithout reports whether r may leave out an origin, as one that has shed it does. An ACME
+// client has not signed the list, so that may name no other request's entries, unless they
+// fail with the key anyway.
+func (q *inquiry) standsWithout(origin *api.Origin, r *request.Request) bool {
+	list, entries := r.Revocation.List, origin.Revocation().List
+	return q.isBeyondTally(origin.Request, r) && list.Includes(entries) &&
+		(r.Method != request.ACME || len(list.Keys()) > 0 || entries.Includes(list))
 }
 
 // checkSigner takes the key that ordered the certificate, or nil if that is not known.

@@ -45,6 +45,20 @@ func TestAnOldACMERevocationEndsNoLaterCertificate(t *testing.T) {
 			w.wantRefused(r)
 		})
 	})
+	t.Run("its neighbour, with no origin", func(t *testing.T) {
+		inWorld(t, func(w *world) {
+			old, asked := w.issue("owner", "site", "a.test")
+			signed := w.askToRevoke("site", old, asked)
+			_, index := w.issue("owner", "site", "a.test")
+			for range 10 {
+				w.next()
+			}
+			r := w.revocation("site", old, asked)
+			r.Method, r.Proof, r.Revocation.Origin = request.ACME, signed, request.ID{}
+			w.want(r, "")
+			w.wantRefused(naming(r, asked, index))
+		})
+	})
 	t.Run("format 1", func(t *testing.T) {
 		inWorld(t, func(w *world) {
 			w.Format = window.Format1
