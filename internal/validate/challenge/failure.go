@@ -22,7 +22,7 @@ const (
 	Final     Cause = iota // the answer was wrong: reject
 	Passing                // there was no usable answer: try again
 	Silent                 // likewise, and finding that out took all the time allowed
-	Throttled              // the site asked for a pause
+	Throttled              // the site asked for a pause, or its visits must make room
 	Local                  // this machine is short of something: blame nobody
 )
 

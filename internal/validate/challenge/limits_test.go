@@ -26,6 +26,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/validate/guard"
 	"github.com/lantern-trust/lantern/internal/validate/rules"
+	"github.com/lantern-trust/lantern/request"
 )
 
 const answer = "token.print"
@@ -210,8 +211,11 @@ func TestACrowdOfLargeAnswersGivesWayToOtherSites(t *testing.T) {
 		for range crowd {
 			time.Sleep(time.Millisecond)
 			all.Go(func() {
-				if f := c.HTTP01(t.Context(), visitTo(1)); f.Cause == Passing && f.Detail == errCutOff.Error() {
+				if f := c.HTTP01(t.Context(), visitTo(1)); f.Detail == errCutOff.Error() {
 					cutOff.Add(1)
+					if f.Problem != request.ServerInternal || f.Cause != Throttled {
+						t.Errorf("this machine's shortage counts against the site: %+v", *f)
+					}
 				}
 			})
 		}

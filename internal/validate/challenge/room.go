@@ -110,9 +110,11 @@ func (r *room) heaviest() (found *stay) {
 }
 
 // explain returns the true reason for the failure of a visit that was cut off.
+// The shortage is not the site's fault. So it gets the many tries of a host that asks for
+// a pause, and like one, fewer visits at once.
 func (s *stay) explain(f *Failure) *Failure {
 	if f != nil && errors.Is(context.Cause(s.ctx), errCutOff) {
-		return &Failure{Problem: request.Connection, Cause: Passing, Detail: errCutOff.Error()}
+		return &Failure{Problem: request.ServerInternal, Cause: Throttled, Detail: errCutOff.Error()}
 	}
 	return f
 }
