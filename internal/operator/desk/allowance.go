@@ -30,7 +30,7 @@ func (d *Desk) checkAllowance(source string, r *request.Request) error {
 		a.batch, a.used = open, map[string]int{}
 	}
 	each := cmp.Or(a.configured, max(int(p.At(a.batch).Capacity/sourcesPerBatch), api.MaxBulk))
-	if a.used[source]+a.costOf(r) <= each {
+	if used := a.used[source]; used == 0 || used+a.costOf(r) <= each { // No wait would make a request cheaper.
 		return nil
 	}
 	reason := fmt.Sprintf("%v may submit %d small requests here in one batch, or fewer large ones; try another operator", source, each)

@@ -16,6 +16,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/operator/frontdoor"
 	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/validate"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -228,6 +229,18 @@ func TestOneSourceCannotFillABatch(t *testing.T) {
 		o.want(o.call(ctx, time.Minute, other), "[receipt]", 0)
 		time.Sleep(o.policy.Period)
 		o.want(o.call(ctx, time.Minute, entries("d", "e")), "[receipt receipt]", 0)
+	})
+}
+
+func TestNoRequestIsTooDearForASourceThatHasSentNothing(t *testing.T) {
+	inOffice(t, 100, func(o *office) {
+		dear := entries("a", "b")
+		for _, e := range dear {
+			e.Request.Revocation = (&api.Origin{Indexes: []uint64{1}}).Revocation(mtc.Hash{})
+		}
+		o.allow(100, 0)
+		o.want(o.call(o.t.Context(), time.Minute, dear[:1]), "[receipt]", 0)
+		o.want(o.call(o.t.Context(), time.Minute, dear[1:]), "[refused]", 0)
 	})
 }
 
