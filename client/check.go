@@ -82,13 +82,22 @@ func (c *Client) updateView(ctx context.Context, d *door) error {
 	return nil // another operator was ahead, and this one's signatures are kept
 }
 
-// readLog returns a reader of an operator's log, and a context for it that outlasts
-// viewTimeout while revocation lists are arriving: a large one may take minutes.
+// readLog returns a reader of an operator's log, and a context for it. A liar must not keep an
+// owner waiting, but a large revocation list may take minutes. So once more operators have been
+// slow than may be lying, the context outlasts viewTimeout while lists are arriving.
 func (c *Client) readLog(ctx context.Context, d *door) (context.Context, *logclient.Client, context.CancelFunc, error) {
 	source, err := logclient.NewSources([]string{d.api.url}, c.inForce(), d.api.http)
 	if err != nil {
 		return nil, nil, nil, err
 	}
-	ctx, cancel := source.WithTimeout(ctx, viewTimeout)
-	return ctx, source.For(c.verifier.View())[0], cancel, nil
+	withTimeout := context.WithTimeout
+	if slow := slices.DeleteFunc(c.doors(), func(d *door) bool { return !d.slow.Load() }); len(slow) > c.policy.Faults() {
+		withTimeout = source.WithTimeout
+	}
+	ctx, cancel := withTimeout(ctx, viewTimeout)
+	return ctx, source.For(c.verifier.View())[0], func() {
+		if cancel(); errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			d.slow.Store(true)
+		}
+	}, nil
 }

@@ -81,6 +81,8 @@ type door struct {
 	shunnedUntil atomic.Int64
 	// linedAt is when it last said that a request was in its line.
 	linedAt atomic.Int64
+	// slow is set once its log has not been read in time.
+	slow atomic.Bool
 
 	amendmentsMu    sync.Mutex // held while it is asked for amendments
 	askedAmendments time.Time

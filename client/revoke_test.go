@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -9,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,9 +18,11 @@ import (
 	"github.com/lantern-trust/lantern/client"
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/revocation"
 	"github.com/lantern-trust/lantern/verify"
+	"github.com/lantern-trust/lantern/window"
 )
 
 // issued returns a certificate, and a wish to revoke it.
@@ -180,6 +184,47 @@ func TestLargeListsDoNotKeepAnOwnerFromItsCertificate(t *testing.T) {
 		slow := client.New(w.Policy, client.Options{HTTP: &http.Client{Transport: slowLink{w.net}}})
 		if outcome := slow.Wait(ctx, r)[0]; outcome.Err != nil {
 			t.Error(outcome.Err)
+		}
+	})
+}
+
+// A trickle is a network on which operators 1 and 2 send a list a byte at a time, for ever.
+type trickle struct{ *world }
+
+type drip struct{ ctx context.Context }
+
+func (w trickle) RoundTrip(r *http.Request) (*http.Response, error) {
+	switch lies := slices.ContainsFunc(w.Policy.Operators[:2], func(o policy.Operator) bool { return strings.HasPrefix(r.URL.String(), o.URL+"/") }); {
+	case lies && r.URL.Path == api.PathUpdate:
+		return &http.Response{StatusCode: http.StatusNotFound, Body: http.NoBody}, nil
+	case lies && r.URL.Path == api.PathView: // without its lists
+		bare, _ := window.ParseSigned(w.Policy, w.Store.Latest().Marshal())
+		return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(bytes.NewReader(window.View{bare}.Marshal()))}, nil
+	case lies && strings.HasSuffix(r.URL.Path, "/revocations"):
+		return &http.Response{StatusCode: http.StatusOK, ContentLength: -1, Body: io.NopCloser(drip{r.Context()})}, nil
+	}
+	return w.net.RoundTrip(r)
+}
+
+func (d drip) Read(p []byte) (int, error) {
+	if !pace.For(d.ctx, time.Second) {
+		return 0, d.ctx.Err()
+	}
+	return copy(p, "x"), nil
+}
+
+func TestALiarCannotKeepAnOwnerWaitingForAList(t *testing.T) {
+	simulate(t, "by sending it slowly", func(t *testing.T, w *world) {
+		w.TakeBack(revocation.New(nil, []mtc.Hash{{1}}))
+		w.RunBatch(t.Context(), everyone)
+		r := w.acknowledged(t)
+		w.RunBatch(t.Context(), everyone)
+		for range 50 { // Each starts at any operator.
+			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+			outcome := client.New(w.Policy, client.Options{HTTP: &http.Client{Transport: trickle{w}}}).Wait(ctx, r)[0]
+			if cancel(); outcome.Err != nil {
+				t.Fatal(outcome.Err)
+			}
 		}
 	})
 }
