@@ -112,10 +112,12 @@ func (d *Desk) seat(e frontdoor.Entry, s seat) *place {
 	w := &p.Value
 	w.request, w.names, w.seats = r, r.Names, append(w.seats, s)
 	switch {
-	case known && !w.resting:
-		d.requests.Back(time.Now(), p)
+	case known:
+		if d.requests.Back(time.Now(), p); w.resting {
+			d.requests.Pause(p)
+		}
 		d.nudge()
-	case !known && r.Method.IsChallenge():
+	case r.Method.IsChallenge():
 		p.Names = len(r.Names)
 		d.join(&d.requests, p)
 	}
