@@ -21,7 +21,9 @@ func (o *Operator) openDesk() {
 
 // load is what the node is told before each step.
 func (o *Operator) load() node.Load {
-	l := node.Load{Validator: line.Validator{Sound: o.isSound(), Full: o.space.Full(), Sockets: o.validator.Sockets()}}
+	l := node.Load{Validator: line.Validator{
+		Sound: o.isSound(), Full: o.space.Full(), Queued: o.validator.Queued(), Sockets: o.validator.Sockets(),
+	}}
 	l.Challenges, l.Arrived = o.desk.Load(l.Validator)
 	return l
 }

@@ -65,6 +65,7 @@ type Challenge struct {
 	Method     request.Method
 	Thumbprint string // of the account key
 	Account    string // as in a Job
+	Door       int    // the front door that asks
 	// Deadline is when the verdict is due. It shortens no step: a site that has not
 	// had the whole time-out by then is not blamed.
 	Deadline time.Time
@@ -178,7 +179,7 @@ func (v *Validator) SubmitChallenge(c Challenge) {
 	now := time.Now()
 	o := &order{
 		v: v, hash: c.Order, batch: c.Batch, names: []string{c.Name}, method: c.Method,
-		thumbprint: c.Thumbprint, account: cmp.Or(c.Account, c.Thumbprint), turns: maphash.String(v.seed, c.Thumbprint),
+		thumbprint: c.Thumbprint, account: cmp.Or(c.Account, c.Thumbprint), turns: v.turnsOf(&c),
 		cohort:  cohort(v.policy.OpenBatch(now.Add(-v.challengesLead())), live),
 		timeout: v.config.Timeout.Duration, deadline: c.Deadline,
 		need: func() Need { return Urgent }, started: c.Started, done: c.Done,
@@ -192,6 +193,13 @@ func (v *Validator) SubmitChallenge(c Challenge) {
 	}
 	o.expireAtDeadline()
 	o.begin().enqueue()
+}
+
+// turnsOf returns the key by which a challenge takes turns in the pools. A lying door can
+// make up accounts without end, so each door's share a few keys.
+func (v *Validator) turnsOf(c *Challenge) uint64 {
+	const perDoor = 8
+	return uint64(c.Door)*perDoor + maphash.String(v.seed, c.Thumbprint)%perDoor
 }
 
 // challengesLead is for how long after a close challenges still go before that batch's jobs.

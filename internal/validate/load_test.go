@@ -84,3 +84,28 @@ func TestOnlyAThrottlingHostsNamesAreTurnedAway(t *testing.T) {
 		}
 	}
 }
+
+func TestLyingDoorsChallengesDoNotKeepAnothersFromItsTurn(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.config.Timeout.Duration, w.config.MaxConnections = time.Second, 16
+	v, _ := w.start()
+	const lies = 400
+	for i := range lies {
+		name, address := fmt.Sprintf("silent%d.test", i), fmt.Sprint("192.0.2.", 10+i%200)
+		w.zone(name + ". A " + address)
+		w.route(address, dropPackets)
+		v.SubmitChallenge(Challenge{
+			Name: name, Method: request.HTTP01, Thumbprint: fmt.Sprint(i), Door: 7, Deadline: time.Now().Add(time.Hour), Done: func(request.Verdict) {},
+		})
+	}
+	w.await("all wait for a socket", func() bool { s := v.Stats(); return s.Scarce == "sockets" && s.Lookups == 0 })
+	if !v.Queued() {
+		t.Error("it says that it has no queue")
+	}
+	before := v.Stats().Started
+	w.expect(w.submitChallenge(v, w.honestSites("good.test"), patience), outcome{})
+	if ahead := v.Stats().Started - before; ahead > lies/2 {
+		t.Errorf("%d of the liar's went first", ahead)
+	}
+}

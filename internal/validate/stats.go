@@ -65,6 +65,12 @@ func (v *Validator) Stats() Stats {
 	return s
 }
 
+// Queued reports whether names are waiting for anything but their own hosts and name servers.
+func (v *Validator) Queued() bool {
+	lookups, visits := v.prompt.lookups.State(), v.prompt.visits.State()
+	return lookups.Full || lookups.Behind || visits.Full || visits.Behind
+}
+
 // Failing is the field of Stats.
 func (v *Validator) Failing() bool { return v.crew.room().Failing }
 

@@ -352,6 +352,7 @@ func (s *Orders) settle(ready *order.Ready) (jobs []validate.Job) {
 func (s *Orders) check(c order.Check) {
 	s.Validator.SubmitChallenge(validate.Challenge{
 		Order: c.Authz.Order, Batch: c.Batch, Name: c.Name, Method: c.Method, Thumbprint: c.Thumbprint, Account: c.Account,
+		Door:     c.Door,
 		Deadline: time.Now().Add(order.ChallengeTime(s.Validator.Timeout())),
 		Done:     func(v request.Verdict) { s.post(c.Authz.Order, func(m *order.Machine) { m.Checked(c.Authz, v) }) },
 	})

@@ -100,7 +100,9 @@ func New(o Operator, opts Options) *Desk {
 	d := &Desk{operator: o, now: opts.Now, wake: make(chan struct{}, 1), record: line.NewRecord(accounts)}
 	d.requests = queue{Line: line.New[waiter](maxPlaces, d.record, opts.Weigh), meters: newMeters("native")}
 	d.orders = queue{Line: line.New[waiter](maxPlaces, d.record, opts.Weigh), meters: newMeters("acme")}
-	d.allowance, d.challenges.started.Span = allowance{configured: opts.PerSource, short: opts.Short}, line.ChallengeSpan(o.Newest().Period)
+	d.allowance = allowance{configured: opts.PerSource, short: opts.Short}
+	span := line.ChallengeSpan(o.Newest().Period)
+	d.challenges.came.Span, d.challenges.started.Span = span, span
 	return d
 }
 
@@ -131,10 +133,11 @@ func (d *Desk) nudge() {
 
 // Load returns what the node must be told: the room for challenges at a validator, and
 // the names that have arrived.
-func (d *Desk) Load(v line.Validator) (challenges int, arrived line.Names) {
+func (d *Desk) Load(v line.Validator) (challenges line.ByDoor, arrived line.Names) {
+	doors := len(d.operator.Newest().Operators)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.challenges.room(v), line.Names{Requests: d.requests.arrived, Challenges: d.orders.arrived}
+	return d.challenges.room(v, doors), line.Names{Requests: d.requests.arrived, Challenges: d.orders.arrived}
 }
 
 // Update takes what the node has made of that.
@@ -148,9 +151,9 @@ func (d *Desk) Update(credit line.Names, up policy.Set) {
 }
 
 // room needs mu.
-func (d *Desk) room(q *queue) int {
+func (d *Desk) room(q *queue, now time.Time) int {
 	room := q.credit - q.given
-	if q == &d.orders {
+	if q == &d.orders && now.Sub(d.challenges.lastTurn) < probeEvery {
 		room -= d.challenges.lagging
 	}
 	return room
@@ -162,12 +165,14 @@ func (d *Desk) turns(q *queue) (turns []*place) {
 	defer d.mu.Unlock()
 	now := time.Now()
 	q.Sweep(now)
-	for d.room(q) > 0 {
+	for d.room(q, now) > 0 {
 		p := q.Next(now)
 		if p == nil {
 			break
 		}
-		q.given += p.Names
+		if q.given += p.Names; q == &d.orders {
+			d.challenges.lastTurn = now
+		}
 		turns = append(turns, p)
 	}
 	return turns

@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -26,6 +27,8 @@ type office struct {
 	*Desk
 	t      *testing.T
 	policy *policy.Policy
+	// hostsWait is how long a host with a queue puts a name off, if not two seconds.
+	hostsWait time.Duration
 
 	lock    sync.Mutex
 	credit  line.Names
@@ -65,7 +68,7 @@ func (o *office) Newest() *policy.Policy { return o.policy }
 
 func (o *office) Claim(names []string, _ bool, _ time.Duration) time.Duration {
 	if names[0] == locked(o, &o.queued) {
-		return 2 * time.Second
+		return cmp.Or(o.hostsWait, 2*time.Second)
 	}
 	return 0
 }
@@ -295,8 +298,8 @@ func TestRoomForChallengesFollowsTheirStarts(t *testing.T) {
 	inOffice(t, 0, func(o *office) {
 		want := func(when string, want int) {
 			o.t.Helper()
-			if room, _ := o.Load(line.Validator{Sound: true, Sockets: 20}); room != want {
-				o.t.Errorf("%s: room for %d, want %d", when, room, want)
+			if room, _ := o.Load(line.Validator{Sound: true, Queued: true, Sockets: 20}); room[0] != want {
+				o.t.Errorf("%s: room for %d, want %d", when, room[0], want)
 			}
 		}
 		watch := func() validate.Challenge { return o.Watch(validate.Challenge{Done: func(request.Verdict) {}}) }

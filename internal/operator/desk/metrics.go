@@ -1,6 +1,8 @@
 package desk
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lantern-trust/lantern/internal/base/admin"
@@ -31,7 +33,7 @@ func (d *Desk) Collectors() []prometheus.Collector {
 	gauges := admin.Collector(func(m admin.Metrics) {
 		for _, q := range []*queue{&d.requests, &d.orders} {
 			d.mu.Lock()
-			length, room := q.Len(), d.room(q)
+			length, room := q.Len(), d.room(q, time.Now())
 			d.mu.Unlock()
 			m := m.With("door", q.door)
 			m.Gauge("line_length", "Requests or orders that wait for a turn at this front door.", float64(length))

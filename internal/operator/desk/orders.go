@@ -13,6 +13,10 @@ import (
 // arrivalTime is long enough for an order's challenges to reach the other operators.
 const arrivalTime = 500 * time.Millisecond
 
+// probeEvery is how often an order has a turn however many names lag. It shows whether the
+// other operators are slow, or only some sites are slow to them.
+const probeEvery = time.Second
+
 // Join implements line.Orders.
 func (d *Desk) Join(o line.Owner, names []string, visited bool, turn func(granted bool)) (leave func() bool) {
 	p := &place{Owner: o, Names: len(names), Value: waiter{names: names, visited: visited, turn: turn}}
@@ -79,13 +83,28 @@ func (d *Desk) Up() policy.Set {
 
 // challenges counts those at this operator's validator, from every door.
 type challenges struct {
-	waiting int
-	started line.Recent
-	lagging int // of this door's own
+	waiting       int
+	byDoor        [policy.MaxOperator + 1]int // of those waiting
+	came, started line.Recent
+
+	lagging  int       // of this door's own
+	lastTurn time.Time // likewise
 }
 
-func (c *challenges) room(v line.Validator) int {
-	return v.Room(c.waiting, c.started.Sum(time.Now()), v.Floor(3*c.started.Span))
+// room returns what each of so many doors may add.
+//
+// While the validator has no queue, a name that still waits after a span is waiting for its
+// own site or name servers. Anyone can order such names, so they take no room.
+func (c *challenges) room(v line.Validator, doors int) (room line.ByDoor) {
+	now, waiting := time.Now(), c.waiting
+	if !v.Queued {
+		waiting = min(waiting, c.came.Sum(now))
+	}
+	started, floor := c.started.Sum(now), v.Floor(3*c.started.Span)
+	for door, own := range c.byDoor {
+		room[door] = v.Room(line.Against(waiting, own, doors), started, floor)
+	}
+	return room
 }
 
 // Watch counts a challenge as waiting until it starts or ends. The validator must be
@@ -94,8 +113,11 @@ func (d *Desk) Watch(c validate.Challenge) validate.Challenge {
 	count := func(waiting, started int) {
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		d.challenges.waiting += waiting
-		d.challenges.started.Add(time.Now(), started)
+		now, all := time.Now(), &d.challenges
+		all.waiting += waiting
+		all.byDoor[c.Door] += waiting
+		all.came.Add(now, max(waiting, 0))
+		all.started.Add(now, started)
 	}
 	count(1, 0)
 	var once sync.Once

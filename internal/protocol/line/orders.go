@@ -22,7 +22,8 @@ type Orders interface {
 	Note(o Owner, passed bool)
 	// Lag adds to the names that this operator passed over ChallengeSpan ago, and on which
 	// fewer than a quorum have answered. A negative number takes them off again. They
-	// count as waiting, so that turns follow the fifth validator whatever liars claim.
+	// count as waiting, so that turns follow the fifth validator whatever liars claim. They
+	// never stop the turns altogether.
 	Lag(names int)
 	// Up returns the operators in force that have been heard from lately, and this one.
 	Up() policy.Set

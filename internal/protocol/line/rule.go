@@ -1,6 +1,10 @@
 package line
 
-import "time"
+import (
+	"time"
+
+	"github.com/lantern-trust/lantern/policy"
+)
 
 const (
 	// minSpan is a few heartbeats, by which front doors learn of room.
@@ -25,10 +29,18 @@ func ChallengeSpan(period time.Duration) time.Duration { return min(period/10, 5
 // Names is a number of names at each of the two doors.
 type Names struct{ Requests, Challenges int }
 
+// ByDoor is a number of names for each front door.
+type ByDoor [policy.MaxOperator + 1]int
+
+// Against returns how many of all the names that wait count against one of so many doors.
+// A door with few of them is never refused for another's flood.
+func Against(all, own, doors int) int { return min(all, own*2*doors) }
+
 // A Validator is what the rule needs to know of one.
 type Validator struct {
 	Sound   bool // its resolver, network and disk are working
 	Full    bool // it is not sound, since its disk is kept for work that needs no check
+	Queued  bool // names are waiting for its CPU, sockets or resolver
 	Sockets int
 }
 

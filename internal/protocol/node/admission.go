@@ -15,7 +15,7 @@ const MaxParcelNames = 512
 type Load struct {
 	line.Validator
 	// Challenges is the room for ACME challenges, which reach the validator without the node.
-	Challenges int
+	Challenges line.ByDoor
 	// Arrived counts all the names that the front door has ever let in, once the other
 	// operators have them or have refused them. Their heartbeats then allow for those.
 	Arrived line.Names
@@ -49,7 +49,7 @@ func (a *admission) roomFor(door int) line.Names {
 	b, parts := a.checks.backlog, a.Policy.Faults()+1
 	return line.Names{
 		Requests:   divideUp(max(b.room(door), 0)*parts, max(b.busyDoors(), parts)),
-		Challenges: max(a.load.Challenges, 0),
+		Challenges: max(a.load.Challenges[door], 0),
 	}
 }
 

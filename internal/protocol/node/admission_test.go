@@ -205,7 +205,7 @@ func TestLateHoldNeedsTimeOrVerdicts(t *testing.T) {
 
 func TestDoorHasTheRoomOfAQuorum(t *testing.T) {
 	s := newStage(t, policy.Policy{})
-	load := Load{Validator: line.Validator{Sound: true, Sockets: 1000}, Challenges: 60}
+	load := Load{Validator: line.Validator{Sound: true, Sockets: 1000}, Challenges: line.ByDoor{1: 60}}
 	s.SetLoad(load)
 	hear := func(from int, h message.Heartbeat) { s.Receive(from, &message.Message{Body: &h}) }
 	hearRoom := func(from, requests, challenges int) {

@@ -86,9 +86,8 @@ func (b *backlog) room(door int) int { return b.roomAfter(&b.ledger, door, false
 
 // roomAfter is room for another ledger, and for a parcel that may have twice the allowance.
 func (b *backlog) roomAfter(l *ledger, door int, doubled bool) int {
-	// A door with little of the backlog is never refused for another's flood.
 	against := func(all, own int32) int {
-		names := min(int(all), int(own)*2*len(b.Policy.Operators))
+		names := line.Against(int(all), int(own), len(b.Policy.Operators))
 		if doubled {
 			return names / 2
 		}

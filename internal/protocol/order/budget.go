@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
 )
 
 // What a front door, which may be lying, can make an operator store and try.
@@ -67,6 +68,14 @@ func (o *Order) costOfDetails(name int) (bytes int) {
 		}
 	}
 	return bytes
+}
+
+// mostForDetails bounds costOfDetails. A site chooses what each operator is told.
+func (t *Terms) mostForDetails() int {
+	if t.IsLong() {
+		return request.MaxDetailSize
+	}
+	return request.MaxDetailSize * len(t.Names)
 }
 
 // Scarcity returns how many names a source is to be charged for each that it orders now.

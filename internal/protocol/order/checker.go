@@ -30,6 +30,7 @@ type Check struct {
 	Method request.Method
 	// Account is the account's ID, and Thumbprint that of its present key.
 	Account, Thumbprint string
+	Door                int // that asked first
 }
 
 // A Verdict is this operator's yes or final no on a finalized order.
@@ -88,7 +89,7 @@ func (m *Machine) consider(door int, ask Ask) {
 			m.edit(o) // so that its tries share one copy of its terms, and pay for one
 		}
 		c.trying[id] = &attempt{Ask: Ask{o.Terms, ask.Name, ask.Method}, payer: door, doors: policy.Set(0).With(door)}
-		m.out.Checks = append(m.out.Checks, Check{id, o.Batch, o.Names[id.Name], ask.Method, owner.ID, owner.Thumbprint})
+		m.out.Checks = append(m.out.Checks, Check{id, o.Batch, o.Names[id.Name], ask.Method, owner.ID, owner.Thumbprint, door})
 	}
 }
 
@@ -282,14 +283,13 @@ func (m *Machine) verdictOn(o *Order, passes Passes) request.Verdict {
 
 func (m *Machine) reviewChecker() {
 	c := &m.checker
-	// One that is put off again shows that the rest would be.
-	for len(c.putOff) > 0 {
+	// Each may wait for another account, and there may be too many to look at all in vain.
+	const mostInVain = 1024
+	for n, inVain := len(c.putOff), 0; n > 0 && inVain < mostInVain; n-- {
 		r := c.putOff[0]
 		c.putOff[0], c.putOff = nil, c.putOff[1:]
 		left := len(c.putOff)
 		m.Judge(r)
-		if len(c.putOff) > left {
-			return
-		}
+		inVain += len(c.putOff) - left
 	}
 }

@@ -38,6 +38,9 @@ type door struct {
 
 	placed budget
 	lag    int // the sum of every [Ready.Lag]
+	// promptAt is the start of the latest inquiry that a quorum passed without lagging. The
+	// operators were keeping up then, so earlier ones that lag do so by their sites' doing.
+	promptAt time.Duration
 }
 
 // siblings is what the inquiries of one order share.
@@ -125,6 +128,9 @@ func (m *Machine) hear(from int, a Answer) {
 	}
 	if in.overdue == 0 && in.passed.Len() >= m.Policy.Quorum {
 		in.overdue = m.now + max(grace, m.now-in.began)
+		if !m.hasLagged(in) {
+			m.door.promptAt = max(m.door.promptAt, in.began)
+		}
 	}
 	if !in.concluded {
 		m.concludeIfEnough(in)
@@ -133,6 +139,11 @@ func (m *Machine) hear(from int, a Answer) {
 
 // patience is how long the answers to a challenge may take.
 func (m *Machine) patience() time.Duration { return ChallengeTime(m.Timeout) + answerGrace }
+
+// hasLagged reports whether this operator passed a challenge so long ago that a quorum should have.
+func (m *Machine) hasLagged(in *inquiry) bool {
+	return in.passed.Has(m.Self) && m.now-in.passedHere >= max(line.ChallengeSpan(m.Policy.Period), answerGrace)
+}
 
 func (m *Machine) reviewInquiries() {
 	lag := 0
@@ -143,7 +154,7 @@ func (m *Machine) reviewInquiries() {
 		if !in.concluded && m.now >= in.nextAsk {
 			m.ask(in)
 		}
-		if !in.concluded && in.passed.Has(m.Self) && m.now-in.passedHere >= max(line.ChallengeSpan(m.Policy.Period), answerGrace) && in.heard().Len() < m.Policy.Quorum {
+		if !in.concluded && in.began >= m.door.promptAt && m.hasLagged(in) && in.heard().Len() < m.Policy.Quorum {
 			lag++
 		}
 		over := m.learnFrom(in) && in.concluded
@@ -200,6 +211,9 @@ func (m *Machine) lateTo(o *Order) (late policy.Set) {
 }
 
 func (m *Machine) conclude(in *inquiry) {
+	if len(in.noes) > 0 {
+		m.door.placed.spend(m.Policy, m.now, in.ask.Terms.mostForDetails())
+	}
 	method := in.ask.Method
 	in.concluded, in.ask = true, Ask{}
 	if in.open--; in.open == 0 {

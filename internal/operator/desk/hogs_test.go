@@ -1,0 +1,79 @@
+package desk
+
+import (
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/line"
+	"github.com/lantern-trust/lantern/internal/validate"
+)
+
+func (o *office) roomForChallenges(queued bool) line.ByDoor {
+	room, _ := o.Load(line.Validator{Sound: true, Queued: queued, Sockets: 1000})
+	return room
+}
+
+func TestLyingDoorTakesOnlyItsOwnRoomForChallenges(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		for range 60_000 {
+			o.Watch(validate.Challenge{Door: 7})
+		}
+		o.Watch(validate.Challenge{Door: 1})
+		if room := o.roomForChallenges(true); room[7] > 0 || room[1] < 400 || room[2] < 400 {
+			o.t.Errorf("the doors have room for %v", room[1:8])
+		}
+	})
+}
+
+func TestNamesThatWaitForTheirOwnSitesTakeNoRoom(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		for i := range 5000 {
+			o.Watch(validate.Challenge{Door: 1 + i%7})
+		}
+		if room := o.roomForChallenges(false)[1]; room > 0 {
+			o.t.Errorf("when they have just come there is room for %d", room)
+		}
+		time.Sleep(line.ChallengeSpan(o.policy.Period))
+		if idle, busy := o.roomForChallenges(false)[1], o.roomForChallenges(true)[1]; idle < 400 || busy > 0 {
+			o.t.Errorf("a span later there is room for %d at an idle validator, and %d at one with a queue", idle, busy)
+		}
+	})
+}
+
+func TestLagLeavesAnOrderASecond(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		var turns atomic.Int32
+		for i := range 100 {
+			o.Join(line.Owner{Account: fmt.Sprint(i)}, []string{"a"}, true, func(bool) { turns.Add(1) })
+		}
+		o.Lag(1000)
+		o.allow(0, 8)
+		for _, want := range []int32{6, 8} { // and then the quorum has no more room
+			for range 50 {
+				time.Sleep(probeEvery / 10)
+				o.allow(0, 0)
+			}
+			if turns.Load() != want {
+				o.t.Errorf("%d orders have had turns, want %d", turns.Load(), want)
+			}
+		}
+	})
+}
+
+func TestCallForARestingPlaceIsAnswered(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		o.hostsWait = 3 * time.Minute
+		set(o, &o.queued, "crowded")
+		o.allow(1, 0)
+		o.want(o.call(o.t.Context(), time.Second, entries("crowded")), "[in line]", time.Second)
+		time.Sleep(50 * time.Second) // late, but within the grace
+		late := o.call(o.t.Context(), 20*time.Second, entries("crowded"))
+		time.Sleep(19 * time.Second)
+		o.allow(0, 0)
+		synctest.Wait()
+		o.want(late, "[in line]", time.Second)
+	})
+}
