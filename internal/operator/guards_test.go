@@ -54,7 +54,7 @@ func TestOnlyTheOwnersOwnRequestsAreProven(t *testing.T) {
 		}
 		spoil(r)
 		requests := []*request.Request{r}
-		w := world{new(session)}
+		w := world{&session{Operator: new(Operator)}}
 		w.view.Store(&node.Summary{Policy: p})
 		w.Prove(requests, []request.ID{r.ID(p)})
 		if proven := requests[0] != nil; proven != (name == "") {
