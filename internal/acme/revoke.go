@@ -12,6 +12,7 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -144,7 +145,8 @@ func (s *Server) showControl(c *call, r *request.Request) error {
 			newest = append(newest, o)
 		}
 	}
-	if cited := s.authorizing(newest, r.Names); cited != nil {
+	members := s.newest().At(s.published()).Members()
+	if cited := s.authorizing(newest, r.Names, members&s.Issuer.TakeAuthorizations()); cited != nil {
 		return order.CiteOrders(r, cited)
 	}
 	for _, o := range newest {
@@ -153,16 +155,19 @@ func (s *Server) showControl(c *call, r *request.Request) error {
 		}
 		if issued, _ := s.outcome(c.Context(), o); issued != nil {
 			r.Revocation.Warrant = o.RequestID(s.Policy)
-			break
+			return nil
 		}
+	}
+	if s.authorizing(newest, r.Names, members) != nil {
+		return tryLater(s.Policy.Period, "too few operators let authorizations revoke: the others are out of touch, or have yet to upgrade")
 	}
 	return nil
 }
 
 // authorizing returns orders that have valid authorizations for all the names, each of which
-// the same quorum has passed, or nil.
-func (s *Server) authorizing(orders []*order.Order, names []string) (cited []mtc.Hash) {
-	lacking, passers := slices.Clone(names), s.newest().At(s.published()).Members()
+// the same quorum of passers has passed, or nil.
+func (s *Server) authorizing(orders []*order.Order, names []string, passers policy.Set) (cited []mtc.Hash) {
+	lacking := slices.Clone(names)
 	for _, o := range orders {
 		left, before := passers&^(o.Failed|o.Missed), len(lacking)
 		if left.Len() < s.Policy.Quorum {

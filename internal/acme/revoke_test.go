@@ -11,6 +11,7 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -19,7 +20,8 @@ type revoker struct {
 	verdict request.Verdict
 	renewAt time.Time
 	pending bool
-	listed  []byte // a compromised key
+	listed  []byte     // a compromised key
+	earlier policy.Set // operators that have yet to upgrade
 }
 
 func (r *revoker) Origin(index uint64) (*api.Origin, error) {
@@ -92,6 +94,9 @@ func TestAccountWithValidAuthorizationsRevokes(t *testing.T) {
 		w.refused(revoke(), 403, typeUnauthorized, "valid authorizations")
 
 		w.ready(heir, "b.test", "c.test")
+		w.revoker.earlier = policy.Set(0).With(5).With(6).With(7)
+		w.refused(revoke(), 503, typeServerInternal, "yet to upgrade")
+		w.revoker.earlier = policy.Set(0).With(6).With(7)
 		w.ok(revoke())
 		if len(w.requests) != 1 {
 			t.Fatalf("%d requests were submitted", len(w.requests))
@@ -151,3 +156,5 @@ func TestOneSourceListsOnlySoManyKeys(t *testing.T) {
 		w.refused(errorOf(holder.Post(w.ctx, a.Directory.RevokeCert, payload, nil)), 429, typeRateLimited, "keys revoked")
 	})
 }
+
+func (w *world) TakeAuthorizations() policy.Set { return w.policy.Members() &^ w.revoker.earlier }

@@ -36,6 +36,9 @@ type Issuer interface {
 	GiveWay()
 	// Closed returns an *api.RetryError if no request could get a receipt here just now.
 	Closed() error
+	// TakeAuthorizations returns the operators that are known to let authorizations revoke.
+	// Those of earlier releases refuse.
+	TakeAuthorizations() policy.Set
 }
 
 // Rules say which names and keys are acceptable. Its methods are those of validate.Rules.

@@ -1,8 +1,8 @@
-// Package upgrade holds only tests. They show that a consortium which the first
+// Package upgrade holds only tests. They show that a consortium which an earlier
 // release founded and ran goes on under this build, with nothing lost.
 //
-// The drill builds that release from the repository's history, and runs it. The
-// plain test needs no history: it starts from disks that the drill has saved, by
+// The drills build each release from the repository's history, and run it. The
+// plain test needs no history: it starts from disks that a drill has saved, by
 //
 //	go test -tags drill ./internal/lab/upgrade -run TestSaveDisks -save
 package upgrade

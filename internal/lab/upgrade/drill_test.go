@@ -86,14 +86,19 @@ func (b builds) found(t *testing.T, text string) consortium {
 }
 
 // drive has owners use both doors throughout, and the lab's judge hold every
-// receipt, certificate and window to the promises. It returns the boundary.
-func (c consortium) drive() uint64 {
+// receipt, certificate and window to the promises.
+func (c consortium) drive() {
 	report, err := c.Drive(c.Context())
 	check(c.T, err)
 	check(c.T, report.Err())
-	if report.Issued != report.Offered {
-		c.Errorf("%d of %d good requests were issued", report.Issued, report.Offered)
+	if report.Issued != report.Good {
+		c.Errorf("%d of %d good requests were issued", report.Issued, report.Good)
 	}
+}
+
+// driveToFormat2 is drive from the first release. It returns the boundary.
+func (c consortium) driveToFormat2() uint64 {
+	c.drive()
 	source, err := logclient.New(c.Operator(1).URL, c.Policy, nil)
 	check(c.T, err)
 	view, err := source.View(c.Context())
@@ -143,7 +148,7 @@ load = { sizes = [30], batches = 3, acme = 0.4, drain = "60s" }
 bounds = { publish = "30s" }`, step))
 	// What a quorum has locked in format 1 must be finished in it.
 	locked := slices.Index(scenario.Steps(), step) >= slices.Index(scenario.Steps(), scenario.Precommitted)
-	if boundary := c.drive(); locked && boundary < 2 {
+	if boundary := c.driveToFormat2(); locked && boundary < 2 {
 		t.Errorf("batch %d was agreed in format 1, and is in format 2", boundary)
 	}
 }
@@ -167,7 +172,7 @@ bounds = { publish = "30s" }`)
 	_, err := deactivated.Post(t.Context(), deactivated.URL, map[string]string{"status": "deactivated"}, nil)
 	check(t, err)
 
-	if boundary := c.drive(); boundary < 2 {
+	if boundary := c.driveToFormat2(); boundary < 2 {
 		t.Errorf("format 2 began at batch %d, while five operators ran the release", boundary)
 	}
 	_, err = kept.NewOrder(t.Context(), "kept.test")

@@ -109,3 +109,13 @@ func (n *Node) Health() Health {
 	}
 	return h
 }
+
+// ReadLong returns this operator, and the peers whose last heartbeat showed that they read long ones.
+func (n *Node) ReadLong() (readers policy.Set) {
+	for _, p := range n.peers.all {
+		if p.heartbeat.Stamp.ReadsLong() {
+			readers = readers.With(p.number)
+		}
+	}
+	return readers.With(n.Self)
+}
