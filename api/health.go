@@ -19,6 +19,7 @@ type Health struct {
 	Backlog    int      `json:"backlog"`   // requests that await this operator's verdict
 	Evidence   int      `json:"evidence"`  // count of proofs that an operator lied
 	Peers      []Peer   `json:"peers"`
+	Workers    []Worker `json:"workers,omitempty"`
 	// Failing names what of the operator's own keeps it from issuing, such as "disk".
 	Failing string `json:"failing,omitempty"`
 	// Problems lists what is broken besides: such as damaged files, or a disk that is nearly full.

@@ -1,6 +1,7 @@
 # Prometheus alert rules for an hourly period. Scrape an operator's admin
-# address as the job "lantern", and a mirror's as "lantern-mirror". Each runbook
-# annotation is a heading in docs/runbooks.md.
+# address as the job "lantern", and a mirror's as "lantern-mirror". Workers need
+# no scraping: their core reports on them. Each runbook annotation
+# is a heading in docs/runbooks.md.
 groups:
   - name: lantern
     rules:
@@ -62,6 +63,15 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is {{ $labels.fault }}: faults in /v1/health says why."
           runbook: It is not healthy
+
+      # With none left in a role that the core needs, LanternUnhealthy pages too.
+      - alert: LanternWorkerOut
+        expr: max without (state) (lantern_worker_state{state="ok"}) == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Worker {{ $labels.worker }} of {{ $labels.instance }} is missing or failing."
+          runbook: A worker is out
 
       - alert: LanternSuffixListStale
         expr: lantern_validation_suffix_list_age_seconds > 90 * 86400

@@ -164,3 +164,15 @@ tests:
         exp_alerts:
           - exp_labels: {instance: a, listener: public, severity: ticket}
             exp_annotations: {summary: "A call to the public listener of a has panicked.", runbook: A handler panicked}
+  - interval: 1m
+    input_series:
+      - {series: 'lantern_worker_state{instance="a",worker="restarted",state="ok"}', values: '1x9 0x1 1x9'}
+      - {series: 'lantern_worker_state{instance="a",worker="restarted",state="failing"}', values: '0x20'}
+      - {series: 'lantern_worker_state{instance="a",worker="gone",state="ok"}', values: '1x9 0x10'}
+    alert_rule_test:
+      - {alertname: LanternWorkerOut, eval_time: 11m}
+      - alertname: LanternWorkerOut
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {instance: a, worker: gone, severity: ticket}
+            exp_annotations: {summary: "Worker gone of a is missing or failing.", runbook: A worker is out}

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/cli/survey"
 	"github.com/lantern-trust/lantern/internal/lab/labtest"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
+	"github.com/lantern-trust/lantern/internal/operator/config"
 )
 
 // TestWatchingACluster follows the runbooks for a wrong clock, a liar and a
@@ -21,8 +23,11 @@ import (
 func TestWatchingACluster(t *testing.T) {
 	c := labtest.Start(t, labtest.Options{Hooks: true, Scenario: `
 		liar = [{ operator = 7, lies = ["equivocate"] }]
-		consortium = { period = "1s" }`})
+		consortium = { period = "1s" }`,
+		Configure: func(_ int, c *config.Config) { c.Workers.Listen = "127.0.0.1:0" },
+	})
 	first := c.Operator(1)
+	expectRun(t, "worker credential --name idle --may check --config "+first.Config+" --out "+filepath.Join(t.TempDir(), "idle.pem"), true, "")
 	await := func(text string, present bool) {
 		t.Helper()
 		for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
@@ -45,6 +50,7 @@ func TestWatchingACluster(t *testing.T) {
 	}
 	await("operator 2", false)
 
+	await("operator 1's worker idle is missing", true)
 	await("operator 7 signed conflicting", true)
 	expectRun(t, "status --config "+first.Config, true, "has the proof, and it holds")
 	expectRun(t, "doctor --config "+first.Config, true, "6 of 6 peers answer")

@@ -29,7 +29,7 @@ A worker has no signing key and no data. Start and stop it at any time.`,
 		}
 		return worker.Run(cmd.Context(), c, logger())
 	}
-	cmd.AddCommand(newCredentialCommand())
+	cmd.AddCommand(newCredentialCommand(), newWorkerDoctorCommand())
 	return cmd
 }
 

@@ -28,6 +28,15 @@ func issuanceGauges(p *policy.Policy, health func() api.Health) prometheus.Colle
 		m.Gauge("evidence", "Proofs held that an operator contradicted itself.", float64(h.Evidence))
 		m.Gauge("lab_allowances", "Settings in force that are meant only for tests.", float64(len(h.Allowances)))
 		m.Gauge("spare_operators", "Operators taking part, as seen from here, less the quorum.", float64(h.Active().Len()-p.Quorum))
+		for _, w := range h.Workers {
+			m := m.With("worker", w.Name)
+			for _, state := range []api.WorkerState{api.WorkerOK, api.WorkerFailing, api.WorkerMissing} {
+				m.With("state", string(state)).Flag("worker_state", "1 for the state that the worker is in.", w.State == state)
+			}
+			for _, role := range w.Roles {
+				m.With("role", role).Flag("worker_connected", "1 for each role in which the worker is connected.", true)
+			}
+		}
 		for _, peer := range h.Peers {
 			m := m.With("peer", strconv.Itoa(peer.Operator))
 			m.Flag("peer_up", "1 if the peer has been heard from lately.", peer.Up)

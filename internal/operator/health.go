@@ -2,12 +2,15 @@ package operator
 
 import (
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/version"
 	"github.com/lantern-trust/lantern/internal/protocol/node"
+	"github.com/lantern-trust/lantern/internal/worker/credential"
+	"github.com/lantern-trust/lantern/internal/worker/hub"
 )
 
 // healthInterval is how often the loop may be asked for the operator's health.
@@ -54,8 +57,11 @@ func (o *Operator) currentHealth() api.Health {
 			health.Problems = append(health.Problems, err.Error())
 		}
 	}
+	unchecked := o.describeWorkers(&health)
 	if last := o.lastFailure.Load(); last != nil && time.Since(last.at) < 10*reopenPause {
 		health.Failing = last.cause()
+	} else if unchecked {
+		health.Failing = "checking of sites"
 	} else if o.validator.Failing() {
 		health.Failing = "resolver or network"
 	} else if !o.validator.Sound() || o.space.Full() { // no yes leaves until its observation is stored
@@ -66,6 +72,26 @@ func (o *Operator) currentHealth() api.Health {
 	}
 	health.Faults = health.Diagnose(o.policy, o.parts.now())
 	return health
+}
+
+// describeWorkers adds the workers to a health, and reports whether nobody is left to check sites.
+func (o *Operator) describeWorkers(health *api.Health) (unchecked bool) {
+	if o.hub == nil {
+		return false
+	}
+	health.Workers = o.hub.Roll()
+	for role := range o.config.LeftToWorkers() {
+		if !o.hub.Has(role) {
+			health.Problems = append(health.Problems, fmt.Sprintf("it relies on workers to %s, and none is connected", role))
+			unchecked = unchecked || role == credential.Check
+		}
+	}
+	return unchecked
+}
+
+// greeting is for the doctor at a worker's machine.
+func (o *Operator) greeting() hub.Greeting {
+	return hub.Greeting{Policy: o.Newest().Marshal(), CanaryZone: o.config.Validation.CanaryZone, Health: o.Health()}
 }
 
 // cause names what failed, for anyone to read. The operator's log has the error.

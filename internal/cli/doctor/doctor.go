@@ -1,5 +1,5 @@
-// Package doctor checks an operator's installation, and says how to fix it. It
-// takes no lock and changes nothing, so the operator may be running.
+// Package doctor checks an operator's or a worker's installation, and says how to fix it.
+// It takes no lock and changes nothing, so either may be running.
 package doctor
 
 import (
@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/operator/config"
+	"github.com/lantern-trust/lantern/internal/validate"
+	"github.com/lantern-trust/lantern/internal/worker"
 	"github.com/lantern-trust/lantern/policy"
 )
 
@@ -67,7 +69,7 @@ func Examine(ctx context.Context, path string, quick bool) []Finding {
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	groups := []func(*exam, context.Context){(*exam).machine, (*exam).listeners, (*exam).resolver, (*exam).peers}
+	groups := []func(*exam, context.Context){(*exam).machine, (*exam).listeners, (*exam).roster, (*exam).resolver, (*exam).peers}
 	if !quick {
 		groups = append(groups, (*exam).stored)
 	}
@@ -88,7 +90,11 @@ func Examine(ctx context.Context, path string, quick bool) []Finding {
 func (e *exam) files(path string) bool {
 	var err error
 	if e.config, err = config.Load(path); err != nil {
-		e.note(Fail, "config", err, "")
+		fix := ""
+		if _, err := worker.Load(path); err == nil {
+			fix = "this is a worker's file: run `lantern worker doctor`"
+		}
+		e.note(Fail, "config", err, fix)
 		return false
 	}
 	e.ok("config", "%s", path)
@@ -102,8 +108,12 @@ func (e *exam) files(path string) bool {
 	p := e.inForce
 	e.ok("policy", "%v: %d of %d operators, every %v", p.Hash(), p.Quorum, len(p.Operators), p.Period)
 	e.ok("keys", "those of operator %d, %s", e.Number, p.Operator(e.Number).Name)
-	for _, allowance := range e.config.Validation.Allowances(p) {
-		e.note(Warn, "tests only", "this operator "+allowance, "")
-	}
+	e.allowances("operator", p, e.config.Validation)
 	return true
+}
+
+func (e *exam) allowances(who string, p *policy.Policy, c validate.Config) {
+	for _, allowance := range c.Allowances(p) {
+		e.note(Warn, "tests only", "this "+who+" "+allowance, "")
+	}
 }

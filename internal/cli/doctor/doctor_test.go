@@ -16,6 +16,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/operator/config"
 	"github.com/lantern-trust/lantern/internal/storage/datadir"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
+	"github.com/lantern-trust/lantern/internal/worker/credential"
 	"github.com/lantern-trust/lantern/policy"
 )
 
@@ -82,6 +83,12 @@ func amend(t *testing.T, c *config.Config, change policytest.Change) {
 	must(t, os.WriteFile(c.Policy, p.Marshal(), 0o600))
 }
 
+// closeCore leaves clients and sites to one worker.
+func closeCore(t *testing.T, c *config.Config, roles ...credential.Role) {
+	c.Listen.Public, c.Validation.Resolver, c.Workers.Listen, c.Workers.Credentials = "", "", "127.0.0.1:0", t.TempDir()
+	must(t, credential.Issue(c.Workers.Credentials, credential.Member{Name: "w1", Roles: roles}, filepath.Join(t.TempDir(), "w1.pem"), func(string) error { return nil }))
+}
+
 func TestFindings(t *testing.T) {
 	internet, err := sites.Listen(sites.Options{Operators: 1})
 	must(t, err)
@@ -124,6 +131,17 @@ func TestFindings(t *testing.T) {
 		{func(c *config.Config) { c.Data += "-unmounted" }, Fail, "lantern init"},
 		{func(c *config.Config) { c.Listen.Public = taken.Addr().String() }, Warn, "lantern.socket"},
 		{func(c *config.Config) { c.Listen.Peer = taken.Addr().String() }, Fail, "change listen.peer"},
+		{func(c *config.Config) { closeCore(t, c, credential.Check, credential.Serve) }, OK, "leaves sites to its workers"},
+		{func(c *config.Config) { closeCore(t, c, credential.Serve) }, Fail, "no worker may check"},
+		{func(c *config.Config) { closeCore(t, c, credential.Check) }, Fail, "no worker may serve"},
+		{func(c *config.Config) {
+			closeCore(t, c, credential.Check, credential.Serve)
+			must(t, os.Remove(filepath.Join(c.Workers.Credentials, "core.pem")))
+		}, Fail, "the core's own key is gone"},
+		{func(c *config.Config) {
+			closeCore(t, c, credential.Check, credential.Serve)
+			c.Workers.Listen = taken.Addr().String()
+		}, Fail, "change workers.listen"},
 		{func(c *config.Config) { c.TLS = config.TLS{Certificate: c.Policy, Key: c.Keys} }, Fail, "matching PEM files"},
 	} {
 		conf := install(t, internet.Validation(1).Resolver)
@@ -133,17 +151,23 @@ func TestFindings(t *testing.T) {
 		path := filepath.Join(t.TempDir(), "config.toml")
 		must(t, os.WriteFile(path, text, 0o600))
 
-		findings, found := Examine(t.Context(), path, false), false
-		for _, f := range findings {
-			if f.Level == c.level && strings.Contains(f.String(), c.want) {
-				found = true
-			} else if f.Level == Fail && f.Subject != "disk" { // which is the test machine's
-				t.Errorf("unexpected: %v", f)
-			}
+		expectFinding(t, Examine(t.Context(), path, false), c.level, c.want)
+	}
+}
+
+// expectFinding wants one finding, and no other failure.
+func expectFinding(t *testing.T, findings []Finding, level Level, want string) {
+	t.Helper()
+	found := false
+	for _, f := range findings {
+		if f.Level == level && strings.Contains(f.String(), want) {
+			found = true
+		} else if f.Level == Fail && f.Subject != "disk" { // which is the test machine's
+			t.Errorf("unexpected: %v", f)
 		}
-		if !found {
-			t.Errorf("no %s with %q in %v", c.level, c.want, findings)
-		}
+	}
+	if !found {
+		t.Errorf("no %s with %q in %v", level, want, findings)
 	}
 }
 

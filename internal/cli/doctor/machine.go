@@ -32,10 +32,14 @@ func (e *exam) machine(context.Context) {
 		e.space()
 		e.sync()
 	}
+	e.openFiles("operator", "lantern.service")
+}
+
+func (e *exam) openFiles(who, unit string) {
 	var files unix.Rlimit
 	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &files); err == nil && files.Max < minFiles {
 		e.note(Warn, "open files", fmt.Sprintf("this shell allows %d", files.Max),
-			fmt.Sprintf("give the operator at least %d, as LimitNOFILE in lantern.service does", minFiles))
+			fmt.Sprintf("give the %s at least %d, as LimitNOFILE in %s does", who, minFiles, unit))
 	}
 }
 

@@ -19,31 +19,46 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/internal/operator/peer"
 	"github.com/lantern-trust/lantern/internal/validate"
+	"github.com/lantern-trust/lantern/policy"
 )
 
 // renewWithin is how close to its expiry the TLS certificate gets a warning.
 const renewWithin = 48 * time.Hour
 
 func (e *exam) listeners(ctx context.Context) {
-	me := e.inForce.Operator(e.Number)
-	health, err := e.healthAt(ctx, "http://"+e.config.Listen.Admin)
+	me, l := e.inForce.Operator(e.Number), e.config.Listen
+	health, err := e.healthAt(ctx, "http://"+l.Admin)
 	if err != nil {
-		e.ports()
+		e.ports("operator", [2]string{"listen.public", l.Public}, [2]string{"listen.peer", l.Peer},
+			[2]string{"listen.admin", l.Admin}, [2]string{"workers.listen", e.config.Workers.Listen})
 	} else if _, err := e.healthAt(ctx, me.URL); err != nil {
 		e.note(Fail, "listeners", fmt.Sprintf("the operator is running, but not at its URL in the policy: %v", err),
-			"check listen.public, [tls], the name's DNS records, the firewall and any proxy")
+			"check listen.public and [tls], here or at the workers that serve, the name's DNS records, the firewall and any proxy")
 	} else {
 		e.ok("listeners", "the operator is running, and answers at %s", me.URL)
 	}
 	if err == nil {
 		e.faults(health)
+		e.workers(health)
 	}
-	if admin, err := net.ResolveTCPAddr("tcp", e.config.Listen.Admin); err == nil && !admin.IP.IsLoopback() {
-		e.note(Warn, "listeners", "listen.admin is not on loopback, and it asks for no password", "let only your monitoring reach "+e.config.Listen.Admin)
+	e.admin(l.Admin)
+	switch {
+	case l.Public == "":
+	case e.config.TLS.Certificate != "":
+		e.certificate(e.config.TLS.Certificate, e.config.TLS.Key)
+	default:
+		e.noTLS(me.URL)
 	}
-	if e.config.TLS.Certificate != "" {
-		e.certificate()
-	} else if strings.HasPrefix(me.URL, "https:") {
+}
+
+func (e *exam) admin(address string) {
+	if admin, err := net.ResolveTCPAddr("tcp", address); address != "" && err == nil && !admin.IP.IsLoopback() {
+		e.note(Warn, "listeners", "listen.admin is not on loopback, and it asks for no password", "let only your monitoring reach "+address)
+	}
+}
+
+func (e *exam) noTLS(url string) {
+	if strings.HasPrefix(url, "https:") {
 		e.note(Warn, "tls", "the policy's URL is https, and [tls] is not set", "set it, unless a proxy speaks TLS for this operator")
 	}
 }
@@ -77,34 +92,38 @@ func (e *exam) healthAt(ctx context.Context, url string) (*api.Health, error) {
 	return h, err
 }
 
-// ports tries the addresses of an operator that is not running.
-func (e *exam) ports() {
+// ports tries those of a process's addresses that are set, each after its listener's name.
+// The process is not running.
+func (e *exam) ports(who string, listeners ...[2]string) {
 	before := len(e.findings)
-	for _, l := range [][2]string{{"public", e.config.Listen.Public}, {"peer", e.config.Listen.Peer}, {"admin", e.config.Listen.Admin}} {
+	for _, l := range listeners {
+		if l[1] == "" {
+			continue
+		}
 		ln, err := net.Listen("tcp", l[1])
 		switch {
 		case errors.Is(err, fs.ErrPermission):
-			e.note(Warn, "listeners", err, "a low port takes CAP_NET_BIND_SERVICE, which lantern.service grants")
-		case errors.Is(err, syscall.EADDRINUSE) && l[0] == "public":
+			e.note(Warn, "listeners", err, "a low port takes CAP_NET_BIND_SERVICE, which the shipped unit grants")
+		case errors.Is(err, syscall.EADDRINUSE) && l[0] == "listen.public" && who == "operator":
 			e.note(Warn, "listeners", err, "none is needed if systemd holds it for the operator: see `systemctl status lantern.socket`")
 		case err != nil:
-			e.note(Fail, "listeners", err, "change listen."+l[0]+", or stop what is using the address")
+			e.note(Fail, "listeners", err, "change "+l[0]+", or stop what is using the address")
 		default:
 			defer ln.Close() // only at the end, so that two of ours on one port show
 		}
 	}
 	if len(e.findings) == before {
-		e.ok("listeners", "the operator is not running, and its addresses are free")
+		e.ok("listeners", "the %s is not running, and its addresses are free", who)
 	}
 }
 
-func (e *exam) certificate() {
-	pair, err := tls.LoadX509KeyPair(e.config.TLS.Certificate, e.config.TLS.Key)
+func (e *exam) certificate(file, key string) {
+	pair, err := tls.LoadX509KeyPair(file, key)
 	if err != nil {
 		e.note(Fail, "tls", err, "tls.certificate and tls.key must be matching PEM files that this user can read")
 		return
 	}
-	const fix = "renew it; the operator rereads the files within a minute"
+	const fix = "renew it; the files are reread within a minute"
 	expiry := "the certificate's expiry is " + pair.Leaf.NotAfter.Format(time.RFC3339)
 	switch left := time.Until(pair.Leaf.NotAfter); {
 	case left < 0:
@@ -116,14 +135,22 @@ func (e *exam) certificate() {
 	}
 }
 
-func (e *exam) resolver(ctx context.Context) {
-	switch err := validate.ProbeDNSSEC(ctx, e.Policy, e.config.Validation); {
+func (e *exam) dnssec(ctx context.Context, p *policy.Policy, c validate.Config) {
+	switch err := validate.ProbeDNSSEC(ctx, p, c); {
 	case err == nil:
-		e.ok("resolver", "%s answers, and validates DNSSEC", e.config.Validation.Resolver)
-	case errors.Is(err, validate.ErrNoDNSSEC) && len(e.Policy.TestSuffixes) > 0:
+		e.ok("resolver", "%s answers, and validates DNSSEC", c.Resolver)
+	case errors.Is(err, validate.ErrNoDNSSEC) && len(p.TestSuffixes) > 0:
 		e.note(Warn, "resolver", err, "") // a test zone is rarely signed
 	default:
 		e.note(Fail, "resolver", err, "")
+	}
+}
+
+func (e *exam) resolver(ctx context.Context) {
+	if e.config.Validation.Resolver == "" {
+		e.ok("resolver", "it has none, and leaves sites to its workers")
+	} else {
+		e.dnssec(ctx, e.Policy, e.config.Validation)
 	}
 	if len(e.config.Validation.Identities(e.Policy)) == 0 {
 		e.note(Warn, "caa", "this operator will refuse every domain that has a CAA issue record", "set validation.caa_identities to the consortium's")

@@ -111,6 +111,11 @@ func (r *Report) warnOfState(who string, s Source) {
 func (r *Report) appraise(o *Operator, view window.View) {
 	who := fmt.Sprint("operator ", o.Number)
 	r.warnOfState(who, o.Source)
+	for _, w := range o.workers() {
+		if w.State != api.WorkerOK {
+			r.warn("%s's worker %v", who, w)
+		}
+	}
 	if i := slices.IndexFunc(view, func(w *window.Signed) bool { return w.Signers().Has(o.Number) }); i >= 0 {
 		o.Signed = &view[i].Number
 	}
@@ -143,6 +148,17 @@ func (r *Report) appraise(o *Operator, view window.View) {
 			break
 		}
 	}
+}
+
+// maxWorkers keeps one operator from filling the screen.
+const maxWorkers = 64
+
+// workers returns those that an operator says it has.
+func (o *Operator) workers() []api.Worker {
+	if o.Health == nil {
+		return nil
+	}
+	return o.Health.Workers[:min(len(o.Health.Workers), maxWorkers)]
 }
 
 // sightings returns what each of the others says of an operator, once each.

@@ -107,6 +107,12 @@ func TestReports(t *testing.T) {
 				s.health[1+n].Problems = []string{"short of disk"}
 			}
 		}, false, 3, "only 4 have nothing broken"},
+		"workers": {0, func(s *stage) {
+			s.health[5].Workers = []api.Worker{
+				{Name: "w1", State: api.WorkerOK, Roles: []string{"check", "serve"}}, {Name: "w2", State: api.WorkerMissing},
+				{Name: "\x1b[2J", State: api.WorkerFailing, Roles: []string{"\x1b"}, Why: "\x1b"},
+			}
+		}, true, 2, "5 w1    ok       check, serve\n5 w2    missing  -\n"},
 		"upgraded": {0, func(s *stage) { s.health[2].Release, s.health[5].Release = "v2", "v2" }, true, 0, "Release: v2 (at 2, 5)"},
 		"escapes":  {0, func(s *stage) { s.health[6].Allowances = []string{"\x1b[2J\nProblem: x"} }, true, 0, "Problem: x (at 6)"},
 	} {

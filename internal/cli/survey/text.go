@@ -48,6 +48,7 @@ func (r *Report) WriteText(out io.Writer) error {
 		}
 		fmt.Fprintf(w, "%d %s\t%s\t%s\t%s\t%s\t%s\t%s\n", o.Number, o.Name, o.State, number(o.Serves), number(o.Signed), own, clock, disagrees)
 	}
+	r.writeWorkers(w)
 	if len(r.Mirrors) > 0 {
 		fmt.Fprintln(w, "\nMIRROR\tSTATE\tSERVES")
 	}
@@ -74,6 +75,17 @@ func (r *Report) WriteText(out io.Writer) error {
 		fmt.Fprintln(w, "Healthy.")
 	}
 	return w.Flush()
+}
+
+func (r *Report) writeWorkers(w io.Writer) {
+	heading := "\nWORKER\tSTATE\tROLES\n"
+	for _, o := range r.Operators {
+		for _, worker := range o.workers() {
+			// Cells are cut, since a wide one would widen every row.
+			fmt.Fprintf(w, "%s%d %.63s\t%.16s\t%.32s\n", heading, o.Number, plain(worker.Name), plain(string(worker.State)), plain(cmp.Or(strings.Join(worker.Roles, ", "), "-")))
+			heading = ""
+		}
+	}
 }
 
 // maxAllowances keeps one operator from filling the screen.
