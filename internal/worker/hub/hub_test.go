@@ -1,0 +1,125 @@
+package hub
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/worker/credential"
+	"github.com/lantern-trust/lantern/internal/worker/link"
+)
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// A core attends each call of /ROLE until it ends, with its query as its trouble.
+type core struct {
+	*testing.T
+	*Hub
+	dir, address string
+}
+
+func newCore(t *testing.T, workers map[string][]credential.Role) core {
+	t.Parallel()
+	c := core{T: t, dir: t.TempDir()}
+	for name, roles := range workers {
+		check(t, credential.Issue(c.dir, credential.Member{Name: name, Roles: roles}, filepath.Join(c.dir, name), func(string) error { return nil }))
+	}
+	var err error
+	c.Hub, err = New(Config{Credentials: c.dir}, slog.New(slog.DiscardHandler))
+	check(t, err)
+	for _, role := range both() {
+		c.Handle("/"+string(role), role, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			_ = c.Attend(r.Context(), func() string { return r.URL.RawQuery }, func() error {
+				_ = http.NewResponseController(w).Flush()
+				<-r.Context().Done()
+				return nil
+			})
+		}))
+	}
+	ln, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	c.address = ln.Addr().String()
+	served := make(chan error)
+	go func() { served <- c.Serve(t.Context(), ln) }()
+	t.Cleanup(func() { check(t, <-served) })
+	return c
+}
+
+func both() []credential.Role { return []credential.Role{credential.Check, credential.Serve} }
+
+// call returns the status of a call, which lasts as long as the test.
+func (c core) call(as, path string) (int, error) {
+	own, err := credential.Load(filepath.Join(c.dir, as))
+	check(c.T, err)
+	resp, err := (&http.Client{Transport: link.NewTransport(c.address, own.TLS())}).Get("https://core/" + path)
+	if err != nil {
+		return 0, err
+	}
+	c.Cleanup(func() { resp.Body.Close() })
+	return resp.StatusCode, nil
+}
+
+func (c core) await(what string, condition func() bool) {
+	c.Helper()
+	ctx, cancel := context.WithTimeout(c.Context(), 30*time.Second)
+	defer cancel()
+	if !pace.Poll(ctx, 10*time.Millisecond, condition) {
+		c.Fatal("gave up waiting until " + what)
+	}
+}
+
+func TestRoll(t *testing.T) {
+	c := newCore(t, map[string][]credential.Role{"a": both(), "b": both(), "c": both()})
+	for _, call := range [][2]string{{"a", "serve"}, {"a", "check"}, {"a", "check"}, {"b", "check?down"}, {"b", "serve"}} {
+		_, err := c.call(call[0], call[1])
+		check(t, err)
+	}
+	check(t, os.Rename(filepath.Join(c.dir, "c.crt"), filepath.Join(c.dir, "old.crt")))
+	check(t, credential.Issue(c.dir, credential.Member{Name: "c", Roles: both()}, filepath.Join(c.dir, "again"), func(string) error { return nil }))
+	c.await("two share a name", func() bool { listed, _ := c.Workers(); return len(listed) == 4 })
+	var got []string
+	for _, w := range c.Roll() {
+		got = append(got, fmt.Sprint(w, w.Roles))
+	}
+	if want := "a is ok [check serve]; b is failing: down [check serve]; c is missing []"; strings.Join(got, "; ") != want {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}
+
+func TestADismissedWorkerIsCutOff(t *testing.T) {
+	c := newCore(t, map[string][]credential.Role{"thief": {credential.Check}, "other": {credential.Serve}})
+	for name, path := range map[string]string{"thief": "check", "other": "serve"} {
+		_, err := c.call(name, path)
+		check(t, err)
+	}
+	check(t, os.Remove(filepath.Join(c.dir, "thief"+credential.Suffix)))
+	c.await("its link is closed", func() bool { return !c.Has(credential.Check) })
+	if status, err := c.call("thief", "check"); err == nil {
+		t.Errorf("its handshake passes, and its call gets %d", status)
+	}
+	if !c.Has(credential.Serve) {
+		t.Error("another worker was cut off")
+	}
+}
+
+func TestAWorkerHasOnlyItsRoles(t *testing.T) {
+	c := newCore(t, map[string][]credential.Role{"checker": {credential.Check}, "server": {credential.Serve}})
+	for name, path := range map[string]string{"checker": "serve", "server": "check"} {
+		if status, err := c.call(name, path); status != http.StatusForbidden {
+			t.Errorf("the %s asks to %s: %d, %v", name, path, status, err)
+		}
+	}
+}
