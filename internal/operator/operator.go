@@ -163,7 +163,6 @@ func (o *Operator) Run(ctx context.Context) (err error) {
 		return o.network.Run(ctx, peers, o.parts.inbox, o.monitor.Guard("peer", o.peerCalls()))
 	})
 	g.Go(func() error { return o.validator.Run(ctx) })
-	g.Go(func() error { return o.serveWorkers(ctx) })
 	g.Go(func() error { return o.desk.Run(ctx) })
 	g.Go(func() error { return o.acme.Run(ctx) })
 	g.Go(func() error { return o.judge.Run(ctx) })

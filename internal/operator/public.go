@@ -1,10 +1,11 @@
 package operator
 
 import (
-	"cmp"
 	"context"
 	"net/http"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/acme"
@@ -16,11 +17,8 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/statuspage"
 	"github.com/lantern-trust/lantern/internal/operator/frontdoor"
 	"github.com/lantern-trust/lantern/internal/storage/datadir"
+	"github.com/lantern-trust/lantern/internal/worker/serving"
 )
-
-// defaultMemoryMiB is the public listener's budget. It holds 10,000 status calls, or
-// several times as many ACME polls.
-const defaultMemoryMiB = 512
 
 func (o *Operator) publicHandler(now func() time.Time) http.Handler {
 	mux := http.NewServeMux()
@@ -66,7 +64,23 @@ func (o *Operator) servesLog() bool {
 	return true
 }
 
+// servePublic serves clients, on the operator's own listener and through its workers.
 func (o *Operator) servePublic(ctx context.Context) error {
+	g, ctx := errgroup.WithContext(ctx)
+	g.Go(func() error { return o.listenPublic(ctx) })
+	if o.hub != nil {
+		clients := serving.Accept(o.hub, o.parts.public, serve.PublicMemory(o.config.Listen.MemoryMiB), o.monitor)
+		// The hub outlives ctx, to carry the last answers.
+		linked, unlink := context.WithCancel(context.WithoutCancel(ctx))
+		g.Go(func() error { return o.serveWorkers(linked) })
+		<-ctx.Done()
+		clients.Stop()
+		unlink()
+	}
+	return g.Wait()
+}
+
+func (o *Operator) listenPublic(ctx context.Context) error {
 	c := o.config
 	if c.Listen.Public == "" {
 		<-ctx.Done()
@@ -74,7 +88,7 @@ func (o *Operator) servePublic(ctx context.Context) error {
 	}
 	return serve.Server{
 		Name: "public", Address: c.Listen.Public, Inherit: true, Certificate: c.TLS.Certificate, Key: c.TLS.Key,
-		Proxies: c.Listen.TrustedProxies, Memory: int64(cmp.Or(c.Listen.MemoryMiB, defaultMemoryMiB)) << 20, Monitor: o.monitor,
+		Proxies: c.Listen.TrustedProxies, Memory: serve.PublicMemory(c.Listen.MemoryMiB), Monitor: o.monitor,
 	}.Run(ctx, o.parts.public)
 }
 

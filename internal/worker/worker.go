@@ -6,12 +6,14 @@
 //	hub         the core's listener for its workers
 //	link        the streams between them
 //	checking    both ends of checking
+//	serving     both ends of serving clients
 package worker
 
 import (
 	"context"
 	"fmt"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -24,6 +26,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/worker/checking"
 	"github.com/lantern-trust/lantern/internal/worker/credential"
 	"github.com/lantern-trust/lantern/internal/worker/link"
+	"github.com/lantern-trust/lantern/internal/worker/serving"
 )
 
 const redialPause = 250 * time.Millisecond
@@ -52,10 +55,27 @@ func Run(ctx context.Context, c *Config, log *slog.Logger) error {
 			return nil
 		})
 	}
+	if c.Serves() {
+		g.Go(func() error { return serveClients(ctx, c, own, monitor, log) })
+	}
 	if c.Listen.Admin != "" {
 		g.Go(func() error { return admin.Server(c.Listen.Admin, monitor).Run(ctx, admin.Handler(metrics, nil)) })
 	}
 	return g.Wait()
+}
+
+// serveClients runs the public listener, and keeps its link up until the last call has its answer.
+func serveClients(ctx context.Context, c *Config, own *credential.Credential, monitor *serve.Monitor, log *slog.Logger) error {
+	door := serving.NewDoor(c.Core, own.TLS(), log)
+	linked, unlink := context.WithCancel(context.WithoutCancel(ctx))
+	var linking sync.WaitGroup
+	defer linking.Wait()
+	defer unlink()
+	linking.Go(func() { keepUp(linked, log, credential.Serve, func() error { return door.Work(linked) }) })
+	return door.Run(ctx, serve.Server{
+		Name: "public", Address: c.Listen.Public, Inherit: true, Certificate: c.TLS.Certificate, Key: c.TLS.Key,
+		Proxies: c.Listen.TrustedProxies, Memory: serve.PublicMemory(c.Listen.MemoryMiB), Monitor: monitor,
+	})
 }
 
 // keepUp opens one link after another, until ctx ends.

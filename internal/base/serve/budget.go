@@ -44,10 +44,11 @@ const (
 
 // A budget is a listener's memory. It is safe for concurrent use.
 type budget struct {
-	size, connCost, parkedCost int64
-	secure                     bool
+	connCost, parkedCost int64
+	secure               bool
 
 	mu      sync.Mutex
+	size    int64
 	used    int64
 	held    map[source.Source]int64
 	answers map[source.Source]int64 // the part of held that is large answers
@@ -77,14 +78,22 @@ func (b *budget) part(s share) int64 { return b.size / int64(whole) * int64(s) }
 // admit returns raw as a connection of the budget, or nil if there is no room.
 func (b *budget) admit(raw net.Conn) *conn {
 	c := &conn{Conn: raw, budget: b, source: source.Of(raw.RemoteAddr().String())}
-	if !b.charge(c, b.connCost, forSmall) {
+	if !b.enter(c, b.connCost) {
 		return nil
+	}
+	c.setWaiting(forHead, true)
+	return c
+}
+
+// enter gives c its first bytes, if there is room.
+func (b *budget) enter(c *conn, cost int64) bool {
+	if !b.charge(c, cost, forSmall) {
+		return false
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.open++
-	b.setWaiting(c, forHead, true)
-	return c
+	return true
 }
 
 // charge gives c n more bytes, if there is room or some can be made.
@@ -145,7 +154,7 @@ func (b *budget) mayHold(c *conn) bool {
 	if b.hasLittle(c.source, 0) {
 		purpose++ // not all that is left, since many sources may have little
 	}
-	return b.used-b.idle <= b.part(purpose)
+	return !c.crowded && b.used-b.idle <= b.part(purpose)
 }
 
 func (b *budget) connections() int64 {

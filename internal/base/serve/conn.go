@@ -36,9 +36,14 @@ const (
 type conn struct {
 	net.Conn
 	budget  *budget
-	serving *serving
+	serving *serving // nil if its calls cannot be parked
+
+	// These are for a call that another listener has passed on.
+	crowded bool    // that one has no room to hold it
+	courier Courier // if it came in one piece
 
 	inCall      atomic.Bool
+	away        atomic.Bool  // its courier's call has been parked
 	headCost    atomic.Int64 // of what has been read since the last call
 	lastLines   atomic.Int64 // in what net/http last read into its buffer
 	prepaid     atomic.Int64 // for this call's answer

@@ -37,26 +37,31 @@ func Park(until context.Context, w http.ResponseWriter, r *http.Request, wake Wa
 		}
 		return true
 	}
-	if !c.budget.mayHold(c) {
+	if c.serving == nil || !c.budget.mayHold(c) {
 		return false
 	}
-	p := &parked{serving: c.serving, method: r.Method, path: r.URL.Path, wake: wake, header: w.Header()}
-	var err error
-	p.conn, _, err = http.NewResponseController(w).Hijack()
-	if err != nil {
-		return false
+	p := &parked{serving: c.serving, method: r.Method, path: r.URL.Path, wake: wake, header: w.Header(), finish: c.deliver}
+	if c.courier != nil {
+		c.away.Store(true)
+		c.courier.Parked()
+	} else {
+		client, _, err := http.NewResponseController(w).Hijack()
+		if err != nil {
+			return false
+		}
+		p.finish = func(a *Answer) { a.sendLast(client) }
 	}
-	c.park()
+	c.rest(0)
 	p.wait(until)
 	return true
 }
 
 type parked struct {
 	*serving
-	conn         net.Conn
 	method, path string
 	header       http.Header
 	wake         Waker
+	finish       func(*Answer) // with nil after a panic
 }
 
 func (p *parked) wait(until context.Context) {
@@ -64,24 +69,21 @@ func (p *parked) wait(until context.Context) {
 	unwatch := context.AfterFunc(p.ctx, stopWaiting)
 	context.AfterFunc(until, func() {
 		unwatch()
-		if next := p.resume(); next != nil {
+		if answer, next := p.resume(); next != nil {
 			p.wait(next)
 		} else {
-			_ = p.conn.Close()
+			p.finish(answer)
 		}
 	})
 }
 
-func (p *parked) resume() (next context.Context) {
+func (p *parked) resume() (answer *Answer, next context.Context) {
 	defer func() { _ = recover() }() // the guard has reported it
-	w := &lateWriter{header: p.header}
+	w := &Answer{header: p.header}
 	p.guard(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		next = p.wake(w, p.ctx.Err() != nil)
 	})).ServeHTTP(w, &http.Request{Method: p.method, URL: &url.URL{Path: p.path}})
-	if next == nil {
-		w.send(p.conn)
-	}
-	return next
+	return w, next
 }
 
 // serving is what a parked call needs of the server that took it.
@@ -90,30 +92,42 @@ type serving struct {
 	guard func(http.Handler) http.Handler
 }
 
-func (c *conn) park() {
+// rest lowers c's cost to that of a call with no goroutine, which keeps some bytes.
+func (c *conn) rest(kept int64) {
 	b := c.budget
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if !c.closed {
 		b.setWaiting(c, c.waits, false)
-		b.add(c, b.parkedCost-c.cost)
+		b.add(c, b.parkedCost+kept-c.cost)
 	}
 }
 
-// A lateWriter is the http.ResponseWriter of a parked call.
-type lateWriter struct {
-	header http.Header
-	status int
-	bytes.Buffer
+// An Answer is the http.ResponseWriter of a call that is answered in one piece.
+type Answer struct {
+	header       http.Header
+	status       int
+	bytes.Buffer // the body
 }
 
-func (w *lateWriter) Header() http.Header    { return w.header }
-func (w *lateWriter) WriteHeader(status int) { w.status = status }
+// Header implements http.ResponseWriter.
+func (a *Answer) Header() http.Header { return a.header }
 
-func (w *lateWriter) send(to io.Writer) {
+// WriteHeader implements http.ResponseWriter.
+func (a *Answer) WriteHeader(status int) { a.status = status }
+
+// Status returns the HTTP status.
+func (a *Answer) Status() int { return max(a.status, http.StatusOK) }
+
+// sendLast sends the answer, unless it is nil, and closes the connection.
+func (a *Answer) sendLast(to net.Conn) {
+	defer to.Close()
+	if a == nil {
+		return
+	}
 	response := http.Response{
-		ProtoMajor: 1, ProtoMinor: 1, StatusCode: max(w.status, http.StatusOK), Header: w.header,
-		ContentLength: int64(w.Len()), Body: io.NopCloser(w), Close: true,
+		ProtoMajor: 1, ProtoMinor: 1, StatusCode: a.Status(), Header: a.header,
+		ContentLength: int64(a.Len()), Body: io.NopCloser(a), Close: true,
 	}
 	buffered := bufio.NewWriter(to)
 	_ = response.Write(buffered) // both fail only if the client has gone

@@ -44,7 +44,9 @@ type Server struct {
 	// Proxies are those whose X-Forwarded-For names a call's source.
 	Proxies []netip.Prefix
 	// Memory is the budget, in bytes.
-	Memory  int64
+	Memory int64
+	// Linger is how long calls in progress may go on undisturbed, once the server has stopped listening.
+	Linger  time.Duration
 	Monitor *Monitor
 }
 
@@ -75,13 +77,15 @@ func (s Server) Run(ctx context.Context, h http.Handler) error {
 	return ln.Serve(ctx, h)
 }
 
-// Serve serves h until ctx ends, which also ends every call's context.
+// Serve serves h until ctx ends. Every call's context ends Linger later.
 func (l *Listener) Serve(ctx context.Context, h http.Handler) error {
 	s := l.server
-	parent := &serving{ctx, func(h http.Handler) http.Handler { return s.Monitor.Guard(s.Name, h) }}
+	calls, endCalls := context.WithCancel(context.WithoutCancel(ctx))
+	defer endCalls()
+	parent := &serving{calls, func(h http.Handler) http.Handler { return s.Monitor.Guard(s.Name, h) }}
 	server := &http.Server{
 		Handler:     source.Behind(s.Proxies, metered(parent.guard(h))),
-		BaseContext: func(net.Listener) context.Context { return ctx },
+		BaseContext: func(net.Listener) context.Context { return calls },
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
 			unwrap(c).serving = parent
 			return context.WithValue(ctx, connKey{}, unwrap(c))
@@ -110,11 +114,17 @@ func (l *Listener) Serve(ctx context.Context, h http.Handler) error {
 	server.SetKeepAlivesEnabled(false)
 	_ = l.Close()
 	<-failed
-	for end := time.Now().Add(drainTime); l.budget.connections() > 0 && time.Now().Before(end); {
-		time.Sleep(drainTime / 100)
-	}
+	l.awaitCalls(s.Linger)
+	endCalls()
+	l.awaitCalls(drainTime)
 	_ = server.Close() // what is cut off can be retried or resumed
 	return nil
+}
+
+func (l *Listener) awaitCalls(limit time.Duration) {
+	for end := time.Now().Add(limit); l.budget.connections() > 0 && time.Now().Before(end); {
+		time.Sleep(drainTime / 100)
+	}
 }
 
 type connKey struct{}

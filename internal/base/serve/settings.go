@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"strconv"
@@ -14,6 +15,10 @@ func CheckAddress(address string) error {
 	}
 	return nil
 }
+
+// PublicMemory returns a public listener's budget in bytes, given its setting. The default
+// holds 10,000 status calls, or several times as many ACME polls.
+func PublicMemory(mib int) int64 { return int64(cmp.Or(mib, 512)) << 20 }
 
 // CheckMemory reports why a setting is neither a budget in MiB, nor zero for the default.
 func CheckMemory(mib int) error {

@@ -47,14 +47,21 @@ func (s stream) Read(b []byte) (int, error) {
 
 // Write pays for what a slow reader keeps in memory, unless the handler has.
 func (s stream) Write(b []byte) (int, error) {
-	const record = 16 << 10 // which TLS seals it in
-	if due := int64(len(b)) + record - s.conn.prepaid.Load(); len(b) > freeWrite && due > 0 {
-		if !s.conn.payOrClose(due) {
-			return 0, net.ErrClosed
-		}
-		s.conn.prepaid.Add(due)
+	if !s.conn.payForWrite(len(b)) {
+		return 0, net.ErrClosed
 	}
 	return s.Conn.Write(b)
+}
+
+func (c *conn) payForWrite(size int) bool {
+	const record = 16 << 10 // which TLS seals it in
+	if due := int64(size) + record - c.prepaid.Load(); size > freeWrite && due > 0 {
+		if !c.payOrClose(due) {
+			return false
+		}
+		c.prepaid.Add(due)
+	}
+	return true
 }
 
 // CloseWrite lets net/http deliver a refusal to a client that is still sending.

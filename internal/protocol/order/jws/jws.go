@@ -132,6 +132,9 @@ func ParseKey(jwk []byte) ([]byte, error) {
 	return spki, nil
 }
 
+// Unverified returns the payload, which is only a claim.
+func (m *Message) Unverified() []byte { return m.payload }
+
 // Verify checks the signature under a key in SubjectPublicKeyInfo DER, and
 // returns the payload, which is empty in a POST-as-GET.
 func (m *Message) Verify(spki []byte) ([]byte, error) {

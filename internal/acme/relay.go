@@ -1,0 +1,61 @@
+package acme
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"time"
+)
+
+// A Relay is the worker through which one call came. It may have been stolen, and is
+// trusted only with what a lying front door could do anyway.
+type Relay interface {
+	// Vouches reports whether the worker says that the call is signed by a key.
+	Vouches(key []byte) bool
+	// Spent notes that the call has redeemed its nonce.
+	Spent()
+	// Repeats reports whether the call is, byte for byte, one that redeemed its nonce and
+	// whose answer was lost with a worker. It may wait to find out. It says so once for each loss.
+	Repeats() bool
+}
+
+type relayKey struct{}
+
+// WithRelay returns the context of a call that came through a worker.
+func WithRelay(ctx context.Context, r Relay) context.Context {
+	return context.WithValue(ctx, relayKey{}, r)
+}
+
+func relayOf(r *http.Request) Relay {
+	relay, _ := r.Context().Value(relayKey{}).(Relay)
+	return relay
+}
+
+// redeem reports whether a call's nonce lets it be served.
+func (s *Server) redeem(r *http.Request, nonce string) bool {
+	relay, fresh := relayOf(r), s.nonces.Redeem(nonce)
+	if fresh && relay != nil {
+		relay.Spent()
+	}
+	return fresh || relay != nil && relay.Repeats()
+}
+
+// mayBeVouchedFor reports whether a worker's word for the call's signature is enough. These
+// are calls whose signatures no other operator sees, so any front door could invent them. A
+// signature that becomes a proof, or that ends or changes something, is always checked here.
+func (c *call) mayBeVouchedFor() bool {
+	switch is := func(path string) bool { return strings.HasPrefix(c.Pattern, path) }; {
+	case is(pathNewAccount), is(pathNewOrder), is(pathChallenge):
+		return true
+	case is(pathOrder), is(pathAuthz), is(pathCertificate):
+		return len(c.message.Unverified()) == 0
+	}
+	return false
+}
+
+// TryLater refuses a call that could not reach the server.
+func TryLater(w http.ResponseWriter, reason error) {
+	p := tryLater(time.Second, reason.Error())
+	w.Header().Set("Cache-Control", "no-store")
+	response{status: p.Status, retryAfter: p.retryAfter, body: p}.write(w)
+}

@@ -1,0 +1,185 @@
+package serving
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"sync"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/base/serve"
+	"github.com/lantern-trust/lantern/internal/worker/credential"
+	"github.com/lantern-trust/lantern/internal/worker/hub"
+	"github.com/lantern-trust/lantern/internal/worker/link"
+)
+
+const (
+	// linksPerWorker allows for a link that has not been found dead yet, and for an upgrade.
+	linksPerWorker = 4
+	// stopTime is how long a core that is stopping waits for its last answers to arrive.
+	stopTime = time.Second
+)
+
+// Clients is the core's end: it serves the calls that its workers pass on. It is safe
+// for concurrent use.
+type Clients struct {
+	hub     *hub.Hub
+	handler http.Handler
+	memory  int64
+	monitor *serve.Monitor
+	running context.Context
+	stop    context.CancelFunc
+	spent   spent
+	crew    crew
+
+	mu       sync.Mutex
+	accounts map[string]*account // by the worker's name
+	shifts   map[*shift]bool
+}
+
+// An account is one worker's part of the memory.
+type account struct {
+	*serve.Relay
+	links int
+}
+
+// Accept has the hub's serving workers pass their clients' calls on to handler. Those
+// that are at work share memory, in bytes, equally.
+func Accept(h *hub.Hub, handler http.Handler, memory int64, monitor *serve.Monitor) *Clients {
+	c := &Clients{
+		hub: h, handler: handler, memory: memory, monitor: monitor,
+		spent: spent{visits: map[digest]*visit{}}, crew: make(crew), accounts: map[string]*account{}, shifts: map[*shift]bool{},
+	}
+	c.running, c.stop = context.WithCancel(context.Background())
+	h.Handle(linkPath, credential.Serve, link.Handler(linkPath, c.attend))
+	h.Handle(streamPath, credential.Serve, http.HandlerFunc(c.serveStream))
+	return c
+}
+
+// Stop ends every call, and waits a moment for the clients to have their answers. Workers
+// keep the calls that come later for the next core.
+func (c *Clients) Stop() {
+	c.stop()
+	ctx, cancel := context.WithTimeout(context.Background(), stopTime)
+	defer cancel()
+	pace.Poll(ctx, stopTime/100, func() bool {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		for s := range c.shifts {
+			if !s.idle() {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+func (c *Clients) attend(ctx context.Context, l *link.Link[report, task]) error {
+	s := &shift{Clients: c, link: l, visits: map[uint64]*visit{}}
+	var end context.CancelFunc
+	s.ctx, end = context.WithCancel(c.running)
+	defer end()
+	s.parking, s.endParking = context.WithCancel(s.ctx)
+	if err := c.join(hub.Caller(ctx).Name, s); err != nil {
+		return err
+	}
+	defer c.leave(s)
+	defer s.abandon()
+	l.Send(&task{Welcome: true})
+	return c.hub.Attend(ctx, s.trouble, func() error { return l.Run(ctx, s.receive) })
+}
+
+func (c *Clients) join(name string, s *shift) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.accounts[name] == nil {
+		c.accounts[name] = &account{Relay: serve.NewRelay("worker "+name, c.monitor)}
+	}
+	switch s.account = c.accounts[name]; {
+	case c.running.Err() != nil:
+		return errors.New("the core is stopping")
+	case s.account.links == linksPerWorker:
+		return fmt.Errorf("%d workers are using the credential of %s; give each its own", linksPerWorker, name)
+	}
+	s.account.links++
+	c.shifts[s] = true
+	c.divide()
+	return nil
+}
+
+func (c *Clients) leave(s *shift) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s.account.links--
+	delete(c.shifts, s)
+	c.divide()
+}
+
+// divide needs mu.
+func (c *Clients) divide() {
+	var present []*account
+	for _, a := range c.accounts {
+		if a.links > 0 {
+			present = append(present, a)
+		} else {
+			a.Resize(0)
+		}
+	}
+	for _, a := range present {
+		a.Resize(c.memory / int64(len(present)))
+	}
+}
+
+// serveStream gives a call that it cannot take no answer, so that the worker tries again.
+func (c *Clients) serveStream(w http.ResponseWriter, r *http.Request) {
+	target, err := url.ParseRequestURI(r.Header.Get(headerTarget))
+	if err != nil {
+		http.Error(w, "the request's target is not a path", http.StatusBadRequest)
+		return
+	}
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	defer context.AfterFunc(c.running, cancel)()
+	in := r.WithContext(ctx)
+	in.URL, in.RequestURI, in.RemoteAddr, in.TLS = target, r.Header.Get(headerTarget), r.Header.Get(headerSource), nil
+
+	c.mu.Lock()
+	a := c.accounts[hub.Caller(ctx).Name]
+	linked := a != nil && a.links > 0
+	c.mu.Unlock()
+	if !linked || c.running.Err() != nil {
+		panic(http.ErrAbortHandler)
+	}
+	if !a.Stream(w, in, r.Header.Get(headerMayHold) == "true", c.handler) {
+		tryLater(w, target, serve.ErrBusy)
+	}
+}
+
+// A crew runs functions on goroutines that have run others, whose stacks have grown already.
+type crew chan func()
+
+func (c crew) run(ctx context.Context, f func()) {
+	select {
+	case c <- f:
+	default:
+		go c.work(ctx, f)
+	}
+}
+
+func (c crew) work(ctx context.Context, f func()) {
+	const idle = time.Second
+	for timer := time.NewTimer(idle); ; {
+		f()
+		timer.Reset(idle)
+		select {
+		case f = <-c:
+		case <-timer.C:
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}

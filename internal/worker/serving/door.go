@@ -1,0 +1,208 @@
+package serving
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/acme"
+	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/base/serve"
+	"github.com/lantern-trust/lantern/internal/worker/link"
+)
+
+// PathHealth is where a load balancer asks a worker whether to send it calls. The status is
+// 200 if so, 404 if it is stopping and will finish those that it has, and 503 if it has no link.
+const PathHealth = "/health"
+
+const (
+	// patience is how long a call may take in all. Clients give up after 30 s.
+	patience = 28 * time.Second
+	// outage is how long calls are kept for a link that is down. After that clients are
+	// better off at another operator.
+	outage = 15 * time.Second
+	// notice is how long a worker that is stopping still takes calls, for its balancer to learn of it.
+	notice = 3 * time.Second
+)
+
+var (
+	errNoCore   = errors.New("this operator's server has no answer from its core")
+	errStopping = errors.New("this server is stopping")
+)
+
+// A Door is the worker's end: the handler of its public listener. It is safe for concurrent use.
+type Door struct {
+	log            *slog.Logger
+	links, streams *http.Transport
+	proxy          http.Handler
+	crew           crew
+	// closing ends the streamed calls that have no answer yet, whose clients try again.
+	closing context.Context
+	close   context.CancelFunc
+
+	mu      sync.Mutex
+	link    *link.Link[task, report] // nil unless the core has welcomed it
+	lost    time.Time                // when link last became nil
+	leaving bool
+	errands map[uint64]*errand
+	lastID  uint64
+}
+
+// NewDoor returns a door to the core at a host:port. The caller must call Run, and keep calling Work.
+func NewDoor(core string, config *tls.Config, log *slog.Logger) *Door {
+	d := &Door{
+		log: log, links: link.NewTransport(core, config.Clone()), streams: link.NewTransport(core, config.Clone()),
+		crew: make(crew), lost: time.Now(), errands: map[uint64]*errand{},
+	}
+	d.closing, d.close = context.WithCancel(context.Background())
+	d.proxy = d.newProxy()
+	return d
+}
+
+// Run serves clients until ctx ends, and then until each has its answer.
+func (d *Door) Run(ctx context.Context, server serve.Server) error {
+	defer d.streams.CloseIdleConnections()
+	listening, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	defer context.AfterFunc(ctx, func() {
+		if d.leave() {
+			pace.For(listening, notice)
+		}
+		stop()
+		time.AfterFunc(notice, d.close)
+	})()
+	server.Linger = patience
+	return server.Run(listening, d)
+}
+
+// leave reports whether a balancer may still take the worker for healthy.
+func (d *Door) leave() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.leaving = true
+	d.send(&report{Leaving: true})
+	return d.link != nil
+}
+
+// send needs mu.
+func (d *Door) send(r *report) {
+	if d.link != nil {
+		d.link.Send(r)
+	}
+}
+
+// Work keeps one link to the core, and returns why that ended.
+func (d *Door) Work(ctx context.Context) error {
+	defer d.links.CloseIdleConnections()
+	l := link.Dial[task, report](ctx, d.links, linkPath)
+	err := l.Run(ctx, func(t *task) error {
+		if t.Welcome {
+			d.resume(l)
+		} else {
+			d.perform(ctx, l, t)
+		}
+		return nil
+	})
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.link != nil {
+		d.link, d.lost = nil, time.Now()
+	}
+	if time.Since(d.lost) > outage {
+		for _, e := range d.errands {
+			e.finish()
+		}
+	}
+	return err
+}
+
+// resume sends a new link all the calls that have no answer.
+func (d *Door) resume(l *link.Link[task, report]) {
+	d.log.Info("serving clients for the core")
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.link = l
+	if d.leaving {
+		l.Send(&report{Leaving: true})
+	}
+	for id, e := range d.errands {
+		if e.done.Err() == nil {
+			l.Send(&report{ID: id, Call: e.call})
+		}
+	}
+}
+
+// state reports whether the door has a link, whether it is worth waiting for one, and whether it is stopping.
+func (d *Door) state() (linked, hopeful, leaving bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.link != nil, d.link != nil || time.Since(d.lost) < outage, d.leaving
+}
+
+func (d *Door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	linked, hopeful, leaving := d.state()
+	if leaving {
+		w.Header().Set("Connection", "close")
+	}
+	switch {
+	case r.URL.Path == PathHealth:
+		serveHealth(w, linked, leaving)
+	case !hopeful || !linked && !serve.MayHold(r.Context()):
+		tryLater(w, r.URL, errNoCore)
+	case goesOnLink(r.URL):
+		d.post(w, r)
+	default:
+		d.stream(w, r)
+	}
+}
+
+func serveHealth(w http.ResponseWriter, linked, leaving bool) {
+	w.Header().Set("Cache-Control", "no-store")
+	switch {
+	case !linked:
+		http.Error(w, "no link to the core", http.StatusServiceUnavailable)
+	case leaving:
+		http.Error(w, "stopping", http.StatusNotFound)
+	default:
+		_, _ = io.WriteString(w, "ok\n") // or the balancer has gone
+	}
+}
+
+// readBody reads up to limit bytes of a call's body, or answers the call. With the whole of
+// it, a call can be sent again, and no slow client keeps the core waiting.
+func readBody(w http.ResponseWriter, r *http.Request, limit int64) (body []byte, ok bool) {
+	if r.Body == http.NoBody {
+		return nil, true
+	}
+	body, err := io.ReadAll(io.LimitReader(r.Body, limit))
+	if errors.Is(err, serve.ErrBusy) {
+		tryLater(w, r.URL, err)
+	} else if err != nil {
+		http.Error(w, "the body was cut short, or took over "+serve.TransferTimeout.String(), http.StatusBadRequest)
+	}
+	return body, err == nil
+}
+
+// tryLater refuses a call that no handler has answered, in the form that its client reads.
+func tryLater(w http.ResponseWriter, target *url.URL, reason error) {
+	if goesOnLink(target) {
+		acme.TryLater(w, reason)
+		return
+	}
+	seconds := 1 + rand.N(2)
+	w.Header().Set("Retry-After", strconv.Itoa(seconds))
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Cache-Control", "no-store")
+	w.WriteHeader(http.StatusServiceUnavailable)
+	_ = json.NewEncoder(w).Encode(api.NewProblem(&api.RetryError{Reason: reason.Error(), After: time.Duration(seconds) * time.Second})) // or the client has gone
+}

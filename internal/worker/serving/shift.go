@@ -1,0 +1,185 @@
+package serving
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"sync"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/acme"
+	"github.com/lantern-trust/lantern/internal/base/serve"
+	"github.com/lantern-trust/lantern/internal/worker/link"
+)
+
+// vouchTime is how long a worker has to check a signature, before the core does.
+const vouchTime = 5 * time.Second
+
+// A shift is the core's end of one link.
+type shift struct {
+	*Clients
+	account *account
+	link    *link.Link[report, task]
+	ctx     context.Context // ends with the link, or when the core stops
+
+	parking    context.Context // ends sooner if the worker is leaving
+	endParking context.CancelFunc
+
+	mu     sync.Mutex
+	visits map[uint64]*visit
+}
+
+// A visit is a call at the core, until the worker says that it is over. It is the
+// call's serve.Courier and its acme.Relay.
+type visit struct {
+	shift  *shift
+	id     uint64
+	letter serve.Letter
+	ctx    context.Context
+	cancel context.CancelFunc
+	signed chan bool
+
+	digest digest
+	over   chan struct{} // closed by the worker's word, or by the end of its link
+	lost   bool          // it was the end of the link; set before over is closed
+
+	// The shift's lock guards these. The letter is closed when both are set.
+	answered, forgotten bool
+}
+
+func (s *shift) trouble() string {
+	if s.parking.Err() != nil {
+		return "stopping"
+	}
+	return ""
+}
+
+func (s *shift) idle() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.visits) == 0
+}
+
+func (s *shift) receive(r *report) error {
+	s.mu.Lock()
+	v := s.visits[r.ID]
+	if r.Over {
+		delete(s.visits, r.ID)
+	}
+	s.mu.Unlock()
+	switch {
+	case r.Over && v != nil:
+		v.cancel()
+		close(v.over)
+		v.forget()
+	case r.Leaving:
+		s.endParking()
+	case r.Call != nil && v != nil:
+		return errors.New("the worker gave two calls one ID")
+	case r.Call != nil && s.running.Err() == nil:
+		return s.begin(r.ID, r.Call)
+	case r.Signed != nil && v != nil:
+		select {
+		case v.signed <- *r.Signed:
+		default:
+		}
+	}
+	return nil
+}
+
+func (s *shift) begin(id uint64, c *call) error {
+	if c.size() > maxCall {
+		return fmt.Errorf("the worker sent a call of %d bytes", c.size())
+	}
+	target, err := url.ParseRequestURI(c.Target)
+	if err != nil || !goesOnLink(target) {
+		return fmt.Errorf("the worker sent a call for %.100q, which is not ACME's", c.Target)
+	}
+	v := &visit{shift: s, id: id, signed: make(chan bool, 1), over: make(chan struct{})}
+	var ok bool
+	if v.letter, ok = s.account.Accept(s.parking, c.Source, c.size(), c.MayHold, v); !ok {
+		s.link.Send(&task{ID: id, Answer: new(answer)})
+		return nil
+	}
+	v.digest = digestOf(c)
+	v.ctx, v.cancel = context.WithCancel(s.ctx)
+	s.mu.Lock()
+	s.visits[id] = v
+	s.mu.Unlock()
+	s.crew.run(s.running, func() {
+		r := http.Request{
+			Method: c.Method, URL: target, RequestURI: c.Target, RemoteAddr: c.Source, Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1,
+			Header: http.Header{"Content-Type": {c.ContentType}, "Origin": {c.Origin}},
+			Body:   io.NopCloser(bytes.NewReader(c.Body)), ContentLength: int64(len(c.Body)),
+		}
+		v.letter.Serve(s.handler, r.WithContext(acme.WithRelay(v.letter.Context(v.ctx), v)))
+	})
+	return nil
+}
+
+// abandon lets the calls of a link that has broken be repeated, for a while.
+func (s *shift) abandon() {
+	s.mu.Lock()
+	visits := s.visits
+	s.visits = nil
+	s.mu.Unlock()
+	for _, v := range visits {
+		v.lost = true
+		close(v.over)
+	}
+	time.AfterFunc(repeatTime, func() {
+		for _, v := range visits {
+			v.forget()
+		}
+	})
+}
+
+func (v *visit) forget() {
+	v.shift.spent.remove(v)
+	v.settle(&v.forgotten)
+}
+
+// settle sets one of the two things that must happen before a call's memory is free.
+func (v *visit) settle(flag *bool) {
+	v.shift.mu.Lock()
+	*flag = true
+	free := v.answered && v.forgotten
+	v.shift.mu.Unlock()
+	if free {
+		v.shift.spent.remove(v) // it may have been added after it was forgotten
+		v.letter.Close()
+	}
+}
+
+func (v *visit) Parked() { v.shift.link.Send(&task{ID: v.id, Park: true}) }
+
+func (v *visit) Answer(a *serve.Answer) {
+	out := new(answer)
+	if a != nil && a.Len() < link.MaxItem/2 {
+		out.Status, out.Body, out.Header = a.Status(), a.Bytes(), make([]string, 0, 16)
+		for name, values := range a.Header() {
+			for _, value := range values {
+				out.Header = append(out.Header, name, value)
+			}
+		}
+	}
+	v.shift.link.Send(&task{ID: v.id, Answer: out})
+	v.settle(&v.answered)
+}
+
+func (v *visit) Vouches(key []byte) bool {
+	v.shift.link.Send(&task{ID: v.id, Key: key})
+	timeout := time.NewTimer(vouchTime)
+	defer timeout.Stop()
+	select {
+	case signed := <-v.signed:
+		return signed
+	case <-v.over:
+	case <-timeout.C:
+	}
+	return false
+}
