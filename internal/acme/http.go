@@ -204,12 +204,17 @@ func (s *Server) hold(ctx context.Context, news <-chan struct{}, deadline time.T
 	s.metrics.held.Inc()
 	defer s.metrics.held.Dec()
 
+	var leaving <-chan struct{}
+	if relay := relayOf(ctx); relay != nil {
+		leaving = relay.Leaving()
+	}
 	timeout := time.NewTimer(time.Until(deadline))
 	defer timeout.Stop()
 	select {
 	case <-news:
 		return true
 	case <-timeout.C:
+	case <-leaving:
 	case <-ctx.Done():
 	}
 	return false

@@ -17,6 +17,8 @@ type Relay interface {
 	// Repeats reports whether the call is, byte for byte, one that redeemed its nonce and
 	// whose answer was lost with a worker. It may wait to find out. It says so once for each loss.
 	Repeats() bool
+	// Leaving is closed when the worker is stopping, and wants no poll held.
+	Leaving() <-chan struct{}
 }
 
 type relayKey struct{}
@@ -26,14 +28,14 @@ func WithRelay(ctx context.Context, r Relay) context.Context {
 	return context.WithValue(ctx, relayKey{}, r)
 }
 
-func relayOf(r *http.Request) Relay {
-	relay, _ := r.Context().Value(relayKey{}).(Relay)
+func relayOf(ctx context.Context) Relay {
+	relay, _ := ctx.Value(relayKey{}).(Relay)
 	return relay
 }
 
 // redeem reports whether a call's nonce lets it be served.
 func (s *Server) redeem(r *http.Request, nonce string) bool {
-	relay, fresh := relayOf(r), s.nonces.Redeem(nonce)
+	relay, fresh := relayOf(r.Context()), s.nonces.Redeem(nonce)
 	if fresh && relay != nil {
 		relay.Spent()
 	}

@@ -1,20 +1,22 @@
 // Package balance is the load balancer before an operator's serving workers. It
 // has no sticky sessions, and does what HAProxy does with health checks,
-// redispatch, and the sessions of a failed server shut down.
+// disable-on-404, redispatch, and the sessions of a failed server shut down. While no
+// worker is up, it tries those that are down.
 package balance
 
 import (
 	"cmp"
 	"context"
-	"errors"
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/worker/serving"
 )
 
 // A worker is down once it has failed so many checks in a row.
@@ -30,7 +32,8 @@ type Balancer struct {
 }
 
 type worker struct {
-	address string
+	address  string
+	stopping atomic.Bool // it will finish its calls, and wants no more
 
 	mu   sync.Mutex
 	up   context.Context // ends when it is found to be down
@@ -79,9 +82,8 @@ func (w *worker) watch(ctx context.Context, client *http.Client) {
 	}
 }
 
-// answers takes any status, since an operator's health is the same at all its workers.
 func (w *worker) answers(ctx context.Context, client *http.Client) bool {
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+w.address+api.PathHealth, nil)
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+w.address+serving.PathHealth, nil)
 	if err != nil {
 		return false
 	}
@@ -91,7 +93,8 @@ func (w *worker) answers(ctx context.Context, client *http.Client) bool {
 	}
 	defer resp.Body.Close()
 	_, err = io.Copy(io.Discard, resp.Body)
-	return err == nil
+	w.stopping.Store(resp.StatusCode == http.StatusNotFound)
+	return err == nil && (resp.StatusCode == http.StatusOK || w.stopping.Load())
 }
 
 func (w *worker) life() context.Context {
@@ -114,11 +117,12 @@ func (t transport) RoundTrip(r *http.Request) (resp *http.Response, err error) {
 	if len(workers) == 0 {
 		return t.next.RoundTrip(r)
 	}
-	err = errAllDown
-	body := r.Body
-	for _, i := range rand.Perm(len(workers)) {
+	body, turns := r.Body, rand.Perm(len(workers))
+	for n, i := range slices.Concat(turns, turns) {
 		life := workers[i].life()
-		if life.Err() != nil {
+		if n >= len(turns) {
+			life = context.Background()
+		} else if life.Err() != nil || workers[i].stopping.Load() {
 			continue
 		}
 		if resp, err = t.send(life, r, body, workers[i].address); err == nil || r.Context().Err() != nil {
@@ -133,8 +137,6 @@ func (t transport) RoundTrip(r *http.Request) (resp *http.Response, err error) {
 	}
 	return resp, err
 }
-
-var errAllDown = errors.New("none of the operator's workers is up")
 
 // send makes a call that ends if the worker goes down before it has begun to answer.
 func (t transport) send(life context.Context, r *http.Request, body io.ReadCloser, address string) (*http.Response, error) {

@@ -91,6 +91,9 @@ func (h *Hub) Handle(pattern string, role credential.Role, handler http.Handler)
 	})
 }
 
+// Caller returns the worker that made a call. ctx is the call's.
+func Caller(ctx context.Context) credential.Member { return ctx.Value(callerKey{}).(Link).Member }
+
 // Attend shows the worker that made a call as at work, for as long as work takes. ctx is the call's.
 func (h *Hub) Attend(ctx context.Context, trouble func() string, work func() error) error {
 	l := ctx.Value(callerKey{}).(Link)

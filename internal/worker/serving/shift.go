@@ -155,6 +155,8 @@ func (v *visit) settle(flag *bool) {
 	}
 }
 
+func (v *visit) Leaving() <-chan struct{} { return v.shift.parking.Done() }
+
 func (v *visit) Parked() { v.shift.link.Send(&task{ID: v.id, Park: true}) }
 
 func (v *visit) Answer(a *serve.Answer) {
