@@ -156,6 +156,9 @@ func (n *Node) AwaitReady(ctx context.Context) error {
 }
 
 func (n *Node) ready(ctx context.Context) bool {
+	if !n.serves() {
+		return true // Its core gives it work once it has called.
+	}
 	if n.Number == 0 {
 		return GetJSON(ctx, n.URL+api.PathTip, new(any)) == nil
 	}

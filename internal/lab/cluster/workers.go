@@ -18,12 +18,12 @@ import (
 	"github.com/lantern-trust/lantern/internal/operator/config"
 )
 
-// workerConfig is the file of a worker that both checks sites and serves clients.
+// workerConfig is the file of a worker.
 type workerConfig struct {
 	Core       string `toml:"core"`
 	Credential string `toml:"credential"`
 	Listen     struct {
-		Public         string         `toml:"public"`
+		Public         string         `toml:"public,omitempty"`
 		Admin          string         `toml:"admin"`
 		TrustedProxies []netip.Prefix `toml:"trusted_proxies,omitempty"`
 	} `toml:"listen"`
@@ -50,6 +50,9 @@ func (c *Cluster) addWorkers() error {
 		n.Admin, n.Data, n.Config = at.admin.url(), "", filepath.Join(c.Dir, n.Name, "worker.toml")
 		n.Command = []string{c.Lantern, "worker", "--config", n.Config}
 		n.env = core.env
+		if table.WorkersOnlyCheck {
+			n.URL = ""
+		}
 		c.Workers = append(c.Workers, n)
 	}
 	return nil
@@ -59,10 +62,21 @@ func (c *Cluster) addWorkers() error {
 func (c *Cluster) Doors() map[string][]string {
 	doors := make(map[string][]string)
 	for _, n := range c.Workers {
-		door := n.core().at.public.dial
-		doors[door] = append(doors[door], n.at.public.dial)
+		if door := n.core().at.public.dial; n.serves() {
+			doors[door] = append(doors[door], n.at.public.dial)
+		}
 	}
 	return doors
+}
+
+func (n *Node) serves() bool { return n.URL != "" }
+
+// may returns what a worker's credential allows.
+func (n *Node) may() string {
+	if n.serves() {
+		return "check,serve"
+	}
+	return "check"
 }
 
 func (n *Node) core() *Node { return n.cluster.Operator(n.Number) }
@@ -92,7 +106,7 @@ func (c *Cluster) installWorkers() error {
 		}
 		if _, err := os.Stat(n.credentialFile()); err != nil && n.core().local {
 			output, err := exec.Command(c.Lantern, "worker", "credential", "--config", n.core().Config,
-				"--name", "worker-"+strconv.Itoa(n.Worker), "--may", "check,serve", "--out", n.credentialFile()).CombinedOutput()
+				"--name", "worker-"+strconv.Itoa(n.Worker), "--may", n.may(), "--out", n.credentialFile()).CombinedOutput()
 			if err != nil {
 				return fmt.Errorf("lantern worker credential for %s: %w: %s", n.Name, err, output)
 			}
@@ -116,7 +130,9 @@ func (c *Cluster) configureWorker(n *Node) (err error) {
 		}
 	}
 	cfg := workerConfig{Core: n.core().at.workers.dial, Credential: n.credentialFile()}
-	cfg.Listen.Public, cfg.Listen.Admin, cfg.Listen.TrustedProxies = n.at.public.listen, n.at.admin.listen, o.Proxies
+	if cfg.Listen.Admin = n.at.admin.listen; n.serves() {
+		cfg.Listen.Public, cfg.Listen.TrustedProxies = n.at.public.listen, o.Proxies
+	}
 	v := &cfg.Validation
 	v.Resolver, v.AllowRanges, v.HTTPPort, v.HTTPSPort = sites.Resolver, sites.AllowRanges, sites.HTTPPort, sites.HTTPSPort
 	v.MaxConnections = o.Consortium.MaxConnections

@@ -75,9 +75,9 @@ func New(o Options) (*Load, error) {
 	}
 	l.counts.Planned = o.Population.Total()
 	noOwner := func(time.Duration) {}
-	l.client = client.New(p, client.Options{HTTP: l.newHTTPClient(nativePool, l.heldUp), Observe: l.noteCall})
+	l.client = client.New(p, client.Options{HTTP: l.newHTTPClient(ownersPool(1-o.Scenario.Load.ACME), l.heldUp), Observe: l.noteCall})
 	l.flooding = l.newHTTPClient(floodPool, noOwner)
-	l.stock = &stock{policy: p, http: l.newHTTPClient(acmePool, l.heldUp)}
+	l.stock = &stock{policy: p, http: l.newHTTPClient(ownersPool(o.Scenario.Load.ACME), l.heldUp)}
 	var err error
 	l.roster, err = newRoster(p, o.Scenario.Lying(), &http.Client{Transport: l.newProxy(auditPool, noOwner)})
 	return l, err

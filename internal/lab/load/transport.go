@@ -20,11 +20,16 @@ type pool struct {
 }
 
 var (
-	nativePool = pool{calls: 5000, eachDoor: 1500, idle: 1500}
-	acmePool   = pool{calls: 9000, eachDoor: 6000, idle: 3000}
-	floodPool  = pool{calls: 1750, eachDoor: 250, idle: 500}
-	auditPool  = pool{calls: 500, eachDoor: 100, idle: 200}
+	floodPool = pool{calls: 1750, eachDoor: 250, idle: 500}
+	auditPool = pool{calls: 500, eachDoor: 100, idle: 200}
 )
+
+// ownersPool returns the pool for the way in that a share of the owners take.
+func ownersPool(share float64) pool {
+	const least, shared = 1500, 10_500
+	calls := least + int(share*shared)
+	return pool{calls: calls, eachDoor: calls * 2 / 3, idle: calls / 4}
+}
 
 type sourceKey struct{}
 

@@ -33,20 +33,21 @@ const productionLifetime = 3
 // Consortium is the [consortium] table. Window, Lifetime, Patience and
 // Capacity go into the policy, and all but Lifetime take the policy's defaults.
 type Consortium struct {
-	Operators      int               `toml:"operators"` // 3f+1; default 7
-	Period         tomlfile.Duration `toml:"period"`    // default 5s
-	Window         int               `toml:"window"`
-	Lifetime       uint64            `toml:"lifetime"`
-	Patience       tomlfile.Duration `toml:"patience"`
-	Capacity       uint64            `toml:"capacity"`
-	History        uint64            `toml:"history"`         // batches that closed before the run
-	HistoryEntries int               `toml:"history_entries"` // in each of those
-	Cores          int               `toml:"cores"`           // of each operator; 0 shares them all
-	Mirrors        int               `toml:"mirrors"`
-	Workers        int               `toml:"workers"`         // of each founder; each checks sites and serves clients
-	MaxConnections int               `toml:"max_connections"` // each operator's, of [validation]
-	IntakeRate     int               `toml:"intake_rate"`     // each operator's [intake] rate
-	Timeout        tomlfile.Duration `toml:"timeout"`         // each operator's, of [validation]
+	Operators        int               `toml:"operators"` // 3f+1; default 7
+	Period           tomlfile.Duration `toml:"period"`    // default 5s
+	Window           int               `toml:"window"`
+	Lifetime         uint64            `toml:"lifetime"`
+	Patience         tomlfile.Duration `toml:"patience"`
+	Capacity         uint64            `toml:"capacity"`
+	History          uint64            `toml:"history"`         // batches that closed before the run
+	HistoryEntries   int               `toml:"history_entries"` // in each of those
+	Cores            int               `toml:"cores"`           // of each operator; 0 shares them all
+	Mirrors          int               `toml:"mirrors"`
+	Workers          int               `toml:"workers"` // of each founder; each checks sites, and serves clients unless WorkersOnlyCheck
+	WorkersOnlyCheck bool              `toml:"workers_only_check"`
+	MaxConnections   int               `toml:"max_connections"` // each operator's, of [validation]
+	IntakeRate       int               `toml:"intake_rate"`     // each operator's [intake] rate
+	Timeout          tomlfile.Duration `toml:"timeout"`         // each operator's, of [validation]
 }
 
 // SiteTimeout returns the time that a site is promised for an answer.
