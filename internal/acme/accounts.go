@@ -60,10 +60,17 @@ func (s *Server) confirmAccount(c *call, a *account.Account) error {
 	}
 	// Peers that lack the record charge it to this front door, wherever it came from.
 	r, err := s.record(c, thumbprint)
-	if err == nil && !r.Local {
+	if err != nil {
+		return err
+	}
+	extra := len(r.Marshal()) - bytesPerAccount
+	if (!r.Local || extra > 0) && s.propose(c, func(m *account.Machine) (account.Ticket, error) { return m.Recall(thumbprint) }) == nil {
+		return nil
+	}
+	if !r.Local {
 		err = s.limits.seek(c.Request)
 	}
-	if extra := len(r.Marshal()) - bytesPerAccount; err == nil && extra > 0 {
+	if err == nil && extra > 0 {
 		err = s.charge(c, extra)
 	}
 	if err != nil {

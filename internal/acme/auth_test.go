@@ -134,3 +134,15 @@ func TestNonceIsSpentByARefusedHeader(t *testing.T) {
 		w.refused(send("ES256"), 400, typeBadNonce)
 	})
 }
+
+// Some clients find their account by its key at each run, and a provider has many at one address.
+func TestFindingAnAccountThatAllHaveCostsNothing(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a, next := w.owner(), newKey()
+		w.ok(w.changeKey(a, next))
+		time.Sleep(time.Second)
+		for range seeksPerHour + 1 {
+			must(w.client(2).Register(w.ctx, next))
+		}
+	})
+}

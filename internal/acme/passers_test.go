@@ -34,7 +34,10 @@ func TestNoReceiptWhileTooFewPassersAreUp(t *testing.T) {
 				if w.ok(a.Finalize(w.ctx, o, key)); o.Receipt == nil {
 					t.Error("with five passers up, it has no receipt")
 				}
-				if yes := w.validators(o.Request); down > 0 && yes != operators(1, 2, 3, 4, 6) {
+				if down == 0 { // It was sent while 6 was down, and a node that starts fetches what is held.
+					must(w.Submit(w.ctx, []*request.Request{w.requests[o.Request]}))
+				}
+				if yes := w.validators(o.Request); yes != operators(1, 2, 3, 4, 6) {
 					t.Errorf("validated by %v", yes)
 				}
 			})

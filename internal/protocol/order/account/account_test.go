@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
@@ -170,5 +171,22 @@ func TestFloodOfOffersCostsLittle(t *testing.T) {
 	}
 	if ended := recordOf(k, k.Deactivate(k.Thumbprint)); o.offer(2, ended) || !o.offer(3, ended) {
 		t.Error("the forger's statements are still read, or another peer's are not")
+	}
+}
+
+func TestRecallCountsOnlyThoseThatHaveTheRecord(t *testing.T) {
+	k := ordertest.NewKey(1)
+	ended := recordOf(k, k.Deactivate(k.Thumbprint))
+	for _, last := range []account.Record{{ID: k.Thumbprint}, recordOf(k), ended} {
+		o := newOperator()
+		o.offer(2, ended)
+		ticket, _ := o.Recall(k.Thumbprint)
+		for i, r := range []account.Record{ended, ended, ended, last} {
+			o.Receive(2+i, account.Kept{Ticket: ticket, Record: r})
+		}
+		o.Tick(time.Second)
+		if ready := o.step(); len(ready.Confirmed) != len(last.Ends) || len(ready.Failed) != 1-len(last.Ends) {
+			t.Errorf("when the fifth has %+v: %d are confirmed and %d have failed", last, len(ready.Confirmed), len(ready.Failed))
+		}
 	}
 }

@@ -192,6 +192,18 @@ func (m *Machine) Ask(thumbprint string) (Ticket, error) {
 	return m.begin(Record{ID: thumbprint}).Ticket, nil
 }
 
+// Recall is Ask, but fails unless a quorum has the key, and its end, as this operator does.
+// It then does all that Confirm would.
+func (m *Machine) Recall(thumbprint string) (Ticket, error) {
+	r, err := m.record(thumbprint)
+	if err != nil {
+		return 0, err
+	}
+	waiting := m.begin(Record{ID: thumbprint})
+	waiting.recalled = &r
+	return waiting.Ticket, nil
+}
+
 func (m *Machine) propose(id string, change func(*Record) error) (Ticket, error) {
 	r, err := m.record(id)
 	if err == nil {

@@ -79,6 +79,12 @@ func (r *Record) hasEnd(next []byte) bool {
 	return slices.ContainsFunc(r.Ends, func(e End) bool { return bytes.Equal(e.Next, next) })
 }
 
+// covers reports whether a record has another's key, and all that ends its use.
+func (r *Record) covers(other *Record) bool {
+	return (r.Key != nil || other.Key == nil) && (r.Closed || !other.Closed) &&
+		!slices.ContainsFunc(other.Ends, func(e End) bool { return !r.hasEnd(e.Next) })
+}
+
 // Marshal encodes the record for the disk.
 func (r *Record) Marshal() []byte {
 	var w wire.Writer

@@ -19,6 +19,9 @@ type round struct {
 	// A round that nobody waits for looks into the claim of one peer in another.
 	parent   *round
 	claimant int
+	// lacking have answered without all of the record that is recalled, if one is.
+	recalled *Record
+	lacking  policy.Set
 }
 
 func (m *Machine) begin(r Record) *round {
@@ -45,6 +48,9 @@ func (m *Machine) takeKept(from int, answer Kept) {
 	r, theirs := m.rounds[i], answer.Record
 	if r.Record.ID != theirs.ID || (r.kept | r.claimants).Has(from) || m.mergeAnswer(from, theirs) != nil {
 		return
+	}
+	if r.recalled != nil && !theirs.covers(r.recalled) {
+		r.lacking = r.lacking.With(from)
 	}
 	switch ours, err := m.record(theirs.ID); {
 	case err != nil:
@@ -77,8 +83,11 @@ func (m *Machine) review(r *round) bool {
 			m.send(r.claimant, r.parent.Offer)
 		}
 		return true
-	case m.isQuorum(r.kept):
+	case m.isQuorum(r.kept &^ r.lacking):
 		m.out.Confirmed = append(m.out.Confirmed, r.Ticket)
+		return true
+	case m.isQuorum(r.kept) && m.now-r.began >= 4*repeatEvery:
+		m.out.Failed = append(m.out.Failed, r.Ticket)
 		return true
 	case m.now-r.began >= confirmWithin, !(m.members | m.coming).Has(m.Self): // Nobody answers one that has left.
 		if r.parent == nil {
