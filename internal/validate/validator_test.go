@@ -256,6 +256,12 @@ func TestChallenge(t *testing.T) {
 			w.Errorf("got %+v", got)
 		}
 	})
+	run(t, "gives up on silence for good", func(w *world) {
+		w.config.Timeout.Duration = time.Second
+		v, _ := w.start()
+		w.site("a.test", hang)
+		w.expect(w.submitChallenge(v, w.request(request.HTTP01, "a.test"), patience), outcome{problem: request.Connection, detail: "timed out"})
+	})
 	run(t, "blames no site that has not had the whole time-out", func(w *world) {
 		v, _ := w.start()
 		w.site("a.test", hang)

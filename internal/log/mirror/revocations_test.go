@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -105,7 +106,11 @@ func TestDamagedListsAreMended(t *testing.T) {
 	if scrub(live, l.Latest().Number-1); logtest.Open(t, c.Dir, l.Policy(), logstore.Config{}).Progress().Gaps != 0 {
 		t.Error("the scrubber did not mend a live list")
 	}
+	runtime.GC() // which takes the expired one
 	scrub(expired, 1)
+	if n, _, ok := c.ListGap(); n != 1 || !ok {
+		t.Error("a damaged list is not asked for")
+	}
 	if listed, err := c.KeyListed(key, 1); !listed && err == nil {
 		t.Error("a damaged list's key is said not to be listed")
 	}
