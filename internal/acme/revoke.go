@@ -146,7 +146,7 @@ func (s *Server) showControl(c *call, r *request.Request) error {
 		}
 	}
 	members := s.newest().At(s.published()).Members()
-	if cited := s.authorizing(newest, r.Names, members&s.Issuer.TakeAuthorizations()); cited != nil {
+	if cited := s.authorizing(newest, r.Names, members&s.Orders.Line.Up()&s.Issuer.TakeAuthorizations()); cited != nil {
 		return order.CiteOrders(r, cited)
 	}
 	for _, o := range newest {

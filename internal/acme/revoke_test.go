@@ -158,3 +158,23 @@ func TestOneSourceListsOnlySoManyKeys(t *testing.T) {
 }
 
 func (w *world) TakeAuthorizations() policy.Set { return w.policy.Members() &^ w.revoker.earlier }
+
+func TestNoReceiptForARevocationWhileTooFewPassersAreUp(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a, heir := w.owner(), w.owner()
+		o := w.finalized(a, "a.test")
+		w.nextBatch()
+		payload := map[string]any{"certificate": base64.RawURLEncoding.EncodeToString(must(a.Collect(w.ctx, o))[0])}
+		revoke := func() error { return errorOf(heir.Post(w.ctx, heir.Directory.RevokeCert, payload, nil)) }
+		w.revoker.verdict = request.Refusal(request.Unauthorized, 0, "not yours")
+
+		w.sitesShow(operators(5), timedOut, 0)
+		w.ready(heir, "a.test")
+		w.stop(6)
+		w.stop(7)
+		time.Sleep(time.Minute)
+		w.refused(revoke(), 503, typeServerInternal, "out of touch")
+		w.start(6)
+		w.ok(revoke())
+	})
+}
