@@ -31,11 +31,22 @@ func rankOf(pattern string) rank {
 	return starting
 }
 
+// oldestEvery is how often a core goes to the call that has waited longest, whatever its rank.
+// Anyone can make calls of any rank, and a flood of them must not stop all new orders.
+const oldestEvery = 16
+
 // cores is a semaphore whose waiters go by rank, and then in order. It is safe for concurrent use.
 type cores struct {
 	mu      sync.Mutex
 	free    int
-	waiting [ranks]list.List // of chan struct{}
+	waiting [ranks]list.List // of waiter
+	// How many calls have had to wait, and how many of those have been given a core.
+	came, served int
+}
+
+type waiter struct {
+	serial int
+	given  chan struct{}
 }
 
 // compute waits for the close, and for a core, and returns what gives that back. Only a call that
@@ -60,7 +71,8 @@ func (c *cores) take(r rank, deadline time.Time) bool {
 		return true
 	}
 	given := make(chan struct{}, 1)
-	waiter := c.waiting[r].PushBack(given)
+	c.came++
+	place := c.waiting[r].PushBack(waiter{c.came, given})
 	c.mu.Unlock()
 	select {
 	case <-given:
@@ -68,7 +80,7 @@ func (c *cores) take(r rank, deadline time.Time) bool {
 	case <-time.After(time.Until(deadline)):
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.waiting[r].Remove(waiter)
+		c.waiting[r].Remove(place)
 		return len(given) > 0
 	}
 }
@@ -76,11 +88,17 @@ func (c *cores) take(r rank, deadline time.Time) bool {
 func (c *cores) release() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	var next *list.List
+	first := func(l *list.List) int { return l.Front().Value.(waiter).serial }
 	for r := range ranks {
-		if first := c.waiting[r].Front(); first != nil {
-			c.waiting[r].Remove(first).(chan struct{}) <- struct{}{}
-			return
+		if l := &c.waiting[r]; l.Len() > 0 && (next == nil || (c.served+1)%oldestEvery == 0 && first(l) < first(next)) {
+			next = l
 		}
 	}
-	c.free++
+	if next == nil {
+		c.free++
+		return
+	}
+	c.served++
+	next.Remove(next.Front()).(waiter).given <- struct{}{}
 }

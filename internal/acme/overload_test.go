@@ -103,3 +103,27 @@ func TestOrdersUnderWayGetTheCPUFirst(t *testing.T) {
 		}
 	})
 }
+
+// Anyone can send revocations that are signed by a key of its own, as fast as they are answered.
+func TestFloodOfTheFirstRankStarvesNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, end := cores{free: 1}, time.Now().Add(holdPoll+time.Second)
+		var flood sync.WaitGroup
+		defer flood.Wait()
+		for range 100 {
+			flood.Go(func() {
+				for time.Now().Before(end) && c.take(finishing, end) {
+					time.Sleep(time.Millisecond)
+					c.release()
+				}
+			})
+		}
+		synctest.Wait()
+		for r := range ranks {
+			if !c.take(r, time.Now().Add(time.Second)) {
+				t.Fatalf("a call of rank %d gets no core", r)
+			}
+			c.release()
+		}
+	})
+}
