@@ -13,7 +13,8 @@ for platform; do
 	CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} go build -trimpath -buildvcs=true -o "$work/stage/bin/" ./cmd/...
 	version=$(go version -m "$work/stage/bin/lantern" | awk '$1 == "mod" { print $3 }')
 	name=lantern-$version-${platform/\//-}
-	git ls-files -z README.md 'LICENSE*' docs deploy scenarios | xargs -0 cp --parents -t "$work/stage"
+	# The source is a tenth of the binaries' size, and the docs link into it.
+	git ls-files -z | xargs -0 cp --parents -t "$work/stage"
 	mv "$work/stage" "$work/$name"
 	tar -C "$work" --sort=name --owner=0 --group=0 --numeric-owner --mode=u=rwX,go=rX \
 		--mtime="@$(git log -1 --format=%ct)" -c "$name" | gzip -n >"dist/$name.tar.gz"
