@@ -3,6 +3,7 @@ package operator
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -80,6 +81,11 @@ func (o *Operator) describeWorkers(health *api.Health) (unchecked bool) {
 		return false
 	}
 	health.Workers = o.hub.Roll()
+	for _, allowance := range o.checkers.Allowances() {
+		if !slices.Contains(health.Allowances, allowance) {
+			health.Allowances = append(health.Allowances, allowance)
+		}
+	}
 	for role := range o.config.LeftToWorkers() {
 		if !o.hub.Has(role) {
 			health.Problems = append(health.Problems, fmt.Sprintf("it relies on workers to %s, and none is connected", role))

@@ -22,6 +22,7 @@ func (o *Operator) openWorkers(p *policy.Policy) (err error) {
 	}
 	if o.hub, err = hub.New(o.config.Workers, o.log); err == nil {
 		o.checkers = checking.Accept(o.hub, o.validator, p)
+		o.hub.Greet(o.greeting)
 	}
 	return err
 }

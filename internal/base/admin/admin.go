@@ -4,6 +4,7 @@
 package admin
 
 import (
+	"maps"
 	"net/http"
 	"net/http/pprof"
 
@@ -66,9 +67,11 @@ type Metrics struct {
 	labels prometheus.Labels
 }
 
-// With returns m with one label.
+// With returns m with one more label.
 func (m Metrics) With(label, value string) Metrics {
-	return Metrics{m.ch, prometheus.Labels{label: value}}
+	labels := prometheus.Labels{label: value}
+	maps.Copy(labels, m.labels)
+	return Metrics{m.ch, labels}
 }
 
 func (m Metrics) emit(kind prometheus.ValueType, name, help string, value float64) {

@@ -21,9 +21,10 @@ import (
 const (
 	// proveWait is how long the core waits for a worker before it checks proofs itself.
 	proveWait = time.Second
-	// maxSockets and maxAhead bound what one worker can make the core keep track of.
-	maxSockets = 1 << 18
-	maxAhead   = 1 << 13
+	// These bound what one worker can make the core keep track of.
+	maxSockets    = 1 << 18
+	maxAhead      = 1 << 13
+	maxAllowances = 16
 )
 
 // A Validator takes checkers on. Its methods are those of validate.Validator.
@@ -75,6 +76,9 @@ func (w *Workers) serve(ctx context.Context, l *link.Link[report, task]) error {
 			}
 			news.Room.Sockets, news.Room.Ahead = min(max(news.Room.Sockets, 0), maxSockets), min(max(news.Room.Ahead, 0), maxAhead)
 			if r.room.Swap(news.Room) == nil {
+				w.mu.Lock()
+				r.allowances = slices.Clone(news.Allowances[:min(len(news.Allowances), maxAllowances)])
+				w.mu.Unlock()
 				dismiss = w.validator.Hire(r)
 			}
 			return nil
@@ -86,6 +90,18 @@ func (w *Workers) serve(ctx context.Context, l *link.Link[report, task]) error {
 	w.mu.Unlock()
 	r.loseAll()
 	return err
+}
+
+// Allowances returns the workers' settings that only a lab should have, with repeats.
+func (w *Workers) Allowances() (all []string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, r := range w.present {
+		for _, allowance := range r.allowances {
+			all = append(all, request.Printable(allowance, request.MaxDetailSize))
+		}
+	}
+	return all
 }
 
 // Prove has the least busy worker check some requests' proofs, as proof.Check would. It
@@ -108,6 +124,8 @@ type remote struct {
 	link    *link.Link[report, task]
 	room    atomic.Pointer[validate.Room] // nil until it is ready
 	proving atomic.Int64                  // requests
+
+	allowances []string // under the lock of Workers
 
 	mu     sync.Mutex
 	last   uint64             // ID

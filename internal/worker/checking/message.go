@@ -33,4 +33,6 @@ type report struct {
 	Result *validate.Result `cbor:"2,keyasint,omitempty"`
 	Proofs []string         `cbor:"3,keyasint,omitempty"` // for each request, why it is not its owner's, or nothing
 	Room   *validate.Room   `cbor:"4,keyasint,omitempty"`
+	// Allowances come with a Room: the worker's settings that only a lab should have.
+	Allowances []string `cbor:"5,keyasint,omitempty"`
 }

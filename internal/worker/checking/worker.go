@@ -74,17 +74,22 @@ func (s *shift) begin(with *setup) (err error) {
 	}
 	s.log.Info("checking for the core")
 	s.running.Go(func() { s.prober.Run(s.ctx) })
+	for _, allowance := range s.config.Allowances(s.policy) {
+		s.log.Warn("a setting for tests is in force", "allowance", allowance)
+	}
 	s.running.Go(s.reportRoom)
 	return nil
 }
 
 func (s *shift) reportRoom() {
 	var told validate.Room
+	allowances := s.config.Allowances(s.policy)
 	for ok := true; ok; ok = pace.For(s.ctx, roomEvery) {
 		room := s.prober.Room()
 		if room.Ahead *= distance; room != told {
 			told = room
-			s.link.Send(&report{Room: &room})
+			s.link.Send(&report{Room: &room, Allowances: allowances})
+			allowances = nil
 		}
 	}
 }

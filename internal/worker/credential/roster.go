@@ -27,6 +27,7 @@ type Roster struct {
 	// Core is nil until the first credential has been made.
 	Core    *tls.Certificate
 	members map[string]Member // by certificate
+	damaged []Member          // named for their files, and with no role
 }
 
 // ReadRoster reads a core's folder, which need not exist. A file that cannot be
@@ -61,14 +62,17 @@ func (r *Roster) read(path string) error {
 		})
 		if err == nil {
 			r.members[string(c.Raw)] = memberOf(c)
+		} else {
+			r.damaged = append(r.damaged, Member{Name: strings.ToValidUTF8(strings.TrimSuffix(filepath.Base(path), Suffix), "?")})
 		}
 		return err
 	}
 	return nil
 }
 
-// Members returns the workers, by name.
-func (r *Roster) Members() (members []Member) {
+// Members returns the workers, by name. One whose file cannot be read is among them, to be missed.
+func (r *Roster) Members() []Member {
+	members := slices.Clone(r.damaged)
 	for _, m := range r.members {
 		members = append(members, m)
 	}

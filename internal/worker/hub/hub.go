@@ -56,10 +56,13 @@ type Link struct {
 	Trouble func() string
 }
 
-// New reads the credentials.
+// New reads the credentials. It fails only if what it cannot read would keep every worker out.
 func New(c Config, log *slog.Logger) (*Hub, error) {
 	h := &Hub{config: c, log: log, complaints: rate.Sometimes{Interval: time.Minute}}
-	return h, h.reread()
+	if err := h.reread(); err != nil && h.roster.Load().Core == nil {
+		return nil, err
+	}
+	return h, nil
 }
 
 func (h *Hub) reread() error {

@@ -115,6 +115,20 @@ func TestADismissedWorkerIsCutOff(t *testing.T) {
 	}
 }
 
+func TestADamagedFileLeavesItsWorkerMissingAndTheCoreAbleToStart(t *testing.T) {
+	c := newCore(t, map[string][]credential.Role{"a": both()})
+	check(t, os.Truncate(filepath.Join(c.dir, "a"+credential.Suffix), 100))
+	restarted, err := New(c.config, c.log)
+	check(t, err)
+	if got := fmt.Sprint(restarted.Roll()); got != "[a is missing]" {
+		t.Errorf("got %s", got)
+	}
+	check(t, os.Truncate(filepath.Join(c.dir, "core.pem"), 100))
+	if _, err := New(c.config, c.log); err == nil {
+		t.Error("a core starts that no worker can reach")
+	}
+}
+
 func TestAWorkerHasOnlyItsRoles(t *testing.T) {
 	c := newCore(t, map[string][]credential.Role{"checker": {credential.Check}, "server": {credential.Serve}})
 	for name, path := range map[string]string{"checker": "serve", "server": "check"} {
