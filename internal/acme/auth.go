@@ -79,7 +79,7 @@ func (s *Server) verify(c *call, key []byte) (err error) {
 	if err != nil {
 		return err
 	}
-	if relay := relayOf(c.Context()); relay != nil && c.mayBeVouchedFor() {
+	if relay := RelayOf(c.Context()); relay != nil && c.mayBeVouchedFor() {
 		release() // the call has had its turn, and needs no core to wait
 		if relay.Vouches(key) {
 			c.payload = c.message.Unverified()

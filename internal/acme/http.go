@@ -205,7 +205,7 @@ func (s *Server) hold(ctx context.Context, news <-chan struct{}, deadline time.T
 	defer s.metrics.held.Dec()
 
 	var leaving <-chan struct{}
-	if relay := relayOf(ctx); relay != nil {
+	if relay := RelayOf(ctx); relay != nil {
 		leaving = relay.Leaving()
 	}
 	timeout := time.NewTimer(time.Until(deadline))

@@ -28,14 +28,15 @@ func WithRelay(ctx context.Context, r Relay) context.Context {
 	return context.WithValue(ctx, relayKey{}, r)
 }
 
-func relayOf(ctx context.Context) Relay {
+// RelayOf returns the worker through which a call came, or nil.
+func RelayOf(ctx context.Context) Relay {
 	relay, _ := ctx.Value(relayKey{}).(Relay)
 	return relay
 }
 
 // redeem reports whether a call's nonce lets it be served.
 func (s *Server) redeem(r *http.Request, nonce string) bool {
-	relay, fresh := relayOf(r.Context()), s.nonces.Redeem(nonce)
+	relay, fresh := RelayOf(r.Context()), s.nonces.Redeem(nonce)
 	if fresh && relay != nil {
 		relay.Spent()
 	}

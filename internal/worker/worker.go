@@ -66,16 +66,20 @@ func Run(ctx context.Context, c *Config, log *slog.Logger) error {
 
 // serveClients runs the public listener, and keeps its link up until the last call has its answer.
 func serveClients(ctx context.Context, c *Config, own *credential.Credential, monitor *serve.Monitor, log *slog.Logger) error {
+	ln, err := serve.Server{
+		Name: "public", Address: c.Listen.Public, Inherit: true, Certificate: c.TLS.Certificate, Key: c.TLS.Key,
+		Proxies: c.Listen.TrustedProxies, Memory: serve.PublicMemory(c.Listen.MemoryMiB), Linger: serving.Patience, Monitor: monitor,
+	}.Listen()
+	if err != nil {
+		return fmt.Errorf("listen.public: %w", err)
+	}
 	door := serving.NewDoor(c.Core, own.TLS(), log)
 	linked, unlink := context.WithCancel(context.WithoutCancel(ctx))
 	var linking sync.WaitGroup
 	defer linking.Wait()
 	defer unlink()
 	linking.Go(func() { keepUp(linked, log, credential.Serve, func() error { return door.Work(linked) }) })
-	return door.Run(ctx, serve.Server{
-		Name: "public", Address: c.Listen.Public, Inherit: true, Certificate: c.TLS.Certificate, Key: c.TLS.Key,
-		Proxies: c.Listen.TrustedProxies, Memory: serve.PublicMemory(c.Listen.MemoryMiB), Monitor: monitor,
-	})
+	return door.Serve(ctx, ln)
 }
 
 // keepUp opens one link after another, until ctx ends.

@@ -25,9 +25,10 @@ import (
 // 200 if so, 404 if it is stopping and will finish those that it has, and 503 if it has no link.
 const PathHealth = "/health"
 
+// Patience is how long an ACME call may take in all. Clients give up after 30 s.
+const Patience = 28 * time.Second
+
 const (
-	// patience is how long a call may take in all. Clients give up after 30 s.
-	patience = 28 * time.Second
 	// outage is how long calls are kept for a link that is down. After that clients are
 	// better off at another operator.
 	outage = 15 * time.Second
@@ -58,7 +59,7 @@ type Door struct {
 	lastID  uint64
 }
 
-// NewDoor returns a door to the core at a host:port. The caller must call Run, and keep calling Work.
+// NewDoor returns a door to the core at a host:port. The caller must call Serve, and keep calling Work.
 func NewDoor(core string, config *tls.Config, log *slog.Logger) *Door {
 	d := &Door{
 		log: log, links: link.NewTransport(core, config.Clone()), streams: link.NewTransport(core, config.Clone()),
@@ -69,8 +70,9 @@ func NewDoor(core string, config *tls.Config, log *slog.Logger) *Door {
 	return d
 }
 
-// Run serves clients until ctx ends, and then until each has its answer.
-func (d *Door) Run(ctx context.Context, server serve.Server) error {
+// Serve serves clients until ctx ends, and then until each has its answer. The listener
+// must linger for [Patience].
+func (d *Door) Serve(ctx context.Context, ln *serve.Listener) error {
 	defer d.streams.CloseIdleConnections()
 	listening, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
@@ -81,8 +83,7 @@ func (d *Door) Run(ctx context.Context, server serve.Server) error {
 		stop()
 		time.AfterFunc(notice, d.close)
 	})()
-	server.Linger = patience
-	return server.Run(listening, d)
+	return ln.Serve(listening, d)
 }
 
 // leave reports whether a balancer may still take the worker for healthy.

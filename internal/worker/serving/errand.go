@@ -36,7 +36,7 @@ func (d *Door) post(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "the URL is too long", http.StatusRequestURITooLong)
 		return
 	}
-	e.done, e.finish = context.WithTimeout(context.Background(), patience)
+	e.done, e.finish = context.WithTimeout(context.Background(), Patience)
 	d.mu.Lock()
 	d.lastID++
 	e.id, d.errands[d.lastID] = d.lastID, e

@@ -1,0 +1,111 @@
+package acme
+
+import (
+	"bytes"
+	"encoding/base64"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+)
+
+// A worker passes calls on to the world's operators, and says of each what it is set to.
+type worker struct {
+	*world
+	vouches, repeats bool
+	asked            [][]byte // the keys
+	spent            int
+}
+
+func (k *worker) Vouches(key []byte) bool {
+	k.asked = append(k.asked, key)
+	return k.vouches
+}
+func (k *worker) Spent()                   { k.spent++ }
+func (k *worker) Repeats() bool            { return k.repeats }
+func (k *worker) Leaving() <-chan struct{} { return nil }
+
+func (k *worker) RoundTrip(r *http.Request) (*http.Response, error) {
+	return k.world.RoundTrip(r.WithContext(WithRelay(r.Context(), k)))
+}
+
+// as returns an account whose calls go through the worker.
+func (k *worker) as(a *acmeclient.Account) *acmeclient.Account {
+	client := must(acmeclient.Dial(k.ctx, &http.Client{Transport: k}, doorURL(1)+PathDirectory))
+	return &acmeclient.Account{Client: client, Key: a.Key, URL: a.URL}
+}
+
+func TestAStolenWorkersWordProvesAndChangesNothing(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		owner := w.owner()
+		issued := w.finalized(owner, "a.test")
+		w.nextBatch()
+		certificate := base64.RawURLEncoding.EncodeToString(must(owner.Collect(w.ctx, issued))[0])
+		ready := w.ready(owner, "b.test")
+
+		stolen := &worker{world: w, vouches: true}
+		thief := stolen.as(owner)
+		thief.Key = newKey()
+		stranger := &acmeclient.Account{Client: thief.Client, Key: newKey()}
+		post := func(a *acmeclient.Account, url string, payload any) error {
+			return errorOf(a.Post(w.ctx, url, payload, nil))
+		}
+		for what, err := range map[string]error{
+			"finalize":             thief.Finalize(w.ctx, copyOf(ready), newKey()),
+			"revoke":               post(thief, thief.Directory.RevokeCert, map[string]any{"certificate": certificate}),
+			"change the key":       w.changeKey(thief, newKey()),
+			"set contacts":         post(thief, thief.URL, map[string]any{"contact": []string{}}),
+			"give up the name":     post(thief, ready.Authorizations[0], map[string]string{"status": statusDeactivated}),
+			"deactivate":           w.deactivate(thief),
+			"send an order a body": post(thief, ready.URL, struct{}{}),
+		} {
+			if err == nil || !strings.Contains(err.Error(), "not signed") {
+				t.Errorf("%s, under another key: %v", what, err)
+			}
+		}
+		if post(stranger, thief.Directory.RevokeCert, map[string]any{"certificate": certificate}) == nil {
+			t.Error("a stranger's key has revoked the certificate")
+		}
+		if len(stolen.asked) > 0 || len(w.requests) > 0 {
+			t.Errorf("the worker was asked about %d signatures, and %d requests were made", len(stolen.asked), len(w.requests))
+		}
+
+		// What it can do, any front door could. The order is of no use without the account's key.
+		invented := w.ready(thief, "c.test")
+		w.refused(thief.Finalize(w.ctx, invented, newKey()), 400, typeMalformed, "not signed")
+		w.ok(owner.Finalize(w.ctx, ready, newKey()))
+	})
+}
+
+func TestAWorkerIsAskedAboutTheAccountsPresentKey(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		k, owner, heir := &worker{world: w}, w.owner(), newKey()
+		former := k.as(owner)
+		w.ok(w.changeKey(owner, heir))
+		owner.Key = heir
+		w.refused(errorOf(former.NewOrder(w.ctx, "a.test")), 400, typeMalformed, "not signed")
+		must(k.as(owner).NewOrder(w.ctx, "a.test")) // the worker's no is not the last word
+		if len(k.asked) != 2 || !bytes.Equal(k.asked[0], spki(heir)) || !bytes.Equal(k.asked[1], spki(heir)) {
+			t.Errorf("the worker was asked about %x", k.asked)
+		}
+	})
+}
+
+func TestASpentNonceServesOnlyACallWhoseAnswerWasLost(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		k := &worker{world: w}
+		a := k.as(w.owner())
+		o := w.ready(a, "a.test")
+		signed := must(a.Sign(w.ctx, o.URL, nil))
+		send := func() error { return errorOf(a.Send(w.ctx, http.MethodPost, o.URL, signed)) }
+		k.spent = 0
+		w.ok(send())
+		w.refused(send(), 400, typeBadNonce)
+		k.repeats = true
+		w.ok(send())
+		if k.spent != 1 {
+			t.Errorf("the worker was told %d times that the nonce was redeemed", k.spent)
+		}
+	})
+}

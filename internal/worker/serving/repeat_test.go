@@ -1,0 +1,91 @@
+package serving
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/lantern-trust/lantern/internal/acme"
+)
+
+// A redeemer takes a body's first byte for its nonce, and keeps a call waiting if its URL asks.
+type redeemer struct {
+	spent           sync.Map
+	arrived, served atomic.Int64
+	release         chan struct{}
+}
+
+func (d *redeemer) serve(w http.ResponseWriter, r *http.Request) {
+	relay := acme.RelayOf(r.Context())
+	_, used := d.spent.LoadOrStore(must(io.ReadAll(r.Body))[0], nil)
+	if d.arrived.Add(1); !used {
+		relay.Spent()
+	} else if !relay.Repeats() {
+		fmt.Fprint(w, "badNonce")
+		return
+	}
+	if d.served.Add(1); r.URL.RawQuery == "stay" {
+		select {
+		case <-d.release:
+		case <-r.Context().Done():
+		}
+	}
+	fmt.Fprint(w, "served")
+}
+
+func TestACallIsServedAgainOnlyIfItsAnswerWasLost(t *testing.T) {
+	const path = "/acme/new-order"
+	for name, test := range map[string]func(d *redeemer, first, second *worker, expect func(result, string)){
+		"it had its answer": func(d *redeemer, first, second *worker, expect func(result, string)) {
+			call := first.begin(path+"?stay", "1")
+			first.rig.await("it is being served", func() bool { return d.served.Load() == 1 })
+			replay := second.begin(path, "1")
+			first.rig.await("the replay waits", func() bool { return d.arrived.Load() == 2 })
+			close(d.release)
+			expect(<-call, "served")
+			expect(<-replay, "badNonce")
+			first.unlink()
+			expect(second.post(path, "1"), "badNonce")
+		},
+		"its worker was lost": func(d *redeemer, first, second *worker, expect func(result, string)) {
+			first.begin(path+"?stay", "1")
+			first.rig.await("it is being served", func() bool { return d.served.Load() == 1 })
+			repeat := second.begin(path, "1") // before the core knows of the loss
+			first.rig.await("the repeat waits", func() bool { return d.arrived.Load() == 2 })
+			first.unlink()
+			expect(<-repeat, "served")
+			expect(second.post(path, "1"), "badNonce")
+		},
+		"another call has its nonce": func(d *redeemer, first, second *worker, expect func(result, string)) {
+			first.begin(path+"?stay", "1")
+			first.rig.await("it is being served", func() bool { return d.served.Load() == 1 })
+			first.unlink()
+			expect(second.post(path, "12"), "badNonce")
+		},
+		"its link was lost": func(d *redeemer, first, _ *worker, expect func(result, string)) {
+			call := first.begin(path+"?stay", "1")
+			for n := range int64(2) {
+				first.rig.await("it is being served", func() bool { return d.served.Load() > n })
+				first.unlink()
+				first.connect()
+			}
+			close(d.release)
+			expect(<-call, "served")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := &redeemer{release: make(chan struct{})}
+			r := newRig(t, plenty, d.serve)
+			test(d, r.worker("a"), r.worker("b"), func(got result, want string) {
+				t.Helper()
+				if got.body != want {
+					t.Errorf("got %+v, want %s", got, want)
+				}
+			})
+		})
+	}
+}
