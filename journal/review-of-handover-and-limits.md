@@ -26,6 +26,9 @@ every batch. A source's first request in a batch now always fits.
 **One liar could hold an owner for ten minutes.** The client waited while bytes of a revocation list arrived, and any bytes would do. A least rate is no
 cure, since no window signs a list's size. The client now waits that long only after three operators have been slow. On a slow link that costs 30 s.
 
+Beside those, a later edit of `Validator.Floor` had dropped the case of a full disk, which then took certificates again. Its test is in
+another package, and was failing.
+
 ## Tried in vain
 
 - **A second window n+1.** Five answers of seven share three operators with the quorum that signed n+2. With the forgetful operator and one liar among

@@ -48,7 +48,10 @@ type Validator struct {
 // some time: few enough for a crawling CPU, and for sockets that each get through
 // a name a minute, as they do if every site is silent.
 func (v Validator) Floor(within time.Duration) int {
-	if !v.Sound {
+	switch {
+	case v.Full:
+		return 0
+	case !v.Sound:
 		return impairedFloor
 	}
 	bySockets, byCPU := v.Sockets*max(int(within/time.Minute), 1), int(crawl*within.Seconds())
