@@ -53,7 +53,7 @@ func caddy(o *owner) ([]string, func(bool) string) {
 		cmd.Stderr = o.Output()
 		running := must(process.Start(cmd, nil))
 		var written []string
-		deadline := time.Now().Add(2*o.lab.Policy.Period + time.Minute)
+		deadline := time.Now().Add(2*o.lab.Policy.Period + time.Minute + *processing)
 		pace.Poll(o.Context(), 50*time.Millisecond, func() bool {
 			written = must(filepath.Glob(filepath.Join(stored, "*", o.name, "*.json"))) // the last of its files
 			return len(written) > 0 || !running.Running() || time.Now().After(deadline)
