@@ -121,3 +121,17 @@ func idOf(o *acmeclient.Order) (id mtc.Hash) {
 	must(0, id.UnmarshalText([]byte(path.Base(o.URL))))
 	return id
 }
+
+// One of five passers may be a liar that the door has not caught yet.
+func TestSixthIsWaitedForThroughARestart(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		w.sitesShow(operators(7), timedOut, 0)
+		w.stop(6)
+		time.Sleep(5 * time.Second)
+		time.AfterFunc(10*time.Second, func() { w.start(6) })
+		if o := w.finalized(a, "a.test"); w.validators(o.Request) != operators(1, 2, 3, 4, 5, 6) {
+			t.Errorf("validated by %v", w.validators(o.Request))
+		}
+	})
+}

@@ -12,14 +12,14 @@ import (
 //
 // A stock client takes its response down at "valid", so nobody can make up a pass later, and
 // an order with just five passers is lost if one dies before the close. So the door wants six,
-// and waits for the sixth while it is up, unless it has been missing the deadline itself.
+// and waits for the sixth even through a restart, unless it has been missing the deadline itself.
 //
 // With six, it still waits in full for an operator that is usually prompt, since an honest one
 // can lose a packet. It does not wait for one that has been late for a while, or every order
 // would be as slow as the slowest operator. That bets on those that have passed. So the door
 // audits each of its orders, and an operator that passed one and then gave no verdict, or that
 // has not signed a batch, is doubted. While fewer than five of the passes are beyond doubt and
-// from operators that are up, it also waits for those that have only lately fallen silent.
+// from operators that are up, it waits as it does for a sixth.
 
 const (
 	// An answer is late if it is grace behind the fifth pass, and as long again as
@@ -96,10 +96,8 @@ func (h *habit) note(shown bool, now time.Duration) {
 func (m *Machine) awaited(passed policy.Set) policy.Set {
 	switch p := &m.pace; {
 	case passed.Len() < m.Policy.Quorum:
-	case (passed &^ (p.doubted | p.silent)).Len() < m.Policy.Quorum:
+	case (passed &^ (p.doubted | p.silent)).Len() < m.Policy.Quorum, (passed &^ p.silent).Len() == m.Policy.Quorum:
 		return m.members &^ (p.gone | p.lagging)
-	case (passed &^ p.silent).Len() == m.Policy.Quorum:
-		return m.members &^ (p.silent | p.lagging)
 	}
 	return m.members &^ (m.pace.late | m.pace.silent)
 }
