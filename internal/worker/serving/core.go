@@ -79,10 +79,8 @@ func (c *Clients) Stop() {
 
 func (c *Clients) attend(ctx context.Context, l *link.Link[report, task]) error {
 	s := &shift{Clients: c, link: l, visits: map[uint64]*visit{}}
-	var end context.CancelFunc
-	s.ctx, end = context.WithCancel(c.running)
-	defer end()
-	s.parking, s.endParking = context.WithCancel(s.ctx)
+	s.parking, s.endParking = context.WithCancel(c.running)
+	defer s.endParking()
 	if err := c.join(hub.Caller(ctx).Name, s); err != nil {
 		return err
 	}

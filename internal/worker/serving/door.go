@@ -158,7 +158,7 @@ func (d *Door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch {
 	case r.URL.Path == PathHealth:
 		serveHealth(w, linked, leaving)
-	case !hopeful || !linked && !serve.MayHold(r.Context()):
+	case !hopeful:
 		tryLater(w, r.URL, errNoCore)
 	case goesOnLink(r.URL):
 		d.post(w, r)

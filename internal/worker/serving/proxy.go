@@ -88,7 +88,7 @@ func (p persistent) RoundTrip(r *http.Request) (*http.Response, error) {
 				return response, nil
 			}
 		}
-		if !hopeful || time.Since(began) > outage || !serve.MayHold(ctx) || !pace.For(ctx, retryPause) {
+		if !hopeful || time.Since(began) > outage || !pace.For(ctx, retryPause) {
 			cancel(errNoCore)
 			return nil, context.Cause(ctx)
 		}

@@ -4,8 +4,6 @@ import (
 	"crypto/sha256"
 	"sync"
 	"time"
-
-	"github.com/lantern-trust/lantern/internal/base/serve"
 )
 
 // When a worker or its link is lost, its calls are sent again, by the worker or by a load
@@ -61,7 +59,7 @@ func (v *visit) Repeats() bool {
 	if first == nil || first.shift == v.shift {
 		return false
 	}
-	if serve.MayHold(v.letter.Context(v.ctx)) {
+	if !first.awaited.Swap(true) { // so that replays of one call cannot fill the memory
 		select {
 		case <-first.over:
 		case <-v.ctx.Done():

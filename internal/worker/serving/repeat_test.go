@@ -13,9 +13,9 @@ import (
 
 // A redeemer takes a body's first byte for its nonce, and keeps a call waiting if its URL asks.
 type redeemer struct {
-	spent           sync.Map
-	arrived, served atomic.Int64
-	release         chan struct{}
+	spent                   sync.Map
+	arrived, served, hungUp atomic.Int64
+	release                 chan struct{}
 }
 
 func (d *redeemer) serve(w http.ResponseWriter, r *http.Request) {
@@ -31,6 +31,7 @@ func (d *redeemer) serve(w http.ResponseWriter, r *http.Request) {
 		select {
 		case <-d.release:
 		case <-r.Context().Done():
+			d.hungUp.Add(1)
 		}
 	}
 	fmt.Fprint(w, "served")
@@ -44,6 +45,7 @@ func TestACallIsServedAgainOnlyIfItsAnswerWasLost(t *testing.T) {
 			first.rig.await("it is being served", func() bool { return d.served.Load() == 1 })
 			replay := second.begin(path, "1")
 			first.rig.await("the replay waits", func() bool { return d.arrived.Load() == 2 })
+			expect(second.post(path, "1"), "badNonce") // only one may wait
 			close(d.release)
 			expect(<-call, "served")
 			expect(<-replay, "badNonce")
@@ -74,6 +76,9 @@ func TestACallIsServedAgainOnlyIfItsAnswerWasLost(t *testing.T) {
 			}
 			close(d.release)
 			expect(<-call, "served")
+			if d.hungUp.Load() > 0 {
+				first.rig.Error("the loss of a link was taken for the client's leaving")
+			}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -10,10 +10,12 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -209,6 +211,39 @@ func TestAParkedCallCostsTheCoreLittleAndOutlivesItsLink(t *testing.T) {
 	publish()
 	if got := <-answered; got.body != "last: false" || got.header.Get("Early") != "yes" {
 		t.Errorf("got %+v", got)
+	}
+}
+
+func TestAParkedCallHoldsNoMoreThanItIsCharged(t *testing.T) {
+	const calls = 20_000
+	var parked atomic.Int64
+	r := newRig(t, 1<<30, func(w http.ResponseWriter, r *http.Request) {
+		acme.RelayOf(r.Context()).Spent()
+		until, cancel := context.WithTimeout(t.Context(), time.Minute)
+		t.Cleanup(cancel)
+		parker(until, &parked)(w, r)
+	})
+	l := link.Dial[task, report](t.Context(), r.door("a").links, linkPath)
+	r.background(func(ctx context.Context) { _ = l.Run(ctx, func(*task) error { return nil }) })
+	heap := func() int {
+		var m runtime.MemStats
+		runtime.GC()
+		runtime.GC() // for the pools
+		runtime.ReadMemStats(&m)
+		return int(m.HeapAlloc)
+	}
+	before, goroutines := heap(), runtime.NumGoroutine()
+	for id := range uint64(calls) {
+		l.Send(&report{ID: id, Call: &call{Target: bothWays[0], Body: fmt.Appendf(nil, "%4000d", id), MayHold: true}})
+		if id%1000 == 999 {
+			r.await("the calls are parked", func() bool { return parked.Load() > int64(id) })
+		}
+	}
+	r.await("their goroutines have ended", func() bool { return runtime.NumGoroutine() < goroutines+20 })
+	if held, charged := (heap()-before)/calls, r.used()/calls; held > charged {
+		t.Errorf("a parked call holds %d bytes, and is charged %d", held, charged)
+	} else {
+		t.Log(held, charged)
 	}
 }
 

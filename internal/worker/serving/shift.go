@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/acme"
@@ -24,9 +25,9 @@ type shift struct {
 	*Clients
 	account *account
 	link    *link.Link[report, task]
-	ctx     context.Context // ends with the link, or when the core stops
-
-	parking    context.Context // ends sooner if the worker is leaving
+	// parking ends with the link, or when either end is stopping. A call's own context outlives
+	// the link, since its client has not gone and must keep its place in line.
+	parking    context.Context
 	endParking context.CancelFunc
 
 	mu     sync.Mutex
@@ -43,9 +44,10 @@ type visit struct {
 	cancel context.CancelFunc
 	signed chan bool
 
-	digest digest
-	over   chan struct{} // closed by the worker's word, or by the end of its link
-	lost   bool          // it was the end of the link; set before over is closed
+	digest  digest
+	awaited atomic.Bool   // by a call with the same digest
+	over    chan struct{} // closed by the worker's word, or by the end of its link
+	lost    bool          // it was the end of the link; set before over is closed
 
 	// The shift's lock guards these. The letter is closed when both are set.
 	answered, forgotten bool
@@ -73,7 +75,6 @@ func (s *shift) receive(r *report) error {
 	s.mu.Unlock()
 	switch {
 	case r.Over && v != nil:
-		v.cancel()
 		close(v.over)
 		v.forget()
 	case r.Leaving:
@@ -106,7 +107,7 @@ func (s *shift) begin(id uint64, c *call) error {
 		return nil
 	}
 	v.digest = digestOf(c)
-	v.ctx, v.cancel = context.WithCancel(s.ctx)
+	v.ctx, v.cancel = context.WithCancel(s.running)
 	s.mu.Lock()
 	s.visits[id] = v
 	s.mu.Unlock()
@@ -139,6 +140,7 @@ func (s *shift) abandon() {
 }
 
 func (v *visit) forget() {
+	v.cancel()
 	v.shift.spent.remove(v)
 	v.settle(&v.forgotten)
 }
