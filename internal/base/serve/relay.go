@@ -14,7 +14,7 @@ import (
 // served, and a few closures while it is parked or its answer is on its way.
 const (
 	relayedCost = 16 << 10
-	restingCost = 2 << 10
+	restingCost = 4 << 10
 )
 
 // A Relay is the budget for the calls that another process's listener passes on. Their

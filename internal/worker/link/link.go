@@ -39,6 +39,7 @@ func Health() *http.HTTP2Config {
 	return &http.HTTP2Config{
 		SendPingTimeout: time.Second, PingTimeout: 3 * time.Second, WriteByteTimeout: 4 * time.Second,
 		MaxReceiveBufferPerConnection: 4<<20 - 1, MaxReceiveBufferPerStream: 4<<20 - 1,
+		MaxConcurrentStreams: 1 << 16, // a worker needs one for each of its clients
 	}
 }
 

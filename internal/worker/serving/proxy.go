@@ -42,7 +42,7 @@ func (d *Door) stream(w http.ResponseWriter, r *http.Request) {
 func (d *Door) newProxy() http.Handler {
 	// A slow client must hold up only its own stream.
 	d.streams.HTTP2.MaxReceiveBufferPerStream, d.streams.HTTP2.MaxReceiveBufferPerConnection = window, 0
-	d.streams.IdleConnTimeout = time.Minute
+	d.streams.MaxConnsPerHost = 2 // or each call of a burst would dial
 	return &httputil.ReverseProxy{
 		Rewrite: func(p *httputil.ProxyRequest) {
 			p.Out.URL, p.Out.Host, p.Out.Close = &url.URL{Scheme: "https", Host: "core", Path: streamPath}, "", false

@@ -204,7 +204,7 @@ func TestAParkedCallCostsTheCoreLittleAndOutlivesItsLink(t *testing.T) {
 	r := newRig(t, plenty, parker(news, &parked))
 	w := r.worker("a")
 	answered := w.begin(bothWays[0], "poll")
-	r.await("the call is parked", func() bool { return parked.Load() == 1 && r.used() <= 2<<10 })
+	r.await("the call is parked", func() bool { return parked.Load() == 1 && r.used() <= 4<<10 })
 	w.unlink()
 	w.connect()
 	r.await("it is parked again", func() bool { return parked.Load() == 2 })
@@ -242,8 +242,6 @@ func TestAParkedCallHoldsNoMoreThanItIsCharged(t *testing.T) {
 	r.await("their goroutines have ended", func() bool { return runtime.NumGoroutine() < goroutines+20 })
 	if held, charged := (heap()-before)/calls, r.used()/calls; held > charged {
 		t.Errorf("a parked call holds %d bytes, and is charged %d", held, charged)
-	} else {
-		t.Log(held, charged)
 	}
 }
 
