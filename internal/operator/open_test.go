@@ -29,6 +29,7 @@ func TestAnACMEURLThatCAACannotNameStopsTheStart(t *testing.T) {
 		p, keys := policytest.New(c.template, 4)
 		dir := t.TempDir()
 		conf := &config.Config{Policy: filepath.Join(dir, "policy.toml"), Keys: filepath.Join(dir, "key"), Data: filepath.Join(dir, "data")}
+		conf.Validation.Resolver = "none"
 		conf.ACME.URL, conf.Validation.ACMEURLs = door+"/", c.listed
 		for _, err := range []error{os.WriteFile(conf.Policy, p.Marshal(), 0o600), keys[0].Save(conf.Keys), datadir.Init(conf.Data, p, 1)} {
 			if err != nil {

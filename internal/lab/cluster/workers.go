@@ -85,13 +85,12 @@ func (n *Node) credentialFile() string {
 	return filepath.Join(filepath.Dir(n.Config), "credential.pem")
 }
 
-// marshal returns an operator's configuration, with the listener for its workers if it has any.
+// marshal returns an operator's configuration, which leaves all checks to its workers if it has any.
 func (n *Node) marshal(cfg *config.Config) ([]byte, error) {
-	text, err := cfg.Marshal()
 	if n.cluster.options.Consortium.Workers > 0 {
-		text = fmt.Appendf(text, "\n[workers]\nlisten = %q\n", n.at.workers.listen)
+		cfg.Workers.Listen, cfg.Validation.Resolver = n.at.workers.listen, ""
 	}
-	return text, err
+	return cfg.Marshal()
 }
 
 // installWorkers makes the credentials for this machine's operators' workers, and

@@ -10,15 +10,20 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/mtc"
 )
 
-// generation is how many names' orders are written before the ones that have not changed
-// meanwhile leave the cache.
-const generation = 1 << 16
+// An order leaves the cache once it has not changed for a generation. That lasts for some
+// names and for some time, so that orders under way stay in it at any rate.
+const (
+	generation     = 1 << 16 // names
+	generationTime = 10 * time.Second
+	maxGeneration  = 1 << 19
+)
 
 // The tags of stored versions, which spare a start the reading of nearly all.
 // Their numbers are stored.
@@ -52,7 +57,8 @@ type Store struct {
 
 	mu            sync.RWMutex
 	recent, older map[mtc.Hash]stored
-	cached        int // the names in recent
+	cached        int       // the names in recent
+	began         time.Time // when recent was
 	// These have this front door's orders.
 	byOwner    map[string][]listed // oldest first
 	byReplaced map[replacement]listed
@@ -129,11 +135,17 @@ func (s *Store) list(o *order.Order) {
 	}
 }
 
-// Order returns the newest version of an order, or [order.ErrUnknown].
+// Order returns the newest version of an order, or [order.ErrUnknown]. One that is under way
+// is likely to be read again, and stays in the cache.
 func (s *Store) Order(id mtc.Hash) (*order.Order, error) {
-	o, err := s.find(id)
+	if o, ok := s.cachedVersion(id); ok {
+		return o.Order, nil
+	}
+	o, err := s.read(id)
 	if errors.Is(err, wal.ErrNotFound) {
 		return nil, order.ErrUnknown
+	} else if err == nil && !o.IsFinalized() {
+		s.keep(o)
 	}
 	return o.Order, err
 }
@@ -143,13 +155,16 @@ func (s *Store) Warm(id mtc.Hash) {
 	if _, ok := s.cachedVersion(id); ok {
 		return
 	}
-	o, err := s.read(id)
-	if err != nil {
-		return
+	if o, err := s.read(id); err == nil {
+		s.keep(o)
 	}
+}
+
+// keep caches an order that has been read, unless it has changed meanwhile.
+func (s *Store) keep(o stored) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.recent[id].Order == nil && s.older[id].Order == nil { // or it has changed meanwhile
+	if s.recent[o.ID].Order == nil && s.older[o.ID].Order == nil {
 		s.cache(o)
 	}
 }
@@ -166,8 +181,8 @@ func (s *Store) cachedVersion(id mtc.Hash) (stored, bool) {
 
 // cache needs mu.
 func (s *Store) cache(o stored) {
-	if s.cached >= generation {
-		s.older, s.recent, s.cached = s.recent, make(map[mtc.Hash]stored, len(s.recent)), 0
+	if s.cached >= maxGeneration || s.cached >= generation && time.Since(s.began) >= generationTime {
+		s.older, s.recent, s.cached, s.began = s.recent, make(map[mtc.Hash]stored, len(s.recent)), 0, time.Now()
 	}
 	before := len(s.recent)
 	if s.recent[o.ID] = o; len(s.recent) > before {
