@@ -66,6 +66,8 @@ func (l *loop) persist(ctx context.Context, write func() bool) bool {
 
 // A queue calls functions in order, on a goroutine that lives while there are any.
 type queue struct {
+	drained func() // if set, it follows each run of functions
+
 	mu      sync.Mutex
 	waiting []func()
 	running bool
@@ -86,6 +88,9 @@ func (q *queue) run() {
 	for calls := q.take(); calls != nil; calls = q.take() {
 		for _, f := range calls {
 			f()
+		}
+		if q.drained != nil {
+			q.drained()
 		}
 	}
 }

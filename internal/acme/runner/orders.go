@@ -34,8 +34,13 @@ type Orders struct {
 	Concluded func(order.Conclusion)
 
 	posted     queue
+	gathered   []func(*order.Machine) // belongs to posted
 	complaints rate.Sometimes
 	pruned     uint64 // belongs to the loop
+
+	// clients is taken before mu by calls of clients. There may be thousands, and in one queue
+	// with them the peers' answers and the validator's results would get too few turns.
+	clients sync.Mutex
 
 	mu      sync.Mutex
 	machine *order.Machine
@@ -66,6 +71,7 @@ func openOrders(o *Options, accounts *Accounts) (*Orders, error) {
 		jobs: map[request.ID][]validate.Job{}, seeks: map[mtc.Hash]*promise{}, places: map[mtc.Hash]*place{},
 		watches: map[mtc.Hash]chan struct{}{}, doubtful: map[mtc.Hash]uint64{},
 	}
+	s.posted.drained = s.flush
 	for _, open := range unfinalized {
 		if len(open.Unsent) > 0 {
 			s.unsent = append(s.unsent, open)
@@ -95,27 +101,54 @@ func openStore(o *Options) (*orderstore.Store, []*order.Order, error) {
 	return store, unfinalized, nil
 }
 
-// with calls f with the machine to itself, and asks for a step.
+// with calls f with the machine to itself, for a client, and asks for a step.
 func (s *Orders) with(f func(*order.Machine)) {
 	s.Look(f)
 	s.poke()
 }
 
-// post is with for callers that must never wait, such as the validator and the line.
-// The order that f needs is read before the machine is taken.
-func (s *Orders) post(id mtc.Hash, f func(*order.Machine)) {
-	s.posted.add(func() {
-		s.Store.Warm(id)
-		s.with(f)
-	})
-}
-
 // Look calls f, which must change nothing, with the machine.
 func (s *Orders) Look(f func(*order.Machine)) {
+	s.clients.Lock()
+	defer s.clients.Unlock()
+	s.enter(f)
+}
+
+// ahead is with for work that finishes what clients have begun. It waits for one client at most.
+func (s *Orders) ahead(f func(*order.Machine)) {
+	s.enter(f)
+	s.poke()
+}
+
+func (s *Orders) enter(f func(*order.Machine)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.machine.Tick(s.Now(), time.Since(s.began))
 	f(s.machine)
+}
+
+// post is ahead for callers that must never wait, such as the validator and the line.
+// The order that f needs is read before the machine is taken.
+func (s *Orders) post(id mtc.Hash, f func(*order.Machine)) {
+	s.posted.add(func() { s.gather(id, f) })
+}
+
+// gather and flush run on the queue of what is posted, which so takes the machine once for many.
+func (s *Orders) gather(id mtc.Hash, f func(*order.Machine)) {
+	s.Store.Warm(id)
+	if s.gathered = append(s.gathered, f); len(s.gathered) == turn {
+		s.flush()
+	}
+}
+
+func (s *Orders) flush() {
+	s.ahead(func(m *order.Machine) {
+		for _, f := range s.gathered {
+			f(m)
+		}
+	})
+	clear(s.gathered)
+	s.gathered = s.gathered[:0]
 }
 
 // Do calls f with the machine, and returns once what it did to an order is on disk.
@@ -197,13 +230,11 @@ func (s *Orders) endWatch(id mtc.Hash) {
 }
 
 // Doubts reports whether this front door may have forgotten that it finalized an order.
-func (s *Orders) Doubts(o *order.Order) bool {
+func (s *Orders) Doubts(o *order.Order) (doubtful bool) {
 	if o.IsFinalized() || len(o.Unsent) > 0 {
 		return false
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	_, doubtful := s.doubtful[o.ID]
+	s.Look(func(*order.Machine) { _, doubtful = s.doubtful[o.ID] })
 	return doubtful
 }
 
@@ -251,7 +282,7 @@ func (s *Orders) receive(from int, messages []order.Message) {
 			s.Store.Warm(message.Order)
 		}
 	}
-	s.with(func(m *order.Machine) {
+	s.ahead(func(m *order.Machine) {
 		for _, message := range messages {
 			m.Receive(from, message)
 		}
@@ -260,8 +291,7 @@ func (s *Orders) receive(from int, messages []order.Message) {
 
 func (s *Orders) judge(job validate.Job) {
 	s.posted.add(func() {
-		s.Store.Warm(job.Request.OrderID(s.Policy))
-		s.with(func(m *order.Machine) {
+		s.gather(job.Request.OrderID(s.Policy), func(m *order.Machine) {
 			s.jobs[job.ID] = append(s.jobs[job.ID], job)
 			m.Judge(job.Request)
 		})
@@ -377,7 +407,7 @@ func (s *Orders) audit(ctx context.Context, audits []order.Audit) {
 		ids[i] = a.Request
 	}
 	statuses, _ := s.Status(ctx, ids...) // one that cannot be had shows nothing
-	s.with(func(m *order.Machine) {
+	s.ahead(func(m *order.Machine) {
 		for i, status := range statuses {
 			if status == nil || status.State == api.Included {
 				m.Audited(audits[i], audits[i].Passed)

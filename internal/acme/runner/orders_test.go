@@ -1,0 +1,44 @@
+package runner
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
+	"github.com/lantern-trust/lantern/internal/storage/orderstore"
+	"github.com/lantern-trust/lantern/internal/storage/wal"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+func TestPeersAndResultsDoNotQueueBehindClients(t *testing.T) {
+	p, _ := policytest.New(policy.Policy{}, 4)
+	store, _, err := orderstore.Open(wal.Dir(t.TempDir()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer store.Close()
+	s := &Orders{
+		Options: &Options{Policy: p, Now: time.Now}, Store: store,
+		machine: order.New(order.Config{Policy: p, Self: 1, Storage: store, Log: new(ordertest.Log), Up: p.Members}),
+	}
+	s.posted.drained = s.flush
+	s.clients.Lock()
+	defer s.clients.Unlock()
+
+	sent := make(chan int, 1)
+	go func() {
+		s.receive(2, []order.Message{order.Ping{}})
+		s.post(mtc.Hash{}, func(m *order.Machine) { sent <- len(m.Ready().Send) })
+	}()
+	select {
+	case answers := <-sent:
+		if answers != 1 {
+			t.Errorf("the ping got %d answers", answers)
+		}
+	case <-time.After(time.Minute):
+		t.Error("they wait for the clients")
+	}
+}
