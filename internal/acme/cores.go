@@ -35,6 +35,10 @@ func rankOf(pattern string) rank {
 // Anyone can make calls of any rank, and a flood of them must not stop all new orders.
 const oldestEvery = 16
 
+// pollQueue is how long a poll waits for a core. Each keeps a file open meanwhile, and all
+// the owners of a batch would leave none for a new order.
+const pollQueue = time.Second
+
 // cores is a semaphore whose waiters go by rank, and then in order. It is safe for concurrent use.
 type cores struct {
 	mu      sync.Mutex
@@ -53,6 +57,9 @@ type waiter struct {
 // would start something is refused for want of one. Any other goes ahead at its deadline.
 func (s *Server) compute(r rank, deadline time.Time) (release func(), err error) {
 	s.Issuer.GiveWay()
+	if soon := time.Now().Add(pollQueue); r == polling && soon.Before(deadline) {
+		deadline = soon
+	}
 	switch {
 	case s.cores.take(r, deadline):
 		return s.cores.release, nil

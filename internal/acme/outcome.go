@@ -74,7 +74,7 @@ func abandoned(reason string) *problem {
 }
 
 func (s *Server) status(ctx context.Context, id request.ID) (*api.Status, error) {
-	release, err := s.compute(polling, time.Now().Add(time.Second))
+	release, err := s.compute(polling, time.Now().Add(pollQueue))
 	if err != nil {
 		return nil, err
 	}

@@ -100,10 +100,23 @@ type heldPoll struct {
 	deadline time.Time
 }
 
+// putOff keeps a client from coming straight back, since some ignore Retry-After. A parked poll
+// gets its news sooner, but keeps a file open. Beyond those, the answer is made now and arrives late.
+func (s *Server) putOff(w http.ResponseWriter, r *http.Request, out response) {
+	answer := func(w http.ResponseWriter) { s.answer(w, pathOrder, true, out, nil) }
+	switch {
+	case s.park(w, r, out.held):
+	case s.Config.HeldPolls > 0: // which may be all that a proxy can keep open
+		answer(w)
+	default:
+		serve.AnswerLate(w, r, min(out.retryAfter, time.Until(out.held.deadline)), answer)
+	}
+}
+
 // park answers a poll when there is news or at its deadline, and reports whether there
 // was room for that.
 func (s *Server) park(w http.ResponseWriter, r *http.Request, poll *heldPoll) bool {
-	if !s.held.TryAcquire(1) {
+	if !serve.RoomFor(r.Context()).Park || !s.held.TryAcquire(1) {
 		return false
 	}
 	s.metrics.held.Inc()

@@ -23,6 +23,7 @@ const (
 type share int64
 
 const (
+	forParking   share = 6 // those that find no room can be answered late
 	forOneSource share = 8 // the large answers of one source, whatever else is in use
 	forHolding   share = 10
 	forAnswers   share = 12
@@ -58,9 +59,14 @@ type budget struct {
 	open, evicted, refused int64
 }
 
+func emptyBudget(size, connCost, parkedCost int64) *budget {
+	return &budget{size: size, connCost: connCost, parkedCost: parkedCost, held: map[source.Source]int64{}, answers: map[source.Source]int64{}}
+}
+
+// newBudget returns the budget of a listener's connections.
 func newBudget(size int64, secure bool) *budget {
-	b := &budget{size: size, secure: secure, connCost: plainCost, parkedCost: plainParkedCost, held: map[source.Source]int64{}, answers: map[source.Source]int64{}}
-	if secure {
+	b := emptyBudget(size, plainCost, plainParkedCost)
+	if b.secure = secure; secure {
 		b.connCost, b.parkedCost = secureCost, secureParkedCost
 	}
 	// A quarter of the process's files is kept for the disk, the peers and
@@ -77,7 +83,7 @@ func (b *budget) part(s share) int64 { return b.size / int64(whole) * int64(s) }
 
 // admit returns raw as a connection of the budget, or nil if there is no room.
 func (b *budget) admit(raw net.Conn) *conn {
-	c := &conn{Conn: raw, budget: b, source: source.Of(raw.RemoteAddr().String())}
+	c := &conn{Conn: raw, budget: b, source: source.Of(raw.RemoteAddr().String()), outer: ample}
 	if !b.enter(c, b.connCost) {
 		return nil
 	}
@@ -147,14 +153,15 @@ func (b *budget) take(c *conn, n int64, purpose share) (victims []*conn, ok bool
 	return victims, true
 }
 
-func (b *budget) mayHold(c *conn) bool {
+func (b *budget) room(c *conn) Room {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	purpose := forHolding
+	var extra share
 	if b.hasLittle(c.source, 0) {
-		purpose++ // not all that is left, since many sources may have little
+		extra++ // not all that is left, since many sources may have little
 	}
-	return !c.crowded && b.used-b.idle <= b.part(purpose)
+	fits := func(purpose share) bool { return b.used-b.idle <= b.part(purpose+extra) }
+	return Room{Hold: c.outer.Hold && fits(forHolding), Park: c.outer.Park && fits(forParking)}
 }
 
 func (b *budget) connections() int64 {

@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"bytes"
 	"container/list"
 	"io"
 	"net"
@@ -38,9 +39,10 @@ type conn struct {
 	budget  *budget
 	serving *serving // nil if its calls cannot be parked
 
-	// These are for a call that another listener has passed on.
-	crowded bool    // that one has no room to hold it
-	courier Courier // if it came in one piece
+	outer   Room    // what another listener has, if that has passed the call on
+	courier Courier // if such a call came in one piece
+
+	diverted atomic.Pointer[bytes.Buffer] // takes what is written, if it is set
 
 	inCall      atomic.Bool
 	away        atomic.Bool  // its courier's call has been parked
@@ -98,6 +100,9 @@ func (c *conn) payOrClose(cost int64) bool {
 }
 
 func (c *conn) Write(b []byte) (int, error) {
+	if to := c.diverted.Load(); to != nil {
+		return to.Write(b)
+	}
 	if !c.hasDeadline.Load() {
 		_ = c.Conn.SetWriteDeadline(time.Now().Add(TransferTimeout)) // the write reports a closed connection
 	}

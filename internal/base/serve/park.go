@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"time"
 )
 
 // What a parked call costs: its connection, and no goroutine or buffer of net/http's.
@@ -37,7 +38,7 @@ func Park(until context.Context, w http.ResponseWriter, r *http.Request, wake Wa
 		}
 		return true
 	}
-	if c.serving == nil || !c.budget.mayHold(c) {
+	if c.serving == nil || !c.budget.room(c).Park {
 		return false
 	}
 	p := &parked{serving: c.serving, method: r.Method, path: r.URL.Path, wake: wake, header: w.Header(), finish: c.deliver}
@@ -86,10 +87,11 @@ func (p *parked) resume() (answer *Answer, next context.Context) {
 	return w, next
 }
 
-// serving is what a parked call needs of the server that took it.
+// serving is what a parked call or a late answer needs of the server that took it.
 type serving struct {
 	ctx   context.Context
 	guard func(http.Handler) http.Handler
+	late  *budget // nil in a Relay
 }
 
 // rest lowers c's cost to that of a call with no goroutine, which keeps some bytes.
@@ -108,6 +110,8 @@ type Answer struct {
 	header       http.Header
 	status       int
 	bytes.Buffer // the body
+	// Delay is for the listener that has the client: see [AnswerLate].
+	Delay time.Duration
 }
 
 // Header implements http.ResponseWriter.
@@ -122,9 +126,13 @@ func (a *Answer) Status() int { return max(a.status, http.StatusOK) }
 // sendLast sends the answer, unless it is nil, and closes the connection.
 func (a *Answer) sendLast(to net.Conn) {
 	defer to.Close()
-	if a == nil {
-		return
+	if a != nil {
+		a.send(to)
 	}
+}
+
+// send writes the answer as its connection's last.
+func (a *Answer) send(to io.Writer) {
 	response := http.Response{
 		ProtoMajor: 1, ProtoMinor: 1, StatusCode: a.Status(), Header: a.header,
 		ContentLength: int64(a.Len()), Body: io.NopCloser(a), Close: true,

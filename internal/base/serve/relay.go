@@ -18,7 +18,7 @@ const (
 )
 
 // A Relay is the budget for the calls that another process's listener passes on. Their
-// handlers use [Charge], [MayHold] and [Park] as ever. It is safe for concurrent use.
+// handlers use [Charge], [MayHold], [Park] and [AnswerLate] as ever. It is safe for concurrent use.
 type Relay struct {
 	budget *budget
 	guard  func(http.Handler) http.Handler
@@ -26,7 +26,7 @@ type Relay struct {
 
 // NewRelay returns a Relay with no memory yet. The name is as a Server's.
 func NewRelay(name string, m *Monitor) *Relay {
-	b := &budget{connCost: relayedCost, parkedCost: restingCost, held: map[source.Source]int64{}, answers: map[source.Source]int64{}}
+	b := emptyBudget(0, relayedCost, restingCost)
 	m.watch(name, b)
 	return &Relay{b, func(h http.Handler) http.Handler { return m.Guard(name, h) }}
 }
@@ -41,7 +41,7 @@ func (r *Relay) Resize(memory int64) {
 // Stream serves a call whose body and answer flow, and reports whether there was room.
 func (r *Relay) Stream(w http.ResponseWriter, req *http.Request, mayHold bool, h http.Handler) bool {
 	s := &flow{ResponseWriter: w, control: http.NewResponseController(w)}
-	c := &conn{Conn: absent{close: s.interrupt}, budget: r.budget, source: source.Of(req.RemoteAddr), crowded: !mayHold}
+	c := &conn{Conn: absent{close: s.interrupt}, budget: r.budget, source: source.Of(req.RemoteAddr), outer: Room{Hold: mayHold}}
 	if !r.budget.enter(c, relayedCost) {
 		return false
 	}
@@ -114,10 +114,10 @@ type Letter struct{ conn *conn }
 
 // Accept pays for a call of size bytes from the client at remote, if there is room. It may
 // be parked until parking ends.
-func (r *Relay) Accept(parking context.Context, remote string, size int, mayHold bool, to Courier) (Letter, bool) {
+func (r *Relay) Accept(parking context.Context, remote string, size int, outer Room, to Courier) (Letter, bool) {
 	c := &conn{
 		Conn: absent{close: func() {}}, budget: r.budget, source: source.Of(remote),
-		serving: &serving{parking, r.guard}, crowded: !mayHold, courier: to,
+		serving: &serving{ctx: parking, guard: r.guard}, outer: outer, courier: to,
 	}
 	return Letter{c}, r.budget.enter(c, relayedCost+int64(size)*bodyFactor)
 }

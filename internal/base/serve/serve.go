@@ -4,7 +4,7 @@
 // it reads from them, and for what its handlers build and hold. When that runs
 // out, the clients that the listener has waited for longest lose their
 // connections, so that no crowd of idle or slow ones can shut out a prompt one.
-// Handlers set no deadlines, and need only call [Charge], and [MayHold] or [Park].
+// Handlers set no deadlines, and need only call [Charge], and [MayHold], [Park] or [AnswerLate].
 package serve
 
 import (
@@ -55,6 +55,7 @@ type Listener struct {
 	net.Listener
 	server Server
 	budget *budget
+	late   *budget
 }
 
 // Listen binds the server's address.
@@ -65,7 +66,9 @@ func (s Server) Listen() (*Listener, error) {
 		return nil, err
 	}
 	s.Monitor.watch(s.Name, b)
-	return &Listener{ln, s, b}, nil
+	late := newLateBudget(s.Memory)
+	s.Monitor.watchLate(s.Name, late)
+	return &Listener{ln, s, b, late}, nil
 }
 
 // Run listens, and then serves.
@@ -82,7 +85,7 @@ func (l *Listener) Serve(ctx context.Context, h http.Handler) error {
 	s := l.server
 	calls, endCalls := context.WithCancel(context.WithoutCancel(ctx))
 	defer endCalls()
-	parent := &serving{calls, func(h http.Handler) http.Handler { return s.Monitor.Guard(s.Name, h) }}
+	parent := &serving{calls, func(h http.Handler) http.Handler { return s.Monitor.Guard(s.Name, h) }, l.late}
 	server := &http.Server{
 		Handler:     source.Behind(s.Proxies, metered(parent.guard(h))),
 		BaseContext: func(net.Listener) context.Context { return calls },
@@ -147,7 +150,20 @@ func Charge(ctx context.Context, n int) error {
 
 // MayHold reports whether there is room to keep a call open until there is news.
 // If not, the handler should answer at once. ctx is the call's.
-func MayHold(ctx context.Context) bool {
-	c, ok := ctx.Value(connKey{}).(*conn)
-	return !ok || c.budget.mayHold(c)
+func MayHold(ctx context.Context) bool { return RoomFor(ctx).Hold }
+
+// Room says in which ways a call may be kept waiting.
+type Room struct {
+	Hold bool // see [MayHold]
+	Park bool // see [Park]
+}
+
+var ample = Room{Hold: true, Park: true}
+
+// RoomFor returns the room that there is for a call, given its context.
+func RoomFor(ctx context.Context) Room {
+	if c, ok := ctx.Value(connKey{}).(*conn); ok {
+		return c.budget.room(c)
+	}
+	return ample
 }

@@ -28,8 +28,9 @@ func (d *Door) post(w http.ResponseWriter, r *http.Request) {
 	if !ok {
 		return
 	}
+	room := serve.RoomFor(r.Context())
 	e := &errand{target: r.URL, park: make(chan struct{}, 1), call: &call{
-		Method: r.Method, Target: r.URL.RequestURI(), Source: r.RemoteAddr, Body: body, MayHold: serve.MayHold(r.Context()),
+		Method: r.Method, Target: r.URL.RequestURI(), Source: r.RemoteAddr, Body: body, MayHold: room.Hold, MayPark: room.Park,
 		ContentType: r.Header.Get("Content-Type"), Origin: r.Header.Get("Origin"),
 	}}
 	if e.call.size() > maxCall { // escapes have made its path longer
@@ -57,6 +58,11 @@ func (d *Door) post(w http.ResponseWriter, r *http.Request) {
 		case <-e.done.Done():
 		}
 	}
+	if a := e.answer.Load(); a != nil && a.Delay > 0 {
+		serve.AnswerLate(w, r, a.Delay, a.write)
+		d.forget(e)
+		return
+	}
 	d.conclude(w, e)
 }
 
@@ -71,6 +77,10 @@ func (d *Door) conclude(w http.ResponseWriter, e *errand) {
 	if flusher, ok := w.(http.Flusher); ok {
 		flusher.Flush()
 	}
+	d.forget(e)
+}
+
+func (d *Door) forget(e *errand) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	delete(d.errands, e.id)

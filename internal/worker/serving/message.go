@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"github.com/lantern-trust/lantern/internal/acme"
 	"github.com/lantern-trust/lantern/internal/protocol/order/jws"
@@ -57,6 +58,7 @@ type call struct {
 	Origin      string `cbor:"5,keyasint,omitempty"`
 	Body        []byte `cbor:"6,keyasint,omitempty"`
 	MayHold     bool   `cbor:"7,keyasint,omitempty"` // the worker has room to keep it waiting
+	MayPark     bool   `cbor:"8,keyasint,omitempty"`
 }
 
 func (c *call) size() int {
@@ -80,6 +82,8 @@ type answer struct {
 	Status int      `cbor:"1,keyasint,omitempty"`
 	Header []string `cbor:"2,keyasint,omitempty"` // names and values in turn
 	Body   []byte   `cbor:"3,keyasint,omitempty"`
+	// Delay asks that it reach the client late.
+	Delay time.Duration `cbor:"4,keyasint,omitempty"`
 }
 
 func (a *answer) write(w http.ResponseWriter) {

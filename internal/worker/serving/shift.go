@@ -102,7 +102,7 @@ func (s *shift) begin(id uint64, c *call) error {
 	}
 	v := &visit{shift: s, id: id, signed: make(chan bool, 1), over: make(chan struct{})}
 	var ok bool
-	if v.letter, ok = s.account.Accept(s.parking, c.Source, c.size(), c.MayHold, v); !ok {
+	if v.letter, ok = s.account.Accept(s.parking, c.Source, c.size(), serve.Room{Hold: c.MayHold, Park: c.MayPark}, v); !ok {
 		s.link.Send(&task{ID: id, Answer: new(answer)})
 		return nil
 	}
@@ -165,6 +165,7 @@ func (v *visit) Answer(a *serve.Answer) {
 	out := new(answer)
 	if a != nil && a.Len() < link.MaxItem/2 {
 		out.Status, out.Body, out.Header = a.Status(), a.Bytes(), make([]string, 0, 16)
+		out.Delay = a.Delay
 		for name, values := range a.Header() {
 			for _, value := range values {
 				out.Header = append(out.Header, name, value)

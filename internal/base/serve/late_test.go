@@ -1,0 +1,101 @@
+package serve
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+)
+
+// lateServer answers after the delay in a call's path, and reports each call that it is done with.
+func lateServer(t *testing.T, s Server, text string) (*fixture, <-chan struct{}) {
+	done := make(chan struct{}, 1)
+	return start(t, s, func(w http.ResponseWriter, r *http.Request) {
+		write := func(w http.ResponseWriter) { _, _ = io.WriteString(w, text) }
+		if delay, err := time.ParseDuration(r.URL.Path[1:]); err == nil {
+			AnswerLate(w, r, delay, write)
+			done <- struct{}{}
+		} else {
+			write(w)
+		}
+	}), done
+}
+
+func getLate(delay time.Duration) string { return strings.Replace(get, "/", "/"+delay.String(), 1) }
+
+func TestLateAnswerComesWholeAndKeepsNoFile(t *testing.T) {
+	const delay = time.Second
+	path := filepath.Join(t.TempDir(), "pair.pem")
+	writePair(t, path, 1)
+	for name, c := range map[string]struct {
+		pair          string
+		size, earlier int
+	}{
+		"plain":           {size: 1000},
+		"empty":           {},
+		"TLS":             {size: 1000, pair: path},
+		"long":            {size: 30_000, pair: path},
+		"used connection": {size: 1000, earlier: 20},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			text := strings.Repeat("0123456789", c.size/10)
+			f, done := lateServer(t, Server{Certificate: c.pair, Key: c.pair}, text)
+			client := f.send(t, "")
+			if c.pair != "" {
+				client = tls.Client(client, &tls.Config{InsecureSkipVerify: true})
+			}
+			for range c.earlier {
+				_, _ = io.WriteString(client, get)
+				answer(client)
+			}
+			asked := time.Now()
+			_, _ = io.WriteString(client, getLate(delay))
+			if <-done; f.budget.connections() != 0 || f.used() != 0 {
+				t.Errorf("%d connections are open, at %d bytes", f.budget.connections(), f.used())
+			}
+			f.stop() // the answer needs nothing more of the server
+			if got, took := answer(client), time.Since(asked); got != text || took < delay*3/4 {
+				t.Errorf("after %v, got %d bytes: %.50q", took, len(got), got)
+			}
+			for f.late.connections() != 0 { // The test times out if its place is never returned.
+				time.Sleep(10 * time.Millisecond)
+			}
+		})
+	}
+}
+
+func TestLateAnswersAreBounded(t *testing.T) {
+	const memory = 1 << 20
+	f, done := lateServer(t, Server{Memory: memory}, "wait")
+	var last net.Conn
+	for range memory/lateCost + 1 {
+		last = f.send(t, getLate(time.Minute))
+		<-done
+	}
+	must(t, last.SetReadDeadline(time.Now().Add(20*time.Second)))
+	if got, kept := answer(last), f.late.connections(); got != "wait" || kept < memory/lateCost*3/4 {
+		t.Errorf("beside %d late answers, the next is %q", kept, got)
+	}
+}
+
+func TestParkedCallsLeaveRoomForHeldOnes(t *testing.T) {
+	parked := make(chan Room)
+	f := start(t, Server{}, func(w http.ResponseWriter, r *http.Request) {
+		hold := MayHold(r.Context())
+		parked <- Room{hold, Park(t.Context(), w, r, func(http.ResponseWriter, bool) context.Context { return nil })}
+	})
+	room := ample
+	for room.Park {
+		f.send(t, get)
+		room = <-parked
+	}
+	if !room.Hold {
+		t.Error("no call can be held beside the parked ones")
+	}
+}
