@@ -76,7 +76,11 @@ func (n *Node) Start() error {
 		return err
 	}
 	notices, stdout := io.Pipe()
-	cmd := exec.Command(n.Command[0], n.Command[1:]...)
+	command := n.Command
+	if files := n.cluster.options.Consortium.OpenFiles; files > 0 && n.Number > 0 {
+		command = append([]string{"sh", "-c", fmt.Sprintf(`ulimit -n %d && exec "$@"`, files), "sh"}, command...)
+	}
+	cmd := exec.Command(command[0], command[1:]...)
 	cmd.Env = append(os.Environ(), n.env...)
 	cmd.Stdout, cmd.Stderr = log, log
 	if n.settings != nil {

@@ -46,6 +46,7 @@ type Consortium struct {
 	Workers          int               `toml:"workers"` // of each founder; each checks sites, and serves clients unless WorkersOnlyCheck
 	WorkersOnlyCheck bool              `toml:"workers_only_check"`
 	MaxConnections   int               `toml:"max_connections"` // each operator's, of [validation]
+	OpenFiles        int               `toml:"open_files"`      // of each operator and worker; 0 is the lab's own limit
 	IntakeRate       int               `toml:"intake_rate"`     // each operator's [intake] rate
 	Timeout          tomlfile.Duration `toml:"timeout"`         // each operator's, of [validation]
 }
