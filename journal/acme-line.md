@@ -42,3 +42,11 @@ places: the forecast counts only those now in line, while later owners go ahead 
 In `clean-acme` at 600 orders a second, of 27.7 CPU-s over seven operators: clients' calls 32%, checking finalize proofs 21%, checks of sites 16%. All work under the orders' lock was 3.3%, or 18 µs an order at each
 operator, and the loop that stores and sends 4.0%. Storing was 2.6%, for 19 writes of an order across the consortium, of which the door's extra five are a quarter. So those were left, as was the second
 sync before a yes, which no client waits for. Orders are now read before the lock is taken; that was not timed.
+
+## A collapse that the line did not see
+
+On separate 8-core machines `acme-reissue` issued 55,806 of 60,000, and then 17,681 of 100,000. The CPU was full and peers dropped ACME packets, yet the line was empty, with room for 1,698.
+So the queue was before the validators, where nothing counts it. By reading, it was at the orders' lock: thousands of clients' calls stood there with one reader for each peer, and with one
+goroutine that took the lock anew for each result. Clients now queue among themselves first, and results go in 64 at a time.
+
+That cause is not proved. On four cores shared with the load the collapse does not appear. There the same overload issued 6,737 (beside a build) and 8,232 before the change, and 10,389 after it.

@@ -21,6 +21,9 @@ operators, finds the old rule at seed 4.
 
 The deadline is twice the time-out and a third: lookups and the visit each get a whole one. That is 70 s where it was 30, and a silent site still ends at 30.
 
+The first version did not wait for a sixth that was silent. But a peer is silent the moment its link drops, and with two liars a 43 ms restart then lost 2 orders of 2,400
+after their receipts. It now waits until the silence has lasted a time-out.
+
 ## What else was wrong in the same way
 
 - A name was failed because the operators that passed it had missed *another* name, even after a third name had ended the order. Once an order is over, each name is now judged alone.
@@ -37,4 +40,4 @@ follows publication by milliseconds as a rule and was once measured 28 s late.
 ## Pings
 
 The node's heartbeats now say who is up, so nothing is pinged during a challenge. One roll call is left, after a receipt whose holders do not include five passers:
-heartbeats take 2 s to miss an operator, and the case that was seen had its receipt 1.8 s after two died. Operators of the second release ping all the time, and are answered.
+heartbeats can take 2 s to miss an operator, and the case that was seen had its receipt 1.8 s after two died. Operators of the second release ping all the time, and are answered.

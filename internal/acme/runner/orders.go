@@ -272,10 +272,12 @@ func (s *Orders) receive(from int, messages []order.Message) {
 	if s.failing.Load() {
 		return
 	}
-	for _, message := range messages {
+	for i, message := range messages {
 		switch message := message.(type) {
 		case order.Ask:
-			s.Store.Warm(message.Terms.Hash(s.Policy))
+			ask, id := message.Hashed(s.Policy)
+			messages[i] = ask
+			s.Store.Warm(id)
 		case order.Answer:
 			s.Store.Warm(message.Authz.Order)
 		case order.Seek:

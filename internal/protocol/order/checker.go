@@ -62,7 +62,8 @@ type attempt struct {
 
 // consider answers a front door's request for a challenge, or begins to.
 func (m *Machine) consider(door int, ask Ask) {
-	id := AuthzID{ask.Terms.Hash(m.Policy), ask.Name}
+	_, order := ask.Hashed(m.Policy)
+	id := AuthzID{order, ask.Name}
 	running := m.checker.trying[id]
 	if running != nil && running.doors.Has(door) {
 		return
@@ -88,7 +89,7 @@ func (m *Machine) consider(door int, ask Ask) {
 		if first && o.IsLong() {
 			m.edit(o) // so that its tries share one copy of its terms, and pay for one
 		}
-		c.trying[id] = &attempt{Ask: Ask{o.Terms, ask.Name, ask.Method}, payer: door, doors: policy.Set(0).With(door)}
+		c.trying[id] = &attempt{Ask: Ask{o.Terms, ask.Name, ask.Method, o.ID}, payer: door, doors: policy.Set(0).With(door)}
 		m.out.Checks = append(m.out.Checks, Check{id, o.Batch, o.Names[id.Name], ask.Method, owner.ID, owner.Thumbprint, door})
 	}
 }

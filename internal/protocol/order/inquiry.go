@@ -77,7 +77,7 @@ func (m *Machine) open(o *Order, name int, source string) *inquiry {
 		d.byOrder[o.ID] = &siblings{source: source, lost: m.lostTo(o)}
 	}
 	in := &inquiry{
-		id: AuthzID{o.ID, name}, ask: Ask{o.Terms, name, o.Authzs[name].Method},
+		id: AuthzID{o.ID, name}, ask: Ask{o.Terms, name, o.Authzs[name].Method, o.ID},
 		siblings: d.byOrder[o.ID], passes: make(Passes, passesSize(m.Policy)),
 		began: m.now, lastCall: m.now + o.Expiry(m.Policy).Sub(m.clock) - m.Policy.Period/4,
 	}

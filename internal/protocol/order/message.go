@@ -5,6 +5,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
 	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -16,6 +17,17 @@ type Ask struct {
 	Terms  Terms
 	Name   int
 	Method request.Method
+
+	order mtc.Hash // the hash of Terms, once it is known
+}
+
+// Hashed returns the Ask with its order's ID worked out, and that ID. For a long order that is
+// much of the cost of an Ask, and it needs no machine.
+func (a Ask) Hashed(p *policy.Policy) (Ask, mtc.Hash) {
+	if a.order == (mtc.Hash{}) {
+		a.order = a.Terms.Hash(p)
+	}
+	return a, a.order
 }
 
 // An Answer is what a checker found, or that it cannot tell.
@@ -98,7 +110,7 @@ func Parse(packet []byte) ([]Message, error) {
 func readMessage(r *wire.Reader) Message {
 	switch kind := r.U8(); kind {
 	case kindAsk:
-		a := Ask{readTerms(r), r.U8(), request.Method(r.U8())}
+		a := Ask{Terms: readTerms(r), Name: r.U8(), Method: request.Method(r.U8())}
 		if a.Name >= len(a.Terms.Names) || a.Method < request.HTTP01 || a.Method > request.TLSALPN01 {
 			r.Fail("no such challenge")
 		}

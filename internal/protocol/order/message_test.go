@@ -13,7 +13,7 @@ func FuzzParse(f *testing.F) {
 	terms := Terms{Batch: 1, Account: []byte{2}, Salt: []byte{3}, Names: []string{"a.test"}}
 	var all wire.Writer
 	for _, m := range []Message{
-		Ask{terms, 0, request.DNS01}, Answer{Tried: true, Verdict: request.Refusal(request.DNS, 0, "no")},
+		Ask{Terms: terms, Method: request.DNS01}, Answer{Tried: true, Verdict: request.Refusal(request.DNS, 0, "no")},
 		Ping{}, Pong{}, Seek{mtc.Hash{1}}, Found{mtc.Hash{1}, terms, mtc.Hash{2}},
 	} {
 		m.Write(&all)
