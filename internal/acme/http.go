@@ -100,6 +100,10 @@ func (s *Server) serve(h handler, methods []string) http.HandlerFunc {
 			s.putOff(w, r, out)
 			return
 		}
+		// A client that is sent away should take no file meanwhile, nor find its connection cut.
+		if out.retryAfter > 0 && (rankOf(r.Pattern) == finishing || serve.RoomFor(r.Context()) < serve.Fair) {
+			header.Set("Connection", "close")
+		}
 		s.answer(w, r.Pattern, r.Method == http.MethodPost || r.URL.Path == pathNewNonce, out, s.asProblem(r.Context(), r.Pattern, err))
 	}
 }
@@ -199,7 +203,7 @@ func link(url, relation string) string { return "<" + url + `>;rel="` + relation
 // hold keeps a poll of a challenge open until news is closed, which it reports, or until the
 // deadline. It returns at once if too many are held.
 func (s *Server) hold(ctx context.Context, news <-chan struct{}, deadline time.Time) bool {
-	if news == nil || !time.Now().Before(deadline) || !serve.MayHold(ctx) || !s.held.TryAcquire(1) {
+	if news == nil || !time.Now().Before(deadline) || serve.RoomFor(ctx) < serve.Fair || !s.held.TryAcquire(1) {
 		return false
 	}
 	defer s.held.Release(1)

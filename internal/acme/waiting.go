@@ -116,7 +116,7 @@ func (s *Server) putOff(w http.ResponseWriter, r *http.Request, out response) {
 // park answers a poll when there is news or at its deadline, and reports whether there
 // was room for that.
 func (s *Server) park(w http.ResponseWriter, r *http.Request, poll *heldPoll) bool {
-	if !serve.RoomFor(r.Context()).Park || !s.held.TryAcquire(1) {
+	if serve.RoomFor(r.Context()) < serve.Ample || !s.held.TryAcquire(1) {
 		return false
 	}
 	s.metrics.held.Inc()

@@ -58,6 +58,32 @@ func TestHeldPollsLeaveInTurnAfterPublication(t *testing.T) {
 	})
 }
 
+func TestPollWaitsOnlyAMomentForACore(t *testing.T) {
+	inWorld(t, Config{HeldPolls: 1}, func(w *world) {
+		a, s := w.owner(), w.operator(1).server
+		o := w.finalized(a, "a.test")
+		s.held.TryAcquire(1)
+		for s.cores.take(starting, time.Now()) {
+		}
+		start := time.Now()
+		if w.ok(a.Poll(w.ctx, o)); time.Since(start) != pollQueue {
+			t.Errorf("the poll took %v", time.Since(start))
+		}
+	})
+}
+
+func TestOwnerWhoIsToWaitForABatchKeepsNoConnection(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		o := w.ready(a, "a.test")
+		ready := must(a.Post(w.ctx, o.URL, nil, nil))
+		waiting := must(a.Post(w.ctx, o.Finalize, must(acmeclient.CSR(newKey(), "a.test")), nil))
+		if ready.Header.Get("Connection") != "" || waiting.Header.Get("Connection") != "close" {
+			t.Errorf("the headers were %v, and then %v", ready.Header, waiting.Header)
+		}
+	})
+}
+
 func TestCallsGiveWayToTheClose(t *testing.T) {
 	inWorld(t, Config{HeldPolls: 1}, func(w *world) {
 		a := w.owner()

@@ -21,6 +21,26 @@ const (
 	looksPerSecond = 10
 )
 
+// The headroom gives way to keep the process under 1 GiB, of which mapped files take a part,
+// but never so far that collecting would cost much.
+const (
+	aim             = 880 << 20
+	leastSeconds    = 1.5 // of allocation
+	leastPartOfLive = 3
+)
+
+func headroom(rate uint64) uint64 {
+	return min(max(rate*headroomSeconds, minHeadroom), maxBusyHeadroom)
+}
+
+// memoryLimit returns the soft limit for a process that has a live heap, takes overhead
+// beside its heap's objects, and allocates at a rate.
+func memoryLimit(live, overhead, rate uint64) uint64 {
+	least := max(min(uint64(float64(rate)*leastSeconds), maxBusyHeadroom), live/leastPartOfLive, minHeadroom/2)
+	most := max(headroom(rate)*9/8, live)
+	return min(max(aim, overhead+live+least), overhead+live+most)
+}
+
 // paceCollector sizes the garbage collector's headroom, unless GOGC does. Go's
 // default of doubling collects too often while a batch is young, and takes
 // gigabytes more than it needs once a large one has built up.
@@ -42,15 +62,14 @@ func paceCollector(ctx context.Context) error {
 		live, allocated := samples[0].Value.Uint64(), samples[1].Value.Uint64()
 		const looks = rateMemory * looksPerSecond
 		rate, before = (rate*(looks-1)+(allocated-before)*looksPerSecond)/looks, allocated
-		headroom := min(max(rate*headroomSeconds, minHeadroom), maxBusyHeadroom)
-		percent := max(int(100*headroom/max(live, minHeadroom/4)), headroomPercent)
+		percent := max(int(100*headroom(rate)/max(live, minHeadroom/4)), headroomPercent)
 		if change := max(percent-set, set-percent); change > set/16 { // Each change stops the world.
 			debug.SetGCPercent(percent)
 			set = percent
 		}
 		overhead := samples[2].Value.Uint64() - samples[3].Value.Uint64() - samples[4].Value.Uint64() - samples[5].Value.Uint64()
-		limit := min(int64(overhead+live+max(headroom+headroom/8, live)), given)
-		if change := max(limit-limited, limited-limit); change > limited/16 {
+		limit := min(int64(memoryLimit(live, overhead, rate)), given)
+		if change := max(limit-limited, limited-limit); change > limited/32 {
 			debug.SetMemoryLimit(limit)
 			limited = limit
 		}

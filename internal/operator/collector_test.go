@@ -37,3 +37,16 @@ func TestCollectorsLimitFollowsTheLiveHeap(t *testing.T) {
 		}
 	})
 }
+
+func TestHeadroomGivesWayOnlyWhileThatIsCheap(t *testing.T) {
+	for name, c := range map[string]struct{ live, overhead, rate, want uint64 }{ // in MiB
+		"a small heap needs less":       {live: 100, overhead: 50, rate: 10, want: 150 + 288},
+		"a busy door keeps to the aim":  {live: 400, overhead: 250, rate: 130, want: aim >> 20},
+		"fast allocation is given room": {live: 400, overhead: 250, rate: 400, want: 650 + 512},
+		"a large heap is given room":    {live: 2400, overhead: 250, rate: 130, want: 2650 + 800},
+	} {
+		if got := memoryLimit(c.live<<20, c.overhead<<20, c.rate<<20) >> 20; got != c.want {
+			t.Errorf("%s: the limit is %d MiB, want %d", name, got, c.want)
+		}
+	}
+}

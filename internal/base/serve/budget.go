@@ -23,7 +23,8 @@ const (
 type share int64
 
 const (
-	forParking   share = 6 // those that find no room can be answered late
+	forParking   share = 5
+	forPolls     share = 7
 	forOneSource share = 8 // the large answers of one source, whatever else is in use
 	forHolding   share = 10
 	forAnswers   share = 12
@@ -83,7 +84,7 @@ func (b *budget) part(s share) int64 { return b.size / int64(whole) * int64(s) }
 
 // admit returns raw as a connection of the budget, or nil if there is no room.
 func (b *budget) admit(raw net.Conn) *conn {
-	c := &conn{Conn: raw, budget: b, source: source.Of(raw.RemoteAddr().String()), outer: ample}
+	c := &conn{Conn: raw, budget: b, source: source.Of(raw.RemoteAddr().String()), outer: Ample}
 	if !b.enter(c, b.connCost) {
 		return nil
 	}
@@ -160,8 +161,13 @@ func (b *budget) room(c *conn) Room {
 	if b.hasLittle(c.source, 0) {
 		extra++ // not all that is left, since many sources may have little
 	}
-	fits := func(purpose share) bool { return b.used-b.idle <= b.part(purpose+extra) }
-	return Room{Hold: c.outer.Hold && fits(forHolding), Park: c.outer.Park && fits(forParking)}
+	room := Full
+	for _, purpose := range [...]share{forHolding, forPolls, forParking} {
+		if b.used-b.idle <= b.part(purpose+extra) {
+			room++
+		}
+	}
+	return min(room, c.outer)
 }
 
 func (b *budget) connections() int64 {

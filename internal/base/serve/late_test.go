@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -84,18 +85,24 @@ func TestLateAnswersAreBounded(t *testing.T) {
 	}
 }
 
-func TestParkedCallsLeaveRoomForHeldOnes(t *testing.T) {
-	parked := make(chan Room)
+func TestParkedCallsLeaveRoomForPollsAndThoseForOthers(t *testing.T) {
+	rooms := make(chan Room)
 	f := start(t, Server{}, func(w http.ResponseWriter, r *http.Request) {
-		hold := MayHold(r.Context())
-		parked <- Room{hold, Park(t.Context(), w, r, func(http.ResponseWriter, bool) context.Context { return nil })}
+		room := RoomFor(r.Context())
+		parked := Park(t.Context(), w, r, func(http.ResponseWriter, bool) context.Context { return nil })
+		if parked != (room == Ample) {
+			t.Errorf("with room %d, parked: %v", room, parked)
+		}
+		if rooms <- room; !parked {
+			<-r.Context().Done()
+		}
 	})
-	room := ample
-	for room.Park {
+	var seen []Room
+	for !slices.Contains(seen, Full) {
 		f.send(t, get)
-		room = <-parked
+		seen = slices.Compact(append(seen, <-rooms))
 	}
-	if !room.Hold {
-		t.Error("no call can be held beside the parked ones")
+	if !slices.Equal(seen, []Room{Ample, Fair, Tight, Full}) {
+		t.Errorf("the room went %v", seen)
 	}
 }

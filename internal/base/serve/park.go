@@ -38,7 +38,7 @@ func Park(until context.Context, w http.ResponseWriter, r *http.Request, wake Wa
 		}
 		return true
 	}
-	if c.serving == nil || !c.budget.room(c).Park {
+	if c.serving == nil || c.budget.room(c) < Ample {
 		return false
 	}
 	p := &parked{serving: c.serving, method: r.Method, path: r.URL.Path, wake: wake, header: w.Header(), finish: c.deliver}

@@ -39,9 +39,9 @@ func (r *Relay) Resize(memory int64) {
 }
 
 // Stream serves a call whose body and answer flow, and reports whether there was room.
-func (r *Relay) Stream(w http.ResponseWriter, req *http.Request, mayHold bool, h http.Handler) bool {
+func (r *Relay) Stream(w http.ResponseWriter, req *http.Request, outer Room, h http.Handler) bool {
 	s := &flow{ResponseWriter: w, control: http.NewResponseController(w)}
-	c := &conn{Conn: absent{close: s.interrupt}, budget: r.budget, source: source.Of(req.RemoteAddr), outer: Room{Hold: mayHold}}
+	c := &conn{Conn: absent{close: s.interrupt}, budget: r.budget, source: source.Of(req.RemoteAddr), outer: outer}
 	if !r.budget.enter(c, relayedCost) {
 		return false
 	}

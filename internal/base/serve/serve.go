@@ -148,22 +148,25 @@ func Charge(ctx context.Context, n int) error {
 	return nil
 }
 
-// MayHold reports whether there is room to keep a call open until there is news.
-// If not, the handler should answer at once. ctx is the call's.
-func MayHold(ctx context.Context) bool { return RoomFor(ctx).Hold }
+// Room says which calls a listener can keep waiting. The more a call can do
+// without that, the sooner it has to.
+type Room uint8
 
-// Room says in which ways a call may be kept waiting.
-type Room struct {
-	Hold bool // see [MayHold]
-	Park bool // see [Park]
-}
-
-var ample = Room{Hold: true, Park: true}
+const (
+	Full  Room = iota // none
+	Tight             // those for which [MayHold] is asked
+	Fair              // also polls whose clients will come back later
+	Ample             // also those that [Park] takes, which can be answered late instead
+)
 
 // RoomFor returns the room that there is for a call, given its context.
 func RoomFor(ctx context.Context) Room {
 	if c, ok := ctx.Value(connKey{}).(*conn); ok {
 		return c.budget.room(c)
 	}
-	return ample
+	return Ample
 }
+
+// MayHold reports whether there is room to keep a call open until there is news.
+// If not, the handler should answer at once. ctx is the call's.
+func MayHold(ctx context.Context) bool { return RoomFor(ctx) >= Tight }

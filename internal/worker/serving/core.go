@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"strconv"
 	"sync"
 	"time"
 
@@ -151,7 +152,8 @@ func (c *Clients) serveStream(w http.ResponseWriter, r *http.Request) {
 	if !linked || c.running.Err() != nil {
 		panic(http.ErrAbortHandler)
 	}
-	if !a.Stream(w, in, r.Header.Get(headerMayHold) == "true", c.handler) {
+	room, _ := strconv.ParseUint(r.Header.Get(headerRoom), 10, 8) // or there is none
+	if !a.Stream(w, in, serve.Room(room), c.handler) {
 		tryLater(w, target, serve.ErrBusy)
 	}
 }

@@ -28,9 +28,8 @@ func (d *Door) post(w http.ResponseWriter, r *http.Request) {
 	if !ok {
 		return
 	}
-	room := serve.RoomFor(r.Context())
 	e := &errand{target: r.URL, park: make(chan struct{}, 1), call: &call{
-		Method: r.Method, Target: r.URL.RequestURI(), Source: r.RemoteAddr, Body: body, MayHold: room.Hold, MayPark: room.Park,
+		Method: r.Method, Target: r.URL.RequestURI(), Source: r.RemoteAddr, Body: body, Room: serve.RoomFor(r.Context()),
 		ContentType: r.Header.Get("Content-Type"), Origin: r.Header.Get("Origin"),
 	}}
 	if e.call.size() > maxCall { // escapes have made its path longer

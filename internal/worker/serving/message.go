@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/acme"
+	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/protocol/order/jws"
 )
 
@@ -24,9 +25,9 @@ const (
 
 // The headers in which a streamed call has what a [call] has in its fields.
 const (
-	headerTarget  = "Lantern-Target"
-	headerSource  = "Lantern-Source"
-	headerMayHold = "Lantern-May-Hold"
+	headerTarget = "Lantern-Target"
+	headerSource = "Lantern-Source"
+	headerRoom   = "Lantern-Room"
 )
 
 // maxBody is one byte more than any ACME call may have, so that its handler can refuse it.
@@ -51,14 +52,13 @@ type report struct {
 
 // A call is what the ACME server reads of an HTTP request.
 type call struct {
-	Method      string `cbor:"1,keyasint"`
-	Target      string `cbor:"2,keyasint"`
-	Source      string `cbor:"3,keyasint"` // the client's host:port
-	ContentType string `cbor:"4,keyasint,omitempty"`
-	Origin      string `cbor:"5,keyasint,omitempty"`
-	Body        []byte `cbor:"6,keyasint,omitempty"`
-	MayHold     bool   `cbor:"7,keyasint,omitempty"` // the worker has room to keep it waiting
-	MayPark     bool   `cbor:"8,keyasint,omitempty"`
+	Method      string     `cbor:"1,keyasint"`
+	Target      string     `cbor:"2,keyasint"`
+	Source      string     `cbor:"3,keyasint"` // the client's host:port
+	ContentType string     `cbor:"4,keyasint,omitempty"`
+	Origin      string     `cbor:"5,keyasint,omitempty"`
+	Body        []byte     `cbor:"6,keyasint,omitempty"`
+	Room        serve.Room `cbor:"7,keyasint,omitempty"` // that the worker has to keep it waiting
 }
 
 func (c *call) size() int {

@@ -51,7 +51,7 @@ func (d *Door) newProxy() http.Handler {
 			}
 			p.Out.Header.Set(headerTarget, p.In.URL.RequestURI())
 			p.Out.Header.Set(headerSource, p.In.RemoteAddr)
-			p.Out.Header.Set(headerMayHold, strconv.FormatBool(serve.MayHold(p.In.Context())))
+			p.Out.Header.Set(headerRoom, strconv.Itoa(int(serve.RoomFor(p.In.Context()))))
 		},
 		Transport: persistent{d},
 		ModifyResponse: func(r *http.Response) error {

@@ -214,6 +214,19 @@ func TestAParkedCallCostsTheCoreLittleAndOutlivesItsLink(t *testing.T) {
 	}
 }
 
+func TestALateAnswerIsKeptByTheWorkersKernel(t *testing.T) {
+	t.Parallel()
+	const delay = time.Second
+	r := newRig(t, plenty, func(w http.ResponseWriter, r *http.Request) {
+		serve.AnswerLate(w, r, delay, func(w http.ResponseWriter) { _, _ = io.WriteString(w, "processing") })
+	})
+	w, asked := r.worker("a"), time.Now()
+	if got, took := w.post(bothWays[0], "poll"), time.Since(asked); got.body != "processing" || took < delay*3/4 {
+		t.Errorf("after %v, got %+v", took, got)
+	}
+	r.await("the core has forgotten the call", func() bool { return r.used() == 0 })
+}
+
 func TestAParkedCallHoldsNoMoreThanItIsCharged(t *testing.T) {
 	const calls = 20_000
 	var parked atomic.Int64
@@ -234,7 +247,7 @@ func TestAParkedCallHoldsNoMoreThanItIsCharged(t *testing.T) {
 	}
 	before, goroutines := heap(), runtime.NumGoroutine()
 	for id := range uint64(calls) {
-		l.Send(&report{ID: id, Call: &call{Target: bothWays[0], Body: fmt.Appendf(nil, "%4000d", id), MayHold: true}})
+		l.Send(&report{ID: id, Call: &call{Target: bothWays[0], Body: fmt.Appendf(nil, "%4000d", id), Room: serve.Ample}})
 		if id%1000 == 999 {
 			r.await("the calls are parked", func() bool { return parked.Load() > int64(id) })
 		}

@@ -102,7 +102,7 @@ func (s *shift) begin(id uint64, c *call) error {
 	}
 	v := &visit{shift: s, id: id, signed: make(chan bool, 1), over: make(chan struct{})}
 	var ok bool
-	if v.letter, ok = s.account.Accept(s.parking, c.Source, c.size(), serve.Room{Hold: c.MayHold, Park: c.MayPark}, v); !ok {
+	if v.letter, ok = s.account.Accept(s.parking, c.Source, c.size(), c.Room, v); !ok {
 		s.link.Send(&task{ID: id, Answer: new(answer)})
 		return nil
 	}
