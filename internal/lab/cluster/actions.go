@@ -45,7 +45,7 @@ func (n *Node) strike(e scenario.Event) (undo func() error, err error) {
 	case scenario.SaveDisk:
 		return func() error { return nil }, n.saveDisk()
 	case scenario.OldDisk:
-		return n.Start, n.replaceDisk(func() error { return copyTree(n.savedDisk(), n.Data) })
+		return n.Start, n.replaceDisk(func() error { return errors.Join(copyTree(n.savedDisk(), n.Data), n.givePolicy()) })
 	case scenario.EmptyDisk:
 		return n.Start, n.replaceDisk(n.initData)
 	case scenario.FullDisk, scenario.FullFolder:
