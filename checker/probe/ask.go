@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/lantern-trust/lantern/checker/internal/format"
@@ -16,15 +17,16 @@ const (
 	maxAnswer   = 4 << 20
 )
 
-// An asker questions one operator.
+// An asker questions one operator, or one of its workers.
 type asker struct {
 	*probe
 	operator int
 	url      string
 
-	// The most windows that it ever said it had published. It does not fall when
-	// the operator loses its disk, so an answer from before it has caught up shows.
-	published uint64
+	// The most windows that the operator ever said it had published, at any of its doors. It does not
+	// fall when the operator loses its disk, so an answer from before it has caught up shows.
+	most      *atomic.Uint64
+	published uint64              // that, as it was before the present call
 	last      map[subject]summary // so that only changes are written
 }
 
@@ -47,7 +49,10 @@ func (a *asker) run(ctx context.Context) {
 	for rest(ctx) {
 		var health struct{ Published uint64 }
 		if sample := a.sample(); len(sample) > 0 && a.call(ctx, http.MethodGet, "/v1/health", nil, &health) == nil {
-			a.published = max(a.published, health.Published)
+			for was := a.most.Load(); was < health.Published && !a.most.CompareAndSwap(was, health.Published); {
+				was = a.most.Load()
+			}
+			a.published = a.most.Load()
 			a.ask(ctx, sample)
 		}
 	}

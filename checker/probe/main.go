@@ -1,6 +1,6 @@
 // Command probe adds to the record of a run on one machine, while it is being
 // written. The lab's client asks one healthy operator about a request, after
-// the batch is out. The probe asks every honest operator all the time, and so
+// the batch is out. The probe asks every honest operator and worker all the time, and so
 // also in the moments after one has come back from an old or empty disk. It also
 // follows the view of every honest operator and mirror, and reads their batches.
 package main
@@ -19,6 +19,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -91,35 +92,26 @@ func (p *probe) askWhileFollowing(ctx context.Context, header *record.Line, in *
 	if err != nil {
 		return err
 	}
-	var askers sync.WaitGroup
-	defer askers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
+	c := &crew{probe: p, header: header, policy: policy, published: map[int]*atomic.Uint64{}}
+	defer c.running.Wait()
 	defer cancel()
-	watch := func(source, url string) {
-		w := &watcher{probe: p, policy: policy, source: source, url: url}
-		askers.Go(func() { w.run(ctx) })
-	}
-	for i, operator := range policy.Operators {
-		if !slices.Contains(header.Liars, i+1) {
-			a := &asker{probe: p, operator: i + 1, url: operator.URL, last: map[subject]summary{}}
-			askers.Go(func() { a.run(ctx) })
-			watch(fmt.Sprint("operator-", i+1), operator.URL)
-		}
-	}
+	c.joinOperators(ctx, 0)
 	for i, url := range header.Mirrors {
-		watch(fmt.Sprint("mirror-", i+1), url)
+		c.watch(ctx, fmt.Sprint("mirror-", i+1), url)
 	}
-	return p.follow(in)
+	return p.follow(in, func(l *record.Line) { c.grow(ctx, l) })
 }
 
 // follow collects the acknowledged requests, until the record's end line.
-func (p *probe) follow(in *json.Decoder) error {
+func (p *probe) follow(in *json.Decoder, each func(*record.Line)) error {
 	ids := map[subject]string{}
 	for {
 		var l record.Line
 		if err := in.Decode(&l); err != nil || l.Type == "end" {
 			return err
 		}
+		each(&l)
 		about := subject{l.Site, l.Attempt}
 		if l.ID != "" { // of a request, or of an ACME order's acknowledgement
 			ids[about] = l.ID

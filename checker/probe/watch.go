@@ -35,6 +35,10 @@ func (w *watcher) run(ctx context.Context) {
 		}
 		w.etag = got.etag
 		w.write(map[string]any{"type": "view", "time": time.Now(), "source": w.source, "raw": got.body})
+		records := format.Records(got.body)
+		for _, raw := range records[min(len(records), w.policy.Amendments()):] {
+			_ = w.policy.Amend(raw) // The checker reports a bad one.
+		}
 		if view, err := w.policy.ParseView(got.body); err == nil && view[0].Hash != w.read {
 			w.read = view[0].Hash
 			w.readBatch(ctx, view[0].Window, asked)

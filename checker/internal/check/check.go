@@ -48,6 +48,7 @@ type checker struct {
 	disabled    map[int]spans       // by operator
 	outages     spans
 	wrongClocks format.Set
+	troubled    map[int]time.Time // when each operator first suffered anything
 }
 
 // Run checks a record. An error means that it could not be read; a broken
@@ -91,6 +92,7 @@ func Run(files []*record.File, options Options) (*Report, error) {
 	for _, s := range c.bySubject {
 		c.checkValidation(s)
 		c.checkOutcome(s)
+		c.checkOrder(s)
 	}
 	for _, attempts := range c.sites {
 		c.checkOneKey(attempts)
@@ -124,7 +126,7 @@ func newChecker(files []*record.File, options Options) (*checker, error) {
 		receipts: format.ReceiptVerifier{Policy: p},
 		observed: map[string][]*record.Line{}, sites: map[uint64][]*site{}, bySubject: map[format.Hash]*site{},
 		windows: map[format.Hash]*window{}, batches: map[uint64]*batch{}, signers: map[head]format.Set{},
-		verified: map[format.Hash]int{}, disabled: map[int]spans{},
+		verified: map[format.Hash]int{}, disabled: map[int]spans{}, troubled: map[int]time.Time{},
 	}, nil
 }
 

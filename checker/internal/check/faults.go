@@ -30,6 +30,11 @@ func disabling(action string) bool {
 	return slices.Contains([]string{"kill", "stop", "power-cut", "pause", "old-disk", "empty-disk", "full-disk"}, action)
 }
 
+// harmless reports whether a fault line only says what an operator did.
+func harmless(action string) bool {
+	return slices.Contains([]string{"decide", "reached", "save-disk"}, action)
+}
+
 // readFaults finds the times at which each operator was disabled, and those at
 // which too many were for a quorum.
 func (c *checker) readFaults() {
@@ -44,7 +49,12 @@ func (c *checker) readFaults() {
 		}
 	}
 	for _, l := range c.inOrder("fault") {
+		if _, ok := c.troubled[l.Operator]; !ok && !harmless(l.Action) {
+			c.troubled[l.Operator] = l.Time
+		}
 		switch action, over := strings.CutPrefix(l.Action, "end-"); {
+		case strings.TrimPrefix(action, "worker-") == "crash" && !c.liars.Has(l.Operator):
+			c.violate("P3/crashed", "a process of operator %d ended by itself", l.Operator)
 		case action == "clock-offset":
 			c.wrongClocks |= format.SetOf(l.Operator)
 		case disabling(action) && over && down.Has(l.Operator):
@@ -79,13 +89,24 @@ func (c *checker) disabledThroughout(from, to time.Time) (set format.Set) {
 	return set &^ c.liars
 }
 
-// lostDisk reports whether a source got an old or empty disk between two times.
+// lostDisk reports whether a source, or its core, got an old or empty disk between two times.
 func (c *checker) lostDisk(source string, from, to time.Time) bool {
+	source, _, _ = strings.Cut(source, "/")
 	return slices.ContainsFunc(c.observed["fault"], func(l *record.Line) bool {
 		action := strings.TrimPrefix(l.Action, "end-")
 		return (action == "old-disk" || action == "empty-disk") && source == operatorSource(l.Operator) &&
 			l.Time.After(from.Add(-settling)) && l.Time.Before(to.Add(settling))
 	})
+}
+
+// coreIsTroubled reports whether a source is a worker whose operator had suffered a fault by then.
+func (c *checker) coreIsTroubled(source string, at time.Time) bool {
+	for operator, since := range c.troubled {
+		if strings.HasPrefix(source, operatorSource(operator)+"/") && at.After(since.Add(-settling)) {
+			return true
+		}
+	}
+	return false
 }
 
 // dueFrom returns when the deadline starts for something that was due at one

@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lantern-trust/lantern/checker/internal/format"
@@ -23,6 +24,12 @@ type answers struct {
 
 	// How a client ended that may ask anyone: with a certificate, or believing in a rejection.
 	obtained, gaveUp bool
+	ended            time.Time // when it stopped waiting
+	invalid          bool      // its ACME order was
+
+	// Who gave the acknowledgement, and when.
+	ackedBy int
+	acked   time.Time
 
 	// The most windows that an operator had published before it answered so.
 	pendingAfter, unknownAfter uint64
@@ -39,6 +46,7 @@ type grounds struct{ yes, no, finalNo format.Set }
 
 func (c *checker) readObtained(s *site, l *record.Line) {
 	s.gaveUp = s.gaveUp || l.Rejected
+	s.ended, s.invalid = l.Time, strings.Contains(l.Error, "the order is invalid")
 	if l.Certificate != nil {
 		s.obtained = true
 		c.readCertificate(s, l.Certificate)
@@ -119,7 +127,7 @@ func (c *checker) checkRejection(s *site, operator int, g grounds) {
 
 // checkOutcome tests P4, and that what the owner was told is what the log has.
 func (c *checker) checkOutcome(s *site) {
-	entries := slices.Concat(s.logged, s.certified, s.told)
+	entries := s.entries()
 	slices.SortFunc(entries, func(a, b placement) int { return cmp.Compare(a.index, b.index) })
 	entries = slices.Compact(entries)
 	c.checkAgainstLog(s, entries)
@@ -177,7 +185,7 @@ func (c *checker) checkAgainstLog(s *site, entries placements) {
 func (c *checker) checkOneKey(attempts []*site) {
 	entered := map[format.Hash]*site{}
 	for _, s := range attempts {
-		if s.ordered.IsZero() || len(s.logged)+len(s.certified)+len(s.told) == 0 {
+		if s.ordered.IsZero() || len(s.entries()) == 0 {
 			continue
 		}
 		if other := entered[s.lastOrder]; other != nil {

@@ -18,6 +18,7 @@ func (c *checker) readAck(s *site, l *record.Line) {
 		return
 	}
 	s.acknowledged, s.heldIn = true, c.policy.OpenBatch(l.Time.Add(skew))
+	s.ackedBy, s.acked = l.Operator, l.Time
 	if c.outages.cover(s.sent, l.Time) {
 		c.violate("P4/without-quorum", "%v was sent and acknowledged while too few operators were running", s)
 	}
@@ -39,7 +40,7 @@ func (c *checker) readNewOrder(s *site, l *record.Line) {
 		c.violate("record/inconsistent", "%v: the URL %q does not end in an order's ID", s, l.Order)
 	}
 	if l.Time.After(s.ordered) {
-		s.lastOrder, s.ordered = order, l.Time
+		s.lastOrder, s.ordered, s.door = order, l.Time, l.Operator
 	}
 }
 

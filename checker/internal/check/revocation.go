@@ -17,11 +17,18 @@ func (c *checker) checkRevocations() {
 	for _, l := range c.observed["revocation"] {
 		asked, owed := c.readRevocation(l)
 		wishes = append(wishes, asked)
+		if l.By == "stranger" {
+			continue
+		}
 		if len(l.Held) == 0 {
+			c.violate("P4/not-revoked", "a revocation by %s (site %d) never got a receipt", l.By, l.Site)
 			continue
 		}
 		c.count("revocations with a receipt", 1)
-		due := slices.Max(l.Held) + 1
+		due := slices.Min(l.Held) + 1
+		if l.By == "operators" { // Each part of a decision has a receipt of its own.
+			due = slices.Max(l.Held) + 1
+		}
 		if _, ok := upTo[due]; !ok {
 			early := maps.Clone(lists)
 			maps.DeleteFunc(early, func(n uint64, _ format.Revocations) bool { return n > due })
@@ -35,6 +42,23 @@ func (c *checker) checkRevocations() {
 	for _, n := range slices.Sorted(maps.Keys(lists)) {
 		if c.run.Every == 1 && !includes(granted, lists[n]) {
 			c.violate("P1/wrongly-revoked", "the list of batch %d has more than those with a right to it asked for", n)
+		}
+	}
+	c.checkListedKeys(lists)
+}
+
+// checkListedKeys tests that no key is entered after the batch that lists it.
+func (c *checker) checkListedKeys(lists map[uint64]format.Revocations) {
+	listed := map[format.Hash]uint64{}
+	for _, n := range slices.Backward(slices.Sorted(maps.Keys(lists))) {
+		for _, key := range lists[n].Keys {
+			listed[key] = n
+		}
+	}
+	for _, s := range c.bySubject {
+		n, ok := listed[s.keyHash]
+		if ok && slices.ContainsFunc(s.entries(), func(p placement) bool { return p.batch > n }) {
+			c.violate("P1/listed-key", "%v has an entry after batch %d, which lists its key", s, n)
 		}
 	}
 }
@@ -71,18 +95,16 @@ func (c *checker) readRevocation(l *record.Line) (asked, owed format.Revocations
 	}
 	s := c.find(l)
 	switch {
-	case s == nil:
-		c.violate("record/inconsistent", "a revocation is about site %d, which has no such request", l.Site)
+	case s == nil || len(s.entries()) == 0:
+		c.violate("record/inconsistent", "a revocation is about site %d, which has no such certificate", l.Site)
 		return asked, owed
 	case l.By == "stranger":
 		return asked, owed
 	}
-	for _, p := range slices.Concat(s.logged, s.certified, s.told) {
-		entry := format.Revocations{Ranges: [][2]uint64{{p.index, p.index + 1}}}
-		if asked = union(asked, entry); len(l.Held) > 0 && p.batch <= slices.Max(l.Held) {
-			owed = union(owed, entry)
-		}
+	for _, p := range s.entries() { // A revoked request gains no more.
+		asked = union(asked, format.Revocations{Ranges: [][2]uint64{{p.index, p.index + 1}}})
 	}
+	owed = asked
 	if l.By == "compromised" { // A listed key fails in every entry.
 		owed = format.Revocations{Keys: []format.Hash{s.keyHash}}
 		asked = union(asked, owed)

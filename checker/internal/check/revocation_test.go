@@ -15,6 +15,15 @@ func TestRevocations(t *testing.T) {
 		}},
 		{"P4/not-revoked", "a key is not listed", func(d *doctor) { by(d, "key")["by"] = "compromised" }},
 		{"P4/not-revoked", "a decision comes late", func(d *doctor) { by(d, "operators")["held"] = []int{8} }},
+		{"P4/not-revoked", "an owner is refused", func(d *doctor) { delete(by(d, "account"), "held") }},
+		{"P4/not-revoked", "a second receipt is no excuse", func(d *doctor) { by(d, "key")["held"] = []int{8, 10} }},
+		{"P4/not-revoked", "a later entry is spared", func(d *doctor) { d.enterAgain(by(d, "key")["site"], 12) }},
+		{"P1/listed-key", "a listed key is entered", func(d *doctor) { d.enterAgain(by(d, "compromised")["site"], 11) }},
+		{"record/inconsistent", "nothing to revoke", func(d *doctor) {
+			d.drop("entries")
+			d.drop("status")
+			d.drop("obtained")
+		}},
 		{"P5/wrong-bytes", "another list", func(d *doctor) { d.first("list").flip("raw", 1) }},
 		{"record/incomplete", "no list", func(d *doctor) { d.drop("list") }},
 	} {
@@ -22,6 +31,15 @@ func TestRevocations(t *testing.T) {
 		c.alter(d)
 		if r := d.check(t); c.rule == "" && len(r.Violations) > 0 || c.rule != "" && r.Violations[c.rule] == nil {
 			t.Errorf("%s: want the violation %q, got:\n%v", c.name, c.rule, r)
+		}
+	}
+}
+
+// enterAgain has an operator tell of one more entry for a site.
+func (d *doctor) enterAgain(site any, batch int) {
+	for _, status := range d.statuses(site) {
+		if entries, ok := status["entries"].([]any); ok {
+			status["entries"] = append(entries, line{"batch": batch, "index": 1 << 20, "validators": []int{1, 2, 3, 4}})
 		}
 	}
 }

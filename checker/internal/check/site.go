@@ -16,6 +16,7 @@ import (
 type site struct {
 	number         uint64
 	attempt        int
+	class          string
 	expect, method string
 	names          []string
 	subject        format.Hash // of its key and names
@@ -30,6 +31,7 @@ type site struct {
 	// A key is sent for the last ACME order that its owner made with it in mind, if any.
 	lastOrder format.Hash
 	ordered   time.Time
+	door      int // that made it
 
 	shown     []int64    // for each name and operator, the Unix nanoseconds of the first right answer
 	forbidden format.Set // operators that CAA told not to issue
@@ -62,6 +64,9 @@ func (list *placements) add(p placement) {
 	}
 }
 
+// entries returns what any source has said of the site's entries, with repeats.
+func (s *site) entries() placements { return slices.Concat(s.logged, s.certified, s.told) }
+
 func (c *checker) readRequest(l *record.Line) {
 	thumbprint, err := format.Thumbprint(l.Account)
 	if err != nil || len(l.Names) == 0 {
@@ -69,7 +74,7 @@ func (c *checker) readRequest(l *record.Line) {
 		return
 	}
 	s := &site{
-		number: l.Site, attempt: l.Attempt, expect: l.Expect, method: l.Method, names: l.Names, sent: l.Time.UTC(),
+		number: l.Site, attempt: l.Attempt, class: l.Class, expect: l.Expect, method: l.Method, names: l.Names, sent: l.Time.UTC(),
 		subject: format.Subject(l.Key, l.Names), keyHash: format.Sum(l.Key), thumbprint: thumbprint,
 	}
 	if !s.isACME() {

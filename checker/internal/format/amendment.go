@@ -45,6 +45,11 @@ func (p *Policy) Everyone() (s Set) {
 // Highest returns the highest number that any operator has had.
 func (p *Policy) Highest() int { return bits.Len64(uint64(p.Everyone())) - 1 }
 
+// URL returns an operator's address under the newest policy, or nothing if it has left.
+func (p *Policy) URL(operator int) string {
+	return p.revisions[len(p.revisions)-1].operators[operator].URL
+}
+
 // Amendments counts those that have been applied.
 func (p *Policy) Amendments() int { return len(p.revisions) - 1 }
 

@@ -22,6 +22,7 @@ type Line struct {
 	Every      int
 	Liars      []int
 	Mirrors    []string
+	Doors      map[string][]string
 	Action     string
 	Detail     string
 	Lines      int
@@ -30,6 +31,7 @@ type Line struct {
 	Site        uint64
 	Attempt     int
 	Operator    int
+	Class       string
 	Expect      string
 	Method      string
 	Names       []string

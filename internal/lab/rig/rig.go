@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/netip"
+	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/cluster"
 	"github.com/lantern-trust/lantern/internal/lab/population"
@@ -90,6 +91,9 @@ func found(s *scenario.Scenario, o Options) (*Rig, error) {
 		return nil, errors.Join(err, c.Close())
 	}
 	o.Record.Begin(s, c.Policy, c.MirrorURLs())
+	if doors := c.Doors(); len(doors) > 0 {
+		o.Record.Write("workers", map[string]any{"time": time.Now(), "doors": doors})
+	}
 	return &Rig{Cluster: c, Scenario: s, options: o, population: sitePopulation}, nil
 }
 

@@ -1,0 +1,81 @@
+package check
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestOrders(t *testing.T) {
+	// place adds the order's own line, and returns its front door.
+	place := func(d *doctor) any {
+		ack := d.first("ack", "site", d.ordered)
+		d.add("order", line{"site": d.ordered, "operator": ack["operator"], "order": ack["order"], "time": d.first("request", "site", d.ordered)["time"]})
+		return ack["operator"]
+	}
+	// passedBy leaves the order with so many passers, its door among them.
+	passedBy := func(d *doctor, n int) (others []any) {
+		d.first("request", "site", d.ordered)["class"] = "honest"
+		door := place(d)
+		for _, l := range d.all("shown", "site", d.ordered) {
+			if operator := l["operator"]; operator != door && !slices.Contains(others, operator) {
+				others = append(others, operator)
+			}
+		}
+		late := must(time.Parse(time.RFC3339Nano, d.first("ack", "site", d.ordered)["time"].(string))).Add(2 * skew)
+		for _, operator := range others[n-1:] {
+			change(d.all("shown", "site", d.ordered, "operator", operator), "time", late)
+		}
+		return others
+	}
+	ends := func(with string, after time.Duration) func(*doctor) {
+		return func(d *doctor) {
+			d.options.Failed = 1
+			l := d.first("obtained", "site", d.ordered)
+			l["certificate"], l["error"], l["time"] = nil, with, d.policy.Close(1).Add(after)
+		}
+	}
+	tryEach(t, []doctoring{
+		{"", "six passers", func(d *doctor) { passedBy(d, 6) }},
+		{"P4/no-spare", "five passers", func(d *doctor) { passedBy(d, 5) }},
+		{"P4/no-spare", "five passers of six that are sound", func(d *doctor) {
+			d.disable("slow-cpu", d.policy.Close(9), passedBy(d, 5)[5])
+		}},
+		{"", "five passers, and no other is sound", func(d *doctor) {
+			d.disable("slow-cpu", d.policy.Close(9), passedBy(d, 5)[4:]...)
+		}},
+		{"P4/bad-receipt", "no receipt", func(d *doctor) { place(d); delete(d.first("ack", "site", d.ordered), "receipt") }},
+		{"", "a certificate in place of the receipt", func(d *doctor) {
+			place(d)
+			ack := d.first("ack", "site", d.ordered)
+			ack["receipt"], ack["time"] = nil, d.policy.Close(0).Add(time.Second)
+		}},
+		{"", "invalid in time", ends("the order is invalid", 31*time.Second)},
+		{"P4/outcomes-differ", "invalid too soon", ends("the order is invalid", 20*time.Second)},
+		{"P4/order-hangs", "invalid too late", ends("the order is invalid", 40*time.Second)},
+		{"P4/order-hangs", "still processing", ends("context deadline exceeded", 40*time.Second)},
+		{"P4/order-hangs", "no end", func(d *doctor) { d.drop("obtained", "site", d.ordered) }},
+	})
+}
+
+func TestCrashes(t *testing.T) {
+	crash := func(d *doctor) { d.add("fault", line{"operator": 7, "action": "crash"}) }
+	tryEach(t, []doctoring{
+		{"P3/crashed", "of an honest operator", crash},
+		{"", "of a liar", func(d *doctor) { crash(d); d.declareLiar(7) }},
+	})
+}
+
+func TestWorkers(t *testing.T) {
+	missing := func(d *doctor) {
+		at := d.policy.Close(5)
+		d.add("served", line{"source": "operator-1/worker-2", "batch": 0, "started": at, "time": at, "error": "the batch is missing: 503"})
+	}
+	tryEach(t, []doctoring{
+		{"P3/partial", "a window without its batch", missing},
+		{"", "whose core has just died", func(d *doctor) {
+			missing(d)
+			d.add("fault", line{"operator": 1, "action": "kill", "time": d.policy.Close(5)})
+		}},
+	})
+}
