@@ -22,3 +22,10 @@ with four operators upgraded, a door answered 200 to a revocation by authorizati
 A heartbeat already shows its sender's release, by the parity of its boot number, so no message changed. The door answers 503
 until five of an order's passers have upgraded. The drill goes on to show that the last two released operators still follow
 the lane that carried the revocation.
+
+## What was left
+
+A flooded batch's outcome list leaves out failed requests, and the release cannot read such a list. It was tried with that
+threshold at zero, six upgraded, and the seventh down for 22 s. Back on the release, the seventh went on signing, and answered
+`tryLater` for that one batch. Once upgraded, it had the list within 6 s. No answer was wrong, and any other operator has the
+outcome. To serve the release, the others would have to keep the flood, which is what the threshold is there to prevent.
