@@ -9,19 +9,15 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/operator/archive"
-	"github.com/lantern-trust/lantern/internal/protocol/lane"
-	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
 )
 
-// A describer turns outcomes into what an owner is told. It serves one turn of a
-// call, whose requests mostly share a few parcels.
+// A describer turns outcomes into what an owner is told. It serves one turn of a call.
 type describer struct {
 	*session
-	reader  *archive.Reader
-	parcels map[mtc.Hash][]byte
+	reader *archive.Reader
 }
 
 func (d *describer) describe(f finding) (*api.Status, error) {
@@ -51,21 +47,7 @@ func (d *describer) describe(f finding) (*api.Status, error) {
 
 // request reads a request back from its parcel.
 func (d *describer) request(o tally.Outcome) (*request.Request, error) {
-	body, ok := d.parcels[o.Parcel]
-	if !ok {
-		raw, err := d.wal.Read(o.Parcel)
-		if err == nil {
-			_, body, err = message.Split(raw)
-		}
-		if err != nil {
-			return nil, err
-		}
-		if d.parcels == nil || len(d.parcels) == 4 {
-			d.parcels = map[mtc.Hash][]byte{}
-		}
-		d.parcels[o.Parcel] = body
-	}
-	return lane.RequestAt(d.view.Load().Policy, body, o.Position)
+	return d.stored.request(d.wal, d.view.Load().Policy, o)
 }
 
 func (d *describer) pending(o tally.Outcome) *api.Status {

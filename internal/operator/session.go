@@ -35,9 +35,10 @@ const (
 // on the disk, so the session ends, and the next starts as after a crash.
 type session struct {
 	*Operator
-	ctx  context.Context // ends with the session
-	node *node.Node      // only the loop touches it
-	wal  *wal.Log
+	ctx    context.Context // ends with the session
+	node   *node.Node      // only the loop touches it
+	wal    *wal.Log
+	stored readBack
 	// offers has room for the answer to each parcel on its way. Only the loop touches it.
 	offers map[mtc.Hash]chan<- node.Answer
 

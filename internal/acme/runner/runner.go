@@ -152,6 +152,9 @@ func (p *packer) add(to int, message interface{ Write(*wire.Writer) }) {
 	if *w == nil {
 		*w = append(make(wire.Writer, 0, 1024), p.kind)
 	}
+	if cap(*w)-len(*w) < len(*w)/8 {
+		*w = slices.Grow(*w, len(*w)) // append would grow a large one by only a quarter
+	}
 	message.Write(w)
 	if len(*w) >= fullPacket {
 		p.send(to, *w)

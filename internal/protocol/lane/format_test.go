@@ -118,8 +118,9 @@ func FuzzParseParcel(f *testing.F) {
 		if err != nil {
 			return
 		}
+		spans, _ := lane.Spans(p, b)
 		for i, id := range parcel.IDs {
-			r, err := lane.RequestAt(p, b, i)
+			r, err := request.Parse(b[spans[i].Start:spans[i].End])
 			if err != nil || r.ID(p) != id {
 				t.Fatalf("request %d does not read back: %v", i, err)
 			}

@@ -126,16 +126,18 @@ func ParseParcel(p *policy.Policy, body []byte) (*Parcel, []*request.Request, er
 	return parcel, requests, nil
 }
 
-// RequestAt decodes one request of an encoded parcel.
-func RequestAt(p *policy.Policy, body []byte, position int) (*request.Request, error) {
+// A Span is where a request is in an encoded parcel.
+type Span struct{ Start, End uint32 }
+
+// Spans returns where each request of an encoded parcel is.
+func Spans(p *policy.Policy, body []byte) ([]Span, error) {
 	_, encoded, err := splitParcel(p, body, make([][]byte, 0, MaxParcelRequests))
-	if err != nil {
-		return nil, err
+	spans, end := make([]Span, len(encoded)), len(body)
+	for i, r := range slices.Backward(encoded) {
+		spans[i] = Span{uint32(end - len(r)), uint32(end)}
+		end -= 4 + len(r) // with its length
 	}
-	if position >= len(encoded) {
-		return nil, fmt.Errorf("parcel: no request at position %d", position)
-	}
-	return request.Parse(encoded[position])
+	return spans, err
 }
 
 // Leaves returns the leaves of the tree that receipts lead through.

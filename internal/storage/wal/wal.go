@@ -170,6 +170,22 @@ func (l *Log) Read(key mtc.Hash) ([]byte, error) {
 	return nil, ErrNotFound
 }
 
+// ReadPart returns a range of what Read would. It is not checked, so the caller must do that.
+func (l *Log) ReadPart(key mtc.Hash, start, end int) ([]byte, error) {
+	f, x := l.find(key)
+	if f == nil || int64(frameSize+end) > x.size {
+		return nil, ErrNotFound
+	}
+	in, err := l.fs.Open(f.name())
+	if err != nil {
+		return nil, err
+	}
+	defer in.Close()
+	part := make([]byte, end-start)
+	_, err = in.ReadAt(part, x.offset+int64(frameSize+start))
+	return part, err
+}
+
 func (l *Log) find(key mtc.Hash) (*file, extent) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
