@@ -68,7 +68,10 @@ So the core knows a call by the hash of its body until the worker says that the 
 wait for the first call's fate, and are served only if its link broke: once for each break, and within 30 s. The handlers already
 took a client's own repeats. The worst result is a second order that nobody uses.
 
-At first a broken link ended its calls' contexts. The server takes that for a client that has left, and gives up its place in line.
+At first a repeat was held for its own 20 s. A poll that had waited at a worker which then hung came to more than the 30 s that clients
+allow, and 8 of 1,400 owners gave up. A call now keeps the time at which it first came.
+
+Also at first, a broken link ended its calls' contexts. The server takes that for a client that has left, and gives up its place in line.
 
 ## Stopping
 

@@ -57,7 +57,7 @@ func (s *Server) read(r *http.Request) (*call, error) {
 		// acme.sh tries again only if it finds the first words.
 		return nil, badRequest(typeBadNonce, "JWS has an invalid anti-replay nonce: it is missing, used, too old or from another operator; retry with the one in this response")
 	}
-	return &call{Request: r, signed: body, message: m, deadline: time.Now().Add(holdPoll)}, nil
+	return &call{Request: r, signed: body, message: m, deadline: deadlineOf(r)}, nil
 }
 
 func badSignature(err error) *problem {

@@ -17,6 +17,8 @@ type Relay interface {
 	// Repeats reports whether the call is, byte for byte, one that redeemed its nonce and
 	// whose answer was lost with a worker. It may wait to find out. It says so once for each loss.
 	Repeats() bool
+	// Began returns when the client began to wait, which for a repeat is before the first try.
+	Began() time.Time
 	// Leaving is closed when the worker is stopping, and wants no poll held.
 	Leaving() <-chan struct{}
 }
@@ -41,6 +43,16 @@ func (s *Server) redeem(r *http.Request, nonce string) bool {
 		relay.Spent()
 	}
 	return fresh || relay != nil && relay.Repeats()
+}
+
+// deadlineOf returns when a call must have its answer. The time that it lost on its way counts,
+// since its client's clock has been running.
+func deadlineOf(r *http.Request) time.Time {
+	hold := holdPoll
+	if relay := RelayOf(r.Context()); relay != nil {
+		hold = max(hold-time.Since(relay.Began()), time.Second)
+	}
+	return time.Now().Add(hold)
 }
 
 // mayBeVouchedFor reports whether a worker's word for the call's signature is enough. These

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 )
@@ -16,12 +17,14 @@ type worker struct {
 	vouches, repeats bool
 	asked            [][]byte // the keys
 	spent            int
+	lost             time.Duration // by each call, on its way
 }
 
 func (k *worker) Vouches(key []byte) bool {
 	k.asked = append(k.asked, key)
 	return k.vouches
 }
+func (k *worker) Began() time.Time         { return time.Now().Add(-k.lost) }
 func (k *worker) Spent()                   { k.spent++ }
 func (k *worker) Repeats() bool            { return k.repeats }
 func (k *worker) Leaving() <-chan struct{} { return nil }
@@ -106,6 +109,19 @@ func TestASpentNonceServesOnlyACallWhoseAnswerWasLost(t *testing.T) {
 		w.ok(send())
 		if k.spent != 1 {
 			t.Errorf("the worker was told %d times that the nonce was redeemed", k.spent)
+		}
+	})
+}
+
+func TestTheTimeThatACallLostCountsAgainstItsHold(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		k := &worker{world: w, lost: 15 * time.Second}
+		a := k.as(w.owner())
+		o := w.finalized(a, "a.test")
+		began := time.Now()
+		w.ok(a.Poll(w.ctx, o))
+		if took := time.Since(began); took != holdPoll-k.lost {
+			t.Errorf("the poll was held for %v", took)
 		}
 	})
 }

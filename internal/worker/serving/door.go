@@ -138,7 +138,7 @@ func (d *Door) resume(l *link.Link[task, report]) {
 	}
 	for id, e := range d.errands {
 		if e.done.Err() == nil {
-			l.Send(&report{ID: id, Call: e.call})
+			l.Send(&report{ID: id, Call: e.call, Waited: time.Since(e.began)})
 		}
 	}
 }

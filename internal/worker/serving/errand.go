@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/url"
 	"sync/atomic"
+	"time"
 
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/protocol/order/jws"
@@ -16,6 +17,7 @@ type errand struct {
 	id     uint64
 	call   *call
 	target *url.URL
+	began  time.Time
 	park   chan struct{}
 	answer atomic.Pointer[answer]
 	done   context.Context // ends at the answer, or when there is no hope of one
@@ -28,7 +30,7 @@ func (d *Door) post(w http.ResponseWriter, r *http.Request) {
 	if !ok {
 		return
 	}
-	e := &errand{target: r.URL, park: make(chan struct{}, 1), call: &call{
+	e := &errand{target: r.URL, began: time.Now(), park: make(chan struct{}, 1), call: &call{
 		Method: r.Method, Target: r.URL.RequestURI(), Source: r.RemoteAddr, Body: body, Room: serve.RoomFor(r.Context()),
 		ContentType: r.Header.Get("Content-Type"), Origin: r.Header.Get("Origin"),
 	}}

@@ -42,6 +42,8 @@ func goesOnLink(u *url.URL) bool { return strings.HasPrefix(u.EscapedPath(), acm
 type report struct {
 	ID   uint64 `cbor:"1,keyasint,omitempty"`
 	Call *call  `cbor:"2,keyasint,omitempty"`
+	// Waited goes with a Call that the worker has had for a while.
+	Waited time.Duration `cbor:"6,keyasint,omitempty"`
 	// Signed answers a task's Key.
 	Signed *bool `cbor:"3,keyasint,omitempty"`
 	// Over says that the client has its answer, or has gone.

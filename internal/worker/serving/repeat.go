@@ -68,6 +68,7 @@ func (v *visit) Repeats() bool {
 	}
 	select {
 	case <-first.over:
+		v.began = first.began
 		return first.lost && v.shift.spent.replace(v.digest, first, v)
 	default:
 		return false

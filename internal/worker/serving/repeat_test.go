@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/lantern-trust/lantern/internal/acme"
 )
@@ -15,6 +16,7 @@ import (
 type redeemer struct {
 	spent                   sync.Map
 	arrived, served, hungUp atomic.Int64
+	began                   atomic.Pointer[time.Time] // of the first call
 	release                 chan struct{}
 }
 
@@ -26,6 +28,9 @@ func (d *redeemer) serve(w http.ResponseWriter, r *http.Request) {
 	} else if !relay.Repeats() {
 		fmt.Fprint(w, "badNonce")
 		return
+	}
+	if began := relay.Began(); !d.began.CompareAndSwap(nil, &began) && !began.Equal(*d.began.Load()) {
+		fmt.Fprint(w, "as if new, ")
 	}
 	if d.served.Add(1); r.URL.RawQuery == "stay" {
 		select {

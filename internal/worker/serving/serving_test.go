@@ -260,7 +260,12 @@ func TestAParkedCallHoldsNoMoreThanItIsCharged(t *testing.T) {
 
 func TestCallsWaitForALinkThatComesBack(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, plenty, func(w http.ResponseWriter, r *http.Request) { must(io.Copy(w, r.Body)) })
+	r := newRig(t, plenty, func(w http.ResponseWriter, r *http.Request) {
+		if relay := acme.RelayOf(r.Context()); relay != nil && time.Since(relay.Began()) < time.Hour {
+			t.Error("the core does not know how long the call has waited")
+		}
+		must(io.Copy(w, r.Body))
+	})
 	w := r.worker("a")
 	health := func() int { return send(http.MethodGet, w.url+PathHealth, "").status }
 	w.unlink()
@@ -268,6 +273,9 @@ func TestCallsWaitForALinkThatComesBack(t *testing.T) {
 	r.await("the call is waiting", func() bool {
 		w.mu.Lock()
 		defer w.mu.Unlock()
+		for _, e := range w.errands {
+			e.began = e.began.Add(-time.Hour)
+		}
 		return len(w.errands) == 1
 	})
 	down := health()

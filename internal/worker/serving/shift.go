@@ -43,6 +43,7 @@ type visit struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	signed chan bool
+	began  time.Time // it changes only before the visit is among the spent
 
 	digest  digest
 	awaited atomic.Bool   // by a call with the same digest
@@ -82,7 +83,7 @@ func (s *shift) receive(r *report) error {
 	case r.Call != nil && v != nil:
 		return errors.New("the worker gave two calls one ID")
 	case r.Call != nil && s.running.Err() == nil:
-		return s.begin(r.ID, r.Call)
+		return s.begin(r.ID, r.Call, time.Now().Add(-max(r.Waited, 0)))
 	case r.Signed != nil && v != nil:
 		select {
 		case v.signed <- *r.Signed:
@@ -92,7 +93,7 @@ func (s *shift) receive(r *report) error {
 	return nil
 }
 
-func (s *shift) begin(id uint64, c *call) error {
+func (s *shift) begin(id uint64, c *call, began time.Time) error {
 	if c.size() > maxCall {
 		return fmt.Errorf("the worker sent a call of %d bytes", c.size())
 	}
@@ -100,7 +101,7 @@ func (s *shift) begin(id uint64, c *call) error {
 	if err != nil || !goesOnLink(target) {
 		return fmt.Errorf("the worker sent a call for %.100q, which is not ACME's", c.Target)
 	}
-	v := &visit{shift: s, id: id, signed: make(chan bool, 1), over: make(chan struct{})}
+	v := &visit{shift: s, id: id, began: began, signed: make(chan bool, 1), over: make(chan struct{})}
 	var ok bool
 	if v.letter, ok = s.account.Accept(s.parking, c.Source, c.size(), c.Room, v); !ok {
 		s.link.Send(&task{ID: id, Answer: new(answer)})
@@ -156,6 +157,8 @@ func (v *visit) settle(flag *bool) {
 		v.letter.Close()
 	}
 }
+
+func (v *visit) Began() time.Time { return v.began }
 
 func (v *visit) Leaving() <-chan struct{} { return v.shift.parking.Done() }
 
