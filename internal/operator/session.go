@@ -100,6 +100,7 @@ func (o *Operator) runSession(ctx context.Context) error {
 	end()
 	s.setClosing(false)
 	o.desk.Update(line.Names{}, 0)
+	o.desk.Shut()
 	n.Abandon()
 	s.jobs.Wait()
 	return cmp.Or(err, log.Close())
@@ -161,6 +162,9 @@ func (s *session) updateView() {
 	if news || now.Confirmed != old.Confirmed || now.Closed != old.Closed || now.Windows != old.Windows || now.Doors != old.Doors {
 		s.view.Store(new(now))
 		s.confirmation.notify()
+	}
+	if now.Closed.Reason != "" && old.Closed.Reason == "" {
+		s.desk.Shut()
 	}
 	if news {
 		s.changed.notify()

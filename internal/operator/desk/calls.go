@@ -82,6 +82,7 @@ func (d *Desk) Enter(ctx context.Context, entries []frontdoor.Entry, hold time.D
 	c := &call{results: make([]frontdoor.Result, len(entries)), open: len(entries), some: make(chan struct{}, 1), all: make(chan struct{})}
 	places := make([]*place, len(entries))
 	d.mu.Lock()
+	shut := d.shut
 	for i, e := range entries {
 		places[i] = d.seat(e, seat{c, i})
 	}
@@ -91,7 +92,9 @@ func (d *Desk) Enter(ctx context.Context, entries []frontdoor.Entry, hold time.D
 			d.pack(p)
 		}
 	}
-	c.hold(ctx, hold)
+	if d.operator.Closed() == nil {
+		c.hold(ctx, hold, shut)
+	}
 	d.dismiss(c, places)
 	select {
 	case <-c.all: // Those that have had their turns get their answers within seconds.
@@ -125,7 +128,7 @@ func (d *Desk) seat(e frontdoor.Entry, s seat) *place {
 }
 
 // hold waits for all of a call's answers, but for only a quarter as long once some are receipts.
-func (c *call) hold(ctx context.Context, hold time.Duration) {
+func (c *call) hold(ctx context.Context, hold time.Duration, shut <-chan struct{}) {
 	end, some := time.After(hold), c.some
 	for delay := (<-chan time.Time)(nil); ; {
 		select {
@@ -135,10 +138,19 @@ func (c *call) hold(ctx context.Context, hold time.Duration) {
 		case <-c.all:
 		case <-end:
 		case <-delay:
+		case <-shut:
 		case <-ctx.Done():
 		}
 		return
 	}
+}
+
+// Shut lets the held calls go to other doors, once the operator says that it is closed.
+func (d *Desk) Shut() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	close(d.shut)
+	d.shut = make(chan struct{})
 }
 
 // dismiss tells those of a call that are still waiting when to come back.

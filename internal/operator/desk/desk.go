@@ -64,6 +64,7 @@ type Desk struct {
 	record           *line.Record
 	requests, orders queue
 	up               policy.Set
+	shut             chan struct{} // closed, and replaced, to let the held calls go
 	allowance        allowance
 	senders          [1 << 16]sender // by the first bytes of an ID
 	challenges       challenges
@@ -97,7 +98,7 @@ func (w *waiter) calling() bool { return len(w.seats) > 0 || w.turn != nil }
 
 // New returns a desk that gives no turn until Run is called.
 func New(o Operator, opts Options) *Desk {
-	d := &Desk{operator: o, now: opts.Now, wake: make(chan struct{}, 1), record: line.NewRecord(accounts)}
+	d := &Desk{operator: o, now: opts.Now, wake: make(chan struct{}, 1), shut: make(chan struct{}), record: line.NewRecord(accounts)}
 	d.requests = queue{Line: line.New[waiter](maxPlaces, d.record, opts.Weigh), meters: newMeters("native")}
 	d.orders = queue{Line: line.New[waiter](maxPlaces, d.record, opts.Weigh), meters: newMeters("acme")}
 	d.allowance = allowance{configured: opts.PerSource, short: opts.Short}

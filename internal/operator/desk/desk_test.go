@@ -179,7 +179,8 @@ func TestClosedDoorSendsItsLineElsewhere(t *testing.T) {
 	inOffice(t, 0, func(o *office) {
 		waiting := o.call(o.t.Context(), time.Second, entries("a"))
 		set[error](o, &o.closed, &api.RetryError{Reason: "no quorum"})
-		o.want(waiting, "[refused]", time.Second)
+		o.Shut()
+		o.want(waiting, "[refused]", 0)
 		if _, err := o.Recognize(o.t.Context(), entries("b")); err == nil {
 			o.t.Error("a closed door has proofs checked")
 		}
