@@ -11,6 +11,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"net/http"
 	"sync"
@@ -27,7 +28,8 @@ const (
 	MaxItem = 2 << 20
 	// fullMessage is the size at which a message takes no more items.
 	fullMessage = 256 << 10
-	// maxQueued is how many messages may wait for an end that is not reading.
+	// maxQueued is how many messages a core keeps for a worker that is not reading. A worker has
+	// no such limit: its listener has paid for its calls, and a new link gets them all at once.
 	maxQueued = 256
 	// gather is the least time between two messages that are not full.
 	gather = time.Millisecond
@@ -58,6 +60,7 @@ type Link[In, Out any] struct {
 	stream stream
 	close  func() // ends the stream's waits
 	wake   chan struct{}
+	limit  int // of queued
 
 	mu     sync.Mutex
 	queued []message
@@ -69,8 +72,8 @@ type stream interface {
 	Receive() (*message, error)
 }
 
-func newLink[In, Out any](s stream, close func()) *Link[In, Out] {
-	return &Link[In, Out]{stream: s, close: close, wake: make(chan struct{}, 1)}
+func newLink[In, Out any](s stream, limit int, close func()) *Link[In, Out] {
+	return &Link[In, Out]{stream: s, limit: limit, close: close, wake: make(chan struct{}, 1)}
 }
 
 // Dial begins a link to the core's handler at path. Run reports whether it could be made.
@@ -78,7 +81,7 @@ func Dial[In, Out any](ctx context.Context, transport http.RoundTripper, path st
 	ctx, cancel := context.WithCancel(ctx)
 	client := connect.NewClient[message, message](&http.Client{Transport: transport}, "https://core"+path, options(), connect.WithAcceptCompression("gzip", nil, nil))
 	s := client.CallBidiStream(ctx)
-	return newLink[In, Out](s, func() {
+	return newLink[In, Out](s, math.MaxInt, func() {
 		cancel()
 		_ = s.CloseRequest()
 	})
@@ -102,7 +105,7 @@ func Handler[In, Out any](path string, serve func(context.Context, *Link[In, Out
 			}
 		}
 		connect.NewBidiStreamHandler(path, func(ctx context.Context, s *connect.BidiStream[message, message]) error {
-			return serve(ctx, newLink[In, Out](s, interrupt))
+			return serve(ctx, newLink[In, Out](s, maxQueued, interrupt))
 		}, options(), connect.WithCompression("gzip", nil, nil)).ServeHTTP(w, r)
 	})
 }
@@ -119,7 +122,7 @@ func (l *Link[In, Out]) Send(item *Out) {
 		l.fail(cmp.Or(err, fmt.Errorf("an item has %d bytes", len(encoded))))
 	case last >= 0 && len(l.queued[last]) < fullMessage:
 		l.queued[last] = append(l.queued[last], encoded...)
-	case len(l.queued) == maxQueued:
+	case len(l.queued) == l.limit:
 		l.fail(errors.New("the other end is not reading"))
 	default:
 		l.queued = append(l.queued, encoded)

@@ -41,7 +41,7 @@ func (p pipe) Receive() (*message, error) {
 func expectBreak(t *testing.T, want string, spoil func(*Link[int, []byte], pipe)) {
 	synctest.Test(t, func(t *testing.T) {
 		p := pipe{make(chan message, 1), make(chan message), make(chan struct{})}
-		l := newLink[int, []byte](p, func() { close(p.closed) })
+		l := newLink[int, []byte](p, maxQueued, func() { close(p.closed) })
 		spoil(l, p)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
@@ -102,6 +102,17 @@ func TestItemsComeWholeAndInOrder(t *testing.T) {
 	})
 	if !slices.Equal(got, want) {
 		t.Errorf("%d of %d came back, or in another order: %v", len(got), len(want), err)
+	}
+}
+
+// Clients choose how much a worker has to send. If that could break its link, it would break the next too.
+func TestAWorkersBacklogDoesNotBreakItsLink(t *testing.T) {
+	l := dialEcho(t)
+	for range maxQueued + 1 {
+		l.Send(new(make([]byte, fullMessage)))
+	}
+	if err := l.Run(t.Context(), func(*[]byte) error { return errors.New("it works") }); err.Error() != "it works" {
+		t.Error(err)
 	}
 }
 
