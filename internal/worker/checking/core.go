@@ -1,10 +1,8 @@
 package checking
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -68,6 +66,9 @@ func (w *Workers) serve(ctx context.Context, l *link.Link[report, task]) error {
 	w.present = append(w.present, r)
 	w.mu.Unlock()
 
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go r.watch(ctx)
 	dismiss := func() {}
 	err := w.hub.Attend(ctx, r.trouble, func() error {
 		return l.Run(ctx, func(news *report) error {
@@ -109,8 +110,10 @@ func (w *Workers) Allowances() (all []string) {
 func (w *Workers) Prove(requests []*request.Request) []error {
 	w.mu.Lock()
 	var r *remote
-	if len(w.present) > 0 {
-		r = slices.MinFunc(w.present, func(a, b *remote) int { return cmp.Compare(a.proving.Load(), b.proving.Load()) })
+	for _, other := range w.present {
+		if !other.late.Load() && (r == nil || other.proving.Load() < r.proving.Load()) {
+			r = other
+		}
 	}
 	w.mu.Unlock()
 	if r == nil {
@@ -124,6 +127,7 @@ type remote struct {
 	link    *link.Link[report, task]
 	room    atomic.Pointer[validate.Room] // nil until it is ready
 	proving atomic.Int64                  // requests
+	late    atomic.Bool                   // with proofs, and so is given no more until they come
 
 	allowances []string // under the lock of Workers
 
@@ -131,11 +135,15 @@ type remote struct {
 	last   uint64             // ID
 	steps  map[uint64]pending // nil once the link has broken
 	proofs map[uint64]chan<- []string
+	mute   time.Duration // for which it has had a step queued, and reported on none
+	age    time.Duration // as watch has counted it
 }
 
 type pending struct {
 	validate.Caller
-	begun bool
+	due          time.Duration // the remote's age by which it must have ended
+	needsAddress bool          // a lookup before a visit
+	begun        bool
 }
 
 // Room implements validate.Checker.
@@ -161,7 +169,9 @@ func (r *remote) Take(s *validate.Step, c validate.Caller) {
 	}
 	r.last++
 	id := r.last
-	r.steps[id] = pending{Caller: c}
+	r.steps[id] = pending{
+		Caller: c, due: r.age + s.Timeout + maxOverrun, needsAddress: s.Kind == validate.LookUp && !s.CAAOnly && s.Method != request.DNS01,
+	}
 	r.mu.Unlock()
 	r.link.Send(&task{ID: id, Step: s})
 }
@@ -178,36 +188,39 @@ func (r *remote) receive(news *report) error {
 		if answer := r.takeProof(news.ID); answer != nil {
 			answer <- news.Proofs
 		}
+		r.late.Store(false)
 		return nil
 	}
-	if err := checkResult(news.Result); err != nil {
+	switch step, err := r.advance(news); {
+	case err != nil:
 		return err
-	}
-	r.mu.Lock()
-	step, asked := r.steps[news.ID]
-	if news.Result != nil {
-		delete(r.steps, news.ID)
-	} else if asked {
-		r.steps[news.ID] = pending{step.Caller, true}
-	}
-	r.mu.Unlock()
-	switch {
-	case !asked:
-		return errors.New("it reported on a step that it does not have")
 	case news.Result != nil:
-		step.end(news.Result)
+		step.end(trimmed(news.Result))
 	case !step.begun:
 		step.Begun()
 	}
 	return nil
 }
 
-// checkResult refuses a failure that would make no verdict, or a yes.
-func checkResult(r *validate.Result) error {
-	if r != nil && r.Failure != nil && (r.Failure.Problem < request.Malformed || r.Failure.Problem > request.ServerInternal) {
-		return fmt.Errorf("it reported a failure of the unknown kind %d", r.Failure.Problem)
+// advance notes a report on a step, and returns the step as it was.
+func (r *remote) advance(news *report) (pending, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	step, asked := r.steps[news.ID]
+	if !asked {
+		return step, errors.New("it reported on a step that it does not have")
 	}
-	return nil
+	if err := step.check(news.Result); err != nil {
+		return step, err
+	}
+	if r.mute = 0; news.Result != nil {
+		delete(r.steps, news.ID)
+	} else {
+		begun := step
+		begun.begun = true
+		r.steps[news.ID] = begun
+	}
+	return step, nil
 }
 
 // loseAll ends what the worker had, so that it goes to the others.
@@ -247,7 +260,10 @@ func (r *remote) prove(requests []*request.Request) []error {
 	select {
 	case reasons = <-answer:
 	case <-time.After(proveWait):
-		r.takeProof(t.ID)
+		r.late.Store(true) // first, since the answer may be coming just now
+		if r.takeProof(t.ID) == nil {
+			r.late.Store(false)
+		}
 	}
 	if len(reasons) != len(requests) {
 		return nil

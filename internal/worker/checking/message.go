@@ -6,6 +6,7 @@
 //
 //	message.go  what the two ends say
 //	core.go     a worker, as a validate.Checker of the core's
+//	doubt.go    what the core does not take from one
 //	worker.go   the worker's end
 package checking
 
