@@ -13,32 +13,6 @@ import (
 	"github.com/lantern-trust/lantern/internal/base/source"
 )
 
-// The connections that have yet to show who they are, and what each may send.
-// An honest handshake takes 3 kB, and TLS itself would buffer a hundred times that.
-const (
-	maxHandshakes     = 512
-	maxHandshakeBytes = 16 << 10
-)
-
-// A stranger is a connection that may send only so much until it is known.
-type stranger struct {
-	net.Conn
-	left  int
-	known bool // set before a second goroutine reads
-}
-
-func (s *stranger) Read(b []byte) (int, error) {
-	if s.known {
-		return s.Conn.Read(b)
-	}
-	if s.left == 0 {
-		return 0, fmt.Errorf("the handshake is over %d bytes", maxHandshakeBytes)
-	}
-	n, err := s.Conn.Read(b[:min(len(b), s.left)])
-	s.left -= n
-	return n, err
-}
-
 // accept serves ln until ctx ends.
 func (n *Network) accept(ctx context.Context, ln net.Listener, h Handler, server *rpcServer) error {
 	var wg sync.WaitGroup
@@ -47,7 +21,7 @@ func (n *Network) accept(ctx context.Context, ln net.Listener, h Handler, server
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = ln.Close() })
 
-	var waiting lobby
+	var waiting source.Lobby
 	for {
 		raw, err := ln.Accept()
 		switch {
@@ -61,12 +35,12 @@ func (n *Network) accept(ctx context.Context, ln net.Listener, h Handler, server
 			time.Sleep(redialAfterFailure)
 			continue
 		}
-		handshake, end := waiting.enter(ctx, source.Of(raw.RemoteAddr().String()))
+		handshake, end := waiting.Enter(ctx, source.Of(raw.RemoteAddr().String()), handshakeTimeout)
 		config := n.tlsConfig(nil, Control.protocol(), Bulk.protocol(), ACME.protocol(), rpcProtocol)
 		wg.Go(func() {
 			defer raw.Close()
 			defer end()
-			n.serve(ctx, handshake, tls.Server(&stranger{Conn: raw, left: maxHandshakeBytes}, config), h, server)
+			n.serve(ctx, handshake, tls.Server(&source.Stranger{Conn: raw}, config), h, server)
 		})
 	}
 }
@@ -78,7 +52,7 @@ func (n *Network) serve(ctx, handshake context.Context, conn *tls.Conn, h Handle
 		n.refusals.Do(func() { n.log.Warn("refused a connection", "from", conn.RemoteAddr().String(), "error", err) })
 		return
 	}
-	conn.NetConn().(*stranger).known = true
+	conn.NetConn().(*source.Stranger).Known.Store(true)
 	state := conn.ConnectionState()
 	l, err := n.identify(state)
 	if err != nil {

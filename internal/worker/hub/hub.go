@@ -18,12 +18,16 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/base/source"
 	"github.com/lantern-trust/lantern/internal/worker/credential"
 	"github.com/lantern-trust/lantern/internal/worker/link"
 )
 
-// rereadEvery is how soon a credential that is made or deleted takes effect.
-const rereadEvery = time.Second
+const (
+	// rereadEvery is how soon a credential that is made or deleted takes effect.
+	rereadEvery      = time.Second
+	handshakeTimeout = 4 * time.Second
+)
 
 // Config is the [workers] table of an operator's configuration.
 type Config struct {
@@ -40,7 +44,12 @@ type Hub struct {
 	mux        http.ServeMux
 	roster     atomic.Pointer[credential.Roster]
 	complaints rate.Sometimes
-	conns      sync.Map // of *tls.Conn that have made a call
+	forClients map[string]int64 // the memory of each path that carries clients' calls
+	lobby      source.Lobby
+	// These have, by *tls.Conn, what lets go of a stranger's and of a worker's.
+	guests, conns sync.Map
+
+	connections, attending, ownCalls, clientCalls quota
 
 	mu    sync.Mutex
 	links []*Link
@@ -58,7 +67,7 @@ type Link struct {
 
 // New reads the credentials. It fails only if what it cannot read would keep every worker out.
 func New(c Config, log *slog.Logger) (*Hub, error) {
-	h := &Hub{config: c, log: log, complaints: rate.Sometimes{Interval: time.Minute}}
+	h := &Hub{config: c, log: log, complaints: rate.Sometimes{Interval: time.Minute}, forClients: map[string]int64{}}
 	if err := h.reread(); err != nil && h.roster.Load().Core == nil {
 		return nil, err
 	}
@@ -70,7 +79,7 @@ func (h *Hub) reread() error {
 	h.roster.Store(roster)
 	h.conns.Range(func(conn, _ any) bool {
 		if _, listed := roster.Identify(new(conn.(*tls.Conn).ConnectionState())); !listed {
-			_ = conn.(*tls.Conn).NetConn().Close()
+			cut(conn.(net.Conn))
 		}
 		return true
 	})
@@ -94,12 +103,25 @@ func (h *Hub) Handle(pattern string, role credential.Role, handler http.Handler)
 	})
 }
 
+// HandleClients is Handle for a path at which serving workers pass on many calls at once.
+// Those of one worker may take up memory, in bytes, beside what their handler spends.
+func (h *Hub) HandleClients(path string, memory int64, handler http.Handler) {
+	h.forClients[path] = memory
+	h.Handle(path, credential.Serve, handler)
+}
+
 // Caller returns the worker that made a call. ctx is the call's.
 func Caller(ctx context.Context) credential.Member { return ctx.Value(callerKey{}).(Link).Member }
 
 // Attend shows the worker that made a call as at work, for as long as work takes. ctx is the call's.
+// It refuses a worker that has too many links.
 func (h *Hub) Attend(ctx context.Context, trouble func() string, work func() error) error {
 	l := ctx.Value(callerKey{}).(Link)
+	release := h.attending.take(l.Name+" "+string(l.Role), 1, linksPerRole)
+	if release == nil {
+		return fmt.Errorf("%d workers are using the credential of %s; give each its own", linksPerRole, l.Name)
+	}
+	defer release()
 	l.Since, l.Trouble = time.Now(), trouble
 	h.change(func() { h.links = append(h.links, &l) })
 	defer h.change(func() { h.links = slices.DeleteFunc(h.links, func(other *Link) bool { return other == &l }) })
@@ -124,9 +146,9 @@ func (h *Hub) Workers() (listed []credential.Member, links []*Link) {
 // Serve serves a listener until ctx ends.
 func (h *Hub) Serve(ctx context.Context, ln net.Listener) error {
 	server := &http.Server{
-		Handler: &h.mux, TLSConfig: h.tlsConfig(), HTTP2: link.Health(), Protocols: new(http.Protocols),
-		BaseContext: func(net.Listener) context.Context { return ctx }, ConnState: h.track,
-		ReadHeaderTimeout: 4 * time.Second, ErrorLog: slog.NewLogLogger(h.log.Handler(), slog.LevelDebug),
+		Handler: http.HandlerFunc(h.serveCall), TLSConfig: h.tlsConfig(), HTTP2: link.Health(), Protocols: new(http.Protocols),
+		BaseContext: func(net.Listener) context.Context { return ctx }, ConnContext: h.receive, ConnState: h.track,
+		ErrorLog: slog.NewLogLogger(h.log.Handler(), slog.LevelDebug),
 	}
 	server.Protocols.SetHTTP2(true)
 	go func() {
@@ -137,19 +159,10 @@ func (h *Hub) Serve(ctx context.Context, ln net.Listener) error {
 		}
 		_ = server.Close()
 	}()
-	if err := server.ServeTLS(ln, "", ""); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.ServeTLS(strangers{ln}, "", ""); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("workers.listen: %w", err)
 	}
 	return nil
-}
-
-func (h *Hub) track(conn net.Conn, state http.ConnState) {
-	switch state {
-	case http.StateActive:
-		h.conns.Store(conn, nil)
-	case http.StateClosed:
-		h.conns.Delete(conn)
-	}
 }
 
 func (h *Hub) tlsConfig() *tls.Config {

@@ -24,6 +24,8 @@ func check(t *testing.T, err error) {
 	}
 }
 
+const clientsMemory = 1 << 20
+
 // A core attends each call of /ROLE until it ends, with its query as its trouble.
 type core struct {
 	*testing.T
@@ -49,6 +51,7 @@ func newCore(t *testing.T, workers map[string][]credential.Role) core {
 			})
 		}))
 	}
+	c.HandleClients("/clients", clientsMemory, http.NotFoundHandler())
 	ln, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
 	c.address = ln.Addr().String()

@@ -3,7 +3,6 @@ package serving
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -17,12 +16,8 @@ import (
 	"github.com/lantern-trust/lantern/internal/worker/link"
 )
 
-const (
-	// linksPerWorker allows for a link that has not been found dead yet, and for an upgrade.
-	linksPerWorker = 4
-	// stopTime is how long a core that is stopping waits for its last answers to arrive.
-	stopTime = time.Second
-)
+// stopTime is how long a core that is stopping waits for its last answers to arrive.
+const stopTime = time.Second
 
 // Clients is the core's end: it serves the calls that its workers pass on. It is safe
 // for concurrent use.
@@ -56,7 +51,7 @@ func Accept(h *hub.Hub, handler http.Handler, memory int64, monitor *serve.Monit
 	}
 	c.running, c.stop = context.WithCancel(context.Background())
 	h.Handle(linkPath, credential.Serve, link.Handler(linkPath, c.attend))
-	h.Handle(streamPath, credential.Serve, http.HandlerFunc(c.serveStream))
+	h.HandleClients(streamPath, memory, http.HandlerFunc(c.serveStream))
 	return c
 }
 
@@ -97,12 +92,10 @@ func (c *Clients) join(name string, s *shift) error {
 	if c.accounts[name] == nil {
 		c.accounts[name] = &account{Relay: serve.NewRelay("worker "+name, c.monitor)}
 	}
-	switch s.account = c.accounts[name]; {
-	case c.running.Err() != nil:
+	if c.running.Err() != nil {
 		return errors.New("the core is stopping")
-	case s.account.links == linksPerWorker:
-		return fmt.Errorf("%d workers are using the credential of %s; give each its own", linksPerWorker, name)
 	}
+	s.account = c.accounts[name]
 	s.account.links++
 	c.shifts[s] = true
 	c.divide()

@@ -122,7 +122,7 @@ func TestAWorkerThatBreaksTheRulesLosesItsLink(t *testing.T) {
 func TestOneCredentialHasFewLinks(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, plenty, nil)
-	for range linksPerWorker {
+	for range 4 {
 		r.worker("a")
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), outage)

@@ -1,42 +1,44 @@
-package peer
+package source
 
 import (
 	"context"
 	"slices"
-
-	"github.com/lantern-trust/lantern/internal/base/source"
+	"time"
 )
 
-// A lobby holds the connections that have yet to show who they are. When it is full,
+// MaxHandshakes is how many connections a Lobby holds.
+const MaxHandshakes = 512
+
+// A Lobby holds the connections that have yet to show who they are. When it is full,
 // the source that has most loses its oldest, so a crowd pushes out only its own.
 // One goroutine owns it.
-type lobby struct {
+type Lobby struct {
 	guests []guest // oldest first
-	counts map[source.Source]int
+	counts map[Source]int
 }
 
 type guest struct {
-	from      source.Source
+	from      Source
 	handshake context.Context
 	end       context.CancelFunc
 }
 
-// enter returns the context of a new connection's handshake.
-func (l *lobby) enter(ctx context.Context, from source.Source) (context.Context, context.CancelFunc) {
-	if len(l.guests) == maxHandshakes {
+// Enter returns the context of a new connection's handshake.
+func (l *Lobby) Enter(ctx context.Context, from Source, timeout time.Duration) (context.Context, context.CancelFunc) {
+	if len(l.guests) == MaxHandshakes {
 		l.guests = slices.DeleteFunc(l.guests, func(g guest) bool { return g.handshake.Err() != nil })
 	}
-	if len(l.guests) == maxHandshakes {
+	if len(l.guests) == MaxHandshakes {
 		l.evict()
 	}
-	handshake, end := context.WithTimeout(ctx, handshakeTimeout)
+	handshake, end := context.WithTimeout(ctx, timeout)
 	l.guests = append(l.guests, guest{from, handshake, end})
 	return handshake, end
 }
 
-func (l *lobby) evict() {
+func (l *Lobby) evict() {
 	if clear(l.counts); l.counts == nil {
-		l.counts = make(map[source.Source]int)
+		l.counts = make(map[Source]int)
 	}
 	most := 0
 	for _, g := range l.guests {

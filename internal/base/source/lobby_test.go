@@ -1,28 +1,27 @@
-package peer
+package source
 
 import (
 	"testing"
 	"testing/synctest"
-
-	"github.com/lantern-trust/lantern/internal/base/source"
+	"time"
 )
 
 func TestACrowdPushesOutOnlyItsOwnHandshakes(t *testing.T) {
-	peer := source.Of("192.0.2.1:1")
+	peer := Of("192.0.2.1:1")
 	for name, crowd := range map[string]struct {
-		from    source.Source
+		from    Source
 		hangsUp bool
 	}{
-		"silent, from elsewhere":     {from: source.Of("192.0.2.2:1")},
+		"silent, from elsewhere":     {from: Of("192.0.2.2:1")},
 		"gone, from the same source": {from: peer, hangsUp: true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			var l lobby
-			distant, end := l.enter(t.Context(), peer)
+			var l Lobby
+			distant, end := l.Enter(t.Context(), peer, time.Second)
 			defer end()
 			var open []func() error
-			for range 4 * maxHandshakes {
-				handshake, end := l.enter(t.Context(), crowd.from)
+			for range 4 * MaxHandshakes {
+				handshake, end := l.Enter(t.Context(), crowd.from, time.Second)
 				if open = append(open, handshake.Err); crowd.hangsUp {
 					end()
 				}
@@ -30,8 +29,8 @@ func TestACrowdPushesOutOnlyItsOwnHandshakes(t *testing.T) {
 			if distant.Err() != nil {
 				t.Errorf("%s: the peer's handshake was ended", name)
 			}
-			if open[3*maxHandshakes]() == nil {
-				t.Errorf("%s: over %d handshakes are open", name, maxHandshakes)
+			if open[3*MaxHandshakes]() == nil {
+				t.Errorf("%s: over %d handshakes are open", name, MaxHandshakes)
 			}
 		})
 	}

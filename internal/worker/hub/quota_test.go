@@ -1,0 +1,81 @@
+package hub
+
+import (
+	"errors"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/base/source"
+	"github.com/lantern-trust/lantern/internal/worker/credential"
+	"github.com/lantern-trust/lantern/internal/worker/link"
+)
+
+func TestStrangersHaveFewConnections(t *testing.T) {
+	c := newCore(t, map[string][]credential.Role{"a": both()})
+	began := time.Now()
+	var first net.Conn
+	for i := range source.MaxHandshakes + 1 {
+		conn, err := net.Dial("tcp", c.address)
+		check(t, err)
+		defer conn.Close()
+		if i == 0 {
+			first = conn
+		}
+	}
+	if _, err := c.call("a", "check"); err != nil {
+		t.Errorf("a worker is kept out: %v", err)
+	}
+	// Its own time-out would close it only later.
+	check(t, first.SetReadDeadline(began.Add(handshakeTimeout)))
+	if _, err := first.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Error("the first is still open")
+	}
+}
+
+func TestAWorkerHasFewConnectionsAndLinks(t *testing.T) {
+	c := newCore(t, map[string][]credential.Role{"thief": both(), "other": both()})
+	for range maxConns {
+		_, err := c.call("thief", "check")
+		check(t, err)
+	}
+	if _, links := c.Workers(); len(links) != linksPerRole {
+		t.Errorf("it has %d links", len(links))
+	}
+	if _, err := c.call("thief", "check"); err == nil {
+		t.Error("it has one more connection")
+	}
+	_, err := c.call("other", "check")
+	check(t, err)
+}
+
+func TestAnswersThatAWorkerDoesNotTakeAreChargedToIt(t *testing.T) {
+	for path, most := range map[string]int{"/clients": clientsMemory / callCost, "/check": maxOwnCalls, "/nowhere": maxOwnCalls} {
+		t.Run(path, func(t *testing.T) {
+			c := newCore(t, map[string][]credential.Role{"thief": {credential.Serve}})
+			own, err := credential.Load(filepath.Join(c.dir, "thief"))
+			check(t, err)
+			transport := link.NewTransport(c.address, own.TLS())
+			transport.HTTP2.MaxReceiveBufferPerStream = 1
+			client := &http.Client{Transport: transport}
+			var untaken []*http.Response
+			for len(untaken) <= most {
+				response, err := client.Get("https://core" + path) //nolint:bodyclose // below
+				if err != nil {
+					break
+				}
+				untaken = append(untaken, response)
+			}
+			if len(untaken) > most || len(untaken) < most/2 {
+				t.Errorf("the core keeps %d answers, want about %d", len(untaken), most)
+			}
+			for _, response := range untaken {
+				response.Body.Close()
+			}
+			c.await("there is room again", func() bool { _, err := c.call("thief", path[1:]); return err == nil })
+		})
+	}
+}
