@@ -1,6 +1,9 @@
 package acme
 
 import (
+	"bytes"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"sync"
 	"testing"
@@ -97,4 +100,27 @@ func TestCallsGiveWayToTheClose(t *testing.T) {
 			}
 		}
 	})
+}
+
+// BenchmarkWaitingPoll is the handler's part of one poll of an order that waits for its batch.
+func BenchmarkWaitingPoll(b *testing.B) {
+	w := newWorld(b, Config{HeldPolls: 1}, func() {})
+	defer func() {
+		for n := range w.operators {
+			w.stop(n)
+		}
+	}()
+	a, s := w.owner(), w.operator(1).server
+	o := w.finalized(a, "a.test", "www.a.test")
+	s.held.TryAcquire(1)
+	b.ReportAllocs()
+	for b.Loop() {
+		b.StopTimer()
+		r, answer := httptest.NewRequest(http.MethodPost, o.URL, bytes.NewReader(must(a.Sign(w.ctx, o.URL, nil)))), httptest.NewRecorder()
+		r.Header.Set("Content-Type", "application/jose+json")
+		b.StartTimer()
+		if s.ServeHTTP(answer, r); answer.Header().Get("Retry-After") == "" || answer.Code != http.StatusOK {
+			b.Fatal(answer.Body)
+		}
+	}
 }

@@ -38,10 +38,11 @@ import (
 // A world is seven real servers and runners under an hourly policy, on fake time, with
 // stand-ins for the network, the sites and the issuer.
 type world struct {
-	t      *testing.T
+	t      testing.TB
 	ctx    context.Context
 	policy *policy.Policy
 	config Config
+	settle func() // waits until nothing more happens
 	dirs   map[int]string
 	skew   atomic.Int64 // of operator 1's clock
 
@@ -81,24 +82,7 @@ func inWorld(t *testing.T, config Config, test func(*world)) {
 func onFakeTime(t *testing.T, config Config, test func(*world)) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
-		template := policy.Policy{Start: time.Now().Add(-2 * time.Hour)}
-		for n := 1; n <= 7; n++ {
-			template.Operators = append(template.Operators, policy.Operator{URL: doorURL(n)})
-		}
-		w := &world{
-			t: t, ctx: t.Context(), config: config, ca: policytest.NewCA(template), changed: make(chan struct{}),
-			dirs: make(map[int]string), operators: make(map[int]*operator), entries: make(map[uint64][]byte),
-			requests: make(map[request.ID]*request.Request), statuses: make(map[request.ID]*api.Status),
-		}
-		w.policy, w.desk.stopped = w.ca.Policy, map[int]time.Time{}
-		w.sitesShow(0, request.Verdict{}, 0)
-		for n := 1; n <= 7; n++ {
-			w.dirs[n] = t.TempDir()
-			w.start(n)
-		}
-		w.publish()
-		w.publish()
-		time.Sleep(time.Second)
+		w := newWorld(t, config, synctest.Wait)
 		defer func() {
 			for n := range w.operators {
 				w.stop(n)
@@ -107,6 +91,28 @@ func onFakeTime(t *testing.T, config Config, test func(*world)) {
 		}()
 		test(w)
 	})
+}
+
+func newWorld(t testing.TB, config Config, settle func()) *world {
+	template := policy.Policy{Start: time.Now().Add(-2 * time.Hour).Truncate(time.Second)}
+	for n := 1; n <= 7; n++ {
+		template.Operators = append(template.Operators, policy.Operator{URL: doorURL(n)})
+	}
+	w := &world{
+		t: t, settle: settle, ctx: t.Context(), config: config, ca: policytest.NewCA(template), changed: make(chan struct{}),
+		dirs: make(map[int]string), operators: make(map[int]*operator), entries: make(map[uint64][]byte),
+		requests: make(map[request.ID]*request.Request), statuses: make(map[request.ID]*api.Status),
+	}
+	w.policy, w.desk.stopped = w.ca.Policy, map[int]time.Time{}
+	w.sitesShow(0, request.Verdict{}, 0)
+	for n := 1; n <= 7; n++ {
+		w.dirs[n] = t.TempDir()
+		w.start(n)
+	}
+	w.publish()
+	w.publish()
+	time.Sleep(time.Second)
+	return w
 }
 
 func doorURL(n int) string { return fmt.Sprintf("https://%d.ca.test", n) }
@@ -335,7 +341,7 @@ func (w *world) nextBatch() {
 
 func (w *world) publish() {
 	defer w.notify()
-	synctest.Wait()
+	w.settle()
 	var (
 		subjects []policytest.Subject
 		included []*api.Status

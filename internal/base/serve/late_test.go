@@ -9,12 +9,13 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 )
 
 // lateServer answers after the delay in a call's path, and reports each call that it is done with.
-func lateServer(t *testing.T, s Server, text string) (*fixture, <-chan struct{}) {
+func lateServer(t testing.TB, s Server, text string) (*fixture, <-chan struct{}) {
 	done := make(chan struct{}, 1)
 	return start(t, s, func(w http.ResponseWriter, r *http.Request) {
 		write := func(w http.ResponseWriter) { _, _ = io.WriteString(w, text) }
@@ -82,6 +83,23 @@ func TestLateAnswersAreBounded(t *testing.T) {
 	must(t, last.SetReadDeadline(time.Now().Add(20*time.Second)))
 	if got, kept := answer(last), f.late.connections(); got != "wait" || kept < memory/lateCost*3/4 {
 		t.Errorf("beside %d late answers, the next is %q", kept, got)
+	}
+}
+
+// BenchmarkAnswer has both ends of a call on a connection of its own, so the difference is what counts.
+func BenchmarkAnswer(b *testing.B) {
+	for name, delay := range map[string]time.Duration{"at once": 0, "late": 100 * time.Millisecond} {
+		b.Run(name, func(b *testing.B) {
+			f, done := lateServer(b, Server{Memory: 512 << 20}, strings.Repeat("x", 1500))
+			defer f.stop()
+			var reading sync.WaitGroup
+			for range b.N {
+				c := f.send(b, getLate(delay))
+				<-done
+				reading.Go(func() { answer(c); c.Close() })
+			}
+			reading.Wait()
+		})
 	}
 }
 

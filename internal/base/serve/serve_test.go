@@ -28,7 +28,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/base/source"
 )
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -75,7 +75,7 @@ type fixture struct {
 	logged *bytes.Buffer
 }
 
-func start(t *testing.T, s Server, h http.HandlerFunc) *fixture {
+func start(t testing.TB, s Server, h http.HandlerFunc) *fixture {
 	f := &fixture{ended: make(chan error, 1), logged: new(bytes.Buffer)}
 	s.Name, s.Address, s.Memory = "test", "127.0.0.1:0", cmp.Or(s.Memory, 4<<20)
 	s.Monitor = NewMonitor(slog.New(slog.NewTextHandler(f.logged, nil)), prometheus.NewRegistry())
@@ -89,7 +89,7 @@ func start(t *testing.T, s Server, h http.HandlerFunc) *fixture {
 }
 
 // send opens a connection, and writes text to it.
-func (f *fixture) send(t *testing.T, text string) net.Conn {
+func (f *fixture) send(t testing.TB, text string) net.Conn {
 	c, err := net.Dial("tcp", f.Addr().String())
 	must(t, err)
 	t.Cleanup(func() { c.Close() })
