@@ -34,7 +34,8 @@ func TestStockClientsWaitInACrowd(t *testing.T) {
 		running.Go(func() { pollEagerly(t, a, o.URL) })
 		must(a.Post(t.Context(), o.Authorizations[0], nil, nil)) // which spaces them out
 	}
-	metrics := must(http.Get(door.Admin + "/metrics"))
+	metrics, err := http.Get(door.Admin + "/metrics")
+	check(t, err)
 	defer metrics.Body.Close()
 	if !regexp.MustCompile(`late_answers{listener="public"} \d{3}`).Match(must(io.ReadAll(metrics.Body))) {
 		t.Error("hardly any answer is late")

@@ -215,6 +215,9 @@ func TestAParkedCallCostsTheCoreLittleAndOutlivesItsLink(t *testing.T) {
 }
 
 func TestALateAnswerIsKeptByTheWorkersKernel(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux paces answers")
+	}
 	t.Parallel()
 	const delay = time.Second
 	r := newRig(t, plenty, func(w http.ResponseWriter, r *http.Request) {
