@@ -53,8 +53,11 @@ func (s *Server) finalize(c *call, o *order.Order) (response, error) {
 	if err != nil {
 		return response{}, err
 	}
-	if o.Abandoned != "" {
-		return response{}, abandoned(o.Abandoned)
+	// An order that has ended with no receipt was promised nothing, so it is the call that fails.
+	if len(o.Receipt) == 0 {
+		if _, failure := s.outcome(c.Context(), o); failure != nil {
+			return response{}, failure
+		}
 	}
 	out := s.showOrder(c.Context(), o)
 	if out.retryAfter > 0 {

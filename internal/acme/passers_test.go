@@ -135,3 +135,17 @@ func TestSixthIsWaitedForThroughARestart(t *testing.T) {
 		}
 	})
 }
+
+func TestFinalizeFailsIfItsOrderIsRejectedWithNoReceipt(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		w.stop(5)
+		o := w.ready(a, "a.test")
+		w.start(5)
+		time.Sleep(time.Until(w.policy.Close(w.policy.OpenBatch(time.Now()))) - 10*time.Second)
+		w.stop(6)
+		w.stop(7)
+		go w.nextBatch()
+		w.refused(a.Finalize(w.ctx, o, newKey()), 500, typeServerInternal, "4 of 7")
+	})
+}
