@@ -228,11 +228,14 @@ func (q *inquiry) checkUnrecorded(r *request.Request, indexes []uint64) error {
 
 // standsWithout reports whether r may leave out an origin, as one that has shed it does. An ACME
 // client has not signed the list, so that may name no other request's entries, unless they
-// fail with the key anyway.
+// fail with the key anyway. It may name too few, and [Judge.Sweep] finds the rest.
 func (q *inquiry) standsWithout(origin *api.Origin, r *request.Request) bool {
 	list, entries := r.Revocation.List, origin.Revocation().List
-	return q.isBeyondTally(origin.Request, r) && list.Includes(entries) &&
-		(r.Method != request.ACME || len(list.Keys()) > 0 || entries.Includes(list))
+	fits := list.Includes(entries)
+	if r.Method == request.ACME {
+		fits = len(list.Keys()) > 0 || entries.Includes(list)
+	}
+	return fits && q.isBeyondTally(origin.Request, r)
 }
 
 // checkSigner takes the key that ordered the certificate, or nil if that is not known.

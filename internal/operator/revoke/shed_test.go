@@ -1,6 +1,7 @@
 package revoke
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -36,5 +37,37 @@ func TestAnOperatorThatIsShortOfDiskGoesOnRevoking(t *testing.T) {
 		stranger.Revocation.Origin = told.Revocation.Origin
 		w.want(stranger, "for another key")
 		w.want(naming(told, recents), "for another key")
+	})
+}
+
+func TestADoorThatHasShedAnOriginNeedNotKnowEveryEntry(t *testing.T) {
+	inWorld(t, func(w *world) {
+		site := w.order("owner", "site", "a.test")
+		w.Say(site, five)
+		one := w.next()
+		signed := w.askToRevoke("site", site, one)
+		w.Absent = 1 << 1
+		w.Say(site, seven)
+		two := w.next()
+		for range 10 {
+			w.next()
+		}
+		swept := make(chan *request.Request, 10)
+		go func() {
+			_ = w.Sweep(w.Context(), func(_ context.Context, requests []*request.Request) ([]*request.Receipt, error) {
+				swept <- requests[0]
+				return nil, nil
+			})
+		}()
+		r := naming(w.revocation("site", site, one), one)
+		r.Revocation.Origin = request.ID{}
+		w.want(r, "the origin must be")
+		r.Method, r.Proof = request.ACME, signed
+		w.want(r, "")
+		w.Say(r, seven)
+		w.next()
+		if len(swept) == 0 || !(<-swept).Revocation.List.HasIndex(two) {
+			w.Error("nobody asks to revoke the other entry")
+		}
 	})
 }
