@@ -39,10 +39,11 @@ func TestFinalizeThatGetsNoReceiptInTimeGoesOnAcrossARestart(t *testing.T) {
 		time.Sleep(time.Minute)
 		w.refuse(0)
 		time.Sleep(time.Minute)
-		w.nextBatch()
-		if must(a.Collect(w.ctx, o)); o.Receipt == nil {
-			t.Error("it has no receipt")
+		if w.ok(a.Poll(w.ctx, o)); o.Receipt == nil {
+			t.Fatal("it has no receipt")
 		}
+		w.nextBatch()
+		must(a.Collect(w.ctx, o))
 	})
 }
 
