@@ -51,7 +51,9 @@ func (c *check) enqueue() {
 	o, v := c.order, c.order.v
 	ticket := schedule.Ticket{Account: o.turns, Cohort: o.cohort, Weight: 1}
 	switch {
-	case o.isChallenge(), c.failures > 0:
+	case o.isChallenge(), c.failures > 0 && o.isPromising():
+	case c.failures > 0:
+		ticket.Cohort = cohort(o.chance, again)
 	case c.index > 0:
 		ticket.Cohort = min(o.cohort, cohort(o.chance, begun))
 	case !o.spread.Load():

@@ -83,8 +83,9 @@ type stage uint32
 const (
 	live    stage = iota // a challenge, for which a client is waiting
 	begun                // a job of which a name has passed, here or elsewhere
-	fresh                // a job's first name, and retries
+	fresh                // a job's first name
 	reserve              // a job that other operators take first
+	again                // a name that has failed, of a job that nobody has passed
 	stages
 )
 
