@@ -80,3 +80,12 @@ with 404, which HAProxy can be told to read as "no new calls" and any other bala
 
 The first run of `scenarios/ci/worker-faults.toml` lost one order of five names, which was invalid at its finalize. With a lifetime of three
 8 s batches, an order can expire 8 s after it is made, and a hung worker takes 5 s to find. The scenario now has a lifetime of six.
+
+## What the faults cost
+
+`scenarios/worker-faults.toml` at 34 orders a second, for its first three batches: one worker killed, one hung, and four restarted in turn.
+Of 6,048 good orders 8 were lost, with 570 names. With no workers and no faults it was also 8, with 570 names: the largest orders, of clients
+that try their names one by one, do not finish within three batches of 60 s.
+
+At that low rate the busiest core took 44 CPU-seconds either way, and its four workers 59 more. Workers are for load, or for keeping
+the core closed. They save nothing on a quiet operator.
