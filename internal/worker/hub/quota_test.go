@@ -2,6 +2,7 @@ package hub
 
 import (
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"os"
@@ -61,19 +62,19 @@ func TestAnswersThatAWorkerDoesNotTakeAreChargedToIt(t *testing.T) {
 			transport := link.NewTransport(c.address, own.TLS())
 			transport.HTTP2.MaxReceiveBufferPerStream = 1
 			client := &http.Client{Transport: transport}
-			var untaken []*http.Response
+			var untaken []io.Closer
 			for len(untaken) <= most {
 				response, err := client.Get("https://core" + path) //nolint:bodyclose // below
 				if err != nil {
 					break
 				}
-				untaken = append(untaken, response)
+				untaken = append(untaken, response.Body)
 			}
 			if len(untaken) > most || len(untaken) < most/2 {
 				t.Errorf("the core keeps %d answers, want about %d", len(untaken), most)
 			}
-			for _, response := range untaken {
-				response.Body.Close()
+			for _, body := range untaken {
+				body.Close()
 			}
 			c.await("there is room again", func() bool { _, err := c.call("thief", path[1:]); return err == nil })
 		})
