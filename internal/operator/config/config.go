@@ -84,7 +84,7 @@ type Peer struct {
 
 // Intake limits what the operator's front door takes.
 type Intake struct {
-	// Rate is accepted and has no effect: an operator measures what it can validate.
+	// Rate is accepted and has no effect: an operator takes work as it gets work done.
 	Rate int `toml:"rate,omitempty"`
 	// PerSource is the requests that one source may submit through this
 	// operator's API in a batch. Zero takes a sixteenth of the policy's capacity.

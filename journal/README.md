@@ -1,0 +1,134 @@
+# The journal
+
+Each entry is one design decision: the problem, the options with their numbers, and what failed. Entries are not rewritten, so figures and "the release" are those of their day.
+Where only a part is superseded, the rest is current. The [manual](../README.md#documentation) describes today's product, and [experiments](experiments/) has the code of rivals that lost.
+
+## The protocol
+
+| Entry | About | State |
+|---|---|---|
+| [threshold-signature](threshold-signature.md) | A list of ML-DSA signatures, against threshold BLS | Current |
+| [agreement](agreement.md) | Our own agreement core, against CometBFT | Current |
+| [lanes](lanes.md) | How seven operators come to have the same requests | Current |
+| [close](close.md) | Building the batch at the close, or as verdicts arrive | Current |
+| [timeouts](timeouts.md) | How long to wait for a leader | Current |
+| [parcel-size](parcel-size.md) | How long a parcel waits | Current |
+| [entry-order](entry-order.md) | The order of entries, against compression | Current |
+| [stranded-entries](stranded-entries.md) | An entry whose validator never signs | Current |
+| [recovery](recovery.md) | One mechanism for lost messages, restarts and lost disks | Current |
+| [restart](restart.md) | A start that does not read its old files | Current |
+| [node-parts](node-parts.md) | Splitting the node, and effects as data | Current |
+| [format-2](format-2.md) | Moving a running log to a new format | Current |
+
+## Amendments and revocation
+
+| Entry | About | State |
+|---|---|---|
+| [amendments](amendments.md) | Changing the operators while they run | Its rule on pledged keys is superseded by [handover](handover.md) |
+| [handover](handover.md) | A handover that always ends | Current |
+| [following-amendments](following-amendments.md) | How a reader follows amendments | Current |
+| [revocation](revocation.md) | Deciding revocations | Control of names through ACME is superseded by [revoking-by-authorization](revoking-by-authorization.md) |
+| [revoking-by-authorization](revoking-by-authorization.md) | Revoking with ACME authorizations alone | Current |
+| [revocation-lists](revocation-lists.md) | Getting revocations to every reader | What stays in memory is superseded by [revocation-room](revocation-room.md) |
+| [revocation-room](revocation-room.md) | Who may use up the revocation lists | Current |
+
+## Load
+
+| Entry | About | State |
+|---|---|---|
+| [the-line](the-line.md) | Promise little, and let the rest wait | Its room for challenges is superseded by [review-of-the-line-and-accounts](review-of-the-line-and-accounts.md) |
+| [admission](admission.md) | Promising what a measured rate allows | Superseded by [the-line](the-line.md) |
+| [overload](overload.md) | Work that grew the further behind an operator was | Its configured rate is superseded by [the-line](the-line.md) |
+| [scouts](scouts.md) | Three operators check first | Current |
+| [listener-budget](listener-budget.md) | One budget of memory for each listener | Its charges are superseded by [memory-for-strangers](memory-for-strangers.md) |
+| [memory-for-strangers](memory-for-strangers.md) | What a site, a reader or a source can make a node hold | Current |
+| [disk-budget](disk-budget.md) | Making the limits fit the disk | Current |
+| [outcome-archive](outcome-archive.md) | Keeping outcomes for a week | What a flood leaves is superseded by [disk-budget](disk-budget.md) |
+
+## Validation
+
+| Entry | About | State |
+|---|---|---|
+| [validation-scheduling](validation-scheduling.md) | Keeping failures away from good requests | Its short time-outs are superseded by [admission](admission.md) and [the-line](the-line.md) |
+| [trusting-the-resolver](trusting-the-resolver.md) | What an operator believes of its resolver and network | Current |
+| [names-and-keys](names-and-keys.md) | Weak keys, the suffix list and `accounturi` | Current |
+| [odd-sites](odd-sites.md) | Sites that a browser reaches and Go does not | Current |
+| [validation-cost](validation-cost.md) | `http.Transport` against a lean fetch | Current |
+| [validation-plumbing](validation-plumbing.md) | Our own DNS and HTTP code, against libraries | Current |
+
+## ACME
+
+| Entry | About | State |
+|---|---|---|
+| [acme](acme.md) | ACME through a front door that may lie | Its structure and accounts are superseded by [acme-rebuild](acme-rebuild.md) |
+| [acme-rebuild](acme-rebuild.md) | ACME in three parts, and accounts with no agreement | Whom the door waits for, and how accounts are copied, are superseded by [acme-spare](acme-spare.md) and [accounts-under-liars](accounts-under-liars.md) |
+| [acme-seals](acme-seals.md) | A result that outlives its operator's disk | Current |
+| [acme-passers](acme-passers.md) | No receipt for an order that cannot be issued | Its pings during a challenge are superseded by [acme-spare](acme-spare.md) |
+| [acme-spare](acme-spare.md) | A validator to spare, and an end to every order | Current |
+| [acme-overload](acme-overload.md) | Refusing new orders under overload | Superseded by [acme-line](acme-line.md) |
+| [acme-line](acme-line.md) | Orders in the line | Current |
+| [acme-budget](acme-budget.md) | What a front door may make others store | Current |
+| [accounts-under-liars](accounts-under-liars.md) | Accounts that no record can stop | Current |
+| [waiting-crowd](waiting-crowd.md) | More waiting clients than a door has files | Current |
+| [stock-renewals](stock-renewals.md) | A stock client's renewal must not take a site down | Current |
+
+## Workers
+
+| Entry | About | State |
+|---|---|---|
+| [serving-workers](serving-workers.md) | Serving clients from workers | Current |
+| [operating-workers](operating-workers.md) | Saying truly what workers do | Current |
+
+## The log and its readers
+
+| Entry | About | State |
+|---|---|---|
+| [log-storage](log-storage.md) | Storing and copying the log | Current |
+| [read-shares](read-shares.md) | Feeding mirrors without slowing issuance | Current |
+| [audit](audit.md) | What an audit can prove | Current |
+| [verifier](verifier.md) | Strict parsing, and what it costs | Current |
+| [updates](updates.md) | Keeping clients current | Current |
+| [browser](browser.md) | Five of seven in a browser that knows one CA | Current |
+| [client](client.md) | Whom an owner's client believes, and when it asks | How it waits for a receipt is superseded by [the-line](the-line.md) |
+| [renewal](renewal.md) | Renewal's files, and what survives a crash | Current |
+
+## Operating it
+
+| Entry | About | State |
+|---|---|---|
+| [operations](operations.md) | Following the runbooks by hand | Current |
+| [health](health.md) | One definition of health | Current |
+| [status-page](status-page.md) | The status page | How it knows who is up is superseded by [health](health.md) |
+| [upgrading-from-the-second-release](upgrading-from-the-second-release.md) | Two releases side by side, under load | Current |
+
+## Testing
+
+| Entry | About | State |
+|---|---|---|
+| [model](model.md) | The Spin model | Current |
+| [simulation](simulation.md) | The deterministic simulation | Current |
+| [lab](lab.md) | Faults on real processes | Current |
+| [lab-traffic](lab-traffic.md) | Checking every certificate of a very large run | Current |
+| [hostile-traffic](hostile-traffic.md) | Hostile traffic, and how it is judged | Its ACME owners are superseded by [stock-clients-in-the-lab](stock-clients-in-the-lab.md) |
+| [stock-clients-in-the-lab](stock-clients-in-the-lab.md) | Owners who give up | Current |
+| [disk-faults](disk-faults.md) | Disk faults that reach every file | Current |
+| [checker](checker.md) | An independent checker | Current |
+
+## Reviews
+
+| Entry | About | State |
+|---|---|---|
+| [review](review.md) | The formats, the state machine and both doors | Current |
+| [review-of-quorum-decisions](review-of-quorum-decisions.md) | Amendments, revocation and ACME | Current |
+| [review-of-handover-and-limits](review-of-handover-and-limits.md) | The handover and the limits | Current |
+| [review-of-the-line-and-accounts](review-of-the-line-and-accounts.md) | The line, ACME orders and accounts | Current |
+
+## Speed
+
+| Entry | About | State |
+|---|---|---|
+| [baseline](baseline.md) | The first full-size figures | Superseded by [measuring-format-2](measuring-format-2.md) |
+| [cpu](cpu.md) | CPU for each certificate | Its figures are superseded by [cpu-second-round](cpu-second-round.md) |
+| [cheaper-checks](cheaper-checks.md) | Making each check cheaper | Refusing early is superseded by [the-line](the-line.md) |
+| [cpu-second-round](cpu-second-round.md) | CPU for each certificate, in format 2 | Current |
+| [measuring-format-2](measuring-format-2.md) | Format 2 on separate machines | Its figures are superseded by [Performance](../docs/performance.md) |
