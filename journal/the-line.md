@@ -78,3 +78,6 @@ signs 1.8 to 2.8 s after publication, also while the machine is overloaded. That
 `junk-overload-native` now and then rejects a few good requests after their receipts: 4 in one of five runs. With four consortia on the five cores, seed 1 rejected none in
 three runs, and seed 2 rejected 17, 0 and 10. Its time-out is half its period. One guess was that silent junk holds up those who check a parcel last. Giving them a longer head start,
 and putting retries behind first attempts, gave 2, 4 and 9, so that is not the cause, or not all of it. Only the order of retries was kept.
+
+Seed 2 shows it with no other consortium running: 17 rejected. All were requests of one batch, with yeses from the same four operators and no verdict from the other three, which
+suggests one parcel. Letting an operator check a parcel that it did not hold in the usual order gave 20 and 16, so that is not the cause either.
