@@ -120,8 +120,9 @@ Where only a part is superseded, the rest is current. The [manual](../README.md#
 |---|---|---|
 | [review](review.md) | The formats, the state machine and both doors | Current |
 | [review-of-quorum-decisions](review-of-quorum-decisions.md) | Amendments, revocation and ACME | Current |
-| [review-of-handover-and-limits](review-of-handover-and-limits.md) | The handover and the limits | Current |
+| [review-of-handover-and-limits](review-of-handover-and-limits.md) | The handover and the limits | A door's guess at a request's entries is superseded by [review-of-workers](review-of-workers.md) |
 | [review-of-the-line-and-accounts](review-of-the-line-and-accounts.md) | The line, ACME orders and accounts | Current |
+| [review-of-workers](review-of-workers.md) | The workers | Current |
 
 ## Speed
 
