@@ -1,6 +1,7 @@
 package request
 
 import (
+	"bytes"
 	"crypto/rsa"
 	"crypto/sha256"
 	"encoding/base64"
@@ -29,13 +30,19 @@ const (
 	ed25519Prefix = "\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00"
 	p256Prefix    = "\x30\x59\x30\x13\x06\x07\x2a\x86\x48\xce\x3d\x02\x01\x06\x08\x2a\x86\x48\xce\x3d\x03\x01\x07\x03\x42\x00\x04"
 	p384Prefix    = "\x30\x76\x30\x10\x06\x07\x2a\x86\x48\xce\x3d\x02\x01\x06\x05\x2b\x81\x04\x00\x22\x03\x62\x00\x04"
+
+	rsaAlgorithm  = "\x30\x0d\x06\x09\x2a\x86\x48\x86\xf7\x0d\x01\x01\x01\x05\x00"
+	rsa2048Prefix = "\x30\x82\x01\x22" + rsaAlgorithm + "\x03\x82\x01\x0f\x00\x30\x82\x01\x0a\x02\x82\x01\x01\x00"
+	rsa3072Prefix = "\x30\x82\x01\xa2" + rsaAlgorithm + "\x03\x82\x01\x8f\x00\x30\x82\x01\x8a\x02\x82\x01\x81\x00"
+	rsa4096Prefix = "\x30\x82\x02\x22" + rsaAlgorithm + "\x03\x82\x02\x0f\x00\x30\x82\x02\x0a\x02\x82\x02\x01\x00"
+	rsaSuffix     = "\x02\x03\x01\x00\x01"
 )
 
 // Thumbprint returns the RFC 7638 thumbprint of an account key. Every operator
 // computes one for every request, so it writes the JWK straight from the DER,
 // and leaves checking that a point is on its curve to [Verifier].
 func Thumbprint(accountSPKI []byte) (string, error) {
-	jwk := make([]byte, 0, 256)
+	jwk := make([]byte, 0, 768)
 	member := func(before string, value []byte) {
 		jwk = base64.RawURLEncoding.AppendEncode(append(jwk, before...), value)
 	}
@@ -47,6 +54,8 @@ func Thumbprint(accountSPKI []byte) (string, error) {
 	} else if xy, ok := point(accountSPKI, p384Prefix, 96); ok {
 		member(`{"crv":"P-384","kty":"EC","x":"`, xy[:48])
 		member(`","y":"`, xy[48:])
+	} else if n, ok := usualModulus(accountSPKI); ok {
+		member(`{"e":"AQAB","kty":"RSA","n":"`, n)
 	} else {
 		key, _, err := parseAccount(accountSPKI)
 		if err != nil {
@@ -67,6 +76,17 @@ func point(spki []byte, prefix string, size int) ([]byte, bool) {
 		return nil, false
 	}
 	return spki[len(prefix):], true
+}
+
+// usualModulus returns the modulus of an RSA key of a usual size whose exponent is 65537.
+func usualModulus(spki []byte) ([]byte, bool) {
+	spki, usual := bytes.CutSuffix(spki, []byte(rsaSuffix))
+	for i, prefix := range [...]string{rsa2048Prefix, rsa3072Prefix, rsa4096Prefix} {
+		if n, ok := point(spki, prefix, 256+128*i); ok {
+			return n, usual && n[0] >= 0x80 // or the zero before it is not DER
+		}
+	}
+	return nil, false
 }
 
 func digest(b []byte) string {

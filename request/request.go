@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"golang.org/x/crypto/cryptobyte"
 
@@ -162,7 +163,8 @@ func (id ID) CountsIn(p *policy.Policy, n uint64) bool {
 // OrderID hashes all of r but its subject key and proof, which an ACME client
 // reveals only after validation. Challenge tokens derive from it.
 func (r *Request) OrderID(p *policy.Policy) mtc.Hash {
-	return sha256.Sum256(p.Message("order", r.appendOrder(make([]byte, 0, 512))))
+	message := append(make([]byte, 0, 1024), p.Message("order", nil)...) // on the stack, even with an RSA key
+	return sha256.Sum256(r.appendOrder(message))
 }
 
 // ID returns the request's name under policy p.
@@ -184,7 +186,7 @@ func NewID(p *policy.Policy, batch uint64, order, key mtc.Hash) ID {
 
 // Append appends the request's one encoding to dst.
 func (r *Request) Append(dst []byte) []byte {
-	return appendBytes16(appendBytes16(r.appendOrder(dst), r.Key), r.Proof)
+	return appendBytes16(appendBytes16(r.appendOrder(slices.Grow(dst, r.Size())), r.Key), r.Proof)
 }
 
 // Size returns the length of the request's encoding.
