@@ -14,37 +14,49 @@ const (
 	minHeadroom     = 256 << 20
 	headroomPercent = 25
 	headroomSeconds = 4
-	maxBusyHeadroom = 512 << 20 // caps the last of these
-	rateMemory      = 32        // seconds in the moving average, so that a burst does not count
+	rateMemory      = 32 // seconds in the moving average, so that a burst does not count
 	// Go takes the headroom as a percentage, which is far too much if the live heap
 	// grows before the next look. A memory limit just above the aim holds until then.
 	looksPerSecond = 10
 )
 
-// The headroom gives way to keep the process under 1 GiB, of which mapped files take a part,
-// but never so far that collecting would cost much.
+// The headroom gives way to keep the process within its aim, but never so far that
+// collecting would cost much.
 const (
-	aim             = 880 << 20
-	leastSeconds    = 1.5 // of allocation
+	leastSeconds    = 1.5       // of allocation
+	maxLeast        = 512 << 20 // caps that
 	leastPartOfLive = 3
 )
 
-func headroom(rate uint64) uint64 {
-	return min(max(rate*headroomSeconds, minHeadroom), maxBusyHeadroom)
+// A footprint is the memory that a process aims to stay within, and the most of it that
+// fast allocation may claim as headroom.
+type footprint struct{ aim, busyHeadroom uint64 }
+
+// footprintOf aims under 1 GiB, of which mapped files take a part. A core with workers has
+// 3 GiB: it is what limits its operator, and each collection marks its whole heap.
+func footprintOf(hasWorkers bool) footprint {
+	if hasWorkers {
+		return footprint{aim: 2560 << 20, busyHeadroom: 2048 << 20}
+	}
+	return footprint{aim: 880 << 20, busyHeadroom: 512 << 20}
+}
+
+func (f footprint) headroom(rate uint64) uint64 {
+	return min(max(rate*headroomSeconds, minHeadroom), f.busyHeadroom)
 }
 
 // memoryLimit returns the soft limit for a process that has a live heap, takes overhead
 // beside its heap's objects, and allocates at a rate.
-func memoryLimit(live, overhead, rate uint64) uint64 {
-	least := max(min(uint64(float64(rate)*leastSeconds), maxBusyHeadroom), live/leastPartOfLive, minHeadroom/2)
-	most := max(headroom(rate)*9/8, live)
-	return min(max(aim, overhead+live+least), overhead+live+most)
+func (f footprint) memoryLimit(live, overhead, rate uint64) uint64 {
+	least := max(min(uint64(float64(rate)*leastSeconds), maxLeast), live/leastPartOfLive, minHeadroom/2)
+	most := max(f.headroom(rate)*9/8, live)
+	return min(max(f.aim, overhead+live+least), overhead+live+most)
 }
 
 // paceCollector sizes the garbage collector's headroom, unless GOGC does. Go's
 // default of doubling collects too often while a batch is young, and takes
 // gigabytes more than it needs once a large one has built up.
-func paceCollector(ctx context.Context) error {
+func paceCollector(ctx context.Context, f footprint) error {
 	if os.Getenv("GOGC") != "" {
 		return nil
 	}
@@ -62,13 +74,13 @@ func paceCollector(ctx context.Context) error {
 		live, allocated := samples[0].Value.Uint64(), samples[1].Value.Uint64()
 		const looks = rateMemory * looksPerSecond
 		rate, before = (rate*(looks-1)+(allocated-before)*looksPerSecond)/looks, allocated
-		percent := max(int(100*headroom(rate)/max(live, minHeadroom/4)), headroomPercent)
+		percent := max(int(100*f.headroom(rate)/max(live, minHeadroom/4)), headroomPercent)
 		if change := max(percent-set, set-percent); change > set/16 { // Each change stops the world.
 			debug.SetGCPercent(percent)
 			set = percent
 		}
 		overhead := samples[2].Value.Uint64() - samples[3].Value.Uint64() - samples[4].Value.Uint64() - samples[5].Value.Uint64()
-		limit := min(int64(memoryLimit(live, overhead, rate)), given)
+		limit := min(int64(f.memoryLimit(live, overhead, rate)), given)
 		if change := max(limit-limited, limited-limit); change > limited/32 {
 			debug.SetMemoryLimit(limit)
 			limited = limit

@@ -178,7 +178,7 @@ func (o *Operator) Run(ctx context.Context) (err error) {
 	g.Go(func() error { return o.followPolicy(ctx) })
 	g.Go(func() error { return o.watchLog(ctx) })
 	g.Go(func() error { return o.signMissed(ctx) })
-	g.Go(func() error { return paceCollector(ctx) })
+	g.Go(func() error { return paceCollector(ctx, footprintOf(o.hub != nil)) })
 	return g.Wait()
 }
 
