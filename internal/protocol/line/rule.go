@@ -19,8 +19,11 @@ const (
 )
 
 // HoldSpan returns the Span of the rule for holds. A request has at least a period,
-// so its promise is kept even if the operator slows to a tenth of its pace.
-func HoldSpan(period time.Duration) time.Duration { return max(period/30, minSpan) }
+// so its promise is kept even if the operator slows to a tenth of its pace. Room takes
+// about a second to become work across continents, so a short period gets a larger share.
+func HoldSpan(period time.Duration) time.Duration {
+	return max(period/30, min(period/12, 5*time.Second), minSpan)
+}
 
 // ChallengeSpan returns the Span of the rule for ACME challenges, whose clients are waiting.
 // They go before requests that have a receipt, so their queue must be a small part of a period.
