@@ -83,7 +83,7 @@ func TestHoldsFollowTheNamesThatStart(t *testing.T) {
 	if _, held = s.hold(100, one); held != 30 {
 		t.Errorf("after 15 starts it holds %d more, want twice as many", held)
 	}
-	s.Tick(s.clock.Add(3 * time.Second))
+	s.Tick(s.clock.Add(line.HoldSpan(s.Policy.Period) + time.Second))
 	if room := s.checks.backlog.room(checks[0].door()); room != 20-35 {
 		t.Errorf("a span later, with no more starts, it has room for %d", room)
 	}
@@ -165,7 +165,7 @@ func TestHoldsFollowTheFifthValidator(t *testing.T) {
 			t.Errorf("%s: room for %d, want %d", when, room, want)
 		}
 	}
-	s.run(time.Second, nothing)
+	s.run(line.HoldSpan(s.Policy.Period)-time.Second, nothing)
 	expect("within a span of its yeses", 20)
 	s.run(2*time.Second, nothing)
 	expect("while only four have given verdicts", 0)

@@ -14,7 +14,10 @@ type codec struct{}
 
 func (codec) Name() string { return "cbor-seq" }
 
-func (codec) Marshal(m any) ([]byte, error) { return *m.(*message), nil }
+func (codec) Marshal(m any) ([]byte, error) { return bytes.Clone(*m.(*message)), nil }
+
+// MarshalAppend lets Connect copy a message to a buffer of its own, so that the message can be used again.
+func (codec) MarshalAppend(b []byte, m any) ([]byte, error) { return append(b, *m.(*message)...), nil }
 
 func (codec) Unmarshal(b []byte, m any) error {
 	*m.(*message) = bytes.Clone(b) // b goes back to a pool

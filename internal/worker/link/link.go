@@ -6,6 +6,7 @@
 package link
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -32,7 +33,7 @@ const (
 	// no such limit: its listener has paid for its calls, and a new link gets them all at once.
 	maxQueued = 256
 	// gather is the least time between two messages that are not full.
-	gather = time.Millisecond
+	gather = 2 * time.Millisecond
 )
 
 // Health returns the HTTP/2 settings of both ends, by which each gives the other
@@ -41,6 +42,7 @@ func Health() *http.HTTP2Config {
 	return &http.HTTP2Config{
 		SendPingTimeout: time.Second, PingTimeout: 3 * time.Second, WriteByteTimeout: 4 * time.Second,
 		MaxReceiveBufferPerConnection: 4<<20 - 1, MaxReceiveBufferPerStream: 4<<20 - 1,
+		MaxReadFrameSize:     fullMessage,
 		MaxConcurrentStreams: 1 << 16, // a worker needs one for each of its clients
 	}
 }
@@ -57,13 +59,15 @@ func NewTransport(core string, config *tls.Config) *http.Transport {
 
 // A Link sends items of type Out, and receives those of type In.
 type Link[In, Out any] struct {
-	stream stream
-	close  func() // ends the stream's waits
-	wake   chan struct{}
-	limit  int // of queued
+	stream  stream
+	close   func() // ends the stream's waits
+	wake    chan struct{}
+	limit   int       // of queued
+	buffers sync.Pool // in which items are encoded
 
 	mu     sync.Mutex
 	queued []message
+	spare  message // empty: one that has been sent, for the next
 	broken error
 }
 
@@ -73,7 +77,8 @@ type stream interface {
 }
 
 func newLink[In, Out any](s stream, limit int, close func()) *Link[In, Out] {
-	return &Link[In, Out]{stream: s, limit: limit, close: close, wake: make(chan struct{}, 1)}
+	buffer := func() any { return new(bytes.Buffer) }
+	return &Link[In, Out]{stream: s, limit: limit, close: close, wake: make(chan struct{}, 1), buffers: sync.Pool{New: buffer}}
 }
 
 // Dial begins a link to the core's handler at path. Run reports whether it could be made.
@@ -113,7 +118,11 @@ func Handler[In, Out any](path string, serve func(context.Context, *Link[In, Out
 // Send queues an item. It never blocks, and is safe for concurrent use. An item that
 // cannot be sent breaks the link.
 func (l *Link[In, Out]) Send(item *Out) {
-	encoded, err := cbor.Marshal(item)
+	buffer := l.buffers.Get().(*bytes.Buffer)
+	defer l.buffers.Put(buffer)
+	buffer.Reset()
+	err := cbor.MarshalToBuffer(item, buffer)
+	encoded := buffer.Bytes()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch last := len(l.queued) - 1; {
@@ -125,7 +134,7 @@ func (l *Link[In, Out]) Send(item *Out) {
 	case len(l.queued) == l.limit:
 		l.fail(errors.New("the other end is not reading"))
 	default:
-		l.queued = append(l.queued, encoded)
+		l.queued, l.spare = append(l.queued, append(l.spare, encoded...)), nil
 		select {
 		case l.wake <- struct{}{}:
 		default:
@@ -177,6 +186,9 @@ func (l *Link[In, Out]) flush(ctx context.Context) {
 			return
 		}
 		l.mu.Lock()
+		if len(messages) > 0 {
+			l.spare = messages[0][:0]
+		}
 		messages, l.queued = l.queued, nil
 		l.mu.Unlock()
 	}

@@ -21,7 +21,7 @@ type pipe struct {
 
 func (p pipe) Send(m *message) error {
 	select {
-	case p.out <- *m:
+	case p.out <- slices.Clone(*m):
 		return nil
 	case <-p.closed:
 		return io.EOF
