@@ -14,7 +14,6 @@ import (
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
-	"github.com/lantern-trust/lantern/revocation"
 )
 
 const (
@@ -129,14 +128,6 @@ func (s *Server) submitRevocation(c *call, signer []byte, cert *mtc.Certificate,
 	}
 	ctx, cancel := context.WithDeadline(c.Context(), c.deadline)
 	defer cancel()
-	if origin.Request == (request.ID{}) && len(origin.Indexes) > 1 && keys == nil {
-		// The other entries are a guess, which operators that have the origin may reject.
-		alone, only := *r, *r.Revocation
-		alone.Revocation, only.List = &only, revocation.New([]revocation.Range{revocation.One(cert.Index)}, nil)
-		if _, err := s.Issuer.Submit(ctx, []*request.Request{&alone}); err != nil {
-			return err
-		}
-	}
 	_, err = s.Issuer.Submit(ctx, []*request.Request{r})
 	return err
 }

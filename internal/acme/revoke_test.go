@@ -20,15 +20,11 @@ type revoker struct {
 	verdict request.Verdict
 	renewAt time.Time
 	pending bool
-	guesses bool       // that the next entry is of the same request
 	listed  []byte     // a compromised key
 	earlier policy.Set // operators that have yet to upgrade
 }
 
 func (r *revoker) Origin(index uint64) (*api.Origin, error) {
-	if r.guesses {
-		return &api.Origin{Indexes: []uint64{index, index + 1}}, nil
-	}
 	return &api.Origin{Indexes: []uint64{index}}, nil
 }
 func (r *revoker) IsPending(uint64) bool { return r.pending }
@@ -78,25 +74,6 @@ func TestRevocation(t *testing.T) {
 		}
 		if revocations != 1 {
 			t.Errorf("%d revocations of the certificate alone were submitted", revocations)
-		}
-	})
-}
-
-func TestARevocationDoesNotRestOnAGuess(t *testing.T) {
-	inWorld(t, Config{}, func(w *world) {
-		a := w.owner()
-		o := w.finalized(a, "a.test")
-		w.nextBatch()
-		w.revoker.guesses = true
-		must(a.Post(w.ctx, a.Directory.RevokeCert, map[string]any{"certificate": base64.RawURLEncoding.EncodeToString(must(a.Collect(w.ctx, o))[0])}, nil))
-		lists := map[uint64]bool{}
-		for _, r := range w.requests {
-			if r.Revocation != nil {
-				lists[r.Revocation.List.Count()] = true
-			}
-		}
-		if !lists[1] || !lists[2] {
-			t.Errorf("lists of these lengths were submitted: %v", lists)
 		}
 	})
 }

@@ -17,8 +17,7 @@ type shortage int32
 
 const (
 	roomy shortage = iota
-	// short is when the archive sheds the lists that owners have had a week to read, and the
-	// door takes less from each source.
+	// short is when the door takes less from each source.
 	short
 	// nearlyFull is when the operator takes nothing that needs a check. What is left holds the
 	// work that it has promised, and months of empty batches and revocations.
@@ -67,7 +66,7 @@ func (s *space) Err() error { return s.problem(s.shortage()) }
 func (*space) problem(level shortage) error {
 	switch level {
 	case short:
-		return errors.New("short of disk: it sheds outcomes that are over 7 days old, and takes less from large senders")
+		return errors.New("short of disk: it takes less from large senders")
 	case nearlyFull:
 		return errors.New("short of disk: it signs and revokes, and takes no new certificates")
 	}

@@ -3,8 +3,8 @@
 // less its proof. Those and the log are all that an owner's answer is made from, and
 // they say which account can revoke an entry.
 //
-// Two things are not kept: in a flood, the requests that came to nothing, and on a disk
-// that is short of room, the lists that are older than [Retention].
+// In a flood, the requests that came to nothing are not kept. A live batch's list is, however
+// short the disk: without it, this operator and two liars could stop a revocation by account.
 //
 // It works beside the protocol, which never waits for it. It copies each list
 // from the write-ahead log, which is not pruned until it has, and fetches from
@@ -70,8 +70,6 @@ type Options struct {
 	// Caller returns the operator that has made a call of [Archive.ServeHTTP].
 	Caller func(*http.Request) int
 	Logger *slog.Logger
-	// Short, if it is set, reports whether the disk is short of room.
-	Short func() bool
 }
 
 // An Archive is safe for concurrent use.

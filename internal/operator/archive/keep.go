@@ -18,8 +18,6 @@ import (
 
 const (
 	retryPause = time.Second
-	// shedPause is the time between two looks at the disk.
-	shedPause = 5 * time.Second
 	// scrubPause is the time between the checks of two files, so that a week of
 	// hourly lists is checked in a day.
 	scrubPause = 8 * time.Minute
@@ -38,12 +36,8 @@ func (a *Archive) Run(ctx context.Context) error {
 func (a *Archive) follow(ctx context.Context) {
 	for ctx.Err() == nil {
 		changed, again := a.Log.Changed(), (<-chan time.Time)(nil)
-		if a.Short != nil {
-			again = time.After(shedPause)
-		}
 		if latest := a.Log.Latest(); latest != nil {
 			a.expire(latest.Number)
-			a.shed(latest.Number)
 			if a.copyUpTo(ctx, latest.Number) != nil {
 				again = time.After(retryPause)
 			}
@@ -105,29 +99,9 @@ func (a *Archive) copy(ctx context.Context, n uint64) (held bool, _ error) {
 func (a *Archive) expire(latest uint64) {
 	oldest, dated := a.oldestOwed(latest)
 	oldest = min(oldest, latest-min(latest, uint64(a.Policy.WindowLength-1))) // a live entry's account can revoke it
-	a.moveFloor(a.floorFor(oldest), dated)
-}
+	// An answer needs all the lists from the batch for which the request was made.
+	floor := max(tally.FirstKept(a.newest(), oldest), 1) - 1
 
-// shed deletes the oldest lists while the disk is short, down to those that owners may
-// still be waiting to read. Their entries can then be revoked in every way but by account.
-// A restart fetches them again, as far as there is room.
-func (a *Archive) shed(latest uint64) {
-	for a.Short != nil && a.dated && a.Short() {
-		if oldest, dated := a.oldestOwed(latest); !dated || a.floor >= a.floorFor(oldest) {
-			return
-		}
-		a.Logger.Warn("short of disk; deleting an old outcome list", "batch", a.floor)
-		a.moveFloor(a.floor+1, true)
-	}
-}
-
-// floorFor returns the first list that is needed to answer for a batch: an answer needs all
-// from the batch for which the request was made.
-func (a *Archive) floorFor(batch uint64) uint64 {
-	return max(tally.FirstKept(a.newest(), batch), 1) - 1
-}
-
-func (a *Archive) moveFloor(floor uint64, dated bool) {
 	a.mu.Lock()
 	if a.dated && (!dated || floor <= a.floor) {
 		a.mu.Unlock()

@@ -2,7 +2,6 @@ package archive
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -10,16 +9,13 @@ import (
 	"reflect"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/protocol/lane/lanetest"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
-	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -76,33 +72,6 @@ func TestAPeerCannotPassOffLess(t *testing.T) {
 			t.Errorf("when sparing is %t: %v", sparing, err)
 		}
 	}
-}
-
-func TestAShortDiskShedsTheOldestListsAndKeepsAWeek(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w, dir := newWorld(t, time.Hour), t.TempDir()
-		w.policy, _ = policytest.New(policy.Policy{Lifetime: 3, Period: time.Hour}, 7)
-		var room atomic.Int64 // in files
-		room.Store(1000)
-		a, _ := w.start(Options{Self: 1, Dir: dir, Read: w.read, Short: func() bool {
-			batches, _ := batchesIn(dir)
-			return int64(len(batches)) > room.Load()
-		}})
-		var ids []request.ID
-		for n := range uint64(200) {
-			outcomes := w.outcomes(n, 1)
-			w.publish(0, outcomes...)
-			ids = append(ids, outcomes[0].ID)
-		}
-		for _, c := range []struct{ room, gone, kept int }{{190, 9, 10}, {0, 15, 199 - 7*24}} {
-			room.Store(int64(c.room))
-			settle()
-			_, _, gone := find(a, ids[c.gone])
-			if r, _, err := find(a, ids[c.kept]); r == nil || !errors.Is(gone, ErrGone) || a.Missing() > 0 {
-				t.Errorf("with room for %d, batch %d gives %v, and batch %d gives %v", c.room, c.gone, gone, c.kept, err)
-			}
-		}
-	})
 }
 
 // A sink is a peer that takes any answer at once.

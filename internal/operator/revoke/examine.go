@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/operator/archive"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
@@ -127,9 +126,6 @@ func (q *inquiry) checkOwner(r *request.Request, id request.ID) error {
 	}
 	origin, entries, expired, err := q.entriesOf(r.Revocation.Origin)
 	if errors.Is(err, archive.ErrGone) && tally.LastBatch(q.policy, r.Revocation.Origin) >= q.window.First() && q.mayBeRecorded(indexes[0]) {
-		if q.isBeyondTally(r.Revocation.Origin, r) && !byOrderer(r) {
-			return q.checkUnrecorded(r, indexes) // It may have been shed for want of disk.
-		}
 		return archive.ErrNotYet // Its peers may only have been catching up too.
 	} else if err != nil && !errors.Is(err, archive.ErrGone) {
 		return err
@@ -192,18 +188,7 @@ func (q *inquiry) mayBeRecorded(index uint64) bool {
 	return ok && q.window.FormatOf(batch) == window.Format2
 }
 
-// isBeyondTally reports whether an origin is so old that no tally of r will look for its entries.
-func (q *inquiry) isBeyondTally(origin request.ID, r *request.Request) bool {
-	return tally.LastBatch(q.policy, origin)+1 < tally.FirstKept(q.policy, r.Batch)
-}
-
-// byOrderer reports whether a revocation rests on who ordered the certificate.
-func byOrderer(r *request.Request) bool {
-	return !r.ByKey() && !r.Method.IsChallenge() && r.Revocation.Warrant == request.ID{}
-}
-
-// checkUnrecorded is checkOwner by the log alone, for a certificate whose request was not
-// kept: by this operator, or by those that the owner asked.
+// checkUnrecorded is checkOwner for a certificate whose request nobody has kept.
 func (q *inquiry) checkUnrecorded(r *request.Request, indexes []uint64) error {
 	if err := cmp.Or(q.checkAsked(r, indexes), checkExpired(r, indexes, maxBundles)); err != nil {
 		return err
@@ -220,22 +205,10 @@ func (q *inquiry) checkUnrecorded(r *request.Request, indexes []uint64) error {
 	switch origin, err := q.recorded(indexes[0]); {
 	case err != nil:
 		return err
-	case origin != nil && !q.standsWithout(origin, r):
+	case origin != nil:
 		return refuse(request.Malformed, "the origin must be %v", origin.Request)
 	}
 	return q.checkSigner(r, nil, indexes)
-}
-
-// standsWithout reports whether r may leave out an origin, as one that has shed it does. An ACME
-// client has not signed the list, so that may name no other request's entries, unless they
-// fail with the key anyway. It may name too few, and [Judge.Sweep] finds the rest.
-func (q *inquiry) standsWithout(origin *api.Origin, r *request.Request) bool {
-	list, entries := r.Revocation.List, origin.Revocation().List
-	fits := list.Includes(entries)
-	if r.Method == request.ACME {
-		fits = len(list.Keys()) > 0 || entries.Includes(list)
-	}
-	return fits && q.isBeyondTally(origin.Request, r)
 }
 
 // checkSigner takes the key that ordered the certificate, or nil if that is not known.

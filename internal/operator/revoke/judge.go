@@ -175,7 +175,7 @@ func (j *Judge) decide(job validate.Job) error {
 	case job.Request.Method.IsChallenge() && !job.CAAOnly:
 		j.Validate(job)
 	default:
-		if mayLeaveEntries(job.Request) {
+		if job.Request.Method == request.Approval {
 			j.sweepTo.Store(max(j.sweepTo.Load(), job.Batch+2)) // both its chances
 		}
 		job.Done(request.Verdict{Checked: j.Now().Unix()})

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -46,7 +45,6 @@ type world struct {
 	dir     string
 	records records
 	site    request.Verdict // what every challenge comes to
-	short   atomic.Bool     // of disk
 	mu      sync.Mutex      // for Stored
 }
 
@@ -86,7 +84,7 @@ func inWorldOf(t *testing.T, shape policy.Policy, test func(*world)) {
 			},
 			Validate: func(job validate.Job) { job.Done(w.site) },
 			Archive: must(archive.Open(archive.Options{
-				Policy: p, Self: 1, Dir: w.dir, Log: store, Logger: logger, Read: w.read, Short: w.short.Load, Peer: func(int) *http.Client { panic("no list is missing") },
+				Policy: p, Self: 1, Dir: w.dir, Log: store, Logger: logger, Read: w.read, Peer: func(int) *http.Client { panic("no list is missing") },
 			})),
 		})
 		ctx, cancel := context.WithCancel(t.Context())
@@ -390,5 +388,18 @@ func TestWhatADecisionLeavesOverIsRevoked(t *testing.T) {
 		if revoked := w.Judge.Log.Revoked(); !revoked.HasIndex(two) || revoked.Count() != 2 || len(submitted) > 0 {
 			w.Errorf("%v are revoked, and %d more are asked for", slices.Collect(revoked.Ranges()), len(submitted))
 		}
+	})
+}
+
+func TestAnAccountRevokesLongAfterItsOutcomeWasOwed(t *testing.T) {
+	inWorldOf(t, policy.Policy{Period: 2 * time.Hour, WindowLength: 120}, func(w *world) {
+		site, index := w.issue("owner", "site", "a.test")
+		for range 100 { // over eight days
+			w.next()
+		}
+		w.want(w.revocation("owner", site, index), "")
+		untold := w.revocation("site", site, index)
+		untold.Revocation.Origin = request.ID{}
+		w.want(untold, "the origin must be")
 	})
 }

@@ -54,8 +54,9 @@ func TestAnOldACMERevocationEndsNoLaterCertificate(t *testing.T) {
 				w.next()
 			}
 			r := w.revocation("site", old, asked)
-			r.Method, r.Proof, r.Revocation.Origin = request.ACME, signed, request.ID{}
+			r.Method, r.Proof = request.ACME, signed
 			w.want(r, "")
+			r.Revocation.Origin = request.ID{}
 			w.wantRefused(naming(r, asked, index))
 		})
 	})

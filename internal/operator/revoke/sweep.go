@@ -17,12 +17,6 @@ import (
 // tally to see. So once one entry of a request is revoked, anyone may have the rest
 // revoked, and each operator that has approved a decision looks for them.
 
-// mayLeaveEntries reports whether a revocation is a decision, or may have come from an
-// ACME door that has shed the certificate's origin.
-func mayLeaveEntries(r *request.Request) bool {
-	return r.Method == request.Approval || r.Method == request.ACME && r.Revocation.Origin == request.ID{}
-}
-
 // A Submitter is the operator's own front door.
 type Submitter func(context.Context, []*request.Request) ([]*request.Receipt, error)
 
