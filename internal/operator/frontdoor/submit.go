@@ -54,11 +54,11 @@ func (d *door) submit(r *http.Request, body []byte) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	var in api.Submission
-	if err := decodeBulk(body, &in, &in.Requests, "requests"); err != nil {
+	requests, err := readSubmission(body)
+	if err != nil {
 		return nil, err
 	}
-	s := d.parse(source.Of(r.RemoteAddr).String(), in.Requests)
+	s := d.parse(source.Of(r.RemoteAddr).String(), requests)
 	if err := d.screenAll(r.Context(), s); err != nil {
 		return nil, err
 	}

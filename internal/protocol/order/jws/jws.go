@@ -1,7 +1,7 @@
 // Package jws reads the signed messages of ACME: the profile of JSON Web
 // Signature in RFC 8555, section 6.2.
 //
-// A front door reads seven for each order, so only keys and JSON go through
+// A front door reads seven for each order, so only keys and unusual JSON go through
 // go-jose: its own reader costs half as much again as the signature.
 package jws
 
@@ -18,6 +18,7 @@ import (
 	"fmt"
 	"math/big"
 	"slices"
+	"strings"
 
 	"github.com/go-jose/go-jose/v4"
 	"github.com/go-jose/go-jose/v4/json" // minds case, and refuses a repeated member
@@ -58,15 +59,8 @@ func Parse(b []byte) (*Message, error) {
 	if len(b) > MaxSize {
 		return nil, fmt.Errorf("the JWS is longer than %d bytes", MaxSize)
 	}
-	var flat struct {
-		Protected string  `json:"protected"`
-		Payload   *string `json:"payload"`
-		Signature string  `json:"signature"`
-
-		Header     any `json:"header"`
-		Signatures any `json:"signatures"`
-	}
-	if err := json.Unmarshal(b, &flat); err != nil {
+	flat, err := decodeEnvelope(b)
+	if err != nil {
 		return nil, fmt.Errorf("the body is not a flattened JWS: %w", err)
 	}
 	if flat.Header != nil || flat.Signatures != nil {
@@ -85,17 +79,47 @@ func Parse(b []byte) (*Message, error) {
 	return m, m.readHeader(header)
 }
 
-func (m *Message) readHeader(header []byte) error {
-	var h struct {
-		Algorithm string          `json:"alg"`
-		URL       string          `json:"url"`
-		Nonce     string          `json:"nonce"`
-		Account   string          `json:"kid"`
-		Key       json.RawMessage `json:"jwk"`
-		Unencoded json.RawMessage `json:"b64"`
-		Critical  json.RawMessage `json:"crit"`
+type envelope struct {
+	Protected string  `json:"protected"`
+	Payload   *string `json:"payload"`
+	Signature string  `json:"signature"`
+
+	Header     any `json:"header"`
+	Signatures any `json:"signatures"`
+}
+
+func decodeEnvelope(b []byte) (*envelope, error) {
+	var v [3]string
+	if readPlain(string(b), []string{"protected", "payload", "signature"}, v[:]) == 0b111 {
+		return &envelope{Protected: v[0], Payload: &v[1], Signature: v[2]}, nil
 	}
-	if err := json.Unmarshal(header, &h); err != nil {
+	e := new(envelope)
+	return e, json.Unmarshal(b, e)
+}
+
+type protectedHeader struct {
+	Algorithm string          `json:"alg"`
+	URL       string          `json:"url"`
+	Nonce     string          `json:"nonce"`
+	Account   string          `json:"kid"`
+	Key       json.RawMessage `json:"jwk"`
+	Unencoded json.RawMessage `json:"b64"`
+	Critical  json.RawMessage `json:"crit"`
+}
+
+func decodeHeader(b []byte) (*protectedHeader, error) {
+	var v [4]string
+	if readPlain(string(b), []string{"alg", "url", "nonce", "kid"}, v[:]) != 0 {
+		// The account's URL may be kept, and must not keep the whole header with it.
+		return &protectedHeader{Algorithm: v[0], URL: v[1], Nonce: v[2], Account: strings.Clone(v[3])}, nil
+	}
+	h := new(protectedHeader)
+	return h, json.Unmarshal(b, h)
+}
+
+func (m *Message) readHeader(header []byte) error {
+	h, err := decodeHeader(header)
+	if err != nil {
 		return fmt.Errorf("the JWS header: %w", err)
 	}
 	m.algorithm, m.URL, m.Nonce, m.Account = h.Algorithm, h.URL, h.Nonce, h.Account
@@ -114,7 +138,6 @@ func (m *Message) readHeader(header []byte) error {
 	case !hasKey:
 		return nil
 	}
-	var err error
 	m.Key, err = ParseKey(h.Key)
 	return err
 }
