@@ -184,6 +184,9 @@ func (out response) write(w http.ResponseWriter) {
 	case chain:
 		body = value
 		header.Set("Content-Type", "application/pem-certificate-chain")
+	case *orderObject:
+		body = value.marshal()
+		header.Set("Content-Type", "application/json")
 	default:
 		body, _ = json.Marshal(value) // our own types always encode
 		header.Set("Content-Type", "application/json")

@@ -47,6 +47,18 @@ type orderObject struct {
 	Receipt        json.RawMessage `json:"lanternReceipt,omitempty"`
 }
 
+// marshal copies the receipt as it is. It is most of the object, and this operator encoded
+// it, so encoding/json need not scan it again for every poll.
+func (o orderObject) marshal() []byte {
+	receipt := o.Receipt
+	o.Receipt = nil
+	body, _ := json.Marshal(&o) // our own types always encode
+	if len(receipt) == 0 {
+		return body
+	}
+	return slices.Concat(body[:len(body)-1], []byte(`,"lanternReceipt":`), receipt, []byte("}"))
+}
+
 // newOrder makes an order (section 7.4). No other operator hears of it until
 // the client asks for a challenge.
 func (s *Server) newOrder(r *http.Request) (response, error) {

@@ -237,6 +237,13 @@ func (s *Store) setHolding(n uint64, h holding) {
 	s.complete = min(s.complete, n)
 }
 
-func notYet(what string, n uint64) error {
-	return fmt.Errorf("%s %d: %w", what, n, ErrNotYet)
+func notYet(what string, n uint64) error { return &notYetError{what, n} }
+
+// A notYetError is put into words only if asked: most callers just test for [ErrNotYet].
+type notYetError struct {
+	what string
+	n    uint64
 }
+
+func (e *notYetError) Error() string { return fmt.Sprintf("%s %d: %v", e.what, e.n, ErrNotYet) }
+func (e *notYetError) Unwrap() error { return ErrNotYet }

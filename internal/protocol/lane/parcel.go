@@ -52,22 +52,24 @@ type Parcel struct {
 // Pack encodes a parcel with as many of the requests as fit, and returns how
 // many that is.
 func Pack(sender int, batch uint64, now time.Time, requests []*request.Request) (body []byte, packed int) {
-	var list wire.Writer
-	var one []byte
+	const headRoom = 64
+	size := 0
 	for _, r := range requests[:min(len(requests), MaxParcelRequests)] {
-		one = r.Append(one[:0])
-		if len(list)+len(one) > MaxParcelSize-64 {
+		if size+r.Size() > MaxParcelSize-headRoom {
 			break
 		}
-		list.Bytes(one)
+		size += 4 + r.Size()
 		packed++
 	}
-	var w wire.Writer
+	w := make(wire.Writer, 0, headRoom+size)
 	w.U8(sender)
 	w.U64(batch)
 	w.U64(uint64(now.UnixMicro()))
 	w.U32(packed)
-	w.Raw(list)
+	for _, r := range requests[:packed] {
+		w.U32(r.Size())
+		w = r.Append(w)
+	}
 	return w, packed
 }
 

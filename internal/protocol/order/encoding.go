@@ -54,7 +54,7 @@ func readVerdict(r *wire.Reader) request.Verdict {
 
 // Marshal returns the order as it is stored.
 func (o *Order) Marshal() []byte {
-	w := make(wire.Writer, 0, 512+len(o.Receipt))
+	w := make(wire.Writer, 0, 256+len(o.Account)+128*len(o.Names)+len(o.Passes)+len(o.Receipt)+len(o.Unsent))
 	w.U8(version)
 	o.write(&w)
 	for _, result := range o.Results {

@@ -7,6 +7,9 @@ import (
 	"crypto/x509"
 	"fmt"
 	"math/big"
+
+	"golang.org/x/crypto/cryptobyte"
+	"golang.org/x/crypto/cryptobyte/asn1"
 )
 
 // A list of compromised keys has the hash of one SubjectPublicKeyInfo, and a private key
@@ -58,6 +61,12 @@ func OneForm(spki []byte) error {
 }
 
 func unusualRSA(key []byte) (modulus *big.Int, _ bool) {
+	var fields cryptobyte.String
+	var exponent int
+	if input := cryptobyte.String(key); input.ReadASN1(&fields, asn1.SEQUENCE) && fields.SkipASN1(asn1.INTEGER) &&
+		fields.ReadASN1Integer(&exponent) && exponent == usualE {
+		return nil, false // without copying the modulus
+	}
 	n, e, ok := parseRSA(key)
 	return n, ok && e.Cmp(big.NewInt(usualE)) != 0
 }

@@ -61,6 +61,11 @@ func splitKey(input cryptobyte.String) (algorithm string, key []byte, ok bool) {
 	var info, identifier cryptobyte.String
 	ok = input.ReadASN1(&info, asn1.SEQUENCE) && input.Empty() &&
 		info.ReadASN1(&identifier, asn1.SEQUENCE) && info.ReadASN1BitStringAsBytes(&key) && info.Empty()
+	for _, known := range [...]string{algorithmP256, algorithmRSA} {
+		if string(identifier) == known {
+			return known, key, ok // with no copy
+		}
+	}
 	return string(identifier), key, ok
 }
 

@@ -87,7 +87,7 @@ func (r *Record) covers(other *Record) bool {
 
 // Marshal encodes the record for the disk.
 func (r *Record) Marshal() []byte {
-	var w wire.Writer
+	w := make(wire.Writer, 0, 160+len(r.Key))
 	if r.Write(&w); r.Ended+r.Counted > 0 {
 		w.U64(r.Ended)
 		w.U64(r.Counted)
