@@ -29,7 +29,11 @@ straight to `valid`. That breaks nothing, and the rule now allows it.
 **A restart beside two liars lost acknowledged orders.** In `bare-quorum`, 2 of 2,400 good requests were rejected after their
 receipts. One liar passed and withheld, one failed each challenge, and an honest operator was away for 43 ms in one case and 1 s in
 the other. A broken link makes a peer silent at once, and with exactly five passers the door did not wait for a silent
-sixth. So it said `valid` on four honest passes and a lie. The door now waits for one that has only lately gone. With the scenario unchanged, none was lost.
+sixth. So it said `valid` on four honest passes and a lie. The door now waits for one that has only lately gone. With the scenario unchanged, the next two runs lost none.
+
+**The third run lost one, by a narrower way.** The door repeats a question only after 2 s, although the operator was back after 0.1 s of them. By then
+that operator counted as late, and the order was at its last call, where late operators are not awaited. In a trial build that asks again as soon as
+a peer is back, the operator visited that site 0.5 s after its restart, and the order was issued. `scenarios/bare-quorum.toml` keeps the case.
 
 **A call held in a line outlived its door.** In `busy-handover`, 21 native requests waited about 19.5 s or more, while new ones
 took 0.1 s, and 12 of them ran out of time. Ten of those last heard from an operator that an amendment had removed. Held calls are now let go when their door closes.
@@ -42,6 +46,11 @@ current policy file. That is safe and documented, but it needs a person. The lab
 Two runs each lost one order of six names, from dehydrated, as expired. That client spends at least a second on each name, and with a period
 of 6 s and `lifetime` 3 an order lives for 6 to 12 s, where a real one has an hour. One had waited 4 s for a paused worker, and the
 other ran on two cores. Those scenarios now have `lifetime = 6`. Their seeds, faults, load and bounds are as they were.
+
+`bare-quorum` lost two orders so on two cores. But a longer life would also hide the fault at the last call, so that file stays as it is, and CI has a
+twin with the longer life. The twin loses three orders on the build from before the first fix.
+
+In one run the lab moved an owner to an evicted liar's door, and counted it as lost at the honest door that it had left. Such an owner now goes on.
 
 ## What stays weak
 
