@@ -32,7 +32,7 @@ func (o *orderer) persist(ctx context.Context, door int, giveUp time.Time, try f
 		}
 		var wait time.Duration
 		switch {
-		case o.changesDoor(door), !o.roster.has(o.door): // A repeated finalize may have ended at a liar's.
+		case o.changesDoor(door), slices.Contains(o.Scenario.Lying(), o.door): // A repeated finalize may have ended at a liar's.
 			if away == nil {
 				away = make(map[int]time.Time)
 			}
