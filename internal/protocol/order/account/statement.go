@@ -9,6 +9,9 @@ import (
 	"fmt"
 	"strings"
 
+	"golang.org/x/crypto/cryptobyte"
+	"golang.org/x/crypto/cryptobyte/asn1"
+
 	"github.com/lantern-trust/lantern/internal/protocol/order/jws"
 )
 
@@ -39,7 +42,7 @@ func IDOf(url string) (string, bool) {
 // thumbprint, and a statement that verifies under one must verify for every operator.
 func canonical(key []byte) []byte {
 	const longestOnACurve = 120 // These have a thumbprint in one encoding only.
-	if len(key) <= longestOnACurve {
+	if len(key) <= longestOnACurve || isBareRSA(key) {
 		return key
 	}
 	parsed, err := x509.ParsePKIXPublicKey(key)
@@ -51,6 +54,17 @@ func canonical(key []byte) []byte {
 		return key
 	}
 	return der
+}
+
+// isBareRSA reports whether a key has the fields of an RSA key in DER, and nothing else.
+func isBareRSA(key cryptobyte.String) bool {
+	const rsaEncryption = "\x06\x09\x2a\x86\x48\x86\xf7\x0d\x01\x01\x01" + "\x05\x00"
+	var info, algorithm, bits, numbers cryptobyte.String
+	return key.ReadASN1(&info, asn1.SEQUENCE) && key.Empty() &&
+		info.ReadASN1(&algorithm, asn1.SEQUENCE) && string(algorithm) == rsaEncryption &&
+		info.ReadASN1BitStringAsBytes((*[]byte)(&bits)) && info.Empty() &&
+		bits.ReadASN1(&numbers, asn1.SEQUENCE) && bits.Empty() &&
+		numbers.SkipASN1(asn1.INTEGER) && numbers.SkipASN1(asn1.INTEGER) && numbers.Empty()
 }
 
 // ReadEnd checks that a JWS ends the use of a key, and returns the account that it
