@@ -68,7 +68,7 @@ may only serve cannot. Neither can sign or vote.`,
 		}
 		// The core runs as the owner of its key file, and this command often as root.
 		owner := int(keys.Sys().(*syscall.Stat_t).Uid)
-		if err := credential.Issue(c.Workers.Credentials, m, *out, func(path string) error { return os.Chown(path, owner, -1) }); err != nil {
+		if err := credential.Issue(c.Workers.Credentials, m, *out, owner); err != nil {
 			return err
 		}
 		cmd.Printf("Wrote %s. It is secret: move it to the worker's machine.\n", *out)

@@ -86,7 +86,7 @@ func amend(t *testing.T, c *config.Config, change policytest.Change) {
 // closeCore leaves clients and sites to one worker.
 func closeCore(t *testing.T, c *config.Config, roles ...credential.Role) {
 	c.Listen.Public, c.Validation.Resolver, c.Workers.Listen, c.Workers.Credentials = "", "", "127.0.0.1:0", t.TempDir()
-	must(t, credential.Issue(c.Workers.Credentials, credential.Member{Name: "w1", Roles: roles}, filepath.Join(t.TempDir(), "w1.pem"), func(string) error { return nil }))
+	must(t, credential.Issue(c.Workers.Credentials, credential.Member{Name: "w1", Roles: roles}, filepath.Join(t.TempDir(), "w1.pem"), credential.Unchanged))
 }
 
 func TestFindings(t *testing.T) {

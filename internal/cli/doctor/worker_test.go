@@ -24,7 +24,7 @@ func startCore(t *testing.T) (dir, address string) {
 	dir = t.TempDir()
 	listed, both := filepath.Join(dir, "workers"), []credential.Role{credential.Check, credential.Serve}
 	for name, roles := range map[string][]credential.Role{"ok": both, "missing": both, "failing": both, "dismissed": both, "server": {credential.Serve}} {
-		must(t, credential.Issue(listed, credential.Member{Name: name, Roles: roles}, filepath.Join(dir, name), func(string) error { return nil }))
+		must(t, credential.Issue(listed, credential.Member{Name: name, Roles: roles}, filepath.Join(dir, name), credential.Unchanged))
 	}
 	must(t, os.Remove(filepath.Join(listed, "dismissed"+credential.Suffix)))
 	h, err := hub.New(hub.Config{Credentials: listed}, slog.New(slog.DiscardHandler))

@@ -104,7 +104,7 @@ func (c *core) await(what string, condition func() bool) {
 func (c *core) admit(name string, roles ...credential.Role) *credential.Credential {
 	out := filepath.Join(c.TempDir(), "credential")
 	before, _ := c.hub.Workers()
-	must(0, credential.Issue(filepath.Join(c.dir, "workers"), credential.Member{Name: name, Roles: roles}, out, func(string) error { return nil }))
+	must(0, credential.Issue(filepath.Join(c.dir, "workers"), credential.Member{Name: name, Roles: roles}, out, credential.Unchanged))
 	c.await("the credential is listed", func() bool { listed, _ := c.hub.Workers(); return len(listed) > len(before) })
 	return must(credential.Load(out))
 }
@@ -225,7 +225,7 @@ func TestWorkerKnowsItsCore(t *testing.T) {
 	c := newCore(t)
 	// The impostor lists this worker, and has a key of its own.
 	as, dir := c.admit("one", credential.Check), t.TempDir()
-	must(0, credential.Issue(dir, credential.Member{Name: "other", Roles: as.Roles}, filepath.Join(dir, "out"), func(string) error { return nil }))
+	must(0, credential.Issue(dir, credential.Member{Name: "other", Roles: as.Roles}, filepath.Join(dir, "out"), credential.Unchanged))
 	must(0, os.Link(filepath.Join(c.dir, "workers", "one.crt"), filepath.Join(dir, "one.crt")))
 	ln := must(net.Listen("tcp", "127.0.0.1:0"))
 	c.background(func(ctx context.Context) { must(0, must(hub.New(hub.Config{Credentials: dir}, quiet)).Serve(ctx, ln)) })

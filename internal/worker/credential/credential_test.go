@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 )
 
@@ -18,11 +19,9 @@ func check(t *testing.T, err error) {
 	}
 }
 
-func adoptNothing(string) error { return nil }
-
 func issue(t *testing.T, dir, name string, roles ...Role) (path string, _ *Credential) {
 	path = filepath.Join(t.TempDir(), "credential.pem")
-	check(t, Issue(dir, Member{name, roles}, path, adoptNothing))
+	check(t, Issue(dir, Member{name, roles}, path, Unchanged))
 	c, err := Load(path)
 	check(t, err)
 	return path, c
@@ -68,7 +67,7 @@ func TestIssueRefusesAndLeavesNothing(t *testing.T) {
 		"file already exists":     {Member{"w2", []Role{Check}}, taken},
 		"no such file":            {Member{"w2", []Role{Check}}, filepath.Join(fresh, "below")},
 	} {
-		if err := Issue(dir, c.Member, c.out, adoptNothing); err == nil || !strings.Contains(err.Error(), want) {
+		if err := Issue(dir, c.Member, c.out, Unchanged); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}
@@ -113,6 +112,54 @@ func TestTheCoresFilesAreNoCredential(t *testing.T) {
 	for _, name := range []string{coreFile, "w1" + Suffix} {
 		if _, err := Load(filepath.Join(dir, name)); err == nil || !strings.Contains(err.Error(), "not a file from") {
 			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestACoreThatIsOutOfFilesKeepsItsWorkersAndStillDismisses(t *testing.T) {
+	dir := t.TempDir()
+	_, kept := issue(t, dir, "kept", Check)
+	_, deleted := issue(t, dir, "deleted", Check)
+	_, emptied := issue(t, dir, "emptied", Check)
+	r, err := ReadRoster(dir)
+	check(t, errors.Join(err, os.Remove(filepath.Join(dir, "deleted"+Suffix)), os.Truncate(filepath.Join(dir, "emptied"+Suffix), 0)))
+
+	var files syscall.Rlimit
+	check(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files))
+	check(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Max: files.Max}))
+	r, err = r.Reread(dir)
+	check(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &files))
+	if !errors.Is(err, syscall.EMFILE) || r.Core == nil || !admits(r, kept) || admits(r, deleted) || admits(r, emptied) {
+		t.Errorf("the roster is %v, with %v", r.Members(), err)
+	}
+}
+
+func TestIssueFollowsNoLinkOfTheCores(t *testing.T) {
+	owner := os.Getuid()
+	if owner == 0 {
+		owner = 65534
+	}
+	ownerOf := func(path string) int {
+		info, err := os.Stat(path)
+		check(t, err)
+		return int(info.Sys().(*syscall.Stat_t).Uid)
+	}
+	elsewhere := t.TempDir()
+	issue(t, elsewhere, "theirs", Check)
+	secret := filepath.Join(elsewhere, coreFile)
+	linked, linking, plain := filepath.Join(t.TempDir(), "workers"), t.TempDir(), filepath.Join(t.TempDir(), "workers")
+	check(t, errors.Join(os.Symlink(elsewhere, linked), os.Symlink(secret, filepath.Join(linking, coreFile))))
+	for dir, want := range map[string]bool{linked: false, linked + "/": false, linking: false, plain: true} {
+		if err := Issue(dir, Member{"w1", []Role{Check}}, filepath.Join(t.TempDir(), "out"), owner); (err == nil) != want {
+			t.Errorf("%s: %v", dir, err)
+		}
+	}
+	if ownerOf(elsewhere) != os.Getuid() || ownerOf(secret) != os.Getuid() {
+		t.Error("it gave away what a link led to")
+	}
+	for _, name := range []string{".", coreFile, "w1" + Suffix} {
+		if ownerOf(filepath.Join(plain, name)) != owner {
+			t.Errorf("the core does not own %s", name)
 		}
 	}
 }

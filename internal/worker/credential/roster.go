@@ -5,13 +5,13 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
-	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/lantern-trust/lantern/internal/base/userfile"
 )
@@ -26,14 +26,27 @@ const (
 type Roster struct {
 	// Core is nil until the first credential has been made.
 	Core    *tls.Certificate
-	members map[string]Member // by certificate
-	damaged []Member          // named for their files, and with no role
+	members map[string]listing // by certificate
+	damaged []Member           // named for their files, and with no role
+}
+
+// A listing is a worker, and its file as that was just before it was read.
+type listing struct {
+	Member
+	path string
+	file fs.FileInfo
+}
+
+// stands reports whether the file is still the same. That can be told with none open.
+func (l listing) stands() bool {
+	now, err := os.Stat(l.path)
+	return err == nil && os.SameFile(now, l.file) && now.ModTime().Equal(l.file.ModTime()) && now.Size() == l.file.Size()
 }
 
 // ReadRoster reads a core's folder, which need not exist. A file that cannot be
 // read admits nobody, and is named in the error beside the rest.
 func ReadRoster(dir string) (*Roster, error) {
-	r := &Roster{members: map[string]Member{}}
+	r := &Roster{members: map[string]listing{}}
 	files, err := os.ReadDir(dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return r, nil
@@ -42,6 +55,17 @@ func ReadRoster(dir string) (*Roster, error) {
 		err = errors.Join(err, r.read(filepath.Join(dir, file.Name())))
 	}
 	return r, err
+}
+
+// Reread is ReadRoster for the folder that r came from. While no file can be opened, which says
+// nothing of the folder, it keeps r, less the workers whose files have gone or changed.
+func (r *Roster) Reread(dir string) (*Roster, error) {
+	fresh, err := ReadRoster(dir)
+	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM) {
+		fresh = &Roster{r.Core, maps.Clone(r.members), r.damaged}
+		maps.DeleteFunc(fresh.members, func(_ string, l listing) bool { return !l.stands() })
+	}
+	return fresh, err
 }
 
 func (r *Roster) read(path string) error {
@@ -53,6 +77,7 @@ func (r *Roster) read(path string) error {
 		}
 		return err
 	case strings.HasSuffix(path, Suffix):
+		file, errStat := os.Stat(path)
 		c, err := userfile.Load(path, func(data []byte) (*x509.Certificate, error) {
 			der, err := userfile.Certificate(data)
 			if err != nil {
@@ -60,8 +85,8 @@ func (r *Roster) read(path string) error {
 			}
 			return x509.ParseCertificate(der)
 		})
-		if err == nil {
-			r.members[string(c.Raw)] = memberOf(c)
+		if err = cmp.Or(errStat, err); err == nil {
+			r.members[string(c.Raw)] = listing{memberOf(c), path, file}
 		} else {
 			r.damaged = append(r.damaged, Member{Name: strings.ToValidUTF8(strings.TrimSuffix(filepath.Base(path), Suffix), "?")})
 		}
@@ -74,7 +99,7 @@ func (r *Roster) read(path string) error {
 func (r *Roster) Members() []Member {
 	members := slices.Clone(r.damaged)
 	for _, m := range r.members {
-		members = append(members, m)
+		members = append(members, m.Member)
 	}
 	slices.SortFunc(members, func(a, b Member) int { return cmp.Compare(a.Name, b.Name) })
 	return members
@@ -86,80 +111,5 @@ func (r *Roster) Identify(state *tls.ConnectionState) (Member, bool) {
 		return Member{}, false
 	}
 	m, listed := r.members[string(state.PeerCertificates[0].Raw)]
-	return m, listed
-}
-
-// Check reports what is wrong with a new worker's name or roles.
-func (m Member) Check() error {
-	if !regexp.MustCompile(`^[a-z0-9][a-z0-9.-]{0,62}$`).MatchString(m.Name) {
-		return fmt.Errorf("the name %q is not up to 63 lower-case letters, digits, dots and hyphens", m.Name)
-	}
-	if len(m.Roles) == 0 || slices.ContainsFunc(m.Roles, func(r Role) bool { return r != Check && r != Serve }) {
-		return fmt.Errorf("a worker may %s, %s or both, and not %q", Check, Serve, m.Roles)
-	}
-	return nil
-}
-
-// Issue lists a new worker in the core's folder, which it makes if need be, and writes
-// its credential to out. It replaces no file. adopt is called with each path that the
-// core must be able to read.
-func Issue(dir string, m Member, out string, adopt func(path string) error) error {
-	if err := m.Check(); err != nil {
-		return err
-	}
-	core, err := ensureCore(dir, adopt)
-	if err != nil {
-		return err
-	}
-	certificate, key, err := newPair(m)
-	if err != nil {
-		return err
-	}
-	listed := filepath.Join(dir, m.Name+Suffix)
-	if err := create(listed, certificate); errors.Is(err, fs.ErrExist) {
-		return fmt.Errorf("there is a worker named %s; to dismiss it, delete %s", m.Name, listed)
-	} else if err != nil {
-		return err
-	}
-	if err = adopt(listed); err == nil {
-		err = create(out, slices.Concat(certificate, encodeCertificate(core), key))
-	}
-	if err != nil {
-		return errors.Join(err, os.Remove(listed))
-	}
-	return nil
-}
-
-// ensureCore returns the core's certificate.
-func ensureCore(dir string, adopt func(string) error) ([]byte, error) {
-	certificate, key, err := newPair(Member{Name: "core"})
-	if err = errors.Join(err, os.MkdirAll(dir, 0o700)); err != nil {
-		return nil, err
-	}
-	path := filepath.Join(dir, coreFile)
-	if err := create(path, append(certificate, key...)); err != nil && !errors.Is(err, fs.ErrExist) {
-		return nil, err
-	}
-	core, err := userfile.Load(path, parsePair)
-	if err = errors.Join(err, adopt(dir), adopt(path)); err != nil {
-		return nil, err
-	}
-	return core.Certificate[0], nil
-}
-
-// create writes a private file that must not exist. Nobody sees a part of it.
-func create(path string, data []byte) error {
-	f, err := os.CreateTemp(filepath.Dir(path), ".new-")
-	if err != nil {
-		return fmt.Errorf("writing %s: %w", path, err)
-	}
-	defer os.Remove(f.Name())
-	_, err = f.Write(data)
-	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
-		return err
-	}
-	if err = os.Link(f.Name(), path); errors.Is(err, fs.ErrExist) {
-		return fmt.Errorf("%s: %w", path, fs.ErrExist)
-	}
-	return err
+	return m.Member, listed
 }

@@ -68,6 +68,7 @@ type Link struct {
 // New reads the credentials. It fails only if what it cannot read would keep every worker out.
 func New(c Config, log *slog.Logger) (*Hub, error) {
 	h := &Hub{config: c, log: log, complaints: rate.Sometimes{Interval: time.Minute}, forClients: map[string]int64{}}
+	h.roster.Store(new(credential.Roster))
 	if err := h.reread(); err != nil && h.roster.Load().Core == nil {
 		return nil, err
 	}
@@ -75,7 +76,7 @@ func New(c Config, log *slog.Logger) (*Hub, error) {
 }
 
 func (h *Hub) reread() error {
-	roster, err := credential.ReadRoster(h.config.Credentials)
+	roster, err := h.roster.Load().Reread(h.config.Credentials)
 	h.roster.Store(roster)
 	h.conns.Range(func(conn, _ any) bool {
 		if _, listed := roster.Identify(new(conn.(*tls.Conn).ConnectionState())); !listed {

@@ -37,7 +37,7 @@ func newCore(t *testing.T, workers map[string][]credential.Role) core {
 	t.Parallel()
 	c := core{T: t, dir: t.TempDir()}
 	for name, roles := range workers {
-		check(t, credential.Issue(c.dir, credential.Member{Name: name, Roles: roles}, filepath.Join(c.dir, name), func(string) error { return nil }))
+		check(t, credential.Issue(c.dir, credential.Member{Name: name, Roles: roles}, filepath.Join(c.dir, name), credential.Unchanged))
 	}
 	var err error
 	c.Hub, err = New(Config{Credentials: c.dir}, slog.New(slog.DiscardHandler))
@@ -91,7 +91,7 @@ func TestRoll(t *testing.T) {
 		check(t, err)
 	}
 	check(t, os.Rename(filepath.Join(c.dir, "c.crt"), filepath.Join(c.dir, "old.crt")))
-	check(t, credential.Issue(c.dir, credential.Member{Name: "c", Roles: both()}, filepath.Join(c.dir, "again"), func(string) error { return nil }))
+	check(t, credential.Issue(c.dir, credential.Member{Name: "c", Roles: both()}, filepath.Join(c.dir, "again"), credential.Unchanged))
 	c.await("two share a name", func() bool { listed, _ := c.Workers(); return len(listed) == 4 })
 	var got []string
 	for _, w := range c.Roll() {

@@ -43,7 +43,7 @@ func newRig(t testing.TB, memory int64, handler http.HandlerFunc) *rig {
 	listed := filepath.Join(r.dir, "workers")
 	for name, role := range map[string]credential.Role{"a": credential.Serve, "b": credential.Serve, "checker": credential.Check} {
 		member := credential.Member{Name: name, Roles: []credential.Role{role}}
-		must(0, credential.Issue(listed, member, filepath.Join(r.dir, name), func(string) error { return nil }))
+		must(0, credential.Issue(listed, member, filepath.Join(r.dir, name), credential.Unchanged))
 	}
 	h := must(hub.New(hub.Config{Credentials: listed}, quiet))
 	r.Clients = Accept(h, handler, memory, serve.NewMonitor(quiet, r.metrics))
