@@ -25,8 +25,7 @@ func TestPeersAndResultsDoNotQueueBehindClients(t *testing.T) {
 		machine: order.New(order.Config{Policy: p, Self: 1, Storage: store, Log: new(ordertest.Log), Up: p.Members}),
 	}
 	s.posted.drained = s.flush
-	s.clients.Lock()
-	defer s.clients.Unlock()
+	s.clients.queue.add(func() { <-t.Context().Done() }) // as if thousands were waiting
 
 	sent := make(chan int, 1)
 	go func() {

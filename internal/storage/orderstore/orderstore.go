@@ -64,6 +64,7 @@ type Store struct {
 	byReplaced map[replacement]listed
 }
 
+// stored has no Order if there is none.
 type stored struct {
 	*order.Order
 	inParts bool
@@ -138,34 +139,36 @@ func (s *Store) list(o *order.Order) {
 // Order returns the newest version of an order, or [order.ErrUnknown]. One that is under way
 // is likely to be read again, and stays in the cache.
 func (s *Store) Order(id mtc.Hash) (*order.Order, error) {
-	if o, ok := s.cachedVersion(id); ok {
+	if o, ok := s.cachedVersion(id); ok && o.Order == nil {
+		return nil, order.ErrUnknown
+	} else if ok {
 		return o.Order, nil
 	}
 	o, err := s.read(id)
 	if errors.Is(err, wal.ErrNotFound) {
 		return nil, order.ErrUnknown
 	} else if err == nil && !o.IsFinalized() {
-		s.keep(o)
+		s.keep(id, o)
 	}
 	return o.Order, err
 }
 
-// Warm brings an order into the cache, for a caller that is about to read it under a lock.
+// Warm brings an order, or that there is none, into the cache, for a caller that is about to read it under a lock.
 func (s *Store) Warm(id mtc.Hash) {
 	if _, ok := s.cachedVersion(id); ok {
 		return
 	}
-	if o, err := s.read(id); err == nil {
-		s.keep(o)
+	if o, err := s.read(id); err == nil || errors.Is(err, wal.ErrNotFound) {
+		s.keep(id, o)
 	}
 }
 
 // keep caches an order that has been read, unless it has changed meanwhile.
-func (s *Store) keep(o stored) {
+func (s *Store) keep(id mtc.Hash, o stored) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.recent[o.ID].Order == nil && s.older[o.ID].Order == nil {
-		s.cache(o)
+	if s.recent[id].Order == nil && s.older[id].Order == nil {
+		s.cache(id, o)
 	}
 }
 
@@ -180,14 +183,16 @@ func (s *Store) cachedVersion(id mtc.Hash) (stored, bool) {
 }
 
 // cache needs mu.
-func (s *Store) cache(o stored) {
+func (s *Store) cache(id mtc.Hash, o stored) {
 	if s.cached >= maxGeneration || s.cached >= generation && time.Since(s.began) >= generationTime {
 		s.older, s.recent, s.cached, s.began = s.recent, make(map[mtc.Hash]stored, len(s.recent)), 0, time.Now()
 	}
-	before := len(s.recent)
-	if s.recent[o.ID] = o; len(s.recent) > before {
+	if o.Order == nil {
+		s.cached++
+	} else if s.recent[id].Order == nil {
 		s.cached += len(o.Names)
 	}
+	s.recent[id] = o
 }
 
 func (s *Store) find(id mtc.Hash) (stored, error) {
@@ -248,7 +253,7 @@ func (s *Store) Commit(orders []*order.Order) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, o := range orders {
-		s.cache(stored{o, o.IsLong()})
+		s.cache(o.ID, stored{o, o.IsLong()})
 		if tagOf(o) == placed {
 			s.list(o)
 		}
