@@ -136,6 +136,21 @@ func TestSixthIsWaitedForThroughARestart(t *testing.T) {
 	})
 }
 
+func TestOperatorThatComesBackIsAskedAtOnce(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		w.sitesShow(operators(7), timedOut, 0)
+		w.stop(6)
+		time.Sleep(time.Second)
+		const away = 9 * time.Second // between two of the door's repeats, at 8 and 16 s
+		began := time.Now()
+		time.AfterFunc(away, func() { w.start(6) })
+		if w.ready(a, "a.test"); time.Since(began) > away+4*time.Second {
+			t.Errorf("the order was ready after %v", time.Since(began))
+		}
+	})
+}
+
 func TestFinalizeFailsIfItsOrderIsRejectedWithNoReceipt(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		a := w.owner()

@@ -111,6 +111,15 @@ func (m *Machine) ask(in *inquiry) {
 	}
 }
 
+// askAgain repeats what an operator may have missed while it was away.
+func (m *Machine) askAgain(operator int) {
+	for _, in := range m.door.inquiries {
+		if !in.concluded && !in.heard().Has(operator) {
+			m.send(operator, in.ask)
+		}
+	}
+}
+
 // hear takes an operator's answer. Its first result stands.
 func (m *Machine) hear(from int, a Answer) {
 	in := m.door.byID[a.Authz]

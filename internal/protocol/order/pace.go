@@ -240,6 +240,9 @@ func (m *Machine) reviewPace() {
 			p.lagging = p.lagging.With(operator)
 		}
 		if !p.silent.Has(operator) {
+			if c.silentSince != 0 {
+				m.askAgain(operator)
+			}
 			c.silentSince = 0
 		} else if c.silentSince = cmp.Or(c.silentSince, m.now); m.now-c.silentSince >= m.Timeout {
 			p.gone = p.gone.With(operator)
