@@ -54,6 +54,8 @@ Parking stays, for up to three eighths of the listener: it takes fewer packets, 
 ## Room for the others
 
 - Parked polls, held polls of challenges, and calls that would be refused unless held used to have one share. They now stop at 6, 8 and 11 sixteenths, in that order.
+- The listener may have three quarters of the files, and validation 12,000, which is more than all of 20,000. In `acme-hour.toml` at a scale of 0.03, with 660 files,
+  the door had 626 open. So no poll is held while over 13 sixteenths of the process's files are open, whoever has them. A shorter run at the same rate then had at most 542.
 - A poll waited up to 20 s for a core, with its file open. It now goes ahead after 1 s. A flood of polls therefore gets more of the CPU than it did.
 - A client that is sent away gets `Connection: close` at finalize, and at any call while the listener is crowded.
 

@@ -50,6 +50,7 @@ type budget struct {
 	secure               bool
 
 	mu      sync.Mutex
+	files   fileGauge
 	size    int64
 	used    int64
 	held    map[source.Source]int64
@@ -74,7 +75,8 @@ func newBudget(size int64, secure bool) *budget {
 	// validation, which strangers must not be able to stop.
 	var files syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil {
-		fileCost := size / int64(min(files.Cur, 1<<30)*3/4)
+		b.files.limit = int64(min(files.Cur, 1<<30))
+		fileCost := size / (b.files.limit * 3 / 4)
 		b.connCost, b.parkedCost = max(b.connCost, fileCost), max(b.parkedCost, fileCost)
 	}
 	return b
@@ -166,6 +168,9 @@ func (b *budget) room(c *conn) Room {
 		if b.used-b.idle <= b.part(purpose+extra) {
 			room++
 		}
+	}
+	if b.files.short() {
+		room = min(room, Tight)
 	}
 	return min(room, c.outer)
 }

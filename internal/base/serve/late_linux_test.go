@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -122,5 +123,24 @@ func TestParkedCallsLeaveRoomForPollsAndThoseForOthers(t *testing.T) {
 	}
 	if !slices.Equal(seen, []Room{Ample, Fair, Tight, Full}) {
 		t.Errorf("the room went %v", seen)
+	}
+}
+
+func TestNoPollIsHeldWhileTheProcessIsShortOfFiles(t *testing.T) {
+	b := newBudget(1<<30, false)
+	c := &conn{budget: b, outer: Ample}
+	if room := b.room(c); b.files.open == 0 {
+		t.Skip("this kernel does not count open files")
+	} else if room != Ample {
+		t.Errorf("with %d files open, the room is %d", b.files.open, room)
+	}
+	b.files = fileGauge{limit: 64}
+	for range b.files.limit {
+		f, err := os.Open(os.DevNull)
+		must(t, err)
+		defer f.Close()
+	}
+	if room := b.room(c); room != Tight {
+		t.Errorf("with %d files open, the room is %d", b.files.open, room)
 	}
 }
