@@ -78,6 +78,7 @@ Where only a part is superseded, the rest is current. The [manual](../README.md#
 |---|---|---|
 | [serving-workers](serving-workers.md) | Serving clients from workers | Current |
 | [operating-workers](operating-workers.md) | Saying truly what workers do | Current |
+| [core-cpu](core-cpu.md) | What a core spends on each certificate | Current |
 
 ## The log and its readers
 
