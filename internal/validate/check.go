@@ -52,8 +52,8 @@ func (c *check) enqueue() {
 	ticket := schedule.Ticket{Account: o.turns, Cohort: o.cohort, Weight: 1}
 	switch {
 	case o.isChallenge(), c.failures > 0 && o.isPromising():
-	case c.failures > 0:
-		ticket.Cohort = cohort(o.chance, again)
+	case c.failures > 0, c.index > 0 && !o.hasBegun():
+		ticket.Cohort = cohort(o.chance, doubtful)
 	case c.index > 0:
 		ticket.Cohort = min(o.cohort, cohort(o.chance, begun))
 	case !o.spread.Load():

@@ -49,6 +49,7 @@ type order struct {
 	untested   *keyTest             // nil, unless one is due for the slow test
 	over       atomic.Bool
 	again      atomic.Bool // its names are being checked a second time
+	answered   atomic.Bool // a name has passed
 	spread     atomic.Bool // the names after the first have been queued
 
 	mu      sync.Mutex // also keeps calls of done in order
@@ -61,6 +62,9 @@ type order struct {
 func (o *order) isChallenge() bool { return !o.deadline.IsZero() }
 
 func (o *order) isPromising() bool { return o.promising != nil && o.promising() }
+
+// hasBegun reports whether one of its names has passed, here or elsewhere.
+func (o *order) hasBegun() bool { return o.answered.Load() || o.isPromising() }
 
 // start says that one of its names has begun.
 func (o *order) start() {
@@ -109,6 +113,7 @@ func (o *order) pressed() bool {
 
 // passed takes a name's success. After the last, the yes waits for its evidence.
 func (o *order) passed(seen *observe.Observation) {
+	o.answered.Store(true)
 	o.mu.Lock()
 	o.passes = append(o.passes, seen)
 	all, stale := len(o.passes) == len(o.names), time.Since(o.began) > maxSpread
