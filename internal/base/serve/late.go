@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // lateCost is the kernel's memory for a closed connection, beside the bytes that it has to send.
@@ -49,18 +52,36 @@ func AnswerLate(w http.ResponseWriter, r *http.Request, delay time.Duration, wri
 	}
 }
 
-// newLateBudget returns the budget for the kernel's memory that late answers keep. It
-// stays clear of the number of closed connections at which the kernel resets them.
-func newLateBudget(memory int64) *budget {
-	return emptyBudget(min(memory, maxOrphans()*3/4*lateCost), lateCost, lateCost)
+// A lateBudget is for the kernel's memory that late answers keep. Beyond some number of closed
+// connections the kernel resets the next, and its answer is lost. Other processes have those too,
+// and a client can keep its own long after their delay, so the kernel's own count is heeded.
+type lateBudget struct {
+	*budget
+	mostOrphans int64
+	orphans     func() int64
+	looking     rate.Sometimes
+	crowded     atomic.Bool
+}
+
+func newLateBudget(memory int64) *lateBudget {
+	most := maxOrphans() * 3 / 4
+	return &lateBudget{
+		budget: emptyBudget(min(memory, most*lateCost), lateCost, lateCost), mostOrphans: most, orphans: orphans,
+		looking: rate.Sometimes{Interval: 100 * time.Millisecond},
+	}
+}
+
+func (b *lateBudget) isKernelCrowded() bool {
+	b.looking.Do(func() { b.crowded.Store(b.orphans() > b.mostOrphans) })
+	return b.crowded.Load()
 }
 
 // payForLate reports whether there is room for the kernel to keep an answer.
 func (c *conn) payForLate(size int, delay time.Duration) bool {
 	c.budget.mu.Lock()
-	kept := &conn{Conn: absent{close: func() {}}, budget: c.serving.late, source: c.source}
+	kept := &conn{Conn: absent{close: func() {}}, budget: c.serving.late.budget, source: c.source}
 	c.budget.mu.Unlock()
-	if !kept.budget.enter(kept, lateCost+int64(size)) {
+	if c.serving.late.isKernelCrowded() || !kept.budget.enter(kept, lateCost+int64(size)) {
 		return false
 	}
 	time.AfterFunc(delay, func() { _ = kept.Close() })

@@ -2,6 +2,7 @@ package serve
 
 import (
 	"bytes"
+	"fmt"
 	"net"
 	"os"
 	"strconv"
@@ -28,6 +29,14 @@ func maxOrphans() int64 {
 	var machine unix.Sysinfo_t
 	_ = unix.Sysinfo(&machine) // if that fails, no answer is late
 	return int64(machine.Totalram) * int64(machine.Unit) / (256 << 10)
+}
+
+// orphans returns how many closed connections the kernel is sending for, or 0 if it does not say.
+func orphans() (count int64) {
+	text, _ := os.ReadFile("/proc/net/sockstat")
+	_, rest, _ := bytes.Cut(text, []byte(" orphan "))
+	_, _ = fmt.Sscan(string(rest), &count)
+	return count
 }
 
 // trickle queues data at a rate at which its last byte leaves after a delay. It returns

@@ -11,4 +11,6 @@ import (
 
 func maxOrphans() int64 { return 0 }
 
+func orphans() int64 { return 0 }
+
 func trickle(_ *net.TCPConn, data []byte, _ time.Duration) (rest []byte) { return data }

@@ -91,7 +91,7 @@ func (p *parked) resume() (answer *Answer, next context.Context) {
 type serving struct {
 	ctx   context.Context
 	guard func(http.Handler) http.Handler
-	late  *budget // nil in a Relay
+	late  *lateBudget // nil in a Relay
 }
 
 // rest lowers c's cost to that of a call with no goroutine, which keeps some bytes.

@@ -55,7 +55,7 @@ type Listener struct {
 	net.Listener
 	server Server
 	budget *budget
-	late   *budget
+	late   *lateBudget
 }
 
 // Listen binds the server's address.
@@ -67,7 +67,7 @@ func (s Server) Listen() (*Listener, error) {
 	}
 	s.Monitor.watch(s.Name, b)
 	late := newLateBudget(s.Memory)
-	s.Monitor.watchLate(s.Name, late)
+	s.Monitor.watchLate(s.Name, late.budget)
 	return &Listener{ln, s, b, late}, nil
 }
 
