@@ -45,7 +45,7 @@ func (s *stage) scouted(requests int) *parcel {
 	}
 }
 
-// busyStage has a period of a minute, so a span of two seconds, and a floor of as many names as sockets.
+// busyStage has a period of a minute, and a floor of as many names as sockets.
 func busyStage(t *testing.T, sockets int) *stage {
 	s := newStage(t, policy.Policy{Period: time.Minute})
 	s.recover()
@@ -86,6 +86,15 @@ func TestHoldsFollowTheNamesThatStart(t *testing.T) {
 	s.Tick(s.clock.Add(line.HoldSpan(s.Policy.Period) + time.Second))
 	if room := s.checks.backlog.room(checks[0].door()); room != 20-35 {
 		t.Errorf("a span later, with no more starts, it has room for %d", room)
+	}
+}
+
+func TestOneDoorCannotTakeAllTheRoom(t *testing.T) {
+	s := busyStage(t, 140)
+	checks, held := s.hold(200, func() *parcel { return s.scouted(1) })
+	door := checks[0].door()
+	if own, others := s.checks.backlog.room(door), s.checks.backlog.room(door%7+1); held != 140 || own > 0 || others <= 0 {
+		t.Errorf("with %d of a door's held, it has room for %d and another for %d", held, own, others)
 	}
 }
 
