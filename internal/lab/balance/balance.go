@@ -7,6 +7,7 @@ package balance
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"net/http"
@@ -97,6 +98,8 @@ func (w *worker) answers(ctx context.Context, client *http.Client) bool {
 	return err == nil && (resp.StatusCode == http.StatusOK || w.stopping.Load())
 }
 
+func (w *worker) takesCalls() bool { return w.life().Err() == nil && !w.stopping.Load() }
+
 func (w *worker) life() context.Context {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -117,12 +120,13 @@ func (t transport) RoundTrip(r *http.Request) (resp *http.Response, err error) {
 	if len(workers) == 0 {
 		return t.next.RoundTrip(r)
 	}
+	err = errNoneTried
 	body, turns := r.Body, rand.Perm(len(workers))
 	for n, i := range slices.Concat(turns, turns) {
 		life := workers[i].life()
-		if n >= len(turns) {
+		if n >= len(turns) && !slices.ContainsFunc(workers, (*worker).takesCalls) {
 			life = context.Background()
-		} else if life.Err() != nil || workers[i].stopping.Load() {
+		} else if !workers[i].takesCalls() {
 			continue
 		}
 		if resp, err = t.send(life, r, body, workers[i].address); err == nil || r.Context().Err() != nil {
@@ -137,6 +141,8 @@ func (t transport) RoundTrip(r *http.Request) (resp *http.Response, err error) {
 	}
 	return resp, err
 }
+
+var errNoneTried = errors.New("no worker was up at its turn")
 
 // send makes a call that ends if the worker goes down before it has begun to answer.
 func (t transport) send(life context.Context, r *http.Request, body io.ReadCloser, address string) (*http.Response, error) {
