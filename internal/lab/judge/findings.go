@@ -34,6 +34,8 @@ type Load struct {
 	// OnTime counts the good requests that were issued by the first batch that
 	// closed 30 s or more after their first attempt.
 	OnTime int `json:"on_time"`
+	// Spare counts those of them that began in the last 30 s of a period, and so had two batches.
+	Spare int `json:"spare"`
 	// CrossChecked counts outcomes that a second operator was asked for, and
 	// Followed those that a client got for itself from any operators.
 	CrossChecked int `json:"cross_checked"`
@@ -165,6 +167,7 @@ func (l *Load) merge(other Load) {
 		l.NoteLoss(cause, count, other.Setbacks[cause])
 	}
 	l.OnTime += other.OnTime
+	l.Spare += other.Spare
 	l.Moved += other.Moved
 	l.LostNames += other.LostNames
 	l.WaitingCalls.merge(other.WaitingCalls)

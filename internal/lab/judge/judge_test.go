@@ -100,6 +100,7 @@ func TestEachBoundIsEnforced(t *testing.T) {
 	}{
 		"one more failure": {func(r *run) { r.first.Load.Classes["honest"].Issued-- }, OutOfBounds},
 		"deferred":         {func(r *run) { r.second.Load.OnTime -= 19 }, OutOfBounds},
+		"diluted":          {func(r *run) { r.first.Load.Spare, r.second.Load.OnTime = 9999, 9989 }, OutOfBounds},
 		"none timely":      {func(r *run) { r.first.Load.OnTime, r.second.Load.OnTime = 0, 0 }, OutOfBounds},
 		"slow receipt":     {func(r *run) { r.second.Load.Ack.Add(1100 * time.Millisecond) }, OutOfBounds},
 		"slow load":        {func(r *run) { r.second.Load.AckFromDue.Add(3 * time.Second) }, OutOfBounds},

@@ -133,7 +133,9 @@ func (r *Report) countRequests(s *scenario.Scenario, load Load) {
 	r.Offered, r.Issued, r.Rejected, r.Unusable = all.Offered, all.Issued, all.Rejected, all.Unusable
 	r.Good, r.WronglyRejected, r.Refused, r.Deferred = good.Offered, good.Rejected, good.Refused, good.Deferred
 	r.failed = good.Offered - good.Issued
-	r.OnTime = ratio(float64(load.OnTime), float64(good.Offered))
+	if good.Offered > 0 {
+		r.OnTime = 1 - ratio(float64(good.Offered-load.OnTime), float64(good.Offered-load.Spare))
+	}
 	r.Abandoned, r.Left, r.Moved, r.LostNames, r.Losses = good.Abandoned, good.Left, load.Moved, load.LostNames, load.Losses
 	r.WaitingCalls, r.OrderCalls, r.AllOrderCalls = load.WaitingCalls.value(), load.OrderCalls.value(), load.AllOrderCalls.value()
 	r.NewAck, r.HeldUp = load.NewAck.Spread(), load.HeldUp.Spread()

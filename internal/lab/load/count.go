@@ -126,6 +126,7 @@ func (l *Load) acknowledged(e *errand, receipt *request.Receipt) ticket {
 	l.offered(e)
 	now, site := time.Now(), &e.Site
 	t := ticket{serial: site.Serial, attempt: uint8(site.Attempt), batch: l.policy.OpenBatch(now), owed: l.policy.OpenBatch(e.started.Add(timelyMargin))}
+	t.spare = t.owed > l.policy.OpenBatch(e.started)
 	if receipt != nil {
 		t.batch = receipt.Batch
 	}
@@ -162,6 +163,9 @@ func (l *Load) issued(site *population.Site, t *ticket, batch uint64) {
 		}
 		if c.Good && batch <= t.owed {
 			l.counts.OnTime++
+			if t.spare {
+				l.counts.Spare++
+			}
 		}
 	})
 }

@@ -20,6 +20,7 @@ type ticket struct {
 	key      mtc.Hash
 	attempt  uint8
 	included bool
+	spare    bool // it began so late in a period that it is owed no place in that batch
 }
 
 // A group is the tickets of one status call.
