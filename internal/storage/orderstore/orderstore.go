@@ -23,6 +23,7 @@ const (
 	generation     = 1 << 16 // names
 	generationTime = 10 * time.Second
 	maxGeneration  = 1 << 19
+	usualName      = 48 // bytes
 )
 
 // The tags of stored versions, which spare a start the reading of nearly all.
@@ -190,9 +191,17 @@ func (s *Store) cache(id mtc.Hash, o stored) {
 	if o.Order == nil {
 		s.cached++
 	} else if s.recent[id].Order == nil {
-		s.cached += len(o.Names)
+		s.cached += weight(o.Order)
 	}
 	s.recent[id] = o
+}
+
+// weight counts an order's names, and a long one as several, since clients choose them.
+func weight(o *order.Order) (names int) {
+	for _, name := range o.Names {
+		names += 1 + len(name)/usualName
+	}
+	return names
 }
 
 func (s *Store) find(id mtc.Hash) (stored, error) {

@@ -158,3 +158,14 @@ func TestWarmOrderIsReadWithoutTheDisk(t *testing.T) {
 		t.Error("it was read again")
 	}
 }
+
+func TestLongNamesCannotSwellTheCache(t *testing.T) {
+	s, _ := open(t, wal.Dir(t.TempDir()))
+	o := &order.Order{Terms: order.Terms{Names: slices.Repeat([]string{strings.Repeat("a", 253)}, 100)}}
+	for n := range 20_000 {
+		s.keep(mtc.Hash{byte(n), byte(n >> 8)}, stored{Order: o})
+		if size := (len(s.recent) + len(s.older)) * 100 * 253; size > 48<<20 {
+			t.Fatalf("it has %d bytes of names", size)
+		}
+	}
+}
