@@ -70,6 +70,9 @@ type conduct struct {
 	silentSince time.Duration // zero while it is up
 	pongedAt    time.Duration
 
+	wasAway      bool // and has not been asked again since
+	nextAskAgain time.Duration
+
 	owes                     bool // a verdict, which an audit is following up
 	doubtedUntil, doubtedFor time.Duration
 }
@@ -240,7 +243,9 @@ func (m *Machine) reviewPace() {
 			p.lagging = p.lagging.With(operator)
 		}
 		if !p.silent.Has(operator) {
-			if c.silentSince != 0 {
+			// A liar can come and go at will, and there may be many questions.
+			if c.wasAway = c.wasAway || c.silentSince != 0; c.wasAway && m.now >= c.nextAskAgain {
+				c.wasAway, c.nextAskAgain = false, m.now+askAfter
 				m.askAgain(operator)
 			}
 			c.silentSince = 0
