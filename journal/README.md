@@ -42,7 +42,7 @@ Where only a part is superseded, the rest is current. The [manual](../README.md#
 | [scouts](scouts.md) | Three operators check first | Current |
 | [listener-budget](listener-budget.md) | One budget of memory for each listener | Its charges are superseded by [memory-for-strangers](memory-for-strangers.md) |
 | [memory-for-strangers](memory-for-strangers.md) | What a site, a reader or a source can make a node hold | Current |
-| [disk-budget](disk-budget.md) | Making the limits fit the disk | Current |
+| [disk-budget](disk-budget.md) | Making the limits fit the disk | Current, but old outcomes are no longer shed: [review-of-workers](review-of-workers.md) has the fault |
 | [outcome-archive](outcome-archive.md) | Keeping outcomes for a week | What a flood leaves is superseded by [disk-budget](disk-budget.md) |
 
 ## Validation
@@ -76,6 +76,7 @@ Where only a part is superseded, the rest is current. The [manual](../README.md#
 
 | Entry | About | State |
 |---|---|---|
+| [checking-workers](checking-workers.md) | Checking sites on other machines | Current |
 | [serving-workers](serving-workers.md) | Serving clients from workers | Current |
 | [operating-workers](operating-workers.md) | Saying truly what workers do | Current |
 | [core-cpu](core-cpu.md) | What a core spends on each certificate | Current |
@@ -114,6 +115,7 @@ Where only a part is superseded, the rest is current. The [manual](../README.md#
 | [stock-clients-in-the-lab](stock-clients-in-the-lab.md) | Owners who give up | Current |
 | [disk-faults](disk-faults.md) | Disk faults that reach every file | Current |
 | [checker](checker.md) | An independent checker | Current |
+| [promises-checked](promises-checked.md) | Checking the promises with all faults at once | Current |
 
 ## Reviews
 
@@ -121,9 +123,9 @@ Where only a part is superseded, the rest is current. The [manual](../README.md#
 |---|---|---|
 | [review](review.md) | The formats, the state machine and both doors | Current |
 | [review-of-quorum-decisions](review-of-quorum-decisions.md) | Amendments, revocation and ACME | Current |
-| [review-of-handover-and-limits](review-of-handover-and-limits.md) | The handover and the limits | A door's guess at a request's entries is superseded by [review-of-workers](review-of-workers.md) |
+| [review-of-handover-and-limits](review-of-handover-and-limits.md) | The handover and the limits | Current, but outcomes are no longer shed |
 | [review-of-the-line-and-accounts](review-of-the-line-and-accounts.md) | The line, ACME orders and accounts | Current |
-| [review-of-workers](review-of-workers.md) | The workers | Current |
+| [review-of-workers](review-of-workers.md) | The workers | Current, but outcomes are no longer shed, and making a credential follows no link |
 
 ## Speed
 
