@@ -43,7 +43,8 @@ That includes a change to the link's buffers, which were 78 MB or more of the 97
 ## Wrong guesses, and what is left
 
 - `source.String` seemed to be 1.9% of the CPU. It only formats an IPv4 address. The profile charges a collector's assist to whoever allocates next, so read profiles with `-ignore gcAssist` too.
-- Accounts seemed to be read from the B-tree each time. They were already cached. A miss cost more than it should, for encoding the key again.
+- Accounts seemed to be read from the B-tree each time. They were already cached. A miss cost more than it should, for encoding the key again. And the cache forgot everything when full, so at 3,500 orders a second `accountOf` was a quarter of the time under the orders' lock.
+  It now has two generations, and an ask's or a request's account is read before the lock is taken. That gain was not measured.
 - A pool for the bodies of native calls was left out. A slow caller would hold a large buffer for which it has not been charged.
 - The signatures of a CSR and of a finalize were 3.4% of the door's core. Sending them to a worker needs a new message and a round trip for each order, and was not tried.
 - The slow test of a new account's RSA key still runs in the core: a tenth of its CPU in the run above, while the accounts were new. With an account for each site it should go to a worker.

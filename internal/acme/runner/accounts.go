@@ -157,6 +157,15 @@ func (a *Accounts) Refusal(r *request.Request) request.Verdict {
 	return verdict
 }
 
+// warm brings a key's record into the cache, for a caller that is about to read it under a lock.
+func (a *Accounts) warm(key []byte) {
+	if thumbprint, err := request.Thumbprint(key); err == nil {
+		if store := a.store.Load(); store != nil {
+			_, _ = store.Record(thumbprint) // that reading will meet any error again
+		}
+	}
+}
+
 func (a *Accounts) lookUp(key []byte) (id string, _ request.Verdict, _ error) {
 	thumbprint, err := request.Thumbprint(key)
 	if err != nil {

@@ -33,6 +33,7 @@ type Orders struct {
 	// Concluded hears of each decision on a challenge. It must be set before Run.
 	Concluded func(order.Conclusion)
 
+	accounts   *Accounts
 	posted     queue
 	gathered   []func(*order.Machine) // belongs to posted
 	complaints rate.Sometimes
@@ -60,7 +61,7 @@ func openOrders(o *Options, accounts *Accounts) (*Orders, error) {
 		return nil, err
 	}
 	s := &Orders{
-		Options: o, loop: loop{wake: make(chan struct{}, 1)}, Store: store, Concluded: func(order.Conclusion) {},
+		Options: o, loop: loop{wake: make(chan struct{}, 1)}, Store: store, accounts: accounts, Concluded: func(order.Conclusion) {},
 		complaints: rate.Sometimes{Interval: time.Minute}, began: time.Now(), stored: newPromise(),
 		machine: order.New(order.Config{
 			Policy: o.Policy, Self: o.Self, Secret: o.Secret, Timeout: o.Validator.Timeout(),
@@ -272,6 +273,7 @@ func (s *Orders) receive(from int, messages []order.Message) {
 			ask, id := message.Hashed(s.Policy)
 			messages[i] = ask
 			s.Store.Warm(id)
+			s.accounts.warm(ask.Terms.Account)
 		case order.Answer:
 			s.Store.Warm(message.Authz.Order)
 		case order.Seek:
@@ -287,6 +289,7 @@ func (s *Orders) receive(from int, messages []order.Message) {
 
 func (s *Orders) judge(job validate.Job) {
 	s.posted.add(func() {
+		s.accounts.warm(job.Request.Account)
 		s.gather(job.Request.OrderID(s.Policy), func(m *order.Machine) {
 			s.jobs[job.ID] = append(s.jobs[job.ID], job)
 			m.Judge(job.Request)

@@ -6,14 +6,14 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 )
 
-// cachedRecords is a few seconds' worth at full load.
+// cachedRecords is the size of a generation: a few seconds' worth at full load.
 const cachedRecords = 1 << 14
 
 // A cache saves reading an account again for each of the ten or so calls of an order.
 // It is safe for concurrent use.
 type cache struct {
-	mu      sync.RWMutex
-	records map[string]account.Record
+	mu            sync.RWMutex
+	recent, older map[string]account.Record
 	// commits keeps a slow reader from adding a record that has changed meanwhile.
 	commits uint64
 }
@@ -21,18 +21,21 @@ type cache struct {
 func (c *cache) get(id string) (_ account.Record, ok bool, commits uint64) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	r, ok := c.records[id]
+	r, ok := c.recent[id]
+	if !ok {
+		r, ok = c.older[id]
+	}
 	return r, ok, c.commits
 }
 
 func (c *cache) add(r account.Record, commits uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.records == nil || len(c.records) >= cachedRecords {
-		c.records = map[string]account.Record{}
+	if c.recent == nil || len(c.recent) >= cachedRecords {
+		c.older, c.recent = c.recent, map[string]account.Record{}
 	}
 	if commits == c.commits {
-		c.records[r.ID] = r
+		c.recent[r.ID] = r
 	}
 }
 
@@ -41,6 +44,7 @@ func (c *cache) drop(records []account.Record) {
 	defer c.mu.Unlock()
 	c.commits++
 	for _, r := range records {
-		delete(c.records, r.ID)
+		delete(c.recent, r.ID)
+		delete(c.older, r.ID)
 	}
 }
