@@ -73,7 +73,7 @@ to mean about the same, and none as none. Room for challenges is appended only f
 After a sync of 250 ms the loop took 2 ms of what had come, from queues of 64. It now takes inputs for as long as its last effects took. In `slow-disk` the slow operator
 signs 1.8 to 2.8 s after publication, also while the machine is overloaded. That is about eight syncs, one after another.
 
-## Not solved
+## Rejections that were not solved here
 
 `junk-overload-native` now and then rejects a few good requests after their receipts: 4 in one of five runs. With four consortia on the five cores, seed 1 rejected none in
 three runs, and seed 2 rejected 17, 0 and 10. Its time-out is half its period. One guess was that silent junk holds up those who check a parcel last. Giving them a longer head start,
@@ -81,3 +81,5 @@ and putting retries behind first attempts, gave 2, 4 and 9, so that is not the c
 
 Seed 2 shows it with no other consortium running: 17 rejected. All were requests of one batch, with yeses from the same four operators and no verdict from the other three, which
 suggests one parcel. Letting an operator check a parcel that it did not hold in the usual order gave 20 and 16, so that is not the cause either.
+
+[one-silent-request.md](one-silent-request.md) has the cause.
