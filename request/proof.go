@@ -9,10 +9,12 @@ import (
 	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/rsa"
+	"crypto/sha256"
 	"crypto/x509"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 
 	"github.com/cloudflare/circl/pki"
@@ -125,17 +127,13 @@ func parseAccount(spki []byte) (crypto.PublicKey, crypto.Hash, error) {
 	return nil, 0, errAccountType
 }
 
-// A Verifier checks the proofs that [Sign] makes. It remembers the last good
-// signature, so a run of requests that were signed together costs one
-// signature check. It is for one goroutine at a time.
+// A Verifier checks the proofs that [Sign] makes. Requests that were signed
+// together mostly cost one signature check, even if they come apart or to different
+// Verifiers. It is for one goroutine at a time.
 type Verifier struct {
 	policy *policy.Policy
 	path   []mtc.Hash // scratch
-
-	// The last good signature.
-	account, signature []byte
-	count              uint32
-	root               mtc.Hash
+	text   []byte     // likewise
 }
 
 // NewVerifier returns a Verifier for requests under policy p.
@@ -169,15 +167,19 @@ func (v *Verifier) Verify(r *Request, id ID) error {
 		approved, err := parseApprovals(signature)
 		return cmp.Or(err, approved.verify(v.policy.At(r.Batch), approvalMessage(v.policy, count, root)))
 	}
-	if root == v.root && count == v.count && bytes.Equal(r.Account, v.account) && bytes.Equal(signature, v.signature) {
-		return nil
+	check := func() error { return v.checkSignature(r, signature, count, root) }
+	if count == 1 {
+		return check()
 	}
-	if err := v.checkSignature(r, signature, count, root); err != nil {
-		return err
-	}
-	v.account, v.signature = append(v.account[:0], r.Account...), append(v.signature[:0], signature...)
-	v.count, v.root = count, root
-	return nil
+	return goodSignatures.once(v.fingerprint(r, signature, count, root), check)
+}
+
+// fingerprint covers all that checkSignature depends on.
+func (v *Verifier) fingerprint(r *Request, signature []byte, count uint32, root mtc.Hash) mtc.Hash {
+	b := strconv.AppendBool(v.text[:0], r.ByKey())
+	b = append(binary.BigEndian.AppendUint32(b, uint32(len(r.Account))), r.Account...)
+	v.text = append(appendBytes16(b, signature), signedBytes(v.policy, 0, count, root)...)
+	return sha256.Sum256(v.text)
 }
 
 func (v *Verifier) checkSignature(r *Request, signature []byte, count uint32, root mtc.Hash) error {

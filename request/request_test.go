@@ -204,7 +204,11 @@ func BenchmarkAccept(b *testing.B) {
 	for range 2 {
 		single = append(single, signed(b, p, account, 1)...)
 	}
-	for name, reqs := range map[string][]*request.Request{"single": single, "bulk": signed(b, p, account, 1000)} {
+	var dealt []*request.Request // two calls' requests, as a line gives them turns
+	for calls, i := [][]*request.Request{signed(b, p, account, 50), signed(b, p, account, 50)}, 0; i < 100; i++ {
+		dealt = append(dealt, calls[i%2][i/2])
+	}
+	for name, reqs := range map[string][]*request.Request{"single": single, "bulk": signed(b, p, account, 1000), "dealt": dealt} {
 		b.Run(name, func(b *testing.B) {
 			var encoded [][]byte
 			for _, r := range reqs {

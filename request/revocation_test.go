@@ -9,6 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cloudflare/circl/pki"
+	"github.com/cloudflare/circl/sign/mldsa/mldsa44"
+
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
@@ -142,4 +145,21 @@ func FuzzParseDecision(f *testing.F) {
 			t.Error("a revocation has two encodings")
 		}
 	})
+}
+
+func TestKeyThatMaySignOnlyItsRevocationGetsNothingElseThroughWithIt(t *testing.T) {
+	p, _ := policytest.New(policy.Policy{}, 7)
+	public, private := mldsa44.NewKeyFromSeed(new([mldsa44.SeedSize]byte))
+	key := must(pki.MarshalPKIXPublicKey(public))
+	revocation := &request.Request{
+		Method: request.Signature, Account: key, Key: key, Names: []string{"a.test"},
+		Revocation: &request.Revocation{List: listOf(256, sha256.Sum256(key)), Origin: request.ID{1}},
+	}
+	other := &request.Request{Method: request.HTTP01, Key: spki(seededKey(2)), Names: []string{"b.test"}}
+	if err := request.Sign(p, private, revocation, other); err != nil {
+		t.Fatal(err)
+	}
+	if !verifies(p, revocation) || verifies(p, other) {
+		t.Error("the revocation must verify, and then the other request must not")
+	}
 }

@@ -7,8 +7,7 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// Check reports, for each request that is not nil, why it is not its owner's. A run of
-// requests that were signed together costs one signature check. Only revocations
+// Check reports, for each request that is not nil, why it is not its owner's. Only revocations
 // depend on the policy's amendments.
 func Check(p *policy.Policy, requests []*request.Request, ids []request.ID) []error {
 	errs, native := make([]error, len(requests)), request.NewVerifier(p)
