@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/base/files"
 	"github.com/lantern-trust/lantern/internal/base/tomlfile"
 	"github.com/lantern-trust/lantern/internal/validate/resolver"
 	"github.com/lantern-trust/lantern/internal/validate/rules"
@@ -44,6 +45,7 @@ type Config struct {
 	// or the policy's first test suffix.
 	CanaryZone string `toml:"canary_zone,omitempty"`
 	// MaxConnections bounds the checks that are talking to sites. The default is 12,000.
+	// It is lowered to what the limit on open files allows.
 	MaxConnections int `toml:"max_connections,omitempty"`
 	// ObservationsMiB is the disk budget for observations of failed attempts. The
 	// default is 16,384. Those on which a yes rests are kept whatever they take.
@@ -185,7 +187,7 @@ func (c Config) withDefaults(p *policy.Policy) Config {
 }
 
 func (c Config) withMachineDefaults() Config {
-	c.MaxConnections = cmp.Or(c.MaxConnections, 12_000)
+	c.MaxConnections = min(cmp.Or(c.MaxConnections, 12_000), max(files.OfProcess().ForSites(), minConnections))
 	c.HTTPPort = cmp.Or(c.HTTPPort, 80)
 	c.HTTPSPort = cmp.Or(c.HTTPSPort, 443)
 	return c

@@ -4,9 +4,9 @@ import (
 	"container/list"
 	"net"
 	"sync"
-	"syscall"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/base/files"
 	"github.com/lantern-trust/lantern/internal/base/source"
 )
 
@@ -48,9 +48,9 @@ const (
 type budget struct {
 	connCost, parkedCost int64
 	secure               bool
+	files                files.Limit
 
 	mu      sync.Mutex
-	files   fileGauge
 	size    int64
 	used    int64
 	held    map[source.Source]int64
@@ -62,7 +62,7 @@ type budget struct {
 }
 
 func emptyBudget(size, connCost, parkedCost int64) *budget {
-	return &budget{size: size, connCost: connCost, parkedCost: parkedCost, held: map[source.Source]int64{}, answers: map[source.Source]int64{}}
+	return &budget{files: files.OfProcess(), size: size, connCost: connCost, parkedCost: parkedCost, held: map[source.Source]int64{}, answers: map[source.Source]int64{}}
 }
 
 // newBudget returns the budget of a listener's connections.
@@ -71,14 +71,8 @@ func newBudget(size int64, secure bool) *budget {
 	if b.secure = secure; secure {
 		b.connCost, b.parkedCost = secureCost, secureParkedCost
 	}
-	// A quarter of the process's files is kept for the disk, the peers and
-	// validation, which strangers must not be able to stop.
-	var files syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil {
-		b.files.limit = int64(min(files.Cur, 1<<30))
-		fileCost := size / (b.files.limit * 3 / 4)
-		b.connCost, b.parkedCost = max(b.connCost, fileCost), max(b.parkedCost, fileCost)
-	}
+	fileCost := size / int64(b.files.ForListener())
+	b.connCost, b.parkedCost = max(b.connCost, fileCost), max(b.parkedCost, fileCost)
 	return b
 }
 
@@ -157,6 +151,7 @@ func (b *budget) take(c *conn, n int64, purpose share) (victims []*conn, ok bool
 }
 
 func (b *budget) room(c *conn) Room {
+	tight := b.files.Tight()
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	var extra share
@@ -169,7 +164,7 @@ func (b *budget) room(c *conn) Room {
 			room++
 		}
 	}
-	if b.files.short() {
+	if tight {
 		room = min(room, Tight)
 	}
 	return min(room, c.outer)

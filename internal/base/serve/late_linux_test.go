@@ -3,10 +3,10 @@ package serve
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"net/http"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -129,18 +129,25 @@ func TestParkedCallsLeaveRoomForPollsAndThoseForOthers(t *testing.T) {
 func TestNoPollIsHeldWhileTheProcessIsShortOfFiles(t *testing.T) {
 	b := newBudget(1<<30, false)
 	c := &conn{budget: b, outer: Ample}
-	if room := b.room(c); b.files.open == 0 {
-		t.Skip("this kernel does not count open files")
-	} else if room != Ample {
-		t.Errorf("with %d files open, the room is %d", b.files.open, room)
+	if room := b.room(c); room != Ample {
+		t.Errorf("with few files open, the room is %d", room)
 	}
-	b.files = fileGauge{limit: 64}
-	for range b.files.limit {
-		f, err := os.Open(os.DevNull)
-		must(t, err)
-		defer f.Close()
-	}
+	b.files = 1
 	if room := b.room(c); room != Tight {
-		t.Errorf("with %d files open, the room is %d", b.files.open, room)
+		t.Errorf("at the limit on files, the room is %d", room)
+	}
+}
+
+func TestNoConnectionIsTakenWhileTheProcessIsShortOfFiles(t *testing.T) {
+	b := newBudget(1<<30, false)
+	b.files = 1
+	ln, err := (&Server{Address: "127.0.0.1:0"}).listen(b)
+	must(t, err)
+	client, err := net.Dial("tcp", ln.Addr().String())
+	must(t, err)
+	defer client.Close()
+	time.AfterFunc(100*time.Millisecond, func() { _ = ln.Close() })
+	if _, err := ln.Accept(); !errors.Is(err, net.ErrClosed) {
+		t.Errorf("Accept ended with %v, and not with the listener", err)
 	}
 }

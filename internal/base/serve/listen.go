@@ -23,24 +23,34 @@ func (s *Server) listen(b *budget) (net.Listener, error) {
 		return nil, err
 	}
 	if s.Certificate == "" {
-		return listener{ln, b, nil}, nil
+		return &listener{Listener: ln, budget: b}, nil
 	}
 	pair := &keyPair{certificate: s.Certificate, key: s.Key, log: s.Monitor.log, reloads: rate.Sometimes{Interval: reloadInterval}}
 	if err := pair.load(); err != nil {
 		return nil, errors.Join(err, ln.Close())
 	}
-	return listener{ln, b, &tls.Config{GetCertificate: pair.get}}, nil
+	return &listener{Listener: ln, budget: b, tls: &tls.Config{GetCertificate: pair.get}}, nil
 }
 
-// A listener closes the connections that its budget has no room for.
+// A listener closes the connections that its budget has no room for. While the process
+// is short of files, it leaves new ones in the kernel's queue.
 type listener struct {
 	net.Listener
 	budget *budget
 	tls    *tls.Config // or nil
+	closed atomic.Bool
 }
 
-func (l listener) Accept() (net.Conn, error) {
+func (l *listener) Close() error {
+	l.closed.Store(true)
+	return l.Listener.Close()
+}
+
+func (l *listener) Accept() (net.Conn, error) {
 	for {
+		for !l.budget.files.MayAccept() && !l.closed.Load() {
+			time.Sleep(5 * time.Millisecond)
+		}
 		raw, err := l.Listener.Accept()
 		if err != nil {
 			return nil, err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
@@ -184,7 +185,9 @@ func (v *inventory) saved(p *policy.Policy, read reader) (saved node.Saved, _ er
 	p, name := saved.Decision.Policy, saved.Decision.Window.Outcomes
 	for range tally.HistoryLength(p, saved.Decision.Window.Number) {
 		list, err := loadList(p, read, name)
-		if err != nil {
+		if _, ofSystem := errors.AsType[syscall.Errno](err); ofSystem { // which says nothing of the data
+			return saved, err
+		} else if err != nil {
 			return saved, fmt.Errorf("%w: outcome list %v: %w", wal.ErrDamaged, name, err)
 		}
 		saved.History, name = append(saved.History, list), list.Previous

@@ -10,6 +10,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -216,6 +218,35 @@ func TestAStartReadsOnlyWhatIsLiveAndHidesNoDamage(t *testing.T) {
 	}
 	if unread == 0 {
 		t.Error("the log has nothing old")
+	}
+}
+
+// A crowded process can open only so many more files.
+type crowded struct {
+	wal.FS
+	left *atomic.Int64
+}
+
+func (c crowded) Open(name string) (wal.File, error) {
+	if c.left.Add(-1) < 0 {
+		return nil, syscall.EMFILE
+	}
+	return c.FS.Open(name)
+}
+
+func TestRunningOutOfFilesIsNotTakenForDamage(t *testing.T) {
+	fs := crowded{simdisk.New(nil), new(atomic.Int64)}
+	fs.left.Store(1 << 30)
+	before := writeBatches(t, fs, 5, 10)
+	for files := int64(0); ; files++ {
+		fs.left.Store(files)
+		_, _, err := Open(before.Config, fs, before.Policy.Start)
+		if err == nil {
+			return
+		}
+		if !errors.Is(err, syscall.EMFILE) || errors.Is(err, wal.ErrDamaged) {
+			t.Fatalf("with %d files to open: %v", files, err)
+		}
 	}
 }
 

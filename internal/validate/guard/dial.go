@@ -14,7 +14,7 @@ import (
 // A connection ends with a reset. An orderly close would hold its port in
 // TIME_WAIT for a minute, which caps one busy host at 470 checks a second.
 func From(source netip.Addr) DialFunc {
-	d := new(dialer)
+	d := newDialer()
 	return func(ctx context.Context, to netip.AddrPort, by time.Time) (net.Conn, error) {
 		if source.BitLen() != to.Addr().BitLen() {
 			return d.dial(ctx, netip.Addr{}, to, by)

@@ -11,11 +11,18 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/lantern-trust/lantern/internal/base/files"
 )
 
 // A dialer does without net.Dialer and the runtime's poller, which together would
 // add a tenth to an operator's CPU.
-type dialer struct{ poller poller }
+type dialer struct {
+	poller poller
+	files  files.Limit
+}
+
+func newDialer() *dialer { return &dialer{files: files.OfProcess()} }
 
 func (d *dialer) dial(ctx context.Context, from netip.Addr, to netip.AddrPort, by time.Time) (net.Conn, error) {
 	c, err := d.open(ctx, from, to)
@@ -38,6 +45,10 @@ func (d *dialer) open(ctx context.Context, from netip.Addr, to netip.AddrPort) (
 	fd, err := unix.Socket(family, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, err
+	}
+	if !d.files.MayVisit(fd) {
+		_ = unix.Close(fd)
+		return nil, unix.EMFILE
 	}
 	c := &conn{fd: fd, to: to, ctx: ctx, poller: &d.poller, signals: d.poller.signals(), drained: true}
 	err = c.prepare(from)

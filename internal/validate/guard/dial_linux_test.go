@@ -41,3 +41,11 @@ func TestDialWaitsForItsHandshake(t *testing.T) {
 	}
 	conn.Close()
 }
+
+func TestADialLeavesTheLastFilesAlone(t *testing.T) {
+	_, address := listen(t, "127.0.0.1:0")
+	d := &dialer{files: 1}
+	if _, err := d.dial(t.Context(), netip.Addr{}, address, soon()); !errors.Is(err, unix.EMFILE) {
+		t.Errorf("got %v, want a shortage of files", err)
+	}
+}

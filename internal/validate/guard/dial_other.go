@@ -11,6 +11,8 @@ import (
 
 type dialer struct{}
 
+func newDialer() dialer { return dialer{} }
+
 func (*dialer) dial(ctx context.Context, from netip.Addr, to netip.AddrPort, by time.Time) (net.Conn, error) {
 	standard := net.Dialer{KeepAlive: -1, Deadline: by}
 	conn, err := standard.DialTCP(ctx, "tcp", netip.AddrPortFrom(from, 0), to)

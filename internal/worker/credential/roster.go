@@ -11,8 +11,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 
+	"github.com/lantern-trust/lantern/internal/base/files"
 	"github.com/lantern-trust/lantern/internal/base/userfile"
 )
 
@@ -47,11 +47,11 @@ func (l listing) stands() bool {
 // read admits nobody, and is named in the error beside the rest.
 func ReadRoster(dir string) (*Roster, error) {
 	r := &Roster{members: map[string]listing{}}
-	files, err := os.ReadDir(dir)
+	entries, err := os.ReadDir(dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return r, nil
 	}
-	for _, file := range files {
+	for _, file := range entries {
 		err = errors.Join(err, r.read(filepath.Join(dir, file.Name())))
 	}
 	return r, err
@@ -61,7 +61,7 @@ func ReadRoster(dir string) (*Roster, error) {
 // nothing of the folder, it keeps r, less the workers whose files have gone or changed.
 func (r *Roster) Reread(dir string) (*Roster, error) {
 	fresh, err := ReadRoster(dir)
-	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM) {
+	if files.Exhausted(err) {
 		fresh = &Roster{r.Core, maps.Clone(r.members), r.damaged}
 		maps.DeleteFunc(fresh.members, func(_ string, l listing) bool { return !l.stands() })
 	}
