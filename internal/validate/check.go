@@ -27,7 +27,7 @@ type check struct {
 	addresses []netip.Addr
 
 	turn  *schedule.Turn // while a checker has its step
-	hurry *time.Timer    // queues the other names if this one is slow
+	hurry *time.Timer    // queues other names if this one is slow
 }
 
 func (c *check) name() string { return c.order.names[c.index] }
@@ -52,11 +52,11 @@ func (c *check) enqueue() {
 	ticket := schedule.Ticket{Account: o.turns, Cohort: o.cohort, Weight: 1}
 	switch {
 	case o.isChallenge(), c.failures > 0 && o.isPromising():
-	case c.failures > 0, c.index > 0 && !o.hasBegun():
-		ticket.Cohort = cohort(o.chance, doubtful)
+	case c.failures > 0:
+		ticket.Cohort = cohort(o.chance, again)
 	case c.index > 0:
 		ticket.Cohort = min(o.cohort, cohort(o.chance, begun))
-	case !o.spread.Load():
+	case o.queued.Load() == 1:
 		ticket.Weight = uint8(len(o.names))
 	}
 	pools := v.prompt
@@ -99,7 +99,7 @@ func (c *check) Begun() {
 	if o := c.order; c.addresses != nil {
 		c.start()
 		if o.pressed() {
-			c.hurry = time.AfterFunc(o.v.linger(), o.queueOthers)
+			c.hurry = time.AfterFunc(o.v.linger(), o.hurry)
 		}
 	}
 }

@@ -81,11 +81,11 @@ type Challenge struct {
 type stage uint32
 
 const (
-	live     stage = iota // a challenge, for which a client is waiting
-	begun                 // a job of which a name has passed, here or elsewhere
-	fresh                 // a job's first name
-	reserve               // a job that other operators take first
-	doubtful              // of a job that nobody has passed, a name that has failed or has not waited for a slow first one
+	live    stage = iota // a challenge, for which a client is waiting
+	begun                // a job of which a name has passed, here or elsewhere
+	fresh                // a job's first name
+	reserve              // a job that other operators take first
+	again                // a name that has failed, of a job that nobody has passed
 	stages
 )
 

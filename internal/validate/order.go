@@ -48,9 +48,8 @@ type order struct {
 	link       *observe.Observation // likewise: what ties it to its challenges
 	untested   *keyTest             // nil, unless one is due for the slow test
 	over       atomic.Bool
-	again      atomic.Bool // its names are being checked a second time
-	answered   atomic.Bool // a name has passed
-	spread     atomic.Bool // the names after the first have been queued
+	again      atomic.Bool  // its names are being checked a second time
+	queued     atomic.Int32 // how many of its names have been
 
 	mu      sync.Mutex // also keeps calls of done in order
 	began   time.Time  // no CAA answer is older
@@ -62,9 +61,6 @@ type order struct {
 func (o *order) isChallenge() bool { return !o.deadline.IsZero() }
 
 func (o *order) isPromising() bool { return o.promising != nil && o.promising() }
-
-// hasBegun reports whether one of its names has passed, here or elsewhere.
-func (o *order) hasBegun() bool { return o.answered.Load() || o.isPromising() }
 
 // start says that one of its names has begun.
 func (o *order) start() {
@@ -91,29 +87,33 @@ func (o *order) begin() *check {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.passes, o.began = nil, time.Now().Add(-maxCached)
-	o.spread.Store(len(o.names) == 1)
+	o.queued.Store(1)
 	return &check{order: o}
 }
 
 // queueOthers queues the names after the first, unless that has been done.
-func (o *order) queueOthers() {
-	if o.spread.Swap(true) {
-		return
-	}
-	for i := 1; i < len(o.names); i++ {
-		(&check{order: o, index: uint8(i)}).enqueue()
+func (o *order) queueOthers() { o.queueUpTo(len(o.names)) }
+
+// hurry queues some names that cannot wait for a slow first one. They may all be silent,
+// and must then leave most of their host's connections to its other tenants.
+func (o *order) hurry() { o.queueUpTo(min(len(o.names), max(2, o.v.Sockets()/16))) }
+
+func (o *order) queueUpTo(count int) {
+	for i := o.queued.Load(); int(i) < count; i = o.queued.Load() {
+		if o.queued.CompareAndSwap(i, i+1) {
+			(&check{order: o, index: uint8(i)}).enqueue()
+		}
 	}
 }
 
 // pressed reports whether the other names could not all have their time, were they
 // to wait until a slow first name has had its own.
 func (o *order) pressed() bool {
-	return !o.spread.Load() && time.Until(o.v.policy.Close(o.chance+1)) < 3*o.timeout
+	return len(o.names) > 1 && o.queued.Load() == 1 && time.Until(o.v.policy.Close(o.chance+1)) < 3*o.timeout
 }
 
 // passed takes a name's success. After the last, the yes waits for its evidence.
 func (o *order) passed(seen *observe.Observation) {
-	o.answered.Store(true)
 	o.mu.Lock()
 	o.passes = append(o.passes, seen)
 	all, stale := len(o.passes) == len(o.names), time.Since(o.began) > maxSpread

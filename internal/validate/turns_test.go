@@ -76,8 +76,8 @@ func TestSilentRequestOfManyNamesDoesNotKeepItsHostFromOthers(t *testing.T) {
 		for _, job := range []verdicts{submit("a.test", 2, false), submit("b.test", 2, true)} {
 			w.expect(job, outcome{})
 		}
-		if took := time.Since(began); took > 5*time.Second {
-			w.Errorf("its neighbours waited %v, which is more than one time-out", took)
+		if took := time.Since(began); took > 2*time.Second {
+			w.Errorf("its neighbours waited %v for its time-outs", took)
 		}
 	})
 }
