@@ -44,7 +44,7 @@ Where only a part is superseded, the rest is current. The [manual](../README.md#
 | [scouts](scouts.md) | Three operators check first | Current |
 | [listener-budget](listener-budget.md) | One budget of memory for each listener | Its charges are superseded by [memory-for-strangers](memory-for-strangers.md) |
 | [memory-for-strangers](memory-for-strangers.md) | What a site, a reader or a source can make a node hold | Current |
-| [disk-budget](disk-budget.md) | Making the limits fit the disk | Current, but old outcomes are no longer shed: [review-of-workers](review-of-workers.md) has the fault |
+| [disk-budget](disk-budget.md) | Making the limits fit the disk | Shedding old outcomes is superseded by [review-of-late-changes](review-of-late-changes.md) |
 | [outcome-archive](outcome-archive.md) | Keeping outcomes for a week | What a flood leaves is superseded by [disk-budget](disk-budget.md) |
 
 ## Validation
@@ -125,9 +125,10 @@ Where only a part is superseded, the rest is current. The [manual](../README.md#
 |---|---|---|
 | [review](review.md) | The formats, the state machine and both doors | Current |
 | [review-of-quorum-decisions](review-of-quorum-decisions.md) | Amendments, revocation and ACME | Current |
-| [review-of-handover-and-limits](review-of-handover-and-limits.md) | The handover and the limits | Current, but outcomes are no longer shed |
+| [review-of-handover-and-limits](review-of-handover-and-limits.md) | The handover and the limits | Shedding is superseded by [review-of-late-changes](review-of-late-changes.md) |
 | [review-of-the-line-and-accounts](review-of-the-line-and-accounts.md) | The line, ACME orders and accounts | Current |
-| [review-of-workers](review-of-workers.md) | The workers | Current, but outcomes are no longer shed, and making a credential follows no link |
+| [review-of-workers](review-of-workers.md) | The workers | Shedding, and the credential's links, are superseded by [review-of-late-changes](review-of-late-changes.md) |
+| [review-of-late-changes](review-of-late-changes.md) | Late answers, caches and shortcuts; why nothing is shed | Current |
 
 ## Speed
 
