@@ -36,7 +36,7 @@ Where only a part is superseded, the rest is current. The [manual](../README.md#
 
 | Entry | About | State |
 |---|---|---|
-| [the-line](the-line.md) | Promise little, and let the rest wait | Its room for challenges is superseded by [review-of-the-line-and-accounts](review-of-the-line-and-accounts.md) |
+| [the-line](the-line.md) | Promise little, and let the rest wait | Its room for challenges is superseded by [review-of-the-line-and-accounts](review-of-the-line-and-accounts.md), and its open questions by the next two entries |
 | [one-silent-request](one-silent-request.md) | Why good requests were rejected beside a silent one | Current |
 | [dealt-signatures](dealt-signatures.md) | Why overload cost more CPU for each request | Current |
 | [admission](admission.md) | Promising what a measured rate allows | Superseded by [the-line](the-line.md) |
