@@ -185,6 +185,18 @@ func TestChallengeWhoseClientHasGoneIsDroppedAndIsNoFailure(t *testing.T) {
 	})
 }
 
+// lego's pause grows to ten times the first Retry-After, and is then up to half as long again at random.
+func TestOrderKeepsItsPlaceThroughLegosLongestPause(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		w.desk.set(func() { w.desk.shut = true })
+		pause := 15 * w.begin(a, must(a.NewOrder(w.ctx, "a.test"))).RetryAfter()
+		if time.Sleep(pause); w.desk.length() != 1 {
+			t.Errorf("it has no place after %v", pause)
+		}
+	})
+}
+
 // certbot polls 30 times, and lego for 100 times the first Retry-After.
 func TestStockClientsOutlastTheLineAndTheSlowestSite(t *testing.T) {
 	for _, held := range []bool{true, false} {
