@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/base/files"
 	"github.com/lantern-trust/lantern/internal/validate/guard"
 	"github.com/lantern-trust/lantern/internal/validate/resolver"
 	"github.com/lantern-trust/lantern/request"
@@ -55,6 +56,9 @@ func final(problem request.Problem, format string, args ...any) *Failure {
 
 // LookupFailure describes an error from the resolver, which may always pass.
 func LookupFailure(err error) *Failure {
+	if files.Exhausted(err) {
+		return &Failure{Problem: request.ServerInternal, Cause: Local, Detail: err.Error()}
+	}
 	f := &Failure{Problem: request.DNS, Cause: Passing, Detail: err.Error(), Distrusted: errors.Is(err, resolver.ErrDistrusted)}
 	if errors.Is(err, resolver.ErrTimeout) {
 		f.Cause = Silent

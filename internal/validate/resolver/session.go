@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/miekg/dns"
+
+	"github.com/lantern-trust/lantern/internal/base/files"
 )
 
 const (
@@ -243,7 +245,9 @@ func (s *Session) ready(q *query) bool {
 	packet := q.reply
 	if packet[2]&truncatedBit != 0 {
 		if packet, q.err = s.overTCP(q); q.err != nil {
-			q.err = errors.New("the answer was truncated, and TCP failed")
+			if !files.Exhausted(q.err) { // which the caller must not blame on the name
+				q.err = errors.New("the answer was truncated, and TCP failed")
+			}
 			return true
 		}
 	}
