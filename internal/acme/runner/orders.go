@@ -39,7 +39,9 @@ type Orders struct {
 	complaints rate.Sometimes
 	pruned     uint64 // belongs to the loop
 
-	clients turnstile
+	// clients is taken before mu by calls of clients. There may be thousands, and in one queue
+	// with them the peers' answers and the validator's results would get too few turns.
+	clients sync.Mutex
 
 	mu      sync.Mutex
 	machine *order.Machine
@@ -70,7 +72,7 @@ func openOrders(o *Options, accounts *Accounts) (*Orders, error) {
 		jobs: map[request.ID][]validate.Job{}, seeks: map[mtc.Hash]*promise{}, places: map[mtc.Hash]*place{},
 		watches: map[mtc.Hash]chan struct{}{}, doubtful: map[mtc.Hash]uint64{},
 	}
-	s.posted.drained, s.clients.enter, s.clients.queue.drained = s.flush, s.enter, s.clients.flush
+	s.posted.drained = s.flush
 	for _, open := range unfinalized {
 		if len(open.Unsent) > 0 {
 			s.unsent = append(s.unsent, open)
@@ -107,9 +109,13 @@ func (s *Orders) with(f func(*order.Machine)) {
 }
 
 // Look calls f, which must change nothing, with the machine.
-func (s *Orders) Look(f func(*order.Machine)) { s.clients.pass(f) }
+func (s *Orders) Look(f func(*order.Machine)) {
+	s.clients.Lock()
+	defer s.clients.Unlock()
+	s.enter(f)
+}
 
-// ahead is with for work that finishes what clients have begun.
+// ahead is with for work that finishes what clients have begun. It waits for one client at most.
 func (s *Orders) ahead(f func(*order.Machine)) {
 	s.enter(f)
 	s.poke()

@@ -25,7 +25,8 @@ func TestPeersAndResultsDoNotQueueBehindClients(t *testing.T) {
 		machine: order.New(order.Config{Policy: p, Self: 1, Storage: store, Log: new(ordertest.Log), Up: p.Members}),
 	}
 	s.posted.drained = s.flush
-	s.clients.queue.add(func() { <-t.Context().Done() }) // as if thousands were waiting
+	s.clients.Lock()
+	defer s.clients.Unlock()
 
 	sent := make(chan int, 1)
 	go func() {
