@@ -20,6 +20,9 @@ const (
 	// firstRetry is the least Retry-After of the call that starts a challenge. lego waits for 100
 	// times that in all, and polls at once.
 	firstRetry = 4 * time.Second
+	// latePoll is by how much the answer is late to a poll that there is no room to hold. Were it
+	// prompt, a backlog would bring more polls, which take the time that would have cleared it.
+	latePoll = 5 * time.Second
 )
 
 type authzObject struct {
@@ -71,7 +74,7 @@ func (s *Server) authorization(c *call, o *order.Order) (response, error) {
 			return response{}, err
 		}
 	}
-	o, err = s.awaitOutcome(c, id, c.deadline)
+	o, late, err := s.awaitOutcome(c, id, c.deadline)
 	if err != nil {
 		return response{}, err
 	}
@@ -87,7 +90,7 @@ func (s *Server) authorization(c *call, o *order.Order) (response, error) {
 			object.Challenges = append(object.Challenges, s.showChallenge(o, id, method))
 		}
 	}
-	return response{body: object, retryAfter: s.retryWhileProcessing(c, authz)}, nil
+	return response{body: object, retryAfter: s.retryWhileProcessing(c, authz), late: late}, nil
 }
 
 func (s *Server) authzStatus(o *order.Order, name int) string {
@@ -134,7 +137,7 @@ func (s *Server) challenge(c *call, o *order.Order) (response, error) {
 			return response{}, err
 		}
 	}
-	o, err = s.awaitOutcome(c, id, deadline)
+	o, late, err := s.awaitOutcome(c, id, deadline)
 	if err != nil {
 		return response{}, err
 	}
@@ -142,7 +145,7 @@ func (s *Server) challenge(c *call, o *order.Order) (response, error) {
 	if retryAfter > 0 && len(c.payload) > 0 {
 		retryAfter = max(retryAfter, firstRetry)
 	}
-	return response{body: s.showChallenge(o, id, methods[i]), up: s.base() + pathAuthz + id.String(), retryAfter: retryAfter}, nil
+	return response{body: s.showChallenge(o, id, methods[i]), up: s.base() + pathAuthz + id.String(), retryAfter: retryAfter, late: late}, nil
 }
 
 // startChallenge has the operators try a challenge at the order's turn, unless the authorization has had one.
@@ -161,19 +164,20 @@ func isPending(a order.Authz) bool { return a.State == order.Pending }
 func sourceOf(r *http.Request) string { return source.Of(r.RemoteAddr).String() }
 
 // awaitOutcome returns the order once the challenge, if one is in progress, has its
-// outcome, or at the deadline.
-func (s *Server) awaitOutcome(c *call, id order.AuthzID, deadline time.Time) (*order.Order, error) {
+// outcome, or at the deadline. If it cannot wait, it says how late the answer should be.
+func (s *Server) awaitOutcome(c *call, id order.AuthzID, deadline time.Time) (_ *order.Order, late time.Duration, _ error) {
 	for {
 		o, changed, err := s.Orders.Poll(id, sourceOf(c.Request))
 		if changed == nil || !time.Now().Before(deadline) {
-			return o, err
+			return o, 0, err
 		}
 		// One that is held to the end polls once more, which shows that its client is there.
 		if !s.hold(c.Context(), changed, deadline) && time.Now().Before(deadline) {
 			if c.Context().Err() != nil {
 				s.Orders.HangUp(o.ID)
+				return o, 0, nil
 			}
-			return o, nil
+			return o, min(latePoll, time.Until(deadline)), nil
 		}
 	}
 }
