@@ -20,9 +20,6 @@ const (
 	// firstRetry is the least Retry-After of the call that starts a challenge. lego waits for 100
 	// times that in all, and polls at once.
 	firstRetry = 4 * time.Second
-	// latePoll is by how much the answer is late to a poll that there is no room to hold. Were it
-	// prompt, a backlog would bring more polls, which take the time that would have cleared it.
-	latePoll = 5 * time.Second
 )
 
 type authzObject struct {
@@ -74,7 +71,7 @@ func (s *Server) authorization(c *call, o *order.Order) (response, error) {
 			return response{}, err
 		}
 	}
-	o, late, err := s.awaitOutcome(c, id, c.deadline)
+	o, err = s.awaitOutcome(c, id, c.deadline)
 	if err != nil {
 		return response{}, err
 	}
@@ -90,7 +87,7 @@ func (s *Server) authorization(c *call, o *order.Order) (response, error) {
 			object.Challenges = append(object.Challenges, s.showChallenge(o, id, method))
 		}
 	}
-	return response{body: object, retryAfter: s.retryWhileProcessing(c, authz), late: late}, nil
+	return response{body: object, retryAfter: s.retryWhileProcessing(c, authz)}, nil
 }
 
 func (s *Server) authzStatus(o *order.Order, name int) string {
@@ -137,7 +134,7 @@ func (s *Server) challenge(c *call, o *order.Order) (response, error) {
 			return response{}, err
 		}
 	}
-	o, late, err := s.awaitOutcome(c, id, deadline)
+	o, err = s.awaitOutcome(c, id, deadline)
 	if err != nil {
 		return response{}, err
 	}
@@ -145,7 +142,7 @@ func (s *Server) challenge(c *call, o *order.Order) (response, error) {
 	if retryAfter > 0 && len(c.payload) > 0 {
 		retryAfter = max(retryAfter, firstRetry)
 	}
-	return response{body: s.showChallenge(o, id, methods[i]), up: s.base() + pathAuthz + id.String(), retryAfter: retryAfter, late: late}, nil
+	return response{body: s.showChallenge(o, id, methods[i]), up: s.base() + pathAuthz + id.String(), retryAfter: retryAfter}, nil
 }
 
 // startChallenge has the operators try a challenge at the order's turn, unless the authorization has had one.
@@ -164,20 +161,19 @@ func isPending(a order.Authz) bool { return a.State == order.Pending }
 func sourceOf(r *http.Request) string { return source.Of(r.RemoteAddr).String() }
 
 // awaitOutcome returns the order once the challenge, if one is in progress, has its
-// outcome, or at the deadline. If it cannot wait, it says how late the answer should be.
-func (s *Server) awaitOutcome(c *call, id order.AuthzID, deadline time.Time) (_ *order.Order, late time.Duration, _ error) {
+// outcome, or at the deadline.
+func (s *Server) awaitOutcome(c *call, id order.AuthzID, deadline time.Time) (*order.Order, error) {
 	for {
 		o, changed, err := s.Orders.Poll(id, sourceOf(c.Request))
 		if changed == nil || !time.Now().Before(deadline) {
-			return o, 0, err
+			return o, err
 		}
 		// One that is held to the end polls once more, which shows that its client is there.
 		if !s.hold(c.Context(), changed, deadline) && time.Now().Before(deadline) {
 			if c.Context().Err() != nil {
 				s.Orders.HangUp(o.ID)
-				return o, 0, nil
 			}
-			return o, min(latePoll, time.Until(deadline)), nil
+			return o, nil
 		}
 	}
 }

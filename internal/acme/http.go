@@ -35,8 +35,6 @@ type response struct {
 	body any
 	// held, if set, asks that the answer be put off if there is room.
 	held *heldPoll
-	// late, if positive, asks that the answer arrive so much later.
-	late time.Duration
 }
 
 // A chain is certificates in PEM.
@@ -98,7 +96,7 @@ func (s *Server) serve(h handler, methods []string) http.HandlerFunc {
 			err = newProblem(http.StatusMethodNotAllowed, typeMalformed, "this resource takes only %s", allow)
 		}
 
-		if out.held != nil || out.late > 0 {
+		if out.held != nil {
 			s.putOff(w, r, out)
 			return
 		}

@@ -1,18 +1,13 @@
 package acme
 
 import (
-	"bytes"
 	"context"
 	"fmt"
-	"net/http"
-	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
@@ -280,32 +275,6 @@ func TestLineHearsOfNamesThatTooFewHaveAnswered(t *testing.T) {
 		}
 		if time.Sleep(time.Minute); lag() != 0 {
 			t.Errorf("with all it is %d", lag())
-		}
-	})
-}
-
-func TestAPollThatCannotBeHeldIsAnsweredLate(t *testing.T) {
-	inWorld(t, Config{}, func(w *world) {
-		a, server := w.owner(), w.operator(1).server
-		w.desk.set(func() { w.desk.shut = true })
-		url := must(a.NewOrder(w.ctx, "a.test")).Authorizations[0]
-		must(a.Post(w.ctx, must(a.Challenge(w.ctx, url, request.DNS01)).URL, struct{}{}, nil))
-		lateness := func() (late time.Duration) {
-			mux := http.NewServeMux()
-			mux.HandleFunc(pathAuthz+"{order}/{name}", func(_ http.ResponseWriter, r *http.Request) {
-				late = must(server.inOrder(server.authorization)(r)).late
-			})
-			r := httptest.NewRequestWithContext(w.ctx, http.MethodPost, url, bytes.NewReader(must(a.Sign(w.ctx, url, nil))))
-			r.Header.Set("Content-Type", "application/jose+json")
-			mux.ServeHTTP(httptest.NewRecorder(), r)
-			return late
-		}
-		if late := lateness(); late != 0 {
-			t.Errorf("a poll that was held is also %v late", late)
-		}
-		server.held = semaphore.NewWeighted(0)
-		if late := lateness(); late != latePoll {
-			t.Errorf("a poll that was not held is %v late", late)
 		}
 	})
 }

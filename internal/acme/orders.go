@@ -178,7 +178,7 @@ func (s *Server) pollOrder(c *call, o *order.Order) (response, error) {
 	}
 	if i := slices.IndexFunc(o.Authzs, func(a order.Authz) bool { return a.State == order.Processing }); i >= 0 {
 		// Some clients poll the order in place of its authorizations.
-		o, _, err := s.awaitOutcome(c, order.AuthzID{Order: o.ID, Name: i}, time.Now())
+		o, err := s.awaitOutcome(c, order.AuthzID{Order: o.ID, Name: i}, time.Now())
 		if err != nil {
 			return response{}, err
 		}

@@ -103,17 +103,13 @@ type heldPoll struct {
 // putOff keeps a client from coming straight back, since some ignore Retry-After. A parked poll
 // gets its news sooner, but keeps a file open. Beyond those, the answer is made now and arrives late.
 func (s *Server) putOff(w http.ResponseWriter, r *http.Request, out response) {
-	if out.held != nil {
-		if s.park(w, r, out.held) {
-			return
-		}
-		out.late = min(out.retryAfter, time.Until(out.held.deadline))
-	}
-	answer := func(w http.ResponseWriter) { s.answer(w, r.Pattern, true, out, nil) }
-	if s.Config.HeldPolls > 0 { // which may be all that a proxy can keep open
+	answer := func(w http.ResponseWriter) { s.answer(w, pathOrder, true, out, nil) }
+	switch {
+	case s.park(w, r, out.held):
+	case s.Config.HeldPolls > 0: // which may be all that a proxy can keep open
 		answer(w)
-	} else {
-		serve.AnswerLate(w, r, out.late, answer)
+	default:
+		serve.AnswerLate(w, r, min(out.retryAfter, time.Until(out.held.deadline)), answer)
 	}
 }
 
