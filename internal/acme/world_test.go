@@ -118,7 +118,7 @@ func newWorld(t testing.TB, config Config, settle func()) *world {
 func doorURL(n int) string { return fmt.Sprintf("https://%d.ca.test", n) }
 
 func (w *world) start(n int) {
-	w.desk.set(func() { delete(w.desk.stopped, n) })
+	defer w.desk.set(func() { delete(w.desk.stopped, n) }) // its link is up only once it can receive
 	now := time.Now
 	if n == 1 {
 		now = func() time.Time { return time.Now().Add(time.Duration(w.skew.Load())) }
