@@ -125,6 +125,8 @@ type Outcomes struct {
 	PutOff   int  `json:"put_off"` // told to come back, at least once
 	Renewed  int  `json:"renewed"` // given up on, for a new request
 	Unsent   int  `json:"unsent"`  // of those refused: the load was too far behind to send them
+	// TurnedAway were put off with no place in line.
+	TurnedAway int `json:"turned_away"`
 	// Abandoned were acknowledged, and then their clients exited at an error. Left
 	// had no outcome when their clients, or the run, stopped waiting.
 	Abandoned int `json:"abandoned"`
@@ -139,6 +141,7 @@ func (o *Outcomes) add(other *Outcomes) {
 	o.Unusable += other.Unusable
 	o.Deferred += other.Deferred
 	o.PutOff += other.PutOff
+	o.TurnedAway += other.TurnedAway
 	o.Renewed += other.Renewed
 	o.Unsent += other.Unsent
 	o.Abandoned += other.Abandoned

@@ -43,6 +43,7 @@ func (r *run) report(t *testing.T) *Report {
 		batch_entries = 19000
 		expired = 1
 		put_off = 0
+		turned_away = 0
 		lost_orders = 0
 		issued = 19998
 		goodput = 0.9
@@ -107,6 +108,7 @@ func TestEachBoundIsEnforced(t *testing.T) {
 		"small batch":      {func(r *run) { r.seen.Log.Batches[0].Entries = 1 }, OutOfBounds},
 		"nothing expired":  {func(r *run) { r.seen.Log.Expired = 0 }, OutOfBounds},
 		"no receipt timed": {func(r *run) { r.first.Load.Ack, r.second.Load.Ack = Histogram{}, Histogram{} }, OutOfBounds},
+		"turned away":      {func(r *run) { r.first.Load.Classes["honest"].TurnedAway++ }, OutOfBounds},
 		"put off":          {func(r *run) { r.first.Load.Classes["honest"].PutOff++ }, OutOfBounds},
 		"lost order":       {func(r *run) { r.second.Load.LostOrders++ }, OutOfBounds},
 		"low goodput":      {func(r *run) { r.second.Load.GoodIssued[2]-- }, OutOfBounds},

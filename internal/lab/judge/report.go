@@ -31,6 +31,7 @@ type Report struct {
 	Unusable        int     `json:"unusable"`
 	OnTime          float64 `json:"on_time"`
 	PutOff          int     `json:"put_off"`
+	TurnedAway      int     `json:"turned_away"`
 	Renewed         int     `json:"renewed"`
 	Unsent          int     `json:"unsent"`
 	Orders          int     `json:"orders"`
@@ -141,7 +142,7 @@ func (r *Report) countRequests(s *scenario.Scenario, load Load) {
 	r.NewAck, r.HeldUp = load.NewAck.Spread(), load.HeldUp.Spread()
 	r.IssuedPerSecond = tenths(ratio(float64(r.Issued), float64(s.Load.Batches)*s.Consortium.Period.Seconds()))
 	r.Ack, r.AckFromDue, r.CloseToDownload = load.Ack.Spread(), load.AckFromDue.Spread(), load.Download.Spread()
-	r.PutOff, r.Renewed, r.Unsent = good.PutOff, good.Renewed, all.Unsent
+	r.PutOff, r.TurnedAway, r.Renewed, r.Unsent = good.PutOff, good.TurnedAway, good.Renewed, all.Unsent
 	r.Orders, r.LostOrders, r.Reasons, r.FalseReasons = load.Orders, load.LostOrders, load.Reasons, load.FalseReasons.Count
 	r.ReturningAck, r.OrderAck = load.ReturningAck.Spread(), load.OrderAck.Spread()
 	for _, h := range load.FaultAck {

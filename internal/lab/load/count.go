@@ -59,9 +59,10 @@ type errand struct {
 	// served is when it had its receipt, or its first valid name; or zero.
 	served time.Time
 	// standing has the waits of owners like this one, or is nil.
-	standing *judge.Histogram
-	putOff   atomic.Bool
-	calls    atomic.Int32
+	standing   *judge.Histogram
+	putOff     atomic.Bool
+	turnedAway atomic.Bool
+	calls      atomic.Int32
 }
 
 func (l *Load) begin(site population.Site) *errand {
@@ -95,6 +96,9 @@ func (l *Load) offered(e *errand) {
 		}
 		if e.putOff.Load() {
 			c.PutOff++
+		}
+		if e.turnedAway.Load() {
+			c.TurnedAway++
 		}
 		if !c.Good {
 			return

@@ -28,6 +28,7 @@ func (o *orderer) persist(ctx context.Context, door int, giveUp time.Time, try f
 		failed, back := door, time.Now()
 		if problem, ok := errors.AsType[*acmeclient.Problem](err); ok && problem.RetryAfter > 0 {
 			o.putOff.Store(true)
+			o.turnedAway.Store(true)
 			back = back.Add(problem.RetryAfter)
 		}
 		var wait time.Duration

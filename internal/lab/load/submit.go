@@ -106,8 +106,9 @@ func (l *Load) noteCall(x client.Exchange) {
 		if err == nil {
 			err = x.Errs[i]
 		}
-		if errors.As(err, new(*api.RetryError)) {
+		if retry, ok := errors.AsType[*api.RetryError](err); ok {
 			e.putOff.Store(true)
+			e.turnedAway.CompareAndSwap(false, !retry.InLine)
 		}
 	}
 }

@@ -38,6 +38,8 @@ type Bounds struct {
 	// LostOrders the share of good ACME orders that may become invalid.
 	PutOff     float64 `toml:"put_off"`
 	LostOrders float64 `toml:"lost_orders"`
+	// TurnedAway is like PutOff, for those that had no place in line meanwhile.
+	TurnedAway float64 `toml:"turned_away"`
 	// Issued is the least number of good requests that must be issued.
 	Issued int `toml:"issued"`
 	// Goodput is the least ratio of the good requests issued in a batch of
@@ -62,7 +64,7 @@ type Bounds struct {
 const UsableWithin = 3 * time.Second
 
 func defaultBounds() Bounds {
-	return Bounds{Failed: 0.0001, PutOff: 1, LostOrders: 1, Publish: tomlfile.Duration{Duration: 10 * time.Minute}}
+	return Bounds{Failed: 0.0001, PutOff: 1, TurnedAway: 1, LostOrders: 1, Publish: tomlfile.Duration{Duration: 10 * time.Minute}}
 }
 
 func (b Bounds) check(batches int) error {
@@ -74,7 +76,7 @@ func (b Bounds) check(batches int) error {
 		return fmt.Errorf("overloaded, which goodput needs, must list some of the batches 0 to %d", batches-1)
 	}
 	return checkShares(map[string]float64{
-		"failed": b.Failed, "refused": b.Refused, "on_time": b.OnTime, "put_off": b.PutOff,
+		"failed": b.Failed, "refused": b.Refused, "on_time": b.OnTime, "put_off": b.PutOff, "turned_away": b.TurnedAway,
 		"lost_orders": b.LostOrders, "goodput": b.Goodput, "usable": b.Usable,
 	})
 }
