@@ -2,7 +2,7 @@
 // are marked data-live, which leaves the look-up box alone. When that fails, or
 // the page does not follow, it says how old the page is.
 
-const { made, form } = document.body.dataset;
+const { made = "", form } = document.body.dataset;
 
 /** When the page on show was fetched. This clock also runs while a device sleeps. */
 let fetched = firstSeen();
