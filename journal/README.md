@@ -71,6 +71,7 @@ Where only a part is superseded, the rest is current. The [manual](../README.md#
 | [acme-overload](acme-overload.md) | Refusing new orders under overload | Superseded by [acme-line](acme-line.md) |
 | [acme-line](acme-line.md) | Orders in the line | Current |
 | [acme-budget](acme-budget.md) | What a front door may make others store | Current |
+| [acme-past-its-limit](acme-past-its-limit.md) | Why overloaded ACME doors lose clients, and two cures that failed | Open |
 | [accounts-under-liars](accounts-under-liars.md) | Accounts that no record can stop | Current |
 | [waiting-crowd](waiting-crowd.md) | More waiting clients than a door has files | Current |
 | [stock-renewals](stock-renewals.md) | A stock client's renewal must not take a site down | Current |
@@ -139,4 +140,5 @@ Where only a part is superseded, the rest is current. The [manual](../README.md#
 | [cpu](cpu.md) | CPU for each certificate | Its figures are superseded by [cpu-second-round](cpu-second-round.md) |
 | [cheaper-checks](cheaper-checks.md) | Making each check cheaper | Refusing early is superseded by [the-line](the-line.md) |
 | [cpu-second-round](cpu-second-round.md) | CPU for each certificate, in format 2 | Current |
-| [measuring-format-2](measuring-format-2.md) | Format 2 on separate machines | Its figures are superseded by [Performance](../docs/performance.md) |
+| [measuring-format-2](measuring-format-2.md) | Format 2 on separate machines | Superseded by [measuring-the-line-and-workers](measuring-the-line-and-workers.md) |
+| [measuring-the-line-and-workers](measuring-the-line-and-workers.md) | The runs behind [Performance](../docs/performance.md), and two seeds that fail | Current |
