@@ -47,6 +47,12 @@ Holding calls longer passed the old bound in four runs of five, which is no fix.
 a second reader made the door refuse one call in five, and it passed, since the client goes straight to the next door. The scenario now allows nobody to be
 turned away, and 3% to wait in line. That last is a relaxation, and something that got worse.
 
+## A span that was too short
+
+`ci/overload` wants batches nine tenths full, and failed four runs of six, with 835 to 883 entries of 900. At its period of 4 s the names settled were counted over one
+second, which is less than its scouts and then the others take, so room hardly grew. A larger floor and a span of at least 2 s each gave 960 or more in five runs of five.
+We took the span, since a floor promises work that nothing has shown to be possible. Periods of 8 s and more are unchanged.
+
 ## Two seeds that fail
 
 Of 100,426 new seeds of `sim --amend`, 1050160 and 1057474 fail `P1 age`: an entry rests on a CAA check that is nine hours old. In the second, an operator restarts and says its yes again.

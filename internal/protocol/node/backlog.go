@@ -62,9 +62,10 @@ type lag struct {
 }
 
 func newBacklog(e *env, l *lanes, c *carry) *backlog {
+	span := line.HoldSpan(e.Policy.Period)
 	return &backlog{
 		env: e, lanes: l, carry: c, lags: map[lane.Slot]*lag{},
-		started: line.Recent{Span: line.HoldSpan(e.Policy.Period)}, settled: line.Recent{Span: e.Policy.Period / 4},
+		started: line.Recent{Span: span}, settled: line.Recent{Span: max(e.Policy.Period/4, span)},
 	}
 }
 
