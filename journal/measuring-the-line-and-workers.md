@@ -51,7 +51,7 @@ turned away, and 3% to wait in line. That last is a relaxation, and something th
 
 `ci/overload` wants batches nine tenths full, and failed four runs of six, with 835 to 883 entries of 900. At its period of 4 s the names settled were counted over one
 second, which is less than its scouts and then the others take, so room hardly grew. A larger floor and a span of at least 2 s each gave 960 or more in five runs of five.
-We took the span, since a floor promises work that nothing has shown to be possible. Periods of 8 s and more are unchanged.
+We took the span, since a floor promises work that nothing has shown to be possible. A second reader had it capped at half a period, so that it cannot outlast a receipt. Periods of 8 s and more are unchanged.
 
 ## Two seeds that fail
 

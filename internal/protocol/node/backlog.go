@@ -65,7 +65,7 @@ func newBacklog(e *env, l *lanes, c *carry) *backlog {
 	span := line.HoldSpan(e.Policy.Period)
 	return &backlog{
 		env: e, lanes: l, carry: c, lags: map[lane.Slot]*lag{},
-		started: line.Recent{Span: span}, settled: line.Recent{Span: max(e.Policy.Period/4, span)},
+		started: line.Recent{Span: span}, settled: line.Recent{Span: min(max(e.Policy.Period/4, span), e.Policy.Period/2)},
 	}
 }
 
