@@ -58,3 +58,9 @@ We took the span, since a floor promises work that nothing has shown to be possi
 Of 100,426 new seeds of `sim --amend`, 1050160 and 1057474 fail `P1 age`: an entry rests on a CAA check that is nine hours old. In the second, an operator restarts and says its yes again.
 If it no longer knows that yes's date, it gives the opening of the request's batch, which is the earliest that a real check can be. The simulator's fault back-dates a check to nine hours before
 its request existed. So by reading, the fault is impossible and the rule is sound. That is not confirmed, the first seed was not read, and neither the code nor the simulator has been changed.
+
+## An acknowledgement with no receipt
+
+`ci/different-fives` passed twice, and then failed `P4/bad-receipt` for one order of 863: its own door showed it as finalized, with no receipt. No good request was left without a certificate.
+The order was of batch 5, around the power cut at operator 6 and the kill of operator 7. `showOrder` gives `lanternRequest` for any finalized order, so a door that learns of the finalization without
+the receipt would do this. That is a guess: the record was not kept. It is not fixed, and the test is unchanged.
