@@ -230,7 +230,8 @@ func (s *Server) showOrder(ctx context.Context, o *order.Order) response {
 			out.retryAfter = s.untilNews(o)
 		}
 	}
-	if o.IsFinalized() {
+	// Clients take the ID for an acknowledgement, and an operator's own verdict is none.
+	if len(o.Receipt) > 0 || object.Status == statusValid {
 		object.Request = o.RequestID(s.Policy)
 	}
 	return out
