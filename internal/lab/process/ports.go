@@ -1,17 +1,26 @@
 package process
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
 	"sync"
 	"syscall"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/base/pace"
 )
 
 // Ports are drawn from below the ranges that kernels give to outgoing
-// connections, so that none is taken while its process restarts.
-const lowestPort, highestPort = 11300, 16383
+// connections, so that none is taken while its process restarts. Single ones come
+// from before the block.
+const (
+	lowestPort = 11300
+	blockPort  = 1<<14 - blockPorts
+	blockPorts = 2700
+)
 
 // Ports reserves loopback TCP ports for child processes. It holds the UDP port
 // of the same number as a lock, which every other lab on the machine respects.
@@ -25,12 +34,27 @@ type Ports struct {
 func (p *Ports) Reserve() (string, error) {
 	var err error
 	for range 1000 {
-		address := &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: lowestPort + rand.IntN(highestPort-lowestPort)}
+		address := &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: lowestPort + rand.IntN(blockPort-lowestPort)}
 		if err = p.lock(address); err == nil {
 			return address.String(), nil
 		}
 	}
 	return "", fmt.Errorf("no free port: %w", err)
+}
+
+// ReserveBlock returns the first of n consecutive ports, which stay reserved until
+// Close. A machine has one such block, so it waits while another lab has it.
+func (p *Ports) ReserveBlock(ctx context.Context, n int) (first int, err error) {
+	if n > blockPorts {
+		return 0, fmt.Errorf("a block has at most %d ports, not %d", blockPorts, n)
+	}
+	if !pace.Poll(ctx, 100*time.Millisecond, func() bool {
+		err = p.lock(&net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: blockPort})
+		return err == nil
+	}) {
+		return 0, fmt.Errorf("waiting for the block of ports: %w", errors.Join(ctx.Err(), err))
+	}
+	return blockPort, nil
 }
 
 func (p *Ports) lock(address *net.UDPAddr) error {

@@ -1,11 +1,14 @@
 package process
 
 import (
+	"context"
 	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"sync"
 	"testing"
+	"time"
 )
 
 // A child has a copy of its parent's sockets from fork until exec.
@@ -48,4 +51,28 @@ func reserveAndListen() error {
 		return err
 	}
 	return ln.Close()
+}
+
+func TestNobodyElseGetsAPortOfTheBlock(t *testing.T) {
+	var holder, other Ports
+	defer holder.Close()
+	defer other.Close()
+	first, err := holder.ReserveBlock(t.Context(), blockPorts)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for range 50 {
+		address, err := other.Reserve()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if port := int(netip.MustParseAddrPort(address).Port()); port >= first && port < first+blockPorts {
+			t.Fatalf("port %d is in the block from %d", port, first)
+		}
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	if _, err := other.ReserveBlock(ctx, 1); err == nil {
+		t.Error("the block was given twice")
+	}
 }

@@ -7,7 +7,6 @@ import (
 	"crypto/ed25519"
 	"crypto/x509"
 	"errors"
-	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -170,8 +169,10 @@ liar = [{ operator = 3, lies = ["claim-checks"] }]
 consortium = { period = "3s", mirrors = 1, history = 5, history_entries = 10 }
 load = { sizes = [100], batches = 4 }`
 	hosts := strings.Fields("127.0.0.2 127.0.0.3 127.0.0.4 127.0.0.5 127.0.0.6 127.0.0.7 127.0.0.8")
+	var ports process.Ports
+	defer ports.Close()
 	machines := rig.Machines{
-		Placement: cluster.Placement{Operators: hosts, Mirrors: hosts[:1], Port: 10_000 + rand.IntN(4000)},
+		Placement: cluster.Placement{Operators: hosts, Mirrors: hosts[:1], Port: must(ports.ReserveBlock(t.Context(), rig.PortsUsed))(t)},
 		Sites:     hosts[1:3], Load: hosts[3:5], Processes: 1,
 	}
 	dir := t.TempDir()
