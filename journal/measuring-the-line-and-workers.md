@@ -53,11 +53,10 @@ turned away, and 3% to wait in line. That last is a relaxation, and something th
 second, which is less than its scouts and then the others take, so room hardly grew. A larger floor and a span of at least 2 s each gave 960 or more in five runs of five.
 We took the span, since a floor promises work that nothing has shown to be possible. A second reader had it capped at half a period, so that it cannot outlast a receipt. Periods of 8 s and more are unchanged.
 
-## Two seeds that fail
+## Two seeds that failed
 
-Of 100,426 new seeds of `sim --amend`, 1050160 and 1057474 fail `P1 age`: an entry rests on a CAA check that is nine hours old. In the second, an operator restarts and says its yes again.
-If it no longer knows that yes's date, it gives the opening of the request's batch, which is the earliest that a real check can be. The simulator's fault back-dates a check to nine hours before
-its request existed. So by reading, the fault is impossible and the rule is sound. That is not confirmed, the first seed was not read, and neither the code nor the simulator has been changed.
+Of 100,426 new seeds of `sim --amend`, 1050160 and 1057474 failed `P1 age`. We first guessed that the simulator's fault was impossible. The fault was the product's:
+see [a yes that is said again](a-yes-said-again.md).
 
 ## An acknowledgement with no receipt
 

@@ -74,12 +74,24 @@ func (y *yeses) noteSaid(link *lane.Link) {
 	}
 }
 
-// dateOf returns the date of a yes that is in one of this operator's lanes.
-func (y *yeses) dateOf(slot lane.Slot) int64 {
-	if int(slot) >= len(y.said) {
-		return 0
+// repeat queues a yes that this operator has said before. If it has lost the date, with
+// a disk or at a change of keys, the check may be of any age. The yes then counts for
+// nothing, and [aging] has CAA checked again unless a dated one still counts.
+func (y *yeses) repeat(id request.ID, slot lane.Slot) {
+	const ancient = 1
+	date := int64(ancient)
+	if int(slot) < len(y.said) {
+		date = max(date, y.said[slot])
 	}
-	return y.said[slot]
+	y.urgent = y.urgent || date == ancient
+	y.add(id, date)
+}
+
+// forget keeps a slot's next request from taking the date of its last.
+func (y *yeses) forget(slot lane.Slot) {
+	if int(slot) < len(y.said) {
+		y.said[slot] = 0
+	}
 }
 
 // endRenewal notes that a request's check has a verdict, or needs none.

@@ -329,7 +329,7 @@ func (cs *checks) say(id request.ID, v request.Verdict) {
 func (cs *checks) resume(open []reopened) {
 	for _, r := range open {
 		if r.unsaid {
-			cs.say(cs.lanes.At(r.slot).ID, request.Verdict{Checked: cs.yes.dateOf(r.slot)})
+			cs.yes.repeat(cs.lanes.At(r.slot).ID, r.slot)
 		}
 		if cs.lacksCheck(r.slot) {
 			cs.want(r.parcel)
@@ -413,6 +413,7 @@ func (cs *checks) drop(slot lane.Slot) {
 func (cs *checks) forget(slot lane.Slot) {
 	cs.drop(slot)
 	cs.backlog.endLag(slot)
+	cs.yes.forget(slot)
 }
 
 func (cs *checks) dropAll() {

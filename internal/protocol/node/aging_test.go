@@ -1,0 +1,46 @@
+package node
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/protocol/lane"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// After a restart an operator reads its lanes before it moves on to its new keys, and so
+// forgets their dates. The check may be older than the request's batch, as a cached one is.
+func TestAYesOfUnknownDateIsNeverSaidAsYounger(t *testing.T) {
+	for age, tooOld := range map[time.Duration]bool{time.Minute: false, 9 * time.Hour: true} {
+		x := newTheft(t, 1, policytest.Keys(1, 0), policytest.Keys(1, 1))
+		x.publish(^policy.Set(0))
+		checked := x.Policy.Opening(1).Add(-age).Unix()
+		x.write(lane.Record{Operator: 1, Batch: 2, Yes: []request.ID{x.id}, Checked: checked})
+		x.offer(1, 2, 3, 4, 5, 6)
+		x.report(1)
+		x.publish(x.Policy.Members())
+		for link := x.lanes.Tip(1, 2); link != nil; link = link.Up {
+			if len(link.Yes) > 0 && link.Checked > checked {
+				t.Errorf("%v old: the yes is said again as %d seconds younger than its check", age, link.Checked-checked)
+			}
+		}
+		if again := slices.ContainsFunc(x.checks, func(c *Check) bool { return c.CAAOnly }); again != tooOld {
+			t.Errorf("%v old: CAA is checked again: %t", age, again)
+		}
+	}
+}
+
+func TestAYesTakesNoDateFromItsSlotsLastRequest(t *testing.T) {
+	x := newTheft(t, 0, policytest.Keys(1, 0))
+	cs, date := x.Node.checks, x.clock.Unix()
+	cs.yes.noteSaid(&lane.Link{Yes: []lane.Slot{0, 1}, Checked: date})
+	cs.forget(1)
+	cs.yes.repeat(x.id, 0)
+	cs.yes.repeat(x.id, 1)
+	if dates := cs.yes.dates; dates[0] != date || dates[1] >= cs.horizon() {
+		t.Errorf("said again with the dates %d; want %d, and one that is too old", dates, date)
+	}
+}
