@@ -21,5 +21,12 @@ operator's own shortage and is tried again. So the last 5% are the disk's and th
 
 Afterwards the native run had 247,846, 235,433 and 243,539 entries, and no operator exited through either door.
 
+**The last 5% did not add up.** The admin listener stopped at 90% like any other, so health and metrics went dark just when files were short. And the 512 handshakes at each of the peers' and
+the workers' ports were in no share: under a limit of 20,000, strangers could have had 1,024 of the last 1,000 files. Each port now has 1% (24 to 512), the admin listener 0.5%, and the disk and known peers 2.5%.
+Checks stop where those begin, so the line is their sum and not a figure of its own. The admin listener takes its share whatever else is open.
+
+**Asking costs little.** `Tight` is a `dup` and a `close`, on each call of a client: 0.6 µs with 12,000 files open (`BenchmarkTight`). At 20,000 calls a second that is about 1% of one core,
+so it has no cache, which would bring back the stale answers of the count.
+
 **What the second reader found.** A truncated DNS answer needs a connection. Its refusal for want of a file counted against the name, and could have
 ended in a no (286dcab).

@@ -21,7 +21,7 @@ const memory = 16 << 20
 
 // Server returns the settings of an admin listener.
 func Server(address string, monitor *serve.Monitor) serve.Server {
-	return serve.Server{Name: "admin", Address: address, Memory: memory, Monitor: monitor}
+	return serve.Server{Name: "admin", Address: address, Memory: memory, Admin: true, Monitor: monitor}
 }
 
 // Handler serves /metrics and /debug/pprof/. It adds to the registry the

@@ -16,6 +16,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/base/files"
 	"github.com/lantern-trust/lantern/internal/base/source"
 )
 
@@ -45,6 +46,8 @@ type Server struct {
 	Proxies []netip.Prefix
 	// Memory is the budget, in bytes.
 	Memory int64
+	// Admin gives it the few files that are kept for the admin listener, and no others.
+	Admin bool
 	// Linger is how long calls in progress may go on undisturbed, once the server has stopped listening.
 	Linger  time.Duration
 	Monitor *Monitor
@@ -61,6 +64,10 @@ type Listener struct {
 // Listen binds the server's address.
 func (s Server) Listen() (*Listener, error) {
 	b := newBudget(s.Memory, s.Certificate != "")
+	if s.Admin {
+		b.connCost = max(b.connCost, s.Memory/int64(b.files.ForAdmin()))
+		b.files = files.Unlimited
+	}
 	ln, err := s.listen(b)
 	if err != nil {
 		return nil, err

@@ -4,15 +4,15 @@ import (
 	"context"
 	"slices"
 	"time"
-)
 
-// MaxHandshakes is how many connections a Lobby holds.
-const MaxHandshakes = 512
+	"github.com/lantern-trust/lantern/internal/base/files"
+)
 
 // A Lobby holds the connections that have yet to show who they are. When it is full,
 // the source that has most loses its oldest, so a crowd pushes out only its own.
-// One goroutine owns it.
+// Its size is its share of the process's files. One goroutine owns it.
 type Lobby struct {
+	size   int
 	guests []guest // oldest first
 	counts map[Source]int
 }
@@ -25,10 +25,13 @@ type guest struct {
 
 // Enter returns the context of a new connection's handshake.
 func (l *Lobby) Enter(ctx context.Context, from Source, timeout time.Duration) (context.Context, context.CancelFunc) {
-	if len(l.guests) == MaxHandshakes {
+	if l.size == 0 {
+		l.size = files.OfProcess().ForHandshakes()
+	}
+	if len(l.guests) == l.size {
 		l.guests = slices.DeleteFunc(l.guests, func(g guest) bool { return g.handshake.Err() != nil })
 	}
-	if len(l.guests) == MaxHandshakes {
+	if len(l.guests) == l.size {
 		l.evict()
 	}
 	handshake, end := context.WithTimeout(ctx, timeout)

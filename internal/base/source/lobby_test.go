@@ -4,10 +4,12 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/lantern-trust/lantern/internal/base/files"
 )
 
 func TestACrowdPushesOutOnlyItsOwnHandshakes(t *testing.T) {
-	peer := Of("192.0.2.1:1")
+	peer, size := Of("192.0.2.1:1"), files.OfProcess().ForHandshakes()
 	for name, crowd := range map[string]struct {
 		from    Source
 		hangsUp bool
@@ -20,7 +22,7 @@ func TestACrowdPushesOutOnlyItsOwnHandshakes(t *testing.T) {
 			distant, end := l.Enter(t.Context(), peer, time.Second)
 			defer end()
 			var open []func() error
-			for range 4 * MaxHandshakes {
+			for range 4 * size {
 				handshake, end := l.Enter(t.Context(), crowd.from, time.Second)
 				if open = append(open, handshake.Err); crowd.hangsUp {
 					end()
@@ -29,8 +31,8 @@ func TestACrowdPushesOutOnlyItsOwnHandshakes(t *testing.T) {
 			if distant.Err() != nil {
 				t.Errorf("%s: the peer's handshake was ended", name)
 			}
-			if open[3*MaxHandshakes]() == nil {
-				t.Errorf("%s: over %d handshakes are open", name, MaxHandshakes)
+			if open[3*size]() == nil {
+				t.Errorf("%s: over %d handshakes are open", name, size)
 			}
 		})
 	}

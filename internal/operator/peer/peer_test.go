@@ -14,7 +14,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/base/source"
+	"github.com/lantern-trust/lantern/internal/base/files"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/operator/keys"
 	"github.com/lantern-trust/lantern/policy"
@@ -320,7 +320,7 @@ func TestNewestConnectionWinsAndIsBounded(t *testing.T) {
 
 func TestSilentStrangersKeepNoPeerOut(t *testing.T) {
 	x := newPair(t, 0)
-	for range source.MaxHandshakes + 10 {
+	for range files.OfProcess().ForHandshakes() + 10 {
 		conn, err := net.Dial("tcp", x.ln.Addr().String())
 		must(t, err)
 		defer conn.Close()

@@ -105,8 +105,8 @@ func connectionFailure(to netip.AddrPort, err error) *Failure {
 // says that it has no address to send from, which is no shortage.
 func isShortage(errno syscall.Errno, to netip.Addr) bool {
 	switch errno {
-	case syscall.EMFILE, syscall.ENFILE, syscall.ENOBUFS, syscall.ENOMEM, syscall.ENETDOWN, syscall.EADDRINUSE:
+	case syscall.ENOBUFS, syscall.ENETDOWN, syscall.EADDRINUSE:
 		return true
 	}
-	return errno == syscall.EADDRNOTAVAIL && to.Is4()
+	return files.Exhausted(errno) || errno == syscall.EADDRNOTAVAIL && to.Is4()
 }

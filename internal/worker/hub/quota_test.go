@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/base/source"
+	"github.com/lantern-trust/lantern/internal/base/files"
 	"github.com/lantern-trust/lantern/internal/worker/credential"
 	"github.com/lantern-trust/lantern/internal/worker/link"
 )
@@ -19,7 +19,7 @@ func TestStrangersHaveFewConnections(t *testing.T) {
 	c := newCore(t, map[string][]credential.Role{"a": both()})
 	began := time.Now()
 	var first net.Conn
-	for i := range source.MaxHandshakes + 1 {
+	for i := range files.OfProcess().ForHandshakes() + 1 {
 		conn, err := net.Dial("tcp", c.address)
 		check(t, err)
 		defer conn.Close()
