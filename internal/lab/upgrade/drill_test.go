@@ -45,7 +45,7 @@ func buildFrom(t *testing.T, commit string) builds {
 	dir := t.TempDir()
 	b := builds{filepath.Join(dir, "release"), filepath.Join(dir, "current")}
 	if exec.Command("git", "cat-file", "-e", commit).Run() != nil {
-		t.Skipf("this checkout lacks the release: run git fetch origin %s", commit)
+		t.Skipf("this checkout lacks the release %s: run .ci/fetch-releases", commit)
 	}
 	const script = `mkdir "$2" && git -C ../../.. archive "$1" | tar -x -C "$2" && go -C "$2" build -buildvcs=false -ldflags=-w -o "$3/" ./cmd/...`
 	if output, err := exec.Command("sh", "-c", script, "sh", commit, filepath.Join(dir, "source"), b.release).CombinedOutput(); err != nil {
