@@ -23,8 +23,8 @@ func (r *Report) Summary(w io.Writer) {
 			fmt.Fprintf(w, "  "+format+"\n", args...)
 		}
 	}
-	line(true, "of %d good: %d refused, %d wrongly rejected, %d abandoned, %d left processing; %d put off, %d deferred, %d moved door",
-		r.Good, r.Refused, r.WronglyRejected, r.Abandoned, r.Left, r.PutOff, r.Deferred, r.Moved)
+	line(true, "of %d good: %d refused, %d wrongly rejected, %d abandoned, %d left processing; %d put off (%d turned away), %d deferred, %d moved door",
+		r.Good, r.Refused, r.WronglyRejected, r.Abandoned, r.Left, r.PutOff, r.TurnedAway, r.Deferred, r.Moved)
 	if len(r.Losses) > 0 {
 		line(true, "lost, with %d names: %s", r.LostNames, r.losses())
 	}
