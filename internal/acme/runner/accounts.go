@@ -37,6 +37,7 @@ type Accounts struct {
 	silent  atomic.Uint64 // a policy.Set
 	// posted has the look-ups of callers that must not wait for the disk.
 	posted queue
+	out    packer // belongs to the loop
 
 	mu      sync.Mutex
 	machine *account.Machine // nil while the store is being opened
@@ -48,7 +49,10 @@ type Accounts struct {
 }
 
 func newAccounts(o *Options) *Accounts {
-	return &Accounts{Options: o, loop: loop{wake: make(chan struct{}, 1)}, tickets: map[account.Ticket]func(error){}}
+	return &Accounts{
+		Options: o, loop: loop{wake: make(chan struct{}, 1)}, out: packer{kind: forAccounts, send: o.Send},
+		tickets: map[account.Ticket]func(error){},
+	}
 }
 
 // Record implements [account.Records]. Its error may be [ErrRecovering]: it is then
@@ -307,11 +311,10 @@ func (a *Accounts) step(ctx context.Context, store *accountstore.Store, scrubbed
 	if !stored || store.Damage() != nil {
 		return account.Ready{}
 	}
-	out := packer{kind: forAccounts, send: a.Send}
 	for _, m := range ready.Send {
-		out.add(m.To, m.Message)
+		a.out.add(m.To, m.Message)
 	}
-	out.flush()
+	a.out.flush()
 	for _, call := range a.settle(&ready, scrubbed) {
 		call()
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -38,6 +39,7 @@ type Orders struct {
 	gathered   []func(*order.Machine) // belongs to posted
 	complaints rate.Sometimes
 	pruned     uint64 // belongs to the loop
+	out        packer // likewise
 
 	// clients is taken before mu by calls of clients. There may be thousands, and in one queue
 	// with them the peers' answers and the validator's results would get too few turns.
@@ -51,7 +53,7 @@ type Orders struct {
 	seeks   map[mtc.Hash]*promise
 	places  map[mtc.Hash]*place
 	unsent  []*order.Order // as of the start
-	watches map[mtc.Hash]chan struct{}
+	watches map[mtc.Hash][]watch
 	// doubtful has this front door's orders that were not finalized on the disk
 	// that it started from, which may be old, with their batches.
 	doubtful map[mtc.Hash]uint64
@@ -64,13 +66,13 @@ func openOrders(o *Options, accounts *Accounts) (*Orders, error) {
 	}
 	s := &Orders{
 		Options: o, loop: loop{wake: make(chan struct{}, 1)}, Store: store, accounts: accounts, Concluded: func(order.Conclusion) {},
-		complaints: rate.Sometimes{Interval: time.Minute}, began: time.Now(), stored: newPromise(),
+		out: packer{kind: forOrders, send: o.Send}, complaints: rate.Sometimes{Interval: time.Minute}, began: time.Now(), stored: newPromise(),
 		machine: order.New(order.Config{
 			Policy: o.Policy, Self: o.Self, Secret: o.Secret, Timeout: o.Validator.Timeout(),
 			Storage: store, Log: o.Log, Accounts: accounts, Up: o.Line.Up,
 		}),
 		jobs: map[request.ID][]validate.Job{}, seeks: map[mtc.Hash]*promise{}, places: map[mtc.Hash]*place{},
-		watches: map[mtc.Hash]chan struct{}{}, doubtful: map[mtc.Hash]uint64{},
+		watches: map[mtc.Hash][]watch{}, doubtful: map[mtc.Hash]uint64{},
 	}
 	s.posted.drained = s.flush
 	for _, open := range unfinalized {
@@ -192,8 +194,8 @@ func (s *Orders) Start(ctx context.Context, o *order.Order, name int, method req
 	})
 }
 
-// Poll returns an order and, if the challenge is in progress, a channel that is closed at the
-// order's next change, or sooner. It keeps the order in line for a client at the given source.
+// Poll returns an order and, if the challenge is in progress, a channel that is closed at its
+// end, or sooner. It keeps the order in line for a client at the given source.
 func (s *Orders) Poll(id order.AuthzID, source string) (o *order.Order, changed <-chan struct{}, err error) {
 	inProgress := func() bool {
 		if o, err = s.Store.Order(id.Order); err == nil && !o.IsOwn() { // it has been cleared
@@ -204,15 +206,12 @@ func (s *Orders) Poll(id order.AuthzID, source string) (o *order.Order, changed 
 	if !inProgress() {
 		return o, nil, err
 	}
-	s.Store.Warm(id.Order)
 	s.with(func(m *order.Machine) {
-		if s.attend(m, o, o.Authzs[id.Name].Method, source); s.watches[id.Order] == nil {
-			s.watches[id.Order] = make(chan struct{})
-		}
-		changed = s.watches[id.Order]
+		s.attend(m, o, o.Authzs[id.Name].Method, source)
+		changed = s.watch(id)
 	})
 	if !inProgress() { // the change came before the watch
-		s.Look(func(*order.Machine) { s.endWatch(id.Order) })
+		s.Look(func(*order.Machine) { s.endWatches(id.Order, func(name int) bool { return name == id.Name }) })
 		return o, nil, err
 	}
 	return o, changed, nil
@@ -223,10 +222,36 @@ func (s *Orders) PastTrying(o *order.Order) bool {
 	return o.PastTrying(s.Log.Latest().Newest(s.Policy), order.NextBatch(s.Log), s.Now())
 }
 
-func (s *Orders) endWatch(id mtc.Hash) {
-	if watch := s.watches[id]; watch != nil {
-		close(watch)
+// A watch is shared by the polls of one name of an order.
+type watch struct {
+	name int
+	over chan struct{}
+}
+
+// watch needs mu.
+func (s *Orders) watch(id order.AuthzID) <-chan struct{} {
+	watches := s.watches[id.Order]
+	if i := slices.IndexFunc(watches, func(w watch) bool { return w.name == id.Name }); i >= 0 {
+		return watches[i].over
+	}
+	w := watch{id.Name, make(chan struct{})}
+	s.watches[id.Order] = append(watches, w)
+	return w.over
+}
+
+// endWatches needs mu.
+func (s *Orders) endWatches(id mtc.Hash, isOver func(name int) bool) {
+	left := slices.DeleteFunc(s.watches[id], func(w watch) bool {
+		over := isOver(w.name)
+		if over {
+			close(w.over)
+		}
+		return over
+	})
+	if len(left) == 0 {
 		delete(s.watches, id)
+	} else {
+		s.watches[id] = left
 	}
 }
 
@@ -342,11 +367,10 @@ func (s *Orders) step(ctx context.Context) order.Ready {
 	if !written {
 		return order.Ready{}
 	}
-	out := packer{kind: forOrders, send: s.Send}
 	for _, m := range ready.Send {
-		out.add(m.To, m.Message)
+		s.out.add(m.To, m.Message)
 	}
-	out.flush()
+	s.out.flush()
 	for _, conclusion := range ready.Concluded {
 		s.Concluded(conclusion)
 	}
@@ -365,7 +389,7 @@ func (s *Orders) settle(ready *order.Ready) (jobs []validate.Job) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, o := range ready.Orders {
-		s.endWatch(o.ID)
+		s.endWatches(o.ID, func(name int) bool { return !o.IsOwn() || o.Authzs[name].State != order.Processing })
 	}
 	for _, sought := range ready.Sought {
 		if !errors.Is(sought.Err, order.ErrUnsure) {
@@ -451,6 +475,6 @@ func (s *Orders) prune() {
 	}
 	// An order that left the line never changes. A poll that is woken watches again.
 	for id := range s.watches {
-		s.endWatch(id)
+		s.endWatches(id, func(int) bool { return true })
 	}
 }

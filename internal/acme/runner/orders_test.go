@@ -42,3 +42,25 @@ func TestPeersAndResultsDoNotQueueBehindClients(t *testing.T) {
 		t.Error("they wait for the clients")
 	}
 }
+
+func TestAPollIsWokenOnlyByItsOwnName(t *testing.T) {
+	s := &Orders{watches: map[mtc.Hash][]watch{}}
+	first, second := s.watch(order.AuthzID{Name: 0}), s.watch(order.AuthzID{Name: 1})
+	isOver := func(watch <-chan struct{}) bool {
+		select {
+		case <-watch:
+			return true
+		default:
+			return false
+		}
+	}
+	for _, states := range [][2]order.State{{order.Processing, order.Processing}, {order.Processing, order.Valid}, {order.Deactivated, order.Valid}} {
+		s.settle(&order.Ready{Orders: []*order.Order{{Authzs: []order.Authz{{State: states[0]}, {State: states[1]}}}}})
+		if isOver(first) != (states[0] != order.Processing) || isOver(second) != (states[1] != order.Processing) {
+			t.Errorf("with the names %v, the polls are over: %v, %v", states, isOver(first), isOver(second))
+		}
+	}
+	if len(s.watches) > 0 {
+		t.Errorf("left are %v", s.watches)
+	}
+}

@@ -140,7 +140,8 @@ func (r *Runner) Receive(from int, packet []byte) {
 // fullPacket is the size at which a packet takes no more messages.
 const fullPacket = 256 << 10
 
-// A packer gathers the messages of one Ready into a packet for each peer.
+// A packer gathers the messages of one Ready into a packet for each peer. It keeps its buffers,
+// and sends copies.
 type packer struct {
 	kind    byte
 	send    func(to int, packet []byte)
@@ -149,23 +150,23 @@ type packer struct {
 
 func (p *packer) add(to int, message interface{ Write(*wire.Writer) }) {
 	w := &p.packets[to]
-	if *w == nil {
-		*w = append(make(wire.Writer, 0, 1024), p.kind)
+	if len(*w) == 0 {
+		*w = append(*w, p.kind)
 	}
-	if cap(*w)-len(*w) < len(*w)/8 {
-		*w = slices.Grow(*w, len(*w)) // append would grow a large one by only a quarter
-	}
-	message.Write(w)
-	if len(*w) >= fullPacket {
-		p.send(to, *w)
-		*w = nil
+	if message.Write(w); len(*w) >= fullPacket {
+		p.seal(to)
 	}
 }
 
 func (p *packer) flush() {
 	for to, packet := range p.packets {
-		if packet != nil {
-			p.send(to, packet)
+		if len(packet) > 0 {
+			p.seal(to)
 		}
 	}
+}
+
+func (p *packer) seal(to int) {
+	p.send(to, slices.Clone(p.packets[to]))
+	p.packets[to] = p.packets[to][:0]
 }

@@ -3,6 +3,7 @@ package order
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
@@ -26,13 +27,21 @@ func (t *Terms) write(w *wire.Writer) {
 }
 
 // readTerms decodes terms that are within the limits of a request. They do not
-// keep their packet in memory.
+// keep their packet in memory. The names share one string, since each ask about an order repeats them all.
 func readTerms(r *wire.Reader) Terms {
-	field := func(limit int) []byte { return r.Raw(r.Count(limit)) }
-	t := Terms{Batch: r.Batch(), Account: slices.Clone(field(request.MaxKeySize)), Salt: slices.Clone(field(request.MaxSaltSize))}
+	field := func(r *wire.Reader, limit int) []byte { return r.Raw(r.Count(limit)) }
+	t := Terms{Batch: r.Batch(), Account: slices.Clone(field(r, request.MaxKeySize)), Salt: slices.Clone(field(r, request.MaxSaltSize))}
 	t.Names = make([]string, r.Count(request.MaxNames))
+	ahead, size := *r, 0
+	for range t.Names {
+		size += len(field(&ahead, request.MaxNameSize))
+	}
+	var all strings.Builder
+	all.Grow(size)
 	for i := range t.Names {
-		t.Names[i] = string(field(request.MaxNameSize))
+		start := all.Len()
+		all.Write(field(r, request.MaxNameSize))
+		t.Names[i] = all.String()[start:]
 	}
 	return t
 }
@@ -52,9 +61,9 @@ func readVerdict(r *wire.Reader) request.Verdict {
 	return request.Verdict{}
 }
 
-// Marshal returns the order as it is stored.
-func (o *Order) Marshal() []byte {
-	w := make(wire.Writer, 0, 256+len(o.Account)+128*len(o.Names)+len(o.Passes)+len(o.Receipt)+len(o.Unsent))
+// Append appends the order as it is stored.
+func (o *Order) Append(to []byte) []byte {
+	w := wire.Writer(to)
 	w.U8(version)
 	o.write(&w)
 	for _, result := range o.Results {

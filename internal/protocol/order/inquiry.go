@@ -106,8 +106,9 @@ func (m *Machine) decided(in *inquiry, counted policy.Set) bool {
 
 func (m *Machine) ask(in *inquiry) {
 	in.nextAsk = m.now + min(max(askAfter, m.now-in.began), maxAskGap)
+	var ask Message = in.ask // one copy for all
 	for operator := range (m.members &^ in.heard()).All() {
-		m.send(operator, in.ask)
+		m.send(operator, ask)
 	}
 }
 

@@ -2,7 +2,10 @@ package order
 
 import (
 	"cmp"
+	"crypto/hmac"
+	"crypto/sha256"
 	"errors"
+	"hash"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
@@ -94,6 +97,7 @@ type Machine struct {
 	// too, when a request that is made now has its last chance.
 	members, lasting policy.Set
 	anchors          [8]anchor // by n, modulo the length; they save reading a window for each order
+	mac              hash.Hash // under Secret
 
 	out Ready
 	// changed has the orders in out.Orders, and writing those of the last Ready.
@@ -110,7 +114,7 @@ type Machine struct {
 // [Machine.Turn].
 func New(c Config) *Machine {
 	m := &Machine{
-		Config: c, changed: map[mtc.Hash]*Order{},
+		Config: c, mac: hmac.New(sha256.New, c.Secret[:]), changed: map[mtc.Hash]*Order{},
 		door:    door{byID: map[AuthzID]*inquiry{}, byOrder: map[mtc.Hash]*siblings{}},
 		checker: checker{trying: map[AuthzID]*attempt{}},
 	}

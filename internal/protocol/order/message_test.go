@@ -36,13 +36,13 @@ func FuzzUnmarshal(f *testing.F) {
 	f.Add((&Order{
 		Terms: Terms{Names: []string{"a.test"}}, Results: []Result{{true, request.DNS01, request.Verdict{Checked: 7}}},
 		Authzs: []Authz{{State: Invalid, Results: []OperatorResult{{1, no}}}}, Owner: "owner",
-	}).Marshal())
+	}).Append(nil))
 	f.Fuzz(func(t *testing.T, stored []byte) {
 		o, err := Unmarshal(mtc.Hash{}, stored)
 		if err != nil {
 			return
 		}
-		if again, err := Unmarshal(mtc.Hash{}, o.Marshal()); err != nil || !reflect.DeepEqual(o, again) {
+		if again, err := Unmarshal(mtc.Hash{}, o.Append(nil)); err != nil || !reflect.DeepEqual(o, again) {
 			t.Errorf("%+v is stored as %+v, %v", o, again, err)
 		}
 	})

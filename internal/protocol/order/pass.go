@@ -2,7 +2,6 @@ package order
 
 import (
 	"crypto/hmac"
-	"crypto/sha256"
 	"crypto/subtle"
 	"slices"
 
@@ -26,9 +25,10 @@ type Pass [passSize]byte
 const passSize = 16
 
 func (m *Machine) passFor(id AuthzID) Pass {
-	mac := hmac.New(sha256.New, m.Secret[:])
-	mac.Write(append(id.Order[:], byte(id.Name)))
-	return Pass(mac.Sum(nil))
+	m.mac.Reset()
+	text := append(append(make([]byte, 0, len(id.Order)+1), id.Order[:]...), byte(id.Name))
+	m.mac.Write(text)
+	return Pass(m.mac.Sum(text[:0]))
 }
 
 // gave reports whether claimed is this operator's pass for every name of an order.

@@ -27,10 +27,10 @@ const (
 
 func partKey(id mtc.Hash, part int) mtc.Hash { return sha256.Sum256(append(id[:], byte(part))) }
 
-func headOf(o *order.Order) []byte {
+func headOf(o *order.Order) *order.Order {
 	head := *o
 	head.Terms, head.Results, head.Authzs = order.Terms{Batch: o.Batch}, nil, nil
-	return head.Marshal()
+	return &head
 }
 
 func authzOf(o *order.Order, name int) order.Authz {
@@ -40,10 +40,10 @@ func authzOf(o *order.Order, name int) order.Authz {
 	return order.Authz{}
 }
 
-// appendParts appends the entries that make o of old, which is nil unless it is stored in parts.
-func appendParts(entries []wal.Entry, old, o *order.Order) []wal.Entry {
+// addParts appends the entries that make o of old, which is nil unless it is stored in parts.
+func (d *draft) addParts(old, o *order.Order) {
 	add := func(part int, content *order.Order) {
-		entries = append(entries, wal.Entry{Batch: o.Batch, Key: partKey(o.ID, part), Data: append([]byte{partMark}, content.Marshal()...)})
+		d.add(wal.Entry{Batch: o.Batch, Key: partKey(o.ID, part)}, content, partMark)
 	}
 	first := old == nil
 	if first {
@@ -55,10 +55,15 @@ func appendParts(entries []wal.Entry, old, o *order.Order) []wal.Entry {
 			add(name, &order.Order{Terms: order.Terms{Names: []string{""}}, Results: o.Results[name : name+1], Authzs: []order.Authz{authz}})
 		}
 	}
-	if head := headOf(o); first || tagOf(o) != tagOf(old) || !bytes.Equal(head, headOf(old)) {
-		entries = append(entries, wal.Entry{Batch: o.Batch, Key: o.ID, Tag: tagOf(o), Data: head})
+	if first || tagOf(o) != tagOf(old) || !d.alike(headOf(o), headOf(old)) {
+		d.add(wal.Entry{Batch: o.Batch, Key: o.ID, Tag: tagOf(o)}, headOf(o))
 	}
-	return entries
+}
+
+// alike compares two orders' encodings, which it makes in the draft's spare room.
+func (d *draft) alike(a, b *order.Order) bool {
+	first := a.Append(d.data[len(d.data):])
+	return bytes.Equal(first, b.Append(first[len(first):]))
 }
 
 // sameAuthz relies on this: nothing in an authorization changes unless its state does.

@@ -55,6 +55,7 @@ type Store struct {
 	fs     wal.FS
 	log    atomic.Pointer[wal.Log]
 	failed bool // the log must be opened again before the next write
+	draft  draft
 
 	mu            sync.RWMutex
 	recent, older map[mtc.Hash]stored
@@ -65,10 +66,20 @@ type Store struct {
 	byReplaced map[replacement]listed
 }
 
-// stored has no Order if there is none.
+// stored has no Order if there is none, or if it is left on the disk.
 type stored struct {
 	*order.Order
 	inParts bool
+	// onDisk takes the place of an order that is done with, so that no older version can.
+	onDisk bool
+}
+
+func (o stored) exists() bool { return o.Order != nil || o.onDisk }
+
+// isDoneWith reports whether an order is another front door's, and is finalized with all its
+// results. Few are read again, and they would be most of what the collector has to mark.
+func isDoneWith(o *order.Order) bool {
+	return !o.IsOwn() && o.IsFinalized() && !slices.ContainsFunc(o.Results, func(r order.Result) bool { return !r.Tried })
 }
 
 type listed struct {
@@ -140,9 +151,9 @@ func (s *Store) list(o *order.Order) {
 // Order returns the newest version of an order, or [order.ErrUnknown]. One that is under way
 // is likely to be read again, and stays in the cache.
 func (s *Store) Order(id mtc.Hash) (*order.Order, error) {
-	if o, ok := s.cachedVersion(id); ok && o.Order == nil {
+	if o, ok := s.cachedVersion(id); ok && !o.exists() {
 		return nil, order.ErrUnknown
-	} else if ok {
+	} else if o.Order != nil {
 		return o.Order, nil
 	}
 	o, err := s.read(id)
@@ -168,7 +179,7 @@ func (s *Store) Warm(id mtc.Hash) {
 func (s *Store) keep(id mtc.Hash, o stored) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.recent[id].Order == nil && s.older[id].Order == nil {
+	if !s.recent[id].exists() && !s.older[id].exists() {
 		s.cache(id, o)
 	}
 }
@@ -188,6 +199,9 @@ func (s *Store) cache(id mtc.Hash, o stored) {
 	if s.cached >= maxGeneration || s.cached >= generation && time.Since(s.began) >= generationTime {
 		s.older, s.recent, s.cached, s.began = s.recent, make(map[mtc.Hash]stored, len(s.recent)), 0, time.Now()
 	}
+	if o.onDisk {
+		delete(s.older, id)
+	}
 	if o.Order == nil {
 		s.cached++
 	} else if s.recent[id].Order == nil {
@@ -205,7 +219,7 @@ func weight(o *order.Order) (names int) {
 }
 
 func (s *Store) find(id mtc.Hash) (stored, error) {
-	if o, ok := s.cachedVersion(id); ok {
+	if o, ok := s.cachedVersion(id); ok && !o.onDisk {
 		return o, nil
 	}
 	return s.read(id)
@@ -226,7 +240,7 @@ func (s *Store) read(id mtc.Hash) (stored, error) {
 	if err := s.readParts(o); err != nil {
 		return stored{}, err
 	}
-	return stored{o, true}, nil
+	return stored{Order: o, inParts: true}, nil
 }
 
 // Commit writes and syncs orders. After an error it may be called again with the
@@ -243,17 +257,17 @@ func (s *Store) Commit(orders []*order.Order) error {
 		}
 		s.log.Store(log)
 	}
-	entries := make([]wal.Entry, 0, len(orders))
+	defer s.draft.reset()
 	for _, o := range orders {
 		if !o.IsLong() {
-			entries = append(entries, wal.Entry{Batch: o.Batch, Key: o.ID, Tag: tagOf(o), Data: o.Marshal()})
+			s.draft.add(wal.Entry{Batch: o.Batch, Key: o.ID, Tag: tagOf(o)}, o)
 		} else if old, _ := s.find(o.ID); old.inParts {
-			entries = appendParts(entries, old.Order, o)
+			s.draft.addParts(old.Order, o)
 		} else {
-			entries = appendParts(entries, nil, o)
+			s.draft.addParts(nil, o)
 		}
 	}
-	err := s.log.Load().Commit(entries)
+	err := s.log.Load().Commit(s.draft.entries)
 	s.failed = err != nil
 	if err != nil {
 		return err
@@ -262,7 +276,11 @@ func (s *Store) Commit(orders []*order.Order) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, o := range orders {
-		s.cache(o.ID, stored{o, o.IsLong()})
+		if isDoneWith(o) {
+			s.cache(o.ID, stored{onDisk: true})
+		} else {
+			s.cache(o.ID, stored{Order: o, inParts: o.IsLong()})
+		}
 		if tagOf(o) == placed {
 			s.list(o)
 		}

@@ -112,7 +112,7 @@ func TestReleasedOrdersAreRead(t *testing.T) {
 		if err != nil || !is(o) {
 			t.Fatalf("order %d is %+v, %v", i, o, err)
 		}
-		if again, err := order.Unmarshal(o.ID, o.Marshal()); err != nil || !is(again) || again.Owner != o.Owner {
+		if again, err := order.Unmarshal(o.ID, o.Append(nil)); err != nil || !is(again) || again.Owner != o.Owner {
 			t.Errorf("written again, order %d is %+v, %v", i, again, err)
 		}
 	}
@@ -124,7 +124,7 @@ func TestLongOrderIsWrittenInPartsAndReadWhole(t *testing.T) {
 	o := placedIn(1)
 	o.Names, o.Results, o.Authzs = slices.Repeat([]string{strings.Repeat("a", 250)}, 100), make([]order.Result, 100), make([]order.Authz, 100)
 	// The release wrote it whole.
-	err := s.log.Load().Commit([]wal.Entry{{Batch: 1, Key: o.ID, Tag: placed, Data: o.Marshal()}})
+	err := s.log.Load().Commit([]wal.Entry{{Batch: 1, Key: o.ID, Tag: placed, Data: o.Append(nil)}})
 	for name := range o.Names {
 		for _, state := range []order.State{order.Processing, order.Valid} {
 			o = new(*o)
@@ -134,15 +134,15 @@ func TestLongOrderIsWrittenInPartsAndReadWhole(t *testing.T) {
 		}
 	}
 	reopened, unfinalized := open(t, wal.Dir(dir))
-	if err != nil || len(unfinalized) != 1 || !bytes.Equal(unfinalized[0].Marshal(), o.Marshal()) {
+	if err != nil || len(unfinalized) != 1 || !bytes.Equal(unfinalized[0].Append(nil), o.Append(nil)) {
 		t.Fatalf("got %+v, %v", unfinalized, err)
 	}
 	if _, err := reopened.Order(partKey(o.ID, 0)); !errors.Is(err, order.ErrUnknown) {
 		t.Errorf("a part is taken for an order: %v", err)
 	}
 	files, _ := os.ReadDir(dir)
-	if info, _ := files[0].Info(); len(files) != 1 || info.Size() > 6*int64(len(o.Marshal())) {
-		t.Errorf("an order of %d bytes took %d", len(o.Marshal()), info.Size())
+	if info, _ := files[0].Info(); len(files) != 1 || info.Size() > 6*int64(len(o.Append(nil))) {
+		t.Errorf("an order of %d bytes took %d", len(o.Append(nil)), info.Size())
 	}
 }
 
@@ -166,6 +166,33 @@ func TestLongNamesCannotSwellTheCache(t *testing.T) {
 		s.keep(mtc.Hash{byte(n), byte(n >> 8)}, stored{Order: o})
 		if size := (len(s.recent) + len(s.older)) * 100 * 253; size > 48<<20 {
 			t.Fatalf("it has %d bytes of names", size)
+		}
+	}
+}
+
+func TestAnOrderThatIsDoneWithLeavesTheCacheAndNoOlderVersionTakesItsPlace(t *testing.T) {
+	for _, names := range []int{1, 10} {
+		s, _ := open(t, wal.Dir(t.TempDir()))
+		tried := &order.Order{
+			ID: mtc.Hash{1}, Terms: order.Terms{Names: slices.Repeat([]string{"a.test"}, names)},
+			Results: slices.Repeat([]order.Result{{Tried: true}}, names),
+		}
+		finalized := new(*tried)
+		finalized.KeyHash = mtc.Hash{2}
+		abandoned := new(*finalized)
+		abandoned.Abandoned = "a reason"
+		for _, versions := range [][2]*order.Order{{tried, finalized}, {finalized, abandoned}} {
+			before, after := versions[0], versions[1]
+			if err := errors.Join(s.Commit([]*order.Order{before}), s.Commit([]*order.Order{after})); err != nil {
+				t.Fatal(err)
+			}
+			s.keep(before.ID, stored{Order: before}) // as a slow reader would
+			if cached, _ := s.cachedVersion(after.ID); cached.Order != nil {
+				t.Errorf("the cache has %+v", cached.Order)
+			}
+			if got, err := s.Order(after.ID); err != nil || !bytes.Equal(got.Append(nil), after.Append(nil)) {
+				t.Errorf("got %+v, %v, want %+v", got, err, after)
+			}
 		}
 	}
 }
