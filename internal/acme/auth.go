@@ -36,7 +36,7 @@ func (s *Server) read(r *http.Request) (*call, error) {
 	if kind, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type")); kind != "application/jose+json" {
 		return nil, newProblem(http.StatusUnsupportedMediaType, typeMalformed, "the Content-Type must be application/jose+json")
 	}
-	body, err := io.ReadAll(io.LimitReader(r.Body, jws.MaxSize+1))
+	body, err := ReadBody(r, jws.MaxSize+1)
 	if errors.Is(err, serve.ErrBusy) {
 		return nil, err
 	} else if err != nil {
@@ -60,6 +60,21 @@ func (s *Server) read(r *http.Request) (*call, error) {
 	return &call{Request: r, signed: body, message: m, deadline: deadlineOf(r)}, nil
 }
 
+// ReadBody reads up to limit bytes of a call's body. One of the usual size gets its room
+// at once, and a larger one only as it arrives.
+func ReadBody(r *http.Request, limit int64) ([]byte, error) {
+	const usual = 2 << 10
+	if r.ContentLength <= 0 || r.ContentLength >= min(usual, limit) {
+		return io.ReadAll(io.LimitReader(r.Body, limit))
+	}
+	body := make([]byte, r.ContentLength+1) // the listener must see the end being read
+	n, err := io.ReadFull(r.Body, body)
+	if int64(n) == r.ContentLength && errors.Is(err, io.ErrUnexpectedEOF) {
+		err = nil
+	}
+	return body[:n], err
+}
+
 func badSignature(err error) *problem {
 	switch {
 	case errors.Is(err, jws.ErrAlgorithm):
@@ -79,7 +94,7 @@ func (s *Server) verify(c *call, key []byte) (err error) {
 	if err != nil {
 		return err
 	}
-	if relay := RelayOf(c.Context()); relay != nil && c.mayBeVouchedFor() {
+	if relay := RelayOf(c.Context()); relay != nil && MayBeVouchedFor(c.Pattern, c.message) {
 		release() // the call has had its turn, and needs no core to wait
 		if relay.Vouches(key) {
 			c.payload = c.message.Unverified()

@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"strings"
 	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/order/jws"
 )
 
 // A Relay is the worker through which one call came. It may have been stolen, and is
@@ -55,15 +57,15 @@ func deadlineOf(r *http.Request) time.Time {
 	return time.Now().Add(hold)
 }
 
-// mayBeVouchedFor reports whether a worker's word for the call's signature is enough. These
+// MayBeVouchedFor reports whether a serving worker's word for a call's signature is enough. These
 // are calls whose signatures no other operator sees, so any front door could invent them. A
 // signature that becomes a proof, or that ends or changes something, is always checked here.
-func (c *call) mayBeVouchedFor() bool {
-	switch is := func(path string) bool { return strings.HasPrefix(c.Pattern, path) }; {
+func MayBeVouchedFor(path string, m *jws.Message) bool {
+	switch is := func(prefix string) bool { return strings.HasPrefix(path, prefix) }; {
 	case is(pathNewAccount), is(pathNewOrder), is(pathChallenge):
 		return true
 	case is(pathOrder), is(pathAuthz), is(pathCertificate):
-		return len(c.message.Unverified()) == 0
+		return len(m.Unverified()) == 0
 	}
 	return false
 }

@@ -20,7 +20,7 @@ func (codec) Marshal(m any) ([]byte, error) { return bytes.Clone(*m.(*message)),
 func (codec) MarshalAppend(b []byte, m any) ([]byte, error) { return append(b, *m.(*message)...), nil }
 
 func (codec) Unmarshal(b []byte, m any) error {
-	*m.(*message) = bytes.Clone(b) // b goes back to a pool
+	*m.(*message) = append(*m.(*message), b...) // b goes back to a pool
 	return nil
 }
 

@@ -71,9 +71,10 @@ type Link[In, Out any] struct {
 	broken error
 }
 
+// A stream's methods take a *message.
 type stream interface {
-	Send(*message) error
-	Receive() (*message, error)
+	Send(any) error
+	Receive(any) error
 }
 
 func newLink[In, Out any](s stream, limit int, close func()) *Link[In, Out] {
@@ -86,7 +87,8 @@ func Dial[In, Out any](ctx context.Context, transport http.RoundTripper, path st
 	ctx, cancel := context.WithCancel(ctx)
 	client := connect.NewClient[message, message](&http.Client{Transport: transport}, "https://core"+path, options(), connect.WithAcceptCompression("gzip", nil, nil))
 	s := client.CallBidiStream(ctx)
-	return newLink[In, Out](s, math.MaxInt, func() {
+	conn, _ := s.Conn() // the URL and the options are valid
+	return newLink[In, Out](conn, math.MaxInt, func() {
 		cancel()
 		_ = s.CloseRequest()
 	})
@@ -110,7 +112,7 @@ func Handler[In, Out any](path string, serve func(context.Context, *Link[In, Out
 			}
 		}
 		connect.NewBidiStreamHandler(path, func(ctx context.Context, s *connect.BidiStream[message, message]) error {
-			return serve(ctx, newLink[In, Out](s, maxQueued, interrupt))
+			return serve(ctx, newLink[In, Out](s.Conn(), maxQueued, interrupt))
 		}, options(), connect.WithCompression("gzip", nil, nil)).ServeHTTP(w, r)
 	})
 }
@@ -196,12 +198,12 @@ func (l *Link[In, Out]) flush(ctx context.Context) {
 
 func (l *Link[In, Out]) read(receive func(*In) error) error {
 	decoder, _ := cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid}.DecMode() // the options are valid
-	for {
-		m, err := l.stream.Receive()
+	for m := message(nil); ; m = m[:0] {                                  // items share no memory with it
+		err := l.stream.Receive(&m)
 		if err != nil {
 			return err
 		}
-		for rest := []byte(*m); len(rest) > 0; {
+		for rest := []byte(m); len(rest) > 0; {
 			item := new(In)
 			if rest, err = decoder.UnmarshalFirst(rest, item); err == nil {
 				err = receive(item)

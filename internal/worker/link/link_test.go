@@ -19,21 +19,21 @@ type pipe struct {
 	closed  chan struct{}
 }
 
-func (p pipe) Send(m *message) error {
+func (p pipe) Send(m any) error {
 	select {
-	case p.out <- slices.Clone(*m):
+	case p.out <- slices.Clone(*m.(*message)):
 		return nil
 	case <-p.closed:
 		return io.EOF
 	}
 }
 
-func (p pipe) Receive() (*message, error) {
+func (p pipe) Receive(into any) error {
 	select {
 	case m := <-p.in:
-		return &m, nil
+		return codec{}.Unmarshal(m, into)
 	case <-p.closed:
-		return nil, io.EOF
+		return io.EOF
 	}
 }
 

@@ -29,7 +29,6 @@ type Clients struct {
 	running context.Context
 	stop    context.CancelFunc
 	spent   spent
-	crew    crew
 
 	mu       sync.Mutex
 	accounts map[string]*account // by the worker's name
@@ -47,7 +46,7 @@ type account struct {
 func Accept(h *hub.Hub, handler http.Handler, memory int64, monitor *serve.Monitor) *Clients {
 	c := &Clients{
 		hub: h, handler: handler, memory: memory, monitor: monitor,
-		spent: spent{visits: map[digest]*visit{}}, crew: make(crew), accounts: map[string]*account{}, shifts: map[*shift]bool{},
+		spent: spent{visits: map[digest]*visit{}}, accounts: map[string]*account{}, shifts: map[*shift]bool{},
 	}
 	c.running, c.stop = context.WithCancel(context.Background())
 	h.Handle(linkPath, credential.Serve, link.Handler(linkPath, c.attend))
@@ -82,6 +81,7 @@ func (c *Clients) attend(ctx context.Context, l *link.Link[report, task]) error 
 	}
 	defer c.leave(s)
 	defer s.abandon()
+	defer context.AfterFunc(c.running, s.endCalls)()
 	l.Send(&task{Welcome: true})
 	return c.hub.Attend(ctx, s.trouble, func() error { return l.Run(ctx, s.receive) })
 }
@@ -148,31 +148,5 @@ func (c *Clients) serveStream(w http.ResponseWriter, r *http.Request) {
 	room, _ := strconv.ParseUint(r.Header.Get(headerRoom), 10, 8) // or there is none
 	if !a.Stream(w, in, serve.Room(room), c.handler) {
 		tryLater(w, target, serve.ErrBusy)
-	}
-}
-
-// A crew runs functions on goroutines that have run others, whose stacks have grown already.
-type crew chan func()
-
-func (c crew) run(ctx context.Context, f func()) {
-	select {
-	case c <- f:
-	default:
-		go c.work(ctx, f)
-	}
-}
-
-func (c crew) work(ctx context.Context, f func()) {
-	const idle = time.Second
-	for timer := time.NewTimer(idle); ; {
-		f()
-		timer.Reset(idle)
-		select {
-		case f = <-c:
-		case <-timer.C:
-			return
-		case <-ctx.Done():
-			return
-		}
 	}
 }

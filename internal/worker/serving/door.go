@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"errors"
+	"hash/maphash"
 	"io"
 	"log/slog"
 	"math/rand/v2"
@@ -46,7 +47,7 @@ type Door struct {
 	log            *slog.Logger
 	links, streams *http.Transport
 	proxy          http.Handler
-	crew           crew
+	keys           *keys
 	// closing ends the streamed calls that have no answer yet, whose clients try again.
 	closing context.Context
 	close   context.CancelFunc
@@ -63,7 +64,7 @@ type Door struct {
 func NewDoor(core string, config *tls.Config, log *slog.Logger) *Door {
 	d := &Door{
 		log: log, links: link.NewTransport(core, config.Clone()), streams: link.NewTransport(core, config.Clone()),
-		crew: make(crew), lost: time.Now(), errands: map[uint64]*errand{},
+		keys: &keys{seed: maphash.MakeSeed()}, lost: time.Now(), errands: map[uint64]*errand{},
 	}
 	d.closing, d.close = context.WithCancel(context.Background())
 	d.proxy = d.newProxy()
@@ -110,7 +111,7 @@ func (d *Door) Work(ctx context.Context) error {
 		if t.Welcome {
 			d.resume(l)
 		} else {
-			d.perform(ctx, l, t)
+			d.perform(l, t)
 		}
 		return nil
 	})
@@ -185,7 +186,7 @@ func readBody(w http.ResponseWriter, r *http.Request, limit int64) (body []byte,
 	if r.Body == http.NoBody {
 		return nil, true
 	}
-	body, err := io.ReadAll(io.LimitReader(r.Body, limit))
+	body, err := acme.ReadBody(r, limit)
 	if errors.Is(err, serve.ErrBusy) {
 		tryLater(w, r.URL, err)
 	} else if err != nil {

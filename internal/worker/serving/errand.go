@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/base/serve"
-	"github.com/lantern-trust/lantern/internal/protocol/order/jws"
 	"github.com/lantern-trust/lantern/internal/worker/link"
 )
 
@@ -38,6 +37,7 @@ func (d *Door) post(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "the URL is too long", http.StatusRequestURITooLong)
 		return
 	}
+	e.call.SignedBy = d.keys.signerOf(r.URL.Path, body)
 	e.done, e.finish = context.WithTimeout(context.Background(), Patience)
 	d.mu.Lock()
 	d.lastID++
@@ -88,7 +88,7 @@ func (d *Door) forget(e *errand) {
 	d.send(&report{ID: e.id, Over: true})
 }
 
-func (d *Door) perform(ctx context.Context, l *link.Link[task, report], t *task) {
+func (d *Door) perform(l *link.Link[task, report], t *task) {
 	d.mu.Lock()
 	e := d.errands[t.ID]
 	d.mu.Unlock()
@@ -103,14 +103,6 @@ func (d *Door) perform(ctx context.Context, l *link.Link[task, report], t *task)
 		default:
 		}
 	case t.Key != nil:
-		d.crew.run(ctx, func() { l.Send(&report{ID: t.ID, Signed: new(isSigned(e.call.Body, t.Key))}) })
+		go func() { l.Send(&report{ID: t.ID, Signed: new(d.keys.learn(e.call.Body, t.Key))}) }()
 	}
-}
-
-func isSigned(body, key []byte) bool {
-	m, err := jws.Parse(body)
-	if err == nil {
-		_, err = m.Verify(key)
-	}
-	return err == nil
 }

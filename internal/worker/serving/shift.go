@@ -3,6 +3,7 @@ package serving
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/acme"
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/worker/link"
 )
@@ -42,7 +44,8 @@ type visit struct {
 	letter serve.Letter
 	ctx    context.Context
 	cancel context.CancelFunc
-	signed chan bool
+	signer digest    // as the worker said with the call
+	signed chan bool // the shift's lock guards it; nil until the worker is asked
 	began  time.Time // it changes only before the visit is among the spent
 
 	digest  digest
@@ -70,6 +73,10 @@ func (s *shift) idle() bool {
 func (s *shift) receive(r *report) error {
 	s.mu.Lock()
 	v := s.visits[r.ID]
+	var signed chan bool
+	if v != nil {
+		signed = v.signed
+	}
 	if r.Over {
 		delete(s.visits, r.ID)
 	}
@@ -86,7 +93,7 @@ func (s *shift) receive(r *report) error {
 		return s.begin(r.ID, r.Call, time.Now().Add(-max(r.Waited, 0)))
 	case r.Signed != nil && v != nil:
 		select {
-		case v.signed <- *r.Signed:
+		case signed <- *r.Signed:
 		default:
 		}
 	}
@@ -101,26 +108,51 @@ func (s *shift) begin(id uint64, c *call, began time.Time) error {
 	if err != nil || !goesOnLink(target) {
 		return fmt.Errorf("the worker sent a call for %.100q, which is not ACME's", c.Target)
 	}
-	v := &visit{shift: s, id: id, began: began, signed: make(chan bool, 1), over: make(chan struct{})}
+	v := &visit{shift: s, id: id, began: began, signer: c.SignedBy, over: make(chan struct{})}
 	var ok bool
 	if v.letter, ok = s.account.Accept(s.parking, c.Source, c.size(), c.Room, v); !ok {
 		s.link.Send(&task{ID: id, Answer: new(answer)})
 		return nil
 	}
 	v.digest = digestOf(c)
-	v.ctx, v.cancel = context.WithCancel(s.running)
+	v.ctx, v.cancel = context.WithCancel(context.Background()) // a shared parent would be one lock for all calls
 	s.mu.Lock()
 	s.visits[id] = v
 	s.mu.Unlock()
-	s.crew.run(s.running, func() {
+	if s.running.Err() != nil { // endCalls may have missed it
+		v.cancel()
+	}
+	go func() {
+		growStack(nil)
 		r := http.Request{
 			Method: c.Method, URL: target, RequestURI: c.Target, RemoteAddr: c.Source, Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1,
 			Header: http.Header{"Content-Type": {c.ContentType}, "Origin": {c.Origin}},
 			Body:   io.NopCloser(bytes.NewReader(c.Body)), ContentLength: int64(len(c.Body)),
 		}
 		v.letter.Serve(s.handler, r.WithContext(acme.WithRelay(v.letter.Context(v.ctx), v)))
-	})
+	}()
 	return nil
+}
+
+// growStack gives a new goroutine the 16 KiB that a call needs in one step, while there is
+// nothing on it to copy. With a nil argument it does not even clear its frame.
+//
+//go:noinline
+func growStack(w []byte) {
+	if w != nil {
+		var frame [10 << 10]byte
+		copy(frame[:], w)
+		copy(w, frame[1:])
+	}
+}
+
+// endCalls tells the handlers that the core is stopping.
+func (s *shift) endCalls() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, v := range s.visits {
+		v.cancel()
+	}
 }
 
 // abandon lets the calls of a link that has broken be repeated, for a while.
@@ -133,11 +165,12 @@ func (s *shift) abandon() {
 		v.lost = true
 		close(v.over)
 	}
-	time.AfterFunc(repeatTime, func() {
+	go func() {
+		pace.For(s.running, repeatTime)
 		for _, v := range visits {
 			v.forget()
 		}
-	})
+	}()
 }
 
 func (v *visit) forget() {
@@ -180,11 +213,18 @@ func (v *visit) Answer(a *serve.Answer) {
 }
 
 func (v *visit) Vouches(key []byte) bool {
+	if v.signer == sha256.Sum256(key) {
+		return true
+	}
+	answer := make(chan bool, 1)
+	v.shift.mu.Lock()
+	v.signed = answer
+	v.shift.mu.Unlock()
 	v.shift.link.Send(&task{ID: v.id, Key: key})
 	timeout := time.NewTimer(vouchTime)
 	defer timeout.Stop()
 	select {
-	case signed := <-v.signed:
+	case signed := <-answer:
 		return signed
 	case <-v.over:
 	case <-timeout.C:

@@ -18,7 +18,6 @@ import (
 	"fmt"
 	"math/big"
 	"slices"
-	"strings"
 
 	"github.com/go-jose/go-jose/v4"
 	"github.com/go-jose/go-jose/v4/json" // minds case, and refuses a repeated member
@@ -47,54 +46,59 @@ type Message struct {
 	Account string
 	Key     []byte // as SubjectPublicKeyInfo DER
 
-	algorithm                  string
-	signed, payload, signature []byte
+	algorithm                 string
+	protected, encodedPayload []byte // as they were signed
+	payload, signature        []byte
 }
 
 // Parse reads a message in the flattened JSON serialization. It refuses several
 // signatures and unprotected headers, and ignores members that it does not know
 // (RFC 7515, section 7.2.1). A message whose header is refused comes with the
-// error, for the sake of its nonce.
+// error, for the sake of its nonce. The message keeps b.
 func Parse(b []byte) (*Message, error) {
 	if len(b) > MaxSize {
 		return nil, fmt.Errorf("the JWS is longer than %d bytes", MaxSize)
 	}
-	flat, err := decodeEnvelope(b)
+	m := new(Message)
+	encodedSignature, err := m.readEnvelope(b)
 	if err != nil {
-		return nil, fmt.Errorf("the body is not a flattened JWS: %w", err)
+		return nil, err
 	}
-	if flat.Header != nil || flat.Signatures != nil {
-		return nil, errors.New(`the JWS may not have an unprotected "header" or several "signatures"`)
-	}
-	if flat.Payload == nil {
-		return nil, errors.New(`the JWS has no "payload"; in a POST-as-GET it is the empty string`)
-	}
-	header, headerErr := base64.RawURLEncoding.DecodeString(flat.Protected)
-	payload, payloadErr := base64.RawURLEncoding.DecodeString(*flat.Payload)
-	signature, signatureErr := base64.RawURLEncoding.DecodeString(flat.Signature)
+	header, headerErr := base64.RawURLEncoding.AppendDecode(make([]byte, 0, 512), m.protected) // usually on the stack
+	payload, payloadErr := base64.RawURLEncoding.AppendDecode([]byte{}, m.encodedPayload)
+	signature, signatureErr := base64.RawURLEncoding.AppendDecode(nil, encodedSignature)
 	if errors.Join(headerErr, payloadErr, signatureErr) != nil {
 		return nil, errors.New("a part of the JWS is not base64url without padding")
 	}
-	m := &Message{signed: []byte(flat.Protected + "." + *flat.Payload), payload: payload, signature: signature}
+	m.payload, m.signature = payload, signature
 	return m, m.readHeader(header)
 }
 
-type envelope struct {
-	Protected string  `json:"protected"`
-	Payload   *string `json:"payload"`
-	Signature string  `json:"signature"`
-
-	Header     any `json:"header"`
-	Signatures any `json:"signatures"`
-}
-
-func decodeEnvelope(b []byte) (*envelope, error) {
-	var v [3]string
-	if readPlain(string(b), []string{"protected", "payload", "signature"}, v[:]) == 0b111 {
-		return &envelope{Protected: v[0], Payload: &v[1], Signature: v[2]}, nil
+// readEnvelope finds the three parts, which are still in base64url.
+func (m *Message) readEnvelope(b []byte) (signature []byte, err error) {
+	var v [3][]byte
+	if readPlain(b, []string{"protected", "payload", "signature"}, v[:]) == 0b111 {
+		m.protected, m.encodedPayload = v[0], v[1]
+		return v[2], nil
 	}
-	e := new(envelope)
-	return e, json.Unmarshal(b, e)
+	var flat struct {
+		Protected string  `json:"protected"`
+		Payload   *string `json:"payload"`
+		Signature string  `json:"signature"`
+
+		Header     any `json:"header"`
+		Signatures any `json:"signatures"`
+	}
+	switch err := json.Unmarshal(b, &flat); {
+	case err != nil:
+		return nil, fmt.Errorf("the body is not a flattened JWS: %w", err)
+	case flat.Header != nil || flat.Signatures != nil:
+		return nil, errors.New(`the JWS may not have an unprotected "header" or several "signatures"`)
+	case flat.Payload == nil:
+		return nil, errors.New(`the JWS has no "payload"; in a POST-as-GET it is the empty string`)
+	}
+	m.protected, m.encodedPayload = []byte(flat.Protected), []byte(*flat.Payload)
+	return []byte(flat.Signature), nil
 }
 
 type protectedHeader struct {
@@ -107,14 +111,14 @@ type protectedHeader struct {
 	Critical  json.RawMessage `json:"crit"`
 }
 
-func decodeHeader(b []byte) (*protectedHeader, error) {
-	var v [4]string
-	if readPlain(string(b), []string{"alg", "url", "nonce", "kid"}, v[:]) != 0 {
-		// The account's URL may be kept, and must not keep the whole header with it.
-		return &protectedHeader{Algorithm: v[0], URL: v[1], Nonce: v[2], Account: strings.Clone(v[3])}, nil
+func decodeHeader(b []byte) (protectedHeader, error) {
+	var v [4][]byte
+	if readPlain(b, []string{"alg", "url", "nonce", "kid"}, v[:]) != 0 {
+		return protectedHeader{Algorithm: string(v[0]), URL: string(v[1]), Nonce: string(v[2]), Account: string(v[3])}, nil
 	}
-	h := new(protectedHeader)
-	return h, json.Unmarshal(b, h)
+	var h protectedHeader
+	err := json.Unmarshal(slices.Clone(b), &h) // the copy lets b stay on its caller's stack
+	return h, err
 }
 
 func (m *Message) readHeader(header []byte) error {
@@ -124,7 +128,7 @@ func (m *Message) readHeader(header []byte) error {
 	}
 	m.algorithm, m.URL, m.Nonce, m.Account = h.Algorithm, h.URL, h.Nonce, h.Account
 	hasKey := h.Key != nil && string(h.Key) != "null"
-	switch _, nonceErr := base64.RawURLEncoding.DecodeString(h.Nonce); {
+	switch _, nonceErr := base64.RawURLEncoding.AppendDecode(make([]byte, 0, 32), []byte(h.Nonce)); {
 	case !slices.Contains(Algorithms(), h.Algorithm):
 		return ErrAlgorithm
 	case nonceErr != nil:
@@ -174,19 +178,20 @@ func (m *Message) Verify(spki []byte) ([]byte, error) {
 // signedBy follows RFC 7518, section 3, and RFC 8037. The key decides the
 // algorithm, and the header must agree.
 func (m *Message) signedBy(key crypto.PublicKey) bool {
+	signed := slices.Concat(m.protected, []byte{'.'}, m.encodedPayload)
 	switch key := key.(type) {
 	case ed25519.PublicKey:
-		return m.algorithm == "EdDSA" && ed25519.Verify(key, m.signed, m.signature)
+		return m.algorithm == "EdDSA" && ed25519.Verify(key, signed, m.signature)
 	case *rsa.PublicKey:
-		digest := sha256.Sum256(m.signed)
+		digest := sha256.Sum256(signed)
 		return m.algorithm == "RS256" && rsa.VerifyPKCS1v15(key, crypto.SHA256, digest[:], m.signature) == nil
 	case *ecdsa.PublicKey:
 		switch key.Params().Name {
 		case "P-256":
-			digest := sha256.Sum256(m.signed)
+			digest := sha256.Sum256(signed)
 			return m.algorithm == "ES256" && verifyECDSA(key, digest[:], m.signature)
 		case "P-384":
-			digest := sha512.Sum384(m.signed)
+			digest := sha512.Sum384(signed)
 			return m.algorithm == "ES384" && verifyECDSA(key, digest[:], m.signature)
 		}
 	}

@@ -1,43 +1,51 @@
 package jws
 
 import (
+	"bytes"
 	"slices"
-	"strings"
 )
 
 // readPlain reads the JSON that nearly all clients write, several times as fast as a
 // general decoder: an object whose members are among those named, each at most once, and are
 // strings of printable ASCII with no escapes. Bit i of found says that values[i] has the
 // member names[i]. For any other text it finds nothing, and the general decoder must judge.
-func readPlain(text string, names, values []string) (found uint) {
-	for before := "{"; ; before = "," {
-		var name, value string
-		if !readString(&text, before, &name) || !readString(&text, ":", &value) {
+func readPlain(text []byte, names []string, values [][]byte) (found uint) {
+	for before := byte('{'); ; before = ',' {
+		name, rest := readString(text, before)
+		value, rest := readString(rest, ':')
+		i := slices.IndexFunc(names, func(n string) bool { return n == string(name) })
+		if rest == nil || i < 0 || found>>i&1 == 1 {
 			return 0
 		}
-		i := slices.Index(names, name)
-		if i < 0 || found>>i&1 == 1 {
-			return 0
-		}
-		values[i], found = value, found|1<<i
-		if rest, last := strings.CutPrefix(skipSpace(text), "}"); last && skipSpace(rest) == "" {
+		text, values[i], found = rest, value, found|1<<i
+		if rest := after(text, '}'); rest != nil && len(skipSpace(rest)) == 0 {
 			return found
 		}
 	}
 }
 
-// readString takes a mark and then a plain string from the start of text.
-func readString(text *string, mark string, out *string) bool {
-	rest, marked := strings.CutPrefix(skipSpace(*text), mark)
-	rest, opened := strings.CutPrefix(skipSpace(rest), `"`)
-	value, rest, closed := strings.Cut(rest, `"`)
-	for _, c := range []byte(value) {
+// readString takes a mark and then a plain string from the start of text. If they are not there, rest is nil.
+func readString(text []byte, mark byte) (value, rest []byte) {
+	value, rest, _ = bytes.Cut(after(after(text, mark), '"'), []byte{'"'})
+	for _, c := range value {
 		if c < ' ' || c > '~' || c == '\\' {
-			return false
+			return nil, nil
 		}
 	}
-	*text, *out = rest, value
-	return marked && opened && closed
+	return value, rest
 }
 
-func skipSpace(text string) string { return strings.TrimLeft(text, " \t\r\n") }
+// after returns what follows a mark at the start of text, or nil.
+func after(text []byte, mark byte) []byte {
+	if text = skipSpace(text); len(text) == 0 || text[0] != mark {
+		return nil
+	}
+	return text[1:]
+}
+
+func skipSpace(text []byte) []byte {
+	for len(text) > 0 && (text[0] == ' ' || text[0] == '\t' || text[0] == '\r' || text[0] == '\n') {
+		text = text[1:]
+	}
+	return text
+}

@@ -11,7 +11,7 @@ import (
 func FuzzPlain(f *testing.F) {
 	names := []string{"a", "b", "c"}
 	for _, plain := range []string{`{"a":"x","b":""}`, "{\n  \"b\": \"x/y\",\r\n\t\"a\" : \"}\"\n}\n"} {
-		if found := readPlain(plain, names, make([]string, 3)); found != 0b11 {
+		if found := readPlain([]byte(plain), names, make([][]byte, 3)); found != 0b11 {
 			f.Errorf("found %b in %s", found, plain)
 		}
 		for i := range len(plain) + 1 {
@@ -23,14 +23,14 @@ func FuzzPlain(f *testing.F) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, text string) {
-		values, got := make([]string, len(names)), map[string]string{}
-		found := readPlain(text, names, values)
+		values, got := make([][]byte, len(names)), map[string]string{}
+		found := readPlain([]byte(text), names, values)
 		if found == 0 {
 			return
 		}
 		for i, name := range names {
 			if found>>i&1 == 1 {
-				got[name] = values[i]
+				got[name] = string(values[i])
 			}
 		}
 		var want map[string]string
