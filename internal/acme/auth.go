@@ -7,6 +7,7 @@ import (
 	"io"
 	"mime"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/acme/runner"
@@ -29,6 +30,8 @@ type call struct {
 
 	account account.Account
 	payload []byte // set once the signature is verified; empty in a POST-as-GET
+	// csrVerified says that a checking worker has verified the signature of a finalize call's CSR too.
+	csrVerified bool
 }
 
 // read applies the rules of RFC 8555, sections 6.2 to 6.5, that need no key.
@@ -94,9 +97,9 @@ func (s *Server) verify(c *call, key []byte) (err error) {
 	if err != nil {
 		return err
 	}
-	if relay := RelayOf(c.Context()); relay != nil && MayBeVouchedFor(c.Pattern, c.message) {
+	if vouches := s.workerFor(c); vouches != nil {
 		release() // the call has had its turn, and needs no core to wait
-		if relay.Vouches(key) {
+		if vouches(key) {
 			c.payload = c.message.Unverified()
 			return nil
 		}
@@ -108,6 +111,20 @@ func (s *Server) verify(c *call, key []byte) (err error) {
 	c.payload, err = c.message.Verify(key)
 	if err != nil {
 		return badSignature(err)
+	}
+	return nil
+}
+
+// workerFor returns how to ask a worker whether a call is signed by a key, or nil if none may say.
+func (s *Server) workerFor(c *call) func(key []byte) bool {
+	switch relay := RelayOf(c.Context()); {
+	case relay != nil && MayBeVouchedFor(c.Pattern, c.message):
+		return relay.Vouches
+	case s.Checked != nil && strings.HasPrefix(c.Pattern, pathFinalize):
+		return func(key []byte) bool {
+			c.csrVerified = s.Checked(c.signed, key)
+			return c.csrVerified
+		}
 	}
 	return nil
 }

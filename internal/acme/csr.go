@@ -14,20 +14,43 @@ import (
 	"github.com/cloudflare/circl/sign/mldsa/mldsa87"
 
 	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/internal/protocol/order/jws"
 )
 
 // maxRSAKeySize fits a 4096-bit key, and so bounds the cost of checking a CSR's signature.
 const maxRSAKeySize = 600
 
-// checkCSR checks that a CSR is signed by its own key, and refuses one that asks for
-// what its certificate would silently lack.
-func checkCSR(csr *x509.CertificateRequest, names []string) error {
+// VerifyFinalize checks both signatures of a finalize call: the account key's, and that of its CSR.
+// It is what a checking worker does for [Options.Checked].
+func VerifyFinalize(body, key []byte) error {
+	m, err := jws.Parse(body)
+	if err != nil {
+		return err
+	}
+	payload, err := m.Verify(key)
+	if err != nil {
+		return err
+	}
+	csr, err := order.ParseCSR(payload)
+	if err != nil {
+		return err
+	}
+	return verifyCSR(csr)
+}
+
+// verifyCSR checks that a CSR is signed by its own key.
+func verifyCSR(csr *x509.CertificateRequest) error {
 	if csr.PublicKeyAlgorithm == x509.RSA && len(csr.RawSubjectPublicKeyInfo) > maxRSAKeySize {
 		return errors.New("the CSR's key is too large: RSA keys have at most 4096 bits")
 	}
 	if err := checkPossession(csr); err != nil {
 		return fmt.Errorf("the CSR is not signed by its own key: %w", err)
 	}
+	return nil
+}
+
+// checkCSR refuses a CSR that asks for what its certificate would silently lack.
+func checkCSR(csr *x509.CertificateRequest, names []string) error {
 	for _, attribute := range csr.Subject.Names { // crypto/x509 shows only the last common name
 		name, _ := attribute.Value.(string)
 		if attribute.Type.String() == "2.5.4.3" && name != "" && !slices.Contains(names, order.CanonicalNames([]string{name})[0]) {

@@ -84,6 +84,9 @@ func (s *Server) readFinalize(c *call, o *order.Order) (*request.Request, error)
 		return nil, notFound("that is not the order's finalize URL")
 	}
 	csr, err := order.ReadCSR(c.payload, o.Names)
+	if err == nil && !c.csrVerified {
+		err = verifyCSR(csr)
+	}
 	if err == nil {
 		err = checkCSR(csr, o.Names)
 	}

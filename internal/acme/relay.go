@@ -59,7 +59,7 @@ func deadlineOf(r *http.Request) time.Time {
 
 // MayBeVouchedFor reports whether a serving worker's word for a call's signature is enough. These
 // are calls whose signatures no other operator sees, so any front door could invent them. A
-// signature that becomes a proof, or that ends or changes something, is always checked here.
+// signature that becomes a proof, or that ends or changes something, is checked here or by a checking worker.
 func MayBeVouchedFor(path string, m *jws.Message) bool {
 	switch is := func(prefix string) bool { return strings.HasPrefix(path, prefix) }; {
 	case is(pathNewAccount), is(pathNewOrder), is(pathChallenge):

@@ -28,11 +28,15 @@ func (o *Operator) openACME(with Parts, secret [32]byte) (err error) {
 		return err
 	}
 	o.network.ReceiveACME, o.judge = o.acme.Receive, o.newJudge(with)
+	var checked func(body, key []byte) bool
+	if o.config.Workers.Listen != "" {
+		checked = func(body, key []byte) bool { return o.checkers.VerifyFinalize(body, key) }
+	}
 	o.acmeServer, err = acme.NewServer(acme.Options{
 		Policy: o.Newest(), Self: o.number, Config: o.config.ACME, Dir: o.dir.ACME, Disk: with.Disk,
 		Rate: pollsPerCore * runtime.GOMAXPROCS(0), CAAIdentities: o.config.Validation.CAAIdentities,
-		Accounts: o.acme.Accounts, Orders: o.acme.Orders, Issuer: clerk{o}, Rules: acmeRules{o.validator.Rules, o.judge}, Revoker: o.judge, Log: o.store,
-		Now: now, Logger: o.log,
+		Accounts: o.acme.Accounts, Orders: o.acme.Orders, Issuer: clerk{o}, Rules: acmeRules{o.validator, o.judge}, Revoker: o.judge, Log: o.store,
+		Checked: checked, Now: now, Logger: o.log,
 	})
 	if err == nil {
 		o.metrics.MustRegister(o.acmeServer.Collectors()...)

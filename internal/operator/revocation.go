@@ -24,7 +24,7 @@ func (o *Operator) newJudge(with Parts) *revoke.Judge {
 
 // acmeRules are the validator's, and also refuse listed keys.
 type acmeRules struct {
-	*validate.Rules
+	*validate.Validator
 	judge *revoke.Judge
 }
 

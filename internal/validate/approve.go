@@ -3,6 +3,7 @@ package validate
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/validate/rules"
@@ -78,4 +79,27 @@ func (o *order) testKeys() {
 			o.v.observations.Keep(o)
 		}
 	}))
+}
+
+// testWait is how long a client's call waits for a checker's test of its key.
+const testWait = time.Second
+
+// CheckKey is [Rules.CheckKey], with the slow test left to the checkers if any is a worker.
+// Unless one passes the key in time, it is tested here.
+func (v *Validator) CheckKey(spki []byte) error {
+	if err := v.checkKeyQuickly(spki); err != nil || !v.primes.Due(spki) {
+		return err
+	}
+	if slices.ContainsFunc(*v.crew.usable.Load(), func(h *hand) bool { return h.Checker != v.prober }) {
+		passed := make(chan bool, 1)
+		v.crew.take(&Step{Kind: TestKeys, AccountKey: spki}, whenDone(func(r *Result) { passed <- !r.Lost && r.Failure == nil }))
+		select {
+		case ok := <-passed:
+			if ok {
+				return nil
+			}
+		case <-time.After(testWait):
+		}
+	}
+	return v.primes.Check(spki)
 }

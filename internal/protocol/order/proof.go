@@ -115,9 +115,8 @@ func VerifyProof(p *policy.Policy, r *request.Request) error {
 	return nil
 }
 
-// ReadCSR returns the CSR in the payload of a finalize request, if it asks for
-// exactly these names (RFC 8555, section 7.4). A common name counts as one.
-func ReadCSR(payload []byte, names []string) (*x509.CertificateRequest, error) {
+// ParseCSR returns the CSR in the payload of a finalize request.
+func ParseCSR(payload []byte) (*x509.CertificateRequest, error) {
 	var in struct {
 		CSR string `json:"csr"`
 	}
@@ -131,6 +130,16 @@ func ReadCSR(payload []byte, names []string) (*x509.CertificateRequest, error) {
 	csr, err := x509.ParseCertificateRequest(der)
 	if err != nil {
 		return nil, fmt.Errorf("the CSR does not parse: %w", err)
+	}
+	return csr, nil
+}
+
+// ReadCSR is ParseCSR for one that must ask for exactly these names (RFC 8555, section 7.4).
+// A common name counts as one.
+func ReadCSR(payload []byte, names []string) (*x509.CertificateRequest, error) {
+	csr, err := ParseCSR(payload)
+	if err != nil {
+		return nil, err
 	}
 	asked := slices.Clone(csr.DNSNames)
 	if csr.Subject.CommonName != "" {

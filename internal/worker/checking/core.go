@@ -17,8 +17,6 @@ import (
 )
 
 const (
-	// proveWait is how long the core waits for a worker before it checks proofs itself.
-	proveWait = time.Second
 	// These bound what one worker can make the core keep track of.
 	maxSockets    = 1 << 18
 	maxAhead      = 1 << 13
@@ -103,23 +101,6 @@ func (w *Workers) Allowances() (all []string) {
 		}
 	}
 	return all
-}
-
-// Prove has the least busy worker check some requests' proofs, as proof.Check would. It
-// returns nil if there is none, or none answers in time.
-func (w *Workers) Prove(requests []*request.Request) []error {
-	w.mu.Lock()
-	var r *remote
-	for _, other := range w.present {
-		if !other.late.Load() && (r == nil || other.proving.Load() < r.proving.Load()) {
-			r = other
-		}
-	}
-	w.mu.Unlock()
-	if r == nil {
-		return nil
-	}
-	return r.prove(requests)
 }
 
 // A remote is a worker, for the life of one link.
@@ -235,52 +216,4 @@ func (r *remote) loseAll() {
 	for _, step := range steps {
 		step.end(&validate.Result{Lost: true})
 	}
-}
-
-func (r *remote) prove(requests []*request.Request) []error {
-	r.proving.Add(int64(len(requests)))
-	defer r.proving.Add(-int64(len(requests)))
-	t, answer := &task{Prove: make([][]byte, len(requests))}, make(chan []string, 1)
-	size := 0
-	for i, req := range requests {
-		t.Prove[i] = req.Append(nil)
-		size += len(t.Prove[i])
-	}
-	r.mu.Lock()
-	if r.proofs == nil || size > link.MaxItem*3/4 {
-		r.mu.Unlock()
-		return nil
-	}
-	r.last++
-	t.ID, r.proofs[r.last] = r.last, answer
-	r.mu.Unlock()
-	r.link.Send(t)
-
-	var reasons []string
-	select {
-	case reasons = <-answer:
-	case <-time.After(proveWait):
-		r.late.Store(true) // first, since the answer may be coming just now
-		if r.takeProof(t.ID) == nil {
-			r.late.Store(false)
-		}
-	}
-	if len(reasons) != len(requests) {
-		return nil
-	}
-	errs := make([]error, len(requests))
-	for i, reason := range reasons {
-		if reason != "" {
-			errs[i] = errors.New(request.Printable(reason, request.MaxDetailSize))
-		}
-	}
-	return errs
-}
-
-func (r *remote) takeProof(id uint64) chan<- []string {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	answer := r.proofs[id]
-	delete(r.proofs, id)
-	return answer
 }

@@ -6,6 +6,7 @@
 //
 //	message.go  what the two ends say
 //	core.go     a worker, as a validate.Checker of the core's
+//	prove.go    signatures that the core has one check
 //	doubt.go    what the core does not take from one
 //	worker.go   the worker's end
 package checking
@@ -17,10 +18,17 @@ const Path = "/lantern.worker.v1/Check"
 
 // A task is from the core. The first is a setup, and each has one of the fields after ID.
 type task struct {
-	ID    uint64         `cbor:"1,keyasint,omitempty"`
-	Step  *validate.Step `cbor:"2,keyasint,omitempty"`
-	Prove [][]byte       `cbor:"3,keyasint,omitempty"` // requests
-	Setup *setup         `cbor:"4,keyasint,omitempty"`
+	ID       uint64         `cbor:"1,keyasint,omitempty"`
+	Step     *validate.Step `cbor:"2,keyasint,omitempty"`
+	Prove    [][]byte       `cbor:"3,keyasint,omitempty"` // requests
+	Setup    *setup         `cbor:"4,keyasint,omitempty"`
+	Finalize *finalize      `cbor:"5,keyasint,omitempty"` // it is answered as one request of Prove is
+}
+
+// A finalize is an ACME call, and the key that must have signed it.
+type finalize struct {
+	Body []byte `cbor:"1,keyasint"`
+	Key  []byte `cbor:"2,keyasint"`
 }
 
 type setup struct {

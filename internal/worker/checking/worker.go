@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/acme"
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/internal/validate/proof"
@@ -59,6 +60,10 @@ func (s *shift) receive(t *task) error {
 		s.prober.Take(t.Step, reporter{s.link, t.ID})
 	case t.Prove != nil:
 		s.running.Go(func() { s.link.Send(&report{ID: t.ID, Proofs: prove(s.policy, t.Prove)}) })
+	case t.Finalize != nil:
+		s.running.Go(func() {
+			s.link.Send(&report{ID: t.ID, Proofs: []string{reasonOf(acme.VerifyFinalize(t.Finalize.Body, t.Finalize.Key))}})
+		})
 	default:
 		return errors.New("the core sent work of an unknown kind; upgrade this worker")
 	}
@@ -109,6 +114,13 @@ func prove(p *policy.Policy, encoded [][]byte) []string {
 		}
 	}
 	return reasons
+}
+
+func reasonOf(err error) string {
+	if err == nil {
+		return ""
+	}
+	return request.Printable(err.Error(), request.MaxDetailSize)
 }
 
 // A reporter is the validate.Caller of a step.

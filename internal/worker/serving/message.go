@@ -62,7 +62,7 @@ type call struct {
 	Body        []byte     `cbor:"6,keyasint,omitempty"`
 	Room        serve.Room `cbor:"7,keyasint,omitempty"` // that the worker has to keep it waiting
 	// SignedBy is the hash of a key under which the worker has already checked it.
-	SignedBy digest `cbor:"8,keyasint,omitzero"`
+	SignedBy digest `cbor:"9,keyasint,omitzero"`
 }
 
 func (c *call) size() int {

@@ -1,0 +1,30 @@
+package acme
+
+import (
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/base64"
+	"testing"
+
+	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+)
+
+func TestAFinalizeThatNoCheckingWorkerPassesIsCheckedHere(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		owner, passes := w.owner(), false
+		w.operator(1).server.Checked = func(_, _ []byte) bool { return passes }
+		csr := must(x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{DNSNames: []string{"a.test"}}, newKey()))
+		csr[len(csr)-10] ^= 1
+		spoilt := map[string]string{"csr": base64.RawURLEncoding.EncodeToString(csr)}
+
+		o, thief := w.ready(owner, "a.test"), &acmeclient.Account{Client: owner.Client, URL: owner.URL}
+		thief.Key = newKey()
+		w.refused(thief.Finalize(w.ctx, copyOf(o), newKey()), 400, typeMalformed, "not signed")
+		w.refused(errorOf(owner.Post(w.ctx, o.Finalize, spoilt, nil)), 400, typeBadCSR, "not signed by its own key")
+		w.ok(owner.Finalize(w.ctx, o, newKey()))
+
+		passes = true // which spares the core both signatures, and no other rule
+		w.refused(errorOf(owner.Post(w.ctx, w.ready(owner, "b.test").Finalize, spoilt, nil)), 400, typeBadCSR, "names of the order")
+		w.ok(errorOf(owner.Post(w.ctx, w.ready(owner, "a.test").Finalize, spoilt, nil)))
+	})
+}

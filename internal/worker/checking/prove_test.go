@@ -1,0 +1,58 @@
+package checking
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/rsa"
+	"crypto/x509"
+	"encoding/base64"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/lantern-trust/lantern/internal/validate"
+)
+
+func TestWorkerChecksBothSignaturesOfAFinalize(t *testing.T) {
+	c := newCore(t)
+	csr := must(x509.CreateCertificateRequest(rand.Reader, new(x509.CertificateRequest), newKey()))
+	spoilt := slices.Clone(csr)
+	spoilt[len(spoilt)-10] ^= 1
+	passes := func(signer ed25519.PrivateKey, csr []byte) bool {
+		encode := base64.RawURLEncoding.EncodeToString
+		header, payload := encode([]byte(`{"alg":"EdDSA","url":"u","kid":"k"}`)), encode(fmt.Appendf(nil, `{"csr":%q}`, encode(csr)))
+		signature := encode(ed25519.Sign(signer, []byte(header+"."+payload)))
+		return c.VerifyFinalize(fmt.Appendf(nil, `{"protected":%q,"payload":%q,"signature":%q}`, header, payload, signature), spki(c.account))
+	}
+	if passes(c.account, csr) {
+		t.Error("it passed with no worker")
+	}
+	c.hire("w", c.address)
+	c.await("a good call passes", func() bool { return passes(c.account, csr) })
+	if passes(newKey(), csr) || passes(c.account, spoilt) || passes(c.account, nil) {
+		t.Error("a call passed with a wrong signature, or with no CSR")
+	}
+}
+
+func TestWorkerTestsAnAccountsKey(t *testing.T) {
+	c := newCore(t)
+	good := must(x509.MarshalPKIXPublicKey(must(rsa.GenerateKey(rand.Reader, 2048)).Public()))
+	prime := must(x509.MarshalPKIXPublicKey(&rsa.PublicKey{N: must(rand.Prime(rand.Reader, 2048)), E: 65537}))
+	stop := c.hire("w", c.address)
+	if c.validator.CheckKey(prime) == nil {
+		t.Error("a prime passed")
+	}
+	stop()
+	c.await("it has gone", func() bool { return c.validator.Sockets() == 0 })
+
+	asked := make(chan []byte, 1)
+	c.lie(&report{Room: &validate.Room{Sockets: 1}}, func(t *task) *report {
+		asked <- t.Step.AccountKey
+		return &report{ID: t.ID, Result: new(validate.Result)}
+	})
+	c.await("another is hired", func() bool { return c.validator.Sockets() > 0 })
+	if err := c.validator.CheckKey(good); err != nil {
+		t.Error(err)
+	}
+	c.await("it is asked about the key", func() bool { return len(asked) > 0 && slices.Equal(<-asked, good) })
+}
