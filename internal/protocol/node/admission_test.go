@@ -89,6 +89,53 @@ func TestHoldsFollowTheNamesThatStart(t *testing.T) {
 	}
 }
 
+func TestPaceOutlastsARestInAFullBatch(t *testing.T) {
+	const floor = 20
+	for name, c := range map[string]struct {
+		doors, cost int // of what each has sent
+		waiting     int // names that never start
+		done        int // that count as the next batch opens
+	}{
+		"full":             {doors: 7, cost: 142, done: floor},
+		"one door's share": {doors: 1, cost: 333, done: floor},
+		"not full":         {doors: 7, cost: 100},
+		"stalled":          {doors: 7, cost: 142, waiting: floor},
+	} {
+		s := newStage(t, policy.Policy{Period: time.Minute, Capacity: 1000})
+		s.recover()
+		s.setSockets(floor)
+		s.run(repairInterval, nothing)
+		one := func() *parcel { return s.scouted(1) }
+		checks, _ := s.hold(floor, one)
+		for _, c := range checks {
+			s.Started(c)
+		}
+		s.hold(c.waiting, one)
+		for door := 1; door <= c.doors; door++ {
+			s.intake.taken[share{door, 0}] = uint64(c.cost)
+		}
+		s.run(s.Policy.Close(0).Sub(s.clock), nothing)
+		if started, _ := s.checks.backlog.done(); started != c.done {
+			t.Errorf("%s: as the next batch opens, %d starts count, want %d", name, started, c.done)
+		}
+		s.run(line.HoldSpan(s.Policy.Period)+time.Second, nothing)
+		if started, _ := s.checks.backlog.done(); started != 0 {
+			t.Errorf("%s: a span later, %d starts count", name, started)
+		}
+	}
+}
+
+func TestFloorFollowsTheTimeThatARequestHas(t *testing.T) {
+	s := newStage(t, policy.Policy{Period: 10 * time.Second})
+	s.setSockets(1000)
+	for untilClose, want := range map[time.Duration]int{10 * time.Second: 320, time.Millisecond: 160} {
+		s.Tick(s.Policy.Close(1).Add(-untilClose))
+		if room := s.checks.backlog.room(2); room != want {
+			t.Errorf("%v before the close, an idle operator has room for %d, want %d", untilClose, room, want)
+		}
+	}
+}
+
 func TestOneDoorCannotTakeAllTheRoom(t *testing.T) {
 	s := busyStage(t, 140)
 	checks, held := s.hold(200, func() *parcel { return s.scouted(1) })

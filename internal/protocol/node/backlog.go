@@ -46,12 +46,20 @@ type backlog struct {
 	ledger
 	validator        line.Validator
 	started, settled line.Recent
+	kept             keptPace
 
 	// A request that this operator has passed stays open until a quorum has given verdicts.
 	// After a span it lags, and counts as waiting too. Holds thus follow the fifth
 	// validator, and not the fifth holder, who may be a liar that checks nothing.
 	lags   map[lane.Slot]*lag
 	unripe []*lag // oldest first
+}
+
+// A keptPace is the most that was done lately, as of a rest in a full batch.
+type keptPace struct {
+	batch            uint64
+	started, settled int
+	until            time.Time
 }
 
 type lag struct {
@@ -71,7 +79,35 @@ func newBacklog(e *env, l *lanes, c *carry) *backlog {
 
 func (b *backlog) floor() int { return b.validator.Floor(b.Policy.Period / 2) }
 
+// newFloor is the floor for what is promised now, which is due at the close after next.
+// It allows for half of that time, as floor does for the least that a request can have.
+func (b *backlog) newFloor() int {
+	return b.validator.Floor(b.Policy.Close(b.Policy.OpenBatch(b.clock)+1).Sub(b.clock) / 2)
+}
+
 func (b *backlog) isIdle() bool { return int(b.all.waiting) < b.floor() }
+
+// keepPace is called while the open batch is full. Running out of work then says nothing
+// of the operator's pace, so the next batch begins at that pace, and not from the floor.
+func (b *backlog) keepPace(open uint64) {
+	if !b.isIdle() {
+		return
+	}
+	if b.kept.batch != open || !b.now.Before(b.kept.until) {
+		b.kept = keptPace{batch: open}
+	}
+	b.kept.started, b.kept.settled = b.done()
+	b.kept.until = b.now.Add(b.started.Span)
+}
+
+// done returns the names that have lately been started, and settled.
+func (b *backlog) done() (started, settled int) {
+	started, settled = b.started.Sum(b.now), b.settled.Sum(b.now)
+	if b.now.Before(b.kept.until) {
+		return max(started, b.kept.started), max(settled, b.kept.settled)
+	}
+	return started, settled
+}
 
 func (b *backlog) busyDoors() (doors int) {
 	for door := range b.roster.All() {
@@ -94,10 +130,11 @@ func (b *backlog) roomAfter(l *ledger, door int, doubled bool) int {
 		}
 		return names
 	}
-	own := l.byDoor[door]
+	own, floor := l.byDoor[door], b.newFloor()
+	started, settled := b.done()
 	return min(
-		b.validator.Room(against(l.all.waiting, own.waiting), b.started.Sum(b.now), b.floor()),
-		b.validator.Room(against(l.all.open, own.open), b.settled.Sum(b.now), openFloors*b.floor()),
+		b.validator.Room(against(l.all.waiting, own.waiting), started, floor),
+		b.validator.Room(against(l.all.open, own.open), settled, openFloors*floor),
 	)
 }
 

@@ -76,6 +76,19 @@ func (in *intake) offered(batch uint64) (cost uint64) {
 	return cost
 }
 
+// noteFullness tells the backlog when the open batch, or a door's share of it, is all but full.
+func (in *intake) noteFullness() {
+	open := in.Policy.OpenBatch(in.clock)
+	fills := func(cost, limit uint64) bool { return cost >= limit-limit/16 }
+	full := fills(in.offered(open), in.Policy.Capacity)
+	for door := range in.roster.All() {
+		full = full || fills(in.taken[share{door, open}], in.quota(open))
+	}
+	if full {
+		in.checks.backlog.keepPace(open)
+	}
+}
+
 // doors is Summary.Doors.
 func (in *intake) doors() int {
 	open := in.Policy.OpenBatch(in.clock)

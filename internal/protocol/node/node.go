@@ -147,6 +147,7 @@ func (n *Node) Advance() Ready {
 		n.closer.agree()
 	}
 	n.checks.examine()
+	n.intake.noteFullness()
 	n.writer.write()
 	n.intake.chaseOffers()
 	n.closer.rehearse()
