@@ -37,7 +37,7 @@ func (r *Rules) CheckKey(spki []byte) error {
 }
 
 func (r *Rules) checkKeyQuickly(spki []byte) error {
-	return cmp.Or(rules.Key(spki), r.lists.Load().blocked.Check(spki))
+	return cmp.Or(r.keys.Check(spki), r.lists.Load().blocked.Check(spki))
 }
 
 // Screen applies the rules that need no network, and returns a yes or a final no.

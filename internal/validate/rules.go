@@ -28,12 +28,13 @@ type Rules struct {
 	policy *policy.Policy
 	config Config
 	lists  atomic.Pointer[lists]
+	keys   *rules.KeyTest
 	primes *rules.PrimeTest
 	fewest int // blocked keys
 }
 
 func newRules(p *policy.Policy, cfg Config, fewestBlocked int) *Rules {
-	return &Rules{policy: p, config: cfg, primes: rules.NewPrimeTest(), fewest: fewestBlocked}
+	return &Rules{policy: p, config: cfg, keys: rules.NewKeyTest(), primes: rules.NewPrimeTest(), fewest: fewestBlocked}
 }
 
 // lists are replaced whole.

@@ -1,8 +1,6 @@
 package rules
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"math/big"
 	"runtime"
@@ -22,11 +20,11 @@ const (
 // number is neither, so it tests keys side by side, and remembers those that passed.
 // It is safe for concurrent use.
 type PrimeTest struct {
-	cores chan struct{} // a burst must leave one for the protocol
+	cores  chan struct{} // a burst must leave one for the protocol
+	passed memo
 
 	mu        sync.Mutex
-	gathering map[int]*group    // by the moduli's size
-	passed    [1 << 18][16]byte // the end of a key's hash, in the place that its start gives
+	gathering map[int]*group // by the moduli's size
 }
 
 // A group is the moduli that are tested together.
@@ -39,7 +37,9 @@ type group struct {
 
 // NewPrimeTest returns a PrimeTest that remembers no key.
 func NewPrimeTest() *PrimeTest {
-	return &PrimeTest{cores: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)-1)), gathering: make(map[int]*group)}
+	return &PrimeTest{
+		cores: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)-1)), passed: memo{marks: make([][16]byte, 1<<18)}, gathering: make(map[int]*group),
+	}
 }
 
 // IsRSA reports whether a DER SubjectPublicKeyInfo is of the kind that a PrimeTest is for.
@@ -51,18 +51,7 @@ func IsRSA(spki []byte) bool {
 // Due reports whether Check has any work to do for a key.
 func (t *PrimeTest) Due(spki []byte) bool {
 	algorithm, key, _ := splitKey(spki)
-	if algorithm != algorithmRSA {
-		return false
-	}
-	place, mark := t.place(key)
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return *place != mark
-}
-
-func (t *PrimeTest) place(key []byte) (place *[16]byte, mark [16]byte) {
-	sum := sha256.Sum256(key)
-	return &t.passed[binary.BigEndian.Uint32(sum[:])%uint32(len(t.passed))], [16]byte(sum[16:])
+	return algorithm == algorithmRSA && !t.passed.has(key)
 }
 
 // Check tests a DER SubjectPublicKeyInfo that [Key] has accepted. If the test is
@@ -81,10 +70,7 @@ func (t *PrimeTest) Check(spki []byte) error {
 	if g.unfit[lane] {
 		return errors.New("the RSA modulus is a prime or a power of one, so that anyone can work out the private key; make a new key with other software")
 	}
-	place, mark := t.place(key)
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	*place = mark
+	t.passed.add(key)
 	return nil
 }
 

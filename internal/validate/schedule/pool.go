@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -62,12 +63,28 @@ func (p *Pool) Run(ctx context.Context) {
 			}
 		}
 		p.mu.Unlock()
+		startAll(turns)
+	}
+}
+
+// startAll shares a backlog of turns among the cores. A start takes microseconds, and one
+// goroutine's worth would be the limit of an operator with several workers.
+func startAll(turns []*Turn) {
+	const least = 128
+	start := func(turns []*Turn) {
 		for _, t := range turns {
 			task := t.task
 			t.task = nil
 			task.Start(t)
 		}
 	}
+	var others sync.WaitGroup
+	for share := max(least, len(turns)/runtime.GOMAXPROCS(0)); len(turns) >= 2*share; turns = turns[:len(turns)-share] {
+		last := turns[len(turns)-share:]
+		others.Go(func() { start(last) })
+	}
+	start(turns)
+	others.Wait()
 }
 
 // Add queues a task.

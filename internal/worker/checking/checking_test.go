@@ -43,7 +43,7 @@ func must[T any](value T, err error) T {
 
 // A core has no resolver of its own. Its one site answers for all names under site.test.
 type core struct {
-	*testing.T
+	testing.TB
 	*Workers
 	policy    *policy.Policy
 	validator *validate.Validator
@@ -58,8 +58,12 @@ var quiet = slog.New(slog.DiscardHandler)
 
 func newCore(t *testing.T) *core {
 	t.Parallel()
+	return startCore(t)
+}
+
+func startCore(t testing.TB) *core {
 	p, _ := policytest.New(policy.Policy{Period: time.Minute}, 7)
-	c := &core{T: t, policy: p, dir: t.TempDir(), internet: must(sites.Listen(sites.Options{Operators: 1})), account: newKey()}
+	c := &core{TB: t, policy: p, dir: t.TempDir(), internet: must(sites.Listen(sites.Options{Operators: 1})), account: newKey()}
 	t.Cleanup(c.internet.Close)
 	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if f := c.onVisit.Swap(nil); f != nil {
