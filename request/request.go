@@ -164,6 +164,9 @@ func (id ID) CountsIn(p *policy.Policy, n uint64) bool {
 // reveals only after validation. Challenge tokens derive from it.
 func (r *Request) OrderID(p *policy.Policy) mtc.Hash {
 	message := append(make([]byte, 0, 1024), p.Message("order", nil)...) // on the stack, even with an RSA key
+	if len(r.Names) > 16 {
+		message = slices.Grow(message, r.Size()) // at once, and not by steps
+	}
 	return sha256.Sum256(r.appendOrder(message))
 }
 

@@ -301,7 +301,7 @@ func (s *Orders) receive(from int, messages []order.Message) {
 	for i, message := range messages {
 		switch message := message.(type) {
 		case order.Ask:
-			ask, id := message.Hashed(s.Policy)
+			ask, id, _ := message.Hashed(s.Policy)
 			messages[i] = ask
 			s.Store.Warm(id)
 			s.accounts.warm(ask.Terms.Account)
@@ -320,10 +320,11 @@ func (s *Orders) receive(from int, messages []order.Message) {
 
 func (s *Orders) judge(job validate.Job) {
 	s.posted.add(func() {
+		c := order.NewCase(s.Policy, job.Request)
 		s.accounts.warm(job.Request.Account)
-		s.gather(job.Request.OrderID(s.Policy), func(m *order.Machine) {
+		s.gather(c.Order, func(m *order.Machine) {
 			s.jobs[job.ID] = append(s.jobs[job.ID], job)
-			m.Judge(job.Request)
+			m.Judge(c)
 		})
 	})
 }

@@ -2,7 +2,6 @@ package order
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"errors"
 	"slices"
 	"time"
@@ -47,28 +46,29 @@ type Verdict struct {
 // checker is the state of an operator's own checks. It tries each challenge once.
 type checker struct {
 	trying map[AuthzID]*attempt
-	putOff []*request.Request // until the accounts or the order can be read
+	putOff []*Case // until the accounts or the order can be read
 	// By front door: what it has made this operator store, and its part of trying.
 	spent    [policy.MaxOperator + 1]budget
 	inFlight [policy.MaxOperator + 1]int
 }
 
 type attempt struct {
-	Ask
-	payer  int                // the door that asked first
-	doors  policy.Set         // that wait for its result
-	parked []*request.Request // whose verdicts do
+	terms  Terms
+	method request.Method
+	payer  int        // the door that asked first
+	doors  policy.Set // that wait for its result
+	parked []*Case    // whose verdicts do
 }
 
 // consider answers a front door's request for a challenge, or begins to.
 func (m *Machine) consider(door int, ask Ask) {
-	_, order := ask.Hashed(m.Policy)
+	_, order, thumbprint := ask.Hashed(m.Policy)
 	id := AuthzID{order, ask.Name}
 	running := m.checker.trying[id]
 	if running != nil && running.doors.Has(door) {
 		return
 	}
-	owner, err := m.vet(door, &ask.Terms)
+	owner, err := m.vet(door, &ask.Terms, thumbprint)
 	if err != nil {
 		m.answer(door, id, refusalOf(err, ask.Name))
 		return
@@ -89,7 +89,7 @@ func (m *Machine) consider(door int, ask Ask) {
 		if first && o.IsLong() {
 			m.edit(o) // so that its tries share one copy of its terms, and pay for one
 		}
-		c.trying[id] = &attempt{Ask: Ask{o.Terms, ask.Name, ask.Method, o.ID}, payer: door, doors: policy.Set(0).With(door)}
+		c.trying[id] = &attempt{terms: o.Terms, method: ask.Method, payer: door, doors: policy.Set(0).With(door)}
 		m.out.Checks = append(m.out.Checks, Check{id, o.Batch, o.Names[id.Name], ask.Method, owner.ID, owner.Thumbprint, door})
 	}
 }
@@ -99,13 +99,13 @@ func (m *Machine) consider(door int, ask Ask) {
 // It needs no signature of the client's. A pass shows that the site serves this
 // order's token for this account's key, and is of no use without the account's
 // signature on the finalize request.
-func (m *Machine) vet(door int, t *Terms) (account.Account, error) {
+func (m *Machine) vet(door int, t *Terms, thumbprint string) (account.Account, error) {
 	if door != m.Self { // it made its own orders by the log, whatever its clock says
 		if err := cmp.Or(m.checkDate(t), m.checkSalt(door, t)); err != nil {
 			return account.Account{}, err
 		}
 	}
-	owner, err := m.accountOf(t.Account)
+	owner, err := m.accountOf(t.Account, thumbprint)
 	if err == nil && owner.Closed {
 		err = account.ErrDeactivated
 	}
@@ -161,10 +161,10 @@ func (m *Machine) Checked(id AuthzID, verdict request.Verdict) {
 	delete(m.checker.trying, id)
 	m.checker.inFlight[tried.payer]--
 	var result Result
-	if o, err := m.orderOrNew(id.Order, tried.Terms); err == nil && verdict.Problem != request.ServerInternal {
+	if o, err := m.orderOrNew(id.Order, tried.terms); err == nil && verdict.Problem != request.ServerInternal {
 		result = Result{Tried: true, Verdict: verdict}
 		if verdict.Yes() {
-			result.Method = tried.Method
+			result.Method = tried.method
 		}
 		o = m.edit(o)
 		o.Results[id.Name] = result
@@ -173,33 +173,32 @@ func (m *Machine) Checked(id AuthzID, verdict request.Verdict) {
 	for door := range tried.doors.All() {
 		m.answer(door, id, result)
 	}
-	for _, r := range tried.parked {
-		m.Judge(r)
+	for _, c := range tried.parked {
+		m.Judge(c)
 	}
 }
 
-// Judge asks for the verdict on a request that has passed [VerifyProof]. Each call
-// leads to one [Verdict], sooner or later.
-func (m *Machine) Judge(r *request.Request) {
-	id, keyHash := r.OrderID(m.Policy), mtc.Hash(sha256.Sum256(r.Key))
-	proof := ParseProof(m.Policy, r.Proof)
-	verdict := Verdict{Request: request.NewID(m.Policy, r.Batch, id, keyHash), Order: id}
-	o, err := m.orderOrNew(id, TermsOf(r))
-	if err != nil {
-		m.checker.putOff = append(m.checker.putOff, r)
+// Judge asks for the verdict on a request. Each call leads to one [Verdict], sooner or later.
+func (m *Machine) Judge(c *Case) {
+	verdict := Verdict{Request: c.id, Order: c.Order}
+	o, err := m.order(c.Order)
+	if errors.Is(err, ErrUnknown) {
+		o = newOrder(c.Order, TermsOf(c.request))
+	} else if err != nil {
+		m.checker.putOff = append(m.checker.putOff, c)
 		return
 	}
-	verdict.Account, err = m.admit(o, proof, keyHash)
+	verdict.Account, err = m.admit(o, c)
 	switch {
 	case errors.Is(err, errBehind):
-		m.checker.putOff = append(m.checker.putOff, r)
+		m.checker.putOff = append(m.checker.putOff, c)
 		return
 	case err != nil:
 		verdict.Verdict = request.Refusal(request.Unauthorized, 0, err.Error())
-	case m.park(id, r):
+	case m.park(c):
 		return
 	default:
-		verdict.Verdict = m.verdictOn(o, proof.Passes)
+		verdict.Verdict = m.verdictOn(o, c.passes)
 		for _, result := range o.Results {
 			verdict.Methods = append(verdict.Methods, result.Method)
 		}
@@ -210,24 +209,19 @@ func (m *Machine) Judge(r *request.Request) {
 // admit finalizes an order with a key, if the request's signer acts for the account
 // now and the order has no other. Two quorums share an honest operator, so at most
 // one key gets a certificate. It returns the account's ID.
-func (m *Machine) admit(o *Order, proof Proof, keyHash mtc.Hash) (string, error) {
-	owner, err := m.accountOf(o.Account)
-	if err != nil {
+func (m *Machine) admit(o *Order, c *Case) (string, error) {
+	owner, err := m.accountOf(o.Account, c.Thumbprint)
+	if err := cmp.Or(err, c.untraced); err != nil {
 		return "", err
 	}
-	signer, err := proof.signer(o.Account)
-	if err != nil {
+	if err := owner.Allows(c.signer); err != nil {
 		return "", err
 	}
-	thumbprint, _ := request.Thumbprint(signer) // without one it is allowed nothing
-	if err := owner.Allows(thumbprint); err != nil {
-		return "", err
-	}
-	if err := m.finalize(o, keyHash, NextBatch(m.Log)); err != nil {
+	if err := m.finalize(o, c.keyHash, NextBatch(m.Log)); err != nil {
 		return "", err
 	}
 	if len(o.Passes) == 0 { // for a client that repeats its finalize here
-		m.edit(o).Passes = slices.Clone(proof.Passes)
+		m.edit(o).Passes = slices.Clone(c.passes)
 	}
 	return owner.ID, nil
 }
@@ -247,10 +241,10 @@ func (m *Machine) finalize(o *Order, keyHash mtc.Hash, due uint64) error {
 
 // park sets a request aside if one of its challenges is still being tried, as at an
 // operator that the front door did not wait for.
-func (m *Machine) park(id mtc.Hash, r *request.Request) bool {
-	for name := range r.Names {
-		if running := m.checker.trying[AuthzID{id, name}]; running != nil {
-			running.parked = append(running.parked, r)
+func (m *Machine) park(c *Case) bool {
+	for name := range c.request.Names {
+		if running := m.checker.trying[AuthzID{c.Order, name}]; running != nil {
+			running.parked = append(running.parked, c)
 			return true
 		}
 	}
@@ -287,10 +281,10 @@ func (m *Machine) reviewChecker() {
 	// Each may wait for another account, and there may be too many to look at all in vain.
 	const mostInVain = 1024
 	for n, inVain := len(c.putOff), 0; n > 0 && inVain < mostInVain; n-- {
-		r := c.putOff[0]
+		first := c.putOff[0]
 		c.putOff[0], c.putOff = nil, c.putOff[1:]
 		left := len(c.putOff)
-		m.Judge(r)
+		m.Judge(first)
 		inVain += len(c.putOff) - left
 	}
 }

@@ -100,7 +100,7 @@ func TestPassServesOnlyItsOwnOperatorOrderAndNames(t *testing.T) {
 		c.now += time.Second
 		c.start(p)
 		c.settle()
-		p.machine.Judge(terms.Request(subject.SPKI, order.Proof{Passes: passes}.Marshal(c.policy)))
+		p.machine.Judge(order.NewCase(c.policy, terms.Request(subject.SPKI, order.Proof{Passes: passes}.Marshal(c.policy))))
 		if v := p.machine.Ready().Verdicts[0]; v.Yes() != (what == "its own") {
 			t.Errorf("with %s passes: %+v", what, v)
 		}

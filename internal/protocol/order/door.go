@@ -72,8 +72,12 @@ func (m *Machine) Turn(id mtc.Hash, source string) {
 
 func (m *Machine) untried(o *Order) iter.Seq[int] {
 	return func(yield func(int) bool) {
+		open := m.door.byOrder[o.ID]
 		for name := range o.Authzs {
-			if o.Authzs[name].State == Processing && m.door.byID[AuthzID{o.ID, name}] == nil && !yield(name) {
+			if o.Authzs[name].State != Processing || open != nil && open.asking[name] {
+				continue
+			}
+			if m.door.byID[AuthzID{o.ID, name}] == nil && !yield(name) {
 				return
 			}
 		}

@@ -90,7 +90,7 @@ func TestAccountThatIsNotKnownYetHoldsUpNoOtherVerdict(t *testing.T) {
 	})
 	for i := range 200 {
 		terms := c.draft(ordertest.NewKey(i), 0)
-		m.Judge(terms.Request(c.key.SPKI, nil))
+		m.Judge(order.NewCase(c.policy, terms.Request(c.key.SPKI, nil)))
 		known[ordertest.NewKey(i).Thumbprint] = i%2 == 1
 	}
 	m.Tick(c.policy.Start, c.now+time.Second)

@@ -46,6 +46,7 @@ type door struct {
 // siblings is what the inquiries of one order share.
 type siblings struct {
 	open   int
+	asking [request.MaxNames]bool // by name; it spares a long order a look-up for each
 	source string
 	// lost is [Machine.lostTo] of the order, so that waiting reads nothing.
 	lost policy.Set
@@ -77,12 +78,12 @@ func (m *Machine) open(o *Order, name int, source string) *inquiry {
 		d.byOrder[o.ID] = &siblings{source: source, lost: m.lostTo(o)}
 	}
 	in := &inquiry{
-		id: AuthzID{o.ID, name}, ask: Ask{o.Terms, name, o.Authzs[name].Method, o.ID},
+		id: AuthzID{o.ID, name}, ask: Ask{Terms: o.Terms, Name: name, Method: o.Authzs[name].Method, order: o.ID},
 		siblings: d.byOrder[o.ID], passes: make(Passes, passesSize(m.Policy)),
 		began: m.now, lastCall: m.now + o.Expiry(m.Policy).Sub(m.clock) - m.Policy.Period/4,
 	}
 	d.inquiries, d.byID[in.id] = append(d.inquiries, in), in
-	in.open++
+	in.open, in.asking[name] = in.open+1, true
 	return in
 }
 
@@ -225,7 +226,7 @@ func (m *Machine) conclude(in *inquiry) {
 		m.door.placed.spend(m.Policy, m.now, in.ask.Terms.mostForDetails())
 	}
 	method := in.ask.Method
-	in.concluded, in.ask = true, Ask{}
+	in.concluded, in.ask, in.asking[in.id.Name] = true, Ask{}, false
 	if in.open--; in.open == 0 {
 		delete(m.door.byOrder, in.id.Order)
 	}

@@ -247,10 +247,10 @@ func (m *Machine) edit(o *Order) *Order {
 	return next
 }
 
-// accountOf returns the account that a key has, or had.
-func (m *Machine) accountOf(key []byte) (account.Account, error) {
-	thumbprint, err := request.Thumbprint(key)
-	if err != nil {
+// accountOf returns the account that a key has, or had. If its thumbprint is empty, the error says why it has none.
+func (m *Machine) accountOf(key []byte, thumbprint string) (account.Account, error) {
+	if thumbprint == "" {
+		_, err := request.Thumbprint(key)
 		return account.Account{}, err
 	}
 	a, err := account.ByKey(m.Accounts, thumbprint)

@@ -18,16 +18,21 @@ type Ask struct {
 	Name   int
 	Method request.Method
 
-	order mtc.Hash // the hash of Terms, once it is known
+	// These are worked out from Terms, once.
+	order      mtc.Hash
+	thumbprint string // empty if the key has none
 }
 
-// Hashed returns the Ask with its order's ID worked out, and that ID. For a long order that is
-// much of the cost of an Ask, and it needs no machine.
-func (a Ask) Hashed(p *policy.Policy) (Ask, mtc.Hash) {
+// Hashed returns the Ask with its order's ID and its key's thumbprint worked out, and those.
+// They are much of the cost of an Ask, and need no machine.
+func (a Ask) Hashed(p *policy.Policy) (_ Ask, order mtc.Hash, thumbprint string) {
 	if a.order == (mtc.Hash{}) {
 		a.order = a.Terms.Hash(p)
 	}
-	return a, a.order
+	if a.thumbprint == "" {
+		a.thumbprint, _ = request.Thumbprint(a.Terms.Account)
+	}
+	return a, a.order, a.thumbprint
 }
 
 // An Answer is what a checker found, or that it cannot tell.

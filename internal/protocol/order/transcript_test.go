@@ -205,7 +205,7 @@ func (c *cast) finalize(name string, to []*player) error {
 	c.say("%d submits the order with key %s, and each holder checks the client's signature", c.door.number, name)
 	for _, p := range to {
 		if p.machine != nil {
-			p.machine.Judge(r)
+			p.machine.Judge(order.NewCase(c.policy, r))
 		}
 	}
 	return nil

@@ -62,7 +62,7 @@ func (r *run) hold(n int, s *submission) {
 	if o := r.operators[n]; o.process != nil {
 		o.whileAlive(r.now+r.between(0, 100*time.Millisecond), func() {
 			o.wake()
-			o.orders.Judge(s.Request)
+			o.orders.Judge(order.NewCase(o.policy, s.Request))
 		})
 	}
 }

@@ -84,7 +84,7 @@ func (o *operator) start() {
 	o.wake()
 	for _, s := range o.submitted {
 		if s.holders.Has(o.number) && !s.judged.Has(o.number) {
-			o.orders.Judge(s.Request)
+			o.orders.Judge(order.NewCase(o.policy, s.Request))
 		}
 	}
 }

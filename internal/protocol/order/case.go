@@ -1,0 +1,38 @@
+package order
+
+import (
+	"crypto/sha256"
+
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// A Case is a request that has passed [VerifyProof], with all that follows from it alone.
+// That is most of the work of judging it, and needs no machine.
+type Case struct {
+	Order      mtc.Hash
+	Thumbprint string // of the order's account key; empty if that has none
+
+	request *request.Request
+	id      request.ID
+	keyHash mtc.Hash
+	passes  Passes
+	// signer is the thumbprint of the key that finalized it, unless that cannot be traced.
+	signer   string
+	untraced error
+}
+
+// NewCase prepares a request for [Machine.Judge].
+func NewCase(p *policy.Policy, r *request.Request) *Case {
+	proof := ParseProof(p, r.Proof)
+	c := &Case{Order: r.OrderID(p), request: r, keyHash: sha256.Sum256(r.Key), passes: proof.Passes}
+	c.id = request.NewID(p, r.Batch, c.Order, c.keyHash)
+	c.Thumbprint, _ = request.Thumbprint(r.Account)
+	if c.signer = c.Thumbprint; len(proof.KeyChanges) > 0 {
+		var key []byte
+		key, c.untraced = proof.signer(r.Account)
+		c.signer, _ = request.Thumbprint(key) // without one it is allowed nothing
+	}
+	return c
+}
