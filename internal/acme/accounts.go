@@ -9,6 +9,7 @@ import (
 	"net/mail"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/protocol/order/jws"
@@ -138,7 +139,9 @@ func (s *Server) newAccount(r *http.Request) (response, error) {
 	case in.OnlyReturnExisting && !a.Closed && (a.Key == nil || a.Thumbprint != thumbprint):
 		return response{}, badRequest(typeAccountDoesNotExist, "no account has this key")
 	}
-	return s.showAccount(status, &a), a.Allows(thumbprint)
+	out := s.showAccount(status, &a)
+	out.late = min(c.late, time.Until(c.deadline))
+	return out, a.Allows(thumbprint)
 }
 
 type registration struct {

@@ -27,6 +27,7 @@ type call struct {
 	message *jws.Message
 	// deadline is when the client must have its answer, whatever that is.
 	deadline time.Time
+	late     time.Duration // for the response of a call that starts something out of turn
 
 	account account.Account
 	payload []byte // set once the signature is verified; empty in a POST-as-GET
@@ -60,7 +61,11 @@ func (s *Server) read(r *http.Request) (*call, error) {
 		// acme.sh tries again only if it finds the first words.
 		return nil, badRequest(typeBadNonce, "JWS has an invalid anti-replay nonce: it is missing, used, too old or from another operator; retry with the one in this response")
 	}
-	return &call{Request: r, signed: body, message: m, deadline: deadlineOf(r)}, nil
+	c := &call{Request: r, signed: body, message: m, deadline: deadlineOf(r)}
+	if err := s.enter(c); err != nil {
+		return nil, err
+	}
+	return c, nil
 }
 
 // ReadBody reads up to limit bytes of a call's body. One of the usual size gets its room
@@ -93,21 +98,10 @@ func badSignature(err error) *problem {
 // verify checks the call's signature under a key. A call that arrives while the
 // operator is stopping is still answered.
 func (s *Server) verify(c *call, key []byte) (err error) {
-	release, err := s.compute(rankOf(c.Pattern), c.deadline)
-	if err != nil {
-		return err
+	if vouches := s.workerFor(c); vouches != nil && vouches(key) {
+		c.payload = c.message.Unverified()
+		return nil
 	}
-	if vouches := s.workerFor(c); vouches != nil {
-		release() // the call has had its turn, and needs no core to wait
-		if vouches(key) {
-			c.payload = c.message.Unverified()
-			return nil
-		}
-		if release, err = s.compute(rankOf(c.Pattern), c.deadline); err != nil {
-			return err
-		}
-	}
-	defer release()
 	c.payload, err = c.message.Verify(key)
 	if err != nil {
 		return badSignature(err)

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/base/source"
 	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
@@ -87,7 +88,9 @@ func (s *Server) authorization(c *call, o *order.Order) (response, error) {
 			object.Challenges = append(object.Challenges, s.showChallenge(o, id, method))
 		}
 	}
-	return response{body: object, retryAfter: s.retryWhileProcessing(c, authz)}, nil
+	out := response{body: object}
+	out.retryAfter, out.late = s.whileProcessing(c, authz)
+	return out, nil
 }
 
 func (s *Server) authzStatus(o *order.Order, name int) string {
@@ -138,11 +141,11 @@ func (s *Server) challenge(c *call, o *order.Order) (response, error) {
 	if err != nil {
 		return response{}, err
 	}
-	retryAfter := s.retryWhileProcessing(c, o.Authzs[id.Name])
-	if retryAfter > 0 && len(c.payload) > 0 {
-		retryAfter = max(retryAfter, firstRetry)
+	out := response{body: s.showChallenge(o, id, methods[i]), up: s.base() + pathAuthz + id.String()}
+	if out.retryAfter, out.late = s.whileProcessing(c, o.Authzs[id.Name]); out.retryAfter > 0 && len(c.payload) > 0 {
+		out.retryAfter, out.late = firstRetry, 0
 	}
-	return response{body: s.showChallenge(o, id, methods[i]), up: s.base() + pathAuthz + id.String(), retryAfter: retryAfter}, nil
+	return out, nil
 }
 
 // startChallenge has the operators try a challenge at the order's turn, unless the authorization has had one.
@@ -209,14 +212,20 @@ func (s *Server) showChallenge(o *order.Order, id order.AuthzID, method request.
 	return object
 }
 
-// retryWhileProcessing returns a Retry-After. certbot polls only 30 times, and they must outlast
-// the line and the challenge. So unless this poll was held, the pause grows with the wait.
-func (s *Server) retryWhileProcessing(c *call, authz order.Authz) time.Duration {
+// whileProcessing returns the Retry-After of a poll, and how late its answer should be. One that
+// could not be held must not come straight back, or a backlog would bring the calls that make it grow.
+// And certbot's 30 polls must outlast the line and the challenge. So the pause grows with the wait.
+func (s *Server) whileProcessing(c *call, authz order.Authz) (retryAfter, late time.Duration) {
+	left := time.Until(c.deadline)
 	switch {
 	case authz.State != order.Processing:
-		return 0
-	case !time.Now().Before(c.deadline):
-		return time.Second
+		return 0, 0
+	case left <= 0:
+		return time.Second, 0
 	}
-	return min(max(s.Now().Sub(time.Unix(authz.At, 0))/3, time.Second), 15*time.Second)
+	pause := min(max(s.Now().Sub(time.Unix(authz.At, 0)), firstRetry), holdPoll)
+	if serve.RoomFor(c.Context()) >= serve.Fair { // It is held_polls that is short.
+		return pause, 0
+	}
+	return pause, min(pause, left)
 }

@@ -35,6 +35,8 @@ type response struct {
 	body any
 	// held, if set, asks that the answer be put off if there is room.
 	held *heldPoll
+	// late is how long the answer should take to arrive, in place of being held.
+	late time.Duration
 }
 
 // A chain is certificates in PEM.
@@ -96,13 +98,13 @@ func (s *Server) serve(h handler, methods []string) http.HandlerFunc {
 			err = newProblem(http.StatusMethodNotAllowed, typeMalformed, "this resource takes only %s", allow)
 		}
 
-		if out.held != nil {
+		switch {
+		case err != nil:
+		case out.held != nil || out.late > 0:
 			s.putOff(w, r, out)
 			return
-		}
-		// A client that is sent away should take no file meanwhile, nor find its connection cut.
-		if out.retryAfter > 0 && (rankOf(r.Pattern) == finishing || serve.RoomFor(r.Context()) < serve.Fair) {
-			header.Set("Connection", "close")
+		case out.retryAfter > 0 && strings.HasPrefix(r.Pattern, pathFinalize):
+			header.Set("Connection", "close") // A client that waits for a batch should take no file meanwhile.
 		}
 		s.answer(w, r.Pattern, r.Method == http.MethodPost || r.URL.Path == pathNewNonce, out, s.asProblem(r.Context(), r.Pattern, err))
 	}

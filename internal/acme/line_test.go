@@ -3,6 +3,7 @@ package acme
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/validate"
@@ -19,14 +21,15 @@ import (
 
 // A desk stands in for every operator's line. It gives turns at once, unless it is shut.
 type desk struct {
-	mu      sync.Mutex
-	shut    bool
-	closed  error
-	expect  time.Duration
-	waiting []*func(bool)
-	joins   int
-	notes   []bool
-	lag     int
+	mu        sync.Mutex
+	shut      bool
+	closed    error
+	expect    time.Duration
+	waiting   []*func(bool)
+	joins     int
+	notes     []bool
+	lag       int
+	standings map[string]line.Standing // by account
 	// stopped has when each operator that is down was last heard from.
 	stopped map[int]time.Time
 }
@@ -77,6 +80,9 @@ func (d *desk) length() int { return with(d, func() int { return len(d.waiting) 
 
 func (d *desk) Expect(line.Owner) time.Duration {
 	return with(d, func() time.Duration { return d.expect })
+}
+func (d *desk) Standing(o line.Owner) line.Standing {
+	return with(d, func() line.Standing { return d.standings[o.Account] })
 }
 func (d *desk) Note(_ line.Owner, passed bool) { d.set(func() { d.notes = append(d.notes, passed) }) }
 func (d *desk) Lag(names int)                  { d.set(func() { d.lag += names }) }
@@ -199,12 +205,14 @@ func TestOrderKeepsItsPlaceThroughLegosLongestPause(t *testing.T) {
 
 // certbot polls 30 times, and lego for 100 times the first Retry-After.
 func TestStockClientsOutlastTheLineAndTheSlowestSite(t *testing.T) {
-	for _, held := range []bool{true, false} {
-		t.Run(fmt.Sprint("held=", held), func(t *testing.T) {
-			inWorld(t, Config{HeldPolls: 1}, func(w *world) {
-				if !held {
-					w.operator(1).server.held.TryAcquire(1)
-				}
+	for name, short := range map[string]func(*world){
+		"held":          func(*world) {},
+		"held_polls":    func(w *world) { w.operator(1).server.held.TryAcquire(math.MaxInt32) },
+		"answered late": func(w *world) { w.room.Store(new(serve.Tight)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, Config{}, func(w *world) {
+				short(w)
 				a := w.owner()
 				o := must(a.NewOrder(w.ctx, "a.test"))
 				w.desk.set(func() { w.desk.shut = true })
@@ -223,6 +231,29 @@ func TestStockClientsOutlastTheLineAndTheSlowestSite(t *testing.T) {
 	}
 }
 
+// dehydrated polls every second, whatever it is told.
+func TestPollThatCannotBeHeldDoesNotComeStraightBack(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		o := must(a.NewOrder(w.ctx, "a.test"))
+		w.desk.set(func() { w.desk.shut = true })
+		w.room.Store(new(serve.Tight))
+		if w.begin(a, o); w.late.Load() != 0 {
+			t.Error("the call that starts a challenge was answered late")
+		}
+		for _, url := range []string{o.Authorizations[0], must(a.Challenge(w.ctx, o.Authorizations[0], request.DNS01)).URL, o.URL} {
+			polls := 0
+			for end := time.Now().Add(time.Minute); time.Now().Before(end); time.Sleep(time.Second) {
+				must(a.Post(w.ctx, url, nil, nil))
+				polls++
+			}
+			if polls > 5 {
+				t.Errorf("%d polls of %s in a minute", polls, url)
+			}
+		}
+	})
+}
+
 func TestNewOrderIsHeldBeforeItIsRefused(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		a, start := w.owner(), time.Now()
@@ -235,6 +266,12 @@ func TestNewOrderIsHeldBeforeItIsRefused(t *testing.T) {
 		start = time.Now()
 		if must(a.NewOrder(w.ctx, "a.test")); time.Since(start) != holdPoll {
 			t.Errorf("it passed after %v, together with all others that were held", time.Since(start))
+		}
+		w.desk.set(func() { w.desk.expect = 201 * time.Second })
+		w.room.Store(new(serve.Fair))
+		start = time.Now()
+		if w.refused(errorOf(a.NewOrder(w.ctx, "a.test")), 503, typeServerInternal); time.Since(start) > 0 {
+			t.Error("it was held in room that the polls of those in line need")
 		}
 	})
 }

@@ -88,7 +88,7 @@ func (s *Server) newOrder(r *http.Request) (response, error) {
 		return nil
 	})
 	out := s.showOrder(c.Context(), o)
-	out.status = http.StatusCreated
+	out.status, out.late = http.StatusCreated, min(c.late, time.Until(c.deadline))
 	return out, err
 }
 
@@ -103,21 +103,24 @@ func (s *Server) admit(c *call) error {
 			now, terms = s.Now(), order.Terms{Batch: s.published()}
 			closed, _  = errors.AsType[*api.RetryError](s.Issuer.Closed())
 			pause      = min(jitter(time.Second/2), time.Until(c.deadline))
+			wait       = s.Orders.Line.Expect(owner)
 			reason     string
+			room       = serve.Tight
 		)
 		switch {
 		case s.Policy.OpenBatch(now) > terms.Batch+1 || terms.Expiry(s.newest()).Sub(now) < s.Policy.Period/2:
 			reason = "this operator has no recent batch"
 		case closed != nil:
 			reason = closed.Reason
-		case s.Orders.Line.Expect(owner) > min(longestWait, s.Policy.Period/3):
-			// It looks just once more. An order joins the line only some calls later, so all
-			// that are held would otherwise pass at the first dip, before any of them showed.
-			reason, pause = "more orders are waiting than the operators can try in time", time.Until(c.deadline)
+		case wait > min(longestWait, s.Policy.Period/3):
+			// An order joins the line only some calls later, so all that are held would pass at the
+			// first dip if they looked often. Nor may they take the room of the polls of those in line.
+			reason = "more orders are waiting than the operators can try in time"
+			pause, room = min(jitter(wait/2), time.Until(c.deadline)), serve.Ample
 		default:
 			return nil
 		}
-		if pause <= 0 || !serve.MayHold(c.Context()) || !pace.For(c.Context(), pause) {
+		if pause <= 0 || serve.RoomFor(c.Context()) < room || !pace.For(c.Context(), pause) {
 			return tryLater(s.pause(), reason)
 		}
 	}
@@ -183,13 +186,13 @@ func (s *Server) pollOrder(c *call, o *order.Order) (response, error) {
 			return response{}, err
 		}
 		out := s.showOrder(c.Context(), o)
-		out.retryAfter = s.retryWhileProcessing(c, o.Authzs[i])
+		out.retryAfter, out.late = s.whileProcessing(c, o.Authzs[i])
 		return out, nil
 	}
 	news := s.room.join() // before looking, so that no change is missed
 	out := s.showOrder(c.Context(), o)
 	if out.retryAfter > 0 {
-		out.held = &heldPoll{o.ID, news, c.deadline}
+		out.held, out.late = &heldPoll{o.ID, news, c.deadline}, s.lateFor(c, out.retryAfter)
 	}
 	return out, nil
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
@@ -74,14 +73,7 @@ func abandoned(reason string) *problem {
 }
 
 func (s *Server) status(ctx context.Context, id request.ID) (*api.Status, error) {
-	release, err := s.compute(polling, time.Now().Add(pollQueue))
-	if err != nil {
-		return nil, err
-	}
-	// A call that takes long is waiting for peers, and needs no core.
-	release = sync.OnceFunc(release)
-	defer release()
-	defer time.AfterFunc(50*time.Millisecond, release).Stop()
+	s.Issuer.GiveWay()
 	statuses, errs := s.Issuer.Status(ctx, id)
 	return statuses[0], errs[0]
 }

@@ -1,13 +1,9 @@
 package acme
 
 import (
-	"slices"
-	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/request"
@@ -65,66 +61,4 @@ func (w *world) refuse(calls int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.refusals = calls
-}
-
-func TestOrdersUnderWayGetTheCPUFirst(t *testing.T) {
-	inWorld(t, Config{HeldPolls: 1}, func(w *world) {
-		a, s := w.owner(), w.operator(1).server
-		ready, pending := w.ready(a, "a.test"), must(a.NewOrder(w.ctx, "b.test"))
-		for s.cores.take(starting, time.Now()) {
-		}
-		var calls sync.WaitGroup
-		calls.Go(func() { w.refused(errorOf(a.NewOrder(w.ctx, "c.test")), 503, typeServerInternal, "busy") })
-		calls.Go(func() { w.ok(a.Poll(w.ctx, &acmeclient.Order{URL: pending.URL})) })
-		calls.Go(func() { must(a.Challenge(w.ctx, pending.Authorizations[0], request.DNS01)) })
-		calls.Go(func() { w.ok(a.Finalize(w.ctx, ready, newKey())) })
-		synctest.Wait()
-		s.cores.mu.Lock()
-		for r := range ranks {
-			if n := s.cores.waiting[r].Len(); n != 1 {
-				t.Errorf("%d calls wait at rank %d", n, r)
-			}
-		}
-		s.cores.mu.Unlock()
-		calls.Wait() // At the deadline, only the new order is refused.
-
-		var served []rank
-		for _, r := range []rank{starting, polling, finishing, validating} {
-			calls.Go(func() {
-				if s.cores.take(r, time.Now().Add(time.Minute)) {
-					served = append(served, r)
-					s.cores.release()
-				}
-			})
-			synctest.Wait()
-		}
-		s.cores.release()
-		if calls.Wait(); !slices.Equal(served, []rank{finishing, validating, polling, starting}) {
-			t.Errorf("they were served in the order %v", served)
-		}
-	})
-}
-
-// Anyone can send revocations that are signed by a key of its own, as fast as they are answered.
-func TestFloodOfTheFirstRankStarvesNoOther(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c, end := cores{free: 1}, time.Now().Add(holdPoll+time.Second)
-		var flood sync.WaitGroup
-		defer flood.Wait()
-		for range 100 {
-			flood.Go(func() {
-				for time.Now().Before(end) && c.take(finishing, end) {
-					time.Sleep(time.Millisecond)
-					c.release()
-				}
-			})
-		}
-		synctest.Wait()
-		for r := range ranks {
-			if !c.take(r, time.Now().Add(time.Second)) {
-				t.Fatalf("a call of rank %d gets no core", r)
-			}
-			c.release()
-		}
-	})
 }

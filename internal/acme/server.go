@@ -20,6 +20,7 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/acme/nonce"
 	"github.com/lantern-trust/lantern/internal/acme/runner"
+	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/storage/disk"
 	"github.com/lantern-trust/lantern/mtc"
@@ -94,7 +95,8 @@ type Server struct {
 	submissions *submissions
 	metrics     *metrics
 	held        *semaphore.Weighted // the polls that are held open
-	cores       cores               // for checking a signature, or looking an outcome up
+	entrance    entrance
+	weigh       func(line.Owner) line.Weights
 }
 
 // NewServer returns a server for a runner that is not running yet. The caller must then call Run.
@@ -107,10 +109,10 @@ func NewServer(o Options) (*Server, error) {
 		Options: o, nonces: nonces, limits: newLimits(o.Config, o.Rules.Domain), metrics: newMetrics(), submissions: newSubmissions(),
 		issuerCert: issuerCertificate(o.Policy),
 		held:       semaphore.NewWeighted(int64(cmp.Or(o.Config.HeldPolls, math.MaxInt32))),
-		// A burst at the close, and the held polls that all wake at publication,
-		// must leave a core for votes and signatures.
-		cores: cores{free: max(1, runtime.GOMAXPROCS(0)-1)},
+		weigh:      o.Config.Weigher(),
 	}
+	round := callsPerCore * runtime.GOMAXPROCS(0)
+	s.entrance = entrance{round: round, free: round, trip: s.trip}
 	s.Handler, o.Orders.Concluded = s.routes(), s.concluded
 	return s, nil
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -103,14 +104,33 @@ type heldPoll struct {
 // putOff keeps a client from coming straight back, since some ignore Retry-After. A parked poll
 // gets its news sooner, but keeps a file open. Beyond those, the answer is made now and arrives late.
 func (s *Server) putOff(w http.ResponseWriter, r *http.Request, out response) {
-	answer := func(w http.ResponseWriter) { s.answer(w, pathOrder, true, out, nil) }
-	switch {
-	case s.park(w, r, out.held):
-	case s.Config.HeldPolls > 0: // which may be all that a proxy can keep open
-		answer(w)
+	answer := func(w http.ResponseWriter) { s.answer(w, r.Pattern, true, out, nil) }
+	switch mayBeLate := s.Config.HeldPolls == 0; { // The setting may be all that a proxy can keep open.
+	case out.held != nil && (out.late <= holdPoll || !mayBeLate) && s.park(w, r, out.held):
+	case mayBeLate:
+		out.retryAfter = max(out.retryAfter-out.late, min(out.retryAfter, time.Second))
+		serve.AnswerLate(w, r, out.late, answer)
 	default:
-		serve.AnswerLate(w, r, min(out.retryAfter, time.Until(out.held.deadline)), answer)
+		answer(w)
 	}
+}
+
+// patientClients poll every second or two whatever they are told, but wait for an answer for as
+// long as its bytes keep coming. These begin their User-Agent.
+var patientClients = []string{"CertbotACMEClient/", "dehydrated/"}
+
+// lateFor returns how long to take over telling a client that its order still waits for a batch.
+// A large crowd gets slower answers, so that its polls take only a small part of the CPU.
+func (s *Server) lateFor(c *call, untilNews time.Duration) time.Duration {
+	const (
+		share   = 16 // the crowd polls at this fraction of Rate
+		longest = 2 * time.Minute
+	)
+	late := time.Until(c.deadline)
+	if slices.ContainsFunc(patientClients, func(name string) bool { return strings.HasPrefix(c.UserAgent(), name) }) {
+		late = max(late, min(time.Duration(s.room.book(s.published(), 0))*share*time.Second/time.Duration(s.Rate), longest))
+	}
+	return min(late, untilNews)
 }
 
 // park answers a poll when there is news or at its deadline, and reports whether there

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 )
 
@@ -61,17 +62,25 @@ func TestHeldPollsLeaveInTurnAfterPublication(t *testing.T) {
 	})
 }
 
-func TestPollWaitsOnlyAMomentForACore(t *testing.T) {
-	inWorld(t, Config{HeldPolls: 1}, func(w *world) {
+func TestLargeCrowdGetsSlowerAnswersIfItsClientsAllowThem(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
 		a, s := w.owner(), w.operator(1).server
 		o := w.finalized(a, "a.test")
-		s.held.TryAcquire(1)
-		for s.cores.take(starting, time.Now()) {
+		w.room.Store(new(serve.Fair))
+		expect := func(agent string, want time.Duration) {
+			t.Helper()
+			w.ok(a.Poll(acmeclient.With(w.ctx, acmeclient.Manner{Agent: agent}), o))
+			if got := time.Duration(w.late.Load()); got != want || o.Status != statusProcessing {
+				t.Errorf("%s hears %q after %v, want %v", agent, o.Status, got, want)
+			}
 		}
-		start := time.Now()
-		if w.ok(a.Poll(w.ctx, o)); time.Since(start) != pollQueue {
-			t.Errorf("the poll took %v", time.Since(start))
-		}
+		expect("CertbotACMEClient/2.1.0 (certbot; Debian)", holdPoll)
+		s.room.book(s.published(), 5*s.Rate-1)
+		expect("CertbotACMEClient/2.1.0 (certbot; Debian)", 80*time.Second)
+		s.room.book(s.published(), 100*s.Rate)
+		expect("lego-cli/4.9.1 xenolf-acme/4.9.1", holdPoll)
+		w.room.Store(new(serve.Ample)) // To park it would bring it back sooner.
+		expect("dehydrated/0.7.0 curl/7.88.1", 2*time.Minute)
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"maps"
 	"net/http"
@@ -23,8 +24,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/acme/runner"
+	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
@@ -46,7 +50,9 @@ type world struct {
 	dirs   map[int]string
 	skew   atomic.Int64 // of operator 1's clock
 
-	closing atomic.Int64 // how long GiveWay takes
+	room    atomic.Pointer[serve.Room] // if it is set, calls come from a worker that has so much
+	late    atomic.Int64               // how late the last of those was to be answered
+	closing atomic.Int64               // how long GiveWay takes
 	revoker revoker
 	desk    desk
 
@@ -173,9 +179,24 @@ func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	r, recorder := r.Clone(r.Context()), httptest.NewRecorder()
 	r.RemoteAddr = "192.0.2.1:4000"
+	if room := w.room.Load(); room != nil {
+		relay, answers := serve.NewRelay("test", serve.NewMonitor(o.server.Logger, prometheus.NewRegistry())), make(courier, 1)
+		relay.Resize(1 << 30)
+		letter, _ := relay.Accept(w.ctx, r.RemoteAddr, 0, *room, answers)
+		letter.Serve(o.server, r.WithContext(letter.Context(r.Context())))
+		a := <-answers
+		w.late.Store(int64(a.Delay))
+		time.Sleep(a.Delay)
+		return &http.Response{StatusCode: a.Status(), Header: a.Header(), Body: io.NopCloser(a)}, nil
+	}
 	o.server.ServeHTTP(recorder, r)
 	return recorder.Result(), nil
 }
+
+type courier chan *serve.Answer
+
+func (courier) Parked()                  {}
+func (c courier) Answer(a *serve.Answer) { c <- a }
 
 // sitesShow makes the given operators find a verdict after a delay, and the
 // others pass at once.

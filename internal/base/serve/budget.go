@@ -24,7 +24,7 @@ type share int64
 
 const (
 	forParking   share = 5
-	forPolls     share = 7
+	forPolls     share = 8
 	forOneSource share = 8 // the large answers of one source, whatever else is in use
 	forHolding   share = 10
 	forAnswers   share = 12
@@ -40,6 +40,9 @@ const (
 	// grace is how long a connection is safe from large calls, which would
 	// otherwise cut each other off and never finish.
 	grace = time.Second
+	// settled is how long a connection has been idle before its client is unlikely to be using
+	// it just as it is closed. Most clients do not send a call again.
+	settled = 5 * time.Second
 	// candidates is how many of the longest waiting are compared to find a victim.
 	candidates = 16
 )
@@ -168,6 +171,25 @@ func (b *budget) room(c *conn) Room {
 		room = min(room, Tight)
 	}
 	return min(room, c.outer)
+}
+
+// mayKeep reports whether a connection may stay open after its call. Otherwise it would
+// soon be cut off, or have another cut off that is still in use.
+func (b *budget) mayKeep() bool {
+	tight := b.files.Tight()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	oldest := b.waiting.Front()
+	return !tight && (b.used <= b.part(forAnswers) || oldest != nil && time.Since(oldest.Value.(*conn).since) >= settled)
+}
+
+// mayAccept reports whether a new connection is better off here than in the kernel's queue. It is not
+// while calls that the server has yet to answer fill the budget, since it could only displace another.
+func (b *budget) mayAccept() bool {
+	b.mu.Lock()
+	busy := b.used-b.idle > b.part(forBodies)
+	b.mu.Unlock()
+	return !busy && b.files.MayAccept()
 }
 
 func (b *budget) connections() int64 {

@@ -176,7 +176,9 @@ func (c *conn) reset(from source.Source, extra int64, waits wait) {
 func metered(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		c := r.Context().Value(connKey{}).(*conn)
-		c.beginCall(r)
+		if c.beginCall(r); c.serving != nil && !c.budget.mayKeep() {
+			w.Header().Set("Connection", "close")
+		}
 		if r.Body != http.NoBody {
 			r = r.WithContext(r.Context()) // a copy, since net/http looks at its own body later
 			r.Body = body{r.Body, c, r.ContentLength < 0}

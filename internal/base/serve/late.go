@@ -1,17 +1,29 @@
 package serve
 
 import (
+	"bufio"
 	"bytes"
+	"fmt"
+	"io"
 	"net"
 	"net/http"
+	"net/http/httputil"
+	"slices"
+	"strconv"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 )
 
-// lateCost is the kernel's memory for a closed connection, beside the bytes that it has to send.
-const lateCost = 8 << 10
+const (
+	// lateCost is the kernel's memory for a closed connection, beside the bytes that it has to send.
+	lateCost = 8 << 10
+	// A late answer comes in instalments. One that is lost on the way is sent again, and so is its
+	// pause. Clients allow 30 s for a short answer, and 45 s for each read of a long one.
+	leastPauses  = 4
+	longestPause = 10 * time.Second
+)
 
 // AnswerLate has the answer that write makes now reach its client only after a delay, which
 // keeps away a client that would come straight back. The connection is closed at once, and
@@ -38,19 +50,58 @@ func AnswerLate(w http.ResponseWriter, r *http.Request, delay time.Duration, wri
 	defer c.Close()
 	a := &Answer{header: w.Header()}
 	write(a)
-	var wire bytes.Buffer // the answer as TLS has sealed it
-	c.diverted.Store(&wire)
-	a.send(client)
-	c.diverted.Store(nil)
-
-	rest := wire.Bytes()
-	if tcp, ok := c.Conn.(*net.TCPConn); ok && delay > 0 && c.payForLate(len(rest), delay) {
-		rest = trickle(tcp, rest, delay)
+	parts := c.seal(client, a, r.ProtoAtLeast(1, 1), max(int((delay+longestPause-1)/longestPause), leastPauses))
+	if tcp, ok := c.Conn.(*net.TCPConn); ok && delay > 0 && c.payForLate(a.Len(), delay) {
+		parts = trickle(tcp, parts, delay)
 	}
-	if len(rest) > 0 {
+	if rest := slices.Concat(parts...); len(rest) > 0 {
 		_, _ = c.Write(rest) // fails only if the client has gone
 	}
 }
+
+// seal returns an answer as it goes to client, which may be through TLS: the head, the body in so
+// many instalments, and its last byte. Each part can be read without the next, and proxies pass it on at once.
+func (c *conn) seal(client net.Conn, a *Answer, chunked bool, instalments int) (parts [][]byte) {
+	var wire bytes.Buffer
+	c.diverted.Store(&wire)
+	defer c.diverted.Store(nil)
+	plain := bufio.NewWriter(client) // Nothing that is written to it can fail.
+	cut := func() {
+		_ = plain.Flush()
+		parts = append(parts, wire.Next(wire.Len()))
+		wire = bytes.Buffer{}
+	}
+
+	body := io.WriteCloser(nopCloser{plain})
+	a.header.Set("Connection", "close")
+	a.header.Set("X-Accel-Buffering", "no") // for nginx
+	if a.header.Set("Content-Length", strconv.Itoa(a.Len())); chunked {
+		a.header.Del("Content-Length")
+		a.header.Set("Transfer-Encoding", "chunked")
+		body = httputil.NewChunkedWriter(plain)
+	}
+	fmt.Fprintf(plain, "HTTP/1.1 %d %s\r\n", a.Status(), http.StatusText(a.Status()))
+	_ = a.header.Write(plain)
+	_, _ = plain.WriteString("\r\n")
+	cut()
+	rest := a.Bytes()
+	for left := min(instalments, len(rest)-1); left > 0; left-- {
+		n := (len(rest) - 1) / left
+		_, _ = body.Write(rest[:n])
+		rest = rest[n:]
+		cut()
+	}
+	_, _ = body.Write(rest)
+	if _ = body.Close(); chunked {
+		_, _ = plain.WriteString("\r\n")
+	}
+	cut()
+	return parts
+}
+
+type nopCloser struct{ io.Writer }
+
+func (nopCloser) Close() error { return nil }
 
 // A lateBudget is for the kernel's memory that late answers keep. Beyond some number of closed
 // connections the kernel resets the next, and its answer is lost. Other processes have those too,

@@ -11,13 +11,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// unpaced is how many segments of a connection Linux sends at once, whatever its rate.
-	unpaced = 9
-	// instalments is how many parts of a late answer are each followed by a pause. One that
-	// is lost on the way is sent again, and so is its pause.
-	instalments = 4
-)
+// unpaced is how many segments of a connection Linux sends at once, whatever its rate.
+const unpaced = 9
 
 // maxOrphans returns how many closed connections the kernel goes on sending for.
 func maxOrphans() int64 {
@@ -39,40 +34,48 @@ func orphans() (count int64) {
 	return count
 }
 
-// trickle queues data at a rate at which its last byte leaves after a delay. It returns
-// what the kernel did not take, which may then be written as usual.
-func trickle(to *net.TCPConn, data []byte, delay time.Duration) (rest []byte) {
+// trickle sends the first part now, and queues the others at a rate at which the last leaves after
+// a delay. It returns what the kernel did not take, which may then be written as usual.
+func trickle(to *net.TCPConn, parts [][]byte, delay time.Duration) (rest [][]byte) {
 	raw, err := to.SyscallConn()
 	if err != nil {
-		return data
+		return parts
 	}
 	_ = raw.Control(func(fd uintptr) { // fails only if the connection is closed
 		socket := int(fd)
-		// segment sends n bytes that the kernel will join to no others.
+		// segment sends n bytes of the first part, which the kernel will join to no others.
 		segment := func(n int) bool {
-			sent, err := unix.SendmsgN(socket, data[:n], nil, nil, unix.MSG_EOR|unix.MSG_NOSIGNAL)
-			data = data[max(sent, 0):]
+			sent, err := unix.SendmsgN(socket, parts[0][:n], nil, nil, unix.MSG_EOR|unix.MSG_NOSIGNAL)
+			if parts[0] = parts[0][max(sent, 0):]; len(parts[0]) == 0 {
+				parts = parts[1:]
+			}
 			return err == nil && sent == n
 		}
 		info, err := unix.GetsockoptTCPInfo(socket, unix.IPPROTO_TCP, unix.TCP_INFO)
 		if err != nil {
 			return
 		}
-		// One goes first in any case, or the time that the connection has been idle would count.
-		for range max(1, unpaced-int(info.Data_segs_out)) {
+		for range unpaced - 1 - int(info.Data_segs_out) {
 			if !segment(1) {
 				return
 			}
 		}
-		paced := len(data) - 1
-		// Where an option is refused, the answer is only sooner.
-		_ = unix.SetsockoptInt(socket, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, len(data)+freeWrite)
-		_ = unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, 1+int(min(time.Duration(paced)*time.Second/delay, 1<<30)))
-		for left := instalments; left > 0 && segment((len(data)-1)/left); left-- {
+		if !segment(len(parts[0])) {
+			return
 		}
-		if len(data) > 1 || !segment(1) {
-			_ = unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, -1) // no limit
+		paced := 0
+		for _, part := range parts[:len(parts)-1] {
+			paced += len(part)
+		}
+		// Where an option is refused, the answer is only sooner.
+		_ = unix.SetsockoptInt(socket, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, paced+freeWrite)
+		_ = unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, 1+int(min(time.Duration(paced)*time.Second/delay, 1<<30)))
+		for len(parts) > 0 {
+			if !segment(len(parts[0])) {
+				_ = unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, -1) // no limit
+				return
+			}
 		}
 	})
-	return data
+	return parts
 }

@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"bufio"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -40,7 +41,7 @@ func TestLateAnswerComesWholeAndKeepsNoFile(t *testing.T) {
 		size, earlier int
 	}{
 		"plain":           {size: 1000},
-		"empty":           {},
+		"short":           {size: 10},
 		"TLS":             {size: 1000, pair: path},
 		"long":            {size: 30_000, pair: path},
 		"used connection": {size: 1000, earlier: 20},
@@ -70,6 +71,28 @@ func TestLateAnswerComesWholeAndKeepsNoFile(t *testing.T) {
 				time.Sleep(10 * time.Millisecond)
 			}
 		})
+	}
+}
+
+// A client's limit is on each read, and TLS gives it nothing of a record until it has the whole.
+func TestLateAnswerCanBeReadAsItComes(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "pair.pem")
+	writePair(t, path, 1)
+	const pauses = 12
+	text := strings.Repeat("x", 100*pauses+1)
+	f, done := lateServer(t, Server{Certificate: path, Key: path}, text)
+	for _, version := range []string{"HTTP/1.1", "HTTP/1.0"} {
+		client := tls.Client(f.send(t, ""), &tls.Config{InsecureSkipVerify: true})
+		_, _ = io.WriteString(client, strings.Replace(getLate(pauses*longestPause), "HTTP/1.1", version, 1))
+		<-done
+		must(t, client.SetReadDeadline(time.Now().Add(longestPause)))
+		resp, err := http.ReadResponse(bufio.NewReader(client), nil)
+		must(t, err)
+		defer resp.Body.Close()
+		n, err := resp.Body.Read(make([]byte, len(text)))
+		if chunked := resp.ContentLength < 0; n != 100 || err != nil || chunked != (version == "HTTP/1.1") || resp.Header.Get("X-Accel-Buffering") != "no" {
+			t.Errorf("%s: the first instalment has %d bytes (%v), of %d, under %v", version, n, err, resp.ContentLength, resp.Header)
+		}
 	}
 }
 
@@ -149,5 +172,20 @@ func TestNoConnectionIsTakenWhileTheProcessIsShortOfFiles(t *testing.T) {
 	time.AfterFunc(100*time.Millisecond, func() { _ = ln.Close() })
 	if _, err := ln.Accept(); !errors.Is(err, net.ErrClosed) {
 		t.Errorf("Accept ended with %v, and not with the listener", err)
+	}
+}
+
+func TestNoConnectionIsTakenWhileUnansweredCallsFillTheBudget(t *testing.T) {
+	b := newBudget(64*plainCost, false)
+	var last *conn
+	for b.used <= b.part(forBodies) {
+		last = &conn{budget: b}
+		b.enter(last, plainCost)
+	}
+	if b.mayAccept() {
+		t.Error("it would take a connection that could only displace another")
+	}
+	if last.setWaiting(forHead, true); !b.mayAccept() {
+		t.Error("a silent client keeps the others out")
 	}
 }

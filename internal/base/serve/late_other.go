@@ -13,4 +13,4 @@ func maxOrphans() int64 { return 0 }
 
 func orphans() int64 { return 0 }
 
-func trickle(_ *net.TCPConn, data []byte, _ time.Duration) (rest []byte) { return data }
+func trickle(_ *net.TCPConn, parts [][]byte, _ time.Duration) (rest [][]byte) { return parts }

@@ -33,7 +33,7 @@ func (s *Server) listen(b *budget) (net.Listener, error) {
 }
 
 // A listener closes the connections that its budget has no room for. While the process
-// is short of files, it leaves new ones in the kernel's queue.
+// is short of files, or far behind with its calls, it leaves new ones in the kernel's queue.
 type listener struct {
 	net.Listener
 	budget *budget
@@ -48,7 +48,7 @@ func (l *listener) Close() error {
 
 func (l *listener) Accept() (net.Conn, error) {
 	for {
-		for !l.budget.files.MayAccept() && !l.closed.Load() {
+		for !l.budget.mayAccept() && !l.closed.Load() {
 			time.Sleep(5 * time.Millisecond)
 		}
 		raw, err := l.Listener.Accept()

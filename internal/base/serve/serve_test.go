@@ -267,3 +267,31 @@ func TestPanicIsLoggedAndCounted(t *testing.T) {
 		t.Errorf("the log has %q", text)
 	}
 }
+
+func TestCrowdedListenerEndsConnectionsBeforeItMustCutThemOff(t *testing.T) {
+	f := start(t, Server{}, func(http.ResponseWriter, *http.Request) {})
+	kept := func() bool {
+		resp, err := http.ReadResponse(bufio.NewReader(f.send(t, get)), nil)
+		must(t, err)
+		defer resp.Body.Close()
+		return !resp.Close
+	}
+	age := func(since time.Time) {
+		f.budget.mu.Lock()
+		defer f.budget.mu.Unlock()
+		if oldest := f.budget.waiting.Front(); oldest != nil {
+			oldest.Value.(*conn).since = since
+		}
+	}
+	for n := int64(1); n*f.budget.connCost <= f.budget.part(forAnswers); n++ {
+		if !kept() {
+			t.Fatalf("connection %d is not kept", n)
+		}
+	}
+	if age(time.Now().Add(time.Hour)); kept() {
+		t.Error("a connection is kept, though all the others have only just been used")
+	}
+	if age(time.Now().Add(-settled)); !kept() {
+		t.Error("a connection is not kept, though another has long been idle")
+	}
+}

@@ -5,6 +5,7 @@ package acmeclient
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto"
 	"encoding/json"
@@ -63,6 +64,9 @@ func (r *Response) RetryAfter() time.Duration {
 
 // A Manner is how one owner's software makes its calls.
 type Manner struct {
+	Agent string // its User-Agent
+	// EachRead, if it is set, is how long it waits for more of an answer that has begun. It then has no limit on the whole.
+	EachRead    time.Duration
 	FreshNonces bool          // it asks for a nonce before each message, and so takes badNonce as final
 	Retries     int           // of a message that got a 5xx, or no answer
 	Calls       *atomic.Int32 // counts them, if it is set
@@ -101,15 +105,19 @@ func Dial(ctx context.Context, client *http.Client, directory string) (*Client, 
 
 // Send makes one call. If the server refuses it, the error is a *Problem.
 func (c *Client) Send(ctx context.Context, method, url string, body []byte) (*Response, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
+	manner := mannerOf(ctx)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timeout := time.AfterFunc(callTimeout, func() { cancel(context.DeadlineExceeded) })
+	defer timeout.Stop()
 	req, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
 	req.Header.Set("Content-Type", "application/jose+json")
-	if calls := mannerOf(ctx).Calls; calls != nil {
-		calls.Add(1)
+	req.Header.Set("User-Agent", cmp.Or(manner.Agent, "lantern-lab"))
+	if manner.Calls != nil {
+		manner.Calls.Add(1)
 	}
 	raw, err := c.http.Do(req)
 	if err != nil {
@@ -117,7 +125,11 @@ func (c *Client) Send(ctx context.Context, method, url string, body []byte) (*Re
 	}
 	defer raw.Body.Close()
 	resp := &Response{Status: raw.StatusCode, Header: raw.Header}
-	if resp.Body, err = io.ReadAll(io.LimitReader(raw.Body, maxResponse)); err != nil {
+	answer := io.LimitReader(raw.Body, maxResponse)
+	if manner.EachRead > 0 {
+		answer = io.TeeReader(answer, watchdog{timeout, manner.EachRead})
+	}
+	if resp.Body, err = io.ReadAll(answer); err != nil {
 		return nil, err
 	}
 
@@ -133,13 +145,24 @@ func (c *Client) Send(ctx context.Context, method, url string, body []byte) (*Re
 	if problem != nil && problem.Kind() == "badNonce" {
 		c.nonces = nil
 	}
-	if nonce := resp.Header.Get("Replay-Nonce"); nonce != "" && method != http.MethodHead && !mannerOf(ctx).FreshNonces {
+	if nonce := resp.Header.Get("Replay-Nonce"); nonce != "" && method != http.MethodHead && !manner.FreshNonces {
 		c.nonces = append(c.nonces, nonce)
 	}
 	if problem != nil {
 		return resp, problem
 	}
 	return resp, nil
+}
+
+// A watchdog puts its timer off at each write.
+type watchdog struct {
+	*time.Timer
+	by time.Duration
+}
+
+func (w watchdog) Write(b []byte) (int, error) {
+	w.Reset(w.by)
+	return len(b), nil
 }
 
 func (c *Client) nonce(ctx context.Context) (string, error) {

@@ -38,7 +38,8 @@ type orderer struct {
 // order runs a site's ACME order, and calls free once it only has to wait.
 func (l *Load) order(ctx context.Context, e *errand, free func()) {
 	o := &orderer{Load: l, errand: e, habits: habitsOf(e.Client, l.policy.Period), shelf: shelf{&l.presenter, sites.Response{Site: e.Serial}}}
-	ctx = acmeclient.With(ctx, acmeclient.Manner{FreshNonces: o.freshNonces, Retries: o.retries, Calls: &e.calls})
+	o.Calls = &e.calls
+	ctx = acmeclient.With(ctx, o.Manner)
 	o.recordAttempt(&o.Site)
 	if err := o.place(ctx); err != nil {
 		o.unplaced(ctx, err)

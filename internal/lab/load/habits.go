@@ -34,8 +34,7 @@ type habits struct {
 	// ownPace is the wait between polls of the order, for clients that ignore Retry-After there.
 	ownPace time.Duration
 
-	freshNonces bool
-	retries     int // of a call that got a 5xx or no answer
+	acmeclient.Manner
 	// again has the waits before each new order, after one that failed. With none it exits.
 	again []time.Duration
 	// patient is the lab's own client, which goes from door to door and heeds Retry-After.
@@ -43,21 +42,26 @@ type habits struct {
 }
 
 func habitsOf(c scenario.Client, period time.Duration) habits {
+	const certbotsRead = 45 * time.Second
 	switch c {
 	case scenario.Certbot:
-		return habits{firstPoll: time.Second, poll: 3 * time.Second, maxPolls: 30, ownPace: time.Second}
+		return habits{
+			firstPoll: time.Second, poll: 3 * time.Second, maxPolls: 30, ownPace: time.Second,
+			Manner: acmeclient.Manner{Agent: "CertbotACMEClient/2.1.0", EachRead: certbotsRead},
+		}
 	case scenario.Lego:
 		// A sixtieth of the timeout that docs/acme.md gives for a period of an hour.
 		return habits{oneByOne: true, tidy: true, poll: 5 * time.Second, backsOff: true, ownPace: period * 140 / 3600}
 	case scenario.Dehydrated:
 		return habits{
 			oneByOne: true, tidy: true, firstPoll: time.Second, poll: time.Second, ownPace: 2 * time.Second,
-			deaf: true, pollsChallenge: true, freshNonces: true,
+			deaf: true, pollsChallenge: true,
+			Manner: acmeclient.Manner{Agent: "dehydrated/0.7.0", EachRead: certbotsRead, FreshNonces: true}, // It has no limit at all.
 		}
 	case scenario.Caddy:
 		return habits{
 			tidy: true, firstPoll: 250 * time.Millisecond, poll: 250 * time.Millisecond, maxTime: 5 * time.Minute,
-			retries: 2, again: []time.Duration{time.Minute, 2 * time.Minute, 2 * time.Minute, 5 * time.Minute},
+			Manner: acmeclient.Manner{Retries: 2}, again: []time.Duration{time.Minute, 2 * time.Minute, 2 * time.Minute, 5 * time.Minute},
 		}
 	}
 	return habits{tidy: true, poll: 20 * time.Millisecond, patient: true}

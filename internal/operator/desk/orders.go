@@ -60,6 +60,13 @@ func (d *Desk) Expect(o line.Owner) time.Duration {
 	return d.orders.Expect(time.Now(), o)
 }
 
+// Standing implements line.Orders.
+func (d *Desk) Standing(o line.Owner) line.Standing {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.record.Standing(o)
+}
+
 // Note implements line.Orders.
 func (d *Desk) Note(o line.Owner, passed bool) {
 	d.mu.Lock()

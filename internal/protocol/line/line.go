@@ -4,6 +4,7 @@
 //
 //	rule.go    how many names may wait to start: as many as have lately started
 //	line.go    the places of those who wait at a front door
+//	queue.go   the calls that wait for its CPU
 //	flow.go    the order in which they take turns
 //	record.go  whose last requests passed
 //	orders.go  the line as the ACME server sees it
@@ -196,8 +197,9 @@ func (l *Line[T]) timeFor(now time.Time, turns int) time.Duration {
 	return span * time.Duration(max(turns, 0)) / time.Duration(l.pace.Sum(now)+1)
 }
 
-func (l *Line[T]) path(o Owner, s Standing) path {
-	w := l.weigh(o)
+func (l *Line[T]) path(o Owner, s Standing) path { return pathOf(o, s, l.weigh(o)) }
+
+func pathOf(o Owner, s Standing, w Weights) path {
 	from := step{o.Source, w.Source}
 	if w.Source == 0 {
 		from = step{o.Account, w.Account}
@@ -206,5 +208,6 @@ func (l *Line[T]) path(o Owner, s Standing) path {
 }
 
 // standings share the turns first, so that no number of new accounts and addresses
-// can crowd out those that have passed, nor those the new ones.
-var standings = [...]step{Unknown: {"unknown", 4}, Passed: {"passed", 32}, Failed: {"failed", 1}}
+// can crowd out those that have passed, nor those the new ones. An order makes about a dozen calls
+// after its first, so at these weights they end faster than they begin.
+var standings = [...]step{Unknown: {"unknown", 4}, Passed: {"passed", 32}, Failed: {"failed", 1}, UnderWay: {"under way", 1024}}

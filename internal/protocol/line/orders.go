@@ -17,6 +17,8 @@ type Orders interface {
 	Join(o Owner, names []string, visited bool, turn func(granted bool)) (leave func() bool)
 	// Expect returns how long an order of this owner would wait, if it joined now.
 	Expect(o Owner) time.Duration
+	// Standing returns how an owner's last requests fared.
+	Standing(o Owner) Standing
 	// Note takes the end of an order's challenges: all passed, or one failed by the
 	// fault of its site.
 	Note(o Owner, passed bool)

@@ -10,9 +10,10 @@ type Standing uint8
 
 // The standings.
 const (
-	Unknown Standing = iota
-	Passed           // one of its account's last three requests passed
-	Failed           // its account's did not, or it is new and nearly all from its source fail
+	Unknown  Standing = iota
+	Passed            // one of its account's last three requests passed
+	Failed            // its account's did not, or it is new and nearly all from its source fail
+	UnderWay          // its call starts nothing new; a Record never says so
 )
 
 const (

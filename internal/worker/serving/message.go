@@ -61,12 +61,13 @@ type call struct {
 	Origin      string     `cbor:"5,keyasint,omitempty"`
 	Body        []byte     `cbor:"6,keyasint,omitempty"`
 	Room        serve.Room `cbor:"7,keyasint,omitempty"` // that the worker has to keep it waiting
+	Agent       string     `cbor:"8,keyasint,omitempty"`
 	// SignedBy is the hash of a key under which the worker has already checked it.
 	SignedBy digest `cbor:"9,keyasint,omitzero"`
 }
 
 func (c *call) size() int {
-	return len(c.Method) + len(c.Target) + len(c.Source) + len(c.ContentType) + len(c.Origin) + len(c.Body)
+	return len(c.Method) + len(c.Target) + len(c.Source) + len(c.ContentType) + len(c.Origin) + len(c.Agent) + len(c.Body)
 }
 
 // A task goes from the core to the worker. One field is set, beside the call's ID.

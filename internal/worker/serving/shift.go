@@ -126,7 +126,7 @@ func (s *shift) begin(id uint64, c *call, began time.Time) error {
 		growStack(nil)
 		r := http.Request{
 			Method: c.Method, URL: target, RequestURI: c.Target, RemoteAddr: c.Source, Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1,
-			Header: http.Header{"Content-Type": {c.ContentType}, "Origin": {c.Origin}},
+			Header: http.Header{"Content-Type": {c.ContentType}, "Origin": {c.Origin}, "User-Agent": {c.Agent}},
 			Body:   io.NopCloser(bytes.NewReader(c.Body)), ContentLength: int64(len(c.Body)),
 		}
 		v.letter.Serve(s.handler, r.WithContext(acme.WithRelay(v.letter.Context(v.ctx), v)))

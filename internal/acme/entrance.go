@@ -1,0 +1,150 @@
+package acme
+
+import (
+	"context"
+	"net/http"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/base/serve"
+	"github.com/lantern-trust/lantern/internal/protocol/line"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/internal/protocol/order/account"
+	"github.com/lantern-trust/lantern/request"
+)
+
+const (
+	// callsPerCore, in each round, keeps every core busy with some milliseconds of work.
+	callsPerCore = 64
+	// fewRounds is how many may wait while the listener is crowded.
+	fewRounds = 4
+	// overdraftRounds, of new orders, is about as much work as can be done while their answers are on their way.
+	overdraftRounds = 40
+)
+
+// An entrance is where signed calls wait while the operator is behind. Go has no priorities,
+// and in its run queue a flood of new orders would hold up those under way, the peers and the close.
+//
+// So calls go in by rounds. When one is used up, the next begins only after a trip behind the work
+// that is waiting already. That takes microseconds on an idle machine, and on a busy one lets
+// in just what it gets done, with no rate to estimate. It is safe for concurrent use.
+type entrance struct {
+	round int    // calls
+	trip  func() // returns once earlier work has had its turn
+
+	mu        sync.Mutex
+	free      int // of this round. At zero, the next is on its way.
+	waiting   line.Queue[chan bool]
+	overdrawn int // by so many calls, since a round last left none waiting
+}
+
+// tryEnter reports whether a call may go in at once.
+func (e *entrance) tryEnter() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.take()
+}
+
+// take needs mu.
+func (e *entrance) take() bool {
+	if e.free == 0 {
+		return false
+	}
+	if e.free--; e.free == 0 {
+		go e.nextRound()
+	}
+	return true
+}
+
+// enter reports whether a call had its turn before ctx ended, and before another displaced it.
+func (e *entrance) enter(ctx context.Context, o line.Owner, s line.Standing, w line.Weights, crowded bool) bool {
+	p := &line.Place[chan bool]{Owner: o, Names: 1, Value: make(chan bool, 1)}
+	e.mu.Lock()
+	if e.take() {
+		p.Value <- true
+	} else if dropped := e.waiting.Join(p, s, w, crowded && e.waiting.Len() >= fewRounds*e.round); dropped != nil {
+		dropped.Value <- false
+	}
+	e.mu.Unlock()
+	select {
+	case turn := <-p.Value:
+		return turn
+	case <-ctx.Done():
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		e.waiting.Leave(p)
+		return false
+	}
+}
+
+func (e *entrance) nextRound() {
+	e.trip()
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for e.free = e.round; e.waiting.Len() > 0 && e.take(); {
+		e.waiting.Next().Value <- true
+	}
+	if e.free > 0 {
+		e.overdrawn = 0
+	}
+}
+
+// overdraw reports whether one more call may start something out of turn. That carries
+// a door through a burst for which it lacks the files, and soon ends if the load lasts.
+func (e *entrance) overdraw() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.overdrawn++
+	return e.overdrawn <= overdraftRounds*e.round
+}
+
+func (e *entrance) length() int {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.waiting.Len()
+}
+
+// trip goes through the two queues that every call meets: for a core, and for the orders.
+func (s *Server) trip() {
+	s.Issuer.GiveWay()
+	runtime.Gosched()
+	s.Orders.Look(func(*order.Machine) {})
+}
+
+// enter waits for a call's turn. Only one that would start something is refused for want of
+// one. Any other goes ahead, since its client has work to lose.
+func (s *Server) enter(c *call) error {
+	s.Issuer.GiveWay()
+	if s.entrance.tryEnter() {
+		return nil
+	}
+	// The signature is not checked yet, so an account's overrides are not the caller's.
+	owner, standing := line.Owner{Source: sourceOf(c.Request)}, line.UnderWay
+	weights := s.weigh(owner)
+	if starts(c.Request) {
+		owner.Account = c.claimedKey()
+		standing = s.Orders.Line.Standing(owner)
+	}
+	ctx, cancel := context.WithDeadline(c.Context(), c.deadline)
+	defer cancel()
+	switch turn := s.entrance.enter(ctx, owner, standing, weights, !serve.MayHold(ctx)); {
+	case turn, standing == line.UnderWay:
+	case standing != line.Failed && s.entrance.overdraw():
+		c.late = time.Until(c.deadline) // The rest of its order can wait, and with no file.
+	default:
+		return tryLater(s.pause(), "this operator is busy with orders that are under way")
+	}
+	return nil
+}
+
+func starts(r *http.Request) bool { return r.Pattern == pathNewOrder || r.Pattern == pathNewAccount }
+
+// claimedKey returns the thumbprint that the call gives for its account, or "".
+func (c *call) claimedKey() string {
+	id, _ := account.IDOf(c.message.Account)
+	if c.message.Key != nil {
+		id, _ = request.Thumbprint(c.message.Key)
+	}
+	return id
+}

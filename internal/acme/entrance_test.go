@@ -1,0 +1,171 @@
+package acme
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/base/serve"
+	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/internal/protocol/line"
+	"github.com/lantern-trust/lantern/internal/protocol/order/account"
+)
+
+// slowDown has operator 1 let in one call after each trip, and each trip take so long. It has no overdraft left.
+func (w *world) slowDown(trip time.Duration) {
+	e := &w.operator(1).server.entrance
+	synctest.Wait()
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.round, e.free, e.trip = 1, 1, func() { time.Sleep(trip) }
+	e.overdrawn = overdraftRounds
+	e.take()
+}
+
+func TestOrdersUnderWayGoInFirstAndThenOwnersWhoHavePassed(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		failed, unknown, passed := w.owner(), w.owner(), w.owner()
+		pending := must(failed.NewOrder(w.ctx, "a.test"))
+		idOf := func(a *acmeclient.Account) string {
+			id, _ := account.IDOf(a.URL)
+			return id
+		}
+		w.desk.set(func() {
+			w.desk.standings = map[string]line.Standing{idOf(failed): line.Failed, idOf(passed): line.Passed}
+		})
+		w.slowDown(time.Second)
+		served := make(chan string, 4)
+		call := func(name string, do func() error) {
+			go func() { served <- fmt.Sprint(name, " ", do()) }()
+			synctest.Wait()
+		}
+		call("failed", func() error { return errorOf(failed.NewOrder(w.ctx, "b.test")) })
+		call("unknown", func() error { return errorOf(unknown.NewOrder(w.ctx, "c.test")) })
+		call("passed", func() error { return errorOf(passed.NewOrder(w.ctx, "d.test")) })
+		call("under way", func() error { return failed.Poll(w.ctx, pending) })
+		got := []string{<-served, <-served, <-served, <-served}
+		if !slices.Equal(got, []string{"under way <nil>", "passed <nil>", "unknown <nil>", "failed <nil>"}) {
+			t.Errorf("they were served in the order %q", got)
+		}
+	})
+}
+
+func TestOnlyACallThatStartsSomethingIsRefusedForWantOfATurn(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		ready := w.ready(a, "a.test")
+		w.slowDown(time.Minute)
+		var calls sync.WaitGroup
+		calls.Go(func() { w.refused(errorOf(a.NewOrder(w.ctx, "b.test")), 503, typeServerInternal, "busy") })
+		calls.Go(func() { w.refused(errorOf(a.Register(w.ctx, newKey())), 503, typeServerInternal, "busy") })
+		calls.Go(func() { w.ok(a.Finalize(w.ctx, ready, newKey())) })
+		start := time.Now()
+		if calls.Wait(); time.Since(start) < holdPoll || w.operator(1).server.entrance.length() > 0 {
+			t.Errorf("they waited for %v, or kept their places", time.Since(start))
+		}
+	})
+}
+
+func TestCrowdedEntranceDropsNewOrdersForThoseUnderWay(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		pending := must(a.NewOrder(w.ctx, "a.test"))
+		w.slowDown(time.Second)
+		w.room.Store(new(serve.Full))
+		var calls sync.WaitGroup
+		var refused atomic.Int32
+		for range 10 {
+			calls.Go(func() {
+				if _, err := a.NewOrder(w.ctx, "b.test"); err != nil {
+					refused.Add(1)
+				}
+			})
+			synctest.Wait()
+		}
+		if refused.Load() != 10-fewRounds {
+			t.Errorf("%d of 10 were refused at once", refused.Load())
+		}
+		start := time.Now()
+		if w.ok(a.Poll(w.ctx, pending)); time.Since(start) != time.Second || refused.Load() != 11-fewRounds {
+			t.Errorf("a poll took %v, and %d were refused by then", time.Since(start), refused.Load())
+		}
+		calls.Wait()
+	})
+}
+
+func TestBurstThatCannotWaitIsAnsweredLateForAWhile(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a, junk := w.owner(), w.owner()
+		id, _ := account.IDOf(junk.URL)
+		w.desk.set(func() { w.desk.standings = map[string]line.Standing{id: line.Failed} })
+		w.slowDown(time.Second)
+		w.room.Store(new(serve.Full))
+		burst := func(a *acmeclient.Account) (late, refused int32) {
+			var calls sync.WaitGroup
+			for range 100 {
+				calls.Go(func() {
+					start := time.Now()
+					if _, err := a.NewOrder(w.ctx, "a.test"); err != nil {
+						atomic.AddInt32(&refused, 1)
+					} else if time.Since(start) >= holdPoll {
+						atomic.AddInt32(&late, 1)
+					}
+				})
+				synctest.Wait()
+			}
+			calls.Wait()
+			return late, refused
+		}
+		for range 2 { // The overdraft is new each time that the door has caught up.
+			w.operator(1).server.entrance.round = 2
+			time.Sleep(time.Minute)
+			for w.operator(1).server.entrance.tryEnter() {
+			}
+			time.Sleep(time.Minute)
+			if late, refused := burst(a); late != 2*overdraftRounds || refused != 100-late-2-2*fewRounds {
+				t.Errorf("of 100 orders, %d were answered late, and %d refused", late, refused)
+			}
+		}
+		time.Sleep(time.Minute)
+		if late, _ := burst(junk); late > 0 {
+			t.Errorf("%d orders of an account that keeps failing went out of turn", late)
+		}
+	})
+}
+
+// Anyone can send calls that start nothing, as fast as they are answered.
+func TestFloodOfCallsUnderWayStarvesNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := entrance{round: 64, free: 64, trip: func() { time.Sleep(10 * time.Millisecond) }}
+		enter := func(source string, s line.Standing, within time.Duration) bool {
+			ctx, cancel := context.WithTimeout(t.Context(), within)
+			defer cancel()
+			return e.enter(ctx, line.Owner{Source: source}, s, line.Weights{Source: 1, Account: 1}, false)
+		}
+		var (
+			flood sync.WaitGroup
+			over  atomic.Bool
+		)
+		for range 5000 {
+			flood.Go(func() {
+				for !over.Load() {
+					enter("flood", line.UnderWay, time.Minute)
+				}
+			})
+		}
+		synctest.Wait()
+		for s, within := range map[line.Standing]time.Duration{line.UnderWay: 30 * time.Millisecond, line.Unknown: 100 * time.Millisecond, line.Failed: time.Second} {
+			if !enter("other", s, within) {
+				t.Errorf("a call of standing %d has no turn in %v", s, within)
+			}
+		}
+		over.Store(true)
+		flood.Wait()
+		time.Sleep(time.Second) // for the last trip
+	})
+}
