@@ -7,6 +7,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/operator/desk"
 	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/protocol/node"
+	"github.com/lantern-trust/lantern/internal/protocol/ration"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -14,14 +15,14 @@ import (
 func (o *Operator) openDesk() {
 	o.desk = desk.New(clerk{o}, desk.Options{
 		Now: func() time.Time { return o.parts.now() }, Weigh: o.config.ACME.Weigher(), PerSource: o.config.Intake.PerSource,
-		Short: func() bool { return o.space.shortage() != roomy },
+		Domain: o.validator.RegisteredDomain,
 	})
 	o.metrics.MustRegister(o.desk.Collectors()...)
 }
 
 // load is what the node is told before each step.
 func (o *Operator) load() node.Load {
-	l := node.Load{Validator: line.Validator{
+	l := node.Load{Rations: o.rations, Validator: line.Validator{
 		Sound: o.isSound(), Full: o.space.Full(), Queued: o.validator.Queued(), Sockets: o.validator.Sockets(),
 	}}
 	l.Challenges, l.Arrived = o.desk.Load(l.Validator)
@@ -71,10 +72,17 @@ func (c clerk) Pending(ids []request.ID) []bool {
 
 func (c clerk) Pack(r *request.Request, done func(*request.Receipt, error)) { c.pack(r, done) }
 
-// watched is a validator whose challenges the desk counts.
+// watched is a validator whose challenges the desk counts, and their front doors pay for.
 type watched struct {
 	runner.Validator
-	desk *desk.Desk
+	desk    *desk.Desk
+	rations *ration.Ledger
 }
 
-func (w watched) SubmitChallenge(c validate.Challenge) { w.Validator.SubmitChallenge(w.desk.Watch(c)) }
+func (w watched) SubmitChallenge(c validate.Challenge) {
+	if !w.rations.Take(c.Door, ration.OfChallenge(c.Name)) { // An honest door has stopped by then.
+		go c.Done(request.Verdict{Problem: request.ServerInternal, Detail: "the front door has used its share of this operator's disk"})
+		return
+	}
+	w.Validator.SubmitChallenge(w.desk.Watch(c))
+}

@@ -29,6 +29,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/operator/driver"
 	"github.com/lantern-trust/lantern/internal/operator/peer"
 	"github.com/lantern-trust/lantern/internal/operator/revoke"
+	"github.com/lantern-trust/lantern/internal/protocol/ration"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/internal/storage/datadir"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
@@ -54,6 +55,7 @@ type Operator struct {
 	store      *logstore.Store
 	archive    *archive.Archive
 	space      *space
+	rations    *ration.Ledger
 	names      *nameindex.Index
 	network    *peer.Network
 	validator  *validate.Validator
@@ -125,6 +127,7 @@ func Open(c *config.Config, log *slog.Logger, wrap Parts) (_ *Operator, err erro
 	if o.network, err = peer.New(p, id.Number, id.Keys.Peer, c.PeerAddresses(), log); err != nil {
 		return nil, err
 	}
+	o.openRations()
 	if err = o.openArchive(wrap); err != nil {
 		return nil, err
 	}
@@ -143,6 +146,7 @@ func Open(c *config.Config, log *slog.Logger, wrap Parts) (_ *Operator, err erro
 		return nil, err
 	}
 	o.parts = o.assemble(wrap, id.Keyring())
+	o.shareDisk()
 	return o, o.applyPolicy()
 }
 
@@ -169,7 +173,7 @@ func (o *Operator) Run(ctx context.Context) (err error) {
 	g.Go(func() error { return o.judge.Sweep(ctx, o.Submit) })
 	g.Go(func() error { return o.judge.Board.Run(ctx, o.number, o.network.Client) })
 	g.Go(func() error { return o.archive.Run(ctx) })
-	g.Go(func() error { return o.space.run(ctx) })
+	g.Go(func() error { return o.keepRations(ctx) })
 	g.Go(func() error { return o.names.Run(ctx) })
 	g.Go(func() error { return o.evidence.run(ctx) })
 	g.Go(func() error { return o.servePublicAndACME(ctx) })

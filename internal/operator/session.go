@@ -155,6 +155,7 @@ func (s *session) nextInput(until time.Time) func() {
 
 func (s *session) updateView() {
 	old, now := s.view.Load(), s.node.Summary()
+	s.desk.SetLeft(now.Left)
 	s.desk.Update(now.Credit, now.Up)
 	last := now.Outcomes.Last()
 	published := last != old.Outcomes.Last()

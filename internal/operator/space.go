@@ -1,32 +1,28 @@
 package operator
 
 import (
-	"context"
 	"errors"
 	"log/slog"
 	"sync/atomic"
-	"time"
-
-	"github.com/lantern-trust/lantern/internal/base/pace"
 )
-
-const spacePause = time.Second
 
 // A shortage is how short of disk an operator is.
 type shortage int32
 
 const (
 	roomy shortage = iota
-	// short is when the door takes less from each source.
+	// short is when the front doors' shares are a small part of the usual ones, and far fewer accounts are stored.
 	short
 	// nearlyFull is when the operator takes nothing that needs a check. What is left holds the
 	// work that it has promised, and months of empty batches and revocations.
 	nearlyFull
 )
 
+func keptFree(size uint64) uint64 { return min(size/20, 3<<30) }
+
 func shortageOf(free, size uint64) shortage {
 	switch {
-	case free < min(size/20, 3<<30):
+	case free < keptFree(size):
 		return nearlyFull
 	case free < min(size/10, 8<<30):
 		return short
@@ -39,11 +35,13 @@ type space struct {
 	measure func() (free, size uint64, err error)
 	log     *slog.Logger
 	level   atomic.Int32
+	spare   atomic.Uint64
 }
 
 // look measures the disk afresh. If it cannot, what was known stands.
 func (s *space) look() shortage {
 	if free, size, err := s.measure(); err == nil {
+		s.spare.Store(free - min(free, keptFree(size)))
 		if now := shortageOf(free, size); s.level.Swap(int32(now)) != int32(now) && now != roomy {
 			s.log.Warn(s.problem(now).Error(), "free_mib", free>>20)
 		}
@@ -53,12 +51,8 @@ func (s *space) look() shortage {
 
 func (s *space) shortage() shortage { return shortage(s.level.Load()) }
 
-func (s *space) run(ctx context.Context) error {
-	for s.look(); pace.For(ctx, spacePause); {
-		s.look()
-	}
-	return nil
-}
+// Spare returns the bytes that can be used before the disk is nearly full.
+func (s *space) Spare() int { return int(s.spare.Load()) }
 
 // Err says, for anyone to read, what the operator has given up for want of disk, or returns nil.
 func (s *space) Err() error { return s.problem(s.shortage()) }

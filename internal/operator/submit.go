@@ -89,14 +89,14 @@ func (o *Operator) pack(r *request.Request, done func(*request.Receipt, error)) 
 }
 
 // dispatch sorts items by what their holds may have to wait for, since a parcel is held
-// whole: room, or for those on their last chance, verdicts. One that has lapsed gets none.
+// whole: room, disk, or for those on their last chance, verdicts. One that has lapsed gets none.
 func (o *Operator) dispatch(items []item) {
 	s, err := o.ready()
 	if err != nil {
 		o.refuse(items, err)
 		return
 	}
-	var usual, free, late, lapsed []item
+	var usual, free, revoking, late, lapsed []item
 	history := s.view.Load().Outcomes
 	for _, it := range items {
 		var outcome tally.Outcome
@@ -111,13 +111,15 @@ func (o *Operator) dispatch(items []item) {
 			late = append(late, it)
 		case it.request.Method.IsChallenge():
 			usual = append(usual, it)
+		case it.request.Revocation != nil:
+			revoking = append(revoking, it)
 		default:
 			free = append(free, it)
 		}
 	}
 	detail := "the request has been rejected, because too few operators gave a verdict in time; make a new one"
 	o.refuse(lapsed, &api.Problem{Type: api.TypeLapsed, Detail: detail})
-	for _, items := range [][]item{free, late, usual} {
+	for _, items := range [][]item{revoking, free, late, usual} {
 		for len(items) > 0 {
 			now := o.parts.now()
 			body, packed := lane.Pack(o.number, o.policy.OpenBatch(now), now, firstParcel(items))

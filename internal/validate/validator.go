@@ -149,6 +149,9 @@ func (v *Validator) Yield(d time.Duration) {
 // Sound reports whether the validator's resolver, network and disk are working.
 func (v *Validator) Sound() bool { return !v.Failing() && !v.observations.Failing() }
 
+// LimitNotes keeps the notes on failures to so many bytes, while that is under their budget.
+func (v *Validator) LimitNotes(bytes int64) { v.observations.LimitNotes(bytes) }
+
 // Sockets returns how many checks may be talking to sites at once.
 func (v *Validator) Sockets() int { return v.crew.room().Sockets }
 

@@ -3,76 +3,149 @@ package desk
 import (
 	"cmp"
 	"fmt"
+	"maps"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/protocol/line"
+	"github.com/lantern-trust/lantern/internal/protocol/ration"
 	"github.com/lantern-trust/lantern/request"
 )
 
-// sourcesPerBatch sets the default allowance: so many sources at one door, or
-// three at each of seven, would fill a batch.
-const sourcesPerBatch = 16
+const (
+	// part is what is left of a batch, or of this door's share of the disk, over what one payer
+	// may have taken of it. As room runs out the largest stop first, and some is always left.
+	part = 16
+	// revokingPart makes the disk that a payer has for revocations so much less than for certificates.
+	revokingPart = 8
+	// listedKeyCost is added to a request's count for a compromised key, so that one
+	// address can list about 250 at a door in a batch.
+	listedKeyCost = 224
 
-// An allowance is how much of each batch one source may fill through the native door.
-// A request needs no registered account, and takes its room before anyone knows
-// whether it is junk.
+	// The second half of a door's room for keys is for domains that have had no more than
+	// littleKeys of it, which is three keys, in about keysRemembered batches.
+	littleKeys, keysRemembered = 128, 24
+)
+
+// An allowance is how much of each batch one payer may take at this door. A request needs no
+// registered account, and takes its room before anyone knows whether it is junk.
 type allowance struct {
-	configured int         // or zero, for a share of the batch's capacity
-	short      func() bool // of disk; may be nil
+	configured int // requests, or zero for a part of those that are left
+	left       ration.Left
 
-	batch uint64
-	used  map[string]int
+	batch    uint64
+	requests map[string]int // by source, through the native door
+	bytes    map[purse]int
+	keys     int
+	reserved map[string]reserved // by domain
 }
 
-// checkAllowance refuses a request that its source cannot afford in the open batch. It needs mu.
-func (d *Desk) checkAllowance(source string, r *request.Request) error {
+// A payer that can have no more certificates can still revoke.
+type purse struct {
+	payer  string
+	issues bool
+}
+
+// reserved is what a domain has had of the second half of the room for keys, since a batch.
+type reserved struct {
+	since uint64
+	keys  int
+}
+
+// SetLeft says what the operators have left for this door in the open batch.
+func (d *Desk) SetLeft(left ration.Left) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.allowance.left = left
+}
+
+// Charge charges a claim of the ACME door, or returns an *api.RetryError. The refund is for
+// a request that gets no receipt.
+func (d *Desk) Charge(c ration.Claim) (refund func(), _ error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if err := d.checkAllowance(c, 0); err != nil {
+		return nil, err
+	}
+	undo := d.allowance.charge(c, 0)
+	return func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		undo()
+	}, nil
+}
+
+// claimOf returns what a native request asks of its source's allowance, and for how many requests it counts.
+func (d *Desk) claimOf(o line.Owner, r *request.Request) (c ration.Claim, count int) {
+	c, count = ration.Claim{Cost: ration.Of(r), Payer: o.Source}, 1+r.Size()/1024
+	c.Weight = float64(d.allowance.configured) / float64(max(d.operator.Newest().Capacity/part, api.MaxBulk))
+	if r.Revocation != nil && r.Method != request.Approval {
+		count += r.Revocation.List.Size() // Every verifier downloads it.
+	}
+	if c.Keys > 0 {
+		c.Domain, count = d.domain(r.Names[0]), count+listedKeyCost
+	}
+	return c, count
+}
+
+// checkAllowance refuses what a payer cannot afford in the open batch. It needs mu.
+func (d *Desk) checkAllowance(c ration.Claim, count int) error {
 	a, p, now := &d.allowance, d.operator.Newest(), d.now()
-	if open := p.OpenBatch(now); a.used == nil || open > a.batch {
-		a.batch, a.used = open, map[string]int{}
+	if open := p.OpenBatch(now); a.bytes == nil || open > a.batch {
+		a.batch, a.requests, a.bytes, a.keys = open, map[string]int{}, map[purse]int{}, 0
+		maps.DeleteFunc(a.reserved, func(_ string, r reserved) bool { return r.since+keysRemembered <= open })
 	}
-	each := cmp.Or(a.configured, max(int(p.At(a.batch).Capacity/sourcesPerBatch), api.MaxBulk))
-	if used := a.used[source]; used == 0 || used+a.costOf(r) <= each { // No wait would make a request cheaper.
-		return nil
+	if reason := a.refusal(c, count); reason != "" {
+		return &api.RetryError{Reason: reason, After: p.Close(a.batch).Sub(now)}
 	}
-	reason := fmt.Sprintf("%v may submit %d small requests here in one batch, or fewer large ones; try another operator", source, each)
-	return &api.RetryError{Reason: reason, After: p.Close(a.batch).Sub(now)}
+	return nil
+}
+
+// refusal lets a payer's first request pass whatever it costs, since no wait would make it cheaper.
+func (a *allowance) refusal(c ration.Claim, count int) string {
+	requests, bytes := cmp.Or(a.configured, max(a.left.Requests/part, api.MaxBulk)), a.left.Bytes
+	if !c.Issues {
+		bytes = min(bytes, bytes/revokingPart) + ration.Reserve
+	}
+	own := float64(bytes) / part * max(c.Weight, 1)
+	switch counted, spent := a.requests[c.Payer], a.bytes[purse{c.Payer, c.Issues}]; {
+	case bytes <= 0:
+		return "this front door has used its share of the operators' disks for this batch; try another operator"
+	case count > 0 && counted > 0 && counted+count > requests:
+		return fmt.Sprintf("%v may submit %d small requests here in this batch, or fewer large ones; try another operator", c.Payer, requests)
+	case spent > 0 && float64(spent+c.Bytes) > own:
+		return fmt.Sprintf("%v may have %.0f KiB stored through this front door in this batch; try another operator", c.Payer, own/1024)
+	case a.needsReserve(c) && (a.keys+c.Keys > ration.KeyRoom || a.reserved[c.Domain].keys > 0 && a.reserved[c.Domain].keys+c.Keys > littleKeys):
+		return "this front door lists no more keys for " + c.Domain + " in this batch; try another operator, or revoke the certificate alone"
+	}
+	return ""
+}
+
+func (a *allowance) needsReserve(c ration.Claim) bool {
+	return c.Keys > 0 && a.keys+c.Keys > ration.KeyRoom/2
 }
 
 // charge follows a check. Both it and the refund need the desk's lock.
-func (a *allowance) charge(source string, r *request.Request) (refund func()) {
-	used, cost := a.used, a.costOf(r)
-	used[source] += cost
+func (a *allowance) charge(c ration.Claim, count int) (refund func()) {
+	batch, fromReserve := a.batch, a.needsReserve(c)
+	add := func(sign int) {
+		addTo(a.requests, c.Payer, sign*count)
+		addTo(a.bytes, purse{c.Payer, c.Issues}, sign*c.Bytes)
+		if a.keys += sign * c.Keys; fromReserve {
+			r := cmp.Or(a.reserved[c.Domain], reserved{since: batch})
+			r.keys += sign * c.Keys
+			a.reserved[c.Domain] = r
+		}
+	}
+	add(1)
 	return func() {
-		if used[source] -= cost; used[source] == 0 {
-			delete(used, source)
+		if a.batch == batch {
+			add(-1)
 		}
 	}
 }
 
-// What a request costs, in its source's allowance. At the default one address, using all
-// seven doors, can add 112 MB to a batch's outcomes, and 1,600 keys to its revocation list.
-const (
-	// keptUnit is the bytes of a request, less its proof, that cost one. Operators keep them for a window.
-	keptUnit = 256
-	// listedKeyCost is added for a compromised key, which is kept for ever. Each byte of a list
-	// costs one too, since every verifier downloads it.
-	listedKeyCost = 224
-	// shortFactor makes certificates dearer while the disk is short, so that the largest
-	// senders give way before everyone must.
-	shortFactor = 16
-)
-
-// costOf returns the most that a request takes: of a lane, of the outcomes, or of the
-// evidence that is kept for each name.
-func (a *allowance) costOf(r *request.Request) int {
-	inLane := 1 + r.Size()/1024
-	cost := max(inLane, (r.Size()-len(r.Proof)+keptUnit-1)/keptUnit, (len(r.Names)+3)/4)
-	switch {
-	case r.Method == request.Approval:
-		return inLane
-	case r.Revocation != nil:
-		return cost + r.Revocation.List.Size() + listedKeyCost*len(r.Revocation.List.Keys())
-	case a.short != nil && a.short():
-		return cost * shortFactor
+func addTo[K comparable](m map[K]int, key K, n int) {
+	if m[key] += n; m[key] == 0 {
+		delete(m, key)
 	}
-	return cost
 }

@@ -1,43 +1,144 @@
 package desk
 
 import (
+	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/protocol/line"
+	"github.com/lantern-trust/lantern/internal/protocol/ration"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
 )
 
+// wholeShare is what a door has at the start of a batch, at the default capacity.
+var wholeShare = ration.Left{Requests: 1_000_000, Bytes: 1_000_000 << 10 / 3}
+
+func sized(key, longNames int) *request.Request {
+	r := &request.Request{Method: request.HTTP01, Account: make([]byte, 91), Key: make([]byte, key), Salt: make([]byte, 16), Proof: make([]byte, 72)}
+	for r.Names = []string{"www.example.test"}; len(r.Names) <= longNames; {
+		r.Names = append(r.Names, strings.Repeat("a", request.MaxNameSize))
+	}
+	return r
+}
+
+func revoking(name string, keys ...mtc.Hash) *request.Request {
+	r := sized(91, 0)
+	r.Method, r.Names, r.Revocation = request.Signature, []string{name}, (&api.Origin{Indexes: []uint64{1 << 28}}).Revocation(keys...)
+	return r
+}
+
+// send submits a request until it is refused, at most so often, and returns how often it was not.
+// Each takes from what the door has left, as the operators would report.
+func (o *office) send(source string, r *request.Request, most int) (taken int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	claim, count := o.claimOf(line.Owner{Source: source}, r)
+	for ; taken < most && o.checkAllowance(claim, count) == nil; taken++ {
+		o.allowance.charge(claim, count)
+		o.allowance.left.Requests--
+		o.allowance.left.Bytes -= claim.Bytes
+	}
+	return taken
+}
+
+const endless = 1 << 30
+
 // The figures are for one address that spends the default allowance at each of seven doors.
 func TestOneAddressCannotFillTheDiskOrTheLists(t *testing.T) {
-	const units, week = 7 * 1_000_000 / sourcesPerBatch, 7 * 24
-	short := false
-	a := allowance{short: func() bool { return short }}
-	sized := func(key, names int) *request.Request {
-		r := &request.Request{Method: request.HTTP01, Account: make([]byte, 91), Key: make([]byte, key), Salt: make([]byte, 16), Proof: make([]byte, 72)}
-		for r.Names = []string{"www.example.test"}; len(r.Names) < names; {
-			r.Names = append(r.Names, strings.Repeat("a", request.MaxNameSize))
+	const window = 336
+	inOffice(t, 0, func(o *office) {
+		spend := func(r *request.Request, left ration.Left) int {
+			time.Sleep(o.policy.Period)
+			o.SetLeft(left)
+			return 7 * o.send("here", r, endless)
 		}
-		return r
-	}
-	if cost := a.costOf(sized(91, 1)); cost != 1 {
-		t.Errorf("a usual request costs %d", cost)
-	}
-	for _, r := range []*request.Request{sized(91, 1), sized(294, 1), sized(294, 2), sized(2614, 1), sized(91, request.MaxNames)} {
-		for _, short = range []bool{false, true} {
-			if kept := week * (units / a.costOf(r)) * (r.Size() - len(r.Proof)); kept > 19e9 || short && kept > 12e8 {
-				t.Errorf("requests of %d bytes leave %d MB in a week; the disk is short: %t", r.Size(), kept/1e6, short)
+		for _, r := range []*request.Request{sized(91, 0), sized(294, 0), sized(294, 1), sized(2614, 0), sized(91, request.MaxNames-1)} {
+			if kept := window * spend(r, wholeShare) * ration.Of(r).Bytes; kept > 48e9 {
+				t.Errorf("requests of %d bytes leave %d MB in a window", r.Size(), kept/1e6)
 			}
 		}
-	}
+		if sites := spend(sized(294, 0), wholeShare) / 7; sites < 25_000 {
+			t.Errorf("a provider renews %d sites through one door", sites)
+		}
+		if o.send("here", revoking("a.test"), 2) != 2 {
+			t.Error("and can then revoke nothing")
+		}
+		if keys := spend(revoking("a.test", mtc.Hash{}), wholeShare); keys > 1700 {
+			t.Errorf("%d keys can be listed in a batch", keys)
+		}
+		full := ration.Left{Requests: wholeShare.Requests}
+		if count := spend(revoking("a.test"), wholeShare); count < 40_000 || count*revoking("a.test").Revocation.List.Size() > 512<<10 {
+			t.Errorf("%d certificates can be revoked in a batch", count)
+		}
+		if revoked, issued := spend(revoking("a.test"), full), spend(sized(91, 0), full); revoked < 9_000 || issued > 0 {
+			t.Errorf("with the disks full, %d are revoked and %d issued", revoked, issued)
+		}
+	})
+}
 
-	r, origin := sized(91, 1), api.Origin{Indexes: []uint64{1 << 28}}
-	if r.Revocation = origin.Revocation(mtc.Hash{}); units/a.costOf(r) > 1700 {
-		t.Errorf("%d keys can be listed in a batch", units/a.costOf(r))
+func TestGreedyAddressesLeaveRoomForOthers(t *testing.T) {
+	for name, c := range map[string]struct {
+		left ration.Left
+		r    *request.Request
+	}{
+		"of the disk":  {wholeShare, sized(91, request.MaxNames-1)},
+		"of the batch": {ration.Left{Requests: wholeShare.Requests, Bytes: 1 << 40}, sized(91, 0)},
+	} {
+		inOffice(t, 0, func(o *office) {
+			o.SetLeft(c.left)
+			for source := range 50 {
+				o.send(fmt.Sprint(source), c.r, endless)
+			}
+			if got, left := o.send("modest", sized(294, 0), 500), o.allowance.left; got < 500 || left.Requests < 10_000 {
+				t.Errorf("%s: another gets %d of 500, and %+v is left", name, got, left)
+			}
+		})
 	}
-	r.Revocation = origin.Revocation()
-	if count := units / a.costOf(r); count < 40_000 || count*r.Revocation.List.Size() > 512<<10 {
-		t.Errorf("with the disk short, %d certificates can be revoked in a batch", count)
-	}
+}
+
+func TestBothDoorsDrawOnOneAllowance(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		o.SetLeft(wholeShare)
+		claim := ration.Claim{Payer: "here", Cost: ration.Cost{Bytes: wholeShare.Bytes / part, Issues: true}}
+		refund, err := o.Charge(claim)
+		if err != nil || o.send("here", sized(91, 0), 1) > 0 {
+			t.Errorf("the native door has an allowance of its own; %v", err)
+		}
+		if refund(); o.send("here", sized(91, 0), 2) < 2 {
+			t.Error("nothing is refunded")
+		}
+		if _, err := o.Charge(claim); err == nil {
+			t.Error("the ACME door has an allowance of its own")
+		}
+		claim.Weight = 2
+		if _, err := o.Charge(claim); err != nil {
+			t.Errorf("a raised limit raises nothing: %v", err)
+		}
+	})
+}
+
+func TestManyDomainsCannotKeepAKeyFromTheList(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		size := revoking("a.test", mtc.Hash{}).Revocation.List.Size()
+		for batch := range 2 * keysRemembered {
+			time.Sleep(o.policy.Period)
+			o.SetLeft(wholeShare)
+			listed := 0
+			for domain := range 2000 {
+				listed += size * o.send(fmt.Sprint(domain), revoking(fmt.Sprint(domain, ".test"), mtc.Hash{}), endless)
+			}
+			if listed > ration.KeyRoom {
+				t.Fatalf("the door lets in %d bytes of keys, which is more than the operators hold", listed)
+			}
+			if o.send("bank", revoking("bank.test"), 1) == 0 {
+				t.Fatal("a certificate cannot be revoked alone")
+			}
+			if batch%keysRemembered >= keysRemembered/2 && o.send("bank", revoking(fmt.Sprint("bank", batch, ".test"), mtc.Hash{}), 1) == 0 {
+				t.Fatalf("in batch %d the same domains still take all the room", batch)
+			}
+		}
+	})
 }

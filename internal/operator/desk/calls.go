@@ -68,7 +68,7 @@ func (d *Desk) Recognize(_ context.Context, entries []frontdoor.Entry) ([]frontd
 	defer d.mu.Unlock()
 	for i, e := range entries {
 		g := &greetings[i]
-		g.Known, g.Err = d.requests.Find(e.Ticket) != nil, d.checkAllowance(e.Source, e.Request)
+		g.Known, g.Err = d.requests.Find(e.Ticket) != nil, d.checkAllowance(d.claimOf(e.Owner, e.Request))
 		if g.Err == nil && !g.Known && e.Request.Method.IsChallenge() && !d.requests.Admits(e.Owner) {
 			d.requests.dropped.Inc()
 			g.Err = d.errFull()
@@ -219,13 +219,14 @@ func (d *Desk) forward(turns []*place) {
 func (d *Desk) pack(p *place) {
 	w, q := &p.Value, &d.requests
 	d.mu.Lock()
-	if err := d.checkAllowance(p.Source, w.request); err != nil {
+	claim, count := d.claimOf(p.Owner, w.request)
+	if err := d.checkAllowance(claim, count); err != nil {
 		defer d.mu.Unlock()
 		q.given -= p.Names
 		w.answer(nil, err)
 		return
 	}
-	refund := d.allowance.charge(p.Source, w.request)
+	refund := d.allowance.charge(claim, count)
 	d.senders[binary.LittleEndian.Uint16(w.id[len(w.id)-2:])] = sender{w.id, p.Source}
 	d.mu.Unlock()
 	if p.Names > 0 {

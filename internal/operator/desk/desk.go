@@ -4,7 +4,7 @@
 //	desk.go      turns, and the places that must rest before theirs
 //	calls.go     native calls, which are held while their requests wait
 //	orders.go    ACME orders, and the rule for their challenges
-//	allowance.go how much of a batch one source may fill
+//	allowance.go how much of a batch, and of the disk, one source may fill
 //	metrics.go   the length of the line, and the wait
 package desk
 
@@ -50,14 +50,15 @@ type Options struct {
 	Weigh func(line.Owner) line.Weights
 	// PerSource is the requests that one source may submit in a batch, or zero for the default.
 	PerSource int
-	// Short, if it is set, reports whether the operator is short of disk.
-	Short func() bool
+	// Domain returns the registered domain of a name.
+	Domain func(name string) string
 }
 
 // A Desk is safe for concurrent use.
 type Desk struct {
 	operator Operator
 	now      func() time.Time
+	domain   func(name string) string
 	wake     chan struct{}
 
 	mu               sync.Mutex
@@ -98,10 +99,10 @@ func (w *waiter) calling() bool { return len(w.seats) > 0 || w.turn != nil }
 
 // New returns a desk that gives no turn until Run is called.
 func New(o Operator, opts Options) *Desk {
-	d := &Desk{operator: o, now: opts.Now, wake: make(chan struct{}, 1), shut: make(chan struct{}), record: line.NewRecord(accounts)}
+	d := &Desk{operator: o, now: opts.Now, domain: opts.Domain, wake: make(chan struct{}, 1), shut: make(chan struct{}), record: line.NewRecord(accounts)}
 	d.requests = queue{Line: line.New[waiter](maxPlaces, d.record, opts.Weigh), meters: newMeters("native")}
 	d.orders = queue{Line: line.New[waiter](maxPlaces, d.record, opts.Weigh), meters: newMeters("acme")}
-	d.allowance = allowance{configured: opts.PerSource, short: opts.Short}
+	d.allowance = allowance{configured: opts.PerSource, reserved: map[string]reserved{}}
 	span := line.ChallengeSpan(o.Newest().Period)
 	d.challenges.came.Span, d.challenges.started.Span = span, span
 	return d

@@ -43,7 +43,11 @@ func inOffice(t *testing.T, perSource int, test func(*office)) {
 	synctest.Test(t, func(t *testing.T) {
 		o := &office{t: t}
 		o.policy, _ = policytest.New(policy.Policy{Start: time.Now()}, 7)
-		o.Desk = New(o, Options{Now: time.Now, PerSource: perSource, Weigh: func(line.Owner) line.Weights { return line.Weights{Source: 1, Account: 1} }})
+		o.Desk = New(o, Options{
+			Now: time.Now, PerSource: perSource, Domain: func(name string) string { return name },
+			Weigh: func(line.Owner) line.Weights { return line.Weights{Source: 1, Account: 1} },
+		})
+		o.SetLeft(wholeShare)
 		go func() { _ = o.Run(t.Context()) }()
 		test(o)
 	})

@@ -71,7 +71,7 @@ type task struct {
 func New(o Options) *Judge {
 	return &Judge{
 		Options: o, wake: make(chan struct{}, 1), complaints: rate.Sometimes{Interval: time.Minute},
-		room: room{pools: map[poolName]*pool{}},
+		room: room{pools: map[uint64]*pool{}},
 	}
 }
 
@@ -154,8 +154,8 @@ func (j *Judge) Screen(r *request.Request) request.Verdict {
 		j.note(err)
 		return request.Verdict{Problem: request.ServerInternal, Detail: "this operator is fetching the certificate's batch"}
 	}
-	if verdict.Yes() && r.Method != request.Approval && !j.room.welcomes(j.Log.Policy().OpenBatch(j.Now()), j.Domain(r.Names[0]), r) {
-		return request.Verdict{Problem: request.RateLimited, Detail: noRoom(r)}
+	if verdict.Yes() && isPooled(r) && !j.room.welcomes(j.Log.Policy().OpenBatch(j.Now()), j.Domain(r.Names[0]), r) {
+		return request.Verdict{Problem: request.RateLimited, Detail: noRoom}
 	}
 	if verdict.Yes() { // The client may ask when to renew as soon as it has its receipt.
 		j.pending.add(r.Revocation.List, j.Log.Policy().OpenBatch(j.Now()))
@@ -165,7 +165,7 @@ func (j *Judge) Screen(r *request.Request) request.Verdict {
 
 func (j *Judge) decide(job validate.Job) error {
 	verdict, err := j.examine(job.Request)
-	if job.Request.Method != request.Approval && !job.CAAOnly { // which renews a yes that was charged
+	if isPooled(job.Request) && !job.CAAOnly { // which renews a yes that was charged
 		job.Done = j.charging(job)
 	}
 	switch {
@@ -188,7 +188,7 @@ func (j *Judge) decide(job validate.Job) error {
 func (j *Judge) charging(job validate.Job) func(request.Verdict) {
 	return func(v request.Verdict) {
 		if r := job.Request; v.Yes() && !j.room.take(job.Batch, j.Domain(r.Names[0]), r) {
-			v = request.Refusal(request.RateLimited, 0, noRoom(r))
+			v = request.Refusal(request.RateLimited, 0, noRoom)
 		}
 		job.Done(v)
 	}

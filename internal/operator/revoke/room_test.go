@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/protocol/ration"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
@@ -48,47 +49,48 @@ func TestOneOwnerCannotFillTheList(t *testing.T) {
 		unproven := w.revocation("stranger", site, index)
 		unproven.Method, w.site = request.HTTP01, request.Refusal(request.Unauthorized, 0, "404")
 		w.want(unproven, "404")
-		if used := w.room.poolFor(w.Open(), unproven).used; used > 0 {
+		if used := w.room.poolFor(w.Open()).used; used > 0 {
 			w.Errorf("a failed challenge took %d bytes", used)
 		}
 
-		listing, passed, welcomed := w.revocation("greedy", greedy, greedys, sha256.Sum256(greedy.Key)), 0, 0
-		for size := listing.Revocation.List.Size(); passed <= keyRoom; passed += size {
-			if w.Screen(listing).Yes() {
+		again, passed, welcomed := w.revocation("greedy", greedy, greedys), 0, 0
+		size := again.Revocation.List.Size()
+		for ; passed <= entryRoom; passed += size {
+			if w.room.welcomes(w.Open(), "greedy.test", again) {
 				welcomed += size
 			}
-			if !(<-w.submit(listing)).Yes() {
+			if !w.room.take(w.Open(), "greedy.test", again) {
 				break
 			}
 		}
-		if passed > keyRoom/2 || welcomed > passed*7/8 || welcomed < keyRoom/4 {
-			w.Errorf("one domain has %d bytes of keys passed, and %d let in", passed, welcomed)
+		if passed > entryRoom/2 || welcomed > passed*7/8 || welcomed < entryRoom/4 {
+			w.Errorf("one domain has %d bytes passed, and %d let in", passed, welcomed)
 		}
-		if v := w.Screen(listing); v.Problem != request.RateLimited || v.Final {
+		if v := w.Screen(again); v.Problem != request.RateLimited || v.Final {
 			w.Errorf("the door says %+v", v)
 		}
-		w.want(w.revocation("neighbour", neighbour, neighbours, sha256.Sum256(neighbour.Key)), "no more keys")
-		w.want(w.revocation("neighbour", neighbour, neighbours), "")
-		stolen := w.revocation("site", site, index, sha256.Sum256(site.Key))
-		if w.want(stolen, ""); !w.Screen(stolen).Yes() {
+		w.want(w.revocation("neighbour", neighbour, neighbours), "no more revocations")
+		w.want(w.revocation("neighbour", neighbour, neighbours, sha256.Sum256(neighbour.Key)), "") // It had its room before its receipt.
+		other := w.revocation("site", site, index)
+		if w.want(other, ""); !w.Screen(other).Yes() {
 			w.Error("another domain is turned away")
 		}
-		w.want(&request.Request{Batch: w.Open(), Method: request.Approval, Revocation: &request.Revocation{List: listing.Revocation.List}}, "")
+		w.want(&request.Request{Batch: w.Open(), Method: request.Approval, Revocation: &request.Revocation{List: again.Revocation.List}}, "")
 		w.next()
-		w.want(w.revocation("greedy", greedy, greedys, sha256.Sum256(greedy.Key)), "")
+		w.want(w.revocation("greedy", greedy, greedys), "")
 	})
 }
 
 func TestOwnersLeaveRoomForTheLargestDecision(t *testing.T) {
-	m, passed := room{pools: map[poolName]*pool{}}, 0
-	origin := api.Origin{Indexes: []uint64{1 << 10, 1 << 20, 1 << 30, 1 << 40}}
-	for _, r := range []*request.Request{{Revocation: origin.Revocation()}, {Revocation: origin.Revocation(mtc.Hash{})}} {
-		for domain := 0; passed < revocation.MaxSize && m.take(0, fmt.Sprint(domain), r); domain++ {
-			passed += r.Revocation.List.Size()
-		}
+	m, passed := room{pools: map[uint64]*pool{}}, 0
+	r := &request.Request{Revocation: (&api.Origin{Indexes: []uint64{1 << 10, 1 << 20, 1 << 30, 1 << 40}}).Revocation()}
+	for domain := 0; passed < revocation.MaxSize && m.take(0, fmt.Sprint(domain), r); domain++ {
+		passed += r.Revocation.List.Size()
 	}
+	// Five honest doors, two liars who give each of five operators other keys to hold, and ration.Nobody.
+	const keys = (5 + 2*5 + 1) * ration.KeyRoom
 	// Two batches' requests, each with three of five honest operators' yeses.
-	if most := 2 * passed * 5 / 3; most+request.MaxDecisionSize > revocation.MaxSize/2 {
+	if most := 2 * (passed*5/3 + keys); most+request.MaxDecisionSize > revocation.MaxSize/2 {
 		t.Errorf("owners of any number of domains can have %d bytes granted", most)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/protocol/ration"
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
@@ -39,6 +40,8 @@ type Parcel struct {
 	Batch  uint64 // it may be held in this batch and the next
 	Stamp  uint64 // when it was packed; it only orders the entries
 	Cost   int    // its share of a lane's capacity
+	// Lasting is what it leaves behind. Nothing that is signed depends on it.
+	Lasting ration.Cost
 
 	IDs   []request.ID
 	Slots []Slot // set by the Pool
@@ -120,6 +123,7 @@ func ParseParcel(p *policy.Policy, body []byte) (*Parcel, []*request.Request, er
 			return nil, nil, fmt.Errorf("parcel: request %d: %w", i, err)
 		}
 		requests[i], parcel.IDs[i], parcel.subjectEnds[i] = r, r.ID(p), uint32(len(subjects))
+		parcel.Lasting = parcel.Lasting.Plus(ration.Of(r))
 	}
 	parcel.subjects = slices.Clone(subjects)
 	parcel.Cost = max(len(encoded), len(body)/1024)

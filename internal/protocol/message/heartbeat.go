@@ -42,9 +42,10 @@ type Heartbeat struct {
 	// so that whoever has the Heartbeat has them too. Marshal reads only Raw.
 	Enclosed []*Message
 
-	// Challenges is the sender's room for ACME challenges. It is sent only if Long
-	// is set, which needs a receiver that ReadsLong.
+	// Challenges is the sender's room for ACME challenges, and Disk the bytes that are left of the
+	// receiver's share of its disk. They are sent only if Long is set, which needs a receiver that ReadsLong.
 	Challenges uint32
+	Disk       int64
 	Long       bool
 }
 
@@ -101,6 +102,7 @@ func (s *Heartbeat) Marshal() []byte {
 	}
 	if s.Long {
 		w.U32(int(s.Challenges))
+		w.U64(uint64(s.Disk))
 	}
 	return w
 }
@@ -129,7 +131,7 @@ func parseHeartbeat(p *policy.Policy, body []byte) (*Heartbeat, error) {
 		s.Enclosed = append(s.Enclosed, m)
 	}
 	if s.Long = r.More(); s.Long {
-		s.Challenges = uint32(r.U32())
+		s.Challenges, s.Disk = uint32(r.U32()), int64(r.U64())
 	}
 	return s, r.Done()
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lantern-trust/lantern/internal/protocol/line"
+	"github.com/lantern-trust/lantern/internal/protocol/ration"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 )
 
@@ -19,6 +20,8 @@ type Load struct {
 	// Arrived counts all the names that the front door has ever let in, once the other
 	// operators have them or have refused them. Their heartbeats then allow for those.
 	Arrived line.Names
+	// Rations has the front doors' shares of the disk, and the node charges them. It may be nil.
+	Rations *ration.Ledger
 }
 
 // admission applies the backlog's rule to holds, and to what this front door lets in.
@@ -37,13 +40,13 @@ func (a *admission) setLoad(l Load) {
 	if l.Sound && !a.load.Sound {
 		a.peers.resume()
 	}
-	a.load, a.checks.backlog.validator = l, l.Validator
+	a.load, a.checks.backlog.validator, a.lanes.rations = l, l.Validator, l.Rations
 }
 
 // roomFor returns what a heartbeat tells a front door. Each door takes one part in f+1,
 // so when more are busy they are told of less, and together do not overfill it.
 func (a *admission) roomFor(door int) line.Names {
-	if tip := a.lanes.Tip(a.Self, a.lanes.own()); tip != nil && tip.Load.Held >= a.Policy.Capacity {
+	if tip := a.lanes.Tip(a.Self, a.lanes.own()); tip != nil && tip.Load.Held >= a.Policy.Capacity || a.lanes.rations.Left(door) <= 0 {
 		return line.Names{}
 	}
 	b, parts := a.checks.backlog, a.Policy.Faults()+1
@@ -87,6 +90,22 @@ func (a *admission) credit(limit int) line.Names {
 	}
 }
 
+// diskLeft returns what a quorum has left of this front door's share of their disks. A peer that
+// is down, or of an earlier release, is taken to have what this operator has.
+func (a *admission) diskLeft() int {
+	own := a.lanes.rations.Left(a.Self)
+	left := make([]int, 0, 16)
+	for member := range a.Policy.Members().All() {
+		if p := a.peers.find(member); p != nil && a.peers.isUp(p) && p.heartbeat.Long {
+			left = append(left, int(p.heartbeat.Disk))
+		} else {
+			left = append(left, own)
+		}
+	}
+	slices.Sort(left)
+	return left[len(left)-a.Policy.Quorum]
+}
+
 func divideUp(a, b int) int { return (a + b - 1) / b }
 
 // admit reports whether a parcel may be held in the given lane, and if so adds its work
@@ -100,7 +119,7 @@ func (a *admission) admit(p *parcel, lane uint64, expected *ledger) bool {
 	room := b.roomAfter(expected, p.Sender, a.lanes.hasHolders(p))
 	// Earlier releases do not cut parcels by names. Such a one may have to wait for a lull.
 	fits := names <= room+MaxParcelNames || int(expected.all.open) < b.floor()
-	if names > 0 && (room <= 0 || !fits) {
+	if names > 0 && (room <= 0 || !fits) || !a.lanes.payToHold(p) {
 		return false
 	}
 	expected.add(p.Sender, work{open: int32(names), waiting: int32(names)})

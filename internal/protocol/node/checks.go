@@ -132,6 +132,7 @@ func (cs *checks) addHolders(p *parcel, holders policy.Set) {
 	before := cs.lanes.vouched(p)
 	p.holders |= holders
 	if !before && cs.lanes.vouched(p) {
+		cs.lanes.payForOthers(p, cs.peers.recovering())
 		cs.want(p)
 	}
 }
@@ -154,7 +155,7 @@ func (cs *checks) examine() {
 		cs.promote(p)
 		switch {
 		case p.proofs == proving:
-		case !slices.ContainsFunc(p.Slots, func(slot lane.Slot) bool { return cs.needsCheck(p, slot) }):
+		case !slices.ContainsFunc(p.Slots, func(slot lane.Slot) bool { return cs.needsCheck(p, slot) }), !cs.lanes.payToCheck(p):
 			p.wanted, p.requests = false, nil
 		case p.proofs == unproven || p.requests == nil:
 			cs.prove(p)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
+	"github.com/lantern-trust/lantern/internal/protocol/ration"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -18,12 +19,14 @@ type lanes struct {
 
 	parcels map[mtc.Hash]*parcel // one for each in the pool
 	closed  uint64               // how many batches this operator has reported, or more
+	rations *ration.Ledger
 }
 
 // A parcel is this operator's work on a lane.Parcel.
 type parcel struct {
 	*lane.Parcel
 	holders policy.Set
+	payer   payer
 
 	// requests is kept from arrival until they are with the validator. Once
 	// they are proven, it has nil for each whose proof is bad.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/line"
+	"github.com/lantern-trust/lantern/internal/protocol/ration"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
@@ -28,6 +29,8 @@ type Summary struct {
 	Closed Refusal
 	// Credit is how many names the front door may have let in so far, counted as Load.Arrived is.
 	Credit line.Names
+	// Left is what the front door has to share among its clients.
+	Left ration.Left
 	// Up is the operators in force that have been heard from lately, and this one.
 	Up policy.Set
 	// Doors is how many front doors as busy as this one would bring all the requests
@@ -39,9 +42,10 @@ type Summary struct {
 }
 
 func (n *Node) Summary() Summary {
+	left := ration.Left{Requests: int(n.Policy.Capacity) - int(n.intake.offered(n.Policy.OpenBatch(n.clock))), Bytes: n.admission.diskLeft()}
 	return Summary{
 		n.peers.recovering(), n.signer.outcomes, n.signer.latest, n.peers.confirmed, n.intake.closed(), n.intake.credit(),
-		n.peers.up(), n.intake.doors(), n.newest, n.signer.publishedCount(),
+		left, n.peers.up(), n.intake.doors(), n.newest, n.signer.publishedCount(),
 	}
 }
 

@@ -88,6 +88,7 @@ type files struct {
 	dir    string
 	policy atomic.Pointer[policy.Policy] // the one in force
 	budget int64                         // for notes
+	shed   atomic.Int64                  // of the budget, for want of disk
 	size   atomic.Int64                  // of all
 
 	all     []*file // oldest first
@@ -203,7 +204,7 @@ func (s *files) close() {
 // prune removes the files that are empty or of no live certificate, and the oldest
 // notes while they are over budget. Evidence is never removed to make room.
 func (s *files) prune() (err error) {
-	excess, now := -s.budget, time.Now()
+	excess, now := s.shed.Load()-s.budget, time.Now()
 	for _, f := range s.all {
 		if f.notes {
 			excess += f.size

@@ -82,6 +82,9 @@ func (w *Writer) Note(batch uint64, o *Observation) {
 	w.buffered += o.size()
 }
 
+// LimitNotes sheds the oldest notes beyond so many bytes, while that is under their budget.
+func (w *Writer) LimitNotes(bytes int64) { w.files.shed.Store(max(w.files.budget-bytes, 0)) }
+
 // Usage returns the bytes on disk, and how many notes could not be written.
 func (w *Writer) Usage() (size int64, lost uint64) { return w.files.size.Load(), w.lost.Load() }
 

@@ -1,0 +1,74 @@
+// Package ration shares out what outlasts a batch: the disk, and the list of compromised keys.
+//
+// One [Cost] is charged twice. A front door charges its clients, so that none of them can
+// use up the door. Every operator charges the door, in a [Ledger], so that a door which
+// charges nobody can use up only its own share.
+package ration
+
+import "github.com/lantern-trust/lantern/request"
+
+// A Cost is what some requests leave behind if they are granted.
+type Cost struct {
+	// Bytes are kept for a window: in the outcomes, the log and the observations.
+	Bytes int
+	// Keys is the size of owners' revocation lists that name a key. Every verifier
+	// downloads those, and a key is kept for ever.
+	Keys int
+	// Issues says that one of the requests is for a certificate.
+	Issues bool
+}
+
+const (
+	outcomeSize = 72 // a line of an outcome list, its place in the index, and the request's length
+	entrySize   = 48 // a log entry, less its names
+	// EvidenceSize is an observation on disk, less its name and what its site has added.
+	EvidenceSize = 128
+)
+
+// Plus returns the cost of both.
+func (c Cost) Plus(d Cost) Cost {
+	return Cost{c.Bytes + d.Bytes, c.Keys + d.Keys, c.Issues || d.Issues}
+}
+
+// Of returns the cost of a request. That of a finalized order leaves out its challenges.
+func Of(r *request.Request) Cost {
+	c := Cost{Bytes: outcomeSize + r.Size() - len(r.Proof), Issues: r.Revocation == nil}
+	switch {
+	case c.Issues:
+		c.Bytes += entrySize
+	case r.Method != request.Approval && len(r.Revocation.List.Keys()) > 0:
+		c.Keys = r.Revocation.List.Size()
+	}
+	if c.Issues && r.Method == request.ACME {
+		c.Bytes += EvidenceSize // the line that ties it to its order
+	}
+	for _, name := range r.Names {
+		if c.Issues {
+			c.Bytes += 2 + len(name)
+		}
+		if r.Method.IsChallenge() {
+			c.Bytes += OfChallenge(name).Bytes
+		}
+	}
+	return c
+}
+
+// OfChallenge returns the cost of checking one name.
+func OfChallenge(name string) Cost { return Cost{Bytes: EvidenceSize + len(name), Issues: true} }
+
+// A Claim is a cost that a client asks its front door to bear.
+type Claim struct {
+	Cost
+	// Payer names a source, or an account that has limits of its own.
+	Payer string
+	// Weight is the payer's configured limit over the default one. Less than 1 counts as 1.
+	Weight float64
+	// Domain is the registered domain for which Keys are listed.
+	Domain string
+}
+
+// Left is what a front door can still have a quorum hold in the open batch.
+type Left struct {
+	Requests int // of the policy's capacity, which all doors share
+	Bytes    int // of the door's own share; it may be negative
+}

@@ -1,0 +1,147 @@
+package ration
+
+import (
+	"encoding/json"
+	"maps"
+	"sync"
+
+	"github.com/lantern-trust/lantern/internal/protocol/line"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// Nobody is the door that pays for parcels which no honest operator is known to hold. A parcel
+// is not signed, so until then the door that it names may never have seen it.
+const Nobody = 0
+
+const (
+	// A door is told that it has no room once its share of a batch is spent. What it has
+	// let in by then may take underWay more, and revocations may take Reserve beyond that.
+	underWay = 4 << 20
+	Reserve  = 8 << 20
+
+	// KeyRoom is each door's Keys in a batch: about a thousand keys.
+	KeyRoom = 40 << 10
+
+	// Shares are never less than those of the default policy.
+	leastCapacity, leastWindow = 1_000_000, 336
+	// burstBatches spreads the last of a burst, so that a door slows and does not stop.
+	burstBatches = 4
+	// nobodysPart is a door's share over that of Nobody.
+	nobodysPart = 16
+)
+
+// A Ledger has what each front door has put on one operator's disk.
+//
+// A door's share of a window is its equal part of the policy's capacity, at 1 KiB a request, or
+// three times the disk that is spare if that is less. It gets two thirds at a steady rate,
+// whatever it took before. The last third is for bursts, and comes back as they expire. So a disk
+// that is getting short first slows the doors that take most, and no door can take the last of it.
+//
+// It is safe for concurrent use. A nil Ledger has room for everything.
+type Ledger struct {
+	mu     sync.Mutex
+	book   book
+	steady int // in each batch
+	share  line.ByDoor
+}
+
+// A book is what a Ledger must remember across a restart.
+type book struct {
+	Open        uint64
+	Bytes, Keys line.ByDoor            // in the open batch
+	Bursts      map[uint64]map[int]int // by batch and door: what was taken beyond the steady rate
+}
+
+// Open returns a ledger that goes on from the result of Marshal, or an empty one if saved is
+// not that. It has no shares until the first Turn.
+func Open(saved []byte) *Ledger {
+	l := new(Ledger)
+	if json.Unmarshal(saved, &l.book) != nil || l.book.Bursts == nil {
+		l.book = book{Bursts: map[uint64]map[int]int{}}
+	}
+	return l
+}
+
+// Marshal encodes the ledger for Open.
+func (l *Ledger) Marshal() []byte {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	data, _ := json.Marshal(l.book) // It has only numbers.
+	return data
+}
+
+// Turn sets the shares, for the open batch and the bytes of disk that are spare.
+func (l *Ledger) Turn(p *policy.Policy, open uint64, spare int) {
+	capacity, window := int(max(p.Capacity, leastCapacity))<<10, max(p.WindowLength, leastWindow)
+	most := capacity / len(p.Operators) * window
+	whole := min(most, 3*spare)
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.steady = whole / 3 * 2 / window; open != l.book.Open {
+		l.close(open, uint64(window))
+	}
+	var bursts line.ByDoor
+	for _, batch := range l.book.Bursts {
+		for door := range bursts {
+			bursts[door] += batch[door]
+		}
+	}
+	for door, burst := range bursts {
+		// A liar can pass its share, by giving each operator other parcels to hold. It then owes that.
+		left := min(max(whole/3-burst, 0), most/3-burst)
+		l.share[door] = min(l.steady+left/burstBatches, capacity/(p.Faults()+1))
+	}
+	l.share[Nobody] = l.steady / nobodysPart
+}
+
+func (l *Ledger) close(next, window uint64) {
+	b := &l.book
+	for door, bytes := range b.Bytes {
+		if bytes > l.steady {
+			if b.Bursts[b.Open] == nil {
+				b.Bursts[b.Open] = map[int]int{}
+			}
+			b.Bursts[b.Open][door] += bytes - l.steady
+		}
+	}
+	maps.DeleteFunc(b.Bursts, func(batch uint64, _ map[int]int) bool { return batch+window < next || batch > next+1 })
+	*b = book{Open: next, Bursts: b.Bursts}
+}
+
+// Left returns the bytes of a door's share of the open batch that it has not spent. It may be negative.
+func (l *Ledger) Left(door int) int {
+	if l == nil {
+		return 1 << 40
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.share[door] - l.book.Bytes[door]
+}
+
+// Take charges a door if it can afford the cost, and reports whether it could.
+func (l *Ledger) Take(door int, c Cost) bool { return l.charge(door, c, false) }
+
+// Owe charges a door for what other operators have promised.
+func (l *Ledger) Owe(door int, c Cost) { l.charge(door, c, true) }
+
+func (l *Ledger) charge(door int, c Cost, promised bool) bool {
+	if l == nil {
+		return true
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	bytes, keys := l.share[door]+underWay-l.book.Bytes[door], KeyRoom
+	if !c.Issues {
+		bytes += Reserve
+	}
+	if door == Nobody {
+		keys /= nobodysPart
+	}
+	if !promised && (c.Bytes > bytes || c.Keys > max(keys-l.book.Keys[door], 0)) {
+		return false
+	}
+	l.book.Bytes[door] += c.Bytes
+	l.book.Keys[door] += c.Keys
+	return true
+}

@@ -1,0 +1,173 @@
+package ration
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+const (
+	gb     = 1_000_000_000
+	window = 336
+	// usual is a request for two names with an RSA-2048 key.
+	usual = 1000
+)
+
+// A disk keeps what its ledger lets in for a window, beside fixed bytes of other things.
+type disk struct {
+	*Ledger
+	policy *policy.Policy
+	room   int
+	kept   []int // by batch
+}
+
+func newDisk(room int) *disk {
+	p, _ := policytest.New(policy.Policy{}, 7)
+	return &disk{Ledger: Open(nil), policy: p, room: room}
+}
+
+func (d *disk) spare() int {
+	spare := d.room
+	for _, bytes := range d.kept[max(len(d.kept)-window, 0):] {
+		spare -= bytes
+	}
+	return spare
+}
+
+func (d *disk) next() {
+	d.Turn(d.policy, uint64(len(d.kept)), max(d.spare(), 0))
+	d.kept = append(d.kept, 0)
+}
+
+func (d *disk) keep(bytes int) { d.kept[len(d.kept)-1] += bytes }
+
+// honest has a door take what it wants while it is told that it has room, and returns what it got.
+func (d *disk) honest(door, want int) int {
+	got := min(want, max(d.Left(door), 0))
+	d.Owe(door, Cost{Bytes: got, Issues: true})
+	d.keep(got)
+	return got
+}
+
+// lie has a door take all that it can, revocations included, from each of so many operators.
+func (d *disk) lie(door, operators int) (got int) {
+	for piece := (Cost{Bytes: 1 << 20}); d.Take(door, piece); {
+		got += piece.Bytes
+	}
+	d.Owe(door, Cost{Bytes: got * (operators - 1)})
+	d.keep(got * operators)
+	return got * operators
+}
+
+func TestAUsualRequestCostsWhatTheSizingSays(t *testing.T) {
+	r := &request.Request{
+		Method: request.HTTP01, Account: make([]byte, 91), Key: make([]byte, 294), Salt: make([]byte, 16), Proof: make([]byte, 72),
+		Names: []string{"a-usual-name.example", "www.a-usual-name.example"},
+	}
+	if c := Of(r); c.Bytes > usual || c.Bytes < usual*9/10 || !c.Issues {
+		t.Errorf("it costs %+v", c)
+	}
+	short := Of(r).Bytes
+	r.Names[0] += strings.Repeat("a", 200)
+	if more := Of(r).Bytes - short; more != 3*200 {
+		t.Errorf("a name is in the outcomes, the log and the evidence, and 200 bytes of it cost %d", more)
+	}
+}
+
+// The disk is that of docs/operator.md, less its write-ahead log, accounts and what is kept free.
+// The liars also fill their own lanes with junk, whose outcome lines no ledger can refuse.
+func TestTwoLiarsTakeNothingFromHonestDoors(t *testing.T) {
+	const junkLines = 2 * 2 * 58 * 1_000_000
+	for _, operators := range []int{1, 5} {
+		d, least := newDisk((320-18-24-3)*gb), 1<<60
+		for batch := range 4 * window {
+			d.next()
+			if batch >= window {
+				d.lie(6, operators)
+				d.lie(7, operators)
+				d.lie(Nobody, 1)
+				d.keep(junkLines)
+			}
+			for i, percent := range []int{35, 23, 17, 14, 11} {
+				if want := 250_000 * usual / 100 * percent; d.honest(i+1, want) < want {
+					t.Fatalf("in batch %d door %d is held back, with %d GB spare", batch, i+1, d.spare()/gb)
+				}
+			}
+			least = min(least, d.spare())
+		}
+		t.Logf("liars that give %d operators different parcels leave %d GB spare", operators, least/gb)
+	}
+}
+
+func TestNoDoorsCanFillADisk(t *testing.T) {
+	for _, room := range []int{20 * gb, 110 * gb, 300 * gb} {
+		d := newDisk(room)
+		for batch := range 3 * window {
+			d.next()
+			for door := 1; door <= 7; door++ {
+				if d.honest(door, gb) == 0 || d.spare() <= 0 {
+					t.Fatalf("of %d GB, batch %d leaves %d bytes, and door %d nothing", room/gb, batch, d.spare(), door)
+				}
+			}
+		}
+	}
+}
+
+func TestAShortDiskSlowsOnlyTheLargest(t *testing.T) {
+	const modest = 5_000 * usual
+	d, got := newDisk(40*gb), 0
+	for batch := range window {
+		d.next()
+		if got = d.honest(1, gb); d.honest(2, modest) < modest {
+			t.Fatalf("in batch %d the modest door is held back", batch)
+		}
+	}
+	if got > gb/20 {
+		t.Errorf("in the end the greedy door still gets %d MB a batch", got/1e6)
+	}
+}
+
+func TestABurstIsRememberedAcrossARestartAndForAWindow(t *testing.T) {
+	d := newDisk(1000 * gb)
+	d.next()
+	whole := d.Left(1)
+	for range 200 {
+		d.lie(1, 1)
+		d.next()
+	}
+	d.Owe(1, Cost{Bytes: 1000})
+	left := d.Left(1)
+	d.Ledger = Open(d.Marshal())
+	if d.Turn(d.policy, 200, d.spare()); d.Left(1) != left || left > whole/3 || d.Left(2) != whole {
+		t.Errorf("of %d bytes it had %d, and after a restart %d; another door has %d", whole, left, d.Left(1), d.Left(2))
+	}
+	if d.Turn(d.policy, 200+window, d.room); d.Left(1) != whole {
+		t.Errorf("a window later it has %d", d.Left(1))
+	}
+	for _, bad := range []string{"", "{", `{"Bursts":{"1":{"999":1,"-1":1}}}`, `{"Bursts":{"0":null},"Bytes":[0,9000000000]}`} {
+		l := Open([]byte(bad))
+		if l.Turn(d.policy, 1, d.room); l.Left(2) != whole {
+			t.Errorf("after %q a door has %d", bad, l.Left(2))
+		}
+	}
+}
+
+func TestAFullDiskTakesRevocations(t *testing.T) {
+	d := newDisk(0)
+	d.next()
+	for d.Take(1, Cost{Bytes: usual, Issues: true}) {
+	}
+	if d.Left(2) > 0 || !d.Take(1, Cost{Bytes: request.MaxDecisionSize}) {
+		t.Errorf("a door has %d bytes, or no room for the largest decision", d.Left(2))
+	}
+	listed := 0
+	for d.Take(2, Cost{Keys: 40}) {
+		listed += 40
+	}
+	if listed != KeyRoom || !d.Take(2, Cost{Bytes: usual}) || !d.Take(3, Cost{Keys: 40}) {
+		t.Errorf("a door lists %d bytes of keys, or stops other revocations", listed)
+	}
+}
