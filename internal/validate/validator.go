@@ -75,7 +75,7 @@ func newValidator(p *policy.Policy, cfg Config, d disk.Disk, dir string, log *sl
 	if v.Rules, err = LoadRules(p, cfg); err != nil {
 		return nil, fmt.Errorf("validation: %w", err)
 	}
-	if v.observations, err = observe.Open(d, dir, p, int64(cfg.ObservationsMiB)<<20, log); err != nil {
+	if v.observations, err = observe.Open(d, dir, p, int64(cfg.ObservationsMiB)<<20, v.domainKey, log); err != nil {
 		return nil, fmt.Errorf("opening observations: %w", err)
 	}
 	v.prompt = v.newTier(maxLookups*7/8, cfg.MaxConnections*7/8)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -45,7 +46,6 @@ type file struct {
 	series
 	stamp int64
 	size  int64
-	lines int64     // that this run has written
 	out   disk.File // while it is appended to
 }
 
@@ -93,12 +93,14 @@ type files struct {
 
 	all     []*file // oldest first
 	current map[series]*file
+	padding map[uint64]*padding // by batch, of what this run has written
+	domain  func(name string) uint64
 	encoder *zstd.Encoder
 	text    []byte
 	frame   []byte
 }
 
-func openFiles(d disk.Disk, dir string, p *policy.Policy, budget int64) (*files, error) {
+func openFiles(d disk.Disk, dir string, p *policy.Policy, budget int64, domain func(string) uint64) (*files, error) {
 	if err := d.MakeDir(dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -112,6 +114,7 @@ func openFiles(d disk.Disk, dir string, p *policy.Policy, budget int64) (*files,
 		return nil, err
 	}
 	s := &files{disk: d, dir: dir, budget: budget, all: all, current: make(map[series]*file), encoder: encoder}
+	s.padding, s.domain = make(map[uint64]*padding), domain
 	s.policy.Store(p)
 	for _, f := range all {
 		s.size.Add(f.size)
@@ -122,9 +125,14 @@ func openFiles(d disk.Disk, dir string, p *policy.Policy, budget int64) (*files,
 // append adds one frame to a series, and syncs it unless it is of notes.
 func (s *files) append(to series, seen []*Observation) error {
 	s.text = s.text[:0]
-	room := s.roomIn(to)
+	padded, due := cmp.Or(s.padding[to.batch], new(padding)), 0
 	for _, o := range seen {
-		s.text = o.within(room).appendLine(s.text)
+		if !to.notes { // which Note has cut
+			var own int
+			o, own = padded.fit(o, s.domain)
+			due += own
+		}
+		s.text = o.appendLine(s.text)
 	}
 	s.frame = s.encoder.EncodeAll(s.text, s.frame[:0])
 	f, err := s.fileOf(to)
@@ -144,29 +152,15 @@ func (s *files) append(to series, seen []*Observation) error {
 		return err
 	}
 	f.size += int64(len(s.frame))
-	f.lines += int64(len(seen))
+	if !to.notes {
+		padded.add(len(s.frame) - due)
+		s.padding[to.batch] = padded
+	}
 	s.size.Add(int64(len(s.frame)))
 	if to.notes && f.size > s.budget/filesInBudget {
 		s.finish(f)
 	}
 	return nil
-}
-
-// roomIn returns what sites may add to each of the next lines of a series.
-func (s *files) roomIn(of series) int {
-	if of.notes {
-		return noteRoom
-	}
-	var excess int64
-	for _, f := range s.all {
-		if f.series == of && f.lines > 0 {
-			excess += f.size - f.lines*usualLine
-		}
-	}
-	if excess > maxExcess {
-		return briefRoom
-	}
-	return passRoom
 }
 
 func (s *files) fileOf(of series) (*file, error) {
@@ -210,6 +204,7 @@ func (s *files) prune() (err error) {
 			excess += f.size
 		}
 	}
+	maps.DeleteFunc(s.padding, func(batch uint64, _ *padding) bool { return batch+maxOpen < s.policy.Load().OpenBatch(now) })
 	s.all = slices.DeleteFunc(s.all, func(f *file) bool {
 		p := s.policy.Load()
 		live := now.Before(p.NotAfter(f.batch + p.At(f.batch).Lifetime + lateEntries))

@@ -24,7 +24,7 @@ const now = 1000
 
 func open(t *testing.T, dir string, budget int64) *Writer {
 	p, _ := policytest.New(policy.Policy{Start: time.Now().Add(-now * time.Hour).Truncate(time.Second)}, 7)
-	w, err := Open(nil, dir, p, budget, slog.New(slog.DiscardHandler))
+	w, err := Open(nil, dir, p, budget, domainOf, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -95,6 +95,21 @@ func TestBudgetDropsTheOldestNotes(t *testing.T) {
 	}
 	expect(t, dir, "0-0.test", 0)
 	expect(t, dir, "39-499.test", 1)
+}
+
+func TestAShortDiskShedsNotesAndNoEvidence(t *testing.T) {
+	dir := t.TempDir()
+	w := open(t, dir, 1<<20)
+	add(w, now, "failed.test")
+	w.Keep(fixedYes{{Name: "passed.test"}})
+	w.writeEvidence()
+	w.LimitNotes(1 << 30)
+	w.writeNotes()
+	expect(t, dir, "failed.test", 1)
+	w.LimitNotes(0)
+	w.writeNotes()
+	expect(t, dir, "failed.test", 0)
+	expect(t, dir, "passed.test", 1)
 }
 
 func TestKeptUntilTheCertificateExpires(t *testing.T) {

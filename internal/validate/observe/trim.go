@@ -13,13 +13,48 @@ import (
 const (
 	noteRoom  = 4 << 10
 	passRoom  = 1 << 10
-	briefRoom = 128
+	briefRoom = 64
 
-	// A batch's evidence has briefRoom once it takes maxExcess more on disk than
-	// usualLine for each name. Ordinary evidence compresses to less than that.
-	usualLine = 100
-	maxExcess = 16 << 20
+	// Ordinary evidence compresses to less than usualLine and the name. Once a batch's takes
+	// freeExcess more than that on disk, each registered domain has littleRoom more for whole
+	// lines, and its others have briefRoom. At maxExcess all have.
+	usualLine             = 100
+	freeExcess, maxExcess = 16 << 20, 24 << 20
+	littleRoom            = 2 << 10
 )
+
+// A padding is what sites have added to one batch's evidence.
+type padding struct {
+	excess int64
+	// byDomain counts from freeExcess on. Its size is fixed, so a few domains share a place.
+	byDomain *[1 << 18]uint16
+}
+
+// add counts a frame's excess. What brief lines save is not given back to those who have padded.
+func (p *padding) add(excess int) {
+	if excess > 0 || p.excess <= freeExcess {
+		p.excess += int64(excess)
+	}
+}
+
+// fit returns what is kept of an observation, and the bytes that it may take without being excess.
+func (p *padding) fit(o *Observation, domain func(name string) uint64) (kept *Observation, due int) {
+	f := fitter{o.Name, passRoom}
+	kept, due = o.within(passRoom), usualLine+len(o.Name)
+	if p.excess <= freeExcess {
+		return kept, due
+	}
+	if p.byDomain == nil {
+		p.byDomain = new([1 << 18]uint16)
+	}
+	kept.fits(&f)
+	used, size := &p.byDomain[domain(o.Name)%uint64(len(p.byDomain))], passRoom-f.room
+	if p.excess <= maxExcess && size > briefRoom && int(*used)+size <= littleRoom {
+		*used += uint16(size)
+		return kept, due
+	}
+	return o.within(briefRoom), due + 2*briefRoom // with its JSON, so that brief lines add no excess
+}
 
 // Trim drops what a Writer would not keep of an attempt that passed. It is for those
 // who hold one while a request's other names are checked.

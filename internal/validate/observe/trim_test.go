@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"crypto/rand"
 	"fmt"
+	"hash/crc32"
 	"net/netip"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/lantern-trust/lantern/internal/protocol/ration"
 	"github.com/lantern-trust/lantern/internal/validate/challenge"
 )
 
@@ -59,29 +61,41 @@ type fixedYes []*Observation
 func (y fixedYes) Evidence() (uint64, []*Observation) { return now, y }
 func (fixedYes) Kept()                                {}
 
-func TestPaddedEvidenceSpendsABatchsExcessOnly(t *testing.T) {
-	dir := t.TempDir()
-	w := open(t, dir, 1<<20)
-	round := func() (perName int64) {
-		const names = 300
+func domainOf(name string) uint64 {
+	_, domain, _ := strings.Cut(name, ".")
+	return uint64(crc32.ChecksumIEEE([]byte(domain)))
+}
+
+func TestPaddedEvidenceIsBriefForItsOwnDomainOnly(t *testing.T) {
+	w := open(t, t.TempDir(), 1<<20)
+	round := func(names int, domain func(i int) string) (perName int64) {
 		var y fixedYes
 		for i := range names {
-			y = append(y, padded(fmt.Sprintf("%d.test", i), noise))
+			y = append(y, padded(fmt.Sprint(i, ".", domain(i)), noise))
 		}
 		before, _ := w.Usage()
 		w.Keep(y)
 		w.writeEvidence()
 		after, _ := w.Usage()
-		return (after - before) / names
+		return (after - before) / int64(names)
 	}
-	if size := round(); size < 4*usualLine || size > passRoom {
+	one, many := func(int) string { return "padder.test" }, func(i int) string { return fmt.Sprint("site", i, ".test") }
+	if size := round(300, one); size < 4*usualLine || size > passRoom {
 		t.Errorf("at first a name takes %d bytes", size)
 	}
-	w.files.all[0].size += maxExcess // as after many such rounds
-	if size := round(); size > 2*usualLine {
-		t.Errorf("past the excess a name takes %d bytes", size)
+	batch := w.files.padding[now]
+	batch.excess = freeExcess + 1<<20 // as after many such rounds
+	if size := round(300, one); size > ration.EvidenceSize || batch.excess != freeExcess+1<<20 {
+		t.Errorf("past the free excess a name takes %d bytes, and the excess is %d", size, batch.excess)
 	}
-	if w.files.roomIn(series{batch: now + 1}) != passRoom {
+	if size := round(300, many); size < 4*usualLine {
+		t.Errorf("other domains' lines are cut to %d bytes", size)
+	}
+	batch.excess = maxExcess + 1
+	if size := round(300, many); size > ration.EvidenceSize {
+		t.Errorf("past the most, a name takes %d bytes", size)
+	}
+	if w.files.padding[now+1] != nil {
 		t.Error("the next batch has less room too")
 	}
 }

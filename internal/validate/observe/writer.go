@@ -44,9 +44,10 @@ type Writer struct {
 	buffered int                       // the size of notes
 }
 
-// Open returns a Writer for dir, in which notes may take budget bytes.
-func Open(d disk.Disk, dir string, p *policy.Policy, budget int64, log *slog.Logger) (*Writer, error) {
-	files, err := openFiles(d, dir, p, budget)
+// Open returns a Writer for dir, in which notes may take budget bytes. domain returns a hash of
+// a name's registered domain, which strangers cannot predict.
+func Open(d disk.Disk, dir string, p *policy.Policy, budget int64, domain func(name string) uint64, log *slog.Logger) (*Writer, error) {
+	files, err := openFiles(d, dir, p, budget, domain)
 	if err != nil {
 		return nil, err
 	}
