@@ -69,13 +69,12 @@ func (s *Server) confirmAccount(c *call, a *account.Account) error {
 		return nil
 	}
 	if !r.Local {
-		err = s.limits.seek(c.Request)
+		extra += bytesPerAccount // Nobody has paid here, and a liar can give this operator alone any number.
 	}
-	if err == nil && extra > 0 {
-		err = s.charge(c, extra)
-	}
-	if err != nil {
-		return err
+	if extra > 0 {
+		if err := s.charge(c, extra); err != nil {
+			return err
+		}
 	}
 	return s.propose(c, func(m *account.Machine) (account.Ticket, error) { return m.Confirm(thumbprint) })
 }

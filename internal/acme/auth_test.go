@@ -122,6 +122,23 @@ func TestSourceIsChargedForTheBytesOfItsAccounts(t *testing.T) {
 	}
 }
 
+// Liars can give one door any number of accounts, and its peers charge it for each that it confirms.
+func TestSourcePaysForAccountsThatItsDoorMustPassOn(t *testing.T) {
+	inWorld(t, Config{Limits: Limits{NewAccounts: 1}}, func(w *world) {
+		key := newKey()
+		must(w.client(2).Register(w.ctx, key))
+		time.Sleep(time.Second)
+		w.stop(5)
+		w.stop(6)
+		w.stop(7)
+		var err error
+		for range bytesPerAccount/100 + 1 {
+			_, err = w.client(1).Register(w.ctx, key)
+		}
+		w.refused(err, http.StatusTooManyRequests, typeRateLimited, "bytes")
+	})
+}
+
 func TestNonceIsSpentByARefusedHeader(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		door, encode := w.client(1), base64.RawURLEncoding.EncodeToString

@@ -12,6 +12,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/base/admin"
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/protocol/ration"
+	"github.com/lantern-trust/lantern/internal/storage/accountstore"
 	"github.com/lantern-trust/lantern/internal/storage/datadir"
 	"github.com/lantern-trust/lantern/internal/storage/disk"
 )
@@ -22,7 +23,10 @@ const rationsFile = "rations"
 const spacePause, savePause = time.Second, 10 * time.Minute
 
 func (o *Operator) openRations() {
-	o.space = &space{log: o.log, measure: func() (free, size uint64, err error) { return datadir.Space(o.config.Data) }}
+	o.space = &space{
+		log: o.log, accounts: filepath.Join(o.dir.ACME, accountstore.FileName),
+		measure: func() (free, size uint64, err error) { return datadir.Space(o.config.Data) },
+	}
 	saved, _ := os.ReadFile(filepath.Join(o.config.Data, rationsFile))
 	o.rations = ration.Open(saved)
 	o.metrics.MustRegister(admin.Collector(func(m admin.Metrics) {

@@ -3,6 +3,7 @@ package operator
 import (
 	"errors"
 	"log/slog"
+	"os"
 	"sync/atomic"
 )
 
@@ -20,6 +21,10 @@ const (
 
 func keptFree(size uint64) uint64 { return min(size/20, 3<<30) }
 
+// accountRoom is the size beyond which the store of accounts grows slowly: about 48 million of them,
+// or more on a disk that is larger than the recommended one.
+func accountRoom(size uint64) uint64 { return max(24e9, size/15) }
+
 func shortageOf(free, size uint64) shortage {
 	switch {
 	case free < keptFree(size):
@@ -36,12 +41,17 @@ type space struct {
 	log     *slog.Logger
 	level   atomic.Int32
 	spare   atomic.Uint64
+
+	accounts     string // the path of their store
+	manyAccounts atomic.Bool
 }
 
 // look measures the disk afresh. If it cannot, what was known stands.
 func (s *space) look() shortage {
 	if free, size, err := s.measure(); err == nil {
 		s.spare.Store(free - min(free, keptFree(size)))
+		info, err := os.Stat(s.accounts)
+		s.manyAccounts.Store(err == nil && uint64(info.Size()) > accountRoom(size))
 		if now := shortageOf(free, size); s.level.Swap(int32(now)) != int32(now) && now != roomy {
 			s.log.Warn(s.problem(now).Error(), "free_mib", free>>20)
 		}

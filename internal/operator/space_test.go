@@ -3,10 +3,20 @@ package operator
 import (
 	"errors"
 	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/acme/runner"
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/operator/desk"
 	"github.com/lantern-trust/lantern/internal/protocol/line"
+	"github.com/lantern-trust/lantern/internal/protocol/ration"
+	"github.com/lantern-trust/lantern/internal/validate"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
 )
 
 func TestAShortDiskIsNamedAndTakesNoCertificates(t *testing.T) {
@@ -30,3 +40,50 @@ func TestAShortDiskIsNamedAndTakesNoCertificates(t *testing.T) {
 		t.Error("a full disk has room for names")
 	}
 }
+
+func TestAccountsHaveAPartOfTheDisk(t *testing.T) {
+	s := &space{accounts: filepath.Join(t.TempDir(), "sparse"), measure: func() (uint64, uint64, error) { return 100e9, 350e9, nil }}
+	for size, want := range map[int64]bool{20e9: false, 25e9: true} {
+		if err := errors.Join(os.WriteFile(s.accounts, nil, 0o600), os.Truncate(s.accounts, size)); err != nil {
+			t.Fatal(err)
+		}
+		if s.look(); s.manyAccounts.Load() != want || s.Spare() != 100e9-3<<30 {
+			t.Errorf("with %d bytes of accounts, they are many: %t; %d are spare", size, !want, s.Spare())
+		}
+	}
+}
+
+type countingValidator struct {
+	runner.Validator
+	tried int
+}
+
+func (v *countingValidator) SubmitChallenge(validate.Challenge) { v.tried++ }
+
+func TestADoorPaysForTheEvidenceOfItsChallenges(t *testing.T) {
+	p, _ := policytest.New(policy.Policy{}, 7)
+	rations, v := ration.Open(nil), new(countingValidator)
+	rations.Turn(p, 0, 0)
+	w := watched{v, desk.New(deskOf{policy: p}, desk.Options{}), rations}
+	name, refused := strings.Repeat("a", 250), make(chan request.Verdict, 1)
+	for before := -1; v.tried > before; {
+		if before = v.tried; v.tried*len(name) > 8<<20 {
+			t.Fatal("a full disk takes 8 MiB of names")
+		}
+		w.SubmitChallenge(validate.Challenge{Door: 7, Name: name, Done: func(v request.Verdict) { refused <- v }})
+	}
+	if verdict := <-refused; verdict.Final || verdict.Problem != request.ServerInternal {
+		t.Errorf("the name is blamed: %+v", verdict)
+	}
+	before := v.tried
+	if w.SubmitChallenge(validate.Challenge{Door: 2, Name: name}); v.tried == before {
+		t.Error("another door is refused")
+	}
+}
+
+type deskOf struct {
+	desk.Operator
+	policy *policy.Policy
+}
+
+func (d deskOf) Newest() *policy.Policy { return d.policy }

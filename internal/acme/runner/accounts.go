@@ -298,6 +298,7 @@ func (a *Accounts) step(ctx context.Context, store *accountstore.Store, scrubbed
 	a.machine.Tick(time.Since(a.began))
 	a.machine.Follow(a.Log.Latest().Newest(a.Policy), order.NextBatch(a.Log))
 	a.machine.Cramped = a.ShortOfDisk != nil && a.ShortOfDisk()
+	a.machine.Large = a.ManyAccounts != nil && a.ManyAccounts()
 	ready := a.machine.Ready()
 	a.mu.Unlock()
 

@@ -49,6 +49,8 @@ type Options struct {
 	Disk disk.Disk // may be nil
 	// ShortOfDisk, which may be nil, says when to store far fewer accounts.
 	ShortOfDisk func() bool
+	// ManyAccounts, likewise, says when they have outgrown their part of the disk.
+	ManyAccounts func() bool
 	// Secret is known to this operator alone, and does not change when Dir is lost.
 	Secret [32]byte
 

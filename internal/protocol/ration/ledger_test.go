@@ -58,7 +58,7 @@ func (d *disk) lie(door, operators int) (got int) {
 		got += piece.Bytes
 	}
 	d.Owe(door, Cost{Bytes: got * (operators - 1)})
-	d.keep(got * operators)
+	d.keep(got * operators * 6 / 5) // Its sites also fill the brief lines of their evidence.
 	return got * operators
 }
 
@@ -77,12 +77,13 @@ func TestAUsualRequestCostsWhatTheSizingSays(t *testing.T) {
 	}
 }
 
-// The disk is that of docs/operator.md, less its write-ahead log, accounts and what is kept free.
+// The disk is that of docs/operator.md, less its write-ahead log, accounts, padded evidence and
+// what is kept free.
 // The liars also fill their own lanes with junk, whose outcome lines no ledger can refuse.
 func TestTwoLiarsTakeNothingFromHonestDoors(t *testing.T) {
 	const junkLines = 2 * 2 * 58 * 1_000_000
 	for _, operators := range []int{1, 5} {
-		d, least := newDisk((320-18-24-3)*gb), 1<<60
+		d, least := newDisk((350-18-24-8-3)*gb), 1<<60
 		for batch := range 4 * window {
 			d.next()
 			if batch >= window {

@@ -40,7 +40,7 @@ var ErrFull = errors.New("this operator has made as many changes to accounts as 
 
 var errOverBudget = errors.New("the peer has sent too many new records in this period")
 
-// A budget is what has been spent since a time.
+// A budget is what has been spent, and when it was last renewed.
 type budget struct {
 	since time.Duration
 	spent [policy.MaxOperator + 1][purses]uint64
@@ -60,6 +60,22 @@ func (m *Machine) allowance(of int, p purse) uint64 {
 		return whole / 5 * 2 // two of its periods may fall in one of a peer's
 	}
 	return whole
+}
+
+// renewBudget begins a period. Records are kept for ever, so once the store is large a purse
+// refills only slowly. One that is emptied every period then gets little, and the others stay full.
+func (m *Machine) renewBudget() {
+	m.budget.since = m.now
+	for of := range m.budget.spent {
+		for p := range purses {
+			spent := &m.budget.spent[of][p]
+			if m.Large && !m.Cramped && p != forged && p != claimed {
+				*spent -= min(*spent, m.allowance(of, p)/crampedShare)
+			} else {
+				*spent = 0
+			}
+		}
+	}
 }
 
 func (m *Machine) isSpent(of int, p purse) bool { return m.budget.spent[of][p] >= m.allowance(of, p) }

@@ -218,6 +218,29 @@ func TestAnswersHaveABudget(t *testing.T) {
 	}
 }
 
+func TestLargeStoreSlowsOnlyTheDoorsThatTakeMost(t *testing.T) {
+	o, next := newOperator(), 0
+	o.Large = true
+	flood := func(door int) (stored int) {
+		for ; o.offer(door, padded(next)); next++ {
+			stored++
+		}
+		return stored
+	}
+	whole := flood(7)
+	for period := range time.Duration(3) {
+		o.Tick((period + 1) * o.Policy.Period)
+		if stored := flood(7); stored == 0 || stored > whole/100+1 {
+			t.Fatalf("a liar has %d records stored in a period, and at first had %d", stored, whole)
+		}
+	}
+	for range whole / 10 {
+		if next++; !o.offer(2, padded(next)) {
+			t.Fatal("an honest door has no more than the liar")
+		}
+	}
+}
+
 func TestShortDiskTakesLittleFromEachDoor(t *testing.T) {
 	o := newOperator()
 	o.Cramped = true

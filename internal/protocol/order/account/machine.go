@@ -84,6 +84,8 @@ type Machine struct {
 	Config
 	// Cramped says that the disk is short. The caller may set it at any time.
 	Cramped bool
+	// Large, likewise, says that the accounts have outgrown their part of the disk.
+	Large bool
 
 	// The operators in force, and those in force for the batch after. A record is
 	// confirmed by a quorum of each.
@@ -246,7 +248,7 @@ func (m *Machine) Receive(from int, message Message) {
 func (m *Machine) Tick(uptime time.Duration) {
 	m.now = uptime
 	if uptime-m.budget.since >= m.Policy.Period {
-		m.budget = budget{since: uptime}
+		m.renewBudget()
 	}
 }
 
