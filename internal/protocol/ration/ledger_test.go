@@ -165,7 +165,7 @@ func TestAFullDiskTakesRevocations(t *testing.T) {
 		t.Errorf("a door has %d bytes, or no room for the largest decision", d.Left(2))
 	}
 	listed := 0
-	for d.Take(2, Cost{Keys: 40}) {
+	for listed <= KeyRoom && d.Take(2, Cost{Keys: 40}) {
 		listed += 40
 	}
 	if listed != KeyRoom || !d.Take(2, Cost{Bytes: usual}) || !d.Take(3, Cost{Keys: 40}) {
