@@ -32,6 +32,9 @@ func (s *Server) finalize(c *call, o *order.Order) (response, error) {
 		return response{}, tryLater(time.Second, "this operator cannot get the order a receipt; repeat the call at another, or poll the order")
 	}
 	if !o.IsFinalized() && o.Reserved == (mtc.Hash{}) {
+		if err := s.payForKey(c, r.Key); err != nil {
+			return response{}, err
+		}
 		if err := s.limits.finalize(c.account.ID, o.Names); err != nil {
 			return response{}, err
 		}

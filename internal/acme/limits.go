@@ -15,6 +15,8 @@ import (
 // for an order or an account.
 const seeksPerHour = 1000
 
+const defaultPerSource = 5000
+
 // limits applies the configured rates. It is safe for concurrent use.
 //
 // A charge's key is also how an error names it.
@@ -31,7 +33,7 @@ func newLimits(c Config, domain func(name string) string) *limits {
 		Limits: Limits{
 			Account:     cmp.Or(c.Limits.Account, 1000),
 			Domain:      cmp.Or(c.Limits.Domain, 500),
-			Source:      cmp.Or(c.Limits.Source, 5000),
+			Source:      cmp.Or(c.Limits.Source, defaultPerSource),
 			NewAccounts: cmp.Or(c.Limits.NewAccounts, 100),
 			Failures:    cmp.Or(c.Limits.Failures, 5),
 		},

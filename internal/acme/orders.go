@@ -83,6 +83,9 @@ func (s *Server) newOrder(r *http.Request) (response, error) {
 	if err := s.limits.newOrder(r, c.account.ID, names, scarcity); err != nil {
 		return response{}, err
 	}
+	if err := s.payForOrder(c, names); err != nil {
+		return response{}, err
+	}
 	err = s.Orders.Do(c.Context(), o.ID, func(m *order.Machine) error {
 		m.Place(o)
 		return nil

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/internal/protocol/ration"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -126,9 +127,15 @@ func (s *Server) submitRevocation(c *call, signer []byte, cert *mtc.Certificate,
 	default:
 		return unauthorized("%s. Another account can revoke it once it has valid authorizations for all its names at this front door", verdict.Detail)
 	}
+	refund, err := s.pay(c, ration.Claim{Cost: ration.Of(r), Name: r.Names[0]})
+	if err != nil {
+		return err
+	}
 	ctx, cancel := context.WithDeadline(c.Context(), c.deadline)
 	defer cancel()
-	_, err = s.Issuer.Submit(ctx, []*request.Request{r})
+	if _, err = s.Issuer.Submit(ctx, []*request.Request{r}); err != nil && c.Context().Err() == nil {
+		refund() // but not to one that hangs up, whose request still goes on
+	}
 	return err
 }
 

@@ -22,6 +22,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/acme/runner"
 	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/internal/protocol/ration"
 	"github.com/lantern-trust/lantern/internal/storage/disk"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
@@ -35,6 +36,8 @@ type Issuer interface {
 	Status(ctx context.Context, ids ...request.ID) ([]*api.Status, []error)
 	Changed() <-chan struct{}
 	GiveWay()
+	// Charge is that of desk.Desk.
+	Charge(ration.Claim) (refund func(), err error)
 	// Closed returns an *api.RetryError if no request could get a receipt here just now.
 	Closed() error
 	// TakeAuthorizations returns the operators that are known to let authorizations revoke.

@@ -55,6 +55,7 @@ type world struct {
 	closing atomic.Int64               // how long GiveWay takes
 	revoker revoker
 	desk    desk
+	till    till
 
 	mu          sync.Mutex
 	operators   map[int]*operator // those that are up

@@ -47,6 +47,8 @@ func (c clerk) Closed() error {
 	return nil
 }
 
+func (c clerk) Charge(claim ration.Claim) (func(), error) { return c.desk.Charge(claim) }
+
 func (c clerk) Crowded() bool { return c.validator.Crowded() }
 
 func (c clerk) Claim(names []string, visited bool, within time.Duration) time.Duration {

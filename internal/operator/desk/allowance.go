@@ -30,6 +30,7 @@ const (
 // registered account, and takes its room before anyone knows whether it is junk.
 type allowance struct {
 	configured int // requests, or zero for a part of those that are left
+	domain     func(name string) string
 	left       ration.Left
 
 	batch    uint64
@@ -82,7 +83,7 @@ func (d *Desk) claimOf(o line.Owner, r *request.Request) (c ration.Claim, count 
 		count += r.Revocation.List.Size() // Every verifier downloads it.
 	}
 	if c.Keys > 0 {
-		c.Domain, count = d.domain(r.Names[0]), count+listedKeyCost
+		c.Name, count = r.Names[0], count+listedKeyCost
 	}
 	return c, count
 }
@@ -114,14 +115,19 @@ func (a *allowance) refusal(c ration.Claim, count int) string {
 		return fmt.Sprintf("%v may submit %d small requests here in this batch, or fewer large ones; try another operator", c.Payer, requests)
 	case spent > 0 && float64(spent+c.Bytes) > own:
 		return fmt.Sprintf("%v may have %.0f KiB stored through this front door in this batch; try another operator", c.Payer, own/1024)
-	case a.needsReserve(c) && (a.keys+c.Keys > ration.KeyRoom || a.reserved[c.Domain].keys > 0 && a.reserved[c.Domain].keys+c.Keys > littleKeys):
-		return "this front door lists no more keys for " + c.Domain + " in this batch; try another operator, or revoke the certificate alone"
+	case a.needsReserve(c) && (a.keys+c.Keys > ration.KeyRoom || a.hasHadReserve(c)):
+		return "this front door lists no more keys for " + a.domain(c.Name) + " in this batch; try another operator, or revoke the certificate alone"
 	}
 	return ""
 }
 
 func (a *allowance) needsReserve(c ration.Claim) bool {
 	return c.Keys > 0 && a.keys+c.Keys > ration.KeyRoom/2
+}
+
+func (a *allowance) hasHadReserve(c ration.Claim) bool {
+	had := a.reserved[a.domain(c.Name)].keys
+	return had > 0 && had+c.Keys > littleKeys
 }
 
 // charge follows a check. Both it and the refund need the desk's lock.
@@ -131,9 +137,10 @@ func (a *allowance) charge(c ration.Claim, count int) (refund func()) {
 		addTo(a.requests, c.Payer, sign*count)
 		addTo(a.bytes, purse{c.Payer, c.Issues}, sign*c.Bytes)
 		if a.keys += sign * c.Keys; fromReserve {
-			r := cmp.Or(a.reserved[c.Domain], reserved{since: batch})
+			domain := a.domain(c.Name)
+			r := cmp.Or(a.reserved[domain], reserved{since: batch})
 			r.keys += sign * c.Keys
-			a.reserved[c.Domain] = r
+			a.reserved[domain] = r
 		}
 	}
 	add(1)

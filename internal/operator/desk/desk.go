@@ -58,7 +58,6 @@ type Options struct {
 type Desk struct {
 	operator Operator
 	now      func() time.Time
-	domain   func(name string) string
 	wake     chan struct{}
 
 	mu               sync.Mutex
@@ -99,10 +98,10 @@ func (w *waiter) calling() bool { return len(w.seats) > 0 || w.turn != nil }
 
 // New returns a desk that gives no turn until Run is called.
 func New(o Operator, opts Options) *Desk {
-	d := &Desk{operator: o, now: opts.Now, domain: opts.Domain, wake: make(chan struct{}, 1), shut: make(chan struct{}), record: line.NewRecord(accounts)}
+	d := &Desk{operator: o, now: opts.Now, wake: make(chan struct{}, 1), shut: make(chan struct{}), record: line.NewRecord(accounts)}
 	d.requests = queue{Line: line.New[waiter](maxPlaces, d.record, opts.Weigh), meters: newMeters("native")}
 	d.orders = queue{Line: line.New[waiter](maxPlaces, d.record, opts.Weigh), meters: newMeters("acme")}
-	d.allowance = allowance{configured: opts.PerSource, reserved: map[string]reserved{}}
+	d.allowance = allowance{configured: opts.PerSource, domain: opts.Domain, reserved: map[string]reserved{}}
 	span := line.ChallengeSpan(o.Newest().Period)
 	d.challenges.came.Span, d.challenges.started.Span = span, span
 	return d

@@ -63,8 +63,8 @@ type Claim struct {
 	Payer string
 	// Weight is the payer's configured limit over the default one. Less than 1 counts as 1.
 	Weight float64
-	// Domain is the registered domain for which Keys are listed.
-	Domain string
+	// Name is the first of the certificate whose key is listed. Its registered domain pays too.
+	Name string
 }
 
 // Left is what a front door can still have a quorum hold in the open batch.

@@ -1,0 +1,52 @@
+package acme
+
+import (
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/protocol/ration"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// usualKeySize is the subject key that an order pays for when it is made, so that only one with
+// a larger key than RSA's 4096 bits can be refused for want of disk at its end.
+const usualKeySize = 600
+
+// payForOrder charges for all that an order will leave on the disk.
+func (s *Server) payForOrder(c *call, names []string) error {
+	cost := ration.Of(&request.Request{Method: request.ACME, Account: c.account.Key, Names: names})
+	for _, name := range names {
+		cost = cost.Plus(ration.OfChallenge(name))
+	}
+	cost.Bytes += usualKeySize
+	_, err := s.pay(c, ration.Claim{Cost: cost})
+	return err
+}
+
+// payForKey charges for what payForOrder did not expect.
+func (s *Server) payForKey(c *call, key []byte) (err error) {
+	if len(key) > usualKeySize {
+		_, err = s.pay(c, ration.Claim{Cost: ration.Cost{Bytes: len(key) - usualKeySize, Issues: true}})
+	}
+	return err
+}
+
+// pay charges the call's source, or its account if that has a limit of its own. A limit on names
+// that is above the default raises the allowance in proportion.
+func (s *Server) pay(c *call, claim ration.Claim) (refund func(), _ error) {
+	perHour := s.limits.bySource(c.Request, "", 0, s.limits.Source).PerHour
+	claim.Payer = sourceOf(c.Request)
+	if own, special := s.limits.accounts[c.account.ID]; special {
+		claim.Payer, perHour = "account "+c.account.ID, own
+	}
+	claim.Weight = float64(perHour) / defaultPerSource
+	refund, err := s.Issuer.Charge(claim)
+	if retry, ok := errors.AsType[*api.RetryError](err); ok {
+		p := newProblem(http.StatusTooManyRequests, typeRateLimited, "%s", retry.Reason)
+		p.retryAfter = retry.After + time.Second // Retry-After has whole seconds
+		return nil, p
+	}
+	return refund, err
+}
