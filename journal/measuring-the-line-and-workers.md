@@ -61,5 +61,4 @@ see [a yes that is said again](a-yes-said-again.md).
 ## An acknowledgement with no receipt
 
 `ci/different-fives` passed twice, and then failed `P4/bad-receipt` for one order of 863: its own door showed it as finalized, with no receipt. No good request was left without a certificate.
-The order was of batch 5, around the power cut at operator 6 and the kill of operator 7. `showOrder` gives `lanternRequest` for any finalized order, so a door that learns of the finalization without
-the receipt would do this. That is a guess: the record was not kept. It is not fixed, and the test is unchanged.
+The order was of batch 5, around the power cut at operator 6 and the kill of operator 7. [Intermittent failures](intermittent-failures.md) has the cause and the fix, and also why `ci/overload` still failed.

@@ -61,6 +61,7 @@ type screen struct{ *Operator }
 
 // Prove implements frontdoor.Rules. The approvers of a decision may have changed since the start.
 func (s screen) Prove(requests []*request.Request, ids []request.ID) []error {
+	s.shareCore()
 	return s.prove(s.Newest(), requests, ids)
 }
 

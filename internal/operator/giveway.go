@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"runtime"
 	"sync"
 	"time"
 )
@@ -47,6 +48,18 @@ func (o *Operator) GiveWay() {
 	}
 }
 
+// shareCore comes before each lot of proofs that the door checks. The door leaves a core for
+// holds and votes if there is one to leave. Otherwise it must rest: Go hardly reads the
+// network while a goroutine can run, so each message would wait for many lots.
+func (o *Operator) shareCore() {
+	if onOneCore() {
+		o.GiveWay()
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func onOneCore() bool { return runtime.GOMAXPROCS(0) == 1 }
+
 // watchClose runs on the loop.
 func (s *session) watchClose() {
 	var next uint64
@@ -54,7 +67,8 @@ func (s *session) watchClose() {
 		next = last.Batch + 1
 	}
 	since := s.parts.now().Sub(s.policy.Close(next))
-	s.setClosing(since >= 0 && since < min(s.policy.Period/16, maxGiveWay))
+	within := func(d time.Duration) bool { return since >= 0 && since < min(d, maxGiveWay) }
+	s.setClosing(within(s.policy.Period/16) || within(s.policy.Period/4) && onOneCore())
 }
 
 func (s *session) setClosing(closing bool) {
