@@ -37,15 +37,16 @@ type file struct {
 	fileID
 	size   int64
 	high   uint64 // the highest Batch of its entries
-	frames map[mtc.Hash]extent
-	index  index // of the newest segment only, for the next to begin with
+	table  *table // that has its keys, if any
+	number uint16 // among that table's files
+	index  index  // of the newest segment only, for the next to begin with
 }
 
 // An extent locates a frame.
 type extent struct{ offset, size int64 }
 
 func newFile(id fileID, start int64) *file {
-	return &file{fileID: id, size: start, frames: map[mtc.Hash]extent{}, index: newIndex(start)}
+	return &file{fileID: id, size: start, index: newIndex(start)}
 }
 
 // add accounts for entries written at the file's end.
@@ -57,9 +58,6 @@ func (f *file) add(entries []Entry) {
 }
 
 func (f *file) note(e Entry, x extent) {
-	if e.Key != (mtc.Hash{}) {
-		f.frames[e.Key] = x
-	}
 	f.size, f.high = x.offset+x.size, max(f.high, e.Batch)
 }
 

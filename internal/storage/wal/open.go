@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"io"
 	"strings"
-
-	"github.com/lantern-trust/lantern/mtc"
 )
 
 // A Replay is given an entry without its Data. While it runs it may call load,
@@ -34,7 +32,7 @@ type Replay func(e Entry, load func() ([]byte, error)) error
 //	a file with any other name               ignored
 //	no files, or an older copy               accepted: only peers can tell
 func Open(fs FS, replay Replay) (*Log, error) {
-	l := &Log{fs: fs}
+	l := &Log{fs: fs, places: newPlaces()}
 	ids, err := l.list()
 	if err != nil {
 		return nil, fmt.Errorf("wal: %w", err)
@@ -109,18 +107,24 @@ func (l *Log) loadSealed(in *opened, x index, replay Replay) error {
 	if x.start() != firstEntry(len(in.index)) {
 		return in.damaged("it is not the file that was sealed")
 	}
-	f := &file{fileID: in.fileID, frames: map[mtc.Hash]extent{}}
+	f := &file{fileID: in.fileID}
 	err := x.each(func(e Entry, frame extent) error {
 		if f.note(e, frame); f.size > in.size {
 			return in.damaged("it has %d bytes, fewer than it was sealed with", in.size)
 		}
 		return replay(e, func() ([]byte, error) { return in.readFrom(in, frame, e.Key) })
 	})
-	if err == nil && f.size < in.size {
+	if err != nil {
+		return err
+	}
+	if f.size < in.size {
 		return in.damaged("it was sealed with %d bytes, and has %d", f.size, in.size)
 	}
 	l.files = append(l.files, f)
-	return err
+	return x.each(func(e Entry, frame extent) error { // only now is its highest batch known
+		l.places.note(f, e.Key, frame)
+		return nil
+	})
 }
 
 // loadTail replays the newest segment, up to the first commit that is not whole.
@@ -135,6 +139,7 @@ func (l *Log) loadTail(in *opened, replay Replay) error {
 			return err
 		}
 		f.add(entries)
+		l.places.add(f, entries)
 		for _, e := range entries {
 			if err := replay(Entry{Batch: e.Batch, Key: e.Key, Tag: e.Tag}, func() ([]byte, error) { return e.Data, nil }); err != nil {
 				return err

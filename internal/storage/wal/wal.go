@@ -59,8 +59,9 @@ type Log struct {
 	// mu guards what follows and the files' fields. It is never held during I/O.
 	mu      sync.RWMutex
 	files   []*file // in order of name
-	newest  fileID  // the highest segment and stage numbers in use
-	stopped error   // why writes are refused
+	places  places
+	newest  fileID // the highest segment and stage numbers in use
+	stopped error  // why writes are refused
 }
 
 // Commit appends entries and syncs them. It does not keep their Data.
@@ -90,7 +91,7 @@ func (l *Log) rotate(entries []Entry) error {
 		return err
 	}
 	l.tail = f
-	l.insert(f)
+	l.insert(f, entries)
 	return nil
 }
 
@@ -109,6 +110,7 @@ func (l *Log) append(entries []Entry) error {
 	}
 	l.mu.Lock()
 	l.tail.add(entries)
+	l.places.add(l.tail, entries)
 	l.mu.Unlock()
 	return l.mark(out, l.tail.size)
 }
@@ -138,14 +140,16 @@ func (l *Log) Stage(entries []Entry) error {
 			return err
 		}
 		f.index = nil
-		l.insert(f)
+		l.insert(f, entries)
 		return nil
 	})
 }
 
-func (l *Log) insert(f *file) {
+// insert adds a file that has just been created with the given entries.
+func (l *Log) insert(f *file, entries []Entry) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.places.add(f, entries)
 	i, _ := slices.BinarySearchFunc(l.files, f, func(a, b *file) int { return a.compare(b.fileID) })
 	l.files = slices.Insert(l.files, i, f)
 	if f.isSegment() {
@@ -189,12 +193,7 @@ func (l *Log) ReadPart(key mtc.Hash, start, end int) ([]byte, error) {
 func (l *Log) find(key mtc.Hash) (*file, extent) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	for _, f := range slices.Backward(l.files) {
-		if x, ok := f.frames[key]; ok {
-			return f, x
-		}
-	}
-	return nil, extent{}
+	return l.places.find(key)
 }
 
 // Prune drops files whose entries all have a Batch less than below. It drops
@@ -231,6 +230,7 @@ func (l *Log) forget(below uint64) (dropped []*file) {
 		}
 	}
 	l.files = kept
+	l.places.forget(dropped)
 	return dropped
 }
 

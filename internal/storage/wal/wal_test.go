@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -237,4 +238,31 @@ func BenchmarkCommit(b *testing.B) {
 	for b.Loop() {
 		must(b, log.Commit([]wal.Entry{{Data: make([]byte, 200)}}))
 	}
+}
+
+// BenchmarkReadAmongManyFiles looks for keys that are not there, as each new order does.
+func BenchmarkReadAmongManyFiles(b *testing.B) {
+	const files, each = 100, 20_000
+	log := open(b, wal.Dir(b.TempDir()))
+	heap := func() float64 {
+		var m runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&m)
+		return float64(m.HeapAlloc)
+	}
+	before := heap()
+	for f := range files {
+		entries := make([]wal.Entry, each)
+		for i := range entries {
+			entries[i] = wal.Entry{Batch: uint64(f * 7 / files), Key: key(f*each + i)}
+		}
+		must(b, log.Stage(entries))
+	}
+	used := heap() - before
+	for id := files * each; b.Loop(); id++ {
+		if _, err := log.Read(key(id)); !errors.Is(err, wal.ErrNotFound) {
+			b.Fatal(err)
+		}
+	}
+	b.ReportMetric(used/(files*each), "B/entry")
 }
