@@ -15,7 +15,7 @@ func TestOnlyAKeyThatPassedIsRemembered(t *testing.T) {
 		if err := test.Check(good); err != nil || !test.passed.has(good) {
 			t.Errorf("a good key: %v", err)
 		}
-		if test.Check(weak) == nil {
+		if first, second := test.Check(weak), test.Check(weak); first == nil || second == nil {
 			t.Error("a key of small order passed")
 		}
 	}
