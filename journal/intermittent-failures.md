@@ -62,4 +62,4 @@ would cost a short period a quarter of its time whenever a leader is down.
 ## Orders held for nothing
 
 `different-fives` also lost up to six good requests, each to a time-out at `newOrder`. A door with a long line held a new order for the whole 20 s, though that line was gone in two. Even passing runs had receipts after 41 to 43 s,
-of the 60 that an owner waits.
+of the 60 that an owner waits. A held order now looks again after half of the expected wait. The slowest receipt then took 21 and 22 s in two runs, and the run 45 s in place of 68.
