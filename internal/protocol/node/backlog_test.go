@@ -19,13 +19,14 @@ func TestHowLongSettledNamesMakeRoom(t *testing.T) {
 		s.Tick(s.clock)
 		const door = 2
 		b, began := s.checks.backlog, s.clock
-		b.add(door, work{open: int32(openFloors * b.floor())})
 		b.settled.Add(s.now, 5)
 		for _, then := range []struct {
 			after time.Duration
 			room  int
 		}{{span * 7 / 8, 5}, {span * 9 / 8, 0}} {
-			if s.Tick(began.Add(then.after)); b.room(door) != then.room {
+			s.Tick(began.Add(then.after))
+			b.add(door, work{open: int32(openFloors*b.newFloor()) - b.all.open}) // The floor is used up.
+			if b.room(door) != then.room {
 				t.Errorf("at a period of %v, five names that settled %v ago make room for %d, want %d", period, then.after, b.room(door), then.room)
 			}
 		}
