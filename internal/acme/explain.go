@@ -74,7 +74,9 @@ func explainVerdicts(p *policy.Policy, subject string, verdicts []api.Verdict) *
 	if passed != 0 {
 		parts = append(parts, "Passed at "+nameOperators(p, passed))
 	}
-	if silent := p.Members() &^ heard; silent != 0 {
+	if silent := p.Members() &^ heard; silent != 0 && passed == 0 && kind != typeServerInternal {
+		parts = append(parts, "That settles it, with no result from "+nameOperators(p, silent))
+	} else if silent != 0 {
 		parts = append(parts, "No result from "+nameOperators(p, silent))
 	}
 	if hint != "" {

@@ -22,6 +22,7 @@ import (
 // A desk stands in for every operator's line. It gives turns at once, unless it is shut.
 type desk struct {
 	mu        sync.Mutex
+	busy      bool
 	shut      bool
 	closed    error
 	expect    time.Duration
@@ -81,6 +82,7 @@ func (d *desk) length() int { return with(d, func() int { return len(d.waiting) 
 func (d *desk) Expect(line.Owner) time.Duration {
 	return with(d, func() time.Duration { return d.expect })
 }
+func (d *desk) Busy() bool { return with(d, func() bool { return d.busy }) }
 func (d *desk) Standing(o line.Owner) line.Standing {
 	return with(d, func() line.Standing { return d.standings[o.Account] })
 }

@@ -69,7 +69,7 @@ func openOrders(o *Options, accounts *Accounts) (*Orders, error) {
 		out: packer{kind: forOrders, send: o.Send}, complaints: rate.Sometimes{Interval: time.Minute}, began: time.Now(), stored: newPromise(),
 		machine: order.New(order.Config{
 			Policy: o.Policy, Self: o.Self, Secret: o.Secret, Timeout: o.Validator.Timeout(),
-			Storage: store, Log: o.Log, Accounts: accounts, Up: o.Line.Up,
+			Storage: store, Log: o.Log, Accounts: accounts, Up: o.Line.Up, Busy: o.Line.Busy,
 		}),
 		jobs: map[request.ID][]validate.Job{}, seeks: map[mtc.Hash]*promise{}, places: map[mtc.Hash]*place{},
 		watches: map[mtc.Hash][]watch{}, doubtful: map[mtc.Hash]uint64{},

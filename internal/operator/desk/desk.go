@@ -176,6 +176,9 @@ func (d *Desk) turns(q *queue) (turns []*place) {
 		}
 		turns = append(turns, p)
 	}
+	if q == &d.orders && q.Len() > 0 && d.room(q, now) <= 0 {
+		d.challenges.busyAt = now
+	}
 	return turns
 }
 

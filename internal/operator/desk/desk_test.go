@@ -299,6 +299,32 @@ func TestOrdersHaveTurnsAsThereIsRoom(t *testing.T) {
 	})
 }
 
+func TestDeskIsBusyForAWhileAfterWorkHasHadToWait(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		want := func(when string, want bool) {
+			o.t.Helper()
+			if synctest.Wait(); o.Busy() != want {
+				o.t.Errorf("%s: busy is %v", when, !want)
+			}
+		}
+		join := func() { o.Join(line.Owner{}, []string{"a.test"}, true, func(bool) {}) }
+		o.allow(0, 1)
+		join()
+		want("with room", false)
+		join()
+		want("with none", true)
+		o.allow(0, 1)
+		time.Sleep(time.Minute)
+		for range 21 {
+			o.Watch(validate.Challenge{})
+		}
+		o.Load(line.Validator{Sound: true, Sockets: 20})
+		want("while names wait for their own sites", false)
+		o.Load(line.Validator{Sound: true, Queued: true, Sockets: 20})
+		want("while they wait for the validator", true)
+	})
+}
+
 func TestRoomForChallengesFollowsTheirStarts(t *testing.T) {
 	inOffice(t, 0, func(o *office) {
 		want := func(when string, want int) {

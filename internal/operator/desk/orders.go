@@ -17,6 +17,9 @@ const arrivalTime = 500 * time.Millisecond
 // other operators are slow, or only some sites are slow to them.
 const probeEvery = time.Second
 
+// busySpans outlasts the sockets that silent sites took while there was last room.
+const busySpans = 8
+
 // Join implements line.Orders.
 func (d *Desk) Join(o line.Owner, names []string, visited bool, turn func(granted bool)) (leave func() bool) {
 	p := &place{Owner: o, Names: len(names), Value: waiter{names: names, visited: visited, turn: turn}}
@@ -81,6 +84,13 @@ func (d *Desk) Lag(names int) {
 	d.challenges.lagging += names
 }
 
+// Busy implements line.Orders.
+func (d *Desk) Busy() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return time.Since(d.challenges.busyAt) < busySpans*d.challenges.started.Span
+}
+
 // Up implements line.Orders.
 func (d *Desk) Up() policy.Set {
 	d.mu.Lock()
@@ -96,6 +106,7 @@ type challenges struct {
 
 	lagging  int       // of this door's own
 	lastTurn time.Time // likewise
+	busyAt   time.Time
 }
 
 // room returns what each of so many doors may add.
@@ -108,6 +119,9 @@ func (c *challenges) room(v line.Validator, doors int) (room line.ByDoor) {
 		waiting = min(waiting, c.came.Sum(now))
 	}
 	started, floor := c.started.Sum(now), v.Floor(3*c.started.Span)
+	if v.Queued && waiting > floor {
+		c.busyAt = now
+	}
 	for door, own := range c.byDoor {
 		room[door] = v.Room(line.Against(waiting, own, doors), started, floor)
 	}

@@ -27,6 +27,8 @@ type Orders interface {
 	// count as waiting, so that turns follow the fifth validator whatever liars claim. They
 	// never stop the turns altogether.
 	Lag(names int)
+	// Busy reports whether orders have lately waited for room, or challenges for this validator.
+	Busy() bool
 	// Up returns the operators in force that have been heard from lately, and this one.
 	Up() policy.Set
 }

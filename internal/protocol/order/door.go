@@ -60,12 +60,12 @@ func (m *Machine) Waits(id mtc.Hash) (waits, hadTurn bool) {
 	return false, false
 }
 
-// Turn has every operator try the challenges of an order that wait. Their time starts now.
+// Turn has the operators try the challenges of an order that wait. Their time starts now.
 // source comes back in each [Conclusion].
 func (m *Machine) Turn(id mtc.Hash, source string) {
 	if o, err := m.ownOrder(id); err == nil && !o.PastTrying(m.Policy, NextBatch(m.Log), m.clock) {
 		for name := range m.untried(o) {
-			m.ask(m.open(o, name, source))
+			m.ask(m.open(o, name, source), m.members)
 		}
 	}
 }

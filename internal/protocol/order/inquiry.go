@@ -30,8 +30,7 @@ type Conclusion struct {
 
 // door is the state of a front door's inquiries.
 type door struct {
-	// inquiries are in the order of their start. One that is concluded stays until
-	// it has shown who was late, and who missed its deadline.
+	// An inquiry that is concluded stays until it has shown who was late, and who missed its deadline.
 	inquiries []*inquiry
 	byID      map[AuthzID]*inquiry
 	byOrder   map[mtc.Hash]*siblings // of the inquiries that are not concluded
@@ -62,6 +61,10 @@ type inquiry struct {
 	noes           []OperatorResult
 	passes         Passes
 
+	// spared are not asked until followAt, or until the scouts show that it is needed.
+	spared   policy.Set
+	followAt time.Duration
+
 	began, nextAsk time.Duration
 	passedHere     time.Duration // when, if it has
 	// lastCall is when the order is about to expire, and cannot wait for a late operator.
@@ -84,6 +87,7 @@ func (m *Machine) open(o *Order, name int, source string) *inquiry {
 	}
 	d.inquiries, d.byID[in.id] = append(d.inquiries, in), in
 	in.open, in.asking[name] = in.open+1, true
+	m.chooseScouts(in, o)
 	return in
 }
 
@@ -105,10 +109,13 @@ func (m *Machine) decided(in *inquiry, counted policy.Set) bool {
 	return (in.passed&counted).Len() >= m.Policy.Quorum || (counted&^in.failed).Len() < m.Policy.Quorum
 }
 
-func (m *Machine) ask(in *inquiry) {
+// unanswered returns the operators that have been asked, and have given no result.
+func (m *Machine) unanswered(in *inquiry) policy.Set { return m.members &^ (in.spared | in.heard()) }
+
+func (m *Machine) ask(in *inquiry, whom policy.Set) {
 	in.nextAsk = m.now + min(max(askAfter, m.now-in.began), maxAskGap)
 	var ask Message = in.ask // one copy for all
-	for operator := range (m.members &^ in.heard()).All() {
+	for operator := range (whom & m.unanswered(in)).All() {
 		m.send(operator, ask)
 	}
 }
@@ -116,7 +123,7 @@ func (m *Machine) ask(in *inquiry) {
 // askAgain repeats what an operator may have missed while it was away.
 func (m *Machine) askAgain(operator int) {
 	for _, in := range m.door.inquiries {
-		if !in.concluded && !in.heard().Has(operator) {
+		if !in.concluded && m.unanswered(in).Has(operator) {
 			m.send(operator, in.ask)
 		}
 	}
@@ -125,7 +132,11 @@ func (m *Machine) askAgain(operator int) {
 // hear takes an operator's answer. Its first result stands.
 func (m *Machine) hear(from int, a Answer) {
 	in := m.door.byID[a.Authz]
-	if in == nil || !a.Tried || in.heard().Has(from) {
+	if in == nil || !m.unanswered(in).Has(from) {
+		return
+	}
+	if !a.Tried {
+		in.followAt = m.now
 		return
 	}
 	if a.Verdict.Yes() {
@@ -163,7 +174,7 @@ func (m *Machine) reviewInquiries() {
 			m.concludeIfEnough(in)
 		}
 		if !in.concluded && m.now >= in.nextAsk {
-			m.ask(in)
+			m.ask(in, m.members)
 		}
 		if !in.concluded && in.began >= m.door.promptAt && m.hasLagged(in) && in.heard().Len() < m.Policy.Quorum {
 			lag++
@@ -185,9 +196,10 @@ func (m *Machine) reviewInquiries() {
 // up to the challenge's deadline. If even then too few have an opinion, that is an
 // outage and not the owner's fault, and it goes on as long again.
 func (m *Machine) concludeIfEnough(in *inquiry) {
+	m.followUnlessSettling(in)
 	waited, patience := m.now-in.began, m.patience()
 	counted := m.lasting &^ in.lost // all names of an order must pass at the same operators
-	awaited := m.awaited(in.passed&counted) & counted &^ in.heard()
+	awaited := m.awaited(in.passed&counted) & counted & m.unanswered(in)
 	if m.now >= in.lastCall {
 		awaited &^= m.pace.late
 	}

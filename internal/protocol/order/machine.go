@@ -54,6 +54,8 @@ type Config struct {
 	Accounts account.Records
 	// Up returns the operators that the node has heard from lately.
 	Up func() policy.Set
+	// Busy reports whether the operators have lately had more to check than they could.
+	Busy func() bool
 }
 
 // Ready is what the machine wants done. Orders must be on disk before the rest is
