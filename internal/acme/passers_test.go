@@ -164,3 +164,24 @@ func TestFinalizeFailsIfItsOrderIsRejectedWithNoReceipt(t *testing.T) {
 		w.refused(a.Finalize(w.ctx, o, newKey()), 500, typeServerInternal, "4 of 7")
 	})
 }
+
+func TestOperatorThatCannotTellAsItComesBackIsAskedAgainSoon(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a, tries := w.owner(), 0
+		w.site = func(operator int, _ validate.Challenge) (request.Verdict, time.Duration) {
+			if operator == 6 {
+				if tries++; tries == 1 {
+					return request.Refusal(request.ServerInternal, 0, "it is recovering"), 0
+				}
+			}
+			return map[int]request.Verdict{7: timedOut}[operator], 0
+		}
+		w.stop(6)
+		time.Sleep(time.Second)
+		began := time.Now()
+		time.AfterFunc(9*time.Second, func() { w.start(6) })
+		if w.ready(a, "a.test"); time.Since(began) > 15*time.Second { // The door's own repeat is at 16 s.
+			t.Errorf("the order was ready after %v", time.Since(began))
+		}
+	})
+}

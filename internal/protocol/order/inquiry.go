@@ -137,6 +137,9 @@ func (m *Machine) hear(from int, a Answer) {
 	}
 	if !a.Tried {
 		in.followAt = m.now
+		if c := &m.pace.operators[from]; m.now < c.nextAskAgain {
+			c.wasAway = true // It has only just come back, and may still be recovering.
+		}
 		return
 	}
 	if a.Verdict.Yes() {
