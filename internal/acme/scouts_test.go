@@ -33,9 +33,14 @@ func TestBusyOperatorsShareJunkAndAllTryAGoodSite(t *testing.T) {
 		}
 
 		// The others have the whole of their time, though the scouts took as long.
-		w.sitesShow(w.policy.Members(), request.Verdict{}, siteTimeout*3/2)
-		if passers := w.validators(w.finalized(a, "good.test").Request); passers != w.policy.Members() {
-			t.Errorf("a slow site has the yeses of %v", passers)
+		const slow = 40 * time.Second
+		began, visits := time.Now(), 0
+		w.site = func(int, validate.Challenge) (request.Verdict, time.Duration) {
+			visits++
+			return request.Verdict{}, slow + time.Duration(visits/7)*10*time.Second
+		}
+		if w.ready(a, "good.test"); visits != 7 || time.Since(began) < 2*slow+10*time.Second {
+			t.Errorf("a slow site was valid after %v, and had %d visits", time.Since(began), visits)
 		}
 	})
 }
