@@ -15,6 +15,9 @@ const (
 	// part is what is left of a batch, or of this door's share of the disk, over what one payer
 	// may have taken of it. As room runs out the largest stop first, and some is always left.
 	part = 16
+	// pacedPart of each is given out only as the period passes. Those who have taken the rest at
+	// its start have then had their part, and it goes to whoever comes later.
+	pacedPart = 4
 	// revokingPart makes the disk that a payer has for revocations so much less than for certificates.
 	revokingPart = 8
 	// listedKeyCost is added to a request's count for a compromised key, so that one
@@ -95,19 +98,27 @@ func (d *Desk) checkAllowance(c ration.Claim, count int) error {
 		a.batch, a.requests, a.bytes, a.keys = open, map[string]int{}, map[purse]int{}, 0
 		maps.DeleteFunc(a.reserved, func(_ string, r reserved) bool { return r.since+keysRemembered <= open })
 	}
-	if reason := a.refusal(c, count); reason != "" {
+	if reason := a.refusal(c, count, int(p.At(a.batch).Capacity), p.Close(a.batch).Sub(now).Seconds()/p.Period.Seconds()); reason != "" {
 		return &api.RetryError{Reason: reason, After: p.Close(a.batch).Sub(now)}
 	}
 	return nil
 }
 
 // refusal lets a payer's first request pass whatever it costs, since no wait would make it cheaper.
-func (a *allowance) refusal(c ration.Claim, count int) string {
-	requests, bytes := cmp.Or(a.configured, max(a.left.Requests/part, api.MaxBulk)), a.left.Bytes
+// toCome is the part of the period that has yet to pass.
+func (a *allowance) refusal(c ration.Claim, count, capacity int, toCome float64) string {
+	held := func(whole int) int { return int(float64(whole/pacedPart) * min(toCome, 1)) }
+	requests, bytes := (a.left.Requests-held(capacity))/part, a.left.Bytes
+	if capacity < part*api.MaxBulk { // One call may fill so small a batch.
+		requests = api.MaxBulk
+	}
+	requests = cmp.Or(a.configured, max(requests, part))
+	paced := bytes - held(bytes+a.left.Spent)
 	if !c.Issues {
 		bytes = min(bytes, bytes/revokingPart) + ration.Reserve
+		paced = bytes
 	}
-	own := float64(bytes) / part * max(c.Weight, 1)
+	own := float64(max(paced, 0)) / part * max(c.Weight, 1)
 	switch counted, spent := a.requests[c.Payer], a.bytes[purse{c.Payer, c.Issues}]; {
 	case bytes <= 0:
 		return "this front door has used its share of the operators' disks for this batch; try another operator"

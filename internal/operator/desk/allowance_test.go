@@ -40,6 +40,7 @@ func (o *office) send(source string, r *request.Request, most int) (taken int) {
 		o.allowance.charge(claim, count)
 		o.allowance.left.Requests--
 		o.allowance.left.Bytes -= claim.Bytes
+		o.allowance.left.Spent += claim.Bytes
 	}
 	return taken
 }
@@ -50,6 +51,7 @@ const endless = 1 << 30
 func TestOneAddressCannotFillTheDiskOrTheLists(t *testing.T) {
 	const window = 336
 	inOffice(t, 0, func(o *office) {
+		time.Sleep(o.policy.Period - time.Minute) // when it can have most
 		spend := func(r *request.Request, left ration.Left) int {
 			time.Sleep(o.policy.Period)
 			o.SetLeft(left)
@@ -89,11 +91,14 @@ func TestGreedyAddressesLeaveRoomForOthers(t *testing.T) {
 	} {
 		inOffice(t, 0, func(o *office) {
 			o.SetLeft(c.left)
-			for source := range 50 {
-				o.send(fmt.Sprint(source), c.r, endless)
-			}
-			if got, left := o.send("modest", sized(294, 0), 500), o.allowance.left; got < 500 || left.Requests < 10_000 {
-				t.Errorf("%s: another gets %d of 500, and %+v is left", name, got, left)
+			for minute := 0; minute < 60; minute += 5 {
+				for source := range 500 {
+					o.send(fmt.Sprint(source), c.r, endless)
+				}
+				if got := o.send(fmt.Sprint("modest", minute), sized(294, 0), 1); got == 0 || o.allowance.left.Requests < 10_000 {
+					t.Fatalf("%s: after %d minutes another is refused, and %+v is left", name, minute, o.allowance.left)
+				}
+				time.Sleep(5 * time.Minute)
 			}
 		})
 	}

@@ -42,7 +42,10 @@ type Summary struct {
 }
 
 func (n *Node) Summary() Summary {
-	left := ration.Left{Requests: int(n.Policy.Capacity) - int(n.intake.offered(n.Policy.OpenBatch(n.clock))), Bytes: n.admission.diskLeft()}
+	left := ration.Left{
+		Requests: int(n.Policy.Capacity) - int(n.intake.offered(n.Policy.OpenBatch(n.clock))),
+		Bytes:    n.admission.diskLeft(), Spent: n.lanes.rations.Spent(n.Self),
+	}
 	return Summary{
 		n.peers.recovering(), n.signer.outcomes, n.signer.latest, n.peers.confirmed, n.intake.closed(), n.intake.credit(),
 		left, n.peers.up(), n.intake.doors(), n.newest, n.signer.publishedCount(),

@@ -71,4 +71,5 @@ type Claim struct {
 type Left struct {
 	Requests int // of the policy's capacity, which all doors share
 	Bytes    int // of the door's own share; it may be negative
+	Spent    int // the bytes that it has had
 }

@@ -119,6 +119,16 @@ func (l *Ledger) Left(door int) int {
 	return l.share[door] - l.book.Bytes[door]
 }
 
+// Spent returns the bytes that a door has had in the open batch.
+func (l *Ledger) Spent(door int) int {
+	if l == nil {
+		return 0
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.book.Bytes[door]
+}
+
 // Take charges a door if it can afford the cost, and reports whether it could.
 func (l *Ledger) Take(door int, c Cost) bool { return l.charge(door, c, false) }
 
