@@ -1,0 +1,76 @@
+//go:build drill
+
+package operator_test
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/client"
+	"github.com/lantern-trust/lantern/internal/lab/labtest"
+	"github.com/lantern-trust/lantern/internal/operator/issuertest"
+	"github.com/lantern-trust/lantern/internal/protocol/ration"
+	"github.com/lantern-trust/lantern/internal/storage/datadir"
+	"github.com/lantern-trust/lantern/request"
+)
+
+func TestADoorThatHasHadItsShareOfThreeDisksOnlyRevokes(t *testing.T) {
+	if free, _, err := datadir.Space(t.TempDir()); err != nil || free < 25e9 {
+		t.Skip("with under 25 GB free, other tests' files would move the shares")
+	}
+	t.Parallel()
+	lab := labtest.Start(t, labtest.Options{Scenario: "consortium = { period = '3s', cores = 2 }"})
+	c, account := client.New(lab.Policy, client.Options{}), issuertest.NewKey()
+	order := func(name string) *request.Request {
+		r, err := c.NewRequest(account.Public(), issuertest.SPKI(issuertest.NewKey()), request.DNS01, name)
+		must(t, err)
+		challenges, err := client.Challenges(lab.Policy, r)
+		must(t, err)
+		must(t, lab.Sites.AddRecord(fmt.Sprintf("_acme-challenge.%s TXT %q", name, request.TXTValue(challenges[0].KeyAuthorization))))
+		must(t, request.Sign(lab.Policy, account, r))
+		return r
+	}
+	send := func(door int, r *request.Request) error {
+		_, errs, err := client.NewOperator(lab.Operator(door).URL, http.DefaultClient).Submit(t.Context(), r)
+		must(t, err)
+		return errs[0]
+	}
+
+	for _, number := range []int{5, 6, 7} {
+		n := lab.Operator(number)
+		must(t, n.Stop())
+		path := filepath.Join(n.Data, "rations")
+		saved, err := os.ReadFile(path)
+		must(t, err)
+		// Door 1 takes a little more than the steady rate until it owes 2 MiB a batch.
+		l := ration.Open(saved)
+		for batch := uint64(0); ; batch ^= 1 {
+			if l.Turn(lab.Policy, batch, 20e9); l.Left(1) < -2<<20 {
+				break
+			}
+			l.Owe(1, ration.Cost{Bytes: 100 << 20})
+		}
+		must(t, os.WriteFile(path, l.Marshal(), 0o600))
+		must(t, n.Start())
+		must(t, n.AwaitReady(t.Context()))
+	}
+	time.Sleep(lab.Policy.Period)
+
+	if err := send(1, order("a.test")); err == nil || !strings.Contains(err.Error(), "share of the operators' disks") {
+		t.Errorf("door 1 says %v", err)
+	}
+	r := order("b.test")
+	must(t, send(2, r))
+	revocation, err := c.NewRevocation(t.Context(), client.Revocation{Certificate: awaitOutcome(t, lab, 1, r.ID(lab.Policy)).Certificate, Signer: account})
+	must(t, err)
+	must(t, send(1, revocation))
+	must(t, c.Wait(t.Context(), revocation)[0].Err)
+	if log := lab.Operator(5).LogTail(200); !strings.Contains(log, "have used their shares") {
+		t.Errorf("the operator does not say so: %s", log)
+	}
+}
