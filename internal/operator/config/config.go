@@ -87,7 +87,7 @@ type Intake struct {
 	// Rate is accepted and has no effect: an operator takes work as it gets work done.
 	Rate int `toml:"rate,omitempty"`
 	// PerSource is the requests that one source may submit through this
-	// operator's API in a batch. Zero takes a sixteenth of the policy's capacity.
+	// operator's API in a batch. Zero takes a sixteenth of what is left of the batch.
 	PerSource int `toml:"per_source,omitempty"`
 }
 

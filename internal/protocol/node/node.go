@@ -12,7 +12,7 @@
 //	fetch.go     asking peers for what is missing, by hash
 //	accuse.go    keeping proofs that an operator lied
 //	signing.go   the last decided window: recorded, signed once, published
-//	lanes.go     everyone's lanes, and the parcels that they hold
+//	lanes.go     everyone's lanes, and the parcels that they hold; pay.go charges for those
 //	carry.go     what one batch leaves for the next
 //	turns.go     which operators validate a parcel first
 //	backlog.go   the work that has been promised, and the rule for promising more
