@@ -72,7 +72,9 @@ Where only a part is superseded, the rest is current. The [manual](../README.md#
 | [acme-overload](acme-overload.md) | Refusing new orders under overload | Superseded by [acme-line](acme-line.md) |
 | [acme-line](acme-line.md) | Orders in the line | Current |
 | [acme-budget](acme-budget.md) | What a front door may make others store | Current |
-| [acme-past-its-limit](acme-past-its-limit.md) | Why overloaded ACME doors lose clients, and two cures that failed | Open |
+| [acme-past-its-limit](acme-past-its-limit.md) | Why overloaded ACME doors lose clients, and two cures that failed | Superseded by [acme-entrance](acme-entrance.md) |
+| [acme-entrance](acme-entrance.md) | Letting calls in by rounds, and keeping waiting clients quiet | Current |
+| [acme-scouts](acme-scouts.md) | Three operators first for challenges, while all are busy | Current |
 | [accounts-under-liars](accounts-under-liars.md) | Accounts that no record can stop | Current |
 | [waiting-crowd](waiting-crowd.md) | More waiting clients than a door has files | Current |
 | [stock-renewals](stock-renewals.md) | A stock client's renewal must not take a site down | Current |

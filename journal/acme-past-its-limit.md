@@ -1,7 +1,7 @@
 # ACME past its limit
 
-**The problem.** Offered more than they can do, ACME doors should go on issuing at their best rate. They do not. This entry has what was tried, since
-it is the main thing left. All runs are `acme-reissue` on separate 8-core machines with four workers each, a 60 s period, and one run of each build.
+**The problem.** Offered more than they can do, ACME doors should go on issuing at their best rate. They did not. This entry has what was tried
+first. All runs are `acme-reissue` on separate 8-core machines with four workers each, a 60 s period, and one run of each build.
 
 | Build | Good orders offered a second | Entries in the first and second batch |
 |---|---|---|
@@ -31,5 +31,7 @@ finalized. Its room follows the challenges that the validator *starts*. With wor
 On `hard-day` 7,574 of the busiest door's 10,900 connections were new orders that were being held. That left no room to hold the polls of orders under way, which
 came back at 7,000 a second. Work that has begun should outrank work that has not, and here it is the other way round.
 
-**What we would try next.** Clock new orders by the orders that *end* at this door, as holds are clocked by verdicts. Let held new orders have only the room that polls leave.
+[The entrance](acme-entrance.md) and [the scouts](acme-scouts.md) came of this.
+
+**What we meant to try next.** Clock new orders by the orders that *end* at this door, as holds are clocked by verdicts. Let held new orders have only the room that polls leave.
 Keep the place of a waiting order at its worker, so that its polls never reach the core.
