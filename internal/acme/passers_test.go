@@ -1,12 +1,14 @@
 package acme
 
 import (
+	"fmt"
 	"path"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
@@ -182,6 +184,38 @@ func TestOperatorThatCannotTellAsItComesBackIsAskedAgainSoon(t *testing.T) {
 		time.AfterFunc(9*time.Second, func() { w.start(6) })
 		if w.ready(a, "a.test"); time.Since(began) > 15*time.Second { // The door's own repeat is at 16 s.
 			t.Errorf("the order was ready after %v", time.Since(began))
+		}
+	})
+}
+
+func TestOrderThatWouldExpireAtALateOperatorsPaceDoesWithoutIt(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		const slow = 20 * time.Second
+		a := w.owner()
+		w.stop(7)
+		w.sitesShow(operators(6), request.Verdict{}, slow)
+		for i := range 10 {
+			w.ready(a, fmt.Sprint(i, ".test"))
+		}
+		var names []string
+		for i := range 30 {
+			names = append(names, fmt.Sprint(i, ".a.test"))
+		}
+		oneByOne := func(left time.Duration) time.Duration {
+			w.skew.Store(0)
+			o, began := must(a.NewOrder(w.ctx, names...)), time.Now()
+			terms := order.Terms{Batch: w.operator(1).server.published()}
+			w.skew.Store(int64(time.Until(terms.Expiry(w.policy)) - w.policy.Period/4 - left))
+			for _, url := range o.Authorizations {
+				w.ok(a.Validate(w.ctx, &acmeclient.Order{Authorizations: []string{url}}, request.DNS01))
+			}
+			return time.Since(began)
+		}
+		if took := oneByOne(40 * slow); took < 30*slow {
+			t.Errorf("with time for a sixth pass of each name, the order took %v", took)
+		}
+		if took := oneByOne(20 * slow); took > 2*slow {
+			t.Errorf("with time for only some, it took %v", took)
 		}
 	})
 }

@@ -44,9 +44,9 @@ type door struct {
 
 // siblings is what the inquiries of one order share.
 type siblings struct {
-	open   int
-	asking [request.MaxNames]bool // by name; it spares a long order a look-up for each
-	source string
+	open, unstarted int
+	asking          [request.MaxNames]bool // by name; it spares a long order a look-up for each
+	source          string
 	// lost is [Machine.lostTo] of the order, so that waiting reads nothing.
 	lost policy.Set
 }
@@ -87,6 +87,12 @@ func (m *Machine) open(o *Order, name int, source string) *inquiry {
 	}
 	d.inquiries, d.byID[in.id] = append(d.inquiries, in), in
 	in.open, in.asking[name] = in.open+1, true
+	in.unstarted = 0
+	for name := range o.Authzs {
+		if o.Authzs[name].State == Pending {
+			in.unstarted++
+		}
+	}
 	m.chooseScouts(in, o)
 	return in
 }
@@ -203,13 +209,22 @@ func (m *Machine) concludeIfEnough(in *inquiry) {
 	waited, patience := m.now-in.began, m.patience()
 	counted := m.lasting &^ in.lost // all names of an order must pass at the same operators
 	awaited := m.awaited(in.passed&counted) & counted & m.unanswered(in)
-	if m.now >= in.lastCall {
+	if m.now >= in.lastChance() {
 		awaited &^= m.pace.late
 	}
 	enough := m.decided(in, counted) && (awaited == 0 || waited >= patience)
 	if enough && in.heard().Len() > m.Policy.Faults() || waited >= 2*patience {
 		m.conclude(in)
 	}
+}
+
+// lastChance is lastCall, unless the client takes its names one by one. Each then has only its share of
+// the time, since an order that must do without a late operator in the end gains nothing by waiting first.
+func (in *inquiry) lastChance() time.Duration {
+	if in.open > 1 {
+		return in.lastCall
+	}
+	return in.began + (in.lastCall-in.began)/time.Duration(1+in.unstarted)
 }
 
 // countedOn returns the operators that have passed every valid name of an order, and
