@@ -1,0 +1,29 @@
+# Three operators first, for challenges too
+
+## The problem
+
+With [the entrance](acme-entrance.md) in, `hard-day` still had a long line and idle CPU. The validator's pools showed why. Of 96,000 socket-seconds at one operator, 84,000 went to
+the 7% of visits that met silence, each for the whole 30 s. Sockets, and not CPU, set the highest rate. Natively only three [scouts](scouts.md) meet a silent site, and
+only its first name. Through ACME every operator met every name. We had ruled scouts out there "since the responses come down", but they come down only at `valid`, which the door controls.
+
+**A wrong trail.** Our first runs had every site at one address, by a slip in how we started the lab. We spent a while on a queue at that one host, which no real run has.
+
+## Options
+
+| Option | Judgement |
+|---|---|
+| An order's first name alone | certbot waits for the outcome of every name, so the rest must be tried anyway. The lab's certbot stops at the first failure, and would have shown a gain that is not there |
+| Short tries at connecting, with no socket between them | By arithmetic it halves the sockets again. But a site would no longer have the whole time-out for one handshake, which every no rests on. Not built |
+| Scouts always | Every good order takes one more visit and round trip, and an owner behind a geo-block may hear only from the three that it blocks |
+| Scouts while the line has lately lacked room, or the validator has had a queue | Chosen |
+
+The others follow at the first pass. They also follow if a scout cannot tell, goes down, takes half as long again as the time-out, or names another problem than the rest.
+Without that last rule two lying scouts would choose what the owner is told.
+
+## Orders that are taken one name at a time
+
+With one operator down and one 20 s slow, lego needs 21 s a name. An order stopped waiting for the slow one only in its last quarter of a period, and a 30-name order then expired before its finalize.
+Each name now has its share of the time that is left, so such an order does without a sixth passer from its first name. It would have ended with five in any case.
+
+We also weighed not waiting whenever that would miss the next close. An owner would take that bet: a third failure within a minute, against an hour's delay.
+But the bet is made with a receipt, and a broken receipt is worse than a late one. So orders near a close are still late by the slow operator's time.
