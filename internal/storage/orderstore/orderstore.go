@@ -5,6 +5,7 @@ package orderstore
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -61,6 +62,7 @@ type Store struct {
 	recent, older map[mtc.Hash]stored
 	cached        int       // the names in recent
 	began         time.Time // when recent was
+	commits       uint64
 	// These have this front door's orders.
 	byOwner    map[string][]listed // oldest first
 	byReplaced map[replacement]listed
@@ -70,11 +72,12 @@ type Store struct {
 type stored struct {
 	*order.Order
 	inParts bool
-	// onDisk takes the place of an order that is done with, so that no older version can.
-	onDisk bool
+	// onDisk takes the place of an order that is done with, so that no older version can. It is
+	// the number of the commit.
+	onDisk uint64
 }
 
-func (o stored) exists() bool { return o.Order != nil || o.onDisk }
+func (o stored) exists() bool { return o.Order != nil || o.onDisk != 0 }
 
 // isDoneWith reports whether an order is another front door's, and is finalized with all its
 // results. Few are read again, and they would be most of what the collector has to mark.
@@ -151,35 +154,37 @@ func (s *Store) list(o *order.Order) {
 // Order returns the newest version of an order, or [order.ErrUnknown]. One that is under way
 // is likely to be read again, and stays in the cache.
 func (s *Store) Order(id mtc.Hash) (*order.Order, error) {
-	if o, ok := s.cachedVersion(id); ok && !o.exists() {
+	seen, ok := s.cachedVersion(id)
+	if ok && !seen.exists() {
 		return nil, order.ErrUnknown
-	} else if o.Order != nil {
-		return o.Order, nil
+	} else if seen.Order != nil {
+		return seen.Order, nil
 	}
 	o, err := s.read(id)
 	if errors.Is(err, wal.ErrNotFound) {
 		return nil, order.ErrUnknown
 	} else if err == nil && !o.IsFinalized() {
-		s.keep(id, o)
+		s.keep(id, seen, o)
 	}
 	return o.Order, err
 }
 
 // Warm brings an order, or that there is none, into the cache, for a caller that is about to read it under a lock.
 func (s *Store) Warm(id mtc.Hash) {
-	if _, ok := s.cachedVersion(id); ok {
+	seen, ok := s.cachedVersion(id)
+	if ok && seen.onDisk == 0 {
 		return
 	}
 	if o, err := s.read(id); err == nil || errors.Is(err, wal.ErrNotFound) {
-		s.keep(id, o)
+		s.keep(id, seen, o)
 	}
 }
 
-// keep caches an order that has been read, unless it has changed meanwhile.
-func (s *Store) keep(id mtc.Hash, o stored) {
+// keep caches an order that has been read, unless it has changed since the cache had what was seen.
+func (s *Store) keep(id mtc.Hash, seen, o stored) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.recent[id].exists() && !s.older[id].exists() {
+	if now := cmp.Or(s.recent[id], s.older[id]); !now.exists() || now == seen {
 		s.cache(id, o)
 	}
 }
@@ -199,7 +204,7 @@ func (s *Store) cache(id mtc.Hash, o stored) {
 	if s.cached >= maxGeneration || s.cached >= generation && time.Since(s.began) >= generationTime {
 		s.older, s.recent, s.cached, s.began = s.recent, make(map[mtc.Hash]stored, len(s.recent)), 0, time.Now()
 	}
-	if o.onDisk {
+	if o.onDisk != 0 {
 		delete(s.older, id)
 	}
 	if o.Order == nil {
@@ -219,7 +224,7 @@ func weight(o *order.Order) (names int) {
 }
 
 func (s *Store) find(id mtc.Hash) (stored, error) {
-	if o, ok := s.cachedVersion(id); ok && !o.onDisk {
+	if o, ok := s.cachedVersion(id); ok && o.onDisk == 0 {
 		return o, nil
 	}
 	return s.read(id)
@@ -275,9 +280,10 @@ func (s *Store) Commit(orders []*order.Order) error {
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.commits++
 	for _, o := range orders {
 		if isDoneWith(o) {
-			s.cache(o.ID, stored{onDisk: true})
+			s.cache(o.ID, stored{onDisk: s.commits})
 		} else {
 			s.cache(o.ID, stored{Order: o, inParts: o.IsLong()})
 		}

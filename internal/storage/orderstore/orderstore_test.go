@@ -163,7 +163,7 @@ func TestLongNamesCannotSwellTheCache(t *testing.T) {
 	s, _ := open(t, wal.Dir(t.TempDir()))
 	o := &order.Order{Terms: order.Terms{Names: slices.Repeat([]string{strings.Repeat("a", 253)}, 100)}}
 	for n := range 20_000 {
-		s.keep(mtc.Hash{byte(n), byte(n >> 8)}, stored{Order: o})
+		s.keep(mtc.Hash{byte(n), byte(n >> 8)}, stored{}, stored{Order: o})
 		if size := (len(s.recent) + len(s.older)) * 100 * 253; size > 48<<20 {
 			t.Fatalf("it has %d bytes of names", size)
 		}
@@ -183,10 +183,13 @@ func TestAnOrderThatIsDoneWithLeavesTheCacheAndNoOlderVersionTakesItsPlace(t *te
 		abandoned.Abandoned = "a reason"
 		for _, versions := range [][2]*order.Order{{tried, finalized}, {finalized, abandoned}} {
 			before, after := versions[0], versions[1]
-			if err := errors.Join(s.Commit([]*order.Order{before}), s.Commit([]*order.Order{after})); err != nil {
+			err := s.Commit([]*order.Order{before})
+			seen, _ := s.cachedVersion(before.ID)
+			if err := errors.Join(err, s.Commit([]*order.Order{after})); err != nil {
 				t.Fatal(err)
 			}
-			s.keep(before.ID, stored{Order: before}) // as a slow reader would
+			s.keep(before.ID, stored{}, stored{Order: before}) // as slow readers would
+			s.keep(before.ID, seen, stored{Order: before})
 			if cached, _ := s.cachedVersion(after.ID); cached.Order != nil {
 				t.Errorf("the cache has %+v", cached.Order)
 			}
@@ -194,5 +197,20 @@ func TestAnOrderThatIsDoneWithLeavesTheCacheAndNoOlderVersionTakesItsPlace(t *te
 				t.Errorf("got %+v, %v, want %+v", got, err, after)
 			}
 		}
+	}
+}
+
+// A peer can ask about one as often as it likes, and each answer is made under the orders' lock.
+func TestWarmedOrderThatIsDoneWithNeedsNoDisk(t *testing.T) {
+	dir := t.TempDir()
+	s, _ := open(t, wal.Dir(dir))
+	o := &order.Order{ID: mtc.Hash{1}, Terms: order.Terms{Names: []string{"a.test"}}, Results: []order.Result{{Tried: true}}, KeyHash: mtc.Hash{2}}
+	err := s.Commit([]*order.Order{o})
+	s.Warm(o.ID)
+	if err := errors.Join(err, os.RemoveAll(dir)); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := s.Order(o.ID); err != nil || got.KeyHash != o.KeyHash {
+		t.Errorf("got %+v, %v", got, err)
 	}
 }
