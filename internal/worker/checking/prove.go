@@ -9,8 +9,13 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// proveWait is how long the core waits for a worker before it checks proofs itself.
-const proveWait = time.Second
+const (
+	// proveWait is how long the core waits for a worker before it checks proofs itself.
+	proveWait = time.Second
+	// maxFinalizing is the bytes of finalize calls that workers may have at once. Clients choose
+	// how many there are, and a link that has too much queued breaks.
+	maxFinalizing = 8 << 20
+)
 
 // Prove has the least busy worker check some requests' proofs, as proof.Check would. It
 // returns nil if there is none, or none answers in time.
@@ -41,8 +46,12 @@ func (w *Workers) Prove(requests []*request.Request) []error {
 
 // VerifyFinalize reports whether a worker says, in time, that a call passes acme.VerifyFinalize.
 func (w *Workers) VerifyFinalize(body, key []byte) bool {
-	r := w.leastBusy()
-	return r != nil && slices.Equal(r.ask(&task{Finalize: &finalize{body, key}}, 1), []string{""})
+	r, size := w.leastBusy(), int64(len(body)+len(key))
+	if r == nil || !w.finalizing.TryAcquire(size) {
+		return false
+	}
+	defer w.finalizing.Release(size)
+	return slices.Equal(r.ask(&task{Finalize: &finalize{body, key}}, 1), []string{""})
 }
 
 func (w *Workers) leastBusy() (r *remote) {

@@ -8,8 +8,10 @@ import (
 	"encoding/base64"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 
+	"github.com/lantern-trust/lantern/internal/protocol/order/jws"
 	"github.com/lantern-trust/lantern/internal/validate"
 )
 
@@ -55,4 +57,25 @@ func TestWorkerTestsAnAccountsKey(t *testing.T) {
 		t.Error(err)
 	}
 	c.await("it is asked about the key", func() bool { return len(asked) > 0 && slices.Equal(<-asked, good) })
+}
+
+// Anyone with an order can send finalize calls of the largest size, and need not sign them.
+func TestFloodOfFinalizeCallsBreaksNoLink(t *testing.T) {
+	c := newCore(t)
+	resume := make(chan struct{})
+	ended := c.lie(&report{Room: &validate.Room{Sockets: 1}}, func(t *task) *report {
+		<-resume // It reads more slowly than the calls come.
+		return &report{ID: t.ID, Proofs: []string{""}}
+	})
+	c.await("it is hired", func() bool { return c.validator.Sockets() > 0 })
+	var calls sync.WaitGroup
+	body := make([]byte, jws.MaxSize)
+	for range 4000 {
+		calls.Go(func() { c.VerifyFinalize(body, nil) })
+	}
+	calls.Wait()
+	close(resume)
+	if c.await("it answers again, or is gone", func() bool { return len(ended) > 0 || c.VerifyFinalize(body, nil) }); len(ended) > 0 {
+		t.Errorf("its link broke: %v", <-ended)
+	}
 }
