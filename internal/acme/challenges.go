@@ -227,5 +227,6 @@ func (s *Server) whileProcessing(c *call, authz order.Authz) (retryAfter, late t
 	if serve.RoomFor(c.Context()) >= serve.Fair { // It is held_polls that is short.
 		return pause, 0
 	}
-	return pause, min(pause, left)
+	// There may be no room to be late either, and Retry-After alone must then make the 30 polls last.
+	return pause * 2 / 3, min(pause, left)
 }

@@ -211,6 +211,10 @@ func TestStockClientsOutlastTheLineAndTheSlowestSite(t *testing.T) {
 		"held":          func(*world) {},
 		"held_polls":    func(w *world) { w.operator(1).server.held.TryAcquire(math.MaxInt32) },
 		"answered late": func(w *world) { w.room.Store(new(serve.Tight)) },
+		"no room to be late": func(w *world) {
+			w.room.Store(new(serve.Tight))
+			w.neverLate.Store(true)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, Config{}, func(w *world) {

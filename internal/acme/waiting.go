@@ -108,7 +108,9 @@ func (s *Server) putOff(w http.ResponseWriter, r *http.Request, out response) {
 	switch mayBeLate := s.Config.HeldPolls == 0; { // The setting may be all that a proxy can keep open.
 	case out.held != nil && (out.late <= holdPoll || !mayBeLate) && s.park(w, r, out.held):
 	case mayBeLate:
-		out.retryAfter = max(out.retryAfter-out.late, min(out.retryAfter, time.Second))
+		if out.held != nil { // Its Retry-After is an appointment.
+			out.retryAfter = max(out.retryAfter-out.late, min(out.retryAfter, time.Second))
+		}
 		serve.AnswerLate(w, r, out.late, answer)
 	default:
 		answer(w)

@@ -53,6 +53,9 @@ type world struct {
 	room    atomic.Pointer[serve.Room] // if it is set, calls come from a worker that has so much
 	late    atomic.Int64               // how late the last of those was to be answered
 	closing atomic.Int64               // how long GiveWay takes
+	// neverLate has late answers arrive at once, as they do when the kernel has no room for more.
+	neverLate atomic.Bool
+
 	revoker revoker
 	desk    desk
 	till    till
@@ -186,8 +189,9 @@ func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
 		letter, _ := relay.Accept(w.ctx, r.RemoteAddr, 0, *room, answers)
 		letter.Serve(o.server, r.WithContext(letter.Context(r.Context())))
 		a := <-answers
-		w.late.Store(int64(a.Delay))
-		time.Sleep(a.Delay)
+		if w.late.Store(int64(a.Delay)); !w.neverLate.Load() {
+			time.Sleep(a.Delay)
+		}
 		return &http.Response{StatusCode: a.Status(), Header: a.Header(), Body: io.NopCloser(a)}, nil
 	}
 	o.server.ServeHTTP(recorder, r)
