@@ -126,7 +126,8 @@ func (s *Server) enter(c *call) error {
 		owner.Account = c.claimedKey()
 		standing = s.Orders.Line.Standing(owner)
 	}
-	ctx, cancel := context.WithDeadline(c.Context(), c.deadline)
+	// A client can end the call's context, and must not get ahead by that.
+	ctx, cancel := context.WithDeadline(context.WithoutCancel(c.Context()), c.deadline)
 	defer cancel()
 	switch turn := s.entrance.enter(ctx, owner, standing, weights, !serve.MayHold(ctx)); {
 	case turn, standing == line.UnderWay:

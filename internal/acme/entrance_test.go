@@ -3,6 +3,8 @@ package acme
 import (
 	"context"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -67,6 +69,23 @@ func TestOnlyACallThatStartsSomethingIsRefusedForWantOfATurn(t *testing.T) {
 		start := time.Now()
 		if calls.Wait(); time.Since(start) < holdPoll || w.operator(1).server.entrance.length() > 0 {
 			t.Errorf("they waited for %v, or kept their places", time.Since(start))
+		}
+	})
+}
+
+// A client can close its half of a connection, which ends its call's context, and still read the answer.
+func TestHangingUpSkipsNoTurn(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		s, start := w.operator(1).server, time.Now()
+		w.slowDown(time.Second)
+		gone, hangUp := context.WithCancel(w.ctx)
+		hangUp()
+		const calls = 10
+		for range calls {
+			w.ok(s.enter(&call{Request: httptest.NewRequestWithContext(gone, http.MethodPost, pathRevoke, nil), deadline: time.Now().Add(holdPoll)}))
+		}
+		if took := time.Since(start); took != calls*time.Second {
+			t.Errorf("%d calls went in within %v, at one turn a second", calls, took)
 		}
 	})
 }

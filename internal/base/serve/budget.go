@@ -174,22 +174,22 @@ func (b *budget) room(c *conn) Room {
 }
 
 // mayKeep reports whether a connection may stay open after its call. Otherwise it would
-// soon be cut off, or have another cut off that is still in use.
+// soon be cut off, have another cut off that is still in use, or keep new ones out.
 func (b *budget) mayKeep() bool {
 	tight := b.files.Tight()
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	oldest := b.waiting.Front()
-	return !tight && (b.used <= b.part(forAnswers) || oldest != nil && time.Since(oldest.Value.(*conn).since) >= settled)
+	return !tight && !b.isBehind() && (b.used <= b.part(forAnswers) || oldest != nil && time.Since(oldest.Value.(*conn).since) >= settled)
 }
 
 // mayAccept reports whether a new connection is better off here than in the kernel's queue. It is not
 // while calls that the server has yet to answer fill the budget, since it could only displace another.
 func (b *budget) mayAccept() bool {
 	b.mu.Lock()
-	busy := b.used-b.idle > b.part(forBodies)
+	behind := b.isBehind()
 	b.mu.Unlock()
-	return !busy && b.files.MayAccept()
+	return !behind && b.files.MayAccept()
 }
 
 func (b *budget) connections() int64 {
@@ -199,6 +199,8 @@ func (b *budget) connections() int64 {
 }
 
 // The methods below need mu.
+
+func (b *budget) isBehind() bool { return b.used-b.idle > b.part(forBodies) }
 
 func (b *budget) hasLittle(s source.Source, more int64) bool {
 	return b.held[s]+more <= b.size/littlePart

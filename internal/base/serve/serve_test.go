@@ -295,3 +295,18 @@ func TestCrowdedListenerEndsConnectionsBeforeItMustCutThemOff(t *testing.T) {
 		t.Error("a connection is not kept, though another has long been idle")
 	}
 }
+
+// Otherwise one client could send call after call on the connections that it has, and no other would be accepted.
+func TestListenerThatTakesNoConnectionKeepsNone(t *testing.T) {
+	b := newBudget(64*plainCost, false)
+	silent := &conn{budget: b}
+	b.enter(silent, plainCost)
+	silent.setWaiting(forHead, true)
+	silent.since = time.Now().Add(-settled)
+	for b.mayAccept() {
+		b.enter(&conn{budget: b}, plainCost)
+	}
+	if b.mayKeep() {
+		t.Error("those who are in may stay, while nobody else gets in")
+	}
+}
