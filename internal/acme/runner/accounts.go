@@ -162,11 +162,9 @@ func (a *Accounts) Refusal(r *request.Request) request.Verdict {
 }
 
 // warm brings a key's record into the cache, for a caller that is about to read it under a lock.
-func (a *Accounts) warm(key []byte) {
-	if thumbprint, err := request.Thumbprint(key); err == nil {
-		if store := a.store.Load(); store != nil {
-			_, _ = store.Record(thumbprint) // that reading will meet any error again
-		}
+func (a *Accounts) warm(thumbprint string) {
+	if store := a.store.Load(); store != nil && thumbprint != "" {
+		_, _ = store.Record(thumbprint) // that reading will meet any error again
 	}
 }
 

@@ -301,10 +301,10 @@ func (s *Orders) receive(from int, messages []order.Message) {
 	for i, message := range messages {
 		switch message := message.(type) {
 		case order.Ask:
-			ask, id, _ := message.Hashed(s.Policy)
+			ask, id, thumbprint := message.Hashed(s.Policy)
 			messages[i] = ask
 			s.Store.Warm(id)
-			s.accounts.warm(ask.Terms.Account)
+			s.accounts.warm(thumbprint)
 		case order.Answer:
 			s.Store.Warm(message.Authz.Order)
 		case order.Seek:
@@ -321,7 +321,7 @@ func (s *Orders) receive(from int, messages []order.Message) {
 func (s *Orders) judge(job validate.Job) {
 	s.posted.add(func() {
 		c := order.NewCase(s.Policy, job.Request)
-		s.accounts.warm(job.Request.Account)
+		s.accounts.warm(c.Thumbprint)
 		s.gather(c.Order, func(m *order.Machine) {
 			s.jobs[job.ID] = append(s.jobs[job.ID], job)
 			m.Judge(c)
