@@ -87,6 +87,7 @@ Where only a part is superseded, the rest is current. The [manual](../README.md#
 | [serving-workers](serving-workers.md) | Serving clients from workers | Current |
 | [operating-workers](operating-workers.md) | Saying truly what workers do | Current |
 | [core-cpu](core-cpu.md) | What a core spends on each certificate | Current |
+| [core-cpu-for-an-order](core-cpu-for-an-order.md) | What a core spends on an ACME order | Current |
 
 ## The log and its readers
 
