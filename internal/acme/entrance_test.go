@@ -140,10 +140,13 @@ func TestBurstThatCannotWaitIsAnsweredLateForAWhile(t *testing.T) {
 			calls.Wait()
 			return late, refused
 		}
+		e := &w.operator(1).server.entrance
+		e.mu.Lock()
+		e.round = 2
+		e.mu.Unlock()
 		for range 2 { // The overdraft is new each time that the door has caught up.
-			w.operator(1).server.entrance.round = 2
 			time.Sleep(time.Minute)
-			for w.operator(1).server.entrance.tryEnter() {
+			for e.tryEnter() {
 			}
 			time.Sleep(time.Minute)
 			if late, refused := burst(a); late != 2*overdraftRounds || refused != 100-late-2-2*fewRounds {
