@@ -135,6 +135,7 @@ Where only a part is superseded, the rest is current. The [manual](../README.md#
 | [review-of-the-line-and-accounts](review-of-the-line-and-accounts.md) | The line, ACME orders and accounts | Current |
 | [review-of-workers](review-of-workers.md) | The workers | Shedding, and the credential's links, are superseded by [review-of-late-changes](review-of-late-changes.md) |
 | [review-of-late-changes](review-of-late-changes.md) | Late answers, caches and shortcuts; why nothing is shed | Current |
+| [review-of-the-entrance-and-scouts](review-of-the-entrance-and-scouts.md) | The entrance, scouts for challenges, and checks at workers | Current |
 
 ## Speed
 
