@@ -52,13 +52,11 @@ func (o *Operator) GiveWay() {
 // holds and votes if there is one to leave. Otherwise it must rest: Go hardly reads the
 // network while a goroutine can run, so each message would wait for many lots.
 func (o *Operator) shareCore() {
-	if onOneCore() {
+	if runtime.GOMAXPROCS(0) == 1 {
 		o.GiveWay()
 		time.Sleep(time.Millisecond)
 	}
 }
-
-func onOneCore() bool { return runtime.GOMAXPROCS(0) == 1 }
 
 // watchClose runs on the loop.
 func (s *session) watchClose() {
@@ -67,8 +65,7 @@ func (s *session) watchClose() {
 		next = last.Batch + 1
 	}
 	since := s.parts.now().Sub(s.policy.Close(next))
-	within := func(d time.Duration) bool { return since >= 0 && since < min(d, maxGiveWay) }
-	s.setClosing(within(s.policy.Period/16) || within(s.policy.Period/4) && onOneCore())
+	s.setClosing(since >= 0 && since < min(s.policy.Period/16, maxGiveWay))
 }
 
 func (s *session) setClosing(closing bool) {
