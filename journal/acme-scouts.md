@@ -17,7 +17,7 @@ only its first name. Through ACME every operator met every name. We had ruled sc
 | Scouts always | Every good order takes one more visit and round trip, and an owner behind a geo-block may hear only from the three that it blocks |
 | Scouts while the line has lately lacked room, or the validator has had a queue | Chosen |
 
-The others follow at the first pass. They also follow if a scout cannot tell, goes down, takes half as long again as the time-out, or names another problem than the rest.
+The others follow at the first pass. They also follow if a scout cannot tell, goes down, misses the deadline, or names another problem than the rest.
 Without that last rule two lying scouts would choose what the owner is told.
 
 ## Orders that are taken one name at a time

@@ -65,7 +65,7 @@ func TestOthersFollowUnlessTheScoutsAgreeOnANo(t *testing.T) {
 		"two say nothing": {[3]finding{silent, silent, pass}, 2 * time.Second},
 		"they differ":     {[3]finding{otherNo, otherNo, no}, time.Second},
 		"one cannot tell": {[3]finding{cannotTell, silent, silent}, time.Second},
-		"none answers":    {[3]finding{silent, silent, silent}, 2 * siteTimeout},
+		"none answers":    {[3]finding{silent, silent, silent}, 3 * siteTimeout},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, Config{}, func(w *world) {

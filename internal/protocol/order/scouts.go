@@ -24,8 +24,7 @@ func (m *Machine) chooseScouts(in *inquiry, o *Order) {
 	for i := range m.Policy.Faults() + 1 {
 		in.spared &^= policy.Set(0).With(team[(first+i)%len(team)])
 	}
-	// The scouts have time to wait their turn and find a site silent, and the others as long again.
-	in.followAt = m.now + min(m.Timeout*3/2+answerGrace, (in.lastCall-m.now)/2)
+	in.followAt = m.now + m.patience() // An honest scout answers by then, if only that it cannot tell.
 }
 
 // followUnlessSettling asks the others, unless the scouts may yet settle the challenge alone. They
