@@ -48,6 +48,9 @@ two the delay grows with the crowd, up to two minutes in twelve instalments. A s
 A read must yield something, so each instalment is a TLS record of its own, and a chunk, which makes Go's proxies flush. An answer of 120 s reached curl and Python's requests (with certbot's time-out)
 whole, in 112 to 115 s: directly, with TLS, and through nginx, HAProxy and Caddy. The server had exited after 20 s.
 
+Sending the head at once had a cost that this trial missed. Go's proxy closes a call's body when it passes the head on, and hangs up on the server if it had not yet seen that body end.
+Up to 21 of 2,100 polls in a drill were cut short. The head now waits a tenth of a second, and none was.
+
 The lab's clients had one limit of 30 s on a whole call. Its certbot and dehydrated now keep that for the head, and have 45 s for each read of the body.
 
 ## Polls of challenges, and cut connections

@@ -27,3 +27,17 @@ Each name now has its share of the time that is left, so such an order does with
 
 We also weighed not waiting whenever that would miss the next close. An owner would take that bet: a third failure within a minute, against an hour's delay.
 But the bet is made with a receipt, and a broken receipt is worse than a late one. So orders near a close are still late by the slow operator's time.
+
+## What it gave
+
+`hard-day` at a quarter of its size, with two cores and 5,000 files for each operator, three runs of each in turn: 30,113 to 30,287 issued with scouts (0ec3177), and 26,640 to 27,866 without (e833c61).
+
+That was far less than the 60% that we expected, and `ci/junk-overload` issued less than before. Counting visits showed that silent sites were hardly being spared. The others followed after one and a half
+time-outs, and a silent site that has stood in a queue outlasts that. The timer is needed only if all three scouts are dead or lying, so it is now the challenge's whole deadline.
+`ci/junk-overload` then issued about 2,800 of its 3,300, against 2,420 with the short timer or no scouts.
+
+## A test that punished a gain
+
+`ci/junk-overload` compared its two overloaded batches with the best two others. Its orders take most of a period, so the best two are those just after the overload, which hold its work.
+With scouts, on a busy machine, it failed five runs of five with batches such as 418, 431, 689 and 482, beside the older code's 419, 293, 501 and 391.
+The overloaded batches are now measured against a fixed 400, which is the best rate that the older code showed, and the whole run must issue 2,400 where it was 750.

@@ -58,12 +58,12 @@ func (e *entrance) take() bool {
 }
 
 // enter reports whether a call had its turn before ctx ended, and before another displaced it.
-func (e *entrance) enter(ctx context.Context, o line.Owner, s line.Standing, w line.Weights, crowded bool) bool {
-	p := &line.Place[chan bool]{Owner: o, Names: 1, Value: make(chan bool, 1)}
+func (e *entrance) enter(ctx context.Context, source string, s line.Standing, weight float64, crowded bool) bool {
+	p := &line.Place[chan bool]{Owner: line.Owner{Source: source}, Names: 1, Value: make(chan bool, 1)}
 	e.mu.Lock()
 	if e.take() {
 		p.Value <- true
-	} else if dropped := e.waiting.Join(p, s, w, crowded && e.waiting.Len() >= fewRounds*e.round); dropped != nil {
+	} else if dropped := e.waiting.Join(p, s, weight, crowded && e.waiting.Len() >= fewRounds*e.round); dropped != nil {
 		dropped.Value <- false
 	}
 	e.mu.Unlock()
@@ -119,17 +119,16 @@ func (s *Server) enter(c *call) error {
 	if s.entrance.tryEnter() {
 		return nil
 	}
-	// The signature is not checked yet, so an account's overrides are not the caller's.
-	owner, standing := line.Owner{Source: sourceOf(c.Request)}, line.UnderWay
-	weights := s.weigh(owner)
+	source, standing := sourceOf(c.Request), line.UnderWay
 	if starts(c.Request) {
-		owner.Account = c.claimedKey()
-		standing = s.Orders.Line.Standing(owner)
+		standing = s.Orders.Line.Standing(line.Owner{Source: source, Account: c.claimedKey()})
 	}
+	// The signature is not checked yet, so an account's overrides are not the caller's.
+	weight := s.weigh(line.Owner{Source: source}).Source
 	// A client can end the call's context, and must not get ahead by that.
 	ctx, cancel := context.WithDeadline(context.WithoutCancel(c.Context()), c.deadline)
 	defer cancel()
-	switch turn := s.entrance.enter(ctx, owner, standing, weights, !serve.MayHold(ctx)); {
+	switch turn := s.entrance.enter(ctx, source, standing, weight, !serve.MayHold(ctx)); {
 	case turn, standing == line.UnderWay:
 	case standing != line.Failed && s.entrance.overdraw():
 		c.late = time.Until(c.deadline) // The rest of its order can wait, and with no file.

@@ -167,7 +167,7 @@ func TestFloodOfCallsUnderWayStarvesNoOther(t *testing.T) {
 		enter := func(source string, s line.Standing, within time.Duration) bool {
 			ctx, cancel := context.WithTimeout(t.Context(), within)
 			defer cancel()
-			return e.enter(ctx, line.Owner{Source: source}, s, line.Weights{Source: 1, Account: 1}, false)
+			return e.enter(ctx, source, s, 1, false)
 		}
 		var (
 			flood sync.WaitGroup
@@ -181,7 +181,7 @@ func TestFloodOfCallsUnderWayStarvesNoOther(t *testing.T) {
 			})
 		}
 		synctest.Wait()
-		for s, within := range map[line.Standing]time.Duration{line.UnderWay: 30 * time.Millisecond, line.Unknown: 100 * time.Millisecond, line.Failed: time.Second} {
+		for s, within := range map[line.Standing]time.Duration{line.UnderWay: 30 * time.Millisecond, line.Unknown: 30 * time.Millisecond, line.Failed: 30 * time.Millisecond} {
 			if !enter("other", s, within) {
 				t.Errorf("a call of standing %d has no turn in %v", s, within)
 			}

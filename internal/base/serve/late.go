@@ -23,6 +23,9 @@ const (
 	// pause. Clients allow 30 s for a short answer, and 45 s for each read of a long one.
 	leastPauses  = 4
 	longestPause = 10 * time.Second
+	// headPause lets a proxy that is written in Go see the end of its client's body. The head of
+	// the answer closes that body, and if it comes first the proxy hangs up on the rest.
+	headPause = 100 * time.Millisecond
 )
 
 // AnswerLate has the answer that write makes now reach its client only after a delay, which
@@ -52,6 +55,7 @@ func AnswerLate(w http.ResponseWriter, r *http.Request, delay time.Duration, wri
 	write(a)
 	parts := c.seal(client, a, r.ProtoAtLeast(1, 1), max(int((delay+longestPause-1)/longestPause), leastPauses))
 	if tcp, ok := c.Conn.(*net.TCPConn); ok && delay > 0 && c.payForLate(a.Len(), delay) {
+		time.Sleep(headPause)
 		parts = trickle(tcp, parts, delay)
 	}
 	if rest := slices.Concat(parts...); len(rest) > 0 {

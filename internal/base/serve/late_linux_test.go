@@ -83,12 +83,17 @@ func TestLateAnswerCanBeReadAsItComes(t *testing.T) {
 	f, done := lateServer(t, Server{Certificate: path, Key: path}, text)
 	for _, version := range []string{"HTTP/1.1", "HTTP/1.0"} {
 		client := tls.Client(f.send(t, ""), &tls.Config{InsecureSkipVerify: true})
+		must(t, client.Handshake())
+		asked := time.Now()
 		_, _ = io.WriteString(client, strings.Replace(getLate(pauses*longestPause), "HTTP/1.1", version, 1))
 		<-done
 		must(t, client.SetReadDeadline(time.Now().Add(longestPause)))
 		resp, err := http.ReadResponse(bufio.NewReader(client), nil)
 		must(t, err)
 		defer resp.Body.Close()
+		if time.Since(asked) < headPause {
+			t.Errorf("%s: the head came before a proxy would be ready for it", version)
+		}
 		n, err := resp.Body.Read(make([]byte, len(text)))
 		if chunked := resp.ContentLength < 0; n != 100 || err != nil || chunked != (version == "HTTP/1.1") || resp.Header.Get("X-Accel-Buffering") != "no" {
 			t.Errorf("%s: the first instalment has %d bytes (%v), of %d, under %v", version, n, err, resp.ContentLength, resp.Header)

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -195,7 +196,7 @@ func (r *Report) measureGoodput(s *scenario.Scenario, load Load) {
 			best = max(best, float64(b.GoodIssued+r.Batches[i-1].GoodIssued)/2)
 		}
 	}
-	best *= float64(len(s.Bounds.Overloaded))
+	best = cmp.Or(s.Bounds.Best, best) * float64(len(s.Bounds.Overloaded))
 	r.Goodput, r.Overload = ratio(issued, best), ratio(offered, max(best, issued))
 }
 

@@ -46,6 +46,9 @@ type Bounds struct {
 	// Overloaded, on average, to those in the best two other batches in a row.
 	Goodput    float64 `toml:"goodput"`
 	Overloaded []int   `toml:"overloaded"`
+	// Best, if it is set, takes the place of the best of the others. It is for orders that take about a
+	// period, when the batches after an overload have its work and are no measure of anything else.
+	Best float64 `toml:"best"`
 	// Usable is the least share of certificates that must verify within
 	// [UsableWithin] of their batch's publication.
 	Usable float64 `toml:"usable"`

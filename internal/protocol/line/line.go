@@ -197,9 +197,8 @@ func (l *Line[T]) timeFor(now time.Time, turns int) time.Duration {
 	return span * time.Duration(max(turns, 0)) / time.Duration(l.pace.Sum(now)+1)
 }
 
-func (l *Line[T]) path(o Owner, s Standing) path { return pathOf(o, s, l.weigh(o)) }
-
-func pathOf(o Owner, s Standing, w Weights) path {
+func (l *Line[T]) path(o Owner, s Standing) path {
+	w := l.weigh(o)
 	from := step{o.Source, w.Source}
 	if w.Source == 0 {
 		from = step{o.Account, w.Account}
@@ -208,6 +207,5 @@ func pathOf(o Owner, s Standing, w Weights) path {
 }
 
 // standings share the turns first, so that no number of new accounts and addresses
-// can crowd out those that have passed, nor those the new ones. An order makes about a dozen calls
-// after its first, so at these weights they end faster than they begin.
-var standings = [...]step{Unknown: {"unknown", 4}, Passed: {"passed", 32}, Failed: {"failed", 1}, UnderWay: {"under way", 1024}}
+// can crowd out those that have passed, nor those the new ones.
+var standings = [...]step{Unknown: {"unknown", 4}, Passed: {"passed", 32}, Failed: {"failed", 1}}

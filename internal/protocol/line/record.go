@@ -13,7 +13,7 @@ const (
 	Unknown  Standing = iota
 	Passed            // one of its account's last three requests passed
 	Failed            // its account's did not, or it is new and nearly all from its source fail
-	UnderWay          // its call starts nothing new; a Record never says so
+	UnderWay          // its call starts nothing new; it is only for a [Queue]
 )
 
 const (
