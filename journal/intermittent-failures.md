@@ -1,4 +1,4 @@
-# Five checks that failed now and then
+# Checks that failed now and then
 
 CI failed in a drill and in a scenario whose name had scrolled away. We then ran the 48 scenarios of `ci/` 349 times in all, two at once on slower machines of eight cores.
 Twelve runs failed: `idle-burst` six times, `different-fives` five, `wrong-clock` once. `overload` failed locally. One cause was in the lab, and four in the product.
@@ -52,14 +52,33 @@ Go then polls the network only every 10 ms, and each step of the close waits beh
 | The door rests as long as each lot of proofs took | 713, 728 | 4.3, 6.7 |
 | The same, and each lot gives way to a close for 2 s | 814, 722 | 1.5, 1.6 |
 | It rests 1 ms | 762, 1,119 | 4.3, 4.5 |
-| It rests 1 ms, and each lot gives way, for a sixteenth of a period | 816, 879 | 5.5, 4.7 |
+| **It rests 1 ms, and each lot gives way, for a sixteenth of a period** | 816, 879, 997, 1,257 | 3.4 to 5.5 |
 | The same with 3 ms | 606, 1,124 | 4.1, 2.2 |
-| **It rests 1 ms, and gives way for a quarter of a period** | 1,171, 1,011 | 0.9, 1.2 |
+| It rests 1 ms, and gives way for a quarter of a period | 1,171, 1,011 | 0.9, 1.2 |
 
-With 6% of a core the last issues 904 and 800, against 101 to 331. It applies only on one core, where it limits the door to 1,000 calls with new requests a second. With more cores, a longer wait at each close
-would cost a short period a quarter of its time whenever a leader is down.
+With 6% of a core the one that we kept issued 749, against 101 to 331. It applies only on one core, where it limits the door to 1,000 calls with new requests a second.
+
+**We first took the last row, and it broke receipts.** In the next round on the slower machines, `room-liars` rejected 1 and 37 good requests after their receipts, in two runs on one machine.
+Validation also stops while the gate is shut, and a slow operator could not spare a quarter of each period. We suspected the larger floor too, and made the scenario harsher:
+its two slow operators fall from 10% of a core to 3.5% as batch 2 opens, with two runs at once.
+
+| Build | Runs | Good requests rejected, in the runs that had any |
+|---|---|---|
+| Before these changes | 10 | 1, 3 |
+| The long gate, with either floor | 4 | 1, 2, 142, 173 |
+| **The short gate, and the larger floor** | 9 | 1, 86 |
+| The short gate, and the larger floor only for names that wait to start | 19 | 1, 4, 99, 230 |
+
+The gate was the cause, and is as it was. The last row was no safer, and lost most of the gain in `overload`. Its five requests that we read had receipts from the last second before the fall, when the floors are
+nearly equal. So at a period of 6 s a sudden fall to a third can break a receipt in every build. The large losses came only with the new builds; these runs are too few to say whether that is chance, and none was recorded.
 
 ## Orders held for nothing
 
 `different-fives` also lost up to six good requests, each to a time-out at `newOrder`. A door with a long line held a new order for the whole 20 s, though that line was gone in two. Even passing runs had receipts after 41 to 43 s,
 of the 60 that an owner waits. A held order now looks again after half of the expected wait. The slowest receipt then took 21 and 22 s in two runs, and the run 45 s in place of 68.
+
+## A proxy that hung up
+
+Once late answers sent their heads at once, `TestStockClientsWaitInACrowd` failed in each of three runs: some polls ended after their first instalment. We suspected the kernel's pacing, and the listener's evictions.
+A log of each connection showed that the operator had queued every byte, and that the lab's HTTPS proxy had closed. By our reading, Go's server closes a call's body when the answer's head is written, and a transport that has not
+yet read that body's end then drops its connection. With full duplex turned on in the proxy, the drill passed. Other proxies that are written in Go may have the same race; we did not try them.
