@@ -41,12 +41,7 @@ func (c *Cluster) serveTLS() error {
 		}
 		proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: at.public.dial})
 		proxy.ErrorLog, proxy.Transport = silence(), workers.Before(http.DefaultTransport)
-		c.serve(ln, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			// Or the head of an answer closes the call's body, maybe before the proxy has seen that
-			// end. The proxy would then hang up on an answer whose rest comes late.
-			_ = http.NewResponseController(w).EnableFullDuplex() // HTTP/1 always can
-			proxy.ServeHTTP(w, r)
-		}))
+		c.serve(ln, proxy)
 	}
 	return nil
 }
