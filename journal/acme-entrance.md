@@ -60,3 +60,16 @@ Orders that are held for a shorter line now get only the room that parked polls 
 
 The listener says `Connection: close` once it is three quarters full and its longest-idle connection is under 5 s old. And while calls that it has yet to answer fill it, it leaves new connections in the kernel's queue.
 We first meant to make `Accept` wait whenever it would cut off a young connection, but silent clients could then keep everyone out. On `hard-day` at an eighth of its size, cut connections went from 1,127 to none, and calls for an order from 24.8 to 12.6.
+
+## A queue that nothing saw
+
+With workers, there was one more. `acme-reissue` with one core for each core and worker, offered 1,200 good orders a second for two batches of 40 s, took new orders at full speed while its finalizes slowed to half.
+A dump showed 3,100 parcels waiting for their proofs to be checked. Each such task kept one of the core's few slots while it waited for a worker, so a busy worker's delay set the rate.
+And a finalized order needs no room, so nothing told the line.
+
+The slot is now lent while the worker has the proofs, here and at the native door. An order that has waited 4 s for its receipt takes room in the line. One run each:
+
+| | Issued in the two batches | Rejected after a receipt | Worst publication |
+|---|---|---|---|
+| Before | 20,385 and 17,396 | 692 | 11.9 s |
+| After | 24,063 and 29,743 | 0 | 0.13 s |

@@ -321,3 +321,16 @@ func TestLineHearsOfNamesThatTooFewHaveAnswered(t *testing.T) {
 		}
 	})
 }
+
+func TestLineHearsOfOrdersThatAreSlowToGetReceipts(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a, lag := w.owner(), func() int { return with(&w.desk, func() int { return w.desk.lag }) }
+		o := w.ready(a, "a.test", "b.test")
+		w.receiptTime.Store(int64(3 * slowReceipt))
+		during := make(chan int, 1)
+		time.AfterFunc(2*slowReceipt, func() { during <- lag() })
+		if w.ok(a.Finalize(w.ctx, o, newKey())); <-during != 2 || lag() != 0 {
+			t.Errorf("its names did not lag while it waited, or %d still do", lag())
+		}
+	})
+}

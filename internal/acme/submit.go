@@ -112,6 +112,9 @@ func (s *Server) insist(ctx context.Context, o *order.Order, r *request.Request)
 	return func(m *order.Machine) error { return m.Withdraw(o.ID, reason) }
 }
 
+// slowReceipt is several times what one takes across continents, also during a close.
+const slowReceipt = 4 * time.Second
+
 var errFewPassers = errors.New("too few of the operators that passed it are up")
 
 // offer makes one attempt at a receipt. An operator that missed the challenge cannot take the
@@ -124,7 +127,12 @@ func (s *Server) offer(ctx context.Context, o *order.Order, r *request.Request) 
 	if !s.Now().Before(o.Expiry(s.newest())) {
 		return nil, errors.New("batches are overdue, or this operator's clock is wrong")
 	}
+	// Orders that are slow to get their receipts take room in the line, so that fewer follow them.
+	lagging := time.AfterFunc(slowReceipt, func() { s.Orders.Line.Lag(len(o.Names)) })
 	receipts, err := s.Issuer.Submit(ctx, []*request.Request{r})
+	if !lagging.Stop() {
+		s.Orders.Line.Lag(-len(o.Names))
+	}
 	if err != nil {
 		return nil, err
 	}

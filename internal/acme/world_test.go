@@ -56,9 +56,10 @@ type world struct {
 	// neverLate has late answers arrive at once, as they do when the kernel has no room for more.
 	neverLate atomic.Bool
 
-	revoker revoker
-	desk    desk
-	till    till
+	receiptTime atomic.Int64
+	revoker     revoker
+	desk        desk
+	till        till
 
 	mu          sync.Mutex
 	operators   map[int]*operator // those that are up
@@ -307,6 +308,7 @@ func (w *world) Status(_ context.Context, ids ...request.ID) ([]*api.Status, []e
 
 // Submit checks the proof and asks for verdicts, as the operators do.
 func (w *world) Submit(_ context.Context, reqs []*request.Request) ([]*request.Receipt, error) {
+	time.Sleep(time.Duration(w.receiptTime.Load()))
 	r := must(request.Parse(reqs[0].Append(nil)))
 	if err := order.VerifyProof(w.policy, r); err != nil {
 		return nil, err

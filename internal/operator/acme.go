@@ -6,6 +6,8 @@ import (
 	"runtime"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/lantern-trust/lantern/internal/acme"
 	"github.com/lantern-trust/lantern/internal/acme/runner"
 	"github.com/lantern-trust/lantern/internal/operator/peer"
@@ -60,9 +62,9 @@ func (o *Operator) servePublicAndACME(ctx context.Context) error {
 type screen struct{ *Operator }
 
 // Prove implements frontdoor.Rules. The approvers of a decision may have changed since the start.
-func (s screen) Prove(requests []*request.Request, ids []request.ID) []error {
+func (s screen) Prove(requests []*request.Request, ids []request.ID, cores *semaphore.Weighted) []error {
 	s.shareCore()
-	return s.prove(s.Newest(), requests, ids)
+	return s.prove(s.Newest(), requests, ids, cores)
 }
 
 func (s screen) Screen(r *request.Request) request.Verdict {

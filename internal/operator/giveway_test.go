@@ -28,7 +28,7 @@ func TestDoorRestsAndGivesWayOnlyIfItHasNoCoreToLeave(t *testing.T) {
 				o.gate.open = make(chan struct{})
 			}
 			began := time.Now()
-			if (screen{o}).Prove(nil, nil); time.Since(began) != c.want {
+			if (screen{o}).Prove(nil, nil, nil); time.Since(began) != c.want {
 				t.Errorf("%+v: proofs waited %v", c, time.Since(began))
 			}
 		})

@@ -6,6 +6,8 @@ import (
 	"net"
 	"slices"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/lantern-trust/lantern/internal/validate/proof"
 	"github.com/lantern-trust/lantern/internal/worker/checking"
 	"github.com/lantern-trust/lantern/internal/worker/hub"
@@ -40,10 +42,14 @@ func (o *Operator) serveWorkers(ctx context.Context) error {
 
 // prove reports, for each request, why it is not its owner's. A checking worker does the
 // work if there is one, but not for revocations, which depend on the newest amendment.
-func (o *Operator) prove(p *policy.Policy, requests []*request.Request, ids []request.ID) []error {
+//
+// The caller has one of cores. Another has it meanwhile, or the way to a worker and back would set the pace.
+func (o *Operator) prove(p *policy.Policy, requests []*request.Request, ids []request.ID, cores *semaphore.Weighted) []error {
 	staysHere := func(r *request.Request) bool { return r == nil || r.Revocation != nil }
 	if o.checkers != nil && len(requests) >= worthSending && !slices.ContainsFunc(requests, staysHere) {
-		if errs := o.checkers.Prove(requests); errs != nil {
+		cores.Release(1)
+		errs := o.checkers.Prove(requests)
+		if _ = cores.Acquire(context.Background(), 1); errs != nil { // It fails only if its context ends.
 			return errs
 		}
 	}

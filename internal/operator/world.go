@@ -77,7 +77,7 @@ func (w world) Cosign(p *policy.Policy, of *window.Window, at time.Time) (window
 }
 
 func (w world) Prove(requests []*request.Request, ids []request.ID) {
-	for i, err := range w.prove(w.view.Load().Policy, requests, ids) {
+	for i, err := range w.prove(w.view.Load().Policy, requests, ids, w.cores) {
 		if err != nil {
 			requests[i] = nil
 		}

@@ -14,6 +14,8 @@ import (
 	"strconv"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -21,8 +23,8 @@ import (
 
 // Rules refuse, with no network, a request that no operator would pass.
 type Rules interface {
-	// Prove reports, for each request, why it is not its owner's.
-	Prove([]*request.Request, []request.ID) []error
+	// Prove reports, for each request, why it is not its owner's. It may lend the caller's one of cores.
+	Prove(_ []*request.Request, _ []request.ID, cores *semaphore.Weighted) []error
 	Screen(*request.Request) request.Verdict
 }
 
@@ -52,7 +54,7 @@ type door struct {
 	issuer Issuer
 	now    func() time.Time
 
-	cores chan struct{} // has room for each call that may be checking signatures
+	cores *semaphore.Weighted // has room for each call that may be checking signatures
 }
 
 // Patterns returns the [http.ServeMux] patterns under which to mount the door.
@@ -71,7 +73,7 @@ func New(p *policy.Policy, rules Rules, line Line, issuer Issuer, now func() tim
 		issuer:   issuer,
 		now:      now,
 		// A burst must leave a core for holds and votes.
-		cores: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)-1)),
+		cores: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)-1))),
 	}
 	d.HandleFunc("POST "+api.PathRequests, func(w http.ResponseWriter, r *http.Request) {
 		body, err := readBody(w, r)

@@ -132,19 +132,17 @@ func (d *door) screenAll(ctx context.Context, s *submission) error {
 		}
 	}
 	for some := range slices.Chunk(strangers, chunk) {
-		select {
-		case d.cores <- struct{}{}:
-			requests, ids := make([]*request.Request, len(some)), make([]request.ID, len(some))
-			for i, n := range some {
-				requests[i], ids[i] = s.entries[n].Request, s.entries[n].ID
-			}
-			for i, unproven := range d.rules.Prove(requests, ids) {
-				problems[some[i]] = d.screen(requests[i], unproven)
-			}
-			<-d.cores
-		case <-ctx.Done():
+		if d.cores.Acquire(ctx, 1) != nil {
 			return tryLater("the call was cancelled", 0)
 		}
+		requests, ids := make([]*request.Request, len(some)), make([]request.ID, len(some))
+		for i, n := range some {
+			requests[i], ids[i] = s.entries[n].Request, s.entries[n].ID
+		}
+		for i, unproven := range d.rules.Prove(requests, ids, d.cores) {
+			problems[some[i]] = d.screen(requests[i], unproven)
+		}
+		d.cores.Release(1)
 	}
 	s.sift(problems)
 	return nil

@@ -14,6 +14,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/log/logserver"
 	"github.com/lantern-trust/lantern/internal/operator/frontdoor"
@@ -177,6 +179,6 @@ type rules struct {
 	policy *policy.Policy
 }
 
-func (r rules) Prove(requests []*request.Request, ids []request.ID) []error {
+func (r rules) Prove(requests []*request.Request, ids []request.ID, _ *semaphore.Weighted) []error {
 	return proof.Check(r.policy, requests, ids)
 }

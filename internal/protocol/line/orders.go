@@ -23,9 +23,9 @@ type Orders interface {
 	// fault of its site.
 	Note(o Owner, passed bool)
 	// Lag adds to the names that this operator passed over ChallengeSpan ago, and on which
-	// fewer than a quorum have answered. A negative number takes them off again. They
-	// count as waiting, so that turns follow the fifth validator whatever liars claim. They
-	// never stop the turns altogether.
+	// fewer than a quorum have answered, or whose orders are slow to get receipts. A negative number
+	// takes them off again. They count as waiting, so that turns follow the fifth validator
+	// whatever liars claim. They never stop the turns altogether.
 	Lag(names int)
 	// Busy reports whether orders have lately waited for room, or challenges for this validator.
 	Busy() bool

@@ -33,9 +33,9 @@ type Validator interface {
 
 // Workers are a core's checking workers. It is safe for concurrent use.
 type Workers struct {
-	hub        *hub.Hub
-	validator  Validator
-	finalizing *semaphore.Weighted
+	hub       *hub.Hub
+	validator Validator
+	asked     *semaphore.Weighted
 
 	mu      sync.Mutex
 	setup   *setup
@@ -44,7 +44,7 @@ type Workers struct {
 
 // Accept has a hub give its checking workers to a validator, under a policy.
 func Accept(h *hub.Hub, v Validator, p *policy.Policy) *Workers {
-	w := &Workers{hub: h, validator: v, finalizing: semaphore.NewWeighted(maxFinalizing)}
+	w := &Workers{hub: h, validator: v, asked: semaphore.NewWeighted(maxAsked)}
 	w.Follow(p)
 	h.Handle(Path, credential.Check, link.Handler(Path, w.serve))
 	return w

@@ -12,21 +12,22 @@ import (
 const (
 	// proveWait is how long the core waits for a worker before it checks proofs itself.
 	proveWait = time.Second
-	// maxFinalizing is the bytes of finalize calls that workers may have at once. Clients choose
-	// how many there are, and a link that has too much queued breaks.
-	maxFinalizing = 8 << 20
+	// maxAsked is the bytes of proofs and finalize calls that workers may have at once. Clients
+	// and peers choose how many there are, and a link that has too much queued breaks.
+	maxAsked = 8 << 20
 )
 
 // Prove has the least busy worker check some requests' proofs, as proof.Check would. It
-// returns nil if there is none, or none answers in time.
+// returns nil if there is none with room, or none answers in time.
 func (w *Workers) Prove(requests []*request.Request) []error {
 	r, size := w.leastBusy(), 0
 	for _, req := range requests {
 		size += req.Size()
 	}
-	if r == nil || size > link.MaxItem*3/4 {
+	if r == nil || size > link.MaxItem*3/4 || !w.asked.TryAcquire(int64(size)) {
 		return nil
 	}
+	defer w.asked.Release(int64(size))
 	t := &task{Prove: make([][]byte, len(requests))}
 	for i, req := range requests {
 		t.Prove[i] = req.Append(nil)
@@ -47,10 +48,10 @@ func (w *Workers) Prove(requests []*request.Request) []error {
 // VerifyFinalize reports whether a worker says, in time, that a call passes acme.VerifyFinalize.
 func (w *Workers) VerifyFinalize(body, key []byte) bool {
 	r, size := w.leastBusy(), int64(len(body)+len(key))
-	if r == nil || !w.finalizing.TryAcquire(size) {
+	if r == nil || !w.asked.TryAcquire(size) {
 		return false
 	}
-	defer w.finalizing.Release(size)
+	defer w.asked.Release(size)
 	return slices.Equal(r.ask(&task{Finalize: &finalize{body, key}}, 1), []string{""})
 }
 
