@@ -6,6 +6,7 @@ import (
 	"io"
 	"iter"
 	"net/http"
+	"runtime"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
@@ -24,13 +25,20 @@ const (
 	largeAnswer  = 32 << 10
 )
 
+// decoding has room for each status call that may be decoding its IDs.
+var decoding = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)-1))
+
 func (d *door) serveStatus(w http.ResponseWriter, r *http.Request) {
 	ids := make([]request.ID, 1)
 	if err := ids[0].UnmarshalText([]byte(r.PathValue("id"))); err != nil {
 		reply(w, nil, malformed("%v", err))
 		return
 	}
-	if err := d.prepare(r, ids); err != nil {
+	err := payForIDs(r.Context(), 1)
+	if err == nil {
+		err = d.hold(r, ids)
+	}
+	if err != nil {
 		reply(w, nil, err)
 		return
 	}
@@ -42,13 +50,9 @@ func (d *door) serveStatus(w http.ResponseWriter, r *http.Request) {
 // serveBulkStatus writes each result as it is built. All of them together can
 // take 60 MB.
 func (d *door) serveBulkStatus(w http.ResponseWriter, r *http.Request) {
-	var in api.StatusQuery
-	body, err := readBody(w, r)
+	in, err := readQuery(w, r)
 	if err == nil {
-		err = decodeBulk(body, &in, &in.IDs, "ids")
-	}
-	if err == nil {
-		err = d.prepare(r, in.IDs)
+		err = d.hold(r, in.IDs)
 	}
 	if err == nil && serve.Charge(r.Context(), min(max(len(in.IDs)-1, 0)*largeAnswer, answersAhead)) != nil {
 		err = tryLater(serve.ErrBusy.Error(), time.Second)
@@ -92,14 +96,40 @@ func (d *door) statuses(ctx context.Context, ids []request.ID) iter.Seq2[*api.St
 	}
 }
 
-// prepare pays for a call's IDs, and holds it for as long as it asks.
-func (d *door) prepare(r *http.Request, ids []request.ID) error {
+// readQuery decodes only what has been paid for, and on a few cores at a time. However many
+// callers there are, they then wait parked, and not in the run queue ahead of a receipt.
+func readQuery(w http.ResponseWriter, r *http.Request) (in api.StatusQuery, _ error) {
+	body, err := readBody(w, r)
+	if err != nil {
+		return in, err
+	}
+	if count := countElements(body); count <= api.MaxBulk { // More are refused undecoded.
+		if err := payForIDs(r.Context(), count); err != nil {
+			return in, err
+		}
+	}
+	select {
+	case decoding <- struct{}{}:
+		defer func() { <-decoding }()
+		err = decodeBulk(body, &in, &in.IDs, "ids")
+		return in, err
+	case <-r.Context().Done():
+		return in, tryLater("the call was cancelled", 0)
+	}
+}
+
+func payForIDs(ctx context.Context, count int) error {
+	if err := serve.Charge(ctx, count*costOfID); err != nil {
+		return tryLater(err.Error(), time.Second)
+	}
+	return nil
+}
+
+// hold holds a call for as long as it asks.
+func (d *door) hold(r *http.Request, ids []request.ID) error {
 	wait, err := waitOf(r)
 	if err != nil {
 		return err
-	}
-	if err := serve.Charge(r.Context(), len(ids)*costOfID); err != nil {
-		return tryLater(err.Error(), time.Second)
 	}
 	if wait > 0 && serve.MayHold(r.Context()) {
 		d.await(r.Context(), wait, ids)
