@@ -37,6 +37,9 @@ func TestACoreTellsOfItsWorkers(t *testing.T) {
 	const both = `"workers":[{"name":"worker-1","state":"ok","roles":["check","serve"]},{"name":"worker-2","state":"ok","roles":["check","serve"]}]`
 	awaitAnswer(t, health, http.StatusOK, both)
 	awaitAnswer(t, health, http.StatusOK, "validates sites in 127.") // which only the workers allow
+	for number := 2; number <= 4; number++ {                         // Each has recovered, but may have yet to hear that its peers have.
+		awaitAnswer(t, lab.Operator(number).Admin+api.PathHealth, http.StatusOK, both)
+	}
 	run(true, "it is connected, to check and serve", "worker", "doctor", "--config", first.Config)
 
 	second.Kill()
