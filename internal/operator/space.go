@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"os"
@@ -18,6 +19,9 @@ const (
 	// work that it has promised, and months of empty batches and revocations.
 	nearlyFull
 )
+
+// endless is more than any door's share needs. It is what a disk has that cannot be measured.
+const endless = 1 << 50
 
 func keptFree(size uint64) uint64 { return min(size/20, 3<<30) }
 
@@ -40,7 +44,7 @@ type space struct {
 	measure func() (free, size uint64, err error)
 	log     *slog.Logger
 	level   atomic.Int32
-	spare   atomic.Uint64
+	spare   atomic.Pointer[int] // nil until it has been measured
 
 	accounts     string // the path of their store
 	manyAccounts atomic.Bool
@@ -48,8 +52,8 @@ type space struct {
 
 // look measures the disk afresh. If it cannot, what was known stands.
 func (s *space) look() shortage {
-	if free, size, err := s.measure(); err == nil {
-		s.spare.Store(free - min(free, keptFree(size)))
+	if free, size, err := s.measure(); err == nil && size > 0 {
+		s.spare.Store(new(int(min(free-min(free, keptFree(size)), endless))))
 		info, err := os.Stat(s.accounts)
 		s.manyAccounts.Store(err == nil && uint64(info.Size()) > accountRoom(size))
 		if now := shortageOf(free, size); s.level.Swap(int32(now)) != int32(now) && now != roomy {
@@ -62,7 +66,7 @@ func (s *space) look() shortage {
 func (s *space) shortage() shortage { return shortage(s.level.Load()) }
 
 // Spare returns the bytes that can be used before the disk is nearly full.
-func (s *space) Spare() int { return int(s.spare.Load()) }
+func (s *space) Spare() int { return *cmp.Or(s.spare.Load(), new(endless)) }
 
 // Err says, for anyone to read, what the operator has given up for want of disk, or returns nil.
 func (s *space) Err() error { return s.problem(s.shortage()) }

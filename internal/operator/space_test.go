@@ -87,3 +87,13 @@ type deskOf struct {
 }
 
 func (d deskOf) Newest() *policy.Policy { return d.policy }
+
+// Some file systems give no size, and the call itself may fail.
+func TestADiskThatWasNeverMeasuredIsNotTakenToBeFull(t *testing.T) {
+	for _, failure := range []error{nil, errors.New("no answer")} {
+		s := &space{measure: func() (uint64, uint64, error) { return 0, 0, failure }}
+		if s.look(); s.Err() != nil || s.Spare() < 350e9 {
+			t.Errorf("health says %v, and the doors share %d bytes", s.Err(), s.Spare())
+		}
+	}
+}
