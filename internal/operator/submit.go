@@ -88,15 +88,41 @@ func (o *Operator) pack(r *request.Request, done func(*request.Receipt, error)) 
 	})
 }
 
-// dispatch sorts items by what their holds may have to wait for, since a parcel is held
-// whole: room, disk, or for those on their last chance, verdicts. One that has lapsed gets none.
+// A class is what a request's holds may have to wait for. A parcel is held whole, so it has only one.
+type class int
+
+const (
+	decided    class = iota // the operators' revocations, for which room is kept
+	revoking                // the disk's reserve
+	listing                 // that, and the room for keys
+	finalized               // the disk
+	late                    // verdicts, on its last chance
+	challenged              // the disk, and room for checks
+	lapsed                  // gets no hold
+)
+
+func classOf(r *request.Request) class {
+	switch {
+	case r.Method.IsChallenge():
+		return challenged
+	case r.Revocation == nil:
+		return finalized
+	case r.Method == request.Approval:
+		return decided
+	case len(r.Revocation.List.Keys()) > 0:
+		return listing
+	}
+	return revoking
+}
+
+// dispatch packs each class of items by itself.
 func (o *Operator) dispatch(items []item) {
 	s, err := o.ready()
 	if err != nil {
 		o.refuse(items, err)
 		return
 	}
-	var usual, free, revoking, late, lapsed []item
+	var classes [lapsed + 1][]item
 	history := s.view.Load().Outcomes
 	for _, it := range items {
 		var outcome tally.Outcome
@@ -104,22 +130,17 @@ func (o *Operator) dispatch(items []item) {
 		if last := history.Last(); last != nil && it.request.Batch <= last.Batch {
 			_, outcome, tallied = history.Latest(it.request.ID(o.policy))
 		}
-		switch {
-		case outcome.Lapsed(o.policy):
-			lapsed = append(lapsed, it)
-		case tallied && outcome.State == tally.Waiting:
-			late = append(late, it)
-		case it.request.Method.IsChallenge():
-			usual = append(usual, it)
-		case it.request.Revocation != nil:
-			revoking = append(revoking, it)
-		default:
-			free = append(free, it)
+		c := classOf(it.request)
+		if outcome.Lapsed(o.policy) {
+			c = lapsed
+		} else if tallied && outcome.State == tally.Waiting {
+			c = late
 		}
+		classes[c] = append(classes[c], it)
 	}
 	detail := "the request has been rejected, because too few operators gave a verdict in time; make a new one"
-	o.refuse(lapsed, &api.Problem{Type: api.TypeLapsed, Detail: detail})
-	for _, items := range [][]item{revoking, free, late, usual} {
+	o.refuse(classes[lapsed], &api.Problem{Type: api.TypeLapsed, Detail: detail})
+	for _, items := range classes[:lapsed] {
 		for len(items) > 0 {
 			now := o.parts.now()
 			body, packed := lane.Pack(o.number, o.policy.OpenBatch(now), now, firstParcel(items))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"time"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/protocol/line"
@@ -20,6 +21,10 @@ const (
 	pacedPart = 4
 	// revokingPart makes the disk that a payer has for revocations so much less than for certificates.
 	revokingPart = 8
+	// firstRevoker is what a payer may have for revocations while half of ration.Reserve is left.
+	firstRevoker = ration.Reserve / 3
+	// newsTime is how long after a close the operators may still tell of the last batch's shares.
+	newsTime = 5 * time.Second
 	// listedKeyCost is added to a request's count for a compromised key, so that one
 	// address can list about 250 at a door in a batch.
 	listedKeyCost = 224
@@ -78,8 +83,15 @@ func (d *Desk) Charge(c ration.Claim) (refund func(), _ error) {
 	}, nil
 }
 
-// claimOf returns what a native request asks of its source's allowance, and for how many requests it counts.
+// claimOf returns what a native request asks of its source's allowance, and for how many requests
+// it counts. It needs mu.
 func (d *Desk) claimOf(o line.Owner, r *request.Request) (c ration.Claim, count int) {
+	if r.Revocation != nil && r.Method == request.Approval { // Anyone can send it again, so later copies are their sources'.
+		hash := r.Revocation.List.Hash()
+		if payer := fmt.Sprintf("decision %x", hash[:]); d.allowance.bytes[purse{payer: payer}] == 0 {
+			return ration.Claim{Cost: ration.Of(r), Payer: payer, Decided: true}, 0
+		}
+	}
 	c, count = ration.Claim{Cost: ration.Of(r), Payer: o.Source}, 1+r.Size()/1024
 	c.Weight = float64(d.allowance.configured) / float64(max(d.operator.Newest().Capacity/part, api.MaxBulk))
 	if r.Revocation != nil && r.Method != request.Approval {
@@ -98,15 +110,19 @@ func (d *Desk) checkAllowance(c ration.Claim, count int) error {
 		a.batch, a.requests, a.bytes, a.keys = open, map[string]int{}, map[purse]int{}, 0
 		maps.DeleteFunc(a.reserved, func(_ string, r reserved) bool { return r.since+keysRemembered <= open })
 	}
-	if reason := a.refusal(c, count, int(p.At(a.batch).Capacity), p.Close(a.batch).Sub(now).Seconds()/p.Period.Seconds()); reason != "" {
-		return &api.RetryError{Reason: reason, After: p.Close(a.batch).Sub(now)}
+	if reason, ofDisk := a.refusal(c, count, int(p.At(a.batch).Capacity), p.Close(a.batch).Sub(now).Seconds()/p.Period.Seconds()); reason != "" {
+		again := p.Opening(a.batch).Add(min(newsTime, p.Period/2))
+		if !ofDisk || !again.After(now) {
+			again = p.Close(a.batch)
+		}
+		return &api.RetryError{Reason: reason, After: again.Sub(now)}
 	}
 	return nil
 }
 
 // refusal lets a payer's first request pass whatever it costs, since no wait would make it cheaper.
 // toCome is the part of the period that has yet to pass.
-func (a *allowance) refusal(c ration.Claim, count, capacity int, toCome float64) string {
+func (a *allowance) refusal(c ration.Claim, count, capacity int, toCome float64) (reason string, ofDisk bool) {
 	held := func(whole int) int { return int(float64(whole/pacedPart) * min(toCome, 1)) }
 	requests, bytes := (a.left.Requests-held(capacity))/part, a.left.Bytes
 	if capacity < part*api.MaxBulk { // One call may fill so small a batch.
@@ -119,17 +135,21 @@ func (a *allowance) refusal(c ration.Claim, count, capacity int, toCome float64)
 		paced = bytes
 	}
 	own := float64(max(paced, 0)) / part * max(c.Weight, 1)
-	switch counted, spent := a.requests[c.Payer], a.bytes[purse{c.Payer, c.Issues}]; {
-	case bytes <= 0:
-		return "this front door has used its share of the operators' disks for this batch; try another operator"
-	case count > 0 && counted > 0 && counted+count > requests:
-		return fmt.Sprintf("%v may submit %d small requests here in this batch, or fewer large ones; try another operator", c.Payer, requests)
-	case spent > 0 && float64(spent+c.Bytes) > own:
-		return fmt.Sprintf("%v may have %.0f KiB stored through this front door in this batch; try another operator", c.Payer, own/1024)
-	case a.needsReserve(c) && (a.keys+c.Keys > ration.KeyRoom || a.hasHadReserve(c)):
-		return "this front door lists no more keys for " + a.domain(c.Name) + " in this batch; try another operator, or revoke the certificate alone"
+	if !c.Issues && bytes > ration.Reserve/2 {
+		own = max(own, firstRevoker)
 	}
-	return ""
+	switch counted, spent := a.requests[c.Payer], a.bytes[purse{c.Payer, c.Issues}]; {
+	case c.Decided:
+	case bytes <= 0:
+		return "this front door has used its share of the operators' disks for this batch; try another operator", true
+	case count > 0 && counted > 0 && counted+count > requests:
+		return fmt.Sprintf("%v may submit %d small requests here in this batch, or fewer large ones; try another operator", c.Payer, requests), false
+	case spent > 0 && float64(spent+c.Bytes) > own:
+		return fmt.Sprintf("%v may have %.0f KiB stored through this front door in this batch; try another operator", c.Payer, own/1024), true
+	case a.needsReserve(c) && (a.keys+c.Keys > ration.KeyRoom || a.hasHadReserve(c)):
+		return "this front door lists no more keys for " + a.domain(c.Name) + " in this batch; try another operator, or revoke the certificate alone", false
+	}
+	return "", false
 }
 
 func (a *allowance) needsReserve(c ration.Claim) bool {

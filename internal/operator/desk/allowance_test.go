@@ -1,6 +1,8 @@
 package desk
 
 import (
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -11,6 +13,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/ration"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/revocation"
 )
 
 // wholeShare is what a door has at the start of a batch, at the default capacity.
@@ -75,7 +78,7 @@ func TestOneAddressCannotFillTheDiskOrTheLists(t *testing.T) {
 		if count := spend(revoking("a.test"), wholeShare); count < 40_000 || count*revoking("a.test").Revocation.List.Size() > 512<<10 {
 			t.Errorf("%d certificates can be revoked in a batch", count)
 		}
-		if revoked, issued := spend(revoking("a.test"), full), spend(sized(91, 0), full); revoked < 9_000 || issued > 0 {
+		if revoked, issued := spend(revoking("a.test"), full), spend(sized(91, 0), full); revoked < 40_000 || issued > 0 {
 			t.Errorf("with the disks full, %d are revoked and %d issued", revoked, issued)
 		}
 	})
@@ -144,6 +147,50 @@ func TestManyDomainsCannotKeepAKeyFromTheList(t *testing.T) {
 			if batch%keysRemembered >= keysRemembered/2 && o.send("bank", revoking(fmt.Sprint("bank", batch, ".test"), mtc.Hash{}), 1) == 0 {
 				t.Fatalf("in batch %d the same domains still take all the room", batch)
 			}
+		}
+	})
+}
+
+// The parts of a decision come from one address, and hostile ones may have spent the door's share.
+func TestTheLargestDecisionPassesOnce(t *testing.T) {
+	for _, left := range []ration.Left{wholeShare, {Bytes: -ration.Reserve}} {
+		inOffice(t, 0, func(o *office) {
+			o.SetLeft(left)
+			keys, copies := make([]mtc.Hash, request.MaxListSize/mtc.HashSize-1), 0
+			for i := range keys {
+				binary.BigEndian.PutUint32(keys[i][:], uint32(i))
+			}
+			for n := range request.MaxDecisionSize / request.MaxListSize {
+				binary.BigEndian.PutUint32(keys[0][4:], uint32(n))
+				r := &request.Request{Method: request.Approval, Revocation: &request.Revocation{List: revocation.New(nil, keys)}}
+				if o.send("operator", r, 1) == 0 {
+					t.Fatalf("with %+v left, part %d is refused", left, n)
+				}
+				r.Batch++ // which the approvals do not sign
+				copies += o.send("stranger", r, endless) * ration.Of(r).Bytes
+			}
+			if copies > max(left.Bytes, 0)/part {
+				t.Errorf("a stranger has %d bytes of copies stored", copies)
+			}
+		})
+	}
+}
+
+// Those who were sent away come back at the close, before the operators have told of their new shares.
+func TestTheLastBatchsSharesSendNobodyAwayForAnother(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		time.Sleep(o.policy.Period / 2)
+		o.SetLeft(ration.Left{})
+		wait := func() time.Duration {
+			_, err := o.Charge(ration.Claim{Payer: "here", Cost: ration.OfChallenge("a.test")})
+			retry, _ := errors.AsType[*api.RetryError](err)
+			return retry.After
+		}
+		if time.Sleep(wait()); o.policy.OpenBatch(time.Now()) != 1 {
+			t.Fatal("a client is asked back before the close")
+		}
+		if again := wait(); again > 10*time.Second {
+			t.Errorf("it is then told to wait %v more", again)
 		}
 	})
 }

@@ -65,6 +65,8 @@ type Claim struct {
 	Weight float64
 	// Name is the first of the certificate whose key is listed. Its registered domain pays too.
 	Name string
+	// Decided marks the first copy of a part of the operators' decision, which the door never refuses.
+	Decided bool
 }
 
 // Left is what a front door can still have a quorum hold in the open batch.
