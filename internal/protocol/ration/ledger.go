@@ -50,6 +50,7 @@ type book struct {
 	Open        uint64
 	Bytes, Keys line.ByDoor            // in the open batch
 	Bursts      map[uint64]map[int]int // by batch and door: what was taken beyond the steady rate
+	Slowed      map[uint64]int         // by batch: how much less that rate was, for want of disk
 }
 
 // Open returns a ledger that goes on from the result of Marshal, or an empty one if saved is
@@ -58,6 +59,9 @@ func Open(saved []byte) *Ledger {
 	l := new(Ledger)
 	if json.Unmarshal(saved, &l.book) != nil || l.book.Bursts == nil {
 		l.book = book{Bursts: map[uint64]map[int]int{}}
+	}
+	if l.book.Slowed == nil {
+		l.book.Slowed = map[uint64]int{}
 	}
 	return l
 }
@@ -79,17 +83,22 @@ func (l *Ledger) Turn(p *policy.Policy, open uint64, spare int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.steady = whole / 3 * 2 / window; open != l.book.Open {
+		l.book.Slowed[l.book.Open] = most/3*2/window - l.steady
 		l.close(open, uint64(window))
 	}
-	var bursts line.ByDoor
-	for _, batch := range l.book.Bursts {
-		for door := range bursts {
-			bursts[door] += batch[door]
+	var bursts, debts line.ByDoor
+	for batch, taken := range l.book.Bursts {
+		for door, bytes := range taken {
+			if door >= 0 && door < len(bursts) { // The file may be damaged.
+				bursts[door] += bytes
+				debts[door] += max(bytes-l.book.Slowed[batch], 0)
+			}
 		}
 	}
 	for door, burst := range bursts {
 		// A liar can pass its share, by giving each operator other parcels to hold. It then owes that.
-		left := min(max(whole/3-burst, 0), most/3-burst)
+		// A door that has only passed what this disk had for it owes nothing.
+		left := min(max(whole/3-burst, 0), most/3-debts[door])
 		l.share[door] = min(l.steady+left/burstBatches, capacity/(p.Faults()+1))
 	}
 	l.share[Nobody] = l.steady / nobodysPart
@@ -106,7 +115,8 @@ func (l *Ledger) close(next, window uint64) {
 		}
 	}
 	maps.DeleteFunc(b.Bursts, func(batch uint64, _ map[int]int) bool { return batch+window < next || batch > next+1 })
-	*b = book{Open: next, Bursts: b.Bursts}
+	maps.DeleteFunc(b.Slowed, func(batch uint64, _ int) bool { return b.Bursts[batch] == nil })
+	*b = book{Open: next, Bursts: b.Bursts, Slowed: b.Slowed}
 }
 
 // Left returns the bytes of a door's share of the open batch that it has not spent. It may be negative.

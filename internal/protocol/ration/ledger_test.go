@@ -172,3 +172,20 @@ func TestAFullDiskTakesRevocations(t *testing.T) {
 		t.Errorf("a door lists %d bytes of keys, or stops other revocations", listed)
 	}
 }
+
+// The other operators have room, and hold what this one does not.
+func TestAShortDiskPutsNoHonestDoorInDebt(t *testing.T) {
+	p, _ := policytest.New(policy.Policy{}, 7)
+	l, batch := Open(nil), uint64(0)
+	for ; batch < leastWindow; batch++ {
+		l.Turn(p, batch, 1e9)
+		if !l.Take(1, Cost{Bytes: 400}) {
+			t.Fatalf("in batch %d the busiest door cannot revoke", batch)
+		}
+		l.Owe(1, Cost{Bytes: 88e6, Issues: true})
+	}
+	l = Open(l.Marshal())
+	if l.Turn(p, batch, 200e9); l.Left(1) < 88e6 {
+		t.Errorf("on a larger disk it has %d bytes", l.Left(1))
+	}
+}
