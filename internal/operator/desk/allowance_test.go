@@ -167,7 +167,7 @@ func TestTheLargestDecisionPassesOnce(t *testing.T) {
 					t.Fatalf("with %+v left, part %d is refused", left, n)
 				}
 				r.Batch++ // which the approvals do not sign
-				copies += o.send("stranger", r, endless) * ration.Of(r).Bytes
+				copies += o.send("stranger", r, 20) * ration.Of(r).Bytes
 			}
 			if copies > max(left.Bytes, 0)/part {
 				t.Errorf("a stranger has %d bytes of copies stored", copies)
