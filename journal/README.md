@@ -136,6 +136,7 @@ Where only a part is superseded, the rest is current. The [manual](../README.md#
 | [review-of-workers](review-of-workers.md) | The workers | Shedding, and the credential's links, are superseded by [review-of-late-changes](review-of-late-changes.md) |
 | [review-of-late-changes](review-of-late-changes.md) | Late answers, caches and shortcuts; why nothing is shed | Current |
 | [review-of-the-entrance-and-scouts](review-of-the-entrance-and-scouts.md) | The entrance, scouts for challenges, and checks at workers | Current |
+| [review-of-the-rations](review-of-the-rations.md) | Where a ration refused honest work, and two drills that failed now and then | Current |
 
 ## Speed
 
