@@ -217,5 +217,9 @@ func TestOrderThatWouldExpireAtALateOperatorsPaceDoesWithoutIt(t *testing.T) {
 		if took := oneByOne(20 * slow); took > 2*slow {
 			t.Errorf("with time for only some, it took %v", took)
 		}
+		w.sitesShow(operators(6), request.Verdict{}, slow/4)
+		if took := oneByOne(10 * slow); took < 30*slow/4 {
+			t.Errorf("it did without an operator that was a little late, and took %v", took)
+		}
 	})
 }

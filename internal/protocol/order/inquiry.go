@@ -17,6 +17,8 @@ const (
 	askAfter = 2 * time.Second
 	// maxAskGap is the longest between two questions.
 	maxAskGap = 8 * time.Second
+	// leastShare is what a late operator has for any name before the last call, so that one which is only busy stays a spare.
+	leastShare = 10 * time.Second
 	// answerGrace is the time for a result to be synced and sent.
 	answerGrace = 2 * time.Second
 )
@@ -221,10 +223,11 @@ func (m *Machine) concludeIfEnough(in *inquiry) {
 // lastChance is lastCall, unless the client takes its names one by one. Each then has only its share of
 // the time, since an order that must do without a late operator in the end gains nothing by waiting first.
 func (in *inquiry) lastChance() time.Duration {
-	if in.open > 1 {
-		return in.lastCall
+	share := in.lastCall - in.began
+	if in.open == 1 {
+		share /= time.Duration(1 + in.unstarted)
 	}
-	return in.began + (in.lastCall-in.began)/time.Duration(1+in.unstarted)
+	return max(min(in.began+max(share, leastShare), in.lastCall), in.overdue)
 }
 
 // countedOn returns the operators that have passed every valid name of an order, and
