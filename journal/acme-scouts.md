@@ -42,4 +42,5 @@ time-outs, and a silent site that has stood in a queue outlasts that. The timer 
 
 `ci/junk-overload` compared its two overloaded batches with the best two others. Its orders take most of a period, so the best two are those just after the overload, which hold its work.
 With scouts, on a busy machine, it failed five runs of five with batches such as 418, 431, 689 and 482, beside the older code's 419, 293, 501 and 391.
-The overloaded batches are now measured against a fixed 400, which is the best rate that the older code showed, and the whole run must issue 2,400 where it was 750.
+We first measured them against a fixed 400, the older code's best rate. A second reader showed that a fall of a quarter would then pass, and specified the present test:
+the two batches in which the overload's orders land, against 550. The whole run must also issue 2,400, where it was 750.

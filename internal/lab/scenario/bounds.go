@@ -75,8 +75,8 @@ func (b Bounds) check(batches int) error {
 	switch {
 	case b.Publish.Duration <= 0 || shortest < 0 || min(b.Expired, b.FalseReasons, b.Issued) < 0 || min(b.Calls, b.MemoryMiB) < 0:
 		return errors.New("publish must be positive, and the other bounds cannot be negative")
-	case outside(b.Overloaded, batches) || b.Goodput > 0 && len(b.Overloaded) == 0:
-		return fmt.Errorf("overloaded, which goodput needs, must list some of the batches 0 to %d", batches-1)
+	case outside(b.Overloaded, batches+1) || b.Goodput > 0 && len(b.Overloaded) == 0:
+		return fmt.Errorf("overloaded, which goodput needs, must list some of the batches 0 to %d", batches)
 	}
 	return checkShares(map[string]float64{
 		"failed": b.Failed, "refused": b.Refused, "on_time": b.OnTime, "put_off": b.PutOff, "turned_away": b.TurnedAway,
