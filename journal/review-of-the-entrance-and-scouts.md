@@ -47,4 +47,4 @@ One test also wrote to its entrance with no lock, and failed now and then under 
 | `TestStockClientsOutlastTheLineAndTheSlowestSite` | Its limits are the same, and it has one more case. It lacked the case in which an answer cannot be late, which it now has. It runs without scouts |
 | Late answers: a body of ten bytes replaces the empty one | A delay is made of the body's instalments, so an empty answer cannot be late. No handler asks for one |
 | The others follow silent scouts within three time-outs, where it was two | Looser, as the rule is: they follow at the challenge's deadline, 72 s |
-| `ci/junk-overload` measures its overloaded batches against a fixed 400, and must issue 2,400 | Far stricter on the total: three runs issued 2,691 to 2,788. Looser on those batches, which had 469 to 529 each and need 360, where a fall of a tenth used to fail. The overload's orders land in batches 3 and 4, which had 540 to 598, so a bound of 495 on those would be as strict |
+| `ci/junk-overload` measures its overloaded batches against a fixed 400, and must issue 2,400 | Far stricter on the total: three runs issued 2,691 to 2,788. Looser on those batches, which had 469 to 529 each and need 360, where a fall of a tenth used to fail. The overload's orders land in batches 3 and 4, which had 540 to 598, so the bound is now 495 on those |
