@@ -76,7 +76,7 @@ Where only a part is superseded, the rest is current. The [manual](../README.md#
 | [acme-entrance](acme-entrance.md) | Letting calls in by rounds, and keeping waiting clients quiet | Current |
 | [acme-scouts](acme-scouts.md) | Three operators first for challenges, while all are busy | Current |
 | [accounts-under-liars](accounts-under-liars.md) | Accounts that no record can stop | Current |
-| [waiting-crowd](waiting-crowd.md) | More waiting clients than a door has files | Current |
+| [waiting-crowd](waiting-crowd.md) | More waiting clients than a door has files | Its ranks for the CPU and its 20 s answers are superseded by [acme-entrance](acme-entrance.md) |
 | [stock-renewals](stock-renewals.md) | A stock client's renewal must not take a site down | Current |
 
 ## Workers

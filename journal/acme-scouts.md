@@ -44,3 +44,9 @@ time-outs, and a silent site that has stood in a queue outlasts that. The timer 
 With scouts, on a busy machine, it failed five runs of five with batches such as 418, 431, 689 and 482, beside the older code's 419, 293, 501 and 391.
 We first measured them against a fixed 400, the older code's best rate. A second reader showed that a fall of a quarter would then pass, and specified the present test:
 the two batches in which the overload's orders land, against 550. The whole run must also issue 2,400, where it was 750.
+
+## What is left
+
+A flood of orders for silent sites still stalls everyone. In `flood` at 0.4 of its size, with one core and 5,000 files, good requests issued in a batch fell from 2,553 to 1,056 and 839, and a returning owner's median wait was 36 s.
+The line's order does not help: junk takes all the sockets within seconds, and gives them back together 30 s later. Meanwhile nothing starts, so there is no room and no turn.
+We would try letting fresh visits have only a part of the sockets that are free, which turns the waves into a trickle, or keeping sockets and room for owners who have passed.

@@ -3,7 +3,7 @@
 Half of a real CA's validations fail, and three noes settle a request. So four of the seven visits to junk cannot matter.
 
 A parcel's name picks three *scouts* among the operators that are up and signed the last window. The others follow at the first yes. Two liars among
-the scouts still leave an honest yes. If no scout speaks, the others go after a time. ACME challenges are not staggered, since their responses come down.
+the scouts still leave an honest yes. If no scout speaks, the others go after a time. ACME challenges got [theirs](acme-scouts.md) later.
 
 ## With and without
 
