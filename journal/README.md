@@ -109,6 +109,8 @@ Where only a part is superseded, the rest is current. The [manual](../README.md#
 | [operations](operations.md) | Following the runbooks by hand | Current |
 | [health](health.md) | One definition of health | Current |
 | [status-page](status-page.md) | The status page | How it knows who is up is superseded by [health](health.md) |
+| [a-yes-said-again](a-yes-said-again.md) | The date of a yes that is said again | Current |
+| [flooded-lists-and-the-release](flooded-lists-and-the-release.md) | A flooded list, and an operator that has not upgraded | Open |
 | [upgrading-from-the-second-release](upgrading-from-the-second-release.md) | Two releases side by side, under load | Current |
 
 ## Testing

@@ -26,6 +26,7 @@ With one operator down and one 20 s slow, lego needs 21 s a name. An order stopp
 Each name now has its share of the time that is left, so such an order does without a sixth passer from its first name. It would have ended with five in any case.
 At first that had no floor, and the checker found orders with five passers where a sixth had only been a second or two behind. A share is now at least 10 s.
 We tried that floor at the last call too, and `ci/hard-day`, whose period is 10 s, then let four orders expire.
+The checker still found such orders in 4 of 23 runs of `ci/junk-overload`: at their last call, with two operators late only for being busy. So no order now does without a sixth while all are up.
 
 We also weighed not waiting whenever that would miss the next close. An owner would take that bet: a third failure within a minute, against an hour's delay.
 But the bet is made with a receipt, and a broken receipt is worse than a late one. So orders near a close are still late by the slow operator's time.

@@ -82,3 +82,9 @@ of the 60 that an owner waits. A held order now looks again after half of the ex
 Once late answers sent their heads at once, `TestStockClientsWaitInACrowd` failed in each of three runs: some polls ended after their first instalment. We suspected the kernel's pacing, and the listener's evictions.
 A log of each connection showed that the operator had queued every byte, and that the lab's HTTPS proxy had closed. By our reading, Go's server closes a call's body when the answer's head is written, and a transport that has not
 yet read that body's end then drops its connection. With full duplex turned on in the proxy, the drill passed. Other proxies that are written in Go may have the same race; we did not try them.
+
+## Downloads with no answer
+
+In two of about fifty runs of `ci/junk-overload`, owners were lost after their receipts: nine in one, all at the download. The summary had no example, and now has one for each cause.
+By reading, the lab's pool dials spare connections in the rush after a publication. The listener ends a connection that has said nothing for 10 s, and that scenario's next rush comes 10 s later.
+The pool now drops an idle connection after 5 s, where it kept one for a minute. The cause is not proven. A proxy that is written in Go has such a pool too.

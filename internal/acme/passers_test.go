@@ -221,5 +221,14 @@ func TestOrderThatWouldExpireAtALateOperatorsPaceDoesWithoutIt(t *testing.T) {
 		if took := oneByOne(10 * slow); took < 30*slow/4 {
 			t.Errorf("it did without an operator that was a little late, and took %v", took)
 		}
+		w.start(7)
+		w.sitesShow(operators(6, 7), request.Verdict{}, slow)
+		w.skew.Store(0)
+		for i := range 10 {
+			w.ready(a, fmt.Sprint(i, ".test"))
+		}
+		if took := oneByOne(20 * slow); took < 30*slow {
+			t.Errorf("with all up, it did without a sixth, and took %v", took)
+		}
 	})
 }

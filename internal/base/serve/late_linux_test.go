@@ -103,14 +103,15 @@ func TestLateAnswerCanBeReadAsItComes(t *testing.T) {
 
 func TestLateAnswersAreBounded(t *testing.T) {
 	const memory = 1 << 20
-	f, done := lateServer(t, Server{Memory: memory}, "wait")
+	text := strings.Repeat("wait", 100) // At the least rate, a shorter one would come sooner.
+	f, done := lateServer(t, Server{Memory: memory}, text)
 	var last net.Conn
 	for range memory/lateCost + 1 {
 		last = f.send(t, getLate(time.Minute))
 		<-done
 	}
 	must(t, last.SetReadDeadline(time.Now().Add(20*time.Second)))
-	if got, kept := answer(last), f.late.connections(); got != "wait" || kept < memory/lateCost*3/4 {
+	if got, kept := answer(last), f.late.connections(); got != text || kept < memory/lateCost*3/4 {
 		t.Errorf("beside %d late answers, the next is %q", kept, got)
 	}
 }

@@ -79,14 +79,15 @@ func spreads(list ...named) (text string) {
 	return strings.TrimSuffix(text, ";")
 }
 
-// losses gives the commonest causes, and an example of the first.
+// losses gives the commonest causes, and an example of each.
 func (r *Report) losses() string {
 	causes := slices.SortedFunc(maps.Keys(r.Losses), func(a, b string) int { return cmp.Or(r.Losses[b]-r.Losses[a], strings.Compare(a, b)) })
-	var counted []string
+	var counted, examples []string
 	for _, cause := range causes[:min(len(causes), summaryCauses)] {
 		counted = append(counted, fmt.Sprintf("%s: %d", cause, r.Losses[cause]))
+		examples = append(examples, fmt.Sprintf("\n   such as %.*s", summaryExample, r.Setbacks[cause]))
 	}
-	return fmt.Sprintf("%s\n   such as %.*s", strings.Join(counted, ", "), summaryExample, r.Setbacks[causes[0]])
+	return strings.Join(counted, ", ") + strings.Join(examples, "")
 }
 
 func (r *Report) goodIssued() (counts []int) {

@@ -211,7 +211,7 @@ func (m *Machine) concludeIfEnough(in *inquiry) {
 	waited, patience := m.now-in.began, m.patience()
 	counted := m.lasting &^ in.lost // all names of an order must pass at the same operators
 	awaited := m.awaited(in.passed&counted) & counted & m.unanswered(in)
-	if m.now >= in.lastChance() {
+	if m.now >= in.lastChance() && m.pace.silent != 0 { // With all up, the late ones may only be busy.
 		awaited &^= m.pace.late
 	}
 	enough := m.decided(in, counted) && (awaited == 0 || waited >= patience)
