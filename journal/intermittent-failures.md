@@ -87,4 +87,5 @@ yet read that body's end then drops its connection. With full duplex turned on i
 
 In two of about fifty runs of `ci/junk-overload`, owners were lost after their receipts: nine in one, all at the download. The summary had no example, and now has one for each cause.
 By reading, the lab's pool dials spare connections in the rush after a publication. The listener ends a connection that has said nothing for 10 s, and that scenario's next rush comes 10 s later.
-The pool now drops an idle connection after 5 s, where it kept one for a minute. The cause is not proven. A proxy that is written in Go has such a pool too.
+We first had the pool drop idle connections after 5 s. A second reader judged that weaker, since a proxy that is written in Go has such a pool too.
+The pool is as it was, and the listener now gives a new connection as long as an idle one. The cause is not proven.

@@ -180,6 +180,9 @@ func metered(next http.Handler) http.Handler {
 			w.Header().Set("Connection", "close")
 		}
 		if r.Body != http.NoBody {
+			if c.serving != nil {
+				_ = c.SetReadDeadline(time.Now().Add(TransferTimeout)) // net/http lifts it at the body's end
+			}
 			r = r.WithContext(r.Context()) // a copy, since net/http looks at its own body later
 			r.Body = body{r.Body, c, r.ContentLength < 0}
 		}

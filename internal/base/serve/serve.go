@@ -24,6 +24,8 @@ const (
 	// TransferTimeout is how long a client has to send its body, and to take each
 	// part of the answer.
 	TransferTimeout = 30 * time.Second
+	// idleTime outlasts the 90 s for which Go's clients keep a connection.
+	idleTime = 2 * time.Minute
 	// drainTime is how long calls in progress have to answer at shutdown.
 	drainTime = time.Second
 )
@@ -106,10 +108,11 @@ func (l *Listener) Serve(ctx context.Context, h http.Handler) error {
 			}
 		},
 		// With panics caught, what is left is strangers' failed handshakes.
-		ErrorLog:          slog.NewLogLogger(s.Monitor.log.Handler(), slog.LevelDebug),
-		ReadHeaderTimeout: 10 * time.Second,
-		ReadTimeout:       TransferTimeout, // net/http lifts it at the body's end
-		IdleTimeout:       2 * time.Minute,
+		ErrorLog: slog.NewLogLogger(s.Monitor.log.Handler(), slog.LevelDebug),
+		// A proxy's pool has connections that it has yet to use, and a call is lost if its own
+		// ends just then. They are idle like any other, and the budget ends them if it must.
+		ReadHeaderTimeout: idleTime,
+		IdleTimeout:       idleTime,
 		MaxHeaderBytes:    16 << 10,
 	}
 	failed := make(chan error, 1)

@@ -54,9 +54,7 @@ func (l *Load) newProxy(p pool, waited func(time.Duration)) *proxy {
 		MaxConnsPerHost:     p.eachDoor,
 		MaxIdleConns:        p.idle,
 		MaxIdleConnsPerHost: p.idle,
-		// A pool dials more than it needs, which no owner does. A listener ends such a silent
-		// connection after 10 s, and a call that took it just then would be lost.
-		IdleConnTimeout: 5 * time.Second,
+		IdleConnTimeout:     time.Minute,
 	}
 	l.transports = append(l.transports, transport)
 	return &proxy{pool: p, next: transport, waited: waited, all: make(chan struct{}, p.calls)}
