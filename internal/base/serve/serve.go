@@ -112,6 +112,7 @@ func (l *Listener) Serve(ctx context.Context, h http.Handler) error {
 		// A proxy's pool has connections that it has yet to use, and a call is lost if its own
 		// ends just then. They are idle like any other, and the budget ends them if it must.
 		ReadHeaderTimeout: idleTime,
+		ReadTimeout:       idleTime + TransferTimeout, // for the bodies that net/http reads without a handler
 		IdleTimeout:       idleTime,
 		MaxHeaderBytes:    16 << 10,
 	}

@@ -60,6 +60,14 @@ func TestHowLongAClientMayBeSilent(t *testing.T) {
 			}
 			_ = client.Close()
 		}
+		client, server := net.Pipe()
+		dialed <- server
+		_, _ = io.WriteString(client, "OPTIONS * HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\n\r\n")
+		go func() { _, _ = io.Copy(io.Discard, client) }()
+		if time.Sleep(2 * (idleTime + TransferTimeout)); b.connections() > 0 {
+			t.Error("a body that no handler reads may take for ever")
+		}
+		_ = client.Close()
 		stop()
 		synctest.Wait()
 		close(dialed)
