@@ -149,5 +149,6 @@ Where only a part is superseded, the rest is current. The [manual](../README.md#
 | [cheaper-checks](cheaper-checks.md) | Making each check cheaper | Refusing early is superseded by [the-line](the-line.md) |
 | [cpu-second-round](cpu-second-round.md) | CPU for each certificate, in format 2 | Current |
 | [measuring-format-2](measuring-format-2.md) | Format 2 on separate machines | Superseded by [measuring-the-line-and-workers](measuring-the-line-and-workers.md) |
-| [measuring-the-line-and-workers](measuring-the-line-and-workers.md) | The runs behind [Performance](../docs/performance.md), and two seeds that fail | Current |
+| [measuring-the-line-and-workers](measuring-the-line-and-workers.md) | The line and the workers on separate machines, and two seeds that failed | Most figures are superseded by [measuring-the-entrance](measuring-the-entrance.md) |
+| [measuring-the-entrance](measuring-the-entrance.md) | The runs behind [Performance](../docs/performance.md) | Current |
 | [intermittent-failures](intermittent-failures.md) | An acknowledgement with no receipt, a taken port, a batch that was not full, and a door that starved the close | Current |

@@ -1,6 +1,6 @@
 # Measuring the line and the workers
 
-[Performance](../docs/performance.md) has the figures. These are the runs behind them, all of 8163ed6 or of the release, and what went wrong on the way.
+[Later runs](measuring-the-entrance.md) have replaced most of these figures. These are the runs behind them, all of 8163ed6 or of the release, and what went wrong on the way.
 
 | Run | Seed | Changed from the scenario | Machines for owners |
 |---|---|---|---|
