@@ -51,12 +51,7 @@ func TestOrderNamesItsRequestOnlyWithAReceiptOrACertificate(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, Config{}, func(w *world) {
 				a := w.owner()
-				w.stop(5)
-				o := w.ready(a, "a.test")
-				w.start(5)
-				w.ready(a, "b.test") // The door has just heard from all.
-				w.stop(6)
-				w.stop(7)
+				o := w.readyWithFourPassersUp(a)
 				if w.ok(a.Finalize(w.ctx, o, newKey())); len(w.requests) != 1 {
 					t.Fatal("the request was not submitted")
 				}

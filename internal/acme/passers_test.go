@@ -19,12 +19,7 @@ func TestNoReceiptWhileTooFewPassersAreUp(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, Config{}, func(w *world) {
 				a, key := w.owner(), newKey()
-				w.stop(5)
-				o := w.ready(a, "a.test")
-				w.start(5)
-				w.ready(a, "b.test") // The door has just heard from all.
-				w.stop(6)
-				w.stop(7)
+				o := w.readyWithFourPassersUp(a)
 				time.Sleep(down)
 				if w.ok(a.Finalize(w.ctx, o, key)); o.Receipt != nil {
 					t.Error("it has a receipt")

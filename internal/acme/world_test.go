@@ -415,6 +415,18 @@ func (w *world) ready(a *acmeclient.Account, names ...string) *acmeclient.Order 
 	return o
 }
 
+// readyWithFourPassersUp returns an order that all but operator 5 have passed, just after 6 and 7 stop.
+func (w *world) readyWithFourPassersUp(a *acmeclient.Account) *acmeclient.Order {
+	w.t.Helper()
+	w.stop(5)
+	o := w.ready(a, "a.test")
+	w.start(5)
+	w.ready(a, "b.test") // The door has just heard from all.
+	w.stop(6)
+	w.stop(7)
+	return o
+}
+
 func (w *world) finalized(a *acmeclient.Account, names ...string) *acmeclient.Order {
 	w.t.Helper()
 	o := w.ready(a, names...)

@@ -79,10 +79,12 @@ func (c *conn) seal(client net.Conn, a *Answer, chunked bool, instalments int) (
 	body := io.WriteCloser(nopCloser{plain})
 	a.header.Set("Connection", "close")
 	a.header.Set("X-Accel-Buffering", "no") // for nginx
-	if a.header.Set("Content-Length", strconv.Itoa(a.Len())); chunked {
+	if chunked {
 		a.header.Del("Content-Length")
 		a.header.Set("Transfer-Encoding", "chunked")
 		body = httputil.NewChunkedWriter(plain)
+	} else {
+		a.header.Set("Content-Length", strconv.Itoa(a.Len()))
 	}
 	fmt.Fprintf(plain, "HTTP/1.1 %d %s\r\n", a.Status(), http.StatusText(a.Status()))
 	_ = a.header.Write(plain)
