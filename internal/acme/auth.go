@@ -40,7 +40,7 @@ func (s *Server) read(r *http.Request) (*call, error) {
 	if kind, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type")); kind != "application/jose+json" {
 		return nil, newProblem(http.StatusUnsupportedMediaType, typeMalformed, "the Content-Type must be application/jose+json")
 	}
-	body, err := ReadBody(r, jws.MaxSize+1)
+	body, err := io.ReadAll(io.LimitReader(r.Body, jws.MaxSize+1))
 	if errors.Is(err, serve.ErrBusy) {
 		return nil, err
 	} else if err != nil {
@@ -66,21 +66,6 @@ func (s *Server) read(r *http.Request) (*call, error) {
 		return nil, err
 	}
 	return c, nil
-}
-
-// ReadBody reads up to limit bytes of a call's body. One of the usual size gets its room
-// at once, and a larger one only as it arrives.
-func ReadBody(r *http.Request, limit int64) ([]byte, error) {
-	const usual = 2 << 10
-	if r.ContentLength <= 0 || r.ContentLength >= min(usual, limit) {
-		return io.ReadAll(io.LimitReader(r.Body, limit))
-	}
-	body := make([]byte, r.ContentLength+1) // the listener must see the end being read
-	n, err := io.ReadFull(r.Body, body)
-	if int64(n) == r.ContentLength && errors.Is(err, io.ErrUnexpectedEOF) {
-		err = nil
-	}
-	return body[:n], err
 }
 
 func badSignature(err error) *problem {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -17,19 +18,15 @@ const seeksPerHour = 1000
 
 const defaultPerSource = 5000
 
-// limits applies the configured rates. It is safe for concurrent use.
-//
-// A charge's key is also how an error names it.
-type limits struct {
+// rates are the configured ones, with their defaults and overrides.
+type rates struct {
 	Limits
-	domain            func(name string) string
-	accounts, domains map[string]int // overrides
-	sources           []Override     // narrowest first
-	table             *limit.Table
+	accounts, domains map[string]int
+	sources           []Override // narrowest first
 }
 
-func newLimits(c Config, domain func(name string) string) *limits {
-	l := &limits{
+func (c Config) rates() *rates {
+	l := &rates{
 		Limits: Limits{
 			Account:     cmp.Or(c.Limits.Account, 1000),
 			Domain:      cmp.Or(c.Limits.Domain, 500),
@@ -37,8 +34,7 @@ func newLimits(c Config, domain func(name string) string) *limits {
 			NewAccounts: cmp.Or(c.Limits.NewAccounts, 100),
 			Failures:    cmp.Or(c.Limits.Failures, 5),
 		},
-		domain:   domain,
-		accounts: make(map[string]int), domains: make(map[string]int), table: limit.NewTable(),
+		accounts: make(map[string]int), domains: make(map[string]int),
 	}
 	for _, o := range c.Overrides {
 		switch {
@@ -52,6 +48,27 @@ func newLimits(c Config, domain func(name string) string) *limits {
 	}
 	slices.SortStableFunc(l.sources, func(a, b Override) int { return b.Source.Bits() - a.Source.Bits() })
 	return l
+}
+
+// ofSource returns the rate of an address, which is the usual one unless it has an override.
+func (l *rates) ofSource(address netip.Addr, usual int) int {
+	if i := slices.IndexFunc(l.sources, func(o Override) bool { return o.Source.Contains(address) }); i >= 0 {
+		return l.sources[i].PerHour
+	}
+	return usual
+}
+
+// limits applies the rates. It is safe for concurrent use.
+//
+// A charge's key is also how an error names it.
+type limits struct {
+	*rates
+	domain func(name string) string
+	table  *limit.Table
+}
+
+func newLimits(c Config, domain func(name string) string) *limits {
+	return &limits{c.rates(), domain, limit.NewTable()}
 }
 
 // newAccount charges for an account.
@@ -138,9 +155,6 @@ func (l *limits) byDomain(account string, names []string) []limit.Charge {
 }
 
 func (l *limits) bySource(r *http.Request, what string, cost, perHour int) limit.Charge {
-	address := source.Address(r.RemoteAddr)
-	if i := slices.IndexFunc(l.sources, func(o Override) bool { return o.Source.Contains(address) }); i >= 0 {
-		perHour = l.sources[i].PerHour
-	}
+	perHour = l.ofSource(source.Address(r.RemoteAddr), perHour)
 	return limit.Charge{Key: what + source.Of(r.RemoteAddr).String(), Cost: cost, PerHour: perHour}
 }

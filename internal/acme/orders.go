@@ -106,7 +106,6 @@ func (s *Server) admit(c *call) error {
 			now, terms = s.Now(), order.Terms{Batch: s.published()}
 			closed, _  = errors.AsType[*api.RetryError](s.Issuer.Closed())
 			pause      = min(jitter(time.Second/2), time.Until(c.deadline))
-			wait       = s.Orders.Line.Expect(owner)
 			reason     string
 			room       = serve.Tight
 		)
@@ -115,13 +114,15 @@ func (s *Server) admit(c *call) error {
 			reason = "this operator has no recent batch"
 		case closed != nil:
 			reason = closed.Reason
-		case wait > min(longestWait, s.Policy.Period/3):
+		default:
+			wait := s.Orders.Line.Expect(owner)
+			if wait <= min(longestWait, s.Policy.Period/3) {
+				return nil
+			}
 			// An order joins the line only some calls later, so all that are held would pass at the
 			// first dip if they looked often. Nor may they take the room of the polls of those in line.
 			reason = "more orders are waiting than the operators can try in time"
 			pause, room = min(jitter(wait/2), time.Until(c.deadline)), serve.Ample
-		default:
-			return nil
 		}
 		if pause <= 0 || serve.RoomFor(c.Context()) < room || !pace.For(c.Context(), pause) {
 			return tryLater(s.pause(), reason)

@@ -73,7 +73,6 @@ func abandoned(reason string) *problem {
 }
 
 func (s *Server) status(ctx context.Context, id request.ID) (*api.Status, error) {
-	s.Issuer.GiveWay()
 	statuses, errs := s.Issuer.Status(ctx, id)
 	return statuses[0], errs[0]
 }

@@ -20,7 +20,6 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/acme/nonce"
 	"github.com/lantern-trust/lantern/internal/acme/runner"
-	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/ration"
 	"github.com/lantern-trust/lantern/internal/storage/disk"
@@ -99,7 +98,6 @@ type Server struct {
 	metrics     *metrics
 	held        *semaphore.Weighted // the polls that are held open
 	entrance    entrance
-	weigh       func(line.Owner) line.Weights
 }
 
 // NewServer returns a server for a runner that is not running yet. The caller must then call Run.
@@ -112,7 +110,6 @@ func NewServer(o Options) (*Server, error) {
 		Options: o, nonces: nonces, limits: newLimits(o.Config, o.Rules.Domain), metrics: newMetrics(), submissions: newSubmissions(),
 		issuerCert: issuerCertificate(o.Policy),
 		held:       semaphore.NewWeighted(int64(cmp.Or(o.Config.HeldPolls, math.MaxInt32))),
-		weigh:      o.Config.Weigher(),
 	}
 	round := callsPerCore * runtime.GOMAXPROCS(0)
 	s.entrance = entrance{round: round, free: round, trip: s.trip}

@@ -186,7 +186,7 @@ func readBody(w http.ResponseWriter, r *http.Request, limit int64) (body []byte,
 	if r.Body == http.NoBody {
 		return nil, true
 	}
-	body, err := acme.ReadBody(r, limit)
+	body, err := io.ReadAll(io.LimitReader(r.Body, limit))
 	if errors.Is(err, serve.ErrBusy) {
 		tryLater(w, r.URL, err)
 	} else if err != nil {

@@ -123,7 +123,6 @@ func (s *shift) begin(id uint64, c *call, began time.Time) error {
 		v.cancel()
 	}
 	go func() {
-		growStack(nil)
 		r := http.Request{
 			Method: c.Method, URL: target, RequestURI: c.Target, RemoteAddr: c.Source, Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1,
 			Header: http.Header{"Content-Type": {c.ContentType}, "Origin": {c.Origin}, "User-Agent": {c.Agent}},
@@ -132,18 +131,6 @@ func (s *shift) begin(id uint64, c *call, began time.Time) error {
 		v.letter.Serve(s.handler, r.WithContext(acme.WithRelay(v.letter.Context(v.ctx), v)))
 	}()
 	return nil
-}
-
-// growStack gives a new goroutine the 16 KiB that a call needs in one step, while there is
-// nothing on it to copy. With a nil argument it does not even clear its frame.
-//
-//go:noinline
-func growStack(w []byte) {
-	if w != nil {
-		var frame [10 << 10]byte
-		copy(frame[:], w)
-		copy(w, frame[1:])
-	}
 }
 
 // endCalls tells the handlers that the core is stopping.
