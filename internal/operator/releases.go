@@ -1,16 +1,15 @@
 package operator
 
-import (
-	"github.com/lantern-trust/lantern/internal/protocol/node"
-	"github.com/lantern-trust/lantern/policy"
-)
+import "github.com/lantern-trust/lantern/policy"
 
-// TakeAuthorizations implements acme.Issuer. The release that first let authorizations
-// revoke is the one that first read long heartbeats.
-func (c clerk) TakeAuthorizations() policy.Set {
-	var takers policy.Set
-	if s, err := c.ready(); err == nil && s.ask(func(n *node.Node) { takers = n.ReadLong() }) == nil {
-		return takers
+// upgraded returns the operators that are known to run a later release than the second, which
+// reads no long heartbeats.
+func (o *Operator) upgraded() policy.Set {
+	if s, err := o.ready(); err == nil {
+		return s.view.Load().ReadLong
 	}
 	return 0
 }
+
+// TakeAuthorizations implements acme.Issuer.
+func (c clerk) TakeAuthorizations() policy.Set { return c.upgraded() }

@@ -160,7 +160,7 @@ func (s *session) updateView() {
 	last := now.Outcomes.Last()
 	published := last != old.Outcomes.Last()
 	news := published || now.Recovering != old.Recovering || now.Policy != old.Policy
-	if news || now.Confirmed != old.Confirmed || now.Closed != old.Closed || now.Windows != old.Windows || now.Doors != old.Doors {
+	if news || now.Confirmed != old.Confirmed || now.Closed != old.Closed || now.Windows != old.Windows || now.Doors != old.Doors || now.ReadLong != old.ReadLong {
 		s.view.Store(new(now))
 		s.confirmation.notify()
 	}

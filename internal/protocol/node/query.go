@@ -33,6 +33,8 @@ type Summary struct {
 	Left ration.Left
 	// Up is the operators in force that have been heard from lately, and this one.
 	Up policy.Set
+	// ReadLong is this operator, and the peers whose last heartbeat showed that they read long ones.
+	ReadLong policy.Set
 	// Doors is how many front doors as busy as this one would bring all the requests
 	// that are coming, or the number of operators if that is less.
 	Doors int
@@ -48,7 +50,7 @@ func (n *Node) Summary() Summary {
 	}
 	return Summary{
 		n.peers.recovering(), n.signer.outcomes, n.signer.latest, n.peers.confirmed, n.intake.closed(), n.intake.credit(),
-		left, n.peers.up(), n.intake.doors(), n.newest, n.signer.publishedCount(),
+		left, n.peers.up(), n.readLong(), n.intake.doors(), n.newest, n.signer.publishedCount(),
 	}
 }
 
@@ -117,8 +119,7 @@ func (n *Node) Health() Health {
 	return h
 }
 
-// ReadLong returns this operator, and the peers whose last heartbeat showed that they read long ones.
-func (n *Node) ReadLong() (readers policy.Set) {
+func (n *Node) readLong() (readers policy.Set) {
 	for _, p := range n.peers.all {
 		if p.heartbeat.Stamp.ReadsLong() {
 			readers = readers.With(p.number)
