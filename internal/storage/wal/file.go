@@ -89,16 +89,7 @@ func (f *file) fill(out File, front index, entries []Entry) error {
 	return out.Sync()
 }
 
-// read returns the data of the frame at x, which must have the given key.
-func (id fileID) read(fs FS, x extent, key mtc.Hash) ([]byte, error) {
-	in, err := fs.Open(id.name())
-	if err != nil {
-		return nil, err
-	}
-	defer in.Close()
-	return id.readFrom(in, x, key)
-}
-
+// readFrom returns the data of the frame at x, which must have the given key.
 func (id fileID) readFrom(in File, x extent, key mtc.Hash) ([]byte, error) {
 	var e Entry
 	frame := make([]byte, x.size)

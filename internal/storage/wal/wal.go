@@ -44,7 +44,8 @@ type Entry struct {
 
 // A Log is an open write-ahead log, safe for concurrent use.
 type Log struct {
-	fs FS
+	fs      FS
+	readers readers
 
 	// busy is held shared by every write, so that Close can wait for them.
 	busy sync.RWMutex
@@ -160,14 +161,21 @@ func (l *Log) insert(f *file, entries []Entry) {
 // Read returns the data of the entry with the given key: of several, the one
 // that would be replayed last. It still works after a write has failed.
 func (l *Log) Read(key mtc.Hash) ([]byte, error) {
-	f, x := l.find(key)
+	return l.read(key, func() (*file, extent) { return l.find(key) })
+}
+
+func (l *Log) read(key mtc.Hash, find func() (*file, extent)) (data []byte, _ error) {
+	f, x := find()
 	for f != nil {
-		data, err := f.read(l.fs, x, key)
+		err := l.readers.with(l.fs, f.fileID, func(in File) (err error) {
+			data, err = f.readFrom(in, x, key)
+			return err
+		})
 		if err == nil {
 			return data, nil
 		}
 		tried := f
-		if f, x = l.find(key); f == tried { // otherwise it was pruned meanwhile
+		if f, x = find(); f == tried { // otherwise it was pruned meanwhile
 			return nil, fmt.Errorf("wal: %w", err)
 		}
 	}
@@ -180,14 +188,11 @@ func (l *Log) ReadPart(key mtc.Hash, start, end int) ([]byte, error) {
 	if f == nil || int64(frameSize+end) > x.size {
 		return nil, ErrNotFound
 	}
-	in, err := l.fs.Open(f.name())
-	if err != nil {
-		return nil, err
-	}
-	defer in.Close()
 	part := make([]byte, end-start)
-	_, err = in.ReadAt(part, x.offset+int64(frameSize+start))
-	return part, err
+	return part, l.readers.with(l.fs, f.fileID, func(in File) error {
+		_, err := in.ReadAt(part, x.offset+int64(frameSize+start))
+		return err
+	})
 }
 
 func (l *Log) find(key mtc.Hash) (*file, extent) {
@@ -202,6 +207,7 @@ func (l *Log) find(key mtc.Hash) (*file, extent) {
 func (l *Log) Prune(below uint64) error {
 	l.pruning.Lock()
 	defer l.pruning.Unlock()
+	defer l.readers.drop(false)
 	return l.write(func() error {
 		for _, f := range l.forget(below) {
 			if err := l.fs.Remove(f.name()); err != nil {
@@ -239,6 +245,7 @@ func (l *Log) forget(below uint64) (dropped []*file) {
 func (l *Log) Close() error {
 	l.busy.Lock()
 	defer l.busy.Unlock()
+	l.readers.drop(true)
 	if err := l.stop(errClosed); !errors.Is(err, errClosed) {
 		return fmt.Errorf("wal: %w", err)
 	}

@@ -1,0 +1,51 @@
+package wal
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/lantern-trust/lantern/mtc"
+)
+
+// A link is the place of a committed entry. A later one with the same key hides that from Read,
+// but may have its link among its data.
+//
+//	link  segment offset size, each a uvarint
+
+// AppendLink appends the link of the entry that Read would return. There is none if that was staged.
+func (l *Log) AppendLink(to []byte, key mtc.Hash) (_ []byte, ok bool) {
+	f, x := l.find(key)
+	if f == nil || !f.isSegment() {
+		return to, false
+	}
+	for _, n := range [...]uint64{f.segment, uint64(x.offset), uint64(x.size)} {
+		to = binary.AppendUvarint(to, n)
+	}
+	return to, true
+}
+
+// Follow takes a link from the front of b, and returns the data of its entry, which must have
+// the given key, and the rest of b. If the entry has been pruned, the error is [ErrNotFound].
+func (l *Log) Follow(b []byte, key mtc.Hash) (data, rest []byte, _ error) {
+	var link [3]uint64
+	for i := range link {
+		n, size := binary.Uvarint(b)
+		if size <= 0 {
+			return nil, nil, ErrDamaged
+		}
+		link[i], b = n, b[size:]
+	}
+	data, err := l.read(key, func() (*file, extent) { return l.segmentWith(link[0], link[1], link[2]) })
+	return data, b, err
+}
+
+// segmentWith returns a nil file unless a segment has room for such a frame.
+func (l *Log) segmentWith(segment, offset, size uint64) (*file, extent) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	i, ok := slices.BinarySearchFunc(l.files, fileID{segment: segment}, (*file).compare)
+	if !ok || size < frameSize || size > uint64(l.files[i].size) || offset > uint64(l.files[i].size)-size {
+		return nil, extent{}
+	}
+	return l.files[i], extent{int64(offset), int64(size)}
+}
