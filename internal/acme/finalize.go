@@ -23,7 +23,7 @@ func (s *Server) finalize(c *call, o *order.Order) (response, error) {
 		return response{}, err
 	}
 	keyHash := sha256.Sum256(r.Key)
-	if o.IsFinalized() && o.KeyHash == keyHash && len(o.Receipt) > 0 {
+	if o.IsFinalized() && o.KeyHash == keyHash && o.Receipt != nil {
 		return s.showOrder(c.Context(), o), nil
 	}
 	// Without the passes, a copy of the request would lose the yes of an operator that has
@@ -57,7 +57,7 @@ func (s *Server) finalize(c *call, o *order.Order) (response, error) {
 		return response{}, err
 	}
 	// An order that has ended with no receipt was promised nothing, so it is the call that fails.
-	if len(o.Receipt) == 0 {
+	if o.Receipt == nil {
 		if _, failure := s.outcome(c.Context(), o); failure != nil {
 			return response{}, failure
 		}

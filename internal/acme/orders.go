@@ -34,29 +34,22 @@ type identifier struct {
 }
 
 type orderObject struct {
-	Status         string          `json:"status"`
-	Expires        string          `json:"expires"`
-	Identifiers    []identifier    `json:"identifiers"`
-	Authorizations []string        `json:"authorizations"`
-	Finalize       string          `json:"finalize"`
-	Certificate    string          `json:"certificate,omitempty"`
-	Profile        string          `json:"profile"`
-	Replaces       string          `json:"replaces,omitempty"`
-	Error          any             `json:"error,omitempty"`
-	Request        request.ID      `json:"lanternRequest,omitzero"`
-	Receipt        json.RawMessage `json:"lanternReceipt,omitempty"`
+	Status         string           `json:"status"`
+	Expires        string           `json:"expires"`
+	Identifiers    []identifier     `json:"identifiers"`
+	Authorizations []string         `json:"authorizations"`
+	Finalize       string           `json:"finalize"`
+	Certificate    string           `json:"certificate,omitempty"`
+	Profile        string           `json:"profile"`
+	Replaces       string           `json:"replaces,omitempty"`
+	Error          any              `json:"error,omitempty"`
+	Request        request.ID       `json:"lanternRequest,omitzero"`
+	Receipt        *request.Receipt `json:"lanternReceipt,omitempty"`
 }
 
-// marshal copies the receipt as it is. It is most of the object, and this operator encoded
-// it, so encoding/json need not scan it again for every poll.
-func (o orderObject) marshal() []byte {
-	receipt := o.Receipt
-	o.Receipt = nil
-	body, _ := json.Marshal(&o) // our own types always encode
-	if len(receipt) == 0 {
-		return body
-	}
-	return slices.Concat(body[:len(body)-1], []byte(`,"lanternReceipt":`), receipt, []byte("}"))
+func (o *orderObject) marshal() []byte {
+	body, _ := json.Marshal(o) // our own types always encode
+	return body
 }
 
 // newOrder makes an order (section 7.4). No other operator hears of it until
@@ -238,7 +231,7 @@ func (s *Server) showOrder(ctx context.Context, o *order.Order) response {
 		}
 	}
 	// Clients take the ID for an acknowledgement, and an operator's own verdict is none.
-	if len(o.Receipt) > 0 || object.Status == statusValid {
+	if o.Receipt != nil || object.Status == statusValid {
 		object.Request = o.RequestID(s.Policy)
 	}
 	return out

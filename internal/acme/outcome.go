@@ -2,7 +2,6 @@ package acme
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -49,9 +48,8 @@ func (s *Server) outcome(ctx context.Context, o *order.Order) (issued *api.Statu
 
 // secondBatch returns the batch by which a request that has an entry was to be usable.
 func secondBatch(o *order.Order, status *api.Status) uint64 {
-	var receipt request.Receipt
-	if json.Unmarshal(o.Receipt, &receipt) == nil {
-		return max(receipt.Batch+1, *status.Batch)
+	if o.Receipt != nil {
+		return max(o.Receipt.Batch+1, *status.Batch)
 	}
 	return max(o.Due+1, *status.Batch)
 }

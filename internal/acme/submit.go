@@ -3,7 +3,6 @@ package acme
 import (
 	"context"
 	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"sync"
 	"time"
@@ -95,8 +94,7 @@ func (s *Server) insist(ctx context.Context, o *order.Order, r *request.Request)
 		}
 		// Those that are up now get the request, and their verdicts need no more checks.
 		if receipt != nil && s.Orders.PassersSeen(o, holders(receipt), gotAt) {
-			encoded, _ := json.Marshal(receipt) // it has only numbers and bytes
-			return func(m *order.Machine) error { return m.Acknowledge(o.ID, sha256.Sum256(r.Key), due, encoded) }
+			return func(m *order.Machine) error { return m.Acknowledge(o.ID, sha256.Sum256(r.Key), due, receipt) }
 		}
 		if p, ok := errors.AsType[*api.Problem](why); ok && p.Type == api.TypeLapsed {
 			return func(m *order.Machine) error { return m.Withdraw(o.ID, "too few operators gave a verdict") }

@@ -137,7 +137,7 @@ func (w *world) start(n int) {
 	logger, rules := slog.New(slog.NewTextHandler(w.t.Output(), nil)), validate.DefaultRules(w.policy)
 	run := must(runner.Open(runner.Options{
 		Policy: w.policy, Self: n, Dir: w.dirs[n], Secret: [32]byte{byte(n)},
-		Validator: eyes{w, n}, Log: w, Line: &w.desk, Status: w.audit, Now: now, Logger: logger,
+		Validator: eyes{w, n}, Log: w, Line: &w.desk, Upgraded: w.policy.Members, Status: w.audit, Now: now, Logger: logger,
 		Send: func(to int, packet []byte) {
 			if peer := w.operator(to); peer != nil && w.operator(n) != nil {
 				peer.Receive(n, packet)

@@ -23,8 +23,9 @@ func (o *Operator) openACME(with Parts, secret [32]byte) (err error) {
 		Policy: o.Newest(), Self: o.number, Dir: o.dir.ACME, Disk: with.Disk, Secret: secret,
 		ShortOfDisk: func() bool { return o.space.shortage() != roomy }, ManyAccounts: o.space.manyAccounts.Load,
 		Validator: watched{wrap[runner.Validator](with.Challenges, o.validator), o.desk, o.rations}, Log: o.store, Line: o.desk, Status: o.Status,
-		Send: func(to int, packet []byte) { o.network.Send(to, peer.ACME, packet) },
-		Now:  now, Logger: o.log,
+		Upgraded: o.upgraded,
+		Send:     func(to int, packet []byte) { o.network.Send(to, peer.ACME, packet) },
+		Now:      now, Logger: o.log,
 	})
 	if err != nil {
 		return err

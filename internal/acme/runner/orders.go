@@ -69,7 +69,7 @@ func openOrders(o *Options, accounts *Accounts) (*Orders, error) {
 		out: packer{kind: forOrders, send: o.Send}, complaints: rate.Sometimes{Interval: time.Minute}, began: time.Now(), stored: newPromise(),
 		machine: order.New(order.Config{
 			Policy: o.Policy, Self: o.Self, Secret: o.Secret, Timeout: o.Validator.Timeout(),
-			Storage: store, Log: o.Log, Accounts: accounts, Up: o.Line.Up, Busy: o.Line.Busy,
+			Storage: store, Log: o.Log, Accounts: accounts, Up: o.Line.Up, Upgraded: o.Upgraded, Busy: o.Line.Busy,
 		}),
 		jobs: map[request.ID][]validate.Job{}, seeks: map[mtc.Hash]*promise{}, places: map[mtc.Hash]*place{},
 		watches: map[mtc.Hash][]watch{}, doubtful: map[mtc.Hash]uint64{},
@@ -301,10 +301,12 @@ func (s *Orders) receive(from int, messages []order.Message) {
 	for i, message := range messages {
 		switch message := message.(type) {
 		case order.Ask:
-			ask, id, thumbprint := message.Hashed(s.Policy)
+			ask := message.Hashed(s.Policy)
+			if o := s.Store.Warm(ask.Order); o != nil {
+				ask = ask.With(o.Terms)
+			}
 			messages[i] = ask
-			s.Store.Warm(id)
-			s.accounts.warm(thumbprint)
+			s.accounts.warm(ask.Thumbprint)
 		case order.Answer:
 			s.Store.Warm(message.Authz.Order)
 		case order.Seek:

@@ -22,7 +22,7 @@ func TestPeersAndResultsDoNotQueueBehindClients(t *testing.T) {
 	defer store.Close()
 	s := &Orders{
 		Options: &Options{Policy: p, Now: time.Now}, Store: store,
-		machine: order.New(order.Config{Policy: p, Self: 1, Storage: store, Log: new(ordertest.Log), Up: p.Members, Busy: func() bool { return false }}),
+		machine: order.New(order.Config{Policy: p, Self: 1, Storage: store, Log: new(ordertest.Log), Up: p.Members, Upgraded: p.Members, Busy: func() bool { return false }}),
 	}
 	s.posted.drained = s.flush
 	s.clients.Lock()

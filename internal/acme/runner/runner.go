@@ -57,6 +57,8 @@ type Options struct {
 	Validator Validator
 	Log       order.Log
 	Line      line.Orders
+	// Upgraded is that of [order.Config]. It must not block.
+	Upgraded func() policy.Set
 	// Status is that of frontdoor.Issuer.
 	Status func(ctx context.Context, ids ...request.ID) ([]*api.Status, []error)
 	// Send takes a packet to a peer's [Runner.Receive], or loses it. It must not block.

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/policy"
-	"github.com/lantern-trust/lantern/request"
 )
 
 // What a front door, which may be lying, can make an operator store and try.
@@ -20,14 +19,17 @@ const (
 	// periodsOfCredit is how much of it may be spent at once. An order can be tried for two
 	// periods after it is placed.
 	periodsOfCredit = 3
-	// maxTrying bounds one door's challenges that an operator has in memory.
-	maxTrying = 1 << 16
 
-	// recordSize bounds a stored record less its terms and details, with its frame and its
-	// line in the index. resultSize is what each name's result adds to it.
-	recordSize = 256
-	resultSize = 16
+	// recordSize bounds what one result takes on the disk, less its detail, with its frame and its
+	// line in the index.
+	recordSize = 128
 )
+
+// maxTrying bounds one door's challenges that an operator has in memory. A silent site's lasts for
+// a whole time-out, so the bound grows with the rate that the policy allows: it is ten seconds of that.
+func maxTrying(p *policy.Policy) int {
+	return min(max(int(float64(p.Capacity)*10/p.Period.Seconds()), 1<<16), 1<<18)
+}
 
 // A budget is the time at which all that was spent will have been earned.
 type budget time.Duration
@@ -42,40 +44,13 @@ func (b *budget) debt(p *policy.Policy, now time.Duration) float64 {
 	return max(0, float64(time.Duration(*b)-now)/float64(p.Period))
 }
 
-// IsLong reports whether an order is stored name by name. Any other is written whole at each change.
-func (t *Terms) IsLong() bool { return len(t.Names) > 4 }
-
-// costOfTry returns what one try of an order makes a checker store, less the details of failures.
-func (t *Terms) costOfTry(first bool) int {
-	whole := recordSize + len(t.Account) + len(t.Salt)
+// size returns what the terms take on the disk, where they are once.
+func (t *Terms) size() int {
+	size := 24 + len(t.Account) + len(t.Salt)
 	for _, name := range t.Names {
-		whole += len(name) + resultSize
+		size += 4 + len(name)
 	}
-	switch {
-	case !t.IsLong():
-		return whole
-	case first:
-		return whole + 2*recordSize
-	}
-	return recordSize
-}
-
-// costOfDetails returns the rest, once a name's result is in the order.
-func (o *Order) costOfDetails(name int) (bytes int) {
-	for i, result := range o.Results {
-		if i == name || !o.IsLong() {
-			bytes += len(result.Verdict.Detail)
-		}
-	}
-	return bytes
-}
-
-// mostForDetails bounds costOfDetails. A site chooses what each operator is told.
-func (t *Terms) mostForDetails() int {
-	if t.IsLong() {
-		return request.MaxDetailSize
-	}
-	return request.MaxDetailSize * len(t.Names)
+	return size
 }
 
 // Scarcity returns how many names a source is to be charged for each that it orders now.

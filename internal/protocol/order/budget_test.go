@@ -105,14 +105,16 @@ func TestSourcesCannotUseUpAnHonestDoorsCredit(t *testing.T) {
 }
 
 func TestDoorHasABoundOnItsChallengesInFlight(t *testing.T) {
-	c := castWithCapacity(1_000_000)
-	m, owner := c.operators[2].machine, &account.Account{Key: c.key.SPKI}
-	for i := range 70_000 {
-		terms := c.operators[1].machine.Draft(owner, []string{"a.test"}, "", order.Random{byte(i), byte(i >> 8), byte(i >> 16)}).Terms
-		m.Receive(1, order.Ask{Terms: terms, Method: request.DNS01})
-	}
-	checks := m.Ready().Checks
-	if m.Checked(checks[0].Authz, request.Verdict{}); len(checks) != 1<<16 || len(c.ask(1, 2, c.draft(c.key, 0), 0).Checks) != 1 {
-		t.Errorf("%d challenges are tried at once, or the end of one makes no room", len(checks))
+	for capacity, want := range map[uint64]int{1_000_000: 1 << 16, 36_000_000: 100_000} {
+		c := castWithCapacity(capacity)
+		m, owner := c.operators[2].machine, &account.Account{Key: c.key.SPKI}
+		for i := range want + 1000 {
+			terms := c.operators[1].machine.Draft(owner, []string{"a.test"}, "", order.Random{byte(i), byte(i >> 8), byte(i >> 16)}).Terms
+			m.Receive(1, order.Ask{Terms: terms, Method: request.DNS01})
+		}
+		checks := m.Ready().Checks
+		if m.Checked(checks[0].Authz, request.Verdict{}); len(checks) != want || len(c.ask(1, 2, c.draft(c.key, 0), 0).Checks) != 1 {
+			t.Errorf("%d challenges are tried at once, or the end of one makes no room", len(checks))
+		}
 	}
 }

@@ -14,7 +14,7 @@ type Case struct {
 	Order      mtc.Hash
 	Thumbprint string // of the order's account key; empty if that has none
 
-	request *request.Request
+	terms   Terms
 	id      request.ID
 	keyHash mtc.Hash
 	passes  Passes
@@ -26,7 +26,7 @@ type Case struct {
 // NewCase prepares a request for [Machine.Judge].
 func NewCase(p *policy.Policy, r *request.Request) *Case {
 	proof := ParseProof(p, r.Proof)
-	c := &Case{Order: r.OrderID(p), request: r, keyHash: sha256.Sum256(r.Key), passes: proof.Passes}
+	c := &Case{Order: r.OrderID(p), terms: TermsOf(r), keyHash: sha256.Sum256(r.Key), passes: proof.Passes}
 	c.id = request.NewID(p, r.Batch, c.Order, c.keyHash)
 	c.Thumbprint, _ = request.Thumbprint(r.Account)
 	if c.signer = c.Thumbprint; len(proof.KeyChanges) > 0 {

@@ -45,53 +45,76 @@ type Verdict struct {
 
 // checker is the state of an operator's own checks. It tries each challenge once.
 type checker struct {
-	trying map[AuthzID]*attempt
+	trials map[mtc.Hash]*trial
 	putOff []*Case // until the accounts or the order can be read
 	// By front door: what it has made this operator store, and its part of trying.
 	spent    [policy.MaxOperator + 1]budget
 	inFlight [policy.MaxOperator + 1]int
 }
 
+// A trial is an order of which some challenges are being tried.
+type trial struct {
+	terms      Terms
+	thumbprint string
+	byName     []attempt
+	running    int
+	parked     []*Case // whose verdicts wait for its end
+}
+
 type attempt struct {
-	terms  Terms
+	doors  policy.Set // that wait for its result; none unless it is running
 	method request.Method
-	payer  int        // the door that asked first
-	doors  policy.Set // that wait for its result
-	parked []*Case    // whose verdicts do
+	payer  uint8 // the door that asked first
 }
 
 // consider answers a front door's request for a challenge, or begins to.
 func (m *Machine) consider(door int, ask Ask) {
-	_, order, thumbprint := ask.Hashed(m.Policy)
-	id := AuthzID{order, ask.Name}
-	running := m.checker.trying[id]
-	if running != nil && running.doors.Has(door) {
+	ask = ask.Hashed(m.Policy)
+	c, id := &m.checker, AuthzID{ask.Order, ask.Name}
+	t := c.trials[id.Order]
+	if t != nil && id.Name < len(t.byName) && t.byName[id.Name].doors.Has(door) {
 		return
 	}
-	owner, err := m.vet(door, &ask.Terms, thumbprint)
-	if err != nil {
+	o, unread := m.order(id.Order)
+	if t != nil {
+		ask.Terms, ask.Thumbprint = t.terms, t.thumbprint
+	} else if o != nil && ask.IsBrief() {
+		ask = ask.With(o.Terms)
+	}
+	if id.Name >= len(ask.Terms.Names) { // The door will ask again, with the terms.
+		m.answer(door, id, Result{})
+		return
+	}
+	owner, err := m.vet(door, &ask.Terms, ask.Thumbprint)
+	switch {
+	case err != nil:
 		m.answer(door, id, refusalOf(err, ask.Name))
-		return
-	}
-	if running != nil {
-		running.doors = running.doors.With(door)
-		return
-	}
-	o, first, err := m.orderToTry(id.Order, ask.Terms)
-	switch c := &m.checker; {
-	case err == nil && o.Results[id.Name].Tried:
+	case t != nil && t.byName[id.Name].doors != 0:
+		t.byName[id.Name].doors = t.byName[id.Name].doors.With(door)
+	case o != nil && o.Results[id.Name].Tried:
 		m.answer(door, id, o.Results[id.Name])
-	case err != nil || c.inFlight[door] >= maxTrying || c.spent[door].debt(m.Policy, m.now) >= periodsOfCredit:
+	case unread != nil && !errors.Is(unread, ErrUnknown), c.inFlight[door] >= maxTrying(m.Policy), c.spent[door].debt(m.Policy, m.now) >= periodsOfCredit:
 		m.answer(door, id, Result{})
 	default:
-		c.spent[door].spend(m.Policy, m.now, o.costOfTry(first))
-		c.inFlight[door]++
-		if first && o.IsLong() {
-			m.edit(o) // so that its tries share one copy of its terms, and pay for one
+		cost := recordSize
+		if t == nil && o == nil {
+			cost += ask.Terms.size()
 		}
-		c.trying[id] = &attempt{terms: o.Terms, method: ask.Method, payer: door, doors: policy.Set(0).With(door)}
-		m.out.Checks = append(m.out.Checks, Check{id, o.Batch, o.Names[id.Name], ask.Method, owner.ID, owner.Thumbprint, door})
+		c.spent[door].spend(m.Policy, m.now, cost)
+		c.begin(t, door, &ask)
+		m.out.Checks = append(m.out.Checks, Check{id, ask.Terms.Batch, ask.Terms.Names[id.Name], ask.Method, owner.ID, owner.Thumbprint, door})
 	}
+}
+
+// begin adds an attempt to an order's trial, which is nil if it has none yet.
+func (c *checker) begin(t *trial, door int, ask *Ask) {
+	if t == nil {
+		t = &trial{terms: ask.Terms, thumbprint: ask.Thumbprint, byName: make([]attempt, len(ask.Terms.Names))}
+		c.trials[ask.Order] = t
+	}
+	t.byName[ask.Name] = attempt{doors: policy.Set(0).With(door), method: ask.Method, payer: uint8(door)}
+	t.running++
+	c.inFlight[door]++
 }
 
 // vet checks that an order is in date and is door's, and returns its open account.
@@ -135,14 +158,6 @@ func refusalOf(err error, name int) Result {
 	return Result{Tried: true, Verdict: request.Refusal(request.ServerInternal, name, err.Error())}
 }
 
-// orderToTry returns the order that is asked about, and whether it is new here.
-func (m *Machine) orderToTry(id mtc.Hash, t Terms) (o *Order, first bool, err error) {
-	if o, err = m.order(id); errors.Is(err, ErrUnknown) {
-		return newOrder(id, t), true, nil
-	}
-	return o, false, err
-}
-
 func (m *Machine) answer(door int, id AuthzID, result Result) {
 	a := Answer{Authz: id, Tried: result.Tried, Verdict: result.Verdict}
 	if result.Passed() {
@@ -154,37 +169,38 @@ func (m *Machine) answer(door int, id AuthzID, result Result) {
 // Checked takes the result of a [Check]. A ServerInternal means that this operator
 // could not tell, and does not use up its one try.
 func (m *Machine) Checked(id AuthzID, verdict request.Verdict) {
-	tried := m.checker.trying[id]
-	if tried == nil {
+	t := m.checker.trials[id.Order]
+	if t == nil || t.byName[id.Name].doors == 0 {
 		return
 	}
-	delete(m.checker.trying, id)
+	tried := t.byName[id.Name]
+	t.byName[id.Name] = attempt{}
 	m.checker.inFlight[tried.payer]--
 	var result Result
-	if o, err := m.orderOrNew(id.Order, tried.terms); err == nil && verdict.Problem != request.ServerInternal {
+	if o, err := m.orderOrNew(id.Order, t.terms); err == nil && verdict.Problem != request.ServerInternal {
 		result = Result{Tried: true, Verdict: verdict}
 		if verdict.Yes() {
 			result.Method = tried.method
 		}
-		o = m.edit(o)
-		o.Results[id.Name] = result
-		m.checker.spent[tried.payer].spend(m.Policy, m.now, o.costOfDetails(id.Name))
+		m.edit(o).Results[id.Name] = result
+		m.checker.spent[tried.payer].spend(m.Policy, m.now, len(verdict.Detail))
 	}
 	for door := range tried.doors.All() {
 		m.answer(door, id, result)
 	}
-	for _, c := range tried.parked {
-		m.Judge(c)
+	if t.running--; t.running == 0 {
+		delete(m.checker.trials, id.Order)
+		for _, c := range t.parked {
+			m.Judge(c)
+		}
 	}
 }
 
 // Judge asks for the verdict on a request. Each call leads to one [Verdict], sooner or later.
 func (m *Machine) Judge(c *Case) {
 	verdict := Verdict{Request: c.id, Order: c.Order}
-	o, err := m.order(c.Order)
-	if errors.Is(err, ErrUnknown) {
-		o = newOrder(c.Order, TermsOf(c.request))
-	} else if err != nil {
+	o, err := m.orderOrNew(c.Order, c.terms)
+	if err != nil {
 		m.checker.putOff = append(m.checker.putOff, c)
 		return
 	}
@@ -195,7 +211,9 @@ func (m *Machine) Judge(c *Case) {
 		return
 	case err != nil:
 		verdict.Verdict = request.Refusal(request.Unauthorized, 0, err.Error())
-	case m.park(c):
+	case m.checker.trials[c.Order] != nil: // as at an operator that the front door did not wait for
+		t := m.checker.trials[c.Order]
+		t.parked = append(t.parked, c)
 		return
 	default:
 		verdict.Verdict = m.verdictOn(o, c.passes)
@@ -237,18 +255,6 @@ func (m *Machine) finalize(o *Order, keyHash mtc.Hash, due uint64) error {
 		return ErrOtherKey
 	}
 	return nil
-}
-
-// park sets a request aside if one of its challenges is still being tried, as at an
-// operator that the front door did not wait for.
-func (m *Machine) park(c *Case) bool {
-	for name := range c.request.Names {
-		if running := m.checker.trying[AuthzID{c.Order, name}]; running != nil {
-			running.parked = append(running.parked, c)
-			return true
-		}
-	}
-	return false
 }
 
 // verdictOn returns a yes or a final no: by now the client has taken its

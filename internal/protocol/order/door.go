@@ -33,7 +33,7 @@ func (m *Machine) Draft(owner *account.Account, names []string, replaces string,
 
 // Place stores a draft. No other operator hears of it until the client asks for a challenge.
 func (m *Machine) Place(draft *Order) {
-	m.door.placed.spend(m.Policy, m.now, draft.costOfTry(true)+(len(draft.Names)-1)*draft.costOfTry(false))
+	m.door.placed.spend(m.Policy, m.now, draft.size()+len(draft.Names)*recordSize)
 	m.edit(draft)
 }
 
@@ -72,12 +72,9 @@ func (m *Machine) Turn(id mtc.Hash, source string) {
 
 func (m *Machine) untried(o *Order) iter.Seq[int] {
 	return func(yield func(int) bool) {
-		open := m.door.byOrder[o.ID]
+		asked := m.door.byOrder[o.ID]
 		for name := range o.Authzs {
-			if o.Authzs[name].State != Processing || open != nil && open.asking[name] {
-				continue
-			}
-			if m.door.byID[AuthzID{o.ID, name}] == nil && !yield(name) {
+			if o.Authzs[name].State == Processing && (asked == nil || asked.byName[name] == nil) && !yield(name) {
 				return
 			}
 		}
@@ -120,7 +117,7 @@ func (m *Machine) Reserve(id, keyHash mtc.Hash) error {
 // Postpone keeps the request that a reserved order became, until it has a receipt.
 func (m *Machine) Postpone(id mtc.Hash, r *request.Request) error {
 	o, err := m.order(id)
-	if err == nil && o.IsOwn() && len(o.Receipt)+len(o.Abandoned) == 0 {
+	if err == nil && o.IsOwn() && o.Receipt == nil && o.Abandoned == "" {
 		m.edit(o).Unsent = r.Append(nil)
 	}
 	return err
@@ -150,7 +147,7 @@ func (m *Machine) Abandon(id mtc.Hash, reason string) error {
 
 // Acknowledge takes the receipt of a request that was submitted while due was the
 // first batch not published.
-func (m *Machine) Acknowledge(id, keyHash mtc.Hash, due uint64, receipt []byte) error {
+func (m *Machine) Acknowledge(id, keyHash mtc.Hash, due uint64, receipt *request.Receipt) error {
 	o, err := m.order(id)
 	if err == nil {
 		err = m.finalize(o, keyHash, due)

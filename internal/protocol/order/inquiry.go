@@ -34,8 +34,7 @@ type Conclusion struct {
 type door struct {
 	// An inquiry that is concluded stays until it has shown who was late, and who missed its deadline.
 	inquiries []*inquiry
-	byID      map[AuthzID]*inquiry
-	byOrder   map[mtc.Hash]*siblings // of the inquiries that are not concluded
+	byOrder   map[mtc.Hash]*siblings
 
 	placed budget
 	lag    int // the sum of every [Ready.Lag]
@@ -46,18 +45,25 @@ type door struct {
 
 // siblings is what the inquiries of one order share.
 type siblings struct {
-	open, unstarted int
-	asking          [request.MaxNames]bool // by name; it spares a long order a look-up for each
-	source          string
+	byName []*inquiry
+	kept   int // of those
+	open   int // that are not concluded. The rest is set while there are any.
+
+	order  *Order // as it was when the last of them began
+	source string
 	// lost is [Machine.lostTo] of the order, so that waiting reads nothing.
 	lost policy.Set
+	// told are the operators that should have the order's terms by now.
+	told policy.Set
 }
 
 // An inquiry is a front door's wait for the operators' results on one challenge.
 type inquiry struct {
-	id  AuthzID
-	ask Ask
+	id     AuthzID
+	method request.Method
 	*siblings
+	// inFull are the operators that are asked with the order's terms.
+	inFull policy.Set
 
 	passed, failed policy.Set
 	noes           []OperatorResult
@@ -79,24 +85,31 @@ type inquiry struct {
 
 func (m *Machine) open(o *Order, name int, source string) *inquiry {
 	d := &m.door
-	if d.byOrder[o.ID] == nil {
-		d.byOrder[o.ID] = &siblings{source: source, lost: m.lostTo(o)}
+	s := d.byOrder[o.ID]
+	if s == nil {
+		s = &siblings{byName: make([]*inquiry, len(o.Names))}
+		d.byOrder[o.ID] = s
 	}
-	in := &inquiry{
-		id: AuthzID{o.ID, name}, ask: Ask{Terms: o.Terms, Name: name, Method: o.Authzs[name].Method, order: o.ID},
-		siblings: d.byOrder[o.ID], passes: make(Passes, passesSize(m.Policy)),
-		began: m.now, lastCall: m.now + o.Expiry(m.Policy).Sub(m.clock) - m.Policy.Period/4,
-	}
-	d.inquiries, d.byID[in.id] = append(d.inquiries, in), in
-	in.open, in.asking[name] = in.open+1, true
-	in.unstarted = 0
-	for name := range o.Authzs {
-		if o.Authzs[name].State == Pending {
-			in.unstarted++
+	if s.open == 0 {
+		if s.source, s.lost = source, m.lostTo(o); o.Has(Valid) || o.Has(Invalid) {
+			s.told = m.members
 		}
 	}
+	in := &inquiry{
+		id: AuthzID{o.ID, name}, method: o.Authzs[name].Method, siblings: s, passes: make(Passes, passesSize(m.Policy)),
+		began: m.now, lastCall: m.now + o.Expiry(m.Policy).Sub(m.clock) - m.Policy.Period/4,
+	}
+	d.inquiries, s.byName[name], s.order = append(d.inquiries, in), in, o
+	s.kept, s.open = s.kept+1, s.open+1
 	m.chooseScouts(in, o)
 	return in
+}
+
+func (d *door) find(id AuthzID) *inquiry {
+	if s := d.byOrder[id.Order]; s != nil && id.Name < len(s.byName) {
+		return s.byName[id.Name]
+	}
+	return nil
 }
 
 func (in *inquiry) heard() policy.Set { return in.passed | in.failed }
@@ -122,25 +135,47 @@ func (m *Machine) unanswered(in *inquiry) policy.Set { return m.members &^ (in.s
 
 func (m *Machine) ask(in *inquiry, whom policy.Set) {
 	in.nextAsk = m.now + min(max(askAfter, m.now-in.began), maxAskGap)
-	var ask Message = in.ask // one copy for all
-	for operator := range (whom & m.unanswered(in)).All() {
-		m.send(operator, ask)
+	m.question(in, whom)
+}
+
+// question asks those of some operators that have not answered. Each gets the order's terms with
+// only one of its names, unless it cannot tell without them, or is of an earlier release.
+func (m *Machine) question(in *inquiry, whom policy.Set) {
+	whom &= m.unanswered(in)
+	in.inFull, in.told = in.inFull|whom&^in.told, in.told|whom
+	brief := whom & m.Upgraded().With(m.Self) &^ in.inFull
+	ask := Ask{Order: in.id.Order, Name: in.id.Name, Method: in.method}
+	m.sendAll(brief, ask)
+	if whom &^= brief; whom != 0 && !in.concluded { // Its own answer may have ended it.
+		ask.Terms = in.order.Terms
+		m.sendAll(whom, ask)
+	}
+}
+
+func (m *Machine) sendAll(whom policy.Set, message Message) {
+	for operator := range whom.All() {
+		m.send(operator, message)
 	}
 }
 
 // askAgain repeats what an operator may have missed while it was away.
 func (m *Machine) askAgain(operator int) {
 	for _, in := range m.door.inquiries {
-		if !in.concluded && m.unanswered(in).Has(operator) {
-			m.send(operator, in.ask)
+		if !in.concluded {
+			m.question(in, policy.Set(0).With(operator))
 		}
 	}
 }
 
 // hear takes an operator's answer. Its first result stands.
 func (m *Machine) hear(from int, a Answer) {
-	in := m.door.byID[a.Authz]
+	in := m.door.find(a.Authz)
 	if in == nil || !m.unanswered(in).Has(from) {
+		return
+	}
+	if !a.Tried && !in.concluded && !in.inFull.Has(from) {
+		in.inFull = in.inFull.With(from)
+		m.question(in, policy.Set(0).With(from))
 		return
 	}
 	if !a.Tried {
@@ -192,7 +227,9 @@ func (m *Machine) reviewInquiries() {
 		}
 		over := m.learnFrom(in) && in.concluded
 		if over {
-			delete(m.door.byID, in.id)
+			if in.byName[in.id.Name], in.kept = nil, in.kept-1; in.kept == 0 {
+				delete(m.door.byOrder, in.id.Order)
+			}
 		}
 		return over
 	})
@@ -207,11 +244,13 @@ func (m *Machine) reviewInquiries() {
 // up to the challenge's deadline. If even then too few have an opinion, that is an
 // outage and not the owner's fault, and it goes on as long again.
 func (m *Machine) concludeIfEnough(in *inquiry) {
-	m.followUnlessSettling(in)
+	if m.followUnlessSettling(in); in.concluded { // by this operator's own answer
+		return
+	}
 	waited, patience := m.now-in.began, m.patience()
 	counted := m.lasting &^ in.lost // all names of an order must pass at the same operators
 	awaited := m.awaited(in.passed&counted) & counted & m.unanswered(in)
-	if m.now >= in.lastChance() && m.pace.silent != 0 { // With all up, the late ones may only be busy.
+	if m.pace.silent != 0 && m.now >= in.lastChance() { // With all up, the late ones may only be busy.
 		awaited &^= m.pace.late
 	}
 	enough := m.decided(in, counted) && (awaited == 0 || waited >= patience)
@@ -225,7 +264,13 @@ func (m *Machine) concludeIfEnough(in *inquiry) {
 func (in *inquiry) lastChance() time.Duration {
 	share := in.lastCall - in.began
 	if in.open == 1 {
-		share /= time.Duration(1 + in.unstarted)
+		unstarted := 0
+		for i := range in.order.Authzs {
+			if in.order.Authzs[i].State == Pending {
+				unstarted++
+			}
+		}
+		share /= time.Duration(1 + unstarted)
 	}
 	return max(min(in.began+max(share, leastShare), in.lastCall), in.overdue)
 }
@@ -256,19 +301,17 @@ func (m *Machine) lateTo(o *Order) (late policy.Set) {
 
 func (m *Machine) conclude(in *inquiry) {
 	if len(in.noes) > 0 {
-		m.door.placed.spend(m.Policy, m.now, in.ask.Terms.mostForDetails())
+		m.door.placed.spend(m.Policy, m.now, request.MaxDetailSize) // A site chooses what each operator is told.
 	}
-	method := in.ask.Method
-	in.concluded, in.ask, in.asking[in.id.Name] = true, Ask{}, false
-	if in.open--; in.open == 0 {
-		delete(m.door.byOrder, in.id.Order)
+	if in.concluded, in.open = true, in.open-1; in.open == 0 {
+		in.order = nil
 	}
 	o, err := m.ownOrder(in.id.Order)
 	if err != nil || o.Authzs[in.id.Name].State != Processing { // the client may have given it up
 		return
 	}
 	o = m.edit(o)
-	outcome := Authz{State: Valid, Method: method, At: m.clock.Unix(), Results: slices.Clone(in.noes)}
+	outcome := Authz{State: Valid, Method: in.method, At: m.clock.Unix(), Results: slices.Clone(in.noes)}
 	if (in.passed & m.countedOn(o)).Len() >= m.Policy.Quorum {
 		o.Missed |= in.passed & m.lateTo(o)
 		o.Passes = in.passes.with(m.Policy, o.Passes)

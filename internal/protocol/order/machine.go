@@ -54,6 +54,8 @@ type Config struct {
 	Accounts account.Records
 	// Up returns the operators that the node has heard from lately.
 	Up func() policy.Set
+	// Upgraded returns the peers that read brief asks. Those of the second release do not.
+	Upgraded func() policy.Set
 	// Busy reports whether the operators have lately had more to check than they could.
 	Busy func() bool
 }
@@ -117,8 +119,8 @@ type Machine struct {
 func New(c Config) *Machine {
 	m := &Machine{
 		Config: c, mac: hmac.New(sha256.New, c.Secret[:]), changed: map[mtc.Hash]*Order{},
-		door:    door{byID: map[AuthzID]*inquiry{}, byOrder: map[mtc.Hash]*siblings{}},
-		checker: checker{trying: map[AuthzID]*attempt{}},
+		door:    door{byOrder: map[mtc.Hash]*siblings{}},
+		checker: checker{trials: map[mtc.Hash]*trial{}},
 	}
 	m.followPolicy()
 	return m

@@ -12,27 +12,34 @@ import (
 // A Message goes from one operator to another, over a link that says who sent it.
 type Message interface{ Write(*wire.Writer) }
 
-// An Ask is a front door's request that a challenge be tried.
+// An Ask is a front door's request that a challenge be tried. A brief one has no Terms, and is for an
+// operator that has had them. Any other is sent without its Order.
 type Ask struct {
+	Order  mtc.Hash
 	Terms  Terms
 	Name   int
 	Method request.Method
-
-	// These are worked out from Terms, once.
-	order      mtc.Hash
-	thumbprint string // empty if the key has none
+	// Thumbprint is that of the account's key, if it has one. It is never sent.
+	Thumbprint string
 }
 
-// Hashed returns the Ask with its order's ID and its key's thumbprint worked out, and those.
-// They are much of the cost of an Ask, and need no machine.
-func (a Ask) Hashed(p *policy.Policy) (_ Ask, order mtc.Hash, thumbprint string) {
-	if a.order == (mtc.Hash{}) {
-		a.order = a.Terms.Hash(p)
+// IsBrief reports whether the Ask has no terms.
+func (a *Ask) IsBrief() bool { return len(a.Terms.Names) == 0 }
+
+// Hashed returns the Ask with what follows from its terms. That is much of its cost, and needs no machine.
+func (a Ask) Hashed(p *policy.Policy) Ask {
+	if a.Order == (mtc.Hash{}) && !a.IsBrief() {
+		a.Order = a.Terms.Hash(p)
 	}
-	if a.thumbprint == "" {
-		a.thumbprint, _ = request.Thumbprint(a.Terms.Account)
+	return a.With(a.Terms)
+}
+
+// With returns the Ask with the terms of its order.
+func (a Ask) With(t Terms) Ask {
+	if a.Terms = t; a.Thumbprint == "" && !a.IsBrief() {
+		a.Thumbprint, _ = request.Thumbprint(t.Account)
 	}
-	return a, a.order, a.thumbprint
+	return a
 }
 
 // An Answer is what a checker found, or that it cannot tell.
@@ -66,11 +73,17 @@ const (
 	kindPong
 	kindSeek
 	kindFound
+	kindBriefAsk
 )
 
 func (a Ask) Write(w *wire.Writer) {
-	w.U8(kindAsk)
-	a.Terms.write(w)
+	if a.IsBrief() {
+		w.U8(kindBriefAsk)
+		w.Hash(a.Order)
+	} else {
+		w.U8(kindAsk)
+		a.Terms.write(w)
+	}
 	w.U8(a.Name)
 	w.U8(int(a.Method))
 }
@@ -114,9 +127,16 @@ func Parse(packet []byte) ([]Message, error) {
 
 func readMessage(r *wire.Reader) Message {
 	switch kind := r.U8(); kind {
-	case kindAsk:
-		a := Ask{Terms: readTerms(r), Name: r.U8(), Method: request.Method(r.U8())}
-		if a.Name >= len(a.Terms.Names) || a.Method < request.HTTP01 || a.Method > request.TLSALPN01 {
+	case kindAsk, kindBriefAsk:
+		var a Ask
+		names := request.MaxNames
+		if kind == kindAsk {
+			a.Terms = readTerms(r)
+			names = len(a.Terms.Names)
+		} else {
+			a.Order = r.Hash()
+		}
+		if a.Name, a.Method = r.U8(), request.Method(r.U8()); a.Name >= names || a.Method < request.HTTP01 || a.Method > request.TLSALPN01 {
 			r.Fail("no such challenge")
 		}
 		return a

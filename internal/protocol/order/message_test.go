@@ -1,7 +1,7 @@
 package order
 
 import (
-	"reflect"
+	"bytes"
 	"testing"
 
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
@@ -14,7 +14,7 @@ func FuzzParse(f *testing.F) {
 	var all wire.Writer
 	for _, m := range []Message{
 		Ask{Terms: terms, Method: request.DNS01}, Answer{Tried: true, Verdict: request.Refusal(request.DNS, 0, "no")},
-		Ping{}, Pong{}, Seek{mtc.Hash{1}}, Found{mtc.Hash{1}, terms, mtc.Hash{2}},
+		Ask{Order: mtc.Hash{1}, Name: 7, Method: request.DNS01}, Ping{}, Pong{}, Seek{mtc.Hash{1}}, Found{mtc.Hash{1}, terms, mtc.Hash{2}},
 	} {
 		m.Write(&all)
 		f.Add([]byte(all))
@@ -36,13 +36,14 @@ func FuzzUnmarshal(f *testing.F) {
 	f.Add((&Order{
 		Terms: Terms{Names: []string{"a.test"}}, Results: []Result{{true, request.DNS01, request.Verdict{Checked: 7}}},
 		Authzs: []Authz{{State: Invalid, Results: []OperatorResult{{1, no}}}}, Owner: "owner",
-	}).Append(nil))
+	}).Append(nil, nil))
 	f.Fuzz(func(t *testing.T, stored []byte) {
 		o, err := Unmarshal(mtc.Hash{}, stored)
 		if err != nil {
 			return
 		}
-		if again, err := Unmarshal(mtc.Hash{}, o.Append(nil)); err != nil || !reflect.DeepEqual(o, again) {
+		whole := o.Append(nil, nil)
+		if again, err := Unmarshal(mtc.Hash{}, whole, o.Append(nil, o)); err != nil || !bytes.Equal(again.Append(nil, nil), whole) {
 			t.Errorf("%+v is stored as %+v, %v", o, again, err)
 		}
 	})

@@ -84,8 +84,7 @@ type Order struct {
 	// Reserved is the hash of the first subject key that the client sent. It is on
 	// disk before a request leaves, so the front door submits no other.
 	Reserved mtc.Hash
-	// Receipt is the request's receipt in JSON.
-	Receipt []byte
+	Receipt  *request.Receipt
 	// Unsent is the request, if finalize was answered before it had its receipt.
 	Unsent []byte
 	// Abandoned says why an order that was processing has no certificate. It is kept because

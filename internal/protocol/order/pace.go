@@ -150,9 +150,7 @@ func (m *Machine) PassersSeen(o *Order, holders policy.Set, age time.Duration) b
 	}
 	if m.now >= m.pace.nextPing {
 		m.pace.nextPing = m.now + pingEvery
-		for operator := range m.members.All() {
-			m.send(operator, Ping{})
-		}
+		m.sendAll(m.members, Ping{})
 	}
 	return false
 }

@@ -56,9 +56,7 @@ func (m *Machine) seekOf(id mtc.Hash) int {
 }
 
 func (m *Machine) askPeers(s *seek) {
-	for peer := range (m.members &^ s.heard.With(m.Self)).All() {
-		m.send(peer, Seek{s.order})
-	}
+	m.sendAll(m.members&^s.heard.With(m.Self), Seek{s.order})
 }
 
 func (m *Machine) answerSeek(from int, id mtc.Hash) {

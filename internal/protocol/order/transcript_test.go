@@ -99,7 +99,7 @@ func newCast() *cast {
 func (c *cast) start(p *player) {
 	p.machine = order.New(order.Config{
 		Policy: c.policy, Self: p.number, Secret: [32]byte{byte(p.number)}, Timeout: 30 * time.Second,
-		Storage: p.orders, Log: &c.log, Accounts: p, Up: c.policy.Members, Busy: func() bool { return false },
+		Storage: p.orders, Log: &c.log, Accounts: p, Up: c.policy.Members, Upgraded: c.policy.Members, Busy: func() bool { return false },
 	})
 	p.keeper = account.New(account.Config{Policy: c.policy, Self: p.number, Life: uint64(c.now), Storage: p.accounts})
 	p.started, p.recovered = c.now, false

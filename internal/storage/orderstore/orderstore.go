@@ -1,6 +1,5 @@
-// Package orderstore keeps one operator's ACME orders in a write-ahead log. Each
-// change writes the whole order, unless that is long, so its newest entry is all that there
-// is to read, and an order that waits for its batch costs only its place in the log's index.
+// Package orderstore keeps one operator's ACME orders in a write-ahead log. A commit writes
+// only what has changed, and an order that waits for its batch costs only its place in the log's index.
 package orderstore
 
 import (
@@ -16,6 +15,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/request"
 )
 
 // An order leaves the cache once it has not changed for a generation. That lasts for some
@@ -57,6 +57,7 @@ type Store struct {
 	log    atomic.Pointer[wal.Log]
 	failed bool // the log must be opened again before the next write
 	draft  draft
+	holds  recentHolds
 
 	mu            sync.RWMutex
 	recent, older map[mtc.Hash]stored
@@ -71,7 +72,6 @@ type Store struct {
 // stored has no Order if there is none, or if it is left on the disk.
 type stored struct {
 	*order.Order
-	inParts bool
 	// onDisk takes the place of an order that is done with, so that no older version can. It is
 	// the number of the commit.
 	onDisk uint64
@@ -96,7 +96,7 @@ type replacement struct{ owner, certificate string }
 // finalized or are unsent, in order of ID.
 func Open(fs wal.FS) (*Store, []*order.Order, error) {
 	s := &Store{
-		fs: fs, recent: map[mtc.Hash]stored{},
+		fs: fs, draft: draft{holds: map[*request.Hold]mtc.Hash{}}, recent: map[mtc.Hash]stored{},
 		byOwner: map[string][]listed{}, byReplaced: map[replacement]listed{},
 	}
 	open := map[mtc.Hash]bool{}
@@ -121,7 +121,7 @@ func Open(fs wal.FS) (*Store, []*order.Order, error) {
 	var unfinalized []*order.Order
 	for _, id := range slices.SortedFunc(maps.Keys(open), func(a, b mtc.Hash) int { return bytes.Compare(a[:], b[:]) }) {
 		o, err := s.Order(id)
-		if errors.Is(err, order.ErrUnknown) { // some of its parts have been pruned
+		if errors.Is(err, order.ErrUnknown) { // its beginning has been pruned
 			continue
 		} else if err != nil {
 			s.Close()
@@ -164,20 +164,23 @@ func (s *Store) Order(id mtc.Hash) (*order.Order, error) {
 	if errors.Is(err, wal.ErrNotFound) {
 		return nil, order.ErrUnknown
 	} else if err == nil && !o.IsFinalized() {
-		s.keep(id, seen, o)
+		s.keep(id, seen, stored{Order: o})
 	}
-	return o.Order, err
+	return o, err
 }
 
-// Warm brings an order, or that there is none, into the cache, for a caller that is about to read it under a lock.
-func (s *Store) Warm(id mtc.Hash) {
+// Warm brings an order, or that there is none, into the cache, for a caller that is about to read it
+// under a lock. It returns the order, if there is one.
+func (s *Store) Warm(id mtc.Hash) *order.Order {
 	seen, ok := s.cachedVersion(id)
 	if ok && seen.onDisk == 0 {
-		return
+		return seen.Order
 	}
-	if o, err := s.read(id); err == nil || errors.Is(err, wal.ErrNotFound) {
-		s.keep(id, seen, o)
+	o, err := s.read(id)
+	if err == nil || errors.Is(err, wal.ErrNotFound) {
+		s.keep(id, seen, stored{Order: o})
 	}
+	return o
 }
 
 // keep caches an order that has been read, unless it has changed since the cache had what was seen.
@@ -223,31 +226,6 @@ func weight(o *order.Order) (names int) {
 	return names
 }
 
-func (s *Store) find(id mtc.Hash) (stored, error) {
-	if o, ok := s.cachedVersion(id); ok && o.onDisk == 0 {
-		return o, nil
-	}
-	return s.read(id)
-}
-
-func (s *Store) read(id mtc.Hash) (stored, error) {
-	data, err := s.log.Load().Read(id)
-	if err != nil {
-		return stored{}, err
-	}
-	if data[0] == partMark {
-		return stored{}, wal.ErrNotFound
-	}
-	o, err := order.Unmarshal(id, data)
-	if err != nil || len(o.Names) > 0 {
-		return stored{Order: o}, err
-	}
-	if err := s.readParts(o); err != nil {
-		return stored{}, err
-	}
-	return stored{Order: o, inParts: true}, nil
-}
-
 // Commit writes and syncs orders. After an error it may be called again with the
 // same ones.
 func (s *Store) Commit(orders []*order.Order) error {
@@ -264,13 +242,8 @@ func (s *Store) Commit(orders []*order.Order) error {
 	}
 	defer s.draft.reset()
 	for _, o := range orders {
-		if !o.IsLong() {
-			s.draft.add(wal.Entry{Batch: o.Batch, Key: o.ID, Tag: tagOf(o)}, o)
-		} else if old, _ := s.find(o.ID); old.inParts {
-			s.draft.addParts(old.Order, o)
-		} else {
-			s.draft.addParts(nil, o)
-		}
+		old, _ := s.Order(o.ID) // without it, the order is written whole
+		s.draft.add(s.log.Load(), old, o)
 	}
 	err := s.log.Load().Commit(s.draft.entries)
 	s.failed = err != nil
@@ -285,7 +258,7 @@ func (s *Store) Commit(orders []*order.Order) error {
 		if isDoneWith(o) {
 			s.cache(o.ID, stored{onDisk: s.commits})
 		} else {
-			s.cache(o.ID, stored{Order: o, inParts: o.IsLong()})
+			s.cache(o.ID, stored{Order: o})
 		}
 		if tagOf(o) == placed {
 			s.list(o)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"os"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/request"
 )
 
 func open(t *testing.T, fs wal.FS) (*Store, []*order.Order) {
@@ -101,7 +103,7 @@ func TestReleasedOrdersAreRead(t *testing.T) {
 		t.Fatalf("the account has %d orders, and %d are not finalized", len(ids), len(unfinalized))
 	}
 	for i, is := range []func(*order.Order) bool{
-		func(o *order.Order) bool { return o.IsFinalized() && len(o.Receipt) > 0 && o.Results[1].Passed() },
+		func(o *order.Order) bool { return o.IsFinalized() && o.Receipt != nil && o.Results[1].Passed() },
 		func(o *order.Order) bool { return o.IsReady() && len(o.Passes) == 7*len(order.Pass{}) },
 		func(o *order.Order) bool {
 			return bytes.Contains(o.Authzs[0].Problem, []byte("timed out")) && o.Results[0].Failed()
@@ -112,19 +114,146 @@ func TestReleasedOrdersAreRead(t *testing.T) {
 		if err != nil || !is(o) {
 			t.Fatalf("order %d is %+v, %v", i, o, err)
 		}
-		if again, err := order.Unmarshal(o.ID, o.Append(nil)); err != nil || !is(again) || again.Owner != o.Owner {
-			t.Errorf("written again, order %d is %+v, %v", i, again, err)
+		changed := new(*o)
+		changed.Abandoned = "a reason"
+		err = s.Commit([]*order.Order{changed})
+		if again, readErr := s.read(o.ID); errors.Join(err, readErr) != nil || !is(again) || again.Owner != o.Owner || again.Abandoned == "" {
+			t.Errorf("after a change, order %d is %+v, %v, %v", i, again, err, readErr)
 		}
 	}
 }
 
-func TestLongOrderIsWrittenInPartsAndReadWhole(t *testing.T) {
+// full has something in each field that the second release stored. That wrote it to testdata/second.
+func full() *order.Order {
+	no := request.Refusal(request.DNS, 1, "no such name")
+	return &order.Order{
+		ID: mtc.Hash{1}, Terms: order.Terms{Batch: 3, Account: []byte("key"), Salt: []byte("salt"), Names: []string{"a.test", "b.test"}},
+		Results: []order.Result{{Tried: true, Method: request.DNS01, Verdict: request.Verdict{Checked: 1000}}, {Tried: true, Verdict: no}},
+		KeyHash: mtc.Hash{2}, Due: 4, Owner: "owner", Replaces: "old",
+		Authzs: []order.Authz{
+			{State: order.Valid, Method: request.DNS01, At: 1001, Problem: []byte{}},
+			{State: order.Valid, Method: request.HTTP01, At: 1002, Problem: []byte{}, Results: []order.OperatorResult{{Operator: 1, Verdict: no}}},
+		},
+		Passes: []byte("passes"), Failed: 2, Missed: 8, Reserved: mtc.Hash{2},
+		Receipt: &request.Receipt{
+			Batch: 4, Digest: mtc.Hash{5}, Count: 2, Index: 1, Path: []mtc.Hash{{6}},
+			Holds: []request.Hold{{Operator: 2, Batch: 4, Parcels: []mtc.Hash{{7}}, Signature: make([]byte, 64)}},
+		},
+	}
+}
+
+func TestSecondReleasesOrderIsRead(t *testing.T) {
+	dir := t.TempDir()
+	if err := os.CopyFS(dir, os.DirFS("testdata/second")); err != nil {
+		t.Fatal(err)
+	}
+	s, _ := open(t, wal.Dir(dir))
+	if o, err := s.Order(full().ID); err != nil || !reflect.DeepEqual(o, full()) {
+		t.Errorf("got %+v, %v", o, err)
+	}
+}
+
+func TestEveryChangeIsStored(t *testing.T) {
+	s, _ := open(t, wal.Dir(t.TempDir()))
+	want := full()
+	o := &order.Order{ID: want.ID, Terms: want.Terms, Owner: want.Owner, Replaces: want.Replaces, Results: make([]order.Result, 2), Authzs: make([]order.Authz, 2)}
+	for i, change := range []func(){
+		func() {},
+		func() { o.Authzs = []order.Authz{{}, want.Authzs[1]} },
+		func() { o.Results = want.Results },
+		func() { o.Authzs = want.Authzs },
+		func() { o.Passes = want.Passes },
+		func() { o.Failed = want.Failed },
+		func() { o.Missed = want.Missed },
+		func() { o.Reserved = want.Reserved },
+		func() { o.Unsent = []byte("a request") },
+		func() { o.Unsent = []byte{} },
+		func() { o.KeyHash = want.KeyHash },
+		func() { o.Due = want.Due },
+		func() { o.Abandoned = "a reason" },
+		func() { o.Receipt, o.Unsent = want.Receipt, nil },
+	} {
+		o = new(*o)
+		change()
+		err := s.Commit([]*order.Order{o})
+		if got, readErr := s.read(o.ID); errors.Join(err, readErr) != nil || !reflect.DeepEqual(got, o) {
+			t.Fatalf("after change %d: %+v, %v, %v", i, got, err, readErr)
+		}
+	}
+}
+
+func sizeOf(t *testing.T, dir string) (size int) {
+	t.Helper()
+	files, _ := os.ReadDir(dir)
+	for _, f := range files {
+		info, err := f.Info()
+		if err != nil {
+			t.Fatal(err)
+		}
+		size += int(info.Size())
+	}
+	return size
+}
+
+func TestOrdersOfAParcelShareTheirHolds(t *testing.T) {
+	dir, holds := t.TempDir(), full().Receipt.Holds
+	s, _ := open(t, wal.Dir(dir))
+	holds[0].Parcels = make([]mtc.Hash, 100)
+	var orders []*order.Order
+	for i := range 50 {
+		o := full()
+		if o.ID[1], o.Receipt.Index = byte(i), i; i != 7 {
+			o.Receipt.Holds = holds
+		}
+		orders = append(orders, o)
+	}
+	if err := s.Commit(orders); err != nil || sizeOf(t, dir) > 50*600 {
+		t.Fatalf("they took %d bytes, %v", sizeOf(t, dir), err)
+	}
+	s, _ = open(t, wal.Dir(dir))
+	for _, want := range orders {
+		if got, err := s.Order(want.ID); err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("got %+v, %v", got, err)
+		}
+	}
+	if _, err := s.Order(s.draft.addHolds(0, holds)); !errors.Is(err, order.ErrUnknown) {
+		t.Errorf("holds are taken for an order: %v", err)
+	}
+}
+
+func TestOrderWhoseBeginningIsPrunedIsUnknown(t *testing.T) {
+	fs := wal.Dir(t.TempDir())
+	s, _ := open(t, fs)
+	changed := placedIn(1)
+	changed.Authzs[0].State = order.Processing
+	if err := errors.Join(s.Commit([]*order.Order{placedIn(1)}), s.Commit([]*order.Order{placedIn(2), changed}), s.Prune(2)); err != nil {
+		t.Fatal(err)
+	}
+	s, unfinalized := open(t, fs)
+	if o, err := s.Order(changed.ID); !errors.Is(err, order.ErrUnknown) || len(unfinalized) != 1 {
+		t.Errorf("got %+v, %v, and %d are not finalized", o, err, len(unfinalized))
+	}
+}
+
+// A client can have its request put on the disk as often as it likes.
+func TestOrderThatKeepsChangingIsReadInOnePiece(t *testing.T) {
+	s, _ := open(t, wal.Dir(t.TempDir()))
+	for i := range 3 {
+		o := placedIn(1)
+		o.Unsent = []byte{byte(i)}
+		err := s.Commit([]*order.Order{o})
+		if data, _ := s.log.Load().Read(o.ID); err != nil || !bytes.Equal(data, o.Append(nil, nil)) {
+			t.Errorf("it is stored as %x, %v", data, err)
+		}
+	}
+}
+
+func TestLongOrderIsWrittenOnceAndReadWhole(t *testing.T) {
 	dir := t.TempDir()
 	s, _ := open(t, wal.Dir(dir))
 	o := placedIn(1)
 	o.Names, o.Results, o.Authzs = slices.Repeat([]string{strings.Repeat("a", 250)}, 100), make([]order.Result, 100), make([]order.Authz, 100)
-	// The release wrote it whole.
-	err := s.log.Load().Commit([]wal.Entry{{Batch: 1, Key: o.ID, Tag: placed, Data: o.Append(nil)}})
+	err := s.Commit([]*order.Order{o})
 	for name := range o.Names {
 		for _, state := range []order.State{order.Processing, order.Valid} {
 			o = new(*o)
@@ -133,16 +262,12 @@ func TestLongOrderIsWrittenInPartsAndReadWhole(t *testing.T) {
 			err = errors.Join(err, s.Commit([]*order.Order{o}))
 		}
 	}
-	reopened, unfinalized := open(t, wal.Dir(dir))
-	if err != nil || len(unfinalized) != 1 || !bytes.Equal(unfinalized[0].Append(nil), o.Append(nil)) {
+	_, unfinalized := open(t, wal.Dir(dir))
+	if err != nil || len(unfinalized) != 1 || !bytes.Equal(unfinalized[0].Append(nil, nil), o.Append(nil, nil)) {
 		t.Fatalf("got %+v, %v", unfinalized, err)
 	}
-	if _, err := reopened.Order(partKey(o.ID, 0)); !errors.Is(err, order.ErrUnknown) {
-		t.Errorf("a part is taken for an order: %v", err)
-	}
-	files, _ := os.ReadDir(dir)
-	if info, _ := files[0].Info(); len(files) != 1 || info.Size() > 6*int64(len(o.Append(nil))) {
-		t.Errorf("an order of %d bytes took %d", len(o.Append(nil)), info.Size())
+	if whole := len(o.Append(nil, nil)); sizeOf(t, dir) > 2*whole {
+		t.Errorf("an order of %d bytes took %d", whole, sizeOf(t, dir))
 	}
 }
 
@@ -193,7 +318,7 @@ func TestAnOrderThatIsDoneWithLeavesTheCacheAndNoOlderVersionTakesItsPlace(t *te
 			if cached, _ := s.cachedVersion(after.ID); cached.Order != nil {
 				t.Errorf("the cache has %+v", cached.Order)
 			}
-			if got, err := s.Order(after.ID); err != nil || !bytes.Equal(got.Append(nil), after.Append(nil)) {
+			if got, err := s.Order(after.ID); err != nil || !bytes.Equal(got.Append(nil, nil), after.Append(nil, nil)) {
 				t.Errorf("got %+v, %v, want %+v", got, err, after)
 			}
 		}

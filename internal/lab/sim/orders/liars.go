@@ -21,9 +21,10 @@ func (r *run) lie(liar, from int, orders []order.Message, accounts []account.Mes
 		case order.Ping:
 			order.Pong{}.Write(&reply.orders)
 		case order.Ask:
-			order.Answer{Authz: order.AuthzID{Order: m.Terms.Hash(r.policy), Name: m.Name}, Tried: true}.Write(&reply.orders)
+			m = m.Hashed(r.policy)
+			order.Answer{Authz: order.AuthzID{Order: m.Order, Name: m.Name}, Tried: true}.Write(&reply.orders)
 			// Spend the next name's one try before its response is up.
-			if m.Name++; m.Name < len(m.Terms.Names) {
+			if m.Name++; m.Name < len(m.Terms.Names) || m.IsBrief() {
 				for n := range r.honest.All() {
 					m.Write(&out[n].orders)
 				}

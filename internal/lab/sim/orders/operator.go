@@ -73,7 +73,7 @@ func (o *operator) start() {
 		life: life, started: o.now, store: store,
 		orders: order.New(order.Config{
 			Policy: o.policy, Self: o.number, Secret: [32]byte{byte(o.number)}, Storage: store, Log: &o.log, Accounts: o,
-			Timeout: period / 2, Up: o.up, Busy: func() bool { return life%2 == 0 },
+			Timeout: period / 2, Up: o.up, Upgraded: func() policy.Set { return policy.Set(life>>8 | life>>16) }, Busy: func() bool { return life%2 == 0 },
 		}),
 		keeper:  account.New(account.Config{Policy: o.policy, Self: o.number, Life: life, Storage: o.accounts}),
 		tickets: map[account.Ticket]func(bool){}, seeks: map[mtc.Hash][]func(error){}, doubtful: map[mtc.Hash]bool{},

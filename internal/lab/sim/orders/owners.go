@@ -244,7 +244,7 @@ func (w *wish) finalize(o *order.Order, a *account.Account) {
 				w.count("orders acknowledged")
 				w.request, w.passers = s, w.honest&^(o.Failed|o.Missed)
 				door.wake()
-				_ = door.orders.Acknowledge(o.ID, subject.Hash(), order.NextBatch(&w.log), []byte("{}")) // the key is reserved
+				_ = door.orders.Acknowledge(o.ID, subject.Hash(), order.NextBatch(&w.log), new(request.Receipt)) // the key is reserved
 			}
 		})
 	}

@@ -12,6 +12,9 @@ import (
 func Describe(p *policy.Policy, message order.Message) string {
 	switch m := message.(type) {
 	case order.Ask:
+		if m.IsBrief() {
+			return fmt.Sprintf("try %v for name %d of order %.6v", m.Method, m.Name, m.Order)
+		}
 		return fmt.Sprintf("try %v for %s, of order %.6v", m.Method, m.Terms.Names[m.Name], m.Terms.Hash(p))
 	case order.Answer:
 		found := "passed, and here is my pass"

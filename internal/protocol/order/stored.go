@@ -1,0 +1,189 @@
+package order
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/lantern-trust/lantern/internal/protocol/wire"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// A stored order is this version, and then the parts in which it differs from an earlier one, each after
+// its kind. So all the changes of an order take about as much as the whole of it.
+const version = 3
+
+// The kinds of part. Their numbers are stored.
+const (
+	partTerms = iota
+	partOwner
+	partResult
+	partAuthz
+	partPasses
+	partLost
+	partReserved
+	partKey
+	partReceipt
+	partUnsent
+	partAbandoned
+)
+
+// Append appends what makes the order of an earlier version, or all of it if that is nil. It leaves out
+// the holds of its receipt.
+func (o *Order) Append(to []byte, old *Order) []byte {
+	w := wire.Writer(to)
+	w.U8(version)
+	part := func(kind int, differs bool) bool {
+		if differs {
+			w.U8(kind)
+		}
+		return differs
+	}
+	if part(partTerms, old == nil) {
+		o.write(&w)
+		old = &blank
+	}
+	if part(partOwner, o.IsOwn() && old == &blank) {
+		writeString(&w, o.Owner)
+		writeString(&w, o.Replaces)
+	}
+	for name := range o.Results {
+		if result := &o.Results[name]; part(partResult, *result != old.Results[name]) {
+			w.U8(name)
+			w.Bool(result.Tried)
+			w.U8(int(result.Method))
+			writeVerdict(&w, result.Verdict)
+			w.Time(result.Verdict.Checked)
+		}
+	}
+	for name := range o.Authzs { // Nothing in one changes unless its state does.
+		if a := &o.Authzs[name]; part(partAuthz, a.State != old.Authzs[name].State) {
+			w.U8(name)
+			a.write(&w)
+		}
+	}
+	if part(partPasses, !bytes.Equal(o.Passes, old.Passes)) {
+		w.Bytes(o.Passes)
+	}
+	if part(partLost, o.Failed != old.Failed || o.Missed != old.Missed) {
+		w.U64(uint64(o.Failed))
+		w.U64(uint64(o.Missed))
+	}
+	if part(partReserved, o.Reserved != old.Reserved) {
+		w.Hash(o.Reserved)
+	}
+	if part(partKey, o.KeyHash != old.KeyHash || o.Due != old.Due) {
+		w.Hash(o.KeyHash)
+		w.U64(o.Due)
+	}
+	if r := o.Receipt; part(partReceipt, r != nil && r != old.Receipt) {
+		w.U64(r.Batch)
+		w.Hash(r.Digest)
+		w.U32(r.Count)
+		w.U32(r.Index)
+		w.Hashes(r.Path)
+	}
+	if part(partUnsent, !bytes.Equal(o.Unsent, old.Unsent)) {
+		w.Bytes(o.Unsent)
+	}
+	if part(partAbandoned, o.Abandoned != old.Abandoned) {
+		writeString(&w, o.Abandoned)
+	}
+	return w
+}
+
+// blank is what a whole order is stored as a change of.
+var blank = Order{Results: make([]Result, request.MaxNames), Authzs: make([]Authz, request.MaxNames)}
+
+func (a *Authz) write(w *wire.Writer) {
+	w.U8(int(a.State))
+	w.U8(int(a.Method))
+	w.Time(a.At)
+	w.Bytes(a.Problem)
+	w.U8(len(a.Results))
+	for _, result := range a.Results {
+		w.U8(result.Operator)
+		writeVerdict(w, result.Verdict)
+	}
+}
+
+// Unmarshal decodes a whole order, and then its changes in turn. The order keeps their bytes.
+func Unmarshal(id mtc.Hash, versions ...[]byte) (*Order, error) {
+	o := &Order{ID: id}
+	for i, b := range versions {
+		r := wire.NewReader(b)
+		switch v := r.U8(); {
+		case v == version:
+			for r.More() {
+				o.readPart(r)
+			}
+		case i == 0 && (v == 1 || v == 2):
+			o.readReleased(r, v)
+		default:
+			r.Fail("it has version %d", v)
+		}
+		if len(o.Names) == 0 {
+			r.Fail("it has no names")
+		}
+		if err := r.Done(); err != nil {
+			return nil, fmt.Errorf("stored order %v: %w", id, err)
+		}
+	}
+	return o, nil
+}
+
+func (o *Order) readPart(r *wire.Reader) {
+	switch kind := r.U8(); kind {
+	case partTerms:
+		*o = *newOrder(o.ID, readTerms(r))
+	case partOwner:
+		o.Owner, o.Replaces, o.Authzs = string(r.Bytes()), string(r.Bytes()), make([]Authz, len(o.Names))
+	case partResult:
+		name, result := r.U8(), Result{Tried: r.Bool(), Method: request.Method(r.U8()), Verdict: readVerdict(r)}
+		result.Verdict.Checked = r.Time()
+		put(r, o.Results, name, result)
+	case partAuthz:
+		put(r, o.Authzs, r.U8(), Authz{State: readState(r), Method: request.Method(r.U8()), At: r.Time(), Problem: r.Bytes(), Results: readResults(r)})
+	case partPasses:
+		o.Passes = r.Bytes()
+	case partLost:
+		o.Failed, o.Missed = policy.Set(r.U64()), policy.Set(r.U64())
+	case partReserved:
+		o.Reserved = r.Hash()
+	case partKey:
+		o.KeyHash, o.Due = r.Hash(), r.U64()
+	case partReceipt:
+		const longestPath = 32
+		o.Receipt = &request.Receipt{Batch: r.U64(), Digest: r.Hash(), Count: r.U32(), Index: r.U32(), Path: r.Hashes(longestPath)}
+	case partUnsent:
+		o.Unsent = r.Bytes()
+	case partAbandoned:
+		o.Abandoned = string(r.Bytes())
+	default:
+		r.Fail("unknown part %d", kind)
+	}
+}
+
+func put[T any](r *wire.Reader, byName []T, name int, value T) {
+	if name < len(byName) {
+		byName[name] = value
+	} else {
+		r.Fail("it has no name %d", name)
+	}
+}
+
+func readState(r *wire.Reader) State {
+	state := State(r.U8())
+	if state > Skipped {
+		r.Fail("unknown state %d", state)
+	}
+	return state
+}
+
+func readResults(r *wire.Reader) (results []OperatorResult) {
+	for range r.U8() {
+		results = append(results, OperatorResult{r.U8(), readVerdict(r)})
+	}
+	return results
+}
