@@ -23,23 +23,6 @@ const (
 	firstRetry = 4 * time.Second
 )
 
-type authzObject struct {
-	Status     string            `json:"status"`
-	Expires    string            `json:"expires"`
-	Identifier identifier        `json:"identifier"`
-	Wildcard   bool              `json:"wildcard,omitempty"`
-	Challenges []challengeObject `json:"challenges"`
-}
-
-type challengeObject struct {
-	Type      string `json:"type"`
-	URL       string `json:"url"`
-	Status    string `json:"status"`
-	Token     string `json:"token"`
-	Validated string `json:"validated,omitempty"`
-	Error     any    `json:"error,omitempty"`
-}
-
 // methodsFor returns the challenges that are offered for a name.
 func methodsFor(name string) []request.Method {
 	if strings.HasPrefix(name, "*.") {
@@ -77,19 +60,8 @@ func (s *Server) authorization(c *call, o *order.Order) (response, error) {
 		return response{}, err
 	}
 
-	name, wildcard := strings.CutPrefix(o.Names[id.Name], "*.")
-	object := authzObject{
-		Status: s.authzStatus(o, id.Name), Expires: timestamp(o.Expiry(s.newest())),
-		Identifier: identifier{"dns", name}, Wildcard: wildcard,
-	}
-	authz := o.Authzs[id.Name]
-	for _, method := range methodsFor(o.Names[id.Name]) {
-		if concluded := authz.State >= order.Valid && authz.State != order.Deactivated; !concluded || method == authz.Method {
-			object.Challenges = append(object.Challenges, s.showChallenge(o, id, method))
-		}
-	}
-	out := response{body: object}
-	out.retryAfter, out.late = s.whileProcessing(c, authz)
+	out := response{body: &authzObject{s.showChallenge(o, id.Name, 0), s.authzStatus(o, id.Name), o.Expiry(s.newest())}}
+	out.retryAfter, out.late = s.whileProcessing(c, o.Authzs[id.Name])
 	return out, nil
 }
 
@@ -141,7 +113,7 @@ func (s *Server) challenge(c *call, o *order.Order) (response, error) {
 	if err != nil {
 		return response{}, err
 	}
-	out := response{body: s.showChallenge(o, id, methods[i]), up: s.base() + pathAuthz + id.String()}
+	out := response{body: new(s.showChallenge(o, id.Name, methods[i])), up: s.base() + pathAuthz + id.String()}
 	if out.retryAfter, out.late = s.whileProcessing(c, o.Authzs[id.Name]); out.retryAfter > 0 && len(c.payload) > 0 {
 		out.retryAfter, out.late = firstRetry, 0
 	}
@@ -195,19 +167,13 @@ func (s *Server) concluded(c order.Conclusion) {
 	}
 }
 
-func (s *Server) showChallenge(o *order.Order, id order.AuthzID, method request.Method) challengeObject {
+func (s *Server) showChallenge(o *order.Order, name int, method request.Method) challengeObject {
 	object := challengeObject{
-		Type: method.String(), URL: s.base() + challengePath(id, method),
-		Status: statusPending, Token: request.Token(o.ID, o.Names[id.Name]),
+		order: o, name: name, base: s.base(), token: request.Token(o.ID, o.Names[name]), method: method,
+		outcome: o.Authzs[name].State.String(), failure: failureOf(s.newest(), o, name),
 	}
-	if authz := o.Authzs[id.Name]; authz.Method == method {
-		object.Status, object.Error = authz.State.String(), failureOf(s.newest(), o, id.Name)
-		switch {
-		case authz.State == order.Processing && s.Orders.PastTrying(o):
-			object.Status, object.Error = statusInvalid, abandoned("the order expired before the operators could try it")
-		case authz.State == order.Valid:
-			object.Validated = timestamp(time.Unix(authz.At, 0))
-		}
+	if o.Authzs[name].State == order.Processing && s.Orders.PastTrying(o) {
+		object.outcome, object.failure = statusInvalid, abandoned("the order expired before the operators could try it")
 	}
 	return object
 }

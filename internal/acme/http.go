@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/acme/runner"
@@ -166,6 +167,8 @@ func isPassing(err error) bool {
 	return errors.Is(err, runner.ErrRecovering) || errors.Is(err, runner.ErrNoQuorum)
 }
 
+var buffers = sync.Pool{New: func() any { return new(text) }}
+
 func (out response) write(w http.ResponseWriter) {
 	header := w.Header()
 	if out.location != "" {
@@ -186,8 +189,11 @@ func (out response) write(w http.ResponseWriter) {
 	case chain:
 		body = value
 		header.Set("Content-Type", "application/pem-certificate-chain")
-	case *orderObject:
-		body = value.marshal()
+	case object:
+		buffer := buffers.Get().(*text)
+		defer buffers.Put(buffer)
+		*buffer = value.write((*buffer)[:0])
+		body = *buffer
 		header.Set("Content-Type", "application/json")
 	default:
 		body, _ = json.Marshal(value) // our own types always encode

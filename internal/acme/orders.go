@@ -3,7 +3,6 @@ package acme
 import (
 	"context"
 	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"net/http"
 	"slices"
@@ -31,25 +30,6 @@ const (
 type identifier struct {
 	Type  string `json:"type"`
 	Value string `json:"value"`
-}
-
-type orderObject struct {
-	Status         string           `json:"status"`
-	Expires        string           `json:"expires"`
-	Identifiers    []identifier     `json:"identifiers"`
-	Authorizations []string         `json:"authorizations"`
-	Finalize       string           `json:"finalize"`
-	Certificate    string           `json:"certificate,omitempty"`
-	Profile        string           `json:"profile"`
-	Replaces       string           `json:"replaces,omitempty"`
-	Error          any              `json:"error,omitempty"`
-	Request        request.ID       `json:"lanternRequest,omitzero"`
-	Receipt        *request.Receipt `json:"lanternReceipt,omitempty"`
-}
-
-func (o *orderObject) marshal() []byte {
-	body, _ := json.Marshal(o) // our own types always encode
-	return body
 }
 
 // newOrder makes an order (section 7.4). No other operator hears of it until
@@ -195,44 +175,32 @@ func (s *Server) pollOrder(c *call, o *order.Order) (response, error) {
 }
 
 func (s *Server) showOrder(ctx context.Context, o *order.Order) response {
-	id := o.ID.String()
-	object := &orderObject{
-		Status:   s.statusBeforeOutcome(o),
-		Expires:  timestamp(o.Expiry(s.newest())),
-		Finalize: s.base() + pathFinalize + id,
-		Profile:  profile,
-		Replaces: o.Replaces,
-		Receipt:  o.Receipt,
-	}
-	for i, name := range o.Names {
-		object.Identifiers = append(object.Identifiers, identifier{"dns", name})
-		object.Authorizations = append(object.Authorizations, s.base()+pathAuthz+order.AuthzID{Order: o.ID, Name: i}.String())
-	}
+	object := &orderObject{Order: o, base: s.base(), status: s.statusBeforeOutcome(o), expires: o.Expiry(s.newest())}
 	if i := slices.IndexFunc(o.Authzs, func(a order.Authz) bool { return a.State == order.Invalid }); i >= 0 {
-		object.Error = failureOf(s.newest(), o, i)
+		object.failure = failureOf(s.newest(), o, i)
 	} else if o.Abandoned != "" {
-		object.Error = abandoned(o.Abandoned)
-	} else if object.Status == statusInvalid {
-		object.Error = malformed("the order expired or had an authorization deactivated before it was finalized; make a new one")
+		object.failure = abandoned(o.Abandoned)
+	} else if object.status == statusInvalid {
+		object.failure = malformed("the order expired or had an authorization deactivated before it was finalized; make a new one")
 	}
 
-	out := response{location: s.base() + pathOrder + id, body: object}
-	if object.Status == statusProcessing {
+	out := response{location: object.base + pathOrder + o.ID.String(), body: object}
+	if object.status == statusProcessing {
 		// A client gives up on an order at its expiry, which must now be past
 		// the last batch that can settle it.
-		object.Expires = timestamp(s.Policy.Close(o.Batch + 2*s.newest().At(o.Batch).Lifetime))
+		object.expires = s.Policy.Close(o.Batch + 2*s.newest().At(o.Batch).Lifetime)
 		switch issued, failure := s.outcome(ctx, o); {
 		case issued != nil:
-			object.Status, object.Certificate = statusValid, s.base()+pathCertificate+id
+			object.status = statusValid
 		case failure != nil:
-			object.Status, object.Error = statusInvalid, failure
+			object.status, object.failure = statusInvalid, failure
 		default:
 			out.retryAfter = s.untilNews(o)
 		}
 	}
 	// Clients take the ID for an acknowledgement, and an operator's own verdict is none.
-	if o.Receipt != nil || object.Status == statusValid {
-		object.Request = o.RequestID(s.Policy)
+	if o.Receipt != nil || object.status == statusValid {
+		object.request = o.RequestID(s.Policy)
 	}
 	return out
 }

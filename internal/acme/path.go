@@ -3,7 +3,6 @@ package acme
 import (
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
-	"github.com/lantern-trust/lantern/request"
 )
 
 const (
@@ -33,7 +32,3 @@ const (
 	// pathStandalone follows a certificate's path.
 	pathStandalone = "/standalone"
 )
-
-func challengePath(a order.AuthzID, method request.Method) string {
-	return pathChallenge + a.String() + "/" + method.String()
-}

@@ -1,0 +1,152 @@
+package acme
+
+import (
+	"encoding/base64"
+	"encoding/hex"
+	"encoding/json"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// An object is the body of nearly every answer: an order, an authorization or a challenge
+// (RFC 8555, section 7.1). It writes its own JSON, and not before it is sent.
+type object interface{ write(text) text }
+
+// text is JSON so far. Its methods append the syntax that they are given, and then a value.
+type text []byte
+
+func (t text) raw(syntax string) text { return append(t, syntax...) }
+
+// string leaves out the closing quote, so that the value can go on.
+func (t text) string(syntax, value string) text {
+	t = append(t, syntax...)
+	for _, c := range []byte(value) {
+		if c < ' ' || c > '~' || c == '"' || c == '\\' {
+			quoted, _ := json.Marshal(value) // a string always encodes
+			return append(t, quoted[:len(quoted)-1]...)
+		}
+	}
+	return append(append(t, '"'), value...)
+}
+
+func (t text) hex(syntax string, value []byte) text { return hex.AppendEncode(t.raw(syntax), value) }
+
+func (t text) number(syntax string, n int) text {
+	return strconv.AppendInt(t.raw(syntax), int64(n), 10)
+}
+
+func (t text) time(syntax string, at time.Time) text {
+	return at.UTC().AppendFormat(t.raw(syntax), time.RFC3339)
+}
+
+// problem appends nothing for nil.
+func (t text) problem(p any) text {
+	if p == nil {
+		return t
+	}
+	encoded, _ := json.Marshal(p) // our own types always encode
+	return append(t.raw(`,"error":`), encoded...)
+}
+
+type orderObject struct {
+	*order.Order
+	base, status string
+	expires      time.Time
+	failure      any
+	request      request.ID // if it is shown
+}
+
+func (o *orderObject) write(t text) text {
+	t = t.string(`{"status":`, o.status).time(`","expires":"`, o.expires).raw(`","identifiers":[`)
+	for _, name := range o.Names {
+		t = t.string(`{"type":"dns","value":`, name).raw(`"},`)
+	}
+	t = t[:len(t)-1].raw(`],"authorizations":[`)
+	for name := range o.Names {
+		t = t.string("", o.base).hex(pathAuthz, o.ID[:]).number("/", name).raw(`",`)
+	}
+	t = t[:len(t)-1].string(`],"finalize":`, o.base).hex(pathFinalize, o.ID[:])
+	if o.status == statusValid {
+		t = t.string(`","certificate":`, o.base).hex(pathCertificate, o.ID[:])
+	}
+	if o.Replaces != "" {
+		t = t.string(`","replaces":`, o.Replaces)
+	}
+	if o.request != (request.ID{}) {
+		t = t.hex(`","lanternRequest":"`, o.request[:])
+	}
+	if t = t.raw(`","profile":"` + profile + `"`).problem(o.failure); o.Receipt != nil {
+		t = t.receipt(`,"lanternReceipt":`, o.Receipt)
+	}
+	return t.raw("}")
+}
+
+// receipt is most of an order. Its form is that of encoding/json, which would scan each hold again.
+func (t text) receipt(syntax string, r *request.Receipt) text {
+	t = t.raw(syntax).number(`{"batch":`, int(r.Batch)).hex(`,"digest":"`, r.Digest[:])
+	t = t.number(`","count":`, r.Count).number(`,"index":`, r.Index).raw(`,"path":[`)
+	for i := range r.Path {
+		t = t.raw(commaBefore(i)).hex(`"`, r.Path[i][:]).raw(`"`)
+	}
+	t = t.raw(`],"holds":[`)
+	hold := make([]byte, 0, 2<<10)
+	for i := range r.Holds {
+		hold = r.Holds[i].Append(hold[:0])
+		t = text(base64.StdEncoding.AppendEncode(t.raw(commaBefore(i)).raw(`"`), hold)).raw(`"`)
+	}
+	return t.raw("]}")
+}
+
+func commaBefore(i int) string { return ","[:min(i, 1)] }
+
+type authzObject struct {
+	challengeObject
+	status  string
+	expires time.Time
+}
+
+func (a *authzObject) write(t text) text {
+	name, wildcard := strings.CutPrefix(a.order.Names[a.name], "*.")
+	t = t.string(`{"status":`, a.status).time(`","expires":"`, a.expires).string(`","identifier":{"type":"dns","value":`, name).raw(`"}`)
+	if wildcard {
+		t = t.raw(`,"wildcard":true`)
+	}
+	authz, shown := &a.order.Authzs[a.name], methodsFor(a.order.Names[a.name])
+	if concluded := authz.State >= order.Valid && authz.State != order.Deactivated; concluded {
+		shown = []request.Method{authz.Method}
+	}
+	t = t.raw(`,"challenges":[`)
+	for i, method := range shown {
+		t = a.writeFor(t.raw(commaBefore(i)), method)
+	}
+	return t.raw("]}")
+}
+
+type challengeObject struct {
+	order       *order.Order
+	name        int
+	base, token string
+	method      request.Method
+	// These are of the one challenge that the client has answered, if any.
+	outcome string
+	failure any
+}
+
+func (c *challengeObject) write(t text) text { return c.writeFor(t, c.method) }
+
+func (c *challengeObject) writeFor(t text, method request.Method) text {
+	t = t.string(`{"type":`, method.String()).string(`","url":`, c.base).hex(pathChallenge, c.order.ID[:])
+	t = t.number("/", c.name).raw("/").raw(method.String()).string(`","token":`, c.token)
+	authz := &c.order.Authzs[c.name]
+	if authz.Method != method {
+		return t.raw(`","status":"` + statusPending + `"}`)
+	}
+	if t = t.string(`","status":`, c.outcome); authz.State == order.Valid {
+		t = t.time(`","validated":"`, time.Unix(authz.At, 0))
+	}
+	return t.raw(`"`).problem(c.failure).raw("}")
+}
