@@ -37,10 +37,10 @@ type call struct {
 
 // read applies the rules of RFC 8555, sections 6.2 to 6.5, that need no key.
 func (s *Server) read(r *http.Request) (*call, error) {
-	if kind, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type")); kind != "application/jose+json" {
+	if !isJOSE(r.Header.Get("Content-Type")) {
 		return nil, newProblem(http.StatusUnsupportedMediaType, typeMalformed, "the Content-Type must be application/jose+json")
 	}
-	body, err := io.ReadAll(io.LimitReader(r.Body, jws.MaxSize+1))
+	body, err := readBody(r.Body)
 	if errors.Is(err, serve.ErrBusy) {
 		return nil, err
 	} else if err != nil {
@@ -66,6 +66,21 @@ func (s *Server) read(r *http.Request) (*call, error) {
 		return nil, err
 	}
 	return c, nil
+}
+
+func isJOSE(contentType string) bool {
+	const jose = "application/jose+json"
+	if contentType != jose {
+		contentType, _, _ = mime.ParseMediaType(contentType)
+	}
+	return contentType == jose
+}
+
+func readBody(body io.Reader) ([]byte, error) {
+	if relayed, ok := body.(interface{ Bytes() []byte }); ok {
+		return relayed.Bytes(), nil
+	}
+	return io.ReadAll(io.LimitReader(body, jws.MaxSize+1))
 }
 
 func badSignature(err error) *problem {

@@ -188,7 +188,7 @@ func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
 		relay, answers := serve.NewRelay("test", serve.NewMonitor(o.server.Logger, prometheus.NewRegistry())), make(courier, 1)
 		relay.Resize(1 << 30)
 		letter, _ := relay.Accept(w.ctx, r.RemoteAddr, 0, *room, answers)
-		letter.Serve(o.server, r.WithContext(letter.Context(r.Context())))
+		letter.Serve(o.server, r.WithContext(letter.Context(r.Context())), new(serve.Answer))
 		a := <-answers
 		if w.late.Store(int64(a.Delay)); !w.neverLate.Load() {
 			time.Sleep(a.Delay)

@@ -127,17 +127,23 @@ func (l Letter) Context(parent context.Context) context.Context {
 	return context.WithValue(parent, connKey{}, l.conn)
 }
 
-// Serve gives the courier h's answer, now or when the call wakes.
-func (l Letter) Serve(h http.Handler, req *http.Request) {
-	w := &Answer{header: make(http.Header, 8)}
+// Serve gives the courier h's answer, now or when the call wakes. It uses the memory of w, which
+// can serve again unless the call has been parked.
+func (l Letter) Serve(h http.Handler, req *http.Request, w *Answer) (parked bool) {
+	if clear(w.header); w.header == nil {
+		w.header = make(http.Header, 8)
+	}
+	w.Reset()
+	w.status, w.Delay = 0, 0
 	defer func() {
-		if recover() != nil { // the guard has reported it
+		if parked = l.conn.away.Load(); recover() != nil { // the guard has reported it
 			l.conn.deliver(nil)
-		} else if !l.conn.away.Load() {
+		} else if !parked {
 			l.conn.deliver(w)
 		}
 	}()
 	l.conn.serving.guard(h).ServeHTTP(w, req)
+	return false
 }
 
 // Close returns what the call has been charged.

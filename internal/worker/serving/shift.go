@@ -1,19 +1,15 @@
 package serving
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
-	"net/http"
 	"net/url"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/acme"
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/worker/link"
@@ -122,14 +118,7 @@ func (s *shift) begin(id uint64, c *call, began time.Time) error {
 	if s.running.Err() != nil { // endCalls may have missed it
 		v.cancel()
 	}
-	go func() {
-		r := http.Request{
-			Method: c.Method, URL: target, RequestURI: c.Target, RemoteAddr: c.Source, Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1,
-			Header: http.Header{"Content-Type": {c.ContentType}, "Origin": {c.Origin}, "User-Agent": {c.Agent}},
-			Body:   io.NopCloser(bytes.NewReader(c.Body)), ContentLength: int64(len(c.Body)),
-		}
-		v.letter.Serve(s.handler, r.WithContext(acme.WithRelay(v.letter.Context(v.ctx), v)))
-	}()
+	s.clerks.serve(job{v, c, target})
 	return nil
 }
 
@@ -184,11 +173,14 @@ func (v *visit) Leaving() <-chan struct{} { return v.shift.parking.Done() }
 
 func (v *visit) Parked() { v.shift.link.Send(&task{ID: v.id, Park: true}) }
 
+var answers = sync.Pool{New: func() any { return new(answer) }}
+
 func (v *visit) Answer(a *serve.Answer) {
-	out := new(answer)
+	out := answers.Get().(*answer)
+	defer answers.Put(out)
+	*out = answer{Header: out.Header[:0]}
 	if a != nil && a.Len() < link.MaxItem/2 {
-		out.Status, out.Body, out.Header = a.Status(), a.Bytes(), make([]string, 0, 16)
-		out.Delay = a.Delay
+		out.Status, out.Body, out.Delay = a.Status(), a.Bytes(), a.Delay
 		for name, values := range a.Header() {
 			for _, value := range values {
 				out.Header = append(out.Header, name, value)
