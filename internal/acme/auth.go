@@ -31,8 +31,9 @@ type call struct {
 
 	account account.Account
 	payload []byte // set once the signature is verified; empty in a POST-as-GET
-	// csrVerified says that a checking worker has verified the signature of a finalize call's CSR too.
-	csrVerified bool
+	// names are those of the order in the path. subject is the key in a CSR that is good for them.
+	names   []string
+	subject []byte
 }
 
 // read applies the rules of RFC 8555, sections 6.2 to 6.5, that need no key.
@@ -116,8 +117,8 @@ func (s *Server) workerFor(c *call) func(key []byte) bool {
 		return relay.Vouches
 	case s.Checked != nil && strings.HasPrefix(c.Pattern, pathFinalize):
 		return func(key []byte) bool {
-			c.csrVerified = s.Checked(c.signed, key)
-			return c.csrVerified
+			c.subject = s.Checked(c.signed, key, c.names)
+			return c.subject != nil
 		}
 	}
 	return nil
@@ -281,6 +282,7 @@ func (s *Server) inOrder(h func(*call, *order.Order) (response, error)) handler 
 		if err != nil {
 			return response{}, err
 		}
+		c.names = o.Names
 		if err := s.authenticateFor(c, id, o); err != nil {
 			return response{}, err
 		}

@@ -1,6 +1,7 @@
 package acme
 
 import (
+	"cmp"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/asn1"
@@ -20,22 +21,30 @@ import (
 // maxRSAKeySize fits a 4096-bit key, and so bounds the cost of checking a CSR's signature.
 const maxRSAKeySize = 600
 
-// VerifyFinalize checks both signatures of a finalize call: the account key's, and that of its CSR.
-// It is what a checking worker does for [Options.Checked].
-func VerifyFinalize(body, key []byte) error {
+// VerifyFinalize checks that a finalize call is signed by a key, and has a good CSR for an order's names.
+// It returns the key to certify. It is what a checking worker does for [Options.Checked].
+func VerifyFinalize(body, key []byte, names []string) (subject []byte, _ error) {
 	m, err := jws.Parse(body)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	payload, err := m.Verify(key)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	csr, err := order.ParseCSR(payload)
+	return subjectOf(payload, names)
+}
+
+// subjectOf returns the key in the payload of a finalize call, if its CSR is good.
+func subjectOf(payload []byte, names []string) ([]byte, error) {
+	csr, err := order.ReadCSR(payload, names)
+	if err == nil {
+		err = cmp.Or(verifyCSR(csr), checkCSR(csr, names))
+	}
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return verifyCSR(csr)
+	return csr.RawSubjectPublicKeyInfo, nil
 }
 
 // verifyCSR checks that a CSR is signed by its own key.

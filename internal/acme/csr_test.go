@@ -11,9 +11,14 @@ import (
 
 func TestAFinalizeThatNoCheckingWorkerPassesIsCheckedHere(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
-		owner, passes := w.owner(), false
-		w.operator(1).server.Checked = func(_, _ []byte) bool { return passes }
-		csr := must(x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{DNSNames: []string{"a.test"}}, newKey()))
+		owner, passes, key := w.owner(), false, newKey()
+		w.operator(1).server.Checked = func(_, _ []byte, names []string) []byte {
+			if !passes || names[0] != "a.test" {
+				return nil
+			}
+			return must(x509.MarshalPKIXPublicKey(key.Public()))
+		}
+		csr := must(x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{DNSNames: []string{"a.test"}}, key))
 		csr[len(csr)-10] ^= 1
 		spoilt := map[string]string{"csr": base64.RawURLEncoding.EncodeToString(csr)}
 
@@ -23,7 +28,7 @@ func TestAFinalizeThatNoCheckingWorkerPassesIsCheckedHere(t *testing.T) {
 		w.refused(errorOf(owner.Post(w.ctx, o.Finalize, spoilt, nil)), 400, typeBadCSR, "not signed by its own key")
 		w.ok(owner.Finalize(w.ctx, o, newKey()))
 
-		passes = true // which spares the core both signatures, and no other rule
+		passes = true
 		w.refused(errorOf(owner.Post(w.ctx, w.ready(owner, "b.test").Finalize, spoilt, nil)), 400, typeBadCSR, "names of the order")
 		w.ok(errorOf(owner.Post(w.ctx, w.ready(owner, "a.test").Finalize, spoilt, nil)))
 	})

@@ -86,19 +86,15 @@ func (s *Server) readFinalize(c *call, o *order.Order) (*request.Request, error)
 	if c.URL.RequestURI() != pathFinalize+o.ID.String() {
 		return nil, notFound("that is not the order's finalize URL")
 	}
-	csr, err := order.ReadCSR(c.payload, o.Names)
-	if err == nil && !c.csrVerified {
-		err = verifyCSR(csr)
-	}
-	if err == nil {
-		err = checkCSR(csr, o.Names)
-	}
-	if err != nil {
-		return nil, badRequest(typeBadCSR, "%.400v", err.Error())
+	if c.subject == nil {
+		var err error
+		if c.subject, err = subjectOf(c.payload, o.Names); err != nil {
+			return nil, badRequest(typeBadCSR, "%.400v", err.Error())
+		}
 	}
 	first, _ := request.Thumbprint(o.Account) // it is a key of the account
 	proof := order.Proof{Finalize: c.signed, Passes: o.Passes, KeyChanges: c.account.ChangesSince(first)}
-	r := o.Request(csr.RawSubjectPublicKeyInfo, proof.Marshal(s.Policy))
+	r := o.Request(c.subject, proof.Marshal(s.Policy))
 	if verdict := s.Rules.Screen(r); !verdict.Yes() {
 		return nil, badRequest(typeBadCSR, "%s", verdict.Detail)
 	}

@@ -72,8 +72,8 @@ type Options struct {
 	// Dir is an existing folder, where nonces are kept across a restart.
 	Dir  string
 	Disk disk.Disk // may be nil
-	// Checked, which may be nil, reports whether a checking worker says that a call passes [VerifyFinalize].
-	Checked func(body, key []byte) bool
+	// Checked, which may be nil, returns what a checking worker gets from [VerifyFinalize], or nil.
+	Checked func(body, key []byte, names []string) (subject []byte)
 
 	Accounts *runner.Accounts
 	Orders   *runner.Orders

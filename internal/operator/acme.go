@@ -31,9 +31,9 @@ func (o *Operator) openACME(with Parts, secret [32]byte) (err error) {
 		return err
 	}
 	o.network.ReceiveACME, o.judge = o.acme.Receive, o.newJudge(with)
-	var checked func(body, key []byte) bool
+	var checked func(body, key []byte, names []string) []byte
 	if o.config.Workers.Listen != "" {
-		checked = func(body, key []byte) bool { return o.checkers.VerifyFinalize(body, key) }
+		checked = func(body, key []byte, names []string) []byte { return o.checkers.VerifyFinalize(body, key, names) }
 	}
 	o.acmeServer, err = acme.NewServer(acme.Options{
 		Policy: o.Newest(), Self: o.number, Config: o.config.ACME, Dir: o.dir.ACME, Disk: with.Disk,

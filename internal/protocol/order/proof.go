@@ -115,8 +115,7 @@ func VerifyProof(p *policy.Policy, r *request.Request) error {
 	return nil
 }
 
-// ParseCSR returns the CSR in the payload of a finalize request.
-func ParseCSR(payload []byte) (*x509.CertificateRequest, error) {
+func parseCSR(payload []byte) (*x509.CertificateRequest, error) {
 	var in struct {
 		CSR string `json:"csr"`
 	}
@@ -134,10 +133,10 @@ func ParseCSR(payload []byte) (*x509.CertificateRequest, error) {
 	return csr, nil
 }
 
-// ReadCSR is ParseCSR for one that must ask for exactly these names (RFC 8555, section 7.4).
-// A common name counts as one.
+// ReadCSR returns the CSR in the payload of a finalize request, which must ask for exactly these
+// names (RFC 8555, section 7.4). A common name counts as one.
 func ReadCSR(payload []byte, names []string) (*x509.CertificateRequest, error) {
-	csr, err := ParseCSR(payload)
+	csr, err := parseCSR(payload)
 	if err != nil {
 		return nil, err
 	}

@@ -14,7 +14,7 @@ package checking
 import "github.com/lantern-trust/lantern/internal/validate"
 
 // Path is where a worker opens its link. Its number changes with the meaning of the messages.
-const Path = "/lantern.worker.v1/Check"
+const Path = "/lantern.worker.v2/Check"
 
 // A task is from the core. The first is a setup, and each has one of the fields after ID.
 type task struct {
@@ -22,13 +22,14 @@ type task struct {
 	Step     *validate.Step `cbor:"2,keyasint,omitempty"`
 	Prove    [][]byte       `cbor:"3,keyasint,omitempty"` // requests
 	Setup    *setup         `cbor:"4,keyasint,omitempty"`
-	Finalize *finalize      `cbor:"5,keyasint,omitempty"` // it is answered as one request of Prove is
+	Finalize *finalize      `cbor:"5,keyasint,omitempty"` // its answer is one of Proofs: the key to certify, or nothing
 }
 
-// A finalize is an ACME call, and the key that must have signed it.
+// A finalize is an ACME call, the key that must have signed it, and the names of its order.
 type finalize struct {
-	Body []byte `cbor:"1,keyasint"`
-	Key  []byte `cbor:"2,keyasint"`
+	Body  []byte   `cbor:"1,keyasint"`
+	Key   []byte   `cbor:"2,keyasint"`
+	Names []string `cbor:"3,keyasint"`
 }
 
 type setup struct {

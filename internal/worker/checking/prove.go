@@ -2,7 +2,6 @@ package checking
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/worker/link"
@@ -45,14 +44,20 @@ func (w *Workers) Prove(requests []*request.Request) []error {
 	return errs
 }
 
-// VerifyFinalize reports whether a worker says, in time, that a call passes acme.VerifyFinalize.
-func (w *Workers) VerifyFinalize(body, key []byte) bool {
-	r, size := w.leastBusy(), int64(len(body)+len(key))
-	if r == nil || !w.asked.TryAcquire(size) {
-		return false
+// VerifyFinalize returns the key that a worker gets from acme.VerifyFinalize, or nil if none does in time.
+func (w *Workers) VerifyFinalize(body, key []byte, names []string) (subject []byte) {
+	r, size := w.leastBusy(), len(body)+len(key)
+	for _, name := range names {
+		size += len(name)
 	}
-	defer w.asked.Release(size)
-	return slices.Equal(r.ask(&task{Finalize: &finalize{body, key}}, 1), []string{""})
+	if r == nil || !w.asked.TryAcquire(int64(size)) {
+		return nil
+	}
+	defer w.asked.Release(int64(size))
+	if answer := r.ask(&task{Finalize: &finalize{body, key, names}}, 1); len(answer) == 1 && answer[0] != "" {
+		return []byte(answer[0])
+	}
+	return nil
 }
 
 func (w *Workers) leastBusy() (r *remote) {

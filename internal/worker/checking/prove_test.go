@@ -17,14 +17,19 @@ import (
 
 func TestWorkerChecksBothSignaturesOfAFinalize(t *testing.T) {
 	c := newCore(t)
-	csr := must(x509.CreateCertificateRequest(rand.Reader, new(x509.CertificateRequest), newKey()))
+	subject, names := newKey(), []string{"a.test"}
+	csr := must(x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{DNSNames: names}, subject))
 	spoilt := slices.Clone(csr)
 	spoilt[len(spoilt)-10] ^= 1
 	passes := func(signer ed25519.PrivateKey, csr []byte) bool {
 		encode := base64.RawURLEncoding.EncodeToString
 		header, payload := encode([]byte(`{"alg":"EdDSA","url":"u","kid":"k"}`)), encode(fmt.Appendf(nil, `{"csr":%q}`, encode(csr)))
 		signature := encode(ed25519.Sign(signer, []byte(header+"."+payload)))
-		return c.VerifyFinalize(fmt.Appendf(nil, `{"protected":%q,"payload":%q,"signature":%q}`, header, payload, signature), spki(c.account))
+		key := c.VerifyFinalize(fmt.Appendf(nil, `{"protected":%q,"payload":%q,"signature":%q}`, header, payload, signature), spki(c.account), names)
+		if key != nil && !slices.Equal(key, spki(subject)) {
+			t.Errorf("it has the key %x", key)
+		}
+		return key != nil
 	}
 	if passes(c.account, csr) {
 		t.Error("it passed with no worker")
@@ -33,6 +38,9 @@ func TestWorkerChecksBothSignaturesOfAFinalize(t *testing.T) {
 	c.await("a good call passes", func() bool { return passes(c.account, csr) })
 	if passes(newKey(), csr) || passes(c.account, spoilt) || passes(c.account, nil) {
 		t.Error("a call passed with a wrong signature, or with no CSR")
+	}
+	if names = []string{"b.test"}; passes(c.account, csr) {
+		t.Error("a call passed for other names")
 	}
 }
 
@@ -65,17 +73,17 @@ func TestFloodOfFinalizeCallsBreaksNoLink(t *testing.T) {
 	resume := make(chan struct{})
 	ended := c.lie(&report{Room: &validate.Room{Sockets: 1}}, func(t *task) *report {
 		<-resume // It reads more slowly than the calls come.
-		return &report{ID: t.ID, Proofs: []string{""}}
+		return &report{ID: t.ID, Proofs: []string{"a key"}}
 	})
 	c.await("it is hired", func() bool { return c.validator.Sockets() > 0 })
 	var calls sync.WaitGroup
 	body := make([]byte, jws.MaxSize)
 	for range 4000 {
-		calls.Go(func() { c.VerifyFinalize(body, nil) })
+		calls.Go(func() { c.VerifyFinalize(body, nil, nil) })
 	}
 	calls.Wait()
 	close(resume)
-	if c.await("it answers again, or is gone", func() bool { return len(ended) > 0 || c.VerifyFinalize(body, nil) }); len(ended) > 0 {
+	if c.await("it answers again, or is gone", func() bool { return len(ended) > 0 || c.VerifyFinalize(body, nil, nil) != nil }); len(ended) > 0 {
 		t.Errorf("its link broke: %v", <-ended)
 	}
 }

@@ -62,7 +62,8 @@ func (s *shift) receive(t *task) error {
 		s.running.Go(func() { s.link.Send(&report{ID: t.ID, Proofs: prove(s.policy, t.Prove)}) })
 	case t.Finalize != nil:
 		s.running.Go(func() {
-			s.link.Send(&report{ID: t.ID, Proofs: []string{reasonOf(acme.VerifyFinalize(t.Finalize.Body, t.Finalize.Key))}})
+			subject, _ := acme.VerifyFinalize(t.Finalize.Body, t.Finalize.Key, t.Finalize.Names) // the core finds out why not
+			s.link.Send(&report{ID: t.ID, Proofs: []string{string(subject)}})
 		})
 	default:
 		return errors.New("the core sent work of an unknown kind; upgrade this worker")
@@ -114,13 +115,6 @@ func prove(p *policy.Policy, encoded [][]byte) []string {
 		}
 	}
 	return reasons
-}
-
-func reasonOf(err error) string {
-	if err == nil {
-		return ""
-	}
-	return request.Printable(err.Error(), request.MaxDetailSize)
 }
 
 // A reporter is the validate.Caller of a step.
