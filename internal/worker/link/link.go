@@ -32,8 +32,6 @@ const (
 	// maxQueued is how many messages a core keeps for a worker that is not reading. A worker has
 	// no such limit: its listener has paid for its calls, and a new link gets them all at once.
 	maxQueued = 256
-	// gather is the least time between two messages that are not full.
-	gather = 2 * time.Millisecond
 )
 
 // Health returns the HTTP/2 settings of both ends, by which each gives the other
@@ -59,6 +57,9 @@ func NewTransport(core string, config *tls.Config) *http.Transport {
 
 // A Link sends items of type Out, and receives those of type In.
 type Link[In, Out any] struct {
+	// Gather is the least time between two messages that are not full. It may be changed before Run.
+	Gather time.Duration
+
 	stream  stream
 	close   func() // ends the stream's waits
 	wake    chan struct{}
@@ -79,7 +80,7 @@ type stream interface {
 
 func newLink[In, Out any](s stream, limit int, close func()) *Link[In, Out] {
 	buffer := func() any { return new(bytes.Buffer) }
-	return &Link[In, Out]{stream: s, limit: limit, close: close, wake: make(chan struct{}, 1), buffers: sync.Pool{New: buffer}}
+	return &Link[In, Out]{Gather: 2 * time.Millisecond, stream: s, limit: limit, close: close, wake: make(chan struct{}, 1), buffers: sync.Pool{New: buffer}}
 }
 
 // Dial begins a link to the core's handler at path. Run reports whether it could be made.
@@ -181,7 +182,7 @@ func (l *Link[In, Out]) flush(ctx context.Context) {
 				return // Receive has the reason.
 			}
 		}
-		pace.For(ctx, gather)
+		pace.For(ctx, l.Gather)
 		select {
 		case <-l.wake:
 		case <-ctx.Done():

@@ -15,8 +15,8 @@ import (
 // and the one that has worked last is taken first.
 
 const (
-	// maxIdle is more than one message of a link brings.
-	maxIdle = 256
+	// maxIdle is about as many as one sync of the orders sets free at full load.
+	maxIdle = 2048
 	// maxKept is the largest answer whose buffer serves again.
 	maxKept = 16 << 10
 )

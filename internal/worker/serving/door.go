@@ -107,6 +107,7 @@ func (d *Door) send(r *report) {
 func (d *Door) Work(ctx context.Context) error {
 	defer d.links.CloseIdleConnections()
 	l := link.Dial[task, report](ctx, d.links, linkPath)
+	l.Gather = gather
 	err := l.Run(ctx, func(t *task) error {
 		if t.Welcome {
 			d.resume(l)

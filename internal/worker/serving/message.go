@@ -30,6 +30,9 @@ const (
 	headerRoom   = "Lantern-Room"
 )
 
+// gather is longer than for checks. A message costs as much as two calls, and a client is far away.
+const gather = 6 * time.Millisecond
+
 // maxBody is one byte more than any ACME call may have, so that its handler can refuse it.
 const maxBody = jws.MaxSize + 1
 
