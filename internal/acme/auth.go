@@ -294,7 +294,6 @@ func (s *Server) inOrder(h func(*call, *order.Order) (response, error)) handler 
 // account cannot be had, the order's own key may still wait for its certificate,
 // which is public: a client that has waited for an hour must not be turned away.
 func (s *Server) authenticateFor(c *call, id string, o *order.Order) error {
-	orderKey, _ := request.Thumbprint(o.Account) // without one it is nobody's
 	err := s.findAccount(c, id)
 	lacking := isPassing(err) || err == nil && c.account.Key == nil && !c.account.Closed
 	if lacking && o.IsFinalized() && s.verify(c, o.Account) == nil && len(c.payload) == 0 {
@@ -306,7 +305,10 @@ func (s *Server) authenticateFor(c *call, id string, o *order.Order) error {
 	if err := s.authenticate(c); err != nil {
 		return err
 	}
-	if !c.account.Had(orderKey) {
+	if c.account.ID == o.Owner {
+		return nil
+	}
+	if orderKey, _ := request.Thumbprint(o.Account); !c.account.Had(orderKey) { // without one it is nobody's
 		return unauthorized("the order is another account's")
 	}
 	return nil
@@ -340,6 +342,9 @@ func (s *Server) findOrder(r *http.Request) (*order.Order, error) {
 // decode reads the payload, which must be a JSON object. Unknown fields are
 // ignored, as RFC 8555 requires.
 func (c *call) decode(into any) error {
+	if string(c.payload) == "{}" { // as in every call that starts a challenge
+		return nil
+	}
 	if !bytes.HasPrefix(bytes.TrimSpace(c.payload), []byte("{")) {
 		return malformed("the payload must be a JSON object")
 	}

@@ -55,9 +55,10 @@ func (s *Server) authorization(c *call, o *order.Order) (response, error) {
 			return response{}, err
 		}
 	}
-	o, err = s.awaitOutcome(c, id, c.deadline)
-	if err != nil {
-		return response{}, err
+	if len(c.payload) > 0 || o.Authzs[id.Name].State == order.Processing {
+		if o, err = s.awaitOutcome(c, id, c.deadline); err != nil {
+			return response{}, err
+		}
 	}
 
 	out := response{body: &authzObject{s.showChallenge(o, id.Name, 0), s.authzStatus(o, id.Name), o.Expiry(s.newest())}}

@@ -307,8 +307,6 @@ func (s *Orders) receive(from int, messages []order.Message) {
 			}
 			messages[i] = ask
 			s.accounts.warm(ask.Thumbprint)
-		case order.Answer:
-			s.Store.Warm(message.Authz.Order)
 		case order.Seek:
 			s.Store.Warm(message.Order)
 		}

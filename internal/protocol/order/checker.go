@@ -182,7 +182,7 @@ func (m *Machine) Checked(id AuthzID, verdict request.Verdict) {
 		if verdict.Yes() {
 			result.Method = tried.method
 		}
-		m.edit(o).Results[id.Name] = result
+		m.setResult(o, id.Name, result)
 		m.checker.spent[tried.payer].spend(m.Policy, m.now, len(verdict.Detail))
 	}
 	for door := range tried.doors.All() {

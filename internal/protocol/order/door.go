@@ -42,7 +42,7 @@ func (m *Machine) Place(draft *Order) {
 func (m *Machine) Start(id AuthzID, method request.Method) error {
 	o, err := m.ownOrder(id.Order)
 	if err == nil && o.Authzs[id.Name].State == Pending {
-		m.edit(o).Authzs[id.Name] = Authz{State: Processing, Method: method, At: m.clock.Unix()}
+		m.setAuthz(o, id.Name, Authz{State: Processing, Method: method, At: m.clock.Unix()})
 	}
 	return err
 }
@@ -88,7 +88,7 @@ func (m *Machine) Deactivate(id AuthzID) error {
 		return err
 	}
 	if state := o.Authzs[id.Name].State; state <= Valid {
-		m.edit(o).Authzs[id.Name] = Authz{State: Deactivated, At: m.clock.Unix()}
+		m.setAuthz(o, id.Name, Authz{State: Deactivated, At: m.clock.Unix()})
 	}
 	return nil
 }

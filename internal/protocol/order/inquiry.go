@@ -320,7 +320,7 @@ func (m *Machine) conclude(in *inquiry) {
 	} else {
 		outcome.State, outcome.Results = Invalid, in.resultsFor(o, m.lostTo(o))
 	}
-	o.Authzs[in.id.Name] = outcome
+	m.setAuthz(o, in.id.Name, outcome)
 	in.lost = m.lostTo(o)
 	m.out.Concluded = append(m.out.Concluded, Conclusion{o, in.id.Name, in.source})
 }

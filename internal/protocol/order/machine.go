@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"hash"
+	"slices"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
@@ -105,7 +106,7 @@ type Machine struct {
 
 	out Ready
 	// changed has the orders in out.Orders, and writing those of the last Ready.
-	changed, writing map[mtc.Hash]*Order
+	changed, writing map[mtc.Hash]revision
 
 	door      door
 	pace      pace
@@ -118,7 +119,7 @@ type Machine struct {
 // [Machine.Turn].
 func New(c Config) *Machine {
 	m := &Machine{
-		Config: c, mac: hmac.New(sha256.New, c.Secret[:]), changed: map[mtc.Hash]*Order{},
+		Config: c, mac: hmac.New(sha256.New, c.Secret[:]), changed: map[mtc.Hash]revision{},
 		door:    door{byOrder: map[mtc.Hash]*siblings{}},
 		checker: checker{trials: map[mtc.Hash]*trial{}},
 	}
@@ -197,9 +198,13 @@ func (m *Machine) Ready() Ready {
 	if len(m.door.inquiries)+m.door.lag+len(m.pace.audits)+len(m.checker.putOff)+len(m.seeks) > 0 {
 		out.Wait = m.reviewed + reviewEvery - m.now
 	}
-	m.out, m.writing, m.changed = Ready{}, m.changed, make(map[mtc.Hash]*Order, len(m.changed))
+	m.out = Ready{Orders: roomFor(out.Orders), Send: roomFor(out.Send), Checks: roomFor(out.Checks), Verdicts: roomFor(out.Verdicts)}
+	m.writing, m.changed = m.changed, make(map[mtc.Hash]revision, len(m.changed))
 	return out
 }
+
+// roomFor returns an empty list that will rarely have to grow, if the load stays as it is.
+func roomFor[T any](last []T) []T { return make([]T, 0, len(last)*5/4) }
 
 // send delivers a message to this operator at once.
 func (m *Machine) send(to int, message Message) {
@@ -212,7 +217,7 @@ func (m *Machine) send(to int, message Message) {
 
 // order returns the newest version of an order, which the caller must not change.
 func (m *Machine) order(id mtc.Hash) (*Order, error) {
-	if o := cmp.Or(m.changed[id], m.writing[id]); o != nil {
+	if o := cmp.Or(m.changed[id].Order, m.writing[id].Order); o != nil {
 		return o, nil
 	}
 	o, err := m.Storage.Order(id)
@@ -241,14 +246,41 @@ func (m *Machine) orderOrNew(id mtc.Hash, t Terms) (*Order, error) {
 	return o, err
 }
 
-// edit returns the version of an order that the next Ready will store.
+// A revision is the version of an order that the next Ready will store. It shares its lists with
+// the one before until they change.
+type revision struct {
+	*Order
+	ownsResults, ownsAuthzs bool
+}
+
+// edit returns that version. Its lists are changed only by the two methods that follow.
 func (m *Machine) edit(o *Order) *Order {
-	if next := m.changed[o.ID]; next != nil {
-		return next
+	next := m.changed[o.ID].Order
+	if next == nil {
+		next = new(*o)
+		m.changed[o.ID], m.out.Orders = revision{Order: next}, append(m.out.Orders, next)
 	}
-	next := o.clone()
-	m.changed[o.ID], m.out.Orders = next, append(m.out.Orders, next)
 	return next
+}
+
+func (m *Machine) setResult(o *Order, name int, result Result) {
+	m.edit(o)
+	next := m.changed[o.ID]
+	if !next.ownsResults {
+		next.Results, next.ownsResults = slices.Clone(next.Results), true
+		m.changed[o.ID] = next
+	}
+	next.Results[name] = result
+}
+
+func (m *Machine) setAuthz(o *Order, name int, a Authz) {
+	m.edit(o)
+	next := m.changed[o.ID]
+	if !next.ownsAuthzs {
+		next.Authzs, next.ownsAuthzs = slices.Clone(next.Authzs), true
+		m.changed[o.ID] = next
+	}
+	next.Authzs[name] = a
 }
 
 // accountOf returns the account that a key has, or had. If its thumbprint is empty, the error says why it has none.

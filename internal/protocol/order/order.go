@@ -96,12 +96,6 @@ func newOrder(id mtc.Hash, t Terms) *Order {
 	return &Order{ID: id, Terms: t, Results: make([]Result, len(t.Names))}
 }
 
-func (o *Order) clone() *Order {
-	c := *o
-	c.Results, c.Authzs = slices.Clone(o.Results), slices.Clone(o.Authzs)
-	return &c
-}
-
 // IsOwn reports whether this operator is the order's front door, and remembers that.
 func (o *Order) IsOwn() bool { return len(o.Authzs) > 0 }
 

@@ -48,7 +48,7 @@ func (o *Order) Append(to []byte, old *Order) []byte {
 		writeString(&w, o.Owner)
 		writeString(&w, o.Replaces)
 	}
-	for name := range o.Results {
+	for name := range unshared(o.Results, old.Results) {
 		if result := &o.Results[name]; part(partResult, *result != old.Results[name]) {
 			w.U8(name)
 			w.Bool(result.Tried)
@@ -57,7 +57,7 @@ func (o *Order) Append(to []byte, old *Order) []byte {
 			w.Time(result.Verdict.Checked)
 		}
 	}
-	for name := range o.Authzs { // Nothing in one changes unless its state does.
+	for name := range unshared(o.Authzs, old.Authzs) { // Nothing in one changes unless its state does.
 		if a := &o.Authzs[name]; part(partAuthz, a.State != old.Authzs[name].State) {
 			w.U8(name)
 			a.write(&w)
@@ -91,6 +91,14 @@ func (o *Order) Append(to []byte, old *Order) []byte {
 		writeString(&w, o.Abandoned)
 	}
 	return w
+}
+
+// unshared returns list, or nothing if it is the very same as old.
+func unshared[T any](list, old []T) []T {
+	if len(list) > 0 && &list[0] == &old[0] {
+		return nil
+	}
+	return list
 }
 
 // blank is what a whole order is stored as a change of.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"sync"
 
 	"github.com/lantern-trust/lantern/mtc"
 )
@@ -87,9 +88,13 @@ func parseLine(b []byte) (e Entry, size int64) {
 	return Entry{Tag: b[4], Batch: binary.BigEndian.Uint64(b[5:]), Key: mtc.Hash(b[13:])}, int64(binary.BigEndian.Uint32(b))
 }
 
+var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, bufferSize) }}
+
 // writeCommit writes entries at offset, as one commit.
 func writeCommit(f File, offset int64, entries []Entry) error {
-	w := bufio.NewWriterSize(io.NewOffsetWriter(f, offset), int(min(encodedSize(entries), bufferSize)))
+	w := writers.Get().(*bufio.Writer)
+	defer writers.Put(w)
+	w.Reset(io.NewOffsetWriter(f, offset))
 	var head [frameSize]byte
 	for i, e := range entries {
 		if len(e.Data) > MaxData {

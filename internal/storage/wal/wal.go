@@ -91,7 +91,7 @@ func (l *Log) rotate(entries []Entry) error {
 	if err := f.create(l.fs, sealed, entries); err != nil {
 		return err
 	}
-	l.tail = f
+	l.tail, f.index = f, append(sealed[:0], f.index...) // It will grow as large.
 	l.insert(f, entries)
 	return nil
 }
