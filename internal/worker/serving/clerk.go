@@ -2,11 +2,15 @@ package serving
 
 import (
 	"bytes"
+	"context"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/lantern-trust/lantern/internal/acme"
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/base/serve"
 )
 
@@ -14,17 +18,14 @@ import (
 // new stack, a request, an answer and their headers. So a clerk keeps all that from call to call,
 // and the one that has worked last is taken first.
 
-const (
-	// maxIdle is about as many as one sync of the orders sets free at full load.
-	maxIdle = 2048
-	// maxKept is the largest answer whose buffer serves again.
-	maxKept = 16 << 10
-)
+// maxKept is the largest answer whose buffer serves again.
+const maxKept = 16 << 10
 
 // clerks are those that are idle. It is safe for concurrent use.
 type clerks struct {
 	mu      sync.Mutex
 	idle    []*clerk
+	unused  int // the first so many have been idle since the last dismissal
 	stopped bool
 }
 
@@ -59,7 +60,8 @@ func (cs *clerks) serve(j job) {
 	var c *clerk
 	cs.mu.Lock()
 	if last := len(cs.idle) - 1; last >= 0 {
-		c, cs.idle = cs.idle[last], cs.idle[:last]
+		c, cs.unused = cs.idle[last], min(cs.unused, last)
+		cs.idle = slices.Delete(cs.idle, last, last+1)
 	}
 	cs.mu.Unlock()
 	if c == nil {
@@ -78,20 +80,27 @@ func (cs *clerks) serve(j job) {
 func (cs *clerks) rest(c *clerk) bool {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	if cs.stopped || len(cs.idle) == maxIdle {
-		return false
+	if !cs.stopped {
+		cs.idle = append(cs.idle, c)
 	}
-	cs.idle = append(cs.idle, c)
-	return true
+	return !cs.stopped
 }
 
-func (cs *clerks) stop() {
-	cs.mu.Lock()
-	defer cs.mu.Unlock()
-	for _, c := range cs.idle {
-		close(c.next)
+// dismiss ends each clerk that has had no call for a second, since nobody pays for those, and all when ctx ends.
+func (cs *clerks) dismiss(ctx context.Context) {
+	for running := true; running; {
+		running = pace.For(ctx, time.Second)
+		cs.mu.Lock()
+		if cs.stopped = !running; cs.stopped {
+			cs.unused = len(cs.idle)
+		}
+		for _, c := range cs.idle[:cs.unused] {
+			close(c.next)
+		}
+		cs.idle = slices.Delete(cs.idle, 0, cs.unused)
+		cs.unused = len(cs.idle)
+		cs.mu.Unlock()
 	}
-	cs.idle, cs.stopped = nil, true
 }
 
 func (c *clerk) serve(j job) {

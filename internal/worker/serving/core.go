@@ -50,7 +50,7 @@ func Accept(h *hub.Hub, handler http.Handler, memory int64, monitor *serve.Monit
 		spent: spent{visits: map[digest]*visit{}}, accounts: map[string]*account{}, shifts: map[*shift]bool{},
 	}
 	c.running, c.stop = context.WithCancel(context.Background())
-	context.AfterFunc(c.running, c.clerks.stop)
+	go c.clerks.dismiss(c.running)
 	h.Handle(linkPath, credential.Serve, link.Handler(linkPath, c.attend))
 	h.HandleClients(streamPath, memory, http.HandlerFunc(c.serveStream))
 	return c
