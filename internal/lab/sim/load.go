@@ -54,13 +54,18 @@ type door struct {
 // RunLoad simulates one seed of too much work. No crash or cut excuses anything in
 // it, so every good request that gets a receipt must be issued.
 func RunLoad(seed uint64, trace io.Writer) Result {
+	r := loadRun(seed, trace)
+	return r.play(r.planLoad)
+}
+
+func loadRun(seed uint64, trace io.Writer) *run {
 	r := newRun(seed, trace)
 	r.found(policy.Policy{Period: time.Minute, Capacity: 1_000_000}, 7)
 	r.strain = []strain{overload, burst, collapse, roomLies}[seed%4]
 	r.plan = plan{storm: r.between(70*time.Second, 130*time.Second), calm: true, liarsStay: true, healed: r.everyone}
 	r.machines, r.doors, r.ownerOf = map[*process]*machine{}, map[*process]*door{}, map[request.ID]line.Owner{}
 	r.Counts["strain: "+string(r.strain)]++
-	return r.play(r.planLoad)
+	return r
 }
 
 func (r *run) planLoad() {

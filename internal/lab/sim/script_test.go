@@ -85,14 +85,21 @@ func TestThirdOperatorLosesThePrevotesOfItsLock(t *testing.T) {
 }
 
 // lastChanceOutage leaves a request waiting after batch 0, and has operator 1
-// fall out of work before it can validate that, for longer than the patience.
+// fall out of work before it can validate that, for longer than the patience. Operator 4 is cut
+// off from the start, or once it has said no: with a quorum's verdicts, only the outage explains a wait.
 func lastChanceOutage(t *testing.T, outage func(*run, *process)) {
-	rehearse(t, 12, 4, 12*time.Second, func(r *run) {
-		r.block(set(4), r.everyone, allKinds, r.storm)
-		r.processes[0].failingUntil = 5500 * time.Millisecond
-		r.after(4*time.Second, func() { r.offer(r.processes[1], []*site{r.newSite()}) })
-		r.after(5490*time.Millisecond, func() { outage(r, r.processes[0]) })
-	})
+	for cutOff, answers := range []policy.Set{set(1, 2, 3, 4), set(1, 2, 3)} {
+		rehearse(t, 12, 4, 12*time.Second, func(r *run) {
+			r.after(time.Duration(cutOff)*5400*time.Millisecond, func() { r.block(set(4), r.everyone, allKinds, r.storm) })
+			r.processes[0].failingUntil = 5500 * time.Millisecond
+			r.after(4*time.Second, func() {
+				s := r.newSite()
+				s.answers = answers
+				r.offer(r.processes[1], []*site{s})
+			})
+			r.after(5490*time.Millisecond, func() { outage(r, r.processes[0]) })
+		})
+	}
 }
 
 func TestRecoveryOutlastsPatience(t *testing.T) {

@@ -180,6 +180,29 @@ func (b *backlog) review(slot lane.Slot) {
 	}
 }
 
+// arrears counts the requests on their last chance to which an honest operator owes its
+// first verdict: f+1 hold each, so all must check it, and more than f have not. Neither liars
+// nor sites can bring that about, since a site's silence gets a verdict too.
+func (b *backlog) arrears() (count int) {
+	lacking := map[lane.Slot]bool{}
+	for slot := range b.carry.open {
+		if !b.hasVerdicts(slot) {
+			lacking[slot] = true
+		}
+	}
+	if len(lacking) == 0 {
+		return 0
+	}
+	for _, p := range b.lanes.parcels { // A request may be in several, and not held in the first.
+		for _, slot := range p.Slots {
+			if lacking[slot] && b.lanes.hasHolders(p) {
+				count++
+			}
+		}
+	}
+	return count
+}
+
 // hasVerdicts reports whether a request needs no more first verdicts.
 func (b *backlog) hasVerdicts(slot lane.Slot) bool {
 	yes, objectors := b.lanes.At(slot).Yes, b.lanes.Objectors(slot)

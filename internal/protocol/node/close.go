@@ -15,6 +15,10 @@ import (
 	"github.com/lantern-trust/lantern/window"
 )
 
+// maxCatchUp is for how long operators who are behind can renew the patience. With the
+// default one, a batch is still published within ten minutes.
+const maxCatchUp = 6 * time.Minute
+
 // A closer takes a batch from its close to its decision. It is the agree.Host.
 type closer struct {
 	*env
@@ -42,6 +46,11 @@ type closing struct {
 	cache      *tally.Cache
 	busy       bool // a task has the cache
 	rehearsals int
+
+	arrears struct {
+		count            int
+		countAt, movedAt time.Time
+	}
 }
 
 type report struct {
@@ -104,17 +113,29 @@ func (c *closer) keepReport(r *lane.Report) {
 	}
 }
 
-// mustWait holds a report back after an outage, for as long as verdicts that it
-// delayed could still save a request on its last chance. At a normal close the
-// policy's patience ran out long ago.
+// mustWait holds a report back while verdicts that were delayed could still save a request
+// on its last chance: for the policy's patience, after an outage or the last sign that
+// operators who are behind are catching up. At a normal close both are long past.
 func (c *closer) mustWait() bool {
 	if c.aging.renewing() {
 		return true
 	}
-	if c.peers.quorate && c.due(c.peers.resumedAt.Add(c.Policy.Patience)) {
-		return false
+	isPatient := func(since time.Time) bool { return !c.due(since.Add(c.Policy.Patience)) }
+	c.watchArrears()
+	return (!c.peers.quorate || isPatient(c.peers.resumedAt) || isPatient(c.arrears.movedAt)) && c.carry.anyUndecided()
+}
+
+// watchArrears notes when the backlog's arrears are first seen, and whenever they change.
+func (c *closer) watchArrears() {
+	a := &c.arrears
+	tooLong := min(c.clock.Sub(c.Policy.Close(c.batch)), c.now.Sub(c.peers.resumedAt)) > maxCatchUp
+	if tooLong || !c.peers.quorate || !c.due(a.countAt) {
+		return
 	}
-	return c.carry.anyUndecided()
+	a.countAt = c.now.Add(c.pace.gossip)
+	if count := c.aging.checks.backlog.arrears(); count != a.count {
+		a.count, a.movedAt = count, c.now
+	}
 }
 
 func (c *closer) receiveReport(r *lane.Report, raw []byte) {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"testing"
+	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
 	"github.com/lantern-trust/lantern/internal/protocol/lane/lanetest"
@@ -30,4 +31,51 @@ func TestCutLeavesOutAnOperatorCaughtLying(t *testing.T) {
 	}
 	expect("with a fork, and no report to spare", true)
 	expect("with one to spare", false, 6)
+}
+
+func TestAReportWaitsOnlyForHonestOperatorsWhoAreBehind(t *testing.T) {
+	for name, c := range map[string]struct {
+		requests, holders, noes int
+		progress                bool // a fifth yes comes each minute
+		want                    time.Duration
+	}{
+		"only liars hold it":     {requests: 1, holders: 2},
+		"five have had their go": {requests: 1, holders: 3, noes: 1},
+		"the fifth is stuck":     {requests: 1, holders: 3, want: 2 * time.Minute},
+		"the fifth catches up":   {requests: 4, holders: 3, progress: true, want: 4 * time.Minute},
+		"the fifth crawls":       {requests: 20, holders: 3, progress: true, want: 8 * time.Minute},
+	} {
+		s := newStage(t, policy.Policy{})
+		s.peers.quorate = true
+		tips := map[int]*lane.Record{}
+		write := func(r lane.Record) {
+			tips[r.Operator] = lanetest.Record(s.Policy, tips[r.Operator], r)
+			s.Receive(r.Operator, &message.Message{Body: tips[r.Operator]})
+		}
+		p := s.offered(c.requests)
+		for i := range 4 {
+			write(lane.Record{Operator: 2 + i, Yes: p.IDs, Holds: []lane.ParcelRef{p.Ref()}[:min(1, max(c.holders-i, 0))]})
+		}
+		for range c.noes {
+			write(lane.Record{Operator: liar, No: []lane.Refusal{{ID: p.IDs[0], Verdict: request.Refusal(request.DNS, 0, "")}}})
+		}
+		s.decideAsItStands()
+		s.carry.open, s.carry.undecided = map[lane.Slot]lastOutcome{}, p.Slots
+		for _, slot := range p.Slots {
+			s.carry.open[slot] = lastOutcome{}
+		}
+		s.signer.signers = s.Policy.Members()
+		s.Tick(s.Policy.Close(1))
+		s.peers.resumedAt = time.Time{}
+
+		var waited time.Duration
+		for ; waited < time.Hour && s.closer.mustWait(); s.Tick(s.Policy.Close(1).Add(waited)) {
+			if waited += time.Second; c.progress && waited%time.Minute == 0 {
+				write(lane.Record{Operator: 6, Yes: p.IDs[waited/time.Minute-1:][:1]})
+			}
+		}
+		if waited != c.want {
+			t.Errorf("%s: the report waits for %v, want %v", name, waited, c.want)
+		}
+	}
 }
