@@ -74,7 +74,7 @@ func Actions() []Action {
 }
 
 // Folders returns the folders of a data directory that can fill by themselves.
-func Folders() []string { return []string{"log", "acme", "evidence"} }
+func Folders() []string { return []string{"log", "acme", "evidence", "observations"} }
 
 // Step is a point on an operator's way from a batch's close to its publication.
 type Step string
