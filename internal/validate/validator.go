@@ -147,7 +147,10 @@ func (v *Validator) Yield(d time.Duration) {
 }
 
 // Sound reports whether the validator's resolver, network and disk are working.
-func (v *Validator) Sound() bool { return !v.Failing() && !v.observations.Failing() }
+func (v *Validator) Sound() bool { return !v.Failing() && !v.DiskFails() }
+
+// DiskFails reports whether yeses are waiting for evidence that cannot be written.
+func (v *Validator) DiskFails() bool { return v.observations.Failing() }
 
 // LimitNotes keeps the notes on failures to so many bytes, while that is under their budget.
 func (v *Validator) LimitNotes(bytes int64) { v.observations.LimitNotes(bytes) }

@@ -27,6 +27,9 @@ type loop struct {
 	failing atomic.Bool
 }
 
+// DiskFails reports whether a step cannot be stored, so that nothing leaves the machine.
+func (l *loop) DiskFails() bool { return l.failing.Load() }
+
 // poke asks for a step.
 func (l *loop) poke() {
 	select {

@@ -29,6 +29,6 @@ type Orders interface {
 	Lag(names int)
 	// Busy reports whether orders have lately waited for room, or challenges for this validator.
 	Busy() bool
-	// Up returns the operators in force that have been heard from lately, and this one.
+	// Up returns this operator and those in force that have been heard from lately, less any that can store no yes.
 	Up() policy.Set
 }

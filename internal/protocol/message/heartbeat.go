@@ -43,9 +43,11 @@ type Heartbeat struct {
 	Enclosed []*Message
 
 	// Challenges is the sender's room for ACME challenges, and Disk the bytes that are left of the
-	// receiver's share of its disk. They are sent only if Long is set, which needs a receiver that ReadsLong.
+	// receiver's share of its disk. DiskFails says that it can store no yes just now. These are
+	// sent only if Long is set, which needs a receiver that ReadsLong.
 	Challenges uint32
 	Disk       int64
+	DiskFails  bool
 	Long       bool
 }
 
@@ -103,6 +105,7 @@ func (s *Heartbeat) Marshal() []byte {
 	if s.Long {
 		w.U32(int(s.Challenges))
 		w.U64(uint64(s.Disk))
+		w.Bool(s.DiskFails)
 	}
 	return w
 }
@@ -131,7 +134,7 @@ func parseHeartbeat(p *policy.Policy, body []byte) (*Heartbeat, error) {
 		s.Enclosed = append(s.Enclosed, m)
 	}
 	if s.Long = r.More(); s.Long {
-		s.Challenges, s.Disk = uint32(r.U32()), int64(r.U64())
+		s.Challenges, s.Disk, s.DiskFails = uint32(r.U32()), int64(r.U64()), r.Bool()
 	}
 	return s, r.Done()
 }

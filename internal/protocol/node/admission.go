@@ -7,6 +7,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/protocol/ration"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
+	"github.com/lantern-trust/lantern/policy"
 )
 
 // MaxParcelNames is where a front door cuts a parcel, so that a hold is a small promise.
@@ -15,6 +16,8 @@ const MaxParcelNames = 512
 // A Load is what a node is told of the validator and the front door.
 type Load struct {
 	line.Validator
+	// DiskFails says that what a yes rests on cannot be stored: its evidence, or its ACME order.
+	DiskFails bool
 	// Challenges is the room for ACME challenges, which reach the validator without the node.
 	Challenges line.ByDoor
 	// Arrived counts all the names that the front door has ever let in, once the other
@@ -43,10 +46,26 @@ func (a *admission) setLoad(l Load) {
 	a.load, a.checks.backlog.validator, a.lanes.rations = l, l.Validator, l.Rations
 }
 
+// able is Summary.Up. An ACME order can have a yes only from those that passed it, and
+// needs no room, so its front door must know which of them could give one.
+func (a *admission) able() policy.Set {
+	able := a.peers.up()
+	if a.load.DiskFails {
+		able &^= only(a.Self)
+	}
+	for _, p := range a.peers.all {
+		if p.heartbeat.DiskFails {
+			able &^= only(p.number)
+		}
+	}
+	return able
+}
+
 // roomFor returns what a heartbeat tells a front door. Each door takes one part in f+1,
 // so when more are busy they are told of less, and together do not overfill it.
 func (a *admission) roomFor(door int) line.Names {
-	if tip := a.lanes.Tip(a.Self, a.lanes.own()); tip != nil && tip.Load.Held >= a.Policy.Capacity || a.lanes.rations.Left(door) <= 0 {
+	tip := a.lanes.Tip(a.Self, a.lanes.own())
+	if tip != nil && tip.Load.Held >= a.Policy.Capacity || a.lanes.rations.Left(door) <= 0 || a.load.DiskFails {
 		return line.Names{}
 	}
 	b, parts := a.checks.backlog, a.Policy.Faults()+1
@@ -111,7 +130,7 @@ func divideUp(a, b int) int { return (a + b - 1) / b }
 // admit reports whether a parcel may be held in the given lane, and if so adds its work
 // to what is expected. That is every name, though the scouts may spare this operator some.
 func (a *admission) admit(p *parcel, lane uint64, expected *ledger) bool {
-	if a.isTooLate(p, lane) {
+	if a.isTooLate(p, lane) || a.load.DiskFails { // A door takes a hold as a sign that a yes can follow.
 		return false
 	}
 	b, names := a.checks.backlog, a.checks.uncounted(p)

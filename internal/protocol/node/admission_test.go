@@ -300,3 +300,17 @@ func TestEarlierReleaseGetsNoLongHeartbeat(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOperatorThatCanStoreNoYesIsNotCountedOn(t *testing.T) {
+	s := busyStage(t, 20)
+	s.peers.find(2).heartbeat = &message.Heartbeat{Stamp: message.Stamp{Boot: message.NewBoot(7)}}
+	s.SetLoad(Load{DiskFails: true})
+	s.Receive(2, s.parse(message.Join(message.Status, s.gossip.heartbeatFor(s.peers.find(2)).Marshal())))
+	s.Receive(3, &message.Message{Body: &message.Heartbeat{Recovering: true}})
+	if up, want := s.Summary().Up, only(3).With(4).With(5).With(6).With(7); up != want {
+		t.Errorf("%v are up, want %v", up, want)
+	}
+	if _, held := s.hold(1, func() *parcel { return s.scouted(1) }); held > 0 || s.admission.roomFor(2) != (line.Names{}) {
+		t.Errorf("it holds %d, and tells of room for %v", held, s.admission.roomFor(2))
+	}
+}

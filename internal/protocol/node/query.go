@@ -31,7 +31,8 @@ type Summary struct {
 	Credit line.Names
 	// Left is what the front door has to share among its clients.
 	Left ration.Left
-	// Up is the operators in force that have been heard from lately, and this one.
+	// Up is this operator and those in force that have been heard from lately, less any that can
+	// store no yes. One that is recovering is among them, since it is worth waiting for.
 	Up policy.Set
 	// ReadLong is this operator, and the peers whose last heartbeat showed that they read long ones.
 	ReadLong policy.Set
@@ -50,7 +51,7 @@ func (n *Node) Summary() Summary {
 	}
 	return Summary{
 		n.peers.recovering(), n.signer.outcomes, n.signer.latest, n.peers.confirmed, n.intake.closed(), n.intake.credit(),
-		left, n.peers.up(), n.readLong(), n.intake.doors(), n.newest, n.signer.publishedCount(),
+		left, n.admission.able(), n.readLong(), n.intake.doors(), n.newest, n.signer.publishedCount(),
 	}
 }
 
