@@ -154,6 +154,15 @@ func TestFloodOfQuestionsGetsFewAnswers(t *testing.T) {
 	}
 }
 
+func TestAnOperatorThatCanGiveNoVerdictAnswersNoPing(t *testing.T) {
+	m := newCast().operators[1].machine
+	m.Up = func() policy.Set { return m.Policy.Members() &^ policy.Set(0).With(1) }
+	m.Receive(2, order.Ping{})
+	if sent := m.Ready().Send; len(sent) > 0 {
+		t.Errorf("it sends %v", sent)
+	}
+}
+
 // countedReads is a storage that counts them.
 type countedReads struct {
 	ordertest.Orders

@@ -166,7 +166,7 @@ func (m *Machine) Receive(from int, message Message) {
 	case Answer:
 		m.hear(from, message)
 	case Ping:
-		if m.mayAsk(from) {
+		if m.mayAsk(from) && m.Up().Has(m.Self) { // With its node down, it can give no verdict.
 			m.send(from, Pong{})
 		}
 	case Pong:
