@@ -38,6 +38,7 @@ Where only a part is superseded, the rest is current. The [manual](../README.md#
 |---|---|---|
 | [the-line](the-line.md) | Promise little, and let the rest wait | Its room for challenges is superseded by [review-of-the-line-and-accounts](review-of-the-line-and-accounts.md), and its open questions by the next two entries |
 | [one-silent-request](one-silent-request.md) | Why good requests were rejected beside a silent one | Current |
+| [a-close-that-waits](a-close-that-waits.md) | A close that waits for the fifth validator | Current |
 | [open-files](open-files.md) | Why operators ran out of files, and how they are shared | Current |
 | [dealt-signatures](dealt-signatures.md) | Why overload cost more CPU for each request | Current |
 | [admission](admission.md) | Promising what a measured rate allows | Superseded by [the-line](the-line.md) |
@@ -68,6 +69,7 @@ Where only a part is superseded, the rest is current. The [manual](../README.md#
 | [acme-rebuild](acme-rebuild.md) | ACME in three parts, and accounts with no agreement | Whom the door waits for, and how accounts are copied, are superseded by [acme-spare](acme-spare.md) and [accounts-under-liars](accounts-under-liars.md) |
 | [acme-seals](acme-seals.md) | A result that outlives its operator's disk | Current |
 | [acme-passers](acme-passers.md) | No receipt for an order that cannot be issued | Its pings during a challenge are superseded by [acme-spare](acme-spare.md) |
+| [a-passer-with-a-full-disk](a-passer-with-a-full-disk.md) | No receipt on the pass of an operator that cannot write | Current |
 | [acme-spare](acme-spare.md) | A validator to spare, and an end to every order | Current |
 | [acme-overload](acme-overload.md) | Refusing new orders under overload | Superseded by [acme-line](acme-line.md) |
 | [acme-line](acme-line.md) | Orders in the line | Current |
