@@ -14,8 +14,8 @@ import (
 const (
 	// repeatEvery is the time before a peer that has not answered is asked again.
 	repeatEvery = 250 * time.Millisecond
-	// confirmWithin outlasts a restart of the peers, and not the patience of a client.
-	confirmWithin = 10 * time.Second
+	// confirmWithin outlasts a restart of the peers or a burst's backlog, and not the patience of a client.
+	confirmWithin = 20 * time.Second
 	// maxOffers is how many of one peer's a Ready answers. An answer can be far larger.
 	maxOffers = 1024
 )
