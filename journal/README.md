@@ -39,6 +39,8 @@ Where only a part is superseded, the rest is current. The [manual](../README.md#
 | [the-line](the-line.md) | Promise little, and let the rest wait | Its room for challenges is superseded by [review-of-the-line-and-accounts](review-of-the-line-and-accounts.md), and its open questions by the next two entries |
 | [one-silent-request](one-silent-request.md) | Why good requests were rejected beside a silent one | Current |
 | [a-close-that-waits](a-close-that-waits.md) | A close that waits for the fifth validator | Current |
+| [sockets-by-standing](sockets-by-standing.md) | Keeping a flood of silent sites from stopping everyone | Current |
+| [convoys](convoys.md) | One socket for all the names behind a firewall | Current |
 | [open-files](open-files.md) | Why operators ran out of files, and how they are shared | Current |
 | [dealt-signatures](dealt-signatures.md) | Why overload cost more CPU for each request | Current |
 | [admission](admission.md) | Promising what a measured rate allows | Superseded by [the-line](the-line.md) |

@@ -145,13 +145,19 @@ func (s *Server) awaitOutcome(c *call, id order.AuthzID, deadline time.Time) (*o
 			return o, err
 		}
 		// One that is held to the end polls once more, which shows that its client is there.
-		if !s.hold(c.Context(), changed, deadline) && time.Now().Before(deadline) {
+		if (!s.mayHold(c) || !s.hold(c.Context(), changed, deadline)) && time.Now().Before(deadline) {
 			if c.Context().Err() != nil {
 				s.Orders.HangUp(o.ID)
 			}
 			return o, nil
 		}
 	}
+}
+
+// mayHold reports whether the listener has room to hold a poll. Accounts that fail wait longest, and get the least.
+func (s *Server) mayHold(c *call) bool {
+	room := serve.RoomFor(c.Context())
+	return room == serve.Ample || room == serve.Fair && s.Orders.Line.Standing(line.Owner{Source: sourceOf(c.Request), Account: c.account.ID}) != line.Failed
 }
 
 // concluded counts a challenge's outcome. It charges the account for a failure that is its
@@ -191,7 +197,7 @@ func (s *Server) whileProcessing(c *call, authz order.Authz) (retryAfter, late t
 		return time.Second, 0
 	}
 	pause := min(max(s.Now().Sub(time.Unix(authz.At, 0)), firstRetry), holdPoll)
-	if serve.RoomFor(c.Context()) >= serve.Fair { // It is held_polls that is short.
+	if s.mayHold(c) { // It is held_polls that is short.
 		return pause, 0
 	}
 	// There may be no room to be late either, and Retry-After alone must then make the 30 polls last.

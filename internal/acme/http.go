@@ -214,7 +214,7 @@ func link(url, relation string) string { return "<" + url + `>;rel="` + relation
 // hold keeps a poll of a challenge open until news is closed, which it reports, or until the
 // deadline. It returns at once if too many are held.
 func (s *Server) hold(ctx context.Context, news <-chan struct{}, deadline time.Time) bool {
-	if news == nil || !time.Now().Before(deadline) || serve.RoomFor(ctx) < serve.Fair || !s.held.TryAcquire(1) {
+	if news == nil || !time.Now().Before(deadline) || !s.held.TryAcquire(1) {
 		return false
 	}
 	defer s.held.Release(1)

@@ -14,6 +14,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/protocol/line"
+	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -279,6 +280,30 @@ func TestNewOrderIsHeldBeforeItIsRefused(t *testing.T) {
 		if w.refused(errorOf(a.NewOrder(w.ctx, "a.test")), 503, typeServerInternal); time.Since(start) > 0 {
 			t.Error("it was held in room that the polls of those in line need")
 		}
+	})
+}
+
+func TestPollsOfAnAccountThatFailsAreTheFirstNotToBeHeld(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		id, _ := account.IDOf(a.URL)
+		w.desk.set(func() { w.desk.shut = true })
+		o := must(a.NewOrder(w.ctx, "a.test"))
+		w.begin(a, o)
+		expect := func(s line.Standing, room serve.Room, held bool) {
+			t.Helper()
+			w.desk.set(func() { w.desk.standings = map[string]line.Standing{id: s} })
+			w.room.Store(&room)
+			w.late.Store(0)
+			must(a.Post(w.ctx, o.Authorizations[0], nil, nil))
+			if late := w.late.Load() > 0; late == held {
+				t.Errorf("with standing %d and room %d, its answer is late: %v", s, room, late)
+			}
+		}
+		expect(line.Failed, serve.Ample, true)
+		expect(line.Failed, serve.Fair, false)
+		expect(line.Unknown, serve.Fair, true)
+		expect(line.Passed, serve.Tight, false)
 	})
 }
 

@@ -99,7 +99,7 @@ func (o *Operator) runSession(ctx context.Context) error {
 	o.session.Store(nil)
 	end()
 	s.setClosing(false)
-	o.desk.Update(line.Names{}, 0)
+	o.desk.Update(line.Credit{}, 0)
 	o.desk.Shut()
 	n.Abandon()
 	s.jobs.Wait()

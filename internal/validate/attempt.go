@@ -28,7 +28,7 @@ func (p *Prober) do(ctx context.Context, s *Step) *Result {
 	case LookUp:
 		r.Failure = p.lookUp(ctx, s, r)
 	case Visit:
-		r.Hops, r.Failure = p.visit(ctx, s)
+		r.Failure = p.visit(ctx, s, r)
 	case TestKeys:
 		r.Failure = p.testKeys(s)
 	case Locate:
@@ -164,7 +164,7 @@ func appendRecords[R dns.RR](texts []string, records []R) []string {
 	return texts
 }
 
-func (p *Prober) visit(ctx context.Context, s *Step) ([]challenge.Hop, *challenge.Failure) {
+func (p *Prober) visit(ctx context.Context, s *Step, r *Result) *challenge.Failure {
 	visit := challenge.Visit{Name: s.Name, Addresses: s.Addresses, Deadline: time.Now().Add(s.Timeout), Attempt: s.Attempt}
 	visit.Token, visit.KeyAuthorization = s.response()
 	var failure *challenge.Failure
@@ -176,5 +176,6 @@ func (p *Prober) visit(ctx context.Context, s *Step) ([]challenge.Hop, *challeng
 	if failure == nil {
 		p.canary.reached(visit.Hops[len(visit.Hops)-1].Address)
 	}
-	return visit.Hops, failure
+	r.Hops, r.Unreached = visit.Hops, failure != nil && failure.Cause == challenge.Silent && !visit.Connected
+	return failure
 }

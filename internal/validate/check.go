@@ -26,6 +26,7 @@ type check struct {
 	records   []string
 	addresses []netip.Addr
 
+	leads *convoy
 	turn  *schedule.Turn // while a checker has its step
 	hurry *time.Timer    // queues other names if this one is slow
 }
@@ -44,12 +45,40 @@ func (c *check) Priority() schedule.Priority {
 	return priority
 }
 
-func (c *check) Drop() { c.order.abandon() }
+func (c *check) Drop() {
+	if c.order.abandon(); c.leads != nil {
+		go c.disband(new(Result))
+	}
+}
 
 // enqueue puts the check in the pool for its next step.
 func (c *check) enqueue() {
 	o, v := c.order, c.order.v
-	ticket := schedule.Ticket{Account: o.turns, Cohort: o.cohort, Weight: 1}
+	if c.addresses != nil {
+		if host := v.hostKey(c.addresses); !c.follows(host) {
+			c.enqueueVisit(host)
+		}
+		return
+	}
+	// Name servers fail for many names at once, and a lookup takes no socket. So its
+	// first retry does not queue with the names that are silent for good.
+	c.tier(c.silences > 1 && !o.isPromising()).lookups.Add(c, c.ticket(v.domainKey(c.name())))
+}
+
+func (c *check) enqueueVisit(host uint64) {
+	c.tier(c.unheard && !c.order.isPromising()).visits.Add(c, c.ticket(host))
+}
+
+func (c *check) tier(patient bool) tier {
+	if patient {
+		return c.order.v.patient
+	}
+	return c.order.v.prompt
+}
+
+func (c *check) ticket(target uint64) schedule.Ticket {
+	o := c.order
+	ticket := schedule.Ticket{Target: target, Account: o.turns, Cohort: o.cohort, Weight: 1}
 	switch {
 	case o.isChallenge(), c.failures > 0 && o.isPromising():
 	case c.failures > 0:
@@ -59,22 +88,7 @@ func (c *check) enqueue() {
 	case o.queued.Load() == 1:
 		ticket.Weight = uint8(len(o.names))
 	}
-	pools := v.prompt
-	if c.addresses != nil {
-		ticket.Target = v.hostKey(c.addresses)
-		if c.unheard && !o.isPromising() {
-			pools = v.patient
-		}
-		pools.visits.Add(c, ticket)
-		return
-	}
-	// Name servers fail for many names at once, and a lookup takes no socket. So its
-	// first retry does not queue with the names that are silent for good.
-	ticket.Target = v.domainKey(c.name())
-	if c.silences > 1 && !o.isPromising() {
-		pools = v.patient
-	}
-	pools.lookups.Add(c, ticket)
+	return ticket
 }
 
 // Start hands the next step to a checker.
@@ -119,6 +133,7 @@ func (c *check) Done(r *Result) {
 		c.hurry.Stop()
 		c.hurry = nil
 	}
+	c.disband(r)
 	turn.End(c.proceed(r))
 }
 

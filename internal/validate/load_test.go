@@ -100,8 +100,8 @@ func TestLyingDoorsChallengesDoNotKeepAnothersFromItsTurn(t *testing.T) {
 		})
 	}
 	w.await("all wait for a socket", func() bool { s := v.Stats(); return s.Scarce == "sockets" && s.Lookups == 0 })
-	if !v.Queued() {
-		t.Error("it says that it has no queue")
+	if s := v.Visits(); !v.Queued() || s.All != 14 || s.Wanted < lies/2 || s.Started < s.All {
+		t.Errorf("it says that it has no queue, or that its sockets are %+v", s)
 	}
 	before := v.Stats().Started
 	w.expect(w.submitChallenge(v, w.honestSites("good.test"), patience), outcome{})

@@ -1,8 +1,11 @@
 package validate
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/line"
 )
 
 // Stats is a Validator's state, and its totals since it was made.
@@ -31,6 +34,10 @@ type Stats struct {
 type counters struct {
 	pending                                                 atomic.Int64
 	yes, no, dropped, started, attempts, retries, throttled atomic.Uint64
+
+	mu      sync.Mutex
+	lately  line.Recent // of those started
+	counted uint64      // in lately
 }
 
 // Stats returns the current figures.
@@ -69,6 +76,17 @@ func (v *Validator) Stats() Stats {
 func (v *Validator) Queued() bool {
 	lookups, visits := v.prompt.lookups.State(), v.prompt.visits.State()
 	return lookups.Full || lookups.Behind || visits.Full || visits.Behind
+}
+
+// Visits returns the state of the sockets for first visits.
+func (v *Validator) Visits() line.Sockets {
+	visits, c := v.prompt.visits.State(), &v.counters
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now, started := time.Now(), c.started.Load()
+	c.lately.Add(now, int(started-c.counted))
+	c.counted = started
+	return line.Sockets{All: visits.Slots, Wanted: visits.Running + visits.Waiting, Started: c.lately.Sum(now)}
 }
 
 // Failing is the field of Stats.

@@ -74,6 +74,8 @@ type Result struct {
 	Failure *challenge.Failure `cbor:"1,keyasint,omitempty"`
 	// Ours says that the failure may be the checker's own, and so counts against nobody.
 	Ours bool `cbor:"2,keyasint,omitempty"`
+	// Unreached says that a visit ran out of time with no address having taken a connection.
+	Unreached bool `cbor:"7,keyasint,omitempty"`
 	// Lost says that the checker went away, and that nothing else here is set.
 	Lost bool `cbor:"-"`
 

@@ -23,6 +23,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/storage/disk"
 	"github.com/lantern-trust/lantern/internal/validate/caa"
 	"github.com/lantern-trust/lantern/internal/validate/guard"
@@ -53,6 +54,7 @@ type Validator struct {
 	observations *observe.Writer
 	seed         maphash.Seed
 	counters     counters
+	convoys      convoys
 
 	// Names that have met silence are retried in a tier of their own, where they
 	// take no slot from the rest.
@@ -71,6 +73,7 @@ func newValidator(p *policy.Policy, cfg Config, d disk.Disk, dir string, log *sl
 	}
 	cfg = cfg.withDefaults(p)
 	v := &Validator{policy: p, config: cfg, log: log, seed: maphash.MakeSeed()}
+	v.counters.lately.Span, v.convoys.byKey = line.SocketSpan, map[convoyKey]*convoy{}
 	var err error
 	if v.Rules, err = LoadRules(p, cfg); err != nil {
 		return nil, fmt.Errorf("validation: %w", err)

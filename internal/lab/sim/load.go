@@ -152,7 +152,7 @@ func (l *life) giveTurns() {
 	var sites []*site
 	var requests []*request.Request
 	for credit := l.node.Summary().Credit.Requests; !r.ended && d.given < credit && len(places) < 100; {
-		p := d.Next(r.time())
+		p := d.Next(r.time(), func(line.Standing) bool { return true })
 		if p == nil {
 			break
 		}

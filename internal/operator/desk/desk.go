@@ -63,6 +63,8 @@ type Desk struct {
 	mu               sync.Mutex
 	record           *line.Record
 	requests, orders queue
+	ordersNext       bool // and not requests
+	fit              line.ByStanding
 	up               policy.Set
 	shut             chan struct{} // closed, and replaced, to let the held calls go
 	allowance        allowance
@@ -75,6 +77,7 @@ type queue struct {
 	*line.Line[waiter]
 	meters
 	credit, given, arrived int
+	lastTurn               time.Time
 }
 
 type place = line.Place[waiter]
@@ -116,12 +119,11 @@ func (d *Desk) Run(ctx context.Context) error {
 		case <-d.wake:
 		}
 		d.operator.GiveWay()
-		for _, p := range d.turns(&d.orders) {
+		orders, requests := d.turns()
+		for _, p := range orders {
 			d.claim(&d.orders, p, 2*d.challenges.started.Span, d.grant)
 		}
-		if turns := d.turns(&d.requests); len(turns) > 0 {
-			d.forward(turns)
-		}
+		d.forward(requests)
 	}
 }
 
@@ -142,10 +144,10 @@ func (d *Desk) Load(v line.Validator) (challenges line.ByDoor, arrived line.Name
 }
 
 // Update takes what the node has made of that.
-func (d *Desk) Update(credit line.Names, up policy.Set) {
+func (d *Desk) Update(credit line.Credit, up policy.Set) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.requests.credit, d.orders.credit, d.up = credit.Requests, credit.Challenges, up
+	d.requests.credit, d.orders.credit, d.fit, d.up = credit.Requests, credit.Challenges, credit.Fit, up
 	if d.requests.Len()+d.orders.Len() > 0 {
 		d.nudge()
 	}
@@ -154,32 +156,38 @@ func (d *Desk) Update(credit line.Names, up policy.Set) {
 // room needs mu.
 func (d *Desk) room(q *queue, now time.Time) int {
 	room := q.credit - q.given
-	if q == &d.orders && now.Sub(d.challenges.lastTurn) < probeEvery {
+	if q == &d.orders && now.Sub(q.lastTurn) < probeEvery {
 		room -= d.challenges.lagging
 	}
 	return room
 }
 
-// turns takes from a line as many places as there is room for.
-func (d *Desk) turns(q *queue) (turns []*place) {
+// fits reports whether there are sockets for an owner of some standing. It needs mu.
+func (d *Desk) fits(s line.Standing) bool { return d.fit[s] > d.requests.given+d.orders.given }
+
+// turns takes from the lines as many places as there is room for. They share the sockets, so they alternate.
+func (d *Desk) turns() (orders, requests []*place) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := time.Now()
-	q.Sweep(now)
-	for d.room(q, now) > 0 {
-		p := q.Next(now)
-		if p == nil {
-			break
+	d.orders.Sweep(now)
+	d.requests.Sweep(now)
+	for idle := 0; idle < 2; d.ordersNext = !d.ordersNext {
+		q, turns := &d.requests, &requests
+		if d.ordersNext {
+			q, turns = &d.orders, &orders
 		}
-		if q.given += p.Names; q == &d.orders {
-			d.challenges.lastTurn = now
+		if idle++; d.room(q, now) <= 0 {
+			continue
 		}
-		turns = append(turns, p)
+		if p := q.Next(now, d.fits); p != nil {
+			q.given, q.lastTurn, *turns, idle = q.given+p.Names, now, append(*turns, p), 0
+		}
 	}
-	if q == &d.orders && q.Len() > 0 && d.room(q, now) <= 0 {
+	if d.orders.Len() > 0 && (d.room(&d.orders, now) <= 0 || !d.fits(line.Failed)) {
 		d.challenges.busyAt = now
 	}
-	return turns
+	return orders, requests
 }
 
 // claim passes a turn on, unless its host has a queue. One host that takes few checks would
@@ -190,7 +198,7 @@ func (d *Desk) claim(q *queue, p *place, within time.Duration, then func(*place)
 		return
 	}
 	go func() {
-		if wait := d.operator.Claim(p.Value.names, p.Value.visited, within); wait > 0 {
+		if wait := d.operator.Claim(p.Value.names, p.Value.visited, p.Standing().Part(within)); wait > 0 {
 			d.rest(q, p, min(wait, within/4))
 		} else {
 			then(p)

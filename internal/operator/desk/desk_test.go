@@ -31,8 +31,9 @@ type office struct {
 	hostsWait time.Duration
 
 	lock    sync.Mutex
-	credit  line.Names
+	credit  line.Credit
 	packed  []string
+	withins []time.Duration // of the claims
 	closed  error
 	refusal error
 	queued  string // a name whose host has a queue
@@ -41,7 +42,7 @@ type office struct {
 
 func inOffice(t *testing.T, perSource int, test func(*office)) {
 	synctest.Test(t, func(t *testing.T) {
-		o := &office{t: t}
+		o := &office{t: t, credit: line.Credit{Fit: line.Sockets{All: 1 << 20}.Fit()}}
 		o.policy, _ = policytest.New(policy.Policy{Start: time.Now()}, 7)
 		o.Desk = New(o, Options{
 			Now: time.Now, PerSource: perSource, Domain: func(name string) string { return name },
@@ -70,7 +71,10 @@ func (o *office) GiveWay()               {}
 func (o *office) Crowded() bool          { return locked(o, &o.queued) != "" }
 func (o *office) Newest() *policy.Policy { return o.policy }
 
-func (o *office) Claim(names []string, _ bool, _ time.Duration) time.Duration {
+func (o *office) Claim(names []string, _ bool, within time.Duration) time.Duration {
+	o.lock.Lock()
+	o.withins = append(o.withins, within)
+	o.lock.Unlock()
 	if names[0] == locked(o, &o.queued) {
 		return cmp.Or(o.hostsWait, 2*time.Second)
 	}
@@ -295,6 +299,50 @@ func TestOrdersHaveTurnsAsThereIsRoom(t *testing.T) {
 		o.allow(0, 0)
 		if want("when they have caught up", 2); <-turns+<-turns != "ac" {
 			o.t.Error("the wrong orders had turns")
+		}
+	})
+}
+
+func TestBothDoorsShareTheSocketsByStanding(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		turns := make(chan string, 4)
+		join := func(name string) {
+			o.Join(line.Owner{Source: name, Account: name}, []string{name}, true, func(bool) { turns <- name })
+		}
+		o.credit.Fit = line.ByStanding{line.Passed: 100}
+		o.Note(line.Owner{Account: "regular"}, true)
+		o.allow(100, 100)
+		join("regular")
+		synctest.Wait()
+		for _, name := range []string{"a", "b", "c"} {
+			join(name)
+		}
+		defer o.call(context.Background(), time.Minute, entries("d", "e", "f"))()
+		if o.wantPacked("with no sockets for strangers"); len(turns) != 1 || <-turns != "regular" || !o.Busy() {
+			o.t.Fatal("only the account that has passed should have had a turn, and the desk be busy")
+		}
+		for range 4 {
+			o.credit.Fit[line.Unknown] = max(o.credit.Fit[line.Unknown], 1) + 1
+			o.allow(0, 0)
+		}
+		if o.wantPacked("with four, one at a time", "d", "e"); len(turns) != 2 {
+			o.t.Errorf("%d orders have had turns", len(turns))
+		}
+	})
+}
+
+func TestStrangersStepAsideSoonerAtABusyHost(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		o.queued = "elsewhere"
+		o.allow(0, 100)
+		o.Note(line.Owner{Account: "good"}, true)
+		o.Note(line.Owner{Account: "bad"}, false)
+		for _, name := range []string{"bad", "new", "good"} {
+			o.Join(line.Owner{Source: name, Account: name}, []string{name}, true, func(bool) {})
+			synctest.Wait()
+		}
+		if w := locked(o, &o.withins); len(w) != 3 || w[0] >= w[1] || w[1] >= w[2] {
+			o.t.Errorf("they may queue for %v", w)
 		}
 	})
 }

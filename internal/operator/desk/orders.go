@@ -104,9 +104,8 @@ type challenges struct {
 	byDoor        [policy.MaxOperator + 1]int // of those waiting
 	came, started line.Recent
 
-	lagging  int       // of this door's own
-	lastTurn time.Time // likewise
-	busyAt   time.Time
+	lagging int // of this door's own
+	busyAt  time.Time
 }
 
 // room returns what each of so many doors may add.

@@ -105,17 +105,22 @@ func (t *flows[T]) remove(p *Place[T]) {
 	p.leaf.parent = nil
 }
 
-// next returns the place whose turn it is, and charges its flows for it.
-func (t *flows[T]) next() *Place[T] {
+// first returns the place whose turn it is, or nil.
+func (t *flows[T]) first() *Place[T] {
 	f := &t.root
 	for len(f.calling) > 0 {
 		f = f.calling[0]
 	}
-	p := f.place
+	return f.place
+}
+
+// next is first, and charges the place's flows for the turn.
+func (t *flows[T]) next() *Place[T] {
+	p := t.first()
 	if p == nil {
 		return nil
 	}
-	for f = f.parent; f.parent != nil; f = f.parent {
+	for f := p.leaf.parent; f.parent != nil; f = f.parent {
 		f.parent.clock = max(f.parent.clock, f.tag)
 		f.tag = f.parent.clock + float64(p.Names)/f.weight
 		heap.Fix(&f.parent.calling, f.tagIndex)

@@ -3,6 +3,7 @@
 // concurrent use.
 //
 //	rule.go    how many names may wait to start: as many as have lately started
+//	sockets.go who may start names while sockets are short
 //	line.go    the places of those who wait at a front door
 //	queue.go   the calls that wait for its CPU
 //	flow.go    the order in which they take turns
@@ -10,7 +11,10 @@
 //	orders.go  the line as the ACME server sees it
 package line
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// paceSpan is how far back a line looks to say how fast it moves.
@@ -49,6 +53,9 @@ type Place[T any] struct {
 
 // Waiting reports whether the place is in a line.
 func (p *Place[T]) Waiting() bool { return p.leaf.parent != nil }
+
+// Standing returns that in which the place takes its turn.
+func (p *Place[T]) Standing() Standing { return p.standing }
 
 // Joined returns when the place was first taken.
 func (p *Place[T]) Joined() time.Time { return p.joined }
@@ -153,16 +160,33 @@ func (l *Line[T]) Pause(p *Place[T]) { p.leaf.setCalling(false) }
 // meanwhile, the place moves to those of its kind.
 func (l *Line[T]) Back(now time.Time, p *Place[T]) {
 	if standing := l.record.ofAccount(p.Account); standing != Unknown && standing != p.standing {
-		l.flows.remove(p)
-		p.standing = standing
-		l.insert(now, p, l.path(p.Owner, standing), false)
+		l.move(now, p, standing)
 	}
 	p.expires = time.Time{}
 	p.leaf.setCalling(true)
 }
 
-// Next removes and returns the place whose turn it is, or nil if no owner is calling.
-func (l *Line[T]) Next(now time.Time) *Place[T] {
+func (l *Line[T]) move(now time.Time, p *Place[T], to Standing) {
+	l.flows.remove(p)
+	p.standing = to
+	l.insert(now, p, l.path(p.Owner, to), false)
+}
+
+func (l *Line[T]) calling(s Standing) bool {
+	f := l.flows.byKey[flowKey[T]{&l.flows.root, standings[s].key}]
+	return f != nil && f.tagIndex >= 0
+}
+
+// Next removes and returns the place whose turn it is, or nil unless an owner is calling whose standing fits.
+// The turn may be another's, so those that do not fit keep their share beside the rest, but take nothing that is spare.
+func (l *Line[T]) Next(now time.Time, fits func(Standing) bool) *Place[T] {
+	// One failure gives away all the places that a new account has taken.
+	for p := l.flows.first(); p != nil && p.standing != Failed && l.record.ofAccount(p.Account) == Failed; p = l.flows.first() {
+		l.move(now, p, Failed)
+	}
+	if !slices.ContainsFunc([]Standing{Passed, Unknown, Failed}, func(s Standing) bool { return l.calling(s) && fits(s) }) {
+		return nil
+	}
 	p := l.flows.next()
 	if p != nil {
 		l.Leave(p)

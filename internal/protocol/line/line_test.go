@@ -12,8 +12,11 @@ import (
 // A bench is a line whose places are named "source/account". Accounts that begin with "big" have a weight of four.
 type bench struct {
 	*Line[struct{}]
-	now time.Time
+	now   time.Time
+	unfit []Standing
 }
+
+func (b *bench) fits(s Standing) bool { return !slices.Contains(b.unfit, s) }
 
 func newBench(size int) *bench {
 	return &bench{now: time.Unix(1e9, 0), Line: New[struct{}](size, NewRecord(1<<16), func(o Owner) Weights {
@@ -42,7 +45,7 @@ func (b *bench) join(name string, names, count int) (last, dropped *Place[struct
 func (b *bench) take(turns int) map[string]int {
 	counts := map[string]int{}
 	for range turns {
-		if p := b.Next(b.now); p != nil {
+		if p := b.Next(b.now, b.fits); p != nil {
 			counts[p.Account]++
 		}
 	}
@@ -75,6 +78,50 @@ func TestOwnersThatPassGetMostTurns(t *testing.T) {
 		b.join(name, 1, 1000)
 	}
 	wantShares(t, b.take(370), map[string]int{"good": 320, "new": 40, "bad": 10})
+}
+
+func TestStandingWithNoSocketsGetsOnlyItsShare(t *testing.T) {
+	b := newBench(1e4)
+	b.unfit = []Standing{Unknown, Failed}
+	b.record.Note(owner("x/good"), true)
+	b.join("y/new", 1, 1000)
+	if got := b.take(10); len(got) > 0 {
+		t.Errorf("with nobody that fits, the turns went %v", got)
+	}
+	b.join("x/good", 1, 80)
+	wantShares(t, b.take(1000), map[string]int{"good": 80, "new": 10})
+}
+
+func TestPlacesOfAnAccountThatFailsLoseTheirStanding(t *testing.T) {
+	b := newBench(1e4)
+	b.join("x/junk", 1, 1000)
+	b.join("y/new", 1, 1000)
+	b.record.Note(owner("x/junk"), false)
+	wantShares(t, b.take(100), map[string]int{"new": 80, "junk": 20})
+}
+
+// A front door lets in what fits each second, of which a quarter keeps its socket for 30 s.
+func TestSilentJunkStopsAtItsMark(t *testing.T) {
+	for _, standing := range []Standing{Unknown, Failed} {
+		var started []int
+		lately := func(seconds int) (names int) {
+			for _, n := range started[max(len(started)-seconds, 0):] {
+				names += n
+			}
+			return names
+		}
+		s, mark, used := Sockets{All: 8000}, 1000*marks[standing], 0
+		for range 300 {
+			started = append(started, min(s.Fit()[standing], lately(5)+480))
+			s.Wanted, s.Started, used = lately(30)/4, lately(5), used+s.Wanted
+			if s.Wanted > mark || s.Fit()[Passed] < 2000 {
+				t.Fatalf("standing %d, after %d s: %+v leaves %v", standing, len(started), s, s.Fit())
+			}
+		}
+		if used/300 < mark*8/10 {
+			t.Errorf("standing %d used %d of its %d sockets", standing, used/300, mark)
+		}
+	}
 }
 
 func TestFloodOfFreshAccountsDelaysFewOthers(t *testing.T) {
@@ -177,7 +224,7 @@ func TestLineAtRandom(t *testing.T) {
 			p, _ := b.join(name, 1+random.IntN(3), 1)
 			all, calling[p] = append(all, p), true
 		case step == 3:
-			p := b.Next(b.now)
+			p := b.Next(b.now, b.fits)
 			if anyone := slices.ContainsFunc(all, func(p *Place[struct{}]) bool { return calling[p] }); anyone != (p != nil) || anyone && !calling[p] {
 				t.Fatalf("the turn went to %+v", p)
 			}

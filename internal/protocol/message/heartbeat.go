@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
@@ -42,10 +43,11 @@ type Heartbeat struct {
 	// so that whoever has the Heartbeat has them too. Marshal reads only Raw.
 	Enclosed []*Message
 
-	// Challenges is the sender's room for ACME challenges, and Disk the bytes that are left of the
-	// receiver's share of its disk. DiskFails says that it can store no yes just now. These are
-	// sent only if Long is set, which needs a receiver that ReadsLong.
+	// Challenges is the sender's room for ACME challenges, Fit the names for which it has sockets, and Disk the
+	// bytes that are left of the receiver's share of its disk. DiskFails says that it can store no yes just now.
+	// These are sent only if Long is set, which needs a receiver that ReadsLong.
 	Challenges uint32
+	Fit        line.ByStanding
 	Disk       int64
 	DiskFails  bool
 	Long       bool
@@ -106,6 +108,9 @@ func (s *Heartbeat) Marshal() []byte {
 		w.U32(int(s.Challenges))
 		w.U64(uint64(s.Disk))
 		w.Bool(s.DiskFails)
+		for _, names := range s.Fit {
+			w.U32(names)
+		}
 	}
 	return w
 }
@@ -135,6 +140,9 @@ func parseHeartbeat(p *policy.Policy, body []byte) (*Heartbeat, error) {
 	}
 	if s.Long = r.More(); s.Long {
 		s.Challenges, s.Disk, s.DiskFails = uint32(r.U32()), int64(r.U64()), r.Bool()
+		for standing := range s.Fit {
+			s.Fit[standing] = r.U32()
+		}
 	}
 	return s, r.Done()
 }

@@ -20,6 +20,8 @@ type Load struct {
 	DiskFails bool
 	// Challenges is the room for ACME challenges, which reach the validator without the node.
 	Challenges line.ByDoor
+	// Fit is the names, of either kind, for which the validator has sockets.
+	Fit line.ByStanding
 	// Arrived counts all the names that the front door has ever let in, once the other
 	// operators have them or have refused them. Their heartbeats then allow for those.
 	Arrived line.Names
@@ -78,35 +80,42 @@ func (a *admission) roomFor(door int) line.Names {
 // credit returns Summary.Credit: what has arrived, and as much more as a quorum has
 // room for, up to a limit. A parcel that falls short of a receipt does harm: a single
 // hold starts its requests' two chances, and three oblige everyone to validate them.
-func (a *admission) credit(limit int) line.Names {
-	requests, challenges := make([]int, 0, 16), make([]int, 0, 16)
-	add := func(arrived, room line.Names) {
+func (a *admission) credit(limit int) line.Credit {
+	all := make([]line.Credit, 0, 16)
+	add := func(arrived, room line.Names, fit line.ByStanding) {
 		parts := a.Policy.Faults() + 1
-		requests = append(requests, arrived.Requests+divideUp(room.Requests, parts))
-		challenges = append(challenges, arrived.Challenges+divideUp(room.Challenges, parts))
+		for standing, names := range fit {
+			fit[standing] = arrived.Requests + arrived.Challenges + divideUp(names, parts)
+		}
+		arrived.Requests += divideUp(room.Requests, parts)
+		arrived.Challenges += divideUp(room.Challenges, parts)
+		all = append(all, line.Credit{Names: arrived, Fit: fit})
 	}
 	own := a.roomFor(a.Self)
-	add(a.load.Arrived, own)
+	add(a.load.Arrived, own, a.load.Fit)
 	for _, p := range a.peers.all {
-		if !a.peers.isUp(p) || !a.Policy.Members().Has(p.number) {
-			continue
+		switch h := p.heartbeat; {
+		case !a.peers.isUp(p) || !a.Policy.Members().Has(p.number):
+		case h.Long:
+			add(p.arrived, line.Names{Requests: h.Room(), Challenges: int(min(h.Challenges, math.MaxInt32))}, h.Fit)
+		default: // An earlier release is taken to be as busy as this operator.
+			add(p.arrived, line.Names{Requests: h.Room(), Challenges: min(h.Room(), own.Challenges)}, a.load.Fit)
 		}
-		room := line.Names{Requests: p.heartbeat.Room(), Challenges: int(min(p.heartbeat.Challenges, math.MaxInt32))}
-		if !p.heartbeat.Long { // An earlier release is taken to be as busy as this operator.
-			room.Challenges = min(room.Requests, own.Challenges)
-		}
-		add(p.arrived, room)
 	}
-	spare := len(requests) - a.Policy.Quorum
-	if spare < 0 {
-		return line.Names{}
+	var credit line.Credit
+	if len(all) < a.Policy.Quorum {
+		return credit
 	}
-	slices.Sort(requests)
-	slices.Sort(challenges)
-	return line.Names{
-		Requests:   min(requests[spare], a.load.Arrived.Requests+limit),
-		Challenges: min(challenges[spare], a.load.Arrived.Challenges+limit),
+	ofQuorum := func(names func(line.Credit) int) int {
+		slices.SortFunc(all, func(x, y line.Credit) int { return names(y) - names(x) })
+		return names(all[a.Policy.Quorum-1])
 	}
+	credit.Requests = min(ofQuorum(func(c line.Credit) int { return c.Requests }), a.load.Arrived.Requests+limit)
+	credit.Challenges = min(ofQuorum(func(c line.Credit) int { return c.Challenges }), a.load.Arrived.Challenges+limit)
+	for standing := range credit.Fit {
+		credit.Fit[standing] = ofQuorum(func(c line.Credit) int { return c.Fit[standing] })
+	}
+	return credit
 }
 
 // diskLeft returns what a quorum has left of this front door's share of their disks. A peer that

@@ -271,7 +271,7 @@ func TestDoorHasTheRoomOfAQuorum(t *testing.T) {
 	}
 	expect := func(when string, want line.Names) {
 		t.Helper()
-		if got := s.admission.credit(1000); got != want {
+		if got := s.admission.credit(1000).Names; got != want {
 			t.Errorf("%s: the credit is %+v, want %+v", when, got, want)
 		}
 	}
@@ -287,6 +287,23 @@ func TestDoorHasTheRoomOfAQuorum(t *testing.T) {
 	expect("once that has arrived, and before more heartbeats", line.Names{Requests: 30, Challenges: 10})
 	hear(7, message.Heartbeat{Capacity: 1000, Backlog: 350})
 	expect("with an earlier release", line.Names{Requests: 80, Challenges: 30})
+}
+
+func TestDoorHasTheSocketsOfAQuorum(t *testing.T) {
+	s := newStage(t, policy.Policy{})
+	s.SetLoad(Load{Fit: line.ByStanding{30, 600, 0}, Arrived: line.Names{Requests: 1, Challenges: 2}})
+	for from, fit := range map[int]line.ByStanding{2: {1 << 24, 1 << 24, 1 << 24}, 3: {}, 4: {60, 300, 30}, 5: {90, 900, 30}} {
+		s.Receive(from, &message.Message{Body: &message.Heartbeat{Long: true, Fit: fit}})
+	}
+	s.Receive(6, &message.Message{Body: &message.Heartbeat{}})
+	if got, want := s.admission.credit(0).Fit, (line.ByStanding{13, 103, 3}); got != want {
+		t.Errorf("got %v, want %v", got, want)
+	}
+	p := s.peers.find(2)
+	p.heartbeat.Stamp.Boot = message.NewBoot(7)
+	if got := s.parse(message.Join(message.Status, s.gossip.heartbeatFor(p).Marshal())).Body.(*message.Heartbeat).Fit; got != s.admission.load.Fit {
+		t.Errorf("its heartbeat has %v", got)
+	}
 }
 
 func TestEarlierReleaseGetsNoLongHeartbeat(t *testing.T) {

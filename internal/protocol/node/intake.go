@@ -123,9 +123,9 @@ func (in *intake) quotaLeft(batch uint64) uint64 {
 }
 
 // credit is what a quorum has room for, within the batch's capacity and this front door's quota.
-func (in *intake) credit() line.Names {
+func (in *intake) credit() line.Credit {
 	if in.closed().Reason != "" {
-		return line.Names{}
+		return line.Credit{}
 	}
 	open := in.Policy.OpenBatch(in.clock)
 	// Each door takes its part of the batch at a time. As one opens, all have lines, and

@@ -28,7 +28,7 @@ type Summary struct {
 	// Closed is why any parcel would be refused, or zero.
 	Closed Refusal
 	// Credit is how many names the front door may have let in so far, counted as Load.Arrived is.
-	Credit line.Names
+	Credit line.Credit
 	// Left is what the front door has to share among its clients.
 	Left ration.Left
 	// Up is this operator and those in force that have been heard from lately, less any that can

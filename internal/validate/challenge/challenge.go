@@ -25,7 +25,7 @@ type Client struct {
 	decoding sync.Mutex // sites have one decoder, and so one core, between them
 }
 
-// A Visit is one attempt at a site. The caller sets all but Hops.
+// A Visit is one attempt at a site. The caller sets all but Hops and Connected.
 type Visit struct {
 	Name             string
 	Addresses        []netip.Addr // from Locate
@@ -34,7 +34,8 @@ type Visit struct {
 	Deadline         time.Time // for all of it, redirects included
 	Attempt          int       // retries move on to a host's other addresses
 
-	Hops []Hop // the connections that failed or gave an answer, in that order
+	Hops      []Hop // the connections that failed or gave an answer, in that order
+	Connected bool  // one of them was taken
 
 	stay *stay
 }

@@ -78,17 +78,19 @@ func interleave(addrs []netip.Addr) (order []netip.Addr) {
 
 // A call is the outcome of talking to one address.
 type call[T any] struct {
-	to       netip.AddrPort
-	answer   T
-	failure  *Failure
-	answered bool // rightly or wrongly
+	to        netip.AddrPort
+	answer    T
+	failure   *Failure
+	connected bool
+	answered  bool // rightly or wrongly
 }
 
-func (c *call[T]) hop() Hop {
-	if c.answered {
-		return Hop{Address: c.to}
+func (c *call[T]) addTo(v *Visit) {
+	hop := Hop{Address: c.to}
+	if !c.answered {
+		hop.Error = c.failure.Detail
 	}
-	return Hop{Address: c.to, Error: c.failure.Detail}
+	v.Hops, v.Connected = append(v.Hops, hop), v.Connected || c.connected
 }
 
 // converse runs talk on connections to a host's addresses, and returns the first
@@ -99,7 +101,7 @@ func converse[T any](ctx context.Context, c *Client, v *Visit, addrs []netip.Add
 	}
 	only := call[T]{to: netip.AddrPortFrom(addrs[0], port)}
 	only.run(ctx, c, v.stay, v.Deadline, v.Deadline, talk)
-	v.Hops = append(v.Hops, only.hop())
+	only.addTo(v)
 	return only.answer, only.failure
 }
 
@@ -133,7 +135,7 @@ func race[T any](ctx context.Context, c *Client, v *Visit, addrs []netip.Addr, p
 		case <-next:
 		case one := <-ended:
 			open--
-			v.Hops = append(v.Hops, one.hop())
+			one.addTo(v)
 			if one.answered {
 				return one.answer, one.failure
 			}
@@ -164,6 +166,7 @@ func (c *call[T]) run(ctx context.Context, client *Client, s *stay, dialBy, endB
 		return
 	}
 	defer conn.Close()
+	c.connected = true
 	err = conn.SetDeadline(endBy)
 	if err == nil {
 		c.answer, err = talk(&meteredConn{Conn: conn, stay: s})

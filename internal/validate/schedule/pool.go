@@ -103,7 +103,8 @@ func (p *Pool) Hold(d time.Duration) {
 
 // State is what a pool is doing.
 type State struct {
-	Running int
+	Slots, Running int
+	Waiting        int // the weight of the tasks that have yet to be given a turn, or sent to their target's queue
 	// Tasks are waiting for a slot; for those ahead of them to begin; for their targets.
 	Full, Behind, Crowded bool
 }
@@ -113,7 +114,7 @@ func (p *Pool) State() State {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	work := p.hasWork()
-	return State{p.running, work && p.running >= p.size.Slots, work && p.running < p.size.Slots, p.Crowded()}
+	return State{p.size.Slots, p.running, p.arrivals.weight(), work && p.running >= p.size.Slots, work && p.running < p.size.Slots, p.Crowded()}
 }
 
 // update makes a change under the lock, and has Run start whatever it has made possible.
