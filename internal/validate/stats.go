@@ -86,7 +86,7 @@ func (v *Validator) Visits() line.Sockets {
 	now, started := time.Now(), c.started.Load()
 	c.lately.Add(now, int(started-c.counted))
 	c.counted = started
-	return line.Sockets{All: visits.Slots, Wanted: visits.Running + visits.Waiting, Lingering: visits.Lingering, Started: c.lately.Sum(now)}
+	return line.Sockets{All: visits.Slots, Wanted: visits.Running + visits.Waiting, Started: c.lately.Sum(now)}
 }
 
 // Failing is the field of Stats.

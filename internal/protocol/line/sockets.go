@@ -22,21 +22,17 @@ func (s Standing) Part(of time.Duration) time.Duration {
 
 // Sockets is the state of those on which a validator makes first visits.
 type Sockets struct {
-	All       int
-	Wanted    int // by the names that have one, or wait for one
-	Lingering int // of those, the visits that have outlasted nearly every answer
-	Started   int // names, lately
+	All     int
+	Wanted  int // by the names that have one, or wait for one
+	Started int // names, lately
 }
 
-// Fit returns how many more names would fit, if they used sockets as the last did. Names
-// may queue for a socket up to the highest mark, and linger on one up to their own.
+// Fit returns how many more names would fit under each mark, if they kept their sockets as the last did.
 func (s Sockets) Fit() (fit ByStanding) {
 	const most = 1 << 24
-	below := func(mark, used int) int {
-		return max(s.All*mark/8-used, 0) * max(s.Started, used, 1) / max(used, 1)
-	}
 	for standing, mark := range marks {
-		fit[standing] = min(below(marks[Passed], s.Wanted), below(mark, s.Lingering), most)
+		free, wanted := max(s.All*mark/8-s.Wanted, 0), max(s.Wanted, 1)
+		fit[standing] = min(free*max(s.Started, wanted)/wanted, most)
 	}
 	return fit
 }

@@ -23,8 +23,7 @@ type Pool struct {
 	ready     []*gate // those with room and a queue, which take turns
 	watched   []*gate // those that have had a queue or a refusal, and are measured
 	running   int     // turns that have not ended
-	lingering int     // those of them that have outlasted Linger
-	ahead     int     // and those that have not begun
+	ahead     int     // those of them that have not begun
 	young     []*Turn // oldest first: those that may yet linger
 	heldUntil time.Time
 }
@@ -104,8 +103,8 @@ func (p *Pool) Hold(d time.Duration) {
 
 // State is what a pool is doing.
 type State struct {
-	Slots, Running, Lingering int
-	Waiting                   int // the weight of the tasks that have yet to be given a turn, or sent to their target's queue
+	Slots, Running int
+	Waiting        int // the weight of the tasks that have yet to be given a turn, or sent to their target's queue
 	// Tasks are waiting for a slot; for those ahead of them to begin; for their targets.
 	Full, Behind, Crowded bool
 }
@@ -115,7 +114,7 @@ func (p *Pool) State() State {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	work := p.hasWork()
-	return State{p.size.Slots, p.running, p.lingering, p.arrivals.weight(), work && p.running >= p.size.Slots, work && p.running < p.size.Slots, p.Crowded()}
+	return State{p.size.Slots, p.running, p.arrivals.weight(), work && p.running >= p.size.Slots, work && p.running < p.size.Slots, p.Crowded()}
 }
 
 // update makes a change under the lock, and has Run start whatever it has made possible.
@@ -187,9 +186,7 @@ func (t *Turn) End(signal Signal) {
 	p, g := t.pool, t.gate
 	p.update(func() {
 		t.gate = nil
-		if p.running--; t.lingering {
-			p.lingering--
-		}
+		p.running--
 		g.leave(signal, time.Since(t.began), t.lingering, &p.limits)
 		switch {
 		case signal == Throttled:
@@ -206,7 +203,6 @@ func (p *Pool) tick(now time.Time) {
 	for ; len(p.young) > 0 && now.Sub(p.young[0].began) >= p.limits.Linger; p.young = p.young[1:] {
 		if t := p.young[0]; t.gate != nil {
 			t.lingering = true
-			p.lingering++
 			t.gate.linger(&p.limits)
 			p.enlist(t.gate)
 		}
