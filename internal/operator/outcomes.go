@@ -49,6 +49,9 @@ func (d *describer) archived(id request.ID) (*api.Status, error) {
 		return nil, api.ErrExpired
 	case errors.Is(err, archive.ErrNotYet):
 		return nil, errFetching()
+	case errors.Is(err, archive.ErrLapsed):
+		const detail = "The request has no certificate. If it had a receipt, too few operators gave a verdict in time. Send a new request."
+		return &api.Status{ID: id, State: api.Rejected, Detail: detail}, nil
 	case err != nil:
 		d.log.Error("cannot read the archive", "error", err)
 		return nil, err

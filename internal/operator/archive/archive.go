@@ -3,14 +3,16 @@
 // less its proof. Those and the log are all that an owner's answer is made from, and
 // they say which account can revoke an entry.
 //
-// In a flood, the requests that came to nothing are not kept. A live batch's list is, however
+// In a flood, the requests that came to nothing are not kept, nor the lines of those that no
+// honest operator has checked: see thin.go. A live batch's list is kept, however
 // short the disk: without it, this operator and two liars could stop a revocation by account.
 //
 // It works beside the protocol, which never waits for it. It copies each list
 // from the write-ahead log, which is not pruned until it has, and fetches from
 // peers the lists that it missed or that have gone bad. Nothing fetched is taken
 // on trust: a signed window names the list's header, the header names its pages,
-// and a page has each request's ID, which is a hash of the request.
+// and a page has each request's ID, which is a hash of the request. Only the names
+// of a flooded list's thin pages rest on the word of f+1 peers.
 package archive
 
 import (
@@ -45,6 +47,9 @@ var (
 	ErrNotYet = errors.New("the outcome list is not here yet")
 	// ErrGone means that the request is too old, or that no operator kept its list.
 	ErrGone = errors.New("the outcome list is no longer kept")
+	// ErrLapsed means that a request has no entry, and that a flooded list may have left out its
+	// rejection. If it was in any batch, too few operators gave a verdict.
+	ErrLapsed = errors.New("the request has lapsed, or was never made")
 	// ErrDamaged means that a file is not as it was written.
 	ErrDamaged = errors.New("damaged")
 )

@@ -458,7 +458,7 @@ func FuzzSources(f *testing.F) {
 		must(t, os.WriteFile(pathOf(a.Dir, 0), data, 0o600))
 		j, from := &job{Archive: a, name: w.windows[0].Outcomes}, io.Reader(bytes.NewReader(data))
 		defer j.close()
-		if j.drain(t.Context().Err, untrusted{w.policy, func(int) ([]byte, error) { return readSection(from) }}) == nil {
+		if j.drain(t.Context().Err, untrusted{w.policy, func(int) ([]byte, error) { return readSection(from) }, nil}) == nil {
 			must(t, j.finish())
 		}
 		for id, want := range w.want {

@@ -12,11 +12,13 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 )
 
@@ -24,6 +26,9 @@ import (
 // each after its size(4): the header, and then all from the given page up to the
 // index. 404 means that the operator lacks the list, and has no way to make it.
 const PeerPattern = "GET /outcomes/{batch}/{page}"
+
+// namesPart, in place of a page, asks only for the section with the names of the pages.
+const namesPart = "names"
 
 const (
 	// turnTime is how long one peer may take, before the next goes on from there.
@@ -146,30 +151,40 @@ func (j *job) salvage(ctx context.Context, n uint64) error {
 		return err
 	}
 	defer f.Close()
-	return j.drain(ctx.Err, untrusted{j.newest(), f.section})
+	names := sync.OnceValues(func() ([]mtc.Hash, error) { return parseNames(f.names()) })
+	return j.drain(ctx.Err, untrusted{j.newest(), f.section, names})
 }
 
 func (j *job) fetch(ctx context.Context, peer int, n uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, turnTime)
 	defer cancel()
-	call, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("https://peer/outcomes/%d/%d", n, j.next()), nil)
+	answer, err := j.call(ctx, peer, n, strconv.Itoa(j.next()))
 	if err != nil {
 		return err
+	}
+	defer answer.Close()
+	stream, names := bufio.NewReader(answer), sync.OnceValues(func() ([]mtc.Hash, error) { return j.agreedNames(ctx, n) })
+	return j.drain(ctx.Err, untrusted{j.newest(), func(int) ([]byte, error) { return readSection(stream) }, names})
+}
+
+// call asks a peer for a part of list n.
+func (j *job) call(ctx context.Context, peer int, n uint64, part string) (io.ReadCloser, error) {
+	call, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("https://peer/outcomes/%d/%s", n, part), nil)
+	if err != nil {
+		return nil, err
 	}
 	resp, err := j.Peer(peer).Do(call)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	defer resp.Body.Close()
-	switch resp.StatusCode {
-	case http.StatusOK:
-	case http.StatusNotFound:
-		return errNotHeld
-	default:
-		return errors.New(resp.Status)
+	if resp.StatusCode == http.StatusOK {
+		return resp.Body, nil
 	}
-	stream := bufio.NewReader(resp.Body)
-	return j.drain(ctx.Err, untrusted{j.newest(), func(int) ([]byte, error) { return readSection(stream) }})
+	_ = resp.Body.Close() // It has nothing to say.
+	if resp.StatusCode == http.StatusNotFound {
+		return nil, errNotHeld
+	}
+	return nil, errors.New(resp.Status)
 }
 
 func readSection(stream io.Reader) ([]byte, error) {
@@ -189,7 +204,8 @@ func readSection(stream io.Reader) ([]byte, error) {
 func (a *Archive) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	n, badBatch := strconv.ParseUint(r.PathValue("batch"), 10, 64)
 	page, badPage := strconv.ParseUint(r.PathValue("page"), 10, 24)
-	if badBatch != nil || badPage != nil {
+	onlyNames := r.PathValue("page") == namesPart
+	if badBatch != nil || badPage != nil && !onlyNames {
 		w.WriteHeader(http.StatusBadRequest)
 		return
 	}
@@ -201,7 +217,11 @@ func (a *Archive) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err == nil {
 		defer f.Close()
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(2 * turnTime))
-		err = a.send(r.Context(), w, a.serving[a.Caller(r)], f, int(page))
+		if share := a.serving[a.Caller(r)]; onlyNames {
+			err = sendSection(r.Context(), w, share, f.names)
+		} else {
+			err = a.send(r.Context(), w, share, f, int(page))
+		}
 	}
 	if errors.Is(err, ErrDamaged) || errors.Is(err, os.ErrNotExist) {
 		_ = a.failedToRead(n, err) // The peer finds the answer cut short.
@@ -223,19 +243,23 @@ func (a *Archive) statusOf(n uint64) int {
 
 func (a *Archive) send(ctx context.Context, w io.Writer, share *rate.Limiter, f *file, page int) error {
 	for i := headerSection; i < pageSection(f.pages); i = max(i+1, pageSection(page)) {
-		data, err := f.section(i)
-		if err == nil {
-			err = share.WaitN(ctx, len(data))
-		}
-		if err == nil {
-			err = binary.Write(w, binary.BigEndian, uint32(len(data)))
-		}
-		if err == nil {
-			_, err = w.Write(data)
-		}
-		if err != nil {
+		if err := sendSection(ctx, w, share, func() ([]byte, error) { return f.section(i) }); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func sendSection(ctx context.Context, w io.Writer, share *rate.Limiter, read func() ([]byte, error)) error {
+	data, err := read()
+	if err == nil {
+		err = share.WaitN(ctx, len(data))
+	}
+	if err == nil {
+		err = binary.Write(w, binary.BigEndian, uint32(len(data)))
+	}
+	if err == nil {
+		_, err = w.Write(data)
+	}
+	return err
 }

@@ -18,8 +18,9 @@ import (
 //	sections  the list's header
 //	          for each page: the page, then its requests in groupsPerPage groups
 //	          the index's buckets
+//	          in v2, which has thin pages: the names of the pages as they are here
 //	table     for each section: offset(8) size(4) checksum(4)
-//	trailer   "lantern outcomes v1\n" pages(4) bucket bits(4) multiplier(8) checksum(4)
+//	trailer   "lantern outcomes v1\n" or v2, pages(4) bucket bits(4) multiplier(8) checksum(4)
 //
 //	group     for each request: size(4) request, with an empty proof; or only a size of 0, see sparing
 //	bucket    for each outcome: hash of its ID(4) page(4) line(2)
@@ -29,6 +30,7 @@ import (
 // checks a few sections, and keeps nothing in memory.
 const (
 	magic       = "lantern outcomes v1\n"
+	thinMagic   = "lantern outcomes v2\n"
 	trailerSize = len(magic) + 20
 	rowSize     = 16
 	cellSize    = 10
@@ -49,13 +51,21 @@ type layout struct {
 	// multiplier comes from the list's hash, so that owners cannot aim their IDs
 	// at one bucket.
 	multiplier uint64
+	thin       bool
 }
 
 const headerSection, trailerSection = 0, -2
 
 func pageSection(page int) int { return 1 + page*(1+groupsPerPage) }
 
-func (l layout) sections() int { return pageSection(l.pages) + 1<<l.bucketBits }
+func (l layout) namesSection() int { return pageSection(l.pages) + 1<<l.bucketBits }
+
+func (l layout) sections() int {
+	if l.thin {
+		return l.namesSection() + 1
+	}
+	return l.namesSection()
+}
 
 func (l layout) hash(id request.ID) uint32 {
 	return uint32(binary.BigEndian.Uint64(id[len(id)-8:]) * l.multiplier >> 32)
@@ -92,7 +102,8 @@ func (f *file) readTrailer() error {
 		return err
 	}
 	body, fields := trailer[:trailerSize-4], trailer[len(magic):]
-	if string(trailer[:len(magic)]) != magic || binary.BigEndian.Uint32(fields[16:]) != checksum(f.batch, trailerSection, body) {
+	f.thin = string(trailer[:len(magic)]) == thinMagic
+	if !f.thin && string(trailer[:len(magic)]) != magic || binary.BigEndian.Uint32(fields[16:]) != checksum(f.batch, trailerSection, body) {
 		return f.damage("its end is bad or missing")
 	}
 	f.pages, f.bucketBits = int(binary.BigEndian.Uint32(fields)), int(binary.BigEndian.Uint32(fields[4:]))
@@ -130,6 +141,14 @@ func (f *file) section(i int) ([]byte, error) {
 		return nil, f.damage("section %d has a wrong checksum", i)
 	}
 	return data, err
+}
+
+// names returns the section with the names of the pages.
+func (f *file) names() ([]byte, error) {
+	if !f.thin {
+		return nil, errors.New("the list has no thin pages")
+	}
+	return f.section(f.namesSection())
 }
 
 // checkFile reads a whole file.

@@ -41,16 +41,32 @@ func (r *Reader) Close() {
 // Find returns a request, less its proof, and all its outcomes in order. Every
 // batch in which it could have had one must have been published. It returns none
 // only if the request was in no batch, and fails with ErrNotYet or ErrGone if the
-// archive cannot tell. The request is nil if it failed, and was not kept.
+// archive cannot tell, or with ErrLapsed. The request is nil if it failed, and was not kept.
 func (r *Reader) Find(id request.ID) (*request.Request, []Result, error) {
-	return r.FindThrough(id, tally.LastBatch(r.archive.newest(), id))
+	p := r.archive.newest()
+	found, results, err := r.FindThrough(id, tally.LastBatch(p, id))
+	if err != nil || slices.ContainsFunc(results, func(o Result) bool { return o.State != tally.Waiting }) {
+		return found, results, err
+	}
+	for n := range p.At(id.Batch()).Lifetime + 1 {
+		if r.isThin(id.Batch() + n) {
+			return nil, nil, ErrLapsed
+		}
+	}
+	return found, results, nil
 }
 
-// FindThrough is Find in the batches up to one that has been published.
+// isThin reports whether list n is held, and may leave out requests that wait or have lapsed.
+func (r *Reader) isThin(n uint64) bool {
+	f, err := r.open(n)
+	return err == nil && f.thin
+}
+
+// FindThrough is Find in the batches up to one that has been published, but never fails with ErrLapsed.
 func (r *Reader) FindThrough(id request.ID, last uint64) (found *request.Request, results []Result, _ error) {
 	var doubt error // why an earlier list could not be searched
 	for n := id.Batch(); n <= min(last, tally.LastBatch(r.archive.newest(), id)); n++ {
-		if len(results) == 0 && n == id.Batch()+r.archive.newest().At(id.Batch()).Lifetime {
+		if len(results) == 0 && n >= id.Batch()+r.archive.newest().At(id.Batch()).Lifetime && !r.isThin(n-1) {
 			return nil, nil, doubt
 		}
 		o, encoded, err := r.findIn(n, id)
@@ -65,7 +81,7 @@ func (r *Reader) FindThrough(id request.ID, last uint64) (found *request.Request
 		case !listed && len(results) > 0:
 			return found, results, nil
 		case !listed:
-		case len(results) == 0 && !o.FirstChance:
+		case len(results) == 0 && !o.FirstChance && !r.isThin(n-1):
 			return nil, nil, cmp.Or(doubt, ErrGone)
 		default:
 			if len(encoded) > 0 {

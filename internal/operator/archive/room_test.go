@@ -66,7 +66,7 @@ func TestAPeerCannotPassOffLess(t *testing.T) {
 	must(t, err)
 	peer := untrusted{w.policy, func(n int) ([]byte, error) {
 		return append([][]byte{nil, spare.page.Body}, spare.groups[:]...)[n], nil
-	}}
+	}, nil}
 	for _, sparing := range []bool{false, true} {
 		if _, err := peer.piece(0, header.PageNames[0], sparing); (err == nil) != sparing {
 			t.Errorf("when sparing is %t: %v", sparing, err)

@@ -101,6 +101,8 @@ func (s *working) request(o tally.Outcome) (*request.Request, error) {
 type untrusted struct {
 	policy  *policy.Policy
 	section func(number int) ([]byte, error)
+	// names returns those of the pages as they are kept. It is asked only of a page that may be thin.
+	names func() ([]mtc.Hash, error)
 }
 
 func (s untrusted) header(name mtc.Hash) (*tally.Header, error) {
@@ -124,8 +126,8 @@ func (s untrusted) piece(number int, name mtc.Hash, sparing bool) (*piece, error
 	if p.page, err = tally.ParsePage(s.policy, body); err != nil {
 		return nil, err
 	}
-	if p.page.Name != name {
-		return nil, fmt.Errorf("page %d is not the one that the header names", number)
+	if p.page.Name != name && !(sparing && s.isThin(number, p.page)) {
+		return nil, fmt.Errorf("page %d is not the one that the header, or f+1 peers, name", number)
 	}
 	for group := range p.groups {
 		requests, err := s.section(pageSection(number) + 1 + group)
@@ -137,6 +139,11 @@ func (s untrusted) piece(number int, name mtc.Hash, sparing bool) (*piece, error
 		}
 	}
 	return p, nil
+}
+
+func (s untrusted) isThin(number int, page *tally.Page) bool {
+	names, err := s.names()
+	return err == nil && number < len(names) && names[number] == page.Name
 }
 
 func (s untrusted) takeGroup(p *piece, group int, requests *wire.Reader, sparing bool) error {
@@ -181,7 +188,7 @@ func (j *job) drain(stop func() error, from source) error {
 		return err
 	}
 	if j.writer == nil {
-		j.writer = newWriter(j.Disk, j.Dir, header)
+		j.writer = newWriter(j.Policy, j.Disk, j.Dir, header)
 	}
 	for w := j.writer; w.wants(); {
 		p, err := from.piece(w.written, header.PageNames[w.written], w.sparing())

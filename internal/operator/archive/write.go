@@ -12,6 +12,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
 	"github.com/lantern-trust/lantern/internal/storage/disk"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 )
 
@@ -51,6 +52,7 @@ func groupOf(line int) (group, place int) { return line % groupsPerPage, line / 
 // A writer makes a file, a page at a time. It keeps its first error for finish.
 type writer struct {
 	layout
+	thinner
 	header *tally.Header
 	disk   disk.Disk
 	file   disk.File
@@ -62,10 +64,11 @@ type writer struct {
 	offset, flushed int64
 	rows            wire.Writer
 	buckets         []wire.Writer
+	names           []mtc.Hash
 }
 
-func newWriter(d disk.Disk, dir string, h *tally.Header) *writer {
-	w := &writer{header: h, disk: d, layout: layout{
+func newWriter(p *policy.Policy, d disk.Disk, dir string, h *tally.Header) *writer {
+	w := &writer{header: h, disk: d, thinner: thinner{policy: p}, layout: layout{
 		pages: len(h.PageNames), bucketBits: bits.Len(uint(len(h.PageNames) * 4)), // 64 to 128 outcomes in each
 		multiplier: binary.BigEndian.Uint64(h.Name[:]) | 1,
 	}}
@@ -81,10 +84,12 @@ func (w *writer) wants() bool { return w.err == nil && w.written < w.pages }
 
 // sparing reports whether the next page leaves its failed requests out. That follows from the
 // pages before, so all operators keep the same, and a peer cannot pass off less.
-func (w *writer) sparing() bool { return w.failed >= failedRoom }
+func (w *writer) sparing() bool { return w.failed >= failedRoom || w.thinning() }
 
 func (w *writer) add(p *piece) {
-	w.failed += p.failed
+	w.failed, w.thin = w.failed+p.failed, w.thinning()
+	p = w.trim(p)
+	w.names = append(w.names, p.page.Name)
 	for line := range p.page.Len() {
 		hash := w.hash(p.page.Outcome(line).ID)
 		bucket := &w.buckets[w.bucket(hash)]
@@ -123,6 +128,12 @@ func (w *writer) finish(dir string) error {
 		w.section(bucket)
 	}
 	trailer := wire.Writer(magic)
+	if w.thin {
+		var names wire.Writer
+		names.Hashes(w.names)
+		w.section(names)
+		trailer = wire.Writer(thinMagic)
+	}
 	trailer.U32(w.pages)
 	trailer.U32(w.bucketBits)
 	trailer.U64(w.multiplier)
