@@ -1,4 +1,4 @@
-// Package ration shares out what outlasts a batch: the disk, and the list of compromised keys.
+// Package ration shares out what outlasts a batch: the disk, and the revocation lists.
 //
 // One [Cost] is charged twice. A front door charges its clients, so that none of them can
 // use up the door. Every operator charges the door, in a [Ledger], so that a door which
@@ -14,6 +14,8 @@ type Cost struct {
 	// Keys is the size of owners' revocation lists that name a key. Every verifier
 	// downloads those, and a key is kept for ever.
 	Keys int
+	// Entries is the size of owners' other revocation lists.
+	Entries int
 	// Issues says that one of the requests is for a certificate.
 	Issues bool
 }
@@ -27,7 +29,7 @@ const (
 
 // Plus returns the cost of both.
 func (c Cost) Plus(d Cost) Cost {
-	return Cost{c.Bytes + d.Bytes, c.Keys + d.Keys, c.Issues || d.Issues}
+	return Cost{c.Bytes + d.Bytes, c.Keys + d.Keys, c.Entries + d.Entries, c.Issues || d.Issues}
 }
 
 // Of returns the cost of a request. That of a finalized order leaves out its challenges.
@@ -36,8 +38,11 @@ func Of(r *request.Request) Cost {
 	switch {
 	case c.Issues:
 		c.Bytes += entrySize
-	case r.Method != request.Approval && len(r.Revocation.List.Keys()) > 0:
+	case r.Method == request.Approval: // The tally has room for it beside all that the ledgers allow.
+	case len(r.Revocation.List.Keys()) > 0:
 		c.Keys = r.Revocation.List.Size()
+	default:
+		c.Entries = r.Revocation.List.Size()
 	}
 	if c.Issues && r.Method == request.ACME {
 		c.Bytes += EvidenceSize // the line that ties it to its order
@@ -63,15 +68,26 @@ type Claim struct {
 	Payer string
 	// Weight is the payer's configured limit over the default one. Less than 1 counts as 1.
 	Weight float64
-	// Name is the first of the certificate whose key is listed. Its registered domain pays too.
+	// Name is the first of a certificate whose revocation has shown its authority. Its registered domain pays too.
 	Name string
+	// Known says that one of the account's last requests passed.
+	Known bool
 	// Decided marks the first copy of a part of the operators' decision, which the door never refuses.
 	Decided bool
 }
 
+// ClaimOf returns what a request claims, short of who pays.
+func ClaimOf(r *request.Request) Claim {
+	c := Claim{Cost: Of(r)}
+	if c.Keys+c.Entries > 0 && !r.Method.IsChallenge() {
+		c.Name = r.Names[0]
+	}
+	return c
+}
+
 // Left is what a front door can still have a quorum hold in the open batch.
 type Left struct {
-	Requests int // of the policy's capacity, which all doors share
+	Requests int // of the policy's capacity, or as large a part of it as the door has left of its quota
 	Bytes    int // of the door's own share; it may be negative
 	Spent    int // the bytes that it has had
 }

@@ -21,6 +21,9 @@ const (
 
 	// KeyRoom is each door's Keys in a batch: about a thousand keys.
 	KeyRoom = 40 << 10
+	// EntryRoom is its Entries: about 60,000 certificates. Whatever is held within both is sure of a
+	// place in the batch's list or the next, so no verdict has to ask for room.
+	EntryRoom = 440 << 10
 
 	// Shares are never less than those of the default policy.
 	leastCapacity, leastWindow = 1_000_000, 336
@@ -47,10 +50,10 @@ type Ledger struct {
 
 // A book is what a Ledger must remember across a restart.
 type book struct {
-	Open        uint64
-	Bytes, Keys line.ByDoor            // in the open batch
-	Bursts      map[uint64]map[int]int // by batch and door: what was taken beyond the steady rate
-	Slowed      map[uint64]int         // by batch: how much less that rate was, for want of disk
+	Open                 uint64
+	Bytes, Keys, Entries line.ByDoor            // in the open batch
+	Bursts               map[uint64]map[int]int // by batch and door: what was taken beyond the steady rate
+	Slowed               map[uint64]int         // by batch: how much less that rate was, for want of disk
 }
 
 // Open returns a ledger that goes on from the result of Marshal, or an empty one if saved is
@@ -151,17 +154,18 @@ func (l *Ledger) charge(door int, c Cost, promised bool) bool {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	bytes, keys := l.share[door]+underWay-l.book.Bytes[door], KeyRoom
+	bytes, keys, entries := l.share[door]+underWay-l.book.Bytes[door], KeyRoom, EntryRoom
 	if !c.Issues {
 		bytes += Reserve
 	}
 	if door == Nobody {
-		keys /= nobodysPart
+		keys, entries = keys/nobodysPart, entries/nobodysPart
 	}
-	if !promised && (c.Bytes > bytes || c.Keys > max(keys-l.book.Keys[door], 0)) {
+	if !promised && (c.Bytes > bytes || c.Keys > max(keys-l.book.Keys[door], 0) || c.Entries > max(entries-l.book.Entries[door], 0)) {
 		return false
 	}
 	l.book.Bytes[door] += c.Bytes
 	l.book.Keys[door] += c.Keys
+	l.book.Entries[door] += c.Entries
 	return true
 }

@@ -79,18 +79,18 @@ func TestAUsualRequestCostsWhatTheSizingSays(t *testing.T) {
 
 // The disk is that of docs/operator.md, less its write-ahead log, accounts, padded evidence and
 // what is kept free.
-// The liars also fill their own lanes with junk, whose outcome lines no ledger can refuse.
+// The liars also fill their own lanes with junk, which no ledger can refuse. The archive keeps some.
 func TestTwoLiarsTakeNothingFromHonestDoors(t *testing.T) {
-	const junkLines = 2 * 2 * 58 * 1_000_000
+	const junk = 64 << 20
 	for _, operators := range []int{1, 5} {
-		d, least := newDisk((350-18-24-8-3)*gb), 1<<60
+		d, least := newDisk((300-24-24-8-3)*gb), 1<<60
 		for batch := range 4 * window {
 			d.next()
 			if batch >= window {
 				d.lie(6, operators)
 				d.lie(7, operators)
 				d.lie(Nobody, 1)
-				d.keep(junkLines)
+				d.keep(junk)
 			}
 			for i, percent := range []int{35, 23, 17, 14, 11} {
 				if want := 250_000 * usual / 100 * percent; d.honest(i+1, want) < want {
