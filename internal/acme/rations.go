@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/protocol/ration"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -38,6 +39,7 @@ func (s *Server) payForKey(c *call, key []byte) (err error) {
 func (s *Server) pay(c *call, claim ration.Claim) (refund func(), _ error) {
 	perHour := s.limits.bySource(c.Request, "", 0, s.limits.Source).PerHour
 	claim.Payer = sourceOf(c.Request)
+	claim.Known = s.Orders.Line.Standing(line.Owner{Source: claim.Payer, Account: c.account.ID}) == line.Passed
 	if own, special := s.limits.accounts[c.account.ID]; special {
 		claim.Payer, perHour = "account "+c.account.ID, own
 	}

@@ -127,7 +127,7 @@ func (s *Server) submitRevocation(c *call, signer []byte, cert *mtc.Certificate,
 	default:
 		return unauthorized("%s. Another account can revoke it once it has valid authorizations for all its names at this front door", verdict.Detail)
 	}
-	refund, err := s.pay(c, ration.Claim{Cost: ration.Of(r), Name: r.Names[0]})
+	refund, err := s.pay(c, ration.ClaimOf(r))
 	if err != nil {
 		return err
 	}

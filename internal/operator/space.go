@@ -15,7 +15,7 @@ const (
 	roomy shortage = iota
 	// short is when the front doors' shares are a small part of the usual ones, and far fewer accounts are stored.
 	short
-	// nearlyFull is when the operator takes nothing that needs a check. What is left holds the
+	// nearlyFull is when the operator takes only revocations. What is left holds the
 	// work that it has promised, and months of empty batches and revocations.
 	nearlyFull
 )

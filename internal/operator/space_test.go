@@ -7,12 +7,10 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/lantern-trust/lantern/internal/acme/runner"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/operator/desk"
-	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/protocol/ration"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/policy"
@@ -35,9 +33,6 @@ func TestAShortDiskIsNamedAndTakesNoCertificates(t *testing.T) {
 	}
 	if free, failure = 50e9, errors.New("no answer"); o.space.look() != nearlyFull || o.isSound() {
 		t.Error("a disk that cannot be measured is taken to have room")
-	}
-	if v := (line.Validator{Full: true, Sockets: 1000}); v.Room(0, 1000, v.Floor(time.Hour)) > 0 {
-		t.Error("a full disk has room for names")
 	}
 }
 

@@ -13,16 +13,6 @@ import (
 )
 
 const (
-	// part is what is left of a batch, or of this door's share of the disk, over what one payer
-	// may have taken of it. As room runs out the largest stop first, and some is always left.
-	part = 16
-	// pacedPart of each is given out only as the period passes. Those who have taken the rest at
-	// its start have then had their part, and it goes to whoever comes later.
-	pacedPart = 4
-	// revokingPart makes the disk that a payer has for revocations so much less than for certificates.
-	revokingPart = 8
-	// firstRevoker is what a payer may have for revocations while half of ration.Reserve is left.
-	firstRevoker = ration.Reserve / 3
 	// newsTime is how long after a close the operators may still tell of the last batch's shares.
 	newsTime = 5 * time.Second
 	// listedKeyCost is added to a request's count for a compromised key, so that one
@@ -42,6 +32,7 @@ type allowance struct {
 	left       ration.Left
 
 	batch    uint64
+	given    *ration.Given
 	requests map[string]int // by source, through the native door
 	bytes    map[purse]int
 	keys     int
@@ -92,13 +83,14 @@ func (d *Desk) claimOf(o line.Owner, r *request.Request) (c ration.Claim, count 
 			return ration.Claim{Cost: ration.Of(r), Payer: payer, Decided: true}, 0
 		}
 	}
-	c, count = ration.Claim{Cost: ration.Of(r), Payer: o.Source}, 1+r.Size()/1024
-	c.Weight = float64(d.allowance.configured) / float64(max(d.operator.Newest().Capacity/part, api.MaxBulk))
+	c, count = ration.ClaimOf(r), 1+r.Size()/1024
+	c.Payer, c.Known = o.Source, d.record.Standing(o) == line.Passed
+	c.Weight = float64(d.allowance.configured) / float64(max(d.operator.Newest().Capacity/ration.Parts, api.MaxBulk))
 	if r.Revocation != nil && r.Method != request.Approval {
 		count += r.Revocation.List.Size() // Every verifier downloads it.
 	}
 	if c.Keys > 0 {
-		c.Name, count = r.Names[0], count+listedKeyCost
+		count += listedKeyCost
 	}
 	return c, count
 }
@@ -108,6 +100,7 @@ func (d *Desk) checkAllowance(c ration.Claim, count int) error {
 	a, p, now := &d.allowance, d.operator.Newest(), d.now()
 	if open := p.OpenBatch(now); a.bytes == nil || open > a.batch {
 		a.batch, a.requests, a.bytes, a.keys = open, map[string]int{}, map[purse]int{}, 0
+		a.given = ration.NewGiven(a.domain)
 		maps.DeleteFunc(a.reserved, func(_ string, r reserved) bool { return r.since+keysRemembered <= open })
 	}
 	if reason, ofDisk := a.refusal(c, count, int(p.At(a.batch).Capacity), p.Close(a.batch).Sub(now).Seconds()/p.Period.Seconds()); reason != "" {
@@ -115,37 +108,32 @@ func (d *Desk) checkAllowance(c ration.Claim, count int) error {
 		if !ofDisk || !again.After(now) {
 			again = p.Close(a.batch)
 		}
-		return &api.RetryError{Reason: reason, After: again.Sub(now)}
+		wait := again.Sub(now)
+		if a.bytes[purse{c.Payer, c.Issues}] == 0 && a.left.Bytes > 0 { // More is given out as the period passes.
+			wait = min(wait, line.HoldSpan(p.Period))
+		}
+		return &api.RetryError{Reason: reason, After: wait}
 	}
 	return nil
 }
 
-// refusal lets a payer's first request pass whatever it costs, since no wait would make it cheaper.
-// toCome is the part of the period that has yet to pass.
+// refusal takes the part of the period that has yet to pass.
 func (a *allowance) refusal(c ration.Claim, count, capacity int, toCome float64) (reason string, ofDisk bool) {
-	held := func(whole int) int { return int(float64(whole/pacedPart) * min(toCome, 1)) }
-	requests, bytes := (a.left.Requests-held(capacity))/part, a.left.Bytes
-	if capacity < part*api.MaxBulk { // One call may fill so small a batch.
+	requests, own := ration.Part(a.left.Requests, capacity, toCome, c.Known), a.given.Bytes(c, a.left, toCome)
+	if capacity < ration.Parts*api.MaxBulk { // One call may fill so small a batch.
 		requests = api.MaxBulk
 	}
-	requests = cmp.Or(a.configured, max(requests, part))
-	paced := bytes - held(bytes+a.left.Spent)
-	if !c.Issues {
-		bytes = min(bytes, bytes/revokingPart) + ration.Reserve
-		paced = bytes
-	}
-	own := float64(max(paced, 0)) / part * max(c.Weight, 1)
-	if !c.Issues && bytes > ration.Reserve/2 {
-		own = max(own, firstRevoker)
-	}
+	requests = cmp.Or(a.configured, requests)
 	switch counted, spent := a.requests[c.Payer], a.bytes[purse{c.Payer, c.Issues}]; {
 	case c.Decided:
-	case bytes <= 0:
+	case a.left.Bytes <= 0 && (c.Issues || a.left.Bytes <= -ration.Reserve):
 		return "this front door has used its share of the operators' disks for this batch; try another operator", true
-	case count > 0 && counted > 0 && counted+count > requests:
+	case count > 0 && counted+count > requests && (counted > 0 || c.Issues && a.configured == 0):
 		return fmt.Sprintf("%v may submit %d small requests here in this batch, or fewer large ones; try another operator", c.Payer, requests), false
-	case spent > 0 && float64(spent+c.Bytes) > own:
+	case float64(spent+c.Bytes) > own:
 		return fmt.Sprintf("%v may have %.0f KiB stored through this front door in this batch; try another operator", c.Payer, own/1024), true
+	case !a.given.Lists(c):
+		return "this front door takes no more revocations from " + c.Payer + " in this batch; try another operator", false
 	case a.needsReserve(c) && (a.keys+c.Keys > ration.KeyRoom || a.hasHadReserve(c)):
 		return "this front door lists no more keys for " + a.domain(c.Name) + " in this batch; try another operator, or revoke the certificate alone", false
 	}
@@ -175,9 +163,11 @@ func (a *allowance) charge(c ration.Claim, count int) (refund func()) {
 		}
 	}
 	add(1)
+	undo := a.given.Add(c)
 	return func() {
 		if a.batch == batch {
 			add(-1)
+			undo()
 		}
 	}
 }

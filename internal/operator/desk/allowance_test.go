@@ -110,7 +110,7 @@ func TestGreedyAddressesLeaveRoomForOthers(t *testing.T) {
 func TestBothDoorsDrawOnOneAllowance(t *testing.T) {
 	inOffice(t, 0, func(o *office) {
 		o.SetLeft(wholeShare)
-		claim := ration.Claim{Payer: "here", Cost: ration.Cost{Bytes: wholeShare.Bytes / part, Issues: true}}
+		claim := ration.Claim{Payer: "here", Cost: ration.Cost{Bytes: ration.Part(wholeShare.Bytes, wholeShare.Bytes, 1, false), Issues: true}}
 		refund, err := o.Charge(claim)
 		if err != nil || o.send("here", sized(91, 0), 1) > 0 {
 			t.Errorf("the native door has an allowance of its own; %v", err)
@@ -169,7 +169,7 @@ func TestTheLargestDecisionPassesOnce(t *testing.T) {
 				r.Batch++ // which the approvals do not sign
 				copies += o.send("stranger", r, 20) * ration.Of(r).Bytes
 			}
-			if copies > max(left.Bytes, 0)/part {
+			if copies > max(left.Bytes, 0)/ration.Parts {
 				t.Errorf("a stranger has %d bytes of copies stored", copies)
 			}
 		})

@@ -42,7 +42,6 @@ func Against(all, own, doors int) int { return min(all, own*2*doors) }
 // A Validator is what the rule needs to know of one.
 type Validator struct {
 	Sound   bool // its resolver, network and disk are working
-	Full    bool // it is not sound, since its disk is kept for work that needs no check
 	Queued  bool // names are waiting for its CPU, sockets or resolver
 	Sockets int
 }
@@ -51,10 +50,7 @@ type Validator struct {
 // some time: few enough for a crawling CPU, and for sockets that each get through
 // a name a minute, as they do if every site is silent.
 func (v Validator) Floor(within time.Duration) int {
-	switch {
-	case v.Full:
-		return 0
-	case !v.Sound:
+	if !v.Sound {
 		return impairedFloor
 	}
 	bySockets, byCPU := v.Sockets*max(int(within/time.Minute), 1), int(crawl*within.Seconds())

@@ -13,6 +13,9 @@ import (
 // MaxParcelNames is where a front door cuts a parcel, so that a hold is a small promise.
 const MaxParcelNames = 512
 
+// revokingRoom is for revocations by a challenge, at a door that has spent its share of the disk.
+const revokingRoom = 16
+
 // A Load is what a node is told of the validator and the front door.
 type Load struct {
 	line.Validator
@@ -67,14 +70,15 @@ func (a *admission) able() policy.Set {
 // so when more are busy they are told of less, and together do not overfill it.
 func (a *admission) roomFor(door int) line.Names {
 	tip := a.lanes.Tip(a.Self, a.lanes.own())
-	if tip != nil && tip.Load.Held >= a.Policy.Capacity || a.lanes.rations.Left(door) <= 0 || a.load.DiskFails {
+	if tip != nil && tip.Load.Held >= a.Policy.Capacity || a.load.DiskFails {
 		return line.Names{}
 	}
 	b, parts := a.checks.backlog, a.Policy.Faults()+1
-	return line.Names{
-		Requests:   divideUp(max(b.room(door), 0)*parts, max(b.busyDoors(), parts)),
-		Challenges: max(a.load.Challenges[door], 0),
+	requests := divideUp(max(b.room(door), 0)*parts, max(b.busyDoors(), parts))
+	if a.lanes.rations.Left(door) <= 0 {
+		return line.Names{Requests: min(requests, revokingRoom)}
 	}
+	return line.Names{Requests: requests, Challenges: max(a.load.Challenges[door], 0)}
 }
 
 // credit returns Summary.Credit: what has arrived, and as much more as a quorum has

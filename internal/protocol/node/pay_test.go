@@ -37,7 +37,7 @@ func spend(l *ration.Ledger, door int) {
 func TestADoorThatHasSpentItsShareGetsOnlyRevocationsHeld(t *testing.T) {
 	s, l := rationedStage(t)
 	spend(l, liar)
-	if _, held := s.hold(1, func() *parcel { return s.sentBy(liar) }); held != 0 || s.admission.roomFor(liar) != (line.Names{}) {
+	if _, held := s.hold(1, func() *parcel { return s.sentBy(liar) }); held != 0 || s.admission.roomFor(liar) != (line.Names{Requests: revokingRoom}) {
 		t.Errorf("it has %d held, and is told of %+v", held, s.admission.roomFor(liar))
 	}
 	before, p := l.Left(2), s.sentBy(2)
@@ -148,5 +148,14 @@ func TestALiarHasOnlySoMuchWritten(t *testing.T) {
 	}
 	if bytes := written(); bytes > capacity*1056 || bytes < capacity/2<<10 {
 		t.Errorf("by its lane it has %d bytes written", bytes)
+	}
+}
+
+// A few addresses could otherwise have all that one door may offer, and close it.
+func TestADoorSharesOutNoMoreThanItsQuota(t *testing.T) {
+	s, _ := rationedStage(t)
+	s.intake.taken[share{s.Self, 0}] = s.intake.quota(0) - 10
+	if left := s.Summary().Left; left.Requests != 30 {
+		t.Errorf("it has %+v", left)
 	}
 }

@@ -45,8 +45,9 @@ type Summary struct {
 }
 
 func (n *Node) Summary() Summary {
+	open := n.Policy.OpenBatch(n.clock)
 	left := ration.Left{
-		Requests: int(n.Policy.Capacity) - int(n.intake.offered(n.Policy.OpenBatch(n.clock))),
+		Requests: min(int(n.Policy.Capacity)-int(n.intake.offered(open)), int(n.intake.quotaLeft(open))*(n.Policy.Faults()+1)),
 		Bytes:    n.admission.diskLeft(), Spent: n.lanes.rations.Spent(n.Self),
 	}
 	return Summary{
