@@ -16,9 +16,8 @@ import (
 func (o *Operator) newJudge(with Parts) *revoke.Judge {
 	return revoke.New(revoke.Options{
 		Log: o.store, Names: o.names, Archive: o.archive, Accounts: o.acme.Accounts, Orders: o.acme.Orders.Store, Validate: o.acme.Submit,
-		Board:  revoke.OpenBoard(with.Disk, filepath.Join(o.config.Data, revoke.NoticeFile), o.store, o.log),
-		Domain: o.validator.RegisteredDomain,
-		Now:    func() time.Time { return o.parts.now() }, Logger: o.log,
+		Board: revoke.OpenBoard(with.Disk, filepath.Join(o.config.Data, revoke.NoticeFile), o.store, o.log),
+		Now:   func() time.Time { return o.parts.now() }, Logger: o.log,
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/node"
+	"github.com/lantern-trust/lantern/internal/protocol/ration"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
@@ -93,8 +94,9 @@ type class int
 
 const (
 	decided    class = iota // the operators' revocations, for which room is kept
-	revoking                // the disk's reserve
-	listing                 // that, and the room for keys
+	revoking                // the disk's reserve, and the room for entries
+	listing                 // the reserve, and the room for keys
+	contested               // the reserve, the room for entries, and room for checks
 	finalized               // the disk
 	late                    // verdicts, on its last chance
 	challenged              // the disk, and room for checks
@@ -102,17 +104,19 @@ const (
 )
 
 func classOf(r *request.Request) class {
-	switch {
-	case r.Method.IsChallenge():
+	switch cost, checked := ration.Of(r), r.Method.IsChallenge(); {
+	case cost.Issues && checked:
 		return challenged
-	case r.Revocation == nil:
+	case cost.Issues:
 		return finalized
-	case r.Method == request.Approval:
-		return decided
-	case len(r.Revocation.List.Keys()) > 0:
+	case checked:
+		return contested
+	case cost.Keys > 0:
 		return listing
+	case cost.Entries > 0:
+		return revoking
 	}
-	return revoking
+	return decided
 }
 
 // dispatch packs each class of items by itself.

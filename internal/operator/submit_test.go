@@ -31,3 +31,13 @@ func TestAKeyWithNoRoomHoldsUpNoOtherRevocation(t *testing.T) {
 		}
 	}
 }
+
+// A door may have room for either and not the other, and anyone can send a revocation that fails its challenge.
+func TestARevocationByAChallengeHasParcelsOfItsOwn(t *testing.T) {
+	list := (&api.Origin{Indexes: []uint64{1}}).Revocation()
+	for _, other := range []*request.Request{{Method: request.DNS01}, {Method: request.Signature, Revocation: list}} {
+		if classOf(other) == classOf(&request.Request{Method: request.DNS01, Revocation: list}) {
+			t.Errorf("it travels with %+v", other)
+		}
+	}
+}

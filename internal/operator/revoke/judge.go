@@ -42,10 +42,8 @@ type Options struct {
 	Board    *Board
 	// Validate gives the verdict on a request's names and account.
 	Validate func(validate.Job)
-	// Domain returns the registered domain of a name, to which a revocation is charged.
-	Domain func(name string) string
-	Now    func() time.Time
-	Logger *slog.Logger
+	Now      func() time.Time
+	Logger   *slog.Logger
 }
 
 // A Judge is safe for concurrent use.
@@ -55,7 +53,6 @@ type Judge struct {
 	complaints rate.Sometimes
 	pending    pending
 	sweepTo    atomic.Uint64 // how many windows [Judge.Sweep] must look at
-	room       room
 
 	mu    sync.Mutex
 	queue []task
@@ -69,10 +66,7 @@ type task struct {
 
 // New returns a judge. Only while Run runs does it decide revocations.
 func New(o Options) *Judge {
-	return &Judge{
-		Options: o, wake: make(chan struct{}, 1), complaints: rate.Sometimes{Interval: time.Minute},
-		room: room{pools: map[uint64]*pool{}},
-	}
+	return &Judge{Options: o, wake: make(chan struct{}, 1), complaints: rate.Sometimes{Interval: time.Minute}}
 }
 
 // Submit takes any request whose proof has been verified. It never blocks.
@@ -154,9 +148,6 @@ func (j *Judge) Screen(r *request.Request) request.Verdict {
 		j.note(err)
 		return request.Verdict{Problem: request.ServerInternal, Detail: "this operator is fetching the certificate's batch"}
 	}
-	if verdict.Yes() && isPooled(r) && !j.room.welcomes(j.Log.Policy().OpenBatch(j.Now()), j.Domain(r.Names[0]), r) {
-		return request.Verdict{Problem: request.RateLimited, Detail: noRoom}
-	}
 	if verdict.Yes() { // The client may ask when to renew as soon as it has its receipt.
 		j.pending.add(r.Revocation.List, j.Log.Policy().OpenBatch(j.Now()))
 	}
@@ -165,9 +156,6 @@ func (j *Judge) Screen(r *request.Request) request.Verdict {
 
 func (j *Judge) decide(job validate.Job) error {
 	verdict, err := j.examine(job.Request)
-	if isPooled(job.Request) && !job.CAAOnly { // which renews a yes that was charged
-		job.Done = j.charging(job)
-	}
 	switch {
 	case err != nil:
 	case !verdict.Yes():
@@ -181,17 +169,6 @@ func (j *Judge) decide(job validate.Job) error {
 		job.Done(request.Verdict{Checked: j.Now().Unix()})
 	}
 	return err
-}
-
-// charging returns a job's Done, with a yes made to depend on room in the batch's list.
-// A revocation that fails its challenge must cost the domain nothing.
-func (j *Judge) charging(job validate.Job) func(request.Verdict) {
-	return func(v request.Verdict) {
-		if r := job.Request; v.Yes() && !j.room.take(job.Batch, j.Domain(r.Names[0]), r) {
-			v = request.Refusal(request.RateLimited, 0, noRoom)
-		}
-		job.Done(v)
-	}
 }
 
 func (j *Judge) enqueue(t task) {

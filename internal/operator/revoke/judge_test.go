@@ -77,11 +77,8 @@ func inWorldOf(t *testing.T, shape policy.Policy, test func(*world)) {
 		store := must(logstore.Open(t.TempDir(), p, logstore.Config{}, logger))
 		w.Judge = New(Options{
 			Log: store, Accounts: w.records, Now: time.Now, Logger: logger,
-			Names: must(nameindex.Open(t.TempDir(), true, store, logger)),
-			Board: OpenBoard(nil, filepath.Join(t.TempDir(), NoticeFile), store, logger),
-			Domain: func(name string) string {
-				return name[strings.LastIndexByte(strings.TrimSuffix(name, ".test"), '.')+1:]
-			},
+			Names:    must(nameindex.Open(t.TempDir(), true, store, logger)),
+			Board:    OpenBoard(nil, filepath.Join(t.TempDir(), NoticeFile), store, logger),
 			Validate: func(job validate.Job) { job.Done(w.site) },
 			Archive: must(archive.Open(archive.Options{
 				Policy: p, Self: 1, Dir: w.dir, Log: store, Logger: logger, Read: w.read, Peer: func(int) *http.Client { panic("no list is missing") },
