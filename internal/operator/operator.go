@@ -127,7 +127,7 @@ func Open(c *config.Config, log *slog.Logger, wrap Parts) (_ *Operator, err erro
 	if o.network, err = peer.New(p, id.Number, id.Keys.Peer, c.PeerAddresses(), log); err != nil {
 		return nil, err
 	}
-	o.openRations()
+	o.openRations(wrap)
 	if err = o.openArchive(wrap); err != nil {
 		return nil, err
 	}

@@ -20,6 +20,7 @@ type Parts struct {
 	Now        func() time.Time
 	Keyring    func(message.Keyring) message.Keyring
 	Disk       disk.Disk
+	Space      func(dir string) (free, size uint64, err error)
 	Validator  func(Validator) Validator
 	Challenges func(runner.Validator) runner.Validator
 	Link       func(Link) Link

@@ -22,10 +22,13 @@ const rationsFile = "rations"
 
 const spacePause, savePause = time.Second, 10 * time.Minute
 
-func (o *Operator) openRations() {
+func (o *Operator) openRations(with Parts) {
+	if with.Space == nil {
+		with.Space = datadir.Space
+	}
 	o.space = &space{
 		log: o.log, accounts: filepath.Join(o.dir.ACME, accountstore.FileName),
-		measure: func() (free, size uint64, err error) { return datadir.Space(o.config.Data) },
+		measure: func() (free, size uint64, err error) { return with.Space(o.config.Data) },
 	}
 	saved, _ := os.ReadFile(filepath.Join(o.config.Data, rationsFile))
 	o.rations = ration.Open(saved)

@@ -22,12 +22,17 @@ type Settings struct {
 	SyncDelay       time.Duration
 	// FullFolders are the folders of the data directory that have no room; "" is all of it.
 	FullFolders []string
+	// Free, unless it is zero, is the bytes that the operator finds free, on a disk of DiskSize.
+	Free uint64
 	// PowerCut makes the operator say what it has synced, and die.
 	PowerCut bool
 	// Breakpoints are where the operator stands still, for as long as they are listed.
 	Breakpoints []Breakpoint
 	Liars       []scenario.Liar
 }
+
+// DiskSize goes with Settings.Free.
+const DiskSize = 300e9
 
 // A Breakpoint is one step for one batch.
 type Breakpoint struct {

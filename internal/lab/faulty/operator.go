@@ -20,6 +20,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/operator/config"
 	"github.com/lantern-trust/lantern/internal/operator/peer"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/storage/datadir"
 	"github.com/lantern-trust/lantern/policy"
 )
 
@@ -80,8 +81,9 @@ func Run(ctx context.Context, c *config.Config, log *slog.Logger, orders io.Read
 
 func (f *faults) parts() operator.Parts {
 	parts := operator.Parts{
-		Now:  f.now,
-		Disk: f.disk.Open,
+		Now:   f.now,
+		Disk:  f.disk.Open,
+		Space: f.space,
 		Keyring: func(keys message.Keyring) message.Keyring {
 			if f.liar != nil {
 				keys = f.liar.Keyring()
@@ -114,6 +116,13 @@ func (f *faults) settings() Settings {
 }
 
 func (f *faults) now() time.Time { return time.Now().Add(f.settings().ClockOffset) }
+
+func (f *faults) space(dir string) (free, size uint64, err error) {
+	if free = f.settings().Free; free > 0 {
+		return free, DiskSize, nil
+	}
+	return datadir.Space(dir)
+}
 
 // obey applies settings until the supervisor has no more.
 func (f *faults) obey(orders *json.Decoder) error {
