@@ -30,7 +30,7 @@ Where only a part is superseded, the rest is current. The [manual](../README.md#
 | [revocation](revocation.md) | Deciding revocations | Control of names through ACME is superseded by [revoking-by-authorization](revoking-by-authorization.md) |
 | [revoking-by-authorization](revoking-by-authorization.md) | Revoking with ACME authorizations alone | Current |
 | [revocation-lists](revocation-lists.md) | Getting revocations to every reader | What stays in memory is superseded by [revocation-room](revocation-room.md) |
-| [revocation-room](revocation-room.md) | Who may use up the revocation lists | Its pool of keys is superseded by [rations](rations.md) |
+| [revocation-room](revocation-room.md) | Who may use up the revocation lists | Its pools are superseded by [rations](rations.md) and [the-last-of-a-share](the-last-of-a-share.md) |
 
 ## Load
 
@@ -49,7 +49,9 @@ Where only a part is superseded, the rest is current. The [manual](../README.md#
 | [listener-budget](listener-budget.md) | One budget of memory for each listener | Its charges are superseded by [memory-for-strangers](memory-for-strangers.md) |
 | [memory-for-strangers](memory-for-strangers.md) | What a site, a reader or a source can make a node hold | Current |
 | [disk-budget](disk-budget.md) | Making the limits fit the disk | Shedding old outcomes is superseded by [review-of-late-changes](review-of-late-changes.md), and its charges by the next entry |
-| [rations](rations.md) | One cost for a request, charged to its source and its door | Current |
+| [rations](rations.md) | One cost for a request, charged to its source and its door | In part superseded by the next two |
+| [thin-lists](thin-lists.md) | Keeping liars' junk off the disk, with no change to the tally | Current |
+| [the-last-of-a-share](the-last-of-a-share.md) | Revocations that always fit, and who gets the end of a door's share | Current |
 | [outcome-archive](outcome-archive.md) | Keeping outcomes for a week | What a flood leaves is superseded by [disk-budget](disk-budget.md) |
 
 ## Validation
