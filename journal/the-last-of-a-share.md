@@ -14,7 +14,7 @@ Five honest doors, and two liars who show five operators different parcels, are 
 | A third for | To spend it takes |
 |---|---|
 | Anyone, within its allowance | Four addresses |
-| Addresses that have had under 32 bytes of it | About 4,500 addresses |
+| Addresses that have had under 32 bytes of it | About 5,000 addresses |
 | Domains that have had as little, if the signer has shown its authority | As many domains, or a name under the victim's |
 
 An owner is put off only if both of the last two are shut. Remembering them for a day, as for keys, would have left an honest owner of many certificates 28 a day.

@@ -126,7 +126,7 @@ func (s untrusted) piece(number int, name mtc.Hash, sparing bool) (*piece, error
 	if p.page, err = tally.ParsePage(s.policy, body); err != nil {
 		return nil, err
 	}
-	if p.page.Name != name && !(sparing && s.isThin(number, p.page)) {
+	if p.page.Name != name && (!sparing || !s.isThin(number, p.page)) {
 		return nil, fmt.Errorf("page %d is not the one that the header, or f+1 peers, name", number)
 	}
 	for group := range p.groups {

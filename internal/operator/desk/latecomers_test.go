@@ -33,6 +33,9 @@ func TestThousandsOfAddressesShutNobodyOut(t *testing.T) {
 			o.SetLeft(wholeShare)
 			o.Note(returning, true)
 			for minute := 0; minute < 60; minute += 20 {
+				if err := o.ask(stranger, usual); err != nil {
+					t.Errorf("%d addresses have left nothing for minute %d: %v", c.addresses, minute, err)
+				}
 				for source := range c.addresses {
 					for _, r := range []*request.Request{large, largeRevocation, sized(44, 0)} {
 						o.send(fmt.Sprint(source), r, endless)
