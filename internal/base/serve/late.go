@@ -120,10 +120,10 @@ type lateBudget struct {
 	crowded     atomic.Bool
 }
 
-func newLateBudget(memory int64) *lateBudget {
-	most := maxOrphans() * 3 / 4
+func newLateBudget(memory, maxOrphans int64) *lateBudget {
+	most := maxOrphans * 3 / 4
 	return &lateBudget{
-		budget: emptyBudget(min(memory, most*lateCost), lateCost, lateCost), mostOrphans: most, orphans: orphans,
+		budget: emptyBudget(memory, memory/max(most, 1), 0), mostOrphans: most, orphans: orphans,
 		looking: rate.Sometimes{Interval: 100 * time.Millisecond},
 	}
 }
@@ -138,7 +138,7 @@ func (c *conn) payForLate(size int, delay time.Duration) bool {
 	c.budget.mu.Lock()
 	kept := &conn{Conn: absent{close: func() {}}, budget: c.serving.late.budget, source: c.source}
 	c.budget.mu.Unlock()
-	if c.serving.late.isKernelCrowded() || !kept.budget.enter(kept, lateCost+int64(size)) {
+	if c.serving.late.isKernelCrowded() || !kept.budget.enter(kept, max(lateCost+int64(size), kept.budget.connCost)) {
 		return false
 	}
 	time.AfterFunc(delay, func() { _ = kept.Close() })

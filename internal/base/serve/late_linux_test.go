@@ -116,6 +116,19 @@ func TestLateAnswersAreBounded(t *testing.T) {
 	}
 }
 
+// The kernel limits their number, whatever their size. A machine with 16 GiB allows 65,536.
+func TestLateAnswersMayBeAsManyAsTheKernelAllows(t *testing.T) {
+	for _, maxOrphans := range []int64{1 << 14, 1 << 16} {
+		late := newLateBudget(PublicMemory(0), maxOrphans)
+		late.orphans = func() int64 { return 0 }
+		for c := (&conn{budget: late.budget, serving: &serving{late: late}}); c.payForLate(2000, time.Hour); {
+		}
+		if got := late.connections(); got < maxOrphans*7/10 || got > maxOrphans*3/4 {
+			t.Errorf("%d answers are late, where the kernel allows %d", got, maxOrphans)
+		}
+	}
+}
+
 // BenchmarkAnswer has both ends of a call on a connection of its own, so the difference is what counts.
 func BenchmarkAnswer(b *testing.B) {
 	for name, delay := range map[string]time.Duration{"at once": 0, "late": 100 * time.Millisecond} {

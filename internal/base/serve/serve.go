@@ -75,7 +75,7 @@ func (s Server) Listen() (*Listener, error) {
 		return nil, err
 	}
 	s.Monitor.watch(s.Name, b)
-	late := newLateBudget(s.Memory)
+	late := newLateBudget(s.Memory, maxOrphans())
 	s.Monitor.watchLate(s.Name, late.budget)
 	return &Listener{ln, s, b, late}, nil
 }
