@@ -169,7 +169,7 @@ func (s *Server) pollOrder(c *call, o *order.Order) (response, error) {
 	news := s.room.join() // before looking, so that no change is missed
 	out := s.showOrder(c.Context(), o)
 	if out.retryAfter > 0 {
-		out.held, out.late = &heldPoll{o.ID, news, c.deadline}, s.lateFor(c, out.retryAfter)
+		out.held, out.late = &heldPoll{o.ID, news, c.deadline}, s.lateFor(c, o, out.retryAfter)
 	}
 	return out, nil
 }

@@ -106,6 +106,9 @@ type heldPoll struct {
 func (s *Server) putOff(w http.ResponseWriter, r *http.Request, out response) {
 	answer := func(w http.ResponseWriter) { s.answer(w, r.Pattern, true, out, nil) }
 	switch mayBeLate := s.Config.HeldPolls == 0; { // The setting may be all that a proxy can keep open.
+	case out.late <= 0:
+		w.Header().Set("Connection", "close")
+		answer(w)
 	case out.held != nil && (out.late <= holdPoll || !mayBeLate) && s.park(w, r, out.held):
 	case mayBeLate:
 		if out.held != nil { // Its Retry-After is an appointment.
@@ -117,22 +120,26 @@ func (s *Server) putOff(w http.ResponseWriter, r *http.Request, out response) {
 	}
 }
 
-// patientClients poll every second or two whatever they are told, but wait for an answer for as
-// long as its bytes keep coming. These begin their User-Agent.
-var patientClients = []string{"CertbotACMEClient/", "dehydrated/"}
+// longestLate is as long as an answer may take. Its instalments wait in the kernel's memory.
+const longestLate = 2 * time.Minute
 
-// lateFor returns how long to take over telling a client that its order still waits for a batch.
-// A large crowd gets slower answers, so that its polls take only a small part of the CPU.
-func (s *Server) lateFor(c *call, untilNews time.Duration) time.Duration {
-	const (
-		share   = 16 // the crowd polls at this fraction of Rate
-		longest = 2 * time.Minute
+// lateFor returns how long to take over telling a client that its order still waits. While no
+// news can come, that is whatever costs least with its software.
+func (s *Server) lateFor(c *call, o *order.Order, untilNews time.Duration) time.Duration {
+	var (
+		late, next = min(time.Until(c.deadline), untilNews), s.published()
+		is         = func(software string) bool { return strings.Contains(c.UserAgent(), software) }
 	)
-	late := time.Until(c.deadline)
-	if slices.ContainsFunc(patientClients, func(name string) bool { return strings.HasPrefix(c.UserAgent(), name) }) {
-		late = max(late, min(time.Duration(s.room.book(s.published(), 0))*share*time.Second/time.Duration(s.Rate), longest))
+	switch {
+	case !o.IsFinalized(), next > o.Due+1, next > o.Due && s.room.age(o.Due) < lastSignatures:
+		// Its receipt, or a last signature, may come at any time.
+	case is("CertbotACMEClient/"), is("dehydrated/"):
+		// They poll every second or two, but wait for an answer for as long as its bytes keep coming.
+		return max(late, min(s.untilClose()+s.headStart()+s.queue(s.anyTurn()), longestLate))
+	case is("xenolf-acme/") && s.untilClose() > longestLate:
+		return 0 // lego polls only 60 times, however long it waits.
 	}
-	return min(late, untilNews)
+	return late
 }
 
 // park answers a poll when there is news or at its deadline, and reports whether there
@@ -199,24 +206,31 @@ func (s *Server) appointment() time.Duration { return s.untilTurn(s.room.book(s.
 // untilNews returns the Retry-After of any other order that is waiting. After two batches it can
 // only be waiting for a signature.
 func (s *Server) untilNews(o *order.Order) time.Duration {
-	wait := s.untilTurn(rand.N(1 + s.room.book(s.published(), 0)))
+	wait := s.untilTurn(s.anyTurn())
 	if o.IsFinalized() && s.published() > o.Due+1 {
 		return min(wait, lastSignatures)
 	}
 	return wait
 }
 
+func (s *Server) anyTurn() int { return rand.N(1 + s.room.book(s.published(), 0)) }
+
 // untilTurn returns a Retry-After that reaches past the next publication. Some
 // clients poll only once after a long sleep, so it errs on the late side: for an
 // hourly CA, the first turn is one to two minutes after the close.
 func (s *Server) untilTurn(turn int) time.Duration {
-	const share = 4 // owners come back at this fraction of Rate
-	var (
-		margin     = min(max(s.Policy.Period/60, time.Second), time.Minute)
-		untilClose = s.Policy.Close(s.published()).Sub(s.Now())
-		queue      = time.Duration(turn) * share * time.Second / time.Duration(s.Rate)
-	)
-	// More than a period until the close would be a wrong clock, and a queue that
-	// long would never end.
-	return min(max(untilClose, 0), s.Policy.Period) + jitter(margin) + queue%s.Policy.Period
+	margin := min(max(s.Policy.Period/60, time.Second), time.Minute)
+	return s.untilClose() + max(jitter(margin), margin+s.queue(turn))
+}
+
+// untilClose is at most a period, since more would be a wrong clock.
+func (s *Server) untilClose() time.Duration {
+	return min(max(s.Policy.Close(s.published()).Sub(s.Now()), 0), s.Policy.Period)
+}
+
+// queue returns how long the owners before a turn take to come back.
+func (s *Server) queue(turn int) time.Duration {
+	const share = 4 // they come at this fraction of Rate
+	// A queue longer than the period would never end.
+	return time.Duration(turn) * share * time.Second / time.Duration(s.Rate) % s.Policy.Period
 }

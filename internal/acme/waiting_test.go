@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 )
@@ -62,25 +63,38 @@ func TestHeldPollsLeaveInTurnAfterPublication(t *testing.T) {
 	})
 }
 
-func TestLargeCrowdGetsSlowerAnswersIfItsClientsAllowThem(t *testing.T) {
+func TestPollWithNoNewsIsPutOffAsItsClientAllows(t *testing.T) {
+	const certbot, dehydrated, lego = "CertbotACMEClient/2.1.0 (certbot; Debian)", "dehydrated/0.7.0 curl/7.88.1", "lego-cli/4.9.1 xenolf-acme/4.9.1"
 	inWorld(t, Config{}, func(w *world) {
 		a, s := w.owner(), w.operator(1).server
-		o := w.finalized(a, "a.test")
-		w.room.Store(new(serve.Fair))
-		expect := func(agent string, want time.Duration) {
+		o, closes := w.finalized(a, "a.test"), w.policy.Close(s.published())
+		w.room.Store(new(serve.Ample))
+		expect := func(agent string, late, held time.Duration) *acmeclient.Response {
 			t.Helper()
-			w.ok(a.Poll(acmeclient.With(w.ctx, acmeclient.Manner{Agent: agent}), o))
-			if got := time.Duration(w.late.Load()); got != want || o.Status != statusProcessing {
-				t.Errorf("%s hears %q after %v, want %v", agent, o.Status, got, want)
+			start := time.Now()
+			resp := must(a.Post(acmeclient.With(w.ctx, acmeclient.Manner{Agent: agent}), o.URL, nil, o))
+			got := time.Duration(w.late.Load())
+			if took := time.Since(start); got.Round(time.Second) != late || took-got != held || o.Status != statusProcessing {
+				t.Errorf("%s hears %q after %v, of which %v late", agent, o.Status, took, got)
 			}
+			return resp
 		}
-		expect("CertbotACMEClient/2.1.0 (certbot; Debian)", holdPoll)
-		s.room.book(s.published(), 5*s.Rate-1)
-		expect("CertbotACMEClient/2.1.0 (certbot; Debian)", 80*time.Second)
-		s.room.book(s.published(), 100*s.Rate)
-		expect("lego-cli/4.9.1 xenolf-acme/4.9.1", holdPoll)
-		w.room.Store(new(serve.Ample)) // To park it would bring it back sooner.
-		expect("dehydrated/0.7.0 curl/7.88.1", 2*time.Minute)
+		expect(certbot, longestLate, 0)
+		expect(dehydrated, longestLate, 0)
+		expect("another", 0, holdPoll)
+		if expect(lego, 0, 0).Header.Get("Connection") != "close" {
+			t.Error("lego keeps a file while it sleeps")
+		}
+		time.Sleep(time.Until(closes) - longestLate)
+		expect(lego, 0, holdPoll)
+		expect(certbot, time.Until(closes)+s.headStart(), 0)
+		expect(certbot, 0, holdPoll) // The batch is overdue, and may come at any time.
+
+		w.publish()
+		w.statuses[o.Request] = &api.Status{State: api.Included, Batch: &o.Receipt.Batch, MissingSigners: operators(7)}
+		expect(certbot, 0, holdPoll)
+		time.Sleep(lastSignatures)
+		expect(certbot, longestLate, 0)
 	})
 }
 

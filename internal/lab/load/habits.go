@@ -51,7 +51,10 @@ func habitsOf(c scenario.Client, period time.Duration) habits {
 		}
 	case scenario.Lego:
 		// A sixtieth of the timeout that docs/acme.md gives for a period of an hour.
-		return habits{oneByOne: true, tidy: true, poll: 5 * time.Second, backsOff: true, ownPace: period * 140 / 3600}
+		return habits{
+			oneByOne: true, tidy: true, poll: 5 * time.Second, backsOff: true, ownPace: period * 140 / 3600,
+			Manner: acmeclient.Manner{Agent: "lego-cli/4.9.1 xenolf-acme/4.9.1"},
+		}
 	case scenario.Dehydrated:
 		return habits{
 			oneByOne: true, tidy: true, firstPoll: time.Second, poll: time.Second, ownPace: 2 * time.Second,
