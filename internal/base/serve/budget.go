@@ -192,6 +192,19 @@ func (b *budget) mayAccept() bool {
 	return !behind && b.files.MayAccept()
 }
 
+// shed closes a connection that has long been silent, if there is one. Those may fit
+// the budget, and yet have the last of the process's files.
+func (b *budget) shed() bool {
+	b.mu.Lock()
+	victim := b.victim(nil, time.Now().Add(-settled))
+	if victim != nil {
+		b.release(victim)
+		b.evicted++
+	}
+	b.mu.Unlock()
+	return victim != nil && victim.Conn.Close() == nil
+}
+
 func (b *budget) connections() int64 {
 	b.mu.Lock()
 	defer b.mu.Unlock()

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -192,6 +193,27 @@ func TestNoConnectionIsTakenWhileTheProcessIsShortOfFiles(t *testing.T) {
 	if _, err := ln.Accept(); !errors.Is(err, net.ErrClosed) {
 		t.Errorf("Accept ended with %v, and not with the listener", err)
 	}
+}
+
+func TestSilentConnectionsGiveUpTheLastFiles(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, dialed := newBudget(1<<30, false), make(pipes)
+		_, silent := net.Pipe()
+		_, inCall := net.Pipe()
+		b.admit(silent)
+		b.admit(inCall).setWaiting(forHead, false)
+		b.files = 1
+		ln := &listener{Listener: dialed, budget: b}
+		go func() { _, _ = ln.Accept() }()
+		for _, want := range []int64{2, 1} {
+			if time.Sleep(settled * 2 / 3); b.connections() != want {
+				t.Errorf("%d connections are open, want %d", b.connections(), want)
+			}
+		}
+		_ = ln.Close()
+		close(dialed)
+		time.Sleep(time.Second)
+	})
 }
 
 func TestNoConnectionIsTakenWhileUnansweredCallsFillTheBudget(t *testing.T) {

@@ -49,7 +49,9 @@ func (l *listener) Close() error {
 func (l *listener) Accept() (net.Conn, error) {
 	for {
 		for !l.budget.mayAccept() && !l.closed.Load() {
-			time.Sleep(5 * time.Millisecond)
+			if !l.budget.shed() {
+				time.Sleep(5 * time.Millisecond)
+			}
 		}
 		raw, err := l.Listener.Accept()
 		if err != nil {
@@ -60,7 +62,7 @@ func (l *listener) Accept() (net.Conn, error) {
 			_ = raw.Close() // nothing was written
 			continue
 		}
-		limitUnsent(raw)
+		tune(raw)
 		if l.tls != nil {
 			return stream{tls.Server(c, l.tls), c}, nil
 		}
@@ -68,13 +70,15 @@ func (l *listener) Accept() (net.Conn, error) {
 	}
 }
 
-// limitUnsent keeps the kernel from taking megabytes for a client that reads nothing.
-// What is on its way is not limited, so a distant client is no slower.
-func limitUnsent(c net.Conn) {
+// tune keeps the kernel from taking megabytes for a client that reads nothing. What is on its
+// way is not limited, so a distant client is no slower. It also stops Go's keep-alive probes,
+// which cost a held poll two packets, and find nothing that the server's own deadlines do not.
+func tune(c net.Conn) {
 	tcp, ok := c.(*net.TCPConn)
 	if !ok {
 		return
 	}
+	_ = tcp.SetKeepAlive(false) // or the client has gone
 	if raw, err := tcp.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) { // where either fails, the kernel's own limit holds
 			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, freeWrite)
