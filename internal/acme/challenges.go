@@ -55,15 +55,13 @@ func (s *Server) authorization(c *call, o *order.Order) (response, error) {
 			return response{}, err
 		}
 	}
-	if len(c.payload) > 0 || o.Authzs[id.Name].State == order.Processing {
-		if o, err = s.awaitOutcome(c, id, c.deadline); err != nil {
-			return response{}, err
-		}
+	show := func(o *order.Order) response {
+		return response{body: &authzObject{s.showChallenge(o, id.Name, 0), s.authzStatus(o, id.Name), o.Expiry(s.newest())}}
 	}
-
-	out := response{body: &authzObject{s.showChallenge(o, id.Name, 0), s.authzStatus(o, id.Name), o.Expiry(s.newest())}}
-	out.retryAfter, out.late = s.whileProcessing(c, o.Authzs[id.Name])
-	return out, nil
+	if len(c.payload) == 0 && o.Authzs[id.Name].State != order.Processing {
+		return show(o), nil
+	}
+	return s.awaitOutcome(c, id, c.deadline, show)
 }
 
 func (s *Server) authzStatus(o *order.Order, name int) string {
@@ -110,15 +108,9 @@ func (s *Server) challenge(c *call, o *order.Order) (response, error) {
 			return response{}, err
 		}
 	}
-	o, err = s.awaitOutcome(c, id, deadline)
-	if err != nil {
-		return response{}, err
-	}
-	out := response{body: new(s.showChallenge(o, id.Name, methods[i])), up: s.base() + pathAuthz + id.String()}
-	if out.retryAfter, out.late = s.whileProcessing(c, o.Authzs[id.Name]); out.retryAfter > 0 && len(c.payload) > 0 {
-		out.retryAfter, out.late = firstRetry, 0
-	}
-	return out, nil
+	return s.awaitOutcome(c, id, deadline, func(o *order.Order) response {
+		return response{body: new(s.showChallenge(o, id.Name, methods[i])), up: s.base() + pathAuthz + id.String()}
+	})
 }
 
 // startChallenge has the operators try a challenge at the order's turn, unless the authorization has had one.
@@ -135,24 +127,6 @@ func (s *Server) startChallenge(c *call, o *order.Order, id order.AuthzID, metho
 func isPending(a order.Authz) bool { return a.State == order.Pending }
 
 func sourceOf(r *http.Request) string { return source.Of(r.RemoteAddr).String() }
-
-// awaitOutcome returns the order once the challenge, if one is in progress, has its
-// outcome, or at the deadline.
-func (s *Server) awaitOutcome(c *call, id order.AuthzID, deadline time.Time) (*order.Order, error) {
-	for {
-		o, changed, err := s.Orders.Poll(id, sourceOf(c.Request))
-		if changed == nil || !time.Now().Before(deadline) {
-			return o, err
-		}
-		// One that is held to the end polls once more, which shows that its client is there.
-		if (!s.mayHold(c) || !s.hold(c.Context(), changed, deadline)) && time.Now().Before(deadline) {
-			if c.Context().Err() != nil {
-				s.Orders.HangUp(o.ID)
-			}
-			return o, nil
-		}
-	}
-}
 
 // mayHold reports whether the listener has room to hold a poll. Accounts that fail wait longest, and get the least.
 func (s *Server) mayHold(c *call) bool {
@@ -183,23 +157,4 @@ func (s *Server) showChallenge(o *order.Order, name int, method request.Method) 
 		object.outcome, object.failure = statusInvalid, abandoned("the order expired before the operators could try it")
 	}
 	return object
-}
-
-// whileProcessing returns the Retry-After of a poll, and how late its answer should be. One that
-// could not be held must not come straight back, or a backlog would bring the calls that make it grow.
-// And certbot's 30 polls must outlast the line and the challenge. So the pause grows with the wait.
-func (s *Server) whileProcessing(c *call, authz order.Authz) (retryAfter, late time.Duration) {
-	left := time.Until(c.deadline)
-	switch {
-	case authz.State != order.Processing:
-		return 0, 0
-	case left <= 0:
-		return time.Second, 0
-	}
-	pause := min(max(s.Now().Sub(time.Unix(authz.At, 0)), firstRetry), holdPoll)
-	if s.mayHold(c) { // It is held_polls that is short.
-		return pause, 0
-	}
-	// There may be no room to be late either, and Retry-After alone must then make the 30 polls last.
-	return pause * 2 / 3, min(pause, left)
 }

@@ -38,6 +38,8 @@ type response struct {
 	held *heldPoll
 	// late is how long the answer should take to arrive, in place of being held.
 	late time.Duration
+	// untilBatch says that its client waits for a batch, and should take no file meanwhile.
+	untilBatch bool
 }
 
 // A chain is certificates in PEM.
@@ -99,13 +101,9 @@ func (s *Server) serve(h handler, methods []string) http.HandlerFunc {
 			err = newProblem(http.StatusMethodNotAllowed, typeMalformed, "this resource takes only %s", allow)
 		}
 
-		switch {
-		case err != nil:
-		case out.held != nil || out.late > 0:
+		if err == nil && (out.held != nil || out.late > 0) {
 			s.putOff(w, r, out)
 			return
-		case out.retryAfter > 0 && strings.HasPrefix(r.Pattern, pathFinalize):
-			header.Set("Connection", "close") // A client that waits for a batch should take no file meanwhile.
 		}
 		s.answer(w, r.Pattern, r.Method == http.MethodPost || r.URL.Path == pathNewNonce, out, s.asProblem(r.Context(), r.Pattern, err))
 	}
@@ -179,6 +177,9 @@ func (out response) write(w http.ResponseWriter) {
 			header.Add("Link", link(l[0], l[1]))
 		}
 	}
+	if out.untilBatch {
+		header.Set("Connection", "close")
+	}
 	if out.retryAfter > 0 {
 		header.Set("Retry-After", strconv.Itoa(int((out.retryAfter+time.Second-1)/time.Second)))
 	}
@@ -210,32 +211,6 @@ func (out response) write(w http.ResponseWriter) {
 }
 
 func link(url, relation string) string { return "<" + url + `>;rel="` + relation + `"` }
-
-// hold keeps a poll of a challenge open until news is closed, which it reports, or until the
-// deadline. It returns at once if too many are held.
-func (s *Server) hold(ctx context.Context, news <-chan struct{}, deadline time.Time) bool {
-	if news == nil || !time.Now().Before(deadline) || !s.held.TryAcquire(1) {
-		return false
-	}
-	defer s.held.Release(1)
-	s.metrics.held.Inc()
-	defer s.metrics.held.Dec()
-
-	var leaving <-chan struct{}
-	if relay := RelayOf(ctx); relay != nil {
-		leaving = relay.Leaving()
-	}
-	timeout := time.NewTimer(time.Until(deadline))
-	defer timeout.Stop()
-	select {
-	case <-news:
-		return true
-	case <-timeout.C:
-	case <-leaving:
-	case <-ctx.Done():
-	}
-	return false
-}
 
 // jitter returns between d and twice d, so that clients do not come back together.
 func jitter(d time.Duration) time.Duration { return d + rand.N(d) }

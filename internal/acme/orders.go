@@ -158,20 +158,9 @@ func (s *Server) pollOrder(c *call, o *order.Order) (response, error) {
 	}
 	if i := slices.IndexFunc(o.Authzs, func(a order.Authz) bool { return a.State == order.Processing }); i >= 0 {
 		// Some clients poll the order in place of its authorizations.
-		o, err := s.awaitOutcome(c, order.AuthzID{Order: o.ID, Name: i}, time.Now())
-		if err != nil {
-			return response{}, err
-		}
-		out := s.showOrder(c.Context(), o)
-		out.retryAfter, out.late = s.whileProcessing(c, o.Authzs[i])
-		return out, nil
+		return s.awaitOutcome(c, order.AuthzID{Order: o.ID, Name: i}, time.Now(), func(o *order.Order) response { return s.showOrder(c.Context(), o) })
 	}
-	news := s.room.join() // before looking, so that no change is missed
-	out := s.showOrder(c.Context(), o)
-	if out.retryAfter > 0 {
-		out.held, out.late = &heldPoll{o.ID, news, c.deadline}, s.lateFor(c, o, out.retryAfter)
-	}
-	return out, nil
+	return s.awaitBatch(c, o), nil
 }
 
 func (s *Server) showOrder(ctx context.Context, o *order.Order) response {
@@ -195,7 +184,7 @@ func (s *Server) showOrder(ctx context.Context, o *order.Order) response {
 		case failure != nil:
 			object.status, object.failure = statusInvalid, failure
 		default:
-			out.retryAfter = s.untilNews(o)
+			out.retryAfter, out.untilBatch = s.untilNews(o), true
 		}
 	}
 	// Clients take the ID for an acknowledgement, and an operator's own verdict is none.

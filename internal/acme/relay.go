@@ -21,8 +21,6 @@ type Relay interface {
 	Repeats() bool
 	// Began returns when the client began to wait, which for a repeat is before the first try.
 	Began() time.Time
-	// Leaving is closed when the worker is stopping, and wants no poll held.
-	Leaving() <-chan struct{}
 }
 
 type relayKey struct{}

@@ -24,10 +24,9 @@ func (k *worker) Vouches(key []byte) bool {
 	k.asked = append(k.asked, key)
 	return k.vouches
 }
-func (k *worker) Began() time.Time         { return time.Now().Add(-k.lost) }
-func (k *worker) Spent()                   { k.spent++ }
-func (k *worker) Repeats() bool            { return k.repeats }
-func (k *worker) Leaving() <-chan struct{} { return nil }
+func (k *worker) Began() time.Time { return time.Now().Add(-k.lost) }
+func (k *worker) Spent()           { k.spent++ }
+func (k *worker) Repeats() bool    { return k.repeats }
 
 func (k *worker) RoundTrip(r *http.Request) (*http.Response, error) {
 	return k.world.RoundTrip(r.WithContext(WithRelay(r.Context(), k)))

@@ -4,16 +4,13 @@ import (
 	"context"
 	"maps"
 	"math/rand/v2"
-	"net/http"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/base/pace"
-	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
-	"github.com/lantern-trust/lantern/mtc"
 )
 
 // All the owners of a batch wait for one moment. If they came for their
@@ -94,30 +91,29 @@ func (r *waitingRoom) age(batch uint64) time.Duration {
 	return time.Since(r.publishedAt[batch])
 }
 
-// A heldPoll is all that is kept of a poll while it waits. There may be tens of thousands.
-type heldPoll struct {
-	order    mtc.Hash
-	news     context.Context
-	deadline time.Time
-}
-
-// putOff keeps a client from coming straight back, since some ignore Retry-After. A parked poll
-// gets its news sooner, but keeps a file open. Beyond those, the answer is made now and arrives late.
-func (s *Server) putOff(w http.ResponseWriter, r *http.Request, out response) {
-	answer := func(w http.ResponseWriter) { s.answer(w, r.Pattern, true, out, nil) }
-	switch mayBeLate := s.Config.HeldPolls == 0; { // The setting may be all that a proxy can keep open.
-	case out.late <= 0:
-		w.Header().Set("Connection", "close")
-		answer(w)
-	case out.held != nil && (out.late <= holdPoll || !mayBeLate) && s.park(w, r, out.held):
-	case mayBeLate:
-		if out.held != nil { // Its Retry-After is an appointment.
-			out.retryAfter = max(out.retryAfter-out.late, min(out.retryAfter, time.Second))
-		}
-		serve.AnswerLate(w, r, out.late, answer)
-	default:
-		answer(w)
+// awaitBatch shows an order. If that still waits for its batch, the answer is to be put off.
+func (s *Server) awaitBatch(c *call, o *order.Order) response {
+	poll := &heldPoll{order: o.ID, deadline: c.deadline, news: s.room.join()} // before looking, so that no change is missed
+	out := s.showOrder(c.Context(), o)
+	if out.untilBatch {
+		out.late = s.lateFor(c, o, out.retryAfter)
 	}
+	if out.late <= 0 {
+		return out
+	}
+	out.held, poll.look = poll, func() (response, error) {
+		poll.news = s.room.join()
+		o, err := s.Orders.Store.Order(poll.order)
+		if err != nil {
+			return response{}, err
+		}
+		out := s.showOrder(context.Background(), o)
+		if out.untilBatch { // Some clients sleep for minutes after any answer, so news of others is none.
+			out.held = poll
+		}
+		return out, nil
+	}
+	return out
 }
 
 // longestLate is as long as an answer may take. Its instalments wait in the kernel's memory.
@@ -140,41 +136,6 @@ func (s *Server) lateFor(c *call, o *order.Order, untilNews time.Duration) time.
 		return 0 // lego polls only 60 times, however long it waits.
 	}
 	return late
-}
-
-// park answers a poll when there is news or at its deadline, and reports whether there
-// was room for that.
-func (s *Server) park(w http.ResponseWriter, r *http.Request, poll *heldPoll) bool {
-	if serve.RoomFor(r.Context()) < serve.Ample || !s.held.TryAcquire(1) {
-		return false
-	}
-	s.metrics.held.Inc()
-	until, cancel := context.WithDeadline(poll.news, poll.deadline)
-	leave := func() {
-		cancel()
-		s.metrics.held.Dec()
-		s.held.Release(1)
-	}
-	parked := serve.Park(until, w, r, func(w http.ResponseWriter, last bool) context.Context {
-		cancel()
-		ctx, news, out := context.Background(), s.room.join(), response{}
-		o, err := s.Orders.Store.Order(poll.order)
-		if err == nil {
-			out = s.showOrder(ctx, o)
-		}
-		// Some clients sleep for minutes after any answer, so news of others is none.
-		if out.retryAfter > 0 && !last && time.Now().Before(poll.deadline) {
-			until, cancel = context.WithDeadline(news, poll.deadline)
-			return until
-		}
-		leave()
-		s.answer(w, pathOrder, true, out, s.asProblem(ctx, pathOrder, err))
-		return nil
-	})
-	if !parked {
-		leave()
-	}
-	return parked
 }
 
 // releasePolls empties the waiting room after each change, until ctx ends. It first

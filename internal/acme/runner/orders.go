@@ -194,9 +194,9 @@ func (s *Orders) Start(ctx context.Context, o *order.Order, name int, method req
 	})
 }
 
-// Poll returns an order and, if the challenge is in progress, a channel that is closed at its
-// end, or sooner. It keeps the order in line for a client at the given source.
-func (s *Orders) Poll(id order.AuthzID, source string) (o *order.Order, changed <-chan struct{}, err error) {
+// Poll returns an order and, if the challenge is in progress, a context that ends with
+// it, or sooner. It keeps the order in line for a client at the given source.
+func (s *Orders) Poll(id order.AuthzID, source string) (o *order.Order, changed context.Context, err error) {
 	inProgress := func() bool {
 		if o, err = s.Store.Order(id.Order); err == nil && !o.IsOwn() { // it has been cleared
 			err = order.ErrUnknown
@@ -225,16 +225,18 @@ func (s *Orders) PastTrying(o *order.Order) bool {
 // A watch is shared by the polls of one name of an order.
 type watch struct {
 	name int
-	over chan struct{}
+	over context.Context
+	end  context.CancelFunc
 }
 
 // watch needs mu.
-func (s *Orders) watch(id order.AuthzID) <-chan struct{} {
+func (s *Orders) watch(id order.AuthzID) context.Context {
 	watches := s.watches[id.Order]
 	if i := slices.IndexFunc(watches, func(w watch) bool { return w.name == id.Name }); i >= 0 {
 		return watches[i].over
 	}
-	w := watch{id.Name, make(chan struct{})}
+	w := watch{name: id.Name}
+	w.over, w.end = context.WithCancel(context.Background())
 	s.watches[id.Order] = append(watches, w)
 	return w.over
 }
@@ -244,7 +246,7 @@ func (s *Orders) endWatches(id mtc.Hash, isOver func(name int) bool) {
 	left := slices.DeleteFunc(s.watches[id], func(w watch) bool {
 		over := isOver(w.name)
 		if over {
-			close(w.over)
+			w.end()
 		}
 		return over
 	})

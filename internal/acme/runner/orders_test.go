@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -46,14 +47,7 @@ func TestPeersAndResultsDoNotQueueBehindClients(t *testing.T) {
 func TestAPollIsWokenOnlyByItsOwnName(t *testing.T) {
 	s := &Orders{watches: map[mtc.Hash][]watch{}}
 	first, second := s.watch(order.AuthzID{Name: 0}), s.watch(order.AuthzID{Name: 1})
-	isOver := func(watch <-chan struct{}) bool {
-		select {
-		case <-watch:
-			return true
-		default:
-			return false
-		}
-	}
+	isOver := func(watch context.Context) bool { return watch.Err() != nil }
 	for _, states := range [][2]order.State{{order.Processing, order.Processing}, {order.Processing, order.Valid}, {order.Deactivated, order.Valid}} {
 		s.settle(&order.Ready{Orders: []*order.Order{{Authzs: []order.Authz{{State: states[0]}, {State: states[1]}}}}})
 		if isOver(first) != (states[0] != order.Processing) || isOver(second) != (states[1] != order.Processing) {

@@ -151,8 +151,8 @@ func TestParkedCallsLeaveRoomForPollsAndThoseForOthers(t *testing.T) {
 	rooms := make(chan Room)
 	f := start(t, Server{}, func(w http.ResponseWriter, r *http.Request) {
 		room := RoomFor(r.Context())
-		parked := Park(t.Context(), w, r, func(http.ResponseWriter, bool) context.Context { return nil })
-		if parked != (room == Ample) {
+		parked := Park(t.Context(), w, r, func(http.ResponseWriter, error) context.Context { return nil })
+		if parked != (room >= Fair) {
 			t.Errorf("with room %d, parked: %v", room, parked)
 		}
 		if rooms <- room; !parked {

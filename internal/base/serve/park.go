@@ -1,97 +1,200 @@
 package serve
 
 import (
-	"bufio"
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"io"
 	"net"
 	"net/http"
 	"net/url"
+	"os"
+	"strings"
+	"sync"
 	"time"
 )
 
-// What a parked call costs: its connection, and no goroutine or buffer of net/http's.
+// What a parked call costs: its connection and a shallow stack, and no buffer of net/http's.
 const (
-	plainParkedCost  = 4 << 10
-	secureParkedCost = 10 << 10
+	plainParkedCost  = 8 << 10
+	secureParkedCost = 14 << 10
 )
 
-// A Waker goes on with a parked call. It answers on w and returns nil, or, unless this
-// is its last chance, writes nothing and returns what to wait for next.
-type Waker func(w http.ResponseWriter, last bool) (until context.Context)
+// ErrHungUp is why a parked call ends if its client has left.
+var ErrHungUp = errors.New("the client has hung up")
+
+// A Waker goes on with a parked call. It answers on w and returns nil, or writes nothing and
+// returns what to wait for next. It must answer if there is a reason to end.
+type Waker func(w http.ResponseWriter, end error) (until context.Context)
 
 // Park keeps a call open, at a small part of the cost of a handler that waits. The
 // handler must have read the body, and must return if Park reports true. When until
-// ends or the server stops, wake is called on a goroutine of its own, with the
-// headers that w had. The connection is closed after the answer.
+// ends, the client hangs up or the server stops, wake is called on a goroutine of its
+// own, with the headers that w had. It should keep nothing of r.
 //
 // Park reports false if there is no room. Outside a [Server] it waits, and answers on w.
 func Park(until context.Context, w http.ResponseWriter, r *http.Request, wake Waker) bool {
 	c, ok := r.Context().Value(connKey{}).(*conn)
 	if !ok {
-		for ; until != nil; until = wake(w, r.Context().Err() != nil) {
+		for end := error(nil); until != nil; until = wake(w, end) {
 			select {
 			case <-until.Done():
 			case <-r.Context().Done():
+				end = ErrHungUp
 			}
 		}
 		return true
 	}
-	if c.serving == nil || c.budget.room(c) < Ample {
+	if c.serving == nil || c.budget.room(c) < Fair {
 		return false
 	}
-	p := &parked{serving: c.serving, method: r.Method, path: r.URL.Path, wake: wake, header: w.Header(), finish: c.deliver}
+	p := &parked{conn: c, method: r.Method, path: strings.Clone(r.URL.Path), wake: wake, header: w.Header()}
 	if c.courier != nil {
 		c.away.Store(true)
 		c.courier.Parked()
+		unwatch := context.AfterFunc(r.Context(), func() { p.end(ErrHungUp) })
+		p.finish = func(a *Answer) {
+			unwatch()
+			c.deliver(a)
+		}
 	} else {
-		client, _, err := http.NewResponseController(w).Hijack()
+		client, buffered, err := http.NewResponseController(w).Hijack()
 		if err != nil {
 			return false
 		}
-		p.finish = func(a *Answer) { a.sendLast(client) }
+		p.watch(client, !r.Close && r.ProtoAtLeast(1, 1) && buffered.Reader.Buffered() == 0)
 	}
 	c.rest(0)
+	p.unwatch = context.AfterFunc(c.serving.ctx, func() { p.end(context.Canceled) })
 	p.wait(until)
 	return true
 }
 
 type parked struct {
-	*serving
+	conn         *conn
 	method, path string
 	header       http.Header
 	wake         Waker
 	finish       func(*Answer) // with nil after a panic
+	unwatch      func() bool   // the server's end
+
+	mu        sync.Mutex
+	ended     error
+	interrupt func() // the present wait
+}
+
+// end has the call answered now.
+func (p *parked) end(why error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.ended = cmp.Or(p.ended, why); p.interrupt != nil {
+		p.interrupt()
+	}
 }
 
 func (p *parked) wait(until context.Context) {
-	until, stopWaiting := context.WithCancel(until)
-	unwatch := context.AfterFunc(p.ctx, stopWaiting)
-	context.AfterFunc(until, func() {
-		unwatch()
-		if answer, next := p.resume(); next != nil {
-			p.wait(next)
-		} else {
-			p.finish(answer)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	stop := context.AfterFunc(until, p.resume)
+	p.interrupt = func() {
+		if stop() {
+			go p.resume()
 		}
-	})
+	}
+	if p.ended != nil {
+		p.interrupt()
+	}
 }
 
-func (p *parked) resume() (answer *Answer, next context.Context) {
+func (p *parked) resume() {
+	if answer, next := p.ask(); next != nil {
+		p.wait(next)
+	} else {
+		p.unwatch()
+		p.finish(answer)
+	}
+}
+
+func (p *parked) ask() (answer *Answer, next context.Context) {
 	defer func() { _ = recover() }() // the guard has reported it
-	w := &Answer{header: p.header}
-	p.guard(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		next = p.wake(w, p.ctx.Err() != nil)
+	p.mu.Lock()
+	w, end := &Answer{header: p.header}, p.ended
+	p.mu.Unlock()
+	p.conn.serving.guard(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		next = p.wake(w, end)
 	})).ServeHTTP(w, &http.Request{Method: p.method, URL: &url.URL{Path: p.path}})
 	return w, next
+}
+
+// watch listens for the client to hang up. After the answer, it gives the connection back to
+// the server if that may be kept. It may not if a byte of the next call has been taken.
+func (p *parked) watch(client net.Conn, keep bool) {
+	silent := make(chan bool, 1)
+	go func() {
+		n, err := client.Read(make([]byte, 1))
+		stopped := errors.Is(err, os.ErrDeadlineExceeded)
+		if silent <- stopped; n == 0 && !stopped {
+			p.end(ErrHungUp)
+		}
+	}()
+	p.finish = func(a *Answer) {
+		c := p.conn
+		_ = client.SetReadDeadline(time.Unix(1, 0)) // or it is closed, which ends the read too
+		keep = <-silent && keep && a != nil && a.header.Get("Connection") != "close" && !c.serving.returned.isClosed() && c.budget.mayKeep()
+		if a == nil || a.send(client, keep) != nil || !keep {
+			_ = client.Close()
+			return
+		}
+		c.endCall()
+		c.serving.returned.put(client)
+	}
+}
+
+// returned is a listener that yields the connections of parked calls, once they are answered.
+type returned struct {
+	net.Listener // for its address
+	conns        chan net.Conn
+	open         context.Context
+	close        context.CancelFunc
+}
+
+func newReturned(to net.Listener) *returned {
+	open, cancel := context.WithCancel(context.Background())
+	return &returned{to, make(chan net.Conn), open, cancel}
+}
+
+func (r *returned) put(c net.Conn) {
+	select {
+	case r.conns <- c:
+	case <-r.open.Done():
+		_ = c.Close()
+	}
+}
+
+func (r *returned) isClosed() bool { return r.open.Err() != nil }
+
+func (r *returned) Accept() (net.Conn, error) {
+	select {
+	case c := <-r.conns:
+		return c, nil
+	case <-r.open.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (r *returned) Close() error {
+	r.close()
+	return nil
 }
 
 // serving is what a parked call or a late answer needs of the server that took it.
 type serving struct {
 	ctx   context.Context
 	guard func(http.Handler) http.Handler
-	late  *lateBudget // nil in a Relay
+	// These are nil in a Relay.
+	late     *lateBudget
+	returned *returned
 }
 
 // rest lowers c's cost to that of a call with no goroutine, which keeps some bytes.
@@ -123,21 +226,15 @@ func (a *Answer) WriteHeader(status int) { a.status = status }
 // Status returns the HTTP status.
 func (a *Answer) Status() int { return max(a.status, http.StatusOK) }
 
-// sendLast sends the answer, unless it is nil, and closes the connection.
-func (a *Answer) sendLast(to net.Conn) {
-	defer to.Close()
-	if a != nil {
-		a.send(to)
-	}
-}
-
-// send writes the answer as its connection's last.
-func (a *Answer) send(to io.Writer) {
+// send writes the answer, and says whether its connection is kept.
+func (a *Answer) send(to io.Writer, keep bool) error {
 	response := http.Response{
 		ProtoMajor: 1, ProtoMinor: 1, StatusCode: a.Status(), Header: a.header,
-		ContentLength: int64(a.Len()), Body: io.NopCloser(a), Close: true,
+		ContentLength: int64(a.Len()), Body: io.NopCloser(a), Close: !keep,
 	}
-	buffered := bufio.NewWriter(to)
-	_ = response.Write(buffered) // both fail only if the client has gone
-	_ = buffered.Flush()
+	var wire bytes.Buffer
+	wire.Grow(a.Len() + 512)
+	_ = response.Write(&wire) // a buffer takes anything
+	_, err := to.Write(wire.Bytes())
+	return err
 }

@@ -3,6 +3,7 @@ package serve
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -19,8 +20,8 @@ func TestParkedCallIsAnsweredAtItsNewsOrAtShutdown(t *testing.T) {
 	f := start(t, Server{Certificate: path, Key: path, Memory: 512 << 20}, func(w http.ResponseWriter, r *http.Request) {
 		word := r.URL.Path
 		w.Header().Set("Before", "kept")
-		parked <- Park(news, w, r, func(w http.ResponseWriter, last bool) context.Context {
-			if word == "/late" && !last {
+		parked <- Park(news, w, r, func(w http.ResponseWriter, end error) context.Context {
+			if word == "/late" && end == nil {
 				return context.Background()
 			}
 			if word == "/panic" {
@@ -49,5 +50,61 @@ func TestParkedCallIsAnsweredAtItsNewsOrAtShutdown(t *testing.T) {
 	f.stop()
 	if got := answer(late); got != "/late kept" || <-f.ended != nil {
 		t.Errorf("at shutdown, got %q", got)
+	}
+}
+
+// parkingServer parks each call for /park until there is news, and reports why it ended.
+func parkingServer(t *testing.T, s Server) (f *fixture, news <-chan context.CancelFunc, ends <-chan error) {
+	parked, ended := make(chan context.CancelFunc, 1), make(chan error, 1)
+	return start(t, s, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/park" {
+			_, _ = io.WriteString(w, "prompt")
+			return
+		}
+		until, release := context.WithCancel(context.Background())
+		Park(until, w, r, func(w http.ResponseWriter, end error) context.Context {
+			_, _ = io.WriteString(w, "news")
+			ended <- end
+			return nil
+		})
+		parked <- release
+	}), parked, ended
+}
+
+var getParked = strings.Replace(get, "/", "/park", 1)
+
+func TestParkedCallKeepsItsConnectionUntilItsClientHangsUp(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "pair.pem")
+	writePair(t, path, 1)
+	for _, pair := range []string{"", path} {
+		f, news, ends := parkingServer(t, Server{Certificate: pair, Key: pair})
+		client := f.send(t, "")
+		if pair != "" {
+			client = tls.Client(client, &tls.Config{InsecureSkipVerify: true})
+		}
+		for range 3 {
+			_, _ = io.WriteString(client, getParked)
+			(<-news)()
+			first, end := answer(client), <-ends
+			_, _ = io.WriteString(client, get)
+			if second := answer(client); first != "news" || end != nil || second != "prompt" {
+				t.Fatalf("got %q, with the end %v, and then %q", first, end, second)
+			}
+		}
+		_, _ = io.WriteString(client, getParked)
+		defer (<-news)()
+		if _ = client.Close(); !errors.Is(<-ends, ErrHungUp) {
+			t.Error("the call was not told that its client had left")
+		}
+	}
+}
+
+// What was sent behind a parked call has been read, so the client must be told to send it again.
+func TestParkedCallIsTheLastOfAPipeline(t *testing.T) {
+	f, news, _ := parkingServer(t, Server{})
+	client := f.send(t, getParked+get)
+	(<-news)()
+	if text, _ := io.ReadAll(client); !strings.Contains(string(text), "Connection: close") || !strings.HasSuffix(string(text), "news") {
+		t.Errorf("got %q", text)
 	}
 }

@@ -94,12 +94,14 @@ func (l *Listener) Serve(ctx context.Context, h http.Handler) error {
 	s := l.server
 	calls, endCalls := context.WithCancel(context.WithoutCancel(ctx))
 	defer endCalls()
-	parent := &serving{calls, func(h http.Handler) http.Handler { return s.Monitor.Guard(s.Name, h) }, l.late}
+	parent := &serving{calls, func(h http.Handler) http.Handler { return s.Monitor.Guard(s.Name, h) }, l.late, newReturned(l)}
 	server := &http.Server{
 		Handler:     source.Behind(s.Proxies, metered(parent.guard(h))),
 		BaseContext: func(net.Listener) context.Context { return calls },
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
-			unwrap(c).serving = parent
+			if unwrap(c).serving == nil {
+				unwrap(c).serving = parent
+			}
 			return context.WithValue(ctx, connKey{}, unwrap(c))
 		},
 		ConnState: func(c net.Conn, state http.ConnState) {
@@ -118,6 +120,7 @@ func (l *Listener) Serve(ctx context.Context, h http.Handler) error {
 	}
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(l.Listener) }()
+	go func() { _ = server.Serve(parent.returned) }() // which fails only when it is closed
 	select {
 	case err := <-failed:
 		return errors.Join(err, server.Close())
@@ -126,7 +129,7 @@ func (l *Listener) Serve(ctx context.Context, h http.Handler) error {
 	// Server.Shutdown would drop a call that arrives on a connection that is
 	// already accepted, and some clients do not try again.
 	server.SetKeepAlivesEnabled(false)
-	_ = l.Close()
+	_, _ = l.Close(), parent.returned.Close()
 	<-failed
 	l.awaitCalls(s.Linger)
 	endCalls()
@@ -166,8 +169,8 @@ type Room uint8
 const (
 	Full  Room = iota // none
 	Tight             // those for which [MayHold] is asked
-	Fair              // also polls whose clients will come back later
-	Ample             // also those that [Park] takes, which can be answered late instead
+	Fair              // also those that [Park] takes
+	Ample             // also polls that lose little if they are answered late instead
 )
 
 // RoomFor returns the room that there is for a call, given its context.

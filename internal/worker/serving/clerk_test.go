@@ -18,7 +18,7 @@ func TestACallGetsNothingOfAnother(t *testing.T) {
 		w.Header().Set("For-"+body, "yes")
 		switch body {
 		case "Parked":
-			parked <- serve.Park(until, w, r, func(http.ResponseWriter, bool) context.Context { return nil })
+			parked <- serve.Park(until, w, r, func(http.ResponseWriter, error) context.Context { return nil })
 		case "Refused":
 			http.Error(w, "a secret", http.StatusForbidden)
 		}

@@ -48,7 +48,7 @@ func (d *Door) post(w http.ResponseWriter, r *http.Request) {
 	for e.done.Err() == nil {
 		select {
 		case <-e.park:
-			if serve.Park(e.done, w, r, func(w http.ResponseWriter, _ bool) context.Context {
+			if serve.Park(e.done, w, r, func(w http.ResponseWriter, _ error) context.Context {
 				d.conclude(w, e)
 				return nil
 			}) {

@@ -188,8 +188,8 @@ func TestAClientThatLeavesEndsItsCall(t *testing.T) {
 func parker(news context.Context, parked *atomic.Int64) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Early", "yes")
-		if serve.Park(news, w, r, func(w http.ResponseWriter, last bool) context.Context {
-			fmt.Fprint(w, "last: ", last)
+		if serve.Park(news, w, r, func(w http.ResponseWriter, end error) context.Context {
+			fmt.Fprint(w, "last: ", end != nil)
 			return nil
 		}) {
 			parked.Add(1)
@@ -307,7 +307,7 @@ func TestAWorkerThatStopsAnswersAllItsCalls(t *testing.T) {
 			parker(t.Context(), &parked)(w, r)
 			return
 		}
-		<-acme.RelayOf(r.Context()).Leaving()
+		<-acme.RelayOf(r.Context()).(*visit).shift.parking.Done()
 		slow.Add(1)
 		<-release
 		fmt.Fprint(w, r.Context().Err())

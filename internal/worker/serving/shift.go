@@ -169,8 +169,6 @@ func (v *visit) settle(flag *bool) {
 
 func (v *visit) Began() time.Time { return v.began }
 
-func (v *visit) Leaving() <-chan struct{} { return v.shift.parking.Done() }
-
 func (v *visit) Parked() { v.shift.link.Send(&task{ID: v.id, Park: true}) }
 
 var answers = sync.Pool{New: func() any { return new(answer) }}

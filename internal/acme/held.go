@@ -1,0 +1,108 @@
+package acme
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/base/serve"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/mtc"
+)
+
+// A heldPoll is all that is kept of a poll while it waits. There may be tens of thousands,
+// so it must not refer to its call.
+type heldPoll struct {
+	order    mtc.Hash
+	news     context.Context
+	deadline time.Time
+	// look makes the answer again. If that is still to be held, it has renewed news.
+	look func() (response, error)
+}
+
+// putOff keeps a client from coming straight back, since some ignore Retry-After. A held poll
+// gets its news sooner, but keeps a file open. Beyond those, the answer is made now and arrives late.
+func (s *Server) putOff(w http.ResponseWriter, r *http.Request, out response) {
+	answer := func(w http.ResponseWriter) { s.answer(w, r.Pattern, true, out, nil) }
+	hasRoom := !out.untilBatch || serve.RoomFor(r.Context()) == serve.Ample // Polls of challenges come first.
+	switch mayBeLate := s.Config.HeldPolls == 0; {                          // The setting may be all that a proxy can keep open.
+	case out.held != nil && (out.late <= holdPoll || !mayBeLate) && hasRoom && s.hold(w, r, out.held):
+	case mayBeLate && out.late > 0:
+		if out.untilBatch { // Its Retry-After is an appointment.
+			out.retryAfter = max(out.retryAfter-out.late, min(out.retryAfter, time.Second))
+		}
+		serve.AnswerLate(w, r, out.late, answer)
+	default:
+		answer(w)
+	}
+}
+
+// hold answers a poll when there is news or at its deadline, and reports whether there
+// was room for that.
+func (s *Server) hold(w http.ResponseWriter, r *http.Request, poll *heldPoll) bool {
+	if !s.held.TryAcquire(1) {
+		return false
+	}
+	s.metrics.held.Inc()
+	pattern := r.Pattern
+	until, cancel := context.WithDeadline(poll.news, poll.deadline)
+	leave := func() {
+		cancel()
+		s.metrics.held.Dec()
+		s.held.Release(1)
+	}
+	parked := serve.Park(until, w, r, func(w http.ResponseWriter, end error) context.Context {
+		cancel()
+		out, err := poll.look()
+		if out.held != nil && end == nil && time.Now().Before(poll.deadline) {
+			until, cancel = context.WithDeadline(poll.news, poll.deadline)
+			return until
+		}
+		if leave(); errors.Is(end, serve.ErrHungUp) {
+			s.Orders.HangUp(poll.order)
+		}
+		s.answer(w, pattern, true, out, s.asProblem(context.Background(), pattern, err))
+		return nil
+	})
+	if !parked {
+		leave()
+	}
+	return parked
+}
+
+// awaitOutcome shows an order, and asks that the answer be held until a time while a challenge
+// is in progress. Each look also tells the line that the client is there.
+func (s *Server) awaitOutcome(c *call, id order.AuthzID, until time.Time, show func(*order.Order) response) (response, error) {
+	var (
+		source, deadline = sourceOf(c.Request), c.deadline
+		starts           = len(c.payload) > 0
+		poll             = &heldPoll{order: id.Order, deadline: until}
+		mayHold          = s.mayHold(c)
+	)
+	poll.look = func() (out response, err error) {
+		o, changed, err := s.Orders.Poll(id, source)
+		if err != nil {
+			return out, err
+		}
+		if out = show(o); changed != nil && mayHold && time.Now().Before(until) {
+			out.held, poll.news = poll, changed
+		}
+		// One that could not be held must not come straight back, or a backlog would bring the calls that make
+		// it grow. And certbot's 30 polls must outlast the line and the challenge. So the pause grows with the wait.
+		authz, left := o.Authzs[id.Name], time.Until(deadline)
+		switch pause := min(max(s.Now().Sub(time.Unix(authz.At, 0)), firstRetry), holdPoll); {
+		case authz.State != order.Processing:
+		case starts:
+			out.retryAfter = firstRetry
+		case left <= 0:
+			out.retryAfter = time.Second
+		case mayHold: // It is held_polls that is short.
+			out.retryAfter = pause
+		default: // There may be no room to be late either, and Retry-After alone must then make the 30 polls last.
+			out.retryAfter, out.late = pause*2/3, min(pause, left)
+		}
+		return out, nil
+	}
+	return poll.look()
+}
