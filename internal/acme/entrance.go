@@ -17,10 +17,10 @@ import (
 const (
 	// callsPerCore, in each round, keeps every core busy with some milliseconds of work.
 	callsPerCore = 64
-	// fewRounds is how many may wait while the listener is crowded.
+	// fewRounds is how many may wait while the listener has no room for more.
 	fewRounds = 4
-	// overdraftRounds, of new orders, is about as much work as can be done while their answers are on their way.
-	overdraftRounds = 40
+	// overdraftRounds, of new orders, is about a minute's work, which all stock clients outlast.
+	overdraftRounds = 160
 )
 
 // An entrance is where signed calls wait while the operator is behind. Go has no priorities,
@@ -92,11 +92,16 @@ func (e *entrance) nextRound() {
 
 // overdraw reports whether one more call may start something out of turn. That carries
 // a door through a burst for which it lacks the files, and soon ends if the load lasts.
-func (e *entrance) overdraw() bool {
+// Owners who have lately failed leave half of it to the others.
+func (e *entrance) overdraw(s line.Standing) bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	most := overdraftRounds * e.round
+	if e.overdrawn >= most || s == line.Failed && e.overdrawn >= most/2 {
+		return false
+	}
 	e.overdrawn++
-	return e.overdrawn <= overdraftRounds*e.round
+	return true
 }
 
 func (e *entrance) length() int {
@@ -119,8 +124,9 @@ func (s *Server) enter(c *call) error {
 	if s.entrance.tryEnter() {
 		return nil
 	}
-	source, standing := sourceOf(c.Request), line.UnderWay
+	source, standing, room := sourceOf(c.Request), line.UnderWay, serve.Tight
 	if starts(c.Request) {
+		room = serve.Ample // It must leave the files to the polls of orders under way.
 		standing = s.Orders.Line.Standing(line.Owner{Source: source, Account: c.claimedKey()})
 	}
 	// The signature is not checked yet, so an account's overrides are not the caller's.
@@ -128,9 +134,9 @@ func (s *Server) enter(c *call) error {
 	// A client can end the call's context, and must not get ahead by that.
 	ctx, cancel := context.WithDeadline(context.WithoutCancel(c.Context()), c.deadline)
 	defer cancel()
-	switch turn := s.entrance.enter(ctx, source, standing, weight, !serve.MayHold(ctx)); {
+	switch turn := s.entrance.enter(ctx, source, standing, weight, serve.RoomFor(ctx) < room); {
 	case turn, standing == line.UnderWay:
-	case standing != line.Failed && s.entrance.overdraw():
+	case s.entrance.overdraw(standing):
 		c.late = time.Until(c.deadline) // The rest of its order can wait, and with no file.
 	default:
 		return tryLater(s.pause(), "this operator is busy with orders that are under way")

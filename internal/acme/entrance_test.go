@@ -123,10 +123,11 @@ func TestBurstThatCannotWaitIsAnsweredLateForAWhile(t *testing.T) {
 		id, _ := account.IDOf(junk.URL)
 		w.desk.set(func() { w.desk.standings = map[string]line.Standing{id: line.Failed} })
 		w.slowDown(time.Second)
-		w.room.Store(new(serve.Full))
+		w.room.Store(new(serve.Fair)) // What is left is for polls.
+		const orders = 2*overdraftRounds + 20
 		burst := func(a *acmeclient.Account) (late, refused int32) {
 			var calls sync.WaitGroup
-			for range 100 {
+			for range orders {
 				calls.Go(func() {
 					start := time.Now()
 					if _, err := a.NewOrder(w.ctx, "a.test"); err != nil {
@@ -149,13 +150,13 @@ func TestBurstThatCannotWaitIsAnsweredLateForAWhile(t *testing.T) {
 			for e.tryEnter() {
 			}
 			time.Sleep(time.Minute)
-			if late, refused := burst(a); late != 2*overdraftRounds || refused != 100-late-2-2*fewRounds {
-				t.Errorf("of 100 orders, %d were answered late, and %d refused", late, refused)
+			if late, refused := burst(a); late != 2*overdraftRounds || refused != orders-late-2-2*fewRounds {
+				t.Errorf("of %d orders, %d were answered late, and %d refused", orders, late, refused)
 			}
 		}
 		time.Sleep(time.Minute)
-		if late, _ := burst(junk); late > 0 {
-			t.Errorf("%d orders of an account that keeps failing went out of turn", late)
+		if late, _ := burst(junk); late != overdraftRounds {
+			t.Errorf("%d orders of an account that has failed went out of turn, and not half of the overdraft", late)
 		}
 	})
 }
