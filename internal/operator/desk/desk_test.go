@@ -347,6 +347,20 @@ func TestStrangersStepAsideSoonerAtABusyHost(t *testing.T) {
 	})
 }
 
+func TestLineThatHasJustStoppedIsNotTakenToBeLong(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		owner := line.Owner{Source: "a", Account: "a"}
+		for range 100 {
+			o.Join(owner, []string{"a"}, true, func(bool) {})
+		}
+		time.Sleep(30 * time.Second)
+		early := o.Expect(owner)
+		if time.Sleep(90 * time.Second); early != time.Minute || o.Expect(owner) != 4*time.Minute {
+			t.Errorf("an owner is told to expect %v, and later %v", early, o.Expect(owner))
+		}
+	})
+}
+
 func TestDeskIsBusyForAWhileAfterWorkHasHadToWait(t *testing.T) {
 	inOffice(t, 0, func(o *office) {
 		want := func(when string, want bool) {

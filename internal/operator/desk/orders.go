@@ -56,11 +56,13 @@ func (d *Desk) grant(p *place) {
 	turn(true)
 }
 
-// Expect implements line.Orders.
+// Expect implements line.Orders. A line stands still for many seconds when silent sites have the
+// sockets, and then empties. So it is not taken to be over twice as long as it has lasted.
 func (d *Desk) Expect(o line.Owner) time.Duration {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.orders.Expect(time.Now(), o)
+	now := time.Now()
+	return min(d.orders.Expect(now, o), 2*d.orders.Age(now))
 }
 
 // Standing implements line.Orders.

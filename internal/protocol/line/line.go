@@ -87,6 +87,9 @@ func New[T any](size int, record *Record, weigh func(Owner) Weights) *Line[T] {
 // Len returns the number of places.
 func (l *Line[T]) Len() int { return l.flows.root.places }
 
+// Age returns for how long the line has not been empty.
+func (l *Line[T]) Age(now time.Time) time.Duration { return now.Sub(l.began) }
+
 // Find returns the place that a ticket is for, or nil.
 func (l *Line[T]) Find(t Ticket) *Place[T] { return l.tickets[t] }
 
