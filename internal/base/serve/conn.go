@@ -45,6 +45,7 @@ type conn struct {
 	diverted atomic.Pointer[bytes.Buffer] // takes what is written, if it is set
 
 	inCall      atomic.Bool
+	back        atomic.Bool  // from a parked call, and nothing has been read since
 	away        atomic.Bool  // its courier's call has been parked
 	headCost    atomic.Int64 // of what has been read since the last call
 	lastLines   atomic.Int64 // in what net/http last read into its buffer

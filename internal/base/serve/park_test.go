@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestParkedCallIsAnsweredAtItsNewsOrAtShutdown(t *testing.T) {
@@ -106,5 +107,21 @@ func TestParkedCallIsTheLastOfAPipeline(t *testing.T) {
 	(<-news)()
 	if text, _ := io.ReadAll(client); !strings.Contains(string(text), "Connection: close") || !strings.HasSuffix(string(text), "news") {
 		t.Errorf("got %q", text)
+	}
+}
+
+// A server that is stopping could only refuse the next call.
+func TestConnectionOfAParkedCallIsClosedAtShutdownLikeAnIdleOne(t *testing.T) {
+	f, news, _ := parkingServer(t, Server{Linger: time.Hour})
+	client := f.send(t, getParked)
+	(<-news)()
+	answer(client)
+	for f.used() != f.budget.connCost { // The test times out if it never comes back, or is never closed.
+		time.Sleep(time.Millisecond)
+	}
+	f.stop()
+	must(t, <-f.ended)
+	if got := answer(client); !strings.Contains(got, "EOF") {
+		t.Errorf("got %q", got)
 	}
 }

@@ -130,6 +130,7 @@ func (l *Listener) Serve(ctx context.Context, h http.Handler) error {
 	// already accepted, and some clients do not try again.
 	server.SetKeepAlivesEnabled(false)
 	_, _ = l.Close(), parent.returned.Close()
+	l.budget.closeReturned()
 	<-failed
 	l.awaitCalls(s.Linger)
 	endCalls()

@@ -34,6 +34,7 @@ func (s stream) Read(b []byte) (int, error) {
 	}
 	c.sealed.Store(0)
 	c.shaken.Store(true)
+	c.back.Store(false)
 	var lines int64
 	if len(b) > 1 && len(b) <= readAhead { // one byte is net/http watching for the client to go
 		lines = int64(bytes.Count(b[:n], []byte{'\n'}))
