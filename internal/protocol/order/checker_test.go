@@ -72,6 +72,20 @@ func TestCheckerTriesOnlyOrdersInDateForTheirOwnDoor(t *testing.T) {
 	}
 }
 
+// A close waits for verdicts that are owed, and a lying door could ask for one silent name after another.
+func TestDoorCannotKeepAVerdictWaiting(t *testing.T) {
+	c := newCast()
+	terms, m := c.draft(c.key, 0), c.operators[2].machine
+	first := c.ask(1, 2, terms, 0).Checks[0]
+	m.Judge(order.NewCase(c.policy, terms.Request(ordertest.NewKey("subject").SPKI, order.Proof{}.Marshal(c.policy))))
+	if ready := c.ask(1, 2, terms, 1); len(ready.Verdicts) > 0 {
+		t.Errorf("it does not wait for the name that it is trying: %+v", ready.Verdicts)
+	}
+	if m.Checked(first.Authz, request.Verdict{}); len(m.Ready().Verdicts) != 1 {
+		t.Error("the verdict waits for a name that was asked for after the finalize")
+	}
+}
+
 func TestPassServesOnlyItsOwnOperatorOrderAndNames(t *testing.T) {
 	c := newCast()
 	terms, twin := c.draft(c.key, 0), c.draft(c.key, 1)
