@@ -22,9 +22,10 @@ func (o *Operator) openDesk() {
 
 // load is what the node is told before each step.
 func (o *Operator) load() node.Load {
-	l := node.Load{Rations: o.rations, Fit: o.validator.Visits().Fit(), DiskFails: o.validator.DiskFails() || o.acme.Orders.DiskFails(), Validator: line.Validator{
+	l := node.Load{Rations: o.rations, Visits: o.validator.Visits(), DiskFails: o.validator.DiskFails() || o.acme.Orders.DiskFails(), Validator: line.Validator{
 		Sound: o.isSound(), Queued: o.validator.Queued(), Sockets: o.validator.Sockets(),
 	}}
+	l.Trying = o.desk.Trying()
 	l.Challenges, l.Arrived = o.desk.Load(l.Validator)
 	return l
 }

@@ -42,7 +42,7 @@ type office struct {
 
 func inOffice(t *testing.T, perSource int, test func(*office)) {
 	synctest.Test(t, func(t *testing.T) {
-		o := &office{t: t, credit: line.Credit{Fit: line.Sockets{All: 1 << 20}.Fit()}}
+		o := &office{t: t, credit: line.Credit{Fit: line.Sockets{All: 1 << 20}.Fit(0, 7)}}
 		o.policy, _ = policytest.New(policy.Policy{Start: time.Now()}, 7)
 		o.Desk = New(o, Options{
 			Now: time.Now, PerSource: perSource, Domain: func(name string) string { return name },
@@ -402,7 +402,9 @@ func TestRoomForChallengesFollowsTheirStarts(t *testing.T) {
 		starts.Done(request.Verdict{})
 		expires.Done(request.Verdict{})
 		expires.Started()
-		want("with one waiting and one started", 20)
+		if want("with one waiting and one started", 20); o.Trying()[0] != 1 {
+			o.t.Errorf("%d are being tried", o.Trying()[0])
+		}
 		time.Sleep(line.ChallengeSpan(o.policy.Period))
 		want("a span later", 19)
 	})

@@ -104,6 +104,7 @@ func (d *Desk) Up() policy.Set {
 type challenges struct {
 	waiting       int
 	byDoor        [policy.MaxOperator + 1]int // of those waiting
+	trying        line.ByDoor                 // that have no verdict yet
 	came, started line.Recent
 
 	lagging int // of this door's own
@@ -129,28 +130,38 @@ func (c *challenges) room(v line.Validator, doors int) (room line.ByDoor) {
 	return room
 }
 
+// Trying returns each door's challenges that have no verdict here yet.
+func (d *Desk) Trying() line.ByDoor {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.challenges.trying
+}
+
 // Watch counts a challenge as waiting until it starts or ends. The validator must be
 // given the challenge that it returns.
 func (d *Desk) Watch(c validate.Challenge) validate.Challenge {
-	count := func(waiting, started int) {
+	count := func(trying, waiting, started int) {
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		now, all := time.Now(), &d.challenges
 		all.waiting += waiting
 		all.byDoor[c.Door] += waiting
+		all.trying[c.Door] += trying
 		all.came.Add(now, max(waiting, 0))
 		all.started.Add(now, started)
 	}
-	count(1, 0)
+	count(1, 1, 0)
 	var once sync.Once
 	watched := c
 	watched.Started = func() {
-		if once.Do(func() { count(-1, 1) }); c.Started != nil {
+		if once.Do(func() { count(0, -1, 1) }); c.Started != nil {
 			c.Started()
 		}
 	}
 	watched.Done = func(v request.Verdict) {
-		once.Do(func() { count(-1, 0) })
+		waiting := 0
+		once.Do(func() { waiting = -1 })
+		count(-1, waiting, 0)
 		c.Done(v)
 	}
 	return watched

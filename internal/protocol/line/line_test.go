@@ -112,10 +112,10 @@ func TestSilentJunkStopsAtItsMark(t *testing.T) {
 		}
 		s, mark, used := Sockets{All: 8000}, 1000*marks[standing], 0
 		for range 300 {
-			started = append(started, min(s.Fit()[standing], lately(5)+480))
+			started = append(started, min(s.Fit(s.Wanted/7, 7)[standing], lately(5)+480))
 			s.Wanted, s.Started, used = lately(30)/4, lately(5), used+s.Wanted
-			if s.Wanted > mark || s.Fit()[Passed] < 2000 {
-				t.Fatalf("standing %d, after %d s: %+v leaves %v", standing, len(started), s, s.Fit())
+			if s.Wanted > mark || s.Fit(s.Wanted/7, 7)[Passed] < 2000 {
+				t.Fatalf("standing %d, after %d s: %+v leaves %v", standing, len(started), s, s.Fit(s.Wanted/7, 7))
 			}
 		}
 		if used/300 < mark*8/10 {

@@ -28,11 +28,13 @@ type Sockets struct {
 }
 
 // Fit returns how many more names would fit under each mark, if they kept their sockets as the last did.
-func (s Sockets) Fit() (fit ByStanding) {
+// It is for one of so many doors, which has own names under way. As in [Against], a door with
+// few is never refused for another's flood, since a liar keeps to no mark.
+func (s Sockets) Fit(own, doors int) (fit ByStanding) {
 	const most = 1 << 24
 	for standing, mark := range marks {
 		free, wanted := max(s.All*mark/8-s.Wanted, 0), max(s.Wanted, 1)
-		fit[standing] = min(free*max(s.Started, wanted)/wanted, most)
+		fit[standing] = min(max(free*max(s.Started, wanted)/wanted, s.All*mark/8/(2*doors)-own), most)
 	}
 	return fit
 }

@@ -23,8 +23,10 @@ type Load struct {
 	DiskFails bool
 	// Challenges is the room for ACME challenges, which reach the validator without the node.
 	Challenges line.ByDoor
-	// Fit is the names, of either kind, for which the validator has sockets.
-	Fit line.ByStanding
+	// Trying is how many of those have no verdict yet.
+	Trying line.ByDoor
+	// Visits is the state of the sockets, which names of both kinds share.
+	Visits line.Sockets
 	// Arrived counts all the names that the front door has ever let in, once the other
 	// operators have them or have refused them. Their heartbeats then allow for those.
 	Arrived line.Names
@@ -81,6 +83,11 @@ func (a *admission) roomFor(door int) line.Names {
 	return line.Names{Requests: requests, Challenges: max(a.load.Challenges[door], 0)}
 }
 
+// fitFor returns the names for which a front door is told that there are sockets.
+func (a *admission) fitFor(door int) line.ByStanding {
+	return a.load.Visits.Fit(int(a.checks.backlog.byDoor[door].open)+a.load.Trying[door], len(a.Policy.Operators))
+}
+
 // credit returns Summary.Credit: what has arrived, and as much more as a quorum has
 // room for, up to a limit. A parcel that falls short of a receipt does harm: a single
 // hold starts its requests' two chances, and three oblige everyone to validate them.
@@ -95,15 +102,15 @@ func (a *admission) credit(limit int) line.Credit {
 		arrived.Challenges += divideUp(room.Challenges, parts)
 		all = append(all, line.Credit{Names: arrived, Fit: fit})
 	}
-	own := a.roomFor(a.Self)
-	add(a.load.Arrived, own, a.load.Fit)
+	own, ownFit := a.roomFor(a.Self), a.fitFor(a.Self)
+	add(a.load.Arrived, own, ownFit)
 	for _, p := range a.peers.all {
 		switch h := p.heartbeat; {
 		case !a.peers.isUp(p) || !a.Policy.Members().Has(p.number):
 		case h.Long:
 			add(p.arrived, line.Names{Requests: h.Room(), Challenges: int(min(h.Challenges, math.MaxInt32))}, h.Fit)
 		default: // An earlier release is taken to be as busy as this operator.
-			add(p.arrived, line.Names{Requests: h.Room(), Challenges: min(h.Room(), own.Challenges)}, a.load.Fit)
+			add(p.arrived, line.Names{Requests: h.Room(), Challenges: min(h.Room(), own.Challenges)}, ownFit)
 		}
 	}
 	var credit line.Credit

@@ -291,18 +291,29 @@ func TestDoorHasTheRoomOfAQuorum(t *testing.T) {
 
 func TestDoorHasTheSocketsOfAQuorum(t *testing.T) {
 	s := newStage(t, policy.Policy{})
-	s.SetLoad(Load{Fit: line.ByStanding{30, 600, 0}, Arrived: line.Names{Requests: 1, Challenges: 2}})
-	for from, fit := range map[int]line.ByStanding{2: {1 << 24, 1 << 24, 1 << 24}, 3: {}, 4: {60, 300, 30}, 5: {90, 900, 30}} {
+	s.SetLoad(Load{Visits: line.Sockets{All: 800, Wanted: 700}, Trying: line.ByDoor{1: 350, 2: 350}, Arrived: line.Names{Requests: 1, Challenges: 2}})
+	for from, fit := range map[int]line.ByStanding{2: {1 << 24, 1 << 24, 1 << 24}, 3: {}, 4: {60, 600, 30}, 5: {90, 900, 30}} {
 		s.Receive(from, &message.Message{Body: &message.Heartbeat{Long: true, Fit: fit}})
 	}
 	s.Receive(6, &message.Message{Body: &message.Heartbeat{}})
-	if got, want := s.admission.credit(0).Fit, (line.ByStanding{13, 103, 3}); got != want {
+	if got, want := s.admission.credit(0).Fit, (line.ByStanding{23, 103, 3}); got != want {
 		t.Errorf("got %v, want %v", got, want)
 	}
 	p := s.peers.find(2)
 	p.heartbeat.Stamp.Boot = message.NewBoot(7)
-	if got := s.parse(message.Join(message.Status, s.gossip.heartbeatFor(p).Marshal())).Body.(*message.Heartbeat).Fit; got != s.admission.load.Fit {
+	if got := s.parse(message.Join(message.Status, s.gossip.heartbeatFor(p).Marshal())).Body.(*message.Heartbeat).Fit; got != (line.ByStanding{100, 300, 0}) {
 		t.Errorf("its heartbeat has %v", got)
+	}
+}
+
+func TestLyingDoorsSilentSitesCloseNoOtherDoor(t *testing.T) {
+	s := busyStage(t, 20)
+	s.SetLoad(Load{Visits: line.Sockets{All: 11_200, Wanted: 60_000}, Trying: line.ByDoor{3: 500, 7: 30_000}})
+	s.checks.backlog.add(6, work{open: 30_000})
+	for door, want := range map[int]line.ByStanding{2: {800, 1000, 400}, 3: {300, 500, 0}, 6: {}, 7: {}} {
+		if got := s.gossip.heartbeatFor(s.peers.find(door)).Fit; got != want {
+			t.Errorf("door %d is told of sockets for %v, want %v", door, got, want)
+		}
 	}
 }
 

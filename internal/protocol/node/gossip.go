@@ -154,7 +154,7 @@ func (g *gossip) heartbeatFor(p *remote) *message.Heartbeat {
 	}
 	room := g.admission.roomFor(p.number)
 	s.SetRoom(room.Requests)
-	s.Fit = g.admission.load.Fit
+	s.Fit = g.admission.fitFor(p.number)
 	s.Challenges, s.Disk, s.Long = uint32(room.Challenges), int64(g.lanes.rations.Left(p.number)), p.heartbeat.Stamp.ReadsLong()
 	for _, tip := range g.lanes.Tips(g.signer.floor(), g.signer.next()+1) {
 		s.Tips = append(s.Tips, message.Tip{Operator: tip.Operator, Batch: tip.Batch, Name: tip.Name})
