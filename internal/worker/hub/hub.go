@@ -31,7 +31,9 @@ const (
 
 // Config is the [workers] table of an operator's configuration.
 type Config struct {
-	// Listen is the host:port that workers dial. Without it there are none.
+	// Listen is the host:port that workers dial. Without it there are none, since they need machines
+	// and credentials. Set it when one machine is short of CPU or files, or to keep clients and sites from
+	// the signing key: four raise the native rate by over half (journal/measuring-the-line-and-workers.md).
 	Listen string `toml:"listen,omitempty"`
 	// Credentials is the folder that lists them. The default is "workers".
 	Credentials string `toml:"credentials,omitempty"`
