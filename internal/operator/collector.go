@@ -30,13 +30,16 @@ const (
 
 // A footprint is the memory that a process aims to stay within, and the most of it that
 // fast allocation may claim as headroom.
-type footprint struct{ aim, busyHeadroom uint64 }
+type footprint struct {
+	aim, busyHeadroom uint64
+	hugePages         bool // which gain little unless the CPU goes on the heap, and not on signatures and sockets
+}
 
 // footprintOf aims under 1 GiB, of which mapped files take a part. A core with workers has
 // 3 GiB: it is what limits its operator, and each collection marks its whole heap.
 func footprintOf(hasWorkers bool) footprint {
 	if hasWorkers {
-		return footprint{aim: 2560 << 20, busyHeadroom: 2048 << 20}
+		return footprint{aim: 2560 << 20, busyHeadroom: 2048 << 20, hugePages: true}
 	}
 	return footprint{aim: 880 << 20, busyHeadroom: 512 << 20}
 }
@@ -66,7 +69,11 @@ func paceCollector(ctx context.Context, f footprint) error {
 	}
 	given := debug.SetMemoryLimit(-1) // GOMEMLIMIT, or none
 	defer debug.SetMemoryLimit(given)
-	var before, rate uint64
+	if f.hugePages {
+		askForHugePages(min(f.aim, uint64(given)/2))
+	}
+	metrics.Read(samples)
+	before, rate := samples[1].Value.Uint64(), uint64(0)
 	var set int
 	var limited int64
 	for tick := time.Tick(time.Second / looksPerSecond); ; {

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package operator
+
+func askForHugePages(uint64) {}
