@@ -94,6 +94,7 @@ Where only a part is superseded, the rest is current. The [manual](../README.md#
 | [operating-workers](operating-workers.md) | Saying truly what workers do | Current |
 | [core-cpu](core-cpu.md) | What a core spends on each certificate | Current |
 | [core-cpu-for-an-order](core-cpu-for-an-order.md) | What a core spends on an ACME order | Current |
+| [what-an-order-must-cost](what-an-order-must-cost.md) | The roofline of an ACME order at a core, its bytes on disk, brief asks and huge pages | Current |
 
 ## The log and its readers
 

@@ -67,7 +67,9 @@ The first version grouped entries by their own batch. Pruning then hid some that
 | Workers answer `new-nonce` from a stock of 16 | The core got 989 such calls in place of 14,752, and took 17.3 s in place of 17.2. They are a ninth of the calls, and very cheap |
 | Another HTTP/2 write scheduler, for 5% of a native door | `x/net` has deprecated them |
 
-## What is left
+## What was left
+
+[The next round](what-an-order-must-cost.md) took up all but the lock, and found why huge pages had gained nothing.
 
 - **An ask repeats all of its order's names,** so an order of 100 sends 10,000 to each peer. The door sent each about 2.3 kB an order. At the target that would be 10 MB a second, or 3 MB in
   flight across 300 ms, which is near Linux's default window. An ask by reference needs a new message, and a way to know who reads it.
