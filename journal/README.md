@@ -41,6 +41,7 @@ Where only a part is superseded, the rest is current. The [manual](../README.md#
 | [a-close-that-waits](a-close-that-waits.md) | A close that waits for the fifth validator | Current |
 | [sockets-by-standing](sockets-by-standing.md) | Keeping a flood of silent sites from stopping everyone | Current |
 | [convoys](convoys.md) | One socket for all the names behind a firewall | Current |
+| [signing-on-a-slow-disk](signing-on-a-slow-disk.md) | What need not wait for a sync | Current |
 | [open-files](open-files.md) | Why operators ran out of files, and how they are shared | Current |
 | [dealt-signatures](dealt-signatures.md) | Why overload cost more CPU for each request | Current |
 | [admission](admission.md) | Promising what a measured rate allows | Superseded by [the-line](the-line.md) |

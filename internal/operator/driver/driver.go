@@ -25,29 +25,19 @@ type World interface {
 	Start(node.Task)
 }
 
-// Apply carries out a Ready. Its writes are synced before anything else is
-// begun. After an error the node must not be used again.
+// Apply carries out a Ready. Its writes are synced before anything is begun that may
+// rest on them. After an error the node must not be used again.
 func Apply(r node.Ready, w World) error {
 	if r.Err != nil {
 		return r.Err
 	}
+	begin(r, w, true)
 	if len(r.Writes) > 0 {
 		if err := w.Commit(entries(r.Writes)); err != nil {
 			return err
 		}
 	}
-	for _, s := range r.Sends {
-		for to := range s.To.All() {
-			if s.Raw == nil {
-				w.SendStored(to, s.Stored)
-			} else {
-				w.Send(to, ClassOf(s.Raw), s.Raw)
-			}
-		}
-	}
-	for _, task := range r.Tasks {
-		w.Start(task)
-	}
+	begin(r, w, false)
 	for _, answer := range r.Answers {
 		w.Answer(answer)
 	}
@@ -55,6 +45,26 @@ func Apply(r node.Ready, w World) error {
 		w.Validate(check)
 	}
 	return nil
+}
+
+// begin carries out the sends and tasks that are early, or the others.
+func begin(r node.Ready, w World, early bool) {
+	for _, s := range r.Sends {
+		for to := range s.To.All() {
+			switch {
+			case s.Early != early:
+			case s.Raw == nil:
+				w.SendStored(to, s.Stored)
+			default:
+				w.Send(to, ClassOf(s.Raw), s.Raw)
+			}
+		}
+	}
+	for _, task := range r.Tasks {
+		if node.IsEarly(task) == early {
+			w.Start(task)
+		}
+	}
 }
 
 // ClassOf returns Bulk for the messages that a close must not wait behind.

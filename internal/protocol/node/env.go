@@ -105,12 +105,12 @@ func only(operator int) policy.Set { return policy.Set(0).With(operator) }
 // send sends what must follow all that has been stored.
 func (e *env) send(to policy.Set, raw []byte) {
 	e.needsSync = true
-	e.mention(to, raw)
+	e.ready.Sends = append(e.ready.Sends, Send{To: to, Raw: raw})
 }
 
-// mention sends what promises nothing, and so needs no sync.
+// mention sends what promises nothing new, and so needs no sync.
 func (e *env) mention(to policy.Set, raw []byte) {
-	e.ready.Sends = append(e.ready.Sends, Send{To: to, Raw: raw})
+	e.ready.Sends = append(e.ready.Sends, Send{To: to, Raw: raw, Early: true})
 }
 
 // sendStored sends the write of that name, if there is one.

@@ -10,8 +10,8 @@ import (
 )
 
 // A Ready is the effects of one step. Order matters in one way only: Writes must
-// be synced before anything else in it is begun. No hold, report, vote, receipt
-// or use of the signing key then comes before the record of it.
+// be synced before anything else in it is begun, but for what is early. No hold, report,
+// vote, receipt or use of the signing key then comes before the record of it.
 type Ready struct {
 	// Err stops the node. Nothing else in the Ready may then be done, and the
 	// node must not be used again.
@@ -50,6 +50,8 @@ type Send struct {
 	Raw []byte
 	// Stored stands in for Raw: the write of that name, if there is one.
 	Stored mtc.Hash
+	// Early says that it rests on none of the Writes, and need not wait for them.
+	Early bool
 }
 
 // An Answer ends an offer, with a quorum's holds for one batch or a refusal.

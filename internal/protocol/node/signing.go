@@ -141,7 +141,7 @@ func (s *signer) signed(t *Sign) bool {
 	if t.Window != s.head.Window {
 		return false
 	}
-	s.send(s.others(), signatureMessage(t.Window.Number, t.Signature))
+	s.mention(s.others(), signatureMessage(t.Window.Number, t.Signature)) // The decision was synced before the task.
 	s.add(t.Signature)
 	return true
 }

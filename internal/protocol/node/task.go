@@ -20,6 +20,16 @@ type Task interface {
 	Urgent() bool
 }
 
+// IsEarly reports whether a task of a close rests on none of its Ready's Writes. On a slow
+// disk, each that waited for them would delay the signature by a sync.
+func IsEarly(t Task) bool {
+	switch t.(type) {
+	case *Tally, *StageBatch, *StageOutcomes:
+		return true
+	}
+	return false
+}
+
 type (
 	urgent  struct{}
 	relaxed struct{}
@@ -78,7 +88,7 @@ type Index struct {
 	List *tally.List
 }
 
-// Sign signs the window that the node has decided. Like every task, it starts after
+// Sign signs the window that the node has decided. It starts after
 // the writes before it are synced: the decision among them.
 type Sign struct {
 	urgent
