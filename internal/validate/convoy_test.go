@@ -119,3 +119,31 @@ func TestNameThatFollowsAnotherHasItsOwnVisitIfTheHostConnects(t *testing.T) {
 		t.Errorf("%d attempts have failed, so it was blamed for the first name's silence", attempts)
 	}
 }
+
+func TestFollowerIsOnItsOwnUnlessItsPortIsSilent(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	v := w.startShortOfSockets(6)
+	name := func(method request.Method) *check {
+		o := &order{
+			v: v, names: []string{"a.test"}, method: method, deadline: time.Now().Add(time.Hour), timeout: time.Minute,
+			need: func() Need { return Urgent }, done: func(request.Verdict) {},
+		}
+		return &check{order: o, addresses: []netip.Addr{netip.MustParseAddr("192.0.2.10")}}
+	}
+	leader, follower := name(request.HTTP01), name(request.HTTP01)
+	leader.follows(1)
+	leader.leads.formed = time.Now().Add(time.Hour)
+	if name(request.TLSALPN01).follows(1) || !follower.follows(1) {
+		t.Fatal("only the name with the same method should follow")
+	}
+	if leader.disband(&Result{Unreached: true}); v.Stats().Attempts > 0 {
+		t.Error("it has passed by another name's visit")
+	}
+	leader, follower = name(request.HTTP01), name(request.HTTP01)
+	leader.follows(2)
+	leader.leads.formed = time.Now().Add(time.Hour)
+	follower.follows(2)
+	leader.Drop()
+	w.await("both followers have visits of their own", func() bool { return v.Stats().Started == 8 })
+}

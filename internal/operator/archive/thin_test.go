@@ -91,6 +91,21 @@ func TestLiarsLanesDoNotFillTheArchive(t *testing.T) {
 	})
 }
 
+func TestEntryIsFoundThoughItsLateFirstChanceIsLeftOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, time.Hour)
+		for range w.policy.Lifetime - 1 {
+			w.publish(0)
+		}
+		f := w.flood(40_000)
+		a, _ := w.start(Options{Self: 1, Read: w.read})
+		settle()
+		if _, results, err := find(a, f.slow.ID); err != nil || len(results) != 1 || results[0].Batch != w.policy.Lifetime {
+			t.Errorf("got %+v, %v", results, err)
+		}
+	})
+}
+
 func TestALiarSpendsOnlyItsOwnRoomForDetails(t *testing.T) {
 	long, kept := request.Verdict{Detail: string(make([]byte, request.MaxDetailSize))}, 0
 	var thin thinner

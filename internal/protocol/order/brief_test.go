@@ -1,9 +1,11 @@
 package order_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -83,5 +85,28 @@ func TestBriefAskIsVettedLikeAnyOther(t *testing.T) {
 		if ready := m.Ready(); len(ready.Checks) > 0 || len(ready.Send) != 1 {
 			t.Errorf("%+v leads to %+v", ask, ready)
 		}
+	}
+}
+
+func TestAnswerForANameThatTheOrderLacksIsIgnored(t *testing.T) {
+	c := newCast()
+	o, door := c.longOrder(0, 1), c.operators[1].machine
+	door.Place(o)
+	c.startAt(o, 0, 1, 0)
+	door.Receive(2, order.Answer{Authz: order.AuthzID{Order: o.ID, Name: 1}})
+	if sent := door.Ready().Send; len(sent) > 0 {
+		t.Errorf("it sends %v", sent)
+	}
+}
+
+type unreadable struct{}
+
+func (unreadable) Order(mtc.Hash) (*order.Order, error) { return nil, errors.New("bad sector") }
+
+func TestOrderThatCannotBeReadGetsNoSecondTry(t *testing.T) {
+	c := newCast()
+	c.operators[2].machine.Storage = unreadable{}
+	if ready := c.ask(1, 2, c.draft(c.key, 0), 0); len(ready.Checks) > 0 || ready.Send[0].Message.(order.Answer).Tried {
+		t.Errorf("got %+v", ready)
 	}
 }

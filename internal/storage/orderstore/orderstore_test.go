@@ -158,7 +158,9 @@ func TestEveryChangeIsStored(t *testing.T) {
 	want := full()
 	o := &order.Order{ID: want.ID, Terms: want.Terms, Owner: want.Owner, Replaces: want.Replaces, Results: make([]order.Result, 2), Authzs: make([]order.Authz, 2)}
 	for i, change := range []func(){
-		func() {},
+		func() { o.Owner, o.Replaces, o.Authzs = "", "", nil },
+		func() { o.Owner, o.Replaces, o.Authzs = want.Owner, want.Replaces, []order.Authz{want.Authzs[0], {}} },
+		func() { o.Authzs = make([]order.Authz, 2) },
 		func() { o.Authzs = []order.Authz{{}, want.Authzs[1]} },
 		func() { o.Results = want.Results },
 		func() { o.Authzs = want.Authzs },
@@ -218,6 +220,51 @@ func TestOrdersOfAParcelShareTheirHolds(t *testing.T) {
 	}
 	if _, err := s.Order(s.draft.addHolds(0, holds)); !errors.Is(err, order.ErrUnknown) {
 		t.Errorf("holds are taken for an order: %v", err)
+	}
+}
+
+func TestEachReceiptKeepsItsOwnHolds(t *testing.T) {
+	s, _ := open(t, wal.Dir(t.TempDir()))
+	var first, later []*order.Order
+	for i := range len(s.holds) + 1 { // so that two share a place in memory
+		o := full()
+		o.ID[1], o.ID[2], o.Receipt.Holds[0].Batch = byte(i), byte(i>>8), uint64(i)
+		ofParcel := new(*o)
+		ofParcel.ID[0], ofParcel.Batch = 2, o.Batch+1
+		first, later = append(first, o), append(later, ofParcel)
+	}
+	if err := errors.Join(s.Commit(first), s.Commit(later), s.Prune(later[0].Batch)); err != nil {
+		t.Fatal(err)
+	}
+	for _, want := range later {
+		if got, err := s.read(want.ID); err != nil || !reflect.DeepEqual(got, want) {
+			t.Fatalf("got %+v, %v", got, err)
+		}
+	}
+}
+
+// A commit that has failed is repeated, though it may have reached the disk.
+func TestOrderThatWasPlacedTwiceOpensWithoutItsFirstEntry(t *testing.T) {
+	fs := wal.Dir(t.TempDir())
+	s, _ := open(t, fs)
+	if err := errors.Join(s.Commit([]*order.Order{placedIn(1)}), s.Commit([]*order.Order{placedIn(2), placedIn(1)}), s.Prune(2)); err != nil {
+		t.Fatal(err)
+	}
+	if _, unfinalized := open(t, fs); len(unfinalized) != 2 {
+		t.Errorf("%d are not finalized", len(unfinalized))
+	}
+}
+
+func TestChangeThatDoesNotFitItsOrderIsAnError(t *testing.T) {
+	long := full()
+	long.Receipt = nil
+	before := new(*long)
+	before.Results = make([]order.Result, 2)
+	if _, err := order.Unmarshal(long.ID, placedIn(1).Append(nil, nil), long.Append(nil, before)); err == nil {
+		t.Error("a result is taken for a name that the order lacks")
+	}
+	if _, err := order.Unmarshal(long.ID, long.Append(nil, long)); err == nil {
+		t.Error("a change is taken for a whole order")
 	}
 }
 

@@ -2,6 +2,7 @@ package wal_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"testing"
 
@@ -71,6 +72,13 @@ func TestLinkLeadsToAHiddenEntryUntilThatIsPruned(t *testing.T) {
 	}
 	if _, _, err := log.Follow(link, key(6)); !errors.Is(err, wal.ErrDamaged) {
 		t.Errorf("under another key: %v", err)
+	}
+	if _, _, err := log.Follow(binary.AppendUvarint([]byte{link[0], 0}, 1<<62), key(7)); !errors.Is(err, wal.ErrNotFound) {
+		t.Errorf("with a size that no file has: %v", err)
+	}
+	must(t, log.Stage([]wal.Entry{entry(8, 2)}))
+	if _, ok := log.AppendLink(nil, key(8)); ok {
+		t.Error("a staged entry has a link")
 	}
 	must(t, log.Prune(2))
 	if _, _, err := log.Follow(link, key(7)); !errors.Is(err, wal.ErrNotFound) {
