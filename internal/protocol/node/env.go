@@ -126,7 +126,7 @@ func (e *env) state(batch uint64, kind message.Kind, body []byte) {
 	e.send(e.others(), raw)
 }
 
-// start starts a task that must follow all that has been stored.
+// start has all that has been stored synced, and starts a task: after that, unless it [IsEarly].
 func (e *env) start(t Task) {
 	e.needsSync = true
 	e.compute(t)
