@@ -158,7 +158,7 @@ func (c *checker) checkRun(files []*record.File) {
 			c.violate("record/incomplete", "%s has no end line, or not as many lines as that says", f.Path)
 		}
 	}
-	good, failed, refused := 0, 0, 0
+	good, failed, refused, rejected := 0, 0, 0, 0
 	for _, attempts := range c.sites {
 		if attempts[0].expect != "issued" {
 			continue
@@ -170,6 +170,9 @@ func (c *checker) checkRun(files []*record.File) {
 			continue
 		}
 		failed++
+		if slices.ContainsFunc(attempts, func(s *site) bool { return s.acknowledged && s.outcome.State == "rejected" }) {
+			rejected++
+		}
 		acknowledged := slices.ContainsFunc(attempts, func(s *site) bool { return s.acknowledged })
 		if !acknowledged && slices.ContainsFunc(attempts, func(s *site) bool { return s.refused }) {
 			refused++
@@ -178,6 +181,7 @@ func (c *checker) checkRun(files []*record.File) {
 	c.count("requests", len(c.sites))
 	c.count("good requests", good)
 	c.count("good requests without a certificate", failed)
+	c.count("good requests that were rejected after a receipt", rejected)
 	excused := min(float64(refused), c.Refused*float64(good))
 	if float64(failed)-excused > c.Failed*float64(good) {
 		c.violate("P4/good-failed", "%d of %d good requests have no certificate, and %d of those were refused", failed, good, refused)

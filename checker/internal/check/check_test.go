@@ -323,6 +323,17 @@ func TestAnotherAttemptExcusesOnlyARefusal(t *testing.T) {
 	}
 }
 
+func TestRejectionsAfterAReceiptAreCountedApart(t *testing.T) {
+	lost := func(acknowledged bool, state string) []*site {
+		return []*site{{expect: "issued", answers: answers{acknowledged: acknowledged, outcome: outcome{State: state}}}}
+	}
+	c := &checker{Report: newReport(""), sites: map[uint64][]*site{1: lost(true, "rejected"), 2: lost(true, "included"), 3: lost(false, "rejected")}}
+	c.checkRun(nil)
+	if got := c.Counts["good requests that were rejected after a receipt"]; got != 1 {
+		t.Errorf("%d are counted", got)
+	}
+}
+
 func TestOneOrderOneKey(t *testing.T) {
 	entered := func(order byte) *site {
 		return &site{names: []string{"a.test"}, lastOrder: format.Hash{order}, ordered: time.Now(), logged: placements{{}}}
