@@ -15,7 +15,8 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 )
 
-// A Report is the verdict on a run. docs/scenarios.md describes each field.
+// A Report is the verdict on a run. docs/scenarios.md describes the main fields,
+// which have no comment here.
 type Report struct {
 	Version    int         `json:"version"`
 	Scenario   string      `json:"scenario"`
@@ -28,50 +29,62 @@ type Report struct {
 	Rejected        int     `json:"rejected"`
 	WronglyRejected int     `json:"wrongly_rejected"`
 	Refused         int     `json:"refused"`
-	Deferred        int     `json:"deferred"`
-	Unusable        int     `json:"unusable"`
+	Deferred        int     `json:"deferred"` // good, with a certificate that is not from the batch of the receipt
+	Unusable        int     `json:"unusable"` // included, with no certificate that verified by two batches after the last chance
 	OnTime          float64 `json:"on_time"`
-	PutOff          int     `json:"put_off"`
-	TurnedAway      int     `json:"turned_away"`
-	Renewed         int     `json:"renewed"`
-	Unsent          int     `json:"unsent"`
-	Orders          int     `json:"orders"`
-	LostOrders      int     `json:"lost_orders"`
-	LostNames       int     `json:"lost_names"`
-	Abandoned       int     `json:"abandoned"`
-	Left            int     `json:"left_processing"`
-	Moved           int     `json:"moved"`
-	WaitingCalls    float64 `json:"waiting_calls"`
-	OrderCalls      float64 `json:"order_calls"`
-	AllOrderCalls   float64 `json:"all_order_calls"`
-	Reasons         int     `json:"reasons"`
-	FalseReasons    int     `json:"false_reasons"`
+	PutOff          int     `json:"put_off"`         // good, and told to come back
+	TurnedAway      int     `json:"turned_away"`     // those of them that had no place in line
+	Renewed         int     `json:"renewed"`         // those of them that their owner replaced
+	Unsent          int     `json:"unsent"`          // the load was retry_for too late to send them; they count as refused
+	Orders          int     `json:"orders"`          // ACME orders of good sites
+	LostOrders      int     `json:"lost_orders"`     // those that became invalid, even if a later one succeeded
+	LostNames       int     `json:"lost_names"`      // of the good requests with no certificate
+	Abandoned       int     `json:"abandoned"`       // good, and the client exited after the acknowledgement
+	Left            int     `json:"left_processing"` // good, with no outcome when the client or the run stopped waiting
+	Moved           int     `json:"moved"`           // good owners who had to take a stock client to another front door
+	WaitingCalls    float64 `json:"waiting_calls"`   // mean, before its receipt, of a good native request that was put off
+	OrderCalls      float64 `json:"order_calls"`     // mean, before its receipt, of a good order
+	AllOrderCalls   float64 `json:"all_order_calls"` // mean, to its end, of a good order
+	Reasons         int     `json:"reasons"`         // noes that were compared with the sites' log
+	FalseReasons    int     `json:"false_reasons"`   // those that it does not bear out
 	Usable          float64 `json:"usable"`
 	Goodput         float64 `json:"goodput,omitempty"`
-	Overload        float64 `json:"overload,omitempty"`
+	Overload        float64 `json:"overload,omitempty"` // good requests offered in an overloaded batch, over the best rate
 
-	CloseToPublish  Spread `json:"close_to_publish_s"`
-	CloseToFetched  Spread `json:"close_to_fetched_s"`
-	CloseToUsable   Spread `json:"close_to_usable_s"`
+	// If the observer's first read failed, CloseToPublish ends at the start of the one that worked.
+	CloseToPublish Spread `json:"close_to_publish_s"`
+	CloseToFetched Spread `json:"close_to_fetched_s"` // until the observer had also downloaded and hashed every entry
+	CloseToUsable  Spread `json:"close_to_usable_s"`  // until it had the signatures for all that ever verified, second entries too
+	// All owners ask at once, 8,000 at a time for each load process.
 	CloseToDownload Spread `json:"close_to_download_s"`
 	Ack             Spread `json:"ack_s"`
-	AckFromDue      Spread `json:"ack_from_due_s"`
-	ReturningAck    Spread `json:"returning_ack_s"`
-	NewAck          Spread `json:"new_ack_s"`
-	HeldUp          Spread `json:"held_up_s"`
-	FaultAck        Spread `json:"fault_ack_s"`
-	OrderAck        Spread `json:"order_ack_s"`
-	Signature       Spread `json:"signature_s"`
+	AckFromDue      Spread `json:"ack_from_due_s"` // as Ack, from when the scenario wanted the request sent
+	// ReturningAck runs from when a good request was due until its receipt or first valid
+	// name, for accounts whose last request passed. NewAck is for those with no outcome yet.
+	// They cover the floods, if there are any. An owner that got neither counts as 86,400 s.
+	ReturningAck Spread `json:"returning_ack_s"`
+	NewAck       Spread `json:"new_ack_s"`
+	// HeldUp has only waits of 0.25 s or more.
+	HeldUp Spread `json:"held_up_s"`
+	// FaultAck is AckFromDue for good requests due from 1 s before to 4 s after an event
+	// that takes out an operator or strikes a worker, at the worst such event.
+	FaultAck Spread `json:"fault_ack_s"`
+	// OrderAck runs from a good ACME order's start to its acknowledgement, less the time
+	// that the lab took to put its responses up.
+	OrderAck Spread `json:"order_ack_s"`
+	// Signature runs from publication until the observer had each honest operator's. One
+	// that an event had out, then or until 10 s before, is left out.
+	Signature Spread `json:"signature_s"`
 
-	IssuedPerSecond         float64              `json:"issued_per_s"`
+	IssuedPerSecond         float64              `json:"issued_per_s"` // over the length of the load's batches
 	IssuedPerCPUSecond      float64              `json:"issued_per_operator_cpu_s"`
-	IssuedPerResolverSecond float64              `json:"issued_per_resolver_cpu_s,omitempty"`
+	IssuedPerResolverSecond float64              `json:"issued_per_resolver_cpu_s,omitempty"` // of the busiest real resolver
 	OperatorPeakRSSMiB      float64              `json:"operator_peak_rss_mib"`
 	Operators               []Operator           `json:"operators"`
-	CrossChecked            int                  `json:"cross_checked"`
-	Followed                int                  `json:"followed"`
+	CrossChecked            int                  `json:"cross_checked"` // outcomes compared with a second operator's
+	Followed                int                  `json:"followed"`      // outcomes compared with a real client's
 	Losses                  map[string]int       `json:"losses,omitempty"`
-	Setbacks                map[string]string    `json:"setbacks,omitempty"`
+	Setbacks                map[string]string    `json:"setbacks,omitempty"` // an example of each cause of Losses
 	Classes                 map[string]*Outcomes `json:"classes"`
 	Mirrors                 *fleet.Report        `json:"mirrors,omitempty"`
 	Revoked                 []Revoked            `json:"revoked,omitempty"`

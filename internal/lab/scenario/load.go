@@ -106,7 +106,7 @@ func Methods() []string { return []string{"http-01", "dns-01", "tls-alpn-01"} }
 // KeyTypes returns the choices of Load.Keys.
 func KeyTypes() []string { return []string{"p256", "p384", "ed25519", "rsa2048", "ml-dsa-44"} }
 
-// A Client is the ACME software of an owner. docs/scenarios.md says how each polls.
+// A Client is the ACME software of an owner. Package load has the habits of each.
 type Client = string
 
 // The clients.
