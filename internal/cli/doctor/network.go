@@ -171,7 +171,7 @@ func (e *exam) lists() {
 		return
 	}
 	if rules.BlockedKeys() == 0 {
-		e.note(Warn, "blocked keys", "this operator will not refuse Debian's weak keys", "set validation.blocked_keys: see docs/validation.md")
+		e.note(Warn, "blocked keys", "this operator will not refuse Debian's weak keys", "set validation.blocked_keys: see docs/checking-sites.md")
 	} else {
 		e.ok("blocked keys", "%d are listed", rules.BlockedKeys())
 	}
