@@ -41,3 +41,18 @@ By its trace, an old yes that is said again counts in the pool until the next lo
 
 Two liars that claim room and say *no* make five verdicts with three fast operators. In the simulator, with that lie, 2,705 to 3,245 of about 4,800 receipts ended in rejections. With silent liars it was about 55 of 650, all of them bad requests.
 It looks the same as sites that lie to two operators while two others withhold. To slow down for it would let any site halt the consortium while one operator is faulty. We found no way to tell the two apart.
+
+## At full size
+
+One run each, on three or four cores of a busy machine. None rejected a good request, or gave a false reason. The lab's own load was short of CPU in most, so the refusals say little.
+
+| Scenario | Size | Good requests issued | Refused | Latest publication, s | The first release refused |
+|---|---|---|---|---|---|
+| `room-liars` | full | 42,794 | 137,206 | 3.8 | |
+| `cpu-collapse` | full | 72,882 | 167,118 | 17.7 | |
+| `idle-burst` | full | 22,971 | 177,029 | 1.9 | |
+| `traitor` | an eighth | 218,750 | 0 | 0.9 | 0 |
+| `quorum-lost` | an eighth | 187,446 | **54** | 81, in the outage | 0 |
+
+The 54 were still without a receipt after 300 s, while the line worked off the outages. We did not find out whose turns they lost to.
+At half size the lab's process took 27 GB and over three of the four cores for its waiting owners, and we stopped that run. The first release refused 199,519 of 750,000 there, and rejected 154,214.

@@ -5,18 +5,20 @@ for 16 s, under 500 orders of stock clients. Three in ten of the sites lied to o
 
 | At operator 1 | Rejected after a receipt | With the fix |
 |---|---|---|
-| No room for observations | 14 | 0 |
-| No room for orders | 10 | 0 |
-| No room for any file | 0, 0 | 0 |
+| No room for observations | 14 | 0, 2 |
+| No room for orders | 10 | 0, 0 |
+| No room for any file | 0, 0 | 1, 0, 1 |
 | Nearly full, and the doors' shares spent (a throwaway build) | | 0 |
 
 The orders that we read had passed before the disk filled, and got their receipts two seconds after it. A finalized order needs no room, so operator 1 held them, and it went on sending heartbeats.
 The door took both for signs that a yes would follow. Operator 1 had known for two seconds that none could.
 
 Now a heartbeat says that its sender's disk fails, and a door does not count on that passer. Nor does such an operator hold anything, or answer a ping. The order waits, and is issued if the disk
-comes back before it expires. Where all files fail the node stops, and one run rejected one order, whose ping had been answered meanwhile. So an operator whose node is down answers none either.
+comes back before it expires. Where all files fail the node stops, and by our reading the first run's one order had a ping answered meanwhile. So an operator whose node is down answers none either.
+Only the last figure in each of the first three rows is with the rules on holds and pings.
 
-These orders are still lost if the disk stays full, with no receipt: two operators that are lied to and one that cannot write are three. A passer can also still fail between its hold and its verdict.
+These orders are still lost if the disk stays full, with no receipt: two operators that are lied to and one that cannot write are three. A passer can also still fail between its hold and its verdict,
+which may be the last runs' three rejections. We did not trace them. To show the receipt of such an order only after five yeses would be exact, and would need no pings.
 
 ## The 63 are not explained
 
