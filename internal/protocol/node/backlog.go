@@ -181,9 +181,9 @@ func (b *backlog) review(slot lane.Slot) {
 }
 
 // arrears counts the requests on their last chance to which an honest operator owes its
-// first verdict: f+1 hold each, so all must check it, and more than f have not. Neither liars
-// nor sites can bring that about, since a site's silence gets a verdict too.
-func (b *backlog) arrears() (count int) {
+// first verdict: f+1 have held each since before some time, so all must check it, and more than f have
+// not. Neither liars nor sites can bring that about, since a site's silence gets a verdict too.
+func (b *backlog) arrears(heldBy time.Time) (count int) {
 	lacking := map[lane.Slot]bool{}
 	for slot := range b.carry.open {
 		if !b.hasVerdicts(slot) {
@@ -195,7 +195,7 @@ func (b *backlog) arrears() (count int) {
 	}
 	for _, p := range b.lanes.parcels { // A request may be in several, and not held in the first.
 		for _, slot := range p.Slots {
-			if lacking[slot] && b.lanes.hasHolders(p) {
+			if lacking[slot] && b.lanes.hasHolders(p) && p.owedAt.Before(heldBy) {
 				count++
 			}
 		}

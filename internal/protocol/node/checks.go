@@ -129,8 +129,10 @@ func (cs *checks) want(p *parcel) {
 
 // addHolders wants a parcel from the moment that an honest operator holds it.
 func (cs *checks) addHolders(p *parcel, holders policy.Set) {
-	before := cs.lanes.vouched(p)
-	p.holders |= holders
+	before, owed := cs.lanes.vouched(p), cs.lanes.hasHolders(p)
+	if p.holders |= holders; !owed && cs.lanes.hasHolders(p) && !cs.peers.recovering() {
+		p.owedAt = cs.clock
+	}
 	if !before && cs.lanes.vouched(p) {
 		cs.lanes.payForOthers(p, cs.peers.recovering())
 		cs.want(p)

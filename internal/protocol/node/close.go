@@ -133,7 +133,9 @@ func (c *closer) watchArrears() {
 		return
 	}
 	a.countAt = c.now.Add(c.pace.gossip)
-	if count := c.aging.checks.backlog.arrears(); count != a.count {
+	// No request on its last chance gets a receipt so late, but liars could add their holds, parcel by parcel.
+	heldBy := c.Policy.Close(c.batch).Add(-c.Policy.Period / 4)
+	if count := c.aging.checks.backlog.arrears(heldBy); count != a.count {
 		a.count, a.movedAt = count, c.now
 	}
 }

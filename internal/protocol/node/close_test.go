@@ -37,16 +37,21 @@ func TestAReportWaitsOnlyForHonestOperatorsWhoAreBehind(t *testing.T) {
 	for name, c := range map[string]struct {
 		requests, holders, noes int
 		progress                bool // a fifth yes comes each minute
+		lastHold, recovering    bool // the third hold is seen only at the close
 		want                    time.Duration
 	}{
 		"only liars hold it":     {requests: 1, holders: 2},
 		"five have had their go": {requests: 1, holders: 3, noes: 1},
+		"a liar holds it late":   {requests: 1, holders: 2, lastHold: true},
+		"a recovery shows holds": {requests: 1, holders: 2, lastHold: true, recovering: true, want: 2 * time.Minute},
 		"the fifth is stuck":     {requests: 1, holders: 3, want: 2 * time.Minute},
 		"the fifth catches up":   {requests: 4, holders: 3, progress: true, want: 4 * time.Minute},
 		"the fifth crawls":       {requests: 20, holders: 3, progress: true, want: 8 * time.Minute},
 	} {
 		s := newStage(t, policy.Policy{})
-		s.peers.quorate = true
+		if s.peers.quorate = true; !c.recovering {
+			s.recover()
+		}
 		tips := map[int]*lane.Record{}
 		write := func(r lane.Record) {
 			tips[r.Operator] = lanetest.Record(s.Policy, tips[r.Operator], r)
@@ -67,6 +72,9 @@ func TestAReportWaitsOnlyForHonestOperatorsWhoAreBehind(t *testing.T) {
 		s.signer.signers = s.Policy.Members()
 		s.Tick(s.Policy.Close(1))
 		s.peers.resumedAt = time.Time{}
+		if c.lastHold {
+			write(lane.Record{Operator: liar, Holds: []lane.ParcelRef{p.Ref()}})
+		}
 
 		var waited time.Duration
 		for ; waited < time.Hour && s.closer.mustWait(); s.Tick(s.Policy.Close(1).Add(waited)) {

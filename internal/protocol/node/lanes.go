@@ -26,6 +26,7 @@ type lanes struct {
 type parcel struct {
 	*lane.Parcel
 	holders policy.Set
+	owedAt  time.Time // when it was seen to have f+1 of those; zero if a recovery showed that
 	payer   payer
 
 	// requests is kept from arrival until they are with the validator. Once
