@@ -147,6 +147,7 @@ Where only a part is superseded, the rest is current. The [manual](../README.md#
 | [review-of-late-changes](review-of-late-changes.md) | Late answers, caches and shortcuts; why nothing is shed | Current |
 | [review-of-the-entrance-and-scouts](review-of-the-entrance-and-scouts.md) | The entrance, scouts for challenges, and checks at workers | Current |
 | [review-of-the-rations](review-of-the-rations.md) | Where a ration refused honest work, and two drills that failed now and then | Current |
+| [review-of-orders-and-sockets](review-of-orders-and-sockets.md) | Stored orders, the close that waits, and the sockets' marks | Current |
 
 ## Speed
 
