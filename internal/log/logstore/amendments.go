@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 
@@ -16,6 +17,14 @@ import (
 
 // Policy returns the newest policy of the log, which may not be in force yet.
 func (s *Store) Policy() *policy.Policy { return s.Chain().Newest(s.policy) }
+
+// ReadPolicy returns the newest policy of p and of the records that can be read in dir.
+// It changes nothing, and another process may be writing.
+func ReadPolicy(dir string, p *policy.Policy) *policy.Policy {
+	s := newStore(dir, p, Config{}, slog.New(slog.DiscardHandler))
+	_ = s.loadChain() // Open and Check report what is wrong.
+	return s.Policy()
+}
 
 // Chain returns the amendments that the store holds.
 func (s *Store) Chain() *window.Chain { return s.chain.Load() }
