@@ -174,19 +174,32 @@ func TestRunbooksForAmendments(t *testing.T) {
 		t.Errorf("the operator that has left says %q, %v", health.Problems, err)
 	}
 
-	// Operator 7 has only ever had the founding file. With an empty disk, that is too old.
+	// Operator 7 has only ever had the founding file, so it must fetch the amendments that its disk loses.
+	h.Operator(7).Kill()
+	record := filepath.Join(h.Operator(7).Data, "log", "amendments", "001")
+	h.must(os.WriteFile(record, []byte("junk"), 0o644))
+	if out, _ := exec.Command(h.Lantern, "doctor", "--config", h.Operator(7).Config).CombinedOutput(); !strings.Contains(string(out), record) {
+		t.Errorf("doctor does not name the damaged record:\n%s", out)
+	}
+	h.restart(7)
+	h.await(p, 6)
 	h.Operator(7).Kill()
 	h.must(os.RemoveAll(h.Operator(7).Data))
 	h.must(exec.Command(h.Lantern, "init", "--config", h.Operator(7).Config).Run())
-	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	h.restart(7)
+	h.await(p, 6)
+
+	// With nobody to ask, it does not start from the founding file.
+	for _, n := range h.Operators {
+		n.Kill()
+	}
+	h.must(os.RemoveAll(filepath.Join(h.Operator(7).Data, "log")))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	out, _ := exec.CommandContext(ctx, h.Lantern, "operator", "--config", h.Operator(7).Config).CombinedOutput()
 	if !strings.Contains(string(out), "have served under amended policy") {
-		t.Fatalf("a rebuilt operator started from the founding policy:\n%s", out)
+		t.Fatalf("an operator without its log started from the founding policy:\n%s", out)
 	}
-	h.run(7, current, 0)
-	h.restart(7)
-	h.await(p, 6)
 }
 
 // Two operators are down, so window n+1 needs the one that is leaving, and one that is rebuilt.

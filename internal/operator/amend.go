@@ -42,11 +42,8 @@ func (o *Operator) join(id *config.Identity) error {
 		if err := k.Dedicate(id.Policy, o.store.Count() > 0, o.log); err != nil {
 			return err
 		}
-		if err := k.CheckPledges(o.member.given); err != nil {
-			return err
-		}
 	}
-	return nil
+	return id.CheckPledges(o.member.given)
 }
 
 // openNode starts the node from its write-ahead log. That may be old or empty, so the

@@ -88,6 +88,7 @@ func Open(c *config.Config, log *slog.Logger, wrap Parts) (_ *Operator, err erro
 	if err != nil {
 		return nil, err
 	}
+	id.Policy = mirror.Recall(context.Background(), datadir.Layout(c.Data).Log, id.Policy, id.CheckPledges)
 	p := id.Policy
 	if p.TallyVersion != tally.Version {
 		return nil, fmt.Errorf("the policy asks for tally version %d, and this release has only %d", p.TallyVersion, tally.Version)

@@ -28,6 +28,16 @@ func (id *Identity) AllKeys() []*keys.Keys {
 	return []*keys.Keys{id.Keys, id.Next}
 }
 
+// CheckPledges returns an error if p lacks a policy that any of the key files names.
+func (id *Identity) CheckPledges(p *policy.Policy) error {
+	for _, k := range id.AllKeys() {
+		if err := k.CheckPledges(p); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // PassSecret returns the key of the MACs by which the operator knows its own ACME
 // passes. It comes from the newest keys: whoever has retired ones could otherwise
 // make the operator say yes to any name.

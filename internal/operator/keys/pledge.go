@@ -42,7 +42,7 @@ func (k *Keys) CheckPledges(p *policy.Policy) error {
 	}
 	for _, pledge := range k.pledges {
 		if !known[pledge] {
-			return fmt.Errorf("the keys in %s have served under amended policy %v, which neither the policy file nor the log has: "+
+			return fmt.Errorf("the keys in %s have served under amended policy %v, which neither the policy file, the log nor any operator in reach has: "+
 				"get the current policy file with `lantern amend fetch`", k.path, pledge)
 		}
 	}
