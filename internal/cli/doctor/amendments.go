@@ -1,12 +1,13 @@
 package doctor
 
 import (
+	"context"
 	"fmt"
-	"log/slog"
 	"slices"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/log/logstore"
+	"github.com/lantern-trust/lantern/internal/log/mirror"
 	"github.com/lantern-trust/lantern/internal/operator/keys"
 	"github.com/lantern-trust/lantern/internal/storage/datadir"
 	"github.com/lantern-trust/lantern/policy"
@@ -14,13 +15,15 @@ import (
 
 // amendments brings the policy up to date from the operator's own log, and holds the
 // keys to it. It reports whether the operator has a seat and the keys for it.
-func (e *exam) amendments() bool {
-	// A log that does not open is reported with the stored data.
-	if store, err := logstore.OpenSnapshot(datadir.Layout(e.config.Data).Log, e.Policy, slog.New(slog.DiscardHandler)); err == nil {
-		e.Policy = store.Policy()
+func (e *exam) amendments(ctx context.Context) bool {
+	dir := datadir.Layout(e.config.Data).Log
+	if recalled := mirror.Recall(ctx, dir, e.Policy, e.CheckPledges); recalled != e.Policy {
+		e.note(Warn, "amendments", "neither the policy file nor the log has all that the keys have served under", "the operator fetches them when it starts")
+		e.Policy = recalled
 	}
+	e.Policy = logstore.ReadPolicy(dir, e.Policy)
 	newest := e.Policy
-	if err := e.Keys.CheckPledges(newest); err != nil {
+	if err := e.CheckPledges(newest); err != nil {
 		e.note(Fail, "keys", err, "")
 		return false
 	}

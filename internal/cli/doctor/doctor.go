@@ -64,7 +64,7 @@ func (e *exam) note(level Level, subject string, detail any, fix string) {
 // is set, it does not read the stored data.
 func Examine(ctx context.Context, path string, quick bool) []Finding {
 	var first exam
-	if !first.files(path) {
+	if !first.files(ctx, path) {
 		return first.findings
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
@@ -87,7 +87,7 @@ func Examine(ctx context.Context, path string, quick bool) []Finding {
 }
 
 // files reads what all other checks need, and reports whether it could.
-func (e *exam) files(path string) bool {
+func (e *exam) files(ctx context.Context, path string) bool {
 	var err error
 	if e.config, err = config.Load(path); err != nil {
 		fix := ""
@@ -102,7 +102,7 @@ func (e *exam) files(path string) bool {
 		e.note(Fail, "identity", err, "")
 		return false
 	}
-	if !e.amendments() {
+	if !e.amendments(ctx) {
 		return false
 	}
 	p := e.inForce
