@@ -28,6 +28,14 @@ type Health struct {
 	Faults []Fault `json:"faults,omitempty"`
 	// Allowances lists the settings in force that are meant only for tests.
 	Allowances []string `json:"allowances,omitempty"`
+	// Submitted is the amendment that it has taken since its start, until a window records one or it expires.
+	Submitted *Submitted `json:"submitted,omitempty"`
+}
+
+// Submitted describes an amendment that a quorum has approved, and that no window has recorded.
+type Submitted struct {
+	Number  int      `json:"number"`
+	Changes []string `json:"changes"` // sentences
 }
 
 // A Peer is another operator, as this one sees it.

@@ -29,6 +29,8 @@ type membership struct {
 	roster          policy.Set
 
 	unpledged atomic.Pointer[error] // why the key files lack the policy in force
+	// submitted is a preview of what the last amendment that it took would make.
+	submitted atomic.Pointer[policy.Policy]
 }
 
 // Newest implements frontdoor.Issuer. It is the newest policy that the log proves, or the
@@ -149,6 +151,10 @@ func (o *Operator) Amend(ctx context.Context, a *policy.Amendment) error {
 	}
 	p := s.view.Load().Policy
 	refusal := a.Verify(p)
+	var preview *policy.Policy
+	if refusal == nil {
+		preview, refusal = a.Preview(p)
+	}
 	s.lookups.Release(1)
 	if refusal == nil || p.Revision() > 0 && p.Amendment().Hash() == a.Hash() {
 		if err := s.ask(func(n *node.Node) { refusal = n.Amend(a) }); err != nil {
@@ -158,6 +164,7 @@ func (o *Operator) Amend(ctx context.Context, a *policy.Amendment) error {
 	if refusal != nil {
 		return &api.Problem{Type: request.Unauthorized.String(), Detail: refusal.Error()}
 	}
+	o.member.submitted.Store(preview)
 	o.log.Info("took an amendment", "amendment", a.Hash(), "approvers", a.Approvers())
 	return nil
 }

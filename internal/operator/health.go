@@ -58,6 +58,9 @@ func (o *Operator) currentHealth() api.Health {
 			health.Problems = append(health.Problems, err.Error())
 		}
 	}
+	if p := o.member.submitted.Load(); p != nil && p.Revision() > o.Newest().Revision() && o.parts.now().Before(p.Amendment().Expires()) {
+		health.Submitted = &api.Submitted{Number: p.Revision(), Changes: p.Changes()}
+	}
 	unchecked := o.describeWorkers(&health)
 	if last := o.lastFailure.Load(); last != nil && time.Since(last.at) < 10*reopenPause {
 		health.Failing = last.cause()
