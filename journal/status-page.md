@@ -8,6 +8,19 @@ and a mirror has no links at all. So those two ask every operator's public healt
 believed about itself, and most of those who answer about anything else. In `TestStatusPagesSeeTheQuorumGo` an operator's page
 changes within 1 s of a kill and a mirror's within 2 s, which are the lives of their caches.
 
+## An amendment before the log has it
+
+A submitted amendment waits up to an hour for a window, and until then only the operators that took it know. Each says so in its health, with
+the changes in words. Serving the signed amendment would let any page check it, but that is over 12 kB of signatures for each report. So the page takes
+three that say the same, which keeps a liar's text off the others' pages. An operator forgets at a restart; `amend submit` sends it again in each batch.
+
+## A lost record of an amendment
+
+A key file names the amended policy that it has served under, and the operator does not start without it. So one damaged file, `log/amendments/001`, kept it down
+until someone ran `lantern amend fetch`. The start now makes that same fetch (`mirror.Recall`), only when the keys would otherwise refuse. It needs no
+person to compare hashes: the key file has the hash, and an answer without that policy is dropped. Nothing is stored until then, so a retired quorum's rival chain cannot get into the log.
+The runbooks still get the file for a lost disk, since a key file from a backup may lack the line.
+
 ## One script
 
 The page first had none, so that its content security policy could forbid them all. It then looked live while it was frozen,

@@ -14,8 +14,10 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/client"
 	"github.com/lantern-trust/lantern/internal/lab/cluster"
 	"github.com/lantern-trust/lantern/internal/lab/labtest"
+	"github.com/lantern-trust/lantern/internal/operator/config"
 )
 
 // awaitAnswer waits until a URL answers with a status and some text.
@@ -135,5 +137,30 @@ func TestDamageIsNamedAndMended(t *testing.T) {
 	awaitAnswer(t, victim.URL+api.PathHealth, http.StatusOK, "")
 	if log := victim.LogTail(1000); !strings.Contains(log, `level=ERROR msg="an archived outcome list is damaged`) {
 		t.Errorf("the damage is not logged:\n%s", log)
+	}
+}
+
+// The period is an hour, so that no window records the amendment.
+func TestStatusPagesTellOfASubmittedAmendment(t *testing.T) {
+	t.Parallel()
+	lab := labtest.Start(t, labtest.Options{Scenario: "consortium = { period = '1h', cores = 1, mirrors = 1 }"})
+	next := lab.Policy.Edit()
+	next.Operators[2].Name = "Third"
+	a, err := lab.Policy.Draft(next, time.Now().Add(24*time.Hour).Truncate(time.Second))
+	must(t, err)
+	for _, n := range lab.Operators[:lab.Policy.Quorum] {
+		c, err := config.Load(n.Config)
+		must(t, err)
+		id, err := c.Identity()
+		must(t, err)
+		a, err = a.Approve(lab.Policy, id.Number, id.Keys.Cosign)
+		must(t, err)
+	}
+	for _, n := range lab.Operators {
+		awaitAnswer(t, n.URL+api.PathHealth, http.StatusOK, "")
+		must(t, client.NewOperator(n.URL, http.DefaultClient).Amend(t.Context(), a))
+	}
+	for _, text := range []string{"Amendment 1 is submitted", "to Third."} {
+		awaitAnswer(t, lab.Mirrors[0].URL, http.StatusOK, text)
 	}
 }

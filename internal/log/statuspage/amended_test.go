@@ -10,6 +10,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/internal/operator/issuertest"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -38,4 +39,34 @@ func TestThroughAnAmendment(t *testing.T) {
 	wantText(t, submit(at(p.First()-1), nil), 200, "Amendment 1 comes into force", changes)
 	wantText(t, submit(at(p.First()), nil), 200, "Amendment 1 is in force", changes)
 	wantText(t, submit(at(p.First()), asking(request.ID{}.String())), 200, "as reported by operator-7", "7 operator-7 no caa", "!8 operator-8")
+}
+
+func TestASubmittedAmendmentTakesMoreWordsThanMayBeLies(t *testing.T) {
+	const news = "Amendment 1 is submitted, and waits for a batch to record it. Operator 7 (operator-7) leaves."
+	world := &consortium{Issuer: newFixture(t, policy.Policy{}).Issuer}
+	world.set(&world.offering, 1, 2)
+	wantText(t, submit(world.page(world.Store, 0), nil), 200, "!submitted")
+	wantText(t, submit(world.page(world.Store, 3), nil), 200, "!submitted")
+	wantText(t, submit(world.page(world.Store, 1), nil), 200, news)
+	world.set(&world.offering, 1, 2, 3)
+	wantText(t, submit(world.page(world.Store, 0), nil), 200, news)
+
+	// Reports are kept for a while, and the log may have moved on.
+	l := logtest.New(t, 1)
+	l.Amend(policytest.Evict(7))
+	now := &situation{policy: l.Policy(), newest: l.Policy(), own: new(member{world, 1}.Health())}
+	if now.weighSubmitted(map[int]*api.Health{1: now.own}); len(now.submitted) > 0 {
+		t.Errorf("a recorded amendment is still submitted: %q", now.submitted)
+	}
+}
+
+func TestANewNameWaitsUntilItIsInForce(t *testing.T) {
+	l := logtest.New(t, 1)
+	l.Amend(func(p *policy.Policy) { p.Operators[6].Name = "Seventh" })
+	p := l.Policy()
+	for batch, want := range map[uint64]string{p.First() - 1: "operator-7", p.First(): "Seventh"} {
+		if got := (&situation{policy: p.At(batch), newest: p, own: new(leaver{}.Health())}).title(); got != want {
+			t.Errorf("in batch %d the heading is %q, want %q", batch, got, want)
+		}
+	}
 }

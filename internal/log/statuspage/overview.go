@@ -1,7 +1,6 @@
 package statuspage
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -10,10 +9,7 @@ import (
 	"github.com/lantern-trust/lantern/policy"
 )
 
-const (
-	recentBatches = 5  // that have a row each
-	amendmentNews = 24 // batches for which an amendment in force is told of
-)
+const recentBatches = 5 // that have a row each
 
 // An overview is the page's front.
 type overview struct {
@@ -74,21 +70,13 @@ func (s *server) overview(now *situation) *overview {
 	return o
 }
 
-// warnings lists what every viewer should know. health is nil at a mirror.
-func (s *server) warnings(health *api.Health) (warnings []string) {
-	newest := s.Store.Policy()
+// warnings lists what every viewer should know.
+func (s *server) warnings(now *situation) (warnings []string) {
+	newest, health := now.newest, now.own
 	if suffixes := newest.TestSuffixes; len(suffixes) > 0 {
 		warnings = append(warnings, "A test consortium: it certifies names under ."+strings.Join(suffixes, ", .")+".")
 	}
-	opens, changes := newest.Opening(newest.First()), strings.Join(newest.Changes(), " ")
-	switch {
-	case newest.Revision() == 0:
-	case s.Now().Before(opens):
-		warnings = append(warnings, fmt.Sprintf("Amendment %d comes into force with batch %d, at %s. %s The operators will then be %v.",
-			newest.Revision(), newest.First(), utc(opens), changes, newest.Members()))
-	case s.Now().Before(newest.Opening(newest.First() + amendmentNews)):
-		warnings = append(warnings, fmt.Sprintf("Amendment %d is in force since batch %d. %s", newest.Revision(), newest.First(), changes))
-	}
+	warnings = append(warnings, now.amendments()...)
 	progress := s.Store.Progress()
 	if progress.Gaps > 0 {
 		warnings = append(warnings, "This copy of the log still lacks "+plural(progress.Gaps, "batch", "batches")+".")

@@ -37,7 +37,8 @@ func (l *lookUp) request(ctx context.Context, id request.ID) *result {
 	switch {
 	case errors.Is(a.err, api.ErrUnknown):
 		r = failure(http.StatusNotFound, "No such request is known", "Check the ID.",
-			"A request that got no receipt is not kept. If it was refused, fix the cause that your client gave. Otherwise send it again.")
+			"A request that got no receipt is not kept. If it was refused, fix the cause that your client gave. Otherwise send it again.",
+			"A key that is listed as compromised is refused every time: make a new one.")
 	case errors.Is(a.err, api.ErrExpired):
 		r = failure(http.StatusGone, "That request is too old", "Outcomes are kept for 7 days. If it was issued, look up its name to find its entry.")
 	case a.err != nil:

@@ -1,6 +1,7 @@
 package statuspage
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -45,6 +46,7 @@ type situation struct {
 
 	conditions map[int]condition
 	reasons    map[int]string // by its own word, for an operator that is failing or impaired
+	submitted  []string       // the changes of each amendment that waits to be recorded
 	// This server has the first held batches. At least published exist.
 	held, published uint64
 }
@@ -66,6 +68,7 @@ func (s *server) survey() *situation {
 	}
 	now.time = s.Now()
 	now.weigh(reports)
+	now.weighSubmitted(reports)
 	return now
 }
 
@@ -184,7 +187,7 @@ func (now *situation) title() string {
 
 // nameOf names an operator, whether or not it has a seat now.
 func (now *situation) nameOf(number int) string {
-	if o := now.newest.Latest(number); o != nil {
+	if o := cmp.Or(now.policy.Operator(number), now.newest.Latest(number)); o != nil {
 		return o.Name
 	}
 	return fmt.Sprint("Operator ", number) // a newcomer, whose log does not name it yet

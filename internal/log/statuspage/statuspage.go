@@ -167,7 +167,7 @@ func (s *server) serve(w http.ResponseWriter, r *http.Request) {
 func (s *server) newPage(now *situation) *page {
 	return &page{
 		Policy: now.policy, Title: now.title(), Style: template.CSS(style), Script: template.JS(script),
-		Now: now.time, Warnings: s.warnings(now.own),
+		Now: now.time, Warnings: s.warnings(now),
 	}
 }
 

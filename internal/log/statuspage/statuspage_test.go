@@ -180,7 +180,7 @@ func TestLookUp(t *testing.T) {
 		"request's URL": {asking("https://ca.test/v1/requests/" + strings.ToUpper(f.pending.ID(f.Policy).String())), 200, []string{"Pending"}},
 		"as printed":    {asking(f.pending.ID(f.Policy).String() + "."), 200, []string{"Pending"}},
 		"curly quotes":  {asking("“site1.test”,"), 200, site1},
-		"unknown":       {asking(request.ID{}.String()), 404, []string{"No such request"}},
+		"unknown":       {asking(request.ID{}.String()), 404, []string{"No such request", "compromised is refused every time"}},
 		"certificate":   {asking("Mine:\r\n" + certificate), 200, []string{"Certificate Valid", "operator-7 not a validator"}},
 		"on one line":   {asking(strings.ReplaceAll(certificate+certificate, "\n", " ")), 200, []string{"Certificate Valid"}},
 		"out of JSON":   {asking(strconv.Quote(certificate)), 200, []string{"Certificate Valid"}},

@@ -26,13 +26,14 @@ func operatorPage(i *issuertest.Issuer) http.Handler {
 // A consortium is the operators as a page's calls find them.
 type consortium struct {
 	*issuertest.Issuer
-	mu      sync.Mutex
-	down    policy.Set
-	apart   policy.Set // these reach each other and no other operator
-	failing policy.Set
-	short   policy.Set // of disk
-	hung    policy.Set // these answer for their health, and never for a request
-	liars   policy.Set // these deny every request, and claim many batches
+	mu       sync.Mutex
+	down     policy.Set
+	apart    policy.Set // these reach each other and no other operator
+	failing  policy.Set
+	short    policy.Set // of disk
+	hung     policy.Set // these answer for their health, and never for a request
+	liars    policy.Set // these deny every request, and claim many batches
+	offering policy.Set // these have taken amendment 1
 }
 
 func (c *consortium) set(field *policy.Set, operators ...int) {
@@ -59,6 +60,9 @@ func (m member) Health() api.Health {
 	}
 	if m.liars.Has(m.number) {
 		h.Published += 100
+	}
+	if m.offering.Has(m.number) {
+		h.Submitted = &api.Submitted{Number: 1, Changes: []string{"Operator 7 (operator-7) leaves."}}
 	}
 	for peer := range (everyone &^ issuertest.Set(m.number)).All() {
 		h.Peers = append(h.Peers, api.Peer{Operator: peer, Up: !m.down.Has(peer) && m.apart.Has(peer) == m.apart.Has(m.number)})
