@@ -132,8 +132,8 @@ func (s *Server) lateFor(c *call, o *order.Order, untilNews time.Duration) time.
 	case is("CertbotACMEClient/"), is("dehydrated/"):
 		// They poll every second or two, but wait for an answer for as long as its bytes keep coming.
 		return max(late, min(s.untilClose()+s.headStart()+s.queue(s.anyTurn()), longestLate))
-	case is("xenolf-acme/") && s.untilClose() > longestLate:
-		return 0 // lego polls only 60 times, however long it waits.
+	case is("xenolf-acme/") && min(s.untilClose(), s.Policy.Period/60) >= holdPoll:
+		return 0 // lego spreads 60 polls over the time that it will wait, which must outlast a period.
 	}
 	return late
 }

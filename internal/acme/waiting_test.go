@@ -85,10 +85,11 @@ func TestPollWithNoNewsIsPutOffAsItsClientAllows(t *testing.T) {
 		if expect(lego, 0, 0).Header.Get("Connection") != "close" {
 			t.Error("lego keeps a file while it sleeps")
 		}
-		time.Sleep(time.Until(closes) - longestLate)
-		expect(lego, 0, holdPoll)
+		time.Sleep(time.Until(closes) - time.Minute)
+		expect(lego, 0, 0)
 		expect(certbot, time.Until(closes)+s.headStart(), 0)
 		expect(certbot, 0, holdPoll) // The batch is overdue, and may come at any time.
+		expect(lego, 0, holdPoll)
 
 		w.publish()
 		w.statuses[o.Request] = &api.Status{State: api.Included, Batch: &o.Receipt.Batch, MissingSigners: operators(7)}
