@@ -80,7 +80,8 @@ Where only a part is superseded, the rest is current. The [manual](../README.md#
 | [acme-line](acme-line.md) | Orders in the line | Current |
 | [acme-budget](acme-budget.md) | What a front door may make others store | Current |
 | [acme-past-its-limit](acme-past-its-limit.md) | Why overloaded ACME doors lose clients, and two cures that failed | Superseded by [acme-entrance](acme-entrance.md) |
-| [acme-entrance](acme-entrance.md) | Letting calls in by rounds, and keeping waiting clients quiet | Current |
+| [acme-entrance](acme-entrance.md) | Letting calls in by rounds, and keeping waiting clients quiet | Its overdraft and its answers by the crowd's size are superseded by the next entry |
+| [the-busiest-door](the-busiest-door.md) | Why the busiest door refused good owners, and what a waiting one costs | Current |
 | [acme-scouts](acme-scouts.md) | Three operators first for challenges, while all are busy | Current |
 | [accounts-under-liars](accounts-under-liars.md) | Accounts that no record can stop | Current |
 | [waiting-crowd](waiting-crowd.md) | More waiting clients than a door has files | Its ranks for the CPU and its 20 s answers are superseded by [acme-entrance](acme-entrance.md) |
