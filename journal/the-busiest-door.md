@@ -35,7 +35,9 @@ The door had 36,000 waiting when it began to refuse, and each one beyond the lim
 | 160 rounds | 1,420 | 12 | 530 MiB |
 | And new orders queue only in room that polls leave | 2,370 | 57 | 452 MiB |
 
-The door had caught up after 80 s. All who were still refused had an account whose last order had failed. Those may now use half of the overdraft.
+The door had caught up after 80 s. All who were still refused had an account whose last order had failed. Those may now use half of the overdraft, so that an ordinary burst refuses none of them.
+That has a price in the hard one, where junk spends it. With the other changes of the day, the door had not caught up after 100 s, and there were 2,924 503s and 317 failed attempts by good owners. The ordinary burst still had none.
+Spreading the overdrawn answers of certbot and dehydrated over two minutes might help, and was not tried.
 
 **The line's forecast refused orders while the entrance was empty.** It is the length over the last ten seconds' pace, so a short stop made it minutes. In the period's run it
 refused 1,004 orders from a line that was gone 20 s later. It is now at most twice the line's age.
