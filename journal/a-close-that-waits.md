@@ -44,15 +44,16 @@ It looks the same as sites that lie to two operators while two others withhold. 
 
 ## At full size
 
-One run each, on three or four cores of a busy machine. None rejected a good request, or gave a false reason. The lab's own load was short of CPU in most, so the refusals say little.
+One run a row, on three or four cores of a busy machine. None rejected a good request, or gave a false reason. The lab's own load was short of CPU in most, so the refusals say little.
 
 | Scenario | Size | Good requests issued | Refused | Latest publication, s | The first release refused |
 |---|---|---|---|---|---|
 | `room-liars` | full | 42,794 | 137,206 | 3.8 | |
 | `cpu-collapse` | full | 72,882 | 167,118 | 17.7 | |
+| `cpu-collapse` again, on four cores | full | 84,005 | 155,995 | **37.5**, over its bound of 30 | |
 | `idle-burst` | full | 22,971 | 177,029 | 1.9 | |
 | `traitor` | an eighth | 218,750 | 0 | 0.9 | 0 |
 | `quorum-lost` | an eighth | 187,446 | **54** | 81, in the outage | 0 |
 
-The 54 were still without a receipt after 300 s, while the line worked off the outages. We did not find out whose turns they lost to.
+We did not trace how much of those 37.5 s was the new wait. The 54 were still without a receipt after 300 s, while the line worked off the outages. We did not find out whose turns they lost to.
 At half size the lab's process took 27 GB and over three of the four cores for its waiting owners, and we stopped that run. The first release refused 199,519 of 750,000 there, and rejected 154,214.
