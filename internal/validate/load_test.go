@@ -2,6 +2,7 @@ package validate
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"net"
 	"net/http"
@@ -11,7 +12,9 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/validate/guard"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -88,6 +91,7 @@ func TestOnlyAThrottlingHostsNamesAreTurnedAway(t *testing.T) {
 func TestLyingDoorsChallengesDoNotKeepAnothersFromItsTurn(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
+	w.policy, _ = policytest.New(policy.Policy{Period: time.Hour, Start: time.Now().Truncate(time.Second)}, 7) // Doors take turns within a batch.
 	w.config.Timeout.Duration, w.config.MaxConnections = time.Second, 16
 	v, _ := w.start()
 	const lies = 400
@@ -96,7 +100,8 @@ func TestLyingDoorsChallengesDoNotKeepAnothersFromItsTurn(t *testing.T) {
 		w.zone(name + ". A " + address)
 		w.route(address, dropPackets)
 		v.SubmitChallenge(Challenge{
-			Name: name, Method: request.HTTP01, Thumbprint: fmt.Sprint(i), Door: 7, Deadline: time.Now().Add(time.Hour), Done: func(request.Verdict) {},
+			Order: sha256.Sum256([]byte(name)), Name: name, Method: request.HTTP01, Thumbprint: fmt.Sprint(i), Door: 7,
+			Deadline: time.Now().Add(time.Hour), Done: func(request.Verdict) {},
 		})
 	}
 	w.await("all wait for a socket", func() bool { s := v.Stats(); return s.Scarce == "sockets" && s.Lookups == 0 })
