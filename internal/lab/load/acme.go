@@ -48,7 +48,11 @@ func (l *Load) order(ctx context.Context, e *errand, free func()) {
 	free()
 	t := o.acknowledge()
 	overdue := time.Now().Add(2*l.policy.Period + l.Scenario.Load.Drain.Duration)
-	der, err := o.collect(ctx, overdue)
+	der, err := o.collect(ctx, o.door, overdue)
+	if err == nil && !l.roster.has(o.door) && !o.verifies(ctx, &t, der) {
+		o.countGood(func() { l.counts.Moved++ })
+		der, err = o.collect(ctx, l.roster.prefer(o.door).number, overdue)
+	}
 	o.countGood(func() { l.counts.AllOrderCalls.Add(int(e.calls.Load())) })
 	l.recordObtained(e.Serial, e.Attempt, der, err)
 	switch {
@@ -240,11 +244,11 @@ func (o *orderer) reject(err error) {
 }
 
 // collect returns the certificate of a finalized order.
-func (o *orderer) collect(ctx context.Context, overdue time.Time) (der []byte, err error) {
+func (o *orderer) collect(ctx context.Context, from int, overdue time.Time) (der []byte, err error) {
 	ctx, cancel := context.WithDeadline(ctx, overdue)
 	defer cancel()
 	o.again = nil // A client that begins again has lost this order.
-	err = o.persist(ctx, o.door, overdue.Add(o.policy.Period), func(door int) error {
+	err = o.persist(ctx, from, overdue.Add(o.policy.Period), func(door int) error {
 		o.step = stepPoll
 		if err := o.stock.move(ctx, &o.placed, door); err != nil {
 			return err
@@ -262,6 +266,19 @@ func (o *orderer) collect(ctx context.Context, overdue time.Time) (der []byte, e
 		return err
 	})
 	return der, err
+}
+
+// verifies checks what a lying door has handed out, as the manual tells owners to. An honest
+// operator's view may be a moment behind the liar's.
+func (o *orderer) verifies(ctx context.Context, t *ticket, der []byte) bool {
+	var err error
+	ctx, cancel := context.WithTimeout(ctx, o.policy.Period)
+	defer cancel()
+	pace.Poll(ctx, pollInterval, func() bool {
+		_, err = o.check(ctx, o.roster.prefer(o.door), &o.Site, t, der)
+		return !errors.Is(err, errNoView) && !verify.NeedsView(err)
+	})
+	return err == nil
 }
 
 // recordOutcome asks about an order that has ended, as about any other request.

@@ -15,15 +15,19 @@ import (
 // errNoView means that a certificate could not be judged yet.
 var errNoView = errors.New("the operator's view could not be fetched")
 
-// verify checks, as a relying party would, that der is the certificate that a
+// verify is check, and reports a good certificate to Verified.
+func (l *Load) verify(ctx context.Context, from *member, site *population.Site, t *ticket, der []byte) (uint64, error) {
+	batch, err := l.check(ctx, from, site, t, der)
+	if err == nil && l.Verified != nil {
+		l.Verified(site, der)
+	}
+	return batch, err
+}
+
+// check checks, as a relying party would, that der is the certificate that a
 // site asked for, and returns its batch. An operator that hands one out must
 // have the view that goes with it.
-func (l *Load) verify(ctx context.Context, from *member, site *population.Site, t *ticket, der []byte) (_ uint64, err error) {
-	defer func() {
-		if err == nil && l.Verified != nil {
-			l.Verified(site, der)
-		}
-	}()
+func (l *Load) check(ctx context.Context, from *member, site *population.Site, t *ticket, der []byte) (uint64, error) {
 	cert, err := mtc.ParseCertificate(der)
 	if err != nil {
 		return 0, err
