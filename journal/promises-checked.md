@@ -60,3 +60,43 @@ In one run the lab moved an owner to an evicted liar's door, and counted it as l
   60 s, a bound of 0.999 allows about twice as many misses among the timely ones as before. Its clock starts earlier, which is stricter.
 - These runs have 50 to 120 good requests a second. They say nothing about the full size.
 - No worker in the lab lies or is cut off from its core.
+
+## The last check
+
+Each scenario ran once, on 637e7ea, and none was repeated. The first six had an operator on each of seven virtual machines, 90 to 300 ms apart, with the owners on others.
+Their records keep one site in 20 to 200, so forged entries, the roots and wrong revocations were left to the lab's judge, which sees every site.
+The last three ran on four cores of one machine, with whole records and the probe.
+
+| Run | Cores for an operator | Changed from the scenario | Good requests | Lost | Lab and checker |
+|---|---|---|---|---|---|
+| `acme-hour` | 4 | Seed 3, and real clients in the burst | 250,000 | 7,970 | Both fail |
+| `hard-day` | 8 | Three batches, `load.stop_after="130s"` | 750,000 | 437,366 | Both fail |
+| `worker-faults` | 8, with its workers | `--scale 0.05`, four batches, `load.stop_after="75s"` | 134,400 | 385 | Both fail |
+| `traitor` | 6 | `--scale 0.5`. Two honest operators really lost power, one at a time | 875,000 | 0 | Both pass |
+| `quorum-lost` | 6 | `--scale 0.5`. One really lost power, and later two, just after a close | 750,000 | 0 | Both pass |
+| `revoke` | 6 | `--scale 0.25`, a period of 60 s, 8.4 million live entries | 300,000 | 0 | Both pass |
+| `replace-operator` | | `--scale 0.05` | 100,000 | 0 | Both pass |
+| `ci/all-at-once` | | | 3,000 | 0 | Both pass |
+| `ci/lost-disks` | | | 900 | 0 | Both pass |
+
+No run showed a forgery, a second head, a gap, a wrong byte, a false reason or an unsettled receipt. The only rule that the checker found broken is `P4/good-failed`.
+It now counts rejections after a receipt apart, and its samples had none. The three runs that failed are the large ones with stock ACME clients.
+
+**`acme-hour` lost more than [last time](measuring-the-entrance.md), and in a worse way.** None was rejected, but 7,303 were refused, 396 clients exited after their acknowledgement, and 271 were still waiting.
+The batch was published in 0.89 s, and real certbot, lego, dehydrated and Caddy all got certificates. All 40 refusals in the sample were at the busiest door, and 36 came between about 950 and 1,130 s.
+Only 12 owners were lost to a 503; 7,018 timed out before a receipt. That door's machine was 90% busy, and a dump showed 7,902 goroutines waiting for the one lock of `runner.Orders`.
+Its metrics take that lock too, and needed 5 to over 12 s. We do not know whether the lock is the cause, or only where the calls pile up. The door peaked at 1,382 MiB.
+For about a second, soon after the close, five operators each logged that too few were reachable.
+
+**`hard-day` at full size is far more than operators without workers can do.** They issued 69,000 to 85,000 in a batch, and two batches took 1.7 s or a little more, against a bound of 1.5.
+Most owners were cut off, and not told to come back: the busiest door's listener stayed near its 512 MiB with 11,000 connections, and ended 355,817. Of the lost, 51,788 had been acknowledged.
+The owners' machines were overloaded too, so the run does not show what the operators alone would lose. 686 good orders failed at a challenge. In the one that was sampled the site had no response up,
+probably because the lab gives up putting one up after 5 s.
+
+**`worker-faults` lost mostly orders that expired at a challenge,** 256 of them. Three things are new:
+
+- Three of four workers were still running 20 s after SIGTERM, which is all that the lab allows. A worker may linger for 28 s while it has a connection, and its unit file allows 45. The lab did not start them again.
+- One acknowledged good order ended invalid. Its site lied to two operators, and one of the other five was killed before it signed: a [stranded entry](stranded-entries.md).
+- Eleven clients exited after their acknowledgement, ten of them on a 400. The two examples are `badNonce`, at doors that had no fault. We did not find out why.
+
+Not checked: mirrors and amendments on several machines, 84 million live entries, a real power cut under ACME orders, an outcome kept for days, and a list that real liars have flooded.
