@@ -41,9 +41,8 @@ type Orders struct {
 	pruned     uint64 // belongs to the loop
 	out        packer // likewise
 
-	// clients is taken before mu by calls of clients. There may be thousands, and in one queue
-	// with them the peers' answers and the validator's results would get too few turns.
-	clients sync.Mutex
+	// clients queue apart, or the peers' answers and the validator's results would get too few turns at mu.
+	clients calls
 
 	mu      sync.Mutex
 	machine *order.Machine
@@ -74,7 +73,7 @@ func openOrders(o *Options, accounts *Accounts) (*Orders, error) {
 		jobs: map[request.ID][]validate.Job{}, seeks: map[mtc.Hash]*promise{}, places: map[mtc.Hash]*place{},
 		watches: map[mtc.Hash][]watch{}, doubtful: map[mtc.Hash]uint64{},
 	}
-	s.posted.drained = s.flush
+	s.posted.drained, s.clients.enter = s.flush, s.enter
 	for _, open := range unfinalized {
 		if len(open.Unsent) > 0 {
 			s.unsent = append(s.unsent, open)
@@ -111,13 +110,9 @@ func (s *Orders) with(f func(*order.Machine)) {
 }
 
 // Look calls f, which must change nothing, with the machine.
-func (s *Orders) Look(f func(*order.Machine)) {
-	s.clients.Lock()
-	defer s.clients.Unlock()
-	s.enter(f)
-}
+func (s *Orders) Look(f func(*order.Machine)) { s.clients.do(f) }
 
-// ahead is with for work that finishes what clients have begun. It waits for one client at most.
+// ahead is with for work that finishes what clients have begun. It waits for one turn of theirs at most.
 func (s *Orders) ahead(f func(*order.Machine)) {
 	s.enter(f)
 	s.poke()

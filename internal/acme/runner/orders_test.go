@@ -26,8 +26,7 @@ func TestPeersAndResultsDoNotQueueBehindClients(t *testing.T) {
 		machine: order.New(order.Config{Policy: p, Self: 1, Storage: store, Log: new(ordertest.Log), Up: p.Members, Upgraded: p.Members, Busy: func() bool { return false }}),
 	}
 	s.posted.drained = s.flush
-	s.clients.Lock()
-	defer s.clients.Unlock()
+	s.clients.busy = true // so that every client waits
 
 	sent := make(chan int, 1)
 	go func() {
