@@ -37,7 +37,7 @@ const (
 	smallCall = 128 << 10
 	// A source has little while it has at most one part in littlePart.
 	littlePart = 64
-	// grace is how long a connection is safe from large calls, which would
+	// grace is how long a connection is safe from new ones and from large calls, which would
 	// otherwise cut each other off and never finish.
 	grace = time.Second
 	// settled is how long a connection has been idle before its client is unlikely to be using
@@ -184,12 +184,14 @@ func (b *budget) mayKeep() bool {
 }
 
 // mayAccept reports whether a new connection is better off here than in the kernel's queue. It is not
-// while calls that the server has yet to answer fill the budget, since it could only displace another.
+// while it could only displace a call that the server has yet to answer, or a connection that has only
+// just come or been answered. Silent clients must then fill the whole budget anew in each grace to slow it.
 func (b *budget) mayAccept() bool {
 	b.mu.Lock()
-	behind := b.isBehind()
+	oldest := b.waiting.Front()
+	full := b.isBehind() || b.used > b.part(forBodies) && time.Since(oldest.Value.(*conn).since) < grace
 	b.mu.Unlock()
-	return !behind && b.files.MayAccept()
+	return !full && b.files.MayAccept()
 }
 
 // shed closes a connection that has long been silent, if there is one. Those may fit

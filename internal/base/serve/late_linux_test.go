@@ -226,7 +226,8 @@ func TestNoConnectionIsTakenWhileUnansweredCallsFillTheBudget(t *testing.T) {
 	if b.mayAccept() {
 		t.Error("it would take a connection that could only displace another")
 	}
-	if last.setWaiting(forHead, true); !b.mayAccept() {
+	last.setWaiting(forHead, true)
+	if last.since = last.since.Add(-grace); !b.mayAccept() {
 		t.Error("a silent client keeps the others out")
 	}
 }

@@ -310,3 +310,20 @@ func TestListenerThatTakesNoConnectionKeepsNone(t *testing.T) {
 		t.Error("those who are in may stay, while nobody else gets in")
 	}
 }
+
+func TestNewConnectionWaitsAndDisplacesNoneThatHasJustCome(t *testing.T) {
+	b := newBudget(64*plainCost, false)
+	var all []*conn
+	for b.mayAccept() && len(all) < 100 {
+		c := &conn{budget: b}
+		if b.used+b.connCost > b.part(forSmall) {
+			t.Fatal("it would displace one")
+		}
+		b.enter(c, b.connCost)
+		c.setWaiting(forHead, true)
+		c.since, all = time.Now().Add(time.Hour), append(all, c)
+	}
+	if all[0].since = time.Now().Add(-grace); !b.mayAccept() {
+		t.Errorf("%d silent connections keep all others out", len(all))
+	}
+}
