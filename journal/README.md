@@ -40,6 +40,7 @@ Where only a part is superseded, the rest is current. The [manual](../README.md#
 | [one-silent-request](one-silent-request.md) | Why good requests were rejected beside a silent one | Current |
 | [a-close-that-waits](a-close-that-waits.md) | A close that waits for the fifth validator | Current |
 | [sockets-by-standing](sockets-by-standing.md) | Keeping a flood of silent sites from stopping everyone | Current |
+| [a-door-on-a-full-machine](a-door-on-a-full-machine.md) | A mutex that set the pace, and new connections that cut off new ones | Current |
 | [convoys](convoys.md) | One socket for all the names behind a firewall | Current |
 | [signing-on-a-slow-disk](signing-on-a-slow-disk.md) | What need not wait for a sync | Current |
 | [open-files](open-files.md) | Why operators ran out of files, and how they are shared | Current |

@@ -55,6 +55,15 @@ The target for returning owners is 10 s. With no flood their p99 is 4.6 s. The s
 
 On `hard-day` the marks alone changed little: 30,761 issued against 30,206, with returning owners' p99 at 45 s where over 1% had never been served.
 
+With one core and 8,000 files for each operator, at 0.3 of its size and on a machine to itself, three runs of each in turn. The flood is that of 10,000 sources, and each batch has 3,000 good requests.
+
+| | Issued in the flooded batch | Refused | Returning: median; p99 | New: p99 |
+|---|---|---|---|---|
+| db229fd | 1,487; 1,342; 1,451 | 797 to 841 | 15 to 21 s; never | never |
+| 8486484 | 2,852; 2,698; 2,860 | 3 to 5 | 2.5 to 2.7 s; 12.0 to 14.2 s | 16 to 23 s |
+
+[A review](review-of-orders-and-sockets.md) found that a lying door could use the marks to close all others. Each door is now sure of a part.
+
 ## What it costs
 
 Where everyone is new and sockets are the only limit, less is promised. `ci/slow-sites`, whose owners give up after 2 s, issued 651 to 660 where it had issued 902. `ci/slow-validators` issued 1,724 against 2,322, at the mark of 7.
