@@ -3,6 +3,8 @@ package serve
 import (
 	"container/list"
 	"net"
+	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -52,6 +54,7 @@ type budget struct {
 	connCost, parkedCost int64
 	secure               bool
 	files                files.Limit
+	proxies              []netip.Prefix
 
 	mu      sync.Mutex
 	size    int64
@@ -83,7 +86,10 @@ func (b *budget) part(s share) int64 { return b.size / int64(whole) * int64(s) }
 
 // admit returns raw as a connection of the budget, or nil if there is no room.
 func (b *budget) admit(raw net.Conn) *conn {
-	c := &conn{Conn: raw, budget: b, source: source.Of(raw.RemoteAddr().String()), outer: Ample}
+	from := raw.RemoteAddr().String()
+	c := &conn{Conn: raw, budget: b, source: source.Of(from), outer: Ample}
+	address := source.Address(from)
+	c.proxied = slices.ContainsFunc(b.proxies, func(p netip.Prefix) bool { return p.Contains(address) })
 	if !b.enter(c, b.connCost) {
 		return nil
 	}
@@ -185,11 +191,10 @@ func (b *budget) mayKeep() bool {
 
 // mayAccept reports whether a new connection is better off here than in the kernel's queue. It is not
 // while it could only displace a call that the server has yet to answer, or a connection that has only
-// just come or been answered. Silent clients must then fill the whole budget anew in each grace to slow it.
+// just come or been answered. A source that has much gets no such grace, unless it is a proxy.
 func (b *budget) mayAccept() bool {
 	b.mu.Lock()
-	oldest := b.waiting.Front()
-	full := b.isBehind() || b.used > b.part(forBodies) && time.Since(oldest.Value.(*conn).since) < grace
+	full := b.isBehind() || b.used > b.part(forBodies) && b.isSafe(b.waiting.Front().Value.(*conn))
 	b.mu.Unlock()
 	return !full && b.files.MayAccept()
 }
@@ -216,6 +221,10 @@ func (b *budget) connections() int64 {
 // The methods below need mu.
 
 func (b *budget) isBehind() bool { return b.used-b.idle > b.part(forBodies) }
+
+func (b *budget) isSafe(c *conn) bool {
+	return time.Since(c.since) < grace && (c.proxied || b.hasLittle(c.source, 0))
+}
 
 func (b *budget) hasLittle(s source.Source, more int64) bool {
 	return b.held[s]+more <= b.size/littlePart

@@ -38,6 +38,7 @@ type conn struct {
 	net.Conn
 	budget  *budget
 	serving *serving // nil if its calls cannot be parked
+	proxied bool     // it comes from a trusted proxy
 
 	outer   Room    // what another listener has, if that has passed the call on
 	courier Courier // if such a call came in one piece

@@ -226,8 +226,7 @@ func TestNoConnectionIsTakenWhileUnansweredCallsFillTheBudget(t *testing.T) {
 	if b.mayAccept() {
 		t.Error("it would take a connection that could only displace another")
 	}
-	last.setWaiting(forHead, true)
-	if last.since = last.since.Add(-grace); !b.mayAccept() {
+	if last.setWaiting(forHead, true); !b.mayAccept() {
 		t.Error("a silent client keeps the others out")
 	}
 }

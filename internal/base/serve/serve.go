@@ -66,6 +66,7 @@ type Listener struct {
 // Listen binds the server's address.
 func (s Server) Listen() (*Listener, error) {
 	b := newBudget(s.Memory, s.Certificate != "")
+	b.proxies = s.Proxies
 	if s.Admin {
 		b.connCost = max(b.connCost, s.Memory/int64(b.files.ForAdmin()))
 		b.files = files.Unlimited

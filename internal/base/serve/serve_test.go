@@ -311,19 +311,35 @@ func TestListenerThatTakesNoConnectionKeepsNone(t *testing.T) {
 	}
 }
 
-func TestNewConnectionWaitsAndDisplacesNoneThatHasJustCome(t *testing.T) {
-	b := newBudget(64*plainCost, false)
-	var all []*conn
-	for b.mayAccept() && len(all) < 100 {
-		c := &conn{budget: b}
-		if b.used+b.connCost > b.part(forSmall) {
-			t.Fatal("it would displace one")
+// A dialed is a connection from an address.
+type dialed struct {
+	net.Conn
+	from netip.Addr
+}
+
+func (d dialed) RemoteAddr() net.Addr { return net.TCPAddrFromAddrPort(netip.AddrPortFrom(d.from, 1)) }
+
+func TestNewConnectionDisplacesNoneThatHasJustComeButOneSourcesCrowd(t *testing.T) {
+	for name, crowd := range map[string]struct {
+		from func(int) byte
+		safe bool
+	}{
+		"many sources": {func(i int) byte { return byte(2 + i) }, true},
+		"a proxy":      {func(int) byte { return 1 }, true},
+		"one source":   {func(int) byte { return 2 }, false},
+	} {
+		b := newBudget(64*plainCost, false)
+		b.proxies = []netip.Prefix{netip.MustParsePrefix("192.0.2.1/32")}
+		var all []*conn
+		for b.used <= b.part(forBodies) {
+			c := b.admit(dialed{from: netip.AddrFrom4([4]byte{192, 0, 2, crowd.from(len(all))})})
+			c.since, all = time.Now().Add(time.Hour), append(all, c)
 		}
-		b.enter(c, b.connCost)
-		c.setWaiting(forHead, true)
-		c.since, all = time.Now().Add(time.Hour), append(all, c)
-	}
-	if all[0].since = time.Now().Add(-grace); !b.mayAccept() {
-		t.Errorf("%d silent connections keep all others out", len(all))
+		if b.mayAccept() == crowd.safe {
+			t.Errorf("%s: it takes another: %v", name, b.mayAccept())
+		}
+		if all[0].since = time.Now().Add(-grace); !b.mayAccept() {
+			t.Errorf("%s: silent connections keep all others out", name)
+		}
 	}
 }

@@ -49,7 +49,7 @@ func (l *Load) order(ctx context.Context, e *errand, free func()) {
 	t := o.acknowledge()
 	overdue := time.Now().Add(2*l.policy.Period + l.Scenario.Load.Drain.Duration)
 	der, err := o.collect(ctx, o.door, overdue)
-	if err == nil && !l.roster.has(o.door) && !o.verifies(ctx, &t, der) {
+	if err == nil && !l.roster.has(o.door) && o.lacksSigners(ctx, &t, der) {
 		o.countGood(func() { l.counts.Moved++ })
 		der, err = o.collect(ctx, l.roster.prefer(o.door).number, overdue)
 	}
@@ -268,9 +268,9 @@ func (o *orderer) collect(ctx context.Context, from int, overdue time.Time) (der
 	return der, err
 }
 
-// verifies checks what a lying door has handed out, as the manual tells owners to. An honest
-// operator's view may be a moment behind the liar's.
-func (o *orderer) verifies(ctx context.Context, t *ticket, der []byte) bool {
+// lacksSigners checks what a lying door has handed out, as the manual tells owners to. An honest
+// operator's view may be a moment behind the liar's. Any other fault is for the judge.
+func (o *orderer) lacksSigners(ctx context.Context, t *ticket, der []byte) bool {
 	var err error
 	ctx, cancel := context.WithTimeout(ctx, o.policy.Period)
 	defer cancel()
@@ -278,7 +278,7 @@ func (o *orderer) verifies(ctx context.Context, t *ticket, der []byte) bool {
 		_, err = o.check(ctx, o.roster.prefer(o.door), &o.Site, t, der)
 		return !errors.Is(err, errNoView) && !verify.NeedsView(err)
 	})
-	return err == nil
+	return errors.Is(err, errNoView) || verify.NeedsView(err)
 }
 
 // recordOutcome asks about an order that has ended, as about any other request.
