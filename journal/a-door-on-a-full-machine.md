@@ -26,7 +26,7 @@ Printing each victim's age showed why. Of 2,070, all but 13 had waited for under
 A connection counts as waiting for its client from the moment that it is accepted until its goroutine has read a call, and again after each answer. A listener that was behind so took its own backlog for silent clients, and accepted more in their place.
 
 It now accepts nothing while the budget is nearly full and its oldest waiting connection is under a second old. We had once rejected such a rule, since silent clients could keep everyone out. With one second in place of five,
-they must open a whole budget's worth each second to slow it, which is about 11,000 connections.
+they must fill what is free of the budget anew each second to slow it. A second reader then kept a small listener waiting for 10 s from one address, so only a proxy or a source that has little gets that second.
 
 | `hard-day` at 0.25, one run each | Refused | Abandoned after a receipt |
 |---|---|---|

@@ -83,6 +83,11 @@ Once late answers sent their heads at once, `TestStockClientsWaitInACrowd` faile
 A log of each connection showed that the operator had queued every byte, and that the lab's HTTPS proxy had closed. By our reading, Go's server closes a call's body when the answer's head is written, and a transport that has not
 yet read that body's end then drops its connection. With full duplex turned on in the proxy, the drill passed. Other proxies that are written in Go may have the same race; we did not try them.
 
+## The race detector's own crash
+
+One run of the race step ended with a segmentation fault in the detector, while a `synctest` bubble of `cli/owner` was running its timers. No test had failed, and twelve more runs passed.
+It looks like [a known fault of Go's](https://go.dev/issue/78156). The step now runs a package once more if the detector crashed and nothing else went wrong.
+
 ## Downloads with no answer
 
 In two of about fifty runs of `ci/junk-overload`, owners were lost after their receipts: nine in one, all at the download. The summary had no example, and now has one for each cause.
