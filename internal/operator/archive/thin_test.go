@@ -8,6 +8,7 @@ import (
 	"os"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -140,7 +141,20 @@ func TestThinPagesTakeTheWordOfThreePeers(t *testing.T) {
 		if _, results, err := find(a, f.refused.ID); !errors.Is(err, ErrNotYet) {
 			t.Fatalf("on the word of two: %+v, %v", results, err)
 		}
-		w.setPeer(6, honest)
+		for peer := 4; peer <= 6; peer++ {
+			w.setPeer(peer, http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+				if strings.HasSuffix(r.URL.Path, "/"+namesPart) {
+					honest.ServeHTTP(out, r)
+				}
+			}))
+		}
+		time.Sleep(retryPause)
+		if _, results, err := find(a, f.refused.ID); !errors.Is(err, ErrNotYet) {
+			t.Fatalf("from a liar's page, though three name another: %+v, %v", results, err)
+		}
+		for peer := 4; peer <= 6; peer++ {
+			w.setPeer(peer, honest)
+		}
 		settle()
 		good := listOf(t, honest)
 		if !bytes.Equal(listOf(t, a), good) {
