@@ -35,6 +35,27 @@ they must fill what is free of the budget anew each second to slow it. A second 
 | The queue of calls alone | 921 | 51 |
 | And no accepting | **17** | **0** |
 
+## The same run again
+
+| `acme-hour`, seed 3, one run each | Lost | Timed out at a new order or finalize | Lost at `newAccount` | Exited after a receipt | Published |
+|---|---|---|---|---|---|
+| 637e7ea | 7,970 | 4,014 | 28 | 396 | 0.89 s |
+| 4ca31cb, with both changes | 5,301 | 0 | 3,585 | 1,301 | 0.94 s |
+
+The checker again found only `P4/good-failed`. The jam is gone, and two other losses grew. In the burst, the peers dropped ACME messages for the busiest door, and its new accounts were not confirmed in time.
+Our guess is that clients now get 64 calls at the orders for each turn of a peer's, where they got one, and that accounts wait behind challenges in each peer's stream. We would give accounts a stream of their own first.
+After the close, that door cut off or kept waiting more polls and downloads. We do not know which change did that.
+
+## The runs
+
+The runs in turn in [Performance](../docs/performance.md) use `lantern-lab node` on eight loopback addresses, with three cores for each operator and its sites.
+
+| Run | Seed | Changed from the scenario |
+|---|---|---|
+| `hard-day` | 82 | `--scale 0.25`, two cores, 5,000 files, one batch, no brownouts, `load.stop_after="25s"` |
+| `flood` | 83 | `--scale 0.3`, one core, 8,000 files, a quiet batch and then the flood of 10,000 sources, `load.stop_after="30s"`. The host was busiest in the third run |
+| `clean-http` and `clean-acme` | 84 | `lantern-lab run`, two batches of 12 s, of 40,000 and 12,000 |
+
 ## Two tests that were wrong
 
 - `ci/replace-operator` failed about one run in four on two cores. Its liar's door handed out certificates that counted its own signature, which it had sent to nobody, and the judge took those for the CA's.

@@ -63,7 +63,7 @@ In one run the lab moved an owner to an evicted liar's door, and counted it as l
 
 ## The last check
 
-Each scenario ran once, on 637e7ea, and none was repeated. The first six had an operator on each of seven virtual machines, 90 to 300 ms apart, with the owners on others.
+Each scenario ran once, on 637e7ea, and only `acme-hour` was [repeated](a-door-on-a-full-machine.md#the-same-run-again), after two fixes. The first six had an operator on each of seven virtual machines, 90 to 300 ms apart, with the owners on others.
 Their records keep one site in 20 to 200, so forged entries, the roots and wrong revocations were left to the lab's judge, which sees every site.
 The last three ran on four cores of one machine, with whole records and the probe.
 
