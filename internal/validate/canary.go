@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/validate/challenge"
+	"github.com/lantern-trust/lantern/internal/validate/guard"
+	"github.com/lantern-trust/lantern/internal/validate/resolver"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -36,9 +38,7 @@ type canary struct {
 	wake    chan struct{}
 	failing atomic.Bool
 	hosts   liveHosts
-	// signed says that the resolver must vouch for the zone. A lab's zone may be
-	// unsigned, so there it is set only once the resolver has done so.
-	signed bool
+	unsure  atomic.Bool // failing rests only on hosts that have stopped answering
 
 	mu           sync.Mutex
 	doubts       []doubt
@@ -66,10 +66,12 @@ type watch struct {
 func newCanary(s Settings, sites *challenge.Client, log *slog.Logger) *canary {
 	c := &canary{
 		sites: sites, zone: s.CanaryZone, timeout: min(s.Timeout, maxProbeTime), log: log,
-		wake: make(chan struct{}, 1), signed: len(s.TestSuffixes) == 0,
+		wake:  make(chan struct{}, 1),
 		hosts: liveHosts{steadyAfter: max(2*s.Period, hostLife)},
 	}
-	sites.Resolver.Trust(!c.signed)
+	if len(s.TestSuffixes) == 0 {
+		sites.Resolver.RequireDNSSEC()
+	}
 	return c
 }
 
@@ -128,9 +130,13 @@ func (c *canary) run(ctx context.Context) {
 		if err == nil {
 			err = probeResolver(ctx, c.sites.Resolver, c.zone, c.timeout)
 		}
+		if err != nil {
+			c.unsure.Store(false)
+		}
 		c.conclude(ctx, &lookups, err)
 		if err == nil && (network.failing || len(network.doubts) > 0) {
 			err = c.hosts.probe(ctx, c.sites.Guard, since, c.timeout)
+			c.unsure.Store(!errors.Is(err, guard.ErrBlocked))
 		}
 		c.conclude(ctx, &network, err)
 		c.failing.Store(err != nil)
@@ -138,22 +144,16 @@ func (c *canary) run(ctx context.Context) {
 	}
 }
 
-// checkDNSSEC trusts the resolver, or stops trusting it, by whether it vouches for
-// the canary zone. It reports why it is not trusted.
+// checkDNSSEC reports why the resolver does not vouch for the canary zone.
 func (c *canary) checkDNSSEC(ctx context.Context) error {
-	secure, err := vouchesFor(ctx, c.sites.Resolver, c.zone, c.timeout)
-	c.signed = c.signed || secure
-	if err == nil {
-		c.sites.Resolver.Trust(secure || !c.signed)
+	err := c.sites.Resolver.Validates(ctx)
+	if errors.Is(err, resolver.ErrDistrusted) {
+		return errNoDNSSECFor(c.zone)
 	}
-	switch {
-	case c.sites.Resolver.Trusted():
-		return nil
-	case err != nil:
-		return err
-	}
-	return errNoDNSSECFor(c.zone)
+	return err
 }
+
+func (c *canary) runTrials(ctx context.Context) { c.sites.Resolver.RunTrials(ctx, c.zone, c.timeout) }
 
 // conclude settles the doubts that waited for a probe.
 func (c *canary) conclude(ctx context.Context, w *watch, err error) {

@@ -20,6 +20,7 @@ func TestOwnersWhoCloseTheirPortsAreNoOutage(t *testing.T) {
 	t.Parallel()
 	for name, closed := range map[string]guard.DialFunc{
 		"refusing": failWith(syscall.ECONNREFUSED), "rejecting": failWith(syscall.EHOSTUNREACH), "dropping": dropPackets,
+		"a router with no route": failWith(syscall.ENETUNREACH), "a router that forbids": failWith(syscall.EACCES),
 	} {
 		run(t, name, func(w *world) {
 			w.config.Timeout.Duration = time.Second
@@ -39,28 +40,99 @@ func TestOwnersWhoCloseTheirPortsAreNoOutage(t *testing.T) {
 }
 
 func TestOnlySteadyHostsShowAFirewall(t *testing.T) {
-	refusing := guard.New(func(context.Context, netip.AddrPort, time.Time) (net.Conn, error) {
+	open := netip.MustParseAddrPort("[2001:db8:ffff::1]:80")
+	refusing := guard.New(func(_ context.Context, to netip.AddrPort, _ time.Time) (net.Conn, error) {
+		if to == open {
+			conn, _ := net.Pipe()
+			return conn, nil
+		}
 		return nil, syscall.ECONNREFUSED
-	}, []netip.Prefix{netip.MustParsePrefix("192.0.2.0/24")})
+	}, []netip.Prefix{netip.MustParsePrefix("2001:db8::/32")})
+	const apart, together = "[2001:db8:%d::1]:80", "[2001:db8::%d]:80"
 	for name, c := range map[string]struct {
-		hosts       byte
-		span, every time.Duration
-		ours        bool
+		hosts          int
+		at             string
+		span, every    time.Duration
+		newcomer, ours bool
 	}{
-		"shared hosts":        {probedHosts, 3 * time.Hour, time.Minute, true},
-		"too few of them":     {probedHosts - 1, 3 * time.Hour, time.Minute, false},
-		"open for one batch":  {probedHosts, time.Hour, time.Minute, false},
-		"renewing every hour": {probedHosts, 24 * time.Hour, time.Hour, false},
+		"shared hosts":          {probedHosts, apart, 3 * time.Hour, time.Minute, false, true},
+		"too few of them":       {probedHosts - 1, apart, 3 * time.Hour, time.Minute, false, false},
+		"all in one network":    {probedHosts, together, 3 * time.Hour, time.Minute, false, false},
+		"a younger one answers": {maxLiveHosts, apart, 3 * time.Hour, time.Minute, true, false},
+		"open for one batch":    {probedHosts, apart, time.Hour, time.Minute, false, false},
+		"renewing every hour":   {probedHosts, apart, 24 * time.Hour, time.Hour, false, false},
 	} {
 		live, now := liveHosts{steadyAfter: 2 * time.Hour}, time.Now()
 		for ago := c.span; ago >= 0; ago -= c.every {
 			for i := range c.hosts {
-				live.passed(netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, i}), 80), now.Add(-ago))
+				live.passed(netip.MustParseAddrPort(fmt.Sprintf(c.at, i)), now.Add(-ago))
 			}
+		}
+		if c.newcomer {
+			live.passed(open, now)
 		}
 		if err := live.probe(t.Context(), refusing, now, time.Second); (err != nil) != c.ours {
 			t.Errorf("%s: %v", name, err)
 		}
+	}
+}
+
+func TestSitesCannotMakeAnOperatorUnsound(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	v, _ := w.start()
+	for ago := time.Hour; ago >= 0; ago -= time.Minute {
+		for i := range probedHosts {
+			address := fmt.Sprintf("2001:db8:%d::1", i)
+			v.prober.canary.hosts.passed(netip.AddrPortFrom(netip.MustParseAddr(address), 80), time.Now().Add(-ago))
+			w.route(address, failWith(syscall.ECONNREFUSED))
+		}
+	}
+	w.route(siteAddress, failWith(syscall.ECONNREFUSED))
+	w.submit(v, w.honestSites("a.test"), urgent)
+	w.await("the canary suspects a firewall", v.Failing)
+	if !v.Sound() {
+		t.Error("four dead sites made it unsound")
+	}
+}
+
+// The resolver loses its trust anchor just as it is asked about a name, between two of the canary's probes.
+func TestAnAnswerWaitsForProofOfDNSSEC(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	var restarted atomic.Bool
+	w.change(func() {
+		w.tamper = func(m *dns.Msg, _ bool) bool {
+			if m.Question[0].Name == "a.test." {
+				restarted.Store(true)
+			}
+			m.AuthenticatedData = m.Question[0].Name == "test." && !restarted.Load()
+			return true
+		}
+	})
+	v, _ := w.start()
+	w.expect(w.submit(v, w.honestSites("b.test"), urgent), outcome{})
+	w.must(v.prober.resolver.Validates(t.Context()))
+	before := v.Stats().Attempts
+	c := w.submit(v, w.honestSites("a.test"), urgent)
+	w.await("the name has been tried again", func() bool { return len(c) > 0 || v.Stats().Attempts > before+1 })
+	if len(c) > 0 {
+		t.Errorf("the resolver was believed: %+v", <-c)
+	}
+}
+
+func TestASilentResolverIsNoticedWhileNothingFails(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.config.Timeout.Duration = time.Second
+	var probes atomic.Int32
+	w.tamperWith("test.", dns.TypeSOA, func(*dns.Msg, bool) bool { return probes.Add(1) > 0 })
+	v, _ := w.start()
+	w.await("the first probes are over", func() bool { return probes.Load() > 1 })
+	w.change(func() { w.tamper = silence })
+	began := time.Now()
+	if w.await("the canary has noticed", v.Failing); time.Since(began) > idleGap*2/3 {
+		t.Errorf("that took %v", time.Since(began))
 	}
 }
 

@@ -59,6 +59,7 @@ func (c *crew) review(change func([]*hand) []*hand) {
 			if room := h.Room(); failing || !room.Failing {
 				h.sockets.Store(int64(room.Sockets))
 				usable = append(usable, h)
+				c.total.Unsure = c.total.Unsure || room.Unsure
 				c.total.Sockets, c.total.Ahead, c.total.Paced = c.total.Sockets+room.Sockets, c.total.Ahead+room.Ahead, c.total.Paced || room.Paced
 			}
 		}

@@ -8,7 +8,6 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/validate/guard"
@@ -16,6 +15,7 @@ import (
 
 const (
 	probedHosts  = 4
+	latestHosts  = 8
 	maxLiveHosts = 1024
 	// hostLife is how long a host is remembered after it last passed.
 	hostLife = 10 * time.Minute
@@ -29,13 +29,14 @@ const (
 // Owners do close their ports once they have passed, to every operator at once, and
 // an operator that took the blame for that would give no verdicts. So a host's
 // silence or refusal counts only if it is steady: it has been passing challenges for
-// longer than any one request waits, as a shared host does. Of other hosts, only
-// this machine's own lack of a route or of permission counts.
+// longer than any one request waits, as a shared host does, and so have hosts of
+// other networks. Otherwise only this machine's own lack of a route or of permission counts.
 type liveHosts struct {
 	steadyAfter time.Duration
 
 	mu         sync.Mutex
 	hosts      map[netip.Addr]liveHost
+	latest     []netip.AddrPort // to pass, each of another network
 	lastPassed time.Time
 	swept      time.Time
 }
@@ -50,6 +51,8 @@ func (l *liveHosts) passed(address netip.AddrPort, now time.Time) {
 	defer l.mu.Unlock()
 	l.lastPassed = now
 	l.sweep(now)
+	l.latest = slices.DeleteFunc(l.latest, func(a netip.AddrPort) bool { return networkOf(a) == networkOf(address) })
+	l.latest = append(slices.Delete(l.latest, 0, len(l.latest)/latestHosts), address)
 	host, known := l.hosts[address.Addr()]
 	if !known {
 		host.first = now
@@ -69,42 +72,65 @@ func (l *liveHosts) sweep(now time.Time) {
 	}
 }
 
-// oldest returns the hosts to probe, or none if a site has passed since the given
-// time, which is proof enough, or if too few are known.
-func (l *liveHosts) oldest(since time.Time) []liveHost {
+// witnesses returns the hosts to probe: the oldest of different networks, and the latest to pass.
+// It returns none if a site has passed since the given time, which is proof enough, or if too
+// few are known. It also reports whether enough of them are steady.
+func (l *liveHosts) witnesses(since time.Time) (hosts []netip.AddrPort, steady bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.sweep(time.Now())
 	if l.lastPassed.After(since) || len(l.hosts) < probedHosts {
-		return nil
+		return nil, false
 	}
-	return slices.SortedFunc(maps.Values(l.hosts), func(a, b liveHost) int { return cmp.Compare(b.age(), a.age()) })[:probedHosts]
+	networks := map[netip.Prefix]bool{}
+	for _, h := range slices.SortedFunc(maps.Values(l.hosts), func(a, b liveHost) int { return cmp.Compare(b.age(), a.age()) }) {
+		if network := networkOf(h.address); len(hosts) < probedHosts && h.age() > l.steadyAfter && !networks[network] {
+			hosts, networks[network] = append(hosts, h.address), true
+		}
+	}
+	return slices.Concat(l.latest, hosts), len(hosts) == probedHosts
 }
 
 func (h liveHost) age() time.Duration { return h.last.Sub(h.first) }
 
-// probe reports that the failures since the given time may be this machine's.
-func (l *liveHosts) probe(ctx context.Context, g *guard.Guard, since time.Time, timeout time.Duration) error {
-	hosts := l.oldest(since)
-	for _, host := range slices.Backward(hosts) { // the youngest is the quickest to clear us
-		steady, wait := host.age() > l.steadyAfter, localErrorTime
-		if steady {
-			wait = timeout
-		}
-		conn, err := g.Dial(ctx, host.address, time.Now().Add(wait))
-		if err == nil {
-			conn.Close()
-		}
-		if err == nil || !steady && !isLocalBlock(err) {
-			return nil
-		}
+// networkOf returns the smallest network that is routed by itself.
+func networkOf(a netip.AddrPort) netip.Prefix {
+	bits := 48
+	if a.Addr().Is4() {
+		bits = 24
 	}
-	if len(hosts) == 0 {
-		return nil
-	}
-	return errors.New("none of the hosts that have been passing challenges can be reached")
+	return netip.PrefixFrom(a.Addr(), bits).Masked()
 }
 
-func isLocalBlock(err error) bool {
-	return errors.Is(err, syscall.ENETUNREACH) || errors.Is(err, syscall.EPERM) || errors.Is(err, syscall.EACCES)
+// probe reports that the failures since the given time may be this machine's.
+// The error is guard.ErrBlocked if they surely are.
+func (l *liveHosts) probe(ctx context.Context, g *guard.Guard, since time.Time, timeout time.Duration) error {
+	hosts, steady := l.witnesses(since)
+	if !steady {
+		timeout = localErrorTime
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan error, len(hosts))
+	for _, host := range hosts {
+		go func() {
+			conn, err := g.Dial(ctx, host, time.Now().Add(timeout))
+			if err == nil {
+				conn.Close()
+			}
+			results <- err
+		}()
+	}
+	var verdict error
+	for range hosts {
+		switch err := <-results; {
+		case errors.Is(err, guard.ErrBlocked):
+			verdict = cmp.Or(verdict, err)
+		case err == nil || !steady:
+			return nil
+		default:
+			verdict = errors.New("none of the hosts that have been passing challenges can be reached")
+		}
+	}
+	return verdict
 }

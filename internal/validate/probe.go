@@ -35,10 +35,10 @@ func ProbeDNSSEC(ctx context.Context, p *policy.Policy, cfg Config) error {
 	if err := probeResolver(ctx, client, cfg.CanaryZone, timeout); err != nil {
 		return fmt.Errorf("the resolver at %s does not work (%w); check that it is running, allows this machine and can reach the internet", cfg.Resolver, err)
 	}
-	switch secure, err := vouchesFor(ctx, client, cfg.CanaryZone, timeout); {
+	switch answer, err := client.Probe(ctx, cfg.CanaryZone, dns.TypeSOA, timeout); {
 	case err != nil:
 		return fmt.Errorf("the resolver at %s cannot find the zone %s (%w); check its trust anchor and this machine's clock", cfg.Resolver, cfg.CanaryZone, err)
-	case !secure:
+	case !answer.Secure:
 		return fmt.Errorf("the resolver at %s %w", cfg.Resolver, errNoDNSSECFor(cfg.CanaryZone))
 	}
 	return nil
@@ -51,10 +51,4 @@ func probeResolver(ctx context.Context, client *resolver.Client, zone string, ti
 		return fmt.Errorf("a made-up name under %s: %w", zone, err)
 	}
 	return nil
-}
-
-// vouchesFor reports whether the resolver has verified a zone's signatures.
-func vouchesFor(ctx context.Context, client *resolver.Client, zone string, timeout time.Duration) (bool, error) {
-	answer, err := client.Probe(ctx, zone, dns.TypeSOA, timeout)
-	return answer.Secure, err
 }

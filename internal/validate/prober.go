@@ -67,7 +67,7 @@ func newProber(s Settings, cfg Config, rules *Rules, log *slog.Logger, dial guar
 	p.canary = newCanary(s, p.sites, log)
 	p.lookups = schedule.NewStarter(8, func() int { return min(fullPace(), client.Pace()) })
 	p.others = schedule.NewStarter(16, nil)
-	p.upkeep = append(p.upkeep, p.lookups.Run, p.others.Run, p.canary.run, p.stalls.run)
+	p.upkeep = append(p.upkeep, p.lookups.Run, p.others.Run, p.canary.run, p.canary.runTrials, p.stalls.run)
 	p.Follow(s)
 	return p, nil
 }
@@ -105,6 +105,6 @@ func (p *Prober) Take(s *Step, c Caller) {
 func (p *Prober) Room() Room {
 	return Room{
 		Sockets: p.sockets, Ahead: aheadPerCore * runtime.GOMAXPROCS(0),
-		Failing: p.canary.failing.Load(), Paced: p.resolver.Pace() < fullPace(),
+		Failing: p.canary.failing.Load(), Unsure: p.canary.failing.Load() && p.canary.unsure.Load(), Paced: p.resolver.Pace() < fullPace(),
 	}
 }

@@ -149,8 +149,12 @@ func (v *Validator) Yield(d time.Duration) {
 	}
 }
 
-// Sound reports whether the validator's resolver, network and disk are working.
-func (v *Validator) Sound() bool { return !v.Failing() && !v.DiskFails() }
+// Sound reports whether the validator's resolver, network and disk may be working. What sites do
+// cannot make it false, since they can do the same to every operator.
+func (v *Validator) Sound() bool {
+	room := v.crew.room()
+	return (!room.Failing || room.Unsure) && !v.DiskFails()
+}
 
 // DiskFails reports whether yeses are waiting for evidence that cannot be written.
 func (v *Validator) DiskFails() bool { return v.observations.Failing() }

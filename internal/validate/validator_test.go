@@ -13,6 +13,7 @@ import (
 
 	"github.com/miekg/dns"
 
+	"github.com/lantern-trust/lantern/internal/validate/guard"
 	"github.com/lantern-trust/lantern/internal/validate/observe"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -127,7 +128,7 @@ func TestNoVerdictWhileTheFaultIsOurs(t *testing.T) {
 		"a firewall closes": func(w *world, broken bool) {
 			for i := range probedHosts + 1 {
 				if w.route(fmt.Sprint("192.0.2.", i+1), nil); broken {
-					w.route(fmt.Sprint("192.0.2.", i+1), failWith(syscall.ENETUNREACH))
+					w.route(fmt.Sprint("192.0.2.", i+1), failWith(fmt.Errorf("%w: %w", guard.ErrBlocked, syscall.ENETUNREACH)))
 				}
 			}
 		},
@@ -147,6 +148,9 @@ func TestNoVerdictWhileTheFaultIsOurs(t *testing.T) {
 			good := w.submit(v, w.honestSites("a.test"), urgent)
 			dropped := w.submit(v, w.honestSites("b.test"), func() Need { return Need(need.Load()) })
 			w.await("both attempts have failed", func() bool { s := v.Stats(); return s.Failing && s.Attempts >= probedHosts+2 })
+			if v.Sound() {
+				w.Error("it calls itself sound")
+			}
 			need.Store(int32(Unwanted))
 			w.await("the unwanted job is dropped", func() bool { return v.Stats().Dropped == 1 })
 			set(w, false)

@@ -2,6 +2,8 @@ package caa
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -34,6 +36,7 @@ type level struct {
 	name    string
 	records []dns.RR
 	expires time.Time
+	secure  bool
 }
 
 // ForSiblings returns as much of the set as is worth keeping for Find while a request's
@@ -75,6 +78,16 @@ func (c *Checker) Find(s *resolver.Session, name string, sibling *Set) (*Set, er
 			set.Owner, set.Records = name, append(set.Records, rr.(*dns.CAA))
 		}
 	}
+	// Where verified answers end, a signed zone must not begin.
+	for _, l := range slices.Backward(set.climb) {
+		if l.secure {
+			continue
+		}
+		if parent(l.name) != "" && s.MustBeSecure(l.name, len(l.records) == 0) {
+			return nil, fmt.Errorf("CAA lookup failed: %.80s is signed, and the answer was not verified (DNSSEC Bogus)", l.name)
+		}
+		break
+	}
 	return set, nil
 }
 
@@ -88,7 +101,7 @@ func (c *Checker) lookup(s *resolver.Session, name string, sibling *Set, now tim
 		// it does not see the DNS as it is, and may have missed the records below too.
 		err = errors.New("CAA lookup failed: NXDOMAIN for the top-level domain")
 	}
-	l := level{name, answer.Records, time.Now().Add(min(answer.TTL, MaxAge))}
+	l := level{name, answer.Records, time.Now().Add(min(answer.TTL, MaxAge)), answer.Secure}
 	if err == nil && parent(name) == "" {
 		l.name = strings.Clone(name)
 		c.topLevel.Store(l.name, l)

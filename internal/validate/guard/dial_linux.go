@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"net"
 	"net/netip"
 	"time"
@@ -54,6 +55,9 @@ func (d *dialer) open(ctx context.Context, from netip.Addr, to netip.AddrPort) (
 	err = c.prepare(from)
 	if err == nil {
 		err = c.connect()
+	}
+	if errors.Is(err, unix.ENETUNREACH) || errors.Is(err, unix.EPERM) || errors.Is(err, unix.EACCES) {
+		err = fmt.Errorf("%w: %w", ErrBlocked, err) // nothing has been sent yet
 	}
 	if err == nil || errors.Is(err, unix.EINPROGRESS) {
 		err = d.poller.add(c)

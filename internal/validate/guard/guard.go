@@ -15,6 +15,10 @@ import (
 // ErrReserved is the refusal to dial an address.
 var ErrReserved = errors.New("private or reserved address")
 
+// ErrBlocked marks a connection for which this machine has no route or no permission.
+// A site's router can cause the same errors, but not this one.
+var ErrBlocked = errors.New("blocked on this machine")
+
 // A DialFunc opens a TCP connection by the given time. The connection is for one
 // goroutine, which must close it. The end of ctx fails any wait on it.
 type DialFunc func(ctx context.Context, to netip.AddrPort, by time.Time) (net.Conn, error)

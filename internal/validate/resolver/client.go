@@ -38,14 +38,14 @@ const (
 
 // A Client talks to one resolver. It is safe for concurrent use.
 type Client struct {
-	server     netip.AddrPort
-	dialTCP    guard.DialFunc
-	tcpSlots   chan struct{}
-	ports      ports
-	distrusted atomic.Bool
-	latency    atomic.Int64 // moving average, in nanoseconds
-	gauge      gauge
-	sessions   sync.Pool // closed ones, with their queries' buffers
+	server   netip.AddrPort
+	dialTCP  guard.DialFunc
+	tcpSlots chan struct{}
+	ports    ports
+	trust    trust
+	latency  atomic.Int64 // moving average, in nanoseconds
+	gauge    gauge
+	sessions sync.Pool // closed ones, with their queries' buffers
 }
 
 // Dial opens the sockets, from source if it is set and of the server's family.
@@ -53,6 +53,7 @@ type Client struct {
 func Dial(server netip.AddrPort, source netip.Addr) (*Client, error) {
 	c := &Client{server: server, dialTCP: guard.From(source), tcpSlots: make(chan struct{}, maxTCPQueries)}
 	c.gauge.pace.Store(maxPace)
+	c.trust.wake = make(chan struct{}, 1)
 	if err := c.ports.open(server, source, &c.gauge); err != nil {
 		return nil, fmt.Errorf("opening a socket to the resolver: %w", err)
 	}
@@ -61,13 +62,6 @@ func Dial(server netip.AddrPort, source netip.Addr) (*Client, error) {
 
 // Close closes the sockets.
 func (c *Client) Close() { c.ports.close() }
-
-// Trust says whether the resolver is believed, as it is at first. While it is not,
-// every lookup but a probe fails with ErrDistrusted.
-func (c *Client) Trust(trusted bool) { c.distrusted.Store(!trusted) }
-
-// Trusted reports what Trust last said.
-func (c *Client) Trusted() bool { return !c.distrusted.Load() }
 
 // Probe asks one question of the resolver, trusted or not.
 func (c *Client) Probe(ctx context.Context, name string, qtype uint16, timeout time.Duration) (Answer, error) {
@@ -100,10 +94,11 @@ type query struct {
 	reply   []byte
 	replied atomic.Bool // reply is set
 
-	sent   bool // and not yet presumed lost
-	done   bool // answer and err are set
-	answer Answer
-	err    error
+	sent     bool // and not yet presumed lost
+	done     bool // answer and err are set
+	believed bool // the resolver has shown, since the reply, that it validates
+	answer   Answer
+	err      error
 }
 
 // pack builds the query's packet, all but the ID.

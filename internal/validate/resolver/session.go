@@ -139,9 +139,6 @@ func (s *Session) get(name string, qtype uint16, deadline time.Time) (Answer, er
 			err = errAliasLoop
 		}
 	}
-	if !s.probe && !s.client.Trusted() {
-		err = ErrDistrusted
-	}
 	if err != nil {
 		return Answer{}, fmt.Errorf("%s lookup failed: %w", dns.TypeToString[qtype], err)
 	}
@@ -188,6 +185,9 @@ func appendAddresses(addrs []netip.Addr, answer Answer) []netip.Addr {
 func (s *Session) await(q *query, deadline time.Time) (Answer, error) {
 	if !s.waitFor(deadline, func() bool { return s.ready(q) }) {
 		return Answer{}, ErrTimeout
+	}
+	if q.err == nil && !s.believes(q) {
+		return Answer{}, ErrDistrusted
 	}
 	return q.answer, q.err
 }

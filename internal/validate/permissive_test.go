@@ -1,0 +1,62 @@
+package validate
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/miekg/dns"
+
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
+	"github.com/lantern-trust/lantern/request"
+)
+
+const (
+	permit = ` CAA 0 issue "lantern.test"`
+	digest = " 2 0000000000000000000000000000000000000000000000000000000000000000"
+)
+
+// permissive has the resolver verify every answer but those of one type for one name, which it passes on.
+func (w *world) permissive(name string, qtype uint16) {
+	w.change(func() {
+		w.tamper = func(m *dns.Msg, _ bool) bool {
+			m.AuthenticatedData = m.Question[0].Name != name || m.Question[0].Qtype != qtype
+			return true
+		}
+	})
+}
+
+func TestUnverifiedCAAOfASignedZone(t *testing.T) {
+	t.Parallel()
+	bogus := outcome{problem: request.DNS, detail: "a.test is signed", retried: true}
+	for name, c := range map[string]struct {
+		records []string
+		want    outcome
+	}{
+		"a forged record":       {[]string{"DS 1 13" + digest, permit}, bogus},
+		"a forged denial":       {[]string{"DS 1 13" + digest, "NSEC3PARAM 1 0 0 -"}, bogus},
+		"an unsigned zone":      {[]string{permit}, outcome{}},
+		"an unknown algorithm":  {[]string{"DS 1 253" + digest, permit}, outcome{}},
+		"a denial with a price": {[]string{"DS 1 13" + digest, "NSEC3PARAM 1 0 500 -"}, outcome{}},
+	} {
+		run(t, name, func(w *world) {
+			for _, record := range c.records {
+				w.zone("a.test. " + record)
+			}
+			w.permissive("a.test.", dns.TypeCAA)
+			w.check(w.honestSites("www.a.test"), c.want)
+		})
+	}
+}
+
+func TestKnownBugPermissiveResolverPassesAForgedAddress(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.zone("a.test. DS 1 13" + digest)
+	w.permissive("www.a.test.", dns.TypeA)
+	v, _ := w.start()
+	var failure error
+	if verdict := w.next(w.submit(v, w.honestSites("www.a.test"), urgent)); verdict.Yes() {
+		failure = errors.New("a yes rests on an address in a signed zone that the resolver did not verify")
+	}
+	knownbug.Shows(t, failure)
+}
