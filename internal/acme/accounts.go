@@ -31,8 +31,8 @@ type accountObject struct {
 	Orders  string   `json:"orders"`
 }
 
-func (s *Server) showAccount(status int, a *account.Account) response {
-	url := s.base() + pathAccount + a.ID
+func (c *call) showAccount(status int, a *account.Account) response {
+	url := c.base + pathAccount + a.ID
 	object := accountObject{Status: statusValid, Contact: a.Contacts, Orders: url + "/orders/0"}
 	if a.Closed {
 		object.Status = statusDeactivated
@@ -138,7 +138,7 @@ func (s *Server) newAccount(r *http.Request) (response, error) {
 	case in.OnlyReturnExisting && !a.Closed && (a.Key == nil || a.Thumbprint != thumbprint):
 		return response{}, badRequest(typeAccountDoesNotExist, "no account has this key")
 	}
-	out := s.showAccount(status, &a)
+	out := c.showAccount(status, &a)
 	out.late = min(c.late, time.Until(c.deadline))
 	return out, a.Allows(thumbprint)
 }
@@ -210,14 +210,14 @@ func (s *Server) updateAccount(r *http.Request) (response, error) {
 		if err != nil {
 			return response{}, badSignature(err)
 		} else if end.Next != nil {
-			return response{}, malformed("a key change must be sent to %s", s.base()+pathKeyChange)
+			return response{}, malformed("a key change must be sent to %s", c.base+pathKeyChange)
 		}
 		if err := s.end(c, end); err != nil {
 			return response{}, err
 		}
 		c.account.Closed = true
 	}
-	return s.showAccount(http.StatusOK, &c.account), nil
+	return c.showAccount(http.StatusOK, &c.account), nil
 }
 
 func (s *Server) setContacts(c *call, contacts []string) error {
@@ -230,11 +230,22 @@ func (s *Server) setContacts(c *call, contacts []string) error {
 	if err := s.charge(c, sizeOf(nil, contacts)); err != nil {
 		return err
 	}
-	if err := s.checkStillAllowed(c); err != nil {
+	if err := s.refreshContacts(c); err != nil { // or the change would not count as the newest
 		return err
 	}
 	c.account.Contacts = contacts
 	return s.propose(c, func(m *account.Machine) (account.Ticket, error) { return m.SetContacts(c.account.ID, contacts) })
+}
+
+// refreshContacts is checkStillAllowed that also brings the contacts up to date. They are in
+// the record of the account's first key.
+func (s *Server) refreshContacts(c *call) error {
+	if c.account.Thumbprint != c.account.ID {
+		if err := s.ask(c, c.account.ID); err != nil {
+			return err
+		}
+	}
+	return s.checkStillAllowed(c)
 }
 
 func (s *Server) end(c *call, end account.End) error {
@@ -252,7 +263,7 @@ func (s *Server) end(c *call, end account.End) error {
 func (s *Server) changeKey(r *http.Request) (response, error) {
 	c, err := s.byAccount(r)
 	if c != nil && isRepeatedChange(c) {
-		return s.showAccount(http.StatusOK, &c.account), s.confirmAccount(c, &c.account)
+		return c.showAccount(http.StatusOK, &c.account), s.confirmAccount(c, &c.account)
 	} else if err != nil {
 		return response{}, err
 	}
@@ -274,7 +285,7 @@ func (s *Server) changeKey(r *http.Request) (response, error) {
 	if err != nil && !isPassing(err) && s.refresh(c) == nil && isRepeatedChange(c) { // made at another front door
 		err = s.confirmAccount(c, &c.account)
 	}
-	return s.showAccount(http.StatusOK, &c.account), err
+	return c.showAccount(http.StatusOK, &c.account), err
 }
 
 // isRepeatedChange reports whether the call asks, by the key before, for the key that
@@ -304,7 +315,7 @@ func (s *Server) checkNewKey(c *call, key []byte) error {
 		return err
 	}
 	conflict := newProblem(http.StatusConflict, typeMalformed, "the new key is, or was, an account's")
-	conflict.location = s.base() + pathAccount + other.ID
+	conflict.location = c.base + pathAccount + other.ID
 	return conflict
 }
 
@@ -342,11 +353,11 @@ func (s *Server) listOrders(r *http.Request) (response, error) {
 	)
 	for _, id := range ids {
 		if o, err := s.Orders.Store.Order(id); err == nil && s.statusBeforeOutcome(o) != statusInvalid {
-			urls = append(urls, s.base()+pathOrder+id.String())
+			urls = append(urls, c.base+pathOrder+id.String())
 		}
 	}
 	if more {
-		out.next = s.base() + pathAccount + c.account.ID + "/orders/" + strconv.Itoa(int(page)+1)
+		out.next = c.base + pathAccount + c.account.ID + "/orders/" + strconv.Itoa(int(page)+1)
 	}
 	out.body = map[string][]string{"orders": urls}
 	return out, c.onlyRead()

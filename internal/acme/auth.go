@@ -25,6 +25,9 @@ type call struct {
 	*http.Request
 	signed  []byte // the body
 	message *jws.Message
+	// base is this front door's URL as the client signed it. Links lead back there, since after a
+	// move the other one may not answer yet.
+	base string
 	// deadline is when the client must have its answer, whatever that is.
 	deadline time.Time
 	late     time.Duration // for the response of a call that starts something out of turn
@@ -62,7 +65,7 @@ func (s *Server) read(r *http.Request) (*call, error) {
 		// acme.sh tries again only if it finds the first words.
 		return nil, badRequest(typeBadNonce, "JWS has an invalid anti-replay nonce: it is missing, used, too old or from another operator; retry with the one in this response")
 	}
-	c := &call{Request: r, signed: body, message: m, deadline: deadlineOf(r)}
+	c := &call{Request: r, signed: body, message: m, base: strings.TrimSuffix(m.URL, r.URL.RequestURI()), deadline: deadlineOf(r)}
 	if err := s.enter(c); err != nil {
 		return nil, err
 	}

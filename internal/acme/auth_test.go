@@ -20,23 +20,32 @@ import (
 func (w *world) missedByDoor2() (former, present *acmeclient.Account) {
 	a := w.owner()
 	former, present = w.at(2, a), w.at(2, a)
-	time.Sleep(time.Second)
-	w.mu.Lock()
-	paused := w.operators[2]
-	delete(w.operators, 2)
-	w.mu.Unlock()
-	for _, key := range []crypto.Signer{newKey(), newKey()} {
-		w.ok(w.changeKey(a, key))
-		a.Key, present.Key = key, key
-	}
-	time.Sleep(time.Second)
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.operators[2] = paused
-	if known := must(account.ByID(paused.Accounts, path.Base(a.URL))); len(known.Former) > 0 {
+	w.without(2, func() {
+		for _, key := range []crypto.Signer{newKey(), newKey()} {
+			w.ok(w.changeKey(a, key))
+			a.Key, present.Key = key, key
+		}
+	})
+	if known := must(account.ByID(w.operator(2).Accounts, path.Base(a.URL))); len(known.Former) > 0 {
 		w.t.Fatal("operator 2 has missed nothing")
 	}
 	return former, present
+}
+
+// without calls f while an operator's messages are lost.
+func (w *world) without(n int, f func()) {
+	time.Sleep(time.Second)
+	w.mu.Lock()
+	cutOff := w.operators[n]
+	delete(w.operators, n)
+	w.mu.Unlock()
+	defer func() {
+		time.Sleep(time.Second)
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.operators[n] = cutOff
+	}()
+	f()
 }
 
 func TestDoorThatMissedAKeyChangeAsksFirst(t *testing.T) {

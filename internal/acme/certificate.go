@@ -25,7 +25,7 @@ func (s *Server) certificate(c *call, o *order.Order) (response, error) {
 	}
 	out := response{body: s.chainOf(issued.Certificate)}
 	if _, ok := s.standaloneBatch(issued); ok {
-		out.alternate = s.base() + pathCertificate + o.ID.String() + pathStandalone
+		out.alternate = c.base + pathCertificate + o.ID.String() + pathStandalone
 	}
 	return out, nil
 }
@@ -45,7 +45,7 @@ func (s *Server) standalone(c *call, o *order.Order) (response, error) {
 		return response{}, err
 	}
 	der, err := signed.Standalone(s.Policy, issued.Certificate)
-	return response{body: s.chainOf(der), alternate: s.base() + pathCertificate + o.ID.String()}, err
+	return response{body: s.chainOf(der), alternate: c.base + pathCertificate + o.ID.String()}, err
 }
 
 // standaloneBatch returns a certificate's batch, and whether five of its validators

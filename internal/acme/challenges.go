@@ -55,8 +55,9 @@ func (s *Server) authorization(c *call, o *order.Order) (response, error) {
 			return response{}, err
 		}
 	}
+	base := c.base // A held poll must not refer to its call.
 	show := func(o *order.Order) response {
-		return response{body: &authzObject{s.showChallenge(o, id.Name, 0), s.authzStatus(o, id.Name), o.Expiry(s.newest())}}
+		return response{body: &authzObject{s.showChallenge(base, o, id.Name, 0), s.authzStatus(o, id.Name), o.Expiry(s.newest())}}
 	}
 	if len(c.payload) == 0 && o.Authzs[id.Name].State != order.Processing {
 		return show(o), nil
@@ -108,8 +109,9 @@ func (s *Server) challenge(c *call, o *order.Order) (response, error) {
 			return response{}, err
 		}
 	}
+	base := c.base
 	return s.awaitOutcome(c, id, deadline, func(o *order.Order) response {
-		return response{body: new(s.showChallenge(o, id.Name, methods[i])), up: s.base() + pathAuthz + id.String()}
+		return response{body: new(s.showChallenge(base, o, id.Name, methods[i])), up: base + pathAuthz + id.String()}
 	})
 }
 
@@ -148,9 +150,9 @@ func (s *Server) concluded(c order.Conclusion) {
 	}
 }
 
-func (s *Server) showChallenge(o *order.Order, name int, method request.Method) challengeObject {
+func (s *Server) showChallenge(base string, o *order.Order, name int, method request.Method) challengeObject {
 	object := challengeObject{
-		order: o, name: name, base: s.base(), token: request.Token(o.ID, o.Names[name]), method: method,
+		order: o, name: name, base: base, token: request.Token(o.ID, o.Names[name]), method: method,
 		outcome: o.Authzs[name].State.String(), failure: failureOf(s.newest(), o, name),
 	}
 	if o.Authzs[name].State == order.Processing && s.Orders.PastTrying(o) {

@@ -48,3 +48,15 @@ func TestDoorFollowsItsAmendedURL(t *testing.T) {
 		w.refused(errorOf(before.Post(w.ctx, before.URL, nil, nil)), 401, typeUnauthorized, moved)
 	})
 }
+
+func TestOrderIsCollectedWhereItWasMadeAfterAMove(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		o := w.finalized(a, "a.test")
+		w.amend(func(next *policy.Policy) { next.Operators[0].URL = "https://01.ca.test" })
+		w.publish()
+		if must(a.Collect(w.ctx, o)); !strings.HasPrefix(o.Certificate, doorURL(1)) {
+			t.Errorf("its certificate is at %s", o.Certificate)
+		}
+	})
+}

@@ -24,7 +24,7 @@ func (s *Server) finalize(c *call, o *order.Order) (response, error) {
 	}
 	keyHash := sha256.Sum256(r.Key)
 	if o.IsFinalized() && o.KeyHash == keyHash && o.Receipt != nil {
-		return s.showOrder(c.Context(), o), nil
+		return s.showOrder(c.Context(), c.base, o), nil
 	}
 	// Without the passes, a copy of the request would lose the yes of an operator that has
 	// lost its disk. This operator then has the order from f+1 peers that have judged it.
@@ -62,7 +62,7 @@ func (s *Server) finalize(c *call, o *order.Order) (response, error) {
 			return response{}, failure
 		}
 	}
-	out := s.showOrder(c.Context(), o)
+	out := s.showOrder(c.Context(), c.base, o)
 	if out.retryAfter > 0 {
 		out.retryAfter = s.appointment()
 	}

@@ -320,7 +320,7 @@ func TestOrdersExpireAndAreCleared(t *testing.T) {
 		w.ok(a.Poll(w.ctx, ready))
 		w.refused(errorOf(a.Collect(w.ctx, ready)), 400, typeMalformed, "expired")
 		w.refused(a.Validate(w.ctx, pending, request.HTTP01), 400, typeMalformed, "expired")
-		for range w.policy.Lifetime + 2 {
+		for range w.policy.Lifetime + 4 {
 			w.nextBatch()
 		}
 		w.refused(a.Poll(w.ctx, ready), 404, typeMalformed, "too old")

@@ -63,7 +63,7 @@ func (s *Server) newOrder(r *http.Request) (response, error) {
 		m.Place(o)
 		return nil
 	})
-	out := s.showOrder(c.Context(), o)
+	out := s.showOrder(c.Context(), c.base, o)
 	out.status, out.late = http.StatusCreated, min(c.late, time.Until(c.deadline))
 	return out, err
 }
@@ -158,13 +158,13 @@ func (s *Server) pollOrder(c *call, o *order.Order) (response, error) {
 	}
 	if i := slices.IndexFunc(o.Authzs, func(a order.Authz) bool { return a.State == order.Processing }); i >= 0 {
 		// Some clients poll the order in place of its authorizations.
-		return s.awaitOutcome(c, order.AuthzID{Order: o.ID, Name: i}, time.Now(), func(o *order.Order) response { return s.showOrder(c.Context(), o) })
+		return s.awaitOutcome(c, order.AuthzID{Order: o.ID, Name: i}, time.Now(), func(o *order.Order) response { return s.showOrder(c.Context(), c.base, o) })
 	}
 	return s.awaitBatch(c, o), nil
 }
 
-func (s *Server) showOrder(ctx context.Context, o *order.Order) response {
-	object := &orderObject{Order: o, base: s.base(), status: s.statusBeforeOutcome(o), expires: o.Expiry(s.newest())}
+func (s *Server) showOrder(ctx context.Context, base string, o *order.Order) response {
+	object := &orderObject{Order: o, base: base, status: s.statusBeforeOutcome(o), expires: o.Expiry(s.newest())}
 	if i := slices.IndexFunc(o.Authzs, func(a order.Authz) bool { return a.State == order.Invalid }); i >= 0 {
 		object.failure = failureOf(s.newest(), o, i)
 	} else if o.Abandoned != "" {
@@ -177,7 +177,7 @@ func (s *Server) showOrder(ctx context.Context, o *order.Order) response {
 	if object.status == statusProcessing {
 		// A client gives up on an order at its expiry, which must now be past
 		// the last batch that can settle it.
-		object.expires = s.Policy.Close(o.Batch + 2*s.newest().At(o.Batch).Lifetime)
+		object.expires = s.Policy.Close(s.Orders.End(o.Batch))
 		switch issued, failure := s.outcome(ctx, o); {
 		case issued != nil:
 			object.status = statusValid

@@ -74,3 +74,22 @@ func (s *Server) status(ctx context.Context, id request.ID) (*api.Status, error)
 	statuses, errs := s.Issuer.Status(ctx, id)
 	return statuses[0], errs[0]
 }
+
+// firstLook is how long after a receipt the verdicts are first looked at.
+const firstLook = 50 * time.Millisecond
+
+// isApproved reports whether a request that has a receipt also has a quorum's yeses, in time
+// to count. Any five operators can hold a request, also those that are about to say no.
+func (s *Server) isApproved(status *api.Status, receipt *request.Receipt) bool {
+	if status.State != api.Pending {
+		return status.State != api.Rejected
+	}
+	yeses := 0
+	for _, v := range status.Verdicts {
+		if v.Yes {
+			yeses++
+		}
+	}
+	// Once its last batch has closed, a yes may have missed the reports.
+	return yeses >= s.Policy.Quorum && s.Policy.OpenBatch(s.Now()) <= receipt.Batch+1
+}

@@ -113,7 +113,7 @@ func (s *Server) checkReplaces(c *call, id string, names []string) error {
 			return nil //nolint:nilerr // that order is invalid
 		}
 	}
-	return newProblem(http.StatusConflict, typeAlreadyReplaced, "the order %s already replaces that certificate", s.base()+pathOrder+earlier.ID.String())
+	return newProblem(http.StatusConflict, typeAlreadyReplaced, "the order %s already replaces that certificate", c.base+pathOrder+earlier.ID.String())
 }
 
 // batchOf returns the batch of a certificate. For one that has expired it

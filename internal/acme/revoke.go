@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/ration"
 	"github.com/lantern-trust/lantern/mtc"
@@ -36,8 +37,8 @@ type Revoker interface {
 	RenewEarly(index uint64) (at time.Time, ok bool)
 }
 
-// revoke turns the call into a request, and answers when that has its receipt
-// (section 7.6). The call has then passed the checks that every operator makes.
+// revoke turns the call into a request, and answers when that has its receipt and a quorum's
+// yeses (section 7.6). A client cannot ask later what became of it.
 func (s *Server) revoke(r *http.Request) (response, error) {
 	c, signer, err := s.bySigner(r)
 	if err != nil {
@@ -116,14 +117,19 @@ func (s *Server) submitRevocation(c *call, signer []byte, cert *mtc.Certificate,
 		if err := s.showControl(c, r); err != nil {
 			return err
 		}
-		verdict = s.Revoker.Screen(r)
+		// Authorizations count at the operators that passed them, and this one need not have.
+		if cited, _ := order.CitedOrders(r); cited != nil {
+			verdict = request.Verdict{}
+		} else {
+			verdict = s.Revoker.Screen(r)
+		}
 	}
 	switch {
 	case verdict.Yes():
 	case !verdict.Final:
 		return &api.RetryError{Reason: verdict.Detail}
 	case verdict.Problem == request.AlreadyRevoked:
-		return badRequest(typeAlreadyRevoked, "the certificate is already revoked")
+		return alreadyRevoked()
 	default:
 		return unauthorized("%s. Another account can revoke it once it has valid authorizations for all its names at this front door", verdict.Detail)
 	}
@@ -133,10 +139,40 @@ func (s *Server) submitRevocation(c *call, signer []byte, cert *mtc.Certificate,
 	}
 	ctx, cancel := context.WithDeadline(c.Context(), c.deadline)
 	defer cancel()
-	if _, err = s.Issuer.Submit(ctx, []*request.Request{r}); err != nil && c.Context().Err() == nil {
+	receipts, err := s.Issuer.Submit(ctx, []*request.Request{r})
+	if err == nil {
+		return s.awaitYeses(ctx, r.ID(s.Policy), receipts[0])
+	}
+	if c.Context().Err() == nil {
 		refund() // but not to one that hangs up, whose request still goes on
 	}
 	return err
+}
+
+func alreadyRevoked() *problem {
+	return badRequest(typeAlreadyRevoked, "the certificate is already revoked")
+}
+
+// awaitYeses returns nil once a revocation that has its receipt is sure to be carried out.
+func (s *Server) awaitYeses(ctx context.Context, id request.ID, receipt *request.Receipt) error {
+	for pause := firstLook; pace.For(ctx, pause); pause = min(2*pause, time.Second) {
+		status, _ := s.status(ctx, id)
+		if status == nil {
+			continue
+		}
+		noes := slices.DeleteFunc(slices.Clone(status.Verdicts), func(v api.Verdict) bool { return !v.Final })
+		switch needless := slices.DeleteFunc(slices.Clone(noes), func(v api.Verdict) bool { return v.Problem != typeAlreadyRevoked }); {
+		case s.isApproved(status, receipt):
+			return nil
+		case len(needless) > s.Policy.Faults():
+			return alreadyRevoked()
+		case len(noes) > s.Policy.Faults():
+			return unauthorized("the operators refuse to revoke %s", explainVerdicts(s.newest(), "the certificate", status.Verdicts).Detail)
+		case status.State == api.Rejected:
+			return tryLater(s.Policy.Period, status.Detail)
+		}
+	}
+	return tryLater(s.pause(), "too few operators have said yes to the revocation so far, so it may not take effect")
 }
 
 // showControl adds to a revocation whatever shows that the account controls its names:

@@ -22,6 +22,20 @@ type revoker struct {
 	pending bool
 	listed  []byte     // a compromised key
 	earlier policy.Set // operators that have yet to upgrade
+	// refusing are the operators whose verdict is a final no. If the first is among them, so is its screen.
+	refusing policy.Set
+}
+
+func (w *world) judgeRevocation(status *api.Status, up map[int]*operator) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for n := range up {
+		var verdict request.Verdict
+		if w.revoker.refusing.Has(n) {
+			verdict = request.Refusal(request.Unauthorized, 0, "it has not checked the name")
+		}
+		status.Verdicts = append(status.Verdicts, api.NewVerdict(n, verdict, nil))
+	}
 }
 
 func (r *revoker) Origin(index uint64) (*api.Origin, error) {
@@ -29,7 +43,7 @@ func (r *revoker) Origin(index uint64) (*api.Origin, error) {
 }
 func (r *revoker) IsPending(uint64) bool { return r.pending }
 func (r *revoker) Screen(req *request.Request) request.Verdict {
-	if req.Revocation.Warrant != (request.ID{}) {
+	if req.Revocation.Warrant != (request.ID{}) && !r.refusing.Has(1) {
 		return request.Verdict{}
 	}
 	return r.verdict
@@ -175,6 +189,27 @@ func TestNoReceiptForARevocationWhileTooFewPassersAreUp(t *testing.T) {
 		time.Sleep(time.Minute)
 		w.refused(revoke(), 503, typeServerInternal, "out of touch")
 		w.start(6)
+		w.ok(revoke())
+	})
+}
+
+func TestRevocationSucceedsOnlyWithFiveYeses(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a, heir := w.owner(), w.owner()
+		o := w.finalized(a, "a.test")
+		w.nextBatch()
+		payload := map[string]any{"certificate": base64.RawURLEncoding.EncodeToString(must(a.Collect(w.ctx, o))[0])}
+		revoke := func() error { return errorOf(heir.Post(w.ctx, heir.Directory.RevokeCert, payload, nil)) }
+		w.revoker.verdict = request.Refusal(request.Unauthorized, 0, "not yours")
+		w.ready(heir, "a.test")
+
+		w.revoker.refusing = operators(5, 6, 7)
+		w.refused(revoke(), 403, typeUnauthorized, "4 of 7", "has not checked")
+		w.revoker.refusing = operators(6, 7)
+		w.stop(5)
+		w.refused(revoke(), 503, typeServerInternal, "may not take effect")
+		w.start(5)
+		w.revoker.refusing = operators(1, 7) // The front door's own no is only one.
 		w.ok(revoke())
 	})
 }

@@ -94,20 +94,21 @@ func (r *waitingRoom) age(batch uint64) time.Duration {
 // awaitBatch shows an order. If that still waits for its batch, the answer is to be put off.
 func (s *Server) awaitBatch(c *call, o *order.Order) response {
 	poll := &heldPoll{order: o.ID, deadline: c.deadline, news: s.room.join()} // before looking, so that no change is missed
-	out := s.showOrder(c.Context(), o)
+	out := s.showOrder(c.Context(), c.base, o)
 	if out.untilBatch {
 		out.late = s.lateFor(c, o, out.retryAfter)
 	}
 	if out.late <= 0 {
 		return out
 	}
+	base := c.base
 	out.held, poll.look = poll, func() (response, error) {
 		poll.news = s.room.join()
 		o, err := s.Orders.Store.Order(poll.order)
 		if err != nil {
 			return response{}, err
 		}
-		out := s.showOrder(context.Background(), o)
+		out := s.showOrder(context.Background(), base, o)
 		if out.untilBatch { // Some clients sleep for minutes after any answer, so news of others is none.
 			out.held = poll
 		}

@@ -8,6 +8,7 @@ import (
 	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/x509"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -324,6 +325,7 @@ func (w *world) Submit(_ context.Context, reqs []*request.Request) ([]*request.R
 	w.requests[id], w.statuses[id] = r, status
 	w.mu.Unlock()
 	if r.Revocation != nil {
+		w.judgeRevocation(status, up)
 		clear(up) // Its verdicts are not the runner's.
 	}
 	for n, o := range up {
@@ -367,7 +369,9 @@ func (w *world) nextBatch() {
 	w.publish()
 }
 
-func (w *world) publish() {
+func (w *world) publish() { w.publishSignedAt(w.policy.Close(uint64(len(w.windows)))) }
+
+func (w *world) publishSignedAt(at time.Time) {
 	defer w.notify()
 	w.settle()
 	var (
@@ -375,7 +379,7 @@ func (w *world) publish() {
 		included []*api.Status
 	)
 	for id, r := range w.requests {
-		if yes := w.yeses(id); yes.Len() >= w.policy.Quorum {
+		if yes := w.yeses(id); yes.Len() >= w.policy.Quorum && r.Revocation == nil {
 			subjects = append(subjects, policytest.Subject{Key: r.Key, Names: r.Names, Validators: yes})
 			included = append(included, w.statuses[id])
 		}
@@ -390,7 +394,11 @@ func (w *world) publish() {
 		w.entries[cert.Index] = cert.AppendEntry(nil)
 	}
 	clear(w.requests)
-	w.windows = append(w.windows, w.ca.Sign(1, 2, 3, 4, 5, 6, 7))
+	signed := w.ca.Sign(1, 2, 3, 4, 5, 6, 7)
+	for _, s := range signed.Signatures {
+		binary.BigEndian.PutUint64(s.Checkpoint, uint64(at.Unix())) // Nothing here verifies it.
+	}
+	w.windows = append(w.windows, signed)
 }
 
 func (w *world) notify() {

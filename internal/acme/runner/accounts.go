@@ -34,7 +34,10 @@ type Accounts struct {
 	store   atomic.Pointer[accountstore.Store]
 	trusted atomic.Bool
 	checked checked
-	silent  atomic.Uint64 // a policy.Set
+	// doubted has the questions of Asked, by key and signer, in one minute.
+	doubted   checked
+	doubtedIn atomic.Int64
+	silent    atomic.Uint64 // a policy.Set
 	// posted has the look-ups of callers that must not wait for the disk.
 	posted queue
 	out    packer // belongs to the loop
@@ -64,7 +67,7 @@ func (a *Accounts) Record(id string) (account.Record, error) {
 	}
 	if !a.trusted.Load() && !a.checked.has(id) {
 		if a.checked.begin(id) {
-			a.posted.add(func() { a.check(id) })
+			a.posted.add(func() { a.check(&a.checked, id, id) })
 		}
 		return account.Record{}, ErrRecovering
 	}
@@ -76,15 +79,30 @@ func (a *Accounts) Record(id string) (account.Record, error) {
 	return r, nil
 }
 
-// check asks a quorum about one key.
-func (a *Accounts) check(id string) {
+// Asked implements [account.Keeper].
+func (a *Accounts) Asked(id, signer string) bool {
+	if minute := time.Now().Unix() / 60; a.doubtedIn.Swap(minute) != minute {
+		a.doubted.forget()
+	}
+	question := id + signer
+	if a.doubted.has(question) {
+		return true
+	}
+	if a.doubted.begin(question) {
+		a.posted.add(func() { a.check(&a.doubted, question, id) })
+	}
+	return false
+}
+
+// check asks a quorum about one key, and ends a question with that.
+func (a *Accounts) check(questions *checked, question, id string) {
 	err := a.propose(func(m *account.Machine) (account.Ticket, error) { return m.Ask(id) }, func(err error) {
-		if a.checked.end(id, err == nil); err == nil {
+		if questions.end(question, err == nil); err == nil {
 			a.retried = time.Time{}
 		}
 	})
 	if err != nil {
-		a.checked.end(id, false)
+		questions.end(question, false)
 	}
 }
 
@@ -173,7 +191,7 @@ func (a *Accounts) lookUp(key []byte) (id string, _ request.Verdict, _ error) {
 	if err != nil {
 		return "", request.Verdict{}, nil //nolint:nilerr // the validator refuses such a key
 	}
-	owner, err := account.ByKey(a, thumbprint)
+	owner, err := account.ForSigner(a, thumbprint, thumbprint)
 	if err != nil {
 		return "", request.Verdict{}, err
 	}
@@ -286,6 +304,7 @@ func (a *Accounts) serve(ctx context.Context, store *accountstore.Store) error {
 		done(ErrRecovering)
 	}
 	a.checked.forget()
+	a.doubted.forget()
 	clear(a.tickets)
 	a.machine = nil
 	return errors.Join(store.Damage(), store.Close())

@@ -9,7 +9,7 @@ const (
 	maxChecked = 1 << 18
 )
 
-// checked has the keys for which a quorum has answered since the store was opened.
+// checked has the questions about keys that a quorum has answered.
 // It is safe for concurrent use.
 type checked struct {
 	mu           sync.Mutex

@@ -22,9 +22,6 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// leastKept matters only where periods are seconds long, and a restart takes several.
-const leastKept = 2 * time.Minute
-
 // Orders runs an [order.Machine]. It is safe for concurrent use.
 type Orders struct {
 	*Options
@@ -38,6 +35,7 @@ type Orders struct {
 	posted     queue
 	gathered   []func(*order.Machine) // belongs to posted
 	complaints rate.Sometimes
+	retention  retention
 	pruned     uint64 // belongs to the loop
 	out        packer // likewise
 
@@ -276,19 +274,6 @@ func (s *Orders) Seek(ctx context.Context, id mtc.Hash) (*order.Order, error) {
 		return nil, err
 	}
 	return s.Store.Order(id)
-}
-
-// OldestKept returns the batch of the oldest orders that are kept. An order is
-// settled within one lifetime, and its owner has another to fetch the result.
-// Both are counted in published batches, so an outage or a wrong clock clears
-// nothing.
-func (s *Orders) OldestKept() uint64 {
-	next := order.NextBatch(s.Log)
-	var longest uint64
-	for p := range s.Log.Latest().Newest(s.Policy).History() {
-		longest = max(longest, p.Lifetime)
-	}
-	return next - min(next, max(2*longest, uint64(leastKept/s.Policy.Period)))
 }
 
 func (s *Orders) receive(from int, messages []order.Message) {

@@ -2,18 +2,16 @@ package archive
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"os"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
-	"github.com/lantern-trust/lantern/window"
 )
 
 const (
@@ -144,22 +142,11 @@ func (a *Archive) oldestOwed(latest uint64) (oldest uint64, dated bool) {
 		if err != nil {
 			return oldest, false
 		}
-		if a.signedAt(w).Before(cutoff) {
+		if logstore.SignedAt(a.Policy, w).Before(cutoff) {
 			break
 		}
 	}
 	return oldest, true
-}
-
-// signedAt returns a time at or after which an honest operator signed a window,
-// and that no liars can put later than that.
-func (a *Archive) signedAt(w *window.Signed) time.Time {
-	var times []uint64
-	for _, s := range w.Signatures {
-		times = append(times, binary.BigEndian.Uint64(s.Checkpoint))
-	}
-	slices.Sort(times)
-	return time.Unix(int64(times[len(times)-1-a.Policy.Faults()]), 0)
 }
 
 // scrub reads every file now and then, so that damage is repaired while the

@@ -130,7 +130,7 @@ func (m *Machine) vet(door int, t *Terms, thumbprint string) (account.Account, e
 			return account.Account{}, err
 		}
 	}
-	owner, err := m.accountOf(t.Account, thumbprint)
+	owner, err := m.accountOf(t.Account, thumbprint, thumbprint)
 	if err == nil && owner.Closed {
 		err = account.ErrDeactivated
 	}
@@ -230,7 +230,7 @@ func (m *Machine) Judge(c *Case) {
 // now and the order has no other. Two quorums share an honest operator, so at most
 // one key gets a certificate. It returns the account's ID.
 func (m *Machine) admit(o *Order, c *Case) (string, error) {
-	owner, err := m.accountOf(o.Account, c.Thumbprint)
+	owner, err := m.accountOf(o.Account, c.Thumbprint, c.signer)
 	if err := cmp.Or(err, c.untraced); err != nil {
 		return "", err
 	}

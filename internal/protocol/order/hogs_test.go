@@ -78,16 +78,23 @@ func TestLongFailuresCannotUseUpAnHonestDoorsCredit(t *testing.T) {
 	}
 }
 
+// knownKeys are the accounts that can be read.
+type knownKeys map[string]bool
+
+func (knownKeys) Asked(_, _ string) bool { return true }
+
+func (known knownKeys) Record(id string) (account.Record, error) {
+	if !known[id] {
+		return account.Record{}, errors.New("asking")
+	}
+	return account.Record{ID: id}, nil
+}
+
 // Until it has copied the accounts, an operator learns of each by itself.
 func TestAccountThatIsNotKnownYetHoldsUpNoOtherVerdict(t *testing.T) {
-	c, known := newCast(), map[string]bool{}
+	c, known := newCast(), knownKeys{}
 	m := c.operators[2].machine
-	m.Accounts = account.RecordsFunc(func(id string) (account.Record, error) {
-		if !known[id] {
-			return account.Record{}, errors.New("asking")
-		}
-		return account.Record{ID: id}, nil
-	})
+	m.Accounts = known
 	for i := range 200 {
 		terms := c.draft(ordertest.NewKey(i), 0)
 		m.Judge(order.NewCase(c.policy, terms.Request(c.key.SPKI, nil)))

@@ -52,7 +52,7 @@ type Config struct {
 	Storage Storage
 	Log     Log
 	// Accounts must return errors until it has recovered.
-	Accounts account.Records
+	Accounts account.Keeper
 	// Up returns the operators that the node has heard from lately.
 	Up func() policy.Set
 	// Upgraded returns the peers that read brief asks. Those of the second release do not.
@@ -283,13 +283,13 @@ func (m *Machine) setAuthz(o *Order, name int, a Authz) {
 	next.Authzs[name] = a
 }
 
-// accountOf returns the account that a key has, or had. If its thumbprint is empty, the error says why it has none.
-func (m *Machine) accountOf(key []byte, thumbprint string) (account.Account, error) {
+// accountOf returns the account that a key has, or had, to judge a signer by. If its thumbprint is empty, the error says why it has none.
+func (m *Machine) accountOf(key []byte, thumbprint, signer string) (account.Account, error) {
 	if thumbprint == "" {
 		_, err := request.Thumbprint(key)
 		return account.Account{}, err
 	}
-	a, err := account.ByKey(m.Accounts, thumbprint)
+	a, err := account.ForSigner(m.Accounts, thumbprint, signer)
 	if err != nil {
 		return a, errBehind
 	}

@@ -77,6 +77,8 @@ type player struct {
 	checks    []order.Check
 }
 
+func (*player) Asked(_, _ string) bool { return true }
+
 func (p *player) Record(id string) (account.Record, error) {
 	if !p.recovered {
 		return account.Record{}, fmt.Errorf("%d is recovering", p.number)

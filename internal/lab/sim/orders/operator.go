@@ -40,6 +40,7 @@ type process struct {
 	seeks    map[mtc.Hash][]func(error)
 	// doubtful are the orders that were not finalized on the disk that it started from.
 	doubtful map[mtc.Hash]bool
+	asked    map[string]bool // by key and signer: whether a quorum has answered
 }
 
 func (r *run) newOperator(number int) *operator {
@@ -52,6 +53,24 @@ func (o *operator) Record(id string) (account.Record, error) {
 		return account.Record{}, errors.New("recovering")
 	}
 	return o.accounts.Record(id)
+}
+
+// Asked implements account.Keeper.
+func (o *operator) Asked(id, signer string) bool {
+	question := id + signer
+	answered, asking := o.asked[question]
+	if !asking {
+		o.asked[question] = false
+		o.count("signers asked about")
+		o.whileAlive(o.now, func() {
+			o.confirm(func(m *account.Machine) (account.Ticket, error) { return m.Ask(id) }, func(confirmed bool) {
+				if o.asked[question] = confirmed; !confirmed {
+					delete(o.asked, question)
+				}
+			})
+		})
+	}
+	return answered
 }
 
 func (o *operator) isReady() bool { return o.process != nil && o.recovered }
@@ -77,6 +96,7 @@ func (o *operator) start() {
 		}),
 		keeper:  account.New(account.Config{Policy: o.policy, Self: o.number, Life: life, Storage: o.accounts}),
 		tickets: map[account.Ticket]func(bool){}, seeks: map[mtc.Hash][]func(error){}, doubtful: map[mtc.Hash]bool{},
+		asked: map[string]bool{},
 	}
 	for _, open := range unfinalized {
 		o.doubtful[open.ID] = true

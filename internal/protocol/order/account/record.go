@@ -172,6 +172,8 @@ type Account struct {
 	Former []Record
 
 	ended uint64 // as in the record of its last key
+	// disowned says that it is Closed only to the key by which it was found.
+	disowned bool
 }
 
 // ByID returns the account that began with a key.
@@ -204,7 +206,7 @@ func ByKey(records Records, thumbprint string) (Account, error) {
 	}
 	a, err := ByID(records, cmp.Or(r.Account, thumbprint))
 	if !a.Had(thumbprint) {
-		a.Closed = true // anyone can claim an account, and only its chain can grant it
+		a.disowned, a.Closed = !a.Closed, true // anyone can claim an account, and only its chain can grant it
 	}
 	return a, err
 }
