@@ -69,6 +69,8 @@ type Tip struct {
 	Earlier []TipRun `json:"earlier,omitempty"`
 	// RetainedFrom is the first batch whose entries the source means to keep.
 	RetainedFrom uint64 `json:"retained_from"`
+	// OlderKept is how far before RetainedFrom the source has the entries of some batch.
+	OlderKept uint64 `json:"older_kept,omitempty"`
 }
 
 // A TipRun names signatures that a source has on each of windows First to Last.

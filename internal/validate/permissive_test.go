@@ -2,6 +2,7 @@ package validate
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/miekg/dns"
@@ -15,11 +16,11 @@ const (
 	digest = " 2 0000000000000000000000000000000000000000000000000000000000000000"
 )
 
-// permissive has the resolver verify every answer but those of one type for one name, which it passes on.
-func (w *world) permissive(name string, qtype uint16) {
+// permissive has the resolver verify every answer but those of some types for one name, which it passes on.
+func (w *world) permissive(name string, qtypes ...uint16) {
 	w.change(func() {
 		w.tamper = func(m *dns.Msg, _ bool) bool {
-			m.AuthenticatedData = m.Question[0].Name != name || m.Question[0].Qtype != qtype
+			m.AuthenticatedData = m.Question[0].Name != name || !slices.Contains(qtypes, m.Question[0].Qtype)
 			return true
 		}
 	})
@@ -42,10 +43,15 @@ func TestUnverifiedCAAOfASignedZone(t *testing.T) {
 			for _, record := range c.records {
 				w.zone("a.test. " + record)
 			}
-			w.permissive("a.test.", dns.TypeCAA)
+			w.permissive("a.test.", dns.TypeCAA, dns.TypeNS)
 			w.check(w.honestSites("www.a.test"), c.want)
 		})
 	}
+	run(t, "below the top of the zone", func(w *world) {
+		w.zone("www.a.test." + permit)
+		w.permissive("www.a.test.", dns.TypeCAA)
+		w.check(w.honestSites("www.a.test"), bogus)
+	})
 }
 
 func TestKnownBugPermissiveResolverPassesAForgedAddress(t *testing.T) {

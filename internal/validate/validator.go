@@ -168,6 +168,9 @@ func (v *Validator) Sockets() int { return v.crew.room().Sockets }
 // Timeout returns the time that a name has for its lookups, and again for its visit.
 func (v *Validator) Timeout() time.Duration { return v.config.Timeout.Duration }
 
+// Published says how many windows the log has. No observation goes until they show that it may.
+func (v *Validator) Published(windows uint64) { v.observations.Published(windows) }
+
 // Follow takes a policy that has come into force.
 func (v *Validator) Follow(p *policy.Policy) {
 	if v.prober != nil {

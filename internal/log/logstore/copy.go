@@ -1,8 +1,11 @@
 package logstore
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"slices"
 	"sync"
 
 	"github.com/lantern-trust/lantern/bundle"
@@ -49,6 +52,23 @@ func (s *Store) BeginCopy(g Gap, outline bundle.Outline) (*Copy, error) {
 	return c, nil
 }
 
+// Salvage finishes the copy of a batch if it lacks no bundle, as when only a file's outline
+// was damaged. It reports whether it did.
+func (s *Store) Salvage(g Gap, outline bundle.Outline) (bool, error) {
+	if _, err := os.Stat(s.copyPath(g.Number, g.Head.Hash)); errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	c, err := s.BeginCopy(g, outline)
+	if err != nil {
+		return false, err
+	}
+	defer c.Close()
+	if slices.Contains(c.have, false) {
+		return false, nil
+	}
+	return true, c.Commit()
+}
+
 // resume keeps the good bundles of an earlier attempt, or of a damaged file.
 func (c *Copy) resume() error {
 	slots, err := readSlots(c.file, c.head)
@@ -60,6 +80,9 @@ func (c *Copy) resume() error {
 	for i, sl := range slots {
 		_, root := c.outline.Bundle(i)
 		data, err := sl.read(c.file, root, nil)
+		if err != nil && !isDamage(err) {
+			return err
+		}
 		if err == nil {
 			_, err = d.Open(c.outline, i, data)
 		}

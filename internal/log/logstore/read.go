@@ -74,9 +74,11 @@ func (s *Store) batchFailed(n uint64, r record, err error) error {
 	defer s.mu.Unlock()
 	if s.records[n].revision == r.revision {
 		s.log.Error("stored batch is damaged, and will be fetched again", "batch", n, "error", err)
-		if !s.readOnly {
+		if !s.readOnly && r.holding == holdsEntries {
 			// Should this fail, the new copy starts empty and replaces the file.
 			_ = os.Rename(s.heldPath(n, r), s.copyPath(n, r.head.Hash))
+		} else {
+			s.remove(s.heldPath(n, r))
 		}
 		s.setHolding(n, holdsNothing)
 		s.notify()

@@ -164,11 +164,16 @@ func (s *Store) Tip() *api.Tip {
 		return tip
 	}
 	// A batch that every source had pruned is as good as pruned here.
+	oldest := s.count()
 	for n := tip.RetainedFrom; n < s.count(); n++ {
-		if s.records[n].holding == holdsOutline {
+		switch r := &s.records[n]; {
+		case r.holding == holdsOutline:
 			tip.RetainedFrom = n + 1
+		case r.holding == holdsEntries && r.head.Start < r.head.End:
+			oldest = min(oldest, n)
 		}
 	}
+	tip.OlderKept = tip.RetainedFrom - min(oldest, tip.RetainedFrom)
 	list := func(n uint64) {
 		if r := &s.records[n]; r.visible() && r.signers != 0 {
 			tip.Windows = append(tip.Windows, api.TipWindow{Number: n, Hash: r.windowHash, Signers: r.signers})

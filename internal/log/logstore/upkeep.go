@@ -3,6 +3,9 @@ package logstore
 import (
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 
 	"github.com/lantern-trust/lantern/bundle"
 )
@@ -10,7 +13,8 @@ import (
 // Prune drops the entries of the batches that the retention setting no longer
 // covers. Their windows and outlines stay, so the tree can still be checked.
 func (s *Store) Prune() error {
-	for n := range s.Progress().RetainedFrom {
+	retainedFrom := s.Progress().RetainedFrom
+	for n := range retainedFrom {
 		r := s.record(n)
 		if r.holding != holdsEntries || r.head.Start == r.head.End {
 			continue
@@ -26,11 +30,24 @@ func (s *Store) Prune() error {
 			return fmt.Errorf("pruning batch %d: %w", n, err)
 		}
 	}
-	return nil
+	return s.removeCopiesBefore(retainedFrom)
 }
 
-// KeepOutline stores the outline of a batch, which the caller has checked
-// against g.Head, in place of its entries.
+func (s *Store) removeCopiesBefore(batch uint64) error {
+	files, err := os.ReadDir(filepath.Join(s.dir, incomingDir))
+	for _, f := range files {
+		if n, _, ok := parseBatchName(f.Name()); ok && n < batch {
+			s.remove(filepath.Join(s.dir, incomingDir, f.Name()))
+		}
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// KeepOutline stores the outline of a batch, which the caller has checked against g.Head,
+// in place of its entries. An unfinished copy stays: it may have the last of some entries.
 func (s *Store) KeepOutline(g Gap, outline bundle.Outline) error {
 	defer s.lockWriter(g.Number)()
 	path := s.batchPath(g.Number, g.Head.Hash)
@@ -41,7 +58,6 @@ func (s *Store) KeepOutline(g Gap, outline bundle.Outline) error {
 		return err
 	}
 	s.remove(path)
-	s.remove(s.copyPath(g.Number, g.Head.Hash))
 	return nil
 }
 

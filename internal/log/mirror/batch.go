@@ -30,7 +30,13 @@ func (f *Follower) copyBatch(ctx context.Context, g logstore.Gap) error {
 	// Old entries may never come, whatever a source claims to have. The outline at
 	// least completes the tree, and the gap stays open for them.
 	expired := f.store.Expired(g.Number)
-	if !g.Entries || g.Outline && expired && f.withheld.Load() {
+	if !g.Entries {
+		return f.store.KeepOutline(g, batch.Outline)
+	}
+	if g.Outline && expired && f.withheld.Load() {
+		if whole, err := f.store.Salvage(g, batch.Outline); whole || err != nil {
+			return err
+		}
 		return f.store.KeepOutline(g, batch.Outline)
 	}
 	err = f.copyEntries(ctx, g, batch)

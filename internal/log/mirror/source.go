@@ -53,7 +53,7 @@ type need struct {
 
 func (s *source) offers(n need, now time.Time) bool {
 	return s.tip != nil && len(s.tip.Windows) > 0 && s.tip.Windows[0].Number >= n.number &&
-		(!n.entries || s.tip.RetainedFrom <= n.number) && !now.Before(s.restUntil)
+		(!n.entries || s.tip.RetainedFrom <= n.number+s.tip.OlderKept) && !now.Before(s.restUntil)
 }
 
 // cost estimates how long one more call would take. A source of unknown speed

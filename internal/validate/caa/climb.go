@@ -78,7 +78,7 @@ func (c *Checker) Find(s *resolver.Session, name string, sibling *Set) (*Set, er
 			set.Owner, set.Records = name, append(set.Records, rr.(*dns.CAA))
 		}
 	}
-	// Where verified answers end, a signed zone must not begin.
+	// Where verified answers end, so must the signed zones.
 	for _, l := range slices.Backward(set.climb) {
 		if l.secure {
 			continue

@@ -84,12 +84,13 @@ func byAge(a, b *file) int {
 
 // files is the folder as its one writer sees it.
 type files struct {
-	disk   disk.Disk
-	dir    string
-	policy atomic.Pointer[policy.Policy] // the one in force
-	budget int64                         // for notes
-	shed   atomic.Int64                  // of the budget, for want of disk
-	size   atomic.Int64                  // of all
+	disk    disk.Disk
+	dir     string
+	policy  atomic.Pointer[policy.Policy] // the one in force
+	budget  int64                         // for notes
+	shed    atomic.Int64                  // of the budget, for want of disk
+	size    atomic.Int64                  // of all
+	windows atomic.Uint64                 // that are known to be published
 
 	all     []*file // oldest first
 	current map[series]*file
@@ -195,7 +196,16 @@ func (s *files) close() {
 	}
 }
 
-// prune removes the files that are empty or of no live certificate, and the oldest
+// deleted reports whether somebody has removed a file that is being appended to.
+func (s *files) deleted(f *file) bool {
+	if f.out == nil {
+		return false
+	}
+	_, err := os.Stat(f.path(s.dir))
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+// prune removes the files that are empty, deleted or of no live certificate, and the oldest
 // notes while they are over budget. Evidence is never removed to make room.
 func (s *files) prune() (err error) {
 	excess, now := s.shed.Load()-s.budget, time.Now()
@@ -207,8 +217,10 @@ func (s *files) prune() (err error) {
 	maps.DeleteFunc(s.padding, func(batch uint64, _ *padding) bool { return batch+maxOpen < s.policy.Load().OpenBatch(now) })
 	s.all = slices.DeleteFunc(s.all, func(f *file) bool {
 		p := s.policy.Load()
-		live := now.Before(p.NotAfter(f.batch + p.At(f.batch).Lifetime + lateEntries))
-		if live && f.size > 0 && (!f.notes || excess <= 0) {
+		last := f.batch + p.At(f.batch).Lifetime + lateEntries
+		// The clock may be wrong, so the newest window must have let go of the batch too.
+		live := now.Before(p.NotAfter(last)) || s.windows.Load() <= last+uint64(p.WindowLength)
+		if live && f.size > 0 && (!f.notes || excess <= 0) && !s.deleted(f) {
 			return false
 		}
 		s.finish(f)

@@ -121,10 +121,28 @@ func TestKeptUntilTheCertificateExpires(t *testing.T) {
 	w.writeEvidence()
 	w.files.budget = 1
 	add(w, now, "junk.test")
+	w.Published(now - 1) // so the clock is ahead, or the log is late
+	w.writeNotes()
+	expect(t, dir, "expired.test", 1)
+	w.Published(now)
 	w.writeNotes()
 	expect(t, dir, "live.test", 1)
 	expect(t, dir, "expired.test", 0)
 	expect(t, dir, "junk.test", 0)
+}
+
+func TestNotesMayBeDeletedWhileTheyAreWritten(t *testing.T) {
+	dir := t.TempDir()
+	w := open(t, dir, 1<<20)
+	add(w, now, "first.test")
+	w.writeNotes()
+	if err := os.Remove(w.files.all[0].path(dir)); err != nil {
+		t.Fatal(err)
+	}
+	w.writeNotes()
+	add(w, now, "second.test")
+	w.writeNotes()
+	expect(t, dir, "second.test", 1)
 }
 
 func TestTornAndDamagedFiles(t *testing.T) {

@@ -166,5 +166,8 @@ func (w *Writer) writeNotes() {
 	}
 }
 
+// Published says how many windows the log has.
+func (w *Writer) Published(windows uint64) { w.files.windows.Store(windows) }
+
 // Follow takes a policy that has come into force, whose lifetime may be another.
 func (w *Writer) Follow(p *policy.Policy) { w.files.policy.Store(p) }

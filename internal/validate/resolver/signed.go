@@ -7,20 +7,28 @@ import (
 	"github.com/miekg/dns"
 )
 
-// MustBeSecure reports whether the resolver's own verified answers show that it should have
-// verified one about name: the name heads a zone that its parent says is signed.
+// MustBeSecure reports whether the resolver's own verified answers show that name is in a
+// signed zone, so that it should have verified another answer about it, or a denial.
 // A resolver in permissive mode passes a forged answer as if the zone were unsigned.
 func (s *Session) MustBeSecure(name string, denial bool) bool {
-	verified := func(qtype uint16) []dns.RR {
+	verified := func(qtype uint16) ([]dns.RR, bool) {
 		answer, _ := s.get(name, qtype, time.Now().Add(time.Until(s.deadline)/4)) // an error shows nothing
-		if !answer.Secure || len(answer.Aliases) > 0 {
-			return nil
-		}
-		return answer.Records
+		return answer.Records, answer.Secure && len(answer.Aliases) == 0
 	}
-	// A resolver may call a denial by NSEC3 insecure, for its iterations: RFC 9276 section 3.2.
-	return slices.ContainsFunc(verified(dns.TypeDS), isAlwaysSupported) &&
-		!(denial && slices.ContainsFunc(verified(dns.TypeNSEC3PARAM), hasIterations))
+	signers, ok := verified(dns.TypeDS)
+	switch {
+	case !ok:
+		return false
+	case len(signers) == 0: // it is inside its parent's zone, or heads an unsigned one
+		_, ok = verified(dns.TypeNS)
+		return ok
+	case !slices.ContainsFunc(signers, isAlwaysSupported):
+		return false
+	case denial: // which a resolver may call insecure for its iterations: RFC 9276 section 3.2
+		params, ok := verified(dns.TypeNSEC3PARAM)
+		return !ok || !slices.ContainsFunc(params, hasIterations)
+	}
+	return true
 }
 
 // isAlwaysSupported follows RFC 8624, less SHA-1, which some systems turn off.

@@ -1,14 +1,17 @@
 package serving
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"net/url"
 	"strconv"
 	"sync"
 	"time"
 
+	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/worker/credential"
@@ -149,7 +152,20 @@ func (c *Clients) serveStream(w http.ResponseWriter, r *http.Request) {
 		panic(http.ErrAbortHandler)
 	}
 	room, _ := strconv.ParseUint(r.Header.Get(headerRoom), 10, 8) // or there is none
-	if !a.Stream(w, in, serve.Room(room), c.handler) {
+	if !a.Stream(w, in, serve.Room(room), http.HandlerFunc(c.serveWhole)) {
 		tryLater(w, target, serve.ErrBusy)
 	}
+}
+
+// serveWhole reads the body before the handler can wait. All of a worker's
+// streams share one receive window, which a body keeps until it is read.
+func (c *Clients) serveWhole(w http.ResponseWriter, r *http.Request) {
+	body, ok := readBody(w, r, api.MaxBodySize+1)
+	if !ok {
+		return
+	}
+	if len(body) > 0 {
+		r.Body = io.NopCloser(bytes.NewReader(body))
+	}
+	c.handler.ServeHTTP(w, r)
 }

@@ -97,6 +97,30 @@ func TestAHandlerSeesOneByteTooManyAndNoMore(t *testing.T) {
 	}
 }
 
+func TestAnUnreadBodyHoldsUpNoOtherCall(t *testing.T) {
+	t.Parallel()
+	var polling atomic.Bool
+	r := newRig(t, plenty, func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet {
+			polling.Store(true)
+			<-t.Context().Done()
+			return
+		}
+		fmt.Fprint(w, must(io.Copy(io.Discard, r.Body)))
+	})
+	w := r.worker("a")
+	large := strings.Repeat("x", api.MaxBodySize)
+	go send(http.MethodGet, w.url+bothWays[1], large)
+	r.await("the poll is held", polling.Load)
+	for range 3 { // the poll's body may not have filled the window at first
+		answered := w.begin(bothWays[1], large)
+		r.await("another call is answered", func() bool { return len(answered) > 0 })
+		if got := <-answered; got.body != fmt.Sprint(len(large)) {
+			t.Errorf("got %+v", got)
+		}
+	}
+}
+
 func TestAWorkerThatBreaksTheRulesLosesItsLink(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, plenty, func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
