@@ -12,7 +12,6 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -52,7 +51,6 @@ type Judge struct {
 	wake       chan struct{}
 	complaints rate.Sometimes
 	pending    pending
-	sweepTo    atomic.Uint64 // how many windows [Judge.Sweep] must look at
 
 	mu    sync.Mutex
 	queue []task
@@ -163,9 +161,6 @@ func (j *Judge) decide(job validate.Job) error {
 	case job.Request.Method.IsChallenge() && !job.CAAOnly:
 		j.Validate(job)
 	default:
-		if job.Request.Method == request.Approval {
-			j.sweepTo.Store(max(j.sweepTo.Load(), job.Batch+2)) // both its chances
-		}
 		job.Done(request.Verdict{Checked: j.Now().Unix()})
 	}
 	return err

@@ -344,6 +344,7 @@ func TestOnlyAQuorumsNoticeIsPosted(t *testing.T) {
 	})
 }
 
+// The judge is not asked about the decision, as if it had restarted since its yes.
 func TestWhatADecisionLeavesOverIsRevoked(t *testing.T) {
 	inWorld(t, func(w *world) {
 		site, spared := w.order("owner", "site", "a.test"), w.order("owner", "spared", "b.test")
@@ -368,7 +369,6 @@ func TestWhatADecisionLeavesOverIsRevoked(t *testing.T) {
 			})
 		}()
 		decision := &request.Request{Batch: w.Open(), Method: request.Approval, Revocation: &request.Revocation{List: list}}
-		w.want(decision, "")
 		w.Say(decision, seven)
 		w.next()
 		if len(submitted) != 1 {

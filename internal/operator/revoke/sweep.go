@@ -15,7 +15,8 @@ import (
 // The operators' decision names entries and not requests, and can be hours old when it
 // is carried out. A request may have been entered again since, too long ago for the
 // tally to see. So once one entry of a request is revoked, anyone may have the rest
-// revoked, and each operator that has approved a decision looks for them.
+// revoked. Each operator looks for them at its start and after every window, so the
+// duty follows from the log alone.
 
 // A Submitter is the operator's own front door.
 type Submitter func(context.Context, []*request.Request) ([]*request.Receipt, error)
@@ -23,9 +24,9 @@ type Submitter func(context.Context, []*request.Request) ([]*request.Receipt, er
 // Sweep revokes what decisions have left over until ctx ends, and then returns nil.
 func (j *Judge) Sweep(ctx context.Context, submit Submitter) error {
 	var swept uint64 // windows
-	for unfinished := false; pace.For(ctx, j.Log.Policy().Period/4); {
+	for pace.For(ctx, j.Log.Policy().Period/4) {
 		latest := j.Log.Latest()
-		if latest == nil || latest.Number < swept || !unfinished && swept >= j.sweepTo.Load() {
+		if latest == nil || latest.Number < swept || j.Log.Revoked().Count() == 0 {
 			continue
 		}
 		requests, err := j.leftovers()
@@ -34,7 +35,7 @@ func (j *Judge) Sweep(ctx context.Context, submit Submitter) error {
 				_, err = submit(ctx, some)
 			}
 		}
-		if unfinished = len(requests) > 0 || err != nil; err != nil {
+		if err != nil {
 			j.note(err)
 		} else {
 			swept = latest.Number + 1
