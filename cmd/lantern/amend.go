@@ -25,7 +25,8 @@ mirrors and owners follow by themselves, from the policy file that they have.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	cmd.AddCommand(newAmendDraftCommand(), newAmendShowCommand(), newAmendSignCommand(), newAmendSubmitCommand(), newAmendFetchCommand())
+	cmd.AddCommand(newAmendDraftCommand(), newAmendShowCommand(), newAmendSignCommand(), newAmendSubmitCommand(), newAmendFetchCommand(),
+		newAmendRetiredCommand())
 	return cmd
 }
 
@@ -197,12 +198,55 @@ the next close.`,
 		if err != nil {
 			return err
 		}
-		cmd.Printf("Window %d recorded it as amendment %d. It is in force from batch %d, which opens at %s.\n",
-			made.First()-policy.Delay, made.Revision(), made.First(), made.Opening(made.First()).Format(time.RFC3339))
+		cmd.Printf("Window %d recorded it as amendment %d. It is in force from batch %d, which opens at %s.%s\n",
+			made.First()-policy.Delay, made.Revision(), made.First(), made.Opening(made.First()).Format(time.RFC3339), keepKeys(made))
 		return nil
 	}
 	return cmd
 }
+
+// keepKeys returns what to tell of the keys that p retires, if any.
+func keepKeys(p *policy.Policy) string {
+	if p.Rekeyed()|p.Previous().Members()&^p.Members() == 0 {
+		return ""
+	}
+	return " The log needs the old keys for longer than that: `lantern amend retired` says when they may go."
+}
+
+func newAmendRetiredCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "retired --policy FILE --key FILE",
+		Short: "Say whether an operator's old keys may be destroyed",
+		Long: `Say whether the log has gone on without a key file. The exit status is 0 only if
+an amendment has retired the keys, and a signed window under the new policy is
+published. Until then, keep them, and keep the operator running with them: the
+log may stop for good without them, whatever the time is.`,
+		Example: "  lantern amend retired --policy policy.toml --key operator.key && mv next.key operator.key",
+		Args:    cobra.NoArgs,
+	}
+	reach := consortiumFlags(cmd)
+	keyPath := cmd.Flags().String("key", "", "the old key `file`")
+	cobra.CheckErr(cmd.MarkFlagRequired("key"))
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		_, c, err := reach()
+		if err != nil {
+			return err
+		}
+		k, err := keys.Load(*keyPath)
+		if err != nil {
+			return err
+		}
+		p, err := c.Retired(cmd.Context(), k)
+		if err == nil {
+			cmd.Printf("Amendment %d retired %s, and window %d is published. The file may be destroyed.\n", p.Revision(), *keyPath, p.First())
+		}
+		return err
+	}
+	return cmd
+}
+
+// unsureStatus is that of a fetch that has printed what it could prove.
+const unsureStatus = 3
 
 func newAmendFetchCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -210,7 +254,10 @@ func newAmendFetchCommand() *cobra.Command {
 		Short: "Print the policy file with every amendment so far",
 		Long: `Print the policy file with every amendment that the log has recorded. It serves
 wherever the founding file does. A newcomer starts from it, and so does an
-operator that is rebuilt.`,
+operator that is rebuilt.
+
+The exit status is 3 if too few operators can say that there is no later amendment,
+as after an outage. The file then has those that were proved.`,
 		Example: "  lantern amend fetch --policy policy.toml > current.toml",
 		Args:    cobra.NoArgs,
 	}
@@ -220,12 +267,13 @@ operator that is rebuilt.`,
 		if err != nil {
 			return err
 		}
-		p, err := c.Newest(cmd.Context())
-		if err != nil {
-			return err
-		}
+		p, unsure := c.Newest(cmd.Context())
 		if _, err := cmd.OutOrStdout().Write(p.Marshal()); err != nil {
 			return err
+		}
+		if unsure != nil {
+			cmd.PrintErrf("Amendments: at least %d. Revision hash: %s\n", p.Revision(), p.RevisionHash())
+			return exitError{unsureStatus, unsure}
 		}
 		cmd.PrintErrf("Amendments: %d. Revision hash: %s\n", p.Revision(), p.RevisionHash())
 		return nil

@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"os"
 	"os/exec"
@@ -33,6 +34,12 @@ type handbook struct {
 // run runs a section's i'th block of commands, in a machine's folder.
 func (h *handbook) run(machine int, section string, i int) {
 	h.Helper()
+	h.must(h.try(machine, section, i))
+}
+
+// try is run, for commands that may fail.
+func (h *handbook) try(machine int, section string, i int) error {
+	h.Helper()
 	_, text, _ := strings.Cut(h.text, "\n## "+section+"\n")
 	text, _, _ = strings.Cut(text, "\n## ")
 	script := regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(text, -1)[i][1]
@@ -48,13 +55,14 @@ func (h *handbook) run(machine int, section string, i int) {
 	cmd := exec.CommandContext(h.Context(), "bash", "-ec", script)
 	cmd.Dir, cmd.Env = filepath.Dir(n.Config), append(os.Environ(), "PATH="+filepath.Dir(h.Lantern)+":"+os.Getenv("PATH"))
 	if out, err := cmd.CombinedOutput(); err != nil {
-		h.Fatalf("%s, on machine %d: %v\n%s\n%s", section, machine, err, script, out)
+		return fmt.Errorf("%s, on machine %d: %w\n%s\n%s", section, machine, err, script, out)
 	}
 	h.amendment, _ = os.ReadFile(file)
 	h.must(os.RemoveAll(file))
 	if strings.Contains(script, ": start") || strings.Contains(script, ": restart") {
 		h.restart(machine)
 	}
+	return nil
 }
 
 func (h *handbook) path(machine int, name string) string {
@@ -106,13 +114,18 @@ func (h *handbook) await(p *policy.Policy, members int) {
 // awaitHandover waits for the last window before p is in force.
 func (h *handbook) awaitHandover(p *policy.Policy) {
 	h.Helper()
+	h.awaitWindow(p.First() - 1)
+}
+
+func (h *handbook) awaitWindow(n uint64) {
+	h.Helper()
 	ctx, cancel := context.WithTimeout(h.Context(), 2*time.Minute)
 	defer cancel()
 	if !pace.Poll(ctx, 100*time.Millisecond, func() bool {
 		health, _ := h.Operator(1).Health(ctx)
-		return health.Published >= p.First()
+		return health.Published > n
 	}) {
-		h.Fatalf("window %d is not published", p.First()-1)
+		h.Fatalf("window %d is not published", n)
 	}
 }
 
@@ -160,7 +173,6 @@ func TestRunbooksForAmendments(t *testing.T) {
 	h.run(5, "Rotate a key", 0)
 	p = h.pass(1, 2, 3, 4, 5)
 	h.await(p, 7)
-	h.run(5, current, 0)
 	h.run(5, "Rotate a key", 1)
 	h.await(p, 7)
 
@@ -173,6 +185,7 @@ func TestRunbooksForAmendments(t *testing.T) {
 	if health, err := h.Operator(6).Health(t.Context()); err != nil || !strings.Contains(strings.Join(health.Problems, ""), "can be stopped") {
 		t.Errorf("the operator that has left says %q, %v", health.Problems, err)
 	}
+	h.run(6, "A member leaves", 1)
 
 	// Operator 7 has only ever had the founding file, so it must fetch the amendments that its disk loses.
 	h.Operator(7).Kill()
@@ -220,7 +233,41 @@ func TestAHandoverOutlastsARestartAndALostDisk(t *testing.T) {
 	h.await(p, 6)
 }
 
-// An operator moves only once its new address is in force. With two down, window n+1 needs
+// The last step of a rotation is taken when the clock says that the amendment is in force,
+// while the last window of the old policy is overdue. That window then needs the old keys.
+func TestARotationOutlastsAnOutageInItsHandover(t *testing.T) {
+	h := newHandbook(t, "5s")
+	h.Operator(6).Kill()
+	h.Operator(7).Kill()
+	h.run(5, "Rotate a key", 0)
+	p := h.pass(1, 2, 3, 4, 5)
+	h.Operator(4).Kill()
+	time.Sleep(time.Until(p.Opening(p.First())))
+	if err := h.try(5, "Rotate a key", 1); err == nil || !strings.Contains(err.Error(), "keep these keys") {
+		t.Fatalf("the last step, with no quorum: %v", err)
+	}
+	h.must(h.Operator(4).Start())
+	h.awaitHandover(p)
+}
+
+// Operator 5 is down for the whole of its own rotation, and is the fifth after an outage.
+func TestAMissedRotationOutlastsAnOutage(t *testing.T) {
+	h := newHandbook(t, "2s")
+	h.run(5, "Rotate a key", 0)
+	h.Operator(5).Kill()
+	p := h.pass(1, 2, 3, 4, 6)
+	h.awaitHandover(p)
+	for _, n := range h.Operators {
+		n.Kill()
+	}
+	stopped := p.OpenBatch(time.Now())
+	for _, n := range h.Operators[:5] {
+		h.must(n.Start())
+	}
+	h.awaitWindow(stopped)
+}
+
+// An operator need not move before window n+1 is published. With two down, that window needs
 // its answer to one that has restarted.
 func TestAMoveOutlastsARestart(t *testing.T) {
 	h := newHandbook(t, "5s")

@@ -28,6 +28,9 @@ func TestVkeysLeavesOutRetiredKeys(t *testing.T) {
 	founding := l.Policy().Founding()
 	saveFiles(t, map[string][]byte{"policy.toml": founding.Marshal()})
 	l.Amend(policytest.Rotate(3))
+	for range policy.Delay {
+		l.Append(0, logtest.Everyone)
+	}
 	keys := string(expectRun(t, "vkeys --policy policy.toml", true, window.VerifierKey(founding.Operator(1))))
 	if strings.Contains(keys, window.VerifierKey(founding.Operator(3))) {
 		t.Error("operator 3's retired key is printed")

@@ -37,7 +37,15 @@ tools do not follow amendments, so run this again after one.
 		if p, err = operators.Newest(cmd.Context(), 5*time.Second); err != nil {
 			cmd.PrintErrf("Warning: these keys may be retired, since %v\n", err)
 		}
-		inForce := p.At(p.OpenBatch(time.Now()))
+		// The checkpoint is signed by the operators of the newest window.
+		inForce := p
+		if p.Revision() > 0 {
+			if published, err := operators.Published(cmd.Context(), 5*time.Second, p.First()+1); err != nil {
+				cmd.PrintErrf("Warning: these keys may not be in force yet, since %v\n", err)
+			} else {
+				inForce = p.At(published - 1)
+			}
+		}
 		if p.Revision() > inForce.Revision() {
 			cmd.PrintErrf("Warning: amendment %d is on its way. Run this again once batch %d is published.\n", p.Revision(), p.First())
 		}

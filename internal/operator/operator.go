@@ -115,6 +115,9 @@ func Open(c *config.Config, log *slog.Logger, wrap Parts) (_ *Operator, err erro
 		return nil, err
 	}
 	p = o.Newest()
+	if err = c.CheckPeers(p); err != nil {
+		return nil, err
+	}
 	if err = c.CheckDoor(p); err != nil {
 		return nil, err
 	}
@@ -181,6 +184,7 @@ func (o *Operator) Run(ctx context.Context) (err error) {
 	g.Go(func() error { return o.serveAdmin(ctx) })
 	g.Go(func() error { return o.followLog(ctx) })
 	g.Go(func() error { return o.followPolicy(ctx) })
+	g.Go(func() error { return o.recallAmendments(ctx) })
 	g.Go(func() error { return o.watchLog(ctx) })
 	g.Go(func() error { return o.signMissed(ctx) })
 	g.Go(func() error { return paceCollector(ctx, footprintOf(o.hub != nil)) })

@@ -1,6 +1,7 @@
 package amend
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,7 +32,7 @@ func Reach(p *policy.Policy, urls []string) (*Consortium, error) {
 	return &Consortium{http: hc, sources: sources}, err
 }
 
-// Newest returns the newest policy that the log proves.
+// Newest returns the newest policy that the log proves, also with [logclient.ErrUnsure].
 func (c *Consortium) Newest(ctx context.Context) (*policy.Policy, error) {
 	return c.sources.Newest(ctx, callTimeout)
 }
@@ -41,15 +42,14 @@ func (c *Consortium) Submit(ctx context.Context, p *Proposal, out io.Writer) err
 	if p.Amendment.Verify(p.Before) != nil {
 		return fmt.Errorf("%w\n%s", policy.ErrUnapproved, p.Needs())
 	}
-	newest, err := c.Newest(ctx)
-	if err != nil {
+	expired := c.checkExpiry(ctx, p)
+	newest, _ := c.Newest(ctx) // The operators know, and refuse what is not next.
+	if err := cmp.Or(checkNext(newest, p.Amendment), expired); err != nil {
 		return err
 	}
-	if err := checkNext(newest, p.Amendment); err != nil {
-		return err
-	}
-	if err := p.checkTime(time.Now()); err != nil {
-		return err
+	if p.isPastSending(time.Now()) {
+		return fmt.Errorf("it is too late to send the amendment. If it was sent before, window %d or an earlier one may yet record it: "+
+			"run this again once that is published", p.firstTooLate()-1)
 	}
 	took, refusals := c.post(ctx, p)
 	if took == 0 {
@@ -62,12 +62,24 @@ func (c *Consortium) Submit(ctx context.Context, p *Proposal, out io.Writer) err
 	return nil
 }
 
-// checkTime fails if the batch that is open at the given time is too late to record p.
-func (p *Proposal) checkTime(now time.Time) error {
-	if expires := p.Amendment.Expires(); p.Before.Close(p.Before.OpenBatch(now)).After(expires) {
-		return fmt.Errorf("%w: no more batches close before %s, so draft it again", policy.ErrExpired, expires.Format(time.RFC3339))
+// firstTooLate returns the first batch that closes after p expires.
+func (p *Proposal) firstTooLate() uint64 { return p.Before.OpenBatch(p.Amendment.Expires()) }
+
+func (p *Proposal) isPastSending(now time.Time) bool {
+	return p.Before.OpenBatch(now) >= p.firstTooLate()
+}
+
+// checkExpiry fails once every window that could record p is published. The clock only
+// spares it the question: an overdue batch takes what was in time for its close.
+// The caller must look for the amendment afterwards, since the last of them may have it.
+func (c *Consortium) checkExpiry(ctx context.Context, p *Proposal) error {
+	if !p.isPastSending(time.Now()) {
+		return nil
 	}
-	return nil
+	if published, _ := c.sources.Published(ctx, callTimeout, p.firstTooLate()); published < p.firstTooLate() { // Silence proves nothing.
+		return nil
+	}
+	return fmt.Errorf("%w: no more batches close before %s, so draft it again", policy.ErrExpired, p.Amendment.Expires().Format(time.RFC3339))
 }
 
 func (c *Consortium) post(ctx context.Context, p *Proposal) (took policy.Set, refusals error) {
@@ -95,12 +107,12 @@ func (c *Consortium) post(ctx context.Context, p *Proposal) (took policy.Set, re
 func (c *Consortium) Await(ctx context.Context, p *Proposal) (*policy.Policy, error) {
 	period := p.Before.Period
 	for sent := p.Before.OpenBatch(time.Now()); ; {
+		expired := c.checkExpiry(ctx, p)
 		newest, _ := c.Newest(ctx) // an outage only makes the wait longer
 		if q := successor(newest, p.Amendment); q != nil && q.Amendment().Hash() == p.Amendment.Hash() {
 			return q, nil
 		}
-		// The last batch that could record it has had a period to appear.
-		if err := errors.Join(checkNext(newest, p.Amendment), p.checkTime(time.Now().Add(-period))); err != nil {
+		if err := cmp.Or(checkNext(newest, p.Amendment), expired); err != nil {
 			return nil, err
 		}
 		if open := p.Before.OpenBatch(time.Now()); open > sent {

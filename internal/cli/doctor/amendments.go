@@ -3,8 +3,8 @@ package doctor
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"slices"
-	"time"
 
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/log/mirror"
@@ -27,25 +27,51 @@ func (e *exam) amendments(ctx context.Context) bool {
 		e.note(Fail, "keys", err, "")
 		return false
 	}
-	e.inForce = newest.At(newest.OpenBatch(time.Now()))
-	if newest.Revision() > 0 {
-		e.ok("amendments", "%d, the last in force from batch %d", newest.Revision(), newest.First())
+	if err := e.config.CheckPeers(newest); err != nil {
+		e.note(Fail, "config", err, "")
 	}
-	if e.inForce.Operator(e.Number) == nil {
-		e.inForce = newest // a newcomer goes by the policy that admits it
+	if e.inForce = newest; newest.Revision() == 0 {
+		return true
 	}
-	if e.inForce.Operator(e.Number) == nil {
-		e.note(Fail, "keys", fmt.Sprintf("an amendment has removed operator %d", e.Number), "stop the operator, and destroy its keys")
+	e.ok("amendments", "%d, the last in force from batch %d", newest.Revision(), newest.First())
+	var published uint64
+	if log, err := logstore.OpenSnapshot(dir, newest, slog.New(slog.DiscardHandler)); err == nil { // Its faults are reported with the files.
+		published = log.Count()
+	}
+	if newest.Operator(e.Number) == nil {
+		return e.departure(published)
+	}
+	if e.keysUnder(newest) == nil {
+		e.note(Fail, "keys", fmt.Sprintf("from batch %d the policy has other keys for this operator", newest.First()),
+			"name the key file that the amendment lists in next_keys, and restart")
 		return false
 	}
-	for _, p := range []*policy.Policy{e.inForce, newest} {
-		if p.Operator(e.Number) != nil && e.keysUnder(p) == nil {
-			e.note(Fail, "keys", fmt.Sprintf("from batch %d the policy has other keys for this operator", p.First()),
-				"name the key file that the amendment lists in next_keys, and restart")
-			return false
+	// A newcomer goes by the policy that admits it, and so does a log that is too far behind to tell.
+	if before := newest.Previous(); published+1 == newest.First() && before.Operator(e.Number) != nil {
+		if e.keysUnder(before) != nil {
+			e.inForce = before
+		} else {
+			e.note(Warn, "keys", fmt.Sprintf("this operator has keys only from batch %d on, and counts as down until then", newest.First()),
+				"if the old keys are not lost, name them in keys and these in next_keys, and restart")
 		}
 	}
 	return true
+}
+
+// departure reports whether an operator that an amendment removes may still be needed.
+func (e *exam) departure(published uint64) bool {
+	without := e.Policy
+	for without.Previous().Operator(e.Number) == nil {
+		without = without.Previous()
+	}
+	if published > without.First() {
+		e.note(Fail, "keys", fmt.Sprintf("an amendment has removed operator %d", e.Number), "stop the operator, and destroy its keys")
+		return false
+	}
+	e.inForce = without.Previous()
+	e.note(Warn, "keys", fmt.Sprintf("an amendment removes operator %d from batch %d on", e.Number, without.First()),
+		"keep it running, with its keys, until `lantern amend retired` says that they may go")
+	return e.keysUnder(e.inForce) != nil
 }
 
 // keysUnder returns the operator's keys that p lists, or nil if it has none.

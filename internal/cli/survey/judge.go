@@ -36,25 +36,29 @@ func (r *Report) judge(p *policy.Policy, sources []*Source) {
 	if len(view) > 0 {
 		w := view[0]
 		r.Window = &Window{w.Number, w.Hash(), p.Close(w.Number), w.Batches[len(w.Batches)-1].Size(), w.Signers()}
-		r.NextBatch = w.Number + 1
 	}
-	r.NextClose = p.Close(r.NextBatch)
-	if api.Late(p, r.NextBatch, r.Time) {
-		r.problem("batch %d closed %v ago and is not published", r.NextBatch, r.Time.Sub(r.NextClose).Round(time.Second))
+	var next uint64
+	if r.NextBatch = r.findNext(p); r.NextBatch == nil {
+		r.problem("no operator can say which batches are published")
+	} else {
+		next = *r.NextBatch
+		if r.NextClose = new(p.Close(next)); api.Late(p, next, r.Time) {
+			r.problem("batch %d closed %v ago and is not published", next, r.Time.Sub(*r.NextClose).Round(time.Second))
+		}
 	}
 	for _, s := range sources {
 		var has uint64
 		if s.Serves != nil {
 			has = *s.Serves + 1
 		}
-		if (s.State == OK || s.State == Isolated || s.State == Impaired) && has+1 < r.NextBatch {
+		if (s.State == OK || s.State == Isolated || s.State == Impaired) && has+1 < next {
 			s.State = Behind
 		}
 	}
 	count := map[State]int{}
 	for i := range r.Operators {
 		o := &r.Operators[i]
-		if r.appraise(o, view); o.State == Behind && o.Serves != nil && *o.Serves+1 == r.NextBatch && api.Late(p, r.NextBatch, r.Time) {
+		if r.appraise(o, view, next); o.State == Behind && o.Serves != nil && *o.Serves+1 == next && api.Late(p, next, r.Time) {
 			count[OK]++ // it lacks only what all lack, which is a problem already
 		} else {
 			count[o.State]++
@@ -74,12 +78,40 @@ func (r *Report) judge(p *policy.Policy, sources []*Source) {
 	r.Healthy = len(r.Problems) == 0
 }
 
+// findNext returns the first batch that is not published, or nil. Operators that are
+// catching up serve no window, which does not mean that there is none.
+func (r *Report) findNext(p *policy.Policy) *uint64 {
+	var next uint64
+	if r.Window != nil {
+		next = r.Window.Number + 1
+	}
+	var said []uint64
+	caughtUp := 0
+	for _, o := range r.Operators {
+		if o.Serves != nil {
+			return &next
+		} else if o.Health != nil {
+			if said = append(said, o.Health.Published); !o.Health.Recovering {
+				caughtUp++
+			}
+		}
+	}
+	if word := Median(said); word != nil && *word > next {
+		r.Hearsay = true
+		return word
+	}
+	if next == 0 && caughtUp <= p.Faults() && r.Time.After(p.Close(0)) {
+		return nil
+	}
+	return &next
+}
+
 // describeMembership tells of seats that are empty, and of an amendment on its way.
 func (r *Report) describeMembership(inForce, newest *policy.Policy) {
 	if held := len(inForce.Operators); held < inForce.Seats() {
 		r.warn("only %d of the %d seats are filled, and it still takes %d operators", held, inForce.Seats(), inForce.Quorum)
 	}
-	if newest.Revision() > inForce.Revision() {
+	if newest.Revision() > inForce.Revision() || newest.Revision() > 0 && r.NextBatch != nil && *r.NextBatch == newest.First() {
 		r.Amendment = &Amendment{newest.Revision(), newest.First(), newest.Opening(newest.First()), newest.Changes()}
 	}
 }
@@ -108,7 +140,7 @@ func (r *Report) warnOfState(who string, s Source) {
 }
 
 // appraise adds to o what the windows and the other operators say of it.
-func (r *Report) appraise(o *Operator, view window.View) {
+func (r *Report) appraise(o *Operator, view window.View, next uint64) {
 	who := fmt.Sprint("operator ", o.Number)
 	r.warnOfState(who, o.Source)
 	for _, w := range o.workers() {
@@ -119,7 +151,7 @@ func (r *Report) appraise(o *Operator, view window.View) {
 	if i := slices.IndexFunc(view, func(w *window.Signed) bool { return w.Signers().Has(o.Number) }); i >= 0 {
 		o.Signed = &view[i].Number
 	}
-	if o.State == OK && r.NextBatch > 2 && (o.Signed == nil || *o.Signed+2 < r.NextBatch) {
+	if o.State == OK && next > 2 && (o.Signed == nil || *o.Signed+2 < next) {
 		r.warn("%s has signed neither of the last two windows", who)
 	}
 

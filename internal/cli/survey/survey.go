@@ -14,6 +14,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/client"
 	"github.com/lantern-trust/lantern/internal/log/logclient"
@@ -50,13 +52,15 @@ type Report struct {
 	// Problems stop issuance or break a promise. Warnings do neither yet.
 	Problems []string `json:"problems"`
 	Warnings []string `json:"warnings"`
-	// Amendment is the one that is recorded and not yet in force, if any.
+	// Amendment is the one that is recorded and has no published window yet, if any.
 	Amendment *Amendment `json:"amendment,omitempty"`
 	// Window is the newest that verifies, or nil if there is none.
 	Window *Window `json:"window"`
-	// NextBatch is the first that is not published. NextClose may be past.
-	NextBatch uint64     `json:"next_batch"`
-	NextClose time.Time  `json:"next_close"`
+	// NextBatch is the first that is not published, or nil if nobody can say. NextClose may be past.
+	NextBatch *uint64    `json:"next_batch"`
+	NextClose *time.Time `json:"next_close"`
+	// Hearsay means that NextBatch is the operators' own word, since none serves the log.
+	Hearsay   bool       `json:"hearsay,omitempty"`
 	Operators []Operator `json:"operators"`
 	Mirrors   []Source   `json:"mirrors,omitempty"`
 }
@@ -105,15 +109,39 @@ type Operator struct {
 	Health *api.Health        `json:"health"`
 }
 
-// Take asks the operators in force and the given mirrors, until ctx ends.
+// Take asks the given mirrors, and the operators of the first batch that is not
+// published, until ctx ends.
 func Take(ctx context.Context, p *policy.Policy, mirrors []string) (*Report, error) {
 	hc := logclient.NewHTTPClient()
 	defer hc.CloseIdleConnections()
-	newest, err := newestPolicy(ctx, p, hc)
+	newest, begun, err := newestPolicy(ctx, p, hc)
 	if err != nil {
 		return nil, err
 	}
-	p = newest.At(p.OpenBatch(time.Now()))
+	// The answers say whose turn it is, so until then both sets are asked.
+	var before, after *Report
+	var surveys errgroup.Group
+	if !begun {
+		surveys.Go(func() (err error) {
+			before, err = take(ctx, newest.Previous(), newest, mirrors, hc)
+			return err
+		})
+	}
+	surveys.Go(func() (err error) {
+		after, err = take(ctx, newest, newest, mirrors, hc)
+		return err
+	})
+	if err := surveys.Wait(); err != nil {
+		return nil, err
+	}
+	if before != nil && before.NextBatch != nil && *before.NextBatch < newest.First() {
+		return before, nil
+	}
+	return after, nil
+}
+
+// take asks p's operators.
+func take(ctx context.Context, p, newest *policy.Policy, mirrors []string, hc *http.Client) (*Report, error) {
 	r := &Report{Version: 1, Time: time.Now().UTC(), Policy: p.Hash(), Mirrors: make([]Source, len(mirrors))}
 	var sources []*Source
 	r.Operators = make([]Operator, len(p.Operators))
@@ -148,18 +176,20 @@ func Take(ctx context.Context, p *policy.Policy, mirrors []string) (*Report, err
 	return r, nil
 }
 
-// newestPolicy leaves most of the time for the survey itself.
-func newestPolicy(ctx context.Context, p *policy.Policy, hc *http.Client) (*policy.Policy, error) {
+// newestPolicy also reports whether every window before that policy's first is known to
+// be published. It leaves most of the time for the survey itself.
+func newestPolicy(ctx context.Context, p *policy.Policy, hc *http.Client) (_ *policy.Policy, begun bool, _ error) {
 	operators, err := logclient.NewSources(nil, p, hc)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	patience := 2 * time.Second
 	if deadline, ok := ctx.Deadline(); ok {
 		patience = time.Until(deadline) / 4
 	}
 	newest, _ := operators.Newest(ctx, patience) // silence is the survey's to report
-	return newest, nil
+	published, _ := operators.Published(ctx, patience/2, newest.First())
+	return newest, published >= newest.First(), nil
 }
 
 func (o *Operator) ask(ctx context.Context, p *policy.Policy, c *client.Operator) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/internal/protocol/evidence"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/policy"
@@ -38,6 +39,9 @@ func newStage(t *testing.T, overdue time.Duration) *stage {
 			case api.PathEvidence:
 				_ = json.NewEncoder(w).Encode(api.Evidence{Evidence: s.proofs})
 			default:
+				if s.views[n] == nil {
+					w.WriteHeader(http.StatusServiceUnavailable)
+				}
 				_, _ = w.Write(s.views[n])
 			}
 		}))
@@ -70,6 +74,13 @@ func (s *stage) accuse(by ...int) {
 	}
 }
 
+// restart leaves every operator catching up, with some windows on its disk.
+func (s *stage) restart(published uint64) {
+	for n := range s.views {
+		s.views[n], s.health[n].Recovering, s.health[n].Published = nil, true, published
+	}
+}
+
 func TestReports(t *testing.T) {
 	for name, c := range map[string]struct {
 		overdue  time.Duration
@@ -78,9 +89,11 @@ func TestReports(t *testing.T) {
 		warnings int
 		text     string
 	}{
-		"all well": {0, func(*stage) {}, true, 0, "signed by 1, 2, 3, 4, 5, 6, 7"},
-		"late":     {11 * time.Minute, func(*stage) {}, false, 7, "batch 4 closed 11m"},
-		"two out":  {0, func(s *stage) { s.servers[1].Close(); s.health[2].Recovering = true }, true, 3, "no spare"},
+		"all well":      {0, func(*stage) {}, true, 0, "signed by 1, 2, 3, 4, 5, 6, 7"},
+		"late":          {11 * time.Minute, func(*stage) {}, false, 7, "batch 4 closed 11m"},
+		"two out":       {0, func(s *stage) { s.servers[1].Close(); s.health[2].Recovering = true }, true, 3, "no spare"},
+		"all restarted": {0, func(s *stage) { s.restart(4) }, false, 7, "Next    batch 4 closed"},
+		"all rebuilt":   {0, func(s *stage) { s.restart(0) }, false, 7, "no operator can say which batches are published"},
 		"three out": {0, func(s *stage) {
 			s.views[1], s.health[2].Peers, s.health[3].Policy[0] = s.first, nil, ^s.health[3].Policy[0]
 		}, false, 3, "and 4 are ready, with 1 more"},
@@ -148,6 +161,25 @@ func TestMembershipIsReported(t *testing.T) {
 		if err := r.WriteText(&out); err != nil || !strings.Contains(out.String(), text) || strings.Contains(out.String(), "Healthy.") {
 			t.Errorf("want %q, and not plain health, in:\n%s", text, &out)
 		}
+	}
+}
+
+// By the clock, the amendment has been in force for a day.
+func TestTheOperatorsAreThoseOfTheFirstUnpublishedBatch(t *testing.T) {
+	l := logtest.NewWithPolicy(t, policy.Policy{WindowLength: logtest.WindowLength, Start: time.Now().Add(-24 * time.Hour).Truncate(time.Second)}, 1)
+	founding := l.Policy()
+	l.Amend(policytest.Evict(7))
+	mirror := []string{logtest.Serve(t, l.Handler)}
+	for _, want := range []struct {
+		operators int
+		onItsWay  bool
+	}{{7, true}, {6, true}, {6, false}} {
+		r, err := Take(t.Context(), founding, mirror)
+		logtest.Must(t, err)
+		if len(r.Operators) != want.operators || (r.Amendment != nil) != want.onItsWay {
+			t.Errorf("with %d windows: %d operators, and amendment %v", l.Count(), len(r.Operators), r.Amendment)
+		}
+		l.Append(0, logtest.Everyone)
 	}
 }
 

@@ -22,9 +22,17 @@ func (r *Report) WriteText(out io.Writer) error {
 	if latest := r.Window; latest != nil {
 		fmt.Fprintf(w, "Window\t%d, %s, with %d new entries; signed by %v\n", latest.Number, r.closing(latest.Closed), latest.Entries, latest.Signers)
 	}
-	fmt.Fprintf(w, "Next\tbatch %d %s\n", r.NextBatch, r.closing(r.NextClose))
+	switch {
+	case r.NextBatch == nil:
+		fmt.Fprintln(w, "Next\tunknown")
+	case r.Hearsay:
+		fmt.Fprintf(w, "Next\tbatch %d %s, by the operators' own word\n", *r.NextBatch, r.closing(*r.NextClose))
+	default:
+		fmt.Fprintf(w, "Next\tbatch %d %s\n", *r.NextBatch, r.closing(*r.NextClose))
+	}
 	if a := r.Amendment; a != nil {
-		fmt.Fprintf(w, "Amendment\t%d is on its way: in force from batch %d, at %s\n", a.Number, a.Batch, a.Opens.UTC().Format(time.RFC3339))
+		fmt.Fprintf(w, "Amendment\t%d is on its way: in force from batch %d, which opens at %s. Keep old keys until window %[2]d is published.\n",
+			a.Number, a.Batch, a.Opens.UTC().Format(time.RFC3339))
 		for _, change := range a.Changes {
 			fmt.Fprintf(w, "\t%s\n", plain(change))
 		}

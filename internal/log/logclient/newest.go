@@ -10,9 +10,15 @@ import (
 	"github.com/lantern-trust/lantern/window"
 )
 
+// ErrUnsure means that too few sources have said that there is no later amendment.
+var ErrUnsure = errors.New("too few sources can say whether there is a later amendment")
+
+// Chain returns the amendments that the sources have proved so far.
+func (s *Sources) Chain() *window.Chain { return s.known.get() }
+
 // Newest returns the newest policy that the sources can prove, and gives them up to
 // patience for each amendment. It stops when a quorum of them, or all that answer, have
-// no more. If none answers it returns an error, and still the newest policy known.
+// no more. If too few say so it returns [ErrUnsure], and still the newest policy known.
 func (s *Sources) Newest(ctx context.Context, patience time.Duration) (*policy.Policy, error) {
 	for {
 		chain := s.known.get()
@@ -32,6 +38,9 @@ func (s *Sources) extend(ctx context.Context, chain *window.Chain, patience time
 	for _, c := range clients {
 		go func() {
 			_, err := c.Extend(ctx, chain)
+			if err != nil {
+				err = fmt.Errorf("%s: %w", c.url, err)
+			}
 			answers <- err
 		}()
 	}
@@ -41,7 +50,7 @@ func (s *Sources) extend(ctx context.Context, chain *window.Chain, patience time
 		switch err := <-answers; {
 		case err == nil:
 			return nil
-		case errors.Is(err, ErrMissing):
+		case errors.Is(err, errNotFound): // One that is catching up answers 503, which denies nothing.
 			denials++
 		default:
 			failures = append(failures, err)
@@ -50,8 +59,44 @@ func (s *Sources) extend(ctx context.Context, chain *window.Chain, patience time
 			break
 		}
 	}
-	if denials == 0 {
-		return fmt.Errorf("no source says whether the policy has been amended:\n%w", errors.Join(failures...))
+	// Among operators it takes an honest one. A reader that names its sources answers for them.
+	if denials == 0 || len(s.urls) == 0 && denials <= s.policy.Faults() {
+		return fmt.Errorf("%w:\n%w", ErrUnsure, errors.Join(failures...))
 	}
 	return nil
+}
+
+// Published returns how many windows the sources prove to be published. It stops at
+// enough, when a quorum of them have shown fewer, or when its patience ends. It fails
+// if none shows a window. The log may always be further than that.
+func (s *Sources) Published(ctx context.Context, patience time.Duration, enough uint64) (count uint64, _ error) {
+	if enough == 0 {
+		return 0, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	type answer struct {
+		view window.View
+		err  error
+	}
+	clients := s.For(nil)
+	answers := make(chan answer, len(clients))
+	for _, c := range clients {
+		go func() {
+			view, err := c.Windows(ctx)
+			answers <- answer{view, err}
+		}()
+	}
+	var failures []error
+	for shown := 0; count < enough && shown < s.policy.Quorum && shown+len(failures) < len(clients); {
+		if a := <-answers; a.err != nil {
+			failures = append(failures, a.err)
+		} else {
+			count, shown = max(count, a.view[0].Number+1), shown+1
+		}
+	}
+	if count == 0 {
+		return 0, fmt.Errorf("no source shows a signed window:\n%w", errors.Join(failures...))
+	}
+	return count, nil
 }

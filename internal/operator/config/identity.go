@@ -71,11 +71,6 @@ func (c *Config) Identity() (*Identity, error) {
 	if err := k.Allows(p); err != nil {
 		return nil, fmt.Errorf("%s: %w", c.Keys, err)
 	}
-	for _, peer := range c.Peers {
-		if !p.Everyone().Has(peer.Number) {
-			return nil, fmt.Errorf("the configuration has an address for peer %d, but the policy's operators are %v", peer.Number, p.Members())
-		}
-	}
 	id := &Identity{Policy: p, Keys: k, Number: number}
 	if c.NextKeys == "" {
 		return id, nil
@@ -87,6 +82,17 @@ func (c *Config) Identity() (*Identity, error) {
 		return nil, fmt.Errorf("%s: %w", c.NextKeys, err)
 	}
 	return id, nil
+}
+
+// CheckPeers refuses an address for an operator that the newest policy has never had.
+func (c *Config) CheckPeers(p *policy.Policy) error {
+	for _, peer := range c.Peers {
+		if !p.Everyone().Has(peer.Number) {
+			return fmt.Errorf("the configuration has an address for peer %d, but the policy's operators are %v: "+
+				"remove that [[peer]] table, or get the current policy file with `lantern amend fetch`", peer.Number, p.Members())
+		}
+	}
+	return nil
 }
 
 // CheckDoor refuses an acme.url that is not one of the consortium's under the newest policy.

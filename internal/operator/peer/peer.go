@@ -71,14 +71,13 @@ type Network struct {
 
 // A link is all that concerns one peer, until it loses a key or changes its address.
 type link struct {
-	Number  int
-	address string
-	former  string      // its address before a recent move, or empty
-	astray  atomic.Bool // the next dial goes there
-	client  *http.Client
-	out     [classes]*queue
-	in      [classes]*slot
-	rpc     *slot
+	Number    int
+	addresses []string      // more than one around a move
+	failures  atomic.Uint32 // of dials, each of which gives the next address its turn
+	client    *http.Client
+	out       [classes]*queue
+	in        [classes]*slot
+	rpc       *slot
 
 	retired context.Context // ends with the link
 	retire  context.CancelFunc

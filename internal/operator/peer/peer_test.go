@@ -146,7 +146,7 @@ func newPair(t testing.TB, delay time.Duration) *pair {
 func (x *pair) start(t testing.TB, self int, ln net.Listener) *node {
 	n := newNode(t, x.policy, x.keys[self-1], self, "127.0.0.1:0")
 	if self != 2 {
-		n.link(2).address = x.wire.Addr().String()
+		n.link(2).addresses = []string{x.wire.Addr().String()}
 	}
 	return n.run(ln)
 }

@@ -33,15 +33,15 @@ func (n *Network) Follow(p *policy.Policy, batch uint64, peers policy.Set, keys 
 	}
 	for number := range (peers &^ policy.Set(0).With(n.self)).All() {
 		forms := formsOf(p, batch, number)
-		address, former := n.addressesOf(p, batch, number)
+		addresses := n.addressesOf(p, batch, number)
 		l := old.links[number]
 		for key, owner := range old.byKey {
 			if owner == l && !slices.ContainsFunc(forms, func(o *policy.Operator) bool { return string(o.PeerKey) == key }) {
 				l = nil
 			}
 		}
-		if l == nil || l.address != address || l.former != former {
-			l = n.newLink(number, address, former)
+		if l == nil || !slices.Equal(l.addresses, addresses) {
+			l = n.newLink(number, addresses)
 		}
 		next.links[number] = l
 		for _, o := range forms {
@@ -61,18 +61,18 @@ func (n *Network) Follow(p *policy.Policy, batch uint64, peers policy.Set, keys 
 	return nil
 }
 
-// addressesOf returns where an operator is in a batch and, if it has just moved, where it was.
-// It moves only once its new address is in force, and one that starts with the amendment
-// cannot tell whether that is so yet.
-func (n *Network) addressesOf(p *policy.Policy, batch uint64, operator int) (address, former string) {
-	in := func(batch uint64) string {
-		forms := formsOf(p, batch, operator)
-		return cmp.Or(n.addresses[operator], forms[len(forms)-1].PeerAddress)
+// addressesOf returns where an operator is in a batch, then where it is going, and where it
+// has just been. It may move at any time of a handover, and one that starts with the
+// amendment cannot tell whether that is over. Its key tells it at any address.
+func (n *Network) addressesOf(p *policy.Policy, batch uint64, operator int) (addresses []string) {
+	forms := formsOf(p, batch, operator)
+	slices.Reverse(forms)
+	for _, o := range append(forms, formsOf(p, max(batch, 1)-1, operator)...) {
+		if address := cmp.Or(n.addresses[operator], o.PeerAddress); !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
 	}
-	if address, former = in(batch), in(max(batch, 1)-1); former == address {
-		return address, ""
-	}
-	return address, former
+	return addresses
 }
 
 // formsOf returns an operator as each policy from p back to that of a batch has it,
@@ -100,8 +100,8 @@ func (n *Network) certificateIn(p *policy.Policy, keys []crypto.Signer) (tls.Cer
 	return tls.Certificate{}, fmt.Errorf("the key is not that of operator %d in the policy", n.self)
 }
 
-func (n *Network) newLink(number int, address, former string) *link {
-	l := &link{Number: number, address: address, former: former, rpc: newSlot()}
+func (n *Network) newLink(number int, addresses []string) *link {
+	l := &link{Number: number, addresses: addresses, rpc: newSlot()}
 	l.retired, l.retire = context.WithCancel(context.Background())
 	l.client = n.newClient(l)
 	l.out = [classes]*queue{Control: newQueue(2 * MaxMessage), Bulk: newQueue(8 * MaxMessage), ACME: newQueue(2 * MaxMessage)}

@@ -43,9 +43,11 @@ func TestPeersFollowAmendments(t *testing.T) {
 	}
 }
 
-// An operator that starts with an amendment cannot tell whether that is in force yet.
+// The last window of the old policy may need a peer that has moved already. And an operator
+// that starts with an amendment cannot tell whether that is in force yet.
 func TestAPeerIsReachedBeforeAndAfterItsMove(t *testing.T) {
-	for _, hasMoved := range []bool{false, true} {
+	for i := range 4 {
+		hasMoved, batchesLeft := i%2 == 1, uint64(i/2)
 		ln, vacant := listen(t, "127.0.0.1:0"), listen(t, "127.0.0.1:0")
 		before, after := ln.Addr().String(), vacant.Addr().String()
 		if must(t, vacant.Close()); hasMoved {
@@ -56,7 +58,7 @@ func TestAPeerIsReachedBeforeAndAfterItsMove(t *testing.T) {
 		p, _ = p.Amend(policytest.Amendment(p, policytest.Move(2, after)), 10)
 		a, b := newNode(t, p, keys[0], 1, "127.0.0.1:0"), newNode(t, p, keys[1], 2, "127.0.0.1:0")
 		delete(a.addresses, 2)
-		must(t, a.Follow(p, p.First(), p.Members(), keys[0].Peer))
+		must(t, a.Follow(p, p.First()-batchesLeft, p.Members(), keys[0].Peer))
 		reach(a.run(listen(t, "127.0.0.1:0")), b.run(ln), Control)
 	}
 }

@@ -76,13 +76,11 @@ func (n *Network) tlsConfig(want *link, protocols ...string) *tls.Config {
 
 func (n *Network) dial(ctx context.Context, l *link, protocol string) (*tls.Conn, error) {
 	dialer := tls.Dialer{Config: n.tlsConfig(l, protocol)}
-	address, astray := l.address, l.astray.Load()
-	if astray {
-		address = l.former
-	}
+	failures := l.failures.Load()
+	address := l.addresses[failures%uint32(len(l.addresses))]
 	conn, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
-		l.astray.CompareAndSwap(astray, !astray && l.former != "")
+		l.failures.CompareAndSwap(failures, failures+1)
 		return nil, fmt.Errorf("operator %d at %s: %w", l.Number, address, err)
 	}
 	return conn.(*tls.Conn), nil
