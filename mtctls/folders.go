@@ -19,9 +19,9 @@ import (
 	"github.com/lantern-trust/lantern/mtc"
 )
 
-// A pause between two looks at the folders is at least minLookPause, and so many
-// times as long as the last look took.
-const minLookPause, lookPauseFactor = time.Second, 100
+// A pause between two looks at the folders is so many times as long as the last
+// look took, within bounds: one look may have been stalled.
+const minLookPause, maxLookPause, lookPauseFactor = time.Second, 30 * time.Second, 100
 
 // Watch serves the certificates in the given directories, and in the folders
 // directly within them, and follows their changes until ctx ends. It returns
@@ -40,7 +40,7 @@ func (s *Selector) Watch(ctx context.Context, report func(error), dirs ...string
 	w := &watcher{selector: s, dirs: slices.Clone(dirs), report: report, folders: make(map[string]*folder)}
 	took := w.look()
 	go func() {
-		for pace.For(ctx, max(minLookPause, lookPauseFactor*took)) {
+		for pace.For(ctx, min(max(minLookPause, lookPauseFactor*took), maxLookPause)) {
 			took = w.look()
 		}
 	}()

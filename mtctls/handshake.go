@@ -42,10 +42,11 @@ func (u *Updater) verifyAt(ctx context.Context, der []byte, name string, now tim
 		return check()
 	}
 	_, err := u.ask(ctx, round{most: maxAsked, headStart: headStart, enough: settled})
-	if err := errors.Join(err, u.save()); err != nil {
-		return errors.Join(check(), err)
+	err = errors.Join(err, u.save())
+	if refusal := check(); refusal != nil || errors.As(err, new(*verify.ConflictError)) {
+		return errors.Join(refusal, err)
 	}
-	return check()
+	return nil // Run reports a view that cannot be saved.
 }
 
 // TLSConfig is the verifier's TLSConfig, except that a handshake which meets a

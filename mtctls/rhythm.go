@@ -18,7 +18,7 @@ const (
 )
 
 // Run fetches each window soon after its close, which normally takes one call.
-// While the window is late it goes on asking, less and less often. If an operator
+// While the window is late it goes on asking, less often after a sixth of a period. If an operator
 // that signed the window before is missing from it, it asks up to twice more. It
 // passes each failed refresh to report, and returns when ctx ends.
 func (u *Updater) Run(ctx context.Context, report func(error)) {
@@ -53,8 +53,10 @@ func (u *Updater) pause(callsLeft bool) time.Duration {
 	untilClose := min(u.policy.Close(u.policy.OpenBatch(now)).Sub(now), period)
 	wait := untilClose + step
 	switch view := u.verifier.View(); {
+	case u.overdue(view) && period-untilClose < period/6: // as late as a batch may be
+		wait = step
 	case u.overdue(view):
-		wait = min(wait, max(period-untilClose, step), period/12)
+		wait = min(wait, period/12)
 	case awaitsSigner(view) && callsLeft:
 		wait = min(wait, period/12)
 	}

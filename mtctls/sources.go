@@ -89,6 +89,10 @@ func (u *Updater) ask(ctx context.Context, r round) (asked int, _ error) {
 	order = order[:min(len(order), r.most)]
 	answers := make(chan answer, len(order))
 
+	// Lists that keep arriving put the timeout off, but only until some source has given all that is due.
+	late := time.After(roundTimeout)
+	var tooLate <-chan time.Time
+
 	var failures []error
 	for answered := 0; answered < len(order); {
 		var impatient <-chan time.Time
@@ -103,11 +107,15 @@ func (u *Updater) ask(ctx context.Context, r round) (asked int, _ error) {
 		}
 		select {
 		case <-impatient:
+		case <-tooLate:
+			cancel()
 		case a := <-answers:
 			answered++
 			err := u.take(a)
 			if err != nil {
 				failures = append(failures, fmt.Errorf("%s: %w", a.source.URL(), err))
+			} else if !u.overdue(a.view) {
+				tooLate = late
 			}
 			if r.endsWith(err) {
 				return asked, firstConflict(failures)

@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2/maybe"
 	"golang.org/x/time/rate"
 
@@ -24,13 +25,17 @@ import (
 	"github.com/lantern-trust/lantern/window"
 )
 
+// lockWait is how long another process may take to save the view.
+const lockWait = 2 * time.Second
+
 // Options adjust an Updater. The zero value asks the operators and stores nothing.
 type Options struct {
 	// Sources holds the URLs of mirrors or operators. None need be trusted.
 	// The default is the operators in force.
 	Sources []string
 	// StateFile, if set, keeps the view across restarts, so that a restart is
-	// not a rollback. One process at a time may use it.
+	// not a rollback. Processes may share it: they take turns by a file beside
+	// it, whose name adds ".lock".
 	StateFile string
 	// HTTP makes the calls; nil means a client that follows no redirect. It must
 	// not itself depend on the Updater's verifier.
@@ -111,16 +116,34 @@ func (u *Updater) restore(encoded []byte) error {
 func (u *Updater) save() error {
 	u.saving.Lock()
 	defer u.saving.Unlock()
-	view := u.verifier.View()
-	if u.options.StateFile == "" || view == nil {
+	if view := u.verifier.View(); u.options.StateFile == "" || view == nil || bytes.Equal(view.Marshal(), u.saved) {
 		return nil
 	}
-	encoded := view.Marshal()
-	if bytes.Equal(encoded, u.saved) {
-		return nil
-	}
-	if err := maybe.WriteFile(u.options.StateFile, encoded, 0o644); err != nil {
+	if err := u.mergeAndWrite(u.options.StateFile); err != nil {
 		return fmt.Errorf("saving the view: %w", err)
+	}
+	return nil
+}
+
+// mergeAndWrite takes in what another process has saved meanwhile, so that the file never goes back.
+func (u *Updater) mergeAndWrite(path string) error {
+	ctx, cancel := context.WithTimeout(context.Background(), lockWait)
+	defer cancel()
+	lock := flock.New(path+".lock", flock.SetPermissions(0o644))
+	if _, err := lock.TryLockContext(ctx, lockWait/100); err != nil {
+		return fmt.Errorf("locking %s: %w", lock.Path(), err)
+	}
+	defer lock.Close()
+	found, err := userfile.ReadView(path)
+	if err == nil && !bytes.Equal(found, u.saved) {
+		err = u.restore(found)
+	}
+	if errors.As(err, new(*verify.ConflictError)) { // A file that is absent, damaged or behind is replaced.
+		return err
+	}
+	encoded := u.verifier.View().Marshal()
+	if err := maybe.WriteFile(path, encoded, 0o644); err != nil {
+		return err
 	}
 	u.saved = encoded
 	return nil

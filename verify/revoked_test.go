@@ -147,3 +147,17 @@ func BenchmarkRevoked(b *testing.B) {
 		})
 	}
 }
+
+func TestAListedKeyStandsForItsNegatedPoint(t *testing.T) {
+	ca := policytest.NewCA(policy.Policy{})
+	stolen := subject(t, firstFive, site)
+	negated := stolen
+	negated.Key = revocation.Negated(stolen.Key)
+	issued := ca.Revoke(revocation.New(nil, []mtc.Hash{sha256.Sum256(stolen.Key)}), negated, subject(t, firstFive, site))
+	v := verify.New(ca.Policy)
+	update(t, v, ca.View()...)
+	if err := v.Verify(issued[0], site, ca.Policy.Close(0)); !errors.As(err, new(*verify.RevokedError)) {
+		t.Errorf("the negated point: %v", err)
+	}
+	wantError(t, "another key", v.Verify(issued[1], site, ca.Policy.Close(0)), nil)
+}

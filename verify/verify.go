@@ -10,8 +10,8 @@
 // of its validators on that head, so it needs no window.
 //
 // A certificate of either form is refused if a revocation list of the newest known
-// window has its index or its key. A verifier knows of no revocation after that
-// window, and with no window it knows of none at all.
+// window has its index, its key, or its key's negated point. A verifier knows of no
+// revocation after that window, and with no window it knows of none at all.
 //
 // Operators and their keys are those in force for the certificate's batch. A view
 // brings the amendments that it needs, so the founding policy is enough for ever.
@@ -22,6 +22,7 @@ package verify
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -32,6 +33,7 @@ import (
 
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/revocation"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -123,7 +125,13 @@ func checkRevoked(view window.View, c *mtc.Certificate) error {
 	if len(view) == 0 {
 		return nil
 	}
-	if how, revoked := view[0].Revocation(c.Index, c.KeyHash); revoked {
+	how, revoked := view[0].Revocation(c.Index, c.KeyHash)
+	if !revoked && len(view[0].Revoked().Keys()) > 0 {
+		if twin := revocation.Negated(c.PublicKey); twin != nil {
+			how, revoked = view[0].Revocation(c.Index, sha256.Sum256(twin))
+		}
+	}
+	if revoked {
 		return &RevokedError{how}
 	}
 	return nil

@@ -57,6 +57,7 @@ The exit status is 0 only if every source is ok.`,
 	flags.StringVar(&f.check, "check-evidence", "", "audit nothing, and check this evidence `file` with no network")
 	flags.BoolVar(&f.json, "json", false, "write one JSON object for each source")
 	cmd.MarkFlagsMutuallyExclusive("sample", "cert", "check-evidence")
+	refuseEmpty(cmd)
 	return cmd
 }
 

@@ -51,7 +51,8 @@ func newHeadsCommand() *cobra.Command {
 		Short: "Export the live batch heads, for Chromium or another verifier",
 		Long: `Verify the newest window, and print the head of every live batch that is not
 empty, as JSON, in the log's order. The verifier must also refuse the ranges of
-indexes in "revoked", and the keys whose SHA-256 is in "revoked_keys".
+indexes in "revoked", and each key whose SHA-256, or that of its negated point,
+is in "revoked_keys".
 
 These are the trusted subtrees that a stock Merkle Tree Certificate verifier,
 such as BoringSSL's, is configured with. Such a verifier ignores a certificate's
@@ -94,6 +95,7 @@ Chromium reads the profile when it starts, so restart the browser once a day.
 	cmd.Flags().BoolVar(&follow, "follow", false, "keep the profile up to date, until interrupted")
 	cmd.MarkFlagsMutuallyExclusive("follow", "view")
 	cobra.CheckErr(cmd.MarkFlagDirname("chromium"))
+	refuseEmpty(cmd)
 	return cmd
 }
 
@@ -115,9 +117,6 @@ func (f *trustFlags) newest(cmd *cobra.Command, p *policy.Policy) (*mtctls.Updat
 }
 
 func writeProfile(cmd *cobra.Command, trust *trustFlags, profile *chromium.Profile, follow bool) (err error) {
-	if profile.Dir == "" {
-		return errors.New("--chromium needs a directory")
-	}
 	if trust.view == "" {
 		state, err := profile.StateFile()
 		if err != nil {

@@ -65,6 +65,7 @@ The compact form needs a window. The standalone form carries the signatures, so
 	cmd.Flags().StringVar(&at, "at", "", "check at this `time` (RFC 3339) and not now")
 	cmd.Flags().BoolVar(&offline, "offline", false, "ask no one: use the policy alone, and --view or --state if given")
 	cmd.MarkFlagsMutuallyExclusive("offline", "source")
+	refuseEmpty(cmd)
 	return cmd
 }
 

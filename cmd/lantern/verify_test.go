@@ -63,7 +63,7 @@ func TestRelyingPartyCommands(t *testing.T) {
 	expectRun(t, verify+"--state saved.view --name Bücher.test. cert.pem --source "+mirror.URL, true, "1, 2, 3, 4, 5, 6 validated it and signed batch 1")
 	expectRun(t, verify+"--view saved.view cert.der", true, "Valid for xn--bcher-kva.test")
 	expectRun(t, verify+"--view saved.view --name other.test cert.pem", false, "another name")
-	expectRun(t, verify+"--view saved.view --name= cert.pem", false, "not a DNS name")
+	expectRun(t, verify+"--view saved.view --name= cert.pem", false, "the value is empty")
 	expectRun(t, verify+"--view saved.view --at 2999-01-01T00:00:00Z cert.pem", false, "expired")
 	expectRun(t, verify+"--view saved.view --at 2001-01-01T00:00:00Z cert.pem", false, "not yet valid")
 	expectRun(t, verify+"--offline standalone.der", true, "1, 2, 3, 4, 5 validated it and signed batch 1")
@@ -117,5 +117,11 @@ func TestFoundingCeremony(t *testing.T) {
 	}
 	if number, err := k.Number(p); number != 3 {
 		t.Errorf("operator 3's key is that of operator %d: %v", number, err)
+	}
+}
+
+func TestReadersRefuseAnEmptyValue(t *testing.T) {
+	for _, line := range []string{"verify --view=", "verify --state=", "verify --at=", "heads --state=", "audit --cert=", "audit --check-evidence="} {
+		expectRun(t, line, false, "the value is empty")
 	}
 }

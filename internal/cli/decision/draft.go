@@ -154,8 +154,8 @@ func (d Draft) read(w *window.Window) (*revocation.List, error) {
 		}
 		for _, spki := range found {
 			keys = append(keys, sha256.Sum256(spki))
-			if rules.OneForm(spki) != nil { // Operators could not tell its usual form from its hash.
-				keys = append(keys, sha256.Sum256(rules.Twin(spki)))
+			if twin := rules.Twin(spki); twin != nil { // An entry has only a key's hash, which does not show its twin.
+				keys = append(keys, sha256.Sum256(twin))
 			}
 		}
 	}

@@ -24,6 +24,8 @@ const (
 	listPatience, maxListPatience = 2 * time.Second, 30 * time.Second
 	// maxListTime is how long lists that keep arriving can put a timeout off.
 	maxListTime = 10 * time.Minute
+	// minListRate is in bytes a second. Lists that arrive more slowly have stalled.
+	minListRate = 1000
 )
 
 // Revocations returns the list of batch n, which a window names by this hash.
@@ -59,14 +61,13 @@ func (f *fetchedLists) Write(b []byte) (int, error) {
 	return len(b), nil
 }
 
-// whileArriving returns a context that ends once no byte of a list has come in a whole
-// step, or after most.
+// whileArriving returns a context that ends once lists have stalled for a whole step, or after most.
 func (f *fetchedLists) whileArriving(ctx context.Context, step, most time.Duration) (context.Context, context.CancelFunc) {
 	ctx, stop := context.WithTimeout(ctx, most)
 	ctx, stall := context.WithCancelCause(ctx)
 	go func() {
 		before := f.arrived.Load()
-		for pace.For(ctx, step) && f.arrived.Load() > before {
+		for pace.For(ctx, step) && f.arrived.Load() > before+int64(minListRate*step/time.Second) {
 			before = f.arrived.Load()
 		}
 		stall(context.DeadlineExceeded)

@@ -2,6 +2,7 @@ package logsearch
 
 import (
 	"context"
+	"errors"
 	"runtime"
 	"slices"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/verify"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -31,6 +33,10 @@ func (l *Log) Short(ctx context.Context, view window.View, batches []uint64, rep
 
 // scanLive is scan for the whole of some batches that a view lists.
 func scanLive[T any](ctx context.Context, l *Log, view window.View, batches []uint64, find finder[T], report func(uint64, []T) error) error {
+	// The view is the caller's, and may name operators that this log has not heard of.
+	if err := l.heads.Verifier().Update(view); err != nil && !errors.Is(err, verify.ErrRollback) {
+		return err
+	}
 	var places []api.Stretch
 	for _, n := range batches {
 		places = append(places, api.Stretch{Batch: n})

@@ -1,8 +1,6 @@
 package rules
 
 import (
-	"bytes"
-	"crypto/elliptic"
 	"crypto/rsa"
 	"crypto/x509"
 	"fmt"
@@ -10,6 +8,8 @@ import (
 
 	"golang.org/x/crypto/cryptobyte"
 	"golang.org/x/crypto/cryptobyte/asn1"
+
+	"github.com/lantern-trust/lantern/revocation"
 )
 
 // A list of compromised keys has the hash of one SubjectPublicKeyInfo, and a private key
@@ -25,28 +25,10 @@ func Twin(spki []byte) []byte {
 			twin, _ := x509.MarshalPKIXPublicKey(&rsa.PublicKey{N: n, E: usualE}) // nil if it fails
 			return twin
 		}
-	case algorithmP256:
-		return negated(elliptic.P256().Params(), spki, key)
-	case algorithmP384:
-		return negated(elliptic.P384().Params(), spki, key)
-	case algorithmEd25519:
-		twin := bytes.Clone(spki)
-		twin[len(twin)-1] ^= 0x80 // the sign of x
-		return twin
+	case algorithmP256, algorithmP384, algorithmEd25519:
+		return revocation.Negated(spki)
 	}
 	return nil
-}
-
-func negated(curve *elliptic.CurveParams, spki, point []byte) []byte {
-	size := curve.BitSize / 8
-	if len(point) != 1+2*size {
-		return nil
-	}
-	twin := bytes.Clone(spki)
-	encoded := twin[len(twin)-size:]
-	y := new(big.Int).SetBytes(encoded)
-	y.Sub(curve.P, y).FillBytes(encoded)
-	return twin
 }
 
 // OneForm refuses, for a certificate, an RSA key with an unusual exponent. If it were
