@@ -89,6 +89,7 @@ func (o *Operator) applyPolicy() error {
 			s.post(s.urgent, func() { s.node.Follow(chain) })
 		}
 	}
+	o.validator.Published(published)
 	o.pledge(chain.Policy().At(published))
 	// The node recovers on the word of the given policy's operators, so keys that this
 	// policy has replaced must not get to speak for their operators.
