@@ -36,7 +36,8 @@ promise. With the same build, a seed replays exactly.`,
 	amend := cmd.Flags().Bool("amend", false, "let the consortium amend its policy during each run")
 	revoke := cmd.Flags().Bool("revoke", false, "revoke certificates and keys during each run")
 	load := cmd.Flags().Bool("load", false, "offer more than the operators can check, and give checks a cost")
-	cmd.MarkFlagsMutuallyExclusive("acme", "amend", "revoke", "load")
+	outage := cmd.Flags().Bool("outage", false, "give each run one ordinary fault that takes minutes or hours")
+	cmd.MarkFlagsMutuallyExclusive("acme", "amend", "revoke", "load", "outage")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		run := sim.Run
 		if *acme {
@@ -50,6 +51,9 @@ promise. With the same build, a seed replays exactly.`,
 		}
 		if *load {
 			run = sim.RunLoad
+		}
+		if *outage {
+			run = sim.RunOutages
 		}
 		first, last, err := parseSeeds(*seeds)
 		switch {

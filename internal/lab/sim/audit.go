@@ -35,8 +35,7 @@ type batch struct {
 	served    policy.Set     // the signatures that honest operators have published
 	bundles   map[mtc.Hash][]bundle.Bundle
 	outcomes  *tally.List
-	reported  []time.Time // the true times of honest operators' reports, in order
-	published time.Time   // first, by an honest operator
+	published time.Time // first, by an honest operator
 }
 
 // A statement is a place at which an operator may say only one thing.
@@ -101,9 +100,6 @@ func (r *run) auditMessage(p *process, m *message.Message) moment {
 		}
 	case *lane.Report:
 		r.auditStatement(p, m, b.Batch, 0, 0)
-		if p.honest() {
-			r.batch(b.Batch).reported = append(r.batch(b.Batch).reported, r.time())
-		}
 		return reporting
 	case *agree.Proposal:
 		r.auditStatement(p, m, b.Batch, b.Round, 0)
@@ -227,6 +223,7 @@ func (r *run) auditPublish(p *process, w *window.Signed) {
 	}
 	if b.served == 0 {
 		b.published = r.time()
+		r.auditDelay(w.Number)
 	}
 	b.served |= w.Signers()
 	r.notePublished(p, w)

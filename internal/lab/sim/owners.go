@@ -33,11 +33,12 @@ type site struct {
 	id   request.ID
 	made time.Duration
 
-	answers   policy.Set // are shown the right response
-	flaky     policy.Set // time out at first
-	silent    policy.Set // always time out
-	forbidden bool       // by its CAA records
-	good      bool       // all are shown the right response at once
+	answers   policy.Set    // are shown the right response
+	flaky     policy.Set    // time out at first
+	busyUntil time.Duration // and on each retry before then
+	silent    policy.Set    // always time out
+	forbidden bool          // by its CAA records
+	good      bool          // all are shown the right response, in time for their retries
 
 	saidYes, saidNo policy.Set
 	checked         [maxOperators + 1]int64  // when each operator last found that CAA allows it
@@ -65,6 +66,10 @@ func (s *site) verdicts(operator int, caaOnly bool) (verdicts []request.Verdict)
 		return append(verdicts, request.Verdict{})
 	}
 	return append(verdicts, request.Verdict{Problem: request.Unauthorized, Final: true, Detail: "404"})
+}
+
+func (s *site) isBusy(operator int, now time.Duration) bool {
+	return s.flaky.Has(operator) && now < s.busyUntil
 }
 
 func (s *site) visit(operator int, v request.Verdict) {

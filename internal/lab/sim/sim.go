@@ -19,6 +19,7 @@
 //	amend.go    amendments, and the keys that they leave behind
 //	handover.go policy files, pledges, and the faults of a handover
 //	load.go     too much work, and the lines; machine.go has what checks cost
+//	outage.go   faults that take minutes or hours, and the bound on each close
 //	heal.go     the end of the storm, and the check on progress
 //
 // A run uses one goroutine and one random source, so it replays exactly.
@@ -77,6 +78,7 @@ type run struct {
 	amending
 	revoking
 	loading
+	deadline
 }
 
 // Run simulates one seed. If trace is not nil, it gets a line for each event.

@@ -62,16 +62,14 @@ func (l *life) date(s *site, v request.Verdict, renewal bool) request.Verdict {
 	return v
 }
 
-// auditAge checks an entry of format 2 against the true times of its CAA checks.
-// The time of a cut is no earlier than its first honest report.
+// auditAge checks an entry of format 2 against the true times of its CAA checks, as it is published.
 func (r *run) auditAge(s *site, list *tally.List, o tally.Outcome) {
 	const skew = 10 * time.Minute // more than any clock is wrong by
-	reported := r.batch(list.Batch).reported
-	if list.Format != window.Format2 || o.State != tally.Included || len(reported) == 0 {
+	if list.Format != window.Format2 || o.State != tally.Included {
 		return
 	}
 	for operator := range (o.Yes & r.honest()).All() {
-		if age := reported[0].Sub(time.Unix(s.checked[operator], 0)); age > tally.MaxAge+skew {
+		if age := r.time().Sub(time.Unix(s.checked[operator], 0)); age > tally.MaxAge+skew {
 			r.violate("P1 age", "%v is included on a CAA check that operator %d made %v before", s, operator, age)
 		}
 	}

@@ -169,7 +169,7 @@ func (w world) attempt(c *node.Check, verdicts []request.Verdict) {
 	w.after(w.delay(w.run.policy.Patience/2), func() {
 		switch {
 		case c.Need() == node.Unwanted:
-		case w.run.now < w.failingUntil || began < w.pausedUntil || w.lacksLists(c):
+		case w.run.now < w.failingUntil || began < w.pausedUntil || w.lacksLists(c), w.run.siteOf(c.ID).isBusy(w.number, w.run.now) && verdicts[0].Yes():
 			w.attempt(c, verdicts)
 		default:
 			verdicts = w.run.judge(c, verdicts)

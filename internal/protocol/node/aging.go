@@ -113,17 +113,18 @@ type aging struct {
 	checks *checks
 	writer *writer
 
-	lookedAt time.Time
-	batch    uint64 // that was next at the time
+	lookedAt time.Time // by the wall clock alone, as dates are: the monotonic one stops while a machine is suspended
+	batch    uint64    // that was next at the time
 }
 
 func (a *aging) review() {
 	own, next := &a.checks.yes, a.signer.next()
 	recent := a.batch == next && a.clock.Sub(a.lookedAt).Abs() < agePace && !own.urgent
-	if recent || a.peers.recovering() || !a.carry.active() {
+	// Without a quorum nothing is reported, and days of renewals would fill the lane.
+	if recent || a.peers.recovering() || !a.peers.atWork || !a.carry.active() {
 		return
 	}
-	a.lookedAt, a.batch, own.urgent = a.clock, next, false
+	a.lookedAt, a.batch, own.urgent = a.clock.Round(0), next, false
 	maps.DeleteFunc(own.expired, func(id request.ID, _ bool) bool { return id.Batch()+a.Policy.At(id.Batch()).Lifetime < next })
 	if a.oldest() < a.horizon() {
 		a.writer.flush()

@@ -179,11 +179,15 @@ func (c *carry) isOpen(slot lane.Slot) bool {
 	return ok && (!first.included || !c.signer.haveSigned(first.validators))
 }
 
-// anyUndecided reports whether a report made now could leave a request on its
-// last chance undecided.
-func (c *carry) anyUndecided() bool {
+// anyUndecided reports whether a report made now would cut off a request on its last
+// chance that the verdicts of those who are awaited for it could still save.
+func (c *carry) anyUndecided(awaited func(lane.Slot) policy.Set) bool {
+	canSave := func(slot lane.Slot, yes policy.Set) bool {
+		most := yes | awaited(slot)
+		return !c.isSaved(slot, yes) && most != yes && most.Len() >= c.Policy.Quorum
+	}
 	for ; len(c.undecided) > 0; c.undecided = c.undecided[1:] {
-		if slot := c.undecided[0]; !c.isDecided(slot, c.lanes.At(slot).Yes) {
+		if slot := c.undecided[0]; canSave(slot, c.lanes.At(slot).Yes) {
 			return true
 		}
 	}
@@ -195,7 +199,7 @@ func (c *carry) anyUndecided() bool {
 	}
 	c.recountAt = c.now.Add(c.pace.gossip)
 	for slot, yes := range c.recount() {
-		if !c.isDecided(slot, yes&c.lanes.At(slot).Yes) { // The pool has forgotten those that are too old.
+		if canSave(slot, yes&c.lanes.At(slot).Yes) { // The pool has forgotten those that are too old.
 			return true
 		}
 	}
@@ -225,6 +229,10 @@ func (c *carry) recount() map[lane.Slot]policy.Set {
 // passing no counts: its operator has had its try.
 func (c *carry) isDecided(slot lane.Slot, yes policy.Set) bool {
 	against := slices.DeleteFunc(c.lanes.Objections(slot), func(o lane.Objection) bool { return yes.Has(o.Operator) })
-	signed := c.open[slot].included && c.signer.haveSigned(c.open[slot].validators)
-	return signed || c.signer.enough(yes) || len(against) > c.Policy.Faults()
+	return c.isSaved(slot, yes) || len(against) > c.Policy.Faults()
+}
+
+// isSaved reports whether a request has an entry that verifies, or the yeses for one.
+func (c *carry) isSaved(slot lane.Slot, yes policy.Set) bool {
+	return c.open[slot].included && c.signer.haveSigned(c.open[slot].validators) || c.signer.enough(yes)
 }

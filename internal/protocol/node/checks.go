@@ -366,8 +366,10 @@ func (cs *checks) review(slot lane.Slot) {
 		cs.drop(slot)
 		return
 	}
-	// While f+1 say no, if only for now, all depends on their retries.
-	blocked := !c.objected && (cs.lanes.Objectors(slot)&^r.Yes).Len() > cs.Policy.Faults()
+	// While f+1 say no, if only for now, all depends on their retries. This operator's
+	// lane says whether it is one of them, since a check forgets that in a restart.
+	objectors := cs.lanes.Objectors(slot)
+	blocked := !c.objected && !objectors.Has(cs.Self) && (objectors&^r.Yes).Len() > cs.Policy.Faults()
 	if blocked && !c.withheld && c.visits() {
 		c = cs.takeBack(c)
 	}

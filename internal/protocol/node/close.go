@@ -15,21 +15,18 @@ import (
 	"github.com/lantern-trust/lantern/window"
 )
 
-// maxCatchUp is for how long operators who are behind can renew the patience. With the
-// default one, a batch is still published within ten minutes.
-const maxCatchUp = 6 * time.Minute
-
 // A closer takes a batch from its close to its decision. It is the agree.Host.
 type closer struct {
 	*env
-	peers   *peers
-	fetcher *fetcher
-	accuser *accuser
-	signer  *signer
-	lanes   *lanes
-	carry   *carry
-	writer  *writer
-	aging   *aging
+	peers    *peers
+	fetcher  *fetcher
+	accuser  *accuser
+	signer   *signer
+	lanes    *lanes
+	carry    *carry
+	writer   *writer
+	checks   *checks
+	patience *patience
 
 	closing
 }
@@ -46,11 +43,6 @@ type closing struct {
 	cache      *tally.Cache
 	busy       bool // a task has the cache
 	rehearsals int
-
-	arrears struct {
-		count            int
-		countAt, movedAt time.Time
-	}
 }
 
 type report struct {
@@ -68,7 +60,7 @@ func (c *closer) open() {
 	}
 	batch := c.signer.next()
 	c.closing = closing{batch: batch, agreement: agree.New(c.Policy, c.Self, batch, lively), cache: &tally.Cache{}}
-	c.aging.checks.disown()
+	c.checks.disown()
 }
 
 func (c *closer) reportOf(operator int) *report {
@@ -82,7 +74,8 @@ func (c *closer) mayAct() bool { return !c.peers.recovering() && c.carry.active(
 
 // report closes this operator's lane and names the tips that it has.
 func (c *closer) report() {
-	if !c.mayAct() || !c.signer.hasSigned() || c.hasReported() || !c.passed(c.Policy.Close(c.batch)) || c.mustWait() {
+	c.patience.spend(c.mayAct() && (!c.hasReported() || len(c.usable) < c.Policy.Quorum))
+	if !c.mayAct() || !c.signer.hasSigned() || c.hasReported() || c.patience.holdsBack() {
 		return
 	}
 	c.writer.flush()
@@ -109,34 +102,7 @@ func (c *closer) keepReport(r *lane.Report) {
 	c.reports = append(c.reports, &report{Report: r, came: c.now, serial: c.peers.serial})
 	if r.Operator == c.Self {
 		c.lanes.closed = r.Batch + 1
-		c.aging.checks.disown()
-	}
-}
-
-// mustWait holds a report back while verdicts that were delayed could still save a request
-// on its last chance: for the policy's patience, after an outage or the last sign that
-// operators who are behind are catching up. At a normal close both are long past.
-func (c *closer) mustWait() bool {
-	if c.aging.renewing() {
-		return true
-	}
-	isPatient := func(since time.Time) bool { return !c.due(since.Add(c.Policy.Patience)) }
-	c.watchArrears()
-	return (!c.peers.quorate || isPatient(c.peers.resumedAt) || isPatient(c.arrears.movedAt)) && c.carry.anyUndecided()
-}
-
-// watchArrears notes when the backlog's arrears are first seen, and whenever they change.
-func (c *closer) watchArrears() {
-	a := &c.arrears
-	tooLong := min(c.clock.Sub(c.Policy.Close(c.batch)), c.now.Sub(c.peers.resumedAt)) > maxCatchUp
-	if tooLong || !c.peers.quorate || !c.due(a.countAt) {
-		return
-	}
-	a.countAt = c.now.Add(c.pace.gossip)
-	// No request on its last chance gets a receipt so late, but liars could add their holds, parcel by parcel.
-	heldBy := c.Policy.Close(c.batch).Add(-c.Policy.Period / 4)
-	if count := c.aging.checks.backlog.arrears(heldBy); count != a.count {
-		a.count, a.movedAt = count, c.now
+		c.checks.disown()
 	}
 }
 
@@ -224,6 +190,9 @@ func (c *closer) announce(cut *candidate, proof agree.Votes) {
 	c.Log.Info("decided", "batch", c.batch, "round", c.agreement.Round(), "cut", cut.reports.Reporters(),
 		slog.Group("after_close", "proposed", since(cut.needed), "complete", since(cut.complete),
 			"tallied", since(cut.tallied), "decided", since(c.now)))
+	if dated := time.Unix(cut.reports.Time(c.Policy), 0); cut.reports.Format(c.Policy) == window.Format2 && c.clock.Sub(dated) > ageMargin {
+		c.Log.Warn("this batch was decided long after its reports, so its CAA checks may be over 8 hours old", "batch", c.batch, "reported", dated.UTC())
+	}
 }
 
 // Cut takes the first quorum of usable reports. Those are the oldest, so the

@@ -49,7 +49,7 @@ func TestAReportWaitsOnlyForHonestOperatorsWhoAreBehind(t *testing.T) {
 		"the fifth crawls":       {requests: 20, holders: 3, progress: true, want: 8 * time.Minute},
 	} {
 		s := newStage(t, policy.Policy{})
-		if s.peers.quorate = true; !c.recovering {
+		if s.peers.atWork = true; !c.recovering {
 			s.recover()
 		}
 		tips := map[int]*lane.Record{}
@@ -77,7 +77,11 @@ func TestAReportWaitsOnlyForHonestOperatorsWhoAreBehind(t *testing.T) {
 		}
 
 		var waited time.Duration
-		for ; waited < time.Hour && s.closer.mustWait(); s.Tick(s.Policy.Close(1).Add(waited)) {
+		waits := func() bool {
+			s.closer.patience.spend(true)
+			return s.closer.patience.holdsBack()
+		}
+		for ; waited < time.Hour && waits(); s.Tick(s.Policy.Close(1).Add(waited)) {
 			if waited += time.Second; c.progress && waited%time.Minute == 0 {
 				write(lane.Record{Operator: 6, Yes: p.IDs[waited/time.Minute-1:][:1]})
 			}

@@ -60,6 +60,9 @@ func (x *theft) report(batch uint64) { x.closer.keepReport(&lane.Report{Operator
 func (x *theft) settle() {
 	for range 10 {
 		x.Tick(x.clock.Add(20 * time.Millisecond))
+		for _, p := range x.peers.all {
+			p.heard = x.now
+		}
 		ready := x.Advance()
 		if ready.Err != nil {
 			x.t.Fatal(ready.Err)

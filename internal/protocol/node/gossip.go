@@ -77,10 +77,13 @@ func (g *gossip) confirm() {
 	}
 	ps.confirmed = max(ps.confirmed, confirmed)
 
+	if atWork := (ps.up() &^ ps.absent()).Len() >= g.Policy.Quorum; atWork != ps.atWork {
+		ps.atWork = atWork
+		ps.resume()
+	}
 	up := ps.up().Len()
 	if quorate := up >= g.Policy.Quorum; quorate != ps.quorate {
 		ps.quorate = quorate
-		ps.resume()
 		if !quorate {
 			g.Log.Warn("too few operators are reachable", "reachable", up, "quorum", g.Policy.Quorum)
 		}

@@ -23,6 +23,7 @@
 //	amend.go     the policy as it changes, and the amendment that this operator offers
 //	write.go     writing this operator's lane
 //	aging.go     yeses whose CAA checks have grown too old
+//	patience.go  how long a report waits
 //	close.go     reports, a cut, and agreement on it; cuts.go tallies it
 //	catchup.go   skipping to a window that was published without this operator
 //	repair.go    working out what is missing
@@ -111,7 +112,9 @@ func newNode(c Config, clock time.Time) *Node {
 	n.aging = &aging{env: e, peers: n.peers, signer: n.signer, lanes: n.lanes, carry: n.carry, checks: n.checks, writer: n.writer}
 	n.closer = &closer{
 		env: e, peers: n.peers, fetcher: n.fetcher, accuser: n.accuser, signer: n.signer, lanes: n.lanes, carry: n.carry, writer: n.writer,
-		aging: n.aging,
+		checks: n.checks, patience: &patience{
+			env: e, peers: n.peers, signer: n.signer, lanes: n.lanes, carry: n.carry, backlog: n.checks.backlog, aging: n.aging,
+		},
 	}
 	n.catchup = &catchup{env: e, fetcher: n.fetcher, accuser: n.accuser, signer: n.signer}
 	n.repairer = &repairer{

@@ -25,6 +25,7 @@ type peers struct {
 	serial uint64 // counts the rounds of heartbeats
 
 	quorate bool // a quorum is up, counting this operator
+	atWork  bool // so it is without the peers that are recovering
 	// confirmed is the last round that 2f peers have answered, such that this
 	// operator has everything that their answers spoke of.
 	confirmed uint64
@@ -75,6 +76,16 @@ func (ps *peers) up() policy.Set {
 		}
 	}
 	return up & ps.Policy.Members()
+}
+
+// absent returns the peers that are down or recovering.
+func (ps *peers) absent() (absent policy.Set) {
+	for _, p := range ps.all {
+		if !ps.isUp(p) || p.heartbeat.Recovering {
+			absent = absent.With(p.number)
+		}
+	}
+	return absent
 }
 
 // recovering reports whether the operator has yet to catch up after its start.

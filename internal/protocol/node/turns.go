@@ -55,12 +55,7 @@ func (t *turns) enough(validators policy.Set) bool {
 // callRoll reports whether the team has changed. An operator leaves it at once,
 // and comes back only now and then, since each change costs a review of all checks.
 func (t *turns) callRoll() (changed bool) {
-	var absent policy.Set
-	for _, p := range t.peers.all {
-		if !t.peers.isUp(p) || p.heartbeat.Recovering {
-			absent = absent.With(p.number)
-		}
-	}
+	absent := t.peers.absent()
 	if t.now.Before(t.pardonAt) {
 		absent |= t.absent
 	} else {

@@ -1,0 +1,103 @@
+package node
+
+import (
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/lane"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// maxCatchUp is how much longer than the policy's patience a report may wait in all. With
+// the default one, a batch is still published within ten minutes.
+const maxCatchUp = 6 * time.Minute
+
+// patience decides how long a report waits after its close.
+//
+// A report is final: it closes this operator's lane, and its clock dates the cut. So none is
+// made without a quorum at work, however long that takes. With one, it waits for verdicts that
+// could still save a request on its last chance, and pays for that from one budget, which a
+// run of overdue batches shares. Nothing but a batch that is on time refills it.
+type patience struct {
+	*env
+	peers   *peers
+	signer  *signer
+	lanes   *lanes
+	carry   *carry
+	backlog *backlog
+	aging   *aging
+
+	spent    time.Duration
+	waitedAt time.Time // the last step, if the close was waiting then
+
+	arrears arrears
+}
+
+// arrears is the last count of [backlog.arrears] in a batch.
+type arrears struct {
+	batch            uint64
+	count            int
+	countAt, movedAt time.Time
+}
+
+// spend is called at each step, and is told whether the close waits for a report. Waiting for
+// another's counts too, or operators could spend their budgets one after another.
+func (p *patience) spend(waiting bool) {
+	if !p.waitedAt.IsZero() {
+		// A long gap is a pause, in which nothing was validated. Short ones count in full, since a peer can stall the loop.
+		p.spent += min(p.now.Sub(p.waitedAt), max(p.Policy.Patience/4, p.pace.gossip))
+		p.waitedAt = time.Time{}
+	}
+	if !p.isOverdue() {
+		p.spent = 0
+	} else if waiting && p.peers.atWork {
+		p.waitedAt = p.now
+	}
+}
+
+func (p *patience) isOverdue() bool { return p.passed(p.Policy.Close(p.signer.next())) }
+
+// holdsBack reports whether the report of the first batch that is not decided must wait.
+// A spent budget does not cut CAA checks short, since no yes would count without them.
+func (p *patience) holdsBack() bool {
+	return !p.isOverdue() || !p.peers.atWork || p.aging.renewing() || p.spent < p.Policy.Patience+maxCatchUp && p.awaitsVerdicts()
+}
+
+// awaitsVerdicts waits for the policy's patience after an outage, or after the last sign that
+// operators who are behind are catching up. At a normal close both are long past.
+func (p *patience) awaitsVerdicts() bool {
+	isPatient := func(since time.Time) bool { return !p.due(since.Add(p.Policy.Patience)) }
+	p.watchArrears()
+	resumed, behind := isPatient(p.peers.resumedAt), isPatient(p.arrears.movedAt)
+	if !resumed && !behind {
+		return false
+	}
+	// Those who are absent may be about to return too, and an outage may have cut off the retries
+	// after a passing no. But either can last for good, so they get one patience of the budget.
+	lenient, awaited := resumed && p.spent < p.Policy.Patience, p.peers.up()
+	if lenient || behind && p.arrears.count > 0 {
+		awaited = p.Policy.Members()
+	}
+	return p.carry.anyUndecided(func(slot lane.Slot) policy.Set {
+		if lenient {
+			return awaited &^ p.lanes.At(slot).No
+		}
+		return awaited &^ p.lanes.Objectors(slot)
+	})
+}
+
+// watchArrears notes when the backlog's arrears are first seen, and whenever they change.
+func (p *patience) watchArrears() {
+	a, batch := &p.arrears, p.signer.next()
+	if a.batch != batch {
+		*a = arrears{batch: batch}
+	}
+	if !p.due(a.countAt) {
+		return
+	}
+	a.countAt = p.now.Add(p.pace.gossip)
+	// No request on its last chance gets a receipt so late, but liars could add their holds, parcel by parcel.
+	heldBy := p.Policy.Close(batch).Add(-p.Policy.Period / 4)
+	if count := p.backlog.arrears(heldBy); count != a.count {
+		a.count, a.movedAt = count, p.now
+	}
+}

@@ -1,0 +1,63 @@
+package node
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/protocol/lane"
+	"github.com/lantern-trust/lantern/internal/protocol/tally"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+func TestNoReportOrRenewalWithoutAQuorumAtWork(t *testing.T) {
+	for recovering, acts := range map[int]bool{2: true, 3: false} {
+		x := newTheft(t, 0, policytest.Keys(1, 0))
+		for _, p := range x.peers.all[:recovering] {
+			p.heartbeat.Recovering = true
+		}
+		x.offer(0, 2, 3, 4)
+		x.write(lane.Record{Operator: 1, Yes: []request.ID{x.id}, Checked: x.clock.Unix()})
+		x.Tick(x.clock.Add(tally.MaxAge))
+		x.settle()
+		renews := slices.ContainsFunc(x.checks, func(c *Check) bool { return c.CAAOnly })
+		x.Tick(x.clock.Add(time.Minute))
+		x.settle()
+		if reports := x.closer.hasReported(); renews != acts || reports != acts {
+			t.Errorf("with %d peers recovering, it renews: %t, and reports: %t", recovering, renews, reports)
+		}
+	}
+}
+
+func TestWhatSpendsTheBudget(t *testing.T) {
+	for name, c := range map[string]struct {
+		step, want time.Duration // of an hour after the close
+		noQuorum   bool
+	}{
+		"waiting":      {step: time.Second, want: time.Hour},
+		"a slow loop":  {step: 10 * time.Second, want: time.Hour},
+		"a long pause": {step: time.Hour, want: 30 * time.Second},
+		"an outage":    {step: time.Second, noQuorum: true},
+	} {
+		s := newStage(t, policy.Policy{})
+		p := s.closer.patience
+		s.peers.atWork = !c.noQuorum
+		for since := time.Duration(0); since <= time.Hour; since += c.step {
+			s.Tick(s.Policy.Close(0).Add(since))
+			p.spend(true)
+		}
+		if p.spent != c.want {
+			t.Errorf("%s spends %v, want %v", name, p.spent, c.want)
+		}
+		s.decideAsItStands() // The next batch has closed as well.
+		if p.spend(false); p.spent != c.want {
+			t.Errorf("%s: an overdue batch refills the budget", name)
+		}
+		s.decideAsItStands()
+		if p.spend(false); p.spent != 0 {
+			t.Errorf("%s: a batch that is on time begins with %v spent", name, p.spent)
+		}
+	}
+}
