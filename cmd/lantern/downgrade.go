@@ -4,11 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"github.com/lantern-trust/lantern/internal/acme/runner"
+	"github.com/lantern-trust/lantern/internal/operator/archive"
 	"github.com/lantern-trust/lantern/internal/operator/config"
 	"github.com/lantern-trust/lantern/internal/storage/datadir"
 )
@@ -19,7 +21,9 @@ func newDowngradeCommand() *cobra.Command {
 		Short: "Rewrite a stopped operator's data for an earlier release",
 		Long: `Rewrite the ACME orders in the form that every release of format 2 reads, this one
 included. Run it with the operator stopped, as the operator's user, before you
-install the earlier release. If it is cut short, run it again.`,
+install the earlier release. If it is cut short, run it again.
+
+It fails, and changes nothing, if that release would lose orders or outcomes.`,
 		Example: "  sudo -u lantern lantern downgrade --config /etc/lantern/config.toml",
 		Args:    cobra.NoArgs,
 	}
@@ -42,6 +46,12 @@ install the earlier release. If it is cut short, run it again.`,
 			return err
 		}
 		defer func() { err = errors.Join(err, dir.Close()) }()
+		if flooded, err := archive.Flooded(filepath.Join(c.Data, archive.Folder)); err != nil {
+			return err
+		} else if len(flooded) > 0 {
+			return fmt.Errorf("there is no way back while the outcomes of batches %v are kept: so many of their requests failed that some are left out, "+
+				"and the earlier release would lose them all", flooded)
+		}
 		orders, err := runner.Downgrade(dir.ACME, *dropUnsent)
 		if errors.Is(err, runner.ErrUnsent) {
 			return fmt.Errorf("%w: start the operator until it has sent them, or give --drop-unsent", err)

@@ -15,7 +15,7 @@ import (
 func (o *Operator) openDesk() {
 	o.desk = desk.New(clerk{o}, desk.Options{
 		Now: func() time.Time { return o.parts.now() }, Weigh: o.config.ACME.Weigher(), PerSource: o.config.Intake.PerSource,
-		Domain: o.validator.RegisteredDomain,
+		Domain: o.validator.RegisteredDomain, Refused: func(count int) { o.counters.refused.Add(float64(count)) },
 	})
 	o.metrics.MustRegister(o.desk.Collectors()...)
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"crypto"
 	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/asn1"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -86,7 +88,7 @@ func PublicKey(data []byte) ([]byte, error) {
 
 // PublicKeys returns the DER SubjectPublicKeyInfo of each different key in data,
 // which may hold public keys, private keys, signing requests and certificates.
-// The keys of the CAs in a chain are left out.
+// The key of a CA that follows a certificate of its own issue is left out.
 func PublicKeys(data []byte) (keys [][]byte, _ error) {
 	blocks, err := findBlocks(data, kindPublicKey, kindPrivateKey, kindCSR, kindCertificate)
 	if err != nil {
@@ -94,15 +96,45 @@ func PublicKeys(data []byte) (keys [][]byte, _ error) {
 	}
 	for i, block := range blocks {
 		key, isCA, err := publicKeyOf(block)
+		if err == nil {
+			err = checkForm(key)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("block %d: %w", i+1, err)
 		}
-		inChain := isCA && i > 0 && blocks[i-1].Type == block.Type
+		inChain := isCA && i > 0 && hasIssued(block, blocks[i-1])
 		if !inChain && !slices.ContainsFunc(keys, func(k []byte) bool { return bytes.Equal(k, key) }) {
 			keys = append(keys, key)
 		}
 	}
 	return keys, nil
+}
+
+// hasIssued reports whether a CA's certificate is the next in another's chain.
+func hasIssued(ca, other *pem.Block) bool {
+	if _, err := mtc.ParseCertificate(other.Bytes); err == nil {
+		return true // Its proof is not a signature by one key.
+	}
+	issuer, errCA := x509.ParseCertificate(ca.Bytes)
+	issued, errOther := x509.ParseCertificate(other.Bytes)
+	return errCA == nil && errOther == nil && issued.CheckSignatureFrom(issuer) == nil
+}
+
+// checkForm refuses an elliptic curve key in a form that no entry has, since its hash would match nothing.
+func checkForm(spki []byte) error {
+	var info struct {
+		Algorithm pkix.AlgorithmIdentifier
+		Key       asn1.BitString
+	}
+	_, _ = asn1.Unmarshal(spki, &info) // What does not parse is no such key.
+	if !info.Algorithm.Algorithm.Equal(asn1.ObjectIdentifier{1, 2, 840, 10045, 2, 1}) {
+		return nil
+	}
+	var curve asn1.ObjectIdentifier
+	if _, err := asn1.Unmarshal(info.Algorithm.Parameters.FullBytes, &curve); err != nil || !bytes.HasPrefix(info.Key.Bytes, []byte{4}) {
+		return errors.New("the key's point is compressed, or its curve is not named: convert it with openssl ec -pubin -conv_form uncompressed -param_enc named_curve")
+	}
+	return nil
 }
 
 func publicKeyOf(block *pem.Block) (spki []byte, isCA bool, _ error) {

@@ -21,13 +21,18 @@ func TestEveryKeyOfAFileIsUsedOrRefused(t *testing.T) {
 		keys = append(keys, must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)))
 		want = append(want, must(SPKI(keys[i])))
 	}
-	certificate := func(key crypto.Signer, isCA bool) string {
+	certificate := func(key, issuer crypto.Signer, isCA bool) string {
 		template := &x509.Certificate{IsCA: isCA, BasicConstraintsValid: true}
-		return armour("CERTIFICATE", must(x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)))
+		return armour("CERTIFICATE", must(x509.CreateCertificate(rand.Reader, template, template, key.Public(), issuer)))
 	}
 	private := string(must(EncodePrivateKey(keys[0])))
 	request := armour("CERTIFICATE REQUEST", must(x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{}, keys[2])))
-	chain := certificate(keys[3], false) + certificate(keys[4], true)
+	chain := certificate(keys[3], keys[4], false) + certificate(keys[4], keys[4], true)
+	selfSigned := certificate(keys[0], keys[0], true) + certificate(keys[1], keys[1], false) + certificate(keys[2], keys[2], true)
+	if got, err := PublicKeys([]byte(selfSigned)); err != nil || !slices.EqualFunc(got, want[:3], bytes.Equal) {
+		t.Errorf("three self-signed certificates are no chain, and give %d keys: %v", len(got), err)
+	}
+	compressed := slices.Concat([]byte{0x30, 57}, want[0][2:23], []byte{3, 34, 0, 2 | want[0][90]&1}, want[0][27:59])
 	all := private + armour("PUBLIC KEY", want[1]) + request + chain + private
 	for form, text := range saved(all) {
 		if got, err := PublicKeys([]byte(text)); err != nil || !slices.EqualFunc(got, want[:4], bytes.Equal) {
@@ -47,6 +52,7 @@ func TestEveryKeyOfAFileIsUsedOrRefused(t *testing.T) {
 		"2 PRIVATE KEY blocks":          twoKeys,
 		"2 CERTIFICATE REQUEST blocks":  twoRequests,
 		"block 2: the key is encrypted": public(private + armour("ENCRYPTED PRIVATE KEY", []byte{1})),
+		"compressed":                    public(armour("PUBLIC KEY", compressed)),
 		"cut short":                     public(private + request[:100]),
 		"no BEGIN line":                 public(private + request[1:]),
 	} {

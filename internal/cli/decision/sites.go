@@ -3,6 +3,7 @@ package decision
 import (
 	"fmt"
 	"hash/maphash"
+	"io"
 	"strings"
 
 	"github.com/lantern-trust/lantern/bundle"
@@ -37,12 +38,17 @@ func Sites(p *policy.Policy, d *request.Decision, data string, all bool) (string
 	if err != nil {
 		return "", err
 	}
-	c := &census{list: d.List, revoked: store.Revoked(), most: shown, seed: maphash.MakeSeed(), renewed: map[uint64]bool{}}
+	// A request's later entry is no renewal, and a revocation would take it in.
+	list, err := Draft{Data: data, Notes: io.Discard}.addReentries(store, store.Latest().Window, d.List)
+	if err != nil {
+		return "", err
+	}
+	c := &census{list: list, revoked: store.Revoked(), most: shown, seed: maphash.MakeSeed(), renewed: map[uint64]bool{}}
 	if all {
 		c.most = -1
 	}
 	w := store.Latest().Window
-	from := firstBatch(w, d.List)
+	from := firstBatch(w, list)
 	if len(d.List.Keys()) > 0 {
 		from = w.First()
 	}

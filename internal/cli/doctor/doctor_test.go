@@ -14,10 +14,13 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/lab/sites"
 	"github.com/lantern-trust/lantern/internal/operator/config"
+	"github.com/lantern-trust/lantern/internal/operator/driver"
+	"github.com/lantern-trust/lantern/internal/protocol/tally/tallytest"
 	"github.com/lantern-trust/lantern/internal/storage/datadir"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/internal/worker/credential"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/window"
 )
 
 func must(t *testing.T, err error) {
@@ -74,6 +77,13 @@ func spoilWAL(t *testing.T, c *config.Config) {
 	}
 }
 
+// decideWithoutOutcomes leaves a log as a copy does that has missed the file staged at a close.
+func decideWithoutOutcomes(t *testing.T, c *config.Config) {
+	p, err := policy.Load(c.Policy)
+	must(t, err)
+	must(t, driver.Seed(wal.Dir(datadir.Layout(c.Data).WAL), &window.Signed{Window: tallytest.New(p).Close().Window}, nil))
+}
+
 // amend gives the operator a policy file with one amendment, which is not in force yet.
 func amend(t *testing.T, c *config.Config, change policytest.Change) {
 	p, err := policy.Load(c.Policy)
@@ -118,6 +128,7 @@ func TestFindings(t *testing.T) {
 		{func(c *config.Config) { must(t, os.Remove(datadir.Layout(c.Data).ACME)) }, Warn, "acme is missing"},
 		{func(c *config.Config) { c.Peers[0].Address = firstRelease.Listener.Addr().String() }, Warn, "runs a release that cannot talk to this one"},
 		{func(c *config.Config) { spoilWAL(t, c) }, Fail, "stored data is damaged"},
+		{func(c *config.Config) { decideWithoutOutcomes(t, c) }, Fail, "stored data is damaged: outcome list"},
 		{func(c *config.Config) { amend(t, c, policytest.Rotate(1)) }, Fail, "from batch 2 the policy has other keys"},
 		{func(c *config.Config) {
 			amend(t, c, policytest.Rotate(1))

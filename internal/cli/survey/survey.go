@@ -163,7 +163,7 @@ func take(ctx context.Context, p, newest *policy.Policy, mirrors []string, hc *h
 		}
 		wg.Go(func() {
 			if s.State = OK; i < len(r.Operators) {
-				r.Operators[i].ask(ctx, p, client.NewOperator(s.URL, hc))
+				r.Operators[i].ask(ctx, newest, client.NewOperator(s.URL, hc))
 			}
 			if s.State != Unreachable && s.State != Wrong {
 				s.read(ctx, log)

@@ -21,8 +21,8 @@ import (
 
 // goBack has this build take orders, and every operator go back to the release before their
 // owners look again. One order is left unfinalized.
-func (b builds) goBack(t *testing.T) {
-	c := b.found(t, `consortium = { operators = 4, period = "6s", lifetime = 24 }`)
+func (b builds) goBack(t *testing.T, downgrade bool) {
+	c := b.found(t, `consortium = { operators = 4, period = "4s", lifetime = 48 }`)
 	for _, n := range c.Operators {
 		check(t, errors.Join(n.Stop(), n.Start(), n.AwaitReady(t.Context())))
 	}
@@ -39,7 +39,9 @@ func (b builds) goBack(t *testing.T) {
 	c.install(b.release)
 	for _, n := range c.Operators {
 		check(t, n.Stop())
-		c.run(b.current, "", "downgrade", "--config", n.Config)
+		if downgrade {
+			c.run(b.current, "", "downgrade", "--config", n.Config)
+		}
 		check(t, errors.Join(n.Start(), n.AwaitReady(t.Context())))
 	}
 	c.awaitNextBatch()

@@ -9,7 +9,7 @@ func TestUpgradeFromTheSecondRelease(t *testing.T) {
 	t.Run("one by one", b.rollUnderLoad)
 	t.Run("by power cuts", b.rollByPowerCuts)
 	t.Run("authorizations revoke", b.revokeByAuthorizations)
-	t.Run("and back", b.goBack)
+	t.Run("and back", func(t *testing.T) { b.goBack(t, true) })
 }
 
 const thirdCommit = "0c3b93cb3a8829db709d624472bf498b27ca07da"
@@ -18,7 +18,7 @@ func TestUpgradeFromTheThirdRelease(t *testing.T) {
 	b := buildFrom(t, thirdCommit)
 	t.Run("one by one", b.rollUnderLoad)
 	t.Run("by power cuts", b.rollByPowerCuts)
-	t.Run("and back", b.goBack)
+	t.Run("and back", func(t *testing.T) { b.goBack(t, false) })
 }
 
 // rollUnderLoad upgrades one operator in each batch, so that every mix of the two builds

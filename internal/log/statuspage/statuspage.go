@@ -100,10 +100,13 @@ func New(o Options) http.Handler {
 	return mux
 }
 
-// inForce returns the policy of the open batch.
+// inForce returns the policy of the first batch that is not published here.
 func (s *server) inForce() *policy.Policy {
 	p := s.Store.Policy()
-	return p.At(p.OpenBatch(s.Now()))
+	if count := s.Store.Count(); count+1 >= p.First() {
+		return p.At(count)
+	}
+	return p // The policy file is newer than the log here.
 }
 
 func hashSource(text string) string {

@@ -60,6 +60,7 @@ func (d *Desk) errFull() error {
 // Recognize implements frontdoor.Line.
 func (d *Desk) Recognize(_ context.Context, entries []frontdoor.Entry) ([]frontdoor.Greeting, error) {
 	if err := d.operator.Closed(); err != nil {
+		d.refused(len(entries))
 		return nil, err
 	}
 	d.operator.GiveWay()
@@ -72,6 +73,9 @@ func (d *Desk) Recognize(_ context.Context, entries []frontdoor.Entry) ([]frontd
 		if g.Err == nil && !g.Known && e.Request.Method.IsChallenge() && !d.requests.Admits(e.Owner) {
 			d.requests.dropped.Inc()
 			g.Err = d.errFull()
+		}
+		if g.Err != nil {
+			d.refused(1)
 		}
 	}
 	return greetings, nil
@@ -174,6 +178,7 @@ func (d *Desk) putOff(p *place) {
 		case !s.dismissed:
 			return false
 		case s.closed != nil:
+			d.refused(1)
 			s.answer(nil, s.closed)
 		default:
 			s.answer(nil, &api.RetryError{Reason: "the request is waiting in line", After: d.requests.ComeBack(now, p), InLine: true})
@@ -223,6 +228,7 @@ func (d *Desk) pack(p *place) {
 	if err := d.checkAllowance(claim, count); err != nil {
 		defer d.mu.Unlock()
 		q.given -= p.Names
+		d.refused(1)
 		w.answer(nil, err)
 		return
 	}

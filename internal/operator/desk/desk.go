@@ -52,12 +52,15 @@ type Options struct {
 	PerSource int
 	// Domain returns the registered domain of a name.
 	Domain func(name string) string
+	// Refused counts the requests and orders that the desk turns away itself.
+	Refused func(count int)
 }
 
 // A Desk is safe for concurrent use.
 type Desk struct {
 	operator Operator
 	now      func() time.Time
+	refused  func(count int)
 	wake     chan struct{}
 
 	mu               sync.Mutex
@@ -101,7 +104,7 @@ func (w *waiter) calling() bool { return len(w.seats) > 0 || w.turn != nil }
 
 // New returns a desk that gives no turn until Run is called.
 func New(o Operator, opts Options) *Desk {
-	d := &Desk{operator: o, now: opts.Now, wake: make(chan struct{}, 1), shut: make(chan struct{}), record: line.NewRecord(accounts)}
+	d := &Desk{operator: o, now: opts.Now, refused: opts.Refused, wake: make(chan struct{}, 1), shut: make(chan struct{}), record: line.NewRecord(accounts)}
 	d.requests = queue{Line: line.New[waiter](maxPlaces, d.record, opts.Weigh), meters: newMeters("native")}
 	d.orders = queue{Line: line.New[waiter](maxPlaces, d.record, opts.Weigh), meters: newMeters("acme")}
 	d.allowance = allowance{configured: opts.PerSource, domain: opts.Domain, reserved: map[string]reserved{}}
@@ -244,6 +247,7 @@ func (d *Desk) join(q *queue, p *place) {
 // drop tells the owner of a place that the line has no room for it. It needs mu.
 func (d *Desk) drop(q *queue, p *place) {
 	q.dropped.Inc()
+	d.refused(1)
 	if turn := p.Value.turn; turn != nil {
 		p.Value.turn = nil
 		go turn(false)

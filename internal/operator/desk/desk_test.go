@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -38,6 +39,8 @@ type office struct {
 	refusal error
 	queued  string // a name whose host has a queue
 	pending bool   // some parcel has every request
+
+	turnedAway atomic.Int64
 }
 
 func inOffice(t *testing.T, perSource int, test func(*office)) {
@@ -45,7 +48,8 @@ func inOffice(t *testing.T, perSource int, test func(*office)) {
 		o := &office{t: t, credit: line.Credit{Fit: line.Sockets{All: 1 << 20}.Fit(0, 7)}}
 		o.policy, _ = policytest.New(policy.Policy{Start: time.Now()}, 7)
 		o.Desk = New(o, Options{
-			Now: time.Now, PerSource: perSource, Domain: func(name string) string { return name },
+			Refused: func(count int) { o.turnedAway.Add(int64(count)) },
+			Now:     time.Now, PerSource: perSource, Domain: func(name string) string { return name },
 			Weigh: func(line.Owner) line.Weights { return line.Weights{Source: 1, Account: 1} },
 		})
 		o.SetLeft(wholeShare)
@@ -183,6 +187,13 @@ func TestRevocationStandsInNoLine(t *testing.T) {
 	})
 }
 
+func (o *office) wantTurnedAway(count int64) {
+	o.t.Helper()
+	if got := o.turnedAway.Load(); got != count {
+		o.t.Errorf("%d are counted as refused, want %d", got, count)
+	}
+}
+
 func TestClosedDoorSendsItsLineElsewhere(t *testing.T) {
 	inOffice(t, 0, func(o *office) {
 		waiting := o.call(o.t.Context(), time.Second, entries("a"))
@@ -192,6 +203,7 @@ func TestClosedDoorSendsItsLineElsewhere(t *testing.T) {
 		if _, err := o.Recognize(o.t.Context(), entries("b")); err == nil {
 			o.t.Error("a closed door has proofs checked")
 		}
+		o.wantTurnedAway(2)
 	})
 }
 
@@ -236,6 +248,7 @@ func TestOneSourceCannotFillABatch(t *testing.T) {
 		if retry, ok := errors.AsType[*api.RetryError](greetings[0].Err); !ok || !time.Now().Add(retry.After).Equal(o.policy.Close(o.policy.OpenBatch(time.Now()))) {
 			o.t.Errorf("got %v", greetings[0].Err)
 		}
+		o.wantTurnedAway(2) // The operator counts those that it was given.
 		other := entries("c")
 		other[0].Source = "there"
 		o.want(o.call(ctx, time.Minute, other), "[receipt]", 0)
@@ -269,6 +282,7 @@ func TestFullLineTellsThoseThatItDrops(t *testing.T) {
 		modest[0].Source = "there"
 		o.call(o.t.Context(), time.Second, modest)
 		o.want(greedy, "[in line in line refused]", time.Second)
+		o.wantTurnedAway(2)
 	})
 }
 

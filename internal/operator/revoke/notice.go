@@ -201,7 +201,35 @@ func (j *Judge) RenewEarly(index uint64) (at time.Time, ok bool) {
 	if j.isRevoked(index) {
 		return j.Now().Add(-time.Hour), true
 	}
-	return j.Board.Notice().RenewAt(index)
+	notice := j.Board.Notice()
+	if at, ok := notice.RenewAt(index); ok || notice == nil {
+		return at, ok
+	}
+	for _, other := range j.earlierEntries(notice, index) {
+		if at, ok := notice.RenewAt(other); ok {
+			return at, true
+		}
+	}
+	return time.Time{}, false
+}
+
+// earlierEntries returns the entries of the request that an index is of, if a notice may have been
+// drafted between two of them. It returns none while the archive cannot tell.
+func (j *Judge) earlierEntries(notice *request.Decision, index uint64) []uint64 {
+	q, err := j.inquire()
+	if err != nil {
+		return nil
+	}
+	defer q.reader.Close()
+	batch, _ := q.batchOf(index)
+	if last, live := q.batchOf(notice.List.End() - 1); !live || batch < last || batch > last+q.policy.At(last).Lifetime+2 {
+		return nil
+	}
+	origin, _ := q.recorded(index)
+	if origin == nil {
+		return nil
+	}
+	return origin.Indexes
 }
 
 func (j *Judge) isRevoked(index uint64) bool {

@@ -8,16 +8,25 @@ import (
 
 // Check reads every entry of the log in a directory, and fails with ErrDamaged
 // if one is bad. It changes nothing, so the log may be open in another process.
-func Check(dir string) (err error) {
-	// A log that is being written can look damaged for a moment, but not each time.
-	for range 3 {
-		var l *Log
-		l, err = Open(readOnly{Dir(dir), dir}, func(_ Entry, load func() ([]byte, error)) error {
+func Check(dir string) error {
+	return Inspect(dir, func(fs FS) error {
+		l, err := Open(fs, func(_ Entry, load func() ([]byte, error)) error {
 			_, err := load()
 			return err
 		})
-		if err == nil {
-			return l.Close()
+		if err != nil {
+			return err
+		}
+		return l.Close()
+	})
+}
+
+// Inspect runs a check on a directory in which [Open] changes nothing. A log that is
+// being written can look damaged for a moment, but not each time, so it may run it again.
+func Inspect(dir string, check func(FS) error) (err error) {
+	for range 3 {
+		if err = check(readOnly{Dir(dir), dir}); err == nil {
+			break
 		}
 	}
 	return err

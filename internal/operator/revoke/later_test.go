@@ -1,0 +1,31 @@
+package revoke
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/revocation"
+)
+
+func TestANoticeReachesALaterEntryOfItsRequest(t *testing.T) {
+	inWorld(t, func(w *world) {
+		site, spared := w.order("owner", "site", "a.test"), w.order("owner", "spared", "b.test")
+		w.Say(site, five)
+		w.Say(spared, five)
+		one := w.next()
+		notice := &request.Decision{List: revocation.New([]revocation.Range{revocation.One(one)}, nil), RenewFrom: time.Now(), RenewBy: time.Now().Add(time.Hour)}
+		if err := w.Board.post(notice); err != nil {
+			w.Fatal(err)
+		}
+		w.Absent = 1 << 1
+		w.Say(site, seven)
+		w.Say(spared, seven)
+		two := w.next()
+		w.next()
+		_, early := w.RenewEarly(two)
+		if _, other := w.RenewEarly(two + 1); !early || other {
+			w.Errorf("early renewal is asked of the named request's second entry: %t, and of another's: %t", early, other)
+		}
+	})
+}
