@@ -16,9 +16,14 @@ const thirdCommit = "0c3b93cb3a8829db709d624472bf498b27ca07da"
 
 func TestUpgradeFromTheThirdRelease(t *testing.T) {
 	b := buildFrom(t, thirdCommit)
-	t.Run("one by one", b.rollUnderLoad)
-	t.Run("by power cuts", b.rollByPowerCuts)
-	t.Run("and back", func(t *testing.T) { b.goBack(t, false) })
+	for name, drill := range map[string]func(*testing.T){
+		"one by one": b.rollUnderLoad, "by power cuts": b.rollByPowerCuts, "and back": func(t *testing.T) { b.goBack(t, false) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			drill(t)
+		})
+	}
 }
 
 // rollUnderLoad upgrades one operator in each batch, so that every mix of the two builds

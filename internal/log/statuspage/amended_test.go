@@ -37,6 +37,8 @@ func TestThroughAnAmendment(t *testing.T) {
 	}
 	const changes = "Operator 7 (operator-7) leaves. Operator 8 (operator-8) joins."
 	wantText(t, submit(at(p.First()-1), nil), 200, "Amendment 1 comes into force", changes)
+	wantText(t, submit(at(p.First()), nil), 200, "Amendment 1 comes into force", changes) // The last window before it is overdue.
+	l.Append(0, logtest.Everyone)
 	wantText(t, submit(at(p.First()), nil), 200, "Amendment 1 is in force", changes)
 	wantText(t, submit(at(p.First()), asking(request.ID{}.String())), 200, "as reported by operator-7", "7 operator-7 no caa", "!8 operator-8")
 }

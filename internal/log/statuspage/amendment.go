@@ -34,7 +34,7 @@ func (now *situation) amendments() (news []string) {
 	opens, changes := p.Opening(p.First()), strings.Join(p.Changes(), " ")
 	switch {
 	case p.Revision() == 0:
-	case now.time.Before(opens):
+	case now.policy.Revision() < p.Revision():
 		news = append(news, fmt.Sprintf("Amendment %d comes into force with batch %d, at %s. %s The operators will then be %v.",
 			p.Revision(), p.First(), utc(opens), changes, p.Members()))
 	case now.time.Before(p.Opening(p.First() + amendmentNews)):
