@@ -59,6 +59,16 @@ func (d *Decision) RenewAt(index uint64) (at time.Time, named bool) {
 	return time.Unix(d.RenewFrom.Unix()+int64(offset), 0).UTC(), true
 }
 
+// RevokeFrom returns when every owner who follows a notice serves a new certificate. The
+// slowest common timer of an ACME client runs once in 24 hourly periods, and a request has two
+// chances. The certificate is served when it is 25 hours old, of its 14 days, and
+// a timer of four hours must first take it in, and then move on to it.
+func (d *Decision) RevokeFrom(p *policy.Policy) time.Time {
+	const get, timers = 24 + 2, 4 + 4
+	lag := max(25, (p.WindowLength*25+335)/336)
+	return d.RenewBy.Add(time.Duration(get+lag+timers) * p.Period)
+}
+
 // Approvers returns the operators whose approvals d carries, valid or not.
 func (d *Decision) Approvers() (set policy.Set) {
 	for operator := range d.approvals {

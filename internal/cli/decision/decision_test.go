@@ -24,7 +24,7 @@ func TestANoticeLeavesTimeForEveryTimer(t *testing.T) {
 	start := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 	d, err := Draft{Start: start}.notice(p, revocation.New([]revocation.Range{revocation.One(1)}, nil))
 	logtest.Must(t, err)
-	if text := Explain(p, d, false); !strings.Contains(text, "Revoke no sooner than 2030-01-02T03:00:00Z") {
+	if text := Explain(p, d, false); !strings.Contains(text, "Revoke no sooner than 2030-01-03T12:00:00Z") {
 		t.Errorf("a notice of an hour from %v says:\n%s", start, text)
 	}
 }

@@ -16,9 +16,6 @@ const (
 	blockType = "LANTERN DECISION"
 	// shown is how many ranges, and how many keys, an explanation spells out.
 	shown = 8
-	// timerPeriods is how long after its moment an owner may take to have a new certificate:
-	// the slowest common timer runs once in 24 hourly periods, and a request has two chances.
-	timerPeriods = 24 + 2
 )
 
 // Marshal returns a decision's file.
@@ -65,8 +62,8 @@ func Explain(p *policy.Policy, d *request.Decision, all bool) string {
 		batches := max(uint64(d.RenewBy.Sub(d.RenewFrom)/p.Period), 1)
 		fmt.Fprintf(&b, "Asks owners to renew from %s to %s, about %d in each batch. It revokes nothing.\n",
 			d.RenewFrom.Format(time.RFC3339), d.RenewBy.Format(time.RFC3339), d.List.Count()/batches)
-		fmt.Fprintf(&b, "An owner renews when its timer next runs. Revoke no sooner than %s, unless the fault is urgent.\n",
-			d.RenewBy.Add(timerPeriods*p.Period).Format(time.RFC3339))
+		fmt.Fprintf(&b, "An owner renews when its timer next runs, and serves the new certificate a day later. Revoke no sooner than %s, unless the fault is urgent.\n",
+			d.RevokeFrom(p).Format(time.RFC3339))
 	} else {
 		b.WriteString("REVOKES, for good:\n")
 	}
