@@ -41,6 +41,17 @@ func (e *RefusedError) stale() bool {
 	return !slices.ContainsFunc(slices.Collect(maps.Values(e.Problems)), func(p *api.Problem) bool { return !isStale(p) })
 }
 
+// compromised reports whether every refusal says that the key to certify is listed. The
+// type alone would not do: it is also that of a weak key, and of a listed account.
+func (e *RefusedError) compromised() bool {
+	for _, p := range e.Problems {
+		if p.Type != request.BadPublicKey.String() || !strings.HasPrefix(p.Detail, "the key has been revoked as compromised") {
+			return false
+		}
+	}
+	return true
+}
+
 func isStale(p *api.Problem) bool { return p.Type == api.TypeExpired || p.Type == api.TypeLapsed }
 
 // A RejectedError means that more operators than may be lying report the

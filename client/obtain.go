@@ -4,14 +4,12 @@ import (
 	"context"
 	"crypto"
 	"errors"
-	"fmt"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lantern-trust/lantern/api"
-	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -36,12 +34,20 @@ type Order struct {
 	Operator int
 	// Receipt, from an earlier attempt, resumes the order without submitting.
 	Receipt *request.Receipt
+	// Abandoned, if set, is an earlier request whose responses are taken down first.
+	Abandoned *request.Request
 
 	// Acknowledged, if set, is given each new receipt to keep.
 	Acknowledged func(Ack) error
 	// Replaced, if set, is given each new request to keep before it is sent,
 	// and what became of the one before.
 	Replaced func(next *request.Request, cause error) error
+	// Rekey, if set with Account, returns another key to certify when the operators
+	// refuse the request's as compromised. It is called at most once.
+	Rekey func() (subject []byte, err error)
+	// Issued, if set, is given the certificate at once. The order ends only when its
+	// responses are down, which a slow solver can put off.
+	Issued func(der []byte)
 }
 
 // Obtain presents the challenge responses, submits the request, and waits for
@@ -62,14 +68,21 @@ func (c *Client) Obtain(ctx context.Context, o Order) (der []byte, err error) {
 // that one has ended: no order waits for another's outcome.
 //
 // Functions of different orders, done among them, may be called at once.
-// Solvers are called one at a time.
+// A [DNSHook]'s program is never run twice at once, and the caller's own solvers
+// are called one at a time. No order waits for any other solver.
 func (c *Client) ObtainAll(ctx context.Context, orders []Order, done func(index int, der []byte, err error)) {
-	p := &pursuit{Client: c, done: done}
+	p := &pursuit{Client: c, done: done, turns: make(map[lane]chan struct{})}
 	attempts := make([]*attempt, len(orders))
 	for i, o := range orders {
 		attempts[i] = &attempt{Order: o, index: i}
 	}
-	p.begin(ctx, attempts)
+	lanes := split(attempts, (*attempt).lane)
+	for l := range lanes {
+		p.turns[l] = make(chan struct{}, 1)
+	}
+	for _, group := range lanes {
+		p.running.Go(func() { p.begin(ctx, group) })
+	}
 	p.running.Wait()
 }
 
@@ -79,7 +92,7 @@ type pursuit struct {
 	*Client
 	done    func(int, []byte, error)
 	running sync.WaitGroup
-	solving sync.Mutex // held while any solver is called
+	turns   map[lane]chan struct{} // each holds a token while a solver of its lane is called
 }
 
 // An attempt is an order with its current request. It belongs to one group.
@@ -88,53 +101,8 @@ type attempt struct {
 	index      int
 	challenges []Challenge
 	letDowns   int
+	leftUp     error   // why the responses of Abandoned are still up
 	result     Outcome // of the current request
-}
-
-// begin puts a group's responses up, and sends those that have no receipt.
-func (p *pursuit) begin(ctx context.Context, group []*attempt) {
-	var unsent, held, failed []*attempt
-	var delay time.Duration
-	for _, a := range group {
-		wait, err := p.present(ctx, a)
-		delay = max(delay, wait)
-		switch {
-		case err != nil:
-			a.result, failed = Outcome{Err: err}, append(failed, a)
-		case a.Receipt == nil:
-			unsent = append(unsent, a)
-		default:
-			held = append(held, a)
-		}
-	}
-	p.running.Go(func() { p.end(ctx, failed) })
-	p.running.Go(func() { p.await(ctx, held) })
-	if len(unsent) == 0 {
-		return
-	}
-	pace.For(ctx, delay)
-	acks := make([]Ack, len(unsent))
-	p.submit(ctx, unsent[0].Operator, requestsOf(unsent), acks, func(indices []int) {
-		p.running.Go(func() { p.acknowledge(ctx, pick(unsent, indices), pick(acks, indices)) })
-	})
-}
-
-// present returns how long the responses still need to reach the world.
-func (p *pursuit) present(ctx context.Context, a *attempt) (delay time.Duration, err error) {
-	if a.Solver.Method() != a.Request.Method {
-		return 0, fmt.Errorf("the request is for %v, but the solver answers %v", a.Request.Method, a.Solver.Method())
-	}
-	if a.challenges, err = Challenges(p.policy, a.Request); err != nil {
-		return 0, err
-	}
-	solver := a.Solver
-	if hook, ok := solver.(DNSHook); ok { // one wait serves the whole group
-		delay, hook.Propagation = hook.Propagation, 0
-		solver = hook
-	}
-	p.solving.Lock()
-	defer p.solving.Unlock()
-	return delay, solver.Present(ctx, a.challenges)
 }
 
 // acknowledge takes the answers to a group's requests.
@@ -167,21 +135,35 @@ func (p *pursuit) await(ctx context.Context, group []*attempt) {
 	})
 }
 
-// end takes a group's responses down, and either reports each order or begins
-// it again with a new request.
+// end hands over a group's certificates, and has each lane take its responses down.
 func (p *pursuit) end(ctx context.Context, group []*attempt) {
+	inParallel(group, func(_ int, a *attempt) {
+		if a.result.Certificate != nil && a.Issued != nil {
+			a.Issued(a.result.Certificate)
+		}
+	})
+	for _, part := range split(group, (*attempt).lane) {
+		p.running.Go(func() { p.cleanUp(ctx, part) })
+	}
+}
+
+// cleanUp takes the responses of a group of one lane down, and either reports each
+// order or begins it again with a new request.
+func (p *pursuit) cleanUp(ctx context.Context, group []*attempt) {
 	var mu sync.Mutex
 	var again []*attempt
 	inParallel(group, func(_ int, a *attempt) {
 		der, err := a.result.Certificate, a.result.Err
-		replace := ctx.Err() == nil && p.deservesAnother(a)
+		refusal, refused := errors.AsType[*RefusedError](err)
+		rekey := refused && refusal.compromised() && a.Rekey != nil && a.Account != nil
+		replace := ctx.Err() == nil && (rekey || p.deservesAnother(a))
 		if der != nil || ctx.Err() == nil {
-			p.solving.Lock()
-			err = errors.Join(err, a.Solver.Remove(ctx, a.challenges))
-			p.solving.Unlock()
+			err = errors.Join(err, p.remove(ctx, a))
 		}
-		if replace {
-			err = p.replace(a, err)
+		if replace && rekey {
+			err = p.rekey(a, err)
+		} else if replace {
+			err = p.replace(a, a.Request.Key, err)
 		}
 		if !replace || err != nil {
 			p.done(a.index, der, err)
@@ -194,6 +176,15 @@ func (p *pursuit) end(ctx context.Context, group []*attempt) {
 	if len(again) > 0 {
 		p.begin(ctx, again)
 	}
+}
+
+// rekey gives a a new request for another key.
+func (p *pursuit) rekey(a *attempt, cause error) error {
+	subject, err := a.Rekey()
+	if a.Rekey = nil; err != nil {
+		return errors.Join(cause, err)
+	}
+	return p.replace(a, subject, cause)
 }
 
 // deservesAnother reports whether a new request could fare better than the last.
@@ -216,9 +207,9 @@ func (c *Client) cameToNothing(r *request.Request, err error) bool {
 	return errors.Is(err, api.ErrExpired) || errors.Is(err, api.ErrUnknown) || errors.As(err, new(*UnusableError))
 }
 
-// replace gives a a new request for the same key and names.
-func (p *pursuit) replace(a *attempt, cause error) error {
-	next, err := p.NewRequest(a.Account.Public(), a.Request.Key, a.Request.Method, a.Request.Names...)
+// replace gives a a new request for the same names.
+func (p *pursuit) replace(a *attempt, subject []byte, cause error) error {
+	next, err := p.NewRequest(a.Account.Public(), subject, a.Request.Method, a.Request.Names...)
 	if err != nil {
 		return err
 	}

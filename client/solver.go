@@ -21,7 +21,7 @@ import (
 
 const challengePath = "/.well-known/acme-challenge/"
 
-// hookTimeout keeps one DNS hook that hangs from holding up every other order.
+// hookTimeout keeps one DNS hook that hangs from holding up its other orders for good.
 const hookTimeout = 10 * time.Minute
 
 // A Challenge is what must be shown for one name, as in RFC 8555, section 8.
@@ -112,7 +112,7 @@ func (root WebRoot) Present(_ context.Context, challenges []Challenge) error {
 			err = dir.Chmod(name, 0o755)
 		}
 		if err != nil && !errors.Is(err, fs.ErrExist) {
-			return fmt.Errorf("web root %s: %w", root, err)
+			return root.explain(err)
 		}
 	}
 	for _, c := range challenges {
@@ -120,10 +120,22 @@ func (root WebRoot) Present(_ context.Context, challenges []Challenge) error {
 			err = dir.Chmod(responseFile(c.Token), 0o644)
 		}
 		if err != nil {
-			return fmt.Errorf("web root %s: %w", root, err)
+			return root.explain(err)
 		}
 	}
 	return nil
+}
+
+// explain names the link that err comes of, if the way to the responses has one.
+func (root WebRoot) explain(err error) error {
+	for _, name := range []string{".well-known", responseFile("")} {
+		link := filepath.Join(string(root), name)
+		if target, notLink := os.Readlink(link); notLink == nil {
+			return fmt.Errorf("%s is a link to %s, and only a relative link that stays within the web root is followed: "+
+				"make it a directory, or give a web root that has the directory itself: %w", link, target, err)
+		}
+	}
+	return fmt.Errorf("web root %s: %w", root, err)
 }
 
 // Remove deletes the challenges' files.
@@ -173,7 +185,10 @@ func (h DNSHook) Present(ctx context.Context, challenges []Challenge) error {
 func (h DNSHook) Remove(ctx context.Context, challenges []Challenge) error {
 	var errs []error
 	for _, c := range challenges {
-		errs = append(errs, h.run(ctx, "cleanup", c))
+		err := h.run(ctx, "cleanup", c)
+		if errs = append(errs, err); errors.Is(err, context.DeadlineExceeded) {
+			break // it would hang for each name
+		}
 	}
 	return errors.Join(errs...)
 }

@@ -1,0 +1,160 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/pace"
+)
+
+// gathersPerPeriod says how long an order that is ready waits for company: a minute, of an hour.
+const gathersPerPeriod = 60
+
+// A lane is the solvers that are called one at a time. No lane waits for another.
+type lane struct {
+	hook   string // a DNSHook's program
+	custom bool   // the caller's own solvers, which may share anything
+}
+
+func laneOf(solver Solver) lane {
+	switch solver := solver.(type) {
+	case WebRoot, *Standalone:
+		return lane{}
+	case DNSHook:
+		return lane{hook: solver.Program}
+	case *DNSHook:
+		return lane{hook: solver.Program}
+	}
+	return lane{custom: true}
+}
+
+func split[K comparable](group []*attempt, key func(*attempt) K) map[K][]*attempt {
+	parts := make(map[K][]*attempt)
+	for _, a := range group {
+		parts[key(a)] = append(parts[key(a)], a)
+	}
+	return parts
+}
+
+func (a *attempt) lane() lane { return laneOf(a.Solver) }
+
+// delay returns how long the responses need to reach the world, once they are up.
+func (a *attempt) delay() time.Duration {
+	hook, _ := a.Solver.(DNSHook)
+	return hook.Propagation
+}
+
+// begin puts the responses of a group of one lane up, and sends the requests in
+// parts as they get ready, so that none grows old behind a slow solver.
+func (p *pursuit) begin(ctx context.Context, group []*attempt) {
+	if group[0].lane().hook != "" { // or the names for which it hangs would come first at every run
+		rand.Shuffle(len(group), func(i, j int) { group[i], group[j] = group[j], group[i] })
+	}
+	ready := make(chan *attempt, len(group))
+	p.running.Go(func() {
+		for first := range ready {
+			for delay, part := range split(p.gather(first, ready), (*attempt).delay) {
+				p.running.Go(func() { p.dispatch(ctx, part, delay) })
+			}
+		}
+	})
+	var failed []*attempt
+	for _, a := range group {
+		if err := p.present(ctx, a); err != nil {
+			a.result, failed = Outcome{Err: err}, append(failed, a)
+		} else {
+			ready <- a
+		}
+	}
+	close(ready)
+	p.end(ctx, failed)
+}
+
+// gather returns first, with those that are ready soon after it.
+func (p *pursuit) gather(first *attempt, ready <-chan *attempt) []*attempt {
+	part, enough := []*attempt{first}, time.After(p.policy.Period/gathersPerPeriod)
+	for {
+		select {
+		case a, more := <-ready:
+			if !more {
+				return part
+			}
+			part = append(part, a)
+		case <-enough:
+			return part
+		}
+	}
+}
+
+func (p *pursuit) present(ctx context.Context, a *attempt) (err error) {
+	if a.Solver.Method() != a.Request.Method {
+		return fmt.Errorf("the request is for %v, but the solver answers %v", a.Request.Method, a.Solver.Method())
+	}
+	defer p.enter(a)()
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	if old := a.Abandoned; old != nil && old.Method == a.Request.Method {
+		if a.challenges, a.leftUp = Challenges(p.policy, old); a.leftUp == nil {
+			a.leftUp = a.Solver.Remove(ctx, a.challenges)
+		}
+		a.Abandoned = nil
+	}
+	if a.challenges, err = Challenges(p.policy, a.Request); err != nil {
+		return err
+	}
+	if p.wouldBeLate(a) {
+		_ = a.Solver.Remove(ctx, a.challenges) // they are up only if an earlier run was cut off
+		if err := p.replace(a, a.Request.Key, api.ErrExpired); err != nil {
+			return err
+		}
+		if a.challenges, err = Challenges(p.policy, a.Request); err != nil {
+			return err
+		}
+	}
+	if hook, ok := a.Solver.(DNSHook); ok { // one wait serves all that are sent together
+		hook.Propagation = 0
+		return hook.Present(ctx, a.challenges)
+	}
+	return a.Solver.Present(ctx, a.challenges)
+}
+
+// wouldBeLate reports whether a request is best replaced before its responses go up.
+func (p *pursuit) wouldBeLate(a *attempt) bool {
+	now := time.Now()
+	sent := now.Add(a.delay() + p.policy.Period/4) // at the latest, unless the solver is very slow
+	return a.Receipt == nil && a.Account != nil && a.Request.Batch < p.policy.OpenBatch(now) &&
+		a.Request.Expired(p.Policy(), p.policy.OpenBatch(sent))
+}
+
+// remove takes an attempt's responses down.
+func (p *pursuit) remove(ctx context.Context, a *attempt) error {
+	defer p.enter(a)()
+	return errors.Join(a.leftUp, a.Solver.Remove(ctx, a.challenges))
+}
+
+// enter waits for an attempt's turn in its lane.
+func (p *pursuit) enter(a *attempt) (leave func()) {
+	turn := p.turns[a.lane()]
+	turn <- struct{}{}
+	return func() { <-turn }
+}
+
+// dispatch sends those of a group that have no receipt, and awaits the others.
+func (p *pursuit) dispatch(ctx context.Context, group []*attempt, delay time.Duration) {
+	held := split(group, func(a *attempt) bool { return a.Receipt != nil })
+	p.running.Go(func() { p.await(ctx, held[true]) })
+	unsent := held[false]
+	if len(unsent) == 0 {
+		return
+	}
+	pace.For(ctx, delay)
+	acks := make([]Ack, len(unsent))
+	p.submit(ctx, unsent[0].Operator, requestsOf(unsent), acks, func(indices []int) {
+		p.running.Go(func() { p.acknowledge(ctx, pick(unsent, indices), pick(acks, indices)) })
+	})
+}
