@@ -13,7 +13,7 @@ A renewal with a new key changes five files that a server may read at any moment
 | A folder for each version, and a link to the live one, as certbot has | Atomic, but existing directories have plain files, which would have to become links, and links break under single-file mounts and careless copies |
 | **Keep each certificate with its key in one file of `certs/`, and derive the rest** | One rename commits. Deriving is idempotent and runs at every visit, so recovery is the normal path. `server.pem` holds both halves, and all three servers take that |
 
-`cert.pem` and `key.pem` can still disagree for a moment, or until the next run after a crash. So the recipes use only `server.pem`.
+`cert.pem` and `key.pem` [change at one moment](bug-key-and-certificate-disagree.md), but a server can read one before it and the other after. So the recipes use only `server.pem`.
 The test takes every subset of the derived files as a crash, and demands the same directory afterwards, byte for byte.
 
 `key.pem` is never derived. Owners put their own key there, and overwriting it could lose one. It is replaced only by renaming `next.key`.

@@ -4,11 +4,13 @@ import (
 	"context"
 	"encoding/pem"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/lantern-trust/lantern/internal/base/userfile"
 	"github.com/lantern-trust/lantern/internal/log/logsearch"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/mtctls"
 )
 
@@ -57,6 +59,13 @@ some 12 kB larger, and verifies with the policy file alone.`,
 			}
 			if err != nil {
 				return err
+			}
+			cert, err := mtc.ParseCertificate(der)
+			if err != nil {
+				return err
+			}
+			if q.Name == "" {
+				cmd.PrintErrf("It is for %s. Anyone can have your public key certified: if those are not your names, add --name.\n", strings.Join(cert.Names, " "))
 			}
 			return pem.Encode(cmd.OutOrStdout(), &pem.Block{Type: "CERTIFICATE", Bytes: der})
 		},

@@ -39,20 +39,30 @@ Exit status:
   0  every site is renewed, not due, or in use by another run
   1  nothing was tried: the command line or the policy file is wrong
   2  a site or a reload command failed, and the next run tries again
-  3  a site failed whose certificate is revoked, or has under a day left`,
+  3  whatever else went wrong: what a site serves is revoked or has under a day
+     left, or a site failed whose newest certificate is revoked`,
 		Example: `  lantern renew --policy policy.toml /etc/lantern/sites
   lantern renew --policy policy.toml --force --new-key /etc/lantern/sites/example.com`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, dirs []string) error {
-			return f.run(cmd, func(ctx context.Context, options owner.Options) error {
-				report.out = cmd.OutOrStdout()
+			report.out = cmd.OutOrStdout()
+			err := f.run(cmd, func(ctx context.Context, options owner.Options) error {
 				renewal.Options, renewal.Challenge, renewal.Dirs, renewal.Report = options, f.challenge, dirs, report.add
-				return report.end(owner.Renew(ctx, renewal))
+				renewal.Unbounded = cmd.Flags().Changed("timeout")
+				return owner.Renew(ctx, renewal)
 			})
+			if err != nil && !errors.As(err, new(owner.ReloadError)) {
+				p, _ := f.policy() // without it, the sites' own records must do
+				if owner.Alarms(cmd.Context(), owner.Options{Policy: p, Progress: cmd.ErrOrStderr()}, dirs, report.add); report.urgent == 0 {
+					return err
+				}
+			}
+			return report.end(err)
 		},
 	}
 	f.addTo(cmd)
 	flags := cmd.Flags()
+	flags.Lookup("timeout").Usage = "stop after this long, as if interrupted; 0 means never (default: three periods, usually 3h)"
 	flags.BoolVar(&renewal.Force, "force", false, "renew even what is not due")
 	flags.BoolVar(&renewal.NewKey, "new-key", false, "replace the key of each site that is renewed")
 	flags.StringVar(&renewal.Reload, "reload", "", "a shell `command` to run once after any files have changed, beside each site's own")
@@ -76,6 +86,7 @@ type renewalReport struct {
 }
 
 func (r *renewalReport) add(result owner.Result) {
+	dir := result.Dir
 	r.counts[result.State]++
 	if result.Urgent {
 		r.urgent++
@@ -98,6 +109,9 @@ func (r *renewalReport) add(result owner.Result) {
 		}
 		r.printf("FAILED   %s: %s", result.Dir, strings.ReplaceAll(result.Error, "\n", "\n         "))
 	}
+	if result.Urgent && !r.json {
+		r.printf("URGENT   %s: %s", dir, result.Alarm)
+	}
 }
 
 func (r *renewalReport) printf(format string, args ...any) {
@@ -107,9 +121,6 @@ func (r *renewalReport) printf(format string, args ...any) {
 
 // end takes the renewal's error, and returns the command's.
 func (r *renewalReport) end(err error) error {
-	if err != nil && !errors.As(err, new(owner.ReloadError)) {
-		return err
-	}
 	failed := r.counts[owner.Failed]
 	if !r.json {
 		summary := fmt.Sprintf("%d renewed, %d not due, %d failed.", r.counts[owner.Renewed], r.counts[owner.NotDue], failed)
@@ -121,7 +132,7 @@ func (r *renewalReport) end(err error) error {
 	err = errors.Join(err, r.err)
 	switch {
 	case r.urgent > 0:
-		return exitError{3, errors.Join(fmt.Errorf("%d failed, and %d of those are revoked or have under a day left", failed, r.urgent), err)}
+		return exitError{3, errors.Join(fmt.Errorf("%d failed, and %d are down or soon will be", failed, r.urgent), err)}
 	case failed > 0:
 		return exitError{2, errors.Join(fmt.Errorf("%d failed; the next run tries again", failed), err)}
 	case err != nil:

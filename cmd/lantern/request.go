@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lantern-trust/lantern/internal/base/tomlfile"
 	"github.com/lantern-trust/lantern/internal/cli/owner"
 )
 
@@ -15,6 +16,7 @@ import (
 type ownerFlags struct {
 	policy    policyLoader
 	challenge owner.Challenge
+	dnsWait   tomlfile.Duration
 	operator  int
 	timeout   time.Duration
 }
@@ -25,7 +27,7 @@ func (f *ownerFlags) addTo(cmd *cobra.Command) {
 	flags.StringVar(&f.challenge.Standalone, "standalone", "", "answer http-01 by listening on this `address`, which port 80 must reach")
 	flags.StringVar(&f.challenge.WebRoot, "webroot", "", "answer http-01 with files in your web server's `directory`")
 	flags.StringVar(&f.challenge.DNSHook, "dns-hook", "", "answer dns-01 by running this `program`")
-	flags.DurationVar(&f.challenge.DNSWait.Duration, "dns-wait", 30*time.Second, "time for the hook's records to reach all your name servers")
+	flags.DurationVar(&f.dnsWait.Duration, "dns-wait", owner.DefaultDNSWait, "time for the hook's records to reach all your name servers")
 	flags.IntVar(&f.operator, "operator", 0, "the `number` of the operator to try first (default: any)")
 	flags.DurationVar(&f.timeout, "timeout", 0, "stop after this long, as if interrupted (default: never)")
 	cmd.MarkFlagsMutuallyExclusive("standalone", "webroot", "dns-hook")
@@ -33,11 +35,11 @@ func (f *ownerFlags) addTo(cmd *cobra.Command) {
 
 // run checks the flags, and calls do within the timeout.
 func (f *ownerFlags) run(cmd *cobra.Command, do func(context.Context, owner.Options) error) error {
-	if f.challenge.DNSHook == "" {
-		if cmd.Flags().Changed("dns-wait") {
+	if cmd.Flags().Changed("dns-wait") {
+		if f.challenge.DNSHook == "" {
 			return errors.New("--dns-wait has an effect only with --dns-hook")
 		}
-		f.challenge.DNSWait.Duration = 0
+		f.challenge.DNSWait = &f.dnsWait
 	}
 	if f.timeout < 0 {
 		return fmt.Errorf("--timeout %v is negative", f.timeout)

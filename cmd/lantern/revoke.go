@@ -25,10 +25,12 @@ that. With --key you may interrupt the wait once there is a receipt. Revocation
 cannot be undone.
 
 With --compromised, every certificate that has the key fails, whoever ordered it,
-and the key is never certified again.
+and the key is never certified again. Given a site's directory in place of --key
+and CERT, it does that for the key of each live certificate there.
 
 The commands below are for operators, who can revoke anything if a quorum approve.`,
 		Example: `  lantern revoke --policy policy.toml --key example.com/key.pem --compromised example.com/cert.pem
+  lantern revoke --policy policy.toml --compromised example.com
   lantern revoke --policy policy.toml --key example.com/account.key example.com/cert.pem
   lantern revoke --policy policy.toml --webroot /var/www/html stranger.pem`,
 		Args: cobra.ExactArgs(1),
@@ -47,7 +49,7 @@ The commands below are for operators, who can revoke anything if a quorum approv
 	f.addTo(cmd)
 	cmd.Flags().StringVar(&job.Key, "key", "", "the private key `file` of the certificate, or of the account that ordered it")
 	cmd.Flags().BoolVar(&job.Compromised, "compromised", false, "revoke the key too, for ever; --key must be the certificate's")
-	cmd.MarkFlagsOneRequired("key", "standalone", "webroot", "dns-hook")
+	cmd.MarkFlagsOneRequired("key", "standalone", "webroot", "dns-hook", "compromised")
 	cmd.MarkFlagsMutuallyExclusive("key", "standalone", "webroot", "dns-hook")
 	refuseEmpty(cmd)
 	cmd.AddCommand(newDecisionDraftCommand(), newDecisionShowCommand(), newDecisionSignCommand(), newDecisionSubmitCommand())

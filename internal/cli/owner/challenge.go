@@ -8,18 +8,22 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/lantern-trust/lantern/client"
 	"github.com/lantern-trust/lantern/internal/base/tomlfile"
 )
 
+// DefaultDNSWait is the time that records get to reach all name servers, unless the owner says.
+const DefaultDNSWait = 30 * time.Second
+
 // A Challenge says how a site shows control of its names: in one of three ways.
 type Challenge struct {
-	Standalone string            `toml:"standalone,omitempty"` // an address to listen on
-	WebRoot    string            `toml:"webroot,omitempty"`
-	DNSHook    string            `toml:"dns_hook,omitempty"`
-	DNSWait    tomlfile.Duration `toml:"dns_wait,omitempty"`
+	Standalone string             `toml:"standalone,omitempty"` // an address to listen on
+	WebRoot    string             `toml:"webroot,omitempty"`
+	DNSHook    string             `toml:"dns_hook,omitempty"`
+	DNSWait    *tomlfile.Duration `toml:"dns_wait"` // nil for the default
 }
 
 func (c *Challenge) ways() (count int) {
@@ -51,13 +55,29 @@ func (c *Challenge) pin() (err error) {
 	return err
 }
 
+// from returns c with its relative paths starting from a site's directory. A bare
+// program is one in PATH.
+func (c Challenge) from(f *folder) (_ Challenge, err error) {
+	if c.WebRoot != "" {
+		c.WebRoot = f.path(c.WebRoot)
+	}
+	if strings.Contains(c.DNSHook, "/") {
+		c.DNSHook, err = filepath.Abs(f.path(c.DNSHook))
+	}
+	return c, err
+}
+
 // solver returns the means to answer c. Sites with one address share its server.
 func (s *session) solver(c Challenge) (client.Solver, error) {
 	switch {
 	case c.WebRoot != "":
 		return client.WebRoot(c.WebRoot), nil
 	case c.DNSHook != "":
-		return client.DNSHook{Program: c.DNSHook, Propagation: c.DNSWait.Duration, Output: s.printer}, nil
+		wait := min(DefaultDNSWait, s.Policy.Period*3/4) // a lab's requests are too old after a period
+		if c.DNSWait != nil {
+			wait = c.DNSWait.Duration
+		}
+		return client.DNSHook{Program: c.DNSHook, Propagation: wait, Output: s.printer}, nil
 	case s.servers[c.Standalone] == nil:
 		listener, err := net.Listen("tcp", c.Standalone)
 		if err != nil {

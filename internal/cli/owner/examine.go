@@ -17,47 +17,47 @@ func (r *renewer) examine(ctx context.Context, v *visit) (due bool, err error) {
 	if err := v.checkTrusted(); err != nil {
 		return false, err
 	}
+	v.trusted = true
 	unreadable := v.loadSettings()
-	all, err := v.certificates()
-	v.markRevoked(ctx, all)
-	r.markEarly(ctx, all)
+	v.mayBeStale = v.standing() == nil
+	all, err := v.certificates(ctx)
 	if len(all) > 0 {
 		v.result.describe(all[0])
 	}
 	switch {
-	case unreadable != nil || err != nil:
-		return false, errors.Join(unreadable, err)
-	case len(all) == 0 && v.has(certificateFile) && v.pending == nil && v.settings == nil:
-		return false, fmt.Errorf("%s is not a Lantern certificate", v.path(certificateFile))
 	case len(all) > 0 && !all[0].issuedUnder(r.Policy):
 		return false, errors.New("its certificate was issued under another policy: give that one, or run lantern request")
+	case unreadable != nil || err != nil:
+		err = errors.Join(unreadable, err)
+	case v.settings != nil:
+	case len(all) == 0 && v.pending == nil:
+		return false, fmt.Errorf("%s is not a Lantern certificate that verifies", v.path(certificateFile))
+	default: // a site that cannot be renewed is reported now, and not only when it is due
+		err = r.adopt(v.site, all)
 	}
-	// A site that cannot be renewed is reported now, and not only when it is due.
-	if v.settings == nil {
-		if err := r.adopt(v.site, all); err != nil {
-			return false, err
+	if err == nil && v.settings.Certificate != "" {
+		if err = v.follow(ctx, all); r.Force {
+			err = errors.Join(err, errors.New("--force cannot renew it: only its ACME client can"))
 		}
-	}
-	v.reloads = commands(v.settings.Reload, r.Reload)
-	if v.settings.Certificate != "" {
-		return false, v.follow(ctx, all)
-	}
-	newest, err := v.tidy(ctx, all)
-	if err != nil {
 		return false, err
 	}
-	return r.Force || v.pending != nil || newest == nil || newest.revoked ||
-		!time.Now().Before(v.result.Due) || !slices.Equal(newest.Names, v.settings.Names), nil
+	// What is served needs no settings, so it moves on even if they are at fault.
+	if err = errors.Join(err, v.tidy(ctx, all)); err != nil {
+		return false, err
+	}
+	return r.Force || v.pending != nil || len(all) == 0 || !v.usable(all[0], all[0], time.Now()) ||
+		!time.Now().Before(v.result.Due) || !slices.Equal(all[0].Names, v.settings.Names), nil
 }
 
-// loadSettings reads the settings of the site's unfinished request, or else its own.
+// loadSettings reads the site's settings, and those of its unfinished request.
 func (s *site) loadSettings() (err error) {
+	s.recorded, err = load(s.folder, settingsFile, parseSettings)
+	s.settings = s.recorded
 	if err := s.loadPending(); err != nil {
+		s.pending = nil
 		return err
 	}
 	if s.pending == nil || s.pending.Settings == "" {
-		s.settings, err = load(s.folder, settingsFile, parseSettings)
-		s.recorded = s.settings != nil
 		return err
 	}
 	if s.settings, err = parseSettings([]byte(s.pending.Settings)); err != nil {
@@ -68,14 +68,19 @@ func (s *site) loadSettings() (err error) {
 
 // adopt makes settings for a directory that has a certificate or a request, but
 // no record of how it was asked for.
-func (r *renewer) adopt(s *site, all []*kept) error {
+func (r *renewer) adopt(s *site, all []*kept) (err error) {
+	defer func() {
+		if err != nil {
+			s.settings = nil
+		}
+	}()
 	r.mu.Lock()
 	r.adopted = true
 	r.mu.Unlock()
 	if r.ways() == 0 {
 		return fmt.Errorf("it has no %s to say how to answer its challenge: add --standalone, --webroot or --dns-hook", settingsFile)
 	}
-	s.settings = &settings{Challenge: r.Challenge}
+	s.settings = &settings{Challenge: r.Challenge, NewKey: r.NewKey, Reload: r.Reload}
 	if !s.has(accountFile) {
 		if r.Account == "" {
 			return fmt.Errorf("it has no %s: add the --account that it was requested with", accountFile)

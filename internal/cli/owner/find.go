@@ -55,7 +55,7 @@ func (f *finder) search(dir string) (found bool) {
 	f.seen[real] = found
 	for _, e := range entries {
 		path := filepath.Join(dir, e.Name())
-		if strings.HasPrefix(e.Name(), ".") || e.Name() == "lost+found" || isSite && e.Name() == keptDir || e.Type().IsRegular() {
+		if strings.HasPrefix(e.Name(), ".") || e.Name() == "lost+found" || isSite && (e.Name() == keptDir || e.Name() == keysDir) || e.Type().IsRegular() {
 			continue
 		}
 		if info, err := os.Stat(path); err != nil || info.IsDir() {

@@ -23,9 +23,11 @@ const (
 	nextKeyFile  = "next.key" // becomes keyFile when it has its certificate
 	settingsFile = "renewal.toml"
 	pendingFile  = "pending.json"
-	reloadFile   = "reload-due" // empty: the server has yet to hear of a change
+	reloadFile   = "reload-due" // the server has yet to hear of a change
+	reloadedFile = "reloaded"   // the commands that have run since the last change
 
 	keptDir = "certs" // every unexpired certificate, with its key
+	keysDir = "keys"  // every key that the directory has had
 
 	// These are derived from keptDir.
 	certificateFile = "cert.pem"
@@ -37,7 +39,7 @@ const (
 var errBusy = errors.New("another lantern request, install or renew is using it")
 
 // leftover matches the temporary files of writes that were cut off.
-var leftover = regexp.MustCompile(`^\.[\w.-]+\.(pem|key|toml|json)\d+$`)
+var leftover = regexp.MustCompile(`^\.([\w.-]+\.(pem|key|toml|json|revoked)|reloaded)\d+$`)
 
 // A folder is a site's directory, from which other runs are kept out. Two at
 // once could each make a key, or drop the other's request.
@@ -54,11 +56,11 @@ func openFolder(dir string) (*folder, error) {
 		return nil, err
 	}
 	f := &folder{dir: dir, lock: lock}
-	for _, sub := range []string{"", keptDir} {
+	for _, sub := range []string{"", keptDir, keysDir} {
 		files, _ := os.ReadDir(f.path(sub)) // whoever needs it reports the error
 		for _, file := range files {
 			if leftover.MatchString(file.Name()) {
-				_ = f.remove(filepath.Join(sub, file.Name())) // it is only untidy
+				_ = os.RemoveAll(f.path(filepath.Join(sub, file.Name()))) // it is only untidy
 			}
 		}
 	}
@@ -84,7 +86,17 @@ func (f *folder) holds(file string, data []byte) bool {
 	return err == nil && bytes.Equal(old, data)
 }
 
+// same reports whether two paths lead to one file.
+func (f *folder) same(file, other string) bool {
+	a, _ := os.Stat(f.path(file))
+	b, _ := os.Stat(f.path(other))
+	return os.SameFile(a, b)
+}
+
 func (f *folder) remove(file string) error {
+	if err := f.spare(file); err != nil {
+		return err
+	}
 	if err := os.Remove(f.path(file)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -102,6 +114,9 @@ func load[T any](f *folder, file string, parse func([]byte) (*T, error)) (*T, er
 // write replaces a file in one step, so a web server never loads half of it.
 // The new file is on disk, but a power cut before sync may bring the old back.
 func (f *folder) write(file string, data []byte) error {
+	if err := f.spare(file); err != nil {
+		return err
+	}
 	path := f.path(file)
 	return renameio.WriteFile(path, data, 0o644, renameio.WithTempDir(filepath.Dir(path)))
 }
@@ -109,22 +124,39 @@ func (f *folder) write(file string, data []byte) error {
 // writeSecret is write for a file with the certificate's key. Whoever may read
 // key.pem, or with none server.pem, may read it too: that is how an owner lets a server in.
 func (f *folder) writeSecret(file string, data []byte) error {
+	if err := f.spare(file); err != nil {
+		return err
+	}
+	model, err := os.Stat(f.path(keyFile))
+	if err != nil {
+		model, err = os.Stat(f.path(serverFile))
+		if err == nil && model.Mode()&0o004 != 0 { // a public file says nothing of who may have a key
+			if old, _ := os.ReadFile(f.path(serverFile)); !endOfKey.Match(old) {
+				model = nil
+			}
+		}
+	}
+	if err != nil || file == accountFile {
+		model = nil
+	}
+	return f.writeLike(file, data, model, 0o040)
+}
+
+// writeLike writes a file with the owner and group of model, and those of its
+// permissions that are in mask. With no model, the file is ours alone.
+func (f *folder) writeLike(file string, data []byte, model fs.FileInfo, mask fs.FileMode) error {
 	path := f.path(file)
 	out, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithStaticPermissions(0o600))
 	if err != nil {
 		return err
 	}
 	defer func() { _ = out.Cleanup() }()
-	model, err := os.Stat(f.path(keyFile))
-	if err != nil {
-		model, err = os.Stat(f.path(serverFile))
-	}
-	if err == nil && file != accountFile {
+	if model != nil {
 		owner := model.Sys().(*syscall.Stat_t)
-		// Without the right to give the file away, it stays ours alone.
-		if out.Chown(int(owner.Uid), int(owner.Gid)) == nil {
-			_ = out.Chmod(model.Mode()&0o040 | 0o600)
+		if out.Chown(int(owner.Uid), int(owner.Gid)) != nil && model.Mode()&mask&0o004 == 0 {
+			mask = 0 // without the right to give the file away, it stays ours alone
 		}
+		_ = out.Chmod(model.Mode()&mask | 0o600)
 	}
 	if _, err := out.Write(data); err != nil {
 		return err

@@ -50,27 +50,31 @@ func Install(ctx context.Context, job Installation) (path string, err error) {
 		return "", err
 	}
 	defer s.Close()
+	for _, file := range []string{serverFile, standaloneFile, previousFile} {
+		if s.same(wanted.Certificate, file) {
+			return "", fmt.Errorf("%s is one of the files that lantern writes: give the site its own --out", job.Certificate)
+		}
+	}
 	if err := s.takeOver(ctx); err != nil {
 		return "", err
 	}
 	if s.pending != nil {
 		return "", fmt.Errorf("%s has an unfinished lantern request: let it finish, or delete %s", s.dir, pendingFile)
 	}
-	all, err := s.certificates()
+	all, err := s.certificates(ctx)
 	if err != nil {
 		return "", err
 	}
-	s.markRevoked(ctx, all)
 	if all, err = s.takeIn(ctx, all); err != nil {
 		return "", err
 	}
 	if err := s.saveSettings(); err != nil {
 		return "", err
 	}
-	if _, err := s.tidy(ctx, all); err != nil {
+	if err := s.tidy(ctx, all); err != nil {
 		return "", err
 	}
-	if err := s.reload(ctx, s); err != nil {
+	if err := s.reloadAlone(ctx); err != nil {
 		return "", err
 	}
 	return s.path(serverFile), s.checkRenewed(all[0], time.Now())
@@ -94,15 +98,21 @@ func (s *site) takeIn(ctx context.Context, all []*kept) ([]*kept, error) {
 	if compact, _ := cert.WithSignatures(nil); len(all) > 0 && bytes.Equal(compact, all[0].compact) {
 		return all, nil
 	}
-	if s.findKey(cert.PublicKey, s.settings.Key) == nil {
+	key, err := s.readKey(s.settings.Key)
+	if err != nil {
+		return all, err
+	}
+	if !isKey(key, cert.PublicKey) {
 		return all, fmt.Errorf("%s is not for the key in %s, so it is not served", file, s.path(s.settings.Key))
 	}
-	s.newestWindow(ctx) // so that a revocation is known
-	if err := s.revocations.updater.Verify(ctx, der, ""); err != nil {
+	if err := s.verify(ctx, der); err != nil {
 		return all, fmt.Errorf("%s does not verify, so it is not served: %w", file, err)
 	}
 	if len(all) > 0 && newestFirst(&kept{Certificate: cert}, all[0]) >= 0 {
 		return all, fmt.Errorf("%s is no newer than %s, so it is not served", file, s.path(certificateFile))
+	}
+	if _, err := s.saveSigner(key); err != nil {
+		return all, err
 	}
 	k, err := s.keep(der)
 	if err != nil {
@@ -117,6 +127,8 @@ func (s *site) checkRenewed(newest *kept, now time.Time) error {
 	switch {
 	case newest.revoked:
 		why = "it is revoked"
+	case newest.invalid:
+		why = "it does not verify"
 	case !newest.early.IsZero() && !now.Before(newest.early):
 		why = "the operators are going to revoke it"
 	case newest.NotAfter.Sub(now) < overdueLags*newest.lag():
@@ -132,10 +144,10 @@ func (s *site) checkRenewed(newest *kept, now time.Time) error {
 func (v *visit) follow(ctx context.Context, all []*kept) error {
 	before := len(all)
 	all, refused := v.takeIn(ctx, all)
-	newest, err := v.tidy(ctx, all)
-	if newest == nil || err != nil {
+	if err := v.tidy(ctx, all); len(all) == 0 || err != nil {
 		return errors.Join(refused, err)
 	}
+	newest := all[0]
 	if v.result.describe(newest); len(all) > before {
 		v.result.State = Renewed
 	}

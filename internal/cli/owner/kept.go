@@ -3,6 +3,7 @@ package owner
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -21,16 +22,20 @@ import (
 const (
 	compactSuffix    = ".pem"
 	standaloneSuffix = ".standalone.pem"
+	revokedSuffix    = ".revoked" // which no server reads
 )
 
 // A kept certificate is one or two files in keptDir: each form, followed by the key.
+// Once it is known to be revoked it is one file, with no key.
 type kept struct {
 	*mtc.Certificate
 	compact    []byte // DER
 	standalone []byte // DER; nil until it has been fetched
 	key        []byte // PEM; nil if only the owner has it
 	revoked    bool
-	early      time.Time // when the operators want it renewed, if they have asked
+	invalid    bool // it does not verify
+	// If the operators are going to revoke it: when to renew it, and to stop serving it.
+	early, leaveBy time.Time
 }
 
 func parseKept(data []byte) (*kept, error) {
@@ -38,12 +43,35 @@ func parseKept(data []byte) (*kept, error) {
 	if block == nil {
 		return nil, errors.New("no certificate in PEM")
 	}
-	if rest, _ := pem.Decode(key); len(key) > 0 && rest == nil {
-		return nil, errors.New("the key is damaged")
-	}
 	cert, err := mtc.ParseCertificate(block.Bytes)
-	return &kept{Certificate: cert, compact: block.Bytes, key: key}, err
+	if err != nil {
+		return nil, err
+	}
+	if private, err := userfile.PrivateKey(key); len(key) > 0 && (err != nil || !isKey(private, cert.PublicKey)) {
+		return nil, errors.New("the key is damaged, or is not the certificate's")
+	}
+	return &kept{Certificate: cert, compact: block.Bytes, key: key}, nil
 }
+
+// certificateIn returns the Lantern certificate in a file that servers read, or nil.
+func (f *folder) certificateIn(file string) *kept {
+	der, err := userfile.Load(f.path(file), userfile.Certificate)
+	if err != nil {
+		return nil
+	}
+	cert, err := mtc.ParseCertificate(der)
+	if err != nil {
+		return nil
+	}
+	k := &kept{Certificate: cert, standalone: der, key: f.findKey(cert.PublicKey, file)}
+	if k.compact, err = cert.WithSignatures(nil); err != nil {
+		return nil
+	}
+	return k
+}
+
+// is reports whether two are one certificate. k may be nil.
+func (k *kept) is(other *kept) bool { return k != nil && bytes.Equal(k.compact, other.compact) }
 
 func (k *kept) file(suffix string) string {
 	return filepath.Join(keptDir, fmt.Sprintf("%s-%d%s", k.NotBefore.UTC().Format("20060102T150405Z"), k.Index, suffix))
@@ -64,33 +92,36 @@ func encodeCertificate(der []byte) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})
 }
 
-// certificates returns those that the site keeps, newest first. It first takes
-// in what was put in the directory by an earlier release, or by hand.
-func (s *site) certificates() ([]*kept, error) {
+// certificates returns those that the site keeps, newest first, each as far as this
+// run can judge it. A revocation is written down, so that no later run forgets it.
+func (s *site) certificates(ctx context.Context) ([]*kept, error) {
 	all, err := s.readKept()
 	if err != nil {
 		return nil, err
 	}
-	loose := []string{certificateFile}
-	if len(all) == 0 {
-		loose = []string{previousFile, certificateFile}
+	all, err = s.takeLoose(ctx, all)
+	errs := []error{err}
+	for _, k := range all {
+		if s.judge(ctx, k); k.revoked {
+			errs = append(errs, s.setAside(k))
+		}
 	}
-	for _, file := range loose {
-		der, err := userfile.Load(s.path(file), userfile.Certificate)
-		if err != nil {
-			continue
+	s.markEarly(ctx, all)
+	return all, errors.Join(errs...)
+}
+
+// setAside leaves of a revoked certificate only the record that it is.
+func (s *site) setAside(k *kept) error {
+	if record := encodeCertificate(k.compact); !s.holds(k.file(revokedSuffix), record) {
+		if err := errors.Join(s.write(k.file(revokedSuffix), record), s.sync(keptDir)); err != nil {
+			return err
 		}
-		cert, err := mtc.ParseCertificate(der)
-		if err != nil || len(all) > 0 && newestFirst(&kept{Certificate: cert}, all[0]) >= 0 {
-			continue
-		}
-		k, err := s.keep(der)
-		if err != nil {
-			return nil, err
-		}
-		all = slices.Insert(all, 0, k)
 	}
-	return all, nil
+	return s.dropForms(k)
+}
+
+func (s *site) dropForms(k *kept) error {
+	return errors.Join(s.remove(k.file(standaloneSuffix)), s.remove(k.file(compactSuffix)))
 }
 
 func (s *site) readKept() (all []*kept, _ error) {
@@ -100,7 +131,7 @@ func (s *site) readKept() (all []*kept, _ error) {
 	}
 	for _, file := range files {
 		name := filepath.Join(keptDir, file.Name())
-		if !strings.HasSuffix(name, compactSuffix) || strings.HasSuffix(name, standaloneSuffix) {
+		if !strings.HasSuffix(name, compactSuffix) && !strings.HasSuffix(name, revokedSuffix) || strings.HasSuffix(name, standaloneSuffix) {
 			continue
 		}
 		k, err := load(s.folder, name, parseKept)
@@ -108,8 +139,11 @@ func (s *site) readKept() (all []*kept, _ error) {
 			s.printf("Warning: passing over %v", err)
 			continue
 		}
+		if k == nil || slices.ContainsFunc(all, k.is) {
+			continue
+		}
 		// A damaged standalone form is as good as none: it is fetched again.
-		if other, _ := load(s.folder, k.file(standaloneSuffix), parseKept); other != nil && other.Certificate != nil && bytes.Equal(other.key, k.key) {
+		if other, _ := load(s.folder, k.file(standaloneSuffix), parseKept); other != nil && bytes.Equal(other.key, k.key) {
 			k.standalone = other.compact
 		}
 		all = append(all, k)
@@ -129,10 +163,8 @@ func (s *site) keep(der []byte) (*kept, error) {
 		return nil, err
 	}
 	k := &kept{Certificate: cert, compact: der, key: s.keyOf(cert)}
-	if !s.has(keptDir) {
-		if err := errors.Join(os.Mkdir(s.path(keptDir), 0o755), s.sync("")); err != nil {
-			return nil, err
-		}
+	if err := s.makeDir(keptDir); err != nil {
+		return nil, err
 	}
 	if err := s.writeSecret(k.file(compactSuffix), k.withKey(der)); err != nil {
 		return nil, err
@@ -142,7 +174,7 @@ func (s *site) keep(der []byte) (*kept, error) {
 
 // keyOf returns a certificate's key in PEM, if the site has it.
 func (s *site) keyOf(cert *mtc.Certificate) []byte {
-	files := []string{keyFile, nextKeyFile}
+	files := []string{savedKeyFile(cert.PublicKey), keyFile, nextKeyFile, serverFile}
 	if s.settings != nil && s.settings.Key != "" {
 		files = append(files, s.settings.Key)
 	}
@@ -155,7 +187,13 @@ func (s *site) addKeys(all []*kept) error {
 		if len(k.key) > 0 {
 			continue
 		}
-		if k.key = s.keyOf(k.Certificate); k.key == nil {
+		k.key = s.keyOf(k.Certificate)
+		for _, other := range all {
+			if k.key == nil && len(other.key) > 0 && bytes.Equal(other.PublicKey, k.PublicKey) {
+				k.key = other.key
+			}
+		}
+		if k.key == nil || k.revoked {
 			continue
 		}
 		if k.standalone != nil {

@@ -23,16 +23,21 @@ func (s *site) account() (crypto.Signer, error) {
 	return s.ownKey(accountFile, nil)
 }
 
-// subject returns the key to certify, as a SubjectPublicKeyInfo. A change of key
-// that has begun goes on until it has its certificate.
+// subject returns the key to certify, as a SubjectPublicKeyInfo. It saves the private
+// half, since the file that has it may be replaced before the certificate comes.
 func (s *site) subject(change bool) (spki []byte, err error) {
+	if !change || !s.changingKey() { // no later request may have a key that was made for another
+		if err := s.remove(nextKeyFile); err != nil {
+			return nil, err
+		}
+	}
 	var key crypto.Signer
 	switch {
 	case s.settings.PublicKey != "":
 		return base64.StdEncoding.DecodeString(s.settings.PublicKey)
 	case s.settings.Key != "":
 		key, err = s.readKey(s.settings.Key)
-	case s.has(nextKeyFile) || change && s.has(keyFile):
+	case change:
 		old, _ := s.readKey(keyFile) // only its kind matters
 		key, err = s.ownKey(nextKeyFile, old)
 	default:
@@ -41,7 +46,12 @@ func (s *site) subject(change bool) (spki []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	return userfile.SPKI(key)
+	return s.saveSigner(key)
+}
+
+// changingKey reports whether the unfinished request is for a new key.
+func (s *site) changingKey() bool {
+	return s.pending != nil && s.findKey(s.pending.request.Key, nextKeyFile) != nil
 }
 
 func (f *folder) readKey(file string) (crypto.Signer, error) {

@@ -7,6 +7,10 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
+// leavePeriods is how long before a planned revocation its certificates go out of service,
+// even for a successor that is under a day old: two gaps of the timer.
+const leavePeriods = 8
+
 // A notice is the operators' request for early renewal, which a run fetches once.
 type notice struct {
 	once     sync.Once
@@ -14,17 +18,19 @@ type notice struct {
 }
 
 // markEarly notes which of a site's certificates the operators want renewed early.
-func (r *renewer) markEarly(ctx context.Context, all []*kept) {
+func (s *session) markEarly(ctx context.Context, all []*kept) {
 	for _, k := range all {
-		if !k.issuedUnder(r.Policy) {
+		if !k.issuedUnder(s.Policy) {
 			continue
 		}
-		r.notice.once.Do(func() {
+		s.notice.once.Do(func() {
 			var err error
-			if r.notice.decision, err = r.session.client.Notice(ctx); err != nil && ctx.Err() == nil {
-				r.session.printf("Warning: cannot tell whether the operators ask for early renewal: %v", err)
+			if s.notice.decision, err = s.client.Notice(ctx); err != nil && ctx.Err() == nil {
+				s.printf("Warning: cannot tell whether the operators ask for early renewal: %v", err)
 			}
 		})
-		k.early, _ = r.notice.decision.RenewAt(k.Index)
+		if at, named := s.notice.decision.RenewAt(k.Index); named {
+			k.early, k.leaveBy = at, s.notice.decision.RevokeFrom(s.Policy).Add(-leavePeriods*s.Policy.Period)
+		}
 	}
 }

@@ -5,6 +5,9 @@
 // Wherever a run is cut off, the next finishes its work. A request and its key
 // are on disk before the request is sent. A certificate is kept, with its key,
 // by one rename, and every file that servers read is derived from those kept.
+//
+// Each rule has one place. toServe alone chooses what server.pem has, spare keeps every
+// private key, and alarm judges a site by what it serves, however its run went.
 package owner
 
 import (
@@ -35,10 +38,11 @@ type session struct {
 	client      *client.Client
 	builder     *mtctls.Builder
 	revocations revocations
+	notice      notice
 	// restUntil is when, in Unix nanoseconds, the builder may be used again.
 	restUntil atomic.Int64
-	// abandoning keeps two DNS hooks from running at once.
-	abandoning sync.Mutex
+	// reloading has a *sync.Mutex for each reload command, held while it runs.
+	reloading sync.Map
 	// servers answer http-01, by address. They are started one at a time.
 	servers map[string]*http.Server
 }
@@ -52,6 +56,7 @@ func newSession(o Options) (*session, error) {
 		return nil, err
 	}
 	s := &session{Options: o, builder: builder, printer: newPrinter(o.Progress), servers: make(map[string]*http.Server)}
+	s.connect(nil)
 	s.revocations.updater, err = mtctls.NewUpdater(o.Policy, mtctls.Options{HTTP: o.Client.HTTP})
 	return s, err
 }

@@ -66,7 +66,7 @@ func (s *site) loadPending() (err error) {
 // made for it, so it must come before anyone hears of the request.
 func (s *site) savePending(p *pending) error {
 	s.pending = p
-	if !s.recorded {
+	if s.settings != s.recorded {
 		settings, err := s.settings.marshal()
 		if err != nil {
 			return err

@@ -2,145 +2,134 @@ package owner
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"os"
 	"slices"
 	"time"
 
-	"github.com/lantern-trust/lantern/mtc"
-	"github.com/lantern-trust/lantern/mtctls"
+	"github.com/lantern-trust/lantern/internal/base/userfile"
 )
 
 // publish brings the files that servers read into line with the certificates
-// that the site keeps, which are newest first, and drops those that have
-// expired or been revoked. It touches nothing that is right already.
-func (s *site) publish(all []*kept, now time.Time) error {
-	newest, live := all[0], all[:1:1]
-	var over []*kept
-	for _, k := range all[1:] {
-		if now.Before(k.NotAfter) && !k.revoked {
-			live = append(live, k)
-		} else {
-			over = append(over, k)
+// that the site keeps, which are newest first, and drops those that it has no more
+// use for. It touches nothing that is right already.
+func (s *site) publish(ctx context.Context, all []*kept) error {
+	served := s.certificateIn(serverFile)
+	i := slices.IndexFunc(all, served.is)
+	if i >= 0 {
+		served = all[i]
+	} else if served != nil {
+		s.judge(ctx, served)
+	}
+	now := time.Now()
+	if k := s.toServe(all, served, now); k != nil && slices.Contains(all, k) {
+		if name, lacks := lacking(k.Certificate, s.names(all)); lacks && covers(all[0].Certificate, s.names(all)) {
+			s.once("Note: %s will have %s once clients have heard of the new certificate, in about a day.", s.path(serverFile), name)
 		}
-	}
-	if err := s.dropRevokedPrevious(over); err != nil {
-		return err
-	}
-	for _, k := range over {
-		if err := errors.Join(s.remove(k.file(standaloneSuffix)), s.remove(k.file(compactSuffix))); err != nil {
+		if err := s.derive(serverFile, k.form(now), s.writeSecret); err != nil {
 			return err
 		}
-	}
-	if s.findKey(newest.PublicKey, nextKeyFile) != nil {
-		if err := os.Rename(s.path(nextKeyFile), s.path(keyFile)); err != nil {
-			return err
-		}
+		served = k
 	}
 
-	type derived struct {
-		file  string
-		data  []byte
-		write func(string, []byte) error
-	}
-	files := []derived{{serverFile, s.toServe(live, now), s.writeSecret}}
-	if len(live) > 1 {
-		files = append(files, derived{previousFile, encodeCertificate(previous(live, now).compact), s.write})
-	}
-	if newest.standalone != nil {
-		files = append(files, derived{standaloneFile, encodeCertificate(newest.standalone), s.write})
-	} else if err := s.dropStandaloneUnlessLike(live); err != nil {
+	usable := only(all, func(k *kept) bool { return s.usable(k, all[0], now) })
+	current := s.current(all, usable)
+	if err := errors.Join(s.publishPrevious(all, usable, current, now), s.publishCurrent(current, usable)); err != nil {
 		return err
 	}
-	files = append(files, derived{certificateFile, encodeCertificate(newest.compact), s.write})
-	for _, d := range files {
-		if s.holds(d.file, d.data) {
+	loaded := s.certificateIn(reloadFile)
+	for _, k := range all[1:] {
+		// A run that reaches no operator must still know if a server's certificate is revoked.
+		if now.Before(k.NotAfter) && !k.revoked || k.revoked && (served.is(k) || loaded.is(k)) {
 			continue
 		}
-		if err := s.oweReload(); err != nil {
-			return err
-		}
-		if err := d.write(d.file, d.data); err != nil {
+		if err := errors.Join(s.dropForms(k), s.remove(k.file(revokedSuffix))); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// dropRevokedPrevious removes previous.pem if it is a revoked one of these certificates.
-func (s *site) dropRevokedPrevious(over []*kept) error {
-	if !slices.ContainsFunc(over, func(k *kept) bool { return k.revoked && s.holds(previousFile, encodeCertificate(k.compact)) }) {
+// derive writes one of the files that servers read, if that changes it. For nil it removes the file.
+func (s *site) derive(file string, data []byte, write func(string, []byte) error) error {
+	if data == nil && !s.has(file) || data != nil && s.holds(file, data) || s.isTheirs(file) {
 		return nil
 	}
-	return errors.Join(s.oweReload(), s.remove(previousFile))
-}
-
-// dropStandaloneUnlessLike removes standalone.pem unless it is a live
-// certificate for the newest one's key, which a server may go on using.
-func (s *site) dropStandaloneUnlessLike(live []*kept) error {
-	for _, k := range live {
-		if k.standalone != nil && bytes.Equal(k.PublicKey, live[0].PublicKey) && s.holds(standaloneFile, encodeCertificate(k.standalone)) {
-			return nil
-		}
+	if err := s.oweReload(); err != nil {
+		return err
 	}
-	return s.remove(standaloneFile)
+	if data == nil {
+		return s.remove(file)
+	}
+	return write(file, data)
 }
 
-// lag is how far behind a client may be. For a certificate of 14 days it is what
-// a Go server allows, and for a lab's it is in proportion.
-func (k *kept) lag() time.Duration {
-	return time.Duration(float64(mtctls.DefaultLag) * k.NotAfter.Sub(k.NotBefore).Hours() / (14 * 24))
+// isTheirs reports whether a file is another program's, or has yet to be verified.
+func (s *site) isTheirs(file string) bool {
+	standing := s.standing()
+	return file == certificateFile && (s.unverified || standing != nil && standing.Certificate != "" && s.same(file, standing.Certificate))
 }
 
-func (k *kept) widelyKnown(now time.Time) bool { return now.Sub(k.NotBefore) >= k.lag() }
-
-func (k *kept) nearlyOver(now time.Time) bool { return k.NotAfter.Sub(now) < k.lag() }
-
-// previous returns the older certificate that clients who are behind can check.
-// That is not the last but one, if a site was renewed twice in a day.
-func previous(live []*kept, now time.Time) *kept {
-	for _, k := range live[1:] {
-		if k.widelyKnown(now) {
+// current returns the certificate for cert.pem: the newest, or if that is of no use,
+// one that goes with the same key.pem.
+func (s *site) current(all, usable []*kept) *kept {
+	for _, k := range usable {
+		if k == all[0] || covers(k.Certificate, s.names(all)) && (bytes.Equal(k.PublicKey, all[0].PublicKey) || !s.has(keyFile)) {
 			return k
 		}
 	}
-	return live[len(live)-1]
+	return all[0]
 }
 
-// toServe returns the certificate and key for a server that cannot choose for
-// each client: the newest compact form that nearly all clients can check. Failing
-// that it is the one that most can, which is the oldest, in the standalone form,
-// which needs no recent batch. Any other is better than one that is revoked.
-func (s *site) toServe(live []*kept, now time.Time) []byte {
-	newest, oldest := live[0], live[0]
-	needed := newest.Names
-	if s.settings.Certificate != "" {
-		needed = s.settings.Names // a name that the owner did not ask for hurries nothing
+// publishCurrent writes cert.pem and standalone.pem, and key.pem if its change has brought k.
+func (s *site) publishCurrent(k *kept, usable []*kept) error {
+	contents := map[string][]byte{certificateFile: encodeCertificate(k.compact), keyFile: s.findKey(k.PublicKey, nextKeyFile)}
+	if k.standalone != nil {
+		contents[standaloneFile] = encodeCertificate(k.standalone)
+	} else if old := s.certificateIn(standaloneFile); old != nil && bytes.Equal(old.PublicKey, k.PublicKey) &&
+		(old.is(k) || slices.ContainsFunc(usable, old.is)) { // a server may go on using it
+		contents[standaloneFile] = encodeCertificate(old.standalone)
 	}
-	for _, k := range live {
-		_, lacksName := lacking(k.Certificate, needed)
-		// Where the owner holds the key, the server has only the newest.
-		hasKey := len(k.key) > 0 && len(newest.key) > 0 || len(k.key) == len(newest.key) && bytes.Equal(k.PublicKey, newest.PublicKey)
-		standsIn := k != newest && !lacksName && hasKey && k.issuedUnder(s.Policy)
-		fit := !k.revoked && (k == newest || standsIn && !k.nearlyOver(now))
-		if newest.revoked && standsIn || fit && k.widelyKnown(now) {
-			return k.withKey(k.compact)
-		} else if fit {
-			oldest = k
-		}
+	if contents[keyFile] == nil {
+		return errors.Join(s.derive(standaloneFile, contents[standaloneFile], s.write), s.derive(certificateFile, contents[certificateFile], s.write))
 	}
-	if oldest.standalone != nil {
-		return oldest.withKey(oldest.standalone)
+	if err := s.oweReload(); err != nil {
+		return err
 	}
-	return oldest.withKey(oldest.compact)
+	if err := s.writeTogether(contents); err != nil {
+		return err
+	}
+	return s.remove(nextKeyFile)
 }
 
-// lacking returns one of the names that is not in a certificate, if any is not.
-func lacking(cert *mtc.Certificate, names []string) (string, bool) {
-	for _, name := range names {
-		if !slices.Contains(cert.Names, name) {
-			return name, true
+// publishPrevious writes the older certificate that clients who are behind can check.
+// That is not the last but one, if a site was renewed twice in a day.
+func (s *site) publishPrevious(all, usable []*kept, current *kept, now time.Time) error {
+	older := only(usable, func(k *kept) bool { return newestFirst(k, current) > 0 })
+	if len(older) > 0 {
+		i := slices.IndexFunc(older, func(k *kept) bool { return k.widelyKnown(now) })
+		if i < 0 {
+			i = len(older) - 1
+		}
+		return s.derive(previousFile, encodeCertificate(older[i].compact), s.write)
+	}
+	if old := s.certificateIn(previousFile); slices.ContainsFunc(all, func(k *kept) bool { return k.revoked && old.is(k) }) {
+		return s.derive(previousFile, nil, nil)
+	}
+	if old, _ := os.ReadFile(s.path(previousFile)); endOfKey.Match(old) { // as earlier releases copied it
+		return s.derive(previousFile, certificatesOf(old), s.write)
+	}
+	return nil
+}
+
+// certificatesOf returns a file's certificates in PEM, without the key that it may have too.
+func certificatesOf(data []byte) (text []byte) {
+	blocks, _ := userfile.Blocks(data, "CERTIFICATE")
+	for _, block := range blocks {
+		if _, err := userfile.PrivateKey(block.Bytes); err != nil { // DER does not say what it is
+			text = append(text, encodeCertificate(block.Bytes)...)
 		}
 	}
-	return "", false
+	return text
 }

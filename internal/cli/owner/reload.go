@@ -9,69 +9,163 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
+	"sync"
 	"time"
 )
 
-const reloadTimeout = 10 * time.Minute
+const (
+	reloadTimeout = 10 * time.Minute
+	// reloadHeadStart is how long a command has to itself, before the next is started as well.
+	reloadHeadStart = 2 * time.Second
+)
 
 // oweReload notes, before a file changes, that the server must be told. The note
-// outlasts a crash and a command that fails, and the next run then acts on it.
+// outlasts a crash and a command that fails, and the next run then acts on it. It is
+// written even with no command, since another run may have one. Where there may be
+// one, it has the certificate that the server is left with until that succeeds.
 func (s *site) oweReload() error {
-	if len(s.reloads) == 0 || s.has(reloadFile) {
+	s.noting.Lock()
+	defer s.noting.Unlock()
+	s.changes++
+	if s.has(reloadFile) {
 		return nil
 	}
-	return errors.Join(os.WriteFile(s.path(reloadFile), nil, 0o644), s.sync(""))
+	var loaded []byte
+	if served := s.certificateIn(serverFile); served != nil && (len(s.reloads()) > 0 || s.standing() == nil) {
+		loaded = encodeCertificate(served.compact)
+	}
+	return errors.Join(os.WriteFile(s.path(reloadFile), loaded, 0o644), s.sync(""))
 }
 
-// reload runs each command that some of the sites are owed, once for them all,
-// with their directories on its standard input. It does so even after ctx has
-// ended, since the files have changed.
-func (s *session) reload(ctx context.Context, sites ...*site) error {
-	owed := make(map[string][]*site)
-	sites = slices.DeleteFunc(slices.Clone(sites), func(site *site) bool { return !site.has(reloadFile) })
-	for _, site := range sites {
-		for _, command := range site.reloads {
-			owed[command] = append(owed[command], site)
+// reloads returns the commands that follow a change.
+func (s *site) reloads() []string {
+	all := []string{s.runsReload}
+	if standing := s.standing(); standing != nil {
+		all = append(all, standing.Reload)
+	}
+	return slices.DeleteFunc(slices.Compact(all), func(command string) bool { return command == "" })
+}
+
+// A debt is the commands that have not succeeded since a site's files last changed.
+type debt struct {
+	*site
+	commands []string
+	paid     string // the lines of reloadedFile that still hold
+	asOf     int    // the site's changes
+}
+
+func (s *site) debt() debt {
+	s.noting.Lock()
+	defer s.noting.Unlock()
+	d := debt{site: s, commands: s.reloads(), asOf: s.changes}
+	if s.has(reloadFile) {
+		return d
+	}
+	paid, err := os.ReadFile(s.path(reloadedFile))
+	d.paid = string(paid)
+	d.commands = only(d.commands, func(command string) bool {
+		return err == nil && !slices.Contains(strings.Split(d.paid, "\n"), strconv.Quote(command))
+	})
+	return d
+}
+
+// settle notes that the commands have succeeded, unless the files have changed again.
+func (d debt) settle() error {
+	d.noting.Lock()
+	defer d.noting.Unlock()
+	if d.changes != d.asOf {
+		return nil
+	}
+	for _, command := range d.commands {
+		d.paid += strconv.Quote(command) + "\n"
+	}
+	if err := errors.Join(d.writeLike(reloadedFile, []byte(d.paid), nil, 0), d.sync("")); err != nil {
+		return err
+	}
+	return d.remove(reloadFile)
+}
+
+// reload runs each command of some debts, once for them all, with their directories on
+// its standard input. It tells done of each debt as soon as its own commands have
+// ended. It does all this even after ctx has ended, since the files have changed.
+func (s *session) reload(ctx context.Context, debts []debt, done func(d debt, ok bool)) error {
+	owed, waiting := make(map[string][]int), make([]int, len(debts))
+	for i, d := range debts {
+		for _, command := range d.commands {
+			owed[command] = append(owed[command], i)
+		}
+		if waiting[i] = len(d.commands); waiting[i] == 0 {
+			done(d, true)
 		}
 	}
+	var mu sync.Mutex // held for waiting, failed and errs
 	var errs []error
-	failed := make(map[string]bool)
+	failed := make([]bool, len(debts))
+	ended := func(command string, err error) {
+		mu.Lock()
+		defer mu.Unlock()
+		if err != nil {
+			errs = append(errs, fmt.Errorf("the reload command %q: %w; the next renew runs it again", command, err))
+		}
+		for _, i := range owed[command] {
+			failed[i] = failed[i] || err != nil
+			if waiting[i]--; waiting[i] > 0 {
+				continue
+			}
+			if !failed[i] {
+				errs = append(errs, debts[i].settle())
+			}
+			done(debts[i], !failed[i])
+		}
+	}
+	var running sync.WaitGroup
 	for _, command := range slices.Sorted(maps.Keys(owed)) {
-		if err := s.runReload(context.WithoutCancel(ctx), command, owed[command]); err != nil {
-			errs, failed[command] = append(errs, fmt.Errorf("the reload command %q: %w; the next renew runs it again", command, err)), true
+		var dirs []string
+		for _, i := range owed[command] {
+			dirs = append(dirs, debts[i].dir)
+		}
+		over := make(chan struct{})
+		running.Go(func() {
+			defer close(over)
+			ended(command, s.runReload(context.WithoutCancel(ctx), command, dirs))
+		})
+		select {
+		case <-over:
+		case <-time.After(reloadHeadStart):
 		}
 	}
-	for _, site := range sites {
-		if len(site.reloads) > 0 && !slices.ContainsFunc(site.reloads, func(command string) bool { return failed[command] }) {
-			errs = append(errs, site.remove(reloadFile))
-		}
-	}
+	running.Wait()
 	return errors.Join(errs...)
 }
 
-func (s *session) runReload(ctx context.Context, command string, sites []*site) error {
-	var dirs strings.Builder
-	for _, site := range sites {
-		dir, err := filepath.Abs(site.dir)
+// reloadAlone is reload for a run's one site.
+func (s *site) reloadAlone(ctx context.Context) error {
+	return s.reload(ctx, []debt{s.debt()}, func(debt, bool) {})
+}
+
+func (s *session) runReload(ctx context.Context, command string, dirs []string) error {
+	var input strings.Builder
+	for _, dir := range dirs {
+		dir, err := filepath.Abs(dir)
 		if err != nil {
 			return err
 		}
-		dirs.WriteString(dir + "\n")
+		input.WriteString(dir + "\n")
 	}
+	running, _ := s.reloading.LoadOrStore(command, new(sync.Mutex))
+	running.(*sync.Mutex).Lock()
+	defer running.(*sync.Mutex).Unlock()
 	ctx, cancel := context.WithTimeout(ctx, reloadTimeout)
 	defer cancel()
 	s.printf("Running %s", command)
 	cmd := exec.CommandContext(ctx, "/bin/sh", "-c", command)
 	cmd.Dir = "/" // as under a timer, so that a relative path fails while the owner is watching
-	cmd.Stdin, cmd.Stdout, cmd.Stderr = strings.NewReader(dirs.String()), s.printer, s.printer
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = strings.NewReader(input.String()), s.printer, s.printer
 	cmd.WaitDelay = time.Second // a server that it starts may keep the output open
 	if err := cmd.Run(); !errors.Is(err, exec.ErrWaitDelay) {
 		return err
 	}
 	return nil
-}
-
-func commands(all ...string) []string {
-	return slices.DeleteFunc(slices.Compact(all), func(command string) bool { return command == "" })
 }

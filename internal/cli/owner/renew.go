@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -18,6 +17,8 @@ import (
 const (
 	parallelSites = 16  // that are read or written at once, so that they share syncs
 	spareFiles    = 512 // that locks must leave for sockets, hooks and writing
+	// runPeriods bounds a run. A request has two chances, and the timer's gap is four.
+	runPeriods = 3
 )
 
 // A Renewal renews what is due in and below some directories.
@@ -26,6 +27,8 @@ type Renewal struct {
 	Dirs   []string
 	Force  bool // renews what is not due as well
 	NewKey bool // changes the key of each site that is renewed
+	// Unbounded lets it go on until ctx ends, and not only for three periods.
+	Unbounded bool
 	// Reload is run after any site has changed, beside the sites' own commands.
 	Reload string
 	// Challenge and the files are for directories that record no settings. They
@@ -33,7 +36,7 @@ type Renewal struct {
 	Challenge
 	Account, Key, CSR string
 
-	// Report is given each site's result as soon as it has one, one at a time.
+	// Report is given each site's result once the site has been reloaded, one at a time.
 	Report func(Result)
 }
 
@@ -45,20 +48,26 @@ type renewer struct {
 	*Renewal
 	session *session
 	tally   *tally
-	notice  notice
 	csrKey  []byte // the public key of CSR
 
-	mu      sync.Mutex // held for the rest, the session's solvers, and Report
-	locks   int        // that may yet be held
-	visits  []*visit   // that still hold their locks
-	adopted bool       // some site recorded no settings
+	reloads sync.WaitGroup
+	leaving chan struct{} // holds a token for each site that is being judged
+
+	mu         sync.Mutex // held for the rest, the session's solvers, and Report
+	locks      int        // that may yet be held
+	visits     []*visit   // that hold their locks beyond the first look
+	adopted    bool       // some site recorded no settings
+	reloadErrs []error
 }
 
 // A visit is a site that has work in this run: an order, or only a reload.
 type visit struct {
 	*site
-	order  *client.Order
-	result Result
+	order   *client.Order
+	result  Result
+	trusted bool           // so its commands may be run
+	err     error          // of the whole visit
+	earlier sync.WaitGroup // the reload for what changed before its order
 }
 
 // Renew sends the requests of all sites that are due together, so that they
@@ -69,8 +78,17 @@ func Renew(ctx context.Context, renewal Renewal) error {
 	if err != nil {
 		return err
 	}
-	defer r.close()
-	dirs := findSites(r.Dirs, func(dir string, err error) { r.report(Result{Dir: dir}, err) })
+	defer r.session.Close()
+	if !r.Unbounded {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, max(runPeriods*r.Policy.Period, time.Minute))
+		defer cancel()
+	}
+	dirs := findSites(r.Dirs, func(dir string, err error) {
+		v := r.newVisit(dir)
+		v.err = err
+		r.leave(ctx, v)
+	})
 	stop := r.tally.show(len(dirs))
 	var group errgroup.Group
 	group.SetLimit(parallelSites)
@@ -82,25 +100,19 @@ func Renew(ctx context.Context, renewal Renewal) error {
 		r.session.printf("Note: every site has its own %s, so none needed --standalone, --webroot, --dns-hook, --account, --key or --csr.", settingsFile)
 	}
 
-	err = r.reload(ctx) // what has changed already should not wait for the batch
-	r.visits = slices.DeleteFunc(r.visits, (*visit).leaveIfIdle)
-	if len(r.visits) > 0 {
-		orders := make([]client.Order, len(r.visits))
-		for i, v := range r.visits {
-			orders[i] = *v.order
-		}
-		r.session.client.ObtainAll(ctx, orders, func(i int, der []byte, err error) { r.conclude(ctx, r.visits[i], der, err) })
-		err = errors.Join(err, r.reload(ctx))
-	}
+	ordered := only(r.visits, func(v *visit) bool { return v.order != nil })
+	r.reload(ctx, r.visits, false) // what has changed already should not wait for the batch
+	r.obtain(ctx, ordered)
+	r.reloads.Wait()
 	stop()
-	if err != nil {
+	if err := errors.Join(r.reloadErrs...); err != nil {
 		return ReloadError{err}
 	}
 	return nil
 }
 
 func newRenewer(renewal Renewal) (r *renewer, err error) {
-	r = &renewer{Renewal: &renewal}
+	r = &renewer{Renewal: &renewal, leaving: make(chan struct{}, parallelSites)}
 	if r.ways() > 0 {
 		if err := r.pin(); err != nil {
 			return nil, err
@@ -133,49 +145,36 @@ func newRenewer(renewal Renewal) (r *renewer, err error) {
 	return r, nil
 }
 
-func (r *renewer) close() {
-	for _, v := range r.visits {
-		_ = v.Close() // only a lock
-	}
-	_ = r.session.Close()
+func (r *renewer) newVisit(dir string) *visit {
+	s := &site{session: r.session, folder: &folder{dir: dir}, runsReload: r.Reload, say: func(string, ...any) {}}
+	return &visit{site: s, result: Result{Dir: dir, State: NotDue}}
 }
 
-func (v *visit) leaveIfIdle() bool {
-	if v.order == nil {
-		_ = v.Close() // only a lock
-	}
-	return v.order == nil
-}
-
-// visit tidies a site, and then either reports it or makes its order.
+// visit tidies a site, and then either leaves it or holds it for its order and its reload.
 func (r *renewer) visit(ctx context.Context, dir string) {
 	defer r.tally.visited.Add(1)
-	v := &visit{site: &site{session: r.session, say: func(string, ...any) {}}, result: Result{Dir: dir, State: NotDue}}
-	err := ctx.Err()
-	if err == nil {
-		v.folder, err = openFolder(dir)
-	}
-	if err != nil {
-		r.report(v.result, err)
+	v := r.newVisit(dir)
+	f, err := openFolder(dir)
+	if v.err = err; err != nil {
+		r.leave(ctx, v)
 		return
 	}
+	v.folder = f
 	due, err := r.examine(ctx, v)
-	held := (due || v.has(reloadFile)) && r.hold(v)
+	owed := v.trusted && len(v.debt().commands) > 0
+	held := (due || owed) && r.hold(v)
 	switch {
 	case due && held:
 		err = r.order(ctx, v)
-	case due:
-		err = errors.New("more sites are due than this process may have open files: raise the limit, or run again")
+	case (due || owed) && !held:
+		err = errors.Join(err, errors.New("more sites have work than this process may have open files: raise the limit, or run again"))
 	}
-	if !held {
-		_ = v.Close() // only a lock
-	}
-	if v.order == nil {
-		r.report(v.result, err)
+	if v.err = err; !held {
+		r.leave(ctx, v)
 	}
 }
 
-// hold keeps a site locked for the rest of the run, if there is a file to spare.
+// hold keeps a site locked beyond the first look, if there is a file to spare.
 func (r *renewer) hold(v *visit) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -186,19 +185,40 @@ func (r *renewer) hold(v *visit) bool {
 	return true
 }
 
+// order makes a site's order. The flags of an interrupted request that cannot make
+// one give way to the settings that have worked.
 func (r *renewer) order(ctx context.Context, v *visit) error {
+	err := r.makeOrder(v)
+	if err == nil || v.recorded == nil || v.settings == v.recorded {
+		return err
+	}
+	r.session.printf("Warning: %s: dropping an unfinished lantern request, and going on as %s says: %v", v.dir, settingsFile, err)
+	if err := v.forget(); err != nil {
+		return err
+	}
+	if due, err := r.examine(ctx, v); !due {
+		return err
+	}
+	return r.makeOrder(v)
+}
+
+func (r *renewer) makeOrder(v *visit) error {
 	wanted := *v.settings
 	wanted.NewKey = wanted.NewKey || r.NewKey
 	if err := wanted.check(); err != nil {
 		return err
 	}
+	challenge, err := wanted.from(v.folder)
+	if err != nil {
+		return err
+	}
 	r.mu.Lock()
-	solver, err := r.session.solver(wanted.Challenge)
+	solver, err := r.session.solver(challenge)
 	r.mu.Unlock()
 	if err != nil {
 		return err
 	}
-	order, err := v.site.order(ctx, solver, wanted.NewKey && v.has(certificateFile), true)
+	order, err := v.site.order(solver, wanted.NewKey || v.changingKey(), true)
 	if err != nil {
 		return err
 	}
@@ -207,32 +227,30 @@ func (r *renewer) order(ctx context.Context, v *visit) error {
 	return nil
 }
 
-func (r *renewer) conclude(ctx context.Context, v *visit, der []byte, err error) {
-	defer r.tally.ended.Add(1)
-	k, err := v.conclude(ctx, der, err)
-	if k != nil {
-		v.result.describe(k)
+// obtain sees the sites' orders through, and reloads each site soon after its own has ended.
+func (r *renewer) obtain(ctx context.Context, visits []*visit) {
+	ended, orders := make(chan *visit, len(visits)), make([]client.Order, len(visits))
+	end := func(v *visit, err error) {
+		v.err = err
+		r.tally.ended.Add(1)
+		ended <- v
 	}
-	v.result.State = Renewed
-	r.report(v.result, err)
-}
-
-func (r *renewer) reload(ctx context.Context) error {
-	sites := make([]*site, len(r.visits))
-	for i, v := range r.visits {
-		sites[i] = v.site
+	for i, v := range visits {
+		orders[i] = *v.order
+		orders[i].Issued = func(der []byte) {
+			k, err := v.accept(ctx, der)
+			if v.result.State = Renewed; k != nil {
+				v.result.describe(k)
+			}
+			end(v, err)
+		}
 	}
-	return r.session.reload(ctx, sites...)
-}
-
-func (r *renewer) report(result Result, err error) {
-	if errors.Is(err, errBusy) {
-		result.State = Busy
-	} else if err != nil {
-		result.State, result.Error = Failed, err.Error()
-		result.Urgent = result.Revoked || !result.NotAfter.IsZero() && time.Now().After(result.urgentFrom)
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.Report(result)
+	r.reloads.Go(func() { r.reloadInGroups(ctx, ended, len(visits)) })
+	r.session.client.ObtainAll(ctx, orders, func(i int, der []byte, err error) {
+		if der == nil {
+			end(visits[i], visits[i].fail(ctx, err))
+		} else {
+			visits[i].warnLeftUp(err)
+		}
+	})
 }

@@ -189,6 +189,10 @@ func TestRenewsWhatIsDue(t *testing.T) {
 		edited := fmt.Sprintf("\ufeff# ours\r\nnames = ['WWW.a.test', 'a.test']\r\nwebroot = %q\r\n", w.root)
 		put(edited, dir, settingsFile)
 		time.Sleep(2 * day)
+		if w.renew(Renewal{}, dir); len(certificateIn(dir, certificateFile).Names) != 2 || len(w.served(dir).Names) != 1 {
+			w.Error("it was not renewed, or the name that works has a certificate that no browser knows")
+		}
+		time.Sleep(day + day/10)
 		w.renew(Renewal{}, dir)
 		if names := w.served(dir).Names; len(names) != 2 || snapshot(dir)[settingsFile] != edited {
 			w.Errorf("server.pem has %v, or the settings were written again", names)

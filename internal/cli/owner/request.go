@@ -59,7 +59,7 @@ func Run(ctx context.Context, job Job) (path string, err error) {
 	if err := s.obtain(ctx, solver, !job.New); err != nil {
 		return "", err
 	}
-	if err := s.reload(ctx, s); err != nil {
+	if err := s.reloadAlone(ctx); err != nil {
 		return "", fmt.Errorf("the certificate is in %s, but %w", s.dir, err)
 	}
 	return s.path(certificateFile), nil
@@ -74,23 +74,34 @@ func (s *session) openSite(dir string, wanted *settings) (*site, error) {
 	if errors.Is(err, errBusy) {
 		return nil, fmt.Errorf("%s: %w: wait for it, stop it, or give this one its own --out", dir, err)
 	}
-	return &site{session: s, folder: f, settings: wanted, reloads: commands(wanted.Reload), say: s.printf}, err
+	return &site{session: s, folder: f, settings: wanted, say: s.printf}, err
 }
 
 // takeOver makes safe what the directory has, before the request changes it.
 func (s *site) takeOver(ctx context.Context) error {
-	all, err := s.certificates()
+	for _, given := range []string{s.settings.Key, s.settings.Account} {
+		if given == "" {
+			continue
+		}
+		for _, file := range []string{certificateFile, standaloneFile, previousFile, nextKeyFile} {
+			if s.same(given, file) && !s.same(file, s.settings.Certificate) {
+				return fmt.Errorf("%s is going to be replaced, and renewals must read the key again: copy it to another file", given)
+			}
+		}
+	}
+	s.recorded, _ = load(s.folder, settingsFile, parseSettings) // if it is damaged, it is going to be replaced
+	if s.recorded != nil && s.recorded.Reload != "" && s.settings.Reload == "" {
+		s.printf("Note: without --reload, renewals will no longer run %q.", s.recorded.Reload)
+	}
+	all, err := s.certificates(ctx) // which also shows if the key must change
 	if err != nil {
 		return err
 	}
-	s.markRevoked(ctx, all)                                                              // which shows if the key must change
-	if other, err := os.ReadFile(s.path(certificateFile)); len(all) == 0 && err == nil { // another CA's
-		if err := s.write(previousFile, other); err != nil {
+	if other, _ := os.ReadFile(s.path(certificateFile)); len(all) == 0 && certificatesOf(other) != nil && !s.isTheirs(certificateFile) {
+		if err := s.write(previousFile, certificatesOf(other)); err != nil {
 			return err
 		}
-	}
-	if old, _ := load(s.folder, settingsFile, parseSettings); old != nil && old.Reload != "" && s.settings.Reload == "" {
-		s.printf("Note: without --reload, renewals will no longer run %q.", old.Reload)
+		s.printf("Note: the certificate that was here is copied to %s. Any key that is replaced goes to %s.", s.path(previousFile), s.path(keysDir))
 	}
 	return s.loadPending()
 }
@@ -99,7 +110,7 @@ func (s *site) obtain(ctx context.Context, solver client.Solver, resume bool) er
 	progress := newProgress(s.Policy, s.printer)
 	s.connect(progress.observe)
 	s.printf("Requesting %s by %v.", strings.Join(s.settings.Names, ", "), solver.Method())
-	order, err := s.order(ctx, solver, s.settings.NewKey && s.has(certificateFile), resume)
+	order, err := s.order(solver, s.settings.NewKey, resume)
 	if err != nil {
 		return err
 	}
@@ -111,10 +122,15 @@ func (s *site) obtain(ctx context.Context, solver client.Solver, resume bool) er
 		defer progress.acknowledged(ack)
 		return save(ack)
 	}
+	var k *kept
+	var unkept error
+	order.Issued = func(der []byte) { k, unkept = s.accept(ctx, der) }
 	der, err := s.client.Obtain(ctx, order)
-	k, err := s.conclude(ctx, der, err)
-	if err != nil {
-		return err
+	if der == nil {
+		return s.fail(ctx, err)
+	}
+	if s.warnLeftUp(err); unkept != nil {
+		return unkept
 	}
 	s.printf("Issued and verified: entry %d, validated by operators %v, valid until %s.",
 		k.Index, policy.Set(k.Validators), k.NotAfter.UTC().Format(time.RFC3339))

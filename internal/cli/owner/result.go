@@ -18,18 +18,18 @@ type Result struct {
 	Dir   string `json:"dir"`
 	State State  `json:"state"`
 	Error string `json:"error,omitempty"`
-	// Urgent is set if the site failed, and its certificate is revoked or has under a day left.
-	Urgent bool `json:"urgent,omitempty"`
+	// Urgent is set, whatever the state, if what the site serves is revoked or has under a
+	// day left. So it is if the site failed, and its newest certificate is revoked.
+	Urgent bool   `json:"urgent,omitempty"`
+	Alarm  string `json:"alarm,omitempty"` // why it is urgent
 	// These describe its newest certificate, if it has one.
 	Revoked  bool      `json:"revoked,omitempty"`
 	Names    []string  `json:"names,omitempty"`
 	NotAfter time.Time `json:"not_after,omitzero"`
 	Due      time.Time `json:"due,omitzero"`
-
-	urgentFrom time.Time
 }
 
 func (r *Result) describe(k *kept) {
-	r.Names, r.NotAfter, r.Due, r.urgentFrom = k.Names, k.NotAfter.UTC(), k.due().UTC(), k.NotAfter.Add(-k.lag())
+	r.Names, r.NotAfter, r.Due = k.Names, k.NotAfter.UTC(), k.due().UTC()
 	r.Revoked = k.revoked
 }

@@ -4,17 +4,23 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/lantern-trust/lantern/client"
 	"github.com/lantern-trust/lantern/internal/base/userfile"
 	"github.com/lantern-trust/lantern/mtc"
 )
 
-// A Revocation is one run of `lantern revoke`. It has a Key or a Challenge.
+// A Revocation is one run of `lantern revoke`. It has a Key or a Challenge, or is for a directory.
 type Revocation struct {
 	Options
-	Certificate string // files
+	Certificate string // a file; or, with Compromised alone, a site's directory
 	Key         string
 	Challenge   Challenge
 	Compromised bool
@@ -22,6 +28,12 @@ type Revocation struct {
 
 // Revoke revokes a certificate, and returns a sentence that says so.
 func Revoke(ctx context.Context, job Revocation) (_ string, err error) {
+	if info, err := os.Stat(job.Certificate); err == nil && info.IsDir() {
+		return revokeSite(ctx, job)
+	}
+	if job.Key == "" && job.Challenge.ways() == 0 {
+		return "", errors.New("say how to show that the certificate is yours: --key, --standalone, --webroot or --dns-hook")
+	}
 	v := client.Revocation{Compromised: job.Compromised, Operator: job.Operator}
 	if v.Certificate, err = userfile.Load(job.Certificate, userfile.Certificate); err != nil {
 		return "", err
@@ -59,6 +71,55 @@ func Revoke(ctx context.Context, job Revocation) (_ string, err error) {
 		return "", err
 	}
 	return fmt.Sprintf("Batch %d has revoked %s.", batch, strings.TrimSuffix(subject, ",")), nil
+}
+
+// revokeSite lists the key of each live certificate in a site's directory as compromised.
+// After a change of key the server still has the old one, so key.pem is not enough.
+func revokeSite(ctx context.Context, job Revocation) (string, error) {
+	if !job.Compromised || job.Key != "" || job.Challenge.ways() > 0 {
+		return "", fmt.Errorf("%s is a directory: give --compromised alone to revoke all its keys, or name one certificate", job.Certificate)
+	}
+	job.Progress = newPrinter(job.Progress)
+	jobs, err := job.forEachKey()
+	if err != nil {
+		return "", err
+	}
+	said, errs := make([]string, len(jobs)), make([]error, len(jobs))
+	var running sync.WaitGroup
+	for i, job := range jobs {
+		running.Go(func() { said[i], errs[i] = Revoke(ctx, job) })
+	}
+	running.Wait()
+	return strings.Join(said, "\n"), errors.Join(errs...)
+}
+
+// forEachKey returns a revocation for each different key of a site's live certificates.
+func (job Revocation) forEachKey() (jobs []Revocation, _ error) {
+	f := &folder{dir: job.Certificate}
+	files := []string{serverFile, certificateFile, previousFile}
+	entries, err := os.ReadDir(f.path(keptDir))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for _, entry := range entries {
+		files = append(files, filepath.Join(keptDir, entry.Name()))
+	}
+	seen := make(map[mtc.Hash]bool)
+	for _, file := range files {
+		k := f.certificateIn(file)
+		if k == nil || seen[k.KeyHash] || !k.issuedUnder(job.Policy) || time.Now().After(k.NotAfter) {
+			continue
+		}
+		places := append([]string{savedKeyFile(k.PublicKey), keyFile}, files...)
+		if i := slices.IndexFunc(places, func(place string) bool { return f.findKey(k.PublicKey, place) != nil }); i >= 0 {
+			seen[k.KeyHash] = true
+			jobs = append(jobs, Revocation{Options: job.Options, Certificate: f.path(file), Key: f.path(places[i]), Compromised: true})
+		}
+	}
+	if len(jobs) == 0 {
+		return nil, fmt.Errorf("%s has no live certificate with its key: name a certificate, and give --key", job.Certificate)
+	}
+	return jobs, nil
 }
 
 // authorize gives a revocation its signer, and its solver if it needs one.

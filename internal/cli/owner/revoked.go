@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/mtctls"
+	"github.com/lantern-trust/lantern/verify"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -42,13 +43,24 @@ func (s *session) newestWindow(ctx context.Context) *window.Window {
 	return new(window.Window)
 }
 
-// markRevoked notes which of a site's certificates are revoked.
-func (s *session) markRevoked(ctx context.Context, all []*kept) {
-	for _, k := range all {
-		if k.issuedUnder(s.Policy) {
-			_, k.revoked = s.newestWindow(ctx).Revocation(k.Index, k.KeyHash)
-		}
+// blind reports whether the run has no window, and so knows of no new revocation.
+func (s *session) blind() bool { return len(s.revocations.updater.Verifier().View()) == 0 }
+
+// judge notes whether a certificate is revoked or invalid, as far as the site's record and
+// the run's window show.
+func (s *site) judge(ctx context.Context, k *kept) {
+	k.revoked = s.has(k.file(revokedSuffix))
+	if k.revoked || s.Policy == nil || !k.issuedUnder(s.Policy) {
+		return
 	}
+	_, k.revoked = s.newestWindow(ctx).Revocation(k.Index, k.KeyHash)
+	k.invalid = errors.Is(s.revocations.updater.Verifier().Verify(k.compact, "", time.Now()), verify.ErrInvalid)
+}
+
+// verify checks a certificate that no request of this run has brought.
+func (s *session) verify(ctx context.Context, der []byte) error {
+	s.newestWindow(ctx) // so that a revocation is known
+	return s.revocations.updater.Verify(ctx, der, "")
 }
 
 // compromised reports whether a key is on a list that the run has seen.
@@ -64,6 +76,11 @@ func (s *site) soundSubject(change bool) ([]byte, error) {
 	if err != nil || !s.compromised(spki) {
 		return spki, err
 	}
+	return s.rekey()
+}
+
+// rekey returns a key in place of one that is compromised.
+func (s *site) rekey() ([]byte, error) {
 	if s.settings.PublicKey != "" || s.settings.Key != "" {
 		return nil, errCompromised
 	}

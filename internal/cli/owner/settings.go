@@ -44,7 +44,10 @@ func parseSettings(data []byte) (*settings, error) {
 	if _, err := base64.StdEncoding.DecodeString(s.PublicKey); err != nil {
 		return nil, fmt.Errorf("public_key: %w", err)
 	}
-	return s, s.check()
+	if err := s.check(); err != nil {
+		return nil, err
+	}
+	return s, nil
 }
 
 // check refuses settings that cannot work, and puts the names in a request's form.
@@ -63,11 +66,13 @@ func (s *settings) check() (err error) {
 		return fmt.Errorf("%d names: a certificate holds at most %d", len(s.Names), request.MaxNames)
 	case s.Certificate != "" && s.Key == "":
 		return errors.New("certificate needs key, the file with its private key")
+	case s.Certificate != "" && s.Account != "":
+		return errors.New("account has no effect with certificate: the ACME client has its own")
 	case strings.HasPrefix(s.Names[0], "*.") && s.DNSHook+s.Certificate == "": // wildcards sort first
 		return fmt.Errorf("%s: a wildcard can be validated only through DNS: use --dns-hook", s.Names[0])
-	case s.DNSWait.Duration < 0:
+	case s.DNSWait != nil && s.DNSWait.Duration < 0:
 		return fmt.Errorf("the wait for DNS, %v, is negative", s.DNSWait)
-	case s.DNSWait.Duration > 0 && s.DNSHook == "":
+	case s.DNSWait != nil && s.DNSWait.Duration > 0 && s.DNSHook == "":
 		return errors.New("dns_wait has an effect only with dns_hook")
 	case s.Key != "" && s.PublicKey != "":
 		return errors.New("a key and a CSR's key are both given, and a certificate has one")

@@ -2,10 +2,11 @@ package owner
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"time"
+	"sync"
 
 	"github.com/lantern-trust/lantern/client"
 	"github.com/lantern-trust/lantern/request"
@@ -16,20 +17,28 @@ import (
 type site struct {
 	*session
 	*folder
-	settings *settings
-	recorded bool // the settings came from settingsFile
-	pending  *pending
-	reloads  []string                         // the commands that follow a change
-	say      func(format string, args ...any) // for what matters only when it is the one site
+	recorded   *settings // those of settingsFile, if it can be read
+	settings   *settings // to ask with: the recorded ones, or some that have yet to bring a certificate
+	pending    *pending
+	runsReload string                           // the run's own command, beside the site's
+	unverified bool                             // cert.pem is new, and cannot be checked yet
+	mayBeStale bool                             // a reload that is owed has failed, or its command cannot be read
+	say        func(format string, args ...any) // for what matters only when it is the one site
+
+	noting  sync.Mutex // held for changes and reloadFile, since a reload runs beside the order
+	changes int        // that this run has made to the files that servers read
 }
+
+// standing returns the settings that say what is served, or nil if there are none.
+func (s *site) standing() *settings { return cmp.Or(s.recorded, s.settings) }
 
 // Close lets other runs have the directory.
 func (s *site) Close() error { return s.folder.Close() }
 
 // order returns the order for the site's settings: the unfinished request if
 // that asks for the same and resume is set, and otherwise a new one.
-func (s *site) order(ctx context.Context, solver client.Solver, changeKey, resume bool) (o client.Order, err error) {
-	o = client.Order{Solver: solver, Operator: s.Operator}
+func (s *site) order(solver client.Solver, changeKey, resume bool) (o client.Order, err error) {
+	o = client.Order{Solver: solver, Operator: s.Operator, Rekey: s.rekey}
 	if o.Account, err = s.account(); err != nil {
 		return o, err
 	}
@@ -54,7 +63,10 @@ func (s *site) order(ctx context.Context, solver client.Solver, changeKey, resum
 			p.Receipt = nil // submitting again gets another
 		}
 	} else {
-		s.abandon(ctx, solver)
+		if p != nil {
+			s.say("Dropping the unfinished request %v, and starting anew.", p.ID)
+			o.Abandoned = p.request
+		}
 		p = newPending(s.Policy, o.Request)
 		s.say("The request's ID is %v.", p.ID)
 	}
@@ -72,81 +84,75 @@ func (s *site) order(ctx context.Context, solver client.Solver, changeKey, resum
 	return o, s.savePending(p)
 }
 
-// abandon takes down an earlier request's responses, if this run's solver can.
-func (s *site) abandon(ctx context.Context, solver client.Solver) {
-	if s.pending == nil {
-		return
+// forget drops the unfinished request, and the key that was made for it.
+func (s *site) forget() error {
+	s.pending = nil
+	return errors.Join(s.remove(pendingFile), s.remove(nextKeyFile))
+}
+
+// fail takes the end of an order that has brought no certificate. A request is
+// remembered only if it was interrupted.
+func (s *site) fail(ctx context.Context, err error) error {
+	if ctx.Err() != nil {
+		return fmt.Errorf("stopped: %w\nRun the same command again to resume", err)
 	}
-	s.say("Dropping the unfinished request %v, and starting anew.", s.pending.ID)
-	if s.pending.request.Method != solver.Method() {
-		return
-	}
-	challenges, err := client.Challenges(s.Policy, s.pending.request)
-	if err == nil {
-		s.abandoning.Lock()
-		err = solver.Remove(ctx, challenges)
-		s.abandoning.Unlock()
-	}
+	return errors.Join(err, s.forget())
+}
+
+// warnLeftUp takes the end of an order that has brought its certificate.
+func (s *site) warnLeftUp(err error) {
 	if err != nil {
-		s.printf("Warning: %s: the challenge responses of an earlier request are still up: %v", s.dir, err)
+		s.printf("Warning: %s: challenge responses are still up: %v", s.dir, err)
 	}
 }
 
-// conclude takes the end of the site's order, and returns its new certificate.
-// A request is remembered only if it was interrupted.
-func (s *site) conclude(ctx context.Context, der []byte, err error) (*kept, error) {
-	switch {
-	case der != nil && err != nil:
-		s.printf("Warning: %s: the challenge responses are still up: %v", s.dir, err)
-	case der == nil && ctx.Err() != nil:
-		return nil, fmt.Errorf("stopped: %w\nRun the same command again to resume", err)
-	case der == nil:
-		return nil, errors.Join(err, s.remove(pendingFile))
-	}
+// accept takes the certificate that the site's order has brought, and returns its newest.
+func (s *site) accept(ctx context.Context, der []byte) (*kept, error) {
 	if _, err := s.keep(der); err != nil {
 		return nil, err
 	}
-	all, err := s.certificates()
-	if err != nil {
-		return nil, err
+	all, err := s.certificates(ctx)
+	if len(all) == 0 {
+		return nil, cmp.Or(err, errors.New("the new certificate cannot be read back"))
 	}
-	s.markRevoked(ctx, all[1:])
-	return s.tidy(ctx, all)
+	return all[0], errors.Join(err, s.tidy(ctx, all))
 }
 
-// tidy does all that follows from the certificates that the site keeps, and
-// returns the newest, if there is one. It is the second half of taking a new
-// certificate, and so also the recovery from a crash in the middle of that.
-func (s *site) tidy(ctx context.Context, all []*kept) (*kept, error) {
+// tidy does all that follows from the certificates that the site keeps. It is the
+// second half of taking a new certificate, and so also the recovery from a crash in
+// the middle of that. No step's failure keeps server.pem from moving on.
+func (s *site) tidy(ctx context.Context, all []*kept) error {
 	if len(all) == 0 {
-		return nil, nil
+		return nil
 	}
-	if err := s.addKeys(all); err != nil {
-		return all[0], err
+	if err := s.endSwitch(); err != nil {
+		return err
 	}
-	if err := s.addStandalone(ctx, all[0]); err != nil {
-		return all[0], err
+	answered := s.pending != nil && s.settings != nil && s.pending.answeredBy(s.Policy, all[0])
+	err := s.addKeys(all)
+	if answered {
+		err = errors.Join(err, s.saveSettings())
 	}
-	if err := s.publish(all, time.Now()); err != nil {
-		return all[0], err
+	if err = errors.Join(err, s.addStandalone(ctx, all[0]), s.publish(ctx, all)); err != nil || !answered {
+		return err
 	}
-	if s.pending == nil || !s.pending.answeredBy(s.Policy, all[0]) {
-		return all[0], nil
+	if err := s.sync(""); err != nil {
+		return err
 	}
-	if err := errors.Join(s.saveSettings(), s.sync("")); err != nil {
-		return all[0], err
-	}
-	s.pending = nil
-	return all[0], s.remove(pendingFile)
+	return s.forget()
 }
 
 func (s *site) saveSettings() error {
-	if s.recorded {
+	if s.settings == s.recorded {
 		return nil
 	}
 	text, err := s.settings.marshal()
 	if err != nil {
 		return err
 	}
-	return s.write(settingsFile, text)
+	if err := s.write(settingsFile, text); err != nil {
+		return err
+	}
+	s.recorded = s.settings
+	return nil
 }

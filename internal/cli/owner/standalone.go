@@ -19,7 +19,7 @@ const (
 // addStandalone gives k its standalone form, if it lacks that. The compact form
 // serves meanwhile, so only a failure of the disk is an error.
 func (s *site) addStandalone(ctx context.Context, k *kept) error {
-	if k.standalone != nil || time.Now().After(k.NotAfter) || !k.issuedUnder(s.Policy) {
+	if k.standalone != nil || k.revoked || k.invalid || time.Now().After(k.NotAfter) || !k.issuedUnder(s.Policy) {
 		return nil
 	}
 	der := s.fetchStandalone(ctx, k.compact)

@@ -1,0 +1,79 @@
+package owner
+
+import (
+	"context"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/base/userfile"
+	"github.com/lantern-trust/lantern/mtctls"
+)
+
+// alarm says why what a site serves needs its owner at once, or returns "". It goes by
+// the files alone, and only reads them, so it needs no lock, no settings and no trust.
+func (s *site) alarm(ctx context.Context) string {
+	file := serverFile
+	if !s.has(file) {
+		file = certificateFile
+	}
+	if why := s.danger(ctx, file); why != "" {
+		return fmt.Sprintf("the certificate in %s %s", file, why)
+	}
+	if served := s.certificateIn(serverFile); served != nil && len(served.key) == 0 && s.standing() != nil && !s.keyIsElsewhere() {
+		return serverFile + " has no key"
+	}
+	if s.mayBeStale && s.certificateIn(reloadFile) != nil {
+		if why := s.danger(ctx, reloadFile); why != "" {
+			return "the server has not been reloaded, and its certificate " + why
+		}
+	}
+	return ""
+}
+
+// danger says what is wrong with the certificate in a file, or returns "".
+func (s *site) danger(ctx context.Context, file string) string {
+	const lastDay = "has under a day left"
+	k := s.certificateIn(file)
+	if k == nil {
+		der, err := userfile.Load(s.path(file), userfile.Certificate)
+		if errors.Is(err, fs.ErrNotExist) {
+			return ""
+		} else if err != nil {
+			return "cannot be read"
+		}
+		if foreign, err := x509.ParseCertificate(der); err != nil {
+			return "cannot be read"
+		} else if time.Until(foreign.NotAfter) < mtctls.DefaultLag {
+			return lastDay
+		}
+		return ""
+	}
+	switch s.judge(ctx, k); {
+	case k.revoked:
+		return "is revoked"
+	case k.nearlyOver(time.Now()):
+		return lastDay
+	case k.invalid:
+		return "does not verify"
+	}
+	return ""
+}
+
+// Alarms is for a renewal that could not start. It reports each site in and below dirs
+// that needs its owner at once. The options may lack a policy.
+func Alarms(ctx context.Context, o Options, dirs []string, report func(Result)) {
+	s := &session{printer: newPrinter(o.Progress)}
+	if o.Operator = 0; o.Policy != nil {
+		if connected, err := newSession(o); err == nil {
+			s = connected
+		}
+	}
+	for _, dir := range findSites(dirs, func(string, error) {}) {
+		if alarm := (&site{session: s, folder: &folder{dir: dir}}).alarm(ctx); alarm != "" {
+			report(Result{Dir: dir, State: Failed, Error: "nothing was tried", Urgent: true, Alarm: alarm})
+		}
+	}
+}

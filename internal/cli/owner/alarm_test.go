@@ -1,0 +1,51 @@
+package owner
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+)
+
+func TestUrgencyGoesByWhatIsServed(t *testing.T) {
+	for name, spoil := range map[string]func(*world){
+		"refused": func(w *world) { must(0, os.Chmod(w.Dir, 0o777)) },
+		"busy": func(w *world) {
+			f := must(openFolder(w.Dir))
+			w.Cleanup(func() { _ = f.Close() })
+		},
+	} {
+		simulateDays(t, name+" and revoked", func(w *world) {
+			older, _ := w.twoCertificates()
+			if spoil(w); w.timer().Urgent {
+				w.Error("urgent with a good certificate")
+			}
+			if w.revoke(older); !w.timer().Urgent {
+				w.Error("not urgent")
+			}
+		})
+		simulateDays(t, name+" and on its last day", func(w *world) {
+			w.site()
+			spoil(w)
+			if time.Sleep(13*day + day/2); !w.timer().Urgent {
+				w.Error("not urgent")
+			}
+		})
+	}
+	simulateDays(t, "the server cannot be reloaded", func(w *world) {
+		broken := filepath.Join(w.TempDir(), "broken")
+		w.Reload = "test ! -e " + broken
+		older, _ := w.twoCertificates()
+		put("", broken)
+		w.revoke(older)
+		for range 2 {
+			if results, err := w.tryRenew(w.Context(), Renewal{}, w.Dir); !errors.As(err, new(ReloadError)) || !results["a.test"].Urgent {
+				w.Errorf("got %+v, %v", results, err)
+			}
+		}
+		if must(0, os.Remove(broken)); w.timer().Urgent {
+			w.Error("urgent after the reload")
+		}
+	})
+}

@@ -1,0 +1,103 @@
+package owner
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/operator/issuertest"
+)
+
+func TestARunEnds(t *testing.T) {
+	simulateDays(t, "with no operator in reach", func(w *world) {
+		w.site()
+		time.Sleep(8 * day)
+		w.offline(func() {
+			ctx, cancel := context.WithTimeout(w.Context(), 4*w.Policy.Period)
+			defer cancel()
+			if w.wantState(must(w.tryRenew(ctx, Renewal{}, w.Dir))["a.test"], Failed, "resume"); ctx.Err() != nil {
+				w.Error("it ran until the timer's next run")
+			}
+		})
+	})
+}
+
+func TestAReloadStaysOwed(t *testing.T) {
+	for name, own := range map[string]string{"to a site with no command": "", "to a site with its own": "true"} {
+		simulateDays(t, name, func(w *world) {
+			log := filepath.Join(w.TempDir(), "log")
+			timer := Renewal{Reload: "echo >> " + log}
+			w.Reload = own
+			w.renew(timer, w.site())
+			put("", log)
+			w.renew(Renewal{Force: true}, w.Dir) // by hand
+			w.renew(timer, w.Dir)
+			w.renew(timer, w.Dir)
+			if got := len(must(os.ReadFile(log))); got != 1 {
+				w.Errorf("the timer reloaded %d times", got)
+			}
+		})
+	}
+}
+
+func TestAReloadWaitsForNoOtherSite(t *testing.T) {
+	simulate(t, "that takes another batch", func(w *world) {
+		top, mark := w.TempDir(), filepath.Join(w.TempDir(), "reloaded")
+		for _, name := range []string{"a.test", "slow.test"} {
+			put(fmt.Sprintf("names = [%q]\nwebroot = %q\nreload = 'touch %s'\n", name, w.root, mark), top, name, settingsFile)
+		}
+		time.AfterFunc(time.Until(w.Policy.Close(0)), func() {
+			for _, r := range w.issuer.Pending() {
+				if r.Names[0] == "a.test" {
+					w.issuer.Judge(issuertest.Everyone, "", r)
+				}
+			}
+			w.issuer.Publish(issuertest.Everyone)
+			time.Sleep(10 * time.Minute)
+			if _, err := os.Stat(mark); err != nil {
+				w.Error("a.test has not been reloaded")
+			}
+			if f, err := openFolder(filepath.Join(top, "a.test")); err != nil || f.Close() != nil {
+				w.Error(err)
+			}
+			w.issuer.RunBatch(w.Context(), issuertest.Everyone)
+		})
+		w.wantState(w.renew(Renewal{}, top)["slow.test"], Renewed, "")
+	})
+}
+
+func TestNoSettingIsDropped(t *testing.T) {
+	simulateDays(t, "for a directory that records none", func(w *world) {
+		must(0, os.Remove(filepath.Join(w.site(), settingsFile)))
+		w.renew(Renewal{Force: true, NewKey: true, Reload: "true", Challenge: w.Challenge}, w.Dir)
+		if s := must(parseSettings([]byte(snapshot(w.Dir)[settingsFile]))); s.Reload != "true" || !s.NewKey {
+			w.Errorf("recorded %+v", s)
+		}
+	})
+	simulateDays(t, "a relative web root", func(w *world) {
+		put("names = ['a.test']\nwebroot = '../www'\n", w.Dir, settingsFile)
+		put("", w.Dir, "../www/index.html")
+		w.wantState(w.renew(Renewal{}, w.Dir)["out"], Renewed, "")
+	})
+	simulateDays(t, "--force for an installed site", func(w *world) {
+		w.wantState(w.renew(Renewal{Force: true}, newStockClient(w).ours)["a.test"], Failed, "only its ACME client")
+	})
+	for line, want := range map[string]time.Duration{"": 30 * time.Second, "dns_wait = '0s'": 0} {
+		simulateDays(t, "the wait for DNS", func(w *world) {
+			s := must(parseSettings([]byte("names = ['a.test']\ndns_hook = 'true'\n" + line)))
+			put(string(must(s.marshal())), w.Dir, settingsFile)
+			for at, sent := range map[time.Duration]bool{time.Second: want == 0, want + 2*time.Second: true} {
+				time.AfterFunc(at, func() {
+					if strings.Contains(snapshot(w.Dir)[pendingFile], "receipt") != sent {
+						w.Errorf("with %q, whether it was sent after %v is not %v", line, at, sent)
+					}
+				})
+			}
+			w.renew(Renewal{}, w.Dir)
+		})
+	}
+}

@@ -1,0 +1,127 @@
+package owner
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/mtctls"
+)
+
+// toServe chooses the certificate for a server that cannot choose for each client.
+// served is the one in server.pem, if any. It returns nil if there is none that works,
+// and server.pem must then be left as it is.
+//
+// The choice is the newest that nearly all clients can check, or failing that the
+// one that most can, which is the oldest.
+func (s *site) toServe(all []*kept, served *kept, now time.Time) *kept {
+	names := s.names(all)
+	// A name that was added cannot load anywhere before its certificate is known,
+	// so it is no reason to hurry the names that work.
+	working := names
+	for _, k := range slices.Concat([]*kept{served}, all) {
+		if k != nil && len(shared(names, k.Names)) > 0 {
+			working = shared(names, k.Names)
+			break
+		}
+	}
+	fit := only(all, func(k *kept) bool { return s.usable(k, all[0], now) && covers(k.Certificate, working) })
+	choices := only(fit, func(k *kept) bool { return covers(k.Certificate, names) })
+
+	if served != nil && s.usable(served, all[0], now) && covers(served.Certificate, working) && served.lasts(now) {
+		if s.blind() { // it may not know what the last run knew
+			return served
+		}
+		choices = append(only(choices, func(k *kept) bool { return newestFirst(k, served) < 0 }), served)
+	} else if len(choices) == 0 {
+		choices = fit
+	}
+
+	lasting := only(choices, func(k *kept) bool { return k.lasts(now) })
+	switch i := slices.IndexFunc(lasting, func(k *kept) bool { return k.widelyKnown(now) }); {
+	case i >= 0:
+		return lasting[i]
+	case len(lasting) > 0:
+		return lasting[len(lasting)-1]
+	case len(choices) > 0:
+		return choices[0]
+	}
+	return nil
+}
+
+// usable reports whether a server could present k, and clients would accept it.
+func (s *site) usable(k, newest *kept, now time.Time) bool {
+	hasKey := len(k.key) > 0
+	if len(newest.key) == 0 && s.keyIsElsewhere() { // the server is then given only the newest key
+		hasKey = bytes.Equal(k.PublicKey, newest.PublicKey)
+	}
+	return hasKey && !k.revoked && !k.invalid && now.Before(k.NotAfter) && k.issuedUnder(s.Policy)
+}
+
+// keyIsElsewhere reports whether the owner gives the server its key, beside server.pem.
+func (s *site) keyIsElsewhere() bool {
+	if standing := s.standing(); standing != nil {
+		return standing.PublicKey != ""
+	}
+	served := s.certificateIn(serverFile)
+	return served != nil && len(served.key) == 0 && !s.has(keyFile)
+}
+
+// names returns those that the site is to serve, or nil if nothing says.
+func (s *site) names(all []*kept) []string {
+	if standing := s.standing(); standing != nil {
+		return standing.Names
+	} else if len(all) > 0 {
+		return all[0].Names
+	} else if served := s.certificateIn(serverFile); served != nil {
+		return served.Names
+	}
+	return nil
+}
+
+// form returns what server.pem has of k. The standalone form needs no recent batch.
+func (k *kept) form(now time.Time) []byte {
+	if k.widelyKnown(now) || k.standalone == nil {
+		return k.withKey(k.compact)
+	}
+	return k.withKey(k.standalone)
+}
+
+// lag is how far behind a client may be. For a certificate of 14 days it is what
+// a Go server allows, and for a lab's it is in proportion.
+func (k *kept) lag() time.Duration {
+	return time.Duration(float64(mtctls.DefaultLag) * k.NotAfter.Sub(k.NotBefore).Hours() / (14 * 24))
+}
+
+func (k *kept) widelyKnown(now time.Time) bool { return now.Sub(k.NotBefore) >= k.lag() }
+
+func (k *kept) nearlyOver(now time.Time) bool { return k.NotAfter.Sub(now) < k.lag() }
+
+// lasts reports whether k is safe to serve until a later run.
+func (k *kept) lasts(now time.Time) bool {
+	return !k.nearlyOver(now) && (k.leaveBy.IsZero() || now.Before(k.leaveBy))
+}
+
+// lacking returns one of the names that is not in a certificate, if any is not.
+func lacking(cert *mtc.Certificate, names []string) (string, bool) {
+	for _, name := range names {
+		if !slices.Contains(cert.Names, name) {
+			return name, true
+		}
+	}
+	return "", false
+}
+
+func covers(cert *mtc.Certificate, names []string) bool {
+	_, lacks := lacking(cert, names)
+	return !lacks
+}
+
+func shared(names, others []string) []string {
+	return only(names, func(name string) bool { return slices.Contains(others, name) })
+}
+
+func only[T any](all []T, wanted func(T) bool) []T {
+	return slices.DeleteFunc(slices.Clone(all), func(v T) bool { return !wanted(v) })
+}

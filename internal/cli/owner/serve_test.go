@@ -1,0 +1,191 @@
+package owner
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/base64"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/base/userfile"
+	"github.com/lantern-trust/lantern/internal/operator/issuertest"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/mtctls"
+	"github.com/lantern-trust/lantern/revocation"
+)
+
+// site makes a.test, and returns its directory, which is also the job's from then on.
+func (w *world) site() string {
+	w.Dir = filepath.Join(w.request("a.test"), "a.test")
+	return w.Dir
+}
+
+// timer runs a renewal of the site.
+func (w *world) timer() Result { return w.renew(Renewal{}, w.Dir)["a.test"] }
+
+// twoCertificates makes a site, and renews it two days later.
+func (w *world) twoCertificates() (older, newer *mtc.Certificate) {
+	older = certificateIn(w.site(), certificateFile)
+	time.Sleep(2 * day)
+	w.renew(Renewal{Force: true}, w.Dir)
+	return older, certificateIn(w.Dir, certificateFile)
+}
+
+// revoke returns once a batch has listed the certificate.
+func (w *world) revoke(cert *mtc.Certificate) {
+	w.issuer.TakeBack(revocation.New([]revocation.Range{revocation.One(cert.Index)}, nil))
+	time.Sleep(day + day/10)
+}
+
+// offline runs f with no operator in reach.
+func (w *world) offline(f func()) {
+	online := w.Client.HTTP
+	w.Client.HTTP = &http.Client{Transport: &issuertest.Network{Policy: w.Policy}}
+	f()
+	w.Client.HTTP = online
+}
+
+// cutShort runs the job for a minute.
+func (w *world) cutShort(job Job) {
+	ctx, cancel := context.WithTimeout(w.Context(), time.Minute)
+	defer cancel()
+	if _, err := Run(ctx, job); err == nil || !strings.Contains(err.Error(), "resume") {
+		w.Fatalf("got %v", err)
+	}
+}
+
+func (w *world) wantServed(want *mtc.Certificate, files ...string) {
+	w.Helper()
+	for _, file := range append(files, serverFile) {
+		if got := certificateIn(w.Dir, file); got.Index != want.Index {
+			w.Errorf("%s has entry %d, want %d", file, got.Index, want.Index)
+		}
+	}
+	if _, err := tls.LoadX509KeyPair(filepath.Join(w.Dir, serverFile), filepath.Join(w.Dir, serverFile)); err != nil {
+		w.Error(err)
+	}
+}
+
+func newKeyText() string { return string(must(userfile.EncodePrivateKey(issuertest.NewKey()))) }
+
+// forged returns a file's certificate for a.test and b.test, altered.
+func forged(path ...string) string {
+	der := must(userfile.Load(filepath.Join(path...), userfile.Certificate))
+	return string(encodeCertificate(bytes.Replace(der, []byte("b.test"), []byte("c.test"), 1)))
+}
+
+func TestARevocationIsRemembered(t *testing.T) {
+	revokeNewer := func(w *world) (older *mtc.Certificate) {
+		older, newer := w.twoCertificates()
+		w.revoke(newer)
+		w.bad.Store("a.test", true)
+		w.timer()
+		return older
+	}
+	simulateDays(t, "by a run that reaches no operator", func(w *world) {
+		older := revokeNewer(w)
+		w.offline(func() {
+			if result := w.timer(); !result.Urgent {
+				w.Errorf("got %+v", result)
+			}
+		})
+		w.wantServed(older)
+	})
+	simulateDays(t, "for servers that read other files", func(w *world) {
+		older := revokeNewer(w)
+		w.wantServed(older, certificateFile, standaloneFile)
+		ctx, stop := context.WithCancel(w.Context())
+		defer stop()
+		selector := mtctls.Selector{Lag: day}
+		must(0, selector.Watch(ctx, func(err error) { w.Error(err) }, w.Dir))
+		chosen := must(selector.GetCertificate(&tls.ClientHelloInfo{SupportedVersions: []uint16{tls.VersionTLS13}}))
+		if must(mtc.ParseCertificate(chosen.Leaf.Raw)).Index != older.Index {
+			w.Error("a Go server presents the revoked certificate")
+		}
+	})
+}
+
+func TestServesNothingWithoutItsKey(t *testing.T) {
+	simulateDays(t, "the owner's key is replaced during the wait", func(w *world) {
+		w.Key = w.file([]byte(newKeyText()))
+		time.AfterFunc(time.Minute, func() { put(newKeyText(), w.Key) })
+		w.wantServed(certificateIn(w.site(), certificateFile))
+	})
+	simulateDays(t, "the newest was kept without it", func(w *world) {
+		w.NewKey = true
+		older, _ := w.twoCertificates()
+		newest := must(filepath.Glob(filepath.Join(w.Dir, keptDir, "*")))[2:]
+		for _, file := range newest {
+			put(string(encodeCertificate(must(userfile.Load(file, userfile.Certificate)))), file)
+		}
+		put(newKeyText(), w.Dir, keyFile)
+		must(0, os.RemoveAll(filepath.Join(w.Dir, "keys")))
+		w.bad.Store("a.test", true)
+		time.Sleep(2 * day)
+		w.wantState(w.timer(), Failed, "not there") // so it was due
+		w.wantServed(older)
+	})
+}
+
+func TestALooseCertificateIsChecked(t *testing.T) {
+	simulateDays(t, "a stranger's, for the site's key", func(w *world) {
+		first, stranger := certificateIn(w.site(), certificateFile), w.TempDir()
+		put(fmt.Sprintf("names = ['b.test']\nwebroot = %q\npublic_key = %q\n", w.root, base64.StdEncoding.EncodeToString(first.PublicKey)), stranger, settingsFile)
+		w.renew(Renewal{}, stranger)
+		put(snapshot(stranger)[certificateFile], w.Dir, certificateFile)
+		w.wantState(w.timer(), NotDue, "")
+		w.wantServed(first, certificateFile)
+	})
+	simulateDays(t, "an ACME client's, in the site's own directory", func(w *world) {
+		theirs := w.site()
+		first := certificateIn(theirs, certificateFile)
+		job := w.Job
+		job.Names, w.Dir = []string{"a.test", "b.test"}, filepath.Join(w.TempDir(), "a.test")
+		put(snapshot(theirs)[certificateFile], w.Dir, certificateFile)
+		must(Install(w.Context(), Installation{
+			Options: w.Options, Names: w.Names, Dir: w.Dir, Certificate: filepath.Join(w.Dir, certificateFile), Key: filepath.Join(theirs, keyFile),
+		}))
+		bad := forged(must(Run(w.Context(), job)))
+		put(bad, w.Dir, certificateFile)
+		for range 2 {
+			time.Sleep(day + day/10)
+			w.wantState(w.timer(), Failed, "does not verify")
+		}
+		if w.wantServed(first); snapshot(w.Dir)[certificateFile] != bad {
+			w.Error("the client's file was written")
+		}
+	})
+}
+
+func TestServerMovesOnWhateverTheSettings(t *testing.T) {
+	simulateDays(t, "a slip in them", func(w *world) {
+		older, newer := w.twoCertificates()
+		put(snapshot(w.Dir)[settingsFile]+"new-key = true\n", w.Dir, settingsFile)
+		w.revoke(older)
+		w.wantState(w.timer(), Failed, "unknown key")
+		w.wantServed(newer)
+	})
+	simulateDays(t, "a name that is never issued", func(w *world) {
+		_, newer := w.twoCertificates()
+		put(fmt.Sprintf("names = ['a.test', 'typo.test']\nwebroot = %q\n", w.root), w.Dir, settingsFile)
+		w.bad.Store("a.test", true)
+		time.Sleep(11*day + day/2)
+		w.timer()
+		w.wantServed(newer)
+	})
+	simulateDays(t, "an interrupted request whose key is gone", func(w *world) {
+		w.site()
+		job := w.Job
+		job.Key = w.file([]byte(newKeyText()))
+		w.cutShort(job)
+		must(0, os.Remove(job.Key))
+		time.Sleep(8 * day)
+		w.wantState(w.timer(), Renewed, "")
+	})
+}

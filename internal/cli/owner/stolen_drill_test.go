@@ -1,0 +1,39 @@
+//go:build drill
+
+package owner_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/lantern-trust/lantern/internal/lab/labtest"
+)
+
+// TestStolenKeySteps runs the manual's lines on a site whose server still has its old key.
+func TestStolenKeySteps(t *testing.T) {
+	lab := labtest.Start(t, labtest.Options{})
+	u := user{t, lab, t.TempDir()}
+	u.request(true, "--new-key", "--webroot", u.webRoot("site.test", 0), "site.test")
+	u.check(u.command("renew", "--force", "site.test").Run())
+	u.check(os.CopyFS(filepath.Join(u.dir, "loot"), os.DirFS(filepath.Join(u.dir, "site.test"))))
+
+	manual, err := os.ReadFile("../../../docs/site-owner.md")
+	u.check(err)
+	_, steps, _ := strings.Cut(string(manual), "### If a key is stolen")
+	_, steps, _ = strings.Cut(steps, "```sh\n")
+	steps, _, _ = strings.Cut(steps, "```")
+	steps = strings.NewReplacer("/etc/lantern/sites/example.com", "site.test", "/etc/lantern/policy.toml", lab.PolicyPath).Replace(steps)
+	shell := exec.CommandContext(t.Context(), "sh", "-ec", steps)
+	shell.Dir, shell.Stdout, shell.Stderr = u.dir, t.Output(), t.Output()
+	shell.Env = []string{"PATH=" + filepath.Dir(lab.Lantern) + ":" + os.Getenv("PATH"), "TMPDIR=" + t.TempDir()}
+	u.check(shell.Run())
+
+	for _, file := range []string{"loot/server.pem", "loot/cert.pem"} {
+		out, _ := u.command("verify", file).CombinedOutput()
+		u.want(string(out), "lists its key as compromised")
+	}
+	u.check(u.command("verify", "--name", "site.test", "site.test/server.pem").Run())
+}

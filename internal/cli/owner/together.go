@@ -1,0 +1,107 @@
+package owner
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+)
+
+// A key and its certificate are two files, and one rename changes only one. So
+// for a moment they are links, through one link that a rename turns from their
+// old contents to their new. Before and after, they are plain files.
+const (
+	switchDir  = ".switch"
+	switchOld  = switchDir + "/old"
+	switchNew  = switchDir + "/new"
+	switchLink = switchDir + "/now"
+)
+
+// pairedFiles are those that change together with the key.
+var pairedFiles = []string{keyFile, certificateFile, standaloneFile}
+
+// writeTogether gives pairedFiles new contents at one moment, and removes those that have none.
+func (f *folder) writeTogether(contents map[string][]byte) error {
+	for _, step := range f.switchSteps(contents) {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// switchSteps returns the steps of writeTogether, after any of which a run may be cut off.
+func (f *folder) switchSteps(contents map[string][]byte) []func() error {
+	point := func(link, target string) func() error {
+		return func() error {
+			return errors.Join(renameio.Symlink(target, f.path(link)), f.sync(filepath.Dir(link)))
+		}
+	}
+	steps := []func() error{func() error { return f.stage(contents) }, point(switchLink, filepath.Base(switchOld))}
+	for _, file := range pairedFiles {
+		steps = append(steps, point(file, filepath.Join(switchLink, file)))
+	}
+	return append(steps, point(switchLink, filepath.Base(switchNew)), f.endSwitch)
+}
+
+// stage writes the old contents and the new, each in its folder.
+func (f *folder) stage(contents map[string][]byte) error {
+	for _, dir := range []string{switchDir, switchOld, switchNew} {
+		if err := errors.Join(f.makeDir(dir), os.Chmod(f.path(dir), 0o755)); err != nil { // servers read through it
+			return err
+		}
+	}
+	for _, file := range pairedFiles {
+		model, err := os.Stat(f.path(file))
+		if err == nil {
+			var old []byte
+			if old, err = os.ReadFile(f.path(file)); err == nil {
+				err = errors.Join(f.spare(file), f.writeLike(filepath.Join(switchOld, file), old, model, 0o066))
+			}
+		} else if errors.Is(err, fs.ErrNotExist) {
+			err = nil
+		}
+		if err != nil {
+			return err
+		}
+		switch staged, data := filepath.Join(switchNew, file), contents[file]; {
+		case data == nil:
+		case file == keyFile:
+			err = f.writeSecret(staged, data)
+		case model != nil:
+			err = f.writeLike(staged, data, model, 0o066)
+		default:
+			err = f.write(staged, data)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return errors.Join(f.sync(switchOld), f.sync(switchNew))
+}
+
+// endSwitch makes the links plain files again, with the contents that they have.
+func (f *folder) endSwitch() error {
+	if !f.has(switchDir) {
+		return nil
+	}
+	for _, file := range pairedFiles {
+		staged := filepath.Join(switchLink, file)
+		if target, _ := os.Readlink(f.path(file)); target != staged {
+			continue
+		}
+		err := os.Rename(f.path(staged), f.path(file))
+		if errors.Is(err, fs.ErrNotExist) {
+			err = os.Remove(f.path(file))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if err := f.sync(""); err != nil {
+		return err
+	}
+	return os.RemoveAll(f.path(switchDir))
+}
