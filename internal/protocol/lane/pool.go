@@ -35,7 +35,11 @@ type Link struct {
 	parent   mtc.Hash
 	holds    []ParcelRef
 	complete bool
-	search   uint64 // the last Search that passed it
+}
+
+// follows reports whether a link has the place after up, in the same lane.
+func (l *Link) follows(up *Link) bool {
+	return up.Operator == l.Operator && up.Batch == l.Batch && up.Seq+1 == l.Seq
 }
 
 // A SlotRefusal is a Refusal in a Link.
@@ -73,7 +77,6 @@ type Pool struct {
 	parcels map[mtc.Hash]*Parcel
 	blocked map[mtc.Hash][]*Link     // by the name of something that they wait for
 	awaited map[ParcelRef]policy.Set // parcels that are not here, and who holds them
-	search  uint64
 
 	// What has been pruned, and still has slots.
 	deadLinks   []*Link
@@ -286,7 +289,7 @@ func (p *Pool) waitsFor(link *Link) (mtc.Hash, bool) {
 func (p *Pool) attach(link *Link) bool {
 	load, up := link.Load, p.links[link.parent]
 	if up != nil {
-		if up.Operator != link.Operator || up.Batch != link.Batch || up.Seq+1 != link.Seq {
+		if !link.follows(up) {
 			return false
 		}
 		load = load.Plus(up.Load)

@@ -95,7 +95,7 @@ func TestForksShareTheCapAndYieldToOwnChain(t *testing.T) {
 	}
 }
 
-func TestSearchFindsWhatIsMissing(t *testing.T) {
+func TestTrailFindsWhatIsMissing(t *testing.T) {
 	p := consortium()
 	pool, parcel := newPool(p), parcelOf(p, 0, 0, 1)
 	chain := []*lane.Record{lanetest.Record(p, nil, lane.Record{Operator: 2})}
@@ -105,8 +105,9 @@ func TestSearchFindsWhatIsMissing(t *testing.T) {
 	tip := lanetest.Record(p, chain[3], holding(parcel))
 	pool.AddRecord(chain[0])
 	pool.AddRecord(tip)
-	gap := pool.Search()(tip.Name)
-	if gap.Record != chain[3].Name || gap.Ancestors != 2 || !slices.Equal(gap.Parcels, tip.Holds) || !pool.Awaited(parcel.Ref()).Has(2) {
+	trail := pool.Trail(tip.Name)
+	gap, _ := trail.Walk(10)
+	if gap.Record != chain[3].Name || gap.Ancestors != 2 || !slices.Equal(slices.Collect(trail.Parcels(10)), tip.Holds) || !pool.Awaited(parcel.Ref()).Has(2) {
 		t.Errorf("got %+v", gap)
 	}
 }
@@ -119,8 +120,12 @@ func TestTipOverTheCapHidesNoGap(t *testing.T) {
 	for _, c := range []*lane.Record{first, reported, over} {
 		pool.AddRecord(c)
 	}
-	search := pool.Search()
-	if hopeless, gap := search(over.Name), search(reported.Name); hopeless.Parcels != nil || !slices.Equal(gap.Parcels, first.Holds) {
+	lacks := func(tip *lane.Record) []lane.ParcelRef {
+		trail := pool.Trail(tip.Name)
+		trail.Walk(10)
+		return slices.Collect(trail.Parcels(10))
+	}
+	if hopeless, gap := lacks(over), lacks(reported); hopeless != nil || !slices.Equal(gap, first.Holds) {
 		t.Errorf("got %+v, and then %+v", hopeless, gap)
 	}
 }

@@ -61,18 +61,18 @@ func (c *catchup) reached(batch uint64) {
 	}
 }
 
-func (c *catchup) receiveHeader(h *tally.Header, raw []byte) {
-	wanted := c.fetcher.arrived(h.Name)
-	if wanted.outcomes && c.ahead != nil {
+func (c *catchup) receiveHeader(from int, h *tally.Header, raw []byte) {
+	c.fetcher.answered(from, h.Name)
+	if c.fetcher.wantsOutcomes(h.Name) && c.ahead != nil && c.headers[h.Name] == nil {
 		c.headers[h.Name], c.stale = h, true
 		c.store(c.ahead.Number, h.Name, raw)
-		c.fetcher.expect(h.Previous, wanted)
+		c.fetcher.expectList(h.Previous, h.Name)
 	}
 }
 
-func (c *catchup) receivePage(page *tally.Page, raw []byte) {
-	wanted := c.fetcher.arrived(page.Name)
-	if wanted.outcomes && c.ahead != nil {
+func (c *catchup) receivePage(from int, page *tally.Page, raw []byte) {
+	c.fetcher.answered(from, page.Name)
+	if c.fetcher.wantsOutcomes(page.Name) && c.ahead != nil && c.pages[page.Name] == nil {
 		c.pages[page.Name], c.stale = page, true
 		c.store(c.ahead.Number, page.Name, raw)
 	}

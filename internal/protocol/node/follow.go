@@ -21,7 +21,7 @@ type follower struct {
 // receiveParcel takes a parcel that a record or an outcome names, or that its
 // sender offers within its quota.
 func (f *follower) receiveParcel(from int, u *message.Unpacked, raw []byte) {
-	f.fetcher.arrived(u.Name)
+	f.fetcher.answered(from, u.Name)
 	offered := from == u.Sender && u.Batch >= f.signer.floor() && u.Batch <= f.signer.next()+2
 	p := f.lanes.parcels[u.Name]
 	switch {
@@ -66,23 +66,23 @@ func (f *follower) receiveReminder(from int, names message.Asking) {
 	}
 }
 
-func (f *follower) receiveRecord(c *lane.Record, raw []byte) {
-	if !f.lanes.isLive(c.Batch) || f.lanes.Has(c.Name) {
+func (f *follower) receiveRecord(from int, c *lane.Record, raw []byte) {
+	if !f.lanes.isLive(c.Batch) {
+		return
+	}
+	if f.lanes.Has(c.Name) {
+		f.fetcher.advance(from, c)
 		return
 	}
 	f.intake.countHolds(&c.Head)
 	// A liar can fill its lane with one fork and report another. From the close,
 	// what a report names is therefore taken in any case; each chain has a cap of its own.
-	wanted := f.fetcher.arrived(c.Name)
-	needed := wanted.reported && f.passed(f.Policy.Close(f.signer.next()))
+	wanted := f.fetcher.runOf(from, c.Name)
+	needed := wanted != nil && wanted.reported && f.passed(f.Policy.Close(f.signer.next()))
 	if !f.restoring && !needed && !f.lanes.HasRoom(c) {
-		f.fetcher.decline(c.Name, wanted)
 		return
 	}
-	wanted.above = wanted.above.Plus(c.Load())
-	if c.Seq > 0 && wanted.above.Fits(f.newest.At(c.Batch)) {
-		f.fetcher.expect(c.Parent, wanted)
-	}
+	f.fetcher.advance(from, c)
 	if rival, forked := f.lanes.Rival(c); forked {
 		f.accuser.accuse(c.Operator, message.Record, &Accuse{Stored: rival, Second: raw})
 	}

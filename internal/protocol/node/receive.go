@@ -26,7 +26,7 @@ func (n *Node) Receive(from int, m *message.Message) {
 	case *message.Unpacked:
 		n.follower.receiveParcel(from, b, m.Raw)
 	case *lane.Record:
-		n.follower.receiveRecord(b, m.Raw)
+		n.follower.receiveRecord(from, b, m.Raw)
 	case message.Asking:
 		n.follower.receiveReminder(from, b)
 	case *lane.Report:
@@ -42,9 +42,9 @@ func (n *Node) Receive(from int, m *message.Message) {
 	case *window.Signed:
 		n.catchup.receiveWindow(b)
 	case *tally.Header:
-		n.catchup.receiveHeader(b, m.Raw)
+		n.catchup.receiveHeader(from, b, m.Raw)
 	case *tally.Page:
-		n.catchup.receivePage(b, m.Raw)
+		n.catchup.receivePage(from, b, m.Raw)
 	case message.ChainRecord:
 		n.receiveChainRecord(n.peers.find(from), b)
 	case message.Fetching:

@@ -1,27 +1,32 @@
 package node
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
 )
 
 const (
 	repairInterval = 50 * time.Millisecond
 	reportGrace    = 25 * time.Millisecond // for a report's data to arrive unasked
-	restPerStep    = 2 * time.Microsecond  // about twenty times what a step of a search takes
-
-	// What may be asked for at once.
-	maxRun         = 1024 // ancestors
-	maxParcelCost  = 4096 // four times that in a recovery, when none is on its way unasked
 	maxNamesAtOnce = 512
+
+	// Each peer has these to itself, once for what it has reported, once for what its
+	// heartbeats name, and once for what others have reported.
+	maxSteps = 16384 // records and holds that a pass looks at: about a millisecond's work
+	// The room, in cost, for parcels that are on their way. It is small because a missing
+	// parcel is often just stuck in a queue, and asking for many would lengthen every queue.
+	roomAtClose = 4096 // and in a recovery, when none is on its way unasked
+	roomBetween = 1024
 )
 
-// A repairer works out what is missing. It keeps no plan: each pass finds afresh
-// what the reports, cuts and peers' tips need. It also serves its peers' repairs.
+// A repairer works out what the reports, cuts and peers' tips need, and whom to ask.
+// It also serves its peers' repairs.
 type repairer struct {
 	*env
 	peers   *peers
@@ -33,13 +38,28 @@ type repairer struct {
 	catchup *catchup
 
 	repairAt time.Time
+	trails   map[mtc.Hash]*trail // by tip
+}
+
+type trail struct {
+	*lane.Trail
+	movedAt time.Time
+	pass    int // the last that followed it
+}
+
+// A lead is a tip that is not complete here, and a peer to ask for it.
+type lead struct {
+	tip      mtc.Hash
+	from     *remote
+	named    bool // by that peer
+	reported bool
 }
 
 func (r *repairer) repair() {
 	if r.fetcher.suspect && r.due(r.repairAt) {
 		r.repairAt = r.now.Add(repairInterval)
 		r.fetcher.pass(func() {
-			r.repairOutcomes() // First, so that no peer gets to be asked by naming a list as a tip.
+			r.repairOutcomes()
 			r.repairLanes()
 		})
 		if r.fetcher.suspect {
@@ -49,66 +69,58 @@ func (r *repairer) repair() {
 	r.fetcher.flush()
 }
 
-// A lead is a tip that is not complete here, and a peer that should have it.
-type lead struct {
-	tip  mtc.Hash
-	from *remote // nil if only this operator has named it
-}
-
-// repairLanes follows every lead. Whoever comes first is asked for what the
-// chains share, so a peer that withholds what it names goes to the back.
+// repairLanes follows every lead. Whoever comes first is asked for what the chains
+// share. That is another peer each time, and one that withholds what it names goes last.
 func (r *repairer) repairLanes() {
-	leads, search, reported := r.rested(r.reportedLeads()), r.lanes.Search(), map[mtc.Hash]bool{}
-	for _, l := range leads {
-		reported[search(l.tip).Record] = true
-	}
-	leads, search = append(leads, r.rested(r.gossipedLeads())...), r.lanes.Search()
-	slices.SortStableFunc(leads, func(a, b lead) int { return r.failedAt(a.from).Compare(r.failedAt(b.from)) })
-	room := maxParcelCost
-	if r.peers.recovering() {
-		room *= 4
-	}
-	for _, l := range leads {
-		gap := search(l.tip)
-		room = r.fill(gap, l.from, reported[gap.Record], room)
-		if p := l.from; p != nil {
-			p.restsTo = slices.MaxFunc([]time.Time{p.restsTo, r.now}, time.Time.Compare).Add(time.Duration(gap.Steps) * restPerStep)
+	var up []*remote
+	for i := range r.peers.all {
+		if p := r.peers.all[(r.fetcher.passes+i)%len(r.peers.all)]; r.peers.isUp(p) {
+			up = append(up, p)
 		}
 	}
-}
-
-// rested drops the leads of peers whose last ones were long to follow. Far
-// behind, a pass must not become the reason for staying there; and a liar's
-// endless chain must cost neither the loop nor the other peers their time.
-func (r *repairer) rested(leads []lead) []lead {
-	return slices.DeleteFunc(leads, func(l lead) bool {
-		resting := l.from != nil && r.now.Before(l.from.restsTo)
-		r.fetcher.suspect = r.fetcher.suspect || resting
-		return resting
-	})
-}
-
-// failedAt returns when a peer last failed to send what it had named.
-func (r *repairer) failedAt(p *remote) time.Time {
-	if p == nil || !r.peers.isUp(p) {
-		return r.now
+	slices.SortStableFunc(up, func(p, q *remote) int { return p.failedAt.Compare(q.failedAt) })
+	reported, room := r.reportedTips(), roomBetween
+	if r.peers.recovering() {
+		room = roomAtClose
 	}
-	return p.failedAt
+	for _, p := range up {
+		r.follow(reportedLeads(reported, p, true), roomAtClose)
+	}
+	for _, p := range up {
+		r.follow(r.gossipedLeads(p), room)
+	}
+	for _, p := range up {
+		r.follow(reportedLeads(reported, p, false), roomAtClose)
+	}
+	maps.DeleteFunc(r.trails, func(_ mtc.Hash, t *trail) bool { return t.pass != r.fetcher.passes })
 }
 
-func (r *repairer) reportedLeads() (leads []lead) {
-	add := func(report *lane.Report, since time.Time, from int) {
+// A reportedTip is a tip in a report that is not complete here.
+type reportedTip struct {
+	name    mtc.Hash
+	namers  policy.Set
+	overdue bool // so every peer is asked: those who named it may lie, or have gone
+}
+
+func (r *repairer) reportedTips() (tips []*reportedTip) {
+	byName, up := map[mtc.Hash]*reportedTip{}, r.peers.up()&r.others()
+	add := func(report *lane.Report, since time.Time, namers policy.Set) {
 		if !r.lanes.Admits(report) {
 			return
 		}
-		for _, tip := range report.Tips {
-			if r.lanes.Complete(tip) != nil {
+		for _, name := range report.Tips {
+			if r.lanes.Complete(name) != nil {
 				continue
 			}
-			r.fetcher.suspect = true
-			if r.now.Sub(since) >= reportGrace {
-				leads = append(leads, lead{tip, r.peers.find(from)})
+			if r.fetcher.suspect = true; r.now.Sub(since) < reportGrace {
+				continue
 			}
+			if byName[name] == nil {
+				byName[name] = &reportedTip{name: name}
+				tips = append(tips, byName[name])
+			}
+			tip := byName[name]
+			tip.namers, tip.overdue = tip.namers|namers, tip.overdue || namers&up == 0 || r.now.Sub(since) >= firstRetry
 		}
 	}
 	for _, c := range slices.Backward(r.closer.candidates) {
@@ -116,71 +128,96 @@ func (r *repairer) reportedLeads() (leads []lead) {
 			continue
 		}
 		if c.reports == nil {
-			r.fetcher.fetch(c.name, nil, want{})
+			r.fetcher.fetchFromAny(message.Wanted{Name: c.name}, false)
 		}
 		for _, report := range c.reports {
-			add(report, c.needed, report.Operator)
-			add(report, c.needed, c.from) // An honest leader has all that its cut names.
+			add(report, c.needed, only(report.Operator).With(c.from)) // An honest leader has all that its cut names.
 		}
 	}
 	for _, report := range r.closer.reports {
-		add(report.Report, report.came, report.Operator)
+		add(report.Report, report.came, only(report.Operator))
+	}
+	return tips
+}
+
+// reportedLeads returns a peer's leads to the tips that it has named, or to the others.
+func reportedLeads(tips []*reportedTip, p *remote, named bool) (leads []lead) {
+	for _, tip := range tips {
+		if tip.namers.Has(p.number) == named && (named || tip.overdue) {
+			leads = append(leads, lead{tip.name, p, named, true})
+		}
 	}
 	return leads
 }
 
-// gossipedLeads starts with another peer each time, to spread the work.
-func (r *repairer) gossipedLeads() (leads []lead) {
-	for i := range r.peers.all {
-		p := r.peers.all[(r.fetcher.passes+i)%len(r.peers.all)]
-		tips := p.ripe
-		if r.peers.recovering() && p.claim != nil {
-			tips = slices.Concat(p.claim.Tips, tips)
-		}
-		for _, tip := range tips {
-			if r.peers.isUp(p) && r.lanes.isLive(tip.Batch) && r.lanes.Complete(tip.Name) == nil {
-				leads = append(leads, lead{tip.Name, p})
+// gossipedLeads has a lead for each lane in a peer's heartbeats. It stays with a tip
+// while that gets further, since a newer one would start the walk again.
+func (r *repairer) gossipedLeads(p *remote) (leads []lead) {
+	lacks := func(tip message.Tip) bool { return r.lanes.isLive(tip.Batch) && r.lanes.Complete(tip.Name) == nil }
+	if r.peers.recovering() && p.claim != nil {
+		for _, tip := range p.claim.Tips {
+			if lacks(tip) {
+				leads = append(leads, lead{tip.Name, p, true, false})
 			}
 		}
 	}
+	before := p.following
+	p.following = map[laneID]mtc.Hash{}
+	for _, tip := range p.ripe {
+		id := laneID{tip.Operator, tip.Batch}
+		if _, repeated := p.following[id]; repeated || !lacks(tip) {
+			continue
+		}
+		if t := r.trails[before[id]]; t != nil && r.lanes.Complete(before[id]) == nil && r.now.Sub(t.movedAt) < firstRetry+r.pace.ripen {
+			tip.Name = before[id]
+		}
+		p.following[id], leads = tip.Name, append(leads, lead{tip.Name, p, true, false})
+	}
 	return leads
 }
 
-// fill asks for the next part of a gap, and returns how much room for parcels is
-// left. The room is small because a missing parcel is often just stuck in a
-// queue, and asking for many would lengthen every queue.
-func (r *repairer) fill(gap lane.Gap, from *remote, reported bool, room int) int {
-	if gap.Record != (mtc.Hash{}) {
-		r.fetcher.fetch(gap.Record, from, want{ancestors: min(gap.Ancestors, maxRun), reported: reported, above: gap.Above})
-	}
-	// The oldest part of each chain gets a little, or a liar's could take all the room.
-	share := room
-	if !gap.Joins {
-		share = max(room, maxParcelCost/32)
-	}
-	for _, parcel := range gap.Parcels {
-		if share <= 0 {
-			break
+// follow asks a peer for the next part of what its leads lack. They have equal
+// shares, since an honest peer names a liar's lane beside its own.
+func (r *repairer) follow(leads []lead, room int) {
+	lacking := 0
+	for _, l := range leads {
+		if r.trails[l.tip] == nil {
+			put(&r.trails, l.tip, &trail{Trail: r.lanes.Trail(l.tip), movedAt: r.now})
 		}
-		share -= max(parcel.Cost, 1)
-		if w := r.fetcher.wants[parcel.Name]; w == nil || w.pass != r.fetcher.passes {
-			room -= max(parcel.Cost, 1)
+		t := r.trails[l.tip]
+		t.pass, r.fetcher.suspect = r.fetcher.passes, true
+		if gap, found := t.Walk(maxSteps/len(leads) + 1); found {
+			r.fetcher.fetchRecords(l, gap)
 		}
-		r.fetcher.fetch(parcel.Name, from, want{})
+		if t.MayLackParcels() {
+			lacking++
+		}
 	}
-	return room
+	for _, l := range leads {
+		t, share := r.trails[l.tip], room/max(lacking, 1)
+		for parcel := range t.Parcels(maxSteps/max(lacking, 1) + 1) {
+			if r.fetcher.fetchParcel(l, parcel.Name) {
+				if share -= max(parcel.Cost, 1); share <= 0 {
+					break
+				}
+			}
+		}
+		if t.Moved() {
+			t.movedAt = r.now
+		}
+	}
 }
 
 func (r *repairer) repairOutcomes() {
 	if c := r.catchup; c.lacksHeaders > 0 {
-		r.fetcher.fetch(c.lacksHeader, nil, want{ancestors: min(c.lacksHeaders-1, maxRun), outcomes: true})
+		r.fetcher.fetchFromAny(message.Wanted{Name: c.lacksHeader, Ancestors: min(c.lacksHeaders-1, maxRun)}, true)
 	}
 	some := func(names []mtc.Hash) []mtc.Hash { return names[:min(len(names), maxNamesAtOnce)] }
 	for _, page := range some(r.catchup.lacksPages) {
-		r.fetcher.fetch(page, nil, want{outcomes: true})
+		r.fetcher.fetchFromAny(message.Wanted{Name: page}, true)
 	}
 	for _, parcel := range some(r.carry.missing()) {
-		r.fetcher.fetch(parcel, nil, want{})
+		r.fetcher.fetchFromAny(message.Wanted{Name: parcel}, false)
 	}
 }
 

@@ -30,7 +30,8 @@ func numbered(i int) (name mtc.Hash) {
 
 func TestLiarCannotKeepAnOperatorFromCatchingUp(t *testing.T) {
 	for how, lie := range map[string]func(*stage, mtc.Hash){
-		"as a tip": func(s *stage, name mtc.Hash) { s.tips[liar] = []message.Tip{{Operator: liar, Name: name}} },
+		"as a tip":    func(s *stage, name mtc.Hash) { s.tips[liar] = []message.Tip{{Operator: liar, Name: name}} },
+		"as a parent": func(s *stage, name mtc.Hash) { s.bait(name)() },
 		"as a parcel": func(s *stage, name mtc.Hash) {
 			s.Receive(liar, &message.Message{Body: message.Asking{name}})
 		},
@@ -65,8 +66,9 @@ func TestRemindersOfNoParcelLeaveNothingBehind(t *testing.T) {
 			s.Receive(liar, &message.Message{Body: names})
 		}
 	})
-	if len(s.fetcher.wants) > 0 || fetched == 0 || fetched > 2*message.MaxNames {
-		t.Errorf("reminders of %d parcels left %d wants, and %d were fetched", serial, len(s.fetcher.wants), fetched)
+	wants := len(s.fetcher.claims) + len(s.fetcher.rounds) + len(s.peers.find(liar).parcels)
+	if wants > 0 || fetched == 0 || fetched > 2*message.MaxNames {
+		t.Errorf("reminders of %d parcels left %d wants, and %d were fetched", serial, wants, fetched)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/protocol/lane"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/mtc"
@@ -23,7 +24,8 @@ type stage struct {
 	has     map[int]map[mtc.Hash][]byte // by peer
 	tips    map[int][]message.Tip       // that each peer names
 	fetched map[int]message.Fetching    // from each peer, in the last step
-	tasks   []Task                      // started in it
+	answers []*message.Message          // to those of the step before
+	tasks   []Task                      // started in the last step
 	signed  []*window.Window            // all that the node has asked to sign
 	accused int
 }
@@ -87,11 +89,10 @@ func (s *stage) parse(raw []byte) *message.Message {
 func (s *stage) run(d time.Duration, lie func()) {
 	for range d / repairInterval {
 		s.Tick(s.clock.Add(repairInterval))
+		s.answers = nil
 		for _, p := range s.peers.all {
 			for _, wanted := range s.fetched[p.number] {
-				if raw := s.has[p.number][wanted.Name]; raw != nil {
-					s.Receive(p.number, s.parse(raw))
-				}
+				s.answer(p.number, wanted)
 			}
 			s.Receive(p.number, &message.Message{Body: &message.Heartbeat{Tips: s.tips[p.number]}})
 		}
@@ -101,6 +102,18 @@ func (s *stage) run(d time.Duration, lie func()) {
 		lie()
 		if err := s.step(); err != nil {
 			s.t.Fatal(err)
+		}
+	}
+}
+
+// answer sends what a peer has of a name, and of a record's ancestors.
+func (s *stage) answer(peer int, wanted message.Wanted) {
+	for name, left := wanted.Name, wanted.Ancestors; left >= 0 && s.has[peer][name] != nil; left-- {
+		m := s.parse(s.has[peer][name])
+		s.Receive(peer, m)
+		s.answers, name = append(s.answers, m), mtc.Hash{}
+		if c, ok := m.Body.(*lane.Record); ok {
+			name = c.Parent
 		}
 	}
 }
