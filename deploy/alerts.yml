@@ -122,6 +122,14 @@ groups:
           summary: "{{ $labels.instance }} cannot fetch {{ $value }} batches."
           runbook: Stale mirror
 
+      - alert: LanternOutcomesIncomplete
+        expr: lantern_outcome_lists_missing > 0
+        for: 2h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot fetch {{ $value }} outcome lists. Upgrade it if its peers have a later release."
+          runbook: Lost disk
+
       - alert: LanternPanic
         expr: increase(lantern_panics_total[1h]) > 0
         labels: {severity: ticket}

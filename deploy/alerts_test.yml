@@ -135,6 +135,16 @@ tests:
             exp_annotations: {summary: "a cannot fetch 3 batches.", runbook: Stale mirror}
   - interval: 1m
     input_series:
+      - {series: 'lantern_outcome_lists_missing{instance="a"}', values: '2x130'}
+    alert_rule_test:
+      - {alertname: LanternOutcomesIncomplete, eval_time: 1h}
+      - alertname: LanternOutcomesIncomplete
+        eval_time: 125m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: ticket}
+            exp_annotations: {summary: "a cannot fetch 2 outcome lists. Upgrade it if its peers have a later release.", runbook: Lost disk}
+  - interval: 1m
+    input_series:
       - {series: 'lantern_evidence{instance="a"}', values: '0x9 1x9'}
     alert_rule_test:
       - {alertname: LanternEvidenceOfLying, eval_time: 9m}

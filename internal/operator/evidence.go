@@ -23,7 +23,9 @@ import (
 const (
 	// proofsPerCharge bounds the store. One proof convicts; a few show a habit.
 	proofsPerCharge = 3
-	refilePause     = time.Second
+	// servedBytes fits the 16 MiB that a client reads, in base 64.
+	servedBytes = 11 << 20
+	refilePause = time.Second
 )
 
 // An evidenceStore keeps proofs that operators have lied, a file each, until someone
@@ -125,4 +127,31 @@ func (s *evidenceStore) all() [][]byte {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return slices.Clone(s.proofs)
+}
+
+// served returns the proofs that fit in an answer. The smallest against each accused go first.
+func (s *evidenceStore) served() (proofs [][]byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	order := make([]int, len(s.proofs))
+	for i := range order {
+		order[i] = i
+	}
+	slices.SortStableFunc(order, func(i, j int) int { return len(s.proofs[i]) - len(s.proofs[j]) })
+	var first, rest [][]byte
+	var accused policy.Set
+	for _, i := range order {
+		if operators := s.findings[i].Operators; operators&^accused != 0 {
+			first, accused = append(first, s.proofs[i]), accused|operators
+		} else {
+			rest = append(rest, s.proofs[i])
+		}
+	}
+	room := servedBytes
+	for _, proof := range append(first, rest...) {
+		if len(proof) <= room {
+			proofs, room = append(proofs, proof), room-len(proof)
+		}
+	}
+	return proofs
 }

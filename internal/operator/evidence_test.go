@@ -1,14 +1,18 @@
 package operator
 
 import (
+	"bytes"
+	"encoding/json"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/lab/volatile"
 	"github.com/lantern-trust/lantern/internal/lab/volatile/volatiletest"
@@ -85,5 +89,18 @@ func TestEvidenceIsFiledOnceThereIsRoom(t *testing.T) {
 	})
 	if c, err := open(dir, nil); err != nil || len(c.all()) != 1 {
 		t.Errorf("the proof is not there after a restart: %v", err)
+	}
+}
+
+func TestLargeProofsHideNoLiar(t *testing.T) {
+	s := &evidenceStore{}
+	for _, liar := range []int{6, 6, 6, 7, 7, 7} {
+		s.proofs = append(s.proofs, bytes.Repeat([]byte{byte(liar)}, 4_600_000+liar))
+		s.findings = append(s.findings, evidence.Finding{Operators: policy.Set(0).With(liar)})
+	}
+	served := (&Operator{evidence: s}).Evidence()
+	answer, err := json.Marshal(api.Evidence{Evidence: served})
+	if err != nil || len(answer) > 16<<20 || !slices.ContainsFunc(served, func(proof []byte) bool { return proof[0] == 7 }) {
+		t.Errorf("%d proofs in %d bytes, want one against each liar in what a client reads: %v", len(served), len(answer), err)
 	}
 }

@@ -52,7 +52,7 @@ func (o *Operator) currentHealth() api.Health {
 	}
 	health.Release = version.String()
 	health.Recovering = health.Recovering || !o.servesLog()
-	health.Evidence, health.Allowances = len(o.Evidence()), o.config.Validation.Allowances(o.policy)
+	health.Evidence, health.Allowances = len(o.evidence.all()), o.config.Validation.Allowances(o.policy)
 	for _, err := range []error{o.monitor.Err(), o.archive.Err(), o.space.Err(), o.acme.Damage(), o.membershipProblem()} {
 		if err != nil {
 			health.Problems = append(health.Problems, err.Error())

@@ -26,6 +26,8 @@ const (
 	reopenPause = time.Second
 	// queueLength is enough for what peers send during a slow sync.
 	queueLength = 512
+	// queueBytes is the most that one peer's messages may have in each queue.
+	queueBytes = 2 * peer.MaxMessage
 	// stepTime is how long the loop takes inputs before it acts on them, or as long as its
 	// last effects took. All that came during a slow sync then goes into the next.
 	stepTime = 2 * time.Millisecond
@@ -45,6 +47,7 @@ type session struct {
 	// The inputs, by rank. Anyone can send queries, so they have a queue of their
 	// own, which no parcel waits in.
 	urgent, bulk, queries chan func()
+	queued                sync.Map // a *semaphore.Weighted of queueBytes, by stream
 
 	view         atomic.Pointer[node.Summary] // for those who cannot wait for the loop
 	confirmation signal
@@ -224,11 +227,29 @@ func (in inbox) Receive(from int, raw []byte) {
 		in.badMessages[from].Do(func() { in.log.Warn("dropped a peer's message", "peer", from, "error", err) })
 		return
 	}
+	s.postMessage(stream{from, driver.ClassOf(raw)}, len(raw), func() { s.node.Receive(from, m) })
+}
+
+// A stream is one peer's messages of one class.
+type stream struct {
+	peer  int
+	class peer.Class
+}
+
+// postMessage is post for a message of that size. It waits while its stream has its fill.
+func (s *session) postMessage(from stream, size int, input func()) {
 	queue := s.urgent
-	if driver.ClassOf(raw) == peer.Bulk {
+	if from.class == peer.Bulk {
 		queue = s.bulk
 	}
-	s.post(queue, func() { s.node.Receive(from, m) })
+	stored, _ := s.queued.LoadOrStore(from, semaphore.NewWeighted(queueBytes))
+	room := stored.(*semaphore.Weighted)
+	if room.Acquire(s.ctx, int64(size)) == nil {
+		s.post(queue, func() {
+			room.Release(int64(size))
+			input()
+		})
+	}
 }
 
 func (in inbox) Disconnected(peer int) {

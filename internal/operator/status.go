@@ -24,7 +24,7 @@ const (
 func (o *Operator) Changed() <-chan struct{} { return o.changed.wait() }
 
 // Evidence implements frontdoor.Issuer.
-func (o *Operator) Evidence() [][]byte { return o.evidence.all() }
+func (o *Operator) Evidence() [][]byte { return o.evidence.served() }
 
 // Status returns all at once what Statuses yields. It is for a few IDs.
 func (o *Operator) Status(ctx context.Context, ids ...request.ID) (statuses []*api.Status, errs []error) {
