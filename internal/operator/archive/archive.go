@@ -147,8 +147,7 @@ func batchesIn(dir string) (batches []uint64, _ error) {
 func (a *Archive) Needs() uint64 {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	// A list can name a parcel from the batch before its oldest request's.
-	return max(tally.FirstKept(a.newest(), a.next), 2) - 2
+	return tally.FirstParcel(a.newest(), a.next)
 }
 
 // Missing returns how many lists are still to be fetched.

@@ -277,6 +277,40 @@ func TestWriteAheadLogIsKeptUntilTheListIsStored(t *testing.T) {
 	})
 }
 
+func TestWriteAheadLogKeepsABackdatedParcelUntilItsLastList(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const batch = 5 // of the request, which a liar holds in the lane before, in a parcel dated before that
+		w := newWorld(t, time.Hour)
+		a, _ := w.start(Options{Self: 1, Read: w.read})
+		for range tally.LastBatch(w.policy, lanetest.Request(batch, 0).ID(w.policy)) {
+			w.publish(0)
+		}
+		if settle(); a.Needs() != batch-2 {
+			t.Errorf("the next list can name a parcel of batch %d, and the archive needs batch %d", batch-2, a.Needs())
+		}
+	})
+}
+
+func TestSlowPeerDoesNotStayFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, time.Hour)
+		w.fill(1, 1, 1, 1, 1)
+		full, _ := w.start(Options{Self: 2, Read: w.read})
+		settle()
+		for peer := 2; peer <= 7; peer++ {
+			w.setPeer(peer, full)
+		}
+		w.setPeer(3, http.HandlerFunc(func(answer http.ResponseWriter, r *http.Request) { // the first that operator 1 asks
+			time.Sleep(turnTime - time.Second)
+			full.ServeHTTP(answer, r)
+		}))
+		a, _ := w.start(Options{Self: 1, Read: emptyWAL})
+		if settle(); a.Missing() > 0 {
+			t.Errorf("%d lists are missing", a.Missing())
+		}
+	})
+}
+
 // changing returns a peer that changes what h sends.
 func changing(h http.Handler, change func([]byte) []byte) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -33,6 +33,8 @@ const namesPart = "names"
 const (
 	// turnTime is how long one peer may take, before the next goes on from there.
 	turnTime = 20 * time.Second
+	// promptTime is how long a peer may take over a list, and still be asked first for the next.
+	promptTime = time.Second
 	// lostPause is how often peers are asked again for a list that none had, if an
 	// owner wants it.
 	lostPause = 10 * time.Second
@@ -112,9 +114,12 @@ func (a *Archive) fill(ctx context.Context, n uint64, peers []int) {
 	}
 	lacking := 0
 	for fruitless := 0; fruitless < len(peers) && ctx.Err() == nil; {
-		before := j.next()
+		before, began := j.next(), time.Now()
 		err := j.fetch(ctx, peers[0], n)
 		if err == nil {
+			if time.Since(began) > promptTime {
+				rotate(peers)
+			}
 			_ = j.finish()
 			return
 		}
@@ -125,7 +130,7 @@ func (a *Archive) fill(ctx context.Context, n uint64, peers []int) {
 		} else if errors.Is(err, errNotHeld) {
 			lacking++
 		}
-		copy(peers, append(slices.Clone(peers[1:]), peers[0]))
+		rotate(peers)
 	}
 	// A quorum computed the list. If so many lack it that one of them is an honest
 	// operator of that quorum, it is from before archives were kept.
@@ -136,10 +141,15 @@ func (a *Archive) fill(ctx context.Context, n uint64, peers []int) {
 	pace.For(ctx, retryPause/4) // or peers that are down would be dialed without rest
 }
 
+func rotate(peers []int) { copy(peers, append(slices.Clone(peers[1:]), peers[0])) }
+
 func (a *Archive) giveUp(n uint64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if g := a.gaps[n]; g != nil {
+		if !g.lost {
+			a.Logger.Error("no peer has an outcome list, so its owners are told that it has expired", "batch", n)
+		}
 		*g = gap{lost: true, triedAt: time.Now()}
 	}
 }

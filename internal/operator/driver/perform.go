@@ -3,9 +3,11 @@ package driver
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/evidence"
+	"github.com/lantern-trust/lantern/internal/protocol/lane"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/node"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
@@ -40,9 +42,9 @@ func Perform(task node.Task, with Tools) (err error) {
 	case *node.Prove:
 		return prove(t, with)
 	case *node.Rehearse:
-		tally.Rehearse(t.Input, t.Cache)
+		return reloading(t.Input, with, func() { tally.Rehearse(t.Input, t.Cache) })
 	case *node.Tally:
-		t.Result = tally.Run(t.Input, t.Cache)
+		return reloading(t.Input, with, func() { t.Result = tally.Run(t.Input, t.Cache) })
 	case *node.StageBatch:
 		return with.StageBatch(t)
 	case *node.StageOutcomes:
@@ -74,6 +76,26 @@ func prove(t *node.Prove, with Tools) error {
 	}
 	with.Prove(t.Requests, t.IDs)
 	return nil
+}
+
+// reloading runs a tally that may read shelved parcels back, and returns the first failure to.
+// If one has been pruned, the node has gone on to a later batch.
+func reloading(in *tally.Input, with Tools, run func()) (failure error) {
+	var first sync.Once
+	in.Reload = func(shelved *lane.Parcel) *lane.Contents {
+		raw, err := with.Read(shelved.Name)
+		var m *message.Message
+		if err == nil {
+			m, err = message.Parse(in.Policy, raw)
+		}
+		if err != nil {
+			first.Do(func() { failure = err })
+			return nil
+		}
+		return m.Body.(*message.Unpacked).Contents()
+	}
+	run()
+	return ignoreNotFound(failure)
 }
 
 func accuse(t *node.Accuse, with Tools) (err error) {

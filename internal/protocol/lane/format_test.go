@@ -124,7 +124,7 @@ func FuzzParseParcel(f *testing.F) {
 			if err != nil || r.ID(p) != id {
 				t.Fatalf("request %d does not read back: %v", i, err)
 			}
-			if subject, _ := mtc.AppendSubject(nil, r.Key, r.Names); !bytes.Equal(subject, parcel.Subject(i)) {
+			if subject, _ := mtc.AppendSubject(nil, r.Key, r.Names); !bytes.Equal(subject, parcel.Contents().Subject(i)) {
 				t.Errorf("request %d would get another's entry", i)
 			}
 		}

@@ -14,6 +14,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/ration"
@@ -45,11 +46,10 @@ type Parcel struct {
 
 	IDs   []request.ID
 	Slots []Slot // set by the Pool
-	// Revocations has, by position, those of the requests that are one. It is nil if none is.
-	Revocations []*request.Revocation
 
-	subjects    []byte
-	subjectEnds []uint32
+	contents atomic.Pointer[Contents]
+	revokes  []bool     // by position; nil if no request is a revocation
+	keys     []mtc.Hash // by position, once the contents are gone
 }
 
 // Pack encodes a parcel with as many of the requests as fit, and returns how
@@ -105,7 +105,7 @@ func ParseParcel(p *policy.Policy, body []byte) (*Parcel, []*request.Request, er
 	}
 	requests := make([]*request.Request, len(encoded))
 	parcel.IDs = make([]request.ID, len(encoded))
-	parcel.subjectEnds = make([]uint32, len(encoded))
+	contents := &Contents{subjectEnds: make([]uint32, len(encoded))}
 	subjects := make([]byte, 0, 96*len(encoded))
 	for i, b := range encoded {
 		r, err := request.Parse(b)
@@ -113,19 +113,20 @@ func ParseParcel(p *policy.Policy, body []byte) (*Parcel, []*request.Request, er
 		case err != nil:
 		case r.Revocation == nil:
 			subjects, err = mtc.AppendSubject(subjects, r.Key, r.Names)
-		case parcel.Revocations == nil:
-			parcel.Revocations = make([]*request.Revocation, len(encoded))
+		case parcel.revokes == nil:
+			parcel.revokes, contents.revocations = make([]bool, len(encoded)), make([]*request.Revocation, len(encoded))
 			fallthrough
 		default:
-			parcel.Revocations[i] = r.Revocation
+			parcel.revokes[i], contents.revocations[i] = true, r.Revocation
 		}
 		if err != nil {
 			return nil, nil, fmt.Errorf("parcel: request %d: %w", i, err)
 		}
-		requests[i], parcel.IDs[i], parcel.subjectEnds[i] = r, r.ID(p), uint32(len(subjects))
+		requests[i], parcel.IDs[i], contents.subjectEnds[i] = r, r.ID(p), uint32(len(subjects))
 		parcel.Lasting = parcel.Lasting.Plus(ration.Of(r))
 	}
-	parcel.subjects = slices.Clone(subjects)
+	contents.subjects = slices.Clone(subjects)
+	parcel.contents.Store(contents)
 	parcel.Cost = max(len(encoded), len(body)/1024)
 	parcel.Digest = sha256.Sum256(body)
 	parcel.Name = request.ParcelName(p, len(encoded), mtc.Root(parcel.Leaves()), parcel.Digest)
@@ -153,22 +154,6 @@ func (c *Parcel) Leaves() []mtc.Hash {
 		leaves[i] = mtc.LeafHash(c.IDs[i][:])
 	}
 	return leaves
-}
-
-// Subject returns what the entry for the i'th request is made from.
-func (c *Parcel) Subject(i int) []byte {
-	if i == 0 {
-		return c.subjects[:c.subjectEnds[0]]
-	}
-	return c.subjects[c.subjectEnds[i-1]:c.subjectEnds[i]]
-}
-
-// Revocation returns what the i'th request revokes, or nil if it asks for a certificate.
-func (c *Parcel) Revocation(i int) *request.Revocation {
-	if c.Revocations == nil {
-		return nil
-	}
-	return c.Revocations[i]
 }
 
 // CountsIn reports whether the parcel may be held in batch n, and every request

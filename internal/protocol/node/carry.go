@@ -60,9 +60,7 @@ func (c *carry) active() bool { return c.settled == c.signer.next() }
 // start runs once the head is published.
 func (c *carry) start() {
 	list := c.signer.history.Last()
-	// Owners may ask about any list in the history, whose parcels can be two
-	// batches older still.
-	c.env.start(&Settle{Policy: c.Policy, List: list, Signers: c.signer.signers, PruneBelow: max(tally.FirstKept(c.Policy, list.Batch), 2) - 2})
+	c.env.start(&Settle{Policy: c.Policy, List: list, Signers: c.signer.signers, PruneBelow: tally.FirstParcel(c.Policy, list.Batch)})
 }
 
 // Run reads what the list leaves for the next batch.

@@ -117,6 +117,8 @@ func (cs *checks) proven(t *Prove) {
 	}
 	if p.wanted {
 		cs.queue = append(cs.queue, p)
+	} else {
+		cs.lanes.keepWhole(p, p.Sender) // Its door has asked for a hold.
 	}
 }
 
@@ -213,6 +215,8 @@ func (cs *checks) uncounted(p *parcel) (names int) {
 // A finalized order has none, nor has a revocation with no challenge.
 func (p *parcel) weight(position int) uint8 {
 	switch {
+	case p.requests == nil && p.weights != nil:
+		return p.weights[position]
 	case p.requests == nil || p.requests[position] == nil:
 		return 1
 	case !p.requests[position].Method.IsChallenge():

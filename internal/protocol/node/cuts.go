@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -138,6 +139,10 @@ func (c *closer) release(cache *tally.Cache) bool {
 // that, since the cut's data is synced and the result follows from it.
 func (c *closer) tallied(t *Tally) {
 	if !c.release(t.Cache) {
+		return
+	}
+	if t.Result == nil {
+		c.fail(errors.New("a parcel of the cut is not in the write-ahead log"))
 		return
 	}
 	cut, result := c.candidate(t.Input.Cut), t.Result

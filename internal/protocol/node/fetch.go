@@ -267,6 +267,12 @@ func (f *fetcher) answered(from int, name mtc.Hash) {
 	}
 }
 
+// mayAnswer reports whether a peer has been asked for a name that it has not offered.
+func (f *fetcher) mayAnswer(from int, name mtc.Hash) bool {
+	p := f.peers.find(from)
+	return p != nil && !p.lost[name] && (p.parcels[name] != nil || p.runs[name] != nil || f.rounds[name] != nil)
+}
+
 // wantsOutcomes reports whether a name was asked for as part of an outcome list.
 func (f *fetcher) wantsOutcomes(name mtc.Hash) bool {
 	return f.rounds[name] != nil && f.rounds[name].outcomes

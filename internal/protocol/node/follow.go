@@ -22,23 +22,21 @@ type follower struct {
 // sender offers within its quota.
 func (f *follower) receiveParcel(from int, u *message.Unpacked, raw []byte) {
 	f.fetcher.answered(from, u.Name)
-	offered := from == u.Sender && u.Batch >= f.signer.floor() && u.Batch <= f.signer.next()+2
-	p := f.lanes.parcels[u.Name]
+	// A parcel is not signed, so a liar can hold one that names any sender, and have that
+	// operator pass it on. If an offer is taken for such an answer, its reminder follows.
+	offered := from == u.Sender && u.Batch >= f.signer.floor() && u.Batch <= f.signer.next()+2 && !f.fetcher.mayAnswer(from, u.Name)
 	switch {
-	case p != nil:
-	case f.restoring || f.lanes.Awaited(u.Ref()) != 0 || f.carry.carries(u.Name),
-		offered && f.intake.fits(f.intake.taken, u.Parcel, u.Batch):
-		p = f.addParcel(u, raw, offered)
+	case f.lanes.parcels[u.Name] != nil:
+	case offered && f.intake.fits(f.intake.taken, u.Parcel, u.Batch):
+		f.intake.ask(f.addParcel(u, raw, true))
+	case f.restoring || f.lanes.Awaited(u.Ref()) != 0 || f.carry.carries(u.Name):
+		f.addParcel(u, raw, false) // The lane that holds it has a cap of its own.
 	case f.fetcher.retrieved(u.Name):
 		f.store(u.Batch, u.Name, raw)
 	}
-	if p != nil && offered {
-		f.intake.ask(p)
-	}
 }
 
-// addParcel charges a parcel to its sender only if it came from there. A parcel
-// is not signed, so a liar can hold one that names any sender.
+// addParcel charges a parcel to its sender only if that has offered it.
 func (f *follower) addParcel(u *message.Unpacked, raw []byte, fromSender bool) *parcel {
 	p := &parcel{Parcel: u.Parcel}
 	if !f.restoring && u.Batch >= f.signer.next() {
@@ -51,6 +49,11 @@ func (f *follower) addParcel(u *message.Unpacked, raw []byte, fromSender bool) *
 	f.store(p.Batch, p.Name, raw)
 	f.checks.addHolders(p, f.lanes.Awaited(p.Ref()))
 	f.completed(f.lanes.AddParcel(p.Parcel))
+	if fromSender {
+		f.lanes.keepWhole(p, p.Sender)
+	} else {
+		f.lanes.keepWhole(p, unasked)
+	}
 	return p
 }
 

@@ -20,6 +20,7 @@ type lanes struct {
 	parcels map[mtc.Hash]*parcel // one for each in the pool
 	closed  uint64               // how many batches this operator has reported, or more
 	rations *ration.Ledger
+	desks   [policy.MaxOperator + 1]desk // by source
 }
 
 // A parcel is this operator's work on a lane.Parcel.
@@ -29,9 +30,10 @@ type parcel struct {
 	owedAt  time.Time // when it was seen to have f+1 of those; zero if a recovery showed that
 	payer   payer
 
-	// requests is kept from arrival until they are with the validator. Once
-	// they are proven, it has nil for each whose proof is bad.
+	// requests is kept from arrival until they are with the validator, or it is shelved.
+	// Once they are proven, it has nil for each whose proof is bad.
 	requests []*request.Request
+	weights  []uint8 // of the requests, if they were dropped before their checks began
 	proofs   proofState
 	wanted   bool // its requests are to be validated, and are not yet
 

@@ -13,6 +13,7 @@
 //	accuse.go    keeping proofs that an operator lied
 //	signing.go   the last decided window: recorded, signed once, published
 //	lanes.go     everyone's lanes, and the parcels that they hold; pay.go charges for those
+//	shelf.go     which parcels are whole in memory
 //	carry.go     what one batch leaves for the next
 //	turns.go     which operators validate a parcel first
 //	backlog.go   the work that has been promised, and the rule for promising more

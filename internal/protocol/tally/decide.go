@@ -17,6 +17,7 @@ type decision struct {
 	items   []item
 	entries []entry
 	revoked *revocation.List
+	unread  bool // a shelved parcel could not be read back
 }
 
 // An item is one outcome, before it is encoded.

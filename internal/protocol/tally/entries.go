@@ -20,7 +20,9 @@ type entry struct {
 }
 
 // build returns the bundles of the entries, and makes only those that have changed.
-func (c *Cache) build(template *mtc.Template, entries []entry) []bundle.Bundle {
+// It fails if a shelved parcel cannot be read back.
+func (c *Cache) build(in *Input, entries []entry) (_ []bundle.Bundle, ok bool) {
+	template, unread := in.Policy.Template(in.batch()), new(atomic.Bool)
 	bundles := make([]bundle.Bundle, (len(entries)+mtc.BundleSize-1)/mtc.BundleSize)
 	run := func(entries []entry, i int) []entry {
 		return entries[i*mtc.BundleSize : min((i+1)*mtc.BundleSize, len(entries))]
@@ -28,20 +30,29 @@ func (c *Cache) build(template *mtc.Template, entries []entry) []bundle.Bundle {
 	inParallel(len(bundles), func() func(int) {
 		var builder bundle.Builder
 		var encoded []byte
+		parcels := reader{in: in}
 		return func(i int) {
 			if i < len(c.bundles) && slices.Equal(run(entries, i), run(c.entries, i)) {
 				bundles[i] = c.bundles[i]
 				return
 			}
 			for _, e := range run(entries, i) {
-				encoded = template.AppendEntry(encoded[:0], e.parcel.Subject(int(e.position)), uint64(e.validators))
+				contents := parcels.read(e.parcel)
+				if contents == nil {
+					unread.Store(true)
+					return
+				}
+				encoded = template.AppendEntry(encoded[:0], contents.Subject(int(e.position)), uint64(e.validators))
 				builder.Add(encoded)
 			}
 			bundles[i] = builder.Finish()
 		}
 	})
+	if unread.Load() {
+		return nil, false
+	}
 	c.spare, c.entries, c.bundles = c.entries, entries, bundles
-	return bundles
+	return bundles, true
 }
 
 // inParallel does tasks 0 to n-1 on all cores. It calls newWorker once on each

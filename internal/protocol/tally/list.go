@@ -219,6 +219,11 @@ func FirstKept(p *policy.Policy, batch uint64) uint64 {
 	return first
 }
 
+// FirstParcel returns the earliest batch that a parcel can have if the list of the given
+// batch, or a later one, names it. A request stays in view for a batch longer than [FirstKept]
+// says. Its cut reached back one lane, and that lane one batch: nothing checks a parcel's date.
+func FirstParcel(p *policy.Policy, batch uint64) uint64 { return max(FirstKept(p, batch), 3) - 3 }
+
 // HistoryLength returns how many lists an operator has once a batch is decided.
 func HistoryLength(p *policy.Policy, batch uint64) int { return int(batch + 1 - FirstKept(p, batch)) }
 

@@ -48,8 +48,8 @@ func (d *decision) revoke() {
 	d.items, d.entries = d.items[:0], d.entries[:0]
 	for _, it := range items {
 		id, barred := it.parcel.IDs[it.position], false
-		if len(listed) > 0 && it.revocation() == nil {
-			batch, ok := listed[mtc.SubjectKeyHash(it.parcel.Subject(int(it.position)))]
+		if len(listed) > 0 && !it.isRevocation() {
+			batch, ok := listed[it.parcel.KeyHash(int(it.position))]
 			barred = ok && batch >= FirstUnseen(id)
 		}
 		switch {
@@ -63,12 +63,12 @@ func (d *decision) revoke() {
 	}
 }
 
-func (it item) revocation() *request.Revocation { return it.parcel.Revocation(int(it.position)) }
+func (it item) isRevocation() bool { return it.parcel.IsRevocation(int(it.position)) }
 
 // hasRevocations spares most batches a pass over their items.
 func (d *decision) hasRevocations() bool {
-	return slices.ContainsFunc(d.parcels, func(p *lane.Parcel) bool { return p.Revocations != nil }) ||
-		slices.ContainsFunc(d.carried, func(r carried) bool { return r.parcel.Revocations != nil })
+	return slices.ContainsFunc(d.parcels, (*lane.Parcel).HasRevocations) ||
+		slices.ContainsFunc(d.carried, func(r carried) bool { return r.parcel.HasRevocations() })
 }
 
 func (d *decision) wasEntered(id request.ID) bool {
@@ -82,10 +82,18 @@ func (d *decision) grant() (granted []*request.Revocation) {
 	if d.format() == window.Format1 {
 		room = 0
 	}
+	parcels := reader{in: d.Input}
 	for i := range d.items {
 		it := &d.items[i]
-		switch r := it.revocation(); {
-		case r == nil || it.state != Included:
+		if !it.isRevocation() || it.state != Included {
+			continue
+		}
+		contents := parcels.read(it.parcel)
+		if contents == nil {
+			it.state, d.unread = Waiting, true
+			continue
+		}
+		switch r := contents.Revocation(int(it.position)); {
 		case r.List.Size() <= room:
 			it.state, room, granted = Revoked, room-r.List.Size(), append(granted, r)
 		case it.firstChance:

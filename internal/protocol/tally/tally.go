@@ -29,6 +29,9 @@ type Input struct {
 	Tips      []*lane.Link  // that the cut's reports name, in any order
 	Tallied   lane.SlotSet  // the requests that an earlier outcome list has
 
+	// Reload returns the contents of a shelved parcel, or nil if it cannot. It is called concurrently.
+	Reload func(*lane.Parcel) *lane.Contents
+
 	// The batch before; all nil for batch 0.
 	Window   *window.Window
 	Outcomes *List
@@ -56,10 +59,13 @@ type Result struct {
 }
 
 // Run tallies a batch. It takes over in.Tallied. The cache saves time and has
-// no effect on the result.
+// no effect on the result. That is nil if in.Reload has failed.
 func Run(in *Input, cache *Cache) *Result {
 	d := cache.decide(in)
-	bundles := cache.build(in.Policy.Template(in.batch()), d.entries)
+	bundles, ok := cache.build(in, d.entries)
+	if !ok || d.unread {
+		return nil
+	}
 
 	format := in.format()
 	header := Header{Format: format, Batch: in.batch(), Reporters: in.Reporters}
@@ -89,7 +95,7 @@ func Run(in *Input, cache *Cache) *Result {
 
 // Rehearse builds the entries that in would yield, only to fill the cache.
 func Rehearse(in *Input, cache *Cache) {
-	cache.build(in.Policy.Template(in.batch()), cache.decide(in).entries)
+	cache.build(in, cache.decide(in).entries)
 }
 
 // A Cache keeps the work of the last tally of a batch: its count of the verdicts,

@@ -164,7 +164,7 @@ func (w *world) compare(t *testing.T, batch uint64, got *tally.Result, want []ta
 			t.Fatalf("batch %d has\n%+v, want\n%+v", batch, found, o)
 		}
 		if counts[o.State]++; o.State == tally.Included {
-			entry := w.policy.Template(batch).AppendEntry(nil, w.parcels[o.Parcel].Subject(o.Position), uint64(o.Yes))
+			entry := w.policy.Template(batch).AppendEntry(nil, w.parcels[o.Parcel].Contents().Subject(o.Position), uint64(o.Yes))
 			leaves = append(leaves, mtc.LeafHash(entry))
 		}
 	}

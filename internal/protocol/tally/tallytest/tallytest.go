@@ -71,6 +71,10 @@ func (s *Script) Close() *tally.Result {
 	}
 	for _, parcel := range s.pool.Parcels() {
 		in.Carried[parcel.Name] = parcel
+		parcel.Shelve() // No result may depend on that.
+	}
+	in.Reload = func(shelved *lane.Parcel) *lane.Contents {
+		return must(message.Parse(s.Policy, s.Stored[shelved.Name])).Body.(*message.Unpacked).Contents()
 	}
 	in.Tallied = s.pool.Tallied()
 	result := tally.Run(in, new(tally.Cache))

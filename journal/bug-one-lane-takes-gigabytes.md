@@ -1,0 +1,24 @@
+# One liar's lane took 3.4 GiB of memory
+
+**Found by** an independent test with a lying operator, on real processes.
+
+**How it showed.** A lane within its cap held 980 parcels of 1 MiB, full of long names. An honest operator went from 35 to 3,448 MiB, and stayed there.
+
+**Cause.** The cap allows 1 GB of parcels, and each was kept three times: as the message, as parsed requests, and as the subjects of entries.
+
+**Fix.** Each source of parcels has a desk of a thirty-second of `capacity`. What falls off it, and has no honest holder, is shelved: only its IDs and key hashes
+stay. A check reads the requests back from the write-ahead log, and so does the tally, for those with enough yeses. A parcel is shelved only once it is on disk.
+
+| Option | Verdict |
+|---|---|
+| Drop the parsed requests alone | Leaves 1 GB a lane |
+| Drop the subjects for good | The tally may take a request from a liar's copy, so operators would crash or differ |
+| Refuse such lanes | An upgraded operator could never complete a lane that a released one reports |
+| Check proofs again after shelving | A liar's reminders would keep the cores busy. The result and each request's weight are kept |
+
+**Tests.** `TestALiarsParcelsAreShelved`, `TestAParcelIsShelvedOnlyOnceItIsOnDisk`. The tally's scripted tests shelve every parcel, and the simulator shelves many.
+
+**Cost.** A tally may read from disk, and a damaged parcel there stops the operator, as it does for a check.
+
+**Still open.** A lane of a million parcels of one request each passes the 265 MiB: `TestALaneOfTinyParcelsFitsItsMemory` is expected to fail. The cap
+cannot count parcels until no released operator is left to report such a lane.
