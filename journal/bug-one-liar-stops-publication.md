@@ -20,7 +20,8 @@ The batch is published 0.3 s after its close.
 | Ask f+1 peers that have named a record | Kept. One of them is honest, and nobody waits |
 
 **Tests.** `TestLiarCannotPutOffAskingAnother` has four lies against three kinds of lead, and all twelve failed before.
-`TestPeersShareTheWorkOfALaneThatAllHave` counts the copies.
+`TestPeersShareTheWorkOfALaneThatAllHave` counts the copies. The simulator's liar tells both lies, and its judge bounds
+each close while liars stay. It finds the old code at seed 178.
 
 **Cost.** A missing record is downloaded about three times, and a parcel once unless its first peer is slow. Between closes, parcels that
 cost 6,144 may be on their way, where it was 4,096. At a close each peer has 4,096. No message changed. Five honest operators must have the fix.

@@ -27,7 +27,8 @@ type attacker struct {
 
 	reports   map[uint64][]*lane.Report
 	proposals map[proposalKey][]*message.Message
-	opened    uint64 // how many lanes
+	opened    uint64   // how many lanes
+	staller   *staller // or nil
 }
 
 // tricks are lies that aim at this implementation.
@@ -79,7 +80,10 @@ func drawAttacker(p *process) *attacker {
 		targets: r.subset(), pickCuts: r.oneIn(2), signInLane: r.oneIn(4), spoil: r.oneIn(4),
 		stuffLane: r.oneIn(4), padLane: r.oneIn(6), playDumb: r.oneIn(4), sayLate: r.oneIn(6),
 	}
-	r.tracef("%d lies: %v %+v", p.number, lies, a.tricks)
+	if r.oneIn(5) {
+		a.staller = newStaller(a)
+	}
+	r.tracef("%d lies: %v %+v stalls:%t", p.number, lies, a.tricks, a.staller != nil)
 	return a
 }
 
@@ -94,6 +98,9 @@ func (a *attacker) send(to int, raw []byte) { a.emit(a.Outgoing(a.clock(), to, r
 
 func (a *attacker) receive(from int, m *message.Message) {
 	a.emit(a.Incoming(a.clock(), from, m.Raw))
+	if a.staller != nil {
+		a.staller.hear(from, m)
+	}
 	switch b := m.Body.(type) {
 	case *lane.Report:
 		a.noteReport(b)
@@ -141,6 +148,10 @@ func (a *attacker) rewrite(to int, m *message.Message) []*message.Message {
 	switch b := m.Body.(type) {
 	case *lane.Report:
 		a.noteReport(b)
+	case *lane.Record:
+		if a.staller != nil && b.Operator == a.number {
+			return nil
+		}
 	case *agree.Proposal:
 		if a.pickCuts && b.Operator == a.number {
 			return a.propose(to, *b)
@@ -166,6 +177,9 @@ func (a *attacker) rewriteHeartbeat(to int, s *message.Heartbeat) (out []*messag
 	if a.opened <= s.Height && !s.Recovering {
 		a.opened = s.Height + 1
 		a.openLane(s.Height)
+	}
+	if a.staller != nil {
+		s.Tips = a.staller.tipsFor(to, s.Height)
 	}
 	enclosed := s.Enclosed
 	if s.Enclosed = nil; a.playDumb && a.targets.Has(to) {

@@ -56,6 +56,9 @@ func (r *run) drawPlan() {
 	if r.healed = r.honest(); !r.liarsStay {
 		r.healed = r.some(r.honest(), r.policy.Quorum)
 	}
+	if r.liarsStay {
+		r.boundClose(0)
+	}
 	r.tracef("%d operators, period %v, capacity %d, %+v", operators, template.Period, template.Capacity, r.plan)
 }
 

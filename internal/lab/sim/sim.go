@@ -12,6 +12,7 @@
 //	network.go  delay, loss, reordering and cuts
 //	faults.go   the faults, and the moments at which they strike
 //	attacks.go  lies beyond those of package liar
+//	stall.go    lies against fetching, and the bound on a close
 //	owners.go   requests, their sites, resends and look-ups
 //	audit.go    the checks on what operators sign
 //	outcomes.go the checks on what they publish
