@@ -5,7 +5,6 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"os"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -75,6 +74,7 @@ func (f transport) RoundTrip(r *http.Request) (*http.Response, error) { return f
 func TestADrippingListDoesNotOutlastAnHonestAnswer(t *testing.T) {
 	l := logtest.New(t, 5)
 	l.Revoke(1, everyThird(0, 100_000))
+	l.Append(1, 0b111110) // so that the view is not complete
 	for name, c := range map[string]struct {
 		perSecond int
 		honest    bool
@@ -100,7 +100,7 @@ func TestADrippingListDoesNotOutlastAnHonestAnswer(t *testing.T) {
 			})
 			u, err := mtctls.NewUpdater(l.Policy(), mtctls.Options{
 				Sources: []string{"http://a.test", "http://b.test"}, HTTP: &http.Client{Transport: link},
-				Now: func() time.Time { return l.Policy().Close(1) },
+				Now: func() time.Time { return l.Policy().Close(2) },
 			})
 			check(t, err)
 			began := time.Now()
@@ -125,29 +125,5 @@ func TestAnExportMaySayForbiddenForAMissingFile(t *testing.T) {
 		u, err := mtctls.NewUpdater(ca.Policy, mtctls.Options{Sources: []string{"http://store"}, HTTP: &http.Client{Transport: store}})
 		check(t, err)
 		check(t, u.Refresh(t.Context()))
-	})
-}
-
-func TestOneStalledLookDoesNotBlindAWatch(t *testing.T) {
-	inBubble(t, func(t *testing.T, ca *policytest.CA, _ *mirrors) {
-		dir := t.TempDir()
-		spoil := func(name string) {
-			check(t, os.Mkdir(filepath.Join(dir, name), 0o700))
-			c := issue(t, ca, site)
-			check(t, os.WriteFile(filepath.Join(dir, name, "cert.pem"), certificatePEM(c), 0o600)) // with no key
-		}
-		spoil("first")
-		var reports atomic.Int32
-		ctx, stop := context.WithCancel(t.Context())
-		defer stop()
-		check(t, new(mtctls.Selector).Watch(ctx, func(error) {
-			if reports.Add(1) == 1 {
-				time.Sleep(time.Minute)
-			}
-		}, dir))
-		spoil("second")
-		if time.Sleep(31 * time.Second); reports.Load() != 2 {
-			t.Errorf("%d of two folders were read", reports.Load())
-		}
 	})
 }

@@ -19,9 +19,10 @@ import (
 	"github.com/lantern-trust/lantern/mtc"
 )
 
-// A pause between two looks at the folders is so many times as long as the last
-// look took, within bounds: one look may have been stalled.
-const minLookPause, maxLookPause, lookPauseFactor = time.Second, 30 * time.Second, 100
+// lookPause returns the time between two looks at the folders. It is bounded, since one look may have been stalled.
+func lookPause(took time.Duration) time.Duration {
+	return min(max(100*took, time.Second), 30*time.Second)
+}
 
 // Watch serves the certificates in the given directories, and in the folders
 // directly within them, and follows their changes until ctx ends. It returns
@@ -40,7 +41,7 @@ func (s *Selector) Watch(ctx context.Context, report func(error), dirs ...string
 	w := &watcher{selector: s, dirs: slices.Clone(dirs), report: report, folders: make(map[string]*folder)}
 	took := w.look()
 	go func() {
-		for pace.For(ctx, min(max(minLookPause, lookPauseFactor*took), maxLookPause)) {
+		for pace.For(ctx, lookPause(took)) {
 			took = w.look()
 		}
 	}()

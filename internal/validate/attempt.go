@@ -29,6 +29,7 @@ func (p *Prober) do(ctx context.Context, s *Step) *Result {
 		r.Failure = p.lookUp(ctx, s, r)
 	case Visit:
 		r.Failure = p.visit(ctx, s, r)
+		p.stuck.note(r.Failure)
 	case TestKeys:
 		r.Failure = p.testKeys(s)
 	case Locate:
@@ -49,7 +50,9 @@ func (p *Prober) do(ctx context.Context, s *Step) *Result {
 func (p *Prober) isOurs(ctx context.Context, f *challenge.Failure, began time.Time, stalled bool) bool {
 	switch {
 	case f.Cause == challenge.Local:
-		p.canary.shortOf(f.Detail)
+		if p.canary.shortOf(f.Detail); f.Problem == request.Connection {
+			p.canary.excuses(ctx, f, began) // so that it looks whether any host has a route
+		}
 		return true
 	case f.Cause == challenge.Final, f.Cause == challenge.Throttled, f.Problem == request.Unauthorized:
 		return false // the site itself said so

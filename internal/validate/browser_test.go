@@ -62,6 +62,56 @@ func TestRedirectThatNeedsACookie(t *testing.T) {
 	w.check(r, outcome{})
 }
 
+func TestOddCookiesComeBackAsTheyWereSet(t *testing.T) {
+	t.Parallel()
+	for _, pair := range []string{"k=a,b", "k=a b", `k={"a":1}`, "k[a]=1", "k=é", `k="quoted"`} {
+		run(t, pair, func(w *world) {
+			r := w.request(request.HTTP01, "a.test")
+			w.site("a.test", func(out http.ResponseWriter, in *http.Request) {
+				if in.Header.Get("Cookie") == pair {
+					w.honest(r, "a.test")(out, in)
+					return
+				}
+				out.Header()["Set-Cookie"] = []string{pair + "; Path=/", "elsewhere=1; Path=/other", "nul=\x00"}
+				http.Redirect(out, in, in.URL.Path, http.StatusFound)
+			})
+			w.check(r, outcome{})
+		})
+	}
+}
+
+func TestOddLocations(t *testing.T) {
+	t.Parallel()
+	for location, want := range map[string]string{"http:/x": "/x", "HTTP:///a.test/x": "/x", "/a%2Fb{c": "/a%2Fb%7Bc"} {
+		run(t, location, func(w *world) {
+			r := w.request(request.HTTP01, "a.test")
+			w.site("a.test", func(out http.ResponseWriter, in *http.Request) {
+				if in.RequestURI == want {
+					reply(http.StatusOK, w.response(r, "a.test"))(out, in)
+					return
+				}
+				out.Header().Set("Location", location)
+				out.WriteHeader(http.StatusFound)
+			})
+			w.check(r, outcome{})
+		})
+	}
+}
+
+func TestANewlineAfterGzip(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	r := w.request(request.HTTP01, "a.test")
+	w.site("a.test", func(out http.ResponseWriter, _ *http.Request) {
+		out.Header().Set("Content-Encoding", "gzip")
+		body := gzip.NewWriter(out)
+		_, _ = io.WriteString(body, w.response(r, "a.test"))
+		body.Close()
+		_, _ = io.WriteString(out, "\n")
+	})
+	w.check(r, outcome{})
+}
+
 func TestRedirectToOddTLS(t *testing.T) {
 	t.Parallel()
 	key, err := rsa.GenerateKey(rand.Reader, 2048)
@@ -77,6 +127,7 @@ func TestRedirectToOddTLS(t *testing.T) {
 		"RSA key exchange": func(c *tls.Config) {
 			c.MaxVersion, c.CipherSuites = tls.VersionTLS12, []uint16{tls.TLS_RSA_WITH_AES_128_GCM_SHA256}
 		},
+		"ML-KEM alone":         func(c *tls.Config) { c.CurvePreferences = []tls.CurveID{tls.X25519MLKEM768} },
 		"P-384 alone":          func(c *tls.Config) { c.CurvePreferences = []tls.CurveID{tls.CurveP384} },
 		"asks who the user is": func(c *tls.Config) { c.ClientAuth = tls.RequestClientCert },
 	} {

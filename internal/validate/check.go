@@ -19,7 +19,8 @@ type check struct {
 	unheard   bool  // one of those was a visit
 	throttles uint8
 	started   bool // its order has been told
-	refreshed bool // it has waited for the resolver's cache
+	// It has waited for the resolver's cache to let go of these records.
+	freshCAA, freshTXT bool
 
 	// What this attempt's lookups found. With addresses, the visit is next.
 	dnssec    bool
@@ -101,7 +102,7 @@ func (c *check) Start(turn *schedule.Turn) {
 		step.Kind, step.Addresses = Visit, c.addresses
 	} else {
 		step.Account, step.CAAOnly, step.NoCAA = o.account, o.caaOnly, o.revokes
-		step.First, step.Follows = several && c.index == 0, c.index > 0 && !c.refreshed
+		step.First, step.Follows = several && c.index == 0, c.index > 0 && !c.freshCAA
 	}
 	c.turn = turn
 	o.v.crew.take(step, c)

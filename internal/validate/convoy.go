@@ -1,6 +1,7 @@
 package validate
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 	"sync"
@@ -68,8 +69,10 @@ func (c *check) disband(r *Result) {
 	all.mu.Unlock()
 	for _, follower := range led.followers {
 		if r.Unreached && r.Failure != nil {
+			failure := *r.Failure
+			failure.Detail = fmt.Sprintf("not tried, since %.60s at the same address could not connect: %s", c.name(), failure.Detail)
 			follower.start()
-			follower.finish(r)
+			follower.finish(&Result{Failure: &failure, Ours: r.Ours})
 		} else {
 			follower.enqueueVisit(led.key.host)
 		}

@@ -6,10 +6,12 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/validate/observe"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -93,6 +95,11 @@ func TestNamesBehindOneFirewallShareASocket(t *testing.T) {
 			}
 			if close(timeUp); c.dials == 1 {
 				w.await("both have failed", func() bool { s := v.Stats(); return s.Retries == 2 && int(s.Started) == c.busy+2 })
+				var notes []observe.Observation
+				w.await("it has a note", func() bool { notes, _ = observe.ForName(w.dir, "www.a.test"); return len(notes) > 0 })
+				if len(notes[0].Hops) > 0 || !strings.Contains(notes[0].Detail, "not tried") {
+					w.Errorf("the name that was not dialed has the note %+v", notes[0])
+				}
 			}
 		})
 	}

@@ -35,6 +35,9 @@ type Prober struct {
 	firsts   firsts
 	canary   *canary
 	stalls   *stallMeter
+	stuck    stuckMeter
+	// worker says that others may be able to take the visits that this one cannot make.
+	worker bool
 	// When CPU is short, the others go first: they finish what lookups began.
 	lookups, others *schedule.Starter
 	upkeep          []func(context.Context) // what Run runs
@@ -48,6 +51,7 @@ func NewProber(p *policy.Policy, s Settings, cfg Config, log *slog.Logger) (*Pro
 	}
 	prober, err := newProber(s, cfg, rules, log, guard.From(cfg.SourceAddress))
 	if err == nil {
+		prober.worker = true
 		prober.upkeep = append(prober.upkeep, func(ctx context.Context) { rules.keepFresh(ctx, log) })
 	}
 	return prober, err
@@ -103,8 +107,9 @@ func (p *Prober) Take(s *Step, c Caller) {
 
 // Room implements Checker.
 func (p *Prober) Room() Room {
+	failing, stuck := p.canary.failing.Load(), p.worker && p.stuck.is()
 	return Room{
 		Sockets: p.sockets, Ahead: aheadPerCore * runtime.GOMAXPROCS(0),
-		Failing: p.canary.failing.Load(), Unsure: p.canary.failing.Load() && p.canary.unsure.Load(), Paced: p.resolver.Pace() < fullPace(),
+		Failing: failing || stuck, Unsure: failing && p.canary.unsure.Load() || !failing && stuck, Paced: p.resolver.Pace() < fullPace(),
 	}
 }

@@ -26,7 +26,7 @@ func (c *check) failed(r *Result) schedule.Signal {
 	case r.Ours:
 		time.AfterFunc(c.firstWait(), c.enqueue) // it uses up no try
 	case f.Cause == challenge.Final:
-		if f.FreshAfter == 0 || !c.awaitFresh(f.FreshAfter) {
+		if f.FreshAfter == 0 || !c.awaitFresh(f) {
 			c.order.settle(c.refusal(f))
 		}
 		return schedule.Answered
@@ -41,13 +41,16 @@ func (c *check) failed(r *Result) schedule.Signal {
 
 // awaitFresh looks a name up once more, when the resolver's cache can no longer hide
 // an edit that its owner made before asking. It reports whether it will.
-func (c *check) awaitFresh(wait time.Duration) bool {
-	o := c.order
-	wait = min(wait, o.v.policy.Period/2)
-	if c.refreshed || !o.hasTime(wait) {
+func (c *check) awaitFresh(f *challenge.Failure) bool {
+	o, fresh := c.order, &c.freshTXT
+	if f.Problem == request.CAA {
+		fresh = &c.freshCAA
+	}
+	wait := min(f.FreshAfter, o.v.policy.Period/2)
+	if *fresh || !o.hasTime(wait) {
 		return false
 	}
-	c.refreshed = true
+	*fresh = true
 	time.AfterFunc(wait, c.enqueue)
 	return true
 }

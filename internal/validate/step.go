@@ -31,7 +31,7 @@ type Room struct {
 	Sockets int  // visits at once
 	Ahead   int  // steps that it wants queued, so as never to run dry
 	Failing bool // its resolver or network is
-	// Unsure says that Failing rests only on hosts that have stopped answering, as their owners can arrange.
+	// Unsure says that Failing rests only on what owners can arrange, such as hosts that stop answering.
 	Unsure bool `cbor:",omitempty"`
 	Paced  bool // its lookups are slowed, since its resolver has dropped queries
 }

@@ -36,6 +36,7 @@ type level struct {
 	name    string
 	records []dns.RR
 	expires time.Time
+	cached  time.Time // until when the resolver may keep a part of the answer
 	secure  bool
 }
 
@@ -71,8 +72,8 @@ func (c *Checker) Find(s *resolver.Session, name string, sibling *Set) (*Set, er
 			return nil, err
 		}
 		set.climb = append(set.climb, l)
-		if l.expires.After(set.Expires) {
-			set.Expires = l.expires
+		if l.cached.After(set.Expires) {
+			set.Expires = l.cached
 		}
 		for _, rr := range l.records {
 			set.Owner, set.Records = name, append(set.Records, rr.(*dns.CAA))
@@ -101,7 +102,7 @@ func (c *Checker) lookup(s *resolver.Session, name string, sibling *Set, now tim
 		// it does not see the DNS as it is, and may have missed the records below too.
 		err = errors.New("CAA lookup failed: NXDOMAIN for the top-level domain")
 	}
-	l := level{name, answer.Records, time.Now().Add(min(answer.TTL, MaxAge)), answer.Secure}
+	l := level{name, answer.Records, time.Now().Add(min(answer.TTL, MaxAge)), time.Now().Add(min(answer.Cached, MaxAge)), answer.Secure}
 	if err == nil && parent(name) == "" {
 		l.name = strings.Clone(name)
 		c.topLevel.Store(l.name, l)

@@ -47,7 +47,7 @@ func (c *Client) decode(body []byte, codings []string) ([]byte, *Failure) {
 func decoderFor(coding string) func([]byte) (io.Reader, error) {
 	switch coding {
 	case "gzip", "x-gzip":
-		return func(b []byte) (io.Reader, error) { return gzip.NewReader(bytes.NewReader(b)) }
+		return gunzip
 	case "deflate":
 		return func(b []byte) (io.Reader, error) {
 			if r, err := zlib.NewReader(bytes.NewReader(b)); err == nil {
@@ -61,6 +61,15 @@ func decoderFor(coding string) func([]byte) (io.Reader, error) {
 		return unzstd
 	}
 	return nil
+}
+
+// gunzip ignores what follows the first member, as browsers do.
+func gunzip(b []byte) (io.Reader, error) {
+	r, err := gzip.NewReader(bytes.NewReader(b))
+	if err == nil {
+		r.Multistream(false)
+	}
+	return r, err
 }
 
 // narrowBrotli lowers a stream's window to at most 256 KiB. A decoder fills its whole

@@ -27,7 +27,7 @@ const (
 // Locate returns the addresses at which to try a host: those of IPv6, then those of
 // IPv4. Each attempt starts further on in each family.
 func (c *Client) Locate(s *resolver.Session, host string, attempt int) ([]netip.Addr, *Failure) {
-	found, err := s.Addresses(host)
+	found, err := s.Addresses(host, c.Guard.Permits, attempt > 0)
 	all := slices.DeleteFunc(slices.Clone(found), func(a netip.Addr) bool { return !c.Guard.Permits(a) })
 	switch {
 	case len(all) == 1:
@@ -106,7 +106,8 @@ func converse[T any](ctx context.Context, c *Client, v *Visit, addrs []netip.Add
 }
 
 // race starts on the next address when one fails or is slow. A slow one goes on
-// beside it, and has until the visit's deadline to answer.
+// beside it, and has until the visit's deadline to answer, unless it has the last
+// place while others wait.
 func race[T any](ctx context.Context, c *Client, v *Visit, addrs []netip.Addr, port uint16, talk func(net.Conn) (T, error)) (T, *Failure) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -121,12 +122,16 @@ func race[T any](ctx context.Context, c *Client, v *Visit, addrs []netip.Addr, p
 	for len(addrs) > 0 || open > 0 {
 		var next <-chan time.Time
 		if len(addrs) > 0 && open < maxAtOnce {
-			one, dialBy := &call[T]{to: netip.AddrPortFrom(addrs[0], port)}, deadline
+			one, dialBy, endBy := &call[T]{to: netip.AddrPortFrom(addrs[0], port)}, deadline, deadline
 			if len(addrs) > maxAtOnce {
 				dialBy = time.Now().Add(min(maxDial, maxAtOnce*share, time.Until(deadline)))
 			}
+			if len(addrs) > 1 && open == maxAtOnce-1 {
+				endBy = time.Now().Add(min(maxDial, 2*share, time.Until(deadline)))
+				dialBy = endBy
+			}
 			go func() {
-				one.run(ctx, c, stay, dialBy, deadline, talk)
+				one.run(ctx, c, stay, dialBy, endBy, talk)
 				ended <- one
 			}()
 			addrs, open, next = addrs[1:], open+1, time.After(min(maxHeadStart, share))
@@ -141,6 +146,9 @@ func race[T any](ctx context.Context, c *Client, v *Visit, addrs []netip.Addr, p
 			}
 			if worst == nil || one.weight() > worst.weight() {
 				worst = one
+			}
+			if !time.Now().Before(deadline) {
+				addrs = nil
 			}
 		}
 	}

@@ -20,7 +20,7 @@ func DNS01(s *resolver.Session, owner, keyAuthorization string) (resolver.Answer
 		return answer, LookupFailure(err)
 	}
 	if len(answer.Records) == 0 {
-		return answer, final(request.DNS, "there is no TXT record at _acme-challenge; has it reached every name server?").FromCache(answer.TTL)
+		return answer, final(request.DNS, "there is no TXT record at _acme-challenge; has it reached every name server?").FromCache(answer.Cached)
 	}
 	want := request.TXTValue(keyAuthorization)
 	for i, rr := range answer.Records {
@@ -30,7 +30,7 @@ func DNS01(s *resolver.Session, owner, keyAuthorization string) (resolver.Answer
 		}
 	}
 	return answer, final(request.IncorrectResponse, "no TXT record at _acme-challenge has the right value; found %d, such as %.50q",
-		len(answer.Records), txtValue(answer.Records[0])).FromCache(answer.TTL)
+		len(answer.Records), txtValue(answer.Records[0])).FromCache(answer.Cached)
 }
 
 func txtValue(rr dns.RR) string { return strings.Join(rr.(*dns.TXT).Txt, "") }

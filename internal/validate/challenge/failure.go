@@ -24,7 +24,7 @@ const (
 	Passing                // there was no usable answer: try again
 	Silent                 // likewise, and finding that out took all the time allowed
 	Throttled              // the site asked for a pause, or its visits must make room
-	Local                  // this machine is short of something: blame nobody
+	Local                  // this machine is short of something, or has no route: blame nobody
 )
 
 // A Failure is why an attempt did not pass.
@@ -84,6 +84,8 @@ func connectionFailure(to netip.AddrPort, err error) *Failure {
 		f.Cause, f.Detail = Final, guard.ErrReserved.Error()
 	case isShortage(errno, to.Addr()):
 		f.Problem, f.Cause, f.Detail = request.ServerInternal, Local, errno.Error()
+	case errors.Is(err, guard.ErrBlocked) && to.Addr().Is4(): // IPv6 is not required of an operator
+		f.Cause, f.Detail = Local, errno.Error()
 	case timeout && errors.Is(err, errDial):
 		f.Cause, f.Detail = Silent, "timed out connecting; is a firewall in the way?"
 	case timeout:

@@ -56,7 +56,7 @@ func (c *Client) follow(t *trail, from location, resp *response) (location, *Fai
 	if len(resp.location) > maxURLSize {
 		return refuse(fmt.Sprintf("is longer than %d bytes", maxURLSize))
 	}
-	u, err := from.url.Parse(escape(resp.location))
+	u, err := from.url.Parse(mendSlashes(escape(resp.location), from.url.Scheme))
 	if err != nil || resp.location == "" {
 		return refuse("is not a URL")
 	}
@@ -81,7 +81,7 @@ func (c *Client) follow(t *trail, from location, resp *response) (location, *Fai
 }
 
 // unescaped matches a byte that a URL cannot have, or a percent sign with what follows.
-var unescaped = regexp.MustCompile(`[^!-~]|%(?:[[:xdigit:]]{2})?`)
+var unescaped = regexp.MustCompile(`[^!-~]|["<>^\x60{|}]|%(?:[[:xdigit:]]{2})?`)
 
 // escape mends what servers leave raw in a Location, as browsers do.
 func escape(location string) string {
@@ -91,6 +91,21 @@ func escape(location string) string {
 		}
 		return url.PathEscape(s)
 	})
+}
+
+// webScheme matches the start of a URL, with all the slashes after its scheme.
+var webScheme = regexp.MustCompile(`^(?i:(https?):)(/*)`)
+
+// mendSlashes reads a wrong number of slashes after a scheme as browsers do, on a page of the scheme given.
+func mendSlashes(location, from string) string {
+	m := webScheme.FindStringSubmatch(location)
+	switch {
+	case m == nil:
+		return location
+	case len(m[2]) < 2 && strings.EqualFold(m[1], from):
+		return location[len(m[1])+1:]
+	}
+	return m[1] + "://" + location[len(m[0]):]
 }
 
 // asciiHost writes a host in lower case, and a Unicode one in Punycode. It returns
@@ -115,13 +130,23 @@ func (t *trail) cookies(from *url.URL, set []string, to *url.URL) string {
 	if t.jar == nil {
 		t.jar, _ = cookiejar.New(nil) // it cannot fail
 	}
-	t.jar.SetCookies(from, (&http.Response{Header: http.Header{"Set-Cookie": set}}).Cookies())
+	for _, line := range set {
+		// net/http would drop or change a name or value that browsers send back as it came.
+		pair, attributes, _ := strings.Cut(line, ";")
+		name, value, named := strings.Cut(pair, "=")
+		if cookie, err := http.ParseSetCookie("x=;" + attributes); err == nil && named && !strings.ContainsFunc(pair, isControl) {
+			cookie.Name, cookie.Value = strings.Trim(name, " "), strings.Trim(value, " ")
+			t.jar.SetCookies(from, []*http.Cookie{cookie})
+		}
+	}
 	var pairs []string
 	for _, cookie := range t.jar.Cookies(to) {
-		pairs = append(pairs, cookie.String())
+		pairs = append(pairs, cookie.Name+"="+cookie.Value)
 	}
 	return strings.Join(pairs, "; ")
 }
+
+func isControl(r rune) bool { return r < ' ' || r == 0x7f }
 
 // port returns the port to dial for a URL's, which the configuration may have moved,
 // or else zero.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httputil"
 	"strconv"
 	"strings"
 	"sync"
@@ -20,7 +19,7 @@ const (
 	maxBodySize = 128
 	// maxEncodedSize leaves room for a compressor's headers, such as a file name.
 	maxEncodedSize = 1024
-	// maxResponseSize bounds all that is read from a connection, headers included.
+	// maxResponseSize bounds a response's headers, and again its body as it is sent.
 	maxResponseSize = 32 << 10
 	// maxCookies are taken from one response. A jar spends hundreds of bytes on the shortest.
 	maxCookies = 20
@@ -66,10 +65,15 @@ func get(conn io.ReadWriter, host, uri, cookies string) (*response, error) {
 	}
 	in.limited, in.err = io.LimitedReader{R: conn, N: maxResponseSize}, nil
 	in.buffered.Reset(in)
-	resp, err := readResponse(in.buffered)
+	part := "headers are"
+	resp, err := readHeads(in.buffered)
+	if err == nil && resp.status == http.StatusOK {
+		part, in.limited.N = "chunks are", maxResponseSize
+		err = resp.readBody(in.buffered)
+	}
 	switch {
-	case in.limited.N == 0:
-		return nil, final(request.Unauthorized, "the response's headers are larger than %d KiB", maxResponseSize>>10)
+	case err != nil && in.limited.N == 0:
+		return nil, final(request.Unauthorized, "the response's %s larger than %d KiB", part, maxResponseSize>>10)
 	case err != nil && in.err != nil && !errors.As(err, new(*Failure)):
 		return nil, in.err
 	}
@@ -91,16 +95,13 @@ func (in *input) Read(b []byte) (n int, _ error) {
 	return n, in.err
 }
 
-func readResponse(r *bufio.Reader) (*response, error) {
+func readHeads(r *bufio.Reader) (*response, error) {
 	for {
 		resp := &response{length: -1}
 		if err := resp.readHead(r); err != nil {
 			return nil, err
 		}
-		switch {
-		case resp.status == http.StatusOK:
-			return resp, resp.readBody(r)
-		case resp.status/100 != 1 || resp.status == http.StatusSwitchingProtocols:
+		if resp.status/100 != 1 || resp.status == http.StatusSwitchingProtocols {
 			return resp, nil
 		}
 		// It was an interim response, such as 103 Early Hints.
@@ -158,7 +159,10 @@ func (resp *response) readHeader(line []byte) error {
 	case is("Content-Length"):
 		for text := range strings.SplitSeq(string(value), ",") {
 			length, err := strconv.ParseUint(strings.TrimSpace(text), 10, 63)
-			if err != nil || resp.length >= 0 && resp.length != int64(length) {
+			if err != nil {
+				continue
+			}
+			if resp.length >= 0 && resp.length != int64(length) {
 				return errors.New("its Content-Length is not one number")
 			}
 			resp.length = int64(length)
@@ -194,7 +198,7 @@ func (resp *response) readBody(r *bufio.Reader) error {
 	if sized {
 		size = min(size, resp.length)
 	} else if resp.chunked {
-		body = httputil.NewChunkedReader(r)
+		body = &chunks{r: r}
 	}
 	buffer, n := make([]byte, size), 0
 	var err error

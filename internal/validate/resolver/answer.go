@@ -29,6 +29,8 @@ type Answer struct {
 	NoName  bool          // the name does not exist
 	Secure  bool          // the resolver verified it by DNSSEC
 	TTL     time.Duration // how long it may be kept, empty or not
+	// Cached is how long the resolver may keep any part of it.
+	Cached time.Duration
 
 	// unfinished marks a chain that ends in neither records nor their denial.
 	unfinished bool
@@ -72,9 +74,9 @@ func parseAnswer(packet []byte, name string, qtype uint16) (Answer, error) {
 	if err := a.collect(r.answers, end, qtype); err != nil {
 		return Answer{}, err
 	}
-	ttl := ^uint32(0)
+	ttl, longest := ^uint32(0), r.zoneTTL
 	for _, rr := range r.answers {
-		ttl = min(ttl, rr.Header().Ttl)
+		ttl, longest = min(ttl, rr.Header().Ttl), max(longest, rr.Header().Ttl)
 	}
 	if len(a.Records) == 0 {
 		if len(a.Aliases) > 0 {
@@ -93,7 +95,7 @@ func parseAnswer(packet []byte, name string, qtype uint16) (Answer, error) {
 			ttl = 0
 		}
 	}
-	a.TTL = time.Duration(ttl) * time.Second
+	a.TTL, a.Cached = time.Duration(ttl)*time.Second, time.Duration(longest)*time.Second
 	return a, nil
 }
 

@@ -133,8 +133,9 @@ func (s *Session) Get(name string, qtype uint16) (Answer, error) {
 func (s *Session) get(name string, qtype uint16, deadline time.Time) (Answer, error) {
 	answer, err := s.await(s.ask(name, qtype), deadline)
 	for err == nil && answer.unfinished {
-		chain := answer.Aliases
+		chain, cached := answer.Aliases, answer.Cached
 		answer, err = s.await(s.ask(chain[len(chain)-1], qtype), deadline)
+		answer.Cached = max(answer.Cached, cached)
 		if answer.Aliases = slices.Concat(chain, answer.Aliases); len(answer.Aliases) > maxAliases {
 			err = errAliasLoop
 		}
@@ -151,14 +152,19 @@ func (s *Session) AskAddresses(name string) {
 	s.Ask(name, dns.TypeA)
 }
 
-// Addresses returns a host's IPv6 and IPv4 addresses. One family is enough: once
-// it has addresses, the other gets time for one resend, and its error comes beside them.
-func (s *Session) Addresses(name string) ([]netip.Addr, error) {
+// Addresses returns a host's IPv6 and IPv4 addresses. One family is enough: once it has a
+// usable address, the other gets time for one resend, and its error comes beside them.
+// On a retry the first family has not been enough, so the other gets half of the time left.
+func (s *Session) Addresses(name string, usable func(netip.Addr) bool, retry bool) ([]netip.Addr, error) {
 	six, four := s.ask(name, dns.TypeAAAA), s.ask(name, dns.TypeA)
-	found := func(q *query) bool { return s.ready(q) && len(q.answer.Records) > 0 }
+	found := func(q *query) bool { return s.ready(q) && slices.ContainsFunc(appendAddresses(nil, q.answer), usable) }
 	s.waitFor(s.deadline, func() bool { return found(four) || found(six) || s.ready(four) && s.ready(six) })
 	deadline := s.deadline
-	if found(four) || found(six) {
+	switch {
+	case !found(four) && !found(six):
+	case retry:
+		deadline = time.Now().Add(time.Until(s.deadline) / 2)
+	default:
 		deadline = time.Now().Add(min(2*s.client.resendAfter(), time.Until(s.deadline)/4))
 	}
 	answer6, err6 := s.get(name, dns.TypeAAAA, deadline)

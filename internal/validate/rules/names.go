@@ -33,7 +33,7 @@ func (s *Suffixes) Name(name string) error {
 	switch {
 	case err != nil:
 		return err
-	case base != suffix && !s.above[base]:
+	case base != suffix && !s.wild[base] && (!wildcard || !s.above[base]):
 		return nil
 	case wildcard:
 		return errors.New("a wildcard cannot stand directly on a public suffix")

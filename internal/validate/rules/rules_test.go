@@ -40,7 +40,7 @@ func TestName(t *testing.T) {
 		"": {
 			"example.com", "a-b.1.example.co.uk", "*.example.com", "xn--bcher-kva.example.com", "example.xn--p1ai",
 			label + "com", longest, "a.github.io", "*.github.io", "a.b.ck", "www.ck", "*.www.ck",
-			"github.io", "duckdns.org", "s3.amazonaws.com", "*.compute.amazonaws.com", "a.leeds.sch.uk", "*.a.leeds.sch.uk", "*.city.kobe.jp", "a.co.za",
+			"github.io", "duckdns.org", "s3.amazonaws.com", "*.compute.amazonaws.com", "a.leeds.sch.uk", "*.a.leeds.sch.uk", "*.city.kobe.jp", "a.co.za", "akershus.no",
 		},
 		"empty":            {"", "a..com", ".com", "*."},
 		"longer than 253":  {"a" + longest[1:] + "m", "*." + longest},
@@ -57,7 +57,7 @@ func TestName(t *testing.T) {
 		"top-level domain": {"localhost", "a.local", "a.internal", "a.test", "a.example", "a.invalid"},
 		"reverse-zone":     {"1.2.0.192.in-addr.arpa", "0.8.b.d.0.1.0.0.2.ip6.arpa", "a.home.arpa", "a.onion"},
 		"is a public":      {"com", "co.uk", "b.ck", "ck", "za", "sch.uk", "leeds.sch.uk"},
-		"stand directly":   {"*.com", "*.co.uk", "*.b.ck", "*.ck", "*.za", "*.sch.uk", "*.leeds.sch.uk", "*.kobe.jp", "*.nom.br"},
+		"stand directly":   {"*.com", "*.co.uk", "*.b.ck", "*.ck", "*.za", "*.sch.uk", "*.leeds.sch.uk", "*.kobe.jp", "*.nom.br", "*.akershus.no"},
 	} {
 		for _, name := range names {
 			expect(t, name, public.Name(name), want)

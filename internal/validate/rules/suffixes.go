@@ -32,9 +32,10 @@ type Suffixes struct {
 	Date time.Time
 
 	icann, all *publicsuffix.List
-	// above has each name with an ICANN rule below it, such as sch.uk for *.sch.uk.
-	above map[string]bool
-	test  []string
+	// above has each name with an ICANN rule below it, and wild those with a wildcard
+	// rule directly below, such as sch.uk for *.sch.uk.
+	above, wild map[string]bool
+	test        []string
 }
 
 // BuiltInSuffixes returns the edition that was compiled in.
@@ -112,7 +113,7 @@ func parseRule(text string) (*publicsuffix.Rule, error) {
 }
 
 func newSuffixes(rules []publicsuffix.Rule, date time.Time, testSuffixes []string) *Suffixes {
-	s := &Suffixes{Date: date, icann: publicsuffix.NewList(), all: publicsuffix.NewList(), above: make(map[string]bool)}
+	s := &Suffixes{Date: date, icann: publicsuffix.NewList(), all: publicsuffix.NewList(), above: make(map[string]bool), wild: make(map[string]bool)}
 	for _, suffix := range testSuffixes {
 		s.test = append(s.test, strings.TrimPrefix(suffix, "."))
 	}
@@ -124,7 +125,9 @@ func newSuffixes(rules []publicsuffix.Rule, date time.Time, testSuffixes []strin
 		}
 		_ = s.icann.AddRule(rule)
 		name := rule.Value
-		if rule.Type != publicsuffix.WildcardType {
+		if rule.Type == publicsuffix.WildcardType {
+			s.wild[name] = true
+		} else {
 			name = parent(name)
 		}
 		for ; name != ""; name = parent(name) {
