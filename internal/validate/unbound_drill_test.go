@@ -91,7 +91,7 @@ func lookUp(b *testing.B, client *resolver.Client, domain string) bool {
 	s.Ask("www."+domain, dns.TypeCAA)
 	_, parentErr := s.Get(domain, dns.TypeCAA)
 	_, ownErr := s.Get("www."+domain, dns.TypeCAA)
-	_, err := s.Addresses("www." + domain)
+	_, err := s.Addresses("www."+domain, netip.Addr.IsValid, false)
 	return err == nil && ownErr == nil && parentErr == nil
 }
 
