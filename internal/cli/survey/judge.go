@@ -171,7 +171,9 @@ func (r *Report) appraise(o *Operator, view window.View, next uint64) {
 	if o.Disagreement = Median(shares); o.Disagreement != nil && *o.Disagreement > maxDisagreement {
 		r.warn("%s went against the outcome in %.0f%% of its verdicts", who, 100**o.Disagreement)
 	}
-	if o.Health != nil && o.Health.Evidence > 0 && len(o.Proves) == 0 {
+	if o.proofsUnread {
+		r.warn("%s claims evidence of lying, which could not be fetched", who)
+	} else if o.Health != nil && o.Health.Evidence > 0 && len(o.Proves) == 0 {
 		r.warn("%s claims evidence of lying, and shows none that holds", who)
 	}
 	for _, holder := range r.Operators {

@@ -107,6 +107,8 @@ type Operator struct {
 	// Proves is what its evidence against any operator shows, checked here.
 	Proves []evidence.Finding `json:"proves,omitempty"`
 	Health *api.Health        `json:"health"`
+
+	proofsUnread bool
 }
 
 // Take asks the given mirrors, and the operators of the first batch that is not
@@ -217,10 +219,10 @@ func (o *Operator) ask(ctx context.Context, p *policy.Policy, c *client.Operator
 // maxProofs bounds the work that one operator can cause.
 const maxProofs = 64
 
-// examine keeps what the operator's proofs really show. A failure to get them
-// leaves none, which is reported as such.
+// examine keeps what the operator's proofs really show.
 func (o *Operator) examine(ctx context.Context, p *policy.Policy, c *client.Operator) {
-	proofs, _ := c.Evidence(ctx)
+	proofs, err := c.Evidence(ctx)
+	o.proofsUnread = err != nil
 	for _, proof := range proofs[:min(len(proofs), maxProofs)] {
 		if finding, err := evidence.Check(p, message.NewVerifier(), proof); err == nil {
 			o.Proves = append(o.Proves, finding)

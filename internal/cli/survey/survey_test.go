@@ -113,6 +113,9 @@ func TestReports(t *testing.T) {
 		"slander":  {0, func(s *stage) { s.accuse(2, 3) }, true, 0, "Healthy"},
 		"accused":  {0, func(s *stage) { s.accuse(2, 3, 4, 5) }, true, 2, "operator 1 has a clock that is 1m0s behind"},
 		"evidence": {0, func(s *stage) { s.health[5].Evidence = 1 }, true, 1, "operator 5 claims evidence of lying, and shows none"},
+		"too much evidence": {0, func(s *stage) {
+			s.health[5].Evidence, s.proofs = 1, [][]byte{make([]byte, 13<<20)}
+		}, true, 1, "operator 5 claims evidence of lying, which could not be fetched"},
 		"failing":  {0, func(s *stage) { s.health[5].Failing = "disk" }, true, 1, "operator 5 is failing: its own disk"},
 		"impaired": {0, func(s *stage) { s.health[5].Problems = []string{"short of disk"} }, true, 1, "operator 5 is impaired: short of disk\nIssuing, with warnings."},
 		"three impaired": {0, func(s *stage) {

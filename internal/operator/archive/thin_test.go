@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
@@ -89,6 +90,21 @@ func TestLiarsLanesDoNotFillTheArchive(t *testing.T) {
 			t.Errorf("an entry's request is %v, %v", id, err)
 		}
 		must(t, Check(a.Dir))
+	})
+}
+
+// Release e9294e5 refuses a page that lacks a request, so it never gets such a list.
+func TestFloodedListKeepsEveryRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, time.Hour)
+		f := w.flood(40_000)
+		a, _ := w.start(Options{Self: 1, Read: w.read})
+		settle()
+		r, _, err := find(a, f.refused.ID)
+		if must(t, err); r == nil {
+			err = errors.New("a rejection that an honest operator gave has lost its request")
+		}
+		knownbug.Shows(t, err)
 	})
 }
 
