@@ -92,6 +92,11 @@ type Health struct {
 	Round      int
 	Backlog    int
 	Peers      []PeerHealth
+	// Awaits are the operators of an amendment that have not answered, while that keeps
+	// a node that started with it out of the handover.
+	Awaits policy.Set
+	// Offered is the amendment that it has taken and no window has recorded, or nil.
+	Offered *policy.Amendment
 }
 
 // PeerHealth is what a node knows of one peer.
@@ -105,7 +110,12 @@ type PeerHealth struct {
 
 func (n *Node) Health() Health {
 	h := Health{Recovering: n.peers.recovering(), Published: n.signer.served, Round: n.closer.agreement.Round(), Backlog: int(n.checks.backlog.all.checks)}
+	h.Offered = n.amender.offered
+	shutOut := h.Recovering && n.Policy.First() < n.given.First() && n.serves(n.signer.next()) && !n.gossip.handoverIsOpen()
 	for _, p := range n.peers.all {
+		if shutOut && p.confirmed == 0 && n.given.Members().Has(p.number) {
+			h.Awaits = h.Awaits.With(p.number)
+		}
 		if !n.Policy.Members().Has(p.number) {
 			continue
 		}

@@ -1,0 +1,13 @@
+# Going back to `e9294e5` lost a flooded batch's outcomes
+
+**Found by** an independent test of the runbooks. After a batch with 42,000 failed requests, all seven went back, and none could answer for its good requests.
+
+**Cause.** Such a list leaves requests out. That release takes it for damaged, deletes it, and finds no whole copy at any peer.
+
+**Fix.** `lantern downgrade` refuses while the archive has such a list, and names the batches.
+
+**Tests.** `TestAListThatLeavesRequestsOutBarsTheWayBack`.
+
+**Cost.** There is no way back to that release for the 14 days for which such a list is kept.
+
+**Not possible.** Rewriting the list: no operator has what it leaves out.
