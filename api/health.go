@@ -28,7 +28,7 @@ type Health struct {
 	Faults []Fault `json:"faults,omitempty"`
 	// Allowances lists the settings in force that are meant only for tests.
 	Allowances []string `json:"allowances,omitempty"`
-	// Submitted is the amendment that it has taken since its start, until a window records one or it expires.
+	// Submitted is the amendment that it has taken, until a window records one or it expires.
 	Submitted *Submitted `json:"submitted,omitempty"`
 }
 

@@ -3,9 +3,13 @@ package api
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/window"
 )
 
 // A Notice carries the newest [request.Decision] in which a quorum of operators ask
@@ -20,7 +24,7 @@ func NoticePath(held *request.Decision) string {
 	if held == nil {
 		return PathNotice
 	}
-	return fmt.Sprintf("%s?after=%d", PathNotice, held.RenewFrom.Unix())
+	return fmt.Sprintf("%s?after=%d", PathNotice, held.Rank().Unix())
 }
 
 // Verify returns the decision, if it is a notice that a quorum of p's operators have approved.
@@ -47,6 +51,32 @@ func (n *Notice) VerifyEver(p *policy.Policy) (d *request.Decision, err error) {
 		}
 	}
 	return d, err
+}
+
+// RenewAt is [request.Decision.RenewAt] for any entry of a request. A notice names those that
+// exist at its draft, and a revocation takes in the later ones too. It looks up the origin only
+// for an index of the few batches of w that can have such an entry. notice and w may be nil.
+func RenewAt(p *policy.Policy, w *window.Window, notice *request.Decision, index uint64, originOf func(uint64) (*Origin, error)) (at time.Time, named bool, _ error) {
+	if at, named = notice.RenewAt(index); named || notice == nil || w == nil {
+		return at, named, nil
+	}
+	place := func(index uint64) int {
+		return slices.IndexFunc(w.Batches, func(b mtc.Subtree) bool { return b.Start <= index && index < b.End })
+	}
+	last, own := place(notice.List.End()-1), place(index)
+	if last < 0 || own < last || uint64(own-last) > p.At(w.First()+uint64(last)).Lifetime+2 {
+		return at, false, nil
+	}
+	origin, err := originOf(index)
+	if err != nil {
+		return at, false, err
+	}
+	for _, other := range origin.Indexes {
+		if at, named = notice.RenewAt(other); named {
+			break
+		}
+	}
+	return at, named, nil
 }
 
 // A NoticePoll finds the newest notice in operators' answers. One that the operators in force
@@ -93,7 +123,7 @@ func (poll *NoticePoll) vouch(p *policy.Policy, operator int, d *request.Decisio
 }
 
 func (poll *NoticePoll) isNews(d *request.Decision) bool {
-	return poll.Newest == nil || d.RenewFrom.After(poll.Newest.RenewFrom)
+	return poll.Newest == nil || d.Rank().After(poll.Newest.Rank())
 }
 
 // InDoubt reports whether more answers might bear out a notice that is newer than Newest.

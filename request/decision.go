@@ -20,7 +20,8 @@ import (
 	"github.com/lantern-trust/lantern/revocation"
 )
 
-const decisionVersion = 0x73
+// The second version is a notice with Outranks, which earlier releases do not read.
+const decisionVersion, outrankingVersion = 0x73, 0x74
 
 // MaxDecisionSize is the size of the largest encoded decision.
 const MaxDecisionSize = 8 << 20
@@ -36,6 +37,8 @@ type Decision struct {
 	// RenewFrom and RenewBy, if they are set, make the decision a notice. It revokes
 	// nothing, and asks owners to renew between those times, in whole seconds.
 	RenewFrom, RenewBy time.Time
+	// Outranks is set only in a notice that replaces one that starts no sooner. It is that one's rank.
+	Outranks time.Time
 
 	approvals approvals
 }
@@ -43,9 +46,17 @@ type Decision struct {
 // IsNotice reports whether d only asks for early renewal.
 func (d *Decision) IsNotice() bool { return !d.RenewBy.IsZero() }
 
+// Rank orders notices: each replaces those of a lower rank.
+func (d *Decision) Rank() time.Time {
+	if d.Outranks.IsZero() {
+		return d.RenewFrom
+	}
+	return d.Outranks.Add(time.Second)
+}
+
 // SameAs reports whether two decisions are alike but for their approvals.
 func (d *Decision) SameAs(other *Decision) bool {
-	return d.List.Hash() == other.List.Hash() && d.RenewFrom.Equal(other.RenewFrom) && d.RenewBy.Equal(other.RenewBy)
+	return d.List.Hash() == other.List.Hash() && d.RenewFrom.Equal(other.RenewFrom) && d.RenewBy.Equal(other.RenewBy) && d.Outranks.Equal(other.Outranks)
 }
 
 // RenewAt returns when a notice asks that the certificate at an index be renewed,
@@ -181,7 +192,11 @@ func treeOf(parts []*revocation.List) *mtc.Tree {
 
 // Marshal returns the decision's encoding.
 func (d *Decision) Marshal() []byte {
-	b := binary.BigEndian.AppendUint32(d.appendTimes([]byte{decisionVersion}), uint32(d.List.Size()))
+	version := byte(decisionVersion)
+	if d.IsNotice() && !d.Outranks.IsZero() {
+		version = outrankingVersion
+	}
+	b := binary.BigEndian.AppendUint32(d.appendTimes([]byte{version}), uint32(d.List.Size()))
 	return d.approvals.append(append(b, d.List.Marshal()...))
 }
 
@@ -189,7 +204,11 @@ func (d *Decision) appendTimes(dst []byte) []byte {
 	if !d.IsNotice() {
 		return append(dst, make([]byte, 16)...)
 	}
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(dst, uint64(d.RenewFrom.Unix())), uint64(d.RenewBy.Unix()))
+	dst = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(dst, uint64(d.RenewFrom.Unix())), uint64(d.RenewBy.Unix()))
+	if d.Outranks.IsZero() {
+		return dst
+	}
+	return binary.BigEndian.AppendUint64(dst, uint64(d.Outranks.Unix()))
 }
 
 // ParseDecision decodes a decision, and checks no signature. The result aliases b.
@@ -198,20 +217,27 @@ func ParseDecision(b []byte) (d *Decision, err error) {
 		s        = cryptobyte.String(b)
 		version  uint8
 		from, by uint64
+		outranks uint64
 		size     uint32
 		list     []byte
 	)
 	switch {
 	case len(b) > MaxDecisionSize:
 		return nil, fmt.Errorf("decision is over the limit of %d bytes", MaxDecisionSize)
-	case !s.ReadUint8(&version) || version != decisionVersion:
+	case !s.ReadUint8(&version) || version != decisionVersion && version != outrankingVersion:
 		return nil, errors.New("not a decision to revoke or renew")
-	case !s.ReadUint64(&from) || !s.ReadUint64(&by) || !s.ReadUint32(&size) || size == 0 || !s.ReadBytes(&list, int(size)):
+	case !s.ReadUint64(&from) || !s.ReadUint64(&by) || version == outrankingVersion && !s.ReadUint64(&outranks) ||
+		!s.ReadUint32(&size) || size == 0 || !s.ReadBytes(&list, int(size)):
 		return nil, errors.New("decision is cut short")
 	case from|by != 0 && (from >= by || by >= 1<<33):
 		return nil, errors.New("decision's time for renewal is empty, or too far off")
+	case version == outrankingVersion && (by == 0 || outranks < from || outranks >= 1<<33):
+		return nil, errors.New("decision outranks a time before its own start, or is no notice")
 	}
 	d = new(Decision)
+	if version == outrankingVersion {
+		d.Outranks = time.Unix(int64(outranks), 0).UTC()
+	}
 	if by != 0 {
 		d.RenewFrom, d.RenewBy = time.Unix(int64(from), 0).UTC(), time.Unix(int64(by), 0).UTC()
 	}

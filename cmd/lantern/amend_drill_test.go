@@ -282,3 +282,22 @@ func TestAMoveOutlastsARestart(t *testing.T) {
 	h.restart(3)
 	h.awaitHandover(p)
 }
+
+func TestASubmittedAmendmentOutlastsARestart(t *testing.T) {
+	h := newHandbook(t, "1h")
+	h.text = strings.ReplaceAll(h.text, "amend submit", "amend submit --no-wait")
+	h.run(1, "A member leaves", 0)
+	h.pass(1, 2, 3, 4, 5)
+	tells := func() bool {
+		health, _ := h.Operator(1).Health(t.Context())
+		return health.Submitted != nil && !health.Recovering
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if !pace.Poll(ctx, 100*time.Millisecond, tells) {
+		t.Fatal("the operator does not tell of the amendment")
+	}
+	if h.restart(1); !pace.Poll(ctx, 100*time.Millisecond, tells) {
+		t.Error("after a restart, it does not")
+	}
+}

@@ -29,7 +29,7 @@ type membership struct {
 	roster          policy.Set
 
 	unpledged atomic.Pointer[error] // why the key files lack the policy in force
-	// submitted is a preview of what the last amendment that it took would make.
+	// submitted is a preview of what the amendment that the node offers would make.
 	submitted atomic.Pointer[policy.Policy]
 }
 
@@ -140,6 +140,26 @@ func (o *Operator) membershipProblem() error {
 	return nil
 }
 
+// describeOffer returns what the amendment that the node offers would change, or nil. The node
+// has it from its own lane after a restart.
+func (o *Operator) describeOffer(a *policy.Amendment) *api.Submitted {
+	if a == nil || !o.parts.now().Before(a.Expires()) {
+		return nil
+	}
+	newest, p := o.Newest(), o.member.submitted.Load()
+	if a.Amends() != newest.RevisionHash() {
+		return nil
+	}
+	if p == nil || p.Amendment().Hash() != a.Hash() {
+		var err error
+		if p, err = a.Preview(newest); err != nil {
+			return nil
+		}
+		o.member.submitted.Store(p)
+	}
+	return &api.Submitted{Number: p.Revision(), Changes: p.Changes()}
+}
+
 // Amend implements frontdoor.Issuer.
 func (o *Operator) Amend(ctx context.Context, a *policy.Amendment) error {
 	s, err := o.ready()
@@ -152,9 +172,8 @@ func (o *Operator) Amend(ctx context.Context, a *policy.Amendment) error {
 	}
 	p := s.view.Load().Policy
 	refusal := a.Verify(p)
-	var preview *policy.Policy
 	if refusal == nil {
-		preview, refusal = a.Preview(p)
+		_, refusal = a.Preview(p)
 	}
 	s.lookups.Release(1)
 	if refusal == nil || p.Revision() > 0 && p.Amendment().Hash() == a.Hash() {
@@ -165,7 +184,6 @@ func (o *Operator) Amend(ctx context.Context, a *policy.Amendment) error {
 	if refusal != nil {
 		return &api.Problem{Type: request.Unauthorized.String(), Detail: refusal.Error()}
 	}
-	o.member.submitted.Store(preview)
 	o.log.Info("took an amendment", "amendment", a.Hash(), "approvers", a.Approvers())
 	return nil
 }

@@ -42,6 +42,9 @@ func (o *Operator) currentHealth() api.Health {
 		var own node.Health
 		if s.ask(func(n *node.Node) { own = n.Health() }) == nil {
 			health.Recovering, health.Published, health.Round, health.Backlog = own.Recovering, own.Published, own.Round, own.Backlog
+			if health.Submitted = o.describeOffer(own.Offered); own.Awaits != 0 {
+				health.Problems = append(health.Problems, fmt.Sprintf("it has started during a handover, and waits for more of operators %v to answer", own.Awaits))
+			}
 			for _, p := range own.Peers {
 				health.Peers = append(health.Peers, api.Peer{
 					Operator: p.Operator, Up: p.Up, Recovering: p.Recovering, Published: p.Published,
@@ -57,9 +60,6 @@ func (o *Operator) currentHealth() api.Health {
 		if err != nil {
 			health.Problems = append(health.Problems, err.Error())
 		}
-	}
-	if p := o.member.submitted.Load(); p != nil && p.Revision() > o.Newest().Revision() && o.parts.now().Before(p.Amendment().Expires()) {
-		health.Submitted = &api.Submitted{Number: p.Revision(), Changes: p.Changes()}
 	}
 	unchecked := o.describeWorkers(&health)
 	if last := o.lastFailure.Load(); last != nil && time.Since(last.at) < 10*reopenPause {

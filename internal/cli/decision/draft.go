@@ -18,6 +18,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/base/userfile"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/operator/archive"
+	"github.com/lantern-trust/lantern/internal/operator/revoke"
 	"github.com/lantern-trust/lantern/internal/storage/datadir"
 	"github.com/lantern-trust/lantern/internal/validate/rules"
 	"github.com/lantern-trust/lantern/mtc"
@@ -67,7 +68,12 @@ func (d Draft) Make(p *policy.Policy) (*request.Decision, error) {
 	case store.Revoked().Includes(list):
 		return nil, errors.New("there is nothing to decide: all of it is already revoked")
 	case d.Notice:
-		return d.notice(store.Policy(), list)
+		notice, err := d.notice(store.Policy(), list)
+		held := revoke.OpenBoard(nil, filepath.Join(d.Data, revoke.NoticeFile), store, slog.New(slog.NewTextHandler(d.Notes, nil))).Notice()
+		if err == nil && held != nil && !notice.Rank().After(held.Rank()) {
+			notice.Outranks = held.Rank()
+		}
+		return notice, err
 	case list.Size() > request.MaxDecisionSize*7/8:
 		return nil, fmt.Errorf("the list takes %d bytes: split it among decisions of up to %d", list.Size(), request.MaxDecisionSize*7/8)
 	}

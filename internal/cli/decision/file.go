@@ -64,6 +64,9 @@ func Explain(p *policy.Policy, d *request.Decision, all bool) string {
 			d.RenewFrom.Format(time.RFC3339), d.RenewBy.Format(time.RFC3339), d.List.Count()/batches)
 		fmt.Fprintf(&b, "An owner renews when its timer next runs, and serves the new certificate a day later. Revoke no sooner than %s, unless the fault is urgent.\n",
 			d.RevokeFrom(p).Format(time.RFC3339))
+		if !d.Outranks.IsZero() {
+			fmt.Fprintf(&b, "It replaces any notice that starts by %s. Operators and owners of an earlier release cannot read it.\n", d.Outranks.Format(time.RFC3339))
+		}
 	} else {
 		b.WriteString("REVOKES, for good:\n")
 	}

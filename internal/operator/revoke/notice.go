@@ -20,6 +20,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/storage/disk"
 	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/window"
 )
 
 // NoticeFile is the notice's name in a data directory.
@@ -27,7 +28,7 @@ const NoticeFile = "notice"
 
 // A Board keeps the newest notice in which a quorum ask for early renewal, and serves
 // it to owners and peers. A notice proves itself, so it needs no agreement: anyone
-// may bring one, and the one that starts last stands, whatever becomes of its signers.
+// may bring one, and the one of the highest rank stands, whatever becomes of its signers.
 // It is safe for concurrent use.
 type Board struct {
 	log    *logstore.Store
@@ -95,8 +96,8 @@ func (b *Board) post(d *request.Decision) error {
 	defer b.mu.Unlock()
 	if held := b.Notice(); held != nil && d.SameAs(held) {
 		return nil
-	} else if held != nil && !d.RenewFrom.After(held.RenewFrom) {
-		return refuseNotice(fmt.Errorf("only a notice that starts after %s can replace the present one", held.RenewFrom.Format(time.RFC3339)))
+	} else if held != nil && !d.Rank().After(held.Rank()) {
+		return refuseNotice(fmt.Errorf("the present notice, from %s, outranks this one: draft it again at an operator that has that", held.RenewFrom.Format(time.RFC3339)))
 	}
 	body, _ := json.Marshal(api.Notice{Decision: d.Marshal()}) // It has only bytes.
 	if err := b.disk.Replace(b.path, filepath.Dir(b.path), 0o600, body); err != nil {
@@ -122,7 +123,7 @@ func (b *Board) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch r.Method {
 	case http.MethodGet:
 		after, _ := strconv.ParseInt(r.URL.Query().Get("after"), 10, 64)
-		if p := b.posted.Load(); p != nil && p.RenewFrom.Unix() > after && !b.isSpent(p.Decision) {
+		if p := b.posted.Load(); p != nil && p.Rank().Unix() > after && !b.isSpent(p.Decision) {
 			answer = p.body
 		}
 	case http.MethodPost:
@@ -201,35 +202,12 @@ func (j *Judge) RenewEarly(index uint64) (at time.Time, ok bool) {
 	if j.isRevoked(index) {
 		return j.Now().Add(-time.Hour), true
 	}
-	notice := j.Board.Notice()
-	if at, ok := notice.RenewAt(index); ok || notice == nil {
-		return at, ok
+	var w *window.Window
+	if latest := j.Log.Latest(); latest != nil {
+		w = latest.Window
 	}
-	for _, other := range j.earlierEntries(notice, index) {
-		if at, ok := notice.RenewAt(other); ok {
-			return at, true
-		}
-	}
-	return time.Time{}, false
-}
-
-// earlierEntries returns the entries of the request that an index is of, if a notice may have been
-// drafted between two of them. It returns none while the archive cannot tell.
-func (j *Judge) earlierEntries(notice *request.Decision, index uint64) []uint64 {
-	q, err := j.inquire()
-	if err != nil {
-		return nil
-	}
-	defer q.reader.Close()
-	batch, _ := q.batchOf(index)
-	if last, live := q.batchOf(notice.List.End() - 1); !live || batch < last || batch > last+q.policy.At(last).Lifetime+2 {
-		return nil
-	}
-	origin, _ := q.recorded(index)
-	if origin == nil {
-		return nil
-	}
-	return origin.Indexes
+	at, ok, _ = api.RenewAt(j.Log.Policy(), w, j.Board.Notice(), index, j.Origin) // The owner asks again within hours.
+	return at, ok
 }
 
 func (j *Judge) isRevoked(index uint64) bool {

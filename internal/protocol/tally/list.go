@@ -151,7 +151,9 @@ func (l *List) Scores(p *policy.Policy) (scores [policy.MaxOperator + 1]Score) {
 				count(operator, Rejected)
 			}
 			for _, no := range finding.No {
-				count(no.Operator, Included)
+				if no.Problem != request.ServerInternal { // It could not tell, as when it was down for an ACME challenge.
+					count(no.Operator, Included)
+				}
 			}
 		}
 	}

@@ -190,10 +190,22 @@ func naiveScores(p *policy.Policy, outcomes []tally.Outcome) (scores [policy.Max
 			note(operator, true)
 		}
 		for _, no := range o.No {
-			note(no.Operator, false)
+			if no.Problem != request.ServerInternal {
+				note(no.Operator, false)
+			}
 		}
 	}
 	return scores
+}
+
+func TestAnOperatorThatCouldNotTellDoesNotDisagree(t *testing.T) {
+	p, _ := found()
+	o := tally.Outcome{State: tally.Included, FirstChance: true, Finding: tally.Finding{Yes: 0b111110, No: []lane.Objection{
+		{Operator: 6, Verdict: request.Verdict{Problem: request.DNS}}, {Operator: 7, Verdict: request.Verdict{Problem: request.ServerInternal}},
+	}}}
+	if scores := tally.NewList(p, tally.Header{}, []tally.Outcome{o}).Scores(p); scores[6].Disagreements != 1 || scores[7] != (tally.Score{}) {
+		t.Errorf("a no scores %+v, and no result %+v", scores[6], scores[7])
+	}
 }
 
 func TestAgainstNaiveTally(t *testing.T) {
