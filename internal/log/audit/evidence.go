@@ -9,6 +9,8 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -130,10 +132,22 @@ func (e *Evidence) Check(ctx context.Context, p *policy.Policy) (string, error) 
 		return "", err
 	}
 	x := &exam{Options: &Options{Policy: p, Timeout: time.Minute}, client: client}
-	if again := x.evidence(x.replay(ctx, e.Path, windows)); again != nil {
+	err = x.replay(ctx, e.Path, windows)
+	if e.Path == api.PathCheckpoint && errors.Is(err, window.ErrNoQuorum) && mayBeOfLaterKeys(p, e.Answers[e.Path], windows) {
+		return "", errors.New("the checkpoint cannot be judged: its signatures may be by keys of an amendment that the evidence leaves out")
+	}
+	if again := x.evidence(err); again != nil {
 		return again.Reason, nil
 	}
 	return "", errors.New("the evidence shows nothing wrong")
+}
+
+// mayBeOfLaterKeys reports whether a well-formed checkpoint has enough signatures, by whatever keys, and no
+// window shows what policies there were by then. A checkpoint names none, and the accuser chose what to include.
+func mayBeOfLaterKeys(p *policy.Policy, note []byte, windows []*window.Signed) bool {
+	text, signatures, _ := strings.Cut(string(note), "\n\n")
+	size, _ := strconv.ParseUint(strings.Split(text, "\n")[1], 10, 64)
+	return strings.Count(signatures, "\n") >= p.Quorum && !slices.ContainsFunc(windows, func(w *window.Signed) bool { return w.Size > size })
 }
 
 // replay makes the check that reads path, given the windows that it needs.

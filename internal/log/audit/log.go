@@ -14,6 +14,7 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/log/logclient"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -90,7 +91,25 @@ func (e *exam) checkWindow(ctx context.Context, n uint64, newer *window.Signed) 
 		return nil, err
 	}
 	e.windows.Add(1)
-	return w, e.compare(w, newer, e.top)
+	if err := e.compare(w, newer, e.top); err != nil || n < e.top.First() {
+		return w, err
+	}
+	return w, e.note(e.checkSigners(ctx, w))
+}
+
+// checkSigners holds a live window to the references' copies: a standalone certificate needs its signatures.
+func (e *exam) checkSigners(ctx context.Context, w *window.Signed) error {
+	owed := e.known.owed(e.Policy, e.client.URL(), func(other *witness) policy.Set { return other.signersOf(w.Number) })
+	if owed&^w.Signers() == 0 {
+		return nil
+	}
+	return e.ask(ctx, func(ctx context.Context) error {
+		again, err := e.client.Window(ctx, w.Number)
+		if err != nil {
+			return err
+		}
+		return withheld(w.Number, owed, again.Signers())
+	})
 }
 
 // checkBatch checks so many bundles of w's own batch, in bulk and as tiles.
@@ -112,7 +131,8 @@ func (e *exam) checkBatch(ctx context.Context, tree *tree, w *window.Signed, cou
 		return nil
 	}
 	b, err := e.checkOutline(ctx, w)
-	if err != nil || w.Number < e.retainedFrom && !wanted {
+	pruned := w.Number < e.retainedFrom && !wanted // by the source's word, which excuses only what it does not serve
+	if err != nil || pruned && !e.serves(ctx, b) {
 		return err
 	}
 	total := bundle.Count(head)
@@ -134,10 +154,18 @@ func (e *exam) checkBatch(ctx context.Context, tree *tree, w *window.Signed, cou
 			}
 		}
 	}
-	if errors.Is(err, logclient.ErrPruned) && e.expired(ctx, w.Number) {
+	if pruned && errors.Is(err, logclient.ErrMissing) || errors.Is(err, logclient.ErrPruned) && e.expired(ctx, w.Number) {
 		return nil
 	}
 	return err
+}
+
+// serves reports whether the source answers for a batch's first entries, rightly or not.
+func (e *exam) serves(ctx context.Context, b *logclient.Batch) bool {
+	ctx, cancel := context.WithTimeout(ctx, e.Timeout)
+	defer cancel()
+	err := new(logclient.Reader).Bundles(ctx, e.client, b, 0, 1, func(int, []byte, *bundle.Contents) error { return nil })
+	return !errors.Is(err, logclient.ErrPruned) && !errors.Is(err, logclient.ErrMissing)
 }
 
 // expired reports whether batch n has left the source's window, as it may

@@ -16,10 +16,10 @@ import (
 
 // knowledge is what all sources together showed of the log when the audit began.
 type knowledge struct {
-	at       time.Time
-	windows  []*window.Signed // one for each number seen; all agree
-	view     window.View      // of all that agree
-	answered []string         // the references that showed a view
+	at        time.Time
+	windows   []*window.Signed // one for each number seen; all agree
+	view      window.View      // of all that agree
+	witnesses []*witness
 	// wrong holds, by URL, what is proven against the views. It is not left to
 	// the exams, since a source may show its other face there.
 	wrong map[string]*Evidence
@@ -38,16 +38,18 @@ func survey(ctx context.Context, o *Options, references, sources []*logclient.Cl
 	ctx, cancel := context.WithTimeout(ctx, o.Timeout)
 	defer cancel()
 	views, errs := make([]window.View, len(clients)), make([]error, len(clients))
+	tips := make([]*api.Tip, len(clients))
 	var calls sync.WaitGroup
 	for i, c := range clients {
+		calls.Go(func() { tips[i], _, _ = c.Tip(ctx, "", 0) })
 		calls.Go(func() { views[i], errs[i] = c.Windows(ctx) })
 	}
 	calls.Wait()
 	for i, c := range clients {
 		if errs[i] != nil { // any failure but a wrong answer is for the exam to judge
 			k.wrong[c.URL()] = (&exam{Options: o, client: c}).evidence(errs[i])
-		} else if k.wrong[c.URL()] = k.add(o.Policy, c.URL(), views[i]); k.wrong[c.URL()] == nil && i < len(references) {
-			k.answered = append(k.answered, c.URL())
+		} else if k.wrong[c.URL()] = k.add(o.Policy, c.URL(), views[i]); k.wrong[c.URL()] == nil {
+			k.witnesses = append(k.witnesses, &witness{c.URL(), i < len(references), views[i], tips[i]})
 		}
 	}
 	return k
@@ -91,25 +93,27 @@ func (k *knowledge) lag(p *policy.Policy, source string, view window.View) error
 	}
 	// With no reference to go by, there is still the schedule. Other sources
 	// will not do: they may all have stopped together.
-	alone := !slices.ContainsFunc(k.answered, func(reference string) bool { return reference != source })
+	alone := len(k.references(source)) == 0
 	if late := k.at.Sub(p.Close(published)); alone && late > api.Deadline {
 		return stalef("it lacks batch %d, which closed %v ago", published, late.Round(time.Second))
 	}
 	if len(k.view) > 0 && published <= k.view[0].Number {
 		return stalef("it has %d windows, and others have %d", published, k.view[0].Number+1)
 	}
-	for _, w := range k.view {
-		withheld := w.Signers()
-		for _, held := range view {
-			if held.Number >= w.Number {
-				withheld &^= held.Signers()
-			}
-		}
-		if withheld != 0 && w.Number >= view[0].First() {
-			return stalef("it withholds signatures that others have on window %d: those of operators %v", w.Number, withheld)
+	for _, w := range k.windows {
+		owed := k.owed(p, source, func(other *witness) policy.Set { return other.view.Signers(w.Number) })
+		if err := withheld(w.Number, owed, view.Signers(w.Number)); err != nil && w.Number >= view[0].First() {
+			return err
 		}
 	}
 	return nil
+}
+
+func withheld(n uint64, owed, served policy.Set) error {
+	if owed&^served == 0 {
+		return nil
+	}
+	return stalef("it withholds signatures that others have on window %d: those of operators %v", n, owed&^served)
 }
 
 // A staleError says what a source lacks.

@@ -1,6 +1,7 @@
 package logsearch
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 	"github.com/lantern-trust/lantern/internal/lab/wrong"
+	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/verify"
@@ -124,5 +126,31 @@ func TestRebuild(t *testing.T) {
 		if _, err := log.Rebuild(t.Context(), q); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
+	}
+}
+
+func TestAWatchThatFollowsGoesOnPastPrunedBatches(t *testing.T) {
+	l := logtest.NewWithPeriod(t, time.Second, slices.Repeat([]int{3}, logtest.WindowLength+2)...)
+	pruning := logtest.Open(t, l.Dir, l.Policy(), logstore.Config{RetainBatches: logtest.WindowLength})
+	logtest.Must(t, pruning.Prune())
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	var warnings []string
+	var first uint64
+	logtest.Must(t, open(t, l, pruning.URL).Watch(ctx, Watch{
+		Domains: []string{"test"}, From: new(uint64), Follow: true,
+		Warn: func(err error) {
+			if warnings = append(warnings, err.Error()); len(warnings) > 1 {
+				stop()
+			}
+		},
+		Report: func(batch, _ uint64, _ []Sighting) error {
+			first = cmp.Or(first, batch)
+			stop()
+			return nil
+		},
+	}))
+	if first != 2 || len(warnings) != 1 || !strings.Contains(warnings[0], "batches 0 to 1") {
+		t.Errorf("it began at batch %d, and warned %q", first, warnings)
 	}
 }

@@ -72,7 +72,10 @@ func (l *Log) Watch(ctx context.Context, w Watch) error {
 			if _, output := errors.AsType[reportError](err); output || !w.Follow {
 				return err
 			}
-			if err != nil && ctx.Err() == nil {
+			if errors.Is(err, logclient.ErrPruned) && *w.From < latest.First() {
+				w.Warn(fmt.Errorf("batches %d to %d have expired and are not searched: %w", *w.From, latest.First()-1, err))
+				w.From = new(latest.First())
+			} else if err != nil && ctx.Err() == nil {
 				w.Warn(err)
 			} else if due := time.Until(l.policy.Close(*w.From)); due > 0 {
 				pause = 0

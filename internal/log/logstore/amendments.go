@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -112,6 +113,21 @@ func (s *Store) loadChain() error {
 		}
 		s.chain.Store(chain)
 	}
+}
+
+// scrubRecords writes again the records that window n brought, if they are damaged. They are served from memory.
+func (s *Store) scrubRecords(n uint64) (err error) {
+	chain := s.Chain()
+	for k := 1; k <= chain.Len() && !s.readOnly; k++ {
+		if chain.Prefix(k).Window().Number != n {
+			continue
+		}
+		if stored, _ := os.ReadFile(s.recordPath(k)); !bytes.Equal(stored, chain.MarshalRecord(k)) {
+			s.log.Error("stored amendment is damaged, and is written again", "amendment", k)
+			err = errors.Join(err, s.writeFile(s.recordPath(k), chain.MarshalRecord(k)))
+		}
+	}
+	return err
 }
 
 func (s *Store) recordPath(k int) string {

@@ -136,7 +136,7 @@ func (c *Copy) Commit() error {
 	if s.hasFile(c.number, c.head.Hash) {
 		return nil
 	}
-	if err := s.config.Disk.Install(c.file, path); err != nil {
+	if err := s.inIncoming(func() error { return s.config.Disk.Install(c.file, path) }); err != nil {
 		return err
 	}
 	s.remove(path + outlineSuffix)

@@ -66,11 +66,11 @@ func (s *Store) writeFile(path string, parts ...[]byte) error {
 	return s.inIncoming(func() error { return s.config.Disk.Replace(path, filepath.Join(s.dir, incomingDir), 0o644, parts...) })
 }
 
-// inIncoming makes a write through incomingDir, which looks like scratch space and so
-// may have been cleared away.
+// inIncoming makes a write through incomingDir. That looks like scratch space, and any
+// folder may have been cleared away.
 func (s *Store) inIncoming(write func() error) error {
 	err := write()
-	if errors.Is(err, fs.ErrNotExist) && os.Mkdir(filepath.Join(s.dir, incomingDir), 0o755) == nil {
+	if errors.Is(err, fs.ErrNotExist) && s.prepare() == nil {
 		return write()
 	}
 	return err

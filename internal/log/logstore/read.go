@@ -31,7 +31,11 @@ func (s *Store) index(n uint64, r record) (*batchIndex, error) {
 	}
 	x, err := s.readIndex(n, r)
 	if err != nil {
-		return nil, s.batchFailed(n, r, err)
+		err = s.batchFailed(n, r, err)
+		if now := s.record(n); now.holding == holdsOutline && r.holding == holdsEntries { // it was pruned meanwhile
+			return s.index(n, now)
+		}
+		return nil, err
 	}
 	const bytesPerHash = 4*len(mtc.Hash{}) + slotSize
 	s.indexes.put(n, x, (len(x.roots)+len(x.outline.Last))*bytesPerHash)
@@ -72,6 +76,10 @@ func (s *Store) batchFailed(n uint64, r record, err error) error {
 	defer s.lockWriter(n)()
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.readOnly && r.holding == holdsEntries && s.isPruned(n, r) {
+		s.setHolding(n, holdsOutline)
+		return fmt.Errorf("batch %d: %w", n, ErrPruned)
+	}
 	if s.records[n].revision == r.revision {
 		s.log.Error("stored batch is damaged, and will be fetched again", "batch", n, "error", err)
 		if !s.readOnly && r.holding == holdsEntries {
@@ -84,6 +92,12 @@ func (s *Store) batchFailed(n uint64, r record, err error) error {
 		s.notify()
 	}
 	return notYet("batch", n)
+}
+
+// isPruned reports whether the store's writer has pruned a batch since a snapshot listed it.
+func (s *Store) isPruned(n uint64, r record) bool {
+	_, err := os.Stat(s.batchPath(n, r.head.Hash) + outlineSuffix)
+	return err == nil
 }
 
 // Outline returns the outline of batch n, which outlives pruning.
@@ -115,6 +129,9 @@ func (s *Store) OpenBatch(n uint64) (*Batch, error) {
 	x, err := s.index(n, r)
 	if err != nil {
 		return nil, err
+	}
+	if x.slots == nil && r.head.Size() > 0 {
+		return nil, fmt.Errorf("batch %d: %w", n, ErrPruned)
 	}
 	return s.openFile(n, r, x)
 }

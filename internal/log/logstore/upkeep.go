@@ -19,18 +19,32 @@ func (s *Store) Prune() error {
 		if r.holding != holdsEntries || r.head.Start == r.head.End {
 			continue
 		}
-		outline, err := s.Outline(n)
-		if errors.Is(err, ErrNotYet) {
-			continue
-		}
-		if err == nil {
-			err = s.KeepOutline(Gap{Number: n, Head: r.head}, outline)
-		}
-		if err != nil {
+		if err := s.cutToOutline(n, r); err != nil {
 			return fmt.Errorf("pruning batch %d: %w", n, err)
 		}
 	}
 	return s.removeCopiesBefore(retainedFrom)
+}
+
+// cutToOutline needs no free space, since a batch's file begins with its outline.
+func (s *Store) cutToOutline(n uint64, r record) error {
+	defer s.lockWriter(n)()
+	if s.record(n).revision != r.revision {
+		return nil
+	}
+	path := s.batchPath(n, r.head.Hash)
+	// A file that is missing is found to be so when its outline is read.
+	if err := os.Rename(path, path+outlineSuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := errors.Join(s.installed(n, r.head.Hash, holdsOutline), s.config.Disk.SyncDir(filepath.Dir(path))); err != nil {
+		return err
+	}
+	f, err := s.config.Disk.Open(path+outlineSuffix, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Truncate(int64(bundle.OutlineSize(r.head))), f.Close())
 }
 
 func (s *Store) removeCopiesBefore(batch uint64) error {
@@ -65,7 +79,7 @@ func (s *Store) KeepOutline(g Gap, outline bundle.Outline) error {
 // each entry by hash. Damage becomes a gap and is not an error. Scrub tells
 // pace of each stretch of bytes that it has read, and stops if pace fails.
 func (s *Store) Scrub(n uint64, pace func(bytes int) error) error {
-	err := errors.Join(s.scrubWindow(n, pace), s.scrubBatch(n, pace), s.scrubList(n, pace))
+	err := errors.Join(s.scrubRecords(n), s.scrubWindow(n, pace), s.scrubBatch(n, pace), s.scrubList(n, pace))
 	if errors.Is(err, ErrNotYet) {
 		return nil
 	}

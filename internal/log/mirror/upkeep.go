@@ -38,7 +38,7 @@ func (f *Follower) scrub(ctx context.Context) {
 
 // prune applies the retention setting.
 func (f *Follower) prune(ctx context.Context) {
-	for pace.For(ctx, min(f.store.Policy().Period, time.Minute)) {
+	for ok := true; ok; ok = pace.For(ctx, min(f.store.Policy().Period, time.Minute)) {
 		if err := f.store.Prune(); err != nil {
 			f.log.Error("cannot prune the log", "error", err)
 		}

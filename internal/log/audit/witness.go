@@ -1,0 +1,59 @@
+package audit
+
+import (
+	"slices"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// A witness is a reference or source whose view agrees with the rest.
+type witness struct {
+	url       string
+	reference bool
+	view      window.View
+	tip       *api.Tip // nil if it gave none
+}
+
+// signersOf returns the signatures that the witness says it has on window n.
+func (w *witness) signersOf(n uint64) (signers policy.Set) {
+	if w.tip == nil {
+		return 0
+	}
+	for _, listed := range w.tip.Windows {
+		if listed.Number == n {
+			signers |= listed.Signers
+		}
+	}
+	for _, run := range w.tip.Earlier {
+		if run.First <= n && n <= run.Last {
+			signers |= run.Signers
+		}
+	}
+	return signers
+}
+
+// references returns those that answered, other than source.
+func (k *knowledge) references(source string) []*witness {
+	return slices.DeleteFunc(slices.Clone(k.witnesses), func(w *witness) bool { return !w.reference || w.url == source })
+}
+
+// owed returns the signatures that a source could have had. A faulty operator can show its own
+// to the auditor alone, so more references must have one than can be faulty, or else all of them.
+// With no reference, the other sources stand in.
+func (k *knowledge) owed(p *policy.Policy, source string, has func(*witness) policy.Set) (owed policy.Set) {
+	others := k.references(source)
+	if len(others) == 0 {
+		others = slices.DeleteFunc(slices.Clone(k.witnesses), func(w *witness) bool { return w.url == source })
+	}
+	enough, counts := min(len(others), p.Faults()+1), make(map[int]int)
+	for _, w := range others {
+		for signer := range has(w).All() {
+			if counts[signer]++; counts[signer] == enough {
+				owed = owed.With(signer)
+			}
+		}
+	}
+	return owed
+}

@@ -1,0 +1,65 @@
+package audit_test
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/log/audit"
+	"github.com/lantern-trust/lantern/internal/log/logstore"
+	"github.com/lantern-trust/lantern/internal/log/logtest"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// No verdict rests on the word of one party.
+
+func TestEntriesThatATipCallsPrunedAreChecked(t *testing.T) {
+	l := logtest.New(t, slices.Repeat([]int{300}, logtest.WindowLength+2)...)
+	pruning := logtest.Open(t, l.Fork().Dir, l.Policy(), logstore.Config{RetainBatches: logtest.WindowLength})
+	expect(t, l, run(t, l, audit.Options{}, altering(t, pruning.Handler, api.BundlesPath(0), flip)), audit.Wrong, "")
+	logtest.Must(t, pruning.Prune())
+	expect(t, l, run(t, l, audit.Options{}, pruning.URL), audit.OK, "")
+}
+
+func TestSignaturesWithheldFromAnOlderWindow(t *testing.T) {
+	l := logtest.New(t, 1)
+	older := l.Append(1, 0b111110)
+	bare, err := l.Window(older.Number)
+	logtest.Must(t, err)
+	l.Sign(older, l.Policy().Members())
+	l.Append(1, l.Policy().Members())
+	url := altering(t, l.Handler, api.WindowPath(older.Number), func([]byte) []byte { return bytes.Clone(bare.Marshal()) })
+	expect(t, l, run(t, l, audit.Options{}, url), audit.Stale, "withholds")
+}
+
+func TestASignatureShownToTheAuditorAloneBlamesNobody(t *testing.T) {
+	l := logtest.New(t, 1)
+	w := l.Append(1, 0b1111110)
+	odd := l.Fork()
+	odd.Sign(w, l.Policy().Members())
+	references := []string{odd.URL, l.Fork().URL, l.Fork().URL}
+	expect(t, l, run(t, l, audit.Options{References: references}, l.URL), audit.OK, "")
+	expect(t, l, run(t, l, audit.Options{References: references[:1]}, l.URL), audit.Stale, "withholds")
+}
+
+func TestATrueCheckpointIsNoEvidence(t *testing.T) {
+	l := logtest.NewWithPolicy(t, policy.Policy{WindowLength: logtest.WindowLength, Start: time.Now().Truncate(time.Second).Add(-24 * time.Hour)}, 1)
+	founding := l.Policy()
+	for operator := 1; operator <= 3; operator++ {
+		l.Amend(policytest.Rotate(operator))
+		for range policy.Delay {
+			l.Append(1, logtest.Everyone)
+		}
+	}
+	framed := audit.Evidence{
+		Policy: founding.Hash(), Path: api.PathCheckpoint,
+		Answers: map[string][]byte{api.PathCheckpoint: l.Latest().Checkpoint(l.Policy())},
+	}
+	if shown, err := framed.Check(t.Context(), founding); err == nil || !strings.Contains(err.Error(), "cannot be judged") {
+		t.Errorf("it shows %q: %v", shown, err)
+	}
+}

@@ -1,0 +1,11 @@
+# A signature shown only to the auditor made honest mirrors stale
+
+**Found by** a review of the audit, and shown by an independent test of it. The same test had one source hide two signatures from `heads --chromium`, which then marked 416 of 12,000 good entries as revoked.
+
+**Cause.** The audit held every source to the union of all views. The profile cannot tell a hidden signature from one that was never made.
+
+**Fix, of the audit.** A signature is owed only if three references have it, or all of them if there are fewer.
+
+**Still open.** The profile, when every source that it is given hides signatures. Marking nothing would accept entries that lack a quorum, so it fails closed. One honest source cures it.
+
+**Tests.** `TestASignatureShownToTheAuditorAloneBlamesNobody`. **Cost.** A mirror that withholds a signature which only two references have is `ok`.
