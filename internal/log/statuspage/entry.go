@@ -195,7 +195,7 @@ func (l *lookUp) addVerdicts(r *result, status *api.Status) {
 			row.Verdict = state{"wait", "yes, too late"}
 		case v.Yes:
 			row.Verdict = state{"good", "yes"}
-		case v.Final:
+		case v.Final, status.State == api.Rejected:
 			row.Verdict = state{"bad", "no"}
 		default:
 			row.Verdict = state{"wait", "no, for now"}

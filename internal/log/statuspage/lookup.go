@@ -74,6 +74,9 @@ func (l *lookUp) name(ctx context.Context) *result {
 		r.Elsewhere = l.now.elsewhere(l.query.link())
 		return r
 	}
+	for i := range found.Hits {
+		found.Hits[i].Expired = l.now.time.After(found.Hits[i].NotAfter)
+	}
 	r := &result{code: http.StatusOK, Heading: l.query.name, Search: found}
 	switch {
 	case l.now.behind():

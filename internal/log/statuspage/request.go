@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -138,7 +139,7 @@ func fixes(verdicts []api.Verdict) (advice []string) {
 		if v.Yes {
 			continue
 		}
-		fix := "To fix: " + strings.ReplaceAll(fixFor(v.Problem), "NAME", cmp.Or(v.Name, "the name"))
+		fix := "To fix: " + strings.ReplaceAll(fixFor(v), "NAME", cmp.Or(v.Name, "the name"))
 		if !slices.Contains(advice, fix) {
 			advice = append(advice, fix)
 		}
@@ -146,8 +147,20 @@ func fixes(verdicts []api.Verdict) (advice []string) {
 	return advice
 }
 
-func fixFor(problem string) string {
-	switch problem {
+// These match the reasons that a site's own server can put right, whatever their kind.
+var (
+	badRedirect = regexp.MustCompile(`^(after a redirect to \S+ )?a redirect to "`)
+	busySite    = regexp.MustCompile(`^(after a redirect to \S+ )?the site answered with status (408|429|5\d\d),`)
+)
+
+func fixFor(v api.Verdict) string {
+	switch {
+	case badRedirect.MatchString(v.Detail):
+		return "mend the redirect of NAME: it must lead, with no loop, to a public name on port 80 or 443."
+	case busySite.MatchString(v.Detail):
+		return "stop the server of NAME from failing, or throttling the operators, at the challenge's path."
+	}
+	switch v.Problem {
 	case request.CAA.String():
 		return "change the CAA records of NAME, or of a domain above it, to allow this CA and your account."
 	case request.DNS.String():

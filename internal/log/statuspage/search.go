@@ -53,6 +53,7 @@ type hit struct {
 	Validators   policy.Set
 	Usable       bool
 	Revoked      bool
+	Expired      bool
 }
 
 type searcher struct {

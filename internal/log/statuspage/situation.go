@@ -43,6 +43,8 @@ type situation struct {
 	own    *api.Health // nil at a mirror
 	forked bool
 	heard  int // how many operators have reported
+	// level is how many of them have just said that they have no batch which this server lacks.
+	level int
 
 	conditions map[int]condition
 	reasons    map[int]string // by its own word, for an operator that is failing or impaired
@@ -59,7 +61,8 @@ func (s *server) survey() *situation {
 	if s.Operator != nil {
 		now.own = new(s.Operator.Health())
 	}
-	maps.Copy(reports, s.reports.get(s.Now, reportLife, s.askHealth))
+	poll := s.reports.get(s.Now, reportLife, s.askHealth)
+	maps.Copy(reports, poll.reports)
 	if now.own != nil {
 		reports[now.own.Operator] = now.own
 	}
@@ -67,12 +70,26 @@ func (s *server) survey() *situation {
 		now.held = latest.Number + 1
 	}
 	now.time = s.Now()
+	// This server may have been paused since it asked.
+	recent := now.time.Sub(poll.asked) < 2*(healthTimeout+reportLife)
+	for _, h := range reports {
+		if h.Published <= now.held && recent {
+			now.level++
+		}
+	}
 	now.weigh(reports)
 	now.weighSubmitted(reports)
 	return now
 }
 
-func (s *server) askHealth() map[int]*api.Health {
+// A poll is the operators' answers to one round of asking.
+type poll struct {
+	asked   time.Time
+	reports map[int]*api.Health
+}
+
+func (s *server) askHealth() poll {
+	asked := s.Now()
 	ctx, cancel := context.WithTimeout(context.Background(), healthTimeout)
 	defer cancel()
 	var (
@@ -92,7 +109,7 @@ func (s *server) askHealth() map[int]*api.Health {
 		})
 	}
 	calls.Wait()
-	return reports
+	return poll{asked, reports}
 }
 
 // weigh believes an operator about itself, and most of them about anything else.
@@ -173,9 +190,10 @@ func (now *situation) stopped() bool {
 }
 
 // behind reports whether batches are, or may well be, published that this server lacks.
+// Once one is due, it is not published only if too many operators for a quorum lack it too.
 func (now *situation) behind() bool {
 	due := now.policy.OpenBatch(now.time)
-	return now.published > now.held || now.heard == 0 && due > now.held
+	return now.published > now.held || now.level <= now.policy.Faults() && due > now.held
 }
 
 func (now *situation) title() string {
@@ -260,6 +278,9 @@ func (now *situation) whyStopped() []string {
 	why = append(why, now.name(unreachable, recovering, failing)...)
 	if now.own != nil && now.heard == 1 && running <= 1 {
 		why = append(why, "If the fault is in this operator's own network, the others may be issuing without it.")
+	}
+	if now.those(up, impaired, failing).Len() >= p.Quorum {
+		return append(why, "Certificates that are already issued stay valid. Batches may still close, and reject requests with a receipt for lack of verdicts.")
 	}
 	return append(why, "Certificates that are already issued stay valid, and requests with a receipt are kept.")
 }

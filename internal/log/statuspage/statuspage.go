@@ -79,7 +79,7 @@ type server struct {
 	lookUps  *rate.Limiter
 	history  *history
 	searcher *searcher
-	reports  shared[map[int]*api.Health]
+	reports  shared[poll]
 	front    shared[[]byte]
 }
 
