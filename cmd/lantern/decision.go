@@ -81,6 +81,8 @@ func withDecision(cmd *cobra.Command, run func(*policy.Policy, *request.Decision
 		if err != nil {
 			return err
 		}
+		// The operators judge a revocation's approvals by the batch that is open when it is sent.
+		p = p.At(p.OpenBatch(time.Now()))
 		d, err := decision.Load(p, paths...)
 		if err != nil {
 			return err
@@ -159,6 +161,7 @@ until the next close. After a failure, run the same command again.`,
 			took, err := c.Announce(cmd.Context(), d)
 			if err == nil {
 				cmd.Printf("Operators %v now ask for the renewals. Any others will fetch the notice from them.\n", took)
+				cmd.Printf("Revoke no sooner than %s, unless the fault is urgent.\n", decision.RevokeFrom(p, d, time.Now()).Format(time.RFC3339))
 			}
 			return err
 		}

@@ -27,6 +27,10 @@ func TestANoticeLeavesTimeForEveryTimer(t *testing.T) {
 	if text := Explain(p, d, false); !strings.Contains(text, "Revoke no sooner than 2030-01-03T12:00:00Z") {
 		t.Errorf("a notice of an hour from %v says:\n%s", start, text)
 	}
+	prompt, late := RevokeFrom(p, d, start), RevokeFrom(p, d, d.RenewBy.Add(30*time.Hour))
+	if !prompt.Equal(d.RevokeFrom(p)) || late.Sub(prompt) != 30*time.Hour {
+		t.Errorf("revoke from %v, and from %v if it was 30 hours late", prompt, late)
+	}
 }
 
 func TestSitesAreNamedAndRenewalsCounted(t *testing.T) {

@@ -54,6 +54,12 @@ func parse(data []byte) (*request.Decision, error) {
 	return request.ParseDecision(blocks[0].Bytes)
 }
 
+// RevokeFrom is [request.Decision.RevokeFrom] for a notice that was submitted at a given time.
+// No owner renews before that, however long the signatures took.
+func RevokeFrom(p *policy.Policy, d *request.Decision, submitted time.Time) time.Time {
+	return d.RevokeFrom(p).Add(max(submitted.Sub(d.RenewBy), 0))
+}
+
 // Explain says in plain words what a decision does, and who has approved it. With
 // all, it spells out the whole list.
 func Explain(p *policy.Policy, d *request.Decision, all bool) string {
@@ -64,6 +70,7 @@ func Explain(p *policy.Policy, d *request.Decision, all bool) string {
 			d.RenewFrom.Format(time.RFC3339), d.RenewBy.Format(time.RFC3339), d.List.Count()/batches)
 		fmt.Fprintf(&b, "An owner renews when its timer next runs, and serves the new certificate a day later. Revoke no sooner than %s, unless the fault is urgent.\n",
 			d.RevokeFrom(p).Format(time.RFC3339))
+		b.WriteString("If it is submitted after its last renewal was due, wait that much longer: submit prints the time.\n")
 		if !d.Outranks.IsZero() {
 			fmt.Fprintf(&b, "It replaces any notice that starts by %s. Operators and owners of an earlier release cannot read it.\n", d.Outranks.Format(time.RFC3339))
 		}

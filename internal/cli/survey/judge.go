@@ -72,10 +72,22 @@ func (r *Report) judge(p *policy.Policy, sources []*Source) {
 	case ready == p.Quorum:
 		r.warn("no spare operator: one more failure stops issuance")
 	}
+	r.noteProvenFork()
 	for _, m := range r.Mirrors {
 		r.warnOfState("mirror "+m.URL, m)
 	}
 	r.Healthy = len(r.Problems) == 0
+}
+
+// noteProvenFork tells of two conflicting windows in an operator's evidence. They may both
+// be older than any that is served.
+func (r *Report) noteProvenFork() {
+	for _, o := range r.Operators {
+		if i := slices.IndexFunc(o.Proves, func(f evidence.Finding) bool { return f.Kind == "windows" }); i >= 0 {
+			r.problem("the log has forked: operator %d has conflicting signed windows for batch %d", o.Number, o.Proves[i].Batch)
+			return
+		}
+	}
 }
 
 // findNext returns the first batch that is not published, or nil. Operators that are

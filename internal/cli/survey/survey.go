@@ -7,7 +7,9 @@ package survey
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -170,6 +172,9 @@ func take(ctx context.Context, p, newest *policy.Policy, mirrors []string, hc *h
 			if s.State != Unreachable && s.State != Wrong {
 				s.read(ctx, log)
 			}
+			if i >= len(r.Operators) && s.State == OK {
+				s.askMirror(ctx, hc)
+			}
 		})
 	}
 	wg.Wait()
@@ -227,6 +232,25 @@ func (o *Operator) examine(ctx context.Context, p *policy.Policy, c *client.Oper
 		if finding, err := evidence.Check(p, message.NewVerifier(), proof); err == nil {
 			o.Proves = append(o.Proves, finding)
 		}
+	}
+}
+
+// askMirror takes a mirror's own word for what is wrong with it, such as batches that it lacks
+// behind its newest window. An export has no health.
+func (s *Source) askMirror(ctx context.Context, hc *http.Client) {
+	call, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimRight(s.URL, "/")+api.PathHealth, nil)
+	if err != nil {
+		return // Its view has come from that URL.
+	}
+	resp, err := hc.Do(call)
+	if err != nil {
+		s.State, s.Error = Unreachable, err.Error()
+		return
+	}
+	defer resp.Body.Close()
+	var health struct{ Problem string }
+	if json.NewDecoder(io.LimitReader(resp.Body, api.MaxBodySize)).Decode(&health) == nil && health.Problem != "" {
+		s.State, s.Error = Impaired, health.Problem
 	}
 }
 

@@ -109,7 +109,7 @@ func TestReports(t *testing.T) {
 		"proof": {0, func(s *stage) {
 			a, b := s.ca.Sign(1, 2, 3, 4, 5).Marshal(), s.fork.Sign(3, 4, 5, 6, 7).Marshal()
 			s.health[1].Evidence, s.proofs = 2, [][]byte{[]byte("forged"), evidence.New(message.Join(message.Window, a), message.Join(message.Window, b))}
-		}, true, 3, "operator 4 signed conflicting windows for batch 3"},
+		}, false, 3, "operator 4 signed conflicting windows for batch 3"},
 		"slander":  {0, func(s *stage) { s.accuse(2, 3) }, true, 0, "Healthy"},
 		"accused":  {0, func(s *stage) { s.accuse(2, 3, 4, 5) }, true, 2, "operator 1 has a clock that is 1m0s behind"},
 		"evidence": {0, func(s *stage) { s.health[5].Evidence = 1 }, true, 1, "operator 5 claims evidence of lying, and shows none"},
@@ -183,6 +183,22 @@ func TestTheOperatorsAreThoseOfTheFirstUnpublishedBatch(t *testing.T) {
 			t.Errorf("with %d windows: %d operators, and amendment %v", l.Count(), len(r.Operators), r.Amendment)
 		}
 		l.Append(0, logtest.Everyone)
+	}
+}
+
+func TestAMirrorWithGapsIsNotOK(t *testing.T) {
+	s := newStage(t, 0)
+	mirror := logtest.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != api.PathHealth {
+			_, _ = w.Write(s.views[1])
+			return
+		}
+		w.WriteHeader(http.StatusServiceUnavailable)
+		_, _ = w.Write([]byte(`{"problem": "it lacks 3 live batches"}`))
+	}))
+	r, err := Take(t.Context(), s.ca.Policy, []string{mirror})
+	if err != nil || r.Mirrors[0].State != Impaired || len(r.Warnings) != 1 {
+		t.Errorf("got %+v, %v", r, err)
 	}
 }
 

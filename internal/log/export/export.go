@@ -106,8 +106,11 @@ func (x *exporter) claimDir() error {
 	held, err := policy.Load(x.file(api.PathPolicy))
 	data, _ := os.ReadFile(x.file(api.PathView)) // a missing or damaged view is replaced
 	view, unknown := window.ParseView(p, data)
+	if unknown == nil {
+		unknown = view[0].Verify(view.Chain(p).Newest(p))
+	}
 	switch {
-	case errors.Is(err, fs.ErrNotExist), err != nil && unknown == nil: // the view shows whose export it is
+	case errors.Is(err, fs.ErrNotExist), unknown == nil: // the view shows whose export it is
 		if err := x.write(api.PathPolicy, p.Founding().Marshal()); err != nil {
 			return err
 		}

@@ -84,7 +84,11 @@ func (b *Board) take(body []byte) error {
 	if err := json.Unmarshal(body, &in); err != nil || in.Decision == nil {
 		return refuseNotice(err)
 	}
-	d, err := in.Verify(b.log.Policy())
+	p := b.log.Policy()
+	d, err := in.Verify(p)
+	if err != nil && b.log.Count()+1 == p.First() { // In a handover, the operators before are still in force.
+		d, err = in.Verify(p.Previous())
+	}
 	if err != nil {
 		return refuseNotice(err)
 	}

@@ -41,6 +41,9 @@ func TestANoticeOutlivesItsSigners(t *testing.T) {
 	from, path := time.Now().Truncate(time.Second), filepath.Join(t.TempDir(), NoticeFile)
 	logtest.Must(t, board(path).take(signed(from)))
 	log.Amend(policytest.Evict(1), policytest.Rotate(2))
+	if err := board(filepath.Join(t.TempDir(), NoticeFile)).take(signed(from)); err != nil {
+		t.Errorf("in the handover, the operators in force cannot give notice: %v", err)
+	}
 	log.Append(0, logtest.Everyone)
 
 	restarted, forged := board(path), signed(from.Add(time.Hour))
