@@ -99,3 +99,19 @@ func TestTheEvictedCannotRefuse(t *testing.T) {
 		t.Errorf("operator %d answered: %v", ack.Operator, ack.Err)
 	}
 }
+
+func TestANoticeIsAskedOfNewcomers(t *testing.T) {
+	w := newAmendedWorld(t)
+	for _, number := range []int{5, 6, 8, 9, 10} {
+		w.urls[number] = logtest.Serve(t, http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == api.PathNotice {
+				_ = json.NewEncoder(rw).Encode(api.Notice{})
+			} else {
+				w.Handler.ServeHTTP(rw, r)
+			}
+		}))
+	}
+	if _, err := client.New(w.founding, client.Options{URLs: w.urls}).Notice(t.Context()); err != nil {
+		t.Error(err)
+	}
+}

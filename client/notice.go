@@ -23,11 +23,15 @@ func (c *Client) Notice(ctx context.Context) (_ *request.Decision, err error) {
 	var poll api.NoticePoll
 	var asked, answered policy.Set
 	enough := func() bool { return (answered & c.inForce().Members()).Len() > c.policy.Faults() }
-	for !enough() || poll.InDoubt() {
+	for learned := false; !enough() || poll.InDoubt(); {
 		queue := c.newRota(0).queue // An answer may have brought amendments.
 		i := slices.IndexFunc(queue, func(t turn) bool { return !asked.Has(t.door.number) })
-		if i < 0 {
+		if i < 0 && (learned || answered == 0) {
 			break
+		} else if i < 0 { // the silent ones may have been replaced
+			c.LearnAmendments(ctx)
+			learned = true
+			continue
 		}
 		d := queue[i].door
 		asked = asked.With(d.number)
@@ -57,7 +61,7 @@ func (c *Client) askNotice(ctx context.Context, d *door, poll *api.NoticePoll) e
 // Announce gives every operator a notice, and returns those that have taken it.
 // The others fetch it from them, so the error is set only if too few have.
 func (c *Client) Announce(ctx context.Context, notice *request.Decision) (took policy.Set, _ error) {
-	c.askAllAmendments(ctx)
+	c.LearnAmendments(ctx)
 	body := api.Notice{Decision: notice.Marshal()}
 	if _, err := body.Verify(c.inForce()); err != nil {
 		return 0, err
@@ -86,7 +90,9 @@ func (c *Client) Announce(ctx context.Context, notice *request.Decision) (took p
 	return took, nil
 }
 
-func (c *Client) askAllAmendments(ctx context.Context) {
+// LearnAmendments asks every operator for the amendments that the client lacks. It needs
+// calling only so that [Client.Policy], or the choice of a first operator, knows of them at once.
+func (c *Client) LearnAmendments(ctx context.Context) {
 	var calls sync.WaitGroup
 	for _, d := range c.doors() {
 		calls.Go(func() { c.askAmendments(ctx, d) })

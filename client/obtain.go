@@ -98,11 +98,12 @@ type pursuit struct {
 // An attempt is an order with its current request. It belongs to one group.
 type attempt struct {
 	Order
-	index      int
-	challenges []Challenge
-	letDowns   int
-	leftUp     error   // why the responses of Abandoned are still up
-	result     Outcome // of the current request
+	index       int
+	challenges  []Challenge
+	letDowns    int
+	unpresented error   // why the responses of a request with a receipt could not be put up again
+	leftUp      error   // why the responses of Abandoned are still up
+	result      Outcome // of the current request
 }
 
 // acknowledge takes the answers to a group's requests.
@@ -154,6 +155,9 @@ func (p *pursuit) cleanUp(ctx context.Context, group []*attempt) {
 	var again []*attempt
 	inParallel(group, func(_ int, a *attempt) {
 		der, err := a.result.Certificate, a.result.Err
+		if der == nil {
+			err = errors.Join(err, a.unpresented)
+		}
 		refusal, refused := errors.AsType[*RefusedError](err)
 		rekey := refused && refusal.compromised() && a.Rekey != nil && a.Account != nil
 		replace := ctx.Err() == nil && (rekey || p.deservesAnother(a))

@@ -64,9 +64,11 @@ func (p *pursuit) begin(ctx context.Context, group []*attempt) {
 	})
 	var failed []*attempt
 	for _, a := range group {
-		if err := p.present(ctx, a); err != nil {
+		// With a receipt the responses have been up, and the certificate may be waiting.
+		if err := p.present(ctx, a); err != nil && a.Receipt == nil {
 			a.result, failed = Outcome{Err: err}, append(failed, a)
 		} else {
+			a.unpresented = err
 			ready <- a
 		}
 	}

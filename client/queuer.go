@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
-	"github.com/lantern-trust/lantern/request"
 )
 
 // An operator may hold a call for shortWait, or for longWait once it has shown that it
@@ -17,15 +16,20 @@ const (
 	longWait  = 20 * time.Second
 )
 
+// A line that would take more than this fraction of a period is as good as one that stands still.
+const slowLine = 10
+
 // A queuer is a rota for a submission, which stays where it has a place in line. All
 // lines wait for the same validators, so to try another would only add to the load. But
-// an operator may lie, so each second long call that brings nothing adds one.
+// an operator may lie, so each second long call that brings nothing, or too little, adds one.
 type queuer struct {
 	*rota
 	began   time.Time
+	period  time.Duration
 	most    int     // the lines to be in: one of so many is honest
 	lines   []*door // that it is in
 	putOffs int
+	got     int // receipts
 }
 
 // next returns the index in the queue of the operator to call next.
@@ -62,19 +66,24 @@ func (q *queuer) leave(d *door) {
 // whose turn is soonest, and in any case before the wait so far has trebled.
 func (q *queuer) note(r reply) {
 	q.leave(r.door)
-	rest, inLine := 2*time.Since(q.began), false
-	for _, err := range r.Errs {
-		if retry, ok := errors.AsType[*api.RetryError](err); ok && retry.InLine {
-			rest, inLine = min(rest, retry.After), true
+	rest, inLine, before := 2*time.Since(q.began), 0, q.got
+	for _, receipt := range r.Receipts {
+		if receipt != nil {
+			q.got++
 		}
 	}
-	if !inLine {
+	for _, err := range r.Errs {
+		if retry, ok := errors.AsType[*api.RetryError](err); ok && retry.InLine {
+			rest, inLine = min(rest, retry.After), inLine+1
+		}
+	}
+	if inLine == 0 {
 		q.giveBack(r.door, append([]error{r.Err}, r.Errs...)...)
 		return
 	}
 	q.lines = append(q.lines, r.door)
 	r.door.linedAt.Store(r.End.UnixNano())
-	if r.wait > shortWait && !slices.ContainsFunc(r.Receipts, func(r *request.Receipt) bool { return r != nil }) {
+	if r.wait > shortWait && (q.got == before || time.Since(q.began)/time.Duration(q.got)*time.Duration(inLine) > q.period/slowLine) {
 		q.putOffs++
 	}
 	q.requeue(r.door, time.Now().Add(max(min(rest, maxRest), time.Until(r.Start.Add(shortWait)))))

@@ -2,9 +2,13 @@ package client_test
 
 import (
 	"context"
+	"encoding/json"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
+
+	"github.com/lantern-trust/lantern/api"
 )
 
 // lined holds each call for as long as it asks, and gives receipts from some time on.
@@ -63,5 +67,27 @@ func TestSubmitWaitsInLine(t *testing.T) {
 		if w.client.Submit(ctx, 1, w.Requests("a.test")...); len(w.exchanges) != 2 {
 			t.Errorf("%d calls were answered", len(w.exchanges))
 		}
+	})
+}
+
+func TestSubmitLeavesALineThatDrips(t *testing.T) {
+	simulate(t, "one receipt in each call", func(t *testing.T, w *world) {
+		honest := w.net.Handlers[1]
+		w.set(http.HandlerFunc(func(out http.ResponseWriter, in *http.Request) {
+			recorded := httptest.NewRecorder()
+			honest.ServeHTTP(recorded, in)
+			var response api.SubmitResponse
+			if err := json.Unmarshal(recorded.Body.Bytes(), &response); err != nil {
+				t.Error(err)
+			}
+			for i := 1; i < len(response.Results); i++ {
+				response.Results[i] = api.SubmitResult{Problem: &api.Problem{Type: api.TypeTryLater, InLine: true, RetryAfter: 300}}
+			}
+			_ = json.NewEncoder(out).Encode(response)
+		}), 1)
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+		defer cancel()
+		reqs := w.Requests(names(100)...)
+		w.wantReceipts(t, reqs, w.client.Submit(ctx, 1, reqs...))
 	})
 }

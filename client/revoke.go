@@ -45,13 +45,19 @@ type Revocation struct {
 // It returns the batch whose signed list has them, which it has checked. Its errors
 // are [ErrAlreadyRevoked], and those of [Client.Submit], [Client.Wait] and the solver.
 func (c *Client) Revoke(ctx context.Context, v Revocation) (batch uint64, err error) {
-	for try := 1; ; try++ {
+	receipts, acknowledged := 0, v.Acknowledged
+	v.Acknowledged = func(ack Ack) {
+		if receipts++; acknowledged != nil {
+			acknowledged(ack)
+		}
+	}
+	for {
 		r, err := c.NewRevocation(ctx, v)
 		if err != nil {
 			return 0, err
 		}
 		outcome := c.revokeOnce(ctx, v, r)
-		if try == maxLetDowns || ctx.Err() != nil || !c.cameToNothing(r, outcome.Err) {
+		if receipts == maxLetDowns || ctx.Err() != nil || !c.cameToNothing(r, outcome.Err) {
 			return outcome.Batch, outcome.Err
 		}
 	}
@@ -216,7 +222,7 @@ func (o *Operator) Origin(ctx context.Context, index uint64) (*api.Origin, error
 // whose list has a part of it. Parts that are already revoked are left out, so
 // after any failure it can be called again.
 func (c *Client) Enact(ctx context.Context, d *request.Decision, acknowledged func(Ack)) (last uint64, _ error) {
-	c.askAllAmendments(ctx)
+	c.LearnAmendments(ctx)
 	reqs, err := d.Requests(c.inForce(), c.policy.OpenBatch(time.Now()))
 	if err != nil {
 		return 0, err

@@ -228,3 +228,20 @@ func TestALiarCannotKeepAnOwnerWaitingForAList(t *testing.T) {
 		}
 	})
 }
+
+func TestARevocationOutlastsAnOutage(t *testing.T) {
+	simulate(t, "of ten periods", func(t *testing.T, w *world) {
+		_, wish := w.issued(t)
+		w.gate(func(*request.Request) error {
+			if w.sinceClose(10) < 0 {
+				return &api.RetryError{After: 10 * time.Minute}
+			}
+			return nil
+		}, 1, 2, 3, 4, 5, 6, 7)
+		ctx, cancel := context.WithCancel(t.Context())
+		wish.Acknowledged = func(client.Ack) { cancel() }
+		if _, err := w.client.Revoke(ctx, wish); ctx.Err() == nil {
+			t.Errorf("it gave up: %v", err)
+		}
+	})
+}

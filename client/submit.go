@@ -48,7 +48,7 @@ func (c *Client) submit(ctx context.Context, first int, reqs []*request.Request,
 	group.SetLimit(parallelCalls)
 	for start := 0; start < len(reqs); {
 		end := start + fit(reqs[start:])
-		s := &submission{Client: c, rota: &queuer{rota: c.newRota(first), began: time.Now(), most: c.policy.Faults() + 1}, answered: answered}
+		s := &submission{Client: c, rota: &queuer{rota: c.newRota(first), began: time.Now(), period: c.policy.Period, most: c.policy.Faults() + 1}, answered: answered}
 		for i := start; i < end; i++ {
 			s.open = append(s.open, &item{index: i, req: reqs[i], id: reqs[i].ID(c.policy), ack: &acks[i]})
 		}

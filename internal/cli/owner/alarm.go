@@ -67,7 +67,7 @@ func (s *site) danger(ctx context.Context, file string) string {
 func Alarms(ctx context.Context, o Options, dirs []string, report func(Result)) {
 	s := &session{printer: newPrinter(o.Progress)}
 	if o.Operator = 0; o.Policy != nil {
-		if connected, err := newSession(o); err == nil {
+		if connected, err := newSession(ctx, o); err == nil {
 			s = connected
 		}
 	}

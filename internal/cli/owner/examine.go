@@ -45,7 +45,7 @@ func (r *renewer) examine(ctx context.Context, v *visit) (due bool, err error) {
 	if err = errors.Join(err, v.tidy(ctx, all)); err != nil {
 		return false, err
 	}
-	return r.Force || v.pending != nil || len(all) == 0 || !v.usable(all[0], all[0], time.Now()) ||
+	return r.Force || v.has(wishFile) || v.pending != nil || len(all) == 0 || !v.usable(all[0], all[0], time.Now()) ||
 		!time.Now().Before(v.result.Due) || !slices.Equal(all[0].Names, v.settings.Names), nil
 }
 

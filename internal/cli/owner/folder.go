@@ -23,8 +23,9 @@ const (
 	nextKeyFile  = "next.key" // becomes keyFile when it has its certificate
 	settingsFile = "renewal.toml"
 	pendingFile  = "pending.json"
-	reloadFile   = "reload-due" // the server has yet to hear of a change
-	reloadedFile = "reloaded"   // the commands that have run since the last change
+	wishFile     = "renewal-due" // a renewal that was asked for by hand has yet to succeed
+	reloadFile   = "reload-due"  // the server has yet to hear of a change
+	reloadedFile = "reloaded"    // the commands that have run since the last change
 
 	keptDir = "certs" // every unexpired certificate, with its key
 	keysDir = "keys"  // every key that the directory has had
@@ -39,7 +40,7 @@ const (
 var errBusy = errors.New("another lantern request, install or renew is using it")
 
 // leftover matches the temporary files of writes that were cut off.
-var leftover = regexp.MustCompile(`^\.([\w.-]+\.(pem|key|toml|json|revoked)|reloaded)\d+$`)
+var leftover = regexp.MustCompile(`^\.([\w.-]+\.(pem|key|toml|json|revoked)|reloaded|renewal-due)\d+$`)
 
 // A folder is a site's directory, from which other runs are kept out. Two at
 // once could each make a key, or drop the other's request.

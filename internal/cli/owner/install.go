@@ -30,7 +30,7 @@ type Installation struct {
 // Install takes in the certificate that the files have now, and has each later
 // renewal take in the next. It returns the path of the file to serve.
 func Install(ctx context.Context, job Installation) (path string, err error) {
-	session, err := newSession(job.Options)
+	session, err := newSession(ctx, job.Options)
 	if err != nil {
 		return "", err
 	}
@@ -114,7 +114,7 @@ func (s *site) takeIn(ctx context.Context, all []*kept) ([]*kept, error) {
 	if _, err := s.saveSigner(key); err != nil {
 		return all, err
 	}
-	k, err := s.keep(der)
+	k, err := s.keep(der, time.Now())
 	if err != nil {
 		return all, err
 	}

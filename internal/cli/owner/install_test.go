@@ -78,7 +78,9 @@ func TestInstalledSite(t *testing.T) {
 		refuses("does not verify")
 
 		put(good[certificateFile], c.theirs, certificateFile)
-		first = c.serves(Renewed, "")
+		c.serves(Renewed, "")
+		time.Sleep(day + day/10)
+		first = c.serves(NotDue, "")
 		put(old[keyFile], c.theirs, keyFile)
 		put(old[certificateFile], c.theirs, certificateFile)
 		refuses("is no newer")

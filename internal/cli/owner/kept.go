@@ -29,9 +29,10 @@ const (
 // Once it is known to be revoked it is one file, with no key.
 type kept struct {
 	*mtc.Certificate
-	compact    []byte // DER
-	standalone []byte // DER; nil until it has been fetched
-	key        []byte // PEM; nil if only the owner has it
+	compact    []byte    // DER
+	standalone []byte    // DER; nil until it has been fetched
+	key        []byte    // PEM; nil if only the owner has it
+	arrived    time.Time // when the site got it, if that was over a period late
 	revoked    bool
 	invalid    bool // it does not verify
 	// If the operators are going to revoke it: when to renew it, and to stop serving it.
@@ -50,7 +51,7 @@ func parseKept(data []byte) (*kept, error) {
 	if private, err := userfile.PrivateKey(key); len(key) > 0 && (err != nil || !isKey(private, cert.PublicKey)) {
 		return nil, errors.New("the key is damaged, or is not the certificate's")
 	}
-	return &kept{Certificate: cert, compact: block.Bytes, key: key}, nil
+	return &kept{Certificate: cert, compact: block.Bytes, key: key, arrived: userfile.Arrival(data)}, nil
 }
 
 // certificateIn returns the Lantern certificate in a file that servers read, or nil.
@@ -79,6 +80,11 @@ func (k *kept) file(suffix string) string {
 
 func (k *kept) withKey(der []byte) []byte { return append(encodeCertificate(der), k.key...) }
 
+// store writes one of k's forms in keptDir.
+func (s *site) store(k *kept, suffix string, der []byte) error {
+	return s.writeSecret(k.file(suffix), append(userfile.ArrivalLine(k.arrived), k.withKey(der)...))
+}
+
 func (k *kept) issuedUnder(p *policy.Policy) bool {
 	_, ok := p.BatchOf(k.NotBefore)
 	return ok && k.CAID == p.CAID
@@ -104,6 +110,8 @@ func (s *site) certificates(ctx context.Context) ([]*kept, error) {
 	for _, k := range all {
 		if s.judge(ctx, k); k.revoked {
 			errs = append(errs, s.setAside(k))
+		} else if k.standalone != nil && (!k.widelyKnown(time.Now()) || k == all[0]) && !s.soundStandalone(k) {
+			k.standalone = nil
 		}
 	}
 	s.markEarly(ctx, all)
@@ -142,6 +150,10 @@ func (s *site) readKept() (all []*kept, _ error) {
 		if k == nil || slices.ContainsFunc(all, k.is) {
 			continue
 		}
+		if name != k.file(compactSuffix) && name != k.file(revokedSuffix) {
+			s.printf("Warning: passing over %s: its name is not its certificate's", s.path(name))
+			continue
+		}
 		// A damaged standalone form is as good as none: it is fetched again.
 		if other, _ := load(s.folder, k.file(standaloneSuffix), parseKept); other != nil && bytes.Equal(other.key, k.key) {
 			k.standalone = other.compact
@@ -152,8 +164,9 @@ func (s *site) readKept() (all []*kept, _ error) {
 	return all, nil
 }
 
-// keep puts a certificate on disk for good, with its key if the site has that.
-func (s *site) keep(der []byte) (*kept, error) {
+// keep puts a certificate on disk for good, with its key if the site has that. arrived is
+// when it came, or zero if that is not known.
+func (s *site) keep(der []byte, arrived time.Time) (*kept, error) {
 	cert, err := mtc.ParseCertificate(der)
 	if err != nil {
 		return nil, err
@@ -163,10 +176,13 @@ func (s *site) keep(der []byte) (*kept, error) {
 		return nil, err
 	}
 	k := &kept{Certificate: cert, compact: der, key: s.keyOf(cert)}
+	if arrived.Sub(k.NotBefore) > s.Policy.Period {
+		k.arrived = arrived
+	}
 	if err := s.makeDir(keptDir); err != nil {
 		return nil, err
 	}
-	if err := s.writeSecret(k.file(compactSuffix), k.withKey(der)); err != nil {
+	if err := s.store(k, compactSuffix, der); err != nil {
 		return nil, err
 	}
 	return k, s.sync(keptDir)
@@ -197,11 +213,11 @@ func (s *site) addKeys(all []*kept) error {
 			continue
 		}
 		if k.standalone != nil {
-			if err := s.writeSecret(k.file(standaloneSuffix), k.withKey(k.standalone)); err != nil {
+			if err := s.store(k, standaloneSuffix, k.standalone); err != nil {
 				return err
 			}
 		}
-		if err := s.writeSecret(k.file(compactSuffix), k.withKey(k.compact)); err != nil {
+		if err := s.store(k, compactSuffix, k.compact); err != nil {
 			return err
 		}
 	}

@@ -10,11 +10,12 @@ import (
 	"github.com/lantern-trust/lantern/verify"
 )
 
-// takeLoose keeps what was put in the directory by an earlier release, or by hand,
-// if it is sound. It returns all that the site then keeps.
+// takeLoose keeps what was put in the directory by an earlier release, or by hand, if it
+// is sound. So it also repairs a kept certificate from its copy. It returns all that
+// the site then keeps.
 func (s *site) takeLoose(ctx context.Context, all []*kept) ([]*kept, error) {
 	s.unverified = false
-	files, first := []string{certificateFile}, len(all) == 0
+	files, first := []string{certificateFile, serverFile}, len(all) == 0
 	if first {
 		files = append(files, previousFile)
 	}
@@ -23,14 +24,11 @@ func (s *site) takeLoose(ctx context.Context, all []*kept) ([]*kept, error) {
 		if k == nil || s.isTheirs(file) || slices.ContainsFunc(all, k.is) {
 			continue
 		}
-		at := 0
-		if file == previousFile {
-			at = len(all)
-		}
-		if len(all) > 0 && (newestFirst(k, all[0]) < 0) != (at == 0) {
+		newest := file == certificateFile && (first || newestFirst(k, all[0]) < 0)
+		if !newest && (time.Now().After(k.NotAfter) || !k.issuedUnder(s.Policy)) {
 			continue
 		}
-		if err := s.checkLoose(ctx, k, all, first); err != nil {
+		if err := s.checkLoose(ctx, k, all, newest && !first); err != nil {
 			s.printf("Warning: passing over %s: %v", s.path(file), err)
 			s.unverified = s.unverified || file == certificateFile && verify.NeedsView(err)
 			continue
@@ -38,26 +36,28 @@ func (s *site) takeLoose(ctx context.Context, all []*kept) ([]*kept, error) {
 		if err := s.spare(file); err != nil {
 			return all, err
 		}
-		k, err := s.keep(k.compact)
+		k, err := s.keep(k.compact, time.Time{})
 		if err != nil {
 			return all, err
 		}
-		all = slices.Insert(all, at, k)
+		all = append(only(all, func(other *kept) bool { return newestFirst(k, other) != 0 }), k)
+		slices.SortFunc(all, newestFirst)
 	}
 	return all, nil
 }
 
 // checkLoose says why a certificate is not the site's. Anyone can have any public key
-// certified, so the names count too. A directory that keeps none yet may be given its key later.
-func (s *site) checkLoose(ctx context.Context, k *kept, all []*kept, first bool) error {
+// certified, so the names count too. One that succeeds those kept must have them all, and
+// its key. An older one may lack a name that was added, and be given its key later.
+func (s *site) checkLoose(ctx context.Context, k *kept, all []*kept, succeeds bool) error {
 	names := s.names(all)
-	if name, lacks := lacking(k.Certificate, names); lacks && (!first || len(shared(names, k.Names)) == 0) {
+	if name, lacks := lacking(k.Certificate, names); lacks && (succeeds || len(shared(names, k.Names)) == 0) {
 		return fmt.Errorf("it is not for %s", name)
 	}
-	if !first && !s.keyIsElsewhere() && len(k.key) == 0 && s.keyOf(k.Certificate) == nil {
+	if succeeds && !s.keyIsElsewhere() && len(k.key) == 0 && s.keyOf(k.Certificate) == nil {
 		return errors.New("the site does not have its key")
 	}
-	if first && (!k.issuedUnder(s.Policy) || time.Now().After(k.NotAfter)) {
+	if !succeeds && (!k.issuedUnder(s.Policy) || time.Now().After(k.NotAfter)) {
 		return nil // it is never served, but says what the site is
 	}
 	if err := s.verify(ctx, k.compact); !errors.Is(err, verify.ErrRevoked) {

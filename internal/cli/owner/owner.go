@@ -11,6 +11,7 @@
 package owner
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -36,6 +37,7 @@ type session struct {
 	Options
 	*printer
 	client      *client.Client
+	observe     func(client.Exchange) // set before any request is sent
 	builder     *mtctls.Builder
 	revocations revocations
 	notice      notice
@@ -47,23 +49,24 @@ type session struct {
 	servers map[string]*http.Server
 }
 
-func newSession(o Options) (*session, error) {
-	if o.Operator != 0 && o.Policy.Operator(o.Operator) == nil {
-		return nil, fmt.Errorf("the policy has no operator %d; it has %v", o.Operator, o.Policy.Members())
-	}
+func newSession(ctx context.Context, o Options) (*session, error) {
 	builder, err := mtctls.NewBuilder(o.Policy, mtctls.Options{HTTP: o.Client.HTTP})
 	if err != nil {
 		return nil, err
 	}
 	s := &session{Options: o, builder: builder, printer: newPrinter(o.Progress), servers: make(map[string]*http.Server)}
-	s.connect(nil)
-	s.revocations.updater, err = mtctls.NewUpdater(o.Policy, mtctls.Options{HTTP: o.Client.HTTP})
-	return s, err
-}
-
-func (s *session) connect(observe func(client.Exchange)) {
-	s.Client.Observe = observe
+	if s.revocations.updater, err = mtctls.NewUpdater(o.Policy, mtctls.Options{HTTP: o.Client.HTTP}); err != nil {
+		return nil, err
+	}
+	s.observe = func(client.Exchange) {}
+	s.Client.Observe = func(x client.Exchange) { s.observe(x) }
 	s.client = client.New(s.Policy, s.Client)
+	if o.Operator != 0 && o.Policy.Operator(o.Operator) == nil {
+		if s.client.LearnAmendments(ctx); s.client.Policy().Operator(o.Operator) == nil {
+			return nil, fmt.Errorf("the policy has no operator %d; it has %v", o.Operator, s.client.Policy().Members())
+		}
+	}
+	return s, nil
 }
 
 func (s *session) Close() (err error) {

@@ -38,10 +38,13 @@ func (s *site) publish(ctx context.Context, all []*kept) error {
 	if err := errors.Join(s.publishPrevious(all, usable, current, now), s.publishCurrent(current, usable)); err != nil {
 		return err
 	}
-	loaded := s.certificateIn(reloadFile)
+	loaded, closed := s.certificateIn(reloadFile), time.Time{}
+	if !s.blind() { // only a window says that a certificate has expired: our clock may be ahead
+		closed = s.Policy.Close(s.newestWindow(ctx).Number + 1)
+	}
 	for _, k := range all[1:] {
 		// A run that reaches no operator must still know if a server's certificate is revoked.
-		if now.Before(k.NotAfter) && !k.revoked || k.revoked && (served.is(k) || loaded.is(k)) {
+		if (now.Before(k.NotAfter) || closed.Before(k.NotAfter)) && !k.revoked || k.revoked && (served.is(k) || loaded.is(k)) {
 			continue
 		}
 		if err := errors.Join(s.dropForms(k), s.remove(k.file(revokedSuffix))); err != nil {
@@ -84,6 +87,9 @@ func (s *site) current(all, usable []*kept) *kept {
 
 // publishCurrent writes cert.pem and standalone.pem, and key.pem if its change has brought k.
 func (s *site) publishCurrent(k *kept, usable []*kept) error {
+	if k.invalid {
+		return nil
+	}
 	contents := map[string][]byte{certificateFile: encodeCertificate(k.compact), keyFile: s.findKey(k.PublicKey, nextKeyFile)}
 	if k.standalone != nil {
 		contents[standaloneFile] = encodeCertificate(k.standalone)

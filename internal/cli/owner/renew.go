@@ -74,7 +74,7 @@ type visit struct {
 // share a batch. A site that fails holds up no other, and is due at the next
 // run. If ctx ends first, the next run carries on with the same requests.
 func Renew(ctx context.Context, renewal Renewal) error {
-	r, err := newRenewer(renewal)
+	r, err := newRenewer(ctx, renewal)
 	if err != nil {
 		return err
 	}
@@ -111,7 +111,7 @@ func Renew(ctx context.Context, renewal Renewal) error {
 	return nil
 }
 
-func newRenewer(renewal Renewal) (r *renewer, err error) {
+func newRenewer(ctx context.Context, renewal Renewal) (r *renewer, err error) {
 	r = &renewer{Renewal: &renewal, leaving: make(chan struct{}, parallelSites)}
 	if r.ways() > 0 {
 		if err := r.pin(); err != nil {
@@ -137,11 +137,11 @@ func newRenewer(renewal Renewal) (r *renewer, err error) {
 	}
 	r.locks = int(min(files.Cur, math.MaxInt32))
 	r.locks -= min(spareFiles, r.locks/2)
-	if r.session, err = newSession(r.Options); err != nil {
+	if r.session, err = newSession(ctx, r.Options); err != nil {
 		return nil, err
 	}
 	r.tally = &tally{session: r.session}
-	r.session.connect(r.tally.observe)
+	r.session.observe = r.tally.observe
 	return r, nil
 }
 
@@ -207,6 +207,12 @@ func (r *renewer) makeOrder(v *visit) error {
 	wanted.NewKey = wanted.NewKey || r.NewKey
 	if err := wanted.check(); err != nil {
 		return err
+	}
+	wanted.NewKey = wanted.NewKey || v.wishesNewKey()
+	if r.Force || r.NewKey {
+		if err := v.noteWish(wanted.NewKey); err != nil {
+			return err
+		}
 	}
 	challenge, err := wanted.from(v.folder)
 	if err != nil {

@@ -35,7 +35,7 @@ type Job struct {
 // Run gets the certificate, and returns the path of its PEM file. If ctx ends
 // first, running the same job again carries on with the same request.
 func Run(ctx context.Context, job Job) (path string, err error) {
-	session, err := newSession(job.Options)
+	session, err := newSession(ctx, job.Options)
 	if err != nil {
 		return "", err
 	}
@@ -108,7 +108,7 @@ func (s *site) takeOver(ctx context.Context) error {
 
 func (s *site) obtain(ctx context.Context, solver client.Solver, resume bool) error {
 	progress := newProgress(s.Policy, s.printer)
-	s.connect(progress.observe)
+	s.observe = progress.observe
 	s.printf("Requesting %s by %v.", strings.Join(s.settings.Names, ", "), solver.Method())
 	order, err := s.order(solver, s.settings.NewKey, resume)
 	if err != nil {

@@ -35,14 +35,14 @@ func Revoke(ctx context.Context, job Revocation) (_ string, err error) {
 		return "", errors.New("say how to show that the certificate is yours: --key, --standalone, --webroot or --dns-hook")
 	}
 	v := client.Revocation{Compromised: job.Compromised, Operator: job.Operator}
-	if v.Certificate, err = userfile.Load(job.Certificate, userfile.Certificate); err != nil {
+	if v.Certificate, err = userfile.Load(job.Certificate, soleCertificate); err != nil {
 		return "", err
 	}
 	cert, err := mtc.ParseCertificate(v.Certificate)
 	if err != nil {
 		return "", fmt.Errorf("%s: %w", job.Certificate, err)
 	}
-	s, err := newSession(job.Options)
+	s, err := newSession(ctx, job.Options)
 	if err != nil {
 		return "", err
 	}
@@ -51,12 +51,12 @@ func Revoke(ctx context.Context, job Revocation) (_ string, err error) {
 		return "", err
 	}
 	report := newProgress(s.Policy, s.printer)
-	s.connect(func(x client.Exchange) {
+	s.observe = func(x client.Exchange) {
 		if len(x.Receipts) == 1 && x.Receipts[0] != nil {
 			s.once("The revocation's ID is %v.", x.IDs[0])
 		}
 		report.observe(x)
-	})
+	}
 	v.Acknowledged, report.retry = report.acknowledged, "run the command again"
 
 	subject := fmt.Sprintf("certificate %d, for %s,", cert.Index, strings.Join(cert.Names, " "))
@@ -71,6 +71,24 @@ func Revoke(ctx context.Context, job Revocation) (_ string, err error) {
 		return "", err
 	}
 	return fmt.Sprintf("Batch %d has revoked %s.", batch, strings.TrimSuffix(subject, ",")), nil
+}
+
+// soleCertificate returns a file's first certificate, unless another that follows is no mere chain.
+func soleCertificate(data []byte) ([]byte, error) {
+	blocks, err := userfile.Blocks(data, "CERTIFICATE")
+	if err != nil {
+		return nil, err
+	}
+	indexes := make(map[uint64]bool)
+	for _, block := range blocks {
+		if cert, err := mtc.ParseCertificate(block.Bytes); err == nil {
+			indexes[cert.Index] = true
+		}
+	}
+	if len(indexes) > 1 {
+		return nil, fmt.Errorf("the file has %d different certificates: revoke each from a file of its own", len(indexes))
+	}
+	return blocks[0].Bytes, nil
 }
 
 // revokeSite lists the key of each live certificate in a site's directory as compromised.

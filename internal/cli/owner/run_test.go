@@ -2,6 +2,7 @@ package owner
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -100,4 +101,74 @@ func TestNoSettingIsDropped(t *testing.T) {
 			w.renew(Renewal{}, w.Dir)
 		})
 	}
+}
+
+func TestAFailedWishIsTriedAgain(t *testing.T) {
+	for name, ownKey := range map[string]string{"with a new key": "", "with the key that the owner has put there since": newKeyText()} {
+		simulateDays(t, name, func(w *world) {
+			old := snapshot(w.site())[keyFile]
+			w.bad.Store("a.test", true)
+			w.renew(Renewal{Force: true, NewKey: true}, w.Dir)
+			if w.bad.Clear(); ownKey != "" {
+				put(ownKey, w.Dir, keyFile)
+			}
+			w.wantState(w.timer(), Renewed, "")
+			if key := snapshot(w.Dir)[keyFile]; key == old || ownKey != "" && key != ownKey {
+				w.Error("it has another key")
+			}
+			w.wantState(w.timer(), NotDue, "")
+		})
+	}
+}
+
+func TestWhatIsResumed(t *testing.T) {
+	edit := func(w *world, change func(*pending) *pending) {
+		put(string(must(json.Marshal(change(must(parsePending([]byte(snapshot(w.Dir)[pendingFile]))))))), w.Dir, pendingFile)
+	}
+	collects := func(w *world) {
+		time.Sleep(4 * day)
+		if cert := certificateIn(must(Run(w.Context(), w.Job))); !cert.NotBefore.Equal(w.Policy.Close(0)) {
+			w.Error("the certificate that was issued is dropped")
+		}
+	}
+	simulateDays(t, "not a request from a clock that was ahead", func(w *world) {
+		w.site()
+		w.cutShort(w.Job)
+		edit(w, func(p *pending) *pending {
+			p.request.Batch += 10_000
+			return newPending(w.Policy, p.request)
+		})
+		w.timer()
+		if strings.Contains(snapshot(w.Dir)[pendingFile], "request") || w.issuer.Store.Latest().Number != 1 {
+			w.Error("it was resumed")
+		}
+	})
+	simulateDays(t, "a receipt that the policy file cannot check", func(w *world) {
+		w.cutShort(w.Job)
+		edit(w, func(p *pending) *pending {
+			p.Receipt.Holds[4].Operator = 8
+			return p
+		})
+		collects(w)
+	})
+	simulateDays(t, "a request whose responses cannot be put up again", func(w *world) {
+		hook := filepath.Join(w.TempDir(), "hook")
+		must(0, os.WriteFile(hook, []byte("#!/bin/sh\n[ $1 = cleanup ] || mkdir $0.$3\n"), 0o755))
+		w.Challenge = Challenge{DNSHook: hook}
+		w.cutShort(w.Job)
+		collects(w)
+	})
+}
+
+func TestRevokeDropsNoCertificate(t *testing.T) {
+	simulateDays(t, "of two in a file", func(w *world) {
+		w.twoCertificates()
+		files := snapshot(w.Dir)
+		ctx, cancel := context.WithTimeout(w.Context(), time.Minute)
+		defer cancel()
+		job := Revocation{Options: w.Options, Certificate: w.file([]byte(files[previousFile] + files[certificateFile])), Key: filepath.Join(w.Dir, keyFile)}
+		if _, err := Revoke(ctx, job); err == nil || !strings.Contains(err.Error(), "2 different certificates") {
+			w.Errorf("got %v", err)
+		}
+	})
 }

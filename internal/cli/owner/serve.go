@@ -2,6 +2,7 @@ package owner
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -94,7 +95,9 @@ func (k *kept) lag() time.Duration {
 	return time.Duration(float64(mtctls.DefaultLag) * k.NotAfter.Sub(k.NotBefore).Hours() / (14 * 24))
 }
 
-func (k *kept) widelyKnown(now time.Time) bool { return now.Sub(k.NotBefore) >= k.lag() }
+func (k *kept) widelyKnown(now time.Time) bool {
+	return now.Sub(cmp.Or(k.arrived, k.NotBefore)) >= k.lag()
+}
 
 func (k *kept) nearlyOver(now time.Time) bool { return k.NotAfter.Sub(now) < k.lag() }
 

@@ -189,3 +189,56 @@ func TestServerMovesOnWhateverTheSettings(t *testing.T) {
 		w.wantState(w.timer(), Renewed, "")
 	})
 }
+
+func TestADamagedCopyIsNotServed(t *testing.T) {
+	for part, at := range map[string]func(text string) int{
+		"certificate": func(text string) int { return strings.Index(text, "-----END") / 2 },
+		"key":         func(text string) int { return strings.Index(text, "BEGIN PRIVATE") + 80 },
+	} {
+		simulateDays(t, "in its "+part, func(w *world) {
+			whole := snapshot(w.site())
+			for _, file := range must(filepath.Glob(filepath.Join(w.Dir, keptDir, "*"))) {
+				text := must(os.ReadFile(file))
+				i := at(string(text))
+				for text[i] < 'b' || text[i] > 'y' {
+					i--
+				}
+				text[i] ^= 1
+				put(string(text), file)
+				w.wantState(w.timer(), NotDue, "")
+				for name, text := range whole {
+					if snapshot(w.Dir)[name] != text {
+						w.Errorf("after damage to %s, %s is not as it was", filepath.Base(file), name)
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestACertificateWaitsUntilClientsCanKnowIt(t *testing.T) {
+	simulate(t, "from a batch that is published late", func(w *world) {
+		first := w.issue()
+		time.AfterFunc(30*time.Hour, func() {
+			w.issuer.Judge(issuertest.Everyone, "", w.issuer.Pending()...)
+			w.issuer.Publish(issuertest.Everyone)
+		})
+		second := certificateIn(must(Run(w.Context(), w.Job)))
+		w.wantServed(first)
+		for _, want := range []*mtc.Certificate{first, second} {
+			time.Sleep(13 * time.Hour)
+			w.renew(Renewal{}, w.Dir)
+			w.wantServed(want)
+		}
+	})
+	simulate(t, "beside a newer one that is revoked", func(w *world) {
+		first := w.issue()
+		w.issue()
+		w.issuer.TakeBack(revocation.New([]revocation.Range{revocation.One(w.issue().Index)}, nil))
+		w.issuer.RunBatch(w.Context(), 0)
+		ctx, cancel := context.WithTimeout(w.Context(), time.Minute)
+		defer cancel()
+		must(w.tryRenew(ctx, Renewal{}, w.Dir))
+		w.wantServed(first)
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/lantern-trust/lantern/client"
 	"github.com/lantern-trust/lantern/request"
@@ -57,11 +58,9 @@ func (s *site) order(solver client.Solver, changeKey, resume bool) (o client.Ord
 	}
 
 	p := s.pending
-	if p != nil && resume && p.asksFor(s.Policy, o.Request) {
+	// A request that is dated ahead was made while the clock was wrong, and no operator takes it.
+	if p != nil && resume && (p.Receipt != nil || p.request.Batch <= o.Request.Batch) && p.asksFor(s.Policy, o.Request) {
 		s.say("Resuming request %v.", p.ID)
-		if p.Receipt != nil && p.Receipt.Verify(s.Policy, p.ID) != nil {
-			p.Receipt = nil // submitting again gets another
-		}
 	} else {
 		if p != nil {
 			s.say("Dropping the unfinished request %v, and starting anew.", p.ID)
@@ -108,7 +107,7 @@ func (s *site) warnLeftUp(err error) {
 
 // accept takes the certificate that the site's order has brought, and returns its newest.
 func (s *site) accept(ctx context.Context, der []byte) (*kept, error) {
-	if _, err := s.keep(der); err != nil {
+	if _, err := s.keep(der, time.Now()); err != nil {
 		return nil, err
 	}
 	all, err := s.certificates(ctx)
@@ -136,7 +135,7 @@ func (s *site) tidy(ctx context.Context, all []*kept) error {
 	if err = errors.Join(err, s.addStandalone(ctx, all[0]), s.publish(ctx, all)); err != nil || !answered {
 		return err
 	}
-	if err := s.sync(""); err != nil {
+	if err := errors.Join(s.remove(wishFile), s.sync("")); err != nil {
 		return err
 	}
 	return s.forget()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/verify"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -26,11 +27,20 @@ func (s *site) addStandalone(ctx context.Context, k *kept) error {
 	if der == nil {
 		return nil
 	}
-	if err := s.writeSecret(k.file(standaloneSuffix), k.withKey(der)); err != nil {
+	if err := s.store(k, standaloneSuffix, der); err != nil {
 		return err
 	}
 	k.standalone = der
 	return nil
+}
+
+// soundStandalone reports whether the standalone form on disk is fit to be served.
+func (s *site) soundStandalone(k *kept) bool {
+	if !k.issuedUnder(s.Policy) || s.holds(standaloneFile, encodeCertificate(k.standalone)) { // two copies agree
+		return true
+	}
+	err := s.revocations.updater.Verifier().Verify(k.standalone, "", time.Now())
+	return !errors.Is(err, verify.ErrInvalid) || verify.NeedsView(err)
 }
 
 func (s *session) fetchStandalone(ctx context.Context, compact []byte) []byte {

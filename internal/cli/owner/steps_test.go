@@ -62,7 +62,7 @@ func TestStolenSiteHasEveryKeyRevoked(t *testing.T) {
 func TestLeavesACertificateBeforeItsPlannedRevocation(t *testing.T) {
 	simulateDays(t, "for one that is under a day old", func(w *world) {
 		w.twoCertificates()
-		s := &site{session: must(newSession(w.Options)), folder: &folder{dir: w.Dir}}
+		s := &site{session: must(newSession(w.Context(), w.Options)), folder: &folder{dir: w.Dir}}
 		all, now := must(s.certificates(w.Context())), time.Now()
 		if all[1].leaveBy = now.Add(time.Minute); s.toServe(all, all[1], now) != all[1] || s.toServe(all, all[1], all[1].leaveBy) != all[0] {
 			w.Error("it is left too soon, or not at all")

@@ -1,0 +1,27 @@
+package userfile
+
+import (
+	"bytes"
+	"time"
+)
+
+// A certificate's batch may be published long after the close that it is dated from, and no
+// client can have heard of it before. Its file then starts with a line that says when it came.
+const arrivalPrefix = "Arrived: "
+
+// ArrivalLine returns that line, or nothing for the zero time.
+func ArrivalLine(at time.Time) []byte {
+	if at.IsZero() {
+		return nil
+	}
+	return []byte(arrivalPrefix + at.UTC().Format(time.RFC3339) + "\n")
+}
+
+// Arrival returns the time in a file's [ArrivalLine], or zero if it has none.
+func Arrival(data []byte) (at time.Time) {
+	line, _, _ := bytes.Cut(data, []byte("\n"))
+	if text, ok := bytes.CutPrefix(line, []byte(arrivalPrefix)); ok {
+		at, _ = time.Parse(time.RFC3339, string(text)) // a damaged line is as good as none
+	}
+	return at
+}

@@ -1,0 +1,33 @@
+package owner
+
+import (
+	"os"
+
+	"github.com/lantern-trust/lantern/internal/base/userfile"
+)
+
+// A renewal that was asked for with --force or --new-key stays due until it has brought a
+// certificate. Its note names the key to be rid of, if any, and so spares one that
+// the owner has put in its place since.
+
+func (s *site) noteWish(newKey bool) error {
+	var unwanted string
+	if newKey {
+		unwanted = s.ownKeyName()
+	}
+	return s.write(wishFile, []byte(unwanted))
+}
+
+// wishesNewKey reports whether a change of key is still owed.
+func (s *site) wishesNewKey() bool {
+	unwanted, _ := os.ReadFile(s.path(wishFile))
+	return len(unwanted) > 0 && string(unwanted) == s.ownKeyName()
+}
+
+func (s *site) ownKeyName() string {
+	spki, err := userfile.Load(s.path(keyFile), userfile.PublicKey)
+	if err != nil {
+		return ""
+	}
+	return savedKeyFile(spki) + "\n"
+}
