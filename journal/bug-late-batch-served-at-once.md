@@ -4,8 +4,8 @@
 
 **Cause.** Its age counted from the batch's close, and not from its publication.
 
-**Fix.** If it comes more than a period after that close, its files in `certs/` start with the time, and its age counts from there.
+**Fix.** If it comes more than a period after that close, its files in `certs/` start with the time, and its age counts from there, in a Go server too.
 
-**Test.** `TestACertificateWaitsUntilClientsCanKnowIt`. `TestInstalledSite` had relied on a certificate that was taken in late being served at once, and waits a day there.
+**Test.** `TestACertificateWaitsUntilClientsCanKnowIt`, and `TestWatchFollowsFolders` in package `mtctls`. `TestInstalledSite` had relied on a certificate that was taken in late being served at once, and waits a day there.
 
 **Cost.** A certificate that is only collected late waits too, since nothing signed says when a batch was published. A file's own time was rejected, since a copy changes it.

@@ -65,7 +65,7 @@ type folder struct {
 
 // look reads the folders that have changed, and returns how long it took to find them.
 func (w *watcher) look() (took time.Duration) {
-	seen := make(map[string]bool)
+	seen, faulty := make(map[string]bool), make(map[string]bool)
 	visit := func(path string) []string {
 		start := time.Now()
 		files, below, err := listSite(path)
@@ -73,6 +73,7 @@ func (w *watcher) look() (took time.Duration) {
 		if !errors.Is(err, fs.ErrNotExist) {
 			seen[path] = true
 			w.update(path, files, err)
+			faulty[filepath.Clean(path)] = err != nil
 		}
 		return below
 	}
@@ -82,7 +83,7 @@ func (w *watcher) look() (took time.Duration) {
 		}
 	}
 	for path, f := range w.folders {
-		if !seen[path] {
+		if !seen[path] && !faulty[filepath.Dir(path)] { // what cannot be listed may still be there
 			w.selector.replace(f.choices, nil)
 			delete(w.folders, path)
 		}
@@ -172,7 +173,7 @@ func readFolder(path string, files []file) (choices []*choice, _ error) {
 				keys = append(keys, key)
 			}
 			if c != nil {
-				c.folder, choices = path, append(choices, c)
+				c.folder, c.arrived, choices = path, userfile.Arrival(data), append(choices, c)
 			}
 			return nil, err
 		})

@@ -9,6 +9,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -18,6 +19,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/base/userfile"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/mtctls"
 	"github.com/lantern-trust/lantern/policy"
@@ -80,6 +82,20 @@ func TestWatchFollowsFolders(t *testing.T) {
 		write("b/previous.pem", certificatePEM(first)) // whose key is gone
 		expect("x.wild.test", wild, "")
 		expect("x.y.wild.test", tls.Certificate{}, "")
+
+		moved := dir + ".moved"
+		check(t, errors.Join(os.Rename(dir, moved), os.Symlink(dir, dir))) // which not even root can list
+		expect("x.wild.test", wild, dir)
+		check(t, errors.Join(os.Remove(dir), os.Rename(moved, dir)))
+
+		late := issue(t, ca, "*.wild.test")
+		time.Sleep(3 * time.Hour)
+		write("b/certs/2.pem", userfile.ArrivalLine(time.Now()), certificatePEM(late), keyPEM(t, late))
+		selector.Lag = 90 * time.Second
+		expect("x.wild.test", wild, "")
+		expect("x.wild.test", late, "")
+		check(t, os.Remove(filepath.Join(dir, "b/certs/2.pem")))
+
 		check(t, os.RemoveAll(filepath.Join(dir, "a")))
 		expect(site, tls.Certificate{}, "")
 		expect("", wild, "")

@@ -46,8 +46,12 @@ type Selector struct {
 type choice struct {
 	tls.Certificate
 	standalone bool
-	folder     string // that it was read from, if any
+	folder     string    // that it was read from, if any
+	arrived    time.Time // when the site got it, if its file says that this was late
 }
+
+// since returns when clients could first hear of c.
+func (c *choice) since() time.Time { return cmp.Or(c.arrived, c.Leaf.NotBefore) }
 
 func newChoice(certificate tls.Certificate) (*choice, error) {
 	if len(certificate.Certificate) == 0 {
@@ -132,18 +136,18 @@ func (s *Selector) named(name string) []*choice {
 	return slices.Concat(s.byName[name], s.byName["*."+parent])
 }
 
-// batchesOf returns a function that tells whether a client has the batch which
-// closed at a given time.
-func (s *Selector) batchesOf(hello *tls.ClientHelloInfo, now time.Time) func(closed time.Time) bool {
+// batchesOf returns a function that tells whether a client has the batch of
+// a certificate.
+func (s *Selector) batchesOf(hello *tls.ClientHelloInfo, now time.Time) func(*choice) bool {
 	if conn, ok := hello.Conn.(*helloConn); ok {
 		if anchors := conn.trustAnchors(); anchors != nil {
-			return func(closed time.Time) bool {
-				batch, ok := conn.policy.BatchOf(closed)
+			return func(c *choice) bool {
+				batch, ok := conn.policy.BatchOf(c.Leaf.NotBefore)
 				return ok && anchors.Has(batch)
 			}
 		}
 	}
-	return func(closed time.Time) bool { return now.Sub(closed) >= s.lag() }
+	return func(c *choice) bool { return now.Sub(c.since()) >= s.lag() }
 }
 
 // A rank orders certificates by the rules of [Selector].
@@ -156,17 +160,17 @@ func (r rank) above(other rank) bool {
 	return r.rule < other.rule || r.rule == other.rule && r.margin > other.margin
 }
 
-func (s *Selector) rank(c *choice, hasBatch func(time.Time) bool, now time.Time) rank {
+func (s *Selector) rank(c *choice, hasBatch func(*choice) bool, now time.Time) rank {
 	from, until := c.Leaf.NotBefore, c.Leaf.NotAfter
 	// A client's clock may be fast. Of 14 days, this leaves out the last 79 minutes.
 	lasts := until.Sub(now) > until.Sub(from)/256
 	switch {
-	case lasts && !c.standalone && hasBatch(from):
+	case lasts && !c.standalone && hasBatch(c):
 		return rank{rule: 1}
 	case lasts && c.standalone:
 		return rank{rule: 2}
 	}
-	return rank{rule: 3, margin: min(now.Sub(from), until.Sub(now), s.lag())}
+	return rank{rule: 3, margin: min(now.Sub(c.since()), until.Sub(now), s.lag())}
 }
 
 func (s *Selector) lag() time.Duration { return cmp.Or(s.Lag, DefaultLag) }

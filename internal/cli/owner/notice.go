@@ -29,7 +29,9 @@ func (s *session) markEarly(ctx context.Context, all []*kept) {
 				s.printf("Warning: cannot tell whether the operators ask for early renewal: %v", err)
 			}
 		})
-		if at, named := s.notice.decision.RenewAt(k.Index); named {
+		if at, named, err := s.client.RenewAt(ctx, s.newestWindow(ctx), s.notice.decision, k.Index); err != nil {
+			s.once("Warning: cannot tell whether the operators ask for early renewal: %v", err)
+		} else if named {
 			k.early, k.leaveBy = at, s.notice.decision.RevokeFrom(s.Policy).Add(-leavePeriods*s.Policy.Period)
 		}
 	}
