@@ -2,8 +2,8 @@
 // be tens of millions, and they rarely change, so they are in a B-tree on disk.
 //
 // bbolt trusts its file: it has no checksums, and panics or faults on a bad page.
-// So every value here carries a checksum, every access is guarded, and Scrub reads
-// the whole file. After that, damage is [ErrDamaged], and never an account that is missing.
+// So every value here carries a checksum, every access is guarded, and Scrub looks
+// up every account. After that, damage is [ErrDamaged], and never an account that is missing.
 package accountstore
 
 import (
@@ -33,6 +33,8 @@ const (
 )
 
 func tables() []string { return []string{recordTable, cursorTable, endingsTable, keysTable} }
+
+func feeds() []account.Feed { return []account.Feed{account.Endings, account.Keys} }
 
 func tableOf(feed account.Feed) string {
 	return [...]string{account.Endings: endingsTable, account.Keys: keysTable}[feed]
@@ -115,7 +117,7 @@ func (s *Store) Record(id string) (account.Record, error) {
 		return r, nil
 	}
 	err := s.view(func(tx *bbolt.Tx) error {
-		r = readRecord(tx, id)
+		r = s.readRecord(tx, id)
 		return nil
 	})
 	if err == nil {
@@ -124,8 +126,8 @@ func (s *Store) Record(id string) (account.Record, error) {
 	return r, err
 }
 
-func readRecord(tx *bbolt.Tx, id string) account.Record {
-	if value := get(tx, recordTable, []byte(id)); value != nil {
+func (s *Store) readRecord(tx *bbolt.Tx, id string) account.Record {
+	if value := s.get(tx, recordTable, []byte(id)); value != nil {
 		return account.Unmarshal(value)
 	}
 	return account.Record{ID: id}
@@ -134,7 +136,7 @@ func readRecord(tx *bbolt.Tx, id string) account.Record {
 // Cursor implements [account.Storage].
 func (s *Store) Cursor(source account.Source) (c account.Cursor, err error) {
 	err = s.view(func(tx *bbolt.Tx) error {
-		r := wire.NewReader(get(tx, cursorTable, sourceKey(source)))
+		r := wire.NewReader(s.get(tx, cursorTable, sourceKey(source)))
 		c = account.Cursor{Change: r.U64(), Life: r.U64()}
 		return nil
 	})
@@ -145,22 +147,24 @@ func sourceKey(s account.Source) []byte { return []byte{byte(s.Peer), byte(s.Fee
 
 func number(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }
 
+// line returns change n of a feed, or no ID.
+func (f *file) line(tx *bbolt.Tx, table string, n uint64) (life uint64, id string) {
+	r := wire.NewReader(f.get(tx, table, number(n)))
+	return r.U64(), string(r.Raw(account.IDSize))
+}
+
 // Changes implements [account.Storage].
 func (s *Store) Changes(feed account.Feed, after account.Cursor) (records []account.Record, at account.Cursor, err error) {
 	err = s.view(func(tx *bbolt.Tx) error {
-		change := func(n uint64) (life uint64, id string) {
-			r := wire.NewReader(get(tx, tableOf(feed), number(n)))
-			return r.U64(), string(r.Raw(account.IDSize))
-		}
-		if life, id := change(after.Change); id != "" && life == after.Life {
+		if life, id := s.line(tx, tableOf(feed), after.Change); id != "" && life == after.Life {
 			at = after
 		}
 		for len(records) < account.PageRecords {
-			life, id := change(at.Change + 1)
+			life, id := s.line(tx, tableOf(feed), at.Change+1)
 			if id == "" {
 				break
 			}
-			records, at = append(records, readRecord(tx, id)), account.Cursor{Change: at.Change + 1, Life: life}
+			records, at = append(records, s.readRecord(tx, id)), account.Cursor{Change: at.Change + 1, Life: life}
 		}
 		return nil
 	})
@@ -179,14 +183,14 @@ func (s *Store) Commit(records []account.Record, cursors map[account.Source]acco
 			feed := tx.Bucket([]byte(tableOf(r.Feed())))
 			feed.FillPercent = 1 // it only grows at its end
 			change, err := feed.NextSequence()
-			err = errors.Join(err, put(tx, recordTable, []byte(r.ID), r.Marshal()),
-				put(tx, tableOf(r.Feed()), number(change), append(number(s.life), r.ID...)))
+			err = errors.Join(err, s.put(tx, recordTable, []byte(r.ID), r.Marshal()),
+				s.put(tx, tableOf(r.Feed()), number(change), append(number(s.life), r.ID...)))
 			if err != nil {
 				return err
 			}
 		}
 		for source, c := range cursors {
-			if err := put(tx, cursorTable, sourceKey(source), append(number(c.Change), number(c.Life)...)); err != nil {
+			if err := s.put(tx, cursorTable, sourceKey(source), append(number(c.Change), number(c.Life)...)); err != nil {
 				return err
 			}
 		}

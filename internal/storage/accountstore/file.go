@@ -1,7 +1,6 @@
 package accountstore
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -9,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
-	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -17,6 +15,7 @@ import (
 	"go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
 
+	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/storage/disk"
 )
 
@@ -83,7 +82,9 @@ func (f *file) guard(use func() error) (err error) {
 		if _, isFault := cause.(interface{ Addr() uintptr }); isFault {
 			cause = "it refers to a page beyond its end"
 		}
-		if cause != nil {
+		if passing, ok := cause.(passingError); ok {
+			err = passing.error
+		} else if cause != nil {
 			err = fmt.Errorf("%s %w: %.200v", f.path, ErrDamaged, fmt.Sprint(cause))
 			f.damage.CompareAndSwap(nil, new(err))
 		}
@@ -103,8 +104,7 @@ func (f *file) Damage() error {
 // lock held.
 func (f *file) checkHead(page int) {
 	var b [4]byte
-	_, err := f.raw.ReadAt(b[:], int64(page*f.pageSize+magicOffset))
-	if !errors.Is(err, os.ErrClosed) && binary.NativeEndian.Uint32(b[:]) != magic {
+	if f.read(b[:], int64(page*f.pageSize+magicOffset)); binary.NativeEndian.Uint32(b[:]) != magic {
 		panic("its head is missing")
 	}
 }
@@ -137,8 +137,8 @@ func checksum(key, value []byte) uint32 {
 	return crc32.Update(crc32.ChecksumIEEE(key), crc32.IEEETable, value)
 }
 
-func put(tx *bbolt.Tx, table string, key, value []byte) error {
-	return tx.Bucket([]byte(table)).Put(key, append(binary.BigEndian.AppendUint32(nil, checksum(key, value)), value...))
+func (f *file) put(tx *bbolt.Tx, table string, key, value []byte) error {
+	return f.tableFor(tx, table, key).Put(key, append(binary.BigEndian.AppendUint32(nil, checksum(key, value)), value...))
 }
 
 func tableIn(tx *bbolt.Tx, name string) *bbolt.Bucket {
@@ -150,8 +150,8 @@ func tableIn(tx *bbolt.Tx, name string) *bbolt.Bucket {
 }
 
 // get returns a value, or nil if there is none. It panics for the guard.
-func get(tx *bbolt.Tx, table string, key []byte) []byte {
-	if stored := tableIn(tx, table).Get(key); stored != nil {
+func (f *file) get(tx *bbolt.Tx, table string, key []byte) []byte {
+	if stored := f.tableFor(tx, table, key).Get(key); stored != nil {
 		return checked(key, stored)
 	}
 	return nil
@@ -164,13 +164,21 @@ func checked(key, stored []byte) []byte {
 	return stored[4:]
 }
 
-// Scrub reads the whole file, and looks up every key in it.
+// Scrub looks up all that the file must have. The feeds number every record that was ever
+// written, so one that damage has hidden is missed.
 func (f *file) Scrub() error {
-	err := f.view(f.checkFrame)
-	for _, name := range tables() {
-		for from := []byte{}; from != nil && err == nil; {
+	err := f.view(func(tx *bbolt.Tx) error {
+		for peer := range 1 << 8 {
+			for _, feed := range feeds() {
+				f.get(tx, cursorTable, sourceKey(account.Source{Peer: peer, Feed: feed}))
+			}
+		}
+		return f.checkFrame(tx)
+	})
+	for _, feed := range feeds() {
+		for from := uint64(1); from > 0 && err == nil; {
 			err = f.view(func(tx *bbolt.Tx) error {
-				from = scrubFrom(tableIn(tx, name), from)
+				from = f.scrubFeed(tx, tableOf(feed), from)
 				return nil
 			})
 		}
@@ -187,28 +195,34 @@ func (f *file) checkFrame(tx *bbolt.Tx) error {
 	return err
 }
 
-// scrubFrom checks some values, and returns the key to go on from, or nil.
-func scrubFrom(table *bbolt.Bucket, from []byte) []byte {
-	walk, look := table.Cursor(), table.Cursor()
-	key, stored := walk.First()
-	if len(from) > 0 {
-		key, stored = walk.Seek(from)
-	}
-	for n := 0; key != nil && n < scrubStep; n++ {
-		checked(key, stored)
-		if found, _ := look.Seek(key); !bytes.Equal(found, key) || bytes.Compare(key, from) < 0 {
-			panic("a key is out of its place")
+// scrubFeed checks some lines and their records, and returns the line to go on from, or zero.
+func (f *file) scrubFeed(tx *bbolt.Tx, table string, from uint64) uint64 {
+	last := tableIn(tx, table).Sequence()
+	for n := from; n < from+scrubStep; n++ {
+		_, id := f.line(tx, table, n)
+		switch {
+		case n > last && id == "":
+			return 0
+		case n > last:
+			panic("a feed is longer than its count")
+		case id == "" || f.get(tx, recordTable, []byte(id)) == nil:
+			panic("an account is missing")
 		}
-		from = key
-		key, stored = walk.Next()
 	}
-	return slices.Clone(key)
+	return from + scrubStep
 }
 
-// SetAside renames a damaged store, so that [Open] makes an empty one.
+// SetAside renames a damaged store, so that [Open] makes an empty one. The first to be set
+// aside stays: it may have the only copies, and later ones have what peers gave.
 func SetAside(d disk.Disk, dir string) error {
 	path := filepath.Join(dir, FileName)
-	if err := os.Rename(path, path+DamagedSuffix); err != nil && !errors.Is(err, os.ErrNotExist) {
+	_, err := os.Stat(path + DamagedSuffix)
+	if err == nil {
+		err = os.Remove(path)
+	} else {
+		err = os.Rename(path, path+DamagedSuffix)
+	}
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
 	return d.SyncDir(dir)
