@@ -100,7 +100,7 @@ func (e *exam) ports(who string, listeners ...[2]string) {
 		if l[1] == "" {
 			continue
 		}
-		ln, err := net.Listen("tcp", l[1])
+		ln, err := bind(l[1])
 		switch {
 		case errors.Is(err, fs.ErrPermission):
 			e.note(Warn, "listeners", err, "a low port takes CAP_NET_BIND_SERVICE, which the shipped unit grants")
