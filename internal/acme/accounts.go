@@ -3,6 +3,7 @@ package acme
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"math"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/acme/runner"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/protocol/order/jws"
 	"github.com/lantern-trust/lantern/request"
@@ -42,11 +44,16 @@ func (c *call) showAccount(status int, a *account.Account) response {
 
 // propose returns once a quorum has a change, and this operator has what they know of its key.
 func (s *Server) propose(c *call, change func(*account.Machine) (account.Ticket, error)) error {
-	err := s.Accounts.Confirm(c.Context(), change)
-	if errors.Is(err, account.ErrFull) {
+	ctx, cancel := context.WithDeadline(c.Context(), c.deadline.Add(overtime))
+	defer cancel()
+	switch err := s.Accounts.Confirm(ctx, change); {
+	case errors.Is(err, account.ErrFull):
 		return tryLater(s.pause(), err.Error())
+	case errors.Is(err, context.DeadlineExceeded):
+		return runner.ErrNoQuorum
+	default:
+		return err
 	}
-	return err
 }
 
 func (s *Server) ask(c *call, thumbprint string) error {
@@ -118,14 +125,14 @@ func (s *Server) newAccount(r *http.Request) (response, error) {
 	var in registration
 	decodeErr, status := c.decode(&in), http.StatusOK
 	switch {
-	case a.Key != nil || a.Closed:
+	case a.Exists():
 		err = s.confirmAccount(c, &a)
 	case decodeErr != nil:
 		err = decodeErr
 	case in.OnlyReturnExisting:
 		err = s.askPeers(c, thumbprint)
 	default:
-		status, err = http.StatusCreated, s.register(c, &in)
+		status, err = s.register(c, thumbprint, &in)
 	}
 	if err != nil {
 		return response{}, err
@@ -149,7 +156,27 @@ type registration struct {
 	ExternalAccountBinding                   any
 }
 
-func (s *Server) register(c *call, in *registration) error {
+// register returns the status of the answer.
+func (s *Server) register(c *call, thumbprint string, in *registration) (int, error) {
+	if err := s.checkRegistration(c, in); err != nil {
+		return 0, err
+	}
+	if len(in.Contact) > 0 { // They could take the place of those that another front door has confirmed.
+		if err := s.ask(c, thumbprint); err != nil {
+			return 0, err
+		}
+	}
+	a, err := s.lookUp(c, account.ByKey, thumbprint)
+	if err != nil {
+		return 0, err
+	}
+	if a.Exists() {
+		return http.StatusOK, s.confirmAccount(c, &a)
+	}
+	return http.StatusCreated, s.propose(c, func(m *account.Machine) (account.Ticket, error) { return m.Register(c.message.Key, in.Contact) })
+}
+
+func (s *Server) checkRegistration(c *call, in *registration) error {
 	if s.Config.TermsOfService != "" && !in.TermsOfServiceAgreed {
 		return malformed("you must agree to the terms of service at %s", s.Config.TermsOfService)
 	}
@@ -165,10 +192,7 @@ func (s *Server) register(c *call, in *registration) error {
 	if err := s.checkKey(c.message.Key); err != nil {
 		return err
 	}
-	if err := s.charge(c, sizeOf(c.message.Key, in.Contact)); err != nil {
-		return err
-	}
-	return s.propose(c, func(m *account.Machine) (account.Ticket, error) { return m.Register(c.message.Key, in.Contact) })
+	return s.charge(c, sizeOf(c.message.Key, in.Contact))
 }
 
 // checkKey refuses a key that is not fit to be an account's.
@@ -201,9 +225,12 @@ func (s *Server) updateAccount(r *http.Request) (response, error) {
 		}
 	}
 	if in.Contact != nil {
-		if err := s.setContacts(c, in.Contact); err != nil {
-			return response{}, err
-		}
+		err = s.setContacts(c, in.Contact)
+	} else if in.Status != statusDeactivated {
+		err = s.refreshContacts(c)
+	}
+	if err != nil {
+		return response{}, err
 	}
 	if in.Status == statusDeactivated {
 		end, _, err := account.ReadEnd(c.account.Key, c.signed)
@@ -279,8 +306,15 @@ func (s *Server) changeKey(r *http.Request) (response, error) {
 	if err := s.limits.change(r); err != nil {
 		return response{}, err
 	}
+	// Operators say no to what a former key has signed, so the orders that are being finalized here go first.
+	// One that is stuck must not keep a stolen key in use.
+	leave, _ := s.gates.enter(c.Context(), c.deadline.Add(-holdPoll/2), c.account.ID, alone)
+	defer leave()
 	if err = s.checkNewKey(c, end.Next); err == nil {
 		err = s.end(c, end)
+	}
+	if errors.Is(err, account.ErrTaken) {
+		err = cmp.Or(s.checkNewKey(c, end.Next), error(tryLater(time.Second, err.Error())))
 	}
 	if err != nil && !isPassing(err) && s.refresh(c) == nil && isRepeatedChange(c) { // made at another front door
 		err = s.confirmAccount(c, &c.account)
@@ -311,7 +345,7 @@ func (s *Server) checkNewKey(c *call, key []byte) error {
 		return err
 	}
 	other, err := s.lookUp(c, account.ByKey, thumbprint)
-	if err != nil || other.Key == nil && !other.Closed {
+	if err != nil || !other.Exists() {
 		return err
 	}
 	conflict := newProblem(http.StatusConflict, typeMalformed, "the new key is, or was, an account's")
@@ -339,6 +373,9 @@ func checkContacts(contacts []string) error {
 // listOrders lists the account's orders at this front door (section 7.1.2.1).
 func (s *Server) listOrders(r *http.Request) (response, error) {
 	c, err := s.asOwner(r)
+	if err == nil {
+		err = s.checkStillAllowed(c)
+	}
 	if err != nil {
 		return response{}, err
 	}

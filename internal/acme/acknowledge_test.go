@@ -56,7 +56,7 @@ func TestOrderNamesItsRequestOnlyWithAReceiptOrACertificate(t *testing.T) {
 					t.Fatal("the request was not submitted")
 				}
 				w.ok(c.then(w, a, o))
-				if named := o.Request != (request.ID{}); o.Status != c.status || o.Receipt != nil || named != (c.status == statusValid) {
+				if named := o.Request != (request.ID{}); o.Status != c.status || o.Receipt != nil && !named || named != (c.status == statusValid) {
 					t.Errorf("the order is %s, with request %v and receipt %v", o.Status, o.Request, o.Receipt)
 				}
 			})

@@ -2,6 +2,7 @@ package acme
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
@@ -199,14 +200,23 @@ func (c *call) claimedAccount() (string, error) {
 // findAccount sets the call's account, whose Key is nil if no operator has it.
 func (s *Server) findAccount(c *call, id string) (err error) {
 	c.account, err = s.lookUp(c, account.ByID, id)
-	if err != nil || c.account.Key != nil || c.account.Closed {
+	if err == nil && !c.account.Exists() {
+		if err = s.askPeers(c, id); err == nil {
+			c.account, err = s.lookUp(c, account.ByID, id)
+		}
+		if c.account.Exists() {
+			s.limits.found(c.Request)
+		}
+	}
+	if err != nil {
 		return err
 	}
-	if err := s.askPeers(c, id); err != nil {
+	// A key that took an account over began none.
+	if r, err := s.record(c, id); err != nil || r.Account != "" && r.Account != id && !r.Local {
+		c.account = account.Account{ID: id, Thumbprint: id}
 		return err
 	}
-	c.account, err = s.lookUp(c, account.ByID, id)
-	return err
+	return nil
 }
 
 // authenticate checks that the call's account is open, and has signed it.
@@ -298,8 +308,8 @@ func (s *Server) inOrder(h func(*call, *order.Order) (response, error)) handler 
 // which is public: a client that has waited for an hour must not be turned away.
 func (s *Server) authenticateFor(c *call, id string, o *order.Order) error {
 	err := s.findAccount(c, id)
-	lacking := isPassing(err) || err == nil && c.account.Key == nil && !c.account.Closed
-	if lacking && o.IsFinalized() && s.verify(c, o.Account) == nil && len(c.payload) == 0 {
+	lacking := isPassing(err) || err == nil && !c.account.Exists()
+	if lacking && o.IsFinalized() && s.mayStandIn(o, err == nil) && s.verify(c, o.Account) == nil && len(c.payload) == 0 {
 		return nil
 	}
 	if err != nil {
@@ -317,6 +327,14 @@ func (s *Server) authenticateFor(c *call, id string, o *order.Order) error {
 	return nil
 }
 
+// mayStandIn reports whether an order's key may do without the account that a call claims. The caller
+// chooses that, so what counts is what is known of the key's own.
+func (s *Server) mayStandIn(o *order.Order, claimIsFalse bool) bool {
+	orderKey, _ := request.Thumbprint(o.Account)
+	own, err := account.ByKey(s.Accounts, orderKey)
+	return err != nil || !own.Exists() || !claimIsFalse && own.Allows(orderKey) == nil
+}
+
 // findOrder returns the order in the path, if it was made here or is finalized.
 func (s *Server) findOrder(r *http.Request) (*order.Order, error) {
 	var id mtc.Hash
@@ -329,17 +347,32 @@ func (s *Server) findOrder(r *http.Request) (*order.Order, error) {
 		if err := s.limits.seek(r); err != nil {
 			return nil, err
 		}
-		o, err = s.Orders.Seek(r.Context(), id)
+		if o, err = s.Orders.Seek(r.Context(), id); err == nil {
+			s.limits.found(r)
+		}
 	case err == nil && r.PathValue("name") == "" && s.Orders.Doubts(o):
 		if _, err := s.Orders.Seek(r.Context(), id); err != nil && !errors.Is(err, order.ErrUnknown) {
 			return nil, err
 		}
 		o, err = s.Orders.Store.Order(id)
 	}
-	if err == nil && o.Batch < s.Orders.OldestKept() {
+	if err == nil && s.isGone(r.Context(), o) {
 		return nil, order.ErrUnknown
 	}
 	return o, err
+}
+
+// isGone reports whether an order has ended, and has no failure to show. One that was told
+// that it has expired must not turn valid.
+func (s *Server) isGone(ctx context.Context, o *order.Order) bool {
+	if o.Batch >= s.Orders.OldestLive() {
+		return false
+	}
+	if o.Batch < s.Orders.OldestKept() {
+		return true
+	}
+	_, failure, _ := s.outcome(ctx, o)
+	return failure == nil
 }
 
 // decode reads the payload, which must be a JSON object. Unknown fields are

@@ -74,7 +74,7 @@ func (s *Server) awaitCertificate(c *call, o *order.Order) (*api.Status, error) 
 		return nil, notFound("the order is not finalized")
 	}
 	for {
-		issued, failure := s.outcome(c.Context(), o)
+		issued, failure, _ := s.outcome(c.Context(), o)
 		switch {
 		case failure != nil:
 			return nil, notFound("the order has no certificate: %s", failure.Detail)

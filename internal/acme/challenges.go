@@ -85,6 +85,9 @@ func (s *Server) deactivateAuthz(c *call, id order.AuthzID) error {
 	if in.Status != statusDeactivated {
 		return malformed(`the only change to an authorization is to set "status" to "deactivated"`)
 	}
+	if err := s.checkStillAllowed(c); err != nil {
+		return err
+	}
 	return s.Orders.Do(c.Context(), id.Order, func(m *order.Machine) error { return m.Deactivate(id) })
 }
 

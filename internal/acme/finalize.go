@@ -3,16 +3,19 @@ package acme
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"net/http"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
 )
 
-// finalize turns a ready order into a request, and answers when that has its receipt (section
-// 7.4), or without one when the client can wait no longer. Sending the same key again is harmless.
+// finalize turns a ready order into a request, and answers when that has its receipt and a quorum's
+// yeses (section 7.4), or without the receipt when the client can wait no longer.
+// Sending the same key again is harmless.
 func (s *Server) finalize(c *call, o *order.Order) (response, error) {
 	status := s.statusBeforeOutcome(o)
 	if status != statusReady && status != statusProcessing {
@@ -31,6 +34,11 @@ func (s *Server) finalize(c *call, o *order.Order) (response, error) {
 	if o.IsFinalized() && o.KeyHash == keyHash && len(o.Passes) == 0 {
 		return response{}, tryLater(time.Second, "this operator cannot get the order a receipt; repeat the call at another, or poll the order")
 	}
+	leave, _ := s.gates.enter(c.Context(), c.deadline, c.account.ID, together) // see changeKey
+	defer leave()
+	if err := s.checkMayFinalize(c); err != nil {
+		return response{}, err
+	}
 	if !o.IsFinalized() && o.Reserved == (mtc.Hash{}) {
 		if err := s.payForKey(c, r.Key); err != nil {
 			return response{}, err
@@ -39,18 +47,24 @@ func (s *Server) finalize(c *call, o *order.Order) (response, error) {
 			return response{}, err
 		}
 	}
-	if err := s.Orders.Do(c.Context(), o.ID, func(m *order.Machine) error { return m.Reserve(o.ID, keyHash) }); err != nil {
+	var reserved bool
+	err = s.Orders.Do(c.Context(), o.ID, func(m *order.Machine) error {
+		err := m.Reserve(o.ID, r)
+		reserved = err == nil
+		return err
+	})
+	if !reserved {
 		return response{}, err
 	}
-
+	submitted := s.submit(o, r) // also if the call has ended before the disk had the request
+	if err != nil {
+		return response{}, err
+	}
 	ctx, cancel := context.WithDeadline(c.Context(), c.deadline)
 	defer cancel()
 	select {
-	case <-s.submit(o, r):
+	case <-submitted:
 	case <-ctx.Done():
-		if err := s.postpone(ctx, o, r); err != nil {
-			return response{}, err
-		}
 	}
 	o, err = s.Orders.Store.Order(o.ID)
 	if err != nil {
@@ -58,7 +72,7 @@ func (s *Server) finalize(c *call, o *order.Order) (response, error) {
 	}
 	// An order that has ended with no receipt was promised nothing, so it is the call that fails.
 	if o.Receipt == nil {
-		if _, failure := s.outcome(c.Context(), o); failure != nil {
+		if _, failure, _ := s.outcome(c.Context(), o); failure != nil {
 			return response{}, failure
 		}
 	}
@@ -69,11 +83,15 @@ func (s *Server) finalize(c *call, o *order.Order) (response, error) {
 	return out, nil
 }
 
-// postpone puts a request on disk, also for a call that ends because the operator is stopping.
-func (s *Server) postpone(ctx context.Context, o *order.Order, r *request.Request) error {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*time.Second)
-	defer cancel()
-	return s.Orders.Do(ctx, o.ID, func(m *order.Machine) error { return m.Postpone(o.ID, r) })
+// checkMayFinalize is checkStillAllowed, but takes this operator's own word if the others are slow to
+// give theirs. A stock client abandons an order whose finalize fails, and each verdict asks again.
+func (s *Server) checkMayFinalize(c *call) error {
+	brief := *c
+	brief.deadline = time.Now() // which leaves the overtime
+	if err := s.checkStillAllowed(&brief); errors.Is(err, account.ErrDeactivated) || errors.Is(err, account.ErrReplaced) {
+		return err
+	}
+	return nil
 }
 
 func notReady(status string) *problem {

@@ -22,6 +22,8 @@ const (
 	// holdPoll is how long a poll may be held open. Clients give up on a call
 	// after 30 s.
 	holdPoll = 20 * time.Second
+	// overtime is what a call has beyond its deadline, for what it cannot be answered without.
+	overtime = 5 * time.Second
 )
 
 // A response is what a handler answers.

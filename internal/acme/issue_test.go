@@ -203,6 +203,7 @@ func TestWaitingIsCheap(t *testing.T) {
 			w.ok(a.Poll(w.ctx, o))
 			return time.Since(start)
 		}
+		w.asked = 0 // finalize has asked for the verdicts
 		if took := poll(); took != holdPoll || w.asked != 0 {
 			t.Errorf("an early poll was held for %v, and the issuer was asked %d times", took, w.asked)
 		}
@@ -320,7 +321,7 @@ func TestOrdersExpireAndAreCleared(t *testing.T) {
 		w.ok(a.Poll(w.ctx, ready))
 		w.refused(errorOf(a.Collect(w.ctx, ready)), 400, typeMalformed, "expired")
 		w.refused(a.Validate(w.ctx, pending, request.HTTP01), 400, typeMalformed, "expired")
-		for range w.policy.Lifetime + 4 {
+		for range w.policy.Lifetime + 3 {
 			w.nextBatch()
 		}
 		w.refused(a.Poll(w.ctx, ready), 404, typeMalformed, "too old")

@@ -82,8 +82,13 @@ func (l *limits) change(r *http.Request) error {
 }
 
 // seek charges for asking the other operators about an order or an account.
-func (l *limits) seek(r *http.Request) error {
-	return l.take(l.bySource(r, "requests for unknown orders or accounts from ", 1, seeksPerHour))
+func (l *limits) seek(r *http.Request) error { return l.take(l.bySeek(r)) }
+
+// found undoes a seek. What was found is stored, and is not sought again.
+func (l *limits) found(r *http.Request) { l.table.Refund(l.bySeek(r)) }
+
+func (l *limits) bySeek(r *http.Request) limit.Charge {
+	return l.bySource(r, "requests for unknown orders or accounts from ", 1, seeksPerHour)
 }
 
 // newOrder charges for an order. It also refuses one that has failed too often,

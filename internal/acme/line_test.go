@@ -271,7 +271,7 @@ func TestNewOrderIsHeldBeforeItIsRefused(t *testing.T) {
 		}
 		time.AfterFunc(15*time.Second, func() { w.desk.set(func() { w.desk.expect = 199 * time.Second }) })
 		start = time.Now()
-		if must(a.NewOrder(w.ctx, "a.test")); time.Since(start) != holdPoll {
+		if must(a.NewOrder(w.ctx, "a.test")); time.Since(start).Truncate(time.Second) != holdPoll {
 			t.Errorf("it passed after %v, together with all others that were held", time.Since(start))
 		}
 		w.desk.set(func() { w.desk.expect = 201 * time.Second })

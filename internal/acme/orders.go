@@ -43,6 +43,16 @@ func (s *Server) newOrder(r *http.Request) (response, error) {
 	if err != nil {
 		return response{}, err
 	}
+	if replaces != "" { // The store shows an order only once it is on disk.
+		leave, entered := s.gates.enter(c.Context(), c.deadline.Add(overtime), c.account.ID+replaces, alone)
+		defer leave()
+		if !entered {
+			return response{}, tryLater(time.Second, "another order that replaces that certificate is being made")
+		}
+	}
+	if err := s.checkReplaces(c, replaces, names); err != nil {
+		return response{}, err
+	}
 	if err := s.admit(c); err != nil {
 		return response{}, err
 	}
@@ -54,6 +64,9 @@ func (s *Server) newOrder(r *http.Request) (response, error) {
 	rand.Read(random[:])
 	s.Orders.Look(func(m *order.Machine) { o, scarcity = m.Draft(&c.account, names, replaces, random), m.Scarcity() })
 	if err := s.limits.newOrder(r, c.account.ID, names, scarcity); err != nil {
+		return response{}, err
+	}
+	if err := s.checkStillAllowed(c); err != nil {
 		return response{}, err
 	}
 	if err := s.payForOrder(c, names); err != nil {
@@ -125,10 +138,7 @@ func (s *Server) readOrder(c *call) (names []string, replaces string, err error)
 		names = append(names, id.Value)
 	}
 	names = order.CanonicalNames(names)
-	if err := s.checkNames(names); err != nil {
-		return nil, "", err
-	}
-	return names, in.Replaces, s.checkReplaces(c, in.Replaces, names)
+	return names, in.Replaces, s.checkNames(names)
 }
 
 // checkNames reports every name that no operator would pass (section 6.7.1).
@@ -178,11 +188,13 @@ func (s *Server) showOrder(ctx context.Context, base string, o *order.Order) res
 		// A client gives up on an order at its expiry, which must now be past
 		// the last batch that can settle it.
 		object.expires = s.Policy.Close(s.Orders.End(o.Batch))
-		switch issued, failure := s.outcome(ctx, o); {
+		switch issued, failure, err := s.outcome(ctx, o); {
 		case issued != nil:
 			object.status = statusValid
 		case failure != nil:
 			object.status, object.failure = statusInvalid, failure
+		case err != nil: // The outcome may be there, and no close is worth waiting for.
+			out.retryAfter, out.untilBatch = min(s.untilNews(o), lastSignatures), true
 		default:
 			out.retryAfter, out.untilBatch = s.untilNews(o), true
 		}

@@ -13,57 +13,49 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// lastSignatures is how long after a batch's publication a signature may still come in all
-// honesty: from a slow disk, or after a restart.
-const lastSignatures = 30 * time.Second
-
-// outcome returns the status that has a finalized order's certificate, or why it
-// will have none, or neither if it is too early to say.
-func (s *Server) outcome(ctx context.Context, o *order.Order) (issued *api.Status, failure *problem) {
-	published := s.published()
+// outcome returns the status that has a finalized order's certificate, or why it will have
+// none, or neither if it is too early to say. All of it follows from the log, so every operator
+// gives the same answer. The error says that this operator cannot read that just now.
+func (s *Server) outcome(ctx context.Context, o *order.Order) (issued *api.Status, failure *problem, _ error) {
 	if o.Abandoned != "" {
-		return nil, abandoned(o.Abandoned)
+		return nil, abandoned(o.Abandoned), nil
 	}
-	if !o.IsFinalized() || published <= o.Due {
-		return nil, nil
+	if !o.IsFinalized() || s.published() <= o.Due {
+		return nil, nil, nil
 	}
-	status, err := s.status(ctx, o.RequestID(s.Policy))
-	switch over := published > o.Batch+s.newest().At(o.Batch).Lifetime; {
-	case errors.Is(err, api.ErrExpired) || errors.Is(err, api.ErrUnknown) && over:
-		return nil, notFound("the order is too old for this operator to know its outcome; make a new one")
+	over, ended := s.isOver(o), o.Batch < s.Orders.OldestLive()
+	switch status, err := s.status(ctx, o.RequestID(s.Policy)); {
+	case errors.Is(err, api.ErrUnknown) && over:
+		return nil, abandoned(neverTaken(nil)), nil
+	case errors.Is(err, api.ErrUnknown):
+		return nil, nil, nil
 	case status == nil:
-		return nil, nil
+		return nil, nil, err
 	case status.Barred(s.Policy.Quorum):
-		return nil, badRequest(typeBadPublicKey, "%s", status.Detail)
+		return nil, badRequest(typeBadPublicKey, "%s", status.Detail), nil
 	case status.State == api.Rejected:
-		return nil, explainVerdicts(s.newest(), strings.Join(o.Names, ", "), status.Verdicts)
-	case status.Certificate == nil && status.Batch != nil && s.isOverdue(secondBatch(o, status)):
-		return nil, s.abandon(ctx, o, fmt.Sprintf("the certificate is in the log, but does not verify until %s signs its batch",
-			nameOperators(s.newest(), status.MissingSigners)))
-	case status.Certificate == nil:
-		return nil, nil
+		return nil, explainVerdicts(s.newest(), strings.Join(o.Names, ", "), status.Verdicts), nil
+	case status.Certificate != nil:
+		return status, nil, nil
+	case ended && status.MissingSigners != 0: // A signature can come at any time, so only expiry ends the wait for it.
+		return nil, abandoned(fmt.Sprintf("the order has expired: its certificate is in the log, but does not verify until %s signs its batch",
+			nameOperators(s.newest(), status.MissingSigners))), nil
 	}
-	return status, nil
+	return nil, nil, nil
 }
 
-// secondBatch returns the batch by which a request that has an entry was to be usable.
-func secondBatch(o *order.Order, status *api.Status) uint64 {
-	if o.Receipt != nil {
-		return max(o.Receipt.Batch+1, *status.Batch)
-	}
-	return max(o.Due+1, *status.Batch)
+// isOver reports whether every batch that could take up an order's request is published.
+func (s *Server) isOver(o *order.Order) bool {
+	return s.published() > o.Batch+s.newest().At(o.Batch).Lifetime
 }
 
-func (s *Server) isOverdue(batch uint64) bool {
-	return batch < s.published() && s.room.age(batch) >= lastSignatures
-}
-
-// abandon returns the problem of an order that it has made invalid, or nil if that is not on disk.
-func (s *Server) abandon(ctx context.Context, o *order.Order, reason string) *problem {
-	if s.Orders.Do(ctx, o.ID, func(m *order.Machine) error { return m.Abandon(o.ID, reason) }) == nil {
-		return abandoned(reason)
+// neverTaken takes the last refusal of the request, if that is known.
+func neverTaken(why error) string {
+	const reason = "the order expired before five operators took its request"
+	if why == nil {
+		return reason
 	}
-	return nil
+	return reason + ": " + why.Error()
 }
 
 func abandoned(reason string) *problem {

@@ -1,8 +1,18 @@
 package acme
 
 import (
+	"context"
+	"crypto/x509"
+	"encoding/base64"
+	"net/http"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/mtc"
 )
 
 // catchUp publishes the batches that are overdue, with signatures that say when.
@@ -26,5 +36,107 @@ func TestCertificateCanBeFetchedForALifetimeAfterAnOutage(t *testing.T) {
 		}
 		w.nextBatch()
 		w.refused(a.Poll(w.ctx, o), 404, typeMalformed, "too old")
+	})
+}
+
+func TestRestoredDoorAsksTheLogAboutAnUnsentOrder(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		o := w.ready(a, "a.test")
+		w.refuse(1 << 30)
+		w.ok(a.Finalize(w.ctx, o, newKey()))
+		old := w.backUp(1)
+		w.refuse(0)
+		time.Sleep(time.Minute)
+		w.nextBatch()
+		w.nextBatch()
+		w.restartFrom(1, old)
+		o.RetryAfter = time.Second
+		must(a.Collect(w.ctx, o))
+	})
+}
+
+func TestOrderIsProcessingFromTheStartOfFinalize(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a, finalized := w.owner(), make(chan error)
+		o := w.ready(a, "a.test")
+		w.refuse(1 << 30)
+		go func() { finalized <- a.Finalize(w.ctx, copyOf(o), newKey()) }()
+		time.Sleep(time.Second)
+		must(a.Post(w.ctx, o.Authorizations[0], map[string]string{"status": statusDeactivated}, nil))
+		if stored := must(w.operator(1).Orders.Store.Order(idOf(o))); w.operator(1).server.statusBeforeOutcome(stored) != statusProcessing {
+			t.Error("an order that will be issued is not processing")
+		}
+		w.refuse(0)
+		w.ok(<-finalized)
+		w.nextBatch()
+		w.ok(a.Poll(w.ctx, o))
+		must(a.Collect(w.ctx, o))
+	})
+}
+
+func TestOperatorThatCannotReadAnOutcomeEndsNoOrder(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		o := w.finalized(a, "a.test")
+		w.nextBatch()
+		for _, err := range []error{api.ErrExpired, &api.RetryError{Reason: "catching up"}} {
+			w.unreadable.Store(&err)
+			if w.ok(a.Poll(w.ctx, o)); o.Status != statusProcessing || o.RetryAfter > lastSignatures {
+				t.Errorf("with %v the order is %s, with Retry-After %v", err, o.Status, o.RetryAfter)
+			}
+		}
+	})
+}
+
+func TestOrdersMadeAtOnceReplaceACertificateOnce(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		o := w.finalized(a, "a.test")
+		w.nextBatch()
+		leaf, encode := must(x509.ParseCertificate(must(a.Collect(w.ctx, o))[0])), base64.RawURLEncoding.EncodeToString
+		payload := map[string]any{"identifiers": []identifier{{"dns", "a.test"}}, "replaces": encode(leaf.AuthorityKeyId) + "." + encode(leaf.SerialNumber.Bytes())}
+		var (
+			calls sync.WaitGroup
+			made  atomic.Int32
+		)
+		for range 6 {
+			calls.Go(func() {
+				if _, err := a.Post(w.ctx, a.Directory.NewOrder, payload, nil); err == nil {
+					made.Add(1)
+				}
+			})
+		}
+		if calls.Wait(); made.Load() != 1 {
+			t.Errorf("%d orders replace it", made.Load())
+		}
+	})
+}
+
+func TestOrdersThatAreFoundUseUpNoSearches(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		orders := []*acmeclient.Order{w.finalized(a, "a.test"), w.finalized(a, "b.test")}
+		w.nextBatch()
+		w.restartFrom(1, t.TempDir())
+		for range seeksPerHour - 1 {
+			w.ok(w.operator(1).server.limits.seek(&http.Request{RemoteAddr: "192.0.2.1:4000"}))
+		}
+		for _, o := range orders {
+			w.ok(a.Poll(w.ctx, o))
+		}
+	})
+}
+
+func TestPollOfAnUnknownOrderIsAnsweredWhileTheDiskFails(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		unknown := &acmeclient.Order{URL: doorURL(1) + pathOrder + mtc.Hash{1}.String()}
+		w.full.Store(true)
+		w.refused(errorOf(a.NewOrder(w.ctx, "a.test")), 503, typeServerInternal, "its disk")
+		ctx, cancel := context.WithTimeout(w.ctx, holdPoll)
+		defer cancel()
+		w.refused(a.Poll(ctx, unknown), 503, typeServerInternal, "its disk")
+		w.full.Store(false)
 	})
 }

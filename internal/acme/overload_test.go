@@ -49,8 +49,12 @@ func TestOrderThatNeverGetsAReceiptEnds(t *testing.T) {
 		o := w.ready(a, "a.test")
 		w.refuse(1 << 30)
 		w.ok(a.Finalize(w.ctx, o, newKey()))
-		w.nextBatch()
-		w.nextBatch()
+		for range w.policy.Lifetime + 1 {
+			if w.ok(a.Poll(w.ctx, o)); o.Status != statusProcessing {
+				t.Fatalf("while a batch may still take up its request, the order is %s", o.Status)
+			}
+			w.nextBatch()
+		}
 		o.RetryAfter = 5 * time.Second
 		w.refused(errorOf(a.Collect(w.ctx, o)), 500, typeServerInternal, "expired before five operators took its request")
 	})

@@ -2,7 +2,9 @@ package acme
 
 import (
 	"fmt"
+	"maps"
 	"path"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -28,11 +30,11 @@ func TestNoReceiptWhileTooFewPassersAreUp(t *testing.T) {
 					t.Error("the request was submitted")
 				}
 				w.start(6)
+				for _, r := range slices.Collect(maps.Values(w.requests)) { // A node that starts fetches what is held.
+					must(w.Submit(w.ctx, []*request.Request{r}))
+				}
 				if w.ok(a.Finalize(w.ctx, o, key)); o.Receipt == nil {
 					t.Error("with five passers up, it has no receipt")
-				}
-				if down == 0 { // It was sent while 6 was down, and a node that starts fetches what is held.
-					must(w.Submit(w.ctx, []*request.Request{w.requests[o.Request]}))
 				}
 				if yes := w.validators(o.Request); yes != operators(1, 2, 3, 4, 6) {
 					t.Errorf("validated by %v", yes)
@@ -224,6 +226,36 @@ func TestOrderThatWouldExpireAtALateOperatorsPaceDoesWithoutIt(t *testing.T) {
 		}
 		if took := oneByOne(20 * slow); took < 30*slow {
 			t.Errorf("with all up, it did without a sixth, and took %v", took)
+		}
+	})
+}
+
+func TestNoReceiptBeforeFiveYeses(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		w.sitesShow(operators(6, 7), timedOut, 0)
+		o := w.ready(a, "a.test")
+		w.mu.Lock()
+		w.withholding = operators(5)
+		w.mu.Unlock()
+		if w.ok(a.Finalize(w.ctx, o, newKey())); o.Receipt != nil {
+			t.Error("with four yeses it has a receipt")
+		}
+	})
+}
+
+func TestOperatorThatIsGoneIsAwaitedWhileAPasserIsDoubted(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		w.mu.Lock()
+		w.withholding = operators(6, 7)
+		w.mu.Unlock()
+		w.finalized(a, "a.test")
+		time.Sleep(10 * time.Second)
+		w.stop(5)
+		time.AfterFunc(siteTimeout+15*time.Second, func() { w.start(5) })
+		if o := w.finalized(a, "b.test"); o.Receipt == nil {
+			t.Error("the order was made valid without the fifth honest operator")
 		}
 	})
 }

@@ -83,7 +83,7 @@ func TestDoorOnAnOldDiskLearnsThatItsOrderWasFinalized(t *testing.T) {
 	})
 }
 
-func TestOrderWaitsForAMissingSignerUntilItsSecondBatch(t *testing.T) {
+func TestOrderWaitsForAMissingSignerUntilItExpires(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		a := w.owner()
 		late, never := w.finalized(a, "a.test"), w.finalized(a, "b.test")
@@ -99,17 +99,29 @@ func TestOrderWaitsForAMissingSignerUntilItsSecondBatch(t *testing.T) {
 		if w.ok(a.Poll(w.ctx, late)); late.Status != statusProcessing || late.RetryAfter > lastSignatures {
 			t.Fatalf("just after its second batch, the order is %s, with Retry-After %v", late.Status, late.RetryAfter)
 		}
+		w.nextBatch()
+		w.ok(a.Poll(w.ctx, late))
 		w.statuses[late.Request] = signed[late.Request]
 		if chain := must(a.Collect(w.ctx, late)); !slices.Equal(chain[0], signed[late.Request].Certificate) {
 			t.Error("the order has another certificate")
 		}
-		if w.ok(a.Poll(w.ctx, never)); never.Status != statusInvalid {
-			t.Fatalf("a minute after its second batch, the order is %s", never.Status)
+
+		var shown struct {
+			Status  string
+			Expires time.Time
+		}
+		for must(a.Post(w.ctx, never.URL, nil, &shown)); time.Now().Before(shown.Expires); w.nextBatch() {
+			if must(a.Post(w.ctx, never.URL, nil, &shown)); shown.Status != statusProcessing {
+				t.Fatalf("before it expires, the order is %s", shown.Status)
+			}
+		}
+		for _, door := range []int{1, 2} {
+			there := &acmeclient.Order{URL: urlAt(door, never.URL)}
+			w.ok(w.at(door, a).Poll(w.ctx, there))
+			w.refused(there.Err(), 500, typeServerInternal, "has expired", "does not verify until 7")
 		}
 		w.statuses[never.Request] = signed[never.Request]
-		w.restartFrom(1, w.dirs[1])
-		w.ok(a.Poll(w.ctx, never))
-		w.refused(errorOf(a.Collect(w.ctx, never)), 500, typeServerInternal, "does not verify until 7")
+		w.refused(a.Poll(w.ctx, never), 404, typeMalformed, "too old")
 	})
 }
 

@@ -109,7 +109,7 @@ func (s *Server) checkReplaces(c *call, id string, names []string) error {
 		return nil //nolint:nilerr // there is no such order
 	}
 	if earlier.IsFinalized() {
-		if _, failure := s.outcome(c.Context(), earlier); failure != nil {
+		if _, failure, _ := s.outcome(c.Context(), earlier); failure != nil {
 			return nil //nolint:nilerr // that order is invalid
 		}
 	}

@@ -196,7 +196,7 @@ func (s *Server) showControl(c *call, r *request.Request) error {
 		if !o.IsFinalized() || slices.ContainsFunc(r.Names, func(name string) bool { return !slices.Contains(o.Names, name) }) {
 			continue
 		}
-		if issued, _ := s.outcome(c.Context(), o); issued != nil {
+		if issued, _, _ := s.outcome(c.Context(), o); issued != nil {
 			r.Revocation.Warrant = o.RequestID(s.Policy)
 			return nil
 		}

@@ -98,6 +98,7 @@ type Server struct {
 	metrics     *metrics
 	held        *semaphore.Weighted // the polls that are held open
 	entrance    entrance
+	gates       gates
 }
 
 // NewServer returns a server for a runner that is not running yet. The caller must then call Run.

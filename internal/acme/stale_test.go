@@ -2,9 +2,15 @@ package acme
 
 import (
 	"crypto"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/internal/validate"
+	"github.com/lantern-trust/lantern/request"
 )
 
 // urlAt returns a URL of operator 1's at another front door.
@@ -49,6 +55,153 @@ func TestContactsOfAnAccountThatChangedItsKeyAreNotLost(t *testing.T) {
 		var got accountObject
 		if must(a.Post(w.ctx, a.URL, nil, &got)); !slices.Equal(got.Contact, last) {
 			t.Errorf("the contacts are %v", got.Contact)
+		}
+	})
+}
+
+func TestDoorThatMissedAKeyChangeTakesNoStepForTheFormerKey(t *testing.T) {
+	for name, try := range map[string]func(*world, *acmeclient.Account, *acmeclient.Order) error{
+		"reads the account": func(w *world, a *acmeclient.Account, _ *acmeclient.Order) error {
+			return errorOf(a.Post(w.ctx, a.URL, nil, nil))
+		},
+		"lists the orders": func(w *world, a *acmeclient.Account, _ *acmeclient.Order) error {
+			return errorOf(a.Post(w.ctx, a.URL+"/orders/0", nil, nil))
+		},
+		"orders": func(w *world, a *acmeclient.Account, _ *acmeclient.Order) error {
+			return errorOf(a.NewOrder(w.ctx, "b.test"))
+		},
+		"gives an authorization up": func(w *world, a *acmeclient.Account, o *acmeclient.Order) error {
+			return errorOf(a.Post(w.ctx, o.Authorizations[0], map[string]string{"status": statusDeactivated}, nil))
+		},
+		"finalizes": func(w *world, a *acmeclient.Account, o *acmeclient.Order) error {
+			return a.Finalize(w.ctx, o, newKey())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, Config{}, func(w *world) {
+				a := w.owner()
+				o := w.ready(a, "a.test")
+				w.without(1, func() { w.ok(w.changeKey(w.at(2, a), newKey())) })
+				w.refused(try(w, a, o), 401, typeUnauthorized, "another key")
+			})
+		})
+	}
+}
+
+func TestKeyChangeWaitsForAFinalizeAtItsDoor(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a, finalized := w.owner(), make(chan error)
+		o := w.ready(a, "a.test")
+		w.receiptTime.Store(int64(2 * time.Second))
+		go func() { finalized <- a.Finalize(w.ctx, o, newKey()) }()
+		time.Sleep(time.Second)
+		w.ok(w.changeKey(a, newKey()))
+		if w.ok(<-finalized); o.Receipt == nil {
+			t.Error("the order has no receipt")
+		}
+	})
+}
+
+func TestOrderThatHasNotLeftIsFinalizedAgainByTheNewKey(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a, key, subject := w.owner(), newKey(), newKey()
+		o := w.ready(a, "a.test")
+		w.refuse(1 << 30)
+		w.ok(a.Finalize(w.ctx, o, subject))
+		w.ok(w.changeKey(a, key))
+		a.Key = key
+		w.refuse(0)
+		time.Sleep(time.Minute)
+		if w.ok(a.Finalize(w.ctx, o, subject)); o.Receipt == nil {
+			t.Error("the order has no receipt")
+		}
+	})
+}
+
+func TestKeyChangeDoesNotStopAYesFromBeingRenewed(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a, key := w.owner(), newKey()
+		r := w.requests[w.finalized(a, "a.test").Request]
+		renew := func() request.Verdict {
+			verdict := make(chan request.Verdict, 1)
+			w.operator(1).Submit(validate.Job{ID: r.ID(w.policy), Request: r, CAAOnly: true, Done: func(v request.Verdict) { verdict <- v }})
+			return <-verdict
+		}
+		if w.ok(w.changeKey(a, key)); !renew().Yes() {
+			t.Error("after a key change it says no")
+		}
+		a.Key = key
+		if w.ok(w.deactivate(a)); renew().Yes() {
+			t.Error("after a deactivation it says yes")
+		}
+	})
+}
+
+func TestFormerKeyReadsNoOrderUnderAMadeUpAccount(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		o := w.finalized(a, "a.test")
+		w.ok(w.changeKey(a, newKey()))
+		a.URL = doorURL(1) + pathAccount + must(request.Thumbprint(spki(newKey())))
+		w.refused(a.Poll(w.ctx, o), 400, typeAccountDoesNotExist)
+	})
+}
+
+func TestNewKeyIsNoAccountOfItsOwn(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a, key := w.owner(), newKey()
+		w.ok(w.changeKey(a, key))
+		a.Key, a.URL = key, doorURL(1)+pathAccount+must(request.Thumbprint(spki(key)))
+		w.refused(errorOf(a.NewOrder(w.ctx, "a.test")), 400, typeAccountDoesNotExist)
+	})
+}
+
+// changeBothTo returns how many of two accounts get one key, when they ask for it at once.
+func (w *world) changeBothTo(key crypto.Signer, doors ...int) (changed int) {
+	results := make(chan error)
+	for _, a := range []*acmeclient.Account{w.at(doors[0], w.owner()), w.at(doors[1], w.owner())} {
+		time.AfterFunc(time.Second, func() { results <- w.changeKey(a, key) })
+	}
+	for range doors {
+		if <-results == nil {
+			changed++
+		}
+	}
+	return changed
+}
+
+func TestTwoAccountsDoNotGetOneKeyAtOneDoor(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		if changed := w.changeBothTo(newKey(), 1, 1); changed != 1 {
+			t.Errorf("%d accounts have the key", changed)
+		}
+	})
+}
+
+func TestFirstContactsAtTwoDoors(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		register := func(door int, key crypto.Signer, contact string) *acmeclient.Response {
+			a := &acmeclient.Account{Client: w.client(door), Key: key}
+			return must(a.Post(w.ctx, a.Directory.NewAccount, map[string]any{"contact": []string{contact}}, nil))
+		}
+		key := newKey()
+		w.without(2, func() { register(1, key, "mailto:a@a.test") })
+		if again := register(2, key, "mailto:z@a.test"); again.Status != http.StatusOK || !strings.Contains(string(again.Body), "a@a.test") {
+			t.Errorf("registering again gives %d %s", again.Status, again.Body)
+		}
+	})
+}
+
+func TestNewAccountIsAnsweredInTimeWithNoQuorum(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		time.Sleep(time.Second)
+		for n := 5; n <= 7; n++ {
+			w.stop(n)
+		}
+		began := time.Now()
+		if w.refused(errorOf(w.client(2).Register(w.ctx, a.Key)), 503, typeServerInternal, "too few"); time.Since(began) >= 30*time.Second {
+			t.Errorf("it took %v", time.Since(began))
 		}
 	})
 }

@@ -11,13 +11,14 @@ import (
 	"github.com/lantern-trust/lantern/internal/acme/runner"
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/mtc"
-	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
 // A stock client abandons an order whose finalize fails. So the front door gets a request its
-// receipt apart from the call, and keeps trying until the order expires.
+// receipt apart from the call, and keeps trying until the order expires. The request may have
+// reached the others even so, and only the log can say that it has not.
 
 // submissions are the requests that are on their way to a receipt. It is safe for concurrent use.
 type submissions struct {
@@ -79,44 +80,74 @@ func (s *Server) submit(o *order.Order, r *request.Request) <-chan struct{} {
 	})
 }
 
-// insist returns how the submission ended, as a change to the order, or nil if ctx did.
+// insist returns how the submission ended, as a change to the order, or nil if ctx did or the
+// order is no longer kept.
 func (s *Server) insist(ctx context.Context, o *order.Order, r *request.Request) func(*order.Machine) error {
 	var (
-		due     = s.published()
+		id, due = r.ID(s.Policy), s.published()
 		receipt *request.Receipt
-		gotAt   time.Time
 		why     error
 	)
-	for pause := 20 * time.Millisecond; !s.expired(o); pause = min(pause+pause/2, s.Policy.Period/20, 2*time.Second) {
-		if receipt == nil {
-			receipt, why = s.offer(ctx, o, r)
-			gotAt = time.Now()
-		}
-		// Those that are up now get the request, and their verdicts need no more checks.
-		if receipt != nil && s.Orders.PassersSeen(o, holders(receipt), gotAt) {
-			return func(m *order.Machine) error { return m.Acknowledge(o.ID, sha256.Sum256(r.Key), due, receipt) }
-		}
-		if p, ok := errors.AsType[*api.Problem](why); ok && p.Type == api.TypeLapsed {
-			return func(m *order.Machine) error { return m.Withdraw(o.ID, "too few operators gave a verdict") }
+	for pause := firstLook; o.Batch >= s.Orders.OldestKept(); pause = min(pause+pause/2, s.Policy.Period/20, 2*time.Second) {
+		if receipt == nil && !s.expired(o) {
+			if receipt, why = s.offer(ctx, o, r); receipt != nil {
+				s.Orders.PlanAudit(o, id)
+				pause = firstLook
+			}
 		}
 		if !pace.For(ctx, jitter(pause)) {
 			return nil
 		}
+		if receipt == nil && s.published() <= o.Batch {
+			continue
+		}
+		over := s.isOver(o)
+		status, err := s.status(ctx, id)
+		if over && errors.Is(err, api.ErrUnknown) {
+			return func(m *order.Machine) error { return m.Withdraw(o.ID, neverTaken(why)) }
+		}
+		if status == nil {
+			continue
+		}
+		if status.Batch != nil {
+			due = *status.Batch
+		} else if status.State != api.Pending {
+			due = o.Batch
+		}
+		if approved := receipt != nil && s.isApproved(status, receipt); approved || status.State != api.Pending {
+			if !approved {
+				receipt = nil // It would promise what the owner is not going to get.
+			}
+			return func(m *order.Machine) error { return m.Acknowledge(o.ID, sha256.Sum256(r.Key), due, receipt) }
+		}
 	}
-	reason := "the order expired before five operators took its request"
-	if why != nil {
-		reason += ": " + why.Error()
+	return nil
+}
+
+// newestCopy returns an order's request with the proof of the last call to finalize it, which may be
+// by a new key. No request leaves before the disk has its subject key.
+func (s *Server) newestCopy(o *order.Order, r *request.Request) (*request.Request, error) {
+	switch stored, err := s.Orders.Store.Order(o.ID); {
+	case err != nil:
+		return nil, err
+	case len(stored.Unsent) > 0:
+		return request.Parse(stored.Unsent)
+	case stored.IsFinalized():
+		return r, nil
 	}
-	return func(m *order.Machine) error { return m.Withdraw(o.ID, reason) }
+	return nil, runner.ErrFailing
 }
 
 // slowReceipt is several times what one takes across continents, also during a close.
 const slowReceipt = 4 * time.Second
 
-var errFewPassers = errors.New("too few of the operators that passed it are up")
+var (
+	errFewPassers = errors.New("too few of the operators that passed it are up")
+	errKeyChanged = errors.New("the account changed its key, and did not finalize again with the new one")
+)
 
 // offer makes one attempt at a receipt. An operator that missed the challenge cannot take the
-// place of one that passed it, so without five of those a receipt would end in a rejection.
+// place of one that passed it, so without five of those the request would be rejected.
 func (s *Server) offer(ctx context.Context, o *order.Order, r *request.Request) (*request.Receipt, error) {
 	var up bool
 	if s.Orders.Look(func(m *order.Machine) { up = m.PassersUp(o) }); !up {
@@ -124,6 +155,15 @@ func (s *Server) offer(ctx context.Context, o *order.Order, r *request.Request) 
 	}
 	if !s.Now().Before(o.Expiry(s.newest())) {
 		return nil, errors.New("batches are overdue, or this operator's clock is wrong")
+	}
+	r, err := s.newestCopy(o, r)
+	if err != nil {
+		return nil, err
+	}
+	// Each operator gives a request one verdict, so a no to this copy would also be one to the next.
+	signer := order.NewCase(s.Policy, r).Signer
+	if owner, err := account.ByKey(s.Accounts, signer); err == nil && errors.Is(owner.Allows(signer), account.ErrReplaced) {
+		return nil, errKeyChanged
 	}
 	// Orders that are slow to get their receipts take room in the line, so that fewer follow them.
 	lagging := time.AfterFunc(slowReceipt, func() { s.Orders.Line.Lag(len(o.Names)) })
@@ -135,11 +175,4 @@ func (s *Server) offer(ctx context.Context, o *order.Order, r *request.Request) 
 		return nil, err
 	}
 	return receipts[0], nil
-}
-
-func holders(r *request.Receipt) (operators policy.Set) {
-	for _, hold := range r.Holds {
-		operators = operators.With(hold.Operator)
-	}
-	return operators
 }

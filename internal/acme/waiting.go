@@ -18,6 +18,10 @@ import (
 // order. So a client that follows Retry-After is given an appointment, and one
 // that keeps polling is held in a waiting room that empties at a steady pace.
 
+// lastSignatures is how long after a batch's publication a signature is likely to come: from a slow
+// disk, or after a restart.
+const lastSignatures = 30 * time.Second
+
 // groupSize is how many polls leave the waiting room together.
 const groupSize = 32
 

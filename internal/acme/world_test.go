@@ -1,6 +1,7 @@
 package acme
 
 import (
+	"cmp"
 	"context"
 	"crypto"
 	"crypto/ecdsa"
@@ -12,15 +13,18 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -33,6 +37,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/internal/storage/disk"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
@@ -57,6 +62,8 @@ type world struct {
 	// neverLate has late answers arrive at once, as they do when the kernel has no room for more.
 	neverLate atomic.Bool
 
+	unreadable  atomic.Pointer[error] // if it is set, every status is that
+	full        atomic.Bool           // every disk, for orders
 	receiptTime atomic.Int64
 	revoker     revoker
 	desk        desk
@@ -137,7 +144,7 @@ func (w *world) start(n int) {
 	}
 	logger, rules := slog.New(slog.NewTextHandler(w.t.Output(), nil)), validate.DefaultRules(w.policy)
 	run := must(runner.Open(runner.Options{
-		Policy: w.policy, Self: n, Dir: w.dirs[n], Secret: [32]byte{byte(n)},
+		Policy: w.policy, Self: n, Dir: w.dirs[n], Disk: w.open, Secret: [32]byte{byte(n)},
 		Validator: eyes{w, n}, Log: w, Line: &w.desk, Upgraded: w.policy.Members, Status: w.audit, Now: now, Logger: logger,
 		Send: func(to int, packet []byte) {
 			if peer := w.operator(to); peer != nil && w.operator(n) != nil {
@@ -159,6 +166,26 @@ func (w *world) start(n int) {
 		cancel()
 		running.Wait()
 	}}
+}
+
+func (w *world) open(path string, flag int, perm fs.FileMode) (disk.File, error) {
+	f, err := disk.Disk(nil).Open(path, flag, perm)
+	if err == nil && filepath.Base(filepath.Dir(path)) == "orders" {
+		f = orderFile{f, w}
+	}
+	return f, err
+}
+
+type orderFile struct {
+	disk.File
+	w *world
+}
+
+func (f orderFile) WriteAt(b []byte, at int64) (int, error) {
+	if f.w.full.Load() {
+		return 0, syscall.ENOSPC
+	}
+	return f.File.WriteAt(b, at)
 }
 
 func (w *world) stop(n int) {
@@ -264,7 +291,7 @@ func (w *world) audit(_ context.Context, ids ...request.ID) (statuses []*api.Sta
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, id := range ids {
-		statuses = append(statuses, new(*w.statuses[id]))
+		statuses = append(statuses, new(*cmp.Or(w.statuses[id], new(api.Status))))
 	}
 	return statuses, nil
 }
@@ -301,6 +328,9 @@ func (w *world) Status(_ context.Context, ids ...request.ID) ([]*api.Status, []e
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.asked++
+	if err := w.unreadable.Load(); err != nil {
+		return []*api.Status{nil}, []error{*err}
+	}
 	if status := w.statuses[ids[0]]; status != nil {
 		return []*api.Status{new(*status)}, []error{nil}
 	}

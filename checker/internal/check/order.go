@@ -7,8 +7,12 @@ import (
 	"github.com/lantern-trust/lantern/checker/internal/format"
 )
 
-// orderGrace is how long after its second batch an order may wait for signatures.
-const orderGrace = 30 * time.Second
+const (
+	// orderGrace is how long an order may take to show its outcome.
+	orderGrace = 30 * time.Second
+	// leastOrderLife is how long an order lasts where periods are short.
+	leastOrderLife = 2 * time.Minute
+)
 
 // checkOrder tests what an honest front door promises of an ACME order that it has acknowledged.
 func (c *checker) checkOrder(s *site) {
@@ -43,17 +47,51 @@ func (c *checker) checkSpare(s *site) {
 	}
 }
 
-// checkEnd tests that an order ends, and is not called invalid while its entry may yet be signed.
+// checkEnd tests that an order ends once it has an outcome, and by its expiry in any case. While its
+// entry may yet be signed, it is not invalid.
 func (c *checker) checkEnd(s *site) {
-	second := c.batches[s.heldIn+1]
-	if s.invalid && len(s.entries()) > 0 && (second == nil || s.ended.Before(c.policy.Close(second.Number).Add(orderGrace-skew))) {
-		c.violate("P4/outcomes-differ", "%v is in the log, but its order was invalid before its time was up", s)
+	first := s.id.FirstBatch()
+	lifetime := c.policy.Lifetime(first)
+	expires := c.policy.Close(first + max(2*lifetime+1, uint64(leastOrderLife/c.policy.Period)))
+	if s.invalid && len(s.entries()) > 0 && (s.ended.Before(expires.Add(-skew)) || c.usableAt(s, s.ended).Before(s.ended.Add(-orderGrace))) {
+		c.violate("P4/outcomes-differ", "%v is in the log, but its order was invalid before it expired, or with its signatures there", s)
 	}
+	second := c.batches[s.heldIn+1]
 	if second == nil || s.obtained {
 		return
 	}
+	due := c.dueFrom(second.seen, s.ended)
+	if len(s.entries()) > 0 {
+		expires = later(expires, due.Add(time.Duration(lifetime+1)*c.policy.Period)) // after an outage
+		due = later(due, c.usableAt(s, expires))
+	}
 	// Its owner may be told to stay away for part of a period.
-	if s.ended.IsZero() && !c.run.Stops || s.ended.Sub(c.dueFrom(second.seen, s.ended)) > orderGrace+c.policy.Period {
-		c.violate("P4/order-hangs", "%v was neither valid nor invalid %v after batch %d", s, orderGrace, second.Number)
+	if s.ended.IsZero() && !c.run.Stops || s.ended.Sub(c.dueFrom(due, s.ended)) > orderGrace+c.policy.Period {
+		c.violate("P4/order-hangs", "%v was neither valid nor invalid %v after its outcome or its expiry", s, orderGrace)
 	}
 }
+
+// usableAt returns when a quorum of the validators of one of a site's entries had signed its batch, or else a time.
+func (c *checker) usableAt(s *site, otherwise time.Time) time.Time {
+	for _, p := range s.entries() {
+		var times []time.Time
+		for operator := range 64 {
+			if !p.validators.Has(operator) {
+				continue
+			}
+			at := otherwise
+			for n := p.batch; c.batches[n] != nil; n++ {
+				if signed, ok := c.batches[n].signedAt[operator]; ok && signed.Before(at) {
+					at = signed
+				}
+			}
+			times = append(times, at)
+		}
+		if slices.SortFunc(times, time.Time.Compare); len(times) >= c.policy.Quorum {
+			otherwise = times[c.policy.Quorum-1]
+		}
+	}
+	return otherwise
+}
+
+func later(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare) }

@@ -35,6 +35,20 @@ func TestOrders(t *testing.T) {
 			l["certificate"], l["error"], l["time"] = nil, with, d.policy.Close(1).Add(after)
 		}
 	}
+	p := newDoctor().policy
+	life := max(leastOrderLife, time.Duration(2*p.Lifetime(0)+1)*p.Period)
+	// unsigned leaves the order's entry short of signatures until long after its expiry.
+	unsigned := func(with string, after time.Duration) func(*doctor) {
+		return func(d *doctor) {
+			ends(with, after)(d)
+			d.drop("signature")
+			for _, l := range d.all("window") {
+				for operator := 1; operator <= 7; operator++ {
+					d.sign(must(d.policy.ParseWindow(l.bytes("raw"))), operator, d.policy.Close(0).Add(2*life))
+				}
+			}
+		}
+	}
 	tryEach(t, []doctoring{
 		{"", "six passers", func(d *doctor) { passedBy(d, 6) }},
 		{"P4/no-spare", "five passers", func(d *doctor) { passedBy(d, 5) }},
@@ -50,10 +64,12 @@ func TestOrders(t *testing.T) {
 			ack := d.first("ack", "site", d.ordered)
 			ack["receipt"], ack["time"] = nil, d.policy.Close(0).Add(time.Second)
 		}},
-		{"", "invalid in time", ends("the order is invalid", 31*time.Second)},
-		{"P4/outcomes-differ", "invalid too soon", ends("the order is invalid", 20*time.Second)},
-		{"P4/order-hangs", "invalid too late", ends("the order is invalid", 40*time.Second)},
+		{"P4/outcomes-differ", "invalid with its signatures there", ends("the order is invalid", life)},
 		{"P4/order-hangs", "still processing", ends("context deadline exceeded", 40*time.Second)},
+		{"", "waiting for a signature", unsigned("context deadline exceeded", 40*time.Second)},
+		{"P4/outcomes-differ", "invalid too soon", unsigned("the order is invalid", 40*time.Second)},
+		{"", "invalid in time", unsigned("the order is invalid", life)},
+		{"P4/order-hangs", "invalid too late", unsigned("the order is invalid", life+40*time.Second)},
 		{"P4/order-hangs", "no end", func(d *doctor) { d.drop("obtained", "site", d.ordered) }},
 	})
 }

@@ -16,6 +16,8 @@ type window struct {
 	*format.Window
 	signers format.Set
 	seen    time.Time // when it was first served
+	// signedAt has the times in the signatures that have one.
+	signedAt map[int]time.Time
 }
 
 // A head is a claim about what one batch holds.
@@ -96,6 +98,12 @@ func (c *checker) addSignature(w *window, raw []byte, seen time.Time) (int, erro
 	}
 	c.count("window signatures", 1)
 	c.verified[sum], w.signers = operator, w.signers|format.SetOf(operator)
+	if !signedAt.IsZero() {
+		if w.signedAt == nil {
+			w.signedAt = map[int]time.Time{}
+		}
+		w.signedAt[operator] = signedAt
+	}
 	closed := c.policy.Close(w.Number)
 	if !signedAt.IsZero() && signedAt.Before(closed) && !(c.liars | c.wrongClocks).Has(operator) {
 		c.violate("P3/early", "operator %d signed window %d at %v, before its close", operator, w.Number, signedAt)

@@ -63,6 +63,15 @@ func (t *Table) Take(charges ...Charge) (int, time.Duration) {
 	return 0, 0
 }
 
+// Refund undoes a charge that was made.
+func (t *Table) Refund(c Charge) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if key := maphash.String(t.seed, c.Key); t.whole[key] > 0 {
+		t.whole[key] -= c.time()
+	}
+}
+
 func (t *Table) check(now int64, charges []Charge) (worst int, wait time.Duration) {
 	for i, c := range charges {
 		_, whole := t.after(now, c)
@@ -74,10 +83,14 @@ func (t *Table) check(now int64, charges []Charge) (worst int, wait time.Duratio
 }
 
 // after returns c's key and when its allowance would be whole, had c been
-// made. A cost above the allowance takes all of it, so that it is not refused
-// for ever.
+// made.
 func (t *Table) after(now int64, c Charge) (key uint64, whole int64) {
 	key = maphash.String(t.seed, c.Key)
-	each := int64(time.Hour) / int64(c.PerHour)
-	return key, max(now, t.whole[key]) + each*int64(min(c.Cost, c.PerHour))
+	return key, max(now, t.whole[key]) + c.time()
+}
+
+// time returns how long the allowance takes to make up for c. A cost above the allowance
+// takes all of it, so that it is not refused for ever.
+func (c Charge) time() int64 {
+	return int64(time.Hour) / int64(c.PerHour) * int64(min(c.Cost, c.PerHour))
 }

@@ -172,10 +172,9 @@ func (s *Orders) TakeUnsent() (orders []*order.Order) {
 	return orders
 }
 
-// PassersSeen is [order.Machine.PassersSeen] for a receipt that came at the given time. It waits for no disk.
-func (s *Orders) PassersSeen(o *order.Order, holders policy.Set, at time.Time) (seen bool) {
-	s.with(func(m *order.Machine) { seen = m.PassersSeen(o, holders, time.Since(at)) })
-	return seen
+// PlanAudit is [order.Machine.PlanAudit]. It waits for no disk.
+func (s *Orders) PlanAudit(o *order.Order, id request.ID) {
+	s.with(func(m *order.Machine) { m.PlanAudit(o, id) })
 }
 
 // Start is [order.Machine.Start] for a client at the given source, and puts the order in line.
@@ -260,17 +259,24 @@ func (s *Orders) Doubts(o *order.Order) (doubtful bool) {
 }
 
 // Seek asks the other operators for a finalized order. The error may be
-// [order.ErrUnknown] or [order.ErrUnsure].
+// [order.ErrUnknown], [order.ErrUnsure] or [ErrFailing].
 func (s *Orders) Seek(ctx context.Context, id mtc.Hash) (*order.Order, error) {
 	var sought *promise
 	s.with(func(m *order.Machine) {
-		if s.seeks[id] == nil {
+		if s.seeks[id] == nil && !s.failing.Load() { // No question leaves while the disk fails.
 			s.seeks[id] = newPromise()
 			m.Seek(id)
 		}
 		sought = s.seeks[id]
 	})
-	if err := sought.wait(ctx); err != nil {
+	if sought == nil {
+		return nil, ErrFailing
+	}
+	ctx, cancel := context.WithTimeout(ctx, order.SeekWithin+time.Second) // The disk may fail, or hang, meanwhile.
+	defer cancel()
+	if err := sought.wait(ctx); errors.Is(err, context.DeadlineExceeded) {
+		return nil, order.ErrUnsure
+	} else if err != nil {
 		return nil, err
 	}
 	return s.Store.Order(id)
@@ -303,6 +309,7 @@ func (s *Orders) receive(from int, messages []order.Message) {
 func (s *Orders) judge(job validate.Job) {
 	s.posted.add(func() {
 		c := order.NewCase(s.Policy, job.Request)
+		c.Renews = job.CAAOnly
 		s.accounts.warm(c.Thumbprint)
 		s.gather(c.Order, func(m *order.Machine) {
 			s.jobs[job.ID] = append(s.jobs[job.ID], job)

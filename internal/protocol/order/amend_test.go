@@ -51,7 +51,7 @@ func TestPassersMustBeInForceForBothChances(t *testing.T) {
 			o.Passes = o.Passes.add(p, 8, Pass{1})
 		}
 		m := New(Config{Policy: p, Self: 3, Storage: only{o}, Log: logAt(c.published)})
-		if err := m.Reserve(o.ID, mtc.Hash{1}); !errors.Is(err, c.want) {
+		if err := m.Reserve(o.ID, o.Request([]byte{1}, nil)); !errors.Is(err, c.want) {
 			t.Errorf("%+v: %v", c, err)
 		}
 	}

@@ -13,13 +13,15 @@ import (
 type Case struct {
 	Order      mtc.Hash
 	Thumbprint string // of the order's account key; empty if that has none
+	// Signer is the thumbprint of the key that finalized it, unless that cannot be traced.
+	Signer string
+	// Renews says that this operator has said yes to it, and is only to look at CAA again.
+	Renews bool
 
-	terms   Terms
-	id      request.ID
-	keyHash mtc.Hash
-	passes  Passes
-	// signer is the thumbprint of the key that finalized it, unless that cannot be traced.
-	signer   string
+	terms    Terms
+	id       request.ID
+	keyHash  mtc.Hash
+	passes   Passes
 	untraced error
 }
 
@@ -29,10 +31,10 @@ func NewCase(p *policy.Policy, r *request.Request) *Case {
 	c := &Case{Order: r.OrderID(p), terms: TermsOf(r), keyHash: sha256.Sum256(r.Key), passes: proof.Passes}
 	c.id = request.NewID(p, r.Batch, c.Order, c.keyHash)
 	c.Thumbprint, _ = request.Thumbprint(r.Account)
-	if c.signer = c.Thumbprint; len(proof.KeyChanges) > 0 {
+	if c.Signer = c.Thumbprint; len(proof.KeyChanges) > 0 {
 		var key []byte
 		key, c.untraced = proof.signer(r.Account)
-		c.signer, _ = request.Thumbprint(key) // without one it is allowed nothing
+		c.Signer, _ = request.Thumbprint(key) // without one it is allowed nothing
 	}
 	return c
 }

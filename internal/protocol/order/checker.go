@@ -230,11 +230,12 @@ func (m *Machine) Judge(c *Case) {
 // now and the order has no other. Two quorums share an honest operator, so at most
 // one key gets a certificate. It returns the account's ID.
 func (m *Machine) admit(o *Order, c *Case) (string, error) {
-	owner, err := m.accountOf(o.Account, c.Thumbprint, c.signer)
+	owner, err := m.accountOf(o.Account, c.Thumbprint, c.Signer)
 	if err := cmp.Or(err, c.untraced); err != nil {
 		return "", err
 	}
-	if err := owner.Allows(c.signer); err != nil {
+	// A change of key leaves the orders that were finalized before it.
+	if err := owner.Allows(c.Signer); err != nil && (!c.Renews || owner.Closed) {
 		return "", err
 	}
 	if err := m.finalize(o, c.keyHash, NextBatch(m.Log)); err != nil {

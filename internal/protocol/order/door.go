@@ -1,6 +1,7 @@
 package order
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"iter"
@@ -81,7 +82,7 @@ func (m *Machine) untried(o *Order) iter.Seq[int] {
 	}
 }
 
-// Deactivate gives an authorization up, and so its order, unless that is finalized.
+// Deactivate gives an authorization up, and so its order, unless that is reserved.
 func (m *Machine) Deactivate(id AuthzID) error {
 	o, err := m.ownOrder(id.Order)
 	if err != nil {
@@ -93,16 +94,19 @@ func (m *Machine) Deactivate(id AuthzID) error {
 	return nil
 }
 
-// Reserve lets a ready order be submitted with one subject key, as often as need
-// be, and with no other.
-func (m *Machine) Reserve(id, keyHash mtc.Hash) error {
+// Reserve lets a ready order be submitted with one subject key, as often as need be, and with no
+// other. The order is processing from here on, and keeps its newest request until that is done with.
+func (m *Machine) Reserve(id mtc.Hash, r *request.Request) error {
+	keyHash := mtc.Hash(sha256.Sum256(r.Key))
 	o, err := m.order(id)
 	switch {
 	case err != nil:
 		return err
 	case o.IsFinalized():
-		return m.finalize(o, keyHash, o.Due)
-	case !o.IsReady():
+		if err := m.finalize(o, keyHash, o.Due); err != nil {
+			return err
+		}
+	case !o.IsReady() && len(o.Unsent) == 0, o.Abandoned != "":
 		return ErrNotReady
 	case m.countedOn(o).Len() < m.Policy.Quorum:
 		return ErrPassersLeft
@@ -111,42 +115,25 @@ func (m *Machine) Reserve(id, keyHash mtc.Hash) error {
 	case o.Reserved != keyHash:
 		return ErrOtherKey
 	}
+	if o.IsOwn() && o.Receipt == nil {
+		m.edit(o).Unsent = r.Append(nil)
+	}
 	return nil
 }
 
-// Postpone keeps the request that a reserved order became, until it has a receipt.
-func (m *Machine) Postpone(id mtc.Hash, r *request.Request) error {
-	o, err := m.order(id)
-	if err == nil && o.IsOwn() && o.Receipt == nil && o.Abandoned == "" {
-		m.edit(o).Unsent = r.Append(nil)
-	}
-	return err
-}
-
-// Withdraw ends the sending of a request that has no receipt. If it has reached this operator's
-// own verdict, the log will have its outcome. Otherwise the order is abandoned.
+// Withdraw makes an order invalid for good. The log must have ruled its request out: that may
+// have left, whatever this operator remembers.
 func (m *Machine) Withdraw(id mtc.Hash, reason string) error {
 	o, err := m.order(id)
-	if err != nil {
-		return err
-	}
-	if m.edit(o).Unsent = nil; o.IsFinalized() {
-		return nil
-	}
-	return m.Abandon(id, reason)
-}
-
-// Abandon makes an order invalid for good, unless it is already.
-func (m *Machine) Abandon(id mtc.Hash, reason string) error {
-	o, err := m.order(id)
-	if err == nil && o.Abandoned == "" {
-		m.edit(o).Abandoned = reason
+	if err == nil {
+		o = m.edit(o)
+		o.Unsent, o.Abandoned = nil, reason
 	}
 	return err
 }
 
-// Acknowledge takes the receipt of a request that was submitted while due was the
-// first batch not published.
+// Acknowledge ends the sending of a request, which no batch before due has settled. Its receipt
+// is nil if the log has its outcome, and that is all there is to show.
 func (m *Machine) Acknowledge(id, keyHash mtc.Hash, due uint64, receipt *request.Receipt) error {
 	o, err := m.order(id)
 	if err == nil {
@@ -156,9 +143,6 @@ func (m *Machine) Acknowledge(id, keyHash mtc.Hash, due uint64, receipt *request
 		return err
 	}
 	o = m.edit(o)
-	o.Receipt, o.Unsent = receipt, nil
-	if o.IsOwn() {
-		m.planAudit(o)
-	}
+	o.Receipt, o.Unsent, o.Due = receipt, nil, min(o.Due, due)
 	return nil
 }

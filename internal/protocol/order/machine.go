@@ -169,8 +169,6 @@ func (m *Machine) Receive(from int, message Message) {
 		if m.mayAsk(from) && m.Up().Has(m.Self) { // With its node down, it can give no verdict.
 			m.send(from, Pong{})
 		}
-	case Pong:
-		m.pace.operators[from].pongedAt = m.now
 	case Seek:
 		if m.mayAsk(from) {
 			m.answerSeek(from, message.Order)

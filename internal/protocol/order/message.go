@@ -51,6 +51,7 @@ type Answer struct {
 }
 
 // A Ping asks for a [Pong], which shows a front door that a checker is there just now.
+// Only earlier releases send one.
 type Ping struct{}
 
 // A Pong answers a [Ping].

@@ -85,10 +85,10 @@ type Order struct {
 	// disk before a request leaves, so the front door submits no other.
 	Reserved mtc.Hash
 	Receipt  *request.Receipt
-	// Unsent is the request, if finalize was answered before it had its receipt.
+	// Unsent is the request, from finalize until it has its receipt and its yeses, or an outcome.
 	Unsent []byte
-	// Abandoned says why an order that was processing has no certificate. It is kept because
-	// "invalid" is final, whatever becomes of the request. Any operator may have it.
+	// Abandoned says why an order that was processing has no certificate. Any operator may
+	// have it. Earlier releases also stored it for an entry that lacked a signature.
 	Abandoned string
 }
 

@@ -19,7 +19,7 @@ import (
 // would be as slow as the slowest operator. That bets on those that have passed. So the door
 // audits each of its orders, and an operator that passed one and then gave no verdict, or that
 // has not signed a batch, is doubted. While fewer than five of the passes are beyond doubt and
-// from operators that are up, it waits as it does for a sixth.
+// from operators that are up, it waits as it does for a sixth, and for one that is gone too.
 
 const (
 	// An answer is late if it is grace behind the fifth pass, and as long again as
@@ -27,9 +27,6 @@ const (
 	grace = time.Second
 	// An operator is late once that has been its habit for lateFor.
 	lateFor = time.Second
-
-	// pingEvery is the least time between two roll calls.
-	pingEvery = 100 * time.Millisecond
 
 	// auditAfter is the time that an operator has to give its verdict. After that it is
 	// doubted until the verdict comes, as that of a busy one does. After withheldAfter
@@ -60,15 +57,13 @@ type pace struct {
 	// gone have been silent for a site's time-out, and lagging miss the challenges' deadline.
 	gone, lagging policy.Set
 
-	nextPing time.Duration
-	audits   []Audit // in order of due
+	audits []Audit // in order of due
 }
 
 type conduct struct {
 	late, missing habit // of answering after the others, and after the deadline
 
 	silentSince time.Duration // zero while it is up
-	pongedAt    time.Duration
 
 	wasAway      bool // and has not been asked again since
 	nextAskAgain time.Duration
@@ -99,7 +94,9 @@ func (h *habit) note(shown bool, now time.Duration) {
 func (m *Machine) awaited(passed policy.Set) policy.Set {
 	switch p := &m.pace; {
 	case passed.Len() < m.Policy.Quorum:
-	case (passed &^ (p.doubted | p.silent)).Len() < m.Policy.Quorum, (passed &^ p.silent).Len() == m.Policy.Quorum:
+	case (passed &^ (p.doubted | p.silent)).Len() < m.Policy.Quorum:
+		return m.members &^ p.lagging
+	case (passed &^ p.silent).Len() == m.Policy.Quorum:
 		return m.members &^ (p.gone | p.lagging)
 	}
 	return m.members &^ (m.pace.late | m.pace.silent)
@@ -131,29 +128,9 @@ func (m *Machine) passers(o *Order) policy.Set {
 	return passers
 }
 
-// PassersUp reports whether five operators that passed a ready order are up. Without them a
-// receipt is likely to end in a rejection, since no other operator can say yes.
+// PassersUp reports whether five operators that passed a ready order are up. Without them its
+// request is likely to be rejected, since no other operator can say yes.
 func (m *Machine) PassersUp(o *Order) bool { return (m.passers(o) & m.Up()).Len() >= m.Policy.Quorum }
-
-// PassersSeen is [Machine.PassersUp] for a receipt of the given age, since the node takes
-// seconds to miss an operator. Five passers must be among its holders or have answered a ping
-// since. If not, it pings again.
-func (m *Machine) PassersSeen(o *Order, holders policy.Set, age time.Duration) bool {
-	passers, seen := m.passers(o), holders.With(m.Self)
-	for operator := range passers.All() {
-		if at := m.pace.operators[operator].pongedAt; at != 0 && m.now-at <= age {
-			seen = seen.With(operator)
-		}
-	}
-	if passers == m.lasting || (passers&seen).Len() >= m.Policy.Quorum {
-		return true
-	}
-	if m.now >= m.pace.nextPing {
-		m.pace.nextPing = m.now + pingEvery
-		m.sendAll(m.members, Ping{})
-	}
-	return false
-}
 
 // learnFrom notes who was late for a challenge that a quorum passed, and reports whether the
 // inquiry has nothing more to show. It then also notes who missed the deadline.
@@ -177,9 +154,11 @@ func (m *Machine) learnFrom(in *inquiry) (done bool) {
 	return true
 }
 
-func (m *Machine) planAudit(o *Order) {
-	passed := m.countedOn(o)
-	m.pace.audits = append(m.pace.audits, Audit{Request: o.RequestID(m.Policy), Passed: passed, due: m.now + auditAfter})
+// PlanAudit takes the news that five operators hold the request of an order.
+func (m *Machine) PlanAudit(o *Order, id request.ID) {
+	if o.IsOwn() {
+		m.pace.audits = append(m.pace.audits, Audit{Request: id, Passed: m.countedOn(o), due: m.now + auditAfter})
+	}
 }
 
 // Audited answers an [Audit] with the operators whose yes is known. If that cannot be

@@ -20,8 +20,8 @@ import (
 const (
 	// seekSettles is how long a denial may be due to a verdict that is on its way.
 	seekSettles = time.Second
-	// seekWithin outlasts a recovery, and not the patience of a client.
-	seekWithin = 10 * time.Second
+	// SeekWithin outlasts a recovery, and not the patience of a client.
+	SeekWithin = 10 * time.Second
 )
 
 // ErrUnsure means that too few peers have said whether an order was finalized.
@@ -103,7 +103,7 @@ func (m *Machine) reviewSeeks() {
 		switch s := m.seeks[i]; {
 		case m.now-s.began >= seekSettles && s.denied.Len() >= m.Policy.Quorum-1:
 			m.endSeek(i, ErrUnknown)
-		case m.now-s.began >= seekWithin:
+		case m.now-s.began >= SeekWithin:
 			m.endSeek(i, ErrUnsure)
 		default:
 			m.askPeers(s)

@@ -198,7 +198,7 @@ func (c *cast) finalize(name string, to []*player) error {
 		return err
 	}
 	if to == nil {
-		if err := c.door.machine.Reserve(o.ID, subject.Hash()); err != nil {
+		if err := c.door.machine.Reserve(o.ID, r); err != nil {
 			return err
 		}
 		c.settle()
@@ -308,9 +308,7 @@ func (c *cast) stepOrders(p *player) (busy bool) {
 		p.orders[o.ID] = o
 	}
 	for _, m := range ready.Send {
-		if m.Message != (order.Ping{}) && m.Message != (order.Pong{}) {
-			out.add(m.To, ordertest.Describe(c.policy, m.Message))
-		}
+		out.add(m.To, ordertest.Describe(c.policy, m.Message))
 		if peer := c.operators[m.To]; peer.machine != nil {
 			peer.machine.Receive(p.number, m.Message)
 		}

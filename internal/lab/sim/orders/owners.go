@@ -230,20 +230,21 @@ func (w *wish) finalize(o *order.Order, a *account.Account) {
 	door.wake()
 	for _, i := range w.rand.Perm(len(w.subjects)) {
 		subject := w.subjects[i]
-		if door.orders.Reserve(o.ID, subject.Hash()) != nil {
-			continue
-		}
 		proof := order.Proof{
 			Finalize: w.key().Finalize(o.ID, subject, o.Names), Passes: o.Passes, KeyChanges: a.ChangesSince(thumbprintOf(o.Account)),
 		}
-		signer := w.key()
+		signer, r := w.key(), o.Request(subject.SPKI, proof.Marshal(w.policy))
+		if door.orders.Reserve(o.ID, r) != nil {
+			continue
+		}
 		door.stored = append(door.stored, func() {
-			s := w.submit(door.number, w.policy.Members(), o.Request(subject.SPKI, proof.Marshal(w.policy)), w.owner, signer)
+			s := w.submit(door.number, w.policy.Members(), r, w.owner, signer)
 			w.auditDoor(door.number, s)
 			if s.holders.Len() >= w.policy.Quorum && w.request == nil {
 				w.count("orders acknowledged")
 				w.request, w.passers = s, w.honest&^(o.Failed|o.Missed)
 				door.wake()
+				door.orders.PlanAudit(o, s.id)
 				_ = door.orders.Acknowledge(o.ID, subject.Hash(), order.NextBatch(&w.log), new(request.Receipt)) // the key is reserved
 			}
 		})

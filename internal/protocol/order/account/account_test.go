@@ -190,3 +190,32 @@ func TestRecallCountsOnlyThoseThatHaveTheRecord(t *testing.T) {
 		}
 	}
 }
+
+func TestEndingIsStoredOnlyOnceAPeerHasAnswered(t *testing.T) {
+	o, k := newOperator(), ordertest.NewKey(1)
+	o.offer(2, recordOf(k))
+	end := k.ChangeTo(k.Thumbprint, ordertest.NewKey(2))
+	ticket, _ := o.End(k.Thumbprint, end)
+	if o.step(); o.allows(k) != nil {
+		t.Error("the disk has an ending that may never have left")
+	}
+	if _, err := o.End(k.Thumbprint, k.ChangeTo(k.Thumbprint, ordertest.NewKey(3))); !errors.Is(err, account.ErrReplaced) {
+		t.Errorf("it says %v to a second change", err)
+	}
+	o.Receive(2, account.Kept{Ticket: ticket, Record: recordOf(k)})
+	if o.step(); o.allows(k) == nil {
+		t.Error("the disk lacks an ending that has left")
+	}
+}
+
+func TestFirstContactsAgreeInEitherOrder(t *testing.T) {
+	k, contacts := ordertest.NewKey(1), []string{"mailto:a@a.test", "mailto:b@a.test"}
+	for i := range contacts {
+		o := newOperator()
+		o.offer(2, account.Record{ID: k.Thumbprint, Key: k.SPKI, Contacts: contacts[i : i+1]})
+		o.offer(3, account.Record{ID: k.Thumbprint, Key: k.SPKI, Contacts: contacts[1-i : 2-i]})
+		if r, _ := o.store.Record(k.Thumbprint); !slices.Equal(r.Contacts, contacts[1:]) {
+			t.Errorf("it has %v", r.Contacts)
+		}
+	}
+}

@@ -165,21 +165,59 @@ func (m *Machine) SetContacts(id string, contacts []string) (Ticket, error) {
 	})
 }
 
-// End takes a key's last word, which has passed [ReadEnd], and has it confirmed.
-// It refuses one that contradicts an earlier, since that would close the account.
+// End takes a key's last word, which has passed [ReadEnd], and has it confirmed. It refuses one
+// that contradicts an earlier, since that would close the account, or that names a key in use.
+//
+// It is stored here only once a peer has answered. One that nobody else had would come back
+// with this operator after a crash, when the owner has made another.
 func (m *Machine) End(thumbprint string, e End) (Ticket, error) {
-	return m.propose(thumbprint, func(r *Record) error {
-		switch {
-		case r.hasEnd(e.Next):
-		case r.hasEnd(nil) || r.Closed:
-			return ErrDeactivated
-		case len(r.Ends) > 0:
-			return ErrReplaced
-		default:
-			r.Ends = []End{e}
+	r, err := m.record(thumbprint)
+	if err != nil {
+		return 0, err
+	}
+	if r.hasEnd(e.Next) {
+		return m.Confirm(thumbprint)
+	}
+	if err := m.checkEnd(r, e); err != nil {
+		return 0, err
+	}
+	r.Ends = []End{e}
+	waiting := m.begin(r)
+	waiting.unstored = true
+	return waiting.Ticket, nil
+}
+
+func (m *Machine) checkEnd(r Record, e End) error {
+	taken := false
+	for _, open := range m.rounds {
+		switch other := &open.Record; {
+		case !open.unstored:
+		case other.ID != r.ID:
+			taken = taken || e.Next != nil && other.hasEnd(e.Next)
+		case !other.hasEnd(e.Next):
+			r.Ends = other.Ends
 		}
-		return nil
-	})
+	}
+	if id, err := request.Thumbprint(e.Next); err == nil {
+		next, err := m.record(id)
+		if err != nil {
+			return err
+		}
+		taken = taken || next.Key != nil
+	}
+	switch {
+	case r.hasEnd(nil) || r.Closed:
+		return ErrDeactivated
+	case len(r.Ends) > 0:
+		return ErrReplaced
+	case taken:
+		return ErrTaken
+	case r.Key == nil:
+		return errUnproved
+	case m.isSpent(m.Self, offered):
+		return ErrFull
+	}
+	return nil
 }
 
 // Confirm has a quorum keep what this operator knows of a key, which may be

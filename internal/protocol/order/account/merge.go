@@ -92,11 +92,11 @@ func (m *Machine) countCloser(r *Record, from int) {
 	r.Closed = r.Closers.Len() > m.Policy.Faults()
 }
 
-// hasNewerContacts breaks a tie between two changes the same way everywhere.
-// Registering again changes nothing.
+// hasNewerContacts breaks a tie between two changes the same way everywhere, as it does between
+// two front doors that have each registered the key.
 func hasNewerContacts(theirs, ours Record) bool {
 	if theirs.Revision == ours.Revision {
-		return ours.Revision > 0 && slices.Compare(theirs.Contacts, ours.Contacts) > 0
+		return slices.Compare(theirs.Contacts, ours.Contacts) > 0
 	}
 	return theirs.Revision > ours.Revision && theirs.Revision-ours.Revision <= maxRevisionStep
 }

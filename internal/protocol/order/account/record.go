@@ -157,6 +157,9 @@ var (
 	ErrReplaced    = errors.New("the account has changed to another key")
 )
 
+// ErrTaken means that a key cannot take an account over.
+var ErrTaken = errors.New("the new key is, or is about to be, an account's")
+
 // An Account is what a chain of records adds up to. A key that was never
 // registered is an account by itself, whose Key is nil.
 type Account struct {
@@ -210,6 +213,9 @@ func ByKey(records Records, thumbprint string) (Account, error) {
 	}
 	return a, err
 }
+
+// Exists reports whether the account was ever registered.
+func (a *Account) Exists() bool { return a.Key != nil || a.Closed }
 
 // Had reports whether a key is, or once was, the account's.
 func (a *Account) Had(thumbprint string) bool {

@@ -13,6 +13,7 @@ type round struct {
 	Offer
 	kept           policy.Set
 	began, offered time.Duration
+	unstored       bool // its ending, at this operator
 	// claimants say that the key took over an account, which this operator has not seen
 	// proved. Their answers count once it has.
 	claimants policy.Set
@@ -46,7 +47,13 @@ func (m *Machine) takeKept(from int, answer Kept) {
 		return
 	}
 	r, theirs := m.rounds[i], answer.Record
-	if r.Record.ID != theirs.ID || (r.kept | r.claimants).Has(from) || m.mergeAnswer(from, theirs) != nil {
+	if r.Record.ID != theirs.ID || (r.kept | r.claimants).Has(from) {
+		return
+	}
+	if r.unstored && m.mergeWithin(m.Self, offered, true, r.Record) != nil {
+		return
+	}
+	if r.unstored = false; m.mergeAnswer(from, theirs) != nil {
 		return
 	}
 	if r.recalled != nil && !theirs.covers(r.recalled) {
