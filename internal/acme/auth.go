@@ -52,7 +52,8 @@ func (s *Server) read(r *http.Request) (*call, error) {
 		return nil, malformed("the body was cut short")
 	}
 	if len(body) > jws.MaxSize {
-		return nil, newProblem(http.StatusRequestEntityTooLarge, typeMalformed, "the body is longer than %d bytes", jws.MaxSize)
+		return nil, newProblem(http.StatusRequestEntityTooLarge, typeMalformed,
+			"the body is longer than %d bytes; to revoke a large certificate, send its compact form", jws.MaxSize)
 	}
 	m, err := jws.Parse(body)
 	fresh := m != nil && s.redeem(r, m.Nonce) // a nonce is spent once it has appeared

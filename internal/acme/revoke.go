@@ -32,6 +32,7 @@ const (
 type Revoker interface {
 	Origin(index uint64) (*api.Origin, error)
 	Screen(*request.Request) request.Verdict
+	Warrant(r *request.Request, index uint64) (request.ID, error)
 	ScreenKey(spki []byte) request.Verdict
 	IsPending(index uint64) bool
 	RenewEarly(index uint64) (at time.Time, ok bool)
@@ -114,7 +115,7 @@ func (s *Server) submitRevocation(c *call, signer []byte, cert *mtc.Certificate,
 	}
 	verdict := s.Revoker.Screen(r)
 	if verdict.Problem == request.Unauthorized && !r.ByKey() {
-		if err := s.showControl(c, r); err != nil {
+		if err := s.showControl(c, r, cert.Index); err != nil {
 			return err
 		}
 		// Authorizations count at the operators that passed them, and this one need not have.
@@ -131,7 +132,8 @@ func (s *Server) submitRevocation(c *call, signer []byte, cert *mtc.Certificate,
 	case verdict.Problem == request.AlreadyRevoked:
 		return alreadyRevoked()
 	default:
-		return unauthorized("%s. Another account can revoke it once it has valid authorizations for all its names at this front door", verdict.Detail)
+		return unauthorized("%s. Another account can revoke it once it has valid authorizations for all its names at this front door, "+
+			"or with `lantern revoke` if their CAA records forbid this CA", verdict.Detail)
 	}
 	refund, err := s.pay(c, ration.ClaimOf(r))
 	if err != nil {
@@ -177,7 +179,7 @@ func (s *Server) awaitYeses(ctx context.Context, id request.ID, receipt *request
 
 // showControl adds to a revocation whatever shows that the account controls its names:
 // valid authorizations, or else a certificate that it has lately got.
-func (s *Server) showControl(c *call, r *request.Request) error {
+func (s *Server) showControl(c *call, r *request.Request, index uint64) error {
 	if err := s.limits.seek(c.Request); err != nil {
 		return err
 	}
@@ -200,6 +202,11 @@ func (s *Server) showControl(c *call, r *request.Request) error {
 			r.Revocation.Warrant = o.RequestID(s.Policy)
 			return nil
 		}
+	}
+	// Orders are kept for less time than their certificates serve.
+	warrant, err := s.Revoker.Warrant(r, index)
+	if r.Revocation.Warrant = warrant; err != nil || warrant != (request.ID{}) {
+		return err
 	}
 	if s.authorizing(newest, r.Names, members) != nil {
 		return tryLater(s.Policy.Period, "too few operators let authorizations revoke: the others are out of touch, or have yet to upgrade")

@@ -20,6 +20,7 @@ type revoker struct {
 	verdict request.Verdict
 	renewAt time.Time
 	pending bool
+	warrant request.ID // that the log has
 	listed  []byte     // a compromised key
 	earlier policy.Set // operators that have yet to upgrade
 	// refusing are the operators whose verdict is a final no. If the first is among them, so is its screen.
@@ -41,7 +42,8 @@ func (w *world) judgeRevocation(status *api.Status, up map[int]*operator) {
 func (r *revoker) Origin(index uint64) (*api.Origin, error) {
 	return &api.Origin{Indexes: []uint64{index}}, nil
 }
-func (r *revoker) IsPending(uint64) bool { return r.pending }
+func (r *revoker) Warrant(*request.Request, uint64) (request.ID, error) { return r.warrant, nil }
+func (r *revoker) IsPending(uint64) bool                                { return r.pending }
 func (r *revoker) Screen(req *request.Request) request.Verdict {
 	if req.Revocation.Warrant != (request.ID{}) && !r.refusing.Has(1) {
 		return request.Verdict{}
@@ -211,5 +213,15 @@ func TestRevocationSucceedsOnlyWithFiveYeses(t *testing.T) {
 		w.start(5)
 		w.revoker.refusing = operators(1, 7) // The front door's own no is only one.
 		w.ok(revoke())
+	})
+}
+
+func TestCertificateWhoseOrderIsGoneStillLetsItsAccountRevoke(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a, heir := w.owner(), w.owner()
+		o := w.finalized(a, "a.test")
+		w.nextBatch()
+		w.revoker.verdict, w.revoker.warrant = request.Refusal(request.Unauthorized, 0, "not yours"), request.ID{4: 1}
+		must(heir.Post(w.ctx, heir.Directory.RevokeCert, map[string]any{"certificate": base64.RawURLEncoding.EncodeToString(must(a.Collect(w.ctx, o))[0])}, nil))
 	})
 }

@@ -3,12 +3,14 @@ package acme
 import (
 	"crypto"
 	"net/http"
+	"path"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -156,24 +158,14 @@ func TestNewKeyIsNoAccountOfItsOwn(t *testing.T) {
 	})
 }
 
-// changeBothTo returns how many of two accounts get one key, when they ask for it at once.
-func (w *world) changeBothTo(key crypto.Signer, doors ...int) (changed int) {
-	results := make(chan error)
-	for _, a := range []*acmeclient.Account{w.at(doors[0], w.owner()), w.at(doors[1], w.owner())} {
-		time.AfterFunc(time.Second, func() { results <- w.changeKey(a, key) })
-	}
-	for range doors {
-		if <-results == nil {
-			changed++
-		}
-	}
-	return changed
-}
-
 func TestTwoAccountsDoNotGetOneKeyAtOneDoor(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
-		if changed := w.changeBothTo(newKey(), 1, 1); changed != 1 {
-			t.Errorf("%d accounts have the key", changed)
+		key, results := newKey(), make(chan error)
+		for _, a := range []*acmeclient.Account{w.owner(), w.owner()} {
+			go func() { results <- w.changeKey(a, key) }()
+		}
+		if first, second := <-results, <-results; (first == nil) == (second == nil) {
+			t.Errorf("the answers are %v and %v", first, second)
 		}
 	})
 }
@@ -202,6 +194,20 @@ func TestNewAccountIsAnsweredInTimeWithNoQuorum(t *testing.T) {
 		began := time.Now()
 		if w.refused(errorOf(w.client(2).Register(w.ctx, a.Key)), 503, typeServerInternal, "too few"); time.Since(began) >= 30*time.Second {
 			t.Errorf("it took %v", time.Since(began))
+		}
+	})
+}
+
+// It would try a challenge for the former key.
+func TestOperatorCopiesTheEndingsWhenALinkComesBack(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a, seven := w.owner(), w.operator(7).Accounts
+		w.without(7, func() {
+			seven.Disconnected(1)
+			w.ok(w.changeKey(a, newKey()))
+		})
+		if time.Sleep(2 * time.Second); len(must(account.ByID(seven, path.Base(a.URL))).Former) == 0 {
+			t.Error("it has not heard of the key change")
 		}
 	})
 }

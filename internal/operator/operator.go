@@ -174,6 +174,7 @@ func (o *Operator) Run(ctx context.Context) (err error) {
 	g.Go(func() error { return o.desk.Run(ctx) })
 	g.Go(func() error { return o.acme.Run(ctx) })
 	g.Go(func() error { return o.judge.Run(ctx) })
+	g.Go(func() error { return o.recallRevocations(ctx) })
 	g.Go(func() error { return o.judge.Sweep(ctx, o.Submit) })
 	g.Go(func() error { return o.judge.Board.Run(ctx, o.number, o.network.Client) })
 	g.Go(func() error { return o.archive.Run(ctx) })

@@ -2,13 +2,17 @@ package operator
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"path/filepath"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/operator/archive"
 	"github.com/lantern-trust/lantern/internal/operator/revoke"
+	"github.com/lantern-trust/lantern/internal/protocol/node"
+	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -19,6 +23,27 @@ func (o *Operator) newJudge(with Parts) *revoke.Judge {
 		Board: revoke.OpenBoard(with.Disk, filepath.Join(o.config.Data, revoke.NoticeFile), o.store, o.log),
 		Now:   func() time.Time { return o.parts.now() }, Logger: o.log,
 	})
+}
+
+// recallRevocations tells the judge, once, of those that were on their way before this start. No
+// verdict is asked for twice, and renewal information must know of them. It returns nil.
+func (o *Operator) recallRevocations(ctx context.Context) error {
+	for pace.For(ctx, 200*time.Millisecond) {
+		var found map[uint64][]tally.Outcome
+		s, err := o.ready()
+		if err != nil || s.ask(func(n *node.Node) { found = n.Revocations() }) != nil {
+			continue
+		}
+		for batch, places := range found {
+			for _, place := range places {
+				if r, err := s.stored.request(s.wal, o.Newest(), place); err == nil { // or it is new, and is still to be judged
+					o.judge.Expect(r.Revocation.List, batch)
+				}
+			}
+		}
+		break
+	}
+	return nil
 }
 
 // acmeRules are the validator's, and also refuse listed keys.

@@ -253,6 +253,7 @@ func (s *session) postMessage(from stream, size int, input func()) {
 }
 
 func (in inbox) Disconnected(peer int) {
+	in.acme.Accounts.Disconnected(peer)
 	if s := in.session.Load(); s != nil {
 		s.post(s.urgent, func() { s.node.Disconnected(peer) })
 	}

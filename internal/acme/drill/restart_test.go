@@ -3,8 +3,12 @@
 package drill
 
 import (
+	"crypto/x509"
+	"encoding/base64"
 	"errors"
+	"fmt"
 	"net"
+	"net/http"
 	"net/url"
 	"os"
 	"os/exec"
@@ -12,8 +16,10 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/lab/labtest"
 	"github.com/lantern-trust/lantern/internal/lab/process"
+	"github.com/lantern-trust/lantern/request"
 )
 
 // TestDoorRestartsWhileCertbotWaits plays systemd's part: it keeps the listening
@@ -64,4 +70,40 @@ func TestDoorRestartsWhileCertbotWaits(t *testing.T) {
 	}
 	check(t, waiting.Wait())
 	o.verify(o.path("etc/live", o.name, "fullchain.pem"), o.name)
+}
+
+// TestDoorKeepsItsWordAcrossARestart asks about a revocation that is on its way, and then, with no
+// quorum, about an order that was valid.
+func TestDoorKeepsItsWordAcrossARestart(t *testing.T) {
+	t.Parallel()
+	lab := labtest.Start(t, labtest.Options{Scenario: consortium(10 * time.Second)})
+	ctx, door, name := t.Context(), lab.Operator(1), "word.test"
+	a := must(must(acmeclient.Dial(ctx, http.DefaultClient, door.ACME)).Register(ctx, newKey()))
+	o := must(a.NewOrder(ctx, name))
+	token := must(a.Challenge(ctx, o.Authorizations[0], request.DNS01)).Token
+	check(t, lab.Sites.AddRecord(txtRecord(name, request.TXTValue(request.KeyAuthorization(token, must(request.Thumbprint(spki(a.Key))))))))
+	check(t, a.Validate(ctx, o, request.DNS01))
+	check(t, a.Finalize(ctx, o, newKey()))
+	leaf, encode := must(x509.ParseCertificate(must(a.Collect(ctx, o))[0])), base64.RawURLEncoding.EncodeToString
+	must(a.Post(ctx, a.Directory.RevokeCert, map[string]any{"certificate": encode(leaf.Raw)}, nil))
+
+	waiter := &owner{T: t, lab: lab}
+	check(t, door.Stop())
+	check(t, door.Start())
+	waiter.eventually(func() error {
+		info, err := a.Send(ctx, http.MethodGet, a.Directory.RenewalInfo+"/"+encode(leaf.AuthorityKeyId)+"."+encode(leaf.SerialNumber.Bytes()), nil)
+		if err == nil && info.RetryAfter() > 2*lab.Policy.Period {
+			err = fmt.Errorf("the client is asked back after %v", info.RetryAfter())
+		}
+		return err
+	})
+
+	for _, n := range []int{5, 6, 7, 1} {
+		check(t, lab.Operator(n).Stop())
+	}
+	check(t, door.Start())
+	waiter.eventually(func() error { return a.Poll(ctx, o) })
+	if o.Status != "valid" {
+		t.Errorf("with no quorum, the order is %s", o.Status)
+	}
 }

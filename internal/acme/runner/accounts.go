@@ -35,9 +35,10 @@ type Accounts struct {
 	trusted atomic.Bool
 	checked checked
 	// doubted has the questions of Asked, by key and signer, in one minute.
-	doubted   checked
-	doubtedIn atomic.Int64
-	silent    atomic.Uint64 // a policy.Set
+	doubted      checked
+	doubtedIn    atomic.Int64
+	disconnected atomic.Uint64 // a policy.Set, since the last step
+	silent       atomic.Uint64 // a policy.Set
 	// posted has the look-ups of callers that must not wait for the disk.
 	posted queue
 	out    packer // belongs to the loop
@@ -166,6 +167,12 @@ func (a *Accounts) receive(from int, messages []account.Message) {
 	for _, message := range messages {
 		a.machine.Receive(from, message)
 	}
+	a.poke()
+}
+
+// Disconnected is that of [account.Machine]. It waits for no lock.
+func (a *Accounts) Disconnected(peer int) {
+	a.disconnected.Or(uint64(policy.Set(0).With(peer)))
 	a.poke()
 }
 
@@ -314,6 +321,7 @@ func (a *Accounts) step(ctx context.Context, store *accountstore.Store, scrubbed
 	a.mu.Lock()
 	a.machine.Tick(time.Since(a.began))
 	a.machine.Follow(a.Log.Latest().Newest(a.Policy), order.NextBatch(a.Log))
+	a.machine.Disconnected(policy.Set(a.disconnected.Swap(0)))
 	a.machine.Cramped = a.ShortOfDisk != nil && a.ShortOfDisk()
 	a.machine.Large = a.ManyAccounts != nil && a.ManyAccounts()
 	ready := a.machine.Ready()

@@ -15,7 +15,7 @@ func (q *inquiry) checkControl(r *request.Request, index uint64) error {
 	if err != nil {
 		return refuse(request.Malformed, "%v", err)
 	} else if cited == nil {
-		return q.checkWarrant(r, index)
+		return q.checkWarrant(r, r.Revocation.Warrant, index)
 	}
 	var passed []string
 	for _, id := range cited {

@@ -2,9 +2,11 @@ package revoke
 
 import (
 	"crypto/sha256"
+	"maps"
 	"testing"
 
 	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
@@ -69,5 +71,44 @@ func TestListedKeyAsksForNothing(t *testing.T) {
 		r := w.order("site", "fresh", "b.test")
 		r.Method = request.HTTP01
 		w.want(r, "the account's key")
+	})
+}
+
+// A stale copy learns of a key change only by asking.
+type staleRecords struct {
+	records
+	missed records
+	asked  int
+}
+
+func (r *staleRecords) Asked(_, _ string) bool {
+	if r.asked++; r.asked > 1 {
+		maps.Copy(r.records, r.missed)
+	}
+	return r.asked > 1
+}
+
+func TestSignerThatTheCopyLacksIsAskedAbout(t *testing.T) {
+	inWorld(t, func(w *world) {
+		site, index := w.issue("owner", "site", "a.test")
+		missed := records{must(request.Thumbprint(key("owner"))): {Ends: []account.End{{Next: key("heir")}}}}
+		w.Accounts = &staleRecords{records: records{}, missed: missed}
+		if v := w.Screen(w.revocation("heir", site, index)); v.Final {
+			t.Errorf("the front door says %+v", v)
+		}
+		w.Accounts = &staleRecords{records: records{}, missed: missed}
+		w.want(w.revocation("heir", site, index), "")
+	})
+}
+
+func TestEveryCertificateOfAKeyThatIsToBeListedIsPending(t *testing.T) {
+	inWorld(t, func(w *world) {
+		site, index := w.issue("owner", "site", "a.test")
+		_, same := w.issue("owner", "site", "b.test")
+		_, other := w.issue("owner", "other", "c.test")
+		w.want(w.revocation("site", site, index, sha256.Sum256(key("site"))), "")
+		if !w.IsPending(same) || w.IsPending(other) {
+			t.Errorf("with that key: %v; with another: %v", w.IsPending(same), w.IsPending(other))
+		}
 	})
 }

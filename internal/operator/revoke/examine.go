@@ -227,11 +227,11 @@ func (q *inquiry) checkSigner(r *request.Request, orderer []byte, indexes []uint
 // checkAccount checks that a signer may revoke for the account that has, or had, another.
 func (q *inquiry) checkAccount(key, signer []byte, otherwise string) error {
 	theirs, _ := request.Thumbprint(key) // It has been validated.
-	owner, err := account.ByKey(q.Accounts, theirs)
+	signers, bad := request.Thumbprint(signer)
+	owner, err := account.ForSigner(q.Accounts, theirs, signers)
 	if err != nil {
 		return err
 	}
-	signers, bad := request.Thumbprint(signer)
 	if bad != nil || !owner.Had(signers) {
 		return refuse(request.Unauthorized, "%s", otherwise)
 	}
@@ -243,8 +243,7 @@ func (q *inquiry) checkAccount(key, signer []byte, otherwise string) error {
 
 // checkWarrant checks that the signer has shown control of all the names, lately
 // and since the certificate was issued.
-func (q *inquiry) checkWarrant(r *request.Request, index uint64) error {
-	id := r.Revocation.Warrant
+func (q *inquiry) checkWarrant(r *request.Request, id request.ID, index uint64) error {
 	if issued, _ := q.batchOf(index); id.Batch() <= issued || id.Batch()+WarrantLife < r.Batch {
 		return refuse(request.Unauthorized, "the order that shows control of the names is older than the certificate, or than %d batches", WarrantLife)
 	}

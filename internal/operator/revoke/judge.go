@@ -36,7 +36,7 @@ type Options struct {
 	Log      *logstore.Store
 	Names    *nameindex.Index // may be nil
 	Archive  *archive.Archive
-	Accounts account.Records
+	Accounts account.Keeper
 	Orders   order.Storage
 	Board    *Board
 	// Validate gives the verdict on a request's names and account.
@@ -70,7 +70,7 @@ func New(o Options) *Judge {
 // Submit takes any request whose proof has been verified. It never blocks.
 func (j *Judge) Submit(job validate.Job) {
 	if job.Request.Revocation != nil {
-		j.pending.add(job.Request.Revocation.List, j.Log.Policy().OpenBatch(j.Now()))
+		j.Expect(job.Request.Revocation.List, j.Log.Policy().OpenBatch(j.Now()))
 		j.enqueue(task{job.Need, func() error { return j.decide(job) }})
 		return
 	}
@@ -142,12 +142,14 @@ func (j *Judge) ScreenKey(spki []byte) request.Verdict {
 // that is not final means "try later".
 func (j *Judge) Screen(r *request.Request) request.Verdict {
 	verdict, err := j.examine(r)
-	if err != nil {
+	if errors.Is(err, account.ErrAsking) {
+		return request.Verdict{Problem: request.ServerInternal, Detail: err.Error()}
+	} else if err != nil {
 		j.note(err)
 		return request.Verdict{Problem: request.ServerInternal, Detail: "this operator is fetching the certificate's batch"}
 	}
 	if verdict.Yes() { // The client may ask when to renew as soon as it has its receipt.
-		j.pending.add(r.Revocation.List, j.Log.Policy().OpenBatch(j.Now()))
+		j.Expect(r.Revocation.List, j.Log.Policy().OpenBatch(j.Now()))
 	}
 	return verdict
 }
@@ -207,7 +209,7 @@ func (j *Judge) Run(ctx context.Context) error {
 
 // note logs why a verdict has to wait, unless that is in the course of things.
 func (j *Judge) note(err error) {
-	if !errors.Is(err, archive.ErrNotYet) && !errors.Is(err, logstore.ErrNotYet) {
+	if !errors.Is(err, archive.ErrNotYet) && !errors.Is(err, logstore.ErrNotYet) && !errors.Is(err, account.ErrAsking) {
 		j.complaints.Do(func() { j.Logger.Warn("a revocation has to wait for its verdict", "error", err) })
 	}
 }

@@ -56,6 +56,9 @@ func (r records) Record(id string) (account.Record, error) {
 	return record, nil
 }
 
+// Asked has the other operators know no more.
+func (records) Asked(_, _ string) bool { return true }
+
 func must[T any](value T, err error) T {
 	if err != nil {
 		panic(err)
@@ -233,9 +236,14 @@ func TestAWarrantShowsRecentControlOfAllNames(t *testing.T) {
 		w.want(with("heir", before), "older")
 		w.want(with("heir", part), "not shown control")
 		w.want(with("heir", failed), "has no certificate")
-		for range WarrantLife {
+		found := func(signer string) request.ID { return must(w.Warrant(w.revocation(signer, site, index), index)) }
+		for range WarrantLife - 1 {
 			w.next()
 		}
+		if found("heir") != whole.ID(w.Policy) || found("thief") != (request.ID{}) {
+			w.Errorf("the log has the warrants %v and %v", found("heir"), found("thief"))
+		}
+		w.next()
 		w.want(with("heir", whole), "older")
 	})
 }

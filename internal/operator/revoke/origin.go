@@ -2,6 +2,7 @@ package revoke
 
 import (
 	"errors"
+	"iter"
 	"slices"
 	"time"
 
@@ -14,7 +15,7 @@ import (
 	"github.com/lantern-trust/lantern/window"
 )
 
-// maxBundles is how much of a batch is searched for a format 1 entry's twin.
+// maxBundles is how much of a batch is searched for a name.
 const maxBundles = 4
 
 type entry struct{ batch, index uint64 }
@@ -122,19 +123,30 @@ func (q *inquiry) twins(index uint64) (indexes []uint64, _ error) {
 	}
 	batch, _ := q.batchOf(index)
 	for _, n := range []uint64{batch - 1, batch + 1} {
-		head, live := q.window.Batch(n)
-		if !live || q.Names == nil {
-			continue
-		}
-		bundles, _ := q.Names.Bundles(n, head, own.Names[0])
-		for _, number := range bundles[:min(len(bundles), maxBundles)] {
-			start := head.Start + uint64(number)*bundle.Width
-			for at := start; at < min(start+bundle.Width, head.End) && len(indexes) < maxBundles; at++ {
-				if e, err := q.entryAt(at); err == nil && e.KeyHash == own.KeyHash && slices.Equal(e.Names, own.Names) {
-					indexes = append(indexes, at)
-				}
+		for at, e := range q.entriesNear(n, own.Names[0]) {
+			if len(indexes) < maxBundles && e.KeyHash == own.KeyHash && slices.Equal(e.Names, own.Names) {
+				indexes = append(indexes, at)
 			}
 		}
 	}
 	return slices.Sorted(slices.Values(append(indexes, index))), nil
+}
+
+// entriesNear yields, by index, the entries of a live batch's first bundles that may have a name.
+func (q *inquiry) entriesNear(batch uint64, name string) iter.Seq2[uint64, *mtc.Entry] {
+	return func(yield func(uint64, *mtc.Entry) bool) {
+		head, live := q.window.Batch(batch)
+		if !live || q.Names == nil {
+			return
+		}
+		bundles, _ := q.Names.Bundles(batch, head, name)
+		for _, number := range bundles[:min(len(bundles), maxBundles)] {
+			start := head.Start + uint64(number)*bundle.Width
+			for at := start; at < min(start+bundle.Width, head.End); at++ {
+				if e, err := q.entryAt(at); err == nil && !yield(at, e) {
+					return
+				}
+			}
+		}
+	}
 }

@@ -1,37 +1,58 @@
 package revoke
 
 import (
+	"encoding/binary"
 	"sync/atomic"
 
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/revocation"
 )
 
-// pending remembers which entries someone has lately asked to revoke. Anyone can ask, so
-// entries share a fixed number of places, and an answer may be a false yes.
+// pending remembers which entries and keys someone has lately asked to revoke. Anyone can ask, so
+// they share a fixed number of places, and an answer may be a false yes.
 type pending struct {
-	// until has, for each place, how many batches must be published before it is clear.
-	until [1 << 16]atomic.Uint32
+	entries, keys [places]mark
+	anyKey        mark
 }
 
-// add takes a list whose receipt is for the open batch, or for the next.
-func (p *pending) add(list *revocation.List, open uint64) {
-	places, until := uint64(len(p.until)), uint32(open+3)
+const places = 1 << 16
+
+// A mark has how many batches must be published before its place is clear.
+type mark = atomic.Uint32
+
+func (p *pending) ofKey(key mtc.Hash) *mark { return &p.keys[binary.BigEndian.Uint16(key[:])] }
+
+// Expect takes a list whose receipt is for the open batch, or for the next.
+func (j *Judge) Expect(list *revocation.List, open uint64) {
+	p, until := &j.pending, uint32(open+3)
+	for _, key := range list.Keys() {
+		p.ofKey(key).Store(until)
+		p.anyKey.Store(until)
+	}
 	if list.Count() >= places {
-		for i := range p.until {
-			p.until[i].Store(until)
+		for i := range p.entries {
+			p.entries[i].Store(until)
 		}
 		return
 	}
 	for r := range list.Ranges() {
 		for index := r.Start; index < r.End; index++ {
-			p.until[index%places].Store(until)
+			p.entries[index%places].Store(until)
 		}
 	}
 }
 
-// IsPending reports whether one of the next batches may revoke an entry, by a request that
-// this operator has seen.
+// IsPending reports whether one of the next batches may revoke an entry or its key, by a request
+// that this operator has seen.
 func (j *Judge) IsPending(index uint64) bool {
 	latest := j.Log.Latest()
-	return latest != nil && latest.Number+1 < uint64(j.pending.until[index%uint64(len(j.pending.until))].Load())
+	isSet := func(m *mark) bool { return latest != nil && latest.Number+1 < uint64(m.Load()) }
+	if isSet(&j.pending.entries[index%places]) {
+		return true
+	}
+	if !isSet(&j.pending.anyKey) {
+		return false
+	}
+	e, err := (&inquiry{Judge: j, policy: j.Log.Policy(), window: latest.Window}).entryAt(index)
+	return err == nil && isSet(j.pending.ofKey(e.KeyHash))
 }

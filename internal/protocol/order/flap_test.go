@@ -37,3 +37,17 @@ func TestPeerThatKeepsComingBackIsNotAskedEachTime(t *testing.T) {
 		t.Errorf("it was asked %d times", asks)
 	}
 }
+
+func TestDoorThatStoodStillFailsNoChallengeForThat(t *testing.T) {
+	c := newCast()
+	m, o := c.operators[1].machine, c.longOrder(0, 1)
+	m.Place(o)
+	if err := m.Start(order.AuthzID{Order: o.ID}, request.HTTP01); err != nil {
+		t.Fatal(err)
+	}
+	m.Turn(o.ID, "")
+	m.Ready()
+	if m.Tick(c.policy.Start, c.now+10*time.Minute); len(m.Ready().Concluded) > 0 {
+		t.Error("it has decided before it has read the answers")
+	}
+}

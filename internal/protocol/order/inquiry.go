@@ -167,6 +167,13 @@ func (m *Machine) askAgain(operator int) {
 	}
 }
 
+// discount gives the inquiries back a time in which this operator stood still. Answers may lie unread.
+func (m *Machine) discount(stall time.Duration) {
+	for _, in := range m.door.inquiries {
+		in.began += stall
+	}
+}
+
 // hear takes an operator's answer. Its first result stands.
 func (m *Machine) hear(from int, a Answer) {
 	in := m.door.find(a.Authz)

@@ -130,6 +130,9 @@ func New(c Config) *Machine {
 // Tick gives the time, by the operator's clock and since the machine was made.
 // It comes before any other event.
 func (m *Machine) Tick(clock time.Time, uptime time.Duration) {
+	if stall := uptime - m.now - answerGrace; stall > 0 {
+		m.discount(stall)
+	}
 	m.clock, m.now = clock, uptime
 	if m.now-m.reviewed >= reviewEvery {
 		m.followPolicy()

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
@@ -218,4 +219,41 @@ func TestFirstContactsAgreeInEitherOrder(t *testing.T) {
 			t.Errorf("it has %v", r.Contacts)
 		}
 	}
+}
+
+// handOver has a front door offer an account's change to a key.
+func (o operator) handOver(from, to *ordertest.Key) error {
+	o.offer(2, recordOf(from))
+	_, err := o.End(from.Thumbprint, from.ChangeTo(from.Thumbprint, to))
+	return err
+}
+
+func TestDoorHandsAKeyToOneAccount(t *testing.T) {
+	o, key := newOperator(), ordertest.NewKey("new")
+	if first, second := o.handOver(ordertest.NewKey(1), key), o.handOver(ordertest.NewKey(2), key); first != nil || !errors.Is(second, account.ErrTaken) {
+		t.Errorf("it says %v and %v", first, second)
+	}
+	if err := o.handOver(ordertest.NewKey(3), ordertest.NewKey(1)); !errors.Is(err, account.ErrTaken) {
+		t.Errorf("to a key that is an account's it says %v", err)
+	}
+}
+
+// Each door has asked a quorum about the new key before the other's offer came.
+func TestKnownBugTwoDoorsHandAKeyToTwoAccounts(t *testing.T) {
+	o, key, first, second := newOperator(), ordertest.NewKey("new"), ordertest.NewKey(1), ordertest.NewKey(2)
+	o.offer(2, recordOf(first, first.ChangeTo(first.Thumbprint, key)))
+	o.offer(3, recordOf(second, second.ChangeTo(second.Thumbprint, key)))
+	var failure error
+	a, _ := account.ByID(o.store, first.Thumbprint)
+	if b, _ := account.ByID(o.store, second.Thumbprint); a.Allows(key.Thumbprint) == nil && b.Allows(key.Thumbprint) == nil {
+		failure = errors.New("the key acts for both accounts")
+	}
+	knownbug.Shows(t, failure)
+}
+
+// The door has given the account's URL as that of an authorization, which the client gives up.
+func TestKnownBugLyingDoorClosesAnAccount(t *testing.T) {
+	o, k := newOperator(), ordertest.NewKey(1)
+	o.offer(2, recordOf(k, account.End{Signed: k.Sign(account.Path+k.Thumbprint, `{"status":"deactivated"}`)}))
+	knownbug.Shows(t, o.allows(k))
 }

@@ -23,6 +23,9 @@ type copier struct {
 	// complete has the peers whose Endings have been copied to the end since the start.
 	complete  policy.Set
 	recovered bool
+	// missed are the peers whose link has broken since then. They are asked each second.
+	missed    policy.Set
+	missedDue time.Duration
 	// unanswered counts, for each peer, the times that it was due to be asked since it
 	// last answered.
 	unanswered [policy.MaxOperator + 1]int
@@ -66,6 +69,21 @@ func (m *Machine) cursor(s Source) (Cursor, error) {
 		return c, nil
 	}
 	return m.Storage.Cursor(s)
+}
+
+// Disconnected takes the peers whose links have broken, so that their offers may be lost.
+func (m *Machine) Disconnected(peers policy.Set) { m.copier.missed |= peers }
+
+func (m *Machine) pullMissed() {
+	if m.copier.missed &= m.peers(); m.copier.missed == 0 || m.now < m.copier.missedDue {
+		return
+	}
+	m.copier.missedDue = m.now + time.Second
+	for peer := range m.copier.missed.All() {
+		if !m.isSpent(peer, purse(Endings)) {
+			m.pull(Source{peer, Endings})
+		}
+	}
 }
 
 func (m *Machine) pullIfDue() {
@@ -132,5 +150,6 @@ func (m *Machine) takePage(from int, page Page) {
 		m.pull(s)
 	} else if page.Feed == Endings {
 		m.copier.complete = m.copier.complete.With(from)
+		m.copier.missed &^= policy.Set(0).With(from)
 	}
 }

@@ -296,6 +296,7 @@ func (m *Machine) Ready() Ready {
 	clear(m.offers[:])
 	m.answerPulls()
 	m.pullIfDue()
+	m.pullMissed()
 
 	out := m.out
 	for _, id := range slices.Sorted(maps.Keys(m.changed)) {
@@ -303,6 +304,9 @@ func (m *Machine) Ready() Ready {
 	}
 	out.Recovered, out.Wait = m.recovered(), m.copier.due-m.now
 	out.Silent = m.silent()
+	if m.copier.missed != 0 {
+		out.Wait = min(out.Wait, m.copier.missedDue-m.now)
+	}
 	if len(m.rounds) > 0 {
 		out.Wait = min(out.Wait, repeatEvery)
 	}

@@ -1,0 +1,79 @@
+package acme
+
+import (
+	"encoding/base64"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
+	"github.com/lantern-trust/lantern/request"
+)
+
+func TestKnownBugOrderWithFivePassersHasNoSpare(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		w.stop(6)
+		w.stop(7)
+		o := w.ready(a, "a.test")
+		w.start(6)
+		w.start(7)
+		var failure error
+		if w.ok(a.Finalize(w.ctx, o, newKey())); o.Receipt != nil && w.validators(o.Request).Len() == w.policy.Quorum {
+			failure = errors.New("with seven up, its certificate needs the signature of each of five")
+		}
+		knownbug.Shows(w.t, failure)
+	})
+}
+
+func TestKnownBugReplacesIsShownOnlyByTheFrontDoor(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		const theirs = "aYhba4dGQEHhs3uEe6CuLN4ByNQ.AIdlQyE"
+		a, o := w.owner(), new(acmeclient.Order)
+		made := must(a.Post(w.ctx, a.Directory.NewOrder, map[string]any{"identifiers": []identifier{{"dns", "a.test"}}, "replaces": theirs}, o))
+		w.ok(a.Validate(w.ctx, o, request.DNS01))
+		w.ok(a.Finalize(w.ctx, o, newKey()))
+		there := &acmeclient.Order{URL: urlAt(2, made.Header.Get("Location"))}
+		var failure error
+		if w.ok(w.at(2, a).Poll(w.ctx, there)); there.Replaces != theirs {
+			failure = fmt.Errorf("at another door it replaces %q", there.Replaces)
+		}
+		knownbug.Shows(w.t, failure)
+	})
+}
+
+func TestKnownBugCAAKeepsANamesOwnerFromRevoking(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a, heir := w.owner(), w.owner()
+		o := w.finalized(a, "a.test")
+		w.nextBatch()
+		payload := map[string]any{"certificate": base64.RawURLEncoding.EncodeToString(must(a.Collect(w.ctx, o))[0])}
+		w.revoker.verdict = request.Refusal(request.Unauthorized, 0, "not yours")
+		w.sitesShow(w.policy.Members(), request.Refusal(request.CAA, 0, "it allows only another CA"), 0)
+		w.refused(heir.Validate(w.ctx, must(heir.NewOrder(w.ctx, "a.test")), request.DNS01), 400, "caa")
+		err := errorOf(heir.Post(w.ctx, heir.Directory.RevokeCert, payload, nil))
+		if knownbug.Shows(w.t, err); err != nil {
+			w.refused(err, 403, typeUnauthorized, "lantern revoke")
+		}
+	})
+}
+
+func TestKnownBugLargeStandaloneCertificateCannotBeRevoked(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		var names []string
+		for i := range request.MaxNames {
+			names = append(names, fmt.Sprintf("a%049d.test", i))
+		}
+		a := w.owner()
+		o := w.finalized(a, names...)
+		w.nextBatch()
+		must(a.Collect(w.ctx, o))
+		block, _ := pem.Decode(must(a.Post(w.ctx, o.Certificate+pathStandalone, nil, nil)).Body)
+		err := errorOf(a.Post(w.ctx, a.Directory.RevokeCert, map[string]any{"certificate": base64.RawURLEncoding.EncodeToString(block.Bytes)}, nil))
+		if knownbug.Shows(w.t, err); err != nil {
+			w.refused(err, 413, typeMalformed, "compact form")
+		}
+	})
+}
