@@ -213,7 +213,7 @@ func (s *Server) findAccount(c *call, id string) (err error) {
 		return err
 	}
 	// A key that took an account over began none.
-	if r, err := s.record(c, id); err != nil || r.Account != "" && r.Account != id && !r.Local {
+	if r, err := s.record(c, id); err != nil || r.Account != "" && r.Account != id {
 		c.account = account.Account{ID: id, Thumbprint: id}
 		return err
 	}

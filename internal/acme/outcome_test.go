@@ -140,3 +140,18 @@ func TestPollOfAnUnknownOrderIsAnsweredWhileTheDiskFails(t *testing.T) {
 		w.full.Store(false)
 	})
 }
+
+func TestOrderInTheLogIsFoundOnOnePeersWord(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		o := w.finalized(a, "a.test")
+		for n := 1; n <= 6; n++ {
+			w.restartFrom(n, t.TempDir())
+			time.Sleep(2 * time.Minute)
+		}
+		w.refused(a.Poll(w.ctx, o), 404, typeMalformed, "no such order") // Operator 7 may be a liar.
+		w.nextBatch()
+		w.ok(a.Poll(w.ctx, o))
+		must(a.Collect(w.ctx, o))
+	})
+}

@@ -249,39 +249,6 @@ func (s *Orders) endWatches(id mtc.Hash, isOver func(name int) bool) {
 	}
 }
 
-// Doubts reports whether this front door may have forgotten that it finalized an order.
-func (s *Orders) Doubts(o *order.Order) (doubtful bool) {
-	if o.IsFinalized() || len(o.Unsent) > 0 {
-		return false
-	}
-	s.Look(func(*order.Machine) { _, doubtful = s.doubtful[o.ID] })
-	return doubtful
-}
-
-// Seek asks the other operators for a finalized order. The error may be
-// [order.ErrUnknown], [order.ErrUnsure] or [ErrFailing].
-func (s *Orders) Seek(ctx context.Context, id mtc.Hash) (*order.Order, error) {
-	var sought *promise
-	s.with(func(m *order.Machine) {
-		if s.seeks[id] == nil && !s.failing.Load() { // No question leaves while the disk fails.
-			s.seeks[id] = newPromise()
-			m.Seek(id)
-		}
-		sought = s.seeks[id]
-	})
-	if sought == nil {
-		return nil, ErrFailing
-	}
-	ctx, cancel := context.WithTimeout(ctx, order.SeekWithin+time.Second) // The disk may fail, or hang, meanwhile.
-	defer cancel()
-	if err := sought.wait(ctx); errors.Is(err, context.DeadlineExceeded) {
-		return nil, order.ErrUnsure
-	} else if err != nil {
-		return nil, err
-	}
-	return s.Store.Order(id)
-}
-
 func (s *Orders) receive(from int, messages []order.Message) {
 	if s.failing.Load() {
 		return
@@ -324,6 +291,11 @@ func (s *Orders) run(ctx context.Context) {
 		ready := s.step(ctx)
 		if len(ready.Audits) > 0 {
 			audits.Go(func() { s.audit(ctx, ready.Audits) })
+		}
+		for _, sought := range ready.Sought {
+			if len(sought.Claims) > 0 {
+				audits.Go(func() { s.weighClaims(ctx, sought) })
+			}
 		}
 		s.prune()
 		return len(ready.Orders), ready.Wait
@@ -382,11 +354,9 @@ func (s *Orders) settle(ready *order.Ready) (jobs []validate.Job) {
 		s.endWatches(o.ID, func(name int) bool { return !o.IsOwn() || o.Authzs[name].State != order.Processing })
 	}
 	for _, sought := range ready.Sought {
-		if !errors.Is(sought.Err, order.ErrUnsure) {
-			delete(s.doubtful, sought.Order)
+		if len(sought.Claims) == 0 {
+			s.endSeek(sought.Order, sought.Err)
 		}
-		s.seeks[sought.Order].settle(sought.Err)
-		delete(s.seeks, sought.Order)
 	}
 	for _, verdict := range ready.Verdicts {
 		waiting := s.jobs[verdict.Request]

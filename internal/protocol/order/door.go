@@ -1,6 +1,7 @@
 package order
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -143,6 +144,6 @@ func (m *Machine) Acknowledge(id, keyHash mtc.Hash, due uint64, receipt *request
 		return err
 	}
 	o = m.edit(o)
-	o.Receipt, o.Unsent, o.Due = receipt, nil, min(o.Due, due)
+	o.Receipt, o.Unsent, o.Due = cmp.Or(receipt, o.Receipt), nil, min(o.Due, due)
 	return nil
 }

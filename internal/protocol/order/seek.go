@@ -15,7 +15,8 @@ import (
 //
 // A quorum holds an acknowledged order, so f+1 honest operators have judged it and
 // know its key. That many peers must agree before the key is believed, and 2f must
-// deny it before the order is called not finalized.
+// deny it before the order is called not finalized. Disks that are lost in turn can leave
+// fewer that know. One is then enough, if the log has an entry for what it says.
 
 const (
 	// seekSettles is how long a denial may be due to a verdict that is on its way.
@@ -32,6 +33,8 @@ var ErrUnsure = errors.New("this operator cannot tell yet whether the order was 
 type Sought struct {
 	Order mtc.Hash
 	Err   error
+	// Claims are what too few peers have said. One that the log bears out goes to [Machine.Adopt].
+	Claims []Found
 }
 
 type seek struct {
@@ -40,6 +43,7 @@ type seek struct {
 	denied policy.Set
 	claims map[mtc.Hash]policy.Set // by the key's hash
 	heard  policy.Set              // those in claims
+	found  []Found                 // one for each key in claims
 }
 
 // Seek asks the other operators whether an order was finalized. A [Sought] follows.
@@ -82,19 +86,34 @@ func (m *Machine) weigh(from int, f Found) {
 		}
 		return
 	}
+	if s.claims[f.KeyHash] == 0 {
+		s.found = append(s.found, f)
+	}
 	s.heard, s.claims[f.KeyHash] = s.heard.With(from), s.claims[f.KeyHash].With(from)
 	s.denied &^= s.heard
 	if s.claims[f.KeyHash].Len() <= m.Policy.Faults() {
 		return
 	}
-	if o, err := m.orderOrNew(f.Order, f.Terms); err == nil {
-		_ = m.finalize(o, f.KeyHash, o.Batch) // if it has just got another key here, that stands
+	if m.Adopt(f) == nil {
 		m.endSeek(i, nil)
 	}
 }
 
+// Adopt stores an order as finalized, on better evidence than one peer's word.
+func (m *Machine) Adopt(f Found) error {
+	o, err := m.orderOrNew(f.Order, f.Terms)
+	if err == nil {
+		_ = m.finalize(o, f.KeyHash, o.Batch) // if it has just got another key here, that stands
+	}
+	return err
+}
+
 func (m *Machine) endSeek(i int, err error) {
-	m.out.Sought = append(m.out.Sought, Sought{m.seeks[i].order, err})
+	sought := Sought{Order: m.seeks[i].order, Err: err}
+	if err != nil {
+		sought.Claims = m.seeks[i].found
+	}
+	m.out.Sought = append(m.out.Sought, sought)
 	m.seeks = slices.Delete(m.seeks, i, i+1)
 }
 
