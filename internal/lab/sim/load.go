@@ -142,7 +142,8 @@ func (l *life) load() node.Load {
 	if d := r.doors[l.process]; d != nil {
 		return node.Load{Validator: line.Validator{Sound: true, Sockets: sockets}, Arrived: line.Names{Requests: d.arrived}}
 	}
-	return node.Load{Validator: line.Validator{Sound: !l.saysFailing || r.now >= l.failingUntil, Sockets: r.rate}}
+	failing := l.saysFailing && r.now < l.failingUntil
+	return node.Load{Validator: line.Validator{Sound: !failing, Sockets: r.rate}, CannotVisit: failing}
 }
 
 // giveTurns offers a parcel of those for whom the node has found room. Owners give up with the storm.

@@ -13,8 +13,8 @@ const (
 	fullFloor = 1024
 	// crawl, in names a second, is a hundredth of what one core checks.
 	crawl = 32
-	// impairedFloor is all the room that there is while the operator's resolver,
-	// network or disk fails. It is not none, in case only the probes of them do.
+	// impairedFloor is all the room that there is while the operator is not sound. One whose
+	// disk is nearly full keeps it for revocations.
 	impairedFloor = 16
 )
 

@@ -44,7 +44,7 @@ type Heartbeat struct {
 	Enclosed []*Message
 
 	// Challenges is the sender's room for ACME challenges, Fit the names for which it has sockets, and Disk the
-	// bytes that are left of the receiver's share of its disk. DiskFails says that it can store no yes just now.
+	// bytes that are left of the receiver's share of its disk. DiskFails says that it can say yes to no certificate just now.
 	// These are sent only if Long is set, which needs a receiver that ReadsLong.
 	Challenges uint32
 	Fit        line.ByStanding

@@ -19,8 +19,12 @@ const revokingRoom = 16
 // A Load is what a node is told of the validator and the front door.
 type Load struct {
 	line.Validator
-	// DiskFails says that what a yes rests on cannot be stored: its evidence, or its ACME order.
+	// DiskFails says that what a yes rests on cannot be stored or read: its evidence, its ACME order, or its account.
 	DiskFails bool
+	// LacksLists says that no key can be approved, for want of an old revocation list.
+	LacksLists bool
+	// CannotVisit says that no challenge can be checked.
+	CannotVisit bool
 	// Challenges is the room for ACME challenges, which reach the validator without the node.
 	Challenges line.ByDoor
 	// Trying is how many of those have no verdict yet.
@@ -33,6 +37,9 @@ type Load struct {
 	// Rations has the front doors' shares of the disk, and the node charges them. It may be nil.
 	Rations *ration.Ledger
 }
+
+// approvesNoKey reports whether no request for a certificate can have a yes, whatever its method.
+func (l *Load) approvesNoKey() bool { return l.DiskFails || l.LacksLists }
 
 // admission applies the backlog's rule to holds, and to what this front door lets in.
 type admission struct {
@@ -57,7 +64,7 @@ func (a *admission) setLoad(l Load) {
 // needs no room, so its front door must know which of them could give one.
 func (a *admission) able() policy.Set {
 	able := a.peers.up()
-	if a.load.DiskFails {
+	if a.load.approvesNoKey() {
 		able &^= only(a.Self)
 	}
 	for _, p := range a.peers.all {
@@ -72,7 +79,7 @@ func (a *admission) able() policy.Set {
 // so when more are busy they are told of less, and together do not overfill it.
 func (a *admission) roomFor(door int) line.Names {
 	tip := a.lanes.Tip(a.Self, a.lanes.own())
-	if tip != nil && tip.Load.Held >= a.Policy.Capacity || a.load.DiskFails {
+	if tip != nil && tip.Load.Held >= a.Policy.Capacity || a.load.approvesNoKey() || a.load.CannotVisit {
 		return line.Names{}
 	}
 	b, parts := a.checks.backlog, a.Policy.Faults()+1
@@ -150,7 +157,7 @@ func divideUp(a, b int) int { return (a + b - 1) / b }
 // admit reports whether a parcel may be held in the given lane, and if so adds its work
 // to what is expected. That is every name, though the scouts may spare this operator some.
 func (a *admission) admit(p *parcel, lane uint64, expected *ledger) bool {
-	if a.isTooLate(p, lane) || a.load.DiskFails { // A door takes a hold as a sign that a yes can follow.
+	if a.isTooLate(p, lane) || !a.canApprove(p) {
 		return false
 	}
 	b, names := a.checks.backlog, a.checks.uncounted(p)
@@ -163,6 +170,21 @@ func (a *admission) admit(p *parcel, lane uint64, expected *ledger) bool {
 	}
 	expected.add(p.Sender, work{open: int32(names), waiting: int32(names)})
 	return true
+}
+
+// canApprove reports whether a yes can follow a parcel's hold, as its front door will assume.
+func (a *admission) canApprove(p *parcel) bool {
+	return !a.load.DiskFails && (!a.load.LacksLists || !p.Lasting.Issues) && (!a.load.CannotVisit || !a.needsVisits(p))
+}
+
+// needsVisits reports whether this operator has yet to pass some challenge of a parcel.
+func (a *admission) needsVisits(p *parcel) bool {
+	for i, slot := range p.Slots {
+		if c := a.checks.at(slot); c != nil && c.visits() || a.checks.lacksCheck(slot) && p.weight(i) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // isTooLate reports whether some request of a parcel has under half a period left. A

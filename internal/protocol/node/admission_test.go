@@ -342,3 +342,39 @@ func TestAnOperatorThatCanStoreNoYesIsNotCountedOn(t *testing.T) {
 		t.Errorf("it holds %d, and tells of room for %v", held, s.admission.roomFor(2))
 	}
 }
+
+func TestAnOperatorHoldsOnlyWhatItCanApprove(t *testing.T) {
+	for name, c := range map[string]struct {
+		fault                        Load
+		challenge, order, revocation bool // is held
+	}{
+		"none":     {challenge: true, order: true, revocation: true},
+		"resolver": {fault: Load{CannotVisit: true}, order: true, revocation: true},
+		"lists":    {fault: Load{LacksLists: true}, revocation: true},
+		"disk":     {fault: Load{DiskFails: true}},
+	} {
+		s := busyStage(t, 20)
+		c.fault.Validator, c.fault.Challenges = s.admission.load.Validator, line.ByDoor{2: 9}
+		s.SetLoad(c.fault)
+		holds := func(change func(*parcel)) bool {
+			p := s.scouted(1)
+			change(p)
+			_, held := s.hold(1, func() *parcel { return p })
+			return held > 0
+		}
+		unvisited := func(p *parcel) { p.requests[0].Method = request.ACME }
+		challenge, order := holds(func(*parcel) {}), holds(unvisited)
+		begun := holds(func(p *parcel) {
+			s.checks.addHolders(p, only(2)|only(3)|only(4))
+			s.checks.examine()
+		})
+		revocation := holds(func(p *parcel) { unvisited(p); p.Lasting.Issues = false })
+		if challenge != c.challenge || begun != c.challenge || order != c.order || revocation != c.revocation {
+			t.Errorf("%s: it holds a challenge: %t, one that others hold: %t, an order: %t, a revocation: %t", name, challenge, begun, order, revocation)
+		}
+		room, counted := s.admission.roomFor(2), !s.gossip.heartbeatFor(s.peers.find(2)).DiskFails
+		if (room != line.Names{}) != c.challenge || counted != c.order {
+			t.Errorf("%s: it tells of room for %v, and lets doors count on its passes: %t", name, room, counted)
+		}
+	}
+}

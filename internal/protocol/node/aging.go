@@ -42,8 +42,11 @@ type yeses struct {
 	since uint64 // the first batch whose keys these may rest on: see checks.disown
 }
 
+// ancient is the oldest date that a record can have: zero stands for none.
+const ancient = 1
+
 func (y *yeses) add(id request.ID, date int64) {
-	y.ids, y.dates = append(y.ids, id), append(y.dates, date)
+	y.ids, y.dates = append(y.ids, id), append(y.dates, max(date, ancient))
 }
 
 // front moves to the front of the queue the yeses for one record, and returns
@@ -78,7 +81,6 @@ func (y *yeses) noteSaid(link *lane.Link) {
 // a disk or at a change of keys, the check may be of any age. The yes then counts for
 // nothing, and [aging] has CAA checked again unless a dated one still counts.
 func (y *yeses) repeat(id request.ID, slot lane.Slot) {
-	const ancient = 1
 	date := int64(ancient)
 	if int(slot) < len(y.said) {
 		date = max(date, y.said[slot])

@@ -44,3 +44,25 @@ func TestAYesTakesNoDateFromItsSlotsLastRequest(t *testing.T) {
 		t.Errorf("said again with the dates %d; want %d, and one that is too old", dates, date)
 	}
 }
+
+// A machine with a flat battery starts in 1970, and a check is dated a minute back.
+func TestAYesFromBefore1970IsTooOldForAll(t *testing.T) {
+	s := busyStage(t, 20)
+	checks, _ := s.hold(1, func() *parcel { return s.scouted(1) })
+	s.Verdict(checks[0], request.Verdict{Checked: -50})
+	s.writer.flush()
+	peer := newStage(t, policy.Policy{Period: time.Minute})
+	record := s.parse(s.takeReady().Sends[0].Raw).Body.(*lane.Record)
+	peer.lanes.Write(record)
+	if own, theirs := s.lanes.Tip(1, 0).Checked, peer.lanes.Tip(1, 0).Checked; own != theirs || own >= s.horizon() {
+		t.Errorf("its author reads the date %d, and a peer %d", own, theirs)
+	}
+}
+
+func TestARecordThatPeersWouldRefuseIsNeverStored(t *testing.T) {
+	s := busyStage(t, 20)
+	s.checks.no = []lane.Refusal{{Verdict: request.Verdict{Problem: request.DNS, Detail: "\n"}}}
+	if ready := s.Advance(); ready.Err == nil || len(ready.Writes) > 0 {
+		t.Errorf("it writes %d messages, and its error is %v", len(ready.Writes), ready.Err)
+	}
+}

@@ -153,7 +153,7 @@ func (g *gossip) heartbeatFor(p *remote) *message.Heartbeat {
 	s := &message.Heartbeat{
 		Stamp: message.Stamp{Boot: g.Boot, Serial: g.peers.serial}, Echo: p.heartbeat.Stamp, Clock: g.clock, Lag: p.lag,
 		Recovering: g.peers.recovering() || !g.serves(g.signer.next()), Published: g.signer.publishedCount(), Height: g.signer.next(),
-		Amendments: g.amender.chain.Len(), DiskFails: g.admission.load.DiskFails,
+		Amendments: g.amender.chain.Len(), DiskFails: g.admission.load.approvesNoKey(),
 	}
 	room := g.admission.roomFor(p.number)
 	s.SetRoom(room.Requests)

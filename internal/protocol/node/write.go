@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
@@ -81,6 +82,13 @@ func (w *writer) writeRecord() bool {
 	w.checks.no = w.checks.no[len(c.No):]
 
 	raw := message.Join(message.Record, c.Sign(inForce, func(head []byte) []byte { return w.signMessage(c.Batch, head) }))
+	// The tally must read here what it reads at the peers, and after a restart.
+	m, err := message.Parse(w.newest, raw)
+	if err != nil {
+		w.fail(fmt.Errorf("this operator's own record: %w", err))
+		return false
+	}
+	c = m.Body.(*lane.Record)
 	w.store(c.Batch, c.Name, raw)
 	w.send(w.others(), raw)
 	w.intake.countHolds(&c.Head)
