@@ -21,11 +21,11 @@ type auditor struct {
 	proposed uint64 // how many batches have had a proposal
 	audited  uint64 // how many outcome lists have been checked
 
-	said     map[statement][]byte
-	holders  map[hold]policy.Set
-	last     []byte // the last message audited, since a broadcast repeats it
-	lastAt   moment
-	impaired [maxOperators + 1]time.Duration // until when each operator may have been unable to validate
+	said    map[statement][]byte
+	holders map[hold]policy.Set
+	last    []byte // the last message audited, since a broadcast repeats it
+	lastAt  moment
+	alibi
 }
 
 // A batch is what has been signed and published under one number.
@@ -60,11 +60,6 @@ func (a *auditor) batch(number uint64) *batch {
 		a.batches[number] = &batch{bundles: map[mtc.Hash][]bundle.Bundle{}}
 	}
 	return a.batches[number]
-}
-
-// impair notes that for a while, a process may fail to validate a request in time.
-func (r *run) impair(p *process, d time.Duration) {
-	r.impaired[p.number] = max(r.impaired[p.number], r.now+d)
 }
 
 // sound reports whether a process is honest, and has all that it wrote for a batch.

@@ -146,7 +146,10 @@ func (r *run) planFaults() {
 	}
 }
 
-func (p *process) pause(d time.Duration) { p.pausedUntil = max(p.pausedUntil, p.run.now+d) }
+func (p *process) pause(d time.Duration) {
+	p.pausedUntil = max(p.pausedUntil, p.run.now+d)
+	p.run.miss(p, d)
+}
 
 // each strikes several operators at once.
 func (r *run) each(victims policy.Set, strike func(*process, time.Duration), d time.Duration) {

@@ -60,6 +60,7 @@ func (r *run) afflict(t *trouble, d time.Duration) {
 	}
 	r.tracef("trouble for %v: %v", d, *t)
 	r.troubles = append(r.troubles, t)
+	r.noteTrouble(t, d)
 	r.after(d, func() { r.troubles = slices.DeleteFunc(r.troubles, func(u *trouble) bool { return u == t }) })
 }
 

@@ -121,22 +121,6 @@ func (r *run) auditFate(s *site, list *tally.List, o tally.Outcome) {
 	}
 }
 
-// excuses reports whether a good request may be rejected by a cut. No crash,
-// pause or partition is an excuse by itself: one of the reporters must have been
-// a liar, forgetful, or unable to validate. Without other faults not even liars are.
-func (r *run) excuses(s *site, list *tally.List) bool {
-	if r.calm || s == r.probe || s.made > r.storm {
-		return false
-	}
-	for _, p := range r.processes {
-		if list.Reporters.Has(p.number) && (!p.honest() || p.forgetful || r.impaired[p.number] > s.made) {
-			r.Counts["good requests rejected with an excuse"]++
-			return true
-		}
-	}
-	return false
-}
-
 // auditEntries checks that the signed head and the bundles that would be served
 // both have exactly the given entries.
 func (r *run) auditEntries(b *batch, entries map[uint64][]byte) {

@@ -154,6 +154,7 @@ func (p *process) stop(down time.Duration) {
 		p.life = nil
 		r.hangUp(p)
 	}
+	r.miss(p, down)
 	r.after(down, p.start)
 }
 

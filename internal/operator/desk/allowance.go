@@ -98,10 +98,10 @@ func (d *Desk) claimOf(o line.Owner, r *request.Request) (c ration.Claim, count 
 // checkAllowance refuses what a payer cannot afford in the open batch. It needs mu.
 func (d *Desk) checkAllowance(c ration.Claim, count int) error {
 	a, p, now := &d.allowance, d.operator.Newest(), d.now()
-	if open := p.OpenBatch(now); a.bytes == nil || open > a.batch {
+	if open := p.OpenBatch(now); a.bytes == nil || open != a.batch { // The clock may have been ahead.
 		a.batch, a.requests, a.bytes, a.keys = open, map[string]int{}, map[purse]int{}, 0
 		a.given = ration.NewGiven(a.domain)
-		maps.DeleteFunc(a.reserved, func(_ string, r reserved) bool { return r.since+keysRemembered <= open })
+		maps.DeleteFunc(a.reserved, func(_ string, r reserved) bool { return r.since+keysRemembered <= open || r.since > open+1 })
 	}
 	if reason, ofDisk := a.refusal(c, count, int(p.At(a.batch).Capacity), p.Close(a.batch).Sub(now).Seconds()/p.Period.Seconds()); reason != "" {
 		again := p.Opening(a.batch).Add(min(newsTime, p.Period/2))
