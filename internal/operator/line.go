@@ -22,12 +22,22 @@ func (o *Operator) openDesk() {
 
 // load is what the node is told before each step.
 func (o *Operator) load() node.Load {
-	l := node.Load{Rations: o.rations, Visits: o.validator.Visits(), DiskFails: o.validator.DiskFails() || o.acme.Orders.DiskFails(), Validator: line.Validator{
-		Sound: o.isSound(), Queued: o.validator.Queued(), Sockets: o.validator.Sockets(),
-	}}
+	l := node.Load{
+		Validator: line.Validator{Sound: o.isSound(), Queued: o.validator.Queued(), Sockets: o.validator.Sockets()},
+		DiskFails: o.validator.DiskFails() || o.acme.Orders.DiskFails() || o.acme.Accounts.Unreadable(),
+		LacksLists: o.lacksLists(), CannotVisit: !o.validator.Sound(),
+		Rations: o.rations, Visits: o.validator.Visits(),
+	}
 	l.Trying = o.desk.Trying()
 	l.Challenges, l.Arrived = o.desk.Load(l.Validator)
 	return l
+}
+
+// lacksLists reports whether every yes to a key has to wait for an old revocation list.
+// The newest is not needed, since the tally reads it.
+func (o *Operator) lacksLists() bool {
+	s, err := o.ready()
+	return err == nil && o.store.ListsHeld()+1 < s.view.Load().Windows
 }
 
 // isSound reports whether the operator can take on work. A disk that is nearly full is

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"bytes"
 	"context"
 	"os"
 	"path/filepath"
@@ -20,7 +21,7 @@ import (
 // rationsFile has the ledger. If it is lost, each front door can have one more burst.
 const rationsFile = "rations"
 
-const spacePause, savePause = time.Second, 10 * time.Minute
+const spacePause = time.Second
 
 func (o *Operator) openRations(with Parts) {
 	if with.Space == nil {
@@ -52,13 +53,16 @@ func (o *Operator) shareDisk() {
 
 // keepRations keeps the shares up to date, and the ledger on disk, until ctx ends.
 func (o *Operator) keepRations(ctx context.Context) error {
+	var saved []byte
 	save := func() {
 		// A ledger that cannot be written stands in memory, and the failing disk is reported elsewhere.
-		_ = disk.Disk(nil).Replace(filepath.Join(o.config.Data, rationsFile), o.config.Data, 0o600, o.rations.Marshal())
+		if now := o.rations.Marshal(); !bytes.Equal(now, saved) && disk.Disk(nil).Replace(filepath.Join(o.config.Data, rationsFile), o.config.Data, 0o600, now) == nil {
+			saved = now
+		}
 	}
 	defer save()
 	warnings := rate.Sometimes{Interval: o.policy.Period}
-	for saved := time.Now(); pace.For(ctx, spacePause); {
+	for pace.For(ctx, spacePause) {
 		o.shareDisk()
 		var spent []int
 		for door := range o.Newest().Members().All() {
@@ -71,10 +75,7 @@ func (o *Operator) keepRations(ctx context.Context) error {
 				o.log.Warn("front doors have used their shares of this disk for the batch", "operators", spent)
 			})
 		}
-		if time.Since(saved) >= savePause {
-			save()
-			saved = time.Now()
-		}
+		save()
 	}
 	return nil
 }

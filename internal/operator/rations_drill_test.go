@@ -3,6 +3,7 @@
 package operator_test
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/client"
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/lab/labtest"
 	"github.com/lantern-trust/lantern/internal/operator/issuertest"
 	"github.com/lantern-trust/lantern/internal/protocol/ration"
@@ -72,5 +74,20 @@ func TestADoorThatHasHadItsShareOfThreeDisksOnlyRevokes(t *testing.T) {
 	must(t, c.Wait(t.Context(), revocation)[0].Err)
 	if log := lab.Operator(5).LogTail(200); !strings.Contains(log, "have used their shares") {
 		t.Errorf("the operator does not say so: %s", log)
+	}
+}
+
+func TestAKillForgetsNoDoorsBurst(t *testing.T) {
+	t.Parallel()
+	lab := labtest.Start(t, labtest.Options{Scenario: "consortium = { operators = 4, period = '1h', cores = 1 }"})
+	submit(t, lab, true, "a.test")
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	pace.Poll(ctx, 100*time.Millisecond, func() bool {
+		saved, _ := os.ReadFile(filepath.Join(lab.Operator(2).Data, "rations"))
+		return ration.Open(saved).Spent(1) > 0
+	})
+	if ctx.Err() != nil {
+		t.Error("a minute later, the charge is still only in memory")
 	}
 }

@@ -194,3 +194,19 @@ func TestTheLastBatchsSharesSendNobodyAwayForAnother(t *testing.T) {
 		}
 	})
 }
+
+func TestAllowancesAreRenewedAfterAClockThatWasAhead(t *testing.T) {
+	inOffice(t, 25, func(o *office) {
+		sendAt := func(batch uint64) int {
+			o.mu.Lock()
+			o.now = func() time.Time { return o.policy.Opening(batch) }
+			o.mu.Unlock()
+			return o.send("source", sized(91, 0), 20)
+		}
+		for _, batch := range []uint64{24, 0, 1} {
+			if taken := sendAt(batch); taken != 20 {
+				t.Errorf("in batch %d it takes %d of 20", batch, taken)
+			}
+		}
+	})
+}
