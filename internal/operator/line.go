@@ -23,8 +23,8 @@ func (o *Operator) openDesk() {
 // load is what the node is told before each step.
 func (o *Operator) load() node.Load {
 	l := node.Load{
-		Validator: line.Validator{Sound: o.isSound(), Queued: o.validator.Queued(), Sockets: o.validator.Sockets()},
-		DiskFails: o.validator.DiskFails() || o.acme.Orders.DiskFails() || o.acme.Accounts.Unreadable(),
+		Validator:  line.Validator{Sound: o.isSound(), Queued: o.validator.Queued(), Sockets: o.validator.Sockets()},
+		DiskFails:  o.validator.DiskFails() || o.acme.Orders.DiskFails() || o.acme.Accounts.Unreadable(),
 		LacksLists: o.lacksLists(), CannotVisit: !o.validator.Sound(),
 		Rations: o.rations, Visits: o.validator.Visits(),
 	}

@@ -106,7 +106,7 @@ func (l *lookup) find(ctx context.Context, left []int) (_ []int, barrier uint64,
 	if len(left) == 0 || err != nil {
 		return left, 0, err
 	}
-	pending := make(map[int]tally.Outcome, len(left))
+	pending, served := make(map[int]tally.Outcome, len(left)), l.store.Latest()
 	err = l.ask(func(n *node.Node) {
 		history, barrier = n.Summary().Outcomes, n.Barrier()
 		for _, i := range left {
@@ -118,10 +118,14 @@ func (l *lookup) find(ctx context.Context, left []int) (_ []int, barrier uint64,
 	if err != nil {
 		return left, 0, err
 	}
+	// The log also follows the peers' public ports, so it can pass a node that is cut off.
+	behind := served != nil && (history.Last() == nil || history.Last().Batch < served.Number)
 	left, err = l.inTurns(ctx, left, func(i int) bool {
 		o, isPending := pending[i]
 		switch {
 		case l.findSettled(history, i):
+		case isPending && behind:
+			l.findings[i].err = errCatchingUp()
 		case isPending:
 			l.findings[i].pending = &o
 		default:

@@ -159,7 +159,7 @@ func (cs *checks) examine() {
 		cs.promote(p)
 		switch {
 		case p.proofs == proving:
-		case !slices.ContainsFunc(p.Slots, func(slot lane.Slot) bool { return cs.needsCheck(p, slot) }), !cs.lanes.payToCheck(p):
+		case !slices.ContainsFunc(p.Slots, func(slot lane.Slot) bool { return cs.needsCheck(p, slot) }):
 			p.wanted, p.requests = false, nil
 		case p.proofs == unproven || p.requests == nil:
 			cs.prove(p)
@@ -181,9 +181,15 @@ func (cs *checks) promote(p *parcel) {
 	}
 }
 
-// needsCheck leaves out what nobody honest is known to hold, unless a cut has had it.
+// needsCheck leaves out what nobody honest is known to hold, unless a cut has had it and it is paid for.
 func (cs *checks) needsCheck(p *parcel, slot lane.Slot) bool {
-	return cs.lacksCheck(slot) && (cs.lanes.vouched(p) || cs.lanes.IsTallied(slot))
+	return cs.lacksCheck(slot) && (cs.isVouched(p, slot) || cs.lanes.IsTallied(slot) && cs.lanes.payToCheck(p))
+}
+
+// isVouched reports whether an honest operator holds a request or has passed it. A stranded entry
+// shows that long after the lanes that held it are gone, but says nothing of the rest of its parcel.
+func (cs *checks) isVouched(p *parcel, slot lane.Slot) bool {
+	return cs.lanes.vouched(p) || cs.carry.open[slot].included
 }
 
 func (cs *checks) lacksCheck(slot lane.Slot) bool {
@@ -244,7 +250,7 @@ func (cs *checks) begin(p *parcel) {
 		}
 		c := &Check{
 			ID: p.IDs[i], Request: detach(r), Batch: max(p.Batch, next), Reserve: last, CAAOnly: cs.yes.expired[p.IDs[i]],
-			slot: slot, sender: uint8(p.Sender), names: p.weight(i), vouched: cs.lanes.vouched(p),
+			slot: slot, sender: uint8(p.Sender), names: p.weight(i), vouched: cs.isVouched(p, slot),
 		}
 		if cs.lanes.IsTallied(slot) {
 			c.Batch = next - 1
@@ -349,10 +355,10 @@ func (cs *checks) resume(open []reopened) {
 	cs.reviewAll()
 }
 
-// wantAll looks again for work in every parcel that an honest operator holds.
+// wantAll looks again for work in every parcel that has a request which is vouched for.
 func (cs *checks) wantAll() {
 	for _, c := range cs.lanes.Parcels() {
-		if p := cs.lanes.parcels[c.Name]; cs.lanes.vouched(p) {
+		if p := cs.lanes.parcels[c.Name]; slices.ContainsFunc(p.Slots, func(slot lane.Slot) bool { return cs.isVouched(p, slot) }) {
 			cs.want(p)
 		}
 	}

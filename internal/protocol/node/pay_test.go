@@ -98,6 +98,23 @@ func TestWhatOnlyLiarsHoldHasASmallShareOfItsOwn(t *testing.T) {
 	}
 }
 
+// After a restart, nothing shows who held a parcel of some batches ago. The last list may name another copy.
+func TestAStrandedEntryIsValidatedForNothingButNotItsNeighbour(t *testing.T) {
+	s, l := rationedStage(t)
+	spend(l, ration.Nobody)
+	p := s.scouted(2)
+	tallied := make(lane.SlotSet, p.Slots[1]/64+1)
+	tallied.Add(p.Slots[0])
+	tallied.Add(p.Slots[1])
+	s.lanes.MarkTallied(tallied)
+	s.carry.open = map[lane.Slot]lastOutcome{p.Slots[0]: {included: true}, p.Slots[1]: {}}
+	s.checks.wantAll()
+	s.checks.examine()
+	if checks := s.takeReady().Checks; len(checks) != 1 || checks[0].ID != p.IDs[0] || checks[0].Need() != Urgent {
+		t.Errorf("it begins %d checks; want one that is urgent, of the entry", len(checks))
+	}
+}
+
 func TestADoorSharesOutWhatAQuorumHasLeft(t *testing.T) {
 	s, _ := rationedStage(t)
 	for peer, left := range map[int]int64{2: 10, 3: 20, 4: 30, 6: -1 << 60, liar: -1 << 60} {
