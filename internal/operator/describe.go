@@ -93,8 +93,12 @@ func (d *describer) settled(r *request.Request, results []archive.Result, open b
 		return revoked(s, r, first), nil
 	}
 	pruned := false
-	for _, o := range results {
-		switch err := d.addEntry(s, o, r.Key); {
+	// A signature on a later window makes an entry verify, but gives it no standalone form.
+	preferred := slices.IndexFunc(results, func(o archive.Result) bool {
+		return (o.Yes & d.store.WindowSigners(o.Batch)).Len() >= d.policy.Quorum
+	})
+	for i, o := range results {
+		switch err := d.addEntry(s, o, r.Key, i >= preferred); {
 		case errors.Is(err, logstore.ErrPruned):
 			pruned = true
 		case err != nil:
@@ -115,8 +119,8 @@ func (d *describer) settled(r *request.Request, results []archive.Result, open b
 }
 
 // addEntry adds an entry to a status, with its certificate if that is the first
-// to be usable.
-func (d *describer) addEntry(s *api.Status, o archive.Result, key []byte) error {
+// to be usable of those that are eligible.
+func (d *describer) addEntry(s *api.Status, o archive.Result, key []byte, eligible bool) error {
 	w, err := d.store.Window(o.Batch)
 	if err != nil {
 		return err
@@ -124,7 +128,7 @@ func (d *describer) addEntry(s *api.Status, o archive.Result, key []byte) error 
 	head, _ := w.Batch(o.Batch)
 	index, signers := head.Start+o.Entry, d.store.Signers(o.Batch)|w.Signers()
 	s.Entries = append(s.Entries, api.Entry{Batch: o.Batch, Index: index, Validators: o.Yes})
-	if s.Certificate != nil {
+	if s.Certificate != nil || !eligible {
 		return nil
 	}
 	if (o.Yes & signers).Len() < d.policy.Quorum {

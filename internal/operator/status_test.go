@@ -9,9 +9,13 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
+	"github.com/lantern-trust/lantern/internal/operator/archive"
 	"github.com/lantern-trust/lantern/internal/protocol/lane/lanetest"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/node"
+	"github.com/lantern-trust/lantern/internal/protocol/tally"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -38,5 +42,25 @@ func TestNothingIsPendingAtANodeThatTheLogHasPassed(t *testing.T) {
 	log.Append(1, p.Members())
 	if f := find(); !errors.As(f.err, new(*api.RetryError)) {
 		t.Errorf("once the log serves its batch: %+v", f)
+	}
+}
+
+// Operator 7 skips the first entry's window, and signs the next.
+func TestTheCertificateIsOfAnEntryWithAStandaloneForm(t *testing.T) {
+	log := logtest.New(t)
+	p := log.Author.Policy
+	seventh := policy.Set(0).With(7)
+	log.Append(1, p.Members()&^seventh)
+	log.Append(1, p.Members())
+	entry := func(batch uint64, yes policy.Set) archive.Result {
+		return archive.Result{Batch: batch, Outcome: tally.Outcome{State: tally.Included, Finding: tally.Finding{Yes: yes}}}
+	}
+	d := describer{session: &session{Operator: &Operator{store: log.Store, policy: p}}}
+	results := []archive.Result{entry(0, seventh.With(1).With(2).With(3).With(4)), entry(1, p.Members())}
+	for entries, want := range map[int]uint64{1: 0, 2: 1} {
+		s, err := d.settled(&request.Request{Key: log.Author.Site(want, 0).Key}, results[:entries], false)
+		logtest.Must(t, err)
+		_, err = mtc.ParseCertificate(s.Certificate)
+		logtest.Must(t, err)
 	}
 }

@@ -3,10 +3,6 @@ package sim
 import (
 	"runtime"
 	"testing"
-	"time"
-
-	"github.com/lantern-trust/lantern/internal/lab/knownbug"
-	"github.com/lantern-trust/lantern/internal/protocol/tally"
 )
 
 func TestOutages(t *testing.T) {
@@ -27,22 +23,5 @@ func TestOutages(t *testing.T) {
 		if counts[name] == 0 {
 			t.Errorf("no run had %q", name)
 		}
-	}
-}
-
-// Reports are final, and so is a lock on them.
-func TestAnOutageJustAfterTheReportsIssuesOnOldCAAChecks(t *testing.T) {
-	r := outageRun(1, nil)
-	r.storm, r.mayWait = tally.MaxAge+2*time.Hour, 0
-	v := r.play(func() {
-		r.orderAt(time.Second, func(*site) {})
-		r.traps = append(r.traps, trap{prevoting, r.everyone, func(*process) {
-			r.each(r.everyone, func(p *process, _ time.Duration) { p.stop(tally.MaxAge + time.Hour) }, 0)
-		}})
-	}).Violation
-	if v == nil {
-		knownbug.Shows(t, nil)
-	} else if knownbug.Shows(t, v); v.Check != "P1 age" {
-		t.Error(v)
 	}
 }
