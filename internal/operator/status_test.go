@@ -58,6 +58,7 @@ func TestTheCertificateIsOfAnEntryWithAStandaloneForm(t *testing.T) {
 	d := describer{session: &session{Operator: &Operator{store: log.Store, policy: p}}}
 	results := []archive.Result{entry(0, seventh.With(1).With(2).With(3).With(4)), entry(1, p.Members())}
 	for entries, want := range map[int]uint64{1: 0, 2: 1} {
+		// Each entry has its own key here, so only the wanted one can make a certificate.
 		s, err := d.settled(&request.Request{Key: log.Author.Site(want, 0).Key}, results[:entries], false)
 		logtest.Must(t, err)
 		_, err = mtc.ParseCertificate(s.Certificate)
