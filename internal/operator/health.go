@@ -70,6 +70,9 @@ func (o *Operator) currentHealth() api.Health {
 		health.Failing = "resolver or network"
 	} else if !o.validator.Sound() || o.space.Full() { // no yes leaves until its observation is stored
 		health.Failing = "disk"
+	} else if o.lacksLists() {
+		health.Failing = "copy of the log"
+		health.Problems = append(health.Problems, "it says yes to no key until it has every old revocation list, which it fetches from its peers' public URLs")
 	} else if err := o.acme.Accounts.Problem(); err != nil && health.Active().Len() >= o.policy.Quorum && !health.Recovering {
 		// Otherwise the accounts only share the fault that the operator has anyway.
 		health.Failing, health.Problems = "account service", append(health.Problems, err.Error())
