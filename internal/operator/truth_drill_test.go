@@ -71,6 +71,10 @@ func TestOperatorThatCannotDoItsPartIsNotHealthy(t *testing.T) {
 	observations := filepath.Join(lab.Operator(2).Data, "observations")
 	must(t, os.RemoveAll(observations))
 	must(t, os.WriteFile(observations, nil, 0o600)) // no yes can be stored
+	for i := range 8 { // so that operator 2 comes to check one
+		submit(t, lab, true, fmt.Sprintf("site%d.test", i))
+	}
+	awaitAnswer(t, lab.Operator(2).URL+api.PathHealth, http.StatusServiceUnavailable, "its own disk is failing")
 	for _, n := range []*cluster.Node{lab.Operator(3), lab.Operator(4)} {
 		accounts := filepath.Join(n.Data, "acme", "accounts.db")
 		must(t, n.Stop())
@@ -79,10 +83,6 @@ func TestOperatorThatCannotDoItsPartIsNotHealthy(t *testing.T) {
 		must(t, n.Start())
 		awaitAnswer(t, n.URL+api.PathHealth, http.StatusServiceUnavailable, "its own account service is failing")
 	}
-	for i := range 8 { // so that operator 2 comes to check one
-		submit(t, lab, true, fmt.Sprintf("site%d.test", i))
-	}
-	awaitAnswer(t, lab.Operator(2).URL+api.PathHealth, http.StatusServiceUnavailable, "its own disk is failing")
 	awaitAnswer(t, lab.Operator(1).URL, http.StatusOK, "Operators 2, 3, 4 are failing")
 	if out, err := exec.Command(lab.Lantern, "status", "--policy", lab.PolicyPath).CombinedOutput(); err == nil {
 		t.Errorf("lantern status finds nothing wrong:\n%s", out)
