@@ -8,4 +8,4 @@
 
 **Still open.** The profile, when every source that it is given hides signatures. Marking nothing would accept entries that lack a quorum, so it fails closed. One honest source cures it.
 
-**Tests.** `TestASignatureShownToTheAuditorAloneBlamesNobody`. **Cost.** A mirror that withholds a signature which only two references have is `ok`.
+**Tests.** `TestASignatureShownToTheAuditorAloneBlamesNobody`; `TestKnownBugTheOnlySourceCanHideSignatures` is expected to fail. **Cost.** A mirror that withholds a signature which only two references have is `ok`.

@@ -8,8 +8,10 @@
 
 **Still open.** For a key that its owner lists, readers that see only entries, which have a key's hash, cannot tell: the Chromium profile, `lantern watch`, and the status page's look-up by name.
 
-**Tests.** `TestAListedKeyStandsForItsNegatedPoint`, `TestADecisionListsAKeysNegatedPoint`.
+**Tests.** `TestAListedKeyStandsForItsNegatedPoint`, `TestADecisionListsAKeysNegatedPoint`; `TestKnownBugTheProfileMissesANegatedKey` is expected to fail.
 
 **Cost.** While any key is listed, one more parse and hash for each verification. A decision holds half as many elliptic keys.
+
+**Failed at first.** `x509` returns a typed nil for a point off its curve, which crashed the first version. `FuzzNegated` has that case.
 
 **Not taken.** Both hashes in an owner's list: released operators cannot parse it, and could not complete a lane that held one.

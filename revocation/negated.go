@@ -11,7 +11,10 @@ import (
 // Negated returns the DER SubjectPublicKeyInfo of an elliptic key's negated point, or nil
 // for another kind. The same private key opens both, so a listed key stands for both.
 func Negated(spki []byte) []byte {
-	key, _ := x509.ParsePKIXPublicKey(spki) // nil if it fails
+	key, err := x509.ParsePKIXPublicKey(spki)
+	if err != nil {
+		return nil
+	}
 	switch key := key.(type) {
 	case *ecdsa.PublicKey:
 		curve, twin := key.Params(), bytes.Clone(spki)
