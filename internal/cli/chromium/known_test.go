@@ -1,9 +1,11 @@
 package chromium
 
 import (
+	"crypto/elliptic"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math/big"
 	"testing"
 	"time"
 
@@ -35,9 +37,12 @@ func TestKnownBugTheOnlySourceCanHideSignatures(t *testing.T) {
 
 func TestKnownBugTheProfileMissesANegatedKey(t *testing.T) {
 	l := logtest.New(t, 600)
+	const p256Size = 91
 	var listed []mtc.Hash
 	for i := range 600 {
-		if twin := revocation.Negated(l.Author.Site(0, i).Key); twin != nil {
+		if twin := l.Author.Site(0, i).Key; len(twin) == p256Size { // made up, and so off the curve
+			y := twin[p256Size-32:]
+			new(big.Int).Sub(elliptic.P256().Params().P, new(big.Int).SetBytes(y)).FillBytes(y)
 			listed = append(listed, sha256.Sum256(twin))
 		}
 	}
