@@ -16,6 +16,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/window"
 )
 
 // membership is an operator's place in a consortium whose policy changes.
@@ -27,8 +28,10 @@ type membership struct {
 	// These belong to followPolicy.
 	newest, inForce *policy.Policy
 	roster          policy.Set
+	shown           int // how many of its keys the network has
 
-	unpledged atomic.Pointer[error] // why the key files lack the policy in force
+	recalled  atomic.Pointer[window.Chain] // what the others' public interfaces have proved
+	unpledged atomic.Pointer[error]        // why the key files lack the policy in force
 	// submitted is a preview of what the amendment that the node offers would make.
 	submitted atomic.Pointer[policy.Policy]
 }
@@ -76,6 +79,9 @@ func (o *Operator) followPolicy(ctx context.Context) error {
 
 func (o *Operator) applyPolicy() error {
 	m, chain := &o.member, o.store.Chain()
+	if recalled := m.recalled.Load(); recalled != nil && recalled.Len() > chain.Len() && recalled.Policy().Extends(chain.Policy()) {
+		chain = recalled
+	}
 	newest, published := chain.Newest(o.policy), max(m.given.First(), policy.Delay)-policy.Delay
 	if latest := o.store.Latest(); latest != nil {
 		published = max(published, latest.Number+1)
@@ -90,28 +96,37 @@ func (o *Operator) applyPolicy() error {
 		}
 	}
 	o.validator.Published(published)
-	o.pledge(chain.Policy().At(published))
+	o.pledge(o.store.Chain().Policy().At(published))
 	// The node recovers on the word of the given policy's operators, so keys that this
 	// policy has replaced must not get to speak for their operators.
 	peersFrom := max(published, m.given.First())
 	inForce, roster := newest.At(published), node.Roster(newest, peersFrom)
-	if m.newest != nil && newest.Revision() <= m.newest.Revision() && inForce.Revision() <= m.inForce.Revision() && roster == m.roster {
+	keys := m.peerKeys(chain.Newest(o.policy))
+	if m.newest != nil && newest.Revision() <= m.newest.Revision() && inForce.Revision() <= m.inForce.Revision() && roster == m.roster && len(keys) == m.shown {
 		return nil
 	}
 	if m.inForce != nil && inForce.Revision() > m.inForce.Revision() {
 		o.log.Info("an amendment is in force", "revision", inForce.Revision(), "first_batch", inForce.First(), "operators", inForce.Members())
 	}
-	m.newest, m.inForce, m.roster = newest, inForce, roster
+	m.newest, m.inForce, m.roster, m.shown = newest, inForce, roster, len(keys)
 	o.validator.Follow(inForce)
 	if o.checkers != nil {
 		o.checkers.Follow(inForce)
 	}
 	o.evidence.follow(newest)
-	var keys []crypto.Signer
-	for _, k := range m.identity.AllKeys() {
-		keys = append(keys, k.Peer)
-	}
 	return o.network.Follow(newest, peersFrom, roster, keys...)
+}
+
+// peerKeys returns the keys that the operator may show its peers: those that a published
+// amendment has brought in, or an earlier policy. It may be alone in having decided one,
+// and the others then need its votes before they know the new key.
+func (m *membership) peerKeys(published *policy.Policy) (keys []crypto.Signer) {
+	for _, k := range m.identity.AllKeys() {
+		if _, err := k.Number(published); err == nil {
+			keys = append(keys, k.Peer)
+		}
+	}
+	return keys
 }
 
 // pledge has the key files name the policy in force. A failure is no reason to stop

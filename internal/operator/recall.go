@@ -35,14 +35,14 @@ func (o *Operator) recallAmendments(ctx context.Context) error {
 		return err
 	}
 	for pace.For(ctx, min(o.policy.Period/2, patience)) {
-		s, health := o.session.Load(), o.Health()
-		if s == nil || !health.Recovering && health.Active().Len() >= o.policy.Quorum {
+		if health := o.Health(); !health.Recovering && health.Active().Len() >= o.policy.Quorum {
 			continue
 		}
 		sources.For(o.store.View())          // They need not prove again what the log has.
 		_, _ = sources.Newest(ctx, patience) // Whatever was proved counts, and the rest is asked again.
-		chain := sources.Chain()
-		s.post(s.urgent, func() { s.node.Follow(chain) })
+		if chain := sources.Chain(); o.member.recalled.Swap(chain) != chain {
+			o.changed.notify()
+		}
 	}
 	return nil
 }

@@ -2,6 +2,8 @@ package operator
 
 import (
 	"context"
+	"errors"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -11,6 +13,8 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/internal/operator/config"
+	"github.com/lantern-trust/lantern/internal/operator/peer"
+	"github.com/lantern-trust/lantern/internal/protocol/node"
 	"github.com/lantern-trust/lantern/policy"
 )
 
@@ -49,6 +53,50 @@ func TestAPeerTableMayNameANewcomerThatOnlyTheLogHas(t *testing.T) {
 	open(t, c)
 }
 
+// Operator 1 has decided the window that records its rotation, and operator 2 has not.
+func TestANewPeerKeyIsShownOnlyOnceItsAmendmentIsPublished(t *testing.T) {
+	ca := policytest.NewCA(policy.Policy{})
+	founding, c := ca.Policy, configure(t, ca.Policy)
+	c.NextKeys = c.Keys + ".next"
+	logtest.Must(t, policytest.Keys(1, 1).Save(c.NextKeys))
+	o := open(t, c)
+	ca.Amend([]policytest.Change{policytest.Rotate(1)})
+	s := &session{Operator: o}
+	s.view.Store(&node.Summary{Policy: ca.Policy})
+	o.session.Store(s)
+
+	ln, err := net.Listen("tcp", "127.0.0.1:0")
+	logtest.Must(t, err)
+	addresses := map[int]string{}
+	for number := range founding.Members().All() {
+		addresses[number] = ln.Addr().String()
+	}
+	o.network, err = peer.New(founding, 1, policytest.Keys(1, 0).Peer, addresses, o.log)
+	logtest.Must(t, errors.Join(err, o.applyPolicy()))
+	ctx, stop := context.WithCancel(t.Context())
+	done := make(chan error)
+	go func() { done <- o.network.Run(ctx, ln, deaf{}, http.NotFoundHandler()) }()
+	defer func() { stop(); <-done }()
+	probe := func(p *policy.Policy) error {
+		other, err := peer.New(p, 2, policytest.Keys(2, 0).Peer, addresses, o.log)
+		logtest.Must(t, errors.Join(err, other.Follow(p, p.First(), p.Members(), policytest.Keys(2, 0).Peer)))
+		_, err = other.Probe(ctx, 1)
+		return err
+	}
+	if err := probe(founding); err != nil {
+		t.Errorf("a peer that has not decided: %v", err)
+	}
+	o.member.recalled.Store(ca.View().Chain(founding))
+	if err := errors.Join(o.applyPolicy(), probe(ca.Policy)); err != nil {
+		t.Errorf("a peer that has published it, and restarted: %v", err)
+	}
+}
+
+type deaf struct{}
+
+func (deaf) Receive(int, []byte) {}
+func (deaf) Disconnected(int)    {}
+
 // No peer speaks to it, and the others serve nothing but the record.
 func TestAnOperatorWithNoQuorumAsksForAmendments(t *testing.T) {
 	var others http.Handler
@@ -69,7 +117,8 @@ func TestAnOperatorWithNoQuorumAsksForAmendments(t *testing.T) {
 	done := make(chan error)
 	go func() { done <- missed.runNode(ctx) }()
 	go func() { done <- missed.recallAmendments(ctx) }()
-	defer func() { stop(); <-done; <-done }()
+	go func() { done <- missed.followPolicy(ctx) }()
+	defer func() { stop(); <-done; <-done; <-done }()
 	logtest.Eventually(t, "the node knows the amendment", func() bool {
 		s := missed.session.Load()
 		return s != nil && s.view.Load().Policy.Revision() == 1
