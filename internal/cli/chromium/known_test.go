@@ -1,11 +1,11 @@
 package chromium
 
 import (
-	"crypto/elliptic"
+	"crypto/ed25519"
 	"crypto/sha256"
+	"crypto/x509"
 	"errors"
 	"fmt"
-	"math/big"
 	"testing"
 	"time"
 
@@ -16,18 +16,15 @@ import (
 	"github.com/lantern-trust/lantern/revocation"
 )
 
-func profileOf(t *testing.T, l *logtest.Log) *Profile {
-	log, err := logsearch.Open(l.Policy(), nil)
-	logtest.Must(t, err)
-	return &Profile{Dir: t.TempDir(), Policy: l.Policy(), Log: log, Progress: func(int, int) {}}
-}
-
 func TestKnownBugTheOnlySourceCanHideSignatures(t *testing.T) {
 	l := logtest.New(t)
 	w := l.Append(600, 0b111110)
 	shown := l.View()
 	l.Sign(w, l.Policy().Members())
-	marked, failure := profileOf(t, l).Write(t.Context(), shown, time.Now())
+	log, err := logsearch.Open(l.Policy(), nil)
+	logtest.Must(t, err)
+	profile := &Profile{Dir: t.TempDir(), Policy: l.Policy(), Log: log, Progress: func(int, int) {}}
+	marked, failure := profile.Write(t.Context(), shown, time.Now())
 	logtest.Must(t, failure)
 	if marked > 0 {
 		failure = fmt.Errorf("%d entries that verify are marked as revoked", marked)
@@ -36,24 +33,15 @@ func TestKnownBugTheOnlySourceCanHideSignatures(t *testing.T) {
 }
 
 func TestKnownBugTheProfileMissesANegatedKey(t *testing.T) {
-	l := logtest.New(t, 600)
-	const p256Size = 91
-	var listed []mtc.Hash
-	for i := range 600 {
-		if twin := l.Author.Site(0, i).Key; len(twin) == p256Size { // made up, and so off the curve
-			y := twin[p256Size-32:]
-			new(big.Int).Sub(elliptic.P256().Params().P, new(big.Int).SetBytes(y)).FillBytes(y)
-			listed = append(listed, sha256.Sum256(twin))
-		}
-	}
-	if len(listed) == 0 {
-		t.Fatal("no key of the batch has a negated point")
-	}
-	l.Revoke(0, revocation.New(nil, listed))
-	found, failure := profileOf(t, l).compromised(t.Context(), l.View())
+	listed, failure := x509.MarshalPKIXPublicKey(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)).Public())
 	logtest.Must(t, failure)
-	if len(found) == 0 {
-		failure = errors.New("entries for the negated points of listed keys are not marked")
+	head := mtc.Subtree{End: 2}
+	digests := digestsOf(head, []mtc.Hash{sha256.Sum256(listed), sha256.Sum256(revocation.Negated(listed))})
+	switch found, _ := match(head, digests, []mtc.Hash{sha256.Sum256(listed)}); len(found) {
+	case 0:
+		t.Fatal("the listed key's own entry is not found")
+	case 1:
+		failure = errors.New("the entry for a listed key's negated point is not marked")
 	}
 	knownbug.Shows(t, failure)
 }
