@@ -68,7 +68,7 @@ func (o *Operator) currentHealth() api.Health {
 		health.Failing = "checking of sites"
 	} else if o.validator.Failing() {
 		health.Failing = "resolver or network"
-	} else if !o.validator.Sound() || o.space.Full() { // no yes leaves until its observation is stored
+	} else if !o.validator.Sound() || o.space.Full() || o.acme.Orders.DiskFails() { // no yes leaves until its observation is stored
 		health.Failing = "disk"
 	} else if o.lacksLists() {
 		health.Failing = "copy of the log"

@@ -284,10 +284,10 @@ func (a *Accounts) serve(ctx context.Context, store *accountstore.Store) error {
 	defer end()
 	var scrubbed atomic.Bool
 	go func() {
-		for store.Scrub() == nil {
-			scrubbed.Store(true)
-			if a.poke(); !pace.For(ctx, max(a.Policy.Period, time.Minute)) {
-				break
+		for pause := time.Duration(0); store.Damage() == nil && pace.For(ctx, pause); a.poke() {
+			if pause = retryPause; store.Scrub() == nil {
+				scrubbed.Store(true)
+				pause = max(a.Policy.Period, time.Minute)
 			}
 		}
 		a.poke()

@@ -88,16 +88,20 @@ func openStore(o *Options) (*orderstore.Store, []*order.Order, error) {
 	if err := o.Disk.MakeDir(dir, 0o700); err != nil {
 		return nil, nil, err
 	}
+	setAside := func(damage error) error {
+		o.Logger.Error("setting the ACME orders aside; finalized ones are fetched again from the other operators", "folder", dir, "error", damage)
+		return errors.Join(os.RemoveAll(dir+damagedSuffix), os.Rename(dir, dir+damagedSuffix), o.Disk.MakeDir(dir, 0o700))
+	}
 	store, unfinalized, err := orderstore.Open(wal.DirOn(o.Disk, dir))
 	if errors.Is(err, wal.ErrDamaged) {
-		o.Logger.Error("setting the ACME orders aside; finalized ones are fetched again from the other operators", "folder", dir, "error", err)
-		if err = errors.Join(os.RemoveAll(dir+damagedSuffix), os.Rename(dir, dir+damagedSuffix)); err == nil {
+		if err = setAside(err); err == nil {
 			return openStore(o)
 		}
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("ACME orders in %s: %w", dir, err)
 	}
+	store.SetAside = setAside
 	return store, unfinalized, nil
 }
 

@@ -93,7 +93,7 @@ func (r *Runner) Run(ctx context.Context) error {
 }
 
 // Damage names a file that was found damaged, until the operator has recovered.
-func (r *Runner) Damage() error { return r.Accounts.damaged() }
+func (r *Runner) Damage() error { return errors.Join(r.Accounts.damaged(), r.Orders.Store.Damage()) }
 
 // Submit gives this operator's verdict on a request whose proof has been verified.
 // An ACME order had its challenges tried before it was finalized, and the validator

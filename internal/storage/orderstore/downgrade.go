@@ -46,7 +46,7 @@ func Downgrade(from, to wal.FS) (orders, unsent int, err error) {
 			return 0, 0, err
 		}
 	}
-	return orders, unsent, nil
+	return orders, unsent, s.Damage()
 }
 
 func appendReleased(entries []wal.Entry, o order.Order) []wal.Entry {

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -53,6 +54,10 @@ func tagOf(o *order.Order) uint8 {
 // A Store shows only what is on disk. One goroutine may write to it while any
 // number read.
 type Store struct {
+	// SetAside, if set, leaves the folder empty. Commit calls it if the log is too damaged to open again.
+	SetAside func(damage error) error
+
+	damage atomic.Pointer[damage] // the last that was met
 	fs     wal.FS
 	log    atomic.Pointer[wal.Log]
 	failed bool // the log must be opened again before the next write
@@ -67,6 +72,22 @@ type Store struct {
 	// These have this front door's orders.
 	byOwner    map[string][]listed // oldest first
 	byReplaced map[replacement]listed
+}
+
+// damageTime is how long damage is reported after it was met.
+const damageTime = time.Hour
+
+type damage struct {
+	err error
+	met time.Time
+}
+
+// Damage returns what damage the store has lately met, or nil.
+func (s *Store) Damage() error {
+	if d := s.damage.Load(); d != nil && time.Since(d.met) < damageTime {
+		return fmt.Errorf("some ACME orders were damaged, and those that are finalized are fetched again: %w", d.err)
+	}
+	return nil
 }
 
 // stored has no Order if there is none, or if it is left on the disk.
@@ -235,6 +256,12 @@ func (s *Store) Commit(orders []*order.Order) error {
 	if s.failed {
 		s.Close()
 		log, err := wal.Open(s.fs, wal.Skip)
+		if errors.Is(err, wal.ErrDamaged) && s.SetAside != nil {
+			s.damage.Store(&damage{err, time.Now()})
+			if err = s.SetAside(err); err == nil {
+				log, err = wal.Open(s.fs, wal.Skip)
+			}
+		}
 		if err != nil {
 			return err
 		}

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
@@ -91,7 +93,17 @@ func (d *draft) reset() {
 }
 
 // read returns an order from the disk. If its first entry has been pruned, the error is [wal.ErrNotFound].
+// So it is if one is damaged: the order is then as on a lost disk, and peers and its seals bring it back.
 func (s *Store) read(id mtc.Hash) (*order.Order, error) {
+	o, err := s.readVersions(id)
+	if errors.Is(err, wal.ErrDamaged) {
+		s.damage.Store(&damage{err, time.Now()})
+		return nil, wal.ErrNotFound
+	}
+	return o, err
+}
+
+func (s *Store) readVersions(id mtc.Hash) (*order.Order, error) {
 	log, versions := s.log.Load(), make([][]byte, 0, 8)
 	data, err := log.Read(id)
 	for err == nil && data[0] == changeMark {
