@@ -155,6 +155,17 @@ func (o *Operator) membershipProblem() error {
 	return nil
 }
 
+// lacksKeys reports whether the policy in force counts on this operator, with keys that it does not have.
+func (o *Operator) lacksKeys() bool {
+	s, err := o.ready()
+	if err != nil {
+		return false
+	}
+	view := s.view.Load()
+	inForce := view.Policy.At(view.Windows)
+	return inForce.Members().Has(o.number) && !o.parts.keys.Serves(inForce)
+}
+
 // describeOffer returns what the amendment that the node offers would change, or nil. The node
 // has it from its own lane after a restart.
 func (o *Operator) describeOffer(a *policy.Amendment) *api.Submitted {

@@ -64,6 +64,8 @@ func (o *Operator) currentHealth() api.Health {
 	unchecked := o.describeWorkers(&health)
 	if last := o.lastFailure.Load(); last != nil && time.Since(last.at) < 10*reopenPause {
 		health.Failing = last.cause()
+	} else if o.lacksKeys() {
+		health.Failing = "signing key"
 	} else if unchecked {
 		health.Failing = "checking of sites"
 	} else if o.validator.Failing() {
