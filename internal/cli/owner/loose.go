@@ -30,7 +30,9 @@ func (s *site) takeLoose(ctx context.Context, all []*kept) ([]*kept, error) {
 		}
 		if err := s.checkLoose(ctx, k, all, newest && !first); err != nil {
 			s.printf("Warning: passing over %s: %v", s.path(file), err)
-			s.unverified = s.unverified || file == certificateFile && verify.NeedsView(err)
+			if file == certificateFile && (first || newestFirst(k, all[0]) <= 0) { // an older one has been overtaken
+				s.unverified = verify.NeedsView(err)
+			}
 			continue
 		}
 		if err := s.spare(file); err != nil {

@@ -49,6 +49,12 @@ func (p *pending) asksFor(policy *policy.Policy, r *request.Request) bool {
 		bytes.Equal(old.Key, r.Key) && bytes.Equal(old.Account, r.Account)
 }
 
+// timely reports whether the request can still bring a live certificate while a batch is
+// open. One that is dated ahead was made while the clock was wrong, and no operator takes it.
+func (p *pending) timely(policy *policy.Policy, open uint64) bool {
+	return (p.Receipt != nil || p.request.Batch <= open) && open < p.request.Batch+uint64(policy.WindowLength)
+}
+
 // answeredBy reports whether k is the certificate that the request asked for.
 func (p *pending) answeredBy(policy *policy.Policy, k *kept) bool {
 	return p.request.ID(policy) == p.ID && !k.NotBefore.Before(policy.Close(p.request.Batch)) &&

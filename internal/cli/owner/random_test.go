@@ -58,7 +58,7 @@ func TestRandomLife(t *testing.T) {
 			if result := w.timer(); result.State != NotDue || result.Urgent {
 				w.Errorf("with all put right, got %+v", result)
 			}
-			l.checkServer()
+			l.checkServer(time.Now())
 		})
 	}
 }
@@ -121,7 +121,7 @@ func (l *life) command() {
 	ctx, cancel := context.WithCancel(l.Context())
 	defer cancel()
 	whole, online := l.IntN(4) > 0, l.IntN(4) > 0
-	limit := 3 * day
+	began, limit := time.Now(), 3*day
 	if !whole || !online { // a run that waits in vain takes long even on this clock
 		limit = time.Duration(1+l.IntN(120)) * time.Second
 	}
@@ -149,7 +149,7 @@ func (l *life) command() {
 		l.offline(run)
 	}
 	if snapshot(l.Dir)[serverFile] != l.server {
-		if cert := l.checkServer(); l.noticed[cert.Index] || online && l.isRevoked(cert) {
+		if cert := l.checkServer(began); l.noticed[cert.Index] || online && l.isRevoked(cert) {
 			l.Errorf("server.pem was replaced by entry %d, which is revoked", cert.Index)
 		}
 	}
@@ -185,11 +185,15 @@ func (l *life) view() *mtctls.Updater {
 	return updater
 }
 
-func (l *life) checkServer() *mtc.Certificate {
+// checkServer checks a server.pem that was written after some time.
+func (l *life) checkServer(after time.Time) *mtc.Certificate {
 	path := filepath.Join(l.Dir, serverFile)
 	pair, err := tls.LoadX509KeyPair(path, path)
 	if err == nil {
 		err = l.view().Verify(l.Context(), pair.Certificate[0], "a.test")
+	}
+	if errors.Is(err, verify.ErrExpired) && certificateIn(path).NotAfter.After(after) {
+		err = nil // it ran out while the run waited for a batch
 	}
 	// Whether the run could have known of a revocation is for the caller to say.
 	if err != nil && !errors.Is(err, verify.ErrRevoked) {

@@ -143,6 +143,11 @@ func TestWhatIsResumed(t *testing.T) {
 			w.Error("it was resumed")
 		}
 	})
+	simulateDays(t, "not a request whose certificate has expired", func(w *world) {
+		w.cutShort(w.Job)
+		time.Sleep(16 * day)
+		w.wantState(w.renew(Renewal{}, w.Dir)["out"], Renewed, "")
+	})
 	simulateDays(t, "a receipt that the policy file cannot check", func(w *world) {
 		w.cutShort(w.Job)
 		edit(w, func(p *pending) *pending {

@@ -142,6 +142,25 @@ func TestALooseCertificateIsChecked(t *testing.T) {
 		w.wantState(w.timer(), NotDue, "")
 		w.wantServed(first, certificateFile)
 	})
+	simulateDays(t, "by a run that cannot check it", func(w *world) {
+		older, _ := w.twoCertificates()
+		whole, kept := snapshot(w.Dir), must(filepath.Glob(filepath.Join(w.Dir, keptDir, "*")))
+		leaves := func(gone []string, loose string) bool {
+			for file, text := range whole {
+				put(text, w.Dir, file)
+			}
+			for _, file := range gone {
+				must(0, os.Remove(file))
+			}
+			put(loose, w.Dir, certificateFile)
+			w.offline(func() { w.timer() })
+			w.wantServed(older)
+			return snapshot(w.Dir)[certificateFile] == loose
+		}
+		if leaves(kept[:2], whole[previousFile]) || !leaves(kept[2:], whole[certificateFile]) {
+			w.Error("it must leave cert.pem alone if that is newer than those kept, and only then")
+		}
+	})
 	simulateDays(t, "an ACME client's, in the site's own directory", func(w *world) {
 		theirs := w.site()
 		first := certificateIn(theirs, certificateFile)

@@ -58,8 +58,7 @@ func (s *site) order(solver client.Solver, changeKey, resume bool) (o client.Ord
 	}
 
 	p := s.pending
-	// A request that is dated ahead was made while the clock was wrong, and no operator takes it.
-	if p != nil && resume && (p.Receipt != nil || p.request.Batch <= o.Request.Batch) && p.asksFor(s.Policy, o.Request) {
+	if p != nil && resume && p.timely(s.Policy, o.Request.Batch) && p.asksFor(s.Policy, o.Request) {
 		s.say("Resuming request %v.", p.ID)
 	} else {
 		if p != nil {
