@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/base/files"
@@ -42,6 +43,8 @@ const (
 	// grace is how long a connection is safe from new ones and from large calls, which would
 	// otherwise cut each other off and never finish.
 	grace = time.Second
+	// patience is how long a small call waits for room. In that time those that are silent lose their grace.
+	patience = 2 * grace
 	// settled is how long a connection has been idle before its client is unlikely to be using
 	// it just as it is closed. Most clients do not send a call again.
 	settled = 5 * time.Second
@@ -55,6 +58,7 @@ type budget struct {
 	secure               bool
 	files                files.Limit
 	proxies              []netip.Prefix
+	stopping             atomic.Bool
 
 	mu      sync.Mutex
 	size    int64
@@ -84,16 +88,17 @@ func newBudget(size int64, secure bool) *budget {
 
 func (b *budget) part(s share) int64 { return b.size / int64(whole) * int64(s) }
 
-// admit returns raw as a connection of the budget, or nil if there is no room.
+// admit returns raw as a connection of the budget. The caller has made room.
 func (b *budget) admit(raw net.Conn) *conn {
 	from := raw.RemoteAddr().String()
 	c := &conn{Conn: raw, budget: b, source: source.Of(from), outer: Ample}
 	address := source.Address(from)
 	c.proxied = slices.ContainsFunc(b.proxies, func(p netip.Prefix) bool { return p.Contains(address) })
-	if !b.enter(c, b.connCost) {
-		return nil
-	}
-	c.setWaiting(forHead, true)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.open++
+	b.add(c, b.connCost)
+	b.setWaiting(c, forHead, true)
 	return c
 }
 
@@ -111,10 +116,25 @@ func (b *budget) enter(c *conn, cost int64) bool {
 // charge gives c n more bytes, if there is room or some can be made.
 func (b *budget) charge(c *conn, n int64, purpose share) bool {
 	victims, ok := b.take(c, n, purpose)
-	for _, victim := range victims {
-		_ = victim.Conn.Close() // its goroutine finds out, and ends
+	for waited := time.Duration(0); !ok && waited < patience && b.mayWait(c, n); waited += grace / 20 {
+		closeAll(victims)
+		time.Sleep(grace / 20)
+		victims, ok = b.take(c, n, purpose)
+	}
+	if closeAll(victims); !ok {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.refused++
 	}
 	return ok
+}
+
+// mayWait reports whether c should wait for n bytes, where it would otherwise lose its call.
+func (b *budget) mayWait(c *conn, n int64) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	_, relayed := c.Conn.(absent)
+	return !relayed && !c.closed && b.isSmall(c, n) && b.hasGrace(c)
 }
 
 func (b *budget) take(c *conn, n int64, purpose share) (victims []*conn, ok bool) {
@@ -123,33 +143,21 @@ func (b *budget) take(c *conn, n int64, purpose share) (victims []*conn, ok bool
 	if c.closed {
 		return nil, false
 	}
-	before := time.Now()
-	if c.cost+n <= b.connCost+smallCall {
+	mayGo := b.isUnsafe
+	if b.isSmall(c, n) {
 		purpose = forSmall
-	} else {
-		before = before.Add(-grace)
+	} else { // To keep reconnecting must not keep the budget, so a source that has far more has no grace.
+		mayGo = func(v *conn) bool { return time.Since(v.since) >= grace || b.held[v.source] > 2*(b.held[c.source]+n) }
 	}
 	large := purpose == forAnswers
 	if b.hasLittle(c.source, n) {
 		purpose = whole
 	}
 	if large && b.answers[c.source]+n > b.part(forOneSource) {
-		b.refused++
 		return nil, false
 	}
-	for b.used+n > b.part(purpose) {
-		victim := b.victim(c, before)
-		if victim == nil {
-			victim = b.outsized(c, n)
-		}
-		// Nobody is cut off for a charge that would fail all the same.
-		if victim == nil || b.used-b.idle+n > b.part(purpose) {
-			b.refused++
-			return victims, false
-		}
-		b.release(victim)
-		b.evicted++
-		victims = append(victims, victim)
+	if victims, ok = b.evictTo(b.part(purpose)-n, c, mayGo); !ok {
+		return victims, false
 	}
 	b.add(c, n)
 	if large {
@@ -186,30 +194,7 @@ func (b *budget) mayKeep() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	oldest := b.waiting.Front()
-	return !tight && !b.isBehind() && (b.used <= b.part(forAnswers) || oldest != nil && time.Since(oldest.Value.(*conn).since) >= settled)
-}
-
-// mayAccept reports whether a new connection is better off here than in the kernel's queue. It is not
-// while it could only displace a call that the server has yet to answer, or a connection that has only
-// just come or been answered. A source that has much gets no such grace, unless it is a proxy.
-func (b *budget) mayAccept() bool {
-	b.mu.Lock()
-	full := b.isBehind() || b.used > b.part(forBodies) && b.isSafe(b.waiting.Front().Value.(*conn))
-	b.mu.Unlock()
-	return !full && b.files.MayAccept()
-}
-
-// shed closes a connection that has long been silent, if there is one. Those may fit
-// the budget, and yet have the last of the process's files.
-func (b *budget) shed() bool {
-	b.mu.Lock()
-	victim := b.victim(nil, time.Now().Add(-settled))
-	if victim != nil {
-		b.release(victim)
-		b.evicted++
-	}
-	b.mu.Unlock()
-	return victim != nil && victim.Conn.Close() == nil
+	return !b.stopping.Load() && !tight && !b.isBehind() && (b.used <= b.part(forAnswers) || oldest != nil && time.Since(oldest.Value.(*conn).since) >= settled)
 }
 
 func (b *budget) connections() int64 {
@@ -222,37 +207,10 @@ func (b *budget) connections() int64 {
 
 func (b *budget) isBehind() bool { return b.used-b.idle > b.part(forBodies) }
 
-func (b *budget) isSafe(c *conn) bool {
-	return time.Since(c.since) < grace && (c.proxied || b.hasLittle(c.source, 0))
-}
+func (b *budget) isSmall(c *conn, more int64) bool { return c.cost+more <= b.connCost+smallCall }
 
 func (b *budget) hasLittle(s source.Source, more int64) bool {
 	return b.held[s]+more <= b.size/littlePart
-}
-
-// victim returns a connection other than spared that has waited since before a
-// time, or nil. Of the longest waiting, it is the one whose source has most.
-func (b *budget) victim(spared *conn, before time.Time) (victim *conn) {
-	at := b.waiting.Front()
-	for i := 0; i < candidates && at != nil; i, at = i+1, at.Next() {
-		c := at.Value.(*conn)
-		if c.since.After(before) {
-			break
-		}
-		if c != spared && (victim == nil || b.held[c.source] > b.held[victim.source]) {
-			victim = c
-		}
-	}
-	return victim
-}
-
-// outsized returns a waiting connection, however young, of a source that has over twice
-// what c's would with more bytes, or nil. To keep reconnecting must not keep the budget.
-func (b *budget) outsized(c *conn, more int64) *conn {
-	if victim := b.victim(c, time.Now()); victim != nil && b.held[victim.source] > 2*(b.held[c.source]+more) {
-		return victim
-	}
-	return nil
 }
 
 // add changes what c costs. That falls only when its call is over.

@@ -42,11 +42,14 @@ type conn struct {
 
 	outer   Room    // what another listener has, if that has passed the call on
 	courier Courier // if such a call came in one piece
+	kept    int64   // see Keep; only the handler's goroutine uses it
 
 	diverted atomic.Pointer[bytes.Buffer] // takes what is written, if it is set
 
 	inCall      atomic.Bool
-	back        atomic.Bool  // from a parked call, and nothing has been read since
+	owesBody    atomic.Bool  // its call's body has not been read to the end
+	reading     atomic.Bool  // from the socket
+	received    atomic.Int64 // bytes that have been read from the socket
 	away        atomic.Bool  // its courier's call has been parked
 	headCost    atomic.Int64 // of what has been read since the last call
 	lastLines   atomic.Int64 // in what net/http last read into its buffer
@@ -71,9 +74,19 @@ func (c *conn) setWaiting(why wait, waits bool) {
 	c.budget.setWaiting(c, why, waits)
 }
 
+// awaitBody begins the wait for a body. Until somebody asks for that, its client keeps nobody waiting.
+func (c *conn) awaitBody() {
+	c.budget.mu.Lock()
+	defer c.budget.mu.Unlock()
+	c.budget.setWaiting(c, forBody, c.owesBody.Load())
+}
+
 // Read pays for a TLS handshake, and bounds what TLS can be made to buffer after it.
 func (c *conn) Read(b []byte) (int, error) {
+	c.reading.Store(true)
 	n, err := c.Conn.Read(b)
+	c.reading.Store(false)
+	c.received.Add(int64(n))
 	if !c.budget.secure {
 		return n, err
 	}
@@ -108,9 +121,18 @@ func (c *conn) Write(b []byte) (int, error) {
 	if !c.hasDeadline.Load() {
 		_ = c.Conn.SetWriteDeadline(time.Now().Add(TransferTimeout)) // the write reports a closed connection
 	}
+	if c.budget.secure && !c.shaken.Load() {
+		defer c.waitAnew() // the client could not go on without this part of the handshake
+	}
 	c.setWaiting(forSpace, true)
 	defer c.setWaiting(forSpace, false)
 	return c.Conn.Write(b)
+}
+
+func (c *conn) waitAnew() {
+	c.budget.mu.Lock()
+	defer c.budget.mu.Unlock()
+	c.budget.waitAnew(c)
 }
 
 func (c *conn) SetWriteDeadline(t time.Time) error {
@@ -141,17 +163,16 @@ func (c *conn) beginCall(r *http.Request) {
 			header += int64(headerField + len(name) + len(value))
 		}
 	}
-	var waits wait
-	if r.Body != http.NoBody {
-		waits = forBody
-	}
+	c.kept = 0
 	c.inCall.Store(true)
-	c.reset(source.Of(r.RemoteAddr), max(header, 0), waits)
+	c.reset(source.Of(r.RemoteAddr), max(header, 0), 0)
+	c.owesBody.Store(r.Body != http.NoBody)
 }
 
 // endCall returns all that the call was charged.
 func (c *conn) endCall() {
 	c.inCall.Store(false)
+	c.owesBody.Store(false)
 	c.headCost.Store(0)
 	c.prepaid.Store(0)
 	c.reset(source.Of(c.RemoteAddr().String()), 0, forHead)
@@ -201,16 +222,20 @@ type body struct {
 }
 
 func (b body) Read(p []byte) (int, error) {
+	if b.conn.serving == nil { // a relayed body does not come through a stream
+		b.conn.awaitBody()
+	}
 	n, err := b.ReadCloser.Read(p)
+	if err == io.EOF {
+		b.conn.owesBody.Store(false)
+		b.conn.setWaiting(forBody, false)
+	}
 	cost := int64(n) * bodyFactor
 	if err == io.EOF && b.chunked {
 		cost += b.conn.lastLines.Load() * headerField
 	}
 	if cost > 0 && !b.conn.budget.charge(b.conn, cost, forBodies) {
 		return 0, ErrBusy
-	}
-	if err == io.EOF {
-		b.conn.setWaiting(forBody, false)
 	}
 	return n, err
 }

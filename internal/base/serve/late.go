@@ -19,10 +19,10 @@ import (
 const (
 	// lateCost is the kernel's memory for a closed connection, beside the bytes that it has to send.
 	lateCost = 8 << 10
-	// A late answer comes in instalments. One that is lost on the way is sent again, and so is its
-	// pause. Clients allow 30 s for a short answer, and 45 s for each read of a long one.
+	// A late answer comes in instalments. The kernel paces what it sends again too, so a loss makes a silence of three
+	// pauses or more. Clients allow 30 s for a short answer, and 45 s for each read of a long one.
 	leastPauses  = 4
-	longestPause = 10 * time.Second
+	longestPause = 4 * time.Second
 	// headPause lets a proxy that is written in Go see the end of its client's body. The head of
 	// the answer closes that body, and if it comes first the proxy hangs up on the rest.
 	headPause = 100 * time.Millisecond

@@ -37,12 +37,7 @@ func orphans() (count int64) {
 // trickle sends the first part now, and queues the others at a rate at which the last leaves after
 // a delay. It returns what the kernel did not take, which may then be written as usual.
 func trickle(to *net.TCPConn, parts [][]byte, delay time.Duration) (rest [][]byte) {
-	raw, err := to.SyscallConn()
-	if err != nil {
-		return parts
-	}
-	_ = raw.Control(func(fd uintptr) { // fails only if the connection is closed
-		socket := int(fd)
+	control(to, func(socket int) {
 		// segment sends n bytes of the first part, which the kernel will join to no others.
 		segment := func(n int) bool {
 			sent, err := unix.SendmsgN(socket, parts[0][:n], nil, nil, unix.MSG_EOR|unix.MSG_NOSIGNAL)

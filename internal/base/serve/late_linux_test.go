@@ -102,6 +102,21 @@ func TestLateAnswerCanBeReadAsItComes(t *testing.T) {
 	}
 }
 
+// An instalment that is lost three times is silent for five pauses, and clients allow 30 s.
+func TestLateAnswerLeavesTimeForLosses(t *testing.T) {
+	const delay, size = 100 * time.Second, 1000
+	f, done := lateServer(t, Server{}, strings.Repeat("x", size))
+	client := f.send(t, getLate(delay))
+	<-done
+	resp, err := http.ReadResponse(bufio.NewReader(client), nil)
+	must(t, err)
+	n, err := resp.Body.Read(make([]byte, size))
+	if pause := delay * time.Duration(n) / size; err != nil || 5*pause > 30*time.Second {
+		t.Errorf("an instalment takes %v (%v)", pause, err)
+	}
+	_, _ = client.Close(), resp.Body.Close()
+}
+
 func TestLateAnswersAreBounded(t *testing.T) {
 	const memory = 1 << 20
 	text := strings.Repeat("wait", 100) // At the least rate, a shorter one would come sooner.
@@ -220,13 +235,14 @@ func TestNoConnectionIsTakenWhileUnansweredCallsFillTheBudget(t *testing.T) {
 	b := newBudget(64*plainCost, false)
 	var last *conn
 	for b.used <= b.part(forBodies) {
-		last = &conn{budget: b}
+		last = &conn{Conn: dialed{}, budget: b}
 		b.enter(last, plainCost)
 	}
-	if b.mayAccept() {
+	if b.makeRoom() {
 		t.Error("it would take a connection that could only displace another")
 	}
-	if last.setWaiting(forHead, true); !b.mayAccept() {
+	last.setWaiting(forHead, true)
+	if !b.makeRoom() {
 		t.Error("a silent client keeps the others out")
 	}
 }

@@ -32,8 +32,8 @@ func (s *Server) listen(b *budget) (net.Listener, error) {
 	return &listener{Listener: ln, budget: b, tls: &tls.Config{GetCertificate: pair.get}}, nil
 }
 
-// A listener closes the connections that its budget has no room for. While the process
-// is short of files, or far behind with its calls, it leaves new ones in the kernel's queue.
+// A listener leaves new connections in the kernel's queue while the process is short
+// of files, or its budget has no room.
 type listener struct {
 	net.Listener
 	budget *budget
@@ -47,27 +47,26 @@ func (l *listener) Close() error {
 }
 
 func (l *listener) Accept() (net.Conn, error) {
-	for {
-		for !l.budget.mayAccept() && !l.closed.Load() {
-			if !l.budget.shed() {
-				time.Sleep(5 * time.Millisecond)
-			}
+	const pause = 5 * time.Millisecond
+	for !l.budget.files.MayAccept() && !l.closed.Load() {
+		if !l.budget.shed() {
+			time.Sleep(pause)
 		}
-		raw, err := l.Listener.Accept()
-		if err != nil {
-			return nil, err
-		}
-		c := l.budget.admit(raw)
-		if c == nil {
-			_ = raw.Close() // nothing was written
-			continue
-		}
-		tune(raw)
-		if l.tls != nil {
-			return stream{tls.Server(c, l.tls), c}, nil
-		}
-		return stream{c, c}, nil
 	}
+	raw, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	// Room is made only for one that is here, which waits as it would have in the queue.
+	for !l.budget.makeRoom() && !l.closed.Load() {
+		time.Sleep(pause)
+	}
+	c := l.budget.admit(raw)
+	tune(raw)
+	if l.tls != nil {
+		return stream{tls.Server(c, l.tls), c}, nil
+	}
+	return stream{c, c}, nil
 }
 
 // tune keeps the kernel from taking megabytes for a client that reads nothing. What is on its
@@ -79,10 +78,15 @@ func tune(c net.Conn) {
 		return
 	}
 	_ = tcp.SetKeepAlive(false) // or the client has gone
-	if raw, err := tcp.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { // where either fails, the kernel's own limit holds
-			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, freeWrite)
-		})
+	control(tcp, func(fd int) {
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, freeWrite) // or the kernel's own limit holds
+	})
+}
+
+// control calls f with c's socket, unless that is closed.
+func control(c *net.TCPConn, f func(fd int)) {
+	if raw, err := c.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { f(int(fd)) })
 	}
 }
 

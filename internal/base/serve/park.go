@@ -31,7 +31,7 @@ type Waker func(w http.ResponseWriter, end error) (until context.Context)
 // Park keeps a call open, at a small part of the cost of a handler that waits. The
 // handler must have read the body, and must return if Park reports true. When until
 // ends, the client hangs up or the server stops, wake is called on a goroutine of its
-// own, with the headers that w had. It should keep nothing of r.
+// own, with the headers that w had. It should keep nothing of r, or say so with [Keep].
 //
 // Park reports false if there is no room. Outside a [Server] it waits, and answers on w.
 func Park(until context.Context, w http.ResponseWriter, r *http.Request, wake Waker) bool {
@@ -65,10 +65,17 @@ func Park(until context.Context, w http.ResponseWriter, r *http.Request, wake Wa
 		}
 		p.watch(client, !r.Close && r.ProtoAtLeast(1, 1) && buffered.Reader.Buffered() == 0)
 	}
-	c.rest(0)
+	c.rest(c.kept)
 	p.unwatch = context.AfterFunc(c.serving.ctx, func() { p.end(context.Canceled) })
 	p.wait(until)
 	return true
+}
+
+// Keep says that a call's waker will keep n bytes of it, which are then paid for while it is parked.
+func Keep(r *http.Request, n int) {
+	if c, ok := r.Context().Value(connKey{}).(*conn); ok {
+		c.kept = int64(n)
+	}
 }
 
 type parked struct {
@@ -146,7 +153,6 @@ func (p *parked) watch(client net.Conn, keep bool) {
 			_ = client.Close()
 			return
 		}
-		c.back.Store(true)
 		c.endCall()
 		c.serving.returned.put(client)
 	}
@@ -154,7 +160,7 @@ func (p *parked) watch(client net.Conn, keep bool) {
 
 // serving is what a parked call or a late answer needs of the server that took it.
 type serving struct {
-	ctx   context.Context
+	ctx   context.Context // ends when parked calls must be answered
 	guard func(http.Handler) http.Handler
 	// These are nil in a Relay.
 	late     *lateBudget

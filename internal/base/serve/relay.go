@@ -146,6 +146,9 @@ func (l Letter) Serve(h http.Handler, req *http.Request, w *Answer) (parked bool
 	return false
 }
 
+// Shrink returns what the call has been charged, but for n bytes. Its handler must have answered.
+func (l Letter) Shrink(n int) { l.conn.rest(int64(n) - restingCost) }
+
 // Close returns what the call has been charged.
 func (l Letter) Close() { _ = l.conn.Close() }
 

@@ -41,15 +41,3 @@ func (r *returned) Close() error {
 	r.close()
 	return nil
 }
-
-// closeReturned does for returned connections what net/http does for idle ones when it stops,
-// since it takes them for new. Their next calls then go to the server's successor.
-func (b *budget) closeReturned() {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	for at := b.waiting.Front(); at != nil; at = at.Next() {
-		if c := at.Value.(*conn); c.back.Load() {
-			_ = c.Conn.Close() // its goroutine finds out, and ends
-		}
-	}
-}

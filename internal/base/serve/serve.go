@@ -4,6 +4,7 @@
 // it reads from them, and for what its handlers build and hold. When that runs
 // out, the clients that the listener has waited for longest lose their
 // connections, so that no crowd of idle or slow ones can shut out a prompt one.
+// If it is the listener that is slow, new clients wait in the kernel's queue.
 // Handlers set no deadlines, and need only call [Charge], and [MayHold], [Park] or [AnswerLate].
 package serve
 
@@ -28,6 +29,9 @@ const (
 	idleTime = 2 * time.Minute
 	// drainTime is how long calls in progress have to answer at shutdown.
 	drainTime = time.Second
+	// parting is how long a server that is stopping waits for a connection's next call. That is longer
+	// than a client takes between two steps, and shorter than it sleeps between two polls.
+	parting = 750 * time.Millisecond
 )
 
 // ErrBusy is the error of [Charge], and of reading a body, when the listener
@@ -51,7 +55,9 @@ type Server struct {
 	// Admin gives it the few files that are kept for the admin listener, and no others.
 	Admin bool
 	// Linger is how long calls in progress may go on undisturbed, once the server has stopped listening.
-	Linger  time.Duration
+	Linger time.Duration
+	// Relays lets parked calls linger too, since another process has their answers. Otherwise they are woken at once.
+	Relays  bool
 	Monitor *Monitor
 }
 
@@ -95,7 +101,11 @@ func (l *Listener) Serve(ctx context.Context, h http.Handler) error {
 	s := l.server
 	calls, endCalls := context.WithCancel(context.WithoutCancel(ctx))
 	defer endCalls()
-	parent := &serving{calls, func(h http.Handler) http.Handler { return s.Monitor.Guard(s.Name, h) }, l.late, newReturned(l)}
+	parking := ctx
+	if s.Relays {
+		parking = calls
+	}
+	parent := &serving{parking, func(h http.Handler) http.Handler { return s.Monitor.Guard(s.Name, h) }, l.late, newReturned(l)}
 	server := &http.Server{
 		Handler:     source.Behind(s.Proxies, metered(parent.guard(h))),
 		BaseContext: func(net.Listener) context.Context { return calls },
@@ -129,11 +139,11 @@ func (l *Listener) Serve(ctx context.Context, h http.Handler) error {
 	}
 	// Server.Shutdown would drop a call that arrives on a connection that is
 	// already accepted, and some clients do not try again.
-	server.SetKeepAlivesEnabled(false)
+	l.budget.stopping.Store(true)
 	_, _ = l.Close(), parent.returned.Close()
-	l.budget.closeReturned()
 	<-failed
 	l.awaitCalls(s.Linger)
+	server.SetKeepAlivesEnabled(false)
 	endCalls()
 	l.awaitCalls(drainTime)
 	_ = server.Close() // what is cut off can be retried or resumed
@@ -142,6 +152,7 @@ func (l *Listener) Serve(ctx context.Context, h http.Handler) error {
 
 func (l *Listener) awaitCalls(limit time.Duration) {
 	for end := time.Now().Add(limit); l.budget.connections() > 0 && time.Now().Before(end); {
+		l.budget.closeSilent(time.Now().Add(-parting))
 		time.Sleep(drainTime / 100)
 	}
 }
@@ -161,6 +172,15 @@ func Charge(ctx context.Context, n int) error {
 		return ErrBusy
 	}
 	c.prepaid.Add(int64(n))
+	return nil
+}
+
+// Stopping returns a channel that is closed when a call that only waits for news should
+// answer, since its server is stopping. ctx is the call's.
+func Stopping(ctx context.Context) <-chan struct{} {
+	if c, ok := ctx.Value(connKey{}).(*conn); ok && c.serving != nil {
+		return c.serving.ctx.Done()
+	}
 	return nil
 }
 

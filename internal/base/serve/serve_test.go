@@ -237,10 +237,10 @@ func TestVictimIsOfTheLargestSource(t *testing.T) {
 	}
 	from("192.0.2.1")
 	first, _ := from("192.0.2.2"), from("192.0.2.2")
-	if b.victim(nil, time.Now()) != first {
+	if b.victim(nil, b.isUnsafe) != first {
 		t.Error("the source with one connection loses it")
 	}
-	if b.victim(nil, time.Now().Add(-time.Hour)) != nil {
+	if b.victim(nil, func(c *conn) bool { return time.Since(c.since) > time.Hour }) != nil {
 		t.Error("a young connection is a victim")
 	}
 }
@@ -303,10 +303,10 @@ func TestListenerThatTakesNoConnectionKeepsNone(t *testing.T) {
 	b.enter(silent, plainCost)
 	silent.setWaiting(forHead, true)
 	silent.since = time.Now().Add(-settled)
-	for b.mayAccept() {
+	for !b.isBehind() {
 		b.enter(&conn{budget: b}, plainCost)
 	}
-	if b.mayKeep() {
+	if b.makeRoom() || b.mayKeep() {
 		t.Error("those who are in may stay, while nobody else gets in")
 	}
 }
@@ -316,6 +316,8 @@ type dialed struct {
 	net.Conn
 	from netip.Addr
 }
+
+func (dialed) Close() error { return nil }
 
 func (d dialed) RemoteAddr() net.Addr { return net.TCPAddrFromAddrPort(netip.AddrPortFrom(d.from, 1)) }
 
@@ -335,10 +337,10 @@ func TestNewConnectionDisplacesNoneThatHasJustComeButOneSourcesCrowd(t *testing.
 			c := b.admit(dialed{from: netip.AddrFrom4([4]byte{192, 0, 2, crowd.from(len(all))})})
 			c.since, all = time.Now().Add(time.Hour), append(all, c)
 		}
-		if b.mayAccept() == crowd.safe {
-			t.Errorf("%s: it takes another: %v", name, b.mayAccept())
+		if takes := b.makeRoom(); takes == crowd.safe {
+			t.Errorf("%s: it takes another: %v", name, takes)
 		}
-		if all[0].since = time.Now().Add(-grace); !b.mayAccept() {
+		if all[0].since = time.Now().Add(-grace); !b.makeRoom() {
 			t.Errorf("%s: silent connections keep all others out", name)
 		}
 	}

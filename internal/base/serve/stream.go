@@ -24,6 +24,9 @@ type stream struct {
 
 // Read pays for a header. A body is paid for as it is used.
 func (s stream) Read(b []byte) (int, error) {
+	if s.conn.owesBody.Load() {
+		s.conn.awaitBody()
+	}
 	n, err := s.Conn.Read(b)
 	if notTLS, ok := errors.AsType[tls.RecordHeaderError](err); ok && notTLS.Conn != nil {
 		_, _ = io.WriteString(notTLS.Conn, "HTTP/1.0 400 Bad Request\r\n\r\nThis port takes HTTPS only.\n") // or the client has gone
@@ -34,7 +37,6 @@ func (s stream) Read(b []byte) (int, error) {
 	}
 	c.sealed.Store(0)
 	c.shaken.Store(true)
-	c.back.Store(false)
 	var lines int64
 	if len(b) > 1 && len(b) <= readAhead { // one byte is net/http watching for the client to go
 		lines = int64(bytes.Count(b[:n], []byte{'\n'}))

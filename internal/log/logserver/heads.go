@@ -92,6 +92,8 @@ func (s *Server) await(r *http.Request, pick func(*snapshot) *document, wait tim
 		select {
 		case <-now.changed:
 		case <-ctx.Done():
+		case <-listener.Stopping(ctx):
+			return
 		}
 	}
 }

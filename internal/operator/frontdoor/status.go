@@ -166,6 +166,8 @@ func (d *door) await(ctx context.Context, wait time.Duration, ids []request.ID) 
 			return
 		case <-ctx.Done():
 			return
+		case <-serve.Stopping(ctx):
+			return
 		}
 	}
 }

@@ -1,0 +1,12 @@
+//go:build !linux
+
+package serve
+
+import (
+	"net"
+
+	"golang.org/x/sys/unix"
+)
+
+// hasMoreThan reports whether bytes have come beyond those that have been read.
+func hasMoreThan(c *net.TCPConn, _ int64) bool { return isReady(c, unix.POLLIN) }
