@@ -64,6 +64,9 @@ func (o *Operator) servesLog() bool {
 	return true
 }
 
+// linger is how long calls under way have at an orderly stop. New ones wait for the next process meanwhile.
+const linger = 5 * time.Second
+
 // servePublic serves clients, on the operator's own listener and through its workers.
 func (o *Operator) servePublic(ctx context.Context) error {
 	g, ctx := errgroup.WithContext(ctx)
@@ -74,7 +77,7 @@ func (o *Operator) servePublic(ctx context.Context) error {
 		linked, unlink := context.WithCancel(context.WithoutCancel(ctx))
 		g.Go(func() error { return o.serveWorkers(linked) })
 		<-ctx.Done()
-		clients.Stop()
+		clients.Stop(linger)
 		unlink()
 	}
 	return g.Wait()
@@ -88,7 +91,7 @@ func (o *Operator) listenPublic(ctx context.Context) error {
 	}
 	return serve.Server{
 		Name: "public", Address: c.Listen.Public, Inherit: true, Certificate: c.TLS.Certificate, Key: c.TLS.Key,
-		Proxies: c.Listen.TrustedProxies, Memory: serve.PublicMemory(c.Listen.MemoryMiB), Monitor: o.monitor,
+		Proxies: c.Listen.TrustedProxies, Memory: serve.PublicMemory(c.Listen.MemoryMiB), Linger: linger, Monitor: o.monitor,
 	}.Run(ctx, o.parts.public)
 }
 

@@ -55,25 +55,33 @@ func Run(ctx context.Context, c *Config, log *slog.Logger) error {
 			return nil
 		})
 	}
+	mux, watched := admin.Handler(metrics, nil), ctx
 	if c.Serves() {
-		g.Go(func() error { return serveClients(ctx, c, own, monitor, log) })
+		// A balancer's checks must not wait behind the clients, and go on until the last has its answer.
+		door := serving.NewDoor(c.Core, own.TLS(), log)
+		mux.HandleFunc(serving.PathHealth, door.ServeHealth)
+		var served context.CancelFunc
+		watched, served = context.WithCancel(context.WithoutCancel(ctx))
+		g.Go(func() error {
+			defer served()
+			return serveClients(ctx, c, door, monitor, log)
+		})
 	}
 	if c.Listen.Admin != "" {
-		g.Go(func() error { return admin.Server(c.Listen.Admin, monitor).Run(ctx, admin.Handler(metrics, nil)) })
+		g.Go(func() error { return admin.Server(c.Listen.Admin, monitor).Run(watched, mux) })
 	}
 	return g.Wait()
 }
 
 // serveClients runs the public listener, and keeps its link up until the last call has its answer.
-func serveClients(ctx context.Context, c *Config, own *credential.Credential, monitor *serve.Monitor, log *slog.Logger) error {
+func serveClients(ctx context.Context, c *Config, door *serving.Door, monitor *serve.Monitor, log *slog.Logger) error {
 	ln, err := serve.Server{
 		Name: "public", Address: c.Listen.Public, Inherit: true, Certificate: c.TLS.Certificate, Key: c.TLS.Key,
-		Proxies: c.Listen.TrustedProxies, Memory: serve.PublicMemory(c.Listen.MemoryMiB), Linger: serving.Patience, Monitor: monitor,
+		Proxies: c.Listen.TrustedProxies, Memory: serve.PublicMemory(c.Listen.MemoryMiB), Linger: serving.Patience, Relays: true, Monitor: monitor,
 	}.Listen()
 	if err != nil {
 		return fmt.Errorf("listen.public: %w", err)
 	}
-	door := serving.NewDoor(c.Core, own.TLS(), log)
 	linked, unlink := context.WithCancel(context.WithoutCancel(ctx))
 	var linking sync.WaitGroup
 	defer linking.Wait()

@@ -34,6 +34,7 @@ type Balancer struct {
 
 type worker struct {
 	address  string
+	admin    string      // where it is checked
 	stopping atomic.Bool // it will finish its calls, and wants no more
 
 	mu   sync.Mutex
@@ -41,13 +42,13 @@ type worker struct {
 	down context.CancelFunc
 }
 
-// New returns a balancer, given the addresses of the workers behind each front
-// door's. All count as up until Watch finds otherwise.
-func New(doors map[string][]string) *Balancer {
+// New returns a balancer, given the addresses of the workers behind each front door's, and that of the
+// admin listener beside each of those. All count as up until Watch finds otherwise.
+func New(doors map[string][]string, admins map[string]string) *Balancer {
 	b := &Balancer{doors: make(map[string][]*worker)}
 	for door, addresses := range doors {
 		for _, address := range addresses {
-			w := &worker{address: address}
+			w := &worker{address: address, admin: admins[address]}
 			w.up, w.down = context.WithCancel(context.Background())
 			b.doors[door] = append(b.doors[door], w)
 		}
@@ -84,7 +85,7 @@ func (w *worker) watch(ctx context.Context, client *http.Client) {
 }
 
 func (w *worker) answers(ctx context.Context, client *http.Client) bool {
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+w.address+serving.PathHealth, nil)
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+w.admin+serving.PathHealth, nil)
 	if err != nil {
 		return false
 	}

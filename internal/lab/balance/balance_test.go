@@ -13,7 +13,7 @@ type roundTripper func(*http.Request) (*http.Response, error)
 func (f roundTripper) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
 
 func TestCallsAreSpreadOverTheWorkersThatAnswer(t *testing.T) {
-	b := New(map[string][]string{"door:1": {"a:1", "b:1", "dead:1", "hung:1"}})
+	b := New(map[string][]string{"door:1": {"a:1", "b:1", "dead:1", "hung:1"}}, nil)
 	served, hung := map[string]int{}, 0
 	client := http.Client{Transport: b.Before(roundTripper(func(r *http.Request) (*http.Response, error) {
 		body, _ := io.ReadAll(r.Body)

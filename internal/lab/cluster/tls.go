@@ -32,7 +32,7 @@ func (c *Cluster) serveTLS() error {
 	if err := ReplaceFile(c.TLSRoot, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: root})); err != nil {
 		return err
 	}
-	workers := balance.New(c.Doors())
+	workers := balance.New(c.Doors(), c.Admins())
 	c.background.Go(func() { workers.Watch(c.alive) })
 	for _, at := range c.places {
 		ln, err := tls.Listen("tcp", at.https.listen, &tls.Config{Certificates: []tls.Certificate{certificate}})

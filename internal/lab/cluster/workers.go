@@ -69,6 +69,17 @@ func (c *Cluster) Doors() map[string][]string {
 	return doors
 }
 
+// Admins returns the address of each worker's admin listener, by that of its public one.
+func (c *Cluster) Admins() map[string]string {
+	admins := make(map[string]string)
+	for _, n := range c.Workers {
+		if n.serves() {
+			admins[n.at.public.dial] = n.at.admin.dial
+		}
+	}
+	return admins
+}
+
 func (n *Node) serves() bool { return n.URL != "" }
 
 // may returns what a worker's credential allows.

@@ -34,6 +34,7 @@ type Options struct {
 	Shard      population.Shard
 	Record     *record.Writer
 	Doors      map[string][]string // as for balance.New
+	Admins     map[string]string   // likewise
 	// Verified, if it is set, is told of each certificate.
 	Verified func(*population.Site, []byte)
 }
@@ -71,7 +72,7 @@ func New(o Options) (*Load, error) {
 	p := o.Population.Policy()
 	l := &Load{
 		Options: o, policy: p, verifier: verify.New(p), passed: make(map[population.Owner]bool),
-		waiting: make(chan struct{}, maxWaiting), workers: balance.New(o.Doors),
+		waiting: make(chan struct{}, maxWaiting), workers: balance.New(o.Doors, o.Admins),
 	}
 	l.counts.Planned = o.Population.Total()
 	noOwner := func(time.Duration) {}

@@ -71,7 +71,7 @@ func (r *Rig) drive(ctx context.Context, o trial.Options) (*judge.Report, error)
 // begin completes a trial's options, and plays this machine's events until stop.
 func (r *Rig) begin(ctx context.Context, o *trial.Options) (stop func()) {
 	o.Scenario, o.Population, o.Mirrors = r.Scenario, r.population, r.MirrorURLs()
-	o.Record, o.Progress, o.Keys, o.Doors = r.options.Record, r.options.Progress, r.Keys, r.Doors()
+	o.Record, o.Progress, o.Keys, o.Doors, o.Admins = r.options.Record, r.options.Progress, r.Keys, r.Doors(), r.Admins()
 
 	var playing sync.WaitGroup
 	ctx, cancel := context.WithCancel(ctx)

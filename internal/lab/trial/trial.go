@@ -29,6 +29,7 @@ type Options struct {
 	Sites      sites.Control
 	Mirrors    []string
 	Doors      map[string][]string // as in load.Options
+	Admins     map[string]string   // likewise
 	Keys       []*keys.Keys        // of the founding operators, for their revocations
 	Record     *record.Writer
 	Progress   io.Writer // gets a line for each batch
@@ -48,7 +49,7 @@ type Share struct {
 func (o Options) newLoad() (*load.Load, error) {
 	subjects := o.Population.SubjectKeys()
 	return load.New(load.Options{
-		Scenario: o.Scenario, Population: o.Population, Keys: subjects, Sites: o.Sites, Shard: o.Shard, Record: o.Record, Doors: o.Doors,
+		Scenario: o.Scenario, Population: o.Population, Keys: subjects, Sites: o.Sites, Shard: o.Shard, Record: o.Record, Doors: o.Doors, Admins: o.Admins,
 	})
 }
 

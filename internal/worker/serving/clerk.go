@@ -114,7 +114,7 @@ func (c *clerk) serve(j job) {
 		Header: c.header, Body: &c.body, ContentLength: int64(len(j.Body)),
 	}
 	c.request = *r.WithContext(acme.WithRelay(j.letter.Context(j.ctx), j.visit))
-	if parked := j.letter.Serve(j.shift.handler, &c.request, &c.answer); parked || c.answer.Cap() > maxKept {
+	if parked := j.letter.Serve(j.visit, &c.request, &c.answer); parked || c.answer.Cap() > maxKept {
 		c.desk = nil
 	}
 }

@@ -59,11 +59,21 @@ func Accept(h *hub.Hub, handler http.Handler, memory int64, monitor *serve.Monit
 	return c
 }
 
-// Stop ends every call, and waits a moment for the clients to have their answers. Workers
-// keep the calls that come later for the next core.
-func (c *Clients) Stop() {
+// Stop answers the parked calls, lets the others linger, and then ends them. It waits a moment for
+// the clients to have their answers. Workers keep the calls that come later for the next core.
+func (c *Clients) Stop(linger time.Duration) {
 	c.stop()
-	ctx, cancel := context.WithTimeout(context.Background(), stopTime)
+	c.awaitAnswers(linger)
+	c.mu.Lock()
+	for s := range c.shifts {
+		s.endCalls()
+	}
+	c.mu.Unlock()
+	c.awaitAnswers(stopTime)
+}
+
+func (c *Clients) awaitAnswers(limit time.Duration) {
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
 	pace.Poll(ctx, stopTime/100, func() bool {
 		c.mu.Lock()
@@ -87,7 +97,6 @@ func (c *Clients) attend(ctx context.Context, l *link.Link[report, task]) error 
 	}
 	defer c.leave(s)
 	defer s.abandon()
-	defer context.AfterFunc(c.running, s.endCalls)()
 	l.Send(&task{Welcome: true})
 	return c.hub.Attend(ctx, s.trouble, func() error { return l.Run(ctx, s.receive) })
 }

@@ -72,7 +72,7 @@ func NewDoor(core string, config *tls.Config, log *slog.Logger) *Door {
 }
 
 // Serve serves clients until ctx ends, and then until each has its answer. The listener
-// must linger for [Patience].
+// must be one that relays, and linger for [Patience].
 func (d *Door) Serve(ctx context.Context, ln *serve.Listener) error {
 	defer d.streams.CloseIdleConnections()
 	listening, stop := context.WithCancel(context.WithoutCancel(ctx))
@@ -120,6 +120,9 @@ func (d *Door) Work(ctx context.Context) error {
 	defer d.mu.Unlock()
 	if d.link != nil {
 		d.link, d.lost = nil, time.Now()
+		for _, e := range d.errands {
+			d.offer(e)
+		}
 	}
 	if time.Since(d.lost) > outage {
 		for _, e := range d.errands {
@@ -138,10 +141,8 @@ func (d *Door) resume(l *link.Link[task, report]) {
 	if d.leaving {
 		l.Send(&report{Leaving: true})
 	}
-	for id, e := range d.errands {
-		if e.done.Err() == nil {
-			l.Send(&report{ID: id, Call: e.call, Waited: time.Since(e.began)})
-		}
+	for _, e := range d.errands {
+		d.offer(e)
 	}
 }
 
@@ -153,13 +154,13 @@ func (d *Door) state() (linked, hopeful, leaving bool) {
 }
 
 func (d *Door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	linked, hopeful, leaving := d.state()
+	_, hopeful, leaving := d.state()
 	if leaving {
 		w.Header().Set("Connection", "close")
 	}
 	switch {
 	case r.URL.Path == PathHealth:
-		serveHealth(w, linked, leaving)
+		d.ServeHealth(w, r)
 	case !hopeful:
 		tryLater(w, r.URL, errNoCore)
 	case goesOnLink(r.URL):
@@ -169,7 +170,9 @@ func (d *Door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func serveHealth(w http.ResponseWriter, linked, leaving bool) {
+// ServeHealth serves [PathHealth].
+func (d *Door) ServeHealth(w http.ResponseWriter, _ *http.Request) {
+	linked, _, leaving := d.state()
 	w.Header().Set("Cache-Control", "no-store")
 	switch {
 	case !linked:

@@ -2,14 +2,23 @@ package serving
 
 import (
 	"context"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"strconv"
 	"sync/atomic"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/worker/link"
 )
+
+// HeaderReceived is how a balancer says that it sends a call that gets no answer to another
+// worker. Its value is when the balancer got the call, in Unix milliseconds.
+const HeaderReceived = "Lantern-Received"
+
+// handBackTime is how long such a call waits for a link.
+const handBackTime = 3 * time.Second
 
 // An errand is an ACME call at the worker, until its client has an answer.
 type errand struct {
@@ -21,6 +30,10 @@ type errand struct {
 	answer atomic.Pointer[answer]
 	done   context.Context // ends at the answer, or when there is no hope of one
 	finish context.CancelFunc
+
+	// returnable, unless it is zero, is when the call may go back to its balancer.
+	returnable time.Time
+	returned   atomic.Bool
 }
 
 // post serves a call by the link.
@@ -37,12 +50,17 @@ func (d *Door) post(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "the URL is too long", http.StatusRequestURITooLong)
 		return
 	}
+	if received, err := strconv.ParseInt(r.Header.Get(HeaderReceived), 10, 64); err == nil {
+		e.returnable = e.began.Add(handBackTime)
+		e.began = e.began.Add(-min(max(time.Since(time.UnixMilli(received)), 0), Patience))
+	}
+	serve.Keep(r, e.call.size()+len(r.RequestURI))
 	e.call.SignedBy = d.keys.signerOf(r.URL.Path, body)
 	e.done, e.finish = context.WithTimeout(context.Background(), Patience)
 	d.mu.Lock()
 	d.lastID++
 	e.id, d.errands[d.lastID] = d.lastID, e
-	d.send(&report{ID: e.id, Call: e.call})
+	d.offer(e)
 	d.mu.Unlock()
 
 	for e.done.Err() == nil {
@@ -67,18 +85,52 @@ func (d *Door) post(w http.ResponseWriter, r *http.Request) {
 	d.conclude(w, e)
 }
 
+// offer sends a call to the core. With no link, it waits for resume or goes back to its balancer. It needs mu.
+func (d *Door) offer(e *errand) {
+	switch {
+	case e.done.Err() != nil:
+	case d.link != nil:
+		d.link.Send(&report{ID: e.id, Call: e.call, Waited: time.Since(e.began)})
+	case !e.returnable.IsZero():
+		time.AfterFunc(time.Until(e.returnable), func() {
+			d.mu.Lock()
+			defer d.mu.Unlock()
+			if d.link == nil {
+				e.returned.Store(true)
+				e.finish()
+			}
+		})
+	}
+}
+
+// offerLater keeps a call for which the core has no room, as the kernel's queue would.
+// The pause grows with its wait, so that a crowd does not keep the core from making room.
+func (d *Door) offerLater(l *link.Link[task, report], e *errand) {
+	pause := min(retryPause+time.Since(e.began)/4, time.Second)
+	time.AfterFunc(pause/2+rand.N(pause/2), func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		if d.link == l { // A new link has it already.
+			d.offer(e)
+		}
+	})
+}
+
 // conclude answers the client, and only then lets the core forget the call.
 func (d *Door) conclude(w http.ResponseWriter, e *errand) {
+	defer d.forget(e)
 	e.finish()
-	if a := e.answer.Load(); a != nil && a.Status != 0 {
+	switch a := e.answer.Load(); {
+	case a != nil && a.Status != 0:
 		a.write(w)
-	} else {
+	case e.returned.Load():
+		panic(http.ErrAbortHandler)
+	default:
 		tryLater(w, e.target, errNoCore)
 	}
 	if flusher, ok := w.(http.Flusher); ok {
 		flusher.Flush()
 	}
-	d.forget(e)
 }
 
 func (d *Door) forget(e *errand) {
@@ -94,6 +146,8 @@ func (d *Door) perform(l *link.Link[task, report], t *task) {
 	d.mu.Unlock()
 	switch {
 	case e == nil: // its client has gone
+	case t.NoRoom:
+		d.offerLater(l, e)
 	case t.Answer != nil:
 		e.answer.Store(t.Answer)
 		e.finish()

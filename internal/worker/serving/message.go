@@ -83,6 +83,9 @@ type task struct {
 	// Park says that the answer will be long in coming.
 	Park   bool    `cbor:"4,keyasint,omitempty"`
 	Answer *answer `cbor:"5,keyasint,omitempty"`
+	// NoRoom says that the call was not looked at, and may be offered again. It goes with an empty
+	// Answer, for workers of earlier releases.
+	NoRoom bool `cbor:"6,keyasint,omitempty"`
 }
 
 // An answer with no status means that the core could give none.
@@ -92,6 +95,17 @@ type answer struct {
 	Body   []byte   `cbor:"3,keyasint,omitempty"`
 	// Delay asks that it reach the client late.
 	Delay time.Duration `cbor:"4,keyasint,omitempty"`
+}
+
+func (a *answer) size() int {
+	if a == nil {
+		return 0
+	}
+	size := len(a.Body)
+	for _, text := range a.Header {
+		size += len(text)
+	}
+	return size
 }
 
 func (a *answer) write(w http.ResponseWriter) {

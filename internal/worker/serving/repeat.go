@@ -2,6 +2,7 @@ package serving
 
 import (
 	"crypto/sha256"
+	"net/http"
 	"sync"
 	"time"
 )
@@ -9,13 +10,16 @@ import (
 // When a worker or its link is lost, its calls are sent again, by the worker or by a load
 // balancer. Their nonces are spent, and some clients give up at badNonce. So the core
 // knows each call by its digest until the client has its answer, and serves it again
-// if that answer was lost. A client that got no answer could have done the same.
+// if that answer was lost. A client that got no answer could have done the same. A call that
+// acts once, and has succeeded, would find its own work done. It gets the lost answer instead.
 
 const (
 	// repeatTime is how long after its loss a call may be repeated.
 	repeatTime = 30 * time.Second
 	// lossTime is longer than it takes to find that a link is dead.
 	lossTime = 5 * time.Second
+	// lostCost is the memory of a visit that is kept only to know its repeat.
+	lostCost = 1 << 10
 )
 
 type digest [sha256.Size]byte
@@ -54,7 +58,18 @@ func (s *spent) find(d digest) *visit {
 
 func (v *visit) Spent() { v.shift.spent.replace(v.digest, nil, v) }
 
+// ServeHTTP looks for a lost answer first, since a handler may refuse a call before it comes to its nonce.
+func (v *visit) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if v.settled == nil || v.Repeats() || v.kept == nil {
+		v.shift.handler.ServeHTTP(w, r)
+	}
+}
+
+// Repeats is false if the visit has a lost answer, which then takes the place of the handler's refusal.
 func (v *visit) Repeats() bool {
+	if v.repeats {
+		return v.kept == nil
+	}
 	first := v.shift.spent.find(v.digest)
 	if first == nil || first.shift == v.shift {
 		return false
@@ -69,8 +84,15 @@ func (v *visit) Repeats() bool {
 	select {
 	case <-first.over:
 		v.began = first.began
-		return first.lost && v.shift.spent.replace(v.digest, first, v)
+		v.repeats = first.lost && v.shift.spent.replace(v.digest, first, v)
 	default:
-		return false
 	}
+	if v.repeats && v.settled != nil && first.settled != nil {
+		select {
+		case <-first.settled:
+			v.kept = first.kept
+		case <-v.ctx.Done():
+		}
+	}
+	return v.repeats && v.kept == nil
 }

@@ -43,7 +43,7 @@ func (d *redeemer) serve(w http.ResponseWriter, r *http.Request) {
 }
 
 func TestACallIsServedAgainOnlyIfItsAnswerWasLost(t *testing.T) {
-	const path = "/acme/new-order"
+	const path = "/acme/finalize/1"
 	for name, test := range map[string]func(d *redeemer, first, second *worker, expect func(result, string)){
 		"it had its answer": func(d *redeemer, first, second *worker, expect func(result, string)) {
 			call := first.begin(path+"?stay", "1")
@@ -97,5 +97,37 @@ func TestACallIsServedAgainOnlyIfItsAnswerWasLost(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+func TestARepeatOfACallThatActsOnceGetsTheLostAnswer(t *testing.T) {
+	t.Parallel()
+	for _, first := range []int{http.StatusCreated, http.StatusServiceUnavailable} {
+		var served atomic.Int64
+		release := make(chan struct{})
+		r := newRig(t, plenty, func(w http.ResponseWriter, r *http.Request) {
+			if relay := acme.RelayOf(r.Context()); served.Load() == 0 {
+				relay.Spent()
+				served.Add(1)
+				<-release
+				w.Header().Set("Location", "account")
+				w.WriteHeader(first)
+			} else if !relay.Repeats() {
+				w.WriteHeader(http.StatusBadRequest)
+			}
+		})
+		w := r.worker("a")
+		call := w.begin("/acme/new-account", "1")
+		r.await("it is being served", func() bool { return served.Load() == 1 })
+		w.unlink()
+		w.connect()
+		close(release)
+		got := <-call
+		if first == http.StatusCreated && (got.status != first || got.header.Get("Location") != "account") || first != http.StatusCreated && got.status != http.StatusOK {
+			t.Errorf("the first try got %d, and the repeat %+v", first, got)
+		}
+		if got := w.post("/acme/new-account", "1"); got.status != http.StatusBadRequest {
+			t.Errorf("a replay got %+v", got)
+		}
 	}
 }

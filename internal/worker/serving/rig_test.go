@@ -74,15 +74,17 @@ func (r *rig) await(what string, condition func() bool) {
 }
 
 // used returns what the core has charged to all its workers.
-func (r *rig) used() (bytes int) {
+func (r *rig) used() int { return r.sum("lantern_listener_used_bytes") }
+
+func (r *rig) sum(metric string) (sum int) {
 	for _, family := range must(r.metrics.Gather()) {
-		if family.GetName() == "lantern_listener_used_bytes" {
+		if family.GetName() == metric {
 			for _, m := range family.GetMetric() {
-				bytes += int(m.GetGauge().GetValue())
+				sum += int(m.GetGauge().GetValue() + m.GetCounter().GetValue())
 			}
 		}
 	}
-	return bytes
+	return sum
 }
 
 func (r *rig) door(name string) *Door {
@@ -94,14 +96,16 @@ type worker struct {
 	rig    *rig
 	url    string
 	unlink func()
+	own    *rig // only its metrics are set
 }
 
 // worker starts one that is linked, and believes X-Forwarded-For from the given proxies.
 func (r *rig) worker(name string, proxies ...netip.Prefix) *worker {
+	own := &rig{metrics: prometheus.NewRegistry()}
 	ln := must(serve.Server{
-		Address: "127.0.0.1:0", Proxies: proxies, Memory: 256 << 20, Monitor: serve.NewMonitor(quiet, prometheus.NewRegistry()),
+		Address: "127.0.0.1:0", Proxies: proxies, Memory: 256 << 20, Monitor: serve.NewMonitor(quiet, own.metrics),
 	}.Listen())
-	w := &worker{Door: r.door(name), rig: r, url: "http://" + ln.Addr().String()}
+	w := &worker{Door: r.door(name), rig: r, own: own, url: "http://" + ln.Addr().String()}
 	w.connect()
 	r.background(func(ctx context.Context) { must(0, ln.Serve(ctx, w.Door)) })
 	r.Cleanup(client.CloseIdleConnections)
@@ -111,6 +115,13 @@ func (r *rig) worker(name string, proxies ...netip.Prefix) *worker {
 func (w *worker) connect() {
 	w.unlink = w.rig.background(func(ctx context.Context) { _ = w.Work(ctx) })
 	w.rig.await("the worker is linked", func() bool { linked, _, _ := w.state(); return linked })
+}
+
+// kept returns how many ACME calls have yet to be answered.
+func (w *worker) kept() int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return len(w.errands)
 }
 
 var client = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1000}}

@@ -175,10 +175,14 @@ func TestEachWorkerHasItsOwnPartOfTheCoresMemory(t *testing.T) {
 			flood.Go(func() {
 				if got := flooded.post(path+"?stay", ""); got.status == http.StatusServiceUnavailable && got.header.Get("Retry-After") != "" {
 					refused.Add(1)
+				} else if got.status != http.StatusOK {
+					t.Errorf("%s: got %+v", path, got)
 				}
 			})
 		}
-		r.await("each call is taken or refused", func() bool { return inside.Load()+refused.Load() == calls })
+		r.await("each call is taken, refused or kept", func() bool {
+			return inside.Load()+refused.Load() == calls || flooded.kept() == calls && r.sum("lantern_listener_refused_total") >= calls
+		})
 		if used := r.used(); used > memory/2 || used < memory/4 {
 			t.Errorf("%s: %d calls were taken, for %d bytes", path, inside.Load(), used)
 		}
@@ -186,7 +190,9 @@ func TestEachWorkerHasItsOwnPartOfTheCoresMemory(t *testing.T) {
 			t.Errorf("%s: at the other worker: %+v", path, got)
 		}
 		close(release)
-		flood.Wait()
+		if flood.Wait(); path == bothWays[0] && inside.Load() != calls {
+			t.Errorf("%d ACME calls were served, and %d refused", inside.Load(), refused.Load())
+		}
 	}
 }
 
@@ -336,7 +342,7 @@ func TestAWorkerThatStopsAnswersAllItsCalls(t *testing.T) {
 		<-release
 		fmt.Fprint(w, r.Context().Err())
 	})
-	ln := must(serve.Server{Address: "127.0.0.1:0", Memory: plenty, Linger: Patience, Monitor: serve.NewMonitor(quiet, prometheus.NewRegistry())}.Listen())
+	ln := must(serve.Server{Address: "127.0.0.1:0", Memory: plenty, Linger: Patience, Relays: true, Monitor: serve.NewMonitor(quiet, prometheus.NewRegistry())}.Listen())
 	w := &worker{Door: r.door("a"), rig: r, url: "http://" + ln.Addr().String()}
 	w.connect()
 	ctx, stop := context.WithCancel(t.Context())
@@ -366,7 +372,7 @@ func TestACoreThatStopsAnswersItsCallsAndTakesNoMore(t *testing.T) {
 	w := r.worker("a")
 	poll := w.begin(bothWays[0], "")
 	r.await("the call is parked", func() bool { return parked.Load() == 1 })
-	r.Stop()
+	r.Stop(0)
 	if got := <-poll; got.body != "last: true" {
 		t.Errorf("the poll got %+v", got)
 	}

@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/acme"
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/worker/link"
@@ -48,9 +50,14 @@ type visit struct {
 	awaited atomic.Bool   // by a call with the same digest
 	over    chan struct{} // closed by the worker's word, or by the end of its link
 	lost    bool          // it was the end of the link; set before over is closed
+	repeats bool          // it has taken a lost visit's place
 
-	// The shift's lock guards these. The letter is closed when both are set.
-	answered, forgotten bool
+	// These are for a call that acts once.
+	settled chan struct{} // closed at its answer
+	kept    *answer       // for a repeat, if it was a success; set before settled is closed
+
+	// The shift's lock guards these. The letter is closed when the first two are set.
+	answered, forgotten, abandoned bool
 }
 
 func (s *shift) trouble() string {
@@ -107,17 +114,16 @@ func (s *shift) begin(id uint64, c *call, began time.Time) error {
 	v := &visit{shift: s, id: id, began: began, signer: c.SignedBy, over: make(chan struct{})}
 	var ok bool
 	if v.letter, ok = s.account.Accept(s.parking, c.Source, c.size(), c.Room, v); !ok {
-		s.link.Send(&task{ID: id, Answer: new(answer)})
+		s.link.Send(&task{ID: id, Answer: new(answer), NoRoom: true})
 		return nil
 	}
-	v.digest = digestOf(c)
+	if v.digest = digestOf(c); acme.ActsOnce(target.Path) {
+		v.settled = make(chan struct{})
+	}
 	v.ctx, v.cancel = context.WithCancel(context.Background()) // a shared parent would be one lock for all calls
 	s.mu.Lock()
 	s.visits[id] = v
 	s.mu.Unlock()
-	if s.running.Err() != nil { // endCalls may have missed it
-		v.cancel()
-	}
 	s.clerks.serve(job{v, c, target})
 	return nil
 }
@@ -140,6 +146,7 @@ func (s *shift) abandon() {
 	for _, v := range visits {
 		v.lost = true
 		close(v.over)
+		v.settle(&v.abandoned)
 	}
 	go func() {
 		pace.For(s.running, repeatTime)
@@ -155,12 +162,16 @@ func (v *visit) forget() {
 	v.settle(&v.forgotten)
 }
 
-// settle sets one of the two things that must happen before a call's memory is free.
+// settle sets one of the things on which a call's memory depends. One that is lost keeps little,
+// since its repeat needs the room.
 func (v *visit) settle(flag *bool) {
 	v.shift.mu.Lock()
 	*flag = true
-	free := v.answered && v.forgotten
+	free, remains := v.answered && v.forgotten, v.answered && v.abandoned
 	v.shift.mu.Unlock()
+	if remains {
+		v.letter.Shrink(lostCost + v.kept.size())
+	}
 	if free {
 		v.shift.spent.remove(v) // it may have been added after it was forgotten
 		v.letter.Close()
@@ -185,7 +196,14 @@ func (v *visit) Answer(a *serve.Answer) {
 			}
 		}
 	}
-	v.shift.link.Send(&task{ID: v.id, Answer: out})
+	if v.kept != nil { // by the visit that it repeats
+		out = v.kept
+	} else if v.settled != nil && out.Status/100 == 2 {
+		v.kept = &answer{Status: out.Status, Header: slices.Clone(out.Header), Body: slices.Clone(out.Body)}
+	}
+	if v.shift.link.Send(&task{ID: v.id, Answer: out}); v.settled != nil {
+		close(v.settled)
+	}
 	v.settle(&v.answered)
 }
 
