@@ -165,7 +165,21 @@ func (o *Operator) Run(ctx context.Context) (err error) {
 	for _, allowance := range o.config.Validation.Allowances(o.policy) {
 		o.log.Warn("a setting for tests is in force", "allowance", allowance)
 	}
+	// Calls under way need all the rest, so that stops only after them. A failure ends all at once.
+	asked := ctx
+	ctx, stop := context.WithCancel(context.WithoutCancel(asked))
+	defer stop()
 	g, ctx := errgroup.WithContext(ctx)
+	serving, stopServing := context.WithCancel(ctx)
+	defer stopServing()
+	defer context.AfterFunc(asked, stopServing)()
+	g.Go(func() error {
+		if err := o.servePublicAndACME(serving); err != nil {
+			return err
+		}
+		stop()
+		return nil
+	})
 	g.Go(func() error { return o.runNode(ctx) })
 	g.Go(func() error {
 		return o.network.Run(ctx, peers, o.parts.inbox, o.monitor.Guard("peer", o.peerCalls()))
@@ -181,7 +195,6 @@ func (o *Operator) Run(ctx context.Context) (err error) {
 	g.Go(func() error { return o.keepRations(ctx) })
 	g.Go(func() error { return o.names.Run(ctx) })
 	g.Go(func() error { return o.evidence.run(ctx) })
-	g.Go(func() error { return o.servePublicAndACME(ctx) })
 	g.Go(func() error { return o.serveAdmin(ctx) })
 	g.Go(func() error { return o.followLog(ctx) })
 	g.Go(func() error { return o.followPolicy(ctx) })

@@ -12,34 +12,79 @@ import (
 	"net/url"
 	"os"
 	"os/exec"
+	"sync"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/internal/lab/cluster"
 	"github.com/lantern-trust/lantern/internal/lab/labtest"
 	"github.com/lantern-trust/lantern/internal/lab/process"
 	"github.com/lantern-trust/lantern/request"
 )
 
-// TestDoorRestartsWhileCertbotWaits plays systemd's part: it keeps the listening
-// socket, and hands it to each life of the operator.
-func TestDoorRestartsWhileCertbotWaits(t *testing.T) {
-	t.Parallel()
-	lab := labtest.Start(t, labtest.Options{TLS: true, Scenario: "[consortium]\nperiod = '20s'"})
-	door := lab.Operator(1)
+// keepSocket stops a door and plays systemd's part: it keeps the listening socket,
+// and hands it to each life of the operator that start begins.
+func keepSocket(t *testing.T, door *cluster.Node) (start func() *process.Process) {
 	check(t, door.Stop())
 	listener := must(net.Listen("tcp", must(url.Parse(door.URL)).Host))
 	socket := must(listener.(*net.TCPListener).File())
-	defer socket.Close()
+	t.Cleanup(func() { _ = socket.Close() })
 	check(t, listener.Close())
-	start := func() *process.Process {
+	return func() *process.Process {
 		cmd := exec.Command("sh", append([]string{"-c", `LISTEN_PID=$$ LISTEN_FDS=1 exec "$@"`, "sh"}, door.Command...)...)
 		cmd.ExtraFiles, cmd.Stdout, cmd.Stderr = []*os.File{socket}, t.Output(), t.Output()
 		life := must(process.Start(cmd, nil))
 		t.Cleanup(life.Kill)
 		return life
 	}
+}
+
+// The door is told to stop while its clients' new accounts wait for three peers that are paused.
+func TestDoorRestartsWhileStockClientsAreInACall(t *testing.T) {
+	t.Parallel()
+	lab := labtest.Start(t, labtest.Options{TLS: true, Scenario: consortium(10 * time.Second)})
+	door := lab.Operator(1)
+	start := keepSocket(t, door)
+	life := start()
+	var clients []func()
+	for name, setUp := range map[string]setUp{"certbot": certbot, "lego": lego, "dehydrated": dehydrated, "caddy": caddy} {
+		clients = append(clients, func() {
+			t.Run(name, func(t *testing.T) {
+				o := newOwner(t, lab, 1, name+".test")
+				names, run := setUp(o)
+				o.verify(run(false), names...)
+			})
+		})
+	}
+	o := newOwner(t, lab, 1, "restart.test")
+	o.awaitHealth(door.Admin)
+	signalPeers := func(s syscall.Signal) {
+		for n := 5; n <= 7; n++ {
+			check(t, syscall.Kill(lab.Operator(n).PID(), s))
+		}
+	}
+	var running sync.WaitGroup
+	defer running.Wait()
+	signalPeers(syscall.SIGSTOP)
+	for _, client := range clients {
+		running.Go(client)
+	}
+	time.Sleep(5 * time.Second) // One that is slower than this meets only the next life.
+	check(t, syscall.Kill(life.PID(), syscall.SIGTERM))
+	time.Sleep(200 * time.Millisecond)
+	signalPeers(syscall.SIGCONT)
+	check(t, life.Wait())
+	start()
+}
+
+func TestDoorRestartsWhileCertbotWaits(t *testing.T) {
+	t.Parallel()
+	lab := labtest.Start(t, labtest.Options{TLS: true, Scenario: "[consortium]\nperiod = '20s'"})
+	door := lab.Operator(1)
+	start := keepSocket(t, door)
 	life, o := start(), newOwner(t, lab, 1, "restart.test")
 	o.awaitHealth(door.Admin)
 
