@@ -78,7 +78,7 @@ func (s *Server) finalize(c *call, o *order.Order) (response, error) {
 	}
 	out := s.showOrder(c.Context(), c.base, o)
 	if out.retryAfter > 0 {
-		out.retryAfter = s.appointment()
+		out.retryAfter = s.untilNews(o)
 	}
 	return out, nil
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/mtc"
 )
 
 // All the owners of a batch wait for one moment. If they came for their
@@ -29,10 +30,9 @@ const groupSize = 32
 type waitingRoom struct {
 	mu     sync.Mutex
 	groups []*group // oldest first
-	// booked counts the orders that were finalized here while batch was the next
-	// to be published.
-	batch  uint64
-	booked int
+	// turns has the finalized orders that were seen here while batch was the next to be published.
+	batch uint64
+	turns map[mtc.Hash]int
 	// publishedAt has when each of the last few batches was first known to be published.
 	publishedAt map[uint64]time.Time
 }
@@ -69,15 +69,21 @@ func (r *waitingRoom) takeAll() []*group {
 	return groups
 }
 
-// book adds orders to those that wait for a batch, and returns their number.
-func (r *waitingRoom) book(batch uint64, orders int) int {
+// turn returns an order's place among those that wait for a batch. A finalized one is given the next
+// when it is first seen, which after a restart is at a poll. Any other may have any.
+func (r *waitingRoom) turn(batch uint64, o *order.Order) int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if batch > r.batch {
-		r.batch, r.booked = batch, 0
+	if batch > r.batch || r.turns == nil {
+		r.batch, r.turns = batch, map[mtc.Hash]int{}
 	}
-	r.booked += orders
-	return r.booked
+	if !o.IsFinalized() {
+		return rand.N(1 + len(r.turns))
+	}
+	if r.turns[o.ID] == 0 {
+		r.turns[o.ID] = len(r.turns) + 1
+	}
+	return r.turns[o.ID]
 }
 
 // age returns for how long a batch has been known to be published.
@@ -121,8 +127,9 @@ func (s *Server) awaitBatch(c *call, o *order.Order) response {
 	return out
 }
 
-// longestLate is as long as an answer may take. Its instalments wait in the kernel's memory.
-const longestLate = 2 * time.Minute
+// longestLate is as long as an answer is made to take. Its instalments wait in the kernel's
+// memory, and each that is lost adds to it. Proxies are told to allow 150 s.
+const longestLate = 100 * time.Second
 
 // lateFor returns how long to take over telling a client that its order still waits. While no
 // news can come, that is whatever costs least with its software.
@@ -136,7 +143,7 @@ func (s *Server) lateFor(c *call, o *order.Order, untilNews time.Duration) time.
 		// Its receipt, or a last signature, may come at any time.
 	case is("CertbotACMEClient/"), is("dehydrated/"):
 		// They poll every second or two, but wait for an answer for as long as its bytes keep coming.
-		return max(late, min(s.untilClose()+s.headStart()+s.queue(s.anyTurn()), longestLate))
+		return max(late, min(s.untilClose()+s.headStart()+s.queue(s.room.turn(next, o)), longestLate))
 	case is("xenolf-acme/") && min(s.untilClose(), s.Policy.Period/60) >= holdPoll:
 		return 0 // lego spreads 60 polls over the time that it will wait, which must outlast a period.
 	}
@@ -166,20 +173,15 @@ func (s *Server) releasePolls(ctx context.Context) {
 
 func (s *Server) headStart() time.Duration { return min(s.Policy.Period/32, time.Second) }
 
-// appointment returns the Retry-After of an order that has just been finalized.
-func (s *Server) appointment() time.Duration { return s.untilTurn(s.room.book(s.published(), 1)) }
-
-// untilNews returns the Retry-After of any other order that is waiting. After two batches it can
+// untilNews returns the Retry-After of an order that is waiting. After two batches it can
 // only be waiting for a signature.
 func (s *Server) untilNews(o *order.Order) time.Duration {
-	wait := s.untilTurn(s.anyTurn())
+	wait := s.untilTurn(s.room.turn(s.published(), o))
 	if o.IsFinalized() && s.published() > o.Due+1 {
 		return min(wait, lastSignatures)
 	}
 	return wait
 }
-
-func (s *Server) anyTurn() int { return rand.N(1 + s.room.book(s.published(), 0)) }
 
 // untilTurn returns a Retry-After that reaches past the next publication. Some
 // clients poll only once after a long sleep, so it errs on the late side: for an

@@ -1,6 +1,7 @@
 package acme
 
 import (
+	"encoding/binary"
 	"bytes"
 	"net/http"
 	"net/http/httptest"
@@ -13,6 +14,8 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/mtc"
 )
 
 func TestOwnersComeBackAtASteadyPace(t *testing.T) {
@@ -20,15 +23,18 @@ func TestOwnersComeBackAtASteadyPace(t *testing.T) {
 		const owners = 10_000
 		s := w.operator(1).server
 		untilClose, perMinute := time.Until(w.policy.Close(s.published())), make(map[time.Duration]int)
-		for range owners {
-			perMinute[(s.appointment()-untilClose)/time.Minute]++
+		// The server has seen none of their finalize calls, as after a restart.
+		o := order.Order{KeyHash: mtc.Hash{1}, Due: s.published()}
+		for n := range uint64(owners) {
+			binary.BigEndian.PutUint64(o.ID[:], n)
+			perMinute[(s.untilNews(&o)-untilClose)/time.Minute]++
 		}
 		for minute, count := range perMinute {
 			if minute < 1 || minute > 8 || count > s.Rate/4*60*12/10 {
 				t.Errorf("%d owners come in minute %d after the close", count, minute)
 			}
 		}
-		if w.nextBatch(); s.appointment() > w.policy.Period+2*time.Minute+time.Second {
+		if w.nextBatch(); s.untilNews(&o) > w.policy.Period+2*time.Minute+time.Second {
 			t.Error("the first owner of the next batch waits behind those of the last")
 		}
 	})
