@@ -205,6 +205,9 @@ func (s *Server) findAccount(c *call, id string) (err error) {
 		if err = s.askPeers(c, id); err == nil {
 			c.account, err = s.lookUp(c, account.ByID, id)
 		}
+		if err == nil && len(c.account.Former) > 0 { // The first key's record says nothing of the next one's end.
+			err = s.refresh(c)
+		}
 		if c.account.Exists() {
 			s.limits.found(c.Request)
 		}

@@ -211,3 +211,17 @@ func TestOperatorCopiesTheEndingsWhenALinkComesBack(t *testing.T) {
 		}
 	})
 }
+
+func TestDoorThatLacksAnAccountLearnsAllOfIt(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		var a *acmeclient.Account
+		w.without(7, func() {
+			a = w.owner()
+			key := newKey()
+			w.ok(w.changeKey(a, key))
+			a.Key = key
+			w.ok(w.deactivate(a))
+		})
+		w.refused(errorOf(w.at(7, a).Post(w.ctx, doorURL(7)+PathDirectory, nil, nil)), 401, typeUnauthorized, "deactivated")
+	})
+}

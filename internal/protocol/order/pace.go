@@ -117,20 +117,9 @@ func (m *Machine) up() policy.Set {
 	return m.members
 }
 
-// passers returns the operators that can say yes to a ready order.
-func (m *Machine) passers(o *Order) policy.Set {
-	passers := m.countedOn(o)
-	for operator := range passers.All() {
-		if len(o.Passes) > 0 && !o.Passes.has(m.Policy, operator) { // all that another front door knows
-			passers &^= policy.Set(0).With(operator)
-		}
-	}
-	return passers
-}
-
 // PassersUp reports whether five operators that passed a ready order are up. Without them its
 // request is likely to be rejected, since no other operator can say yes.
-func (m *Machine) PassersUp(o *Order) bool { return (m.passers(o) & m.Up()).Len() >= m.Policy.Quorum }
+func (m *Machine) PassersUp(o *Order) bool { return (m.countedOn(o) & m.Up()).Len() >= m.Policy.Quorum }
 
 // learnFrom notes who was late for a challenge that a quorum passed, and reports whether the
 // inquiry has nothing more to show. It then also notes who missed the deadline.

@@ -57,11 +57,6 @@ func (s Passes) named(p *policy.Policy) []byte {
 	return rest[:len(rest)-len(rest)%namedPassSize]
 }
 
-// has reports whether an operator has given a pass for any name.
-func (s Passes) has(p *policy.Policy, operator int) bool {
-	return slices.ContainsFunc(s.of(p, operator), func(b byte) bool { return b != 0 })
-}
-
 // of returns an operator's place in s, or nil if it has none.
 func (s Passes) of(p *policy.Policy, operator int) []byte {
 	if len(s) < passesSize(p) {
