@@ -78,6 +78,8 @@ type checks struct {
 	// The verdicts that wait for this operator's next record.
 	yes yeses
 	no  []lane.Refusal
+
+	vettings [policy.MaxOperator + 1]vetting // by door
 }
 
 // A wait is the head start that one parcel's scouts have.
@@ -96,7 +98,7 @@ const (
 )
 
 // prove has a parcel's proofs checked.
-func (cs *checks) prove(p *parcel) {
+func (cs *checks) prove(p *parcel) *Prove {
 	task := &Prove{Policy: cs.newest, Parcel: p.Name, IDs: p.IDs, Requests: p.requests}
 	p.requests, p.proofs = nil, proving
 	if task.Requests == nil {
@@ -104,9 +106,14 @@ func (cs *checks) prove(p *parcel) {
 	} else {
 		cs.compute(task)
 	}
+	return task
 }
 
 func (cs *checks) proven(t *Prove) {
+	if t.door != nil {
+		t.door.cost -= t.cost
+		cs.vetNext(t.door)
+	}
 	p := cs.lanes.parcels[t.Parcel]
 	if p == nil || p.proofs != proving {
 		return // It has been pruned.

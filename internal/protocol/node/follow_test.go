@@ -100,6 +100,31 @@ func TestAParcelIsShelvedOnlyOnceItIsOnDisk(t *testing.T) {
 	}
 }
 
+func TestOneDoorsProofsWaitForEachOther(t *testing.T) {
+	s := newStage(t, policy.Policy{})
+	flood, _ := s.junk(liar, 3*maxVetting)
+	for _, m := range flood {
+		s.Receive(liar, m)
+	}
+	offer, _ := s.junk(honest, 1)
+	s.Receive(honest, offer[0])
+	tasks := s.takeReady().Tasks
+	tasks = slices.DeleteFunc(tasks, func(task Task) bool { _, proves := task.(*Prove); return !proves })
+	if len(tasks) != maxVetting+1 {
+		t.Fatalf("an honest door's offer is behind %d of the liar's", len(tasks)-1)
+	}
+	for ; len(tasks) > 0; tasks = s.takeReady().Tasks {
+		for _, task := range tasks {
+			s.Done(task, nil)
+		}
+	}
+	for _, p := range s.lanes.parcels {
+		if p.proofs != sound {
+			t.Fatal("an offer never gets its turn")
+		}
+	}
+}
+
 // The cap counts requests, and each in a parcel of its own takes far more than its verdicts.
 func TestALaneOfTinyParcelsFitsItsMemory(t *testing.T) {
 	const sample, promised = 10_000, 265 << 20

@@ -165,9 +165,7 @@ func (in *intake) ask(p *parcel) {
 		in.asked = append(in.asked, p)
 	}
 	p.askedTo = in.now.Add(askLifetime)
-	if p.proofs == unproven {
-		in.checks.prove(p)
-	}
+	in.checks.vet(p)
 }
 
 // takeHolds chooses the parcels to hold in the next record of a lane, whose

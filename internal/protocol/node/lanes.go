@@ -35,6 +35,7 @@ type parcel struct {
 	requests []*request.Request
 	weights  []uint8 // of the requests, if they were dropped before their checks began
 	proofs   proofState
+	vetted   bool // it has been put in its door's vetting
 	wanted   bool // its requests are to be validated, and are not yet
 
 	heldTo  uint64    // the first lane after this operator's last hold

@@ -18,6 +18,7 @@
 //	turns.go     which operators validate a parcel first
 //	backlog.go   the work that has been promised, and the rule for promising more
 //	checks.go    which requests to validate, and how urgently
+//	vetting.go   whose offers have their proofs checked next
 //	admission.go which parcels to hold, and how much a front door may let in
 //	intake.go    a parcel is offered, held by a quorum, and receipted
 //	follow.go    taking in records and parcels

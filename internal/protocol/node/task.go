@@ -48,6 +48,9 @@ type Prove struct {
 	// Requests is nil if they are to be read from the stored parcel, and stays
 	// so if that has been pruned.
 	Requests []*request.Request
+
+	door *vetting // whose turn it takes, if any
+	cost int
 }
 
 // Rehearse is a call of [tally.Rehearse].
