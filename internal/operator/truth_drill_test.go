@@ -71,6 +71,7 @@ func TestOperatorThatCannotDoItsPartIsNotHealthy(t *testing.T) {
 	observations := filepath.Join(lab.Operator(2).Data, "observations")
 	must(t, os.RemoveAll(observations))
 	must(t, os.WriteFile(observations, nil, 0o600)) // no yes can be stored
+
 	for i := range 8 { // so that operator 2 comes to check one
 		submit(t, lab, true, fmt.Sprintf("site%d.test", i))
 	}
