@@ -7,3 +7,5 @@
 **Test.** `TestSignaturesWithheldFromAnOlderWindow`. **Cost.** One call for each reference's tip.
 
 **Not taken.** Fetching each window from each reference: one slow reference would hold up the audit 336 times.
+
+**Failed at first.** Believing the tips alone: an independent test of the fix had one make an honest mirror stale. A witness must now show the signature.

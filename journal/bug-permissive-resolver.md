@@ -15,3 +15,5 @@ NSEC3 opt-out. A forger can mimic each, and spoil the queries that would tell th
 **Cost.** One more query, after the others, for each name in an unsigned zone.
 
 **Not taken.** A name that is known to be bogus as a second canary: a CA would depend on a stranger's zone.
+
+**Failed at first.** Asking for NS records to tell a delegation. An independent test of the fix showed that unbound then followed a stale set to an old server. It asks for SOA.

@@ -82,7 +82,7 @@ func TestOddCookiesComeBackAsTheyWereSet(t *testing.T) {
 
 func TestOddLocations(t *testing.T) {
 	t.Parallel()
-	for location, want := range map[string]string{"http:/x": "/x", "HTTP:///a.test/x": "/x", "/a%2Fb{c": "/a%2Fb%7Bc"} {
+	for location, want := range map[string]string{"http:/x": "/x", "HTTP:///a.test/x": "/x", "/a%2Fb{c?d={e|f}": "/a%2Fb%7Bc?d={e|f}"} {
 		run(t, location, func(w *world) {
 			r := w.request(request.HTTP01, "a.test")
 			w.site("a.test", func(out http.ResponseWriter, in *http.Request) {

@@ -43,7 +43,7 @@ func TestUnverifiedCAAOfASignedZone(t *testing.T) {
 			for _, record := range c.records {
 				w.zone("a.test. " + record)
 			}
-			w.permissive("a.test.", dns.TypeCAA, dns.TypeNS)
+			w.permissive("a.test.", dns.TypeCAA, dns.TypeSOA)
 			w.check(w.honestSites("www.a.test"), c.want)
 		})
 	}

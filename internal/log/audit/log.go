@@ -103,6 +103,8 @@ func (e *exam) checkSigners(ctx context.Context, w *window.Signed) error {
 	if owed&^w.Signers() == 0 {
 		return nil
 	}
+	// A tip is not signed, so the witnesses must show what they claim.
+	owed = e.known.owed(e.Policy, e.client.URL(), func(other *witness) policy.Set { return other.shows(ctx, w, e.Timeout) })
 	return e.ask(ctx, func(ctx context.Context) error {
 		again, err := e.client.Window(ctx, w.Number)
 		if err != nil {
@@ -154,7 +156,7 @@ func (e *exam) checkBatch(ctx context.Context, tree *tree, w *window.Signed, cou
 			}
 		}
 	}
-	if pruned && errors.Is(err, logclient.ErrMissing) || errors.Is(err, logclient.ErrPruned) && e.expired(ctx, w.Number) {
+	if pruned && isAbsent(err) || errors.Is(err, logclient.ErrPruned) && e.expired(ctx, w.Number) {
 		return nil
 	}
 	return err
@@ -165,7 +167,11 @@ func (e *exam) serves(ctx context.Context, b *logclient.Batch) bool {
 	ctx, cancel := context.WithTimeout(ctx, e.Timeout)
 	defer cancel()
 	err := new(logclient.Reader).Bundles(ctx, e.client, b, 0, 1, func(int, []byte, *bundle.Contents) error { return nil })
-	return !errors.Is(err, logclient.ErrPruned) && !errors.Is(err, logclient.ErrMissing)
+	return !isAbsent(err)
+}
+
+func isAbsent(err error) bool {
+	return errors.Is(err, logclient.ErrPruned) || errors.Is(err, logclient.ErrMissing) || errors.Is(err, logclient.ErrForbidden)
 }
 
 // expired reports whether batch n has left the source's window, as it may

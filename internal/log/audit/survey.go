@@ -49,7 +49,7 @@ func survey(ctx context.Context, o *Options, references, sources []*logclient.Cl
 		if errs[i] != nil { // any failure but a wrong answer is for the exam to judge
 			k.wrong[c.URL()] = (&exam{Options: o, client: c}).evidence(errs[i])
 		} else if k.wrong[c.URL()] = k.add(o.Policy, c.URL(), views[i]); k.wrong[c.URL()] == nil {
-			k.witnesses = append(k.witnesses, &witness{c.URL(), i < len(references), views[i], tips[i]})
+			k.witnesses = append(k.witnesses, &witness{c, i < len(references), views[i], tips[i]})
 		}
 	}
 	return k

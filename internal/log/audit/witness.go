@@ -1,16 +1,19 @@
 package audit
 
 import (
+	"context"
 	"slices"
+	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/window"
 )
 
 // A witness is a reference or source whose view agrees with the rest.
 type witness struct {
-	url       string
+	client    *logclient.Client
 	reference bool
 	view      window.View
 	tip       *api.Tip // nil if it gave none
@@ -34,9 +37,23 @@ func (w *witness) signersOf(n uint64) (signers policy.Set) {
 	return signers
 }
 
+// shows returns the signers of the witness's own copy of a window, if it claims more than that has.
+func (w *witness) shows(ctx context.Context, of *window.Signed, timeout time.Duration) policy.Set {
+	if w.signersOf(of.Number)&^of.Signers() == 0 {
+		return 0
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	own, err := w.client.Window(ctx, of.Number)
+	if err != nil || own.Hash() != of.Hash() {
+		return 0
+	}
+	return own.Signers()
+}
+
 // references returns those that answered, other than source.
 func (k *knowledge) references(source string) []*witness {
-	return slices.DeleteFunc(slices.Clone(k.witnesses), func(w *witness) bool { return !w.reference || w.url == source })
+	return slices.DeleteFunc(slices.Clone(k.witnesses), func(w *witness) bool { return !w.reference || w.client.URL() == source })
 }
 
 // owed returns the signatures that a source could have had. A faulty operator can show its own
@@ -45,7 +62,7 @@ func (k *knowledge) references(source string) []*witness {
 func (k *knowledge) owed(p *policy.Policy, source string, has func(*witness) policy.Set) (owed policy.Set) {
 	others := k.references(source)
 	if len(others) == 0 {
-		others = slices.DeleteFunc(slices.Clone(k.witnesses), func(w *witness) bool { return w.url == source })
+		others = slices.DeleteFunc(slices.Clone(k.witnesses), func(w *witness) bool { return w.client.URL() == source })
 	}
 	enough, counts := min(len(others), p.Faults()+1), make(map[int]int)
 	for _, w := range others {

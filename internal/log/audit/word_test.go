@@ -2,6 +2,8 @@ package audit_test
 
 import (
 	"bytes"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -62,4 +64,26 @@ func TestATrueCheckpointIsNoEvidence(t *testing.T) {
 	if shown, err := framed.Check(t.Context(), founding); err == nil || !strings.Contains(err.Error(), "cannot be judged") {
 		t.Errorf("it shows %q: %v", shown, err)
 	}
+}
+
+func TestASignatureThatOnlyATipNamesBlamesNobody(t *testing.T) {
+	l := logtest.New(t, 1)
+	l.Append(1, 0b1111110)
+	boaster := altering(t, l.Handler, api.PathTip, func(tip []byte) []byte { return bytes.ReplaceAll(tip, []byte("5,6]"), []byte("5,6,7]")) })
+	expect(t, l, run(t, l, audit.Options{References: []string{boaster}}, l.URL), audit.OK, "")
+}
+
+func TestAStoreMaySayForbiddenForWhatIsPruned(t *testing.T) {
+	l := logtest.New(t, slices.Repeat([]int{300}, logtest.WindowLength+2)...)
+	pruning := logtest.Open(t, l.Fork().Dir, l.Policy(), logstore.Config{RetainBatches: logtest.WindowLength})
+	logtest.Must(t, pruning.Prune())
+	store := logtest.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		answer := httptest.NewRecorder()
+		if pruning.Handler.ServeHTTP(answer, r); answer.Code == http.StatusGone {
+			w.WriteHeader(http.StatusForbidden)
+			return
+		}
+		pruning.Handler.ServeHTTP(w, r)
+	}))
+	expect(t, l, run(t, l, audit.Options{}, store), audit.OK, "")
 }

@@ -65,7 +65,7 @@ func (r *Reader) Bundles(ctx context.Context, c *Client, b *Batch, first, end in
 	}
 	run := run{r, ctx, c, b, visit}
 	resp, err := c.open(ctx, runPath(b.Number, first, end), "")
-	if errors.Is(err, errNotFound) || errors.Is(err, errForbidden) {
+	if errors.Is(err, errNotFound) || errors.Is(err, ErrForbidden) {
 		return run.fromTiles(first, end)
 	}
 	if err != nil {

@@ -28,8 +28,8 @@ var (
 	ErrBusy = errors.New("the source is busy")
 
 	errNotFound = fmt.Errorf("%w: not found", ErrMissing)
-	// errForbidden is also what an object store says of a file that it lacks.
-	errForbidden = errors.New("HTTP status 403")
+	// ErrForbidden is also what an object store says of a file that it lacks.
+	ErrForbidden = errors.New("HTTP status 403")
 )
 
 // A WrongError is an answer that arrived whole and failed its check.
@@ -113,7 +113,7 @@ func statusError(status int) error {
 	case http.StatusNotFound:
 		return errNotFound
 	case http.StatusForbidden:
-		return errForbidden
+		return ErrForbidden
 	case http.StatusServiceUnavailable:
 		return ErrMissing
 	case http.StatusGone:

@@ -56,7 +56,7 @@ func (c *Client) Changes(ctx context.Context, held window.View) (window.View, er
 	}
 	data, _, err := c.conditional(ctx, path, etag)
 	switch {
-	case errors.Is(err, errNotFound), errors.Is(err, errForbidden):
+	case errors.Is(err, errNotFound), errors.Is(err, ErrForbidden):
 		return nil, ErrNoUpdates
 	case err != nil:
 		return nil, err

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/lantern-trust/lantern/bundle"
 )
@@ -19,7 +20,17 @@ func (s *Store) Prune() error {
 		if r.holding != holdsEntries || r.head.Start == r.head.End {
 			continue
 		}
-		if err := s.cutToOutline(n, r); err != nil {
+		outline, err := s.Outline(n)
+		if errors.Is(err, ErrNotYet) {
+			continue
+		}
+		if err == nil {
+			err = s.KeepOutline(Gap{Number: n, Head: r.head}, outline)
+		}
+		if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+			err = s.cutToOutline(n, r)
+		}
+		if err != nil {
 			return fmt.Errorf("pruning batch %d: %w", n, err)
 		}
 	}
@@ -33,8 +44,11 @@ func (s *Store) cutToOutline(n uint64, r record) error {
 		return nil
 	}
 	path := s.batchPath(n, r.head.Hash)
-	// A file that is missing is found to be so when its outline is read.
-	if err := os.Rename(path, path+outlineSuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	// With another name, it is somebody's copy too.
+	if info, err := os.Stat(path); err != nil || info.Sys().(*syscall.Stat_t).Nlink > 1 {
+		return err
+	}
+	if err := os.Rename(path, path+outlineSuffix); err != nil {
 		return err
 	}
 	if err := errors.Join(s.installed(n, r.head.Hash, holdsOutline), s.config.Disk.SyncDir(filepath.Dir(path))); err != nil {

@@ -18,7 +18,9 @@ import (
 func unpaced(int) error { return nil }
 
 func TestPruningNeedsNoSpaceAndIsNoDamageToASnapshot(t *testing.T) {
-	l := logtest.New(t, slices.Repeat([]int{600}, logtest.WindowLength+3)...)
+	l := logtest.New(t, slices.Repeat([]int{600}, logtest.WindowLength+4)...)
+	linked := filepath.Join(t.TempDir(), "copy")
+	logtest.Must(t, os.Link(l.BatchFile(3), linked))
 	snapshot, err := logstore.OpenSnapshot(l.Dir, l.Policy(), logtest.Logger(t))
 	logtest.Must(t, err)
 	reading, err := snapshot.OpenBatch(2)
@@ -37,6 +39,10 @@ func TestPruningNeedsNoSpaceAndIsNoDamageToASnapshot(t *testing.T) {
 	logtest.Must(t, pruning.Prune())
 	if left, err := os.Stat(l.BatchFile(0)); err != nil || left.Size() > whole.Size()/2 {
 		t.Fatalf("no space was freed: %v", err)
+	}
+
+	if kept, err := os.Stat(linked); err != nil || kept.Size() < whole.Size()/2 {
+		t.Errorf("a linked copy was cut: %v", err)
 	}
 
 	_, err = snapshot.Outline(0)

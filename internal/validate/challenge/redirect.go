@@ -81,10 +81,15 @@ func (c *Client) follow(t *trail, from location, resp *response) (location, *Fai
 }
 
 // unescaped matches a byte that a URL cannot have, or a percent sign with what follows.
-var unescaped = regexp.MustCompile(`[^!-~]|["<>^\x60{|}]|%(?:[[:xdigit:]]{2})?`)
+var unescaped = regexp.MustCompile(`[^!-~]|%(?:[[:xdigit:]]{2})?`)
+
+var rawInPath = regexp.MustCompile("[\"<>^`{|}]")
 
 // escape mends what servers leave raw in a Location, as browsers do.
 func escape(location string) string {
+	// With one of these in a path, net/url would encode all of it anew, and so undo %2F.
+	path, _, _ := strings.Cut(location, "?")
+	location = rawInPath.ReplaceAllStringFunc(path, url.PathEscape) + location[len(path):]
 	return unescaped.ReplaceAllStringFunc(location, func(s string) string {
 		if len(s) == 3 && s[0] == '%' {
 			return s

@@ -20,7 +20,7 @@ func (s *Session) MustBeSecure(name string, denial bool) bool {
 	case !ok:
 		return false
 	case len(signers) == 0: // it is inside its parent's zone, or heads an unsigned one
-		_, ok = verified(dns.TypeNS)
+		_, ok = verified(dns.TypeSOA) // not NS, whose answer would change which servers the resolver asks
 		return ok
 	case !slices.ContainsFunc(signers, isAlwaysSupported):
 		return false
