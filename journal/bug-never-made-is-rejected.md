@@ -12,4 +12,4 @@
 
 **Test.** `TestFloodedListRejectsNoRequestThatWasNeverMade`.
 
-**Cost.** A request that did lapse in such a batch is also `expired` after `lifetime` + 2 batches. A flooded list's rejections still lose their names.
+**Cost.** A request that did lapse in such a batch is also `expired` after `lifetime` + 2 batches, and not after 7 days. Without its ID, no answer is right for both. A flooded list's rejections still lose their names.

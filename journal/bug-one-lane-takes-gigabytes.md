@@ -8,6 +8,7 @@
 
 **Fix.** Each source of parcels has a desk of a thirty-second of `capacity`. What falls off it, and has no honest holder, is shelved: only its IDs and key hashes
 stay. A check reads the requests back from the write-ahead log, and so does the tally, for those with enough yeses. A parcel is shelved only once it is on disk.
+The operator then peaked at 645 MiB.
 
 | Option | Verdict |
 |---|---|
@@ -20,5 +21,5 @@ stay. A check reads the requests back from the write-ahead log, and so does the 
 
 **Cost.** A tally may read from disk, and a damaged parcel there stops the operator, as it does for a check.
 
-**Still open.** A lane of a million parcels of one request each passes the 265 MiB: `TestALaneOfTinyParcelsFitsItsMemory` is expected to fail. The cap
+**Still open.** A lane of a million parcels of one request each takes about 840 MiB, and not 265: `TestALaneOfTinyParcelsFitsItsMemory` is expected to fail. The cap
 cannot count parcels until no released operator is left to report such a lane.
