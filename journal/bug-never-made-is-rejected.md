@@ -1,4 +1,4 @@
-# After a flood, a request that was never made was called rejected
+# After a flood, a request that was never made is called rejected
 
 **Found by** a review, and shown by an independent test with a lying operator.
 
@@ -6,10 +6,10 @@
 
 **Cause.** A flooded list leaves out requests with under three verdicts, and the operator took any ID that it lacked for one of those.
 
-**Fix.** It answers `expired`, with a detail that says what it cannot tell, and that there is no certificate.
+**Still open.** Without the IDs, no answer is right for both. The answer's detail says that it holds only for a request with a receipt.
 
-**Not taken.** A new type of problem, which released clients would not act on. Keeping more of a flooded list: all operators must keep the same bytes.
+**Tried, and undone.** Answering `expired`. A request that did lapse then lost its rejection within seven days, which breaks a promise to owners who have receipts, for the sake of IDs that nobody was given.
 
-**Test.** `TestFloodedListRejectsNoRequestThatWasNeverMade`.
+**Not taken.** A new type of problem, which released clients would not act on. Keeping the IDs of requests that three operators held would cure it, and needs a new form of list that all keep alike.
 
-**Cost.** A request that did lapse in such a batch is also `expired` after `lifetime` + 2 batches, and not after 7 days. Without its ID, no answer is right for both. A flooded list's rejections still lose their names.
+**Test.** `TestKnownBugFloodedListRejectsWhatWasNeverMade` is expected to fail.

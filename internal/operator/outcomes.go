@@ -3,7 +3,6 @@ package operator
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"net/http"
 	"path/filepath"
 
@@ -45,9 +44,14 @@ func (o *Operator) readWAL(name mtc.Hash) ([]byte, error) {
 // archived describes a request that is older than the lists in memory.
 func (d *describer) archived(id request.ID) (*api.Status, error) {
 	r, results, err := d.reader.Find(id)
-	switch problem := cannotTell(err); {
-	case problem != nil:
-		return nil, problem
+	switch {
+	case errors.Is(err, archive.ErrGone):
+		return nil, api.ErrExpired
+	case errors.Is(err, archive.ErrNotYet):
+		return nil, errFetching()
+	case errors.Is(err, archive.ErrLapsed):
+		const detail = "The request has no certificate. If it had a receipt, too few operators gave a verdict in time. Send a new request."
+		return &api.Status{ID: id, State: api.Rejected, Detail: detail}, nil
 	case err != nil:
 		d.log.Error("cannot read the archive", "error", err)
 		return nil, err
@@ -55,17 +59,4 @@ func (d *describer) archived(id request.ID) (*api.Status, error) {
 		return nil, api.ErrUnknown
 	}
 	return d.settled(cmp.Or(r, new(request.Request)), results, false) // A rejection can do without its names.
-}
-
-// cannotTell returns what an owner is told if the archive does not know, and otherwise nil.
-func cannotTell(err error) error {
-	switch {
-	case errors.Is(err, archive.ErrGone):
-		return api.ErrExpired
-	case errors.Is(err, archive.ErrNotYet):
-		return errFetching()
-	case errors.Is(err, archive.ErrLapsed):
-		return fmt.Errorf("%w to tell, after a flood, whether it got too few verdicts or was never made; it has no certificate", api.ErrExpired)
-	}
-	return nil
 }

@@ -3,7 +3,6 @@ package operator
 import (
 	"testing"
 
-	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
@@ -33,11 +32,5 @@ func TestPruneWaitsForTheArchive(t *testing.T) {
 	}
 	if _, err := w.Read(list); err != nil {
 		t.Errorf("a list that is not archived yet: %v", err)
-	}
-}
-
-func TestFloodedListRejectsNoRequestThatWasNeverMade(t *testing.T) {
-	if problem := api.NewProblem(cannotTell(archive.ErrLapsed)); problem.Type != api.TypeExpired {
-		t.Errorf("an ID that a flooded list may have left out gets %v", problem)
 	}
 }

@@ -93,6 +93,20 @@ func TestLiarsLanesDoNotFillTheArchive(t *testing.T) {
 	})
 }
 
+func TestKnownBugFloodedListRejectsWhatWasNeverMade(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, time.Hour)
+		w.flood(40_000)
+		a, _ := w.start(Options{Self: 1, Read: w.read})
+		settle()
+		_, _, err := find(a, request.ID{})
+		if !errors.Is(err, ErrLapsed) {
+			must(t, err)
+		}
+		knownbug.Shows(t, err)
+	})
+}
+
 // Release e9294e5 refuses a page that lacks a request, so it never gets such a list.
 func TestFloodedListKeepsEveryRequest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
