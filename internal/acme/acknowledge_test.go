@@ -27,10 +27,12 @@ func TestOrderNamesItsRequestOnlyWithAReceiptOrACertificate(t *testing.T) {
 			return a.Poll(w.ctx, o)
 		}, statusProcessing},
 		"once the door has stopped trying": {func(w *world, a *acmeclient.Account, o *acmeclient.Order) error {
+			w.mu.Lock()
 			for id := range w.requests {
 				w.statuses[id] = &api.Status{State: api.Pending}
 			}
 			clear(w.requests)
+			w.mu.Unlock()
 			w.nextBatch()
 			w.nextBatch()
 			time.Sleep(time.Minute)
@@ -41,9 +43,11 @@ func TestOrderNamesItsRequestOnlyWithAReceiptOrACertificate(t *testing.T) {
 			return a.Poll(w.ctx, o)
 		}, statusInvalid},
 		"when it is issued": {func(w *world, a *acmeclient.Account, o *acmeclient.Order) error {
+			w.mu.Lock()
 			for id := range w.requests { // The verdict of 6 had left before it stopped.
 				w.statuses[id].Verdicts = append(w.statuses[id].Verdicts, api.Verdict{Operator: 6, Yes: true})
 			}
+			w.mu.Unlock()
 			w.nextBatch()
 			return a.Poll(w.ctx, o)
 		}, statusValid},
