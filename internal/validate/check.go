@@ -81,7 +81,9 @@ func (c *check) ticket(target uint64) schedule.Ticket {
 	o := c.order
 	ticket := schedule.Ticket{Target: target, Account: o.turns, Cohort: o.cohort, Weight: 1}
 	switch {
-	case o.isChallenge(), c.failures > 0 && o.isPromising():
+	case o.isChallenge(): // Doors take turns, whichever batch was open when they asked.
+		ticket.Cohort, ticket.Rolling = cohort(o.v.policy.OpenBatch(time.Now().Add(-o.v.challengesLead())), live), true
+	case c.failures > 0 && o.isPromising():
 	case c.failures > 0:
 		ticket.Cohort = cohort(o.chance, again)
 	case c.index > 0:

@@ -177,11 +177,9 @@ func (v *Validator) orderOf(job *Job) (*order, request.Verdict) {
 // challenges would otherwise keep from their promised verdicts.
 func (v *Validator) SubmitChallenge(c Challenge) {
 	v.counters.pending.Add(1)
-	now := time.Now()
 	o := &order{
 		v: v, hash: c.Order, batch: c.Batch, names: []string{c.Name}, method: c.Method,
 		thumbprint: c.Thumbprint, account: cmp.Or(c.Account, c.Thumbprint), turns: v.turnsOf(&c),
-		cohort:  cohort(v.policy.OpenBatch(now.Add(-v.challengesLead())), live),
 		timeout: v.config.Timeout.Duration, deadline: c.Deadline,
 		need: func() Need { return Urgent }, started: c.Started, done: c.Done,
 	}

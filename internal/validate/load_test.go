@@ -90,8 +90,14 @@ func TestOnlyAThrottlingHostsNamesAreTurnedAway(t *testing.T) {
 
 func TestLyingDoorsChallengesDoNotKeepAnothersFromItsTurn(t *testing.T) {
 	t.Parallel()
+	t.Run("within a batch", func(t *testing.T) { takeTurnBesideLyingDoor(t, time.Hour, 0) })
+	t.Run("across a close", func(t *testing.T) { takeTurnBesideLyingDoor(t, time.Second, time.Second) })
+}
+
+func takeTurnBesideLyingDoor(t *testing.T, period, later time.Duration) {
+	t.Parallel()
 	w := newWorld(t)
-	w.policy, _ = policytest.New(policy.Policy{Period: time.Hour, Start: time.Now().Truncate(time.Second)}, 7) // Doors take turns within a batch.
+	w.policy, _ = policytest.New(policy.Policy{Period: period, Start: time.Now().Truncate(time.Second)}, 7)
 	w.config.Timeout.Duration, w.config.MaxConnections = time.Second, 16
 	v, _ := w.start()
 	const lies = 400
@@ -108,6 +114,7 @@ func TestLyingDoorsChallengesDoNotKeepAnothersFromItsTurn(t *testing.T) {
 	if s := v.Visits(); !v.Queued() || s.All != 14 || s.Wanted < lies/2 || s.Started < s.All {
 		t.Errorf("it says that it has no queue, or that its sockets are %+v", s)
 	}
+	time.Sleep(later)
 	before := v.Stats().Started
 	w.expect(w.submitChallenge(v, w.honestSites("good.test"), patience), outcome{})
 	if ahead := v.Stats().Started - before; ahead > lies/2 {

@@ -89,7 +89,7 @@ func startAll(turns []*Turn) {
 
 // Add queues a task.
 func (p *Pool) Add(task Task, t Ticket) {
-	it := &item{task: task, target: t.Target, cohort: t.Cohort, account: uint16(t.Account % accountBuckets), weight: t.Weight}
+	it := &item{task: task, target: t.Target, cohort: t.Cohort, account: uint16(t.Account % accountBuckets), weight: t.Weight, rolling: t.Rolling}
 	p.update(func() { p.arrivals.push(it) })
 }
 

@@ -17,6 +17,7 @@ type item struct {
 	cohort  uint32
 	account uint16 // its bucket
 	weight  uint8
+	rolling bool
 	next    *item
 }
 
@@ -75,6 +76,7 @@ func (r *rota) pop() *item {
 		return nil
 	}
 	r.weight -= int(it.weight)
+	it.cohort = r.cohort
 	rest := r.behind[it.account]
 	if successor := rest.pop(); successor != nil {
 		r.turns.push(successor)
@@ -90,11 +92,28 @@ func (r *rota) pop() *item {
 type cohorts []rota
 
 func (c *cohorts) push(it *item) {
+	if it.rolling {
+		it.cohort = c.roll(it.cohort)
+	}
 	i, found := slices.BinarySearchFunc(*c, it.cohort, func(r rota, cohort uint32) int { return cmp.Compare(r.cohort, cohort) })
 	if !found {
 		*c = slices.Insert(*c, i, rota{cohort: it.cohort})
 	}
 	(*c)[i].push(it)
+}
+
+// roll moves the rota of the rolling tasks on to a cohort, unless it is beyond, and returns where it is.
+func (c *cohorts) roll(cohort uint32) uint32 {
+	i := slices.IndexFunc(*c, func(r rota) bool { return r.turns.head.rolling })
+	if i < 0 {
+		return cohort
+	}
+	if r := &(*c)[i]; r.cohort >= cohort {
+		return r.cohort
+	}
+	(*c)[i].cohort = cohort
+	slices.SortFunc(*c, func(a, b rota) int { return cmp.Compare(a.cohort, b.cohort) })
+	return cohort
 }
 
 func (c *cohorts) pop() *item {
@@ -140,7 +159,7 @@ func (q *queue) choose() rank {
 		it := (*from)[0].turns.head
 		priority := it.task.Priority()
 		if priority <= wanted {
-			return rank(priority)<<32 | rank(it.cohort)
+			return rank(priority)<<32 | rank((*from)[0].cohort)
 		}
 		q.file(from.pop(), priority)
 	}

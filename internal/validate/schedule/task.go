@@ -36,6 +36,9 @@ type Ticket struct {
 	Target, Account uint64 // hashes that outsiders cannot predict
 	// An earlier Cohort goes first, and accounts take turns within one.
 	Cohort uint32
+	// Rolling tasks all take turns with each other, in the latest Cohort that any of them has.
+	// No other task may have that Cohort.
+	Rolling bool
 	// Weight is how many tasks at the target this one stands for, itself included.
 	Weight uint8
 }
