@@ -21,6 +21,9 @@ const (
 	fewRounds = 4
 	// overdraftRounds, of new orders, is about a minute's work, which all stock clients outlast.
 	overdraftRounds = 160
+	// porchRound is how many calls may start something each time that the accounts have room, and
+	// each second while they have none. So no flood of other calls keeps new owners out.
+	porchRound = 128
 )
 
 // An entrance is where signed calls wait while the operator is behind. Go has no priorities,
@@ -117,11 +120,37 @@ func (s *Server) trip() {
 	s.Orders.Look(func(*order.Machine) {})
 }
 
+// awaitAccounts gives the last round the time to ask its questions, and waits for room for more.
+func (s *Server) awaitAccounts() {
+	const look = 25 * time.Millisecond
+	for range time.Second / look {
+		if time.Sleep(look); !s.Accounts.IsBehind() {
+			return
+		}
+	}
+}
+
 // enter waits for a call's turn. Only one that would start something is refused for want of
 // one. Any other goes ahead, since its client has work to lose.
+//
+// A new account or order also waits while the peers have more questions about accounts than they
+// can take, or it would be ahead of a finalize there, and both would run out of time.
 func (s *Server) enter(c *call) error {
 	s.Issuer.GiveWay()
-	if s.entrance.tryEnter() {
+	err := s.enterBy(&s.entrance, c)
+	if err != nil || c.late != 0 || !starts(c.Request) || !s.Accounts.IsBehind() && s.porch.length() == 0 {
+		return err
+	}
+	came := time.Now()
+	err = s.enterBy(&s.porch, c)
+	if waited := time.Since(came); waited >= time.Second { // Its next call would only join the same queue.
+		c.late = time.Until(c.deadline)
+	}
+	return err
+}
+
+func (s *Server) enterBy(e *entrance, c *call) error {
+	if e.tryEnter() {
 		return nil
 	}
 	source, standing, room := sourceOf(c.Request), line.UnderWay, serve.Tight
@@ -134,9 +163,9 @@ func (s *Server) enter(c *call) error {
 	// A client can end the call's context, and must not get ahead by that.
 	ctx, cancel := context.WithDeadline(context.WithoutCancel(c.Context()), c.deadline)
 	defer cancel()
-	switch turn := s.entrance.enter(ctx, source, standing, weight, serve.RoomFor(ctx) < room); {
+	switch turn := e.enter(ctx, source, standing, weight, serve.RoomFor(ctx) < room); {
 	case turn, standing == line.UnderWay:
-	case s.entrance.overdraw(standing):
+	case e.overdraw(standing):
 		c.late = time.Until(c.deadline) // The rest of its order can wait, and with no file.
 	default:
 		return tryLater(s.pause(), "this operator is busy with orders that are under way")

@@ -98,6 +98,7 @@ type Server struct {
 	metrics     *metrics
 	held        *semaphore.Weighted // the polls that are held open
 	entrance    entrance
+	porch       entrance // behind it, for calls that start something while the accounts are behind
 	gates       gates
 }
 
@@ -114,6 +115,7 @@ func NewServer(o Options) (*Server, error) {
 	}
 	round := callsPerCore * runtime.GOMAXPROCS(0)
 	s.entrance = entrance{round: round, free: round, trip: s.trip}
+	s.porch = entrance{round: porchRound, trip: s.awaitAccounts, free: 1}
 	s.Handler, o.Orders.Concluded = s.routes(), s.concluded
 	return s, nil
 }

@@ -62,6 +62,8 @@ type world struct {
 	// neverLate has late answers arrive at once, as they do when the kernel has no room for more.
 	neverLate atomic.Bool
 
+	slowLinks atomic.Pointer[slowLinks]
+
 	unreadable  atomic.Pointer[error] // if it is set, every status is that
 	full        atomic.Bool           // every disk, for orders
 	receiptTime atomic.Int64
@@ -147,7 +149,7 @@ func (w *world) start(n int) {
 		Policy: w.policy, Self: n, Dir: w.dirs[n], Disk: w.open, Secret: [32]byte{byte(n)},
 		Validator: eyes{w, n}, Log: w, Line: &w.desk, Upgraded: w.policy.Members, Status: w.audit, Now: now, Logger: logger,
 		Send: func(to int, packet []byte) {
-			if peer := w.operator(to); peer != nil && w.operator(n) != nil {
+			if peer := w.operator(to); peer != nil && w.operator(n) != nil && !w.slowLinks.Load().take(n, to, packet) {
 				peer.Receive(n, packet)
 			}
 		},

@@ -39,6 +39,7 @@ type Accounts struct {
 	doubtedIn    atomic.Int64
 	disconnected atomic.Uint64 // a policy.Set, since the last step
 	silent       atomic.Uint64 // a policy.Set
+	behind       atomic.Bool
 	// posted has the look-ups of callers that must not wait for the disk.
 	posted queue
 	out    packer // belongs to the loop
@@ -128,6 +129,9 @@ func (a *Accounts) Problem() error {
 func (a *Accounts) Unreadable() bool {
 	return a.store.Load() == nil || !a.trusted.Load() && (a.failing.Load() || a.silent.Load() != 0)
 }
+
+// IsBehind is [account.Ready.Behind], as of the last step. It waits for no lock.
+func (a *Accounts) IsBehind() bool { return a.behind.Load() }
 
 // IsShort is that of [account.Machine].
 func (a *Accounts) IsShort() bool {
@@ -313,6 +317,7 @@ func (a *Accounts) serve(ctx context.Context, store *accountstore.Store) error {
 	defer a.mu.Unlock()
 	a.store.Store(nil)
 	a.trusted.Store(false)
+	a.behind.Store(false)
 	for _, done := range a.tickets {
 		done(ErrRecovering)
 	}
@@ -366,6 +371,7 @@ func (a *Accounts) settle(ready *account.Ready, scrubbed bool) (later []func()) 
 	end(ready.Confirmed, nil)
 	end(ready.Failed, ErrNoQuorum)
 	a.silent.Store(uint64(ready.Silent))
+	a.behind.Store(ready.Behind)
 	if ready.Recovered && scrubbed {
 		a.trusted.Store(true)
 		a.checked.forget()

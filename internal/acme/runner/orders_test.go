@@ -8,6 +8,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
+	"github.com/lantern-trust/lantern/internal/protocol/wire"
 	"github.com/lantern-trust/lantern/internal/storage/orderstore"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/mtc"
@@ -55,5 +56,31 @@ func TestAPollIsWokenOnlyByItsOwnName(t *testing.T) {
 	}
 	if len(s.watches) > 0 {
 		t.Errorf("left are %v", s.watches)
+	}
+}
+
+func TestPeersStreamDoesNotWaitForTheOrders(t *testing.T) {
+	p, _ := policytest.New(policy.Policy{}, 4)
+	store, _, err := orderstore.Open(wal.Dir(t.TempDir()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer store.Close()
+	r := newRunner(nil, &Orders{
+		Options: &Options{Policy: p, Now: time.Now}, Store: store,
+		machine: order.New(order.Config{Policy: p, Self: 1, Storage: store, Log: new(ordertest.Log)}),
+	})
+	r.Orders.mu.Lock()
+	defer r.Orders.mu.Unlock()
+	packet, read := wire.Writer{forOrders}, make(chan struct{})
+	order.Pong{}.Write(&packet)
+	go func() {
+		r.Receive(2, packet)
+		close(read)
+	}()
+	select {
+	case <-read:
+	case <-time.After(30 * time.Second):
+		t.Error("what follows for the accounts waits too")
 	}
 }

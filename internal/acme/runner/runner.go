@@ -14,6 +14,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
@@ -71,6 +73,7 @@ type Options struct {
 type Runner struct {
 	Accounts *Accounts
 	Orders   *Orders
+	inboxes  [policy.MaxOperator + 1]inbox
 }
 
 // Open loads the orders in o.Dir. The caller must then call Run.
@@ -80,7 +83,15 @@ func Open(o Options) (*Runner, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Runner{accounts, orders}, nil
+	return newRunner(accounts, orders), nil
+}
+
+func newRunner(accounts *Accounts, orders *Orders) *Runner {
+	r := &Runner{Accounts: accounts, Orders: orders}
+	for i := range r.inboxes {
+		r.inboxes[i].room = semaphore.NewWeighted(inboxBytes)
+	}
+	return r
 }
 
 // Run works until ctx ends, and then closes the files.
@@ -116,26 +127,43 @@ const (
 // turn is how many messages a peer hands over before it queues for the machine again.
 const turn = 64
 
-// Receive takes a packet from another operator. With one call at a time for each, a
-// liar gets one core and its turns.
+// inboxBytes is how much of one peer's may wait for the orders before its stream does.
+const inboxBytes = 4 << 20
+
+// An inbox has one peer's packets for the orders, so that those for the accounts need not wait behind them.
+type inbox struct {
+	queue
+	room *semaphore.Weighted
+}
+
+// Receive takes a packet from another operator, and keeps it. With one call at a time for each, a
+// liar gets one core and its turns at each machine.
 func (r *Runner) Receive(from int, packet []byte) {
-	var err error
 	switch {
 	case len(packet) > 0 && packet[0] == forOrders && len(packet) <= 2*fullPacket:
-		var messages []order.Message
-		messages, err = order.Parse(packet[1:])
-		for part := range slices.Chunk(messages, turn) {
-			r.Orders.receive(from, part)
-		}
+		const overhead = 128
+		in, cost := &r.inboxes[from], int64(len(packet)+overhead)
+		_ = in.room.Acquire(context.Background(), cost) // It fails only with its context.
+		in.add(func() {
+			defer in.room.Release(cost)
+			r.complain(from, deliver(from, packet, order.Parse, r.Orders.receive))
+		})
 	case len(packet) > 0 && packet[0] == forAccounts:
-		var messages []account.Message
-		messages, err = account.Parse(packet[1:])
-		for part := range slices.Chunk(messages, turn) {
-			r.Accounts.receive(from, part)
-		}
+		r.complain(from, deliver(from, packet, account.Parse, r.Accounts.receive))
 	default:
-		err = errors.New("a packet of no known kind, or too long")
+		r.complain(from, errors.New("a packet of no known kind, or too long"))
 	}
+}
+
+func deliver[M any](from int, packet []byte, parse func([]byte) ([]M, error), receive func(int, []M)) error {
+	messages, err := parse(packet[1:])
+	for part := range slices.Chunk(messages, turn) {
+		receive(from, part)
+	}
+	return err
+}
+
+func (r *Runner) complain(from int, err error) {
 	if err != nil {
 		r.Orders.complaints.Do(func() { r.Orders.Logger.Warn("dropped a peer's ACME packet", "peer", from, "error", err) })
 	}

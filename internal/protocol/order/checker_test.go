@@ -35,6 +35,7 @@ func TestCheckerTriesOnlyOrdersInDateForTheirOwnDoor(t *testing.T) {
 		c.log.Publish()
 		c.now += c.policy.Period
 	}
+	c.settle()
 	_, _ = c.operators[1].keeper.Register(closed.SPKI, nil)
 	_, _ = c.operators[1].keeper.End(closed.Thumbprint, closed.Deactivate(closed.Thumbprint))
 	c.settle()

@@ -28,7 +28,9 @@ func TestPeerThatKeepsComingBackIsNotAskedEachTime(t *testing.T) {
 			c.operators[1].orders[o.ID] = o
 		}
 		for _, out := range ready.Send {
-			if _, ok := out.Message.(order.Ask); ok && out.To == liar {
+			if ask, ok := out.Message.(order.Ask); ok && ask.Order != o.ID { // a mark
+				m.Receive(out.To, order.Answer{Authz: order.AuthzID{Order: ask.Order}})
+			} else if ok && out.To == liar {
 				asks++
 			}
 		}

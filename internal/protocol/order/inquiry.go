@@ -13,7 +13,7 @@ import (
 const (
 	// An inquiry repeats its question to those that have no result, first after askAfter,
 	// and then whenever it has lasted twice as long. That covers a lost message, and a
-	// restart at either end.
+	// restart at either end. See outbox for what a question waits for.
 	askAfter = 2 * time.Second
 	// maxAskGap is the longest between two questions.
 	maxAskGap = 8 * time.Second
@@ -35,6 +35,7 @@ type door struct {
 	// An inquiry that is concluded stays until it has shown who was late, and who missed its deadline.
 	inquiries []*inquiry
 	byOrder   map[mtc.Hash]*siblings
+	outboxes  [policy.MaxOperator + 1]outbox
 
 	placed budget
 	lag    int // the sum of every [Ready.Lag]
@@ -64,6 +65,8 @@ type inquiry struct {
 	*siblings
 	// inFull are the operators that are asked with the order's terms.
 	inFull policy.Set
+	// held and due are those whose outboxes have it in the lists of these names.
+	held, due policy.Set
 
 	passed, failed policy.Set
 	noes           []OperatorResult
@@ -134,22 +137,12 @@ func (m *Machine) decided(in *inquiry, counted policy.Set) bool {
 func (m *Machine) unanswered(in *inquiry) policy.Set { return m.members &^ (in.spared | in.heard()) }
 
 func (m *Machine) ask(in *inquiry, whom policy.Set) {
-	in.nextAsk = m.now + min(max(askAfter, m.now-in.began), maxAskGap)
+	in.planRepeat(m.now)
 	m.question(in, whom)
 }
 
-// question asks those of some operators that have not answered. Each gets the order's terms with
-// only one of its names, unless it cannot tell without them, or is of an earlier release.
-func (m *Machine) question(in *inquiry, whom policy.Set) {
-	whom &= m.unanswered(in)
-	in.inFull, in.told = in.inFull|whom&^in.told, in.told|whom
-	brief := whom & m.Upgraded().With(m.Self) &^ in.inFull
-	ask := Ask{Order: in.id.Order, Name: in.id.Name, Method: in.method}
-	m.sendAll(brief, ask)
-	if whom &^= brief; whom != 0 && !in.concluded { // Its own answer may have ended it.
-		ask.Terms = in.order.Terms
-		m.sendAll(whom, ask)
-	}
+func (in *inquiry) planRepeat(now time.Duration) {
+	in.nextAsk = now + min(max(askAfter, now-in.began), maxAskGap)
 }
 
 func (m *Machine) sendAll(whom policy.Set, message Message) {
@@ -162,7 +155,7 @@ func (m *Machine) sendAll(whom policy.Set, message Message) {
 func (m *Machine) askAgain(operator int) {
 	for _, in := range m.door.inquiries {
 		if !in.concluded {
-			m.question(in, policy.Set(0).With(operator))
+			m.repeat(in, policy.Set(0).With(operator))
 		}
 	}
 }
@@ -227,7 +220,8 @@ func (m *Machine) reviewInquiries() {
 			m.concludeIfEnough(in)
 		}
 		if !in.concluded && m.now >= in.nextAsk {
-			m.ask(in, m.members)
+			in.planRepeat(m.now)
+			m.repeat(in, m.members)
 		}
 		if !in.concluded && in.began >= m.door.promptAt && m.hasLagged(in) && in.heard().Len() < m.Policy.Quorum {
 			lag++

@@ -146,6 +146,7 @@ func (m *Machine) review() {
 	m.reviewChecker()
 	m.reviewPace()
 	m.reviewInquiries()
+	m.reviewOutboxes()
 	m.reviewSeeks()
 }
 
@@ -167,7 +168,9 @@ func (m *Machine) Receive(from int, message Message) {
 	case Ask:
 		m.consider(from, message)
 	case Answer:
-		m.hear(from, message)
+		if !m.hearMark(from, message) {
+			m.hear(from, message)
+		}
 	case Ping:
 		if m.mayAsk(from) && m.Up().Has(m.Self) { // With its node down, it can give no verdict.
 			m.send(from, Pong{})
@@ -193,6 +196,7 @@ func (m *Machine) Ready() Ready {
 	if m.now-m.reviewed >= reviewEvery {
 		m.review()
 	}
+	m.sendHeld()
 	clear(m.questions[:])
 	out := m.out
 	out.Wait = m.Policy.Period

@@ -17,6 +17,7 @@ const (
 	// confirmWithin outlasts a restart of the peers or a burst's backlog, and not the patience of a client.
 	confirmWithin = 20 * time.Second
 	// maxOffers is how many of one peer's a Ready answers. An answer can be far larger.
+	// An honest peer sends fewer: see maxUnanswered.
 	maxOffers = 1024
 )
 
@@ -66,6 +67,8 @@ type Ready struct {
 	// Silent are the peers that have left this operator's last questions unanswered, if
 	// the rest are no quorum.
 	Silent policy.Set
+	// Behind says that more waits are open than a peer may be asked about at once.
+	Behind bool
 
 	// Wait is the longest time until the next Tick.
 	Wait time.Duration
@@ -97,11 +100,12 @@ type Machine struct {
 	// changed has the records for the next Ready, and writing those of the last.
 	changed, writing map[string]Record
 
-	rounds  []*round
-	tickets Ticket
-	copier  copier
-	budget  budget
-	offers  [policy.MaxOperator + 1]int // by peer, since the last Ready
+	rounds   []*round
+	outboxes [policy.MaxOperator + 1]outbox
+	tickets  Ticket
+	copier   copier
+	budget   budget
+	offers   [policy.MaxOperator + 1]int // by peer, since the last Ready
 }
 
 // New returns a machine that has just started.
@@ -273,6 +277,7 @@ func (m *Machine) Receive(from int, message Message) {
 		}
 	case Kept:
 		m.copier.unanswered[from] = 0
+		m.answered(from, message.Ticket)
 		m.takeKept(from, message)
 	case Pull:
 		m.copier.asked[Source{from, message.Feed}] = message
@@ -293,6 +298,7 @@ func (m *Machine) Tick(uptime time.Duration) {
 // Ready returns what the events since the last call have led to.
 func (m *Machine) Ready() Ready {
 	m.rounds = slices.DeleteFunc(m.rounds, m.review)
+	m.sendOffers()
 	clear(m.offers[:])
 	m.answerPulls()
 	m.pullIfDue()
@@ -303,7 +309,7 @@ func (m *Machine) Ready() Ready {
 		out.Records = append(out.Records, m.changed[id])
 	}
 	out.Recovered, out.Wait = m.recovered(), m.copier.due-m.now
-	out.Silent = m.silent()
+	out.Silent, out.Behind = m.silent(), len(m.rounds) > maxUnanswered
 	if m.copier.missed != 0 {
 		out.Wait = min(out.Wait, m.copier.missedDue-m.now)
 	}

@@ -14,6 +14,9 @@ type round struct {
 	kept           policy.Set
 	began, offered time.Duration
 	unstored       bool // its ending, at this operator
+	size           int  // of the record
+	// spared have had the offer within the last second, and unanswered have it in their outboxes.
+	spared, unanswered policy.Set
 	// claimants say that the key took over an account, which this operator has not seen
 	// proved. Their answers count once it has.
 	claimants policy.Set
@@ -27,17 +30,9 @@ type round struct {
 
 func (m *Machine) begin(r Record) *round {
 	m.tickets++
-	waiting := &round{Offer: Offer{m.tickets, r}, kept: policy.Set(0).With(m.Self), began: m.now}
+	waiting := &round{Offer: Offer{m.tickets, r}, kept: policy.Set(0).With(m.Self), began: m.now, offered: m.now, size: len(r.Marshal())}
 	m.rounds = append(m.rounds, waiting)
-	m.offer(waiting)
 	return waiting
-}
-
-func (m *Machine) offer(r *round) {
-	r.offered = m.now
-	for peer := range (m.peers() &^ r.kept &^ r.claimants).All() {
-		m.send(peer, r.Offer)
-	}
 }
 
 func (m *Machine) takeKept(from int, answer Kept) {
@@ -87,7 +82,7 @@ func (m *Machine) review(r *round) bool {
 		// If that led on, the claimant's next answer counts, or takes the next step.
 		if found, err := m.record(r.Record.ID); err == nil && len(found.Ends) > 0 {
 			r.parent.claimants &^= policy.Set(0).With(r.claimant)
-			m.send(r.claimant, r.parent.Offer)
+			r.parent.spared &^= policy.Set(0).With(r.claimant)
 		}
 		return true
 	case m.isQuorum(r.kept &^ r.lacking):
@@ -104,8 +99,6 @@ func (m *Machine) review(r *round) bool {
 			m.copier.unanswered[peer] = silentAfter
 		}
 		return true
-	case m.now-r.offered >= 4*repeatEvery:
-		m.offer(r)
 	}
 	return false
 }
