@@ -72,7 +72,7 @@ func TestOddCookiesComeBackAsTheyWereSet(t *testing.T) {
 					w.honest(r, "a.test")(out, in)
 					return
 				}
-				out.Header()["Set-Cookie"] = []string{pair + "; Path=/", "elsewhere=1; Path=/other", "nul=\x00"}
+				out.Header()["Set-Cookie"] = []string{pair + "\t; Path=/", "elsewhere=1; Path=/other", "nul=\x00"}
 				http.Redirect(out, in, in.URL.Path, http.StatusFound)
 			})
 			w.check(r, outcome{})

@@ -47,6 +47,21 @@ func TestUnverifiedCAAOfASignedZone(t *testing.T) {
 			w.check(w.honestSites("www.a.test"), c.want)
 		})
 	}
+	run(t, "an alias at the top of the zone", func(w *world) {
+		signer, _ := dns.NewRR("a.test. DS 1 13" + digest)
+		w.zone("a.test. CNAME b.test.", "b.test."+permit)
+		w.tamperWith("a.test.", dns.TypeDS, func(m *dns.Msg, _ bool) bool {
+			m.AuthenticatedData, m.Answer = true, []dns.RR{signer}
+			return true
+		})
+		fromParent := w.tamper
+		both := func(m *dns.Msg, tcp bool) bool {
+			m.AuthenticatedData = m.Question[0].Qtype == dns.TypeCNAME
+			return fromParent(m, tcp)
+		}
+		w.change(func() { w.tamper = both })
+		w.check(w.honestSites("www.a.test"), outcome{})
+	})
 	run(t, "below the top of the zone", func(w *world) {
 		w.zone("www.a.test." + permit)
 		w.permissive("www.a.test.", dns.TypeCAA)

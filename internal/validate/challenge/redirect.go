@@ -139,8 +139,9 @@ func (t *trail) cookies(from *url.URL, set []string, to *url.URL) string {
 		// net/http would drop or change a name or value that browsers send back as it came.
 		pair, attributes, _ := strings.Cut(line, ";")
 		name, value, named := strings.Cut(pair, "=")
-		if cookie, err := http.ParseSetCookie("x=;" + attributes); err == nil && named && !strings.ContainsFunc(pair, isControl) {
-			cookie.Name, cookie.Value = strings.Trim(name, " "), strings.Trim(value, " ")
+		name, value = strings.Trim(name, " \t"), strings.Trim(value, " \t")
+		if cookie, err := http.ParseSetCookie("x=;" + attributes); err == nil && named && !strings.ContainsFunc(name+value, isControl) {
+			cookie.Name, cookie.Value = name, value
 			t.jar.SetCookies(from, []*http.Cookie{cookie})
 		}
 	}

@@ -22,13 +22,19 @@ func (s *Session) MustBeSecure(name string, denial bool) bool {
 	case len(signers) == 0: // it is inside its parent's zone, or heads an unsigned one
 		_, ok = verified(dns.TypeSOA) // not NS, whose answer would change which servers the resolver asks
 		return ok
-	case !slices.ContainsFunc(signers, isAlwaysSupported):
+	case !slices.ContainsFunc(signers, isAlwaysSupported), s.isVerifiedAlias(name):
 		return false
 	case denial: // which a resolver may call insecure for its iterations: RFC 9276 section 3.2
 		params, ok := verified(dns.TypeNSEC3PARAM)
 		return !ok || !slices.ContainsFunc(params, hasIterations)
 	}
 	return true
+}
+
+// isVerifiedAlias finds the zones that have a CNAME at their top, though they should not. Its target may be unsigned.
+func (s *Session) isVerifiedAlias(name string) bool {
+	answer, _ := s.await(s.ask(name, dns.TypeCNAME), time.Now().Add(time.Until(s.deadline)/4))
+	return answer.Secure && len(answer.Aliases) > 0
 }
 
 // isAlwaysSupported follows RFC 8624, less SHA-1, which some systems turn off.
