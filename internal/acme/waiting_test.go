@@ -1,8 +1,8 @@
 package acme
 
 import (
-	"encoding/binary"
 	"bytes"
+	"encoding/binary"
 	"net/http"
 	"net/http/httptest"
 	"slices"
