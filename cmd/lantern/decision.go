@@ -160,7 +160,10 @@ until the next close. After a failure, run the same command again.`,
 		if d.IsNotice() {
 			took, err := c.Announce(cmd.Context(), d)
 			if err == nil {
-				cmd.Printf("Operators %v now ask for the renewals. Any others will fetch the notice from them.\n", took)
+				cmd.Printf("Operators %v now ask for the renewals. Any others that can read the notice will fetch it from them.\n", took)
+				if !d.Outranks.IsZero() {
+					cmd.Println("Earlier releases cannot read this one: upgrade each operator that is not named.")
+				}
 				cmd.Printf("Revoke no sooner than %s, unless the fault is urgent.\n", decision.RevokeFrom(p, d, time.Now()).Format(time.RFC3339))
 			}
 			return err

@@ -12,6 +12,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/acme/runner"
 	"github.com/lantern-trust/lantern/internal/operator/archive"
 	"github.com/lantern-trust/lantern/internal/operator/config"
+	"github.com/lantern-trust/lantern/internal/operator/revoke"
 	"github.com/lantern-trust/lantern/internal/storage/datadir"
 )
 
@@ -23,7 +24,7 @@ func newDowngradeCommand() *cobra.Command {
 included. Run it with the operator stopped, as the operator's user, before you
 install the earlier release. If it is cut short, run it again.
 
-It fails, and changes nothing, if that release would lose orders or outcomes.`,
+It fails, and changes nothing, if that release would lose orders, outcomes or a notice.`,
 		Example: "  sudo -u lantern lantern downgrade --config /etc/lantern/config.toml",
 		Args:    cobra.NoArgs,
 	}
@@ -51,6 +52,9 @@ It fails, and changes nothing, if that release would lose orders or outcomes.`,
 		} else if len(flooded) > 0 {
 			return fmt.Errorf("there is no way back while the outcomes of batches %v are kept: so many of their requests failed that some are left out, "+
 				"and the earlier release would lose them all", flooded)
+		}
+		if notice := filepath.Join(c.Data, revoke.NoticeFile); !revoke.EarlierReleasesRead(notice) {
+			return fmt.Errorf("the earlier release cannot read the notice of early renewal: once its certificates are revoked or have expired, delete %s", notice)
 		}
 		orders, err := runner.Downgrade(dir.ACME, *dropUnsent)
 		if errors.Is(err, runner.ErrUnsent) {

@@ -15,16 +15,27 @@ import (
 // release would never send.
 var ErrUnsent = errors.New("finalized orders have no receipt yet, and an earlier release would not send them")
 
+const replacedSuffix = ".replaced"
+
+// undoHalfADowngrade puts the orders back if a call of Downgrade ended between its two renames.
+func undoHalfADowngrade(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := os.Rename(path+replacedSuffix, path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
 // Downgrade rewrites the orders in an operator's ACME folder so that earlier releases read
 // them, and returns how many there are. The caller has the data directory's lock. After a
 // failure or a crash it may be called again.
 func Downgrade(dir string, dropUnsent bool) (int, error) {
 	path := filepath.Join(dir, ordersFolder)
-	rewritten, replaced := path+".rewritten", path+".replaced"
-	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) { // The last call ended between its two renames.
-		if err := os.Rename(replaced, path); err != nil {
-			return 0, fmt.Errorf("%s is missing: %w", path, err)
-		}
+	rewritten, replaced := path+".rewritten", path+replacedSuffix
+	if err := undoHalfADowngrade(path); err != nil {
+		return 0, err
 	}
 	if err := errors.Join(os.RemoveAll(replaced), os.RemoveAll(rewritten), os.Mkdir(rewritten, 0o700)); err != nil {
 		return 0, err

@@ -85,6 +85,9 @@ func openOrders(o *Options, accounts *Accounts) (*Orders, error) {
 // openStore sets damaged orders aside. That loses only those not yet finalized here.
 func openStore(o *Options) (*orderstore.Store, []*order.Order, error) {
 	dir := filepath.Join(o.Dir, ordersFolder)
+	if err := undoHalfADowngrade(dir); err != nil {
+		return nil, nil, err
+	}
 	if err := o.Disk.MakeDir(dir, 0o700); err != nil {
 		return nil, nil, err
 	}
@@ -314,8 +317,8 @@ func (s *Orders) step(ctx context.Context) order.Ready {
 	ready, stored := s.machine.Ready(), s.stored
 	s.stored = newPromise()
 	s.mu.Unlock()
-	if ready.Err != nil {
-		s.complaints.Do(func() { s.Logger.Error("cannot read an ACME order", "error", ready.Err) })
+	if err := errors.Join(ready.Err, s.Store.Damage()); err != nil {
+		s.complaints.Do(func() { s.Logger.Error("cannot read an ACME order", "error", err) })
 	}
 
 	if ready.Lag != 0 {

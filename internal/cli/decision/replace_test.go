@@ -42,9 +42,15 @@ func TestALaterNoticeReplacesOneThatStartsAfterIt(t *testing.T) {
 	if !takes(planned) || !planned.Outranks.IsZero() {
 		t.Fatal("the first notice is refused, or earlier releases cannot read it")
 	}
+	if !revoke.EarlierReleasesRead(filepath.Join(data, revoke.NoticeFile)) {
+		t.Error("the first notice would stop a downgrade")
+	}
 	urgent := draft(time.Hour)
 	if !takes(urgent) || takes(planned) || !takes(draft(0)) || takes(urgent) {
 		t.Fatal("a later notice is refused, or an earlier one comes back")
+	}
+	if revoke.EarlierReleasesRead(filepath.Join(data, revoke.NoticeFile)) {
+		t.Error("a downgrade would drop the third notice")
 	}
 	answer := httptest.NewRecorder()
 	if board.ServeHTTP(answer, httptest.NewRequest(http.MethodGet, api.NoticePath(urgent), nil)); answer.Body.String() == "{}" {

@@ -40,7 +40,7 @@ func (e *exam) stored(context.Context) {
 		{in.WAL, func(dir string) error { return driver.Check(dir, e.Policy) }, Fail, `see "Lost disk" in docs/runbooks.md`},
 		{in.Log, e.checkLog, Fail, "the operator fetches it again" + runbook},
 		{filepath.Join(e.config.Data, archive.Folder), archive.Check, Fail, "delete the file and restart, and it is fetched again" + runbook},
-		{in.ACME, runner.Check, Fail, "the operator fetches the accounts again by itself" + runbook},
+		{in.ACME, runner.Check, Fail, "the operator fetches accounts and finalized orders again by itself" + runbook},
 		{in.Observations, observe.Check, Warn, "keep the file: what comes before the damage can still be read"},
 		{filepath.Join(e.config.Data, "evidence"), e.checkEvidence, Warn, "get the proof again from another operator's /v1/evidence"},
 	}

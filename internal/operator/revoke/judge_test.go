@@ -352,6 +352,14 @@ func TestOnlyAQuorumsNoticeIsPosted(t *testing.T) {
 	})
 }
 
+func TestADecisionGetsAYes(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.Say(w.order("owner", "site", "a.test"), five)
+		list := revocation.New([]revocation.Range{revocation.One(w.next())}, nil)
+		w.want(&request.Request{Batch: w.Open(), Method: request.Approval, Revocation: &request.Revocation{List: list}}, "")
+	})
+}
+
 // The judge is not asked about the decision, as if it had restarted since its yes.
 func TestWhatADecisionLeavesOverIsRevoked(t *testing.T) {
 	inWorld(t, func(w *world) {

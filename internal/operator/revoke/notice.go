@@ -54,6 +54,15 @@ func OpenBoard(d disk.Disk, path string, log *logstore.Store, logger *slog.Logge
 	return b
 }
 
+// EarlierReleasesRead reports whether they can read the notice at path, if there is one.
+func EarlierReleasesRead(path string) bool {
+	var stored api.Notice
+	body, _ := os.ReadFile(path) // one that is absent or damaged is no loss
+	_ = json.Unmarshal(body, &stored)
+	d, err := request.ParseDecision(stored.Decision)
+	return err != nil || d.Outranks.IsZero()
+}
+
 func (b *Board) load() error {
 	body, err := os.ReadFile(b.path)
 	if err != nil {
