@@ -1,7 +1,12 @@
 # The journal
 
-Each entry is one design decision: the problem, the options with their numbers, and what failed. Entries are not rewritten, so figures and "the release" are those of their day.
+Each entry below is one design decision: the problem, the options with their numbers, and what failed. Entries are not rewritten, so figures and "the release" are those of their day.
 Where only a part is superseded, the rest is current. The [manual](../README.md#documentation) describes today's product, and [experiments](experiments/) has the code of rivals that lost.
+
+## Bugs
+
+Each file named `bug-*.md` is one bug: who found it, how it showed, its cause, the fix, its test and what the fix cost. Those that are open are in the
+[known issues](../README.md#known-issues).
 
 ## The protocol
 
@@ -38,7 +43,8 @@ Where only a part is superseded, the rest is current. The [manual](../README.md#
 |---|---|---|
 | [the-line](the-line.md) | Promise little, and let the rest wait | Its room for challenges is superseded by [review-of-the-line-and-accounts](review-of-the-line-and-accounts.md), and its open questions by the next two entries |
 | [one-silent-request](one-silent-request.md) | Why good requests were rejected beside a silent one | Current |
-| [a-close-that-waits](a-close-that-waits.md) | A close that waits for the fifth validator | Current |
+| [a-close-that-waits](a-close-that-waits.md) | A close that waits for the fifth validator | Its timers are superseded by [one-budget-for-a-close](one-budget-for-a-close.md) |
+| [one-budget-for-a-close](one-budget-for-a-close.md) | Reporting only with a quorum, and waiting from one budget | Current |
 | [sockets-by-standing](sockets-by-standing.md) | Keeping a flood of silent sites from stopping everyone | Current |
 | [a-door-on-a-full-machine](a-door-on-a-full-machine.md) | A mutex that set the pace, and new connections that cut off new ones | Current |
 | [convoys](convoys.md) | One socket for all the names behind a firewall | Current |
@@ -61,7 +67,7 @@ Where only a part is superseded, the rest is current. The [manual](../README.md#
 | Entry | About | State |
 |---|---|---|
 | [validation-scheduling](validation-scheduling.md) | Keeping failures away from good requests | Its short time-outs are superseded by [admission](admission.md) and [the-line](the-line.md) |
-| [trusting-the-resolver](trusting-the-resolver.md) | What an operator believes of its resolver and network | Current |
+| [trusting-the-resolver](trusting-the-resolver.md) | What an operator believes of its resolver and network | Its trust in DNSSEC is superseded by [bug-resolver-back-without-dnssec](bug-resolver-back-without-dnssec.md) |
 | [names-and-keys](names-and-keys.md) | Weak keys, the suffix list and `accounturi` | Current |
 | [odd-sites](odd-sites.md) | Sites that a browser reaches and Go does not | Current |
 | [validation-cost](validation-cost.md) | `http.Transport` against a lean fetch | Current |
@@ -110,7 +116,8 @@ Where only a part is superseded, the rest is current. The [manual](../README.md#
 | [updates](updates.md) | Keeping clients current | Current |
 | [browser](browser.md) | Five of seven in a browser that knows one CA | Current |
 | [client](client.md) | Whom an owner's client believes, and when it asks | How it waits for a receipt is superseded by [the-line](the-line.md) |
-| [renewal](renewal.md) | Renewal's files, and what survives a crash | Current |
+| [renewal](renewal.md) | Renewal's files, and what survives a crash | Its handling of keys is superseded by [site-directory-rules](site-directory-rules.md) |
+| [site-directory-rules](site-directory-rules.md) | What a site's directory serves, keeps and alerts of | Current |
 
 ## Operating it
 
