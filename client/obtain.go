@@ -72,9 +72,9 @@ func (c *Client) Obtain(ctx context.Context, o Order) (der []byte, err error) {
 // are called one at a time. No order waits for any other solver.
 func (c *Client) ObtainAll(ctx context.Context, orders []Order, done func(index int, der []byte, err error)) {
 	p := &pursuit{Client: c, done: done, turns: make(map[lane]chan struct{})}
-	attempts := make([]*attempt, len(orders))
+	attempts, seen := make([]*attempt, len(orders)), make(programs)
 	for i, o := range orders {
-		attempts[i] = &attempt{Order: o, index: i}
+		attempts[i] = &attempt{Order: o, index: i, inLane: seen.laneOf(o.Solver)}
 	}
 	lanes := split(attempts, (*attempt).lane)
 	for l := range lanes {
@@ -99,6 +99,7 @@ type pursuit struct {
 type attempt struct {
 	Order
 	index       int
+	inLane      lane
 	challenges  []Challenge
 	letDowns    int
 	unpresented error   // why the responses of a request with a receipt could not be put up again

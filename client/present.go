@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"os/exec"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
@@ -20,14 +22,33 @@ type lane struct {
 	custom bool   // the caller's own solvers, which may share anything
 }
 
-func laneOf(solver Solver) lane {
+// programs has the file of each hook that was given a lane of its own.
+type programs map[string]os.FileInfo
+
+// first returns the path under which a program was first seen. Links make many paths for one.
+func (seen programs) first(program string) string {
+	path, err := exec.LookPath(program)
+	if err != nil {
+		return program // running it says why
+	}
+	file, _ := os.Stat(path) // nil is the same as no file
+	for name, other := range seen {
+		if os.SameFile(file, other) {
+			return name
+		}
+	}
+	seen[program] = file
+	return program
+}
+
+func (seen programs) laneOf(solver Solver) lane {
 	switch solver := solver.(type) {
 	case WebRoot, *Standalone:
 		return lane{}
 	case DNSHook:
-		return lane{hook: solver.Program}
+		return lane{hook: seen.first(solver.Program)}
 	case *DNSHook:
-		return lane{hook: solver.Program}
+		return lane{hook: seen.first(solver.Program)}
 	}
 	return lane{custom: true}
 }
@@ -40,7 +61,7 @@ func split[K comparable](group []*attempt, key func(*attempt) K) map[K][]*attemp
 	return parts
 }
 
-func (a *attempt) lane() lane { return laneOf(a.Solver) }
+func (a *attempt) lane() lane { return a.inLane }
 
 // delay returns how long the responses need to reach the world, once they are up.
 func (a *attempt) delay() time.Duration {

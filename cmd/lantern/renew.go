@@ -81,6 +81,7 @@ type renewalReport struct {
 
 	counts  map[owner.State]int
 	urgent  int
+	unmet   int // sites that were busy, and so have not heard of --force
 	nextDue time.Time
 	err     error // of writing
 }
@@ -91,6 +92,9 @@ func (r *renewalReport) add(result owner.Result) {
 	if result.Urgent {
 		r.urgent++
 	}
+	if result.State == owner.Busy && result.Error != "" {
+		r.unmet++
+	}
 	if result.State != owner.Failed && !result.Due.IsZero() && (r.nextDue.IsZero() || result.Due.Before(r.nextDue)) {
 		r.nextDue = result.Due
 	}
@@ -100,7 +104,7 @@ func (r *renewalReport) add(result owner.Result) {
 	case result.State == owner.Renewed:
 		r.printf("renewed  %s: valid until %s", result.Dir, result.NotAfter.Format(time.RFC3339))
 	case result.State == owner.Busy:
-		r.printf("busy     %s: another run is using it", result.Dir)
+		r.printf("busy     %s: %s", result.Dir, cmp.Or(result.Error, "another run is using it"))
 	case result.State == owner.Failed:
 		if result.Revoked {
 			result.Dir += " (REVOKED)"
@@ -130,6 +134,9 @@ func (r *renewalReport) end(err error) error {
 		r.printf("%s", summary)
 	}
 	err = errors.Join(err, r.err)
+	if r.unmet > 0 {
+		err = errors.Join(err, fmt.Errorf("%d were in use, and --force must be given again for them", r.unmet))
+	}
 	switch {
 	case r.urgent > 0:
 		return exitError{3, errors.Join(fmt.Errorf("%d failed, and %d are down or soon will be", failed, r.urgent), err)}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -38,11 +39,11 @@ The commands below are for operators, who can revoke anything if a quorum approv
 			return f.run(cmd, func(ctx context.Context, options owner.Options) error {
 				job.Options, job.Challenge, job.Certificate = options, f.challenge, args[0]
 				result, err := owner.Revoke(ctx, job)
-				if err != nil {
+				if result == "" {
 					return err
 				}
-				_, err = fmt.Fprintln(cmd.OutOrStdout(), result)
-				return err
+				_, unsaid := fmt.Fprintln(cmd.OutOrStdout(), result) // a directory's keys may be revoked in part
+				return errors.Join(err, unsaid)
 			})
 		},
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"syscall"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/base/userfile"
@@ -39,7 +40,7 @@ func (s *site) danger(ctx context.Context, file string) string {
 	k := s.certificateIn(file)
 	if k == nil {
 		der, err := userfile.Load(s.path(file), userfile.Certificate)
-		if errors.Is(err, fs.ErrNotExist) {
+		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
 			return ""
 		} else if err != nil {
 			return "cannot be read"

@@ -33,10 +33,7 @@ func (f *finder) search(dir string) (found bool) {
 	entries, err := os.ReadDir(dir)
 	real := dir
 	if err == nil {
-		real, err = filepath.Abs(dir)
-	}
-	if err == nil {
-		real, err = filepath.EvalSymlinks(real)
+		real, err = realPath(dir)
 	}
 	if err != nil {
 		f.fail(dir, err)

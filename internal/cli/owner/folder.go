@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"syscall"
 
 	"github.com/google/renameio/v2"
@@ -128,8 +129,10 @@ func (f *folder) writeSecret(file string, data []byte) error {
 	if err := f.spare(file); err != nil {
 		return err
 	}
+	source := keyFile
 	model, err := os.Stat(f.path(keyFile))
 	if err != nil {
+		source = serverFile
 		model, err = os.Stat(f.path(serverFile))
 		if err == nil && model.Mode()&0o004 != 0 { // a public file says nothing of who may have a key
 			if old, _ := os.ReadFile(f.path(serverFile)); !endOfKey.Match(old) {
@@ -140,7 +143,35 @@ func (f *folder) writeSecret(file string, data []byte) error {
 	if err != nil || file == accountFile {
 		model = nil
 	}
+	if f.shutAway(source) {
+		return f.writeLike(file, data, model, 0)
+	}
 	return f.writeLike(file, data, model, 0o040)
+}
+
+// shutAway reports whether a file leads into a folder that only its owner may enter,
+// and that the directory is not in. Its group cannot read it, whatever its mode says.
+func (f *folder) shutAway(file string) bool {
+	target, err := realPath(f.path(file))
+	home, homeErr := realPath(f.dir)
+	if err != nil || homeErr != nil {
+		return false
+	}
+	for dir := filepath.Dir(target); dir != "/" && !strings.HasPrefix(home+"/", dir+"/"); dir = filepath.Dir(dir) {
+		if info, err := os.Stat(dir); err == nil && info.Mode()&0o011 == 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// realPath returns an absolute path with no links in it.
+func realPath(path string) (string, error) {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return "", err
+	}
+	return filepath.EvalSymlinks(path)
 }
 
 // writeLike writes a file with the owner and group of model, and those of its

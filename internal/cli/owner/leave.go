@@ -71,7 +71,9 @@ func (r *renewer) leave(ctx context.Context, v *visit) {
 	}
 	result.Alarm = v.alarm(ctx)
 	if errors.Is(v.err, errBusy) {
-		result.State = Busy
+		if result.State = Busy; r.Force {
+			result.Error = "another run is using it, so --force has done nothing: give it again when that has ended"
+		}
 	} else if v.err != nil {
 		result.State, result.Error = Failed, v.err.Error()
 		if result.Alarm == "" && result.Revoked {

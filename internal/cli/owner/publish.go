@@ -90,7 +90,7 @@ func (s *site) publishCurrent(k *kept, usable []*kept) error {
 	if k.invalid {
 		return nil
 	}
-	contents := map[string][]byte{certificateFile: encodeCertificate(k.compact), keyFile: s.findKey(k.PublicKey, nextKeyFile)}
+	contents := map[string][]byte{certificateFile: encodeCertificate(k.compact), keyFile: s.keyToSwitchTo(k)}
 	if k.standalone != nil {
 		contents[standaloneFile] = encodeCertificate(k.standalone)
 	} else if old := s.certificateIn(standaloneFile); old != nil && bytes.Equal(old.PublicKey, k.PublicKey) &&
@@ -107,6 +107,20 @@ func (s *site) publishCurrent(k *kept, usable []*kept) error {
 		return err
 	}
 	return s.remove(nextKeyFile)
+}
+
+// keyToSwitchTo returns k's key if key.pem is to change with cert.pem: it was made for that,
+// or the two are a pair that k would part. A key that the owner has put there is no such pair.
+func (s *site) keyToSwitchTo(k *kept) []byte {
+	if key := s.findKey(k.PublicKey, nextKeyFile); key != nil {
+		return key
+	}
+	standing, old := s.standing(), s.certificateIn(certificateFile)
+	if standing == nil || standing.Key+standing.PublicKey+standing.Certificate != "" || s.unverified ||
+		old == nil || bytes.Equal(old.PublicKey, k.PublicKey) || s.findKey(old.PublicKey, keyFile) == nil {
+		return nil
+	}
+	return s.keyOf(k.Certificate)
 }
 
 // publishPrevious writes the older certificate that clients who are behind can check.

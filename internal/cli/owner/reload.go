@@ -29,7 +29,8 @@ func (s *site) oweReload() error {
 	s.noting.Lock()
 	defer s.noting.Unlock()
 	s.changes++
-	if s.has(reloadFile) {
+	// A note from before there was a server.pem, or a command, gets its certificate late.
+	if s.has(reloadFile) && (len(s.reloads()) == 0 || !s.holds(reloadFile, nil)) {
 		return nil
 	}
 	var loaded []byte

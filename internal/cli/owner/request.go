@@ -110,7 +110,7 @@ func (s *site) obtain(ctx context.Context, solver client.Solver, resume bool) er
 	progress := newProgress(s.Policy, s.printer)
 	s.observe = progress.observe
 	s.printf("Requesting %s by %v.", strings.Join(s.settings.Names, ", "), solver.Method())
-	order, err := s.order(solver, s.settings.NewKey, resume)
+	order, err := s.order(solver, s.settings.NewKey || s.wishesNewKey(), resume)
 	if err != nil {
 		return err
 	}

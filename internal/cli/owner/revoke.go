@@ -98,20 +98,18 @@ func revokeSite(ctx context.Context, job Revocation) (string, error) {
 		return "", fmt.Errorf("%s is a directory: give --compromised alone to revoke all its keys, or name one certificate", job.Certificate)
 	}
 	job.Progress = newPrinter(job.Progress)
-	jobs, err := job.forEachKey()
-	if err != nil {
-		return "", err
-	}
+	jobs, left := job.forEachKey()
 	said, errs := make([]string, len(jobs)), make([]error, len(jobs))
 	var running sync.WaitGroup
 	for i, job := range jobs {
 		running.Go(func() { said[i], errs[i] = Revoke(ctx, job) })
 	}
 	running.Wait()
-	return strings.Join(said, "\n"), errors.Join(errs...)
+	return strings.TrimSpace(strings.Join(said, "\n")), errors.Join(append(errs, left)...)
 }
 
 // forEachKey returns a revocation for each different key of a site's live certificates.
+// Its error names those whose key the site lacks, and the rest are to be revoked even so.
 func (job Revocation) forEachKey() (jobs []Revocation, _ error) {
 	f := &folder{dir: job.Certificate}
 	files := []string{serverFile, certificateFile, previousFile}
@@ -123,6 +121,7 @@ func (job Revocation) forEachKey() (jobs []Revocation, _ error) {
 		files = append(files, filepath.Join(keptDir, entry.Name()))
 	}
 	seen := make(map[mtc.Hash]bool)
+	var lacking []error
 	for _, file := range files {
 		k := f.certificateIn(file)
 		if k == nil || seen[k.KeyHash] || !k.issuedUnder(job.Policy) || time.Now().After(k.NotAfter) {
@@ -132,12 +131,15 @@ func (job Revocation) forEachKey() (jobs []Revocation, _ error) {
 		if i := slices.IndexFunc(places, func(place string) bool { return f.findKey(k.PublicKey, place) != nil }); i >= 0 {
 			seen[k.KeyHash] = true
 			jobs = append(jobs, Revocation{Options: job.Options, Certificate: f.path(file), Key: f.path(places[i]), Compromised: true})
+		} else if !f.has(k.file(revokedSuffix)) {
+			seen[k.KeyHash] = true
+			lacking = append(lacking, fmt.Errorf("the key of %s is not in the directory, so this has not revoked it: name that file, and give --key", f.path(file)))
 		}
 	}
 	if len(jobs) == 0 {
 		return nil, fmt.Errorf("%s has no live certificate with its key: name a certificate, and give --key", job.Certificate)
 	}
-	return jobs, nil
+	return jobs, errors.Join(lacking...)
 }
 
 // authorize gives a revocation its signer, and its solver if it needs one.

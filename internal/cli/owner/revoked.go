@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/mtctls"
+	"github.com/lantern-trust/lantern/revocation"
 	"github.com/lantern-trust/lantern/verify"
 	"github.com/lantern-trust/lantern/window"
 )
@@ -53,7 +54,7 @@ func (s *site) judge(ctx context.Context, k *kept) {
 	if k.revoked || s.Policy == nil || !k.issuedUnder(s.Policy) {
 		return
 	}
-	_, k.revoked = s.newestWindow(ctx).Revocation(k.Index, k.KeyHash)
+	k.revoked = s.newestWindow(ctx).Revoked().HasIndex(k.Index) || s.compromised(k.PublicKey)
 	k.invalid = errors.Is(s.revocations.updater.Verifier().Verify(k.compact, "", time.Now()), verify.ErrInvalid)
 }
 
@@ -63,10 +64,14 @@ func (s *session) verify(ctx context.Context, der []byte) error {
 	return s.revocations.updater.Verify(ctx, der, "")
 }
 
-// compromised reports whether a key is on a list that the run has seen.
+// compromised reports whether a key, or its negated point, is on a list that the run has seen.
 func (s *session) compromised(spki []byte) bool {
 	view := s.revocations.updater.Verifier().View()
-	return len(view) > 0 && view[0].Revoked().HasKey(sha256.Sum256(spki))
+	if len(view) == 0 || len(view[0].Revoked().Keys()) == 0 {
+		return false
+	}
+	list, twin := view[0].Revoked(), revocation.Negated(spki)
+	return list.HasKey(sha256.Sum256(spki)) || twin != nil && list.HasKey(sha256.Sum256(twin))
 }
 
 // soundSubject is subject, but for a key that is compromised. It changes the directory's

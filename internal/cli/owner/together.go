@@ -56,10 +56,7 @@ func (f *folder) stage(contents map[string][]byte) error {
 	for _, file := range pairedFiles {
 		model, err := os.Stat(f.path(file))
 		if err == nil {
-			var old []byte
-			if old, err = os.ReadFile(f.path(file)); err == nil {
-				err = errors.Join(f.spare(file), f.writeLike(filepath.Join(switchOld, file), old, model, 0o066))
-			}
+			err = errors.Join(f.spare(file), f.stageOld(file, model))
 		} else if errors.Is(err, fs.ErrNotExist) {
 			err = nil
 		}
@@ -80,6 +77,24 @@ func (f *folder) stage(contents map[string][]byte) error {
 		}
 	}
 	return errors.Join(f.sync(switchOld), f.sync(switchNew))
+}
+
+// stageOld puts a file in switchOld. A link stays a link, since it may be the folder
+// that it leads to that keeps others from reading a key.
+func (f *folder) stageOld(file string, model fs.FileInfo) error {
+	staged := filepath.Join(switchOld, file)
+	if _, err := os.Readlink(f.path(file)); err == nil {
+		target, err := realPath(f.path(file))
+		if err != nil {
+			return err
+		}
+		return renameio.Symlink(target, f.path(staged))
+	}
+	old, err := os.ReadFile(f.path(file))
+	if err != nil {
+		return err
+	}
+	return f.writeLike(staged, old, model, 0o066)
 }
 
 // endSwitch makes the links plain files again, with the contents that they have.

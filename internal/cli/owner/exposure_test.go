@@ -1,0 +1,26 @@
+package owner
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func TestALinkedKeyIsNoEasierToRead(t *testing.T) {
+	for folderMode, want := range map[os.FileMode]os.FileMode{0o700: 0o600, 0o710: 0o640} {
+		f, closed := &folder{dir: t.TempDir()}, t.TempDir()
+		key := filepath.Join(closed, "key")
+		put(newKeyText(), key)
+		must(0, os.Chmod(key, 0o644))
+		must(0, os.Chmod(closed, folderMode))
+		must(0, os.Symlink(key, f.path(keyFile)))
+		must(0, f.stage(map[string][]byte{keyFile: []byte(newKeyText())}))
+		if old := filepath.Join(switchOld, keyFile); !f.same(old, key) || must(os.Lstat(f.path(old))).Mode().IsRegular() {
+			t.Error("the old key can be read outside its folder")
+		}
+		must(0, f.writeSecret(serverFile, must(os.ReadFile(key))))
+		if mode := must(os.Stat(f.path(serverFile))).Mode(); mode != want {
+			t.Errorf("from a folder of mode %v, server.pem has mode %v", folderMode, mode)
+		}
+	}
+}

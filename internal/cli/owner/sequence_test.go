@@ -1,0 +1,102 @@
+package owner
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"crypto/x509"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/revocation"
+)
+
+func TestAKeyFollowsItsCertificateWithoutNextKey(t *testing.T) {
+	simulateDays(t, "after a crash and a request that failed", func(w *world) {
+		before := snapshot(w.site())
+		w.renew(Renewal{Force: true, NewKey: true}, w.Dir)
+		for _, file := range pairedFiles {
+			put(before[file], w.Dir, file)
+		}
+		w.timer()
+		w.served(w.Dir)
+	})
+}
+
+func TestRenewReplacesAKeyWhoseTwinIsListed(t *testing.T) {
+	simulateDays(t, "its negated point", func(w *world) {
+		old := certificateIn(w.site(), certificateFile)
+		w.issuer.TakeBack(revocation.New(nil, []mtc.Hash{sha256.Sum256(revocation.Negated(old.PublicKey))}))
+		time.Sleep(2 * day)
+		if w.wantState(w.timer(), Renewed, ""); bytes.Equal(w.served(w.Dir).PublicKey, old.PublicKey) {
+			w.Error("the key is still served")
+		}
+	})
+}
+
+func TestAReloadThatNeverWorkedBecomesUrgent(t *testing.T) {
+	simulateDays(t, "on the first certificate's last day", func(w *world) {
+		w.Reload = "false"
+		if _, err := Run(w.Context(), w.Job); err == nil {
+			w.Fatal("the reload worked")
+		}
+		for _, urgent := range []bool{false, false, true} {
+			time.Sleep(4*day + day/2)
+			if results, _ := w.tryRenew(w.Context(), Renewal{}, w.Dir); results["out"].Urgent != urgent {
+				w.Errorf("got %+v", results)
+			}
+		}
+	})
+}
+
+func TestAWishIsNotDropped(t *testing.T) {
+	simulateDays(t, "while the directory is in use", func(w *world) {
+		f := must(openFolder(w.site()))
+		defer f.Close()
+		w.wantState(w.renew(Renewal{Force: true}, w.Dir)["a.test"], Busy, "--force")
+	})
+	simulateDays(t, "by a later request", func(w *world) {
+		old := snapshot(w.site())[keyFile]
+		w.bad.Store("a.test", true)
+		w.renew(Renewal{Force: true, NewKey: true}, w.Dir)
+		w.bad.Clear()
+		if must(Run(w.Context(), w.Job)); snapshot(w.Dir)[keyFile] == old {
+			w.Error("the key has not changed")
+		}
+	})
+}
+
+func TestAStrayFileIsNotUrgent(t *testing.T) {
+	simulateDays(t, "among the directories", func(w *world) {
+		if result := w.renew(Renewal{}, w.file(nil))["file"]; result.State != Failed || result.Urgent {
+			w.Errorf("got %+v", result)
+		}
+	})
+}
+
+func TestRevokingASiteNamesAKeyThatItLacks(t *testing.T) {
+	simulateDays(t, "after a request with a CSR", func(w *world) {
+		w.site()
+		w.CSR = w.file(csr(x509.CertificateRequest{}))
+		must(Run(w.Context(), w.Job))
+		if jobs, err := (Revocation{Options: w.Options, Certificate: w.Dir}).forEachKey(); len(jobs) != 1 || err == nil || !strings.Contains(err.Error(), serverFile) {
+			w.Errorf("%d revocations, and %v", len(jobs), err)
+		}
+	})
+}
+
+func TestServerFileMovesOnWhileAnAddedNameFails(t *testing.T) {
+	simulateDays(t, "to the certificate that is a day old", func(w *world) {
+		_, newer := w.twoCertificates()
+		settings := filepath.Join(w.Dir, settingsFile)
+		put(strings.Replace(string(must(os.ReadFile(settings))), "[", `["0.test", `, 1), settings)
+		w.bad.Store("0.test", true)
+		time.Sleep(2 * day)
+		if w.wantState(w.timer(), Failed, "not there"); w.served(w.Dir).Index != newer.Index {
+			w.Error("it has the older one")
+		}
+	})
+}
