@@ -9,3 +9,6 @@
 **Tests.** `TestRestoredDoorAsksTheLogAboutAnUnsentOrder`, `TestOrderThatNeverGetsAReceiptEnds`.
 
 **Cost.** An order that was never taken is `invalid` two batches later.
+
+**A bug that this caused.** A door that had left the consortium could neither get a receipt nor rule a request out, so such orders stayed `processing`. The scenario
+`replace-operator` showed it. That door answers 503 and names the way on: `TestDoorThatHasLeftSendsItsUnacknowledgedOwnersAway`.

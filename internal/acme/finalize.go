@@ -34,6 +34,9 @@ func (s *Server) finalize(c *call, o *order.Order) (response, error) {
 	if o.IsFinalized() && o.KeyHash == keyHash && len(o.Passes) == 0 {
 		return response{}, tryLater(time.Second, "this operator cannot get the order a receipt; repeat the call at another, or poll the order")
 	}
+	if s.hasLeft() {
+		return response{}, errLeft()
+	}
 	leave, _ := s.gates.enter(c.Context(), c.deadline, c.account.ID, together) // see changeKey
 	defer leave()
 	if err := s.checkMayFinalize(c); err != nil {

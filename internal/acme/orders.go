@@ -170,7 +170,7 @@ func (s *Server) pollOrder(c *call, o *order.Order) (response, error) {
 		// Some clients poll the order in place of its authorizations.
 		return s.awaitOutcome(c, order.AuthzID{Order: o.ID, Name: i}, time.Now(), func(o *order.Order) response { return s.showOrder(c.Context(), c.base, o) })
 	}
-	return s.awaitBatch(c, o), nil
+	return s.awaitBatch(c, o)
 }
 
 func (s *Server) showOrder(ctx context.Context, base string, o *order.Order) response {

@@ -176,3 +176,22 @@ func (s *Server) offer(ctx context.Context, o *order.Order, r *request.Request) 
 	}
 	return receipts[0], nil
 }
+
+// hasLeft reports whether this operator's seat is gone. Its clock counts too, since nothing final follows.
+func (s *Server) hasLeft() bool {
+	p := s.newest()
+	return !p.Members().Has(s.Self) && !p.At(max(s.published(), s.Policy.OpenBatch(s.Now()))).Members().Has(s.Self)
+}
+
+// checkCanGoOn refuses to show an order as waiting for a receipt that this operator will never get. Nor
+// can it learn that the request was not taken, so the order would not end.
+func (s *Server) checkCanGoOn(o *order.Order, shown response) error {
+	if shown.untilBatch && o.IsOwn() && o.Receipt == nil && s.hasLeft() {
+		return errLeft()
+	}
+	return nil
+}
+
+func errLeft() error {
+	return tryLater(time.Second, "this operator has left the consortium; poll the order at another, or order again there")
+}

@@ -102,14 +102,17 @@ func (r *waitingRoom) age(batch uint64) time.Duration {
 }
 
 // awaitBatch shows an order. If that still waits for its batch, the answer is to be put off.
-func (s *Server) awaitBatch(c *call, o *order.Order) response {
+func (s *Server) awaitBatch(c *call, o *order.Order) (response, error) {
 	poll := &heldPoll{order: o.ID, deadline: c.deadline, news: s.room.join()} // before looking, so that no change is missed
 	out := s.showOrder(c.Context(), c.base, o)
+	if err := s.checkCanGoOn(o, out); err != nil {
+		return response{}, err
+	}
 	if out.untilBatch {
 		out.late = s.lateFor(c, o, out.retryAfter)
 	}
 	if out.late <= 0 {
-		return out
+		return out, nil
 	}
 	base := c.base
 	out.held, poll.look = poll, func() (response, error) {
@@ -119,12 +122,15 @@ func (s *Server) awaitBatch(c *call, o *order.Order) response {
 			return response{}, err
 		}
 		out := s.showOrder(context.Background(), base, o)
+		if err := s.checkCanGoOn(o, out); err != nil {
+			return response{}, err
+		}
 		if out.untilBatch { // Some clients sleep for minutes after any answer, so news of others is none.
 			out.held = poll
 		}
 		return out, nil
 	}
-	return out
+	return out, nil
 }
 
 // longestLate is as long as an answer is made to take. Its instalments wait in the kernel's

@@ -1,0 +1,23 @@
+package acme
+
+import (
+	"testing"
+
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+)
+
+func TestDoorThatHasLeftSendsItsUnacknowledgedOwnersAway(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		w.nextBatch()
+		ready, unsent, acknowledged := w.ready(a, "a.test"), w.ready(a, "b.test"), w.finalized(a, "c.test")
+		w.refuse(1 << 30)
+		w.ok(a.Finalize(w.ctx, unsent, newKey()))
+		w.amend(policytest.Evict(1), policytest.Admit(8))
+		w.ok(a.Poll(w.ctx, unsent))
+		w.skew.Store(int64(2 * w.policy.Period))
+		w.refused(a.Poll(w.ctx, unsent), 503, typeServerInternal, "has left")
+		w.refused(a.Finalize(w.ctx, ready, newKey()), 503, typeServerInternal, "has left")
+		w.ok(a.Poll(w.ctx, acknowledged))
+	})
+}
