@@ -381,12 +381,13 @@ func (w *world) Submit(_ context.Context, reqs []*request.Request) ([]*request.R
 // validators returns the operators that have said yes to a request.
 func (w *world) validators(id request.ID) policy.Set {
 	time.Sleep(time.Second)
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	return w.yeses(id)
 }
 
+// yeses needs mu.
 func (w *world) yeses(id request.ID) (yes policy.Set) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
 	for _, v := range w.statuses[id].Verdicts {
 		if v.Yes {
 			yes = yes.With(v.Operator)
@@ -406,6 +407,8 @@ func (w *world) publish() { w.publishSignedAt(w.policy.Close(uint64(len(w.window
 func (w *world) publishSignedAt(at time.Time) {
 	defer w.notify()
 	w.settle()
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	var (
 		subjects []policytest.Subject
 		included []*api.Status
@@ -417,8 +420,6 @@ func (w *world) publishSignedAt(at time.Time) {
 		}
 		w.statuses[id].State = api.Rejected
 	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
 	for i, der := range w.ca.Issue(subjects...) {
 		included[i].State, included[i].Certificate = api.Included, der
 		cert := must(mtc.ParseCertificate(der))
