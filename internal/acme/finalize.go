@@ -83,7 +83,7 @@ func (s *Server) finalize(c *call, o *order.Order) (response, error) {
 	if out.retryAfter > 0 {
 		out.retryAfter = s.untilNews(o)
 	}
-	return out, nil
+	return out, s.checkCanGoOn(o, out)
 }
 
 // checkMayFinalize is checkStillAllowed, but takes this operator's own word if the others are slow to
