@@ -29,5 +29,8 @@ A restart also loses the budget, so an operator that keeps restarting counts as 
 
 ## What is left
 
+A site that still times out after the outage can need more than one `patience`: first the retries of those who said no, and then two attempts by the others. It is rejected.
+One simulated run in about 1,500 showed that, so the simulator's busy sites are prompt once the outage has begun. Waiting longer would break the promise of a pause of two minutes.
+
 If the quorum is lost after the reports, the batch must be finished as it stands, however old its CAA checks are by then. Dropping a lock could fork the log, and refusing to sign would end it.
 Each operator logs a warning. `TestAnOutageJustAfterTheReportsIssuesOnOldCAAChecks` shows it.

@@ -62,8 +62,9 @@ func (r *run) planLostQuorum(lasts time.Duration) {
 	for range 8 {
 		r.orderAt(pick(r, period-r.upTo(time.Second), begins-r.mostlyShort(period/2)), func(s *site) {
 			switch r.rand.IntN(4) {
-			case 0: // Its retries are cut off.
+			case 0: // Its retries are cut off. Afterwards it is prompt, since only one patience is promised.
 				s.flaky, s.busyUntil = r.subset(), begins
+				r.after(begins-r.now, func() { s.flaky = 0 })
 			case 1: // It may need those who never return.
 				s.good, s.answers = false, r.everyone&^r.some(r.healed, 1)
 			case 2:
