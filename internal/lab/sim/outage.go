@@ -57,6 +57,9 @@ func (r *run) orderAt(at time.Duration, prepare func(*site)) {
 func (r *run) planLostQuorum(lasts time.Duration) {
 	period := r.policy.Period
 	begins := 2*period - r.between(2*blip, period-settleTime)
+	if lasts > tally.MaxAge {
+		r.mayWait += r.policy.Patience / 2 // CAA is checked again, and the end of each check renews the patience.
+	}
 	r.returned = begins + lasts
 	r.storm = r.returned + r.mayWait + settleTime + lasts/period*closeTime
 	for range 8 {
