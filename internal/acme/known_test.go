@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/request"
@@ -75,5 +76,18 @@ func TestKnownBugLargeStandaloneCertificateCannotBeRevoked(t *testing.T) {
 		if knownbug.Shows(w.t, err); err != nil {
 			w.refused(err, 413, typeMalformed, "compact form")
 		}
+	})
+}
+
+func TestKnownBugADeactivatedAccountsOrderIsIssued(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		o := w.finalized(a, "a.test")
+		w.ok(w.deactivate(a))
+		var failure error
+		if w.nextBatch(); w.statuses[o.Request].State == api.Included {
+			failure = errors.New("the order is issued almost an hour after its account was deactivated")
+		}
+		knownbug.Shows(w.t, failure)
 	})
 }

@@ -1,19 +1,31 @@
 package validate
 
 import (
+	"bytes"
 	"context"
+	"crypto/rand"
+	"crypto/rsa"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/netip"
+	"strings"
+	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/miekg/dns"
 
 	"github.com/lantern-trust/lantern/internal/lab/knownbug"
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -33,6 +45,23 @@ func TestKnownBugGoodSitesAreRefused(t *testing.T) {
 		w.route(siteAddress, dropPackets)
 		knownbug.Shows(w, w.refusal(w.honestSites("a.test")))
 	})
+	run(t, "the operator's router loses its route soon after its start", func(w *world) {
+		v, _ := w.start()
+		for i := range probedHosts {
+			name, address := fmt.Sprintf("live%d.test", i), fmt.Sprint("192.0.2.", i+2)
+			r := w.request(request.HTTP01, name)
+			w.zone(name + ". A " + address)
+			w.serve(name, w.honest(r, name))
+			w.expect(w.submit(v, r, urgent), outcome{})
+			w.route(address, failWith(syscall.ENETUNREACH))
+		}
+		w.route(siteAddress, failWith(syscall.ENETUNREACH))
+		var failure error
+		if verdict := w.next(w.submit(v, w.honestSites("a.test"), urgent)); !verdict.Yes() {
+			failure = errors.New(verdict.Detail)
+		}
+		knownbug.Shows(w, failure)
+	})
 	run(t, "a byte order mark", func(w *world) {
 		r := w.request(request.HTTP01, "a.test")
 		w.site("a.test", reply(http.StatusOK, "\ufeff"+w.response(r, "a.test")))
@@ -45,6 +74,102 @@ func TestKnownBugGoodSitesAreRefused(t *testing.T) {
 		})
 		knownbug.Shows(w, w.refusal(w.honestSites("a.test")))
 	})
+}
+
+func TestKnownBugARedirectToAnRSAPSSKeyIsRefused(t *testing.T) {
+	t.Parallel()
+	key, err := rsa.GenerateKey(rand.Reader, 2048)
+	if err != nil {
+		t.Fatal(err)
+	}
+	// The algorithms of the key in DER, with their parameters.
+	const plain, pss = "\x2a\x86\x48\x86\xf7\x0d\x01\x01\x01\x05\x00", "\x2a\x86\x48\x86\xf7\x0d\x01\x01\x0a\x30\x00"
+	refusal := func(algorithm string) error {
+		w, template := newWorld(t), new(x509.Certificate)
+		der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+		w.must(err)
+		chain := [][]byte{bytes.Replace(der, []byte(plain), []byte(algorithm), 1)}
+		w.change(func() {
+			w.tls["b.test"] = &tls.Config{Certificates: []tls.Certificate{{Certificate: chain, PrivateKey: key}}}
+		})
+		r := w.request(request.HTTP01, "a.test")
+		w.site("a.test", http.RedirectHandler("https://b.test/", http.StatusFound).ServeHTTP)
+		w.site("b.test", reply(http.StatusOK, w.response(r, "a.test")))
+		return w.refusal(r)
+	}
+	if err := refusal(plain); err != nil {
+		t.Fatalf("with a plain RSA key: %v", err)
+	}
+	knownbug.Shows(t, refusal(pss))
+}
+
+// It takes three liars' yeses to attest such a key.
+func TestKnownBugAPrimeModulusPassesOnOthersWord(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	r, c := w.honestSites("a.test"), make(verdicts, 1)
+	var err error
+	r.Key, err = x509.MarshalPKIXPublicKey(&rsa.PublicKey{N: largePrime(), E: 65537})
+	w.must(err)
+	v, _ := w.start()
+	job := w.job(r, c)
+	job.Attested = func() bool { return true }
+	v.Submit(job)
+	var failure error
+	if w.next(c).Yes() {
+		failure = errors.New("an honest operator says yes to an RSA key whose modulus is a prime")
+	}
+	knownbug.Shows(t, failure)
+}
+
+// firstNamesPass is a host at which the first name of each request answers, and no other under silent.test.
+type firstNamesPass struct{ oneHost }
+
+func (h firstNamesPass) Take(s *Step, caller Caller) {
+	if strings.HasPrefix(s.Name, "n0.") {
+		s = &Step{Kind: s.Kind}
+	}
+	h.oneHost.Take(s, caller)
+}
+
+func TestKnownBugOneOwnerFillsASharedHost(t *testing.T) {
+	neighbourWaits := func(host Checker) (took time.Duration) {
+		synctest.Test(t, func(t *testing.T) {
+			p, _ := policytest.New(policy.Policy{Start: time.Now()}, 7)
+			w := &world{TB: t, policy: p}
+			v, err := New(p, Config{MaxConnections: 100}, nil, t.TempDir(), slog.New(slog.DiscardHandler))
+			w.must(err)
+			v.Hire(host)
+			ctx, cancel := context.WithCancel(t.Context())
+			var running sync.WaitGroup
+			running.Go(func() { _ = v.Run(ctx) })
+			defer running.Wait()
+			defer cancel()
+			owner := w.newKey()
+			for i := range 60 {
+				names := make([]string, request.MaxNames)
+				for n := range names {
+					names[n] = fmt.Sprintf("n%d.r%d.silent.test", n, i)
+				}
+				r := w.request(request.HTTP01, names...)
+				r.Account = owner
+				w.submit(v, r, urgent)
+			}
+			time.Sleep(2 * time.Second)
+			began := time.Now()
+			<-w.submit(v, w.request(request.HTTP01, "a.test"), urgent)
+			took = time.Since(began)
+		})
+		return took
+	}
+	if took := neighbourWaits(oneHost{}); took > 10*time.Second {
+		t.Fatalf("beside names that are all silent, a neighbour waits %v", took)
+	}
+	var failure error
+	if took := neighbourWaits(firstNamesPass{}); took > time.Minute {
+		failure = fmt.Errorf("a neighbour waits %v behind one owner's 60 requests", took)
+	}
+	knownbug.Shows(t, failure)
 }
 
 func TestKnownBugAStrangerSharesAHostsPace(t *testing.T) {

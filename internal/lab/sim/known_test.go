@@ -58,3 +58,19 @@ func TestAVerdictThatWaitsForAHungPeerMissesShortPeriods(t *testing.T) {
 		r.orderAt(time.Second, func(*site) {})
 	}).Violation, "P4 good request")
 }
+
+// Nobody lies or stops. Early in a busy batch three operators fall to a 2,000th of their pace, and the
+// storm lasts for longer than a close can wait.
+func TestKnownBugOperatorsThatSlowDownBreakReceipts(t *testing.T) {
+	r := loadRun(0, nil)
+	r.strain, r.storm = "", r.policy.Period/2
+	shows(t, r.play(func() {
+		r.planLoad()
+		r.after(10*time.Second, func() {
+			for _, p := range r.processes[:3] {
+				r.machines[p].speed = fullSpeed / 2000.0
+			}
+		})
+		r.storm = 20 * time.Minute
+	}).Violation, "P4 good request")
+}

@@ -1,12 +1,18 @@
 package tally_test
 
 import (
+	"errors"
 	"testing"
+	"time"
 
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
 	"github.com/lantern-trust/lantern/internal/protocol/lane/lanetest"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
+	"github.com/lantern-trust/lantern/internal/protocol/tally/tallytest"
 	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -44,4 +50,30 @@ func TestAYesCountsForEightHours(t *testing.T) {
 			t.Errorf("%s: state %d, want %d", name, got.State, c.want)
 		}
 	}
+}
+
+// Five operators check CAA two minutes before the request's batch opens, as an early order and a
+// cached answer allow. Operator 5 never signs, and a sixth yes comes two batches later.
+func TestKnownBugACarriedYesOutlastsItsEightHours(t *testing.T) {
+	enteredAgain := func(age time.Duration) bool {
+		p, _ := policytest.New(policy.Policy{}, 7)
+		s, r, checked := tallytest.New(p), lanetest.Request(1, 0), p.Opening(1).Add(-2*time.Minute)
+		s.Close()
+		s.Checked, s.Absent = checked.Unix(), policy.Set(0).With(5)
+		s.Say(r, 0b111110)
+		s.Close()
+		s.Checked = 0
+		s.Close()
+		s.Time = checked.Add(age).Unix()
+		s.Say(r, policy.Set(0).With(6))
+		return s.Close().Window.Head().Size() == 1
+	}
+	if !enteredAgain(tally.MaxAge) || enteredAgain(tally.MaxAge+2*time.Minute+time.Second) {
+		t.Fatal("the yeses do not count for eight hours, or count for over two minutes more")
+	}
+	var failure error
+	if enteredAgain(tally.MaxAge + time.Second) {
+		failure = errors.New("an entry is made on CAA checks that are over eight hours old")
+	}
+	knownbug.Shows(t, failure)
 }

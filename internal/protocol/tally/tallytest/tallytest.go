@@ -2,6 +2,8 @@
 package tallytest
 
 import (
+	"cmp"
+
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
 	"github.com/lantern-trust/lantern/internal/protocol/lane/lanetest"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
@@ -19,6 +21,8 @@ type Script struct {
 	Format window.Format
 	// Absent are the operators whose signatures the next cut lacks.
 	Absent policy.Set
+	// Time is the Unix time of the next cut, and Checked that of its yeses. Zero is the close.
+	Time, Checked int64
 	// Stored has each parcel, header and page, as the write-ahead log would.
 	Stored map[mtc.Hash][]byte
 
@@ -57,7 +61,7 @@ func (s *Script) Say(r *request.Request, yes policy.Set) {
 
 // Close tallies the next batch.
 func (s *Script) Close() *tally.Result {
-	now := s.Policy.Close(s.Open()).Unix()
+	now := cmp.Or(s.Time, s.Policy.Close(s.Open()).Unix())
 	in := &tally.Input{
 		Policy: s.Policy, Format: s.Format, Time: now, Window: s.window, Outcomes: s.history.Last(), History: s.history,
 		Carried: map[mtc.Hash]*lane.Parcel{}, Signed: func(signature window.Signature) bool { return !s.Absent.Has(signature.Operator) },
@@ -65,7 +69,7 @@ func (s *Script) Close() *tally.Result {
 	for operator := range s.Policy.Members().All() {
 		signature := must(window.ParseSignature(append([]byte{byte(operator)}, make([]byte, window.SignatureSize-1)...)))
 		record := lanetest.Record(s.Policy, nil, lane.Record{
-			Operator: operator, Batch: s.Open(), Holds: s.holds, Yes: s.yes[operator], Checked: now, Cosignature: &signature,
+			Operator: operator, Batch: s.Open(), Holds: s.holds, Yes: s.yes[operator], Checked: cmp.Or(s.Checked, now), Cosignature: &signature,
 		})
 		in.Tips, s.yes[operator] = append(in.Tips, s.pool.AddRecord(record)...), nil
 	}

@@ -1,0 +1,138 @@
+package order_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/protocol/lane/lanetest"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/internal/protocol/order/account"
+	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
+	"github.com/lantern-trust/lantern/internal/protocol/tally"
+	"github.com/lantern-trust/lantern/internal/protocol/tally/tallytest"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// Operators 3 to 7 have passed an order, which its door takes at the end of batch 0. Window 0 has an
+// amendment. The request lands in batch 1, and the yes of 7 is too late for that.
+func TestKnownBugAnAmendmentTakesAFinalizedOrdersFifthPasser(t *testing.T) {
+	const passers policy.Set = 0b11111000
+	issued := func(change policytest.Change) bool {
+		p, _ := policytest.New(policy.Policy{}, 7)
+		o := &order.Order{Authzs: []order.Authz{{State: order.Valid}}, Missed: p.Members() &^ passers}
+		door := order.New(order.Config{Policy: p, Self: 3, Storage: ordertest.Orders{o.ID: o}, Log: new(ordertest.Log)})
+		s, r := tallytest.New(p), lanetest.Request(0, 0)
+		if err := door.Reserve(o.ID, r); err != nil {
+			t.Fatal(err)
+		}
+		s.Close()
+		s.Policy, _ = p.Amend(policytest.Amendment(p, change), 0)
+		s.Say(r, passers&^policy.Set(0).With(7))
+		s.Close()
+		s.Say(r, passers)
+		outcome, _ := s.Close().Outcomes.Find(r.ID(p))
+		return outcome.State == tally.Included
+	}
+	if !issued(policytest.Evict(1)) {
+		t.Fatal("it is not issued though all its passers stay")
+	}
+	var failure error
+	if !issued(policytest.Evict(7)) {
+		failure = errors.New("an order that its door has taken is rejected")
+	}
+	knownbug.Shows(t, failure)
+}
+
+func TestKnownBugALiarStripsAnOrdersPasses(t *testing.T) {
+	c, subject := newCast(), ordertest.NewKey("subject")
+	terms, p := c.draft(c.key, 0), c.operators[2]
+	passes := make(order.Passes, c.policy.Seats()*len(order.Pass{}))
+	for name := range terms.Names {
+		p.machine.Checked(c.ask(1, 2, terms, name).Checks[0].Authz, request.Verdict{})
+		pass := p.machine.Ready().Send[0].Message.(order.Answer).Pass
+		for i, b := range pass {
+			passes[len(pass)+i] ^= b
+		}
+	}
+	withPasses := func(passes order.Passes) *request.Request {
+		proof := order.Proof{Finalize: c.key.Finalize(terms.Hash(c.policy), subject, terms.Names), Passes: passes}
+		return terms.Request(subject.SPKI, proof.Marshal(c.policy))
+	}
+	afterALostDisk := func(r *request.Request) request.Verdict {
+		p.orders, c.now = ordertest.Orders{}, c.now+time.Second
+		c.start(p)
+		c.settle()
+		p.machine.Judge(order.NewCase(c.policy, r))
+		return p.machine.Ready().Verdicts[0].Verdict
+	}
+	whole, stripped := withPasses(passes), withPasses(nil)
+	if v := afterALostDisk(whole); !v.Yes() {
+		t.Fatalf("on the door's own copy: %+v", v)
+	}
+	var failure error
+	if v := afterALostDisk(stripped); !v.Yes() && stripped.ID(c.policy) == whole.ID(c.policy) && order.VerifyProof(c.policy, stripped) == nil {
+		failure = fmt.Errorf("an operator says no to a copy of an order that it passed: %s", v.Detail)
+	}
+	knownbug.Shows(t, failure)
+}
+
+// Each order has one turn in the line, for its first name. The names that follow are all silent.
+func TestKnownBugLaterNamesFillADoorsChallengesInFlight(t *testing.T) {
+	c := castWithCapacity(1_000_000)
+	door, checker := c.operators[1], c.operators[2]
+	// tried runs the door and one checker for some steps, and returns how many challenges that began.
+	tried := func(steps int) (count int) {
+		for range steps {
+			c.now += time.Millisecond
+			for _, link := range [][2]*player{{door, checker}, {checker, door}} {
+				p, to := link[0], link[1]
+				p.machine.Tick(c.policy.Start.Add(c.now), c.now)
+				ready := p.machine.Ready()
+				for _, o := range ready.Orders {
+					p.orders[o.ID] = o
+				}
+				for _, m := range ready.Send {
+					if m.To == to.number {
+						to.machine.Receive(p.number, m.Message)
+					}
+				}
+				if p == checker {
+					count += len(ready.Checks)
+				}
+			}
+		}
+		return count
+	}
+	place := func(domain string, count int) {
+		names := make([]string, count)
+		for i := range names {
+			names[i] = fmt.Sprintf("n%02d.%s", i, domain)
+		}
+		o := door.machine.Draft(&account.Account{Key: c.key.SPKI}, names, "", order.Random{})
+		door.machine.Place(o)
+		for name := range names {
+			_ = door.machine.Start(order.AuthzID{Order: o.ID, Name: name}, request.HTTP01)
+			if _, skipsTheLine := door.machine.Waits(o.ID); name == 0 || skipsTheLine {
+				door.machine.Turn(o.ID, domain)
+			}
+		}
+	}
+	if place("early.test", 1); tried(100) != 1 {
+		t.Fatal("at an idle door, a challenge is not tried")
+	}
+	const orders = 1<<16/request.MaxNames + 1
+	for i := range orders {
+		place(fmt.Sprintf("r%d.silent.test", i), request.MaxNames)
+	}
+	silent := tried(1000)
+	var failure error
+	if place("good.test", 1); tried(100) == 0 {
+		failure = fmt.Errorf("%d turns have begun %d challenges, and another owner's is not tried", orders, silent)
+	}
+	knownbug.Shows(t, failure)
+}
