@@ -5,6 +5,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func TestOneProgramHasOneLaneWhateverItsPath(t *testing.T) {
@@ -20,4 +22,16 @@ func TestOneProgramHasOneLaneWhateverItsPath(t *testing.T) {
 			t.Errorf("%s shares the lane: %v", path, shares)
 		}
 	}
+}
+
+func TestAHungHookGivesUpTheFloor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, start := withFloor(t.Context(), time.Minute), time.Now()
+		late := takeFloor(ctx)
+		takeFloor(ctx)
+		late() // which must not free the second call's turn
+		if takeFloor(ctx)(); time.Since(start) != 2*time.Minute {
+			t.Errorf("two hung calls took %v", time.Since(start))
+		}
+	})
 }

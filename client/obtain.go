@@ -68,9 +68,11 @@ func (c *Client) Obtain(ctx context.Context, o Order) (der []byte, err error) {
 // that one has ended: no order waits for another's outcome.
 //
 // Functions of different orders, done among them, may be called at once.
-// A [DNSHook]'s program is never run twice at once, and the caller's own solvers
-// are called one at a time. No order waits for any other solver.
+// The programs of [DNSHook]s run one at a time, but a call that has hung for a sixtieth of
+// a period holds up only its own program. The caller's own solvers are called one at a
+// time. No order waits for any other solver.
 func (c *Client) ObtainAll(ctx context.Context, orders []Order, done func(index int, der []byte, err error)) {
+	ctx = withFloor(ctx, max(c.policy.Period/gathersPerPeriod, 2*time.Second))
 	p := &pursuit{Client: c, done: done, turns: make(map[lane]chan struct{})}
 	attempts, seen := make([]*attempt, len(orders)), make(programs)
 	for i, o := range orders {

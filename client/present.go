@@ -16,7 +16,8 @@ import (
 // gathersPerPeriod says how long an order that is ready waits for company: a minute, of an hour.
 const gathersPerPeriod = 60
 
-// A lane is the solvers that are called one at a time. No lane waits for another.
+// A lane is the solvers that are called one at a time. No lane waits for another,
+// except that hooks share a floor.
 type lane struct {
 	hook   string // a DNSHook's program
 	custom bool   // the caller's own solvers, which may share anything

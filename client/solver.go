@@ -194,6 +194,7 @@ func (h DNSHook) Remove(ctx context.Context, challenges []Challenge) error {
 }
 
 func (h DNSHook) run(ctx context.Context, verb string, c Challenge) error {
+	defer takeFloor(ctx)()
 	ctx, cancel := context.WithTimeout(ctx, hookTimeout)
 	defer cancel()
 	record := "_acme-challenge." + strings.TrimPrefix(c.Name, "*.") + "."

@@ -8,4 +8,4 @@
 
 **Test.** `TestSlowSolvers` in package `client`.
 
-**Cost.** Two different programs can run at once. Sites that share a program still wait ten minutes for each call that hangs, so their order is shuffled. Failing all of a program's calls after one timeout was rejected: one bad zone would then fail the others at every run.
+**Cost.** Another program can run beside a call that has taken a minute. Sites that share a program still wait ten minutes for each call that hangs, so their order is shuffled. Failing all of a program's calls after one timeout was rejected: one bad zone would then fail the others at every run.

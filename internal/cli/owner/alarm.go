@@ -34,6 +34,12 @@ func (s *site) alarm(ctx context.Context) string {
 	return ""
 }
 
+// doubtReload is for a site whose reload this run cannot try. One that is owed may have failed.
+func (s *site) doubtReload() {
+	recorded, err := load(s.folder, settingsFile, parseSettings)
+	s.mayBeStale = err != nil || s.runsReload != "" || recorded != nil && recorded.Reload != ""
+}
+
 // danger says what is wrong with the certificate in a file, or returns "".
 func (s *site) danger(ctx context.Context, file string) string {
 	const lastDay = "has under a day left"
@@ -73,7 +79,9 @@ func Alarms(ctx context.Context, o Options, dirs []string, report func(Result)) 
 		}
 	}
 	for _, dir := range findSites(dirs, func(string, error) {}) {
-		if alarm := (&site{session: s, folder: &folder{dir: dir}}).alarm(ctx); alarm != "" {
+		untried := &site{session: s, folder: &folder{dir: dir}}
+		untried.doubtReload()
+		if alarm := untried.alarm(ctx); alarm != "" {
 			report(Result{Dir: dir, State: Failed, Error: "nothing was tried", Urgent: true, Alarm: alarm})
 		}
 	}

@@ -69,6 +69,9 @@ func (r *renewer) leave(ctx context.Context, v *visit) {
 		v.judge(ctx, k)
 		result.describe(k)
 	}
+	if !v.trusted {
+		v.doubtReload()
+	}
 	result.Alarm = v.alarm(ctx)
 	if errors.Is(v.err, errBusy) {
 		if result.State = Busy; r.Force {

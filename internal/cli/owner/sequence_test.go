@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"crypto/x509"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -97,6 +98,62 @@ func TestServerFileMovesOnWhileAnAddedNameFails(t *testing.T) {
 		time.Sleep(2 * day)
 		if w.wantState(w.timer(), Failed, "not there"); w.served(w.Dir).Index != newer.Index {
 			w.Error("it has the older one")
+		}
+	})
+}
+
+func TestAFailingReloadCountsInADirectoryThatIsNotOpened(t *testing.T) {
+	simulateDays(t, "busy, refused, or with no policy", func(w *world) {
+		broken := filepath.Join(w.TempDir(), "broken")
+		w.Reload = "test ! -e " + broken
+		w.site()
+		put("", broken)
+		for range 3 {
+			time.Sleep(4*day + day/2)
+			_, _ = w.tryRenew(w.Context(), Renewal{}, w.Dir)
+		}
+		f := must(openFolder(w.Dir))
+		busy := w.timer()
+		must(0, errors.Join(f.Close(), os.Chmod(w.Dir, 0o777)))
+		var untried Result
+		Alarms(w.Context(), Options{Progress: w.Progress}, []string{w.Dir}, func(r Result) { untried = r })
+		for _, result := range []Result{busy, w.timer(), untried} {
+			if !strings.Contains(result.Alarm, "not been reloaded") {
+				w.Errorf("got %+v", result)
+			}
+		}
+	})
+}
+
+func TestAWildcardInPlaceOfANameWaitsItsDay(t *testing.T) {
+	for _, names := range [][2]string{{"www.a.test", "*.a.test"}, {"*.a.test", "www.a.test"}} {
+		simulateDays(t, "to "+names[1], func(w *world) {
+			w.Challenge, w.Names = Challenge{DNSHook: "true"}, []string{names[0]}
+			must(Run(w.Context(), w.Job))
+			time.Sleep(2 * day)
+			w.Names = []string{names[1]}
+			must(Run(w.Context(), w.Job))
+			for _, want := range names {
+				if got := w.served(w.Dir).Names[0]; got != want {
+					w.Errorf("it serves %s, and not %s", got, want)
+				}
+				time.Sleep(2 * day)
+				w.timer()
+			}
+		})
+	}
+}
+
+func TestDifferentHooksTakeTurns(t *testing.T) {
+	simulateDays(t, "as wrappers of one script need", func(w *world) {
+		top, zone := w.TempDir(), filepath.Join(w.TempDir(), "zone")
+		for _, name := range []string{"a.test", "b.test", "c.test"} {
+			put("names = ['"+name+"']\ndns_hook = './hook'\n", top, name, settingsFile)
+			put("#!/bin/sh\nmkdir "+zone+" && sleep 0.1 && rmdir "+zone+"\n", top, name, "hook")
+			must(0, os.Chmod(filepath.Join(top, name, "hook"), 0o700))
+		}
+		for _, result := range w.renew(Renewal{}, top) {
+			w.wantState(result, Renewed, "")
 		}
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lantern-trust/lantern/mtc"
@@ -22,15 +23,15 @@ func (s *site) toServe(all []*kept, served *kept, now time.Time) *kept {
 	// so it is no reason to hurry the names that work.
 	working := names
 	for _, k := range slices.Concat([]*kept{served}, all) {
-		if k != nil && len(shared(names, k.Names)) > 0 {
-			working = shared(names, k.Names)
+		if k != nil && len(overlap(names, k.Names)) > 0 {
+			working = overlap(names, k.Names)
 			break
 		}
 	}
-	fit := only(all, func(k *kept) bool { return s.usable(k, all[0], now) && covers(k.Certificate, working) })
+	fit := only(all, func(k *kept) bool { return s.usable(k, all[0], now) && answersFor(k.Names, working...) })
 	choices := only(fit, func(k *kept) bool { return covers(k.Certificate, names) })
 
-	if served != nil && s.usable(served, all[0], now) && covers(served.Certificate, working) && served.lasts(now) {
+	if served != nil && s.usable(served, all[0], now) && answersFor(served.Names, working...) && served.lasts(now) {
 		if s.blind() { // it may not know what the last run knew
 			return served
 		}
@@ -122,6 +123,19 @@ func lacking(cert *mtc.Certificate, names []string) (string, bool) {
 func covers(cert *mtc.Certificate, names []string) bool {
 	_, lacks := lacking(cert, names)
 	return !lacks
+}
+
+// answersFor reports whether a certificate's names match all of some, themselves or by a wildcard.
+func answersFor(own []string, names ...string) bool {
+	return !slices.ContainsFunc(names, func(name string) bool {
+		_, parent, _ := strings.Cut(name, ".")
+		return !slices.Contains(own, name) && !slices.Contains(own, "*."+parent)
+	})
+}
+
+// overlap returns the names, of either list, that both answer for.
+func overlap(a, b []string) []string {
+	return only(slices.Concat(a, b), func(name string) bool { return answersFor(a, name) && answersFor(b, name) })
 }
 
 func shared(names, others []string) []string {
