@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"context"
 	"fmt"
 	"net"
 
@@ -12,18 +13,25 @@ import (
 // queue, where they would otherwise be refused.
 func (s *Server) bind() (net.Listener, error) {
 	if !s.Inherit {
-		return net.Listen("tcp", s.Address)
+		return listenTCP(s.Address)
 	}
 	inherited, err := activation.Listeners()
 	switch {
 	case err != nil:
 		return nil, err
 	case len(inherited) == 0:
-		return net.Listen("tcp", s.Address)
+		return listenTCP(s.Address)
 	case len(inherited) > 1 || inherited[0] == nil:
 		return nil, fmt.Errorf("the socket unit must have one line, ListenStream, for %s", s.Address)
 	}
 	return inherited[0], sameAddress(inherited[0].Addr(), s.Address)
+}
+
+// listenTCP does without Multipath TCP, whose sockets cannot tell whether a client is silent.
+func listenTCP(address string) (net.Listener, error) {
+	var config net.ListenConfig
+	config.SetMultipathTCP(false)
+	return config.Listen(context.Background(), "tcp", address)
 }
 
 // sameAddress keeps a socket unit from overruling the configuration unseen, as

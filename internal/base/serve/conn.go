@@ -31,6 +31,7 @@ const (
 	forHead  wait = 1 << iota // the next call
 	forBody                   // the rest of this one
 	forSpace                  // that it take the answer
+	forEnd                    // that it read a refusal, before the connection is closed
 )
 
 // A conn is a connection that is paid for.

@@ -107,7 +107,7 @@ func (b *budget) waitAnew(c *conn) {
 // isBlocked reports whether c can do nothing until its client does.
 func (c *conn) isBlocked() bool {
 	tcp, ok := c.Conn.(*net.TCPConn)
-	if !ok {
+	if !ok || c.waits&forEnd != 0 {
 		return true
 	}
 	if c.waits&forSpace != 0 {

@@ -15,6 +15,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/lantern-trust/lantern/internal/base/source"
 )
 
@@ -100,6 +102,31 @@ func TestOnlyAConnectionThatKeepsTheListenerWaitingIsAVictim(t *testing.T) {
 	}
 	go func() { _, _ = io.Copy(c, strings.NewReader(strings.Repeat("x", 64<<20))) }()
 	await(t, "one that takes no answer is a victim", isVictim)
+}
+
+func TestNoClientMakesItselfSeemBusy(t *testing.T) {
+	for name, seemBusy := range map[string]func(*net.TCPConn){
+		"by an urgent byte": func(c *net.TCPConn) {
+			control(c, func(fd int) { must(t, unix.Send(fd, []byte("G"), unix.MSG_OOB)) })
+		},
+		"by a body that nobody reads": func(c *net.TCPConn) {
+			_, _ = io.WriteString(c, "GET / HTTP/1.1\r\nHost: a\r\nContent-Length: 9999999\r\n\r\n")
+			_, _ = io.Copy(io.Discard, c)
+		},
+	} {
+		f := start(t, Server{}, func(http.ResponseWriter, *http.Request) {})
+		await(t, "a client is a victim, though it seems busy "+name, func() bool {
+			client := f.send(t, "")
+			defer client.Close()
+			seemBusy(client.(*net.TCPConn))
+			time.Sleep(20 * time.Millisecond)
+			f.budget.age()
+			f.budget.mu.Lock()
+			defer f.budget.mu.Unlock()
+			c := f.budget.victim(nil, f.budget.isUnsafe)
+			return c != nil && c.received.Load() > 0
+		})
+	}
 }
 
 func TestAClientHasItsGraceAfterASlowHandshake(t *testing.T) {

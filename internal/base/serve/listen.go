@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -21,6 +22,14 @@ func (s *Server) listen(b *budget) (net.Listener, error) {
 	ln, err := s.bind()
 	if err != nil {
 		return nil, err
+	}
+	// Connections inherit this. Without it, the kernel would count an urgent byte that no read
+	// returns, and its sender would never seem silent.
+	if socket, ok := ln.(syscall.Conn); ok {
+		control(socket, func(fd int) { err = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_OOBINLINE, 1) })
+	}
+	if err != nil {
+		return nil, errors.Join(err, ln.Close())
 	}
 	if s.Certificate == "" {
 		return &listener{Listener: ln, budget: b}, nil
@@ -84,7 +93,7 @@ func tune(c net.Conn) {
 }
 
 // control calls f with c's socket, unless that is closed.
-func control(c *net.TCPConn, f func(fd int)) {
+func control(c syscall.Conn, f func(fd int)) {
 	if raw, err := c.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) { f(int(fd)) })
 	}

@@ -69,5 +69,6 @@ func (c *conn) payForWrite(size int) bool {
 
 // CloseWrite lets net/http deliver a refusal to a client that is still sending.
 func (s stream) CloseWrite() error {
+	defer s.conn.setWaiting(forEnd, true) // net/http now sleeps
 	return s.Conn.(interface{ CloseWrite() error }).CloseWrite()
 }
