@@ -49,3 +49,14 @@ func TestADialLeavesTheLastFilesAlone(t *testing.T) {
 		t.Errorf("got %v, want a shortage of files", err)
 	}
 }
+
+// TCP has no route to loopback's broadcast address, so nothing is sent.
+func TestOnlyAnErrorBeforeAnyPacketIsThisMachines(t *testing.T) {
+	ln, closed := listen(t, "127.0.0.1:0")
+	ln.Close()
+	for to, blocked := range map[netip.AddrPort]bool{netip.MustParseAddrPort("127.255.255.255:80"): true, closed: false} {
+		if _, err := From(netip.Addr{})(t.Context(), to, soon()); errors.Is(err, ErrBlocked) != blocked {
+			t.Errorf("%v: %v", to, err)
+		}
+	}
+}
