@@ -74,7 +74,19 @@ func prove(t *node.Prove, with Tools) error {
 		}
 		t.Requests = m.Body.(*message.Unpacked).Requests
 	}
-	with.Prove(t.Requests, t.IDs)
+	if t.Only == nil {
+		with.Prove(t.Requests, t.IDs)
+		return nil
+	}
+	requests, ids := make([]*request.Request, len(t.Only)), make([]request.ID, len(t.Only))
+	for i, position := range t.Only {
+		requests[i], ids[i] = t.Requests[position], t.IDs[position]
+	}
+	with.Prove(requests, ids)
+	clear(t.Requests)
+	for i, position := range t.Only {
+		t.Requests[position] = requests[i]
+	}
 	return nil
 }
 

@@ -1,6 +1,8 @@
 package lane
 
 import (
+	"slices"
+
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -27,6 +29,24 @@ func (c *Contents) Revocation(i int) *request.Revocation {
 		return nil
 	}
 	return c.revocations[i]
+}
+
+// Only returns contents that have nothing but the requests at those positions.
+func (c *Contents) Only(positions []uint16) *Contents {
+	var kept [MaxParcelRequests]bool
+	for _, i := range positions {
+		kept[i] = true
+	}
+	part := &Contents{subjectEnds: make([]uint32, len(c.subjectEnds)), revocations: slices.Clone(c.revocations)}
+	for i := range part.subjectEnds {
+		if kept[i] {
+			part.subjects = append(part.subjects, c.Subject(i)...)
+		} else if part.revocations != nil {
+			part.revocations[i] = nil
+		}
+		part.subjectEnds[i] = uint32(len(part.subjects))
+	}
+	return part
 }
 
 // Contents returns the parcel's contents, or nil if it is shelved.

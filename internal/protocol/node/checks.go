@@ -80,6 +80,7 @@ type checks struct {
 	no  []lane.Refusal
 
 	vettings [policy.MaxOperator + 1]vetting // by door
+	sifting  sifting
 }
 
 // A wait is the head start that one parcel's scouts have.
@@ -112,6 +113,12 @@ func (cs *checks) prove(p *parcel) *Prove {
 func (cs *checks) proven(t *Prove) {
 	if t.door != nil {
 		t.door.cost -= t.cost
+	}
+	if t.Only != nil {
+		cs.sifting.done = append(cs.sifting.done, t)
+		return
+	}
+	if t.door != nil {
 		cs.vetNext(t.door)
 	}
 	p := cs.lanes.parcels[t.Parcel]
@@ -119,10 +126,10 @@ func (cs *checks) proven(t *Prove) {
 		return // It has been pruned.
 	}
 	p.requests, p.proofs = t.Requests, sound
-	if slices.Contains(t.Requests, nil) {
+	if t.Requests == nil || slices.Contains(t.Requests, nil) {
 		p.proofs = unsound
 	}
-	if p.wanted {
+	if p.wanted = p.wanted && t.Requests != nil; p.wanted { // What the disk has lost is not looked for again.
 		cs.queue = append(cs.queue, p)
 	} else {
 		cs.lanes.keepWhole(p, p.Sender) // Its door has asked for a hold.
@@ -168,13 +175,17 @@ func (cs *checks) examine() {
 		case p.proofs == proving:
 		case !slices.ContainsFunc(p.Slots, func(slot lane.Slot) bool { return cs.needsCheck(p, slot) }):
 			p.wanted, p.requests = false, nil
-		case p.proofs == unproven || p.requests == nil:
+		case p.proofs != unproven && p.requests != nil:
+			cs.begin(p, p.requests)
+			p.wanted, p.requests = false, nil
+		case cs.lanes.vouched(p):
 			cs.prove(p)
 		default:
-			cs.begin(p)
+			cs.sift(p)
 		}
 	}
 	cs.queue = nil
+	cs.siftOn()
 }
 
 // promote raises the checks that began before a parcel had its holders. They
@@ -232,10 +243,15 @@ func (p *parcel) weight(position int) uint8 {
 		return p.weights[position]
 	case p.requests == nil || p.requests[position] == nil:
 		return 1
-	case !p.requests[position].Method.IsChallenge():
+	}
+	return weightOf(p.requests[position])
+}
+
+func weightOf(r *request.Request) uint8 {
+	if !r.Method.IsChallenge() {
 		return 0
 	}
-	return uint8(len(p.requests[position].Names))
+	return uint8(len(r.Names))
 }
 
 func (cs *checks) at(slot lane.Slot) *Check {
@@ -245,19 +261,20 @@ func (cs *checks) at(slot lane.Slot) *Check {
 	return cs.bySlot[slot]
 }
 
-func (cs *checks) begin(p *parcel) {
+// begin starts the checks that a parcel's proven requests need.
+func (cs *checks) begin(p *parcel, proven []*request.Request) {
 	next, turn := cs.signer.next(), cs.turns.turnAt(p)
 	// What this operator had no room to hold must not overtake what it has promised.
 	last := turn == reserve || p.heldTo == 0 && cs.backlog.room(p.Sender) <= 0
 	headStart := cs.turns.headStart(max(p.Batch, next), cs.backlog.isIdle())
 	for i, slot := range p.Slots {
-		r := p.requests[i]
+		r := proven[i]
 		if r == nil || !cs.needsCheck(p, slot) {
 			continue
 		}
 		c := &Check{
 			ID: p.IDs[i], Request: detach(r), Batch: max(p.Batch, next), Reserve: last, CAAOnly: cs.yes.expired[p.IDs[i]],
-			slot: slot, sender: uint8(p.Sender), names: p.weight(i), vouched: cs.isVouched(p, slot),
+			slot: slot, sender: uint8(p.Sender), names: weightOf(r), vouched: cs.isVouched(p, slot),
 		}
 		if cs.lanes.IsTallied(slot) {
 			c.Batch = next - 1
@@ -282,7 +299,6 @@ func (cs *checks) begin(p *parcel) {
 		}
 		cs.waits = slices.Insert(cs.waits, at, w)
 	}
-	p.wanted, p.requests = false, nil
 }
 
 // detach copies a request out of its parcel, all of which one silent site would

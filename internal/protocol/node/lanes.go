@@ -35,8 +35,9 @@ type parcel struct {
 	requests []*request.Request
 	weights  []uint8 // of the requests, if they were dropped before their checks began
 	proofs   proofState
-	vetted   bool // it has been put in its door's vetting
-	wanted   bool // its requests are to be validated, and are not yet
+	vetted   bool     // it has been put in its door's vetting
+	siftedIn *vetting // the line of the sifting that it waits in, if any
+	wanted   bool     // its requests are to be validated, and are not yet
 
 	heldTo  uint64    // the first lane after this operator's last hold
 	askedTo time.Time // zero unless it is in intake.asked

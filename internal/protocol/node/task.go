@@ -48,6 +48,8 @@ type Prove struct {
 	// Requests is nil if they are to be read from the stored parcel, and stays
 	// so if that has been pruned.
 	Requests []*request.Request
+	// Only, if not nil, has the positions to check. All other requests become nil.
+	Only []int
 
 	door *vetting // whose turn it takes, if any
 	cost int

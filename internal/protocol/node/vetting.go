@@ -1,10 +1,10 @@
 package node
 
-// maxVetting is the cost of one door's offers whose proofs may be being checked, or wait
+// maxVetting is the cost of one vetting's parcels whose proofs may be being checked, or wait
 // for a core. All tasks that are not urgent share one queue, and a proof can take milliseconds.
 const maxVetting = 512
 
-// A vetting has one front door's offers, on their way to having their proofs checked.
+// A vetting has parcels, such as one front door's offers, on their way to having their proofs checked.
 type vetting struct {
 	waiting []*parcel
 	cost    int // of those that have begun
@@ -21,10 +21,20 @@ func (cs *checks) vet(p *parcel) {
 }
 
 func (cs *checks) vetNext(door *vetting) {
+	door.admit(func(p *parcel) *Prove {
+		if p.proofs != unproven || cs.lanes.parcels[p.Name] != p {
+			return nil
+		}
+		return cs.prove(p)
+	})
+}
+
+// admit calls prove for each parcel whose turn has come. That returns nil if it starts no task.
+func (door *vetting) admit(prove func(*parcel) *Prove) {
 	for ; len(door.waiting) > 0 && door.cost < maxVetting; door.waiting = door.waiting[1:] {
 		p := door.waiting[0]
-		if door.waiting[0] = nil; p.proofs == unproven && cs.lanes.parcels[p.Name] == p {
-			task := cs.prove(p)
+		door.waiting[0] = nil
+		if task := prove(p); task != nil {
 			task.door, task.cost, door.cost = door, p.Cost, door.cost+p.Cost
 		}
 	}

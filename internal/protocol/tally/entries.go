@@ -22,35 +22,37 @@ type entry struct {
 // build returns the bundles of the entries, and makes only those that have changed.
 // It fails if a shelved parcel cannot be read back.
 func (c *Cache) build(in *Input, entries []entry) (_ []bundle.Bundle, ok bool) {
-	template, unread := in.Policy.Template(in.batch()), new(atomic.Bool)
+	template := in.Policy.Template(in.batch())
 	bundles := make([]bundle.Bundle, (len(entries)+mtc.BundleSize-1)/mtc.BundleSize)
 	run := func(entries []entry, i int) []entry {
 		return entries[i*mtc.BundleSize : min((i+1)*mtc.BundleSize, len(entries))]
 	}
-	inParallel(len(bundles), func() func(int) {
-		var builder bundle.Builder
-		var encoded []byte
-		parcels := reader{in: in}
-		return func(i int) {
-			if i < len(c.bundles) && slices.Equal(run(entries, i), run(c.entries, i)) {
-				bundles[i] = c.bundles[i]
-				return
-			}
-			for _, e := range run(entries, i) {
-				contents := parcels.read(e.parcel)
-				if contents == nil {
-					unread.Store(true)
-					return
-				}
-				encoded = template.AppendEntry(encoded[:0], contents.Subject(int(e.position)), uint64(e.validators))
-				builder.Add(encoded)
-			}
-			bundles[i] = builder.Finish()
+	var changed []int
+	parcels := newReading()
+	for i := range bundles {
+		if i < len(c.bundles) && slices.Equal(run(entries, i), run(c.entries, i)) {
+			bundles[i] = c.bundles[i]
+			continue
 		}
-	})
-	if unread.Load() {
+		changed = append(changed, i)
+		for _, e := range run(entries, i) {
+			parcels.need(e.parcel, e.position)
+		}
+	}
+	if !parcels.load(in) {
 		return nil, false
 	}
+	inParallel(len(changed), func() func(int) {
+		var builder bundle.Builder
+		var encoded []byte
+		return func(task int) {
+			for _, e := range run(entries, changed[task]) {
+				encoded = template.AppendEntry(encoded[:0], parcels.of(e.parcel).Subject(int(e.position)), uint64(e.validators))
+				builder.Add(encoded)
+			}
+			bundles[changed[task]] = builder.Finish()
+		}
+	})
 	c.spare, c.entries, c.bundles = c.entries, entries, bundles
 	return bundles, true
 }

@@ -82,15 +82,21 @@ func (d *decision) grant() (granted []*request.Revocation) {
 	if d.format() == window.Format1 {
 		room = 0
 	}
-	parcels := reader{in: d.Input}
+	var asked []*item
+	parcels := newReading()
 	for i := range d.items {
 		it := &d.items[i]
 		if !it.isRevocation() || it.state != Included {
 			continue
 		}
-		contents := parcels.read(it.parcel)
+		asked = append(asked, it)
+		parcels.need(it.parcel, it.position)
+	}
+	d.unread = !parcels.load(d.Input)
+	for _, it := range asked {
+		contents := parcels.of(it.parcel)
 		if contents == nil {
-			it.state, d.unread = Waiting, true
+			it.state = Waiting
 			continue
 		}
 		switch r := contents.Revocation(int(it.position)); {
