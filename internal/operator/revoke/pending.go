@@ -20,24 +20,31 @@ const places = 1 << 16
 // A mark has how many batches must be published before its place is clear.
 type mark = atomic.Uint32
 
+// extend never shortens a mark: a restart recalls revocations in any order, beside new ones.
+func extend(m *mark, until uint32) {
+	for old := m.Load(); old < until && !m.CompareAndSwap(old, until); {
+		old = m.Load()
+	}
+}
+
 func (p *pending) ofKey(key mtc.Hash) *mark { return &p.keys[binary.BigEndian.Uint16(key[:])] }
 
 // Expect takes a list whose receipt is for the open batch, or for the next.
 func (j *Judge) Expect(list *revocation.List, open uint64) {
 	p, until := &j.pending, uint32(open+3)
 	for _, key := range list.Keys() {
-		p.ofKey(key).Store(until)
-		p.anyKey.Store(until)
+		extend(p.ofKey(key), until)
+		extend(&p.anyKey, until)
 	}
 	if list.Count() >= places {
 		for i := range p.entries {
-			p.entries[i].Store(until)
+			extend(&p.entries[i], until)
 		}
 		return
 	}
 	for r := range list.Ranges() {
 		for index := r.Start; index < r.End; index++ {
-			p.entries[index%places].Store(until)
+			extend(&p.entries[index%places], until)
 		}
 	}
 }
