@@ -19,7 +19,7 @@ type Trail struct {
 
 	unread  []*Link     // passed, with holds that are still to be looked at; newest first
 	lacking []ParcelRef // from those that were, without repeats
-	listed  map[mtc.Hash]bool
+	listed  map[mtc.Hash]ParcelRef
 
 	moved bool
 }
@@ -34,7 +34,7 @@ type Gap struct {
 
 // Trail starts a trail at a tip, which need not be here.
 func (p *Pool) Trail(tip mtc.Hash) *Trail {
-	return &Trail{pool: p, next: tip, listed: map[mtc.Hash]bool{}}
+	return &Trail{pool: p, next: tip, listed: map[mtc.Hash]ParcelRef{}}
 }
 
 // Moved reports whether the trail has got further since the last call.
@@ -54,7 +54,7 @@ func (t *Trail) Walk(steps int) (gap Gap, found bool) {
 		case link.complete:
 			t.next = mtc.Hash{}
 		case t.child != nil && !t.child.follows(link), !t.above.Plus(link.Load).Fits(t.pool.policy.At(link.Batch)):
-			t.next, t.unread, t.lacking = mtc.Hash{}, nil, nil
+			t.giveUp()
 		default:
 			t.next, t.child, t.above = link.parent, link, t.above.Plus(link.Load)
 			if len(link.holds) > 0 {
@@ -65,6 +65,16 @@ func (t *Trail) Walk(steps int) (gap Gap, found bool) {
 	}
 	return Gap{}, false
 }
+
+// Saw takes note of a parcel that has arrived. If the chain holds it with another
+// batch or cost, the chain can never be complete.
+func (t *Trail) Saw(parcel ParcelRef) {
+	if held, listed := t.listed[parcel.Name]; listed && held != parcel {
+		t.giveUp()
+	}
+}
+
+func (t *Trail) giveUp() { t.next, t.unread, t.lacking, t.listed = mtc.Hash{}, nil, nil, nil }
 
 func (t *Trail) gap() Gap {
 	gap := Gap{Record: t.next, Child: t.child, Above: t.above}
@@ -108,8 +118,8 @@ func (t *Trail) read() int {
 	link := t.unread[len(t.unread)-1]
 	t.unread, t.moved = t.unread[:len(t.unread)-1], true
 	for _, h := range link.holds {
-		if !t.listed[h.Name] && t.pool.parcels[h.Name] == nil {
-			t.listed[h.Name], t.lacking = true, append(t.lacking, h)
+		if _, listed := t.listed[h.Name]; !listed && t.pool.parcels[h.Name] == nil {
+			t.listed[h.Name], t.lacking = h, append(t.lacking, h)
 		}
 	}
 	return 1 + len(link.holds)

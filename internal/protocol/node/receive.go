@@ -24,6 +24,7 @@ func (n *Node) Receive(from int, m *message.Message) {
 	}
 	switch b := m.Body.(type) {
 	case *message.Unpacked:
+		n.repairer.saw(b.Ref())
 		n.follower.receiveParcel(from, b, m.Raw)
 	case *lane.Record:
 		n.follower.receiveRecord(from, b, m.Raw)

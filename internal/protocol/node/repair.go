@@ -208,6 +208,14 @@ func (r *repairer) follow(leads []lead, room int) {
 	}
 }
 
+// saw ends the trails that a parcel shows to be lies. It is not taken for those, and
+// would be fetched for them again and again.
+func (r *repairer) saw(parcel lane.ParcelRef) {
+	for _, t := range r.trails {
+		t.Saw(parcel)
+	}
+}
+
 func (r *repairer) repairOutcomes() {
 	if c := r.catchup; c.lacksHeaders > 0 {
 		r.fetcher.fetchFromAny(message.Wanted{Name: c.lacksHeader, Ancestors: min(c.lacksHeaders-1, maxRun)}, true)
