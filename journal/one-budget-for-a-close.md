@@ -21,6 +21,7 @@ Five bugs came of that: [old CAA checks](bug-old-caa-checks-after-a-lost-quorum.
   Now each pays for all the time in which the close lacks five reports.
 - Waiting for absent operators after the arrears had fallen to nothing added up to 30 s more.
 - A step's cost is capped at a quarter of the patience. With no cap a pause spends the budget, and if long steps are free, a peer that stalls the loop holds a close for good.
+- Seed 400001 published after 83 s, against a bound of 80. We first widened the bound, which hid [a bug](bug-old-yes-hides-a-no.md). The bound is back as it was.
 
 ## Cost
 
@@ -29,8 +30,13 @@ A restart also loses the budget, so an operator that keeps restarting counts as 
 
 ## What is left
 
-A site that still times out after the outage can need more than one `patience`: first the retries of those who said no, and then two attempts by the others. It is rejected.
-One simulated run in about 1,500 showed that, so the simulator's busy sites are prompt once the outage has begun. Waiting longer would break the promise of a pause of two minutes.
+A site that still times out after the outage can need more than one `patience`, and is then rejected, as the threat model says (P4).
+In seed 300481 of `--outage`, two of three operators had given a passing no, so the third held its check back until one of their retries passed, 23 s after the outage.
+Its own first attempt timed out at 37 s, and its retry was still running at 60 s. Holding back thus cost the request a third of its time.
+We tried neither cure. Visiting such sites at once gives silent ones the sockets that CAA renewals need, and a longer wait lets any silent site stretch the pause.
+
+The simulator demanded more than is promised there. Making its sites prompt after the outage hid every such case, so we undid that.
+It excuses a rejection only if the site timed out after the outage, the whole `patience` has passed, and an operator whose yes is lacking had an attempt running at its end (`outlastsPatience`).
 
 If the quorum is lost after the reports, the batch must be finished as it stands, however old its CAA checks are by then. Dropping a lock could fork the log, and refusing to sign would end it.
 Each operator logs a warning. `TestAnOutageJustAfterTheReportsIssuesOnOldCAAChecks` shows it.

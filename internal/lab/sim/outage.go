@@ -4,8 +4,10 @@ import (
 	"io"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/protocol/node"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
 )
 
 const (
@@ -24,7 +26,8 @@ type deadline struct {
 }
 
 // RunOutages simulates one seed of an ordinary fault that takes minutes or hours, and so
-// outlasts the storm of other runs. Nobody lies, so nothing excuses a rejection or a late batch.
+// outlasts the storm of other runs. Nobody lies, so nothing excuses a late batch, and only
+// [run.outlastsPatience] a rejection.
 func RunOutages(seed uint64, trace io.Writer) Result {
 	r := outageRun(seed, trace)
 	plans := []func(){
@@ -57,17 +60,13 @@ func (r *run) orderAt(at time.Duration, prepare func(*site)) {
 func (r *run) planLostQuorum(lasts time.Duration) {
 	period := r.policy.Period
 	begins := 2*period - r.between(2*blip, period-settleTime)
-	if lasts > tally.MaxAge {
-		r.mayWait += r.policy.Patience / 2 // CAA is checked again, and the end of each check renews the patience.
-	}
 	r.returned = begins + lasts
 	r.storm = r.returned + r.mayWait + settleTime + lasts/period*closeTime
 	for range 8 {
 		r.orderAt(pick(r, period-r.upTo(time.Second), begins-r.mostlyShort(period/2)), func(s *site) {
 			switch r.rand.IntN(4) {
-			case 0: // Its retries are cut off. Afterwards it is prompt, since only one patience is promised.
+			case 0: // Its retries are cut off.
 				s.flaky, s.busyUntil = r.subset(), begins
-				r.after(begins-r.now, func() { s.flaky = 0 })
 			case 1: // It may need those who never return.
 				s.good, s.answers = false, r.everyone&^r.some(r.healed, 1)
 			case 2:
@@ -144,4 +143,29 @@ func (r *run) auditDelay(number uint64) {
 	if late := r.now - from; r.mayWait > 0 && late > r.mayWait+settleTime {
 		r.violate("P3 late", "batch %d is published %v after its close, or the return of a quorum", number, late)
 	}
+}
+
+// slowness is what a site has done to the checks that follow a lost quorum.
+type slowness struct {
+	timesOut bool       // an attempt that began after the outage times out
+	underWay policy.Set // had an attempt running when the patience ended
+}
+
+// noteAttempt takes an attempt as it begins, with the verdict that it will have.
+func (r *run) noteAttempt(operator int, c *node.Check, v request.Verdict, takes time.Duration) {
+	ends := r.returned + r.policy.Patience
+	if r.returned == 0 || r.now < r.returned || r.now > ends {
+		return
+	}
+	s := r.siteOf(c.ID)
+	s.timesOut = s.timesOut || v.Problem == request.Connection
+	if r.now+takes > ends {
+		s.underWay = s.underWay.With(operator)
+	}
+}
+
+// outlastsPatience reports whether a request's checks took longer than is promised after an outage:
+// its site timed out again, and when the whole patience had passed, an operator whose yes it lacks was still at it.
+func (r *run) outlastsPatience(s *site, yes policy.Set) bool {
+	return s.timesOut && s.underWay&^yes != 0 && r.now >= r.returned+r.policy.Patience
 }

@@ -115,6 +115,10 @@ func (r *run) auditFate(s *site, list *tally.List, o tally.Outcome) {
 		s.entries = append(s.entries, entry{list.Batch, o.Yes, r.batch(list.Batch).window.Head().Start + o.Entry})
 	case tally.Rejected:
 		r.Counts["rejections"]++
+		if s.good && r.outlastsPatience(s, o.Yes) {
+			r.Counts["good requests whose checks outlast the patience"]++
+			s.good = false // No certificate is owed.
+		}
 		if s.good && s.promised && !r.excuses(s, list) {
 			r.violate("P4 good request", "%v is rejected by the cut of %v, with yes from %v", s, list.Reporters, o.Yes)
 		}

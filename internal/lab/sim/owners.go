@@ -45,6 +45,7 @@ type site struct {
 	saidIn          [maxOperators + 1]uint64 // the last lane in which each operator said yes
 	receipted       bool                     // the owner has a receipt
 	fate
+	slowness
 }
 
 func (s *site) String() string { return fmt.Sprintf("request %.16v", s.id) }

@@ -165,8 +165,9 @@ func (w world) Validate(c *node.Check) {
 }
 
 func (w world) attempt(c *node.Check, verdicts []request.Verdict) {
-	began := w.run.now
-	w.after(w.delay(w.run.policy.Patience/2), func() {
+	began, takes := w.run.now, w.delay(w.run.policy.Patience/2)
+	w.run.noteAttempt(w.number, c, verdicts[0], takes)
+	w.after(takes, func() {
 		switch {
 		case c.Need() == node.Unwanted:
 		case w.run.now < w.failingUntil || began < w.pausedUntil || w.lacksLists(c), w.run.siteOf(c.ID).isBusy(w.number, w.run.now) && verdicts[0].Yes():

@@ -17,6 +17,9 @@ const (
 	ageMargin = 30 * time.Minute
 	// agePace is how often the yeses' dates are looked at.
 	agePace = 5 * time.Minute
+	// overduePace takes its place while a batch is that late. Operators that return say their
+	// old yeses again, and until the next look each of those hides its author's later no.
+	overduePace = 5 * time.Second
 	// dateSpread is how far a yes's date may be from that of its record's first.
 	dateSpread = 15 * time.Minute
 )
@@ -121,7 +124,11 @@ type aging struct {
 
 func (a *aging) review() {
 	own, next := &a.checks.yes, a.signer.next()
-	recent := a.batch == next && a.clock.Sub(a.lookedAt).Abs() < agePace && !own.urgent
+	every := agePace
+	if a.clock.Sub(a.Policy.Close(next)) > agePace {
+		every = overduePace
+	}
+	recent := a.batch == next && a.clock.Sub(a.lookedAt).Abs() < every && !own.urgent
 	// Without a quorum nothing is reported, and days of renewals would fill the lane.
 	if recent || a.peers.recovering() || !a.peers.atWork || !a.carry.active() {
 		return
