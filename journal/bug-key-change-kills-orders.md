@@ -12,3 +12,4 @@ A second look at CAA does not ask about the signer again, unless the account is 
 **Cost.** A key change may take 10 s more.
 
 **What is left.** A finalize that races a key change at another door can be rejected, with no receipt. Only agreement on accounts would order the two.
+So can [one that is stuck](bug-key-change-rejects-a-stuck-order.md) at the same door.

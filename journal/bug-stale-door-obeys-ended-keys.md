@@ -8,7 +8,7 @@
 
 **Tests.** `TestDoorThatMissedAKeyChangeTakesNoStepForTheFormerKey`, `TestOperatorCopiesTheEndingsWhenALinkComesBack`.
 
-**Cost.** Two more rounds among the operators for each order, and 503 for a new order or a read of the account while there is no quorum.
+**Cost.** Two more rounds among the operators for each order, and 503 for a read of the account while there is no quorum.
 
-**What is left.** A stock client abandons an order whose finalize fails, so that call goes by the door's own copy after 5 s with no quorum. A thief at a door that is cut off can then spoil an order. It gets no certificate.
+**What is left.** A stock client gives up if its newOrder or finalize fails, so those calls go by the door's own copy after 5 s with no quorum. A thief at a door that is cut off can then spoil an order. It gets no certificate.
 Polls and challenges go by the copy too, which is stale only while a link is down or has lost an offer.

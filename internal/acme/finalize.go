@@ -3,12 +3,10 @@ package acme
 import (
 	"context"
 	"crypto/sha256"
-	"errors"
 	"net/http"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/order"
-	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -39,7 +37,7 @@ func (s *Server) finalize(c *call, o *order.Order) (response, error) {
 	}
 	leave, _ := s.gates.enter(c.Context(), c.deadline, c.account.ID, together) // see changeKey
 	defer leave()
-	if err := s.checkMayFinalize(c); err != nil {
+	if err := s.checkMayOrder(c); err != nil {
 		return response{}, err
 	}
 	if !o.IsFinalized() && o.Reserved == (mtc.Hash{}) {
@@ -84,17 +82,6 @@ func (s *Server) finalize(c *call, o *order.Order) (response, error) {
 		out.retryAfter = s.untilNews(o)
 	}
 	return out, s.checkCanGoOn(o, out)
-}
-
-// checkMayFinalize is checkStillAllowed, but takes this operator's own word if the others are slow to
-// give theirs. A stock client abandons an order whose finalize fails, and each verdict asks again.
-func (s *Server) checkMayFinalize(c *call) error {
-	brief := *c
-	brief.deadline = time.Now() // which leaves the overtime
-	if err := s.checkStillAllowed(&brief); errors.Is(err, account.ErrDeactivated) || errors.Is(err, account.ErrReplaced) {
-		return err
-	}
-	return nil
 }
 
 func notReady(status string) *problem {

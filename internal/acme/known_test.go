@@ -5,11 +5,15 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/lab/knownbug"
+	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -89,5 +93,31 @@ func TestKnownBugADeactivatedAccountsOrderIsIssued(t *testing.T) {
 			failure = errors.New("the order is issued almost an hour after its account was deactivated")
 		}
 		knownbug.Shows(w.t, failure)
+	})
+}
+
+func TestKnownBugKeyChangeRejectsAnOrderWithNoReceipt(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a, key, subject := w.owner(), newKey(), newKey()
+		w.sitesShow(operators(6, 7), timedOut, 0)
+		o := w.ready(a, "a.test")
+		w.receiptTime.Store(int64(2 * time.Second))
+		time.AfterFunc(time.Second, func() { w.stop(5) }) // while the request is on its way
+		w.ok(a.Finalize(w.ctx, o, subject))
+		w.ok(w.changeKey(a, key))
+		a.Key = key
+		w.start(5)
+		w.ok(a.Finalize(w.ctx, o, subject))
+
+		w.mu.Lock()
+		held := slices.Collect(maps.Values(w.requests))[0]
+		w.mu.Unlock()
+		verdict := make(chan request.Verdict, 1)
+		w.operator(5).Submit(validate.Job{ID: held.ID(w.policy), Request: held, Done: func(v request.Verdict) { verdict <- v }})
+		var err error
+		if v := <-verdict; !v.Yes() {
+			err = errors.New("the fifth passer says no: " + v.Detail)
+		}
+		knownbug.Shows(t, err)
 	})
 }

@@ -56,6 +56,9 @@ func (s *Server) newOrder(r *http.Request) (response, error) {
 	if err := s.admit(c); err != nil {
 		return response{}, err
 	}
+	if err := s.checkMayOrder(c); err != nil {
+		return response{}, err
+	}
 	var (
 		random   order.Random
 		o        *order.Order
@@ -64,9 +67,6 @@ func (s *Server) newOrder(r *http.Request) (response, error) {
 	rand.Read(random[:])
 	s.Orders.Look(func(m *order.Machine) { o, scarcity = m.Draft(&c.account, names, replaces, random), m.Scarcity() })
 	if err := s.limits.newOrder(r, c.account.ID, names, scarcity); err != nil {
-		return response{}, err
-	}
-	if err := s.checkStillAllowed(c); err != nil {
 		return response{}, err
 	}
 	if err := s.payForOrder(c, names); err != nil {

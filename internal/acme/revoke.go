@@ -198,8 +198,11 @@ func (s *Server) showControl(c *call, r *request.Request, index uint64) error {
 		if !o.IsFinalized() || slices.ContainsFunc(r.Names, func(name string) bool { return !slices.Contains(o.Names, name) }) {
 			continue
 		}
-		if issued, _, _ := s.outcome(c.Context(), o); issued != nil {
-			r.Revocation.Warrant = o.RequestID(s.Policy)
+		if issued, _, _ := s.outcome(c.Context(), o); issued == nil {
+			continue
+		}
+		r.Revocation.Warrant = o.RequestID(s.Policy)
+		if s.Revoker.Screen(r).Problem != request.Unauthorized { // It may be older than the certificate.
 			return nil
 		}
 	}

@@ -21,6 +21,7 @@ type revoker struct {
 	renewAt time.Time
 	pending bool
 	warrant request.ID // that the log has
+	tooOld  request.ID // to be a warrant
 	listed  []byte     // a compromised key
 	earlier policy.Set // operators that have yet to upgrade
 	// refusing are the operators whose verdict is a final no. If the first is among them, so is its screen.
@@ -45,7 +46,7 @@ func (r *revoker) Origin(index uint64) (*api.Origin, error) {
 func (r *revoker) Warrant(*request.Request, uint64) (request.ID, error) { return r.warrant, nil }
 func (r *revoker) IsPending(uint64) bool                                { return r.pending }
 func (r *revoker) Screen(req *request.Request) request.Verdict {
-	if req.Revocation.Warrant != (request.ID{}) && !r.refusing.Has(1) {
+	if id := req.Revocation.Warrant; id != (request.ID{}) && id != r.tooOld && !r.refusing.Has(1) {
 		return request.Verdict{}
 	}
 	return r.verdict
@@ -223,5 +224,17 @@ func TestCertificateWhoseOrderIsGoneStillLetsItsAccountRevoke(t *testing.T) {
 		w.nextBatch()
 		w.revoker.verdict, w.revoker.warrant = request.Refusal(request.Unauthorized, 0, "not yours"), request.ID{4: 1}
 		must(heir.Post(w.ctx, heir.Directory.RevokeCert, map[string]any{"certificate": base64.RawURLEncoding.EncodeToString(must(a.Collect(w.ctx, o))[0])}, nil))
+	})
+}
+
+func TestOlderOrderDoesNotHideANewerCertificate(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a, heir := w.owner(), w.owner()
+		older, o := w.finalized(heir, "a.test"), w.finalized(a, "a.test")
+		for range w.policy.Lifetime + 1 { // Its authorization expires.
+			w.nextBatch()
+		}
+		w.revoker.verdict, w.revoker.tooOld, w.revoker.warrant = request.Refusal(request.Unauthorized, 0, "not yours"), older.Request, request.ID{4: 1}
+		w.ok(errorOf(heir.Post(w.ctx, heir.Directory.RevokeCert, map[string]any{"certificate": base64.RawURLEncoding.EncodeToString(must(a.Collect(w.ctx, o))[0])}, nil)))
 	})
 }

@@ -225,3 +225,24 @@ func TestDoorThatLacksAnAccountLearnsAllOfIt(t *testing.T) {
 		w.refused(errorOf(w.at(7, a).Post(w.ctx, doorURL(7)+PathDirectory, nil, nil)), 401, typeUnauthorized, "deactivated")
 	})
 }
+
+// A stock client gives up at a 503, and the quorum may be back in time for the challenge.
+func TestDoorWithNoQuorumMakesAnOrder(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		for n := 5; n <= 7; n++ {
+			w.stop(n)
+		}
+		w.ok(errorOf(a.NewOrder(w.ctx, "a.test")))
+	})
+}
+
+func TestFormerKeySpendsNoneOfTheAccountsAllowance(t *testing.T) {
+	inWorld(t, Config{Limits: Limits{Account: 1}}, func(w *world) {
+		a, key := w.owner(), newKey()
+		w.without(1, func() { w.ok(w.changeKey(w.at(2, a), key)) })
+		w.refused(errorOf(a.NewOrder(w.ctx, "a.test")), 401, typeUnauthorized, "another key")
+		a.Key = key
+		w.ok(errorOf(a.NewOrder(w.ctx, "a.test")))
+	})
+}
