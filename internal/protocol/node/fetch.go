@@ -47,6 +47,10 @@ type supplier struct {
 	failedAt   time.Time           // when it last left unsent a parcel that it had named
 	following  map[laneID]mtc.Hash // for each lane, the tip of its heartbeats that is being completed
 
+	asks      int       // how many it has been sent
+	reached   int       // the place of the last want of its own that it answered
+	reachedAt time.Time // when that was
+
 	lost   map[mtc.Hash]bool // the parcels of its front door that were asked for again
 	lostAt time.Time         // when the first of them was
 }
@@ -60,6 +64,7 @@ type laneID struct {
 type want struct {
 	named   bool // the peer has said that it has it
 	tries   int
+	place   int // among the peer's asks
 	askedAt time.Time
 	retryAt time.Time
 	pass    int // the last that needed it
@@ -112,6 +117,13 @@ func (f *fetcher) awaits(p *remote, w *want) bool {
 	return f.now.Before(w.retryAt) || f.now.Sub(p.answeredAt) < firstRetry/2 && f.now.Sub(w.askedAt) < f.pace.ripen
 }
 
+// owes reports whether a peer's answer may be on its way, or in line behind what it is
+// sending. A peer answers in order, so asking it again would only lengthen that line. A
+// liar can drag this out, so it must not be all that keeps another peer from being asked.
+func (f *fetcher) owes(p *remote, w *want) bool {
+	return f.awaits(p, w) || p.reached <= w.place && f.now.Sub(p.reachedAt) < firstRetry
+}
+
 // need notes that a pass needs a want. If the peer has only now named it, what it
 // could not send before says nothing.
 func (f *fetcher) need(w *want, named bool) {
@@ -126,6 +138,8 @@ func (f *fetcher) ask(p *remote, w *want, wanted message.Wanted, few int) {
 	p.fetches = append(p.fetches, wanted)
 	w.askedAt, w.retryAt = f.now, f.now.Add(firstRetry<<min(w.tries/few, 3))
 	w.tries++
+	p.asks++
+	w.place = p.asks
 }
 
 // fetchRecords asks a peer for the gap behind a lead, unless it is on its way.
@@ -142,7 +156,7 @@ func (f *fetcher) fetchRecords(l lead, gap lane.Gap) {
 	if l.reported && !r.reported {
 		r.reported, r.Above = true, gap.Above
 	}
-	if !f.awaits(p, &r.want) {
+	if !f.owes(p, &r.want) {
 		gap.Ancestors = min(gap.Ancestors, maxRun)
 		r.Gap, r.tip = gap, l.tip
 		f.ask(p, &r.want, message.Wanted{Name: gap.Record, Ancestors: gap.Ancestors}, 2)
@@ -156,7 +170,7 @@ func (f *fetcher) isRunning(l lead, gap lane.Gap) bool {
 	for _, p := range f.peers.all {
 		covers := false
 		for name, r := range p.runs {
-			if r.tries > 1 || l.reported && !r.reported || !f.awaits(p, &r.want) {
+			if r.tries > 1 || l.reported && !r.reported || !f.owes(p, &r.want) {
 				continue
 			}
 			inLane := r.named && r.Child != nil && gap.Child != nil && r.Child.Operator == gap.Child.Operator && r.Child.Batch == gap.Child.Batch
@@ -188,6 +202,7 @@ func (f *fetcher) advance(from int, c *lane.Record) {
 	}
 	p := f.peers.find(from)
 	delete(p.runs, c.Name)
+	p.reached, p.reachedAt = r.place, f.now
 	p.answeredAt, r.Above = f.now, r.Above.Plus(c.Load())
 	if r.Ancestors > 0 && c.Seq > 0 && r.Above.Fits(f.newest.At(c.Batch)) && p.runs[c.Parent] == nil {
 		r.Record, r.Child, r.Ancestors = c.Parent, &lane.Link{Operator: c.Operator, Batch: c.Batch, Seq: c.Seq}, r.Ancestors-1
@@ -218,7 +233,7 @@ func (f *fetcher) fetchParcel(l lead, name mtc.Hash) bool {
 		w = &want{}
 		put(&p.parcels, name, w)
 	}
-	if f.need(w, l.named); !f.awaits(p, w) {
+	if f.need(w, l.named); !f.owes(p, w) {
 		f.ask(p, w, message.Wanted{Name: name}, 2)
 	}
 	return true
@@ -265,6 +280,9 @@ func (f *fetcher) answered(from int, name mtc.Hash) {
 	if p != nil && (p.parcels[name] != nil || r != nil && r.asked == p) {
 		p.answeredAt = f.now
 	}
+	if p != nil && p.parcels[name] != nil {
+		p.reached, p.reachedAt = p.parcels[name].place, f.now
+	}
 }
 
 // mayAnswer reports whether a peer has been asked for a name that it has not offered.
@@ -300,8 +318,8 @@ func (f *fetcher) pass(find func()) {
 	maps.DeleteFunc(f.claims, func(_ mtc.Hash, c *claim) bool { return isOver(&c.want) })
 	maps.DeleteFunc(f.rounds, func(_ mtc.Hash, r *round) bool { return isOver(&r.want) })
 	for _, p := range f.peers.all {
-		maps.DeleteFunc(p.runs, func(_ mtc.Hash, r *run) bool { return isOver(&r.want) && !f.awaits(p, &r.want) })
-		maps.DeleteFunc(p.parcels, func(_ mtc.Hash, w *want) bool { return isOver(w) })
+		maps.DeleteFunc(p.runs, func(_ mtc.Hash, r *run) bool { return isOver(&r.want) && !f.owes(p, &r.want) })
+		maps.DeleteFunc(p.parcels, func(_ mtc.Hash, w *want) bool { return isOver(w) && !f.owes(p, w) })
 	}
 }
 

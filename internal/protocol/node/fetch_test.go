@@ -138,3 +138,51 @@ func TestPeersShareTheWorkOfALaneThatAllHave(t *testing.T) {
 		t.Errorf("for %d records and parcels, the peers sent %d and %d", records, sent[message.Record], sent[message.Parcel])
 	}
 }
+
+// A peer answers in order and slowly, as it does for an operator that is short of CPU.
+func TestWhatIsInLineIsNotAskedForAgain(t *testing.T) {
+	const records, eachStep = 100, 5
+	for how, lost := range map[string]int{"nothing is lost": -1, "an ask is lost": 1} {
+		s := newStage(t, policy.Policy{})
+		tips := []*lane.Record{s.longLane(records, 1)}
+		for operator := honest; operator < liar; operator++ {
+			var tip *lane.Record
+			for range records {
+				tip = lanetest.Record(s.Policy, tip, lane.Record{Operator: operator})
+				s.give(honest, tip)
+			}
+			tips = append(tips, tip)
+		}
+		for _, tip := range tips {
+			s.tips[honest] = append(s.tips[honest], message.Tip{Operator: tip.Operator, Name: tip.Name})
+		}
+		has, asks, sent := s.has[honest], 0, 0
+		s.has[honest] = nil // The stage would answer at once.
+		var line []*message.Message
+		s.run(15*time.Second, func() {
+			for _, wanted := range s.fetched[honest] {
+				for name, left := wanted.Name, wanted.Ancestors; left >= 0 && has[name] != nil && asks != lost; left-- {
+					m := s.parse(has[name])
+					line, name, sent = append(line, m), mtc.Hash{}, sent+1
+					if c, ok := m.Body.(*lane.Record); ok {
+						name = c.Parent
+					}
+				}
+				asks++
+			}
+			n := min(eachStep, len(line))
+			for _, m := range line[:n] {
+				s.Receive(honest, m)
+			}
+			line = line[n:]
+		})
+		if sent != len(has) {
+			t.Errorf("%s: the peer was asked for %d records and parcels, and has %d", how, sent, len(has))
+		}
+		for _, tip := range tips {
+			if s.lanes.Complete(tip.Name) == nil {
+				t.Errorf("%s: operator %d's lane is not complete", how, tip.Operator)
+			}
+		}
+	}
+}
