@@ -7,4 +7,6 @@ With calls that announced a large body, others waited 7 to 30 s.
 
 **Fix.** Listening sockets have `SO_OOBINLINE`, and so no Multipath TCP, which lacks it. A connection that is half closed waits for its client, and may be cut.
 
-**Test.** `TestNoClientMakesItselfSeemBusy`. **Cost.** At a full listener, a client that is still sending may get a reset in place of its refusal. Nothing else was tried.
+**Test.** `TestNoClientMakesItselfSeemBusy`. **Cost.** At a full listener, a client that is still sending may get a reset in place of its refusal.
+
+**Failed at first.** Treating a failure to set the option as fatal. An independent test showed that an operator then did not start on an inherited Multipath TCP socket. On such a socket, which the shipped unit does not ask for, the urgent byte is not guarded against.

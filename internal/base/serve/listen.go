@@ -26,10 +26,9 @@ func (s *Server) listen(b *budget) (net.Listener, error) {
 	// Connections inherit this. Without it, the kernel would count an urgent byte that no read
 	// returns, and its sender would never seem silent.
 	if socket, ok := ln.(syscall.Conn); ok {
-		control(socket, func(fd int) { err = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_OOBINLINE, 1) })
-	}
-	if err != nil {
-		return nil, errors.Join(err, ln.Close())
+		control(socket, func(fd int) {
+			_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_OOBINLINE, 1) // An inherited Multipath TCP socket lacks it.
+		})
 	}
 	if s.Certificate == "" {
 		return &listener{Listener: ln, budget: b}, nil
