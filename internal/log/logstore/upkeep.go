@@ -45,8 +45,8 @@ func (s *Store) cutToOutline(n uint64, r record) error {
 	}
 	path := s.batchPath(n, r.head.Hash)
 	// With another name, it is somebody's copy too.
-	if info, err := os.Stat(path); err != nil || info.Sys().(*syscall.Stat_t).Nlink > 1 {
-		return err
+	if info, err := os.Stat(path); err == nil && info.Sys().(*syscall.Stat_t).Nlink > 1 || errors.Is(err, fs.ErrNotExist) {
+		return nil
 	}
 	if err := os.Rename(path, path+outlineSuffix); err != nil {
 		return err
