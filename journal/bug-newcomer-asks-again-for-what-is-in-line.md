@@ -12,7 +12,7 @@ about 4,000, and the parcels and the outcome list that it needed came behind the
 **Fix.** Each ask has a place in its peer's line. While the peer is still answering earlier ones, it is not asked again, and it
 counts among the f+1 to whom a record is left. An answer to a later ask, or half a second without one, shows a loss. A liar that
 drags its line out puts off only itself: one of the f+1 is honest, and the waits for parcels and turns are as they were.
-Three runs at once passed 6 of 6.
+Three runs at once passed 8 of 9. In the ninth the newcomer was late too, and why is not known.
 
 **Test.** `TestWhatIsInLineIsNotAskedForAgain`. Without the fix a peer is asked for 1,296 things, and has 700.
 
