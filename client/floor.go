@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"iter"
+	"slices"
 	"sync"
 	"time"
 )
@@ -13,6 +15,9 @@ type floor struct {
 	patience time.Duration
 }
 
+// patiencesPerTurn says how long one order may keep the floor: ten minutes, at a period of an hour.
+const patiencesPerTurn = 10
+
 type floorKey struct{}
 
 // withFloor returns a context whose hooks share a floor.
@@ -20,21 +25,40 @@ func withFloor(ctx context.Context, patience time.Duration) context.Context {
 	return context.WithValue(ctx, floorKey{}, floor{make(chan struct{}, 1), patience})
 }
 
-// takeFloor waits for a call's turn, or until ctx ends.
-func takeFloor(ctx context.Context) (yield func()) {
+// inTurn yields an order's challenges, each while it has the floor or once ctx has ended.
+// It keeps the floor between them, or all orders would advance in step and none finish.
+func inTurn(ctx context.Context, challenges []Challenge) iter.Seq[Challenge] {
 	f, shared := ctx.Value(floorKey{}).(floor)
 	if !shared {
-		return func() {}
+		return slices.Values(challenges)
 	}
+	return func(call func(Challenge) bool) {
+		free, ends := func() {}, time.Time{}
+		defer func() { free() }()
+		for _, c := range challenges {
+			if time.Now().After(ends) {
+				free()
+				free = f.take(ctx)
+				ends = time.Now().Add(patiencesPerTurn * f.patience)
+			}
+			hung := time.AfterFunc(f.patience, free)
+			more := call(c)
+			if !hung.Stop() {
+				ends = time.Time{}
+			}
+			if !more {
+				return
+			}
+		}
+	}
+}
+
+// take waits for the floor, or until ctx ends.
+func (f floor) take(ctx context.Context) (free func()) {
 	select {
 	case f.taken <- struct{}{}:
+		return sync.OnceFunc(func() { <-f.taken })
 	case <-ctx.Done():
 		return func() {}
-	}
-	free := sync.OnceFunc(func() { <-f.taken })
-	hung := time.AfterFunc(f.patience, free)
-	return func() {
-		hung.Stop()
-		free()
 	}
 }

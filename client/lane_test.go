@@ -4,6 +4,8 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -24,14 +26,42 @@ func TestOneProgramHasOneLaneWhateverItsPath(t *testing.T) {
 	}
 }
 
-func TestAHungHookGivesUpTheFloor(t *testing.T) {
+// finishing starts orders in sequence, each with calls of the given lengths, and returns when each ends.
+func finishing(t *testing.T, orders ...[]time.Duration) []time.Duration {
+	ends := make([]time.Duration, len(orders))
 	synctest.Test(t, func(t *testing.T) {
 		ctx, start := withFloor(t.Context(), time.Minute), time.Now()
-		late := takeFloor(ctx)
-		takeFloor(ctx)
-		late() // which must not free the second call's turn
-		if takeFloor(ctx)(); time.Since(start) != 2*time.Minute {
-			t.Errorf("two hung calls took %v", time.Since(start))
+		var running sync.WaitGroup
+		for i, calls := range orders {
+			running.Go(func() {
+				for range inTurn(ctx, make([]Challenge, len(calls))) {
+					time.Sleep(calls[0])
+					calls = calls[1:]
+				}
+				ends[i] = time.Since(start)
+			})
+			synctest.Wait()
 		}
+		running.Wait()
 	})
+	return ends
+}
+
+func TestAHungHookGivesUpTheFloor(t *testing.T) {
+	// The first call's late end must not free the second's turn, and its order must queue again.
+	ends := finishing(t, []time.Duration{90 * time.Second, time.Second}, []time.Duration{time.Hour}, []time.Duration{time.Second})
+	if !slices.Equal(ends, []time.Duration{122 * time.Second, 61 * time.Minute, 121 * time.Second}) {
+		t.Errorf("they ended after %v", ends)
+	}
+}
+
+func TestSlowHooksStarveNoOrder(t *testing.T) {
+	const call = 45 * time.Second
+	slow := func(names int) []time.Duration { return slices.Repeat([]time.Duration{call}, names) }
+	if ends := finishing(t, slow(3), slow(3), slow(3)); !slices.Equal(ends, []time.Duration{3 * call, 6 * call, 9 * call}) {
+		t.Errorf("slow orders ended after %v", ends)
+	}
+	if ends := finishing(t, slow(100), make([]time.Duration, 100)); ends[1] > 11*time.Minute {
+		t.Errorf("a quick order ended after %v", ends[1])
+	}
 }

@@ -172,7 +172,7 @@ func (DNSHook) Method() request.Method { return request.DNS01 }
 
 // Present adds the TXT records.
 func (h DNSHook) Present(ctx context.Context, challenges []Challenge) error {
-	for _, c := range challenges {
+	for c := range inTurn(ctx, challenges) {
 		if err := h.run(ctx, "present", c); err != nil {
 			return err
 		}
@@ -184,7 +184,7 @@ func (h DNSHook) Present(ctx context.Context, challenges []Challenge) error {
 // Remove removes the TXT records.
 func (h DNSHook) Remove(ctx context.Context, challenges []Challenge) error {
 	var errs []error
-	for _, c := range challenges {
+	for c := range inTurn(ctx, challenges) {
 		err := h.run(ctx, "cleanup", c)
 		if errs = append(errs, err); errors.Is(err, context.DeadlineExceeded) {
 			break // it would hang for each name
@@ -194,7 +194,6 @@ func (h DNSHook) Remove(ctx context.Context, challenges []Challenge) error {
 }
 
 func (h DNSHook) run(ctx context.Context, verb string, c Challenge) error {
-	defer takeFloor(ctx)()
 	ctx, cancel := context.WithTimeout(ctx, hookTimeout)
 	defer cancel()
 	record := "_acme-challenge." + strings.TrimPrefix(c.Name, "*.") + "."

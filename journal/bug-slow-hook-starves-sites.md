@@ -1,0 +1,11 @@
+# A slow DNS hook kept other sites from being renewed
+
+**Found by** an independent test of the fixes to the owner's tools. Beside a hook that took just under a minute, a site with a quick one got no certificate in a whole run. Of ten sites with slow hooks, none did.
+
+**Cause.** Hooks took turns for each name, so all orders advanced in step, and none was ready when the run ended.
+
+**Fix.** An order keeps the floor for all its names, for up to ten minutes. A call that takes a minute still gives it up. Counting that minute from the order's first call would let hooks that do not hang overlap, and lose each other's edits.
+
+**Test.** `TestSlowHooksStarveNoOrder`. `TestAHungHookGivesUpTheFloor` drives whole orders.
+
+**Cost.** An order can wait eleven minutes for each other program. Hooks still share a run's three hours, and orders that need over ten minutes each still advance in step.
