@@ -24,3 +24,17 @@ func TestALinkedKeyIsNoEasierToRead(t *testing.T) {
 		}
 	}
 }
+
+func TestAFolderLetsInOnlyItsOwnGroup(t *testing.T) {
+	for mode, want := range map[os.FileMode][2]bool{0o710: {false, true}, 0o701: {true, false}} {
+		closed := t.TempDir()
+		f, key := &folder{dir: t.TempDir()}, filepath.Join(closed, "key")
+		put(newKeyText(), key)
+		must(0, os.Chmod(closed, mode))
+		must(0, os.Symlink(key, f.path(keyFile)))
+		own := groupOf(must(os.Stat(closed)))
+		if got := [2]bool{f.shutAway(keyFile, own), f.shutAway(keyFile, own+1)}; got != want {
+			t.Errorf("mode %v shuts out its own group, and another: %v", mode, got)
+		}
+	}
+}

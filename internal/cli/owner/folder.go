@@ -143,27 +143,37 @@ func (f *folder) writeSecret(file string, data []byte) error {
 	if err != nil || file == accountFile {
 		model = nil
 	}
-	if f.shutAway(source) {
+	if model != nil && f.shutAway(source, groupOf(model)) {
 		return f.writeLike(file, data, model, 0)
 	}
 	return f.writeLike(file, data, model, 0o040)
 }
 
-// shutAway reports whether a file leads into a folder that only its owner may enter,
-// and that the directory is not in. Its group cannot read it, whatever its mode says.
-func (f *folder) shutAway(file string) bool {
+// shutAway reports whether a file leads into a folder that a group may not enter,
+// and that the directory is not in. The group cannot read it, whatever its mode says.
+func (f *folder) shutAway(file string, group uint32) bool {
 	target, err := realPath(f.path(file))
 	home, homeErr := realPath(f.dir)
 	if err != nil || homeErr != nil {
 		return false
 	}
 	for dir := filepath.Dir(target); dir != "/" && !strings.HasPrefix(home+"/", dir+"/"); dir = filepath.Dir(dir) {
-		if info, err := os.Stat(dir); err == nil && info.Mode()&0o011 == 0 {
+		if info, err := os.Stat(dir); err == nil && !letsIn(info, group) {
 			return true
 		}
 	}
 	return false
 }
+
+// letsIn reports whether being in a group is enough to enter a folder.
+func letsIn(dir fs.FileInfo, group uint32) bool {
+	if groupOf(dir) == group {
+		return dir.Mode()&0o010 != 0
+	}
+	return dir.Mode()&0o001 != 0
+}
+
+func groupOf(file fs.FileInfo) uint32 { return file.Sys().(*syscall.Stat_t).Gid }
 
 // realPath returns an absolute path with no links in it.
 func realPath(path string) (string, error) {

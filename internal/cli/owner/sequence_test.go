@@ -157,3 +157,23 @@ func TestDifferentHooksTakeTurns(t *testing.T) {
 		}
 	})
 }
+
+func TestServerFileMovesOnWhileANameFailsOnItsReturn(t *testing.T) {
+	simulateDays(t, "though an older certificate has the name", func(w *world) {
+		w.Challenge, w.Dir = Challenge{DNSHook: "true"}, filepath.Join(w.TempDir(), "a.test")
+		for _, names := range [][]string{{"0.test", "a.test"}, {"a.test"}} {
+			w.Names = names
+			must(Run(w.Context(), w.Job))
+			time.Sleep(2 * day)
+			w.timer()
+		}
+		w.renew(Renewal{Force: true}, w.Dir)
+		older, settings := w.served(w.Dir), filepath.Join(w.Dir, settingsFile)
+		put(strings.Replace(string(must(os.ReadFile(settings))), "[", `["0.test", `, 1), settings)
+		w.bad.Store("0.test", true)
+		time.Sleep(2 * day)
+		if w.wantState(w.timer(), Failed, "not there"); w.served(w.Dir).Index <= older.Index {
+			w.Error("it has the older one")
+		}
+	})
+}

@@ -35,10 +35,11 @@ func (s *site) toServe(all []*kept, served *kept, now time.Time) *kept {
 		if s.blind() { // it may not know what the last run knew
 			return served
 		}
-		if !slices.ContainsFunc(choices, func(k *kept) bool { return k.widelyKnown(now) }) {
+		newer := func(k *kept) bool { return newestFirst(k, served) < 0 }
+		if !slices.ContainsFunc(choices, func(k *kept) bool { return newer(k) && k.widelyKnown(now) }) {
 			choices = fit // an added name does not hold back the names that work
 		}
-		choices = append(only(choices, func(k *kept) bool { return newestFirst(k, served) < 0 }), served)
+		choices = append(only(choices, newer), served)
 	} else if len(choices) == 0 {
 		choices = fit
 	}

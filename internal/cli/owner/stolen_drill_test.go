@@ -6,9 +6,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"testing"
 
+	"github.com/lantern-trust/lantern/internal/cli/owner"
 	"github.com/lantern-trust/lantern/internal/lab/labtest"
 )
 
@@ -20,13 +20,7 @@ func TestStolenKeySteps(t *testing.T) {
 	u.check(u.command("renew", "--force", "site.test").Run())
 	u.check(os.CopyFS(filepath.Join(u.dir, "loot"), os.DirFS(filepath.Join(u.dir, "site.test"))))
 
-	manual, err := os.ReadFile("../../../docs/site-owner.md")
-	u.check(err)
-	_, steps, _ := strings.Cut(string(manual), "### If a key is stolen")
-	_, steps, _ = strings.Cut(steps, "```sh\n")
-	steps, _, _ = strings.Cut(steps, "```")
-	steps = strings.NewReplacer("/etc/lantern/sites/example.com", "site.test", "/etc/lantern/policy.toml", lab.PolicyPath).Replace(steps)
-	shell := exec.CommandContext(t.Context(), "sh", "-ec", steps)
+	shell := exec.CommandContext(t.Context(), "sh", "-ec", owner.StolenKeySteps("site.test", lab.PolicyPath))
 	shell.Dir, shell.Stdout, shell.Stderr = u.dir, t.Output(), t.Output()
 	shell.Env = []string{"PATH=" + filepath.Dir(lab.Lantern) + ":" + os.Getenv("PATH"), "TMPDIR=" + t.TempDir()}
 	u.check(shell.Run())
