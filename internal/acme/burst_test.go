@@ -115,7 +115,7 @@ func (w *world) obtain(c *acmeclient.Client, names []string) error {
 }
 
 func TestBurstOfNewAccountsKeepsNoOwnerFromThePeers(t *testing.T) {
-	inBurstWorld(t, func(w *world) {
+	inWorld(t, Config{Limits: Limits{NewAccounts: 1e6, Source: 1e6}}, func(w *world) {
 		a := w.owner()
 		defer w.readSlowly(30_000)()
 		var burst sync.WaitGroup

@@ -41,8 +41,10 @@ func TestAWorkerPaysForWhatItKeepsOfAParkedCall(t *testing.T) {
 	t.Parallel()
 	const size = 15_000
 	connection := max(8<<10, plenty/files.OfProcess().ForListener())
-	w := newRig(t, plenty, parker(t.Context(), new(atomic.Int64))).worker("a")
+	var parked atomic.Int64
+	w := newRig(t, plenty, parker(t.Context(), &parked)).worker("a")
 	w.begin(bothWays[0], strings.Repeat("x", size))
+	w.rig.await("the body has been read, which is charged too", func() bool { return parked.Load() == 1 })
 	w.rig.await("it is parked, and paid for", func() bool { return (w.own.used()-connection)/size == 1 })
 }
 
