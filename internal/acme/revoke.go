@@ -208,7 +208,8 @@ func (s *Server) showControl(c *call, r *request.Request, index uint64) error {
 	}
 	// Orders are kept for less time than their certificates serve.
 	warrant, err := s.Revoker.Warrant(r, index)
-	if r.Revocation.Warrant = warrant; err != nil || warrant != (request.ID{}) {
+	if err != nil || warrant != (request.ID{}) { // Otherwise an older one stays, and the refusal says so.
+		r.Revocation.Warrant = warrant
 		return err
 	}
 	if s.authorizing(newest, r.Names, members) != nil {
