@@ -113,7 +113,6 @@ func (w world) Validate(c *node.Check) {
 	objected := false
 	job := validate.Job{
 		ID: c.ID, Request: c.Request, Batch: c.Batch, Reserve: c.Reserve, Promising: c.Promising, CAAOnly: c.CAAOnly,
-		Follows: c.Follows, Attested: c.Attested,
 		Need:    func() validate.Need { return validate.Need(c.Need()) },
 		Started: func() { w.report(report{check: c, started: true}) },
 		Done: func(v request.Verdict) {

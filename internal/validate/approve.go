@@ -2,7 +2,6 @@ package validate
 
 import (
 	"bytes"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -10,23 +9,15 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// attestedEvery is how often a follower looks for the others' yeses.
-const attestedEvery = 100 * time.Millisecond
-
 // A keyTest is the slow test that is due for one or both of a request's keys.
-//
-// It depends on nothing but the request, so one honest operator's is enough. The first
-// honest operator to say yes has heard at most f yeses, and so always makes it.
 type keyTest struct {
 	subject, account []byte // copies, so that the request need not be kept
-	attested         func() bool
-	follows          bool
 }
 
 // untestedKeys returns nil if neither of a job's keys is due for the slow test.
 // A revocation's subject key is not being certified, and may well be weak.
 func untestedKeys(job *Job) *keyTest {
-	t, req := keyTest{attested: job.Attested, follows: job.Follows}, job.Request
+	t, req := keyTest{}, job.Request
 	if req.Revocation == nil && rules.IsRSA(req.Key) {
 		t.subject = bytes.Clone(req.Key)
 	}
@@ -41,30 +32,11 @@ func untestedKeys(job *Job) *keyTest {
 
 // approve takes an order that has passed all but the slow test of its keys, on which
 // junk must cost nothing, and sends it on to its yes. It never blocks.
-//
-// A follower gives the scouts a moment to finish, unless a close is near. The moment is
-// random, so that if a scout fails, one follower stands in for it and not all.
 func (o *order) approve() {
-	now, wait := time.Now(), time.Duration(0)
-	if o.untested != nil && o.untested.follows {
-		p, linger := o.v.policy, o.v.linger()
-		wait = min(linger+rand.N(linger), p.Close(p.OpenBatch(now)).Sub(now)-linger)
-	}
-	o.approveBy(now.Add(wait))
-}
-
-func (o *order) approveBy(t time.Time) {
-	switch test := o.untested; {
-	case test == nil, test.attested != nil && test.attested():
+	if o.untested == nil {
 		o.v.observations.Keep(o)
-	case time.Until(t) > attestedEvery:
-		time.AfterFunc(attestedEvery, func() { o.approveBy(t) })
-	default:
-		o.testKeys()
+		return
 	}
-}
-
-func (o *order) testKeys() {
 	if o.need() == Unwanted {
 		o.abandon()
 		return
@@ -72,7 +44,7 @@ func (o *order) testKeys() {
 	o.v.crew.take(&Step{Kind: TestKeys, Key: o.untested.subject, AccountKey: o.untested.account}, whenDone(func(r *Result) {
 		switch {
 		case r.Lost, r.Ours:
-			o.testKeys()
+			o.approve()
 		case r.Failure != nil:
 			o.refuse(request.Refusal(r.Failure.Problem, 0, r.Failure.Detail))
 		default:

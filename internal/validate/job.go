@@ -38,11 +38,6 @@ type Job struct {
 	// Promising, if set, reports whether another operator has passed it. It is then worth
 	// checking all of its names at once, and again after silence, ahead of jobs that may be junk.
 	Promising func() bool
-	// Attested, if set, reports whether an honest operator is known to have passed it. Its
-	// keys, which are the same for all, have then had the slow test. Nothing else is taken on trust.
-	Attested func() bool
-	// Follows says that others began earlier, so that it may soon be attested.
-	Follows bool
 	// CAAOnly renews a yes that this operator has given. The challenge is not
 	// tried again, since its response has come down.
 	CAAOnly bool

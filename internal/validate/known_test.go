@@ -103,25 +103,6 @@ func TestKnownBugARedirectToAnRSAPSSKeyIsRefused(t *testing.T) {
 	knownbug.Shows(t, refusal(pss))
 }
 
-// It takes three liars' yeses to attest such a key.
-func TestKnownBugAPrimeModulusPassesOnOthersWord(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t)
-	r, c := w.honestSites("a.test"), make(verdicts, 1)
-	var err error
-	r.Key, err = x509.MarshalPKIXPublicKey(&rsa.PublicKey{N: largePrime(), E: 65537})
-	w.must(err)
-	v, _ := w.start()
-	job := w.job(r, c)
-	job.Attested = func() bool { return true }
-	v.Submit(job)
-	var failure error
-	if w.next(c).Yes() {
-		failure = errors.New("an honest operator says yes to an RSA key whose modulus is a prime")
-	}
-	knownbug.Shows(t, failure)
-}
-
 // firstNamesPass is a host at which the first name of each request answers, and no other under silent.test.
 type firstNamesPass struct{ oneHost }
 

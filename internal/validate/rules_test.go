@@ -78,8 +78,8 @@ func largePrime() *big.Int {
 	return prime
 }
 
-// TestOnlyAnAttestedKeyIsSpared uses a prime, so that the verdict shows whether it was tested.
-func TestOnlyAnAttestedKeyIsSpared(t *testing.T) {
+// The yeses of others, who may be liars, spare a key nothing.
+func TestAPrimeModulusIsRefusedWhateverOthersSay(t *testing.T) {
 	w := newWorld(t)
 	r := w.honestSites("a.test")
 	var err error
@@ -87,13 +87,11 @@ func TestOnlyAnAttestedKeyIsSpared(t *testing.T) {
 	w.must(err)
 	v, stop := w.start()
 	defer stop()
-	for attested, want := range map[bool]outcome{true: {}, false: {problem: request.BadPublicKey, detail: "a prime"}} {
-		verdicts := make(verdicts, 1)
-		job := w.job(r, verdicts)
-		job.Follows, job.Attested = true, func() bool { return attested }
-		v.Submit(job)
-		w.expect(verdicts, want)
-	}
+	verdicts := make(verdicts, 1)
+	job := w.job(r, verdicts)
+	job.Promising = func() bool { return true }
+	v.Submit(job)
+	w.expect(verdicts, outcome{problem: request.BadPublicKey, detail: "a prime"})
 }
 
 func TestJunkCostsNoSlowTest(t *testing.T) {

@@ -27,15 +27,12 @@ type Check struct {
 	Batch   uint64 // of its first chance
 	// Reserve says that other operators take it first.
 	Reserve bool
-	// Follows says that the scouts began it earlier.
-	Follows bool
 	// CAAOnly says that this operator has said yes before, on a CAA check that has
 	// grown too old. The challenge is not visited again.
 	CAAOnly bool
 
 	need      atomic.Int32
 	promising atomic.Bool
-	attested  atomic.Bool
 	slot      lane.Slot
 	sender    uint8
 	names     uint8 // that it has to check
@@ -52,10 +49,6 @@ func (c *Check) Need() Need { return Need(c.need.Load()) }
 
 // Promising reports whether another operator has passed the request. Any goroutine may ask.
 func (c *Check) Promising() bool { return c.promising.Load() }
-
-// Attested reports whether f+1 other operators have passed the request, and so an
-// honest one has. Any goroutine may ask.
-func (c *Check) Attested() bool { return c.attested.Load() }
 
 // visits reports whether the check tries a challenge, and is not merely the end of one.
 func (c *Check) visits() bool { return c.Request.Method.IsChallenge() && !c.CAAOnly }
@@ -283,7 +276,6 @@ func (cs *checks) begin(p *parcel, proven []*request.Request) {
 			c.names = 0
 		}
 		c.withheld = turn != scout && headStart > 0 && !cs.lanes.IsTallied(slot) && c.visits()
-		c.Follows = c.withheld
 		if !c.withheld {
 			cs.ready.Checks = append(cs.ready.Checks, c)
 		}
@@ -412,7 +404,6 @@ func (cs *checks) review(slot lane.Slot) {
 	}
 	c.need.Store(int32(need))
 	c.promising.Store(r.Yes != 0)
-	c.attested.Store(r.Yes.Len() > cs.Policy.Faults())
 	if c.withheld && !blocked && (r.Yes != 0 || c.overdue) {
 		c.withheld = false
 		cs.ready.Checks = append(cs.ready.Checks, c)
@@ -425,7 +416,7 @@ func (cs *checks) review(slot lane.Slot) {
 func (cs *checks) takeBack(c *Check) *Check {
 	cs.drop(c.slot)
 	cs.bySlot[c.slot] = &Check{
-		ID: c.ID, Request: c.Request, Batch: c.Batch, Reserve: c.Reserve, Follows: c.Follows,
+		ID: c.ID, Request: c.Request, Batch: c.Batch, Reserve: c.Reserve,
 		slot: c.slot, sender: c.sender, names: c.names, vouched: c.vouched, withheld: true, overdue: true,
 	}
 	return cs.bySlot[c.slot]

@@ -149,15 +149,3 @@ func TestYesOfAnOperatorThatDiesStopsCounting(t *testing.T) {
 		t.Error("the check is not urgent")
 	}
 }
-
-func TestLiarsAloneAttestNothing(t *testing.T) {
-	f := newFollowed(t)
-	f.yes(2, 3, 3)
-	if !f.started.Follows || f.started.Attested() {
-		t.Errorf("after two yeses, it follows: %v, and is attested: %v", f.started.Follows, f.started.Attested())
-	}
-	f.yes(4)
-	if !f.started.Attested() {
-		t.Error("three yeses did not attest it")
-	}
-}

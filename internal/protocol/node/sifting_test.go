@@ -89,6 +89,15 @@ func TestTalliedJunkTakesTurnsForItsProofs(t *testing.T) {
 	}
 }
 
+func TestWhatOnlyLiarsHoldIsSpareWork(t *testing.T) {
+	s, _ := rationedStage(t)
+	p := s.leftOpen(1)[0]
+	s.checks.begin(p, p.requests)
+	if c := s.checks.at(p.Slots[0]); c == nil || c.Need() != Spare {
+		t.Errorf("its check is %+v", c)
+	}
+}
+
 func TestAParcelThatTheDiskHasLostIsNotSound(t *testing.T) {
 	s, _ := rationedStage(t)
 	p := s.offered(1)
