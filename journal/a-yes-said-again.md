@@ -34,3 +34,4 @@ The simulator is unchanged, and both seeds pass. `undated-yes-said-again-as-new`
 
 The tally dates a carried yes from the opening of batch t once the request is past its first chance, and an operator that has only its pass of an order dates it a minute before that opening.
 Those can be two minutes and one minute too young. The first is a rule of the tally, which only an amendment can change. An honest operator stops counting on a yes 30 minutes before the tally does.
+Reports are [dated five minutes ahead](bug-carried-yes-outlasts-its-hours.md), which covers both.

@@ -26,7 +26,7 @@ Five bugs came of that: [old CAA checks](bug-old-caa-checks-after-a-lost-quorum.
 ## Cost
 
 An operator that restarts just before a close waits for the retries of every site that is silent, which real traffic always has. With no spare, that delays the batch by up to `patience`.
-A restart also loses the budget, so an operator that keeps restarting counts as down.
+The budget [outlasts a restart](bug-restart-refills-the-budget.md).
 
 ## What is left
 
@@ -39,4 +39,4 @@ The simulator demanded more than is promised there. Making its sites prompt afte
 It excuses a rejection only if the site timed out after the outage, the whole `patience` has passed, and an operator whose yes is lacking had an attempt running at its end (`outlastsPatience`).
 
 If the quorum is lost after the reports, the batch must be finished as it stands, however old its CAA checks are by then. Dropping a lock could fork the log, and refusing to sign would end it.
-Each operator logs a warning. `TestAnOutageJustAfterTheReportsIssuesOnOldCAAChecks` shows it.
+[No fix is possible](bug-outage-after-the-reports.md).

@@ -34,7 +34,13 @@ func RunOutages(seed uint64, trace io.Writer) Result {
 		func() { r.planLostQuorum(r.between(2*r.policy.Period, 7*r.policy.Period)) },
 		func() { r.planLostQuorum(tally.MaxAge + r.between(15*time.Minute, time.Hour)) },
 		r.planRollingRestart,
-		r.planFlapping,
+		func() {
+			r.planFlapping(
+				(*process).pause,
+				func(p *process, d time.Duration) { r.partition(set(p.number), d) },
+				func(p *process, d time.Duration) { p.failingUntil, p.saysFailing = r.now+d, true },
+			)
+		},
 	}
 	return r.play(plans[seed%uint64(len(plans))])
 }
@@ -108,7 +114,7 @@ func (r *run) planRollingRestart() {
 
 // planFlapping leaves just a quorum, of which one has a short fault again and again. A request
 // on its last chance lacks the yes of those who are gone, or of one that never gives a verdict.
-func (r *run) planFlapping() {
+func (r *run) planFlapping(faults ...func(*process, time.Duration)) {
 	r.storm = 2*r.policy.Period + r.policy.Patience + catchUp + 2*time.Minute
 	r.stopped = r.everyone &^ r.healed
 	odd := r.some(r.healed, 1)
@@ -123,11 +129,7 @@ func (r *run) planFlapping() {
 			s.answers &^= odd
 		}
 	})
-	flap := pick(r,
-		(*process).pause,
-		func(p *process, d time.Duration) { r.partition(set(p.number), d) },
-		func(p *process, d time.Duration) { p.failingUntil, p.saysFailing = r.now+d, true },
-	)
+	flap := pick(r, faults...)
 	flapping := r.some(r.healed&^odd, 1)
 	for at := r.policy.Period; at < r.storm-blip; at += r.between(r.policy.Patience/2, r.policy.Patience-blip) {
 		r.after(at, func() {

@@ -30,6 +30,15 @@ func TestOutages(t *testing.T) {
 	}
 }
 
+func TestAnOperatorThatKeepsRestartingHoldsUpNoClose(t *testing.T) {
+	for seed, restart := range []func(*process, time.Duration){(*process).stop, (*process).cutPower, (*process).cutPower} {
+		r := outageRun(uint64(seed+1), nil)
+		if v := r.play(func() { r.planFlapping(restart) }).Violation; v != nil {
+			t.Errorf("seed %d: %v", seed+1, v)
+		}
+	}
+}
+
 func TestOnlyASiteThatOutlastsThePatienceMayBeRejected(t *testing.T) {
 	for name, c := range map[string]struct {
 		timeout, retry, rejected time.Duration // when each begins, in seconds after the outage. An attempt takes 20.

@@ -81,7 +81,16 @@ func entries(writes []node.Write) []wal.Entry {
 	list := make([]wal.Entry, len(writes))
 	for i, w := range writes {
 		kind, _, _ := message.Split(w.Raw) // The node has framed or parsed it.
-		list[i] = wal.Entry{Batch: w.Batch, Key: w.Name, Tag: uint8(kind), Data: w.Raw}
+		list[i] = wal.Entry{Batch: w.Batch, Key: w.Name, Tag: tagOf(kind), Data: w.Raw}
 	}
 	return list
+}
+
+// tagOf files a note of a wait as a header with no name. Earlier releases pass over
+// that, and would not start on a log with a tag that they do not know.
+func tagOf(kind message.Kind) uint8 {
+	if kind == message.Waited {
+		kind = message.Header
+	}
+	return uint8(kind)
 }

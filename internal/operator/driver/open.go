@@ -41,12 +41,18 @@ type inventory struct {
 	decided, published []byte      // the latest of each
 	lanes              []wal.Entry // records and parcels
 	statements         [][]byte    // of the agreement after decided
+	waited             message.Wait
 }
 
 func (v *inventory) add(e wal.Entry, load func() ([]byte, error)) (err error) {
 	var raw []byte
 	switch message.Kind(e.Tag) {
 	case message.Header, message.Page: // found by name
+		if e.Key == (mtc.Hash{}) { // See tagOf.
+			if raw, err = load(); err == nil {
+				v.waited, err = message.ParseWait(raw)
+			}
+		}
 	case message.Parcel, message.Record:
 		v.lanes = append(v.lanes, e)
 	case message.Decided:
@@ -174,6 +180,7 @@ func (v *inventory) replayLanes(p *policy.Policy, read reader, last *tally.List,
 }
 
 func (v *inventory) saved(p *policy.Policy, read reader) (saved node.Saved, _ error) {
+	saved.Waited = v.waited
 	if v.decided == nil {
 		return saved, nil
 	}

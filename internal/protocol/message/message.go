@@ -41,6 +41,7 @@ const (
 	Status                    // *Heartbeat
 	Decided                   // *Decision; stored and never sent
 	Amended                   // ChainRecord; sent and never stored
+	Waited                    // a [Wait]; stored, and never a Message
 )
 
 // A Message is decoded, and its signatures are good. The exceptions are a

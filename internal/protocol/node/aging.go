@@ -13,7 +13,7 @@ import (
 
 const (
 	// ageMargin is how long before the tally would ignore a yes this operator
-	// stops counting on it. It covers a close, and the spread of honest clocks.
+	// stops counting on it. It covers a close, [tally.Lead] and the spread of honest clocks.
 	ageMargin = 30 * time.Minute
 	// agePace is how often the yeses' dates are looked at.
 	agePace = 5 * time.Minute

@@ -1,14 +1,18 @@
 package node
 
 import (
+	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
+	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/window"
 )
 
 // After a restart an operator reads its lanes before it moves on to its new keys, and so
@@ -80,5 +84,30 @@ func TestAnOldYesThatComesLateIsSoonForgotten(t *testing.T) {
 	x.settle()
 	if slot, ok := x.lanes.Find(x.id); !ok || x.lanes.At(slot).Yes != 0 {
 		t.Errorf("the request is known: %t, and has a yes from %v", ok, x.lanes.At(slot).Yes)
+	}
+}
+
+func TestAReportIsDatedAhead(t *testing.T) {
+	x := newTheft(t, 0, policytest.Keys(1, 0))
+	x.Tick(x.Policy.Close(0))
+	x.settle()
+	if got, want := x.closer.reportOf(1).Clock, x.clock.Add(tally.Lead).Unix(); got != want {
+		t.Errorf("it is dated %d, want %d", got, want)
+	}
+}
+
+func TestASignatureLongAfterTheReportsIsLogged(t *testing.T) {
+	for late, want := range map[time.Duration]bool{time.Minute: false, time.Hour: true} {
+		var logged strings.Builder
+		s := newStage(t, policy.Policy{})
+		s.Log = slog.New(slog.NewTextHandler(&logged, nil))
+		s.decideAsItStands()
+		list := s.signer.history.Last()
+		list.Format, list.Time = window.Format2, s.Policy.Close(0).Add(tally.Lead).Unix()
+		s.Tick(s.Policy.Close(0).Add(late))
+		s.recover()
+		if s.signer.sign(); !s.signer.head.signing || strings.Contains(logged.String(), "8 hours") != want {
+			t.Errorf("%v late, it signs: %t, and logs %q", late, s.signer.head.signing, logged.String())
+		}
 	}
 }

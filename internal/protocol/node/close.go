@@ -79,7 +79,7 @@ func (c *closer) report() {
 		return
 	}
 	c.writer.flush()
-	r := &lane.Report{Format1: c.FirstRelease, Operator: c.Self, Batch: c.batch, Clock: c.clock.Unix()}
+	r := &lane.Report{Format1: c.FirstRelease, Operator: c.Self, Batch: c.batch, Clock: c.clock.Add(tally.Lead).Unix()}
 	for _, tip := range c.lanes.reportable() {
 		r.Tips = append(r.Tips, tip.Name)
 	}
@@ -190,9 +190,6 @@ func (c *closer) announce(cut *candidate, proof agree.Votes) {
 	c.Log.Info("decided", "batch", c.batch, "round", c.agreement.Round(), "cut", cut.reports.Reporters(),
 		slog.Group("after_close", "proposed", since(cut.needed), "complete", since(cut.complete),
 			"tallied", since(cut.tallied), "decided", since(c.now)))
-	if dated := time.Unix(cut.reports.Time(c.Policy), 0); cut.reports.Format(c.Policy) == window.Format2 && c.clock.Sub(dated) > ageMargin {
-		c.Log.Warn("this batch was decided long after its reports, so its CAA checks may be over 8 hours old", "batch", c.batch, "reported", dated.UTC())
-	}
 }
 
 // Cut takes the first quorum of usable reports. Those are the oldest, so the

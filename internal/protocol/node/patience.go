@@ -4,12 +4,17 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
+	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 )
 
 // maxCatchUp is how much longer than the policy's patience a report may wait in all. With
 // the default one, a batch is still published within ten minutes.
 const maxCatchUp = 6 * time.Minute
+
+// noteEvery is the most of the budget that a restart gives back.
+const noteEvery = time.Second
 
 // patience decides how long a report waits after its close.
 //
@@ -27,7 +32,8 @@ type patience struct {
 	aging   *aging
 
 	spent    time.Duration
-	waitedAt time.Time // the last step, if the close was waiting then
+	waitedAt time.Time    // the last step, if the close was waiting then
+	noted    message.Wait // as the disk has it
 
 	arrears arrears
 }
@@ -51,6 +57,20 @@ func (p *patience) spend(waiting bool) {
 		p.spent = 0
 	} else if waiting && p.peers.atWork {
 		p.waitedAt = p.now
+		p.note()
+	}
+}
+
+// note keeps the budget through a restart. A note holds for its own batch only: an operator
+// that was away for longer cannot tell whether one has been on time since.
+func (p *patience) note() {
+	batch, noted := p.signer.next(), time.Duration(0)
+	if p.noted.Batch == batch {
+		noted = p.noted.Spent
+	}
+	if p.spent = max(p.spent, noted); p.spent-noted >= noteEvery && noted < p.Policy.Patience+maxCatchUp {
+		p.noted, p.needsSync = message.Wait{Batch: batch, Spent: p.spent}, true
+		p.store(batch, mtc.Hash{}, message.Join(message.Waited, p.noted.Marshal()))
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
+	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -58,6 +59,19 @@ func TestWhatSpendsTheBudget(t *testing.T) {
 		s.decideAsItStands()
 		if p.spend(false); p.spent != 0 {
 			t.Errorf("%s: a batch that is on time begins with %v spent", name, p.spent)
+		}
+	}
+}
+
+func TestANoteOfTheBudgetHoldsForItsOwnBatch(t *testing.T) {
+	for batch, want := range []time.Duration{0, time.Minute} {
+		s := newStage(t, policy.Policy{})
+		p := s.closer.patience
+		p.noted, s.peers.atWork = message.Wait{Batch: uint64(batch), Spent: time.Minute}, true
+		s.decideAsItStands()
+		s.Tick(s.Policy.Close(1))
+		if p.spend(true); p.spent != want {
+			t.Errorf("with a note for batch %d, batch 1 begins with %v spent", batch, p.spent)
 		}
 	}
 }

@@ -13,6 +13,7 @@ type Saved struct {
 	Decision  *message.Decision
 	History   tally.History  // [tally.HistoryLength] lists, ending with the decision's
 	Published *window.Signed // the last that was written, if any
+	Waited    message.Wait   // likewise
 }
 
 // Restore starts a node from what it has written. The caller's replay gives it
@@ -21,7 +22,7 @@ type Saved struct {
 // They go to the code that takes messages from peers.
 func Restore(c Config, clock time.Time, saved Saved, replay func(floor uint64, add func(*message.Message)) error) (*Node, error) {
 	n := newNode(c, clock)
-	n.restoring = true
+	n.restoring, n.closer.patience.noted = true, saved.Waited
 	if saved.Decision != nil {
 		n.decide(saved.Decision, saved.History)
 	}

@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/agree"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
@@ -132,8 +133,20 @@ func (s *signer) sign() {
 		// Honest clocks among those have passed the close, so this one is slow. An entry may need its signature.
 		at = s.Policy.Close(h.Number)
 	}
+	s.warnIfLate()
 	h.signing = true
 	s.start(&Sign{Policy: s.newest, Window: h.Window, At: at})
+}
+
+// warnIfLate is for a head that an outage has kept from its signatures. No other can take its place.
+func (s *signer) warnIfLate() {
+	list := s.history.Last()
+	if list == nil || list.Format != window.Format2 || len(s.head.Signatures) >= s.Policy.Quorum {
+		return
+	}
+	if reported := time.Unix(list.Time, 0).Add(-tally.Lead); s.clock.Sub(reported) > ageMargin {
+		s.Log.Warn("signing a batch long after its reports, so its CAA checks may be over 8 hours old", "batch", list.Batch, "reported", reported.UTC())
+	}
 }
 
 // signed takes this operator's signature, and reports whether it is on the head.

@@ -15,6 +15,11 @@ import (
 // It is the limit of the Baseline Requirements, and holds from format 2 on.
 const MaxAge = 8 * time.Hour
 
+// Lead is how far ahead of its clock an operator dates a report, so that a yes stops counting
+// that much sooner. [Header.DateOf] can make a yes two minutes younger than its check, and the
+// batch has yet to be agreed on and signed.
+const Lead = 5 * time.Minute
+
 // Dates has a Unix time for each operator, by its number; zero for none.
 type Dates [policy.MaxOperator + 1]int64
 
