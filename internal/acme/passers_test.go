@@ -230,6 +230,36 @@ func TestOrderThatWouldExpireAtALateOperatorsPaceDoesWithoutIt(t *testing.T) {
 	})
 }
 
+// The sixth is only a little late, and the order has just the time that its client and its site need.
+func TestWaitingForASixthLeavesTimeForTheNamesToCome(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		const site, sixth, client = 4500 * time.Millisecond, 9900 * time.Millisecond, 6 * time.Second
+		a := w.owner()
+		w.stop(7)
+		w.site = func(operator int, _ validate.Challenge) (request.Verdict, time.Duration) {
+			if operator == 6 {
+				return request.Verdict{}, sixth
+			}
+			return request.Verdict{}, site
+		}
+		var names []string
+		for i := range request.MaxNames {
+			if names = append(names, fmt.Sprint(i, ".a.test")); i < 10 {
+				w.ready(a, names[i])
+			}
+		}
+		o, terms := must(a.NewOrder(w.ctx, names...)), order.Terms{Batch: w.operator(1).server.published()}
+		w.skew.Store(int64(time.Until(terms.Expiry(w.policy)) - request.MaxNames*(site+client) - 30*time.Second))
+		for _, url := range o.Authorizations {
+			time.Sleep(client)
+			w.ok(a.Validate(w.ctx, &acmeclient.Order{Authorizations: []string{url}}, request.DNS01))
+		}
+		if over := time.Since(terms.Expiry(w.policy)) + time.Duration(w.skew.Load()); over > 0 {
+			t.Errorf("the order was ready %v after it expired", over)
+		}
+	})
+}
+
 func TestNoReceiptBeforeFiveYeses(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		a := w.owner()

@@ -262,18 +262,19 @@ func (m *Machine) concludeIfEnough(in *inquiry) {
 
 // lastChance is lastCall, unless the client takes its names one by one. Each then has only its share of
 // the time, since an order that must do without a late operator in the end gains nothing by waiting first.
+// Nor may it take what the names to come will need, if they are as slow as this one.
 func (in *inquiry) lastChance() time.Duration {
-	share := in.lastCall - in.began
+	unstarted := 0
 	if in.open == 1 {
-		unstarted := 0
 		for i := range in.order.Authzs {
 			if in.order.Authzs[i].State == Pending {
 				unstarted++
 			}
 		}
-		share /= time.Duration(1 + unstarted)
 	}
-	return max(min(in.began+max(share, leastShare), in.lastCall), in.overdue)
+	share := (in.lastCall - in.began) / time.Duration(1+unstarted)
+	needed := time.Duration(unstarted) * max(in.overdue-in.began, 0)
+	return max(min(in.began+max(share, leastShare), in.lastCall-needed), in.overdue)
 }
 
 // countedOn returns the operators that have passed every valid name of an order, and
