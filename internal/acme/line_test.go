@@ -13,6 +13,7 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/validate"
@@ -149,6 +150,18 @@ func TestNoTurnComesWithoutRoom(t *testing.T) {
 		if err := <-ended; err == nil || !strings.Contains(err.Error(), "expired") {
 			t.Errorf("in the end: %v", err)
 		}
+	})
+}
+
+// The door takes the order because it expects a short wait. Then the operators have no room.
+func TestKnownBugAnOrderWaitsLongerThanItsClient(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		o := must(a.NewOrder(w.ctx, "a.test"))
+		w.desk.set(func() { w.desk.shut = true })
+		ctx, cancel := context.WithTimeout(w.ctx, longestWait+2*time.Second)
+		defer cancel()
+		knownbug.Shows(t, a.Validate(ctx, o, request.DNS01))
 	})
 }
 

@@ -115,13 +115,21 @@ func TestOrderWaitsForAMissingSignerUntilItExpires(t *testing.T) {
 				t.Fatalf("before it expires, the order is %s", shown.Status)
 			}
 		}
-		for _, door := range []int{1, 2} {
-			there := &acmeclient.Order{URL: urlAt(door, never.URL)}
-			w.ok(w.at(door, a).Poll(w.ctx, there))
-			w.refused(there.Err(), 500, typeServerInternal, "has expired", "does not verify until 7")
+		alsoAfterARestart := func(expect func(*acmeclient.Account, *acmeclient.Order)) {
+			for _, door := range []int{1, 2} {
+				expect(w.at(door, a), &acmeclient.Order{URL: urlAt(door, never.URL)})
+				w.restartFrom(door, w.dirs[door])
+				expect(w.at(door, a), &acmeclient.Order{URL: urlAt(door, never.URL)})
+			}
 		}
+		alsoAfterARestart(func(a *acmeclient.Account, o *acmeclient.Order) {
+			w.ok(a.Poll(w.ctx, o))
+			w.refused(o.Err(), 500, typeServerInternal, "has expired", "does not verify until 7")
+		})
 		w.statuses[never.Request] = signed[never.Request]
-		w.refused(a.Poll(w.ctx, never), 404, typeMalformed, "too old")
+		alsoAfterARestart(func(a *acmeclient.Account, o *acmeclient.Order) {
+			w.refused(a.Poll(w.ctx, o), 404, typeMalformed, "too old")
+		})
 	})
 }
 

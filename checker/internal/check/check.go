@@ -46,6 +46,7 @@ type checker struct {
 	signers     map[head]format.Set
 	verified    map[format.Hash]int // the signer of each good signature, by the hash of it and its window
 	disabled    map[int]spans       // by operator
+	faulty      map[int]spans       // the same for any fault, and with no time to settle
 	outages     spans
 	wrongClocks format.Set
 	troubled    map[int]time.Time // when each operator first suffered anything
@@ -126,7 +127,7 @@ func newChecker(files []*record.File, options Options) (*checker, error) {
 		receipts: format.ReceiptVerifier{Policy: p},
 		observed: map[string][]*record.Line{}, sites: map[uint64][]*site{}, bySubject: map[format.Hash]*site{},
 		windows: map[format.Hash]*window{}, batches: map[uint64]*batch{}, signers: map[head]format.Set{},
-		verified: map[format.Hash]int{}, disabled: map[int]spans{}, troubled: map[int]time.Time{},
+		verified: map[format.Hash]int{}, disabled: map[int]spans{}, faulty: map[int]spans{}, troubled: map[int]time.Time{},
 	}, nil
 }
 
@@ -158,7 +159,7 @@ func (c *checker) checkRun(files []*record.File) {
 			c.violate("record/incomplete", "%s has no end line, or not as many lines as that says", f.Path)
 		}
 	}
-	good, failed, refused, rejected := 0, 0, 0, 0
+	good, failed, refused := 0, 0, 0
 	for _, attempts := range c.sites {
 		if attempts[0].expect != "issued" {
 			continue
@@ -170,9 +171,6 @@ func (c *checker) checkRun(files []*record.File) {
 			continue
 		}
 		failed++
-		if slices.ContainsFunc(attempts, func(s *site) bool { return s.acknowledged && s.outcome.State == "rejected" }) {
-			rejected++
-		}
 		acknowledged := slices.ContainsFunc(attempts, func(s *site) bool { return s.acknowledged })
 		if !acknowledged && slices.ContainsFunc(attempts, func(s *site) bool { return s.refused }) {
 			refused++
@@ -181,7 +179,6 @@ func (c *checker) checkRun(files []*record.File) {
 	c.count("requests", len(c.sites))
 	c.count("good requests", good)
 	c.count("good requests without a certificate", failed)
-	c.count("good requests that were rejected after a receipt", rejected)
 	excused := min(float64(refused), c.Refused*float64(good))
 	if float64(failed)-excused > c.Failed*float64(good) {
 		c.violate("P4/good-failed", "%d of %d good requests have no certificate, and %d of those were refused", failed, good, refused)

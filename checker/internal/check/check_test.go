@@ -323,15 +323,21 @@ func TestAnotherAttemptExcusesOnlyARefusal(t *testing.T) {
 	}
 }
 
-func TestRejectionsAfterAReceiptAreCountedApart(t *testing.T) {
-	lost := func(acknowledged bool, state string) []*site {
-		return []*site{{expect: "issued", answers: answers{acknowledged: acknowledged, outcome: outcome{State: state}}}}
+func TestNoBoundExcusesABrokenReceipt(t *testing.T) {
+	good := func(d *doctor) {
+		d.options.Failed, d.options.Refused = 1, 1
+		d.first("request", "site", d.rejected)["expect"] = "issued"
 	}
-	c := &checker{Report: newReport(""), sites: map[uint64][]*site{1: lost(true, "rejected"), 2: lost(true, "included"), 3: lost(false, "rejected")}}
-	c.checkRun(nil)
-	if got := c.Counts["good requests that were rejected after a receipt"]; got != 1 {
-		t.Errorf("%d are counted", got)
+	stopped := func(d *doctor) {
+		d.first("run")["stops"], d.first("run")["batches"] = true, 1
+		d.drop("status", "site", d.rejected)
 	}
+	tryEach(t, []doctoring{
+		{"P4/good-rejected", "rejected after its receipt", good},
+		{"", "rejected with no receipt", func(d *doctor) { good(d); d.drop("ack", "site", d.rejected) }},
+		{"P4/unsettled", "a good one is left when the run stops", func(d *doctor) { good(d); stopped(d) }},
+		{"", "a bad one is left", stopped},
+	})
 }
 
 func TestOneOrderOneKey(t *testing.T) {

@@ -52,6 +52,7 @@ func (c *checker) readFaults() {
 		if _, ok := c.troubled[l.Operator]; !ok && !harmless(l.Action) {
 			c.troubled[l.Operator] = l.Time
 		}
+		c.noteFault(l)
 		switch action, over := strings.CutPrefix(l.Action, "end-"); {
 		case strings.TrimPrefix(action, "worker-") == "crash" && !c.liars.Has(l.Operator):
 			c.violate("P3/crashed", "a process of operator %d ended by itself", l.Operator)
@@ -99,14 +100,30 @@ func (c *checker) lostDisk(source string, from, to time.Time) bool {
 	})
 }
 
-// coreIsTroubled reports whether a source is a worker whose operator had suffered a fault by then.
-func (c *checker) coreIsTroubled(source string, at time.Time) bool {
-	for operator, since := range c.troubled {
-		if strings.HasPrefix(source, operatorSource(operator)+"/") && at.After(since.Add(-settling)) {
-			return true
+// faultless returns the honest operators that had no fault in effect at any moment from one time until another.
+func (c *checker) faultless(from, to time.Time) format.Set {
+	set := c.policy.MembersAt(c.policy.OpenBatch(to)) &^ c.liars
+	for operator, times := range c.faulty {
+		if slices.ContainsFunc(times, func(s span) bool { return s.from.Before(to) && s.to.After(from) }) {
+			set &^= format.SetOf(operator)
 		}
 	}
-	return false
+	return set
+}
+
+// noteFault keeps the times at which an operator had any fault. One that is never undone lasts for good.
+func (c *checker) noteFault(l *record.Line) {
+	action, over := strings.CutPrefix(l.Action, "end-")
+	if over || harmless(action) || action == "lost-unsynced" {
+		return
+	}
+	s := span{l.Time.Add(-settling), l.Time.AddDate(1, 0, 0)}
+	for _, end := range c.observed["fault"] {
+		if end.Action == "end-"+action && end.Operator == l.Operator && end.Time.After(l.Time) {
+			s.to = earlier(s.to, end.Time)
+		}
+	}
+	c.faulty[l.Operator] = append(c.faulty[l.Operator], s)
 }
 
 // dueFrom returns when the deadline starts for something that was due at one

@@ -51,10 +51,16 @@ func (c *checker) checkSpare(s *site) {
 // entry may yet be signed, it is not invalid.
 func (c *checker) checkEnd(s *site) {
 	first := s.id.FirstBatch()
-	lifetime := c.policy.Lifetime(first)
-	expires := c.policy.Close(first + max(2*lifetime+1, uint64(leastOrderLife/c.policy.Period)))
-	if s.invalid && len(s.entries()) > 0 && (s.ended.Before(expires.Add(-skew)) || c.usableAt(s, s.ended).Before(s.ended.Add(-orderGrace))) {
-		c.violate("P4/outcomes-differ", "%v is in the log, but its order was invalid before it expired, or with its signatures there", s)
+	lifetime, expires := c.policy.Lifetime(first), c.earliestExpiry(first)
+	if s.invalid && len(s.entries()) > 0 {
+		if s.ended.Before(expires.Add(-skew)) {
+			c.violate("P4/outcomes-differ", "%v is in the log, but its order was invalid %v before it expired", s, expires.Sub(s.ended))
+		}
+		// The record has only the signatures that were served, but an operator with no fault owes its own.
+		due := s.ended.Add(-orderGrace)
+		if c.usableAt(s, s.ended, c.faultless(due.Add(-orderGrace), s.ended)).Before(due) {
+			c.violate("P4/outcomes-differ", "%v is in the log, but its order was invalid when its validators had signed, or had no excuse", s)
+		}
 	}
 	second := c.batches[s.heldIn+1]
 	if second == nil || s.obtained {
@@ -63,16 +69,32 @@ func (c *checker) checkEnd(s *site) {
 	due := c.dueFrom(second.seen, s.ended)
 	if len(s.entries()) > 0 {
 		expires = later(expires, due.Add(time.Duration(lifetime+1)*c.policy.Period)) // after an outage
-		due = later(due, c.usableAt(s, expires))
+		due = later(due, c.usableAt(s, expires, 0))
 	}
 	// Its owner may be told to stay away for part of a period.
-	if s.ended.IsZero() && !c.run.Stops || s.ended.Sub(c.dueFrom(due, s.ended)) > orderGrace+c.policy.Period {
+	if s.ended.IsZero() || s.ended.Sub(c.dueFrom(due, s.ended)) > orderGrace+c.policy.Period {
 		c.violate("P4/order-hangs", "%v was neither valid nor invalid %v after its outcome or its expiry", s, orderGrace)
 	}
 }
 
+// earliestExpiry returns when the finalized orders of a batch expire at the earliest. Their second
+// lifetime counts from when the first was signed for, which an outage puts off.
+func (c *checker) earliestExpiry(first uint64) time.Time {
+	lifetime := c.policy.Lifetime(first)
+	open := first + lifetime + 1
+	for n := first; n <= first+lifetime && c.batches[n] != nil; n++ {
+		signed := c.batches[n].seen
+		for _, at := range c.batches[n].signedAt {
+			signed = earlier(signed, at)
+		}
+		open = max(open, c.policy.OpenBatch(signed))
+	}
+	return c.policy.Close(max(open+lifetime, first+uint64(leastOrderLife/c.policy.Period)))
+}
+
 // usableAt returns when a quorum of the validators of one of a site's entries had signed its batch, or else a time.
-func (c *checker) usableAt(s *site, otherwise time.Time) time.Time {
+// Those that owe a signature count as having given it when the batch was published.
+func (c *checker) usableAt(s *site, otherwise time.Time, owing format.Set) time.Time {
 	for _, p := range s.entries() {
 		var times []time.Time
 		for operator := range 64 {
@@ -80,6 +102,9 @@ func (c *checker) usableAt(s *site, otherwise time.Time) time.Time {
 				continue
 			}
 			at := otherwise
+			if b := c.batches[p.batch]; b != nil && owing.Has(operator) {
+				at = earlier(at, b.seen)
+			}
 			for n := p.batch; c.batches[n] != nil; n++ {
 				if signed, ok := c.batches[n].signedAt[operator]; ok && signed.Before(at) {
 					at = signed
@@ -95,3 +120,5 @@ func (c *checker) usableAt(s *site, otherwise time.Time) time.Time {
 }
 
 func later(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare) }
+
+func earlier(a, b time.Time) time.Time { return slices.MinFunc([]time.Time{a, b}, time.Time.Compare) }

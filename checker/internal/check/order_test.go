@@ -41,12 +41,20 @@ func TestOrders(t *testing.T) {
 	unsigned := func(with string, after time.Duration) func(*doctor) {
 		return func(d *doctor) {
 			ends(with, after)(d)
+			d.disable("partition", d.policy.Close(0).Add(2*life), 5, 6, 7)
 			d.drop("signature")
 			for _, l := range d.all("window") {
 				for operator := 1; operator <= 7; operator++ {
 					d.sign(must(d.policy.ParseWindow(l.bytes("raw"))), operator, d.policy.Close(0).Add(2*life))
 				}
 			}
+		}
+	}
+	// afterOutage has the windows signed and served only when the order would otherwise have expired.
+	afterOutage := func(after time.Duration) func(*doctor) {
+		return func(d *doctor) {
+			unsigned("the order is invalid", life+after)(d)
+			change(d.all("window"), "time", d.policy.Close(1).Add(life))
 		}
 	}
 	tryEach(t, []doctoring{
@@ -69,6 +77,16 @@ func TestOrders(t *testing.T) {
 		{"", "waiting for a signature", unsigned("context deadline exceeded", 40*time.Second)},
 		{"P4/outcomes-differ", "invalid too soon", unsigned("the order is invalid", 40*time.Second)},
 		{"", "invalid in time", unsigned("the order is invalid", life)},
+		{"P4/outcomes-differ", "invalid for want of signatures that nobody served, from operators with no fault", func(d *doctor) {
+			unsigned("the order is invalid", life)(d)
+			d.drop("fault")
+		}},
+		{"P4/outcomes-differ", "the same, from operators whose faults ended long before", func(d *doctor) {
+			unsigned("the order is invalid", life)(d)
+			change(d.all("fault", "action", "end-partition"), "time", d.policy.Close(1))
+		}},
+		{"P4/outcomes-differ", "invalid just after an outage", afterOutage(0)},
+		{"", "invalid a lifetime after an outage", afterOutage(time.Duration(p.Lifetime(0)+1) * p.Period)},
 		{"P4/order-hangs", "invalid too late", unsigned("the order is invalid", life+40*time.Second)},
 		{"P4/order-hangs", "no end", func(d *doctor) { d.drop("obtained", "site", d.ordered) }},
 	})
@@ -89,7 +107,7 @@ func TestWorkers(t *testing.T) {
 	}
 	tryEach(t, []doctoring{
 		{"P3/partial", "a window without its batch", missing},
-		{"", "whose core has just died", func(d *doctor) {
+		{"P3/partial", "whose core has just died", func(d *doctor) {
 			missing(d)
 			d.add("fault", line{"operator": 1, "action": "kill", "time": d.policy.Close(5)})
 		}},

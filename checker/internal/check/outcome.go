@@ -138,8 +138,9 @@ func (c *checker) checkOutcome(s *site) {
 	if settled {
 		c.count("requests "+s.outcome.State, 1)
 	}
-	// A run that stops at its last close gives that batch's requests no second chance.
-	if s.acknowledged && !settled && (!c.run.Stops || s.heldIn+1 < c.run.FirstBatch+c.run.Batches) {
+	// A bad request may need the second chance that a run which stops at its last close leaves out.
+	good := s.expect == "issued"
+	if s.acknowledged && !settled && (good || !c.run.Stops || s.heldIn+1 < c.run.FirstBatch+c.run.Batches) {
 		c.violate("P4/unsettled", "%v was acknowledged, and has no outcome", s)
 	}
 	if settled && (c.batches[s.outcome.Batch] == nil || s.pendingAfter > s.outcome.Batch) {
@@ -147,6 +148,9 @@ func (c *checker) checkOutcome(s *site) {
 	}
 	if !s.acknowledged {
 		return
+	}
+	if good && s.outcome.State == "rejected" {
+		c.violate("P4/good-rejected", "%v was acknowledged for batch %d, and rejected", s, s.heldIn)
 	}
 	if s.outcome.Batch > s.heldIn+1 || s.pendingAfter > s.heldIn+1 {
 		c.violate("P4/unsettled", "%v was acknowledged for batch %d, and has no outcome by the next", s, s.heldIn)

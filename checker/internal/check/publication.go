@@ -62,7 +62,7 @@ func (c *checker) checkServed(l *record.Line) bool {
 	} else if wrong {
 		c.count("wrong answers from liars", 1)
 	}
-	if strings.Contains(l.Error, "is missing:") && c.honest(l.Source) && !c.lostDisk(l.Source, l.Started, l.Time) && !c.coreIsTroubled(l.Source, l.Time) {
+	if strings.Contains(l.Error, "is missing:") && c.honest(l.Source) && !c.lostDisk(l.Source, l.Started, l.Time) {
 		c.violate("P3/partial", "%s served window %d, and then said that %s", l.Source, l.Batch, l.Error)
 	}
 	return whole && c.honest(l.Source)

@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"bytes"
 	"crypto/tls"
 	"fmt"
 	"io"
@@ -23,6 +24,12 @@ func live() int64 {
 	runtime.GC() // for the pools
 	runtime.ReadMemStats(&m)
 	return int64(m.HeapAlloc + m.StackInuse)
+}
+
+// othersWait reports whether every goroutine but the caller is blocked.
+func othersWait() bool {
+	stacks := make([]byte, 8<<20)
+	return !bytes.Contains(stacks[:runtime.Stack(stacks, true)], []byte(" [runnable"))
 }
 
 // tinyFields returns the header lines that take most memory for their size.
@@ -69,17 +76,14 @@ func TestConnectionsHoldNoMoreThanTheyAreCharged(t *testing.T) {
 					}
 					_, err := io.WriteString(c, text)
 					must(t, err)
-				}
-				// Measure while nothing is being read, and again if an answer is built but not yet written.
-				var held, charged int64
-				for settled := 0; settled < 2 || held > charged && settled < 10; settled++ {
-					charged = f.used()
-					time.Sleep(25 * time.Millisecond)
-					if held = live() - before; f.used() != charged {
-						settled = -1
+					if strings.Contains(text, "/large") {
+						_, _ = c.Read(make([]byte, 1)) // An answer is charged once it is being written, unless it is refused.
 					}
 				}
-				if held > charged {
+				for last := int64(-1); f.used() != last || !othersWait(); time.Sleep(50 * time.Millisecond) {
+					last = f.used()
+				}
+				if held, charged := live()-before, f.used(); held > charged {
 					t.Errorf("a connection holds %d KiB, and is charged %d", held/conns>>10, charged/conns>>10)
 				}
 			})

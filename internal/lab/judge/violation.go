@@ -25,6 +25,7 @@ const (
 	NotAmended      Rule = "P3/not-amended"
 	Partial         Rule = "P3/partial"
 	Unsettled       Rule = "P4/unsettled"
+	GoodRejected    Rule = "P4/good-rejected"
 	Forgotten       Rule = "P4/forgotten"
 	NoReason        Rule = "P4/no-reason"
 	FalseReason     Rule = "P4/false-reason"

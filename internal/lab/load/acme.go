@@ -61,10 +61,14 @@ func (l *Load) order(ctx context.Context, e *errand, free func()) {
 	case errors.Is(err, acmeclient.ErrInvalid):
 		o.lose()
 		o.reject(err)
+		if l.roster.has(o.door) {
+			l.brokeReceipt(&e.Site, t.batch, err.Error())
+		}
 	case ctx.Err() != nil && l.cutShort(t.batch):
-		l.left(&e.Site, "processing at the end")
+		l.unsettled(&e.Site, t.batch, "processing at the end")
 	case !o.patient && ctx.Err() == nil && time.Now().Before(overdue):
 		l.failed(&e.Site, cause(o.step, err), "its client exited: "+err.Error(), func(c *judge.Outcomes) { c.Abandoned++ })
+		l.violations.Addf(judge.Unsettled, "%s was finalized, and then its client exited: %v", e.Base(), err)
 	default:
 		l.left(&e.Site, "processing at the end")
 		l.violations.Addf(judge.Unsettled, "%s was finalized, and then: %v", e.Base(), err)

@@ -144,13 +144,14 @@ func (l *Load) hear(ctx context.Context, a answer) step {
 	case a.err != nil:
 		return askSoon
 	case a.status.State == api.Pending && l.cutShort(a.batch):
-		l.left(&site, "pending")
+		l.unsettled(&site, a.batch, "pending")
 		return done
 	case a.status.State == api.Pending:
 		return askAtNextWindow
 	case a.status.State == api.Rejected:
 		l.count(&site, func(*judge.Outcomes) { l.lastBatch = max(l.lastBatch, *a.status.Batch) })
 		l.rejected(&site, "rejected", reasons(a.status))
+		l.brokeReceipt(&site, a.batch, reasons(a.status))
 		return done
 	case a.status.Certificate != nil:
 		return l.accept(ctx, &site, a)
@@ -160,6 +161,22 @@ func (l *Load) hear(ctx context.Context, a answer) step {
 	}
 	a.included = true
 	return askSoon
+}
+
+// brokeReceipt is for a request that was rejected after its receipt. No bound excuses that for a good one.
+func (l *Load) brokeReceipt(site *population.Site, batch uint64, reason string) {
+	if good(site) {
+		l.violations.Addf(judge.GoodRejected, "%s has a receipt for batch %d, and was rejected: %.1000s", site.Base(), batch, reason)
+	}
+}
+
+// unsettled counts an acknowledged request that had no outcome when the run ended.
+// Only a bad one may still need the second chance that a run with stop_after leaves out.
+func (l *Load) unsettled(site *population.Site, batch uint64, cause string) {
+	l.left(site, cause)
+	if good(site) || !l.cutShort(batch) {
+		l.violations.Addf(judge.Unsettled, "%s has a receipt for batch %d, and no outcome: %s", site.Base(), batch, cause)
+	}
 }
 
 // breach reports whether an honest operator has said what none may.

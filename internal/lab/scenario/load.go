@@ -70,7 +70,7 @@ type Load struct {
 	RetryFor tomlfile.Duration `toml:"retry_for"` // after which a request counts as refused
 	Drain    tomlfile.Duration `toml:"drain"`     // the longest wait for outcomes after the last batch
 	// StopAfter, unless it is zero, ends the run that long after its last close at
-	// the latest. That batch's requests get no second chance.
+	// the latest. That batch's requests get no second chance, so its good ones must not need one.
 	StopAfter tomlfile.Duration `toml:"stop_after"`
 }
 
