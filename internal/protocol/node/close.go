@@ -43,6 +43,8 @@ type closing struct {
 	cache      *tally.Cache
 	busy       bool // a task has the cache
 	rehearsals int
+
+	recountAt time.Time // of the orders that hold up the report
 }
 
 type report struct {
@@ -75,7 +77,7 @@ func (c *closer) mayAct() bool { return !c.peers.recovering() && c.carry.active(
 // report closes this operator's lane and names the tips that it has.
 func (c *closer) report() {
 	c.patience.spend(c.mayAct() && (!c.hasReported() || len(c.usable) < c.Policy.Quorum))
-	if !c.mayAct() || !c.signer.hasSigned() || c.hasReported() || c.patience.holdsBack() {
+	if !c.mayAct() || !c.signer.hasSigned() || c.hasReported() || c.patience.holdsBack() || c.awaitsLeavers() {
 		return
 	}
 	c.writer.flush()

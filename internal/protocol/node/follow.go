@@ -1,6 +1,8 @@
 package node
 
 import (
+	"slices"
+
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 )
@@ -42,6 +44,7 @@ func (f *follower) addParcel(u *message.Unpacked, raw []byte, fromSender bool) *
 	if !f.restoring && u.Batch >= f.signer.next() {
 		p.requests = u.Requests
 	}
+	p.hasOrder = slices.ContainsFunc(u.Requests, isOrder)
 	f.lanes.parcels[p.Name] = p
 	if fromSender {
 		f.intake.taken.charge(p.Parcel, p.Batch)

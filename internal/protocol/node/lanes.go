@@ -30,6 +30,8 @@ type parcel struct {
 	owedAt  time.Time // when it was seen to have f+1 of those; zero if a recovery showed that
 	payer   payer
 
+	hasOrder bool // some request of it is a finalized ACME order
+
 	// requests is kept from arrival until they are with the validator, or it is shelved.
 	// Once they are proven, it has nil for each whose proof is bad.
 	requests []*request.Request

@@ -25,7 +25,7 @@
 //	amend.go     the policy as it changes, and the amendment that this operator offers
 //	write.go     writing this operator's lane
 //	aging.go     yeses whose CAA checks have grown too old
-//	patience.go  how long a report waits
+//	patience.go  how long a report waits; leaving.go, in the last batch of an operator that leaves
 //	close.go     reports, a cut, and agreement on it; cuts.go tallies it
 //	catchup.go   skipping to a window that was published without this operator
 //	repair.go    working out what is missing

@@ -1,52 +1,16 @@
 package order_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/knownbug"
-	"github.com/lantern-trust/lantern/internal/lab/policytest"
-	"github.com/lantern-trust/lantern/internal/protocol/lane/lanetest"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
-	"github.com/lantern-trust/lantern/internal/protocol/tally"
-	"github.com/lantern-trust/lantern/internal/protocol/tally/tallytest"
-	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
-
-// Operators 3 to 7 have passed an order, which its door takes at the end of batch 0. Window 0 has an
-// amendment. The request lands in batch 1, and the yes of 7 is too late for that.
-func TestKnownBugAnAmendmentTakesAFinalizedOrdersFifthPasser(t *testing.T) {
-	const passers policy.Set = 0b11111000
-	issued := func(change policytest.Change) bool {
-		p, _ := policytest.New(policy.Policy{}, 7)
-		o := &order.Order{Authzs: []order.Authz{{State: order.Valid}}, Missed: p.Members() &^ passers}
-		door := order.New(order.Config{Policy: p, Self: 3, Storage: ordertest.Orders{o.ID: o}, Log: new(ordertest.Log)})
-		s, r := tallytest.New(p), lanetest.Request(0, 0)
-		if err := door.Reserve(o.ID, r); err != nil {
-			t.Fatal(err)
-		}
-		s.Close()
-		s.Policy, _ = p.Amend(policytest.Amendment(p, change), 0)
-		s.Say(r, passers&^policy.Set(0).With(7))
-		s.Close()
-		s.Say(r, passers)
-		outcome, _ := s.Close().Outcomes.Find(r.ID(p))
-		return outcome.State == tally.Included
-	}
-	if !issued(policytest.Evict(1)) {
-		t.Fatal("it is not issued though all its passers stay")
-	}
-	var failure error
-	if !issued(policytest.Evict(7)) {
-		failure = errors.New("an order that its door has taken is rejected")
-	}
-	knownbug.Shows(t, failure)
-}
 
 func TestKnownBugALiarStripsAnOrdersPasses(t *testing.T) {
 	c, subject := newCast(), ordertest.NewKey("subject")
