@@ -19,7 +19,7 @@ Three places still span two batches, and each needed a rule.
 |---|---|
 | A request's last chance | Verdicts of operators that have left, or have new keys, are void, carried ones too. The rest validate again. |
 | Calling a request unknown | A quorum of both policies must confirm, since a receipt may be for the next batch. |
-| An ACME order or account | Only passers in force for both chances count. An account needs a quorum of both policies. |
+| An ACME order or account | Passers in force for both chances are preferred, and [those who leave make up for them](bug-no-acme-in-a-handover.md). An account needs a quorum of both policies. |
 
 The design voids only those who leave. New keys void the old keys' verdicts as well: a key is mostly replaced because it may be stolen,
 and the real operator's signature on batch n+2 would otherwise complete a thief's yes. It costs one operator one more check of what is open.
@@ -73,8 +73,6 @@ waited 10 s for a quorum that no longer answers it before it refused an account.
 
 - The next cut cannot show a departed operator's signature on window n+1, since it has no lane. An entry that needs that signature verifies,
   and the tally may still enter it a second time.
-- An ACME order that is finalized in the last instant of batch n may get its receipt in n+1. If window n removes one of exactly five passers,
-  and the order also misses its first chance, it is rejected.
 
 ## A stall that is not explained
 

@@ -76,12 +76,13 @@ func (s *Server) isApproved(status *api.Status, receipt *request.Receipt) bool {
 	if status.State != api.Pending {
 		return status.State != api.Rejected
 	}
-	yeses := 0
+	// Once the request's last batch has closed, or its operator's, a yes may have missed the reports.
+	open, yeses := s.Policy.OpenBatch(s.Now()), 0
+	serving := s.newest().At(max(open, receipt.Batch)).Members()
 	for _, v := range status.Verdicts {
-		if v.Yes {
+		if v.Yes && serving.Has(v.Operator) {
 			yeses++
 		}
 	}
-	// Once its last batch has closed, a yes may have missed the reports.
-	return yeses >= s.Policy.Quorum && s.Policy.OpenBatch(s.Now()) <= receipt.Batch+1
+	return yeses >= s.Policy.Quorum && open <= receipt.Batch+1
 }

@@ -17,9 +17,6 @@ func (p *Proposal) Explain(now time.Time) string {
 	}
 	spare := len(p.After.Operators) - p.After.Quorum
 	text += fmt.Sprintf("\nAfterwards the operators are %v. It takes %d, so %d can be lost.\n", p.After.Members(), p.After.Quorum, spare)
-	if stay := p.Before.Members() & p.After.Members(); stay != p.Before.Members() {
-		text += fmt.Sprintf("For one period before that, ACME counts only on operators %v, so it stops if more than %d of them are down.\n", stay, stay.Len()-p.After.Quorum)
-	}
 	if now.After(a.Expires()) {
 		return text + fmt.Sprintf("It EXPIRED at %s: draft it again.\n", a.Expires().Format(time.RFC3339))
 	}

@@ -32,25 +32,29 @@ func replaced() *policy.Policy {
 	return p
 }
 
-func TestPassersMustBeInForceForBothChances(t *testing.T) {
+func TestPassersMustBeInForceForTheFirstChance(t *testing.T) {
 	p, set := replaced(), policy.Set(0).With
 	for _, c := range []struct {
 		published uint64
+		open      uint64
 		missed    policy.Set
 		newcomer  bool // it has given a pass
 		want      error
 	}{
-		{9, set(1) | set(2), false, nil},
-		{10, set(1) | set(2), false, ErrPassersLeft},
-		{10, set(1) | set(7), false, nil},
-		{11, set(1) | set(2), false, ErrPassersLeft},
-		{11, set(1) | set(2), true, nil},
+		{9, 10, set(1) | set(2), false, nil},
+		{9, 11, set(1) | set(2), false, nil},
+		{10, 11, set(1) | set(2), false, nil},
+		{10, 12, set(1) | set(2), false, ErrPassersLeft},
+		{10, 12, set(1) | set(7), false, nil},
+		{11, 12, set(1) | set(2), false, ErrPassersLeft},
+		{11, 12, set(1) | set(2), true, nil},
 	} {
 		o := &Order{Authzs: []Authz{{State: Valid}}, Passes: make(Passes, passesSize(p)), Missed: c.missed}
 		if c.newcomer {
 			o.Passes = o.Passes.add(p, 8, Pass{1})
 		}
 		m := New(Config{Policy: p, Self: 3, Storage: only{o}, Log: logAt(c.published)})
+		m.Tick(p.Opening(c.open), reviewEvery)
 		if err := m.Reserve(o.ID, o.Request([]byte{1}, nil)); !errors.Is(err, c.want) {
 			t.Errorf("%+v: %v", c, err)
 		}

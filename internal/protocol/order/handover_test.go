@@ -3,7 +3,6 @@ package order
 import (
 	"testing"
 
-	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/policy"
 )
@@ -19,5 +18,7 @@ func TestAnOrderIsTakenInAHandoverWithOneOperatorDown(t *testing.T) {
 	if err := reserve(9); err != nil {
 		t.Fatalf("before the handover: %v", err)
 	}
-	knownbug.Shows(t, reserve(10))
+	if err := reserve(10); err != nil {
+		t.Errorf("in the handover: %v", err)
+	}
 }

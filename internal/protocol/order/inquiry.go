@@ -250,6 +250,10 @@ func (m *Machine) concludeIfEnough(in *inquiry) {
 	}
 	waited, patience := m.now-in.began, m.patience()
 	counted := m.lasting &^ in.lost // all names of an order must pass at the same operators
+	// In a handover, those who stay give an order both its chances. Those who leave give it one.
+	if missing := in.failed | m.pace.gone | m.pace.lagging; waited >= patience || (in.passed&counted|counted&^missing).Len() < m.Policy.Quorum {
+		counted = m.serving &^ in.lost
+	}
 	awaited := m.awaited(in.passed&counted) & counted & m.unanswered(in)
 	if m.pace.silent != 0 && m.now >= in.lastChance() { // With all up, the late ones may only be busy.
 		awaited &^= m.pace.late
@@ -278,8 +282,8 @@ func (in *inquiry) lastChance() time.Duration {
 }
 
 // countedOn returns the operators that have passed every valid name of an order, and
-// would be in force for both of its chances.
-func (m *Machine) countedOn(o *Order) policy.Set { return m.lasting &^ m.lostTo(o) }
+// would be in force for its first chance.
+func (m *Machine) countedOn(o *Order) policy.Set { return m.serving &^ m.lostTo(o) }
 
 // lostTo returns the operators that have not passed some valid name of an order. Once a name
 // has failed the order is over, and its other names are told on their own merits: some

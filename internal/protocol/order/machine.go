@@ -98,11 +98,12 @@ type Machine struct {
 	clock    time.Time     // may be wrong, and may jump
 	now      time.Duration // does neither
 	reviewed time.Duration
-	// members are the operators in force. Only those of lasting are so in the next batch
-	// too, when a request that is made now has its last chance.
-	members, lasting policy.Set
-	anchors          [8]anchor // by n, modulo the length; they save reading a window for each order
-	mac              hash.Hash // under Secret
+	// members are the operators in force, and lasting those of them that are so in the next batch
+	// too. serving is either: those who would judge a request that is made now, at its first chance.
+	members, lasting, serving policy.Set
+
+	anchors [8]anchor // by n, modulo the length; they save reading a window for each order
+	mac     hash.Hash // under Secret
 
 	out Ready
 	// changed has the orders in out.Orders, and writing those of the last Ready.
@@ -156,6 +157,9 @@ func (m *Machine) followPolicy() {
 	m.Policy = m.Log.Latest().Newest(m.Policy)
 	m.members = m.Policy.At(next).Members()
 	m.lasting = m.members & m.Policy.At(next+1).Members()
+	if m.serving = m.members; !m.clock.Before(m.Policy.Close(next)) {
+		m.serving = m.lasting
+	}
 }
 
 // Receive takes a message from a peer.

@@ -1,0 +1,65 @@
+package acme
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// handOver opens the last batch of operators 6 and 7, and returns when that closes.
+func (w *world) handOver() time.Time {
+	last := w.policy.OpenBatch(time.Now()) + 1
+	time.Sleep(time.Until(w.policy.Opening(last)))
+	w.amend(policytest.Evict(6), policytest.Evict(7), policytest.Admit(8), policytest.Admit(9))
+	time.Sleep(time.Second)
+	return w.policy.Close(last)
+}
+
+func TestOrderGetsItsReceiptInAHandoverWithoutOneThatStays(t *testing.T) {
+	for name, fault := range map[string]func(*world){
+		"it is down":   func(w *world) { w.stop(2) },
+		"it says no":   func(w *world) { w.sitesShow(operators(2), timedOut, 0) },
+		"it is silent": func(w *world) { w.sitesShow(operators(2), request.Verdict{}, 10*time.Minute) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, Config{}, func(w *world) {
+				a := w.owner()
+				fault(w)
+				w.handOver()
+				if o := w.finalized(a, "a.test", "b.test"); o.Receipt == nil {
+					t.Error("it has no receipt")
+				}
+			})
+		})
+	}
+}
+
+// With their passes it can still be finalized in the next batch.
+func TestOrderWaitsInAHandoverForThoseWhoStay(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		w.sitesShow(operators(2), request.Verdict{}, 10*time.Second)
+		w.slowest(5 * time.Second) // The door learns that it is late.
+		w.sitesShow(operators(2), request.Verdict{}, 10*time.Second)
+		closes := w.handOver()
+		o := w.ready(a, "a.test")
+		time.Sleep(time.Until(closes) + time.Second)
+		w.ok(a.Finalize(w.ctx, o, newKey()))
+	})
+}
+
+func TestNoReceiptOnTheYesOfOneWhoseLastBatchHasClosed(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		w.stop(2)
+		closes := w.handOver()
+		o := w.ready(a, "a.test")
+		time.Sleep(time.Until(closes) - 10*time.Second)
+		w.receiptTime.Store(int64(12 * time.Second))
+		if w.ok(a.Finalize(w.ctx, o, newKey())); o.Receipt != nil {
+			t.Error("it has a receipt")
+		}
+	})
+}
