@@ -10,6 +10,6 @@ networks to pass are probed with them: one answer clears the operator. Since own
 
 **Tests.** `TestOwnersWhoCloseTheirPortsAreNoOutage`, `TestOnlySteadyHostsShowAFirewall`, `TestSitesCannotMakeAnOperatorUnsound`.
 
-**Cost.** Up to twelve connections for a probe, in place of four. An operator behind a firewall that drops port 80 goes on taking requests. One whose own router loses its route to sites, but not to name servers, blames them until it has steady hosts.
+**Cost.** Up to twelve connections for a probe, in place of four. An operator behind a firewall that drops port 80 goes on taking requests. It also made an operator [blame sites for its own router](bug-own-router-blamed-on-sites.md).
 
 **Not taken.** Never counting a refusal: an operator's own firewall that rejects would then always be blamed on the sites.

@@ -1,19 +1,23 @@
-# A permissive resolver got a certificate issued against a forged CAA record
+# A permissive resolver got a certificate issued against a forged record
 
-**Found by** a review of the canary, and shown by an independent test of validation: with `val-permissive-mode: yes`, a changed CAA record in a signed zone got seven yeses.
+**Found by** a review of the canary, and shown by an independent test of validation: with `val-permissive-mode: yes`, a changed CAA record in a signed zone got seven yeses. Addresses and TXT records passed too.
 
 **Cause.** Such a resolver verifies the canary zone, and passes a forged answer as if its zone were unsigned.
 
-**Fix, in part.** The shipped file turns the mode off. Where a CAA climb's verified answers end, the operator asks for that name's DS record. If the parent proves
-that the name heads a signed zone, or a verified answer shows it to be inside one, the lookup fails as it would at a strict resolver. That fails one name and never the operator, so an odd zone cannot stop it.
+**Fix.** The shipped file has a trust anchor for `lantern-bogus.`, which does not exist, so the root's denial of it is bogus. Each trial of the resolver asks for that name, and an unverified
+answer of any type is believed only after a SERVFAIL. A public CA requires it. A lab does so if its resolver has the file's marker record.
 
-**Still open.** A forged address or TXT record, and, below the top of a zone, a CAA record whose forger also spoils the operator's further queries. There an unverified answer can be honest: an unsigned delegation, an alias, or a wildcard or denial under
-NSEC3 opt-out. A forger can mimic each, and spoil the queries that would tell them apart. Only validating DNSSEC in the operator itself would close that.
+A lab without the marker keeps the first fix, for CAA alone: where a climb's verified answers end, the parent's DS record shows whether they should have.
 
-**Tests.** `TestUnverifiedCAAOfASignedZone`; `TestKnownBugPermissiveResolverPassesAForgedAddress` is expected to fail.
+**Tests.** `TestAPermissiveResolverGetsNoVerdict`, `TestUnverifiedCAAOfASignedZone`, and with real unbound `TestAPermissiveUnboundIsNotBelieved`.
 
-**Cost.** One more query, after the others, for each name in an unsigned zone.
+**Cost.** A public operator gives no verdict until its resolver has the new file. A trial has one more query. With unbound 1.17.1 and a root 30 ms away, unverified answers wait 35 ms more every 6 s, and 250 ms
+once a minute, when unbound tries the anchor six times and logs that. With a root over 350 ms away, that would outlast the trial, and the lookups would be repeated. The check of CAA takes one more query for each name in an unsigned zone.
 
-**Not taken.** A name that is known to be bogus as a second canary: a CA would depend on a stranger's zone.
+**Limit.** Someone who can cut a permissive resolver off from the root also gets a SERVFAIL. That operator is `failing` at all other times.
 
-**Failed at first.** Asking for NS records to tell a delegation. An independent test of the fix showed that unbound then followed a stale set to an old server. It asks for SOA.
+| Not taken | Why |
+|---|---|
+| A public name that is known to be bogus | A CA would depend on a stranger's zone |
+| Calling every unverified answer under a signed zone bogus | Under NSEC3 opt-out, as in `com`, the honest proof is unverified too. The operator would have to check signatures itself, and its mistakes would refuse good sites at strict resolvers |
+| Asking for NS records to tell a delegation | An independent test showed that unbound then followed a stale set to an old server |

@@ -6,6 +6,6 @@
 
 **Fix.** `infra-host-ttl: 10`. Operators must install the new file.
 
-**Test.** `TestTheShippedResolverSoonForgetsAnOutage` reads the setting only, since staging the outage takes over two minutes.
+**Test.** `TestUnboundSoonForgetsAnOutage`, with real unbound. It lowers the 120 s to 2 s, so that the outage is short.
 
 **Cost.** unbound relearns each server's round trip every 10 s. **Failed:** `infra-keep-probing` with a lower `infra-cache-max-rtt`, on 1.17.1.

@@ -49,6 +49,8 @@ func (p *Prober) do(ctx context.Context, s *Step) *Result {
 // may have come unread, or the site have tired of waiting.
 func (p *Prober) isOurs(ctx context.Context, f *challenge.Failure, began time.Time, stalled bool) bool {
 	switch {
+	case f.Crowded:
+		return true
 	case f.Cause == challenge.Local:
 		if p.canary.shortOf(f.Detail); f.Problem == request.Connection {
 			p.canary.excuses(ctx, f, began) // so that it looks whether any host has a route
@@ -180,5 +182,10 @@ func (p *Prober) visit(ctx context.Context, s *Step, r *Result) *challenge.Failu
 		p.canary.reached(visit.Hops[len(visit.Hops)-1].Address)
 	}
 	r.Hops, r.Unreached = visit.Hops, failure != nil && failure.Cause == challenge.Silent && !visit.Connected
+	if visit.Connected && !p.connected.Load() {
+		p.connected.Store(true)
+	} else if r.Unreached && !p.connected.Load() {
+		failure.Detail += " It may be this operator's, which has reached no site yet"
+	}
 	return failure
 }

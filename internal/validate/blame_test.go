@@ -1,12 +1,16 @@
 package validate
 
 import (
+	"bytes"
 	"context"
+	"crypto/rand"
+	"crypto/rsa"
+	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"net"
+	"net/http"
 	"net/netip"
-	"os"
-	"regexp"
 	"strings"
 	"sync"
 	"syscall"
@@ -125,10 +129,48 @@ func TestAWorkerThatCanOpenNoConnectionSaysSo(t *testing.T) {
 	}
 }
 
-// unbound takes two minutes to bar a name server, which is too long to stage.
-func TestTheShippedResolverSoonForgetsAnOutage(t *testing.T) {
-	shipped, err := os.ReadFile("../../deploy/unbound.conf")
-	if err != nil || !regexp.MustCompile(`(?m)^ +infra-host-ttl: 10$`).Match(shipped) {
-		t.Errorf("infra-host-ttl is not 10: %v", err)
-	}
+func TestARefusalNamesWhatToChange(t *testing.T) {
+	t.Parallel()
+	run(t, "a byte order mark", func(w *world) { // RFC 8555 section 8.3 lets only white space at the end go
+		r := w.request(request.HTTP01, "a.test")
+		w.site("a.test", reply(http.StatusOK, "\ufeff"+w.response(r, "a.test")))
+		w.check(r, outcome{problem: request.IncorrectResponse, detail: "byte order mark"})
+	})
+	run(t, "an empty CAA answer with no SOA", func(w *world) {
+		w.tamperWith("a.test.", dns.TypeCAA, func(m *dns.Msg, _ bool) bool {
+			m.RecursionAvailable, m.Ns = true, nil
+			return true
+		})
+		w.check(w.honestSites("a.test"), outcome{problem: request.DNS, detail: "its name servers must send that", retried: true})
+	})
+	run(t, "a redirect to an RSA-PSS key", func(w *world) {
+		// The algorithms of the key in DER, with their parameters.
+		const plain, pss = "\x2a\x86\x48\x86\xf7\x0d\x01\x01\x01\x05\x00", "\x2a\x86\x48\x86\xf7\x0d\x01\x01\x0a\x30\x00"
+		key, err := rsa.GenerateKey(rand.Reader, 2048)
+		w.must(err)
+		template := new(x509.Certificate)
+		der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+		w.must(err)
+		chain := [][]byte{bytes.Replace(der, []byte(plain), []byte(pss), 1)}
+		w.change(func() {
+			w.tls["b.test"] = &tls.Config{Certificates: []tls.Certificate{{Certificate: chain, PrivateKey: key}}}
+		})
+		w.zone("b.test. A " + siteAddress)
+		w.site("a.test", http.RedirectHandler("https://b.test/", http.StatusFound).ServeHTTP)
+		w.check(w.request(request.HTTP01, "a.test"), outcome{problem: request.TLS, detail: "RSA-PSS"})
+	})
+	run(t, "a firewall that may be the operator's", func(w *world) {
+		const doubt = "It may be this operator's"
+		w.route("192.0.2.9", dropPackets)
+		v, _ := w.start()
+		visit := func(address string, timeout time.Duration) string {
+			step := &Step{Kind: Visit, Name: "a.test", Method: request.HTTP01, Timeout: timeout, Addresses: []netip.Addr{netip.MustParseAddr(address)}}
+			return v.prober.do(w.Context(), step).Failure.Detail
+		}
+		before := visit("192.0.2.9", time.Millisecond)
+		visit(siteAddress, patience)
+		if after := visit("192.0.2.9", time.Millisecond); !strings.Contains(before, doubt) || strings.Contains(after, doubt) {
+			w.Errorf("before it has reached a site it says %q, and then %q", before, after)
+		}
+	})
 }

@@ -1,6 +1,7 @@
 package validate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -61,6 +62,8 @@ type watch struct {
 	failing bool
 	cleared time.Time // when the last outage was seen to be over
 	doubts  []doubt
+	// unrouted is the address in the latest doubt that had no route, until a probe succeeds.
+	unrouted netip.Addr
 }
 
 func newCanary(s Settings, sites *challenge.Client, log *slog.Logger) *canary {
@@ -122,7 +125,7 @@ func (c *canary) run(ctx context.Context) {
 			if d.failure.Problem == request.DNS {
 				lookups.doubts = append(lookups.doubts, d)
 			} else {
-				network.doubts = append(network.doubts, d)
+				network.doubts, network.unrouted = append(network.doubts, d), cmp.Or(d.failure.Unrouted, network.unrouted)
 			}
 		}
 		// The resolver needs the network, so its probe speaks for both.
@@ -135,7 +138,7 @@ func (c *canary) run(ctx context.Context) {
 		}
 		c.conclude(ctx, &lookups, err)
 		if err == nil && (network.failing || len(network.doubts) > 0) {
-			err = c.hosts.probe(ctx, c.sites.Guard, since, c.timeout)
+			err = c.hosts.probe(ctx, c.sites.Guard, since, c.timeout, network.unrouted)
 			c.unsure.Store(!errors.Is(err, guard.ErrBlocked))
 		}
 		c.conclude(ctx, &network, err)
@@ -146,11 +149,14 @@ func (c *canary) run(ctx context.Context) {
 
 // checkDNSSEC reports why the resolver does not vouch for the canary zone.
 func (c *canary) checkDNSSEC(ctx context.Context) error {
-	err := c.sites.Resolver.Validates(ctx)
-	if errors.Is(err, resolver.ErrDistrusted) {
+	switch err := c.sites.Resolver.Validates(ctx); {
+	case errors.Is(err, resolver.ErrDistrusted):
 		return errNoDNSSECFor(c.zone)
+	case errors.Is(err, resolver.ErrPermissive):
+		return errPermissive
+	default:
+		return err
 	}
-	return err
 }
 
 func (c *canary) runTrials(ctx context.Context) { c.sites.Resolver.RunTrials(ctx, c.zone, c.timeout) }
@@ -164,7 +170,7 @@ func (c *canary) conclude(ctx context.Context, w *watch, err error) {
 		if !w.failing && !c.failing.Swap(true) {
 			c.log.Error("this operator's "+w.what+" is failing; names that do not answer get no verdict", "error", err)
 		}
-		if errors.Is(err, ErrNoDNSSEC) {
+		if errors.Is(err, ErrNoDNSSEC) || errors.Is(err, errPermissive) {
 			c.warn(&c.lastUnsigned, "this operator's resolver is not to be believed; no name gets a verdict", "error", err)
 		}
 		w.failing = true
@@ -179,7 +185,9 @@ func (c *canary) conclude(ctx context.Context, w *watch, err error) {
 		}
 		d.excused <- dropped || w.failing || d.since.Before(w.cleared) || d.failure.Distrusted
 	}
-	w.doubts = nil
+	if w.doubts = nil; err == nil {
+		w.unrouted = netip.Addr{}
+	}
 }
 
 // rest waits for the next reason to probe.

@@ -39,6 +39,18 @@ func TestOwnersWhoCloseTheirPortsAreNoOutage(t *testing.T) {
 	}
 }
 
+func TestFourSitesBehindADeadRouterAreNoOutage(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	v, _ := w.start()
+	for i := range probedHosts {
+		address := fmt.Sprint("192.0.2.", i+1)
+		v.prober.canary.reached(netip.AddrPortFrom(netip.MustParseAddr(address), 80))
+		w.route(address, failWith(syscall.ENETUNREACH))
+	}
+	w.expect(w.submit(v, w.honestSites("a.test"), urgent), outcome{problem: request.Connection, retried: true})
+}
+
 func TestOnlySteadyHostsShowAFirewall(t *testing.T) {
 	open := netip.MustParseAddrPort("[2001:db8:ffff::1]:80")
 	refusing := guard.New(func(_ context.Context, to netip.AddrPort, _ time.Time) (net.Conn, error) {
@@ -71,7 +83,7 @@ func TestOnlySteadyHostsShowAFirewall(t *testing.T) {
 		if c.newcomer {
 			live.passed(open, now)
 		}
-		if err := live.probe(t.Context(), refusing, now, time.Second); (err != nil) != c.ours {
+		if err := live.probe(t.Context(), refusing, now, time.Second, netip.Addr{}); (err != nil) != c.ours {
 			t.Errorf("%s: %v", name, err)
 		}
 	}

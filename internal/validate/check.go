@@ -91,6 +91,9 @@ func (c *check) ticket(target uint64) schedule.Ticket {
 	case o.queued.Load() == 1:
 		ticket.Weight = uint8(len(o.names))
 	}
+	if !o.isChallenge() && !o.isPromising() {
+		ticket.Fallback = cohort(o.chance, again)
+	}
 	return ticket
 }
 

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/lantern-trust/lantern/internal/validate/challenge"
 )
 
 const (
@@ -64,10 +66,14 @@ func (v *Validator) domainKey(name string) uint64 {
 	return maphash.String(v.seed, v.RegisteredDomain(name))
 }
 
-// hostKey stands for the host at a name's addresses, in whatever order they come. IPv4
-// is the better sign of a shared host, and one host may answer at all of a /64.
-func (v *Validator) hostKey(addresses []netip.Addr) uint64 {
-	addr := slices.MinFunc(addresses, netip.Addr.Compare)
-	prefix, _ := addr.Prefix(min(64, addr.BitLen())) // the length is in range
-	return maphash.Comparable(v.seed, prefix.Addr())
+// hostKey stands for the hosts at a name's addresses, in whatever order they come. All of them count:
+// were it one, a stranger could list that beside a host of its own, and set the pace for both.
+func (v *Validator) hostKey(addresses []netip.Addr) (key uint64) {
+	for i, addr := range addresses {
+		host := challenge.Host(addr)
+		if !slices.ContainsFunc(addresses[:i], func(a netip.Addr) bool { return challenge.Host(a) == host }) {
+			key += maphash.Comparable(v.seed, host)
+		}
+	}
+	return key
 }

@@ -153,7 +153,7 @@ func (v *Validator) Settings(p *policy.Policy) Settings {
 	c := v.config
 	return Settings{
 		Period: p.Period, Timeout: c.Timeout.Duration, TestSuffixes: p.TestSuffixes, CanaryZone: c.CanaryZone,
-		Identities: c.Identities(p), Doors: c.Doors(p),
+		Identities: c.Identities(p), Doors: c.Doors(p), PerHost: c.MaxConnections / 2,
 	}
 }
 

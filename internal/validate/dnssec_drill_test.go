@@ -27,6 +27,7 @@ import (
 	"github.com/lantern-trust/lantern/client"
 	"github.com/lantern-trust/lantern/internal/lab/cluster"
 	"github.com/lantern-trust/lantern/internal/lab/labtest"
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/lab/process"
 	"github.com/lantern-trust/lantern/internal/operator/config"
 	"github.com/lantern-trust/lantern/internal/validate"
@@ -175,6 +176,45 @@ func TestDNSSEC(t *testing.T) {
 	must(0, <-running)
 }
 
+// TestAPermissiveUnboundIsNotBelieved has a TXT record changed after signing.
+func TestAPermissiveUnboundIsNotBelieved(t *testing.T) {
+	p, _ := policytest.New(policy.Policy{Period: time.Minute}, 7)
+	key := func() []byte {
+		return must(x509.MarshalPKIXPublicKey(ed25519.NewKeyFromSeed([]byte(rand.Text() + "padded")).Public()))
+	}
+	r := &request.Request{Batch: p.OpenBatch(time.Now()), Method: request.DNS01, Account: key(), Key: key(), Names: []string{"open.test"}}
+	forged := request.TXTValue(request.KeyAuthorization(request.Token(r.OrderID(p), "open.test"), must(request.Thumbprint(r.Account))))
+	ports, zone := reservePorts(t, 3), newZone(t)
+	zone.startNSD(ports[0], strings.Replace(zone.sign(signedZone+"_acme-challenge.open TXT the.old.value\n"), "the.old.value", forged, 1))
+	zone.startUnbound(ports[1], ports[0], true)
+	zone.startUnbound(ports[2], ports[0], true, "val-permissive-mode: yes")
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	awaitProbe(ctx, t, p, validate.Config{Resolver: fmt.Sprint("127.0.0.2:", ports[1])}, nil)
+
+	v := must(validate.New(p, validate.Config{Resolver: fmt.Sprint("127.0.0.2:", ports[2])}, nil, t.TempDir(), slog.New(slog.DiscardHandler)))
+	running, verdicts := make(chan error), make(chan request.Verdict, 2)
+	go func() { running <- v.Run(ctx) }()
+	for probe := (validate.Config{Resolver: fmt.Sprint("127.0.0.2:", ports[2])}); ; time.Sleep(100 * time.Millisecond) {
+		if err := validate.ProbeDNSSEC(ctx, p, probe); err == nil || ctx.Err() != nil {
+			t.Fatalf("the probe says %v", err)
+		} else if strings.Contains(err.Error(), "val-permissive-mode") {
+			break
+		}
+	}
+	for v.Submit(validate.Job{ID: r.ID(p), Request: r, Need: urgent, Done: func(verdict request.Verdict) { verdicts <- verdict }}); v.Stats().Attempts < 3; {
+		select {
+		case verdict := <-verdicts:
+			t.Fatalf("the resolver was believed: %+v", verdict)
+		case <-ctx.Done():
+			t.Fatal("the name was not tried")
+		case <-time.After(10 * time.Millisecond):
+		}
+	}
+	cancel()
+	must(0, <-running)
+}
+
 func awaitProbe(ctx context.Context, t *testing.T, p *policy.Policy, settings validate.Config, want error) {
 	for {
 		err := validate.ProbeDNSSEC(ctx, p, settings)
@@ -242,6 +282,9 @@ func (z *zone) serve(program, configuration string) *process.Process {
 	return server
 }
 
+// rootZone lets a resolver learn that a top-level domain does not exist.
+const rootZone = ". 60 SOA ns.test. admin.test. 1 60 60 600 60\n. 60 NS ns.test.\n"
+
 func (z *zone) startNSD(port int, signed string) {
 	z.serve("nsd", z.write("nsd.conf", `server:
   ip-address: 127.0.0.2@%d
@@ -258,11 +301,14 @@ remote-control:
 zone:
   name: test
   zonefile: %q
-`, port, z.dir, z.write("signed", "%s", signed)))
+zone:
+  name: "."
+  zonefile: %q
+`, port, z.dir, z.write("signed", "%s", signed), z.write("root", rootZone)))
 }
 
 // startUnbound stubs the root too, and sends from loopback, so nothing can leave the machine.
-func (z *zone) startUnbound(port, nsdPort int, validating bool) *process.Process {
+func (z *zone) startUnbound(port, nsdPort int, validating bool, settings ...string) *process.Process {
 	trust := `module-config: "iterator"`
 	if validating {
 		trust = fmt.Sprintf("trust-anchor-file: %q", filepath.Join(z.dir, z.key+".key"))
@@ -282,11 +328,12 @@ func (z *zone) startUnbound(port, nsdPort int, validating bool) *process.Process
   do-not-query-localhost: no
   local-zone: "test." nodefault
   infra-host-ttl: 1
+  %[5]s
 stub-zone:
   name: "test."
   stub-addr: 127.0.0.2@%[4]d
 stub-zone:
   name: "."
   stub-addr: 127.0.0.2@%[4]d
-`, shipped, port, trust, nsdPort))
+`, shipped, port, trust, nsdPort, strings.Join(settings, "\n")))
 }

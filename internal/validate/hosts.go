@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/validate/guard"
@@ -19,7 +20,7 @@ const (
 	maxLiveHosts = 1024
 	// hostLife is how long a host is remembered after it last passed.
 	hostLife = 10 * time.Minute
-	// localErrorTime is ample for this machine to refuse a connection by itself.
+	// localErrorTime is ample for this machine, or its router, to refuse a connection by itself.
 	localErrorTime = 100 * time.Millisecond
 )
 
@@ -30,7 +31,8 @@ const (
 // an operator that took the blame for that would give no verdicts. So a host's
 // silence or refusal counts only if it is steady: it has been passing challenges for
 // longer than any one request waits, as a shared host does, and so have hosts of
-// other networks. Otherwise only this machine's own lack of a route or of permission counts.
+// other networks. Otherwise only this machine's own lack of a route or of permission counts,
+// or a router that has no route to a site, nor to any of several other hosts.
 type liveHosts struct {
 	steadyAfter time.Duration
 
@@ -102,10 +104,19 @@ func networkOf(a netip.AddrPort) netip.Prefix {
 	return netip.PrefixFrom(a.Addr(), bits).Masked()
 }
 
+// hasOthers reports whether enough hosts are known beside one.
+func (l *liveHosts) hasOthers(than netip.Addr) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	_, known := l.hosts[than]
+	return !known || len(l.hosts) > probedHosts
+}
+
 // probe reports that the failures since the given time may be this machine's.
-// The error is guard.ErrBlocked if they surely are.
-func (l *liveHosts) probe(ctx context.Context, g *guard.Guard, since time.Time, timeout time.Duration) error {
+// The error is guard.ErrBlocked if they surely are. unrouted is set if a router had no route to that address.
+func (l *liveHosts) probe(ctx context.Context, g *guard.Guard, since time.Time, timeout time.Duration, unrouted netip.Addr) error {
 	hosts, steady := l.witnesses(since)
+	routeless := unrouted.IsValid() && l.hasOthers(unrouted)
 	if !steady {
 		timeout = localErrorTime
 	}
@@ -126,6 +137,8 @@ func (l *liveHosts) probe(ctx context.Context, g *guard.Guard, since time.Time, 
 		switch err := <-results; {
 		case errors.Is(err, guard.ErrBlocked):
 			verdict = cmp.Or(verdict, err)
+		case routeless && errors.Is(err, syscall.ENETUNREACH):
+			verdict = errors.New("a router has no route to any of the hosts that have passed challenges")
 		case err == nil || !steady:
 			return nil
 		default:

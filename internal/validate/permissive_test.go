@@ -3,11 +3,12 @@ package validate
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/miekg/dns"
 
-	"github.com/lantern-trust/lantern/internal/lab/knownbug"
+	"github.com/lantern-trust/lantern/internal/validate/resolver"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -69,15 +70,50 @@ func TestUnverifiedCAAOfASignedZone(t *testing.T) {
 	})
 }
 
-func TestKnownBugPermissiveResolverPassesAForgedAddress(t *testing.T) {
+// The resolver comes back in permissive mode just as it is asked about a name, between two of the canary's probes.
+func TestAPermissiveResolverGetsNoVerdict(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t)
-	w.zone("a.test. DS 1 13" + digest)
-	w.permissive("www.a.test.", dns.TypeA)
-	v, _ := w.start()
-	var failure error
-	if verdict := w.next(w.submit(v, w.honestSites("www.a.test"), urgent)); verdict.Yes() {
-		failure = errors.New("a yes rests on an address in a signed zone that the resolver did not verify")
+	for _, method := range []request.Method{request.HTTP01, request.DNS01} {
+		for kind, public := range map[string]bool{"a lab with the anchor": false, "a public CA": true} {
+			run(t, kind+", "+method.String(), func(w *world) {
+				name := "www.a.test"
+				if public {
+					w.policy.TestSuffixes, w.config.CanaryZone, name = nil, "test", "www.example.com"
+					w.config.BlockedKeys = []string{writeBlocklist(t, minBlocked)}
+				} else {
+					w.zone(resolver.MarkerName + " TXT anchored")
+				}
+				var permissive, mended atomic.Bool
+				w.change(func() {
+					w.tamper = func(m *dns.Msg, _ bool) bool {
+						asked := m.Question[0]
+						forged := asked.Name == name+"." && asked.Qtype == dns.TypeA || asked.Name == "_acme-challenge."+name+"."
+						if m.AuthenticatedData = !forged && asked.Name != resolver.BogusName; forged {
+							permissive.Store(true)
+						}
+						if asked.Name == resolver.BogusName && permissive.Load() && !mended.Load() {
+							m.Rcode, m.RecursionAvailable = dns.RcodeNameError, true
+						}
+						return true
+					}
+				})
+				r := w.request(method, name)
+				w.site(name, w.honest(r, name))
+				w.zone("_acme-challenge." + name + ". TXT " + w.txtValue(r, name))
+				v, _ := w.start()
+				w.must(v.prober.resolver.Validates(t.Context()))
+				w.must(ProbeDNSSEC(t.Context(), w.policy, w.config))
+				c := w.submit(v, r, urgent)
+				w.await("the name has been tried again", func() bool { return len(c) > 0 || v.Failing() && v.Stats().Attempts > 1 })
+				if len(c) > 0 {
+					w.Fatalf("the resolver was believed: %+v", <-c)
+				}
+				if err := ProbeDNSSEC(t.Context(), w.policy, w.config); !errors.Is(err, errPermissive) {
+					w.Errorf("the probe says %v", err)
+				}
+				mended.Store(true)
+				w.expect(c, outcome{})
+			})
+		}
 	}
-	knownbug.Shows(t, failure)
 }

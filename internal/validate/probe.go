@@ -17,13 +17,15 @@ import (
 // ErrNoDNSSEC marks a resolver that works, but does not check signatures.
 var ErrNoDNSSEC = errors.New("does not validate DNSSEC")
 
+var errPermissive = errors.New("does not refuse the bogus name " + resolver.BogusName + "; install this release's deploy/unbound.conf, and leave val-permissive-mode off")
+
 func errNoDNSSECFor(zone string) error {
 	return fmt.Errorf("%w for the zone %s; turn validation on (in unbound, set auto-trust-anchor-file), or name a signed canary_zone", ErrNoDNSSEC, zone)
 }
 
 // ProbeDNSSEC reports why the configured resolver is not fit to validate with:
-// it does not answer, cannot reach the canary zone, or does not vouch for that
-// zone's signatures. The error says what to fix.
+// it does not answer, cannot reach the canary zone, does not vouch for that
+// zone's signatures, or passes what is bogus. The error says what to fix.
 func ProbeDNSSEC(ctx context.Context, p *policy.Policy, cfg Config) error {
 	cfg = cfg.withDefaults(p)
 	client, err := cfg.dialResolver()
@@ -40,6 +42,12 @@ func ProbeDNSSEC(ctx context.Context, p *policy.Policy, cfg Config) error {
 		return fmt.Errorf("the resolver at %s cannot find the zone %s (%w); check its trust anchor and this machine's clock", cfg.Resolver, cfg.CanaryZone, err)
 	case !answer.Secure:
 		return fmt.Errorf("the resolver at %s %w", cfg.Resolver, errNoDNSSECFor(cfg.CanaryZone))
+	}
+	switch err := client.RefusesBogus(ctx, len(p.TestSuffixes) == 0, timeout); {
+	case errors.Is(err, resolver.ErrPermissive):
+		return fmt.Errorf("the resolver at %s %w", cfg.Resolver, errPermissive)
+	case err != nil:
+		return fmt.Errorf("the resolver at %s does not say whether it refuses what is bogus (%w); check that it can reach the root", cfg.Resolver, err)
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/lantern-trust/lantern/internal/base/files"
 	"github.com/lantern-trust/lantern/internal/validate/caa"
 	"github.com/lantern-trust/lantern/internal/validate/challenge"
 	"github.com/lantern-trust/lantern/internal/validate/guard"
@@ -36,6 +37,8 @@ type Prober struct {
 	canary   *canary
 	stalls   *stallMeter
 	stuck    stuckMeter
+	// connected says that some site has taken a connection.
+	connected atomic.Bool
 	// worker says that others may be able to take the visits that this one cannot make.
 	worker bool
 	// When CPU is short, the others go first: they finish what lookups began.
@@ -63,10 +66,11 @@ func newProber(s Settings, cfg Config, rules *Rules, log *slog.Logger, dial guar
 	if err != nil {
 		return nil, err
 	}
-	p := &Prober{rules: rules, sockets: cfg.MaxConnections, resolver: client, stalls: newStallMeter()}
+	visits, spares := shareSockets(cfg.MaxConnections, max(files.OfProcess().ForSites(), minConnections))
+	p := &Prober{rules: rules, sockets: visits, resolver: client, stalls: newStallMeter()}
 	p.sites = &challenge.Client{
 		Resolver: client, Guard: guard.New(dial, cfg.AllowRanges), CheckHost: rules.checkHost,
-		HTTPPort: uint16(cfg.HTTPPort), HTTPSPort: uint16(cfg.HTTPSPort),
+		Sockets: challenge.NewSockets(s.PerHost, spares), HTTPPort: uint16(cfg.HTTPPort), HTTPSPort: uint16(cfg.HTTPSPort),
 	}
 	p.canary = newCanary(s, p.sites, log)
 	p.lookups = schedule.NewStarter(8, func() int { return min(fullPace(), client.Pace()) })
@@ -74,6 +78,12 @@ func newProber(s Settings, cfg Config, rules *Rules, log *slog.Logger, dial guar
 	p.upkeep = append(p.upkeep, p.lookups.Run, p.others.Run, p.canary.run, p.canary.runTrials, p.stalls.run)
 	p.Follow(s)
 	return p, nil
+}
+
+// shareSockets divides the files that checks may have between visits, and the connections that those make to further addresses.
+func shareSockets(wanted, allowed int) (visits, spares int) {
+	visits = min(wanted, allowed-allowed/16)
+	return visits, allowed - visits
 }
 
 func fullPace() int { return namesPerCore * runtime.GOMAXPROCS(0) }

@@ -93,6 +93,7 @@ type Settings struct {
 	Timeout      time.Duration
 	TestSuffixes []string
 	CanaryZone   string
+	PerHost      int      `cbor:",omitempty"` // connections
 	Identities   []string // by which CAA records allow this CA
 	Doors        []string // under which they may name an account
 }

@@ -21,6 +21,9 @@ type stuckMeter struct {
 func (m *stuckMeter) note(f *challenge.Failure) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if f != nil && f.Crowded {
+		return
+	}
 	if f == nil || f.Cause != challenge.Local {
 		m.streak = 0
 		return

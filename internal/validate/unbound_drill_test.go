@@ -3,10 +3,14 @@
 package validate_test
 
 import (
+	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
+	"os"
+	"regexp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -54,6 +58,36 @@ func TestUnboundAnswersEveryQuery(t *testing.T) {
 	}
 }
 
+// TestUnboundSoonForgetsAnOutage lowers the time-out at which unbound bars a name server, from two minutes.
+func TestUnboundSoonForgetsAnOutage(t *testing.T) {
+	t.Parallel()
+	shipped := regexp.MustCompile(`(?m)^ +infra-host-ttl: .*`).Find(must(os.ReadFile("../../deploy/unbound.conf")))
+	var delay atomic.Int64
+	address, _ := startResolver(t, false, &delay, "infra-cache-max-rtt: 2000", cmp.Or(string(shipped), "infra-host-ttl: 900"))
+	client := must(resolver.Dial(address, netip.Addr{}))
+	defer client.Close()
+	asked := 0
+	await := func(what string, is func(error) bool) {
+		for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(100 * time.Millisecond) {
+			asked++
+			if _, err := client.Probe(t.Context(), fmt.Sprintf("site%d.test", asked), dns.TypeA, 200*time.Millisecond); is(err) {
+				return
+			}
+		}
+		t.Fatal("a minute went by before " + what)
+	}
+	delay.Store(int64(time.Hour))
+	barred := 0 // It then fails each query at once.
+	await("the server was barred", func(err error) bool {
+		if barred++; err == nil || errors.Is(err, resolver.ErrTimeout) {
+			barred = 0
+		}
+		return barred == 20
+	})
+	delay.Store(0)
+	await("the server was asked again", func(err error) bool { return err == nil })
+}
+
 // BenchmarkUnbound offers the shipped configuration new names at a steady rate, with
 // name servers 50 ms away. Run it with, say, -benchtime 100000x.
 func BenchmarkUnbound(b *testing.B) {
@@ -96,7 +130,7 @@ func lookUp(b *testing.B, client *resolver.Client, domain string) bool {
 }
 
 // startResolver runs unbound in front of nsd, whose replies take the given delay.
-func startResolver(t testing.TB, signed bool, delay *atomic.Int64) (netip.AddrPort, *process.Process) {
+func startResolver(t testing.TB, signed bool, delay *atomic.Int64, settings ...string) (netip.AddrPort, *process.Process) {
 	ports, zone, text := reservePorts(t, 3), newZone(t), everyName
 	at := func(i int) netip.AddrPort {
 		return netip.AddrPortFrom(netip.MustParseAddr("127.0.0.2"), uint16(ports[i]))
@@ -106,7 +140,7 @@ func startResolver(t testing.TB, signed bool, delay *atomic.Int64) (netip.AddrPo
 	}
 	zone.startNSD(ports[0], text)
 	relay(t, at(1), at(0), delay)
-	unbound := zone.startUnbound(ports[2], ports[1], signed)
+	unbound := zone.startUnbound(ports[2], ports[1], signed, settings...)
 	client := must(resolver.Dial(at(2), netip.Addr{}))
 	defer client.Close()
 	for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {

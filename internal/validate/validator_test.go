@@ -122,16 +122,21 @@ func TestNoVerdictWhileTheFaultIsOurs(t *testing.T) {
 			})
 		}
 	}
+	breakRoutes := func(err error) func(*world, bool) {
+		return func(w *world, broken bool) {
+			for i := range probedHosts + 1 {
+				if w.route(fmt.Sprint("192.0.2.", i+1), nil); broken {
+					w.route(fmt.Sprint("192.0.2.", i+1), failWith(err))
+				}
+			}
+		}
+	}
+	const router = "a router loses its route" // which owners can mimic, so it must stop no request
 	for name, set := range map[string]func(w *world, broken bool){
 		"the resolver fails":     breakResolver(servfail),
 		"the resolver is silent": breakResolver(silence),
-		"a firewall closes": func(w *world, broken bool) {
-			for i := range probedHosts + 1 {
-				if w.route(fmt.Sprint("192.0.2.", i+1), nil); broken {
-					w.route(fmt.Sprint("192.0.2.", i+1), failWith(fmt.Errorf("%w: %w", guard.ErrBlocked, syscall.ENETUNREACH)))
-				}
-			}
-		},
+		"a firewall closes":      breakRoutes(fmt.Errorf("%w: %w", guard.ErrBlocked, syscall.ENETUNREACH)),
+		router:                   breakRoutes(syscall.ENETUNREACH),
 	} {
 		run(t, name, func(w *world) {
 			w.config.Timeout.Duration = time.Second
@@ -148,8 +153,8 @@ func TestNoVerdictWhileTheFaultIsOurs(t *testing.T) {
 			good := w.submit(v, w.honestSites("a.test"), urgent)
 			dropped := w.submit(v, w.honestSites("b.test"), func() Need { return Need(need.Load()) })
 			w.await("both attempts have failed", func() bool { s := v.Stats(); return s.Failing && s.Attempts >= probedHosts+2 })
-			if v.Sound() {
-				w.Error("it calls itself sound")
+			if sound := v.Sound(); sound != (name == router) {
+				w.Errorf("it calls itself sound: %v", sound)
 			}
 			need.Store(int32(Unwanted))
 			w.await("the unwanted job is dropped", func() bool { return v.Stats().Dropped == 1 })

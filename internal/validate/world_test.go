@@ -24,6 +24,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/storage/disk"
 	"github.com/lantern-trust/lantern/internal/validate/guard"
+	"github.com/lantern-trust/lantern/internal/validate/resolver"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -146,6 +147,10 @@ func (w *world) ServeDNS(out dns.ResponseWriter, query *dns.Msg) {
 
 func (w *world) resolve(reply *dns.Msg) {
 	q := reply.Question[0]
+	if q.Name == resolver.BogusName {
+		reply.Rcode = dns.RcodeServerFailure
+		return
+	}
 	for owner := q.Name; len(reply.Answer) < 20; {
 		records := w.records[strings.ToLower(owner)]
 		if len(records) == 1 && records[0].Header().Rrtype == dns.TypeCNAME {

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/base/userfile"
+	"github.com/lantern-trust/lantern/internal/validate/rules"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/window"
@@ -83,6 +84,7 @@ func describeCertificate(der []byte, p *policy.Policy) (d Description, err error
 		d.add("Key type", "%v", std.PublicKeyAlgorithm)
 	}
 	d.add("Key hash", "%v", c.KeyHash)
+	d.add("Block as", "%x", rules.Fingerprint(c.PublicKey))
 	d.add("Validators", "%v", policy.Set(c.Validators))
 	if p != nil && p.CAID == c.CAID {
 		if batch, ok := p.BatchOf(c.NotBefore); ok {

@@ -1,11 +1,18 @@
 package inspect
 
 import (
+	"crypto/rand"
+	"crypto/rsa"
+	"crypto/x509"
+	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"unicode"
 
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/validate/rules"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/window"
 )
@@ -28,4 +35,31 @@ func FuzzFile(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestTheLineToBlockBarsEveryExponent(t *testing.T) {
+	key, err := rsa.GenerateKey(rand.Reader, 2048)
+	if err != nil {
+		t.Fatal(err)
+	}
+	form := func(exponent int) []byte {
+		spki, _ := x509.MarshalPKIXPublicKey(&rsa.PublicKey{N: key.N, E: exponent})
+		return spki
+	}
+	ca, path := policytest.NewCA(policy.Policy{}), filepath.Join(t.TempDir(), "leaked.txt")
+	description, err := File(ca.Issue(policytest.Subject{Key: form(65539), Names: []string{"a.test"}})[0], ca.Policy)
+	for _, field := range description {
+		if field.Label == "Block as" {
+			err = os.WriteFile(path, []byte(field.Value), 0o600)
+		}
+	}
+	list, unread := rules.LoadBlocklist(path)
+	if err = errors.Join(err, unread); err != nil {
+		t.Fatal(err)
+	}
+	for _, exponent := range []int{65537, 65539, 65541} {
+		if list.Check(form(exponent)) == nil {
+			t.Errorf("the key passes under the exponent %d", exponent)
+		}
+	}
 }

@@ -5,6 +5,7 @@ package challenge
 
 import (
 	"net/netip"
+	"strings"
 	"sync"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 type Client struct {
 	Resolver  *resolver.Client
 	Guard     *guard.Guard
+	Sockets   *Sockets
 	HTTPPort  uint16
 	HTTPSPort uint16
 	// CheckHost reports why a redirect may not lead to a host.
@@ -39,6 +41,8 @@ type Visit struct {
 
 	stay *stay
 }
+
+func (v *Visit) account() string { return strings.TrimPrefix(v.KeyAuthorization, v.Token) }
 
 // A Hop is one connection of a visit.
 type Hop struct {

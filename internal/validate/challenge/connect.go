@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"os"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/validate/resolver"
@@ -81,8 +83,11 @@ type call[T any] struct {
 	to        netip.AddrPort
 	answer    T
 	failure   *Failure
-	connected bool
+	connected atomic.Bool
 	answered  bool // rightly or wrongly
+
+	hosts   *Sockets // that counts it against its host, if any does
+	account string
 }
 
 func (c *call[T]) addTo(v *Visit) {
@@ -90,16 +95,20 @@ func (c *call[T]) addTo(v *Visit) {
 	if !c.answered {
 		hop.Error = c.failure.Detail
 	}
-	v.Hops, v.Connected = append(v.Hops, hop), v.Connected || c.connected
+	v.Hops, v.Connected = append(v.Hops, hop), v.Connected || c.connected.Load()
 }
 
 // converse runs talk on connections to a host's addresses, and returns the first
 // answer, right or wrong. The connection that gave it is the visit's last hop.
 func converse[T any](ctx context.Context, c *Client, v *Visit, addrs []netip.Addr, port uint16, talk func(net.Conn) (T, error)) (T, *Failure) {
-	if len(addrs) > 1 {
-		return race(ctx, c, v, interleave(addrs), port, talk)
+	hosts := c.Sockets
+	if len(v.Hops) > 0 { // Anyone may redirect to a slow page of a host, and must not use up its connections so.
+		hosts = nil
 	}
-	only := call[T]{to: netip.AddrPortFrom(addrs[0], port)}
+	if len(addrs) > 1 {
+		return race(ctx, c, v, hosts, interleave(addrs), port, talk)
+	}
+	only := call[T]{to: netip.AddrPortFrom(addrs[0], port), hosts: hosts, account: v.account()}
 	only.run(ctx, c, v.stay, v.Deadline, v.Deadline, talk)
 	only.addTo(v)
 	return only.answer, only.failure
@@ -108,32 +117,48 @@ func converse[T any](ctx context.Context, c *Client, v *Visit, addrs []netip.Add
 // race starts on the next address when one fails or is slow. A slow one goes on
 // beside it, and has until the visit's deadline to answer, unless it has the last
 // place while others wait.
-func race[T any](ctx context.Context, c *Client, v *Visit, addrs []netip.Addr, port uint16, talk func(net.Conn) (T, error)) (T, *Failure) {
+//
+// With no spare socket, the latest is cut short for the next if it has not connected.
+// One that has may be slow or may hang, so attempts take it for each in turn.
+func race[T any](ctx context.Context, c *Client, v *Visit, hosts *Sockets, addrs []netip.Addr, port uint16, talk func(net.Conn) (T, error)) (T, *Failure) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var (
-		stay     = v.stay
-		deadline = v.Deadline
-		share    = time.Until(deadline) / time.Duration(2*len(addrs))
-		ended    = make(chan *call[T], len(addrs))
-		open     int
-		worst    *call[T]
+		stay          = v.stay
+		deadline      = v.Deadline
+		share         = time.Until(deadline) / time.Duration(2*len(addrs))
+		ended         = make(chan *call[T], len(addrs))
+		open, spares  int
+		latest, worst *call[T]
+		cutAt         time.Time
+		cut           context.CancelCauseFunc
 	)
+	defer func() { c.Sockets.giveSpares(spares) }()
 	for len(addrs) > 0 || open > 0 {
 		var next <-chan time.Time
-		if len(addrs) > 0 && open < maxAtOnce {
-			one, dialBy, endBy := &call[T]{to: netip.AddrPortFrom(addrs[0], port)}, deadline, deadline
+		switch {
+		case len(addrs) == 0 || open == maxAtOnce:
+		case open > spares && !c.Sockets.takeSpare():
+			if time.Now().After(cutAt) && (!latest.connected.Load() || v.Attempt%2 == 1) {
+				cut(os.ErrDeadlineExceeded)
+			}
+			next = time.After(min(maxHeadStart, share) / 4)
+		default:
+			one, dialBy, endBy := &call[T]{to: netip.AddrPortFrom(addrs[0], port), hosts: hosts, account: v.account()}, deadline, deadline
 			if len(addrs) > maxAtOnce {
 				dialBy = time.Now().Add(min(maxDial, maxAtOnce*share, time.Until(deadline)))
 			}
+			cutAt = time.Now().Add(min(maxDial, 2*share, time.Until(deadline)))
 			if len(addrs) > 1 && open == maxAtOnce-1 {
-				endBy = time.Now().Add(min(maxDial, 2*share, time.Until(deadline)))
-				dialBy = endBy
+				dialBy, endBy = cutAt, cutAt
 			}
+			own, stop := context.WithCancelCause(ctx)
 			go func() {
-				one.run(ctx, c, stay, dialBy, endBy, talk)
+				defer stop(nil)
+				one.run(own, c, stay, dialBy, endBy, talk)
 				ended <- one
 			}()
+			latest, cut, spares = one, stop, max(spares, open)
 			addrs, open, next = addrs[1:], open+1, time.After(min(maxHeadStart, share))
 		}
 		select {
@@ -168,13 +193,18 @@ func (c *call[T]) weight() (weight int) {
 }
 
 func (c *call[T]) run(ctx context.Context, client *Client, s *stay, dialBy, endBy time.Time, talk func(net.Conn) (T, error)) {
+	if !c.hosts.enter(c.to.Addr(), c.account) {
+		c.failure = &Failure{Problem: request.ServerInternal, Cause: Local, Crowded: true, Detail: c.to.String() + ": not tried, since that host has all the connections that it may"}
+		return
+	}
+	defer c.hosts.leave(c.to.Addr(), c.account)
 	conn, err := client.Guard.Dial(ctx, c.to, dialBy)
 	if err != nil {
-		c.failure = connectionFailure(c.to, fmt.Errorf("%w: %w", errDial, err))
+		c.failure = connectionFailure(c.to, fmt.Errorf("%w: %w", errDial, explainCut(ctx, err)))
 		return
 	}
 	defer conn.Close()
-	c.connected = true
+	c.connected.Store(true)
 	err = conn.SetDeadline(endBy)
 	if err == nil {
 		c.answer, err = talk(&meteredConn{Conn: conn, stay: s})
@@ -183,6 +213,14 @@ func (c *call[T]) run(ctx context.Context, client *Client, s *stay, dialBy, endB
 	if err == nil {
 		c.answered = true
 	} else if !c.answered {
-		c.failure = connectionFailure(c.to, err)
+		c.failure = connectionFailure(c.to, explainCut(ctx, err))
 	}
+}
+
+// explainCut makes a time-out of the error of a call that a race has cut short.
+func explainCut(ctx context.Context, err error) error {
+	if cause := context.Cause(ctx); errors.Is(cause, os.ErrDeadlineExceeded) {
+		return cause
+	}
+	return err
 }

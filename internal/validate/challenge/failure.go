@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"strings"
 	"syscall"
 	"time"
 
@@ -37,6 +38,11 @@ type Failure struct {
 	// kept from before the owner's edit. A lookup that much later settles it.
 	FreshAfter time.Duration
 	Distrusted bool // the resolver was not believed, which is no fault of the name's
+
+	// Crowded marks a Local failure that comes of other names' load, and shows no fault of this machine.
+	Crowded bool `cbor:"-"`
+	// Unrouted is the address, if a router said that its network is unreachable.
+	Unrouted netip.Addr `cbor:"-"`
 }
 
 // maxCacheTime is how long a resolver is taken to keep an answer at most.
@@ -58,6 +64,9 @@ func final(problem request.Problem, format string, args ...any) *Failure {
 func LookupFailure(err error) *Failure {
 	if files.Exhausted(err) {
 		return &Failure{Problem: request.ServerInternal, Cause: Local, Detail: err.Error()}
+	}
+	if errors.Is(err, resolver.ErrBusy) {
+		return &Failure{Problem: request.ServerInternal, Cause: Local, Crowded: true, Detail: err.Error()}
 	}
 	f := &Failure{Problem: request.DNS, Cause: Passing, Detail: err.Error(), Distrusted: errors.Is(err, resolver.ErrDistrusted)}
 	if errors.Is(err, resolver.ErrTimeout) {
@@ -90,12 +99,17 @@ func connectionFailure(to netip.AddrPort, err error) *Failure {
 		f.Cause, f.Detail = Silent, "timed out connecting; is a firewall in the way?"
 	case timeout:
 		f.Cause, f.Detail = Silent, "connected, then timed out waiting for an answer"
+	case errno == syscall.ENETUNREACH && to.Addr().Is4():
+		f.Unrouted, f.Detail = to.Addr(), errno.Error()
 	case errno != 0:
 		f.Detail = errno.Error()
 	case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF):
 		f.Detail = "the connection closed before the answer was complete"
 	case errors.Is(err, errHandshake):
 		f.Problem, f.Cause, f.Detail = request.TLS, Final, fmt.Sprintf("%+.120q", err)
+		if text := err.Error(); strings.HasSuffix(text, "handshake failure") || strings.Contains(text, "unsupported type of public key") {
+			f.Detail = "the TLS handshake failed: no key or cipher in common; an RSA-PSS or ML-DSA key cannot be used"
+		}
 	default:
 		f.Cause, f.Detail = Final, fmt.Sprintf("the answer is not HTTP: %+.100q", err)
 	}

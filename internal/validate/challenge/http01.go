@@ -87,6 +87,8 @@ func judge(resp *response, keyAuthorization string) *Failure {
 		return final(request.IncorrectResponse, "the body is %d bytes or more, and must be the key authorization alone; it begins %.40q", maxBodySize, body)
 	case body == keyAuthorization:
 		return nil
+	case strings.HasPrefix(body, "\ufeff"):
+		return final(request.IncorrectResponse, "the body begins with a byte order mark, and must be the key authorization alone; save the file without one")
 	case len(body) == len(keyAuthorization) && strings.HasPrefix(body, token+"."):
 		return final(request.IncorrectResponse, "the body is the key authorization of another account")
 	}

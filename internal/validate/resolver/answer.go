@@ -90,7 +90,7 @@ func parseAnswer(packet []byte, name string, qtype uint16) (Answer, error) {
 		case r.referred && !a.NoName, !r.recursed:
 			return Answer{}, errors.New("no answer, from a server that does not recurse")
 		case qtype == dns.TypeCAA: // the one denial that permits something
-			return Answer{}, errors.New("an empty answer that lacks the zone's SOA record, and so denies nothing")
+			return Answer{}, errors.New("an empty answer that lacks the zone's SOA record, and so denies nothing; its name servers must send that (RFC 2308 section 3)")
 		default:
 			ttl = 0
 		}
@@ -122,17 +122,24 @@ func (a *Answer) collect(section []dns.RR, owner string, qtype uint16) error {
 	return errAliasLoop
 }
 
-var errAliasLoop = errors.New("a CNAME loop or overlong chain")
+var (
+	errAliasLoop     = errors.New("a CNAME loop or overlong chain")
+	errServerFailure = errors.New("SERVFAIL")
+)
 
 // rcodeError adds the resolver's extended error (RFC 8914), such as "DNSSEC Bogus".
 func rcodeError(rcode int, packet []byte) error {
+	err := errServerFailure
+	if rcode != dns.RcodeServerFailure {
+		err = errors.New(dns.RcodeToString[rcode])
+	}
 	var m dns.Msg
 	if m.Unpack(packet) == nil && m.IsEdns0() != nil {
 		for _, option := range m.IsEdns0().Option {
 			if extended, ok := option.(*dns.EDNS0_EDE); ok {
-				return fmt.Errorf("%s (%s)", dns.RcodeToString[rcode], dns.ExtendedErrorCodeToString[extended.InfoCode])
+				return fmt.Errorf("%w (%s)", err, dns.ExtendedErrorCodeToString[extended.InfoCode])
 			}
 		}
 	}
-	return errors.New(dns.RcodeToString[rcode])
+	return err
 }

@@ -21,8 +21,7 @@ import (
 )
 
 const (
-	maxTCPQueries = 256 // bounds open files when every answer is truncated
-	resendBackoff = 4   // the resolver does its own retrying, so most resends are wasted
+	resendBackoff = 4 // the resolver does its own retrying, so most resends are wasted
 	minResend     = 250 * time.Millisecond
 
 	headerSize   = 12
@@ -38,20 +37,20 @@ const (
 
 // A Client talks to one resolver. It is safe for concurrent use.
 type Client struct {
-	server   netip.AddrPort
-	dialTCP  guard.DialFunc
-	tcpSlots chan struct{}
-	ports    ports
-	trust    trust
-	latency  atomic.Int64 // moving average, in nanoseconds
-	gauge    gauge
-	sessions sync.Pool // closed ones, with their queries' buffers
+	server               netip.AddrPort
+	dialTCP              guard.DialFunc
+	tcpSlots, briefSlots chan struct{}
+	ports                ports
+	trust                trust
+	latency              atomic.Int64 // moving average, in nanoseconds
+	gauge                gauge
+	sessions             sync.Pool // closed ones, with their queries' buffers
 }
 
 // Dial opens the sockets, from source if it is set and of the server's family.
 // It sends nothing, so the resolver need not be up.
 func Dial(server netip.AddrPort, source netip.Addr) (*Client, error) {
-	c := &Client{server: server, dialTCP: guard.From(source), tcpSlots: make(chan struct{}, maxTCPQueries)}
+	c := &Client{server: server, dialTCP: guard.From(source), tcpSlots: make(chan struct{}, maxTCPQueries), briefSlots: make(chan struct{}, maxTCPQueries)}
 	c.gauge.pace.Store(maxPace)
 	c.trust.wake = make(chan struct{}, 1)
 	if err := c.ports.open(server, source, &c.gauge); err != nil {

@@ -1,7 +1,6 @@
 package resolver
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -251,7 +250,7 @@ func (s *Session) ready(q *query) bool {
 	packet := q.reply
 	if packet[2]&truncatedBit != 0 {
 		if packet, q.err = s.overTCP(q); q.err != nil {
-			if !files.Exhausted(q.err) { // which the caller must not blame on the name
+			if !files.Exhausted(q.err) && !errors.Is(q.err, ErrBusy) { // which the caller must not blame on the name
 				q.err = errors.New("the answer was truncated, and TCP failed")
 			}
 			return true
@@ -267,32 +266,4 @@ func (s *Session) ready(q *query) bool {
 		q.reply = nil
 	}
 	return true
-}
-
-func (s *Session) overTCP(q *query) ([]byte, error) {
-	ctx, cancel := context.WithDeadline(s.ctx, s.deadline)
-	defer cancel()
-	select {
-	case s.client.tcpSlots <- struct{}{}:
-		defer func() { <-s.client.tcpSlots }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	conn, err := s.client.dialTCP(ctx, s.client.server, s.deadline)
-	if err != nil {
-		return nil, err
-	}
-	defer conn.Close()
-	stream := dns.Conn{Conn: conn}
-	if _, err := stream.Write(q.packet); err != nil {
-		return nil, err
-	}
-	packet, err := stream.ReadMsgHeader(nil)
-	if err != nil {
-		return nil, err
-	}
-	if id, question, ok := splitReply(packet); !ok || id != q.id || !bytes.Equal(question, q.question()) {
-		return nil, errors.New("the reply is to another question")
-	}
-	return packet, nil
 }

@@ -14,17 +14,18 @@ import (
 // trialGap is the time between trials, however many answers wait for one.
 const trialGap = 5 * time.Millisecond
 
-// A resolver can come back from a restart without its trust anchor. So an answer that
-// it did not verify is believed only once it has verified a signed zone, asked later.
+// A resolver can come back from a restart without its trust anchor, or in permissive mode. So an answer that
+// it did not verify is believed only once it has verified a signed zone and refused a bogus name, asked later.
 type trust struct {
 	required atomic.Bool
+	strict   bool // the resolver must have the anchor for BogusName
 	wake     chan struct{}
 
 	mu   sync.Mutex
 	next *trial // not yet asked; nil if nothing waits for one
 }
 
-// A trial is one question about the signed zone.
+// A trial asks about the signed zone, and then about the bogus name.
 type trial struct {
 	done chan struct{}
 	err  error
@@ -32,10 +33,15 @@ type trial struct {
 
 // RequireDNSSEC has the resolver's answers wait for [Client.Validates] from the start.
 // Otherwise they do so once it has verified the zone, since a lab's may be unsigned.
-func (c *Client) RequireDNSSEC() { c.trust.required.Store(true) }
+// It must be called before [Client.RunTrials].
+func (c *Client) RequireDNSSEC() {
+	c.trust.required.Store(true)
+	c.trust.strict = true
+}
 
 // Validates waits for a trial that begins after the call. It returns ErrDistrusted if the
-// resolver must verify the zone and did not, and another error if there was no answer.
+// resolver must verify the zone and did not, ErrPermissive if it passes what is bogus,
+// and another error if there was no answer.
 func (c *Client) Validates(ctx context.Context) error {
 	t := &c.trust
 	t.mu.Lock()
@@ -67,7 +73,8 @@ func (c *Client) RunTrials(ctx context.Context, zone string, timeout time.Durati
 		t.mu.Unlock()
 		answer, err := c.Probe(ctx, zone, dns.TypeSOA, timeout)
 		if answer.Secure {
-			c.RequireDNSSEC()
+			t.required.Store(true)
+			err = c.RefusesBogus(ctx, t.strict, timeout)
 		} else if err == nil && t.required.Load() {
 			err = ErrDistrusted
 		}

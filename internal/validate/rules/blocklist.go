@@ -66,9 +66,15 @@ func (b Blocklist) appendFile(path string) (Blocklist, error) {
 	return b, nil
 }
 
-// Check reports whether a DER SubjectPublicKeyInfo is listed.
+// Check reports whether a DER SubjectPublicKeyInfo is listed, or its [Twin] is.
 func (b Blocklist) Check(spki []byte) error {
-	if len(b) > 0 && (b.has(fingerprint(spki)) || b.has(sha256.Sum256(spki))) {
+	if len(b) == 0 {
+		return nil
+	}
+	if b.has(Fingerprint(spki)) || b.has(sha256.Sum256(spki)) {
+		return errBlocked
+	}
+	if twin := Twin(spki); twin != nil && b.has(sha256.Sum256(twin)) {
 		return errBlocked
 	}
 	return nil
@@ -80,12 +86,12 @@ func (b Blocklist) has(sum [sha256.Size]byte) bool {
 }
 
 // SameKey reports whether one private key opens both DER SubjectPublicKeyInfos.
-func SameKey(a, b []byte) bool { return fingerprint(a) == fingerprint(b) }
+func SameKey(a, b []byte) bool { return Fingerprint(a) == Fingerprint(b) }
 
-// fingerprint hashes the part of a key that its private half follows from, so
+// Fingerprint hashes the part of a key that its private half follows from, so
 // that another exponent or a negated point does not hide it: the RSA modulus or
 // the x coordinate without leading zeros, or else the raw key.
-func fingerprint(spki []byte) [sha256.Size]byte {
+func Fingerprint(spki []byte) [sha256.Size]byte {
 	algorithm, key, _ := splitKey(spki)
 	switch algorithm {
 	case algorithmRSA:

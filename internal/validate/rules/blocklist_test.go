@@ -74,10 +74,21 @@ func TestBlocklistTakesKeyHashes(t *testing.T) {
 	}
 }
 
+func TestAKeyHashBarsItsKeyInAnotherForm(t *testing.T) {
+	key, _ := rsa.GenerateKey(rand.Reader, 2048)
+	usual, _ := x509.MarshalPKIXPublicKey(&key.PublicKey)
+	unusual, _ := x509.MarshalPKIXPublicKey(&rsa.PublicKey{N: key.N, E: 65539})
+	point := ecdsaKey(elliptic.P256())
+	list, err := loadText(t, fmt.Sprintf("%x\n%x\n", sha256.Sum256(usual), sha256.Sum256(point)))
+	expect(t, "loading", err, "")
+	expect(t, "another exponent", list.Check(unusual), "weak or leaked")
+	expect(t, "the negated point", list.Check(Twin(point)), "weak or leaked")
+}
+
 func FuzzBlocklist(f *testing.F) {
 	f.Add(strings.Repeat("ab", 32)+"\n", []byte("\x30\x18\x30\x13"+algorithmP256+"\x03\x01\x00"))
 	f.Fuzz(func(t *testing.T, text string, spki []byte) {
-		list, err := loadText(t, fmt.Sprintf("%s\n%x", text, fingerprint(spki)))
+		list, err := loadText(t, fmt.Sprintf("%s\n%x", text, Fingerprint(spki)))
 		if err == nil && list.Check(spki) == nil {
 			t.Error("a listed key passed")
 		}

@@ -7,13 +7,14 @@ import (
 
 // A gate stands before one target, and lets through what its window and its throttle allow.
 type gate struct {
-	target  uint64
-	running int // tasks in flight
-	working int // those of them that are not lingering
-	window  window
-	waiting queue
-	listed  bool // among the pool's ready gates
-	watched bool // likewise, its watched ones
+	target    uint64
+	running   int            // tasks in flight
+	working   int            // those of them that are not lingering
+	lingering map[uint16]int // the others, by account
+	window    window
+	waiting   queue
+	listed    bool // among the pool's ready gates
+	watched   bool // likewise, its watched ones
 
 	// A watched gate is measured in rounds.
 	began, ticked  time.Time

@@ -34,6 +34,7 @@ type Turn struct {
 	task      Task
 	gate      *gate // nil once it has ended
 	began     time.Time
+	account   uint16
 	lingering bool
 }
 
@@ -89,7 +90,7 @@ func startAll(turns []*Turn) {
 
 // Add queues a task.
 func (p *Pool) Add(task Task, t Ticket) {
-	it := &item{task: task, target: t.Target, cohort: t.Cohort, account: uint16(t.Account % accountBuckets), weight: t.Weight, rolling: t.Rolling}
+	it := &item{task: task, target: t.Target, cohort: t.Cohort, fallback: t.Fallback, account: uint16(t.Account % accountBuckets), weight: t.Weight, rolling: t.Rolling}
 	p.update(func() { p.arrivals.push(it) })
 }
 
@@ -140,7 +141,7 @@ func (p *Pool) next() (*item, *gate) {
 	for p.hasWork() {
 		arrival := p.arrivals.choose()
 		if g := p.nextGate(); g != nil {
-			switch waiting := g.waiting.choose(); {
+			switch waiting := g.choose(&p.limits); {
 			case waiting == noRank, waiting.spare() && g.throttle.pushed:
 				// Other operators' urgent tasks need what such a target will take.
 			case waiting <= arrival:
@@ -169,7 +170,7 @@ func (p *Pool) enter(it *item, g *gate) *Turn {
 	p.ahead++
 	g.enter()
 	p.enlist(g)
-	return &Turn{pool: p, task: it.task, gate: g}
+	return &Turn{pool: p, task: it.task, gate: g, account: it.account}
 }
 
 // Begin says that the exchange with the target is under way.
@@ -187,6 +188,9 @@ func (t *Turn) End(signal Signal) {
 	p.update(func() {
 		t.gate = nil
 		p.running--
+		if t.lingering {
+			g.countLingering(t.account, -1)
+		}
 		g.leave(signal, time.Since(t.began), t.lingering, &p.limits)
 		switch {
 		case signal == Throttled:
@@ -204,6 +208,7 @@ func (p *Pool) tick(now time.Time) {
 		if t := p.young[0]; t.gate != nil {
 			t.lingering = true
 			t.gate.linger(&p.limits)
+			t.gate.countLingering(t.account, 1)
 			p.enlist(t.gate)
 		}
 	}

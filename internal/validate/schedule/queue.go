@@ -12,13 +12,14 @@ const accountBuckets = 1 << 12
 
 // An item is a waiting task.
 type item struct {
-	task    Task
-	target  uint64
-	cohort  uint32
-	account uint16 // its bucket
-	weight  uint8
-	rolling bool
-	next    *item
+	task     Task
+	target   uint64
+	cohort   uint32
+	fallback uint32
+	account  uint16 // its bucket
+	weight   uint8
+	rolling  bool
+	next     *item
 }
 
 // A list is a first-in, first-out queue.

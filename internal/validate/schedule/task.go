@@ -36,6 +36,8 @@ type Ticket struct {
 	Target, Account uint64 // hashes that outsiders cannot predict
 	// An earlier Cohort goes first, and accounts take turns within one.
 	Cohort uint32
+	// Fallback, if it is later, is the task's cohort once many of its account's tasks linger at the target.
+	Fallback uint32
 	// Rolling tasks all take turns with each other, in the latest Cohort that any of them has.
 	// No other task may have that Cohort.
 	Rolling bool

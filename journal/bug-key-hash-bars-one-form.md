@@ -1,0 +1,13 @@
+# A key hash in `blocked_keys` barred one form of the key
+
+**Found by** a review of the rules for keys, and shown by an independent test of validation: with the hash of a modulus under exponent 65539 listed, it was certified under 65537.
+
+**Cause.** The documents had operators list the hash of the whole key, which does not show the modulus.
+
+**Fix.** `lantern inspect` prints `Block as`, the hash of the modulus or x coordinate, and the documents have operators list that. A listed key hash also bars the negated point, and every exponent if its own is 65537.
+
+**Still open.** The hash of a key with another exponent bars only that one. To match it, an operator would have to hash each key under every exponent. No new certificate has such a key.
+
+**Tests.** `TestTheLineToBlockBarsEveryExponent`, `TestAKeyHashBarsItsKeyInAnotherForm`. `TestKnownBugAKeyHashBarsOnlyItsOwnExponent` is expected to fail.
+
+**Cost.** One more parse and hash for each key on a curve.
