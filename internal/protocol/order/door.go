@@ -50,14 +50,15 @@ func (m *Machine) Start(id AuthzID, method request.Method) error {
 }
 
 // Waits reports whether an order has a challenge that is processing and is not being tried,
-// and whether the order has had a turn before.
+// and whether that may skip the line, since the order has had a turn before. Owners can save
+// up such turns, so they get only half of the challenges that this door may have in flight.
 func (m *Machine) Waits(id mtc.Hash) (waits, hadTurn bool) {
 	o, err := m.ownOrder(id)
 	if err != nil {
 		return false, false
 	}
 	for range m.untried(o) {
-		return true, m.door.byOrder[id] != nil || o.Has(Valid) || o.Has(Invalid)
+		return true, m.door.open < maxTrying(m.Policy)/2 && (m.door.byOrder[id] != nil || o.Has(Valid) || o.Has(Invalid))
 	}
 	return false, false
 }

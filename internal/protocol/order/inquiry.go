@@ -34,6 +34,7 @@ type Conclusion struct {
 type door struct {
 	// An inquiry that is concluded stays until it has shown who was late, and who missed its deadline.
 	inquiries []*inquiry
+	open      int // those that are not concluded
 	byOrder   map[mtc.Hash]*siblings
 	outboxes  [policy.MaxOperator + 1]outbox
 
@@ -103,7 +104,7 @@ func (m *Machine) open(o *Order, name int, source string) *inquiry {
 		began: m.now, lastCall: m.now + o.Expiry(m.Policy).Sub(m.clock) - m.Policy.Period/4,
 	}
 	d.inquiries, s.byName[name], s.order = append(d.inquiries, in), in, o
-	s.kept, s.open = s.kept+1, s.open+1
+	s.kept, s.open, d.open = s.kept+1, s.open+1, d.open+1
 	m.chooseScouts(in, o)
 	return in
 }
@@ -309,6 +310,7 @@ func (m *Machine) conclude(in *inquiry) {
 	if len(in.noes) > 0 {
 		m.door.placed.spend(m.Policy, m.now, request.MaxDetailSize) // A site chooses what each operator is told.
 	}
+	m.door.open--
 	if in.concluded, in.open = true, in.open-1; in.open == 0 {
 		in.order = nil
 	}
