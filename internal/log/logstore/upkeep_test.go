@@ -17,6 +17,14 @@ import (
 
 func unpaced(int) error { return nil }
 
+// full is a disk with no room for another file.
+func full(path string, flag int, perm fs.FileMode) (disk.File, error) {
+	if flag&os.O_CREATE != 0 {
+		return nil, syscall.ENOSPC
+	}
+	return disk.Disk(nil).Open(path, flag, perm)
+}
+
 func TestPruningNeedsNoSpaceAndIsNoDamageToASnapshot(t *testing.T) {
 	l := logtest.New(t, slices.Repeat([]int{600}, logtest.WindowLength+4)...)
 	linked := filepath.Join(t.TempDir(), "copy")
@@ -29,12 +37,6 @@ func TestPruningNeedsNoSpaceAndIsNoDamageToASnapshot(t *testing.T) {
 	whole, err := os.Stat(l.BatchFile(0))
 	logtest.Must(t, err)
 
-	full := func(path string, flag int, perm fs.FileMode) (disk.File, error) {
-		if flag&os.O_CREATE != 0 {
-			return nil, syscall.ENOSPC
-		}
-		return disk.Disk(nil).Open(path, flag, perm)
-	}
 	pruning := logtest.Open(t, l.Dir, l.Policy(), logstore.Config{RetainBatches: logtest.WindowLength, Disk: full})
 	logtest.Must(t, pruning.Prune())
 	if left, err := os.Stat(l.BatchFile(0)); err != nil || left.Size() > whole.Size()/2 {
@@ -50,6 +52,17 @@ func TestPruningNeedsNoSpaceAndIsNoDamageToASnapshot(t *testing.T) {
 	_, opening := snapshot.OpenBatch(1)
 	if _, midway := reading.Append(nil, 1); !errors.Is(opening, logstore.ErrPruned) || !errors.Is(midway, logstore.ErrPruned) {
 		t.Errorf("the snapshot says %v, and %v", opening, midway)
+	}
+}
+
+func TestAFullDiskIsPrunedPastAMissingFile(t *testing.T) {
+	l := logtest.New(t, slices.Repeat([]int{600}, logtest.WindowLength+4)...)
+	pruning := logtest.Open(t, l.Dir, l.Policy(), logstore.Config{RetainBatches: logtest.WindowLength, Disk: full})
+	_, err := pruning.Outline(0) // which it then has in memory
+	logtest.Must(t, errors.Join(err, os.Remove(l.BatchFile(0))))
+	logtest.Must(t, pruning.Prune())
+	if _, err := pruning.OpenBatch(1); !errors.Is(err, logstore.ErrPruned) {
+		t.Errorf("the next batch is not pruned: %v", err)
 	}
 }
 
