@@ -38,7 +38,7 @@ func parseCertificateID(id string) (keyID []byte, _ *big.Int, _ error) {
 // a random moment in it, so they renew weekly on average, and a crowd that came
 // in one batch spreads wider at each renewal. The window of a revoked certificate
 // is in the past, and that of one in the operators' notice is short. While a revocation
-// is on its way, the client is asked back after the close.
+// is on its way, the client is asked back after the close, and soon by an operator that may have missed one.
 func (s *Server) renewalInfo(r *http.Request) (response, error) {
 	batch, index, err := s.findCertificate(r.PathValue("certificate"))
 	if err != nil {
@@ -48,7 +48,8 @@ func (s *Server) renewalInfo(r *http.Request) (response, error) {
 	life := s.Policy.NotAfter(batch).Sub(from) + time.Second
 	start := from.Add(life / 7 * 3).Round(time.Second)
 	length := max(life/7, time.Second)
-	if at, ok := s.Revoker.RenewEarly(index); ok && at.Before(start.Add(length)) {
+	at, unsure := s.Revoker.RenewEarly(index)
+	if !at.IsZero() && at.Before(start.Add(length)) {
 		start, length = at, min(s.Policy.Period, 30*time.Minute)
 	}
 
@@ -56,6 +57,9 @@ func (s *Server) renewalInfo(r *http.Request) (response, error) {
 	info.SuggestedWindow.Start = timestamp(start)
 	info.SuggestedWindow.End = timestamp(start.Add(length))
 	again := min(6*s.Policy.Period, 6*time.Hour)
+	if unsure != nil || s.published() < s.Policy.OpenBatch(s.Now()) || s.Issuer.Closed() != nil {
+		again = jitter(min(s.Policy.Period, time.Hour) / 4) // In an outage, all clients get this.
+	}
 	if s.Revoker.IsPending(index) {
 		again = max(0, s.Policy.Close(s.published()).Sub(s.Now())) + jitter(s.pause())
 	}

@@ -22,7 +22,7 @@ const (
 	typeAlreadyRevoked      = "alreadyRevoked"
 	typeBadRevocationReason = "badRevocationReason"
 
-	// warrantSearch is how many of an account's newest orders may show its control of names.
+	// warrantSearch is how many of an account's orders for a certificate's names may show its control of them.
 	warrantSearch = 200
 	// keysPerHour is how many keys one source may list. All owners share a batch's room for them.
 	keysPerHour = 250
@@ -35,7 +35,7 @@ type Revoker interface {
 	Warrant(r *request.Request, index uint64) (request.ID, error)
 	ScreenKey(spki []byte) request.Verdict
 	IsPending(index uint64) bool
-	RenewEarly(index uint64) (at time.Time, ok bool)
+	RenewEarly(index uint64) (time.Time, error)
 }
 
 // revoke turns the call into a request, and answers when that has its receipt and a quorum's
@@ -183,13 +183,7 @@ func (s *Server) showControl(c *call, r *request.Request, index uint64) error {
 	if err := s.limits.seek(c.Request); err != nil {
 		return err
 	}
-	var newest []*order.Order
-	ids, _ := s.Orders.Store.List(c.account.ID, 0, math.MaxInt32)
-	for _, id := range slices.Backward(ids[max(0, len(ids)-warrantSearch):]) {
-		if o, err := s.Orders.Store.Order(id); err == nil {
-			newest = append(newest, o)
-		}
-	}
+	newest := s.ordersFor(c.account.ID, r.Names)
 	members := s.newest().At(s.published()).Members()
 	if cited := s.authorizing(newest, r.Names, members&s.Orders.Line.Up()&s.Issuer.TakeAuthorizations()); cited != nil {
 		return order.CiteOrders(r, cited)
@@ -216,6 +210,28 @@ func (s *Server) showControl(c *call, r *request.Request, index uint64) error {
 		return tryLater(s.Policy.Period, "too few operators let authorizations revoke: the others are out of touch, or have yet to upgrade")
 	}
 	return nil
+}
+
+// ordersFor returns an account's newest orders that have a valid authorization for one of the names.
+func (s *Server) ordersFor(account string, names []string) (newest []*order.Order) {
+	ids, _ := s.Orders.Store.List(account, 0, math.MaxInt32)
+	for i, id := range slices.Backward(ids) {
+		o, err := s.Orders.Store.Order(id)
+		if err != nil {
+			continue
+		}
+		// Of older ones only a certificate can count, and the log has that too.
+		if len(newest) == warrantSearch || len(ids)-i > warrantSearch && s.expired(o) {
+			break
+		}
+		if o.IsOwn() && slices.ContainsFunc(names, func(name string) bool {
+			at, found := slices.BinarySearch(o.Names, name)
+			return found && o.Authzs[at].State == order.Valid
+		}) {
+			newest = append(newest, o)
+		}
+	}
+	return newest
 }
 
 // authorizing returns orders that have valid authorizations for all the names, each of which

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/x509"
 	"encoding/base64"
+	"errors"
 	"net/http"
 	"testing"
 	"time"
@@ -20,6 +21,7 @@ type revoker struct {
 	verdict request.Verdict
 	renewAt time.Time
 	pending bool
+	unsure  error      // of when to renew
 	warrant request.ID // that the log has
 	tooOld  request.ID // to be a warrant
 	listed  []byte     // a compromised key
@@ -51,7 +53,7 @@ func (r *revoker) Screen(req *request.Request) request.Verdict {
 	}
 	return r.verdict
 }
-func (r *revoker) RenewEarly(uint64) (time.Time, bool) { return r.renewAt, !r.renewAt.IsZero() }
+func (r *revoker) RenewEarly(uint64) (time.Time, error) { return r.renewAt, r.unsure }
 
 func (r *revoker) ScreenKey(spki []byte) request.Verdict {
 	if bytes.Equal(spki, r.listed) {
@@ -143,6 +145,43 @@ func TestClientIsAskedBackAfterTheCloseThatMayRevoke(t *testing.T) {
 		if late := time.Now().Add(resp.RetryAfter()).Sub(w.policy.Close(w.policy.OpenBatch(time.Now()))); late <= 0 || late > 3*time.Minute {
 			t.Errorf("it comes back %v after the close", late)
 		}
+	})
+}
+
+func TestClientIsAskedBackSoonByADoorThatMayHaveMissedARevocation(t *testing.T) {
+	for name, fallBehind := range map[string]func(*world){
+		"":                 func(*world) {},
+		"lacks a batch":    func(w *world) { w.skew.Store(int64(w.policy.Period)) },
+		"lacks the entry":  func(w *world) { w.revoker.unsure = errors.New("not yet") },
+		"lacks its quorum": func(w *world) { w.desk.set(func() { w.desk.closed = &api.RetryError{} }) },
+	} {
+		onFakeTime(t, Config{}, func(w *world) {
+			a := w.owner()
+			o := w.finalized(a, "a.test")
+			w.nextBatch()
+			o.RetryAfter = 0
+			leaf, encode := must(x509.ParseCertificate(must(a.Collect(w.ctx, o))[0])), base64.RawURLEncoding.EncodeToString
+			fallBehind(w)
+			resp := must(a.Send(w.ctx, http.MethodGet, a.Directory.RenewalInfo+"/"+encode(leaf.AuthorityKeyId)+"."+encode(leaf.SerialNumber.Bytes()), nil))
+			if soon := resp.RetryAfter() <= 30*time.Minute; soon != (name != "") {
+				w.t.Errorf("door %q asks it back in %v", name, resp.RetryAfter())
+			}
+		})
+	}
+}
+
+func TestAuthorizationRevokesAfterManyOtherOrders(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a, heir := w.owner(), w.owner()
+		o := w.finalized(a, "a.test")
+		w.nextBatch()
+		payload := map[string]any{"certificate": base64.RawURLEncoding.EncodeToString(must(a.Collect(w.ctx, o))[0])}
+		w.revoker.verdict = request.Refusal(request.Unauthorized, 0, "not yours")
+		w.ready(heir, "a.test")
+		for range warrantSearch {
+			must(heir.NewOrder(w.ctx, "a.test", "b.test"))
+		}
+		w.ok(errorOf(heir.Post(w.ctx, heir.Directory.RevokeCert, payload, nil)))
 	})
 }
 

@@ -285,6 +285,22 @@ func TestARevocationNamesEveryOldEntry(t *testing.T) {
 	}
 }
 
+func TestACertificateForAListedKeysNegatedPointIsToBeRenewed(t *testing.T) {
+	inWorld(t, func(w *world) {
+		negated := w.order("other", "site", "b.test")
+		negated.Key = revocation.Negated(negated.Key)
+		w.Say(negated, seven)
+		twin := w.next()
+		_, sound := w.issue("other", "sound", "c.test")
+		site, index := w.issue("owner", "site", "a.test")
+		w.Say(w.revocation("site", site, index, sha256.Sum256(site.Key)), seven)
+		w.next()
+		if must(w.RenewEarly(twin)).IsZero() || !must(w.RenewEarly(sound)).IsZero() {
+			w.Errorf("it is to be renewed at %v, and a sound one at %v", must(w.RenewEarly(twin)), must(w.RenewEarly(sound)))
+		}
+	})
+}
+
 func TestAListedKeyIsRefusedForEver(t *testing.T) {
 	inWorld(t, func(w *world) {
 		_, twin := w.issue("other", "site", "b.test")
@@ -292,7 +308,7 @@ func TestAListedKeyIsRefusedForEver(t *testing.T) {
 		w.Say(w.revocation("site", site, index), seven)
 		w.next()
 		w.want(w.revocation("site", site, index), "already revoked")
-		if _, early := w.RenewEarly(twin); early {
+		if !must(w.RenewEarly(twin)).IsZero() {
 			w.Error("another certificate of a sound key is to be renewed")
 		}
 		listing := w.revocation("site", site, index, sha256.Sum256(site.Key))
@@ -311,7 +327,7 @@ func TestAListedKeyIsRefusedForEver(t *testing.T) {
 		if v := <-verdicts; v.Problem != request.BadPublicKey {
 			w.Errorf("with the list it says %+v", v)
 		}
-		if at, early := w.RenewEarly(twin); !early || at.After(time.Now()) {
+		if at := must(w.RenewEarly(twin)); at.IsZero() || at.After(time.Now()) {
 			w.Error("another certificate of the key is not to be renewed now")
 		}
 		for range w.Policy.WindowLength {
@@ -346,8 +362,8 @@ func TestOnlyAQuorumsNoticeIsPosted(t *testing.T) {
 			w.Fatal("it refuses the notice or its repeat, or takes an older one")
 		}
 		w.Board = OpenBoard(nil, w.Board.path, w.Judge.Log, w.Logger)
-		if at, early := w.RenewEarly(index); !early || at.Before(now) || !at.Before(now.Add(time.Hour)) {
-			w.Errorf("after a restart, renewal is at %v, %v", at, early)
+		if at := must(w.RenewEarly(index)); at.Before(now) || !at.Before(now.Add(time.Hour)) {
+			w.Errorf("after a restart, renewal is at %v", at)
 		}
 	})
 }

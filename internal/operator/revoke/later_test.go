@@ -23,8 +23,8 @@ func TestANoticeReachesALaterEntryOfItsRequest(t *testing.T) {
 		w.Say(spared, seven)
 		two := w.next()
 		w.next()
-		_, early := w.RenewEarly(two)
-		if _, other := w.RenewEarly(two + 1); !early || other {
+		early := !must(w.RenewEarly(two)).IsZero()
+		if other := !must(w.RenewEarly(two + 1)).IsZero(); !early || other {
 			w.Errorf("early renewal is asked of the named request's second entry: %t, and of another's: %t", early, other)
 		}
 	})

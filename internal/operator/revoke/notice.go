@@ -20,7 +20,6 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/storage/disk"
 	"github.com/lantern-trust/lantern/request"
-	"github.com/lantern-trust/lantern/window"
 )
 
 // NoticeFile is the notice's name in a data directory.
@@ -207,32 +206,4 @@ func (b *Board) fetch(ctx context.Context, peer *http.Client) (*api.Notice, erro
 	defer resp.Body.Close()
 	notice := new(api.Notice)
 	return notice, json.NewDecoder(io.LimitReader(resp.Body, api.MaxBodySize)).Decode(notice)
-}
-
-// RenewEarly returns when the certificate at an index should be replaced, if it is
-// revoked or the operators have asked for that.
-func (j *Judge) RenewEarly(index uint64) (at time.Time, ok bool) {
-	if j.isRevoked(index) {
-		return j.Now().Add(-time.Hour), true
-	}
-	var w *window.Window
-	if latest := j.Log.Latest(); latest != nil {
-		w = latest.Window
-	}
-	at, ok, _ = api.RenewAt(j.Log.Policy(), w, j.Board.Notice(), index, j.Origin) // The owner asks again within hours.
-	return at, ok
-}
-
-func (j *Judge) isRevoked(index uint64) bool {
-	revoked := j.Log.Revoked()
-	if revoked.HasIndex(index) || len(revoked.Keys()) == 0 {
-		return revoked.HasIndex(index)
-	}
-	q, err := j.inquire()
-	if err != nil {
-		return false
-	}
-	defer q.reader.Close()
-	e, err := q.entryAt(index)
-	return err == nil && revoked.HasKey(e.KeyHash)
 }

@@ -1,0 +1,55 @@
+package revoke
+
+import (
+	"crypto/sha256"
+	"errors"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/revocation"
+)
+
+// RenewEarly returns when the certificate at an index should be replaced, if it is revoked or the
+// operators have asked for that, and otherwise zero. An error means that this operator cannot tell yet.
+func (j *Judge) RenewEarly(index uint64) (time.Time, error) {
+	q, err := j.inquire()
+	if err != nil {
+		return time.Time{}, err
+	}
+	defer q.reader.Close()
+	if _, live := q.batchOf(index); !live {
+		return time.Time{}, nil
+	}
+	revoked, unsure := q.isRevoked(index)
+	if revoked {
+		return j.Now().Add(-time.Hour), nil
+	}
+	at, named, err := api.RenewAt(q.policy, q.window, j.Board.Notice(), index, q.origin)
+	if !named {
+		at = time.Time{}
+	}
+	return at, errors.Join(unsure, err)
+}
+
+// isRevoked reports whether a verifier refuses a live entry.
+func (q *inquiry) isRevoked(index uint64) (bool, error) {
+	revoked := q.Log.Revoked()
+	if revoked.HasIndex(index) || len(revoked.Keys()) == 0 {
+		return revoked.HasIndex(index), nil
+	}
+	e, err := q.entryAt(index)
+	if err != nil || revoked.HasKey(e.KeyHash) {
+		return err == nil, err
+	}
+	// The entry has only a hash, and its negated point takes the whole key.
+	origin, err := q.recorded(index)
+	if origin == nil {
+		return false, err
+	}
+	r, _, _, err := q.entriesOf(origin.Request)
+	if r == nil {
+		return false, err
+	}
+	twin := revocation.Negated(r.Key)
+	return twin != nil && revoked.HasKey(sha256.Sum256(twin)), nil
+}
