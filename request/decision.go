@@ -103,11 +103,13 @@ func (d *Decision) Approve(p *policy.Policy, operator int, cosignKey crypto.Sign
 	return nil
 }
 
-// Merge adds the valid approvals of another copy of the decision.
+// Merge adds the approvals of another copy of the decision. One that is not valid under p
+// replaces none, and is kept since p may be out of date.
 func (d *Decision) Merge(p *policy.Policy, other *Decision) error {
 	if !d.SameAs(other) {
 		return errors.New("the decisions are not the same")
 	}
+	d.approvals = other.approvals.with(d.approvals)
 	for operator := range other.Approved(p).All() {
 		d.approvals = d.approvals.with(approvals{operator: other.approvals[operator]})
 	}
