@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -35,6 +36,9 @@ const perFolder = 1000
 
 // checkedFile is empty. Without it, every file is compared with the store.
 const checkedFile = ".checked"
+
+// lockFile is empty, and is locked by the run in progress.
+const lockFile = ".lock"
 
 // rereadBatches is how many runs, one after each batch, read every file between them.
 const rereadBatches = 168
@@ -67,6 +71,11 @@ func Run(ctx context.Context, store *logstore.Store, o Options) (*window.Signed,
 	if x.latest == nil {
 		return nil, errors.New("the store has no window yet")
 	}
+	lock, err := x.lockDir()
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
 	if err := x.claimDir(); err != nil {
 		return nil, err
 	}
@@ -98,6 +107,19 @@ func Run(ctx context.Context, store *logstore.Store, o Options) (*window.Signed,
 		return nil, err
 	}
 	return x.latest, began.CloseAtomicallyReplace()
+}
+
+// lockDir keeps other runs out until its result is closed. A slow one would put its heads over newer ones.
+func (x *exporter) lockDir() (*flock.Flock, error) {
+	if err := os.MkdirAll(x.Dir, 0o755); err != nil {
+		return nil, err
+	}
+	lock := flock.New(x.file(lockFile), flock.SetPermissions(0o644))
+	locked, err := lock.TryLock()
+	if err == nil && !locked {
+		err = fmt.Errorf("another export to %s is still running", x.Dir)
+	}
+	return lock, err
 }
 
 // claimDir refuses to mix two logs, or to take an export back in time.
@@ -216,8 +238,34 @@ func (x *exporter) once(path string, contents func() ([]byte, error)) {
 	})
 }
 
+// tip is the store's, with the older entries that earlier runs wrote before the store pruned them.
+func (x *exporter) tip() ([]byte, error) {
+	tip := x.store.Tip()
+	for n := range tip.RetainedFrom - tip.OlderKept {
+		w, err := x.store.Window(n)
+		if err != nil {
+			return nil, err
+		}
+		if head, _ := w.Batch(n); head.Size() > 0 && x.hasEntry(head.End-1) {
+			tip.OlderKept = tip.RetainedFrom - n
+			break
+		}
+	}
+	return json.Marshal(tip)
+}
+
+// hasEntry reports whether the export has the tile that ends with a batch's last entry.
+func (x *exporter) hasEntry(last uint64) bool {
+	path := api.Tile{Level: api.EntryLevel, Index: last / bundle.Width, Width: int(last%bundle.Width) + 1}.Path()
+	if x.Gzip {
+		path += ".gz"
+	}
+	_, err := os.Stat(x.file(path))
+	return err == nil
+}
+
 func (x *exporter) heads() error {
-	tip, err := json.Marshal(x.store.Tip())
+	tip, err := x.tip()
 	if err != nil {
 		return err
 	}
