@@ -9,10 +9,27 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/window"
 )
 
-// The documents here are made from windows, for readers that never fetch the view.
+// The documents here are made from the policy and the windows, for readers that never fetch the view.
+
+// checkPolicy checks that the policy file, if the source serves one, is of this log.
+func (e *exam) checkPolicy(ctx context.Context) error {
+	const limit = 16 << 20 // over twice that of a file with every amendment that there can be
+	_, err := e.client.Raw(ctx, api.PathPolicy, limit, func(file []byte) error {
+		p, err := policy.Parse(file)
+		if err == nil && p.Hash() != e.Policy.Hash() {
+			return fmt.Errorf("it is the policy of another log, %v", p.Hash())
+		}
+		return err
+	})
+	if isAbsent(err) {
+		return nil
+	}
+	return err
+}
 
 // checkUpdates asks as a new relying party does, and as one that is a batch behind.
 func (e *exam) checkUpdates(ctx context.Context) error {

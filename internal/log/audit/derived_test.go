@@ -6,8 +6,10 @@ import (
 	"testing"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/log/audit"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
+	"github.com/lantern-trust/lantern/policy"
 )
 
 func TestUpdatesAndLandmarksAreChecked(t *testing.T) {
@@ -29,4 +31,20 @@ func TestUpdatesAndLandmarksAreChecked(t *testing.T) {
 		return b
 	})
 	expect(t, l, run(t, l, options, onlyDeltas), audit.Wrong, "?have=")
+}
+
+func TestThePolicyFileIsChecked(t *testing.T) {
+	l := logtest.New(t, 1)
+	founding := l.Policy()
+	l.Amend(policytest.Rotate(3))
+	serving := func(p *policy.Policy) audit.Result {
+		mux := http.NewServeMux()
+		mux.Handle("/", l.Handler)
+		mux.HandleFunc(api.PathPolicy, func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(p.Marshal()) })
+		return run(t, l, audit.Options{}, logtest.Serve(t, mux))
+	}
+	expect(t, l, serving(founding), audit.OK, "")
+	expect(t, l, serving(l.Policy()), audit.OK, "")
+	other, _ := policytest.New(policy.Policy{Capacity: 9}, 7)
+	expect(t, l, serving(other), audit.Wrong, "another log")
 }

@@ -161,6 +161,8 @@ func (e *exam) replay(ctx context.Context, path string, windows []*window.Signed
 	switch _, notWindow := fmt.Sscanf(path, api.PathWindows+"/%d", &n); {
 	case path == api.PathView:
 		_, err = e.client.Windows(ctx)
+	case path == api.PathPolicy:
+		err = e.checkPolicy(ctx)
 	case path == api.PathTip:
 		_, _, err = e.client.Tip(ctx, "", 0)
 	case path == api.PathCheckpoint:

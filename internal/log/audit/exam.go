@@ -157,6 +157,9 @@ func (e *exam) checkHeads(ctx context.Context) error {
 	if err = e.note(err); err != nil {
 		return err
 	}
+	if err := e.note(e.ask(ctx, e.checkPolicy)); err != nil {
+		return err
+	}
 	if err := e.note(e.ask(ctx, e.checkTip)); err != nil || e.top == nil {
 		return err
 	}

@@ -134,17 +134,29 @@ func (e *exam) checkBatch(ctx context.Context, tree *tree, w *window.Signed, cou
 	}
 	b, err := e.checkOutline(ctx, w)
 	pruned := w.Number < e.retainedFrom && !wanted // by the source's word, which excuses only what it does not serve
-	if err != nil || pruned && !e.serves(ctx, b) {
+	if err != nil {
 		return err
+	}
+	inBulk := !pruned || e.serves(ctx, b)
+	if !inBulk && !e.servesTiles(ctx, tree, b) {
+		return nil
+	}
+	checkRun := func(first, end int) error {
+		if inBulk {
+			if err := e.checkBundles(ctx, w, b, first, end); err != nil {
+				return err
+			}
+		}
+		return e.checkTiles(ctx, tree, w, b, first, end)
 	}
 	total := bundle.Count(head)
 	switch {
 	case wanted:
 		i := int((e.subject.index - head.Start) / bundle.Width)
-		return e.checkRun(ctx, tree, w, b, i, i+1)
+		return checkRun(i, i+1)
 	case count == everyBundle:
 		for first := 0; first < total && err == nil; first += runLength {
-			err = e.checkRun(ctx, tree, w, b, first, min(first+runLength, total))
+			err = checkRun(first, min(first+runLength, total))
 		}
 		if err == nil {
 			err = e.checkPadding(ctx, tree, w)
@@ -152,7 +164,7 @@ func (e *exam) checkBatch(ctx context.Context, tree *tree, w *window.Signed, cou
 	default:
 		for _, i := range rand.Perm(total)[:min(count, total)] {
 			if err == nil {
-				err = e.checkRun(ctx, tree, w, b, i, i+1)
+				err = checkRun(i, i+1)
 			}
 		}
 	}
@@ -167,6 +179,17 @@ func (e *exam) serves(ctx context.Context, b *logclient.Batch) bool {
 	ctx, cancel := context.WithTimeout(ctx, e.Timeout)
 	defer cancel()
 	err := new(logclient.Reader).Bundles(ctx, e.client, b, 0, 1, func(int, []byte, *bundle.Contents) error { return nil })
+	return !isAbsent(err)
+}
+
+// servesTiles is serves for those entries as a tile, unless tiles are left out.
+func (e *exam) servesTiles(ctx context.Context, tree *tree, b *logclient.Batch) bool {
+	if e.SkipTiles {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, e.Timeout)
+	defer cancel()
+	_, err := e.client.Raw(ctx, tree.tile(api.EntryLevel, b.Head.Start/bundle.Width).Path(), bundle.MaxSize, func([]byte) error { return nil })
 	return !isAbsent(err)
 }
 
@@ -192,10 +215,7 @@ func (e *exam) checkOutline(ctx context.Context, w *window.Signed) (b *logclient
 	return b, e.accuse(err, nil, w)
 }
 
-func (e *exam) checkRun(ctx context.Context, tree *tree, w *window.Signed, b *logclient.Batch, first, end int) error {
-	if err := e.checkBundles(ctx, w, b, first, end); err != nil {
-		return err
-	}
+func (e *exam) checkTiles(ctx context.Context, tree *tree, w *window.Signed, b *logclient.Batch, first, end int) error {
 	checks, ctx := errgroup.WithContext(ctx)
 	checks.SetLimit(parallelTiles)
 	for i := first; i < end && !e.SkipTiles; i++ {

@@ -87,3 +87,14 @@ func TestAStoreMaySayForbiddenForWhatIsPruned(t *testing.T) {
 	}))
 	expect(t, l, run(t, l, audit.Options{}, store), audit.OK, "")
 }
+
+func TestTilesAreCheckedThoughTheBulkReadSaysPruned(t *testing.T) {
+	l := logtest.New(t, slices.Repeat([]int{300}, logtest.WindowLength+2)...)
+	pruning := logtest.Open(t, l.Fork().Dir, l.Policy(), logstore.Config{RetainBatches: logtest.WindowLength})
+	mux := http.NewServeMux()
+	mux.Handle("/", pruning.Handler)
+	mux.HandleFunc(api.BundlesPath(0), func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusGone) })
+	expect(t, l, run(t, l, audit.Options{}, logtest.Serve(t, mux)), audit.OK, "")
+	tile := api.Tile{Level: api.EntryLevel, Index: 1, Width: 256}.Path()
+	expect(t, l, run(t, l, audit.Options{}, altering(t, mux, tile, flip)), audit.Wrong, tile)
+}
