@@ -123,19 +123,21 @@ func TestOrderThatHasNotLeftIsFinalizedAgainByTheNewKey(t *testing.T) {
 func TestKeyChangeDoesNotStopAYesFromBeingRenewed(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		a, key := w.owner(), newKey()
-		r := w.requests[w.finalized(a, "a.test").Request]
-		renew := func() request.Verdict {
-			verdict := make(chan request.Verdict, 1)
-			w.operator(1).Submit(validate.Job{ID: r.ID(w.policy), Request: r, CAAOnly: true, Done: func(v request.Verdict) { verdict <- v }})
-			return <-verdict
+		requests := []*request.Request{w.requests[w.finalized(a, "a.test").Request], {Method: request.HTTP01, Account: spki(a.Key)}}
+		renew := func(after string, want bool) {
+			for _, r := range requests {
+				verdict := make(chan request.Verdict, 1)
+				w.operator(1).Submit(validate.Job{ID: r.ID(w.policy), Request: r, CAAOnly: true, Done: func(v request.Verdict) { verdict <- v }})
+				if v := <-verdict; v.Yes() != want {
+					t.Errorf("after %s, to a request by %v it says %+v", after, r.Method, v)
+				}
+			}
 		}
-		if w.ok(w.changeKey(a, key)); !renew().Yes() {
-			t.Error("after a key change it says no")
-		}
+		w.ok(w.changeKey(a, key))
+		renew("a key change", true)
 		a.Key = key
-		if w.ok(w.deactivate(a)); renew().Yes() {
-			t.Error("after a deactivation it says yes")
-		}
+		w.ok(w.deactivate(a))
+		renew("a deactivation", false)
 	})
 }
 

@@ -192,7 +192,7 @@ func (a *Accounts) Refusal(r *request.Request) request.Verdict {
 	if !a.trusted.Load() {
 		return request.Verdict{}
 	}
-	_, verdict, _ := a.lookUp(r.Account)
+	_, verdict, _ := a.lookUp(r.Account, false)
 	return verdict
 }
 
@@ -203,7 +203,8 @@ func (a *Accounts) warm(thumbprint string) {
 	}
 }
 
-func (a *Accounts) lookUp(key []byte) (id string, _ request.Verdict, _ error) {
+// lookUp lets a former key pass if a yes that it had is only being renewed.
+func (a *Accounts) lookUp(key []byte, renews bool) (id string, _ request.Verdict, _ error) {
 	thumbprint, err := request.Thumbprint(key)
 	if err != nil {
 		return "", request.Verdict{}, nil //nolint:nilerr // the validator refuses such a key
@@ -212,7 +213,7 @@ func (a *Accounts) lookUp(key []byte) (id string, _ request.Verdict, _ error) {
 	if err != nil {
 		return "", request.Verdict{}, err
 	}
-	if err := owner.Allows(thumbprint); err != nil {
+	if err := owner.Allows(thumbprint); err != nil && (!renews || owner.Closed) {
 		return "", request.Refusal(request.Unauthorized, 0, err.Error()), nil
 	}
 	return owner.ID, request.Verdict{}, nil
@@ -221,16 +222,16 @@ func (a *Accounts) lookUp(key []byte) (id string, _ request.Verdict, _ error) {
 // guard has the validator check a native request, and looks at its account both before
 // and, since that may be an hour later, just before a yes.
 func (a *Accounts) guard(job validate.Job) {
-	key, done := job.Request.Account, job.Done
+	key, renews, done := job.Request.Account, job.CAAOnly, job.Done
 	job.Done = func(verdict request.Verdict) {
 		if verdict.Yes() {
-			a.posted.add(func() { a.ifAllowed(key, done, func(string) { done(verdict) }) })
+			a.posted.add(func() { a.ifAllowed(key, renews, done, func(string) { done(verdict) }) })
 		} else {
 			done(verdict)
 		}
 	}
 	a.posted.add(func() {
-		a.ifAllowed(key, done, func(id string) {
+		a.ifAllowed(key, renews, done, func(id string) {
 			job.Account = id
 			a.Validator.Submit(job)
 		})
@@ -238,12 +239,12 @@ func (a *Accounts) guard(job validate.Job) {
 }
 
 // ifAllowed calls one of two functions, now or once the account is known.
-func (a *Accounts) ifAllowed(key []byte, refuse func(request.Verdict), proceed func(id string)) {
-	switch id, verdict, err := a.lookUp(key); {
+func (a *Accounts) ifAllowed(key []byte, renews bool, refuse func(request.Verdict), proceed func(id string)) {
+	switch id, verdict, err := a.lookUp(key, renews); {
 	case err != nil:
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		a.later = append(a.later, func() { a.ifAllowed(key, refuse, proceed) })
+		a.later = append(a.later, func() { a.ifAllowed(key, renews, refuse, proceed) })
 		a.poke()
 	case verdict.Yes():
 		proceed(id)
