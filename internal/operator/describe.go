@@ -9,6 +9,7 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/operator/archive"
+	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
@@ -33,7 +34,7 @@ func (d *describer) describe(f finding) (*api.Status, error) {
 	for batch, o := range f.history.Find(f.id) {
 		results = append(results, archive.Result{Batch: batch, Outcome: o})
 	}
-	last := results[len(results)-1]
+	last := &results[len(results)-1]
 	r, err := d.request(last.Outcome)
 	if err != nil {
 		select {
@@ -41,6 +42,9 @@ func (d *describer) describe(f finding) (*api.Status, error) {
 		default: // The owner will ask again.
 		}
 		return nil, errFetching()
+	}
+	if last.Outcome, err = d.whole(last.Outcome); err != nil {
+		return nil, errFetching() // The page is pruned or damaged, and the archive is to answer.
 	}
 	return d.settled(r, results, f.history.IsOpen(d.view.Load().Policy, f.id))
 }
@@ -50,7 +54,19 @@ func (d *describer) request(o tally.Outcome) (*request.Request, error) {
 	return d.stored.request(d.wal, d.view.Load().Policy, o)
 }
 
+// whole reads back the verdicts that memory has no room for.
+func (d *describer) whole(o tally.Outcome) (tally.Outcome, error) {
+	return o.Whole(d.view.Load().Policy, func(page mtc.Hash) (body []byte, _ error) {
+		raw, err := d.wal.Read(page)
+		if err == nil {
+			_, body, err = message.Split(raw)
+		}
+		return body, err
+	})
+}
+
 func (d *describer) pending(o tally.Outcome) *api.Status {
+	o, _ = d.whole(o) // The verdicts so far are only progress.
 	r, err := d.request(o)
 	if err != nil { // it may have come just now, and not be synced yet
 		return newStatus(api.Pending, o, nil)

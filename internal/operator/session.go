@@ -160,9 +160,9 @@ func (s *session) updateView() {
 	old, now := s.view.Load(), s.node.Summary()
 	s.desk.SetLeft(now.Left)
 	s.desk.Update(now.Credit, now.Up)
-	last := now.Outcomes.Last()
-	published := last != old.Outcomes.Last()
-	news := published || now.Recovering != old.Recovering || now.Policy != old.Policy
+	last, before := now.Outcomes.Last(), old.Outcomes.Last()
+	published := last != nil && (before == nil || last.Batch != before.Batch)
+	news := last != before || now.Recovering != old.Recovering || now.Policy != old.Policy
 	if news || now.Confirmed != old.Confirmed || now.Closed != old.Closed || now.Windows != old.Windows || now.Doors != old.Doors || now.ReadLong != old.ReadLong {
 		s.view.Store(new(now))
 		s.confirmation.notify()

@@ -191,7 +191,7 @@ func (v *inventory) saved(p *policy.Policy, read reader) (saved node.Saved, _ er
 	saved.Decision = m.Body.(*message.Decision)
 	p, name := saved.Decision.Policy, saved.Decision.Window.Outcomes
 	for range tally.HistoryLength(p, saved.Decision.Window.Number) {
-		list, err := loadList(p, read, name)
+		list, err := loadList(p, read, name, saved.History == nil)
 		if _, ofSystem := errors.AsType[syscall.Errno](err); ofSystem { // which says nothing of the data
 			return saved, err
 		} else if err != nil {
@@ -210,13 +210,15 @@ func (v *inventory) saved(p *policy.Policy, read reader) (saved node.Saved, _ er
 	return saved, err
 }
 
-func loadList(p *policy.Policy, read reader, name mtc.Hash) (*tally.List, error) {
+func loadList(p *policy.Policy, read reader, name mtc.Hash, last bool) (*tally.List, error) {
 	m, err := load(p, read, name)
 	if err != nil {
 		return nil, err
 	}
 	list := &tally.List{Header: *m.Body.(*tally.Header)}
-	err = loadEach(p, read, list.PageNames, func(m *message.Message) { list.Pages = append(list.Pages, m.Body.(*tally.Page)) })
+	err = loadEach(p, read, list.PageNames, func(m *message.Message) {
+		list.Pages = append(list.Pages, m.Body.(*tally.Page).Abridged(p, last))
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -146,16 +146,16 @@ func (s *scribe) fill(requests int) {
 
 // close has the open batch decided, published and carried over.
 func (s *scribe) close() {
+	s.Tick(s.Policy.Close(s.batch).Add(-time.Second))
+	s.step()
 	cut := lanetest.Cut(s.batch, 2, 3, 4, 5, 6)
 	signed := &window.Signed{}
 	for _, report := range cut {
-		for _, tip := range s.tips[1:] {
+		for _, tip := range s.rehearsed.Tips {
 			report.Tips = append(report.Tips, tip.Name)
 		}
 		signed.Signatures = append(signed.Signatures, window.Signature{Operator: report.Operator})
 	}
-	s.Tick(s.Policy.Close(s.batch).Add(-time.Second))
-	s.step()
 	s.rehearsed.Cut, s.rehearsed.Reporters = cut.Name(s.Policy), cut.Reporters()
 	signed.Window = tally.Run(s.rehearsed, &tally.Cache{}).Window
 	s.hear(message.Cut, cut.Marshal())

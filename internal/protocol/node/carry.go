@@ -60,15 +60,16 @@ func (c *carry) active() bool { return c.settled == c.signer.next() }
 // start runs once the head is published.
 func (c *carry) start() {
 	list := c.signer.history.Last()
-	c.env.start(&Settle{Policy: c.Policy, List: list, Signers: c.signer.signers, PruneBelow: tally.FirstParcel(c.Policy, list.Batch)})
+	c.env.start(&Settle{Policy: c.Policy, History: c.signer.history, Signers: c.signer.signers, PruneBelow: tally.FirstParcel(c.Policy, list.Batch)})
 }
 
 // Run reads what the list leaves for the next batch.
 func (t *Settle) Run() {
-	p := t.Policy
-	left := &leftover{batch: t.List.Batch, parcels: map[mtc.Hash]*lane.Parcel{}, late: map[request.ID]bool{}, scores: t.List.Scores(p)}
+	t.History = t.History.Abridged(t.Policy)
+	p, list := t.Policy, t.History.Last()
+	left := &leftover{batch: list.Batch, parcels: map[mtc.Hash]*lane.Parcel{}, late: map[request.ID]bool{}, scores: list.Scores(p)}
 	var last mtc.Hash
-	for o := range t.List.Carried(p) {
+	for o := range list.Carried(p) {
 		if o.Parcel != last {
 			if _, ok := left.parcels[o.Parcel]; !ok {
 				left.parcels[o.Parcel], left.missing = nil, append(left.missing, o.Parcel)
@@ -90,6 +91,7 @@ func (c *carry) settle(t *Settle) bool {
 	if t.left.batch != c.signer.head.Number {
 		return false
 	}
+	c.signer.history, c.signer.outcomes = t.History, t.History
 	for i, score := range t.left.scores {
 		c.scores[i].Verdicts += score.Verdicts
 		c.scores[i].Disagreements += score.Disagreements

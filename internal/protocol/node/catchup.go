@@ -73,7 +73,7 @@ func (c *catchup) receiveHeader(from int, h *tally.Header, raw []byte) {
 func (c *catchup) receivePage(from int, page *tally.Page, raw []byte) {
 	c.fetcher.answered(from, page.Name)
 	if c.fetcher.wantsOutcomes(page.Name) && c.ahead != nil && c.pages[page.Name] == nil {
-		c.pages[page.Name], c.stale = page, true
+		c.pages[page.Name], c.stale = page.Abridged(c.newest, true), true
 		c.store(c.ahead.Number, page.Name, raw)
 	}
 }

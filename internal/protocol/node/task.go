@@ -115,7 +115,7 @@ type Publish struct {
 type Settle struct {
 	relaxed
 	Policy     *policy.Policy
-	List       *tally.List
+	History    tally.History // ends with the published list. Run abridges it.
 	Signers    policy.Set
 	PruneBelow uint64
 

@@ -137,7 +137,9 @@ func (l *List) Scores(p *policy.Policy) (scores [policy.MaxOperator + 1]Score) {
 	for _, page := range l.Pages {
 		uses := make([][Revoked + 1]uint64, len(page.findings))
 		for i := range page.len() {
-			uses[u16(page.line(i), atFinding)][page.line(i)[atState]]++
+			if place := u16(page.line(i), atFinding); place != onDisk {
+				uses[place][page.line(i)[atState]]++
+			}
 		}
 		for i, finding := range page.findings {
 			if len(finding.No) <= p.Faults() {

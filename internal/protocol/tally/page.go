@@ -31,6 +31,8 @@ type Outcome struct {
 	Position    int
 	Entry       uint64 // if included, its place in the batch
 	Finding
+
+	abridged *Page // that lacks the finding, if one does: see [Outcome.Whole]
 }
 
 // Lapsed reports whether the request was rejected for want of verdicts, and not
@@ -75,7 +77,7 @@ const (
 // fetched. Its lines point into tables of its distinct parcels and findings.
 type Page struct {
 	Name mtc.Hash
-	Body []byte
+	Body []byte // nil once it is abridged
 
 	parcels  []mtc.Hash
 	findings []Finding
@@ -159,13 +161,18 @@ func (g *Page) line(i int) []byte { return g.lines[i*lineSize:][:lineSize] }
 
 func (g *Page) outcome(i int) Outcome {
 	line := g.line(i)
-	return Outcome{
+	o := Outcome{
 		ID:          request.ID(line),
 		State:       State(line[atState]),
 		FirstChance: line[atFirstChance] != 0,
 		Parcel:      g.parcels[u16(line, atParcel)],
 		Position:    u16(line, atPosition),
 		Entry:       uint64(binary.BigEndian.Uint32(line[atEntry:])),
-		Finding:     g.findings[u16(line, atFinding)],
 	}
+	if place := u16(line, atFinding); place == onDisk {
+		o.abridged = g
+	} else {
+		o.Finding = g.findings[place]
+	}
+	return o
 }
