@@ -3,8 +3,11 @@ package archive
 import (
 	"errors"
 	"os"
+	"strconv"
+	"strings"
 
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
+	"github.com/lantern-trust/lantern/internal/storage/disk"
 )
 
 // Flooded returns the batches whose lists in an archive's folder leave something out. The second
@@ -47,4 +50,39 @@ func leavesOut(dir string, batch uint64) (bool, error) {
 		}
 	}
 	return false, nil
+}
+
+// spareSuffix ends a flooded list's second name, which earlier releases pass over. If one is
+// installed in spite of [Flooded] and the list is deleted, the next upgrade has it back.
+const spareSuffix = ".spare"
+
+// nameSpare durably gives a list's file its second name, in the place of any damaged one's.
+func nameSpare(d disk.Disk, dir string, batch uint64) error {
+	path := pathOf(dir, batch)
+	if err := os.Remove(path + spareSuffix); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if err := os.Link(path, path+spareSuffix); err != nil {
+		return err
+	}
+	return d.SyncDir(dir)
+}
+
+// restoreSpare takes the name of any file in dir. If that is all that is left of a sound list, it puts the list back.
+func restoreSpare(dir, name string) error {
+	number, isSpare := strings.CutSuffix(name, spareSuffix)
+	batch, err := strconv.ParseUint(number, 10, 64)
+	if !isSpare || err != nil {
+		return nil
+	}
+	path := pathOf(dir, batch)
+	if err := os.Link(path+spareSuffix, path); errors.Is(err, os.ErrExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if errors.Is(checkFile(dir, batch), ErrDamaged) {
+		return os.Remove(path) // as its operator meant to
+	}
+	return nil
 }

@@ -121,6 +121,7 @@ func (a *Archive) expire(latest uint64) {
 	batches, _ := batchesIn(a.Dir) // What stays is deleted the next time.
 	for _, n := range batches {
 		if n < floor {
+			_ = os.Remove(pathOf(a.Dir, n) + spareSuffix)
 			_ = os.Remove(pathOf(a.Dir, n))
 		}
 	}

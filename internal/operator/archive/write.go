@@ -146,7 +146,10 @@ func (w *writer) finish(dir string) error {
 	if w.err != nil {
 		return w.err
 	}
-	return w.disk.Install(w.file, pathOf(dir, w.header.Batch))
+	if err := w.disk.Install(w.file, pathOf(dir, w.header.Batch)); err != nil || !w.sparing() {
+		return err
+	}
+	return nameSpare(w.disk, dir, w.header.Batch)
 }
 
 // close leaves nothing behind of a file that was not finished.
