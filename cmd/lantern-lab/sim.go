@@ -37,7 +37,8 @@ promise. With the same build, a seed replays exactly.`,
 	revoke := cmd.Flags().Bool("revoke", false, "revoke certificates and keys during each run")
 	load := cmd.Flags().Bool("load", false, "offer more than the operators can check, and give checks a cost")
 	outage := cmd.Flags().Bool("outage", false, "give each run one ordinary fault that takes minutes or hours")
-	cmd.MarkFlagsMutuallyExclusive("acme", "amend", "revoke", "load", "outage")
+	flood := cmd.Flags().Bool("flood", false, "have the liars fill their lanes with junk")
+	cmd.MarkFlagsMutuallyExclusive("flood", "acme", "amend", "revoke", "load", "outage")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		run := sim.Run
 		if *acme {
@@ -51,6 +52,9 @@ promise. With the same build, a seed replays exactly.`,
 		}
 		if *load {
 			run = sim.RunLoad
+		}
+		if *flood {
+			run = sim.RunFloods
 		}
 		if *outage {
 			run = sim.RunOutages

@@ -29,6 +29,7 @@ type attacker struct {
 	proposals map[proposalKey][]*message.Message
 	opened    uint64   // how many lanes
 	staller   *staller // or nil
+	flooder   *flooder // or nil
 }
 
 // tricks are lies that aim at this implementation.
@@ -71,7 +72,7 @@ func attackerOf(p *process, lies []scenario.Lie) *attacker {
 
 func drawAttacker(p *process) *attacker {
 	r := p.run
-	// A flood, and a claim of room, are about cost, which this run does not see. The drills have both, and load.go the second.
+	// A flood, and a claim of room, are about cost, which this run does not see. flood.go and load.go have them.
 	lies := slices.DeleteFunc(scenario.Lies(), func(lie scenario.Lie) bool {
 		return lie == scenario.Flood || lie == scenario.ClaimRoom || !r.oneIn(5) && (lie != scenario.Equivocate || !r.oneIn(3))
 	})
@@ -149,7 +150,7 @@ func (a *attacker) rewrite(to int, m *message.Message) []*message.Message {
 	case *lane.Report:
 		a.noteReport(b)
 	case *lane.Record:
-		if a.staller != nil && b.Operator == a.number {
+		if (a.staller != nil || a.flooder != nil) && b.Operator == a.number {
 			return nil
 		}
 	case *agree.Proposal:

@@ -13,6 +13,7 @@
 //	faults.go   the faults, and the moments at which they strike
 //	attacks.go  lies beyond those of package liar
 //	stall.go    lies against fetching, and the bound on a close
+//	flood.go    liars that fill their lanes, and the bound on what is kept of that
 //	owners.go   requests, their sites, resends and look-ups
 //	audit.go    the checks on what operators sign
 //	outcomes.go the checks on what they publish
@@ -80,6 +81,7 @@ type run struct {
 	revoking
 	loading
 	deadline
+	flooding
 }
 
 // Run simulates one seed. If trace is not nil, it gets a line for each event.

@@ -22,13 +22,23 @@ import (
 type world struct{ *life }
 
 func (w world) Read(name mtc.Hash) ([]byte, error) { return w.read(name) }
-func (w world) Prune(below uint64) error           { return w.wal.Prune(below) }
 func (w world) Stage(entries []wal.Entry) error    { return w.wal.Stage(entries) }
 func (w world) Keep(proof []byte)                  { w.run.auditEvidence(w.process, proof) }
+
+func (w world) Prune(below uint64) error {
+	err := w.wal.Prune(below)
+	if err == nil && w.alive() && w.honest() {
+		for _, list := range w.node.Summary().Outcomes {
+			w.whole(list)
+		}
+	}
+	return err
+}
 
 func (w world) Commit(entries []wal.Entry) error {
 	decides := false
 	for _, e := range entries {
+		w.auditJunk(e.Key)
 		if kind, _, _ := message.Split(e.Data); kind == message.Decided {
 			decides, w.decided = true, e.Batch+1
 		}
