@@ -115,8 +115,10 @@ func Open(o Options) (*Archive, error) {
 	for _, f := range files {
 		if strings.HasPrefix(f.Name(), disk.TempPrefix) {
 			_ = os.Remove(filepath.Join(o.Dir, f.Name())) // It does no harm if it stays.
-		} else if err := restoreSpare(o.Dir, f.Name()); err != nil {
-			o.Logger.Error("cannot restore an outcome list from its spare", "file", f.Name(), "error", err)
+		} else if batch, ok := spareOf(f.Name()); ok {
+			if err := restoreSpare(o.Dir, batch); err != nil {
+				o.Logger.Error("cannot restore an outcome list from its spare", "batch", batch, "error", err)
+			}
 		}
 	}
 	// A file that was renamed and not synced must not let the write-ahead log go.

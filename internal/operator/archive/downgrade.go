@@ -68,13 +68,15 @@ func nameSpare(d disk.Disk, dir string, batch uint64) error {
 	return d.SyncDir(dir)
 }
 
-// restoreSpare takes the name of any file in dir. If that is all that is left of a sound list, it puts the list back.
-func restoreSpare(dir, name string) error {
-	number, isSpare := strings.CutSuffix(name, spareSuffix)
+// spareOf returns the batch whose spare has that name.
+func spareOf(name string) (batch uint64, ok bool) {
+	number, ok := strings.CutSuffix(name, spareSuffix)
 	batch, err := strconv.ParseUint(number, 10, 64)
-	if !isSpare || err != nil {
-		return nil
-	}
+	return batch, ok && err == nil
+}
+
+// restoreSpare puts a sound list back, if its spare is all that is left of it.
+func restoreSpare(dir string, batch uint64) error {
 	path := pathOf(dir, batch)
 	if err := os.Link(path+spareSuffix, path); errors.Is(err, os.ErrExist) {
 		return nil
