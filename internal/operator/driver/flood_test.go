@@ -2,6 +2,7 @@ package driver
 
 import (
 	"fmt"
+	"os"
 	"runtime"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
 	"github.com/lantern-trust/lantern/internal/protocol/lane/lanetest"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/protocol/node"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/mtc"
@@ -92,6 +94,23 @@ func TestLiarsDetailsLeaveMemory(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestALongListIsStagedInParts(t *testing.T) {
+	dir := t.TempDir()
+	s, list := newScribe(t, wal.Dir(dir)), new(tally.List)
+	defer s.log.Close()
+	for i := range stagedPages + 1 {
+		list.Pages = append(list.Pages, tally.NewPage(s.Policy, []tally.Outcome{{Entry: uint64(i)}}))
+	}
+	check(t, Perform(&node.StageOutcomes{List: list}, s))
+	for _, page := range list.Pages {
+		_, err := s.Read(page.Name)
+		check(t, err)
+	}
+	if files, err := os.ReadDir(dir); err != nil || len(files) < 2 {
+		t.Errorf("it is written at once: %v, %v", files, err)
 	}
 }
 

@@ -48,7 +48,7 @@ func Perform(task node.Task, with Tools) (err error) {
 	case *node.StageBatch:
 		return with.StageBatch(t)
 	case *node.StageOutcomes:
-		return with.Stage(entries(node.ListWrites(t.List)))
+		return stageList(t.List, with)
 	case *node.Index:
 		t.List.Index()
 	case *node.Sign:
@@ -64,6 +64,20 @@ func Perform(task node.Task, with Tools) (err error) {
 		return fmt.Errorf("a task of unknown type %T", task)
 	}
 	return err
+}
+
+// stagedPages is a million outcomes. Staging copies them, and liars can make a list a gigabyte.
+const stagedPages = 2048
+
+// stageList writes a list a part at a time, each with the header.
+func stageList(list *tally.List, with Tools) error {
+	for left := list.Pages; ; {
+		part := &tally.List{Header: list.Header, Pages: left[:min(len(left), stagedPages)]}
+		left = left[len(part.Pages):]
+		if err := with.Stage(entries(node.ListWrites(part))); err != nil || len(left) == 0 {
+			return err
+		}
+	}
 }
 
 func prove(t *node.Prove, with Tools) error {
