@@ -20,6 +20,7 @@ type catchup struct {
 	fetcher *fetcher
 	accuser *accuser
 	signer  *signer
+	lanes   *lanes
 
 	target
 }
@@ -27,6 +28,7 @@ type catchup struct {
 type target struct {
 	ahead   *window.Signed // nil unless this operator is behind
 	since   time.Time
+	bare    bool // it was then recovering, with nothing of the lanes of its next batch
 	headers map[mtc.Hash]*tally.Header
 	pages   map[mtc.Hash]*tally.Page
 	stale   bool // something has come since complete last looked
@@ -48,6 +50,7 @@ func (c *catchup) receiveWindow(w *window.Signed) {
 	case w.Number < s.next():
 	case c.ahead == nil:
 		c.target = target{ahead: w, since: c.now, stale: true, headers: map[mtc.Hash]*tally.Header{}, pages: map[mtc.Hash]*tally.Page{}}
+		c.bare = s.peers.recovering() && len(c.lanes.Tips(s.next(), s.next())) == 0
 	case w.Number > c.ahead.Number:
 		c.ahead, c.stale = w, true
 	}
@@ -78,10 +81,15 @@ func (c *catchup) receivePage(from int, page *tally.Page, raw []byte) {
 	}
 }
 
+// mustSkip reports whether there is a window ahead that this operator will not compute.
+func (c *catchup) mustSkip() bool {
+	return c.ahead != nil && (c.bare || c.ahead.Number > c.signer.next())
+}
+
 // complete returns the window ahead and its outcome lists, once all are here.
 func (c *catchup) complete() (*window.Window, tally.History) {
 	w := c.ahead
-	if w == nil || !c.stale || w.CheckKnown(c.newest) != nil || w.Number == c.signer.next() && !c.due(c.since.Add(catchupGrace)) {
+	if w == nil || !c.stale || w.CheckKnown(c.newest) != nil || !c.mustSkip() && !c.due(c.since.Add(catchupGrace)) {
 		return nil, nil
 	}
 	c.stale, c.fetcher.suspect = false, true

@@ -118,7 +118,7 @@ func newNode(c Config, clock time.Time) *Node {
 			env: e, peers: n.peers, signer: n.signer, lanes: n.lanes, carry: n.carry, backlog: n.checks.backlog, aging: n.aging,
 		},
 	}
-	n.catchup = &catchup{env: e, fetcher: n.fetcher, accuser: n.accuser, signer: n.signer}
+	n.catchup = &catchup{env: e, lanes: n.lanes, fetcher: n.fetcher, accuser: n.accuser, signer: n.signer}
 	n.repairer = &repairer{
 		env: e, peers: n.peers, fetcher: n.fetcher, signer: n.signer, lanes: n.lanes, carry: n.carry, closer: n.closer, catchup: n.catchup,
 	}

@@ -60,7 +60,10 @@ func (r *repairer) repair() {
 		r.repairAt = r.now.Add(repairInterval)
 		r.fetcher.pass(func() {
 			r.repairOutcomes()
-			r.repairLanes()
+			// A peer answers in order, so lanes that a skip will drop would hold up the lists that it needs.
+			if !r.catchup.mustSkip() {
+				r.repairLanes()
+			}
 		})
 		if r.fetcher.suspect {
 			r.due(r.repairAt)
