@@ -3,10 +3,9 @@ package api
 import (
 	"errors"
 	"fmt"
-	"slices"
+	"sort"
 	"time"
 
-	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/window"
@@ -60,11 +59,11 @@ func RenewAt(p *policy.Policy, w *window.Window, notice *request.Decision, index
 	if at, named = notice.RenewAt(index); named || notice == nil || w == nil {
 		return at, named, nil
 	}
-	place := func(index uint64) int {
-		return slices.IndexFunc(w.Batches, func(b mtc.Subtree) bool { return b.Start <= index && index < b.End })
+	place := func(index uint64) int { // A notice may end in the padding after a batch.
+		return sort.Search(len(w.Batches), func(i int) bool { return index < w.Batches[i].Start }) - 1
 	}
 	last, own := place(notice.List.End()-1), place(index)
-	if last < 0 || own < last || uint64(own-last) > p.At(w.First()+uint64(last)).Lifetime+2 {
+	if last < 0 || own < last || index >= w.Batches[own].End || uint64(own-last) > p.At(w.First()+uint64(last)).Lifetime+2 {
 		return at, false, nil
 	}
 	origin, err := originOf(index)
