@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -55,4 +56,15 @@ func TestASecondEntryOfARequestIsNoRenewal(t *testing.T) {
 	if err != nil || !strings.Contains(got, "covers: 2") || !strings.Contains(got, "0 of their 1 sites") {
 		t.Errorf("got %v and:\n%s", err, got)
 	}
+
+	logtest.FlipBit(t, filepath.Join(dir, "0"), 10)
+	var notes strings.Builder
+	if _, err := (Draft{Data: data, Indexes: []string{strconv.FormatUint(first, 10)}, Notes: &notes}).Make(p); err != nil || !strings.Contains(notes.String(), "lacks the outcomes") {
+		t.Errorf("a draft beside a damaged list: %v, and it notes %q", err, &notes)
+	}
+	sweep := outcomes.NewReader()
+	defer sweep.Close()
+	_, _, err = sweep.Reentered(log.Latest().Window, 0)
+	logtest.Must(t, err)
+	logtest.Eventually(t, "the archive has mended it", func() bool { return archive.Check(dir) == nil })
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -59,8 +60,24 @@ func (e *exam) stored(context.Context) {
 			e.note(f.level, "files", fmt.Sprintf("in %s: %v", f.path, errs[i]), f.fix)
 		}
 	}
+	e.absent(in.Log, runbook)
 	if len(e.findings) == 0 {
 		e.ok("files", "none is damaged")
+	}
+}
+
+// absent notes the files of live batches that are not there to be checked.
+func (e *exam) absent(logDir, runbook string) {
+	store, err := logstore.OpenSnapshot(logDir, e.Policy, slog.New(slog.DiscardHandler))
+	if err != nil || store.Latest() == nil {
+		return // It is empty, or has been reported.
+	}
+	fix := "the operator fetches them from its peers when it starts, and may be doing so" + runbook
+	if gaps := store.LiveGaps(); gaps > 0 {
+		e.note(Warn, "files", fmt.Sprintf("the log lacks files of %d live batches", gaps), fix)
+	}
+	if lists := archive.Absent(filepath.Join(e.config.Data, archive.Folder), e.Policy, store.Latest().Window); len(lists) > 0 {
+		e.note(Warn, "files", fmt.Sprintf("the outcomes of %d live batches are missing, from %d on", len(lists), lists[0]), fix)
 	}
 }
 

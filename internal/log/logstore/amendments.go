@@ -1,7 +1,6 @@
 package logstore
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -122,7 +121,9 @@ func (s *Store) scrubRecords(n uint64) (err error) {
 		if chain.Prefix(k).Window().Number != n {
 			continue
 		}
-		if stored, _ := os.ReadFile(s.recordPath(k)); !bytes.Equal(stored, chain.MarshalRecord(k)) {
+		data, _ := os.ReadFile(s.recordPath(k))
+		// It may have other signatures than the copy in memory, which came with a later window.
+		if stored, bad := chain.Prefix(k - 1).ExtendEncoded(data); bad != nil || stored.Policy().RevisionHash() != chain.Prefix(k).Policy().RevisionHash() {
 			s.log.Error("stored amendment is damaged, and is written again", "amendment", k)
 			err = errors.Join(err, s.writeFile(s.recordPath(k), chain.MarshalRecord(k)))
 		}

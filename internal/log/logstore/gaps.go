@@ -82,6 +82,18 @@ func (s *Store) Progress() Progress {
 	return p
 }
 
+// LiveGaps returns how many live batches lack their window, their entries or their revocation list.
+func (s *Store) LiveGaps() (count int) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for n := s.count() - min(s.count(), uint64(s.policy.WindowLength)); n < s.count(); n++ {
+		if s.lists.missing[n] || s.gap(n).open() {
+			count++
+		}
+	}
+	return count
+}
+
 // Expired reports whether batch n is older than all that the newest known
 // window lists.
 func (s *Store) Expired(n uint64) bool { return n+uint64(s.policy.WindowLength) < s.Count() }

@@ -1,6 +1,7 @@
 package logstore_test
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
 	"os"
@@ -97,4 +98,20 @@ func TestAnyFolderMayBeClearedAway(t *testing.T) {
 	logtest.Must(t, copying.Add(0, data))
 	logtest.Must(t, os.RemoveAll(filepath.Join(c.Dir, "batches")))
 	logtest.Must(t, copying.Commit())
+}
+
+func TestARecordWithOtherSignaturesIsNotDamaged(t *testing.T) {
+	l := logtest.New(t, 1)
+	other, a := l.Fork(), policytest.Amendment(l.Policy(), policytest.Rotate(3))
+	l.Enact(a, 0b00111110)
+	other.Enact(a, 0b11111000)
+	sound, err := other.Record(1)
+	path := filepath.Join(l.Dir, "amendments", "001")
+	logtest.Must(t, errors.Join(err, os.WriteFile(path, sound, 0o644)))
+	for n := range l.Count() {
+		logtest.Must(t, l.Scrub(n, unpaced))
+	}
+	if now, _ := os.ReadFile(path); !bytes.Equal(now, sound) {
+		t.Error("it was written again")
+	}
 }

@@ -21,8 +21,17 @@ func Reentered(dir string, log *logstore.Store, w *window.Window, from uint64) (
 	}
 	r := a.NewReader()
 	defer r.Close()
+	return r.Reentered(w, from)
+}
+
+// Reentered is the function of that name for an open archive, which then mends the damage that it meets.
+func (r *Reader) Reentered(w *window.Window, from uint64) (groups [][]uint64, unread []uint64, _ error) {
 	for n := from; n <= w.Number; n++ {
 		ids, err := r.enteredLate(n)
+		if errors.Is(err, ErrDamaged) {
+			r.Close()
+			err = r.archive.failedToRead(n, err)
+		}
 		for i := 0; i < len(ids) && err == nil; i++ {
 			var results []Result
 			_, results, err = r.FindThrough(ids[i], n)
@@ -30,7 +39,7 @@ func Reentered(dir string, log *logstore.Store, w *window.Window, from uint64) (
 				groups = append(groups, indexes)
 			}
 		}
-		if errors.Is(err, os.ErrNotExist) || errors.Is(err, ErrNotYet) {
+		if errors.Is(err, os.ErrNotExist) || errors.Is(err, ErrNotYet) || errors.Is(err, ErrGone) {
 			unread = append(unread, n)
 		} else if err != nil {
 			return nil, nil, err

@@ -51,7 +51,7 @@ func (j *Judge) leftovers() (requests []*request.Request, _ error) {
 		return nil, err
 	}
 	defer q.reader.Close()
-	groups, unread, err := archive.Reentered(j.Archive.Dir, j.Log, q.window, q.window.First())
+	groups, unread, err := q.reader.Reentered(q.window, q.window.First())
 	if err != nil {
 		return nil, err
 	}

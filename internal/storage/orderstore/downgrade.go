@@ -32,7 +32,7 @@ func Downgrade(from, to wal.FS) (orders, unsent int, err error) {
 		var entries []wal.Entry
 		for _, id := range some {
 			o, err := s.Order(id)
-			if errors.Is(err, order.ErrUnknown) { // It is holds, or its beginning has been pruned.
+			if errors.Is(err, order.ErrUnknown) { // It is holds, is damaged, or its beginning has been pruned.
 				continue
 			} else if err != nil {
 				return 0, 0, err
@@ -46,7 +46,7 @@ func Downgrade(from, to wal.FS) (orders, unsent int, err error) {
 			return 0, 0, err
 		}
 	}
-	return orders, unsent, s.Damage()
+	return orders, unsent, nil
 }
 
 func appendReleased(entries []wal.Entry, o order.Order) []wal.Entry {

@@ -1,0 +1,32 @@
+package doctor
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/lantern-trust/lantern/internal/log/logtest"
+	"github.com/lantern-trust/lantern/internal/operator/archive"
+	"github.com/lantern-trust/lantern/internal/operator/config"
+)
+
+func TestAbsentFilesAreFound(t *testing.T) {
+	l, data := logtest.New(t, 1, 1, 1), t.TempDir()
+	outcomes := filepath.Join(data, archive.Folder)
+	must(t, os.Mkdir(outcomes, 0o700))
+	for _, batch := range []string{"0", "1"} {
+		must(t, os.WriteFile(filepath.Join(outcomes, batch), nil, 0o600))
+	}
+	findings := func() []Finding {
+		e := &exam{config: &config.Config{Data: data}, Identity: &config.Identity{Policy: l.Policy()}}
+		e.absent(l.Dir, "")
+		return e.findings
+	}
+	if found := findings(); len(found) > 0 {
+		t.Errorf("with all there: %v", found)
+	}
+	must(t, os.Remove(l.BatchFile(1)))
+	expectFinding(t, findings(), Warn, "lacks files of 1 live batches")
+	must(t, os.Remove(filepath.Join(outcomes, "0")))
+	expectFinding(t, findings(), Warn, "outcomes of 1 live batches are missing, from 0 on")
+}
