@@ -4,17 +4,18 @@
 
 **Cause.** Such a resolver verifies the canary zone, and passes a forged answer as if its zone were unsigned.
 
-**Fix.** The shipped file has a trust anchor for `lantern-bogus.`, which does not exist, so the root's denial of it is bogus. Each trial of the resolver asks for that name, and an unverified
-answer of any type is believed only after a SERVFAIL. A public CA requires it. A lab does so if its resolver has the file's marker record.
+**Fix.** `deploy/unbound-bogus.conf` gives unbound a zone of its own, `lantern-bogus.`, under a trust anchor that it does not match, so that its answers are bogus. Each trial of the resolver asks for that name, and an unverified
+answer of any type is believed only after a SERVFAIL, and an answer with checking disabled. A public CA requires it. A lab does so if its resolver has the file's marker record.
 
 A lab without the marker keeps the first fix, for CAA alone: where a climb's verified answers end, the parent's DS record shows whether they should have.
 
-**Tests.** `TestAPermissiveResolverGetsNoVerdict`, `TestUnverifiedCAAOfASignedZone`, and with real unbound `TestAPermissiveUnboundIsNotBelieved`.
+**Tests.** `TestAPermissiveResolverGetsNoVerdict`, `TestABrokenBogusZoneShowsNothing`, `TestUnverifiedCAAOfASignedZone`, and with real unbound `TestAPermissiveUnboundIsNotBelieved`.
 
-**Cost.** A public operator gives no verdict until its resolver has the new file. A trial has one more query. With unbound 1.17.1 and a root 30 ms away, unverified answers wait 35 ms more every 6 s, and 250 ms
-once a minute, when unbound tries the anchor six times and logs that. With a root over 350 ms away, that would outlast the trial, and the lookups would be repeated. The check of CAA takes one more query for each name in an unsigned zone.
+**Cost.** A public operator gives no verdict until its resolver has two more files. A trial has two more queries, which never leave the resolver. unbound logs each minute that it cannot prime the anchor.
+The check of CAA takes one more query for each name in an unsigned zone.
 
-**Limit.** Someone who can cut a permissive resolver off from the root also gets a SERVFAIL. That operator is `failing` at all other times.
+**Failed at first.** An anchor for a name that does not exist, with no zone. It worked under an unsigned root. On seven processes under a signed one, unbound took the root's signed denial over the anchor, and every operator distrusted a strict resolver.
+Then a zone with no signatures: unbound fails it as lame in any mode, which passed for a refusal. Hence the made-up signatures, and the second query.
 
 | Not taken | Why |
 |---|---|

@@ -9,7 +9,7 @@ name servers send one; their names now fail with `dns`. Empty answers of other t
 
 The canary's made-up name cannot show validation: `com` uses opt-out, so its denials are never marked secure. The canary asks for the zone's SOA each second, from the resolver's cache.
 While that lacks the AD bit, every lookup fails as the operator's own fault. Answers in the second before it notices are believed. A public CA believes nothing until the first good probe.
-A resolver in permissive mode still sets the bit on good zones. Only a name that is known to be bogus would show that, and the shipped file [makes one](bug-permissive-resolver.md).
+A resolver in permissive mode still sets the bit on good zones. Only a name that is known to be bogus would show that, and the shipped files [make one](bug-permissive-resolver.md).
 
 ## Source ports
 

@@ -282,9 +282,6 @@ func (z *zone) serve(program, configuration string) *process.Process {
 	return server
 }
 
-// rootZone lets a resolver learn that a top-level domain does not exist.
-const rootZone = ". 60 SOA ns.test. admin.test. 1 60 60 600 60\n. 60 NS ns.test.\n"
-
 func (z *zone) startNSD(port int, signed string) {
 	z.serve("nsd", z.write("nsd.conf", `server:
   ip-address: 127.0.0.2@%d
@@ -301,10 +298,7 @@ remote-control:
 zone:
   name: test
   zonefile: %q
-zone:
-  name: "."
-  zonefile: %q
-`, port, z.dir, z.write("signed", "%s", signed), z.write("root", rootZone)))
+`, port, z.dir, z.write("signed", "%s", signed)))
 }
 
 // startUnbound stubs the root too, and sends from loopback, so nothing can leave the machine.
@@ -313,6 +307,7 @@ func (z *zone) startUnbound(port, nsdPort int, validating bool, settings ...stri
 	if validating {
 		trust = fmt.Sprintf("trust-anchor-file: %q", filepath.Join(z.dir, z.key+".key"))
 	}
+	bogus := strings.Replace(string(must(os.ReadFile("../../deploy/unbound-bogus.conf"))), "/etc/unbound/lantern-bogus.zone", must(filepath.Abs("../../deploy/unbound-bogus.zone")), 1)
 	shipped := strings.Replace(string(must(os.ReadFile("../../deploy/unbound.conf"))), "interface: 127.0.0.1", "interface: 127.0.0.2", 1)
 	return z.serve("unbound", z.write(fmt.Sprint(port, ".conf"), `%[1]s
   port: %[2]d
@@ -335,5 +330,6 @@ stub-zone:
 stub-zone:
   name: "."
   stub-addr: 127.0.0.2@%[4]d
-`, shipped, port, trust, nsdPort, strings.Join(settings, "\n")))
+%[6]s
+`, shipped, port, trust, nsdPort, strings.Join(settings, "\n"), bogus))
 }

@@ -117,3 +117,20 @@ func TestAPermissiveResolverGetsNoVerdict(t *testing.T) {
 		}
 	}
 }
+
+func TestABrokenBogusZoneShowsNothing(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.zone(resolver.MarkerName + " TXT anchored")
+	w.change(func() {
+		w.tamper = func(m *dns.Msg, _ bool) bool {
+			if m.AuthenticatedData = true; m.Question[0].Name == resolver.BogusName {
+				m.Rcode = dns.RcodeServerFailure
+			}
+			return true
+		}
+	})
+	if ProbeDNSSEC(t.Context(), w.policy, w.config) == nil {
+		t.Error("a SERVFAIL that does not come of validation passes for a refusal")
+	}
+}

@@ -17,7 +17,7 @@ import (
 // ErrNoDNSSEC marks a resolver that works, but does not check signatures.
 var ErrNoDNSSEC = errors.New("does not validate DNSSEC")
 
-var errPermissive = errors.New("does not refuse the bogus name " + resolver.BogusName + "; install this release's deploy/unbound.conf, and leave val-permissive-mode off")
+var errPermissive = errors.New("does not refuse the bogus name " + resolver.BogusName + "; install deploy/unbound-bogus.conf and its zone, and leave val-permissive-mode off")
 
 func errNoDNSSECFor(zone string) error {
 	return fmt.Errorf("%w for the zone %s; turn validation on (in unbound, set auto-trust-anchor-file), or name a signed canary_zone", ErrNoDNSSEC, zone)
@@ -47,7 +47,7 @@ func ProbeDNSSEC(ctx context.Context, p *policy.Policy, cfg Config) error {
 	case errors.Is(err, resolver.ErrPermissive):
 		return fmt.Errorf("the resolver at %s %w", cfg.Resolver, errPermissive)
 	case err != nil:
-		return fmt.Errorf("the resolver at %s does not say whether it refuses what is bogus (%w); check that it can reach the root", cfg.Resolver, err)
+		return fmt.Errorf("the resolver at %s does not say whether it refuses what is bogus (%w); install deploy/unbound-bogus.zone as it is", cfg.Resolver, err)
 	}
 	return nil
 }

@@ -147,7 +147,7 @@ func (w *world) ServeDNS(out dns.ResponseWriter, query *dns.Msg) {
 
 func (w *world) resolve(reply *dns.Msg) {
 	q := reply.Question[0]
-	if q.Name == resolver.BogusName {
+	if q.Name == resolver.BogusName && !reply.CheckingDisabled {
 		reply.Rcode = dns.RcodeServerFailure
 		return
 	}

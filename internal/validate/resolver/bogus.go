@@ -3,6 +3,7 @@ package resolver
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/miekg/dns"
@@ -10,9 +11,9 @@ import (
 
 // A resolver in permissive mode verifies what is genuine, and passes what is forged as if its zone
 // were unsigned. Only a bogus answer shows that, and a CA must not depend on a stranger's zone for
-// one. So deploy/unbound.conf has a trust anchor for a name that does not exist.
+// one. So deploy/unbound-bogus.conf has a zone that does not match its trust anchor.
 const (
-	// BogusName has that anchor, so that whatever the root says of it is bogus.
+	// BogusName heads that zone.
 	BogusName = "lantern-bogus."
 	// MarkerName has a TXT record in a resolver that has the anchor.
 	MarkerName = "lantern-marker."
@@ -21,7 +22,7 @@ const (
 // ErrPermissive means that the resolver answered for [BogusName].
 var ErrPermissive = errors.New("the resolver passes an answer that it should call bogus")
 
-// RefusesBogus returns nil if the resolver refuses [BogusName]. Unless that is required, it also
+// RefusesBogus returns nil if the resolver refuses [BogusName] as bogus. Unless that is required, it also
 // does so for one without the anchor, since a lab's may have none.
 func (c *Client) RefusesBogus(ctx context.Context, required bool, timeout time.Duration) error {
 	if !required {
@@ -37,6 +38,14 @@ func (c *Client) RefusesBogus(ctx context.Context, required bool, timeout time.D
 		return ErrPermissive
 	case !errors.Is(err, errServerFailure):
 		return err
+	}
+	// A zone that is only broken gives SERVFAIL too, in any mode.
+	s := c.Begin(ctx, timeout)
+	defer s.Close()
+	s.probe = true
+	s.ask(BogusName, dns.TypeSOA).packet[3] |= uncheckedBit
+	if _, err := s.Get(BogusName, dns.TypeSOA); err != nil {
+		return fmt.Errorf("the zone %s fails even without validation: %w", BogusName, err)
 	}
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 const (
 	recursionBit = 0x80 // in the header's fourth byte
 	authenticBit = 0x20 // likewise
+	uncheckedBit = 0x10 // likewise: checking disabled
 	rcodeMask    = 0x0f // likewise
 
 	pointerBits = 0xc0 // of a label's length
