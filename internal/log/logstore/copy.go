@@ -52,10 +52,16 @@ func (s *Store) BeginCopy(g Gap, outline bundle.Outline) (*Copy, error) {
 	return c, nil
 }
 
+// HasCopy reports whether there may be an unfinished copy of the batch that g lacks.
+func (s *Store) HasCopy(g Gap) bool {
+	_, err := os.Stat(s.copyPath(g.Number, g.Head.Hash))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
 // Salvage finishes the copy of a batch if it lacks no bundle, as when only a file's outline
 // was damaged. It reports whether it did.
 func (s *Store) Salvage(g Gap, outline bundle.Outline) (bool, error) {
-	if _, err := os.Stat(s.copyPath(g.Number, g.Head.Hash)); errors.Is(err, fs.ErrNotExist) {
+	if !s.HasCopy(g) {
 		return false, nil
 	}
 	c, err := s.BeginCopy(g, outline)
@@ -69,8 +75,14 @@ func (s *Store) Salvage(g Gap, outline bundle.Outline) (bool, error) {
 	return true, c.Commit()
 }
 
-// resume keeps the good bundles of an earlier attempt, or of a damaged file.
+// resume keeps the good bundles of an earlier attempt, or of a damaged file. It cuts nothing off: what
+// cannot be read now may be the last copy of some entries, and may be read the next time.
 func (c *Copy) resume() error {
+	info, err := c.file.Stat()
+	if err != nil {
+		return err
+	}
+	c.end = max(c.end, info.Size())
 	slots, err := readSlots(c.file, c.head)
 	if err != nil && !isDamage(err) {
 		return err
@@ -86,10 +98,7 @@ func (c *Copy) resume() error {
 		if err == nil {
 			_, err = d.Open(c.outline, i, data)
 		}
-		if err == nil {
-			c.have[i] = true
-			c.end = max(c.end, int64(sl.offset)+int64(sl.size))
-		}
+		c.have[i] = err == nil
 	}
 	if err := c.file.Truncate(c.end); err != nil {
 		return err
@@ -130,13 +139,16 @@ func (c *Copy) Commit() error {
 	}
 	s, path := c.store, c.store.batchPath(c.number, c.head.Hash)
 	defer s.lockWriter(c.number)()
-	// After a failed sync, what reads back may not be what is on the disk, so
-	// the file is not kept for another try.
-	defer s.remove(c.file.Name())
 	if s.hasFile(c.number, c.head.Hash) {
+		s.remove(c.file.Name())
 		return nil
 	}
 	if err := s.inIncoming(func() error { return s.config.Disk.Install(c.file, path) }); err != nil {
+		// After a failed sync, what reads back may not be what is on the disk. So the
+		// file is kept for another try only if every source may have pruned the batch.
+		if !s.Expired(c.number) {
+			s.remove(c.file.Name())
+		}
 		return err
 	}
 	s.remove(path + outlineSuffix)

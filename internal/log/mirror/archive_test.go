@@ -2,6 +2,7 @@ package mirror_test
 
 import (
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -51,4 +52,19 @@ func TestDamageAtTheLastArchiveLosesOneBundle(t *testing.T) {
 	if !kept.Has(0) {
 		t.Error("the sound bundles were deleted")
 	}
+}
+
+func TestTheLastArchiveServesABatchThatCanBeReadAgain(t *testing.T) {
+	t.Parallel()
+	l := logtest.New(t, slices.Repeat([]int{300}, logtest.WindowLength+2)...)
+	archive := logtest.Open(t, l.Fork().Dir, l.Policy(), logstore.Config{})
+	pruning := logtest.Open(t, l.Fork().Dir, l.Policy(), logstore.Config{RetainBatches: logtest.WindowLength})
+	logtest.Must(t, pruning.Prune())
+	aside := filepath.Join(archive.Dir, "incoming", filepath.Base(archive.BatchFile(0)))
+	archive.Damage(0, 100)
+	logtest.Must(t, archive.Scrub(0, func(int) error { return nil }))
+	follow(t, archive, mirror.Options{}, pruning.URL)
+	logtest.Eventually(t, "the outline is back", func() bool { g, _ := archive.Gap(0); return !g.Outline })
+	logtest.FlipBit(t, aside, 100)
+	logtest.Eventually(t, "the entries are back", func() bool { _, open := archive.Gap(0); return !open })
 }

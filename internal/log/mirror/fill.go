@@ -19,6 +19,9 @@ type attempt struct {
 	running   bool
 	notBefore time.Time
 	failures  int
+
+	rereadAt time.Time
+	rereadIn time.Duration
 }
 
 type result struct {
@@ -73,7 +76,7 @@ func (l *filler) start(ctx context.Context) <-chan time.Time {
 			a = &attempt{notBefore: now.Add(l.grace(g))}
 			l.attempts[g.Number] = a
 		}
-		if !a.running && !now.Before(a.notBefore) && !l.sources.offers(need{g.Number, !g.Window && !g.Outline}) {
+		if !a.running && !now.Before(a.notBefore) && !l.sources.offers(need{g.Number, !g.Window && !g.Outline}) && !l.mayReread(a, g, now) {
 			a.notBefore = now.Add(2 * minPause)
 		}
 		if !a.running && now.Before(a.notBefore) {
@@ -87,6 +90,17 @@ func (l *filler) start(ctx context.Context) <-chan time.Time {
 		}
 	}
 	return time.After(wait)
+}
+
+// mayReread reports whether to try a gap that no source offers, since this disk has a copy that may
+// have failed only for a while. That reads all of it, so the tries grow rare.
+func (l *filler) mayReread(a *attempt, g logstore.Gap, now time.Time) bool {
+	if now.Before(a.rereadAt) {
+		return false
+	}
+	a.rereadIn = min(max(2*a.rereadIn, time.Second), time.Hour)
+	a.rereadAt = now.Add(a.rereadIn)
+	return g.Entries && l.store.HasCopy(g)
 }
 
 // run keeps its place for a moment after a failure, so that thousands of gaps
