@@ -63,6 +63,39 @@ func (m *meter) reset(down policy.Set) (calls, bytes int) {
 	return calls, bytes
 }
 
+func TestAStaleSourceDoesNotEndARound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, keys := policytest.New(policy.Policy{Start: time.Now().Add(-150 * time.Minute)}, 7)
+		author := &history.Author{Policy: p, Keys: keys, Format: window.Format2}
+		var stores [2]*logstore.Store
+		var servers [2]http.Handler
+		for i := range stores {
+			var err error
+			stores[i], err = logstore.Open(t.TempDir(), p, logstore.Config{}, logtest.Logger(t))
+			check(t, err)
+			servers[i] = logserver.New(stores[i], logserver.Limits{}, logtest.Logger(t))
+		}
+		for batch := range stores { // The first store lacks the second batch.
+			bundles := author.Next(0)
+			for _, store := range stores[batch:] {
+				check(t, author.Publish(store, author.Window, bundles, p.Members()))
+			}
+		}
+		m := &meter{server: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			port, _ := strconv.Atoi(r.URL.Port())
+			servers[port%2].ServeHTTP(w, r)
+		})}
+		for range 20 { // Each draws its own sources.
+			u, err := mtctls.NewUpdater(p, mtctls.Options{Sources: []string{p.Operators[0].URL, p.Operators[1].URL}, HTTP: &http.Client{Transport: m}})
+			check(t, err)
+			go u.Run(t.Context(), func(error) {})
+			if time.Sleep(30 * time.Second); u.Verifier().View()[0].Number != 1 {
+				t.Fatal("after half a minute it has the stale source's view")
+			}
+		}
+	})
+}
+
 func TestHourlyUpdateStaysWithinItsBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p, keys := policytest.New(policy.Policy{Start: time.Now().Add(-time.Hour)}, 7)

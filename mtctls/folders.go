@@ -105,7 +105,7 @@ func (f file) unchanged(now file) bool {
 // certificate in certs. The files beside that are copies, and perhaps the key.
 func listSite(path string) (files []file, folders []string, err error) {
 	certs := filepath.Join(path, "certs")
-	if files, _, err = list(certs); len(files) == 0 {
+	if files, _, err = list(certs); len(files) == 0 && !hasRevoked(certs) {
 		return list(path)
 	}
 	key := filepath.Join(path, "key.pem")
@@ -113,6 +113,11 @@ func listSite(path string) (files []file, folders []string, err error) {
 		files = append(files, file{key, info})
 	}
 	return files, nil, err
+}
+
+func hasRevoked(certs string) bool {
+	marks, _ := fs.Glob(os.DirFS(certs), "*.revoked") // The pattern is sound.
+	return len(marks) > 0
 }
 
 // list returns a folder's PEM files and its folders. It follows symbolic links.

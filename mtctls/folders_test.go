@@ -99,6 +99,11 @@ func TestWatchFollowsFolders(t *testing.T) {
 		check(t, os.RemoveAll(filepath.Join(dir, "a")))
 		expect(site, tls.Certificate{}, "")
 		expect("", wild, "")
+
+		write("b/server.pem", certificatePEM(wild), keyPEM(t, wild))
+		check(t, os.Remove(filepath.Join(dir, "b/previous.pem")))
+		check(t, os.Rename(filepath.Join(dir, "b/certs/1.pem"), filepath.Join(dir, "b/certs/1.revoked")))
+		expect("x.wild.test", tls.Certificate{}, "")
 	})
 }
 

@@ -53,10 +53,10 @@ func (u *Updater) pause(callsLeft bool) time.Duration {
 	untilClose := min(u.policy.Close(u.policy.OpenBatch(now)).Sub(now), period)
 	wait := untilClose + step
 	switch view := u.verifier.View(); {
-	case u.overdue(view) && period-untilClose < period/6: // as late as a batch may be
-		wait = step
-	case u.overdue(view):
+	case u.longOverdue(view):
 		wait = min(wait, period/12)
+	case u.overdue(view):
+		wait = step
 	case awaitsSigner(view) && callsLeft:
 		wait = min(wait, period/12)
 	}
@@ -76,6 +76,12 @@ func (u *Updater) now() time.Time {
 func (u *Updater) overdue(view window.View) bool {
 	open := u.policy.OpenBatch(u.now())
 	return open > 0 && (len(view) == 0 || view[0].Number < open-1)
+}
+
+// longOverdue reports whether that batch is also later than one may be.
+func (u *Updater) longOverdue(view window.View) bool {
+	now := u.now()
+	return u.overdue(view) && u.policy.Close(u.policy.OpenBatch(now)).Sub(now) <= u.policy.Period*5/6
 }
 
 // awaitsSigner reports whether an operator has signed the last window but one,

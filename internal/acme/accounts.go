@@ -139,6 +139,11 @@ func (s *Server) newAccount(r *http.Request) (response, error) {
 	}
 
 	a, err = s.lookUp(c, account.ByKey, thumbprint) // the peers may have known more
+	if err == nil && len(a.Former) > 0 {            // Its contacts and its end are in other keys' records.
+		c.account = a
+		err = s.refreshWhole(c)
+		a = c.account
+	}
 	switch {
 	case err != nil:
 		return response{}, err
@@ -264,15 +269,23 @@ func (s *Server) setContacts(c *call, contacts []string) error {
 	return s.propose(c, func(m *account.Machine) (account.Ticket, error) { return m.SetContacts(c.account.ID, contacts) })
 }
 
-// refreshContacts is checkStillAllowed that also brings the contacts up to date. They are in
-// the record of the account's first key.
+// refreshContacts is checkStillAllowed that also brings the contacts up to date.
 func (s *Server) refreshContacts(c *call) error {
+	signer := c.account.Thumbprint
+	if err := s.refreshWhole(c); err != nil {
+		return err
+	}
+	return c.account.Allows(signer)
+}
+
+// refreshWhole is refresh with the contacts. They are in the record of the account's first key.
+func (s *Server) refreshWhole(c *call) error {
 	if c.account.Thumbprint != c.account.ID {
 		if err := s.ask(c, c.account.ID); err != nil {
 			return err
 		}
 	}
-	return s.checkStillAllowed(c)
+	return s.refresh(c)
 }
 
 func (s *Server) end(c *call, end account.End) error {

@@ -46,6 +46,16 @@ func TestOperatorThatMissedOnlyTheFirstKeyChangeSaysYesToTheLastKey(t *testing.T
 	})
 }
 
+func TestNewAccountReadsNoStaleCopyOfAnAccountThatChangedItsKey(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a, key := w.owner(), newKey()
+		w.ok(w.changeKey(a, key))
+		a.Key = key
+		w.without(7, func() { w.ok(w.deactivate(a)) })
+		w.refused(errorOf(w.client(7).Register(w.ctx, key)), 401, typeUnauthorized, "deactivated")
+	})
+}
+
 func TestContactsOfAnAccountThatChangedItsKeyAreNotLost(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		a, key := w.owner(), newKey()

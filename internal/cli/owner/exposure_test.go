@@ -1,9 +1,13 @@
 package owner
 
 import (
+	"bytes"
+	"encoding/hex"
 	"os"
 	"path/filepath"
 	"testing"
+
+	"golang.org/x/sys/unix"
 )
 
 func TestALinkedKeyIsNoEasierToRead(t *testing.T) {
@@ -22,6 +26,24 @@ func TestALinkedKeyIsNoEasierToRead(t *testing.T) {
 		if mode := must(os.Stat(f.path(serverFile))).Mode(); mode != want {
 			t.Errorf("from a folder of mode %v, server.pem has mode %v", folderMode, mode)
 		}
+	}
+}
+
+func TestAKeysACLIsKept(t *testing.T) {
+	// The owner has rw, user 1234 r, the group and others nothing, and the mask is r.
+	acl := must(hex.DecodeString("02000000" + "01000600ffffffff" + "02000400d2040000" + "04000000ffffffff" + "10000400ffffffff" + "20000000ffffffff"))
+	f := &folder{dir: t.TempDir()}
+	put(newKeyText(), f.path(keyFile))
+	if err := unix.Setxattr(f.path(keyFile), aclAttribute, acl, 0); err != nil {
+		t.Skip("this file system has no ACLs:", err)
+	}
+	if must(0, f.writeSecret(serverFile, []byte(newKeyText()))); !bytes.Equal(aclOf(f.path(serverFile)), acl) {
+		t.Errorf("server.pem has the ACL %x", aclOf(f.path(serverFile)))
+	}
+	must(0, unix.Removexattr(f.path(keyFile), aclAttribute))
+	must(0, unix.Setxattr(f.dir, "system.posix_acl_default", acl, 0))
+	if must(0, f.writeSecret(serverFile, []byte(newKeyText()))); aclOf(f.path(serverFile)) != nil {
+		t.Error("the folder's default lets in a user who cannot read key.pem")
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"strings"
 	"syscall"
 
 	"github.com/google/renameio/v2"
@@ -121,89 +120,6 @@ func (f *folder) write(file string, data []byte) error {
 	}
 	path := f.path(file)
 	return renameio.WriteFile(path, data, 0o644, renameio.WithTempDir(filepath.Dir(path)))
-}
-
-// writeSecret is write for a file with the certificate's key. Whoever may read
-// key.pem, or with none server.pem, may read it too: that is how an owner lets a server in.
-func (f *folder) writeSecret(file string, data []byte) error {
-	if err := f.spare(file); err != nil {
-		return err
-	}
-	source := keyFile
-	model, err := os.Stat(f.path(keyFile))
-	if err != nil {
-		source = serverFile
-		model, err = os.Stat(f.path(serverFile))
-		if err == nil && model.Mode()&0o004 != 0 { // a public file says nothing of who may have a key
-			if old, _ := os.ReadFile(f.path(serverFile)); !endOfKey.Match(old) {
-				model = nil
-			}
-		}
-	}
-	if err != nil || file == accountFile {
-		model = nil
-	}
-	if model != nil && f.shutAway(source, groupOf(model)) {
-		return f.writeLike(file, data, model, 0)
-	}
-	return f.writeLike(file, data, model, 0o040)
-}
-
-// shutAway reports whether a file leads into a folder that a group may not enter,
-// and that the directory is not in. The group cannot read it, whatever its mode says.
-func (f *folder) shutAway(file string, group uint32) bool {
-	target, err := realPath(f.path(file))
-	home, homeErr := realPath(f.dir)
-	if err != nil || homeErr != nil {
-		return false
-	}
-	for dir := filepath.Dir(target); dir != "/" && !strings.HasPrefix(home+"/", dir+"/"); dir = filepath.Dir(dir) {
-		if info, err := os.Stat(dir); err == nil && !letsIn(info, group) {
-			return true
-		}
-	}
-	return false
-}
-
-// letsIn reports whether being in a group is enough to enter a folder.
-func letsIn(dir fs.FileInfo, group uint32) bool {
-	if groupOf(dir) == group {
-		return dir.Mode()&0o010 != 0
-	}
-	return dir.Mode()&0o001 != 0
-}
-
-func groupOf(file fs.FileInfo) uint32 { return file.Sys().(*syscall.Stat_t).Gid }
-
-// realPath returns an absolute path with no links in it.
-func realPath(path string) (string, error) {
-	path, err := filepath.Abs(path)
-	if err != nil {
-		return "", err
-	}
-	return filepath.EvalSymlinks(path)
-}
-
-// writeLike writes a file with the owner and group of model, and those of its
-// permissions that are in mask. With no model, the file is ours alone.
-func (f *folder) writeLike(file string, data []byte, model fs.FileInfo, mask fs.FileMode) error {
-	path := f.path(file)
-	out, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithStaticPermissions(0o600))
-	if err != nil {
-		return err
-	}
-	defer func() { _ = out.Cleanup() }()
-	if model != nil {
-		owner := model.Sys().(*syscall.Stat_t)
-		if out.Chown(int(owner.Uid), int(owner.Gid)) != nil && model.Mode()&mask&0o004 == 0 {
-			mask = 0 // without the right to give the file away, it stays ours alone
-		}
-		_ = out.Chmod(model.Mode()&mask | 0o600)
-	}
-	if _, err := out.Write(data); err != nil {
-		return err
-	}
-	return out.CloseAtomicallyReplace()
 }
 
 // sync makes the renames in the directory, or in one below it, last.

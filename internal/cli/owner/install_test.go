@@ -56,6 +56,17 @@ func TestInstalledSite(t *testing.T) {
 		time.Sleep(10 * day)
 		c.serves(Failed, "have your ACME client renew")
 	})
+	simulateDays(t, "is not called revoked while its client has a newer key", func(w *world) {
+		c := newStockClient(w)
+		c.order("a.test")
+		revocation := Revocation{Options: w.Options, Certificate: c.ours}
+		if jobs, err := revocation.forEachKey(); len(jobs) != 1 || err == nil || !strings.Contains(err.Error(), c.theirs) {
+			w.Errorf("%d revocations, and %v", len(jobs), err)
+		}
+		if c.serves(Renewed, ""); len(must(revocation.forEachKey())) != 2 {
+			w.Error("once it is taken in, it is not revoked")
+		}
+	})
 	simulateDays(t, "refuses what would take it down", func(w *world) {
 		c := newStockClient(w)
 		first, old := c.serves(NotDue, ""), snapshot(c.theirs)

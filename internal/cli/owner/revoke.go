@@ -121,10 +121,13 @@ func (job Revocation) forEachKey() (jobs []Revocation, _ error) {
 		files = append(files, filepath.Join(keptDir, entry.Name()))
 	}
 	seen := make(map[mtc.Hash]bool)
+	isNew := func(k *kept) bool {
+		return k != nil && !seen[k.KeyHash] && k.issuedUnder(job.Policy) && !time.Now().After(k.NotAfter)
+	}
 	var lacking []error
 	for _, file := range files {
 		k := f.certificateIn(file)
-		if k == nil || seen[k.KeyHash] || !k.issuedUnder(job.Policy) || time.Now().After(k.NotAfter) {
+		if !isNew(k) {
 			continue
 		}
 		places := append([]string{savedKeyFile(k.PublicKey), keyFile}, files...)
@@ -134,6 +137,12 @@ func (job Revocation) forEachKey() (jobs []Revocation, _ error) {
 		} else if !f.has(k.file(revokedSuffix)) {
 			seen[k.KeyHash] = true
 			lacking = append(lacking, fmt.Errorf("the key of %s is not in the directory, so this has not revoked it: name that file, and give --key", f.path(file)))
+		}
+	}
+	// It may be the one that replaces these, if this is a second try.
+	if set, _ := load(f, settingsFile, parseSettings); set != nil && set.Certificate != "" {
+		if k := f.certificateIn(set.Certificate); isNew(k) && !f.has(k.file(revokedSuffix)) {
+			lacking = append(lacking, fmt.Errorf("the site has not taken in %s, so this has not revoked its key: if that is stolen too, name that file, and give --key %s", set.Certificate, set.Key))
 		}
 	}
 	if len(jobs) == 0 {

@@ -54,7 +54,7 @@ func (f *folder) stage(contents map[string][]byte) error {
 		}
 	}
 	for _, file := range pairedFiles {
-		model, err := os.Stat(f.path(file))
+		model, err := f.accessOf(file)
 		if err == nil {
 			err = errors.Join(f.spare(file), f.stageOld(file, model))
 		} else if errors.Is(err, fs.ErrNotExist) {
@@ -81,7 +81,7 @@ func (f *folder) stage(contents map[string][]byte) error {
 
 // stageOld puts a file in switchOld. A link stays a link, since it may be the folder
 // that it leads to that keeps others from reading a key.
-func (f *folder) stageOld(file string, model fs.FileInfo) error {
+func (f *folder) stageOld(file string, model *access) error {
 	staged := filepath.Join(switchOld, file)
 	if _, err := os.Readlink(f.path(file)); err == nil {
 		target, err := realPath(f.path(file))

@@ -1,0 +1,136 @@
+package owner
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+
+	"github.com/google/renameio/v2"
+	"golang.org/x/sys/unix"
+)
+
+const aclAttribute = "system.posix_acl_access"
+
+// An access says who may use a file. With an ACL, the group's bits of the mode are
+// only the most that its entries give, and say nothing of the group.
+type access struct {
+	fs.FileInfo
+	acl []byte // or nil
+}
+
+func (f *folder) accessOf(file string) (*access, error) {
+	info, err := os.Stat(f.path(file))
+	if err != nil {
+		return nil, err
+	}
+	return &access{info, aclOf(f.path(file))}, nil
+}
+
+func aclOf(path string) []byte {
+	const largest = 64 << 10
+	acl := make([]byte, largest)
+	size, err := unix.Getxattr(path, aclAttribute, acl)
+	if err != nil {
+		return nil
+	}
+	return acl[:size]
+}
+
+// copyACL also takes away one that a new file has from its folder.
+func (a *access) copyACL(to *os.File) error {
+	switch {
+	case a.acl != nil:
+		return unix.Fsetxattr(int(to.Fd()), aclAttribute, a.acl, 0)
+	case aclOf(to.Name()) != nil:
+		return unix.Fremovexattr(int(to.Fd()), aclAttribute)
+	}
+	return nil
+}
+
+// writeSecret is write for a file with the certificate's key. Whoever may read
+// key.pem, or with none server.pem, may read it too: that is how an owner lets a server in.
+func (f *folder) writeSecret(file string, data []byte) error {
+	if err := f.spare(file); err != nil {
+		return err
+	}
+	source := keyFile
+	model, err := f.accessOf(keyFile)
+	if err != nil {
+		source = serverFile
+		model, err = f.accessOf(serverFile)
+		if err == nil && model.Mode()&0o004 != 0 { // a public file says nothing of who may have a key
+			if old, _ := os.ReadFile(f.path(serverFile)); !endOfKey.Match(old) {
+				model = nil
+			}
+		}
+	}
+	if err != nil || file == accountFile {
+		model = nil
+	}
+	if model != nil && f.shutAway(source, groupOf(model)) {
+		return f.writeLike(file, data, model, 0)
+	}
+	return f.writeLike(file, data, model, 0o040)
+}
+
+// shutAway reports whether a file leads into a folder that a group may not enter,
+// and that the directory is not in. The group cannot read it, whatever its mode says.
+func (f *folder) shutAway(file string, group uint32) bool {
+	target, err := realPath(f.path(file))
+	home, homeErr := realPath(f.dir)
+	if err != nil || homeErr != nil {
+		return false
+	}
+	for dir := filepath.Dir(target); dir != "/" && !strings.HasPrefix(home+"/", dir+"/"); dir = filepath.Dir(dir) {
+		if info, err := os.Stat(dir); err == nil && !letsIn(info, group) {
+			return true
+		}
+	}
+	return false
+}
+
+// letsIn reports whether being in a group is enough to enter a folder.
+func letsIn(dir fs.FileInfo, group uint32) bool {
+	if groupOf(dir) == group {
+		return dir.Mode()&0o010 != 0
+	}
+	return dir.Mode()&0o001 != 0
+}
+
+func groupOf(file fs.FileInfo) uint32 { return file.Sys().(*syscall.Stat_t).Gid }
+
+// realPath returns an absolute path with no links in it.
+func realPath(path string) (string, error) {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return "", err
+	}
+	return filepath.EvalSymlinks(path)
+}
+
+// writeLike writes a file with the owner, group and ACL of model, and those of its
+// permissions that are in mask. With no model, the file is ours alone.
+func (f *folder) writeLike(file string, data []byte, model *access, mask fs.FileMode) error {
+	path := f.path(file)
+	out, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithStaticPermissions(0o600))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = out.Cleanup() }()
+	if model != nil {
+		owner := model.Sys().(*syscall.Stat_t)
+		if out.Chown(int(owner.Uid), int(owner.Gid)) != nil && model.Mode()&mask&0o004 == 0 {
+			mask = 0 // without the right to give the file away, it stays ours alone
+		}
+		if mask != 0 && model.copyACL(out.File) != nil {
+			mask = 0
+		}
+		_ = out.Chmod(model.Mode()&mask | 0o600)
+	}
+	if _, err := out.Write(data); err != nil {
+		return err
+	}
+	return out.CloseAtomicallyReplace()
+}
