@@ -89,8 +89,8 @@ func TestAStaleSourceDoesNotEndARound(t *testing.T) {
 			u, err := mtctls.NewUpdater(p, mtctls.Options{Sources: []string{p.Operators[0].URL, p.Operators[1].URL}, HTTP: &http.Client{Transport: m}})
 			check(t, err)
 			go u.Run(t.Context(), func(error) {})
-			if time.Sleep(30 * time.Second); u.Verifier().View()[0].Number != 1 {
-				t.Fatal("after half a minute it has the stale source's view")
+			if time.Sleep(time.Second); u.Verifier().View()[0].Number != 1 {
+				t.Fatal("after its first round it has the stale source's view")
 			}
 		}
 	})

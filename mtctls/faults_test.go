@@ -49,7 +49,7 @@ func TestASharedStateFileNeverGoesBack(t *testing.T) {
 }
 
 func TestALateBatchIsFetchedWithinHalfAMinute(t *testing.T) {
-	for late := time.Minute; late < api.Deadline; late += time.Minute {
+	for late := time.Minute; late < 3*api.Deadline; late += time.Minute {
 		inBubble(t, func(t *testing.T, ca *policytest.CA, m *mirrors) {
 			ca.Issue()
 			m.serve("mirror", ca.View()...)

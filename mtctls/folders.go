@@ -28,7 +28,7 @@ func lookPause(took time.Duration) time.Duration {
 // directly within them, and follows their changes until ctx ends. It returns
 // after the first reading, and fails only if it cannot list a directory.
 //
-// It reads every file that ends in .pem, as lantern request and certbot write
+// It reads every file that ends in .pem, as lantern request and install write
 // them, and pairs each Lantern certificate with whichever key in its folder fits.
 // While a folder has a fault, which is passed to report once, its earlier
 // certificates stay in use too.

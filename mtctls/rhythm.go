@@ -18,13 +18,13 @@ const (
 )
 
 // Run fetches each window soon after its close, which normally takes one call.
-// While the window is late it goes on asking, less often after a sixth of a period. If an operator
+// While the window is late it goes on asking. If an operator
 // that signed the window before is missing from it, it asks up to twice more. It
 // passes each failed refresh to report, and returns when ctx ends.
 func (u *Updater) Run(ctx context.Context, report func(error)) {
 	// calls counts from the round that brought the newest window.
-	for calls := 0; ; {
-		r := round{most: maxAsked, headStart: patientHeadStart}
+	for calls, first := 0, true; ; first = false {
+		r := round{most: maxAsked, headStart: patientHeadStart, wantsDue: first}
 		if u.overdue(u.verifier.View()) {
 			calls = 0
 		} else {
@@ -53,8 +53,6 @@ func (u *Updater) pause(callsLeft bool) time.Duration {
 	untilClose := min(u.policy.Close(u.policy.OpenBatch(now)).Sub(now), period)
 	wait := untilClose + step
 	switch view := u.verifier.View(); {
-	case u.longOverdue(view):
-		wait = min(wait, period/12)
 	case u.overdue(view):
 		wait = step
 	case awaitsSigner(view) && callsLeft:
@@ -76,12 +74,6 @@ func (u *Updater) now() time.Time {
 func (u *Updater) overdue(view window.View) bool {
 	open := u.policy.OpenBatch(u.now())
 	return open > 0 && (len(view) == 0 || view[0].Number < open-1)
-}
-
-// longOverdue reports whether that batch is also later than one may be.
-func (u *Updater) longOverdue(view window.View) bool {
-	now := u.now()
-	return u.overdue(view) && u.policy.Close(u.policy.OpenBatch(now)).Sub(now) <= u.policy.Period*5/6
 }
 
 // awaitsSigner reports whether an operator has signed the last window but one,

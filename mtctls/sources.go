@@ -71,8 +71,9 @@ type round struct {
 	most      int           // sources
 	headStart time.Duration // that each has before the next is asked as well
 	// enough ends the round after an answer. If it is nil, the first answer that
-	// is as new as the view held does, unless that is long overdue.
-	enough func() bool
+	// is as new as the view held does. With wantsDue, it must also have the last batch that has closed.
+	enough   func() bool
+	wantsDue bool
 }
 
 type answer struct {
@@ -117,7 +118,7 @@ func (u *Updater) ask(ctx context.Context, r round) (asked int, _ error) {
 			} else if !u.overdue(a.view) {
 				tooLate = late
 			}
-			if r.endsWith(err, u.longOverdue(u.verifier.View())) {
+			if r.endsWith(err, u.overdue(u.verifier.View())) {
 				return asked, firstConflict(failures)
 			}
 		}
@@ -164,9 +165,9 @@ func (u *Updater) take(a answer) error {
 }
 
 // endsWith reports whether the round is over after an answer with this error.
-func (r round) endsWith(err error, longOverdue bool) bool {
+func (r round) endsWith(err error, overdue bool) bool {
 	if r.enough == nil {
-		return err == nil && !longOverdue
+		return err == nil && (!r.wantsDue || !overdue)
 	}
 	// An older view may bring the signature that was missing.
 	return (err == nil || errors.Is(err, verify.ErrRollback)) && r.enough()

@@ -74,6 +74,13 @@ func (t *Trail) Saw(parcel ParcelRef) {
 	}
 }
 
+// SawOther takes note of something that is no parcel. Nor can a chain that holds it be complete.
+func (t *Trail) SawOther(name mtc.Hash) {
+	if _, listed := t.listed[name]; listed {
+		t.giveUp()
+	}
+}
+
 func (t *Trail) giveUp() { t.next, t.unread, t.lacking, t.listed = mtc.Hash{}, nil, nil, nil }
 
 func (t *Trail) gap() Gap {
@@ -106,7 +113,7 @@ func (t *Trail) Parcels(steps int) iter.Seq[ParcelRef] {
 			for i == len(t.lacking) && steps > 0 && len(t.unread) > 0 {
 				steps -= t.read()
 			}
-			if i == len(t.lacking) || !yield(t.lacking[i]) {
+			if i >= len(t.lacking) || !yield(t.lacking[i]) {
 				return
 			}
 		}
@@ -118,6 +125,10 @@ func (t *Trail) read() int {
 	link := t.unread[len(t.unread)-1]
 	t.unread, t.moved = t.unread[:len(t.unread)-1], true
 	for _, h := range link.holds {
+		if t.pool.links[h.Name] != nil {
+			t.giveUp()
+			break
+		}
 		if _, listed := t.listed[h.Name]; !listed && t.pool.parcels[h.Name] == nil {
 			t.listed[h.Name], t.lacking = h, append(t.lacking, h)
 		}

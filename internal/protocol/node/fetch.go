@@ -14,6 +14,7 @@ const (
 	firstRetry  = 500 * time.Millisecond // doubles, up to eight times as long
 	fetchBudget = 8192                   // names served to a peer in a round of gossip
 	maxRun      = 1024                   // ancestors that are asked for at once
+	maxUnneeded = 10 * time.Second       // that a want which nothing needs is kept for a peer that is still answering
 )
 
 // A fetcher asks peers for records, parcels, cuts and outcome lists by their hashes.
@@ -318,8 +319,9 @@ func (f *fetcher) pass(find func()) {
 	maps.DeleteFunc(f.claims, func(_ mtc.Hash, c *claim) bool { return isOver(&c.want) })
 	maps.DeleteFunc(f.rounds, func(_ mtc.Hash, r *round) bool { return isOver(&r.want) })
 	for _, p := range f.peers.all {
-		maps.DeleteFunc(p.runs, func(_ mtc.Hash, r *run) bool { return isOver(&r.want) && !f.owes(p, &r.want) })
-		maps.DeleteFunc(p.parcels, func(_ mtc.Hash, w *want) bool { return isOver(w) && !f.owes(p, w) })
+		isDone := func(w *want) bool { return isOver(w) && (!f.owes(p, w) || f.now.Sub(w.askedAt) > maxUnneeded) }
+		maps.DeleteFunc(p.runs, func(_ mtc.Hash, r *run) bool { return isDone(&r.want) })
+		maps.DeleteFunc(p.parcels, func(_ mtc.Hash, w *want) bool { return isDone(w) })
 	}
 }
 

@@ -186,3 +186,21 @@ func TestWhatIsInLineIsNotAskedForAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestARepeatedAnswerKeepsNoWantForEver(t *testing.T) {
+	s := newStage(t, policy.Policy{})
+	s.recover()
+	p, anchor := s.peers.find(liar), mtc.Hash{1}
+	s.fetcher.pass(func() {
+		for _, name := range []mtc.Hash{anchor, {2}} {
+			s.fetcher.fetchParcel(lead{from: p, named: true}, name)
+		}
+	})
+	s.run(time.Minute, func() {
+		s.fetcher.answered(liar, anchor)
+		s.fetcher.suspect = true
+	})
+	if len(p.parcels) > 0 {
+		t.Errorf("it keeps %d wants that nothing needs", len(p.parcels))
+	}
+}

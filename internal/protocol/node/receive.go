@@ -27,6 +27,7 @@ func (n *Node) Receive(from int, m *message.Message) {
 		n.repairer.saw(b.Ref())
 		n.follower.receiveParcel(from, b, m.Raw)
 	case *lane.Record:
+		n.repairer.sawOther(b.Name)
 		n.follower.receiveRecord(from, b, m.Raw)
 	case message.Asking:
 		n.follower.receiveReminder(from, b)
@@ -43,8 +44,10 @@ func (n *Node) Receive(from int, m *message.Message) {
 	case *window.Signed:
 		n.catchup.receiveWindow(b)
 	case *tally.Header:
+		n.repairer.sawOther(b.Name)
 		n.catchup.receiveHeader(from, b, m.Raw)
 	case *tally.Page:
+		n.repairer.sawOther(b.Name)
 		n.catchup.receivePage(from, b, m.Raw)
 	case message.ChainRecord:
 		n.receiveChainRecord(n.peers.find(from), b)

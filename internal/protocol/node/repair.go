@@ -219,6 +219,13 @@ func (r *repairer) saw(parcel lane.ParcelRef) {
 	}
 }
 
+// sawOther is saw for what is no parcel. A peer serves whatever it has stored under a name.
+func (r *repairer) sawOther(name mtc.Hash) {
+	for _, t := range r.trails {
+		t.SawOther(name)
+	}
+}
+
 func (r *repairer) repairOutcomes() {
 	if c := r.catchup; c.lacksHeaders > 0 {
 		r.fetcher.fetchFromAny(message.Wanted{Name: c.lacksHeader, Ancestors: min(c.lacksHeaders-1, maxRun)}, true)
