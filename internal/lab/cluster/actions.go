@@ -38,8 +38,10 @@ func (n *Node) strike(e scenario.Event) (undo func() error, err error) {
 	case scenario.Kill:
 		n.Kill()
 		return n.Start, nil
-	case scenario.Stop, scenario.Restart:
+	case scenario.Stop:
 		return n.Start, n.Stop()
+	case scenario.Restart:
+		return n.Start, n.stop()
 	case scenario.PowerCut:
 		return n.Start, n.cutPower(e.KeepMetadata)
 	case scenario.SaveDisk:

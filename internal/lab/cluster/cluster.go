@@ -51,6 +51,8 @@ type Options struct {
 	TLS bool
 	// Hooks readies every operator and link for any event, listed or not.
 	Hooks bool
+	// KeepSockets keeps an operator's public port open while a listed event restarts it.
+	KeepSockets bool
 	// Placement spreads the cluster over machines. Without it, all is on loopback.
 	Placement *Placement
 

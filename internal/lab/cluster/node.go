@@ -48,6 +48,7 @@ type Node struct {
 	mu       sync.Mutex
 	life     *life         // the latest; nil before the first
 	past     process.Usage // of the lives before it
+	socket   *os.File      // the public one, while the lab keeps it
 	settings *faulty.Settings
 	// reached has, for each of settings.Breakpoints, where to send Number.
 	reached map[faulty.Breakpoint]chan int
@@ -80,7 +81,10 @@ func (n *Node) Start() error {
 	if files := n.cluster.options.Consortium.OpenFiles; files > 0 && n.Number > 0 {
 		command = append([]string{"sh", "-c", fmt.Sprintf(`ulimit -n %d && exec "$@"`, files), "sh"}, command...)
 	}
-	cmd := exec.Command(command[0], command[1:]...)
+	cmd, err := n.lendSocket(exec.Command(command[0], command[1:]...))
+	if err != nil {
+		return errors.Join(err, log.Close())
+	}
 	cmd.Env = append(os.Environ(), n.env...)
 	cmd.Stdout, cmd.Stderr = log, log
 	if n.settings != nil {
@@ -193,6 +197,7 @@ func (n *Node) end(way func(*life) error) error {
 
 // Kill ends the node's process with SIGKILL.
 func (n *Node) Kill() {
+	n.dropSocket()
 	_ = n.end(func(l *life) error { // Only the way can fail.
 		l.Kill()
 		return nil
@@ -201,6 +206,11 @@ func (n *Node) Kill() {
 
 // Stop ends the node's process with SIGTERM. It is an error if that is not clean.
 func (n *Node) Stop() error {
+	n.dropSocket()
+	return n.stop()
+}
+
+func (n *Node) stop() error {
 	return n.end(func(l *life) error { return l.Stop(stopGrace) })
 }
 
@@ -212,6 +222,7 @@ func (n *Node) cutPower(keepMetadata bool) error {
 	if l == nil || !l.Running() {
 		return nil
 	}
+	n.dropSocket()
 	err := n.end(func(l *life) error {
 		l.Usage()
 		n.mu.Lock()

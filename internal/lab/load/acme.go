@@ -30,9 +30,10 @@ type orderer struct {
 	// its responses up took, which is the lab's doing.
 	began time.Time
 	// finalized says that this attempt's key has been sent, so another order needs another.
-	finalized bool
-	moved     bool   // from a door that was out
-	step      string // that it has got to
+	finalized  bool
+	moved      bool   // from a door that was out
+	unanswered error  // of its last call that had no answer
+	step       string // that it has got to
 }
 
 // order runs a site's ACME order, and calls free once it only has to wait.
@@ -157,7 +158,7 @@ func (o *orderer) finalize(ctx context.Context) error {
 	}
 	key := o.Keys.Signer(&o.Site)
 	err := o.account.Finalize(ctx, o.placed.order, key)
-	if err != nil && o.changesDoor(o.door) {
+	if err != nil && o.changesDoor(o.door, err) {
 		return o.stock.finalizeAgain(ctx, &o.placed, key, err)
 	}
 	return err
@@ -187,11 +188,16 @@ func (o *orderer) race(ctx context.Context) bool {
 	rivalOrder, rivalErr := new(*o.placed.order), make(chan error)
 	go func() { rivalErr <- o.account.Finalize(ctx, rivalOrder, o.Keys.Signer(&rival)) }()
 	err := o.account.Finalize(ctx, o.placed.order, o.Keys.Signer(&o.Site))
-	if <-rivalErr == nil && err != nil {
+	switch other := <-rivalErr; {
+	case err == nil:
+	case other == nil:
 		o.Site, o.placed.order = rival, rivalOrder
-		return true
+	default:
+		o.noteFailure(err)
+		o.noteFailure(other)
+		return false
 	}
-	return err == nil
+	return true
 }
 
 // validate makes an order and has its challenges tried.

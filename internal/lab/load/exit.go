@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/url"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/base/pace"
@@ -33,7 +35,7 @@ func (o *orderer) persist(ctx context.Context, door int, giveUp time.Time, try f
 		}
 		var wait time.Duration
 		switch {
-		case o.changesDoor(door), slices.Contains(o.Scenario.Lying(), o.door): // A repeated finalize may have ended at a liar's.
+		case o.changesDoor(door, err), slices.Contains(o.Scenario.Lying(), o.door): // A repeated finalize may have ended at a liar's.
 			if away == nil {
 				away = make(map[int]time.Time)
 			}
@@ -54,13 +56,14 @@ func (o *orderer) persist(ctx context.Context, door int, giveUp time.Time, try f
 // changesDoor reports whether the owner goes on elsewhere after a failure at a
 // door. A stock client never does. But nothing can help it at a door that the
 // scenario has taken out, so its owner then moves it by hand, and that is counted.
-func (o *orderer) changesDoor(door int) bool {
+func (o *orderer) changesDoor(door int, err error) bool {
 	if o.patient {
 		return true
 	}
+	o.noteFailure(err)
 	out := !o.roster.has(door) || slices.ContainsFunc(o.Scenario.Events, func(e scenario.Event) bool {
 		since := time.Since(e.Due(o.policy, o.Scenario.Load.First))
-		return e.Disables() && (e.Leader || slices.Contains(e.Operators, door)) &&
+		return explains(e, o.unanswered) && (e.Leader || slices.Contains(e.Operators, door)) &&
 			since > -beforeFault && (e.ForGood() || since < e.For.Duration+callTimeout)
 	})
 	if out && !o.moved {
@@ -68,6 +71,37 @@ func (o *orderer) changesDoor(door int) bool {
 		o.countGood(func() { o.counts.Moved++ })
 	}
 	return out
+}
+
+// longestHold is how long a front door keeps a call that it cannot serve yet.
+const longestHold = 20 * time.Second
+
+// noteFailure remembers a call that had no answer. It may have taken effect, and so explain a later refusal.
+func (o *orderer) noteFailure(err error) {
+	if _, refused := errors.AsType[*acmeclient.Problem](err); !refused && !errors.Is(err, acmeclient.ErrExpired) && !errors.Is(err, errOutOfPatience) {
+		o.unanswered = err
+	}
+}
+
+// explains reports whether an event at a door can fail an owner, whatever the operator does.
+// It takes the error of the owner's last call that had no answer, if any.
+func explains(e scenario.Event, unanswered error) bool {
+	switch e.Action {
+	case scenario.Restart: // only TestKnownBugAStopCutsACallThatIsOnItsWay
+		return e.Disables() && isCut(unanswered)
+	case scenario.Kill, scenario.Stop, scenario.PowerCut:
+		return e.Disables() && unanswered != nil
+	case scenario.Pause, scenario.Partition:
+		return e.Disables() && (e.ForGood() || e.For.Duration >= longestHold)
+	default:
+		return e.Disables()
+	}
+}
+
+// isCut reports whether a call's connection was closed before any of the answer came.
+func isCut(err error) bool {
+	_, sent := errors.AsType[*url.Error](err)
+	return sent && !errors.Is(err, syscall.ECONNREFUSED) && !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, context.Canceled)
 }
 
 // cause sums up in a few words why an owner got no further than a step.

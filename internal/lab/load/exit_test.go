@@ -2,8 +2,11 @@ package load
 
 import (
 	"errors"
+	"io"
 	"net/http"
+	"net/url"
 	"slices"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -41,7 +44,7 @@ func TestWhatEachClientDoesAtA503(t *testing.T) {
 		moved  int
 	}{
 		{scenario.Certbot, []int{1}, 0}, {scenario.Lego, []int{1}, 0}, {scenario.Dehydrated, []int{1}, 0},
-		{scenario.Caddy, []int{1, 1}, 0}, {scenario.Prompt, []int{1, 2}, 0}, {scenario.Certbot, []int{7, 1}, 1},
+		{scenario.Caddy, []int{1, 1}, 0}, {scenario.Prompt, []int{1, 2}, 0}, {scenario.Certbot, []int{7}, 0},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			o := newOrderer(t, c.client)
@@ -54,6 +57,37 @@ func TestWhatEachClientDoesAtA503(t *testing.T) {
 			})
 			if !slices.Equal(tried, c.tried) || (err != nil) != (len(c.tried) == 1) || o.counts.Moved != c.moved {
 				t.Errorf("%s tried the doors %v, moved %d times, and ended with %v", c.client, tried, o.counts.Moved, err)
+			}
+		})
+	}
+}
+
+func TestOnlyAFaultThatNoDoorCanHideMovesAStockClient(t *testing.T) {
+	noAnswer, refusal := &url.Error{Err: syscall.ECONNREFUSED}, &acmeclient.Problem{Status: http.StatusServiceUnavailable}
+	for _, c := range []struct {
+		event string
+		err   error
+		moves bool
+	}{
+		{`action = "kill"`, noAnswer, true},
+		{`action = "power-cut", for = "1s"`, refusal, false},
+		{`action = "restart"`, noAnswer, false},
+		{`action = "restart"`, refusal, false},
+		{`action = "restart"`, &url.Error{Err: io.EOF}, true},
+		{`action = "pause", for = "3s"`, noAnswer, false},
+		{`action = "partition", for = "3s"`, refusal, false},
+		{`action = "partition", for = "1m"`, refusal, true},
+		{`action = "empty-disk"`, refusal, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			o := newOrderer(t, scenario.Certbot)
+			s, err := scenario.Parse([]byte("load.sizes = [1]\nevent = [{ operators = [1], " + c.event + " }]"))
+			if err != nil {
+				t.Fatal(err)
+			}
+			o.Scenario.Events = s.Events
+			if o.changesDoor(1, c.err) != c.moves || (o.counts.Moved == 1) != c.moves || o.changesDoor(2, c.err) {
+				t.Errorf("%s, and %v: it moved %d times", c.event, c.err, o.counts.Moved)
 			}
 		})
 	}

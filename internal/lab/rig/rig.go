@@ -74,6 +74,7 @@ func (r *Rig) serveAuthority() error {
 // found returns a rig that has no sites yet, and no process.
 func found(s *scenario.Scenario, o Options) (*Rig, error) {
 	o.Cluster, o.Seed, o.Unbound.Root = s.Cluster, s.Seed, sites.Root
+	o.KeepSockets = len(s.Load.Clients) > 0 // A stock client exits at a connection that is refused.
 	if o.Progress != nil {
 		o.Report = func(f cluster.Fault) {
 			if !f.Routine() {
