@@ -37,7 +37,7 @@ func (o *Operator) Health() api.Health {
 }
 
 func (o *Operator) currentHealth() api.Health {
-	health := api.Health{Operator: o.number, Policy: o.policy.Hash(), Recovering: true}
+	health := api.Health{Operator: o.number, Policy: o.policy.Hash(), Recovering: true, Published: o.store.Count()}
 	if s := o.session.Load(); s != nil {
 		var own node.Health
 		if s.ask(func(n *node.Node) { own = n.Health() }) == nil {

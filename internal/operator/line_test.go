@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 
+	"github.com/lantern-trust/lantern/internal/lab/history"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/protocol/node"
 	"github.com/lantern-trust/lantern/policy"
@@ -33,6 +34,18 @@ func TestTheNodeIsToldWhyNoYesCanFollow(t *testing.T) {
 	}
 	if l := idleOperator(t, p, "", 0).load(); !l.CannotVisit || !l.DiskFails {
 		t.Errorf("with no checker it cannot visit: %t; with its accounts closed its disk fails: %t", l.CannotVisit, l.DiskFails)
+	}
+}
+
+func TestAnOperatorWhoseNodeHasStoppedSaysWhatItHasPublished(t *testing.T) {
+	p, keys := policytest.New(policy.Policy{}, 4)
+	o, author := idleOperator(t, p, "127.0.0.1:1", 0), &history.Author{Policy: p, Keys: keys}
+	bundles := author.Next(0)
+	if err := author.Publish(o.store, author.Window, bundles, p.Members()); err != nil {
+		t.Fatal(err)
+	}
+	if got := o.currentHealth().Published; got != 1 {
+		t.Errorf("it says %d", got)
 	}
 }
 

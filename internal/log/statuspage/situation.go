@@ -73,7 +73,7 @@ func (s *server) survey() *situation {
 	// This server may have been paused since it asked.
 	recent := now.time.Sub(poll.asked) < 2*(healthTimeout+reportLife)
 	for _, h := range reports {
-		if h.Published <= now.held && recent {
+		if h.Published <= now.held && recent && !h.Recovering {
 			now.level++
 		}
 	}
@@ -117,7 +117,9 @@ func (now *situation) weigh(reports map[int]*api.Health) {
 	now.heard, now.conditions, now.reasons = len(reports), map[int]condition{}, map[int]string{}
 	var counts []uint64
 	for _, h := range reports {
-		counts = append(counts, h.Published)
+		if !h.Recovering { // It may have an old disk.
+			counts = append(counts, h.Published)
+		}
 	}
 	slices.Sort(counts)
 	if len(counts) > 0 {

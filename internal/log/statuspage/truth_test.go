@@ -39,6 +39,18 @@ func TestAnOperatorThatIsCutOffDoesNotVouchForItself(t *testing.T) {
 	})
 }
 
+func TestOperatorsThatAreRecoveringVouchForNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, policy.Policy{})
+		old, _ := f.Status(t.Context(), f.first.ID(f.Policy))
+		for _, down := range []policy.Set{0, 0b11100000} {
+			world := &consortium{Issuer: f.Issuer, empty: 0b11110, down: down}
+			page := New(Options{Store: copyOf(t, f.Store, 0), HTTP: &http.Client{Transport: world}, Now: time.Now})
+			wantText(t, submit(page, asking(asPEM("CERTIFICATE", old[0].Certificate))), 200, "This mirror is behind", "!Certificate Valid")
+		}
+	})
+}
+
 // A pausing transport lets time pass for the page once its calls have been answered.
 type pausing struct {
 	http.RoundTripper

@@ -34,6 +34,7 @@ type consortium struct {
 	hung     policy.Set // these answer for their health, and never for a request
 	liars    policy.Set // these deny every request, and claim many batches
 	offering policy.Set // these have taken amendment 1
+	empty    policy.Set // these are recovering, from an empty disk
 }
 
 func (c *consortium) set(field *policy.Set, operators ...int) {
@@ -57,6 +58,9 @@ func (m member) Health() api.Health {
 	}
 	if m.short.Has(m.number) {
 		h.Problems = []string{"short of disk"}
+	}
+	if m.empty.Has(m.number) {
+		h.Recovering, h.Published = true, 0
 	}
 	if m.liars.Has(m.number) {
 		h.Published += 100
