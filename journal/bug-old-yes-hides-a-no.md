@@ -8,11 +8,10 @@
 The peer then checked CAA again and said no, as did this operator. Two noes of four settle a request, so the third operator dropped its check.
 But yes beats no, so this operator saw one no and a missing verdict. It took that for arrears, and waited.
 
-**Fix.** While a batch is over five minutes late, the dates are looked at every five seconds (`node/aging.go`).
-We did not look at each old yes as it comes, since a liar could then force a pass over all requests with each record.
+**Fix.** An old yes that comes late is [never counted](bug-old-yes-ends-the-wait.md).
 
-**Test.** `TestAnOldYesThatComesLateIsSoonForgotten`, and the planted bug `old-yeses-linger-after-an-outage`.
+**Test.** `TestAnOldYesThatComesLateIsNeverCounted`, and the planted bug `old-yeses-linger-after-an-outage`.
 
-**Cost.** One pass over the requests every five seconds, while a batch is that late, a quorum is at work and some lane has an old yes. We did not measure it under load.
+**Cost.** None.
 
-**What failed.** Widening the simulator's bound, which only hid the wait.
+**What failed.** Widening the simulator's bound, which only hid the wait. Then looking at the dates every five seconds, which left one step in which the yes counted.

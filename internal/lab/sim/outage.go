@@ -96,6 +96,23 @@ func (r *run) planLostQuorum(lasts time.Duration) {
 	})
 }
 
+// planLateReturn stops all for longer than a yes counts. A quorum returns first, of which one cannot
+// pass the sites. The others follow within the patience, and have yet to check CAA again.
+func (r *run) planLateReturn() {
+	begins, lasts := r.policy.Period/2, tally.MaxAge+r.between(15*time.Minute, time.Hour)
+	r.returned = begins + lasts
+	r.storm = r.returned + r.mayWait + settleTime + lasts/r.policy.Period*closeTime
+	blind, late := r.some(r.healed, 1), r.between(settleTime/2, r.policy.Patience/2)
+	for range 4 {
+		r.orderAt(r.between(time.Second, begins/2), func(s *site) { s.answers &^= blind })
+	}
+	r.after(begins, func() {
+		r.Counts["late returns"]++
+		r.each(r.healed, func(p *process, _ time.Duration) { p.stop(lasts) }, 0)
+		r.each(r.everyone&^r.healed, func(p *process, _ time.Duration) { p.stop(lasts + late) }, 0)
+	})
+}
+
 // planRollingRestart restarts each operator in turn, while sites are too busy to answer.
 func (r *run) planRollingRestart() {
 	begins, each := r.between(settleTime, r.policy.Period), 5*time.Second

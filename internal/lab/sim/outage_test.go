@@ -39,6 +39,15 @@ func TestAnOperatorThatKeepsRestartingHoldsUpNoClose(t *testing.T) {
 	}
 }
 
+func TestTheOldYesesOfOperatorsThatReturnLateEndNoWait(t *testing.T) {
+	for seed := range uint64(4) {
+		r := outageRun(seed+1, nil)
+		if result := r.play(r.planLateReturn); result.Violation != nil || result.Counts["yeses renewed"] == 0 {
+			t.Errorf("seed %d: %v, with %d yeses renewed", seed+1, result.Violation, result.Counts["yeses renewed"])
+		}
+	}
+}
+
 func TestOnlyASiteThatOutlastsThePatienceMayBeRejected(t *testing.T) {
 	for name, c := range map[string]struct {
 		timeout, retry, rejected time.Duration // when each begins, in seconds after the outage. An attempt takes 20.

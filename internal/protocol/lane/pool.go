@@ -70,6 +70,9 @@ type laneState struct {
 type Pool struct {
 	Table
 
+	// Horizon is a date. An older yes that comes from a peer is not entered in the Table.
+	Horizon int64
+
 	policy  *policy.Policy // the newest
 	tenure  Tenure         // of the verdicts in Table
 	lanes   map[laneKey]*laneState
@@ -238,7 +241,7 @@ func (p *Pool) Write(c *Record) []*Link {
 		done = p.AddRecord(c)
 	}
 	lane.tip = p.links[c.Name]
-	p.note(lane.tip)
+	p.note(lane.tip, true)
 	return done
 }
 
@@ -264,7 +267,7 @@ func (p *Pool) complete(candidates []*Link) (done []*Link) {
 			if lane.tip == nil || link.Seq > lane.tip.Seq {
 				lane.tip = link
 			}
-			p.note(link)
+			p.note(link, link.Checked >= p.Horizon)
 		}
 		done = append(done, link)
 		candidates = append(candidates, p.unblock(link.Name)...)
@@ -321,13 +324,15 @@ func (p *Pool) attach(link *Link) bool {
 }
 
 // note enters a link's verdicts in the table.
-func (p *Pool) note(link *Link) {
+func (p *Pool) note(link *Link, withYeses bool) {
 	if !p.tenure.Counts(link) {
 		return
 	}
-	for _, s := range link.Yes {
-		r := p.At(s)
-		r.Yes = r.Yes.With(link.Operator)
+	if withYeses {
+		for _, s := range link.Yes {
+			r := p.At(s)
+			r.Yes = r.Yes.With(link.Operator)
+		}
 	}
 	for _, no := range link.No {
 		p.object(no.Slot, link.Operator, no.Reason)

@@ -63,7 +63,7 @@ func (p *Pool) Enter(batch uint64) bool {
 	for operator := range void.All() { // New keys may have spoken already.
 		for _, lane := range []uint64{batch - 1, batch, batch + 1} {
 			for link := p.Tip(operator, lane); link != nil; link = link.Up {
-				p.note(link)
+				p.note(link, true)
 			}
 		}
 	}

@@ -17,9 +17,6 @@ const (
 	ageMargin = 30 * time.Minute
 	// agePace is how often the yeses' dates are looked at.
 	agePace = 5 * time.Minute
-	// overduePace takes its place while a batch is that late. Operators that return say their
-	// old yeses again, and until the next look each of those hides its author's later no.
-	overduePace = 5 * time.Second
 	// dateSpread is how far a yes's date may be from that of its record's first.
 	dateSpread = 15 * time.Minute
 )
@@ -124,16 +121,13 @@ type aging struct {
 
 func (a *aging) review() {
 	own, next := &a.checks.yes, a.signer.next()
-	every := agePace
-	if a.clock.Sub(a.Policy.Close(next)) > agePace {
-		every = overduePace
-	}
-	recent := a.batch == next && a.clock.Sub(a.lookedAt).Abs() < every && !own.urgent
+	recent := a.batch == next && a.clock.Sub(a.lookedAt).Abs() < agePace && !own.urgent
 	// Without a quorum nothing is reported, and days of renewals would fill the lane.
 	if recent || a.peers.recovering() || !a.peers.atWork || !a.carry.active() {
 		return
 	}
 	a.lookedAt, a.batch, own.urgent = a.clock.Round(0), next, false
+	a.lanes.Horizon = a.horizon() // Operators that return say their old yeses again, which must end no wait.
 	maps.DeleteFunc(own.expired, func(id request.ID, _ bool) bool { return id.Batch()+a.Policy.At(id.Batch()).Lifetime < next })
 	if a.oldest() < a.horizon() {
 		a.writer.flush()

@@ -73,15 +73,13 @@ func TestARecordThatPeersWouldRefuseIsNeverStored(t *testing.T) {
 
 // A peer that returns says its old yes again, after this operator has looked at the dates.
 // While that yes is counted it hides the peer's no, and the request seems to lack verdicts.
-func TestAnOldYesThatComesLateIsSoonForgotten(t *testing.T) {
+func TestAnOldYesThatComesLateIsNeverCounted(t *testing.T) {
 	x := newTheft(t, 0, policytest.Keys(1, 0))
 	x.offer(0, 2, 3, 4)
 	checked := x.clock.Unix()
 	x.Tick(x.clock.Add(9 * time.Hour))
 	x.settle()
 	x.write(lane.Record{Operator: 2, Yes: []request.ID{x.id}, Checked: checked})
-	x.Tick(x.clock.Add(10 * time.Second))
-	x.settle()
 	if slot, ok := x.lanes.Find(x.id); !ok || x.lanes.At(slot).Yes != 0 {
 		t.Errorf("the request is known: %t, and has a yes from %v", ok, x.lanes.At(slot).Yes)
 	}
