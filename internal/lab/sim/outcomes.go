@@ -46,7 +46,7 @@ func (r *run) auditOutcomes(l *life) {
 	}
 	l.audited = history.Last()
 	for _, list := range history {
-		b := r.batch(list.Batch)
+		list, b := l.whole(list), r.batch(list.Batch)
 		switch {
 		case b.window == nil || list.Name != b.window.Outcomes:
 			r.violate("P4 same outcome", "operator %d has outcomes for batch %d that are not the signed ones", l.number, list.Batch)
