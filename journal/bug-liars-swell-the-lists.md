@@ -4,11 +4,26 @@
 
 **How it showed.** Each held 100,000 junk requests a batch, and said no to each. A list took 77 MB, and an honest operator 1.2 GiB.
 
-**Cause.** The tally gives a line to whatever any lane holds, and the last `lifetime` + 2 lists are whole in memory.
+**Cause.** The tally gives a line to whatever any lane holds, and the last `lifetime` + 2 lists were whole in memory.
 
-**What was done.** The junk's parcels [stay on disk](bug-one-lane-takes-gigabytes.md). The lists are as large as before, and the peak is 1,052 MiB.
+**What was done.** The junk's parcels [stay on disk](bug-one-lane-takes-gigabytes.md). A published list is abridged (`tally/abridge.go`): memory keeps its lines, and drops each finding with under three verdicts
+that the next tally will not read. An owner's answer reads that back from the write-ahead log. A start and a catch-up abridge each page as it comes, and a long list is staged in parts. No format changes.
 
-**What is left.** Giving such requests no line changes the tally, so it needs a new format. Keeping older lists on disk puts a read in the loop for each new request.
-Neither was built. A lower `capacity` lowers the bound.
+| `BenchmarkFlood`, one node, six batches | Before | After |
+|---|---|---|
+| A twentieth of `capacity`: live after a close | 427 MiB | 145 MiB |
+| The same, in parcels of one request | 606 MiB | 289 MiB |
+| The default `capacity`: live after a close | Not run | 3,026 MiB |
+| Its peak, with `GOMEMLIMIT=7GiB` | Not run | 7,971 MiB. Over 8,200 before lists were staged in parts |
+| Its peak in parcels of one request | Not run | Over 9,200 MiB, before that too; stopped in the second batch |
 
-**Test.** `TestJunkThatOnlyALiarHoldsTakesNoRoomInAList` is expected to fail.
+The limit is Go's soft one. The benchmark tallies each batch a second time, has no honest load, and shared its cores. On real processes at a tenth of `capacity` the peak fell only from 1,052 to 966 MiB,
+where the collector aims at 880.
+
+**Cost.** The status of such a request reads one page, of up to 300 kB. If that page is damaged, the operator says `tryLater` until the archive takes over.
+
+**What is left.** The peak is in the close, when two batches of lanes and the new list are whole. It leaves nothing of 8 GiB for honest work, and tiny parcels or forks pass that.
+Giving such requests no line changes the tally, so it needs a new format. That was not built. A lower `capacity` lowers the bound.
+
+**Tests.** `TestLiarsDetailsLeaveMemory`, `TestAnAbridgedListLosesNothing`, `TestAnOwnerGetsTheVerdictsThatAreOnlyOnDisk`, `TestALongListIsStagedInParts`, and `lantern-lab sim --flood`.
+`TestJunkThatOnlyALiarHoldsTakesNoRoomInAList` is expected to fail.

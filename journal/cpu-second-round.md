@@ -43,7 +43,7 @@ An operator now skips it once f+1 others have said yes. The first honest operato
 follow the scouts wait up to a few seconds for the third yes, at random, and not when a close is near. That halved the test's CPU; 3/7 is the least.
 
 The price: three liars, who can already break agreement, could have a prime certified, where a name takes five. While three operators still
-run the release, which makes no such test, their yeses spare the others too.
+run the release, which makes no such test, their yeses spare the others too. For that, the shortcut [was deleted](bug-prime-modulus-on-others-word.md).
 
 ## Smaller savings
 

@@ -29,4 +29,4 @@ a request with no line is `rejected`, with a reason that is true whether or not 
 The lists there are made by the test, and not by lying processes. By arithmetic the worst is 16 MiB each of waste, failed requests and liars' details, and under a byte for each dropped line.
 The model in `ration/ledger_test.go` allows 64 MiB a batch, and 6 GB more of write-ahead log for the whole lists. At 300 GB it leaves the 10 GB spare that 350 GB left before, when it had no details at all.
 
-**Left.** The last k+2 lists are whole, in memory too.
+**Left.** The last k+2 lists are whole in the write-ahead log, and [abridged](bug-liars-swell-the-lists.md) in memory.

@@ -12,7 +12,7 @@ import (
 	"github.com/lantern-trust/lantern/window"
 )
 
-// The last lists are whole in memory, and two full lanes of junk make each 0.9 GB.
+// Two full lanes of junk make a list 0.9 GB, and it is whole in memory until it is published.
 func TestJunkThatOnlyALiarHoldsTakesNoRoomInAList(t *testing.T) {
 	p := newScript().Policy
 	pool := lane.NewPool(p, func(request.ID) bool { return false })
