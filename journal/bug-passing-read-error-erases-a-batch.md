@@ -5,7 +5,7 @@
 **Cause.** A file that fails becomes an unfinished copy, and three steps then destroyed it before there was anything to replace it. Resuming cut off all after the last bundle that it could read.
 A failed rename left the file where keeping the outline deletes it. A failed sync removed the copy.
 
-**Fix.** Resuming cuts nothing off. A batch whose rename fails stays held, and the next read tries again. The copy of an expired batch outlives a failed sync.
+**Fix.** Resuming cuts nothing off. A file that a rename left behind [is taken back](bug-disk-away-erases-the-archive.md). The copy of an expired batch outlives a failed sync.
 If no source offers the entries, the follower reads the copy again, after a second at first and in the end once an hour.
 
 **Tests.** `TestAPassingFaultErasesNoExpiredBatch` and `TestTheLastArchiveServesABatchThatCanBeReadAgain`.

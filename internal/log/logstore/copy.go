@@ -32,6 +32,9 @@ type Copy struct {
 // the caller has checked against g.Head. There must be only one Copy of a
 // batch at a time. The caller closes it.
 func (s *Store) BeginCopy(g Gap, outline bundle.Outline) (*Copy, error) {
+	if err := s.reclaim(g); err != nil {
+		return nil, err
+	}
 	var f disk.File
 	err := s.inIncoming(func() (err error) {
 		f, err = s.config.Disk.Open(s.copyPath(g.Number, g.Head.Hash), os.O_RDWR|os.O_CREATE, 0o644)
@@ -52,9 +55,24 @@ func (s *Store) BeginCopy(g Gap, outline bundle.Outline) (*Copy, error) {
 	return c, nil
 }
 
-// HasCopy reports whether there may be an unfinished copy of the batch that g lacks.
+// reclaim makes a batch's own file its unfinished copy, if that has turned up since it was
+// found missing, as when its volume was away.
+func (s *Store) reclaim(g Gap) error {
+	defer s.lockWriter(g.Number)()
+	path := s.batchPath(g.Number, g.Head.Hash)
+	if s.hasFile(g.Number, g.Head.Hash) || !mayExist(path) {
+		return nil
+	}
+	return s.inIncoming(func() error { return os.Rename(path, s.copyPath(g.Number, g.Head.Hash)) })
+}
+
+// HasCopy reports whether the disk may have some of the batch that g lacks.
 func (s *Store) HasCopy(g Gap) bool {
-	_, err := os.Stat(s.copyPath(g.Number, g.Head.Hash))
+	return mayExist(s.copyPath(g.Number, g.Head.Hash)) || mayExist(s.batchPath(g.Number, g.Head.Hash))
+}
+
+func mayExist(path string) bool {
+	_, err := os.Stat(path)
 	return !errors.Is(err, fs.ErrNotExist)
 }
 

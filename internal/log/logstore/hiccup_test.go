@@ -48,7 +48,7 @@ func TestAPassingFaultErasesNoExpiredBatch(t *testing.T) {
 		c.Damage(0, int(sizeOf(t, file))) // Its outline, so that no bundle is lost.
 		if obstacle := filepath.Join(c.Dir, "incoming", filepath.Base(file)); fault == "rename" {
 			logtest.Must(t, os.Mkdir(obstacle, 0o700))
-			_ = c.Scrub(0, unpaced) // It may fail.
+			logtest.Must(t, c.Scrub(0, unpaced))
 			logtest.Must(t, os.Remove(obstacle))
 		}
 		logtest.Must(t, c.Scrub(0, unpaced))
@@ -70,4 +70,20 @@ func sizeOf(t *testing.T, path string) int64 {
 	info, err := os.Stat(path)
 	logtest.Must(t, err)
 	return info.Size()
+}
+
+func TestABatchThatWasAwayIsTakenBack(t *testing.T) {
+	l := logtest.New(t, slices.Concat([]int{600}, make([]int, logtest.WindowLength+1))...)
+	outline, err := l.Outline(0)
+	logtest.Must(t, err)
+	file, away := l.BatchFile(0), filepath.Join(t.TempDir(), "away")
+	logtest.Must(t, os.Rename(file, away))
+	logtest.Must(t, l.Scrub(0, unpaced))
+	gap, _ := l.Gap(0)
+	logtest.Must(t, os.Rename(away, file))
+	logtest.Must(t, l.KeepOutline(gap, outline))
+	whole, err := l.Salvage(gap, outline)
+	if _, open := l.Gap(0); !whole || open || err != nil {
+		t.Errorf("it is salvaged: %t, and still a gap: %t: %v", whole, open, err)
+	}
 }

@@ -1,9 +1,7 @@
 package logstore
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"slices"
 
@@ -85,11 +83,8 @@ func (s *Store) batchFailed(n uint64, r record, err error) error {
 	if s.records[n].revision == r.revision {
 		s.log.Error("stored batch is damaged, and will be fetched again", "batch", n, "error", err)
 		if !s.readOnly && r.holding == holdsEntries {
-			// A file that stayed behind as a gap's would be deleted, though it may be sound.
-			failed := s.inIncoming(func() error { return os.Rename(s.heldPath(n, r), s.copyPath(n, r.head.Hash)) })
-			if failed != nil && !errors.Is(failed, fs.ErrNotExist) {
-				return errors.Join(err, failed)
-			}
+			// Should this fail, the copy takes the file when it begins.
+			_ = os.Rename(s.heldPath(n, r), s.copyPath(n, r.head.Hash))
 		} else {
 			s.remove(s.heldPath(n, r))
 		}

@@ -75,7 +75,8 @@ func (s *Store) removeCopiesBefore(batch uint64) error {
 }
 
 // KeepOutline stores the outline of a batch, which the caller has checked against g.Head,
-// in place of its entries. An unfinished copy stays: it may have the last of some entries.
+// in place of its entries. An unfinished copy stays, and so does the batch's file while its entries are
+// wanted: either may have the last of some.
 func (s *Store) KeepOutline(g Gap, outline bundle.Outline) error {
 	defer s.lockWriter(g.Number)()
 	path := s.batchPath(g.Number, g.Head.Hash)
@@ -85,7 +86,9 @@ func (s *Store) KeepOutline(g Gap, outline bundle.Outline) error {
 	if err := s.installed(g.Number, g.Head.Hash, holdsOutline); err != nil {
 		return err
 	}
-	s.remove(path)
+	if gap, _ := s.Gap(g.Number); !gap.Entries {
+		s.remove(path)
+	}
 	return nil
 }
 
