@@ -26,6 +26,9 @@ type RetryError struct {
 	// InLine says that the request has a place in this operator's line, which the same
 	// request takes up when it is sent here again. Another operator is no quicker.
 	InLine bool
+	// Checking goes with InLine, and says that the request has had its turn. Its receipt waits
+	// for the verdicts. It has an outcome even if it gets no receipt.
+	Checking bool
 }
 
 func (e *RetryError) Error() string { return "try later: " + e.Reason }
@@ -47,8 +50,9 @@ type Problem struct {
 	Detail string `json:"detail"`
 	// RetryAfter is in seconds, and goes with TypeTryLater.
 	RetryAfter float64 `json:"retry_after,omitempty"`
-	// InLine is that of a RetryError.
-	InLine bool `json:"in_line,omitempty"`
+	// InLine and Checking are those of a RetryError.
+	InLine   bool `json:"in_line,omitempty"`
+	Checking bool `json:"checking,omitempty"`
 }
 
 func (p *Problem) Error() string {
@@ -65,7 +69,7 @@ func NewProblem(err error) *Problem {
 		return p
 	}
 	if retry, ok := errors.AsType[*RetryError](err); ok {
-		return &Problem{Type: TypeTryLater, Detail: retry.Reason, RetryAfter: retry.After.Seconds(), InLine: retry.InLine}
+		return &Problem{Type: TypeTryLater, Detail: retry.Reason, RetryAfter: retry.After.Seconds(), InLine: retry.InLine, Checking: retry.Checking}
 	}
 	switch {
 	case errors.Is(err, ErrUnknown):
@@ -86,7 +90,7 @@ func (p *Problem) Err() error {
 		return ErrExpired
 	case TypeTryLater:
 		seconds := min(max(p.RetryAfter, 0), math.MaxInt32)
-		return &RetryError{Reason: p.Detail, After: time.Duration(seconds * float64(time.Second)), InLine: p.InLine}
+		return &RetryError{Reason: p.Detail, After: time.Duration(seconds * float64(time.Second)), InLine: p.InLine, Checking: p.Checking}
 	}
 	return p
 }

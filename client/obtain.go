@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// maxLetDowns is how many acknowledged requests of one order may come to
+	// maxLetDowns is how many requests of one order may be checked and come to
 	// nothing. A site that two operators cannot reach, while a third is down,
 	// would otherwise be asked for without end.
 	maxLetDowns = 3
@@ -112,7 +112,9 @@ type attempt struct {
 // acknowledge takes the answers to a group's requests.
 func (p *pursuit) acknowledge(ctx context.Context, group []*attempt, acks []Ack) {
 	inParallel(group, func(i int, a *attempt) {
-		a.Receipt, a.result = acks[i].Receipt, Outcome{Err: acks[i].Err}
+		if a.Receipt, a.result = acks[i].Receipt, (Outcome{}); !acks[i].Awaitable() {
+			a.result.Err = acks[i].Err
+		}
 		if a.Receipt != nil && a.Acknowledged != nil {
 			a.result.Err = a.Acknowledged(acks[i])
 		}
@@ -214,6 +216,11 @@ func (c *Client) cameToNothing(r *request.Request, err error) bool {
 	return errors.Is(err, api.ErrExpired) || errors.Is(err, api.ErrUnknown) || errors.As(err, new(*UnusableError))
 }
 
+// wasJudged reports whether a request that failed has been in a batch.
+func wasJudged(err error) bool {
+	return errors.As(err, new(*RejectedError)) || errors.As(err, new(*UnusableError))
+}
+
 // replace gives a a new request for the same names.
 func (p *pursuit) replace(a *attempt, subject []byte, cause error) error {
 	next, err := p.NewRequest(a.Account.Public(), subject, a.Request.Method, a.Request.Names...)
@@ -223,7 +230,7 @@ func (p *pursuit) replace(a *attempt, subject []byte, cause error) error {
 	if err := request.Sign(p.policy, a.Account, next); err != nil {
 		return err
 	}
-	if a.Receipt != nil {
+	if a.Receipt != nil || wasJudged(cause) {
 		a.letDowns++
 	}
 	a.Request, a.Receipt = next, nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"net/http/httptest"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/client"
 	"github.com/lantern-trust/lantern/internal/operator/issuertest"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -194,6 +196,62 @@ func TestLiarsCannotMakeLateIntoNever(t *testing.T) {
 		w.set(nil, 6, 7)
 		if err := w.client.Submit(t.Context(), 1, w.Requests("a.test")...)[0].Err; !errors.Is(err, api.ErrExpired) {
 			t.Errorf("got %v", err)
+		}
+	})
+}
+
+// withholding takes a request, and never gives its receipt.
+func withholding(door http.Handler) http.HandlerFunc {
+	checking := answering(http.StatusOK, `{"results":[{"problem":{"type":"tryLater","retry_after":300,"in_line":true,"checking":true}}]}`)
+	return func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == api.PathRequests {
+			defer checking(w, r)
+			w = httptest.NewRecorder()
+		}
+		door.ServeHTTP(w, r)
+	}
+}
+
+// fewNoes makes every rejection one for want of verdicts.
+type fewNoes struct{ issuertest.Fake }
+
+func (f fewNoes) Status(ctx context.Context, ids ...request.ID) ([]*api.Status, []error) {
+	statuses, errs := f.Fake.Status(ctx, ids...)
+	for _, s := range statuses {
+		if s != nil && s.State == api.Rejected {
+			s.Verdicts = s.Verdicts[:2]
+		}
+	}
+	return statuses, errs
+}
+
+func TestRequestThatExpiresWhileItIsChecked(t *testing.T) {
+	obtain := func(t *testing.T, w *world, yeses ...policy.Set) (replaced int, _ error) {
+		w.set(withholding(w.Serve(fewNoes{w.Issuer})), 1, 2, 3, 4, 5, 6, 7)
+		go func() {
+			for _, yes := range yeses {
+				w.RunBatch(t.Context(), yes)
+				w.RunBatch(t.Context(), yes)
+			}
+		}()
+		ctx, cancel := context.WithTimeout(t.Context(), 12*time.Hour)
+		defer cancel()
+		_, err := w.client.Obtain(ctx, w.order(t, "a.test", new(board), &replaced))
+		return replaced, err
+	}
+	simulate(t, "is collected if it was issued", func(t *testing.T, w *world) {
+		if replaced, err := obtain(t, w, issuertest.Everyone); err != nil || replaced != 0 {
+			t.Errorf("got %v after %d new requests", err, replaced)
+		}
+	})
+	simulate(t, "is made again if it lapsed", func(t *testing.T, w *world) {
+		if replaced, err := obtain(t, w, 0, issuertest.Everyone); err != nil || replaced != 1 {
+			t.Errorf("got %v after %d new requests", err, replaced)
+		}
+	})
+	simulate(t, "but not without end", func(t *testing.T, w *world) {
+		if replaced, err := obtain(t, w, 0, 0, 0); !errors.As(err, new(*client.RejectedError)) || replaced != 2 {
+			t.Errorf("got %v after %d new requests", err, replaced)
 		}
 	})
 }

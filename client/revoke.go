@@ -45,19 +45,22 @@ type Revocation struct {
 // It returns the batch whose signed list has them, which it has checked. Its errors
 // are [ErrAlreadyRevoked], and those of [Client.Submit], [Client.Wait] and the solver.
 func (c *Client) Revoke(ctx context.Context, v Revocation) (batch uint64, err error) {
-	receipts, acknowledged := 0, v.Acknowledged
+	hasReceipt, acknowledged := false, v.Acknowledged
 	v.Acknowledged = func(ack Ack) {
-		if receipts++; acknowledged != nil {
+		if hasReceipt = true; acknowledged != nil {
 			acknowledged(ack)
 		}
 	}
-	for {
+	for letDowns := 0; ; hasReceipt = false {
 		r, err := c.NewRevocation(ctx, v)
 		if err != nil {
 			return 0, err
 		}
 		outcome := c.revokeOnce(ctx, v, r)
-		if receipts == maxLetDowns || ctx.Err() != nil || !c.cameToNothing(r, outcome.Err) {
+		if hasReceipt || wasJudged(outcome.Err) {
+			letDowns++
+		}
+		if letDowns == maxLetDowns || ctx.Err() != nil || !c.cameToNothing(r, outcome.Err) {
 			return outcome.Batch, outcome.Err
 		}
 	}
@@ -84,11 +87,11 @@ func (c *Client) carryOut(ctx context.Context, first int, reqs []*request.Reques
 	outcomes := make([]Outcome, len(reqs))
 	var held []int
 	for i, ack := range c.Submit(ctx, first, reqs...) {
-		if outcomes[i].Err = ack.Err; ack.Err != nil {
+		if outcomes[i].Err = ack.Err; !ack.Awaitable() {
 			continue
 		}
 		held = append(held, i)
-		if acknowledged != nil {
+		if ack.Receipt != nil && acknowledged != nil {
 			acknowledged(ack)
 		}
 	}

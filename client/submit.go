@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -29,17 +30,41 @@ type Ack struct {
 	Operator int              // that gave the receipt
 	// Err is a *RefusedError, or wraps api.ErrExpired or the context's error.
 	Err error
+	// Checked says that some operator has told of checks under way. The request
+	// may then have an outcome, even if it has no receipt.
+	Checked bool
+}
+
+// Awaitable reports whether [Client.Wait] has an outcome to look for. A request with
+// no receipt has one if it grew too old, or lapsed, while it was being checked.
+func (a Ack) Awaitable() bool {
+	if refusal, ok := errors.AsType[*RefusedError](a.Err); ok {
+		return a.Checked && refusal.stale()
+	}
+	return a.Err == nil || a.Checked && errors.Is(a.Err, api.ErrExpired)
 }
 
 // Submit gets a receipt for each of any number of signed requests. It starts at
 // the operator numbered first, or at any for 0, and moves on when one is dead,
-// slow or gives no valid receipt. In a busy operator's line it waits. It keeps trying until a request is
-// acknowledged, refused or out of date, or ctx ends. Sending a request twice
-// is harmless: it is settled once.
+// slow or gives no valid receipt. In a busy operator's line it waits. A receipt
+// follows the operators' verdicts, so a site that is silent can take minutes. It keeps
+// trying until a request is acknowledged, refused or out of date, or ctx ends.
+// Sending a request twice is harmless: it is settled once.
 func (c *Client) Submit(ctx context.Context, first int, reqs ...*request.Request) []Ack {
 	acks := make([]Ack, len(reqs))
 	c.submit(ctx, first, reqs, acks, func([]int) {})
 	return acks
+}
+
+// SubmitEach is [Client.Submit] for those who cannot wait for the slowest site. It calls
+// done once for each request, by its index, as soon as it has its answer. Calls may overlap.
+func (c *Client) SubmitEach(ctx context.Context, first int, reqs []*request.Request, done func(index int, ack Ack)) {
+	acks := make([]Ack, len(reqs))
+	c.submit(ctx, first, reqs, acks, func(indices []int) {
+		for _, i := range indices {
+			done(i, acks[i])
+		}
+	})
 }
 
 // submit fills in acks, and tells answered of each as soon as it is there.
@@ -227,6 +252,9 @@ func (s *submission) answer(it *item, operator int, receipt *request.Receipt, er
 		return
 	}
 	s.lastErr = fmt.Errorf("operator %d: %w", operator, err)
+	if retry, ok := errors.AsType[*api.RetryError](err); ok && retry.Checking {
+		it.ack.Checked = true
+	}
 	if !isRefusal(err) {
 		return
 	}

@@ -70,17 +70,24 @@ func (c clerk) Claim(names []string, visited bool, within time.Duration) time.Du
 	return c.validator.Claim(s.ctx, names, visited, s.view.Load().Doors, within)
 }
 
-func (c clerk) Pending(ids []request.ID) []bool {
-	found := make([]bool, len(ids))
-	s, err := c.ready()
+func (c clerk) Pending(ids []request.ID) []bool { return askEach(c.Operator, ids, (*node.Node).Has) }
+
+func (c clerk) Backings(ids []request.ID) []node.Backing {
+	return askEach(c.Operator, ids, (*node.Node).Backing)
+}
+
+// askEach puts a question about each request to the node. If it cannot answer, all answers are zero.
+func askEach[T any](o *Operator, ids []request.ID, question func(*node.Node, request.ID) T) []T {
+	answers := make([]T, len(ids))
+	s, err := o.ready()
 	if err != nil || s.ask(func(n *node.Node) {
 		for i, id := range ids {
-			found[i] = n.Has(id)
+			answers[i] = question(n, id)
 		}
 	}) != nil {
-		return make([]bool, len(ids))
+		return make([]T, len(ids))
 	}
-	return found
+	return answers
 }
 
 func (c clerk) Pack(r *request.Request, done func(*request.Receipt, error)) { c.pack(r, done) }

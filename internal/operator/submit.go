@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/operator/desk"
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/node"
@@ -142,8 +143,7 @@ func (o *Operator) dispatch(items []item) {
 		}
 		classes[c] = append(classes[c], it)
 	}
-	detail := "the request has been rejected, because too few operators gave a verdict in time; make a new one"
-	o.refuse(classes[lapsed], &api.Problem{Type: api.TypeLapsed, Detail: detail})
+	o.refuse(classes[lapsed], desk.ErrLapsed())
 	for _, items := range classes[:lapsed] {
 		for len(items) > 0 {
 			now := o.parts.now()

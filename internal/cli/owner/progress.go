@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"sync"
 	"time"
 
@@ -14,8 +15,12 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// reminderGap is how long a wait may go unmentioned, at the least.
-const reminderGap = 10 * time.Minute
+const (
+	// reminderGap is how long a wait may go unmentioned, at the least.
+	reminderGap = 10 * time.Minute
+	// glanceTime is how long a look at the verdicts may keep the next call for a receipt waiting.
+	glanceTime = time.Second
+)
 
 // progress tells the owner of one request what is new in each call.
 type progress struct {
@@ -63,6 +68,22 @@ func (p *progress) observe(x client.Exchange) {
 	}
 }
 
+// showChecks tells what the operators have found so far, if a call says that the receipt waits for that.
+func (p *progress) showChecks(ctx context.Context, newest *policy.Policy, via *http.Client, x client.Exchange) {
+	retry, _ := errors.AsType[*api.RetryError](errors.Join(x.Errs...))
+	door := newest.Operator(x.Operator)
+	if retry == nil || !retry.Checking || door == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, glanceTime)
+	defer cancel()
+	if status, err := client.NewOperator(door.URL, via).Status(ctx, x.IDs[0], 0); err == nil {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.status(status)
+	}
+}
+
 // setback says why an operator did not answer a call, if err is set.
 func (p *printer) setback(operator int, err error) {
 	var retry *api.RetryError
@@ -70,6 +91,8 @@ func (p *printer) setback(operator int, err error) {
 	case errors.Is(err, context.DeadlineExceeded):
 		p.once("Operator %d does not answer; trying another.", operator)
 	case errors.As(err, new(*api.Problem)): // a refusal, which is told in full if it stands
+	case errors.As(err, &retry) && retry.Checking:
+		p.once("The operators are checking the request. Its receipt follows their verdicts.")
 	case errors.As(err, &retry) && retry.InLine:
 		p.once("The CA is busy; waiting in line at operator %d.", operator)
 	case err != nil:

@@ -108,7 +108,10 @@ func (s *site) takeOver(ctx context.Context) error {
 
 func (s *site) obtain(ctx context.Context, solver client.Solver, resume bool) error {
 	progress := newProgress(s.Policy, s.printer)
-	s.observe = progress.observe
+	s.observe = func(x client.Exchange) {
+		progress.observe(x)
+		progress.showChecks(ctx, s.client.Policy(), s.Client.HTTP, x)
+	}
 	s.printf("Requesting %s by %v.", strings.Join(s.settings.Names, ", "), solver.Method())
 	order, err := s.order(solver, s.settings.NewKey || s.wishesNewKey(), resume)
 	if err != nil {

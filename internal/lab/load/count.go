@@ -63,6 +63,13 @@ type errand struct {
 	putOff     atomic.Bool
 	turnedAway atomic.Bool
 	calls      atomic.Int32
+	taken      atomic.Pointer[taking]
+}
+
+// A taking is a door's first word that a request is being checked.
+type taking struct {
+	door int
+	at   time.Time
 }
 
 func (l *Load) begin(site population.Site) *errand {
@@ -124,19 +131,23 @@ func (l *Load) refused(e *errand, cause string, err error) {
 }
 
 // acknowledged starts a request's ticket. With no receipt, which ACME need not
-// give, the promise runs from the batch that is open.
+// give, the promise runs from the batch that is open, or in which its checks began.
 func (l *Load) acknowledged(e *errand, receipt *request.Receipt) ticket {
 	e.serve()
 	l.offered(e)
 	now, site := time.Now(), &e.Site
 	t := ticket{serial: site.Serial, attempt: uint8(site.Attempt), batch: l.policy.OpenBatch(now), owed: l.policy.OpenBatch(e.started.Add(timelyMargin))}
 	t.spare = t.owed > l.policy.OpenBatch(e.started)
+	taken := now
+	if first := e.taken.Load(); first != nil {
+		taken, t.batch = first.at, l.policy.OpenBatch(first.at)
+	}
 	if receipt != nil {
 		t.batch = receipt.Batch
 	}
 	l.count(site, func(c *judge.Outcomes) {
 		l.counts.Ack.Add(now.Sub(e.started))
-		l.counts.AckFromDue.Add(now.Sub(site.Due))
+		l.counts.AckFromDue.Add(taken.Sub(site.Due))
 		switch calls := int(e.calls.Load()); {
 		case c.Good && e.ACME:
 			l.counts.OrderCalls.Add(calls)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
@@ -16,7 +17,7 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
-// submit tries for receipts until trying ends, and returns the errands whose
+// submit waits in line until trying ends, and returns the errands whose
 // requests became too old meanwhile.
 func (l *Load) submit(ctx, trying context.Context, errands []*errand, reqs []*request.Request) (stale []*errand) {
 	l.sign(errands[0], reqs)
@@ -26,32 +27,58 @@ func (l *Load) submit(ctx, trying context.Context, errands []*errand, reqs []*re
 		ids[i] = reqs[i].ID(l.policy)
 		l.submitting.Store(ids[i], e)
 	}
-	call := l.client.Submit
-	if errands[0].Flood {
-		call = l.submitOnce
-	}
-	var again []*request.Request
-	for i, ack := range call(trying, errands[0].Door, reqs...) {
-		e, id := errands[i], ids[i]
+	var (
+		mu       sync.Mutex
+		checking []int
+		repeats  sync.WaitGroup
+	)
+	defer repeats.Wait()
+	end := func(i int, ack client.Ack) {
+		e := errands[i]
 		l.recordAck(&e.Site, record.Ack{Operator: ack.Operator, Receipt: ack.Receipt, Error: record.Text(ack.Err)})
-		l.submitting.Delete(id)
+		l.submitting.Delete(ids[i])
 		switch {
-		case ack.Err == nil:
+		// What a door has begun to check is held to all that a receipt promises. A
+		// rejection then counts as one, and is not hidden by a new request.
+		case ack.Err == nil || e.taken.Load() != nil:
 			t := l.acknowledged(e, ack.Receipt)
-			t.id, t.key = id, sha256.Sum256(reqs[i].Key)
+			t.id, t.key = ids[i], sha256.Sum256(reqs[i].Key)
 			l.follow(ctx, &e.Site, reqs[i])
 			l.queue.add(t)
-			if e.Resend {
-				again = append(again, reqs[i])
+			if e.Resend { // Whatever the answer to a repeat, the log must not have the request twice.
+				repeats.Go(func() { l.client.Submit(trying, 0, reqs[i]) })
 			}
 		case tooOld(ack.Err) && !e.Flood && trying.Err() == nil && e.Attempt+1 < population.MaxAttempts:
+			mu.Lock()
+			defer mu.Unlock()
 			stale = append(stale, e)
 		default:
 			l.refused(e, "no receipt", ack.Err)
 		}
 	}
-	// Whatever the answer to a repeat, the log must not have the request twice.
-	l.client.Submit(trying, 0, again...)
+	if errands[0].Flood {
+		for i, ack := range l.submitOnce(trying, errands[0].Door, reqs...) {
+			end(i, ack)
+		}
+		return nil
+	}
+	l.client.SubmitEach(trying, errands[0].Door, reqs, func(i int, ack client.Ack) {
+		if !ack.Checked || ack.Awaitable() || trying.Err() == nil {
+			end(i, ack)
+			return
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		checking = append(checking, i)
+	})
+	// An owner gives up on a line, but not on a request that is being checked.
+	if len(checking) > 0 {
+		rest := make([]*request.Request, len(checking))
+		for n, i := range checking {
+			rest[n] = reqs[i]
+		}
+		l.client.SubmitEach(ctx, errands[checking[0]].taken.Load().door, rest, func(n int, ack client.Ack) { end(checking[n], ack) })
+	}
 	return stale
 }
 
@@ -90,8 +117,8 @@ func (l *Load) verifyReceipt(r *request.Receipt, id request.ID) error {
 	return v.Verify(r, id)
 }
 
-// noteCall counts a call for each request that has no receipt yet, and marks
-// those that were told to come back.
+// noteCall counts a call for each request that has not had its turn, and marks
+// those that were told to come back for it.
 func (l *Load) noteCall(x client.Exchange) {
 	if x.Statuses != nil {
 		return
@@ -102,11 +129,16 @@ func (l *Load) noteCall(x client.Exchange) {
 			continue
 		}
 		e, err := found.(*errand), x.Err
+		if e.taken.Load() != nil {
+			continue
+		}
 		e.calls.Add(1)
 		if err == nil {
 			err = x.Errs[i]
 		}
-		if retry, ok := errors.AsType[*api.RetryError](err); ok {
+		if retry, ok := errors.AsType[*api.RetryError](err); ok && retry.Checking {
+			e.taken.Store(&taking{x.Operator, x.End})
+		} else if ok {
 			e.putOff.Store(true)
 			e.turnedAway.CompareAndSwap(false, !retry.InLine)
 		}

@@ -66,12 +66,12 @@ func (r *run) owed() string {
 	if behind := r.behind(open); behind != 0 {
 		return fmt.Sprintf("%v are recovering or lack batch %d; %d batches are published", behind, open-1, r.audited)
 	}
-	if r.probe == nil || !r.probe.promised && r.probe.Expired(r.newest, open) {
+	if r.probe == nil || !r.probe.promised && r.probe.Expired(r.newest, open) || r.checksFail && r.probe.state == tally.Rejected {
 		r.probe = r.newSite()
 		r.submit([]*site{r.probe})
 	}
 	for _, s := range r.sites {
-		mustBeUsable := s == r.probe || s.good && (r.calm && s.promised || r.hasTimeLeft(s))
+		mustBeUsable := s == r.probe || s.good && (r.calm && s.promised && (s.shown || !r.checksFail) || r.hasTimeLeft(s))
 		switch {
 		case s.promised && s.state == tally.Waiting:
 			return fmt.Sprintf("%v is not settled", s)

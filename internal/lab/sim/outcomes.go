@@ -119,9 +119,17 @@ func (r *run) auditFate(s *site, list *tally.List, o tally.Outcome) {
 			r.Counts["good requests whose checks outlast the patience"]++
 			s.good = false // No certificate is owed.
 		}
-		if s.good && s.promised && !r.excuses(s, list) {
+		if s.good && s.promised && !r.checksFail && !r.excuses(s, list) {
 			r.violate("P4 good request", "%v is rejected by the cut of %v, with yes from %v", s, list.Reporters, o.Yes)
 		}
+		r.auditShown(s)
+	}
+}
+
+// auditShown checks that no good request is both rejected and given its receipt, in either order.
+func (r *run) auditShown(s *site) {
+	if s.good && s.shown && s.state == tally.Rejected {
+		r.violate("P4 backed receipt", "%v is good, has been given its receipt, and is rejected", s)
 	}
 }
 

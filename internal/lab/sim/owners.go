@@ -9,6 +9,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/protocol/node"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -43,7 +44,8 @@ type site struct {
 	saidYes, saidNo policy.Set
 	checked         [maxOperators + 1]int64  // when each operator last found that CAA allows it
 	saidIn          [maxOperators + 1]uint64 // the last lane in which each operator said yes
-	receipted       bool                     // the owner has a receipt
+	receipted       bool                     // a front door has its receipt
+	shown           bool                     // an honest one would give that to the owner
 	fate
 	slowness
 }
@@ -188,11 +190,34 @@ func (r *run) receipt(door *process, parcel mtc.Hash, holds []request.Hold) {
 		r.tracef("%v has a receipt for batch %d", s, holds[0].Batch)
 		r.Counts["receipts"]++
 		s.receipted = true
+		door.life.withheld = append(door.life.withheld, s)
 		r.promise(s, holds[0].Batch)
 		for range 2 {
 			r.after(r.mostlyShort(2*r.policy.Period), func() { r.lookUp(pick(r, r.processes...), s) })
 		}
 	}
+}
+
+// releaseReceipts gives owners their receipts by the rule of an operator's desk.
+func (l *life) releaseReceipts() {
+	r := l.run
+	if r.now < l.lookedAt+100*time.Millisecond {
+		return
+	}
+	l.lookedAt = r.now
+	l.withheld = slices.DeleteFunc(l.withheld, func(s *site) bool {
+		switch l.node.Backing(s.id) {
+		case node.Decided:
+			s.shown = true
+			r.Counts["receipts shown"]++
+			r.auditShown(s)
+		case node.Lapsed:
+			r.Counts["owners told to make a new request"]++
+		default:
+			return false
+		}
+		return true
+	})
 }
 
 // A lookup is an owner's question that waits for a barrier, as in the operator.

@@ -14,6 +14,9 @@ type plan struct {
 	// calm runs have liars and no other fault, so nothing excuses a good request
 	// that is not issued.
 	calm bool
+	// checksFail says that too few operators keep up with what they hold. A good request
+	// is then owed a certificate only once its owner has been shown the receipt.
+	checksFail bool
 	// liarsStay heals every honest operator and leaves the liars running. Other
 	// runs heal exactly a quorum, and stop the rest.
 	liarsStay bool

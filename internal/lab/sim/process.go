@@ -75,7 +75,10 @@ type life struct {
 	inbox   []func()
 	alarm   time.Duration // of the earliest step on the agenda that waits for no input; 0 if none
 	lookups []lookup
-	audited *tally.List // the last of its outcome lists that the auditor saw
+	// withheld are the requests whose receipts wait here for verdicts.
+	withheld []*site
+	lookedAt time.Duration
+	audited  *tally.List // the last of its outcome lists that the auditor saw
 }
 
 func (r *run) addProcess(number int) {
@@ -235,5 +238,6 @@ func (l *life) step() {
 	if l.honest() {
 		r.auditOutcomes(l)
 		l.answerLookups()
+		l.releaseReceipts()
 	}
 }

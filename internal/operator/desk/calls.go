@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"math/rand/v2"
@@ -10,6 +11,7 @@ import (
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/operator/frontdoor"
 	"github.com/lantern-trust/lantern/internal/protocol/line"
+	"github.com/lantern-trust/lantern/internal/protocol/node"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -18,13 +20,18 @@ const (
 	hedgeTime = 1500 * time.Millisecond
 	// fullPause is how long those that a full line turns away are told to wait, at least.
 	fullPause = 5 * time.Second
+	// newsPause is how long a call with news waits for more verdicts, once nothing of it is in line.
+	newsPause = time.Second
 )
 
 // A call is one Enter. The desk's lock guards it.
 type call struct {
 	results []frontdoor.Result
 	open    int
+	inLine  map[int]bool  // the requests that are open, and that no quorum holds yet
+	news    bool          // some request has come further during the call
 	some    chan struct{} // has a value once there is a receipt
+	through chan struct{} // has a value once there is news, and nothing is in line
 	all     chan struct{} // closed once nothing is open
 
 	dismissed bool  // it is held no longer
@@ -44,6 +51,16 @@ func (s seat) answer(receipt *request.Receipt, err error) {
 	} else if receipt != nil && len(s.some) == 0 {
 		s.some <- struct{}{}
 	}
+	s.leaveLine(false)
+}
+
+func (s seat) hasNews() { s.leaveLine(true) }
+
+func (s seat) leaveLine(news bool) {
+	delete(s.inLine, s.index)
+	if s.news = s.news || news; s.news && len(s.inLine) == 0 && len(s.through) == 0 {
+		s.through <- struct{}{}
+	}
 }
 
 func (w *waiter) answer(receipt *request.Receipt, err error) {
@@ -59,9 +76,10 @@ func (d *Desk) errFull() error {
 
 // Recognize implements frontdoor.Line.
 func (d *Desk) Recognize(_ context.Context, entries []frontdoor.Entry) ([]frontdoor.Greeting, error) {
-	if err := d.operator.Closed(); err != nil {
+	closed := d.operator.Closed()
+	if closed != nil && !d.withholdsAny(entries) {
 		d.refused(len(entries))
-		return nil, err
+		return nil, closed
 	}
 	d.operator.GiveWay()
 	greetings := make([]frontdoor.Greeting, len(entries))
@@ -69,7 +87,10 @@ func (d *Desk) Recognize(_ context.Context, entries []frontdoor.Entry) ([]frontd
 	defer d.mu.Unlock()
 	for i, e := range entries {
 		g := &greetings[i]
-		g.Known, g.Err = d.requests.Find(e.Ticket) != nil, d.checkAllowance(d.claimOf(e.Owner, e.Request))
+		if g.Known = d.receipts.has(e.Ticket); g.Known {
+			continue // It has been paid for, and may be what has filled the door's share.
+		}
+		g.Known, g.Err = d.requests.Find(e.Ticket) != nil, cmp.Or(closed, d.checkAllowance(d.claimOf(e.Owner, e.Request)))
 		if g.Err == nil && !g.Known && e.Request.Method.IsChallenge() && !d.requests.Admits(e.Owner) {
 			d.requests.dropped.Inc()
 			g.Err = d.errFull()
@@ -81,14 +102,34 @@ func (d *Desk) Recognize(_ context.Context, entries []frontdoor.Entry) ([]frontd
 	return greetings, nil
 }
 
+func (d *Desk) withholdsAny(entries []frontdoor.Entry) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.ContainsFunc(entries, func(e frontdoor.Entry) bool { return d.receipts.has(e.Ticket) })
+}
+
 // Enter implements frontdoor.Line.
 func (d *Desk) Enter(ctx context.Context, entries []frontdoor.Entry, hold time.Duration) ([]frontdoor.Result, error) {
-	c := &call{results: make([]frontdoor.Result, len(entries)), open: len(entries), some: make(chan struct{}, 1), all: make(chan struct{})}
-	places := make([]*place, len(entries))
+	c := &call{
+		results: make([]frontdoor.Result, len(entries)), open: len(entries), inLine: make(map[int]bool, len(entries)),
+		some: make(chan struct{}, 1), through: make(chan struct{}, 1), all: make(chan struct{}),
+	}
+	ids := make([]request.ID, len(entries))
+	for i, e := range entries {
+		ids[i], c.inLine[i] = e.ID, true
+	}
+	backings := d.operator.Backings(ids)
+	var places []*place
 	d.mu.Lock()
 	shut := d.shut
 	for i, e := range entries {
-		places[i] = d.seat(e, seat{c, i})
+		// What another door has brought needs no second parcel while it is checked.
+		if b := backings[i]; b == node.Undecided || b == node.Lapsed || d.receipts.has(e.Ticket) {
+			d.withhold(e.Ticket, e.ID, nil, seat{c, i})
+			d.release(e.Ticket, b)
+		} else {
+			places = append(places, d.seat(e, seat{c, i}, b == node.Decided))
+		}
 	}
 	d.mu.Unlock()
 	for _, p := range places {
@@ -99,7 +140,7 @@ func (d *Desk) Enter(ctx context.Context, entries []frontdoor.Entry, hold time.D
 	if d.operator.Closed() == nil {
 		c.hold(ctx, hold, shut)
 	}
-	d.dismiss(c, places)
+	d.dismiss(c, entries, places)
 	select {
 	case <-c.all: // Those that have had their turns get their answers within seconds.
 		return c.results, nil
@@ -110,14 +151,14 @@ func (d *Desk) Enter(ctx context.Context, entries []frontdoor.Entry, hold time.D
 
 // seat returns a request's place, which is new unless it is waiting already. A
 // revocation with no challenge costs no check, and stands in no line.
-func (d *Desk) seat(e frontdoor.Entry, s seat) *place {
+func (d *Desk) seat(e frontdoor.Entry, s seat, decided bool) *place {
 	r, p := e.Request, d.requests.Find(e.Ticket)
 	known := p != nil
 	if !known {
 		p = &place{Owner: e.Owner, Ticket: e.Ticket, Value: waiter{id: e.ID, visited: r.Method != request.DNS01}}
 	}
 	w := &p.Value
-	w.request, w.names, w.seats = r, r.Names, append(w.seats, s)
+	w.request, w.names, w.seats, w.decided = r, r.Names, append(w.seats, s), decided
 	switch {
 	case known:
 		if d.requests.Back(time.Now(), p); w.resting {
@@ -132,14 +173,20 @@ func (d *Desk) seat(e frontdoor.Entry, s seat) *place {
 }
 
 // hold waits for all of a call's answers, but for only a quarter as long once some are receipts.
+// Nor does news wait long for a site that is slow.
 func (c *call) hold(ctx context.Context, hold time.Duration, shut <-chan struct{}) {
-	end, some := time.After(hold), c.some
-	for delay := (<-chan time.Time)(nil); ; {
+	end, some, through := time.After(hold), c.some, c.through
+	var delay, pause <-chan time.Time
+	for {
 		select {
 		case <-some:
 			delay, some = time.After(hold/4), nil
 			continue
+		case <-through:
+			pause, through = time.After(newsPause), nil
+			continue
 		case <-c.all:
+		case <-pause:
 		case <-end:
 		case <-delay:
 		case <-shut:
@@ -158,7 +205,7 @@ func (d *Desk) Shut() {
 }
 
 // dismiss tells those of a call that are still waiting when to come back.
-func (d *Desk) dismiss(c *call, places []*place) {
+func (d *Desk) dismiss(c *call, entries []frontdoor.Entry, places []*place) {
 	closed := d.operator.Closed()
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -166,6 +213,11 @@ func (d *Desk) dismiss(c *call, places []*place) {
 	for _, p := range places {
 		if p.Waiting() {
 			d.putOff(p)
+		}
+	}
+	for _, e := range entries {
+		if w := d.receipts.awaited[e.Ticket]; w != nil {
+			d.file(e.Ticket, w)
 		}
 	}
 }
@@ -244,7 +296,12 @@ func (d *Desk) pack(p *place) {
 		if q.arrived += p.Names; err != nil {
 			refund()
 		}
-		w.answer(receipt, err)
+		if err != nil || w.decided {
+			w.answer(receipt, err)
+			return
+		}
+		d.withhold(p.Ticket, w.id, receipt, w.seats...)
+		w.seats = nil
 	})
 }
 

@@ -3,6 +3,7 @@
 //
 //	desk.go      turns, and the places that must rest before theirs
 //	calls.go     native calls, which are held while their requests wait
+//	receipts.go  receipts, which are withheld until their requests' verdicts are in
 //	orders.go    ACME orders, and the rule for their challenges
 //	allowance.go how much of a batch, and of the disk, one source may fill
 //	metrics.go   the length of the line, and the wait
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/line"
+	"github.com/lantern-trust/lantern/internal/protocol/node"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -39,6 +41,8 @@ type Operator interface {
 	Claim(names []string, visited bool, within time.Duration) time.Duration
 	// Pending reports, for each request, whether some parcel has it.
 	Pending([]request.ID) []bool
+	// Backings says how far each request has come. While it cannot tell, all are unheld.
+	Backings([]request.ID) []node.Backing
 	// Pack sends a request for a receipt, and later calls done on another goroutine.
 	Pack(r *request.Request, done func(*request.Receipt, error))
 	Newest() *policy.Policy
@@ -73,6 +77,7 @@ type Desk struct {
 	allowance        allowance
 	senders          [1 << 16]sender // by the first bytes of an ID
 	challenges       challenges
+	receipts         receipts
 }
 
 // A queue is a line, and the names that it has let in.
@@ -96,6 +101,7 @@ type waiter struct {
 	id      request.ID
 	seats   []seat // its calls
 	doubled bool   // it has been found in a parcel
+	decided bool   // its verdicts were in when its owner last called
 
 	turn func(granted bool) // for an order, until it leaves or is called
 }
@@ -108,13 +114,17 @@ func New(o Operator, opts Options) *Desk {
 	d.requests = queue{Line: line.New[waiter](maxPlaces, d.record, opts.Weigh), meters: newMeters("native")}
 	d.orders = queue{Line: line.New[waiter](maxPlaces, d.record, opts.Weigh), meters: newMeters("acme")}
 	d.allowance = allowance{configured: opts.PerSource, domain: opts.Domain, reserved: map[string]reserved{}}
+	d.receipts = newReceipts()
 	span := line.ChallengeSpan(o.Newest().Period)
 	d.challenges.came.Span, d.challenges.started.Span = span, span
 	return d
 }
 
-// Run gives turns until ctx ends.
+// Run gives turns and receipts until ctx ends.
 func (d *Desk) Run(ctx context.Context) error {
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	watching.Go(func() { d.watchVerdicts(ctx) })
 	for {
 		select {
 		case <-ctx.Done():

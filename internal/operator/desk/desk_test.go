@@ -17,6 +17,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/operator/frontdoor"
 	"github.com/lantern-trust/lantern/internal/protocol/line"
+	"github.com/lantern-trust/lantern/internal/protocol/node"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
@@ -37,15 +38,16 @@ type office struct {
 	withins []time.Duration // of the claims
 	closed  error
 	refusal error
-	queued  string // a name whose host has a queue
-	pending bool   // some parcel has every request
+	queued  string       // a name whose host has a queue
+	pending bool         // some parcel has every request
+	backing node.Backing // of every request
 
 	turnedAway atomic.Int64
 }
 
 func inOffice(t *testing.T, perSource int, test func(*office)) {
 	synctest.Test(t, func(t *testing.T) {
-		o := &office{t: t, credit: line.Credit{Fit: line.Sockets{All: 1 << 20}.Fit(0, 7)}}
+		o := &office{t: t, backing: node.Decided, credit: line.Credit{Fit: line.Sockets{All: 1 << 20}.Fit(0, 7)}}
 		o.policy, _ = policytest.New(policy.Policy{Start: time.Now()}, 7)
 		o.Desk = New(o, Options{
 			Refused: func(count int) { o.turnedAway.Add(int64(count)) },
@@ -89,6 +91,10 @@ func (o *office) Pending(ids []request.ID) []bool {
 	return slices.Repeat([]bool{locked(o, &o.pending)}, len(ids))
 }
 
+func (o *office) Backings(ids []request.ID) []node.Backing {
+	return slices.Repeat([]node.Backing{locked(o, &o.backing)}, len(ids))
+}
+
 func (o *office) Pack(r *request.Request, done func(*request.Receipt, error)) {
 	o.lock.Lock()
 	defer o.lock.Unlock()
@@ -126,7 +132,7 @@ func entries(names ...string) (list []frontdoor.Entry) {
 	return list
 }
 
-// call enters requests. Its result waits for the answers, and says "receipt", "in line" or "refused" for each.
+// call enters requests. Its result waits for the answers, and says "receipt", "checking", "in line", "refused" or the problem for each.
 func (o *office) call(ctx context.Context, hold time.Duration, list []frontdoor.Entry) (result func() string) {
 	answers := make(chan []string, 1)
 	go func() {
@@ -136,6 +142,10 @@ func (o *office) call(ctx context.Context, hold time.Duration, list []frontdoor.
 			switch retry, _ := errors.AsType[*api.RetryError](r.Err); {
 			case r.Receipt != nil:
 				words = append(words, "receipt")
+			case retry == nil:
+				words = append(words, api.NewProblem(r.Err).Type)
+			case retry.Checking:
+				words = append(words, "checking")
 			case retry.InLine:
 				words = append(words, "in line")
 			default:

@@ -1,0 +1,105 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/scenario"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// playFailingChecks plays a run in which good requests are held and then rejected. None of
+// those may be given its receipt, and each owner must be told to make a new request.
+func playFailingChecks(t *testing.T, r *run, script func()) {
+	t.Helper()
+	r.checksFail = true
+	result := r.play(script)
+	lost, told := 0, result.Counts["owners told to make a new request"]
+	for _, s := range r.sites {
+		if s.good && s.receipted && !s.shown {
+			lost++
+		}
+	}
+	t.Logf("%d receipts were shown; %d good requests were held and got none, and %d owners were told to go on", result.Counts["receipts shown"], lost, told)
+	if result.Violation != nil || lost == 0 || told < lost {
+		t.Errorf("got %v", result.Violation)
+	}
+}
+
+// Four yeses and the liars' noes are five verdicts, so nobody waits for the slow operator.
+// Liars that say no at once always have room.
+func TestLiarsThatClaimRoomAndSayNoBreakNoReceipt(t *testing.T) {
+	r := loadRun(0, nil)
+	r.strain, r.storm = "", r.policy.Period/2
+	playFailingChecks(t, r, func() {
+		r.corrupt(6, tricks{}, scenario.RefuseAll)
+		r.corrupt(7, tricks{}, scenario.RefuseAll)
+		r.planLoad()
+		r.machines[r.processes[4]].speed = fullSpeed / 20.0
+	})
+}
+
+// An operator holds a revocation before it has the certificate's batch. A validator that is
+// silent for one timeout stands in for its fetch from a peer that hangs.
+func TestAVerdictThatWaitsForAHungPeerBreaksNoReceipt(t *testing.T) {
+	const timeout = 20 * time.Second
+	r := scripted(1, 4, timeout)
+	r.calm, r.stopped = true, set(4)
+	playFailingChecks(t, r, func() {
+		r.processes[0].failingUntil = timeout
+		r.orderAt(time.Second, func(*site) {})
+	})
+}
+
+// Nobody lies or stops. Early in a busy batch three operators fall to a 2,000th of their pace, and the
+// storm lasts for longer than a close can wait.
+func TestOperatorsThatSlowDownBreakNoReceipt(t *testing.T) {
+	r := loadRun(0, nil)
+	r.strain, r.storm = "", r.policy.Period/2
+	playFailingChecks(t, r, func() {
+		r.planLoad()
+		r.after(10*time.Second, func() {
+			for _, p := range r.processes[:3] {
+				r.machines[p].speed = fullSpeed / 2000.0
+			}
+		})
+		r.storm = 20 * time.Minute
+	})
+}
+
+// A passing no may yet become a yes. But the owner must learn of it before the request is too old to send.
+func TestSilentSiteGetsItsReceiptLateButInTime(t *testing.T) {
+	r := scripted(1, 4, 12*time.Second)
+	r.found(policy.Policy{Period: 5 * time.Second, Capacity: 3000, Lifetime: 3}, 4)
+	r.calm = true
+	result := r.play(func() {
+		r.orderAt(time.Second, func(s *site) { s.good, s.silent = false, r.everyone })
+		wantShown := func(at time.Duration, want bool) {
+			r.after(at, func() {
+				if s := r.sites[0]; !s.receipted || s.shown != want {
+					t.Errorf("at %v: held %v, and the receipt shown %v", at, s.receipted, s.shown)
+				}
+			})
+		}
+		wantShown(8*time.Second, false)
+		wantShown(9900*time.Millisecond, true)
+	})
+	if result.Violation != nil {
+		t.Error(result.Violation)
+	}
+}
+
+// The last yes comes at each moment around the last close, while agreement is held up. One that
+// comes after the reports does not count, though every operator sees it.
+func TestYesThatMissedTheReportsBacksNoReceipt(t *testing.T) {
+	for late := 9 * time.Second; late < 20*time.Second; late += 500 * time.Millisecond {
+		r := scripted(1, 4, 25*time.Second)
+		r.calm, r.checksFail, r.stopped = true, true, set(4)
+		if v := r.play(func() {
+			r.processes[0].failingUntil = late
+			r.orderAt(time.Second, func(*site) {})
+		}).Violation; v != nil {
+			t.Errorf("with a yes at %v: %v", late, v)
+		}
+	}
+}

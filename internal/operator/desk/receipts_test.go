@@ -1,0 +1,106 @@
+package desk
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/protocol/node"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// held returns an office that has the receipt of "a", whose owner has been told that it is being checked.
+func held(t *testing.T, test func(*office)) {
+	inOffice(t, 1, func(o *office) {
+		set(o, &o.backing, node.Unheld)
+		o.allow(10, 0)
+		o.want(o.call(o.t.Context(), time.Minute, entries("a")), "[checking]", newsPause)
+		set(o, &o.backing, node.Undecided)
+		test(o)
+	})
+}
+
+func (o *office) wantSoon(result func() string, want string) {
+	o.t.Helper()
+	began := time.Now()
+	if got := result(); got != want || time.Since(began) > lookPause {
+		o.t.Fatalf("got %s after %v, want %s at the next look", got, time.Since(began), want)
+	}
+}
+
+func TestReceiptWaitsForTheVerdicts(t *testing.T) {
+	for backing, want := range map[node.Backing]string{node.Decided: "[receipt]", node.Lapsed: "[lapsed]"} {
+		held(t, func(o *office) {
+			o.want(o.call(o.t.Context(), 4*time.Second, entries("a")), "[checking]", 4*time.Second)
+			again := o.call(o.t.Context(), time.Minute, entries("a"))
+			time.Sleep(30 * time.Second)
+			set(o, &o.backing, backing)
+			o.wantSoon(again, want)
+			o.wantPacked("after three calls", "a")
+			if r := &o.receipts; len(r.awaited)+len(r.kept) > 0 {
+				o.t.Error("the desk still has the request")
+			}
+		})
+	}
+}
+
+func TestRevocationsReceiptWaitsToo(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		set(o, &o.backing, node.Unheld)
+		list := entries("a")
+		list[0].Request.Method = request.Approval
+		o.want(o.call(o.t.Context(), time.Minute, list), "[checking]", newsPause)
+	})
+}
+
+// The request has used up its source's allowance, and may have filled the door's share.
+func TestWithheldReceiptIsGivenByADoorThatTakesNoMore(t *testing.T) {
+	held(t, func(o *office) {
+		set[error](o, &o.closed, &api.RetryError{Reason: "the share is full"})
+		greetings, err := o.Recognize(o.t.Context(), entries("a", "b"))
+		if err != nil || !greetings[0].Known || greetings[0].Err != nil || greetings[1].Err == nil {
+			o.t.Fatalf("got %+v, %v", greetings, err)
+		}
+		set(o, &o.backing, node.Decided)
+		o.want(o.call(o.t.Context(), time.Minute, entries("a")), "[receipt]", 0)
+	})
+}
+
+// Clients that know no line go from door to door.
+func TestRequestThatIsBeingCheckedGetsNoSecondParcel(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		set(o, &o.backing, node.Undecided)
+		o.allow(10, 0)
+		o.want(o.call(o.t.Context(), 4*time.Second, entries("a")), "[checking]", 4*time.Second)
+		again := o.call(o.t.Context(), time.Minute, entries("a"))
+		set(o, &o.backing, node.Decided)
+		o.wantSoon(again, "[checking]")
+		o.wantPacked("while it is checked")
+		// Its first door has died.
+		o.want(o.call(o.t.Context(), time.Minute, entries("a")), "[receipt]", 0)
+	})
+}
+
+func TestReceiptsThatNobodyCollectsAreBounded(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		keep := func(name string) int {
+			e := entries(name)[0]
+			e.ID[3] = byte(o.policy.OpenBatch(time.Now()))
+			o.mu.Lock()
+			defer o.mu.Unlock()
+			o.withhold(e.Ticket, e.ID, &request.Receipt{})
+			return len(o.receipts.kept)
+		}
+		for i := range maxWithheld {
+			keep(fmt.Sprint(i))
+		}
+		if kept := keep("one more"); kept != maxWithheld {
+			o.t.Errorf("%d are kept", kept)
+		}
+		time.Sleep(time.Duration(o.policy.Lifetime) * o.policy.Period)
+		if kept := keep("a new one"); kept != 1 {
+			o.t.Errorf("%d are kept after their lifetime", kept)
+		}
+	})
+}
