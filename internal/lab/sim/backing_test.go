@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 	"github.com/lantern-trust/lantern/policy"
 )
@@ -102,4 +104,27 @@ func TestYesThatMissedTheReportsBacksNoReceipt(t *testing.T) {
 			t.Errorf("with a yes at %v: %v", late, v)
 		}
 	}
+}
+
+// A report names one tip of each lane, so a liar's longer fork hides the yes that a front door has counted.
+func TestKnownBugALiarTakesItsYesBackAfterTheReceipt(t *testing.T) {
+	r := scripted(1, 4, 25*time.Second)
+	r.calm, r.checksFail = true, true
+	v := r.play(func() {
+		r.corrupt(4, tricks{sayLate: true})
+		r.processes[0].failingUntil = 25 * time.Second
+		for at := time.Second; at < 10*time.Second; at += time.Second {
+			r.orderAt(at, func(*site) {})
+		}
+	}).Violation
+	var err error
+	for _, s := range r.sites {
+		if s.shown && s.wronged {
+			err = fmt.Errorf("%v was given its receipt on the yeses of %v, and rejected with those of %v", s, s.shownYes, s.lastYes)
+		}
+	}
+	if v != nil {
+		t.Fatal(v)
+	}
+	knownbug.Shows(t, err)
 }

@@ -71,7 +71,7 @@ func (r *run) owed() string {
 		r.submit([]*site{r.probe})
 	}
 	for _, s := range r.sites {
-		mustBeUsable := s == r.probe || s.good && (r.calm && s.promised && (s.shown || !r.checksFail) || r.hasTimeLeft(s))
+		mustBeUsable := s == r.probe || s.good && (r.calm && s.promised && (!r.checksFail || s.state != tally.Rejected) || r.hasTimeLeft(s))
 		switch {
 		case s.promised && s.state == tally.Waiting:
 			return fmt.Sprintf("%v is not settled", s)

@@ -17,6 +17,9 @@ type fate struct {
 	state   tally.State
 	settled uint64 // the batch of its first final outcome
 	entries []entry
+
+	wronged bool       // it is good, and was held and rejected with no excuse
+	lastYes policy.Set // in its rejection
 }
 
 type entry struct {
@@ -119,7 +122,8 @@ func (r *run) auditFate(s *site, list *tally.List, o tally.Outcome) {
 			r.Counts["good requests whose checks outlast the patience"]++
 			s.good = false // No certificate is owed.
 		}
-		if s.good && s.promised && !r.checksFail && !r.excuses(s, list) {
+		s.wronged, s.lastYes = s.good && s.promised && !r.excuses(s, list), o.Yes
+		if s.wronged && !r.checksFail {
 			r.violate("P4 good request", "%v is rejected by the cut of %v, with yes from %v", s, list.Reporters, o.Yes)
 		}
 		r.auditShown(s)
@@ -127,8 +131,10 @@ func (r *run) auditFate(s *site, list *tally.List, o tally.Outcome) {
 }
 
 // auditShown checks that no good request is both rejected and given its receipt, in either order.
+// No door can prevent that if a liar takes its yes back by a fork.
 func (r *run) auditShown(s *site) {
-	if s.good && s.shown && s.state == tally.Rejected {
+	takenBack := s.shownYes &^ s.lastYes & r.liars
+	if s.wronged && s.shown && (s.lastYes|takenBack).Len() < r.policy.Quorum {
 		r.violate("P4 backed receipt", "%v is good, has been given its receipt, and is rejected", s)
 	}
 }
