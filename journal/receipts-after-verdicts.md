@@ -9,7 +9,7 @@ three operators then crawl. The request cannot be included without five yeses, t
 |---|---|---|---|
 | As it was | 263 of 298 receipts ended in rejections, on real processes | 517 of 1,151, in the simulator | |
 | Count a request as lagging until five yeses, three noes, or a verdict from all who are up | Cured | Not cured | A site that lies to two halts the consortium while one operator is faulty. Not run |
-| A receipt at once on seven holds, and otherwise after the verdicts | Cured, unless the slow one holds too | Not cured: all seven hold, and then slow down | It has two paths, and with one operator down every receipt waits anyway. Not run |
+| A receipt at once on seven holds, and otherwise after the verdicts | Cured | Not cured: all seven hold, and then slow down | It has two paths, and with one operator down every receipt waits anyway. Not run |
 | Charge undecided work to its source, or to its door | Not if each source has one request | Not cured | A door's charge lets one site halt that door. Not run |
 | **A receipt only after five yeses or three final noes** | **0 of 35** on real processes, and 0 of 615 in the simulator | **0 of 634** | Taken |
 | A receipt only after the outcome | Cured, even of forks | Cured | It would come with the certificate, an hour later, and promise nothing |

@@ -23,7 +23,7 @@ func TestFloodOfStatusCallsShutsNobodyOut(t *testing.T) {
 	lab := labtest.Start(t, labtest.Options{Scenario: "consortium = { period = '10s', cores = 2 }"})
 	door := client.NewOperator(lab.Operator(1).URL, &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: callers}})
 	account, key, serial := issuertest.NewKey(), issuertest.SPKI(issuertest.NewKey()), 0
-	submit := func(count int) (ids []request.ID) {
+	submit := func(count int, within time.Duration) (ids []request.ID) {
 		reqs := make([]*request.Request, count)
 		for i := range reqs {
 			serial++
@@ -32,7 +32,11 @@ func TestFloodOfStatusCallsShutsNobodyOut(t *testing.T) {
 		if err := request.Sign(lab.Policy, account, reqs...); err != nil {
 			t.Fatal(err)
 		}
-		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		// Only the first must have its receipt, which follows its verdicts.
+		challenges, err := client.Challenges(lab.Policy, reqs[0])
+		must(t, err)
+		must(t, lab.Sites.AddRecord(fmt.Sprintf("_acme-challenge.%s TXT %q", reqs[0].Names[0], request.TXTValue(challenges[0].KeyAuthorization))))
+		ctx, cancel := context.WithTimeout(t.Context(), within)
 		defer cancel()
 		if _, errs, err := door.Submit(ctx, reqs...); err != nil || errs[0] != nil {
 			t.Fatalf("request %d has no receipt: %v %v", serial, err, errs)
@@ -43,7 +47,7 @@ func TestFloodOfStatusCallsShutsNobodyOut(t *testing.T) {
 		return ids
 	}
 
-	ids := submit(api.MaxBulk)
+	ids := submit(api.MaxBulk, lab.Policy.Period) // for the flood to ask about
 	var flood sync.WaitGroup
 	t.Cleanup(flood.Wait)
 	for range callers {
@@ -54,6 +58,6 @@ func TestFloodOfStatusCallsShutsNobodyOut(t *testing.T) {
 		})
 	}
 	for end := time.Now().Add(lab.Policy.Period); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
-		submit(1)
+		submit(1, patience)
 	}
 }
