@@ -75,6 +75,9 @@ func (q *queuer) note(r reply) {
 	for _, err := range r.Errs {
 		if retry, ok := errors.AsType[*api.RetryError](err); ok && retry.InLine {
 			rest, inLine = min(rest, retry.After), inLine+1
+			if !retry.Checking { // That shows no line, so other submissions still fail over quickly.
+				r.door.linedAt.Store(r.End.UnixNano())
+			}
 		}
 	}
 	if inLine == 0 {
@@ -82,7 +85,6 @@ func (q *queuer) note(r reply) {
 		return
 	}
 	q.lines = append(q.lines, r.door)
-	r.door.linedAt.Store(r.End.UnixNano())
 	if r.wait > shortWait && (q.got == before || time.Since(q.began)/time.Duration(q.got)*time.Duration(inLine) > q.period/slowLine) {
 		q.putOffs++
 	}

@@ -91,3 +91,17 @@ func TestSubmitLeavesALineThatDrips(t *testing.T) {
 		w.wantReceipts(t, reqs, w.client.Submit(ctx, 1, reqs...))
 	})
 }
+
+func TestOneSlowSiteDelaysNoOtherFailOver(t *testing.T) {
+	simulate(t, "the door hangs", func(t *testing.T, w *world) {
+		w.set(withholding(w.Serve(w.Issuer)), 1)
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		w.client.Submit(ctx, 1, w.Requests("slow.test")...)
+		w.set(http.HandlerFunc(silence), 1)
+		began := time.Now()
+		if ack := w.client.Submit(t.Context(), 1, w.Requests("next.test")...)[0]; ack.Err != nil || time.Since(began) > 2*time.Second {
+			t.Errorf("got %v after %v", ack.Err, time.Since(began))
+		}
+	})
+}

@@ -19,7 +19,7 @@ const (
 	maxWithheld = 1 << 17
 	// lookPause is the least time between two looks at the verdicts. Looks take at
 	// most one part in lookShare of the node's time.
-	lookPause, lookShare = 25 * time.Millisecond, 8
+	lookPause, lookShare = 50 * time.Millisecond, 8
 	// lookCost is more than the node takes over one request.
 	lookCost = time.Microsecond
 	// elsewherePause lets an owner collect a receipt at the door that has it, before this one makes another.
