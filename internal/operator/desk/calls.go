@@ -140,7 +140,9 @@ func (d *Desk) Enter(ctx context.Context, entries []frontdoor.Entry, hold time.D
 	if d.operator.Closed() == nil {
 		c.hold(ctx, hold, shut)
 	}
-	d.dismiss(c, entries, places)
+	if d.dismiss(c, entries, places); ctx.Err() != nil {
+		d.takeBack(c, entries)
+	}
 	select {
 	case <-c.all: // Those that have had their turns get their answers within seconds.
 		return c.results, nil

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/operator/frontdoor"
 	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/protocol/node"
 	"github.com/lantern-trust/lantern/request"
@@ -136,6 +137,17 @@ func (d *Desk) release(t line.Ticket, b node.Backing) {
 			s.answer(nil, errChecking(elsewherePause))
 		default:
 			s.answer(w.receipt, nil)
+		}
+	}
+}
+
+// takeBack keeps the receipts of a call whose owner has gone, who would otherwise have to stand in line again.
+func (d *Desk) takeBack(c *call, entries []frontdoor.Entry) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for i, e := range entries {
+		if receipt := c.results[i].Receipt; receipt != nil {
+			d.withhold(e.Ticket, e.ID, receipt)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -63,6 +64,17 @@ func TestWithheldReceiptIsGivenByADoorThatTakesNoMore(t *testing.T) {
 			o.t.Fatalf("got %+v, %v", greetings, err)
 		}
 		set(o, &o.backing, node.Decided)
+		o.want(o.call(o.t.Context(), time.Minute, entries("a")), "[receipt]", 0)
+	})
+}
+
+func TestReceiptOutlivesACallThatIsCancelled(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		o.allow(1, 0)
+		gone, cancel := context.WithCancel(o.t.Context())
+		o.call(gone, time.Minute, entries("a", "in line"))
+		cancel()
+		o.wantPacked("in the first call", "a")
 		o.want(o.call(o.t.Context(), time.Minute, entries("a")), "[receipt]", 0)
 	})
 }
