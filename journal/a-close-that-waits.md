@@ -41,6 +41,7 @@ By its trace, an old yes that is said again counts in the pool until the next lo
 
 Two liars that claim room and say *no* make five verdicts with three fast operators. In the simulator, with that lie, 2,705 to 3,245 of about 4,800 receipts ended in rejections. With silent liars it was about 55 of 650, all of them bad requests.
 It looks the same as sites that lie to two operators while two others withhold. To slow down for it would let any site halt the consortium while one operator is faulty. We found no way to tell the two apart.
+Such requests get no receipt: see [receipts-after-verdicts.md](receipts-after-verdicts.md).
 
 ## At full size
 

@@ -20,7 +20,7 @@ type counters struct {
 func newCounters(registry prometheus.Registerer) counters {
 	with := promauto.With(registry)
 	submissions := with.NewCounterVec(prometheus.CounterOpts{
-		Name: "lantern_submissions_total", Help: "Well-formed requests that got a receipt here, or were turned away. One that waits in line is neither.",
+		Name: "lantern_submissions_total", Help: "Well-formed requests that a quorum held for this front door, or were turned away. One that waits in line is neither.",
 	}, []string{"result"}).WithLabelValues
 	outcomes := with.NewCounterVec(prometheus.CounterOpts{
 		Name: "lantern_outcomes_total", Help: "Outcomes in the batches that this operator has followed.",

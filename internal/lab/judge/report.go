@@ -58,7 +58,7 @@ type Report struct {
 	// All owners ask at once, 8,000 at a time for each load process.
 	CloseToDownload Spread `json:"close_to_download_s"`
 	Ack             Spread `json:"ack_s"`
-	AckFromDue      Spread `json:"ack_from_due_s"` // as Ack, from when the scenario wanted the request sent
+	AckFromDue      Spread `json:"ack_from_due_s"` // from when the scenario wanted the request sent, until it is known to be held
 	// ReturningAck runs from when a good request was due until its receipt or first valid
 	// name, for accounts whose last request passed. NewAck is for those with no outcome yet.
 	// They cover the floods, if there are any. An owner that got neither counts as 86,400 s.
@@ -66,7 +66,7 @@ type Report struct {
 	NewAck       Spread `json:"new_ack_s"`
 	// HeldUp has only waits of 0.25 s or more.
 	HeldUp Spread `json:"held_up_s"`
-	// FaultAck is AckFromDue for good requests due from 1 s before to 4 s after an event
+	// FaultAck is the time to a receipt for good requests due from 1 s before to 4 s after an event
 	// that takes out an operator or strikes a worker, at the worst such event.
 	FaultAck Spread `json:"fault_ack_s"`
 	// OrderAck runs from a good ACME order's start to its acknowledgement, less the time

@@ -23,7 +23,7 @@ type Bounds struct {
 	// AckP99 bounds the time to an acknowledgement, unless it is zero.
 	AckP99 tomlfile.Duration `toml:"ack_p99"`
 	// AckFromDue bounds the time from when any request is due to be sent until
-	// its acknowledgement, unless it is zero.
+	// its acknowledgement, or word that it is being checked, unless it is zero.
 	AckFromDue tomlfile.Duration `toml:"ack_from_due"`
 	// BatchEntries is the least number of entries in each batch of the load.
 	BatchEntries uint64 `toml:"batch_entries"`
