@@ -5,7 +5,7 @@ So a run that lost nothing did not show that stock clients survive a restart, a 
 
 **Cause.** The lab closed an operator's port at a restart, which `deploy/lantern.socket` does not. The excuse for that was applied to every event.
 
-**Fix.** The lab keeps the port open. A crash excuses only a client that had a call with no answer, and a short pause or partition excuses none.
+**Fix.** The lab keeps the port open. A crash excuses only a client that had a call with no answer, or whose nonce it voided, and a short pause or partition excuses none.
 
 **What it found.** One client of 2,400 in `ci/bare-quorum` lost [a call that crossed the stop](bug-stop-cuts-a-call-on-its-way.md). A restart excuses only that.
 

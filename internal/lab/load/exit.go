@@ -63,7 +63,7 @@ func (o *orderer) changesDoor(door int, err error) bool {
 	o.noteFailure(err)
 	out := !o.roster.has(door) || slices.ContainsFunc(o.Scenario.Events, func(e scenario.Event) bool {
 		since := time.Since(e.Due(o.policy, o.Scenario.Load.First))
-		return explains(e, o.unanswered) && (e.Leader || slices.Contains(e.Operators, door)) &&
+		return explains(e, err, o.unanswered) && (e.Leader || slices.Contains(e.Operators, door)) &&
 			since > -beforeFault && (e.ForGood() || since < e.For.Duration+callTimeout)
 	})
 	if out && !o.moved {
@@ -84,13 +84,14 @@ func (o *orderer) noteFailure(err error) {
 }
 
 // explains reports whether an event at a door can fail an owner, whatever the operator does.
-// It takes the error of the owner's last call that had no answer, if any.
-func explains(e scenario.Event, unanswered error) bool {
+// It also takes the error of the owner's last call that had no answer, if any.
+func explains(e scenario.Event, err, unanswered error) bool {
 	switch e.Action {
 	case scenario.Restart: // only TestKnownBugAStopCutsACallThatIsOnItsWay
 		return e.Disables() && isCut(unanswered)
 	case scenario.Kill, scenario.Stop, scenario.PowerCut:
-		return e.Disables() && unanswered != nil
+		problem, refused := errors.AsType[*acmeclient.Problem](err)
+		return e.Disables() && (unanswered != nil || refused && problem.Kind() == "badNonce" && e.Action != scenario.Stop) // A crash voids the nonces.
 	case scenario.Pause, scenario.Partition:
 		return e.Disables() && (e.ForGood() || e.For.Duration >= longestHold)
 	default:

@@ -64,6 +64,7 @@ func TestWhatEachClientDoesAtA503(t *testing.T) {
 
 func TestOnlyAFaultThatNoDoorCanHideMovesAStockClient(t *testing.T) {
 	noAnswer, refusal := &url.Error{Err: syscall.ECONNREFUSED}, &acmeclient.Problem{Status: http.StatusServiceUnavailable}
+	badNonce := &acmeclient.Problem{Status: http.StatusBadRequest, Type: "urn:ietf:params:acme:error:badNonce"}
 	for _, c := range []struct {
 		event string
 		err   error
@@ -73,6 +74,8 @@ func TestOnlyAFaultThatNoDoorCanHideMovesAStockClient(t *testing.T) {
 		{`action = "power-cut", for = "1s"`, refusal, false},
 		{`action = "restart"`, noAnswer, false},
 		{`action = "restart"`, refusal, false},
+		{`action = "restart"`, badNonce, false},
+		{`action = "power-cut", for = "1s"`, badNonce, true},
 		{`action = "restart"`, &url.Error{Err: io.EOF}, true},
 		{`action = "pause", for = "3s"`, noAnswer, false},
 		{`action = "partition", for = "3s"`, refusal, false},
