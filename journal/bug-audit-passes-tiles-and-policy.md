@@ -4,9 +4,10 @@
 
 **Cause.** Whether a source still serves a batch that it calls pruned was asked only by a bulk read. The policy file was never read.
 
-**Fix.** The audit also asks for the batch's first tile, and checks the tiles if that comes. A policy file must parse and have the log's founding hash.
+**Fix.** The audit asks for each bundle of such a batch in both forms, and checks whichever come. A policy file must parse and have the log's founding hash.
 
 **Tests.** `TestTilesAreCheckedThoughTheBulkReadSaysPruned` and `TestThePolicyFileIsChecked`.
 
-**Cost.** One more call for each pruned batch. A source that withholds a pruned batch's first tile and forges a later one still passes, as does a policy file with an approved amendment
-that the log never recorded. To ask for every tile of every pruned batch would take as long as an audit of the whole history.
+**Cost.** A full audit of a source that prunes makes two small calls for each pruned bundle. A policy file with an approved amendment that the log never recorded still passes.
+
+**Failed at first.** Asking only for the first bundle. A source could withhold that, and forge a later one.

@@ -127,25 +127,22 @@ func (e *exam) checkBatch(ctx context.Context, tree *tree, w *window.Signed, cou
 		}
 	}
 	if count == everyBundle && head.Size() == 0 {
-		return e.checkPadding(ctx, tree, w)
+		return e.checkPadding(ctx, tree, w, false)
 	}
 	if count == 0 || head.Size() == 0 {
 		return nil
 	}
 	b, err := e.checkOutline(ctx, w)
-	pruned := w.Number < e.retainedFrom && !wanted // by the source's word, which excuses only what it does not serve
 	if err != nil {
 		return err
 	}
-	inBulk := !pruned || e.serves(ctx, b)
-	if !inBulk && !e.servesTiles(ctx, tree, b) {
-		return nil
-	}
+	pruned := w.Number < e.retainedFrom && !wanted // by the source's word, which excuses only what it does not serve
 	checkRun := func(first, end int) error {
-		if inBulk {
-			if err := e.checkBundles(ctx, w, b, first, end); err != nil {
-				return err
-			}
+		if pruned {
+			return e.checkRemains(ctx, tree, w, b, first, end)
+		}
+		if err := e.checkBundles(ctx, w, b, first, end); err != nil {
+			return err
 		}
 		return e.checkTiles(ctx, tree, w, b, first, end)
 	}
@@ -159,7 +156,7 @@ func (e *exam) checkBatch(ctx context.Context, tree *tree, w *window.Signed, cou
 			err = checkRun(first, min(first+runLength, total))
 		}
 		if err == nil {
-			err = e.checkPadding(ctx, tree, w)
+			err = e.checkPadding(ctx, tree, w, pruned)
 		}
 	default:
 		for _, i := range rand.Perm(total)[:min(count, total)] {
@@ -174,22 +171,40 @@ func (e *exam) checkBatch(ctx context.Context, tree *tree, w *window.Signed, cou
 	return err
 }
 
-// serves reports whether the source answers for a batch's first entries, rightly or not.
-func (e *exam) serves(ctx context.Context, b *logclient.Batch) bool {
+// checkRemains checks whichever of some bundles a source still serves, in either form, of a batch that it calls pruned.
+func (e *exam) checkRemains(ctx context.Context, tree *tree, w *window.Signed, b *logclient.Batch, first, end int) error {
+	checks, ctx := errgroup.WithContext(ctx)
+	checks.SetLimit(parallelTiles)
+	for i := first; i < end; i++ {
+		checks.Go(func() (err error) {
+			if e.serves(ctx, b, i) {
+				err = e.checkBundles(ctx, w, b, i, i+1)
+			}
+			if (err == nil || isAbsent(err)) && !e.SkipTiles && e.servesTile(ctx, tree, b.Head.Start/bundle.Width+uint64(i)) {
+				err = tree.checkBundle(ctx, w, b, i)
+			}
+			if isAbsent(err) {
+				return nil
+			}
+			return err
+		})
+	}
+	return checks.Wait()
+}
+
+// serves reports whether the source answers for a bundle, rightly or not.
+func (e *exam) serves(ctx context.Context, b *logclient.Batch, i int) bool {
 	ctx, cancel := context.WithTimeout(ctx, e.Timeout)
 	defer cancel()
-	err := new(logclient.Reader).Bundles(ctx, e.client, b, 0, 1, func(int, []byte, *bundle.Contents) error { return nil })
+	err := new(logclient.Reader).Bundles(ctx, e.client, b, i, i+1, func(int, []byte, *bundle.Contents) error { return nil })
 	return !isAbsent(err)
 }
 
-// servesTiles is serves for those entries as a tile, unless tiles are left out.
-func (e *exam) servesTiles(ctx context.Context, tree *tree, b *logclient.Batch) bool {
-	if e.SkipTiles {
-		return false
-	}
+// servesTile is serves for a tile of entries.
+func (e *exam) servesTile(ctx context.Context, tree *tree, index uint64) bool {
 	ctx, cancel := context.WithTimeout(ctx, e.Timeout)
 	defer cancel()
-	_, err := e.client.Raw(ctx, tree.tile(api.EntryLevel, b.Head.Start/bundle.Width).Path(), bundle.MaxSize, func([]byte) error { return nil })
+	_, err := e.client.Raw(ctx, tree.tile(api.EntryLevel, index).Path(), bundle.MaxSize, func([]byte) error { return nil })
 	return !isAbsent(err)
 }
 
@@ -240,13 +255,16 @@ func (e *exam) checkBundles(ctx context.Context, w *window.Signed, b *logclient.
 }
 
 // checkPadding checks the tiles of null entries before w's own batch.
-func (e *exam) checkPadding(ctx context.Context, tree *tree, w *window.Signed) error {
+func (e *exam) checkPadding(ctx context.Context, tree *tree, w *window.Signed, pruned bool) error {
 	head, _ := w.Batch(w.Number)
 	before, ok := w.Batch(w.Number - 1)
 	if !ok && w.Number > 0 || e.SkipTiles {
 		return nil
 	}
 	for index := (before.End + bundle.Width - 1) / bundle.Width; index*bundle.Width < head.Start; index++ {
+		if pruned && !e.servesTile(ctx, tree, index) {
+			continue
+		}
 		if _, err := tree.checkEntries(ctx, index); err != nil {
 			return err
 		}

@@ -97,4 +97,9 @@ func TestTilesAreCheckedThoughTheBulkReadSaysPruned(t *testing.T) {
 	expect(t, l, run(t, l, audit.Options{}, logtest.Serve(t, mux)), audit.OK, "")
 	tile := api.Tile{Level: api.EntryLevel, Index: 1, Width: 256}.Path()
 	expect(t, l, run(t, l, audit.Options{}, altering(t, mux, tile, flip)), audit.Wrong, tile)
+
+	first := api.Tile{Level: api.EntryLevel, Index: 2, Width: 256}.Path() // Those before are padding.
+	mux.HandleFunc(first, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusGone) })
+	later := api.Tile{Level: api.EntryLevel, Index: 3, Width: 256}.Path()
+	expect(t, l, run(t, l, audit.Options{}, altering(t, mux, later, flip)), audit.Wrong, later)
 }
