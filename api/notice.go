@@ -23,7 +23,7 @@ func NoticePath(held *request.Decision) string {
 	if held == nil {
 		return PathNotice
 	}
-	return fmt.Sprintf("%s?after=%d", PathNotice, held.Rank().Unix())
+	return fmt.Sprintf("%s?after=%d&place=%s", PathNotice, held.Rank().Unix(), held.Place())
 }
 
 // Verify returns the decision, if it is a notice that a quorum of p's operators have approved.
@@ -122,7 +122,7 @@ func (poll *NoticePoll) vouch(p *policy.Policy, operator int, d *request.Decisio
 }
 
 func (poll *NoticePoll) isNews(d *request.Decision) bool {
-	return poll.Newest == nil || d.Rank().After(poll.Newest.Rank())
+	return poll.Newest == nil || d.Replaces(poll.Newest)
 }
 
 // InDoubt reports whether more answers might bear out a notice that is newer than Newest.

@@ -54,6 +54,21 @@ func (d *Decision) Rank() time.Time {
 	return d.Outranks.Add(time.Second)
 }
 
+// Place orders notices of one rank, which two drafts can share. The lower stands: the one that starts sooner.
+func (d *Decision) Place() string {
+	return fmt.Sprintf("%016x%016x%v", d.RenewFrom.Unix(), d.RenewBy.Unix(), d.List.Hash())
+}
+
+// Replaces reports whether d takes the place of another notice.
+func (d *Decision) Replaces(held *Decision) bool {
+	return d.Beats(held.Rank().Unix(), held.Place())
+}
+
+// Beats is Replaces, given only the other's rank in seconds and its place.
+func (d *Decision) Beats(rank int64, place string) bool {
+	return d.Rank().Unix() > rank || d.Rank().Unix() == rank && d.Place() < place
+}
+
 // SameAs reports whether two decisions are alike but for their approvals.
 func (d *Decision) SameAs(other *Decision) bool {
 	return d.List.Hash() == other.List.Hash() && d.RenewFrom.Equal(other.RenewFrom) && d.RenewBy.Equal(other.RenewBy) && d.Outranks.Equal(other.Outranks)

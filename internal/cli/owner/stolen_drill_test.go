@@ -29,5 +29,8 @@ func TestStolenKeySteps(t *testing.T) {
 		out, _ := u.command("verify", file).CombinedOutput()
 		u.want(string(out), "lists its key as compromised")
 	}
+	if out, err := u.command("revoke", "--key", "loot/account.key", "site.test/cert.pem").CombinedOutput(); err == nil {
+		t.Errorf("the thief revokes the new certificate: %s", out)
+	}
 	u.check(u.command("verify", "--name", "site.test", "site.test/server.pem").Run())
 }

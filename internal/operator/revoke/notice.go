@@ -108,7 +108,7 @@ func (b *Board) post(d *request.Decision) error {
 	defer b.mu.Unlock()
 	if held := b.Notice(); held != nil && d.SameAs(held) {
 		return nil
-	} else if held != nil && !d.Rank().After(held.Rank()) {
+	} else if held != nil && !d.Replaces(held) {
 		return refuseNotice(fmt.Errorf("the present notice, from %s, outranks this one: draft it again at an operator that has that", held.RenewFrom.Format(time.RFC3339)))
 	}
 	body, _ := json.Marshal(api.Notice{Decision: d.Marshal()}) // It has only bytes.
@@ -135,7 +135,7 @@ func (b *Board) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch r.Method {
 	case http.MethodGet:
 		after, _ := strconv.ParseInt(r.URL.Query().Get("after"), 10, 64)
-		if p := b.posted.Load(); p != nil && p.Rank().Unix() > after && !b.isSpent(p.Decision) {
+		if p := b.posted.Load(); p != nil && p.Beats(after, r.URL.Query().Get("place")) && !b.isSpent(p.Decision) {
 			answer = p.body
 		}
 	case http.MethodPost:

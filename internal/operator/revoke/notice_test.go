@@ -75,3 +75,25 @@ func TestANoticeOutlivesItsSigners(t *testing.T) {
 		t.Errorf("an operator that lacked it has %+v", d)
 	}
 }
+
+func TestNoticesOfOneRankEndAsOneEverywhere(t *testing.T) {
+	log, now := logtest.New(t, 1), time.Now().Truncate(time.Second)
+	var boards [2]*Board
+	for i := range boards {
+		from := now.Add(time.Duration(i) * time.Hour)
+		d := &request.Decision{List: revocation.New([]revocation.Range{{Start: 0, End: 1 << 20}}, nil), RenewFrom: from, RenewBy: from.Add(time.Hour), Outranks: now.Add(72 * time.Hour)}
+		for number := 1; number <= 5; number++ {
+			logtest.Must(t, d.Approve(log.Policy(), number, policytest.Keys(number, 0).Cosign))
+		}
+		boards[i] = OpenBoard(nil, filepath.Join(t.TempDir(), NoticeFile), log.Store, logtest.Logger(t))
+		logtest.Must(t, boards[i].take(must(json.Marshal(api.Notice{Decision: d.Marshal()}))))
+	}
+	for i, b := range boards {
+		b.poll(t.Context(), 7, func(int) *http.Client {
+			return &http.Client{Transport: linkTo(func(*http.Request) http.Handler { return boards[1-i] })}
+		})
+		if from := b.Notice().RenewFrom; !from.Equal(now) {
+			t.Errorf("board %d has the notice from %v", i, from)
+		}
+	}
+}
