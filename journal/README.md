@@ -44,6 +44,7 @@ Each file named `bug-*.md` is one bug: who found it, how it showed, its cause, t
 | [the-line](the-line.md) | Promise little, and let the rest wait | Its room for challenges is superseded by [review-of-the-line-and-accounts](review-of-the-line-and-accounts.md), and its open questions by the next two entries |
 | [one-silent-request](one-silent-request.md) | Why good requests were rejected beside a silent one | Current |
 | [a-close-that-waits](a-close-that-waits.md) | A close that waits for the fifth validator | Its timers are superseded by [one-budget-for-a-close](one-budget-for-a-close.md) |
+| [receipts-after-verdicts](receipts-after-verdicts.md) | A native receipt that waits for five yeses | Current |
 | [one-budget-for-a-close](one-budget-for-a-close.md) | Reporting only with a quorum, and waiting from one budget | Current |
 | [sockets-by-standing](sockets-by-standing.md) | Keeping a flood of silent sites from stopping everyone | Current |
 | [a-door-on-a-full-machine](a-door-on-a-full-machine.md) | A mutex that set the pace, and new connections that cut off new ones | Current |
@@ -142,6 +143,7 @@ Each file named `bug-*.md` is one bug: who found it, how it showed, its cause, t
 | [stock-clients-in-the-lab](stock-clients-in-the-lab.md) | Owners who give up | Current |
 | [disk-faults](disk-faults.md) | Disk faults that reach every file | Current |
 | [checker](checker.md) | An independent checker | Current |
+| [contradictions](contradictions.md) | Thirty places where the documents disagreed | Current |
 | [promises-checked](promises-checked.md) | Checking the promises with all faults at once | Current |
 
 ## Reviews

@@ -11,6 +11,25 @@ statement was made true, or its failure is a known issue in the README. In the l
 | A request's later entries are revoked, also across a restart | [The sweep runs at every start](bug-sweep-forgotten-at-restart.md) |
 | An orderly restart of a door ends no order | [Calls under way are answered](bug-orderly-restart-ends-orders.md). A crash still cuts them, and the owner's page says so |
 | A close waits for eight minutes at most | One budget: `patience` and six minutes |
+| No acknowledged good request is rejected for load or an outage | [A receipt follows five yeses](receipts-after-verdicts.md). One that too few check in time has none |
+| A former key is of no further use | [It cannot revoke](bug-former-key-revokes.md) |
+
+## Known issues
+
+| The promise | What breaks it |
+|---|---|
+| A receipt holds against two liars | One that forks its lane to take its yes back |
+| No stock client is turned away at the real rate | A burst that outlasts a call |
+| Every rejection keeps its reasons, and an ID that was never made is unknown | A batch that liars have flooded |
+| With five honest operators up, every entry gets a certificate that verifies | An order with only five passers |
+| A listed key is never certified under another exponent | The hash of a key whose own exponent is unusual |
+
+## Not settled
+
+| The promise | What is known |
+|---|---|
+| Losing a worker costs no request | `ci/worker-faults` holds it. The full-size scenario lost 385 of 134,400 before the fixes to workers, and has not been run since |
+| A slow operator slows no order | With one down as well, each challenge waits for it, as the price of a sixth pass |
 
 ## One page was wrong
 

@@ -37,6 +37,8 @@ type inquiry struct {
 	policy *policy.Policy
 	window *window.Window
 	reader *archive.Reader
+	// renews says that this operator has said yes before. That stands, whatever has become of the account.
+	renews bool
 }
 
 func (j *Judge) inquire() (*inquiry, error) {
@@ -44,16 +46,17 @@ func (j *Judge) inquire() (*inquiry, error) {
 	if latest == nil {
 		return nil, logstore.ErrNotYet
 	}
-	return &inquiry{j, j.Log.Policy(), latest.Window, j.Archive.NewReader()}, nil
+	return &inquiry{Judge: j, policy: j.Log.Policy(), window: latest.Window, reader: j.Archive.NewReader()}, nil
 }
 
 // examine applies every rule for a revocation but its challenge.
-func (j *Judge) examine(r *request.Request) (request.Verdict, error) {
+func (j *Judge) examine(r *request.Request, renews bool) (request.Verdict, error) {
 	q, err := j.inquire()
 	if err != nil {
 		return request.Verdict{}, err
 	}
 	defer q.reader.Close()
+	q.renews = renews
 	err = q.check(r)
 	if no, ok := errors.AsType[refusal](err); ok {
 		return no.Verdict, nil
@@ -235,7 +238,7 @@ func (q *inquiry) checkAccount(key, signer []byte, otherwise string) error {
 	if bad != nil || !owner.Had(signers) {
 		return refuse(request.Unauthorized, "%s", otherwise)
 	}
-	if err := owner.AllowsRevoking(signers, q.window.Number+1); err != nil {
+	if err := owner.Allows(signers); err != nil && !q.renews {
 		return refuse(request.Unauthorized, "%v", err)
 	}
 	return nil

@@ -141,7 +141,7 @@ func (j *Judge) ScreenKey(spki []byte) request.Verdict {
 // Screen is a front door's verdict on a revocation, short of any challenge. A no
 // that is not final means "try later".
 func (j *Judge) Screen(r *request.Request) request.Verdict {
-	verdict, err := j.examine(r)
+	verdict, err := j.examine(r, false)
 	if errors.Is(err, account.ErrAsking) {
 		return request.Verdict{Problem: request.ServerInternal, Detail: err.Error()}
 	} else if err != nil {
@@ -155,7 +155,7 @@ func (j *Judge) Screen(r *request.Request) request.Verdict {
 }
 
 func (j *Judge) decide(job validate.Job) error {
-	verdict, err := j.examine(job.Request)
+	verdict, err := j.examine(job.Request, job.CAAOnly)
 	switch {
 	case err != nil:
 	case !verdict.Yes():

@@ -207,13 +207,11 @@ func TestWhoMayRevoke(t *testing.T) {
 		w.records[successor] = account.Record{Ends: []account.End{{}}}
 		w.want(w.revocation("heir", site, index), "deactivated")
 
-		// Each may still revoke while the change is fresh.
-		lately := w.Judge.Log.Latest().Number
-		w.records[successor] = account.Record{Ends: []account.End{{}}, Ended: lately}
-		w.want(w.revocation("heir", site, index), "")
-		w.want(w.revocation("owner", site, index), "deactivated")
-		w.records[old] = account.Record{Ends: []account.End{{Next: key("heir")}}, Ended: lately}
-		w.want(w.revocation("owner", site, index), "")
+		for signer, want := range map[string]bool{"owner": true, "heir": true, "thief": false} {
+			if v := must(w.examine(w.revocation(signer, site, index), true)); v.Yes() != want {
+				w.Errorf("asked to renew a yes for %s, it says %+v", signer, v)
+			}
+		}
 		w.want(w.revocation("thief", site, index), "neither")
 	})
 }

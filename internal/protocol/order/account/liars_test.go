@@ -10,6 +10,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
+	"github.com/lantern-trust/lantern/internal/protocol/wire"
 )
 
 func must[T any](v T, err error) T {
@@ -177,26 +178,14 @@ func TestOnlyKeysInForceCloseAnAccount(t *testing.T) {
 	}
 }
 
-func TestFormerKeyMayRevokeForTwoBatches(t *testing.T) {
-	o, first, second := newOperator(), ordertest.NewKey(1), ordertest.NewKey(2)
-	mayRevoke := func(k *ordertest.Key, next uint64) bool {
-		r := must(o.store.Record(first.Thumbprint))
-		if stored := account.Unmarshal(r.Marshal()); stored.Ended != r.Ended {
-			t.Errorf("the disk has %+v", stored)
-		}
-		a := must(account.ByKey(o.store, first.Thumbprint))
-		return a.AllowsRevoking(k.Thumbprint, next) == nil
-	}
-	o.Follow(o.Policy, 10)
-	o.offer(2, recordOf(first, first.ChangeTo(first.Thumbprint, second)))
-	o.Follow(o.Policy, 20)
-	o.offer(2, recordOf(second, second.Deactivate(first.Thumbprint)))
-	if !mayRevoke(first, 11) || mayRevoke(first, 12) || !mayRevoke(second, 21) || mayRevoke(second, 22) || mayRevoke(ordertest.NewKey(3), 11) {
-		t.Error("a key may revoke for too long, or not long enough")
-	}
-	o.Follow(o.Policy, 30)
-	if o.offer(7, recordOf(first, first.Deactivate(first.Thumbprint))); mayRevoke(first, 30) {
-		t.Error("a second statement has given an old key its right back")
+func TestARecordOfAnEarlierReleaseIsRead(t *testing.T) {
+	k := ordertest.NewKey(1)
+	r, stored := recordOf(k, k.Deactivate(k.Thumbprint)), wire.Writer{}
+	r.Write(&stored)
+	stored.U64(10) // when its end was learnt of
+	stored.U64(3)
+	if got := account.Unmarshal(stored); len(got.Ends) != 1 || got.Counted != 3 || account.Unmarshal(got.Marshal()).Counted != 3 {
+		t.Errorf("it reads %+v", got)
 	}
 }
 

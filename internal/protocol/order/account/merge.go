@@ -35,7 +35,7 @@ func (m *Machine) mergeWithin(from int, p purse, affordable bool, theirs Record)
 	if err != nil {
 		return err
 	}
-	before, feed := r.Marshal(), r.Feed()
+	before := r.Marshal()
 
 	if r.Key == nil && theirs.Key != nil {
 		if id, _ := request.Thumbprint(theirs.Key); id != r.ID {
@@ -60,9 +60,6 @@ func (m *Machine) mergeWithin(from int, p purse, affordable bool, theirs Record)
 		if successors, err = m.addEnd(from, &r, e, successors); err != nil {
 			return err
 		}
-	}
-	if r.Feed() != feed {
-		r.Ended = m.next
 	}
 
 	if bytes.Equal(before, r.Marshal()) {

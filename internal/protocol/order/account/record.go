@@ -61,10 +61,8 @@ type Record struct {
 	// it from the statement of the key before.
 	Account string
 
-	// These are stored and never sent. Ended is the first batch that was not published
-	// when this operator learnt that the key's use had ended. Counted is the first
-	// batch of the policy under which Closers spoke.
-	Ended, Counted uint64
+	// Counted is the first batch of the policy under which Closers spoke. It is stored and never sent.
+	Counted uint64
 }
 
 // Feed returns the feed that carries the record to peers.
@@ -88,8 +86,8 @@ func (r *Record) covers(other *Record) bool {
 // Marshal encodes the record for the disk.
 func (r *Record) Marshal() []byte {
 	w := make(wire.Writer, 0, 160+len(r.Key))
-	if r.Write(&w); r.Ended+r.Counted > 0 {
-		w.U64(r.Ended)
+	if r.Write(&w); r.Counted > 0 {
+		w.U64(0) // Only earlier releases use this field.
 		w.U64(r.Counted)
 	}
 	return w
@@ -100,7 +98,7 @@ func (r *Record) Marshal() []byte {
 func Unmarshal(stored []byte) Record {
 	in := wire.NewReader(stored)
 	r := ReadRecord(in)
-	r.Key, r.Ended, r.Counted = canonical(r.Key), in.U64(), in.U64()
+	r.Key, _, r.Counted = canonical(r.Key), in.U64(), in.U64()
 	return r
 }
 
@@ -174,7 +172,6 @@ type Account struct {
 	// Former has its earlier keys, oldest first.
 	Former []Record
 
-	ended uint64 // as in the record of its last key
 	// disowned says that it is Closed only to the key by which it was found.
 	disowned bool
 }
@@ -187,7 +184,7 @@ func ByID(records Records, id string) (Account, error) {
 		if err != nil {
 			return Account{}, err
 		}
-		if a.Key, a.ended = r.Key, r.Ended; len(a.Former) == 0 {
+		if a.Key = r.Key; len(a.Former) == 0 {
 			a.Contacts = r.Contacts
 		}
 		a.Closed = r.Closed || len(r.Ends) > 1 || r.hasEnd(nil) || len(a.Former) == MaxKeys
@@ -246,19 +243,4 @@ func (a *Account) Allows(thumbprint string) error {
 		return ErrReplaced
 	}
 	return nil
-}
-
-// AllowsRevoking is Allows, except that a key which the account has had may still revoke
-// until the second batch after its end is published. Owners revoke and then at once change
-// or close the account, and operators hear of the two in either order. It takes the first
-// batch that is not published.
-func (a *Account) AllowsRevoking(thumbprint string, next uint64) error {
-	ended := a.ended
-	if i := a.place(thumbprint); i >= 0 {
-		ended = a.Former[i].Ended
-	}
-	if a.Had(thumbprint) && next <= ended+1 {
-		return nil
-	}
-	return a.Allows(thumbprint)
 }
