@@ -6,4 +6,6 @@
 
 **Fix.** A file that holds the key gets the ACL too, or none if `key.pem` has none. If that fails, it is its owner's alone.
 
+**Failed at first.** A test of the fix found the same mistake for a folder that `key.pem` links into. With an ACL on either, that folder must be open to all, or the copies are the owner's alone.
+
 **Test.** `TestAKeysACLIsKept`. **Cost.** A folder's default ACL lets nobody read a key. Nothing else was tried.

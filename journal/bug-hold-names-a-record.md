@@ -4,8 +4,8 @@
 
 **Cause.** A fetch has a name and no kind, and a peer serves whatever it has under it. Only a parcel's arrival was compared with the hold, so the "parcel" stayed missing.
 
-**Fix.** A trail ends when a hold names a record that is here, or when a record, or a part of an outcome list, arrives under that name.
+**Fix.** A trail ends when a hold names a record that is here, or when a record, a cut or a part of an outcome list arrives under that name.
 
 **Test.** `TestARecordHeldAsAParcelIsNotFetchedAgain`. **Cost.** One look-up for each trail and record.
 
-**Not taken.** A kind in the fetch, which changes the protocol. A cut can still be named so, at a few kB every 4 s.
+**Not taken.** A kind in the fetch, which changes the protocol.

@@ -26,7 +26,7 @@ Five bugs came of that: [old CAA checks](bug-old-caa-checks-after-a-lost-quorum.
 ## Cost
 
 An operator that restarts just before a close waits for the retries of every site that is silent, which real traffic always has. With no spare, that delays the batch by up to `patience`.
-The budget [outlasts a restart](bug-restart-refills-the-budget.md).
+The budget [outlasts a restart](bug-restart-refills-the-budget.md), and [a long outage refills it](bug-false-start-spends-the-patience.md).
 
 ## What is left
 

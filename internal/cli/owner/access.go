@@ -76,7 +76,8 @@ func (f *folder) writeSecret(file string, data []byte) error {
 }
 
 // shutAway reports whether a file leads into a folder that a group may not enter,
-// and that the directory is not in. The group cannot read it, whatever its mode says.
+// and that the directory is not in. The group cannot read it, whatever its mode says. With an
+// ACL on either, the modes do not say who can, so only a folder that is open to all will do.
 func (f *folder) shutAway(file string, group uint32) bool {
 	target, err := realPath(f.path(file))
 	home, homeErr := realPath(f.dir)
@@ -84,7 +85,8 @@ func (f *folder) shutAway(file string, group uint32) bool {
 		return false
 	}
 	for dir := filepath.Dir(target); dir != "/" && !strings.HasPrefix(home+"/", dir+"/"); dir = filepath.Dir(dir) {
-		if info, err := os.Stat(dir); err == nil && !letsIn(info, group) {
+		info, err := os.Stat(dir)
+		if err == nil && (!letsIn(info, group) || info.Mode()&0o001 == 0 && (aclOf(dir) != nil || aclOf(target) != nil)) {
 			return true
 		}
 	}

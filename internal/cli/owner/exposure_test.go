@@ -40,8 +40,19 @@ func TestAKeysACLIsKept(t *testing.T) {
 	if must(0, f.writeSecret(serverFile, []byte(newKeyText()))); !bytes.Equal(aclOf(f.path(serverFile)), acl) {
 		t.Errorf("server.pem has the ACL %x", aclOf(f.path(serverFile)))
 	}
+	linked := &folder{dir: t.TempDir()}
+	must(0, os.Chmod(f.dir, 0o710))
+	must(0, os.Symlink(f.path(keyFile), linked.path(keyFile)))
+	isShutAway := func() bool { return linked.shutAway(keyFile, groupOf(must(os.Stat(f.dir)))) }
+	if !isShutAway() {
+		t.Error("the key's ACL counts, though its folder keeps that user out")
+	}
 	must(0, unix.Removexattr(f.path(keyFile), aclAttribute))
 	must(0, unix.Setxattr(f.dir, "system.posix_acl_default", acl, 0))
+	must(0, unix.Setxattr(f.dir, aclAttribute, acl, 0))
+	if must(0, os.Chmod(f.dir, 0o710)); !isShutAway() {
+		t.Error("a folder's mask is taken for its group's rights")
+	}
 	if must(0, f.writeSecret(serverFile, []byte(newKeyText()))); aclOf(f.path(serverFile)) != nil {
 		t.Error("the folder's default lets in a user who cannot read key.pem")
 	}

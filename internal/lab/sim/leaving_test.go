@@ -31,6 +31,18 @@ func TestAnOrderKeepsAFifthPasserThatLeaves(t *testing.T) {
 	}
 }
 
+func TestAfterAnOutageAnOrderWaitsForAFifthPasserThatLeaves(t *testing.T) {
+	handOver(t, 7, 0, []policytest.Change{policytest.Evict(7)}, func(r *run) {
+		order := r.lateOrder(7, 9500*time.Millisecond)
+		r.after(9*time.Second, func() {
+			r.processes[0].stop(5 * time.Second)
+			r.processes[1].stop(5 * time.Second)
+			r.processes[6].stop(5*time.Second + r.policy.Patience/2)
+		})
+		r.expect(35*time.Second, "the order has an entry", func() bool { return len(order.entries) > 0 })
+	})
+}
+
 func TestAnOperatorThatLeavesHoldsUpItsLastBatchForOnePatience(t *testing.T) {
 	handOver(t, 7, 0, []policytest.Change{policytest.Evict(7)}, func(r *run) {
 		r.lateOrder(7, r.storm)

@@ -11,12 +11,14 @@ import (
 type Wait struct {
 	Batch uint64
 	Spent time.Duration
+	At    int64 // in Unix seconds
 }
 
 func (w Wait) Marshal() []byte {
 	var out wire.Writer
 	out.U64(w.Batch)
 	out.U64(uint64(w.Spent))
+	out.U64(uint64(w.At))
 	return out
 }
 
@@ -27,7 +29,7 @@ func ParseWait(raw []byte) (Wait, error) {
 		return Wait{}, err
 	}
 	r := wire.NewReader(body)
-	w := Wait{r.Batch(), time.Duration(r.U64())}
+	w := Wait{r.Batch(), time.Duration(r.U64()), int64(r.U64())}
 	if err := r.Done(); err != nil {
 		return Wait{}, fmt.Errorf("note of a wait: %w", err)
 	}

@@ -26,7 +26,11 @@ func (c *closer) awaitsLeavers() bool {
 	}
 	c.recountAt = c.now.Add(c.pace.gossip)
 	c.due(c.recountAt)
-	awaited := c.peers.up() &^ c.usable.Reporters() // A report has closed its author's lane.
+	awaited := c.peers.up()
+	if c.patience.isPatient(c.peers.resumedAt) { // Those who are absent may be about to return too.
+		awaited = c.Policy.Members()
+	}
+	awaited &^= c.usable.Reporters() // A report has closed its author's lane.
 	needsLeaver := func(slot lane.Slot) bool { return c.needsOneOf(leaving, slot, awaited) }
 	for _, p := range c.lanes.parcels {
 		if p.hasOrder && p.Batch <= c.batch && c.lanes.vouched(p) && slices.ContainsFunc(p.Slots, needsLeaver) {

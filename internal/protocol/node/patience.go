@@ -13,6 +13,10 @@ import (
 // the default one, a batch is still published within ten minutes.
 const maxCatchUp = 6 * time.Minute
 
+// longOutage, with no waiting in it, refills the budget. The batch is late by then for want of a
+// quorum, and those who return deserve what they would have had after a first outage.
+const longOutage = 10 * time.Minute
+
 // noteEvery is the most of the budget that a restart gives back.
 const noteEvery = time.Second
 
@@ -21,7 +25,7 @@ const noteEvery = time.Second
 // A report is final: it closes this operator's lane, and its clock dates the cut. So none is
 // made without a quorum at work, however long that takes. With one, it waits for verdicts that
 // could still save a request on its last chance, and pays for that from one budget, which a
-// run of overdue batches shares. Nothing but a batch that is on time refills it.
+// run of overdue batches shares. Only a batch that is on time refills it, or a long outage.
 type patience struct {
 	*env
 	peers   *peers
@@ -34,6 +38,7 @@ type patience struct {
 	spent    time.Duration
 	waitedAt time.Time    // the last step, if the close was waiting then
 	noted    message.Wait // as the disk has it
+	lastWait int64        // when the close last waited, in Unix seconds
 
 	arrears arrears
 }
@@ -51,7 +56,7 @@ func (p *patience) spend(waiting bool) {
 	if !p.waitedAt.IsZero() {
 		// A long gap is a pause, in which nothing was validated. Short ones count in full, since a peer can stall the loop.
 		p.spent += min(p.now.Sub(p.waitedAt), max(p.Policy.Patience/4, p.pace.gossip))
-		p.waitedAt = time.Time{}
+		p.waitedAt, p.lastWait = time.Time{}, p.clock.Unix()
 	}
 	if !p.isOverdue() {
 		p.spent = 0
@@ -65,11 +70,14 @@ func (p *patience) spend(waiting bool) {
 // that was away for longer cannot tell whether one has been on time since.
 func (p *patience) note() {
 	batch, noted := p.signer.next(), time.Duration(0)
-	if p.noted.Batch == batch {
+	if p.clock.Sub(time.Unix(max(p.lastWait, p.noted.At), 0)) > longOutage {
+		p.spent, p.noted = 0, message.Wait{}
+	}
+	if p.lastWait = p.clock.Unix(); p.noted.Batch == batch {
 		noted = p.noted.Spent
 	}
 	if p.spent = max(p.spent, noted); p.spent-noted >= noteEvery && noted < p.Policy.Patience+maxCatchUp {
-		p.noted, p.needsSync = message.Wait{Batch: batch, Spent: p.spent}, true
+		p.noted, p.needsSync = message.Wait{Batch: batch, Spent: p.spent, At: p.lastWait}, true
 		p.store(batch, mtc.Hash{}, message.Join(message.Waited, p.noted.Marshal()))
 	}
 }
@@ -82,12 +90,14 @@ func (p *patience) holdsBack() bool {
 	return !p.isOverdue() || !p.peers.atWork || p.aging.renewing() || p.spent < p.Policy.Patience+maxCatchUp && p.awaitsVerdicts()
 }
 
+// isPatient reports whether the policy's patience has yet to pass.
+func (p *patience) isPatient(since time.Time) bool { return !p.due(since.Add(p.Policy.Patience)) }
+
 // awaitsVerdicts waits for the policy's patience after an outage, or after the last sign that
 // operators who are behind are catching up. At a normal close both are long past.
 func (p *patience) awaitsVerdicts() bool {
-	isPatient := func(since time.Time) bool { return !p.due(since.Add(p.Policy.Patience)) }
 	p.watchArrears()
-	resumed, behind := isPatient(p.peers.resumedAt), isPatient(p.arrears.movedAt)
+	resumed, behind := p.isPatient(p.peers.resumedAt), p.isPatient(p.arrears.movedAt)
 	if !resumed && !behind {
 		return false
 	}

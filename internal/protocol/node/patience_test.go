@@ -63,11 +63,32 @@ func TestWhatSpendsTheBudget(t *testing.T) {
 	}
 }
 
+func TestALongOutageRefillsTheBudget(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		for outage, refills := range map[time.Duration]bool{9 * time.Minute: false, 11 * time.Minute: true} {
+			s := newStage(t, policy.Policy{})
+			p := s.closer.patience
+			s.peers.atWork = true
+			for i := range 30 {
+				s.Tick(s.Policy.Close(0).Add(time.Duration(i) * time.Second))
+				p.spend(true)
+			}
+			if p.spend(false); restarts {
+				p.spent, p.lastWait = 0, 0
+			}
+			s.Tick(s.clock.Add(outage))
+			if p.spend(true); (p.spent == 0) != refills {
+				t.Errorf("after %v, with a restart %t, %v is spent", outage, restarts, p.spent)
+			}
+		}
+	}
+}
+
 func TestANoteOfTheBudgetHoldsForItsOwnBatch(t *testing.T) {
 	for batch, want := range []time.Duration{0, time.Minute} {
 		s := newStage(t, policy.Policy{})
 		p := s.closer.patience
-		p.noted, s.peers.atWork = message.Wait{Batch: uint64(batch), Spent: time.Minute}, true
+		p.noted, s.peers.atWork = message.Wait{Batch: uint64(batch), Spent: time.Minute, At: s.Policy.Close(1).Unix()}, true
 		s.decideAsItStands()
 		s.Tick(s.Policy.Close(1))
 		if p.spend(true); p.spent != want {

@@ -16,6 +16,9 @@ func (n *Node) Receive(from int, m *message.Message) {
 		return
 	}
 	n.fetcher.suspect = true
+	if cut, ok := m.Body.(lane.Cut); ok { // of any batch
+		n.repairer.sawOther(cut.Name(n.Policy))
+	}
 	if batch, ok := closeOf(m); ok && batch != n.signer.next() {
 		if batch == n.signer.next()+1 {
 			n.peers.keepEarly(from, m) // The peer is a moment ahead.
