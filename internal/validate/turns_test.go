@@ -41,7 +41,7 @@ func (oneHost) Take(s *Step, caller Caller) {
 
 // lateInABatch runs a test in a bubble, with a validator whose jobs have
 // under three time-outs left. submit queues one with so many names under a domain.
-func lateInABatch(t *testing.T, test func(w *world, submit func(domain string, names int, reserve bool) verdicts)) {
+func lateInABatch(t *testing.T, test func(w *world, v *Validator, submit func(domain string, names int, reserve bool) verdicts)) {
 	synctest.Test(t, func(t *testing.T) {
 		p, _ := policytest.New(policy.Policy{Start: time.Now(), Period: 10 * time.Second}, 7)
 		w := &world{TB: t, policy: p}
@@ -55,7 +55,7 @@ func lateInABatch(t *testing.T, test func(w *world, submit func(domain string, n
 		defer cancel()
 		batch := p.OpenBatch(time.Now()) + 1
 		time.Sleep(time.Until(p.Close(batch)) - 3*time.Second)
-		test(w, func(domain string, count int, reserve bool) verdicts {
+		test(w, v, func(domain string, count int, reserve bool) verdicts {
 			names, c := make([]string, count), make(verdicts, 8)
 			for i := range names {
 				names[i] = fmt.Sprintf("n%d.%s", i, domain)
@@ -69,9 +69,12 @@ func lateInABatch(t *testing.T, test func(w *world, submit func(domain string, n
 }
 
 func TestSilentRequestOfManyNamesDoesNotKeepItsHostFromOthers(t *testing.T) {
-	lateInABatch(t, func(w *world, submit func(string, int, bool) verdicts) {
+	lateInABatch(t, func(w *world, v *Validator, submit func(string, int, bool) verdicts) {
 		submit("silent.test", 100, false)
 		time.Sleep(2 * time.Second)
+		if started := int(v.Stats().Started); started > v.Sockets()/16 {
+			w.Errorf("%d of its names have begun", started)
+		}
 		began := time.Now()
 		for _, job := range []verdicts{submit("a.test", 2, false), submit("b.test", 2, true)} {
 			w.expect(job, outcome{})
@@ -83,7 +86,7 @@ func TestSilentRequestOfManyNamesDoesNotKeepItsHostFromOthers(t *testing.T) {
 }
 
 func TestSlowRequestNearItsEndHasItsNamesCheckedTogether(t *testing.T) {
-	lateInABatch(t, func(w *world, submit func(string, int, bool) verdicts) {
+	lateInABatch(t, func(w *world, _ *Validator, submit func(string, int, bool) verdicts) {
 		began := time.Now()
 		w.expect(submit("slow.test", 4, false), outcome{})
 		if took := time.Since(began); took > 7*time.Second {

@@ -126,6 +126,7 @@ func TestNewKeysBuildOnNoYesOfTheOld(t *testing.T) {
 	const everyone, ancient = ^policy.Set(0), 1
 	old, renewed := policytest.Keys(1, 0), policytest.Keys(1, 1)
 	yes := func(x *theft, operator int, batch uint64, date int64) {
+		x.lanes.Horizon = 0 // as in a recovery, when a yes of any age is taken
 		x.write(lane.Record{Operator: operator, Batch: batch, Yes: []request.ID{x.id}, Checked: date})
 	}
 
