@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/cluster"
@@ -74,7 +75,8 @@ func (r *Rig) serveAuthority() error {
 // found returns a rig that has no sites yet, and no process.
 func found(s *scenario.Scenario, o Options) (*Rig, error) {
 	o.Cluster, o.Seed, o.Unbound.Root = s.Cluster, s.Seed, sites.Root
-	o.KeepSockets = len(s.Load.Clients) > 0 // A stock client exits at a connection that is refused.
+	// A stock client exits at a connection that is refused.
+	o.KeepSockets = slices.ContainsFunc(scenario.Clients(), func(c scenario.Client) bool { return c != scenario.Prompt && s.Load.Clients[string(c)] > 0 })
 	if o.Progress != nil {
 		o.Report = func(f cluster.Fault) {
 			if !f.Routine() {
