@@ -4,8 +4,8 @@
 
 **Cause.** The newest certificate always stayed in `certs/`.
 
-**Fix.** A revoked one becomes a `.revoked` file, which `Watch` does not read. `cert.pem` and `standalone.pem` fall back on a good certificate for the same key.
+**Fix.** A revoked one gets a `.revoked` file, and its forms get names that `Watch` does not read. The first fix deleted them, though `certs/` is to have them until there is a successor. `cert.pem` and `standalone.pem` fall back on a good certificate for the same key.
 
-**Test.** `TestARevocationIsRemembered`.
+**Test.** `TestARevocationIsRemembered`, `TestARevokedCertificateStaysUntilItHasASuccessor`.
 
 **Cost.** If the older certificate has another key, `cert.pem` stays revoked until the successor comes, since it must match `key.pem`.

@@ -8,6 +8,10 @@
 
 **Still open.** For a key that its owner lists, readers that see only entries, which have a key's hash, cannot tell: the Chromium profile, `lantern watch`, and the status page's look-up by name.
 
+**Why no reader can cure it.** The list has SHA-256 of the key, and the entry has SHA-256 of its negation. To link the two is to invert one of them, and the log holds
+neither key. Chromium has the key, but is given only indexes. So the twin's hash must come from the operators, in the signed list. That changes the tally, which
+released operators would compute differently: it needs a new `tally_version`, once all seven have upgraded. Meanwhile an owner can have the operators list the key by a decision.
+
 **Tests.** `TestAListedKeyStandsForItsNegatedPoint`, `TestADecisionListsAKeysNegatedPoint`; `TestKnownBugTheProfileMissesANegatedKey` is expected to fail.
 
 **Cost.** While any key is listed, one more parse and hash for each verification. A decision holds half as many elliptic keys.

@@ -6,6 +6,6 @@
 
 **Fix.** Renewal information and `lantern renew` look at the request's other entries, if the certificate is from the few batches in which that can happen. `revoke show --data` counts later entries as covered.
 
-**Tests.** `TestANoticeReachesALaterEntryOfItsRequest`, `TestASecondEntryOfARequestIsNoRenewal`.
+**Tests.** `TestANoticeReachesALaterEntryOfItsRequest`, `TestASecondEntryOfARequestIsNoRenewal`, `TestRenewObeysANoticeForAnEarlierEntryOfItsRequest`.
 
 **Cost.** While a notice stands, one look-up of outcomes for each question about such a certificate.

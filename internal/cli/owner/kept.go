@@ -23,10 +23,11 @@ const (
 	compactSuffix    = ".pem"
 	standaloneSuffix = ".standalone.pem"
 	revokedSuffix    = ".revoked" // which no server reads
+	asideSuffix      = ".aside"   // follows the name of a revoked form, so that no server reads it
 )
 
 // A kept certificate is one or two files in keptDir: each form, followed by the key.
-// Once it is known to be revoked it is one file, with no key.
+// Once it is known to be revoked they are set aside, and a file with no key says so.
 type kept struct {
 	*mtc.Certificate
 	compact    []byte    // DER
@@ -118,18 +119,29 @@ func (s *site) certificates(ctx context.Context) ([]*kept, error) {
 	return all, errors.Join(errs...)
 }
 
-// setAside leaves of a revoked certificate only the record that it is.
+// setAside records that a certificate is revoked, and takes its forms out of servers' sight.
 func (s *site) setAside(k *kept) error {
 	if record := encodeCertificate(k.compact); !s.holds(k.file(revokedSuffix), record) {
 		if err := errors.Join(s.write(k.file(revokedSuffix), record), s.sync(keptDir)); err != nil {
 			return err
 		}
 	}
-	return s.dropForms(k)
+	var errs []error
+	for _, form := range k.forms() {
+		if s.has(form) {
+			errs = append(errs, s.spare(form), os.Rename(s.path(form), s.path(form+asideSuffix)))
+		}
+	}
+	return errors.Join(errs...)
 }
 
-func (s *site) dropForms(k *kept) error {
-	return errors.Join(s.remove(k.file(standaloneSuffix)), s.remove(k.file(compactSuffix)))
+func (k *kept) forms() []string { return []string{k.file(standaloneSuffix), k.file(compactSuffix)} }
+
+func (s *site) dropForms(k *kept) (err error) {
+	for _, form := range k.forms() {
+		err = errors.Join(err, s.remove(form+asideSuffix), s.remove(form))
+	}
+	return err
 }
 
 func (s *site) readKept() (all []*kept, _ error) {

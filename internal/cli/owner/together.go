@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/google/renameio/v2"
 )
@@ -17,6 +18,7 @@ const (
 	switchOld  = switchDir + "/old"
 	switchNew  = switchDir + "/new"
 	switchLink = switchDir + "/now"
+	switchExit = "../../" // from switchOld to the site's directory
 )
 
 // pairedFiles are those that change together with the key.
@@ -83,10 +85,9 @@ func (f *folder) stage(contents map[string][]byte) error {
 // that it leads to that keeps others from reading a key.
 func (f *folder) stageOld(file string, model *access) error {
 	staged := filepath.Join(switchOld, file)
-	if _, err := os.Readlink(f.path(file)); err == nil {
-		target, err := realPath(f.path(file))
-		if err != nil {
-			return err
+	if target, err := os.Readlink(f.path(file)); err == nil {
+		if !filepath.IsAbs(target) {
+			target = switchExit + target
 		}
 		return renameio.Symlink(target, f.path(staged))
 	}
@@ -107,8 +108,10 @@ func (f *folder) endSwitch() error {
 		if target, _ := os.Readlink(f.path(file)); target != staged {
 			continue
 		}
-		err := os.Rename(f.path(staged), f.path(file))
-		if errors.Is(err, fs.ErrNotExist) {
+		target, err := os.Readlink(f.path(staged))
+		if err == nil { // the owner's own link
+			err = renameio.Symlink(strings.TrimPrefix(target, switchExit), f.path(file))
+		} else if err = os.Rename(f.path(staged), f.path(file)); errors.Is(err, fs.ErrNotExist) {
 			err = os.Remove(f.path(file))
 		}
 		if err != nil {

@@ -39,6 +39,9 @@ type Log struct {
 	heads   *mtctls.Updater
 	sources *logclient.Sources
 	failed  sync.Map // by client: whether its last call did, so that others are asked first
+	// patience is how often a watch tries a pruned batch while some source gives no answer
+	// about it: for an hour, with hourly batches. The live batches wait meanwhile.
+	patience int
 }
 
 // Open returns the log at the given URLs, or at the operators in force.
@@ -48,7 +51,7 @@ func Open(p *policy.Policy, urls []string) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Log{policy: p, sources: sources}
+	l := &Log{policy: p, sources: sources, patience: 60}
 	l.heads, err = mtctls.NewUpdater(p, mtctls.Options{Sources: urls, HTTP: hc})
 	return l, err
 }

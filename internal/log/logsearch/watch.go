@@ -58,6 +58,7 @@ type Watch struct {
 // Watch searches up to the newest batch, or with Follow until ctx ends.
 func (l *Log) Watch(ctx context.Context, w Watch) error {
 	m := newMatcher(w.Domains, w.KnownKeys)
+	refusals := 0 // rounds that have ended at an expired batch which some source has pruned
 	for pause := time.Duration(0); ; {
 		latest, err := l.refresh(ctx)
 		if _, fork := errors.AsType[*verify.ConflictError](err); fork || latest == nil && !w.Follow {
@@ -73,8 +74,14 @@ func (l *Log) Watch(ctx context.Context, w Watch) error {
 				return err
 			}
 			if errors.Is(err, logclient.ErrPruned) && *w.From < latest.First() {
-				w.Warn(fmt.Errorf("batches %d to %d have expired and are not searched: %w", *w.From, latest.First()-1, err))
-				w.From = new(latest.First())
+				refusals++
+			} else if err == nil {
+				refusals = 0
+			}
+			if patient := refusals < l.patience; isPruned(err, patient) && *w.From < latest.First() {
+				next := l.firstKept(ctx, latest, *w.From, patient)
+				w.Warn(fmt.Errorf("batches %d to %d have expired and are not searched: %w", *w.From, next-1, err))
+				w.From = &next
 			} else if err != nil && ctx.Err() == nil {
 				w.Warn(err)
 			} else if due := time.Until(l.policy.Close(*w.From)); due > 0 {

@@ -1,0 +1,68 @@
+package logsearch
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/log/logclient"
+	"github.com/lantern-trust/lantern/internal/log/logstore"
+	"github.com/lantern-trust/lantern/internal/log/logtest"
+)
+
+func TestAWatchSkipsOnlyWhatNoSourceHas(t *testing.T) {
+	sizes := slices.Repeat([]int{3}, logtest.WindowLength+4)
+	// firstBatch follows a mirror that keeps two expired batches, and an archive that is
+	// down until the watch has warned some number of times.
+	firstBatch := func(t *testing.T, outage int32) (first uint64) {
+		l := logtest.NewWithPeriod(t, time.Second, sizes...)
+		whole := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: l.URL[len("http://"):]})
+		var warnings atomic.Int32
+		archive := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if warnings.Load() < outage {
+				w.WriteHeader(http.StatusBadGateway)
+				return
+			}
+			whole.ServeHTTP(w, r)
+		}))
+		defer archive.Close()
+		dir := t.TempDir()
+		logtest.Must(t, os.CopyFS(dir, os.DirFS(l.Dir)))
+		pruning := logtest.Open(t, dir, l.Policy(), logstore.Config{RetainBatches: logtest.WindowLength + 2})
+		logtest.Must(t, pruning.Prune())
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		log := open(t, l, pruning.URL, archive.URL)
+		log.patience = 4
+		logtest.Must(t, log.Watch(ctx, Watch{
+			Domains: []string{"test"}, From: new(uint64), Follow: true,
+			Warn: func(err error) {
+				if errors.Is(err, logclient.ErrPruned) {
+					warnings.Add(1)
+				}
+			},
+			Report: func(batch, _ uint64, _ []Sighting) error {
+				if ctx.Err() == nil {
+					first = batch
+				}
+				stop()
+				return nil
+			},
+		}))
+		return first
+	}
+	if first := firstBatch(t, 2); first != 0 {
+		t.Errorf("with an archive that is briefly down, it began at batch %d", first)
+	}
+	if first := firstBatch(t, 1000); first != 2 {
+		t.Errorf("with an archive that stays down, it began at batch %d", first)
+	}
+}
