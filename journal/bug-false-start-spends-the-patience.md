@@ -9,4 +9,6 @@ An hour later they did not wait for the last two, and all 20 acknowledged reques
 
 **Test.** `TestALongOutageRefillsTheBudget`.
 
-**Cost.** A quorum that is lost for over ten minutes at a time, and returns for under two, publishes nothing while a request needs an absent operator. Nothing else was tried.
+**Cost.** A quorum that is lost for over ten minutes at a time, and returns for less than its budget, publishes nothing while a request needs an absent operator. Nothing else was tried.
+
+**Still open.** A second outage of under ten minutes refills nothing, or a flapping link could hold a close again. `TestKnownBugAShortSecondOutageGetsNoPatience` is expected to fail.

@@ -1,10 +1,12 @@
 package node
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
@@ -82,6 +84,23 @@ func TestALongOutageRefillsTheBudget(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestKnownBugAShortSecondOutageGetsNoPatience(t *testing.T) {
+	s := newStage(t, policy.Policy{})
+	p := s.closer.patience
+	s.peers.atWork = true
+	for since := time.Duration(0); since <= s.Policy.Patience; since += time.Second {
+		s.Tick(s.Policy.Close(0).Add(since))
+		p.spend(true)
+	}
+	p.spend(false)
+	s.Tick(s.clock.Add(5 * time.Minute))
+	var failure error
+	if p.spend(true); p.spent >= s.Policy.Patience {
+		failure = errors.New("those who return first do not wait for the others")
+	}
+	knownbug.Shows(t, failure)
 }
 
 func TestANoteOfTheBudgetHoldsForItsOwnBatch(t *testing.T) {
