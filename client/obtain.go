@@ -104,6 +104,7 @@ type attempt struct {
 	inLane      lane
 	challenges  []Challenge
 	letDowns    int
+	taken       bool    // an operator has the request from an earlier run, which got no receipt
 	unpresented error   // why the responses of a request with a receipt could not be put up again
 	leftUp      error   // why the responses of Abandoned are still up
 	result      Outcome // of the current request
@@ -233,7 +234,7 @@ func (p *pursuit) replace(a *attempt, subject []byte, cause error) error {
 	if a.Receipt != nil || wasJudged(cause) {
 		a.letDowns++
 	}
-	a.Request, a.Receipt = next, nil
+	a.Request, a.Receipt, a.taken = next, nil, false
 	if a.Replaced == nil {
 		return nil
 	}

@@ -76,6 +76,7 @@ func (p *pursuit) begin(ctx context.Context, group []*attempt) {
 	if group[0].lane().hook != "" { // or the names for which it hangs would come first at every run
 		rand.Shuffle(len(group), func(i, j int) { group[i], group[j] = group[j], group[i] })
 	}
+	p.findTaken(ctx, group)
 	ready := make(chan *attempt, len(group))
 	p.running.Go(func() {
 		for first := range ready {
@@ -151,7 +152,7 @@ func (p *pursuit) present(ctx context.Context, a *attempt) (err error) {
 func (p *pursuit) wouldBeLate(a *attempt) bool {
 	now := time.Now()
 	sent := now.Add(a.delay() + p.policy.Period/4) // at the latest, unless the solver is very slow
-	return a.Receipt == nil && a.Account != nil && a.Request.Batch < p.policy.OpenBatch(now) &&
+	return a.Receipt == nil && !a.taken && a.Account != nil && a.Request.Batch < p.policy.OpenBatch(now) &&
 		a.Request.Expired(p.Policy(), p.policy.OpenBatch(sent))
 }
 
@@ -178,6 +179,9 @@ func (p *pursuit) dispatch(ctx context.Context, group []*attempt, delay time.Dur
 	}
 	pace.For(ctx, delay)
 	acks := make([]Ack, len(unsent))
+	for i, a := range unsent {
+		acks[i].Checked = a.taken
+	}
 	p.submit(ctx, unsent[0].Operator, requestsOf(unsent), acks, func(indices []int) {
 		p.running.Go(func() { p.acknowledge(ctx, pick(unsent, indices), pick(acks, indices)) })
 	})

@@ -7,9 +7,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/request"
@@ -69,18 +68,20 @@ func (c *Client) SubmitEach(ctx context.Context, first int, reqs []*request.Requ
 
 // submit fills in acks, and tells answered of each as soon as it is there.
 func (c *Client) submit(ctx context.Context, first int, reqs []*request.Request, acks []Ack, answered func(indices []int)) {
-	var group errgroup.Group
-	group.SetLimit(parallelCalls)
+	var group sync.WaitGroup
+	slots := make(chan struct{}, parallelCalls)
 	for start := 0; start < len(reqs); {
 		end := start + fit(reqs[start:])
 		s := &submission{Client: c, rota: &queuer{rota: c.newRota(first), began: time.Now(), period: c.policy.Period, most: c.policy.Faults() + 1}, answered: answered}
 		for i := start; i < end; i++ {
 			s.open = append(s.open, &item{index: i, req: reqs[i], id: reqs[i].ID(c.policy), ack: &acks[i]})
 		}
-		group.Go(func() error { s.run(ctx); return nil })
+		slots <- struct{}{}
+		s.makeWay = sync.OnceFunc(func() { <-slots })
+		group.Go(func() { s.run(ctx) })
 		start = end
 	}
-	_ = group.Wait()
+	group.Wait()
 }
 
 // fit returns how many of reqs go in one call.
@@ -102,7 +103,8 @@ type submission struct {
 	rota     *queuer
 	open     []*item // without an answer yet
 	answered func(indices []int)
-	lastErr  error // the latest setback, to explain giving up
+	makeWay  func() // lets another submission begin
+	lastErr  error  // the latest setback, to explain giving up
 }
 
 type item struct {
@@ -231,6 +233,10 @@ func (s *submission) sweep() {
 		}
 	}
 	s.open = open
+	// What has had its turn waits only for its sites, which may be silent for minutes.
+	if !slices.ContainsFunc(open, func(it *item) bool { return !it.ack.Checked }) {
+		defer s.makeWay()
+	}
 	if len(answered) > 0 {
 		s.answered(answered)
 	}
