@@ -2,6 +2,7 @@ package desk
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -85,7 +86,9 @@ func (d *Desk) withhold(t line.Ticket, id request.ID, receipt *request.Receipt, 
 func (d *Desk) file(t line.Ticket, w *withheld) {
 	r := &d.receipts
 	w.seats = slices.DeleteFunc(w.seats, func(s seat) bool {
-		if s.dismissed { // A site that is slow to answer is asked about ever less often.
+		if isCutOff(s.closed) {
+			s.answer(nil, s.closed)
+		} else if s.dismissed { // A site that is slow to answer is asked about ever less often.
 			s.answer(nil, errChecking(min(time.Since(w.since)/8, d.operator.Newest().Period/120)))
 		}
 		return s.dismissed
@@ -101,6 +104,12 @@ func (d *Desk) file(t line.Ticket, w *withheld) {
 		d.makeRoom()
 		r.kept[t] = w
 	}
+}
+
+// isCutOff reports whether a door is closed for a reason that may keep the verdicts from it too.
+func isCutOff(closed error) bool {
+	retry, ok := errors.AsType[*api.RetryError](closed)
+	return ok && retry.Reason != node.ShareFull
 }
 
 func errChecking(after time.Duration) error {

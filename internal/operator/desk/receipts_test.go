@@ -116,3 +116,16 @@ func TestReceiptsThatNobodyCollectsAreBounded(t *testing.T) {
 		}
 	})
 }
+
+// A door that is cut off hears no verdicts. One whose share is full does.
+func TestOnlyADoorThatHearsVerdictsKeepsItsCallers(t *testing.T) {
+	for reason, want := range map[string]string{"this operator cannot reach a quorum": "[refused]", node.ShareFull: "[checking]"} {
+		held(t, func(o *office) {
+			set[error](o, &o.closed, &api.RetryError{Reason: reason})
+			o.want(o.call(o.t.Context(), time.Minute, entries("a")), want, 0)
+			set(o, &o.backing, node.Decided)
+			o.want(o.call(o.t.Context(), time.Minute, entries("a")), "[receipt]", 0)
+			o.wantPacked("after three calls", "a")
+		})
+	}
+}

@@ -103,6 +103,9 @@ func (in *intake) prune() {
 	maps.DeleteFunc(in.held, old)
 }
 
+// ShareFull is the one reason for a closed door that leaves its operator at work with the others.
+const ShareFull = "this operator's share of the batch is full"
+
 // closed returns why any parcel would be refused just now, or zero.
 func (in *intake) closed() Refusal {
 	switch open := in.Policy.OpenBatch(in.clock); {
@@ -113,7 +116,7 @@ func (in *intake) closed() Refusal {
 	case !in.peers.quorate:
 		return Refusal{"this operator cannot reach a quorum", in.pause()}
 	case in.quotaLeft(open) == 0:
-		return Refusal{"this operator's share of the batch is full", in.pause()}
+		return Refusal{ShareFull, in.pause()}
 	}
 	return Refusal{}
 }
@@ -143,7 +146,7 @@ func (in *intake) refusal(c *lane.Parcel) *Refusal {
 	case c.Batch > next+1 || c.Batch < next:
 		return &Refusal{"earlier batches are overdue, or this operator's clock is wrong", in.pause()}
 	case !in.fits(in.taken, c, c.Batch):
-		return &Refusal{"this operator's share of the batch is full", in.Policy.Close(c.Batch).Sub(in.clock)}
+		return &Refusal{ShareFull, in.Policy.Close(c.Batch).Sub(in.clock)}
 	case in.offered(c.Batch)+uint64(c.Cost) > in.Policy.Capacity:
 		return &Refusal{"the batch is full", in.Policy.Close(c.Batch).Sub(in.clock)}
 	case in.lanes.parcels[c.Name] != nil:
