@@ -76,7 +76,7 @@ func (r *Rig) serveAuthority() error {
 func found(s *scenario.Scenario, o Options) (*Rig, error) {
 	o.Cluster, o.Seed, o.Unbound.Root = s.Cluster, s.Seed, sites.Root
 	// A stock client exits at a connection that is refused.
-	o.KeepSockets = slices.ContainsFunc(scenario.Clients(), func(c scenario.Client) bool { return c != scenario.Prompt && s.Load.Clients[string(c)] > 0 })
+	o.KeepSockets = slices.ContainsFunc(scenario.Clients(), func(c scenario.Client) bool { return c != scenario.Prompt && s.Load.Clients[c] > 0 })
 	if o.Progress != nil {
 		o.Report = func(f cluster.Fault) {
 			if !f.Routine() {
