@@ -17,7 +17,7 @@ func (g *gate) countLingering(account uint16, more int) {
 func (g *gate) choose(limits *Limits) rank {
 	for {
 		chosen := g.waiting.choose()
-		if chosen.spare() {
+		if len(g.waiting.urgent) == 0 { // A task that has only just become urgent is still among the spare.
 			return chosen
 		}
 		it := g.waiting.urgent[0].turns.head
