@@ -23,6 +23,7 @@ type Options struct {
 	Deadline time.Duration // from a batch's close until it is served whole
 	Failed   float64       // the share of good requests that may end without a certificate
 	Refused  float64       // the share that may be refused, beside those
+	Lapses   bool          // a good request that lapses counts as refused
 	AllowCut bool          // accept files that have no end line
 }
 
@@ -93,6 +94,8 @@ func Run(files []*record.File, options Options) (*Report, error) {
 	for _, s := range c.bySubject {
 		c.checkValidation(s)
 		c.checkOutcome(s)
+		c.checkBacking(s)
+		c.checkLapse(s)
 		c.checkOrder(s)
 	}
 	for _, attempts := range c.sites {

@@ -31,6 +31,10 @@ type answers struct {
 	ackedBy int
 	acked   time.Time
 
+	// With no receipt: when an honest door first said that it was being checked, and whether one said that it had lapsed.
+	checking time.Time
+	lapsed   bool
+
 	// The most windows that an operator had published before it answered so.
 	pendingAfter, unknownAfter uint64
 	unknownTo                  format.Set
@@ -42,7 +46,8 @@ type outcome struct {
 }
 
 // grounds are the operators that a status credits with each kind of verdict.
-type grounds struct{ yes, no, finalNo format.Set }
+// A no that blames is one that faults the site or the request, and not the operator itself.
+type grounds struct{ yes, no, finalNo, blames format.Set }
 
 func (c *checker) readObtained(s *site, l *record.Line) {
 	s.gaveUp = s.gaveUp || l.Rejected
@@ -106,6 +111,9 @@ func groundsOf(status *record.Status) (g grounds, explained bool) {
 		if g.no |= by; v.Final {
 			g.finalNo |= by
 		}
+		if v.Problem != "serverInternal" {
+			g.blames |= by
+		}
 		explained = explained && v.Problem != ""
 	}
 	return g, explained
@@ -116,7 +124,7 @@ func (c *checker) checkRejection(s *site, operator int, g grounds) {
 		c.violate("P4/no-reason", "%v: operator %d says that it is rejected, and that %v said yes", s, operator, g.yes)
 	}
 	// No cut before batch t can have the request, so batch t is a first chance.
-	if s.outcome.Batch == s.id.FirstBatch() && g.finalNo.Len() <= len(c.policy.Operators)-c.policy.Quorum {
+	if s.outcome.Batch == s.id.FirstBatch() && !c.someHonest(g.finalNo) {
 		c.violate("P4/no-reason", "%v was rejected at its first chance, with final noes from only %v", s, g.finalNo)
 	}
 	if s.grounds != nil && *s.grounds != g {
@@ -138,9 +146,8 @@ func (c *checker) checkOutcome(s *site) {
 	if settled {
 		c.count("requests "+s.outcome.State, 1)
 	}
-	// A bad request may need the second chance that a run which stops at its last close leaves out.
 	good := s.expect == "issued"
-	if s.acknowledged && !settled && (good || !c.run.Stops || s.heldIn+1 < c.run.FirstBatch+c.run.Batches) {
+	if s.acknowledged && !settled && c.owesOutcome(s, s.heldIn) {
 		c.violate("P4/unsettled", "%v was acknowledged, and has no outcome", s)
 	}
 	if settled && (c.batches[s.outcome.Batch] == nil || s.pendingAfter > s.outcome.Batch) {
@@ -158,6 +165,12 @@ func (c *checker) checkOutcome(s *site) {
 	if s.unknownAfter > s.heldIn || s.unknownTo&s.holders != 0 {
 		c.violate("P4/forgotten", "%v has a receipt from %v for batch %d, and was unknown to %v", s, s.holders, s.heldIn, s.unknownTo)
 	}
+}
+
+// owesOutcome reports whether the run must have settled a request that was held in a batch.
+// A bad one may need the second chance that a run which stops at its last close leaves out.
+func (c *checker) owesOutcome(s *site, heldIn uint64) bool {
+	return s.expect == "issued" || !c.run.Stops || heldIn+1 < c.run.FirstBatch+c.run.Batches
 }
 
 // checkAgainstLog takes all of a site's entries, from any source, in log order.

@@ -10,7 +10,10 @@ import (
 // readAck finds the batch by which a request's outcome is due.
 func (c *checker) readAck(s *site, l *record.Line) {
 	if l.Error != "" {
-		s.refused = true
+		s.refused, s.lapsed = true, format.SetOf(l.Lapsed...)&^c.liars != 0
+		if !c.liars.Has(l.CheckingAt) {
+			s.checking = l.Checking
+		}
 		c.count("refusals", 1)
 		return
 	}

@@ -46,6 +46,9 @@ type Line struct {
 	Status      *Status
 	Certificate []byte
 	Error       string
+	Checking    time.Time
+	CheckingAt  int `json:"checking_at"`
+	Lapsed      []int
 
 	// Revocations.
 	By   string

@@ -22,7 +22,7 @@ func (l *Liar) Verdict(r *request.Request) (v request.Verdict, lying, silent boo
 		return request.Verdict{}, true, true
 	case r.Method == 0 && l.tells(n, scenario.PassAndWithhold):
 		return request.Verdict{}, true, false
-	case l.tells(n, scenario.ClaimRoom):
+	case l.mute(n):
 		// The operator has no work left, so it holds all. Its noes never leave.
 		return refusal(), true, r.Method == 0
 	case l.tell(n, scenario.RefuseAll):
@@ -33,6 +33,11 @@ func (l *Liar) Verdict(r *request.Request) (v request.Verdict, lying, silent boo
 		return request.Verdict{}, true, true
 	}
 	return request.Verdict{}, false, false
+}
+
+// mute reports whether the operator claims room in batch n, and hides that it says no to everything.
+func (l *Liar) mute(n uint64) bool {
+	return l.tells(n, scenario.ClaimRoom) && !l.tells(n, scenario.RefuseAll)
 }
 
 func refusal() request.Verdict {
@@ -52,10 +57,10 @@ func (l *Liar) sendRecord(to int, r *lane.Record, raw []byte) {
 		if b.tip == nil || b.tip.Seq < r.Seq {
 			b.tip = r
 		}
-		if l.tells(r.Batch, scenario.ForkLane, scenario.ClaimRoom) {
+		if l.tells(r.Batch, scenario.ForkLane) || l.mute(r.Batch) {
 			l.fork(*r)
 		}
-		if twin := l.asShown(to, r.Batch, r.Name); twin != r.Name && (l.tell(r.Batch, scenario.ClaimRoom) || l.tell(r.Batch, scenario.ForkLane)) {
+		if twin := l.asShown(to, r.Batch, r.Name); twin != r.Name && (l.mute(r.Batch) && l.tell(r.Batch, scenario.ClaimRoom) || l.tell(r.Batch, scenario.ForkLane)) {
 			raw = b.made[twin]
 		}
 	}
@@ -73,7 +78,7 @@ func (l *Liar) fork(r lane.Record) {
 	}
 	yes, no := r.Yes, r.No
 	r.Yes, r.No = nil, nil
-	if l.tells(r.Batch, scenario.ClaimRoom) {
+	if l.mute(r.Batch) {
 		yes, no = nil, nil
 	}
 	for _, id := range yes {
@@ -93,7 +98,7 @@ func (l *Liar) signRecord(r *lane.Record) []byte {
 
 // asShown returns the name by which a peer knows a record of lane n.
 func (l *Liar) asShown(peer int, n uint64, name mtc.Hash) mtc.Hash {
-	if twin, ok := l.at(n).twins[name]; ok && (l.fooled(peer, n) || l.tells(n, scenario.ClaimRoom)) {
+	if twin, ok := l.at(n).twins[name]; ok && (l.fooled(peer, n) || l.mute(n)) {
 		return twin
 	}
 	return name

@@ -213,7 +213,7 @@ func (l *Liar) sendHeartbeat(now time.Time, to int, s *message.Heartbeat) {
 	for i, tip := range s.Tips {
 		s.Tips[i].Name = l.asShown(to, tip.Batch, tip.Name)
 	}
-	if l.tells(l.height, scenario.ClaimRoom) {
+	if l.mute(l.height) || l.tell(l.height, scenario.ClaimRoom) {
 		s.SetRoom(boundlessRoom)
 		s.Challenges = boundlessRoom
 	}

@@ -302,3 +302,16 @@ func TestClaimRoomHoldsAndSaysNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestClaimRoomWithRefuseAllSaysNo(t *testing.T) {
+	s := play(t, scenario.ClaimRoom, scenario.RefuseAll)
+	if v, _, silent := s.liar.Verdict(s.request); silent || v != refusal() {
+		t.Errorf("its verdict is %+v, and silent is %v", v, silent)
+	}
+	if record := s.heard(2, message.Record)[0].Body.(*lane.Record); len(record.Yes) != 1 {
+		t.Errorf("the verdicts were taken out of the record %+v", record)
+	}
+	if beat := s.heard(2, message.Status)[0].Body.(*message.Heartbeat); beat.Room() != boundlessRoom || s.liar.Told()[scenario.ClaimRoom] == 0 {
+		t.Errorf("it claimed room for %d, or did not count that as a lie", beat.Room())
+	}
+}

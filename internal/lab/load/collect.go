@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -150,6 +151,11 @@ func (l *Load) hear(ctx context.Context, a answer) step {
 		return askAtNextWindow
 	case a.status.State == api.Rejected:
 		l.count(&site, func(*judge.Outcomes) { l.lastBatch = max(l.lastBatch, *a.status.Batch) })
+		if l.Scenario.Bounds.Lapses && l.lapsed(&site, a) {
+			l.followers.note(site.Serial, byAudit, endRejected)
+			l.failed(&site, "lapsed", reasons(a.status), func(c *judge.Outcomes) { c.Refused++ })
+			return done
+		}
 		l.rejected(&site, "rejected", reasons(a.status))
 		l.brokeReceipt(&site, a.batch, reasons(a.status))
 		return done
@@ -161,6 +167,12 @@ func (l *Load) hear(ctx context.Context, a answer) step {
 	}
 	a.included = true
 	return askSoon
+}
+
+// lapsed reports whether a good native request was rejected before any receipt, with no honest operator's no.
+func (l *Load) lapsed(site *population.Site, a answer) bool {
+	return good(site) && !site.ACME && !a.receipt &&
+		!slices.ContainsFunc(a.status.Verdicts, func(v api.Verdict) bool { return !v.Yes && l.roster.has(v.Operator) })
 }
 
 // brokeReceipt is for a request that was rejected after its receipt. No bound excuses that for a good one.

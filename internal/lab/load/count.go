@@ -143,9 +143,12 @@ func (l *Load) acknowledged(e *errand, receipt *request.Receipt) ticket {
 		taken, t.batch = first.at, l.policy.OpenBatch(first.at)
 	}
 	if receipt != nil {
-		t.batch = receipt.Batch
+		t.batch, t.receipt = receipt.Batch, true
 	}
 	l.count(site, func(c *judge.Outcomes) {
+		if e.Flood && receipt == nil { // It has not waited for one.
+			return
+		}
 		l.counts.Ack.Add(now.Sub(e.started))
 		l.counts.AckFromDue.Add(taken.Sub(site.Due))
 		switch calls := int(e.calls.Load()); {
@@ -209,7 +212,7 @@ func (l *Load) abandon(tickets []ticket) {
 		if site := l.Population.Site(t.serial); t.included {
 			l.unusable(&site)
 		} else if l.cutShort(t.batch) {
-			l.left(&site, "pending")
+			l.unsettled(&site, t.batch, "pending")
 		} else {
 			l.violations.Addf(judge.Unsettled, "%s has a receipt for batch %d, and no outcome at the end of the run", site.Base(), t.batch)
 		}

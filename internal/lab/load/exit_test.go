@@ -25,7 +25,7 @@ func newOrderer(t *testing.T, client scenario.Client) *orderer {
 	if err != nil {
 		t.Fatal(err)
 	}
-	p, _ := policytest.New(policy.Policy{Period: s.Consortium.Period.Duration, Start: time.Now()}, 7)
+	p, _ := policytest.New(policy.Policy{Period: s.Consortium.Period.Duration, Start: time.Now().Truncate(time.Second)}, 7)
 	sites, err := population.New(s, p)
 	if err != nil {
 		t.Fatal(err)

@@ -19,6 +19,7 @@ type ticket struct {
 	id       request.ID
 	key      mtc.Hash
 	attempt  uint8
+	receipt  bool // or else it has only been told that it is being checked
 	included bool
 	spare    bool // it began so late in a period that it is owed no place in that batch
 }

@@ -35,7 +35,11 @@ func (l *Load) submit(ctx, trying context.Context, errands []*errand, reqs []*re
 	defer repeats.Wait()
 	end := func(i int, ack client.Ack) {
 		e := errands[i]
-		l.recordAck(&e.Site, record.Ack{Operator: ack.Operator, Receipt: ack.Receipt, Error: record.Text(ack.Err)})
+		line := record.Ack{Operator: ack.Operator, Receipt: ack.Receipt, Error: record.Text(ack.Err), Lapsed: saidLapsed(ack.Err)}
+		if first := e.taken.Load(); first != nil {
+			line.Checking, line.CheckingAt = first.at, first.door
+		}
+		l.recordAck(&e.Site, line)
 		l.submitting.Delete(ids[i])
 		switch {
 		// What a door has begun to check is held to all that a receipt promises. A
@@ -93,18 +97,33 @@ func tooOld(err error) bool {
 	})
 }
 
+// saidLapsed returns the operators that refused a request as lapsed.
+func saidLapsed(err error) (operators []int) {
+	if refusal, ok := errors.AsType[*client.RefusedError](err); ok {
+		for operator, p := range refusal.Problems {
+			if p.Type == api.TypeLapsed {
+				operators = append(operators, operator)
+			}
+		}
+	}
+	return operators
+}
+
 // submitOnce is Submit as a flood does it: one call, whatever comes of it.
 func (l *Load) submitOnce(ctx context.Context, door int, reqs ...*request.Request) []client.Ack {
 	receipts, errs, err := client.NewOperator(l.policy.Operator(door).URL, l.flooding).Submit(ctx, reqs...)
 	acks := make([]client.Ack, len(reqs))
 	for i, r := range reqs {
+		id := r.ID(l.policy)
 		if acks[i].Err = err; err == nil && errs[i] != nil {
 			acks[i].Err = errs[i]
 		} else if err == nil {
-			acks[i].Err = l.verifyReceipt(receipts[i], r.ID(l.policy))
+			acks[i].Err = l.verifyReceipt(receipts[i], id)
 		}
 		if acks[i].Err == nil {
 			acks[i].Receipt, acks[i].Operator = receipts[i], door
+		} else if retry, ok := errors.AsType[*api.RetryError](acks[i].Err); ok && retry.Checking {
+			l.noteCall(client.Exchange{Operator: door, End: time.Now(), IDs: []request.ID{id}, Err: retry})
 		}
 	}
 	return acks

@@ -66,6 +66,10 @@ type Ack struct {
 	ID       request.ID        `json:"id,omitzero"`     // of an ACME order
 	Order    string            `json:"order,omitempty"` // its URL
 	Error    string            `json:"error,omitempty"`
+	// Checking is when the door CheckingAt first said that a native request was being checked.
+	Checking   time.Time `json:"checking,omitzero"`
+	CheckingAt int       `json:"checking_at,omitempty"`
+	Lapsed     []int     `json:"lapsed,omitempty"` // the operators that said so
 }
 
 // Status is an operator's account of a request.
