@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/mtc"
@@ -94,6 +95,19 @@ func TestOrderKeepsAValidatorToSpare(t *testing.T) {
 		if lost := stored.Failed | stored.Missed; lost.Len() > 1 {
 			t.Errorf("the order is valid without %v", lost)
 		}
+	})
+}
+
+func TestKnownBugWithOneDownASlowOperatorSlowsEveryOrder(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		w.stop(7)
+		w.sitesShow(operators(6), request.Verdict{}, 8*time.Second)
+		w.slowest(5 * time.Second) // The door learns that it is late.
+		var failure error
+		if took := w.slowest(time.Second); took > 2*time.Second {
+			failure = fmt.Errorf("an order that five passed at once took %v", took)
+		}
+		knownbug.Shows(w.t, failure)
 	})
 }
 
