@@ -23,13 +23,13 @@ statement was made true, or its failure is a known issue in the README. In the l
 | Every rejection keeps its reasons, and an ID that was never made is unknown | A batch that liars have flooded |
 | With five honest operators up, every entry gets a certificate that verifies | An order with only five passers |
 | A listed key is never certified under another exponent | The hash of a key whose own exponent is unusual |
+| A slow operator slows no order | With one down as well, each challenge waits for it. Not to wait would leave the order five passers, and one more failure would then cost it its certificate |
 
 ## Not settled
 
 | The promise | What is known |
 |---|---|
 | Losing a worker costs no request | `ci/worker-faults` holds it. The full-size scenario lost 385 of 134,400 before the fixes to workers, and has not been run since |
-| A slow operator slows no order | With one down as well, each challenge waits for it, as the price of a sixth pass |
 
 ## One page was wrong
 
