@@ -75,10 +75,14 @@ func (l *load) expectDone(t *testing.T, after time.Duration, want int) {
 }
 
 func withPool(t *testing.T, test func(t *testing.T, p *Pool)) {
+	withLimits(t, Limits{Window: 8, TargetSlots: 128, Linger: 2 * time.Second, Memory: memory}, test)
+}
+
+func withLimits(t *testing.T, limits Limits, test func(t *testing.T, p *Pool)) {
 	// On fake time, timers that fire on two threads at once crash the race detector (go.dev/issue/78156).
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	synctest.Test(t, func(t *testing.T) {
-		p := New(Limits{Window: 8, TargetSlots: 128, Linger: 2 * time.Second, Memory: memory})
+		p := New(limits)
 		p.Resize(Size{Slots: 400, Ahead: 16})
 		ctx, stop := context.WithCancel(t.Context())
 		go p.Run(ctx)
