@@ -11,40 +11,53 @@ import (
 // A floor has the calls of all DNS hooks take turns, since different programs may edit
 // one zone. A call that keeps it for too long counts as hung, and the next starts beside it.
 type floor struct {
-	taken    chan struct{}
+	calls place
+	// Long orders give up calls after each one, so that short orders go between. Only the
+	// one that has long goes on, or all would advance in step and none finish.
+	long     place
 	patience time.Duration
 }
 
-// patiencesPerTurn says how long one order may keep the floor: ten minutes, at a period of an hour.
-const patiencesPerTurn = 10
+const (
+	// patiencesIfShort says how long a short order takes at most: three minutes, at a period of an hour.
+	patiencesIfShort = 3
+	// patiencesPerTurn says for how long a long order goes on while others wait.
+	patiencesPerTurn = 10
+)
 
 type floorKey struct{}
 
 // withFloor returns a context whose hooks share a floor.
 func withFloor(ctx context.Context, patience time.Duration) context.Context {
-	return context.WithValue(ctx, floorKey{}, floor{make(chan struct{}, 1), patience})
+	return context.WithValue(ctx, floorKey{}, floor{make(place, 1), make(place, 1), patience})
 }
 
 // inTurn yields an order's challenges, each while it has the floor or once ctx has ended.
-// It keeps the floor between them, or all orders would advance in step and none finish.
 func inTurn(ctx context.Context, challenges []Challenge) iter.Seq[Challenge] {
 	f, shared := ctx.Value(floorKey{}).(floor)
 	if !shared {
 		return slices.Values(challenges)
 	}
 	return func(call func(Challenge) bool) {
-		free, ends := func() {}, time.Time{}
-		defer func() { free() }()
-		for _, c := range challenges {
-			if time.Now().After(ends) {
-				free()
-				free = f.take(ctx)
-				ends = time.Now().Add(patiencesPerTurn * f.patience)
+		var used, turnEnds time.Duration // in the time of its own calls
+		freeCalls, freeLong, held := func() {}, func() {}, false
+		defer func() { freeCalls(); freeLong() }()
+		for i, c := range challenges {
+			if used*time.Duration(len(challenges)) > patiencesIfShort*f.patience*time.Duration(i) {
+				if freeCalls(); used >= turnEnds {
+					freeLong()
+					freeLong, turnEnds = f.long.take(ctx), used+patiencesPerTurn*f.patience
+				}
+				held = false
 			}
-			hung := time.AfterFunc(f.patience, free)
+			if !held {
+				freeCalls = f.calls.take(ctx)
+			}
+			began, hungCalls, hungLong := time.Now(), time.AfterFunc(f.patience, freeCalls), time.AfterFunc(f.patience, freeLong)
 			more := call(c)
-			if !hung.Stop() {
-				ends = time.Time{}
+			used, held = used+time.Since(began), hungCalls.Stop()
+			if !hungLong.Stop() {
+				turnEnds = 0
 			}
 			if !more {
 				return
@@ -53,11 +66,14 @@ func inTurn(ctx context.Context, challenges []Challenge) iter.Seq[Challenge] {
 	}
 }
 
-// take waits for the floor, or until ctx ends.
-func (f floor) take(ctx context.Context) (free func()) {
+// A place is had by one at a time, in the order of their asking.
+type place chan struct{}
+
+// take waits for the place, or until ctx ends.
+func (p place) take(ctx context.Context) (free func()) {
 	select {
-	case f.taken <- struct{}{}:
-		return sync.OnceFunc(func() { <-f.taken })
+	case p <- struct{}{}:
+		return sync.OnceFunc(func() { <-p })
 	case <-ctx.Done():
 		return func() {}
 	}

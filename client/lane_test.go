@@ -65,3 +65,26 @@ func TestSlowHooksStarveNoOrder(t *testing.T) {
 		t.Errorf("a quick order ended after %v", ends[1])
 	}
 }
+
+func TestAQuickHookGoesBetweenTheCallsOfSlowOnes(t *testing.T) {
+	const call = 45 * time.Second
+	slow, quick := slices.Repeat([]time.Duration{call}, 10), []time.Duration{time.Second}
+	if ends := finishing(t, slow, quick); ends[1] > 2*time.Minute {
+		t.Errorf("a hook that takes a second ended after %v", ends[1])
+	}
+	// Each slow order has one call, which shows that it is slow. They then end one by one.
+	ends := finishing(t, slow, slow, slow, quick)
+	if want := []time.Duration{12*call + time.Second, 21*call + time.Second, 30*call + time.Second, 3*call + time.Second}; !slices.Equal(ends, want) {
+		t.Errorf("they ended after %v, want %v", ends, want)
+	}
+}
+
+func TestLongOrdersTakeTurns(t *testing.T) {
+	calls := func(n int, each time.Duration) []time.Duration { return slices.Repeat([]time.Duration{each}, n) }
+	if ends := finishing(t, calls(100, 45*time.Second), calls(10, 30*time.Second)); ends[1] > 17*time.Minute {
+		t.Errorf("beside a longer one, an order ended after %v", ends[1])
+	}
+	if ends := finishing(t, append(calls(9, 30*time.Second), time.Hour), calls(10, 30*time.Second)); ends[1] > 11*time.Minute {
+		t.Errorf("beside one that hangs, an order ended after %v", ends[1])
+	}
+}
