@@ -51,6 +51,40 @@ func TestFourSitesBehindADeadRouterAreNoOutage(t *testing.T) {
 	w.expect(w.submit(v, w.honestSites("a.test"), urgent), outcome{problem: request.Connection, retried: true})
 }
 
+// A real router limits its errors, so most of the connections that follow one get no answer.
+func TestARouterThatLimitsItsErrorsHasNoSiteBlamed(t *testing.T) {
+	t.Parallel()
+	start := func(w *world, others guard.DialFunc) (*Validator, verdicts) {
+		w.config.Timeout.Duration = time.Second
+		v, _ := w.start()
+		for i := range probedHosts {
+			address := fmt.Sprint("192.0.2.", i+2)
+			v.prober.canary.reached(netip.AddrPortFrom(netip.MustParseAddr(address), 80))
+			w.route(address, others)
+		}
+		w.route(siteAddress, failWith(syscall.ENETUNREACH))
+		return v, w.submit(v, w.honestSites("a.test"), urgent)
+	}
+	run(t, "other hosts are silent", func(w *world) {
+		v, c := start(w, dropPackets)
+		for _, route := range []guard.DialFunc{dropPackets, nil} {
+			before := v.Stats().Attempts
+			w.await("the site has been tried twice", func() bool { return len(c) > 0 || v.Stats().Attempts > before+1 })
+			w.route(siteAddress, route)
+		}
+		w.expect(c, outcome{})
+	})
+	run(t, "a distant host refuses, and so has a route", func(w *world) {
+		_, c := start(w, func(ctx context.Context, to netip.AddrPort, by time.Time) (net.Conn, error) {
+			if time.Until(by) < 2*localErrorTime {
+				return dropPackets(ctx, to, by)
+			}
+			return nil, syscall.ECONNREFUSED
+		})
+		w.expect(c, outcome{problem: request.Connection, retried: true})
+	})
+}
+
 func TestOnlySteadyHostsShowAFirewall(t *testing.T) {
 	open := netip.MustParseAddrPort("[2001:db8:ffff::1]:80")
 	refusing := guard.New(func(_ context.Context, to netip.AddrPort, _ time.Time) (net.Conn, error) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"net/netip"
+	"os"
 	"slices"
 	"sync"
 	"syscall"
@@ -32,7 +33,7 @@ const (
 // silence or refusal counts only if it is steady: it has been passing challenges for
 // longer than any one request waits, as a shared host does, and so have hosts of
 // other networks. Otherwise only this machine's own lack of a route or of permission counts,
-// or a router that has no route to a site, nor to any of several other hosts.
+// or a router that has no route to a site while none of several other hosts answers.
 type liveHosts struct {
 	steadyAfter time.Duration
 
@@ -117,7 +118,7 @@ func (l *liveHosts) hasOthers(than netip.Addr) bool {
 func (l *liveHosts) probe(ctx context.Context, g *guard.Guard, since time.Time, timeout time.Duration, unrouted netip.Addr) error {
 	hosts, steady := l.witnesses(since)
 	routeless := unrouted.IsValid() && l.hasOthers(unrouted)
-	if !steady {
+	if !steady && !routeless {
 		timeout = localErrorTime
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -137,8 +138,8 @@ func (l *liveHosts) probe(ctx context.Context, g *guard.Guard, since time.Time, 
 		switch err := <-results; {
 		case errors.Is(err, guard.ErrBlocked):
 			verdict = cmp.Or(verdict, err)
-		case routeless && errors.Is(err, syscall.ENETUNREACH):
-			verdict = errors.New("a router has no route to any of the hosts that have passed challenges")
+		case routeless && (errors.Is(err, syscall.ENETUNREACH) || os.IsTimeout(err)): // a router limits its errors
+			verdict = errors.New("a router has no route to a site, and none of the hosts that have passed challenges answers")
 		case err == nil || !steady:
 			return nil
 		default:

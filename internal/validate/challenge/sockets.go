@@ -33,7 +33,7 @@ func Host(addr netip.Addr) netip.Addr {
 }
 
 // enter reports whether an account may have one more connection to a host, which must then leave.
-// An eighth of them is kept from each account, for its neighbours.
+// An account may have seven for each that is still free, so that a few cannot take all from their neighbours.
 func (s *Sockets) enter(addr netip.Addr, account string) bool {
 	if s == nil {
 		return true
@@ -41,7 +41,7 @@ func (s *Sockets) enter(addr netip.Addr, account string) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	all, own := tenant{host: Host(addr)}, tenant{Host(addr), account}
-	if s.perHost > 0 && (s.open[all] >= s.perHost || s.open[own] >= s.perHost-s.perHost/8) {
+	if s.perHost > 0 && s.open[own] >= 7*(s.perHost-s.open[all]) {
 		return false
 	}
 	s.open[all]++

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -99,5 +100,17 @@ func TestAnAccountLeavesItsNeighboursSomeOfAHost(t *testing.T) {
 	}
 	if entered["first"] != 14 || entered["second"] != 2 {
 		t.Errorf("of 16 connections, they have %v", entered)
+	}
+}
+
+func TestSeveralAccountsLeaveANeighbourSomeOfAHost(t *testing.T) {
+	for accounts, perHost := range map[int]int{2: 64, 50: 5000} {
+		s, host := NewSockets(perHost, 0), netip.MustParseAddr("192.0.2.1")
+		for i := range accounts * perHost {
+			s.enter(host, strconv.Itoa(i%accounts))
+		}
+		if !s.enter(host, "neighbour") {
+			t.Errorf("%d accounts have all of %d connections", accounts, perHost)
+		}
 	}
 }
