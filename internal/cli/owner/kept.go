@@ -23,6 +23,7 @@ const (
 	compactSuffix    = ".pem"
 	standaloneSuffix = ".standalone.pem"
 	revokedSuffix    = ".revoked" // which no server reads
+	leavingSuffix    = ".leaving" // when to stop serving it, since the operators are going to revoke it
 	asideSuffix      = ".aside"   // follows the name of a revoked form, so that no server reads it
 )
 
