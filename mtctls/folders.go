@@ -19,6 +19,9 @@ import (
 	"github.com/lantern-trust/lantern/mtc"
 )
 
+// asideSuffix ends the name of a revoked certificate's file.
+const asideSuffix = ".pem.aside"
+
 // lookPause returns the time between two looks at the folders. It is bounded, since one look may have been stalled.
 func lookPause(took time.Duration) time.Duration {
 	return min(max(100*took, time.Second), 30*time.Second)
@@ -31,7 +34,8 @@ func lookPause(took time.Duration) time.Duration {
 // It reads every file that ends in .pem, as lantern request and install write
 // them, and pairs each Lantern certificate with whichever key in its folder fits.
 // While a folder has a fault, which is passed to report once, its earlier
-// certificates stay in use too.
+// certificates stay in use too. One that lantern has set aside as revoked is served only
+// if there is no other, so that a challenge that is redirected to HTTPS can still pass.
 func (s *Selector) Watch(ctx context.Context, report func(error), dirs ...string) error {
 	for _, dir := range dirs {
 		if _, err := os.ReadDir(dir); err != nil {
@@ -124,7 +128,7 @@ func hasRevoked(certs string) bool {
 func list(dir string) (files []file, folders []string, err error) {
 	entries, err := os.ReadDir(dir)
 	for _, e := range entries {
-		path, isPEM := filepath.Join(dir, e.Name()), strings.HasSuffix(e.Name(), ".pem")
+		path, isPEM := filepath.Join(dir, e.Name()), strings.HasSuffix(e.Name(), ".pem") || strings.HasSuffix(e.Name(), asideSuffix)
 		if strings.HasPrefix(e.Name(), ".") || e.Type().IsRegular() && !isPEM {
 			continue
 		}
@@ -159,7 +163,9 @@ func (w *watcher) update(path string, files []file, listing error) {
 		}
 		for _, old := range f.choices {
 			if !slices.ContainsFunc(choices, func(c *choice) bool { return c.Leaf.Equal(old.Leaf) }) {
-				choices = append(choices, old)
+				kept := *old
+				kept.lastResort = old.lastResort || listing == nil && !slices.ContainsFunc(files, func(f file) bool { return f.path == old.file })
+				choices = append(choices, &kept)
 			}
 		}
 	}
@@ -179,6 +185,7 @@ func readFolder(path string, files []file) (choices []*choice, _ error) {
 			}
 			if c != nil {
 				c.folder, c.arrived, choices = path, userfile.Arrival(data), append(choices, c)
+				c.file, c.lastResort = f.path, strings.HasSuffix(f.path, asideSuffix)
 			}
 			return nil, err
 		})

@@ -150,3 +150,33 @@ func BenchmarkManySites(b *testing.B) {
 		}
 	})
 }
+
+func TestARevokedCertificateIsTheLastResort(t *testing.T) {
+	inBubble(t, func(t *testing.T, ca *policytest.CA, _ *mirrors) {
+		dir := t.TempDir()
+		in := func(name string) string { return filepath.Join(dir, "certs", name) }
+		write := func(name string, parts ...[]byte) { check(t, os.WriteFile(in(name), bytes.Join(parts, nil), 0o600)) }
+		selector := new(mtctls.Selector)
+		expect := func(want tls.Certificate, why string) {
+			time.Sleep(time.Minute)
+			got, err := selector.GetCertificate(&tls.ClientHelloInfo{ServerName: "a.test", SupportedVersions: []uint16{tls.VersionTLS13}})
+			if err != nil || !bytes.Equal(got.Certificate[0], want.Certificate[0]) {
+				t.Errorf("%s, it serves another: %v", why, err)
+			}
+		}
+		first, second := issue(t, ca, "a.test"), issue(t, ca, "a.test")
+		time.Sleep(2 * ca.Policy.Period)
+		third := issue(t, ca, "a.test")
+		check(t, os.Mkdir(in(""), 0o700))
+		write("1.revoked", certificatePEM(first))
+		write("1.pem.aside", certificatePEM(first), keyPEM(t, first))
+		check(t, selector.Watch(t.Context(), func(error) {}, dir))
+		expect(first, "with nothing else for a redirect of the challenge")
+		write("2.pem", certificatePEM(second), keyPEM(t, second))
+		write("keyless.pem", certificatePEM(issue(t, ca, "a.test")))
+		expect(second, "beside a revoked one")
+		write("3.pem", certificatePEM(third), keyPEM(t, third))
+		check(t, os.Remove(in("2.pem")))
+		expect(third, "after a removal from a folder with a fault")
+	})
+}

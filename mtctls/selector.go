@@ -46,6 +46,8 @@ type Selector struct {
 type choice struct {
 	tls.Certificate
 	standalone bool
+	lastResort bool      // it is revoked, or its file has gone
+	file       string    // its path, if any
 	folder     string    // that it was read from, if any
 	arrived    time.Time // when the site got it, if its file says that this was late
 }
@@ -165,6 +167,8 @@ func (s *Selector) rank(c *choice, hasBatch func(*choice) bool, now time.Time) r
 	// A client's clock may be fast. Of 14 days, this leaves out the last 79 minutes.
 	lasts := until.Sub(now) > until.Sub(from)/256
 	switch {
+	case c.lastResort:
+		return rank{rule: 4}
 	case lasts && !c.standalone && hasBatch(c):
 		return rank{rule: 1}
 	case lasts && c.standalone:

@@ -24,7 +24,7 @@ const (
 	standaloneSuffix = ".standalone.pem"
 	revokedSuffix    = ".revoked" // which no server reads
 	leavingSuffix    = ".leaving" // when to stop serving it, since the operators are going to revoke it
-	asideSuffix      = ".aside"   // follows the name of a revoked form, so that no server reads it
+	asideSuffix      = ".aside"   // follows the name of a revoked form, which a Go server then presents only if it has no other
 )
 
 // A kept certificate is one or two files in keptDir: each form, followed by the key.
@@ -120,7 +120,7 @@ func (s *site) certificates(ctx context.Context) ([]*kept, error) {
 	return all, errors.Join(errs...)
 }
 
-// setAside records that a certificate is revoked, and takes its forms out of servers' sight.
+// setAside records that a certificate is revoked, and sets its forms aside.
 func (s *site) setAside(k *kept) error {
 	if record := encodeCertificate(k.compact); !s.holds(k.file(revokedSuffix), record) {
 		if err := errors.Join(s.write(k.file(revokedSuffix), record), s.sync(keptDir)); err != nil {
