@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"sync"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
@@ -16,8 +17,11 @@ import (
 // gathersPerPeriod says how long an order that is ready waits for company: a minute, of an hour.
 const gathersPerPeriod = 60
 
+// headStart is how long a web root, which may be on a mount that hangs, is written before the next is too.
+const headStart = time.Second
+
 // A lane is the solvers that are called one at a time. No lane waits for another,
-// except that hooks share a floor.
+// except that hooks share a floor. The zero lane's, which answer over HTTP, may overlap.
 type lane struct {
 	hook   string // a DNSHook's program
 	custom bool   // the caller's own solvers, which may share anything
@@ -85,16 +89,34 @@ func (p *pursuit) begin(ctx context.Context, group []*attempt) {
 			}
 		}
 	})
-	var failed []*attempt
-	for _, a := range group {
+	prepare := func(a *attempt) (ok bool) {
 		// With a receipt the responses have been up, and the certificate may be waiting.
-		if err := p.present(ctx, a); err != nil && a.Receipt == nil {
-			a.result, failed = Outcome{Err: err}, append(failed, a)
-		} else {
-			a.unpresented = err
-			ready <- a
+		if a.unpresented = p.present(ctx, a); a.unpresented != nil && a.Receipt == nil {
+			a.result, a.unpresented = Outcome{Err: a.unpresented}, nil
+			return false
 		}
+		ready <- a
+		return true
 	}
+	var failed []*attempt
+	var preparing sync.WaitGroup
+	for _, a := range group {
+		if a.lane() != (lane{}) {
+			if !prepare(a) {
+				failed = append(failed, a)
+			}
+			continue
+		}
+		own, over := context.WithTimeout(context.WithoutCancel(ctx), headStart)
+		preparing.Go(func() {
+			defer over()
+			if !prepare(a) {
+				p.end(ctx, []*attempt{a})
+			}
+		})
+		<-own.Done()
+	}
+	preparing.Wait()
 	close(ready)
 	p.end(ctx, failed)
 }
@@ -164,6 +186,9 @@ func (p *pursuit) remove(ctx context.Context, a *attempt) error {
 
 // enter waits for an attempt's turn in its lane.
 func (p *pursuit) enter(a *attempt) (leave func()) {
+	if a.lane() == (lane{}) {
+		return func() {}
+	}
 	turn := p.turns[a.lane()]
 	turn <- struct{}{}
 	return func() { <-turn }

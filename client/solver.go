@@ -99,7 +99,29 @@ type WebRoot string
 func (WebRoot) Method() request.Method { return request.HTTP01 }
 
 // Present writes a file for each challenge.
-func (root WebRoot) Present(_ context.Context, challenges []Challenge) error {
+func (root WebRoot) Present(ctx context.Context, challenges []Challenge) error {
+	return root.await(ctx, func() error { return root.write(challenges) })
+}
+
+// await gives up on work a little after ctx has ended, since a mount can hang for good.
+func (root WebRoot) await(ctx context.Context, work func() error) error {
+	const grace = 2 * time.Second
+	done := make(chan error, 1)
+	go func() { done <- work() }()
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-done:
+		return err
+	case <-time.After(grace):
+		return fmt.Errorf("web root %s does not answer: %w", root, ctx.Err())
+	}
+}
+
+func (root WebRoot) write(challenges []Challenge) error {
 	// The web server's user can often write here, and could plant a link.
 	dir, err := os.OpenRoot(string(root))
 	if err != nil {
@@ -139,7 +161,11 @@ func (root WebRoot) explain(err error) error {
 }
 
 // Remove deletes the challenges' files.
-func (root WebRoot) Remove(_ context.Context, challenges []Challenge) error {
+func (root WebRoot) Remove(ctx context.Context, challenges []Challenge) error {
+	return root.await(ctx, func() error { return root.remove(challenges) })
+}
+
+func (root WebRoot) remove(challenges []Challenge) error {
 	var errs []error
 	for _, c := range challenges {
 		if err := os.Remove(filepath.Join(string(root), responseFile(c.Token))); !errors.Is(err, fs.ErrNotExist) {
