@@ -62,6 +62,9 @@ func (c *check) throttled(f *challenge.Failure) {
 	v.counters.throttled.Add(1)
 	c.throttles++
 	wait := max(c.firstWait()*time.Duration(c.throttles)/8, min(f.RetryAfter, v.policy.Period/2))
+	if c.throttles == maxThrottles-1 { // A site that says 503 while it is down has as long as one that fails otherwise.
+		wait = max(wait, 2*backoff*c.firstWait())
+	}
 	if c.throttles > quietThrottles || c.order.isChallenge() || wait > c.firstWait()+time.Second {
 		c.retry(f, c.throttles < maxThrottles, wait)
 		return

@@ -64,7 +64,7 @@ func TestRetries(t *testing.T) {
 	t.Parallel()
 	run(t, "the last attempt passes, and only its name is retried", func(w *world) {
 		r := w.honestSites("a.test", "b.test")
-		w.serve("b.test", failFirst(maxFailures-1, reply(503, ""), w.honest(r, "b.test")))
+		w.serve("b.test", failFirst(maxFailures-1, reply(502, ""), w.honest(r, "b.test")))
 		w.check(r, outcome{retried: true})
 		if n := len(w.dials()); n != 1+maxFailures {
 			w.Errorf("%d connections", n)
@@ -210,7 +210,7 @@ func TestEachNameStartsOnce(t *testing.T) {
 	w := newWorld(t)
 	v, _ := w.start()
 	r, c := w.honestSites("a.test", "b.test", "c.test"), make(verdicts, 8)
-	w.serve("b.test", failFirst(2, reply(503, ""), w.honest(r, "b.test")))
+	w.serve("b.test", failFirst(2, reply(502, ""), w.honest(r, "b.test")))
 	var started atomic.Int32
 	job := w.job(r, c)
 	job.Started = func() { started.Add(1) }
@@ -248,7 +248,7 @@ func TestChallenge(t *testing.T) {
 	run(t, "hears only the last verdict", func(w *world) {
 		v, _ := w.start()
 		r := w.honestSites("a.test")
-		w.serve("a.test", failFirst(1, reply(503, ""), w.honest(r, "a.test")))
+		w.serve("a.test", failFirst(1, reply(502, ""), w.honest(r, "a.test")))
 		w.expect(w.submitChallenge(v, r, patience), outcome{})
 	})
 	run(t, "obeys the rules and CAA", func(w *world) {
@@ -336,5 +336,17 @@ func TestConfigCheck(t *testing.T) {
 		if err := c.Check(); err == nil || !strings.HasPrefix(err.Error(), key) {
 			t.Errorf("%s: got %v", key, err)
 		}
+	}
+}
+
+// nginx says 503 at its limits, with no Retry-After.
+func TestABare503IsARequestForAPause(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	r := w.request(request.HTTP01, "a.test")
+	w.site("a.test", failFirst(2*maxFailures, reply(503, ""), w.honest(r, "a.test")))
+	v, _ := w.start()
+	if w.expect(w.submit(v, r, urgent), outcome{retried: true}); v.Stats().Throttled != 2*maxFailures {
+		t.Errorf("got %+v", v.Stats())
 	}
 }

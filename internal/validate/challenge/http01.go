@@ -99,7 +99,7 @@ func statusFailure(resp *response) *Failure {
 	f := final(request.Unauthorized, "the site answered with status %d, not 200", resp.status)
 	f.RetryAfter = retryAfter(resp.retryAfter)
 	switch status := resp.status; {
-	case status == http.StatusTooManyRequests, status == http.StatusServiceUnavailable && f.RetryAfter > 0:
+	case status == http.StatusTooManyRequests, status == http.StatusServiceUnavailable: // which is what nginx says at its limits
 		f.Cause = Throttled
 	case status == http.StatusRequestTimeout, status/100 == 5:
 		f.Cause = Passing
