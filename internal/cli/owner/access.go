@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -112,6 +113,12 @@ func realPath(path string) (string, error) {
 	return filepath.EvalSymlinks(path)
 }
 
+// servesGroup reports whether the owner has let a group read server.pem.
+func (f *folder) servesGroup(group uint32) bool {
+	info, err := os.Stat(f.path(serverFile))
+	return err == nil && groupOf(info) == group && info.Mode()&0o044 == 0o040
+}
+
 // writeLike writes a file with the owner, group and ACL of model, and those of its
 // permissions that are in mask. With no model, the file is ours alone.
 func (f *folder) writeLike(file string, data []byte, model *access, mask fs.FileMode) error {
@@ -124,7 +131,13 @@ func (f *folder) writeLike(file string, data []byte, model *access, mask fs.File
 	if model != nil {
 		owner := model.Sys().(*syscall.Stat_t)
 		if out.Chown(int(owner.Uid), int(owner.Gid)) != nil && model.Mode()&mask&0o004 == 0 {
-			mask = 0 // without the right to give the file away, it stays ours alone
+			if model.Mode()&mask&0o040 != 0 && filepath.Dir(file) != keptDir && f.servesGroup(owner.Gid) {
+				if err := out.Chown(-1, int(owner.Gid)); err != nil {
+					return fmt.Errorf("writing %s would lock group %d out of %s: add this user to that group", path, owner.Gid, serverFile)
+				}
+			} else {
+				mask = 0 // without the right to give the file away, it stays ours alone
+			}
 		}
 		if mask != 0 && model.copyACL(out.File) != nil {
 			mask = 0

@@ -40,7 +40,8 @@ func TestARunThatReachesNoOperatorMovesServerFileOn(t *testing.T) {
 			s := &site{session: must(newSession(w.Context(), w.Options)), folder: &folder{dir: w.Dir}}
 			s.notice.once.Do(func() {
 				list := revocation.New([]revocation.Range{revocation.One(newer.Index)}, nil)
-				s.notice.decision = &request.Decision{List: list, RenewFrom: time.Now().Add(-day), RenewBy: time.Now()}
+				by := time.Now().Add(-100 * w.Policy.Period)
+				s.notice.decision = &request.Decision{List: list, RenewFrom: by.Add(-day), RenewBy: by}
 			})
 			if must(s.certificates(w.Context())); withdrawn {
 				w.timer()
