@@ -1,11 +1,35 @@
 # Three gaps in the fixes for routers and shared hosts
 
-**Found by** an independent test of those fixes, on real processes. All three are open, and nothing was tried.
+**Found by** an independent test of those fixes, on real processes. Two are fixed, and have been tried again only in Go tests.
 
-| How it showed | Cause | Test, expected to fail |
-|---|---|---|
-| Behind a Linux router with no route, three to five operators blamed a good site | Every probed host must be refused within 100 ms, and a router limits its errors | `TestKnownBugARouterThatLimitsItsErrorsHasSitesBlamed` |
-| A host that takes 20 visits a second got up to 336, against 94 | The pace is kept for a name's whole set of addresses | `TestKnownBugAnExtraAddressEscapesAHostsPace` |
-| A neighbour's challenge took up to 72 s, against 1 s | An eighth of a host's connections is kept from each account, and not from two | `TestKnownBugTwoAccountsFillAHostsConnections` |
+## Behind a Linux router with no route, three to five operators blamed a good site
+
+**Cause.** Every probed host had to be refused within 100 ms, and a router limits its errors.
+
+**Fix.** Once a site has had no route, the other hosts get the probe's whole time, and their silence counts as no route. One that answers, even to refuse, clears the operator.
+
+**Test.** `TestARouterThatLimitsItsErrorsHasNoSiteBlamed`.
+
+**Cost.** In a quiet consortium, a site with no route waits for its verdict if all the latest hosts have since closed their firewalls. Hosts are forgotten after ten minutes, which ends that wait, and also the excuse for a real fault.
+
+## With two silent accounts at its host, a neighbour's challenge took up to 72 s
+
+**Cause.** An eighth of a host's connections was kept from each account, and not from two.
+
+**Fix.** An account may have seven connections for each that is still free. One gets seven eighths, as before, and k that press on leave one in 7k + 1.
+
+**Test.** `TestSeveralAccountsLeaveANeighbourSomeOfAHost`.
+
+**Limit.** Accounts that come one after another each take seven eighths of what is left, until the first one's connections time out. A neighbour may also wait one time-out for [a slot](bug-waits-that-tests-were-moved-off.md).
+
+## Open: a host that takes 20 visits a second got up to 336, against 94
+
+**Cause.** The pace is kept for a name's whole set of addresses. `TestKnownBugAnExtraAddressEscapesAHostsPace` is expected to fail. No cure has been built.
+
+| Option | Why not |
+|---|---|
+| Charge the lowest address | [A stranger then sets a host's pace](bug-stranger-sets-a-hosts-pace.md) |
+| Charge the address that is dialed first, and heed only its answers | A name lists a dead address first, and falls over to the host |
+| A pace for each address, where it is dialed | It would work. It is a second throttle, in each worker, beside that of the pool |
 
 The same test found that a worker of `0c3b93c` still takes a permissive resolver's word. The changelog's steps now include the workers.

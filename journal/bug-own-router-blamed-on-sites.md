@@ -4,13 +4,13 @@
 
 **Cause.** Only steady hosts showed a fault beyond the machine. The [fix for four dead sites](bug-dead-sites-make-operators-failing.md) had put a router's "network unreachable" under that rule, and changed the test that would have shown it.
 
-**Fix, for the router.** If a site has no route, four other hosts are known, and none of the latest to pass has a route within 100 ms, the site is not blamed. The operator stays sound, since owners can arrange that.
+**Fix, for the router.** If a site has no route, four other hosts are known, and none of the latest to pass answers, the site is not blamed. Their [silence counts too](bug-limits-of-the-host-rules.md). The operator stays sound, since owners can arrange that.
 
 **Tests.** `TestNoVerdictWhileTheFaultIsOurs` has its router again. `TestFourSitesBehindADeadRouterAreNoOutage`.
 
 **Cost.** While no other network passes a challenge, an owner of five addresses can have the operators show `failing`, and give no verdict on connections that fail. No request is stopped.
 
-**Still open: the firewall.** An operator that has reached no site sees the same whether the firewall is its own or the site's. Its reason says that it may be either. `TestKnownBugAnOperatorsOwnFirewallRefusesGoodSites` is expected to fail.
+**Still open: the firewall.** An operator that has reached no site sees the same whether the firewall is its own or the site's. So does one whose earlier sites have all gone silent, as owners' do when they close their ports. Only a host that is known to keep port 80 open could tell the two apart, and the policy names none. Until it has reached a site, its reason says that it may be either. `TestKnownBugAnOperatorsOwnFirewallRefusesGoodSites` is expected to fail.
 
 | Not taken | Why |
 |---|---|

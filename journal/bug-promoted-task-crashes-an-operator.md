@@ -7,3 +7,5 @@
 **Fix.** It looks at the queue itself.
 
 **Test.** `TestASpareTaskThatHasBecomeUrgentIsChosenAtAGate`, which panics without the fix. **Cost.** None. Nothing else was tried.
+
+**Afterwards.** A reading of the whole package found no sibling. `TestRandomTasksEachEndOnce` drives a pool through arrivals, promotions, cancels, time-outs and changes of size, and checks its books after each. It too panics without the fix.

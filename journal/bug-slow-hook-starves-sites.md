@@ -8,4 +8,7 @@
 
 **Test.** `TestSlowHooksStarveNoOrder`. `TestAHungHookGivesUpTheFloor` drives whole orders.
 
-**Cost.** An order can wait eleven minutes for each other program. Hooks still share a run's three hours, and orders that need over ten minutes each still advance in step.
+**Second fix.** A quick order still waited eleven minutes for each slow program. Now an order that looks set to take over three minutes gives the floor up after each call, and only one such order goes on at a time.
+`TestAQuickHookGoesBetweenTheCallsOfSlowOnes` and `TestLongOrdersTakeTurns` show it. Always taking the shortest first would let a stream of short orders starve a long one.
+
+**Cost.** A short order can wait about three minutes for each other program, and a long one eleven, and the short ones besides. Hooks still share a run's three hours, and orders that need over ten minutes each still advance in step.

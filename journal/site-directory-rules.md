@@ -25,7 +25,7 @@ An owner runs `renew` from a timer and looks only at its exit status. Two dozen 
 |---|---|
 | Keep the window in each directory | It has every live list, and a host may have 10,000 sites |
 | Only leave `server.pem` alone when there is no window | The exit status would fall from 3 to 0, and a Go server would still present the certificate |
-| **A `.revoked` file, and the certificate set aside** | Chosen, together with the option above, which covers what is not written down: a notice, or a proof that fails |
+| **A `.revoked` file, and the certificate set aside** | Chosen. A notice is [written down too](bug-offline-run-keeps-an-old-certificate.md) |
 
 ## Where the rules and an owner's expectations part
 
@@ -39,8 +39,7 @@ Each row has an expected-to-fail test in `known_test.go` of `internal/cli/owner`
 | `server.pem` has the newest certificate that is 25 hours old | After an outage, clients first hear of a batch that is already old, and those that are behind refuse it. No signature says when a batch was published, so one that was only collected late looks the same |
 | The key's group may read every file that has the key | If `key.pem` links into a folder that shuts the group out, a readable copy makes the key more readable than it was |
 
-Two more are choices, for which a cure exists and has not been tried. A run that reaches no operator does not move `server.pem` on: to undo nothing, it would
-need the last run's notice and proofs on disk. And the copy of the current key in `keys/` is mode 600: it outlives `key.pem`, so each run would have to
+One more is a choice, for which a cure exists and has not been tried. The copy of the current key in `keys/` is mode 600: it outlives `key.pem`, so each run would have to
 bring its permissions into line, and close it when the key is replaced.
 
 ## The seeded test
