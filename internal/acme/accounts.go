@@ -25,6 +25,9 @@ const (
 	bytesPerAccount = 1024
 	// priceWhenShort keeps the second half of a front door's budget for sources that ask little.
 	priceWhenShort = 25
+	// contactWrites is how many revisions a change of contacts takes. Each is made only once a quorum has the one
+	// before. So a call that failed has left at most one beyond what a later call reads, and the second beats that.
+	contactWrites = 2
 )
 
 type accountObject struct {
@@ -259,14 +262,21 @@ func (s *Server) setContacts(c *call, contacts []string) error {
 	if err := s.limits.change(c.Request); err != nil {
 		return err
 	}
-	if err := s.charge(c, sizeOf(nil, contacts)); err != nil {
+	if err := s.charge(c, contactWrites*sizeOf(nil, contacts)); err != nil {
 		return err
 	}
 	if err := s.refreshContacts(c); err != nil { // or the change would not count as the newest
 		return err
 	}
+	read, err := s.record(c, c.account.ID)
+	if err == nil {
+		err = s.propose(c, func(m *account.Machine) (account.Ticket, error) { return m.Confirm(read.ID) })
+	}
+	for revision := read.Revision + 1; err == nil && revision <= read.Revision+contactWrites; revision++ {
+		err = s.propose(c, func(m *account.Machine) (account.Ticket, error) { return m.SetContacts(read.ID, contacts, revision) })
+	}
 	c.account.Contacts = contacts
-	return s.propose(c, func(m *account.Machine) (account.Ticket, error) { return m.SetContacts(c.account.ID, contacts) })
+	return err
 }
 
 // refreshContacts is checkStillAllowed that also brings the contacts up to date.

@@ -1,6 +1,7 @@
 package acme
 
 import (
+	"context"
 	"crypto"
 	"net/http"
 	"path"
@@ -68,6 +69,35 @@ func TestContactsOfAnAccountThatChangedItsKeyAreNotLost(t *testing.T) {
 		if must(a.Post(w.ctx, a.URL, nil, &got)); !slices.Equal(got.Contact, last) {
 			t.Errorf("the contacts are %v", got.Contact)
 		}
+	})
+}
+
+func TestUpdatesThatFailedDoNotUndoNewerContacts(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a, failed, last := w.owner(), "mailto:z@a.test", []string{"mailto:a@a.test"}
+		w.lost.Store(&failed)
+		for range 3 {
+			w.refused(errorOf(a.Post(w.ctx, a.URL, map[string]any{"contact": []string{failed}}, nil)), 503, typeServerInternal)
+		}
+		w.without(1, func() {
+			w.lost.Store(nil)
+			must(w.at(2, a).Post(w.ctx, urlAt(2, a.URL), map[string]any{"contact": last}, nil))
+		})
+		var got accountObject
+		if must(a.Post(w.ctx, a.URL, nil, &got)); !slices.Equal(got.Contact, last) {
+			t.Errorf("the contacts are %v", got.Contact)
+		}
+	})
+}
+
+func TestCallThatHasEndedProposesNothing(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		ctx, hangUp := context.WithCancel(w.ctx)
+		hangUp()
+		_ = w.operator(1).Accounts.Confirm(ctx, func(*account.Machine) (account.Ticket, error) {
+			t.Error("it was proposed")
+			return 0, ctx.Err()
+		})
 	})
 }
 

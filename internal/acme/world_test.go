@@ -63,6 +63,7 @@ type world struct {
 	neverLate atomic.Bool
 
 	slowLinks atomic.Pointer[slowLinks]
+	lost      atomic.Pointer[string] // packets that have it do not arrive
 
 	unreadable  atomic.Pointer[error] // if it is set, every status is that
 	full        atomic.Bool           // every disk, for orders
@@ -149,6 +150,9 @@ func (w *world) start(n int) {
 		Policy: w.policy, Self: n, Dir: w.dirs[n], Disk: w.open, Secret: [32]byte{byte(n)},
 		Validator: eyes{w, n}, Log: w, Line: &w.desk, Upgraded: w.policy.Members, Status: w.audit, Now: now, Logger: logger,
 		Send: func(to int, packet []byte) {
+			if lost := w.lost.Load(); lost != nil && strings.Contains(string(packet), *lost) {
+				return
+			}
 			if peer := w.operator(to); peer != nil && w.operator(n) != nil && !w.slowLinks.Load().take(n, to, packet) {
 				peer.Receive(n, packet)
 			}

@@ -142,6 +142,9 @@ func (a *Accounts) IsShort() bool {
 
 // Confirm makes one proposal to the machine, and waits until a quorum has it on disk.
 func (a *Accounts) Confirm(ctx context.Context, propose func(*account.Machine) (account.Ticket, error)) error {
+	if err := ctx.Err(); err != nil { // Its owner may have made a newer change by now.
+		return err
+	}
 	confirmation := newPromise()
 	if err := a.propose(propose, confirmation.settle); err != nil {
 		return err

@@ -160,11 +160,10 @@ func (m *Machine) Register(key []byte, contacts []string) (Ticket, error) {
 	})
 }
 
-// SetContacts replaces an account's contacts, and has that confirmed.
-func (m *Machine) SetContacts(id string, contacts []string) (Ticket, error) {
+// SetContacts has a revision of an account's contacts confirmed. A higher one stands.
+func (m *Machine) SetContacts(id string, contacts []string, revision uint64) (Ticket, error) {
 	return m.propose(id, func(r *Record) error {
-		r.Contacts = contacts
-		r.Revision++
+		r.Contacts, r.Revision = contacts, revision
 		return nil
 	})
 }
