@@ -29,7 +29,7 @@ The key is derived from the operator's key file, which is not in the data direct
 a request grows by 113 bytes whatever its size. The result is still synced before it is given: the seal is a second copy.
 
 A liar can strip the seals from a copy of the request. That matters only to an operator that has also lost its disk, and makes
-it say no, never yes.
+it say no, never yes. It now [asks the door for its own](bug-liar-strips-passes.md).
 
 After the three changes, three runs of three issued all 900.
 

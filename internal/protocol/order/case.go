@@ -23,6 +23,7 @@ type Case struct {
 	keyHash  mtc.Hash
 	passes   Passes
 	untraced error
+	recalled bool // see recall
 }
 
 // NewCase prepares a request for [Machine.Judge].

@@ -45,8 +45,9 @@ type Verdict struct {
 
 // checker is the state of an operator's own checks. It tries each challenge once.
 type checker struct {
-	trials map[mtc.Hash]*trial
-	putOff []*Case // until the accounts or the order can be read
+	trials  map[mtc.Hash]*trial
+	putOff  []*Case // until the accounts or the order can be read
+	recalls map[mtc.Hash][]recall
 	// By front door: what it has made this operator store, and its part of trying.
 	spent    [policy.MaxOperator + 1]budget
 	inFlight [policy.MaxOperator + 1]int
@@ -218,7 +219,9 @@ func (m *Machine) Judge(c *Case) {
 		t.parked = append(t.parked, c)
 		return
 	default:
-		verdict.Verdict = m.verdictOn(o, c.passes)
+		if verdict.Verdict = m.verdictOn(o, c.passes); verdict.Problem == request.ServerInternal && m.recallPass(c) {
+			return
+		}
 		for _, result := range o.Results {
 			verdict.Methods = append(verdict.Methods, result.Method)
 		}

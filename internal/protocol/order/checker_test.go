@@ -28,6 +28,13 @@ func (c *cast) ask(door, checker int, terms order.Terms, name int) order.Ready {
 	return m.Ready()
 }
 
+// verdicts returns those that an operator gives within two seconds, if nobody answers it.
+func (c *cast) verdicts(p *player) []order.Verdict {
+	c.now += 2 * time.Second
+	p.machine.Tick(c.policy.Start.Add(c.now), c.now-p.started)
+	return p.machine.Ready().Verdicts
+}
+
 func TestCheckerTriesOnlyOrdersInDateForTheirOwnDoor(t *testing.T) {
 	c, closed := newCast(), ordertest.NewKey("closed")
 	old := c.draft(c.key, 0)
@@ -82,7 +89,7 @@ func TestDoorCannotKeepAVerdictWaiting(t *testing.T) {
 	if ready := c.ask(1, 2, terms, 1); len(ready.Verdicts) > 0 {
 		t.Errorf("it does not wait for the name that it is trying: %+v", ready.Verdicts)
 	}
-	if m.Checked(first.Authz, request.Verdict{}); len(m.Ready().Verdicts) != 1 {
+	if m.Checked(first.Authz, request.Verdict{}); len(c.verdicts(c.operators[2])) != 1 {
 		t.Error("the verdict waits for a name that was asked for after the finalize")
 	}
 }
@@ -116,7 +123,7 @@ func TestPassServesOnlyItsOwnOperatorOrderAndNames(t *testing.T) {
 		c.start(p)
 		c.settle()
 		p.machine.Judge(order.NewCase(c.policy, terms.Request(subject.SPKI, order.Proof{Passes: passes}.Marshal(c.policy))))
-		if v := p.machine.Ready().Verdicts[0]; v.Yes() != (what == "its own") {
+		if v := c.verdicts(p)[0]; v.Yes() != (what == "its own") {
 			t.Errorf("with %s passes: %+v", what, v)
 		}
 	}

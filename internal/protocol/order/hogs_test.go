@@ -10,6 +10,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -94,7 +95,7 @@ func (known knownKeys) Record(id string) (account.Record, error) {
 func TestAccountThatIsNotKnownYetHoldsUpNoOtherVerdict(t *testing.T) {
 	c, known := newCast(), knownKeys{}
 	m := c.operators[2].machine
-	m.Accounts = known
+	m.Accounts, m.Up = known, func() policy.Set { return c.policy.Members() &^ policy.Set(0).With(1) } // so no verdict waits for the door
 	for i := range 200 {
 		terms := c.draft(ordertest.NewKey(i), 0)
 		m.Judge(order.NewCase(c.policy, terms.Request(c.key.SPKI, nil)))

@@ -122,7 +122,7 @@ func New(c Config) *Machine {
 	m := &Machine{
 		Config: c, mac: hmac.New(sha256.New, c.Secret[:]), changed: map[mtc.Hash]revision{},
 		door:    door{byOrder: map[mtc.Hash]*siblings{}},
-		checker: checker{trials: map[mtc.Hash]*trial{}},
+		checker: checker{trials: map[mtc.Hash]*trial{}, recalls: map[mtc.Hash][]recall{}},
 	}
 	m.followPolicy()
 	return m
@@ -145,6 +145,7 @@ func (m *Machine) Tick(clock time.Time, uptime time.Duration) {
 func (m *Machine) review() {
 	m.reviewed = m.now
 	m.reviewChecker()
+	m.reviewRecalls()
 	m.reviewPace()
 	m.reviewInquiries()
 	m.reviewOutboxes()
@@ -172,7 +173,9 @@ func (m *Machine) Receive(from int, message Message) {
 	case Ask:
 		m.consider(from, message)
 	case Answer:
-		if !m.hearMark(from, message) {
+		if !message.Tried && message.Pass != (Pass{}) {
+			m.endRecall(from, message.Authz.Order, message.Pass)
+		} else if !m.hearMark(from, message) {
 			m.hear(from, message)
 		}
 	case Ping:
@@ -185,6 +188,7 @@ func (m *Machine) Receive(from int, message Message) {
 		}
 	case Found:
 		m.weigh(from, message)
+		m.endRecall(from, message.Order, Pass{})
 	}
 }
 
@@ -204,7 +208,7 @@ func (m *Machine) Ready() Ready {
 	clear(m.questions[:])
 	out := m.out
 	out.Wait = m.Policy.Period
-	if len(m.door.inquiries)+m.door.lag+len(m.pace.audits)+len(m.checker.putOff)+len(m.seeks) > 0 {
+	if len(m.door.inquiries)+m.door.lag+len(m.pace.audits)+len(m.checker.putOff)+len(m.checker.recalls)+len(m.seeks) > 0 {
 		out.Wait = m.reviewed + reviewEvery - m.now
 	}
 	m.out = Ready{Orders: roomFor(out.Orders), Send: roomFor(out.Send), Checks: roomFor(out.Checks), Verdicts: roomFor(out.Verdicts)}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
 	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
 )
 
 // An order's salt is
@@ -50,6 +51,15 @@ func (m *Machine) newSalt(random Random) (batch uint64, salt wire.Writer) {
 	salt.Raw(random[:])
 	salt.U8(m.Self)
 	return batch, salt
+}
+
+// door returns the front door that the salt names, or zero.
+func (t *Terms) door() int {
+	const at = 8 + len(mtc.Hash{}) + len(Random{})
+	if len(t.Salt) != at+1 || t.Salt[at] > policy.MaxOperator {
+		return 0
+	}
+	return int(t.Salt[at])
 }
 
 // checkSalt reports whether an order is door's, and can have been made no earlier than it says.

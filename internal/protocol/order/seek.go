@@ -64,7 +64,11 @@ func (m *Machine) askPeers(s *seek) {
 }
 
 func (m *Machine) answerSeek(from int, id mtc.Hash) {
-	switch o, err := m.order(id); {
+	o, err := m.order(id)
+	if err == nil {
+		m.returnPass(from, o)
+	}
+	switch {
 	case err == nil && o.IsFinalized():
 		m.send(from, Found{id, o.Terms, o.KeyHash})
 	case len(m.checker.putOff) > 0: // it may be among those

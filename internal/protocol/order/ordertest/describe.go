@@ -18,7 +18,9 @@ func Describe(p *policy.Policy, message order.Message) string {
 		return fmt.Sprintf("try %v for %s, of order %.6v", m.Method, m.Terms.Names[m.Name], m.Terms.Hash(p))
 	case order.Answer:
 		found := "passed, and here is my pass"
-		if !m.Tried {
+		if !m.Tried && m.Pass != (order.Pass{}) {
+			return fmt.Sprintf("here is your pass for order %.6v", m.Authz.Order)
+		} else if !m.Tried {
 			found = "I cannot tell"
 		} else if !m.Verdict.Yes() {
 			found = "failed: " + m.Verdict.Detail
