@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/operator/frontdoor"
 	"github.com/lantern-trust/lantern/internal/protocol/line"
 	"github.com/lantern-trust/lantern/internal/protocol/node"
@@ -22,6 +23,9 @@ const (
 	fullPause = 5 * time.Second
 	// newsPause is how long a call with news waits for more verdicts, once nothing of it is in line.
 	newsPause = time.Second
+	// crowdedHold is for a call that only waits for verdicts, while the listener's room is needed for
+	// ACME's polls. Its receipts are kept, so its owner can come back for them.
+	crowdedHold = 500 * time.Millisecond
 )
 
 // A call is one Enter. The desk's lock guards it.
@@ -36,6 +40,8 @@ type call struct {
 
 	dismissed bool  // it is held no longer
 	closed    error // why the door was closed then, if it was
+	// away is the part of its hold that there was no room for, and that its owner is to wait elsewhere.
+	away time.Duration
 }
 
 // A seat is a request's part in a call.
@@ -118,7 +124,7 @@ func (d *Desk) Enter(ctx context.Context, entries []frontdoor.Entry, hold time.D
 	for i, e := range entries {
 		ids[i], c.inLine[i] = e.ID, true
 	}
-	backings := d.operator.Backings(ids)
+	backings, room := d.operator.Backings(ids), serve.RoomFor(ctx)
 	var places []*place
 	d.mu.Lock()
 	shut := d.shut
@@ -130,6 +136,9 @@ func (d *Desk) Enter(ctx context.Context, entries []frontdoor.Entry, hold time.D
 		} else {
 			places = append(places, d.seat(e, seat{c, i}, b == node.Decided))
 		}
+	}
+	if len(places) == 0 && room < serve.Ample && hold > crowdedHold {
+		hold, c.away = crowdedHold, hold-crowdedHold
 	}
 	d.mu.Unlock()
 	for _, p := range places {

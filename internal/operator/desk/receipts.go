@@ -89,7 +89,7 @@ func (d *Desk) file(t line.Ticket, w *withheld) {
 		if isCutOff(s.closed) {
 			s.answer(nil, s.closed)
 		} else if s.dismissed { // A site that is slow to answer is asked about ever less often.
-			s.answer(nil, errChecking(min(time.Since(w.since)/8, d.operator.Newest().Period/120)))
+			s.answer(nil, errChecking(max(min(time.Since(w.since)/8, d.operator.Newest().Period/120), s.away)))
 		}
 		return s.dismissed
 	})

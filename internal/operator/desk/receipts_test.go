@@ -2,11 +2,16 @@ package desk
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"log/slog"
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/protocol/node"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -44,6 +49,29 @@ func TestReceiptWaitsForTheVerdicts(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A silent site would keep its calls open for minutes, in the room of ACME's polls.
+func TestCallThatOnlyWaitsForVerdictsLeavesTheRoomToPolls(t *testing.T) {
+	inOffice(t, 0, func(o *office) {
+		relay := serve.NewRelay("test", serve.NewMonitor(slog.New(slog.DiscardHandler), prometheus.NewRegistry()))
+		relay.Resize(1 << 30)
+		letter, _ := relay.Accept(o.t.Context(), "192.0.2.1:4000", 0, serve.Fair, nil)
+		crowded := letter.Context(o.t.Context())
+		set(o, &o.backing, node.Unheld)
+		o.want(o.call(crowded, 20*time.Second, entries("a")), "[in line]", 20*time.Second)
+		o.allow(1, 0)
+		o.want(o.call(crowded, 20*time.Second, entries("a")), "[checking]", newsPause)
+
+		began := time.Now()
+		results, _ := o.Enter(crowded, entries("a"), 20*time.Second)
+		retry, _ := errors.AsType[*api.RetryError](results[0].Err)
+		if held := time.Since(began); held != crowdedHold || retry == nil || !retry.Checking || held+retry.After != 20*time.Second {
+			o.t.Errorf("after %v it gets %+v", held, retry)
+		}
+		set(o, &o.backing, node.Decided)
+		o.want(o.call(crowded, 20*time.Second, entries("a")), "[receipt]", 0)
+	})
 }
 
 func TestRevocationsReceiptWaitsToo(t *testing.T) {
