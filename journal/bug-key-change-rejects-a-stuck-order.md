@@ -4,7 +4,11 @@
 
 **Cause.** The request had left with the former key's proof. An operator keeps one copy of a request and gives it one verdict, so the new proof does not count.
 
-**No fix yet.** None was built. A yes to the former key would give a thief a certificate, since a JWS has no date. Holding the key change until the order ends would keep a stolen key in use.
-A cure needs operators to replace the proof of a request that they hold, which changes the protocol. No receipt is broken, and the owner can order again.
+**No fix is possible for a client that does not finalize again,** and no stock client does. The fifth passer sees a request signed by a former key, with four yeses. It sees the same if a thief finalized after the change:
+two liars were among the five that confirmed it, and say yes, as do two honest operators that missed it. A JWS has no date. So a yes in the first run is a thief's certificate in the second.
+Holding the key change until the order ends would keep a stolen key in use.
+
+**For one that does,** the new proof could be sent to the passers in a new message. But a passer that comes back gets the old copy at once, and would have to withhold its no in case an owner repeats a call by hand.
+A thief's request would then lapse with no reason given. That was not built. No receipt is broken, and the same owner can order again.
 
 **Test.** `TestKnownBugKeyChangeRejectsAnOrderWithNoReceipt`, which is expected to fail.

@@ -1,0 +1,11 @@
+# An order with a receipt is issued after its account is deactivated (open)
+
+**Found by** a review against RFC 8555, section 7.3.6, by which a server should cancel what is pending.
+
+**Cause.** A receipt follows five yeses. They are signed, and lie in their operators' lanes.
+
+**No fix** within format 2. Any report may carry those five, and every release includes a request that has them. Accounts are no input of the tally, and each operator's copy differs, so one that consulted its own would compute another batch.
+An operator that took its yes back would fork its lane, which is evidence of a lie. To hold the yeses until the close would hold the receipt too, and only move the race there.
+To revoke the entry needs a statement that the owner has not signed. The owner can revoke it with the certificate's key, or by control of the names.
+
+**Test.** `TestKnownBugADeactivatedAccountsOrderIsIssued` is expected to fail.
