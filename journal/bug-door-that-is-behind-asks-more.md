@@ -41,3 +41,20 @@ The tests in the two `outbox_test.go` files, `TestPeersStreamDoesNotWaitForTheOr
 
 **Cost.** A door confirms at most 768 questions about accounts for each round trip to its fourth-quickest peer, steps included: by calculation about 2,500 a second at 300 ms. A lost message is repeated one round trip later.
 A peer with no room gets no offer that a quorum has confirmed meanwhile, and learns it from the feeds. In a burst, an owner can wait 20 s at each of its first two calls.
+
+## A second attempt at the burst
+
+A client's first call, for the directory, needs no peer. Answering that late while the accounts are behind spreads a burst before the calls whose time is short. Owners lost in the small twin, one run each:
+
+| | 500 at 2 kB/s (the test) | 2,500 at 15 kB/s | 4,000 at 30 kB/s |
+|---|---|---|---|
+| As it is | 274 | 452 | 60 |
+| The directory up to 20 s late | | 696 | 0 |
+| `newOrder` asks no quorum while behind | | 281 | |
+| Both, with up to 25 s | | 591 | |
+| And "behind" means more open rounds than 64 and those confirmed in 4 s | 250 | 0 | 0 |
+| The same, with up to 100 s | 165 | | |
+
+None was kept. Spreading alone can do harm, probably because late registrations then queue behind the orders and challenges of earlier owners.
+The fifth row is worth a run at full size, which it has not had. It would also hold newcomers at the start of any burst across continents, and lets a stale door take a deactivated account's order.
+No variant is a cure. A stock client waits a bounded time at each of three calls, and a 201 needs four peers' answers, so some burst always outlasts them.
