@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"os"
@@ -79,4 +80,19 @@ func TestKnownBugALinkedKeysGroupCannotReadServerPEM(t *testing.T) {
 		failure = fmt.Errorf("server.pem has mode %v", mode)
 	}
 	knownbug.Shows(t, failure)
+}
+
+func TestKnownBugACSRForANewKeySkipsTheDay(t *testing.T) {
+	simulateDays(t, "though clients have yet to hear of its certificate", func(w *world) {
+		w.CSR = w.file(csr(x509.CertificateRequest{}))
+		old := certificateIn(w.site(), serverFile)
+		time.Sleep(2 * day)
+		w.CSR = w.file(csr(x509.CertificateRequest{}))
+		must(Run(w.Context(), w.Job))
+		var failure error
+		if certificateIn(w.Dir, serverFile).Index != old.Index {
+			failure = errors.New("server.pem has the new certificate at once")
+		}
+		knownbug.Shows(w, failure)
+	})
 }

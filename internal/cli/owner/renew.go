@@ -169,6 +169,9 @@ func (r *renewer) visit(ctx context.Context, dir string) {
 	case (due || owed) && !held:
 		err = errors.Join(err, errors.New("more sites have work than this process may have open files: raise the limit, or run again"))
 	}
+	if r.Force && err != nil && (!due || !held) {
+		err = errors.Join(err, v.keepWish(r.NewKey))
+	}
 	if v.err = err; !held {
 		r.leave(ctx, v)
 	}

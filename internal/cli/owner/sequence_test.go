@@ -59,6 +59,19 @@ func TestAWishIsNotDropped(t *testing.T) {
 		defer f.Close()
 		w.wantState(w.renew(Renewal{Force: true}, w.Dir)["a.test"], Busy, "--force")
 	})
+	simulateDays(t, "after a slip in the settings", func(w *world) {
+		old := snapshot(w.site())
+		put(old[settingsFile]+"slip = true\n", w.Dir, settingsFile)
+		w.wantState(w.renew(Renewal{Force: true, NewKey: true}, w.Dir)["a.test"], Failed, "slip")
+		put(old[settingsFile], w.Dir, settingsFile)
+		if w.wantState(w.timer(), Renewed, ""); snapshot(w.Dir)[keyFile] == old[keyFile] {
+			w.Error("the key has not changed")
+		}
+	})
+	simulateDays(t, "in a directory that is open to all", func(w *world) {
+		must(0, os.Chmod(w.site(), 0o777))
+		w.wantState(w.renew(Renewal{Force: true}, w.Dir)["a.test"], Failed, "--force")
+	})
 	simulateDays(t, "by a later request", func(w *world) {
 		old := snapshot(w.site())[keyFile]
 		w.bad.Store("a.test", true)

@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"errors"
 	"os"
 
 	"github.com/lantern-trust/lantern/internal/base/userfile"
@@ -16,6 +17,17 @@ func (s *site) noteWish(newKey bool) error {
 		unwanted = s.ownKeyName()
 	}
 	return s.write(wishFile, []byte(unwanted))
+}
+
+// keepWish is for a forced renewal that has failed before its order.
+func (v *visit) keepWish(newKey bool) error {
+	if !v.trusted {
+		return errors.New("--force has done nothing: give it again once that is put right")
+	}
+	if standing := v.standing(); standing != nil && standing.Certificate != "" {
+		return nil // only its ACME client can renew it
+	}
+	return v.noteWish(newKey || v.wishesNewKey())
 }
 
 // wishesNewKey reports whether a change of key is still owed.
