@@ -196,7 +196,7 @@ func (r *renewer) order(ctx context.Context, v *visit) error {
 		return err
 	}
 	r.session.printf("Warning: %s: dropping an unfinished lantern request, and going on as %s says: %v", v.dir, settingsFile, err)
-	if err := v.forget(); err != nil {
+	if err := errors.Join(v.noteDropped(), v.forget()); err != nil {
 		return err
 	}
 	if due, err := r.examine(ctx, v); !due {

@@ -27,17 +27,22 @@ type Revocation struct {
 }
 
 // Revoke revokes a certificate, and returns a sentence that says so.
-func Revoke(ctx context.Context, job Revocation) (_ string, err error) {
+func Revoke(ctx context.Context, job Revocation) (string, error) {
 	if info, err := os.Stat(job.Certificate); err == nil && info.IsDir() {
 		return revokeSite(ctx, job)
 	}
 	if job.Key == "" && job.Challenge.ways() == 0 {
 		return "", errors.New("say how to show that the certificate is yours: --key, --standalone, --webroot or --dns-hook")
 	}
-	v := client.Revocation{Compromised: job.Compromised, Operator: job.Operator}
-	if v.Certificate, err = userfile.Load(job.Certificate, soleCertificate); err != nil {
+	der, err := userfile.Load(job.Certificate, soleCertificate)
+	if err != nil {
 		return "", err
 	}
+	return revokeCertificate(ctx, job, der)
+}
+
+func revokeCertificate(ctx context.Context, job Revocation, der []byte) (_ string, err error) {
+	v := client.Revocation{Certificate: der, Compromised: job.Compromised, Operator: job.Operator}
 	cert, err := mtc.ParseCertificate(v.Certificate)
 	if err != nil {
 		return "", fmt.Errorf("%s: %w", job.Certificate, err)
@@ -99,13 +104,17 @@ func revokeSite(ctx context.Context, job Revocation) (string, error) {
 	}
 	job.Progress = newPrinter(job.Progress)
 	jobs, left := job.forEachKey()
-	said, errs := make([]string, len(jobs)), make([]error, len(jobs))
+	dropped, unread := job.dropped(jobs)
+	said, errs := make([]string, len(jobs)+len(dropped)), make([]error, len(jobs)+len(dropped))
 	var running sync.WaitGroup
 	for i, job := range jobs {
 		running.Go(func() { said[i], errs[i] = Revoke(ctx, job) })
 	}
+	for i, r := range dropped {
+		running.Go(func() { said[len(jobs)+i], errs[len(jobs)+i] = job.revokeDropped(ctx, r) })
+	}
 	running.Wait()
-	return strings.TrimSpace(strings.Join(said, "\n")), errors.Join(append(errs, left)...)
+	return strings.Join(only(said, func(line string) bool { return line != "" }), "\n"), errors.Join(append(errs, left, unread)...)
 }
 
 // forEachKey returns a revocation for each different key of a site's live certificates.

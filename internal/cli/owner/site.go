@@ -64,6 +64,9 @@ func (s *site) order(solver client.Solver, changeKey, resume bool) (o client.Ord
 		if p != nil {
 			s.say("Dropping the unfinished request %v, and starting anew.", p.ID)
 			o.Abandoned = p.request
+			if err := s.noteDropped(); err != nil {
+				return o, err
+			}
 		}
 		p = newPending(s.Policy, o.Request)
 		s.say("The request's ID is %v.", p.ID)

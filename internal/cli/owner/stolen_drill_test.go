@@ -3,13 +3,16 @@
 package owner_test
 
 import (
+	"bytes"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/lantern-trust/lantern/internal/cli/owner"
 	"github.com/lantern-trust/lantern/internal/lab/labtest"
+	"github.com/lantern-trust/lantern/internal/lab/process"
 )
 
 // TestStolenKeySteps runs the manual's lines on a site whose server still has its old key.
@@ -33,4 +36,24 @@ func TestStolenKeySteps(t *testing.T) {
 		t.Errorf("the thief revokes the new certificate: %s", out)
 	}
 	u.check(u.command("verify", "--name", "site.test", "site.test/server.pem").Run())
+}
+
+func TestAStolenSiteHasTheKeyOfADroppedRequestRevoked(t *testing.T) {
+	lab := labtest.Start(t, labtest.Options{})
+	u := user{t, lab, t.TempDir()}
+	root := u.webRoot("site.test", 0)
+	u.request(true, "--webroot", root, "site.test")
+	time.Sleep(time.Until(lab.Policy.Close(lab.Policy.OpenBatch(time.Now()))))
+	interrupted, err := process.Start(u.command("request", "--new-key", "--webroot", root, "site.test"), nil)
+	u.check(err)
+	for ; interrupted.Running(); time.Sleep(time.Millisecond) {
+		if pending, _ := os.ReadFile(filepath.Join(u.dir, "site.test/pending.json")); bytes.Contains(pending, []byte("receipt")) {
+			interrupted.Kill()
+		}
+	}
+	u.check(os.CopyFS(filepath.Join(u.dir, "loot"), os.DirFS(filepath.Join(u.dir, "site.test"))))
+	u.request(true, "--webroot", root, "site.test")
+	u.check(u.command("revoke", "--compromised", "site.test").Run())
+	out, _ := u.command("rebuild", "--key", "loot/next.key").CombinedOutput()
+	u.want(string(out), "lists its key as compromised")
 }
