@@ -7,6 +7,6 @@ With one operator down, each name [waits for the sixth pass](acme-spare.md), whi
 That run went on for another period, and all 7 had their certificates from the next batch, in the time that their receipts promised. The full run's owners were not traced one by one.
 
 **Not changed.** To share out the time to the next close would bring these orders in an hour sooner, with five passers. One more failure would then [strand a certificate](bug-receipt-with-too-few-yeses.md) that has its receipt.
-So `acme-hour` cannot meet its bounds `on_time` and `failed` while the door waits for a spare.
+So `acme-hour` cannot meet its bounds `on_time` and `failed` while the door waits for a spare. `TestKnownBugALongOrderMissesTheClose` is expected to fail.
 
 The same run refused 56 good owners at `newAccount`, at all six doors and mostly within one half minute, while other work shared its three cores. The cause was not established.

@@ -121,3 +121,25 @@ func TestKnownBugKeyChangeRejectsAnOrderWithNoReceipt(t *testing.T) {
 		knownbug.Shows(t, err)
 	})
 }
+
+// Five operators pass each name at once, and the door waits for a spare.
+func TestKnownBugALongOrderMissesTheClose(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		var names []string
+		for i := range 30 {
+			names = append(names, fmt.Sprintf("n%d.test", i))
+		}
+		a, closes := w.owner(), w.policy.Close(w.policy.OpenBatch(time.Now()))
+		w.stop(7)
+		w.sitesShow(operators(6), request.Verdict{}, 20*time.Second)
+		time.Sleep(time.Until(closes) - 5*time.Minute)
+		for _, url := range must(a.NewOrder(w.ctx, names...)).Authorizations { // as lego does
+			w.ok(a.Validate(w.ctx, &acmeclient.Order{Authorizations: []string{url}}, request.DNS01))
+		}
+		var failure error
+		if late := time.Since(closes); late > 0 {
+			failure = fmt.Errorf("it is ready %v after the close", late)
+		}
+		knownbug.Shows(w.t, failure)
+	})
+}
