@@ -3,6 +3,7 @@ package operator
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"net/http"
 	"path/filepath"
 
@@ -50,8 +51,9 @@ func (d *describer) archived(id request.ID) (*api.Status, error) {
 	case errors.Is(err, archive.ErrNotYet):
 		return nil, errFetching()
 	case errors.Is(err, archive.ErrLapsed):
-		const detail = "The request has no certificate. If it had a receipt, too few operators gave a verdict in time. Send a new request."
-		return &api.Status{ID: id, State: api.Rejected, Detail: detail}, nil
+		return &api.Status{ID: id, State: api.Rejected, Detail: "Too few operators gave a verdict in time. Send a new request."}, nil
+	case errors.Is(err, archive.ErrUnsure):
+		return nil, fmt.Errorf("%w: it has no certificate, and after a flood this operator cannot tell whether it was ever made", api.ErrExpired)
 	case err != nil:
 		d.log.Error("cannot read the archive", "error", err)
 		return nil, err

@@ -47,9 +47,11 @@ var (
 	ErrNotYet = errors.New("the outcome list is not here yet")
 	// ErrGone means that the request is too old, or that no operator kept its list.
 	ErrGone = errors.New("the outcome list is no longer kept")
-	// ErrLapsed means that a request has no entry, and that a flooded list may have left out its
-	// rejection. If it was in any batch, too few operators gave a verdict.
-	ErrLapsed = errors.New("the request has lapsed, or was never made")
+	// ErrLapsed means that too few operators gave a verdict on a request, and that a flooded
+	// list has left out its rejection.
+	ErrLapsed = errors.New("the request has lapsed")
+	// ErrUnsure means that a request has either lapsed or was never made.
+	ErrUnsure = errors.New("a flooded outcome list may have left the request out")
 	// ErrDamaged means that a file is not as it was written.
 	ErrDamaged = errors.New("damaged")
 )

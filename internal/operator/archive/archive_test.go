@@ -493,7 +493,7 @@ func FuzzSources(f *testing.F) {
 		j, from := &job{Archive: a, name: w.windows[0].Outcomes}, io.Reader(bytes.NewReader(data))
 		defer j.close()
 		if j.drain(t.Context().Err, untrusted{w.policy, func(int) ([]byte, error) { return readSection(from) }, nil}) == nil {
-			must(t, j.finish())
+			must(t, j.finish(t.Context()))
 		}
 		for id, want := range w.want {
 			clear(a.gaps)

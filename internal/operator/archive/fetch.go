@@ -109,7 +109,7 @@ func (a *Archive) fill(ctx context.Context, n uint64, peers []int) {
 	j := &job{Archive: a, name: w.Outcomes}
 	defer j.close()
 	if j.salvage(ctx, n) == nil || j.drain(ctx.Err, &working{policy: a.newest(), read: a.Read}) == nil {
-		_ = j.finish() // It reports its own failure.
+		_ = j.finish(ctx) // It reports its own failure.
 		return
 	}
 	lacking := 0
@@ -120,7 +120,7 @@ func (a *Archive) fill(ctx context.Context, n uint64, peers []int) {
 			if time.Since(began) > promptTime {
 				rotate(peers)
 			}
-			_ = j.finish()
+			_ = j.finish(ctx)
 			return
 		}
 		a.Logger.Debug("cannot fetch an outcome list", "batch", n, "peer", peers[0], "error", err)
@@ -173,17 +173,17 @@ func (j *job) fetch(ctx context.Context, peer int, n uint64) error {
 		return err
 	}
 	defer answer.Close()
-	stream, names := bufio.NewReader(answer), sync.OnceValues(func() ([]mtc.Hash, error) { return j.agreedNames(ctx, n) })
+	stream, names := bufio.NewReader(answer), sync.OnceValues(func() ([]mtc.Hash, error) { return parseNames(j.agreed(ctx, n, namesPart)) })
 	return j.drain(ctx.Err, untrusted{j.newest(), func(int) ([]byte, error) { return readSection(stream) }, names})
 }
 
 // call asks a peer for a part of list n.
-func (j *job) call(ctx context.Context, peer int, n uint64, part string) (io.ReadCloser, error) {
+func (a *Archive) call(ctx context.Context, peer int, n uint64, part string) (io.ReadCloser, error) {
 	call, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("https://peer/outcomes/%d/%s", n, part), nil)
 	if err != nil {
 		return nil, err
 	}
-	resp, err := j.Peer(peer).Do(call)
+	resp, err := a.Peer(peer).Do(call)
 	if err != nil {
 		return nil, err
 	}
@@ -214,8 +214,8 @@ func readSection(stream io.Reader) ([]byte, error) {
 func (a *Archive) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	n, badBatch := strconv.ParseUint(r.PathValue("batch"), 10, 64)
 	page, badPage := strconv.ParseUint(r.PathValue("page"), 10, 24)
-	onlyNames := r.PathValue("page") == namesPart
-	if badBatch != nil || badPage != nil && !onlyNames {
+	part := r.PathValue("page")
+	if badBatch != nil || badPage != nil && part != namesPart && part != droppedPart {
 		w.WriteHeader(http.StatusBadRequest)
 		return
 	}
@@ -227,9 +227,12 @@ func (a *Archive) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err == nil {
 		defer f.Close()
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(2 * turnTime))
-		if share := a.serving[a.Caller(r)]; onlyNames {
+		switch share := a.serving[a.Caller(r)]; part {
+		case namesPart:
 			err = sendSection(r.Context(), w, share, f.names)
-		} else {
+		case droppedPart:
+			err = a.sendMarks(r.Context(), w, share, n)
+		default:
 			err = a.send(r.Context(), w, share, f, int(page))
 		}
 	}
@@ -258,6 +261,29 @@ func (a *Archive) send(ctx context.Context, w io.Writer, share *rate.Limiter, f 
 		}
 	}
 	return nil
+}
+
+// sendMarks sends list n's marks, if it has any. They go a section at a time, so that a peer
+// which reads nothing holds little memory.
+func (a *Archive) sendMarks(ctx context.Context, w io.Writer, share *rate.Limiter, n uint64) error {
+	f, err := openPath(droppedPath(a.Dir, n), n)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer f.Close()
+	err = binary.Write(w, binary.BigEndian, uint32(f.table))
+	for i := 0; i < f.sections() && err == nil; i++ {
+		var data []byte
+		if data, err = f.section(i); err == nil {
+			err = share.WaitN(ctx, len(data))
+		}
+		if err == nil {
+			_, err = w.Write(data)
+		}
+	}
+	return err
 }
 
 func sendSection(ctx context.Context, w io.Writer, share *rate.Limiter, read func() ([]byte, error)) error {

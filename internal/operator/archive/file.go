@@ -81,9 +81,11 @@ type file struct {
 	table int64 // its offset
 }
 
-func openFile(dir string, batch uint64) (_ *file, err error) {
+func openFile(dir string, batch uint64) (*file, error) { return openPath(pathOf(dir, batch), batch) }
+
+func openPath(path string, batch uint64) (_ *file, err error) {
 	f := &file{batch: batch}
-	if f.File, err = os.Open(pathOf(dir, batch)); err != nil {
+	if f.File, err = os.Open(path); err != nil {
 		return nil, err
 	}
 	if err := f.readTrailer(); err != nil {
@@ -151,9 +153,11 @@ func (f *file) names() ([]byte, error) {
 	return f.section(f.namesSection())
 }
 
-// checkFile reads a whole file.
-func checkFile(dir string, batch uint64) error {
-	f, err := openFile(dir, batch)
+// checkFile reads a whole list.
+func checkFile(dir string, batch uint64) error { return checkPath(pathOf(dir, batch), batch) }
+
+func checkPath(path string, batch uint64) error {
+	f, err := openPath(path, batch)
 	if err != nil {
 		return err
 	}

@@ -40,7 +40,7 @@ func (r *Reader) Close() {
 
 // Find returns a request, less its proof, and all its outcomes in order. Every
 // batch in which it could have had one must have been published. It returns none
-// only if the request was in no batch, and fails with ErrNotYet or ErrGone if the
+// only if the request was in no batch, and fails with ErrNotYet, ErrGone or ErrUnsure if the
 // archive cannot tell, or with ErrLapsed. The request is nil if it failed, and was not kept.
 func (r *Reader) Find(id request.ID) (*request.Request, []Result, error) {
 	p := r.archive.newest()
@@ -48,12 +48,22 @@ func (r *Reader) Find(id request.ID) (*request.Request, []Result, error) {
 	if err != nil || slices.ContainsFunc(results, func(o Result) bool { return o.State != tally.Waiting }) {
 		return found, results, err
 	}
-	for n := range p.At(id.Batch()).Lifetime + 1 {
-		if r.isThin(id.Batch() + n) {
-			return nil, nil, ErrLapsed
+	if len(results) > 0 { // It waited, and its last line is left out.
+		return nil, nil, ErrLapsed
+	}
+	var doubt error
+	for n := id.Batch(); n < id.Batch()+p.At(id.Batch()).Lifetime; n++ {
+		f, err := r.open(n)
+		if err == nil && f.thin {
+			err = findMark(r.archive.Dir, n, id)
+		}
+		if errors.Is(err, ErrLapsed) {
+			return nil, nil, err
+		} else if err != nil {
+			doubt = r.archive.failedToRead(n, err)
 		}
 	}
-	return found, results, nil
+	return nil, nil, doubt
 }
 
 // isThin reports whether list n is held, and may leave out requests that wait or have lapsed.
@@ -62,7 +72,7 @@ func (r *Reader) isThin(n uint64) bool {
 	return err == nil && f.thin
 }
 
-// FindThrough is Find in the batches up to one that has been published, but never fails with ErrLapsed.
+// FindThrough is Find in the batches up to one that has been published, but never fails with ErrLapsed or ErrUnsure.
 func (r *Reader) FindThrough(id request.ID, last uint64) (found *request.Request, results []Result, _ error) {
 	var doubt error // why an earlier list could not be searched
 	for n := id.Batch(); n <= min(last, tally.LastBatch(r.archive.newest(), id)); n++ {

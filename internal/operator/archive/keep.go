@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -24,7 +25,7 @@ const (
 // Run keeps the archive whole until ctx ends, and then returns nil.
 func (a *Archive) Run(ctx context.Context) error {
 	var loops errgroup.Group
-	for _, loop := range []func(context.Context){a.follow, a.fillGaps, a.scrub} {
+	for _, loop := range []func(context.Context){a.follow, a.fillGaps, a.scrub, a.seekMarks} {
 		loops.Go(func() error { loop(ctx); return nil })
 	}
 	return loops.Wait()
@@ -89,7 +90,7 @@ func (a *Archive) copy(ctx context.Context, n uint64) (held bool, _ error) {
 	case err != nil:
 		return false, err
 	}
-	return true, j.finish()
+	return true, j.finish(ctx)
 }
 
 // expire moves the floor, and deletes what is below it. It goes by the times in
@@ -122,6 +123,7 @@ func (a *Archive) expire(latest uint64) {
 	for _, n := range batches {
 		if n < floor {
 			_ = os.Remove(pathOf(a.Dir, n) + spareSuffix)
+			_ = os.Remove(droppedPath(a.Dir, n))
 			_ = os.Remove(pathOf(a.Dir, n))
 		}
 	}
@@ -160,7 +162,7 @@ func (a *Archive) scrub(ctx context.Context) {
 		// By the clock, so that restarts do not begin again at the same file.
 		n := floor + uint64(time.Now().UnixNano()/int64(scrubPause))%count
 		if a.holds(n) == nil {
-			if err := checkFile(a.Dir, n); err != nil {
+			if err := cmp.Or(checkFile(a.Dir, n), checkMarks(a.Dir, n)); err != nil {
 				_ = a.failedToRead(n, err)
 			}
 		}
@@ -179,7 +181,7 @@ func Check(dir string) error {
 	checks.SetLimit(4)
 	for i, n := range batches {
 		checks.Go(func() error {
-			if err := checkFile(dir, n); !errors.Is(err, os.ErrNotExist) { // or it has just expired
+			if err := cmp.Or(checkFile(dir, n), checkMarks(dir, n)); !errors.Is(err, os.ErrNotExist) { // or it has just expired
 				errs[i] = err
 			}
 			return nil

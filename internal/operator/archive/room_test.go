@@ -56,20 +56,42 @@ func TestAFloodIsNotKept(t *testing.T) {
 	})
 }
 
+func TestJudgedRejectionsHaveOnlySoMuchMoreRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, time.Hour)
+		junk := w.junk(4)
+		for i := 2 * tally.PageSize; i < len(junk); i++ {
+			junk[i].Yes = 0b1110
+		}
+		w.publish(0, junk...)
+		w.fill()
+		witness, _ := w.start(Options{Self: 2, Read: w.read})
+		absentee, _ := w.start(Options{Self: 1, Read: emptyWAL})
+		settle()
+		for _, a := range []*Archive{witness, absentee} {
+			for page, kept := range map[int]bool{2: true, 3: false} {
+				if r, _, err := find(a, junk[page*tally.PageSize].ID); err != nil || (r != nil) != kept {
+					t.Errorf("page %d keeps its requests: %t, %v", page, r != nil, err)
+				}
+			}
+		}
+	})
+}
+
 func TestAPeerCannotPassOffLess(t *testing.T) {
 	w := newWorld(t, time.Hour)
 	w.fill(2)
 	from, name := &working{policy: w.policy, read: w.read}, w.windows[0].Outcomes
 	header, err := from.header(name)
 	must(t, err)
-	spare, err := from.piece(0, header.PageNames[0], true)
+	spare, err := from.piece(0, header.PageNames[0], keepNone)
 	must(t, err)
 	peer := untrusted{w.policy, func(n int) ([]byte, error) {
 		return append([][]byte{nil, spare.page.Body}, spare.groups[:]...)[n], nil
 	}, nil}
-	for _, sparing := range []bool{false, true} {
-		if _, err := peer.piece(0, header.PageNames[0], sparing); (err == nil) != sparing {
-			t.Errorf("when sparing is %t: %v", sparing, err)
+	for _, keeping := range []thrift{keepAll, keepJudged, keepNone} {
+		if _, err := peer.piece(0, header.PageNames[0], keeping); (err != nil) != (keeping == keepAll) {
+			t.Errorf("with thrift %d: %v", keeping, err)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
@@ -16,8 +17,7 @@ import (
 // A source has a list, or the front of one. Pieces are asked for in order.
 type source interface {
 	header(name mtc.Hash) (*tally.Header, error)
-	// piece leaves out the failed requests if it is sparing.
-	piece(number int, name mtc.Hash, sparing bool) (*piece, error)
+	piece(number int, name mtc.Hash, t thrift) (*piece, error)
 }
 
 // working is the write-ahead log as a source. It has checked what it reads.
@@ -47,7 +47,7 @@ func (s *working) header(name mtc.Hash) (*tally.Header, error) {
 	return tally.ParseHeader(s.policy, body)
 }
 
-func (s *working) piece(_ int, name mtc.Hash, sparing bool) (*piece, error) {
+func (s *working) piece(_ int, name mtc.Hash, t thrift) (*piece, error) {
 	body, err := s.body(name)
 	if err != nil {
 		return nil, err
@@ -64,7 +64,7 @@ func (s *working) piece(_ int, name mtc.Hash, sparing bool) (*piece, error) {
 	for line := range p.page.Len() {
 		o := p.page.Outcome(line)
 		failed := hasFailed(s.policy, o)
-		if failed && sparing {
+		if t.spares(s.policy, o) {
 			p.keep(line, nil, failed)
 			continue
 		}
@@ -117,7 +117,7 @@ func (s untrusted) header(name mtc.Hash) (*tally.Header, error) {
 	return h, err
 }
 
-func (s untrusted) piece(number int, name mtc.Hash, sparing bool) (*piece, error) {
+func (s untrusted) piece(number int, name mtc.Hash, t thrift) (*piece, error) {
 	body, err := s.section(pageSection(number))
 	if err != nil {
 		return nil, err
@@ -126,7 +126,7 @@ func (s untrusted) piece(number int, name mtc.Hash, sparing bool) (*piece, error
 	if p.page, err = tally.ParsePage(s.policy, body); err != nil {
 		return nil, err
 	}
-	if p.page.Name != name && (!sparing || !s.isThin(number, p.page)) {
+	if p.page.Name != name && (t == keepAll || !s.isThin(number, p.page)) {
 		return nil, fmt.Errorf("page %d is not the one that the header, or f+1 peers, name", number)
 	}
 	for group := range p.groups {
@@ -134,7 +134,7 @@ func (s untrusted) piece(number int, name mtc.Hash, sparing bool) (*piece, error
 		if err != nil {
 			return nil, err
 		}
-		if err := s.takeGroup(p, group, wire.NewReader(requests), sparing); err != nil {
+		if err := s.takeGroup(p, group, wire.NewReader(requests), t); err != nil {
 			return nil, fmt.Errorf("page %d: %w", number, err)
 		}
 	}
@@ -146,10 +146,11 @@ func (s untrusted) isThin(number int, page *tally.Page) bool {
 	return err == nil && number < len(names) && names[number] == page.Name
 }
 
-func (s untrusted) takeGroup(p *piece, group int, requests *wire.Reader, sparing bool) error {
+func (s untrusted) takeGroup(p *piece, group int, requests *wire.Reader, t thrift) error {
 	for line := group; line < p.page.Len(); line += groupsPerPage {
 		encoded, failed := requests.Bytes(), hasFailed(s.policy, p.page.Outcome(line))
-		if failed && sparing { // An older release sends it all the same.
+		// Earlier releases send more, or less.
+		if t.spares(s.policy, p.page.Outcome(line)) || t == keepJudged && failed && len(encoded) == 0 {
 			p.keep(line, nil, failed)
 			continue
 		}
@@ -191,7 +192,7 @@ func (j *job) drain(stop func() error, from source) error {
 		j.writer = newWriter(j.Policy, j.Disk, j.Dir, header)
 	}
 	for w := j.writer; w.wants(); {
-		p, err := from.piece(w.written, header.PageNames[w.written], w.sparing())
+		p, err := from.piece(w.written, header.PageNames[w.written], w.thrift())
 		if err = errors.Join(err, stop()); err != nil {
 			return err
 		}
@@ -201,8 +202,15 @@ func (j *job) drain(stop func() error, from source) error {
 }
 
 // finish stores the list.
-func (j *job) finish() error {
-	err := j.writer.finish(j.Dir)
+func (j *job) finish(ctx context.Context) (err error) {
+	if w := j.writer; w.secondHand {
+		err = j.fetchMarks(ctx, w.batch, w.layout)
+	} else if w.thin {
+		err = j.storeMarks(w.batch, w.layout, w.marks)
+	}
+	if err == nil {
+		err = j.writer.finish(j.Dir)
+	}
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if err != nil && j.failure == nil {

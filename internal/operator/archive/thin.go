@@ -94,16 +94,16 @@ func parseNames(section []byte, err error) ([]mtc.Hash, error) {
 	return names, r.Done()
 }
 
-// agreedNames returns the names of list n's pages, as f+1 peers keep them.
-func (j *job) agreedNames(ctx context.Context, n uint64) ([]mtc.Hash, error) {
+// agreed returns a part of thin list n that no window names, as f+1 peers keep it.
+func (a *Archive) agreed(ctx context.Context, n uint64, part string) ([]byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	peers := j.peersIn(j.newest())
+	peers := a.peersIn(a.newest())
 	answers := make(chan []byte, len(peers))
 	for _, peer := range peers {
 		go func() {
 			var section []byte
-			if answer, err := j.call(ctx, peer, n, namesPart); err == nil {
+			if answer, err := a.call(ctx, peer, n, part); err == nil {
 				section, _ = readSection(answer) // One that is cut short agrees with no honest peer's.
 				_ = answer.Close()
 			}
@@ -113,9 +113,9 @@ func (j *job) agreedNames(ctx context.Context, n uint64) ([]mtc.Hash, error) {
 	votes := map[string]int{}
 	for range peers {
 		section := <-answers
-		if votes[string(section)]++; len(section) > 0 && votes[string(section)] > j.Policy.Faults() {
-			return parseNames(section, nil)
+		if votes[string(section)]++; len(section) > 0 && votes[string(section)] > a.Policy.Faults() {
+			return section, nil
 		}
 	}
-	return nil, errors.New("too few peers agree on the list's thin pages")
+	return nil, errors.New("too few peers agree on what the thin list has")
 }

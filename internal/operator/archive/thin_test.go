@@ -77,7 +77,7 @@ func TestLiarsLanesDoNotFillTheArchive(t *testing.T) {
 		}
 		for _, o := range []tally.Outcome{f.issued, f.refused, f.slow} {
 			r, results, err := find(a, o.ID)
-			if err != nil || len(results) != 1 || !reflect.DeepEqual(results[0].Outcome, o) || r == nil && o.State == tally.Included {
+			if err != nil || len(results) != 1 || !reflect.DeepEqual(results[0].Outcome, o) || r == nil {
 				t.Errorf("got %+v, %v; want %+v", results, err, o)
 			}
 		}
@@ -93,30 +93,16 @@ func TestLiarsLanesDoNotFillTheArchive(t *testing.T) {
 	})
 }
 
-func TestKnownBugFloodedListRejectsWhatWasNeverMade(t *testing.T) {
+// Release e9294e5 refuses a page that lacks a line or a request, so it never gets such a list.
+func TestKnownBugTheSecondReleaseCannotTakeAFloodedList(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, time.Hour)
 		w.flood(40_000)
 		a, _ := w.start(Options{Self: 1, Read: w.read})
 		settle()
-		_, _, err := find(a, request.ID{})
-		if !errors.Is(err, ErrLapsed) {
-			must(t, err)
-		}
-		knownbug.Shows(t, err)
-	})
-}
-
-// Release e9294e5 refuses a page that lacks a request, so it never gets such a list.
-func TestFloodedListKeepsEveryRequest(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w := newWorld(t, time.Hour)
-		f := w.flood(40_000)
-		a, _ := w.start(Options{Self: 1, Read: w.read})
-		settle()
-		r, _, err := find(a, f.refused.ID)
-		if must(t, err); r == nil {
-			err = errors.New("a rejection that an honest operator gave has lost its request")
+		flooded, err := Flooded(a.Dir)
+		if must(t, err); len(flooded) > 0 {
+			err = fmt.Errorf("the lists of batches %v leave something out", flooded)
 		}
 		knownbug.Shows(t, err)
 	})

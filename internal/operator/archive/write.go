@@ -1,13 +1,8 @@
 package archive
 
 import (
-	"bufio"
-	"crypto/rand"
 	"encoding/binary"
-	"io"
 	"math/bits"
-	"os"
-	"path/filepath"
 
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
@@ -16,13 +11,27 @@ import (
 	"github.com/lantern-trust/lantern/policy"
 )
 
-// syncBytes is the most that is written between syncs. One sync of a whole large
-// list would hold up the write-ahead log's.
-const syncBytes = 8 << 20
-
 // failedRoom is the bytes of failed requests after which a list keeps no more of them. They
 // only give a rejection its names, and junk is free to make. A usual batch has a third of this.
 const failedRoom = 16 << 20
+
+// judgedRoom is the bytes that it then still has for rejections with an honest verdict, so
+// that what only liars hold costs those nothing.
+const judgedRoom = failedRoom / 2
+
+// A thrift says which failed requests a page keeps.
+type thrift int
+
+const (
+	keepAll thrift = iota
+	keepJudged
+	keepNone
+)
+
+// spares reports whether a line's request is left out.
+func (t thrift) spares(p *policy.Policy, o tally.Outcome) bool {
+	return t != keepAll && hasFailed(p, o) && (t == keepNone || o.State != tally.Rejected || !isPaid(p, o))
+}
 
 // hasFailed reports whether nothing but a status rests on a line's request. One that waits
 // has a later line.
@@ -49,32 +58,27 @@ func (p *piece) keep(line int, encoded []byte, failed bool) {
 // groupOf returns the group that has a line's request, and its place there.
 func groupOf(line int) (group, place int) { return line % groupsPerPage, line / groupsPerPage }
 
-// A writer makes a file, a page at a time. It keeps its first error for finish.
+// A writer makes a list's file, a page at a time.
 type writer struct {
-	layout
+	*output
 	thinner
 	header *tally.Header
-	disk   disk.Disk
-	file   disk.File
-	out    *bufio.Writer
-	err    error
 
-	written         int // pages
-	failed          int // bytes
-	offset, flushed int64
-	rows            wire.Writer
-	buckets         []wire.Writer
-	names           []mtc.Hash
+	written        int // pages
+	failed, judged int // bytes: of failed requests, and of those among them that were kept while sparing
+	buckets        []wire.Writer
+	names          []mtc.Hash
+
+	marks      []uint64
+	secondHand bool // some page came thin, so the marks are not all here
 }
 
 func newWriter(p *policy.Policy, d disk.Disk, dir string, h *tally.Header) *writer {
-	w := &writer{header: h, disk: d, thinner: thinner{policy: p}, layout: layout{
+	w := &writer{header: h, thinner: thinner{policy: p}, output: newOutput(d, dir, h.Batch, layout{
 		pages: len(h.PageNames), bucketBits: bits.Len(uint(len(h.PageNames) * 4)), // 64 to 128 outcomes in each
 		multiplier: binary.BigEndian.Uint64(h.Name[:]) | 1,
-	}}
+	})}
 	w.buckets = make([]wire.Writer, 1<<w.bucketBits)
-	w.file, w.err = d.Open(filepath.Join(dir, disk.TempPrefix+rand.Text()), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
-	w.out = bufio.NewWriterSize(io.NewOffsetWriter(w.file, 0), min(4<<10<<w.bucketBits, 256<<10))
 	w.section(h.Marshal())
 	return w
 }
@@ -82,12 +86,27 @@ func newWriter(p *policy.Policy, d disk.Disk, dir string, h *tally.Header) *writ
 // wants reports whether the writer can take another page.
 func (w *writer) wants() bool { return w.err == nil && w.written < w.pages }
 
-// sparing reports whether the next page leaves its failed requests out. That follows from the
-// pages before, so all operators keep the same, and a peer cannot pass off less.
+// sparing reports whether the next page may leave failed requests out. That follows from the
+// pages before, so a peer cannot pass off less until then.
 func (w *writer) sparing() bool { return w.failed >= failedRoom || w.thinning() }
 
+func (w *writer) thrift() thrift {
+	switch {
+	case !w.sparing():
+		return keepAll
+	case w.judged < judgedRoom:
+		return keepJudged
+	}
+	return keepNone
+}
+
 func (w *writer) add(p *piece) {
-	w.failed, w.thin = w.failed+p.failed, w.thinning()
+	if w.sparing() {
+		w.judged += p.failed
+	}
+	if w.failed, w.thin = w.failed+p.failed, w.thinning(); w.thin {
+		w.noteDropped(p.page)
+	}
 	p = w.trim(p)
 	w.names = append(w.names, p.page.Name)
 	for line := range p.page.Len() {
@@ -104,58 +123,18 @@ func (w *writer) add(p *piece) {
 	w.written++
 }
 
-func (w *writer) section(data []byte) {
-	number := len(w.rows) / rowSize
-	w.rows.U64(uint64(w.offset))
-	w.rows.U32(len(data))
-	w.rows.U32(int(checksum(w.header.Batch, number, data)))
-	w.write(data)
-}
-
-func (w *writer) write(data []byte) {
-	if w.err == nil {
-		_, w.err = w.out.Write(data)
-	}
-	w.offset += int64(len(data))
-	if w.err == nil && w.offset-w.flushed > syncBytes {
-		w.err, w.flushed = w.file.Sync(), w.offset
-	}
-}
-
 // finish durably puts the file in its place, once it has every page.
 func (w *writer) finish(dir string) error {
 	for _, bucket := range w.buckets {
 		w.section(bucket)
 	}
-	trailer := wire.Writer(magic)
 	if w.thin {
 		var names wire.Writer
 		names.Hashes(w.names)
 		w.section(names)
-		trailer = wire.Writer(thinMagic)
 	}
-	trailer.U32(w.pages)
-	trailer.U32(w.bucketBits)
-	trailer.U64(w.multiplier)
-	trailer.U32(int(checksum(w.header.Batch, trailerSection, trailer)))
-	w.write(w.rows)
-	w.write(trailer)
-	if w.err == nil {
-		w.err = w.out.Flush()
-	}
-	if w.err != nil {
-		return w.err
-	}
-	if err := w.disk.Install(w.file, pathOf(dir, w.header.Batch)); err != nil || !w.sparing() {
+	if err := w.install(pathOf(dir, w.batch)); err != nil || !w.sparing() {
 		return err
 	}
-	return nameSpare(w.disk, dir, w.header.Batch)
-}
-
-// close leaves nothing behind of a file that was not finished.
-func (w *writer) close() {
-	if w.file != nil {
-		_ = w.file.Close() // what matters has been synced
-		_ = os.Remove(w.file.Name())
-	}
+	return nameSpare(w.disk, dir, w.batch)
 }

@@ -81,7 +81,7 @@ func TestAUsualRequestCostsWhatTheSizingSays(t *testing.T) {
 // what is kept free.
 // The liars also fill their own lanes with junk, which no ledger can refuse. The archive keeps some.
 func TestTwoLiarsTakeNothingFromHonestDoors(t *testing.T) {
-	const junk = 64 << 20
+	const junk = 88 << 20
 	for _, operators := range []int{1, 5} {
 		d, least := newDisk((300-24-24-8-3)*gb), 1<<60
 		for batch := range 4 * window {

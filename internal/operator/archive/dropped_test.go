@@ -1,0 +1,86 @@
+package archive
+
+import (
+	"errors"
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/tally"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// withMarks is a peer that has another answer to a call for marks.
+func withMarks(peer http.Handler, answer string) http.Handler {
+	return http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/"+droppedPart) {
+			_, _ = out.Write([]byte(answer))
+		} else {
+			peer.ServeHTTP(out, r)
+		}
+	})
+}
+
+func TestAFloodedListTellsWhatLapsedFromWhatWasNeverMade(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, time.Hour)
+		f := w.flood(40_000)
+		never := f.lapsed.ID
+		never[10]++
+		expect := func(when string, a *Archive, ofLapsed, ofNever error) {
+			t.Helper()
+			for id, want := range map[request.ID]error{f.lapsed.ID: ofLapsed, never: ofNever} {
+				if _, results, err := find(a, id); !errors.Is(err, want) || len(results) > 0 {
+					t.Errorf("%s: got %v, %v; want %v", when, results, err, want)
+				}
+			}
+		}
+		witness, _ := w.start(Options{Self: 2, Read: w.read})
+		settle()
+		expect("at a witness", witness, ErrLapsed, nil)
+
+		liar, released := withMarks(witness, "\x00\x00\x00\x04\x00\x00\x00\x00"), withMarks(witness, "")
+		for peer, h := range map[int]http.Handler{3: liar, 4: liar, 5: witness, 6: released} {
+			w.setPeer(peer, h)
+		}
+		a, _ := w.start(Options{Self: 1, Read: emptyWAL})
+		settle()
+		expect("on the word of two", a, ErrUnsure, ErrUnsure)
+		w.setPeer(6, witness)
+		time.Sleep(scrubPause)
+		expect("on the word of three", a, ErrLapsed, nil)
+
+		must(t, os.Truncate(droppedPath(a.Dir, 0), 1000))
+		if !errors.Is(Check(a.Dir), ErrDamaged) {
+			t.Error("damaged marks pass the check")
+		}
+		expect("with damaged marks", a, ErrNotYet, ErrNotYet)
+		settle()
+		expect("once they are fetched again", a, ErrLapsed, nil)
+
+		for range Retention/w.policy.Period + 10 {
+			w.publish(0)
+		}
+		settle()
+		if _, err := os.Stat(droppedPath(a.Dir, 0)); !errors.Is(err, os.ErrNotExist) {
+			t.Errorf("the marks outlive their list: %v", err)
+		}
+	})
+}
+
+func TestMarksThatHaveRunOutOfRoomDenyNothing(t *testing.T) {
+	w := newWorld(t, time.Hour)
+	junk := w.outcomes(0, 4)
+	full := &writer{output: new(output), thinner: thinner{policy: w.policy}, marks: make([]uint64, maxMarks-1)}
+	page := tally.NewPage(w.policy, junk)
+	full.header = &tally.NewList(w.policy, tally.Header{}, junk).Header
+	full.noteDropped(page)
+	a := &Archive{Options: Options{Dir: t.TempDir()}}
+	must(t, a.storeMarks(0, full.layout, full.marks))
+	if last, next := findMark(a.Dir, 0, junk[1].ID), findMark(a.Dir, 0, junk[3].ID); !errors.Is(last, ErrLapsed) || !errors.Is(next, ErrUnsure) {
+		t.Errorf("the last that has room gets %v, and the next %v", last, next)
+	}
+}
