@@ -3,7 +3,6 @@ package request_test
 import (
 	"testing"
 
-	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -22,15 +21,4 @@ func TestCopiesOfADecisionMergeUnderAnOldPolicyFile(t *testing.T) {
 	if err := d.Merge(current, copyOf(founding, 5)); err != nil || d.Verify(current) != nil {
 		t.Errorf("after a copy with a retired key's approval, it is approved by %v: %v", d.Approved(current), err)
 	}
-}
-
-// Operator 5 has signed before and after replacing its key, and whoever submits has the founding file.
-func TestKnownBugAnOldPolicyFileKeepsARetiredApproval(t *testing.T) {
-	founding, _ := policytest.New(policy.Policy{}, 7)
-	current := must(founding.Amend(policytest.Amendment(founding, policytest.Rotate(5)), 0))
-	d := approved(founding, &request.Decision{List: listOf(256)}, 1, 2, 3, 4, 5)
-	if err := d.Merge(founding, approved(current, &request.Decision{List: listOf(256)}, 5)); err != nil {
-		t.Fatal(err)
-	}
-	knownbug.Shows(t, d.Verify(current))
 }

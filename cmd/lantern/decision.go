@@ -75,7 +75,10 @@ each at its own moment, through ACME renewal information and lantern renew.`,
 
 // withDecision gives cmd the flag --policy, and runs it on the decision in its arguments.
 func withDecision(cmd *cobra.Command, run func(*policy.Policy, *request.Decision) error) *cobra.Command {
-	load := policyFlag(cmd)
+	return withDecisionUnder(policyFlag(cmd), cmd, run)
+}
+
+func withDecisionUnder(load policyLoader, cmd *cobra.Command, run func(*policy.Policy, *request.Decision) error) *cobra.Command {
 	cmd.RunE = func(_ *cobra.Command, paths []string) error {
 		p, err := load()
 		if err != nil {
@@ -155,7 +158,18 @@ For a revocation, the exit status is 0 once signed lists have all of it, which t
 until the next close. After a failure, run the same command again.`,
 		Args: cobra.MinimumNArgs(1),
 	}
-	return withDecision(cmd, func(p *policy.Policy, d *request.Decision) error {
+	// Of an operator's two approvals a merge keeps the one that verifies, so it needs the keys in force.
+	load := policyFlag(cmd)
+	current := func() (*policy.Policy, error) {
+		p, err := load()
+		if err != nil {
+			return nil, err
+		}
+		c := client.New(p, client.Options{})
+		c.LearnAmendments(cmd.Context())
+		return c.Policy(), nil
+	}
+	return withDecisionUnder(current, cmd, func(p *policy.Policy, d *request.Decision) error {
 		c := client.New(p, client.Options{})
 		if d.IsNotice() {
 			took, err := c.Announce(cmd.Context(), d)

@@ -8,6 +8,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/internal/operator/archive"
 	"github.com/lantern-trust/lantern/internal/operator/config"
+	"github.com/lantern-trust/lantern/internal/storage/datadir"
 )
 
 func TestAbsentFilesAreFound(t *testing.T) {
@@ -29,4 +30,13 @@ func TestAbsentFilesAreFound(t *testing.T) {
 	expectFinding(t, findings(), Warn, "lacks files of 1 live batches")
 	must(t, os.Remove(filepath.Join(outcomes, "0")))
 	expectFinding(t, findings(), Warn, "outcomes of 1 live batches are missing, from 0 on")
+}
+
+func TestTheCheckOfStoredFilesLooksForAbsentOnes(t *testing.T) {
+	l, data := logtest.New(t, 1, 1, 1), filepath.Join(t.TempDir(), "data")
+	must(t, datadir.Init(data, l.Policy(), 1))
+	must(t, os.CopyFS(datadir.Layout(data).Log, os.DirFS(l.Dir)))
+	e := &exam{config: &config.Config{Data: data}, Identity: &config.Identity{Policy: l.Policy(), Number: 1}}
+	e.stored(t.Context())
+	expectFinding(t, e.findings, Warn, "outcomes of 2 live batches are missing")
 }

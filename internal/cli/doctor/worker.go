@@ -85,8 +85,8 @@ func (e *exam) core(ctx context.Context, c *worker.Config, own *credential.Crede
 	if i := slices.IndexFunc(greeting.Health.Workers, func(w api.Worker) bool { return w.Name == own.Name }); i >= 0 {
 		e.ownState(c, greeting.Health.Workers[i])
 	}
-	if c.Serves() && c.TLS.Certificate == "" {
-		e.noTLS(p.Operator(greeting.Health.Operator).URL)
+	if me := p.Latest(greeting.Health.Operator); me != nil && c.Serves() && c.TLS.Certificate == "" {
+		e.noTLS(me.URL)
 	}
 	if c.Checks() {
 		c.Validation.CanaryZone = greeting.CanaryZone
@@ -138,6 +138,9 @@ func (e *exam) roster(context.Context) {
 // workers passes on what a running core sees of its workers.
 func (e *exam) workers(h *api.Health) {
 	for _, w := range h.Workers {
+		if w.Credulous {
+			e.note(Fail, "worker", w.Name+" is of an earlier release, and would believe a resolver that passes forged records", "upgrade it: see docs/workers.md")
+		}
 		if w.State == api.WorkerOK {
 			e.ok("worker", "%s is connected, to %s", w.Name, strings.Join(w.Roles, " and "))
 		} else {

@@ -18,9 +18,12 @@ import (
 	"github.com/lantern-trust/lantern/policy"
 )
 
+// leaver is an operator that the newest policy lacks.
+const leaver = 6
+
 // startCore admits workers that are named for what it says of them. It returns the folder
 // of their credentials, and its address.
-func startCore(t *testing.T) (dir, address string) {
+func startCore(t *testing.T, operator int) (dir, address string) {
 	dir = t.TempDir()
 	listed, both := filepath.Join(dir, "workers"), []credential.Role{credential.Check, credential.Serve}
 	for name, roles := range map[string][]credential.Role{"ok": both, "missing": both, "failing": both, "dismissed": both, "server": {credential.Serve}} {
@@ -29,9 +32,11 @@ func startCore(t *testing.T) (dir, address string) {
 	must(t, os.Remove(filepath.Join(listed, "dismissed"+credential.Suffix)))
 	h, err := hub.New(hub.Config{Credentials: listed}, slog.New(slog.DiscardHandler))
 	must(t, err)
-	p, _ := policytest.New(policy.Policy{}, 4)
+	p, _ := policytest.New(policy.Policy{}, 7)
+	p, err = p.Amend(policytest.Amendment(p, policytest.Evict(leaver)), 0)
+	must(t, err)
 	h.Greet(func() hub.Greeting {
-		return hub.Greeting{Policy: p.Marshal(), Health: api.Health{Operator: 1, Workers: []api.Worker{
+		return hub.Greeting{Policy: p.Marshal(), Health: api.Health{Operator: operator, Workers: []api.Worker{
 			{Name: "ok", State: api.WorkerOK, Roles: []string{"check"}}, {Name: "missing", State: api.WorkerMissing},
 			{Name: "failing", State: api.WorkerFailing, Why: "its resolver is down"},
 		}}}
@@ -49,7 +54,7 @@ func TestWorkersFindings(t *testing.T) {
 	internet, err := sites.Listen(sites.Options{Operators: 1})
 	must(t, err)
 	defer internet.Close()
-	dir, core := startCore(t)
+	dir, core := startCore(t, 1)
 	checks, serves := fmt.Sprintf("validation.resolver = %q\n", internet.Validation(1).Resolver), "listen.public = '127.0.0.1:0'\n"
 	path := filepath.Join(dir, "worker.toml")
 	for _, c := range []struct {
@@ -77,4 +82,17 @@ func TestWorkersFindings(t *testing.T) {
 	if findings := fmt.Sprint(Examine(t.Context(), path, true)); !strings.Contains(findings, "lantern worker doctor") {
 		t.Errorf("an operator's doctor says of a worker's file: %s", findings)
 	}
+}
+
+func TestALeaversWorkerIsExamined(t *testing.T) {
+	dir, core := startCore(t, leaver)
+	path := filepath.Join(dir, "worker.toml")
+	must(t, os.WriteFile(path, fmt.Appendf(nil, "core = %q\ncredential = 'server'\nlisten.public = '127.0.0.1:0'", core), 0o600))
+	expectFinding(t, ExamineWorker(t.Context(), path), OK, "operator 6 answers")
+}
+
+func TestACredulousWorkerFailsItsCore(t *testing.T) {
+	var e exam
+	e.workers(&api.Health{Workers: []api.Worker{{Name: "old", State: api.WorkerOK, Credulous: true}}})
+	expectFinding(t, e.findings, Fail, "old is of an earlier release")
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/bundle"
@@ -19,16 +20,29 @@ func isPruned(err error, patient bool) bool {
 	if patient && errors.As(err, &each) {
 		return !slices.ContainsFunc(each.Unwrap(), func(err error) bool { return !errors.Is(err, logclient.ErrPruned) })
 	}
-	return errors.Is(err, logclient.ErrPruned)
+	return errors.Is(err, logclient.ErrPruned) || !patient && isAbsent(err)
+}
+
+// isAbsent reports whether some source lacks a batch. An export cannot say that it has pruned one.
+func isAbsent(err error) bool {
+	return errors.Is(err, logclient.ErrPruned) || errors.Is(err, logclient.ErrMissing) || errors.Is(err, logclient.ErrForbidden)
 }
 
 // firstKept returns the first batch after a pruned one that is live or may be had.
-// Sources prune their oldest batches first.
+// An archive can have holes, so it tries each. If that takes too long, as it does beside a source
+// that hangs, it takes the rest to have been pruned oldest first.
 func (l *Log) firstKept(ctx context.Context, latest *window.Signed, pruned uint64, patient bool) uint64 {
+	const stepping = 10 * time.Minute
 	next := pruned + 1
 	nothing := func(*logclient.Batch, int, *bundle.Contents) ([]struct{}, error) { return nil, nil }
-	return next + uint64(sort.Search(int(latest.First()-next), func(i int) bool {
+	isKept := func(i int) bool {
 		_, err := search(ctx, l, latest, api.Stretch{Batch: next + uint64(i), Bundles: []int{0}}, nothing)
 		return !isPruned(err, patient)
-	}))
+	}
+	for began := time.Now(); next < latest.First() && time.Since(began) < stepping; next++ {
+		if isKept(0) {
+			return next
+		}
+	}
+	return next + uint64(sort.Search(int(latest.First()-next), isKept))
 }

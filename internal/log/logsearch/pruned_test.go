@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"os"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -64,5 +65,40 @@ func TestAWatchSkipsOnlyWhatNoSourceHas(t *testing.T) {
 	}
 	if first := firstBatch(t, 1000); first != 2 {
 		t.Errorf("with an archive that stays down, it began at batch %d", first)
+	}
+}
+
+func TestAWatchSearchesAllThatASourceWithHolesHas(t *testing.T) {
+	for _, refusal := range []int{http.StatusGone, http.StatusNotFound} {
+		l := logtest.NewWithPeriod(t, time.Second, slices.Repeat([]int{3}, logtest.WindowLength+6)...)
+		source := logtest.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			rest, _ := strings.CutPrefix(r.URL.Path, "/v1/batches/")
+			if batch, ok := strings.CutSuffix(rest, "/bundles"); ok && slices.Contains([]string{"0", "2", "3", "4", "5"}, batch) || strings.Contains(rest, "/tile/") {
+				w.WriteHeader(refusal)
+			} else {
+				l.Handler.ServeHTTP(w, r)
+			}
+		}))
+		ctx, stop := context.WithCancel(t.Context())
+		log, warnings := open(t, l, source), 0
+		log.patience = 2
+		var searched []uint64
+		logtest.Must(t, log.Watch(ctx, Watch{
+			Domains: []string{"test"}, From: new(uint64), Follow: true,
+			Warn: func(error) {
+				if warnings++; warnings > 20 {
+					stop()
+				}
+			},
+			Report: func(batch, _ uint64, _ []Sighting) error {
+				if searched = append(searched, batch); batch >= 6 {
+					stop()
+				}
+				return nil
+			},
+		}))
+		if stop(); len(searched) < 2 || searched[0] != 1 || searched[1] != 6 {
+			t.Errorf("with holes that get %d, it searched %v", refusal, searched)
+		}
 	}
 }

@@ -58,7 +58,7 @@ type Watch struct {
 // Watch searches up to the newest batch, or with Follow until ctx ends.
 func (l *Log) Watch(ctx context.Context, w Watch) error {
 	m := newMatcher(w.Domains, w.KnownKeys)
-	refusals := 0 // rounds that have ended at an expired batch which some source has pruned
+	refusals := 0 // rounds that have ended at an expired batch which some source lacks
 	for pause := time.Duration(0); ; {
 		latest, err := l.refresh(ctx)
 		if _, fork := errors.AsType[*verify.ConflictError](err); fork || latest == nil && !w.Follow {
@@ -73,7 +73,7 @@ func (l *Log) Watch(ctx context.Context, w Watch) error {
 			if _, output := errors.AsType[reportError](err); output || !w.Follow {
 				return err
 			}
-			if errors.Is(err, logclient.ErrPruned) && *w.From < latest.First() {
+			if isAbsent(err) && *w.From < latest.First() {
 				refusals++
 			} else if err == nil {
 				refusals = 0

@@ -207,10 +207,19 @@ func TestWhoMayRevoke(t *testing.T) {
 		w.records[successor] = account.Record{Ends: []account.End{{}}}
 		w.want(w.revocation("heir", site, index), "deactivated")
 
+		renew := func(r *request.Request) (verdict request.Verdict) {
+			verdict = request.Refusal(request.ServerInternal, 0, "no verdict")
+			must(0, w.decide(validate.Job{ID: r.ID(w.Policy), Request: r, CAAOnly: true, Done: func(v request.Verdict) { verdict = v }}))
+			return verdict
+		}
 		for signer, want := range map[string]bool{"owner": true, "heir": true, "thief": false} {
-			if v := must(w.examine(w.revocation(signer, site, index), true)); v.Yes() != want {
+			if v := renew(w.revocation(signer, site, index)); v.Yes() != want {
 				w.Errorf("asked to renew a yes for %s, it says %+v", signer, v)
 			}
+		}
+		forged.Revocation = w.revocation("thief", site, index).Revocation
+		if v := renew(forged); !v.Yes() {
+			w.Errorf("asked to renew a yes for a challenge that has since been taken down, it says %+v", v)
 		}
 		w.want(w.revocation("thief", site, index), "neither")
 	})

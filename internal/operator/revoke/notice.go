@@ -164,13 +164,17 @@ func (b *Board) isSpent(d *request.Decision) bool {
 // Run asks each peer for a newer notice now and then, until ctx ends, and returns nil.
 // peer returns a client whose calls go to that operator's board.
 func (b *Board) Run(ctx context.Context, self int, peer func(operator int) *http.Client) error {
-	for pace.For(ctx, min(b.log.Policy().Period, 5*time.Minute)) {
-		b.poll(ctx, self, peer)
+	for pause := time.Duration(0); pace.For(ctx, pause); {
+		// An operator that starts, or has been cut off, may have missed one.
+		if pause = min(b.log.Policy().Period, 5*time.Minute); b.poll(ctx, self, peer) < b.log.Policy().Quorum-1 {
+			pause = min(pause, 2*time.Second)
+		}
 	}
 	return nil
 }
 
-func (b *Board) poll(ctx context.Context, self int, peer func(operator int) *http.Client) {
+// poll returns how many peers answered.
+func (b *Board) poll(ctx context.Context, self int, peer func(operator int) *http.Client) (answers int) {
 	var poll api.NoticePoll
 	p := b.log.Policy()
 	for operator := range p.Members().All() {
@@ -179,6 +183,7 @@ func (b *Board) poll(ctx context.Context, self int, peer func(operator int) *htt
 		}
 		notice, err := b.fetch(ctx, peer(operator))
 		if err == nil {
+			answers++
 			err = poll.Hear(p, operator, notice)
 		}
 		if err != nil {
@@ -190,6 +195,7 @@ func (b *Board) poll(ctx context.Context, self int, peer func(operator int) *htt
 			b.logger.Debug("cannot take a peer's notice of early renewal", "error", err)
 		}
 	}
+	return answers
 }
 
 func (b *Board) fetch(ctx context.Context, peer *http.Client) (*api.Notice, error) {

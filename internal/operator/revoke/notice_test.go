@@ -1,12 +1,14 @@
 package revoke
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -96,4 +98,31 @@ func TestNoticesOfOneRankEndAsOneEverywhere(t *testing.T) {
 			t.Errorf("board %d has the notice from %v", i, from)
 		}
 	}
+}
+
+func TestAMissedNoticeIsFetchedAsSoonAsThePeersAnswer(t *testing.T) {
+	inWorld(t, func(w *world) {
+		_, index := w.issue("owner", "site", "a.test")
+		d := &request.Decision{List: revocation.New([]revocation.Range{revocation.One(index)}, nil), RenewFrom: time.Now(), RenewBy: time.Now().Add(time.Hour)}
+		for i, k := range w.author.Keys {
+			logtest.Must(t, d.Approve(w.Policy, i+1, k.Cosign))
+		}
+		logtest.Must(t, w.Board.post(d))
+		var reached atomic.Bool
+		peers := &http.Client{Transport: linkTo(func(*http.Request) http.Handler {
+			if reached.Load() {
+				return w.Board
+			}
+			return http.NotFoundHandler()
+		})}
+		absentee := OpenBoard(nil, filepath.Join(t.TempDir(), NoticeFile), w.Judge.Log, w.Logger)
+		ctx, stop := context.WithCancel(context.Background())
+		defer stop()
+		go func() { _ = absentee.Run(ctx, 7, func(int) *http.Client { return peers }) }()
+		time.Sleep(time.Second)
+		reached.Store(true)
+		if time.Sleep(2 * time.Second); absentee.Notice() == nil {
+			w.Error("it lacks the notice")
+		}
+	})
 }

@@ -61,7 +61,7 @@ func (w *Workers) Follow(p *policy.Policy) {
 }
 
 func (w *Workers) serve(ctx context.Context, l *link.Link[report, task]) error {
-	r := &remote{link: l, steps: map[uint64]pending{}, proofs: map[uint64]chan<- []string{}}
+	r := &remote{name: hub.Caller(ctx).Name, link: l, steps: map[uint64]pending{}, proofs: map[uint64]chan<- []string{}}
 	w.mu.Lock()
 	l.Send(&task{Setup: w.setup})
 	w.present = append(w.present, r)
@@ -80,6 +80,7 @@ func (w *Workers) serve(ctx context.Context, l *link.Link[report, task]) error {
 			if r.room.Swap(news.Room) == nil {
 				w.mu.Lock()
 				r.allowances = slices.Clone(news.Allowances[:min(len(news.Allowances), maxAllowances)])
+				r.credulous = !news.Wary
 				w.mu.Unlock()
 				dismiss = w.validator.Hire(r)
 			}
@@ -106,14 +107,24 @@ func (w *Workers) Allowances() (all []string) {
 	return all
 }
 
+// Credulous reports whether a worker of that name would believe a permissive resolver.
+func (w *Workers) Credulous(name string) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.ContainsFunc(w.present, func(r *remote) bool { return r.name == name && r.credulous })
+}
+
 // A remote is a worker, for the life of one link.
 type remote struct {
+	name    string
 	link    *link.Link[report, task]
 	room    atomic.Pointer[validate.Room] // nil until it is ready
 	proving atomic.Int64                  // requests
 	late    atomic.Bool                   // with proofs, and so is given no more until they come
 
-	allowances []string // under the lock of Workers
+	// These are under the lock of Workers.
+	allowances []string
+	credulous  bool
 
 	mu     sync.Mutex
 	last   uint64             // ID

@@ -45,4 +45,6 @@ type report struct {
 	Room   *validate.Room   `cbor:"4,keyasint,omitempty"`
 	// Allowances come with a Room: the worker's settings that only a lab should have.
 	Allowances []string `cbor:"5,keyasint,omitempty"`
+	// Wary comes with a Room, from a release that tests whether its resolver refuses what is bogus.
+	Wary bool `cbor:"6,keyasint,omitempty"`
 }
