@@ -1,6 +1,7 @@
 package survey
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/internal/protocol/evidence"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
@@ -209,5 +211,23 @@ func TestStaleMirror(t *testing.T) {
 	r, err := Take(t.Context(), s.ca.Policy, []string{mirror.URL, s.servers[1].URL})
 	if err != nil || r.Mirrors[0].State != Behind || r.Mirrors[1].State != OK {
 		t.Errorf("got %+v, %v", r, err)
+	}
+}
+
+func TestASourceWhoseViewIsTooLargeForTheLinkIsReached(t *testing.T) {
+	l := logtest.New(t, 1, 1)
+	log, err := logclient.New(logtest.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == api.PathView {
+			<-r.Context().Done()
+		} else {
+			l.Handler.ServeHTTP(w, r)
+		}
+	})), l.Policy(), http.DefaultClient)
+	logtest.Must(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second)
+	defer cancel()
+	var s Source
+	if s.read(ctx, log); s.State == Unreachable || s.Serves == nil || *s.Serves != 1 {
+		t.Errorf("it is %+v", s)
 	}
 }

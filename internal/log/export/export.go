@@ -147,9 +147,23 @@ func (x *exporter) claimDir() error {
 	return nil
 }
 
+// window returns the store's window n, or the export's own if that has expired and the store's is
+// damaged. A mirror may not find such damage for a day, and the new heads must not wait.
+func (x *exporter) window(n uint64) (*window.Signed, error) {
+	w, err := x.store.Window(n)
+	if err == nil || n >= x.latest.First() {
+		return w, err
+	}
+	data, _ := os.ReadFile(x.file(api.WindowPath(n))) // One that is missing does not parse.
+	if own, bad := window.ParseSigned(x.store.Policy(), data); bad == nil && own.Number == n && own.Verify(x.store.Policy()) == nil {
+		return own, nil
+	}
+	return nil, err
+}
+
 // batch writes window n, its outline, its revocations, and the entry tile that was partial then.
 func (x *exporter) batch(n uint64) error {
-	w, err := x.store.Window(n)
+	w, err := x.window(n)
 	if err != nil {
 		return fmt.Errorf("the store is not complete: %w", err)
 	}
@@ -242,7 +256,7 @@ func (x *exporter) once(path string, contents func() ([]byte, error)) {
 func (x *exporter) tip() ([]byte, error) {
 	tip := x.store.Tip()
 	for n := range tip.RetainedFrom - tip.OlderKept {
-		w, err := x.store.Window(n)
+		w, err := x.window(n)
 		if err != nil {
 			return nil, err
 		}

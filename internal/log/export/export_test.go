@@ -86,3 +86,19 @@ func TestTipOwnsUpToEntriesThatTheStoreHasPruned(t *testing.T) {
 		t.Errorf("an export from after it claims entries from batch %d, want 3", got)
 	}
 }
+
+func TestADamagedOldWindowStopsNoExportThatHasIt(t *testing.T) {
+	l, dir := logtest.New(t, slices.Repeat([]int{1}, logtest.WindowLength+3)...), t.TempDir()
+	run := func() error {
+		_, err := export.Run(t.Context(), l.Store, export.Options{Dir: dir})
+		return err
+	}
+	logtest.Must(t, run())
+	stored, _ := filepath.Glob(filepath.Join(l.Dir, "windows", "0000000001*"))
+	logtest.FlipBit(t, stored[0], 100)
+	logtest.Must(t, run())
+	logtest.FlipBit(t, filepath.Join(dir, api.WindowPath(1)), 100)
+	if run() == nil {
+		t.Error("it passes with both copies damaged")
+	}
+}
