@@ -23,7 +23,14 @@ where the collector aims at 880.
 **Cost.** The status of such a request reads one page, of up to 300 kB. If that page is damaged, the operator says `tryLater` until the archive takes over.
 
 **What is left.** The peak is in the close, when two batches of lanes and the new list are whole. It leaves nothing of 8 GiB for honest work, and tiny parcels or forks pass that.
-Giving such requests no line changes the tally, so it needs a new format. That was not built. A lower `capacity` lowers the bound.
+A lower `capacity` lowers the bound.
+
+**Why no tally can drop the junk.** A receipt has five holders, and a cut five reporters, so they may share only three. If two of those are liars and hide their holds, the cut shows one holder.
+The other two honest holders may be late for the next cut too. That request must have an outcome, and the tally reads the same as for junk that one liar holds: one hold, and whatever verdicts the liars like.
+So any rule that gives such junk no line leaves some receipt without an outcome, in any format.
+
+**What could still be done.** The lines must exist, but need not be in memory: the tally and its lanes could work from disk. That is a rewrite of the close, and was not tried.
+Limits on what an operator takes unasked do not help. It must fetch whatever chain a cut names, and five reports can name five forks of each lane.
 
 **Tests.** `TestLiarsDetailsLeaveMemory`, `TestAnAbridgedListLosesNothing`, `TestAnOwnerGetsTheVerdictsThatAreOnlyOnDisk`, `TestALongListIsStagedInParts`, and `lantern-lab sim --flood`.
 `TestJunkThatOnlyALiarHoldsTakesNoRoomInAList` is expected to fail.

@@ -1,15 +1,22 @@
-# After a flood, a request that was never made is called rejected
+# After a flood, a request that was never made was called rejected
 
 **Found by** a review, and shown by an independent test with a lying operator.
 
-**How it showed.** After one liar's 80,000 junk requests, 18 of 18 random IDs were `rejected`.
+**How it showed.** After one liar's 80,000 junk requests, 18 of 18 random IDs were `rejected`, and a real rejection lost its names.
 
-**Cause.** A flooded list leaves out requests with under three verdicts, and the operator took any ID that it lacked for one of those.
+**Cause.** A flooded list leaves out requests with under three verdicts, and the operator took any ID that it lacked for one of those. Its thin pages kept no failed request.
 
-**Still open.** Without the IDs, no answer is right for both. The answer's detail says that it holds only for a request with a receipt.
+**Fix.** A second file, `N.dropped`, has 8 bytes for each first chance that the list leaves out. The list's own format stays, so `0c3b93c` reads and serves it as before. An operator that missed the batch
+takes the marks from three peers, and asks again every eight minutes. With no marks, or past two million, the answer is `expired`, which is no outcome. Rejections with three verdicts have 8 MiB more for their requests.
 
-**Tried, and undone.** Answering `expired`. A request that did lapse then lost its rejection within seven days, which breaks a promise to owners who have receipts, for the sake of IDs that nobody was given.
+**Cost.** Up to 24 MiB more for each flooded batch: the disk's model leaves 4 GB spare at worst. Where there are no marks, a request that did lapse is `expired` before its seven days. A lying peer can
+leave the names out for an operator that missed the batch. A random ID hits a mark once in 2^43 tries.
 
-**Not taken.** A new type of problem, which released clients would not act on. Keeping the IDs of requests that three operators held would cure it, and needs a new form of list that all keep alike.
+| Option | Why not |
+|---|---|
+| `expired` for every ID that a thin list lacks | Tried, and undone: every lapsed request lost its rejection |
+| A new type of problem | Released clients would not act on it |
+| Marks within the thin pages | Their names would differ from those of `0c3b93c`, and three peers might never agree |
+| Every request with three verdicts | Two liars can give each honest operator other requests, and add their noes. All would keep five times the liars' shares |
 
-**Test.** `TestKnownBugFloodedListRejectsWhatWasNeverMade` is expected to fail.
+**Tests.** `TestAFloodedListTellsWhatLapsedFromWhatWasNeverMade`, `TestMarksThatHaveRunOutOfRoomDenyNothing`, `TestJudgedRejectionsHaveOnlySoMuchMoreRoom`.

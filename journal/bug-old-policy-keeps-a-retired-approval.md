@@ -4,6 +4,6 @@
 
 **Cause.** A decision has one signature for each operator, and a merge prefers the one that the given file verifies.
 
-**Open.** Nothing was tried. The command could learn the amendments before it merges. The runbook has the current file fetched, and that works.
+**Fix.** `revoke submit` learns the amendments before it merges. `show` and `sign` need no network, and still go by the file.
 
-**Test.** `TestKnownBugAnOldPolicyFileKeepsARetiredApproval` is expected to fail.
+**Test.** `TestSubmitKeepsTheApprovalInForceUnderAnOldPolicyFile`. **Cost.** One more round of questions, of at most 2 s.

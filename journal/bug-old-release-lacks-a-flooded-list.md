@@ -9,4 +9,6 @@
 **Why it stays.** Its peers do not have the requests, and keeping them would let junk fill the disks. An upgraded operator gets the list.
 The alert `LanternOutcomesIncomplete` fires after two hours, and says to upgrade.
 
-**Test.** `TestFloodedListKeepsEveryRequest` is expected to fail.
+**Why there is no cure.** That release checks each page against the signed window, and each line against its request. So it needs every byte that liars put in the batch, up to a gigabyte a lane, and no change here alters what it checks.
+
+**Test.** `TestKnownBugTheSecondReleaseCannotTakeAFloodedList` is expected to fail.

@@ -18,7 +18,7 @@ each operator has 8 MiB of details in thin pages. One room for all would have le
 **Trust.** Thinning follows from the list alone, so honest copies are alike. A thin file ends with the names of its pages. An operator that lacks the list takes those from three peers,
 and then checks each page from any one, as before. A whole page from an operator of the release is checked against the window, and thinned on arrival.
 
-**What an owner loses.** A request with a receipt and under three verdicts has lapsed, and its line may be gone. "Unknown" would be false. So where one of its lists is thin,
+**What an owner lost,** until lists had [marks](bug-never-made-is-rejected.md). A request with a receipt and under three verdicts has lapsed, and its line may be gone. "Unknown" would be false. So where one of its lists is thin,
 a request with no line is `rejected`, with a reason that is true whether or not it was ever made. One that waited and was then included is found by its second line.
 
 | Lines, of which one in a hundred is good | Pages | File |
