@@ -1,11 +1,10 @@
 package sim
 
 import (
-	"fmt"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 	"github.com/lantern-trust/lantern/policy"
 )
@@ -106,8 +105,8 @@ func TestYesThatMissedTheReportsBacksNoReceipt(t *testing.T) {
 	}
 }
 
-// A report names one tip of each lane, so a liar's longer fork hides the yes that a front door has counted.
-func TestKnownBugALiarTakesItsYesBackAfterTheReceipt(t *testing.T) {
+// The liar's yeses are in forks of a lane that is too late, and operator 1 cannot make up for them.
+func TestALiarTakesNoYesBackAfterTheReceipt(t *testing.T) {
 	r := scripted(1, 4, 25*time.Second)
 	r.calm, r.checksFail = true, true
 	v := r.play(func() {
@@ -117,14 +116,7 @@ func TestKnownBugALiarTakesItsYesBackAfterTheReceipt(t *testing.T) {
 			r.orderAt(at, func(*site) {})
 		}
 	}).Violation
-	var err error
-	for _, s := range r.sites {
-		if s.shown && s.wronged {
-			err = fmt.Errorf("%v was given its receipt on the yeses of %v, and rejected with those of %v", s, s.shownYes, s.lastYes)
-		}
+	if rejected := slices.ContainsFunc(r.sites, func(s *site) bool { return s.wronged }); v != nil || !rejected {
+		t.Errorf("got %v, and some request was rejected: %t", v, rejected)
 	}
-	if v != nil {
-		t.Fatal(v)
-	}
-	knownbug.Shows(t, err)
 }

@@ -18,8 +18,7 @@ type fate struct {
 	settled uint64 // the batch of its first final outcome
 	entries []entry
 
-	wronged bool       // it is good, and was held and rejected with no excuse
-	lastYes policy.Set // in its rejection
+	wronged bool // it is good, and was held and rejected with no excuse
 }
 
 type entry struct {
@@ -122,7 +121,7 @@ func (r *run) auditFate(s *site, list *tally.List, o tally.Outcome) {
 			r.Counts["good requests whose checks outlast the patience"]++
 			s.good = false // No certificate is owed.
 		}
-		s.wronged, s.lastYes = s.good && s.promised && !r.excuses(s, list), o.Yes
+		s.wronged = s.good && s.promised && !r.excuses(s, list)
 		if s.wronged && !r.checksFail {
 			r.violate("P4 good request", "%v is rejected by the cut of %v, with yes from %v", s, list.Reporters, o.Yes)
 		}
@@ -131,10 +130,8 @@ func (r *run) auditFate(s *site, list *tally.List, o tally.Outcome) {
 }
 
 // auditShown checks that no good request is both rejected and given its receipt, in either order.
-// No door can prevent that if a liar takes its yes back by a fork.
 func (r *run) auditShown(s *site) {
-	takenBack := s.shownYes &^ s.lastYes & r.liars
-	if s.wronged && s.shown && (s.lastYes|takenBack).Len() < r.policy.Quorum {
+	if s.wronged && s.shown {
 		r.violate("P4 backed receipt", "%v is good, has been given its receipt, and is rejected", s)
 	}
 }

@@ -46,7 +46,6 @@ type site struct {
 	saidIn          [maxOperators + 1]uint64 // the last lane in which each operator said yes
 	receipted       bool                     // a front door has its receipt
 	shown           bool                     // an honest one would give that to the owner
-	shownYes        policy.Set               // the yeses that such doors had seen
 	fate
 	slowness
 }
@@ -209,8 +208,7 @@ func (l *life) releaseReceipts() {
 	l.withheld = slices.DeleteFunc(l.withheld, func(s *site) bool {
 		switch l.node.Backing(s.id) {
 		case node.Decided:
-			o, _ := l.node.Pending(s.id)
-			s.shown, s.shownYes = true, s.shownYes|o.Yes
+			s.shown = true
 			r.Counts["receipts shown"]++
 			r.auditShown(s)
 		case node.Lapsed:

@@ -31,6 +31,7 @@ type Link struct {
 	Amendment   []byte            // the last in the chain that ends here
 	Oldest      int64             // the date of the oldest yes in the chain that ends here
 	Load        Load              // of the chain that ends here; until then, its own
+	Followed    bool              // it has become its lane's tip here; no tally reads this
 
 	parent   mtc.Hash
 	holds    []ParcelRef
@@ -59,10 +60,11 @@ func (k laneKey) compare(l laneKey) int {
 
 type laneState struct {
 	tip     *Link
-	bySeq   map[int]*Link // the first record seen at each place
-	links   []*Link       // all forks, complete or not
-	load    Load          // of links
-	written bool          // this process writes the lane, so its tip is the last that it wrote
+	bySeq   map[int]*Link      // the first record seen at each place
+	heirs   map[mtc.Hash]*Link // the first child seen of each record that the tip has yet to pass
+	links   []*Link            // all forks, complete or not
+	load    Load               // of links
+	written bool               // this process writes the lane, so its tip is the last that it wrote
 }
 
 // A Pool follows every operator's lanes, and the parcels that they hold. It
@@ -72,6 +74,8 @@ type Pool struct {
 
 	// Horizon is a date. An older yes that comes from a peer is not entered in the Table.
 	Horizon int64
+	// Self is the operator that has the pool.
+	Self int
 
 	policy  *policy.Policy // the newest
 	tenure  Tenure         // of the verdicts in Table
@@ -122,7 +126,7 @@ func (p *Pool) Complete(name mtc.Hash) *Link {
 // Awaited returns the operators whose records name a parcel that the pool lacks.
 func (p *Pool) Awaited(parcel ParcelRef) policy.Set { return p.awaited[parcel] }
 
-// Tip returns the end of the longest complete chain in a lane, or nil.
+// Tip returns the end of the complete chain that is followed in a lane, or nil.
 func (p *Pool) Tip(operator int, batch uint64) *Link {
 	if lane := p.lanes[laneKey{operator, batch}]; lane != nil {
 		return lane.tip
@@ -180,7 +184,7 @@ func (p *Pool) Rival(c *Record) (mtc.Hash, bool) {
 func (p *Pool) lane(operator int, batch uint64) *laneState {
 	key := laneKey{operator, batch}
 	if p.lanes[key] == nil {
-		p.lanes[key] = &laneState{bySeq: map[int]*Link{}}
+		p.lanes[key] = &laneState{bySeq: map[int]*Link{}, heirs: map[mtc.Hash]*Link{}}
 	}
 	return p.lanes[key]
 }
@@ -226,6 +230,9 @@ func (p *Pool) AddRecord(c *Record) []*Link {
 	if lane.bySeq[c.Seq] == nil {
 		lane.bySeq[c.Seq] = link
 	}
+	if c.Operator != p.Self && lane.heirs[c.Parent] == nil {
+		lane.heirs[c.Parent] = link
+	}
 	p.links[c.Name] = link
 	return p.complete([]*Link{link})
 }
@@ -241,6 +248,7 @@ func (p *Pool) Write(c *Record) []*Link {
 		done = p.AddRecord(c)
 	}
 	lane.tip = p.links[c.Name]
+	lane.tip.Followed = true
 	p.note(lane.tip, true)
 	return done
 }
@@ -264,15 +272,24 @@ func (p *Pool) complete(candidates []*Link) (done []*Link) {
 			continue
 		}
 		if lane := p.lane(link.Operator, link.Batch); !lane.written {
-			if lane.tip == nil || link.Seq > lane.tip.Seq {
-				lane.tip = link
-			}
+			p.follow(lane, link)
 			p.note(link, link.Checked >= p.Horizon)
 		}
 		done = append(done, link)
 		candidates = append(candidates, p.unblock(link.Name)...)
 	}
 	return done
+}
+
+// follow moves a lane's tip to a link that has become complete, if it may. In a peer's lane
+// that is only ever the first child seen, which a restart sees first too. So no fork takes back what
+// this operator has named. In its own lane it is the longest chain, on which it has written last.
+func (p *Pool) follow(lane *laneState, link *Link) {
+	longer := lane.tip == nil || link.Seq > lane.tip.Seq
+	if link.Operator == p.Self && longer || link.Up == lane.tip && lane.heirs[link.parent] == link {
+		delete(lane.heirs, link.parent)
+		lane.tip, link.Followed = link, true
+	}
 }
 
 func (p *Pool) waitsFor(link *Link) (mtc.Hash, bool) {

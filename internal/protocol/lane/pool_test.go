@@ -150,3 +150,22 @@ func TestPruneKeepsWhatALaterBatchNeeds(t *testing.T) {
 		t.Error("the wrong lanes are left")
 	}
 }
+
+func TestWhichForkIsFollowed(t *testing.T) {
+	p := consortium()
+	late := parcelOf(p, 0, 0, 1)
+	first := lanetest.Record(p, nil, holding(late))
+	fork := lanetest.Record(p, nil, lane.Record{Operator: first.Operator})
+	longer := lanetest.Record(p, fork, lane.Record{Operator: first.Operator})
+	for self, want := range map[int]*lane.Record{0: first, first.Operator: longer} {
+		pool := newPool(p)
+		pool.Self = self
+		for _, c := range []*lane.Record{first, fork, longer} {
+			pool.AddRecord(c)
+		}
+		// A restart may read the parcel last.
+		if pool.AddParcel(parcelOf(p, 0, 0, 1)); pool.Tip(first.Operator, 0).Name != want.Name {
+			t.Errorf("operator %d follows the other fork", self)
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -22,10 +23,16 @@ const (
 // Backing returns how far a request has come.
 func (n *Node) Backing(id request.ID) Backing {
 	last := n.signer.next() + 1 // its last chance, at the earliest
+	var carried policy.Set      // the yeses that its first chance has left it
 	for _, o := range n.signer.history.Find(id) {
 		switch {
 		case o.State == tally.Waiting:
 			last = n.signer.next()
+			for operator := range o.Yes.All() {
+				if n.signer.history.Last().DateOf(n.Policy, operator, o) >= n.witnesses.horizonOf(last) {
+					carried = carried.With(operator)
+				}
+			}
 		case o.State == tally.Rejected && !o.Barred(n.Policy.Quorum) && !n.faultsOwner(o.No):
 			return Lapsed
 		default:
@@ -41,10 +48,8 @@ func (n *Node) Backing(id request.ID) Backing {
 	// make a new one without learning what is wrong.
 	lastCall := !id.CountsIn(n.newest, n.Policy.OpenBatch(n.clock.Add(n.Policy.Period/4))+1)
 	mayYield := func(no lane.Objection) bool { return r.Yes.Has(no.Operator) || !r.No.Has(no.Operator) && !lastCall }
-	// Once its last batch has closed, a yes may have missed the reports.
-	inTime := max(n.Policy.OpenBatch(n.clock), n.lanes.own()) <= last
 	switch p := n.lanes.parcels[r.Parcel.Name]; {
-	case inTime && (r.Yes&n.newest.At(last).Members()).Len() >= n.Policy.Quorum:
+	case n.hasYeses(slot, last, carried):
 		return Decided
 	case n.faultsOwner(slices.DeleteFunc(n.lanes.Objections(slot), mayYield)):
 		return Decided
@@ -52,6 +57,19 @@ func (n *Node) Backing(id request.ID) Backing {
 		return Undecided
 	}
 	return Unheld
+}
+
+// hasYeses reports whether a request will have a quorum's yeses by its last chance. A liar can keep
+// its own from counting, by a fork, its date or its lane. So they must be sure, or have f to spare.
+func (n *Node) hasYeses(slot lane.Slot, last uint64, carried policy.Set) bool {
+	yes := n.lanes.At(slot).Yes & n.newest.At(last).Members()
+	for cut := min(n.lanes.unclosed(), last); cut <= last; cut++ {
+		if (yes & (carried | n.witnesses.sure(slot, cut))).Len() >= n.Policy.Quorum {
+			return true
+		}
+	}
+	// Once its last batch has closed, a yes may have missed the reports.
+	return n.lanes.unclosed() <= last && yes.Len() >= n.Policy.Quorum+n.Policy.Faults()
 }
 
 // faultsOwner reports whether an honest operator is among those that found fault with a site or a request.

@@ -18,6 +18,7 @@ type gossip struct {
 	lanes     *lanes
 	admission *admission
 	closer    *closer
+	witnesses *witnesses
 
 	beatAt time.Time
 }
@@ -44,6 +45,7 @@ func (g *gossip) hear(p *remote, s *message.Heartbeat) {
 	}
 	p.heartbeat, p.heard, p.lag = s, g.now, s.Clock.Sub(g.clock)
 	p.arrived = g.admission.load.Arrived
+	g.witnesses.hear(p.number, s.Tips)
 	// From behind, this operator could not take in what was enclosed.
 	if p.claim == nil && s.Echo.Boot == g.Boot && s.Height <= g.signer.next() {
 		p.claim = s
@@ -136,6 +138,7 @@ func (g *gossip) beat() {
 		g.peers.serial++
 		g.beatAt = g.now.Add(g.pace.gossip)
 		g.due(g.beatAt)
+		g.witnesses.hear(g.Self, g.tips())
 	}
 	for _, p := range g.peers.all {
 		if round || p.greet && !p.greeted {
@@ -149,6 +152,13 @@ func (g *gossip) beat() {
 	}
 }
 
+func (g *gossip) tips() (tips []message.Tip) {
+	for _, tip := range g.lanes.Tips(g.signer.floor(), g.signer.next()+1) {
+		tips = append(tips, message.Tip{Operator: tip.Operator, Batch: tip.Batch, Name: tip.Name})
+	}
+	return tips
+}
+
 func (g *gossip) heartbeatFor(p *remote) *message.Heartbeat {
 	s := &message.Heartbeat{
 		Stamp: message.Stamp{Boot: g.Boot, Serial: g.peers.serial}, Echo: p.heartbeat.Stamp, Clock: g.clock, Lag: p.lag,
@@ -159,9 +169,7 @@ func (g *gossip) heartbeatFor(p *remote) *message.Heartbeat {
 	s.SetRoom(room.Requests)
 	s.Fit = g.admission.fitFor(p.number)
 	s.Challenges, s.Disk, s.Long = uint32(room.Challenges), int64(g.lanes.rations.Left(p.number)), p.heartbeat.Stamp.ReadsLong()
-	for _, tip := range g.lanes.Tips(g.signer.floor(), g.signer.next()+1) {
-		s.Tips = append(s.Tips, message.Tip{Operator: tip.Operator, Batch: tip.Batch, Name: tip.Name})
-	}
+	s.Tips = g.tips()
 	if head := g.signer.head; head != nil {
 		s.Signers = head.Signers()
 	}

@@ -48,12 +48,17 @@ type parcel struct {
 
 func newLanes(e *env, s *signer) *lanes {
 	wasTallied := func(id request.ID) bool { return s.history.Has(id) }
-	return &lanes{env: e, Pool: lane.NewPool(e.Policy, wasTallied), signer: s, parcels: map[mtc.Hash]*parcel{}}
+	pool := lane.NewPool(e.Policy, wasTallied)
+	pool.Self = e.Self
+	return &lanes{env: e, Pool: pool, signer: s, parcels: map[mtc.Hash]*parcel{}}
 }
 
 // own returns the batch whose lane this operator writes: the first that it has
 // neither reported nor seen decided. A hold is thus always in time for a report.
 func (l *lanes) own() uint64 { return max(l.signer.next(), l.closed) }
+
+// unclosed returns the first batch that no honest operator is likely to have reported.
+func (l *lanes) unclosed() uint64 { return max(l.Policy.OpenBatch(l.clock), l.own()) }
 
 // reportable returns the tips that a report would name.
 func (l *lanes) reportable() []*lane.Link { return l.Tips(l.signer.floor(), l.signer.next()) }

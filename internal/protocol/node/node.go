@@ -29,6 +29,7 @@
 //	close.go     reports, a cut, and agreement on it; cuts.go tallies it
 //	catchup.go   skipping to a window that was published without this operator
 //	repair.go    working out what is missing
+//	witness.go   which yeses are sure to be in a cut; backing.go gives receipts by them
 //	gossip.go    heartbeats, and recovery by them
 //
 // The caller loops: [Node.Tick], any events, [Node.Advance], and then the Ready.
@@ -88,6 +89,7 @@ type Node struct {
 	closer    *closer
 	catchup   *catchup
 	repairer  *repairer
+	witnesses *witnesses
 	gossip    *gossip
 }
 
@@ -122,7 +124,10 @@ func newNode(c Config, clock time.Time) *Node {
 	n.repairer = &repairer{
 		env: e, peers: n.peers, fetcher: n.fetcher, signer: n.signer, lanes: n.lanes, carry: n.carry, closer: n.closer, catchup: n.catchup,
 	}
-	n.gossip = &gossip{env: e, amender: n.amender, peers: n.peers, signer: n.signer, lanes: n.lanes, admission: n.admission, closer: n.closer}
+	n.witnesses = &witnesses{env: e, signer: n.signer, lanes: n.lanes, byLane: map[laneID]*testimony{}}
+	n.gossip = &gossip{
+		env: e, amender: n.amender, peers: n.peers, signer: n.signer, lanes: n.lanes, admission: n.admission, closer: n.closer, witnesses: n.witnesses,
+	}
 	n.amender.enter()
 	n.closer.open()
 	return n

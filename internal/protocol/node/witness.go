@@ -1,0 +1,111 @@
+package node
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/lantern-trust/lantern/internal/protocol/lane"
+	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/protocol/tally"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// witnesses works out which yeses are sure to count in a cut, whatever their authors do next.
+//
+// A heartbeat names tips that its sender has synced, and the sender never leaves a chain for
+// a fork. So if a quorum has named a record before the close, an honest report in every cut leads to it.
+type witnesses struct {
+	*env
+	signer *signer
+	lanes  *lanes
+
+	byLane map[laneID]*testimony
+}
+
+// A testimony is how far the operators have one lane.
+type testimony struct {
+	named [policy.MaxOperator + 1]sighting
+	cuts  [2]certainty // those of the lane's batch, and of the next
+}
+
+type sighting struct {
+	link *lane.Link // the last that an operator has named, of those that are complete here
+	// awaited is one that it has named since. If only its newest counted, none would while this operator lags.
+	awaited mtc.Hash
+}
+
+// A certainty is the part of a lane that every cut of one batch has.
+type certainty struct {
+	length int
+	yes    lane.SlotSet
+}
+
+// hear takes the tips of an operator's heartbeat.
+func (w *witnesses) hear(operator int, tips []message.Tip) {
+	maps.DeleteFunc(w.byLane, func(id laneID, _ *testimony) bool { return id.batch+1 < w.signer.next() })
+	for _, tip := range tips {
+		id := laneID{tip.Operator, tip.Batch}
+		if id.batch+1 < w.signer.next() || w.lanes.Tip(id.operator, id.batch) == nil {
+			continue
+		}
+		if w.byLane[id] == nil {
+			w.byLane[id] = &testimony{}
+		}
+		s := &w.byLane[id].named[operator]
+		if link := w.lanes.Complete(s.awaited); link != nil {
+			*s = sighting{link: link}
+		}
+		if link := w.lanes.Complete(tip.Name); link != nil {
+			*s = sighting{link: link}
+		} else if s.awaited == (mtc.Hash{}) {
+			s.awaited = tip.Name
+		}
+		for cut := max(id.batch, w.lanes.unclosed()); cut <= id.batch+1; cut++ {
+			w.extend(id, cut)
+		}
+	}
+}
+
+// extend adds the records that a quorum has named to what is sure of a cut.
+func (w *witnesses) extend(id laneID, cut uint64) {
+	t, inForce := w.byLane[id], w.newest.At(cut)
+	var named []*lane.Link
+	for operator := range inForce.Members().All() {
+		if link := t.named[operator].link; link != nil && link.Followed && (laneID{link.Operator, link.Batch}) == id {
+			named = append(named, link)
+		}
+	}
+	if len(named) < inForce.Quorum {
+		return
+	}
+	slices.SortFunc(named, func(a, b *lane.Link) int { return b.Seq - a.Seq })
+	sure, last := &t.cuts[cut-id.batch], named[inForce.Quorum-1]
+	for link := last; link != nil && link.Seq >= sure.length; link = link.Up {
+		if link.Checked < w.horizonOf(cut) {
+			continue
+		}
+		for _, slot := range link.Yes {
+			sure.yes = append(sure.yes, make(lane.SlotSet, max(0, int(slot)/64+1-len(sure.yes)))...)
+			sure.yes.Add(slot)
+		}
+	}
+	sure.length = max(sure.length, last.Seq+1)
+}
+
+// horizonOf returns the date of the oldest yes that will count in a cut that is on time.
+func (w *witnesses) horizonOf(cut uint64) int64 {
+	return w.Policy.Close(cut).Add(ageMargin - tally.MaxAge).Unix()
+}
+
+// sure returns the operators whose yes to a request is in the lanes of every cut of a batch.
+func (w *witnesses) sure(slot lane.Slot, cut uint64) (yes policy.Set) {
+	for operator := range w.lanes.At(slot).Yes.All() {
+		for age := range min(cut+1, 2) {
+			if t := w.byLane[laneID{operator, cut - age}]; t != nil && int(slot) < t.cuts[age].yes.Cap() && t.cuts[age].yes.Has(slot) {
+				yes = yes.With(operator)
+			}
+		}
+	}
+	return yes
+}

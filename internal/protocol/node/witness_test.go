@@ -1,0 +1,123 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/protocol/lane"
+	"github.com/lantern-trust/lantern/internal/protocol/lane/lanetest"
+	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/protocol/tally"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// A hearing is a request that five hold and operators 2 to 5 have passed. The fifth yes is the liar's.
+type hearing struct {
+	*theft
+	honest []*lane.Record
+}
+
+func newHearing(t *testing.T) *hearing {
+	p, keys := policytest.New(policy.Policy{Period: 10 * time.Second, Lifetime: 3}, 7)
+	x := &theft{stage: stageOf(t, p, message.NewKeyring(1, keys[0])), forged: lanetest.Request(0, 1), tips: map[[2]uint64]*lane.Record{}, decided: nothing}
+	x.id = x.forged.ID(p)
+	x.recover()
+	x.offer(0, 2, 3, 4, 5, 6)
+	h := &hearing{theft: x}
+	for operator := 2; operator <= 5; operator++ {
+		h.honest = append(h.honest, h.pass(lane.Record{Operator: operator}))
+	}
+	return h
+}
+
+func (h *hearing) pass(c lane.Record) *lane.Record {
+	c.Yes = []request.ID{h.id}
+	h.write(c)
+	return h.tips[[2]uint64{uint64(c.Operator), c.Batch}]
+}
+
+// fork starts the liar's lane 0 again, with a no in place of any yes.
+func (h *hearing) fork(length int) *lane.Record {
+	delete(h.tips, [2]uint64{liar, 0})
+	for range length {
+		h.write(lane.Record{Operator: liar, No: []lane.Refusal{{ID: h.id, Verdict: request.Verdict{Problem: request.Unauthorized, Final: true}}}})
+	}
+	return h.tips[[2]uint64{liar, 0}]
+}
+
+// name has some peers' heartbeats name the honest yeses and a record of the liar. This operator's own follows.
+func (h *hearing) name(last *lane.Record, peers ...int) {
+	var tips []message.Tip
+	for _, c := range append([]*lane.Record{last}, h.honest...) {
+		tips = append(tips, message.Tip{Operator: c.Operator, Batch: c.Batch, Name: c.Name})
+	}
+	for _, peer := range peers {
+		h.Receive(peer, &message.Message{Body: &message.Heartbeat{Tips: tips}})
+	}
+	h.Tick(h.clock.Add(h.pace.gossip))
+	h.settle()
+}
+
+func TestWhichYesesBackAReceipt(t *testing.T) {
+	yes := lane.Record{Operator: liar}
+	for name, c := range map[string]struct {
+		want Backing
+		play func(*hearing)
+	}{
+		"five have named them": {Decided, func(h *hearing) { h.name(h.pass(yes), 2, 3, 4, 5) }},
+		"four have":            {Undecided, func(h *hearing) { h.name(h.pass(yes), 2, 3, 4) }},
+		"six yeses":            {Undecided, func(h *hearing) { h.pass(yes); h.pass(lane.Record{Operator: 6}) }},
+		"seven yeses": {Decided, func(h *hearing) {
+			for _, operator := range []int{1, 6, liar} {
+				h.pass(lane.Record{Operator: operator})
+			}
+		}},
+		"seven yeses after the last close": {Undecided, func(h *hearing) {
+			h.Tick(h.Policy.Close(1))
+			for _, operator := range []int{1, 6, liar} {
+				h.pass(lane.Record{Operator: operator})
+			}
+		}},
+		"one has named a fork": {Undecided, func(h *hearing) {
+			h.name(h.pass(yes), 2, 3, 4)
+			h.name(h.fork(2), 5)
+		}},
+		"the liar's is too old for the cut": {Undecided, func(h *hearing) {
+			h.name(h.pass(lane.Record{Operator: liar, Checked: h.clock.Add(ageMargin + 5*time.Second - tally.MaxAge).Unix()}), 2, 3, 4, 5)
+		}},
+		"they are named after the last close": {Undecided, func(h *hearing) {
+			h.Tick(h.Policy.Close(1))
+			h.name(h.pass(yes), 2, 3, 4, 5)
+		}},
+		"the peers are always ahead": {Decided, func(h *hearing) {
+			h.name(lanetest.Record(h.Policy, nil, lane.Record{Operator: liar, Yes: []request.ID{h.id}}), 2, 3, 4, 5)
+			h.name(lanetest.Record(h.Policy, h.pass(yes), yes), 2, 3, 4, 5)
+		}},
+		"it comes at the last chance": {Decided, func(h *hearing) {
+			h.publish(h.Policy.Members())
+			h.honest = nil
+			h.name(h.pass(lane.Record{Operator: liar, Batch: 1}), 2, 3, 4, 5)
+		}},
+		"it comes in a lane after that": {Undecided, func(h *hearing) {
+			h.publish(h.Policy.Members())
+			h.name(h.pass(lane.Record{Operator: liar, Batch: 2}), 2, 3, 4, 5)
+		}},
+	} {
+		h := newHearing(t)
+		if c.play(h); h.Backing(h.id) != c.want {
+			t.Errorf("%s: got %v, want %v", name, h.Backing(h.id), c.want)
+		}
+	}
+}
+
+func TestALongerForkHidesNoYesFromAReport(t *testing.T) {
+	h := newHearing(t)
+	h.pass(lane.Record{Operator: liar})
+	h.fork(3)
+	h.publish(h.Policy.Members())
+	if o, _ := h.signer.history.Last().Find(h.id); o.State != tally.Included {
+		t.Errorf("it has the yeses of %v, and %d noes", o.Yes, len(o.No))
+	}
+}
