@@ -18,7 +18,7 @@ func isOrder(r *request.Request) bool { return r.Method == request.ACME && r.Rev
 // that leaves. It waits for at most the policy's patience, out of the batch's budget.
 func (c *closer) awaitsLeavers() bool {
 	leaving := c.Policy.Members() &^ c.newest.At(c.batch+1).Members()
-	if leaving == 0 || c.patience.spent >= c.Policy.Patience {
+	if leaving == 0 || !c.patience.isFresh() {
 		return false
 	}
 	if !c.due(c.recountAt) {

@@ -17,6 +17,9 @@ const maxCatchUp = 6 * time.Minute
 // quorum, and those who return deserve what they would have had after a first outage.
 const longOutage = 10 * time.Minute
 
+// shortOutage gives those who return another patience for the absent, out of what is left of the budget.
+const shortOutage = 10 * time.Second
+
 // noteEvery is the most of the budget that a restart gives back.
 const noteEvery = time.Second
 
@@ -36,9 +39,11 @@ type patience struct {
 	aging   *aging
 
 	spent    time.Duration
-	waitedAt time.Time    // the last step, if the close was waiting then
-	noted    message.Wait // as the disk has it
-	lastWait int64        // when the close last waited, in Unix seconds
+	forgiven time.Duration // what had been spent at the last outage
+	lost     bool          // the quorum, since the close last waited
+	waitedAt time.Time     // the last step, if the close was waiting then
+	noted    message.Wait  // as the disk has it
+	lastWait int64         // when the close last waited, in Unix seconds
 
 	arrears arrears
 }
@@ -58,8 +63,8 @@ func (p *patience) spend(waiting bool) {
 		p.spent += min(p.now.Sub(p.waitedAt), max(p.Policy.Patience/4, p.pace.gossip))
 		p.waitedAt, p.lastWait = time.Time{}, p.clock.Unix()
 	}
-	if !p.isOverdue() {
-		p.spent = 0
+	if p.lost = p.lost || !p.peers.atWork; !p.isOverdue() {
+		p.spent, p.forgiven = 0, 0
 	} else if waiting && p.peers.atWork {
 		p.waitedAt = p.now
 		p.note()
@@ -70,7 +75,8 @@ func (p *patience) spend(waiting bool) {
 // that was away for longer cannot tell whether one has been on time since.
 func (p *patience) note() {
 	batch, noted := p.signer.next(), time.Duration(0)
-	if p.clock.Sub(time.Unix(max(p.lastWait, p.noted.At), 0)) > longOutage {
+	gap := p.clock.Sub(time.Unix(max(p.lastWait, p.noted.At), 0))
+	if gap > longOutage {
 		p.spent, p.noted = 0, message.Wait{}
 	}
 	if p.lastWait = p.clock.Unix(); p.noted.Batch == batch {
@@ -80,7 +86,14 @@ func (p *patience) note() {
 		p.noted, p.needsSync = message.Wait{Batch: batch, Spent: p.spent, At: p.lastWait}, true
 		p.store(batch, mtc.Hash{}, message.Join(message.Waited, p.noted.Marshal()))
 	}
+	if gap > longOutage || p.lost && gap > shortOutage {
+		p.forgiven = p.spent
+	}
+	p.lost = false
 }
+
+// isFresh reports whether less than one patience has been spent since the last outage, and some budget is left.
+func (p *patience) isFresh() bool { return p.spent < p.Policy.Patience+min(p.forgiven, maxCatchUp) }
 
 func (p *patience) isOverdue() bool { return p.passed(p.Policy.Close(p.signer.next())) }
 
@@ -102,8 +115,8 @@ func (p *patience) awaitsVerdicts() bool {
 		return false
 	}
 	// Those who are absent may be about to return too, and an outage may have cut off the retries
-	// after a passing no. But either can last for good, so they get one patience of the budget.
-	lenient, awaited := resumed && p.spent < p.Policy.Patience, p.peers.up()
+	// after a passing no. But either can last for good, so they get one patience for each outage.
+	lenient, awaited := resumed && p.isFresh(), p.peers.up()
 	if lenient || behind && p.arrears.count > 0 {
 		awaited = p.Policy.Members()
 	}

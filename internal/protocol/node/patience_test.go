@@ -1,14 +1,13 @@
 package node
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
+	"github.com/lantern-trust/lantern/internal/protocol/lane/lanetest"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/policy"
@@ -86,21 +85,59 @@ func TestALongOutageRefillsTheBudget(t *testing.T) {
 	}
 }
 
-func TestKnownBugAShortSecondOutageGetsNoPatience(t *testing.T) {
-	s := newStage(t, policy.Policy{})
-	p := s.closer.patience
-	s.peers.atWork = true
-	for since := time.Duration(0); since <= s.Policy.Patience; since += time.Second {
-		s.Tick(s.Policy.Close(0).Add(since))
-		p.spend(true)
+// A request on its last chance has four yeses and a no, and needs one of two operators that are down.
+func TestASecondOutageGetsItsOwnPatience(t *testing.T) {
+	for name, c := range map[string]struct {
+		gap                 time.Duration
+		restarts, hasQuorum bool
+		waits               int // patiences, of five tries
+	}{
+		"an outage":      {gap: 5 * time.Minute, waits: 4},
+		"with a restart": {gap: 5 * time.Minute, restarts: true, waits: 4},
+		"a blip":         {gap: 5 * time.Second, waits: 1},
+		"no outage":      {gap: 5 * time.Minute, hasQuorum: true, waits: 1},
+	} {
+		h := newHearing(t, policy.Policy{})
+		h.write(lane.Record{Operator: 1, No: []lane.Refusal{{ID: h.id, Verdict: request.Verdict{Problem: request.Unauthorized, Final: true}}}})
+		h.publish(h.Policy.Members())
+		p, waited := h.closer.patience, time.Duration(0)
+		h.Tick(h.Policy.Close(1))
+		for range 5 {
+			h.peers.atWork = true
+			for h.peers.resume(); ; waited += time.Second {
+				for _, peer := range h.peers.all[:4] {
+					peer.heard = h.now
+				}
+				if p.spend(true); !p.holdsBack() {
+					break
+				}
+				h.Tick(h.clock.Add(time.Second))
+			}
+			h.peers.atWork = c.hasQuorum
+			if p.spend(false); c.restarts {
+				p.spent, p.forgiven, p.lastWait = 0, 0, 0
+			}
+			h.Tick(h.clock.Add(c.gap))
+		}
+		if want := time.Duration(c.waits) * h.Policy.Patience; (waited - want).Abs() > 10*time.Second {
+			t.Errorf("%s: it waited for %v, want %v", name, waited, want)
+		}
 	}
-	p.spend(false)
-	s.Tick(s.clock.Add(5 * time.Minute))
-	var failure error
-	if p.spend(true); p.spent >= s.Policy.Patience {
-		failure = errors.New("those who return first do not wait for the others")
+}
+
+func TestOnlyVerdictsFollowAReportInItsLane(t *testing.T) {
+	h := newHearing(t, policy.Policy{Period: 10 * time.Second})
+	h.setSockets(1000)
+	h.publish(h.Policy.Members())
+	h.Tick(h.Policy.Close(1).Add(-time.Second))
+	h.report(1)
+	body, _ := lane.Pack(1, 1, h.clock, []*request.Request{lanetest.Request(1, 2)})
+	h.Offer(h.parse(message.Join(message.Parcel, body)))
+	h.Node.checks.say(h.id, request.Verdict{})
+	h.writer.flush()
+	if tip := h.lanes.Tip(1, 1); tip == nil || len(tip.Yes) != 1 || len(tip.Parcels) != 0 {
+		t.Errorf("the lane ends with %+v", tip)
 	}
-	knownbug.Shows(t, failure)
 }
 
 func TestANoteOfTheBudgetHoldsForItsOwnBatch(t *testing.T) {

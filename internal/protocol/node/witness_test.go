@@ -19,8 +19,8 @@ type hearing struct {
 	honest []*lane.Record
 }
 
-func newHearing(t *testing.T) *hearing {
-	p, keys := policytest.New(policy.Policy{Period: 10 * time.Second, Lifetime: 3}, 7)
+func newHearing(t *testing.T, base policy.Policy) *hearing {
+	p, keys := policytest.New(base, 7)
 	x := &theft{stage: stageOf(t, p, message.NewKeyring(1, keys[0])), forged: lanetest.Request(0, 1), tips: map[[2]uint64]*lane.Record{}, decided: nothing}
 	x.id = x.forged.ID(p)
 	x.recover()
@@ -92,7 +92,7 @@ func TestWhichYesesBackAReceipt(t *testing.T) {
 			h.name(h.pass(yes), 2, 3, 4, 5)
 		}},
 		"the peers are always ahead": {Decided, func(h *hearing) {
-			h.name(lanetest.Record(h.Policy, nil, lane.Record{Operator: liar, Yes: []request.ID{h.id}}), 2, 3, 4, 5)
+			h.name(lanetest.Record(h.Policy, h.fork(1), lane.Record{Operator: liar, Yes: []request.ID{h.id}}), 2, 3, 4, 5)
 			h.name(lanetest.Record(h.Policy, h.pass(yes), yes), 2, 3, 4, 5)
 		}},
 		"it comes at the last chance": {Decided, func(h *hearing) {
@@ -105,7 +105,7 @@ func TestWhichYesesBackAReceipt(t *testing.T) {
 			h.name(h.pass(lane.Record{Operator: liar, Batch: 2}), 2, 3, 4, 5)
 		}},
 	} {
-		h := newHearing(t)
+		h := newHearing(t, policy.Policy{Period: 10 * time.Second})
 		if c.play(h); h.Backing(h.id) != c.want {
 			t.Errorf("%s: got %v, want %v", name, h.Backing(h.id), c.want)
 		}
@@ -113,7 +113,7 @@ func TestWhichYesesBackAReceipt(t *testing.T) {
 }
 
 func TestALongerForkHidesNoYesFromAReport(t *testing.T) {
-	h := newHearing(t)
+	h := newHearing(t, policy.Policy{Period: 10 * time.Second})
 	h.pass(lane.Record{Operator: liar})
 	h.fork(3)
 	h.publish(h.Policy.Members())

@@ -26,7 +26,7 @@ type writer struct {
 // write writes at once after a quiet spell, and otherwise at its pace.
 func (w *writer) write() {
 	waiting := len(w.intake.asked) + len(w.checks.yes.ids) + len(w.checks.no) + len(w.amender.unwritten())
-	if w.peers.recovering() || waiting == 0 || !w.serves(w.lanes.own()) || !w.due(w.writeAt) {
+	if w.peers.recovering() || waiting == 0 || !w.serves(w.nextLane()) || !w.due(w.writeAt) {
 		return
 	}
 	if w.flush() {
@@ -39,10 +39,26 @@ func (w *writer) write() {
 
 // flush writes all that waits, and reports whether there was anything.
 func (w *writer) flush() (wrote bool) {
-	for w.serves(w.lanes.own()) && w.writeRecord() {
+	for batch := w.nextLane(); w.serves(batch) && w.writeRecord(batch); batch = w.nextLane() {
 		wrote = true
 	}
 	return wrote
+}
+
+// nextLane returns the batch of the next record. A yes for a request on its last chance goes in that
+// batch's lane even after this operator's report, since those who have yet to report can name it there.
+func (w *writer) nextLane() uint64 {
+	next, own := w.signer.next(), w.lanes.own()
+	if next == own || !w.lanes.ownsWord(next) || !w.serves(next) {
+		return own
+	}
+	ids, _ := w.checks.yes.front()
+	for _, id := range ids {
+		if slot, ok := w.lanes.Find(id); ok && w.checks.carry.isOpen(slot) {
+			return next
+		}
+	}
+	return own
 }
 
 // Every operator keeps every detail for two weeks, and a site chooses much of the text. So once
@@ -51,8 +67,8 @@ const briefDetail = 24
 
 func wordyRoom(p *policy.Policy) uint64 { return 8*p.Capacity + 1<<20 }
 
-func (w *writer) writeRecord() bool {
-	c := &lane.Record{Format1: w.FirstRelease, Operator: w.Self, Batch: w.lanes.own(), Amendment: w.amender.unwritten()}
+func (w *writer) writeRecord(batch uint64) bool {
+	c := &lane.Record{Format1: w.FirstRelease, Operator: w.Self, Batch: batch}
 	inForce := w.newest.At(c.Batch)
 	var load lane.Load
 	tip := w.lanes.Tip(w.Self, c.Batch)
@@ -62,7 +78,9 @@ func (w *writer) writeRecord() bool {
 	if head := w.signer.head; head != nil && c.Batch == head.Number+1 && (tip == nil || tip.Cosignature == nil) {
 		c.Cosignature = head.signatureOf(w.Self)
 	}
-	c.Holds = w.intake.takeHolds(c.Batch, load)
+	if batch == w.lanes.own() { // A hold must come before its author's report.
+		c.Amendment, c.Holds = w.amender.unwritten(), w.intake.takeHolds(c.Batch, load)
+	}
 	c.Yes, c.Checked = w.checks.yes.front()
 	c.No = w.checks.no[:min(len(w.checks.no), lane.MaxVerdicts)]
 	if load.Plus(c.Load()).Details > wordyRoom(inForce) {

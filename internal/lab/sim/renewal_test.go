@@ -8,15 +8,15 @@ import (
 	"github.com/lantern-trust/lantern/policy"
 )
 
-// Operator 1 alone reports at the request's last close. It then writes in the next batch's
-// lane, so the yes that it renews after the outage misses the cut.
-func TestKnownBugAReportBeforeALongOutageCostsAYes(t *testing.T) {
+// Operator 1 alone reports at the request's last close. The yes that it renews after
+// the outage can reach the cut only through the others' reports.
+func TestAReportBeforeALongOutageCostsNoYes(t *testing.T) {
 	const period, outage = 2 * time.Minute, tally.MaxAge + time.Hour
 	r := newRun(1, nil)
 	r.found(policy.Policy{Period: period, Capacity: 3000}, 4)
 	r.plan = plan{calm: true, rate: 1000, healed: set(1, 2, 3), storm: outage + 15*time.Minute}
 	r.mayWait, r.returned = r.policy.Patience, 2*period+outage+time.Minute
-	shows(t, r.play(func() {
+	v := r.play(func() {
 		r.orderAt(period-time.Second, func(*site) {})
 		for i, p := range r.processes {
 			p.failingUntil = period + period/2
@@ -29,5 +29,8 @@ func TestKnownBugAReportBeforeALongOutageCostsAYes(t *testing.T) {
 			}
 			r.after(at, func() { p.stop(lasts) })
 		}
-	}).Violation, "P4 good request")
+	}).Violation
+	if v != nil || r.sites[0].state != tally.Included {
+		t.Errorf("got %v, and the request is %v", v, r.sites[0].state)
+	}
 }
