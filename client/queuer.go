@@ -10,9 +10,10 @@ import (
 )
 
 // An operator may hold a call for shortWait, or for longWait once it has shown that it
-// is alive and has a line.
+// is alive and has a line. Checks mostly end soon, so the wait for those starts at checkWait and grows.
 const (
 	shortWait = 500 * time.Millisecond
+	checkWait = 2 * time.Second
 	longWait  = 20 * time.Second
 )
 
@@ -21,20 +22,21 @@ const slowLine = 10
 
 // A queuer is a rota for a submission, which stays where it has a place in line. All
 // lines wait for the same validators, so to try another would only add to the load. But
-// an operator may lie, so each second long call that brings nothing, or too little, adds one.
+// an operator may lie, so each two long waits that bring nothing, or too little, add one.
 type queuer struct {
 	*rota
-	began   time.Time
-	period  time.Duration
-	most    int     // the lines to be in: one of so many is honest
-	lines   []*door // that it is in
-	putOffs int
-	got     int // receipts
+	began    time.Time
+	period   time.Duration
+	most     int           // the lines to be in: one of so many is honest
+	lines    []*door       // that it is in
+	putOff   time.Duration // in calls that brought nothing, or too little
+	checking bool          // by the last line's answer, every request has had its turn
+	got      int           // receipts
 }
 
 // next returns the index in the queue of the operator to call next.
 func (q *queuer) next() int {
-	if len(q.lines) < min(1+q.putOffs/2, q.most) {
+	if len(q.lines) < min(1+int(q.putOff/(2*longWait)), q.most) {
 		return 0
 	}
 	return max(0, slices.IndexFunc(q.queue, func(t turn) bool { return slices.Contains(q.lines, t.door) }))
@@ -51,10 +53,14 @@ func (q *queuer) take(ctx context.Context) (*door, time.Duration) {
 	if !slices.Contains(q.lines, d) && time.Since(time.Unix(0, d.linedAt.Load())) > hedgeDelay {
 		return d, shortWait
 	}
-	if deadline, ok := ctx.Deadline(); ok {
-		return d, min(max(time.Until(deadline)-shortWait, shortWait), longWait)
+	wait := longWait
+	if q.checking {
+		wait = min(max(time.Since(q.began).Round(time.Second), checkWait), longWait)
 	}
-	return d, longWait
+	if deadline, ok := ctx.Deadline(); ok {
+		return d, min(max(time.Until(deadline)-shortWait, shortWait), wait)
+	}
+	return d, wait
 }
 
 // leave stops counting on an operator's line.
@@ -66,7 +72,7 @@ func (q *queuer) leave(d *door) {
 // whose turn is soonest, and in any case before the wait so far has trebled.
 func (q *queuer) note(r reply) {
 	q.leave(r.door)
-	rest, inLine, before := 2*time.Since(q.began), 0, q.got
+	rest, inLine, before, checking := 2*time.Since(q.began), 0, q.got, true
 	for _, receipt := range r.Receipts {
 		if receipt != nil {
 			q.got++
@@ -77,6 +83,7 @@ func (q *queuer) note(r reply) {
 			rest, inLine = min(rest, retry.After), inLine+1
 			if !retry.Checking { // That shows no line, so other submissions still fail over quickly.
 				r.door.linedAt.Store(r.End.UnixNano())
+				checking = false
 			}
 		}
 	}
@@ -84,9 +91,9 @@ func (q *queuer) note(r reply) {
 		q.giveBack(r.door, append([]error{r.Err}, r.Errs...)...)
 		return
 	}
-	q.lines = append(q.lines, r.door)
+	q.lines, q.checking = append(q.lines, r.door), checking
 	if r.wait > shortWait && (q.got == before || time.Since(q.began)/time.Duration(q.got)*time.Duration(inLine) > q.period/slowLine) {
-		q.putOffs++
+		q.putOff += r.wait
 	}
 	q.requeue(r.door, time.Now().Add(max(min(rest, maxRest), time.Until(r.Start.Add(shortWait)))))
 }

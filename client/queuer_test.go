@@ -105,3 +105,35 @@ func TestOneSlowSiteDelaysNoOtherFailOver(t *testing.T) {
 		}
 	})
 }
+
+func TestADoorThatHangsAfterCheckingIsSoonLeft(t *testing.T) {
+	simulate(t, "at the second call", func(t *testing.T, w *world) {
+		first, began := withholding(w.Serve(w.Issuer)), time.Now()
+		w.set(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
+			if time.Since(began) == 0 {
+				first(rw, r)
+			} else {
+				silence(rw, r)
+			}
+		}), 1)
+		if ack := w.client.Submit(t.Context(), 1, w.Requests("a.test")...)[0]; ack.Err != nil || time.Since(began) > 5*time.Second {
+			t.Errorf("got %v after %v", ack.Err, time.Since(began))
+		}
+	})
+}
+
+func TestASlowSiteIsAwaitedAtOneDoor(t *testing.T) {
+	simulate(t, "for half a minute", func(t *testing.T, w *world) {
+		checking := withholding(w.Serve(w.Issuer))
+		w.set(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
+			wait, _ := time.ParseDuration(r.URL.Query().Get("wait"))
+			time.Sleep(wait)
+			checking(rw, r)
+		}), 1)
+		ctx, cancel := context.WithTimeout(t.Context(), 35*time.Second)
+		defer cancel()
+		if ack := w.client.Submit(ctx, 1, w.Requests("a.test")...)[0]; ack.Receipt != nil || len(w.exchanges) > 6 {
+			t.Errorf("%d calls, and a receipt from operator %d", len(w.exchanges), ack.Operator)
+		}
+	})
+}

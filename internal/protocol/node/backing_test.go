@@ -1,9 +1,11 @@
 package node
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
 	"github.com/lantern-trust/lantern/internal/protocol/lane/lanetest"
@@ -120,4 +122,20 @@ func TestALongerForkHidesNoYesFromAReport(t *testing.T) {
 	if o, _ := h.signer.history.Last().Find(h.id); o.State != tally.Included {
 		t.Errorf("it has the yeses of %v, and %d noes", o.Yes, len(o.No))
 	}
+}
+
+// The clients of 0c3b93c and e9294e5 count only requests with receipts towards their three tries.
+func TestKnownBugAReleasedClientNeverLearnsOfTwoNoes(t *testing.T) {
+	h := newHearing(t, policy.Policy{Period: 10 * time.Second})
+	for _, operator := range []int{1, 6} { // The seventh is down.
+		h.write(lane.Record{Operator: operator, No: []lane.Refusal{{ID: h.id, Verdict: request.Verdict{Problem: request.Unauthorized, Final: true}}}})
+	}
+	failure := errors.New("the door never gives a receipt, so the client makes new requests until its timeout")
+	for range 3 {
+		if h.Backing(h.id) == Decided {
+			failure = nil
+		}
+		h.publish(h.Policy.Members())
+	}
+	knownbug.Shows(t, failure)
 }
