@@ -67,3 +67,12 @@ func TestOrderNamesItsRequestOnlyWithAReceiptOrACertificate(t *testing.T) {
 		})
 	}
 }
+
+func TestNoReceiptOnAYesThatCanBeTakenBack(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		w.revoker.unbacked = true
+		if o := w.finalized(w.owner(), "a.test"); o.Receipt != nil {
+			t.Error("it has a receipt")
+		}
+	})
+}

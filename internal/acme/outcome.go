@@ -84,5 +84,5 @@ func (s *Server) isApproved(status *api.Status, receipt *request.Receipt) bool {
 			yeses++
 		}
 	}
-	return yeses >= s.Policy.Quorum && open <= receipt.Batch+1
+	return yeses >= s.Policy.Quorum && open <= receipt.Batch+1 && s.Issuer.IsBacked(status.ID)
 }

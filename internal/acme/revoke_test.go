@@ -28,6 +28,7 @@ type revoker struct {
 	earlier policy.Set // operators that have yet to upgrade
 	// refusing are the operators whose verdict is a final no. If the first is among them, so is its screen.
 	refusing policy.Set
+	unbacked bool // a liar could still take back a yes, to any request
 }
 
 func (w *world) judgeRevocation(status *api.Status, up map[int]*operator) {
@@ -212,6 +213,8 @@ func TestOneSourceListsOnlySoManyKeys(t *testing.T) {
 		w.refused(errorOf(holder.Post(w.ctx, a.Directory.RevokeCert, payload, nil)), 429, typeRateLimited, "keys revoked")
 	})
 }
+
+func (w *world) IsBacked(request.ID) bool { return !w.revoker.unbacked }
 
 func (w *world) TakeAuthorizations() policy.Set { return w.policy.Members() &^ w.revoker.earlier }
 

@@ -33,6 +33,8 @@ import (
 type Issuer interface {
 	Submit(ctx context.Context, reqs []*request.Request) ([]*request.Receipt, error)
 	Status(ctx context.Context, ids ...request.ID) ([]*api.Status, []error)
+	// IsBacked reports whether no liar can still take back a verdict that a request needs.
+	IsBacked(request.ID) bool
 	Changed() <-chan struct{}
 	GiveWay()
 	// Charge is that of desk.Desk.

@@ -76,6 +76,9 @@ func (c clerk) Backings(ids []request.ID) []node.Backing {
 	return askEach(c.Operator, ids, (*node.Node).Backing)
 }
 
+// IsBacked implements acme.Issuer.
+func (c clerk) IsBacked(id request.ID) bool { return c.Backings([]request.ID{id})[0] == node.Decided }
+
 // askEach puts a question about each request to the node. If it cannot answer, all answers are zero.
 func askEach[T any](o *Operator, ids []request.ID, question func(*node.Node, request.ID) T) []T {
 	answers := make([]T, len(ids))

@@ -28,7 +28,7 @@ func (n *Node) Backing(id request.ID) Backing {
 		switch {
 		case o.State == tally.Waiting:
 			last = n.signer.next()
-			for operator := range o.Yes.All() {
+			for operator := range (o.Yes &^ lane.TenureIn(n.newest, last).Void(last-1)).All() {
 				if n.signer.history.Last().DateOf(n.Policy, operator, o) >= n.witnesses.horizonOf(last) {
 					carried = carried.With(operator)
 				}
@@ -62,14 +62,14 @@ func (n *Node) Backing(id request.ID) Backing {
 // hasYeses reports whether a request will have a quorum's yeses by its last chance. A liar can keep
 // its own from counting, by a fork, its date or its lane. So they must be sure, or have f to spare.
 func (n *Node) hasYeses(slot lane.Slot, last uint64, carried policy.Set) bool {
-	yes := n.lanes.At(slot).Yes & n.newest.At(last).Members()
+	yes := n.lanes.At(slot).Yes
 	for cut := min(n.lanes.unclosed(), last); cut <= last; cut++ {
 		if (yes & (carried | n.witnesses.sure(slot, cut))).Len() >= n.Policy.Quorum {
 			return true
 		}
 	}
 	// Once its last batch has closed, a yes may have missed the reports.
-	return n.lanes.unclosed() <= last && yes.Len() >= n.Policy.Quorum+n.Policy.Faults()
+	return n.lanes.unclosed() <= last && (yes&n.newest.At(last).Members()).Len() >= n.Policy.Quorum+n.Policy.Faults()
 }
 
 // faultsOwner reports whether an honest operator is among those that found fault with a site or a request.

@@ -76,7 +76,7 @@ func (w *witnesses) extend(id laneID, cut uint64) {
 			named = append(named, link)
 		}
 	}
-	if len(named) < inForce.Quorum {
+	if len(named) < inForce.Quorum || !lane.TenureIn(w.newest, cut).Counts(named[0]) {
 		return
 	}
 	slices.SortFunc(named, func(a, b *lane.Link) int { return b.Seq - a.Seq })
