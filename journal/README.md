@@ -45,6 +45,7 @@ Each file named `bug-*.md` is one bug: who found it, how it showed, its cause, t
 | [one-silent-request](one-silent-request.md) | Why good requests were rejected beside a silent one | Current |
 | [a-close-that-waits](a-close-that-waits.md) | A close that waits for the fifth validator | Its timers are superseded by [one-budget-for-a-close](one-budget-for-a-close.md) |
 | [receipts-after-verdicts](receipts-after-verdicts.md) | A native receipt that waits for five yeses | Current |
+| [sure-yeses](sure-yeses.md) | Which yeses a receipt may rest on | Current |
 | [one-budget-for-a-close](one-budget-for-a-close.md) | Reporting only with a quorum, and waiting from one budget | Current |
 | [sockets-by-standing](sockets-by-standing.md) | Keeping a flood of silent sites from stopping everyone | Current |
 | [a-door-on-a-full-machine](a-door-on-a-full-machine.md) | A mutex that set the pace, and new connections that cut off new ones | Current |

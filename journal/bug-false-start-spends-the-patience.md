@@ -11,4 +11,16 @@ An hour later they did not wait for the last two, and all 20 acknowledged reques
 
 **Cost.** A quorum that is lost for over ten minutes at a time, and returns for less than its budget, publishes nothing while a request needs an absent operator. Nothing else was tried.
 
-**Still open.** A second outage of under ten minutes refills nothing, or a flapping link could hold a close again. `TestKnownBugAShortSecondOutageGetsNoPatience` is expected to fail.
+## A short second outage
+
+An outage of under ten minutes refilled nothing, so those who returned first did not wait for the others.
+
+**Fix.** A lost quorum or a restart of over ten seconds gives the absent another `patience`, out of what is left of the budget. The budget itself is not refilled, so a flapping link still cannot hold a close.
+
+**Test.** `TestASecondOutageGetsItsOwnPatience`. It replaces a known-bug test that demanded a refill of the budget, and measures how long the report waits instead.
+
+**Cost.** Repeated outages of over ten seconds can stretch the wait for an absent operator from two minutes to the budget's eight.
+
+**What no rule can give.** The fifth short outage in a row, each after a whole `patience` of waiting, gets none. Five operators have by then been reachable for eight of the ten minutes in which the batch is due.
+
+**Not taken.** Refunding part of each outage's length: a link that is mostly down would hold the close for good.

@@ -21,3 +21,6 @@ Signing a second window instead gives two heads, since the other four may have s
 [Five minutes](bug-carried-yes-outlasts-its-hours.md) are allowed for the close. A usual batch has checks of about two hours at most, so the outage must last for six.
 
 **Tests.** `TestASignatureLongAfterTheReportsIsLogged`. `TestAnOutageJustAfterTheReportsIssuesOnOldCAAChecks` is expected to fail.
+
+**Checked again.** The argument holds, and needs less: with three honest signatures, two liars can finish the batch at any later time, whatever honest operators then do.
+Only the part of the gap before a lock could be closed, which is what the test stages. That needs second reports, and would leave the bug.

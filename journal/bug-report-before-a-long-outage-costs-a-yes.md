@@ -1,10 +1,12 @@
-# A report just before a long outage costs a yes (open)
+# A report just before a long outage cost a yes
 
 - **Found by** an independent reading of [receipts after verdicts](receipts-after-verdicts.md), and shown on real processes.
-- **How it shows.** Ten requests have receipts and seven yeses, and are in their last batch. Operator 1 reports at the close, and the others die just before it. Nine hours later operators 1 to 5 return.
-  All ten are rejected with four yeses. If operator 1 dies with the others, none is.
-- **Cause.** The yeses are too old by then, and each operator checks CAA again. One that has reported writes in the next batch's lane, so its renewed yes misses this batch's cut. With a bare quorum, that leaves too few.
-- **Why it is open.** No fix has been tried, and none is shown to be impossible. To count the old yes would issue on a CAA check of over 8 hours. To count the new one needs a second report, or a third batch for the request.
-  Either changes reports or the tally, and needs the simulator, the model and a plan for mixed releases.
-- **Test.** `TestKnownBugAReportBeforeALongOutageCostsAYes` is expected to fail.
-- **For the owner.** The rejection has under three noes, so the client makes a new request.
+- **How it showed.** Ten requests had receipts and seven yeses, and were in their last batch. Operator 1 reported at the close, and the others died just before it. Nine hours later operators 1 to 5 returned.
+  All ten were rejected with four yeses.
+- **Cause.** The yeses were too old by then, and each operator checked CAA again. One that had reported wrote in the next batch's lane, so its renewed yes missed this batch's cut.
+- **Fix.** It writes a yes for a request on its last chance in the lane that it has reported. Every report names everyone's lanes, so the others, which wait for that yes, bring it into the cut.
+  Holds and amendments still go in the next lane. Earlier releases take such a record as any other, and the tally is as it was.
+- **Tests.** `TestAReportBeforeALongOutageCostsNoYes` and `TestOnlyVerdictsFollowAReportInItsLane`.
+- **Cost.** Between its report and the decision, an operator looks up each yes once more.
+- **Not covered.** An operator whose keys are replaced with the next batch signs no more yeses with the old ones. If three had reported, their clocks date the cut, and [the old yeses count](bug-outage-after-the-reports.md).
+- **Not taken.** A second report, which is proof of lying, and a third batch for the request, which changes the tally.

@@ -54,6 +54,5 @@ for a turn, as they did, and so end at the first `checking`. `ack_s`, `returning
 
 ## What is left
 
-A liar among the five yeses can fork its lane, and have the longer fork reported. The simulator found that in 2 of 4,260 seeds, each with an honest operator out too. The door cannot tell those five from five honest ones with two down,
-so it could only wait for all seven, or for the outcome. To report both forks would change the tally, and let one liar bring many times a lane's cap into a cut. The fork is evidence.
-`TestKnownBugALiarTakesItsYesBackAfterTheReceipt` is expected to fail. A lying door can also still hand out five holds.
+A liar among the five yeses could fork its lane, and have the longer fork reported. The simulator found that in 2 of 4,260 seeds, each with an honest operator out too.
+We thought that the door could only wait for all seven, or for the outcome. [It can do better](sure-yeses.md). A lying door can still hand out five holds.
