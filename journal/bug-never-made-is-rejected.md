@@ -19,4 +19,4 @@ leave the names out for an operator that missed the batch. A random ID hits a ma
 | Marks within the thin pages | Their names would differ from those of `0c3b93c`, and three peers might never agree |
 | Every request with three verdicts | Two liars can give each honest operator other requests, and add their noes. All would keep five times the liars' shares |
 
-**Tests.** `TestAFloodedListTellsWhatLapsedFromWhatWasNeverMade`, `TestMarksThatHaveRunOutOfRoomDenyNothing`, `TestJudgedRejectionsHaveOnlySoMuchMoreRoom`.
+**Tests.** `TestAFloodedListTellsWhatLapsedFromWhatWasNeverMade`, `TestMarksThatHaveRunOutOfRoomDenyNothing`, `TestJudgedRejectionsHaveOnlySoMuchMoreRoom`. `TestKnownBugAListWithoutMarksForgetsALapsedRequest` is expected to fail.

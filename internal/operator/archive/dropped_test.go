@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -83,4 +84,20 @@ func TestMarksThatHaveRunOutOfRoomDenyNothing(t *testing.T) {
 	if last, next := findMark(a.Dir, 0, junk[1].ID), findMark(a.Dir, 0, junk[3].ID); !errors.Is(last, ErrLapsed) || !errors.Is(next, ErrUnsure) {
 		t.Errorf("the last that has room gets %v, and the next %v", last, next)
 	}
+}
+
+// Release 0c3b93c keeps no marks, and nobody can make them from thin pages.
+func TestKnownBugAListWithoutMarksForgetsALapsedRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, time.Hour)
+		f := w.flood(40_000)
+		a, _ := w.start(Options{Self: 1, Read: w.read})
+		settle()
+		must(t, os.Remove(droppedPath(a.Dir, 0)))
+		_, _, err := find(a, f.lapsed.ID)
+		if errors.Is(err, ErrLapsed) {
+			err = nil
+		}
+		knownbug.Shows(t, err)
+	})
 }
