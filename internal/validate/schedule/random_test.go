@@ -32,25 +32,29 @@ func TestRandomTasksEachEndOnce(t *testing.T) {
 			withLimits(t, Limits{Window: 2, TargetSlots: 6, Linger: time.Second, Memory: 5 * time.Second}, func(t *testing.T, p *Pool) {
 				random := rand.New(rand.NewPCG(seed, 0))
 				var live []*toss
+				gates := 0
 				step := func(change func()) {
 					change()
 					synctest.Wait()
-					live = checkPool(t, p, live)
+					live, gates = checkPool(t, p, live)
 				}
 				for range 1500 {
 					step(func() { live = stir(p, random, live) })
 				}
-				p.Resize(Size{Slots: 10, Ahead: 10})
-				for deadline := time.Now().Add(time.Hour); len(live) > 0 || len(p.gates) > 0; {
+				step(func() { p.Resize(Size{Slots: 10, Ahead: 10}) })
+				for deadline := time.Now().Add(time.Hour); len(live) > 0 || gates > 0; {
 					if time.Now().After(deadline) {
-						t.Fatalf("%d tasks and %d gates remain", len(live), len(p.gates))
+						t.Fatalf("%d tasks and %d gates remain", len(live), gates)
 					}
 					step(func() {
 						for _, k := range live {
-							k.advance(Answered)
+							if k.turn != nil {
+								k.advance(Answered)
+								synctest.Wait()
+							}
 						}
-						time.Sleep(tick)
 					})
+					step(func() { time.Sleep(tick) })
 				}
 			})
 		})
@@ -88,10 +92,9 @@ func stir(p *Pool, random *rand.Rand, live []*toss) []*toss {
 	return live
 }
 
-// advance begins the task's turn, or ends it, if it has one.
+// advance begins the task's turn, or ends it.
 func (k *toss) advance(signal Signal) {
 	switch {
-	case k.turn == nil:
 	case !k.begun:
 		k.begun = true
 		k.turn.Begin()
@@ -101,8 +104,8 @@ func (k *toss) advance(signal Signal) {
 	}
 }
 
-// checkPool compares a pool's books with what its tasks have seen, and returns those that are still in it.
-func checkPool(t *testing.T, p *Pool, live []*toss) []*toss {
+// checkPool compares a pool's books with what its tasks have seen, and returns those that are still in it, and the number of its gates.
+func checkPool(t *testing.T, p *Pool, live []*toss) (_ []*toss, gates int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	live = slices.DeleteFunc(live, func(k *toss) bool {
@@ -141,7 +144,7 @@ func checkPool(t *testing.T, p *Pool, live []*toss) []*toss {
 	if p.mayStart() && time.Since(p.heldUntil) > tick {
 		t.Fatal("the pool is idle with work to do")
 	}
-	return live
+	return live, len(p.gates)
 }
 
 // count checks a queue's order and weights, and returns how many tasks it has.
