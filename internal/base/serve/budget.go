@@ -26,6 +26,7 @@ const (
 type share int64
 
 const (
+	forResting   share = 3 // reserved places, whatever else is in use
 	forParking   share = 5
 	forPolls     share = 8
 	forOneSource share = 8 // the large answers of one source, whatever else is in use
@@ -66,7 +67,10 @@ type budget struct {
 	held    map[source.Source]int64
 	answers map[source.Source]int64 // the part of held that is large answers
 	waiting list.List               // of *conn: those that wait for their clients, longest first
-	idle    int64                   // the part of used that they hold
+	resting list.List               // of *conn: those that wait for their next call in a reserved place, and are not cut off
+	idle    int64                   // the part of used that both hold
+
+	reserved int64 // places, also of connections whose answer is on its way
 
 	open, evicted, refused int64
 }
@@ -159,6 +163,9 @@ func (b *budget) take(c *conn, n int64, purpose share) (victims []*conn, ok bool
 	if victims, ok = b.evictTo(b.part(purpose)-n, c, mayGo); !ok {
 		return victims, false
 	}
+	if !c.inCall.Load() && c.cost+n > b.connCost+reservedHead {
+		b.unreserve(c)
+	}
 	b.add(c, n)
 	if large {
 		c.answers += n
@@ -185,16 +192,6 @@ func (b *budget) room(c *conn) Room {
 		room = min(room, Tight)
 	}
 	return min(room, c.outer)
-}
-
-// mayKeep reports whether a connection may stay open after its call. Otherwise it would
-// soon be cut off, have another cut off that is still in use, or keep new ones out.
-func (b *budget) mayKeep() bool {
-	tight := b.files.Tight()
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	oldest := b.waiting.Front()
-	return !b.stopping.Load() && !tight && !b.isBehind() && (b.used <= b.part(forAnswers) || oldest != nil && time.Since(oldest.Value.(*conn).since) >= settled)
 }
 
 func (b *budget) connections() int64 {
@@ -238,14 +235,20 @@ func (b *budget) setWaiting(c *conn, why wait, waits bool) {
 	if waits && !c.closed {
 		c.waits |= why
 	}
-	switch {
-	case c.waits != 0 && c.place == nil:
-		c.place, c.since = b.waiting.PushBack(c), time.Now()
-		b.idle += c.cost
-	case c.waits == 0 && c.place != nil:
-		b.waiting.Remove(c.place)
-		c.place = nil
+	var line *list.List
+	if c.waits == forHead && c.reserved {
+		line = &b.resting
+	} else if c.waits != 0 {
+		line = &b.waiting
+	}
+	if c.line != line && c.line != nil {
+		c.line.Remove(c.place)
+		c.line, c.place = nil, nil
 		b.idle -= c.cost
+	}
+	if c.line != line {
+		c.line, c.place, c.since = line, line.PushBack(c), time.Now()
+		b.idle += c.cost
 	}
 }
 
@@ -253,6 +256,7 @@ func (b *budget) setWaiting(c *conn, why wait, waits bool) {
 func (b *budget) release(c *conn) {
 	if !c.closed {
 		b.setWaiting(c, c.waits, false)
+		b.unreserve(c)
 		b.add(c, -c.cost)
 		c.closed = true
 		b.open--

@@ -60,13 +60,16 @@ type conn struct {
 	hasDeadline atomic.Bool  // for writing, set from above
 
 	// The budget's lock guards the rest.
-	source  source.Source
-	cost    int64
-	answers int64 // the part of cost that is large answers
-	closed  bool
-	waits   wait
-	place   *list.Element // in the budget's waiting list
-	since   time.Time
+	source   source.Source
+	posts    bool       // it has carried a POST
+	reserved bool       // see keep
+	line     *list.List // of the budget's, in which it waits
+	cost     int64
+	answers  int64 // the part of cost that is large answers
+	closed   bool
+	waits    wait
+	place    *list.Element // in that
+	since    time.Time
 }
 
 func (c *conn) setWaiting(why wait, waits bool) {
@@ -165,6 +168,10 @@ func (c *conn) beginCall(r *http.Request) {
 		}
 	}
 	c.kept = 0
+	c.budget.mu.Lock()
+	c.posts = c.posts || r.Method == http.MethodPost
+	c.budget.unreserve(c)
+	c.budget.mu.Unlock()
 	c.inCall.Store(true)
 	c.reset(source.Of(r.RemoteAddr), max(header, 0), 0)
 	c.owesBody.Store(r.Body != http.NoBody)
@@ -200,8 +207,10 @@ func (c *conn) reset(from source.Source, extra int64, waits wait) {
 func metered(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		c := r.Context().Value(connKey{}).(*conn)
-		if c.beginCall(r); c.serving != nil && !c.budget.mayKeep() {
-			w.Header().Set("Connection", "close")
+		if c.beginCall(r); c.serving != nil {
+			k := &keeper{ResponseWriter: w, conn: c}
+			defer k.settle() // if the handler writes nothing
+			w = k
 		}
 		if r.Body != http.NoBody {
 			if c.serving != nil {

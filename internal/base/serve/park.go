@@ -148,7 +148,7 @@ func (p *parked) watch(client net.Conn, keep bool) {
 	p.finish = func(a *Answer) {
 		c := p.conn
 		_ = client.SetReadDeadline(time.Unix(1, 0)) // or it is closed, which ends the read too
-		keep = <-silent && keep && a != nil && a.header.Get("Connection") != "close" && !c.serving.returned.isClosed() && c.budget.mayKeep()
+		keep = <-silent && keep && a != nil && a.header.Get("Connection") != "close" && !c.serving.returned.isClosed() && c.keep()
 		if a == nil || a.send(client, keep) != nil || !keep {
 			_ = client.Close()
 			return

@@ -4,6 +4,7 @@
 // it reads from them, and for what its handlers build and hold. When that runs
 // out, the clients that the listener has waited for longest lose their
 // connections, so that no crowd of idle or slow ones can shut out a prompt one.
+// Only a share of the connections that post may stay open between calls, and those are safe.
 // If it is the listener that is slow, new clients wait in the kernel's queue.
 // Handlers set no deadlines, and need only call [Charge], and [MayHold], [Park] or [AnswerLate].
 package serve
@@ -32,6 +33,8 @@ const (
 	// parting is how long a server that is stopping waits for a connection's next call. That is longer
 	// than a client takes between two steps, and shorter than it sleeps between two polls.
 	parting = 750 * time.Millisecond
+	// lastCall is how long it waits for one in a reserved place. That outlasts certbot's sleep.
+	lastCall = 3500 * time.Millisecond
 )
 
 // ErrBusy is the error of [Charge], and of reading a body, when the listener
@@ -142,6 +145,7 @@ func (l *Listener) Serve(ctx context.Context, h http.Handler) error {
 	l.budget.stopping.Store(true)
 	_, _ = l.Close(), parent.returned.Close()
 	<-failed
+	defer time.AfterFunc(lastCall, l.budget.unreserveAll).Stop()
 	l.awaitCalls(s.Linger)
 	server.SetKeepAlivesEnabled(false)
 	endCalls()

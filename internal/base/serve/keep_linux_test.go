@@ -1,0 +1,122 @@
+package serve
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"net/netip"
+	"strings"
+	"testing"
+	"time"
+)
+
+var loopback = []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}
+
+func sayOK(w http.ResponseWriter, r *http.Request) {
+	_, _ = io.Copy(io.Discard, r.Body)
+	_, _ = io.WriteString(w, "ok")
+}
+
+// keptAfter makes each call on a new connection, and returns those that were not told to close.
+func (f *fixture) keptAfter(t *testing.T, calls int, call string) (kept []net.Conn) {
+	t.Helper()
+	for range calls {
+		c := f.send(t, call)
+		resp, err := http.ReadResponse(bufio.NewReader(c), nil)
+		must(t, err)
+		must(t, resp.Body.Close())
+		if !resp.Close {
+			kept = append(kept, c)
+		}
+	}
+	await(t, "all are idle", func() bool {
+		f.budget.mu.Lock()
+		defer f.budget.mu.Unlock()
+		return f.budget.idle == f.budget.used && f.budget.open == int64(len(kept))
+	})
+	return kept
+}
+
+// Owners sleep between their polls, and then a close brings back a crowd.
+func TestAConnectionThatWasKeptAfterAPostOutlastsACrowd(t *testing.T) {
+	for name, h := range map[string]http.HandlerFunc{
+		"answered": sayOK,
+		"silent":   func(http.ResponseWriter, *http.Request) {},
+		"flushed":  func(w http.ResponseWriter, _ *http.Request) { w.(http.Flusher).Flush() },
+		"parked":   parkBriefly,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := start(t, Server{Proxies: loopback}, h)
+			fit := int(f.budget.size / f.budget.connCost)
+			kept := f.keptAfter(t, fit, post(0, 0, strings.Repeat("Via: a\r\n", 20)))
+			if len(kept) != fit*int(forResting)/int(whole) {
+				t.Errorf("%d connections were kept, where %d fit", len(kept), fit)
+			}
+			for range fit {
+				f.send(t, "")
+			}
+			newcomer := f.send(t, post(0, 0, ""))
+			await(t, "the crowd is in", func() bool {
+				f.budget.age()
+				f.budget.mu.Lock()
+				defer f.budget.mu.Unlock()
+				return f.budget.evicted > int64(len(kept))
+			})
+			for _, c := range kept {
+				_, _ = io.WriteString(c, post(0, 0, ""))
+			}
+			for _, c := range append(kept, newcomer) {
+				if got := answer(c); got != "ok" && got != "" {
+					t.Fatalf("a call got %q", got)
+				}
+			}
+		})
+	}
+}
+
+func TestAReservedPlaceIsGivenBack(t *testing.T) {
+	f := start(t, Server{Proxies: loopback}, sayOK)
+	kept := f.keptAfter(t, 3, post(0, 0, ""))
+	places := func(want int64) func() bool {
+		return func() bool {
+			f.budget.mu.Lock()
+			defer f.budget.mu.Unlock()
+			return f.budget.reserved == want
+		}
+	}
+	must(t, kept[0].Close())
+	await(t, "one has hung up", places(2))
+	_, _ = io.WriteString(kept[1], "POST / HTTP/1.1\r\n"+strings.Repeat("A: b\r\n", 200))
+	await(t, "one has stalled in a long header", places(1))
+	_, _ = io.WriteString(kept[2], post(1, 0, ""))
+	await(t, "one has begun its next call", places(0))
+}
+
+func TestOneAddressReservesFewPlaces(t *testing.T) {
+	f := start(t, Server{Memory: 16 << 20}, sayOK)
+	if kept, most := len(f.keptAfter(t, 50, post(0, 0, ""))), f.budget.size/littlePart/f.budget.connCost; kept == 0 || int64(kept) > most {
+		t.Errorf("%d connections were kept, and %d may be", kept, most)
+	}
+}
+
+// The client sends its next poll before it can know of the stop, and the poll arrives after it.
+func TestAStopServesAPollThatIsOnItsWay(t *testing.T) {
+	t.Parallel()
+	f := start(t, Server{Linger: time.Hour}, sayOK)
+	kept := f.keptAfter(t, 2, post(0, 0, ""))
+	f.stop()
+	time.Sleep(2 * parting)
+	_, _ = io.WriteString(kept[0], post(0, 0, ""))
+	if got := answer(kept[0]); got != "ok" {
+		t.Errorf("the poll got %q", got)
+	}
+	await(t, "the server has stopped without the other", func() bool { return len(f.ended) > 0 })
+}
+
+func parkBriefly(w http.ResponseWriter, r *http.Request) {
+	over, end := context.WithCancel(context.Background())
+	end()
+	Park(over, w, r, func(http.ResponseWriter, error) context.Context { return nil })
+}
