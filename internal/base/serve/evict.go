@@ -62,6 +62,9 @@ func (b *budget) evictTo(limit int64, spared *conn, mayGo func(*conn) bool) (vic
 		if victim == nil {
 			return victims, false
 		}
+		if b.spare(victim) {
+			continue
+		}
 		b.release(victim)
 		b.evicted++
 		victims = append(victims, victim)

@@ -31,11 +31,23 @@ func (c *conn) keep() bool {
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if c.posts && !c.closed && (c.proxied || b.hasLittle(c.source, 0)) && (b.reserved+1)*b.connCost <= b.part(forResting) {
+	return !c.posts || (c.proxied || b.hasLittle(c.source, 0)) && b.reserve(c)
+}
+
+// spare reserves a place for a victim that may be in a proxy's pool, where the next call can take
+// one that has never been used. It needs mu.
+func (b *budget) spare(c *conn) bool {
+	return c.proxied && c.waits == forHead && c.cost <= b.connCost+reservedHead && b.reserve(c)
+}
+
+// reserve reports whether c has a place, if one was left. It needs mu.
+func (b *budget) reserve(c *conn) bool {
+	if !c.reserved && !c.closed && (b.reserved+1)*b.connCost <= b.part(forResting) {
 		c.reserved = true
 		b.reserved++
+		b.setWaiting(c, 0, false)
 	}
-	return c.reserved || !c.posts
+	return c.reserved
 }
 
 // unreserve lets c be cut off like any other. It needs mu.

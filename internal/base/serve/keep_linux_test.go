@@ -3,6 +3,7 @@ package serve
 import (
 	"bufio"
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -73,6 +74,25 @@ func TestAConnectionThatWasKeptAfterAPostOutlastsACrowd(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAProxysUnusedConnectionOutlastsABurst(t *testing.T) {
+	behind := make(chan struct{})
+	f := start(t, Server{Proxies: loopback}, func(w http.ResponseWriter, r *http.Request) {
+		<-behind
+		sayOK(w, r)
+	})
+	unused := f.send(t, "")
+	await(t, "it is in", func() bool { return f.budget.age() == 1 })
+	for i := range f.budget.size / f.budget.connCost {
+		f.send(t, post(0, 0, fmt.Sprintf("X-Forwarded-For: 10.0.0.%d\r\n", i)))
+	}
+	await(t, "the listener is full", func() bool { return f.used() > f.budget.part(forBodies) && !f.budget.makeRoom() })
+	close(behind)
+	_, _ = io.WriteString(unused, post(0, 0, ""))
+	if got := answer(unused); got != "ok" {
+		t.Errorf("its first call got %q", got)
 	}
 }
 
