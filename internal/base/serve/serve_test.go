@@ -340,7 +340,14 @@ func TestNewConnectionDisplacesNoneThatHasJustComeButOneSourcesCrowd(t *testing.
 		if takes := b.makeRoom(); takes == crowd.safe {
 			t.Errorf("%s: it takes another: %v", name, takes)
 		}
-		if all[0].since = time.Now().Add(-grace); !b.makeRoom() {
+		silent := 1
+		if all[0].proxied {
+			silent += int(b.part(forResting) / b.connCost)
+		}
+		for _, c := range all[:silent] {
+			c.since = time.Now().Add(-grace)
+		}
+		if !b.makeRoom() {
 			t.Errorf("%s: silent connections keep all others out", name)
 		}
 	}

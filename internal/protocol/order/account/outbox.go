@@ -25,32 +25,63 @@ type outbox struct {
 	offers []sentOffer // oldest first
 	bytes  int
 	quiet  time.Duration // since when
+	delay  time.Duration // of the last answer
 }
 
 type sentOffer struct {
 	ticket Ticket
 	round  *round // nil for a probe
+	sent   time.Duration
 }
 
 func (b *outbox) isFull() bool {
 	return len(b.offers) >= maxUnanswered || b.bytes >= maxUnansweredBytes
 }
 
-// sendOffers gives what room there is to the oldest rounds.
+// sendOffers gives what room there is to the oldest rounds that a quorum can still answer in time,
+// and then to the rest. Otherwise, once a backlog has grown, every answer would come too late.
 func (m *Machine) sendOffers() {
-	var awaited policy.Set
+	var (
+		awaited policy.Set
+		late    []*round
+	)
 	for _, r := range m.rounds {
 		if m.now-r.offered >= 4*repeatEvery && r.spared&^r.unanswered != 0 {
 			r.spared, r.offered = 0, m.now
 		}
-		lacking := m.peers() &^ r.kept &^ r.claimants
-		awaited |= lacking
-		for peer := range (lacking &^ r.spared &^ r.unanswered).All() {
-			m.offer(peer, r)
+		if awaited |= m.peers() &^ r.kept &^ r.claimants; m.isInTime(r) {
+			m.offerToAll(r)
+		} else {
+			late = append(late, r)
 		}
+	}
+	for _, r := range late {
+		m.offerToAll(r)
 	}
 	for peer := range awaited.All() {
 		m.probeIfQuiet(peer)
+	}
+}
+
+// isInTime reports whether a quorum could answer before a round fails, at the pace of their last answers.
+func (m *Machine) isInTime(r *round) bool {
+	can := r.kept | r.claimants | r.unanswered
+	for peer := range m.peers().All() {
+		b := &m.outboxes[peer]
+		delay := b.delay
+		if len(b.offers) > 0 {
+			delay = max(delay, m.now-b.offers[0].sent)
+		}
+		if m.now+delay*3/2 < r.began+confirmWithin {
+			can = can.With(peer)
+		}
+	}
+	return m.isQuorum(can)
+}
+
+func (m *Machine) offerToAll(r *round) {
+	for peer := range (m.peers() &^ r.kept &^ r.claimants &^ r.spared &^ r.unanswered).All() {
+		m.offer(peer, r)
 	}
 }
 
@@ -62,7 +93,7 @@ func (m *Machine) offer(peer int, r *round) {
 	if len(b.offers) == 0 {
 		b.quiet = m.now
 	}
-	b.offers, b.bytes = append(b.offers, sentOffer{r.Ticket, r}), b.bytes+r.size
+	b.offers, b.bytes = append(b.offers, sentOffer{r.Ticket, r, m.now}), b.bytes+r.size
 	r.spared, r.unanswered = r.spared.With(peer), r.unanswered.With(peer)
 	m.send(peer, r.Offer)
 }
@@ -74,7 +105,7 @@ func (m *Machine) probeIfQuiet(peer int) {
 	}
 	if b.offers[len(b.offers)-1].round != nil {
 		m.tickets++
-		b.offers = append(b.offers, sentOffer{ticket: m.tickets})
+		b.offers = append(b.offers, sentOffer{ticket: m.tickets, sent: m.now})
 	}
 	b.quiet = m.now
 	m.send(peer, Offer{b.offers[len(b.offers)-1].ticket, Record{ID: nobody}})
@@ -85,7 +116,7 @@ func (m *Machine) answered(peer int, ticket Ticket) {
 	b := &m.outboxes[peer]
 	over := b.offers[:slices.IndexFunc(b.offers, func(o sentOffer) bool { return o.ticket == ticket })+1]
 	for _, o := range over {
-		if b.quiet = m.now; o.round != nil {
+		if b.quiet, b.delay = m.now, m.now-o.sent; o.round != nil {
 			b.bytes -= o.round.size
 			o.round.unanswered &^= policy.Set(0).With(peer)
 		}

@@ -72,3 +72,32 @@ func TestLostOffersAreMadeAgain(t *testing.T) {
 		t.Errorf("%d were made again, or not the oldest first", len(again))
 	}
 }
+
+// Slow disks make each answer take 3 s, so that a little more is asked than can be answered.
+func TestDoorThatCannotKeepUpConfirmsWhatItCan(t *testing.T) {
+	const tick, delay, perTick, measured = 100 * time.Millisecond, 3 * time.Second, 40, 30 * time.Second
+	o, answers, confirmed := newOperator(), map[time.Duration][]account.Addressed{}, 0
+	id := ordertest.NewKey(0).Thumbprint
+	for now := time.Duration(0); now < 4*measured; now += tick {
+		o.Tick(now)
+		for _, m := range answers[now] {
+			o.Receive(m.To, m.Message)
+		}
+		for range perTick {
+			_, _ = o.Ask(id)
+		}
+		ready := o.step()
+		for _, m := range ready.Send {
+			if offer, ok := m.Message.(account.Offer); ok && m.To <= 5 {
+				due := now + delay - time.Duration(m.To-2)*3*tick
+				answers[due] = append(answers[due], account.Addressed{To: m.To, Message: account.Kept(offer)})
+			}
+		}
+		if now >= 3*measured {
+			confirmed += len(ready.Confirmed)
+		}
+	}
+	if can := int(768 * measured / delay); confirmed < can*3/4 {
+		t.Errorf("%d were confirmed, of %d that its peers could have answered", confirmed, can)
+	}
+}
