@@ -34,7 +34,7 @@ func (c *conn) keep() bool {
 	return !c.posts || (c.proxied || b.hasLittle(c.source, 0)) && b.reserve(c)
 }
 
-// spare reserves a place for a victim that may be in a proxy's pool, where the next call can take
+// spare reserves a place for a connection that may be in a proxy's pool, where the next call can take
 // one that has never been used. It needs mu.
 func (b *budget) spare(c *conn) bool {
 	return c.proxied && c.waits == forHead && c.cost <= b.connCost+reservedHead && b.reserve(c)
@@ -59,7 +59,18 @@ func (b *budget) unreserve(c *conn) {
 	}
 }
 
-// unreserveAll is for a server that is stopping.
+// spareAll is for a server that begins to stop.
+func (b *budget) spareAll() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for at := b.waiting.Front(); at != nil; {
+		c := at.Value.(*conn)
+		at = at.Next()
+		b.spare(c)
+	}
+}
+
+// unreserveAll is for one that has waited long enough.
 func (b *budget) unreserveAll() {
 	b.mu.Lock()
 	defer b.mu.Unlock()

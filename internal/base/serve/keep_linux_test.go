@@ -124,13 +124,17 @@ func TestOneAddressReservesFewPlaces(t *testing.T) {
 // The client sends its next poll before it can know of the stop, and the poll arrives after it.
 func TestAStopServesAPollThatIsOnItsWay(t *testing.T) {
 	t.Parallel()
-	f := start(t, Server{Linger: time.Hour}, sayOK)
+	f := start(t, Server{Linger: time.Hour, Proxies: loopback}, sayOK)
 	kept := f.keptAfter(t, 2, post(0, 0, ""))
+	unused := f.send(t, "")
+	await(t, "it is in", func() bool { return f.budget.age() == 1 })
 	f.stop()
 	time.Sleep(2 * parting)
-	_, _ = io.WriteString(kept[0], post(0, 0, ""))
-	if got := answer(kept[0]); got != "ok" {
-		t.Errorf("the poll got %q", got)
+	for _, c := range []net.Conn{kept[0], unused} {
+		_, _ = io.WriteString(c, post(0, 0, ""))
+		if got := answer(c); got != "ok" {
+			t.Errorf("the poll got %q", got)
+		}
 	}
 	await(t, "the server has stopped without the other", func() bool { return len(f.ended) > 0 })
 }

@@ -145,6 +145,7 @@ func (l *Listener) Serve(ctx context.Context, h http.Handler) error {
 	l.budget.stopping.Store(true)
 	_, _ = l.Close(), parent.returned.Close()
 	<-failed
+	l.budget.spareAll()
 	defer time.AfterFunc(lastCall, l.budget.unreserveAll).Stop()
 	l.awaitCalls(s.Linger)
 	server.SetKeepAlivesEnabled(false)

@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net/url"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/base/pace"
@@ -87,8 +85,8 @@ func (o *orderer) noteFailure(err error) {
 // It also takes the error of the owner's last call that had no answer, if any.
 func explains(e scenario.Event, err, unanswered error) bool {
 	switch e.Action {
-	case scenario.Restart: // only TestKnownBugAStopCutsACallThatIsOnItsWay
-		return e.Disables() && isCut(unanswered)
+	case scenario.Restart:
+		return false
 	case scenario.Kill, scenario.Stop, scenario.PowerCut:
 		problem, refused := errors.AsType[*acmeclient.Problem](err)
 		return e.Disables() && (unanswered != nil || refused && problem.Kind() == "badNonce" && e.Action != scenario.Stop) // A crash voids the nonces.
@@ -97,12 +95,6 @@ func explains(e scenario.Event, err, unanswered error) bool {
 	default:
 		return e.Disables()
 	}
-}
-
-// isCut reports whether a call's connection was closed before any of the answer came.
-func isCut(err error) bool {
-	_, sent := errors.AsType[*url.Error](err)
-	return sent && !errors.Is(err, syscall.ECONNREFUSED) && !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, context.Canceled)
 }
 
 // cause sums up in a few words why an owner got no further than a step.

@@ -76,7 +76,7 @@ func TestOnlyAFaultThatNoDoorCanHideMovesAStockClient(t *testing.T) {
 		{`action = "restart"`, refusal, false},
 		{`action = "restart"`, badNonce, false},
 		{`action = "power-cut", for = "1s"`, badNonce, true},
-		{`action = "restart"`, &url.Error{Err: io.EOF}, true},
+		{`action = "restart"`, &url.Error{Err: io.EOF}, false},
 		{`action = "pause", for = "3s"`, noAnswer, false},
 		{`action = "partition", for = "3s"`, refusal, false},
 		{`action = "partition", for = "1m"`, refusal, true},
