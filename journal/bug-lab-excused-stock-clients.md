@@ -7,7 +7,7 @@ So a run that lost nothing did not show that stock clients survive a restart, a 
 
 **Fix.** The lab keeps the port open. A crash excuses only a client that had a call with no answer, or whose nonce it voided, and a short pause or partition excuses none.
 
-**What it found.** One client of 2,400 in `ci/bare-quorum` lost [a call that crossed the stop](bug-stop-cuts-a-call-on-its-way.md). A restart excuses only that.
+**What it found.** One client of 2,400 in `ci/bare-quorum` lost [a call that crossed the stop](bug-stop-cuts-a-call-on-its-way.md). A restart excuses none.
 
 **Tests.** `TestOnlyAFaultThatNoDoorCanHideMovesAStockClient`; `ci/bare-quorum`, `ci/last-call`, `ci/all-at-once` and `ci/worker-faults`.
 
