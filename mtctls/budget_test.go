@@ -8,6 +8,7 @@ import (
 	"net/http/httputil"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -92,6 +93,34 @@ func TestAStaleSourceDoesNotEndARound(t *testing.T) {
 			if time.Sleep(time.Second); u.Verifier().View()[0].Number != 1 {
 				t.Fatal("after its first round it has the stale source's view")
 			}
+		}
+	})
+}
+
+// A suspended machine's timers stand still, and its clock does not.
+func TestRunCatchesUpAfterASuspend(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, keys := policytest.New(policy.Policy{Start: time.Now().Add(-61 * time.Minute)}, 7)
+		store, err := logstore.Open(t.TempDir(), p, logstore.Config{}, logtest.Logger(t))
+		check(t, err)
+		author := &history.Author{Policy: p, Keys: keys, Format: window.Format2}
+		publish := func() {
+			bundles := author.Next(0)
+			check(t, author.Publish(store, author.Window, bundles, p.Members()))
+		}
+		publish()
+		var suspended atomic.Int64
+		u, err := mtctls.NewUpdater(p, mtctls.Options{
+			HTTP: &http.Client{Transport: &meter{server: logserver.New(store, logserver.Limits{}, logtest.Logger(t))}},
+			Now:  func() time.Time { return time.Now().Add(time.Duration(suspended.Load())) },
+		})
+		check(t, err)
+		go u.Run(t.Context(), func(error) {})
+		time.Sleep(time.Minute)
+		publish()
+		suspended.Store(int64(time.Hour))
+		if time.Sleep(6 * time.Second); u.Verifier().View()[0].Number != 1 {
+			t.Error("it still has the view from before the suspend")
 		}
 	})
 }

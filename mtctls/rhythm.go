@@ -15,6 +15,8 @@ const (
 	callsPerPeriod = 3
 	// patientHeadStart is long enough that a far source is not asked in vain.
 	patientHeadStart = roundTimeout / 3
+	// clockLook is how long a resumed machine may take to notice that a round is due.
+	clockLook = 5 * time.Second
 )
 
 // Run fetches each window soon after its close, which normally takes one call.
@@ -39,10 +41,21 @@ func (u *Updater) Run(ctx context.Context, report func(error)) {
 		if err != nil {
 			report(err)
 		}
-		if !pace.For(ctx, u.pause(calls < callsPerPeriod)) {
+		if !u.sleep(ctx, u.pause(calls < callsPerPeriod)) {
 			return
 		}
 	}
+}
+
+// sleep waits until d has passed by the timers or by the clock, and reports whether ctx is
+// still alive. Timers stand still while a machine is suspended, and a clock can be set back.
+func (u *Updater) sleep(ctx context.Context, d time.Duration) bool {
+	for due := u.options.Now().Round(0).Add(d); d > 0; d = min(d-clockLook, due.Sub(u.options.Now())) {
+		if !pace.For(ctx, min(d, clockLook)) {
+			return false
+		}
+	}
+	return ctx.Err() == nil
 }
 
 // pause returns the time until Run's next round. Jitter keeps relying parties
