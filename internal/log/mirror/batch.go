@@ -40,7 +40,10 @@ func (f *Follower) copyBatch(ctx context.Context, g logstore.Gap) error {
 		return f.store.KeepOutline(g, batch.Outline)
 	}
 	err = f.copyEntries(ctx, g, batch)
-	if expired && errors.Is(err, errNoSource) {
+	// An outline alone is served as pruned, and one fault can fail all the copies under way.
+	if expired && err == nil {
+		f.refusals.Store(0)
+	} else if expired && errors.Is(err, errNoSource) && f.refusals.Add(1) > parallelGaps+1 {
 		f.withheld.Store(true)
 	}
 	return err

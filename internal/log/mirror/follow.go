@@ -54,7 +54,8 @@ type Follower struct {
 	turn    chan struct{} // holds a token while some source's news is fetched
 	readers sync.Pool     // of *logclient.Reader
 
-	withheld atomic.Bool             // no source has served the entries of some expired batch
+	refusals atomic.Int64            // of expired batches' entries, since some last came
+	withheld atomic.Bool             // those have been more than one fault explains
 	failure  atomic.Pointer[failure] // the latest
 }
 

@@ -1,11 +1,13 @@
 package mirror_test
 
 import (
+	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -37,6 +39,33 @@ func TestOneSourceCannotKeepTheTreeIncomplete(t *testing.T) {
 		_, err := c.HashTile(1, 0, int(l.Latest().Size>>8))
 		return err == nil
 	})
+}
+
+func TestOneFailureMakesNoBatchLookPruned(t *testing.T) {
+	t.Parallel()
+	l := logtest.New(t, slices.Repeat([]int{3}, 20)...)
+	c := emptyCopy(t, l)
+	var failed, gone atomic.Bool
+	source := http.NewServeMux()
+	source.Handle("/", l.Handler)
+	source.HandleFunc(api.PathBatches+"/{n}/bundles", func(w http.ResponseWriter, r *http.Request) {
+		n, _ := strconv.ParseUint(r.PathValue("n"), 10, 64)
+		if b, err := c.OpenBatch(n); err == nil {
+			b.Close()
+		} else if errors.Is(err, logstore.ErrPruned) {
+			gone.Store(true)
+		}
+		if n == 15 && !failed.Swap(true) {
+			w.WriteHeader(http.StatusBadGateway)
+		} else {
+			time.Sleep(20 * time.Millisecond) // so that older batches are left after the failure
+			l.Handler.ServeHTTP(w, r)
+		}
+	})
+	follow(t, c, mirror.Options{}, logtest.Serve(t, source))
+	if awaitWhole(t, c, l); gone.Load() || !failed.Load() {
+		t.Errorf("a batch on its way was called pruned: %t; the source failed: %t", gone.Load(), failed.Load())
+	}
 }
 
 func TestCopiesTheLargestBundles(t *testing.T) {
