@@ -8,4 +8,4 @@
 
 **Test.** `TestASourceWhoseViewIsTooLargeForTheLinkIsReached`. **Cost.** An operator that has signed none of the three then shows no last signature, and a very slow source has less time.
 
-**Still open.** The audit, where nothing was tried: `TestKnownBugAnAuditNeedsEveryListFromEverySource` is expected to fail. By reading, `amend retired` and `status` after an amendment fetch views in the same way.
+**Still open.** The audit, where nothing was tried: `TestKnownBugAnAuditNeedsEveryListFromEverySource` is expected to fail. [References and `amend retired`](bug-audit-without-references.md) are fixed.

@@ -255,7 +255,7 @@ func (s *Source) askMirror(ctx context.Context, hc *http.Client) {
 }
 
 func (s *Source) read(ctx context.Context, log *logclient.Client) {
-	view, err := windowsOf(ctx, log)
+	view, err := log.OrNewest(ctx, log.View)
 	if _, wrong := errors.AsType[*logclient.WrongError](err); wrong {
 		s.State, s.Error = Wrong, err.Error()
 	} else if err == nil {
@@ -263,32 +263,4 @@ func (s *Source) read(ctx context.Context, log *logclient.Client) {
 	} else if !errors.Is(err, logclient.ErrMissing) {
 		s.State, s.Error = Unreachable, err.Error()
 	}
-}
-
-// windowsOf returns a source's view. That comes with every live revocation list, so if it takes
-// half of the time, the newest windows must do.
-func windowsOf(ctx context.Context, log *logclient.Client) (window.View, error) {
-	deadline, limited := ctx.Deadline()
-	if !limited {
-		return log.View(ctx)
-	}
-	half, cancel := context.WithTimeout(ctx, time.Until(deadline)/2)
-	defer cancel()
-	view, slow := log.View(half)
-	if slow == nil || half.Err() == nil {
-		return view, slow
-	}
-	tip, _, err := log.Tip(ctx, "", 0)
-	if err != nil || len(tip.Windows) == 0 {
-		return nil, slow
-	}
-	const newest = 3
-	for _, listed := range tip.Windows[:min(len(tip.Windows), newest)] {
-		w, err := log.Window(ctx, listed.Number)
-		if err != nil {
-			return nil, err
-		}
-		view = append(view, w)
-	}
-	return view, nil
 }

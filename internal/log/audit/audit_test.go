@@ -17,6 +17,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 	"github.com/lantern-trust/lantern/internal/lab/wrong"
 	"github.com/lantern-trust/lantern/internal/log/audit"
+	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/mtc"
@@ -140,6 +141,28 @@ func TestAForkIsFoundAcrossSources(t *testing.T) {
 	if err != nil || len(results) != 2 || results[0].Verdict != audit.OK || results[1].Verdict != audit.Wrong {
 		t.Errorf("with a forked reference: %+v, %v", results, err)
 	}
+}
+
+// The view stands for one whose revocation lists take longer than the timeout on the auditor's link.
+func TestAReferenceWhoseViewIsTooLargeStillCounts(t *testing.T) {
+	t.Parallel()
+	l := logtest.New(t, 5)
+	fork := l.Fork()
+	l.Append(5, 0b00111110)
+	fork.Append(5, 0b11111000)
+	slow := []string{logtest.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == api.PathView {
+			<-r.Context().Done()
+		} else {
+			l.Handler.ServeHTTP(w, r)
+		}
+	}))}
+	sources, err := logclient.NewSources(slow, l.Policy(), nil)
+	logtest.Must(t, err)
+	if count, err := sources.Published(t.Context(), 4*time.Second, 2); count != 2 {
+		t.Errorf("%d windows are published: %v", count, err)
+	}
+	expect(t, l, run(t, l, audit.Options{References: slow, Timeout: 4 * time.Second}, fork.URL), audit.Wrong, "3, 4, 5")
 }
 
 // once answers the first request for path with first, and all else with rest.

@@ -42,7 +42,7 @@ func survey(ctx context.Context, o *Options, references, sources []*logclient.Cl
 	var calls sync.WaitGroup
 	for i, c := range clients {
 		calls.Go(func() { tips[i], _, _ = c.Tip(ctx, "", 0) })
-		calls.Go(func() { views[i], errs[i] = c.Windows(ctx) })
+		calls.Go(func() { views[i], errs[i] = c.OrNewest(ctx, c.Windows) })
 	}
 	calls.Wait()
 	for i, c := range clients {

@@ -72,6 +72,34 @@ func (c *Client) Windows(ctx context.Context) (window.View, error) {
 	return fetch(ctx, c, api.PathView, window.MaxViewSize(c.policy), c.checkView)
 }
 
+// OrNewest calls read, which is c.View or c.Windows. A view comes with the live revocation
+// lists, so if it takes half of ctx's time, the newest windows must do.
+func (c *Client) OrNewest(ctx context.Context, read func(context.Context) (window.View, error)) (window.View, error) {
+	deadline, limited := ctx.Deadline()
+	if !limited {
+		return read(ctx)
+	}
+	half, cancel := context.WithTimeout(ctx, time.Until(deadline)/2)
+	defer cancel()
+	view, slow := read(half)
+	if slow == nil || half.Err() == nil {
+		return view, slow
+	}
+	tip, _, err := c.Tip(ctx, "", 0)
+	if err != nil || len(tip.Windows) == 0 {
+		return nil, slow
+	}
+	const newest = 3
+	for _, listed := range tip.Windows[:min(len(tip.Windows), newest)] {
+		w, err := c.Window(ctx, listed.Number)
+		if err != nil {
+			return nil, err
+		}
+		view = append(view, w)
+	}
+	return view, nil
+}
+
 // checkView needs to fetch nothing, since a view has its amendments in it.
 func (c *Client) checkView(data []byte) (window.View, error) {
 	view, err := window.ParseView(c.policy, data)

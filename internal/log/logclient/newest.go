@@ -83,7 +83,7 @@ func (s *Sources) Published(ctx context.Context, patience time.Duration, enough 
 	answers := make(chan answer, len(clients))
 	for _, c := range clients {
 		go func() {
-			view, err := c.Windows(ctx)
+			view, err := c.OrNewest(ctx, c.Windows)
 			answers <- answer{view, err}
 		}()
 	}
