@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -18,22 +19,45 @@ import (
 // Anyone can ask the operator, and must not get to fill the loop's queue.
 const healthInterval = 50 * time.Millisecond
 
+// healthPatience is how long the loop, or a lock, may keep the answer back. A sync can hang for good.
+const healthPatience = 10 * time.Second
+
 type healthCache struct {
 	mu     sync.Mutex
 	taken  time.Time
 	health api.Health
+	asking context.Context // nil, or ends with the answer or with the patience
 }
 
-// Health implements frontdoor.Issuer. Callers share the result's slices.
+// Health implements frontdoor.Issuer. Callers share the result's slices. An operator
+// that is stuck gives its last health, as failing.
 func (o *Operator) Health() api.Health {
 	c := &o.health
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if time.Since(c.taken) > healthInterval {
-		c.health = o.currentHealth()
-		c.taken = time.Now()
+	if c.asking == nil && time.Since(c.taken) > healthInterval {
+		var answered context.CancelFunc
+		c.asking, answered = context.WithTimeout(context.Background(), healthPatience)
+		go func() {
+			defer answered()
+			health := o.currentHealth()
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.health, c.taken, c.asking = health, time.Now(), nil
+		}()
 	}
-	return c.health
+	asking := c.asking
+	if asking != nil {
+		c.mu.Unlock()
+		<-asking.Done()
+		c.mu.Lock()
+	}
+	health := c.health
+	if asking != nil && asking == c.asking {
+		health.Operator, health.Policy, health.Failing = o.number, o.policy.Hash(), "disk or processor"
+		health.Faults = health.Diagnose(o.policy, o.parts.now())
+	}
+	return health
 }
 
 func (o *Operator) currentHealth() api.Health {

@@ -114,6 +114,9 @@ func (n *Node) fillDisk(folder string) (undo func()) {
 // SetFree makes an operator that has hooks find so many bytes free on its disk.
 func (n *Node) SetFree(bytes uint64) { n.adjust(func(s *faulty.Settings) { s.Free = bytes }) }
 
+// SetSyncDelay makes each of the operator's syncs take so much longer.
+func (n *Node) SetSyncDelay(d time.Duration) { n.adjust(func(s *faulty.Settings) { s.SyncDelay = d }) }
+
 func (n *Node) savedDisk() string { return n.Data + ".saved" }
 
 // saveDisk takes a snapshot of the data directory, as a backup of the volume would.
