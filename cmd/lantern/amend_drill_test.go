@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -265,6 +266,25 @@ func TestAMissedRotationOutlastsAnOutage(t *testing.T) {
 		h.must(n.Start())
 	}
 	h.awaitWindow(stopped)
+}
+
+func TestWindowsMissedInARotationAreSigned(t *testing.T) {
+	h := newHandbook(t, "2s")
+	h.run(5, "Rotate a key", 0)
+	h.Operator(5).Kill()
+	p := h.pass(1, 2, 3, 4, 6)
+	h.awaitWindow(p.First())
+	h.must(h.Operator(5).Start())
+	log, err := logclient.New(h.Operator(1).URL, p, http.DefaultClient)
+	h.must(err)
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	if !pace.Poll(ctx, 100*time.Millisecond, func() bool {
+		w, err := log.Window(ctx, p.First()-1)
+		return err == nil && w.Signers().Has(5)
+	}) {
+		t.Error("it does not sign the last window of its old key")
+	}
 }
 
 // An operator need not move before window n+1 is published. With two down, that window needs

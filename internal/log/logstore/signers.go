@@ -13,17 +13,16 @@ import (
 // Unsigned returns, newest first, the served live windows before head that an
 // operator has not signed. It lists only those that head is tied to by an unbroken
 // chain of hashes, so whoever has decided on head has decided on them too. It
-// stops where the operator had another cosigning key, or no seat.
+// stops where the operator had no seat. The caller may lack the keys for some.
 func (s *Store) Unsigned(operator int, head *window.Window) (numbers []uint64) {
 	hash, p := head.Hash(), s.Policy()
-	now := p.At(head.Number).Operator(operator)
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	if now == nil || head.Number >= s.count() || s.records[head.Number].windowHash != hash {
+	if !p.At(head.Number).Members().Has(operator) || head.Number >= s.count() || s.records[head.Number].windowHash != hash {
 		return nil
 	}
 	for n := head.Number; n > head.First() && s.records[n].hasWindow; n-- {
-		if then := p.At(n - 1).Operator(operator); then == nil || then != now && !then.CosignKey.Equal(now.CosignKey) {
+		if !p.At(n - 1).Members().Has(operator) {
 			break
 		}
 		if r := &s.records[n-1]; r.visible() && r.signers != 0 && !r.signers.Has(operator) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/policy"
@@ -32,6 +33,18 @@ func TestOnlyWindowsBehindTheDecidedOneAreToBeSigned(t *testing.T) {
 	}
 	if got := holed.Unsigned(7, head); !slices.Equal(got, []uint64{4}) {
 		t.Errorf("without window 3, it is to sign %v", got)
+	}
+}
+
+func TestWindowsMissedUnderAnOldKeyAreToBeSigned(t *testing.T) {
+	l := logtest.NewWithPolicy(t, policy.Policy{WindowLength: 10})
+	l.Append(1, logtest.Everyone)
+	l.Append(1, firstFive)
+	l.Enact(policytest.Amendment(l.Author.Policy, policytest.Rotate(7)), firstFive)
+	l.Append(1, firstFive)
+	l.Append(1, firstFive)
+	if got := l.Unsigned(7, l.Append(1, firstFive)); !slices.Equal(got, []uint64{4, 3, 2, 1}) {
+		t.Errorf("operator 7 is to sign %v", got)
 	}
 }
 
