@@ -41,3 +41,27 @@ func TestOnlyATornEndIsNoDamage(t *testing.T) {
 		t.Error("a hole in the middle was taken for the end")
 	}
 }
+
+func TestNoFlippedBitPassesForATornEnd(t *testing.T) {
+	dir := t.TempDir()
+	w := open(t, dir, 1<<20)
+	const lines = 1500 // The last frame has several blocks.
+	for _, count := range []int{1, 1, lines - 2} {
+		for range count {
+			w.Note(now, &Observation{Name: "a.test"})
+		}
+		w.writeNotes()
+	}
+	path := w.files.all[0].path(dir)
+	data, err := os.ReadFile(path)
+	for bit := 0; bit < 8*len(data) && err == nil; bit++ {
+		data[bit/8] ^= 1 << (bit % 8)
+		if err = os.WriteFile(path, data, 0o600); Check(dir) == nil {
+			expect(t, dir, "a.test", lines) // Some bits say nothing.
+		}
+		data[bit/8] ^= 1 << (bit % 8)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}

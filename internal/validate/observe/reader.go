@@ -3,6 +3,7 @@ package observe
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -19,7 +20,10 @@ import (
 // maxLineSize is well above the largest observation that any release has written.
 const maxLineSize = 512 << 10
 
-var errBadLine = errors.New("the file has a line that is no observation")
+var (
+	errBadLine = errors.New("the file has a line that is no observation")
+	errCut     = errors.New("the file is damaged: a frame goes on past its end")
+)
 
 // ForRequest returns the attempts made for a request, oldest first. It reads one
 // batch's files, and may run beside a Writer. With an error, it returns all that
@@ -79,13 +83,21 @@ func search(dir string, wanted func(batch uint64) bool, member string) ([]Observ
 }
 
 func searchFile(path string, member []byte) ([]Observation, error) {
-	in, err := os.Open(path)
+	f, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	defer in.Close()
+	defer f.Close()
+	info, err := f.Stat()
+	if err != nil {
+		return nil, err
+	}
+	in := io.NewSectionReader(f, 0, info.Size()) // It does not grow between two looks.
 	found, err := scan(in, member)
-	if err != nil && !errors.Is(err, errBadLine) && onlyZerosLeft(in) {
+	switch {
+	case errors.Is(err, errCut):
+		return found, checkTorn(in)
+	case err != nil && !errors.Is(err, errBadLine) && onlyZerosLeft(in):
 		return found, nil
 	}
 	return found, err
@@ -93,7 +105,7 @@ func searchFile(path string, member []byte) ([]Observation, error) {
 
 // onlyZerosLeft reports whether the last byte that was read, and all after it, are
 // zero. A power cut leaves that if a file's length reached the disk before its bytes.
-func onlyZerosLeft(in *os.File) bool {
+func onlyZerosLeft(in io.ReadSeeker) bool {
 	_, err := in.Seek(-1, io.SeekCurrent)
 	rest := bufio.NewReader(in)
 	for b := byte(0); err == nil && b == 0; {
@@ -102,10 +114,11 @@ func onlyZerosLeft(in *os.File) bool {
 	return errors.Is(err, io.EOF)
 }
 
-// scan takes a torn last frame, from a crash or a write under way, as the end. A line
-// that it cannot read is an error, and hides no other.
+// scan reads up to the first frame that fails. A line that it cannot read is an error,
+// and hides no other.
 func scan(in io.Reader, member []byte) ([]Observation, error) {
-	decoder, err := zstd.NewReader(in, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(window))
+	file := &endWatch{Reader: in}
+	decoder, err := zstd.NewReader(file, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(window))
 	if err != nil {
 		return nil, err
 	}
@@ -118,8 +131,10 @@ func scan(in io.Reader, member []byte) ([]Observation, error) {
 	for {
 		line, err := text.ReadSlice('\n')
 		switch {
-		case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF):
+		case errors.Is(err, io.EOF):
 			return found, damage
+		case errors.Is(err, io.ErrUnexpectedEOF) && file.ended: // The decoder says the same of a damaged block.
+			return found, cmp.Or(damage, errCut)
 		case errors.Is(err, bufio.ErrBufferFull):
 			damage = errBadLine
 		case err != nil:
@@ -133,4 +148,16 @@ func scan(in io.Reader, member []byte) ([]Observation, error) {
 			}
 		}
 	}
+}
+
+// An endWatch notes whether more was asked for than there is.
+type endWatch struct {
+	io.Reader
+	ended bool
+}
+
+func (e *endWatch) Read(b []byte) (int, error) {
+	n, err := e.Reader.Read(b)
+	e.ended = e.ended || n == 0 && errors.Is(err, io.EOF)
+	return n, err
 }
