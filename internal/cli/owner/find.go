@@ -55,7 +55,11 @@ func (f *finder) search(dir string) (found bool) {
 		if strings.HasPrefix(e.Name(), ".") || e.Name() == "lost+found" || isSite && (e.Name() == keptDir || e.Name() == keysDir) || e.Type().IsRegular() {
 			continue
 		}
-		if info, err := os.Stat(path); err != nil || info.IsDir() {
+		info, err := os.Stat(path)
+		if isSite && errors.Is(err, fs.ErrNotExist) { // Elsewhere, a link to nothing may be a site that is not mounted.
+			continue
+		}
+		if err != nil || info.IsDir() {
 			found = f.search(path) || found
 		}
 	}

@@ -24,6 +24,7 @@ const (
 	settingsFile = "renewal.toml"
 	pendingFile  = "pending.json"
 	wishFile     = "renewal-due" // a renewal that was asked for by hand has yet to succeed
+	cleanupFile  = "cleanup-due" // a request that has its certificate, and may still have DNS records
 	reloadFile   = "reload-due"  // the server has yet to hear of a change
 	reloadedFile = "reloaded"    // the commands that have run since the last change
 
@@ -40,7 +41,7 @@ const (
 var errBusy = errors.New("another lantern request, install or renew is using it")
 
 // leftover matches the temporary files of writes that were cut off.
-var leftover = regexp.MustCompile(`^\.([\w.-]+\.(pem|key|toml|json|revoked|leaving|dropped)|reloaded|renewal-due)\d+$`)
+var leftover = regexp.MustCompile(`^\.([\w.-]+\.(pem|key|toml|json|revoked|leaving|dropped)|reloaded|renewal-due|cleanup-due)\d+$`)
 
 // A folder is a site's directory, from which other runs are kept out. Two at
 // once could each make a key, or drop the other's request.

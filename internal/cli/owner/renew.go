@@ -259,7 +259,7 @@ func (r *renewer) obtain(ctx context.Context, visits []*visit) {
 		if der == nil {
 			end(visits[i], visits[i].fail(ctx, err))
 		} else {
-			visits[i].warnLeftUp(err)
+			visits[i].endCleanup(ctx, err)
 		}
 	})
 }

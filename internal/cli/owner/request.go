@@ -132,7 +132,7 @@ func (s *site) obtain(ctx context.Context, solver client.Solver, resume bool) er
 	if der == nil {
 		return s.fail(ctx, err)
 	}
-	if s.warnLeftUp(err); unkept != nil {
+	if s.endCleanup(ctx, err); unkept != nil {
 		return unkept
 	}
 	s.printf("Issued and verified: entry %d, validated by operators %v, valid until %s.",

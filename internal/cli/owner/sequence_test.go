@@ -2,6 +2,7 @@ package owner
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"crypto/x509"
 	"errors"
@@ -187,6 +188,44 @@ func TestServerFileMovesOnWhileANameFailsOnItsReturn(t *testing.T) {
 		time.Sleep(2 * day)
 		if w.wantState(w.timer(), Failed, "not there"); w.served(w.Dir).Index <= older.Index {
 			w.Error("it has the older one")
+		}
+	})
+}
+
+func TestADanglingLinkFailsOnlyWhereASiteCouldBe(t *testing.T) {
+	simulateDays(t, "in a site and beside it", func(w *world) {
+		top := w.request("a.test")
+		must(0, errors.Join(os.Symlink("gone", filepath.Join(top, "a.test", "chain.pem")), os.Symlink("gone", filepath.Join(top, "b.test"))))
+		results := w.renew(Renewal{}, top)
+		if w.wantState(results["b.test"], Failed, "no such file"); len(results) != 2 {
+			w.Errorf("got %+v", results)
+		}
+	})
+}
+
+func TestACleanupThatIsCutOffIsMadeUpFor(t *testing.T) {
+	simulateDays(t, "at the next renewal", func(w *world) {
+		zone, hook := w.TempDir(), filepath.Join(w.TempDir(), "hook")
+		must(0, os.WriteFile(hook, []byte("#!/bin/sh\nif [ $1 = present ]; then touch "+zone+"/v$3; else rm "+zone+"/v$3; fi\n"), 0o755))
+		w.Challenge = Challenge{DNSHook: hook}
+		must(Run(w.Context(), w.Job))
+		time.Sleep(2 * day)
+		ctx, cancel := context.WithCancel(w.Context())
+		defer cancel()
+		r := must(newRenewer(ctx, Renewal{Options: w.Options, Force: true, Report: func(Result) {}}))
+		r.visit(ctx, w.Dir)
+		v := r.visits[0]
+		v.order.Issued = func(der []byte) { must(v.accept(ctx, der)); cancel() }
+		_, err := r.session.client.Obtain(ctx, *v.order)
+		v.endCleanup(ctx, err)
+		must(0, v.Close())
+		r.session.Close()
+		if len(snapshot(zone)) != 1 {
+			w.Fatal("the cleanup was not cut off")
+		}
+		time.Sleep(2 * day)
+		if w.renew(Renewal{Force: true}, w.Dir); len(snapshot(zone)) != 0 || snapshot(w.Dir)["cleanup-due"] != "" {
+			w.Errorf("records %v are still up, or still noted", snapshot(zone))
 		}
 	})
 }

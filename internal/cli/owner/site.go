@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"sync"
 	"time"
 
@@ -21,6 +22,7 @@ type site struct {
 	recorded   *settings // those of settingsFile, if it can be read
 	settings   *settings // to ask with: the recorded ones, or some that have yet to bring a certificate
 	pending    *pending
+	noted      []byte                           // what this run has put in cleanupFile
 	runsReload string                           // the run's own command, beside the site's
 	unverified bool                             // cert.pem is new, and cannot be checked yet
 	mayBeStale bool                             // a reload that is owed has failed, or its command cannot be read
@@ -57,6 +59,7 @@ func (s *site) order(solver client.Solver, changeKey, resume bool) (o client.Ord
 		return o, err
 	}
 
+	o.Abandoned, _ = load(s.folder, cleanupFile, request.Parse) // A damaged note must not stop a renewal.
 	p := s.pending
 	if p != nil && resume && p.timely(s.Policy, o.Request.Batch) && p.asksFor(s.Policy, o.Request) {
 		s.say("Resuming request %v.", p.ID)
@@ -100,10 +103,14 @@ func (s *site) fail(ctx context.Context, err error) error {
 	return errors.Join(err, s.forget())
 }
 
-// warnLeftUp takes the end of an order that has brought its certificate.
-func (s *site) warnLeftUp(err error) {
+// endCleanup takes the end of an order that has brought its certificate. A cleanup
+// that was cut off is left to the site's next order.
+func (s *site) endCleanup(ctx context.Context, err error) {
 	if err != nil {
 		s.printf("Warning: %s: challenge responses are still up: %v", s.dir, err)
+	}
+	if s.noted != nil && (err == nil || ctx.Err() == nil) && s.holds(cleanupFile, s.noted) { // Another run may have the site by now.
+		_ = os.Remove(s.path(cleanupFile)) // or else the cleanup is only repeated
 	}
 }
 
@@ -137,7 +144,11 @@ func (s *site) tidy(ctx context.Context, all []*kept) error {
 	if err = errors.Join(err, s.addStandalone(ctx, all[0]), s.publish(ctx, all)); err != nil || !answered {
 		return err
 	}
-	if err := errors.Join(s.remove(wishFile), s.sync("")); err != nil {
+	if s.pending.request.Method == request.DNS01 {
+		s.noted = s.pending.Request
+		err = s.write(cleanupFile, s.noted)
+	}
+	if err := errors.Join(err, s.remove(wishFile), s.sync("")); err != nil {
 		return err
 	}
 	return s.forget()
