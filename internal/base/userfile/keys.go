@@ -9,7 +9,6 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/cloudflare/circl/pki"
@@ -94,6 +93,7 @@ func PublicKeys(data []byte) (keys [][]byte, _ error) {
 	if err != nil {
 		return nil, err
 	}
+	seen := make(map[string]bool)
 	for i, block := range blocks {
 		key, isCA, err := publicKeyOf(block)
 		if err == nil {
@@ -103,8 +103,8 @@ func PublicKeys(data []byte) (keys [][]byte, _ error) {
 			return nil, fmt.Errorf("block %d: %w", i+1, err)
 		}
 		inChain := isCA && i > 0 && hasIssued(block, blocks[i-1])
-		if !inChain && !slices.ContainsFunc(keys, func(k []byte) bool { return bytes.Equal(k, key) }) {
-			keys = append(keys, key)
+		if !inChain && !seen[string(key)] {
+			keys, seen[string(key)] = append(keys, key), true
 		}
 	}
 	return keys, nil

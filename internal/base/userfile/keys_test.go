@@ -4,12 +4,16 @@ import (
 	"bytes"
 	"crypto"
 	"crypto/ecdsa"
+	"crypto/ed25519"
 	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/x509"
+	"encoding/binary"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cloudflare/circl/sign/schemes"
 )
@@ -69,5 +73,29 @@ func TestMLDSAKeys(t *testing.T) {
 		if err != nil || !bytes.HasSuffix(spki, must(public.MarshalBinary())) {
 			t.Errorf("%s: another key, or %v", name, err)
 		}
+	}
+}
+
+func TestAFileFullOfKeysIsReadInLinearTime(t *testing.T) {
+	spki := must(x509.MarshalPKIXPublicKey(make(ed25519.PublicKey, ed25519.PublicKeySize)))
+	used := func() time.Duration { // of the processor, whatever else the machine does
+		var usage syscall.Rusage
+		must(0, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+		return time.Duration(usage.Utime.Nano())
+	}
+	read := func(count int) time.Duration {
+		var text strings.Builder
+		for i := range count {
+			binary.BigEndian.PutUint32(spki[len(spki)-4:], uint32(i))
+			text.WriteString(armour("PUBLIC KEY", spki))
+		}
+		began := used()
+		if got := len(must(PublicKeys([]byte(text.String())))); got != count {
+			t.Errorf("%d keys of %d", got, count)
+		}
+		return used() - began
+	}
+	if few, all := read(5000), read(100_000); all > 4*20*few {
+		t.Errorf("5,000 keys take %v, and 20 times as many %v", few, all)
 	}
 }
