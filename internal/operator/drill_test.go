@@ -4,6 +4,7 @@ package operator_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"sync"
@@ -38,7 +39,15 @@ func TestFloodOfStatusCallsShutsNobodyOut(t *testing.T) {
 		must(t, lab.Sites.AddRecord(fmt.Sprintf("_acme-challenge.%s TXT %q", reqs[0].Names[0], request.TXTValue(challenges[0].KeyAuthorization))))
 		ctx, cancel := context.WithTimeout(t.Context(), within)
 		defer cancel()
-		if _, errs, err := door.Submit(ctx, reqs...); err != nil || errs[0] != nil {
+		isChecking := func(err error) bool {
+			problem, ok := errors.AsType[*api.RetryError](err)
+			return ok && problem.Checking
+		}
+		_, errs, err := door.Submit(ctx, reqs...)
+		for err == nil && isChecking(errs[0]) {
+			_, errs, err = door.Submit(ctx, reqs...)
+		}
+		if err != nil || errs[0] != nil {
 			t.Fatalf("request %d has no receipt: %v %v", serial, err, errs)
 		}
 		for _, r := range reqs {
