@@ -23,7 +23,6 @@ const (
 	compactSuffix    = ".pem"
 	standaloneSuffix = ".standalone.pem"
 	revokedSuffix    = ".revoked" // which no server reads
-	leavingSuffix    = ".leaving" // when to stop serving it, since the operators are going to revoke it
 	asideSuffix      = ".aside"   // follows the name of a revoked form, which a Go server then presents only if it has no other
 )
 

@@ -57,16 +57,25 @@ func TestKnownBugCertPEMIsNotTheNewestIfThatIsRevoked(t *testing.T) {
 }
 
 func TestKnownBugServerPEMMovesOnLate(t *testing.T) {
-	simulateDays(t, "if the certificate is collected late", func(w *world) {
-		w.site()
-		w.cutShort(w.Job)
-		time.Sleep(3 * day)
-		w.wantState(w.timer(), Renewed, "")
+	wantNewest := func(w *world) {
 		var failure error
 		if certificateIn(w.Dir, serverFile).Index != certificateIn(w.Dir, certificateFile).Index {
 			failure = errors.New("server.pem lacks a certificate that is over 25 hours old")
 		}
 		knownbug.Shows(w, failure)
+	}
+	simulateDays(t, "in a run that reaches no operator", func(w *world) {
+		w.renew(Renewal{Force: true}, w.site())
+		time.Sleep(3 * day)
+		w.offline(func() { w.timer() })
+		wantNewest(w)
+	})
+	simulateDays(t, "if the certificate is collected late", func(w *world) {
+		w.site()
+		w.cutShort(w.Job)
+		time.Sleep(3 * day)
+		w.wantState(w.timer(), Renewed, "")
+		wantNewest(w)
 	})
 }
 

@@ -97,6 +97,13 @@ func TestARevocationIsRemembered(t *testing.T) {
 		})
 		w.wantServed(older)
 	})
+	simulateDays(t, "by such a run, if no other has heard of the revocation", func(w *world) {
+		older, newer := w.twoCertificates()
+		w.revoke(newer)
+		time.Sleep(2 * day)
+		w.offline(func() { w.timer() })
+		w.wantServed(older)
+	})
 	simulateDays(t, "for servers that read other files", func(w *world) {
 		older := revokeNewer(w)
 		w.wantServed(older, certificateFile, standaloneFile)

@@ -1,13 +1,11 @@
 package owner
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/base/pace"
-	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/verify"
 	"github.com/lantern-trust/lantern/window"
 )
@@ -43,16 +41,6 @@ func (s *site) soundStandalone(k *kept) bool {
 	}
 	err := s.revocations.updater.Verifier().Verify(k.standalone, "", time.Now())
 	return !errors.Is(err, verify.ErrInvalid) || verify.NeedsView(err)
-}
-
-// provesItself reports whether k's standalone form shows, with no window, that its compact form verifies.
-func (s *site) provesItself(k *kept) bool {
-	cert, err := mtc.ParseCertificate(k.standalone)
-	if err != nil {
-		return false
-	}
-	compact, err := cert.WithSignatures(nil)
-	return err == nil && bytes.Equal(compact, k.compact) && s.revocations.updater.Verifier().Verify(k.standalone, "", time.Now()) == nil
 }
 
 func (s *session) fetchStandalone(ctx context.Context, compact []byte) []byte {
