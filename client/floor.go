@@ -12,8 +12,8 @@ import (
 // one zone. A call that keeps it for too long counts as hung, and the next starts beside it.
 type floor struct {
 	calls place
-	// Long orders give up calls after each one, so that short orders go between. Only the
-	// one that has long goes on, or all would advance in step and none finish.
+	// A long order gives up calls once it has had it for as long as it waited, so that short orders go
+	// between. Only the one that has long goes on, or all would advance in step and none finish.
 	long     place
 	patience time.Duration
 }
@@ -39,11 +39,12 @@ func inTurn(ctx context.Context, challenges []Challenge) iter.Seq[Challenge] {
 		return slices.Values(challenges)
 	}
 	return func(call func(Challenge) bool) {
-		var used, turnEnds time.Duration // in the time of its own calls
+		var used, yieldAt, turnEnds time.Duration // in the time of its own calls
 		freeCalls, freeLong, held := func() {}, func() {}, false
 		defer func() { freeCalls(); freeLong() }()
 		for i, c := range challenges {
-			if used*time.Duration(len(challenges)) > patiencesIfShort*f.patience*time.Duration(i) {
+			long := used*time.Duration(len(challenges)) > patiencesIfShort*f.patience*time.Duration(i)
+			if long && used >= min(yieldAt, turnEnds) {
 				if freeCalls(); used >= turnEnds {
 					freeLong()
 					freeLong, turnEnds = f.long.take(ctx), used+patiencesPerTurn*f.patience
@@ -51,7 +52,10 @@ func inTurn(ctx context.Context, challenges []Challenge) iter.Seq[Challenge] {
 				held = false
 			}
 			if !held {
-				freeCalls = f.calls.take(ctx)
+				asked := time.Now()
+				if freeCalls = f.calls.take(ctx); long {
+					yieldAt = used + min(time.Since(asked), patiencesIfShort*f.patience)
+				}
 			}
 			began, hungCalls, hungLong := time.Now(), time.AfterFunc(f.patience, freeCalls), time.AfterFunc(f.patience, freeLong)
 			more := call(c)

@@ -88,3 +88,24 @@ func TestLongOrdersTakeTurns(t *testing.T) {
 		t.Errorf("beside one that hangs, an order ended after %v", ends[1])
 	}
 }
+
+func TestAStreamOfShortOrdersStarvesNoLongOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, start := withFloor(t.Context(), time.Minute), time.Now()
+		order := func(names int, each time.Duration) {
+			for range inTurn(ctx, make([]Challenge, names)) {
+				time.Sleep(each)
+			}
+		}
+		var running sync.WaitGroup
+		running.Go(func() {
+			for range 40 {
+				order(10, 9*time.Second)
+			}
+		})
+		if order(100, 3*time.Second); time.Since(start) > 15*time.Minute {
+			t.Errorf("five minutes of calls took %v", time.Since(start))
+		}
+		running.Wait()
+	})
+}
