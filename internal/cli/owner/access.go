@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -113,10 +114,34 @@ func realPath(path string) (string, error) {
 	return filepath.EvalSymlinks(path)
 }
 
-// servesGroup reports whether the owner has let a group read server.pem.
-func (f *folder) servesGroup(group uint32) bool {
-	info, err := os.Stat(f.path(serverFile))
+// givenTo reports whether the owner has let a group read a file.
+func (f *folder) givenTo(group uint32, file string) bool {
+	info, err := os.Stat(f.path(file))
 	return err == nil && groupOf(info) == group && info.Mode()&0o044 == 0o040
+}
+
+func errLockOut(group uint32, path string) error {
+	return fmt.Errorf("this would lock group %d out of %s: add this user to that group", group, path)
+}
+
+// shareNewest has key.pem's group read the newest kept certificate, if it reads an older one, as a Go
+// server does. A user outside that group has kept it private, sooner than lose it.
+func (s *site) shareNewest(all []*kept) error {
+	key, err := os.Stat(s.path(keyFile))
+	if err != nil {
+		return nil //nolint:nilerr // there is no group to let in
+	}
+	k, group := all[0], groupOf(key)
+	given := func(k *kept) bool {
+		return s.givenTo(group, k.file(compactSuffix)) || s.givenTo(group, k.file(compactSuffix+asideSuffix))
+	}
+	if k.revoked || len(k.key) == 0 || given(k) || !s.givenTo(group, keyFile) || s.shutAway(keyFile, group) || !slices.ContainsFunc(all, given) {
+		return nil
+	}
+	if err = s.storeForms(k); err == nil && !given(k) {
+		return errLockOut(group, s.path(k.file(compactSuffix)))
+	}
+	return err
 }
 
 // writeLike writes a file with the owner, group and ACL of model, and those of its
@@ -131,11 +156,10 @@ func (f *folder) writeLike(file string, data []byte, model *access, mask fs.File
 	if model != nil {
 		owner := model.Sys().(*syscall.Stat_t)
 		if out.Chown(int(owner.Uid), int(owner.Gid)) != nil && model.Mode()&mask&0o004 == 0 {
-			if model.Mode()&mask&0o040 != 0 && filepath.Dir(file) != keptDir && f.servesGroup(owner.Gid) {
-				if err := out.Chown(-1, int(owner.Gid)); err != nil {
-					return fmt.Errorf("writing %s would lock group %d out of %s: add this user to that group", path, owner.Gid, serverFile)
+			if model.Mode()&mask&0o040 == 0 || out.Chown(-1, int(owner.Gid)) != nil {
+				if replaced := filepath.Base(file); mask&0o040 != 0 && f.givenTo(owner.Gid, replaced) { // it may be staged in switchDir
+					return errLockOut(owner.Gid, f.path(replaced))
 				}
-			} else {
 				mask = 0 // without the right to give the file away, it stays ours alone
 			}
 		}

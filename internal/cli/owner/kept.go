@@ -86,6 +86,16 @@ func (s *site) store(k *kept, suffix string, der []byte) error {
 	return s.writeSecret(k.file(suffix), append(userfile.ArrivalLine(k.arrived), k.withKey(der)...))
 }
 
+// storeForms writes again all the forms that k has.
+func (s *site) storeForms(k *kept) error {
+	if k.standalone != nil {
+		if err := s.store(k, standaloneSuffix, k.standalone); err != nil {
+			return err
+		}
+	}
+	return s.store(k, compactSuffix, k.compact)
+}
+
 func (k *kept) issuedUnder(p *policy.Policy) bool {
 	_, ok := p.BatchOf(k.NotBefore)
 	return ok && k.CAID == p.CAID
@@ -224,12 +234,7 @@ func (s *site) addKeys(all []*kept) error {
 		if k.key == nil || k.revoked {
 			continue
 		}
-		if k.standalone != nil {
-			if err := s.store(k, standaloneSuffix, k.standalone); err != nil {
-				return err
-			}
-		}
-		if err := s.store(k, compactSuffix, k.compact); err != nil {
+		if err := s.storeForms(k); err != nil {
 			return err
 		}
 	}

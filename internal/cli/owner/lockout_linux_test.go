@@ -2,7 +2,9 @@ package owner
 
 import (
 	"errors"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"runtime"
 	"strings"
 	"testing"
@@ -34,4 +36,42 @@ func TestAUserOutsideTheServersGroupDoesNotLockItOut(t *testing.T) {
 	if err := f.writeSecret(keptDir+"/new.pem", []byte(key)); err != nil {
 		t.Errorf("a new certificate is lost: %v", err)
 	}
+	must(0, os.Remove(f.path(serverFile)))
+	if err := f.writeTogether(map[string][]byte{keyFile: []byte(newKeyText())}); err == nil || !f.holds(keyFile, []byte(key)) {
+		t.Errorf("a change of key locks the group out of key.pem: %v", err)
+	}
+}
+
+func TestAGoServerIsNotLockedOutInSilence(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can give files away")
+	}
+	const user, servers = 54321, 54322
+	simulateDays(t, "of the newest certificate", func(w *world) {
+		w.twoCertificates()
+		s := &site{session: must(newSession(w.Context(), w.Options)), folder: &folder{dir: must(os.MkdirTemp("/tmp", "site"))}}
+		defer os.RemoveAll(s.dir)
+		must(0, os.CopyFS(s.dir, os.DirFS(w.Dir)))
+		all := must(s.certificates(w.Context()))
+		must(0, filepath.WalkDir(s.dir, func(path string, _ fs.DirEntry, _ error) error { return os.Chown(path, user, -1) }))
+		for _, file := range append(all[0].forms(), serverFile) {
+			must(0, os.Chmod(s.path(file), 0o600))
+		}
+		for _, file := range append(all[1].forms(), keyFile) {
+			must(0, errors.Join(os.Chown(s.path(file), user, servers), os.Chmod(s.path(file), 0o640)))
+		}
+		runtime.LockOSThread() // for good, so that the thread ends with the test
+		must(0, unix.Setfsuid(user))
+		defer func() { _ = unix.Setfsuid(0) }()
+		if err := s.publish(w.Context(), all); err == nil || !strings.Contains(err.Error(), "54322") {
+			w.Errorf("got %v", err)
+		}
+		must(0, unix.Setfsgid(servers)) // as the error advises
+		must(0, s.publish(w.Context(), all))
+		for _, file := range all[0].forms() {
+			if info := must(os.Stat(s.path(file))); info.Mode() != 0o640 || groupOf(info) != servers {
+				w.Errorf("%s has mode %v and group %d", file, info.Mode(), groupOf(info))
+			}
+		}
+	})
 }

@@ -35,7 +35,7 @@ func (s *site) publish(ctx context.Context, all []*kept) error {
 
 	usable := only(all, func(k *kept) bool { return s.usable(k, all[0], now) })
 	current := s.current(all, usable)
-	if err := errors.Join(s.publishPrevious(all, usable, current, now), s.publishCurrent(current, usable)); err != nil {
+	if err := errors.Join(s.publishPrevious(all, usable, current, now), s.publishCurrent(current, usable), s.shareNewest(all)); err != nil {
 		return err
 	}
 	loaded, closed := s.certificateIn(reloadFile), time.Time{}

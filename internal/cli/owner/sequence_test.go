@@ -69,6 +69,21 @@ func TestAWishIsNotDropped(t *testing.T) {
 			w.Error("the key has not changed")
 		}
 	})
+	simulateDays(t, "with an older request that has its certificate", func(w *world) {
+		old := snapshot(w.site())
+		w.cutShort(w.Job)
+		answered := snapshot(w.Dir)[pendingFile]
+		w.wantState(w.timer(), Renewed, "")
+		put(answered, w.Dir, pendingFile)
+		must(0, os.Remove(filepath.Join(w.Dir, serverFile)))
+		put("", w.Dir, serverFile, "in the way")
+		w.wantState(w.renew(Renewal{Force: true, NewKey: true}, w.Dir)["a.test"], Failed, serverFile)
+		must(0, os.RemoveAll(filepath.Join(w.Dir, serverFile)))
+		if w.wantState(w.timer(), Renewed, ""); snapshot(w.Dir)[keyFile] == old[keyFile] {
+			w.Error("the key has not changed")
+		}
+		w.wantState(w.timer(), NotDue, "")
+	})
 	simulateDays(t, "in a directory that is open to all", func(w *world) {
 		must(0, os.Chmod(w.site(), 0o777))
 		w.wantState(w.renew(Renewal{Force: true}, w.Dir)["a.test"], Failed, "--force")

@@ -22,6 +22,7 @@ type site struct {
 	recorded   *settings // those of settingsFile, if it can be read
 	settings   *settings // to ask with: the recorded ones, or some that have yet to bring a certificate
 	pending    *pending
+	sent       bool                             // the operators may have the pending request
 	noted      []byte                           // what this run has put in cleanupFile
 	runsReload string                           // the run's own command, beside the site's
 	unverified bool                             // cert.pem is new, and cannot be checked yet
@@ -63,6 +64,7 @@ func (s *site) order(solver client.Solver, changeKey, resume bool) (o client.Ord
 	p := s.pending
 	if p != nil && resume && p.timely(s.Policy, o.Request.Batch) && p.asksFor(s.Policy, o.Request) {
 		s.say("Resuming request %v.", p.ID)
+		s.sent = true
 	} else {
 		if p != nil {
 			s.say("Dropping the unfinished request %v, and starting anew.", p.ID)
@@ -76,13 +78,17 @@ func (s *site) order(solver client.Solver, changeKey, resume bool) (o client.Ord
 	}
 	o.Request, o.Receipt = p.request, p.Receipt
 	o.Acknowledged = func(ack client.Ack) error {
-		s.pending.Receipt = ack.Receipt
+		s.pending.Receipt, s.sent = ack.Receipt, true
 		err := s.savePending(s.pending)
 		s.pending.Receipt = nil // it is large, and the client has it
 		return err
 	}
 	o.Replaced = func(next *request.Request, cause error) error {
 		s.say("That request came to nothing, through no fault of yours: %v\nSending a new one, %v.", cause, next.ID(s.Policy))
+		if err := s.noteEnded(cause); err != nil {
+			return err
+		}
+		s.sent = false
 		return s.savePending(newPending(s.Policy, next))
 	}
 	return o, s.savePending(p)
@@ -95,10 +101,13 @@ func (s *site) forget() error {
 }
 
 // fail takes the end of an order that has brought no certificate. A request is
-// remembered only if it was interrupted.
+// resumed only if it was interrupted, or if it would otherwise leave no trace.
 func (s *site) fail(ctx context.Context, err error) error {
 	if ctx.Err() != nil {
 		return fmt.Errorf("stopped: %w\nRun the same command again to resume", err)
+	}
+	if unnoted := s.noteEnded(err); unnoted != nil {
+		return errors.Join(err, unnoted)
 	}
 	return errors.Join(err, s.forget())
 }
@@ -148,7 +157,10 @@ func (s *site) tidy(ctx context.Context, all []*kept) error {
 		s.noted = s.pending.Request
 		err = s.write(cleanupFile, s.noted)
 	}
-	if err := errors.Join(err, s.remove(wishFile), s.sync("")); err != nil {
+	if !s.stillWishes() {
+		err = errors.Join(err, s.remove(wishFile))
+	}
+	if err := errors.Join(err, s.sync("")); err != nil {
 		return err
 	}
 	return s.forget()

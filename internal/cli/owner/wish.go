@@ -36,6 +36,11 @@ func (s *site) wishesNewKey() bool {
 	return len(unwanted) > 0 && string(unwanted) == s.ownKeyName()
 }
 
+// stillWishes reports whether the request that has been answered was an older one, for the key to be rid of.
+func (s *site) stillWishes() bool {
+	return s.settings.Key+s.settings.PublicKey == "" && s.wishesNewKey() && s.findKey(s.pending.request.Key, keyFile) != nil
+}
+
 func (s *site) ownKeyName() string {
 	spki, err := userfile.Load(s.path(keyFile), userfile.PublicKey)
 	if err != nil {

@@ -1,0 +1,89 @@
+package owner
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/client"
+	"github.com/lantern-trust/lantern/internal/base/userfile"
+	"github.com/lantern-trust/lantern/internal/operator/issuertest"
+	"github.com/lantern-trust/lantern/request"
+)
+
+func TestRevokeFindsARequestWhoseCertificateTheSiteLacks(t *testing.T) {
+	// ask has the site ask for a key that it has no certificate for, and returns whether revoke would follow that request.
+	ask := func(w *world, run func()) bool {
+		w.site()
+		w.Key = w.file([]byte(newKeyText()))
+		run()
+		key := must(userfile.Load(w.Key, userfile.PublicKey))
+		job := Revocation{Options: w.Options, Certificate: w.Dir}
+		return slices.ContainsFunc(must(job.dropped(must(job.forEachKey()))), func(r *request.Request) bool { return bytes.Equal(r.Key, key) })
+	}
+	// failAtReceipt runs the job as far as a receipt that cannot be saved.
+	failAtReceipt := func(w *world, alsoBlocked ...string) {
+		s := must(must(newSession(w.Context(), w.Options)).openSite(w.Dir, must(w.read(newPrinter(nil)))))
+		defer s.Close()
+		order := must(s.order(must(s.solver(w.Challenge)), false, true))
+		save := order.Acknowledged
+		order.Acknowledged = func(ack client.Ack) error {
+			must(0, save(ack))
+			for _, suffix := range alsoBlocked {
+				put("", w.Dir, keysDir, s.pending.ID.String()+suffix, "in the way")
+			}
+			return os.ErrPermission
+		}
+		_, err := s.client.Obtain(w.Context(), order)
+		if s.fail(w.Context(), err) == nil {
+			w.Error("the run has not failed")
+		}
+		for _, blocked := range must(filepath.Glob(filepath.Join(w.Dir, keysDir, "*", "in the way"))) {
+			must(0, os.RemoveAll(filepath.Dir(blocked)))
+		}
+	}
+	fails := func(w *world) {
+		ctx, cancel := context.WithTimeout(w.Context(), 3*day)
+		defer cancel()
+		if _, err := Run(ctx, w.Job); err == nil || ctx.Err() != nil {
+			w.Errorf("got %v", err)
+		}
+	}
+	for name, c := range map[string]struct {
+		run   func(*world)
+		found bool
+	}{
+		"one that is unfinished":       {func(w *world) { w.cutShort(w.Job) }, true},
+		"one whose run failed":         {func(w *world) { failAtReceipt(w) }, true},
+		"even if that cannot be noted": {func(w *world) { failAtReceipt(w, droppedSuffix) }, true},
+		"not one that was rejected":    {func(w *world) { w.bad.Store("a.test", true); fails(w) }, false},
+		"nor one that was never sent":  {func(w *world) { w.Challenge = Challenge{DNSHook: "false"}; fails(w) }, false},
+	} {
+		simulateDays(t, name, func(w *world) {
+			if found := ask(w, func() { c.run(w) }); found != c.found {
+				w.Errorf("found is %v", found)
+			}
+		})
+	}
+}
+
+func TestRevokeFailsForARequestThatMayYetBeSigned(t *testing.T) {
+	simulate(t, "by its fifth validator", func(w *world) {
+		w.issue()
+		w.NewKey = true
+		w.cutShort(w.Job)
+		unfinished := w.issuer.Pending()[0]
+		time.Sleep(time.Until(w.Policy.Close(unfinished.Batch)))
+		w.issuer.Judge(issuertest.Set(1, 2, 3, 4, 5), "", unfinished)
+		w.issuer.Publish(issuertest.Set(2, 3, 4, 5, 6))
+		_, err := Revocation{Options: w.Options, Certificate: w.Dir}.revokeDropped(w.Context(), unfinished)
+		if !errors.As(err, new(*client.UnusableError)) {
+			w.Errorf("got %v", err)
+		}
+	})
+}
