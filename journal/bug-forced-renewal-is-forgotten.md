@@ -6,4 +6,6 @@
 
 **Fix.** It is also written when a site fails before that. In a directory that is not trusted, the error says to give `--force` again.
 
+**Second fix.** A test of the first had an older request that was still to be tidied up, which took the note with it. A change of key now stays owed if the request that was answered is for the old key.
+
 **Test.** `TestAWishIsNotDropped`. **Cost.** None. Nothing else was tried.

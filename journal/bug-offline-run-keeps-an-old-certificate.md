@@ -1,11 +1,12 @@
-# A run that reached no operator did not move `server.pem` on
+# A run that reaches no operator does not move `server.pem` on (open)
 
-**Found by** a review of the [rules for a site's directory](site-directory-rules.md). A certificate that was days old stayed out of `server.pem`.
+**Found by** a review of the [rules for a site's directory](site-directory-rules.md). A certificate that is days old stays out of `server.pem`, until the one there has a day left.
 
-**Cause.** Such a run might not know what the last one knew: that a proof fails, or that the operators are about to revoke a certificate. So it changed nothing that it did not have to.
+**Cause.** Such a run cannot know whether the newer certificate has been revoked. So it changes nothing that it does not have to.
 
-**Fix.** It moves on to a certificate whose standalone form verifies by the policy alone, and matches the compact form. A notice is written to a `.leaving` file in `certs/`, which also serves a run that has a window but cannot get the notice.
+**Tried, and undone.** It moved on to a certificate whose standalone form verified by the policy alone, unless an earlier run had written down a notice for it.
+An independent test of that fix revoked the newer certificate between two runs. The second put it in place of a working one, and exited with 0. That is worse than the bug.
 
-**Test.** `TestARunThatReachesNoOperatorMovesServerFileOn`.
+**Why there is no cure.** A certificate can be revoked from any machine, so the run sees the same directory either way.
 
-**Cost.** It may move on to a certificate that has been revoked since the last run, as it may stay on one. It does not move if the signatures need a newer policy file. Earlier releases ignore the new file, and do not remove it.
+**Tests.** `TestKnownBugServerPEMMovesOnLate` is expected to fail. `TestARevocationIsRemembered` fails with the fix that was undone.

@@ -6,6 +6,9 @@
 
 **Fix.** If that group can read `server.pem`, the write fails, and says to add the user to the group. The working file stays, and the exit status shows it. A member can now give a file the group alone.
 
-**Test.** `TestAUserOutsideTheServersGroupDoesNotLockItOut`, which needs root.
+**Second fix.** A test of the first locked out a server that reads `key.pem`, and a Go server, which reads `certs/`. The rule now holds for any file that is replaced.
+A run also fails while the group can read an older file in `certs/` and not the newest, and gives it the newest once it can.
 
-**Cost.** Until the owner acts, `server.pem` does not move on. Files in `certs/` are still written, and private, so that no certificate is lost.
+**Tests.** `TestAUserOutsideTheServersGroupDoesNotLockItOut` and `TestAGoServerIsNotLockedOutInSilence`, which need root.
+
+**Cost.** Until the owner acts, that file does not move on, and the site is not renewed again. Files in `certs/` are still written, and private, so that no certificate is lost.

@@ -11,4 +11,7 @@
 **Second fix.** A quick order still waited eleven minutes for each slow program. Now an order that looks set to take over three minutes gives the floor up after each call, and only one such order goes on at a time.
 `TestAQuickHookGoesBetweenTheCallsOfSlowOnes` and `TestLongOrdersTakeTurns` show it. Always taking the shortest first would let a stream of short orders starve a long one.
 
+**Third fix.** A test of the second found that a long order got one call for each whole short order: five minutes of calls took 65. It now keeps the floor for as long as it has waited, up to three minutes.
+`TestAStreamOfShortOrdersStarvesNoLongOne`.
+
 **Cost.** A short order can wait about three minutes for each other program, and a long one eleven, and the short ones besides. Hooks still share a run's three hours, and orders that need over ten minutes each still advance in step.

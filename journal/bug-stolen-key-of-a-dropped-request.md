@@ -6,10 +6,18 @@
 
 **Fix.** A request that is dropped unfinished is kept in `keys/`. `revoke` asks for its outcome, and revokes its key if it was issued.
 
-**Test.** `TestAStolenSiteHasTheKeyOfADroppedRequestRevoked`, a drill.
+**Second fix.** A test of the first, and a reading of it, found three more ways.
+
+| The request | Now |
+|---|---|
+| Is still in `pending.json` | `revoke` follows that too. The steps remove `next.key`, or the renewal would ask for the key that is being revoked |
+| Had a receipt, and its run then failed | It is kept in `keys/` unless it was rejected. If that cannot be written, as on a full disk, it stays in `pending.json` |
+| Is in the log, and lacks a signature | There is no certificate to revoke with yet, so `revoke` fails, and says to run it again |
+
+**Tests.** `TestAStolenSiteHasTheKeyOfADroppedRequestRevoked`, a drill. `TestRevokeFindsARequestWhoseCertificateTheSiteLacks`, `TestRevokeFailsForARequestThatMayYetBeSigned`.
 
 **Cost.** `revoke` waits for the outcome of a request that was dropped in the last two periods, and may then need one more batch. Its other revocations do not wait.
 
-**Limit.** There is no such record of a request that an earlier release dropped, or whose run failed after sending it, as on a full disk.
+**Limit.** There is no such record of a request that an earlier release dropped.
 
 **Not taken.** Searching the log for each key in `keys/`: to show that one has no entry takes a reading of the whole log.

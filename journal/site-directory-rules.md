@@ -25,7 +25,7 @@ An owner runs `renew` from a timer and looks only at its exit status. Two dozen 
 |---|---|
 | Keep the window in each directory | It has every live list, and a host may have 10,000 sites |
 | Only leave `server.pem` alone when there is no window | The exit status would fall from 3 to 0, and a Go server would still present the certificate |
-| **A `.revoked` file, and the certificate set aside** | Chosen. A notice is [written down too](bug-offline-run-keeps-an-old-certificate.md) |
+| **A `.revoked` file, and the certificate set aside** | Chosen |
 
 ## Where the rules and an owner's expectations part
 
