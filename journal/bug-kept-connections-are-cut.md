@@ -17,8 +17,11 @@ of the budget, and are never evicted. A proxy's idle connection gets a place, if
 | Reserve when the call begins | In a burst, calls in progress would have all the places, and the rest would reconnect when CPU is shortest |
 | **Reserve from the answer to the next call** | Chosen |
 
+**A bug that the fix caused.** An independent test of it filled the places and then held status calls. Those could still take eleven sixteenths, so no room was left to accept,
+and new clients waited for 27 s. Reserved places now count as in use when a call asks to be held (`TestHeldCallsLeaveRoomBesideReservedPlaces`).
+
 **Tests.** `TestAConnectionThatWasKeptAfterAPostOutlastsACrowd` is the small twin. `TestAProxysUnusedConnectionOutlastsABurst`, `TestAReservedPlaceIsGivenBack` and
 `TestOneAddressReservesFewPlaces` cover the rest. `TestNewConnectionDisplacesNoneThatHasJustComeButOneSourcesCrowd` now has more silent connections from its proxy than there are places.
 
 **Cost.** Beyond about 2,000 idle clients, or 180 connections from one address, a client that posts makes a new connection for each call. A dozen addresses can take all
-the places, and so cost everyone a handshake for each call. A new connection that stays silent for a second at a full listener is still closed.
+the places, and so cost everyone a handshake for each call, and held calls three sixteenths of the budget. A new connection that stays silent for a second at a full listener is still closed.

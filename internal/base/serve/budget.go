@@ -184,7 +184,7 @@ func (b *budget) room(c *conn) Room {
 	}
 	room := Full
 	for _, purpose := range [...]share{forHolding, forPolls, forParking} {
-		if b.used-b.idle <= b.part(purpose+extra) {
+		if b.taken() <= b.part(purpose+extra) {
 			room++
 		}
 	}
@@ -202,7 +202,10 @@ func (b *budget) connections() int64 {
 
 // The methods below need mu.
 
-func (b *budget) isBehind() bool { return b.used-b.idle > b.part(forBodies) }
+// taken returns the part of used that no eviction can free.
+func (b *budget) taken() int64 { return b.used - b.idle + int64(b.resting.Len())*b.connCost }
+
+func (b *budget) isBehind() bool { return b.taken() > b.part(forBodies) }
 
 func (b *budget) isSmall(c *conn, more int64) bool { return c.cost+more <= b.connCost+smallCall }
 

@@ -55,7 +55,7 @@ func closeAll(conns []*conn) {
 // evictTo releases connections until at most limit is in use, and reports whether it got there.
 func (b *budget) evictTo(limit int64, spared *conn, mayGo func(*conn) bool) (victims []*conn, ok bool) {
 	for b.used > limit {
-		if b.used-b.idle+int64(b.resting.Len())*b.connCost > limit { // Nobody is cut off in vain.
+		if b.taken() > limit { // Nobody is cut off in vain.
 			return victims, false
 		}
 		victim := b.victim(spared, mayGo)

@@ -96,6 +96,24 @@ func TestAProxysUnusedConnectionOutlastsABurst(t *testing.T) {
 	}
 }
 
+func TestHeldCallsLeaveRoomBesideReservedPlaces(t *testing.T) {
+	b := newBudget(1024*plainCost, false)
+	from := func() *conn {
+		return b.admit(dialed{from: netip.AddrFrom4([4]byte{10, 0, byte(b.open >> 8), byte(b.open)})})
+	}
+	for c := from(); ; c = from() {
+		if c.posts = true; !c.keep() {
+			break
+		}
+	}
+	for c := from(); b.room(c) >= Tight; c = from() {
+		c.setWaiting(forHead, false)
+	}
+	if left := b.part(forBodies) - b.used; left < b.part(2) {
+		t.Errorf("%d new connections can come in", left/b.connCost)
+	}
+}
+
 func TestAReservedPlaceIsGivenBack(t *testing.T) {
 	f := start(t, Server{Proxies: loopback}, sayOK)
 	kept := f.keptAfter(t, 3, post(0, 0, ""))
