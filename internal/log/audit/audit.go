@@ -55,7 +55,7 @@ type Options struct {
 	// Grace is how long a source has to catch up before it is stale. The
 	// default is 30 seconds, or one period if that is less.
 	Grace time.Duration
-	// Timeout limits each request. The default is 15 seconds.
+	// Timeout limits each request, unless its answer keeps arriving. The default is 15 seconds.
 	Timeout time.Duration
 
 	HTTP *http.Client

@@ -112,8 +112,11 @@ func (e *exam) ask(ctx context.Context, call func(context.Context) error) error 
 	const tries, pause = 3, 100 * time.Millisecond
 	start := time.Now()
 	for try := 1; ; try++ {
-		limited, cancel := context.WithTimeout(ctx, e.Timeout)
+		limited, cancel := logclient.WhileAnswering(ctx, e.Timeout)
 		err := call(limited)
+		if errors.Is(err, context.Canceled) && limited.Err() != nil {
+			err = context.Cause(limited) // A timeout must not pass for the end of the audit.
+		}
 		cancel()
 		again := try < tries
 		switch {
@@ -195,18 +198,24 @@ func (e *exam) checkAmendments(ctx context.Context) error {
 	return nil
 }
 
-// checkCheckpoint holds the checkpoint to a view that is as new, since a batch
-// may have come since the exam began.
+// checkCheckpoint holds the checkpoint to a window that is as new, since a batch may have
+// come since the exam began. A view could take longer to arrive than the next batch does.
 func (e *exam) checkCheckpoint(ctx context.Context) error {
-	view, err := e.client.Windows(ctx)
+	tip, _, err := e.client.Tip(ctx, "", 0)
 	if err != nil {
 		return err
 	}
-	size, err := e.client.Checkpoint(ctx, view[0])
-	if err == nil && (size != view[0].Size || size < e.top.Size) {
-		return stalef("its checkpoint has size %d, and its newest window %d", size, max(view[0].Size, e.top.Size))
+	newest := e.top
+	if len(tip.Windows) > 0 && tip.Windows[0].Number > newest.Number {
+		if newest, err = e.client.Window(ctx, tip.Windows[0].Number); err != nil {
+			return err
+		}
 	}
-	return e.accuse(err, nil, view[0])
+	size, err := e.client.Checkpoint(ctx, newest)
+	if err == nil && size != newest.Size {
+		return stalef("its checkpoint has size %d, and its newest window %d", size, newest.Size)
+	}
+	return e.accuse(err, nil, newest)
 }
 
 func (e *exam) checkTip(ctx context.Context) error {

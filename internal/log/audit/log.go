@@ -217,7 +217,7 @@ func isAbsent(err error) bool {
 func (e *exam) expired(ctx context.Context, n uint64) bool {
 	ctx, cancel := context.WithTimeout(ctx, e.Timeout)
 	defer cancel()
-	view, err := e.client.Windows(ctx)
+	view, err := e.client.OrNewest(ctx, e.client.Windows)
 	return err == nil && n < view[0].First()
 }
 

@@ -101,6 +101,7 @@ func (c *Client) open(ctx context.Context, path, etag string) (*http.Response, e
 		return nil, err
 	}
 	if resp.StatusCode == http.StatusOK || resp.StatusCode == http.StatusNotModified && etag != "" {
+		resp.Body = metered(ctx, resp.Body)
 		return resp, nil
 	}
 	defer resp.Body.Close()

@@ -4,13 +4,11 @@ import (
 	"context"
 	"io"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lantern-trust/lantern/api"
-	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/revocation"
 	"github.com/lantern-trust/lantern/window"
@@ -35,7 +33,7 @@ func (c *Client) Revocations(ctx context.Context, n uint64, hash mtc.Hash) (*rev
 		return nil, err
 	}
 	defer resp.Body.Close()
-	return read(io.TeeReader(resp.Body, c.lists), api.RevocationsPath(n), revocation.MaxSize, func(data []byte) (*revocation.List, error) {
+	return read(io.TeeReader(resp.Body, &c.lists.arrived), api.RevocationsPath(n), revocation.MaxSize, func(data []byte) (*revocation.List, error) {
 		return revocation.ParseHashed(hash, data)
 	})
 }
@@ -45,7 +43,7 @@ func (c *Client) Revocations(ctx context.Context, n uint64, hash mtc.Hash) (*rev
 // cut short keeps the lists that it got.
 type fetchedLists struct {
 	turn    chan struct{} // holds a token while a client fetches
-	arrived atomic.Int64  // bytes
+	arrived meter
 
 	mu      sync.Mutex
 	byBatch map[uint64]*revocation.List
@@ -55,24 +53,9 @@ func newFetchedLists() *fetchedLists {
 	return &fetchedLists{turn: make(chan struct{}, 1), byBatch: make(map[uint64]*revocation.List)}
 }
 
-// Write counts the bytes of lists as they arrive.
-func (f *fetchedLists) Write(b []byte) (int, error) {
-	f.arrived.Add(int64(len(b)))
-	return len(b), nil
-}
-
 // whileArriving returns a context that ends once lists have stalled for a whole step, or after most.
 func (f *fetchedLists) whileArriving(ctx context.Context, step, most time.Duration) (context.Context, context.CancelFunc) {
-	ctx, stop := context.WithTimeout(ctx, most)
-	ctx, stall := context.WithCancelCause(ctx)
-	go func() {
-		before := f.arrived.Load()
-		for pace.For(ctx, step) && f.arrived.Load() > before+int64(minListRate*step/time.Second) {
-			before = f.arrived.Load()
-		}
-		stall(context.DeadlineExceeded)
-	}()
-	return ctx, stop
+	return f.arrived.while(ctx, minListRate, step, most)
 }
 
 // WithTimeout is context.WithTimeout, but for the time in which revocation lists are
