@@ -24,11 +24,12 @@ func (j *Judge) RenewEarly(index uint64) (time.Time, error) {
 	if revoked {
 		return j.Now().Add(-time.Hour), nil
 	}
+	unheard := j.Board.doubt() // first, since a poll may end meanwhile
 	at, named, err := api.RenewAt(q.policy, q.window, j.Board.Notice(), index, q.origin)
 	if !named {
 		at = time.Time{}
 	}
-	return at, errors.Join(unsure, err)
+	return at, errors.Join(unsure, unheard, err)
 }
 
 // isRevoked reports whether a verifier refuses a live entry.

@@ -81,7 +81,7 @@ func inWorldOf(t *testing.T, shape policy.Policy, test func(*world)) {
 		w.Judge = New(Options{
 			Log: store, Accounts: w.records, Now: time.Now, Logger: logger,
 			Names:    must(nameindex.Open(t.TempDir(), true, store, logger)),
-			Board:    OpenBoard(nil, filepath.Join(t.TempDir(), NoticeFile), store, logger),
+			Board:    sure(OpenBoard(nil, filepath.Join(t.TempDir(), NoticeFile), store, logger)),
 			Validate: func(job validate.Job) { job.Done(w.site) },
 			Archive: must(archive.Open(archive.Options{
 				Policy: p, Self: 1, Dir: w.dir, Log: store, Logger: logger, Read: w.read, Peer: func(int) *http.Client { panic("no list is missing") },
@@ -368,7 +368,7 @@ func TestOnlyAQuorumsNoticeIsPosted(t *testing.T) {
 		if post(now, 5) != nil || post(now, 6) != nil || post(now.Add(-time.Hour), 5) == nil {
 			w.Fatal("it refuses the notice or its repeat, or takes an older one")
 		}
-		w.Board = OpenBoard(nil, w.Board.path, w.Judge.Log, w.Logger)
+		w.Board = sure(OpenBoard(nil, w.Board.path, w.Judge.Log, w.Logger))
 		if at := must(w.RenewEarly(index)); at.Before(now) || !at.Before(now.Add(time.Hour)) {
 			w.Errorf("after a restart, renewal is at %v", at)
 		}

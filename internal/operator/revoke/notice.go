@@ -25,6 +25,15 @@ import (
 // NoticeFile is the notice's name in a data directory.
 const NoticeFile = "notice"
 
+const (
+	pollPause   = 2 * time.Second
+	pollTimeout = 10 * time.Second
+	// sureFor is how long a poll's answers hold. It outlasts a poll that waits for a silent peer.
+	sureFor = pollTimeout + pollPause + 3*time.Second
+)
+
+var errUnheard = errors.New("too few peers have lately said whether there is a notice of early renewal")
+
 // A Board keeps the newest notice in which a quorum ask for early renewal, and serves
 // it to owners and peers. A notice proves itself, so it needs no agreement: anyone
 // may bring one, and the one of the highest rank stands, whatever becomes of its signers.
@@ -37,6 +46,7 @@ type Board struct {
 
 	mu     sync.Mutex // held while a notice is written
 	posted atomic.Pointer[posting]
+	heard  atomic.Pointer[time.Time] // when the last poll began that left no doubt
 }
 
 type posting struct {
@@ -82,6 +92,14 @@ func (b *Board) load() error {
 func (b *Board) Notice() *request.Decision {
 	if p := b.posted.Load(); p != nil {
 		return p.Decision
+	}
+	return nil
+}
+
+// doubt returns an error if the board may have missed a notice.
+func (b *Board) doubt() error {
+	if at := b.heard.Load(); at == nil || time.Since(*at) > sureFor {
+		return errUnheard
 	}
 	return nil
 }
@@ -161,45 +179,63 @@ func (b *Board) isSpent(d *request.Decision) bool {
 	return latest != nil && d.List.End() <= latest.Batches[0].Start
 }
 
-// Run asks each peer for a newer notice now and then, until ctx ends, and returns nil.
+// Run keeps asking each peer for a newer notice, until ctx ends, and returns nil.
 // peer returns a client whose calls go to that operator's board.
 func (b *Board) Run(ctx context.Context, self int, peer func(operator int) *http.Client) error {
-	for pause := time.Duration(0); pace.For(ctx, pause); {
-		// An operator that starts, or has been cut off, may have missed one.
-		if pause = min(b.log.Policy().Period, 5*time.Minute); b.poll(ctx, self, peer) < b.log.Policy().Quorum-1 {
-			pause = min(pause, 2*time.Second)
-		}
+	for pause := time.Duration(0); pace.For(ctx, pause); pause = min(b.log.Policy().Period, pollPause) {
+		b.poll(ctx, self, peer)
 	}
 	return nil
 }
 
-// poll returns how many peers answered.
-func (b *Board) poll(ctx context.Context, self int, peer func(operator int) *http.Client) (answers int) {
-	var poll api.NoticePoll
-	p := b.log.Policy()
+// poll asks all peers at once. A notice is announced to f+1 operators, so any quorum has one of those.
+func (b *Board) poll(ctx context.Context, self int, peer func(operator int) *http.Client) {
+	type answer struct {
+		operator int
+		notice   *api.Notice
+		err      error
+	}
+	began, p := time.Now(), b.log.Policy()
+	answers, waiting := make(chan answer), 0
 	for operator := range p.Members().All() {
-		if operator == self {
-			continue
-		}
-		notice, err := b.fetch(ctx, peer(operator))
-		if err == nil {
-			answers++
-			err = poll.Hear(p, operator, notice)
-		}
-		if err != nil {
-			b.logger.Debug("cannot fetch a notice of early renewal", "peer", operator, "error", err)
+		if operator != self {
+			waiting++
+			go func() {
+				notice, err := b.fetch(ctx, peer(operator))
+				answers <- answer{operator, notice, err}
+			}()
 		}
 	}
-	if poll.Newest != nil {
-		if err := b.post(poll.Newest); err != nil {
-			b.logger.Debug("cannot take a peer's notice of early renewal", "error", err)
+	var poll api.NoticePoll
+	for answered := 0; waiting > 0; {
+		a := <-answers
+		if waiting--; a.err == nil {
+			answered++
+			a.err = poll.Hear(p, a.operator, a.notice)
+		}
+		if a.err != nil {
+			b.logger.Debug("cannot fetch a notice of early renewal", "peer", a.operator, "error", a.err)
+		}
+		if b.keepUp(poll.Newest) && answered >= p.Quorum-1 && (waiting == 0 || !poll.InDoubt()) {
+			b.heard.Store(&began)
 		}
 	}
-	return answers
+}
+
+// keepUp reports whether the board has a peer's notice, which may be nil, or a better one.
+func (b *Board) keepUp(d *request.Decision) bool {
+	if held := b.Notice(); d == nil || held != nil && !d.Replaces(held) {
+		return true
+	}
+	err := b.post(d)
+	if err != nil {
+		b.logger.Debug("cannot take a peer's notice of early renewal", "error", err)
+	}
+	return err == nil
 }
 
 func (b *Board) fetch(ctx context.Context, peer *http.Client) (*api.Notice, error) {
-	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	call, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://peer"+api.NoticePath(b.Notice()), nil)
 	if err != nil {
@@ -210,6 +246,9 @@ func (b *Board) fetch(ctx context.Context, peer *http.Client) (*api.Notice, erro
 		return nil, err
 	}
 	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("HTTP status %d", resp.StatusCode)
+	}
 	notice := new(api.Notice)
 	return notice, json.NewDecoder(io.LimitReader(resp.Body, api.MaxBodySize)).Decode(notice)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"strconv"
 	"sync/atomic"
@@ -124,5 +125,66 @@ func TestAMissedNoticeIsFetchedAsSoonAsThePeersAnswer(t *testing.T) {
 		if time.Sleep(2 * time.Second); absentee.Notice() == nil {
 			w.Error("it lacks the notice")
 		}
+	})
+}
+
+// sure stands in for peers that keep saying that they have no newer notice.
+func sure(b *Board) *Board {
+	b.heard.Store(new(time.Now().AddDate(1, 0, 0)))
+	return b
+}
+
+func TestADoorThatMayHaveMissedANoticeCannotTell(t *testing.T) {
+	inWorld(t, func(w *world) {
+		_, index := w.issue("owner", "site", "a.test")
+		d := &request.Decision{List: revocation.New([]revocation.Range{revocation.One(index)}, nil), RenewFrom: time.Now(), RenewBy: time.Now().Add(time.Hour)}
+		for i, k := range w.author.Keys {
+			logtest.Must(t, d.Approve(w.Policy, i+1, k.Cosign))
+		}
+		theirs, dir := w.Board, filepath.Join(t.TempDir(), "absent")
+		w.Board = OpenBoard(nil, filepath.Join(dir, NoticeFile), w.Judge.Log, w.Logger)
+		var reached atomic.Int64 // Operator 1 is silent, and those above this number are busy.
+		peer := func(operator int) *http.Client {
+			return &http.Client{Transport: linkTo(func(*http.Request) http.Handler {
+				return http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+					switch {
+					case operator == 1:
+						<-r.Context().Done()
+					case operator <= int(reached.Load()):
+						theirs.ServeHTTP(out, r)
+					default:
+						http.Error(out, "{}", http.StatusServiceUnavailable)
+					}
+				})
+			})}
+		}
+		expect := func(when string, wantEarly, wantSure bool) {
+			if at, err := w.RenewEarly(index); at.IsZero() == wantEarly || (err == nil) != wantSure {
+				w.Errorf("%s: renew at %v, %v", when, at, err)
+			}
+		}
+		expect("before its first poll", false, false)
+		ctx, stop := context.WithCancel(context.Background())
+		defer stop()
+		reached.Store(4)
+		go func() { _ = w.Board.Run(ctx, 7, peer) }()
+		time.Sleep(sureFor)
+		expect("on the word of three", false, false)
+		reached.Store(5)
+		time.Sleep(sureFor)
+		for range 2 * sureFor / time.Second {
+			time.Sleep(time.Second)
+			expect("on the word of four", false, true)
+		}
+		reached.Store(0)
+		logtest.Must(t, theirs.post(d))
+		time.Sleep(sureFor + time.Second)
+		expect("cut off", false, false)
+		reached.Store(5)
+		time.Sleep(sureFor)
+		expect("with a disk that cannot take the notice", false, false)
+		logtest.Must(t, os.Mkdir(dir, 0o700))
+		time.Sleep(sureFor)
+		expect("in the end", true, true)
 	})
 }
