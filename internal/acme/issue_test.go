@@ -378,3 +378,16 @@ func TestRenewalInformation(t *testing.T) {
 		w.refused(errorOf(ask(keyID+".AQAAAAEAAA")), 503, typeServerInternal, "newest batch")
 	})
 }
+
+func TestAnOrderWhoseRequestIsForgottenIsInvalid(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		o := w.finalized(a, "a.test")
+		w.unreadable.Store(&ErrForgotten)
+		w.nextBatch()
+		o.RetryAfter = 0
+		if err := a.Poll(w.ctx, o); o.Status != statusInvalid {
+			t.Errorf("the order is %s: %v", o.Status, err)
+		}
+	})
+}

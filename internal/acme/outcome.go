@@ -13,6 +13,9 @@ import (
 	"github.com/lantern-trust/lantern/request"
 )
 
+// ErrForgotten is an Issuer's answer for a request that has either lapsed or was never made.
+var ErrForgotten = fmt.Errorf("%w: it has no certificate, and after a flood this operator cannot tell whether it was ever made", api.ErrExpired)
+
 // outcome returns the status that has a finalized order's certificate, or why it will have
 // none, or neither if it is too early to say. All of it follows from the log, so every operator
 // gives the same answer. The error says that this operator cannot read that just now.
@@ -25,8 +28,8 @@ func (s *Server) outcome(ctx context.Context, o *order.Order) (issued *api.Statu
 	}
 	over, ended := s.isOver(o), o.Batch < s.Orders.OldestLive()
 	switch status, err := s.status(ctx, o.RequestID(s.Policy)); {
-	case errors.Is(err, api.ErrUnknown) && over:
-		return nil, abandoned(neverTaken(nil)), nil
+	case isLost(err, over):
+		return nil, abandoned(whyLost(err, nil)), nil
 	case errors.Is(err, api.ErrUnknown):
 		return nil, nil, nil
 	case status == nil:
@@ -49,8 +52,16 @@ func (s *Server) isOver(o *order.Order) bool {
 	return s.published() > o.Batch+s.newest().At(o.Batch).Lifetime
 }
 
-// neverTaken takes the last refusal of the request, if that is known.
-func neverTaken(why error) string {
+// isLost reports whether an error in place of a request's status shows that it will have no certificate.
+func isLost(err error, over bool) bool {
+	return over && errors.Is(err, api.ErrUnknown) || errors.Is(err, ErrForgotten)
+}
+
+// whyLost takes that error, and the last refusal of the request, if that is known.
+func whyLost(err, why error) string {
+	if errors.Is(err, ErrForgotten) {
+		return "the order expired before five operators passed its request"
+	}
 	const reason = "the order expired before five operators took its request"
 	if why == nil {
 		return reason

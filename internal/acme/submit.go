@@ -103,8 +103,8 @@ func (s *Server) insist(ctx context.Context, o *order.Order, r *request.Request)
 		}
 		over := s.isOver(o)
 		status, err := s.status(ctx, id)
-		if over && errors.Is(err, api.ErrUnknown) {
-			return func(m *order.Machine) error { return m.Withdraw(o.ID, neverTaken(why)) }
+		if isLost(err, over) {
+			return func(m *order.Machine) error { return m.Withdraw(o.ID, whyLost(err, why)) }
 		}
 		if status == nil {
 			continue

@@ -3,11 +3,11 @@ package operator
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"net/http"
 	"path/filepath"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/acme"
 	"github.com/lantern-trust/lantern/internal/base/admin"
 	"github.com/lantern-trust/lantern/internal/operator/archive"
 	"github.com/lantern-trust/lantern/internal/operator/peer"
@@ -53,7 +53,7 @@ func (d *describer) archived(id request.ID) (*api.Status, error) {
 	case errors.Is(err, archive.ErrLapsed):
 		return &api.Status{ID: id, State: api.Rejected, Detail: "Too few operators gave a verdict in time. Send a new request."}, nil
 	case errors.Is(err, archive.ErrUnsure):
-		return nil, fmt.Errorf("%w: it has no certificate, and after a flood this operator cannot tell whether it was ever made", api.ErrExpired)
+		return nil, acme.ErrForgotten
 	case err != nil:
 		d.log.Error("cannot read the archive", "error", err)
 		return nil, err
