@@ -84,6 +84,8 @@ type Pool struct {
 	parcels map[mtc.Hash]*Parcel
 	blocked map[mtc.Hash][]*Link     // by the name of something that they wait for
 	awaited map[ParcelRef]policy.Set // parcels that are not here, and who holds them
+	// mostAwaited is the size that awaited has grown to.
+	mostAwaited int
 
 	// What has been pruned, and still has slots.
 	deadLinks   []*Link
@@ -200,8 +202,16 @@ func (p *Pool) AddParcel(c *Parcel) []*Link {
 		}
 	}
 	p.parcels[c.Name] = c
-	delete(p.awaited, c.Ref())
+	p.stopAwaiting(c.Ref())
 	return p.complete(p.unblock(c.Name))
+}
+
+// stopAwaiting also frees what the map no longer needs: a lane can name a million parcels before it sends one.
+func (p *Pool) stopAwaiting(parcel ParcelRef) {
+	p.mostAwaited = max(p.mostAwaited, len(p.awaited))
+	if delete(p.awaited, parcel); len(p.awaited) < p.mostAwaited/8 {
+		p.awaited, p.mostAwaited = maps.Collect(maps.All(p.awaited)), 0
+	}
 }
 
 // AddRecord adds a record that the pool lacks. It returns the links that this

@@ -11,6 +11,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
 	"github.com/lantern-trust/lantern/internal/protocol/lane/lanetest"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -125,9 +126,9 @@ func TestOneDoorsProofsWaitForEachOther(t *testing.T) {
 	}
 }
 
-// The cap counts requests, and each in a parcel of its own takes far more than its verdicts.
-func TestALaneOfTinyParcelsFitsItsMemory(t *testing.T) {
-	const sample, promised = 10_000, 265 << 20
+// tinyLane returns the memory of a full lane in parcels of one request, which all come after its records.
+func tinyLane(t *testing.T) uint64 {
+	const sample = 10_000
 	s := newStage(t, policy.Policy{})
 	heap := func() uint64 {
 		var stats runtime.MemStats
@@ -144,10 +145,44 @@ func TestALaneOfTinyParcelsFitsItsMemory(t *testing.T) {
 	for _, p := range s.lanes.parcels {
 		s.lanes.shelve(p)
 	}
+	defer runtime.KeepAlive(s)
+	return (heap() - before) * s.Policy.Capacity / sample
+}
+
+func TestParcelsThatHaveComeTakeNoRoomAsAwaited(t *testing.T) {
+	if full := tinyLane(t); full > 820<<20 {
+		t.Errorf("a full lane would take %d MiB", full>>20)
+	}
+}
+
+// The cap counts requests, and each in a parcel of its own takes far more than its verdicts.
+func TestALaneOfTinyParcelsFitsItsMemory(t *testing.T) {
+	const promised = 265 << 20
 	var failure error
-	if full := (heap() - before) * s.Policy.Capacity / sample; full > promised {
+	if full := tinyLane(t); full > promised {
 		failure = fmt.Errorf("a full lane would take %d MiB", full>>20)
 	}
-	runtime.KeepAlive(s)
+	knownbug.Shows(t, failure)
+}
+
+// The liar has given each honest operator another fork.
+func TestKnownBugEachReportedForkHasACapOfItsOwn(t *testing.T) {
+	const capacity = 20
+	s := newStage(t, policy.Policy{Capacity: capacity, Period: time.Minute})
+	for reporter := 2; reporter < liar; reporter++ {
+		s.Receive(reporter, &message.Message{Body: &lane.Report{Operator: reporter, Tips: []mtc.Hash{s.chain(reporter, capacity).Name}}})
+		s.has[reporter] = s.has[liar]
+	}
+	s.run(time.Minute+10*time.Second, nothing)
+	taken := 0
+	for name := range s.has[liar] {
+		if s.lanes.Has(name) {
+			taken++
+		}
+	}
+	var failure error
+	if taken > 2*capacity {
+		failure = fmt.Errorf("the operator took %d holds into a lane with room for %d", taken, capacity)
+	}
 	knownbug.Shows(t, failure)
 }
