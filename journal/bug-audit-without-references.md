@@ -10,4 +10,4 @@
 
 **Cost.** Such a reference shows fewer signatures that a source could be withholding.
 
-**Still open.** [The exam of a source](bug-large-lists-time-status-out.md) needs its whole view.
+[The exam of a source](bug-large-lists-time-status-out.md) has its own fix.

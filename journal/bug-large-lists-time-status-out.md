@@ -8,4 +8,11 @@
 
 **Test.** `TestASourceWhoseViewIsTooLargeForTheLinkIsReached`. **Cost.** An operator that has signed none of the three then shows no last signature, and a very slow source has less time.
 
-**Still open.** The audit, where nothing was tried: `TestKnownBugAnAuditNeedsEveryListFromEverySource` is expected to fail. [References and `amend retired`](bug-audit-without-references.md) are fixed.
+**Fix, of `audit`.** Its timeout starts again while the answer keeps arriving, at 10 kB/s or more, for up to 10 minutes. The checkpoint is held to the tip's newest window, since a second view could take longer than a period.
+[References and `amend retired`](bug-audit-without-references.md) have their own fix.
+
+**Tests.** `TestListsThatOutlastTheTimeoutAreWaitedFor`, `TestAViewThatOnlyDripsIsUnreachable`, `TestAViewThatNeverComesIsUnreachable`.
+
+**Cost.** A source that is slow on purpose can hold up the audit for 10 minutes a try. Each source's lists come three times: in its view, in its update, and alone.
+
+**Not taken.** Reading only the windows, or each list once. The audit would pass a source whose view or lists are wrong or never come. The earlier known-bug test asked for just that, and was replaced.

@@ -27,10 +27,16 @@ A lower `capacity` lowers the bound.
 
 **Why no tally can drop the junk.** A receipt has five holders, and a cut five reporters, so they may share only three. If two of those are liars and hide their holds, the cut shows one holder.
 The other two honest holders may be late for the next cut too. That request must have an outcome, and the tally reads the same as for junk that one liar holds: one hold, and whatever verdicts the liars like.
-So any rule that gives such junk no line leaves some receipt without an outcome, in any format.
+So any rule that gives such junk no line leaves some receipt without an outcome.
+
+A review found that argument sound, but narrower than it was first put. The one honest holder is always a reporter of the cut, so a new format could drop what no reporter holds. That gains nothing, since liars can report.
+It also holds only for today's lanes. If a receipt took a second round, in which five operators record its five holds, a tally could drop all that lacks them. That changes every receipt, and adds a round trip.
 
 **What could still be done.** The lines must exist, but need not be in memory: the tally and its lanes could work from disk. That is a rewrite of the close, and was not tried.
-Limits on what an operator takes unasked do not help. It must fetch whatever chain a cut names, and five reports can name five forks of each lane.
+Limits on what an operator takes unasked [were tried](bug-one-lane-takes-gigabytes.md), and do not help alone. It must fetch whatever chain a cut names, and five honest reports can name five forks of each lane.
+
+They might help with two more changes, once all seven have them. An operator would leave a lane that it knows to be forked out of its report. And it would fetch past its limit only when the close is stuck, or three have voted for the cut.
+Neither was built. The first takes back yeses that it has named, on which ACME's acknowledgements rest, and a mistake in the second stops the log.
 
 **Tests.** `TestLiarsDetailsLeaveMemory`, `TestAnAbridgedListLosesNothing`, `TestAnOwnerGetsTheVerdictsThatAreOnlyOnDisk`, `TestALongListIsStagedInParts`, and `lantern-lab sim --flood`.
-`TestJunkThatOnlyALiarHoldsTakesNoRoomInAList` is expected to fail.
+`TestJunkThatOnlyALiarHoldsTakesNoRoomInAList` and `TestKnownBugEachReportedForkHasACapOfItsOwn` are expected to fail.

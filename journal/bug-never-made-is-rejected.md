@@ -20,3 +20,7 @@ leave the names out for an operator that missed the batch. A random ID hits a ma
 | Every request with three verdicts | Two liars can give each honest operator other requests, and add their noes. All would keep five times the liars' shares |
 
 **Tests.** `TestAFloodedListTellsWhatLapsedFromWhatWasNeverMade`, `TestMarksThatHaveRunOutOfRoomDenyNothing`, `TestJudgedRejectionsHaveOnlySoMuchMoreRoom`. `TestKnownBugAListWithoutMarksForgetsALapsedRequest` is expected to fail.
+
+**A review of the fix.** Natively, `expired` is the lesser wrong: it claims no outcome, no certificate exists, and the client sends a new request, as it does after a lapse.
+Through ACME the fix made a new bug. The door took `expired` for a failure to read, so an invalid order went back to `processing`, and could block its successor's `replaces`.
+Such an order is now invalid: `TestAnOrderWhoseRequestIsForgottenIsInvalid`.

@@ -21,5 +21,16 @@ The operator then peaked at 645 MiB.
 
 **Cost.** A tally may read from disk, and a damaged parcel there stops the operator, as it does for a check.
 
-**Still open.** A lane of a million parcels of one request each takes about 840 MiB, and not 265: `TestALaneOfTinyParcelsFitsItsMemory` is expected to fail. The cap
+**Still open.** A lane of a million parcels of one request each takes about 760 MiB, and not 265: `TestALaneOfTinyParcelsFitsItsMemory` is expected to fail. The cap
 cannot count parcels until no released operator is left to report such a lane.
+
+| Tried | Result | Kept |
+|---|---|---|
+| Nothing | 857 MiB | |
+| Shrink the map of awaited parcels as they come (`TestParcelsThatHaveComeTakeNoRoomAsAwaited`) | 756 MiB | Yes |
+| Also key both maps of parcels by 8 bytes, with no care for collisions | 662 MiB | No |
+| Also drop all of the node's own state for a parcel, as a lower bound | 439 MiB | No |
+| Take only 500 holds of a lane unasked. An honest door packs at most five parcels a second that are not full | None of 5,000 parcels before the close, and all within 5 s of the liar's report | No |
+
+So no trimming reaches the cap while the tally reads parcels from memory. Declining only moves the download into the close, where the peak is. Nor does a lane of tiny parcels show a liar:
+honest operators hold what a lying door offers, up to a third of `capacity`.

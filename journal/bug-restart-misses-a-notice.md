@@ -2,8 +2,14 @@
 
 **Found by** an independent test of the operator's tools. **Cause.** It slept before it first asked its peers, and as long again if they did not answer.
 
-**Fix.** It asks at once, and every 2 s until four peers answer.
+It also gave that answer as if it were sure, with a `Retry-After` of six hours, before the first answers and after a cut that fell between two polls.
 
-**Test.** `TestAMissedNoticeIsFetchedAsSoonAsThePeersAnswer`. **Cost.** Six calls every 2 s without a quorum.
+**Fix.** It asks all peers at once, from its start and every 2 s. Unless four have answered a poll that began in the last 15 s, and it has stored what they showed, it asks the client back soon. An answer with an error status no longer counts.
 
-**Left.** A client that asks before the first answers gets the usual time. So does one that asks after a cut that fell between two polls, until the next.
+**Tests.** `TestAMissedNoticeIsFetchedAsSoonAsThePeersAnswer`, `TestADoorThatMayHaveMissedANoticeCannotTell`.
+
+**Cost.** Six small calls every 2 s. A lying peer can answer each with 4 MiB.
+
+**What remains by design.** A door that `revoke submit` did not reach answers as it would have a moment before: for 2 s, or at most 15 s if a peer is silent.
+
+**Not taken.** A poll for each question, which puts a round trip between operators in every client's call. Polling when the quorum returns, which misses a door that only the submitter could not reach.
