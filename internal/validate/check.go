@@ -170,7 +170,9 @@ func (c *check) finish(r *Result) schedule.Signal {
 	o.v.counters.attempts.Add(1)
 	if r.Failure == nil {
 		seen.Trim()
-		o.passed(seen)
+		if o.passed(seen); c.throttles > 0 {
+			return schedule.Recovered
+		}
 		return schedule.Answered
 	}
 	seen.Problem, seen.Detail = r.Failure.Problem.String(), c.refusal(r.Failure).Detail

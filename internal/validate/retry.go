@@ -2,6 +2,7 @@ package validate
 
 import (
 	"math/rand/v2"
+	"net/http"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/validate/challenge"
@@ -32,6 +33,9 @@ func (c *check) failed(r *Result) schedule.Signal {
 		return schedule.Answered
 	case f.Cause == challenge.Throttled:
 		c.throttled(f)
+		if last := len(r.Hops) - 1; f.RetryAfter == 0 && last >= 0 && r.Hops[last].Status == http.StatusServiceUnavailable {
+			return schedule.Unavailable
+		}
 		return schedule.Throttled
 	default:
 		c.blame(f)

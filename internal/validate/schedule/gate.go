@@ -20,8 +20,9 @@ type gate struct {
 	began, ticked  time.Time
 	taken, refused int // tasks in this round
 	throttle       throttle
-	limit          float64 // tasks a second that the target is good for; zero if it keeps up
-	claimed        float64 // the weight of the claims that it would not have got through yet
+	limitedUntil   time.Time // Unavailable counts as Throttled
+	limit          float64   // tasks a second that the target is good for; zero if it keeps up
+	claimed        float64   // the weight of the claims that it would not have got through yet
 }
 
 func (p *Pool) gate(target uint64) *gate {
@@ -68,6 +69,24 @@ func (g *gate) linger(limits *Limits) {
 	g.window.shrink(1, limits)
 }
 
+// recoveryLingers is for how long a Recovered task shows that its target has a limit.
+const recoveryLingers = 8
+
+// interpret returns the plain signal that one stands for at a gate.
+func (p *Pool) interpret(g *gate, signal Signal) Signal {
+	switch {
+	case signal == Recovered:
+		g.limitedUntil = time.Now().Add(recoveryLingers * p.limits.Linger)
+		p.watch(g)
+		return Answered
+	case signal != Unavailable:
+		return signal
+	case time.Now().Before(g.limitedUntil):
+		return Throttled
+	}
+	return NoSignal
+}
+
 func (g *gate) leave(signal Signal, took time.Duration, lingered bool, limits *Limits) {
 	if signal == Answered {
 		g.window.answered(took, g.working, limits)
@@ -107,7 +126,7 @@ func (p *Pool) reviewGates(now time.Time) {
 		g.throttle.refill(elapsed)
 		p.enlist(g)
 		crowded = crowded || g.limit > 0
-		if !ended || g.limit > 0 || !g.waiting.empty() || g.listed {
+		if !ended || g.limit > 0 || !g.waiting.empty() || g.listed || now.Before(g.limitedUntil) {
 			return false
 		}
 		if g.watched = false; g.running == 0 {

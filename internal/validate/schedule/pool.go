@@ -191,6 +191,7 @@ func (t *Turn) End(signal Signal) {
 		if t.lingering {
 			g.countLingering(t.account, -1)
 		}
+		signal = p.interpret(g, signal)
 		g.leave(signal, time.Since(t.began), t.lingering, &p.limits)
 		switch {
 		case signal == Throttled:

@@ -53,6 +53,11 @@ const (
 	NoSignal Signal = iota
 	Answered
 	Throttled
+	// Unavailable is a refusal that may come of the target's limit, or of a tenant that is down.
+	// It counts as Throttled only while others are Recovered, which such a tenant's tasks never are.
+	Unavailable
+	// Recovered is Answered, for a task that the target had refused.
+	Recovered
 )
 
 // A Size is how much a pool may do at once.

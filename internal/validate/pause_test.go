@@ -1,0 +1,90 @@
+package validate
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/netip"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/validate/challenge"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// A proxy is a host that says a bare 503 past its limit, and for the names under down.test.
+type proxy struct {
+	oneHost
+	limit *rate.Limiter
+}
+
+func (p proxy) Take(s *Step, caller Caller) {
+	r := new(Result)
+	if s.Kind == LookUp {
+		r.Addresses = []netip.Addr{netip.MustParseAddr(siteAddress)}
+	} else if strings.HasSuffix(s.Name, ".down.test") || !p.limit.Allow() {
+		r.Failure = &challenge.Failure{Problem: request.Unauthorized, Cause: challenge.Throttled}
+		r.Hops = []challenge.Hop{{Status: http.StatusServiceUnavailable}}
+	}
+	go func() {
+		caller.Begun()
+		time.AfterFunc(10*time.Millisecond, func() { caller.Done(r) })
+	}()
+}
+
+func behindProxy(t *testing.T, limit *rate.Limiter, test func(ask func(count int, domain string) []verdicts)) {
+	synctest.Test(t, func(t *testing.T) {
+		p, _ := policytest.New(policy.Policy{Start: time.Now()}, 7)
+		w := &world{TB: t, policy: p}
+		v, err := New(p, Config{}, nil, t.TempDir(), slog.New(slog.DiscardHandler))
+		w.must(err)
+		v.Hire(proxy{limit: limit})
+		ctx, cancel := context.WithCancel(t.Context())
+		var running sync.WaitGroup
+		running.Go(func() { _ = v.Run(ctx) })
+		defer running.Wait()
+		defer cancel()
+		test(func(count int, domain string) (all []verdicts) {
+			for i := range count {
+				all = append(all, w.submitChallenge(v, w.request(request.HTTP01, fmt.Sprintf("n%d.%s", i, domain)), 70*time.Second))
+			}
+			return all
+		})
+	})
+}
+
+func countNoes(all []verdicts) (noes int) {
+	for _, c := range all {
+		if verdict := <-c; !verdict.Yes() {
+			noes++
+		}
+	}
+	return noes
+}
+
+func TestSitesThatAreDownDoNotSlowTheirHost(t *testing.T) {
+	behindProxy(t, rate.NewLimiter(rate.Inf, 1), func(ask func(int, string) []verdicts) {
+		ask(40, "down.test")
+		time.Sleep(4 * time.Second)
+		began := time.Now()
+		if noes := countNoes(ask(100, "a.test")); noes > 0 || time.Since(began) > time.Second {
+			t.Errorf("sound sites took %v, and %d failed", time.Since(began), noes)
+		}
+	})
+}
+
+func TestAHostThatSays503AtItsLimitIsPaced(t *testing.T) {
+	behindProxy(t, rate.NewLimiter(10, 1), func(ask func(int, string) []verdicts) {
+		if noes := countNoes(ask(300, "a.test")); noes > 0 {
+			t.Errorf("%d sound sites failed", noes)
+		}
+	})
+}
