@@ -129,21 +129,24 @@ func TestAWorkerThatCanOpenNoConnectionSaysSo(t *testing.T) {
 	}
 }
 
-func TestARefusalNamesWhatToChange(t *testing.T) {
-	t.Parallel()
-	run(t, "a byte order mark", func(w *world) { // RFC 8555 section 8.3 lets only white space at the end go
+// oddSites have the right response, and are refused all the same.
+var oddSites = map[string]struct {
+	setUp   func(*world) *request.Request
+	refusal outcome
+}{
+	"a byte order mark": {func(w *world) *request.Request { // RFC 8555 section 8.3 lets only white space at the end go
 		r := w.request(request.HTTP01, "a.test")
 		w.site("a.test", reply(http.StatusOK, "\ufeff"+w.response(r, "a.test")))
-		w.check(r, outcome{problem: request.IncorrectResponse, detail: "byte order mark"})
-	})
-	run(t, "an empty CAA answer with no SOA", func(w *world) {
+		return r
+	}, outcome{problem: request.IncorrectResponse, detail: "byte order mark"}},
+	"an empty CAA answer with no SOA": {func(w *world) *request.Request {
 		w.tamperWith("a.test.", dns.TypeCAA, func(m *dns.Msg, _ bool) bool {
 			m.RecursionAvailable, m.Ns = true, nil
 			return true
 		})
-		w.check(w.honestSites("a.test"), outcome{problem: request.DNS, detail: "its name servers must send that", retried: true})
-	})
-	run(t, "a redirect to an RSA-PSS key", func(w *world) {
+		return w.honestSites("a.test")
+	}, outcome{problem: request.DNS, detail: "its name servers must send that", retried: true}},
+	"a redirect to an RSA-PSS key": {func(w *world) *request.Request {
 		// The algorithms of the key in DER, with their parameters.
 		const plain, pss = "\x2a\x86\x48\x86\xf7\x0d\x01\x01\x01\x05\x00", "\x2a\x86\x48\x86\xf7\x0d\x01\x01\x0a\x30\x00"
 		key, err := rsa.GenerateKey(rand.Reader, 2048)
@@ -157,8 +160,17 @@ func TestARefusalNamesWhatToChange(t *testing.T) {
 		})
 		w.zone("b.test. A " + siteAddress)
 		w.site("a.test", http.RedirectHandler("https://b.test/", http.StatusFound).ServeHTTP)
-		w.check(w.request(request.HTTP01, "a.test"), outcome{problem: request.TLS, detail: "RSA-PSS"})
-	})
+		r := w.request(request.HTTP01, "a.test")
+		w.serve("b.test", reply(http.StatusOK, w.response(r, "a.test")))
+		return r
+	}, outcome{problem: request.TLS, detail: "RSA-PSS"}},
+}
+
+func TestARefusalNamesWhatToChange(t *testing.T) {
+	t.Parallel()
+	for name, site := range oddSites {
+		run(t, name, func(w *world) { w.check(site.setUp(w), site.refusal) })
+	}
 	run(t, "a firewall that may be the operator's", func(w *world) {
 		const doubt = "It may be this operator's"
 		w.route("192.0.2.9", dropPackets)

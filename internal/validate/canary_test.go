@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/miekg/dns"
@@ -213,5 +214,39 @@ func TestNoVerdictWithoutDNSSEC(t *testing.T) {
 			validating.Store(true)
 			w.expect(c, outcome{})
 		})
+	}
+}
+
+func TestHostsAreRememberedWhileARouterHasNoRoute(t *testing.T) {
+	const site = "2001:db8:ff::1"
+	for name, c := range map[string]struct {
+		others guard.DialFunc
+		sites  []string // that have no route, by turns
+		ours   bool
+	}{
+		"to them":                  {failWith(syscall.ENETUNREACH), []string{site}, true},
+		"to sites of two networks": {dropPackets, []string{site, "2001:db8:fe::1"}, true},
+		"but not to one alone":     {dropPackets, []string{site, "2001:db8:ff::2"}, false},
+	} {
+		test := func(t *testing.T) {
+			live, g := liveHosts{steadyAfter: time.Hour}, guard.New(c.others, []netip.Prefix{netip.MustParsePrefix("2001:db8::/32")})
+			host := func(i int) netip.AddrPort { return netip.MustParseAddrPort(fmt.Sprintf("[2001:db8:%d::1]:80", i)) }
+			for i := range probedHosts {
+				live.passed(host(i), time.Now())
+			}
+			var err error
+			for i := range 3 * int(hostLife/time.Minute) {
+				time.Sleep(time.Minute)
+				err = live.probe(t.Context(), g, time.Now(), time.Second, netip.MustParseAddr(c.sites[i%len(c.sites)]))
+			}
+			if (err != nil) != c.ours {
+				t.Errorf("got %v", err)
+			}
+			time.Sleep(2 * time.Second)
+			if live.passed(host(0), time.Now()); len(live.hosts) != 1 || live.hosts[host(0).Addr()].age() != 0 {
+				t.Errorf("once a site has passed, it knows %v", live.hosts)
+			}
+		}
+		t.Run(name, func(t *testing.T) { synctest.Test(t, test) })
 	}
 }

@@ -42,6 +42,9 @@ type liveHosts struct {
 	latest     []netip.AddrPort // to pass, each of another network
 	lastPassed time.Time
 	swept      time.Time
+	// No site can pass behind a dead router, so hosts are kept while one network after another has no route.
+	unrouted  netip.Prefix // the latest
+	keptUntil time.Time
 }
 
 type liveHost struct {
@@ -52,7 +55,7 @@ type liveHost struct {
 func (l *liveHosts) passed(address netip.AddrPort, now time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.lastPassed = now
+	l.lastPassed, l.unrouted, l.keptUntil = now, netip.Prefix{}, time.Time{}
 	l.sweep(now)
 	l.latest = slices.DeleteFunc(l.latest, func(a netip.AddrPort) bool { return networkOf(a) == networkOf(address) })
 	l.latest = append(slices.Delete(l.latest, 0, len(l.latest)/latestHosts), address)
@@ -69,7 +72,7 @@ func (l *liveHosts) sweep(now time.Time) {
 	if l.hosts == nil {
 		l.hosts = make(map[netip.Addr]liveHost)
 	}
-	if now.Sub(l.swept) > time.Second {
+	if now.Sub(l.swept) > time.Second && now.After(l.keptUntil) {
 		maps.DeleteFunc(l.hosts, func(_ netip.Addr, h liveHost) bool { return now.Sub(h.last) > hostLife })
 		l.swept = now
 	}
@@ -113,6 +116,18 @@ func (l *liveHosts) hasOthers(than netip.Addr) bool {
 	return !known || len(l.hosts) > probedHosts
 }
 
+// noRoute takes the addresses to which a router had no route, while no host answered.
+func (l *liveHosts) noRoute(to []netip.AddrPort) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, address := range to {
+		if l.unrouted.IsValid() && l.unrouted != networkOf(address) {
+			l.keptUntil = time.Now().Add(hostLife)
+		}
+		l.unrouted = networkOf(address)
+	}
+}
+
 // probe reports that the failures since the given time may be this machine's.
 // The error is guard.ErrBlocked if they surely are. unrouted is set if a router had no route to that address.
 func (l *liveHosts) probe(ctx context.Context, g *guard.Guard, since time.Time, timeout time.Duration, unrouted netip.Addr) error {
@@ -123,19 +138,28 @@ func (l *liveHosts) probe(ctx context.Context, g *guard.Guard, since time.Time, 
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	results := make(chan error, len(hosts))
+	type result struct {
+		host netip.AddrPort
+		err  error
+	}
+	results := make(chan result, len(hosts))
 	for _, host := range hosts {
 		go func() {
 			conn, err := g.Dial(ctx, host, time.Now().Add(timeout))
 			if err == nil {
 				conn.Close()
 			}
-			results <- err
+			results <- result{host, err}
 		}()
 	}
 	var verdict error
+	noRoute := []netip.AddrPort{netip.AddrPortFrom(unrouted, 0)}
 	for range hosts {
-		switch err := <-results; {
+		r := <-results
+		if errors.Is(r.err, syscall.ENETUNREACH) {
+			noRoute = append(noRoute, r.host)
+		}
+		switch err := r.err; {
 		case errors.Is(err, guard.ErrBlocked):
 			verdict = cmp.Or(verdict, err)
 		case routeless && (errors.Is(err, syscall.ENETUNREACH) || os.IsTimeout(err)): // a router limits its errors
@@ -145,6 +169,9 @@ func (l *liveHosts) probe(ctx context.Context, g *guard.Guard, since time.Time, 
 		default:
 			verdict = errors.New("none of the hosts that have been passing challenges can be reached")
 		}
+	}
+	if routeless && verdict != nil {
+		l.noRoute(noRoute)
 	}
 	return verdict
 }

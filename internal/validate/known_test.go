@@ -32,3 +32,18 @@ func TestKnownBugAnExtraAddressEscapesAHostsPace(t *testing.T) {
 	}
 	knownbug.Shows(t, failure)
 }
+
+func TestKnownBugOddSitesAreRefused(t *testing.T) {
+	t.Parallel()
+	for name, site := range oddSites {
+		run(t, name, func(w *world) {
+			r := site.setUp(w)
+			v, _ := w.start()
+			var failure error
+			if verdict := w.next(w.submit(v, r, urgent)); !verdict.Yes() {
+				failure = errors.New(verdict.Detail)
+			}
+			knownbug.Shows(w, failure)
+		})
+	}
+}
