@@ -10,7 +10,11 @@
 
 **Test.** `TestARouterThatLimitsItsErrorsHasNoSiteBlamed`.
 
-**Cost.** In a quiet consortium, a site with no route waits for its verdict if all the latest hosts have since closed their firewalls. Hosts are forgotten after ten minutes, which ends that wait, and also the excuse for a real fault.
+**Cost.** In a quiet consortium, a site with no route waits for its verdict if all the latest hosts have since closed their firewalls. Hosts are forgotten after ten minutes, which ends that wait.
+
+**Second fix.** That also ended the excuse for a real fault, so sites were blamed again. Hosts are now kept for as long as no probe is answered and one network after another has no route, be it a site's or a host's.
+One dead network cannot keep them. Two can, in a consortium where no site passes, and failed connections then get no verdict until one does. `TestHostsAreRememberedWhileARouterHasNoRoute`.
+A firewall that drops packets gives no such sign, and is still blamed on sites after ten minutes.
 
 ## With two silent accounts at its host, a neighbour's challenge took up to 72 s
 

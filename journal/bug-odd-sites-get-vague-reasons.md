@@ -10,4 +10,6 @@
 | An empty CAA answer with no SOA record | It is the one denial that permits issuance, and the documents promise that it forbids. RFC 2308 section 3 has name servers send the record |
 | A redirect to an RSA-PSS key | Chromium cannot reach it either, and the documented limits exclude it. It would take a TLS client of our own |
 
-**Fix.** Each reason names the cause. **Test.** `TestARefusalNamesWhatToChange`. **Cost.** None. Nothing else was tried.
+**Fix.** Each reason names the cause. **Test.** `TestARefusalNamesWhatToChange`. **Cost.** None.
+
+The refusals stand, for the reasons above, and no cure was built. `TestKnownBugOddSitesAreRefused` is expected to fail.
