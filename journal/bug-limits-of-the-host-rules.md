@@ -28,7 +28,18 @@ A firewall that drops packets gives no such sign, and is still blamed on sites a
 
 ## Open: a host that takes 20 visits a second got up to 336, against 94
 
-**Cause.** The pace is kept for a name's whole set of addresses. `TestKnownBugAnExtraAddressEscapesAHostsPace` is expected to fail. No cure has been built.
+**Cause.** The pace is kept for a name's whole set of addresses. `TestKnownBugAnExtraAddressEscapesAHostsPace` is expected to fail.
+
+Three cures were built, and none was kept. One validator, on a simulated clock, had 1,000 names in ten seconds for a host that takes 20 a second. The stranger's 600 names list that host beside one of their own, which says 429.
+
+| | Each name has an extra address: most visits in a second; in all | With none, and a stranger: time for the host's names |
+|---|---|---|
+| As it is | 266; 4,254 (95; 1,288 with none) | 54 s |
+| A refused name is retried at the address that refused it alone | 149; 2,103 | 55 s |
+| A name is charged to any of its addresses that has said 429 | 95; 1,275 | 633 s |
+| The same, heeding only that address's own refusals | 95; 1,271 | 247 s |
+
+The first leaves every first visit unpaced, and takes a name's other addresses from its retries. The other two let a stranger spend a host's turns on visits that never reach it. No name was rejected in any run. These were not built:
 
 | Option | Why not |
 |---|---|
