@@ -61,7 +61,7 @@ type conn struct {
 
 	// The budget's lock guards the rest.
 	source   source.Source
-	posts    bool       // it has carried a POST
+	posts    bool       // it has carried a POST, or a HEAD, by which an ACME client prepares one
 	reserved bool       // see keep
 	line     *list.List // of the budget's, in which it waits
 	cost     int64
@@ -169,7 +169,7 @@ func (c *conn) beginCall(r *http.Request) {
 	}
 	c.kept = 0
 	c.budget.mu.Lock()
-	c.posts = c.posts || r.Method == http.MethodPost
+	c.posts = c.posts || r.Method == http.MethodPost || r.Method == http.MethodHead
 	c.budget.unreserve(c)
 	c.budget.mu.Unlock()
 	c.inCall.Store(true)

@@ -132,6 +132,14 @@ func TestAReservedPlaceIsGivenBack(t *testing.T) {
 	await(t, "one has begun its next call", places(0))
 }
 
+func TestAClientThatHasFetchedANonceHasAPlace(t *testing.T) {
+	f := start(t, Server{Memory: 16 << 20}, func(http.ResponseWriter, *http.Request) {})
+	f.keptAfter(t, 1, strings.Replace(get, "GET", "HEAD", 1))
+	if f.budget.age() != 0 {
+		t.Error("it can be cut off before its first POST")
+	}
+}
+
 func TestOneAddressReservesFewPlaces(t *testing.T) {
 	f := start(t, Server{Memory: 16 << 20}, sayOK)
 	if kept, most := len(f.keptAfter(t, 50, post(0, 0, ""))), f.budget.size/littlePart/f.budget.connCost; kept == 0 || int64(kept) > most {
