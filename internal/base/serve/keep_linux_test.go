@@ -133,7 +133,7 @@ func TestAReservedPlaceIsGivenBack(t *testing.T) {
 }
 
 func TestAClientThatHasFetchedANonceHasAPlace(t *testing.T) {
-	f := start(t, Server{Memory: 16 << 20}, func(http.ResponseWriter, *http.Request) {})
+	f := start(t, Server{Memory: 16 << 20}, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) })
 	f.keptAfter(t, 1, strings.Replace(get, "GET", "HEAD", 1))
 	if f.budget.age() != 0 {
 		t.Error("it can be cut off before its first POST")
