@@ -118,9 +118,6 @@ func (c *Copy) resume() error {
 		}
 		c.have[i] = err == nil
 	}
-	if err := c.file.Truncate(c.end); err != nil {
-		return err
-	}
 	_, err = c.file.WriteAt(c.outline.Marshal(), 0)
 	return err
 }

@@ -87,3 +87,34 @@ func TestABatchThatWasAwayIsTakenBack(t *testing.T) {
 		t.Errorf("it is salvaged: %t, and still a gap: %t: %v", whole, open, err)
 	}
 }
+
+// A growing file gets more bytes just after its size was taken.
+type growing struct {
+	disk.File
+	rest func()
+}
+
+func (g growing) Stat() (fs.FileInfo, error) {
+	defer g.rest()
+	return g.File.Stat()
+}
+
+func TestABatchThatIsBeingPutBackIsNotCutOff(t *testing.T) {
+	l := logtest.New(t, slices.Concat([]int{600}, make([]int, logtest.WindowLength+1))...)
+	outline, err := l.Outline(0)
+	logtest.Must(t, err)
+	backup, err := os.ReadFile(l.BatchFile(0))
+	logtest.Must(t, err)
+	c := logtest.Open(t, l.Fork().Dir, l.Policy(), logstore.Config{Disk: func(path string, flag int, perm fs.FileMode) (disk.File, error) {
+		f, err := os.OpenFile(path, flag, perm)
+		return growing{f, func() { logtest.Must(t, os.WriteFile(path, backup, 0o644)) }}, err
+	}})
+	logtest.Must(t, os.Truncate(c.BatchFile(0), 0))
+	logtest.Must(t, c.Scrub(0, unpaced))
+	gap, _ := c.Gap(0)
+	whole, err := c.Salvage(gap, outline)
+	logtest.Must(t, errors.Join(err, c.Scrub(0, unpaced)))
+	if _, open := c.Gap(0); !whole || open {
+		t.Errorf("it is salvaged: %t, and still a gap: %t", whole, open)
+	}
+}
