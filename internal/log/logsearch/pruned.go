@@ -13,31 +13,50 @@ import (
 	"github.com/lantern-trust/lantern/window"
 )
 
-// isPruned reports whether a failure of ask says that a batch is gone. While we are
-// patient every source must say so, since one that is out of reach may have it.
-func isPruned(err error, patient bool) bool {
-	var each interface{ Unwrap() []error }
-	if patient && errors.As(err, &each) {
-		return !slices.ContainsFunc(each.Unwrap(), func(err error) bool { return !errors.Is(err, logclient.ErrPruned) })
+// A wait counts the rounds that have ended at an expired batch which some source lacks, since a
+// batch was last searched. At k it has those in which k or more sources failed in another way.
+type wait map[int]int
+
+func (w wait) note(err error) {
+	if isAbsent(err) {
+		for k := range countOthers(err, isAbsent) + 1 {
+			w[k]++
+		}
 	}
-	return errors.Is(err, logclient.ErrPruned) || !patient && isAbsent(err)
 }
+
+// isGone reports whether a failure of ask says that a batch is gone. Every source must say that it is
+// pruned, since one that is out of reach may have it, or else we must have waited for as many that are.
+func (w wait) isGone(err error, patience int) bool {
+	return isPruned(err) && countOthers(err, isPruned) == 0 || isAbsent(err) && w[countOthers(err, isAbsent)] >= patience
+}
+
+// countOthers returns for how many sources a failure of ask is not of some kind.
+func countOthers(err error, kind func(error) bool) int {
+	var each interface{ Unwrap() []error }
+	if !errors.As(err, &each) {
+		return 0
+	}
+	return len(slices.DeleteFunc(slices.Clone(each.Unwrap()), kind))
+}
+
+func isPruned(err error) bool { return errors.Is(err, logclient.ErrPruned) }
 
 // isAbsent reports whether some source lacks a batch. An export cannot say that it has pruned one.
 func isAbsent(err error) bool {
-	return errors.Is(err, logclient.ErrPruned) || errors.Is(err, logclient.ErrMissing) || errors.Is(err, logclient.ErrForbidden)
+	return isPruned(err) || errors.Is(err, logclient.ErrMissing) || errors.Is(err, logclient.ErrForbidden)
 }
 
 // firstKept returns the first batch after a pruned one that is live or may be had.
 // An archive can have holes, so it tries each. If that takes too long, as it does beside a source
 // that hangs, it takes the rest to have been pruned oldest first.
-func (l *Log) firstKept(ctx context.Context, latest *window.Signed, pruned uint64, patient bool) uint64 {
+func (l *Log) firstKept(ctx context.Context, latest *window.Signed, pruned uint64, waited wait) uint64 {
 	const stepping = 10 * time.Minute
 	next := pruned + 1
 	nothing := func(*logclient.Batch, int, *bundle.Contents) ([]struct{}, error) { return nil, nil }
 	isKept := func(i int) bool {
 		_, err := search(ctx, l, latest, api.Stretch{Batch: next + uint64(i), Bundles: []int{0}}, nothing)
-		return !isPruned(err, patient)
+		return !waited.isGone(err, l.patience)
 	}
 	for began := time.Now(); next < latest.First() && time.Since(began) < stepping; next++ {
 		if isKept(0) {

@@ -102,3 +102,56 @@ func TestAWatchSearchesAllThatASourceWithHolesHas(t *testing.T) {
 		}
 	}
 }
+
+// One source is an export that has only the live batches. The other lacks batch 0, and fails once.
+func TestAWatchSkipsNothingForOneFailedCallAfterAHole(t *testing.T) {
+	for _, blip := range []string{"1", "3"} {
+		l := logtest.NewWithPeriod(t, time.Second, slices.Repeat([]int{3}, logtest.WindowLength+6)...)
+		source := func(refusal func(batch string) int) string {
+			return logtest.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				batch, _ := strings.CutSuffix(strings.TrimPrefix(r.URL.Path, "/v1/batches/"), "/bundles")
+				if status := refusal(batch); status != 0 {
+					w.WriteHeader(status)
+				} else {
+					l.Handler.ServeHTTP(w, r)
+				}
+			}))
+		}
+		export := source(func(batch string) int {
+			if len(batch) == 1 && batch < "6" || strings.Contains(batch, "/tile/") {
+				return http.StatusNotFound
+			}
+			return 0
+		})
+		var failed atomic.Bool
+		archive := source(func(batch string) int {
+			if batch == "0" {
+				return http.StatusGone
+			} else if batch == blip && !failed.Load() {
+				return http.StatusBadGateway
+			}
+			return 0
+		})
+		ctx, stop := context.WithCancel(t.Context())
+		log := open(t, l, export, archive)
+		log.patience = 4
+		var searched []uint64
+		logtest.Must(t, log.Watch(ctx, Watch{
+			Domains: []string{"test"}, From: new(uint64), Follow: true,
+			Warn: func(err error) { // The archive is back after the first round that ends at its failure.
+				if strings.Contains(err.Error(), "502") {
+					failed.Store(true)
+				}
+			},
+			Report: func(batch, _ uint64, _ []Sighting) error {
+				if searched = append(searched, batch); batch >= 5 {
+					stop()
+				}
+				return nil
+			},
+		}))
+		if stop(); len(searched) < 5 || !slices.Equal(searched[:5], []uint64{1, 2, 3, 4, 5}) {
+			t.Errorf("with a failure at batch %s, it searched %v", blip, searched)
+		}
+	}
+}

@@ -58,7 +58,7 @@ type Watch struct {
 // Watch searches up to the newest batch, or with Follow until ctx ends.
 func (l *Log) Watch(ctx context.Context, w Watch) error {
 	m := newMatcher(w.Domains, w.KnownKeys)
-	refusals := 0 // rounds that have ended at an expired batch which some source lacks
+	waited := wait{}
 	for pause := time.Duration(0); ; {
 		latest, err := l.refresh(ctx)
 		if _, fork := errors.AsType[*verify.ConflictError](err); fork || latest == nil && !w.Follow {
@@ -69,17 +69,20 @@ func (l *Log) Watch(ctx context.Context, w Watch) error {
 		}
 		pause = min(2*pause+l.policy.Period/50, l.policy.Period/4, time.Minute)
 		if latest != nil {
+			before := w.From
 			err := l.catchUp(ctx, &w, m, latest)
 			if _, output := errors.AsType[reportError](err); output || !w.Follow {
 				return err
 			}
-			if isAbsent(err) && *w.From < latest.First() {
-				refusals++
-			} else if err == nil {
-				refusals = 0
+			if before != nil && *before != *w.From {
+				clear(waited)
 			}
-			if patient := refusals < l.patience; isPruned(err, patient) && *w.From < latest.First() {
-				next := l.firstKept(ctx, latest, *w.From, patient)
+			expired := *w.From < latest.First()
+			if expired {
+				waited.note(err)
+			}
+			if expired && waited.isGone(err, l.patience) {
+				next := l.firstKept(ctx, latest, *w.From, waited)
 				w.Warn(fmt.Errorf("batches %d to %d have expired and are not searched: %w", *w.From, next-1, err))
 				w.From = &next
 			} else if err != nil && ctx.Err() == nil {
