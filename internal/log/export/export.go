@@ -147,12 +147,12 @@ func (x *exporter) claimDir() error {
 	return nil
 }
 
-// window returns the store's window n, or the export's own if that has expired and the store's is
-// damaged. A mirror may not find such damage for a day, and the new heads must not wait.
+// window returns the store's window n, or the export's own if the store's is damaged.
+// A mirror may not find such damage for a day, and the new heads must not wait.
 func (x *exporter) window(n uint64) (*window.Signed, error) {
 	w, err := x.store.Window(n)
-	if err == nil || n >= x.latest.First() {
-		return w, err
+	if err == nil {
+		return w, nil
 	}
 	data, _ := os.ReadFile(x.file(api.WindowPath(n))) // One that is missing does not parse.
 	if own, bad := window.ParseSigned(x.store.Policy(), data); bad == nil && own.Number == n && own.Verify(x.store.Policy()) == nil {

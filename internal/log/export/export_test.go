@@ -102,3 +102,19 @@ func TestADamagedOldWindowStopsNoExportThatHasIt(t *testing.T) {
 		t.Error("it passes with both copies damaged")
 	}
 }
+
+func TestAnExportThatRereadsAllGoesPastAnyDamagedWindowThatItHas(t *testing.T) {
+	l, dir := logtest.New(t, slices.Repeat([]int{1}, 3*logtest.WindowLength)...), t.TempDir()
+	_, err := export.Run(t.Context(), l.Store, export.Options{Dir: dir})
+	logtest.Must(t, err)
+	stored, _ := filepath.Glob(filepath.Join(l.Dir, "windows", "*"))
+	for n, path := range stored[:l.Count()-1] {
+		logtest.FlipBit(t, path, 100)
+		snapshot, err := logstore.OpenSnapshot(l.Dir, l.Policy(), logtest.Logger(t))
+		logtest.Must(t, errors.Join(err, os.RemoveAll(filepath.Join(dir, ".checked"))))
+		if _, err := export.Run(t.Context(), snapshot, export.Options{Dir: dir}); err != nil {
+			t.Errorf("with window %d damaged: %v", n, err)
+		}
+		logtest.FlipBit(t, path, 100)
+	}
+}

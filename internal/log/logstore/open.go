@@ -193,28 +193,46 @@ func (s *Store) loadWindows(numbers []uint64, outlines map[uint64]bool) error {
 			s.records[n].hasWindow = true
 			continue
 		}
-		w, err := s.readWindow(n)
-		if isDamage(err) {
-			s.log.Error("stored window is damaged", "window", n, "error", err)
-			s.damaged = append(s.damaged, s.windowPath(n))
-			if n <= s.policy.OpenBatch(time.Now()) {
-				s.grow(n + 1) // a gap, rather than a window that never was
-			}
-			continue
-		}
-		if err != nil {
+		if err := s.loadWindow(n, outlines); err != nil {
 			return err
 		}
-		if err := s.learn(w.Window); err != nil {
-			return err
-		}
-		for b := w.First(); b <= n; b++ {
-			if outlines[b] && s.records[b].holding == holdsNothing {
-				s.setHolding(b, holdsOutline)
+		// If it is damaged, one that was passed over lists its batch too.
+		for later := n + 1; later < min(s.count(), n+uint64(s.policy.WindowLength)) && !s.records[n].known; later++ {
+			if !s.records[later].hasWindow {
+				continue
+			}
+			s.records[later].hasWindow = false
+			if err := s.loadWindow(later, outlines); err != nil {
+				return err
 			}
 		}
-		s.admit(w)
 	}
+	return nil
+}
+
+// loadWindow leaves a gap if window n is damaged.
+func (s *Store) loadWindow(n uint64, outlines map[uint64]bool) error {
+	w, err := s.readWindow(n)
+	if isDamage(err) {
+		s.log.Error("stored window is damaged", "window", n, "error", err)
+		s.damaged = append(s.damaged, s.windowPath(n))
+		if n <= s.policy.OpenBatch(time.Now()) {
+			s.grow(n + 1) // a gap, rather than a window that never was
+		}
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	if err := s.learn(w.Window); err != nil {
+		return err
+	}
+	for b := w.First(); b <= n; b++ {
+		if outlines[b] && s.records[b].holding == holdsNothing {
+			s.setHolding(b, holdsOutline)
+		}
+	}
+	s.admit(w)
 	return nil
 }
 
