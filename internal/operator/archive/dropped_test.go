@@ -72,6 +72,24 @@ func TestAFloodedListTellsWhatLapsedFromWhatWasNeverMade(t *testing.T) {
 	})
 }
 
+func TestAListWaitsForNoMarksThatTooFewCanHave(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, time.Hour)
+		w.flood(40_000)
+		witness, _ := w.start(Options{Self: 2, Read: w.read})
+		settle()
+		for peer := 2; peer <= 6; peer++ {
+			w.setPeer(peer, withMarks(witness, ""))
+		}
+		w.setPeer(7, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }))
+		a, _ := w.start(Options{Self: 1, Read: emptyWAL})
+		time.Sleep(turnTime / 2)
+		if _, err := os.Stat(pathOf(a.Dir, 0)); err != nil {
+			t.Errorf("it waits for a peer that hangs: %v", err)
+		}
+	})
+}
+
 func TestMarksThatHaveRunOutOfRoomDenyNothing(t *testing.T) {
 	w := newWorld(t, time.Hour)
 	junk := w.outcomes(0, 4)

@@ -111,9 +111,13 @@ func (a *Archive) agreed(ctx context.Context, n uint64, part string) ([]byte, er
 		}()
 	}
 	votes := map[string]int{}
-	for range peers {
+	for most, left := 0, len(peers); most+left > a.Policy.Faults(); left-- {
 		section := <-answers
-		if votes[string(section)]++; len(section) > 0 && votes[string(section)] > a.Policy.Faults() {
+		if len(section) == 0 {
+			continue
+		}
+		votes[string(section)]++
+		if most = max(most, votes[string(section)]); most > a.Policy.Faults() {
 			return section, nil
 		}
 	}
