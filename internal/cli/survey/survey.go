@@ -6,6 +6,7 @@
 package survey
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -255,7 +256,18 @@ func (s *Source) askMirror(ctx context.Context, hc *http.Client) {
 }
 
 func (s *Source) read(ctx context.Context, log *logclient.Client) {
-	view, err := log.OrNewest(ctx, log.View)
+	var failure error
+	view, err := log.OrNewest(ctx, func(ctx context.Context) (view window.View, _ error) {
+		view, failure = log.View(ctx)
+		return view, failure
+	})
+	if err == nil && failure != nil {
+		if slices.ContainsFunc(view[0].Revocations, func(list mtc.Hash) bool { return list != mtc.Hash{} }) {
+			s.Error = cmp.Or(s.Error, "its view, which has revocation lists in it, did not come in time")
+		} else {
+			err = failure // Nothing makes it large.
+		}
+	}
 	if _, wrong := errors.AsType[*logclient.WrongError](err); wrong {
 		s.State, s.Error = Wrong, err.Error()
 	} else if err == nil {

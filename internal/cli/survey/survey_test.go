@@ -16,6 +16,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/evidence"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/revocation"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -215,7 +216,7 @@ func TestStaleMirror(t *testing.T) {
 }
 
 func TestASourceWhoseViewIsTooLargeForTheLinkIsReached(t *testing.T) {
-	l := logtest.New(t, 1, 1)
+	l := logtest.New(t, 1)
 	log, err := logclient.New(logtest.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == api.PathView {
 			<-r.Context().Done()
@@ -224,10 +225,17 @@ func TestASourceWhoseViewIsTooLargeForTheLinkIsReached(t *testing.T) {
 		}
 	})), l.Policy(), http.DefaultClient)
 	logtest.Must(t, err)
-	ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second)
-	defer cancel()
-	var s Source
-	if s.read(ctx, log); s.State == Unreachable || s.Serves == nil || *s.Serves != 1 {
+	read := func() (s Source) {
+		ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second)
+		defer cancel()
+		s.read(ctx, log)
+		return s
+	}
+	if s := read(); s.State != Unreachable {
+		t.Errorf("with no list to make its view large, it is %+v", s)
+	}
+	l.Revoke(1, revocation.New([]revocation.Range{revocation.One(0)}, nil))
+	if s := read(); s.State == Unreachable || s.Serves == nil || *s.Serves != 1 || s.Error == "" {
 		t.Errorf("it is %+v", s)
 	}
 }
