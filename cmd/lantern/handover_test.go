@@ -52,6 +52,24 @@ func TestOldKeysAreKeptUntilAWindowFollowsThem(t *testing.T) {
 	}
 }
 
+func TestOldKeysAreKeptUntilTheyHaveSignedWhatTheyMissed(t *testing.T) {
+	l := overdue(t)
+	logtest.Must(t, errors.Join(policytest.Keys(5, 0).Save("5.key"), policytest.Keys(6, 0).Save("6.key")))
+	const others, retired = policy.Set(0b10011110), "amend retired --policy policy.toml --key "
+	l.Amend(policytest.Rotate(5), policytest.Evict(6))
+	missed := l.Append(1, others)
+	l.Append(0, others)
+	expectRun(t, retired+"5.key", false, "keep these keys until they have signed window 2")
+	expectRun(t, retired+"6.key", true, "may be destroyed") // It has no seat from which to sign late.
+	expired := l.Fork()
+	l.Sign(missed, logtest.Everyone)
+	expectRun(t, retired+"5.key", true, "may be destroyed")
+	for range logtest.WindowLength - 1 {
+		expired.Append(0, others)
+	}
+	expectRun(t, retired+"5.key --source "+expired.URL, true, "may be destroyed")
+}
+
 func TestFetchDoesNotTakeSilenceForADenial(t *testing.T) {
 	t.Chdir(t.TempDir())
 	var (

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/internal/operator/keys"
 	"github.com/lantern-trust/lantern/policy"
 )
@@ -22,7 +23,10 @@ func (c *Consortium) Retired(ctx context.Context, k *keys.Keys) (*policy.Policy,
 		}
 		switch {
 		case without != nil:
-			return without, c.checkBegun(ctx, without)
+			if err := c.checkBegun(ctx, without); err != nil {
+				return nil, err
+			}
+			return without, c.checkSigned(ctx, newest, k)
 		case unsure != nil:
 			return nil, fmt.Errorf("keep these keys: no amendment is known to retire them, and %w", unsure)
 		}
@@ -47,6 +51,56 @@ func (c *Consortium) checkBegun(ctx context.Context, p *policy.Policy) error {
 		return fmt.Errorf("keep these keys until window %d is published: %w", p.First(), err)
 	} else if published <= p.First() {
 		return fmt.Errorf("keep these keys until window %d is published: the newest is %d", p.First(), published-1)
+	}
+	return nil
+}
+
+// checkSigned fails unless some source has the keys' signature on each live window that lists them.
+// An operator signs late what it has missed, unless it has lost its seat.
+func (c *Consortium) checkSigned(ctx context.Context, newest *policy.Policy, k *keys.Keys) error {
+	operator, err := k.Number(newest)
+	if err != nil || !newest.Members().Has(operator) {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	sources := c.sources.For(nil)
+	answers := make(chan error, len(sources))
+	for _, source := range sources {
+		go func() { answers <- showsSigned(ctx, source, newest, operator, k) }()
+	}
+	for range sources {
+		failure := <-answers
+		if failure == nil {
+			return nil
+		}
+		if !errors.Is(err, errUnsigned) {
+			err = failure
+		}
+	}
+	return fmt.Errorf("keep these keys until they have signed %w", err)
+}
+
+var errUnsigned = errors.New("certificates may need that. Run the operator with them: it signs what it has missed")
+
+func showsSigned(ctx context.Context, source *logclient.Client, p *policy.Policy, operator int, k *keys.Keys) error {
+	limited, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	view, err := source.OrNewest(limited, source.Windows)
+	if err != nil {
+		return fmt.Errorf("the live windows, which cannot be read: %w", err)
+	}
+	for n := view[0].First(); n < p.First(); n++ {
+		if !lists(p.At(n), k) {
+			continue
+		}
+		limited, cancel := context.WithTimeout(ctx, callTimeout)
+		w, err := source.Window(limited, n)
+		if cancel(); err != nil {
+			return fmt.Errorf("window %d, which cannot be read: %w", n, err)
+		} else if !w.Signers().Has(operator) {
+			return fmt.Errorf("window %d: %w", n, errUnsigned)
+		}
 	}
 	return nil
 }
