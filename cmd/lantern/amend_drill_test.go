@@ -274,6 +274,9 @@ func TestWindowsMissedInARotationAreSigned(t *testing.T) {
 	h.Operator(5).Kill()
 	p := h.pass(1, 2, 3, 4, 6)
 	h.awaitWindow(p.First())
+	if err := h.try(5, "Rotate a key", 1); err == nil || !strings.Contains(err.Error(), "until they have signed") {
+		t.Fatalf("the last step, before it has caught up: %v", err)
+	}
 	h.must(h.Operator(5).Start())
 	log, err := logclient.New(h.Operator(1).URL, p, http.DefaultClient)
 	h.must(err)
@@ -284,6 +287,9 @@ func TestWindowsMissedInARotationAreSigned(t *testing.T) {
 		return err == nil && w.Signers().Has(5)
 	}) {
 		t.Error("it does not sign the last window of its old key")
+	}
+	if !pace.Poll(ctx, time.Second, func() bool { err = h.try(5, "Rotate a key", 1); return err == nil }) {
+		t.Errorf("the last step: %v", err)
 	}
 }
 
