@@ -11,3 +11,5 @@
 **Cost.** A torn file's last frame is decoded up to 161 times. The format is the same, so a length with several wrong bits still looks torn if it is in the last frame, or the file is torn too.
 
 **What failed.** Looking at lengths alone left 93 flips unseen, which were inside blocks.
+
+**Still open.** `TestKnownBugALengthWithTwoWrongBitsLooksTorn` is expected to fail. A sure cure needs a checksum of each length, which is a new format. None was tried.

@@ -8,4 +8,6 @@
 
 **Test.** `TestWindowsMissedUnderAnOldKeyAreToBeSigned`, and the drill `TestWindowsMissedInARotationAreSigned`.
 
-**Cost.** None. `amend retired` does not wait for these signatures, so the runbook has the operator catch up first.
+**A review of the fix.** The runbook could still destroy the old keys before they had signed. `amend retired` now wants one source to show their signature on each live window that lists them: `TestOldKeysAreKeptUntilTheyHaveSignedWhatTheyMissed`.
+
+**Cost.** That fetches up to a window's length of windows. If the operator never runs with the old keys again, it fails until the missed windows expire. An operator that has left is not waited for.
