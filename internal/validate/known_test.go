@@ -2,8 +2,10 @@ package validate
 
 import (
 	"errors"
+	"fmt"
 	"hash/maphash"
 	"net/netip"
+	"syscall"
 	"testing"
 	"time"
 
@@ -46,4 +48,25 @@ func TestKnownBugOddSitesAreRefused(t *testing.T) {
 			knownbug.Shows(w, failure)
 		})
 	}
+}
+
+// Owners close their ports once they have passed, and a router that limits its errors looks the same.
+func TestKnownBugASiteWithNoRouteMakesAQuietOperatorFailing(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.config.Timeout.Duration = time.Second
+	v, _ := w.start()
+	for i := range probedHosts {
+		address := fmt.Sprint("192.0.2.", i+2)
+		v.prober.canary.reached(netip.AddrPortFrom(netip.MustParseAddr(address), 80))
+		w.route(address, dropPackets)
+	}
+	w.route(siteAddress, failWith(syscall.ENETUNREACH))
+	c := w.submit(v, w.honestSites("a.test"), urgent)
+	w.await("the site has been judged, or excused", func() bool { return len(c) > 0 || v.Failing() })
+	var failure error
+	if v.Failing() {
+		failure = errors.New("it calls itself failing")
+	}
+	knownbug.Shows(t, failure)
 }

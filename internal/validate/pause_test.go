@@ -40,7 +40,7 @@ func (p proxy) Take(s *Step, caller Caller) {
 	}()
 }
 
-func behindProxy(t *testing.T, limit *rate.Limiter, test func(ask func(count int, domain string) []verdicts)) {
+func behindProxy(t *testing.T, limit *rate.Limiter, test func(*world, *Validator)) {
 	synctest.Test(t, func(t *testing.T) {
 		p, _ := policytest.New(policy.Policy{Start: time.Now()}, 7)
 		w := &world{TB: t, policy: p}
@@ -52,13 +52,16 @@ func behindProxy(t *testing.T, limit *rate.Limiter, test func(ask func(count int
 		running.Go(func() { _ = v.Run(ctx) })
 		defer running.Wait()
 		defer cancel()
-		test(func(count int, domain string) (all []verdicts) {
-			for i := range count {
-				all = append(all, w.submitChallenge(v, w.request(request.HTTP01, fmt.Sprintf("n%d.%s", i, domain)), 70*time.Second))
-			}
-			return all
-		})
+		test(w, v)
 	})
+}
+
+// challenges submits so many under a domain.
+func (w *world) challenges(v *Validator, count int, domain string) (all []verdicts) {
+	for i := range count {
+		all = append(all, w.submitChallenge(v, w.request(request.HTTP01, fmt.Sprintf("n%d.%s", i, domain)), 70*time.Second))
+	}
+	return all
 }
 
 func countNoes(all []verdicts) (noes int) {
@@ -71,20 +74,30 @@ func countNoes(all []verdicts) (noes int) {
 }
 
 func TestSitesThatAreDownDoNotSlowTheirHost(t *testing.T) {
-	behindProxy(t, rate.NewLimiter(rate.Inf, 1), func(ask func(int, string) []verdicts) {
-		ask(40, "down.test")
+	behindProxy(t, rate.NewLimiter(rate.Inf, 1), func(w *world, v *Validator) {
+		w.challenges(v, 40, "down.test")
 		time.Sleep(4 * time.Second)
 		began := time.Now()
-		if noes := countNoes(ask(100, "a.test")); noes > 0 || time.Since(began) > time.Second {
+		if noes := countNoes(w.challenges(v, 100, "a.test")); noes > 0 || time.Since(began) > time.Second {
 			t.Errorf("sound sites took %v, and %d failed", time.Since(began), noes)
 		}
 	})
 }
 
 func TestAHostThatSays503AtItsLimitIsPaced(t *testing.T) {
-	behindProxy(t, rate.NewLimiter(10, 1), func(ask func(int, string) []verdicts) {
-		if noes := countNoes(ask(300, "a.test")); noes > 0 {
+	behindProxy(t, rate.NewLimiter(10, 1), func(w *world, v *Validator) {
+		if noes := countNoes(w.challenges(v, 300, "a.test")); noes > 0 {
 			t.Errorf("%d sound sites failed", noes)
+		}
+	})
+}
+
+func TestASiteThatSays503HasAsLongAsAnother(t *testing.T) {
+	const others = 15 * time.Second * (1 + backoff + backoff*backoff) // the waits between maxFailures attempts
+	behindProxy(t, rate.NewLimiter(rate.Inf, 1), func(w *world, v *Validator) {
+		began, c := time.Now(), w.submit(v, w.request(request.HTTP01, "a.down.test"), urgent)
+		if passing, last := <-c, <-c; passing.Final || !last.Final || time.Since(began) < others {
+			t.Errorf("got %+v after %v", last, time.Since(began))
 		}
 	})
 }
