@@ -16,3 +16,5 @@ No message is new. A door of an earlier release sends no pass, and an operator o
 **Tests.** `TestLiarCannotStripAnOrdersPasses`, `TestDoorThatReturnsNoTruePassGetsANo`.
 
 **Cost.** An operator that missed a challenge gives its no a round trip later, and at most 2 s. If the door is down too, or takes longer, the stripped copy still gets a no.
+
+An independent reader found that a lying door could start another check during the 2 s, and so double the wait. None now starts then (`TestDoorCannotKeepAVerdictWaiting`).

@@ -94,7 +94,7 @@ func (m *Machine) consider(door int, ask Ask) {
 		t.byName[id.Name].doors = t.byName[id.Name].doors.With(door)
 	case o != nil && o.Results[id.Name].Tried:
 		m.answer(door, id, o.Results[id.Name])
-	case t != nil && len(t.parked) > 0: // A door could otherwise keep a verdict, and so a close, waiting.
+	case t != nil && len(t.parked) > 0, len(c.recalls[id.Order]) > 0: // A door could otherwise keep a verdict, and so a close, waiting.
 		m.answer(door, id, Result{})
 	case unread != nil && !errors.Is(unread, ErrUnknown), c.inFlight[door] >= maxTrying(m.Policy), c.spent[door].debt(m.Policy, m.now) >= periodsOfCredit:
 		m.answer(door, id, Result{})

@@ -89,7 +89,8 @@ func TestDoorCannotKeepAVerdictWaiting(t *testing.T) {
 	if ready := c.ask(1, 2, terms, 1); len(ready.Verdicts) > 0 {
 		t.Errorf("it does not wait for the name that it is trying: %+v", ready.Verdicts)
 	}
-	if m.Checked(first.Authz, request.Verdict{}); len(c.verdicts(c.operators[2])) != 1 {
+	m.Checked(first.Authz, request.Verdict{})
+	if ready := c.ask(1, 2, terms, 1); len(ready.Verdicts)+len(c.verdicts(c.operators[2])) != 1 {
 		t.Error("the verdict waits for a name that was asked for after the finalize")
 	}
 }
