@@ -30,6 +30,7 @@ func playFailingChecks(t *testing.T, r *run, script func()) {
 // Four yeses and the liars' noes are five verdicts, so nobody waits for the slow operator.
 // Liars that say no at once always have room.
 func TestLiarsThatClaimRoomAndSayNoBreakNoReceipt(t *testing.T) {
+	t.Parallel()
 	r := loadRun(0, nil)
 	r.strain, r.storm = "", r.policy.Period/2
 	playFailingChecks(t, r, func() {
@@ -55,6 +56,7 @@ func TestAVerdictThatWaitsForAHungPeerBreaksNoReceipt(t *testing.T) {
 // Nobody lies or stops. Early in a busy batch three operators fall to a 2,000th of their pace, and the
 // storm lasts for longer than a close can wait.
 func TestOperatorsThatSlowDownBreakNoReceipt(t *testing.T) {
+	t.Parallel()
 	r := loadRun(0, nil)
 	r.strain, r.storm = "", r.policy.Period/2
 	playFailingChecks(t, r, func() {

@@ -23,6 +23,7 @@ func (r *run) lateOrder(late int, until time.Duration) *site {
 }
 
 func TestAnOrderKeepsAFifthPasserThatLeaves(t *testing.T) {
+	t.Parallel()
 	for _, late := range []int{3, 7} {
 		handOver(t, 7, 0, []policytest.Change{policytest.Evict(7)}, func(r *run) {
 			order := r.lateOrder(late, 10500*time.Millisecond)

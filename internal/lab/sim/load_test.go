@@ -7,6 +7,7 @@ import (
 )
 
 func TestLoad(t *testing.T) {
+	t.Parallel()
 	last, counts := uint64(8), map[string]int{}
 	if testing.Short() {
 		last = 4

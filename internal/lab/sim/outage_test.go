@@ -40,6 +40,7 @@ func TestAnOperatorThatKeepsRestartingHoldsUpNoClose(t *testing.T) {
 }
 
 func TestTheOldYesesOfOperatorsThatReturnLateEndNoWait(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		r := outageRun(seed+1, nil)
 		if result := r.play(r.planLateReturn); result.Violation != nil || result.Counts["yeses renewed"] == 0 {

@@ -44,6 +44,7 @@ func (r *run) at(m moment, strike func(*process)) {
 }
 
 func TestPowerCutAtEachStepOfAClose(t *testing.T) {
+	t.Parallel()
 	for m := holding; m < moments; m++ {
 		for _, victims := range []policy.Set{set(1), set(1, 2, 3, 4)} {
 			rehearse(t, 2, 4, 26*time.Second, func(r *run) {

@@ -10,6 +10,7 @@ import (
 )
 
 func TestUpgradeAtEachStepOfAClose(t *testing.T) {
+	t.Parallel()
 	counts := map[string]int{}
 	for m := holding; m < moments; m++ {
 		for seed := range uint64(4) {
@@ -42,6 +43,7 @@ func TestUpgradeAtEachStepOfAClose(t *testing.T) {
 // when every operator stops for nine hours. By then both challenges are down, and
 // a third request's CAA records forbid it.
 func TestALongOutageAgesEveryYes(t *testing.T) {
+	t.Parallel()
 	const outage = 9 * time.Hour
 	for name, c := range map[string]struct {
 		stop         func(*process, time.Duration)
