@@ -152,3 +152,37 @@ func TestANoteOfTheBudgetHoldsForItsOwnBatch(t *testing.T) {
 		}
 	}
 }
+
+// A request on its last chance has five verdicts, and needs this operator's yes. The quorum is never lost.
+func TestPatienceStartsWhenThisOperatorResumes(t *testing.T) {
+	pass := func(h *hearing, until time.Time) {
+		for h.clock.Before(until) {
+			h.settle()
+		}
+	}
+	for name, c := range map[string]struct {
+		waits  bool
+		outage func(h *hearing, until time.Time)
+	}{
+		"no outage": {false, pass},
+		"a pause":   {true, (*hearing).Tick},
+		"a recovery": {true, func(h *hearing, until time.Time) {
+			h.peers.confirmed = 0
+			pass(h, until)
+			for _, p := range h.peers.all {
+				p.confirmed = 1
+			}
+		}},
+	} {
+		h := newHearing(t, policy.Policy{Period: 10 * time.Second})
+		h.write(lane.Record{Operator: 6, No: []lane.Refusal{{ID: h.id, Verdict: request.Verdict{Problem: request.Unauthorized, Final: true}}}})
+		h.publish(h.Policy.Members())
+		c.outage(h, h.Policy.Close(1))
+		if h.settle(); h.closer.patience.holdsBack() != c.waits {
+			t.Errorf("after %s it waits: %t", name, !c.waits)
+		}
+		if pass(h, h.clock.Add(h.Policy.Patience+time.Second)); h.closer.patience.holdsBack() {
+			t.Errorf("after %s it waits for longer than the patience", name)
+		}
+	}
+}
