@@ -30,6 +30,7 @@ type queuer struct {
 	most     int           // the lines to be in: one of so many is honest
 	lines    []*door       // that it is in
 	putOff   time.Duration // in calls that brought nothing, or too little
+	joinAt   time.Time     // when a wait that began with short calls counts as two long ones
 	checking bool          // by the last line's answer, every request has had its turn
 	got      int           // receipts
 }
@@ -94,6 +95,23 @@ func (q *queuer) note(r reply) {
 	q.lines, q.checking = append(q.lines, r.door), checking
 	if r.wait > shortWait && (q.got == before || time.Since(q.began)/time.Duration(q.got)*time.Duration(inLine) > q.period/slowLine) {
 		q.putOff += r.wait
+		rest = q.limitShortWaits(r, rest)
 	}
 	q.requeue(r.door, time.Now().Add(max(min(rest, maxRest), time.Until(r.Start.Add(shortWait)))))
+}
+
+// limitShortWaits takes a call that has put the submission off, and returns the rest that may follow.
+// Short calls are slow to add up, and a liar can ask for a longer rest after each. So their time counts too.
+func (q *queuer) limitShortWaits(r reply, rest time.Duration) time.Duration {
+	if q.joinAt.IsZero() && r.wait < longWait {
+		q.joinAt = r.End.Add(2 * longWait)
+	}
+	if q.joinAt.IsZero() || q.putOff >= 2*longWait {
+		return rest
+	}
+	if left := time.Until(q.joinAt); left > 0 {
+		return min(rest, left)
+	}
+	q.putOff = 2 * longWait
+	return rest
 }

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -136,4 +137,21 @@ func TestASlowSiteIsAwaitedAtOneDoor(t *testing.T) {
 			t.Errorf("%d calls, and a receipt from operator %d", len(w.exchanges), ack.Operator)
 		}
 	})
+}
+
+func TestADoorThatSaysCheckingHoldsNoLongerThanALine(t *testing.T) {
+	for checks := range 5 { // It says so in its first calls, and then speaks of a line.
+		simulate(t, fmt.Sprint(checks, " times"), func(t *testing.T, w *world) {
+			calls, began := 0, time.Now()
+			w.set(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
+				wait, _ := time.ParseDuration(r.URL.Query().Get("wait"))
+				time.Sleep(wait)
+				calls++
+				answering(200, fmt.Sprintf(`{"results":[{"problem":{"type":"tryLater","in_line":true,"checking":%t,"retry_after":3e7}}]}`, calls <= checks))(rw, r)
+			}), 1)
+			if ack := w.client.Submit(t.Context(), 1, w.Requests("a.test")...)[0]; ack.Err != nil || time.Since(began) > 85*time.Second {
+				t.Errorf("got %v after %v", ack.Err, time.Since(began))
+			}
+		})
+	}
 }

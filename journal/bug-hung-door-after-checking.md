@@ -9,3 +9,14 @@
 **Tests.** `TestADoorThatHangsAfterCheckingIsSoonLeft` and `TestASlowSiteIsAwaitedAtOneDoor`.
 
 **Cost.** Up to four more calls for a slow site. A door that hangs after 20 s of waiting costs what it did.
+
+## The fix let a liar hold the client for 271 s
+
+**Found by** an independent review of that fix. A door that said `in_line` held it for 85 s.
+
+**Cause.** Short calls take longer to add up to 40 s, and after each the door may ask for a rest that trebles the time so far.
+
+**Fix.** A wait that begins with short calls lasts 40 s and one more call, rests included. Then the client adds a second door.
+Shorter rests for all would undo a busy door's load shedding. Counting each rest in advance would take a slow site to a second door after 20 s.
+
+**Test.** `TestADoorThatSaysCheckingHoldsNoLongerThanALine`.
