@@ -6,7 +6,7 @@
 
 **Fix.** Every 503 is a request for a pause. The last of the 24 waits is longer, so that a site that is down has as long as before.
 
-**Test.** `TestABare503IsARequestForAPause`. Three tests that used 503 for an ordinary failure now use 502.
+**Test.** `TestABare503IsARequestForAPause`, `TestASiteThatSays503HasAsLongAsAnother`. Three tests that used 503 for an ordinary failure now use 502.
 
 **Cost.** A site that always says 503 gets 24 visits in place of four, and its owner hears why after the fourth. A worker must be upgraded to get the fix.
 
