@@ -38,7 +38,12 @@ func (e *exam) run(ctx context.Context) (Result, error) {
 	if evidence := e.known.wrong[e.client.URL()]; evidence != nil {
 		return wrongResult(evidence), nil
 	}
-	err := e.note(e.checkHeads(ctx))
+	// A view that the survey lacks is compared with too few, and not in order. So it can neither pass nor be blamed.
+	err := e.known.missed[e.client.URL()]
+	if err == nil || errors.Is(err, logclient.ErrMissing) {
+		err = e.checkHeads(ctx)
+	}
+	err = e.note(err)
 	if err == nil && e.top != nil {
 		e.result.Published = e.top.Number + 1
 		err = e.checkLog(ctx)
@@ -48,6 +53,9 @@ func (e *exam) run(ctx context.Context) (Result, error) {
 	}
 	if errors.Is(err, ErrNotInLog) {
 		return Result{}, err
+	}
+	if e.top != nil && e.faultless() {
+		_ = e.note(e.known.uncompared(e.client.URL())) // likewise
 	}
 	e.result.Windows, e.result.Entries, e.result.Tiles = e.windows.Load(), e.entries.Load(), e.tiles.Load()
 	return e.result, nil
@@ -108,16 +116,21 @@ func (e *exam) accuse(err error, answers map[string][]byte, windows ...*window.S
 
 // ask makes a call until it succeeds or is wrong. A source that is behind has
 // the grace, once; a busy one has the timeout; any other has three tries.
+// Once it has dragged a call out and failed, the timeout is strict.
 func (e *exam) ask(ctx context.Context, call func(context.Context) error) error {
 	const tries, pause = 3, 100 * time.Millisecond
-	start := time.Now()
+	start, limit := time.Now(), logclient.WhileAnswering
 	for try := 1; ; try++ {
-		limited, cancel := logclient.WhileAnswering(ctx, e.Timeout)
+		began := time.Now()
+		limited, cancel := limit(ctx, e.Timeout)
 		err := call(limited)
 		if errors.Is(err, context.Canceled) && limited.Err() != nil {
 			err = context.Cause(limited) // A timeout must not pass for the end of the audit.
 		}
 		cancel()
+		if time.Since(began) > 2*e.Timeout {
+			limit = context.WithTimeout
+		}
 		again := try < tries
 		switch {
 		case err == nil, e.evidence(err) != nil, errors.Is(err, logclient.ErrPruned):
@@ -148,6 +161,9 @@ func (e *exam) checkHeads(ctx context.Context) error {
 		view, err := e.client.Windows(ctx)
 		if err != nil && !errors.Is(err, logclient.ErrMissing) {
 			return err
+		}
+		if err == nil && e.known.missed[e.client.URL()] != nil {
+			return stalef("it had no view when the others were compared")
 		}
 		for _, w := range view {
 			if err := e.compare(w, view...); err != nil {

@@ -2,10 +2,12 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/log/logclient"
@@ -22,37 +24,75 @@ type knowledge struct {
 	witnesses []*witness
 	// wrong holds, by URL, what is proven against the views. It is not left to
 	// the exams, since a source may show its other face there.
-	wrong map[string]*Evidence
+	wrong    map[string]*Evidence
+	missed   map[string]error // by URL, why a view did not come
+	answered map[string]bool  // whether each reference's did
 }
 
 // survey gathers the views. Where two conflict, the first to be listed stands
 // and the other's source is blamed, so references come first.
 func survey(ctx context.Context, o *Options, references, sources []*logclient.Client) *knowledge {
-	k := &knowledge{at: time.Now(), wrong: make(map[string]*Evidence)}
+	k := &knowledge{at: time.Now(), wrong: make(map[string]*Evidence), missed: make(map[string]error), answered: make(map[string]bool)}
 	clients := slices.Clone(references)
 	for _, c := range sources {
 		if !includes(references, c) {
 			clients = append(clients, c)
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, o.Timeout)
-	defer cancel()
-	views, errs := make([]window.View, len(clients)), make([]error, len(clients))
-	tips := make([]*api.Tip, len(clients))
-	var calls sync.WaitGroup
+	seen, errs := make([]witness, len(clients)), make([]error, len(clients))
+	var calls errgroup.Group
+	calls.SetLimit(parallelSources)
 	for i, c := range clients {
-		calls.Go(func() { tips[i], _, _ = c.Tip(ctx, "", 0) })
-		calls.Go(func() { views[i], errs[i] = c.OrNewest(ctx, c.Windows) })
+		seen[i] = witness{client: c, reference: i < len(references)}
+		calls.Go(func() error { errs[i] = seen[i].hear(ctx, o); return nil })
 	}
-	calls.Wait()
+	_ = calls.Wait() // The errors are in errs.
 	for i, c := range clients {
-		if errs[i] != nil { // any failure but a wrong answer is for the exam to judge
-			k.wrong[c.URL()] = (&exam{Options: o, client: c}).evidence(errs[i])
-		} else if k.wrong[c.URL()] = k.add(o.Policy, c.URL(), views[i]); k.wrong[c.URL()] == nil {
-			k.witnesses = append(k.witnesses, &witness{c, i < len(references), views[i], tips[i]})
+		if seen[i].reference {
+			k.answered[c.URL()] = errs[i] == nil
+		}
+		if errs[i] != nil {
+			k.missed[c.URL()], k.wrong[c.URL()] = errs[i], (&exam{Options: o, client: c}).evidence(errs[i])
+		} else if k.wrong[c.URL()] = k.add(o.Policy, c.URL(), seen[i].view); k.wrong[c.URL()] == nil {
+			k.witnesses = append(k.witnesses, &seen[i])
 		}
 	}
 	return k
+}
+
+// hear gets the witness's view and tip, with as much patience as an exam has.
+func (w *witness) hear(ctx context.Context, o *Options) error {
+	e := &exam{Options: o, client: w.client, result: Result{Verdict: OK}}
+	var slow error
+	err := e.ask(ctx, func(ctx context.Context) (err error) {
+		if slow != nil {
+			w.view, err = w.client.NewestWindows(ctx, slow)
+		} else if w.view, err = w.client.Windows(ctx); err != nil && ctx.Err() != nil {
+			slow = fmt.Errorf("%s: %w", api.PathView, context.Cause(ctx))
+		}
+		return err
+	})
+	if err == nil {
+		_ = e.ask(ctx, func(ctx context.Context) (err error) { // A bad tip is for the exam to judge.
+			w.tip, _, err = w.client.Tip(ctx, "", 0)
+			return err
+		})
+	}
+	return err
+}
+
+// uncompared returns an error if there are references other than source, and none gave a view.
+func (k *knowledge) uncompared(source string) (err error) {
+	for reference, answered := range k.answered {
+		if reference == source {
+			continue
+		}
+		if answered {
+			return nil
+		}
+		err = errors.New("no reference gave a view to compare it with")
+	}
+	return err
 }
 
 func includes(clients []*logclient.Client, c *logclient.Client) bool {

@@ -96,12 +96,18 @@ func (c *Client) open(ctx context.Context, path, etag string) (*http.Response, e
 	if etag != "" {
 		req.Header.Set("If-None-Match", etag)
 	}
+	m, _ := ctx.Value(meterKey{}).(*meter)
+	if m != nil {
+		req.Header.Set("Accept-Encoding", "gzip") // so the transport leaves the body as it arrives
+	}
 	resp, err := c.http.Do(req)
 	if err != nil {
 		return nil, err
 	}
 	if resp.StatusCode == http.StatusOK || resp.StatusCode == http.StatusNotModified && etag != "" {
-		resp.Body = metered(ctx, resp.Body)
+		if m != nil {
+			return m.count(resp)
+		}
 		return resp, nil
 	}
 	defer resp.Body.Close()

@@ -85,6 +85,11 @@ func (c *Client) OrNewest(ctx context.Context, read func(context.Context) (windo
 	if slow == nil || half.Err() == nil {
 		return view, slow
 	}
+	return c.NewestWindows(ctx, slow)
+}
+
+// NewestWindows stands in for a view that did not come. If the source lists none, it returns slow, the view's error.
+func (c *Client) NewestWindows(ctx context.Context, slow error) (view window.View, _ error) {
 	tip, _, err := c.Tip(ctx, "", 0)
 	if err != nil || len(tip.Windows) == 0 {
 		return nil, slow

@@ -1,8 +1,12 @@
 package logclient
 
 import (
+	"compress/gzip"
 	"context"
+	"errors"
 	"io"
+	"net/http"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -43,14 +47,17 @@ func WhileAnswering(ctx context.Context, timeout time.Duration) (context.Context
 	return m.while(context.WithValue(ctx, meterKey{}, m), minAnswerRate, timeout, max(timeout, maxListTime))
 }
 
-// metered has a body counted, if ctx is from WhileAnswering.
-func metered(ctx context.Context, body io.ReadCloser) io.ReadCloser {
-	m, ok := ctx.Value(meterKey{}).(*meter)
-	if !ok {
-		return body
+// count has a body counted before it is unzipped, or a drip could pass for a stream.
+func (m *meter) count(resp *http.Response) (_ *http.Response, err error) {
+	body := io.TeeReader(resp.Body, m)
+	if resp.StatusCode == http.StatusOK && strings.EqualFold(resp.Header.Get("Content-Encoding"), "gzip") {
+		if body, err = gzip.NewReader(body); err != nil {
+			return nil, errors.Join(err, resp.Body.Close())
+		}
 	}
-	return struct {
+	resp.Body = struct {
 		io.Reader
 		io.Closer
-	}{io.TeeReader(body, m), body}
+	}{body, resp.Body}
+	return resp, nil
 }
