@@ -30,7 +30,14 @@ const (
 	pollTimeout = 10 * time.Second
 	// sureFor is how long a poll's answers hold. It outlasts a poll that waits for a silent peer.
 	sureFor = pollTimeout + pollPause + 3*time.Second
+
+	// A poll takes answers of up to maxPolled bytes. Larger ones are fetched one at a
+	// time, each within largeTimeout, and then not again for largePause.
+	maxPolled                = 64 << 10
+	largeTimeout, largePause = time.Minute, time.Minute
 )
+
+var errLarge = errors.New("the notice is too large")
 
 var errUnheard = errors.New("too few peers have lately said whether there is a notice of early renewal")
 
@@ -47,6 +54,7 @@ type Board struct {
 	mu     sync.Mutex // held while a notice is written
 	posted atomic.Pointer[posting]
 	heard  atomic.Pointer[time.Time] // when the last poll began that left no doubt
+	large  sync.Map                  // has the peers whose notices were too large for a poll
 }
 
 type posting struct {
@@ -156,6 +164,10 @@ func (b *Board) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		if p := b.posted.Load(); p != nil && p.Beats(after, r.URL.Query().Get("place")) && !b.isSpent(p.Decision) {
 			answer = p.body
 		}
+		if most, err := strconv.Atoi(r.URL.Query().Get("most")); err == nil && len(answer) > most {
+			w.WriteHeader(http.StatusRequestEntityTooLarge)
+			return
+		}
 	case http.MethodPost:
 		body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, api.MaxBodySize))
 		if err = refuseNotice(err); err == nil {
@@ -182,6 +194,15 @@ func (b *Board) isSpent(d *request.Decision) bool {
 // Run keeps asking each peer for a newer notice, until ctx ends, and returns nil.
 // peer returns a client whose calls go to that operator's board.
 func (b *Board) Run(ctx context.Context, self int, peer func(operator int) *http.Client) error {
+	var fetching sync.WaitGroup
+	defer fetching.Wait()
+	fetching.Go(func() { // apart from the polls, so that a liar cannot hold those up
+		for pause := pollPause; pace.For(ctx, pause); {
+			if pause = pollPause; b.fetchLarge(ctx, peer) {
+				pause = largePause
+			}
+		}
+	})
 	for pause := time.Duration(0); pace.For(ctx, pause); pause = min(b.log.Policy().Period, pollPause) {
 		b.poll(ctx, self, peer)
 	}
@@ -201,7 +222,10 @@ func (b *Board) poll(ctx context.Context, self int, peer func(operator int) *htt
 		if operator != self {
 			waiting++
 			go func() {
-				notice, err := b.fetch(ctx, peer(operator))
+				notice, err := b.fetch(ctx, peer(operator), maxPolled, pollTimeout)
+				if errors.Is(err, errLarge) {
+					b.large.Store(operator, nil)
+				}
 				answers <- answer{operator, notice, err}
 			}()
 		}
@@ -222,6 +246,30 @@ func (b *Board) poll(ctx context.Context, self int, peer func(operator int) *htt
 	}
 }
 
+// fetchLarge asks in turn the peers whose notices were too large for a poll, and reports whether
+// there were any. Once the board has the notice, the rest have nothing to send.
+func (b *Board) fetchLarge(ctx context.Context, peer func(operator int) *http.Client) (asked bool) {
+	var poll api.NoticePoll
+	p := b.log.Policy()
+	for operator := range p.Members().All() {
+		if _, large := b.large.LoadAndDelete(operator); !large {
+			continue
+		}
+		asked = true
+		notice, err := b.fetch(ctx, peer(operator), api.MaxBodySize, largeTimeout)
+		if err == nil {
+			err = poll.Hear(p, operator, notice)
+		}
+		if err != nil {
+			b.logger.Debug("cannot fetch a notice of early renewal", "peer", operator, "error", err)
+		}
+		if !b.keepUp(poll.Newest) {
+			break
+		}
+	}
+	return asked
+}
+
 // keepUp reports whether the board has a peer's notice, which may be nil, or a better one.
 func (b *Board) keepUp(d *request.Decision) bool {
 	if held := b.Notice(); d == nil || held != nil && !d.Replaces(held) {
@@ -234,21 +282,34 @@ func (b *Board) keepUp(d *request.Decision) bool {
 	return err == nil
 }
 
-func (b *Board) fetch(ctx context.Context, peer *http.Client) (*api.Notice, error) {
-	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+func (b *Board) fetch(ctx context.Context, peer *http.Client, most int, timeout time.Duration) (*api.Notice, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	call, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://peer"+api.NoticePath(b.Notice()), nil)
 	if err != nil {
 		return nil, err
 	}
+	query := call.URL.Query()
+	query.Set("most", strconv.Itoa(most))
+	call.URL.RawQuery = query.Encode()
 	resp, err := peer.Do(call)
 	if err != nil {
 		return nil, err
 	}
 	defer resp.Body.Close()
+	if resp.StatusCode == http.StatusRequestEntityTooLarge {
+		return nil, errLarge
+	}
 	if resp.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("HTTP status %d", resp.StatusCode)
 	}
+	body, err := io.ReadAll(io.LimitReader(resp.Body, int64(most)+1))
+	if err != nil {
+		return nil, err
+	}
+	if len(body) > most { // Earlier releases and liars send it anyway.
+		return nil, errLarge
+	}
 	notice := new(api.Notice)
-	return notice, json.NewDecoder(io.LimitReader(resp.Body, api.MaxBodySize)).Decode(notice)
+	return notice, json.Unmarshal(body, notice)
 }

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
@@ -187,4 +188,90 @@ func TestADoorThatMayHaveMissedANoticeCannotTell(t *testing.T) {
 		time.Sleep(sureFor)
 		expect("in the end", true, true)
 	})
+}
+
+type counted struct {
+	http.ResponseWriter
+	bytes *atomic.Int64
+}
+
+func (c counted) Write(b []byte) (int, error) {
+	c.bytes.Add(int64(len(b)))
+	return c.ResponseWriter.Write(b)
+}
+
+func TestALargeNoticeIsFetchedOnceAndLiarsSeldom(t *testing.T) {
+	inWorld(t, func(w *world) {
+		ranges := make([]revocation.Range, 2*maxPolled)
+		for i := range ranges {
+			ranges[i] = revocation.One(uint64(2 * i))
+		}
+		d := &request.Decision{List: revocation.New(ranges, nil), RenewFrom: time.Now(), RenewBy: time.Now().Add(time.Hour)}
+		unsigned := must(json.Marshal(api.Notice{Decision: d.Marshal()}))
+		for i, k := range w.author.Keys {
+			logtest.Must(t, d.Approve(w.Policy, i+1, k.Cosign))
+		}
+		logtest.Must(t, w.Board.post(d))
+		var sent, lies atomic.Int64
+		peer := func(operator int) *http.Client {
+			return &http.Client{Transport: linkTo(func(*http.Request) http.Handler {
+				return http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+					if operator > 1 {
+						w.Board.ServeHTTP(counted{out, &sent}, r)
+						return
+					}
+					if r.URL.Query().Get("most") != strconv.Itoa(maxPolled) {
+						lies.Add(1)
+					}
+					_, _ = out.Write(unsigned)
+				})
+			})}
+		}
+		dir := filepath.Join(t.TempDir(), "absent")
+		door := OpenBoard(nil, filepath.Join(dir, NoticeFile), w.Judge.Log, w.Logger)
+		ctx, stop := context.WithCancel(context.Background())
+		defer stop()
+		go func() { _ = door.Run(ctx, 7, peer) }()
+		expect := func(when string, times int64, has bool) {
+			time.Sleep(largePause)
+			copies := sent.Load() / int64(len(w.Board.posted.Load().body))
+			if copies != times || lies.Load() != times || (door.Notice() != nil) != has || (door.doubt() == nil) != has {
+				w.Errorf("%s: %d copies and %d lies; it has the notice: %t; %v", when, copies, lies.Load(), door.Notice() != nil, door.doubt())
+			}
+		}
+		expect("with a disk that cannot take it", 1, false)
+		logtest.Must(t, os.Mkdir(dir, 0o700))
+		expect("in the end", 2, true)
+	})
+}
+
+func TestADoorIsUnsureWhileALatePeerMayBearANoticeOut(t *testing.T) {
+	log := logtest.NewWithPolicy(t, policy.Policy{Start: time.Now().Add(-9 * time.Hour / 2).Truncate(time.Second)}, 1)
+	d := &request.Decision{List: revocation.New([]revocation.Range{{Start: 0, End: 1 << 20}}, nil), RenewFrom: time.Now(), RenewBy: time.Now().Add(time.Hour)}
+	for number := 1; number <= 5; number++ {
+		logtest.Must(t, d.Approve(log.Policy(), number, policytest.Keys(number, 0).Cosign))
+	}
+	log.Amend(policytest.Rotate(1))
+	log.Append(0, logtest.Everyone)
+	for _, last := range []int{6, 4} { // The even peers up to this one serve it.
+		door := OpenBoard(nil, filepath.Join(t.TempDir(), NoticeFile), log.Store, logtest.Logger(t))
+		synctest.Test(t, func(t *testing.T) {
+			go door.poll(t.Context(), 7, func(operator int) *http.Client {
+				return &http.Client{Transport: linkTo(func(*http.Request) http.Handler {
+					time.Sleep(time.Duration(operator) * time.Second)
+					var answer api.Notice
+					if operator%2 == 0 && operator <= last {
+						answer.Decision = d.Marshal()
+					}
+					return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(answer) })
+				})}
+			})
+			if time.Sleep(5500 * time.Millisecond); door.doubt() == nil {
+				t.Error("it is sure, though two of five peers have shown a notice")
+			}
+			if time.Sleep(time.Second); door.doubt() != nil || (door.Notice() != nil) != (last == 6) {
+				t.Errorf("after all answers, it has %v: %v", door.Notice(), door.doubt())
+			}
+		})
+	}
 }
