@@ -13,6 +13,6 @@
 
 **Tests.** `TestListsThatOutlastTheTimeoutAreWaitedFor`, `TestAViewThatOnlyDripsIsUnreachable`, `TestAViewThatNeverComesIsUnreachable`.
 
-**Cost.** A source that is slow on purpose can hold up the audit for 10 minutes a try. Each source's lists come three times: in its view, in its update, and alone.
+**Cost.** A source that is slow on purpose can hold up the audit for 10 minutes in the survey, and again in its exam. This fix also [let a fork pass](bug-slow-audit-passes-a-fork.md). Each source's lists come three times: in its view, in its update, and alone.
 
 **Not taken.** Reading only the windows, or each list once. The audit would pass a source whose view or lists are wrong or never come. The earlier known-bug test asked for just that, and was replaced.

@@ -8,7 +8,7 @@ It also gave that answer as if it were sure, with a `Retry-After` of six hours, 
 
 **Tests.** `TestAMissedNoticeIsFetchedAsSoonAsThePeersAnswer`, `TestADoorThatMayHaveMissedANoticeCannotTell`.
 
-**Cost.** Six small calls every 2 s. A lying peer can answer each with 4 MiB.
+**Cost.** Six small calls every 2 s. [Large answers](bug-large-notice-fills-a-link.md) have their own fix.
 
 **What remains by design.** A door that `revoke submit` did not reach answers as it would have a moment before: for 2 s, or at most 15 s if a peer is silent.
 

@@ -44,7 +44,11 @@ func survey(ctx context.Context, o *Options, references, sources []*logclient.Cl
 	calls.SetLimit(parallelSources)
 	for i, c := range clients {
 		seen[i] = witness{client: c, reference: i < len(references)}
-		calls.Go(func() error { errs[i] = seen[i].hear(ctx, o); return nil })
+		patience := *o
+		if !includes(sources, c) {
+			patience.Grace = 0 // It gets no verdict.
+		}
+		calls.Go(func() error { errs[i] = seen[i].hear(ctx, &patience); return nil })
 	}
 	_ = calls.Wait() // The errors are in errs.
 	for i, c := range clients {
