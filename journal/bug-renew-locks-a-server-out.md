@@ -7,7 +7,7 @@
 **Fix.** If that group can read `server.pem`, the write fails, and says to add the user to the group. The working file stays, and the exit status shows it. A member can now give a file the group alone.
 
 **Second fix.** A test of the first locked out a server that reads `key.pem`, and a Go server, which reads `certs/`. The rule now holds for any file that is replaced.
-A run also fails while the group can read an older file in `certs/` and not the newest, and gives it the newest once it can.
+A run also fails while the group can read an older file in `certs/` and not the newest, and gives it the newest once it can. It exits with 3 once the older has under a day left.
 
 **Tests.** `TestAUserOutsideTheServersGroupDoesNotLockItOut` and `TestAGoServerIsNotLockedOutInSilence`, which need root.
 

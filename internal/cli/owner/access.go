@@ -144,6 +144,24 @@ func (s *site) shareNewest(all []*kept) error {
 	return err
 }
 
+// lastShared returns the newest file in keptDir that key.pem's group can read, if it is locked out of a newer one.
+func (f *folder) lastShared() string {
+	key, err := os.Stat(f.path(keyFile))
+	if err != nil || !f.givenTo(groupOf(key), keyFile) || f.shutAway(keyFile, groupOf(key)) {
+		return ""
+	}
+	files, _ := fs.Glob(os.DirFS(f.dir), keptDir+"/*[0-9]"+compactSuffix) // The pattern is sound, and names begin with the date.
+	for i, file := range slices.Backward(files) {
+		if f.givenTo(groupOf(key), file) {
+			if i == len(files)-1 {
+				break
+			}
+			return file
+		}
+	}
+	return ""
+}
+
 // writeLike writes a file with the owner, group and ACL of model, and those of its
 // permissions that are in mask. With no model, the file is ours alone.
 func (f *folder) writeLike(file string, data []byte, model *access, mask fs.FileMode) error {

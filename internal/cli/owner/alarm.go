@@ -26,6 +26,11 @@ func (s *site) alarm(ctx context.Context) string {
 	if served := s.certificateIn(serverFile); served != nil && len(served.key) == 0 && s.standing() != nil && !s.keyIsElsewhere() {
 		return serverFile + " has no key"
 	}
+	if last := s.lastShared(); last != "" {
+		if why := s.danger(ctx, last); why != "" {
+			return fmt.Sprintf("the key's group can read no newer certificate in %s than one that %s", keptDir, why)
+		}
+	}
 	if s.mayBeStale && s.certificateIn(reloadFile) != nil {
 		if why := s.danger(ctx, reloadFile); why != "" {
 			return "the server has not been reloaded, and its certificate " + why

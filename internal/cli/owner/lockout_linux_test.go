@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -65,6 +66,11 @@ func TestAGoServerIsNotLockedOutInSilence(t *testing.T) {
 		defer func() { _ = unix.Setfsuid(0) }()
 		if err := s.publish(w.Context(), all); err == nil || !strings.Contains(err.Error(), "54322") {
 			w.Errorf("got %v", err)
+		}
+		time.Sleep(time.Until(all[1].NotAfter) - all[1].lag()/2)
+		_ = s.publish(w.Context(), all) // which moves server.pem on
+		if alarm := s.alarm(w.Context()); !strings.Contains(alarm, "group") {
+			w.Errorf("on the last day of what the server can read, the alarm is %q", alarm)
 		}
 		must(0, unix.Setfsgid(servers)) // as the error advises
 		must(0, s.publish(w.Context(), all))
