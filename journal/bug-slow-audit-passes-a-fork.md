@@ -12,4 +12,6 @@ If there are other references and none gave a view, a source is not `ok`. Bytes 
 **Cost.** A silent source holds up all exams for three timeouts, and one that drips at 10 kB/s for 10 minutes. A source with no view holds them up for the grace.
 A fork that hides from the survey fails without evidence. With every operator down, a mirror is `ok` only if `--reference` names one that answers.
 
+**Also found.** Honest sources were `stale` if a batch came between the tip and the checkpoint, and the slow call had used up the grace. The exam now fetches the windows up to the checkpoint that it got: `TestABatchJustBeforeTheCheckpointIsNoFault`.
+
 **Not taken.** Comparing late views as they come: the order would decide who is blamed, and a source examined early would seem stale.

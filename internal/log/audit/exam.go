@@ -221,13 +221,27 @@ func (e *exam) checkCheckpoint(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	note, err := e.client.UncheckedCheckpoint(ctx)
+	if err != nil {
+		return err
+	}
 	newest := e.top
 	if len(tip.Windows) > 0 && tip.Windows[0].Number > newest.Number {
 		if newest, err = e.client.Window(ctx, tip.Windows[0].Number); err != nil {
 			return err
 		}
 	}
-	size, err := e.client.Checkpoint(ctx, newest)
+	size, err := e.client.CheckCheckpoint(note, newest)
+	for err == nil && size > newest.Size { // A batch may have come since the tip, too.
+		next, missing := e.client.Window(ctx, newest.Number+1)
+		if isAbsent(missing) {
+			break
+		} else if missing != nil {
+			return missing
+		}
+		newest = next
+		size, err = e.client.CheckCheckpoint(note, newest)
+	}
 	if err == nil && size != newest.Size {
 		return stalef("its checkpoint has size %d, and its newest window %d", size, newest.Size)
 	}

@@ -96,3 +96,15 @@ func TestADripIsNotWaitedForLong(t *testing.T) {
 		}
 	}
 }
+
+func TestABatchJustBeforeTheCheckpointIsNoFault(t *testing.T) {
+	t.Parallel()
+	l := logtest.New(t, 1)
+	source := logtest.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == api.PathCheckpoint {
+			l.Append(1, l.Policy().Members())
+		}
+		l.Handler.ServeHTTP(w, r)
+	}))
+	expect(t, l, run(t, l, audit.Options{}, source), audit.OK, "")
+}

@@ -144,13 +144,29 @@ func checkWindow(p *policy.Policy, chain *window.Chain, n uint64, data []byte) (
 // Checkpoint returns the size of the log that the source's checkpoint vouches
 // for. It must have the root of any of the windows that has that size.
 func (c *Client) Checkpoint(ctx context.Context, windows ...*window.Signed) (uint64, error) {
+	note, err := c.UncheckedCheckpoint(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return c.CheckCheckpoint(note, windows...)
+}
+
+// UncheckedCheckpoint is for a caller that has yet to fetch the windows for CheckCheckpoint.
+func (c *Client) UncheckedCheckpoint(ctx context.Context) ([]byte, error) {
 	const lineSize, witnesses = 4 << 10, 100
+	return fetch(ctx, c, api.PathCheckpoint, (1+c.policy.Seats()+witnesses)*lineSize, unchecked)
+}
+
+// CheckCheckpoint is Checkpoint for one that has been fetched.
+func (c *Client) CheckCheckpoint(note []byte, windows ...*window.Signed) (uint64, error) {
 	for _, w := range windows {
 		c.known.add(w.Chain(c.policy))
 	}
-	return fetch(ctx, c, api.PathCheckpoint, (1+c.policy.Seats()+witnesses)*lineSize, func(note []byte) (uint64, error) {
-		return checkCheckpoint(c.Chain().Newest(c.policy), note, windows)
-	})
+	size, err := checkCheckpoint(c.Chain().Newest(c.policy), note, windows)
+	if err != nil {
+		return 0, &WrongError{Path: api.PathCheckpoint, Served: note, Err: err}
+	}
+	return size, nil
 }
 
 // checkCheckpoint tries each policy in turn, since a checkpoint names none. One that
