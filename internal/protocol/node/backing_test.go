@@ -19,17 +19,25 @@ import (
 type hearing struct {
 	*theft
 	honest []*lane.Record
+	ahead  time.Duration // the peers' clocks, of this operator's
 }
 
-func newHearing(t *testing.T, base policy.Policy) *hearing {
+// newHearing makes one in batch 0. With changes, window 0 has them, and the request is of batch 1:
+// its last chance is their first batch.
+func newHearing(t *testing.T, base policy.Policy, changes ...policytest.Change) *hearing {
 	p, keys := policytest.New(base, 7)
-	x := &theft{stage: stageOf(t, p, message.NewKeyring(1, keys[0])), forged: lanetest.Request(0, 1), tips: map[[2]uint64]*lane.Record{}, decided: nothing}
+	x := &theft{stage: stageOf(t, p, message.NewKeyring(1, keys[0])), tips: map[[2]uint64]*lane.Record{}, decided: nothing}
+	if x.recover(); len(changes) > 0 {
+		x.write(lane.Record{Operator: 2, Amendment: policytest.Amendment(p, changes...).Marshal()})
+		x.publish(p.Members())
+	}
+	batch := x.signer.next()
+	x.forged = lanetest.Request(batch, 1)
 	x.id = x.forged.ID(p)
-	x.recover()
-	x.offer(0, 2, 3, 4, 5, 6)
+	x.offer(batch, 2, 3, 4, 5, 6)
 	h := &hearing{theft: x}
 	for operator := 2; operator <= 5; operator++ {
-		h.honest = append(h.honest, h.pass(lane.Record{Operator: operator}))
+		h.honest = append(h.honest, h.pass(lane.Record{Operator: operator, Batch: batch}))
 	}
 	return h
 }
@@ -56,10 +64,17 @@ func (h *hearing) name(last *lane.Record, peers ...int) {
 		tips = append(tips, message.Tip{Operator: c.Operator, Batch: c.Batch, Name: c.Name})
 	}
 	for _, peer := range peers {
-		h.Receive(peer, &message.Message{Body: &message.Heartbeat{Tips: tips}})
+		h.Receive(peer, &message.Message{Body: &message.Heartbeat{Tips: tips, Clock: h.clock.Add(h.ahead)}})
 	}
 	h.Tick(h.clock.Add(h.pace.gossip))
 	h.settle()
+}
+
+// carryLiars has the first cut take the liar's yes and miss operator 5's, which is then named.
+func (h *hearing) carryLiars(checked int64) {
+	h.pass(lane.Record{Operator: liar, Checked: checked})
+	h.publish(h.Policy.Members() &^ only(5))
+	h.name(h.honest[3], 2, 3, 4, 5)
 }
 
 func TestWhichYesesBackAReceipt(t *testing.T) {
@@ -93,6 +108,33 @@ func TestWhichYesesBackAReceipt(t *testing.T) {
 			h.Tick(h.Policy.Close(1))
 			h.name(h.pass(yes), 2, 3, 4, 5)
 		}},
+		"by this operator's clock alone they are": {Undecided, func(h *hearing) {
+			h.Tick(h.Policy.Close(1))
+			h.ahead = -h.Policy.Period
+			h.name(h.pass(yes), 2, 3, 4, 5, 6)
+		}},
+		"by the peers' clocks they are": {Undecided, func(h *hearing) {
+			h.ahead = 2 * h.Policy.Period
+			h.name(h.pass(yes), 2, 3, 4, 5)
+		}},
+		"by one peer's clock they are": {Undecided, func(h *hearing) {
+			last := h.pass(yes)
+			h.ahead = 2 * h.Policy.Period
+			h.name(last, 2)
+			h.ahead = 0
+			h.name(last, 3, 4, 5)
+		}},
+		"a clock is ahead by less": {Decided, func(h *hearing) {
+			h.ahead = h.Policy.Period
+			h.name(h.pass(yes), 2, 3, 4, 5)
+		}},
+		"one names a record of another lane": {Undecided, func(h *hearing) {
+			noes, other := h.fork(2), h.pass(lane.Record{Operator: liar, Batch: 1})
+			h.Receive(6, &message.Message{Body: &message.Heartbeat{Tips: []message.Tip{{Operator: liar, Name: other.Name}}}})
+			h.name(noes, 2, 3, 4, 5)
+		}},
+		"the liar's is carried":              {Decided, func(h *hearing) { h.carryLiars(0) }},
+		"it is carried, and will be too old": {Undecided, func(h *hearing) { h.carryLiars(h.witnesses.horizonOf(1) - 1) }},
 		"the peers are always ahead": {Decided, func(h *hearing) {
 			h.name(lanetest.Record(h.Policy, h.fork(1), lane.Record{Operator: liar, Yes: []request.ID{h.id}}), 2, 3, 4, 5)
 			h.name(lanetest.Record(h.Policy, h.pass(yes), yes), 2, 3, 4, 5)
@@ -110,6 +152,38 @@ func TestWhichYesesBackAReceipt(t *testing.T) {
 		h := newHearing(t, policy.Policy{Period: 10 * time.Second})
 		if c.play(h); h.Backing(h.id) != c.want {
 			t.Errorf("%s: got %v, want %v", name, h.Backing(h.id), c.want)
+		}
+	}
+}
+
+// Each play backs a receipt, unless the liar's keys end before the request's last chance.
+func TestNoReceiptOnKeysThatEnd(t *testing.T) {
+	yes, rotate := lane.Record{Operator: liar, Batch: 1}, []policytest.Change{policytest.Rotate(liar)}
+	for name, c := range map[string]struct {
+		changes []policytest.Change
+		play    func(*hearing)
+	}{
+		"named after the first close": {rotate, func(h *hearing) {
+			h.Tick(h.Policy.Close(1))
+			h.name(h.pass(yes), 2, 3, 4, 5)
+		}},
+		"carried, and said again to the door alone": {rotate, func(h *hearing) {
+			h.pass(yes)
+			h.publish(h.Policy.Members() &^ only(5))
+			h.pass(lane.Record{Operator: liar, Batch: 2})
+			h.name(h.honest[3], 2, 3, 4, 5)
+		}},
+		"one of seven": {[]policytest.Change{policytest.Evict(liar), policytest.Admit(8)}, func(h *hearing) {
+			for _, operator := range []int{1, 6, liar} {
+				h.pass(lane.Record{Operator: operator, Batch: 1})
+			}
+		}},
+	} {
+		for want, changes := range map[Backing][]policytest.Change{Undecided: c.changes, Decided: {policytest.Rotate(6)}} {
+			h := newHearing(t, policy.Policy{Period: 10 * time.Second}, changes...)
+			if c.play(h); h.Backing(h.id) != want {
+				t.Errorf("%s: got %v, want %v", name, h.Backing(h.id), want)
+			}
 		}
 	}
 }

@@ -25,7 +25,8 @@ type theft struct {
 	checks []*Check                   // of forged, not yet answered
 	said   bool                       // yes to it, with the new keys
 
-	decided func() // is called between a decision and its publication
+	decided func()        // is called between a decision and its publication
+	late    time.Duration // how long after its close a cut is dated
 }
 
 func newTheft(t *testing.T, batch uint64, keys ...message.Keys) *theft {
@@ -87,7 +88,7 @@ func (x *theft) settle() {
 func (x *theft) publish(lanes policy.Set) {
 	n := x.signer.next()
 	in := x.closer.tallyInput(slices.DeleteFunc(x.lanes.reportable(), func(l *lane.Link) bool { return !lanes.Has(l.Operator) }))
-	in.Format, in.Time = window.Format2, x.Policy.Close(n).Unix()
+	in.Format, in.Time = window.Format2, x.Policy.Close(n).Add(x.late).Unix()
 	result := tally.Run(in, &tally.Cache{})
 	x.lanes.MarkTallied(result.Tallied)
 	x.decide(&message.Decision{Window: result.Window, Policy: result.Policy}, x.signer.history.With(x.Policy, result.Outcomes))
@@ -184,4 +185,15 @@ func TestNewKeysBuildOnNoYesOfTheOld(t *testing.T) {
 			t.Error("the operator has said the thief's yes with its new keys")
 		}
 	})
+}
+
+func TestNoYesFollowsTheLastReportOfTheOldKeys(t *testing.T) {
+	x := newTheft(t, 0, policytest.Keys(1, 0), policytest.Keys(1, 1))
+	x.offer(0, 2, 3, 4, 5, 6)
+	x.publish(x.Policy.Members())
+	x.report(1)
+	x.Node.checks.say(x.id, request.Verdict{})
+	if x.writer.flush(); x.lanes.Tip(1, 2) == nil || len(x.lanes.Tip(1, 2).Yes) != 1 {
+		t.Error("the yes is in a lane that its request's next cut will not count")
+	}
 }

@@ -45,7 +45,7 @@ func (g *gossip) hear(p *remote, s *message.Heartbeat) {
 	}
 	p.heartbeat, p.heard, p.lag = s, g.now, s.Clock.Sub(g.clock)
 	p.arrived = g.admission.load.Arrived
-	g.witnesses.hear(p.number, s.Tips)
+	g.witnesses.hear(p.number, s.Clock, s.Tips)
 	// From behind, this operator could not take in what was enclosed.
 	if p.claim == nil && s.Echo.Boot == g.Boot && s.Height <= g.signer.next() {
 		p.claim = s
@@ -138,7 +138,7 @@ func (g *gossip) beat() {
 		g.peers.serial++
 		g.beatAt = g.now.Add(g.pace.gossip)
 		g.due(g.beatAt)
-		g.witnesses.hear(g.Self, g.tips())
+		g.witnesses.hear(g.Self, g.clock, g.tips())
 	}
 	for _, p := range g.peers.all {
 		if round || p.greet && !p.greeted {

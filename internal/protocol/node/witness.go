@@ -3,6 +3,7 @@ package node
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
@@ -25,8 +26,7 @@ type witnesses struct {
 
 // A testimony is how far the operators have one lane.
 type testimony struct {
-	named [policy.MaxOperator + 1]sighting
-	cuts  [2]certainty // those of the lane's batch, and of the next
+	cuts [2]certainty // those of the lane's batch, and of the next
 }
 
 type sighting struct {
@@ -37,12 +37,15 @@ type sighting struct {
 
 // A certainty is the part of a lane that every cut of one batch has.
 type certainty struct {
+	named  [policy.MaxOperator + 1]sighting // before that batch's close
 	length int
 	yes    lane.SlotSet
 }
 
-// hear takes the tips of an operator's heartbeat.
-func (w *witnesses) hear(operator int, tips []message.Tip) {
+// hear takes the tips of an operator's heartbeat. One that was sent after a close, by either
+// clock, may have followed its sender's report.
+func (w *witnesses) hear(operator int, sent time.Time, tips []message.Tip) {
+	open := max(w.lanes.unclosed(), w.Policy.OpenBatch(sent))
 	maps.DeleteFunc(w.byLane, func(id laneID, _ *testimony) bool { return id.batch+1 < w.signer.next() })
 	for _, tip := range tips {
 		id := laneID{tip.Operator, tip.Batch}
@@ -52,27 +55,30 @@ func (w *witnesses) hear(operator int, tips []message.Tip) {
 		if w.byLane[id] == nil {
 			w.byLane[id] = &testimony{}
 		}
-		s := &w.byLane[id].named[operator]
-		if link := w.lanes.Complete(s.awaited); link != nil {
-			*s = sighting{link: link}
-		}
-		if link := w.lanes.Complete(tip.Name); link != nil {
-			*s = sighting{link: link}
-		} else if s.awaited == (mtc.Hash{}) {
-			s.awaited = tip.Name
-		}
-		for cut := max(id.batch, w.lanes.unclosed()); cut <= id.batch+1; cut++ {
+		for cut := max(id.batch, open); cut <= id.batch+1; cut++ {
+			w.sight(&w.byLane[id].cuts[cut-id.batch].named[operator], tip.Name)
 			w.extend(id, cut)
 		}
 	}
 }
 
+func (w *witnesses) sight(s *sighting, name mtc.Hash) {
+	if link := w.lanes.Complete(s.awaited); link != nil {
+		*s = sighting{link: link}
+	}
+	if link := w.lanes.Complete(name); link != nil {
+		*s = sighting{link: link}
+	} else if s.awaited == (mtc.Hash{}) {
+		s.awaited = name
+	}
+}
+
 // extend adds the records that a quorum has named to what is sure of a cut.
 func (w *witnesses) extend(id laneID, cut uint64) {
-	t, inForce := w.byLane[id], w.newest.At(cut)
+	sure, inForce := &w.byLane[id].cuts[cut-id.batch], w.newest.At(cut)
 	var named []*lane.Link
 	for operator := range inForce.Members().All() {
-		if link := t.named[operator].link; link != nil && link.Followed && (laneID{link.Operator, link.Batch}) == id {
+		if link := sure.named[operator].link; link != nil && link.Followed && (laneID{link.Operator, link.Batch}) == id {
 			named = append(named, link)
 		}
 	}
@@ -80,7 +86,7 @@ func (w *witnesses) extend(id laneID, cut uint64) {
 		return
 	}
 	slices.SortFunc(named, func(a, b *lane.Link) int { return b.Seq - a.Seq })
-	sure, last := &t.cuts[cut-id.batch], named[inForce.Quorum-1]
+	last := named[inForce.Quorum-1]
 	for link := last; link != nil && link.Seq >= sure.length; link = link.Up {
 		if link.Checked < w.horizonOf(cut) {
 			continue
