@@ -15,6 +15,6 @@ estimate stops nothing. In the test the door confirms 89% of what its peers can 
 | Each peer passes over the rounds that it cannot answer in time | Peers then answer different rounds, and a round needs four of them |
 | A limit on open rounds | Rounds that a liar keeps open would fill it |
 
-**Test.** `TestDoorThatCannotKeepUpConfirmsWhatItCan`.
+**Test.** `TestDoorThatCannotKeepUpConfirmsWhatItCan`. At 545b1e0, one run at full size refused nobody, but its machine was less busy.
 
 **Cost.** A comparison for each open round and peer, at each step. What is asked beyond the peers' pace [still fails](bug-door-that-is-behind-asks-more.md).

@@ -23,5 +23,7 @@ and new clients waited for 27 s. Reserved places now count as in use when a call
 **Tests.** `TestAConnectionThatWasKeptAfterAPostOutlastsACrowd` is the small twin. `TestAProxysUnusedConnectionOutlastsABurst`, `TestAReservedPlaceIsGivenBack` and
 `TestOneAddressReservesFewPlaces` cover the rest. `TestNewConnectionDisplacesNoneThatHasJustComeButOneSourcesCrowd` now has more silent connections from its proxy than there are places.
 
+At 545b1e0, one run at full size cut off no owner.
+
 **Cost.** Beyond about 2,000 idle clients, or 180 connections from one address, a client that posts makes a new connection for each call. A dozen addresses can take all
 the places, and so cost everyone a handshake for each call, and held calls three sixteenths of the budget. A new connection that stays silent for a second at a full listener is still closed.
