@@ -4,6 +4,7 @@ package operator_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -89,7 +90,12 @@ func TestCrowdsAtTheListeners(t *testing.T) {
 		names = append(names, fmt.Sprintf("%s%03d.test", strings.Repeat(strings.Repeat("a", 55)+".", 4), i))
 	}
 	id := submit(t, lab, true, names...)
-	status, err := client.NewOperator(lab.Operator(1).URL, http.DefaultClient).Status(t.Context(), id, api.MaxWait)
+	door := client.NewOperator(lab.Operator(1).URL, http.DefaultClient)
+	status, err := door.Status(t.Context(), id, api.MaxWait)
+	if later, ok := errors.AsType[*api.RetryError](err); ok { // Its log has had the batch from a peer a moment before its node.
+		time.Sleep(later.After)
+		status, err = door.Status(t.Context(), id, api.MaxWait)
+	}
 	if err != nil || status.Certificate == nil {
 		t.Fatalf("no certificate: %v", err)
 	}
