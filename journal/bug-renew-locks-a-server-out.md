@@ -11,4 +11,4 @@ A run also fails while the group can read an older file in `certs/` and not the 
 
 **Tests.** `TestAUserOutsideTheServersGroupDoesNotLockItOut` and `TestAGoServerIsNotLockedOutInSilence`, which need root.
 
-**Cost.** Until the owner acts, that file does not move on, and the site is not renewed again. Files in `certs/` are still written, and private, so that no certificate is lost.
+**Cost.** Until the owner acts, that file does not move on. The site is [still renewed](bug-unwritable-file-stops-renewals.md). Files in `certs/` are still written, and private, so that no certificate is lost.

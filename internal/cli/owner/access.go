@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -162,11 +163,28 @@ func (f *folder) lastShared() string {
 	return ""
 }
 
+// birthplace returns the folder to make a file in. A setgid directory is the one place where a
+// user outside its group can give a file that group, and the folders in it may not be setgid.
+func (f *folder) birthplace(path string, model *access) string {
+	home, err := os.Stat(f.dir)
+	if model != nil && err == nil && home.Mode()&fs.ModeSetgid != 0 && groupOf(home) == groupOf(model) && sameMount(f.dir, filepath.Dir(path)) {
+		return f.dir
+	}
+	return filepath.Dir(path)
+}
+
+// sameMount reports whether a file can be renamed from one folder to another. The kernel
+// checks that before it looks for the file.
+func sameMount(from, to string) bool {
+	const none = ".no-such-file"
+	return !errors.Is(syscall.Rename(filepath.Join(from, none), filepath.Join(to, none)), syscall.EXDEV)
+}
+
 // writeLike writes a file with the owner, group and ACL of model, and those of its
 // permissions that are in mask. With no model, the file is ours alone.
 func (f *folder) writeLike(file string, data []byte, model *access, mask fs.FileMode) error {
 	path := f.path(file)
-	out, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithStaticPermissions(0o600))
+	out, err := renameio.NewPendingFile(path, renameio.WithTempDir(f.birthplace(path, model)), renameio.WithStaticPermissions(0o600))
 	if err != nil {
 		return err
 	}

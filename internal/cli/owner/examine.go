@@ -12,7 +12,8 @@ import (
 	"time"
 )
 
-// examine reads and tidies a site, and reports whether it is due.
+// examine reads and tidies a site, and reports whether it is due. It can be due in spite of
+// an error: a file that cannot be written is no reason to let the certificate run out.
 func (r *renewer) examine(ctx context.Context, v *visit) (due bool, err error) {
 	if err := v.checkTrusted(); err != nil {
 		return false, err
@@ -20,15 +21,15 @@ func (r *renewer) examine(ctx context.Context, v *visit) (due bool, err error) {
 	v.trusted = true
 	unreadable := v.loadSettings()
 	v.mayBeStale = v.standing() == nil
-	all, err := v.certificates(ctx)
+	all, unkept := v.certificates(ctx)
 	if len(all) > 0 {
 		v.result.describe(all[0])
 	}
 	switch {
 	case len(all) > 0 && !all[0].issuedUnder(r.Policy):
 		return false, errors.New("its certificate was issued under another policy: give that one, or run lantern request")
-	case unreadable != nil || err != nil:
-		err = errors.Join(unreadable, err)
+	case unreadable != nil || unkept != nil && len(all) == 0:
+		return false, errors.Join(unreadable, unkept, v.tidy(ctx, all)) // What is served needs no settings.
 	case v.settings != nil:
 	case len(all) == 0 && v.pending == nil:
 		return false, fmt.Errorf("%s is not a Lantern certificate that verifies", v.path(certificateFile))
@@ -39,14 +40,22 @@ func (r *renewer) examine(ctx context.Context, v *visit) (due bool, err error) {
 		if err = v.follow(ctx, all); r.Force {
 			err = errors.Join(err, errors.New("--force cannot renew it: only its ACME client can"))
 		}
-		return false, err
+		return false, errors.Join(unkept, err)
 	}
-	// What is served needs no settings, so it moves on even if they are at fault.
-	if err = errors.Join(err, v.tidy(ctx, all)); err != nil {
-		return false, err
+	untidy := v.tidy(ctx, all)
+	return err == nil && (r.Force || v.isDue(all)), errors.Join(err, unkept, untidy)
+}
+
+// isDue reports whether a site that has been tidied needs an order.
+func (v *visit) isDue(all []*kept) bool {
+	if len(all) == 0 {
+		return true
 	}
-	return r.Force || v.has(wishFile) || v.pending != nil || len(all) == 0 || !v.usable(all[0], all[0], time.Now()) ||
-		!time.Now().Before(v.result.Due) || !slices.Equal(all[0].Names, v.settings.Names), nil
+	asked := v.has(wishFile) || v.pending != nil
+	if v.answered { // and only its files are outstanding
+		asked = v.stillWishes()
+	}
+	return asked || !v.usable(all[0], all[0], time.Now()) || !time.Now().Before(v.result.Due) || !slices.Equal(all[0].Names, v.settings.Names)
 }
 
 // loadSettings reads the site's settings, and those of its unfinished request.

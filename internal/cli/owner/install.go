@@ -72,7 +72,7 @@ func Install(ctx context.Context, job Installation) (path string, err error) {
 		return "", err
 	}
 	if err := s.tidy(ctx, all); err != nil {
-		return "", err
+		return "", s.reloadDespite(ctx, err)
 	}
 	if err := s.reloadAlone(ctx); err != nil {
 		return "", err
@@ -144,12 +144,13 @@ func (s *site) checkRenewed(newest *kept, now time.Time) error {
 func (v *visit) follow(ctx context.Context, all []*kept) error {
 	before := len(all)
 	all, refused := v.takeIn(ctx, all)
-	if err := v.tidy(ctx, all); len(all) == 0 || err != nil {
-		return errors.Join(refused, err)
+	err := errors.Join(refused, v.tidy(ctx, all))
+	if len(all) == 0 {
+		return err
 	}
 	newest := all[0]
 	if v.result.describe(newest); len(all) > before {
 		v.result.State = Renewed
 	}
-	return errors.Join(refused, v.checkRenewed(newest, time.Now()))
+	return errors.Join(err, v.checkRenewed(newest, time.Now()))
 }

@@ -26,7 +26,7 @@ func (s *site) account() (crypto.Signer, error) {
 // subject returns the key to certify, as a SubjectPublicKeyInfo. It saves the private
 // half, since the file that has it may be replaced before the certificate comes.
 func (s *site) subject(change bool) (spki []byte, err error) {
-	if !change || !s.changingKey() { // no later request may have a key that was made for another
+	if !change || !s.changingKey() || s.answered { // no later request may have a key that was made for another
 		if err := s.remove(nextKeyFile); err != nil {
 			return nil, err
 		}

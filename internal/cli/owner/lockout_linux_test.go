@@ -81,3 +81,29 @@ func TestAGoServerIsNotLockedOutInSilence(t *testing.T) {
 		}
 	})
 }
+
+func TestASetgidDirectoryGivesItsGroupEveryFile(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can give files away")
+	}
+	const user, servers = 54321, 54322
+	f, key := &folder{dir: must(os.MkdirTemp("/tmp", "site"))}, newKeyText()
+	t.Cleanup(func() { _ = os.RemoveAll(f.dir) })
+	put(key, f.path(keyFile))
+	must(0, f.makeDir(keptDir))
+	for _, file := range []string{"", keptDir, keyFile} {
+		must(0, os.Chown(f.path(file), user, servers))
+	}
+	must(0, errors.Join(os.Chmod(f.dir, fs.ModeSetgid|0o750), os.Chmod(f.path(keyFile), 0o640)))
+	runtime.LockOSThread() // for good, so that the thread ends with the test
+	must(0, unix.Setfsuid(user))
+	defer func() { _ = unix.Setfsuid(0) }()
+	if err := errors.Join(f.writeSecret(keptDir+"/new.pem", []byte(key)), f.writeTogether(map[string][]byte{keyFile: []byte(newKeyText())})); err != nil {
+		t.Error(err)
+	}
+	for _, file := range []string{keptDir + "/new.pem", keyFile} {
+		if !f.givenTo(servers, file) {
+			t.Errorf("the group cannot read %s", file)
+		}
+	}
+}

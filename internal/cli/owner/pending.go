@@ -71,7 +71,7 @@ func (s *site) loadPending() (err error) {
 // savePending makes p the site's request. It also makes last the keys that were
 // made for it, so it must come before anyone hears of the request.
 func (s *site) savePending(p *pending) error {
-	s.pending = p
+	s.pending, s.answered = p, false
 	if s.settings != s.recorded {
 		settings, err := s.settings.marshal()
 		if err != nil {

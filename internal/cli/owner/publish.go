@@ -23,20 +23,19 @@ func (s *site) publish(ctx context.Context, all []*kept) error {
 		s.judge(ctx, served)
 	}
 	now := time.Now()
+	var unserved error
 	if k := s.toServe(all, served, now); k != nil && slices.Contains(all, k) {
 		if name, lacks := lacking(k.Certificate, s.names(all)); lacks && covers(all[0].Certificate, s.names(all)) {
 			s.once("Note: %s will have %s once clients have heard of the new certificate, in about a day.", s.path(serverFile), name)
 		}
-		if err := s.derive(serverFile, k.form(now), s.writeSecret); err != nil {
-			return err
-		}
+		unserved = s.derive(serverFile, k.form(now), s.writeSecret)
 		served = k
 	}
 
 	usable := only(all, func(k *kept) bool { return s.usable(k, all[0], now) })
 	current := s.current(all, usable)
-	if err := errors.Join(s.publishPrevious(all, usable, current, now), s.publishCurrent(current, usable), s.shareNewest(all)); err != nil {
-		return err
+	if err := errors.Join(unserved, s.publishPrevious(all, usable, current, now), s.publishCurrent(current, usable), s.shareNewest(all)); err != nil {
+		return err // and keep what a server may be left with
 	}
 	loaded, closed := s.certificateIn(reloadFile), time.Time{}
 	if !s.blind() { // only a window says that a certificate has expired: our clock may be ahead
@@ -87,7 +86,7 @@ func (s *site) current(all, usable []*kept) *kept {
 
 // publishCurrent writes cert.pem and standalone.pem, and key.pem if its change has brought k.
 func (s *site) publishCurrent(k *kept, usable []*kept) error {
-	if k.invalid {
+	if k.invalid || s.has(switchDir) { // tidy has said why an earlier change is unfinished
 		return nil
 	}
 	contents := map[string][]byte{certificateFile: encodeCertificate(k.compact), keyFile: s.keyToSwitchTo(k)}

@@ -146,6 +146,14 @@ func (s *site) reloadAlone(ctx context.Context) error {
 	return s.reload(ctx, []debt{s.debt()}, func(debt, bool) {})
 }
 
+// reloadDespite is for a run that has failed, and may have changed some files even so.
+func (s *site) reloadDespite(ctx context.Context, failure error) error {
+	if s.changes == 0 {
+		return failure
+	}
+	return errors.Join(failure, s.reloadAlone(ctx))
+}
+
 func (s *session) runReload(ctx context.Context, command string, dirs []string) error {
 	var input strings.Builder
 	for _, dir := range dirs {

@@ -165,7 +165,7 @@ func (r *renewer) visit(ctx context.Context, dir string) {
 	held := (due || owed) && r.hold(v)
 	switch {
 	case due && held:
-		err = r.order(ctx, v)
+		err = errors.Join(r.order(ctx, v), err)
 	case (due || owed) && !held:
 		err = errors.Join(err, errors.New("more sites have work than this process may have open files: raise the limit, or run again"))
 	}
@@ -257,7 +257,7 @@ func (r *renewer) obtain(ctx context.Context, visits []*visit) {
 	r.reloads.Go(func() { r.reloadInGroups(ctx, ended, len(visits)) })
 	r.session.client.ObtainAll(ctx, orders, func(i int, der []byte, err error) {
 		if der == nil {
-			end(visits[i], visits[i].fail(ctx, err))
+			end(visits[i], errors.Join(visits[i].fail(ctx, err), visits[i].err))
 		} else {
 			visits[i].endCleanup(ctx, err)
 		}

@@ -57,7 +57,7 @@ func Run(ctx context.Context, job Job) (path string, err error) {
 		return "", err
 	}
 	if err := s.obtain(ctx, solver, !job.New); err != nil {
-		return "", err
+		return "", s.reloadDespite(ctx, err)
 	}
 	if err := s.reloadAlone(ctx); err != nil {
 		return "", fmt.Errorf("the certificate is in %s, but %w", s.dir, err)

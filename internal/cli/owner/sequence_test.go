@@ -77,8 +77,11 @@ func TestAWishIsNotDropped(t *testing.T) {
 		put(answered, w.Dir, pendingFile)
 		must(0, os.Remove(filepath.Join(w.Dir, serverFile)))
 		put("", w.Dir, serverFile, "in the way")
+		w.bad.Store("a.test", true)
 		w.wantState(w.renew(Renewal{Force: true, NewKey: true}, w.Dir)["a.test"], Failed, serverFile)
+		w.bad.Clear()
 		must(0, os.RemoveAll(filepath.Join(w.Dir, serverFile)))
+		put(answered, w.Dir, pendingFile)
 		if w.wantState(w.timer(), Renewed, ""); snapshot(w.Dir)[keyFile] == old[keyFile] {
 			w.Error("the key has not changed")
 		}

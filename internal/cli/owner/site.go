@@ -23,6 +23,7 @@ type site struct {
 	settings   *settings // to ask with: the recorded ones, or some that have yet to bring a certificate
 	pending    *pending
 	sent       bool                             // the operators may have the pending request
+	answered   bool                             // the pending request has its certificate, and not all that follows could be written
 	noted      []byte                           // what this run has put in cleanupFile
 	runsReload string                           // the run's own command, beside the site's
 	unverified bool                             // cert.pem is new, and cannot be checked yet
@@ -62,7 +63,7 @@ func (s *site) order(solver client.Solver, changeKey, resume bool) (o client.Ord
 
 	o.Abandoned, _ = load(s.folder, cleanupFile, request.Parse) // A damaged note must not stop a renewal.
 	p := s.pending
-	if p != nil && resume && p.timely(s.Policy, o.Request.Batch) && p.asksFor(s.Policy, o.Request) {
+	if p != nil && resume && !s.answered && p.timely(s.Policy, o.Request.Batch) && p.asksFor(s.Policy, o.Request) {
 		s.say("Resuming request %v.", p.ID)
 		s.sent = true
 	} else {
@@ -96,7 +97,7 @@ func (s *site) order(solver client.Solver, changeKey, resume bool) (o client.Ord
 
 // forget drops the unfinished request, and the key that was made for it.
 func (s *site) forget() error {
-	s.pending = nil
+	s.pending, s.answered = nil, false
 	return errors.Join(s.remove(pendingFile), s.remove(nextKeyFile))
 }
 
@@ -142,17 +143,21 @@ func (s *site) tidy(ctx context.Context, all []*kept) error {
 	if len(all) == 0 {
 		return nil
 	}
-	if err := s.endSwitch(); err != nil {
-		return err
-	}
-	answered := s.pending != nil && s.settings != nil && s.pending.answeredBy(s.Policy, all[0])
-	err := s.addKeys(all)
-	if answered {
+	err := errors.Join(s.endSwitch(), s.addKeys(all))
+	s.answered = s.pending != nil && s.settings != nil && s.pending.answeredBy(s.Policy, all[0])
+	if s.answered {
 		err = errors.Join(err, s.saveSettings())
 	}
-	if err = errors.Join(err, s.addStandalone(ctx, all[0]), s.publish(ctx, all)); err != nil || !answered {
-		return err
+	err = errors.Join(err, s.addStandalone(ctx, all[0]), s.publish(ctx, all))
+	// Any later run can write the other files, with no need of the request.
+	if s.answered && (err == nil || s.settings == s.recorded && s.certificateIn(certificateFile).is(all[0]) && !s.changingKey()) {
+		err = errors.Join(err, s.endRequest())
 	}
+	return err
+}
+
+// endRequest forgets the request that has brought the newest certificate.
+func (s *site) endRequest() (err error) {
 	if s.pending.request.Method == request.DNS01 {
 		s.noted = s.pending.Request
 		err = s.write(cleanupFile, s.noted)
