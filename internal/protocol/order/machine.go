@@ -192,11 +192,12 @@ func (m *Machine) Receive(from int, message Message) {
 	}
 }
 
-// mayAsk bounds a peer's pings and seeks for each Ready, since an answer can be far larger.
+// mostQuestions bounds a peer's pings and seeks for each Ready, since an answer can be far larger.
+const mostQuestions = 256
+
 func (m *Machine) mayAsk(from int) bool {
-	const most = 256
 	m.questions[from]++
-	return m.questions[from] <= most
+	return m.questions[from] <= mostQuestions
 }
 
 // Ready returns what the events since the last call have led to.

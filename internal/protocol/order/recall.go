@@ -1,15 +1,17 @@
 package order
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
 )
 
 // Nobody else can check an operator's [Pass], so a liar can send a copy of a request without it, and
 // that may be the copy that is judged. So before an operator says that it has no result, it sends the
-// order's front door one Seek. The door gives the pass back in an Answer, ahead of its Found.
+// order's front door a Seek. The door gives the pass back in an Answer, ahead of its Found.
 // One of an earlier release sends only the Found.
 
 // A recall is a verdict that waits for that.
@@ -51,15 +53,17 @@ func (m *Machine) endRecall(from int, id mtc.Hash, pass Pass) {
 	}
 }
 
+// reviewRecalls ends those that are overdue. For the others it asks again, since a Seek can be lost,
+// and a door answers only so many at a time.
 func (m *Machine) reviewRecalls() {
-	var over []mtc.Hash
-	for id, waiting := range m.checker.recalls {
-		if m.now >= waiting[0].until {
-			over = append(over, id)
+	var asked [policy.MaxOperator + 1]int
+	for _, id := range slices.SortedFunc(maps.Keys(m.checker.recalls), func(a, b mtc.Hash) int { return slices.Compare(a[:], b[:]) }) {
+		switch r := m.checker.recalls[id][0]; {
+		case m.now >= r.until:
+			m.endRecall(r.door, id, Pass{})
+		case r.until-m.now <= answerGrace-reviewEvery && asked[r.door] < mostQuestions:
+			asked[r.door]++
+			m.send(r.door, Seek{id})
 		}
-	}
-	slices.SortFunc(over, func(a, b mtc.Hash) int { return slices.Compare(a[:], b[:]) })
-	for _, id := range over {
-		m.endRecall(m.checker.recalls[id][0].door, id, Pass{})
 	}
 }

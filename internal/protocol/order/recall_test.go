@@ -66,3 +66,24 @@ func TestDoorThatReturnsNoTruePassGetsANo(t *testing.T) {
 		}
 	}
 }
+
+func TestASeekThatTheDoorDropsIsSentAgain(t *testing.T) {
+	c, m, seek := stripped(t)
+	door := c.operators[1].machine
+	for range 256 {
+		door.Receive(2, order.Seek{})
+	}
+	door.Receive(2, seek)
+	door.Ready()
+	c.now += 500 * time.Millisecond
+	m.Tick(c.policy.Start.Add(c.now), c.now-c.operators[2].started)
+	for _, sent := range m.Ready().Send {
+		door.Receive(2, sent.Message)
+	}
+	for _, sent := range door.Ready().Send {
+		m.Receive(1, sent.Message)
+	}
+	if got := m.Ready().Verdicts; len(got) != 1 || !got[0].Yes() {
+		t.Errorf("it says %+v", got)
+	}
+}
