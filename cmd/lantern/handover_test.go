@@ -53,21 +53,69 @@ func TestOldKeysAreKeptUntilAWindowFollowsThem(t *testing.T) {
 }
 
 func TestOldKeysAreKeptUntilTheyHaveSignedWhatTheyMissed(t *testing.T) {
+	for _, expires := range []bool{false, true} {
+		t.Run(fmt.Sprint("expires ", expires), func(t *testing.T) { testMissedWindow(t, expires) })
+	}
+}
+
+func testMissedWindow(t *testing.T, expires bool) {
 	l := overdue(t)
 	logtest.Must(t, errors.Join(policytest.Keys(5, 0).Save("5.key"), policytest.Keys(6, 0).Save("6.key")))
 	const others, retired = policy.Set(0b10011110), "amend retired --policy policy.toml --key "
 	l.Amend(policytest.Rotate(5), policytest.Evict(6))
 	missed := l.Append(1, others)
 	l.Append(0, others)
-	expectRun(t, retired+"5.key", false, "keep these keys until they have signed window 2")
+	expectRun(t, retired+"5.key", false, "have their signature on window 2")
 	expectRun(t, retired+"6.key", true, "may be destroyed") // It has no seat from which to sign late.
-	expired := l.Fork()
-	l.Sign(missed, logtest.Everyone)
-	expectRun(t, retired+"5.key", true, "may be destroyed")
-	for range logtest.WindowLength - 1 {
-		expired.Append(0, others)
+	if expires {
+		for range logtest.WindowLength - 1 {
+			l.Append(0, others)
+		}
+	} else {
+		l.Sign(missed, logtest.Everyone)
 	}
-	expectRun(t, retired+"5.key --source "+expired.URL, true, "may be destroyed")
+	expectRun(t, retired+"5.key", true, "may be destroyed")
+}
+
+func TestOldKeysAreKeptUntilThePeersHaveTheirSignatures(t *testing.T) {
+	for name, change := range map[string]policytest.Change{"rotation": policytest.Rotate(5), "departure": policytest.Evict(5)} {
+		t.Run(name, func(t *testing.T) {
+			l := overdue(t)
+			var copies [8]atomic.Pointer[logtest.Log] // what each operator serves, if it is up
+			var moves []policytest.Change
+			for number := 1; number <= 7; number++ {
+				url := logtest.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+					if served := copies[number].Load(); served != nil {
+						served.Handler.ServeHTTP(w, r)
+					} else {
+						w.WriteHeader(http.StatusBadGateway)
+					}
+				}))
+				moves = append(moves, func(p *policy.Policy) { p.Operators[number-1].URL = url })
+			}
+			l.Amend(moves...)
+			l.Append(0, logtest.Everyone)
+			l.Amend(change)
+			const others, retired = policy.Set(0b11011110), "amend retired --policy policy.toml --key 5.key"
+			late := l.Append(1, others)
+			l.Append(0, others)
+			saveFiles(t, map[string][]byte{"policy.toml": l.Policy().Marshal()})
+			logtest.Must(t, policytest.Keys(5, 0).Save("5.key"))
+			without := l.Fork()
+			l.Sign(late, logtest.Everyone)
+			for number := range others.All() {
+				copies[number].Store(without)
+			}
+			expectRun(t, retired, false, "signature on window 4")
+			for _, number := range []int{5, 1, 2} {
+				copies[number].Store(l)
+				expectRun(t, retired, false, "signature on window 4")
+				expectRun(t, retired+" --source "+l.URL, false, "signature on window 4")
+			}
+			copies[3].Store(l)
+			expectRun(t, retired, true, "may be destroyed")
+		})
+	}
 }
 
 func TestFetchDoesNotTakeSilenceForADenial(t *testing.T) {

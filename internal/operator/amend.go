@@ -146,7 +146,7 @@ func (o *Operator) membershipProblem() error {
 	p := o.Newest()
 	switch err := o.member.unpledged.Load(); {
 	case !p.Members().Has(o.number):
-		return fmt.Errorf("an amendment has removed this operator; it can be stopped once batch %d is published", p.First())
+		return fmt.Errorf("an amendment has removed this operator; it can be stopped once batch %d is published, and `lantern amend retired` succeeds", p.First())
 	case !o.parts.keys.Serves(p):
 		return errors.New("an amendment gives this operator keys that it does not have: set next_keys, and restart")
 	case err != nil && *err != nil:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/internal/operator/keys"
@@ -55,52 +56,76 @@ func (c *Consortium) checkBegun(ctx context.Context, p *policy.Policy) error {
 	return nil
 }
 
-// checkSigned fails unless some source has the keys' signature on each live window that lists them.
-// An operator signs late what it has missed, unless it has lost its seat.
+// checkSigned fails unless f+1 other operators have the keys' signature on each live window that lists
+// them: the operator's own copy may go with its disk, and a liar may serve its own to nobody else.
 func (c *Consortium) checkSigned(ctx context.Context, newest *policy.Policy, k *keys.Keys) error {
 	operator, err := k.Number(newest)
-	if err != nil || !newest.Members().Has(operator) {
+	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	sources := c.sources.For(nil)
-	answers := make(chan error, len(sources))
-	for _, source := range sources {
-		go func() { answers <- showsSigned(ctx, source, newest, operator, k) }()
-	}
-	for range sources {
-		failure := <-answers
-		if failure == nil {
-			return nil
+	unsignedAt := func(number int) ([]uint64, error) {
+		source, err := logclient.New(newest.Latest(number).URL, newest, c.http)
+		if err != nil {
+			return nil, err
 		}
-		if !errors.Is(err, errUnsigned) {
+		return unsigned(ctx, source, newest, operator, k)
+	}
+	// One that has lost its seat signs nothing late. If it does not answer, it may have signed all.
+	var never []uint64
+	if !newest.Members().Has(operator) {
+		never, _ = unsignedAt(operator)
+	}
+	others := newest.Members() &^ policy.Set(0).With(operator)
+	answers := make(chan error, others.Len())
+	for other := range others.All() {
+		go func() {
+			lacked, err := unsignedAt(other)
+			if lacked = slices.DeleteFunc(lacked, func(n uint64) bool { return slices.Contains(never, n) }); len(lacked) > 0 {
+				err = fmt.Errorf("window %d: %w", lacked[0], errUnsigned)
+			}
+			answers <- err
+		}()
+	}
+	shown := 0
+	for range others.Len() {
+		if failure := <-answers; failure == nil {
+			if shown++; shown > newest.Faults() {
+				return nil
+			}
+		} else if !errors.Is(err, errUnsigned) {
 			err = failure
 		}
 	}
-	return fmt.Errorf("keep these keys until they have signed %w", err)
+	return fmt.Errorf("keep these keys and the data until they have signed, and %d other operators have their signature on %w", newest.Faults()+1, err)
 }
 
-var errUnsigned = errors.New("certificates may need that. Run the operator with them: it signs what it has missed")
+var errUnsigned = errors.New("certificates may need it until that window expires. Keep the operator running with them")
 
-func showsSigned(ctx context.Context, source *logclient.Client, p *policy.Policy, operator int, k *keys.Keys) error {
+// unsigned returns the live windows that list the keys, and lack their signature at a source.
+func unsigned(ctx context.Context, source *logclient.Client, p *policy.Policy, operator int, k *keys.Keys) (windows []uint64, _ error) {
 	limited, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	view, err := source.OrNewest(limited, source.Windows)
 	if err != nil {
-		return fmt.Errorf("the live windows, which cannot be read: %w", err)
+		return nil, fmt.Errorf("the live windows, which cannot be read: %w", err)
 	}
 	for n := view[0].First(); n < p.First(); n++ {
 		if !lists(p.At(n), k) {
 			continue
 		}
+		if n > view[0].Number {
+			windows = append(windows, n)
+			continue
+		}
 		limited, cancel := context.WithTimeout(ctx, callTimeout)
 		w, err := source.Window(limited, n)
 		if cancel(); err != nil {
-			return fmt.Errorf("window %d, which cannot be read: %w", n, err)
+			return nil, fmt.Errorf("window %d, which cannot be read: %w", n, err)
 		} else if !w.Signers().Has(operator) {
-			return fmt.Errorf("window %d: %w", n, errUnsigned)
+			windows = append(windows, n)
 		}
 	}
-	return nil
+	return windows, nil
 }
