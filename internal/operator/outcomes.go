@@ -45,6 +45,14 @@ func (o *Operator) readWAL(name mtc.Hash) ([]byte, error) {
 // archived describes a request that is older than the lists in memory.
 func (d *describer) archived(id request.ID) (*api.Status, error) {
 	r, results, err := d.reader.Find(id)
+	if err != nil || len(results) == 0 {
+		return d.unlisted(id, err)
+	}
+	return d.settled(cmp.Or(r, new(request.Request)), results, false) // A rejection can do without its names.
+}
+
+// unlisted describes a request for which the archive has given no outcome, and perhaps an error.
+func (d *describer) unlisted(id request.ID, err error) (*api.Status, error) {
 	switch {
 	case errors.Is(err, archive.ErrGone):
 		return nil, api.ErrExpired
@@ -57,8 +65,6 @@ func (d *describer) archived(id request.ID) (*api.Status, error) {
 	case err != nil:
 		d.log.Error("cannot read the archive", "error", err)
 		return nil, err
-	case len(results) == 0:
-		return nil, api.ErrUnknown
 	}
-	return d.settled(cmp.Or(r, new(request.Request)), results, false) // A rejection can do without its names.
+	return nil, api.ErrUnknown
 }

@@ -1,8 +1,11 @@
 package operator
 
 import (
+	"errors"
 	"testing"
 
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/acme"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
@@ -10,7 +13,19 @@ import (
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
 )
+
+// ACME ends an order at ErrForgotten, and a native client must read it as expired, never as unknown.
+func TestWhatAFloodedListCannotTellIsForgotten(t *testing.T) {
+	_, err := new(describer).unlisted(request.ID{}, archive.ErrUnsure)
+	if !errors.Is(err, acme.ErrForgotten) || !errors.Is(err, api.ErrExpired) || errors.Is(err, api.ErrUnknown) {
+		t.Errorf("got %v", err)
+	}
+	if s, err := new(describer).unlisted(request.ID{}, archive.ErrLapsed); err != nil || s.State != api.Rejected {
+		t.Errorf("a request that has lapsed gets %+v, %v", s, err)
+	}
+}
 
 func TestPruneWaitsForTheArchive(t *testing.T) {
 	p, _ := policytest.New(policy.Policy{}, 7)

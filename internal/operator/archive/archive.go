@@ -82,8 +82,8 @@ type Options struct {
 // An Archive is safe for concurrent use.
 type Archive struct {
 	Options
-	toCopy, toFetch chan struct{}                         // each wakes its loop
-	serving         [policy.MaxOperator + 1]*rate.Limiter // of the bytes sent to each peer
+	toCopy, toFetch, toMend chan struct{}                         // each wakes its loop
+	serving                 [policy.MaxOperator + 1]*rate.Limiter // of the bytes sent to each peer
 
 	mu sync.Mutex
 	// The lists from floor to next-1 are held, but for the gaps. Until dated is
@@ -91,8 +91,9 @@ type Archive struct {
 	floor, next uint64
 	dated       bool
 	gaps        map[uint64]*gap
-	asked       *uint64 // a gap that an owner is waiting for
-	failure     error   // of the last write
+	badMarks    map[uint64]bool // the lists whose marks are damaged
+	asked       *uint64         // a gap that an owner is waiting for
+	failure     error           // of the last write
 }
 
 // A gap is a list that is owed and not held.
@@ -127,7 +128,10 @@ func Open(o Options) (*Archive, error) {
 	if err := o.Disk.SyncDir(o.Dir); err != nil {
 		return nil, err
 	}
-	a := &Archive{Options: o, gaps: map[uint64]*gap{}, toCopy: make(chan struct{}, 1), toFetch: make(chan struct{}, 1)}
+	a := &Archive{
+		Options: o, gaps: map[uint64]*gap{}, badMarks: map[uint64]bool{},
+		toCopy: make(chan struct{}, 1), toFetch: make(chan struct{}, 1), toMend: make(chan struct{}, 1),
+	}
 	for peer := range a.serving {
 		a.serving[peer] = rate.NewLimiter(servingRate, maxSection)
 	}
@@ -179,6 +183,9 @@ func (a *Archive) Err() error {
 		if g.damaged {
 			return fmt.Errorf("%s is %w, and is being fetched again", pathOf(Folder, n), ErrDamaged)
 		}
+	}
+	for n := range a.badMarks {
+		return fmt.Errorf("%s is %w, and is being fetched again", droppedPath(Folder, n), ErrDamaged)
 	}
 	return nil
 }

@@ -6,9 +6,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"io/fs"
+	"maps"
 	"math/bits"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
@@ -67,16 +69,15 @@ func (a *Archive) storeMarks(n uint64, of layout, marks []uint64) error {
 // fetchMarks takes a thin list's marks from f+1 peers, unless it has sound ones. It fails only if
 // the disk does: peers of an earlier release have none, and the list must not wait for them.
 func (a *Archive) fetchMarks(ctx context.Context, n uint64, of layout) error {
-	if checkPath(droppedPath(a.Dir, n), n) == nil {
-		return nil
+	if err := checkPath(droppedPath(a.Dir, n), n); !errors.Is(err, ErrDamaged) && !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, turnTime)
 	defer cancel()
 	section, err := a.agreed(ctx, n, droppedPart)
 	if err != nil {
 		a.Logger.Debug("cannot learn which requests a flooded outcome list leaves out", "batch", n, "error", err)
-		_ = os.Remove(droppedPath(a.Dir, n)) // It is damaged, if it is there.
-		return nil
+		return nil // A damaged file stays: its other buckets still answer.
 	}
 	r := wire.NewReader(section)
 	marks := make([]uint64, r.Count(maxMarks))
@@ -86,18 +87,60 @@ func (a *Archive) fetchMarks(ctx context.Context, n uint64, of layout) error {
 	return a.storeMarks(n, of, marks)
 }
 
+// failedToReadMarks is failedToRead for list n's marks, whose damage costs the list nothing.
+func (a *Archive) failedToReadMarks(n uint64, err error) error {
+	if !errors.Is(err, ErrDamaged) {
+		return err
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if !a.badMarks[n] {
+		a.Logger.Error("the marks of a flooded outcome list are damaged, and will be fetched again", "batch", n, "error", err)
+		a.badMarks[n] = true
+		wake(a.toMend)
+	}
+	return ErrNotYet
+}
+
+// mendMarks asks for damaged marks until they are sound, or gone.
+func (a *Archive) mendMarks(ctx context.Context) {
+	for ctx.Err() == nil {
+		a.mu.Lock()
+		bad := slices.Sorted(maps.Keys(a.badMarks))
+		a.mu.Unlock()
+		var again <-chan time.Time
+		for _, n := range bad {
+			if a.refetchMarks(ctx, n); checkMarks(a.Dir, n) != nil {
+				again = time.After(lostPause)
+				continue
+			}
+			a.mu.Lock()
+			delete(a.badMarks, n)
+			a.mu.Unlock()
+		}
+		select {
+		case <-again:
+		case <-a.toMend:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (a *Archive) refetchMarks(ctx context.Context, n uint64) {
+	if f, err := openFile(a.Dir, n); err == nil {
+		if _ = f.Close(); f.thin && a.Log.Latest() != nil {
+			_ = a.fetchMarks(ctx, n, f.layout) // The next list shows a disk that fails.
+		}
+	}
+}
+
 // seekMarks asks again, now and then, for the marks that thin lists lack.
 func (a *Archive) seekMarks(ctx context.Context) {
 	for pace.For(ctx, scrubPause) {
 		batches, _ := batchesIn(a.Dir) // What is missed is found the next time.
 		for _, n := range batches {
-			if _, err := os.Stat(droppedPath(a.Dir, n)); err == nil || a.Log.Latest() == nil {
-				continue
-			}
-			if f, err := openFile(a.Dir, n); err == nil {
-				if _ = f.Close(); f.thin {
-					_ = a.fetchMarks(ctx, n, f.layout) // The next list shows a disk that fails.
-				}
+			if _, err := os.Stat(droppedPath(a.Dir, n)); err != nil {
+				a.refetchMarks(ctx, n)
 			}
 		}
 	}

@@ -72,6 +72,43 @@ func TestAFloodedListTellsWhatLapsedFromWhatWasNeverMade(t *testing.T) {
 	})
 }
 
+func TestDamagedMarksAreKeptUntilPeersAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, time.Hour)
+		f := w.flood(40_000)
+		witness, _ := w.start(Options{Self: 2, Read: w.read})
+		a, _ := w.start(Options{Self: 1, Read: w.read})
+		settle()
+		path := droppedPath(a.Dir, 0)
+		info, err := os.Stat(path)
+		must(t, err)
+		if most := int64(40_000 * (markSize + 1)); info.Size() > most {
+			t.Errorf("the marks take %d bytes, want at most %d", info.Size(), most)
+		}
+		// The peers' answers are all cut off after their size, which makes them equal.
+		for peer := 2; peer <= 7; peer++ {
+			w.setPeer(peer, withMarks(witness, "\x00\x00\x00\x04"))
+		}
+		must(t, os.Truncate(path, info.Size()-1))
+		for range 3 {
+			if _, _, err := find(a, f.lapsed.ID); !errors.Is(err, ErrNotYet) || !errors.Is(a.Err(), ErrDamaged) {
+				t.Fatalf("with no peer's marks, it says %v, and its health %v", err, a.Err())
+			}
+			if _, results, err := find(a, f.slow.ID); len(results) == 0 {
+				t.Errorf("a request that is in the list gets %v", err)
+			}
+			time.Sleep(scrubPause)
+		}
+		for peer := 2; peer <= 4; peer++ {
+			w.setPeer(peer, witness)
+		}
+		time.Sleep(2 * lostPause)
+		if _, _, err := find(a, f.lapsed.ID); !errors.Is(err, ErrLapsed) || a.Err() != nil {
+			t.Errorf("once they answer, it says %v, and its health %v", err, a.Err())
+		}
+	})
+}
+
 func TestAListWaitsForNoMarksThatTooFewCanHave(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, time.Hour)

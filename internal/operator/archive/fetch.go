@@ -231,7 +231,7 @@ func (a *Archive) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		case namesPart:
 			err = sendSection(r.Context(), w, share, f.names)
 		case droppedPart:
-			err = a.sendMarks(r.Context(), w, share, n)
+			err = a.failedToReadMarks(n, a.sendMarks(r.Context(), w, share, n))
 		default:
 			err = a.send(r.Context(), w, share, f, int(page))
 		}

@@ -55,7 +55,7 @@ func (r *Reader) Find(id request.ID) (*request.Request, []Result, error) {
 	for n := id.Batch(); n < id.Batch()+p.At(id.Batch()).Lifetime; n++ {
 		f, err := r.open(n)
 		if err == nil && f.thin {
-			err = findMark(r.archive.Dir, n, id)
+			err = r.archive.failedToReadMarks(n, findMark(r.archive.Dir, n, id))
 		}
 		if errors.Is(err, ErrLapsed) {
 			return nil, nil, err

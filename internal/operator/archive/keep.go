@@ -25,7 +25,7 @@ const (
 // Run keeps the archive whole until ctx ends, and then returns nil.
 func (a *Archive) Run(ctx context.Context) error {
 	var loops errgroup.Group
-	for _, loop := range []func(context.Context){a.follow, a.fillGaps, a.scrub, a.seekMarks} {
+	for _, loop := range []func(context.Context){a.follow, a.fillGaps, a.scrub, a.seekMarks, a.mendMarks} {
 		loops.Go(func() error { loop(ctx); return nil })
 	}
 	return loops.Wait()
@@ -162,9 +162,8 @@ func (a *Archive) scrub(ctx context.Context) {
 		// By the clock, so that restarts do not begin again at the same file.
 		n := floor + uint64(time.Now().UnixNano()/int64(scrubPause))%count
 		if a.holds(n) == nil {
-			if err := cmp.Or(checkFile(a.Dir, n), checkMarks(a.Dir, n)); err != nil {
-				_ = a.failedToRead(n, err)
-			}
+			_ = a.failedToRead(n, checkFile(a.Dir, n))
+			_ = a.failedToReadMarks(n, checkMarks(a.Dir, n))
 		}
 	}
 }

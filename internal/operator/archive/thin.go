@@ -104,7 +104,9 @@ func (a *Archive) agreed(ctx context.Context, n uint64, part string) ([]byte, er
 		go func() {
 			var section []byte
 			if answer, err := a.call(ctx, peer, n, part); err == nil {
-				section, _ = readSection(answer) // One that is cut short agrees with no honest peer's.
+				if whole, err := readSection(answer); err == nil {
+					section = whole
+				}
 				_ = answer.Close()
 			}
 			answers <- section
