@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -40,15 +41,25 @@ func survey(ctx context.Context, o *Options, references, sources []*logclient.Cl
 		}
 	}
 	seen, errs := make([]witness, len(clients)), make([]error, len(clients))
+	// A reference that gets no verdict holds nobody up for long, once all but f have answered, and more than f.
+	hurry, cut := context.WithCancel(ctx)
+	defer cut()
+	var heard atomic.Int64
+	enough := int64(max(len(references)-o.Policy.Faults(), min(len(references), o.Policy.Faults()+1)))
 	var calls errgroup.Group
 	calls.SetLimit(parallelSources)
 	for i, c := range clients {
 		seen[i] = witness{client: c, reference: i < len(references)}
-		patience := *o
+		ctx, patience := ctx, *o
 		if !includes(sources, c) {
-			patience.Grace = 0 // It gets no verdict.
+			ctx, patience.Grace = hurry, 0
 		}
-		calls.Go(func() error { errs[i] = seen[i].hear(ctx, &patience); return nil })
+		calls.Go(func() error {
+			if errs[i] = seen[i].hear(ctx, &patience); errs[i] == nil && seen[i].reference && heard.Add(1) == enough {
+				time.AfterFunc(3*o.Timeout, cut)
+			}
+			return nil
+		})
 	}
 	_ = calls.Wait() // The errors are in errs.
 	for i, c := range clients {

@@ -2,6 +2,7 @@ package audit_test
 
 import (
 	"compress/gzip"
+	"context"
 	"io"
 	"net/http"
 	"sync/atomic"
@@ -40,6 +41,28 @@ func TestASlowReferenceIsWaitedFor(t *testing.T) {
 		}
 	}))
 	expect(t, l, run(t, l, audit.Options{References: []string{slow}, Timeout: time.Second}, fork), audit.Wrong, "3, 4, 5")
+}
+
+func TestOneDrippingReferenceHoldsNoAuditUp(t *testing.T) {
+	t.Parallel()
+	l := logtest.New(t, 1)
+	dripping := logtest.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Encoding", "gzip")
+		for zipped := gzip.NewWriter(w); r.Context().Err() == nil; time.Sleep(50 * time.Millisecond) {
+			for range 2000 {
+				_ = zipped.Flush()
+			}
+		}
+	}))
+	references := []string{dripping}
+	for _, o := range l.Policy().Operators[1:] {
+		references = append(references, o.URL)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	results, err := audit.Run(ctx, audit.Options{Policy: l.Policy(), References: references, Sources: []string{l.URL}, Timeout: time.Second})
+	logtest.Must(t, err)
+	expect(t, l, results[0], audit.OK, "")
 }
 
 type bodyOnly struct{ io.Writer }

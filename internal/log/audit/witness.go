@@ -42,7 +42,7 @@ func (w *witness) shows(ctx context.Context, of *window.Signed, timeout time.Dur
 	if w.signersOf(of.Number)&^of.Signers() == 0 {
 		return 0
 	}
-	ctx, cancel := logclient.WhileAnswering(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	own, err := w.client.Window(ctx, of.Number)
 	if err != nil || own.Hash() != of.Hash() {
