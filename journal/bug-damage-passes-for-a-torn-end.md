@@ -8,8 +8,11 @@
 
 **Test.** `TestNoFlippedBitPassesForATornEnd` flips every bit.
 
-**Cost.** A torn file's last frame is decoded up to 161 times. The format is the same, so a length with several wrong bits still looks torn if it is in the last frame, or the file is torn too.
+**Cost.** A torn file's last frame is decoded up to 161 times. The format is the same.
 
 **What failed.** Looking at lengths alone left 93 flips unseen, which were inside blocks.
 
-**Still open.** `TestKnownBugALengthWithTwoWrongBitsLooksTorn` is expected to fail. A sure cure needs a checksum of each length, which is a new format. None was tried.
+**Several wrong bits.** The frame's own checksum can vouch for a length. The reader now tries each length after which the remaining blocks end exactly at the checksum, and hardly a wrong one does.
+If the last frame is torn, it looks at the file before that frame in the same way, so a torn file is decoded twice. `TestNoWrongLengthPassesForATornEnd` shows both.
+
+**What no reader can tell.** A frame with a wrong length and other damage too, or with zeros after it, matches no checksum, just as a torn one.

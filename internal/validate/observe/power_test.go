@@ -1,15 +1,12 @@
 package observe
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"testing"
 
 	"github.com/klauspost/compress/zstd"
-
-	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 )
 
 // A power cut may leave any part of a file's end missing, or zeros in its place.
@@ -71,24 +68,37 @@ func TestNoFlippedBitPassesForATornEnd(t *testing.T) {
 	}
 }
 
-func TestKnownBugALengthWithTwoWrongBitsLooksTorn(t *testing.T) {
+func TestNoWrongLengthPassesForATornEnd(t *testing.T) {
 	dir := t.TempDir()
 	w := open(t, dir, 1<<20)
-	add(w, now, "a.test")
-	w.writeNotes()
+	var starts []int64
+	for _, count := range []int{1, 1, 1500} { // The last frame has several blocks.
+		size, _ := w.Usage()
+		starts = append(starts, size)
+		for range count {
+			w.Note(now, &Observation{Name: "a.test"})
+		}
+		w.writeNotes()
+	}
 	path := w.files.all[0].path(dir)
-	var h zstd.Header
-	data, err := os.ReadFile(path)
-	if err = errors.Join(err, h.Decode(data)); err != nil {
+	whole, err := os.ReadFile(path)
+	if err != nil {
 		t.Fatal(err)
 	}
-	data[h.HeaderSize+1] ^= 0b11 << 3
-	if err := os.WriteFile(path, data, 0o600); err != nil {
-		t.Fatal(err)
+	for _, start := range starts {
+		var h zstd.Header
+		if err := h.Decode(whole[start:]); err != nil {
+			t.Fatal(err)
+		}
+		for _, torn := range []int{0, 2, 4, 20} { // the bytes of one more frame
+			data := slices.Concat(whole, whole[:torn])
+			data[int(start)+h.HeaderSize+2] ^= 0b11
+			if err := os.WriteFile(path, data, 0o600); err != nil {
+				t.Fatal(err)
+			}
+			if Check(dir) == nil {
+				t.Errorf("with two wrong bits in the frame at %d, and %d torn bytes, the file passes for sound", start, torn)
+			}
+		}
 	}
-	var failure error
-	if found, _ := ForName(dir, "a.test"); len(found) == 0 && Check(dir) == nil {
-		failure = errors.New("the observation is gone, and the file passes for sound")
-	}
-	knownbug.Shows(t, failure)
 }

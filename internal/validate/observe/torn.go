@@ -12,16 +12,19 @@ import (
 const (
 	frameMagic      = "\x28\xb5\x2f\xfd"
 	checksumFlag    = 1 << 2
+	checksumSize    = 4
 	blockHeaderSize = 3
+	maxBlockSize    = 128 << 10
+	lastBlock       = 1 // a flag of its header
 	repeatBlock     = 1 // the type of a block that has one byte, whatever its size
 )
 
 // checkTorn is for a file that ends within a frame. It returns nil if a crash, or a write under
-// way, can have left that. A damaged length looks the same, but the last frame then matches its
-// checksum: as it is, or with one bit of a header put right.
+// way, can have left that. A damaged length looks the same, but some frame from there on then
+// matches its checksum: as it is, or with a header put right.
 func checkTorn(in *io.SectionReader) error {
 	frame, err := lastFrame(in)
-	if len(frame) <= len(frameMagic) {
+	if frame == nil {
 		return err
 	}
 	decoder, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(window))
@@ -29,25 +32,58 @@ func checkTorn(in *io.SectionReader) error {
 		return err
 	}
 	defer decoder.Close()
-	whole := func() bool {
-		if frame[len(frameMagic)]&checksumFlag == 0 || decoder.Reset(bytes.NewReader(frame)) != nil {
-			return false
-		}
-		_, err := io.Copy(io.Discard, decoder)
-		return err == nil
-	}
-	if whole() {
+	if isWhole(decoder, frame) {
 		return errCut
 	}
-	for _, header := range suspects(frame) {
+	for begun := range len(frameMagic) { // The next frame may be torn within its first bytes.
+		if frame, ok := bytes.CutSuffix(frame, []byte(frameMagic[:begun])); ok && isMendable(decoder, frame) {
+			return errCut
+		}
+	}
+	// The last frame is torn, and an earlier one may be damaged as well.
+	before := io.NewSectionReader(in, 0, in.Size()-int64(len(frame)))
+	if _, err := scan(before, []byte(frameMagic)); errors.Is(err, errCut) {
+		return checkTorn(io.NewSectionReader(before, 0, before.Size()))
+	}
+	return nil
+}
+
+func isWhole(decoder *zstd.Decoder, frame []byte) bool {
+	if len(frame) <= len(frameMagic) || frame[len(frameMagic)]&checksumFlag == 0 || decoder.Reset(bytes.NewReader(frame)) != nil {
+		return false
+	}
+	_, err := io.Copy(io.Discard, decoder)
+	return err == nil
+}
+
+// isMendable reports whether a frame matches its checksum only with another length for
+// one block, or with one bit of a header flipped.
+func isMendable(decoder *zstd.Decoder, frame []byte) bool {
+	if len(frame) <= len(frameMagic) || isWhole(decoder, frame) {
+		return false
+	}
+	const longestHeader = 18
+	headers := [][]byte{frame[len(frameMagic):min(longestHeader, len(frame))]}
+	for _, block := range suspects(frame) {
+		header, found := block[:blockHeaderSize], [blockHeaderSize]byte(block)
+		for size := range min(len(block), maxBlockSize+1) {
+			header[0], header[1], header[2] = found[0]&7|byte(size<<3), byte(size>>5), byte(size>>13)
+			if endsFrame(block) && isWhole(decoder, frame) {
+				return true
+			}
+		}
+		copy(header, found[:])
+		headers = append(headers, header)
+	}
+	for _, header := range headers {
 		for bit := range 8 * len(header) {
-			if header[bit/8] ^= 1 << (bit % 8); whole() {
-				return errCut
+			if header[bit/8] ^= 1 << (bit % 8); isWhole(decoder, frame) {
+				return true
 			}
 			header[bit/8] ^= 1 << (bit % 8)
 		}
 	}
-	return nil
+	return false
 }
 
 // lastFrame returns the file from the start of its last frame, or nil.
@@ -67,21 +103,32 @@ func lastFrame(in *io.SectionReader) ([]byte, error) {
 	}
 }
 
-// suspects returns the parts of a frame that can have sent a reader past its end:
-// its own header, and the last two of its blocks' that a reader gets to.
-func suspects(frame []byte) [][]byte {
-	const longestHeader = 18
+// suspects returns the blocks whose headers can have sent a reader past a frame's end, each with
+// all that follows it. They are the last two that a reader gets to.
+func suspects(frame []byte) (blocks [][]byte) {
 	var h zstd.Header
-	var blocks [][]byte
 	if h.Decode(frame) == nil {
-		for rest := frame[h.HeaderSize:]; len(rest) >= blockHeaderSize; {
-			blocks = append(blocks, rest[:blockHeaderSize])
-			size := int(rest[0])>>3 | int(rest[1])<<5 | int(rest[2])<<13
-			if rest[0]>>1&3 == repeatBlock {
-				size = 1
-			}
-			rest = rest[min(blockHeaderSize+size, len(rest)):]
+		for rest := frame[h.HeaderSize:]; len(rest) >= blockHeaderSize; rest = afterBlock(rest) {
+			blocks = append(blocks, rest)
 		}
 	}
-	return append(blocks[max(len(blocks)-2, 0):], frame[len(frameMagic):min(longestHeader, len(frame))])
+	return blocks[max(len(blocks)-2, 0):]
+}
+
+// endsFrame reports whether rest is laid out as a frame's last blocks and its checksum.
+func endsFrame(rest []byte) bool {
+	for ; len(rest) >= blockHeaderSize; rest = afterBlock(rest) {
+		if rest[0]&lastBlock != 0 {
+			return len(afterBlock(rest)) == checksumSize
+		}
+	}
+	return false
+}
+
+func afterBlock(rest []byte) []byte {
+	size := int(rest[0])>>3 | int(rest[1])<<5 | int(rest[2])<<13
+	if rest[0]>>1&3 == repeatBlock {
+		size = 1
+	}
+	return rest[min(blockHeaderSize+size, len(rest)):]
 }
