@@ -12,4 +12,4 @@
 
 **Not taken.** Answering 503 while any source claims the entries. One liar could then make an honest mirror stale for good. So while outlines can be had and entries keep failing, the answer is still 410: that looks the same as a lie.
 
-**Still open.** That case: `TestKnownBugEntriesThatKeepFailingLookPruned` is expected to fail.
+**Still open.** That case: `TestKnownBugEntriesThatKeepFailingLookPruned` is expected to fail. `watch --follow` [comes back for such batches](bug-watch-never-comes-back.md).

@@ -47,6 +47,38 @@ func isAbsent(err error) bool {
 	return isPruned(err) || errors.Is(err, logclient.ErrMissing) || errors.Is(err, logclient.ErrForbidden)
 }
 
+// skip moves the watch on to a later batch. Those between are tried again from the newest, as a mirror copies them.
+func (w *Watch) skip(to uint64) {
+	var skipped []uint64
+	for n := to; n > *w.From; n-- {
+		skipped = append(skipped, n-1)
+	}
+	w.From, w.skipped = &to, append(skipped, w.skipped...)
+}
+
+// retrySkipped asks for some of the skipped batches, once a period: no answer proves that one is gone
+// for good. A new batch waits for a quarter of a period at most, and for the call under way.
+func (l *Log) retrySkipped(ctx context.Context, w *Watch, m *matcher, latest *window.Signed) error {
+	const mostMisses = 256
+	if time.Since(w.triedAt) < l.policy.Period*3/4 { // The watch wakes at each close, give or take.
+		return nil
+	}
+	w.triedAt = time.Now()
+	for misses := min(len(w.skipped), mostMisses); misses > 0 && len(w.skipped) > 0 && ctx.Err() == nil; {
+		n := w.skipped[0]
+		w.skipped = w.skipped[1:]
+		if found, err := search(ctx, l, latest, api.Stretch{Batch: n}, m.find); err != nil {
+			w.skipped, misses = append(w.skipped, n), misses-1
+		} else if err := w.report(latest, n, found); err != nil {
+			return err
+		}
+		if time.Since(w.triedAt) > l.policy.Period/4 {
+			break
+		}
+	}
+	return nil
+}
+
 // firstKept returns the first batch after a pruned one that is live or may be had.
 // An archive can have holes, so it tries each. If that takes too long, as it does beside a source
 // that hangs, it takes the rest to have been pruned oldest first.

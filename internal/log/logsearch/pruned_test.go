@@ -155,3 +155,44 @@ func TestAWatchSkipsNothingForOneFailedCallAfterAHole(t *testing.T) {
 		}
 	}
 }
+
+// The source is a mirror that is still copying its history.
+func TestAWatchComesBackForWhatItSkipped(t *testing.T) {
+	for _, refusal := range []int{http.StatusServiceUnavailable, http.StatusNotFound, http.StatusGone} {
+		t.Run(http.StatusText(refusal), func(t *testing.T) {
+			t.Parallel()
+			l := logtest.NewWithPeriod(t, time.Second, slices.Repeat([]int{3}, logtest.WindowLength+3)...)
+			var copied atomic.Bool
+			source := logtest.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				batch, _ := strings.CutSuffix(strings.TrimPrefix(r.URL.Path, "/v1/batches/"), "/bundles")
+				if batch == "1" || !copied.Load() && (batch == "0" || batch == "2") || strings.Contains(batch, "/tile/") {
+					w.WriteHeader(refusal)
+				} else {
+					l.Handler.ServeHTTP(w, r)
+				}
+			}))
+			ctx, stop := context.WithTimeout(t.Context(), 30*time.Second)
+			defer stop()
+			log := open(t, l, source)
+			log.patience = 2
+			var late []uint64
+			logtest.Must(t, log.Watch(ctx, Watch{
+				Domains: []string{"test"}, From: new(uint64), Follow: true, Warn: func(error) {},
+				Report: func(batch, newest uint64, found []Sighting) error {
+					if batch == newest {
+						copied.Store(true)
+					} else if copied.Load() && len(found) > 0 {
+						late = append(late, batch)
+					}
+					if len(late) == 2 {
+						stop()
+					}
+					return nil
+				},
+			}))
+			if slices.Sort(late); !slices.Equal(late, []uint64{0, 2}) {
+				t.Errorf("it came back for %v", late)
+			}
+		})
+	}
+}

@@ -45,14 +45,17 @@ type Watch struct {
 	// Follow keeps the watch going, through outages too.
 	Follow bool
 
-	// Report is told of each batch in order, even one with no sighting.
+	// Report is told of each batch in order, even one with no sighting. An expired
+	// batch that was skipped comes later, if a source gets it.
 	Report func(batch, newest uint64, found []Sighting) error
 	// Revoked, if set, is told when an entry that was reported has since been revoked.
 	Revoked func(Sighting) error
 	// Warn is told when the log cannot be read, or may be out of date.
 	Warn func(error)
 
-	valid []Sighting // reported, live, and not revoked
+	valid   []Sighting // reported, live, and not revoked
+	skipped []uint64   // expired batches that no source had, in the order in which to try them again
+	triedAt time.Time  // when that was last done
 }
 
 // Watch searches up to the newest batch, or with Follow until ctx ends.
@@ -71,6 +74,9 @@ func (l *Log) Watch(ctx context.Context, w Watch) error {
 		if latest != nil {
 			before := w.From
 			err := l.catchUp(ctx, &w, m, latest)
+			if err == nil {
+				err = l.retrySkipped(ctx, &w, m, latest)
+			}
 			if _, output := errors.AsType[reportError](err); output || !w.Follow {
 				return err
 			}
@@ -83,8 +89,8 @@ func (l *Log) Watch(ctx context.Context, w Watch) error {
 			}
 			if expired && waited.isGone(err, l.patience) {
 				next := l.firstKept(ctx, latest, *w.From, waited)
-				w.Warn(fmt.Errorf("batches %d to %d have expired and are not searched: %w", *w.From, next-1, err))
-				w.From = &next
+				w.Warn(fmt.Errorf("batches %d to %d have expired and are not searched until a source has them: %w", *w.From, next-1, err))
+				w.skip(next)
 			} else if err != nil && ctx.Err() == nil {
 				w.Warn(err)
 			} else if due := time.Until(l.policy.Close(*w.From)); due > 0 {
@@ -118,17 +124,24 @@ func (l *Log) catchUp(ctx context.Context, w *Watch, m *matcher, latest *window.
 	}
 	// One more than the cores, since each also waits for its source.
 	return scan(ctx, l, latest, between(first, latest.Number), min(runtime.GOMAXPROCS(0), 7)+1, m.find, func(n uint64, found []Sighting) error {
-		for i := range found {
-			if !found[i].mark(latest) && w.Follow && w.Revoked != nil {
-				w.valid = append(w.valid, found[i])
-			}
-		}
-		if err := w.Report(n, latest.Number, found); err != nil {
-			return reportError{err}
+		if err := w.report(latest, n, found); err != nil {
+			return err
 		}
 		w.From = new(n + 1)
 		return nil
 	})
+}
+
+func (w *Watch) report(latest *window.Signed, n uint64, found []Sighting) error {
+	for i := range found {
+		if !found[i].mark(latest) && w.Follow && w.Revoked != nil {
+			w.valid = append(w.valid, found[i])
+		}
+	}
+	if err := w.Report(n, latest.Number, found); err != nil {
+		return reportError{err}
+	}
+	return nil
 }
 
 // mark notes whether a window's lists cover s, and reports that.
