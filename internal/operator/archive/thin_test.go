@@ -149,28 +149,27 @@ func TestThinPagesTakeTheWordOfThreePeers(t *testing.T) {
 		forged := replacing("why", "how")(body)
 		name := func(body []byte) string { h := wire.Name(w.policy, "outcome page", body); return string(h[:]) }
 		liar := changing(changing(honest, replacing(string(body), string(forged))), replacing(name(body), name(forged)))
-		for peer, h := range map[int]http.Handler{2: liar, 3: liar, 4: honest, 5: honest} {
-			w.setPeer(peer, h)
+		namesOnly := http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+			if strings.HasSuffix(r.URL.Path, "/"+namesPart) {
+				honest.ServeHTTP(out, r)
+			}
+		})
+		// Each has an archive of its own, which no answer to another is still on its way to.
+		for why, peers := range map[string]map[int]http.Handler{
+			"on the word of two":                            {2: liar, 3: liar},
+			"on the word of two against two":                {2: liar, 3: liar, 4: honest, 5: honest},
+			"from a liar's page, though three name another": {2: liar, 3: liar, 4: namesOnly, 5: namesOnly, 6: namesOnly},
+		} {
+			w.peers = peers
+			a, stop := w.start(Options{Self: 1, Read: emptyWAL})
+			time.Sleep(retryPause)
+			if _, results, err := find(a, f.refused.ID); !errors.Is(err, ErrNotYet) {
+				t.Fatalf("%s: %+v, %v", why, results, err)
+			}
+			stop()
 		}
+		w.peers = map[int]http.Handler{2: liar, 3: liar, 4: honest, 5: honest, 6: honest}
 		a, stop := w.start(Options{Self: 1, Read: emptyWAL})
-		time.Sleep(retryPause / 8)
-		if _, results, err := find(a, f.refused.ID); !errors.Is(err, ErrNotYet) {
-			t.Fatalf("on the word of two: %+v, %v", results, err)
-		}
-		for peer := 4; peer <= 6; peer++ {
-			w.setPeer(peer, http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
-				if strings.HasSuffix(r.URL.Path, "/"+namesPart) {
-					honest.ServeHTTP(out, r)
-				}
-			}))
-		}
-		time.Sleep(retryPause)
-		if _, results, err := find(a, f.refused.ID); !errors.Is(err, ErrNotYet) {
-			t.Fatalf("from a liar's page, though three name another: %+v, %v", results, err)
-		}
-		for peer := 4; peer <= 6; peer++ {
-			w.setPeer(peer, honest)
-		}
 		settle()
 		good := listOf(t, honest)
 		if !bytes.Equal(listOf(t, a), good) {

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/lantern-trust/lantern/internal/protocol/order/jws"
@@ -71,8 +72,10 @@ func TestWorkerTestsAnAccountsKey(t *testing.T) {
 func TestFloodOfFinalizeCallsBreaksNoLink(t *testing.T) {
 	c := newCore(t)
 	resume := make(chan struct{})
+	var sent atomic.Int64
 	ended := c.lie(&report{Room: &validate.Room{Sockets: 1}}, func(t *task) *report {
 		<-resume // It reads more slowly than the calls come.
+		sent.Add(int64(len(t.Finalize.Body)))
 		return &report{ID: t.ID, Proofs: []string{"a key"}}
 	})
 	c.await("it is hired", func() bool { return c.validator.Sockets() > 0 })
@@ -85,5 +88,9 @@ func TestFloodOfFinalizeCallsBreaksNoLink(t *testing.T) {
 	close(resume)
 	if c.await("it answers again, or is gone", func() bool { return len(ended) > 0 || c.VerifyFinalize(body, nil, nil) != nil }); len(ended) > 0 {
 		t.Errorf("its link broke: %v", <-ended)
+	}
+	// A slow machine cannot queue enough to break it.
+	if sent.Load() > 10<<20 {
+		t.Errorf("it was sent %d bytes", sent.Load())
 	}
 }

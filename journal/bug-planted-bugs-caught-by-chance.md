@@ -1,0 +1,14 @@
+# Two planted bugs were caught only by chance
+
+**Found by** CI, where `archive-believes-two` went uncaught, and then by running each planted bug's test up to 25 times on a starved machine.
+
+**How it showed.** `TestEveryBugIsCaught` failed with no change to the code. `archive-believes-two` was missed in 2 of 6 runs, and `finalize-calls-break-a-link` in 1 of 14.
+
+**Cause.** The first test had two liars and two honest peers answer at once. With the bug, the archive believed whichever pair came first,
+and took nothing if that pair was not the one whose page it was reading. The second needed a link's whole queue to fill within one real second.
+
+**Fix.** The first test also has the liars answer alone. The second also counts the bytes that the worker was sent. Both keep their earlier checks.
+
+**What failed.** Adding the liars' stage to the same archive made the test fail without the bug: an honest answer was still on its way when the peers changed.
+
+**Tests.** `TestThinPagesTakeTheWordOfThreePeers`, `TestFloodOfFinalizeCallsBreaksNoLink`. **Cost:** two seconds of tests.
