@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -76,9 +77,12 @@ func findObservations(dir, key string) ([]observe.Observation, error) {
 	return observe.ForName(dir, name)
 }
 
+// printable is for what a site or another operator has chosen, such as a name that was refused.
+func printable(value any) string { return request.Printable(fmt.Sprint(value), math.MaxInt) }
+
 func printObservation(w io.Writer, o observe.Observation) {
-	line := func(label string, value any) { fmt.Fprintf(w, "  %-9s %v\n", label, value) }
-	fmt.Fprintf(w, "%s  %s  %s  %s\n", o.Time.Format("2006-01-02T15:04:05.000Z07:00"), o.Name, o.Method, cmp.Or(o.Problem, "passed"))
+	line := func(label string, value any) { fmt.Fprintf(w, "  %-9s %s\n", label, printable(value)) }
+	fmt.Fprintf(w, "%s  %s  %s  %s\n", o.Time.Format("2006-01-02T15:04:05.000Z07:00"), printable(o.Name), o.Method, cmp.Or(o.Problem, "passed"))
 	if o.Request != (request.ID{}) {
 		line("request", o.Request)
 	} else {
