@@ -8,4 +8,7 @@
 An operator that took its yes back would fork its lane, which is evidence of a lie. To hold the yeses until the close would hold the receipt too, and only move the race there.
 To revoke the entry needs a statement that the owner has not signed. The owner can revoke it with the certificate's key, or by control of the names.
 
+Nor could the operators revoke it on the deactivation alone. That has no date, so it would serve against all the account's earlier certificates, which RFC 8555 leaves valid.
+A new format, with deactivations in the reports, could narrow the hour to the seconds of a close. It would make every ACME receipt conditional, and was not built.
+
 **Test.** `TestKnownBugADeactivatedAccountsOrderIsIssued` is expected to fail.

@@ -1,14 +1,18 @@
-# A key change gets an order rejected that waits for its fifth yes (open)
+# A key change gets an order rejected that waits for its fifth yes (narrowed, and open)
 
-**Found by** an independent test of the ACME fixes. One of an order's five passers hung, so finalize answered with no receipt. The owner changed its key and repeated the finalize. The passer came back and said no.
+**Found by** an independent test of the ACME fixes. One of an order's five passers hung, so finalize answered with no receipt. The owner changed its key. The passer came back and said no.
 
-**Cause.** The request had left with the former key's proof. An operator keeps one copy of a request and gives it one verdict, so the new proof does not count.
+**Cause.** The request had left with the former key's proof. A JWS has no date, so the passer could not tell it from a thief's.
 
-**No fix is possible for a client that does not finalize again,** and no stock client does. The fifth passer sees a request signed by a former key, with four yeses. It sees the same if a thief finalized after the change:
-two liars were among the five that confirmed it, and say yes, as do two honest operators that missed it. A JWS has no date. So a yes in the first run is a thief's certificate in the second.
-Holding the key change until the order ends would keep a stolen key in use.
+**Fix.** The other operators can date it, also those that failed the challenge: each stores the order's subject key only if the signer then acts for the account. Before its no, an operator asks them (`order/witness.go`).
+Five that saw it share an honest one with the five that confirmed the change, so the finalize came first. That is all that five yeses showed. One that has the key only on others' word is no witness, and a deactivation still gives a no.
 
-**For one that does,** the new proof could be sent to the passers in a new message. But a passer that comes back gets the old copy at once, and would have to withhold its no in case an owner repeats a call by hand.
-A thief's request would then lapse with no reason given. That was not built. No receipt is broken, and the same owner can order again.
+**Tests.** `TestPasserSaysYesToAFinalizeThatFiveSawBeforeAKeyChange` and `TestFormerKeyGetsNoYesWithoutFiveWitnesses`. On seven real processes, the fifth passer was paused across the finalize, killed, and started after the change.
+The order was issued, and without the fix it was not.
 
-**Test.** `TestKnownBugKeyChangeRejectsAnOrderWithNoReceipt`, which is expected to fail.
+**Cost.** A no to a former key takes one question to each peer, and up to 2 s. An answer about a finalized order is 55 bytes longer. No stored form changes. Earlier releases pass over the new message and are no witnesses.
+
+**No fix is possible with fewer than five witnesses,** as when the request has not left its door. Four are also what a thief gets after the change:
+two liars that were among the five that confirmed it, and two honest operators that missed it. So a yes in the first run is a thief's certificate in the second.
+Holding the key change until the order ends would keep a stolen key in use. No receipt is broken, and the owner can repeat the finalize or order again.
+`TestKnownBugKeyChangeRejectsAnOrderWithNoReceipt` now shows that case, and is expected to fail.

@@ -101,7 +101,7 @@ func (s *Server) readFinalize(c *call, o *order.Order) (*request.Request, error)
 		}
 	}
 	first, _ := request.Thumbprint(o.Account) // it is a key of the account
-	proof := order.Proof{Finalize: c.signed, Passes: o.Passes, KeyChanges: c.account.ChangesSince(first)}
+	proof := order.Proof{Finalize: c.signed, Passes: o.Passes.Noting(o.Replaces), KeyChanges: c.account.ChangesSince(first)}
 	r := o.Request(c.subject, proof.Marshal(s.Policy))
 	if verdict := s.Rules.Screen(r); !verdict.Yes() {
 		return nil, badRequest(typeBadCSR, "%s", verdict.Detail)

@@ -5,15 +5,12 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/lab/knownbug"
-	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -33,17 +30,16 @@ func TestKnownBugOrderWithFivePassersHasNoSpare(t *testing.T) {
 	})
 }
 
-func TestKnownBugReplacesIsShownOnlyByTheFrontDoor(t *testing.T) {
+func TestKnownBugAnOperatorThatMissedARequestLacksItsReplaces(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
-		const theirs = "aYhba4dGQEHhs3uEe6CuLN4ByNQ.AIdlQyE"
-		a, o := w.owner(), new(acmeclient.Order)
-		made := must(a.Post(w.ctx, a.Directory.NewOrder, map[string]any{"identifiers": []identifier{{"dns", "a.test"}}, "replaces": theirs}, o))
-		w.ok(a.Validate(w.ctx, o, request.DNS01))
-		w.ok(a.Finalize(w.ctx, o, newKey()))
-		there := &acmeclient.Order{URL: urlAt(2, made.Header.Get("Location"))}
+		a := w.owner()
+		w.stop(2)
+		url := w.replacing(a, theirCertificate)
+		w.start(2)
+		there := &acmeclient.Order{URL: urlAt(2, url)}
 		var failure error
-		if w.ok(w.at(2, a).Poll(w.ctx, there)); there.Replaces != theirs {
-			failure = fmt.Errorf("at another door it replaces %q", there.Replaces)
+		if w.ok(w.at(2, a).Poll(w.ctx, there)); there.Replaces != theirCertificate {
+			failure = fmt.Errorf("there it replaces %q", there.Replaces)
 		}
 		knownbug.Shows(w.t, failure)
 	})
@@ -96,29 +92,22 @@ func TestKnownBugADeactivatedAccountsOrderIsIssued(t *testing.T) {
 	})
 }
 
+// No other operator has seen the finalize before the change, so it could be a thief's.
 func TestKnownBugKeyChangeRejectsAnOrderWithNoReceipt(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
-		a, key, subject := w.owner(), newKey(), newKey()
-		w.sitesShow(operators(6, 7), timedOut, 0)
+		a, key := w.owner(), newKey()
 		o := w.ready(a, "a.test")
-		w.receiptTime.Store(int64(2 * time.Second))
-		time.AfterFunc(time.Second, func() { w.stop(5) }) // while the request is on its way
-		w.ok(a.Finalize(w.ctx, o, subject))
+		w.refuse(1 << 30)
+		w.ok(a.Finalize(w.ctx, o, newKey()))
 		w.ok(w.changeKey(a, key))
 		a.Key = key
-		w.start(5)
-		w.ok(a.Finalize(w.ctx, o, subject))
-
-		w.mu.Lock()
-		held := slices.Collect(maps.Values(w.requests))[0]
-		w.mu.Unlock()
-		verdict := make(chan request.Verdict, 1)
-		w.operator(5).Submit(validate.Job{ID: held.ID(w.policy), Request: held, Done: func(v request.Verdict) { verdict <- v }})
-		var err error
-		if v := <-verdict; !v.Yes() {
-			err = errors.New("the fifth passer says no: " + v.Detail)
+		w.refuse(0)
+		w.nextBatch()
+		var failure error
+		if w.ok(a.Poll(w.ctx, o)); o.Status != statusValid {
+			failure = errors.New("after its batch the order is " + o.Status)
 		}
-		knownbug.Shows(t, err)
+		knownbug.Shows(w.t, failure)
 	})
 }
 

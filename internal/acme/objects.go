@@ -55,6 +55,7 @@ func (t text) problem(p any) text {
 type orderObject struct {
 	*order.Order
 	base, status string
+	replaces     string
 	expires      time.Time
 	failure      any
 	request      request.ID // if it is shown
@@ -73,8 +74,8 @@ func (o *orderObject) write(t text) text {
 	if o.status == statusValid {
 		t = t.string(`","certificate":`, o.base).hex(pathCertificate, o.ID[:])
 	}
-	if o.Replaces != "" {
-		t = t.string(`","replaces":`, o.Replaces)
+	if o.replaces != "" {
+		t = t.string(`","replaces":`, o.replaces)
 	}
 	if o.request != (request.ID{}) {
 		t = t.hex(`","lanternRequest":"`, o.request[:])

@@ -174,7 +174,7 @@ func (s *Server) pollOrder(c *call, o *order.Order) (response, error) {
 }
 
 func (s *Server) showOrder(ctx context.Context, base string, o *order.Order) response {
-	object := &orderObject{Order: o, base: base, status: s.statusBeforeOutcome(o), expires: o.Expiry(s.newest())}
+	object := &orderObject{Order: o, base: base, status: s.statusBeforeOutcome(o), expires: o.Expiry(s.newest()), replaces: s.replacedBy(o)}
 	if i := slices.IndexFunc(o.Authzs, func(a order.Authz) bool { return a.State == order.Invalid }); i >= 0 {
 		object.failure = failureOf(s.newest(), o, i)
 	} else if o.Abandoned != "" {

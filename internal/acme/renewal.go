@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/mtc"
 )
 
@@ -118,6 +119,18 @@ func (s *Server) checkReplaces(c *call, id string, names []string) error {
 		}
 	}
 	return newProblem(http.StatusConflict, typeAlreadyReplaced, "the order %s already replaces that certificate", c.base+pathOrder+earlier.ID.String())
+}
+
+// replacedBy returns what an order replaces, if anything. Other operators than its front door have that from its request.
+func (s *Server) replacedBy(o *order.Order) string {
+	if o.IsOwn() {
+		return o.Replaces
+	}
+	id := o.Passes.Note(s.Policy)
+	if _, _, err := parseCertificateID(id); err != nil {
+		return ""
+	}
+	return id
 }
 
 // batchOf returns the batch of a certificate. For one that has expired it

@@ -24,6 +24,8 @@ type Case struct {
 	passes   Passes
 	untraced error
 	recalled bool // see recall
+	// heard says that it has had its hearing, and early that it was made before its signer was replaced.
+	heard, early bool
 }
 
 // NewCase prepares a request for [Machine.Judge].

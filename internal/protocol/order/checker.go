@@ -45,9 +45,10 @@ type Verdict struct {
 
 // checker is the state of an operator's own checks. It tries each challenge once.
 type checker struct {
-	trials  map[mtc.Hash]*trial
-	putOff  []*Case // until the accounts or the order can be read
-	recalls map[mtc.Hash][]recall
+	trials   map[mtc.Hash]*trial
+	putOff   []*Case // until the accounts or the order can be read
+	recalls  map[mtc.Hash][]recall
+	hearings map[mtc.Hash][]*hearing
 	// By front door: what it has made this operator store, and its part of trying.
 	spent    [policy.MaxOperator + 1]budget
 	inFlight [policy.MaxOperator + 1]int
@@ -212,6 +213,9 @@ func (m *Machine) Judge(c *Case) {
 	case errors.Is(err, errBehind):
 		m.checker.putOff = append(m.checker.putOff, c)
 		return
+	case errors.Is(err, account.ErrReplaced) && !c.heard:
+		m.callWitnesses(o, c)
+		return
 	case err != nil:
 		verdict.Verdict = request.Refusal(request.Unauthorized, 0, err.Error())
 	case m.checker.trials[c.Order] != nil: // as at an operator that the front door did not wait for
@@ -230,7 +234,7 @@ func (m *Machine) Judge(c *Case) {
 }
 
 // admit finalizes an order with a key, if the request's signer acts for the account
-// now and the order has no other. Two quorums share an honest operator, so at most
+// now, or is known to have then, and the order has no other. Two quorums share an honest operator, so at most
 // one key gets a certificate. It returns the account's ID.
 func (m *Machine) admit(o *Order, c *Case) (string, error) {
 	owner, err := m.accountOf(o.Account, c.Thumbprint, c.Signer)
@@ -238,7 +242,7 @@ func (m *Machine) admit(o *Order, c *Case) (string, error) {
 		return "", err
 	}
 	// A change of key leaves the orders that were finalized before it.
-	if err := owner.Allows(c.Signer); err != nil && (!c.Renews || owner.Closed) {
+	if err := owner.Allows(c.Signer); err != nil && (!c.Renews && !c.early || owner.Closed) {
 		return "", err
 	}
 	if err := m.finalize(o, c.keyHash, NextBatch(m.Log)); err != nil {

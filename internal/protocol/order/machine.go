@@ -122,7 +122,7 @@ func New(c Config) *Machine {
 	m := &Machine{
 		Config: c, mac: hmac.New(sha256.New, c.Secret[:]), changed: map[mtc.Hash]revision{},
 		door:    door{byOrder: map[mtc.Hash]*siblings{}},
-		checker: checker{trials: map[mtc.Hash]*trial{}, recalls: map[mtc.Hash][]recall{}},
+		checker: checker{trials: map[mtc.Hash]*trial{}, recalls: map[mtc.Hash][]recall{}, hearings: map[mtc.Hash][]*hearing{}},
 	}
 	m.followPolicy()
 	return m
@@ -146,6 +146,7 @@ func (m *Machine) review() {
 	m.reviewed = m.now
 	m.reviewChecker()
 	m.reviewRecalls()
+	m.reviewHearings()
 	m.reviewPace()
 	m.reviewInquiries()
 	m.reviewOutboxes()
@@ -186,7 +187,10 @@ func (m *Machine) Receive(from int, message Message) {
 		if m.mayAsk(from) {
 			m.answerSeek(from, message.Order)
 		}
+	case Witness:
+		m.hearWitness(from, message)
 	case Found:
+		m.hearOut(from, message.Order)
 		m.weigh(from, message)
 		m.endRecall(from, message.Order, Pass{})
 	}
@@ -209,7 +213,7 @@ func (m *Machine) Ready() Ready {
 	clear(m.questions[:])
 	out := m.out
 	out.Wait = m.Policy.Period
-	if len(m.door.inquiries)+m.door.lag+len(m.pace.audits)+len(m.checker.putOff)+len(m.checker.recalls)+len(m.seeks) > 0 {
+	if len(m.door.inquiries)+m.door.lag+len(m.pace.audits)+len(m.checker.putOff)+len(m.checker.recalls)+len(m.checker.hearings)+len(m.seeks) > 0 {
 		out.Wait = m.reviewed + reviewEvery - m.now
 	}
 	m.out = Ready{Orders: roomFor(out.Orders), Send: roomFor(out.Send), Checks: roomFor(out.Checks), Verdicts: roomFor(out.Verdicts)}

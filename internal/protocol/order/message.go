@@ -67,6 +67,15 @@ type Found struct {
 	KeyHash mtc.Hash
 }
 
+// A Witness says that its sender saw an order finalized by a key that then acted for the account.
+// It travels as an [Answer] about a name that no order has, which earlier releases pass over.
+type Witness struct {
+	Order mtc.Hash
+	Key   [passSize]byte // the start of the subject key's hash
+}
+
+const witnessName = 255
+
 const (
 	kindAsk = 1 + iota
 	kindAnswer
@@ -96,6 +105,10 @@ func (a Answer) Write(w *wire.Writer) {
 	w.Bool(a.Tried)
 	writeVerdict(w, a.Verdict)
 	w.Raw(a.Pass[:])
+}
+
+func (w Witness) Write(to *wire.Writer) {
+	Answer{Authz: AuthzID{w.Order, witnessName}, Pass: w.Key}.Write(to)
 }
 
 func (Ping) Write(w *wire.Writer) { w.U8(kindPing) }
@@ -143,7 +156,9 @@ func readMessage(r *wire.Reader) Message {
 		return a
 	case kindAnswer:
 		a := Answer{Authz: AuthzID{r.Hash(), r.U8()}, Tried: r.Bool(), Verdict: readVerdict(r)}
-		copy(a.Pass[:], r.Raw(passSize))
+		if copy(a.Pass[:], r.Raw(passSize)); a.Authz.Name == witnessName && !a.Tried && a.Verdict.Yes() {
+			return Witness{a.Authz.Order, a.Pass}
+		}
 		return a
 	case kindPing:
 		return Ping{}

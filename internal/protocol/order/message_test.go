@@ -15,6 +15,7 @@ func FuzzParse(f *testing.F) {
 	for _, m := range []Message{
 		Ask{Terms: terms, Method: request.DNS01}, Answer{Tried: true, Verdict: request.Refusal(request.DNS, 0, "no")},
 		Ask{Order: mtc.Hash{1}, Name: 7, Method: request.DNS01}, Ping{}, Pong{}, Seek{mtc.Hash{1}}, Found{mtc.Hash{1}, terms, mtc.Hash{2}},
+		Witness{mtc.Hash{1}, Pass{2}},
 	} {
 		m.Write(&all)
 		f.Add([]byte(all))

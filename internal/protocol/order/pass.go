@@ -1,6 +1,7 @@
 package order
 
 import (
+	"bytes"
 	"crypto/hmac"
 	"crypto/subtle"
 	"slices"
@@ -80,6 +81,29 @@ func (s Passes) add(p *policy.Policy, operator int, pass Pass) Passes {
 		return s
 	}
 	return append(append(s, byte(operator)), pass[:]...)
+}
+
+// Noting returns the passes with a text for every operator that judges the request. It goes as passes
+// of operator 0, which does not exist: earlier releases keep those, and would refuse any new field.
+func (s Passes) Noting(text string) Passes {
+	s = slices.Clip(s)
+	for part := range slices.Chunk([]byte(text), passSize) {
+		var padded [namedPassSize]byte
+		copy(padded[1:], part)
+		s = append(s, padded[:]...)
+	}
+	return s
+}
+
+// Note returns what [Passes.Noting] was given. Nobody has signed it.
+func (s Passes) Note(p *policy.Policy) string {
+	var text []byte
+	for named := range slices.Chunk(s.named(p), namedPassSize) {
+		if named[0] == 0 {
+			text = append(text, named[1:]...)
+		}
+	}
+	return string(bytes.TrimRight(text, "\x00"))
 }
 
 // with returns the passes of more names, and changes neither argument.

@@ -67,6 +67,9 @@ func (m *Machine) answerSeek(from int, id mtc.Hash) {
 	o, err := m.order(id)
 	if err == nil {
 		m.returnPass(from, o)
+		if w, ok := witnessOf(o); ok {
+			m.send(from, w)
+		}
 	}
 	switch {
 	case err == nil && o.IsFinalized():

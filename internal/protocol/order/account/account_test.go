@@ -257,3 +257,10 @@ func TestKnownBugLyingDoorClosesAnAccount(t *testing.T) {
 	o.offer(2, recordOf(k, account.End{Signed: k.Sign(account.Path+k.Thumbprint, `{"status":"deactivated"}`)}))
 	knownbug.Shows(t, o.allows(k))
 }
+
+// The door has given another account's URL as the client's, which its next key change then names.
+func TestKnownBugAFalseLocationClosesAnAccount(t *testing.T) {
+	o, k, next := newOperator(), ordertest.NewKey(1), ordertest.NewKey(2)
+	o.offer(2, recordOf(k, k.ChangeTo(ordertest.NewKey("other").Thumbprint, next)))
+	knownbug.Shows(t, o.allows(next))
+}

@@ -33,6 +33,8 @@ func Describe(p *policy.Policy, message order.Message) string {
 			return fmt.Sprintf("order %.6v is not finalized here", m.Order)
 		}
 		return fmt.Sprintf("order %.6v has key %.6v", m.Order, m.KeyHash)
+	case order.Witness:
+		return fmt.Sprintf("I saw order %.6v finalized by its account", m.Order)
 	case order.Ping:
 		return "ping"
 	}

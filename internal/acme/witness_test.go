@@ -1,0 +1,94 @@
+package acme
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/internal/validate"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// finalizedWithout returns an order that operators 1 to 5 have passed, and its request, which some
+// operators have missed. They are up again.
+func (w *world) finalizedWithout(a *acmeclient.Account, missed ...int) (*acmeclient.Order, *request.Request) {
+	w.sitesShow(operators(6, 7), timedOut, 0)
+	o := w.ready(a, "a.test")
+	w.receiptTime.Store(int64(2 * time.Second))
+	time.AfterFunc(time.Second, func() { // while the request is on its way
+		for _, n := range missed {
+			w.stop(n)
+		}
+	})
+	w.ok(a.Finalize(w.ctx, o, newKey()))
+	for _, n := range missed {
+		w.start(n)
+	}
+	time.Sleep(time.Second)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return o, slices.Collect(maps.Values(w.requests))[0]
+}
+
+func (w *world) verdictOf(n int, r *request.Request) request.Verdict {
+	verdict := make(chan request.Verdict, 1)
+	w.operator(n).Submit(validate.Job{ID: r.ID(w.policy), Request: r, Done: func(v request.Verdict) { verdict <- v }})
+	return <-verdict
+}
+
+func TestPasserSaysYesToAFinalizeThatFiveSawBeforeAKeyChange(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		_, r := w.finalizedWithout(a, 5, 7)
+		w.ok(w.changeKey(a, newKey()))
+		w.stop(2)
+		w.start(2) // A witness remembers.
+		if v := w.verdictOf(5, r); !v.Yes() {
+			w.t.Errorf("the fifth passer says %+v", v)
+		}
+	})
+}
+
+func TestFormerKeyGetsNoYesWithoutFiveWitnesses(t *testing.T) {
+	for name, test := range map[string]func(*world, *acmeclient.Account) *request.Request{
+		"four saw it, and two have it on their word": func(w *world, a *acmeclient.Account) *request.Request {
+			o, r := w.finalizedWithout(a, 5, 6, 7)
+			for _, n := range []int{6, 7} {
+				w.ok(w.at(n, a).Poll(w.ctx, &acmeclient.Order{URL: urlAt(n, o.URL)}))
+			}
+			w.ok(w.changeKey(a, newKey()))
+			return r
+		},
+		"the fifth is down": func(w *world, a *acmeclient.Account) *request.Request {
+			_, r := w.finalizedWithout(a, 5, 7)
+			w.ok(w.changeKey(a, newKey()))
+			w.stop(6)
+			return r
+		},
+		"they saw another subject key": func(w *world, a *acmeclient.Account) *request.Request {
+			_, r := w.finalizedWithout(a, 5)
+			w.ok(w.changeKey(a, newKey()))
+			terms := order.TermsOf(r)
+			return terms.Request(spki(newKey()), r.Proof)
+		},
+		"the account is deactivated": func(w *world, a *acmeclient.Account) *request.Request {
+			_, r := w.finalizedWithout(a, 5)
+			w.ok(w.deactivate(a))
+			return r
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, Config{}, func(w *world) {
+				r := test(w, w.owner())
+				time.Sleep(time.Second)
+				began := time.Now()
+				if v := w.verdictOf(5, r); v.Problem != request.Unauthorized || time.Since(began) > 3*time.Second {
+					w.t.Errorf("after %v it says %+v", time.Since(began), v)
+				}
+			})
+		})
+	}
+}
