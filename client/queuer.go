@@ -104,7 +104,7 @@ func (q *queuer) note(r reply) {
 // Short calls are slow to add up, and a liar can ask for a longer rest after each. So their time counts too.
 func (q *queuer) limitShortWaits(r reply, rest time.Duration) time.Duration {
 	if q.joinAt.IsZero() && r.wait < longWait {
-		q.joinAt = r.End.Add(2 * longWait)
+		q.joinAt = q.began.Add(2 * longWait)
 	}
 	if q.joinAt.IsZero() || q.putOff >= 2*longWait {
 		return rest

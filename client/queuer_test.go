@@ -139,6 +139,28 @@ func TestASlowSiteIsAwaitedAtOneDoor(t *testing.T) {
 	})
 }
 
+// It answers its second call early, so that the last short call comes as late as it can.
+func TestADoorThatTimesItsAnswersHoldsNoLongerThanALine(t *testing.T) {
+	for early := time.Duration(0); early < 10*time.Second; early += 1500 * time.Millisecond {
+		for checks := range 8 { // a bit for each of the first calls
+			simulate(t, fmt.Sprint(early, checks), func(t *testing.T, w *world) {
+				calls, began := 0, time.Now()
+				w.set(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
+					wait, _ := time.ParseDuration(r.URL.Query().Get("wait"))
+					if calls++; calls == 2 {
+						wait = min(wait, early)
+					}
+					time.Sleep(wait)
+					answering(200, fmt.Sprintf(`{"results":[{"problem":{"type":"tryLater","in_line":true,"checking":%t,"retry_after":3e7}}]}`, checks>>(calls-1)&1 == 1))(rw, r)
+				}), 1)
+				if ack := w.client.Submit(t.Context(), 1, w.Requests("a.test")...)[0]; ack.Err != nil || time.Since(began) > 85*time.Second {
+					t.Errorf("got %v after %v", ack.Err, time.Since(began))
+				}
+			})
+		}
+	}
+}
+
 func TestADoorThatSaysCheckingHoldsNoLongerThanALine(t *testing.T) {
 	for checks := range 5 { // It says so in its first calls, and then speaks of a line.
 		simulate(t, fmt.Sprint(checks, " times"), func(t *testing.T, w *world) {

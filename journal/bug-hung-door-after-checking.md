@@ -19,4 +19,6 @@
 **Fix.** A wait that begins with short calls lasts 40 s and one more call, rests included. Then the client adds a second door.
 Shorter rests for all would undo a busy door's load shedding. Counting each rest in advance would take a slow site to a second door after 20 s.
 
-**Test.** `TestADoorThatSaysCheckingHoldsNoLongerThanALine`.
+Those 40 s first ran from the end of the first short call, which a liar could put off by answering an earlier one early. That made 100 s. They now run from the start of the submission.
+
+**Tests.** `TestADoorThatSaysCheckingHoldsNoLongerThanALine` and `TestADoorThatTimesItsAnswersHoldsNoLongerThanALine`.
