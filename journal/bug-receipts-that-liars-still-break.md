@@ -1,18 +1,39 @@
-# Four gaps that sure yeses leave
+# Four gaps that sure yeses left
 
-**Found by** an independent review of [sure yeses](sure-yeses.md), by reading. Each is open, and is shown on one node with staged peers and cuts, not on a cluster.
-Each needs an honest operator that cannot pass the request, or whose yes misses the cut. No wrong certificate is issued. The cures below were weighed, and not built.
+**Found by** an independent review of [sure yeses](sure-yeses.md), by reading. The tests stage one node with its peers and cuts.
+Each gap needed an honest operator that could not pass the request, or whose yes missed the cut. No wrong certificate was issued.
 
-**Three of seven yeses miss the cut** (`TestKnownBugThreeOfSevenYesesMissTheCut`). Seven yeses wait for no heartbeat, so all five honest ones must reach the cut.
-The door's own does not if it is cut off until the last close, and two liars can show theirs to it alone. A door with a slow clock can also count three that came after the reports.
-Deleting the shortcut in `hasYeses` cures both. It adds up to half a second to every receipt, and needs the load scenarios run again.
+## Three of seven yeses missed the cut
 
-**A backdated yes** (`TestKnownBugABackdatedYesEndsInAShortOutage`). A yes is sure if it has 30 minutes left at the close, and reports are dated 5 minutes ahead.
-So a liar that dates its yes 7.5 hours back loses it in an outage of 25 minutes. A wider margin for receipts alone would withhold them from honest yeses that are old and not yet due for renewal. The margin for renewals would have to move too.
+**Cause.** Seven yeses waited for no heartbeat, so all five honest ones had to reach the cut. The door's own does not if it is cut off until the last close, and two liars can show theirs to it alone.
+A door with a slow clock could also count three that came after the reports.
 
-**A forked no** (`TestKnownBugAForkedNoEndsTheChecks`). Three final noes back a receipt, and end everyone's checks. If a liar's is in no cut, the pool still has it, and `isMoot` keeps the checks from resuming.
-The rejection then has two noes, and says that the others gave no verdict in time. At least one no is honest, so the liars could have had it rejected anyway.
-A cure would drop from the pool each no that the first cut lacks, and not those that were merely late.
+**Fix.** The shortcut is deleted. **Cost.** Every receipt waits for a round of heartbeats, up to half a second. **Test.** `TestThreeOfSevenYesesThatMissTheCutBreakNoReceipt`.
 
-**A forked yes** (`TestKnownBugAForkedYesMakesANeededCheckSpare`). `turns.enough` counts yeses from any fork. So a liar's can make the remaining checks spare work, which a saturated validator does not reach.
-The request gets no receipt, and may lapse. Counting only sure yeses would keep the sixth and seventh checks urgent for a round of heartbeats, and cost up to two fifths more validation at full load.
+## A backdated yes
+
+**Cause.** A yes was sure if it had 30 minutes left at the close, and reports are dated 5 minutes ahead. So a liar that dated its yes 7.5 hours back lost it in an outage of 25 minutes.
+
+**Fix.** No honest check is older than its request's batch t. So a receipt now rests on no yes from more than 30 minutes before the oldest batch t that the cut can have.
+With the default policy, that leaves 3 hours and 25 minutes. An honest ACME yes can be within half an hour of that, so the door's own first sight of the request would be too strict a bound.
+With a period of 105 minutes or more it gains nothing.
+
+**Cost.** The yeses of an operator whose clock is over 30 minutes slow may back no receipt. **Tests.** `TestABackdatedYesOutlastsAnOutage` and `TestTheOldestHonestYesBacksAReceipt`.
+
+## A forked no, and a forked yes
+
+A tester also saw rejections with two noes on real processes: [17 of them](bug-liar-takes-its-yes-back.md), beside a liar that forked a no.
+
+**Cause.** An operator steered its checks by every verdict that it had seen, in any fork. A third no ended them for good, so the rejection had two noes, and said that the others gave no verdict in time.
+A fifth yes made them spare work, which a saturated validator does not reach.
+
+**Fix.** On a request's last chance, a verdict spares nobody a check if the first cut has missed it, or its author has forked a live lane. One that has forked also counts as absent when checks are shared out.
+Its noes still end checks on the first chance, or one lost disk would have the batch's junk checked again at once.
+
+**Cost.** An honest verdict that comes between the reports and the publication is doubted too, and costs further checks. After a fork, the others work as if that operator were down, for up to two batches.
+
+**Tests.** `TestAForkedNoEndsNoChecks`, `TestAForkedYesMakesNoCheckSpare` and `TestAYesInAForkThatIsNotFollowedMakesNoCheckSpare`.
+
+**Still open** (`TestKnownBugANoThatIsTakenBackEndsTheChecks`). Yes beats no. So if a request is still being checked after its first cut, a liar can give the third no, and a yes just before the last close.
+A verdict in a lane that the last cut does not read does as well. Witnesses cannot help, since the no is in the cut. The only cure is to end no check on fewer than five noes, which takes junk
+from three checks to five, and holds sockets on silent sites when they are shortest. That was not built. At least one no is honest, so the liars could have had the request rejected anyway.

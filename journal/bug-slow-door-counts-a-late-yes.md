@@ -9,4 +9,4 @@ Waiting for f+1 reports would leave a gap of one trip.
 
 **Test.** `TestWhichYesesBackAReceipt`.
 
-**Cost.** An operator whose clock is over a period ahead is no witness, as if it were down. [Seven yeses](bug-receipts-that-liars-still-break.md) still go by the door's clock.
+**Cost.** An operator whose clock is over a period ahead is no witness, as if it were down. [Seven yeses](bug-receipts-that-liars-still-break.md) went by the door's clock until a later fix.

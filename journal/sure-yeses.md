@@ -14,12 +14,12 @@ A door gave [the receipt](receipts-after-verdicts.md) on any five yeses that it 
 
 A heartbeat names tips that its sender has synced. An honest operator's tip of a peer's lane only ever moves to a child, so its later report leads to all that it has named.
 Five that have named a record before the close, and the five of any cut, share an honest operator. The tally takes the union of forks, and yes beats no.
-The door also checks that the cut reads that lane, that the author's keys count then, and that the yes will be young enough. Seven yeses have five honest ones among them, and wait for no heartbeat.
+The door also checks that the cut reads that lane, that the author's keys count then, and that the yes will be young enough. Seven yeses at first waited for no heartbeat, which [left a gap](bug-receipts-that-liars-still-break.md).
 
 Messages and the tally are as they were. Operators on earlier releases still move to the longest fork, so the promise needs all to upgrade. In its own lane an operator keeps the longest chain, on which it wrote last.
 
 ## Cost
 
-- With five or six yeses, a receipt waits for a round of heartbeats: up to half a second and a trip. That goes for ACME's finalize and revocation too, and may cost a native owner a second call.
-- An operator that loses its disk may fork by accident. A peer that has seen the dead end stays there for that batch. With a bare quorum, receipts may then wait for the outcome.
+- A receipt waits for a round of heartbeats: up to half a second and a trip. That goes for ACME's finalize and revocation too, and may cost a native owner a second call.
+- An operator that loses its disk may fork by accident. A peer that has seen the dead end stays there for that batch. So it [repeats its yeses in the next lane](bug-lost-disk-and-bare-quorum.md).
 - Two bits for each request in each live lane.

@@ -122,3 +122,30 @@ func TestALiarTakesNoYesBackAfterTheReceipt(t *testing.T) {
 		t.Errorf("got %v, and some request was rejected: %t", v, rejected)
 	}
 }
+
+// Operator 1 loses its disk while the only peer with its last record is down. That peer returns, and two others stop.
+func TestALostDiskAndABareQuorumDelayNoReceipt(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		r := scripted(seed, 7, 40*time.Second)
+		r.found(policy.Policy{Period: time.Minute, Capacity: 3000}, 7)
+		v := r.play(func() {
+			r.after(3*time.Second, func() {
+				r.block(set(1, 2), set(3, 4, 5, 6, 7), allKinds, 2*time.Second)
+				r.offer(r.processes[0], []*site{r.newSite()})
+			})
+			r.after(4*time.Second, func() {
+				r.processes[1].cutPower(10 * time.Second)
+				r.processes[0].wipe(2 * time.Second)
+			})
+			r.orderAt(9*time.Second, func(*site) {})
+			r.lose(set(6, 7), 18*time.Second)
+			r.orderAt(20*time.Second, func(s *site) {
+				r.expect(15*time.Second, "a receipt before the close", func() bool { return s.shown })
+			})
+		}).Violation
+		if v != nil {
+			t.Errorf("seed %d: %v", seed, v)
+		}
+	}
+}

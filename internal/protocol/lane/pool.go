@@ -86,6 +86,7 @@ type Pool struct {
 	awaited map[ParcelRef]policy.Set // parcels that are not here, and who holds them
 	// mostAwaited is the size that awaited has grown to.
 	mostAwaited int
+	forkers     map[uint64]policy.Set // by the batch of their lanes
 
 	// What has been pruned, and still has slots.
 	deadLinks   []*Link
@@ -103,6 +104,7 @@ func NewPool(p *policy.Policy, wasTallied func(request.ID) bool) *Pool {
 		parcels: map[mtc.Hash]*Parcel{},
 		blocked: map[mtc.Hash][]*Link{},
 		awaited: map[ParcelRef]policy.Set{},
+		forkers: map[uint64]policy.Set{},
 	}
 }
 
@@ -183,6 +185,14 @@ func (p *Pool) Rival(c *Record) (mtc.Hash, bool) {
 	return mtc.Hash{}, false
 }
 
+// Forkers returns the operators that have two records at one place of a lane, in batches first to last.
+func (p *Pool) Forkers(first, last uint64) (operators policy.Set) {
+	for batch := first; batch <= last; batch++ {
+		operators |= p.forkers[batch]
+	}
+	return operators
+}
+
 func (p *Pool) lane(operator int, batch uint64) *laneState {
 	key := laneKey{operator, batch}
 	if p.lanes[key] == nil {
@@ -239,6 +249,8 @@ func (p *Pool) AddRecord(c *Record) []*Link {
 	lane.links, lane.load = append(lane.links, link), lane.load.Plus(link.Load)
 	if lane.bySeq[c.Seq] == nil {
 		lane.bySeq[c.Seq] = link
+	} else {
+		p.forkers[c.Batch] = p.forkers[c.Batch].With(c.Operator)
 	}
 	if c.Operator != p.Self && lane.heirs[c.Parent] == nil {
 		lane.heirs[c.Parent] = link

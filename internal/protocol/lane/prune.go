@@ -30,6 +30,7 @@ func (p *Pool) Prune(floor uint64, keep func(*Parcel) bool) {
 		}
 	}
 	maps.DeleteFunc(p.lanes, func(key laneKey, _ *laneState) bool { return key.batch < floor })
+	maps.DeleteFunc(p.forkers, func(batch uint64, _ policy.Set) bool { return batch < floor })
 	maps.DeleteFunc(p.awaited, func(h ParcelRef, _ policy.Set) bool { return h.Batch+1 < floor })
 	for name, links := range p.blocked {
 		if p.blocked[name] = slices.DeleteFunc(links, func(l *Link) bool { return l.Batch < floor }); len(p.blocked[name]) == 0 {

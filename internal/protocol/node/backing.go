@@ -59,8 +59,8 @@ func (n *Node) Backing(id request.ID) Backing {
 	return Unheld
 }
 
-// hasYeses reports whether a request will have a quorum's yeses by its last chance. A liar can keep
-// its own from counting, by a fork, its date or its lane. So they must be sure, or have f to spare.
+// hasYeses reports whether a request will have a quorum's yeses by its last chance. A liar can keep its own
+// from counting, by a fork, its date or its lane, and an honest one can miss the reports. So even of seven, a quorum must be sure.
 func (n *Node) hasYeses(slot lane.Slot, last uint64, carried policy.Set) bool {
 	yes := n.lanes.At(slot).Yes
 	for cut := min(n.lanes.unclosed(), last); cut <= last; cut++ {
@@ -68,8 +68,7 @@ func (n *Node) hasYeses(slot lane.Slot, last uint64, carried policy.Set) bool {
 			return true
 		}
 	}
-	// Once its last batch has closed, a yes may have missed the reports.
-	return n.lanes.unclosed() <= last && (yes&n.newest.At(last).Members()).Len() >= n.Policy.Quorum+n.Policy.Faults()
+	return false
 }
 
 // faultsOwner reports whether an honest operator is among those that found fault with a site or a request.

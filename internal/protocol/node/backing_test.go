@@ -86,13 +86,7 @@ func TestWhichYesesBackAReceipt(t *testing.T) {
 		"five have named them": {Decided, func(h *hearing) { h.name(h.pass(yes), 2, 3, 4, 5) }},
 		"four have":            {Undecided, func(h *hearing) { h.name(h.pass(yes), 2, 3, 4) }},
 		"six yeses":            {Undecided, func(h *hearing) { h.pass(yes); h.pass(lane.Record{Operator: 6}) }},
-		"seven yeses": {Decided, func(h *hearing) {
-			for _, operator := range []int{1, 6, liar} {
-				h.pass(lane.Record{Operator: operator})
-			}
-		}},
-		"seven yeses after the last close": {Undecided, func(h *hearing) {
-			h.Tick(h.Policy.Close(1))
+		"seven yeses, and nobody has named them": {Undecided, func(h *hearing) {
 			for _, operator := range []int{1, 6, liar} {
 				h.pass(lane.Record{Operator: operator})
 			}
@@ -174,9 +168,11 @@ func TestNoReceiptOnKeysThatEnd(t *testing.T) {
 			h.name(h.honest[3], 2, 3, 4, 5)
 		}},
 		"one of seven": {[]policytest.Change{policytest.Evict(liar), policytest.Admit(8)}, func(h *hearing) {
-			for _, operator := range []int{1, 6, liar} {
+			h.Tick(h.Policy.Close(1))
+			for _, operator := range []int{1, 6} {
 				h.pass(lane.Record{Operator: operator, Batch: 1})
 			}
+			h.name(h.pass(yes), 2, 3, 4, 5)
 		}},
 	} {
 		for want, changes := range map[Backing][]policytest.Change{Undecided: c.changes, Decided: {policytest.Rotate(6)}} {
@@ -185,6 +181,49 @@ func TestNoReceiptOnKeysThatEnd(t *testing.T) {
 				t.Errorf("%s: got %v, want %v", name, h.Backing(h.id), want)
 			}
 		}
+	}
+}
+
+// breaksReceipt has both of a request's cuts read some operators' lanes. It reports whether
+// the door would give a receipt now, and the request is then rejected for want of verdicts.
+func (h *hearing) breaksReceipt(lanes policy.Set) bool {
+	backed := h.Backing(h.id) == Decided
+	h.publish(lanes)
+	h.publish(lanes)
+	return backed && h.Backing(h.id) == Lapsed
+}
+
+// Operators 6 and 7 show their yeses to the door alone. The door is cut off, or its clock is slow and the others have reported.
+func TestThreeOfSevenYesesThatMissTheCutBreakNoReceipt(t *testing.T) {
+	h := newHearing(t, policy.Policy{Period: 10 * time.Second})
+	for _, operator := range []int{1, 6, liar} {
+		h.pass(lane.Record{Operator: operator})
+	}
+	if h.breaksReceipt(h.Policy.Members() &^ (only(1) | only(6) | only(liar))) {
+		t.Error("the request is rejected after its receipt")
+	}
+}
+
+// The liar gives its yes the oldest date that backs a receipt.
+func TestABackdatedYesOutlastsAnOutage(t *testing.T) {
+	for period, outage := range map[time.Duration]time.Duration{
+		10 * time.Second: 7 * time.Hour, time.Hour: 3 * time.Hour, 2 * time.Hour: 20 * time.Minute,
+	} {
+		h := newHearing(t, policy.Policy{Period: period})
+		if h.name(h.pass(lane.Record{Operator: liar, Checked: h.witnesses.horizonOf(0)}), 2, 3, 4, 5); h.Backing(h.id) != Decided {
+			t.Errorf("with a period of %v, there is no receipt", period)
+		}
+		if h.late = outage + tally.Lead; h.breaksReceipt(h.Policy.Members()) {
+			t.Errorf("with a period of %v, the request is rejected after an outage of %v", period, outage)
+		}
+	}
+}
+
+// An ACME order may be checked as its batch t opens, and have its last chance in batch t+k.
+func TestTheOldestHonestYesBacksAReceipt(t *testing.T) {
+	h := newHearing(t, policy.Policy{Period: time.Hour})
+	if oldest := h.Policy.Opening(0).Add(-dateSpread); h.witnesses.horizonOf(h.Policy.Lifetime) > oldest.Unix() {
+		t.Errorf("a yes of %v backs none", oldest)
 	}
 }
 

@@ -40,6 +40,7 @@ type carry struct {
 type lastOutcome struct {
 	yes        policy.Set // that still count
 	validators policy.Set
+	missed     policy.Set // those whose verdicts were here, and not in the cut
 	included   bool
 }
 
@@ -162,14 +163,18 @@ func (c *carry) reopen(o tally.Outcome) reopened {
 	r := c.lanes.At(slot)
 	counting := c.signer.history.Last().Counting(c.lanes.Tenure(), o)
 	unsaid := r.Yes.Has(c.Self) && !counting.Yes.Has(c.Self) && c.lanes.ownsWord(c.signer.next())
+	missed := (r.Yes | c.lanes.Objectors(slot)) &^ counting.Yes
 	r.Yes |= counting.Yes
 	for _, no := range counting.No {
 		c.lanes.Object(slot, no)
+		if !r.Yes.Has(no.Operator) && (no.Final || !r.No.Has(no.Operator)) { // The cut has its last word.
+			missed &^= only(no.Operator)
+		}
 	}
 	if r.Parcel == nil {
 		r.Parcel, r.Position = p.Parcel, uint16(o.Position)
 	}
-	c.open[slot], c.undecided = lastOutcome{counting.Yes, o.Yes, o.Entered()}, append(c.undecided, slot)
+	c.open[slot], c.undecided = lastOutcome{counting.Yes, o.Yes, missed, o.Entered()}, append(c.undecided, slot)
 	return reopened{p, slot, unsaid}
 }
 

@@ -154,6 +154,7 @@ func (cs *checks) examine() {
 	if cs.peers.recovering() {
 		return
 	}
+	cs.noteForks()
 	if cs.turns.callRoll() {
 		cs.reviewAll()
 	}
@@ -179,6 +180,15 @@ func (cs *checks) examine() {
 	}
 	cs.queue = nil
 	cs.siftOn()
+}
+
+// noteForks takes up the checks that were ended, or made spare, by an operator whose lane has since forked.
+func (cs *checks) noteForks() {
+	if forkers := cs.lanes.Forkers(cs.signer.floor(), cs.signer.next()+1); forkers != cs.turns.forkers {
+		cs.turns.forkers = forkers
+		cs.wantAll()
+		cs.reviewAll()
+	}
 }
 
 // promote raises the checks that began before a parcel had its holders. They
@@ -207,13 +217,22 @@ func (cs *checks) lacksCheck(slot lane.Slot) bool {
 	if cs.lanes.IsTallied(slot) && !cs.carry.isOpen(slot) {
 		return false
 	}
-	r := cs.lanes.At(slot)
-	return cs.at(slot) == nil && !cs.isMoot(r)
+	return cs.at(slot) == nil && !cs.isMoot(slot)
 }
 
 // isMoot reports whether this operator has had its last word, or f+1 have said no for good.
-func (cs *checks) isMoot(r *lane.Request) bool {
-	return (r.Yes | r.No).Has(cs.Self) || (r.No&^r.Yes).Len() > cs.Policy.Faults()
+func (cs *checks) isMoot(slot lane.Slot) bool {
+	r := cs.lanes.At(slot)
+	return (r.Yes | r.No).Has(cs.Self) || (r.No&^r.Yes&^cs.doubted(slot)).Len() > cs.Policy.Faults()
+}
+
+// doubted returns the peers whose verdicts may miss a request's last cut: the first
+// has missed them, or their lanes have forked. Those spare nobody a check.
+func (cs *checks) doubted(slot lane.Slot) policy.Set {
+	if first, ok := cs.carry.open[slot]; ok {
+		return (first.missed | cs.turns.forkers) &^ only(cs.Self)
+	}
+	return 0
 }
 
 // uncounted returns the names that a hold of a parcel would add to the backlog.
@@ -387,19 +406,20 @@ func (cs *checks) review(slot lane.Slot) {
 		return
 	}
 	r := cs.lanes.At(slot)
-	if cs.isMoot(r) || cs.carry.active() && cs.lanes.IsTallied(slot) && !cs.carry.isOpen(slot) {
+	if cs.isMoot(slot) || cs.carry.active() && cs.lanes.IsTallied(slot) && !cs.carry.isOpen(slot) {
 		cs.drop(slot)
 		return
 	}
 	// While f+1 say no, if only for now, all depends on their retries. This operator's
 	// lane says whether it is one of them, since a check forgets that in a restart.
-	objectors := cs.lanes.Objectors(slot)
+	doubted := cs.doubted(slot)
+	objectors := cs.lanes.Objectors(slot) &^ doubted
 	blocked := !c.objected && !objectors.Has(cs.Self) && (objectors&^r.Yes).Len() > cs.Policy.Faults()
 	if blocked && !c.withheld && c.visits() {
 		c = cs.takeBack(c)
 	}
 	need := Urgent
-	if !c.vouched || blocked || cs.turns.enough(r.Yes) {
+	if !c.vouched || blocked || cs.turns.enough(r.Yes&^doubted) {
 		need = Spare
 	}
 	c.need.Store(int32(need))

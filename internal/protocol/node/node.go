@@ -23,7 +23,7 @@
 //	intake.go    a parcel is offered, held by a quorum, and receipted
 //	follow.go    taking in records and parcels
 //	amend.go     the policy as it changes, and the amendment that this operator offers
-//	write.go     writing this operator's lane
+//	write.go     writing this operator's lane; echo.go, if that has forked
 //	aging.go     yeses whose CAA checks have grown too old
 //	patience.go  how long a report waits; leaving.go, in the last batch of an operator that leaves
 //	close.go     reports, a cut, and agreement on it; cuts.go tallies it
@@ -159,6 +159,7 @@ func (n *Node) Advance() Ready {
 	n.checks.examine()
 	n.intake.noteFullness()
 	n.writer.write()
+	n.writer.echo()
 	n.intake.chaseOffers()
 	n.closer.rehearse()
 	n.repairer.repair()

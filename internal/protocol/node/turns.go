@@ -31,6 +31,7 @@ type turns struct {
 	signer *signer
 
 	absent   policy.Set // those who have lately been down
+	forkers  policy.Set // of the live lanes: a cut may lack their verdicts
 	pardonAt time.Time
 }
 
@@ -44,10 +45,10 @@ const (
 )
 
 // team returns those who can be expected to give verdicts and to sign the next window.
-func (t *turns) team() policy.Set { return t.signer.team() &^ t.absent }
+func (t *turns) team() policy.Set { return t.signer.team() &^ t.absent &^ t.forkers }
 
 // enough reports whether an entry with these validators would verify at once. A yes
-// from one that has died since is worth nothing.
+// from one that has died since, or has forked its lane, is worth nothing.
 func (t *turns) enough(validators policy.Set) bool {
 	return (validators & t.team()).Len() >= t.Policy.Quorum
 }

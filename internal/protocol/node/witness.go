@@ -99,9 +99,11 @@ func (w *witnesses) extend(id laneID, cut uint64) {
 	sure.length = max(sure.length, last.Seq+1)
 }
 
-// horizonOf returns the date of the oldest yes that will count in a cut that is on time.
+// horizonOf returns the date of the oldest yes that a receipt may rest on. It must count in a cut that
+// is on time. Nor may it be far older than any request of that cut, or a liar could date its yes to end in a short outage.
 func (w *witnesses) horizonOf(cut uint64) int64 {
-	return w.Policy.Close(cut).Add(ageMargin - tally.MaxAge).Unix()
+	lifetimes := time.Duration(w.newest.At(cut).Lifetime+1) * w.Policy.Period
+	return w.Policy.Close(cut).Add(-min(tally.MaxAge-ageMargin, lifetimes+2*dateSpread)).Unix()
 }
 
 // sure returns the operators whose yes to a request is in the lanes of every cut of a batch.

@@ -21,6 +21,7 @@ type writer struct {
 	amender  *amender
 
 	writeAt time.Time
+	echoed  *lane.Link // the last of a forked lane that [writer.echo] has read
 }
 
 // write writes at once after a quiet spell, and otherwise at its pace.
@@ -67,14 +68,18 @@ const briefDetail = 24
 
 func wordyRoom(p *policy.Policy) uint64 { return 8*p.Capacity + 1<<20 }
 
-func (w *writer) writeRecord(batch uint64) bool {
-	c := &lane.Record{Format1: w.FirstRelease, Operator: w.Self, Batch: batch}
-	inForce := w.newest.At(c.Batch)
-	var load lane.Load
-	tip := w.lanes.Tip(w.Self, c.Batch)
-	if tip != nil {
+// blank returns an empty record on the tip of a lane, and the lane's load.
+func (w *writer) blank(batch uint64) (c *lane.Record, load lane.Load) {
+	c = &lane.Record{Format1: w.FirstRelease, Operator: w.Self, Batch: batch}
+	if tip := w.lanes.Tip(w.Self, batch); tip != nil {
 		c.Seq, c.Parent, load = tip.Seq+1, tip.Name, tip.Load
 	}
+	return c, load
+}
+
+func (w *writer) writeRecord(batch uint64) bool {
+	c, load := w.blank(batch)
+	inForce, tip := w.newest.At(batch), w.lanes.Tip(w.Self, batch)
 	if head := w.signer.head; head != nil && c.Batch == head.Number+1 && (tip == nil || tip.Cosignature == nil) {
 		c.Cosignature = head.signatureOf(w.Self)
 	}
@@ -98,8 +103,12 @@ func (w *writer) writeRecord(batch uint64) bool {
 	}
 	w.checks.yes.pop(len(c.Yes))
 	w.checks.no = w.checks.no[len(c.No):]
+	return w.commit(c)
+}
 
-	raw := message.Join(message.Record, c.Sign(inForce, func(head []byte) []byte { return w.signMessage(c.Batch, head) }))
+// commit signs a record, stores it and sends it to all.
+func (w *writer) commit(c *lane.Record) bool {
+	raw := message.Join(message.Record, c.Sign(w.newest.At(c.Batch), func(head []byte) []byte { return w.signMessage(c.Batch, head) }))
 	// The tally must read here what it reads at the peers, and after a restart.
 	m, err := message.Parse(w.newest, raw)
 	if err != nil {
