@@ -6,16 +6,20 @@
 
 **Fix.** The verifier has the whole key, and tests its negation too. The operators' decisions list both hashes, which covers every reader.
 
-**Still open.** For a key that its owner lists, readers that see only entries, which have a key's hash, cannot tell: the Chromium profile, `lantern watch`, and the status page's look-up by name.
+**Second fix.** `lantern watch` tests both points of each key that it is given whole. An operator's status page takes an entry's key from its archive of requests.
+
+**Still open.** For a key that its owner lists, readers that see only entries, which have a key's hash, cannot tell: the Chromium profile, a mirror's status page, and `watch` without the key.
 
 **Why no reader can cure it.** The list has SHA-256 of the key, and the entry has SHA-256 of its negation. To link the two is to invert one of them, and the log holds
 neither key. Chromium has the key, but is given only indexes. So the twin's hash must come from the operators, in the signed list. That changes the tally, which
 released operators would compute differently: it needs a new `tally_version`, once all seven have upgraded. Meanwhile an owner can have the operators list the key by a decision.
 
-**Tests.** `TestAListedKeyStandsForItsNegatedPoint`, `TestADecisionListsAKeysNegatedPoint`; `TestKnownBugTheProfileMissesANegatedKey` is expected to fail.
+**Tests.** `TestAListedKeyStandsForItsNegatedPoint`, `TestADecisionListsAKeysNegatedPoint`, `TestAnOperatorsPageMarksAListedKeysNegatedPoint` and the drill `TestReadersThatHaveTheKeyMarkItsNegatedPoint`. `TestKnownBugTheProfileMissesANegatedKey` is expected to fail.
 
-**Cost.** While any key is listed, one more parse and hash for each verification. A decision holds half as many elliptic keys.
+**Cost.** While any key is listed, one more parse and hash for each verification, and a read of the archive for each entry that an operator's page shows. A decision holds half as many elliptic keys.
 
 **Failed at first.** `x509` returns a typed nil for a point off its curve, which crashed the first version. `FuzzNegated` has that case.
 
 **Not taken.** Both hashes in an owner's list: released operators cannot parse it, and could not complete a lane that held one.
+Nor was having the operators' sweep revoke such entries by index, which needs no new tally. Nothing indexes entries by key, so each operator would read all 80 million
+after every batch that lists a key, and at each start. Any owner could make them do that every hour.

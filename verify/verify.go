@@ -22,7 +22,6 @@ package verify
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -33,7 +32,6 @@ import (
 
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
-	"github.com/lantern-trust/lantern/revocation"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -125,13 +123,7 @@ func checkRevoked(view window.View, c *mtc.Certificate) error {
 	if len(view) == 0 {
 		return nil
 	}
-	how, revoked := view[0].Revocation(c.Index, c.KeyHash)
-	if !revoked && len(view[0].Revoked().Keys()) > 0 {
-		if twin := revocation.Negated(c.PublicKey); twin != nil {
-			how, revoked = view[0].Revocation(c.Index, sha256.Sum256(twin))
-		}
-	}
-	if revoked {
+	if how, revoked := view[0].RevocationOfEither(c.Index, c.KeyHash, func() []byte { return c.PublicKey }); revoked {
 		return &RevokedError{how}
 	}
 	return nil

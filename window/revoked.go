@@ -1,6 +1,7 @@
 package window
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -119,6 +120,18 @@ func (w *Window) Revocation(index uint64, key mtc.Hash) (Revocation, bool) {
 	lists := w.Lists()
 	first := lists[slices.IndexFunc(lists, func(l *revocation.List) bool { return l.HasIndex(index) || l.HasKey(key) })]
 	return Revocation{w.First() + uint64(slices.Index(w.Revocations, first.Hash())), first.HasKey(key)}, true
+}
+
+// RevocationOfEither is Revocation for a reader that may have the whole key, and so can test
+// its negated point too. It calls spki only if that matters, and spki may return nil.
+func (w *Window) RevocationOfEither(index uint64, key mtc.Hash, spki func() []byte) (Revocation, bool) {
+	how, revoked := w.Revocation(index, key)
+	if !revoked && len(w.Revoked().Keys()) > 0 {
+		if twin := revocation.Negated(spki()); twin != nil {
+			return w.Revocation(index, sha256.Sum256(twin))
+		}
+	}
+	return how, revoked
 }
 
 // WithLists returns v, which is not empty, with its newest window carrying each list

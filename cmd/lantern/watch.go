@@ -151,6 +151,7 @@ func (f *watchFlags) read(args []string) (w logsearch.Watch, err error) {
 		if err != nil {
 			return w, err
 		}
+		w.WholeKeys = append(w.WholeKeys, keys...)
 		for _, spki := range keys {
 			w.KnownKeys = append(w.KnownKeys, sha256.Sum256(spki))
 		}

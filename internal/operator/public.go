@@ -28,7 +28,7 @@ func (o *Operator) publicHandler(now func() time.Time) http.Handler {
 	}
 	mux.Handle(acme.Prefix, o.acmeServer)
 	mux.Handle(statuspage.Pattern, statuspage.New(statuspage.Options{
-		Store: o.store, Names: o.names, Operator: o, HTTP: logclient.NewHTTPClient(), Now: now,
+		Store: o.store, Names: o.names, Operator: o, KeyOf: o.judge.KeyOf, HTTP: logclient.NewHTTPClient(), Now: now,
 	}))
 	mux.Handle(nameindex.Pattern, o.names)
 	mux.Handle(api.PathNotice, o.judge.Board)

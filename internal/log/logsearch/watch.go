@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"runtime"
@@ -16,6 +17,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/revocation"
 	"github.com/lantern-trust/lantern/verify"
 	"github.com/lantern-trust/lantern/window"
 )
@@ -40,6 +42,9 @@ type Watch struct {
 	// below it, and any wildcard that covers it.
 	Domains   []string
 	KnownKeys []mtc.Hash
+	// WholeKeys are those of KnownKeys of which the SubjectPublicKeyInfo is known. With
+	// that, a key and its negated point are both marked if either is listed.
+	WholeKeys [][]byte
 	// From is the first batch to search. By default it is the oldest live one.
 	From *uint64
 	// Follow keeps the watch going, through outages too.
@@ -53,6 +58,8 @@ type Watch struct {
 	// Warn is told when the log cannot be read, or may be out of date.
 	Warn func(error)
 
+	whole map[mtc.Hash][]byte // WholeKeys and their negated points
+
 	valid   []Sighting // reported, live, and not revoked
 	skipped []uint64   // expired batches that no source had, in the order in which to try them again
 	triedAt time.Time  // when that was last done
@@ -61,6 +68,13 @@ type Watch struct {
 // Watch searches up to the newest batch, or with Follow until ctx ends.
 func (l *Log) Watch(ctx context.Context, w Watch) error {
 	m := newMatcher(w.Domains, w.KnownKeys)
+	w.whole = make(map[mtc.Hash][]byte)
+	for _, key := range w.WholeKeys {
+		w.whole[sha256.Sum256(key)] = key
+		if twin := revocation.Negated(key); twin != nil {
+			w.whole[sha256.Sum256(twin)] = twin
+		}
+	}
 	waited := wait{}
 	for pause := time.Duration(0); ; {
 		latest, err := l.refresh(ctx)
@@ -134,7 +148,7 @@ func (l *Log) catchUp(ctx context.Context, w *Watch, m *matcher, latest *window.
 
 func (w *Watch) report(latest *window.Signed, n uint64, found []Sighting) error {
 	for i := range found {
-		if !found[i].mark(latest) && w.Follow && w.Revoked != nil {
+		if !w.mark(&found[i], latest) && w.Follow && w.Revoked != nil {
 			w.valid = append(w.valid, found[i])
 		}
 	}
@@ -145,8 +159,8 @@ func (w *Watch) report(latest *window.Signed, n uint64, found []Sighting) error 
 }
 
 // mark notes whether a window's lists cover s, and reports that.
-func (s *Sighting) mark(latest *window.Signed) bool {
-	how, revoked := latest.Revocation(s.Index, s.KeyHash)
+func (w *Watch) mark(s *Sighting, latest *window.Signed) bool {
+	how, revoked := latest.RevocationOfEither(s.Index, s.KeyHash, func() []byte { return w.whole[s.KeyHash] })
 	if revoked {
 		s.Revoked = &how
 	}
@@ -156,7 +170,7 @@ func (s *Sighting) mark(latest *window.Signed) bool {
 // review tells of the entries reported earlier that a new window revokes.
 func (w *Watch) review(latest *window.Signed) (err error) {
 	w.valid = slices.DeleteFunc(w.valid, func(s Sighting) bool {
-		if s.mark(latest) {
+		if w.mark(&s, latest) {
 			err = cmp.Or(err, w.Revoked(s))
 		}
 		return s.Revoked != nil || s.Batch < latest.First()

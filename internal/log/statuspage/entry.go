@@ -86,7 +86,7 @@ func (l *lookUp) entry(index uint64) *result {
 	r := l.describe(entry, batch, draw(b, index, head, proof))
 	r.Heading = "Log entry"
 	validators := policy.Set(entry.Validators)
-	if how, revoked := l.Store.Latest().Revocation(index, entry.KeyHash); revoked {
+	if how, revoked := l.revocation(index, entry); revoked {
 		l.revoked(r, how)
 	} else if (validators & l.Store.Signers(batch)).Len() < l.now.policy.Quorum {
 		l.unusable(r, batch, validators)
@@ -96,6 +96,16 @@ func (l *lookUp) entry(index uint64) *result {
 		l.good(r, "In the log, and signed by its validators")
 	}
 	return r
+}
+
+// revocation reports whether an entry is revoked, and how.
+func (o *Options) revocation(index uint64, entry *mtc.Entry) (window.Revocation, bool) {
+	return o.Store.Latest().RevocationOfEither(index, entry.KeyHash, func() []byte {
+		if o.KeyOf == nil {
+			return nil
+		}
+		return o.KeyOf(index)
+	})
 }
 
 // good gives a certificate the answer that only the newest window of a sound log can bear out.

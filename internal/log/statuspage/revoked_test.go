@@ -2,6 +2,7 @@ package statuspage
 
 import (
 	"context"
+	"crypto/sha256"
 	"net/http"
 	"strconv"
 	"testing"
@@ -33,6 +34,22 @@ func TestWhatIsRevokedDoesNotLookGood(t *testing.T) {
 		wantText(t, submit(page, asking("issued.test")), 200, "revoked")
 		wantText(t, submit(page, asking("site2.test")), 200, "!revoked")
 	}
+}
+
+func TestAnOperatorsPageMarksAListedKeysNegatedPoint(t *testing.T) {
+	f := newFixture(t, policy.Policy{})
+	c, err := mtc.ParseCertificate(f.certificate)
+	logtest.Must(t, err)
+	f.TakeBack(revocation.New(nil, []mtc.Hash{sha256.Sum256(revocation.Negated(c.PublicKey))}))
+	f.Publish(everyone)
+	keys := map[uint64][]byte{c.Index: c.PublicKey}
+	page := New(Options{
+		Store: f.Store, Operator: f, KeyOf: func(index uint64) []byte { return keys[index] },
+		HTTP: &http.Client{Transport: &consortium{Issuer: f.Issuer}}, Now: time.Now,
+	})
+	wantText(t, submit(page, asking(strconv.FormatUint(c.Index, 10))), 200, "Revoked", "listed as compromised in batch 2")
+	wantText(t, submit(page, asking("issued.test")), 200, "revoked")
+	wantText(t, submit(page, asking("site2.test")), 200, "!revoked")
 }
 
 // A revoking operator says of every request that it is a revocation.

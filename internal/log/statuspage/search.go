@@ -14,6 +14,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/nameindex"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/window"
 )
 
 // A search reads the bundles that the index of names points to, newest first, a
@@ -59,6 +60,7 @@ type hit struct {
 type searcher struct {
 	store       *logstore.Store
 	index       *nameindex.Index
+	revocation  func(index uint64, entry *mtc.Entry) (window.Revocation, bool)
 	pageBundles int
 	budget      *rate.Limiter
 	turn        chan struct{} // held by the search that is using the fields below
@@ -67,9 +69,9 @@ type searcher struct {
 	decoder bundle.Decoder
 }
 
-func newSearcher(store *logstore.Store, index *nameindex.Index) *searcher {
+func newSearcher(o Options) *searcher {
 	return &searcher{
-		store: store, index: index, pageBundles: pageBundles,
+		store: o.Store, index: o.Names, revocation: o.revocation, pageBundles: pageBundles,
 		budget: rate.NewLimiter(bundlesPerSecond, bundleBurst), turn: make(chan struct{}, 1),
 	}
 }
@@ -170,7 +172,7 @@ func (s *searcher) searchBundle(found *search, batch, first, before uint64) erro
 			return nil
 		}
 		validators := policy.Set(entry.Validators)
-		_, revoked := s.store.Latest().Revocation(index, entry.KeyHash)
+		_, revoked := s.revocation(index, entry)
 		found.Hits = append(found.Hits, hit{
 			Batch: batch, Index: index, Names: entry.Names, NotAfter: entry.NotAfter, Validators: validators, Revoked: revoked,
 			Usable: (validators & s.store.Signers(batch)).Len() >= s.store.Policy().Quorum,

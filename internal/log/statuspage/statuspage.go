@@ -69,6 +69,8 @@ type Options struct {
 	Operator Operator         // nil at a mirror
 	HTTP     *http.Client     // for calls to the policy's operators
 	Now      func() time.Time
+	// KeyOf returns an entry's whole key, or nil. A mirror has none, since the log has only hashes.
+	KeyOf func(index uint64) []byte
 }
 
 type server struct {
@@ -92,7 +94,7 @@ func New(o Options) http.Handler {
 			"form-action 'self'; base-uri 'none'; frame-ancestors 'none'", hashSource(style), hashSource(script)),
 		lookUps:  rate.NewLimiter(lookUpsPerSecond, lookUpBurst),
 		history:  &history{store: o.Store},
-		searcher: newSearcher(o.Store, o.Names),
+		searcher: newSearcher(o),
 	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+Pattern, s.serve)

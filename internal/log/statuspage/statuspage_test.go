@@ -324,13 +324,13 @@ func TestSearchPages(t *testing.T) {
 		_, ok := index.Bundles(0, issuer.Store.Latest().Batches[0])
 		return ok
 	})
-	one := newSearcher(issuer.Store, index)
+	one := newSearcher(Options{Store: issuer.Store, Names: index})
 	one.pageBundles = 3
 	if found, err := one.search(t.Context(), "site2.test", math.MaxUint64); err != nil || len(found.Hits) != 3 || found.Before != 0 {
 		t.Errorf("with the index, three bundles give %+v, %v", found, err)
 	}
 	for i, bundles := range []int{1, 2, pageBundles, 1, pageBundles} {
-		s := newSearcher(issuer.Store, []*nameindex.Index{nil, index}[i/3])
+		s := newSearcher(Options{Store: issuer.Store, Names: []*nameindex.Index{nil, index}[i/3]})
 		s.pageBundles = bundles
 		var got []uint64
 		for before := uint64(math.MaxUint64); before > 0; {
@@ -352,7 +352,7 @@ func TestSearchPages(t *testing.T) {
 func TestLimits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, policy.Policy{})
-		s := newSearcher(f.Store, nil)
+		s := newSearcher(Options{Store: f.Store})
 		s.budget.ReserveN(time.Now(), bundleBurst)
 		if found, err := s.search(t.Context(), "a.test", math.MaxUint64); err != nil || found.left > shortPage {
 			t.Errorf("with no budget, a search gives %+v, %v", found, err)
@@ -388,7 +388,7 @@ func BenchmarkFullBatch(b *testing.B) {
 	issuer.Publish(everyone)
 	b.Run("search", func(b *testing.B) {
 		for b.Loop() {
-			if found, err := newSearcher(issuer.Store, nil).search(b.Context(), "site7.test", math.MaxUint64); err != nil || len(found.Hits) != 1 {
+			if found, err := newSearcher(Options{Store: issuer.Store}).search(b.Context(), "site7.test", math.MaxUint64); err != nil || len(found.Hits) != 1 {
 				b.Fatal(found, err)
 			}
 		}

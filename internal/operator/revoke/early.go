@@ -43,14 +43,33 @@ func (q *inquiry) isRevoked(index uint64) (bool, error) {
 		return err == nil, err
 	}
 	// The entry has only a hash, and its negated point takes the whole key.
+	key, err := q.keyOf(index)
+	if key == nil {
+		return false, err
+	}
+	twin := revocation.Negated(key)
+	return twin != nil && revoked.HasKey(sha256.Sum256(twin)), nil
+}
+
+// KeyOf returns the whole key of a live entry, or nil if this operator has no record of it.
+func (j *Judge) KeyOf(index uint64) []byte {
+	q, err := j.inquire()
+	if err != nil {
+		return nil
+	}
+	defer q.reader.Close()
+	key, _ := q.keyOf(index)
+	return key
+}
+
+func (q *inquiry) keyOf(index uint64) ([]byte, error) {
 	origin, err := q.recorded(index)
 	if origin == nil {
-		return false, err
+		return nil, err
 	}
 	r, _, _, err := q.entriesOf(origin.Request)
 	if r == nil {
-		return false, err
+		return nil, err
 	}
-	twin := revocation.Negated(r.Key)
-	return twin != nil && revoked.HasKey(sha256.Sum256(twin)), nil
+	return r.Key, nil
 }
