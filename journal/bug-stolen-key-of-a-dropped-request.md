@@ -18,6 +18,8 @@
 
 **Cost.** `revoke` waits for the outcome of a request that was dropped in the last two periods, and may then need one more batch. Its other revocations do not wait.
 
-**Limit.** There is no such record of a request that an earlier release dropped.
+**Third fix.** `0c3b93c` kept no record of a request that it dropped, but left its key in `next.key`. With that release's program, the key's certificate still verified after `revoke` had exited with 0.
+So `revoke` now searches the log for `next.key`, and for each key saved in `keys/` within a certificate's life, if the directory has no certificate or request for it.
+The drill `TestAStolenSiteHasAKeyWithNoRecordOfItsRequestRevoked` shows it. The search reads every live batch, some 4 GB at full size, beside the other revocations. The key of a rejected request starts one too.
 
-**Not taken.** Searching the log for each key in `keys/`: to show that one has no entry takes a reading of the whole log.
+**Not taken.** Searching for `key.pem`: the owner may have just put a new key there, which another site already uses.

@@ -105,16 +105,26 @@ func revokeSite(ctx context.Context, job Revocation) (string, error) {
 	job.Progress = newPrinter(job.Progress)
 	jobs, left := job.forEachKey()
 	dropped, unread := job.dropped(jobs)
-	said, errs := make([]string, len(jobs)+len(dropped)), make([]error, len(jobs)+len(dropped))
-	var running sync.WaitGroup
-	for i, job := range jobs {
-		running.Go(func() { said[i], errs[i] = Revoke(ctx, job) })
+	var revocations []func() (string, error)
+	for _, job := range jobs {
+		revocations = append(revocations, func() (string, error) { return Revoke(ctx, job) })
 	}
-	for i, r := range dropped {
-		running.Go(func() { said[len(jobs)+i], errs[len(jobs)+i] = job.revokeDropped(ctx, r) })
+	for _, r := range dropped {
+		revocations = append(revocations, func() (string, error) { return job.revokeDropped(ctx, r) })
+	}
+	said, err := sideBySide(append(revocations, func() (string, error) { return job.revokeStrays(ctx, jobs, dropped) }))
+	return said, errors.Join(err, left, unread)
+}
+
+// sideBySide runs revocations so that they share a batch, and returns what they say.
+func sideBySide(revocations []func() (string, error)) (string, error) {
+	said, errs := make([]string, len(revocations)), make([]error, len(revocations))
+	var running sync.WaitGroup
+	for i, revoke := range revocations {
+		running.Go(func() { said[i], errs[i] = revoke() })
 	}
 	running.Wait()
-	return strings.Join(only(said, func(line string) bool { return line != "" }), "\n"), errors.Join(append(errs, left, unread)...)
+	return strings.Join(only(said, func(line string) bool { return line != "" }), "\n"), errors.Join(errs...)
 }
 
 // forEachKey returns a revocation for each different key of a site's live certificates.

@@ -39,6 +39,15 @@ func TestStolenKeySteps(t *testing.T) {
 }
 
 func TestAStolenSiteHasTheKeyOfADroppedRequestRevoked(t *testing.T) {
+	revokesDroppedKey(t, func(user) {})
+}
+
+// Earlier releases left only next.key.
+func TestAStolenSiteHasAKeyWithNoRecordOfItsRequestRevoked(t *testing.T) {
+	revokesDroppedKey(t, func(u user) { u.check(os.Remove(filepath.Join(u.dir, "site.test/pending.json"))) })
+}
+
+func revokesDroppedKey(t *testing.T, afterInterruption func(user)) {
 	lab := labtest.Start(t, labtest.Options{})
 	u := user{t, lab, t.TempDir()}
 	root := u.webRoot("site.test", 0)
@@ -51,6 +60,7 @@ func TestAStolenSiteHasTheKeyOfADroppedRequestRevoked(t *testing.T) {
 			interrupted.Kill()
 		}
 	}
+	afterInterruption(u)
 	u.check(os.CopyFS(filepath.Join(u.dir, "loot"), os.DirFS(filepath.Join(u.dir, "site.test"))))
 	u.request(true, "--webroot", root, "site.test")
 	u.check(u.command("revoke", "--compromised", "site.test").Run())

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"iter"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -46,7 +47,14 @@ type Log struct {
 
 // Open returns the log at the given URLs, or at the operators in force.
 func Open(p *policy.Policy, urls []string) (*Log, error) {
-	hc := logclient.NewHTTPClient()
+	return OpenWith(p, urls, nil)
+}
+
+// OpenWith is Open with the caller's HTTP client, unless that is nil.
+func OpenWith(p *policy.Policy, urls []string, hc *http.Client) (*Log, error) {
+	if hc == nil {
+		hc = logclient.NewHTTPClient()
+	}
 	sources, err := logclient.NewSources(urls, p, hc)
 	if err != nil {
 		return nil, err

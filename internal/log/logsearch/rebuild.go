@@ -28,7 +28,10 @@ type Query struct {
 	Progress func(batch uint64)
 }
 
-const hintTimeout = 2 * time.Second
+const (
+	hintTimeout     = 2 * time.Second
+	parallelBatches = 4
+)
 
 var errFound = errors.New("found")
 
@@ -46,7 +49,6 @@ func (l *Log) Rebuild(ctx context.Context, q Query) (der []byte, err error) {
 		newest, oldest = *q.Batch, *q.Batch
 	}
 	var refusal error // of the newest certificate that was found
-	const parallel = 4
 	report := func(n uint64, found [][]byte) error {
 		for _, der = range slices.Backward(found) {
 			err := l.heads.Verify(ctx, der, q.Name)
@@ -61,14 +63,46 @@ func (l *Log) Rebuild(ctx context.Context, q Query) (der []byte, err error) {
 		return nil
 	}
 	// A hint that is wrong costs only the time to find that out.
-	err = scan(ctx, l, latest, slices.Values(l.hint(ctx, q.Name, oldest, newest)), parallel, q.find, report)
+	err = scan(ctx, l, latest, slices.Values(l.hint(ctx, q.Name, oldest, newest)), parallelBatches, q.find, report)
 	if !errors.Is(err, errFound) {
-		err = scan(ctx, l, latest, between(newest, oldest), parallel, q.find, report)
+		err = scan(ctx, l, latest, between(newest, oldest), parallelBatches, q.find, report)
 	}
 	if errors.Is(err, errFound) {
 		return der, nil
 	}
 	return nil, cmp.Or(err, refusal, fmt.Errorf("no entry in batches %d to %d has this key", oldest, newest))
+}
+
+// Newest returns for each key the certificate of its newest live entry, or nil if it has none.
+// They may not verify. It reads the log once, and fails if that may be out of date.
+func (l *Log) Newest(ctx context.Context, keys [][]byte) ([][]byte, error) {
+	latest, stale := l.refresh(ctx)
+	if latest == nil {
+		return nil, stale
+	}
+	type match struct {
+		key int
+		der []byte
+	}
+	find := func(b *logclient.Batch, i int, c *bundle.Contents) (matches []match, _ error) {
+		for at, key := range keys {
+			found, err := (&Query{Key: key}).find(b, i, c)
+			if err != nil {
+				return nil, err
+			} else if len(found) > 0 {
+				matches = append(matches, match{at, found[len(found)-1]})
+			}
+		}
+		return matches, nil
+	}
+	newest := make([][]byte, len(keys))
+	err := scan(ctx, l, latest, between(latest.First(), latest.Number), parallelBatches, find, func(_ uint64, matches []match) error {
+		for _, m := range matches {
+			newest[m.key] = m.der
+		}
+		return nil
+	})
+	return newest, cmp.Or(err, stale)
 }
 
 // hint returns where one source says that a name's entries are, among some batches.
