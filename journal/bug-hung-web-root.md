@@ -6,7 +6,7 @@
 
 **Fix.** A web root has a second to itself, and then the next is written too. Two seconds after its context ends, it is given up.
 
-**Test.** `TestAHungWebRootHoldsUpNoOtherAndEndsWithTheRun`.
+**Tests.** `TestAHungWebRootHoldsUpNoOtherAndEndsWithTheRun`, `TestASiteIsIssuedBesideAHungWebRoot`.
 
 **Cost.** Each site on such a mount delays the later ones by a second, and keeps a thread. Their requests wait up to a minute for company.
 

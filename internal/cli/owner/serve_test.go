@@ -3,7 +3,9 @@ package owner
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/base64"
 	"fmt"
 	"net/http"
@@ -123,6 +125,17 @@ func TestServesNothingWithoutItsKey(t *testing.T) {
 		w.Key = w.file([]byte(newKeyText()))
 		time.AfterFunc(time.Minute, func() { put(newKeyText(), w.Key) })
 		w.wantServed(certificateIn(w.site(), certificateFile))
+	})
+	simulateDays(t, "the owner gives the server a new key, and the site its CSR", func(w *world) {
+		for range 2 {
+			key := issuertest.NewKey()
+			w.CSR = w.file(must(x509.CreateCertificateRequest(rand.Reader, new(x509.CertificateRequest), key)))
+			must(Run(w.Context(), w.Job))
+			if !isKey(key, certificateIn(w.Dir, serverFile).PublicKey) {
+				w.Error("server.pem does not go with the server's key")
+			}
+			time.Sleep(2 * day)
+		}
 	})
 	simulateDays(t, "the newest was kept without it", func(w *world) {
 		w.NewKey = true
