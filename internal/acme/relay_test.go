@@ -3,21 +3,24 @@ package acme
 import (
 	"bytes"
 	"encoding/base64"
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 )
 
 // A worker passes calls on to the world's operators, and says of each what it is set to.
 type worker struct {
 	*world
-	vouches, repeats bool
-	asked            [][]byte // the keys
-	spent            int
-	lost             time.Duration // by each call, on its way
+	vouches, repeats, movable bool
+	asked                     [][]byte // the keys
+	spent                     int
+	lost                      time.Duration // by each call, on its way
 }
 
 func (k *worker) Vouches(key []byte) bool {
@@ -25,6 +28,7 @@ func (k *worker) Vouches(key []byte) bool {
 	return k.vouches
 }
 func (k *worker) Began() time.Time { return time.Now().Add(-k.lost) }
+func (k *worker) Movable() bool    { return k.movable }
 func (k *worker) Spent()           { k.spent++ }
 func (k *worker) Repeats() bool    { return k.repeats }
 
@@ -122,5 +126,35 @@ func TestTheTimeThatACallLostCountsAgainstItsHold(t *testing.T) {
 		if took := time.Since(began); took != holdPoll-k.lost {
 			t.Errorf("the poll was held for %v", took)
 		}
+	})
+}
+
+// pollBehindBalancer returns how long certbot's poll for a batch is held, and how late its answer then is.
+func (w *world) pollBehindBalancer(room serve.Room) (held, late time.Duration) {
+	a := w.owner()
+	o, poller := w.finalized(a, "a.test"), (&worker{world: w, movable: true}).as(a)
+	w.room.Store(&room)
+	w.neverLate.Store(true)
+	began := time.Now()
+	w.ok(poller.Poll(acmeclient.With(w.ctx, acmeclient.Manner{Agent: "CertbotACMEClient/2.1.0"}), o))
+	return time.Since(began), time.Duration(w.late.Load())
+}
+
+func TestPollThatABalancerCanMoveIsHeld(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		if held, late := w.pollBehindBalancer(serve.Ample); held != holdPoll || late != 0 {
+			w.t.Errorf("it is held for %v, and then %v late", held, late)
+		}
+	})
+}
+
+// A balancer cannot move a call whose answer has begun.
+func TestKnownBugALateAnswerIsLostWithItsWorkersMachine(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		var failure error
+		if _, late := w.pollBehindBalancer(serve.Fair); late > 0 {
+			failure = fmt.Errorf("the client depends on that machine for %v", late)
+		}
+		knownbug.Shows(w.t, failure)
 	})
 }

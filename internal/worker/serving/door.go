@@ -126,7 +126,9 @@ func (d *Door) Work(ctx context.Context) error {
 	}
 	if time.Since(d.lost) > outage {
 		for _, e := range d.errands {
-			e.finish()
+			if !e.call.Movable {
+				e.finish()
+			}
 		}
 	}
 	return err
@@ -158,10 +160,10 @@ func (d *Door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if leaving {
 		w.Header().Set("Connection", "close")
 	}
-	switch {
+	switch _, movable := receivedAt(r); {
 	case r.URL.Path == PathHealth:
 		d.ServeHealth(w, r)
-	case !hopeful:
+	case !hopeful && (!movable || !goesOnLink(r.URL)):
 		tryLater(w, r.URL, errNoCore)
 	case goesOnLink(r.URL):
 		d.post(w, r)

@@ -20,6 +20,11 @@ const HeaderReceived = "Lantern-Received"
 // handBackTime is how long such a call waits for a link.
 const handBackTime = 3 * time.Second
 
+func receivedAt(r *http.Request) (time.Time, bool) {
+	ms, err := strconv.ParseInt(r.Header.Get(HeaderReceived), 10, 64)
+	return time.UnixMilli(ms), err == nil
+}
+
 // An errand is an ACME call at the worker, until its client has an answer.
 type errand struct {
 	id     uint64
@@ -31,7 +36,7 @@ type errand struct {
 	done   context.Context // ends at the answer, or when there is no hope of one
 	finish context.CancelFunc
 
-	// returnable, unless it is zero, is when the call may go back to its balancer.
+	// returnable is when a call that is movable may go back to its balancer.
 	returnable time.Time
 	returned   atomic.Bool
 }
@@ -50,9 +55,9 @@ func (d *Door) post(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "the URL is too long", http.StatusRequestURITooLong)
 		return
 	}
-	if received, err := strconv.ParseInt(r.Header.Get(HeaderReceived), 10, 64); err == nil {
-		e.returnable = e.began.Add(handBackTime)
-		e.began = e.began.Add(-min(max(time.Since(time.UnixMilli(received)), 0), Patience))
+	if received, ok := receivedAt(r); ok {
+		e.returnable, e.call.Movable = e.began.Add(handBackTime), true
+		e.began = e.began.Add(-min(max(time.Since(received), 0), Patience))
 	}
 	serve.Keep(r, e.call.size()+len(r.RequestURI))
 	e.call.SignedBy = d.keys.signerOf(r.URL.Path, body)
@@ -91,12 +96,13 @@ func (d *Door) offer(e *errand) {
 	case e.done.Err() != nil:
 	case d.link != nil:
 		d.link.Send(&report{ID: e.id, Call: e.call, Waited: time.Since(e.began)})
-	case !e.returnable.IsZero():
+	case e.call.Movable:
 		time.AfterFunc(time.Until(e.returnable), func() {
 			d.mu.Lock()
 			defer d.mu.Unlock()
 			if d.link == nil {
-				e.returned.Store(true)
+				// Another worker may have a link, or more hope of one. Only the last try is a refusal.
+				e.returned.Store(time.Since(d.lost) < outage || time.Since(e.began) < Patience-handBackTime)
 				e.finish()
 			}
 		})

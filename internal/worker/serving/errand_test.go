@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -72,6 +73,9 @@ func TestAWorkerWithNoLinkHandsCallsBackToABalancerThatRetries(t *testing.T) {
 		waited atomic.Int64
 	)
 	r := newRig(t, plenty, func(w http.ResponseWriter, r *http.Request) {
+		if !acme.RelayOf(r.Context()).Movable() {
+			t.Error("the core is not told that the call can move")
+		}
 		waited.Store(int64(time.Since(acme.RelayOf(r.Context()).Began())))
 		parker(t.Context(), &parked)(w, r)
 	})
@@ -92,4 +96,27 @@ func TestAWorkerWithNoLinkHandsCallsBackToABalancerThatRetries(t *testing.T) {
 		}
 	}
 	r.await("the worker has forgotten them", func() bool { return w.kept() == 0 })
+}
+
+// The balancer tries every worker while the core restarts, also one that lost its link long before.
+func TestAWorkerThatHasGivenUpHandsCallsBackUntilTheirTimeIsUp(t *testing.T) {
+	t.Parallel()
+	w := newRig(t, plenty, nil).worker("a")
+	w.unlink()
+	w.mu.Lock()
+	w.lost = w.lost.Add(-outage)
+	w.mu.Unlock()
+	var calls sync.WaitGroup
+	for age, want := range map[time.Duration]int{0: 0, Patience - handBackTime: http.StatusServiceUnavailable} {
+		calls.Go(func() {
+			if got := w.post(bothWays[0], "poll", HeaderReceived, strconv.FormatInt(time.Now().Add(-age).UnixMilli(), 10)); got.status != want {
+				t.Errorf("a call that has waited %v gets %+v", age, got)
+			}
+		})
+	}
+	w.rig.await("it has the calls", func() bool { return w.kept() == 2 })
+	failed, cancel := context.WithCancel(t.Context())
+	cancel()
+	_ = w.Work(failed) // one more attempt at a link
+	calls.Wait()
 }
