@@ -15,4 +15,4 @@
 **Several wrong bits.** The frame's own checksum can vouch for a length. The reader now tries each length after which the remaining blocks end exactly at the checksum, and hardly a wrong one does.
 If the last frame is torn, it looks at the file before that frame in the same way, so a torn file is decoded twice. `TestNoWrongLengthPassesForATornEnd` shows both.
 
-**What no reader can tell.** A frame with a wrong length and other damage too, or with zeros after it, matches no checksum, just as a torn one.
+**Still open.** A frame with a wrong length and other damage too, or with zeros after it, matches no checksum, just as a torn one. Only a new format can tell them apart. `TestKnownBugAWrongLengthBesideOtherDamageLooksTorn` is expected to fail.

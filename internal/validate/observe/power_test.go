@@ -1,12 +1,15 @@
 package observe
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"testing"
 
 	"github.com/klauspost/compress/zstd"
+
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 )
 
 // A power cut may leave any part of a file's end missing, or zeros in its place.
@@ -101,4 +104,27 @@ func TestNoWrongLengthPassesForATornEnd(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestKnownBugAWrongLengthBesideOtherDamageLooksTorn(t *testing.T) {
+	dir := t.TempDir()
+	w := open(t, dir, 1<<20)
+	add(w, now, "a.test")
+	w.writeNotes()
+	path := w.files.all[0].path(dir)
+	var h zstd.Header
+	data, err := os.ReadFile(path)
+	if err = errors.Join(err, h.Decode(data)); err != nil {
+		t.Fatal(err)
+	}
+	data[h.HeaderSize+1] ^= 0b11 << 3
+	data[len(data)-checksumSize] ^= 1
+	if err := os.WriteFile(path, data, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	var failure error
+	if found, _ := ForName(dir, "a.test"); len(found) == 0 && Check(dir) == nil {
+		failure = errors.New("the observation is gone, and the file passes for sound")
+	}
+	knownbug.Shows(t, failure)
 }
