@@ -2,12 +2,15 @@
 # Runs a scenario with the probe beside it, and checks the record.
 #   checker/run.sh BIN SCENARIO.toml RECORD
 # BIN has lantern, lantern-lab, checker and probe. RECORD is a new directory.
+# It exits with 3 if the lab fails the run and the checker passes it.
 set -euo pipefail
 bin=$1 scenario=$2 record=$3
 
 "$bin/probe" "$record" &
 probe=$!
-if ! "$bin/lantern-lab" run "$scenario" --record "$record"; then
+status=0
+"$bin/lantern-lab" run "$scenario" --record "$record" || status=3
+if [[ $(tail -n 1 "$record/run.jsonl") != '{"type":"end",'* ]]; then
 	kill "$probe" 2>/dev/null
 	exit 1
 fi
@@ -15,4 +18,5 @@ wait "$probe"
 
 # The record does not say how many good requests the scenario allows to fail, or to be refused.
 mapfile -t bounds < <(sed -nE 's/^(failed|refused|lapses) *= *([0-9.]+|true).*/-\1=\2/p' "$scenario")
-"$bin/checker" "${bounds[@]}" "$record"
+"$bin/checker" "${bounds[@]}" "$record" || exit 1
+exit "$status"

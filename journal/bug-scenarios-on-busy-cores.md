@@ -18,17 +18,4 @@ In both runs the kill in batch 4 also struck a worker that was still stopping fo
 
 ## `ci/idle-burst`
 
-**How it showed.** 661 were issued, where the bound is 700. No receipt was broken.
-
-**Cause.** That bound is a rate. `slow-cpu` lets an operator run for 5 ms of wall time in every 50, whether or not it gets a core then, and the lab's own 20,000 owners compete for those cores.
-
-| On four cores | Issued |
-|---|---|
-| With the record and the probe, as in CI | 661 |
-| Without them | 970 and 949 |
-| Without them, at `0c3b93c` | 857 and 1,311 |
-
-Busy cores are not the whole cause. On an idle machine, 14 runs of seven builds from `b49bf53` on issued 451 to 649, and one of those builds had issued 912 beside other work.
-The scenario is unchanged. CI now takes a miss of that bound alone, with 300 or more issued, as an expected failure; the independent checker does not read such a run.
-
-**Not tried.** Metering an operator's slices by its CPU time, which would give it the same share on any machine.
+[It has a file of its own](bug-a-tenth-of-a-core-varied.md).

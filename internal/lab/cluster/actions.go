@@ -95,7 +95,11 @@ func (n *Node) slowCPU(share float64) (undo func()) {
 	ctx, cancel := context.WithCancel(n.cluster.alive)
 	n.cluster.background.Go(func() {
 		for ctx.Err() == nil {
-			n.current().Stutter(share)
+			if n.cluster.options.Consortium.Cores == 1 {
+				n.current().Ration(share)
+			} else {
+				n.current().Stutter(share)
+			}
 		}
 	})
 	return cancel

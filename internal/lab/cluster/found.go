@@ -54,6 +54,7 @@ func (c *Cluster) found() error {
 	if err := errors.Join(os.MkdirAll(c.Dir, 0o755), c.findBinaries()); err != nil {
 		return err
 	}
+	c.warmMemory()
 	c.founded = time.Now()
 	if err := c.placeOperators(); err != nil {
 		return err
@@ -91,6 +92,16 @@ func (c *Cluster) found() error {
 		return err
 	}
 	return c.serveAccounts()
+}
+
+// warmMemory is for operators that will have a share of one core. Cold memory could take half of that.
+func (c *Cluster) warmMemory() {
+	const each = 512 << 20 // twice what an operator and its part of the load take
+	o := &c.options
+	if o.Consortium.Cores != 1 || o.Placement != nil || !slices.ContainsFunc(o.Events, func(e scenario.Event) bool { return e.Action == scenario.SlowCPU }) {
+		return
+	}
+	context.AfterFunc(c.alive, process.WarmMemory(each*o.Everyone()))
 }
 
 // findBinaries finds those of the two binaries that this machine will run.

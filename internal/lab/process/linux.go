@@ -61,6 +61,13 @@ func measure(pid int) Usage {
 	}
 }
 
+// cpuTime is exact if the process is paused, where /proc counts in ticks.
+func cpuTime(pid int) (used time.Duration, ok bool) {
+	var t unix.Timespec
+	err := unix.ClockGettime(int32(^pid<<3|2), &t) // as clock_getcpuclockid(3) makes it
+	return time.Duration(t.Nano()), err == nil
+}
+
 func field(text string, i int) int64 {
 	fields := strings.Fields(text)
 	if i >= len(fields) {

@@ -44,6 +44,7 @@ type Process struct {
 	mu     sync.Mutex
 	pauses int
 	usage  Usage // the last reading
+	ration ration
 }
 
 // Start starts cmd on the given cores, or on all if there are none.
@@ -153,10 +154,13 @@ func (p *Process) Pause() (resume func()) {
 // Called in a loop, it leaves it a share of the CPU, however many cores it has.
 func (p *Process) Stutter(share float64) {
 	resume := p.Pause()
-	time.Sleep(time.Duration(float64(slice) * (1 - share) / share))
+	time.Sleep(rest(share))
 	resume()
 	time.Sleep(slice)
 }
+
+// rest is the pause between two slices.
+func rest(share float64) time.Duration { return time.Duration(float64(slice) * (1 - share) / share) }
 
 // signal can fail only when the process has ended, which leaves nothing to do.
 func (p *Process) signal(s syscall.Signal) { _ = p.cmd.Process.Signal(s) }

@@ -49,7 +49,11 @@ func TestChildIsPinnedPausedAndMeasured(t *testing.T) {
 	stopped := func() bool { return strings.Contains(status(p.PID()), "(stopped)") }
 	resume := p.Pause()
 	p.Stutter(0.5) // must not end the longer pause
+	p.Ration(0.5)
 	eventually(t, "it stands still", stopped)
+	if used, ok := cpuTime(p.PID()); !ok || used == 0 {
+		t.Errorf("its CPU clock reads %v, %t", used, ok)
+	}
 	resume()
 	eventually(t, "it runs again", func() bool { return !stopped() })
 
