@@ -144,6 +144,7 @@ Each file named `bug-*.md` is one bug: who found it, how it showed, its cause, t
 | [stock-clients-in-the-lab](stock-clients-in-the-lab.md) | Owners who give up | Current |
 | [disk-faults](disk-faults.md) | Disk faults that reach every file | Current |
 | [checker](checker.md) | An independent checker | Current |
+| [suspicions-about-doors](suspicions-about-doors.md) | Seven suspicions, and why `worker-faults` loses requests | Current |
 | [contradictions](contradictions.md) | Thirty places where the documents disagreed | Current |
 | [promises-checked](promises-checked.md) | Checking the promises with all faults at once | Current |
 

@@ -24,12 +24,7 @@ statement was made true, or its failure is a known issue in the README. In the l
 | With five honest operators up, every entry gets a certificate that verifies | An order with only five passers |
 | A listed key is never certified under another exponent | The hash of a key whose own exponent is unusual |
 | A slow operator slows no order | With one down as well, each challenge waits for it. Not to wait would leave the order five passers, and one more failure would then cost it its certificate |
-
-## Not settled
-
-| The promise | What is known |
-|---|---|
-| Losing a worker costs no request | `ci/worker-faults` holds it. The full-size scenario lost 385 of 134,400 before the fixes to workers, and has not been run since |
+| Losing a worker costs no request | The loss of its machine, once it has [no room to hold its polls](bug-lost-worker-machine-ends-waiting-clients.md). `worker-faults` [loses requests for other reasons](suspicions-about-doors.md#worker-faults) |
 
 ## One page was wrong
 
