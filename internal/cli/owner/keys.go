@@ -54,6 +54,20 @@ func (s *site) changingKey() bool {
 	return s.pending != nil && s.findKey(s.pending.request.Key, nextKeyFile) != nil
 }
 
+// forcedToChangeKey is changingKey for a change that no setting asked for, as from a key
+// that is listed. It has lost its point if the owner has replaced key.pem since.
+func (s *site) forcedToChangeKey() bool {
+	if !s.changingKey() {
+		return false
+	}
+	asked := s.recorded
+	if s.pending.Settings != "" {
+		asked, _ = parseSettings([]byte(s.pending.Settings))
+	}
+	old := s.certificateIn(certificateFile)
+	return asked != nil && !asked.NewKey && (old == nil || !s.has(keyFile) || s.findKey(old.PublicKey, keyFile) != nil)
+}
+
 func (f *folder) readKey(file string) (crypto.Signer, error) {
 	return userfile.Load(f.path(file), userfile.PrivateKey)
 }

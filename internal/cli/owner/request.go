@@ -113,7 +113,7 @@ func (s *site) obtain(ctx context.Context, solver client.Solver, resume bool) er
 		progress.showChecks(ctx, s.client.Policy(), s.Client.HTTP, x)
 	}
 	s.printf("Requesting %s by %v.", strings.Join(s.settings.Names, ", "), solver.Method())
-	order, err := s.order(solver, s.settings.NewKey || s.wishesNewKey(), resume)
+	order, err := s.order(solver, s.settings.NewKey || s.wishesNewKey() || resume && s.forcedToChangeKey(), resume)
 	if err != nil {
 		return err
 	}

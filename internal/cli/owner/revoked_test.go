@@ -61,3 +61,27 @@ func TestRenewWhatIsRevoked(t *testing.T) {
 		w.wantState(w.renew(Renewal{}, dir)["a.test"], Renewed, "")
 	})
 }
+
+func TestARequestResumesAfterItsKeyWasListed(t *testing.T) {
+	interrupt := func(w *world) []byte {
+		listed := certificateIn(w.site(), certificateFile)
+		w.issuer.TakeBack(revocation.New(nil, []mtc.Hash{listed.KeyHash}))
+		time.Sleep(day + day/10)
+		w.cutShort(w.Job)
+		return must(parsePending([]byte(snapshot(w.Dir)[pendingFile]))).request.Key
+	}
+	simulateDays(t, "with the key that it made", func(w *world) {
+		made := interrupt(w)
+		if cert := certificateIn(must(Run(w.Context(), w.Job))); !bytes.Equal(cert.PublicKey, made) {
+			w.Error("it has dropped the request")
+		}
+	})
+	simulateDays(t, "unless the owner has put a key there since", func(w *world) {
+		interrupt(w)
+		own := newKeyText()
+		put(own, w.Dir, keyFile)
+		if must(Run(w.Context(), w.Job)); snapshot(w.Dir)[keyFile] != own {
+			w.Error("the owner's key is replaced")
+		}
+	})
+}
