@@ -19,8 +19,12 @@ import (
 	"github.com/lantern-trust/lantern/mtc"
 )
 
-// asideSuffix ends the name of a revoked certificate's file.
-const asideSuffix = ".pem.aside"
+const (
+	// asideSuffix ends the name of a revoked certificate's file.
+	asideSuffix = ".pem.aside"
+	// leavingSuffix ends that of an empty file beside a certificate that is about to be revoked.
+	leavingSuffix = ".leaving"
+)
 
 // lookPause returns the time between two looks at the folders. It is bounded, since one look may have been stalled.
 func lookPause(took time.Duration) time.Duration {
@@ -35,7 +39,8 @@ func lookPause(took time.Duration) time.Duration {
 // them, and pairs each Lantern certificate with whichever key in its folder fits.
 // While a folder has a fault, which is passed to report once, its earlier
 // certificates stay in use too. One that lantern has set aside as revoked is served only
-// if there is no other, so that a challenge that is redirected to HTTPS can still pass.
+// if there is no other, so that a challenge that is redirected to HTTPS can still pass. One that
+// it has marked as about to be revoked comes just before those.
 func (s *Selector) Watch(ctx context.Context, report func(error), dirs ...string) error {
 	for _, dir := range dirs {
 		if _, err := os.ReadDir(dir); err != nil {
@@ -102,7 +107,7 @@ type file struct {
 }
 
 func (f file) unchanged(now file) bool {
-	return os.SameFile(f.FileInfo, now.FileInfo) && f.Size() == now.Size() && f.ModTime().Equal(now.ModTime())
+	return f.path == now.path && os.SameFile(f.FileInfo, now.FileInfo) && f.Size() == now.Size() && f.ModTime().Equal(now.ModTime())
 }
 
 // listSite is list, except in a folder where lantern request keeps every live
@@ -124,12 +129,13 @@ func hasRevoked(certs string) bool {
 	return len(marks) > 0
 }
 
-// list returns a folder's PEM files and its folders. It follows symbolic links.
+// list returns a folder's PEM files and their marks, and its folders. It follows symbolic links.
 func list(dir string) (files []file, folders []string, err error) {
 	entries, err := os.ReadDir(dir)
 	for _, e := range entries {
 		path, isPEM := filepath.Join(dir, e.Name()), strings.HasSuffix(e.Name(), ".pem") || strings.HasSuffix(e.Name(), asideSuffix)
-		if strings.HasPrefix(e.Name(), ".") || e.Type().IsRegular() && !isPEM {
+		wanted := isPEM || strings.HasSuffix(e.Name(), leavingSuffix)
+		if strings.HasPrefix(e.Name(), ".") || e.Type().IsRegular() && !wanted {
 			continue
 		}
 		info, unreadable := os.Stat(path)
@@ -139,7 +145,7 @@ func list(dir string) (files []file, folders []string, err error) {
 			err = errors.Join(err, unreadable)
 		case info.IsDir():
 			folders = append(folders, path)
-		case isPEM && info.Mode().IsRegular():
+		case wanted && info.Mode().IsRegular():
 			files = append(files, file{path, info})
 		}
 	}
@@ -178,6 +184,10 @@ func readFolder(path string, files []file) (choices []*choice, _ error) {
 	var faults []error
 	var keys []crypto.Signer
 	for _, f := range files {
+		if strings.HasSuffix(f.path, leavingSuffix) {
+			continue
+		}
+		mark := strings.TrimSuffix(strings.TrimSuffix(f.path, ".pem"), ".standalone") + leavingSuffix
 		_, err := userfile.Load(f.path, func(data []byte) (any, error) {
 			key, c, err := parsePEM(data)
 			if key != nil {
@@ -186,6 +196,7 @@ func readFolder(path string, files []file) (choices []*choice, _ error) {
 			if c != nil {
 				c.folder, c.arrived, choices = path, userfile.Arrival(data), append(choices, c)
 				c.file, c.lastResort = f.path, strings.HasSuffix(f.path, asideSuffix)
+				c.leaving = slices.ContainsFunc(files, func(other file) bool { return other.path == mark })
 			}
 			return nil, err
 		})

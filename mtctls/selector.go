@@ -47,6 +47,7 @@ type choice struct {
 	tls.Certificate
 	standalone bool
 	lastResort bool      // it is revoked, or its file has gone
+	leaving    bool      // it is about to be revoked, and has a successor
 	file       string    // its path, if any
 	folder     string    // that it was read from, if any
 	arrived    time.Time // when the site got it, if its file says that this was late
@@ -168,6 +169,8 @@ func (s *Selector) rank(c *choice, hasBatch func(*choice) bool, now time.Time) r
 	lasts := until.Sub(now) > until.Sub(from)/256
 	switch {
 	case c.lastResort:
+		return rank{rule: 5}
+	case c.leaving:
 		return rank{rule: 4}
 	case lasts && !c.standalone && hasBatch(c):
 		return rank{rule: 1}

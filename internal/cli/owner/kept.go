@@ -23,6 +23,7 @@ const (
 	compactSuffix    = ".pem"
 	standaloneSuffix = ".standalone.pem"
 	revokedSuffix    = ".revoked" // which no server reads
+	leavingSuffix    = ".leaving" // empty: the operators are about to revoke it, and a Go server is to prefer any other
 	asideSuffix      = ".aside"   // follows the name of a revoked form, which a Go server then presents only if it has no other
 )
 
@@ -151,7 +152,7 @@ func (s *site) dropForms(k *kept) (err error) {
 	for _, form := range k.forms() {
 		err = errors.Join(err, s.remove(form+asideSuffix), s.remove(form))
 	}
-	return err
+	return errors.Join(err, s.remove(k.file(leavingSuffix)))
 }
 
 func (s *site) readKept() (all []*kept, _ error) {

@@ -2,7 +2,9 @@ package owner
 
 import (
 	"context"
+	"errors"
 	"sync"
+	"time"
 
 	"github.com/lantern-trust/lantern/request"
 )
@@ -35,4 +37,14 @@ func (s *session) markEarly(ctx context.Context, all []*kept) {
 			k.early, k.leaveBy = at, s.notice.decision.RevokeFrom(s.Policy).Add(-leavePeriods*s.Policy.Period)
 		}
 	}
+}
+
+// markLeaving has a Go server, which reads keptDir, leave what server.pem has left for a planned revocation.
+func (s *site) markLeaving(all []*kept, served *kept, now time.Time) (err error) {
+	for _, k := range all {
+		if served != nil && newestFirst(served, k) < 0 && !k.revoked && !k.leaveBy.IsZero() && !now.Before(k.leaveBy) && !s.has(k.file(leavingSuffix)) {
+			err = errors.Join(err, s.write(k.file(leavingSuffix), nil))
+		}
+	}
+	return err
 }

@@ -1,12 +1,16 @@
 package owner
 
 import (
+	"context"
+	"crypto/tls"
 	"encoding/json"
 	"net/http"
 	"testing"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/mtctls"
 	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/revocation"
 )
@@ -36,4 +40,34 @@ func TestRenewObeysANoticeForAnEarlierEntryOfItsRequest(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAGoServerLeavesACertificateBeforeItsPlannedRevocation(t *testing.T) {
+	simulateDays(t, "for one that is under a day old", func(w *world) {
+		older, newer := w.twoCertificates()
+		ctx, stop := context.WithCancel(w.Context())
+		defer stop()
+		selector := mtctls.Selector{Lag: day}
+		must(0, selector.Watch(ctx, func(err error) { w.Error(err) }, w.Dir))
+		s := &site{session: must(newSession(ctx, w.Options)), folder: &folder{dir: w.Dir}}
+		all := must(s.certificates(ctx))
+		all[1].leaveBy = time.Now().Add(time.Minute)
+		wantPresented := func(want *mtc.Certificate) {
+			w.Helper()
+			time.Sleep(time.Minute)
+			chosen := must(selector.GetCertificate(&tls.ClientHelloInfo{SupportedVersions: []uint16{tls.VersionTLS13}}))
+			if got := must(mtc.ParseCertificate(chosen.Leaf.Raw)); got.Index != want.Index {
+				w.Errorf("it presents entry %d, want %d", got.Index, want.Index)
+			}
+		}
+		for _, want := range []*mtc.Certificate{older, newer} {
+			must(0, s.publish(ctx, all))
+			wantPresented(want)
+		}
+		must(0, s.setAside(all[0]))
+		wantPresented(older)
+		if must(0, s.dropForms(all[1])); s.has(all[1].file(leavingSuffix)) {
+			w.Error("the mark outlasts its certificate")
+		}
+	})
 }

@@ -34,7 +34,7 @@ func (s *site) publish(ctx context.Context, all []*kept) error {
 
 	usable := only(all, func(k *kept) bool { return s.usable(k, all[0], now) })
 	current := s.current(all, usable)
-	if err := errors.Join(unserved, s.publishPrevious(all, usable, current, now), s.publishCurrent(current, usable), s.shareNewest(all)); err != nil {
+	if err := errors.Join(unserved, s.publishPrevious(all, usable, current, now), s.publishCurrent(current, usable), s.shareNewest(all), s.markLeaving(all, served, now)); err != nil {
 		return err // and keep what a server may be left with
 	}
 	loaded, closed := s.certificateIn(reloadFile), time.Time{}

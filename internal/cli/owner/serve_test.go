@@ -106,6 +106,20 @@ func TestARevocationIsRemembered(t *testing.T) {
 		w.offline(func() { w.timer() })
 		w.wantServed(older)
 	})
+	simulateDays(t, "by a Go server that is running", func(w *world) {
+		older, newer := w.twoCertificates()
+		ctx, stop := context.WithCancel(w.Context())
+		defer stop()
+		selector := mtctls.Selector{Lag: day}
+		must(0, selector.Watch(ctx, func(err error) { w.Error(err) }, w.Dir))
+		w.revoke(newer)
+		w.bad.Store("a.test", true)
+		w.timer()
+		chosen := must(selector.GetCertificate(&tls.ClientHelloInfo{SupportedVersions: []uint16{tls.VersionTLS13}}))
+		if must(mtc.ParseCertificate(chosen.Leaf.Raw)).Index != older.Index {
+			w.Error("it presents the revoked certificate")
+		}
+	})
 	simulateDays(t, "for servers that read other files", func(w *world) {
 		older := revokeNewer(w)
 		w.wantServed(older, certificateFile, standaloneFile)
