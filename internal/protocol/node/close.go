@@ -80,6 +80,7 @@ func (c *closer) report() {
 	if !c.mayAct() || !c.signer.hasSigned() || c.hasReported() || c.patience.holdsBack() || c.awaitsLeavers() {
 		return
 	}
+	c.patience.aging.adoptRevocations()
 	c.writer.flush()
 	r := &lane.Report{Format1: c.FirstRelease, Operator: c.Self, Batch: c.batch, Clock: c.clock.Add(tally.Lead).Unix()}
 	for _, tip := range c.lanes.reportable() {

@@ -24,7 +24,7 @@
 //	follow.go    taking in records and parcels
 //	amend.go     the policy as it changes, and the amendment that this operator offers
 //	write.go     writing this operator's lane; echo.go, if that has forked
-//	aging.go     yeses whose CAA checks have grown too old
+//	aging.go     yeses whose CAA checks have grown too old; adopt.go, those to revocations
 //	patience.go  how long a report waits; leaving.go, in the last batch of an operator that leaves
 //	close.go     reports, a cut, and agreement on it; cuts.go tallies it
 //	catchup.go   skipping to a window that was published without this operator

@@ -1,0 +1,27 @@
+# After an outage of over 8 hours, a revocation that got 200 was rejected
+
+**Found by** an independent test of the core, on real processes whose clocks it moved on.
+
+**How it showed.** Six operators passed an ACME revocation and an order. The quorum was lost for ten hours, and the first five to return had only four of the six among them.
+Both requests were rejected. The certificate stayed valid, and its client could not learn that.
+
+**Cause.** A yes counts for 8 hours, and only its author can renew it. The tally ages revocations too, though they have no CAA check.
+
+**Fix** (`node/adopt.go`). Just before its report, an operator says yes to a revocation that five have passed at any time, if under five of those yeses still count. At least three of the five are honest,
+as with any revocation. To age no revocation in the tally would be simpler, and would need no yes from a liar. But operators on different releases would then compute different windows.
+
+**Cost.** Such an outcome names an operator that relied on the others' checks. It needs the returning operators to be upgraded, and honest.
+
+**Test.** `TestARevocationThatFivePassedOutlivesALongOutage`. The tester's script now ends with the certificate revoked.
+
+## Certificates: still open
+
+The order is still rejected (`TestKnownBugALongOutageRejectsARequestWhosePassersAreAway`). Its entry needs five operators that have each checked the site, and CAA within 8 hours.
+The fifth that is up has no pass, and a stock client has taken its responses down. Each way out breaks another promise:
+
+| Option | What it breaks |
+|---|---|
+| Adopt the yes, as for a revocation | Five operators validate each certificate independently |
+| Count the old yeses | The 8 hours for CAA |
+| Hold the batch until a passer returns | A batch within ten minutes of a quorum |
+| Carry the request further | An outcome within two batches, and the released tally |
