@@ -19,3 +19,10 @@ It does not if its keys end in between. Messages and the tally are as they were.
 **Cost.** That operator writes each yes twice, for one batch. A request that is already on its last chance gains nothing: its receipt still waits for that batch's outcome.
 
 **Tests.** `TestALostDiskAndABareQuorumDelayNoReceipt` plays it in the simulator. `TestALostDiskAndABareQuorumGiveAReceipt` and `TestWhichYesesAreEchoed` stage one node.
+
+## A dead end that nobody could name
+
+**Found by** an independent review of that fix, with a script for real processes. The lost record held a parcel that only the lost disk and a dead door had.
+So it was complete at no peer, no heartbeat named it, and its author never learned of the fork.
+
+**Fix.** An operator that first sees a fork in a peer's lane sends that peer the rival record. It does so once, and the message can be lost. **Test.** `TestADeadEndWithALostParcelDelaysNoReceipt`.

@@ -18,6 +18,8 @@ A door with a slow clock could also count three that came after the reports.
 With the default policy, that leaves 3 hours and 25 minutes. An honest ACME yes can be within half an hour of that, so the door's own first sight of the request would be too strict a bound.
 With a period of 105 minutes or more it gains nothing.
 
+The fix first went by the cut's `lifetime`. An independent review showed that an older order then got no receipt, after an amendment had lowered that. It now takes the longest that a request of the cut can have.
+
 **Cost.** The yeses of an operator whose clock is over 30 minutes slow may back no receipt. **Tests.** `TestABackdatedYesOutlastsAnOutage` and `TestTheOldestHonestYesBacksAReceipt`.
 
 ## A forked no, and a forked yes

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
+	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/policy"
 )
 
@@ -120,6 +121,31 @@ func TestALiarTakesNoYesBackAfterTheReceipt(t *testing.T) {
 	}).Violation
 	if rejected := slices.ContainsFunc(r.sites, func(s *site) bool { return s.wronged }); v != nil || !rejected {
 		t.Errorf("got %v, and some request was rejected: %t", v, rejected)
+	}
+}
+
+// Only operator 1 gets door 7's last parcel, and loses its disk after its hold. So the peers have a record that none can name.
+func TestADeadEndWithALostParcelDelaysNoReceipt(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		r := scripted(seed, 7, 40*time.Second)
+		r.found(policy.Policy{Period: time.Minute, Capacity: 3000}, 7)
+		v := r.play(func() {
+			r.after(3*time.Second, func() {
+				r.block(set(1, 7), set(2, 3, 4, 5, 6), kinds(message.Parcel), 3*time.Second)
+				r.offer(r.processes[6], []*site{r.newSite()})
+			})
+			r.lose(set(7), 4*time.Second)
+			r.after(4*time.Second, func() { r.processes[0].wipe(2 * time.Second) })
+			r.orderAt(12*time.Second, func(*site) {})
+			r.lose(set(6), 18*time.Second)
+			r.orderAt(20*time.Second, func(s *site) {
+				r.expect(15*time.Second, "a receipt before the close", func() bool { return s.shown })
+			})
+		}).Violation
+		if v != nil {
+			t.Errorf("seed %d: %v", seed, v)
+		}
 	}
 }
 

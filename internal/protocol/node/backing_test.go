@@ -219,11 +219,17 @@ func TestABackdatedYesOutlastsAnOutage(t *testing.T) {
 	}
 }
 
-// An ACME order may be checked as its batch t opens, and have its last chance in batch t+k.
+// An ACME order may be checked as its batch t opens, and have its last chance in batch t+k, by the k of batch t.
 func TestTheOldestHonestYesBacksAReceipt(t *testing.T) {
-	h := newHearing(t, policy.Policy{Period: time.Hour})
-	if oldest := h.Policy.Opening(0).Add(-dateSpread); h.witnesses.horizonOf(h.Policy.Lifetime) > oldest.Unix() {
-		t.Errorf("a yes of %v backs none", oldest)
+	h := newHearing(t, policy.Policy{Period: 30 * time.Minute, Lifetime: 7}, func(p *policy.Policy) { p.Lifetime = 3 })
+	for batch := range uint64(8) {
+		oldest := h.Policy.Opening(batch).Add(-dateSpread)
+		if h.witnesses.horizonOf(batch+h.newest.At(batch).Lifetime) > oldest.Unix() {
+			t.Errorf("in batch %d, a yes of %v backs none", batch, oldest)
+		}
+	}
+	if got := h.Policy.Close(9).Sub(time.Unix(h.witnesses.horizonOf(9), 0)); got != 150*time.Minute {
+		t.Errorf("once the long lifetime has ended, a yes may be %v old", got)
 	}
 }
 

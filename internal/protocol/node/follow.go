@@ -5,6 +5,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/mtc"
 )
 
 // A follower takes records and parcels into the lanes, within their quotas, and
@@ -91,9 +92,18 @@ func (f *follower) receiveRecord(from int, c *lane.Record, raw []byte) {
 	f.fetcher.advance(from, c)
 	if rival, forked := f.lanes.Rival(c); forked {
 		f.accuser.accuse(c.Operator, message.Record, &Accuse{Stored: rival, Second: raw})
+		f.showFork(c, rival)
 	}
 	f.store(c.Batch, c.Name, raw)
 	f.completed(f.lanes.AddRecord(c))
+}
+
+// showFork sends an operator the first rival of one of its records in a lane, for [writer.echo].
+// It may have lost its disk, and no heartbeat names a dead end whose parcel was lost with that.
+func (f *follower) showFork(c *lane.Record, rival mtc.Hash) {
+	if !f.restoring && (f.others() &^ f.lanes.Forkers(c.Batch, c.Batch)).Has(c.Operator) {
+		f.sendStored(c.Operator, rival)
+	}
 }
 
 // completed acts on records whose ancestors and parcels are all here.

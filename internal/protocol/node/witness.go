@@ -102,7 +102,15 @@ func (w *witnesses) extend(id laneID, cut uint64) {
 // horizonOf returns the date of the oldest yes that a receipt may rest on. It must count in a cut that
 // is on time. Nor may it be far older than any request of that cut, or a liar could date its yes to end in a short outage.
 func (w *witnesses) horizonOf(cut uint64) int64 {
-	lifetimes := time.Duration(w.newest.At(cut).Lifetime+1) * w.Policy.Period
+	var longest uint64
+	end := cut
+	for p := range w.newest.At(cut).History() { // A request keeps the lifetime of its batch t.
+		if end+p.Lifetime > cut {
+			longest = max(longest, p.Lifetime)
+		}
+		end = p.First()
+	}
+	lifetimes := time.Duration(longest+1) * w.Policy.Period
 	return w.Policy.Close(cut).Add(-min(tally.MaxAge-ageMargin, lifetimes+2*dateSpread)).Unix()
 }
 
