@@ -29,10 +29,11 @@ A tester also saw rejections with two noes on real processes: [17 of them](bug-l
 **Cause.** An operator steered its checks by every verdict that it had seen, in any fork. A third no ended them for good, so the rejection had two noes, and said that the others gave no verdict in time.
 A fifth yes made them spare work, which a saturated validator does not reach.
 
-**Fix.** On a request's last chance, a verdict spares nobody a check if the first cut has missed it, or its author has forked a live lane. One that has forked also counts as absent when checks are shared out.
+**Fix.** On a request's last chance, a verdict spares nobody a check if the first cut has missed it, or its author has forked a live lane. A yes of one that has forked never makes a check spare.
+It was first left out of the order of scouts too. An independent review showed that operators of two releases could then leave a parcel with no scout (`TestAForkMovesNoTurn`).
 Its noes still end checks on the first chance, or one lost disk would have the batch's junk checked again at once.
 
-**Cost.** An honest verdict that comes between the reports and the publication is doubted too, and costs further checks. After a fork, the others work as if that operator were down, for up to two batches.
+**Cost.** An honest verdict that comes between the reports and the publication is doubted too, and costs further checks. After a fork, each request needs five yeses of the others before a check is spare, for up to two batches.
 
 **Tests.** `TestAForkedNoEndsNoChecks`, `TestAForkedYesMakesNoCheckSpare` and `TestAYesInAForkThatIsNotFollowedMakesNoCheckSpare`.
 

@@ -129,7 +129,7 @@ func TestADeadEndWithALostParcelDelaysNoReceipt(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(3) {
 		r := scripted(seed, 7, 40*time.Second)
-		r.found(policy.Policy{Period: time.Minute, Capacity: 3000}, 7)
+		r.found(policy.Policy{Period: time.Minute, Capacity: 3000, Patience: 4 * time.Second}, 7) // A check takes up to half of that.
 		v := r.play(func() {
 			r.after(3*time.Second, func() {
 				r.block(set(1, 7), set(2, 3, 4, 5, 6), kinds(message.Parcel), 3*time.Second)
@@ -154,7 +154,7 @@ func TestALostDiskAndABareQuorumDelayNoReceipt(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(3) {
 		r := scripted(seed, 7, 40*time.Second)
-		r.found(policy.Policy{Period: time.Minute, Capacity: 3000}, 7)
+		r.found(policy.Policy{Period: time.Minute, Capacity: 3000, Patience: 4 * time.Second}, 7) // A check takes up to half of that.
 		v := r.play(func() {
 			r.after(3*time.Second, func() {
 				r.block(set(1, 2), set(3, 4, 5, 6, 7), allKinds, 2*time.Second)

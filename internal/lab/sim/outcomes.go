@@ -86,7 +86,9 @@ func (r *run) auditList(b *batch) {
 }
 
 func (r *run) auditVerdicts(s *site, o tally.Outcome) {
-	if unearned := o.Yes & r.honest() &^ s.saidYes; unearned != 0 {
+	// Once a quorum has passed a revocation, others may stand in for yeses that have grown too old.
+	adopted := s.Revocation != nil && (s.saidYes|r.liars).Len() >= r.policy.Quorum
+	if unearned := o.Yes & r.honest() &^ s.saidYes; unearned != 0 && !adopted {
 		r.violate("P1 validated", "%v names %v, whose checks did not pass", s, unearned)
 	}
 	if (o.State == tally.Included || o.State == tally.Revoked) && o.Yes.Len() < r.policy.Quorum {

@@ -11,6 +11,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
 	"github.com/lantern-trust/lantern/internal/protocol/lane/lanetest"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -112,6 +113,23 @@ func TestAYesInAForkThatIsNotFollowedMakesNoCheckSpare(t *testing.T) {
 	h.pass(lane.Record{Operator: liar})
 	if h.name(followed, 2, 3, 4, 5); h.Backing(h.id) != Undecided || !h.isUrgent() {
 		t.Errorf("the backing is %v, and the check is urgent: %t", h.Backing(h.id), h.isUrgent())
+	}
+}
+
+// Operators that know of a fork and those that do not must agree on the scouts, or a parcel could have none.
+func TestAForkMovesNoTurn(t *testing.T) {
+	h := newHearing(t, policy.Policy{Period: 10 * time.Second})
+	turns := func() (all []turn) {
+		for i := range byte(42) {
+			all = append(all, h.Node.checks.turns.turnAt(&parcel{Parcel: &lane.Parcel{Name: mtc.Hash{1: i}}}))
+		}
+		return all
+	}
+	h.fork(1)
+	h.settle()
+	before := turns()
+	if h.forkLane(0); !slices.Equal(turns(), before) {
+		t.Errorf("the turns were %v, and are %v", before, turns())
 	}
 }
 

@@ -45,12 +45,12 @@ const (
 )
 
 // team returns those who can be expected to give verdicts and to sign the next window.
-func (t *turns) team() policy.Set { return t.signer.team() &^ t.absent &^ t.forkers }
+func (t *turns) team() policy.Set { return t.signer.team() &^ t.absent }
 
 // enough reports whether an entry with these validators would verify at once. A yes
 // from one that has died since, or has forked its lane, is worth nothing.
 func (t *turns) enough(validators policy.Set) bool {
-	return (validators & t.team()).Len() >= t.Policy.Quorum
+	return (validators & t.team() &^ t.forkers).Len() >= t.Policy.Quorum
 }
 
 // callRoll reports whether the team has changed. An operator leaves it at once,
