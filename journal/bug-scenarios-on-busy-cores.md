@@ -14,7 +14,7 @@ That run had no false reason, so the two have not been seen together. An operato
 
 **Not taken.** Logging the real delay as grounds for a no. That is right, but it would excuse noes that fail a run today.
 
-In both runs the kill in batch 4 also struck a worker that was still stopping for its restart in batch 3, which the lab calls an unclean stop. They lost 4 and 1 of 3,000 good requests.
+In both runs the kill in batch 4 also struck a worker that was still stopping for its restart in batch 3, which the lab calls an unclean stop. They lost 4 and 1 of 3,000 good requests. [That is fixed](bug-the-lab-restarted-both-workers.md).
 
 ## `ci/idle-burst`
 

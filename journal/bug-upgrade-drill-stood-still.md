@@ -10,3 +10,6 @@ waited takes two when the process wakes. Stopping it three times for 22 s gave t
 
 **Tried.** All thirteen at once on four cores, with 32 threads and beside other tests, passed with at most 4,400 files. No loop without a pause was found in the relays, the sites, the load or the observer.
 Nothing was changed, since fewer files would not have saved a run that stalls for longer than its bounds.
+
+With 32 threads it passed twice on seven cores. On two it failed twice: the cores were full, resolvers timed out, batches were up to 48 s late, and it had 9,100 files.
+That is starvation of all its processes, so it does not explain a stall of one. The drill now prints each violation with its examples.

@@ -2,6 +2,8 @@ package cluster
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -104,5 +106,29 @@ func TestAMachineThatComesBackRepeatsOnlyLastingFaults(t *testing.T) {
 		if got := c.missed(test.event); got != test.missed {
 			t.Errorf("%+v: missed is %v", test.event, got)
 		}
+	}
+}
+
+func TestWorkersAreRestartedOneByOne(t *testing.T) {
+	c, err := elsewhere(t, func(o *Options) { o.Consortium.Workers = 2 })
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, n := range c.Workers[:2] {
+		n.local, n.Log = true, filepath.Join(t.TempDir(), "log")
+		n.Command = []string{"sh", "-c", "trap 'sleep 0.3; exit 0' TERM; echo ready; while :; do sleep 0.05; done"}
+		if err := n.Start(); err != nil {
+			t.Fatal(err)
+		}
+		for log := []byte(nil); len(log) == 0; log, _ = os.ReadFile(n.Log) {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	err = atOnce(c.Workers[:2], func(i int, n *Node) error {
+		e := scenario.Event{Action: scenario.Restart, Operators: []int{1}, Workers: []int{n.Worker}}
+		return c.play(t.Context(), e, i+1, make(chan struct{}))
+	})
+	if f := c.Faults(); err != nil || len(f) != 4 || f[0].Worker != f[1].Worker {
+		t.Errorf("%v: %+v", err, f)
 	}
 }

@@ -143,6 +143,11 @@ func (c *Cluster) play(ctx context.Context, e scenario.Event, number int, struck
 	if e.Action == scenario.Stop || e.Action == scenario.Restart {
 		release() // An operator that stands still cannot stop cleanly.
 	}
+	if len(e.Workers) > 0 {
+		before := time.Now()
+		defer c.awaitRestarts(e)()
+		began = began.Add(time.Since(before))
+	}
 	var undo func() error
 	var err error
 	if ctx.Err() == nil {
@@ -154,6 +159,24 @@ func (c *Cluster) play(ctx context.Context, e scenario.Event, number int, struck
 		return err
 	}
 	return c.undoAt(ctx, e, began.Add(e.For.Duration), undo)
+}
+
+// awaitRestarts waits while a worker of one of e's operators is being restarted, as its people would:
+// a worker may take long to stop. If e is a restart, later events then wait until done is called.
+func (c *Cluster) awaitRestarts(e scenario.Event) (done func()) {
+	cores := slices.DeleteFunc(slices.Clone(c.Operators), func(n *Node) bool { return !mayStrike(e, n.Number) })
+	for _, n := range cores {
+		n.restarting.Lock()
+	}
+	done = sync.OnceFunc(func() {
+		for _, n := range cores {
+			n.restarting.Unlock()
+		}
+	})
+	if e.Action != scenario.Restart {
+		done()
+	}
+	return done
 }
 
 // awaitStep waits until e's operators are at its step, where they stand still

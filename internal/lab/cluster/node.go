@@ -44,6 +44,8 @@ type Node struct {
 
 	// cutting is held from a power cut until the disk is as that leaves it.
 	cutting sync.Mutex
+	// restarting is held while an event restarts some of an operator's workers.
+	restarting sync.Mutex
 
 	mu       sync.Mutex
 	life     *life         // the latest; nil before the first

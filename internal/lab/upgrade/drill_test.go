@@ -90,7 +90,9 @@ func (b builds) found(t *testing.T, text string) consortium {
 func (c consortium) drive() {
 	report, err := c.Drive(c.Context())
 	check(c.T, err)
-	check(c.T, report.Err())
+	if err := report.Err(); err != nil {
+		c.Fatalf("%v: %+v", err, report.Violations)
+	}
 	if report.Issued != report.Good {
 		c.Errorf("%d of %d good requests were issued", report.Issued, report.Good)
 	}
