@@ -331,7 +331,7 @@ func TestLostDiskBelievesNoLiar(t *testing.T) {
 		"cut short": func(_ *world, h *Archive) http.Handler {
 			return changing(h, func(b []byte) []byte { return b[:len(b)/3] })
 		},
-		"has nothing": func(*world, *Archive) http.Handler { return http.NotFoundHandler() },
+		"has nothing": func(*world, *Archive) http.Handler { return hasNothing },
 		"another list": func(_ *world, h *Archive) http.Handler {
 			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 				r.SetPathValue("batch", "4")
@@ -359,12 +359,30 @@ func TestLostDiskBelievesNoLiar(t *testing.T) {
 	}
 }
 
+var hasNothing = http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNotFound) })
+
+func TestAListIsAwaitedFromPeersOnTheFirstRelease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, time.Hour)
+		w.fill(3)
+		for peer := 3; peer <= 7; peer++ {
+			w.setPeer(peer, http.NotFoundHandler())
+		}
+		a, _ := w.start(Options{Self: 1, Read: emptyWAL})
+		settle()
+		w.expect(a, ErrNotYet)
+		w.start(Options{Self: 7, Read: w.read})
+		settle()
+		w.expect(a, nil)
+	})
+}
+
 func TestListThatNobodyKeptIsGone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, time.Hour)
 		w.fill(3)
 		for peer := 2; peer <= 5; peer++ {
-			w.setPeer(peer, http.NotFoundHandler())
+			w.setPeer(peer, hasNothing)
 		}
 		a, _ := w.start(Options{Self: 1, Read: emptyWAL})
 		settle()
