@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"path"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -36,6 +37,9 @@ func (b builds) goBack(t *testing.T, downgrade bool) {
 		}
 	}
 	c.run(b.current, "in use by another process", "downgrade", "--config", c.Operator(1).Config)
+	shipped, err := filepath.Abs("../../../deploy/config.toml")
+	check(t, err)
+	c.run(b.release, "ok    config", "doctor", "--quick", "--config", shipped) // It fails on the policy, which is not beside it.
 	c.install(b.release)
 	for _, n := range c.Operators {
 		check(t, n.Stop())
