@@ -102,6 +102,9 @@ func (e *exam) files(ctx context.Context, path string) bool {
 		e.note(Fail, "identity", err, "")
 		return false
 	}
+	if err := e.config.Log.Check(e.Policy); err != nil {
+		e.note(Fail, "config", err, "change log.retain_batches")
+	}
 	if !e.amendments(ctx) {
 		return false
 	}

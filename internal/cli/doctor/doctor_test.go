@@ -2,8 +2,11 @@ package doctor
 
 import (
 	"crypto/tls"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -11,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/lab/sites"
 	"github.com/lantern-trust/lantern/internal/operator/config"
@@ -137,6 +142,8 @@ func TestFindings(t *testing.T) {
 		}, OK, "1, the last in force from batch 2"},
 		{func(c *config.Config) { c.ACME.URL = "https://acme.example" }, Fail, "would name no account"},
 		{func(c *config.Config) { c.Data = "" }, Fail, "data: not set"},
+		{func(c *config.Config) { c.Log.RetainBatches = 2 }, Fail, "would drop live certificates"},
+		{func(c *config.Config) { c.Listen.Peer, c.Listen.Admin = "127.0.0.1:7002", "127.0.0.1:7002" }, Fail, "listen.admin: listen.peer has that address too"},
 		{func(c *config.Config) { must(t, os.Chmod(c.Keys, 0o640)) }, Fail, "chmod 600"},
 		{func(c *config.Config) { c.Peers[0].Number = 9 }, Fail, "address for peer 9"},
 		{func(c *config.Config) { c.Data += "-unmounted" }, Fail, "lantern init"},
@@ -164,6 +171,29 @@ func TestFindings(t *testing.T) {
 
 		expectFinding(t, Examine(t.Context(), path, false), c.level, c.want)
 	}
+}
+
+// The doctor cannot tell who has an address, and takes it to be the running operator.
+func TestKnownBugABusyPortIsMissedWhileTheOperatorRuns(t *testing.T) {
+	stranger := httptest.NewServer(nil)
+	defer stranger.Close()
+	c := install(t, "127.0.0.1:53")
+	identity, err := c.Identity()
+	must(t, err)
+	admin := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(w).Encode(api.Health{Operator: 1, Policy: identity.Policy.Hash()})
+	}))
+	defer admin.Close()
+	identity.Policy.Operators[0].URL = admin.URL
+	c.Listen.Admin, c.Listen.Peer = admin.Listener.Addr().String(), stranger.Listener.Addr().String()
+
+	e := exam{Identity: identity, inForce: identity.Policy, config: c}
+	e.listeners(t.Context())
+	var failure error
+	if said := fmt.Sprint(e.findings); !strings.Contains(said, "change listen.peer") {
+		failure = errors.New(said)
+	}
+	knownbug.Shows(t, failure)
 }
 
 // expectFinding wants one finding, and no other failure.

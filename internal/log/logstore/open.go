@@ -29,11 +29,19 @@ const (
 	openingCost = 24 << 20
 )
 
+// Check returns what [Open] would find wrong with the settings.
+func (c Config) Check(p *policy.Policy) error {
+	if c.RetainBatches != 0 && c.RetainBatches < uint64(p.WindowLength) {
+		return fmt.Errorf("retaining %d batches would drop live certificates: use 0 (all) or at least %d", c.RetainBatches, p.WindowLength)
+	}
+	return nil
+}
+
 // Open opens the store in dir, and creates it if need be. It reads the live
 // windows and no batch, so its time hardly grows with the log.
 func Open(dir string, p *policy.Policy, config Config, log *slog.Logger) (*Store, error) {
-	if config.RetainBatches != 0 && config.RetainBatches < uint64(p.WindowLength) {
-		return nil, fmt.Errorf("retaining %d batches would drop live certificates: use 0 (all) or at least %d", config.RetainBatches, p.WindowLength)
+	if err := config.Check(p); err != nil {
+		return nil, err
 	}
 	s := newStore(dir, p, config, log)
 	if err := s.prepare(); err != nil {

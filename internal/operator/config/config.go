@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"net/netip"
 	"path/filepath"
+	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -150,6 +151,13 @@ func (c *Config) check() error {
 	}
 	if c.Workers.Listen == "" || c.Listen.Public != "" {
 		addresses = append(addresses, [2]string{"listen.public", c.Listen.Public})
+	}
+	for i, s := range addresses {
+		for _, earlier := range addresses[:i] {
+			if s[1] == earlier[1] && s[1] != "" && !strings.HasSuffix(s[1], ":0") {
+				return fmt.Errorf("%s: %s has that address too", s[0], earlier[0])
+			}
+		}
 	}
 	for _, p := range c.Peers {
 		addresses = append(addresses, [2]string{fmt.Sprintf("peer %d: address", p.Number), p.Address})
