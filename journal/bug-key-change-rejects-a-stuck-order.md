@@ -10,7 +10,9 @@ Five that saw it share an honest one with the five that confirmed the change, so
 **Tests.** `TestPasserSaysYesToAFinalizeThatFiveSawBeforeAKeyChange` and `TestFormerKeyGetsNoYesWithoutFiveWitnesses`. On seven real processes, the fifth passer was paused across the finalize, killed, and started after the change.
 The order was issued, and without the fix it was not.
 
-**Cost.** A no to a former key takes one question to each peer, and up to 2 s. An answer about a finalized order is 55 bytes longer. No stored form changes. Earlier releases pass over the new message and are no witnesses.
+**The first form asked only once.** A peer answers 256 questions in a step, so an independent test of this fix had 355 of 1,000 witnessed orders rejected. The unheard are now asked again, and none was (`TestAWitnessThatMissedTheQuestionIsAskedAgain`).
+
+**Cost.** A no to a former key takes a question to each peer, and up to 2 s. An answer about a finalized order is 55 bytes longer. No stored form changes. Earlier releases pass over the new message and are no witnesses.
 
 **No fix is possible with fewer than five witnesses,** as when the request has not left its door. Four are also what a thief gets after the change:
 two liars that were among the five that confirmed it, and two honest operators that missed it. So a yes in the first run is a thief's certificate in the second.

@@ -52,6 +52,19 @@ func TestPasserSaysYesToAFinalizeThatFiveSawBeforeAKeyChange(t *testing.T) {
 	})
 }
 
+func TestAWitnessThatMissedTheQuestionIsAskedAgain(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		_, r := w.finalizedWithout(a, 5, 7)
+		w.ok(w.changeKey(a, newKey()))
+		w.stop(6)
+		time.AfterFunc(time.Second/2, func() { w.start(6) })
+		if v := w.verdictOf(5, r); !v.Yes() {
+			w.t.Errorf("the fifth passer says %+v", v)
+		}
+	})
+}
+
 func TestFormerKeyGetsNoYesWithoutFiveWitnesses(t *testing.T) {
 	for name, test := range map[string]func(*world, *acmeclient.Account) *request.Request{
 		"four saw it, and two have it on their word": func(w *world, a *acmeclient.Account) *request.Request {

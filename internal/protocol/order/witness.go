@@ -11,7 +11,7 @@ import (
 )
 
 // A JWS has no date, so a finalize that reaches an operator after a key change looks like a thief's.
-// Before it says no, the operator sends each peer one Seek. A peer that took the finalize while its
+// Before it says no, the operator sends each peer a Seek. A peer that took the finalize while its
 // signer still acted for the account says so in a [Witness], ahead of its Found, whether or not it passed
 // the challenges. Five witnesses share an honest operator with the five that confirmed the change, so
 // the finalize came first.
@@ -79,8 +79,19 @@ func (m *Machine) endHearings(id mtc.Hash) {
 	}
 }
 
+// reviewHearings ends those that are overdue. For the others it asks again, as [Machine.reviewRecalls] does.
 func (m *Machine) reviewHearings() {
+	var asked [policy.MaxOperator + 1]int
 	for _, id := range slices.SortedFunc(maps.Keys(m.checker.hearings), func(a, b mtc.Hash) int { return bytes.Compare(a[:], b[:]) }) {
 		m.endHearings(id)
+		waiting := m.checker.hearings[id]
+		if len(waiting) == 0 || waiting[0].until-m.now > answerGrace-reviewEvery {
+			continue
+		}
+		for peer := range (m.members &^ waiting[0].witnesses &^ waiting[0].others).All() {
+			if asked[peer]++; asked[peer] <= mostQuestions {
+				m.send(peer, Seek{id})
+			}
+		}
 	}
 }
