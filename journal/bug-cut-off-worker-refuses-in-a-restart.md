@@ -4,8 +4,10 @@
 
 **Cause.** While the core restarts, the balancer tries every worker. One that had had no link for 15 s answered 503 at once, which is not tried again, though the other would have kept the call.
 
-**Fix.** Such a worker treats a call with `Lantern-Received` as any worker with no link does, and hangs up after 3 s. It answers 503 only once the call is 25 s old.
+**Fix.** Such a worker treats a call with `Lantern-Received` as any worker with no link does, and hangs up after 3 s.
 
-**Tests.** `TestAWorkerThatHasGivenUpHandsCallsBackUntilTheirTimeIsUp`. The tester's script now loses none of 36.
+**What failed.** At first it still answered 503 to a call that was 25 s old. A held poll is nearly that old when the core crashes, so an independent test of the fix lost 5 of 42 clients in a crash of 7 s.
 
-**Cost.** In a long outage of the core, a client behind that balancer gets its 503 after about 27 s, and not at once.
+**Tests.** `TestAWorkerThatHasGivenUpHandsCallsBack`. The tester's script now loses none of 36.
+
+**Cost.** In a long outage of the core, a client behind that balancer gets the balancer's error after about 33 s, and not a 503 at once.

@@ -24,7 +24,7 @@ statement was made true, or its failure is a known issue in the README. In the l
 | With five honest operators up, every entry gets a certificate that verifies | An order with only five passers |
 | A listed key is never certified under another exponent | The hash of a key whose own exponent is unusual |
 | A slow operator slows no order | With one down as well, each challenge waits for it. Not to wait would leave the order five passers, and one more failure would then cost it its certificate |
-| Losing a worker costs no request | The loss of its machine, once it has [no room to hold its polls](bug-lost-worker-machine-ends-waiting-clients.md). `worker-faults` [loses requests for other reasons](suspicions-about-doors.md#worker-faults) |
+| Losing a worker costs no request | The loss of its machine, with [its late answers](bug-lost-worker-machine-ends-waiting-clients.md). `worker-faults` [loses requests for other reasons](suspicions-about-doors.md#worker-faults) |
 
 ## One page was wrong
 

@@ -25,12 +25,9 @@ type heldPoll struct {
 // gets its news sooner, but keeps a file open. Beyond those, the answer is made now and arrives late.
 func (s *Server) putOff(w http.ResponseWriter, r *http.Request, out response) {
 	answer := func(w http.ResponseWriter) { s.answer(w, r.Pattern, true, out, nil) }
-	// A late answer is lost with its worker's machine, where a held poll could have moved.
-	relay := RelayOf(r.Context())
-	lateIsBetter := out.late > holdPoll && (relay == nil || !relay.Movable())
 	hasRoom := !out.untilBatch || serve.RoomFor(r.Context()) == serve.Ample // Polls of challenges come first.
 	switch mayBeLate := s.Config.HeldPolls == 0; {                          // The setting may be all that a proxy can keep open.
-	case out.held != nil && (!lateIsBetter || !mayBeLate) && hasRoom && s.hold(w, r, out.held):
+	case out.held != nil && (out.late <= holdPoll || !mayBeLate) && hasRoom && s.hold(w, r, out.held):
 	case mayBeLate && out.late > 0:
 		if out.untilBatch { // Its Retry-After is an appointment.
 			out.retryAfter = max(out.retryAfter-out.late, min(out.retryAfter, time.Second))

@@ -21,8 +21,6 @@ type Relay interface {
 	Repeats() bool
 	// Began returns when the client began to wait, which for a repeat is before the first try.
 	Began() time.Time
-	// Movable reports whether a balancer sends the call to another worker if its answer does not begin.
-	Movable() bool
 }
 
 type relayKey struct{}

@@ -17,10 +17,10 @@ import (
 // A worker passes calls on to the world's operators, and says of each what it is set to.
 type worker struct {
 	*world
-	vouches, repeats, movable bool
-	asked                     [][]byte // the keys
-	spent                     int
-	lost                      time.Duration // by each call, on its way
+	vouches, repeats bool
+	asked            [][]byte // the keys
+	spent            int
+	lost             time.Duration // by each call, on its way
 }
 
 func (k *worker) Vouches(key []byte) bool {
@@ -28,7 +28,6 @@ func (k *worker) Vouches(key []byte) bool {
 	return k.vouches
 }
 func (k *worker) Began() time.Time { return time.Now().Add(-k.lost) }
-func (k *worker) Movable() bool    { return k.movable }
 func (k *worker) Spent()           { k.spent++ }
 func (k *worker) Repeats() bool    { return k.repeats }
 
@@ -129,30 +128,16 @@ func TestTheTimeThatACallLostCountsAgainstItsHold(t *testing.T) {
 	})
 }
 
-// pollBehindBalancer returns how long certbot's poll for a batch is held, and how late its answer then is.
-func (w *world) pollBehindBalancer(room serve.Room) (held, late time.Duration) {
-	a := w.owner()
-	o, poller := w.finalized(a, "a.test"), (&worker{world: w, movable: true}).as(a)
-	w.room.Store(&room)
-	w.neverLate.Store(true)
-	began := time.Now()
-	w.ok(poller.Poll(acmeclient.With(w.ctx, acmeclient.Manner{Agent: "CertbotACMEClient/2.1.0"}), o))
-	return time.Since(began), time.Duration(w.late.Load())
-}
-
-func TestPollThatABalancerCanMoveIsHeld(t *testing.T) {
-	inWorld(t, Config{}, func(w *world) {
-		if held, late := w.pollBehindBalancer(serve.Ample); held != holdPoll || late != 0 {
-			w.t.Errorf("it is held for %v, and then %v late", held, late)
-		}
-	})
-}
-
 // A balancer cannot move a call whose answer has begun.
 func TestKnownBugALateAnswerIsLostWithItsWorkersMachine(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		o, poller := w.finalized(a, "a.test"), (&worker{world: w}).as(a)
+		w.room.Store(new(serve.Ample))
+		w.neverLate.Store(true)
+		w.ok(poller.Poll(acmeclient.With(w.ctx, acmeclient.Manner{Agent: "CertbotACMEClient/2.1.0"}), o))
 		var failure error
-		if _, late := w.pollBehindBalancer(serve.Fair); late > 0 {
+		if late := time.Duration(w.late.Load()); late > 0 {
 			failure = fmt.Errorf("the client depends on that machine for %v", late)
 		}
 		knownbug.Shows(w.t, failure)

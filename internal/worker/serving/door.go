@@ -126,7 +126,7 @@ func (d *Door) Work(ctx context.Context) error {
 	}
 	if time.Since(d.lost) > outage {
 		for _, e := range d.errands {
-			if !e.call.Movable {
+			if e.returnable.IsZero() {
 				e.finish()
 			}
 		}

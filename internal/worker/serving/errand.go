@@ -36,7 +36,7 @@ type errand struct {
 	done   context.Context // ends at the answer, or when there is no hope of one
 	finish context.CancelFunc
 
-	// returnable is when a call that is movable may go back to its balancer.
+	// returnable, unless it is zero, is when the call may go back to its balancer.
 	returnable time.Time
 	returned   atomic.Bool
 }
@@ -56,7 +56,7 @@ func (d *Door) post(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	if received, ok := receivedAt(r); ok {
-		e.returnable, e.call.Movable = e.began.Add(handBackTime), true
+		e.returnable = e.began.Add(handBackTime)
 		e.began = e.began.Add(-min(max(time.Since(received), 0), Patience))
 	}
 	serve.Keep(r, e.call.size()+len(r.RequestURI))
@@ -96,13 +96,12 @@ func (d *Door) offer(e *errand) {
 	case e.done.Err() != nil:
 	case d.link != nil:
 		d.link.Send(&report{ID: e.id, Call: e.call, Waited: time.Since(e.began)})
-	case e.call.Movable:
+	case !e.returnable.IsZero():
 		time.AfterFunc(time.Until(e.returnable), func() {
 			d.mu.Lock()
 			defer d.mu.Unlock()
 			if d.link == nil {
-				// Another worker may have a link, or more hope of one. Only the last try is a refusal.
-				e.returned.Store(time.Since(d.lost) < outage || time.Since(e.began) < Patience-handBackTime)
+				e.returned.Store(true) // however long the link has been down: another worker's may not be
 				e.finish()
 			}
 		})

@@ -73,9 +73,6 @@ func TestAWorkerWithNoLinkHandsCallsBackToABalancerThatRetries(t *testing.T) {
 		waited atomic.Int64
 	)
 	r := newRig(t, plenty, func(w http.ResponseWriter, r *http.Request) {
-		if !acme.RelayOf(r.Context()).Movable() {
-			t.Error("the core is not told that the call can move")
-		}
 		waited.Store(int64(time.Since(acme.RelayOf(r.Context()).Began())))
 		parker(t.Context(), &parked)(w, r)
 	})
@@ -99,7 +96,8 @@ func TestAWorkerWithNoLinkHandsCallsBackToABalancerThatRetries(t *testing.T) {
 }
 
 // The balancer tries every worker while the core restarts, also one that lost its link long before.
-func TestAWorkerThatHasGivenUpHandsCallsBackUntilTheirTimeIsUp(t *testing.T) {
+// An old call may be a poll that was held until just now.
+func TestAWorkerThatHasGivenUpHandsCallsBack(t *testing.T) {
 	t.Parallel()
 	w := newRig(t, plenty, nil).worker("a")
 	w.unlink()
@@ -107,9 +105,9 @@ func TestAWorkerThatHasGivenUpHandsCallsBackUntilTheirTimeIsUp(t *testing.T) {
 	w.lost = w.lost.Add(-outage)
 	w.mu.Unlock()
 	var calls sync.WaitGroup
-	for age, want := range map[time.Duration]int{0: 0, Patience - handBackTime: http.StatusServiceUnavailable} {
+	for _, age := range []time.Duration{0, Patience} {
 		calls.Go(func() {
-			if got := w.post(bothWays[0], "poll", HeaderReceived, strconv.FormatInt(time.Now().Add(-age).UnixMilli(), 10)); got.status != want {
+			if got := w.post(bothWays[0], "poll", HeaderReceived, strconv.FormatInt(time.Now().Add(-age).UnixMilli(), 10)); got.status != 0 {
 				t.Errorf("a call that has waited %v gets %+v", age, got)
 			}
 		})

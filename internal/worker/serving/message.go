@@ -67,8 +67,6 @@ type call struct {
 	Agent       string     `cbor:"8,keyasint,omitempty"`
 	// SignedBy is the hash of a key under which the worker has already checked it.
 	SignedBy digest `cbor:"9,keyasint,omitzero"`
-	// Movable says that it came with [HeaderReceived].
-	Movable bool `cbor:"10,keyasint,omitempty"`
 }
 
 func (c *call) size() int {

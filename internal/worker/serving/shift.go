@@ -46,8 +46,6 @@ type visit struct {
 	signed chan bool // the shift's lock guards it; nil until the worker is asked
 	began  time.Time // it changes only before the visit is among the spent
 
-	movable bool
-
 	digest  digest
 	awaited atomic.Bool   // by a call with the same digest
 	over    chan struct{} // closed by the worker's word, or by the end of its link
@@ -113,7 +111,7 @@ func (s *shift) begin(id uint64, c *call, began time.Time) error {
 	if err != nil || !goesOnLink(target) {
 		return fmt.Errorf("the worker sent a call for %.100q, which is not ACME's", c.Target)
 	}
-	v := &visit{shift: s, id: id, began: began, signer: c.SignedBy, movable: c.Movable, over: make(chan struct{})}
+	v := &visit{shift: s, id: id, began: began, signer: c.SignedBy, over: make(chan struct{})}
 	var ok bool
 	if v.letter, ok = s.account.Accept(s.parking, c.Source, c.size(), c.Room, v); !ok {
 		s.link.Send(&task{ID: id, Answer: new(answer), NoRoom: true})
@@ -181,8 +179,6 @@ func (v *visit) settle(flag *bool) {
 }
 
 func (v *visit) Began() time.Time { return v.began }
-
-func (v *visit) Movable() bool { return v.movable }
 
 func (v *visit) Parked() { v.shift.link.Send(&task{ID: v.id, Park: true}) }
 
