@@ -26,3 +26,7 @@ It does not if its keys end in between. Messages and the tally are as they were.
 So it was complete at no peer, no heartbeat named it, and its author never learned of the fork.
 
 **Fix.** An operator that first sees a fork in a peer's lane sends that peer the rival record. It does so once, and the message can be lost. **Test.** `TestADeadEndWithALostParcelDelaysNoReceipt`.
+
+That review also read that the last echoed lane stayed in memory until a restart. It now goes with its batch.
+
+**Still open.** The cases above, and a second lost disk in one batch, which the same review showed on real processes. `TestKnownBugALostDiskDelaysAReceiptOnItsLastChance` is expected to fail.

@@ -16,7 +16,7 @@ A door with a slow clock could also count three that came after the reports.
 
 **Fix.** No honest check is older than its request's batch t. So a receipt now rests on no yes from more than 30 minutes before the oldest batch t that the cut can have.
 With the default policy, that leaves 3 hours and 25 minutes. An honest ACME yes can be within half an hour of that, so the door's own first sight of the request would be too strict a bound.
-With a period of 105 minutes or more it gains nothing.
+It gains nothing once `lifetime` + 1 periods come to 7 hours (`TestKnownBugABackdatedYesEndsInAShortOutageIfRequestsLiveLong`).
 
 The fix first went by the cut's `lifetime`. An independent review showed that an older order then got no receipt, after an amendment had lowered that. It now takes the longest that a request of the cut can have.
 

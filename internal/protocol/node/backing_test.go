@@ -219,6 +219,17 @@ func TestABackdatedYesOutlastsAnOutage(t *testing.T) {
 	}
 }
 
+// An honest yes can then be as old as the liar's.
+func TestKnownBugABackdatedYesEndsInAShortOutageIfRequestsLiveLong(t *testing.T) {
+	h := newHearing(t, policy.Policy{Period: time.Hour, Lifetime: 7})
+	h.name(h.pass(lane.Record{Operator: liar, Checked: h.witnesses.horizonOf(0)}), 2, 3, 4, 5)
+	var failure error
+	if h.late = 26*time.Minute + tally.Lead; h.breaksReceipt(h.Policy.Members()) {
+		failure = errors.New("the request is rejected after an outage of 26 minutes")
+	}
+	knownbug.Shows(t, failure)
+}
+
 // An ACME order may be checked as its batch t opens, and have its last chance in batch t+k, by the k of batch t.
 func TestTheOldestHonestYesBacksAReceipt(t *testing.T) {
 	h := newHearing(t, policy.Policy{Period: 30 * time.Minute, Lifetime: 7}, func(p *policy.Policy) { p.Lifetime = 3 })

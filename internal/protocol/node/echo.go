@@ -9,6 +9,9 @@ import "github.com/lantern-trust/lantern/internal/protocol/lane"
 // echo says the yeses of a forked lane again in the next, with their dates.
 func (w *writer) echo() {
 	batch := w.signer.next()
+	if w.echoed != nil && w.echoed.Batch != batch {
+		w.echoed = nil // It would keep its whole lane in memory.
+	}
 	tip := w.lanes.Tip(w.Self, batch)
 	if tip == w.echoed || !w.mustEcho(tip) {
 		return
@@ -33,7 +36,7 @@ func (w *writer) mustEcho(tip *lane.Link) bool {
 // unechoed returns the yeses behind a tip that the next lane lacks, and that are of use there.
 func (w *writer) unechoed(tip *lane.Link) (yes yeses) {
 	said := map[lane.Slot]bool{}
-	if w.echoed == nil || w.echoed.Batch != tip.Batch { // It may have begun before a restart.
+	if w.echoed == nil { // It may have begun before a restart.
 		for link := w.lanes.Tip(w.Self, tip.Batch+1); link != nil; link = link.Up {
 			for _, slot := range link.Yes {
 				said[slot] = true

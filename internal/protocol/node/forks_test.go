@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -162,6 +163,26 @@ func TestALostDiskAndABareQuorumGiveAReceipt(t *testing.T) {
 	}
 }
 
+// No later lane is read for a request on its last chance, so an echo is of no use.
+func TestKnownBugALostDiskDelaysAReceiptOnItsLastChance(t *testing.T) {
+	h := newHearing(t, policy.Policy{Period: 10 * time.Second})
+	h.publish(h.Policy.Members())
+	deadEnd := h.loseDisk(h.clock)
+	if next := h.lanes.Tip(1, 2); next != nil {
+		h.honest = append(h.honest, &lane.Record{Operator: 1, Batch: 2, Name: next.Name})
+	}
+	tip := &lane.Record{Operator: 1, Batch: 1, Name: h.lanes.Tip(1, 1).Name}
+	h.name(deadEnd, 2)
+	var failure error
+	if h.name(tip, 3, 4, 5); h.Backing(h.id) != Decided {
+		failure = errors.New("five have said yes, and the receipt waits for the close")
+	}
+	knownbug.Shows(t, failure)
+	if h.name(tip, 6); h.Backing(h.id) != Decided {
+		t.Error("a sixth operator brings no receipt either")
+	}
+}
+
 func TestWhichYesesAreEchoed(t *testing.T) {
 	echoes := func(h *hearing) (dates []int64) {
 		for link := h.lanes.Tip(1, h.signer.next()+1); link != nil; link = link.Up {
@@ -179,6 +200,9 @@ func TestWhichYesesAreEchoed(t *testing.T) {
 	h.Node.checks.say(lanetest.Request(0, 2).ID(h.Policy), request.Verdict{Checked: date.Unix() + 1})
 	if h.settle(); !slices.Equal(echoes(h), []int64{date.Unix() + 1, date.Unix()}) {
 		t.Errorf("two yeses are echoed with the dates %v", echoes(h))
+	}
+	if h.publish(h.Policy.Members()); h.writer.echoed != nil {
+		t.Error("the forked lane stays in memory")
 	}
 
 	h = newHearing(t, base)
