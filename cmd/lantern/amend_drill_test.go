@@ -293,6 +293,46 @@ func TestWindowsMissedInARotationAreSigned(t *testing.T) {
 	}
 }
 
+// Step 1 is run again, while the keys that it made are in force and have no other copy.
+func TestARepeatedRotationKeepsTheKeysInUse(t *testing.T) {
+	h := newHandbook(t, "2s")
+	h.run(5, "Rotate a key", 0)
+	h.await(h.pass(1, 2, 3, 4, 5), 7)
+	if err := h.try(5, "Rotate a key", 0); err == nil {
+		t.Fatal("it replaces next.key")
+	}
+	h.run(5, "Rotate a key", 1)
+	h.amendment = []byte("left from the last time")
+	h.run(5, "Rotate a key", 0)
+	h.await(h.pass(1, 2, 3, 4, 5), 7)
+}
+
+// Operator 6 is down until its peers have dropped it, so it never recovers.
+func TestWindowsMissedByALeaverAreSigned(t *testing.T) {
+	h := newHandbook(t, "2s")
+	h.run(1, "A member leaves", 0)
+	h.Operator(6).Kill()
+	p := h.pass(1, 2, 3, 4, 5)
+	h.awaitWindow(p.First() + 1)
+	if err := h.try(6, "A member leaves", 1); err == nil || !strings.Contains(err.Error(), "until they have signed") {
+		t.Fatalf("the last step, before it has signed: %v", err)
+	}
+	h.must(h.Operator(6).Start())
+	log, err := logclient.New(h.Operator(1).URL, p, http.DefaultClient)
+	h.must(err)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if !pace.Poll(ctx, 100*time.Millisecond, func() bool {
+		w, err := log.Window(ctx, p.First()-1)
+		return err == nil && w.Signers().Has(6)
+	}) {
+		t.Error("the others lack its signature on its last window")
+	}
+	if !pace.Poll(ctx, time.Second, func() bool { err = h.try(6, "A member leaves", 1); return err == nil }) {
+		t.Errorf("the last step: %v", err)
+	}
+}
+
 // An operator need not move before window n+1 is published. With two down, that window needs
 // its answer to one that has restarted.
 func TestAMoveOutlastsARestart(t *testing.T) {

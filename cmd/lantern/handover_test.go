@@ -66,7 +66,7 @@ func testMissedWindow(t *testing.T, expires bool) {
 	missed := l.Append(1, others)
 	l.Append(0, others)
 	expectRun(t, retired+"5.key", false, "have their signature on window 2")
-	expectRun(t, retired+"6.key", true, "may be destroyed") // It has no seat from which to sign late.
+	expectRun(t, retired+"6.key", false, "have their signature on window 2")
 	if expires {
 		for range logtest.WindowLength - 1 {
 			l.Append(0, others)
@@ -75,6 +75,7 @@ func testMissedWindow(t *testing.T, expires bool) {
 		l.Sign(missed, logtest.Everyone)
 	}
 	expectRun(t, retired+"5.key", true, "may be destroyed")
+	expectRun(t, retired+"6.key", true, "may be destroyed")
 }
 
 func TestOldKeysAreKeptUntilThePeersHaveTheirSignatures(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
+	"github.com/lantern-trust/lantern/internal/protocol/node"
 )
 
 // signMissed signs the live windows that were published without this operator, as
@@ -24,18 +25,23 @@ func (o *Operator) signMissed(ctx context.Context) error {
 }
 
 // signMissedNow keeps to the sign-once rule: it signs only what the node's synced
-// decision has already fixed, by the chain of hashes behind it.
+// decision has already fixed, by the chain of hashes behind it. One that has left has no
+// peers and decides no more, so it goes by what a quorum has signed since, unless its
+// last decision is against that.
 func (o *Operator) signMissedNow(ctx context.Context) error {
 	s := o.session.Load()
 	if s == nil {
 		return nil
 	}
-	view := s.view.Load()
-	if view.Recovering || view.Published == nil {
+	view, latest := s.view.Load(), o.store.Latest()
+	p, head, left := view.Policy, view.Published, o.hasLeft(latest)
+	if left {
+		p, head = o.Newest(), latest.Window
+	} else if view.Recovering || head == nil {
 		return nil
 	}
-	for _, n := range o.store.Unsigned(o.number, view.Published) {
-		if !o.parts.keys.Serves(view.Policy.At(n)) {
+	for _, n := range o.store.Unsigned(o.number, head) {
+		if !o.parts.keys.Serves(p.At(n)) {
 			continue
 		}
 		w, err := o.store.Window(n)
@@ -45,11 +51,19 @@ func (o *Operator) signMissedNow(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		signature, err := o.parts.keys.Cosign(view.Policy, w.Window, time.Time{})
+		if left {
+			var fork bool
+			if err := s.ask(func(own *node.Node) { fork = own.Contradicts(w.Window) }); err != nil {
+				return err
+			} else if fork {
+				return fmt.Errorf("window %d: %w", n, node.ErrFork)
+			}
+		}
+		signature, err := o.parts.keys.Cosign(p, w.Window, time.Time{})
 		if err != nil {
 			return err
 		}
-		if !o.parts.keys.Cosigned(view.Policy, w.Window, signature) {
+		if !o.parts.keys.Cosigned(p, w.Window, signature) {
 			return fmt.Errorf("the key made a bad signature on window %d", n)
 		}
 		if err := o.parts.log.Publish(w.Merge(signature)); err != nil {

@@ -201,6 +201,7 @@ func (o *Operator) Run(ctx context.Context) (err error) {
 	g.Go(func() error { return o.recallAmendments(ctx) })
 	g.Go(func() error { return o.watchLog(ctx) })
 	g.Go(func() error { return o.signMissed(ctx) })
+	g.Go(func() error { return o.collectFromLeavers(ctx) })
 	g.Go(func() error { return paceCollector(ctx, footprintOf(o.hub != nil)) })
 	return g.Wait()
 }

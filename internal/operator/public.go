@@ -35,7 +35,7 @@ func (o *Operator) publicHandler(now func() time.Time) http.Handler {
 	reads := logserver.New(o.store, o.config.Reads, o.log)
 	o.metrics.MustRegister(reads)
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		if o.servesLog() || o.asksForHeldRecord(r) {
+		if o.servesLog() || o.asksForHeldRecord(r) || o.asksLeaverForWindow(r) {
 			reads.ServeHTTP(w, r)
 			return
 		}

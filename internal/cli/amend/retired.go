@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/internal/operator/keys"
@@ -72,17 +71,12 @@ func (c *Consortium) checkSigned(ctx context.Context, newest *policy.Policy, k *
 		}
 		return unsigned(ctx, source, newest, operator, k)
 	}
-	// One that has lost its seat signs nothing late. If it does not answer, it may have signed all.
-	var never []uint64
-	if !newest.Members().Has(operator) {
-		never, _ = unsignedAt(operator)
-	}
 	others := newest.Members() &^ policy.Set(0).With(operator)
 	answers := make(chan error, others.Len())
 	for other := range others.All() {
 		go func() {
 			lacked, err := unsignedAt(other)
-			if lacked = slices.DeleteFunc(lacked, func(n uint64) bool { return slices.Contains(never, n) }); len(lacked) > 0 {
+			if len(lacked) > 0 {
 				err = fmt.Errorf("window %d: %w", lacked[0], errUnsigned)
 			}
 			answers <- err

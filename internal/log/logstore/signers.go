@@ -13,17 +13,17 @@ import (
 // Unsigned returns, newest first, the served live windows before head that an
 // operator has not signed. It lists only those that head is tied to by an unbroken
 // chain of hashes, so whoever has decided on head has decided on them too. It
-// stops where the operator had no seat. The caller may lack the keys for some.
+// leaves out those in which the operator had no seat. The caller may lack the keys for some.
 func (s *Store) Unsigned(operator int, head *window.Window) (numbers []uint64) {
 	hash, p := head.Hash(), s.Policy()
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	if !p.At(head.Number).Members().Has(operator) || head.Number >= s.count() || s.records[head.Number].windowHash != hash {
+	if head.Number >= s.count() || s.records[head.Number].windowHash != hash {
 		return nil
 	}
 	for n := head.Number; n > head.First() && s.records[n].hasWindow; n-- {
 		if !p.At(n - 1).Members().Has(operator) {
-			break
+			continue
 		}
 		if r := &s.records[n-1]; r.visible() && r.signers != 0 && !r.signers.Has(operator) {
 			numbers = append(numbers, n-1)

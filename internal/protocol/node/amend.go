@@ -145,3 +145,6 @@ func (a *amender) unwritten() []byte {
 	}
 	return a.encoded
 }
+
+// Contradicts reports whether a window and the node's last decision cannot be of one log.
+func (n *Node) Contradicts(w *window.Window) bool { return n.signer.contradicts(w) }

@@ -1,0 +1,87 @@
+package operator
+
+import (
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/log/logtest"
+	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/protocol/node"
+	"github.com/lantern-trust/lantern/internal/protocol/tally"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// afterLeaving returns operator 1 with a log that has gone on without the leaver, who has signed none of it.
+func afterLeaving(t *testing.T, l *logtest.Log, leaver int) *Operator {
+	o, others := open(t, configure(t, l.Policy())), logtest.Everyone&^policy.Set(0).With(leaver)
+	l.Append(0, others)
+	l.Enact(policytest.Amendment(l.Author.Policy, policytest.Evict(leaver)), others)
+	l.Append(0, others)
+	l.Append(0, others)
+	for n := range l.Count() {
+		w, err := l.Window(n)
+		logtest.Must(t, err)
+		logtest.Must(t, o.store.Publish(w))
+	}
+	return o
+}
+
+func TestALeaverSignsNothingAgainstItsDecision(t *testing.T) {
+	for _, forked := range []bool{false, true} {
+		l := logtest.New(t)
+		founding, size := l.Policy(), map[bool]int{true: 1}[forked]
+		decided := l.Fork().Append(size, logtest.Everyone)
+		o := afterLeaving(t, l, 1)
+		s := &session{Operator: o, ctx: t.Context(), queries: make(chan func())}
+		saved := node.Saved{Decision: &message.Decision{Window: decided, Policy: founding}, History: tally.History{&tally.List{}}}
+		var err error
+		s.node, err = node.Restore(node.Config{Policy: founding, Self: 1, Keys: o.parts.keys, Log: o.log}, founding.Start, saved,
+			func(uint64, func(*message.Message)) error { return nil })
+		logtest.Must(t, err)
+		s.view.Store(&node.Summary{Recovering: true, Policy: founding})
+		o.session.Store(s)
+		go func() {
+			for query := range s.queries {
+				query()
+			}
+		}()
+		err = o.signMissedNow(t.Context())
+		close(s.queries)
+		want := map[bool]int{true: 3}[forked]
+		if unsigned := o.store.Unsigned(1, o.store.Latest().Window); len(unsigned) != want || errors.Is(err, node.ErrFork) != forked {
+			t.Errorf("forked is %t: windows %v are unsigned: %v", forked, unsigned, err)
+		}
+	}
+}
+
+func TestOnlyASignatureOnTheHeldWindowIsTakenFromALeaver(t *testing.T) {
+	l := logtest.New(t)
+	rival := l.Fork()
+	rival.Append(1, logtest.Everyone)
+	o := afterLeaving(t, l, 7)
+	held, err := l.Window(0)
+	logtest.Must(t, err)
+	collect := func(from *logtest.Log, want bool) {
+		t.Helper()
+		hc := &http.Client{Transport: answeredBy{http.StripPrefix("/op7", from.Handler)}}
+		took := o.collect(t.Context(), hc, o.Newest(), 7, 0)
+		if w, err := o.store.Window(0); err != nil || took != want || w.Signers().Has(7) != want || o.store.Progress().Forks > 0 {
+			t.Fatalf("took it: %t, want %t: %v", took, want, err)
+		}
+	}
+	collect(l, false)
+	collect(rival, false)
+	l.Sign(held.Window, logtest.Everyone)
+	collect(l, true)
+}
+
+type answeredBy struct{ http.Handler }
+
+func (h answeredBy) RoundTrip(r *http.Request) (*http.Response, error) {
+	answer := httptest.NewRecorder()
+	h.ServeHTTP(answer, r)
+	return answer.Result(), nil
+}
