@@ -85,6 +85,9 @@ func (o *Operator) currentHealth() api.Health {
 			health.Problems = append(health.Problems, err.Error())
 		}
 	}
+	if o.store.Progress().Forks > 0 {
+		health.Problems = append(health.Problems, "the log has forked: a quorum has signed windows that conflict; see log/forks/ in the data directory")
+	}
 	unchecked := o.describeWorkers(&health)
 	if last := o.lastFailure.Load(); last != nil && time.Since(last.at) < 10*reopenPause {
 		health.Failing = last.cause()
