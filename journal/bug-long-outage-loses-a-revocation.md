@@ -10,7 +10,7 @@ Both requests were rejected. The certificate stayed valid, and its client could 
 **Fix** (`node/adopt.go`). Just before its report, an operator says yes to a revocation that five have passed at any time, if under five of those yeses still count. At least three of the five are honest,
 as with any revocation. To age no revocation in the tally would be simpler, and would need no yes from a liar. But operators on different releases would then compute different windows.
 
-**Cost.** Such an outcome names an operator that relied on the others' checks. The simulator's audit allows that only for a revocation that a quorum has passed. It needs the returning operators to be upgraded, and honest.
+**Cost.** Such an outcome names an operator that relied on the others' checks. The simulator's audit allows that only for a revocation that a quorum has signed a yes to, with one of those over 7 hours old. At first it counted every liar as a yes, which a review found too loose. It needs the returning operators to be upgraded, and honest.
 
 **Test.** `TestARevocationThatFivePassedOutlivesALongOutage`. The tester's script now ends with the certificate revoked.
 

@@ -182,6 +182,10 @@ func (r *run) noteYeses(c *lane.Record) {
 	for _, id := range c.Yes {
 		s := r.siteOf(id)
 		s.saidIn[c.Operator] = max(s.saidIn[c.Operator], c.Batch)
+		if s.signedYes == 0 || c.Checked < s.oldestYes {
+			s.oldestYes = c.Checked
+		}
+		s.signedYes = s.signedYes.With(c.Operator)
 	}
 }
 

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
@@ -87,7 +88,8 @@ func (r *run) auditList(b *batch) {
 
 func (r *run) auditVerdicts(s *site, o tally.Outcome) {
 	// Once a quorum has passed a revocation, others may stand in for yeses that have grown too old.
-	adopted := s.Revocation != nil && (s.saidYes|r.liars).Len() >= r.policy.Quorum
+	adopted := s.Revocation != nil && (s.saidYes|s.signedYes&r.liars).Len() >= r.policy.Quorum &&
+		r.time().Sub(time.Unix(s.oldestYes, 0)) > tally.MaxAge-time.Hour
 	if unearned := o.Yes & r.honest() &^ s.saidYes; unearned != 0 && !adopted {
 		r.violate("P1 validated", "%v names %v, whose checks did not pass", s, unearned)
 	}

@@ -44,6 +44,8 @@ type site struct {
 	saidYes, saidNo policy.Set
 	checked         [maxOperators + 1]int64  // when each operator last found that CAA allows it
 	saidIn          [maxOperators + 1]uint64 // the last lane in which each operator said yes
+	signedYes       policy.Set               // in any record that has reached an operator
+	oldestYes       int64                    // the date of those
 	receipted       bool                     // a front door has its receipt
 	shown           bool                     // an honest one would give that to the owner
 	fate
