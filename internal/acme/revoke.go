@@ -139,7 +139,7 @@ func (s *Server) submitRevocation(c *call, signer []byte, cert *mtc.Certificate,
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithDeadline(c.Context(), c.deadline)
+	ctx, cancel := context.WithDeadline(c.Context(), c.deadline.Add(overtime))
 	defer cancel()
 	receipts, err := s.Issuer.Submit(ctx, []*request.Request{r})
 	if err == nil {

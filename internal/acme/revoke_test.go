@@ -280,3 +280,16 @@ func TestOlderOrderDoesNotHideANewerCertificate(t *testing.T) {
 		w.ok(errorOf(heir.Post(w.ctx, heir.Directory.RevokeCert, map[string]any{"certificate": base64.RawURLEncoding.EncodeToString(must(a.Collect(w.ctx, o))[0])}, nil)))
 	})
 }
+
+func TestARevocationThatAHungWorkerSatOnHasTimeForItsYeses(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		k := &worker{world: w}
+		a := k.as(w.owner())
+		o := w.finalized(a, "a.test")
+		w.nextBatch()
+		payload := map[string]any{"certificate": base64.RawURLEncoding.EncodeToString(must(a.Collect(w.ctx, o))[0])}
+		k.lost = 26 * time.Second
+		w.receiptTime.Store(int64(2 * time.Second))
+		w.ok(errorOf(a.Post(w.ctx, a.Directory.RevokeCert, payload, nil)))
+	})
+}

@@ -61,6 +61,7 @@ type conn struct {
 
 	// The budget's lock guards the rest.
 	source   source.Source
+	called   bool       // it has carried a call
 	posts    bool       // it has carried a POST, or a HEAD, by which an ACME client prepares one
 	reserved bool       // see keep
 	line     *list.List // of the budget's, in which it waits
@@ -169,6 +170,7 @@ func (c *conn) beginCall(r *http.Request) {
 	}
 	c.kept = 0
 	c.budget.mu.Lock()
+	c.called = true
 	c.posts = c.posts || r.Method == http.MethodPost || r.Method == http.MethodHead
 	c.budget.unreserve(c)
 	c.budget.mu.Unlock()

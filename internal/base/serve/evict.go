@@ -31,12 +31,12 @@ func (b *budget) shed() bool {
 	return len(victims) > 0
 }
 
-// closeSilent closes the connections that have had no call since a time.
-func (b *budget) closeSilent(since time.Time) {
+// closeSilent is for a server that is stopping. It closes the connections on which no call seems to be coming.
+func (b *budget) closeSilent() {
 	var silent []*conn
 	b.mu.Lock()
-	for at := b.waiting.Front(); at != nil && at.Value.(*conn).since.Before(since); at = at.Next() {
-		if c := at.Value.(*conn); c.waits == forHead && c.isBlocked() {
+	for at := b.waiting.Front(); at != nil && time.Since(at.Value.(*conn).since) > parting; at = at.Next() {
+		if c := at.Value.(*conn); c.waits == forHead && (c.called || time.Since(c.since) > lastCall) && c.isBlocked() {
 			silent = append(silent, c)
 		}
 	}

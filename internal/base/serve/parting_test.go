@@ -2,8 +2,10 @@ package serve
 
 import (
 	"bufio"
+	"crypto/tls"
 	"io"
 	"net/http"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -26,4 +28,21 @@ func TestKnownBugAStopCutsACallThatIsOnItsWay(t *testing.T) {
 		resp.Body.Close()
 	}
 	knownbug.Shows(t, err)
+}
+
+func TestAStopWaitsForADistantHandshake(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "pair.pem")
+	writePair(t, path, 1)
+	f := start(t, Server{Certificate: path, Key: path, Linger: time.Hour}, func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "ok") })
+	c := tls.Client(f.send(t, ""), &tls.Config{InsecureSkipVerify: true, VerifyConnection: func(tls.ConnectionState) error {
+		f.stop()
+		time.Sleep(parting * 3 / 2)
+		return nil
+	}})
+	_, _ = io.WriteString(c, get) // The answer shows whether it arrived.
+	if got := answer(c); got != "ok" {
+		t.Errorf("got %q", got)
+	}
+	must(t, <-f.ended)
 }

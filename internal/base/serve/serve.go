@@ -33,7 +33,8 @@ const (
 	// parting is how long a server that is stopping waits for a connection's next call. That is longer
 	// than a client takes between two steps, and shorter than it sleeps between two polls.
 	parting = 750 * time.Millisecond
-	// lastCall is how long it waits for one in a reserved place. That outlasts certbot's sleep.
+	// lastCall is how long it waits for one in a reserved place, and for a connection's first. That
+	// outlasts certbot's sleep, and a step of a handshake that is distant or has lost a packet.
 	lastCall = 3500 * time.Millisecond
 )
 
@@ -157,7 +158,7 @@ func (l *Listener) Serve(ctx context.Context, h http.Handler) error {
 
 func (l *Listener) awaitCalls(limit time.Duration) {
 	for end := time.Now().Add(limit); l.budget.connections() > 0 && time.Now().Before(end); {
-		l.budget.closeSilent(time.Now().Add(-parting))
+		l.budget.closeSilent()
 		time.Sleep(drainTime / 100)
 	}
 }
