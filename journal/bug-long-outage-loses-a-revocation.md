@@ -25,3 +25,16 @@ The fifth that is up has no pass, and a stock client has taken its responses dow
 | Count the old yeses | The 8 hours for CAA |
 | Hold the batch until a passer returns | A batch within ten minutes of a quorum |
 | Carry the request further | An outcome within two batches, and the released tally |
+
+## Two gaps in that fix
+
+**Found by** an independent test of it, on real processes. Each still lost a revocation after its receipt.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Two that had not passed it reported just before the outage | Only a report adopted | The review of dates after an outage adopts too |
+| One passer's lane had forked, and two operators followed the other branch | They counted four yeses | A signed yes counts in any fork, as in the tally |
+
+Each is a case of the same test, and both scripts now end with the certificate revoked. **Cost.** None in a usual batch.
+
+**Not shown to be safe.** Those that return do not wait for the adopted yes of one that has reported already. It came in time in all six runs.

@@ -150,6 +150,16 @@ func (p *Pool) Tips(first, last uint64) (tips []*Link) {
 	return tips
 }
 
+// Links returns the complete links of the lanes of some batches, in every fork and in no order.
+func (p *Pool) Links(first, last uint64) (links []*Link) {
+	for _, link := range p.links {
+		if link.complete && first <= link.Batch && link.Batch <= last {
+			links = append(links, link)
+		}
+	}
+	return links
+}
+
 // Admits reports whether a report, as far as its tips are here, has only what
 // it may: at most one tip of each lane, for its batch and the one before. With
 // more, one liar could bring many times a lane's cap into a cut.

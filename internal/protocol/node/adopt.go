@@ -14,12 +14,21 @@ import (
 // check to grow old: once a quorum has passed it, it is owed, whoever returns from an outage.
 
 // adoptRevocations says yes to each revocation that a quorum has passed, if too few of those yeses
-// still count. It runs just before a report, so each honest report in a cut brings a yes of its own.
+// still count. It runs just before a report, so each honest report in a cut brings a yes of its own,
+// and when an outage ends, since this operator may have reported before it.
 func (a *aging) adoptRevocations() {
 	if a.oldest() >= a.horizon() {
 		return
 	}
-	ever, fresh := a.revokers(math.MinInt64), a.revokers(a.horizon())
+	var followed []*lane.Link
+	for _, link := range a.lanes.reportable() {
+		for ; link != nil; link = link.Up {
+			followed = append(followed, link)
+		}
+	}
+	// A yes in any fork was signed, but this operator's report shows only those that it follows.
+	ever := a.revokers(a.lanes.Links(a.signer.floor(), a.signer.next()), math.MinInt64)
+	fresh := a.revokers(followed, a.horizon())
 	for _, slot := range slices.Sorted(maps.Keys(ever)) {
 		if ever[slot].Len() >= a.Policy.Quorum && fresh[slot].Len() < a.Policy.Quorum && !fresh[slot].Has(a.Self) {
 			a.checks.say(a.lanes.At(slot).ID, request.Verdict{Checked: a.clock.Unix()})
@@ -27,20 +36,18 @@ func (a *aging) adoptRevocations() {
 	}
 }
 
-// revokers returns the yeses that a report would show for each revocation with no outcome yet, from a date on.
-func (a *aging) revokers(since int64) map[lane.Slot]policy.Set {
+// revokers returns the yeses of some links and of the last list, for each revocation with no outcome yet, from a date on.
+func (a *aging) revokers(links []*lane.Link, since int64) map[lane.Slot]policy.Set {
 	yes := map[lane.Slot]policy.Set{}
 	add := func(slot lane.Slot, operator int) {
 		if r := a.lanes.At(slot); r.Parcel != nil && r.Parcel.IsRevocation(int(r.Position)) && (!a.lanes.IsTallied(slot) || a.carry.isOpen(slot)) {
 			yes[slot] = yes[slot].With(operator)
 		}
 	}
-	for _, link := range a.lanes.reportable() {
-		for ; link != nil && a.lanes.Tenure().Counts(link); link = link.Up {
+	for _, link := range links {
+		if link.Checked >= since && a.lanes.Tenure().Counts(link) {
 			for _, slot := range link.Yes {
-				if link.Checked >= since {
-					add(slot, link.Operator)
-				}
+				add(slot, link.Operator)
 			}
 		}
 	}

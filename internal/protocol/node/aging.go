@@ -132,6 +132,7 @@ func (a *aging) review() {
 	if a.oldest() < a.horizon() {
 		a.writer.flush()
 		a.expire()
+		a.adoptRevocations()
 	}
 }
 
