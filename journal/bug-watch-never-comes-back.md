@@ -9,3 +9,6 @@
 **Test.** `TestAWatchComesBackForWhatItSkipped`, with each of the three answers.
 
 **Cost.** Up to 256 failed reads at each source in a period. Such batches are reported out of order. The numbers are in memory, so after a restart it takes `--from` the batch in the warning.
+
+**The fix made new batches late.** An independent test of it saw them reported 0.4 periods after their close, and not 0.08: the watch woke at the close, and tried the skipped ones first.
+It now leaves those for the first quarter of a period in which a batch is due (`TestSkippedBatchesWaitForOneThatHasJustClosed`).

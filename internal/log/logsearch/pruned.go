@@ -57,10 +57,13 @@ func (w *Watch) skip(to uint64) {
 }
 
 // retrySkipped asks for some of the skipped batches, once a period: no answer proves that one is gone
-// for good. A new batch waits for a quarter of a period at most, and for the call under way.
+// for good. A batch that has just closed comes first. A late one waits for a quarter of a period at most, and for the call under way.
 func (l *Log) retrySkipped(ctx context.Context, w *Watch, m *matcher, latest *window.Signed) error {
 	const mostMisses = 256
-	if time.Since(w.triedAt) < l.policy.Period*3/4 { // The watch wakes at each close, give or take.
+	if len(w.skipped) == 0 || time.Since(w.triedAt) < l.policy.Period*3/4 { // The watch wakes at each close, give or take.
+		return nil
+	}
+	if late := time.Since(l.policy.Close(*w.From)); late >= 0 && late < l.policy.Period/4 {
 		return nil
 	}
 	w.triedAt = time.Now()

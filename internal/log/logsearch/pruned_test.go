@@ -156,6 +156,21 @@ func TestAWatchSkipsNothingForOneFailedCallAfterAHole(t *testing.T) {
 	}
 }
 
+func TestSkippedBatchesWaitForOneThatHasJustClosed(t *testing.T) {
+	l := logtest.NewWithPeriod(t, time.Hour, 3, 3)
+	log := open(t, l, logtest.Serve(t, l.Handler))
+	latest, err := log.refresh(t.Context())
+	logtest.Must(t, err)
+	for late, want := range map[time.Duration]bool{-time.Minute: true, time.Minute: false, 20 * time.Minute: true} {
+		log.policy.Start = log.policy.Start.Add(time.Since(log.policy.Close(2)) - late)
+		w := Watch{From: new(uint64(2)), skipped: []uint64{0}, Report: func(uint64, uint64, []Sighting) error { return nil }}
+		logtest.Must(t, log.retrySkipped(t.Context(), &w, newMatcher(nil, nil), latest))
+		if tried := !w.triedAt.IsZero(); tried != want {
+			t.Errorf("%v after the close, it tries them: %t", late, tried)
+		}
+	}
+}
+
 // The source is a mirror that is still copying its history.
 func TestAWatchComesBackForWhatItSkipped(t *testing.T) {
 	for _, refusal := range []int{http.StatusServiceUnavailable, http.StatusNotFound, http.StatusGone} {
