@@ -221,8 +221,7 @@ func newAmendRetiredCommand() *cobra.Command {
 an amendment has retired the keys, and a signed window under the new policy is
 published. Until then, keep them, and keep the operator running with them: the
 log may stop for good without them, whatever the time is. Three other operators must
-also have the keys' signature on each live window that lists them. An operator
-that has left is excused the windows that its own copy shows it never signed.`,
+also have the keys' signature on each live window that lists them.`,
 		Example: "  lantern amend retired --policy policy.toml --key operator.key && mv next.key operator.key",
 		Args:    cobra.NoArgs,
 	}

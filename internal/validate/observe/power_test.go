@@ -47,6 +47,29 @@ func TestOnlyATornEndIsNoDamage(t *testing.T) {
 	}
 }
 
+func TestKnownBugDamageBeforeAFinalZeroLooksTorn(t *testing.T) {
+	dir := t.TempDir()
+	w := open(t, dir, 1<<30)
+	var data []byte
+	for i := 0; len(data) == 0 || data[len(data)-1] != 0; i++ {
+		add(w, now, fmt.Sprintf("%d.test", i))
+		w.writeNotes()
+		var err error
+		if data, err = os.ReadFile(w.files.all[0].path(dir)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	data[len(data)-checksumSize] ^= 1
+	if err := os.WriteFile(w.files.all[0].path(dir), data, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	var failure error
+	if Check(dir) == nil {
+		failure = errors.New("the file passes for sound")
+	}
+	knownbug.Shows(t, failure)
+}
+
 func TestNoFlippedBitPassesForATornEnd(t *testing.T) {
 	dir := t.TempDir()
 	w := open(t, dir, 1<<20)
