@@ -37,4 +37,6 @@ The fifth that is up has no pass, and a stock client has taken its responses dow
 
 Each is a case of the same test, and both scripts now end with the certificate revoked. **Cost.** None in a usual batch.
 
+With forks counted, an operator at first adopted a revocation that had no old yes, if another request had one. The simulator found that at `--revoke` seed 7002087. The revocation itself must now have one.
+
 **Not shown to be safe.** Those that return do not wait for the adopted yes of one that has reported already. It came in time in all six runs.

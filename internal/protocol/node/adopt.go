@@ -2,7 +2,6 @@ package node
 
 import (
 	"maps"
-	"math"
 	"slices"
 
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
@@ -27,17 +26,19 @@ func (a *aging) adoptRevocations() {
 		}
 	}
 	// A yes in any fork was signed, but this operator's report shows only those that it follows.
-	ever := a.revokers(a.lanes.Links(a.signer.floor(), a.signer.next()), math.MinInt64)
-	fresh := a.revokers(followed, a.horizon())
-	for _, slot := range slices.Sorted(maps.Keys(ever)) {
+	all, horizon := a.lanes.Links(a.signer.floor(), a.signer.next()), a.horizon()
+	ever := a.revokers(all, func(int64) bool { return true })
+	old := a.revokers(all, func(date int64) bool { return date < horizon })
+	fresh := a.revokers(followed, func(date int64) bool { return date >= horizon })
+	for _, slot := range slices.Sorted(maps.Keys(old)) {
 		if ever[slot].Len() >= a.Policy.Quorum && fresh[slot].Len() < a.Policy.Quorum && !fresh[slot].Has(a.Self) {
 			a.checks.say(a.lanes.At(slot).ID, request.Verdict{Checked: a.clock.Unix()})
 		}
 	}
 }
 
-// revokers returns the yeses of some links and of the last list, for each revocation with no outcome yet, from a date on.
-func (a *aging) revokers(links []*lane.Link, since int64) map[lane.Slot]policy.Set {
+// revokers returns the yeses of some dates, in some links and the last list, for each revocation with no outcome yet.
+func (a *aging) revokers(links []*lane.Link, dated func(int64) bool) map[lane.Slot]policy.Set {
 	yes := map[lane.Slot]policy.Set{}
 	add := func(slot lane.Slot, operator int) {
 		if r := a.lanes.At(slot); r.Parcel != nil && r.Parcel.IsRevocation(int(r.Position)) && (!a.lanes.IsTallied(slot) || a.carry.isOpen(slot)) {
@@ -45,7 +46,7 @@ func (a *aging) revokers(links []*lane.Link, since int64) map[lane.Slot]policy.S
 		}
 	}
 	for _, link := range links {
-		if link.Checked >= since && a.lanes.Tenure().Counts(link) {
+		if dated(link.Checked) && a.lanes.Tenure().Counts(link) {
 			for _, slot := range link.Yes {
 				add(slot, link.Operator)
 			}
@@ -54,7 +55,7 @@ func (a *aging) revokers(links []*lane.Link, since int64) map[lane.Slot]policy.S
 	last := a.signer.history.Last()
 	for slot, first := range a.carry.open {
 		for operator := range first.yes.All() {
-			if last.Checked[operator] >= since {
+			if dated(last.Checked[operator]) {
 				add(slot, operator)
 			}
 		}
