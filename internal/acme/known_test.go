@@ -45,6 +45,22 @@ func TestKnownBugAnOperatorThatMissedARequestLacksItsReplaces(t *testing.T) {
 	})
 }
 
+func TestKnownBugCAAKeepsANamesOwnerFromRevoking(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a, heir := w.owner(), w.owner()
+		o := w.finalized(a, "a.test")
+		w.nextBatch()
+		payload := map[string]any{"certificate": base64.RawURLEncoding.EncodeToString(must(a.Collect(w.ctx, o))[0])}
+		w.revoker.verdict = request.Refusal(request.Unauthorized, 0, "not yours")
+		w.sitesShow(w.policy.Members(), request.Refusal(request.CAA, 0, "it allows only another CA"), 0)
+		w.refused(heir.Validate(w.ctx, must(heir.NewOrder(w.ctx, "a.test")), request.DNS01), 400, "caa")
+		err := errorOf(heir.Post(w.ctx, heir.Directory.RevokeCert, payload, nil))
+		if knownbug.Shows(w.t, err); err != nil {
+			w.refused(err, 403, typeUnauthorized, "lantern revoke")
+		}
+	})
+}
+
 func TestKnownBugLargeStandaloneCertificateCannotBeRevoked(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		var names []string

@@ -132,8 +132,8 @@ func (s *Server) submitRevocation(c *call, signer []byte, cert *mtc.Certificate,
 	case verdict.Problem == request.AlreadyRevoked:
 		return alreadyRevoked()
 	default:
-		return unauthorized("%s. Another account can revoke it once it has valid authorizations for all its names at this front door. "+
-			"One that failed only for CAA counts too, if the site answered promptly. Otherwise use `lantern revoke`", verdict.Detail)
+		return unauthorized("%s. Another account can revoke it once it has valid authorizations for all its names at this front door, "+
+			"or with `lantern revoke` if their CAA records forbid this CA", verdict.Detail)
 	}
 	refund, err := s.pay(c, ration.ClaimOf(r))
 	if err != nil {
@@ -183,10 +183,9 @@ func (s *Server) showControl(c *call, r *request.Request, index uint64) error {
 	if err := s.limits.seek(c.Request); err != nil {
 		return err
 	}
-	newest := s.ordersFor(c.account.ID, r.Names, validAt)
+	newest := s.ordersFor(c.account.ID, r.Names)
 	members := s.newest().At(s.published()).Members()
-	able := members & s.Orders.Line.Up() & s.Issuer.TakeAuthorizations()
-	if cited := s.authorizing(newest, r.Names, able, validAt); cited != nil {
+	if cited := s.authorizing(newest, r.Names, members&s.Orders.Line.Up()&s.Issuer.TakeAuthorizations()); cited != nil {
 		return order.CiteOrders(r, cited)
 	}
 	for _, o := range newest {
@@ -207,43 +206,14 @@ func (s *Server) showControl(c *call, r *request.Request, index uint64) error {
 		r.Revocation.Warrant = warrant
 		return err
 	}
-	// These come last, since a no for CAA does not say whether its operator saw the response.
-	shown := s.ordersFor(c.account.ID, r.Names, shownAt)
-	if cited := s.authorizing(shown, r.Names, able, shownAt); cited != nil {
-		return order.CiteOrders(r, cited)
-	}
-	if s.authorizing(newest, r.Names, members, validAt) != nil || s.authorizing(shown, r.Names, members, shownAt) != nil {
+	if s.authorizing(newest, r.Names, members) != nil {
 		return tryLater(s.Policy.Period, "too few operators let authorizations revoke: the others are out of touch, or have yet to upgrade")
 	}
 	return nil
 }
 
-// witnesses returns the operators at which a name of one of this door's orders shows control.
-type witnesses func(o *order.Order, name int) policy.Set
-
-// validAt counts only valid authorizations.
-func validAt(o *order.Order, name int) policy.Set {
-	if o.Authzs[name].State != order.Valid {
-		return 0
-	}
-	return ^(o.Failed | o.Missed)
-}
-
-// shownAt also counts those that CAA has failed, if this operator saw the response.
-func shownAt(o *order.Order, name int) policy.Set {
-	at := validAt(o, name)
-	if authz := &o.Authzs[name]; authz.State == order.Invalid && o.Results[name].ShowsControl() {
-		for _, result := range authz.Results {
-			if result.Verdict.Yes() || result.Verdict.Problem == request.CAA {
-				at = at.With(result.Operator)
-			}
-		}
-	}
-	return at
-}
-
-// ordersFor returns an account's newest orders that show control of one of the names.
-func (s *Server) ordersFor(account string, names []string, seen witnesses) (newest []*order.Order) {
+// ordersFor returns an account's newest orders that have a valid authorization for one of the names.
+func (s *Server) ordersFor(account string, names []string) (newest []*order.Order) {
 	ids, _ := s.Orders.Store.List(account, 0, math.MaxInt32)
 	for i, id := range slices.Backward(ids) {
 		o, err := s.Orders.Store.Order(id)
@@ -256,7 +226,7 @@ func (s *Server) ordersFor(account string, names []string, seen witnesses) (newe
 		}
 		if o.IsOwn() && slices.ContainsFunc(names, func(name string) bool {
 			at, found := slices.BinarySearch(o.Names, name)
-			return found && seen(o, at) != 0
+			return found && o.Authzs[at].State == order.Valid
 		}) {
 			newest = append(newest, o)
 		}
@@ -264,24 +234,21 @@ func (s *Server) ordersFor(account string, names []string, seen witnesses) (newe
 	return newest
 }
 
-// authorizing returns orders that show control of all the names to the same quorum of passers, or nil.
-func (s *Server) authorizing(orders []*order.Order, names []string, passers policy.Set, seen witnesses) (cited []mtc.Hash) {
+// authorizing returns orders that have valid authorizations for all the names, each of which
+// the same quorum of passers has passed, or nil.
+func (s *Server) authorizing(orders []*order.Order, names []string, passers policy.Set) (cited []mtc.Hash) {
 	lacking := slices.Clone(names)
 	for _, o := range orders {
-		if s.expired(o) {
+		left, before := passers&^(o.Failed|o.Missed), len(lacking)
+		if left.Len() < s.Policy.Quorum {
 			continue
 		}
-		before := len(lacking)
 		lacking = slices.DeleteFunc(lacking, func(name string) bool {
 			i := slices.Index(o.Names, name)
-			if i < 0 || (passers&seen(o, i)).Len() < s.Policy.Quorum {
-				return false
-			}
-			passers &= seen(o, i)
-			return true
+			return i >= 0 && o.IsOwn() && s.authzStatus(o, i) == statusValid
 		})
 		if len(lacking) < before {
-			cited = append(cited, o.ID)
+			cited, passers = append(cited, o.ID), left
 		}
 	}
 	if len(lacking) > 0 {

@@ -293,29 +293,3 @@ func TestARevocationThatAHungWorkerSatOnHasTimeForItsYeses(t *testing.T) {
 		w.ok(errorOf(a.Post(w.ctx, a.Directory.RevokeCert, payload, nil)))
 	})
 }
-
-func TestCAAHasNoSayInARevocation(t *testing.T) {
-	inWorld(t, Config{}, func(w *world) {
-		a, heir := w.owner(), w.owner()
-		o := w.finalized(a, "a.test")
-		w.nextBatch()
-		payload := map[string]any{"certificate": base64.RawURLEncoding.EncodeToString(must(a.Collect(w.ctx, o))[0])}
-		revoke := func() error { return errorOf(heir.Post(w.ctx, heir.Directory.RevokeCert, payload, nil)) }
-		w.revoker.verdict = request.Refusal(request.Unauthorized, 0, "not yours")
-		forbidden := request.Refusal(request.CAA, 0, "it allows only another CA")
-		try := func() {
-			w.sitesShow(w.policy.Members(), forbidden, 0)
-			o := must(heir.NewOrder(w.ctx, "a.test"))
-			w.refused(heir.Validate(w.ctx, o, request.DNS01), 400, "caa")
-			w.refused(heir.Finalize(w.ctx, o, newKey()), 403, typeOrderNotReady)
-		}
-		try()
-		w.refused(revoke(), 403, typeUnauthorized)
-		forbidden.Checked = time.Now().Unix() // The response is right.
-		try()
-		w.revoker.earlier = operators(5, 6, 7)
-		w.refused(revoke(), 503, typeServerInternal, "yet to upgrade")
-		w.revoker.earlier = 0
-		w.ok(revoke())
-	})
-}

@@ -55,7 +55,6 @@ func TestOthersFollowUnlessTheScoutsAgreeOnANo(t *testing.T) {
 		pass, no   = finding{after: time.Second}, finding{timedOut, 0}
 		otherNo    = finding{request.Refusal(request.Unauthorized, 0, "a lie"), 0}
 		cannotTell = finding{request.Refusal(request.ServerInternal, 0, "no resolver"), 0}
-		forbidden  = finding{request.Refusal(request.CAA, 0, "another CA"), 0}
 		silent     = finding{after: 10 * time.Minute}
 	)
 	for name, c := range map[string]struct {
@@ -65,7 +64,6 @@ func TestOthersFollowUnlessTheScoutsAgreeOnANo(t *testing.T) {
 		"two say no":      {[3]finding{no, no, pass}, 2 * time.Second},
 		"two say nothing": {[3]finding{silent, silent, pass}, 2 * time.Second},
 		"they differ":     {[3]finding{otherNo, otherNo, no}, time.Second},
-		"CAA forbids":     {[3]finding{forbidden, forbidden, forbidden}, time.Second},
 		"one cannot tell": {[3]finding{cannotTell, silent, silent}, time.Second},
 		"none answers":    {[3]finding{silent, silent, silent}, 3 * siteTimeout},
 	} {

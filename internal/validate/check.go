@@ -106,7 +106,7 @@ func (c *check) Start(turn *schedule.Turn) {
 	if c.addresses != nil {
 		step.Kind, step.Addresses = Visit, c.addresses
 	} else {
-		step.Account, step.CAAOnly, step.NoCAA = o.account, o.caaOnly, o.revokes || o.forbidden.Load() != nil
+		step.Account, step.CAAOnly, step.NoCAA = o.account, o.caaOnly, o.revokes
 		step.First, step.Follows = several && c.index == 0, c.index > 0 && !c.freshCAA
 	}
 	c.turn = turn
@@ -169,9 +169,6 @@ func (c *check) finish(r *Result) schedule.Signal {
 	seen.Records, seen.DNSSEC, seen.Addresses, seen.Hops = c.records, c.dnssec, c.addresses, r.Hops
 	o.v.counters.attempts.Add(1)
 	if r.Failure == nil {
-		if o.forbidden.Load() != nil {
-			seen.Problem, seen.Detail = request.CAA.String(), "the response is right, but CAA forbids this CA to issue"
-		}
 		seen.Trim()
 		if o.passed(seen); c.throttles > 0 {
 			return schedule.Recovered

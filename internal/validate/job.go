@@ -68,7 +68,7 @@ type Challenge struct {
 	Started func()
 	// Done must not block. It is called once, by the deadline, and with a yes only
 	// once its evidence is synced. A ServerInternal that is not final means that
-	// this operator could not tell. A no for CAA has Checked if the response was right, and its evidence is synced.
+	// this operator could not tell.
 	Done func(request.Verdict)
 }
 

@@ -17,8 +17,6 @@ const (
 	maxSpread = time.Hour
 	// maxCached is how much older than a lookup a CAA answer from this process's cache may be.
 	maxCached = caa.MaxAge
-	// controlTime is how long a client may be kept from hearing that CAA forbids, unless the time-out is unusually long.
-	controlTime = 5 * time.Second
 )
 
 // An order turns the checks of a job's names, or of a challenge's one, into a verdict.
@@ -49,11 +47,9 @@ type order struct {
 	methods    []request.Method     // by name, of a finalized ACME order
 	link       *observe.Observation // likewise: what ties it to its challenges
 	untested   *keyTest             // nil, unless one is due for the slow test
-	// forbidden is the verdict of a challenge that CAA has failed, and that goes on only to see control.
-	forbidden atomic.Pointer[request.Verdict]
-	over      atomic.Bool
-	again     atomic.Bool  // its names are being checked a second time
-	queued    atomic.Int32 // how many of its names have been
+	over       atomic.Bool
+	again      atomic.Bool  // its names are being checked a second time
+	queued     atomic.Int32 // how many of its names have been
 
 	mu      sync.Mutex // also keeps calls of done in order
 	began   time.Time  // no CAA answer is older
@@ -177,25 +173,12 @@ func (o *order) settle(verdict request.Verdict) {
 	if o.expiry != nil {
 		o.expiry.Stop()
 	}
-	if no := o.forbidden.Load(); no != nil {
-		checked := verdict.Checked // which only a yes has
-		verdict = *no
-		verdict.Checked = checked
-	}
 	if counters := &o.v.counters; verdict.Yes() {
 		counters.end(&counters.yes)
 	} else {
 		counters.end(&counters.no)
 	}
 	o.done(verdict)
-}
-
-// forbid makes no a challenge's verdict, whatever follows, and leaves a short time for one attempt without CAA.
-func (o *order) forbid(no request.Verdict) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.forbidden.Store(&no)
-	o.expiry.Reset(min(time.Until(o.deadline), max(controlTime, o.timeout/6)))
 }
 
 // refuse settles an order that breaks a rule.

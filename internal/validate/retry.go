@@ -26,16 +26,9 @@ func (c *check) failed(r *Result) schedule.Signal {
 	switch f := r.Failure; {
 	case r.Ours:
 		time.AfterFunc(c.firstWait(), c.enqueue) // it uses up no try
-	case c.order.forbidden.Load() != nil:
-		c.order.settle(c.refusal(f))
 	case f.Cause == challenge.Final:
-		switch o := c.order; {
-		case f.FreshAfter != 0 && c.awaitFresh(f):
-		case f.Problem == request.CAA && o.isChallenge(): // Control of the name still lets its account revoke.
-			o.forbid(c.refusal(f))
-			c.enqueue()
-		default:
-			o.settle(c.refusal(f))
+		if f.FreshAfter == 0 || !c.awaitFresh(f) {
+			c.order.settle(c.refusal(f))
 		}
 		return schedule.Answered
 	case f.Cause == challenge.Throttled:

@@ -257,25 +257,6 @@ func TestChallenge(t *testing.T) {
 		w.zone(`a.test. CAA 0 issue ";"`)
 		w.expect(w.submitChallenge(v, w.honestSites("a.test"), patience), outcome{problem: request.CAA})
 	})
-	run(t, "notes control beside a no for CAA", func(w *world) {
-		w.config.Timeout.Duration = 6 * patience // however slow this test is
-		v, _ := w.start()
-		w.zone(`test. CAA 0 issue ";"`)
-		w.site("wrong.test", reply(200, "another account's"))
-		for name, r := range map[string]*request.Request{"right": w.honestSites("right.test"), "wrong": w.request(request.HTTP01, "wrong.test")} {
-			if got := w.next(w.submitChallenge(v, r, patience)); got.Problem != request.CAA || (got.Checked != 0) != (name == "right") {
-				w.Errorf("a %s site: %+v", name, got)
-			}
-		}
-	})
-	run(t, "blames CAA for a site that is silent too", func(w *world) {
-		v, _ := w.start()
-		w.zone(`test. CAA 0 issue ";"`)
-		w.site("a.test", hang)
-		if got := w.next(w.submitChallenge(v, w.request(request.HTTP01, "a.test"), patience)); got.Problem != request.CAA || got.Checked != 0 {
-			w.Errorf("got %+v", got)
-		}
-	})
 	run(t, "names silence before the deadline", func(w *world) {
 		w.config.Timeout.Duration = 2 * time.Second
 		v, _ := w.start()

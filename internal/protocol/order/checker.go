@@ -185,8 +185,6 @@ func (m *Machine) Checked(id AuthzID, verdict request.Verdict) {
 		result = Result{Tried: true, Verdict: verdict}
 		if verdict.Yes() {
 			result.Method = tried.method
-		} else if verdict.Problem == request.CAA && verdict.Checked != 0 {
-			result.Method, result.Verdict.Checked = tried.method, 0
 		}
 		m.setResult(o, id.Name, result)
 		m.checker.spent[tried.payer].spend(m.Policy, m.now, len(verdict.Detail))

@@ -121,17 +121,12 @@ func (o *Order) IsReady() bool {
 type Result struct {
 	// Tried is false if the operator has no opinion, which is not a no.
 	Tried   bool
-	Method  request.Method // of a right response, unless the first release stored it
+	Method  request.Method // of a pass, unless the first release stored it
 	Verdict request.Verdict
 }
 
-// Passed reports whether the operator saw the right response, and CAA allowed.
+// Passed reports whether the operator saw the right response.
 func (r Result) Passed() bool { return r.Tried && r.Verdict.Yes() }
-
-// ShowsControl is Passed, but CAA may have forbidden. That is enough to revoke, and never to issue.
-func (r Result) ShowsControl() bool {
-	return r.Passed() || r.Tried && r.Verdict.Problem == request.CAA && r.Method != 0
-}
 
 // Failed reports whether the operator tried and did not.
 func (r Result) Failed() bool { return r.Tried && !r.Verdict.Yes() }

@@ -29,14 +29,12 @@ func (m *Machine) chooseScouts(in *inquiry, o *Order) {
 
 // followUnlessSettling asks the others, unless the scouts may yet settle the challenge alone. They
 // must all find the same fault with the site, so that the owner is told what an honest one saw.
-// CAA is no such fault: the account may want to revoke, for which a quorum must see its response.
 func (m *Machine) followUnlessSettling(in *inquiry) {
 	if in.spared == 0 {
 		return
 	}
 	differs := func(no OperatorResult) bool {
-		problem := no.Verdict.Problem
-		return problem == request.ServerInternal || problem == request.CAA || problem != in.noes[0].Verdict.Problem
+		return no.Verdict.Problem == request.ServerInternal || no.Verdict.Problem != in.noes[0].Verdict.Problem
 	}
 	if in.passed != 0 || slices.ContainsFunc(in.noes, differs) || m.unanswered(in)&m.pace.silent != 0 || m.now >= in.followAt {
 		others := in.spared
