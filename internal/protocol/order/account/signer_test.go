@@ -1,0 +1,39 @@
+package account_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/lantern-trust/lantern/internal/protocol/order/account"
+	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
+)
+
+// A keeper has asked a quorum about the keys in its map, and no others.
+type keeper struct {
+	account.Records
+	asked map[string]bool
+}
+
+func (k keeper) Asked(thumbprint, _ string) bool { return k.asked[thumbprint] }
+
+func TestUnknownSignerIsJudgedOnlyAfterAQuorumIsAsked(t *testing.T) {
+	first, second, third := ordertest.NewKey(1), ordertest.NewKey(2), ordertest.NewKey(3)
+	o := newOperator()
+	o.offer(2, recordOf(first, first.ChangeTo(first.Thumbprint, second)))
+	for _, c := range []struct {
+		name          string
+		signer, asked *ordertest.Key
+		want          error
+	}{
+		{"the present key", second, third, nil},
+		{"a former key", first, third, nil},
+		{"an unknown key, and only a former one was asked about", third, first, account.ErrAsking},
+		{"an unknown key, and the present one was asked about", third, second, nil},
+	} {
+		k := keeper{o.store, map[string]bool{c.asked.Thumbprint: true}}
+		a, err := account.ForSigner(k, first.Thumbprint, c.signer.Thumbprint)
+		if !errors.Is(err, c.want) || err == nil && a.Thumbprint != second.Thumbprint {
+			t.Errorf("%s: got %+v and %v, want %v", c.name, a, err, c.want)
+		}
+	}
+}
