@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"cmp"
 	"context"
 	"crypto/x509"
 	"errors"
@@ -34,6 +35,20 @@ func (s *site) alarm(ctx context.Context) string {
 	if s.mayBeStale && s.certificateIn(reloadFile) != nil {
 		if why := s.danger(ctx, reloadFile); why != "" {
 			return "the server has not been reloaded, and its certificate " + why
+		}
+	}
+	return ""
+}
+
+// leftBehind is alarm for the files that some servers are given in place of server.pem. It is
+// for a run that has failed or could not start, and so may not have replaced them.
+func (s *site) leftBehind(ctx context.Context) string {
+	for _, file := range []string{certificateFile, standaloneFile} {
+		if s.certificateIn(file) == nil || s.isTheirs(file) {
+			continue
+		}
+		if why := s.danger(ctx, file); why != "" {
+			return fmt.Sprintf("the certificate in %s %s", file, why)
 		}
 	}
 	return ""
@@ -86,7 +101,7 @@ func Alarms(ctx context.Context, o Options, dirs []string, report func(Result)) 
 	for _, dir := range findSites(dirs, func(string, error) {}) {
 		untried := &site{session: s, folder: &folder{dir: dir}}
 		untried.doubtReload()
-		if alarm := untried.alarm(ctx); alarm != "" {
+		if alarm := cmp.Or(untried.alarm(ctx), untried.leftBehind(ctx)); alarm != "" {
 			report(Result{Dir: dir, State: Failed, Error: "nothing was tried", Urgent: true, Alarm: alarm})
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 )
@@ -48,4 +49,35 @@ func TestUrgencyGoesByWhatIsServed(t *testing.T) {
 			w.Error("urgent after the reload")
 		}
 	})
+}
+
+func TestAFileThatIsLeftBehindBecomesUrgent(t *testing.T) {
+	// With a new key the two change together, so an obstacle to one holds back the other.
+	for stuck, obstacle := range map[string]string{certificateFile: standaloneFile, standaloneFile: certificateFile} {
+		for why, spoil := range map[string]func(*world){
+			"is revoked":           func(w *world) { w.revoke(certificateIn(w.Dir, stuck)) },
+			"has under a day left": func(*world) { time.Sleep(5*day + day/2) },
+		} {
+			simulateDays(t, stuck+" "+why, func(w *world) {
+				w.NewKey = true
+				w.site()
+				time.Sleep(7*day + day/2)
+				mend := w.obstruct(obstacle)
+				if result := w.renew(Renewal{Force: true}, w.Dir)["a.test"]; result.State != Failed || result.Urgent {
+					w.Errorf("while it is good, got %+v", result)
+				}
+				spoil(w)
+				if result := w.timer(); !result.Urgent || !strings.Contains(result.Alarm, stuck+" "+why) {
+					w.Errorf("got %+v", result)
+				}
+				var untried Result
+				if Alarms(w.Context(), w.Options, []string{w.Dir}, func(r Result) { untried = r }); !untried.Urgent {
+					w.Error("not urgent in a run that cannot start")
+				}
+				if mend(); w.timer().Urgent {
+					w.Error("urgent after the repair")
+				}
+			})
+		}
+	}
 }

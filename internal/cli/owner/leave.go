@@ -83,6 +83,9 @@ func (r *renewer) leave(ctx context.Context, v *visit) {
 			result.Alarm = "its newest certificate is revoked"
 		}
 	}
+	if result.Alarm == "" && v.err != nil {
+		result.Alarm = v.leftBehind(ctx)
+	}
 	result.Urgent = result.Alarm != ""
 	if v.lock != nil {
 		_ = v.Close() // only a lock
