@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -88,4 +89,35 @@ func TestAFileThatCannotBeWrittenStopsNoRenewal(t *testing.T) {
 			w.Errorf("it reloaded %d times", reloads)
 		}
 	})
+}
+
+func TestAFaultAmongTheKeptFilesStopsNoNewCertificate(t *testing.T) {
+	simulateDays(t, "one that cannot be read", func(w *world) {
+		w.site()
+		w.obstruct(filepath.Join(keptDir, "unreadable.pem"))
+		must(Run(w.Context(), w.Job))
+	})
+	for name, replace := range map[string]func(*world) error{
+		"request": func(w *world) error { _, err := Run(w.Context(), w.Job); return err },
+		"install": func(w *world) error {
+			theirs := filepath.Join(w.request("a.test"), "a.test")
+			_, err := Install(w.Context(), Installation{
+				Options: w.Options, Names: w.Names, Dir: w.Dir,
+				Certificate: filepath.Join(theirs, certificateFile), Key: filepath.Join(theirs, keyFile),
+			})
+			return err
+		},
+	} {
+		simulateDays(t, name+", with a revoked one that cannot be set aside", func(w *world) {
+			old := &kept{Certificate: certificateIn(w.site(), serverFile)}
+			w.revoke(old.Certificate)
+			w.obstruct(old.file(compactSuffix) + asideSuffix)
+			if err := replace(w); err == nil || !strings.Contains(err.Error(), asideSuffix) {
+				w.Errorf("got %v", err)
+			}
+			if certificateIn(w.Dir, serverFile).Index == old.Index {
+				w.Error("server.pem has the revoked certificate")
+			}
+		})
+	}
 }

@@ -61,9 +61,9 @@ func Install(ctx context.Context, job Installation) (path string, err error) {
 	if s.pending != nil {
 		return "", fmt.Errorf("%s has an unfinished lantern request: let it finish, or delete %s", s.dir, pendingFile)
 	}
-	all, err := s.certificates(ctx)
-	if err != nil {
-		return "", err
+	all, unkept := s.certificates(ctx)
+	if unkept != nil && len(all) == 0 {
+		return "", unkept
 	}
 	if all, err = s.takeIn(ctx, all); err != nil {
 		return "", err
@@ -71,7 +71,7 @@ func Install(ctx context.Context, job Installation) (path string, err error) {
 	if err := s.saveSettings(); err != nil {
 		return "", err
 	}
-	if err := s.tidy(ctx, all); err != nil {
+	if err := errors.Join(unkept, s.tidy(ctx, all)); err != nil {
 		return "", s.reloadDespite(ctx, err)
 	}
 	if err := s.reloadAlone(ctx); err != nil {

@@ -93,8 +93,8 @@ func (s *site) takeOver(ctx context.Context) error {
 	if s.recorded != nil && s.recorded.Reload != "" && s.settings.Reload == "" {
 		s.printf("Note: without --reload, renewals will no longer run %q.", s.recorded.Reload)
 	}
-	all, err := s.certificates(ctx) // which also shows if the key must change
-	if err != nil {
+	all, err := s.certificates(ctx)  // which also shows if the key must change
+	if err != nil && len(all) == 0 { // With some, it comes up again after the new certificate, which it must not hold up.
 		return err
 	}
 	if other, _ := os.ReadFile(s.path(certificateFile)); len(all) == 0 && certificatesOf(other) != nil && !s.isTheirs(certificateFile) {
