@@ -192,17 +192,25 @@ func (r *renewer) hold(v *visit) bool {
 // one give way to the settings that have worked.
 func (r *renewer) order(ctx context.Context, v *visit) error {
 	err := r.makeOrder(v)
-	if err == nil || v.recorded == nil || v.settings == v.recorded {
+	if err == nil || v.recorded == nil || v.settings == v.recorded || noRoom(err) {
 		return err
 	}
+	if unnoted := v.noteDropped(); unnoted != nil {
+		return errors.Join(err, unnoted)
+	}
 	r.session.printf("Warning: %s: dropping an unfinished lantern request, and going on as %s says: %v", v.dir, settingsFile, err)
-	if err := errors.Join(v.noteDropped(), v.forget()); err != nil {
+	if err := v.forget(); err != nil {
 		return err
 	}
 	if due, err := r.examine(ctx, v); !due {
 		return err
 	}
 	return r.makeOrder(v)
+}
+
+// noRoom reports whether a write failed for want of space, which no other flags would mend.
+func noRoom(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG)
 }
 
 func (r *renewer) makeOrder(v *visit) error {
