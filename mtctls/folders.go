@@ -40,7 +40,7 @@ func lookPause(took time.Duration) time.Duration {
 // While a folder has a fault, which is passed to report once, its earlier
 // certificates stay in use too. One that lantern has set aside as revoked is served only
 // if there is no other, so that a challenge that is redirected to HTTPS can still pass. One that
-// it has marked as about to be revoked comes just before those.
+// it has marked as about to be revoked comes before those and expired ones, and after the rest.
 func (s *Selector) Watch(ctx context.Context, report func(error), dirs ...string) error {
 	for _, dir := range dirs {
 		if _, err := os.ReadDir(dir); err != nil {

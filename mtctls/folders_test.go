@@ -180,3 +180,27 @@ func TestARevokedCertificateIsTheLastResort(t *testing.T) {
 		expect(third, "after a removal from a folder with a fault")
 	})
 }
+
+func TestACertificateThatIsLeavingComesBeforeAnExpiredOne(t *testing.T) {
+	inBubble(t, func(t *testing.T, ca *policytest.CA, _ *mirrors) {
+		dir := t.TempDir()
+		write := func(name string, parts ...[]byte) {
+			check(t, os.WriteFile(filepath.Join(dir, name), bytes.Join(parts, nil), 0o600))
+		}
+		expired, leaving, revoked := issue(t, ca, site), issue(t, ca, site), issue(t, ca, site)
+		write("1.pem", certificatePEM(expired), keyPEM(t, expired))
+		write("2.pem", certificatePEM(leaving), keyPEM(t, leaving))
+		write("3.pem.aside", certificatePEM(revoked), keyPEM(t, revoked))
+		write("2.leaving")
+		now := time.Now()
+		selector := &mtctls.Selector{Now: func() time.Time { return now }}
+		check(t, selector.Watch(t.Context(), func(err error) { t.Error(err) }, dir))
+		first, err := x509.ParseCertificate(expired.Certificate[0])
+		check(t, err)
+		now = first.NotAfter.Add(time.Second)
+		got, err := selector.GetCertificate(&tls.ClientHelloInfo{ServerName: site, SupportedVersions: []uint16{tls.VersionTLS13}})
+		if check(t, err); !bytes.Equal(got.Certificate[0], leaving.Certificate[0]) {
+			t.Errorf("it serves the certificate that ends at %v; it is %v", got.Leaf.NotAfter, now)
+		}
+	})
+}

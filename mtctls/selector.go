@@ -156,7 +156,7 @@ func (s *Selector) batchesOf(hello *tls.ClientHelloInfo, now time.Time) func(*ch
 // A rank orders certificates by the rules of [Selector].
 type rank struct {
 	rule   int
-	margin time.Duration // under the last rule
+	margin time.Duration // under the third rule, and once expired
 }
 
 func (r rank) above(other rank) bool {
@@ -169,7 +169,9 @@ func (s *Selector) rank(c *choice, hasBatch func(*choice) bool, now time.Time) r
 	lasts := until.Sub(now) > until.Sub(from)/256
 	switch {
 	case c.lastResort:
-		return rank{rule: 5}
+		return rank{rule: 6}
+	case now.After(until):
+		return rank{rule: 5, margin: until.Sub(now)}
 	case c.leaving:
 		return rank{rule: 4}
 	case lasts && !c.standalone && hasBatch(c):
