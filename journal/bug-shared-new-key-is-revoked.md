@@ -6,4 +6,6 @@
 
 **Cause.** `revoke --compromised` lists every key of a directory, and cannot know which came after the theft.
 
-**Fix.** Only in the manual: the steps now stop the timer and copy every such directory first. No test follows that sentence. **Cost.** None.
+**Fix.** Only in the manual: the steps now stop the timer and copy every such directory first. They then run for all the sites at once, or the later ones are down meanwhile. **Cost.** None.
+
+**Test.** `TestStolenKeyStepsForSitesThatShareIt` follows them on real processes: at once, and in turn with a renewal between. An owner who copies later still loses the new key.

@@ -4,15 +4,19 @@ package owner_test
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/base/userfile"
 	"github.com/lantern-trust/lantern/internal/cli/owner"
 	"github.com/lantern-trust/lantern/internal/lab/labtest"
 	"github.com/lantern-trust/lantern/internal/lab/process"
+	"github.com/lantern-trust/lantern/internal/operator/issuertest"
 )
 
 // TestStolenKeySteps runs the manual's lines on a site whose server still has its old key.
@@ -66,4 +70,52 @@ func revokesDroppedKey(t *testing.T, afterInterruption func(user)) {
 	u.check(u.command("revoke", "--compromised", "site.test").Run())
 	out, _ := u.command("rebuild", "--key", "loot/next.key").CombinedOutput()
 	u.want(string(out), "lists its key as compromised")
+}
+
+// TestStolenKeyStepsForSitesThatShareIt runs the manual's first line for both sites, replaces the key, and runs the rest.
+func TestStolenKeyStepsForSitesThatShareIt(t *testing.T) {
+	lab := labtest.Start(t, labtest.Options{})
+	for name, together := range map[string]bool{"together": true, "apart": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u, sites := user{t, lab, t.TempDir()}, []string{"a." + name + ".test", "b." + name + ".test"}
+			replaceKey := func() {
+				key, err := userfile.EncodePrivateKey(issuertest.NewKey())
+				u.check(errors.Join(err, os.WriteFile(filepath.Join(u.dir, "shared.key"), key, 0o600)))
+			}
+			shell := func(lines string) *exec.Cmd {
+				cmd := exec.CommandContext(t.Context(), "sh", "-ec", lines)
+				cmd.Dir, cmd.Stderr = u.dir, t.Output()
+				cmd.Env = []string{"PATH=" + filepath.Dir(lab.Lantern) + ":" + os.Getenv("PATH"), "TMPDIR=" + t.TempDir()}
+				return cmd
+			}
+			replaceKey()
+			var steps []*exec.Cmd
+			for _, site := range sites {
+				u.request(true, "--key", "shared.key", "--webroot", u.webRoot(site, 0), site)
+				u.check(os.CopyFS(filepath.Join(u.dir, "loot", site), os.DirFS(filepath.Join(u.dir, site))))
+				first, rest, _ := strings.Cut(strings.ReplaceAll(owner.StolenKeySteps(site, lab.PolicyPath), " --new-key", ""), "\n")
+				state, err := shell(first + `; echo "cd $PWD; stolen=$stolen"`).Output()
+				u.check(err)
+				steps = append(steps, shell(string(state)+rest))
+			}
+			replaceKey()
+
+			if together {
+				u.check(steps[0].Start())
+				u.check(errors.Join(steps[1].Run(), steps[0].Wait()))
+			} else {
+				u.check(steps[0].Run())
+				u.check(u.command("renew", sites[1]).Run()) // which puts the new key in its directory
+				u.check(steps[1].Run())
+			}
+			for _, site := range sites {
+				out, _ := u.command("verify", filepath.Join("loot", site, "server.pem")).CombinedOutput()
+				u.want(string(out), "lists its key as compromised")
+				if out, err := u.command("verify", "--name", site, filepath.Join(site, "server.pem")).CombinedOutput(); err != nil {
+					t.Errorf("%s is down: %s", site, out)
+				}
+			}
+		})
+	}
 }
