@@ -1,10 +1,13 @@
 package observe
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
+	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/klauspost/compress/zstd"
@@ -47,27 +50,47 @@ func TestOnlyATornEndIsNoDamage(t *testing.T) {
 	}
 }
 
-func TestKnownBugDamageBeforeAFinalZeroLooksTorn(t *testing.T) {
+// endingWithZero returns a frame for a.test, and one with lines for b.test whose last byte is zero.
+func endingWithZero(t *testing.T, lines int, suits func(last []byte) bool) (first, last []byte) {
+	w := open(t, t.TempDir(), 1<<20)
+	first = w.files.encoder.EncodeAll((&Observation{Name: "a.test"}).appendLine(nil), nil)
+	for i := 0; len(last) == 0 || last[len(last)-1] != 0 || !suits(last); i++ {
+		line := (&Observation{Name: "b.test", Detail: strings.Repeat("x", i%8) + strconv.Itoa(i)}).appendLine(nil)
+		last = w.files.encoder.EncodeAll(bytes.Repeat(line, lines), nil)
+	}
+	return first, last
+}
+
+func TestAFinalZeroHidesNoDamage(t *testing.T) {
 	dir := t.TempDir()
-	w := open(t, dir, 1<<30)
-	var data []byte
-	for i := 0; len(data) == 0 || data[len(data)-1] != 0; i++ {
-		add(w, now, fmt.Sprintf("%d.test", i))
-		w.writeNotes()
-		var err error
-		if data, err = os.ReadFile(w.files.all[0].path(dir)); err != nil {
+	path := (&file{series: series{batch: now}}).path(dir)
+	check := func(parts ...[]byte) error {
+		if err := os.WriteFile(path, slices.Concat(parts...), 0o600); err != nil {
 			t.Fatal(err)
 		}
+		return Check(dir)
 	}
-	data[len(data)-checksumSize] ^= 1
-	if err := os.WriteFile(w.files.all[0].path(dir), data, 0o600); err != nil {
-		t.Fatal(err)
+	for _, lines := range []int{1, 20} { // The block is raw, and then compressed.
+		first, last := endingWithZero(t, lines, func(frame []byte) bool {
+			blocks := suspects(frame)
+			return blocks[0][0]>>3&checksumSize == 0 // One flip makes the block end where the file does.
+		})
+		for bit := range 8 * len(last) {
+			last[bit/8] ^= 1 << (bit % 8)
+			if check(first, last) == nil {
+				expect(t, dir, "b.test", lines) // Some bits say nothing.
+			}
+			last[bit/8] ^= 1 << (bit % 8)
+		}
+		for kept := range len(last) {
+			for _, more := range []int{0, 100} {
+				if err := check(first, last[:kept], make([]byte, len(last)-kept+more)); err != nil {
+					t.Errorf("a power cut that left %d bytes of %d: %v", kept, len(last), err)
+				}
+				expect(t, dir, "a.test", 1)
+			}
+		}
 	}
-	var failure error
-	if Check(dir) == nil {
-		failure = errors.New("the file passes for sound")
-	}
-	knownbug.Shows(t, failure)
 }
 
 func TestNoFlippedBitPassesForATornEnd(t *testing.T) {

@@ -97,8 +97,11 @@ func searchFile(path string, member []byte) ([]Observation, error) {
 	switch {
 	case errors.Is(err, errCut):
 		return found, checkTorn(in)
-	case err != nil && !errors.Is(err, errBadLine) && onlyZerosLeft(in):
-		return found, nil
+	case err != nil && !errors.Is(err, errBadLine):
+		read, _ := in.Seek(0, io.SeekCurrent) // cannot fail
+		if onlyZerosLeft(in) {
+			return found, checkZeroed(io.NewSectionReader(in, 0, read), err)
+		}
 	}
 	return found, err
 }

@@ -2,9 +2,11 @@ package observe
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"io"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/klauspost/compress/zstd"
 )
 
@@ -46,6 +48,40 @@ func checkTorn(in *io.SectionReader) error {
 		return checkTorn(io.NewSectionReader(before, 0, before.Size()))
 	}
 	return nil
+}
+
+// checkZeroed is for a file up to where it failed, with only zeros from its last byte on. It returns nil
+// if a power cut can have left that, and otherwise the failure: one sound file in 256 ends with a zero too.
+func checkZeroed(in *io.SectionReader, failure error) error {
+	frame, err := lastFrame(in)
+	if frame == nil {
+		return err
+	}
+	decoder, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(window))
+	if err != nil {
+		return err
+	}
+	defer decoder.Close()
+	if errors.Is(failure, zstd.ErrCRCMismatch) && contradictsChecksum(frame) || isMendable(decoder, frame) {
+		return failure
+	}
+	return nil
+}
+
+// contradictsChecksum reports whether a frame's checksum is wrong before its final zeros.
+// A power cut that has left any of a checksum has left all that it covers.
+func contradictsChecksum(frame []byte) bool {
+	decoder, err := zstd.NewReader(bytes.NewReader(frame), zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(window), zstd.IgnoreChecksum(true))
+	if err != nil {
+		return false
+	}
+	defer decoder.Close()
+	sum := xxhash.New()
+	if _, err := io.Copy(sum, decoder); err != nil {
+		return false
+	}
+	left := bytes.TrimRight(frame[len(frame)-checksumSize:], "\x00")
+	return !bytes.HasPrefix(binary.LittleEndian.AppendUint64(nil, sum.Sum64()), left)
 }
 
 func isWhole(decoder *zstd.Decoder, frame []byte) bool {
