@@ -10,15 +10,20 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/go-jose/go-jose/v4"
 
+	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/client"
+	"github.com/lantern-trust/lantern/internal/base/tomlfile"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/lab/labtest"
+	"github.com/lantern-trust/lantern/internal/lab/scenario"
 	"github.com/lantern-trust/lantern/internal/lab/sites"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -77,6 +82,47 @@ func TestAccountsOutliveTheirDoor(t *testing.T) {
 			}
 		}
 	}
+}
+
+// An order has its receipt, its account is deactivated, and every operator stops for nine hours.
+func TestKnownBugADeactivationStopsAnOrderAfterALongOutage(t *testing.T) {
+	t.Parallel()
+	lab := labtest.Start(t, labtest.Options{Hooks: true, Scenario: "consortium = { period = '1h', patience = '10s' }"}) // A close may wait that out after an outage.
+	ctx, name, waiter := t.Context(), "closed.test", &owner{T: t, lab: lab}
+	a := must(must(acmeclient.Dial(ctx, http.DefaultClient, lab.Operator(1).ACME)).Register(ctx, newKey()))
+	o := must(a.NewOrder(ctx, name))
+	token := must(a.Challenge(ctx, o.Authorizations[0], request.DNS01)).Token
+	check(t, lab.Sites.AddRecord(txtRecord(name, request.TXTValue(request.KeyAuthorization(token, must(request.Thumbprint(spki(a.Key))))))))
+	check(t, a.Validate(ctx, o, request.DNS01))
+	check(t, a.Finalize(ctx, o, newKey()))
+	waiter.eventually(func() error {
+		if o.Receipt != nil {
+			return nil
+		}
+		return errors.Join(errors.New("the order has no receipt"), a.Poll(ctx, o))
+	})
+	must(a.Post(ctx, a.URL, map[string]string{"status": "deactivated"}, nil))
+
+	all := slices.Collect(lab.Policy.Members().All())
+	restart := must(lab.Strike(scenario.Event{Action: scenario.PowerCut, Operators: all}))
+	must(lab.Strike(scenario.Event{Action: scenario.ClockOffset, Operators: all, Offset: tomlfile.Duration{Duration: 9 * time.Hour}}))
+	check(t, restart())
+
+	var status *api.Status
+	waiter.eventually(func() (err error) {
+		if status, err = client.NewOperator(lab.Operator(1).URL, nil).Status(ctx, o.Request, 0); err == nil && !status.Settled() {
+			err = fmt.Errorf("the request is %v: %v", status.State, status.Verdicts)
+		}
+		return err
+	})
+	var failure error
+	if status.State != api.Included {
+		failure = fmt.Errorf("the order had its receipt, and is %v: %v", status.State, status.Verdicts)
+		if !strings.Contains(failure.Error(), "the account is deactivated") {
+			t.Errorf("for another reason: %v", failure)
+		}
+	}
+	knownbug.Shows(t, failure)
 }
 
 func changeKey(t *testing.T, a *acmeclient.Account, to crypto.Signer) {
