@@ -9,6 +9,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/ration"
 	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -92,9 +93,15 @@ func TestTalliedJunkTakesTurnsForItsProofs(t *testing.T) {
 func TestWhatOnlyLiarsHoldIsSpareWork(t *testing.T) {
 	s, _ := rationedStage(t)
 	p := s.leftOpen(1)[0]
+	p.holders = policy.Set(0).With(2).With(3)
 	s.checks.begin(p, p.requests)
 	if c := s.checks.at(p.Slots[0]); c == nil || c.Need() != Spare {
-		t.Errorf("its check is %+v", c)
+		t.Errorf("with two holders, its check is %+v", c)
+	}
+	p.holders = p.holders.With(4)
+	s.checks.promote(p)
+	if c := s.checks.at(p.Slots[0]); c == nil || c.Need() != Urgent {
+		t.Errorf("with three, its check is %+v", c)
 	}
 }
 
