@@ -307,6 +307,22 @@ func TestARepeatedRotationKeepsTheKeysInUse(t *testing.T) {
 	h.await(h.pass(1, 2, 3, 4, 5), 7)
 }
 
+func TestAnOvertakenRotationIsDraftedAgain(t *testing.T) {
+	h := newHandbook(t, "2s")
+	h.run(5, "Rotate a key", 0)
+	overtaken := h.amendment
+	h.amendment = nil
+	h.run(1, "A member leaves", 0)
+	h.await(h.pass(1, 2, 3, 4, 5), 6)
+	h.amendment = overtaken
+	if err := h.try(1, "Pass an amendment", 0); err == nil || !strings.Contains(err.Error(), "draft this one again") {
+		t.Fatalf("signing the overtaken amendment: %v", err)
+	}
+	h.run(5, "Rotate a key", 2)
+	h.await(h.pass(1, 2, 3, 4, 5), 6)
+	h.run(5, "Rotate a key", 1)
+}
+
 // Operator 6 is down until its peers have dropped it, so it never recovers.
 func TestWindowsMissedByALeaverAreSigned(t *testing.T) {
 	h := newHandbook(t, "2s")

@@ -60,17 +60,17 @@ func (e *exam) amendments(ctx context.Context) bool {
 
 // departure reports whether an operator that an amendment removes may still be needed.
 func (e *exam) departure(published uint64) bool {
+	const keep = "keep it running at its URL, with its keys, until `lantern amend retired` says that they may go"
 	without := e.Policy
 	for without.Previous().Operator(e.Number) == nil {
 		without = without.Previous()
 	}
 	if published > without.First() {
-		e.note(Fail, "keys", fmt.Sprintf("an amendment has removed operator %d", e.Number), "stop the operator, and destroy its keys")
+		e.note(Fail, "keys", fmt.Sprintf("an amendment has removed operator %d", e.Number), keep)
 		return false
 	}
 	e.inForce = without.Previous()
-	e.note(Warn, "keys", fmt.Sprintf("an amendment removes operator %d from batch %d on", e.Number, without.First()),
-		"keep it running, with its keys, until `lantern amend retired` says that they may go")
+	e.note(Warn, "keys", fmt.Sprintf("an amendment removes operator %d from batch %d on", e.Number, without.First()), keep)
 	return e.keysUnder(e.inForce) != nil
 }
 

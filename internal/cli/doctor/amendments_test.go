@@ -23,7 +23,7 @@ func TestAHandoverEndsByTheLog(t *testing.T) {
 		keys          *keys.Keys
 		during, after string
 	}{
-		"leaving":    {policytest.Evict(1), policytest.Keys(1, 0), "keep it running", "destroy its keys"},
+		"leaving":    {policytest.Evict(1), policytest.Keys(1, 0), "removes operator 1 from batch 3", "with its keys, until `lantern amend retired`"},
 		"a lost key": {policytest.Rotate(1), policytest.Keys(1, 1), "warn  keys        this operator has keys only from batch 3", "in force from batch 3"},
 	} {
 		l := logtest.NewWithPolicy(t, policy.Policy{WindowLength: logtest.WindowLength, Start: time.Now().Add(-24 * time.Hour).Truncate(time.Second)}, 1)
