@@ -103,6 +103,18 @@ func (s *Store) Scrub(n uint64, pace func(bytes int) error) error {
 	return err
 }
 
+// ScrubHeld is the part of [Store.Scrub] for the amendments and live lists. They are served
+// from memory, so no reader finds their damage, but a snapshot stops short of it.
+func (s *Store) ScrubHeld(pace func(bytes int) error) (err error) {
+	latest := s.Latest()
+	for n := uint64(0); latest != nil && n <= latest.Number; n++ {
+		if err = errors.Join(err, s.scrubRecords(n)); n >= latest.First() {
+			err = errors.Join(err, s.scrubList(n, pace))
+		}
+	}
+	return err
+}
+
 func (s *Store) scrubWindow(n uint64, pace func(int) error) error {
 	if !s.record(n).hasWindow {
 		return nil

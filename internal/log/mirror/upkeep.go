@@ -18,9 +18,7 @@ const scrubRate = 4 << 20
 // part of the interval and at a random batch, so that frequent restarts leave
 // no batch unchecked for good, and operators do not all scrub at once.
 func (f *Follower) scrub(ctx context.Context) {
-	limiter := rate.NewLimiter(scrubRate, scrubRate)
-	spend := func(bytes int) error { return limiter.WaitN(ctx, min(bytes, scrubRate)) }
-	interval := f.options.ScrubInterval
+	spend, interval := scrubPace(ctx), f.options.ScrubInterval
 	for wait := interval/4 + rand.N(interval/2+1); pace.For(ctx, wait); wait = interval {
 		count, offset := f.store.Count(), uint64(rand.Uint32())
 		for i := range count {
@@ -34,6 +32,21 @@ func (f *Follower) scrub(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// scrubHeld checks what is served from memory once a period, since an export waits for it.
+func (f *Follower) scrubHeld(ctx context.Context) {
+	spend := scrubPace(ctx)
+	for pace.For(ctx, f.store.Policy().Period) {
+		if err := f.store.ScrubHeld(spend); err != nil && ctx.Err() == nil {
+			f.log.Warn("cannot check the stored amendments and lists", "error", err)
+		}
+	}
+}
+
+func scrubPace(ctx context.Context) func(bytes int) error {
+	limiter := rate.NewLimiter(scrubRate, scrubRate)
+	return func(bytes int) error { return limiter.WaitN(ctx, min(bytes, scrubRate)) }
 }
 
 // prune applies the retention setting.
