@@ -130,7 +130,9 @@ func TestAWorkerThatBreaksTheRulesLosesItsLink(t *testing.T) {
 		"not ACME's": {{Target: "/v1/tiles/0"}},
 		"one ID":     {good, good},
 	} {
-		ctx, cancel := context.WithTimeout(t.Context(), outage)
+		// Not a deadline, which can end the link before ctx says so.
+		ctx, cancel := context.WithCancel(t.Context())
+		time.AfterFunc(outage, cancel)
 		l := link.Dial[task, report](ctx, r.door("a").links, linkPath)
 		for _, c := range calls {
 			l.Send(&report{ID: 1, Call: c})
