@@ -1,4 +1,4 @@
-# Two planted bugs were caught only by chance
+# Some planted bugs were caught only by chance
 
 **Found by** CI, where `archive-believes-two` went uncaught, and then by running each planted bug's test up to 25 times on a starved machine.
 
@@ -12,3 +12,14 @@ and took nothing if that pair was not the one whose page it was reading. The sec
 **What failed.** Adding the liars' stage to the same archive made the test fail without the bug: an honest answer was still on its way when the peers changed.
 
 **Tests.** `TestThinPagesTakeTheWordOfThreePeers`, `TestFloodOfFinalizeCallsBreaksNoLink`. **Cost:** two seconds of tests.
+
+## Two more
+
+CI then missed `acme-stale-account-gives-a-final-no`. So each planted bug's test was built once and run as a new process up to 300 times, with `GOMAXPROCS` at 2, 8 and 32, and every pass was counted.
+
+| Planted bug | Missed | Cause | Fix |
+|---|---|---|---|
+| `acme-stale-account-gives-a-final-no` | 51 of 142 | With the bug, the operator calls witnesses before its no, and could learn of the key changes meanwhile. Without that hearing the test failed 30 times of 30 | `TestUnknownSignerIsJudgedOnlyAfterAQuorumIsAsked` tests the guard by itself. The old test stays |
+| `link-carries-any-path` | 1 of 17 | The test's deadline travels to the core, which could end the link just before the test saw that time was up | The test cancels at the same time, and sends no deadline |
+
+**Not taken.** Giving each planted bug several tries. CI would pass, and a test that guards its code half of the time would go unseen.
