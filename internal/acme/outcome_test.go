@@ -12,7 +12,9 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
+	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/request"
 )
 
 // catchUp publishes the batches that are overdue, with signatures that say when.
@@ -153,5 +155,20 @@ func TestOrderInTheLogIsFoundOnOnePeersWord(t *testing.T) {
 		w.nextBatch()
 		w.ok(a.Poll(w.ctx, o))
 		must(a.Collect(w.ctx, o))
+	})
+}
+
+// An operator's log can be ahead of its parcels, as when only its peer links were cut.
+func TestAnOrderThatIsJudgedAfterItsBatchIsValid(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		o, r := w.finalizedWithout(w.owner(), 7)
+		batch, late := w.operator(7).server.published(), w.operator(7)
+		w.nextBatch()
+		late.Submit(validate.Job{ID: r.ID(w.policy), Request: r, Batch: batch, Done: func(request.Verdict) {}})
+		time.Sleep(time.Minute)
+		stored := must(late.Orders.Store.Order(idOf(o)))
+		if issued, failure, err := late.server.outcome(w.ctx, stored); issued == nil {
+			t.Errorf("it is due in batch %d, and was issued in %d: %v, %v", stored.Due, batch, failure, err)
+		}
 	})
 }

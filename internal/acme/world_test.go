@@ -365,7 +365,7 @@ func (w *world) Submit(_ context.Context, reqs []*request.Request) ([]*request.R
 		clear(up) // Its verdicts are not the runner's.
 	}
 	for n, o := range up {
-		o.Submit(validate.Job{ID: id, Request: r, Done: func(v request.Verdict) {
+		o.Submit(validate.Job{ID: id, Request: r, Batch: batch, Done: func(v request.Verdict) {
 			w.mu.Lock()
 			defer w.mu.Unlock()
 			if !w.withholding.Has(n) {

@@ -283,7 +283,7 @@ func (s *Orders) receive(from int, messages []order.Message) {
 func (s *Orders) judge(job validate.Job) {
 	s.posted.add(func() {
 		c := order.NewCase(s.Policy, job.Request)
-		c.Renews = job.CAAOnly
+		c.Renews, c.FirstChance = job.CAAOnly, job.Batch
 		s.accounts.warm(c.Thumbprint)
 		s.gather(c.Order, func(m *order.Machine) {
 			s.jobs[job.ID] = append(s.jobs[job.ID], job)

@@ -2,6 +2,7 @@ package order
 
 import (
 	"crypto/sha256"
+	"math"
 
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
@@ -17,6 +18,8 @@ type Case struct {
 	Signer string
 	// Renews says that this operator has said yes to it, and is only to look at CAA again.
 	Renews bool
+	// FirstChance is the first batch that could settle it, if the caller knows. The log may have that already.
+	FirstChance uint64
 
 	terms    Terms
 	id       request.ID
@@ -31,7 +34,7 @@ type Case struct {
 // NewCase prepares a request for [Machine.Judge].
 func NewCase(p *policy.Policy, r *request.Request) *Case {
 	proof := ParseProof(p, r.Proof)
-	c := &Case{Order: r.OrderID(p), terms: TermsOf(r), keyHash: sha256.Sum256(r.Key), passes: proof.Passes}
+	c := &Case{Order: r.OrderID(p), terms: TermsOf(r), keyHash: sha256.Sum256(r.Key), passes: proof.Passes, FirstChance: math.MaxUint64}
 	c.id = request.NewID(p, r.Batch, c.Order, c.keyHash)
 	c.Thumbprint, _ = request.Thumbprint(r.Account)
 	if c.Signer = c.Thumbprint; len(proof.KeyChanges) > 0 {

@@ -245,7 +245,7 @@ func (m *Machine) admit(o *Order, c *Case) (string, error) {
 	if err := owner.Allows(c.Signer); err != nil && (!c.Renews && !c.early || owner.Closed) {
 		return "", err
 	}
-	if err := m.finalize(o, c.keyHash, NextBatch(m.Log)); err != nil {
+	if err := m.finalize(o, c.keyHash, min(NextBatch(m.Log), max(c.FirstChance, o.Batch))); err != nil {
 		return "", err
 	}
 	if len(o.Passes) == 0 { // for a client that repeats its finalize here
