@@ -13,8 +13,8 @@ import (
 	"github.com/lantern-trust/lantern/window"
 )
 
-// A wait counts the rounds that have ended at an expired batch which some source lacks, since a
-// batch was last searched. At k it has those in which k or more sources failed in another way.
+// A wait counts the rounds that have ended at an expired batch which some source lacks, since
+// entries were last searched. At k it has those in which k or more sources failed in another way.
 type wait map[int]int
 
 func (w wait) note(err error) {

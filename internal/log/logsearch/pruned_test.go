@@ -211,3 +211,31 @@ func TestAWatchComesBackForWhatItSkipped(t *testing.T) {
 		})
 	}
 }
+
+func TestEmptyBatchesAmongPrunedOnesCostNoNewWait(t *testing.T) {
+	l := logtest.NewWithPeriod(t, time.Second, slices.Concat([]int{3, 0, 3, 0, 3}, slices.Repeat([]int{3}, logtest.WindowLength))...)
+	pruning := logtest.Open(t, l.Fork().Dir, l.Policy(), logstore.Config{RetainBatches: logtest.WindowLength})
+	logtest.Must(t, pruning.Prune())
+	down := logtest.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) }))
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	log, rounds := open(t, l, pruning.URL, down), 0
+	log.patience = 3
+	logtest.Must(t, log.Watch(ctx, Watch{
+		Domains: []string{"test"}, From: new(uint64), Follow: true,
+		Warn: func(err error) {
+			if errors.Is(err, logclient.ErrPruned) {
+				rounds++
+			}
+		},
+		Report: func(_, _ uint64, found []Sighting) error {
+			if len(found) > 0 {
+				stop()
+			}
+			return nil
+		},
+	}))
+	if want := log.patience + 2; rounds != want {
+		t.Errorf("three pruned batches took %d rounds, want %d", rounds, want)
+	}
+}

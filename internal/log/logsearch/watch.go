@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/lantern-trust/lantern/bundle"
@@ -86,16 +87,12 @@ func (l *Log) Watch(ctx context.Context, w Watch) error {
 		}
 		pause = min(2*pause+l.policy.Period/50, l.policy.Period/4, time.Minute)
 		if latest != nil {
-			before := w.From
-			err := l.catchUp(ctx, &w, m, latest)
+			err := l.catchUp(ctx, &w, m, latest, waited)
 			if err == nil {
 				err = l.retrySkipped(ctx, &w, m, latest)
 			}
 			if _, output := errors.AsType[reportError](err); output || !w.Follow {
 				return err
-			}
-			if before != nil && *before != *w.From {
-				clear(waited)
 			}
 			expired := *w.From < latest.First()
 			if expired {
@@ -121,8 +118,9 @@ func (l *Log) Watch(ctx context.Context, w Watch) error {
 // A reportError is the caller's own failure, which ends even a watch that follows.
 type reportError struct{ error }
 
-// catchUp searches from w.From to latest, and moves w.From on as it goes.
-func (l *Log) catchUp(ctx context.Context, w *Watch, m *matcher, latest *window.Signed) error {
+// catchUp searches from w.From to latest, and moves w.From on as it goes. Each batch ends the
+// wait, except an expired one that is empty: that is no sign that the pruned ones are over.
+func (l *Log) catchUp(ctx context.Context, w *Watch, m *matcher, latest *window.Signed, waited wait) error {
 	if w.From == nil {
 		w.From = new(latest.First())
 	}
@@ -136,10 +134,18 @@ func (l *Log) catchUp(ctx context.Context, w *Watch, m *matcher, latest *window.
 	if err := w.review(latest); err != nil {
 		return reportError{err}
 	}
+	var hasEntries sync.Map // by batch
+	find := func(b *logclient.Batch, i int, c *bundle.Contents) ([]Sighting, error) {
+		hasEntries.Store(b.Number, true)
+		return m.find(b, i, c)
+	}
 	// One more than the cores, since each also waits for its source.
-	return scan(ctx, l, latest, between(first, latest.Number), min(runtime.GOMAXPROCS(0), 7)+1, m.find, func(n uint64, found []Sighting) error {
+	return scan(ctx, l, latest, between(first, latest.Number), min(runtime.GOMAXPROCS(0), 7)+1, find, func(n uint64, found []Sighting) error {
 		if err := w.report(latest, n, found); err != nil {
 			return err
+		}
+		if _, read := hasEntries.LoadAndDelete(n); read || n >= latest.First() {
+			clear(waited)
 		}
 		w.From = new(n + 1)
 		return nil
