@@ -18,12 +18,13 @@ import (
 
 // By the clock, each amendment has been in force for a day.
 func TestAHandoverEndsByTheLog(t *testing.T) {
+	const keep = "\n                  Fix: keep it running at its URL, with its keys, until `lantern amend retired`"
 	for name, c := range map[string]struct {
 		change        policytest.Change
 		keys          *keys.Keys
 		during, after string
 	}{
-		"leaving":    {policytest.Evict(1), policytest.Keys(1, 0), "removes operator 1 from batch 3", "with its keys, until `lantern amend retired`"},
+		"leaving":    {policytest.Evict(1), policytest.Keys(1, 0), "from batch 3 on" + keep, "FAIL  keys        an amendment has removed operator 1" + keep},
 		"a lost key": {policytest.Rotate(1), policytest.Keys(1, 1), "warn  keys        this operator has keys only from batch 3", "in force from batch 3"},
 	} {
 		l := logtest.NewWithPolicy(t, policy.Policy{WindowLength: logtest.WindowLength, Start: time.Now().Add(-24 * time.Hour).Truncate(time.Second)}, 1)
