@@ -9,6 +9,8 @@ For a `--csr`, the run even succeeded.
 
 **Fix.** A lack of space fails the run, and drops nothing. A request whose flags cannot work is forgotten only once it is noted.
 
-**Tests.** `TestAFullDiskDropsNoRequest`, which uses a limit on file sizes for the full disk, and `TestARequestThatCannotWorkStaysUntilItIsNoted`.
+**What failed.** An independent test of the fix, on a really full disk, still lost a request whose receipt could not be saved. That error ends the order, which now keeps its request too.
+
+**Tests.** `TestAFullDiskDropsNoRequest`, which uses a limit on file sizes for the full disk, `TestARequestWhoseReceiptFindsNoRoomIsResumed` and `TestARequestThatCannotWorkStaysUntilItIsNoted`.
 
 **Cost.** If the flags cannot work and the note cannot be written, the site is not renewed until one is mended. Each run fails, and names both.

@@ -43,8 +43,9 @@ func (s *site) alarm(ctx context.Context) string {
 // leftBehind is alarm for the files that some servers are given in place of server.pem. It is
 // for a run that has failed or could not start, and so may not have replaced them.
 func (s *site) leftBehind(ctx context.Context) string {
+	recorded, _ := load(s.folder, settingsFile, parseSettings) // Such a run may not have read them.
 	for _, file := range []string{certificateFile, standaloneFile} {
-		if s.certificateIn(file) == nil || s.isTheirs(file) {
+		if s.certificateIn(file) == nil || s.isTheirs(file) || s.isClients(recorded, file) {
 			continue
 		}
 		if why := s.danger(ctx, file); why != "" {

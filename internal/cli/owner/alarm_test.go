@@ -81,3 +81,18 @@ func TestAFileThatIsLeftBehindBecomesUrgent(t *testing.T) {
 		}
 	}
 }
+
+func TestAClientsOwnFileRaisesNoAlarm(t *testing.T) {
+	simulateDays(t, "in a run that has not read the settings", func(w *world) {
+		w.Names = []string{"a.test", "b.test"}
+		theirs := filepath.Dir(must(Run(w.Context(), w.Job)))
+		w.Dir = filepath.Join(w.TempDir(), "a.test")
+		certificate := filepath.Join(w.Dir, certificateFile)
+		put(string(must(os.ReadFile(filepath.Join(theirs, certificateFile)))), w.Dir, certificateFile)
+		must(Install(w.Context(), Installation{
+			Options: w.Options, Names: w.Names, Dir: w.Dir, Certificate: certificate, Key: filepath.Join(theirs, keyFile),
+		}))
+		put(forged(certificate), w.Dir, certificateFile)
+		Alarms(w.Context(), w.Options, []string{w.Dir}, func(r Result) { w.Errorf("got %+v", r) })
+	})
+}

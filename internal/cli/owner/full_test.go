@@ -2,11 +2,14 @@ package owner
 
 import (
 	"crypto/x509"
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"syscall"
 	"testing"
+
+	"github.com/lantern-trust/lantern/client"
 )
 
 // withNoRoom runs f while no file of the process can grow.
@@ -64,6 +67,26 @@ func TestARequestThatCannotWorkStaysUntilItIsNoted(t *testing.T) {
 		mend()
 		if w.wantState(w.timer(), NotDue, ""); f.has(pendingFile) || !f.has(note) {
 			w.Error("it is not dropped, or not noted")
+		}
+	})
+}
+
+func TestARequestWhoseReceiptFindsNoRoomIsResumed(t *testing.T) {
+	simulateDays(t, "by the next renew", func(w *world) {
+		w.site()
+		w.CSR = w.file(csr(x509.CertificateRequest{}))
+		s := must(must(newSession(w.Context(), w.Options)).openSite(w.Dir, must(w.read(newPrinter(nil)))))
+		order := must(s.order(must(s.solver(w.Challenge)), false, true))
+		order.Acknowledged = func(client.Ack) error { return syscall.ENOSPC }
+		_, err := s.client.Obtain(w.Context(), order)
+		unfinished := *s.pending
+		if err = s.fail(w.Context(), err); !errors.Is(err, syscall.ENOSPC) {
+			w.Errorf("got %v", err)
+		}
+		must(0, s.Close())
+		w.wantState(w.timer(), Renewed, "")
+		if !unfinished.answeredBy(w.Policy, &kept{Certificate: w.newestKept()}) {
+			w.Error("the site lacks the request's certificate")
 		}
 	})
 }

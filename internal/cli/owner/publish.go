@@ -69,8 +69,12 @@ func (s *site) derive(file string, data []byte, write func(string, []byte) error
 
 // isTheirs reports whether a file is another program's, or has yet to be verified.
 func (s *site) isTheirs(file string) bool {
-	standing := s.standing()
-	return file == certificateFile && (s.unverified || standing != nil && standing.Certificate != "" && s.same(file, standing.Certificate))
+	return file == certificateFile && (s.unverified || s.isClients(s.standing(), file))
+}
+
+// isClients reports whether the settings, which may be nil, take an ACME client's certificates from that file.
+func (s *site) isClients(by *settings, file string) bool {
+	return by != nil && by.Certificate != "" && s.same(file, by.Certificate)
 }
 
 // current returns the certificate for cert.pem: the newest, or if that is of no use,

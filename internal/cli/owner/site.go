@@ -102,10 +102,13 @@ func (s *site) forget() error {
 }
 
 // fail takes the end of an order that has brought no certificate. A request is
-// resumed only if it was interrupted, or if it would otherwise leave no trace.
+// resumed only if it was interrupted, found no room, or would otherwise leave no trace.
 func (s *site) fail(ctx context.Context, err error) error {
 	if ctx.Err() != nil {
 		return fmt.Errorf("stopped: %w\nRun the same command again to resume", err)
+	}
+	if noRoom(err) {
+		return err
 	}
 	if unnoted := s.noteEnded(err); unnoted != nil {
 		return errors.Join(err, unnoted)
