@@ -47,7 +47,7 @@ Each file named `bug-*.md` is one bug: who found it, how it showed, its cause, t
 | [receipts-after-verdicts](receipts-after-verdicts.md) | A native receipt that waits for five yeses | Current |
 | [sure-yeses](sure-yeses.md) | Which yeses a receipt may rest on | Current |
 | [one-budget-for-a-close](one-budget-for-a-close.md) | Reporting only with a quorum, and waiting from one budget | Current |
-| [a-second-wait-after-an-outage](a-second-wait-after-an-outage.md) | One seed on which the simulator is stricter than that budget | Open |
+| [two-seeds-that-fail](two-seeds-that-fail.md) | Where the simulator asks for more than is promised | Open |
 | [sockets-by-standing](sockets-by-standing.md) | Keeping a flood of silent sites from stopping everyone | Current |
 | [a-door-on-a-full-machine](a-door-on-a-full-machine.md) | A mutex that set the pace, and new connections that cut off new ones | Current |
 | [convoys](convoys.md) | One socket for all the names behind a firewall | Current |
