@@ -6,10 +6,11 @@
 
 **Cause.** The command took the known keys from `certs/`, which a revoked certificate leaves.
 
-**Fix.** It reads `keys/` too, which nothing leaves.
+**Open.** `TestKnownBugTheManualsWatchCallsAnOwnKeyUnknown` runs the manual's line. The same alarm is raised by a key of an ACME client's that the site never took in.
 
-**Test.** `TestTheManualsWatchKnowsTheKeyOfARevokedCertificate`, which runs the manual's line.
+**Tried, and undone.** The line read `keys/` too, which nothing leaves. An independent test of that change gave a thief the site's directory, and for a moment its web root. The thief got a certificate for a
+retired key from `keys/`. The changed line called that key known and exited with 0, where the old line exits with 1. To hide a thief's certificate is worse than a false alarm.
 
-**Cost.** The command reads private keys, so only the site's owner can run it as written. It does not help a site whose key never was in its directory.
+**What a fix needs.** `watch` knows keys, and would have to know entries: an old key is the owner's only in the entries that the owner ordered.
 
-The same test found that `certbot certificates` calls every Lantern certificate's configuration invalid. That is certbot's check of a signature algorithm that it does not know, so [the manual](../docs/acme.md) only says so.
+The first test also found that `certbot certificates` calls every Lantern certificate's configuration invalid. That is certbot's check of a signature algorithm that it does not know, so [the manual](../docs/acme.md) only says so.

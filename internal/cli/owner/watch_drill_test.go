@@ -3,6 +3,7 @@
 package owner_test
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -10,11 +11,12 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/lab/labtest"
 )
 
 // A revoked certificate leaves certs/, and its entry stays in the log.
-func TestTheManualsWatchKnowsTheKeyOfARevokedCertificate(t *testing.T) {
+func TestKnownBugTheManualsWatchCallsAnOwnKeyUnknown(t *testing.T) {
 	lab := labtest.Start(t, labtest.Options{})
 	u := user{t, lab, t.TempDir()}
 	u.request(true, "--new-key", "--webroot", u.webRoot("site.test", 0), "site.test")
@@ -28,7 +30,11 @@ func TestTheManualsWatchKnowsTheKeyOfARevokedCertificate(t *testing.T) {
 	line = strings.NewReplacer("/etc/lantern/sites/", "", "example.com", "site.test", "policy.toml", lab.PolicyPath).Replace(line)
 	shell := exec.CommandContext(t.Context(), "sh", "-c", line)
 	shell.Dir, shell.Env = u.dir, []string{"PATH=" + filepath.Dir(lab.Lantern) + ":" + os.Getenv("PATH")}
-	if out, err := shell.CombinedOutput(); err != nil || !strings.Contains(strings.ToLower(string(out)), "revoked") {
-		t.Errorf("%s: %v\n%s", line, err, out)
+	out, err := shell.CombinedOutput()
+	u.want(string(out), "revoked in batch")
+	if err != nil {
+		u.want(string(out), "1 entries have a key that you did not list")
+		err = fmt.Errorf("%s: %w\n%s", line, err, out)
 	}
+	knownbug.Shows(t, err)
 }
