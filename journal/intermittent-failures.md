@@ -94,3 +94,7 @@ In two of about fifty runs of `ci/junk-overload`, owners were lost after their r
 By reading, the lab's pool dials spare connections in the rush after a publication. The listener ends a connection that has said nothing for 10 s, and that scenario's next rush comes 10 s later.
 We first had the pool drop idle connections after 5 s. A second reader judged that weaker, since a proxy that is written in Go has such a pool too.
 The pool is as it was, and the listener now gives a new connection as long as an idle one. The cause is not proven.
+
+## A poll that outlived its order
+
+`different-fives` lost one or two owners, before any receipt, on a machine that other scenarios kept busy. [The bug](bug-a-held-poll-outlived-its-order.md) has the cause.

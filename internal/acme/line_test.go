@@ -372,3 +372,21 @@ func TestLineHearsOfOrdersThatAreSlowToGetReceipts(t *testing.T) {
 		}
 	})
 }
+
+func TestAHeldPollEndsWhenItsOrderExpiresInLine(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		o := must(a.NewOrder(w.ctx, "a.test"))
+		w.desk.set(func() { w.desk.shut = true })
+		w.begin(a, o)
+		w.nextBatch()
+		expires := w.policy.Close(w.policy.OpenBatch(time.Now()))
+		time.Sleep(time.Until(expires) - time.Second)
+		time.AfterFunc(time.Second, w.publish)
+		var authz acmeclient.Authorization
+		must(a.Post(w.ctx, o.Authorizations[0], nil, &authz))
+		if late := time.Since(expires); authz.Status == statusPending || late > 2*time.Second {
+			t.Errorf("it is %s, %v after its expiry", authz.Status, late)
+		}
+	})
+}

@@ -159,7 +159,7 @@ func (s *Server) lateFor(c *call, o *order.Order, untilNews time.Duration) time.
 // releasePolls empties the waiting room after each change, until ctx ends. It first
 // leaves the operator a moment for the last signatures and the mirrors.
 func (s *Server) releasePolls(ctx context.Context) {
-	for changed := s.Issuer.Changed(); ; {
+	for changed, woken := s.Issuer.Changed(), s.published(); ; {
 		select {
 		case <-changed:
 		case <-ctx.Done():
@@ -170,6 +170,10 @@ func (s *Server) releasePolls(ctx context.Context) {
 		}
 		pace.For(ctx, s.headStart())
 		changed = s.Issuer.Changed()
+		if next := s.published(); next != woken {
+			woken = next
+			s.Orders.WakePolls()
+		}
 		for _, g := range s.room.takeAll() {
 			g.release()
 			pace.For(ctx, time.Duration(g.size)*time.Second/time.Duration(s.Rate))

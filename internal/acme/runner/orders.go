@@ -440,7 +440,13 @@ func (s *Orders) prune() {
 			delete(s.doubtful, id)
 		}
 	}
-	// An order that left the line never changes. A poll that is woken watches again.
+}
+
+// WakePolls ends every watch. It is to be called after each batch, since an order that
+// expires in the line never changes. A poll that is woken watches again.
+func (s *Orders) WakePolls() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	for id := range s.watches {
 		s.endWatches(id, func(int) bool { return true })
 	}
