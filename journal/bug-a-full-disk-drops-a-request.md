@@ -10,6 +10,7 @@ For a `--csr`, the run even succeeded.
 **Fix.** A lack of space fails the run, and drops nothing. A request whose flags cannot work is forgotten only once it is noted.
 
 **What failed.** An independent test of the fix, on a really full disk, still lost a request whose receipt could not be saved. That error ends the order, which now keeps its request too.
+Keeping it after any lack of space was worse: another test found that one `request` with a full web root then stopped the site's renewals (`TestAFullWebRootLeavesNoRequestBehind`).
 
 **Tests.** `TestAFullDiskDropsNoRequest`, which uses a limit on file sizes for the full disk, `TestARequestWhoseReceiptFindsNoRoomIsResumed` and `TestARequestThatCannotWorkStaysUntilItIsNoted`.
 

@@ -14,3 +14,6 @@ The command itself is unchanged. With the step added, the finder's three cases l
 
 **Cost.** A search for each old key, a `watch`, and one more batch if a certificate is found. The owner must name the ACME client's keys, leave out the newest, and read what `watch` prints, since it exits with 1 either way.
 A certificate for a key that only the thief has is shown, but its revocation takes the certificate's file, or the operators.
+
+**The step could revoke the new key,** as an independent test of it showed: if the owner began again after a failed renewal, `keys/` was a link, or certbot reused its key. The loop now passes over the key of `cert.pem`.
+That needs an `openssl` that reads the key, so not for ML-DSA with OpenSSL 3.0. The guard has no test in the project.

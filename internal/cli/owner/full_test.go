@@ -21,14 +21,22 @@ func withNoRoom(f func()) {
 	f()
 }
 
-func TestAFullDiskDropsNoRequest(t *testing.T) {
+// ranAlone runs the test in a process of its own, unless this is one. The limit would also hit the files of go test.
+func ranAlone(t *testing.T) bool {
 	const alone = "LANTERN_TEST_ALONE"
-	if os.Getenv(alone) == "" { // The limit would also hit the files of go test.
-		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
-		child.Env = append(os.Environ(), alone+"=1")
-		if out, err := child.CombinedOutput(); err != nil {
-			t.Errorf("%v\n%s", err, out)
-		}
+	if os.Getenv(alone) != "" {
+		return false
+	}
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+	child.Env = append(os.Environ(), alone+"=1")
+	if out, err := child.CombinedOutput(); err != nil {
+		t.Errorf("%v\n%s", err, out)
+	}
+	return true
+}
+
+func TestAFullDiskDropsNoRequest(t *testing.T) {
+	if ranAlone(t) {
 		return
 	}
 	for name, change := range map[string]func(*world){
@@ -71,16 +79,35 @@ func TestARequestThatCannotWorkStaysUntilItIsNoted(t *testing.T) {
 	})
 }
 
+func TestAFullWebRootLeavesNoRequestBehind(t *testing.T) {
+	simulateDays(t, "or its flags would stop the site's renewals", func(w *world) {
+		w.site()
+		s := must(must(newSession(w.Context(), w.Options)).openSite(w.Dir, must(w.read(newPrinter(nil)))))
+		defer s.Close()
+		must(s.order(must(s.solver(w.Challenge)), false, true))
+		if err := s.fail(w.Context(), syscall.ENOSPC); !errors.Is(err, syscall.ENOSPC) || s.has(pendingFile) {
+			w.Errorf("got %v, and the request stays: %t", err, s.has(pendingFile))
+		}
+	})
+}
+
 func TestARequestWhoseReceiptFindsNoRoomIsResumed(t *testing.T) {
+	if ranAlone(t) {
+		return
+	}
 	simulateDays(t, "by the next renew", func(w *world) {
 		w.site()
 		w.CSR = w.file(csr(x509.CertificateRequest{}))
 		s := must(must(newSession(w.Context(), w.Options)).openSite(w.Dir, must(w.read(newPrinter(nil)))))
 		order := must(s.order(must(s.solver(w.Challenge)), false, true))
-		order.Acknowledged = func(client.Ack) error { return syscall.ENOSPC }
+		save := order.Acknowledged
+		order.Acknowledged = func(ack client.Ack) (err error) {
+			withNoRoom(func() { err = save(ack) })
+			return err
+		}
 		_, err := s.client.Obtain(w.Context(), order)
 		unfinished := *s.pending
-		if err = s.fail(w.Context(), err); !errors.Is(err, syscall.ENOSPC) {
+		if err = s.fail(w.Context(), err); !errors.Is(err, syscall.EFBIG) {
 			w.Errorf("got %v", err)
 		}
 		must(0, s.Close())

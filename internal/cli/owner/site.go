@@ -82,6 +82,9 @@ func (s *site) order(solver client.Solver, changeKey, resume bool) (o client.Ord
 		s.pending.Receipt, s.sent = ack.Receipt, true
 		err := s.savePending(s.pending)
 		s.pending.Receipt = nil // it is large, and the client has it
+		if noRoom(err) {
+			return fmt.Errorf("%w: %w", errNoRoomForReceipt, err)
+		}
 		return err
 	}
 	o.Replaced = func(next *request.Request, cause error) error {
@@ -101,13 +104,15 @@ func (s *site) forget() error {
 	return errors.Join(s.remove(pendingFile), s.remove(nextKeyFile))
 }
 
+var errNoRoomForReceipt = errors.New("there is no room to save the receipt")
+
 // fail takes the end of an order that has brought no certificate. A request is
-// resumed only if it was interrupted, found no room, or would otherwise leave no trace.
+// resumed only if it was interrupted, had no room for its receipt, or would otherwise leave no trace.
 func (s *site) fail(ctx context.Context, err error) error {
 	if ctx.Err() != nil {
 		return fmt.Errorf("stopped: %w\nRun the same command again to resume", err)
 	}
-	if noRoom(err) {
+	if errors.Is(err, errNoRoomForReceipt) {
 		return err
 	}
 	if unnoted := s.noteEnded(err); unnoted != nil {
