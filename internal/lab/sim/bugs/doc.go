@@ -1,5 +1,6 @@
 // Package bugs shows that the tests can fail. Its text files list small edits that
-// each remove a guard. An ordinary test checks that every edit still applies, and
+// each remove a guard, in one file for each part of the product.
+// An ordinary test checks that every edit still applies, and
 // ../plant.sh builds each one and expects it to be caught.
 //
 // A bug is these lines, and a line that starts with # is a comment:
