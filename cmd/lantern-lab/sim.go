@@ -15,6 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lantern-trust/lantern/internal/lab/seeded"
 	"github.com/lantern-trust/lantern/internal/lab/sim"
 	"github.com/lantern-trust/lantern/internal/lab/sim/orders"
 )
@@ -88,7 +89,7 @@ func parseSeeds(text string) (first, last uint64, err error) {
 	return first, last, nil
 }
 
-func traceSeed(out io.Writer, run sim.Simulation, seed uint64) error {
+func traceSeed(out io.Writer, run seeded.Simulation, seed uint64) error {
 	buffered := bufio.NewWriter(out)
 	result := run(seed, buffered)
 	if err := buffered.Flush(); err != nil || result.Violation == nil {
@@ -97,12 +98,12 @@ func traceSeed(out io.Writer, run sim.Simulation, seed uint64) error {
 	return result.Violation
 }
 
-func exploreSeeds(cmd *cobra.Command, run sim.Simulation, first, last uint64, workers, limit int) error {
+func exploreSeeds(cmd *cobra.Command, run seeded.Simulation, first, last uint64, workers, limit int) error {
 	// A run keeps a few megabytes and allocates far more.
 	debug.SetGCPercent(1000)
 	out, began := cmd.OutOrStdout(), time.Now()
 	ran, failed, counts := 0, 0, map[string]int{}
-	sim.Explore(cmd.Context(), run, first, last, workers, func(result sim.Result) bool {
+	seeded.Explore(cmd.Context(), run, first, last, workers, func(result seeded.Result) bool {
 		ran++
 		for name, count := range result.Counts {
 			counts[name] += count

@@ -3,11 +3,13 @@ package sim
 import (
 	"runtime"
 	"testing"
+
+	"github.com/lantern-trust/lantern/internal/lab/seeded"
 )
 
 func TestFloods(t *testing.T) {
 	counts := map[string]int{}
-	Explore(t.Context(), RunFloods, 1, 20, runtime.GOMAXPROCS(0), func(result Result) bool {
+	seeded.Explore(t.Context(), RunFloods, 1, 20, runtime.GOMAXPROCS(0), func(result Result) bool {
 		if result.Violation != nil {
 			t.Errorf("%v\nreplay: go run ./cmd/lantern-lab sim --flood --seeds %d --trace", result.Violation, result.Seed)
 		}

@@ -5,11 +5,12 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/knownbug"
+	"github.com/lantern-trust/lantern/internal/lab/seeded"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 )
 
 // shows ends the test of a known bug, which must break the given check and no other.
-func shows(t *testing.T, v *Violation, check string) {
+func shows(t *testing.T, v *seeded.Violation, check string) {
 	t.Helper()
 	switch {
 	case v == nil:

@@ -4,6 +4,8 @@ import (
 	"runtime"
 	"testing"
 	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/seeded"
 )
 
 func TestLoad(t *testing.T) {
@@ -12,7 +14,7 @@ func TestLoad(t *testing.T) {
 	if testing.Short() {
 		last = 4
 	}
-	Explore(t.Context(), RunLoad, 1, last, runtime.GOMAXPROCS(0), func(result Result) bool {
+	seeded.Explore(t.Context(), RunLoad, 1, last, runtime.GOMAXPROCS(0), func(result Result) bool {
 		if result.Violation != nil {
 			t.Errorf("%v\nreplay: go run ./cmd/lantern-lab sim --load --seeds %d --trace", result.Violation, result.Seed)
 		}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/lab/seeded"
 	"github.com/lantern-trust/lantern/internal/protocol/node"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -14,7 +15,7 @@ func TestOutages(t *testing.T) {
 	if testing.Short() {
 		last = 4
 	}
-	Explore(t.Context(), RunOutages, 1, last, runtime.GOMAXPROCS(0), func(result Result) bool {
+	seeded.Explore(t.Context(), RunOutages, 1, last, runtime.GOMAXPROCS(0), func(result Result) bool {
 		if result.Violation != nil {
 			t.Errorf("%v\nreplay: go run ./cmd/lantern-lab sim --outage --seeds %d --trace", result.Violation, result.Seed)
 		}

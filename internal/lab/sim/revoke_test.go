@@ -3,6 +3,8 @@ package sim
 import (
 	"runtime"
 	"testing"
+
+	"github.com/lantern-trust/lantern/internal/lab/seeded"
 )
 
 func TestRevocations(t *testing.T) {
@@ -10,7 +12,7 @@ func TestRevocations(t *testing.T) {
 	if testing.Short() {
 		last = 15
 	}
-	Explore(t.Context(), RunRevocations, 1, last, runtime.GOMAXPROCS(0), func(result Result) bool {
+	seeded.Explore(t.Context(), RunRevocations, 1, last, runtime.GOMAXPROCS(0), func(result Result) bool {
 		if result.Violation != nil {
 			t.Errorf("%v\nreplay: go run ./cmd/lantern-lab sim --revoke --seeds %d --trace", result.Violation, result.Seed)
 		}

@@ -35,28 +35,12 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/lab/seeded"
 	"github.com/lantern-trust/lantern/policy"
 )
 
 // A Result is what one seed came to.
-type Result struct {
-	Seed uint64
-	// Violation is the first broken promise, or nil.
-	Violation *Violation
-	// Digest covers every message and its time. A replay gives the same.
-	Digest uint32
-	// Counts says how often each thing of interest happened.
-	Counts map[string]int
-}
-
-// A Violation is a check that failed.
-type Violation struct {
-	Check  string
-	At     time.Duration // since batch 0 opened
-	Detail string
-}
-
-func (v *Violation) Error() string { return fmt.Sprintf("%s, at %v: %s", v.Check, v.At, v.Detail) }
+type Result = seeded.Result
 
 // A run is one simulation.
 type run struct {
@@ -130,7 +114,7 @@ func (r *run) play(script func()) (result Result) {
 // violate ends the run.
 func (r *run) violate(check, format string, args ...any) {
 	if r.Violation == nil {
-		r.Violation, r.over = &Violation{check, r.now, fmt.Sprintf(format, args...)}, true
+		r.Violation, r.over = &seeded.Violation{Check: check, At: r.now, Detail: fmt.Sprintf(format, args...)}, true
 		r.tracef("VIOLATION %v", r.Violation)
 	}
 }

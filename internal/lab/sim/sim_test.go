@@ -5,6 +5,8 @@ import (
 	"reflect"
 	"runtime"
 	"testing"
+
+	"github.com/lantern-trust/lantern/internal/lab/seeded"
 )
 
 func TestSeeds(t *testing.T) {
@@ -12,7 +14,7 @@ func TestSeeds(t *testing.T) {
 	if testing.Short() {
 		last = 20
 	}
-	Explore(t.Context(), Run, 1, last, runtime.GOMAXPROCS(0), func(result Result) bool {
+	seeded.Explore(t.Context(), Run, 1, last, runtime.GOMAXPROCS(0), func(result Result) bool {
 		if result.Violation != nil {
 			t.Errorf("%v\nreplay: go run ./cmd/lantern-lab sim --seeds %d --trace", result.Violation, result.Seed)
 		}
@@ -59,7 +61,7 @@ func TestAmendments(t *testing.T) {
 	if testing.Short() {
 		last = 15
 	}
-	Explore(t.Context(), RunAmendments, 1, last, runtime.GOMAXPROCS(0), func(result Result) bool {
+	seeded.Explore(t.Context(), RunAmendments, 1, last, runtime.GOMAXPROCS(0), func(result Result) bool {
 		if result.Violation != nil {
 			t.Errorf("%v\nreplay: go run ./cmd/lantern-lab sim --amend --seeds %d --trace", result.Violation, result.Seed)
 		}

@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
-	"github.com/lantern-trust/lantern/internal/lab/sim"
+	"github.com/lantern-trust/lantern/internal/lab/seeded"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
 	"github.com/lantern-trust/lantern/mtc"
@@ -83,17 +83,17 @@ type run struct {
 
 	trace  io.Writer
 	digest hash.Hash32
-	result sim.Result
+	result seeded.Result
 }
 
 // Run simulates one seed. With a trace, it prints every event.
-func Run(seed uint64, trace io.Writer) sim.Result {
+func Run(seed uint64, trace io.Writer) seeded.Result {
 	p, _ := policytest.New(policy.Policy{Period: period}, 7)
 	r := &run{
 		rand: rand.New(rand.NewPCG(seed, 0xac3e)), policy: p, log: ordertest.Log{Signing: p.Members()},
 		responses: map[order.AuthzID]string{}, passed: map[order.AuthzID]policy.Set{},
 		madeAt: map[mtc.Hash]time.Duration{}, requests: map[request.ID]*submission{},
-		trace: trace, digest: crc32.NewIEEE(), result: sim.Result{Seed: seed, Counts: map[string]int{}},
+		trace: trace, digest: crc32.NewIEEE(), result: seeded.Result{Seed: seed, Counts: map[string]int{}},
 	}
 	r.every(period, func() bool {
 		r.log.Publish()
@@ -166,7 +166,7 @@ func (r *run) logf(format string, args ...any) {
 // require records a violation unless ok.
 func (r *run) require(ok bool, check, format string, args ...any) {
 	if !ok && r.result.Violation == nil {
-		r.result.Violation = &sim.Violation{Check: check, At: r.now, Detail: fmt.Sprintf(format, args...)}
+		r.result.Violation = &seeded.Violation{Check: check, At: r.now, Detail: fmt.Sprintf(format, args...)}
 	}
 }
 

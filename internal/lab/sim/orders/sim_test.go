@@ -4,12 +4,12 @@ import (
 	"runtime"
 	"testing"
 
-	"github.com/lantern-trust/lantern/internal/lab/sim"
+	"github.com/lantern-trust/lantern/internal/lab/seeded"
 )
 
 func TestSeeds(t *testing.T) {
 	counts := map[string]int{}
-	sim.Explore(t.Context(), Run, 1, 100, runtime.GOMAXPROCS(0), func(result sim.Result) bool {
+	seeded.Explore(t.Context(), Run, 1, 100, runtime.GOMAXPROCS(0), func(result seeded.Result) bool {
 		if result.Violation != nil {
 			t.Errorf("seed %d: %v", result.Seed, result.Violation)
 		}
