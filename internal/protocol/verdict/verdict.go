@@ -1,0 +1,120 @@
+// Package verdict says what a yes needs. [Decide] is the only place where an operator
+// decides a request of a parcel, and it reads nothing but the [Facts] that it is given.
+package verdict
+
+import (
+	"crypto/sha256"
+	"slices"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+const (
+	// MaxAge is the age of the oldest check that an operator endorses. The Baseline Requirements
+	// allow 8 hours from a CAA lookup to issuance, and an endorsement counts for 5 minutes.
+	MaxAge = 8*time.Hour - 5*time.Minute
+	// MaxEntries is how many entries one door can get for one request.
+	MaxEntries = 3
+)
+
+// Decide returns an operator's verdict on one item of a parcel. A no that is not final
+// means "not yet": the door may pack the request again.
+func Decide(p *policy.Policy, parcel seal.Ref, it seal.Item, f Facts) request.Verdict {
+	verdicts := []request.Verdict{
+		stamp(p, parcel, it),
+		f.Proof.or("the owner's signature has yet to be checked"),
+		f.Rules.or("the names and the key have yet to be checked"),
+		f.Account.or("the account has yet to be confirmed"),
+		pass(it, f),
+		order(parcel, it, f.Order),
+		logged(parcel, it, f),
+	}
+	if i := slices.IndexFunc(verdicts, func(v request.Verdict) bool { return !v.Yes() && v.Final }); i >= 0 {
+		return verdicts[i]
+	}
+	if i := slices.IndexFunc(verdicts, func(v request.Verdict) bool { return !v.Yes() }); i >= 0 {
+		return verdicts[i]
+	}
+	return request.Verdict{}
+}
+
+// stamp is not final for a request from the future, since its batch will open.
+func stamp(p *policy.Policy, parcel seal.Ref, it seal.Item) request.Verdict {
+	switch {
+	case it.CountsIn(p, parcel.Batch):
+		return request.Verdict{}
+	case it.Request.Batch > parcel.Batch || it.Stamp > parcel.Batch:
+		return notYet("the request's batch has yet to open")
+	}
+	return request.Refusal(request.Malformed, 0, "the request has expired")
+}
+
+func pass(it seal.Item, f Facts) request.Verdict {
+	v := f.Pass.or("this operator has not checked the request")
+	if v.Yes() && it.Request.Revocation == nil && f.Now.Sub(time.Unix(v.Checked, 0)) > MaxAge {
+		return notYet("this operator's check is too old")
+	}
+	return v
+}
+
+// order gives an ACME order one door, one key and one stamp. Any two quorums share an honest
+// operator, so no order gets entries for two keys, or one after it was called invalid.
+func order(parcel seal.Ref, it seal.Item, o Order) request.Verdict {
+	switch {
+	case it.Request.Method != request.ACME || it.Request.Revocation != nil:
+	case o.Door != 0 && o.Door != parcel.Door:
+		return request.Refusal(request.Unauthorized, 0, "the order was made at another operator")
+	case o.Bound && o.Key != sha256.Sum256(it.Request.Key):
+		return request.Refusal(request.Unauthorized, 0, "the order was finalized with another key")
+	case o.Bound && o.Stamp != it.Stamp:
+		return request.Refusal(request.Unauthorized, 0, "the order was finalized in another batch")
+	}
+	return request.Verdict{}
+}
+
+// logged is the verdict of what the log has. The slices after the endorsement are for package apply.
+func logged(parcel seal.Ref, it seal.Item, f Facts) request.Verdict {
+	if !f.Indexed {
+		return notYet("this operator is fetching the log")
+	}
+	if v := forbidden(parcel, it, f); !v.Yes() {
+		return v
+	}
+	if it.Related.Hash() != Related(f.Entries).Hash() {
+		return notYet("this operator knows other entries of the request than its front door did")
+	}
+	return request.Verdict{}
+}
+
+func forbidden(parcel seal.Ref, it seal.Item, f Facts) request.Verdict {
+	if it.Request.Revocation != nil {
+		if f.Granted {
+			return request.Refusal(request.AlreadyRevoked, 0, "the log has this revocation")
+		}
+		return request.Verdict{}
+	}
+	fromDoor := 0
+	for _, e := range f.Entries {
+		if e.Door == parcel.Door {
+			fromDoor++
+		}
+	}
+	switch {
+	case f.KeyListed:
+		return request.Refusal(request.BadPublicKey, 0, "the key has been revoked as compromised; make a new key")
+	case slices.ContainsFunc(f.Entries, func(e Entry) bool { return e.Revoked }):
+		return request.Refusal(request.AlreadyRevoked, 0, "the request's certificate has been revoked")
+	case slices.ContainsFunc(f.Entries, func(e Entry) bool { return e.Complete }):
+		return request.Refusal(request.Malformed, 0, "the request has its certificate")
+	case fromDoor >= MaxEntries:
+		return request.Refusal(request.RateLimited, 0, "the request has had all the entries that one front door can get")
+	}
+	return request.Verdict{}
+}
+
+func notYet(detail string) request.Verdict {
+	return request.Verdict{Problem: request.ServerInternal, Detail: detail}
+}
