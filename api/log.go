@@ -48,6 +48,10 @@ func RevocationsPath(n uint64) string { return fmt.Sprintf("%s/%d/revocations", 
 // BundlesPath returns the path of the bulk read of batch n.
 func BundlesPath(n uint64) string { return fmt.Sprintf("%s/%d/bundles", PathBatches, n) }
 
+// RunQuery returns the query of a bulk read of bundles first to end-1. The answer's
+// Content-Location ends with the query that it answers.
+func RunQuery(first, end int) string { return fmt.Sprintf("?from=%d&count=%d", first, end-first) }
+
 const (
 	// MaxTipSize bounds an encoded Tip.
 	MaxTipSize = 64 << 10

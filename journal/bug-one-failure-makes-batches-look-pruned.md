@@ -10,6 +10,4 @@
 
 **Cost.** A source that claims entries and stalls can hold the tree up for one more timeout, and again after each old batch that it does deliver.
 
-**Not taken.** Answering 503 while any source claims the entries. One liar could then make an honest mirror stale for good. So while outlines can be had and entries keep failing, the answer is still 410: that looks the same as a lie.
-
-**Still open.** That case: `TestKnownBugEntriesThatKeepFailingLookPruned` is expected to fail. `watch --follow` [comes back for such batches](bug-watch-never-comes-back.md).
+**What it left.** While outlines could be had and entries kept failing, the answer was still 410. See [the cure](bug-missing-entries-look-pruned.md).

@@ -64,6 +64,7 @@ func prepare(cmd *cobra.Command) {
 		return run(cmd, args)
 	}
 	refuseRepeats(cmd)
+	refuseURLs(cmd)
 	for _, sub := range cmd.Commands() {
 		prepare(sub)
 	}

@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"regexp"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -42,10 +43,30 @@ func refuseEmpty(cmd *cobra.Command) {
 	})
 }
 
+// urlStart matches what people write for a bucket or a server, and never for a path.
+var urlStart = regexp.MustCompile(`^[a-zA-Z][a-zA-Z0-9+.-]*://`)
+
+// refuseURLs guards each flag whose help calls its value a `file` or a `directory`.
+// As a path, s3://bucket is a local folder named "s3:".
+func refuseURLs(cmd *cobra.Command) {
+	cmd.Flags().VisitAll(func(f *pflag.Flag) {
+		kind, _ := pflag.UnquoteUsage(f)
+		if kind != "file" && kind != "directory" {
+			return
+		}
+		guard(f, func(text string) error {
+			if urlStart.MatchString(text) {
+				return fmt.Errorf("that is a URL, and the flag takes a %s on this machine", kind)
+			}
+			return nil
+		})
+	})
+}
+
 // guard has check see each value of a flag first.
 func guard(f *pflag.Flag, check func(string) error) {
 	f.Value = guardedValue{f.Value, check}
-	if f.DefValue == "0s" {
+	if f.DefValue == "0s" || f.DefValue == "[]" {
 		f.DefValue = "0" // or the help would show it, no longer knowing the type
 	}
 }

@@ -165,7 +165,7 @@ func (e *exam) checkBatch(ctx context.Context, tree *tree, w *window.Signed, cou
 			}
 		}
 	}
-	if pruned && isAbsent(err) || errors.Is(err, logclient.ErrPruned) && e.expired(ctx, w.Number) {
+	if pruned && isGone(err) || errors.Is(err, logclient.ErrPruned) && e.expired(ctx, w.Number) {
 		return nil
 	}
 	return err
@@ -180,10 +180,10 @@ func (e *exam) checkRemains(ctx context.Context, tree *tree, w *window.Signed, b
 			if e.serves(ctx, b, i) {
 				err = e.checkBundles(ctx, w, b, i, i+1)
 			}
-			if (err == nil || isAbsent(err)) && !e.SkipTiles && e.servesTile(ctx, tree, b.Head.Start/bundle.Width+uint64(i)) {
+			if (err == nil || isGone(err)) && !e.SkipTiles && e.servesTile(ctx, tree, b.Head.Start/bundle.Width+uint64(i)) {
 				err = tree.checkBundle(ctx, w, b, i)
 			}
-			if isAbsent(err) {
+			if isGone(err) {
 				return nil
 			}
 			return err
@@ -197,7 +197,7 @@ func (e *exam) serves(ctx context.Context, b *logclient.Batch, i int) bool {
 	ctx, cancel := context.WithTimeout(ctx, e.Timeout)
 	defer cancel()
 	err := new(logclient.Reader).Bundles(ctx, e.client, b, i, i+1, func(int, []byte, *bundle.Contents) error { return nil })
-	return !isAbsent(err)
+	return !isGone(err)
 }
 
 // servesTile is serves for a tile of entries.
@@ -205,12 +205,15 @@ func (e *exam) servesTile(ctx context.Context, tree *tree, index uint64) bool {
 	ctx, cancel := context.WithTimeout(ctx, e.Timeout)
 	defer cancel()
 	_, err := e.client.Raw(ctx, tree.tile(api.EntryLevel, index).Path(), bundle.MaxSize, func([]byte) error { return nil })
-	return !isAbsent(err)
+	return !isGone(err)
 }
 
 func isAbsent(err error) bool {
 	return errors.Is(err, logclient.ErrPruned) || errors.Is(err, logclient.ErrMissing) || errors.Is(err, logclient.ErrForbidden)
 }
+
+// isGone is isAbsent, unless the source says that it ought to have it.
+func isGone(err error) bool { return isAbsent(err) && !errors.Is(err, logclient.ErrNotYet) }
 
 // expired reports whether batch n has left the source's window, as it may
 // have since the audit began.

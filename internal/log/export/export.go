@@ -60,6 +60,7 @@ type exporter struct {
 	files  *errgroup.Group
 	// checked is when the last whole run began, by the file system's clock.
 	checked time.Time
+	loans   loans
 }
 
 // Run brings the export up to date with a store that does not change, and
@@ -76,6 +77,7 @@ func Run(ctx context.Context, store *logstore.Store, o Options) (*window.Signed,
 		return nil, err
 	}
 	defer lock.Close()
+	defer x.loans.end()
 	if err := x.claimDir(); err != nil {
 		return nil, err
 	}
@@ -214,7 +216,7 @@ func (x *exporter) tile(t api.Tile) {
 	case t.Level != api.EntryLevel:
 		x.once(t.Path(), func() ([]byte, error) { return x.store.HashTile(t.Level, t.Index, t.Width) })
 	case x.Gzip:
-		x.once(t.Path()+".gz", entries)
+		x.once(x.entryPath(t.Index, t.Width), entries)
 	default:
 		x.once(t.Path(), func() ([]byte, error) {
 			data, err := entries()
@@ -241,7 +243,7 @@ func (x *exporter) once(path string, contents func() ([]byte, error)) {
 		return
 	}
 	x.files.Go(func() error {
-		data, err := contents()
+		data, err := x.fromStore(contents)
 		if errors.Is(err, logstore.ErrPruned) {
 			return nil
 		}
@@ -270,12 +272,17 @@ func (x *exporter) tip() ([]byte, error) {
 
 // hasEntry reports whether the export has the tile that ends with a batch's last entry.
 func (x *exporter) hasEntry(last uint64) bool {
-	path := api.Tile{Level: api.EntryLevel, Index: last / bundle.Width, Width: int(last%bundle.Width) + 1}.Path()
+	_, err := os.Stat(x.file(x.entryPath(last/bundle.Width, int(last%bundle.Width)+1)))
+	return err == nil
+}
+
+// entryPath returns where the export keeps a tile of entries.
+func (x *exporter) entryPath(index uint64, width int) string {
+	path := api.Tile{Level: api.EntryLevel, Index: index, Width: width}.Path()
 	if x.Gzip {
 		path += ".gz"
 	}
-	_, err := os.Stat(x.file(path))
-	return err == nil
+	return path
 }
 
 func (x *exporter) heads() error {

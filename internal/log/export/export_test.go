@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
-	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/log/export"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
@@ -118,27 +117,4 @@ func TestAnExportThatRereadsAllGoesPastAnyDamagedWindowThatItHas(t *testing.T) {
 		}
 		logtest.FlipBit(t, path, 100)
 	}
-}
-
-// The next batch's tiles need this one's hashes and entries, which only the store is asked for.
-func TestKnownBugADamagedBatchStopsAnExportThatHasIt(t *testing.T) {
-	l, dir := logtest.New(t, 3, 3), t.TempDir()
-	run := func() error {
-		snapshot, err := logstore.OpenSnapshot(l.Dir, l.Policy(), logtest.Logger(t))
-		logtest.Must(t, err)
-		_, err = export.Run(t.Context(), snapshot, export.Options{Dir: dir})
-		return err
-	}
-	logtest.Must(t, run())
-	l.Append(3, l.Policy().Members())
-	stored, err := os.Stat(l.BatchFile(1))
-	logtest.Must(t, err)
-	l.Damage(1, int(stored.Size())-5) // in its outline
-	// No old file is read again.
-	logtest.Must(t, os.Chtimes(filepath.Join(dir, ".checked"), time.Time{}, time.Now().Add(time.Hour)))
-	err = run()
-	if err != nil && !strings.Contains(err.Error(), "not complete: batch 1") {
-		t.Fatal(err)
-	}
-	knownbug.Shows(t, err)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/bundle"
@@ -58,7 +59,8 @@ type run struct {
 }
 
 // Bundles visits bundles first to end-1 of a batch, in order. It uses the bulk
-// read, or entry tiles if the source has only those, as an export does.
+// read, or entry tiles if the source has only those, as an export does, or answers
+// for another run, as it does behind a cache that ignores the query.
 func (r *Reader) Bundles(ctx context.Context, c *Client, b *Batch, first, end int, visit Visit) error {
 	if first == end {
 		return nil
@@ -72,6 +74,10 @@ func (r *Reader) Bundles(ctx context.Context, c *Client, b *Batch, first, end in
 		return err
 	}
 	defer resp.Body.Close()
+	if at := resp.Header.Get("Content-Location"); at != "" && !strings.HasSuffix(at, api.RunQuery(first, end)) {
+		resp.Body.Close()
+		return run.fromTiles(first, end)
+	}
 	for i := first; i < end; i++ {
 		if err := run.take(framed{b}, resp.Body, runPath(b.Number, i, i+1), i); err != nil {
 			return err
@@ -84,7 +90,7 @@ func (r *Reader) Bundles(ctx context.Context, c *Client, b *Batch, first, end in
 }
 
 func runPath(n uint64, first, end int) string {
-	return fmt.Sprintf("%s?from=%d&count=%d", api.BundlesPath(n), first, end-first)
+	return api.BundlesPath(n) + api.RunQuery(first, end)
 }
 
 func (r run) fromTiles(first, end int) error {

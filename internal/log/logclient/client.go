@@ -27,6 +27,9 @@ var (
 	// ErrBusy means that the source asked the reader to come back later.
 	ErrBusy = errors.New("the source is busy")
 
+	// ErrNotYet is the ErrMissing of a source which says that it ought to have it.
+	ErrNotYet = fmt.Errorf("%w yet", ErrMissing)
+
 	errNotFound = fmt.Errorf("%w: not found", ErrMissing)
 	// ErrForbidden is also what an object store says of a file that it lacks.
 	ErrForbidden = errors.New("HTTP status 403")
@@ -112,23 +115,26 @@ func (c *Client) open(ctx context.Context, path, etag string) (*http.Response, e
 	}
 	defer resp.Body.Close()
 	_, _ = io.CopyN(io.Discard, resp.Body, 4<<10) // to keep the connection
-	return nil, fmt.Errorf("%s: %w", path, statusError(resp.StatusCode))
+	return nil, fmt.Errorf("%s: %w", path, statusError(resp))
 }
 
-func statusError(status int) error {
-	switch status {
+func statusError(resp *http.Response) error {
+	switch resp.StatusCode {
 	case http.StatusNotFound:
 		return errNotFound
 	case http.StatusForbidden:
 		return ErrForbidden
 	case http.StatusServiceUnavailable:
-		return ErrMissing
+		return ErrNotYet
 	case http.StatusGone:
 		return ErrPruned
 	case http.StatusTooManyRequests:
 		return ErrBusy
 	}
-	return fmt.Errorf("HTTP status %d", status)
+	if to := resp.Header.Get("Location"); to != "" {
+		return fmt.Errorf("HTTP status %d: it redirects to %.200q, and readers follow no redirect", resp.StatusCode, to)
+	}
+	return fmt.Errorf("HTTP status %d", resp.StatusCode)
 }
 
 // fetch gets a document of at most limit bytes, and checks it.

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/lantern-trust/lantern/api"
@@ -89,4 +90,12 @@ func FuzzParseTip(f *testing.F) {
 			t.Errorf("tip %+v, error %v", tip, err)
 		}
 	})
+}
+
+func TestARedirectNamesItsPlace(t *testing.T) {
+	c, err := New(logtest.Serve(t, http.RedirectHandler("https://mirror.test/v1/tip", http.StatusMovedPermanently)), logtest.New(t).Policy(), nil)
+	logtest.Must(t, err)
+	if _, _, err := c.Tip(t.Context(), "", 0); err == nil || !strings.Contains(err.Error(), "https://mirror.test/v1/tip") {
+		t.Errorf("got %v", err)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"net/http"
 
+	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 )
@@ -49,6 +50,7 @@ func (s *Server) serveBundles(w http.ResponseWriter, r *http.Request) error {
 	if err := rd.hold(buffer); err != nil {
 		return err
 	}
+	w.Header().Set("Content-Location", "bundles"+api.RunQuery(first, end))
 	if immutable(nil).writeHeader(w, r, size) && sendBundles(rd, batch, first, end, make([]byte, 0, buffer)) != nil {
 		panic(http.ErrAbortHandler) // so that no cache keeps the part that was sent
 	}

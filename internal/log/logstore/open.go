@@ -248,7 +248,7 @@ func (s *Store) loadWindow(n uint64, outlines map[uint64]bool) error {
 func (s *Store) clearIncoming() error {
 	files, err := os.ReadDir(filepath.Join(s.dir, incomingDir))
 	for _, f := range files {
-		if n, _, ok := parseBatchName(f.Name()); !ok || s.record(n).holding == holdsEntries {
+		if n, _, ok := parseBatchName(strings.TrimSuffix(f.Name(), awaitedSuffix)); !ok || s.record(n).holding == holdsEntries {
 			s.remove(filepath.Join(s.dir, incomingDir, f.Name()))
 		}
 	}

@@ -61,6 +61,9 @@ func (s *Store) readIndex(n uint64, r record) (*batchIndex, error) {
 }
 
 func (s *Store) heldPath(n uint64, r record) string {
+	if r.borrowed != "" {
+		return r.borrowed
+	}
 	if r.holding == holdsOutline {
 		return s.batchPath(n, r.head.Hash) + outlineSuffix
 	}
@@ -124,14 +127,14 @@ type Batch struct {
 func (s *Store) OpenBatch(n uint64) (*Batch, error) {
 	r := s.record(n)
 	if r.holding == holdsOutline {
-		return nil, fmt.Errorf("batch %d: %w", n, ErrPruned)
+		return nil, s.noEntries(n)
 	}
 	x, err := s.index(n, r)
 	if err != nil {
 		return nil, err
 	}
 	if x.slots == nil && r.head.Size() > 0 {
-		return nil, fmt.Errorf("batch %d: %w", n, ErrPruned)
+		return nil, s.noEntries(n)
 	}
 	return s.openFile(n, r, x)
 }

@@ -97,6 +97,7 @@ type record struct {
 	known    bool     // head and list come from a signed window
 	holding  holding
 	revision uint32 // counts changes of holding, to tell stale readers from damage
+	borrowed string // the batch's file, if a snapshot has it from elsewhere
 
 	hasWindow  bool
 	awaitsList bool       // the window names a revocation list that is missing

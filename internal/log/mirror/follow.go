@@ -34,7 +34,7 @@ type Options struct {
 	// asked of another. It doubles while a source keeps failing. The default
 	// is 10 seconds.
 	Timeout time.Duration
-	// ScrubInterval is the pause between two checks of all that is on disk.
+	// ScrubInterval is the longest that anything on disk goes unchecked.
 	// The default is 24 periods.
 	ScrubInterval time.Duration
 
@@ -48,6 +48,7 @@ type Follower struct {
 	store   *logstore.Store
 	roster  *logclient.Sources
 	sources *sourceSet
+	named   bool // the sources are the keeper's choice, and not the operators
 	options Options
 	log     *slog.Logger
 
@@ -70,7 +71,7 @@ func New(store *logstore.Store, urls []string, options Options) (*Follower, erro
 	options.ScrubInterval = cmp.Or(options.ScrubInterval, 24*store.Policy().Period)
 	workshop := logclient.NewWorkshop()
 	f := &Follower{
-		store: store, options: options, log: options.Logger,
+		store: store, options: options, log: options.Logger, named: len(urls) > 0,
 		roster: roster, sources: &sourceSet{timeout: options.Timeout, log: options.Logger},
 		turn:    make(chan struct{}, 1),
 		readers: sync.Pool{New: func() any { return workshop.NewReader() }},

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
-	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/internal/log/mirror"
@@ -67,22 +66,6 @@ func TestOneFailureMakesNoBatchLookPruned(t *testing.T) {
 	if awaitWhole(t, c, l); gone.Load() || !failed.Load() {
 		t.Errorf("a batch on its way was called pruned: %t; the source failed: %t", gone.Load(), failed.Load())
 	}
-}
-
-func TestKnownBugEntriesThatKeepFailingLookPruned(t *testing.T) {
-	t.Parallel()
-	l := logtest.New(t, slices.Repeat([]int{3}, logtest.WindowLength+2)...)
-	source := http.NewServeMux()
-	source.Handle("/", l.Handler)
-	source.HandleFunc(api.PathBatches+"/0/bundles", func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) })
-	c := emptyCopy(t, l)
-	follow(t, c, mirror.Options{}, logtest.Serve(t, source))
-	logtest.Eventually(t, "the outline has come", func() bool { _, err := c.Outline(0); return err == nil })
-	_, err := c.OpenBatch(0)
-	if !errors.Is(err, logstore.ErrPruned) {
-		err = nil
-	}
-	knownbug.Shows(t, err)
 }
 
 func TestCopiesTheLargestBundles(t *testing.T) {

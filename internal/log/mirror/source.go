@@ -51,9 +51,11 @@ type need struct {
 	entries bool // an outline or a window will not do
 }
 
-func (s *source) offers(n need, now time.Time) bool {
+func (s *source) offers(n need, now time.Time) bool { return s.claims(n) && !now.Before(s.restUntil) }
+
+func (s *source) claims(n need) bool {
 	return s.tip != nil && len(s.tip.Windows) > 0 && s.tip.Windows[0].Number >= n.number &&
-		(!n.entries || s.tip.RetainedFrom <= n.number+s.tip.OlderKept) && !now.Before(s.restUntil)
+		(!n.entries || s.tip.RetainedFrom <= n.number+s.tip.OlderKept)
 }
 
 // cost estimates how long one more call would take. A source of unknown speed

@@ -1,0 +1,108 @@
+package mirror_test
+
+import (
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/lab/history"
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/log/audit"
+	"github.com/lantern-trust/lantern/internal/log/export"
+	"github.com/lantern-trust/lantern/internal/log/logstore"
+	"github.com/lantern-trust/lantern/internal/log/logtest"
+	"github.com/lantern-trust/lantern/internal/log/mirror"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// failing serves l, but for the entries of batch 0.
+func failing(l *logtest.Log) http.Handler {
+	source := http.NewServeMux()
+	source.Handle("/", l.Handler)
+	source.HandleFunc(api.BundlesPath(0), func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) })
+	return source
+}
+
+func prunedCopy(t *testing.T, l *logtest.Log) *logtest.Copy {
+	c := logtest.Open(t, l.Fork().Dir, l.Policy(), logstore.Config{RetainBatches: logtest.WindowLength})
+	logtest.Must(t, c.Prune())
+	return c
+}
+
+// openFirst waits for the outline of batch 0, and for every window, and returns what its entries give.
+func openFirst(t *testing.T, c *logtest.Copy) error {
+	logtest.Eventually(t, "the outline has come", func() bool { _, err := c.Outline(0); return err == nil && c.Progress().Gaps <= 1 })
+	b, err := c.OpenBatch(0)
+	if err == nil {
+		b.Close()
+	}
+	return err
+}
+
+func TestEntriesThatKeepFailingAreMissingUntilNoSourceHasThem(t *testing.T) {
+	t.Parallel()
+	l := logtest.NewWithPeriod(t, time.Second, slices.Repeat([]int{3}, logtest.WindowLength+1)...)
+	var source atomic.Pointer[http.Handler]
+	source.Store(new(failing(l)))
+	c := emptyCopy(t, l)
+	follow(t, c, mirror.Options{}, logtest.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		r.URL.RawQuery = strings.Replace(r.URL.RawQuery, "wait=50", "wait=1", 1)
+		(*source.Load()).ServeHTTP(w, r)
+	})))
+	exportIt := func() error {
+		snapshot, err := logstore.OpenSnapshot(c.Dir, l.Policy(), logtest.Logger(t))
+		logtest.Must(t, err)
+		_, err = export.Run(t.Context(), snapshot, export.Options{Dir: t.TempDir()})
+		return err
+	}
+	verdict := func() audit.Verdict {
+		results, err := audit.Run(t.Context(), audit.Options{Policy: l.Policy(), Sources: []string{c.URL}, Grace: time.Millisecond})
+		logtest.Must(t, err)
+		return results[0].Verdict
+	}
+	if opened, exported, got := openFirst(t, c), exportIt(), verdict(); !errors.Is(opened, logstore.ErrNotYet) || exported == nil || got != audit.Stale {
+		t.Errorf("while a source has them, opening gives: %v; an export: %v; an audit: %s", opened, exported, got)
+	}
+
+	source.Store(&prunedCopy(t, l).Handler)
+	logtest.Eventually(t, "they count as pruned", func() bool { return errors.Is(openFirst(t, c), logstore.ErrPruned) })
+	if exported, got := exportIt(), verdict(); exported != nil || got != audit.OK {
+		t.Errorf("once none has, an export gives: %v; an audit: %s", exported, got)
+	}
+}
+
+func TestTwoOperatorsCannotMakePrunedEntriesMissing(t *testing.T) {
+	t.Parallel()
+	for claimants, want := range map[int]error{2: logstore.ErrPruned, 7: logstore.ErrNotYet} {
+		template := policy.Policy{WindowLength: logtest.WindowLength, Start: time.Now().Truncate(time.Second).Add(-24 * time.Hour)}
+		muxes := make([]*http.ServeMux, 7)
+		for i := range muxes {
+			muxes[i] = http.NewServeMux()
+			template.Operators = append(template.Operators, policy.Operator{URL: logtest.Serve(t, muxes[i])})
+		}
+		p, keys := policytest.New(template, len(muxes))
+		l := &logtest.Log{Copy: logtest.NewCopy(t, p, logstore.Config{}), Author: &history.Author{Policy: p, Keys: keys, Format: window.Format2}}
+		for range logtest.WindowLength + 1 {
+			l.Append(3, logtest.Everyone)
+		}
+		pruned := prunedCopy(t, l)
+		for i, mux := range muxes {
+			if i < claimants {
+				mux.Handle("/", failing(l))
+			} else {
+				mux.Handle("/", pruned.Handler)
+			}
+		}
+		c := emptyCopy(t, l)
+		follow(t, c, mirror.Options{})
+		if err := openFirst(t, c); !errors.Is(err, want) {
+			t.Errorf("with %d operators that claim the entries: %v, want %v", claimants, err, want)
+		}
+	}
+}
