@@ -10,6 +10,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
+
+	"github.com/lantern-trust/lantern/internal/base/source"
 )
 
 // panicMemory is how long a process counts as broken after a handler's panic.
@@ -20,6 +23,7 @@ type Monitor struct {
 	log      *slog.Logger
 	registry prometheus.Registerer
 	panics   *prometheus.CounterVec
+	doubted  *prometheus.CounterVec
 	last     atomic.Pointer[failure]
 }
 
@@ -30,9 +34,15 @@ type failure struct {
 
 // NewMonitor returns a Monitor that adds its metrics to registry.
 func NewMonitor(log *slog.Logger, registry prometheus.Registerer) *Monitor {
-	return &Monitor{log: log, registry: registry, panics: promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
-		Name: "lantern_panics_total", Help: "Calls whose handler panicked.",
-	}, []string{"listener"})}
+	return &Monitor{
+		log: log, registry: registry,
+		panics: promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
+			Name: "lantern_panics_total", Help: "Calls whose handler panicked.",
+		}, []string{"listener"}),
+		doubted: promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
+			Name: "lantern_listener_unforwarded_total", Help: "Calls that count as a proxy's own: it named no client, or is not trusted.",
+		}, []string{"listener", "why"}),
+	}
 }
 
 // Guard logs and counts the panics of h. The caller loses its connection, since
@@ -55,6 +65,22 @@ func (m *Monitor) Guard(listener string, h http.Handler) http.Handler {
 		}()
 		h.ServeHTTP(w, r)
 	})
+}
+
+// doubts returns what counts the calls whose client is in doubt. Anyone can send one, so it logs only one an hour of each kind.
+func (m *Monitor) doubts(listener string) func(source.Doubt, *http.Request) {
+	messages := map[source.Doubt]string{
+		source.Unnamed:   "a trusted proxy's X-Forwarded-For names no client; all such calls share the proxy's limits",
+		source.Untrusted: "X-Forwarded-For is ignored from a sender that is not a trusted proxy; if it is yours, all its clients share its limits",
+	}
+	hourly := map[source.Doubt]*rate.Sometimes{source.Unnamed: {Interval: time.Hour}, source.Untrusted: {Interval: time.Hour}}
+	return func(d source.Doubt, r *http.Request) {
+		m.doubted.WithLabelValues(listener, string(d)).Inc()
+		hourly[d].Do(func() {
+			m.log.Warn(messages[d], "listener", listener, "sender", r.RemoteAddr, "path", fmt.Sprintf("%.200s", r.URL.Path),
+				"header", fmt.Sprintf("%.200s", r.Header.Get("X-Forwarded-For")))
+		})
+	}
 }
 
 // Err returns an error if a handler has panicked lately.

@@ -111,7 +111,7 @@ func (l *Listener) Serve(ctx context.Context, h http.Handler) error {
 	}
 	parent := &serving{parking, func(h http.Handler) http.Handler { return s.Monitor.Guard(s.Name, h) }, l.late, newReturned(l)}
 	server := &http.Server{
-		Handler:     source.Behind(s.Proxies, metered(parent.guard(h))),
+		Handler:     source.Behind(s.Proxies, s.Monitor.doubts(s.Name), metered(parent.guard(h))),
 		BaseContext: func(net.Listener) context.Context { return calls },
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
 			if unwrap(c).serving == nil {
@@ -179,6 +179,17 @@ func Charge(ctx context.Context, n int) error {
 	}
 	c.prepaid.Add(int64(n))
 	return nil
+}
+
+// SourceOf returns whose call it is, given its context. Outside a Server that is the zero source.
+func SourceOf(ctx context.Context) source.Source {
+	c, ok := ctx.Value(connKey{}).(*conn)
+	if !ok {
+		return source.Source{}
+	}
+	c.budget.mu.Lock()
+	defer c.budget.mu.Unlock()
+	return c.source
 }
 
 // Stopping returns a channel that is closed when a call that only waits for news should

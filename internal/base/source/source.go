@@ -2,12 +2,7 @@
 // them can take all of something and shut the others out.
 package source
 
-import (
-	"net/http"
-	"net/netip"
-	"slices"
-	"strings"
-)
+import "net/netip"
 
 // A Source is one IPv4 address, or one IPv6 /48.
 type Source struct{ address netip.Addr }
@@ -32,26 +27,4 @@ func (s Source) String() string {
 func Address(remote string) netip.Addr {
 	peer, _ := netip.ParseAddrPort(remote)
 	return peer.Addr().Unmap().WithZone("")
-}
-
-// Behind gives next each request with, as its RemoteAddr, the nearest sender
-// that is not one of the proxies. What stands before that in X-Forwarded-For is
-// the sender's own invention.
-func Behind(proxies []netip.Prefix, next http.Handler) http.Handler {
-	if len(proxies) == 0 {
-		return next
-	}
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		forwarded := *r
-		hops := strings.Split(strings.Join(r.Header.Values("X-Forwarded-For"), ","), ",")
-		for _, hop := range slices.Backward(hops) {
-			sender := Address(forwarded.RemoteAddr)
-			before, err := netip.ParseAddr(strings.TrimSpace(hop))
-			if err != nil || !slices.ContainsFunc(proxies, func(p netip.Prefix) bool { return p.Contains(sender) }) {
-				break
-			}
-			forwarded.RemoteAddr = netip.AddrPortFrom(before, 0).String()
-		}
-		next.ServeHTTP(w, &forwarded)
-	})
 }
