@@ -193,15 +193,15 @@ func (o *Operator) Amend(ctx context.Context, a *policy.Amendment) error {
 		return err
 	}
 	// Anyone can send one, so the loop gets only what a quorum has approved.
-	if s.lookups.Acquire(ctx, 1) != nil {
+	var refusal error
+	p := s.view.Load().Policy
+	if s.inPublicTurn(ctx, func() {
+		if refusal = a.Verify(p); refusal == nil {
+			_, refusal = a.Preview(p)
+		}
+	}) != nil {
 		return errCancelled()
 	}
-	p := s.view.Load().Policy
-	refusal := a.Verify(p)
-	if refusal == nil {
-		_, refusal = a.Preview(p)
-	}
-	s.lookups.Release(1)
 	if refusal == nil || p.Revision() > 0 && p.Amendment().Hash() == a.Hash() {
 		if err := s.ask(func(n *node.Node) { refusal = n.Amend(a) }); err != nil {
 			return err

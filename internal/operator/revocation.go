@@ -57,16 +57,15 @@ func (r acmeRules) Screen(req *request.Request) request.Verdict {
 }
 
 // Origin implements frontdoor.Issuer.
-func (o *Operator) Origin(index uint64) (*api.Origin, error) {
+func (o *Operator) Origin(ctx context.Context, index uint64) (origin *api.Origin, _ error) {
 	s, err := o.ready()
 	if err != nil || !o.servesLog() {
 		return nil, errCatchingUp()
 	}
-	if s.lookups.Acquire(s.ctx, 1) != nil {
-		return nil, errCatchingUp()
+	if s.inPublicTurn(ctx, func() { origin, err = o.judge.Origin(index) }) != nil {
+		return nil, errCancelled()
 	}
-	defer s.lookups.Release(1)
-	return o.judge.Origin(index)
+	return origin, err
 }
 
 // revoked describes a revocation that has been carried out.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/base/source"
 	"github.com/lantern-trust/lantern/internal/operator/driver"
 	"github.com/lantern-trust/lantern/internal/operator/peer"
 	"github.com/lantern-trust/lantern/internal/protocol/line"
@@ -55,7 +56,7 @@ type session struct {
 	jobs    sync.WaitGroup
 	cores   *semaphore.Weighted // for the jobs that are not urgent
 	closing bool                // it is pressing for a close; only the loop touches it
-	lookups *semaphore.Weighted // the cores that describe outcomes
+	lookups *source.Turns       // the cores that describe outcomes
 	reports reports
 }
 
@@ -93,7 +94,7 @@ func (o *Operator) runSession(ctx context.Context) error {
 		Operator: o, ctx: ctx, node: n, wal: log, offers: map[mtc.Hash]chan<- node.Answer{},
 		urgent: make(chan func(), queueLength), bulk: make(chan func(), queueLength), queries: make(chan func(), queueLength),
 		cores:   semaphore.NewWeighted(int64(max(1, cores-1))),
-		lookups: semaphore.NewWeighted(int64(max(1, cores-1))),
+		lookups: source.NewTurns(max(1, cores-1)),
 	}
 	s.view.Store(&node.Summary{Recovering: true, Policy: n.Summary().Policy})
 	o.session.Store(s)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/protocol/node"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/request"
@@ -14,9 +15,10 @@ import (
 const (
 	// barrierTimeout bounds the wait for peers to confirm that a request is unknown.
 	barrierTimeout = 3 * time.Second
-	// A call looks up lookupTurn IDs, or builds about turnBytes of answers,
-	// before it queues again.
+	// A call looks up lookupTurn IDs, builds about turnBytes of answers, or opens about
+	// turnFiles lists, before it queues again.
 	lookupTurn = 64
+	turnFiles  = 64
 	turnBytes  = 128 << 10
 )
 
@@ -26,9 +28,25 @@ func (o *Operator) Changed() <-chan struct{} { return o.changed.wait() }
 // Evidence implements frontdoor.Issuer.
 func (o *Operator) Evidence() [][]byte { return o.evidence.served() }
 
+// A queue calls f once one of the cores that look-ups share is free, unless ctx ends first. However
+// many callers there are, they then wait parked, and not in the run queue ahead of the loop.
+type queue func(s *session, ctx context.Context, f func()) error
+
+// inPublicTurn is the queue for what anyone may ask. ctx is the call's.
+func (s *session) inPublicTurn(ctx context.Context, f func()) error {
+	return s.lookups.Do(ctx, serve.SourceOf(ctx), f)
+}
+
+// inOwnTurn is the queue for the ACME server's look-ups, which are of orders that it knows.
+func (s *session) inOwnTurn(ctx context.Context, f func()) error { return s.lookups.DoFirst(ctx, f) }
+
 // Status returns all at once what Statuses yields. It is for a few IDs.
-func (o *Operator) Status(ctx context.Context, ids ...request.ID) (statuses []*api.Status, errs []error) {
-	for status, err := range o.Statuses(ctx, ids) {
+func (o *Operator) Status(ctx context.Context, ids ...request.ID) ([]*api.Status, []error) {
+	return collect(o.Statuses(ctx, ids))
+}
+
+func collect(answers iter.Seq2[*api.Status, error]) (statuses []*api.Status, errs []error) {
+	for status, err := range answers {
 		statuses, errs = append(statuses, status), append(errs, err)
 	}
 	return statuses, errs
@@ -36,8 +54,12 @@ func (o *Operator) Status(ctx context.Context, ids ...request.ID) (statuses []*a
 
 // Statuses implements frontdoor.Issuer.
 func (o *Operator) Statuses(ctx context.Context, ids []request.ID) iter.Seq2[*api.Status, error] {
+	return o.statuses(ctx, (*session).inPublicTurn, ids)
+}
+
+func (o *Operator) statuses(ctx context.Context, q queue, ids []request.ID) iter.Seq2[*api.Status, error] {
 	return func(yield func(*api.Status, error) bool) {
-		l := &lookup{ids: ids, findings: make([]finding, len(ids))}
+		l := &lookup{queue: q, ids: ids, findings: make([]finding, len(ids))}
 		left := make([]int, len(ids))
 		for i := range left {
 			left[i] = i
@@ -65,6 +87,7 @@ func (o *Operator) Statuses(ctx context.Context, ids []request.ID) iter.Seq2[*ap
 // have no finding yet, and return those that still have none.
 type lookup struct {
 	*session
+	queue    queue
 	ids      []request.ID
 	findings []finding
 }
@@ -136,20 +159,19 @@ func (l *lookup) find(ctx context.Context, left []int) (_ []int, barrier uint64,
 	return left, barrier, err
 }
 
-// inTurns tries to answer each ID, a few at a time on one of the cores that
-// look-ups share. However many callers there are, they then wait parked, and
-// not in the run queue ahead of the loop.
+// inTurns tries to answer each ID, a few at a time.
 func (l *lookup) inTurns(ctx context.Context, left []int, answer func(i int) bool) (rest []int, _ error) {
 	for done := 0; done < len(left); done += lookupTurn {
-		if l.lookups.Acquire(ctx, 1) != nil {
+		err := l.queue(l.session, ctx, func() {
+			for _, i := range left[done:min(done+lookupTurn, len(left))] {
+				if !answer(i) {
+					rest = append(rest, i)
+				}
+			}
+		})
+		if err != nil {
 			return append(rest, left[done:]...), errCancelled()
 		}
-		for _, i := range left[done:min(done+lookupTurn, len(left))] {
-			if !answer(i) {
-				rest = append(rest, i)
-			}
-		}
-		l.lookups.Release(1)
 	}
 	return rest, nil
 }
@@ -175,13 +197,16 @@ func (l *lookup) describeSome(ctx context.Context, findings []finding) (turn []d
 	if findings[0].err != nil {
 		return []described{{err: findings[0].err}}
 	}
-	if l.lookups.Acquire(ctx, 1) != nil {
+	if l.queue(l.session, ctx, func() { turn = l.describeTurn(findings) }) != nil {
 		return []described{{err: errCancelled()}}
 	}
-	defer l.lookups.Release(1)
-	d := describer{session: l.session, reader: l.archive.NewReader()}
+	return turn
+}
+
+func (s *session) describeTurn(findings []finding) (turn []described) {
+	d := describer{session: s, reader: s.archive.NewReader()}
 	defer d.reader.Close()
-	for size := 0; len(turn) < min(len(findings), lookupTurn) && size < turnBytes; {
+	for size := 0; len(turn) < min(len(findings), lookupTurn) && size < turnBytes && d.reader.Opened() < turnFiles; {
 		status, err := d.describe(findings[len(turn)])
 		turn = append(turn, described{status, err})
 		if status != nil {

@@ -37,7 +37,7 @@ type Issuer interface {
 	// signature.
 	Changed() <-chan struct{}
 	// Origin fails with an *api.Problem or an *api.RetryError.
-	Origin(index uint64) (*api.Origin, error)
+	Origin(ctx context.Context, index uint64) (*api.Origin, error)
 	// Newest returns the policy as it has been amended.
 	Newest() *policy.Policy
 	// Amend takes an amendment for the log. Its error is an *api.RetryError or an *api.Problem.
@@ -101,7 +101,7 @@ func (d *door) serveOrigin(w http.ResponseWriter, r *http.Request) {
 		reply(w, nil, malformed("an entry's index is a decimal number"))
 		return
 	}
-	origin, err := d.issuer.Origin(index)
+	origin, err := d.issuer.Origin(r.Context(), index)
 	reply(w, origin, err)
 }
 

@@ -206,6 +206,6 @@ func check(t testing.TB, err error) {
 }
 
 // Origin implements frontdoor.Issuer, for an operator that has no record of requests.
-func (*Issuer) Origin(index uint64) (*api.Origin, error) {
+func (*Issuer) Origin(_ context.Context, index uint64) (*api.Origin, error) {
 	return &api.Origin{Indexes: []uint64{index}}, nil
 }
