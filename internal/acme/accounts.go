@@ -14,7 +14,6 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/acme/runner"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
-	"github.com/lantern-trust/lantern/internal/protocol/order/jws"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -119,7 +118,7 @@ func (s *Server) newAccount(r *http.Request) (response, error) {
 	}
 	thumbprint, err := request.Thumbprint(c.message.Key)
 	if err != nil {
-		return response{}, badSignature(jws.ErrKey)
+		return response{}, badRequest(typeBadPublicKey, "%v", err)
 	}
 	a, err := s.lookUp(c, account.ByKey, thumbprint)
 	if err != nil {
@@ -362,7 +361,7 @@ func (s *Server) checkNewKey(c *call, key []byte) error {
 	}
 	thumbprint, err := request.Thumbprint(key)
 	if err != nil {
-		return badSignature(jws.ErrKey)
+		return badRequest(typeBadPublicKey, "%v", err)
 	}
 	if err := s.ask(c, thumbprint); err != nil {
 		return err

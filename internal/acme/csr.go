@@ -21,6 +21,8 @@ import (
 // maxRSAKeySize fits a 4096-bit key, and so bounds the cost of checking a CSR's signature.
 const maxRSAKeySize = 600
 
+var errKeyAlgorithm = errors.New("the algorithm of the CSR's key is not supported; use RSA, P-256, P-384, Ed25519 or ML-DSA")
+
 // VerifyFinalize checks that a finalize call is signed by a key, and has a good CSR for an order's names.
 // It returns the key to certify. It is what a checking worker does for [Options.Checked].
 func VerifyFinalize(body, key []byte, names []string) (subject []byte, _ error) {
@@ -52,7 +54,12 @@ func verifyCSR(csr *x509.CertificateRequest) error {
 	if csr.PublicKeyAlgorithm == x509.RSA && len(csr.RawSubjectPublicKeyInfo) > maxRSAKeySize {
 		return errors.New("the CSR's key is too large: RSA keys have at most 4096 bits")
 	}
-	if err := checkPossession(csr); err != nil {
+	switch err := checkPossession(csr); {
+	case errors.Is(err, errKeyAlgorithm):
+		return err
+	case errors.Is(err, x509.ErrUnsupportedAlgorithm) || errors.As(err, new(x509.InsecureAlgorithmError)):
+		return errors.New("the algorithm of the CSR's signature is not supported; use SHA-256 as its hash")
+	case err != nil:
 		return fmt.Errorf("the CSR is not signed by its own key: %w", err)
 	}
 	return nil
@@ -112,7 +119,7 @@ func checkPossession(csr *x509.CertificateRequest) error {
 		"2.16.840.1.101.3.4.3.19": mldsa87.Scheme(),
 	}[info.Algorithm.Algorithm.String()]
 	if !ok {
-		return errors.New("its algorithm is not supported; use RSA, P-256, P-384, Ed25519 or ML-DSA")
+		return errKeyAlgorithm
 	}
 	key, err := scheme.UnmarshalBinaryPublicKey(info.Key.Bytes)
 	if err == nil && !scheme.Verify(key, csr.RawTBSCertificateRequest, csr.Signature, nil) {

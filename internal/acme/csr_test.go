@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"crypto/x509"
 	"encoding/base64"
+	"strings"
 	"testing"
 
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
@@ -32,4 +33,19 @@ func TestAFinalizeThatNoCheckingWorkerPassesIsCheckedHere(t *testing.T) {
 		w.refused(errorOf(owner.Post(w.ctx, w.ready(owner, "b.test").Finalize, spoilt, nil)), 400, typeBadCSR, "names of the order")
 		w.ok(errorOf(owner.Post(w.ctx, w.ready(owner, "a.test").Finalize, spoilt, nil)))
 	})
+}
+
+func TestACSRThatCannotBeCheckedIsNotCalledUnsigned(t *testing.T) {
+	good := must(x509.ParseCertificateRequest(must(x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{}, newKey()))))
+	for name, change := range map[string]func(*x509.CertificateRequest){
+		"key":       func(csr *x509.CertificateRequest) { csr.PublicKeyAlgorithm = x509.UnknownPublicKeyAlgorithm },
+		"signature": func(csr *x509.CertificateRequest) { csr.SignatureAlgorithm = x509.UnknownSignatureAlgorithm },
+		"hash":      func(csr *x509.CertificateRequest) { csr.SignatureAlgorithm = x509.MD5WithRSA },
+	} {
+		csr := *good
+		change(&csr)
+		if err := verifyCSR(&csr); err == nil || !strings.Contains(err.Error(), "not supported") || strings.Contains(err.Error(), "not signed") {
+			t.Errorf("with an unknown %s: %v", name, err)
+		}
+	}
 }

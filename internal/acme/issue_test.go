@@ -249,11 +249,11 @@ func TestFinalize(t *testing.T) {
 			"only for DNS": csrWith(key, pkix.Extension{ // the third name is a registeredID
 				Id: asn1.ObjectIdentifier{2, 5, 29, 17}, Value: []byte("\x30\x13\x82\x06a.test\x82\x06b.test\x88\x01\x2a"),
 			}),
-			"P-256":          must(acmeclient.CSR(must(ecdsa.GenerateKey(elliptic.P224(), rand.Reader)), "a.test", "b.test")),
-			"its own key":    {"csr": base64.RawURLEncoding.EncodeToString(damaged)},
-			"padding":        {"csr": "AA=="},
-			"does not parse": {"csr": "AAAA"},
-			`"csr"`:          {},
+			"P-256":        must(acmeclient.CSR(must(ecdsa.GenerateKey(elliptic.P224(), rand.Reader)), "a.test", "b.test")),
+			"its own key":  {"csr": base64.RawURLEncoding.EncodeToString(damaged)},
+			"padding":      {"csr": "AA=="},
+			"is malformed": {"csr": "AAAA"},
+			`"csr"`:        {},
 		} {
 			w.refused(errorOf(a.Post(w.ctx, o.Finalize, payload, nil)), 400, typeBadCSR, words)
 		}

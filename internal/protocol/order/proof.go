@@ -128,7 +128,7 @@ func parseCSR(payload []byte) (*x509.CertificateRequest, error) {
 	}
 	csr, err := x509.ParseCertificateRequest(der)
 	if err != nil {
-		return nil, fmt.Errorf("the CSR does not parse: %w", err)
+		return nil, fmt.Errorf("the CSR is malformed, or its key is in a form that is not supported, such as a compressed point or a curve with no name: %w", err)
 	}
 	return csr, nil
 }

@@ -116,7 +116,9 @@ func readKeyChange(old []byte, url string, signed []byte) (next []byte, account 
 	if err != nil || !ok {
 		return nil, "", errors.New(`the inner payload must have the account's URL as its "account"`)
 	}
-	if named, _ := jws.ParseKey(change.OldKey); !bytes.Equal(named, old) {
+	if named, err := jws.ParseKey(change.OldKey); err != nil {
+		return nil, "", fmt.Errorf(`the inner payload's "oldKey": %s`, err.Error()) // not wrapped: the new key is not at fault
+	} else if !bytes.Equal(named, old) {
 		return nil, "", errors.New(`the inner payload's "oldKey" is not the account's key`)
 	}
 	return m.Key, account, nil

@@ -18,6 +18,7 @@ import (
 	"fmt"
 	"math/big"
 	"slices"
+	"strings"
 
 	"github.com/go-jose/go-jose/v4"
 	"github.com/go-jose/go-jose/v4/json" // minds case, and refuses a repeated member
@@ -30,8 +31,11 @@ const MaxSize = 31 << 10
 var (
 	// ErrAlgorithm means that a message's algorithm is not among [Algorithms].
 	ErrAlgorithm = errors.New("the signature algorithm is not supported")
-	// ErrKey means that an account key is of a type or size that is not supported.
-	ErrKey = errors.New("an account key must be Ed25519, P-256, P-384, or RSA of 2048 to 4096 bits")
+	// ErrKey is wrapped by each refusal of a key.
+	ErrKey = errors.New("the key is refused")
+
+	errKeyType = fmt.Errorf("%w: it must be Ed25519, P-256, P-384, or RSA of 2048 to 4096 bits", ErrKey)
+	errForged  = errors.New("the JWS is not signed by the account's key")
 )
 
 // Algorithms returns the signature algorithms that Parse accepts.
@@ -148,13 +152,26 @@ func (m *Message) readHeader(header []byte) error {
 
 // ParseKey returns a public JWK as SubjectPublicKeyInfo DER.
 func ParseKey(jwk []byte) ([]byte, error) {
+	var kind struct {
+		Type  string `json:"kty"`
+		Curve string `json:"crv"`
+	}
 	var key jose.JSONWebKey
-	if key.UnmarshalJSON(jwk) != nil || !key.IsPublic() || !key.Valid() {
-		return nil, ErrKey
+	err := key.UnmarshalJSON(jwk)
+	switch {
+	case err == nil && key.IsPublic() && key.Valid():
+	case json.Unmarshal(jwk, &kind) == nil && kind.Type != "RSA" && !slices.Contains([]string{"EC P-256", "EC P-384", "OKP Ed25519"}, kind.Type+" "+kind.Curve):
+		return nil, errKeyType
+	case err != nil:
+		return nil, fmt.Errorf("%w: its JWK is malformed: %.200s", ErrKey, strings.TrimPrefix(err.Error(), "go-jose/go-jose: "))
+	case !key.IsPublic():
+		return nil, fmt.Errorf("%w: its JWK has the private key too", ErrKey)
+	default:
+		return nil, fmt.Errorf("%w: its JWK is malformed: a part is empty or zero", ErrKey)
 	}
 	spki, err := x509.MarshalPKIXPublicKey(key.Key)
 	if err != nil {
-		return nil, ErrKey
+		return nil, fmt.Errorf("%w: %w", ErrKey, err)
 	}
 	return spki, nil
 }
@@ -166,34 +183,58 @@ func (m *Message) Unverified() []byte { return m.payload }
 // returns the payload, which is empty in a POST-as-GET.
 func (m *Message) Verify(spki []byte) ([]byte, error) {
 	key, err := x509.ParsePKIXPublicKey(spki)
-	if k, isRSA := key.(*rsa.PublicKey); err != nil || isRSA && (k.N.BitLen() < 2048 || k.N.BitLen() > 4096) {
-		return nil, ErrKey
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrKey, err)
 	}
-	if !m.signedBy(key) {
-		return nil, errors.New("the JWS is not signed by the account's key")
+	switch algorithm, size := schemeOf(key); {
+	case algorithm == "":
+		return nil, errKeyType
+	case algorithm != m.algorithm:
+		return nil, fmt.Errorf("%w, which needs %s, and not %s", errForged, algorithm, m.algorithm)
+	case size != len(m.signature):
+		return nil, fmt.Errorf("%w: its signature has %d bytes, where %s with that key takes exactly %d", errForged, len(m.signature), algorithm, size)
+	case !m.signedBy(key):
+		return nil, errForged
 	}
 	return m.payload, nil
 }
 
-// signedBy follows RFC 7518, section 3, and RFC 8037. The key decides the
-// algorithm, and the header must agree.
+// schemeOf returns the one algorithm of a key that is supported, and the size of its signatures.
+func schemeOf(key crypto.PublicKey) (algorithm string, size int) {
+	switch key := key.(type) {
+	case ed25519.PublicKey:
+		return "EdDSA", ed25519.SignatureSize
+	case *rsa.PublicKey:
+		if bits := key.N.BitLen(); 2048 <= bits && bits <= 4096 {
+			return "RS256", key.Size()
+		}
+	case *ecdsa.PublicKey:
+		switch key.Params().Name {
+		case "P-256":
+			return "ES256", 2 * sha256.Size
+		case "P-384":
+			return "ES384", 2 * sha512.Size384
+		}
+	}
+	return "", 0
+}
+
+// signedBy follows RFC 7518, section 3, and RFC 8037. The message must have the key's scheme.
 func (m *Message) signedBy(key crypto.PublicKey) bool {
 	signed := slices.Concat(m.protected, []byte{'.'}, m.encodedPayload)
 	switch key := key.(type) {
 	case ed25519.PublicKey:
-		return m.algorithm == "EdDSA" && ed25519.Verify(key, signed, m.signature)
+		return ed25519.Verify(key, signed, m.signature)
 	case *rsa.PublicKey:
 		digest := sha256.Sum256(signed)
-		return m.algorithm == "RS256" && rsa.VerifyPKCS1v15(key, crypto.SHA256, digest[:], m.signature) == nil
+		return rsa.VerifyPKCS1v15(key, crypto.SHA256, digest[:], m.signature) == nil
 	case *ecdsa.PublicKey:
-		switch key.Params().Name {
-		case "P-256":
-			digest := sha256.Sum256(signed)
-			return m.algorithm == "ES256" && verifyECDSA(key, digest[:], m.signature)
-		case "P-384":
+		if m.algorithm == "ES384" {
 			digest := sha512.Sum384(signed)
-			return m.algorithm == "ES384" && verifyECDSA(key, digest[:], m.signature)
+			return verifyECDSA(key, digest[:], m.signature)
 		}
+		digest := sha256.Sum256(signed)
+		return verifyECDSA(key, digest[:], m.signature)
 	}
 	return false
 }
@@ -201,5 +242,5 @@ func (m *Message) signedBy(key crypto.PublicKey) bool {
 // verifyECDSA takes r and s side by side. On both curves each is as long as the digest.
 func verifyECDSA(key *ecdsa.PublicKey, digest, signature []byte) bool {
 	n := len(digest)
-	return len(signature) == 2*n && ecdsa.Verify(key, digest, new(big.Int).SetBytes(signature[:n]), new(big.Int).SetBytes(signature[n:]))
+	return ecdsa.Verify(key, digest, new(big.Int).SetBytes(signature[:n]), new(big.Int).SetBytes(signature[n:]))
 }
