@@ -5,6 +5,7 @@
 package balance
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -121,6 +122,9 @@ func (t transport) RoundTrip(r *http.Request) (resp *http.Response, err error) {
 	if len(workers) == 0 {
 		return t.next.RoundTrip(r)
 	}
+	if r, err = repeatable(r); err != nil {
+		return nil, err
+	}
 	err = errNoneTried
 	body, turns := r.Body, rand.Perm(len(workers))
 	for n, i := range slices.Concat(turns, turns) {
@@ -133,14 +137,24 @@ func (t transport) RoundTrip(r *http.Request) (resp *http.Response, err error) {
 		if resp, err = t.send(life, r, body, workers[i].address); err == nil || r.Context().Err() != nil {
 			break
 		}
-		if r.Body != nil && r.Body != http.NoBody {
-			if r.GetBody == nil {
-				break
-			}
+		if r.GetBody != nil {
 			body, _ = r.GetBody() // It reads from memory.
 		}
 	}
 	return resp, err
+}
+
+// repeatable returns a call whose body can be sent again, as HAProxy's http-buffer-request does.
+func repeatable(r *http.Request) (*http.Request, error) {
+	if r.Body == nil || r.Body == http.NoBody || r.GetBody != nil {
+		return r, nil
+	}
+	defer r.Body.Close()
+	body, err := io.ReadAll(r.Body)
+	r = r.WithContext(r.Context())
+	r.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(body)), nil }
+	r.Body, _ = r.GetBody()
+	return r, err
 }
 
 var errNoneTried = errors.New("no worker was up at its turn")

@@ -1,9 +1,13 @@
 package balance
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"strings"
 	"testing"
 )
@@ -41,5 +45,24 @@ func TestCallsAreSpreadOverTheWorkersThatAnswer(t *testing.T) {
 	}
 	if served["a:1"] == 0 || served["b:1"] == 0 || hung != 1 {
 		t.Errorf("the workers served %v, and the one that hung was called %d times", served, hung)
+	}
+}
+
+// A reverse proxy's calls have a body that can be read only once.
+func TestACallThatCameThroughAProxyGoesToAnotherWorker(t *testing.T) {
+	b := New(map[string][]string{"door:1": {"dead:1", "dead:2", "dead:3", "a:1"}}, nil)
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: "door:1"})
+	proxy.Transport = b.Before(roundTripper(func(r *http.Request) (*http.Response, error) {
+		body, _ := io.ReadAll(r.Body)
+		if r.URL.Host != "a:1" {
+			return nil, errors.New("reset")
+		}
+		return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(bytes.NewReader(body))}, nil
+	}))
+	for range 50 {
+		w := httptest.NewRecorder()
+		if proxy.ServeHTTP(w, httptest.NewRequest(http.MethodPost, "/acme/new-order", strings.NewReader("order"))); w.Body.String() != "order" {
+			t.Fatalf("got %d %q", w.Code, w.Body)
+		}
 	}
 }
