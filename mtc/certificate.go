@@ -13,7 +13,7 @@ import (
 const MaxCertificateSize = 128 << 10
 
 // Certificate is a parsed certificate: an entry, its key, and the proof that
-// leads from the entry to the head of its batch.
+// leads from the entry to a subtree of the log.
 type Certificate struct {
 	Entry
 	// PublicKey is the DER SubjectPublicKeyInfo.
@@ -37,9 +37,22 @@ func SerialIndex(serial uint64) (index uint64, ok bool) {
 }
 
 // NewCertificate returns the DER certificate for the entry at index in the log,
-// given its key and its inclusion proof in batch. It fails unless the key is
-// the entry's and the proof leads to the batch's head.
-func NewCertificate(entry, spki []byte, index uint64, batch Subtree, proof []Hash) (der []byte, err error) {
+// given its key and its inclusion proof in a subtree. It fails unless the key is
+// the entry's and the proof leads to that subtree.
+func NewCertificate(entry, spki []byte, index uint64, to Subtree, proof []Hash) (der []byte, err error) {
+	c, err := CertificateOf(entry, spki, index)
+	if err != nil {
+		return nil, err
+	}
+	if c, err = c.WithPath(to, proof); err != nil {
+		return nil, err
+	}
+	return c.marshal()
+}
+
+// CertificateOf returns the certificate, with no proof yet, for the entry at index in
+// the log. It fails unless the key is the entry's. The result aliases both.
+func CertificateOf(entry, spki []byte, index uint64) (*Certificate, error) {
 	var e Entry
 	if err := e.parse(entry); err != nil {
 		return nil, fmt.Errorf("malformed entry: %w", err)
@@ -47,15 +60,22 @@ func NewCertificate(entry, spki []byte, index uint64, batch Subtree, proof []Has
 	if sha256.Sum256(spki) != e.KeyHash {
 		return nil, errors.New("the key is not the one that the entry names")
 	}
-	c := Certificate{Entry: e, PublicKey: spki, Index: index, Start: batch.Start, End: batch.End, Proof: proof}
-	head, err := c.Head()
+	return &Certificate{Entry: e, PublicKey: spki, Index: index}, nil
+}
+
+// WithPath returns c with an inclusion proof in place of its own, and no signatures. It
+// fails unless the proof leads to the given subtree.
+func (c *Certificate) WithPath(to Subtree, path []Hash) (*Certificate, error) {
+	with := *c
+	with.Start, with.End, with.Proof, with.Signatures = to.Start, to.End, path, nil
+	head, err := with.Head()
 	if err != nil {
 		return nil, err
 	}
-	if head != batch {
-		return nil, errors.New("the proof does not lead to the batch's head")
+	if head != to {
+		return nil, errors.New("the proof does not lead to the signed head")
 	}
-	return c.marshal()
+	return &with, nil
 }
 
 func (c *Certificate) marshal() ([]byte, error) {
@@ -66,12 +86,12 @@ func (c *Certificate) marshal() ([]byte, error) {
 		b.AddASN1(asn1.SEQUENCE, func(b *cryptobyte.Builder) {
 			b.AddBytes([]byte(derVersion3))
 			b.AddASN1Uint64(Serial(c.Index))
-			b.AddBytes([]byte(derProofAlgorithm))
+			b.AddBytes([]byte(c.Draft.proofAlgorithm()))
 			b.AddBytes(c.identity)
 			b.AddBytes(c.PublicKey)
 			b.AddBytes(c.extensions)
 		})
-		b.AddBytes([]byte(derProofAlgorithm))
+		b.AddBytes([]byte(c.Draft.proofAlgorithm()))
 		b.AddASN1(asn1.BIT_STRING, func(b *cryptobyte.Builder) {
 			b.AddUint8(0)  // unused bits
 			b.AddUint16(0) // entry extensions
@@ -81,7 +101,11 @@ func (c *Certificate) marshal() ([]byte, error) {
 			for i := range c.Proof {
 				b.AddBytes(c.Proof[i][:])
 			}
-			b.AddUint16LengthPrefixed(c.addSignatures)
+			if c.Draft == Draft9 {
+				b.AddUint24LengthPrefixed(c.addSignatures)
+			} else {
+				b.AddUint16LengthPrefixed(c.addSignatures)
+			}
 		})
 	})
 	return b.Bytes()
@@ -108,11 +132,17 @@ func (c *Certificate) parseCertificate(s cryptobyte.String) error {
 	if !unwrap(&s, asn1.SEQUENCE) || !s.ReadASN1(&tbs, asn1.SEQUENCE) {
 		return errors.New("not a DER X.509 certificate")
 	}
-	if !skip(&s, derProofAlgorithm) {
+	draft := Draft5
+	if skip(&s, derProofAlgorithm9) {
+		draft = Draft9
+	} else if !skip(&s, derProofAlgorithm5) {
 		return errors.New("not a Merkle Tree Certificate: it has another signature algorithm")
 	}
-	if err := c.parseTBS(tbs); err != nil {
+	if err := c.parseTBS(tbs, draft); err != nil {
 		return err
+	}
+	if c.Draft != draft {
+		return fmt.Errorf("its signature algorithm is of draft %d, and its issuer of draft %d", draft, c.Draft)
 	}
 	var proof []byte
 	if !s.ReadASN1BitStringAsBytes(&proof) || !s.Empty() {
@@ -121,9 +151,9 @@ func (c *Certificate) parseCertificate(s cryptobyte.String) error {
 	return c.parseProof(proof)
 }
 
-func (c *Certificate) parseTBS(s cryptobyte.String) (err error) {
+func (c *Certificate) parseTBS(s cryptobyte.String, draft Draft) (err error) {
 	var serial uint64
-	if !skip(&s, derVersion3) || !s.ReadASN1Integer(&serial) || !skip(&s, derProofAlgorithm) {
+	if !skip(&s, derVersion3) || !s.ReadASN1Integer(&serial) || !skip(&s, draft.proofAlgorithm()) {
 		return errors.New("bad version, serial number or signature algorithm")
 	}
 	var ours bool
@@ -151,7 +181,13 @@ func (c *Certificate) parseProof(s cryptobyte.String) error {
 		!s.ReadUint16LengthPrefixed(&path) || len(path)%HashSize != 0 {
 		return errors.New("bad proof")
 	}
-	if !s.ReadUint16LengthPrefixed(&signatures) || !s.Empty() {
+	var ok bool
+	if c.Draft == Draft9 {
+		ok = s.ReadUint24LengthPrefixed(&signatures)
+	} else {
+		ok = s.ReadUint16LengthPrefixed(&signatures)
+	}
+	if !ok || !s.Empty() {
 		return errors.New("proof does not end with its list of signatures")
 	}
 	c.Proof = make([]Hash, len(path)/HashSize)
@@ -171,7 +207,7 @@ func (c *Certificate) AppendEntry(dst []byte) []byte {
 }
 
 // Head returns the subtree that the certificate's proof leads to. The
-// certificate is authentic only if that is a batch head which the caller trusts.
+// certificate is authentic only if the caller trusts that subtree.
 func (c *Certificate) Head() (Subtree, error) {
 	if c.Index < c.Start || c.Index >= c.End {
 		return Subtree{}, fmt.Errorf("index %d is outside the range [%d, %d)", c.Index, c.Start, c.End)

@@ -9,13 +9,9 @@ import (
 
 // DER elements that are the same in every entry or certificate.
 const (
-	derVersion3 = "\xa0\x03\x02\x01\x02"
-	// id-alg-mtcProof, in the draft's experimental arc: 1.3.6.1.4.1.44363.47.0.
-	derProofAlgorithm = "\x30\x0c\x06\x0a\x2b\x06\x01\x04\x01\x82\xda\x4b\x2f\x00"
-	// id-rdna-trustAnchorID, likewise: 1.3.6.1.4.1.44363.47.1.
-	derTrustAnchorID = "\x06\x0a\x2b\x06\x01\x04\x01\x82\xda\x4b\x2f\x01"
-	derEmptyName     = "\x30\x00"
-	derCritical      = "\x01\x01\xff"
+	derVersion3  = "\xa0\x03\x02\x01\x02"
+	derEmptyName = "\x30\x00"
+	derCritical  = "\x01\x01\xff"
 
 	derDigitalSignature = "\x03\x02\x07\x80"
 	derServerAuth       = "\x30\x0a\x06\x08\x2b\x06\x01\x05\x05\x07\x03\x01"

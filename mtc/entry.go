@@ -18,6 +18,7 @@ type Entry struct {
 	// Null is set for the null entry, whose other fields are zero.
 	Null bool
 
+	Draft               Draft
 	CAID                string
 	NotBefore, NotAfter time.Time
 	// KeyAlgorithm is the DER AlgorithmIdentifier of the subject's key.
@@ -67,17 +68,12 @@ func (e *Entry) parse(s cryptobyte.String) error {
 }
 
 // readIdentity reads the issuer, the validity and the subject.
-func (e *Entry) readIdentity(s *cryptobyte.String) error {
+func (e *Entry) readIdentity(s *cryptobyte.String) (err error) {
 	all := *s
-	var issuer, validity cryptobyte.String
-	if !s.ReadASN1(&issuer, asn1.SEQUENCE) || !unwrap(&issuer, asn1.SET) || !unwrap(&issuer, asn1.SEQUENCE) ||
-		!skip(&issuer, derTrustAnchorID) || !unwrap(&issuer, asn1.UTF8String) {
-		return errors.New("issuer is not a CA ID")
+	if e.Draft, e.CAID, err = readIssuer(s); err != nil {
+		return err
 	}
-	e.CAID = string(issuer)
-	if err := CheckID(e.CAID); err != nil {
-		return fmt.Errorf("issuer: %w", err)
-	}
+	var validity cryptobyte.String
 	if !s.ReadASN1(&validity, asn1.SEQUENCE) ||
 		!readTime(&validity, &e.NotBefore) || !readTime(&validity, &e.NotAfter) || !validity.Empty() {
 		return errors.New("bad validity")

@@ -1,7 +1,7 @@
 // Package mtc implements the encoding of Merkle Tree Certificates
-// (draft-ietf-plants-merkle-tree-certs-05) as Lantern uses it: RFC 6962 trees,
-// batches as aligned subtrees of one log, log entries, and the X.509
-// certificates that prove them.
+// (draft-ietf-plants-merkle-tree-certs-05 and -09) as Lantern uses it: RFC 6962
+// trees and their proofs, the place of batches in one log, log entries, and the
+// X.509 certificates that prove them.
 //
 // The package knows nothing of operators or signatures. To decide whether to
 // trust a certificate, use package verify.
@@ -11,6 +11,9 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"slices"
+
+	"golang.org/x/crypto/cryptobyte"
 )
 
 // HashSize is the length of a Hash in bytes.
@@ -33,6 +36,27 @@ func (h *Hash) UnmarshalText(text []byte) error {
 		return fmt.Errorf("hash: %w", err)
 	}
 	return nil
+}
+
+// AppendHashes appends the bytes of each hash.
+func AppendHashes(dst []byte, hashes []Hash) []byte {
+	for i := range hashes {
+		dst = append(dst, hashes[i][:]...)
+	}
+	return dst
+}
+
+// ReadHashes reads count hashes from s, and reports whether it had that many.
+func ReadHashes(s *cryptobyte.String, hashes *[]Hash, count int) bool {
+	var b []byte
+	if !s.ReadBytes(&b, count*HashSize) {
+		return false
+	}
+	*hashes = slices.Grow([]Hash(nil), count)
+	for h := range slices.Chunk(b, HashSize) {
+		*hashes = append(*hashes, Hash(h))
+	}
+	return true
 }
 
 // The prefixes that keep leaves and nodes apart (RFC 6962, section 2.1).

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"time"
 
 	"golang.org/x/crypto/cryptobyte"
 )
@@ -21,13 +22,39 @@ const landmarkArc, landmarkGroupArc = ".1.", ".2."
 // is the empty log.
 func Landmark(batch uint64) uint64 { return batch + 1 }
 
-// LandmarkList returns the draft's list of active landmarks (section 6.4.3). The
+// LandmarkList returns draft 5's list of active landmarks (section 6.4.3). The
 // batches are consecutive and end with batch newest, and the log had size before
 // them.
 //
 // A batch is a subtree of its landmark only if a null entry precedes it, so the
 // list starts after the last batch that has none, as those of format 1 may not.
 func LandmarkList(newest, size uint64, batches []Subtree) []byte {
+	sizes := landmarkSizes(size, batches)
+	list := fmt.Appendf(nil, "%d %d\n", Landmark(newest), len(sizes)-1)
+	for _, size := range sizes {
+		list = fmt.Appendf(list, "%d\n", size)
+	}
+	return list
+}
+
+// ExpiringLandmarkList is LandmarkList for draft 9, whose landmarks expire, in the form
+// of C2SP mtc-tlog. A landmark expires with its batch. The last one listed only gives the
+// size before the others, and must be expired, so it has zero unless it has left the window.
+func ExpiringLandmarkList(newest, size uint64, batches []Subtree, notAfter func(batch uint64) time.Time) []byte {
+	sizes := landmarkSizes(size, batches)
+	list := fmt.Appendf(nil, "%d\n", Landmark(newest))
+	for i, size := range sizes {
+		var expiry int64
+		if age := uint64(i); age <= newest && (i < len(sizes)-1 || i == len(batches)) {
+			expiry = notAfter(newest - age).Unix()
+		}
+		list = fmt.Appendf(list, "%d %d\n", size, expiry)
+	}
+	return list
+}
+
+// landmarkSizes returns the size of each active landmark and of the one before, newest first.
+func landmarkSizes(size uint64, batches []Subtree) []uint64 {
 	sizes := []uint64{size}
 	for _, b := range batches {
 		if b.Start <= size {
@@ -35,11 +62,8 @@ func LandmarkList(newest, size uint64, batches []Subtree) []byte {
 		}
 		sizes, size = append(sizes, b.End), b.End
 	}
-	list := fmt.Appendf(nil, "%d %d\n", Landmark(newest), len(sizes)-1)
-	for _, size := range slices.Backward(sizes) {
-		list = fmt.Appendf(list, "%d\n", size)
-	}
-	return list
+	slices.Reverse(sizes)
+	return sizes
 }
 
 // TrustAnchors is what a client says that it can verify of one CA's certificates.

@@ -3,6 +3,7 @@ package mtc
 import (
 	"math/bits"
 	"slices"
+	"sync"
 )
 
 const (
@@ -42,13 +43,15 @@ func BatchStart(logSize, count uint64) uint64 {
 }
 
 // NullRoot returns the root of a tree of 2^height null entries.
-func NullRoot(height int) Hash {
-	root := LeafHash([]byte(NullEntry))
-	for range height {
-		root = NodeHash(root, root)
+func NullRoot(height int) Hash { return nullRoots()[height] }
+
+var nullRoots = sync.OnceValue(func() *[65]Hash {
+	roots := [65]Hash{LeafHash([]byte(NullEntry))}
+	for i := range roots[1:] {
+		roots[i+1] = NodeHash(roots[i], roots[i])
 	}
-	return root
-}
+	return &roots
+})
 
 // Edge is the log's right edge, which is all that it takes to extend the log.
 // The zero value is the empty log. No method changes an Edge.

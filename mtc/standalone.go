@@ -39,8 +39,7 @@ func CosignedMessage(cosignerID, caID string, timestamp uint64, subtree Subtree)
 }
 
 // WithSignatures returns the DER of a parsed certificate with these signatures,
-// given in any order, in place of its own. With none, that is the compact form.
-// It does not verify them.
+// given in any order, in place of its own. It keeps the path, and does not verify them.
 func (c *Certificate) WithSignatures(signatures []SubtreeSignature) (der []byte, err error) {
 	other := *c
 	other.Signatures = slices.SortedFunc(slices.Values(signatures), SubtreeSignature.compare)

@@ -19,11 +19,16 @@ type Template struct {
 	validatorsOID []byte
 }
 
+// NewTemplate is [Draft.NewTemplate] in draft 5.
+func NewTemplate(caID string, notBefore, notAfter time.Time) *Template {
+	return Draft5.NewTemplate(caID, notBefore, notAfter)
+}
+
 // NewTemplate returns the template for a CA and a validity period. The ID must
 // have passed CheckCAID, and the times must lie in the years 1950 to 9999.
-func NewTemplate(caID string, notBefore, notAfter time.Time) *Template {
+func (d Draft) NewTemplate(caID string, notBefore, notAfter time.Time) *Template {
 	b := cryptobyte.NewBuilder([]byte(entryHeader + derVersion3))
-	b.AddBytes(IssuerName(caID))
+	b.AddBytes(d.IssuerName(caID))
 	b.AddASN1(asn1.SEQUENCE, func(b *cryptobyte.Builder) {
 		addTime(b, notBefore)
 		addTime(b, notAfter)
@@ -42,20 +47,6 @@ func commonExtensions(caID string) []byte {
 		b.AddASN1(asn1.OCTET_STRING, func(b *cryptobyte.Builder) {
 			b.AddASN1(asn1.SEQUENCE, func(b *cryptobyte.Builder) {
 				b.AddASN1(tagKeyID, func(b *cryptobyte.Builder) { b.AddBytes(KeyID(caID)) })
-			})
-		})
-	})
-	return b.BytesOrPanic()
-}
-
-// IssuerName returns the DER distinguished name of the CA with the given ID.
-func IssuerName(caID string) []byte {
-	b := cryptobyte.NewBuilder(nil)
-	b.AddASN1(asn1.SEQUENCE, func(b *cryptobyte.Builder) {
-		b.AddASN1(asn1.SET, func(b *cryptobyte.Builder) {
-			b.AddASN1(asn1.SEQUENCE, func(b *cryptobyte.Builder) {
-				b.AddBytes([]byte(derTrustAnchorID))
-				b.AddASN1(asn1.UTF8String, func(b *cryptobyte.Builder) { b.AddBytes([]byte(caID)) })
 			})
 		})
 	})

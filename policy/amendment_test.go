@@ -83,7 +83,7 @@ func TestWhatNoAmendmentMayDo(t *testing.T) {
 		{"key is never reused", changes{func(p *policy.Policy) { p.Operators[0].PeerKey = first.Operator(2).PeerKey }}},
 		{"same cosigning key", changes{policytest.Admit(9), func(p *policy.Policy) { last(p).CosignKey = p.Operator(4).CosignKey }}},
 		{"cosigner ID that operator 1 had", changes{policytest.Admit(9), func(p *policy.Policy) { last(p).CosignerID = first.Operator(1).CosignerID }}},
-		{"cosigner ID never changes", changes{func(p *policy.Policy) { last(p).CosignerID = "32473.9" }}},
+		{"cosigner ID changes only with the cosigning key", changes{func(p *policy.Policy) { last(p).CosignerID = "32473.9" }}},
 	} {
 		if _, err := policytest.Draft(p, c.changes...); err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("got %v, want %q", err, c.want)

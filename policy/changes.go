@@ -37,6 +37,7 @@ func (p *Policy) Changes() (sentences []string) {
 		}
 		its := fmt.Sprintf("Operator %d's ", number)
 		differs(its+"name", was.Name, is.Name)
+		differs(its+"cosigner ID", was.CosignerID, is.CosignerID)
 		differs(its+"URL", was.URL, is.URL)
 		differs(its+"ACME URL", was.ACMEURL, is.ACMEURL)
 		differs(its+"peer address", was.PeerAddress, is.PeerAddress)
@@ -45,6 +46,8 @@ func (p *Policy) Changes() (sentences []string) {
 	differs("The lifetime of a request, in batches,", before.Lifetime, p.Lifetime)
 	differs("The patience", before.Patience, p.Patience)
 	differs("The tally's version", before.TallyVersion, p.TallyVersion)
+	differs("Whether certificates are instant", before.Instant, p.Instant)
+	differs("The draft", before.MTCDraft, p.MTCDraft)
 	differs("The list of CAA identities", strings.Join(before.CAAIdentities, ", "), strings.Join(p.CAAIdentities, ", "))
 	return sentences
 }

@@ -36,7 +36,7 @@ func (p *Policy) checkValues() error {
 	if err := mtc.CheckCAID(p.CAID); err != nil {
 		return fmt.Errorf("CA %w", err)
 	}
-	if err := p.checkRhythm(); err != nil {
+	if err := cmp.Or(p.MTCDraft.Check(p.CAID), p.checkRhythm()); err != nil {
 		return err
 	}
 	switch {

@@ -10,10 +10,13 @@ import (
 
 	"github.com/cloudflare/circl/sign/mldsa/mldsa44"
 	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/lantern-trust/lantern/mtc"
 )
 
 const (
 	amendmentV1 = 0x51
+	amendmentV2 = 0x53 // for a policy that NeedsSlices
 	proofSize   = mldsa44.SignatureSize + ed25519.SignatureSize
 	// seatSize bounds what one seat adds to an amendment: a description, an approval and a proof.
 	seatSize = 8 << 10
@@ -37,6 +40,15 @@ func (e *encoder) texts(list []string) {
 	for _, s := range list {
 		e.text(s)
 	}
+}
+
+func (e *encoder) slicing(instant bool, draft mtc.Draft) {
+	if instant {
+		e.number(1)
+	} else {
+		e.number(0)
+	}
+	e.number(uint64(draft))
 }
 
 func (e *encoder) operator(o *Operator) {
@@ -64,6 +76,10 @@ func (a *Amendment) terms() []byte {
 		e.operator(&a.operators[i])
 		e.text(a.operators[i].ACMEURL)
 	}
+	if needsSlices(a.instant, a.draft) {
+		e[0] = amendmentV2
+		e.slicing(a.instant, a.draft)
+	}
 	return e
 }
 
@@ -85,10 +101,10 @@ func ParseAmendment(b []byte) (*Amendment, error) {
 	switch {
 	case len(b) > MaxAmendmentSize:
 		return nil, fmt.Errorf("amendment has more than %d bytes", MaxAmendmentSize)
-	case len(b) == 0 || b[0] != amendmentV1:
+	case len(b) == 0 || b[0] != amendmentV1 && b[0] != amendmentV2:
 		return nil, errors.New("not an amendment that this release reads")
 	}
-	a, d := new(Amendment), decoder{rest: bytes.Clone(b[1:])}
+	a, d := &Amendment{draft: mtc.Draft5}, decoder{rest: bytes.Clone(b[1:])}
 	copy(a.consortium[:], d.bytes(len(a.consortium)))
 	copy(a.amends[:], d.bytes(len(a.amends)))
 	a.expires = time.Unix(int64(d.number(1<<40)), 0).UTC()
@@ -102,6 +118,10 @@ func ParseAmendment(b []byte) (*Amendment, error) {
 	a.members = d.set()
 	for range d.number(MaxOperator) {
 		a.operators = append(a.operators, d.operator())
+	}
+	if b[0] == amendmentV2 {
+		a.instant, a.draft = d.number(1) == 1, mtc.Draft(d.number(uint64(mtc.Draft9)))
+		d.need(needsSlices(a.instant, a.draft) && a.draft != 0)
 	}
 	a.approvals = d.signatures(mldsa44.SignatureSize)
 	a.proofs = d.signatures(proofSize)

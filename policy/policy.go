@@ -71,6 +71,11 @@ type Policy struct {
 	// CAAIdentities are the domain names by which CAA records allow this CA. If there
 	// are none, each operator's configuration gives them.
 	CAAIdentities []string
+	// Instant lets relying parties trust a slice, and so a certificate before its
+	// batch has closed. Without it only signatures on windows count.
+	Instant bool
+	// MTCDraft is the draft that entries of format 3 follow. The default is 5.
+	MTCDraft mtc.Draft
 	// Operators is in ascending order of Number. An amendment may leave up to f seats empty.
 	Operators []Operator
 
@@ -116,6 +121,7 @@ func (p *Policy) fillDefaults() {
 	p.Patience = cmp.Or(p.Patience, min(2*time.Minute, p.Period/2))
 	p.Capacity = cmp.Or(p.Capacity, 1_000_000)
 	p.TallyVersion = cmp.Or(p.TallyVersion, 1)
+	p.MTCDraft = cmp.Or(p.MTCDraft, mtc.Draft5)
 	for i := range p.Operators {
 		o := &p.Operators[i]
 		o.Name = norm.NFC.String(o.Name) // editors differ in how they save accents
@@ -144,9 +150,12 @@ func (p *Policy) canonical() []byte {
 		acmeURLs = append(acmeURLs, p.Operators[i].ACMEURL)
 	}
 	// A policy without these keeps the hash that the first release gave it.
-	if len(p.CAAIdentities) > 0 || cmp.Or(acmeURLs...) != "" {
+	if len(p.CAAIdentities) > 0 || cmp.Or(acmeURLs...) != "" || p.NeedsSlices() {
 		e.texts(p.CAAIdentities)
 		e.texts(acmeURLs)
+	}
+	if p.NeedsSlices() {
+		e.slicing(p.Instant, p.MTCDraft)
 	}
 	return e
 }
@@ -171,38 +180,6 @@ func (p *Policy) Operator(number int) *Operator {
 	}
 	below := p.members & (Set(0).With(number) - 1)
 	return &p.Operators[below.Len()]
-}
-
-// Close returns when a batch closes, which is when its entries become valid.
-func (p *Policy) Close(batch uint64) time.Time {
-	return time.Unix(p.Start.Unix()+int64(batch+1)*int64(p.Period/time.Second), 0).UTC()
-}
-
-// Opening returns when a batch opens: at the start, or as the one before closes.
-func (p *Policy) Opening(batch uint64) time.Time { return p.Close(batch).Add(-p.Period) }
-
-// NotAfter returns the last second in which a batch's entries are valid.
-func (p *Policy) NotAfter(batch uint64) time.Time {
-	return p.Close(batch + uint64(p.WindowLength)).Add(-time.Second)
-}
-
-// OpenBatch returns the first batch that has not closed at the given time.
-func (p *Policy) OpenBatch(now time.Time) uint64 {
-	return uint64(max(now.Unix()-p.Start.Unix(), 0) / int64(p.Period/time.Second))
-}
-
-// BatchOf returns the batch whose entries are valid from notBefore, if any is.
-func (p *Policy) BatchOf(notBefore time.Time) (batch uint64, ok bool) {
-	open := p.OpenBatch(notBefore)
-	if open == 0 || !p.Close(open-1).Equal(notBefore) {
-		return 0, false
-	}
-	return open - 1, true
-}
-
-// Template returns the template of a batch's entries.
-func (p *Policy) Template(batch uint64) *mtc.Template {
-	return mtc.NewTemplate(p.CAID, p.Close(batch), p.NotAfter(batch))
 }
 
 const labelPrefix = "lantern/v1 "

@@ -1,9 +1,12 @@
 package policy
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/lantern-trust/lantern/mtc"
 )
 
 // checkFixed refuses a change to what certificates and quorums are reckoned from.
@@ -45,11 +48,40 @@ func (p *Policy) checkSuccession() error {
 		return err
 	}
 	for i := range p.Operators {
-		if err := before.checkIdentity(&p.Operators[i]); err != nil {
+		if err := cmp.Or(p.checkRenaming(&p.Operators[i]), before.checkIdentity(&p.Operators[i])); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// checkRenaming holds an operator of p that stays to the draft's rule, by which a
+// cosigner ID stands for one key. At draft 5 a new key may keep the ID.
+func (p *Policy) checkRenaming(o *Operator) error {
+	before := p.link.previous
+	was := before.Operator(o.Number)
+	if was == nil {
+		return nil
+	}
+	rekeyed, renamed := !was.CosignKey.Equal(o.CosignKey), was.CosignerID != o.CosignerID
+	switch {
+	case renamed && !rekeyed:
+		return fmt.Errorf("operator %d: a cosigner ID changes only with the cosigning key", o.Number)
+	case rekeyed && !renamed && p.MTCDraft != mtc.Draft5:
+		return fmt.Errorf("operator %d: at draft %d a new cosigning key needs a new cosigner ID", o.Number, p.MTCDraft)
+	}
+	for q := range before.History() {
+		if old := q.Operator(o.Number); renamed && old != nil && old.CosignerID == o.CosignerID {
+			return fmt.Errorf("operator %d had cosigner ID %s before, and an ID is never reused", o.Number, o.CosignerID)
+		}
+	}
+	return nil
+}
+
+// NextCosignerID returns the default cosigner ID for the new key that an amendment of p
+// gives an operator: its first default ID, and then the number of that amendment.
+func (p *Policy) NextCosignerID(operator int) string {
+	return fmt.Sprintf("%s.%d", mtc.CosignerID(p.CAID, operator), p.Revision()+1)
 }
 
 // checkIdentity reports whether o may be in the policy after p. A key that was ever
@@ -57,9 +89,6 @@ func (p *Policy) checkSuccession() error {
 func (p *Policy) checkIdentity(o *Operator) error {
 	fresh := o.keys()
 	if now := p.Operator(o.Number); now != nil {
-		if now.CosignerID != o.CosignerID {
-			return fmt.Errorf("operator %d: a cosigner ID never changes", o.Number)
-		}
 		kept := now.keys()
 		fresh = slices.DeleteFunc(fresh, func(key string) bool { return slices.Contains(kept, key) })
 	}

@@ -12,7 +12,7 @@ import (
 var (
 	// ErrInvalid means that the consortium did not issue these bytes.
 	ErrInvalid = errors.New("certificate is not valid")
-	// ErrNotYetValid means that the time is before the close of its batch,
+	// ErrNotYetValid means that the time is before its notBefore,
 	// and that no signature shows the clock to be slow.
 	ErrNotYetValid = errors.New("certificate is not yet valid")
 	// ErrExpired means that it is out of date, or its batch has left the window.

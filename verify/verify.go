@@ -1,19 +1,20 @@
 // Package verify decides whether to trust a Lantern certificate.
 //
 // A certificate is trusted if it is in date and for the name, its proof leads
-// to the head that the newest known window lists for its batch, and a quorum of
-// the operators that validated it have each signed a window with that head.
+// to a subtree that the newest known window lists for its batch, and a quorum of
+// the operators that validated it have each signed a window with that subtree or,
+// if the policy is instant, the log up to a slice that has the entry.
 // The last rule makes the operators that checked the domain and the operators
 // that vouch for the batch the same ones.
 //
 // That is the compact form. The standalone form carries the signatures of a quorum
-// of its validators on that head, so it needs no window.
+// of its validators on a subtree with its entry, so it needs no window.
 //
 // A certificate of either form is refused if a revocation list of the newest known
 // window has its index, its key, or its key's negated point. A verifier knows of no
 // revocation after that window, and with no window it knows of none at all.
 //
-// Operators and their keys are those in force for the certificate's batch. A view
+// Operators, the draft and whether slices count are those in force for the certificate's batch. A view
 // brings the amendments that it needs, so the founding policy is enough for ever.
 //
 // The package does no I/O and reads no clock outside the TLS hook. The caller
@@ -36,7 +37,7 @@ import (
 )
 
 // maxSlowClock is how far ahead of the clock a standalone certificate may start.
-// Its signatures prove that its batch has closed, but not how long ago: with no
+// Its signatures prove that its start has come, but not how long ago: with no
 // bound, a clock that was reset would take every certificate ever issued.
 const maxSlowClock = time.Hour
 
@@ -80,43 +81,85 @@ func (v *Verifier) Verify(der []byte, name string, now time.Time) error {
 	if c.CAID != v.policy.CAID {
 		return fmt.Errorf("%w: its issuer is CA %s, not %s", ErrInvalid, c.CAID, v.policy.CAID)
 	}
-	batch, ok := v.policy.BatchOf(c.NotBefore)
+	// Any other validity would let keys that were retired long ago date a certificate
+	// back, and let it last.
+	batch, ok := v.policy.BatchOfValidity(c.NotBefore, c.NotAfter)
 	switch {
 	case !ok:
-		return fmt.Errorf("%w: no batch closed at %s", ErrInvalid, c.NotBefore.Format(time.RFC3339))
-	case !c.NotAfter.Equal(v.policy.NotAfter(batch)):
-		// Or keys that were retired long ago could date a certificate back, and let it last.
-		return fmt.Errorf("%w: it ends at %s, unlike those of batch %d", ErrInvalid, c.NotAfter.Format(time.RFC3339), batch)
+		return fmt.Errorf("%w: no batch is valid from %s to %s", ErrInvalid, c.NotBefore.Format(time.RFC3339), c.NotAfter.Format(time.RFC3339))
 	case now.Unix() > c.NotAfter.Unix():
 		return fmt.Errorf("%w: it was valid until %s", ErrExpired, c.NotAfter.Format(time.RFC3339))
 	case name != "" && !slices.ContainsFunc(c.Names, func(pattern string) bool { return matches(pattern, name) }):
 		return fmt.Errorf("%w: it is for %q, not %q", ErrWrongName, c.Names, name)
 	}
 	view := v.View()
-	trusted, err := trustedHead(view, batch)
+	p := view.Newest(v.policy)
+	err = checkListed(view, batch)
 	standalone, early := len(c.Signatures) > 0, c.NotBefore.Sub(now)
 	switch {
 	case errors.Is(err, ErrWindowTooOld) && standalone && early <= maxSlowClock:
-		return cmp.Or(checkRevoked(view, c), verifyAhead(view, view.Newest(v.policy), c, batch))
+		return cmp.Or(checkRevoked(view, c), mayBeAmended(verifyAhead(view, p, c, batch), view, lastSigned(p, c, batch, now)))
 	case errors.Is(err, ErrWindowTooOld) && early > 0:
 		return fmt.Errorf("%w: it is valid from %s; if the clock is slow, the %w", ErrNotYetValid, c.NotBefore.Format(time.RFC3339), err)
 	case err != nil:
 		return err
 	}
-	head, err := c.Head()
-	switch {
-	case err != nil:
+	direct, err := checkPlace(view[0].Window, p, c, batch)
+	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
-	case head != trusted:
-		return fmt.Errorf("%w: its proof does not lead to the signed head of batch %d", ErrInvalid, batch)
 	}
 	if err := checkRevoked(view, c); err != nil {
 		return err
 	}
-	if standalone {
-		return verifySignatures(view.Newest(v.policy), c)
+	if direct && (!standalone || p.Sliced(c.NotBefore, c.NotAfter)) {
+		// As the draft has it, signatures do not matter on a subtree that is trusted.
+		if err := verifySigners(p.At(batch), c, batch, view.SignersOf(p, c.Index)); err == nil || !standalone {
+			return err
+		}
 	}
-	return verifySigners(view.Newest(v.policy).At(batch), c, batch, view.Signers(batch))
+	if c.End > view[0].Size {
+		return mayBeAmended(verifySignatures(p, c), view, lastSigned(p, c, batch, now))
+	}
+	return verifySignatures(p, c)
+}
+
+// checkPlace holds a certificate to the window that lists its batch. It reports whether
+// the proof leads to that window's subtree. Only that of a standalone certificate in
+// format 3 may lead elsewhere, to the log as of some slice.
+func checkPlace(w *window.Window, p *policy.Policy, c *mtc.Certificate, batch uint64) (direct bool, _ error) {
+	sliced := p.Sliced(c.NotBefore, c.NotAfter)
+	if sliced != (w.FormatOf(batch) == window.Format3) {
+		return false, fmt.Errorf("its validity is not that of batch %d, which is of format %d", batch, w.FormatOf(batch))
+	}
+	if err := checkDraft(p, c, batch); err != nil {
+		return false, err
+	}
+	head, err := c.Head()
+	switch own, trusted, ok := w.SubtreeOf(c.Index); {
+	case err != nil:
+		return false, err
+	case !ok || own != batch:
+		return false, fmt.Errorf("its index %d is outside batch %d", c.Index, batch)
+	case head == trusted:
+		return true, nil
+	case !sliced || len(c.Signatures) == 0 || head.Start == trusted.Start && head.End == trusted.End:
+		return false, fmt.Errorf("its proof does not lead to the signed head of batch %d", batch)
+	case !p.At(batch).Instant && c.End <= w.Size && !slices.ContainsFunc(w.Batches, func(b mtc.Subtree) bool { return b.End == c.End }):
+		return false, fmt.Errorf("no window has a log of %d entries, and %w", c.End, window.ErrNotInstant)
+	}
+	return false, nil
+}
+
+// checkDraft holds a certificate to its own batch's draft, which is 5 before format 3.
+func checkDraft(p *policy.Policy, c *mtc.Certificate, batch uint64) error {
+	want := mtc.Draft5
+	if p.Sliced(c.NotBefore, c.NotAfter) {
+		want = p.At(batch).MTCDraft
+	}
+	if c.Draft != want {
+		return fmt.Errorf("it follows draft %d, and batch %d follows draft %d", c.Draft, batch, want)
+	}
+	return nil
 }
 
 func checkRevoked(view window.View, c *mtc.Certificate) error {
@@ -130,10 +173,28 @@ func checkRevoked(view window.View, c *mtc.Certificate) error {
 }
 
 // verifyAhead judges a standalone certificate of a batch that the view has not reached.
-// Far enough ahead, signatures that fail may be by keys which an amendment brought in.
 func verifyAhead(view window.View, p *policy.Policy, c *mtc.Certificate, batch uint64) error {
-	err := verifySignatures(p, c)
-	if err == nil || batch < policy.Delay || len(view) > 0 && batch-view[0].Number <= policy.Delay {
+	if err := checkDraft(p, c, batch); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	if len(view) > 0 && view[0].Format == window.Format3 && (c.Index < mtc.DenseStart(view[0].Size) || !p.Sliced(c.NotBefore, c.NotAfter)) {
+		return fmt.Errorf("%w: no batch after window %d has its index and validity", ErrInvalid, view[0].Number)
+	}
+	return verifySignatures(p, c)
+}
+
+// lastSigned returns the last batch in which a standalone certificate can have been signed.
+func lastSigned(p *policy.Policy, c *mtc.Certificate, batch uint64, now time.Time) uint64 {
+	if p.Sliced(c.NotBefore, c.NotAfter) {
+		return max(batch, p.OpenBatch(now))
+	}
+	return batch
+}
+
+// mayBeAmended marks the failure of a certificate that may have been signed in a batch so
+// far ahead of the view that an unknown amendment is in force for it.
+func mayBeAmended(err error, view window.View, signed uint64) error {
+	if err == nil || signed < policy.Delay || len(view) > 0 && signed <= view[0].Number+policy.Delay {
 		return err
 	}
 	return fmt.Errorf("%w, %w", err, errMayBeAmended)
@@ -160,19 +221,17 @@ func verifySigners(p *policy.Policy, c *mtc.Certificate, batch uint64, signers p
 	return nil
 }
 
-func trustedHead(view window.View, batch uint64) (mtc.Subtree, error) {
-	if len(view) == 0 {
-		return mtc.Subtree{}, fmt.Errorf("%w: none is loaded", ErrWindowTooOld)
-	}
-	newest := view[0]
-	head, ok := newest.Batch(batch)
+// checkListed returns nil if the view's newest window lists the batch.
+func checkListed(view window.View, batch uint64) error {
 	switch {
-	case ok:
-		return head, nil
-	case batch > newest.Number:
-		return head, fmt.Errorf("%w: it ends at batch %d, and the certificate claims batch %d", ErrWindowTooOld, newest.Number, batch)
+	case len(view) == 0:
+		return fmt.Errorf("%w: none is loaded", ErrWindowTooOld)
+	case batch > view[0].Number:
+		return fmt.Errorf("%w: it ends at batch %d, and the certificate claims batch %d", ErrWindowTooOld, view[0].Number, batch)
+	case batch < view[0].First():
+		return fmt.Errorf("%w: its batch %d has left window %d", ErrExpired, batch, view[0].Number)
 	}
-	return head, fmt.Errorf("%w: its batch %d has left window %d", ErrExpired, batch, newest.Number)
+	return nil
 }
 
 // matches reports whether a certificate's lower-case name covers name. A

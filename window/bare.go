@@ -83,17 +83,21 @@ func (w *Window) fill(p *policy.Policy, base *Window) error {
 	count := w.liveCount(p)
 	var batches []mtc.Subtree
 	var revocations []mtc.Hash
+	var covers []mtc.Cover
 	for i := range max(count-len(w.Batches), 0) {
 		n := w.Number + 1 - uint64(count-i)
 		batch, ok := base.Batch(n)
 		if !ok {
 			return fmt.Errorf("the delta to window %d leaves out batch %d, which window %d does not list", w.Number, n, base.Number)
 		}
-		batches, revocations = append(batches, batch), append(revocations, base.RevocationsOf(n))
+		batches, revocations, covers = append(batches, batch), append(revocations, base.RevocationsOf(n)), append(covers, base.coverOf(n))
 	}
 	w.Batches = append(batches, w.Batches...)
-	if w.Format == Format2 {
+	if w.Format >= Format2 {
 		w.Revocations = append(revocations, w.Revocations...)
+	}
+	if w.Format == Format3 {
+		w.Covers = append(covers, w.Covers...)
 	}
 	return nil
 }

@@ -53,7 +53,7 @@ func (c *Chain) Prefix(k int) *Chain {
 // the amendment as on its way, and may be bare.
 func (c *Chain) Extend(a *policy.Amendment, s *Signed) (*Chain, error) {
 	plain := *s.Window
-	plain.chain, plain.carried = nil, nil
+	plain.chain, plain.carried, plain.cosignatures = nil, nil, nil
 	s = (&Signed{Window: &plain, Signatures: s.Signatures}).Bare()
 	if err := s.VerifyBare(c.policy); err != nil {
 		return nil, err

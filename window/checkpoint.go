@@ -23,23 +23,22 @@ const (
 // Origin returns the first line of the log's checkpoints.
 func Origin(p *policy.Policy) string { return mtc.NoteName(mtc.LogID(p.CAID)) }
 
-// cosignedMessage returns the C2SP cosigned_message for the log as of w.
-func (w *Window) cosignedMessage(p *policy.Policy, o *policy.Operator, timestamp uint64) []byte {
-	return mtc.CosignedMessage(o.CosignerID, p.CAID, timestamp, mtc.Subtree{End: w.Size, Hash: w.Root})
-}
-
 // Checkpoint returns the log's C2SP checkpoint as of this window, as a note
 // with each signer's cosignature. Every signer must be in force for it.
 func (s *Signed) Checkpoint(p *policy.Policy) []byte {
-	note := s.noteText(p)
-	for _, signature := range s.Signatures {
-		note = appendNoteLine(note, s.Under(p).Operator(signature.Operator), signature.Checkpoint)
+	return checkpoint(s.Under(p), s.log(), s.Signatures)
+}
+
+func checkpoint(inForce *policy.Policy, log mtc.Subtree, signatures []Signature) []byte {
+	note := noteText(inForce, log)
+	for _, signature := range signatures {
+		note = appendNoteLine(note, inForce.Operator(signature.Operator), signature.Checkpoint)
 	}
 	return note
 }
 
-func (w *Window) noteText(p *policy.Policy) []byte {
-	return fmt.Appendf(nil, "%s\n%d\n%s\n\n", Origin(p), w.Size, base64.StdEncoding.EncodeToString(w.Root[:]))
+func noteText(p *policy.Policy, log mtc.Subtree) []byte {
+	return fmt.Appendf(nil, "%s\n%d\n%s\n\n", Origin(p), log.End, base64.StdEncoding.EncodeToString(log.Hash[:]))
 }
 
 func appendNoteLine(note []byte, o *policy.Operator, signature []byte) []byte {
@@ -72,11 +71,11 @@ func VerifyCheckpoint(p *policy.Policy, note []byte) (size uint64, root mtc.Hash
 		return 0, root, errors.New("checkpoint is cut short or malformed")
 	}
 	// What fails to parse will differ from its encoding, below.
-	w := new(Window)
-	w.Size, _ = strconv.ParseUint(fields[1], 10, 64)
+	var log mtc.Subtree
+	log.End, _ = strconv.ParseUint(fields[1], 10, 64)
 	hash, _ := base64.StdEncoding.DecodeString(fields[2])
-	copy(w.Root[:], hash)
-	if !bytes.HasPrefix(note, w.noteText(p)) {
+	copy(log.Hash[:], hash)
+	if !bytes.HasPrefix(note, noteText(p, log)) {
 		return 0, root, errors.New("checkpoint is malformed, or of another log")
 	}
 
@@ -97,7 +96,7 @@ func VerifyCheckpoint(p *policy.Policy, note []byte) (size uint64, root mtc.Hash
 		if o == nil {
 			continue
 		}
-		if !w.cosignedBy(p, o, signature[keyIDSize:]) {
+		if !cosignedBy(p, o, log, signature[keyIDSize:]) {
 			return 0, root, fmt.Errorf("operator %d's cosignature on the checkpoint is invalid", o.Number)
 		}
 		signers = signers.With(o.Number)
@@ -105,5 +104,5 @@ func VerifyCheckpoint(p *policy.Policy, note []byte) (size uint64, root mtc.Hash
 	if signers.Len() < p.Quorum {
 		return 0, root, fmt.Errorf("checkpoint has %w: %d, want %d", ErrNoQuorum, signers.Len(), p.Quorum)
 	}
-	return w.Size, w.Root, nil
+	return log.End, log.Hash, nil
 }

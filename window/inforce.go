@@ -72,7 +72,7 @@ func (w *Window) Under(p *policy.Policy) *policy.Policy { return w.chain.Newest(
 // go on trusting keys which w says are about to be withdrawn.
 func (w *Window) CheckKnown(p *policy.Policy) error {
 	p = w.chain.Newest(p)
-	if err := w.checkInForce(p); err != nil {
+	if err := w.naming().check(p); err != nil {
 		return err
 	}
 	if w.Amendment != pendingHash(p, w.Number) {
@@ -81,20 +81,30 @@ func (w *Window) CheckKnown(p *policy.Policy) error {
 	return nil
 }
 
-// checkInForce holds w to what p knows. An amendment on its way may be news.
-func (w *Window) checkInForce(p *policy.Policy) error {
-	named := w.InForce
-	if w.Format != Format2 {
-		named = w.Policy
+// A naming is what a window or a slice says of the policy.
+type naming struct {
+	kind               string // how an error calls the number
+	batch              uint64
+	inForce, amendment mtc.Hash
+}
+
+func (w *Window) naming() naming {
+	if w.Format < Format2 {
+		return naming{"window", w.Number, w.Policy, w.Amendment}
 	}
-	inForce := p.At(w.Number)
+	return naming{"window", w.Number, w.InForce, w.Amendment}
+}
+
+// check holds n to what p knows. An amendment on its way may be news.
+func (n naming) check(p *policy.Policy) error {
+	named, inForce := n.inForce, p.At(n.batch)
 	switch {
 	case named != inForce.RevisionHash() && inForce == p && !hasRevision(p, named):
-		return fmt.Errorf("%w: window %d is under policy %s", ErrUnknownPolicy, w.Number, named)
+		return fmt.Errorf("%w: %s %d is under policy %s", ErrUnknownPolicy, n.kind, n.batch, named)
 	case named != inForce.RevisionHash():
-		return fmt.Errorf("window %d is %w: it names %s, not %s", w.Number, ErrNotInForce, named, inForce.RevisionHash())
-	case inForce != p && w.Amendment != pendingHash(p, w.Number):
-		return fmt.Errorf("window %d is %w: it differs on which amendment is on its way", w.Number, ErrNotInForce)
+		return fmt.Errorf("%s %d is %w: it names %s, not %s", n.kind, n.batch, ErrNotInForce, named, inForce.RevisionHash())
+	case inForce != p && n.amendment != pendingHash(p, n.batch):
+		return fmt.Errorf("%s %d is %w: it differs on which amendment is on its way", n.kind, n.batch, ErrNotInForce)
 	}
 	return nil
 }
@@ -116,16 +126,20 @@ func pendingHash(p *policy.Policy, n uint64) mtc.Hash {
 }
 
 // followsPolicyOf reports whether w can come after older, for all that they say of
-// the policy. An amendment is on its way in exactly two windows, and then in force.
+// the policy.
 func (w *Window) followsPolicyOf(older *Window) bool {
-	gap, pending := w.Number-older.Number, older.Amendment != mtc.Hash{}
+	return older.Format < Format2 || w.naming().follows(older.naming())
+}
+
+// follows reports whether n can be of a later batch than the window older. An amendment
+// is on its way in exactly two windows, and then in force.
+func (n naming) follows(older naming) bool {
+	gap, pending := n.batch-older.batch, older.amendment != mtc.Hash{}
 	switch {
-	case older.Format != Format2:
-		return true
-	case w.InForce == older.InForce:
-		return !pending || gap < policy.Delay && w.Amendment == older.Amendment
+	case n.inForce == older.inForce:
+		return !pending || gap < policy.Delay && n.amendment == older.amendment
 	case pending:
-		return gap > policy.Delay || w.InForce == older.Amendment
+		return gap > policy.Delay || n.inForce == older.amendment
 	}
 	return gap > policy.Delay
 }

@@ -49,7 +49,7 @@ func (w *Window) Revoking(list *revocation.List) *Window {
 // RevocationsOf returns the hash of batch n's list. It is zero if the batch revoked
 // nothing, or if w does not list the batch.
 func (w *Window) RevocationsOf(n uint64) mtc.Hash {
-	if w.Format != Format2 || n < w.First() || n > w.Number {
+	if w.Format < Format2 || n < w.First() || n > w.Number {
 		return mtc.Hash{}
 	}
 	return w.Revocations[n-w.First()]

@@ -2,11 +2,9 @@ package window
 
 import (
 	"crypto"
-	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -34,16 +32,16 @@ func (w *Window) SignatureSize() int {
 	return SignatureSize
 }
 
-// Signature is one operator's signature on a window, with its cosignatures on the
-// checkpoint of the log that the window describes and on the window's own batch.
+// Signature is one operator's signature on a window or a slice's head, with its
+// cosignatures on the checkpoint of the log as of that, and on a subtree.
 type Signature struct {
 	Operator int
-	// Window is the ML-DSA-44 signature on the window's number and hash.
+	// Window is the ML-DSA-44 signature on the number and hash of the window or head.
 	Window []byte
 	// Checkpoint is a C2SP tlog-cosignature timestamped_signature.
 	Checkpoint []byte
-	// Subtree is the draft's subtree signature on the batch's head. There is none
-	// for an empty batch, nor in format 1.
+	// Subtree is the draft's subtree signature on the whole log in format 3, and on
+	// the batch's head in format 2, unless that is empty. There is none in format 1.
 	Subtree []byte
 }
 
@@ -52,78 +50,36 @@ type Signature struct {
 // has seen a later window passes the zero time, since a checkpoint's timestamp
 // says that the signer knew of no larger log.
 func Sign(p *policy.Policy, w *Window, operator int, key crypto.Signer, now time.Time) (Signature, error) {
-	o := w.Under(p).Operator(operator)
-	if o == nil {
-		return Signature{}, fmt.Errorf("signing window %d: the policy in force has no operator %d", w.Number, operator)
-	}
-	signature, err := key.Sign(rand.Reader, w.message(p), crypto.Hash(0))
-	if err != nil {
-		return Signature{}, fmt.Errorf("signing window %d: %w", w.Number, err)
-	}
-	timestamp := uint64(max(now.Unix(), 0))
-	cosignature, err := key.Sign(rand.Reader, w.cosignedMessage(p, o, timestamp), crypto.Hash(0))
-	if err != nil {
-		return Signature{}, fmt.Errorf("cosigning checkpoint %d: %w", w.Number, err)
-	}
-	checkpoint := append(binary.BigEndian.AppendUint64(nil, timestamp), cosignature...)
-	s := Signature{Operator: operator, Window: signature, Checkpoint: checkpoint}
-	if !w.signsSubtree() {
-		return s, nil
-	}
-	s.Subtree, err = key.Sign(rand.Reader, subtreeMessage(p, o, w.Head()), crypto.Hash(0))
-	if err != nil {
-		return Signature{}, fmt.Errorf("signing batch %d: %w", w.Number, err)
-	}
-	return s, nil
+	return w.claim(p).sign(operator, key, now)
 }
 
-// message returns what Signature.Window signs. The number is spelled out so
-// that two signatures and two hashes are enough to prove double signing.
-func (w *Window) message(p *policy.Policy) []byte {
-	hash := w.Hash()
-	return p.Message("window signature", append(binary.BigEndian.AppendUint64(nil, w.Number), hash[:]...))
+// signsSubtree reports whether a signature on w includes one on a subtree. In format 2
+// that is its batch, and an empty batch is no subtree.
+func (w *Window) signsSubtree() bool {
+	return w.Format == Format3 || w.Format == Format2 && w.Head().Size() > 0
+}
+
+func (w *Window) claim(p *policy.Policy) claim {
+	if w.Format == Format3 {
+		c := w.Slice().claim(w.Under(p))
+		c.kind, c.number = "window", w.Number
+		return c
+	}
+	// The number is spelled out so that two signatures and two hashes are enough to
+	// prove double signing.
+	hash, log := w.Hash(), w.log()
+	c := claim{
+		kind: "window", number: w.Number, policy: w.Under(p), log: &log,
+		message: p.Message("window signature", append(binary.BigEndian.AppendUint64(nil, w.Number), hash[:]...)),
+	}
+	if w.signsSubtree() {
+		c.subtree = new(w.Head())
+	}
+	return c
 }
 
 // Verify checks every part of s against w.
-func (s Signature) Verify(p *policy.Policy, w *Window) error { return s.verify(p, w, w.message(p)) }
-
-func (s Signature) verifyBare(p *policy.Policy, w *Window, message []byte) error {
-	o := w.Under(p).Operator(s.Operator)
-	if o == nil {
-		return fmt.Errorf("window %d is signed by unknown operator %d", w.Number, s.Operator)
-	}
-	if !verifyMLDSA(o, message, s.Window) {
-		return fmt.Errorf("operator %d's signature on window %d is invalid", s.Operator, w.Number)
-	}
-	return nil
-}
-
-func (s Signature) verify(p *policy.Policy, w *Window, message []byte) error {
-	if err := s.verifyBare(p, w, message); err != nil {
-		return err
-	}
-	o := w.Under(p).Operator(s.Operator)
-	if !w.cosignedBy(p, o, s.Checkpoint) {
-		return fmt.Errorf("operator %d's cosignature on the checkpoint of window %d is invalid", s.Operator, w.Number)
-	}
-	if w.signsSubtree() != (len(s.Subtree) > 0) || w.signsSubtree() && !verifyMLDSA(o, subtreeMessage(p, o, w.Head()), s.Subtree) {
-		return fmt.Errorf("operator %d's signature on the subtree of batch %d is invalid", s.Operator, w.Number)
-	}
-	return nil
-}
-
-// cosignedBy checks a timestamped_signature on the log's size and root.
-func (w *Window) cosignedBy(p *policy.Policy, o *policy.Operator, signature []byte) bool {
-	if len(signature) < timestampSize {
-		return false
-	}
-	timestamp := binary.BigEndian.Uint64(signature)
-	return timestamp <= math.MaxInt64 && verifyMLDSA(o, w.cosignedMessage(p, o, timestamp), signature[timestampSize:])
-}
-
-func verifyMLDSA(o *policy.Operator, message, signature []byte) bool {
-	return len(signature) == mldsa44.SignatureSize && mldsa44.Verify(o.CosignKey, message, nil, signature)
-}
+func (s Signature) Verify(p *policy.Policy, w *Window) error { return s.verify(w.claim(p)) }
 
 // Append appends the encoding of s.
 func (s Signature) Append(dst []byte) []byte {
@@ -138,8 +94,10 @@ func (s Signature) Clone() Signature {
 
 // ParseSignature parses exactly SignatureSize or MaxSignatureSize bytes, without
 // verifying them. The result aliases b.
-func ParseSignature(b []byte) (Signature, error) {
-	if len(b) != SignatureSize && len(b) != MaxSignatureSize {
+func ParseSignature(b []byte) (Signature, error) { return parseSignature(b, SignatureSize) }
+
+func parseSignature(b []byte, shortSize int) (Signature, error) {
+	if len(b) != shortSize && len(b) != MaxSignatureSize {
 		return Signature{}, errors.New("window signature has the wrong length")
 	}
 	if b[0] < 1 || b[0] > policy.MaxOperator {

@@ -1,10 +1,8 @@
 package window
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 
 	"golang.org/x/crypto/cryptobyte"
 
@@ -37,12 +35,7 @@ func (s *Signed) Marshal() []byte {
 
 // appendTo appends an encoded window, and then s's signatures.
 func (s *Signed) appendTo(b, window []byte) []byte {
-	b = slices.Grow(b, 4+len(window)+1+len(s.Signatures)*MaxSignatureSize)
-	b = append(appendBlock(b, window), byte(len(s.Signatures)))
-	for _, signature := range s.Signatures {
-		b = signature.Append(b)
-	}
-	return b
+	return appendSignatures(appendBlock(b, window), s.Signatures)
 }
 
 // ParseSigned parses a signed window of policy p, bare or not, which has at most
@@ -71,36 +64,15 @@ func ParseSigned(p *policy.Policy, b []byte) (*Signed, error) {
 
 // readSignatures reads the rest of s: a count, and signatures of the given size.
 func readSignatures(p *policy.Policy, w *Window, s cryptobyte.String, size int) (*Signed, error) {
-	var count uint8
-	if !s.ReadUint8(&count) || len(s) != int(count)*size {
-		return nil, errors.New("signed window has the wrong length")
-	}
-	signed := &Signed{Window: w}
-	for encoded := range slices.Chunk(s, size) {
-		signed.Signatures = append(signed.Signatures, splitSignature(encoded))
-	}
-	if err := signed.checkSigners(p); err != nil {
+	signatures, err := claim{kind: "window", number: w.Number, policy: w.Under(p)}.readSignatures(s, size)
+	if err != nil {
 		return nil, err
 	}
-	return signed, nil
-}
-
-func (s *Signed) checkSigners(p *policy.Policy) error {
-	last := 0
-	for _, signature := range s.Signatures {
-		if !s.Under(p).Members().Has(signature.Operator) {
-			return fmt.Errorf("window %d is signed by unknown operator %d", s.Number, signature.Operator)
-		}
-		if signature.Operator <= last {
-			return fmt.Errorf("window %d: operator %d's signature is repeated or out of order", s.Number, signature.Operator)
-		}
-		last = signature.Operator
-	}
-	return nil
+	return &Signed{Window: w, Signatures: signatures}, nil
 }
 
 // Verify returns nil if the window is p's, every part of every signature is
-// valid, and there is a quorum of them.
+// valid, and there is a quorum of them. Any cosignature that it carries is valid too.
 func (s *Signed) Verify(p *policy.Policy) error {
 	if err := s.VerifySignatures(p); err != nil {
 		return err
@@ -118,16 +90,15 @@ func (s *Signed) checkQuorum(p *policy.Policy) error {
 // VerifySignatures is Verify without the demand for a quorum.
 func (s *Signed) VerifySignatures(p *policy.Policy) error { return s.verifyEach(p, Signature.verify) }
 
-func (s *Signed) verifyEach(p *policy.Policy, verify func(Signature, *policy.Policy, *Window, []byte) error) error {
+func (s *Signed) verifyEach(p *policy.Policy, verify func(Signature, claim) error) error {
 	if err := s.check(p); err != nil {
 		return err
 	}
-	if err := s.checkSigners(p); err != nil {
+	if err := s.claim(p).verifyEach(s.Signatures, verify); err != nil {
 		return err
 	}
-	message := s.message(p)
-	for _, signature := range s.Signatures {
-		if err := verify(signature, p, s.Window, message); err != nil {
+	for _, c := range s.cosignatures {
+		if err := c.Verify(p, s.Window); err != nil {
 			return err
 		}
 	}
@@ -135,24 +106,15 @@ func (s *Signed) verifyEach(p *policy.Policy, verify func(Signature, *policy.Pol
 }
 
 // Signers returns the operators whose signatures s carries.
-func (s *Signed) Signers() policy.Set {
-	var signers policy.Set
-	for _, signature := range s.Signatures {
-		signers = signers.With(signature.Operator)
-	}
-	return signers
-}
+func (s *Signed) Signers() policy.Set { return signersOf(s.Signatures) }
 
 // Merge returns a copy of s with the signatures of new signers added.
 // The caller must have verified them.
 func (s *Signed) Merge(signatures ...Signature) *Signed {
-	all := slices.Concat(s.Signatures, signatures)
-	slices.SortStableFunc(all, func(a, b Signature) int { return cmp.Compare(a.Operator, b.Operator) })
-	all = slices.CompactFunc(all, func(a, b Signature) bool { return a.Operator == b.Operator })
-	return &Signed{Window: s.Window, Signatures: all}
+	return &Signed{Window: s.Window, Signatures: mergeSignatures(s.Signatures, signatures)}
 }
 
 // IsSigned reports whether b starts as a signed window does.
 func IsSigned(b []byte) bool {
-	return len(b) > 5 && (b[0] == signedV1 || b[0] == bareV1) && (b[5] == windowV1 || b[5] == windowV2)
+	return len(b) > 5 && (b[0] == signedV1 || b[0] == bareV1) && b[5] >= windowV1 && b[5] <= windowV3
 }

@@ -10,14 +10,21 @@ import (
 	"github.com/lantern-trust/lantern/policy"
 )
 
-// ErrNoStandalone is the error for a certificate of a format 1 batch, whose
-// subtree nobody has signed.
-var ErrNoStandalone = errors.New("a certificate of a format 1 batch has no standalone form")
+var (
+	// ErrNoStandalone is the error for a certificate of a format 1 batch, whose
+	// subtree nobody has signed.
+	ErrNoStandalone = errors.New("a certificate of a format 1 batch has no standalone form")
+	// ErrNeedsPath is the error for a certificate of format 3 where only its bytes are at
+	// hand. Its two forms have different paths: see [SignedSlice.Standalone].
+	ErrNeedsPath = errors.New("the standalone form of a format 3 certificate needs a path from the log")
+	// ErrNotInstant is the error for a slice whose signatures do not count for a certificate.
+	ErrNotInstant = errors.New("only signatures on a window count, since the policy is not instant")
+)
 
-// Standalone returns the standalone form of a DER certificate of s's own batch:
-// the same, with the subtree signatures of a quorum of its validators. The caller
-// must have checked s with Verify. If too few of the validators have signed s, the
-// error is ErrNoQuorum, and a later copy of the window may do.
+// Standalone returns the standalone form of a DER certificate of s's own batch, in
+// format 2: the same, with the subtree signatures of a quorum of its validators. The
+// caller must have checked s with Verify. If too few of the validators have signed s,
+// the error is ErrNoQuorum, and a later copy of the window may do.
 func (s *Signed) Standalone(p *policy.Policy, der []byte) ([]byte, error) {
 	c, err := mtc.ParseCertificate(der)
 	if err != nil {
@@ -27,28 +34,56 @@ func (s *Signed) Standalone(p *policy.Policy, der []byte) ([]byte, error) {
 	switch {
 	case err != nil:
 		return nil, err
+	case p.Sliced(c.NotBefore, c.NotAfter):
+		return nil, ErrNeedsPath
 	case head != s.Head():
 		return nil, fmt.Errorf("the certificate is not of batch %d", s.Number)
 	case s.Format != Format2:
 		return nil, ErrNoStandalone
 	}
+	return claim{kind: "batch", number: s.Number, policy: s.Under(p)}.signedBy(c, s.Signatures)
+}
+
+// Standalone returns the standalone form of a certificate of format 3, given its path in
+// the whole log as of s, which is its own slice or any later one. The caller must have
+// verified s's signatures. If too few are by the certificate's validators, the error is
+// ErrNoQuorum, and a later slice may do.
+func (s *SignedSlice) Standalone(p *policy.Policy, c *mtc.Certificate, path []mtc.Hash) ([]byte, error) {
+	batch, _ := p.BatchOfValidity(c.NotBefore, c.NotAfter)
+	switch {
+	case !p.Sliced(c.NotBefore, c.NotAfter):
+		return nil, errors.New("the certificate is not of format 3")
+	case !s.Closes() && !(p.At(batch).Instant && s.Under(p).Instant):
+		return nil, ErrNotInstant
+	}
+	c, err := c.WithPath(s.Log(), path)
+	if err != nil {
+		return nil, err
+	}
+	return s.claim(p).signedBy(c, s.Signatures)
+}
+
+// signedBy returns a certificate with the subtree signatures of a quorum of its validators.
+func (c claim) signedBy(certificate *mtc.Certificate, signatures []Signature) ([]byte, error) {
 	var chosen []mtc.SubtreeSignature
-	for _, signature := range s.Signatures {
-		if policy.Set(c.Validators).Has(signature.Operator) && len(signature.Subtree) > 0 && len(chosen) < p.Quorum {
-			cosigner := mtc.BinaryID(s.Under(p).Operator(signature.Operator).CosignerID)
+	quorum := c.policy.Quorum
+	for _, signature := range signatures {
+		if policy.Set(certificate.Validators).Has(signature.Operator) && len(signature.Subtree) > 0 && len(chosen) < quorum {
+			cosigner := mtc.BinaryID(c.policy.Operator(signature.Operator).CosignerID)
 			chosen = append(chosen, mtc.SubtreeSignature{Cosigner: cosigner, Signature: signature.Subtree})
 		}
 	}
-	if len(chosen) < p.Quorum {
-		return nil, fmt.Errorf("batch %d has %w from the certificate's validators: %d, want %d", s.Number, ErrNoQuorum, len(chosen), p.Quorum)
+	if len(chosen) < quorum {
+		return nil, fmt.Errorf("%v has %w from the certificate's validators: %d, want %d", c, ErrNoQuorum, len(chosen), quorum)
 	}
-	return c.WithSignatures(chosen)
+	return certificate.WithSignatures(chosen)
 }
 
-// VerifyStandalone returns nil if c is of p's CA, and a quorum of its own
-// validators have signed the subtree that its proof leads to, with the keys in force
-// for its batch. Other cosigners' signatures are ignored, as the draft requires. It
-// checks nothing that the certificate says: package verify does.
+// VerifyStandalone returns nil if c is of p's CA, and a quorum of its own validators have
+// signed the subtree that its proof leads to, with the keys in force for its batch. In
+// format 3 that subtree is the whole log as of some slice, so their later keys count too.
+// Other cosigners' signatures are ignored, as the draft requires. It checks nothing that
+// the certificate says: package verify does.
 func VerifyStandalone(p *policy.Policy, c *mtc.Certificate) error {
 	if c.CAID != p.CAID {
 		return fmt.Errorf("the certificate is of CA %s, not %s", c.CAID, p.CAID)
@@ -57,20 +92,25 @@ func VerifyStandalone(p *policy.Policy, c *mtc.Certificate) error {
 	if err != nil {
 		return err
 	}
-	batch, _ := p.BatchOf(c.NotBefore)
+	batch, ok := p.BatchOfValidity(c.NotBefore, c.NotAfter)
+	newest, sliced := p, p.Sliced(c.NotBefore, c.NotAfter)
 	p = p.At(batch)
+	switch {
+	case !ok:
+		return errors.New("no batch has the certificate's validity")
+	case !sliced:
+		newest = p
+	case head.Start != 0:
+		return fmt.Errorf("the certificate's subtree starts at %d, and operators sign only the whole log", head.Start)
+	}
 	signers := 0
 	for number := range (policy.Set(c.Validators) & p.Members()).All() {
-		o := p.Operator(number)
-		id := mtc.BinaryID(o.CosignerID)
-		i := slices.IndexFunc(c.Signatures, func(s mtc.SubtreeSignature) bool { return bytes.Equal(s.Cosigner, id) })
-		if i < 0 {
-			continue
-		}
-		if !verifyMLDSA(o, subtreeMessage(p, o, head), c.Signatures[i].Signature) {
+		switch present, valid := signedAs(identities(number, p, newest), p, c, head); {
+		case valid:
+			signers++
+		case present:
 			return fmt.Errorf("operator %d's signature on the certificate's subtree is invalid", number)
 		}
-		signers++
 	}
 	if signers < p.Quorum {
 		return fmt.Errorf("the certificate has %w from its validators: %d, want %d", ErrNoQuorum, signers, p.Quorum)
@@ -78,10 +118,28 @@ func VerifyStandalone(p *policy.Policy, c *mtc.Certificate) error {
 	return nil
 }
 
-func subtreeMessage(p *policy.Policy, o *policy.Operator, head mtc.Subtree) []byte {
-	return mtc.CosignedMessage(o.CosignerID, p.CAID, 0, head)
+// identities returns an operator as it was with each cosigning key that it had from one
+// policy to a later one, oldest first.
+func identities(number int, from, to *policy.Policy) (all []*policy.Operator) {
+	for q := to; q != from.Previous(); q = q.Previous() {
+		if o := q.Operator(number); o != nil {
+			all = append(all, o)
+		}
+	}
+	slices.Reverse(all)
+	return slices.CompactFunc(all, func(a, b *policy.Operator) bool { return a.CosignKey.Equal(b.CosignKey) })
 }
 
-// signsSubtree reports whether a signature on w includes one on its batch. An
-// empty batch is no subtree.
-func (w *Window) signsSubtree() bool { return w.Format == Format2 && w.Head().Size() > 0 }
+// signedAs reports whether c has a signature under any of one operator's identities, and
+// whether one of those is valid for head.
+func signedAs(identities []*policy.Operator, p *policy.Policy, c *mtc.Certificate, head mtc.Subtree) (present, valid bool) {
+	for _, o := range identities {
+		id := mtc.BinaryID(o.CosignerID)
+		i := slices.IndexFunc(c.Signatures, func(s mtc.SubtreeSignature) bool { return bytes.Equal(s.Cosigner, id) })
+		if i >= 0 && verifyMLDSA(o, subtreeMessage(p, o, head), c.Signatures[i].Signature) {
+			return true, true
+		}
+		present = present || i >= 0
+	}
+	return present, false
+}

@@ -17,7 +17,10 @@ import (
 
 // An update is what a source's view adds to a reader's: for one new batch, a row
 // and the window signatures, and its revocation list if that is small.
-const updateV1 = 0x42
+const (
+	updateV1 = 0x42
+	updateV2 = 0x43 // with cosignatures
+)
 
 // ErrBehind is the error for an update from a source that lacks the reader's
 // newest window, and has no signature to add.
@@ -83,24 +86,28 @@ func (s Summary) base(n uint64) int {
 	return slices.IndexFunc(s, func(held Held) bool { return held.Number <= n })
 }
 
-// Tag is the same for views with the same windows and signers. So a reader can
+// Tag is the same for views with the same windows, signers and signed sizes. So a reader can
 // make a conditional request of a source that it has never asked.
 func (v View) Tag() mtc.Hash {
 	var b []byte
 	for _, s := range v {
 		hash := s.Hash()
 		b = binary.BigEndian.AppendUint64(append(b, hash[:]...), uint64(s.Signers()))
+		for _, c := range s.cosignatures {
+			b = binary.BigEndian.AppendUint64(append(b, byte(c.Operator)), min(c.Size, s.Size))
+		}
 	}
 	return sha256.Sum256(b)
 }
 
 // MarshalUpdate returns what v, which is not empty, adds to a reader's view. The
-// newest window is there even if it adds nothing, so that a fork shows.
+// newest window is there even if it adds nothing, so that a fork shows. A summary
+// does not tell which cosignatures the reader has, so it gets all.
 func (v View) MarshalUpdate(reader Summary) []byte {
 	var sent View
 	var covered policy.Set
 	for _, s := range v {
-		if s.Signers()&^covered&^reader.signersSince(s.Number) != 0 {
+		if s.Signers()&^covered&^reader.signersSince(s.Number) != 0 || len(s.cosignatures) > 0 {
 			sent = append(sent, s)
 		}
 		covered |= s.Signers()
@@ -110,8 +117,13 @@ func (v View) MarshalUpdate(reader Summary) []byte {
 		sent = slices.Insert(sent, 0, v[0])
 	}
 	b := []byte{updateV1, byte(len(sent))}
+	if sent.hasCosignatures() {
+		b[0] = updateV2
+	}
 	for _, s := range sent {
-		b = appendBlock(s.appendBase(b, reader))
+		if b = appendBlock(s.appendBase(b, reader)); b[0] == updateV2 {
+			b = s.appendCosignatures(b)
+		}
 	}
 	return appendLists(b, v[0].listsFor(reader))
 }
@@ -137,7 +149,8 @@ func (s *Signed) appendBase(dst []byte, reader Summary) (_, block []byte) {
 func (v View) ParseUpdate(p *policy.Policy, b []byte) (View, error) {
 	p = v.Newest(p)
 	s := cryptobyte.String(b)
-	if _, err := readVersion(&s, "update", updateV1); err != nil {
+	version, err := readVersion(&s, "update", updateV1, updateV2)
+	if err != nil {
 		return nil, err
 	}
 	var count uint8
@@ -152,6 +165,9 @@ func (v View) ParseUpdate(p *policy.Policy, b []byte) (View, error) {
 			return nil, errors.New("update is cut short, or is for another view")
 		}
 		signed, err := v.complete(p, int(base), block)
+		if err == nil && version == updateV2 {
+			signed, err = signed.readCosignatures(&s)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -175,5 +191,5 @@ func (v View) complete(p *policy.Policy, base int, block []byte) (*Signed, error
 	if err != nil || signed.Hash() != held.Hash() {
 		return signed, err
 	}
-	return held.Merge(signed.Signatures...).Bare().carrying(nil), nil
+	return held.Merge(signed.Signatures...).Bare().carrying(nil).cosigned(nil), nil
 }

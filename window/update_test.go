@@ -72,7 +72,7 @@ func TestUpdateTeachesAsMuchAsTheView(t *testing.T) {
 
 func TestBadSummaries(t *testing.T) {
 	p, _ := mixedLog(0)
-	for _, text := range []string{"4", "4-", "-62", "4-62,", "4-62,4-62", "4-62,5-62", "0x4-62", "8-2,7-2,6-2,5-2,4-2,3-2,2-2,1-2"} {
+	for _, text := range []string{"4", "4-", "-62", "4-62,", "4-62,4-62", "4-62,5-62", "0x4-62", "15-2,14-2,13-2,12-2,11-2,10-2,9-2,8-2,7-2,6-2,5-2,4-2,3-2,2-2,1-2"} {
 		if _, err := window.ParseSummary(p, text); err == nil {
 			t.Errorf("took %q", text)
 		}

@@ -14,13 +14,14 @@ import (
 // View is what a relying party fetches: the newest window and then, for each
 // operator that has not signed it, the newest window that it did sign. So an
 // operator's outage does not undo the certificates that it has signed.
-// Numbers descend, and every window carries a quorum of signatures.
+// In format 3 its windows also carry a [Cosignature] for each operator that has signed
+// more of the log than those show. Numbers descend, and every window carries a quorum of signatures.
 type View []*Signed
 
 // NewView returns the view of a set of windows, given in any order. The caller
 // must have verified them, and none may conflict with another. Signatures on
-// one window are merged, and a window is left out if it adds no signer or lists
-// no live batch.
+// one window are merged, and a window is left out if it adds no signer and no
+// cosignature that is needed, or lists no live batch.
 func NewView(windows ...*Signed) View {
 	windows = slices.Clone(windows)
 	slices.SortStableFunc(windows, func(a, b *Signed) int { return cmp.Compare(b.Number, a.Number) })
@@ -29,9 +30,11 @@ func NewView(windows ...*Signed) View {
 	for len(windows) > 0 {
 		s := windows[0]
 		for windows = windows[1:]; len(windows) > 0 && windows[0].Number == s.Number; windows = windows[1:] {
-			s = s.Merge(windows[0].Signatures...)
+			s = s.Merge(windows[0].Signatures...).cosigned(mergeCosignatures(s.cosignatures, windows[0].cosignatures))
 		}
-		if len(view) == 0 || s.Signers()&^covered != 0 && s.Number >= view[0].First() {
+		with := append(slices.Clip(view), s.cosigned(nil))
+		s = s.cosigned(slices.DeleteFunc(slices.Clone(s.cosignatures), func(c Cosignature) bool { return !with.needs(c, s.Window) }))
+		if len(view) == 0 || (s.Signers()&^covered != 0 || len(s.cosignatures) > 0) && s.Number >= view[0].First() {
 			view = append(view, s)
 			covered |= s.Signers()
 		}
@@ -42,29 +45,22 @@ func NewView(windows ...*Signed) View {
 // Signers returns the operators that have signed a window of v which lists the
 // same head for the batch as the newest window does.
 func (v View) Signers(batch uint64) policy.Set {
-	if len(v) == 0 {
-		return 0
-	}
-	head, ok := v[0].Batch(batch)
-	if !ok {
-		return 0
-	}
 	var signers policy.Set
 	for _, s := range v {
-		if listed, ok := s.Batch(batch); ok && listed == head {
+		if s.listsAs(v[0].Window, batch) {
 			signers |= s.Signers()
 		}
 	}
 	return signers
 }
 
-// maxWindows bounds a view, each of whose windows adds a signer.
-func maxWindows(p *policy.Policy) int { return p.Everyone().Len() }
+// maxWindows bounds a view, each of whose windows adds a signer or a cosignature.
+func maxWindows(p *policy.Policy) int { return 2 * p.Everyone().Len() }
 
 // MaxViewSize returns the size of the largest view that a source serves in p's
 // consortium, however it comes to be amended.
 func MaxViewSize(p *policy.Policy) int {
-	return 3 + policy.MaxAmendments*(4+MaxRecordSize(p)) + policy.MaxOperator*(4+MaxSignedSize(p)) + maxSentLists
+	return 3 + policy.MaxAmendments*(4+MaxRecordSize(p)) + policy.MaxOperator*(2*(4+MaxSignedSize(p)+1)+MaxCosignatureSize) + maxSentLists
 }
 
 // Marshal returns the view's encoding, with the chain and the revocation lists that
@@ -78,12 +74,19 @@ func (v View) Marshal() []byte {
 
 func (v View) marshalWindows() []byte {
 	b := []byte{viewV1}
-	if len(v) > 0 && v[0].chain != nil {
+	switch amended := len(v) > 0 && v[0].chain != nil; {
+	case amended && v.hasCosignatures():
+		b = v[0].chain.appendTo([]byte{viewV3})
+	case amended:
 		b = v[0].chain.appendTo([]byte{viewV2})
+	case v.hasCosignatures():
+		b = []byte{viewV3, 0}
 	}
 	b = append(b, byte(len(v)))
 	for _, s := range v {
-		b = appendBlock(b, s.Marshal())
+		if b = appendBlock(b, s.Marshal()); b[0] == viewV3 {
+			b = s.appendCosignatures(b)
+		}
 	}
 	return b
 }
@@ -93,9 +96,12 @@ func (v View) marshalWindows() []byte {
 // signature of the windows themselves. The result aliases b.
 func ParseView(p *policy.Policy, b []byte) (View, error) {
 	s := cryptobyte.String(b)
-	version, err := readVersion(&s, "view", viewV1, viewV2)
+	version, err := readVersion(&s, "view", viewV1, viewV2, viewV3)
 	chain := NewChain(p)
-	if version == viewV2 {
+	switch {
+	case version == viewV3 && len(s) > 0 && s[0] == 0: // no amendments
+		s.Skip(1)
+	case version > viewV1:
 		chain, err = readChain(p, &s)
 	}
 	if err != nil {
@@ -113,6 +119,9 @@ func ParseView(p *policy.Policy, b []byte) (View, error) {
 			return nil, errors.New("view is cut short")
 		}
 		signed, err := ParseSigned(p, block)
+		if err == nil && version == viewV3 {
+			signed, err = signed.readCosignatures(&s)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -121,10 +130,14 @@ func ParseView(p *policy.Policy, b []byte) (View, error) {
 		}
 		view[i] = signed.WithChain(chain)
 	}
+	if version == viewV3 && !view.hasCosignatures() {
+		return nil, errors.New("view has none of the signed sizes that its version is for")
+	}
 	return view.readLists(s)
 }
 
 // IsView reports whether b starts as a view does.
 func IsView(b []byte) bool {
-	return len(b) > 6 && (b[0] == viewV1 && IsSigned(b[6:]) || b[0] == viewV2 && b[6] == recordV1)
+	return len(b) > 6 && (b[0] == viewV1 && IsSigned(b[6:]) ||
+		(b[0] == viewV2 || b[0] == viewV3) && b[6] == recordV1 || b[0] == viewV3 && b[1] == 0 && IsSigned(b[7:]))
 }

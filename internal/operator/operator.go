@@ -93,6 +93,9 @@ func Open(c *config.Config, log *slog.Logger, wrap Parts) (_ *Operator, err erro
 	if p.TallyVersion != tally.Version {
 		return nil, fmt.Errorf("the policy asks for tally version %d, and this release has only %d", p.TallyVersion, tally.Version)
 	}
+	if p.NeedsSlices() {
+		return nil, errors.New("the policy asks for instant certificates or draft 9, which this release reads but does not issue")
+	}
 	o := &Operator{config: c, policy: p, number: id.Number, log: log, metrics: prometheus.NewRegistry()}
 	o.counters, o.monitor = newCounters(o.metrics), serve.NewMonitor(log, o.metrics)
 	for peer := range o.badMessages {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lantern-trust/lantern/internal/operator/keys"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 )
 
@@ -46,14 +47,23 @@ func Admit(operator int) Change {
 	}
 }
 
-// Rotate gives an operator its next keys.
+// Rotate gives an operator its next keys, and at draft 9 a new cosigner ID.
 func Rotate(operator int) Change {
 	return func(next *policy.Policy) {
 		public := Keys(operator, generation(next, operator)+1).Public()
 		i := slices.IndexFunc(next.Operators, func(o policy.Operator) bool { return o.Number == operator })
 		next.Operators[i].CosignKey, next.Operators[i].PeerKey = public.CosignKey, public.PeerKey
+		if next.MTCDraft == mtc.Draft9 {
+			next.Operators[i].CosignerID = next.NextCosignerID(operator)
+		}
 	}
 }
+
+// Instant sets whether slices count for relying parties.
+func Instant(instant bool) Change { return func(next *policy.Policy) { next.Instant = instant } }
+
+// FollowDraft sets the draft of entries.
+func FollowDraft(d mtc.Draft) Change { return func(next *policy.Policy) { next.MTCDraft = d } }
 
 // Move gives an operator another peer address.
 func Move(operator int, address string) Change {

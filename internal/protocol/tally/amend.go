@@ -2,6 +2,7 @@ package tally
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -18,6 +19,9 @@ func Amend(p *policy.Policy, a *policy.Amendment, n uint64, unproven policy.Set)
 	}
 	if next.TallyVersion != Version {
 		return nil, fmt.Errorf("the amendment asks for tally version %d, and this release has only %d", next.TallyVersion, Version)
+	}
+	if next.NeedsSlices() {
+		return nil, errors.New("the amendment asks for instant certificates or draft 9, which this release reads but does not issue")
 	}
 	return next, next.CheckNewcomers(unproven)
 }
