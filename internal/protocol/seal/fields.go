@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
+	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/revocation"
 )
 
@@ -46,6 +47,16 @@ func ReadList(r *wire.Reader, limit int) *revocation.List {
 	list, err := revocation.Parse(bytes.Clone(b))
 	if err != nil {
 		r.Fail("%w", err)
+	}
+	return list
+}
+
+// ReadEarlier reads the entries that a request already has. They are few enough to be walked one by one.
+func ReadEarlier(r *wire.Reader) *revocation.List {
+	list := ReadList(r, request.MaxListSize)
+	if len(list.Keys()) > 0 || list.Count() > request.MaxOwnEntries {
+		r.Fail("a request's earlier entries are over %d, or have a key", request.MaxOwnEntries)
+		return nil
 	}
 	return list
 }

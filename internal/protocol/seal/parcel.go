@@ -115,9 +115,9 @@ func Pack(p *policy.Policy, door int, batch, serial uint64, items []Item, sign S
 	w.U32(c.Count)
 	for _, it := range c.Items {
 		w.U64(it.Stamp)
-		w.Bytes(it.Related.Marshal())
 		w.U32(it.Request.Size())
 		w = it.Request.Append(w)
+		w.Bytes(it.Related.Marshal())
 	}
 	c.Name = wire.Name(p, "sliced parcel", w)
 	c.encoded = append(w, sign(c.message(p))...)
@@ -157,14 +157,15 @@ func ParseParcel(p *policy.Policy, body []byte) (*Parcel, error) {
 }
 
 func readItem(p *policy.Policy, r *wire.Reader) (it Item, err error) {
-	it.Stamp, it.Related = r.Batch(), ReadList(r, request.MaxListSize)
-	if len(it.Related.Keys()) > 0 {
-		return Item{}, errors.New("its related entries have a key")
-	}
+	it.Stamp = r.Batch()
 	if it.Request, err = request.Parse(r.Bytes()); err != nil {
 		return Item{}, err
 	}
-	it.ID = it.Request.ID(p)
+	if it.ID = it.Request.ID(p); !it.revokes() {
+		it.Related = ReadEarlier(r)
+	} else if it.Related = ReadList(r, request.MaxListSize); len(it.Related.Keys()) > 0 {
+		return Item{}, errors.New("its related entries have a key")
+	}
 	return it, nil
 }
 

@@ -89,10 +89,11 @@ func logged(parcel seal.Ref, it seal.Item, f Facts) request.Verdict {
 	return request.Verdict{}
 }
 
+// forbidden is not final for a request that the log has, or a door that is behind would call it rejected.
 func forbidden(parcel seal.Ref, it seal.Item, f Facts) request.Verdict {
 	if it.Request.Revocation != nil {
 		if f.Granted {
-			return request.Refusal(request.AlreadyRevoked, 0, "the log has this revocation")
+			return notYet("the log has this revocation")
 		}
 		return request.Verdict{}
 	}
@@ -108,9 +109,9 @@ func forbidden(parcel seal.Ref, it seal.Item, f Facts) request.Verdict {
 	case slices.ContainsFunc(f.Entries, func(e Entry) bool { return e.Revoked }):
 		return request.Refusal(request.AlreadyRevoked, 0, "the request's certificate has been revoked")
 	case slices.ContainsFunc(f.Entries, func(e Entry) bool { return e.Complete }):
-		return request.Refusal(request.Malformed, 0, "the request has its certificate")
+		return notYet("the request has its certificate")
 	case fromDoor >= MaxEntries:
-		return request.Refusal(request.RateLimited, 0, "the request has had all the entries that one front door can get")
+		return notYet("the request has had all the entries that one front door can get")
 	}
 	return request.Verdict{}
 }
