@@ -102,7 +102,11 @@ func (h *Health) Diagnose(p *policy.Policy, now time.Time) (faults []Fault) {
 		faults = append(faults, Fault{Recovering, "it is catching up, and takes no part in issuance yet"})
 	}
 	if peers := h.Active().With(h.Operator).Len() - 1; peers < p.Quorum-1 {
-		faults = append(faults, Fault{Isolated, fmt.Sprintf("it is in touch with %d peers that take part, and it takes %d", peers, p.Quorum-1)})
+		reached := fmt.Sprintf("%d peers that take part", peers)
+		if peers == 1 {
+			reached = "1 peer that takes part"
+		}
+		faults = append(faults, Fault{Isolated, fmt.Sprintf("it is in touch with %s, and it takes %d", reached, p.Quorum-1)})
 	}
 	if Late(p, h.Published, now) {
 		faults = append(faults, Fault{Behind, fmt.Sprintf("it lacks batch %d, which closed %v ago", h.Published, now.Sub(p.Close(h.Published)).Round(time.Second))})

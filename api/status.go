@@ -23,7 +23,7 @@ type Status struct {
 	State    State      `json:"state"`
 	Names    []string   `json:"names,omitempty"`
 	Verdicts []Verdict  `json:"verdicts,omitempty"`
-	// Revokes says that a pending request is a revocation.
+	// Revokes says that a pending or rejected request is a revocation.
 	Revokes bool `json:"revokes,omitempty"`
 	// Batch is the batch of the outcome, once there is one.
 	Batch *uint64 `json:"batch,omitempty"`

@@ -98,7 +98,7 @@ func (d *describer) settled(r *request.Request, results []archive.Result, open b
 	s := newStatus(api.Included, last.Outcome, r.Names)
 	s.Batch = &first.Batch
 	if first.State == tally.Rejected {
-		s.State = api.Rejected
+		s.State, s.Revokes = api.Rejected, r.Revocation != nil
 		s.Detail = rejection(len(d.Newest().At(first.Batch).Operators), d.policy.Quorum, first.Finding)
 		if first.Barred(d.policy.Quorum) {
 			s.Detail = barred(r)

@@ -23,6 +23,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/log/mirror"
 	"github.com/lantern-trust/lantern/internal/log/nameindex"
+	"github.com/lantern-trust/lantern/internal/log/statuspage"
 	"github.com/lantern-trust/lantern/internal/operator/archive"
 	"github.com/lantern-trust/lantern/internal/operator/config"
 	"github.com/lantern-trust/lantern/internal/operator/desk"
@@ -57,6 +58,7 @@ type Operator struct {
 	space      *space
 	rations    *ration.Ledger
 	names      *nameindex.Index
+	page       *statuspage.Page
 	network    *peer.Network
 	validator  *validate.Validator
 	hub        *hub.Hub // nil, like the next, unless it takes workers
@@ -197,6 +199,7 @@ func (o *Operator) Run(ctx context.Context) (err error) {
 	g.Go(func() error { return o.archive.Run(ctx) })
 	g.Go(func() error { return o.keepRations(ctx) })
 	g.Go(func() error { return o.names.Run(ctx) })
+	g.Go(func() error { o.page.Run(ctx); return nil })
 	g.Go(func() error { return o.evidence.run(ctx) })
 	g.Go(func() error { return o.serveAdmin(ctx) })
 	g.Go(func() error { return o.followLog(ctx) })

@@ -27,9 +27,10 @@ func (o *Operator) publicHandler(now func() time.Time) http.Handler {
 		mux.Handle(pattern, door)
 	}
 	mux.Handle(acme.Prefix, o.acmeServer)
-	mux.Handle(statuspage.Pattern, statuspage.New(statuspage.Options{
+	o.page = statuspage.New(statuspage.Options{
 		Store: o.store, Names: o.names, Operator: o, KeyOf: o.judge.KeyOf, HTTP: logclient.NewHTTPClient(), Now: now,
-	}))
+	})
+	mux.Handle(statuspage.Pattern, o.page)
 	mux.Handle(nameindex.Pattern, o.names)
 	mux.Handle(api.PathNotice, o.judge.Board)
 	reads := logserver.New(o.store, o.config.Reads, o.log)

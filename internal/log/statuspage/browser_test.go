@@ -222,10 +222,20 @@ func TestOpenTabFollowsOrShowsItsAge(t *testing.T) {
 		server := httptest.NewServer(world.page(world.Store, 1))
 		defer server.Close()
 		do(b, chromedp.Navigate(server.URL))
+		b.lookUp("not a name")
+		b.await(" ago")
+		if typed := b.eval(`document.querySelector("input").value`); typed != "not a name" {
+			b.Errorf("after a typo, the box has %q", typed)
+		}
+		do(b, chromedp.Navigate(server.URL))
 		b.paste("half.typ")
+		b.eval(`document.querySelector(".operator a").focus()`)
 		world.set(&world.down, 5, 6, 7)
 		b.await("Issuance has stopped")
 		b.see("stopped", "Operators 5, 6, 7 are unreachable")
+		if focused := b.eval("document.activeElement.textContent"); focused != "operator-1" {
+			b.Errorf("after a refresh, the focus is on %.40q", focused)
+		}
 		world.set(&world.down, 7)
 		b.await("1 more can be lost")
 		b.see("one-down")

@@ -89,17 +89,25 @@ type run struct {
 	First, Last uint64
 }
 
+// A mark is an operator's part in one batch.
+type mark struct {
+	part, whole int
+	heldUp      bool // by someone else, for all that is known, so it counts neither way
+}
+
 // newStrip leaves out the batches whose whole is zero: nothing is known of them.
-func newStrip(batches []summary, measure func(*summary) (part, whole int)) strip {
+func newStrip(batches []summary, measure func(*summary) mark) strip {
 	s := strip{Slots: len(batches), Share: "–"}
 	var parts, wholes int
 	for x := range batches {
-		part, whole := measure(&batches[x])
-		if whole == 0 {
+		m := measure(&batches[x])
+		if m.whole == 0 {
 			continue
 		}
-		parts, wholes = parts+part, wholes+whole
-		class, number := shade(part, whole), batches[x].Number
+		class, number := "delay", batches[x].Number
+		if !m.heldUp {
+			class, parts, wholes = shade(m.part, m.whole), parts+m.part, wholes+m.whole
+		}
 		if n := len(s.Runs) - 1; n >= 0 && s.Runs[n].Class == class && s.Runs[n].Last+1 == number {
 			s.Runs[n].Width, s.Runs[n].Last = s.Runs[n].Width+1, number
 		} else {

@@ -12,10 +12,11 @@ import (
 
 func formats() template.FuncMap {
 	return template.FuncMap{
-		"count": count,
-		"short": func(h mtc.Hash) string { return h.String()[:10] },
-		"utc":   utc,
-		"join":  strings.Join,
+		"count":  count,
+		"plural": plural,
+		"short":  func(h mtc.Hash) string { return h.String()[:10] },
+		"utc":    utc,
+		"join":   strings.Join,
 	}
 }
 

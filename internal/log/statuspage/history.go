@@ -28,6 +28,9 @@ type summary struct {
 	// is in whole seconds, and zero if the window is not held.
 	Within time.Duration
 
+	heldUp bool       // it was overdue
+	absent policy.Set // then, if this server saw it
+
 	sampled   int                         // entries
 	validated [policy.MaxOperator + 1]int // of those, by operator
 }

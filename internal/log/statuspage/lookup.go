@@ -32,7 +32,7 @@ func failure(code int, text string, next ...string) *result {
 
 // A lookUp is one query, in the situation in which it is answered.
 type lookUp struct {
-	*server
+	*Page
 	now   *situation
 	query query
 }

@@ -13,8 +13,9 @@ const recentBatches = 5 // that have a row each
 
 // An overview is the page's front.
 type overview struct {
-	Close time.Time // the next
-	Left  float64   // seconds until then
+	Close   time.Time // the next
+	Left    float64   // seconds until then
+	Stopped bool      // so that close will bring nothing
 
 	// The rest is empty before the first batch.
 	Newest      *batchRow
@@ -42,9 +43,9 @@ type signer struct {
 	Signed bool
 }
 
-func (s *server) overview(now *situation) *overview {
+func (s *Page) overview(now *situation) *overview {
 	p, latest := now.policy, s.Store.Latest()
-	o := &overview{Close: p.Close(p.OpenBatch(now.time))}
+	o := &overview{Close: p.Close(p.OpenBatch(now.time)), Stopped: now.stopped() || now.heard == 0}
 	o.Left = o.Close.Sub(now.time).Seconds()
 	if latest == nil {
 		return o
@@ -60,8 +61,10 @@ func (s *server) overview(now *situation) *overview {
 		rows = append(rows, row)
 	}
 	o.Newest, o.Earlier, o.First, o.Slots = &rows[0], rows[1:], latest.First(), len(batches)
-	for _, b := range batches {
+	for i, b := range batches {
 		o.LiveEntries += b.Size
+		batches[i].absent = s.outages.absentFrom(b.Number)
+		batches[i].heldUp = batches[i].absent != 0 || b.Within > overdue(p)+time.Second
 	}
 	o.Size, o.Delay = sizeChart(p, batches), delayChart(batches)
 	for _, op := range p.Operators {
@@ -71,7 +74,7 @@ func (s *server) overview(now *situation) *overview {
 }
 
 // warnings lists what every viewer should know.
-func (s *server) warnings(now *situation) (warnings []string) {
+func (s *Page) warnings(now *situation) (warnings []string) {
 	newest, health := now.newest, now.own
 	if suffixes := newest.TestSuffixes; len(suffixes) > 0 {
 		warnings = append(warnings, "A test consortium: it certifies names under ."+strings.Join(suffixes, ", .")+".")
@@ -113,13 +116,16 @@ func newOperatorRow(op policy.Operator, batches []summary, now *situation) opera
 	return operatorRow{
 		Operator: op,
 		Link:     linkOf(op.Number, now),
-		Signed: newStrip(batches, func(b *summary) (part, whole int) {
-			if b.signers.Has(op.Number) {
-				part = 1
+		Signed: newStrip(batches, func(b *summary) mark {
+			switch {
+			case b.absent.Has(op.Number):
+				return mark{whole: 1}
+			case b.signers.Has(op.Number):
+				return mark{1, ifSeated(b, 1), b.heldUp}
 			}
-			return part, ifSeated(b, min(b.signers.Len(), 1))
+			return mark{0, ifSeated(b, min(b.signers.Len(), 1)), b.heldUp}
 		}),
-		Validated: newStrip(batches, func(b *summary) (part, whole int) { return b.validated[op.Number], ifSeated(b, b.sampled) }),
+		Validated: newStrip(batches, func(b *summary) mark { return mark{part: b.validated[op.Number], whole: ifSeated(b, b.sampled)} }),
 	}
 }
 

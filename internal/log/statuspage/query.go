@@ -157,7 +157,7 @@ func parseText(text string) query {
 		return query{mistake: otherPEM}
 	case strings.HasPrefix(text, "MI") && decodeBase64(text) != nil: // a certificate without its first and last lines
 		return parseCertificate(decodeBase64(text))
-	case id.UnmarshalText([]byte(path.Base(text))) == nil: // alone, or at the end of its URL
+	case id.UnmarshalText([]byte(path.Base(strings.Join(strings.Fields(text), "")))) == nil: // alone, or at the end of its URL
 		return query{request: &id}
 	case strings.Trim(text, "0123456789") == "":
 		return parseEntry(text)

@@ -1,13 +1,11 @@
 package statuspage
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -25,6 +23,8 @@ const (
 	askTimeout = 6 * time.Second
 )
 
+const needsReceipt = "A request with no receipt may be forgotten. Keep your client running until it has one, or send the request again."
+
 // An account is one operator's word on a request.
 type account struct {
 	operator int
@@ -37,14 +37,14 @@ func (l *lookUp) request(ctx context.Context, id request.ID) *result {
 	var r *result
 	switch {
 	case errors.Is(a.err, api.ErrUnknown):
-		r = failure(http.StatusNotFound, "No such request is known", "Check the ID.",
-			"A request that got no receipt is not kept. If it was refused, fix the cause that your client gave. Otherwise send it again.",
-			"A key that is listed as compromised is refused every time: make a new one.")
+		r = failure(http.StatusNotFound, "No such request is known",
+			"If it was refused, the reason is in your client's output or log, and nowhere else: a request that got no receipt is not kept. Fix the cause, and send it again.",
+			"A key that is listed as compromised is refused every time: make a new one.", "If it has a receipt, check the ID.")
 	case errors.Is(a.err, api.ErrExpired):
 		r = failure(http.StatusGone, "That request is too old", "Outcomes are kept for 7 days. If it was issued, look up its name to find its entry.")
 	case a.err != nil:
 		r = &result{code: http.StatusServiceUnavailable, State: state{"wait", "No operator can answer just now"}, Elsewhere: l.now.elsewhere(l.query.link())}
-		r.Next = []string{"Only operators know requests. Nothing is lost, and this page will ask again."}
+		r.Next = []string{"Only operators know requests. This page will ask again.", needsReceipt}
 		if l.Operator != nil {
 			r.State.Text, r.Next[0] = "This operator cannot answer just now", "Why: "+api.NewProblem(a.err).Detail+". This page will ask again."
 		}
@@ -73,6 +73,9 @@ func (l *lookUp) outcome(id request.ID, a account) *result {
 		r.State, r.Next = state{"bad", "Rejected"}, l.nextForRejected(status)
 	default:
 		r.State, r.Next = state{"wait", "Pending"}, l.nextForPending(id, status)
+		if l.now.stopped() {
+			r.Next = append(r.Next, needsReceipt)
+		}
 	}
 	if r.Proof == nil {
 		r.Facts = []fact{{Label: "Names", Value: strings.Join(status.Names, ", ")}}
@@ -122,6 +125,9 @@ func (l *lookUp) nextForRejected(status *api.Status) []string {
 	if len(next) == 0 {
 		next = []string{"Too few operators gave a verdict in time. None found a fault with the site."}
 	}
+	if status.Revokes {
+		next = append(next, "Nothing was revoked: the certificate is as valid as it was.")
+	}
 	return slices.Concat([]string{status.Detail}, next, []string{"Then send a new request. This one is not tried again."})
 }
 
@@ -131,56 +137,6 @@ func (l *lookUp) nextForUnusable(status *api.Status) string {
 	}
 	next := l.now.policy.Close(l.now.policy.OpenBatch(l.now.time))
 	return fmt.Sprintf("Or, if another operator validates the site, it is entered again at the next close, %s. Leave the challenge responses up.", utc(next))
-}
-
-// fixes says what to put right, for each kind of no.
-func fixes(verdicts []api.Verdict) (advice []string) {
-	for _, v := range verdicts {
-		if v.Yes {
-			continue
-		}
-		fix := "To fix: " + strings.ReplaceAll(fixFor(v), "NAME", cmp.Or(v.Name, "the name"))
-		if !slices.Contains(advice, fix) {
-			advice = append(advice, fix)
-		}
-	}
-	return advice
-}
-
-// These match the reasons that a site's own server can put right, whatever their kind.
-var (
-	badRedirect = regexp.MustCompile(`^(after a redirect to \S+ )?a redirect to "`)
-	busySite    = regexp.MustCompile(`^(after a redirect to \S+ )?the site answered with status (408|429|5\d\d),`)
-)
-
-func fixFor(v api.Verdict) string {
-	switch {
-	case badRedirect.MatchString(v.Detail):
-		return "mend the redirect of NAME: it must lead, with no loop, to a public name on port 80 or 443."
-	case busySite.MatchString(v.Detail):
-		return "stop the server of NAME from failing, or throttling the operators, at the challenge's path."
-	}
-	switch v.Problem {
-	case request.CAA.String():
-		return "change the CAA records of NAME, or of a domain above it, to allow this CA and your account."
-	case request.DNS.String():
-		return "make NAME and its challenge record resolve from everywhere, with valid DNSSEC if it is signed."
-	case request.Connection.String():
-		return "open the challenge's port (80 or 443) on every address of NAME, to all countries."
-	case request.TLS.String():
-		return "make the server of NAME, and any that it redirects to, complete a TLS handshake."
-	case request.Unauthorized.String(), request.IncorrectResponse.String():
-		return "put up the challenge response for NAME on every server, before you send the request."
-	case request.RejectedIdentifier.String():
-		return "leave out NAME, which this CA does not certify."
-	case request.BadPublicKey.String():
-		return "make a new key: this one is weak, blocked, or of a kind that is not accepted."
-	case request.RateLimited.String():
-		return "wait before you ask for NAME again, and do not let its server throttle the operators."
-	case request.Malformed.String():
-		return "update the client, which sent a request that is not well formed."
-	}
-	return "nothing on your side. An operator had a fault of its own."
 }
 
 // ask returns an operator's account. Outcomes are not in the log, so a mirror asks

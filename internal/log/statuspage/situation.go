@@ -44,7 +44,11 @@ type situation struct {
 	forked bool
 	heard  int // how many operators have reported
 	// level is how many of them have just said that they have no batch which this server lacks.
-	level int
+	level    int
+	outrun   bool // one of them says that it has such a batch
+	answered policy.Set
+	// since is from when this server has found issuance stopped, or no operator answering.
+	since time.Time
 
 	conditions map[int]condition
 	reasons    map[int]string // by its own word, for an operator that is failing or impaired
@@ -55,30 +59,30 @@ type situation struct {
 
 // survey asks the operators how they are. An operator's links do not tell it that:
 // a peer that can give no verdict still sends heartbeats.
-func (s *server) survey() *situation {
+// It uses no report that was asked for before since.
+func (s *Page) survey(since time.Time) *situation {
 	now := &situation{policy: s.inForce(), newest: s.Store.Policy(), published: s.Store.Count(), forked: s.Store.Progress().Forks > 0}
 	reports := map[int]*api.Health{}
 	if s.Operator != nil {
 		now.own = new(s.Operator.Health())
 	}
-	poll := s.reports.get(s.Now, reportLife, s.askHealth)
+	poll := s.reports.get(s.Now, reportLife, since, s.askHealth)
 	maps.Copy(reports, poll.reports)
 	if now.own != nil {
 		reports[now.own.Operator] = now.own
 	}
-	if latest := s.Store.Latest(); latest != nil {
-		now.held = latest.Number + 1
-	}
-	now.time = s.Now()
+	now.held, now.time = s.held(), s.Now()
 	// This server may have been paused since it asked.
 	recent := now.time.Sub(poll.asked) < 2*(healthTimeout+reportLife)
-	for _, h := range reports {
+	for number, h := range reports {
+		now.answered, now.outrun = now.answered.With(number), now.outrun || h.Published > now.held
 		if h.Published <= now.held && recent && !h.Recovering {
 			now.level++
 		}
 	}
 	now.weigh(reports)
 	now.weighSubmitted(reports)
+	now.since = s.outages.stoppedSince(now)
 	return now
 }
 
@@ -88,7 +92,7 @@ type poll struct {
 	reports map[int]*api.Health
 }
 
-func (s *server) askHealth() poll {
+func (s *Page) askHealth() poll {
 	asked := s.Now()
 	ctx, cancel := context.WithTimeout(context.Background(), healthTimeout)
 	defer cancel()
@@ -192,10 +196,10 @@ func (now *situation) stopped() bool {
 }
 
 // behind reports whether batches are, or may well be, published that this server lacks.
-// Once one is due, it is not published only if too many operators for a quorum lack it too.
+// Once one is due, it is not published only if too many operators for a quorum lack it too, and none has it.
 func (now *situation) behind() bool {
 	due := now.policy.OpenBatch(now.time)
-	return now.published > now.held || now.level <= now.policy.Faults() && due > now.held
+	return now.published > now.held || (now.outrun || now.level <= now.policy.Faults()) && due > now.held
 }
 
 func (now *situation) title() string {
@@ -221,93 +225,6 @@ func (now *situation) self() string {
 	return "This operator"
 }
 
-// A headline says whether certificates are being issued, and why not.
-type headline struct {
-	state
-	Why       []string
-	Elsewhere []link
-}
-
-func (now *situation) headline() *headline {
-	p, spare := now.policy, now.those(up, impaired).Len()-now.policy.Quorum
-	waited := now.time.Sub(p.Close(now.published))
-	h := new(headline)
-	switch {
-	case now.forked:
-		h.state = state{"bad", "The log has forked"}
-		h.Why = []string{"A quorum has signed a window that conflicts with those shown here, so too many operators are faulty. Rely on none of it."}
-	case now.heard == 0:
-		h.state = state{"bad", "No operator answers"}
-		h.Why = []string{"Either issuance has stopped, or this mirror cannot reach the operators."}
-	case spare < 0:
-		h.state, h.Why = state{"bad", "Issuance has stopped"}, now.whyStopped()
-	case api.Late(p, now.published, now.time):
-		h.state = state{"bad", fmt.Sprintf("Batch %d is late", now.published)}
-		h.Why = append([]string{fmt.Sprintf("It closed %s ago, and is not published.", about(waited))}, now.faults()...)
-	case now.those(up).Len() < p.Quorum:
-		h.state = state{"bad", "Issuance is at risk"}
-		h.Why = append([]string{fmt.Sprintf("It takes %d operators, and only %d have nothing broken.", p.Quorum, now.those(up).Len())}, now.faults()...)
-	case now.those(up).Len() < p.Seats():
-		h.state = state{"wait", "Issuing, with no operator to spare"}
-		last := "If one more is lost, issuance stops."
-		if spare > 0 {
-			h.Text, last = "Issuing, with "+plural(uint64(spare), "operator", "operators")+" to spare", fmt.Sprintf("%d more can be lost.", spare)
-		}
-		if empty := p.Seats() - len(p.Operators); empty > 0 {
-			last = "The consortium has " + plural(uint64(empty), "empty seat", "empty seats") + ". " + last
-		}
-		h.Why = append(now.faults(), last)
-	default:
-		h.state = state{"good", "Issuing normally"}
-		h.Why = []string{fmt.Sprintf("All %d operators are up. It takes %d, so %d can be lost.", len(p.Operators), p.Quorum, spare)}
-	}
-	// Every copy is behind for a moment after each close.
-	if now.behind() && now.time.Sub(p.Close(now.held)) > min(time.Minute, max(p.Period, 5*time.Second)) {
-		if h.Class != "bad" {
-			h.state, h.Why = state{"wait", now.self() + " is behind"}, append([]string{h.Text + "."}, h.Why...)
-		}
-		h.Why, h.Elsewhere = append([]string{now.lag()}, h.Why...), now.elsewhere("")
-	}
-	return h
-}
-
-func (now *situation) whyStopped() []string {
-	p, running := now.policy, now.those(up, impaired, cutOff).Len()
-	why := []string{fmt.Sprintf("It takes %d of the %d operators, and only %d can take part.", p.Quorum, len(p.Operators), running)}
-	if running >= p.Quorum {
-		why = []string{fmt.Sprintf("It takes %d of the %d operators, and no %d can reach each other.", p.Quorum, len(p.Operators), p.Quorum)}
-	}
-	why = append(why, now.name(unreachable, recovering, failing)...)
-	if now.own != nil && now.heard == 1 && running <= 1 {
-		why = append(why, "If the fault is in this operator's own network, the others may be issuing without it.")
-	}
-	if now.those(up, impaired, failing).Len() >= p.Quorum {
-		return append(why, "Certificates that are already issued stay valid. Batches may still close, and reject requests with a receipt for lack of verdicts.")
-	}
-	return append(why, "Certificates that are already issued stay valid, and requests with a receipt are kept.")
-}
-
-func (now *situation) faults() []string {
-	return now.name(unreachable, cutOff, recovering, failing, impaired)
-}
-
-// name says which operators are in each of the conditions.
-func (now *situation) name(conditions ...condition) (sentences []string) {
-	for _, c := range conditions {
-		if those := now.those(c); those.Len() == 1 {
-			sentences = append(sentences, fmt.Sprintf("Operator %v is %s.", those, c))
-		} else if those.Len() > 1 {
-			sentences = append(sentences, fmt.Sprintf("Operators %v are %s.", those, c))
-		}
-		for number := range now.those(c).All() {
-			if reason := now.reasons[number]; reason != "" {
-				sentences = append(sentences, fmt.Sprintf("Operator %d says: %.160s.", number, reason))
-			}
-		}
-	}
-	return sentences
-}
-
 // lag says how far behind this server is.
 func (now *situation) lag() string {
 	has := "no batch yet"
@@ -322,10 +239,16 @@ func (now *situation) lag() string {
 
 type link struct{ Text, URL string }
 
-// elsewhere returns links to a page at the other operators: those that are up, if any is.
+// elsewhere returns links to a page at the other operators: those that have just answered, and of them
+// those that are up, if any is. If none has answered, the fault may be in this server's own network.
 func (now *situation) elsewhere(query string) (links []link) {
+	others := now.policy.Members()
+	if now.own != nil {
+		others &^= policy.Set(0).With(now.own.Operator)
+	}
+	best := cmp.Or(others&now.answered&now.those(up, impaired), others&now.answered, others)
 	for _, op := range now.policy.Operators {
-		if (now.those(up, impaired).Has(op.Number) || now.those(up, impaired) == 0) && (now.own == nil || op.Number != now.own.Operator) {
+		if best.Has(op.Number) {
 			links = append(links, link{op.Name, strings.TrimSuffix(op.URL, "/") + "/" + query})
 		}
 	}

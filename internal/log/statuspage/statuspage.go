@@ -73,8 +73,10 @@ type Options struct {
 	KeyOf func(index uint64) []byte
 }
 
-type server struct {
+// A Page is the handler of an operator's or a mirror's page.
+type Page struct {
 	Options
+	http.Handler
 
 	template *template.Template
 	allowed  string // the content security policy
@@ -83,11 +85,12 @@ type server struct {
 	searcher *searcher
 	reports  shared[poll]
 	front    shared[[]byte]
+	outages  outages
 }
 
-// New returns the page of an operator or a mirror.
-func New(o Options) http.Handler {
-	s := &server{
+// New returns the page of an operator or a mirror. The caller also runs [Page.Run].
+func New(o Options) *Page {
+	s := &Page{
 		Options:  o,
 		template: template.Must(template.New("page.html").Funcs(formats()).ParseFS(templates, "templates/*.html")),
 		allowed: fmt.Sprintf("default-src 'none'; style-src %s; script-src %s; connect-src 'self'; img-src data:; "+
@@ -99,11 +102,12 @@ func New(o Options) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+Pattern, s.serve)
 	mux.HandleFunc("POST "+Pattern, s.serve)
-	return mux
+	s.Handler = mux
+	return s
 }
 
 // inForce returns the policy of the first batch that is not published here.
-func (s *server) inForce() *policy.Policy {
+func (s *Page) inForce() *policy.Policy {
 	p := s.Store.Policy()
 	if count := s.Store.Count(); count+1 >= p.First() {
 		return p.At(count)
@@ -111,13 +115,21 @@ func (s *server) inForce() *policy.Policy {
 	return p // The policy file is newer than the log here.
 }
 
+// held returns how many batches are published here.
+func (s *Page) held() uint64 {
+	if latest := s.Store.Latest(); latest != nil {
+		return latest.Number + 1
+	}
+	return 0
+}
+
 func hashSource(text string) string {
 	hash := sha256.Sum256([]byte(text))
 	return "'sha256-" + base64.StdEncoding.EncodeToString(hash[:]) + "'"
 }
 
-// A page is all that the templates are given. It has an overview or a result.
-type page struct {
+// A document is all that the templates are given. It has an overview or a result.
+type document struct {
 	Policy *policy.Policy
 	Title  string
 	Style  template.CSS
@@ -133,7 +145,7 @@ type page struct {
 	Result   *result
 }
 
-func (s *server) serve(w http.ResponseWriter, r *http.Request) {
+func (s *Page) serve(w http.ResponseWriter, r *http.Request) {
 	h := w.Header()
 	h.Set("Content-Security-Policy", s.allowed)
 	h.Set("X-Content-Type-Options", "nosniff")
@@ -155,7 +167,7 @@ func (s *server) serve(w http.ResponseWriter, r *http.Request) {
 	code := http.StatusOK
 	switch {
 	case q.isEmpty():
-		body = s.front.get(s.Now, frontLife, func() []byte { return s.render(s.frontPage()) })
+		body = s.front.get(s.Now, frontLife, time.Time{}, func() []byte { return s.render(s.frontPage()) })
 	case !s.lookUps.Allow() || serve.Charge(r.Context(), lookUpCost) != nil:
 		h.Set("Retry-After", "1")
 		http.Error(w, "The status page is busy. Try again in a moment.", http.StatusTooManyRequests)
@@ -169,24 +181,29 @@ func (s *server) serve(w http.ResponseWriter, r *http.Request) {
 	_, _ = w.Write(body) // fails only if the viewer has gone
 }
 
-func (s *server) newPage(now *situation) *page {
-	return &page{
+func (s *Page) newPage(now *situation) *document {
+	return &document{
 		Policy: now.policy, Title: now.title(), Style: template.CSS(style), Script: template.JS(script),
 		Now: now.time, Warnings: s.warnings(now),
 	}
 }
 
-func (s *server) frontPage() *page {
-	now := s.survey()
+func (s *Page) frontPage() *document {
+	now := s.survey(time.Time{})
 	p := s.newPage(now)
 	p.Follow, p.Headline, p.Overview = followFront, now.headline(), s.overview(now)
 	return p
 }
 
-func (s *server) resultPage(ctx context.Context, q query) *page {
-	now := s.survey()
+func (s *Page) resultPage(ctx context.Context, q query) *document {
+	// A batch that has closed may be published at any moment, so only a new report can deny it.
+	var since time.Time
+	if asked := s.Now(); s.Store.Policy().OpenBatch(asked) > s.held() {
+		since = asked
+	}
+	now := s.survey(since)
 	p := s.newPage(now)
-	p.Result = (&lookUp{server: s, now: now, query: q}).answer(ctx)
+	p.Result = (&lookUp{Page: s, now: now, query: q}).answer(ctx)
 	if q.mistake == "" {
 		p.Follow = followResult
 	}
@@ -199,7 +216,7 @@ func (s *server) resultPage(ctx context.Context, q query) *page {
 	return p
 }
 
-func (s *server) render(p *page) []byte {
+func (s *Page) render(p *document) []byte {
 	var body bytes.Buffer
 	if err := s.template.Execute(&body, p); err != nil {
 		panic(err) // The templates are ours, and a buffer takes anything.
@@ -209,15 +226,17 @@ func (s *server) render(p *page) []byte {
 
 // A shared is a value that is costly to make, and that all viewers may use for a while.
 type shared[T any] struct {
-	mu    sync.Mutex
-	made  time.Time
-	value T
+	mu          sync.Mutex
+	begun, made time.Time
+	value       T
 }
 
-func (s *shared[T]) get(now func() time.Time, life time.Duration, build func() T) T {
+// get returns a value that was made within its life, and begun no earlier than since.
+func (s *shared[T]) get(now func() time.Time, life time.Duration, since time.Time, build func() T) T {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if now().Sub(s.made).Abs() >= life {
+	if now().Sub(s.made).Abs() >= life || s.begun.Before(since) {
+		s.begun = now()
 		s.value = build()
 		s.made = now()
 	}

@@ -34,7 +34,7 @@ const (
 
 var ownScript = `<script type="module">` + script + "</script>"
 
-// A fixture is a consortium after two batches. In the second, which took three
+// A fixture is a consortium after two batches. The first was an hour late. In the second, which took three
 // seconds, operator 7 neither validated nor signed.
 type fixture struct {
 	*issuertest.Issuer
@@ -121,10 +121,10 @@ func TestOverview(t *testing.T) {
 		page := operatorPage(f.Issuer)
 		wantText(t, submit(page, nil), 200, "Issuing normally", "A test consortium", "Newest batch: 1", "published within 3s. Entries: 2. Signed by 6 of 7",
 			"✓ operator-6 ✗ operator-7 has not signed", "Live batches: 2, with 12 entries",
-			"operator-7 up signed Batches 0 to 0 Batches 1 to 1 50% validated Batches 0 to 0 Batches 1 to 1 83%")
+			"operator-7 up signed Batches 0 to 0, held up Batches 1 to 1 0% validated Batches 0 to 0 Batches 1 to 1 83%")
 		f.Sign(everyone)
 		time.Sleep(time.Hour)
-		wantText(t, submit(page, nil), 200, "Issuing normally", "operator-7 up signed Batches 0 to 1 100%")
+		wantText(t, submit(page, nil), 200, "Issuing normally", "operator-7 up signed Batches 0 to 0, held up Batches 1 to 1 100%")
 		time.Sleep(10 * time.Minute)
 		wantText(t, submit(page, nil), 200, "Batch 2 is late It closed 10 minutes ago")
 	})

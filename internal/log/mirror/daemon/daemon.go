@@ -88,7 +88,8 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 	public := http.NewServeMux()
 	public.Handle("/", reads)
 	public.Handle(nameindex.Pattern, names)
-	public.Handle(statuspage.Pattern, statuspage.New(statuspage.Options{Store: store, Names: names, HTTP: logclient.NewHTTPClient(), Now: time.Now}))
+	page := statuspage.New(statuspage.Options{Store: store, Names: names, HTTP: logclient.NewHTTPClient(), Now: time.Now})
+	public.Handle(statuspage.Pattern, page)
 	public.Handle("GET "+api.PathHealth, healthHandler(store, follower, monitor))
 	public.HandleFunc("GET "+api.PathPolicy, func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(c.Policy.Marshal()) })
 
@@ -103,6 +104,7 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return listener.Serve(ctx, public) })
 	tasks.Go(func() error { follower.Run(ctx); return nil })
+	tasks.Go(func() error { page.Run(ctx); return nil })
 	tasks.Go(func() error { return names.Run(ctx) })
 	if c.Admin != "" {
 		space := func() (free, size uint64, err error) { return datadir.Space(c.Data) }

@@ -39,6 +39,26 @@ function inWords(seconds) {
   return seconds < 7200 ? `${Math.floor(seconds / 60)} min` : `${Math.floor(seconds / 3600)} h`;
 }
 
+/**
+ * Replaces a part of the page, and keeps the focus on the same link.
+ * @param {Element} part
+ * @param {Element} next
+ */
+function swap(part, next) {
+  const focused = part.contains(document.activeElement) && document.activeElement?.getAttribute("href");
+  part.replaceWith(next);
+  [...next.querySelectorAll("a")].find((link) => link.getAttribute("href") === focused)?.focus({ preventScroll: true });
+}
+
+/** Puts text that was not understood back in the box. It may be a secret, so the server never returns it. */
+function keepTypos() {
+  const box = document.querySelector("input");
+  if (!box) return;
+  box.form?.addEventListener("submit", () => box.value.length < 300 && sessionStorage.setItem("typed", box.value));
+  if (location.search === "?mistake=not-understood") box.value = sessionStorage.getItem("typed") ?? "";
+  sessionStorage.removeItem("typed");
+}
+
 async function refetch() {
   tried = Date.now();
   const call = new AbortController();
@@ -48,7 +68,7 @@ async function refetch() {
   if (!fresh.getElementById("as-of")) return; // a proxy's error page, or "busy"
   for (const part of document.querySelectorAll("[data-live]")) {
     const next = fresh.getElementById(part.id);
-    if (next && part.innerHTML !== next.innerHTML) part.replaceWith(next); // or else focus and selection stay
+    if (next && part.innerHTML !== next.innerHTML) swap(part, next); // or else the selection stays
   }
   document.title = fresh.title;
   document.body.dataset.follow = fresh.body.dataset.follow;
@@ -79,3 +99,4 @@ async function tick() {
 document.addEventListener("visibilitychange", tick);
 setInterval(tick, 500);
 show();
+keepTypos(); // last, since storage may be blocked
