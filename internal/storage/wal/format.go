@@ -10,23 +10,20 @@ import (
 	"sync"
 
 	"github.com/lantern-trust/lantern/mtc"
+
+	"github.com/lantern-trust/lantern/internal/storage/mark"
 )
 
 // A file is a header, an [index], and one frame for each entry. Integers are
 // big-endian, and a checksum is the CRC-32C of the rest of its line.
 //
 //	header  "lantern wal v2\n\x00" mark mark
-//	mark    checksum(4) length(8)
 //	frame   checksum(4) last(1) size(4) tag(1) batch(8) key(32) data(size)
 //
-// The frame with last set ends a commit. A mark is a length of the file that
-// is known to have been synced, which is what tells damage (before it) from a
-// torn write (after it). The marks are overwritten in turn, so that a power
-// failure tears at most one.
+// The frame with last set ends a commit. Package mark describes the marks.
 const (
 	magic      = "lantern wal v2\n\x00"
-	markSize   = 4 + 8
-	headerSize = len(magic) + 2*markSize
+	headerSize = len(magic) + 2*mark.Size
 	lineSize   = 4 + 1 + 8 + 32
 	frameSize  = 4 + 1 + lineSize
 
@@ -44,28 +41,16 @@ func checksum(head, data []byte) uint32 {
 	return crc32.Update(crc32.Checksum(head, table), table, data)
 }
 
-func markOffset(slot int) int { return len(magic) + slot*markSize }
-
-func encodeMark(length int64) []byte {
-	b := binary.BigEndian.AppendUint64(make([]byte, 4, markSize), uint64(length))
-	binary.BigEndian.PutUint32(b, checksum(b[4:], nil))
-	return b
-}
+func markOffset(slot int) int { return len(magic) + slot*mark.Size }
 
 func encodeHeader(length int64) []byte {
-	mark := encodeMark(length)
-	return append(append([]byte(magic), mark...), mark...)
+	m := mark.Encode(length)
+	return append(append([]byte(magic), m...), m...)
 }
 
 // parseHeader returns the greater of the intact marks, and its slot.
 func parseHeader(b []byte) (length int64, slot int, ok bool) {
-	for i := range 2 {
-		mark := b[markOffset(i):][:markSize]
-		n := int64(binary.BigEndian.Uint64(mark[4:]))
-		if binary.BigEndian.Uint32(mark) == checksum(mark[4:], nil) && n > length {
-			length, slot = n, i
-		}
-	}
+	length, slot = mark.Latest(b[len(magic):])
 	return length, slot, string(b[:len(magic)]) == magic && length >= int64(headerSize)
 }
 

@@ -18,6 +18,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/lantern-trust/lantern/internal/storage/mark"
 	"github.com/lantern-trust/lantern/mtc"
 )
 
@@ -116,11 +117,10 @@ func (l *Log) append(entries []Entry) error {
 	return l.mark(out, l.tail.size)
 }
 
-// mark records that length bytes of the tail have been synced. That is true
-// whenever the mark reaches the disk, so it needs no sync of its own.
+// mark records that length bytes of the tail have been synced.
 func (l *Log) mark(out File, length int64) error {
 	l.slot = 1 - l.slot
-	_, err := out.WriteAt(encodeMark(length), int64(markOffset(l.slot)))
+	_, err := out.WriteAt(mark.Encode(length), int64(markOffset(l.slot)))
 	return err
 }
 

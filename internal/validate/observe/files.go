@@ -2,6 +2,7 @@ package observe
 
 import (
 	"cmp"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -30,8 +31,9 @@ const (
 	// lateEntries is how many batches past its lifetime a request may be entered again.
 	lateEntries = 2
 
-	notesMark = ".notes"
-	extension = ".v1.jsonl.zst"
+	notesMark         = ".notes"
+	extension         = ".v2.jsonl.zst"
+	unmarkedExtension = ".v1.jsonl.zst"
 )
 
 // A series is one batch's evidence, or its notes.
@@ -44,15 +46,20 @@ type series struct {
 // begins a new one, so only a file's end can be torn.
 type file struct {
 	series
-	stamp int64
-	size  int64
-	out   disk.File // while it is appended to
+	stamp    int64
+	size     int64
+	unmarked bool      // it has the first format
+	out      disk.File // while it is appended to
+	slot     int       // of its latest mark, meanwhile
 }
 
 func (f *file) path(dir string) string {
 	name := fmt.Sprintf("%d-%d", f.batch, f.stamp)
 	if f.notes {
 		name += notesMark
+	}
+	if f.unmarked {
+		return filepath.Join(dir, name+unmarkedExtension)
 	}
 	return filepath.Join(dir, name+extension)
 }
@@ -65,7 +72,7 @@ func listFiles(dir string) ([]*file, error) {
 	}
 	var files []*file
 	for _, entry := range entries {
-		f := &file{series: series{notes: strings.HasSuffix(entry.Name(), notesMark+extension)}}
+		f := &file{series: series{notes: strings.Contains(entry.Name(), notesMark)}, unmarked: strings.HasSuffix(entry.Name(), unmarkedExtension)}
 		if _, err := fmt.Sscanf(entry.Name(), "%d-%d", &f.batch, &f.stamp); err != nil || filepath.Base(f.path(dir)) != entry.Name() {
 			continue
 		}
@@ -136,49 +143,80 @@ func (s *files) append(to series, seen []*Observation) error {
 		s.text = o.appendLine(s.text)
 	}
 	s.frame = s.encoder.EncodeAll(s.text, s.frame[:0])
-	f, err := s.fileOf(to)
-	if err != nil {
-		return err
-	}
-	_, err = f.out.WriteAt(s.frame, f.size)
-	if err == nil && !to.notes {
-		err = f.out.Sync()
-	}
-	if err == nil && !to.notes && f.size == 0 {
-		err = s.disk.SyncDir(s.dir)
-	}
-	if err != nil {
-		_ = f.out.Truncate(f.size) // readers take a torn end for the end
+	f := s.current[to]
+	var err error
+	if f == nil {
+		f, err = s.create(to, s.frame)
+	} else if err = s.extend(f, s.frame); err != nil {
 		s.finish(f)
+	}
+	if err != nil {
 		return err
 	}
-	f.size += int64(len(s.frame))
 	if !to.notes {
 		padded.add(len(s.frame) - due)
 		s.padding[to.batch] = padded
-	}
-	s.size.Add(int64(len(s.frame)))
-	if to.notes && f.size > s.budget/filesInBudget {
+	} else if f.size > s.budget/filesInBudget {
 		s.finish(f)
 	}
 	return nil
 }
 
-func (s *files) fileOf(of series) (*file, error) {
-	if f := s.current[of]; f != nil {
-		return f, nil
-	}
+// create begins a file with one frame. Evidence gets its name only once it is synced, so no crash leaves it a bad header.
+func (s *files) create(of series, frame []byte) (*file, error) {
 	if len(s.current) == maxOpen {
 		s.finish(s.all[slices.IndexFunc(s.all, func(f *file) bool { return f.out != nil })])
 	}
-	f := &file{series: of, stamp: time.Now().UnixNano()}
-	out, err := s.disk.Open(f.path(s.dir), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+	f := &file{series: of, stamp: time.Now().UnixNano(), size: headerSize + int64(len(frame))}
+	out, err := s.disk.Open(filepath.Join(s.dir, disk.TempPrefix+rand.Text()), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
+		return nil, err
+	}
+	if _, err = out.WriteAt(append(encodeHeader(f.size), frame...), 0); err == nil && of.notes {
+		err = os.Rename(out.Name(), f.path(s.dir))
+	} else if err == nil {
+		err = s.disk.Install(out, f.path(s.dir))
+	}
+	if err != nil {
+		_, _, _ = out.Close(), os.Remove(out.Name()), os.Remove(f.path(s.dir))
 		return nil, err
 	}
 	at, _ := slices.BinarySearchFunc(s.all, f, byAge)
 	f.out, s.current[of], s.all = out, f, slices.Insert(s.all, at, f)
+	s.size.Add(f.size)
 	return f, nil
+}
+
+// extend adds a frame to a file, and then moves its mark.
+func (s *files) extend(f *file, frame []byte) error {
+	_, err := f.out.WriteAt(frame, f.size)
+	if err == nil && !f.notes {
+		err = f.out.Sync()
+	}
+	if err != nil {
+		_ = f.out.Truncate(f.size) // What stays is past the mark.
+		return err
+	}
+	f.size, f.slot = f.size+int64(len(frame)), 1-f.slot
+	s.size.Add(int64(len(frame)))
+	return writeMark(f.out, f.slot, f.size)
+}
+
+// recover tidies up after a crash.
+func (s *files) recover() error {
+	unnamed, err := fs.Glob(os.DirFS(s.dir), disk.TempPrefix+"*")
+	for _, name := range unnamed {
+		err = errors.Join(err, os.Remove(filepath.Join(s.dir, name)))
+	}
+	for _, f := range s.all {
+		if f.notes || f.unmarked {
+			continue
+		}
+		if failure := settle(s.disk, f.path(s.dir), f.size); failure != nil {
+			err = errors.Join(err, fmt.Errorf("%s: %w", f.path(s.dir), failure))
+		}
+	}
+	return err
 }
 
 // finish appends no more to a file.
@@ -205,7 +243,7 @@ func (s *files) deleted(f *file) bool {
 	return errors.Is(err, fs.ErrNotExist)
 }
 
-// prune removes the files that are empty, deleted or of no live certificate, and the oldest
+// prune removes the files that are deleted or of no live certificate, and the oldest
 // notes while they are over budget. Evidence is never removed to make room.
 func (s *files) prune() (err error) {
 	excess, now := s.shed.Load()-s.budget, time.Now()
@@ -220,7 +258,7 @@ func (s *files) prune() (err error) {
 		last := f.batch + p.At(f.batch).Lifetime + lateEntries
 		// The clock may be wrong, so the newest window must have let go of the batch too.
 		live := now.Before(p.NotAfter(last)) || s.windows.Load() <= last+uint64(p.WindowLength)
-		if live && f.size > 0 && (!f.notes || excess <= 0) && !s.deleted(f) {
+		if live && (!f.notes || excess <= 0) && !s.deleted(f) {
 			return false
 		}
 		s.finish(f)

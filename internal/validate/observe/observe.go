@@ -2,8 +2,8 @@
 //
 // Observations are JSON lines, in zstd frames, in files named for the batch in
 // which their request was made. Those on which a yes rests are its evidence. They
-// are synced before the yes leaves, to BATCH-STAMP.v1.jsonl.zst, and stay until
-// its certificate has expired. The others are notes, in BATCH-STAMP.notes.v1.jsonl.zst.
+// are synced before the yes leaves, to BATCH-STAMP.v2.jsonl.zst, and stay until
+// its certificate has expired. The others are notes, in BATCH-STAMP.notes.v2.jsonl.zst.
 // Anyone can cause those, so they have a budget, and a failing disk loses them.
 package observe
 

@@ -219,14 +219,18 @@ func (f failingFile) Sync() error {
 }
 
 func TestNoYesBeforeItsEvidenceIsSynced(t *testing.T) {
-	for _, part := range []string{"the file", "the folder"} {
+	for _, part := range []string{"a new file", "the folder", "a file that is open"} {
 		dir := t.TempDir()
 		w := open(t, dir, 1<<20)
-		broken := func(path string) bool { return (path == dir) == (part == "the folder") }
+		broken := func(string) bool { return false }
 		w.files.disk = func(path string, flag int, perm fs.FileMode) (disk.File, error) {
 			f, err := os.OpenFile(path, flag, perm)
 			return failingFile{f, &broken}, err
 		}
+		if part == "a file that is open" {
+			keep(w, "first.test")
+		}
+		broken = func(path string) bool { return (path == dir) == (part == "the folder") }
 		waiting, dropped := &yes{batch: now, name: "a.test"}, &yes{batch: now, name: "b.test"}
 		w.Keep(waiting)
 		w.Keep(dropped)

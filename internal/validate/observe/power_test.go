@@ -2,9 +2,9 @@ package observe
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -12,7 +12,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/lantern-trust/lantern/internal/lab/knownbug"
+	"github.com/lantern-trust/lantern/internal/storage/disk"
 )
 
 // A power cut may leave any part of a file's end missing, or zeros in its place.
@@ -29,22 +29,14 @@ func TestOnlyATornEndIsNoDamage(t *testing.T) {
 		w.writeNotes()
 	}
 	path := w.files.all[0].path(dir)
-	whole, err := os.ReadFile(path)
-	leave := func(parts ...[]byte) {
-		if err == nil {
-			err = os.WriteFile(path, slices.Concat(parts...), 0o600)
-		}
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
+	whole := read(t, path)
 	for kept := int(safe); kept < len(whole) && !t.Failed(); kept++ {
-		leave(whole[:kept])
+		leave(t, path, whole[:kept])
 		expect(t, dir, "a.test", 1)
-		leave(whole[:kept], make([]byte, len(whole)-kept))
+		leave(t, path, whole[:kept], make([]byte, len(whole)-kept))
 		expect(t, dir, "a.test", 1)
 	}
-	leave(whole[:safe], make([]byte, 20), whole[safe+20:], make([]byte, 100))
+	leave(t, path, whole[:safe], make([]byte, 20), whole[safe+20:], make([]byte, 100))
 	if _, err := ForName(dir, "a.test"); err == nil {
 		t.Error("a hole in the middle was taken for the end")
 	}
@@ -63,11 +55,9 @@ func endingWithZero(t *testing.T, lines int, suits func(last []byte) bool) (firs
 
 func TestAFinalZeroHidesNoDamage(t *testing.T) {
 	dir := t.TempDir()
-	path := (&file{series: series{batch: now}}).path(dir)
+	path := (&file{series: series{batch: now}, unmarked: true}).path(dir)
 	check := func(parts ...[]byte) error {
-		if err := os.WriteFile(path, slices.Concat(parts...), 0o600); err != nil {
-			t.Fatal(err)
-		}
+		leave(t, path, parts...)
 		return Check(dir)
 	}
 	for _, lines := range []int{1, 20} { // The block is raw, and then compressed.
@@ -93,84 +83,188 @@ func TestAFinalZeroHidesNoDamage(t *testing.T) {
 	}
 }
 
+// inEachFormat writes notes on a.test in frames of so many lines. It calls test with their file and
+// where each frame starts, as they are written today and as the first format had them.
+func inEachFormat(t *testing.T, counts []int, test func(dir, path string, data []byte, starts []int)) {
+	for _, unmarked := range []bool{false, true} {
+		dir := t.TempDir()
+		w := open(t, dir, 1<<20)
+		for _, count := range counts {
+			for range count {
+				w.Note(now, &Observation{Name: "a.test"})
+			}
+			w.writeNotes()
+		}
+		f := *w.files.all[0]
+		data, starts := read(t, f.path(dir)), []int{int(headerSize)}
+		if unmarked {
+			dir, f.unmarked, data, starts[0] = t.TempDir(), true, data[headerSize:], 0
+		}
+		for i := range counts[1:] {
+			starts = append(starts, starts[i]+len(firstFrame(data[starts[i]:])))
+		}
+		test(dir, f.path(dir), data, starts)
+	}
+}
+
 func TestNoFlippedBitPassesForATornEnd(t *testing.T) {
-	dir := t.TempDir()
-	w := open(t, dir, 1<<20)
 	const lines = 1500 // The last frame has several blocks.
-	for _, count := range []int{1, 1, lines - 2} {
-		for range count {
-			w.Note(now, &Observation{Name: "a.test"})
+	inEachFormat(t, []int{1, 1, lines - 2}, func(dir, path string, data []byte, _ []int) {
+		for bit := range 8 * len(data) {
+			data[bit/8] ^= 1 << (bit % 8)
+			if leave(t, path, data); Check(dir) == nil {
+				expect(t, dir, "a.test", lines) // Some bits say nothing.
+			}
+			data[bit/8] ^= 1 << (bit % 8)
 		}
-		w.writeNotes()
-	}
-	path := w.files.all[0].path(dir)
-	data, err := os.ReadFile(path)
-	for bit := 0; bit < 8*len(data) && err == nil; bit++ {
-		data[bit/8] ^= 1 << (bit % 8)
-		if err = os.WriteFile(path, data, 0o600); Check(dir) == nil {
-			expect(t, dir, "a.test", lines) // Some bits say nothing.
-		}
-		data[bit/8] ^= 1 << (bit % 8)
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
+	})
 }
 
 func TestNoWrongLengthPassesForATornEnd(t *testing.T) {
-	dir := t.TempDir()
-	w := open(t, dir, 1<<20)
-	var starts []int64
-	for _, count := range []int{1, 1, 1500} { // The last frame has several blocks.
-		size, _ := w.Usage()
-		starts = append(starts, size)
-		for range count {
-			w.Note(now, &Observation{Name: "a.test"})
+	inEachFormat(t, []int{1, 1, 1500}, func(dir, path string, whole []byte, starts []int) { // The last frame has several blocks.
+		for _, start := range starts {
+			var h zstd.Header
+			if err := h.Decode(whole[start:]); err != nil {
+				t.Fatal(err)
+			}
+			for _, torn := range []int{0, 2, 4, 20} { // the bytes of one more frame
+				data := slices.Concat(whole, whole[starts[0]:][:torn])
+				data[start+h.HeaderSize+2] ^= 0b11
+				if leave(t, path, data); Check(dir) == nil {
+					t.Errorf("%s: with two wrong bits in the frame at %d, and %d torn bytes, the file passes for sound", path, start, torn)
+				}
+			}
 		}
-		w.writeNotes()
+	})
+}
+
+func TestAWrongLengthBesideOtherDamageIsSeen(t *testing.T) {
+	for name, write := range map[string]func(*Writer){
+		"notes":    func(w *Writer) { w.Note(now, &Observation{Name: "a.test"}); w.writeNotes() },
+		"evidence": func(w *Writer) { keep(w, "a.test") },
+	} {
+		dir := t.TempDir()
+		w := open(t, dir, 1<<20)
+		write(w)
+		path := w.files.all[0].path(dir)
+		data := read(t, path)
+		damageTwice(t, data[bytes.LastIndex(data, []byte(frameMagic)):])
+		leave(t, path, data)
+		if found, _ := ForName(dir, "a.test"); len(found) == 0 && Check(dir) == nil {
+			t.Errorf("%s: the observation is gone, and the file passes for sound", name)
+		}
 	}
-	path := w.files.all[0].path(dir)
-	whole, err := os.ReadFile(path)
+}
+
+// damageTwice gives a frame a length that is too great, and a wrong checksum.
+func damageTwice(t *testing.T, frame []byte) {
+	var h zstd.Header
+	if err := h.Decode(frame); err != nil {
+		t.Fatal(err)
+	}
+	frame[h.HeaderSize+1] ^= 0b11 << 3
+	frame[len(frame)-checksumSize] ^= 1
+}
+
+func keep(w *Writer, name string) {
+	w.Keep(fixedYes{{Name: name}})
+	w.writeEvidence()
+}
+
+func read(t *testing.T, path string) []byte {
+	data, err := os.ReadFile(path)
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, start := range starts {
-		var h zstd.Header
-		if err := h.Decode(whole[start:]); err != nil {
-			t.Fatal(err)
-		}
-		for _, torn := range []int{0, 2, 4, 20} { // the bytes of one more frame
-			data := slices.Concat(whole, whole[:torn])
-			data[int(start)+h.HeaderSize+2] ^= 0b11
-			if err := os.WriteFile(path, data, 0o600); err != nil {
-				t.Fatal(err)
-			}
+	return data
+}
+
+func leave(t *testing.T, path string, parts ...[]byte) {
+	if err := os.WriteFile(path, slices.Concat(parts...), 0o600); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// twoYeses returns a file of evidence as it was after a.test, and after b.test.
+func twoYeses(t *testing.T) (dir, path string, first, both []byte) {
+	dir = t.TempDir()
+	w := open(t, dir, 1<<20)
+	keep(w, "a.test")
+	path = w.files.all[0].path(dir)
+	first = read(t, path)
+	keep(w, "b.test")
+	return dir, path, first, read(t, path)
+}
+
+func TestEvidenceThatIsCutOrZeroedIsDamaged(t *testing.T) {
+	dir, path, _, both := twoYeses(t)
+	for kept := range len(bytes.TrimRight(both, "\x00")) {
+		for _, zeros := range []int{0, len(both) - kept} {
+			leave(t, path, both[:kept], make([]byte, zeros))
+			open(t, dir, 1<<20).writeNotes() // Neither a start nor pruning may hide it.
 			if Check(dir) == nil {
-				t.Errorf("with two wrong bits in the frame at %d, and %d torn bytes, the file passes for sound", start, torn)
+				t.Fatalf("%d bytes of %d and %d zeros pass for sound", kept, len(both), zeros)
 			}
 		}
 	}
 }
 
-func TestKnownBugAWrongLengthBesideOtherDamageLooksTorn(t *testing.T) {
-	dir := t.TempDir()
+func TestAPowerCutDamagesNoEvidence(t *testing.T) {
+	dir, path, first, both := twoYeses(t)
+	last := both[len(first):]
+	for kept := range len(last) {
+		for _, zeros := range []int{0, len(last) - kept} {
+			leave(t, path, first, last[:kept], make([]byte, zeros))
+			open(t, dir, 1<<20)
+			expect(t, dir, "a.test", 1)
+		}
+	}
+	for kept := range headerSize { // It tears the mark.
+		leave(t, path, both[:kept], first[kept:], last)
+		expect(t, dir, "b.test", 1)
+	}
+}
+
+func TestAStartMarksWhatAPowerCutLeftUnmarked(t *testing.T) {
+	for _, torn := range []int{0, 20} { // the bytes of one more frame
+		dir, path, first, both := twoYeses(t)
+		last, unnamed := both[len(first):], filepath.Join(dir, disk.TempPrefix+"file")
+		leave(t, path, first, last, last[:torn])
+		leave(t, unnamed, first[:torn])
+		open(t, dir, 1<<20)
+		expect(t, dir, "b.test", 1)
+		data := read(t, path)
+		damageTwice(t, data[len(first):len(both)])
+		if leave(t, path, data); Check(dir) == nil {
+			t.Errorf("with %d torn bytes, the damage is not seen", torn)
+		}
+		if _, err := os.Stat(unnamed); err == nil {
+			t.Error("a file that never got its name is left")
+		}
+	}
+}
+
+func TestABadHeaderHidesNoEvidence(t *testing.T) {
+	dir, path, _, both := twoYeses(t)
+	leave(t, path, make([]byte, headerSize), both[headerSize:])
+	if found, err := ForName(dir, "b.test"); len(found) != 1 || err == nil {
+		t.Errorf("found %d, %v", len(found), err)
+	}
+}
+
+func TestFilesOfTheFirstFormatAreReadAndPruned(t *testing.T) {
+	dir, path, first, both := twoYeses(t)
+	if err := os.Remove(path); err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range []string{"1000-1.v1.jsonl.zst", "1000-2.notes.v1.jsonl.zst", "1-3.v1.jsonl.zst"} {
+		leave(t, filepath.Join(dir, name), both[headerSize:], first[headerSize:][:10])
+	}
 	w := open(t, dir, 1<<20)
-	add(w, now, "a.test")
+	keep(w, "b.test")
+	expect(t, dir, "b.test", 4)
+	w.Published(now)
+	w.LimitNotes(0)
 	w.writeNotes()
-	path := w.files.all[0].path(dir)
-	var h zstd.Header
-	data, err := os.ReadFile(path)
-	if err = errors.Join(err, h.Decode(data)); err != nil {
-		t.Fatal(err)
-	}
-	data[h.HeaderSize+1] ^= 0b11 << 3
-	data[len(data)-checksumSize] ^= 1
-	if err := os.WriteFile(path, data, 0o600); err != nil {
-		t.Fatal(err)
-	}
-	var failure error
-	if found, _ := ForName(dir, "a.test"); len(found) == 0 && Check(dir) == nil {
-		failure = errors.New("the observation is gone, and the file passes for sound")
-	}
-	knownbug.Shows(t, failure)
+	expect(t, dir, "b.test", 2)
 }

@@ -72,7 +72,7 @@ func search(dir string, wanted func(batch uint64) bool, member string) ([]Observ
 		if !wanted(f.batch) {
 			continue
 		}
-		more, fileErr := searchFile(f.path(dir), []byte(member))
+		more, fileErr := f.search(dir, []byte(member))
 		found = append(found, more...)
 		if fileErr != nil && !errors.Is(fileErr, fs.ErrNotExist) {
 			err = errors.Join(err, fmt.Errorf("%s: %w", f.path(dir), fileErr))
@@ -82,17 +82,27 @@ func search(dir string, wanted func(batch uint64) bool, member string) ([]Observ
 	return found, err
 }
 
-func searchFile(path string, member []byte) ([]Observation, error) {
-	f, err := os.Open(path)
+func (f *file) search(dir string, member []byte) ([]Observation, error) {
+	in, err := os.Open(f.path(dir))
 	if err != nil {
 		return nil, err
 	}
-	defer f.Close()
-	info, err := f.Stat()
+	defer in.Close()
+	from, to, damage := f.sound(in)
+	info, err := in.Stat() // after the mark, which a Writer may move on
 	if err != nil {
 		return nil, err
 	}
-	in := io.NewSectionReader(f, 0, info.Size()) // It does not grow between two looks.
+	if info.Size() < to && damage == nil {
+		damage = fmt.Errorf("the file is damaged: it had %d bytes, and has %d", to, info.Size())
+	}
+	found, err := scan(io.NewSectionReader(in, from, to-from), member)
+	more, endErr := scanUnmarked(io.NewSectionReader(in, to, max(info.Size()-to, 0)), member)
+	return append(found, more...), cmp.Or(damage, err, endErr)
+}
+
+// scanUnmarked is scan for bytes that no mark vouches for. An end that a crash can have left is no error.
+func scanUnmarked(in *io.SectionReader, member []byte) ([]Observation, error) {
 	found, err := scan(in, member)
 	switch {
 	case errors.Is(err, errCut):

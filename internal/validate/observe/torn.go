@@ -152,13 +152,16 @@ func suspects(frame []byte) (blocks [][]byte) {
 }
 
 // endsFrame reports whether rest is laid out as a frame's last blocks and its checksum.
-func endsFrame(rest []byte) bool {
+func endsFrame(rest []byte) bool { return len(afterBlocks(rest)) == checksumSize }
+
+// afterBlocks returns what follows a frame's last block, or nil if it has none.
+func afterBlocks(rest []byte) []byte {
 	for ; len(rest) >= blockHeaderSize; rest = afterBlock(rest) {
 		if rest[0]&lastBlock != 0 {
-			return len(afterBlock(rest)) == checksumSize
+			return afterBlock(rest)
 		}
 	}
-	return false
+	return nil
 }
 
 func afterBlock(rest []byte) []byte {

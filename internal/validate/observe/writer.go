@@ -51,6 +51,9 @@ func Open(d disk.Disk, dir string, p *policy.Policy, budget int64, domain func(n
 	if err != nil {
 		return nil, err
 	}
+	if err := files.recover(); err != nil {
+		log.Error("old observations are damaged, or cannot be written", "error", err)
+	}
 	return &Writer{
 		files: files, gap: min(max(p.Period/600, 10*time.Millisecond), 50*time.Millisecond), log: log,
 		wake: make(chan struct{}, 1), notes: make(map[uint64][]*Observation),
