@@ -13,4 +13,4 @@ That alone missed a flip that makes a block four bytes longer, so that it ends w
 
 **Cost.** A frame that fails before zeros is decoded again. `xxhash`, which was linked already, is now imported directly.
 
-**What is left.** Damage that only turns a file's last bytes to zero leaves the very bytes that a power cut does, and reads as one.
+**What is left.** Damage that only turns a file's last bytes to zero leaves the very bytes that a power cut does, and reads as one. For evidence, [marks](bug-damage-passes-for-a-torn-end.md) have since cured that.

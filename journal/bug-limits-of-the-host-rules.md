@@ -14,7 +14,7 @@
 
 **Second fix.** That also ended the excuse for a real fault, so sites were blamed again. Hosts are now kept for as long as no probe is answered and one network after another has no route, be it a site's or a host's.
 One dead network cannot keep them. Two can, in a consortium where no site passes, and failed connections then get no verdict until one does. `TestHostsAreRememberedWhileARouterHasNoRoute`.
-The operators show `failing` during these waits: `TestKnownBugASiteWithNoRouteMakesAQuietOperatorFailing` is expected to fail. It has the same input as the router's test, and the other answer would be a wrong no.
+The operators show `failing` during these waits: a test showed that, and passes as `TestASiteWithNoRouteLeavesAQuietOperatorHealthy` now that [reference hosts](reference-hosts.md) have replaced these rules. It had the same input as the router's test, and the other answer would be a wrong no.
 A firewall that drops packets gives no such sign, and is still blamed on sites after ten minutes.
 
 ## With two silent accounts at its host, a neighbour's challenge took up to 72 s

@@ -10,7 +10,7 @@
 
 **Cost.** While no other network passes a challenge, an owner of five addresses can have the operators show `failing`, and give no verdict on connections that fail. No request is stopped.
 
-**Still open: the firewall.** An operator that has reached no site sees the same whether the firewall is its own or the site's. So does one whose earlier sites have all gone silent, as owners' do when they close their ports. Only a host that is known to keep port 80 open could tell the two apart, and the policy names none. Until it has reached a site, its reason says that it may be either. `TestKnownBugAnOperatorsOwnFirewallRefusesGoodSites` is expected to fail.
+**The firewall stayed open as a bug,** until [reference hosts](reference-hosts.md) replaced all of these rules and their tests. An operator that has reached no site sees the same whether the firewall is its own or the site's. So does one whose earlier sites have all gone silent, as owners' do when they close their ports. Only a host that is known to keep port 80 open could tell the two apart, and the policy names none. Until it has reached a site, its reason says that it may be either. That failed its test, which is now `TestAnOperatorsOwnFirewallRefusesNoGoodSite`.
 
 | Not taken | Why |
 |---|---|

@@ -140,7 +140,9 @@ func Open(c *config.Config, log *slog.Logger, wrap Parts) (_ *Operator, err erro
 	if err = o.openArchive(wrap); err != nil {
 		return nil, err
 	}
-	if o.validator, err = validate.New(p, c.Validation, wrap.Disk, o.dir.Observations, log); err != nil {
+	validation := c.Validation
+	validation.Operator = id.Number
+	if o.validator, err = validate.New(p, validation, wrap.Disk, o.dir.Observations, log); err != nil {
 		return nil, err
 	}
 	if err = o.openWorkers(p); err != nil {

@@ -100,5 +100,7 @@ func (o *Operator) serveAdmin(ctx context.Context) error {
 	o.metrics.MustRegister(issuanceGauges(o.policy, o.Health), validationGauges(o.validator.Stats))
 	mux := admin.Handler(o.metrics, func() (free, size uint64, err error) { return datadir.Space(o.config.Data) })
 	mux.Handle(api.PathHealth, o.parts.public)
+	l := o.config.Listen
+	admin.ServeAddresses(mux, l.Public, l.Peer, l.Admin, o.config.Workers.Listen)
 	return admin.Server(o.config.Listen.Admin, o.monitor).Run(ctx, mux)
 }

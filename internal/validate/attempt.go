@@ -179,13 +179,8 @@ func (p *Prober) visit(ctx context.Context, s *Step, r *Result) *challenge.Failu
 		failure = p.sites.TLSALPN01(ctx, &visit)
 	}
 	if failure == nil {
-		p.canary.reached(visit.Hops[len(visit.Hops)-1].Address)
+		p.canary.hosts.passed(visit.Hops[len(visit.Hops)-1].Address)
 	}
 	r.Hops, r.Unreached = visit.Hops, failure != nil && failure.Cause == challenge.Silent && !visit.Connected
-	if visit.Connected && !p.connected.Load() {
-		p.connected.Store(true)
-	} else if r.Unreached && !p.connected.Load() {
-		failure.Detail += " It may be this operator's, which has reached no site yet"
-	}
 	return failure
 }

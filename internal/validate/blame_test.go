@@ -171,18 +171,4 @@ func TestARefusalNamesWhatToChange(t *testing.T) {
 	for name, site := range oddSites {
 		run(t, name, func(w *world) { w.check(site.setUp(w), site.refusal) })
 	}
-	run(t, "a firewall that may be the operator's", func(w *world) {
-		const doubt = "It may be this operator's"
-		w.route("192.0.2.9", dropPackets)
-		v, _ := w.start()
-		visit := func(address string, timeout time.Duration) string {
-			step := &Step{Kind: Visit, Name: "a.test", Method: request.HTTP01, Timeout: timeout, Addresses: []netip.Addr{netip.MustParseAddr(address)}}
-			return v.prober.do(w.Context(), step).Failure.Detail
-		}
-		before := visit("192.0.2.9", time.Millisecond)
-		visit(siteAddress, patience)
-		if after := visit("192.0.2.9", time.Millisecond); !strings.Contains(before, doubt) || strings.Contains(after, doubt) {
-			w.Errorf("before it has reached a site it says %q, and then %q", before, after)
-		}
-	})
 }

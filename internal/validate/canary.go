@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,8 +37,8 @@ type canary struct {
 	log     *slog.Logger
 	wake    chan struct{}
 	failing atomic.Bool
-	hosts   liveHosts
-	unsure  atomic.Bool // failing rests only on hosts that have stopped answering
+	hosts   references
+	unsure  atomic.Bool // failing rests only on hosts that do not answer
 
 	mu           sync.Mutex
 	doubts       []doubt
@@ -60,17 +59,16 @@ type doubt struct {
 type watch struct {
 	what    string
 	failing bool
+	shut    bool      // by its own last probe, whatever the resolver does
 	cleared time.Time // when the last outage was seen to be over
 	doubts  []doubt
-	// unrouted is the address in the latest doubt that had no route, until a probe succeeds.
-	unrouted netip.Addr
 }
 
 func newCanary(s Settings, sites *challenge.Client, log *slog.Logger) *canary {
 	c := &canary{
 		sites: sites, zone: s.CanaryZone, timeout: min(s.Timeout, maxProbeTime), log: log,
 		wake:  make(chan struct{}, 1),
-		hosts: liveHosts{steadyAfter: max(2*s.Period, hostLife)},
+		hosts: references{sites: sites, timeout: min(s.Timeout, maxProbeTime)},
 	}
 	if len(s.TestSuffixes) == 0 {
 		sites.Resolver.RequireDNSSEC()
@@ -96,9 +94,6 @@ func (c *canary) excuses(ctx context.Context, f *challenge.Failure, since time.T
 	}
 }
 
-// reached notes a host that has passed a challenge.
-func (c *canary) reached(addr netip.AddrPort) { c.hosts.passed(addr, time.Now()) }
-
 // shortOf logs, now and then, that the machine could not open a connection.
 func (c *canary) shortOf(detail string) {
 	c.warn(&c.lastShort, "validation cannot open connections; check source_address, max_connections and the limit on open files", "error", detail)
@@ -115,18 +110,21 @@ func (c *canary) warn(last *time.Time, message string, args ...any) {
 }
 
 func (c *canary) run(ctx context.Context) {
-	lookups, network := watch{what: "resolver"}, watch{what: "network"}
+	lookups, network := &watch{what: "resolver"}, map[symptom]*watch{{}: {what: "network"}}
+	for _, port := range []uint16{c.sites.HTTPPort, c.sites.HTTPSPort} {
+		network[symptom{port, false}], network[symptom{port, true}] = &watch{what: "network"}, &watch{what: "network"}
+	}
 	for ctx.Err() == nil {
 		c.mu.Lock()
-		doubts, since := c.doubts, c.lastDoubt
+		doubts, latest := c.doubts, c.lastDoubt
 		c.doubts = nil
 		c.mu.Unlock()
 		for _, d := range doubts {
+			w := cmp.Or(network[symptom{d.failure.Port, d.failure.Cause == challenge.Silent}], network[symptom{}])
 			if d.failure.Problem == request.DNS {
-				lookups.doubts = append(lookups.doubts, d)
-			} else {
-				network.doubts, network.unrouted = append(network.doubts, d), cmp.Or(d.failure.Unrouted, network.unrouted)
+				w = lookups
 			}
+			w.doubts = append(w.doubts, d)
 		}
 		// The resolver needs the network, so its probe speaks for both.
 		err := c.checkDNSSEC(ctx)
@@ -136,15 +134,36 @@ func (c *canary) run(ctx context.Context) {
 		if err != nil {
 			c.unsure.Store(false)
 		}
-		c.conclude(ctx, &lookups, err)
-		if err == nil && (network.failing || len(network.doubts) > 0) {
-			err = c.hosts.probe(ctx, c.sites.Guard, since, c.timeout, network.unrouted)
-			c.unsure.Store(!errors.Is(err, guard.ErrBlocked))
+		c.conclude(ctx, lookups, err)
+		if err == nil {
+			err = c.probeNetwork(ctx, network, latest)
+		} else {
+			for _, w := range network {
+				c.conclude(ctx, w, err)
+			}
 		}
-		c.conclude(ctx, &network, err)
-		c.failing.Store(err != nil)
+		if c.failing.Swap(err != nil) && err == nil {
+			c.log.Info("this operator's resolver and network are working")
+		}
 		c.rest(ctx, err != nil)
 	}
+}
+
+// probeNetwork settles each symptom by itself, since a firewall may close one port alone.
+// The zero symptom is that of a site which took the connection, and so needs no probe.
+func (c *canary) probeNetwork(ctx context.Context, network map[symptom]*watch, upTo time.Time) (faults error) {
+	for s, w := range network {
+		var err error
+		if s.port != 0 && (w.shut || len(w.doubts) > 0) {
+			err = c.hosts.probe(ctx, s, upTo)
+			w.shut = err != nil
+		}
+		if faults = errors.Join(faults, err); err != nil {
+			c.unsure.Store(!errors.Is(faults, guard.ErrBlocked))
+		}
+		c.conclude(ctx, w, err)
+	}
+	return faults
 }
 
 // checkDNSSEC reports why the resolver does not vouch for the canary zone.
@@ -175,7 +194,6 @@ func (c *canary) conclude(ctx context.Context, w *watch, err error) {
 		}
 		w.failing = true
 	case w.failing:
-		c.log.Info("this operator's " + w.what + " is working")
 		w.failing, w.cleared = false, time.Now()
 	}
 	for _, d := range w.doubts {
@@ -185,9 +203,7 @@ func (c *canary) conclude(ctx context.Context, w *watch, err error) {
 		}
 		d.excused <- dropped || w.failing || d.since.Before(w.cleared) || d.failure.Distrusted
 	}
-	if w.doubts = nil; err == nil {
-		w.unrouted = netip.Addr{}
-	}
+	w.doubts = nil
 }
 
 // rest waits for the next reason to probe.

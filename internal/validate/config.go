@@ -51,6 +51,9 @@ type Config struct {
 	// default is 16,384. Those on which a yes rests are kept whatever they take.
 	ObservationsMiB int `toml:"observations_mib,omitempty"`
 
+	// Operator is the operator's own number, which no file sets. The others' hosts test its network.
+	Operator int `toml:"-"`
+
 	// AllowRanges are private or reserved ranges that sites may be in. For labs.
 	AllowRanges []netip.Prefix `toml:"allow_ranges,omitempty"`
 	// HTTPPort and HTTPSPort stand in for ports 80 and 443. For labs.
@@ -148,12 +151,21 @@ func (c Config) Doors(p *policy.Policy) (urls []string) {
 	return slices.Compact(urls)
 }
 
+func (c Config) references(p *policy.Policy) (urls []string) {
+	for _, o := range p.Operators {
+		if c.Operator != 0 && o.Number != c.Operator {
+			urls = append(urls, o.URL)
+		}
+	}
+	return urls
+}
+
 // Settings returns what every checker of the operator goes by, under a policy.
 func (v *Validator) Settings(p *policy.Policy) Settings {
 	c := v.config
 	return Settings{
 		Period: p.Period, Timeout: c.Timeout.Duration, TestSuffixes: p.TestSuffixes, CanaryZone: c.CanaryZone,
-		Identities: c.Identities(p), Doors: c.Doors(p), PerHost: c.MaxConnections / 2,
+		Identities: c.Identities(p), Doors: c.Doors(p), References: c.references(p), PerHost: c.MaxConnections / 2,
 	}
 }
 

@@ -10,6 +10,8 @@ import (
 
 	"github.com/miekg/dns"
 
+	"github.com/lantern-trust/lantern/internal/validate/challenge"
+	"github.com/lantern-trust/lantern/internal/validate/guard"
 	"github.com/lantern-trust/lantern/internal/validate/resolver"
 	"github.com/lantern-trust/lantern/policy"
 )
@@ -48,6 +50,27 @@ func ProbeDNSSEC(ctx context.Context, p *policy.Policy, cfg Config) error {
 		return fmt.Errorf("the resolver at %s %w", cfg.Resolver, errPermissive)
 	case err != nil:
 		return fmt.Errorf("the resolver at %s does not say whether it refuses what is bogus (%w); install deploy/unbound-bogus.zone as it is", cfg.Resolver, err)
+	}
+	return nil
+}
+
+// ProbeNetwork reports why a site that is silent, at the port of a challenge, would get no verdict.
+func ProbeNetwork(ctx context.Context, p *policy.Policy, cfg Config) error {
+	cfg = cfg.withDefaults(p)
+	client, err := cfg.dialResolver()
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	sites := &challenge.Client{Resolver: client, Guard: guard.New(guard.From(cfg.SourceAddress), cfg.AllowRanges)}
+	hosts := references{sites: sites, timeout: min(cfg.Timeout.Duration, maxProbeTime), urls: cfg.references(p)}
+	if len(hosts.locate(ctx, hosts.urls)) == 0 {
+		return errors.New("no other operator's URL has a public IPv4 address, so a fault of this machine's network would be blamed on sites")
+	}
+	for _, port := range []int{cfg.HTTPPort, cfg.HTTPSPort} {
+		if err := hosts.probe(ctx, symptom{uint16(port), true}, time.Now()); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -37,8 +37,6 @@ type Prober struct {
 	canary   *canary
 	stalls   *stallMeter
 	stuck    stuckMeter
-	// connected says that some site has taken a connection.
-	connected atomic.Bool
 	// worker says that others may be able to take the visits that this one cannot make.
 	worker bool
 	// When CPU is short, the others go first: they finish what lookups began.
@@ -88,8 +86,11 @@ func shareSockets(wanted, allowed int) (visits, spares int) {
 
 func fullPace() int { return namesPerCore * runtime.GOMAXPROCS(0) }
 
-// Follow takes the settings under a new policy, which can change only those for CAA.
-func (p *Prober) Follow(s Settings) { p.caa.Store(caa.New(s.Identities, s.Doors)) }
+// Follow takes the settings under a new policy, which can change only those for CAA, and the references.
+func (p *Prober) Follow(s Settings) {
+	p.caa.Store(caa.New(s.Identities, s.Doors))
+	p.canary.hosts.follow(s.References)
+}
 
 // Run works until ctx ends. Steps that it cuts short have no result. It may be called once.
 func (p *Prober) Run(ctx context.Context) {

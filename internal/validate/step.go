@@ -31,7 +31,7 @@ type Room struct {
 	Sockets int  // visits at once
 	Ahead   int  // steps that it wants queued, so as never to run dry
 	Failing bool // its resolver or network is
-	// Unsure says that Failing rests only on what owners can arrange, such as hosts that stop answering.
+	// Unsure says that Failing rests only on what others can arrange, such as hosts that do not answer.
 	Unsure bool `cbor:",omitempty"`
 	Paced  bool // its lookups are slowed, since its resolver has dropped queries
 }
@@ -96,6 +96,7 @@ type Settings struct {
 	PerHost      int      `cbor:",omitempty"` // connections
 	Identities   []string // by which CAA records allow this CA
 	Doors        []string // under which they may name an account
+	References   []string `cbor:",omitempty"` // the other operators' URLs
 }
 
 // whenDone is a Caller that needs only the result.

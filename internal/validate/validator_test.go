@@ -124,14 +124,15 @@ func TestNoVerdictWhileTheFaultIsOurs(t *testing.T) {
 	}
 	breakRoutes := func(err error) func(*world, bool) {
 		return func(w *world, broken bool) {
-			for i := range probedHosts + 1 {
+			for i := range 255 {
 				if w.route(fmt.Sprint("192.0.2.", i+1), nil); broken {
 					w.route(fmt.Sprint("192.0.2.", i+1), failWith(err))
 				}
 			}
 		}
 	}
-	const router = "a router loses its route" // which owners can mimic, so it must stop no request
+	const live = 4                            // sites that pass first
+	const router = "a router loses its route" // which the other operators can mimic, so it must stop no request
 	for name, set := range map[string]func(w *world, broken bool){
 		"the resolver fails":     breakResolver(servfail),
 		"the resolver is silent": breakResolver(silence),
@@ -140,8 +141,9 @@ func TestNoVerdictWhileTheFaultIsOurs(t *testing.T) {
 	} {
 		run(t, name, func(w *world) {
 			w.config.Timeout.Duration = time.Second
+			w.otherOperators(nil)
 			v, _ := w.start()
-			for i := range probedHosts {
+			for i := range live {
 				name := fmt.Sprintf("live%d.test", i)
 				r := w.request(request.HTTP01, name)
 				w.zone(fmt.Sprintf("%s. A 192.0.2.%d", name, i+2))
@@ -152,7 +154,7 @@ func TestNoVerdictWhileTheFaultIsOurs(t *testing.T) {
 			var need atomic.Int32
 			good := w.submit(v, w.honestSites("a.test"), urgent)
 			dropped := w.submit(v, w.honestSites("b.test"), func() Need { return Need(need.Load()) })
-			w.await("both attempts have failed", func() bool { s := v.Stats(); return s.Failing && s.Attempts >= probedHosts+2 })
+			w.await("both attempts have failed", func() bool { s := v.Stats(); return s.Failing && s.Attempts >= live+2 })
 			if sound := v.Sound(); sound != (name == router) {
 				w.Errorf("it calls itself sound: %v", sound)
 			}

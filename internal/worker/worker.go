@@ -68,6 +68,7 @@ func Run(ctx context.Context, c *Config, log *slog.Logger) error {
 		})
 	}
 	if c.Listen.Admin != "" {
+		admin.ServeAddresses(mux, c.Listen.Public, c.Listen.Admin)
 		g.Go(func() error { return admin.Server(c.Listen.Admin, monitor).Run(watched, mux) })
 	}
 	return g.Wait()

@@ -70,6 +70,7 @@ func Examine(ctx context.Context, path string, quick bool) []Finding {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	groups := []func(*exam, context.Context){(*exam).machine, (*exam).listeners, (*exam).roster, (*exam).resolver, (*exam).peers}
+	groups = append(groups, func(e *exam, ctx context.Context) { e.firewall(ctx, e.inForce, e.config.Validation, e.Number) })
 	if !quick {
 		groups = append(groups, (*exam).stored)
 	}

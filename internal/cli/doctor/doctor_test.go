@@ -3,19 +3,19 @@ package doctor
 import (
 	"crypto/tls"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
-	"github.com/lantern-trust/lantern/internal/lab/knownbug"
+	"github.com/lantern-trust/lantern/internal/base/admin"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/lab/sites"
 	"github.com/lantern-trust/lantern/internal/operator/config"
@@ -173,27 +173,42 @@ func TestFindings(t *testing.T) {
 	}
 }
 
-// The doctor cannot tell who has an address, and takes it to be the running operator.
-func TestKnownBugABusyPortIsMissedWhileTheOperatorRuns(t *testing.T) {
-	stranger := httptest.NewServer(nil)
+func TestABusyPortIsSeenWhileTheOperatorRuns(t *testing.T) {
+	stranger, own := httptest.NewServer(nil), httptest.NewServer(nil)
 	defer stranger.Close()
-	c := install(t, "127.0.0.1:53")
-	identity, err := c.Identity()
-	must(t, err)
-	admin := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		_ = json.NewEncoder(w).Encode(api.Health{Operator: 1, Policy: identity.Policy.Hash()})
-	}))
-	defer admin.Close()
-	identity.Policy.Operators[0].URL = admin.URL
-	c.Listen.Admin, c.Listen.Peer = admin.Listener.Addr().String(), stranger.Listener.Addr().String()
+	defer own.Close()
+	taken, held := stranger.Listener.Addr().String(), own.Listener.Addr().String()
+	for _, test := range []struct {
+		change func(*config.Config)
+		silent bool // on where it listens, as earlier releases are
+		level  Level
+		want   string
+	}{
+		{func(c *config.Config) { c.Listen.Peer = taken }, false, Fail, "change listen.peer"},
+		{func(c *config.Config) { c.Listen.Public = taken }, false, Fail, "change listen.public"},
+		{func(c *config.Config) { c.Listen.Peer = held }, false, OK, "is running"},
+		{func(c *config.Config) { c.Listen.Peer = strings.TrimPrefix(held, "127.0.0.1") }, false, OK, "is running"},
+		{func(c *config.Config) { c.Listen.Peer = taken }, true, Warn, "its ports were not tried"},
+	} {
+		c := install(t, "127.0.0.1:53")
+		identity, err := c.Identity()
+		must(t, err)
+		mux := http.NewServeMux()
+		mux.HandleFunc(api.PathHealth, func(w http.ResponseWriter, _ *http.Request) {
+			_ = json.NewEncoder(w).Encode(api.Health{Operator: 1, Policy: identity.Policy.Hash()})
+		})
+		running := httptest.NewServer(mux)
+		t.Cleanup(running.Close)
+		identity.Policy.Operators[0].URL, c.Listen.Admin = running.URL, running.Listener.Addr().String()
+		if !test.silent {
+			admin.ServeAddresses(mux, held, c.Listen.Admin)
+		}
+		test.change(c)
 
-	e := exam{Identity: identity, inForce: identity.Policy, config: c}
-	e.listeners(t.Context())
-	var failure error
-	if said := fmt.Sprint(e.findings); !strings.Contains(said, "change listen.peer") {
-		failure = errors.New(said)
+		e := exam{Identity: identity, inForce: identity.Policy, config: c}
+		e.listeners(t.Context())
+		expectFinding(t, slices.DeleteFunc(e.findings, func(f Finding) bool { return f.Subject != "listeners" }), test.level, test.want)
 	}
-	knownbug.Shows(t, failure)
 }
 
 // expectFinding wants one finding, and no other failure.

@@ -5,12 +5,10 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"net"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
@@ -28,16 +26,12 @@ const renewWithin = 48 * time.Hour
 func (e *exam) listeners(ctx context.Context) {
 	me, l := e.inForce.Operator(e.Number), e.config.Listen
 	health, err := e.healthAt(ctx, "http://"+l.Admin)
+	listeners := [][2]string{{"listen.public", l.Public}, {"listen.peer", l.Peer}, {"listen.admin", l.Admin}, {"workers.listen", e.config.Workers.Listen}}
 	if err != nil {
-		e.ports("operator", [2]string{"listen.public", l.Public}, [2]string{"listen.peer", l.Peer},
-			[2]string{"listen.admin", l.Admin}, [2]string{"workers.listen", e.config.Workers.Listen})
-	} else if _, err := e.healthAt(ctx, me.URL); err != nil {
-		e.note(Fail, "listeners", fmt.Sprintf("the operator is running, but not at its URL in the policy: %v", err),
-			"check listen.public and [tls], here or at the workers that serve, the name's DNS records, the firewall and any proxy")
+		e.idlePorts("operator", listeners)
 	} else {
-		e.ok("listeners", "the operator is running, and answers at %s", me.URL)
-	}
-	if err == nil {
+		e.publicURL(ctx, me.URL)
+		e.changedPorts(ctx, "operator", l.Admin, listeners)
 		e.faults(health)
 		e.workers(health)
 	}
@@ -48,6 +42,15 @@ func (e *exam) listeners(ctx context.Context) {
 		e.certificate(e.config.TLS.Certificate, e.config.TLS.Key)
 	default:
 		e.noTLS(me.URL)
+	}
+}
+
+func (e *exam) publicURL(ctx context.Context, url string) {
+	if _, err := e.healthAt(ctx, url); err != nil {
+		e.note(Fail, "listeners", fmt.Sprintf("the operator is running, but not at its URL in the policy: %v", err),
+			"check listen.public and [tls], here or at the workers that serve, the name's DNS records, the firewall and any proxy")
+	} else {
+		e.ok("listeners", "the operator is running, and answers at %s", url)
 	}
 }
 
@@ -92,31 +95,6 @@ func (e *exam) healthAt(ctx context.Context, url string) (*api.Health, error) {
 	return h, err
 }
 
-// ports tries those of a process's addresses that are set, each after its listener's name.
-// The process is not running.
-func (e *exam) ports(who string, listeners ...[2]string) {
-	before := len(e.findings)
-	for _, l := range listeners {
-		if l[1] == "" {
-			continue
-		}
-		ln, err := bind(l[1])
-		switch {
-		case errors.Is(err, fs.ErrPermission):
-			e.note(Warn, "listeners", err, "a low port takes CAP_NET_BIND_SERVICE, which the shipped unit grants")
-		case errors.Is(err, syscall.EADDRINUSE) && l[0] == "listen.public" && who == "operator":
-			e.note(Warn, "listeners", err, "none is needed if systemd holds it for the operator: see `systemctl status lantern.socket`")
-		case err != nil:
-			e.note(Fail, "listeners", err, "change "+l[0]+", or stop what is using the address")
-		default:
-			defer ln.Close() // only at the end, so that two of ours on one port show
-		}
-	}
-	if len(e.findings) == before {
-		e.ok("listeners", "the %s is not running, and its addresses are free", who)
-	}
-}
-
 func (e *exam) certificate(file, key string) {
 	pair, err := tls.LoadX509KeyPair(file, key)
 	if err != nil {
@@ -143,6 +121,18 @@ func (e *exam) dnssec(ctx context.Context, p *policy.Policy, c validate.Config) 
 		e.note(Warn, "resolver", err, "") // a test zone is rarely signed
 	default:
 		e.note(Fail, "resolver", err, "")
+	}
+}
+
+// firewall tries the other operators' hosts at the ports of challenges.
+func (e *exam) firewall(ctx context.Context, p *policy.Policy, c validate.Config, operator int) {
+	if c.Operator = operator; c.Resolver == "" {
+		return
+	}
+	if err := validate.ProbeNetwork(ctx, p, c); err != nil {
+		e.note(Warn, "firewall", err, `see "When the fault is the operator's" in docs/checking-sites.md`)
+	} else {
+		e.ok("firewall", "connections to the ports of challenges get out")
 	}
 }
 

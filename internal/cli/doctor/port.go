@@ -1,14 +1,69 @@
 package doctor
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net"
 	"os"
+	"slices"
+	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/lantern-trust/lantern/internal/base/admin"
+	"github.com/lantern-trust/lantern/internal/log/logclient"
 )
+
+// idlePorts tries the addresses of a process that is not running, each after its listener's name.
+func (e *exam) idlePorts(who string, listeners [][2]string) {
+	before := len(e.findings)
+	if e.ports(who, listeners, nil); len(e.findings) == before {
+		e.ok("listeners", "the %s is not running, and its addresses are free", who)
+	}
+}
+
+// changedPorts is idlePorts for one that runs, and will give up its own addresses before its next start.
+func (e *exam) changedPorts(ctx context.Context, who, adminAddress string, listeners [][2]string) {
+	hc := logclient.NewHTTPClient()
+	defer hc.CloseIdleConnections()
+	if held, err := admin.Addresses(ctx, hc, adminAddress); err != nil {
+		e.note(Warn, "listeners", fmt.Sprintf("the running %s does not say where it listens, so its ports were not tried: %v", who, err),
+			"if you have changed an address, see that nothing else has it: ss -ltnp")
+	} else {
+		e.ports(who, listeners, held)
+	}
+}
+
+func (e *exam) ports(who string, listeners [][2]string, held []string) {
+	for _, l := range listeners {
+		if l[1] == "" || slices.Contains(held, l[1]) {
+			continue
+		}
+		ln, err := bind(l[1])
+		switch busy := errors.Is(err, syscall.EADDRINUSE); {
+		case busy && slices.ContainsFunc(held, func(own string) bool { return overlap(own, l[1]) }):
+		case errors.Is(err, fs.ErrPermission):
+			e.note(Warn, "listeners", err, "a low port takes CAP_NET_BIND_SERVICE, which the shipped unit grants")
+		case busy && l[0] == "listen.public" && who == "operator" && held == nil:
+			e.note(Warn, "listeners", err, "none is needed if systemd holds it for the operator: see `systemctl status lantern.socket`")
+		case err != nil:
+			e.note(Fail, "listeners", err, "change "+l[0]+", or stop what is using the address")
+		default:
+			defer ln.Close() // only at the end, so that two of ours on one port show
+		}
+	}
+}
+
+// overlap reports whether a listener at one address keeps another from the other.
+func overlap(one, other string) bool {
+	a, errA := net.ResolveTCPAddr("tcp", one)
+	b, errB := net.ResolveTCPAddr("tcp", other)
+	all := func(ip net.IP) bool { return ip == nil || ip.IsUnspecified() }
+	return errA == nil && errB == nil && a.Port == b.Port && (all(a.IP) || all(b.IP) || a.IP.Equal(b.IP))
+}
 
 // bind fails as listening at an address would. It does not listen, so a process that
 // starts before the result is closed can still have the address.

@@ -83,7 +83,7 @@ func (e *exam) core(ctx context.Context, c *worker.Config, own *credential.Crede
 		e.note(Warn, "core", f.Why, "")
 	}
 	if i := slices.IndexFunc(greeting.Health.Workers, func(w api.Worker) bool { return w.Name == own.Name }); i >= 0 {
-		e.ownState(c, greeting.Health.Workers[i])
+		e.ownState(ctx, c, greeting.Health.Workers[i])
 	}
 	if me := p.Latest(greeting.Health.Operator); me != nil && c.Serves() && c.TLS.Certificate == "" {
 		e.noTLS(me.URL)
@@ -91,6 +91,7 @@ func (e *exam) core(ctx context.Context, c *worker.Config, own *credential.Crede
 	if c.Checks() {
 		c.Validation.CanaryZone = greeting.CanaryZone
 		e.dnssec(ctx, p, c.Validation)
+		e.firewall(ctx, p, c.Validation, greeting.Health.Operator)
 		if file := c.Validation.PublicSuffixList; file != "" {
 			if _, err := rules.LoadSuffixes(file, p.TestSuffixes); err != nil {
 				e.note(Fail, "lists", err, "correct validation.public_suffix_list")
@@ -101,13 +102,17 @@ func (e *exam) core(ctx context.Context, c *worker.Config, own *credential.Crede
 }
 
 // ownState judges what the core sees of a worker against what that is to do.
-func (e *exam) ownState(c *worker.Config, w api.Worker) {
+func (e *exam) ownState(ctx context.Context, c *worker.Config, w api.Worker) {
 	const fix = "its log has the error: journalctl -u lantern-worker"
 	lacks := func(role credential.Role) bool { return !slices.Contains(w.Roles, string(role)) }
+	listeners := [][2]string{{"listen.public", c.Listen.Public}, {"listen.admin", c.Listen.Admin}}
+	if w.State != api.WorkerMissing && (c.Serves() || c.Listen.Admin != "") {
+		e.changedPorts(ctx, "worker", c.Listen.Admin, listeners)
+	}
 	switch {
 	case w.State == api.WorkerMissing:
 		e.note(Warn, "worker", "it is not connected to the core", "start it; if it is running, "+fix)
-		e.ports("worker", [2]string{"listen.public", c.Listen.Public}, [2]string{"listen.admin", c.Listen.Admin})
+		e.idlePorts("worker", listeners)
 	case w.State != api.WorkerOK:
 		e.note(Fail, "worker", w, fix)
 	case c.Checks() && lacks(credential.Check), c.Serves() && lacks(credential.Serve):

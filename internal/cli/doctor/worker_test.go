@@ -5,12 +5,15 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/admin"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/lab/sites"
 	"github.com/lantern-trust/lantern/internal/worker/credential"
@@ -38,7 +41,7 @@ func startCore(t *testing.T, operator int) (dir, address string) {
 	h.Greet(func() hub.Greeting {
 		return hub.Greeting{Policy: p.Marshal(), Health: api.Health{Operator: operator, Workers: []api.Worker{
 			{Name: "ok", State: api.WorkerOK, Roles: []string{"check"}}, {Name: "missing", State: api.WorkerMissing},
-			{Name: "failing", State: api.WorkerFailing, Why: "its resolver is down"},
+			{Name: "server", State: api.WorkerOK, Roles: []string{"serve"}}, {Name: "failing", State: api.WorkerFailing, Why: "its resolver is down"},
 		}}}
 	})
 	ln, err := net.Listen("tcp", "127.0.0.1:0")
@@ -56,7 +59,10 @@ func TestWorkersFindings(t *testing.T) {
 	defer internet.Close()
 	dir, core := startCore(t, 1)
 	checks, serves := fmt.Sprintf("validation.resolver = %q\n", internet.Validation(1).Resolver), "listen.public = '127.0.0.1:0'\n"
-	path := filepath.Join(dir, "worker.toml")
+	path, mux := filepath.Join(dir, "worker.toml"), http.NewServeMux()
+	running := httptest.NewServer(mux)
+	defer running.Close()
+	admin.ServeAddresses(mux, running.Listener.Addr().String())
 	for _, c := range []struct {
 		credential, settings string
 		level                Level
@@ -71,6 +77,7 @@ func TestWorkersFindings(t *testing.T) {
 		{"missing", checks, Warn, "not connected to the core"},
 		{"missing", serves, Warn, "a thief could check with it"},
 		{"missing", fmt.Sprintf("listen.public = %q", core), Fail, "change listen.public"},
+		{"server", fmt.Sprintf("listen.public = %q\nlisten.admin = %q", core, running.Listener.Addr()), Fail, "change listen.public"},
 		{"failing", checks, Fail, "its resolver is down"},
 		{"dismissed", checks, Fail, "still lists dismissed.crt"},
 		{"server", checks, Fail, "server may not check"},

@@ -41,8 +41,8 @@ type Failure struct {
 
 	// Crowded marks a Local failure that comes of other names' load, and shows no fault of this machine.
 	Crowded bool `cbor:"-"`
-	// Unrouted is the address, if a router said that its network is unreachable.
-	Unrouted netip.Addr `cbor:"-"`
+	// Port is set if the failure is that no connection could be made to it.
+	Port uint16 `cbor:"-"`
 }
 
 // maxCacheTime is how long a resolver is taken to keep an answer at most.
@@ -99,8 +99,6 @@ func connectionFailure(to netip.AddrPort, err error) *Failure {
 		f.Cause, f.Detail = Silent, "timed out connecting; is a firewall in the way?"
 	case timeout:
 		f.Cause, f.Detail = Silent, "connected, then timed out waiting for an answer"
-	case errno == syscall.ENETUNREACH && to.Addr().Is4():
-		f.Unrouted, f.Detail = to.Addr(), errno.Error()
 	case errno != 0:
 		f.Detail = errno.Error()
 	case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF):
@@ -112,6 +110,9 @@ func connectionFailure(to netip.AddrPort, err error) *Failure {
 		}
 	default:
 		f.Cause, f.Detail = Final, fmt.Sprintf("the answer is not HTTP: %+.100q", err)
+	}
+	if errors.Is(err, errDial) {
+		f.Port = to.Port()
 	}
 	f.Detail = to.String() + ": " + f.Detail
 	return f

@@ -51,8 +51,8 @@ func (f *file) sound(in io.ReaderAt) (from, to int64, err error) {
 	if f.unmarked {
 		return 0, 0, nil
 	}
-	length, _, err := readHeader(in)
-	if f.notes && (err != nil || !arrived(in, length)) {
+	length, _, err := readHeader(in) // The length is zero with an error.
+	if f.notes && !arrived(in, length) {
 		return 0, 0, nil
 	}
 	return headerSize, max(length, headerSize), err
