@@ -1,15 +1,14 @@
 #!/usr/bin/env bash
 # Runs a scenario with the probe beside it, and checks the record.
-#   checker/run.sh BIN SCENARIO.toml RECORD
+#   checker/run.sh BIN SCENARIO.toml RECORD [FLAG of lantern-lab run...]
 # BIN has lantern, lantern-lab, checker and probe. RECORD is a new directory.
-# It exits with 3 if the lab fails the run and the checker passes it.
 set -euo pipefail
 bin=$1 scenario=$2 record=$3
 
 "$bin/probe" "$record" &
 probe=$!
 status=0
-"$bin/lantern-lab" run "$scenario" --record "$record" || status=3
+"$bin/lantern-lab" run "$scenario" --record "$record" "${@:4}" || status=1
 if [[ $(tail -n 1 "$record/run.jsonl") != '{"type":"end",'* ]]; then
 	kill "$probe" 2>/dev/null
 	exit 1

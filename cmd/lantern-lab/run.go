@@ -53,6 +53,7 @@ type runFlags struct {
 	variation
 	report, record string
 	recordEvery    int
+	allowSlow      bool
 }
 
 func (f *runFlags) define(cmd *cobra.Command) {
@@ -61,6 +62,7 @@ func (f *runFlags) define(cmd *cobra.Command) {
 	flags.StringVar(&f.report, "report", "", "write the report to this JSON `file`")
 	flags.StringVar(&f.record, "record", "", "write what everyone saw to this `directory`")
 	flags.IntVar(&f.recordEvery, "record-every", 1, "record one site in `N`")
+	flags.BoolVar(&f.allowSlow, "allow-slow", false, "report the bounds on rate and latency, and do not fail by them")
 	flags.StringVar(&f.Lantern, "lantern", "", "the lantern `binary` to try (default: the one beside this program, or else build it)")
 	flags.StringVar(&f.Unbound.Config, "unbound", "", "give each operator a real unbound with this configuration `file`; needs port 53")
 	flags.StringVar(&f.Lab, "lab", "", "the lantern-lab `binary` that plays operators with hooks (default: this one)")
@@ -81,6 +83,9 @@ func (f *runFlags) perform(cmd *cobra.Command, path, recorder string, try func(*
 	report, err := try(s)
 	if err = errors.Join(err, f.Record.Close()); report == nil {
 		return err
+	}
+	if f.allowSlow {
+		report.AllowSlow()
 	}
 	return errors.Join(err, report.Deliver(cmd.OutOrStdout(), f.report))
 }

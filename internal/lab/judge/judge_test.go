@@ -103,36 +103,45 @@ func TestEachBoundIsEnforced(t *testing.T) {
 		"deferred":         {func(r *run) { r.second.Load.OnTime -= 19 }, OutOfBounds},
 		"diluted":          {func(r *run) { r.first.Load.Spare, r.second.Load.OnTime = 9999, 9989 }, OutOfBounds},
 		"none timely":      {func(r *run) { r.first.Load.OnTime, r.second.Load.OnTime = 0, 0 }, OutOfBounds},
-		"slow receipt":     {func(r *run) { r.second.Load.Ack.Add(1100 * time.Millisecond) }, OutOfBounds},
-		"slow load":        {func(r *run) { r.second.Load.AckFromDue.Add(3 * time.Second) }, OutOfBounds},
-		"small batch":      {func(r *run) { r.seen.Log.Batches[0].Entries = 1 }, OutOfBounds},
+		"slow receipt":     {func(r *run) { r.second.Load.Ack.Add(1100 * time.Millisecond) }, Slow},
+		"slow load":        {func(r *run) { r.second.Load.AckFromDue.Add(3 * time.Second) }, Slow},
+		"small batch":      {func(r *run) { r.seen.Log.Batches[0].Entries = 1 }, Slow},
 		"nothing expired":  {func(r *run) { r.seen.Log.Expired = 0 }, OutOfBounds},
 		"no receipt timed": {func(r *run) { r.first.Load.Ack, r.second.Load.Ack = Histogram{}, Histogram{} }, OutOfBounds},
 		"turned away":      {func(r *run) { r.first.Load.Classes["honest"].TurnedAway++ }, OutOfBounds},
 		"put off":          {func(r *run) { r.first.Load.Classes["honest"].PutOff++ }, OutOfBounds},
 		"lost order":       {func(r *run) { r.second.Load.LostOrders++ }, OutOfBounds},
-		"low goodput":      {func(r *run) { r.second.Load.GoodIssued[2]-- }, OutOfBounds},
+		"low goodput":      {func(r *run) { r.second.Load.GoodIssued[2]-- }, Slow},
 		"usable late":      {func(r *run) { r.seen.Log.Batches[1].Prompt-- }, OutOfBounds},
-		"late signer":      {func(r *run) { r.seen.Log.Batches[0].Signed[2] = 3.1 }, OutOfBounds},
-		"slow return":      {func(r *run) { r.second.Load.ReturningAck.Add(2 * time.Second) }, OutOfBounds},
-		"never served":     {func(r *run) { r.second.Load.NewAck.Add(Never) }, OutOfBounds},
-		"many calls":       {func(r *run) { r.second.Load.WaitingCalls.Add(4) }, OutOfBounds},
-		"much memory":      {func(r *run) { r.extraMemory = 1 << 20 }, OutOfBounds},
-		"slow at a fault":  {func(r *run) { r.second.Load.FaultAck.At(1).Add(2 * time.Second) }, OutOfBounds},
-		"slow order":       {func(r *run) { r.second.Load.OrderAck.Add(2 * time.Second) }, OutOfBounds},
-		"false reason":     {func(r *run) { r.second.Load.FalseReasons.Count++ }, FalseReason},
-		"late":             {func(r *run) { r.seen.Log.Batches[0].Published = 2.001 }, Late},
-		"missing shard":    {func(r *run) { r.second = Findings{} }, IncompleteTrial},
-		"no load":          {func(r *run) { r.first, r.second = Findings{}, Findings{} }, IncompleteTrial},
-		"no observer":      {func(r *run) { r.seen = Findings{} }, IncompleteTrial},
-		"crash":            {func(r *run) { r.errs = []error{errors.New("operator 1 crashed")} }, IncompleteTrial},
-		"found elsewhere":  {func(r *run) { r.second.Violations = []Violation{{Rule: Forgotten, Count: 1}} }, Forgotten},
+		"slow newcomer":    {func(r *run) { r.second.Load.NewAck.Add(2 * time.Second) }, Slow},
+		"few issued": {func(r *run) {
+			r.first.Load.Classes = map[string]*Outcomes{"honest": {Good: true, Offered: 9998, Issued: 9998}, "bad": {Offered: 2}}
+		}, Slow},
+		"empty batch":     {func(r *run) { r.seen.Log.Batches[0].Entries = 0 }, OutOfBounds},
+		"no goodput":      {func(r *run) { r.first.Load.GoodIssued[2], r.second.Load.GoodIssued[2] = 0, 0 }, OutOfBounds},
+		"late signer":     {func(r *run) { r.seen.Log.Batches[0].Signed[2] = 3.1 }, OutOfBounds},
+		"slow return":     {func(r *run) { r.second.Load.ReturningAck.Add(2 * time.Second) }, Slow},
+		"never served":    {func(r *run) { r.second.Load.NewAck.Add(Never) }, OutOfBounds},
+		"many calls":      {func(r *run) { r.second.Load.WaitingCalls.Add(4) }, OutOfBounds},
+		"much memory":     {func(r *run) { r.extraMemory = 1 << 20 }, OutOfBounds},
+		"slow at a fault": {func(r *run) { r.second.Load.FaultAck.At(1).Add(2 * time.Second) }, OutOfBounds},
+		"slow order":      {func(r *run) { r.second.Load.OrderAck.Add(2 * time.Second) }, Slow},
+		"false reason":    {func(r *run) { r.second.Load.FalseReasons.Count++ }, FalseReason},
+		"late":            {func(r *run) { r.seen.Log.Batches[0].Published = 2.001 }, Late},
+		"missing shard":   {func(r *run) { r.second = Findings{} }, IncompleteTrial},
+		"no load":         {func(r *run) { r.first, r.second = Findings{}, Findings{} }, IncompleteTrial},
+		"no observer":     {func(r *run) { r.seen = Findings{} }, IncompleteTrial},
+		"crash":           {func(r *run) { r.errs = []error{errors.New("operator 1 crashed")} }, IncompleteTrial},
+		"found elsewhere": {func(r *run) { r.second.Violations = []Violation{{Rule: Forgotten, Count: 1}} }, Forgotten},
 	} {
 		r := goodRun()
 		c.spoil(r)
 		report := r.report(t)
 		if report.Err() == nil || !slices.ContainsFunc(report.Violations, func(v Violation) bool { return v.Rule == c.want }) {
 			t.Errorf("%s: the violations are %+v, want %s", name, report.Violations, c.want)
+		}
+		if report.AllowSlow(); (report.Err() == nil) != (c.want == Slow) {
+			t.Errorf("%s: where it may be slow, the violations are %+v", name, report.Violations)
 		}
 	}
 }

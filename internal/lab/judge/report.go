@@ -22,6 +22,7 @@ type Report struct {
 	Scenario   string      `json:"scenario"`
 	Seed       uint64      `json:"seed"`
 	Violations []Violation `json:"violations"`
+	Speed      []Speed     `json:"speed,omitempty"`
 
 	Offered         int     `json:"offered"`
 	Good            int     `json:"good"`
@@ -130,7 +131,8 @@ func NewReport(s *scenario.Scenario, f Findings, usage map[int]process.Usage, er
 	}
 	r.checkBatches(s, &violations)
 	r.checkRequests(s.Bounds, &violations)
-	r.checkTimes(s.Bounds, &violations)
+	r.checkDeadlines(s.Bounds, &violations)
+	r.checkSpeed(s, &violations)
 	if r.FalseReasons > s.Bounds.FalseReasons {
 		violations.add(Violation{Rule: FalseReason, Count: r.FalseReasons, Examples: f.Load.FalseReasons.Examples})
 	}

@@ -48,9 +48,12 @@ func (r *Report) Summary(w io.Writer) {
 	if r.Mirrors != nil {
 		r.Mirrors.Summary(w)
 	}
+	for _, speed := range r.Speed {
+		line(true, "speed: %v", speed)
+	}
 	for _, v := range r.Violations {
 		examples := v.Examples
-		if v.Rule != OutOfBounds && v.Rule != IncompleteTrial { // whose examples are all different
+		if v.Rule != OutOfBounds && v.Rule != Slow && v.Rule != IncompleteTrial { // whose examples are all different
 			examples = []string{fmt.Sprintf("%.*s", 2*summaryExample, strings.Join(examples, "; "))}
 		}
 		line(true, "VIOLATION %s (%d): %s", v.Rule, v.Count, strings.Join(examples, "; "))

@@ -36,6 +36,7 @@ const (
 	Stale           Rule = "P5/stale"
 	BadMirror       Rule = "P5/mirror-groups"
 	OutOfBounds     Rule = "run/out-of-bounds"
+	Slow            Rule = "run/slow"
 	IncompleteTrial Rule = "run/incomplete"
 )
 

@@ -1,0 +1,71 @@
+package judge
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/lantern-trust/lantern/internal/lab/scenario"
+)
+
+// A Speed is a bound on a rate or a latency, and what a run reached. Unlike a promise, it depends on the machine.
+type Speed struct {
+	Key   string  `json:"key"` // in [bounds]
+	Got   float64 `json:"got"`
+	Bound float64 `json:"bound"`
+	Met   bool    `json:"met"`
+}
+
+func (s Speed) String() string {
+	result := "met"
+	if !s.Met {
+		result = "MISSED"
+	}
+	return fmt.Sprintf("%s %.6g, bound %v, %s", s.Key, s.Got, s.Bound, result)
+}
+
+// checkSpeed also fails a run that stood still, which is not a matter of speed.
+func (r *Report) checkSpeed(s *scenario.Scenario, v *Violations) {
+	b := s.Bounds
+	for _, rate := range []Speed{
+		{Key: "issued", Got: float64(r.Good - r.failed), Bound: float64(b.Issued)},
+		{Key: "goodput", Got: r.Goodput, Bound: b.Goodput},
+		{Key: "batch_entries", Got: float64(r.fewestEntries(s.Load.Batches)), Bound: float64(b.BatchEntries)},
+	} {
+		if rate.Met = rate.Got >= rate.Bound; rate.Bound > 0 && rate.Got == 0 {
+			v.Addf(OutOfBounds, "%s has a bound, and is zero", rate.Key)
+		} else if rate.Bound > 0 {
+			r.Speed = append(r.Speed, rate)
+		}
+	}
+	for _, t := range []timing{
+		{"ack_p99", b.AckP99, r.Ack.Count, r.Ack.P99},
+		{"ack_from_due", b.AckFromDue, r.AckFromDue.Count, r.AckFromDue.Max},
+		{"returning_p99", b.ReturningP99, r.ReturningAck.Count, r.ReturningAck.P99},
+		{"new_p99", b.NewP99, r.NewAck.Count, r.NewAck.P99},
+		{"order_p99", b.OrderP99, r.OrderAck.Count, r.OrderAck.P99},
+	} {
+		if t.measured(v) {
+			r.Speed = append(r.Speed, Speed{t.key, t.got, t.bound.Seconds(), t.got <= t.bound.Seconds()})
+		}
+	}
+	for _, speed := range r.Speed {
+		if !speed.Met {
+			v.Addf(Slow, "%v", speed)
+		}
+	}
+}
+
+// fewestEntries returns the size of the smallest of the first so many batches.
+func (r *Report) fewestEntries(batches int) uint64 {
+	first := r.Batches[:min(batches, len(r.Batches))]
+	if len(first) == 0 {
+		return 0
+	}
+	return slices.MinFunc(first, func(a, b Batch) int { return cmp.Compare(a.Entries, b.Entries) }).Entries
+}
+
+// AllowSlow leaves the bounds on speed to be read in the report, and takes their misses from its violations.
+func (r *Report) AllowSlow() {
+	r.Violations = slices.DeleteFunc(r.Violations, func(v Violation) bool { return v.Rule == Slow })
+}
