@@ -107,6 +107,8 @@ func TestCertificatesMadeByOthers(t *testing.T) {
 func FuzzParseCertificate(f *testing.F) {
 	_, der := issue(f, time.Unix(1e9, 0), 0b111110, "a.test", "*.b.test")
 	f.Add(der)
+	_, der = issueIn(f, Draft9, "32473.1", 9)
+	f.Add(der)
 	f.Fuzz(func(t *testing.T, der []byte) {
 		c, err := ParseCertificate(der)
 		if err != nil {
@@ -123,6 +125,8 @@ func FuzzParseCertificate(f *testing.F) {
 
 func FuzzParseEntry(f *testing.F) {
 	entry, _ := issue(f, time.Unix(1e9, 0), 0b111110, "a.test", "*.b.test")
+	f.Add(entry)
+	entry, _ = issueIn(f, Draft9, "32473.1", 9)
 	f.Add(entry)
 	f.Add([]byte(NullEntry))
 	f.Fuzz(func(t *testing.T, entry []byte) {

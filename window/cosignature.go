@@ -125,9 +125,19 @@ func (v View) WithCosignatures(nodes mtc.Nodes, more ...Cosignature) (View, erro
 			return nil, err
 		}
 		v = slices.Clone(v)
-		v[0] = v[0].cosigned(mergeCosignatures(v[0].cosignatures, []Cosignature{c}))
+		v[0] = v[0].Carrying(c)
 	}
 	return NewView(v...), nil
+}
+
+// Carrying returns s with more cosignatures, which have their proofs against it. Each
+// operator's largest is kept. Only [Signed.Verify] checks them.
+func (s *Signed) Carrying(more ...Cosignature) *Signed {
+	all := slices.Concat(s.cosignatures, more)
+	slices.SortStableFunc(all, func(a, b Cosignature) int {
+		return cmp.Or(cmp.Compare(a.Operator, b.Operator), cmp.Compare(b.Size, a.Size))
+	})
+	return s.cosigned(slices.CompactFunc(all, func(a, b Cosignature) bool { return a.Operator == b.Operator }))
 }
 
 // cosigned returns s carrying just the given cosignatures.
@@ -138,15 +148,6 @@ func (s *Signed) cosigned(cosignatures []Cosignature) *Signed {
 	w := *s.Window
 	w.cosignatures = cosignatures
 	return &Signed{Window: &w, Signatures: s.Signatures}
-}
-
-// mergeCosignatures returns each operator's largest, of two lists for one window.
-func mergeCosignatures(held, more []Cosignature) []Cosignature {
-	all := slices.Concat(held, more)
-	slices.SortStableFunc(all, func(a, b Cosignature) int {
-		return cmp.Or(cmp.Compare(a.Operator, b.Operator), cmp.Compare(b.Size, a.Size))
-	})
-	return slices.CompactFunc(all, func(a, b Cosignature) bool { return a.Operator == b.Operator })
 }
 
 // SignersOf returns the operators that vouch for the entry at index. They are its batch's

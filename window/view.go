@@ -30,7 +30,7 @@ func NewView(windows ...*Signed) View {
 	for len(windows) > 0 {
 		s := windows[0]
 		for windows = windows[1:]; len(windows) > 0 && windows[0].Number == s.Number; windows = windows[1:] {
-			s = s.Merge(windows[0].Signatures...).cosigned(mergeCosignatures(s.cosignatures, windows[0].cosignatures))
+			s = s.Merge(windows[0].Signatures...).Carrying(windows[0].cosignatures...)
 		}
 		with := append(slices.Clip(view), s.cosigned(nil))
 		s = s.cosigned(slices.DeleteFunc(slices.Clone(s.cosignatures), func(c Cosignature) bool { return !with.needs(c, s.Window) }))
