@@ -17,7 +17,7 @@ const (
 	PathView    = "/v1/view"    // GET an encoded window.View
 	PathUpdate  = "/v1/update"  // GET ?have={window.Summary} for what the view adds to that
 	PathWindows = "/v1/windows" // GET /{n} for an encoded window.Signed
-	PathBatches = "/v1/batches" // GET /{n}/outline, /{n}/bundles and /{n}/revocations
+	PathBatches = "/v1/batches" // GET /{n}/outline, /{n}/edge, /{n}/bundles and /{n}/revocations
 
 	// PathAmendments has at /{k} the record of amendment k, counted from 1. An operator
 	// takes a POST of an encoded policy.Amendment.
@@ -41,6 +41,9 @@ func WindowPath(n uint64) string { return fmt.Sprintf("%s/%d", PathWindows, n) }
 
 // OutlinePath returns the path of the outline of batch n.
 func OutlinePath(n uint64) string { return fmt.Sprintf("%s/%d/outline", PathBatches, n) }
+
+// EdgePath returns the path of the log's edge before batch n, if that is of format 3.
+func EdgePath(n uint64) string { return fmt.Sprintf("%s/%d/edge", PathBatches, n) }
 
 // RevocationsPath returns the path of the revocation list of batch n, if it has one.
 func RevocationsPath(n uint64) string { return fmt.Sprintf("%s/%d/revocations", PathBatches, n) }
@@ -75,6 +78,16 @@ type Tip struct {
 	RetainedFrom uint64 `json:"retained_from"`
 	// OlderKept is how far before RetainedFrom the source has the entries of some batch.
 	OlderKept uint64 `json:"older_kept,omitempty"`
+	// Cosigned lists the cosignatures that the source's view carries.
+	Cosigned []TipCosignature `json:"cosigned,omitempty"`
+}
+
+// A TipCosignature says that a source has an operator's signature on the log at some
+// size, with the proof that a window is of the same log.
+type TipCosignature struct {
+	Operator int    `json:"operator"`
+	Size     uint64 `json:"size"`
+	Window   uint64 `json:"window"`
 }
 
 // A TipRun names signatures that a source has on each of windows First to Last.

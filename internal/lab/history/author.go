@@ -12,6 +12,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/revocation"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -23,36 +24,70 @@ type Author struct {
 	Seed   uint64
 	Format window.Format // of the next batch
 
-	// Window is the newest, and Lists the outcome lists that an operator would
-	// keep. They are all empty: no request stands behind the entries.
+	// Sites, if it is set, may choose what an entry says. It is called from many goroutines.
+	Sites func(batch uint64, i int) (_ Site, chosen bool)
+
+	// Window is the newest, and Before the log's edge before its batch.
 	Window *window.Window
-	Lists  tally.History
+	Before mtc.Edge
+	// Lists are the outcome lists that an operator would keep, up to format 2. They are
+	// all empty: no request stands behind the entries.
+	Lists tally.History
+
+	edge mtc.Edge // at Window
 }
 
 // Next makes the next batch, with the given number of entries, and returns its
 // bundles. It uses every core.
-func (a *Author) Next(entries int) []bundle.Bundle {
-	var (
-		number   uint64
-		edge     mtc.Edge
-		previous mtc.Hash
-	)
-	if last := a.Lists.Last(); last != nil {
-		number, edge, previous = last.Batch+1, last.Edge, last.Name
+func (a *Author) Next(entries int) []bundle.Bundle { return a.NextRevoking(entries, nil) }
+
+// NextRevoking is Next for a batch with a revocation list, which format 1 cannot have.
+func (a *Author) NextRevoking(entries int, revoked *revocation.List) []bundle.Bundle {
+	var number uint64
+	if a.Window != nil {
+		number = a.Window.Number + 1
 	}
 	bundles := a.bundles(number, entries)
-	outline := bundle.OutlineOf(bundles)
-	edge, head := a.Format.AppendBatch(edge, outline.Full, outline.Last)
+	if a.Before = a.edge; a.Format == window.Format3 {
+		a.closeSlices(number, bundle.OutlineOf(bundles), revoked)
+	} else {
+		a.closeWhole(number, bundle.OutlineOf(bundles))
+		a.Window = a.Window.Revoking(revoked)
+	}
+	return bundles
+}
+
+func (a *Author) closeWhole(number uint64, outline bundle.Outline) {
+	var previous mtc.Hash
+	if last := a.Lists.Last(); last != nil {
+		previous = last.Name
+	}
+	edge, head := a.Format.AppendBatch(a.edge, outline.Full, outline.Last)
 	list := tally.Empty(a.Policy, number, previous, edge)
 	kept := a.Lists[max(len(a.Lists)+1-tally.HistoryLength(a.Policy, list.Batch), 0):]
 	a.Lists = append(kept[:len(kept):len(kept)], list)
-	a.Window = a.Format.Next(a.Policy, a.Window, head, edge, mtc.Hash{}, list.Name)
-	return bundles
+	a.Window, a.edge = a.Format.Next(a.Policy, a.Window, head, edge, mtc.Hash{}, list.Name), edge
+}
+
+// closeSlices has one slice with all the entries, and then the closing one.
+func (a *Author) closeSlices(number uint64, outline bundle.Outline, revoked *revocation.List) {
+	f := a.edge.Open().AppendBundles(outline.Full...).Append(outline.Last...)
+	last := window.NextSlice(a.Policy, a.Window, nil, f, window.Contents{Time: a.Policy.Opening(number).UnixMilli()})
+	a.Window = window.Close(a.Policy, a.Window, last, f, window.Contents{Time: a.Policy.Close(number).UnixMilli()}, revoked)
+	a.edge = f.Edge()
+}
+
+// Template returns what the entries of a batch share, if that is the next or of its format.
+func (a *Author) Template(batch uint64) *mtc.Template {
+	if a.Format == window.Format3 {
+		return a.Policy.SliceTemplate(batch)
+	}
+	return a.Policy.Template(batch)
 }
 
 func (a *Author) bundles(batch uint64, entries int) []bundle.Bundle {
 	bundles := make([]bundle.Bundle, (entries+bundle.Width-1)/bundle.Width)
-	template := a.Policy.Template(batch)
+	template := a.Template(batch)
 	var next atomic.Int64
 	var workers sync.WaitGroup
 	for range min(runtime.GOMAXPROCS(0), (len(bundles)+7)/8) {

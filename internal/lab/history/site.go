@@ -24,6 +24,11 @@ type Site struct {
 // words, some with digits or hyphens, under a skewed choice of endings, and a
 // share of hosting platforms' random labels. Half have a second name.
 func (a *Author) Site(batch uint64, i int) Site {
+	if a.Sites != nil {
+		if s, chosen := a.Sites(batch, i); chosen {
+			return s
+		}
+	}
 	r := rand.New(rand.NewPCG(mix(a.Seed^mix(batch)), mix(uint64(i))))
 	s := Site{Key: key(r), Names: names(r), Validators: a.Policy.Members()}
 	if a.Policy.Faults() > 0 && r.IntN(20) == 0 {

@@ -18,15 +18,15 @@ import (
 // If the source has neither the newest window held nor anything new, the error
 // is window.ErrBehind.
 func (c *Client) Update(ctx context.Context, held window.View) (window.View, error) {
-	view, err := c.news(ctx, held)
+	view, err := c.News(ctx, held)
 	if err != nil {
 		return nil, err
 	}
 	return c.withLists(ctx, view, held)
 }
 
-// news is Update with only the lists that the source sends along.
-func (c *Client) news(ctx context.Context, held window.View) (window.View, error) {
+// News is Update with only the lists that the source sends along.
+func (c *Client) News(ctx context.Context, held window.View) (window.View, error) {
 	if c.static.Load() {
 		return c.viewIfChanged(ctx)
 	}

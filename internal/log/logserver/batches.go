@@ -21,6 +21,17 @@ func (s *Server) serveOutline(w http.ResponseWriter, r *http.Request) error {
 	})
 }
 
+func (s *Server) serveEdge(w http.ResponseWriter, r *http.Request) error {
+	n, from, err := s.number(r)
+	if err != nil {
+		return err
+	}
+	return serve(w, r, from, requestCost, func() (*document, error) {
+		edge, err := s.store.Edge(n)
+		return immutable(edge.Marshal()), err
+	})
+}
+
 // serveBundles is the bulk read. It sends bundles as they are stored.
 func (s *Server) serveBundles(w http.ResponseWriter, r *http.Request) error {
 	n, from, err := s.number(r)

@@ -75,6 +75,7 @@ func New(store *logstore.Store, limits Limits, log *slog.Logger) *Server {
 	s.handle(api.PathLandmarks, s.serveLandmarks)
 	s.handle(api.PathWindows+"/{n}", s.serveWindow)
 	s.handle(api.PathBatches+"/{n}/outline", s.serveOutline)
+	s.handle(api.PathBatches+"/{n}/edge", s.serveEdge)
 	s.handle(api.PathBatches+"/{n}/bundles", s.serveBundles)
 	s.handle(api.PathBatches+"/{n}/revocations", s.serveRevocations)
 	s.handle(api.PathTiles+"/", s.serveTile)
@@ -103,7 +104,7 @@ func (s *Server) fail(w http.ResponseWriter, err error) {
 	switch {
 	case errors.Is(err, errBadRequest):
 		status = http.StatusBadRequest
-	case errors.Is(err, errNotFound):
+	case errors.Is(err, errNotFound), errors.Is(err, logstore.ErrNoEdge):
 		status = http.StatusNotFound
 	case errors.Is(err, logstore.ErrPruned):
 		status = http.StatusGone

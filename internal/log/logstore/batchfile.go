@@ -14,6 +14,7 @@ import (
 // bundles in any order. The head fixes the sizes of the first two parts, so a
 // copy can write each bundle as it comes and note it in its slot. An
 // unfinished copy and a damaged batch are both just a file with some bad slots.
+// A batch that was made here in slices has the same parts in another order: see grown.go.
 
 const slotSize = 16
 
@@ -34,6 +35,10 @@ func (sl slot) append(b []byte) []byte {
 	b = binary.BigEndian.AppendUint64(b, sl.offset)
 	b = binary.BigEndian.AppendUint32(b, sl.size)
 	return binary.BigEndian.AppendUint32(b, sl.checksum)
+}
+
+func parseSlot(b []byte) slot {
+	return slot{binary.BigEndian.Uint64(b), binary.BigEndian.Uint32(b[8:]), binary.BigEndian.Uint32(b[12:])}
 }
 
 // read appends to dst the bundle with the given root.
@@ -59,7 +64,13 @@ func slotOffset(head mtc.Subtree, i int) int64 {
 
 func readOutline(f io.ReaderAt, head mtc.Subtree) (bundle.Outline, error) {
 	b := make([]byte, bundle.OutlineSize(head))
-	if _, err := f.ReadAt(b, 0); err != nil {
+	var err error
+	if isGrown(f) {
+		err = readGrownOutline(f, head, b)
+	} else {
+		_, err = f.ReadAt(b, 0)
+	}
+	if err != nil {
 		return bundle.Outline{}, err
 	}
 	o, err := bundle.ParseOutline(head, b)
@@ -70,14 +81,17 @@ func readOutline(f io.ReaderAt, head mtc.Subtree) (bundle.Outline, error) {
 }
 
 func readSlots(f io.ReaderAt, head mtc.Subtree) ([]slot, error) {
+	if isGrown(f) {
+		p, _, err := readPages(f, bundle.Count(head))
+		return p.slots, err
+	}
 	slots := make([]slot, bundle.Count(head))
 	b := make([]byte, len(slots)*slotSize)
 	if _, err := f.ReadAt(b, slotOffset(head, 0)); err != nil {
 		return nil, err
 	}
 	for i := range slots {
-		b := b[i*slotSize:]
-		slots[i] = slot{binary.BigEndian.Uint64(b), binary.BigEndian.Uint32(b[8:]), binary.BigEndian.Uint32(b[12:])}
+		slots[i] = parseSlot(b[i*slotSize:])
 	}
 	return slots, nil
 }

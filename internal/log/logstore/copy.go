@@ -118,6 +118,9 @@ func (c *Copy) resume() error {
 		}
 		c.have[i] = err == nil
 	}
+	if isGrown(c.file) {
+		return c.flatten(slots)
+	}
 	_, err = c.file.WriteAt(c.outline.Marshal(), 0)
 	return err
 }

@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -16,14 +17,17 @@ import (
 )
 
 const (
-	formatFile     = "format"
-	windowsDir     = "windows"
-	batchesDir     = "batches"
-	amendmentsDir  = "amendments"
-	revocationsDir = "revocations"
-	forksDir       = "forks"
-	incomingDir    = "incoming"
-	outlineSuffix  = ".outline"
+	formatFile       = "format"
+	windowsDir       = "windows"
+	batchesDir       = "batches"
+	edgesDir         = "edges"
+	openDir          = "open"
+	cosignaturesFile = "cosignatures"
+	amendmentsDir    = "amendments"
+	revocationsDir   = "revocations"
+	forksDir         = "forks"
+	incomingDir      = "incoming"
+	outlineSuffix    = ".outline"
 )
 
 // errCorrupt marks stored bytes that fail a check.
@@ -64,6 +68,24 @@ func parseBatchName(name string) (n uint64, head mtc.Hash, ok bool) {
 // writeFile durably replaces the file at path.
 func (s *Store) writeFile(path string, parts ...[]byte) error {
 	return s.inIncoming(func() error { return s.config.Disk.Replace(path, filepath.Join(s.dir, incomingDir), 0o644, parts...) })
+}
+
+// writeChecked is writeFile for data that its checksum is to follow.
+func (s *Store) writeChecked(path string, data []byte) error {
+	return s.writeFile(path, data, binary.BigEndian.AppendUint32(nil, checksum(0, data)))
+}
+
+// readChecked returns what writeChecked stored.
+func readChecked(path string) ([]byte, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	end := len(data) - 4
+	if end < 0 || binary.BigEndian.Uint32(data[end:]) != checksum(0, data[:end]) {
+		return nil, fmt.Errorf("%w: wrong checksum", errCorrupt)
+	}
+	return data[:end], nil
 }
 
 // inIncoming makes a write through incomingDir. That looks like scratch space, and any

@@ -63,6 +63,11 @@ func Check(dir string, p *policy.Policy) error {
 		return err
 	}
 	for n := s.Count(); n > 0 && !s.Expired(n-1); n-- {
+		if r := s.record(n - 1); r.dense() {
+			if _, err := s.readEdge(n-1, r); errors.Is(err, errCorrupt) {
+				s.damaged = append(s.damaged, s.edgePath(n-1))
+			}
+		}
 		if r := s.record(n - 1); r.holding != holdsNothing && r.head.Size() > 0 {
 			if isDamage(s.checksums(n-1, r)) {
 				s.damaged = append(s.damaged, s.heldPath(n-1, r))

@@ -11,13 +11,14 @@ type Gap struct {
 	Number uint64
 	Window bool // the window is missing
 
-	// What is missing of the batch. Neither is set until some window has told
+	// What is missing of the batch. None is set until some window has told
 	// its Head.
 	Outline, Entries bool
+	Edge             bool // the one before a batch of format 3
 	Head             mtc.Subtree
 }
 
-func (g Gap) open() bool { return g.Window || g.Outline || g.Entries }
+func (g Gap) open() bool { return g.Window || g.Outline || g.Entries || g.Edge }
 
 // Gap returns what is missing for number n, and whether anything is.
 func (s *Store) Gap(n uint64) (Gap, bool) {
@@ -114,6 +115,7 @@ func (s *Store) gap(n uint64) Gap {
 		Window:  !r.hasWindow,
 		Outline: r.known && r.holding == holdsNothing,
 		Entries: r.known && r.holding != holdsEntries && n >= s.retainedFrom(),
+		Edge:    r.lacksEdge,
 		Head:    r.head,
 	}
 }

@@ -1,7 +1,6 @@
 package logstore
 
 import (
-	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -16,5 +15,5 @@ func (s *Store) Landmarks(w *window.Window) ([]byte, error) {
 		}
 		size = before.head.End
 	}
-	return mtc.LandmarkList(w.Number, size, w.Batches), nil
+	return w.Landmarks(s.Policy(), size), nil
 }

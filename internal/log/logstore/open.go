@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/bundle"
+	"github.com/lantern-trust/lantern/internal/log/logtree"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/window"
@@ -68,16 +69,19 @@ func newStore(dir string, p *policy.Policy, config Config, log *slog.Logger) *St
 	proofMemory := cmp.Or(config.ProofMemory, bundleCacheSize)
 	s := &Store{
 		dir: dir, policy: p, config: config, log: log,
-		indexes:  newCache[*batchIndex](indexCacheSize),
-		opened:   newCache[*openedBundle](proofMemory),
-		opening:  make(chan struct{}, max(proofMemory/openingCost, 1)),
-		decoders: sync.Pool{New: func() any { return new(bundle.Decoder) }},
-		builders: sync.Pool{New: func() any { return new(bundle.Builder) }},
-		staged:   make(map[uint64][]mtc.Hash),
-		lists:    newRevocations(),
-		forks:    make(map[string]bool),
-		nodes:    make(map[nodeID]mtc.Hash),
-		changed:  make(chan struct{}),
+		indexes:     newCache[*batchIndex](indexCacheSize),
+		opened:      newCache[*openedBundle](proofMemory),
+		parts:       newCache[logtree.Part](indexCacheSize),
+		cosigned:    make(map[int]cosigned),
+		stagedEdges: make(map[uint64]bool),
+		opening:     make(chan struct{}, max(proofMemory/openingCost, 1)),
+		decoders:    sync.Pool{New: func() any { return new(bundle.Decoder) }},
+		builders:    sync.Pool{New: func() any { return new(bundle.Builder) }},
+		staged:      make(map[uint64][]mtc.Hash),
+		lists:       newRevocations(),
+		forks:       make(map[string]bool),
+		nodes:       make(map[nodeID]mtc.Hash),
+		changed:     make(chan struct{}),
 	}
 	s.chain.Store(window.NewChain(p))
 	return s
@@ -87,7 +91,7 @@ func newStore(dir string, p *policy.Policy, config Config, log *slog.Logger) *St
 // that holds other things, which is most likely a mistyped path. A mirror keeps
 // its index of names there.
 func (s *Store) prepare() error {
-	folders := []string{windowsDir, batchesDir, amendmentsDir, revocationsDir, forksDir, incomingDir}
+	folders := []string{windowsDir, batchesDir, edgesDir, openDir, amendmentsDir, revocationsDir, forksDir, incomingDir}
 	path := filepath.Join(s.dir, formatFile)
 	_, err := os.Stat(path)
 	fresh := errors.Is(err, fs.ErrNotExist)
@@ -146,6 +150,12 @@ func (s *Store) load() error {
 		return err
 	}
 	if err := s.loadLists(); err != nil {
+		return err
+	}
+	if err := s.loadEdges(); err != nil {
+		return err
+	}
+	if err := s.loadCosignatures(); err != nil {
 		return err
 	}
 	if err := s.loadWindows(numbers, outlines); err != nil {

@@ -3,7 +3,6 @@ package logstore
 import (
 	"fmt"
 	"os"
-	"slices"
 
 	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/mtc"
@@ -179,67 +178,4 @@ func (b *Batch) open(i int, d *bundle.Decoder) (*bundle.Contents, error) {
 		return nil, b.store.batchFailed(b.number, b.record, fmt.Errorf("%w: bundle %d: %w", errCorrupt, i, err))
 	}
 	return c, nil
-}
-
-// An openedBundle has all that is needed to prove any of its entries.
-type openedBundle struct {
-	entries [][]byte
-	tree    *mtc.Tree
-	above   []mtc.Hash // from the bundle's root to the batch head
-}
-
-// Prove returns the entry at the given index of the log, which must lie in the
-// batch, with the batch's head and the inclusion proof to it. The caller must
-// not change the entry.
-func (s *Store) Prove(batch, index uint64) (entry []byte, head mtc.Subtree, proof []mtc.Hash, err error) {
-	r := s.record(batch)
-	if !r.known {
-		return nil, head, nil, notYet("batch", batch)
-	}
-	if index < r.head.Start || index >= r.head.End {
-		return nil, head, nil, fmt.Errorf("entry %d is not in batch %d", index, batch)
-	}
-	within := int(index % bundle.Width)
-	first := index - uint64(within)
-	o, ok := s.opened.get(first)
-	if !ok {
-		if o, err = s.openBundle(batch, first); err != nil {
-			return nil, head, nil, err
-		}
-	}
-	return o.entries[within], r.head, append(o.tree.Proof(within), o.above...), nil
-}
-
-// openBundle opens and caches the bundle that starts at log index first.
-func (s *Store) openBundle(batch, first uint64) (*openedBundle, error) {
-	s.opening <- struct{}{}
-	defer func() { <-s.opening }()
-	if o, ok := s.opened.get(first); ok {
-		return o, nil
-	}
-	b, err := s.OpenBatch(batch)
-	if err != nil {
-		return nil, err
-	}
-	defer b.Close()
-	d := s.decoders.Get().(*bundle.Decoder)
-	defer s.decoders.Put(d)
-	i := int((first - b.Head.Start) / bundle.Width)
-	c, err := b.open(i, d)
-	if err != nil {
-		return nil, err
-	}
-	o := &openedBundle{
-		entries: make([][]byte, len(c.Entries)),
-		tree:    mtc.NewTree(slices.Clone(c.Leaves)),
-		above:   b.index.tree.Proof(i),
-	}
-	plain := slices.Clone(c.Plain)
-	for j, entry := range c.Entries {
-		end := 2 + len(entry)
-		o.entries[j], plain = plain[2:end:end], plain[end:]
-	}
-	const bytesPerEntry = 2*len(mtc.Hash{}) + 24
-	s.opened.put(first, o, len(c.Plain)+len(c.Entries)*bytesPerEntry)
-	return o, nil
 }

@@ -255,7 +255,7 @@ func (s *Store) holdList(n uint64, hash mtc.Hash, list *revocation.List) {
 // countLists moves the mark of completeness on. No batch of format 1 has a list, so
 // one window settles them all.
 func (s *Store) countLists() {
-	if len(s.view) > 0 && s.view[0].Format == window.Format2 {
+	if len(s.view) > 0 && s.view[0].Format >= window.Format2 {
 		s.lists.complete = max(s.lists.complete, s.view[0].Boundary)
 	} else if len(s.view) > 0 {
 		s.lists.complete = max(s.lists.complete, s.view[0].Number+1)

@@ -12,7 +12,8 @@ import (
 // Stage durably stores the entries of w's own batch, which stay invisible
 // until a window that lists it is published. Several candidates may be staged
 // for one number; they survive restarts, and the losers are cleared on
-// publication. After an error, calling it again is safe.
+// publication. After an error, calling it again is safe. A batch of format 3 also
+// needs [Store.KeepEdge].
 func (s *Store) Stage(w *window.Window, bundles []bundle.Bundle) error {
 	n, head := w.Number, w.Batches[len(w.Batches)-1]
 	outline := bundle.OutlineOf(bundles).Marshal()
@@ -50,12 +51,9 @@ func (s *Store) hasFile(n uint64, head mtc.Hash) bool {
 // installed notes a new file of batch n, and serves the batch's window if that
 // was waiting for it. The caller holds the writer's lock.
 func (s *Store) installed(n uint64, head mtc.Hash, h holding) error {
-	var w *window.Signed
-	if s.record(n).hasWindow {
-		var err error
-		if w, err = s.readWindow(n); err != nil && !isDamage(err) {
-			return err
-		}
+	w, err := s.storedWindow(n)
+	if err != nil {
+		return err
 	}
 
 	s.mu.Lock()
@@ -67,10 +65,7 @@ func (s *Store) installed(n uint64, head mtc.Hash, h holding) error {
 		s.remove(s.batchPath(n, head))
 	default:
 		s.setHolding(n, h)
-		if s.records[n].hasWindow = w != nil; w != nil {
-			s.admit(w)
-		}
-		s.notify()
+		s.offer(n, w)
 	}
 	return nil
 }

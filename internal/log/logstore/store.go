@@ -6,6 +6,9 @@
 //	windows/N                window N with every signature seen so far
 //	batches/N-HEAD           the outline and bundles of batch N
 //	batches/N-HEAD.outline   what is left of batch N after pruning
+//	edges/N                  the log's right edge before batch N, in format 3
+//	cosignatures             each operator's signature on the largest log that it signed
+//	open/                    the batch that an operator is still adding to: see [Log]
 //	amendments/K             the record of the policy's K-th amendment
 //	revocations/N-HASH       the revocation list of batch N
 //	forks/N-HASH             a signed window that contradicts the others
@@ -29,6 +32,7 @@ import (
 	"sync/atomic"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/log/logtree"
 	"github.com/lantern-trust/lantern/internal/storage/disk"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
@@ -67,7 +71,8 @@ type Store struct {
 	damaged  []string // the paths of the files that were found so on opening
 
 	indexes  *cache[*batchIndex]   // by batch
-	opened   *cache[*openedBundle] // by the log index of the first entry
+	opened   *cache[*openedBundle] // by entry tile
+	parts    *cache[logtree.Part]  // by batch
 	opening  chan struct{}         // holds a token for each that is being opened
 	decoders sync.Pool             // of *bundle.Decoder
 	builders sync.Pool             // of *bundle.Builder
@@ -75,29 +80,37 @@ type Store struct {
 	amending sync.Mutex // held while chain grows
 	chain    atomic.Pointer[window.Chain]
 
+	cosigning sync.Mutex                // held while cosigned and its file change. Take it before mu
+	cosigned  map[int]cosigned          // by operator
+	growing   atomic.Pointer[openBatch] // nil unless a Log has one
+
 	// writers serializes changes to the files of one number, so that mu is
 	// never held across a sync. Take it before mu.
 	writers [64]sync.Mutex
 
-	mu       sync.RWMutex
-	records  []record              // by number, up to the newest window heard of
-	complete uint64                // no record below this is a gap
-	staged   map[uint64][]mtc.Hash // batch files whose window has not come
-	forks    map[string]bool       // the names of the files in forks/
-	lists    revocations
-	view     window.View
-	changed  chan struct{}
-	nodes    map[nodeID]mtc.Hash // tree hashes above tile level 1
+	mu          sync.RWMutex
+	records     []record              // by number, up to the newest window heard of
+	complete    uint64                // no record below this is a gap
+	staged      map[uint64][]mtc.Hash // batch files whose window has not come
+	stagedEdges map[uint64]bool       // likewise
+	forks       map[string]bool       // the names of the files in forks/
+	lists       revocations
+	view        window.View
+	changed     chan struct{}
+	nodes       map[nodeID]mtc.Hash // tree hashes above tile level 1
 }
 
 // A record is what the store knows of one batch and its window.
 type record struct {
 	head     mtc.Subtree
-	list     mtc.Hash // of its revocations
-	known    bool     // head and list come from a signed window
+	cover    mtc.Cover // zero before format 3
+	list     mtc.Hash  // of its revocations
+	known    bool      // head and list come from a signed window
 	holding  holding
 	revision uint32 // counts changes of holding, to tell stale readers from damage
 	borrowed string // the batch's file, if a snapshot has it from elsewhere
+
+	lacksEdge bool
 
 	hasWindow  bool
 	awaitsList bool       // the window names a revocation list that is missing
@@ -115,7 +128,12 @@ const (
 )
 
 // visible reports whether the window may be served.
-func (r *record) visible() bool { return r.hasWindow && r.holding != holdsNothing && !r.awaitsList }
+func (r *record) visible() bool {
+	return r.hasWindow && r.holding != holdsNothing && !r.awaitsList && !r.lacksEdge
+}
+
+// dense reports whether the batch is known to be of format 3.
+func (r record) dense() bool { return r.cover != mtc.Cover{} }
 
 // Latest returns the newest window that is served, or nil if there is none.
 func (s *Store) Latest() *window.Signed {
@@ -190,6 +208,7 @@ func (s *Store) Tip() *api.Tip {
 		}
 	}
 	tip.Earlier = s.earlier(newest + 1 - min(newest+1, api.TipDepth))
+	tip.Cosigned = tipCosigned(s.view)
 	return tip
 }
 

@@ -38,7 +38,7 @@ func (s *Store) Prune() error {
 	return s.removeCopiesBefore(retainedFrom)
 }
 
-// cutToOutline needs no free space, since a batch's file begins with its outline.
+// cutToOutline needs no free space, since it works within the batch's file.
 func (s *Store) cutToOutline(n uint64, r record) error {
 	defer s.lockWriter(n)()
 	if s.record(n).revision != r.revision {
@@ -59,7 +59,7 @@ func (s *Store) cutToOutline(n uint64, r record) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(f.Truncate(int64(bundle.OutlineSize(r.head))), f.Close())
+	return errors.Join(cutFile(f, r.head), f.Close())
 }
 
 func (s *Store) removeCopiesBefore(batch uint64) error {
@@ -97,7 +97,7 @@ func (s *Store) KeepOutline(g Gap, outline bundle.Outline) error {
 // each entry by hash. Damage becomes a gap and is not an error. Scrub tells
 // pace of each stretch of bytes that it has read, and stops if pace fails.
 func (s *Store) Scrub(n uint64, pace func(bytes int) error) error {
-	err := errors.Join(s.scrubRecords(n), s.scrubWindow(n, pace), s.scrubBatch(n, pace), s.scrubList(n, pace))
+	err := errors.Join(s.scrubRecords(n), s.scrubWindow(n, pace), s.scrubEdge(n), s.scrubBatch(n, pace), s.scrubList(n, pace))
 	if errors.Is(err, ErrNotYet) {
 		return nil
 	}

@@ -1,10 +1,8 @@
 package logstore
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -25,7 +23,10 @@ func (s *Store) Publish(w *window.Signed) error {
 	if errors.Is(err, ErrConflict) {
 		return errors.Join(err, s.keepFork(w))
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return s.Cosign()
 }
 
 // keepFork saves a conflicting window as evidence. The first few are enough.
@@ -74,9 +75,7 @@ func (s *Store) publish(w *window.Signed) error {
 	if err := s.keepChain(chain); err != nil {
 		return err
 	}
-	data := w.Marshal()
-	data = binary.BigEndian.AppendUint32(data, checksum(0, data))
-	if err := s.writeFile(s.windowPath(w.Number), data); err != nil {
+	if err := s.writeChecked(s.windowPath(w.Number), w.Marshal()); err != nil {
 		return fmt.Errorf("storing window %d: %w", w.Number, err)
 	}
 
@@ -115,18 +114,25 @@ func (s *Store) checkedWindow(n uint64) (*window.Signed, error) {
 	return nil, notYet("window", n)
 }
 
-// readWindow reads a window file: the signed window, then its checksum.
+// storedWindow returns window n from disk, or nil if it is missing or damaged.
+func (s *Store) storedWindow(n uint64) (*window.Signed, error) {
+	if !s.record(n).hasWindow {
+		return nil, nil
+	}
+	w, err := s.readWindow(n)
+	if isDamage(err) {
+		return nil, nil
+	}
+	return w, err
+}
+
 func (s *Store) readWindow(n uint64) (*window.Signed, error) {
-	data, err := os.ReadFile(s.windowPath(n))
+	data, err := readChecked(s.windowPath(n))
 	if err != nil {
 		return nil, err
 	}
-	end := len(data) - 4
-	if end < 0 || binary.BigEndian.Uint32(data[end:]) != checksum(0, data[:end]) {
-		return nil, fmt.Errorf("%w: wrong checksum", errCorrupt)
-	}
 	chain := s.Chain()
-	w, err := window.ParseSigned(chain.Policy(), data[:end])
+	w, err := window.ParseSigned(chain.Policy(), data)
 	if err == nil {
 		err = w.CheckKnown(chain.Policy())
 	}
@@ -156,7 +162,7 @@ func (s *Store) learn(w *window.Window) error {
 	}
 	oldest := w.First()
 	for i, head := range w.Batches {
-		if r := &s.records[oldest+uint64(i)]; r.known && (r.head != head || r.list != w.RevocationsOf(oldest+uint64(i))) {
+		if r := &s.records[oldest+uint64(i)]; r.known && (r.head != head || r.cover != coverOf(w, oldest+uint64(i)) || r.list != w.RevocationsOf(oldest+uint64(i))) {
 			return fmt.Errorf("%w: window %d has another head or other revocations for batch %d", ErrConflict, w.Number, oldest+uint64(i))
 		}
 	}
@@ -167,6 +173,7 @@ func (s *Store) learn(w *window.Window) error {
 	for i, head := range w.Batches {
 		if n := oldest + uint64(i); !s.records[n].known {
 			s.settle(n, head)
+			s.settleCover(n, coverOf(w, n))
 			s.settleList(n, w.RevocationsOf(n))
 		}
 	}
@@ -187,6 +194,14 @@ func (s *Store) settle(n uint64, head mtc.Subtree) {
 	delete(s.staged, n)
 }
 
+// offer follows the coming of a part of batch n, whose window storedWindow gave.
+func (s *Store) offer(n uint64, w *window.Signed) {
+	if s.records[n].hasWindow = w != nil; w != nil {
+		s.admit(w)
+	}
+	s.notify()
+}
+
 // admit notes that w is on disk and, if it may be served, offers it to the view.
 func (s *Store) admit(w *window.Signed) {
 	r := &s.records[w.Number]
@@ -194,7 +209,11 @@ func (s *Store) admit(w *window.Signed) {
 	if !r.visible() {
 		return
 	}
-	// Signatures only accumulate, so a window that has left the view can
-	// return only by gaining one, which brings it here again.
-	s.view = s.withLists(window.NewView(append(window.View{w}, s.view...)...))
+	s.enterView(w)
+}
+
+// enterView offers a served window to the view. Signatures only accumulate, so one that
+// has left the view can return only by gaining one, which brings it here again.
+func (s *Store) enterView(w *window.Signed) {
+	s.view = s.withLists(window.NewView(append(window.View{w.Carrying(s.carried(w.Number)...)}, s.view...)...))
 }

@@ -89,7 +89,8 @@ func NewWithPeriod(t testing.TB, period time.Duration, sizes ...int) *Log {
 	return NewWithPolicy(t, policy.Policy{WindowLength: WindowLength, Start: start, Period: period}, sizes...)
 }
 
-// NewWithPolicy is New for a template of the caller's, which has no operators.
+// NewWithPolicy is New for a template of the caller's, which has no operators. The batches are
+// of format 2, unless the policy needs format 3. Setting Author.Format makes a boundary.
 func NewWithPolicy(t testing.TB, template policy.Policy, sizes ...int) *Log {
 	t.Helper()
 	mux := http.NewServeMux()
@@ -100,6 +101,9 @@ func NewWithPolicy(t testing.TB, template policy.Policy, sizes ...int) *Log {
 	}
 	p, keys := policytest.New(template, operators)
 	l := &Log{Copy: NewCopy(t, p, logstore.Config{}), Author: &history.Author{Policy: p, Keys: keys, Format: window.Format2}}
+	if p.NeedsSlices() {
+		l.Author.Format = window.Format3
+	}
 	for i := range operators {
 		prefix := fmt.Sprintf("/op%d", i+1)
 		mux.Handle(prefix+"/", http.StripPrefix(prefix, l.Handler))
@@ -114,7 +118,7 @@ func NewWithPolicy(t testing.TB, template policy.Policy, sizes ...int) *Log {
 func (l *Log) Append(size int, signers policy.Set) *window.Window {
 	l.t.Helper()
 	bundles := l.Author.Next(size)
-	Must(l.t, l.Stage(l.Author.Window, bundles))
+	Must(l.t, l.Author.Stage(l.Store, l.Author.Window, bundles))
 	l.Sign(l.Author.Window, signers)
 	return l.Author.Window
 }
@@ -122,9 +126,8 @@ func (l *Log) Append(size int, signers policy.Set) *window.Window {
 // Revoke is Append, signed by all, for a batch with a revocation list.
 func (l *Log) Revoke(size int, list *revocation.List) *window.Window {
 	l.t.Helper()
-	bundles := l.Author.Next(size)
-	w := l.Author.Window.Revoking(list)
-	l.Author.Window = w
+	bundles := l.Author.NextRevoking(size, list)
+	w := l.Author.Window
 	Must(l.t, l.StageRevocations(w.Number, list))
 	Must(l.t, l.Author.Publish(l.Store, w, bundles, w.Under(l.Author.Policy).Members()))
 	return w

@@ -68,7 +68,7 @@ func (l *filler) start(ctx context.Context) <-chan time.Time {
 			break
 		}
 		// Old entries leave a place for the tree, since a source can offer them and stall.
-		if l.running >= parallelGaps-1 && !g.Window && !g.Outline && l.withheld.Load() && l.store.Expired(g.Number) {
+		if l.running >= parallelGaps-1 && !g.Window && !g.Outline && !g.Edge && l.withheld.Load() && l.store.Expired(g.Number) {
 			continue
 		}
 		a := l.attempts[g.Number]
@@ -76,7 +76,7 @@ func (l *filler) start(ctx context.Context) <-chan time.Time {
 			a = &attempt{notBefore: now.Add(l.grace(g))}
 			l.attempts[g.Number] = a
 		}
-		if !a.running && !now.Before(a.notBefore) && !l.sources.offers(need{g.Number, !g.Window && !g.Outline}) && !l.mayReread(a, g, now) {
+		if !a.running && !now.Before(a.notBefore) && !l.sources.offers(need{g.Number, !g.Window && !g.Outline && !g.Edge}) && !l.mayReread(a, g, now) {
 			a.notBefore = now.Add(2 * minPause)
 		}
 		if !a.running && now.Before(a.notBefore) {
@@ -142,6 +142,11 @@ func (f *Follower) fill(ctx context.Context, n uint64) error {
 			return f.copyWindow(ctx, s, n)
 		})
 		if err != nil {
+			return err
+		}
+	}
+	if g, _ := f.store.Gap(n); g.Edge {
+		if err := f.copyEdge(ctx, g); err != nil {
 			return err
 		}
 	}

@@ -33,11 +33,13 @@ func (f *Follower) watch(ctx context.Context, s *source) {
 	for ctx.Err() == nil {
 		next := time.Now().Add(idle)
 		tip, tag, err := f.poll(ctx, s, etag)
-		if tip != nil && (last == nil || !slices.Equal(tip.Windows, last.Windows) || !slices.Equal(tip.Earlier, last.Earlier)) {
+		if tip != nil && (last == nil || !slices.Equal(tip.Windows, last.Windows) || !slices.Equal(tip.Earlier, last.Earlier) || !slices.Equal(tip.Cosigned, last.Cosigned)) {
 			next = time.Now().Add(newsInterval)
 		}
 		if tip != nil {
-			last, err = tip, f.takeNews(ctx, s, tip)
+			if last, err = tip, f.takeNews(ctx, s, tip); err == nil {
+				err = f.takeCosignatures(ctx, s, tip)
+			}
 		}
 		if etag = tag; err != nil {
 			etag, next = "", time.Now().Add(idle/10)

@@ -1,0 +1,212 @@
+package logstore
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/log/logtree"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// An operator that signed a slice and then no window still counts for the entries up to that
+// slice. So a store keeps each operator's signature on the largest log, and its view carries
+// those that add a signer, with their proofs. That is one signature for each operator, however
+// many slices there are.
+
+// A cosigned is a cosignature, and the number of the window that its proof leads to.
+type cosigned struct {
+	window.Cosignature
+	window uint64
+}
+
+// unproven stands for the window of a cosignature that has no proof.
+const unproven = ^uint64(0)
+
+// replaces reports whether c says more than held, which is of the same operator.
+func (c cosigned) replaces(held cosigned) bool {
+	return c.Size > held.Size || c.Size == held.Size && c.window+1 > held.window+1
+}
+
+// SignersOf returns the operators that count as signers of an entry's compact certificate.
+func (s *Store) SignersOf(batch, index uint64) policy.Set {
+	return s.Signers(batch) | s.View().SignersOf(s.Policy(), index)
+}
+
+// Cosign durably keeps those of some cosignatures that are their operators' largest. The caller
+// has verified them, and that they are on this log. They need no proofs: the store makes those
+// when it has the hashes, and again for each new window.
+func (s *Store) Cosign(signatures ...window.Cosignature) error {
+	var offered []cosigned
+	for _, c := range signatures {
+		c.Proof = nil
+		offered = append(offered, cosigned{c, unproven})
+	}
+	return s.keepCosigned(offered)
+}
+
+// TakeCosignatures is Cosign for those that a verified view carries. They keep their proofs,
+// so the store needs no entries to serve them. It passes over a window that it does not hold.
+func (s *Store) TakeCosignatures(view window.View) error {
+	var offered []cosigned
+	for _, w := range view {
+		if r := s.record(w.Number); r.hasWindow && r.windowHash == w.Hash() {
+			for _, c := range w.Cosignatures() {
+				offered = append(offered, cosigned{c, w.Number})
+			}
+		}
+	}
+	return s.keepCosigned(offered)
+}
+
+// LacksCosignatures reports whether a source's tip lists one that the store could take.
+func (s *Store) LacksCosignatures(tip *api.Tip) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return slices.ContainsFunc(tip.Cosigned, func(c api.TipCosignature) bool {
+		listed := cosigned{window.Cosignature{Size: c.Size}, c.Window}
+		return c.Window < s.count() && s.records[c.Window].hasWindow && listed.replaces(s.cosigned[c.Operator])
+	})
+}
+
+func (s *Store) keepCosigned(offered []cosigned) error {
+	s.cosigning.Lock()
+	defer s.cosigning.Unlock()
+	kept := maps.Clone(s.cosigned)
+	changed := false
+	keep := func(c cosigned) {
+		if c.replaces(kept[c.Operator]) {
+			kept[c.Operator], changed = c, true
+		}
+	}
+	for _, c := range offered {
+		keep(c)
+	}
+	for _, c := range kept {
+		keep(s.proveCosigned(c))
+	}
+	if !changed {
+		return nil
+	}
+	if err := s.writeChecked(filepath.Join(s.dir, cosignaturesFile), marshalCosigned(kept)); err != nil {
+		return fmt.Errorf("storing cosignatures: %w", err)
+	}
+	var carriers []*window.Signed
+	for _, c := range kept {
+		if w, err := s.Window(c.window); err == nil { // or it takes them when it comes to be served
+			carriers = append(carriers, w)
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.cosigned = kept
+	for _, w := range slices.Concat(carriers, s.view) {
+		s.enterView(w)
+	}
+	s.notify()
+	return nil
+}
+
+// proveCosigned returns c with its proof to the newest window, if the view needs it and the store
+// has the hashes. If not, the view keeps the window that it was proven to, and a peer may have more.
+func (s *Store) proveCosigned(c cosigned) cosigned {
+	view := s.View()
+	if view = view[:min(len(view), 1)]; !view.Needs(c.Cosignature) {
+		return c
+	}
+	nodes := s.Nodes()
+	if n, r, ok := s.batchEnding(c.Size); ok && r.dense() {
+		if part, err := s.part(n); err == nil {
+			nodes = logtree.Nodes(nodes, part)
+		}
+	}
+	proven, err := view.WithCosignatures(nodes, c.Cosignature)
+	if err != nil {
+		if !errors.Is(err, ErrNotYet) && !errors.Is(err, ErrPruned) {
+			s.log.Error("cannot prove a cosignature", "operator", c.Operator, "size", c.Size, "error", err)
+		}
+		return c
+	}
+	for _, with := range proven[0].Cosignatures() {
+		if with.Operator == c.Operator {
+			return cosigned{with, view[0].Number}
+		}
+	}
+	return c
+}
+
+// carried returns the cosignatures whose proofs lead to window n. It needs mu.
+func (s *Store) carried(n uint64) (signatures []window.Cosignature) {
+	for _, operator := range slices.Sorted(maps.Keys(s.cosigned)) {
+		if c := s.cosigned[operator]; c.window == n {
+			signatures = append(signatures, c.Cosignature)
+		}
+	}
+	return signatures
+}
+
+func tipCosigned(view window.View) (listed []api.TipCosignature) {
+	for _, w := range view {
+		for _, c := range w.Cosignatures() {
+			listed = append(listed, api.TipCosignature{Operator: c.Operator, Size: c.Size, Window: w.Number})
+		}
+	}
+	return listed
+}
+
+// The file has, for each operator: u64 window ‖ u16 length ‖ cosignature.
+func marshalCosigned(kept map[int]cosigned) (b []byte) {
+	for _, operator := range slices.Sorted(maps.Keys(kept)) {
+		encoded := kept[operator].Marshal()
+		b = binary.BigEndian.AppendUint64(b, kept[operator].window)
+		b = append(binary.BigEndian.AppendUint16(b, uint16(len(encoded))), encoded...)
+	}
+	return b
+}
+
+func parseCosigned(s cryptobyte.String) (map[int]cosigned, error) {
+	kept := make(map[int]cosigned)
+	for !s.Empty() {
+		var n uint64
+		var encoded cryptobyte.String
+		if !s.ReadUint64(&n) || !s.ReadUint16LengthPrefixed(&encoded) {
+			return nil, fmt.Errorf("%w: cut short", errCorrupt)
+		}
+		c, err := window.ParseCosignature(encoded)
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", errCorrupt, err)
+		}
+		kept[c.Operator] = cosigned{c, n}
+	}
+	return kept, nil
+}
+
+// loadCosignatures comes before the windows are read, which then carry them. If the file is
+// damaged, the follower takes them from the sources again.
+func (s *Store) loadCosignatures() error {
+	path := filepath.Join(s.dir, cosignaturesFile)
+	data, err := readChecked(path)
+	var kept map[int]cosigned
+	if err == nil {
+		kept, err = parseCosigned(data)
+	}
+	switch {
+	case err == nil:
+		s.cosigned = kept
+	case errors.Is(err, fs.ErrNotExist):
+	case isDamage(err):
+		s.log.Error("stored cosignatures are damaged, and will be fetched again", "error", err)
+		s.damaged = append(s.damaged, path)
+	default:
+		return err
+	}
+	return nil
+}

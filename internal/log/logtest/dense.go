@@ -1,0 +1,56 @@
+package logtest
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/history"
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+// NewDense is New in format 3, with instant certificates of the given draft.
+func NewDense(t testing.TB, draft mtc.Draft, sizes ...int) *Log {
+	t.Helper()
+	start := time.Now().Truncate(time.Second).Add(-time.Duration(len(sizes)) * time.Hour)
+	return NewWithPolicy(t, policy.Policy{WindowLength: WindowLength, Start: start, Period: time.Hour, Instant: true, MTCDraft: draft}, sizes...)
+}
+
+// Slice adds an operator's signature on a slice that ended at the given size of the log,
+// within a live batch.
+func (l *Log) Slice(operator int, size uint64) {
+	l.t.Helper()
+	batch, _, _ := l.Latest().SubtreeOf(size - 1)
+	Must(l.t, history.CosignSlice(l.Store, policytest.KeysIn(l.Policy().At(batch), operator).Cosign, operator, size))
+}
+
+// Certificate returns the compact certificate of entry i of a batch, in any format.
+func (l *Log) Certificate(batch uint64, i int) []byte {
+	l.t.Helper()
+	w, err := l.Window(batch)
+	Must(l.t, err)
+	index := w.Head().Start + uint64(i)
+	entry, _, path, err := l.Prove(batch, index)
+	Must(l.t, err)
+	c, err := mtc.CertificateOf(entry, l.Author.Site(batch, i).Key, index)
+	Must(l.t, err)
+	der, err := w.Compact(c, path)
+	Must(l.t, err)
+	return der
+}
+
+// Standalone returns the standalone certificate of entry i of a format 3 batch, with the
+// signatures of the closing slice.
+func (l *Log) Standalone(batch uint64, i int) []byte {
+	l.t.Helper()
+	w, err := l.Window(batch)
+	Must(l.t, err)
+	c, err := mtc.ParseCertificate(l.Certificate(batch, i))
+	Must(l.t, err)
+	_, path, err := l.ProveIn(c.Index, w.Size)
+	Must(l.t, err)
+	der, err := w.SignedSlice().Standalone(l.Policy(), c, path)
+	Must(l.t, err)
+	return der
+}
