@@ -1,0 +1,133 @@
+package apply
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
+	"github.com/lantern-trust/lantern/internal/protocol/wire"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/revocation"
+)
+
+// MaxChangeSize is the size of the largest encoded [Change], which fits one message.
+const MaxChangeSize = 7 << 20
+
+// changeOverhead is the size of an ordinary slice's change less its records.
+const changeOverhead = 8 + 8 + mtc.HashSize + 1 + 8 + 8 + 4
+
+// A Change is all that a slice did. The slice's head covers every part of it but the choice
+// of signatures on an amendment. It is immutable.
+type Change struct {
+	Number   uint64
+	Batch    uint64
+	Time     time.Time
+	Proposal mtc.Hash
+	Records  []Record
+
+	// Only a closing slice has the rest.
+	Amendment *policy.Amendment
+	Unproven  policy.Set
+}
+
+// A Record is a request that got an entry, or a revocation that was granted.
+type Record struct {
+	Request    *request.Request // without its proof
+	ID         request.ID
+	Door       int
+	Stamp      uint64
+	Validators policy.Set
+
+	Index   uint64           // of the entry
+	Related *revocation.List // the request's earlier entries
+
+	// Revoked is all that a revocation added to the batch's list, and nil for a certificate.
+	Revoked *revocation.List
+}
+
+func (r Record) size() int {
+	return 4 + r.Request.Size() + 1 + 8 + 8 + 8 + 4 + r.Related.Size() + r.Revoked.Size()
+}
+
+// Marshal returns the change's one encoding.
+func (c *Change) Marshal() []byte {
+	var w wire.Writer
+	w.U64(c.Batch)
+	seal.WriteTime(&w, c.Time)
+	w.Hash(c.Proposal)
+	writeAmendment(&w, c.Amendment)
+	w.U64(uint64(c.Unproven))
+	return c.appendRecords(w)
+}
+
+// MarshalRecords returns the slice's number and records, as [ChainRecords] takes them.
+func (c *Change) MarshalRecords() []byte { return c.appendRecords(nil) }
+
+func (c *Change) appendRecords(w wire.Writer) []byte {
+	size := len(w) + changeOverhead
+	for _, r := range c.Records {
+		size += r.size()
+	}
+	w = append(make(wire.Writer, 0, size), w...)
+	w.U64(c.Number)
+	w.U32(len(c.Records))
+	for _, r := range c.Records {
+		w.U32(r.Request.Size())
+		w = r.Request.Append(w)
+		w.U8(r.Door)
+		w.U64(r.Stamp)
+		w.U64(uint64(r.Validators))
+		w.U64(r.Index)
+		if r.Revoked != nil {
+			w.Bytes(r.Revoked.Marshal())
+		} else {
+			w.Bytes(r.Related.Marshal())
+		}
+	}
+	return w
+}
+
+// ParseChange decodes a change, and keeps body.
+func ParseChange(p *policy.Policy, body []byte) (*Change, error) {
+	r := wire.NewReader(body)
+	if len(body) > MaxChangeSize {
+		r.Fail("%d bytes is over the limit of %d", len(body), MaxChangeSize)
+	}
+	c := &Change{Batch: r.Batch(), Time: seal.ReadTime(r), Proposal: r.Hash(), Amendment: readAmendment(r), Unproven: policy.Set(r.U64())}
+	c.Number, c.Records = readRecords(p, r)
+	if err := r.Done(); err != nil {
+		return nil, fmt.Errorf("change: %w", err)
+	}
+	return c, nil
+}
+
+// ParseRecords undoes [Change.MarshalRecords], and keeps body.
+func ParseRecords(p *policy.Policy, body []byte) (slice uint64, _ []Record, _ error) {
+	r := wire.NewReader(body)
+	slice, records := readRecords(p, r)
+	if err := r.Done(); err != nil {
+		return 0, nil, fmt.Errorf("records: %w", err)
+	}
+	return slice, records, nil
+}
+
+func readRecords(p *policy.Policy, r *wire.Reader) (slice uint64, records []Record) {
+	slice = seal.ReadNumber(r)
+	for i := range r.Count(r.Len()) {
+		q, err := request.Parse(r.Bytes())
+		if err != nil {
+			r.Fail("request %d: %w", i, err)
+			break
+		}
+		record := Record{Request: q, ID: q.ID(p), Door: r.U8(), Stamp: r.Batch(), Validators: policy.Set(r.U64()), Index: r.U64()}
+		if q.Revocation == nil {
+			record.Related = seal.ReadEarlier(r)
+		} else if record.Revoked = seal.ReadList(r, MaxChangeSize); record.Revoked == nil {
+			r.Fail("revocation %d revokes nothing", i)
+		}
+		records = append(records, record)
+	}
+	return slice, records
+}
