@@ -54,6 +54,9 @@ func (it Item) CountsIn(p *policy.Policy, batch uint64) bool {
 	return it.Request.Batch <= it.Stamp && !it.Request.Expired(p, it.Stamp) && it.Stamp <= batch && batch <= it.Stamp+1
 }
 
+// IsOrder reports whether the request is an ACME order for a certificate.
+func (it Item) IsOrder() bool { return it.Request.Method == request.ACME && !it.revokes() }
+
 func (it Item) revokes() bool { return it.Request.Revocation != nil }
 
 func (it Item) size() int { return 8 + 4 + it.Related.Size() + 4 + it.Request.Size() }

@@ -41,9 +41,12 @@ func Decide(p *policy.Policy, parcel seal.Ref, it seal.Item, f Facts) request.Ve
 	return request.Verdict{}
 }
 
-// stamp is not final for a request from the future, since its batch will open.
+// stamp is not final for a request from the future, since its batch will open. Only an order keeps
+// an earlier stamp, or one door could enter a request that the others have called expired.
 func stamp(p *policy.Policy, parcel seal.Ref, it seal.Item) request.Verdict {
 	switch {
+	case it.Stamp < parcel.Batch && !it.IsOrder():
+		return notYet("the request has the stamp of an earlier batch")
 	case it.CountsIn(p, parcel.Batch):
 		return request.Verdict{}
 	case it.Request.Batch > parcel.Batch || it.Stamp > parcel.Batch:
@@ -64,7 +67,7 @@ func pass(it seal.Item, f Facts) request.Verdict {
 // operator, so no order gets entries for two keys, or one after it was called invalid.
 func order(parcel seal.Ref, it seal.Item, o Order) request.Verdict {
 	switch {
-	case it.Request.Method != request.ACME || it.Request.Revocation != nil:
+	case !it.IsOrder():
 	case o.Door != 0 && o.Door != parcel.Door:
 		return request.Refusal(request.Unauthorized, 0, "the order was made at another operator")
 	case o.Bound && o.Key != sha256.Sum256(it.Request.Key):
