@@ -1,4 +1,4 @@
-// Package agree decides one batch with Tendermint: Algorithm 1 of Buchman, Kwon
+// Package agree decides one batch, or one slice, with Tendermint: Algorithm 1 of Buchman, Kwon
 // and Milosevic, "The latest gossip on BFT consensus" (arXiv 1807.04938). Line
 // numbers in comments are the paper's.
 //
@@ -41,6 +41,7 @@ const (
 	Missing   Progress = iota // it lacks data: wait, but only until the timeout
 	Computing                 // it has all the data: no timeout applies
 	Done
+	Invalid // it yields nothing
 )
 
 // roundsAhead bounds the future rounds for which single messages are kept.
@@ -69,7 +70,9 @@ type Instance struct {
 	policy  *policy.Policy
 	self    int
 	batch   uint64
+	slice   uint64
 	leaders []int
+	rhythm  Rhythm // nil for a batch
 
 	round    int
 	rounds   map[int]*round
@@ -175,7 +178,7 @@ func (in *Instance) AddVotes(votes Votes) (news bool, conflicts [][2]*Vote) {
 // the next timeout, or the zero time.
 func (in *Instance) Advance(now time.Time, host Host) time.Time {
 	for in.decision == nil {
-		t := turn{Instance: in, host: host, now: now, r: in.at(in.round), timeouts: TimeoutsOf(in.policy, in.round)}
+		t := turn{Instance: in, host: host, now: now, r: in.at(in.round), timeouts: in.timeouts()}
 		if !t.skip() && !t.propose() && !t.prevote() && !t.precommit() && !t.leave() && !t.abstain() {
 			return t.wake
 		}
@@ -212,7 +215,7 @@ func (t *turn) expired(since *time.Time, timeout time.Duration) bool {
 func (t *turn) cast(step Step, value Value) bool { return t.castIn(t.round, step, value) }
 
 func (t *turn) castIn(round int, step Step, value Value) bool {
-	v := &Vote{Operator: t.self, Batch: t.batch, Round: round, Step: step, Value: value}
+	v := &Vote{Operator: t.self, Batch: t.batch, Slice: t.slice, Round: round, Step: step, Value: value}
 	if step == Precommit && !value.IsNil() {
 		t.host.Keep(t.r.quorum[Prevote])
 	}
@@ -241,7 +244,7 @@ func (t *turn) propose() bool {
 	if t.Leader(t.round) != t.self || t.r.proposal != nil || t.r.vote(Prevote, t.self) != nil {
 		return false
 	}
-	c := &Proposal{Operator: t.self, Batch: t.batch, Round: t.round, ValidRound: -1}
+	c := &Proposal{Operator: t.self, Batch: t.batch, Slice: t.slice, Round: t.round, ValidRound: -1}
 	for number, r := range t.rounds {
 		if q := r.quorum[Prevote]; q != nil && !q[0].Value.IsNil() && c.ValidRound < number && number < t.round {
 			c.ValidRound, c.Cut = number, q[0].Value.Cut
@@ -263,7 +266,7 @@ func (t *turn) prevote() bool {
 	if t.r.vote(Prevote, t.self) != nil {
 		return false
 	}
-	_, ready := t.host.Cut()
+	ready := t.ready()
 	if ready && t.r.began.IsZero() {
 		t.r.began = t.now
 	}
@@ -275,7 +278,10 @@ func (t *turn) prevote() bool {
 		timeout = t.timeouts.Data
 		window, progress := t.host.Yield(c.Cut)
 		value := Value{c.Cut, window}
-		switch {
+		switch timing := t.timing(c); {
+		case progress == Invalid || timing == Stale:
+			return t.cast(Prevote, Value{})
+		case timing == Early:
 		case progress == Computing:
 			return false
 		case progress == Done && (c.ValidRound < 0 || t.prevoted(c.ValidRound, value)):

@@ -8,7 +8,8 @@ import (
 	"github.com/lantern-trust/lantern/policy"
 )
 
-// A Value is what operators agree on: a cut, and the window that it yields.
+// A Value is what operators agree on: a cut, and the window that it yields. For a
+// slice they are the name of the proposal's body, and the hash of the head.
 // The zero Value is the paper's nil.
 type Value struct {
 	Cut, Window mtc.Hash
@@ -21,6 +22,7 @@ func (v Value) IsNil() bool { return v == Value{} }
 type Proposal struct {
 	Operator   int
 	Batch      uint64
+	Slice      uint64 // zero if a whole batch is being decided
 	Round      int
 	ValidRound int // an earlier round in which a quorum prevoted for Cut, or -1
 	Cut        mtc.Hash
@@ -30,7 +32,7 @@ type Proposal struct {
 func (c *Proposal) unsigned() wire.Writer {
 	var w wire.Writer
 	w.U8(c.Operator)
-	w.U64(c.Batch)
+	writeHeight(&w, c.Batch, c.Slice)
 	w.U32(c.Round)
 	w.U32(c.ValidRound + 1)
 	w.Hash(c.Cut)
@@ -38,14 +40,25 @@ func (c *Proposal) unsigned() wire.Writer {
 }
 
 // Message returns what the leader signs.
-func (c *Proposal) Message(p *policy.Policy) []byte { return p.Message("proposal", c.unsigned()) }
+func (c *Proposal) Message(p *policy.Policy) []byte {
+	return p.Message(label("proposal", c.Slice), c.unsigned())
+}
 
 func (c *Proposal) Marshal() []byte { return append(c.unsigned(), c.Signature...) }
 
 // ParseProposal decodes a proposal. The caller checks its signature.
 func ParseProposal(p *policy.Policy, body []byte) (*Proposal, error) {
+	return parseProposal(p, body, false)
+}
+
+// ParseSliceProposal is ParseProposal for a slice.
+func ParseSliceProposal(p *policy.Policy, body []byte) (*Proposal, error) {
+	return parseProposal(p, body, true)
+}
+
+func parseProposal(p *policy.Policy, body []byte, sliced bool) (*Proposal, error) {
 	r := wire.NewReader(body)
-	c := &Proposal{Operator: r.Operator(p), Batch: r.Batch(), Round: r.U32(), ValidRound: r.U32() - 1, Cut: r.Hash(), Signature: r.Signature()}
+	c := &Proposal{Operator: r.Operator(p), Batch: r.Batch(), Slice: readSlice(r, sliced), Round: r.U32(), ValidRound: r.U32() - 1, Cut: r.Hash(), Signature: r.Signature()}
 	if c.ValidRound >= c.Round {
 		r.Fail("round %d cannot cite round %d", c.Round, c.ValidRound)
 	}
@@ -68,6 +81,7 @@ const (
 type Vote struct {
 	Operator  int
 	Batch     uint64
+	Slice     uint64 // zero if a whole batch is being decided
 	Round     int
 	Step      Step
 	Value     Value
@@ -77,7 +91,7 @@ type Vote struct {
 func (v *Vote) unsigned() wire.Writer {
 	var w wire.Writer
 	w.U8(v.Operator)
-	w.U64(v.Batch)
+	writeHeight(&w, v.Batch, v.Slice)
 	w.U32(v.Round)
 	w.Bool(v.Step == Precommit)
 	w.Hash(v.Value.Cut)
@@ -86,9 +100,11 @@ func (v *Vote) unsigned() wire.Writer {
 }
 
 // Message returns what the voter signs.
-func (v *Vote) Message(p *policy.Policy) []byte { return p.Message("vote", v.unsigned()) }
+func (v *Vote) Message(p *policy.Policy) []byte {
+	return p.Message(label("vote", v.Slice), v.unsigned())
+}
 
-// Votes are one or more votes for the same batch, round and step, by ascending
+// Votes are one or more votes for the same batch or slice, round and step, by ascending
 // operator. They travel together so that a quorum can be shown whole, even to
 // an operator whom a liar among its voters told something else.
 type Votes []*Vote
@@ -104,17 +120,22 @@ func (votes Votes) Marshal() []byte {
 }
 
 // ParseVotes decodes votes. The caller checks their signatures.
-func ParseVotes(p *policy.Policy, body []byte) (Votes, error) {
+func ParseVotes(p *policy.Policy, body []byte) (Votes, error) { return parseVotes(p, body, false) }
+
+// ParseSliceVotes is ParseVotes for a slice.
+func ParseSliceVotes(p *policy.Policy, body []byte) (Votes, error) { return parseVotes(p, body, true) }
+
+func parseVotes(p *policy.Policy, body []byte, sliced bool) (Votes, error) {
 	r := wire.NewReader(body)
 	votes := make(Votes, r.Count(p.Seats()))
 	for i := range votes {
-		v := &Vote{Operator: r.Operator(p), Batch: r.Batch(), Round: r.U32()}
+		v := &Vote{Operator: r.Operator(p), Batch: r.Batch(), Slice: readSlice(r, sliced), Round: r.U32()}
 		if r.Bool() {
 			v.Step = Precommit
 		}
 		v.Value, v.Signature = Value{r.Hash(), r.Hash()}, r.Signature()
 		if i > 0 {
-			if last := votes[i-1]; v.Operator <= last.Operator || v.Batch != last.Batch || v.Round != last.Round || v.Step != last.Step {
+			if last := votes[i-1]; v.Operator <= last.Operator || v.Batch != last.Batch || v.Slice != last.Slice || v.Round != last.Round || v.Step != last.Step {
 				r.Fail("out of order, or for different steps")
 			}
 		}

@@ -33,7 +33,7 @@ func New(a, b []byte) []byte {
 type Finding struct {
 	Operators policy.Set `json:"operators"`
 	Batch     uint64     `json:"batch"`
-	// Kind is "records", "reports", "proposals", "votes" or "windows".
+	// Kind is "records", "reports", "proposals", "votes", "windows" or "slices".
 	Kind string `json:"kind"`
 }
 
@@ -41,7 +41,7 @@ func (f Finding) String() string {
 	return fmt.Sprintf("operator %v signed conflicting %s for batch %d", f.Operators, f.Kind, f.Batch)
 }
 
-// Check returns what a proof shows, or why it shows nothing.
+// Check returns what a proof shows, or why it shows nothing. One about slices needs a [message.SliceVerifier].
 func Check(p *policy.Policy, v message.Verifier, proof []byte) (Finding, error) {
 	body, ok := bytes.CutPrefix(proof, []byte(magic))
 	if !ok || len(proof) > MaxSize {
@@ -52,8 +52,8 @@ func Check(p *policy.Policy, v message.Verifier, proof []byte) (Finding, error) 
 	if err := r.Done(); err != nil {
 		return Finding{}, err
 	}
-	a, errA := message.Decode(p, v, first)
-	b, errB := message.Decode(p, v, second)
+	a, errA := decode(p, v, first)
+	b, errB := decode(p, v, second)
 	if err := errors.Join(errA, errB); err != nil {
 		return Finding{}, err
 	}
@@ -63,6 +63,14 @@ func Check(p *policy.Policy, v message.Verifier, proof []byte) (Finding, error) 
 		}
 	}
 	return Finding{}, errors.New("the two statements do not conflict")
+}
+
+func decode(p *policy.Policy, v message.Verifier, raw []byte) (*message.Message, error) {
+	kind, _, _ := message.Split(raw)
+	if sliced, ok := v.(message.SliceVerifier); ok && kind >= message.SliceParcel {
+		return message.DecodeSliced(p, sliced, raw)
+	}
+	return message.Decode(p, v, raw)
 }
 
 // compare takes two bodies of one kind.
@@ -80,17 +88,21 @@ func compare(p *policy.Policy, first, second any) (f Finding, conflict bool) {
 	case *agree.Proposal:
 		b := second.(*agree.Proposal)
 		return Finding{by(a.Operator), a.Batch, "proposals"},
-			a.Operator == b.Operator && a.Batch == b.Batch && a.Round == b.Round && !bytes.Equal(a.Message(p), b.Message(p))
+			a.Operator == b.Operator && a.Batch == b.Batch && a.Slice == b.Slice && a.Round == b.Round && !bytes.Equal(a.Message(p), b.Message(p))
 	case agree.Votes:
 		v, w := a[0], second.(agree.Votes)[0]
 		return Finding{by(v.Operator), v.Batch, "votes"},
-			v.Operator == w.Operator && v.Batch == w.Batch && v.Round == w.Round && v.Step == w.Step && v.Value != w.Value
+			v.Operator == w.Operator && v.Batch == w.Batch && v.Slice == w.Slice && v.Round == w.Round && v.Step == w.Step && v.Value != w.Value
 	case *window.Signed:
 		b := second.(*window.Signed)
 		if a.Number > b.Number {
 			a, b = b, a
 		}
 		return Finding{a.Signers() & b.Signers(), a.Number, "windows"}, a.Hash() != b.Hash() && b.Extends(a.Window) != nil
+	case *window.SignedSlice:
+		b := second.(*window.SignedSlice)
+		both := a.Signers() & b.Signers()
+		return Finding{both, min(a.Batch, b.Batch), "slices"}, both != 0 && a.Agrees(b.Slice) != nil
 	}
 	return Finding{}, false
 }

@@ -35,7 +35,7 @@ type Keys interface {
 }
 
 // NewVerifier returns the Verifier of real signatures.
-func NewVerifier() Verifier { return verifier{} }
+func NewVerifier() SliceVerifier { return verifier{} }
 
 // NewKeyring returns the Keyring of operator self. It has more than one pair of
 // keys while an amendment replaces them.

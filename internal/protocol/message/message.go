@@ -89,7 +89,9 @@ func Decode(p *policy.Policy, v Verifier, raw []byte) (*Message, error) {
 }
 
 // Parse is Decode without the signature checks, for an operator's own bytes.
-func Parse(p *policy.Policy, raw []byte) (*Message, error) {
+func Parse(p *policy.Policy, raw []byte) (*Message, error) { return parse(p, raw, parseBody) }
+
+func parse(p *policy.Policy, raw []byte, parseBody func(*policy.Policy, Kind, []byte) (any, error)) (*Message, error) {
 	kind, body, err := Split(raw)
 	if err != nil {
 		return nil, err

@@ -157,6 +157,16 @@ func (r *Reader) Batch() uint64 {
 	return n
 }
 
+// Slice reads a slice's number. They fit 48 bits, so sums cannot overflow.
+func (r *Reader) Slice() uint64 {
+	n := r.U64()
+	if n>>48 != 0 {
+		r.Fail("slice number %d is out of range", n)
+		return 0
+	}
+	return n
+}
+
 // Operator reads the number of an operator of p or of a policy before it. Whether
 // that is in force for a batch is part of checking its signature.
 func (r *Reader) Operator(p *policy.Policy) int {

@@ -1,0 +1,155 @@
+package message
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/lantern-trust/lantern/internal/protocol/agree"
+	"github.com/lantern-trust/lantern/internal/protocol/apply"
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// The kinds that slices are made with, each with the type of its [Message.Body]. [Amended] is one too.
+const (
+	SliceParcel   Kind = 32 + iota // *seal.Parcel
+	SliceReply                     // *Reply
+	SliceSeal                      // *seal.Seal
+	SliceBody                      // *apply.Proposal
+	SliceProposal                  // *agree.Proposal
+	SliceVotes                     // agree.Votes
+	SliceSigned                    // *window.SignedSlice, by one operator or more
+	SlicePulse                     // *Pulse
+	SliceWant                      // Want
+	SliceRecall                    // *Recall
+	SliceHeads                     // Heads
+	SliceChanges                   // Changes
+	SliceOpening                   // *Opening
+	SliceOffer                     // *policy.Amendment
+	SliceDecided                   // *Outcome; stored and never sent
+	SliceSnapshot                  // an encoded apply.State; stored, and never a Message
+)
+
+// IsBulk reports whether a message is one of those that votes and signatures must not wait behind.
+func IsBulk(raw []byte) bool {
+	kind, _, _ := Split(raw)
+	return kind == SliceParcel || kind == SliceHeads || kind == SliceChanges
+}
+
+// A SliceVerifier also checks a signature on a slice's head, under the policy in force for that.
+type SliceVerifier interface {
+	Verifier
+	CosignedSlice(p *policy.Policy, head *window.Slice, s window.Signature) bool
+}
+
+func (verifier) CosignedSlice(p *policy.Policy, head *window.Slice, s window.Signature) bool {
+	return s.VerifySlice(p, head) == nil
+}
+
+// DecodeSliced is [Decode] for the messages of slices. It leaves unchecked what needs the state
+// of the log: amendments, records of the chain, and whatever only a hash vouches for.
+func DecodeSliced(p *policy.Policy, v SliceVerifier, raw []byte) (*Message, error) {
+	m, err := ParseSliced(p, raw)
+	if err != nil {
+		return nil, err
+	}
+	if err := m.verifySliced(p, v); err != nil {
+		return nil, err
+	}
+	return m, nil
+}
+
+// ParseSliced is DecodeSliced without the signature checks, for an operator's own bytes.
+func ParseSliced(p *policy.Policy, raw []byte) (*Message, error) { return parse(p, raw, parseSliced) }
+
+func parseSliced(p *policy.Policy, kind Kind, body []byte) (any, error) {
+	switch kind {
+	case SliceParcel:
+		return seal.ParseParcel(p, body)
+	case SliceReply:
+		return parseReply(p, body)
+	case SliceSeal:
+		return seal.Parse(p, body)
+	case SliceBody:
+		return apply.ParseProposal(p, body)
+	case SliceProposal:
+		return agree.ParseSliceProposal(p, body)
+	case SliceVotes:
+		return agree.ParseSliceVotes(p, body)
+	case SliceSigned:
+		return window.ParseSignedSlice(p, body)
+	case SlicePulse:
+		return parsePulse(p, body)
+	case SliceWant:
+		return parseWant(body)
+	case SliceRecall:
+		return parseRecall(body)
+	case SliceHeads:
+		return parseHeads(p, body)
+	case SliceChanges:
+		return parseChanges(p, body)
+	case SliceOpening:
+		return parseOpening(p, body)
+	case SliceOffer:
+		return policy.ParseAmendment(body)
+	case SliceDecided:
+		return parseOutcome(p, body)
+	case Amended:
+		return ChainRecord(body), nil
+	}
+	return nil, fmt.Errorf("message of unknown kind %d", kind)
+}
+
+func (m *Message) verifySliced(p *policy.Policy, v SliceVerifier) error {
+	switch b := m.Body.(type) {
+	case *seal.Parcel:
+		return b.Verify(p, v)
+	case *seal.Seal:
+		return b.Verify(p, v)
+	case *Reply:
+		if b.Endorsement != nil {
+			return b.Endorsement.Verify(p, v)
+		}
+	case *apply.Proposal:
+		return every(b.Seals, func(s *seal.Seal) error { return s.Verify(p, v) })
+	case *agree.Proposal, agree.Votes:
+		return m.verify(p, v)
+	case *window.SignedSlice:
+		return verifySigned(p, v, b, 1)
+	case *Opening:
+		return verifySigned(p, v, b.Signed.SignedSlice(), p.Quorum)
+	case Changes:
+		return every(b, func(link Link) error {
+			if link.Signed == nil {
+				return nil
+			}
+			return verifySigned(p, v, link.Signed, p.Quorum)
+		})
+	case *Pulse:
+		return every(b.Enclosed, func(m *Message) error { return m.verify(p, v) })
+	}
+	return nil
+}
+
+func verifySigned(p *policy.Policy, v SliceVerifier, s *window.SignedSlice, least int) error {
+	if len(s.Signatures) < least {
+		return window.ErrNoQuorum
+	}
+	return every(s.Signatures, func(signature window.Signature) error {
+		if !v.CosignedSlice(p, s.Slice, signature) {
+			return errors.New("bad signature on a slice's head")
+		}
+		return nil
+	})
+}
+
+// every returns the first error of a check.
+func every[T any](list []T, check func(T) error) error {
+	for _, element := range list {
+		if err := check(element); err != nil {
+			return err
+		}
+	}
+	return nil
+}

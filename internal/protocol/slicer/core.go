@@ -1,0 +1,246 @@
+// Package slicer is one operator's part in issuance, as a state machine with no I/O, no
+// goroutines and no clock of its own. It takes events and returns a [Ready]: plain data that
+// says what to write, send, look up, store and sign. The transcripts in testdata show it step by step.
+//
+// A request comes to its door with a quorum's passes. The door packs it in a parcel, each operator
+// endorses that, and the door seals the endorsements. At each tick the operators agree on a list of
+// seals, which is a slice, and sign its head. The door answers once an entry's validators have signed.
+//
+// A [Core] only routes events to its parts. Each part owns its state, and uses only parts that
+// come before it here:
+//
+//	env.go      the last slice, the time, and the Ready that is being filled
+//	peers.go    who is up, and whether this operator has recovered
+//	fetch.go    asking peers for what is missing
+//	store.go    decided slices on their way to the log
+//	sign.go     heads: signed once, and published; heads.go says which entries they complete
+//	amend.go    the policy as it changes, and the amendment that waits for a close
+//	pool.go     parcels and seals that are not yet settled
+//	endorse.go  answering each door's parcels
+//	vote.go     agreement on the next slice; propose.go says when one is due, and what it lists
+//	catchup.go  reaching a head that was signed without this operator; recall.go serves that
+//	gossip.go   pulses, and what peers ask for
+//	door.go     this door's requests, from packing to answer; ticket.go has the rules for one
+//	sealer.go   this door's parcels, until they are sealed and settled
+//
+// The caller loops: [Core.Tick], any events, [Core.Advance], and then the Ready.
+package slicer
+
+import (
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/agree"
+	"github.com/lantern-trust/lantern/internal/protocol/apply"
+	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// Config is what a Core is made from.
+type Config struct {
+	// Policy is the newest that the operator's policy file or its public log has. The
+	// core learns of later ones. If this one is not yet in force, see peers.handoverIsOpen.
+	Policy *policy.Policy
+	// Start is slice 0, which the log must have reached. It is nil if the log began in format 3.
+	Start *apply.State
+	Self  int
+	Keys  Keys
+	// Boot must not be zero, and must differ at each start.
+	Boot uint64
+	Log  *slog.Logger
+}
+
+// Keys signs with the operator's peer key. The key that signs heads is out of the core's reach: see [Sign].
+type Keys interface {
+	apply.Verifier
+	Serves(*policy.Policy) bool
+	Sign(p *policy.Policy, message []byte) ([]byte, error)
+}
+
+// A Core is the state machine. It is for one goroutine at a time.
+type Core struct {
+	*env
+	peers    *peers
+	fetcher  *fetcher
+	storer   *storer
+	notary   *notary
+	amender  *amender
+	pool     *pool
+	endorser *endorser
+	voter    *voter
+	catchup  *catchup
+	gossip   *gossip
+	door     *door
+	sealer   *sealer
+
+	snapshot uint64 // the slice of the last one written
+}
+
+func newCore(config Config, clock time.Time) *Core {
+	e := &env{Config: config, state: config.Start, newest: config.Policy, tick: config.Policy.Tick(), clock: clock, now: clock}
+	if e.state == nil {
+		e.state = apply.Found(config.Policy)
+	}
+	c := &Core{env: e, peers: &peers{env: e}, storer: &storer{env: e}}
+	c.fetcher = &fetcher{env: e, peers: c.peers, wants: map[mtc.Hash]*want{}}
+	c.notary = &notary{env: e, peers: c.peers, fetcher: c.fetcher, storer: c.storer}
+	c.amender = &amender{env: e, peers: c.peers, fetcher: c.fetcher, notary: c.notary, chain: window.NewChain(config.Policy)}
+	c.pool = &pool{env: e, peers: c.peers, fetcher: c.fetcher, byName: map[mtc.Hash]*held{}, charged: map[int]int{}, settled: map[mtc.Hash]uint64{}}
+	c.endorser = &endorser{env: e, peers: c.peers, storer: c.storer, notary: c.notary, pool: c.pool}
+	c.voter = &voter{env: e, peers: c.peers, fetcher: c.fetcher, notary: c.notary, pool: c.pool, amender: c.amender}
+	c.catchup = &catchup{env: e, peers: c.peers, fetcher: c.fetcher, storer: c.storer, notary: c.notary, amender: c.amender}
+	c.gossip = &gossip{env: e, peers: c.peers, notary: c.notary, pool: c.pool, amender: c.amender, voter: c.voter}
+	c.door = &door{env: e, peers: c.peers, storer: c.storer, notary: c.notary, tickets: map[request.ID]*ticket{}}
+	c.sealer = &sealer{env: e, peers: c.peers, storer: c.storer, pool: c.pool, endorser: c.endorser, door: c.door}
+	c.endorser.own = func(r *message.Reply) { c.sealer.receiveReply(e.Self, r) }
+	return c
+}
+
+// Tick sets the time for the events that follow.
+func (c *Core) Tick(clock time.Time) {
+	c.now, c.clock = c.now.Add(max(0, clock.Sub(c.clock))), clock
+}
+
+// Advance does all that the events so far allow, and returns the effects.
+func (c *Core) Advance() Ready {
+	c.wake = c.now.Add(time.Hour)
+	for moved := true; moved && c.ready.Err == nil; moved = c.conclude() {
+		c.catchup.review()
+		c.amender.prove()
+		c.peers.recover()
+		if c.catchup.leap == nil {
+			c.voter.vote()
+		}
+	}
+	if c.catchup.startLeap(); c.catchup.leap == nil {
+		c.storer.store()
+		c.notary.sign()
+		c.notary.publish(c.amender.chain)
+		c.saveIfDue()
+	}
+	c.sealer.review()
+	c.door.answer()
+	c.door.prepare(c.sealer.room())
+	c.endorser.examine()
+
+	c.pool.repair()
+	c.notary.repair()
+	c.amender.repair()
+	c.catchup.repair()
+	c.fetcher.fetch()
+	c.gossip.beat()
+	return c.takeReady()
+}
+
+// conclude moves on to the next slice, if a quorum has precommitted this one.
+func (c *Core) conclude() bool {
+	if c.catchup.leap != nil || c.catchup.awaitsWindow() || len(c.storer.queue) >= maxUnstored {
+		return false
+	}
+	state, outcome := c.voter.conclusion()
+	if state != nil {
+		c.decide(state, outcome)
+	}
+	return state != nil
+}
+
+// decide records a slice, and moves every part on to the next. Slices are decided in order and
+// each once, and no head is signed before this record of it is synced.
+func (c *Core) decide(state *apply.State, outcome *message.Outcome) {
+	if !c.restoring {
+		c.write(state.Number(), mtc.Hash{}, frame(message.SliceDecided, outcome))
+	}
+	c.storer.queue = append(c.storer.queue, Step{Before: c.state, After: state, Change: outcome.Change})
+	c.enter(state, outcome.Proof, outcome.Settled)
+}
+
+func (c *Core) enter(state *apply.State, proof agree.Votes, settled []mtc.Hash) {
+	closed := state.Batch() > c.state.Batch()
+	c.state = state
+	c.amender.learn(state.Policy())
+	c.notary.open()
+	c.pool.settle(settled)
+	c.voter.open(proof)
+	if closed {
+		c.door.reopen()
+	}
+	for _, p := range c.peers.all {
+		early := p.early
+		if p.early, p.body = nil, nil; closed {
+			p.accused = nil
+		}
+		for _, m := range early {
+			c.Receive(p.number, m)
+		}
+	}
+}
+
+// land goes on from a state that the stores have, with no slice before it in memory.
+func (c *Core) land(state *apply.State) {
+	c.storer.stored, c.storer.queue, c.storer.closed = state, nil, state.Batch()
+	c.notary.heads, c.notary.synced, c.notary.published = nil, nil, 0
+	c.snapshot = state.Number()
+	c.enter(state, nil, nil)
+}
+
+// Submit gives the door a request that has its key, and the passes of a quorum. It ends with one
+// final [Answer]. The core does not store it: after a start, the host submits it again.
+func (c *Core) Submit(r *request.Request, passers policy.Set) { c.door.submit(r, passers) }
+
+// Passed says that more operators have passed a request.
+func (c *Core) Passed(id request.ID, passers policy.Set) { c.door.passed(id, passers) }
+
+// Withdraw ends the answers to a request, and its packing. A parcel that has left may still get it an entry.
+func (c *Core) Withdraw(id request.ID) { c.door.withdraw(id) }
+
+// Amend has the first close that can record an amendment do so. It takes the place of any
+// other that waits here. An error says why it is refused.
+func (c *Core) Amend(a *policy.Amendment) error { return c.amender.offer(a) }
+
+// Learn takes the chain of amendments that the operator's public log has.
+func (c *Core) Learn(chain *window.Chain) { c.amender.follow(chain) }
+
+// Disconnected says that a peer's connection has ended.
+func (c *Core) Disconnected(peer int) {
+	if p := c.peers.find(peer); p != nil {
+		p.heard = time.Time{}
+	}
+}
+
+// Done takes a task of an earlier Ready, with its results filled in. A task that
+// has failed stops the core.
+func (c *Core) Done(task Task, err error) {
+	if _, signing := task.(*Sign); signing && err != nil {
+		err = fmt.Errorf("%w: %w", ErrKey, err)
+	}
+	if err != nil {
+		c.fail(err)
+		return
+	}
+	switch t := task.(type) {
+	case *Prepare:
+		c.sealer.pack(c.door.prepared(t))
+	case *Examine:
+		c.endorser.examined(t)
+	case *Append:
+		c.storer.appended(t)
+		c.door.appended(t)
+	case *Sign:
+		c.notary.signed(t)
+	case *Publish:
+		c.notary.logged(t)
+		c.door.stir()
+	case *Follow:
+		c.Log.Info("leapt ahead", "from_batch", c.state.Batch(), "to_batch", t.state.Batch())
+		c.catchup.leap, c.catchup.leaping, c.catchup.target = nil, false, nil
+		c.land(t.state)
+		c.notary.receive(t.Signed.SignedSlice())
+		c.save()
+	case *Recall:
+		c.gossip.recalled(t)
+	}
+}

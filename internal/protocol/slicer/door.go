@@ -1,0 +1,293 @@
+package slicer
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
+	"github.com/lantern-trust/lantern/internal/protocol/verdict"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/revocation"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// packEvery is the least time between two packings, unless a parcel is full.
+const packEvery = 100 * time.Millisecond
+
+// A door takes the requests that are submitted here to their answers. A ticket is in one place at
+// a time: idle, in a [Prepare], or in a parcel. One that the log has is also watched for signatures.
+type door struct {
+	*env
+	peers  *peers
+	storer *storer
+	notary *notary
+
+	tickets map[request.ID]*ticket
+	idle    []*ticket
+	fresh   int // how many have become idle since the last look at them
+	lookAt  time.Time
+	busy    bool // a task is running
+	// epoch counts the closes. After one, each ticket is looked up again, which is how it ends.
+	epoch int
+
+	watched []*ticket
+	parked  []*ticket // watched, but only a window can complete them
+	stirred bool      // something has come that may answer one
+}
+
+func (d *door) submit(r *request.Request, passers policy.Set) {
+	id := r.ID(d.newest)
+	if d.tickets[id] == nil {
+		d.tickets[id] = &ticket{Item: seal.Item{Request: r, ID: id}, epoch: -1}
+		d.release(d.tickets[id])
+	}
+	d.passed(id, passers)
+}
+
+func (d *door) passed(id request.ID, passers policy.Set) {
+	if t := d.tickets[id]; t != nil && passers&^t.passers != 0 {
+		t.passers, t.notBefore = t.passers|passers, time.Time{}
+	}
+}
+
+func (d *door) withdraw(id request.ID) {
+	if t := d.tickets[id]; t != nil {
+		t.ended = true
+		delete(d.tickets, id)
+	}
+}
+
+// release makes a ticket idle.
+func (d *door) release(t *ticket) {
+	if !t.ended {
+		d.idle = append(d.idle, t)
+		d.fresh++
+	}
+}
+
+func (d *door) stir() { d.stirred = true }
+
+// reopen begins a batch.
+func (d *door) reopen() {
+	d.epoch++
+	for _, t := range d.parked {
+		d.watched = append(d.watched, t)
+		if t.parked = false; t.asleep {
+			t.asleep = false
+			d.release(t)
+		}
+	}
+	d.parked = nil
+}
+
+// isOverdue reports whether the open batch should long have closed. After an outage, an order
+// that was stamped with it would end as soon as the closes caught up.
+func (d *door) isOverdue() bool {
+	return d.clock.Sub(d.newest.Close(d.state.Batch())) > min(time.Minute, d.newest.Period/2)
+}
+
+// prepare looks up the idle requests that are to be packed, as many bytes of them as there is room
+// for, and those that have not been looked up in this batch. Revocations have a reserve.
+func (d *door) prepare(room int) {
+	if len(d.idle) == 0 || d.busy || !d.peers.acts() || !d.storer.isOpen() || d.isOverdue() || d.fresh < seal.MaxItems && !d.due(d.lookAt) {
+		return
+	}
+	d.fresh, d.lookAt = 0, d.now.Add(packEvery)
+	d.due(d.lookAt)
+	task, reachable := &Prepare{Batch: d.state.Batch(), epoch: d.epoch}, d.peers.reachable()
+	d.idle = slices.DeleteFunc(d.idle, func(t *ticket) bool {
+		if t.asleep = t.parked; t.ended || t.asleep {
+			return true
+		}
+		packs := t.epoch != d.epoch || !t.spent && !d.now.Before(t.notBefore) && d.isPackable(t, reachable) || d.isHopeless(t)
+		if !packs || t.Request.Batch > task.Batch || room <= 0 && (!t.revokes() || room <= -Budget/4) {
+			return false
+		}
+		room -= t.Request.Size()
+		task.tickets, task.Items = append(task.tickets, t), append(task.Items, Preparing{Request: t.Request, ID: t.ID, Stamp: task.Batch})
+		return true
+	})
+	if d.busy = len(task.Items) > 0; d.busy {
+		d.start(task)
+	}
+}
+
+// prepared ends the requests that can get no entry, and returns those that are to be packed now.
+func (d *door) prepared(task *Prepare) (packed []*ticket) {
+	d.busy = false
+	reachable := d.peers.reachable()
+	for i, t := range task.tickets {
+		if t.ended {
+			continue
+		}
+		d.learn(t, task.Items[i])
+		if task.epoch != d.epoch {
+			d.release(t)
+			continue
+		}
+		t.epoch, t.spent = d.epoch, !t.CountsIn(d.newest, task.Batch)
+		switch {
+		case slices.ContainsFunc(t.entries, func(e Entry) bool { return e.Revoked }):
+			t.hear(d.Self, request.Refusal(request.AlreadyRevoked, 0, "the request's certificate has been revoked"))
+			d.reject(t)
+		case t.spent && !t.isLogged(), d.isHopeless(t):
+			d.reject(t)
+		case len(t.entries) > 0 && t.Request.Batch < d.horizon(task.Batch) && !t.shortAt.IsZero():
+			e, _, missing := d.bestOf(t)
+			d.tell(t, Answer{Stage: Stranded, Entry: &e, Missing: missing})
+		case !t.spent && d.peers.acts() && d.isPackable(t, reachable):
+			packed = append(packed, t)
+		default:
+			d.release(t)
+		}
+	}
+	return packed
+}
+
+// learn takes what the index has of a request.
+func (d *door) learn(t *ticket, found Preparing) {
+	t.Stamp = found.Stamp
+	if t.revokes() {
+		if t.Related = related(found.Entries); found.Granted && !t.granted {
+			t.granted, t.slice = true, d.state.Number()
+		}
+	} else {
+		for _, e := range found.Entries {
+			t.note(e)
+		}
+		t.Related = related(t.entries)
+	}
+	d.watch(t)
+}
+
+// appended notes what some slices have granted of this door's requests, whichever door packed them.
+func (d *door) appended(task *Append) {
+	for _, step := range task.Steps {
+		for _, r := range step.Change.Records {
+			t := d.tickets[r.ID]
+			if t == nil {
+				continue
+			}
+			if t.Stamp = r.Stamp; r.Revoked != nil {
+				t.granted, t.slice = true, step.Change.Number
+			} else {
+				t.note(Entry{Batch: step.Change.Batch, Index: r.Index, Door: r.Door, Validators: r.Validators})
+			}
+			d.watch(t)
+		}
+	}
+}
+
+func (d *door) tell(t *ticket, a Answer) {
+	if t.ended || a.Stage <= t.told {
+		return
+	}
+	a.ID, a.Stamp, t.told = t.ID, t.Stamp, a.Stage
+	d.ready.Answers = append(d.ready.Answers, a)
+	if a.Stage.Final() {
+		d.withdraw(t.ID)
+	}
+}
+
+func (d *door) reject(t *ticket) {
+	if len(t.reasons) == 0 {
+		t.hear(d.Self, request.Refusal(request.ServerInternal, 0, "too few operators endorsed the request before it expired"))
+	}
+	slices.SortFunc(t.reasons, func(a, b Reason) int { return cmp.Compare(a.Operator, b.Operator) })
+	d.tell(t, Answer{Stage: Rejected, Reasons: t.reasons})
+}
+
+func (d *door) watch(t *ticket) {
+	if t.isLogged() && !t.watched {
+		t.watched, d.watched = true, append(d.watched, t)
+	}
+	d.stir()
+}
+
+// answer tells of what signatures have made of the requests that the log has.
+func (d *door) answer() {
+	if !d.stirred || len(d.notary.synced) == 0 {
+		return
+	}
+	d.stirred = false
+	last := d.notary.synced[len(d.notary.synced)-1]
+	d.watched = slices.DeleteFunc(d.watched, func(t *ticket) bool {
+		switch {
+		case t.ended:
+		case t.granted && last.Number >= t.slice:
+			d.tell(t, Answer{Stage: Granted, Signed: last})
+		case len(t.entries) > 0 && last.Size > t.entries[0].Index && last.Batch >= t.entries[0].Batch:
+			d.judge(t, last)
+		}
+		return t.ended || t.parked
+	})
+}
+
+// judge answers a request that has an entry in a signed head.
+func (d *door) judge(t *ticket, last *window.SignedSlice) {
+	first := t.entries[0]
+	d.tell(t, Answer{Stage: Included, Entry: &first, Signed: last})
+	e, signed, missing := d.bestOf(t)
+	if signed != nil && isComplete(d.newest, e, missing) {
+		if t.shortAt = (time.Time{}); d.isSpread(e, signed, missing) {
+			d.tell(t, Answer{Stage: Complete, Entry: &e, Signed: signed})
+		}
+		return
+	}
+	t.missing = 0
+	for _, e := range t.entries {
+		signed, missing := d.notary.synced.best(d.newest, e)
+		if signed == nil {
+			if t.shortAt = (time.Time{}); e.Batch == d.state.Batch() && !d.inForce().Instant && len(t.entries) == 1 {
+				t.parked, d.parked = true, append(d.parked, t)
+			}
+			return
+		}
+		t.missing |= missing
+	}
+	if t.shortAt.IsZero() {
+		t.shortAt = d.now
+	}
+}
+
+// bestOf returns a request's first complete entry, or else its first, as [synced.best] finds it.
+func (d *door) bestOf(t *ticket) (e Entry, signed *window.SignedSlice, missing policy.Set) {
+	for i, candidate := range t.entries {
+		s, m := d.notary.synced.best(d.newest, candidate)
+		if complete := isComplete(d.newest, candidate, m); complete || i == 0 {
+			if e, signed, missing = candidate, s, m; complete {
+				break
+			}
+		}
+	}
+	return e, signed, missing
+}
+
+// isSpread reports whether an entry's compact form will verify whoever fails from now on. Either every
+// operator has validated and signed it, or 2f peers have synced the signatures of a quorum of its validators.
+func (d *door) isSpread(e Entry, signed *window.SignedSlice, missing policy.Set) bool {
+	if e.Validators&^missing == d.newest.At(e.Batch).Members() {
+		return true
+	}
+	keepers := only(d.Self)
+	for _, p := range d.peers.all {
+		if slices.ContainsFunc(p.pulse.Synced, func(h message.Synced) bool {
+			signers, _ := signersFor(d.newest, e, h)
+			return h.Number >= signed.Number && (signers&e.Validators).Len() >= d.newest.Quorum
+		}) {
+			keepers = keepers.With(p.number)
+		}
+	}
+	return (keepers & d.inForce().Members()).Len() >= d.newest.Quorum
+}
+
+func related(entries []Entry) *revocation.List {
+	indexes := make([]verdict.Entry, len(entries))
+	for i, e := range entries {
+		indexes[i].Index = e.Index
+	}
+	return verdict.Related(indexes)
+}

@@ -1,0 +1,147 @@
+package slicer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/mtc"
+)
+
+// maxRecalls is how many pages of the past a peer is served in a round of pulses.
+const maxRecalls = 8
+
+// gossip sends each peer a pulse a few times a second, with the votes that it seems to have
+// missed, and serves what it asks for. Lost messages, restarts and lost disks are all mended so.
+type gossip struct {
+	*env
+	peers   *peers
+	notary  *notary
+	pool    *pool
+	amender *amender
+	voter   *voter
+
+	beatAt time.Time
+	last   message.Pulse // as every peer was told
+}
+
+// beat sends pulses in rounds, and at once when there is news that a door or a leader waits for.
+func (g *gossip) beat() {
+	round := g.due(g.beatAt)
+	if round {
+		g.peers.serial++
+		g.beatAt = g.now.Add(g.ripening())
+		g.due(g.beatAt)
+	}
+	s := g.pulse()
+	news := s.Recovering != g.last.Recovering || s.Waiting && (!g.last.Waiting || s.Next != g.last.Next) || !slices.Equal(s.Synced, g.last.Synced)
+	g.last = s
+	for _, p := range g.peers.all {
+		if round {
+			p.allowance = allowance{}
+			g.amender.tutor(p)
+		}
+		if greet := p.greet && !p.greeted; round || news || greet {
+			p.greet, p.greeted = false, p.greeted || greet
+			g.sendPulse(p, s, round || greet)
+		}
+	}
+}
+
+func (g *gossip) pulse() message.Pulse {
+	s := message.Pulse{
+		Stamp: message.Stamp{Boot: g.Boot, Serial: g.peers.serial}, Recovering: !g.peers.acts(), Waiting: g.peers.acts() && g.pool.isWaiting(),
+		Next: g.next(), Published: g.notary.published, Amendments: g.amender.chain.Len(), Offer: g.amender.offerName(),
+	}
+	if tip := g.notary.tip(); tip != nil {
+		s.Signers = tip.Signers()
+	}
+	for _, h := range g.notary.synced[max(0, len(g.notary.synced)-message.MaxSynced):] {
+		s.Synced = append(s.Synced, summarize(h))
+	}
+	return s
+}
+
+// sendPulse encloses votes whenever the pulse may end a recovery. They were synced before they first
+// left, unless that is in this step, and then the pulse waits with them.
+func (g *gossip) sendPulse(p *remote, s message.Pulse, full bool) {
+	s.Echo = p.pulse.Stamp
+	if p.pulse.Recovering || full && g.peers.isUp(p) {
+		for _, raw := range g.missedBy(p) {
+			s.Enclosed = append(s.Enclosed, &message.Message{Raw: raw})
+		}
+		s.Enclosed = s.Enclosed[max(0, len(s.Enclosed)-message.MaxEnclosed):]
+	}
+	if len(s.Enclosed) > 0 {
+		g.send(only(p.number), frame(message.SlicePulse, &s))
+	} else {
+		g.mention(only(p.number), frame(message.SlicePulse, &s))
+	}
+}
+
+// missedBy returns the last decision, or the agreement so far, if a peer has had the time to get it and has not.
+func (g *gossip) missedBy(p *remote) (messages [][]byte) {
+	v, s := g.voter, p.pulse
+	// It made its pulse after all that this operator sent up to that round had reached it, or been lost.
+	saw := func(round uint64) bool { return s.Recovering || s.Echo.Boot == g.Boot && s.Echo.Serial > round }
+	if s.Next+1 == g.next() && v.last != nil && saw(g.notary.changed) {
+		messages = append(messages, frame(message.SliceVotes, v.last))
+	}
+	if !v.active || s.Next > g.next() || !saw(v.began+1) {
+		return messages
+	}
+	proposals, votes := v.agreement.Gossip(p.number)
+	for _, proposal := range proposals {
+		messages = append(messages, frame(message.SliceProposal, proposal))
+	}
+	for _, some := range votes {
+		messages = append(messages, frame(message.SliceVotes, some))
+	}
+	return messages
+}
+
+func (g *gossip) serve(p *remote, names message.Want) {
+	names = names[:min(len(names), maxNames-p.names)]
+	p.names += len(names)
+	for _, name := range names {
+		if raw := g.named(name); raw != nil {
+			g.mention(only(p.number), raw)
+		} else {
+			g.needsSync = true
+			g.ready.Sends = append(g.ready.Sends, Send{To: only(p.number), Stored: name})
+		}
+	}
+}
+
+// named returns the message of that name, if it is in memory.
+func (g *gossip) named(name mtc.Hash) []byte {
+	if h := g.pool.byName[name]; h != nil && h.parcel != nil {
+		return frame(message.SliceParcel, h.parcel)
+	}
+	if c := g.voter.candidates[name]; c != nil && c.body != nil {
+		return frame(message.SliceBody, c.body)
+	}
+	if g.amender.offered != nil && name == g.amender.offerName() {
+		return frame(message.SliceOffer, g.amender.offered)
+	}
+	if s := g.notary.named(name); s != nil {
+		return frame(message.SliceSigned, s)
+	}
+	return nil
+}
+
+func (g *gossip) serveRecall(p *remote, r *message.Recall) {
+	if !p.recalling && p.recalls < maxRecalls {
+		p.recalling = true
+		p.recalls++
+		g.start(&Recall{policy: g.newest, peer: p.number, asked: *r})
+	}
+}
+
+func (g *gossip) recalled(t *Recall) {
+	if p := g.peers.find(t.peer); p != nil {
+		if p.recalling = false; t.answer != nil {
+			g.mention(only(t.peer), t.answer)
+		}
+	}
+}

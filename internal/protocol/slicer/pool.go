@@ -1,0 +1,179 @@
+package slicer
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+const (
+	// Budget is how many bytes of one door's unsettled parcels an operator takes in for endorsing.
+	// With those that others have sealed it holds twice as many.
+	Budget = 32 << 20
+	// leastCost is what the smallest parcel counts for, which bounds their number.
+	leastCost = 16 << 10
+)
+
+func cost(ref seal.Ref) int { return max(ref.Size, leastCost) }
+
+// A pool has the parcels and seals that no slice has settled. They leave it only by what decided
+// slices show, never by this operator's clock: a lock may outlast any outage.
+type pool struct {
+	*env
+	peers   *peers
+	fetcher *fetcher
+
+	all     []*held // as they came
+	byName  map[mtc.Hash]*held
+	charged map[int]int         // by door
+	settled map[mtc.Hash]uint64 // parcels of recent slices, with the slice
+}
+
+// held is a parcel, or what is known of it.
+type held struct {
+	seal.Ref
+	parcel *seal.Parcel // nil while it is being fetched
+	seal   *seal.Seal
+
+	since    time.Time
+	sealedAt time.Time
+	until    uint64 // the last slice that is known to need it
+	written  uint64 // the Until of its copy on disk
+	offered  bool   // its door has sent it
+}
+
+// hold makes room for a parcel, if its door then has at most limit bytes here.
+func (p *pool) hold(ref seal.Ref, limit int) *held {
+	h := p.byName[ref.Name]
+	if h == nil && p.charged[ref.Door]+cost(ref) <= limit {
+		h = &held{Ref: ref, since: p.now}
+		p.all, p.byName[ref.Name] = append(p.all, h), h
+		p.charged[ref.Door] += cost(ref)
+	}
+	return h
+}
+
+// pin is hold for what has a limit of its own: a proposal's parcels, and this door's.
+func (p *pool) pin(ref seal.Ref) *held { return p.hold(ref, math.MaxInt) }
+
+// isCurrent reports whether a slice may yet list a parcel. Its door may be a moment ahead, in the next batch.
+func (p *pool) isCurrent(ref seal.Ref) bool {
+	_, settled := p.settled[ref.Name]
+	return !settled && (ref.Batch == p.state.Batch() || ref.Batch == p.state.Batch()+1)
+}
+
+// lapse returns the last slice in which an endorsement that is made now can count.
+func (p *pool) lapse() uint64 { return p.state.Number() + p.newest.Lapse() }
+
+// keep has a parcel on disk, and in memory, up to a slice.
+func (p *pool) keep(h *held, until uint64) {
+	if h.until = max(h.until, until); h.written < until {
+		h.written = until
+		p.write(until, h.Name, frame(message.SliceParcel, h.parcel))
+	}
+}
+
+// receiveSeal forwards a new seal, so that a door cannot show it to only some.
+func (p *pool) receiveSeal(from int, s *seal.Seal, raw []byte) {
+	if !p.isCurrent(s.Parcel) || !p.isLive(s) {
+		return
+	}
+	if h := p.hold(s.Parcel, 2*Budget); h != nil && h.seal == nil {
+		h.seal, h.sealedAt = s, p.now
+		if to := p.others() &^ only(from) &^ only(s.Parcel.Door); from == p.Self {
+			p.send(to, raw) // Its own endorsement may be among them.
+		} else {
+			p.mention(to, raw)
+		}
+	}
+}
+
+func (p *pool) isLive(s *seal.Seal) bool {
+	live := 0
+	for _, e := range s.Endorsements {
+		if !p.state.Lapsed(e) {
+			live++
+		}
+	}
+	return live >= p.newest.Quorum
+}
+
+// parcelOf returns the parcel of a seal that a proposal lists, or sets out to fetch it.
+func (p *pool) parcelOf(s *seal.Seal) *held {
+	h := p.pin(s.Parcel)
+	if h.until = max(h.until, p.next()); h.parcel == nil {
+		p.fetch(s, p.others()) // After an outage, only those that precommitted may have it.
+	}
+	return h
+}
+
+func (p *pool) fetch(s *seal.Seal, also policy.Set) {
+	from := s.Endorsers()
+	if p.now.Sub(p.byName[s.Parcel.Name].since) > 2*firstRetry {
+		from |= also
+	}
+	p.fetcher.need(need{name: s.Parcel.Name, from: from, atOnce: p.newest.Faults() + 1})
+}
+
+func (p *pool) repair() {
+	for _, h := range p.all {
+		if h.parcel == nil && h.seal != nil {
+			p.fetch(h.seal, 0)
+		}
+	}
+}
+
+// settle drops what the last slice has listed, and what no later one can.
+func (p *pool) settle(names []mtc.Hash) {
+	for _, name := range names {
+		p.settled[name] = p.state.Number()
+	}
+	maps.DeleteFunc(p.settled, func(_ mtc.Hash, slice uint64) bool { return slice+p.newest.Lapse() < p.next() })
+	p.drop(func(h *held) bool {
+		if h.seal != nil && !p.isLive(h.seal) {
+			h.seal = nil
+		}
+		return !p.isCurrent(h.Ref) || h.seal == nil && h.until < p.next()
+	})
+}
+
+func (p *pool) drop(spent func(*held) bool) {
+	p.all = slices.DeleteFunc(p.all, func(h *held) bool {
+		if !spent(h) {
+			return false
+		}
+		delete(p.byName, h.Name)
+		p.charged[h.Door] -= cost(h.Ref)
+		return true
+	})
+}
+
+// listable returns the seals that a leader may list, with the time of the oldest. One that a
+// reachable operator did not endorse waits half a tick, in which that one can fetch its parcel.
+func (p *pool) listable() (seals []*seal.Seal, oldest time.Time) {
+	reachable := p.peers.reachable()
+	for _, h := range p.all {
+		if h.seal == nil || h.parcel == nil || h.Batch != p.state.Batch() {
+			continue
+		}
+		if reachable&^h.seal.Endorsers() == 0 || p.due(h.sealedAt.Add(p.tick/2)) {
+			if seals = append(seals, h.seal); oldest.IsZero() || h.sealedAt.Before(oldest) {
+				oldest = h.sealedAt
+			}
+		}
+	}
+	return seals, oldest
+}
+
+// isWaiting reports whether a parcel has been here for longer than one takes to be sealed and
+// listed. Slices must then go on until it lapses, whether or not others have anything to order.
+func (p *pool) isWaiting() bool {
+	i := slices.IndexFunc(p.all, func(h *held) bool { return h.Batch == p.state.Batch() })
+	return i >= 0 && p.due(p.all[i].since.Add(2*p.tick+firstWait))
+}

@@ -1,0 +1,88 @@
+package slicer
+
+import (
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/agree"
+	"github.com/lantern-trust/lantern/internal/protocol/apply"
+	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
+	"github.com/lantern-trust/lantern/mtc"
+)
+
+// staleAfter is how old a fresh proposal may be when it arrives.
+const staleAfter = 5 * time.Minute
+
+// Cut makes this operator's proposal, if it is time for one.
+func (v *voter) Cut() (mtc.Hash, bool) {
+	body := v.compose()
+	if body == nil {
+		return mtc.Hash{}, false
+	}
+	name := body.Name(v.newest)
+	v.candidate(name).body = body
+	v.Yield(name)
+	return name, true
+}
+
+func (v *voter) compose() *apply.Proposal {
+	closes := v.newest.Close(v.state.Batch())
+	if v.passed(closes) {
+		return &apply.Proposal{Number: v.next(), Time: v.dated(v.state.Time()), Amendment: v.amender.recordable(), Proofs: v.amender.proofs()}
+	}
+	// A leader whose clock is slow goes by the time since the last decision.
+	earliest := v.state.Earliest()
+	if !earliest.Before(closes) || !v.passed(earliest) && !v.due(v.opened.Add(v.tick)) {
+		return nil
+	}
+	seals, _ := v.pool.listable()
+	if len(seals) == 0 && v.agreement.Round() == 0 && !v.isAwaited() {
+		return nil
+	}
+	return &apply.Proposal{Number: v.next(), Time: v.dated(earliest), Seals: v.state.Fit(seals)}
+}
+
+// dated returns the clock's time, or the earliest if that is later.
+func (v *voter) dated(earliest time.Time) time.Time {
+	if t := seal.Rounded(v.clock); t.After(earliest) {
+		return t
+	}
+	return earliest
+}
+
+// isAwaited reports whether any operator needs a slice, though it may be empty. They share that, since
+// one that waited alone would only give up on the leader.
+func (v *voter) isAwaited() bool {
+	return v.pool.isWaiting() || v.peers.where(func(s *message.Pulse) bool { return s.Waiting && s.Next == v.next() })&v.inForce().Members() != 0
+}
+
+// Due goes by the time since the last decision, so that a fast clock gives up on no ordinary slice.
+func (v *voter) Due() bool {
+	closes := v.newest.Close(v.state.Batch())
+	if v.passed(closes) {
+		return true
+	}
+	if !v.state.Earliest().Before(closes) || !v.due(v.opened.Add(v.tick)) {
+		return false
+	}
+	seals, oldest := v.pool.listable()
+	return len(seals) > 0 && v.due(oldest.Add(v.tick/2)) || v.isAwaited()
+}
+
+// Timing keeps a leader from dating a slice ahead, from closing early, and from leaving out an amendment.
+func (v *voter) Timing(c *agree.Proposal) agree.Timing {
+	body := v.candidate(c.Cut).body
+	if body == nil {
+		return agree.Timely
+	}
+	closes := v.state.Closes(body.Time)
+	switch {
+	case v.arrived[c.Round].Sub(body.Time) > staleAfter:
+		return agree.Stale
+	case closes && body.Amendment == nil && c.Round < v.newest.Faults() && v.amender.isOverdue():
+		return agree.Stale // Liars lead no more than those rounds in a row.
+	case !v.passed(body.Time.Add(-v.tick)), closes && !v.passed(v.newest.Close(v.state.Batch())):
+		return agree.Early
+	}
+	return agree.Timely
+}

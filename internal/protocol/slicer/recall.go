@@ -1,0 +1,101 @@
+package slicer
+
+import (
+	"github.com/lantern-trust/lantern/internal/protocol/apply"
+	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// pageSize is the size that only the first change of an answer may take it past.
+const pageSize = 2 << 20
+
+// An Archive has what [Append], [Publish] and [Follow] have stored, from the horizon on. Each
+// method returns nil, and no error, for what it lacks.
+type Archive interface {
+	Head(slice uint64) (*window.Slice, error)
+	// Change returns the encoding of a slice's change.
+	Change(slice uint64) ([]byte, error)
+	// Closing returns a batch's signed window, and the Opening of the state after it.
+	Closing(batch uint64) (_ *window.Signed, opening []byte, _ error)
+}
+
+// Recall is a call of Run, for a peer that is catching up.
+type Recall struct {
+	relaxed
+	policy *policy.Policy
+	peer   int
+	asked  message.Recall
+	answer []byte // nil if the archive has nothing
+}
+
+// Run reads the answer.
+func (t *Recall) Run(a Archive) error {
+	switch t.asked.Kind {
+	case message.SliceHeads:
+		return t.readHeads(a)
+	case message.SliceChanges:
+		return t.readChanges(a)
+	}
+	signed, opening, err := a.Closing(t.asked.From - 1)
+	if signed != nil && opening != nil {
+		t.answer = frame(message.SliceOpening, &message.Opening{Signed: signed, Body: opening})
+	}
+	return err
+}
+
+func (t *Recall) readHeads(a Archive) error {
+	var heads message.Heads
+	for k := t.asked.To; k >= t.asked.From && len(heads) < message.MaxHeads; k-- {
+		head, err := a.Head(k)
+		if err != nil {
+			return err
+		}
+		if head == nil {
+			break
+		}
+		heads = append(heads, head)
+	}
+	if len(heads) > 0 {
+		t.answer = frame(message.SliceHeads, heads)
+	}
+	return nil
+}
+
+func (t *Recall) readChanges(a Archive) error {
+	var links message.Changes
+	for k, total := t.asked.From, 0; k <= t.asked.To && len(links) < message.MaxChanges; k++ {
+		link, size, err := t.readLink(a, k)
+		if err != nil {
+			return err
+		}
+		if total += size; size == 0 || total > pageSize && len(links) > 0 {
+			break
+		}
+		links = append(links, link)
+	}
+	if len(links) > 0 {
+		t.answer = frame(message.SliceChanges, links)
+	}
+	return nil
+}
+
+// readLink returns a size of zero if the archive lacks part of the link.
+func (t *Recall) readLink(a Archive, slice uint64) (link message.Link, size int, _ error) {
+	encoded, err := a.Change(slice)
+	if err != nil || encoded == nil {
+		return link, 0, err
+	}
+	if link.Change, err = apply.ParseChange(t.policy, encoded); err != nil {
+		return link, 0, err
+	}
+	if link.Change.Time.Before(t.policy.Close(link.Change.Batch)) {
+		return link, len(encoded), nil
+	}
+	signed, _, err := a.Closing(link.Change.Batch)
+	if err != nil || signed == nil {
+		return link, 0, err
+	}
+	link.Signed = signed.SignedSlice()
+	return link, len(encoded) + window.MaxSignedSliceSize(t.policy), nil
+}

@@ -1,0 +1,161 @@
+package slicer
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/agree"
+	"github.com/lantern-trust/lantern/internal/protocol/apply"
+	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// snapshotEvery is how many slices a start replays, give or take those on their way to the disk.
+const snapshotEvery = 32
+
+func (c *Core) saveIfDue() {
+	if s := c.storer; s.stored.Number() >= c.snapshot+snapshotEvery && s.closed == s.stored.Batch() {
+		c.save()
+	}
+}
+
+// save writes the state that the stores have, and anew all else that outlives a slice. It keeps the
+// slices in which an endorsement lasts, since their decisions say which parcels are settled.
+func (c *Core) save() {
+	state := c.storer.stored
+	c.snapshot = state.Number()
+	c.amender.saveChain(0)
+	c.amender.saveOffer()
+	c.write(c.next(), mtc.Hash{}, frame(message.SliceSnapshot, state))
+	for _, h := range c.notary.heads {
+		if c.notary.isSigned(h) {
+			c.notary.save(h)
+		}
+	}
+	c.start(&Prune{Below: back(c.snapshot, c.newest.Lapse())})
+}
+
+// Restore starts a core from all that it has written and not pruned, in the order of writing.
+// The log and the index of requests must be no older than those writes.
+func Restore(config Config, clock time.Time, writes []Write) (*Core, error) {
+	c := newCore(config, clock)
+	c.restoring = true
+	c.amender.learn(c.newest)
+	byKind := map[message.Kind][]Write{}
+	for _, w := range writes {
+		kind, _, err := message.Split(w.Raw)
+		if err != nil {
+			return nil, err
+		}
+		byKind[kind] = append(byKind[kind], w)
+	}
+	// Each kind can be read only with the policy, and the slice, that those before it give.
+	err := c.restore(byKind[message.Amended])
+	if err == nil {
+		err = c.restoreSnapshot(byKind[message.SliceSnapshot])
+	}
+	for _, kind := range []message.Kind{
+		message.SliceDecided, message.SliceSigned, message.SliceOffer, message.SliceParcel, message.SliceBody, message.SliceProposal, message.SliceVotes,
+	} {
+		if err == nil {
+			err = c.restore(byKind[kind])
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("reading the write-ahead log: %w", err)
+	}
+	c.restoring = false
+	c.Log.Info("restored", "batch", c.state.Batch(), "slice", c.next(), "parcels", len(c.pool.all))
+	return c, nil
+}
+
+func (c *Core) restoreSnapshot(writes []Write) (err error) {
+	state := c.state
+	if len(writes) > 0 {
+		_, body, _ := message.Split(writes[len(writes)-1].Raw)
+		if state, err = apply.ParseState(c.newest, body); err != nil {
+			return err
+		}
+	}
+	c.land(state)
+	return nil
+}
+
+func (c *Core) restore(writes []Write) error {
+	for _, w := range writes {
+		if kind, _, _ := message.Split(w.Raw); w.Until < c.next() && isOfOneSlice(kind) {
+			continue
+		}
+		m, err := message.ParseSliced(c.newest, w.Raw)
+		if err != nil {
+			return err
+		}
+		switch b := m.Body.(type) {
+		case message.ChainRecord:
+			c.amender.receiveRecord(b)
+		case *message.Outcome:
+			err = c.restoreOutcome(b)
+		case *window.SignedSlice:
+			c.restoreSigned(b)
+		case *policy.Amendment:
+			_ = c.amender.offer(b) // It may have been recorded, or have expired.
+		case *seal.Parcel:
+			c.restoreParcel(b, w.Until)
+		case *apply.Proposal:
+			c.voter.candidates[w.Name] = &candidate{body: b, written: true}
+		case *agree.Proposal, agree.Votes:
+			c.receiveAgreement(m)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func isOfOneSlice(kind message.Kind) bool {
+	return kind == message.SliceParcel || kind == message.SliceBody || kind == message.SliceProposal || kind == message.SliceVotes
+}
+
+func (c *Core) restoreOutcome(o *message.Outcome) error {
+	if number := o.Change.Number; number < c.next() {
+		for _, name := range o.Settled {
+			c.pool.settled[name] = number
+		}
+		if number == c.state.Number() {
+			c.voter.last = o.Proof
+		}
+		return nil
+	}
+	state, err := c.state.Next(o.Change)
+	if err != nil {
+		return err
+	}
+	if state.Head().Hash() != o.Head {
+		return fmt.Errorf("%w: slice %d was %v, and is now %v", ErrDiverged, state.Number(), o.Head, state.Head().Hash())
+	}
+	c.decide(state, o)
+	return nil
+}
+
+// restoreSigned takes signatures. Those on a close that is being replayed go to the log again, with its window.
+func (c *Core) restoreSigned(s *window.SignedSlice) {
+	for _, step := range c.storer.queue {
+		if step.Closes() && step.After.Number() == s.Number && c.notary.find(s.Number) == nil {
+			c.notary.insert(s).Window = step.After.Window()
+		}
+	}
+	c.notary.receive(s)
+}
+
+// restoreParcel takes even one that is settled, since a locked proposal may list it again.
+func (c *Core) restoreParcel(parcel *seal.Parcel, until uint64) {
+	if !c.pool.isCurrent(parcel.Ref) && until != c.next() {
+		return
+	}
+	h := c.pool.pin(parcel.Ref)
+	h.parcel, h.until, h.written = parcel, max(h.until, until), max(h.written, until)
+}

@@ -1,0 +1,227 @@
+package slicer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+const (
+	// firstWait is how long a door waits for the answers to a parcel. It doubles with each repack.
+	firstWait = time.Second
+	// patientWait is that wait where a validator that is left out may cost the request an entry, or a batch.
+	patientWait = 5 * time.Second
+	// maxDrift is how far an endorser's clock may be from its door's.
+	maxDrift = time.Minute
+)
+
+// A sealer sends this door's parcels, and seals the endorsements that come back.
+type sealer struct {
+	*env
+	peers    *peers
+	storer   *storer
+	pool     *pool
+	endorser *endorser
+	door     *door
+
+	packs  []*pack
+	serial uint64
+}
+
+// A class is the requests that can share a parcel, since they wait alike.
+type class int
+
+const (
+	revocations class = iota
+	repeats           // they have an entry, which is short
+	retries           // a parcel of theirs has fallen short, perhaps by a liar's yes that did not count
+	firsts
+)
+
+func (t *ticket) class() class {
+	switch {
+	case t.revokes():
+		return revocations
+	case len(t.entries) > 0:
+		return repeats
+	case t.packs > 0:
+		return retries
+	}
+	return firsts
+}
+
+// A pack is one of this door's parcels.
+type pack struct {
+	seal.Ref
+	tickets []*ticket // by item; nil for one that has been released
+	early   bool      // it may be sealed without the answers of some that are reachable
+	sentAt  time.Time
+	wait    time.Duration
+
+	answered     policy.Set
+	endorsements []*seal.Endorsement // those that count
+	enoughAt     time.Time           // when every request had a quorum's yeses
+	sealed       bool
+	settledBy    uint64 // a slice by which it was settled or had lapsed; zero before that
+}
+
+// room returns how many more bytes of certificates the door may send. It keeps well
+// within the [Budget], since peers also count the parcels that it has given up.
+func (s *sealer) room() int {
+	room := Budget / 2
+	for _, k := range s.packs {
+		room -= cost(k.Ref)
+	}
+	return room
+}
+
+func (s *sealer) pack(tickets []*ticket) {
+	slices.SortStableFunc(tickets, func(a, b *ticket) int { return int(a.class() - b.class()) })
+	for len(tickets) > 0 {
+		var items []seal.Item
+		for _, t := range tickets[:min(len(tickets), seal.MaxItems)] {
+			if t.class() == tickets[0].class() {
+				items = append(items, t.Item)
+			}
+		}
+		s.serial++
+		parcel := seal.Pack(s.newest, s.Self, s.state.Batch(), s.Boot+s.serial, items, s.signer())
+		s.packs = append(s.packs, s.newPack(parcel.Ref, slices.Clone(tickets[:parcel.Count])))
+		tickets = tickets[parcel.Count:]
+		s.mention(s.others(), frame(message.SliceParcel, parcel))
+		s.pool.pin(parcel.Ref)
+		s.endorser.receive(s.Self, parcel)
+	}
+}
+
+func (s *sealer) newPack(ref seal.Ref, tickets []*ticket) *pack {
+	tries, wait, class := 0, firstWait, tickets[0].class()
+	for _, t := range tickets {
+		tries = max(tries, t.packs)
+		t.packs++
+	}
+	patient := class == repeats || class != revocations && !s.inForce().Instant
+	if patient {
+		wait, tries = patientWait, max(tries-1, 0)
+	}
+	return &pack{Ref: ref, tickets: tickets, early: tries == 0 && !patient, sentAt: s.now, wait: s.doubled(wait, tries)}
+}
+
+// doubled returns a wait after some tries. Whatever is sealed must leave time for its slice, in this batch.
+func (e *env) doubled(wait time.Duration, tries int) time.Duration {
+	return min(wait<<min(tries, 6), e.newest.Period/4, 30*time.Second)
+}
+
+func (s *sealer) receiveReply(from int, r *message.Reply) {
+	i := slices.IndexFunc(s.packs, func(k *pack) bool { return k.Name == r.Parcel })
+	if i < 0 || s.packs[i].answered.Has(from) || !s.newest.At(s.packs[i].Batch).Members().Has(from) {
+		return
+	}
+	k, e := s.packs[i], r.Endorsement
+	k.answered = k.answered.With(from)
+	hear := func(item int, v request.Verdict) {
+		if item < k.Count && k.tickets[item] != nil {
+			k.tickets[item].hear(from, v)
+		}
+	}
+	for _, no := range r.Noes {
+		hear(no.Item, no.Verdict)
+	}
+	if e == nil || e.Operator != from || e.Parcel != k.Ref {
+		return
+	}
+	var verdict request.Verdict
+	if s.counts(e) {
+		k.endorsements = append(k.endorsements, e)
+	} else {
+		verdict = notYet("this operator's clock, or its log, is too far from the front door's")
+	}
+	for item := range k.Count {
+		if e.Yes.Has(item) {
+			hear(item, verdict)
+		}
+	}
+}
+
+// counts reports whether an endorsement will still count when its slice is decided.
+func (s *sealer) counts(e *seal.Endorsement) bool {
+	own := s.state.Number()
+	return max(own, e.Slice)-min(own, e.Slice) <= s.newest.Lapse()/2 && s.clock.Sub(e.Clock).Abs() <= maxDrift
+}
+
+// review seals the parcels that are ripe, and gives the door back the requests of those that have ended.
+func (s *sealer) review() {
+	s.packs = slices.DeleteFunc(s.packs, func(k *pack) bool {
+		if k.settledBy == 0 && s.pool.byName[k.Name] == nil {
+			k.settledBy = s.state.Number()
+		}
+		// What its slice made of the requests is known only once that is stored.
+		ended := k.settledBy != 0 && s.storer.stored.Number() >= k.settledBy || k.settledBy == 0 && !k.sealed && s.attend(k)
+		if ended {
+			s.release(k, func(int) bool { return true })
+		}
+		return ended
+	})
+}
+
+// attend seals a parcel if it is time, and reports whether the door gives it up.
+func (s *sealer) attend(k *pack) (givenUp bool) {
+	awaited := s.peers.reachable() &^ k.answered
+	gains := func(item int) bool { return k.tickets[item].gains(s.newest, seal.Yeses(k.endorsements, item)) }
+	if awaited != 0 && !s.due(k.sentAt.Add(k.wait)) && !s.isEarlyEnough(k, gains) {
+		return false
+	}
+	gained := 0
+	for item := range k.Count {
+		if gains(item) {
+			gained++
+		}
+	}
+	switch {
+	case gained == 0 && awaited != 0 && !s.due(k.sentAt.Add(4*k.wait)):
+		return false // Those who are slow would be as slow with the next parcel.
+	case len(k.endorsements) < s.newest.Quorum || gained == 0 && k.tickets[0].class() == repeats || !s.peers.acts():
+		return true
+	}
+	// A seal that gets nothing still settles its parcel, which would otherwise need slices until it lapsed.
+	sealed := seal.New(s.newest, k.endorsements, s.signer())
+	k.sealed = true
+	s.pool.receiveSeal(s.Self, sealed, frame(message.SliceSeal, sealed))
+	s.release(k, func(item int) bool { return seal.Yeses(k.endorsements, item).Len() < s.newest.Quorum })
+	for _, t := range k.tickets {
+		if t != nil {
+			s.door.tell(t, Answer{Stage: Sealed})
+		}
+	}
+	return false
+}
+
+// isEarlyEnough reports whether every request has had a quorum's yeses for a moment, in which others could follow.
+func (s *sealer) isEarlyEnough(k *pack, gains func(item int) bool) bool {
+	if !k.early || len(k.endorsements) < s.newest.Quorum {
+		return false
+	}
+	if k.enoughAt.IsZero() {
+		for item := range k.Count {
+			if !gains(item) {
+				return false
+			}
+		}
+		k.enoughAt = s.now
+	}
+	return s.due(k.enoughAt.Add(s.tick / 10))
+}
+
+// release gives some of a parcel's requests back to the door, which packs them again after a rest.
+func (s *sealer) release(k *pack, which func(item int) bool) {
+	for item, t := range k.tickets {
+		if t != nil && which(item) {
+			k.tickets[item], t.notBefore = nil, s.now.Add(s.doubled(s.tick/8, t.packs))
+			s.door.release(t)
+		}
+	}
+}

@@ -1,0 +1,234 @@
+package slicer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/protocol/wire"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// lateSlices is for how many slices a head is kept in any case, for signatures that come late.
+const lateSlices = 8
+
+// A notary takes decided heads through their signatures and their publication. It keeps a head only while
+// no later one has all its signers, so it has a few dozen at most, however many slices there have been.
+type notary struct {
+	*env
+	peers   *peers
+	fetcher *fetcher
+	storer  *storer
+
+	heads     []*head // ascending
+	synced    synced
+	published uint64 // the last slice that has a quorum's signatures here
+	changed   uint64 // the round of pulses in which the last slice was decided
+
+	signing, publishing bool // a task is running
+	fresh               int  // how many slices it has signed that were proposed after its start
+}
+
+type head struct {
+	Head
+	hash   mtc.Hash
+	logged *window.SignedSlice // as the log has it
+}
+
+func (n *notary) find(number uint64) *head {
+	if i := slices.IndexFunc(n.heads, func(h *head) bool { return h.Number == number }); i >= 0 {
+		return n.heads[i]
+	}
+	return nil
+}
+
+// tip returns the head of the last slice, or nil at slice 0.
+func (n *notary) tip() *head { return n.find(n.state.Number()) }
+
+func (n *notary) isSigned(h *head) bool { return len(h.Signatures) >= n.newest.Quorum }
+
+// open begins to gather signatures on the last slice. Those on an earlier one are of no use without a quorum.
+func (n *notary) open() {
+	n.changed = n.peers.serial
+	n.heads = slices.DeleteFunc(n.heads, func(h *head) bool { return !n.isSigned(h) })
+	if last := n.state.Head(); last != nil {
+		h := &head{Head: Head{SignedSlice: &window.SignedSlice{Slice: last}}, hash: last.Hash()}
+		if last.Closes() {
+			h.Window = n.state.Window()
+		}
+		n.heads = append(n.heads, h)
+	}
+}
+
+// receive takes good signatures on a head whose number has been decided.
+func (n *notary) receive(s *window.SignedSlice) {
+	h := n.find(s.Number)
+	switch {
+	case h != nil && h.hash != s.Hash():
+		n.peers.accuse(h.Signers()&s.Signers(), message.SliceSigned, h.SignedSlice, s)
+		if len(s.Signatures) >= n.newest.Quorum {
+			n.Log.Error("a quorum has signed a head that contradicts this operator's", "slice", s.Number, "signers", s.Signers())
+		}
+		return
+	case h == nil && (len(s.Signatures) < n.newest.Quorum || !n.lacks(summarize(s)) || n.state.Head().Agrees(s.Slice) != nil):
+		return
+	case h == nil:
+		h = n.insert(s)
+	case s.Signers()&^h.Signers() == 0:
+		return
+	default:
+		h.SignedSlice = h.Merge(s.Signatures...)
+	}
+	if n.isSigned(h) {
+		n.published = max(n.published, h.Number)
+		n.save(h)
+	}
+}
+
+// insert adds a head that is older than the tip.
+func (n *notary) insert(s *window.SignedSlice) *head {
+	h := &head{Head: Head{SignedSlice: s}, hash: s.Hash()}
+	n.heads = slices.Insert(n.heads, slices.IndexFunc(n.heads, func(h *head) bool { return h.Number > s.Number }), h)
+	n.published = max(n.published, s.Number)
+	return h
+}
+
+func (n *notary) save(h *head) {
+	n.write(n.next(), mtc.Hash{}, frame(message.SliceSigned, h.SignedSlice))
+}
+
+// lacks reports whether signatures on a decided head would add anything.
+func (n *notary) lacks(s message.Synced) bool {
+	return s.Number <= n.state.Number() && s.Batch >= n.horizon(n.state.Batch()) &&
+		!slices.ContainsFunc(n.heads, func(h *head) bool { return covers(n.newest, summarize(h.SignedSlice), s) })
+}
+
+// sign signs the newest head whose entries are stored, and before it the newest window. This
+// is the sign-once guard: those are heads that the core has decided or a quorum has signed, and
+// the record of that is synced before the task starts.
+func (n *notary) sign() {
+	stored := n.storer.stored
+	if n.signing || !n.peers.recovered || stored.Head() == nil {
+		return
+	}
+	numbers := []uint64{stored.Number()}
+	if w := stored.Window(); w != nil && w.Format == window.Format3 {
+		numbers = []uint64{w.Closing.Number, stored.Number()}
+	}
+	for _, number := range numbers {
+		if h := n.find(number); h != nil && !h.Signers().Has(n.Self) && n.serves(h.Batch) {
+			n.signing = true
+			n.start(&Sign{Policy: n.newest, Head: h.Slice, At: n.dateFor(h)})
+			return
+		}
+	}
+}
+
+// dateFor returns the time of a checkpoint's signature, which says that the signer knows of no larger log.
+func (n *notary) dateFor(h *head) time.Time {
+	if h.Number < n.state.Number() {
+		return time.Time{}
+	}
+	if decided := time.UnixMilli(h.Time); n.clock.Before(decided) {
+		return decided // Honest clocks have accepted it, so this one is slow.
+	}
+	return n.clock
+}
+
+func (n *notary) signed(t *Sign) {
+	s := &window.SignedSlice{Slice: t.Head, Signatures: []window.Signature{t.Signature}}
+	if n.signing = false; t.Head.Number >= n.peers.unheard {
+		n.fresh++
+	}
+	n.mention(n.others(), frame(message.SliceSigned, s))
+	n.receive(s)
+}
+
+// unlogged returns the heads that have signatures for the log.
+func (n *notary) unlogged() (heads []Head) {
+	for _, h := range n.heads {
+		if n.isSigned(h) && h.logged != h.SignedSlice && h.Number <= n.storer.stored.Number() {
+			heads = append(heads, h.Head)
+		}
+	}
+	return heads
+}
+
+func (n *notary) publish(chain *window.Chain) {
+	if heads := n.unlogged(); len(heads) > 0 && !n.publishing {
+		n.publishing = true
+		n.start(&Publish{Heads: heads, Chain: chain})
+	}
+}
+
+func (n *notary) logged(t *Publish) {
+	n.publishing = false
+	for _, s := range t.Heads {
+		if n.find(s.Number).logged = s.SignedSlice; s.Closes() {
+			n.storer.closed = max(n.storer.closed, s.Batch+1)
+		}
+	}
+	n.prune()
+}
+
+func (n *notary) prune() {
+	var kept []*head
+	n.synced = nil
+	for _, h := range slices.Backward(n.heads) {
+		covered := h.logged != nil && slices.ContainsFunc(n.synced, func(later *window.SignedSlice) bool {
+			return covers(n.newest, summarize(later), summarize(h.logged))
+		})
+		spent := covered && h.Number+lateSlices <= n.state.Number() || h.Batch < n.horizon(n.storer.stored.Batch())
+		if spent && h.logged == h.SignedSlice {
+			continue
+		}
+		if kept = append(kept, h); h.logged != nil && !covered {
+			n.synced = append(n.synced, h.logged)
+		}
+	}
+	slices.Reverse(kept)
+	slices.Reverse(n.synced)
+	n.heads = kept
+}
+
+// signedName is that by which the signatures on a slice are fetched. Slice 0 stands for the last that is published.
+func signedName(p *policy.Policy, slice uint64) mtc.Hash {
+	var w wire.Writer
+	w.U64(slice)
+	return wire.Name(p, "signed slice", w)
+}
+
+// named returns the signatures that have a name, if they are here.
+func (n *notary) named(name mtc.Hash) *window.SignedSlice {
+	newest := name == signedName(n.newest, 0)
+	for _, h := range n.heads {
+		if len(h.Signatures) > 0 && (newest && h.Number == n.published || name == signedName(n.newest, h.Number)) {
+			return h.SignedSlice
+		}
+	}
+	return nil
+}
+
+// repair fetches the signatures that peers announce and this operator lacks.
+func (n *notary) repair() {
+	tip := n.tip()
+	for _, p := range n.peers.all {
+		want := func(slice uint64) {
+			n.fetcher.need(need{name: signedName(n.newest, slice), from: only(p.number), atOnce: 1, after: n.ripening()})
+		}
+		s := p.pulse
+		if tip == nil || !n.peers.isUp(p) {
+			continue
+		}
+		if s.Next == n.next() && s.Signers&^tip.Signers() != 0 || s.Published == tip.Number && !n.isSigned(tip) {
+			want(tip.Number)
+		}
+		for _, announced := range s.Synced {
+			if announced.Number > 0 && n.lacks(announced) {
+				want(announced.Number)
+			}
+		}
+	}
+}

@@ -1,0 +1,151 @@
+package slicer
+
+import (
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/apply"
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
+	"github.com/lantern-trust/lantern/internal/protocol/verdict"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// A Task is slow work, done beside the core. What it writes must be synced before it goes
+// to [Core.Done]. No two Appends run at once, nor two Publishes, nor a Follow beside either.
+type Task interface {
+	// Urgent tasks stand between a slice's decision and its publication.
+	Urgent() bool
+}
+
+// IsEarly reports whether a task rests on none of its Ready's Writes. On a slow disk, each
+// that waited for them would delay a certificate by a sync.
+func IsEarly(t Task) bool {
+	switch t.(type) {
+	case *Prepare, *Examine, *Append:
+		return true
+	}
+	return false
+}
+
+type (
+	urgent  struct{}
+	relaxed struct{}
+)
+
+func (urgent) Urgent() bool  { return true }
+func (relaxed) Urgent() bool { return false }
+
+// Prepare comes before each packing. It stamps orders, and looks requests up in all that has been appended.
+type Prepare struct {
+	relaxed
+	Batch uint64 // the open one
+	Items []Preparing
+
+	tickets []*ticket
+	epoch   int
+}
+
+// Preparing is one request of a [Prepare].
+type Preparing struct {
+	Request *request.Request
+	ID      request.ID
+
+	// Stamp comes as the task's Batch. For an ACME order the host syncs that, unless the
+	// order has a stamp already, which it then puts here.
+	Stamp uint64
+	// Entries and Granted are as in [verdict.Facts].
+	Entries []Entry
+	Granted bool
+}
+
+// Examine decides each request of some parcels of one door, with [verdict.Decide]. For each
+// yes the host binds the order, charges the ration and syncs its evidence.
+type Examine struct {
+	relaxed
+	Policy *policy.Policy
+	Clock  time.Time
+	// Slice has been appended. The facts must have all that the log had by then.
+	Slice   uint64
+	Parcels []*seal.Parcel
+	// Verdicts is the result, by parcel and item. It comes filled with "not yet".
+	Verdicts [][]request.Verdict
+
+	synced synced
+}
+
+// Entries returns the [verdict.Facts.Entries] of a request that has these.
+func (t *Examine) Entries(entries []Entry) (facts []verdict.Entry) {
+	for _, e := range entries {
+		_, missing := t.synced.best(t.Policy, e)
+		facts = append(facts, verdict.Entry{Index: e.Index, Door: e.Door, Complete: isComplete(t.Policy, e, missing), Revoked: e.Revoked})
+	}
+	return facts
+}
+
+// Append puts decided slices in the log and in the index of requests. It skips what they
+// have already, since a start repeats the last slices.
+type Append struct {
+	urgent
+	// Steps are consecutive, and only the last can close a batch.
+	Steps []Step
+	// Horizon is the oldest batch whose heads, changes and opening the [Archive] must keep.
+	Horizon uint64
+}
+
+// A Step is one slice.
+type Step struct {
+	Before, After *apply.State
+	Change        *apply.Change
+}
+
+// Closes reports whether the slice ends its batch.
+func (s Step) Closes() bool { return s.After.Batch() > s.Before.Batch() }
+
+// Sign is a call of [window.SignSlice]. It starts after the head's entries have been appended, and the
+// writes before it synced: the decision among them.
+type Sign struct {
+	urgent
+	Policy    *policy.Policy
+	Head      *window.Slice
+	At        time.Time
+	Signature window.Signature // the result
+}
+
+// Publish has the log keep and serve signatures on heads whose entries it has. A head comes
+// again when it has more signers, and after a start. Nothing is appended after a close
+// until its window has been published.
+type Publish struct {
+	urgent
+	Heads []Head        // ascending; each has a quorum's signatures
+	Chain *window.Chain // the amendments behind them, as far as the core can prove them
+}
+
+// A Head is a signed slice. One that closes a batch comes with its Window, unless the log has that already.
+type Head struct {
+	*window.SignedSlice
+	Window *window.Window
+}
+
+// Follow brings the log up to a window that is far ahead, with every live revocation list, from
+// the peers' public logs. The open batch is given up, and the next [Append] begins after the window.
+type Follow struct {
+	relaxed
+	Signed  *window.Signed
+	Opening []byte // for the [Archive]
+	Chain   *window.Chain
+
+	state *apply.State
+}
+
+// Prune drops from the write-ahead log what has an Until of less than Below.
+type Prune struct {
+	relaxed
+	Below uint64
+}
+
+// Accuse keeps two messages that contradict each other.
+type Accuse struct {
+	relaxed
+	First, Second []byte
+}

@@ -1,0 +1,96 @@
+package slicer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
+	"github.com/lantern-trust/lantern/internal/protocol/verdict"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// A ticket is one request at its door.
+type ticket struct {
+	seal.Item // as it was last prepared
+	passers   policy.Set
+	reasons   []Reason // each operator's last answer, if that was a no
+	told      Stage
+	ended     bool
+
+	epoch     int  // in which it was last looked up
+	spent     bool // its stamp has run out
+	packs     int
+	notBefore time.Time
+
+	// What the log has of it.
+	entries []Entry
+	granted bool
+	slice   uint64     // no earlier than the one that granted it
+	watched bool       // it is among those that signatures may answer
+	parked  bool       // it waits for the close
+	asleep  bool       // it is parked, and would otherwise be idle
+	missing policy.Set // the validators that have left an entry short
+	shortAt time.Time  // since when all its entries have been short; zero if they are not known to be
+}
+
+func (t *ticket) isOrder() bool { return t.Request.Method == request.ACME && !t.revokes() }
+
+func (t *ticket) revokes() bool { return t.Request.Revocation != nil }
+
+func (t *ticket) isLogged() bool { return t.granted || len(t.entries) > 0 }
+
+func (t *ticket) note(e Entry) {
+	if i := slices.IndexFunc(t.entries, func(known Entry) bool { return known.Index == e.Index }); i >= 0 {
+		t.entries[i].Revoked = t.entries[i].Revoked || e.Revoked
+		return
+	}
+	t.entries, t.shortAt = append(t.entries, e), time.Time{}
+}
+
+func (t *ticket) hear(operator int, v request.Verdict) {
+	t.reasons = slices.DeleteFunc(t.reasons, func(r Reason) bool { return r.Operator == operator })
+	if !v.Yes() {
+		t.reasons = append(t.reasons, Reason{operator, v})
+	}
+}
+
+// objectors returns those that have said a final no.
+func (t *ticket) objectors() (set policy.Set) {
+	for _, r := range t.reasons {
+		if r.Final {
+			set = set.With(r.Operator)
+		}
+	}
+	return set
+}
+
+// gains reports whether an entry with those validators is worth having. A door gets only a few
+// for a request, so none rests on an operator that has already left one short.
+func (t *ticket) gains(p *policy.Policy, validators policy.Set) bool {
+	return (validators &^ t.missing).Len() >= p.Quorum
+}
+
+// isPackable reports whether a parcel could get the request an entry that it needs.
+func (d *door) isPackable(t *ticket, reachable policy.Set) bool {
+	if t.granted || t.Request.Batch > d.state.Batch() || !t.gains(d.newest, t.passers&reachable&^t.objectors()) {
+		return false
+	}
+	own := 0
+	for _, e := range t.entries {
+		if e.Door == d.Self {
+			own++
+		}
+	}
+	return len(t.entries) == 0 || own < verdict.MaxEntries && !t.shortAt.IsZero() && d.due(t.shortAt.Add(d.shortWait()))
+}
+
+// shortWait is how long a validator has to sign before an entry is packed again.
+func (e *env) shortWait() time.Duration { return min(max(3*e.tick, time.Second), e.newest.Period/4) }
+
+// isHopeless reports whether more operators have refused a request for good than a quorum can do without.
+// An ACME order ends only by its stamp, so that every operator says the same of it.
+func (d *door) isHopeless(t *ticket) bool {
+	p := d.inForce()
+	return !t.isOrder() && !t.isLogged() && (p.Members()&^t.objectors()).Len() < p.Quorum
+}

@@ -1,0 +1,221 @@
+package slicer
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/agree"
+	"github.com/lantern-trust/lantern/internal/protocol/apply"
+	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
+	"github.com/lantern-trust/lantern/mtc"
+)
+
+// A voter takes the next slice to its decision. It is the agree.Host, and propose.go has the rest of it.
+type voter struct {
+	*env
+	peers   *peers
+	fetcher *fetcher
+	notary  *notary
+	pool    *pool
+	amender *amender
+
+	last agree.Votes // the precommits that decided the last slice, if they did
+	ballot
+}
+
+// A ballot is the work on one slice.
+type ballot struct {
+	agreement  *agree.Instance
+	candidates map[mtc.Hash]*candidate
+	arrived    map[int]time.Time // by round: the clock when its proposal came
+	opened     time.Time
+	active     bool   // a proposal or a vote has been seen
+	began      uint64 // the round of pulses in which that was
+}
+
+// A candidate is a proposal's body, and what it yields.
+type candidate struct {
+	body    *apply.Proposal // nil while it is being fetched
+	parcels []*held
+	result  *apply.Result
+	head    mtc.Hash
+	err     error
+	written bool
+}
+
+func (v *voter) open(proof agree.Votes) {
+	v.last, v.ballot = proof, ballot{candidates: map[mtc.Hash]*candidate{}, arrived: map[int]time.Time{}, opened: v.now}
+	v.agreement = agree.NewSlice(v.inForce(), v.Self, v.state.Batch(), v.next(), v)
+}
+
+func (v *voter) stir() {
+	if !v.active {
+		v.active, v.began = true, v.peers.serial
+	}
+}
+
+// candidate returns the one of that name, which a proposal or a quorum has named.
+func (v *voter) candidate(name mtc.Hash) *candidate {
+	c := v.candidates[name]
+	if c == nil {
+		c = &candidate{}
+		v.candidates[name] = c
+		for _, p := range v.peers.all {
+			if p.body != nil && p.body.Name(v.newest) == name {
+				c.body = p.body
+			}
+		}
+	}
+	return c
+}
+
+// receiveBody keeps the last that each peer has sent, since it comes just before its proposal.
+func (v *voter) receiveBody(p *remote, body *apply.Proposal) {
+	if c := v.candidates[body.Name(v.newest)]; c == nil {
+		p.body = body
+	} else if c.body == nil {
+		c.body = body
+	}
+}
+
+func (v *voter) receiveProposal(c *agree.Proposal, raw []byte) {
+	news, rival := v.agreement.AddProposal(c)
+	if news {
+		v.stir()
+		v.candidate(c.Cut)
+		v.arrived[c.Round] = v.clock
+		v.write(c.Slice, mtc.Hash{}, raw)
+	}
+	if rival != nil {
+		v.peers.accuse(only(c.Operator), message.SliceProposal, rival, c)
+	}
+}
+
+// receiveVotes stores others' votes too, for a peer that has lost its own.
+func (v *voter) receiveVotes(votes agree.Votes, raw []byte) {
+	news, conflicts := v.agreement.AddVotes(votes)
+	if news {
+		v.stir()
+		v.write(votes[0].Slice, mtc.Hash{}, raw)
+	}
+	for _, pair := range conflicts {
+		v.peers.accuse(only(pair[0].Operator), message.SliceVotes, agree.Votes{pair[0]}, agree.Votes{pair[1]})
+	}
+}
+
+// vote takes part in a slice only once a quorum has signed the one before. So whoever
+// has decided a slice knows that all before it are published.
+func (v *voter) vote() {
+	if v.peers.acts() && v.notary.published == v.state.Number() {
+		if wake := v.agreement.Advance(v.now, v); !wake.IsZero() {
+			v.due(wake)
+		}
+	}
+}
+
+// conclusion returns what a quorum has precommitted, once this operator has computed it too.
+func (v *voter) conclusion() (*apply.State, *message.Outcome) {
+	proof := v.agreement.Decision()
+	if proof == nil {
+		return nil, nil
+	}
+	value := proof[0].Value
+	head, progress := v.Yield(value.Cut)
+	if progress == agree.Missing {
+		return nil, nil
+	}
+	c := v.candidate(value.Cut)
+	if head != value.Window {
+		v.fail(fmt.Errorf("%w: slice %d is %v, and here %v (%v)", ErrDiverged, v.next(), value.Window, head, c.err)) //nolint:errorlint // c.err may be nil
+		return nil, nil
+	}
+	v.keep(value.Cut)
+	outcome := &message.Outcome{Change: c.result.Change, Head: head, Proof: proof}
+	for _, h := range c.parcels {
+		outcome.Settled = append(outcome.Settled, h.Name)
+	}
+	// A liar may have shown its precommit to only some, and the others would wait for a pulse.
+	v.send(v.others(), frame(message.SliceVotes, proof))
+	return c.result.State, outcome
+}
+
+// Yield applies a proposal, once its body and its parcels are here.
+func (v *voter) Yield(name mtc.Hash) (mtc.Hash, agree.Progress) {
+	c := v.candidate(name)
+	if c.body == nil {
+		v.fetcher.need(need{name: name, from: v.others(), atOnce: v.newest.Faults() + 1})
+		return mtc.Hash{}, agree.Missing
+	}
+	if c.result == nil && c.err == nil && !v.evaluate(c) {
+		return mtc.Hash{}, agree.Missing
+	}
+	if c.err != nil {
+		return mtc.Hash{}, agree.Invalid
+	}
+	return c.head, agree.Done
+}
+
+// evaluate reports whether it had all that it needs.
+func (v *voter) evaluate(c *candidate) bool {
+	if c.parcels == nil {
+		if c.err = v.state.Check(c.body, v.Keys); c.err != nil {
+			return true
+		}
+	}
+	c.parcels = c.parcels[:0]
+	var parcels []*seal.Parcel
+	for _, s := range c.body.Seals {
+		h := v.pool.parcelOf(s)
+		c.parcels, parcels = append(c.parcels, h), append(parcels, h.parcel)
+	}
+	if slices.Contains(parcels, nil) {
+		return false
+	}
+	if c.result, c.err = apply.Slice(v.state, c.body, parcels, v.Keys); c.err == nil {
+		c.head = c.result.State.Head().Hash()
+	}
+	return true
+}
+
+// keep writes a body and its parcels. A lock without them could end the log, after an outage.
+func (v *voter) keep(name mtc.Hash) {
+	c := v.candidate(name)
+	if !c.written {
+		c.written = true
+		v.write(v.next(), name, frame(message.SliceBody, c.body))
+	}
+	for _, h := range c.parcels {
+		v.pool.keep(h, v.next())
+	}
+}
+
+func (v *voter) Reachable(operator int) bool { return v.peers.reachable().Has(operator) }
+
+func (v *voter) Propose(c *agree.Proposal) {
+	if body := v.candidate(c.Cut).body; body != nil {
+		v.mention(v.others(), frame(message.SliceBody, body))
+		v.keep(c.Cut)
+	}
+	v.arrived[c.Round] = v.clock
+	c.Signature = v.signer()(c.Message(v.newest))
+	v.declare(frame(message.SliceProposal, c))
+}
+
+func (v *voter) Keep(prevotes agree.Votes) {
+	v.keep(prevotes[0].Value.Cut)
+	v.declare(frame(message.SliceVotes, prevotes))
+}
+
+func (v *voter) Vote(vote *agree.Vote) {
+	vote.Signature = v.signer()(vote.Message(v.newest))
+	v.declare(frame(message.SliceVotes, agree.Votes{vote}))
+}
+
+// declare syncs a statement on the next slice, and sends it to all.
+func (v *voter) declare(raw []byte) {
+	v.stir()
+	v.write(v.next(), mtc.Hash{}, raw)
+	v.send(v.others(), raw)
+}
