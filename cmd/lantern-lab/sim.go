@@ -18,6 +18,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/seeded"
 	"github.com/lantern-trust/lantern/internal/lab/sim"
 	"github.com/lantern-trust/lantern/internal/lab/sim/orders"
+	"github.com/lantern-trust/lantern/internal/lab/slicesim"
 )
 
 func newSimCommand() *cobra.Command {
@@ -26,7 +27,7 @@ func newSimCommand() *cobra.Command {
 		Short: "Run the protocol from seeds, on a fake clock, network and disk",
 		Long: `Simulate a consortium under faults and liars, once for each seed, and check every
 promise. With the same build, a seed replays exactly.`,
-		Example: "  lantern-lab sim --seeds 1..1000\n  lantern-lab sim --seeds 417 --trace",
+		Example: "  lantern-lab sim --seeds 1..1000\n  lantern-lab sim --seeds 417 --trace\n  lantern-lab sim --slices --amend --revoke",
 		Args:    cobra.NoArgs,
 	}
 	seeds := cmd.Flags().String("seeds", "1..1000", "one seed, or the `range` A..B")
@@ -39,26 +40,23 @@ promise. With the same build, a seed replays exactly.`,
 	load := cmd.Flags().Bool("load", false, "offer more than the operators can check, and give checks a cost")
 	outage := cmd.Flags().Bool("outage", false, "give each run one ordinary fault that takes minutes or hours")
 	flood := cmd.Flags().Bool("flood", false, "have the liars fill their lanes with junk")
-	cmd.MarkFlagsMutuallyExclusive("flood", "acme", "amend", "revoke", "load", "outage")
+	sliced := cmd.Flags().Bool("slices", false, "simulate the core that issues in slices; takes --amend, --revoke and --outage together")
+	for _, other := range []string{"flood", "acme", "load"} {
+		cmd.MarkFlagsMutuallyExclusive("slices", other)
+	}
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		run := sim.Run
-		if *acme {
-			run = orders.Run
+		run, chosen := seeded.Simulation(sim.Run), 0
+		for flag, simulation := range map[*bool]seeded.Simulation{
+			acme: orders.Run, amend: sim.RunAmendments, revoke: sim.RunRevocations, load: sim.RunLoad, flood: sim.RunFloods, outage: sim.RunOutages,
+		} {
+			if *flag {
+				run, chosen = simulation, chosen+1
+			}
 		}
-		if *amend {
-			run = sim.RunAmendments
-		}
-		if *revoke {
-			run = sim.RunRevocations
-		}
-		if *load {
-			run = sim.RunLoad
-		}
-		if *flood {
-			run = sim.RunFloods
-		}
-		if *outage {
-			run = sim.RunOutages
+		if *sliced {
+			run = slicesim.Options{Amend: *amend, Revoke: *revoke, Outage: *outage}.Run
+		} else if chosen > 1 {
+			return errors.New("without --slices, choose only one of --acme, --amend, --flood, --load, --outage and --revoke")
 		}
 		first, last, err := parseSeeds(*seeds)
 		switch {

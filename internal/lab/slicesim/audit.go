@@ -1,0 +1,382 @@
+package slicesim
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"slices"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/agree"
+	"github.com/lantern-trust/lantern/internal/protocol/apply"
+	"github.com/lantern-trust/lantern/internal/protocol/evidence"
+	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
+	"github.com/lantern-trust/lantern/internal/storage/wal"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// An auditor sees all that anyone sends, and all that honest operators write, sign and publish.
+type auditor struct {
+	parcels   map[mtc.Hash]*seal.Parcel
+	sealed    map[mtc.Hash]bool // parcels
+	forged    map[mtc.Hash]bool // parcels whose seals have a false or a retired signature
+	sealedBy  [maxOperators + 1]int
+	proposals map[mtc.Hash]*proposal
+	proposed  uint64 // the last slice that has had a proposal
+	said      map[statement][]byte
+
+	// A broadcast repeats its message, so the last is looked at once.
+	lastHeard, lastSent []byte
+	lastAt              moment
+}
+
+// A proposal is a body that a leader has sent.
+type proposal struct {
+	*apply.Proposal
+	sent       time.Time
+	prevoted   bool // by an honest operator
+	firstRound int  // in which it was
+}
+
+// A statement is a place at which an operator may say only one thing.
+type statement struct {
+	kind                  message.Kind
+	slice                 uint64
+	operator, round, step int
+}
+
+func newAuditor() auditor {
+	return auditor{
+		parcels: map[mtc.Hash]*seal.Parcel{}, sealed: map[mtc.Hash]bool{}, forged: map[mtc.Hash]bool{},
+		proposals: map[mtc.Hash]*proposal{}, said: map[statement][]byte{},
+	}
+}
+
+// overhear notes the parcels, seals and bodies that anyone sends.
+func (r *run) overhear(raw []byte) {
+	kind, _, _ := message.Split(raw)
+	if kind != message.SliceParcel && kind != message.SliceSeal && kind != message.SliceBody || bytes.Equal(raw, r.lastHeard) {
+		return
+	}
+	r.lastHeard = raw
+	m, err := message.ParseSliced(r.newest, raw)
+	if err != nil {
+		return
+	}
+	switch b := m.Body.(type) {
+	case *seal.Parcel:
+		r.parcels[b.Name] = b
+	case *seal.Seal:
+		r.noteSeal(b)
+	case *apply.Proposal:
+		if name := b.Name(r.newest); r.proposals[name] == nil {
+			r.proposals[name] = &proposal{Proposal: b, sent: r.time()}
+		}
+		if b.Number == r.last()+1 {
+			r.proposed = b.Number
+		}
+		for _, s := range b.Seals {
+			r.noteSeal(s)
+		}
+	}
+}
+
+func (r *run) noteSeal(s *seal.Seal) {
+	parcel := r.parcels[s.Parcel.Name]
+	if !r.sealed[s.Parcel.Name] {
+		r.sealed[s.Parcel.Name] = true
+		r.sealedBy[s.Parcel.Door]++
+	}
+	if parcel == nil || r.forged[parcel.Name] {
+		return
+	}
+	for i, it := range parcel.Items {
+		if at := r.byID[it.ID]; at != nil && seal.Yeses(s.Endorsements, i).Len() >= r.policy.Quorum {
+			if at.fiveYeses = true; at.order.sealed == nil {
+				at.order.sealed = &sealedOrder{at, it.Stamp, r.now}
+			}
+		}
+	}
+}
+
+// auditDropped takes a message that its receiver could not read. That may only lack an amendment.
+func (r *run) auditDropped(from int, raw []byte) {
+	if _, err := message.DecodeSliced(r.newest, r.verifier, raw); err != nil && r.honest().Has(from) {
+		r.violate("bad message", "from operator %d: %v", from, err)
+	}
+}
+
+// auditCommit notes what a life is about to sync.
+func (r *run) auditCommit(l *life, entries []wal.Entry) {
+	for _, e := range entries {
+		switch _, body, _ := message.Split(e.Data); message.Kind(e.Tag) {
+		case message.SliceDecided:
+			l.noted = max(l.noted, e.Batch)
+		case message.SliceSnapshot:
+			if state, err := apply.ParseState(r.newest, body); err == nil {
+				l.noted = max(l.noted, state.Number())
+			}
+		case message.SliceProposal, message.SliceVotes:
+			l.written[string(e.Data)] = true
+		}
+	}
+}
+
+// auditSend checks a message that an operator sends, and returns the moment that it marks.
+func (r *run) auditSend(l *life, raw []byte) moment {
+	if kind, _, _ := message.Split(raw); kind == message.SlicePulse {
+		return noMoment
+	}
+	if !bytes.Equal(raw, r.lastSent) {
+		m, err := message.ParseSliced(r.newest, raw)
+		if err != nil {
+			r.violate("bad message", "from operator %d: %v", l.number, err)
+			return noMoment
+		}
+		if r.lastSent, r.lastAt = raw, r.momentOf(l, m); r.lastAt != noMoment && l.honest() {
+			r.auditStatement(l, m)
+		}
+	}
+	return r.lastAt
+}
+
+// momentOf returns noMoment for what an operator only passes on.
+func (r *run) momentOf(l *life, m *message.Message) moment {
+	switch b := m.Body.(type) {
+	case *seal.Parcel:
+		if r.parcels[b.Name] == nil {
+			return packing
+		}
+	case *message.Reply:
+		if b.Endorsement != nil {
+			return endorsing
+		}
+	case *seal.Seal:
+		if !r.sealed[b.Parcel.Name] {
+			return sealing
+		}
+	case *agree.Proposal:
+		return proposing
+	case agree.Votes:
+		if len(b) == 1 {
+			return prevoting + moment(b[0].Step)
+		}
+	case *window.SignedSlice:
+		if b.Signers() == only(l.number) {
+			return signing
+		}
+	}
+	return noMoment
+}
+
+// auditStatement checks what an honest operator says of its own.
+func (r *run) auditStatement(l *life, m *message.Message) {
+	r.auditRecovered(l)
+	switch b := m.Body.(type) {
+	case *seal.Parcel:
+		r.auditParcel(l, b)
+	case *message.Reply:
+		r.auditEndorsement(l, b.Endorsement)
+	case *seal.Seal:
+		r.auditSeal(l, b)
+	case *agree.Proposal:
+		r.auditOnce(l, m, statement{m.Kind, b.Slice, l.number, b.Round, 0})
+		if members := slices.Collect(r.newest.At(b.Batch).Members().All()); members[(b.Slice+uint64(b.Round))%uint64(len(members))] != l.number {
+			r.violate("leader", "operator %d proposes in round %d of slice %d", l.number, b.Round, b.Slice)
+		}
+		if b.ValidRound >= 0 {
+			r.count("proposals made again")
+		}
+	case agree.Votes:
+		r.auditOnce(l, m, statement{m.Kind, b[0].Slice, l.number, b[0].Round, int(b[0].Step)})
+		if !b[0].Value.IsNil() {
+			r.auditVote(l, b[0])
+			r.haunt(l.number, b[0])
+		}
+	}
+}
+
+func (r *run) auditRecovered(l *life) {
+	if l.heard.Len() < r.policy.Quorum-1 {
+		r.violate("recovery", "operator %d packs, endorses, votes or signs, having heard only from %v since its start", l.number, l.heard)
+	}
+}
+
+// sound reports whether a process is honest, and has all that it wrote for a slice.
+func (p *process) sound(slice uint64) bool { return p.honest() && slice > p.doubted }
+
+// auditOnce finds every contradiction, also one that no peer saw both sides of.
+func (r *run) auditOnce(l *life, m *message.Message, at statement) {
+	if first := r.said[at]; first != nil && !bytes.Equal(first, m.Raw) && l.sound(at.slice) {
+		r.violate("contradiction", "operator %d has a sound disk, and signed a second %s", l.number, r.describe(m))
+	}
+	if r.said[at] = m.Raw; !l.written[string(m.Raw)] {
+		r.violate("synced first", "operator %d sends its %s before writing it", l.number, r.describe(m))
+	}
+}
+
+func (l *life) hasSynced(name mtc.Hash) bool {
+	_, err := l.wal.Read(name)
+	return err == nil
+}
+
+func (r *run) auditParcel(l *life, c *seal.Parcel) {
+	for _, it := range c.Items {
+		if s := r.byID[it.ID]; s.isOrder() && (!l.files[s.order].stamped || l.files[s.order].stamp != it.Stamp) {
+			r.violate("synced first", "door %d packs %v with the stamp %d, and its disk has %+v", l.number, s, it.Stamp, l.files[s.order])
+		}
+	}
+}
+
+func (r *run) auditSeal(l *life, s *seal.Seal) {
+	for _, e := range s.Endorsements {
+		if e.Operator == l.number {
+			r.auditEndorsement(l, e)
+		}
+	}
+}
+
+// auditEndorsement checks each yes against the truth, whether or not it comes to count.
+func (r *run) auditEndorsement(l *life, e *seal.Endorsement) {
+	switch {
+	case e.Yes.Len() == 0:
+		r.violate("endorsement", "operator %d endorses a parcel with no yes", l.number)
+	case !l.hasSynced(e.Parcel.Name):
+		r.violate("synced first", "operator %d endorses %.8v before writing it", l.number, e.Parcel.Name)
+	case e.Slice > l.indexed:
+		r.violate("endorsement", "operator %d endorses at slice %d, and its index has %d", l.number, e.Slice, l.indexed)
+	}
+	for i, it := range r.parcels[e.Parcel.Name].Items {
+		if !e.Yes.Has(i) {
+			continue
+		}
+		if wrong := r.wrongWithYes(l, e, it); wrong != "" {
+			r.violate("endorsement", "operator %d says yes to %.16v from door %d, at slice %d: %s", l.number, it.ID, e.Parcel.Door, e.Slice, wrong)
+		}
+	}
+}
+
+func (r *run) wrongWithYes(l *life, e *seal.Endorsement, it seal.Item) string {
+	s := r.byID[it.ID]
+	if s == nil || s.flaw != noFlaw || !bytes.Equal(it.Request.Proof, proofOf(it.ID)) {
+		return "the request is not fit"
+	}
+	checked, passed := l.passes[s.order]
+	f, u := l.files[s.order], l.pursuits[it.ID]
+	fromDoor := 0
+	for _, entry := range s.entries {
+		if entry.slice <= e.Slice && entry.door == e.Parcel.Door {
+			fromDoor++
+		}
+	}
+	switch {
+	case !passed:
+		return "it has not passed it"
+	case s.Revocation == nil && e.Clock.Sub(time.Unix(checked, 0)) > maxCheckAge:
+		return "its check is too old"
+	case !f.evidence:
+		return "its evidence is not on disk"
+	case s.isOrder() && (e.Parcel.Door != s.door || !f.order.Bound || f.order.Stamp != it.Stamp || f.order.Key != sha256.Sum256(s.Key)):
+		return "its disk does not bind the order to that door, key and stamp"
+	case by(r.barredIn(s), e.Slice) || by(s.grantedIn, e.Slice):
+		return "the log has barred or granted it"
+	case fromDoor >= maxEntriesFromDoor:
+		return "it has three entries from that door"
+	case r.calm && u != nil && u.answer != nil && u.answer.Entry != nil && u.answer.Signed != nil && e.Clock.After(r.began.Add(u.began+u.took)):
+		return "it has itself handed out the certificate"
+	}
+	return ""
+}
+
+// staleProposal is the age at which a fresh proposal is refused.
+const staleProposal = 5 * time.Minute
+
+// auditVote checks a vote for a value.
+func (r *run) auditVote(l *life, v *agree.Vote) {
+	c := r.proposals[v.Value.Cut]
+	if before := r.slice(v.Slice - 1); c == nil || v.Slice > 1 && (before == nil || !r.mayBePublished(before)) {
+		r.violate("no gaps", "operator %d votes in slice %d, for no proposal or before the last is published", l.number, v.Slice)
+		return
+	}
+	if v.Step == agree.Precommit {
+		r.auditLock(l, v, c)
+		return
+	}
+	if !c.prevoted {
+		c.prevoted, c.firstRound = true, v.Round
+	}
+	closes := r.policy.Close(v.Batch)
+	switch {
+	case v.Round > c.firstRound: // It may have been proposed again.
+		if r.time().Sub(c.Time) > staleProposal {
+			r.count("votes for a lock that outlasted an outage")
+		}
+	case l.stepped.Add(r.policy.Tick()).Before(c.Time) || !c.Time.Before(closes) && l.stepped.Before(closes):
+		r.violate("not early", "operator %d prevotes for a slice at %v, and its clock says %v", l.number, c.Time.Sub(r.began), l.stepped.Sub(r.began))
+	case c.sent.Sub(c.Time) > staleProposal+time.Minute && !r.farOff.Has(l.number):
+		r.violate("not late", "operator %d prevotes for a slice that was %v old when it was proposed", l.number, c.sent.Sub(c.Time))
+	}
+}
+
+func (r *run) auditLock(l *life, v *agree.Vote, c *proposal) {
+	if v.Round > 0 {
+		r.count("locks after round 0")
+	}
+	if !l.hasSynced(v.Value.Cut) || slices.ContainsFunc(c.Seals, func(s *seal.Seal) bool { return !l.hasSynced(s.Parcel.Name) }) {
+		r.violate("synced first", "operator %d precommits in slice %d before writing the proposal and its parcels", l.number, v.Slice)
+	}
+}
+
+func (r *run) auditCosign(l *life, head *window.Slice) {
+	s := r.slice(head.Number)
+	if !l.honest() {
+		return
+	}
+	r.tracef("%d signs slice %d", l.number, head.Number)
+	r.auditRecovered(l)
+	switch {
+	case s == nil || *s.head != *head:
+		r.violate("one head", "operator %d signs a slice %d that is not the log's", l.number, head.Number)
+		return
+	case l.noted < head.Number:
+		r.violate("synced first", "operator %d signs slice %d before writing the decision", l.number, head.Number)
+	case l.logged < head.Number:
+		r.violate("whole", "operator %d signs slice %d, and lacks its entries", l.number, head.Number)
+	case !(keyring{process: l.process}).Serves(r.newest.At(head.Batch)):
+		r.violate("in force", "operator %d signs for batch %d", l.number, head.Batch)
+	}
+	if !s.signers.Has(l.number) && l.forgetful && head.Number >= l.doubted {
+		if l.redeemed++; l.redeemed == 2 {
+			r.count("forgetful operators trusted again")
+			l.forgetful = false
+		}
+	}
+	s.signers = s.signers.With(l.number)
+}
+
+func (r *run) auditPublish(p *process, signed *window.SignedSlice) {
+	switch {
+	case !p.honest():
+	case !r.isPublished(signed):
+		r.violate("checkable", "operator %d publishes a slice %d that is not the log's, or lacks a quorum: %v", p.number, signed.Number, signed.Signers())
+	case p.logged < signed.Number:
+		r.violate("whole", "operator %d publishes slice %d, and lacks its entries", p.number, signed.Number)
+	}
+}
+
+func (r *run) auditEvidence(keeper *process, proof []byte) {
+	if !keeper.honest() {
+		return
+	}
+	finding, err := evidence.Check(r.newest, r.verifier, proof)
+	if err != nil {
+		r.violate("evidence", "operator %d keeps a proof that shows nothing: %v", keeper.number, err)
+	}
+	for _, p := range r.processes {
+		if finding.Operators.Has(p.number) && p.honest() && p.forgotAt == 0 {
+			r.violate("evidence", "%v, but has a sound disk", finding)
+		}
+	}
+	r.count("evidence: " + finding.Kind)
+}

@@ -1,0 +1,84 @@
+package slicesim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/lantern-trust/lantern/internal/lab/simdisk"
+	"github.com/lantern-trust/lantern/internal/protocol/slicer"
+	"github.com/lantern-trust/lantern/internal/storage/wal"
+)
+
+const (
+	// parcelCost is what each of the run's parcels, which are small, counts for.
+	parcelCost = 16 << 10
+	// maxHeads is the most heads that a core may keep, however many slices there have been.
+	maxHeads = 128
+	// maxUnpruned is how many slices the write-ahead log may have beyond those in which an endorsement lasts.
+	maxUnpruned = 100
+)
+
+// auditMemory checks what a core holds after a step.
+func (r *run) auditMemory(l *life) {
+	for door := range r.everyone.All() {
+		if bytes := l.summary.Unsettled[door]; bytes > slicer.Budget+r.sealedBy[door]*parcelCost {
+			r.violate("bounded", "operator %d holds %d bytes of door %d, which has sealed %d parcels", l.number, bytes, door, r.sealedBy[door])
+		} else if bytes >= slicer.Budget {
+			r.count("steps at a door's budget")
+		}
+	}
+	if l.summary.Held.Heads > maxHeads {
+		r.violate("bounded", "operator %d holds %+v", l.number, l.summary.Held)
+	}
+	if l.forgetful && !l.summary.Forgetful {
+		r.violate("recovery", "operator %d has lost its disk, and trusts itself after %d slices that were proposed since", l.number, l.redeemed)
+	}
+}
+
+// leftovers says what a healed operator still holds when no owner waits and no liar is left, or returns "".
+func (r *run) leftovers() string {
+	if r.liarsStay || slices.ContainsFunc(r.pursuits, func(u *pursuit) bool { return !u.done && u.door.life != nil }) {
+		return ""
+	}
+	for _, p := range r.serving() {
+		held := p.life.summary.Held
+		if held.Requests+held.Packs+held.Parcels+held.Unexamined+held.Unstored+held.Trail > 0 {
+			return fmt.Sprintf("operator %d holds %+v", p.number, held)
+		}
+		if p.logged-p.pruned > r.policy.Lapse()+maxUnpruned {
+			return fmt.Sprintf("operator %d has slices %d to %d in its write-ahead log", p.number, p.pruned, p.logged)
+		}
+	}
+	return ""
+}
+
+func (l *life) prune(below uint64) error {
+	l.pruned = max(l.pruned, below)
+	return l.wal.Prune(below)
+}
+
+// shed drops from the write-ahead log all that pruning may. No run fills a segment, which is what the real one drops.
+func (p *process) shed() {
+	var kept []wal.Entry
+	dropped := 0
+	scratch := simdisk.New(rand.New(rand.NewPCG(0, 0)))
+	scratch.Restore(p.disk.Snapshot())
+	_, err := wal.Open(scratch, func(e wal.Entry, load func() ([]byte, error)) (err error) {
+		if len(kept) == 0 && e.Batch < p.pruned {
+			dropped++
+			return nil
+		}
+		e.Data, err = load()
+		kept = append(kept, e)
+		return err
+	})
+	if err != nil || dropped == 0 {
+		return
+	}
+	scratch.Restore(nil)
+	if log, err := wal.Open(scratch, wal.Skip); err == nil && log.Commit(kept) == nil {
+		p.run.count("starts from a pruned log")
+		p.disk.Restore(scratch.Snapshot())
+	}
+}

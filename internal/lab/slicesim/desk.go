@@ -1,0 +1,91 @@
+package slicesim
+
+import (
+	"bytes"
+	"maps"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
+	"github.com/lantern-trust/lantern/internal/protocol/verdict"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// A file is what an operator has written about an order.
+type file struct {
+	stamped  bool // as its door
+	stamp    uint64
+	evidence bool // for a yes
+	order    verdict.Order
+}
+
+// A desk is a [slicedriver.Desk].
+type desk struct{ *job }
+
+func (p *process) fileOf(s *site) file {
+	if f, ok := p.unsynced[s.order]; ok {
+		return f
+	}
+	return p.files[s.order]
+}
+
+func (d desk) Stamp(order *request.Request, batch uint64) uint64 {
+	s := d.run.byID[order.ID(d.run.policy)]
+	f := d.fileOf(s)
+	if !f.stamped {
+		f.stamped, f.stamp = true, batch
+		d.unsynced[s.order] = f
+	}
+	return f.stamp
+}
+
+func (d desk) Facts(_ *policy.Policy, it seal.Item) verdict.Facts {
+	yes := verdict.Of(request.Verdict{})
+	f := verdict.Facts{Proof: yes, Rules: yes, Account: yes}
+	if !bytes.Equal(it.Request.Proof, proofOf(it.ID)) {
+		f.Proof = verdict.Of(request.Refusal(request.Unauthorized, 0, "bad signature"))
+	}
+	s := d.run.byID[it.ID]
+	if s == nil {
+		return f
+	}
+	switch checked, passed := d.passes[s.order]; {
+	case passed:
+		f.Pass = verdict.Yes(time.Unix(checked, 0))
+	case s.refuses.Has(d.number):
+		f.Pass = verdict.Of(request.Refusal(request.Unauthorized, 0, "404"))
+	}
+	switch s.flaw {
+	case forbiddenKey:
+		f.Rules = verdict.Of(request.Refusal(request.BadPublicKey, 0, "too weak"))
+	case endedAccount:
+		f.Account = verdict.Of(request.Refusal(request.Unauthorized, 0, "the account is deactivated"))
+	}
+	f.Order = d.fileOf(s).order
+	f.Order.Door = s.door
+	return f
+}
+
+// Grant need not compare the order: a simulated task runs alone.
+func (d desk) Grant(_ seal.Ref, it seal.Item, was verdict.Order) request.Verdict {
+	if s := d.run.byID[it.ID]; s != nil && d.alive() {
+		f := d.fileOf(s)
+		if f.evidence = true; s.isOrder() {
+			f.order = was.Bind(it)
+		}
+		if f != d.fileOf(s) {
+			d.unsynced[s.order] = f
+		}
+	}
+	return request.Verdict{}
+}
+
+func (d desk) Sync() error {
+	if len(d.unsynced) == 0 {
+		return nil
+	}
+	return d.write(filing, func() {
+		maps.Copy(d.files, d.unsynced)
+		clear(d.unsynced)
+	})
+}

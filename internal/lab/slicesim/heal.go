@@ -1,0 +1,251 @@
+package slicesim
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/slicer"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+const (
+	// healingTime is how long the healed operators have to catch up, beside closeBound for each
+	// overdue batch. The promise is ten minutes.
+	healingTime = 2 * time.Minute
+	// From then on, a close may be this late.
+	closeBound = 15 * time.Second
+	// And a good request may wait this long for its entry to be complete, or twice as long beside liars.
+	entryBound = 15 * time.Second
+)
+
+type healing struct {
+	ended       bool       // the storm
+	stopped     policy.Set // for good
+	outageUntil time.Duration
+	healBy      time.Duration
+	// settled is since when the healed operators have been up to date, and nothing excuses a delay. It is 0 before.
+	settled time.Duration
+	probes  []*pursuit // a good request and a good order, made after that
+	quiet   time.Duration
+}
+
+// heal ends the storm.
+func (r *run) heal() {
+	if r.ended {
+		return
+	}
+	if r.ended, r.storm = true, r.now; !r.liarsStay {
+		r.stopped = r.everyone &^ r.healed
+	}
+	r.tracef("the storm is over for %v", r.healed)
+	overdue := max(r.policy.OpenBatch(r.time()), r.open) - r.open
+	r.troubles, r.traps, r.healBy = nil, nil, r.now+healingTime+time.Duration(overdue)*closeBound
+	for _, p := range r.processes {
+		p.ailments = ailments{pausedUntil: p.pausedUntil} // Its timers are set for then.
+		p.disk.Fail(0, 0)
+		p.disk.SetCapacity(-1)
+		if r.stopped.Has(p.number) {
+			p.stop(0)
+		} else {
+			p.start()
+		}
+	}
+	if !r.calm {
+		r.watch()
+	}
+}
+
+// watch ends the run once nothing is owed, and has not been for a while.
+func (r *run) watch() {
+	r.after(250*time.Millisecond, r.watch)
+	if r.settled == 0 {
+		if behind := r.behind(); behind == "" {
+			r.tracef("the healed have caught up")
+			r.settled = r.now
+		} else if r.now > max(r.healBy, healingTime) {
+			r.violate("progress", "%v after %v were healed, %s", r.now-r.storm, r.healed, behind)
+		}
+		return
+	}
+	if due := max(r.closeOf(r.open), r.settled); r.now > due+closeBound {
+		r.violate("progress", "batch %d is %v overdue", r.open, r.now-due)
+	}
+	if owed := r.owed(); owed || !r.ended {
+		r.quiet = r.now
+		return
+	}
+	switch unfinished := r.unfinished(); {
+	case unfinished == "":
+		r.over = true
+		r.Counts["simulated seconds"] += int(r.now.Seconds())
+	case r.now > r.quiet+healingTime:
+		r.violate("progress", "%v after the last answer, %s", healingTime, unfinished)
+	}
+}
+
+// serving returns the healed processes that are members now, and will stay so.
+func (r *run) serving() (list []*process) {
+	for _, p := range r.processes {
+		if (r.healed & r.newest.At(r.open).Members() & r.newest.Members()).Has(p.number) && p.keysFrom <= r.newest.At(r.open).Revision() {
+			list = append(list, p)
+		}
+	}
+	return list
+}
+
+// behind says which healed operator has yet to catch up, or returns "".
+func (r *run) behind() string {
+	if r.open != r.policy.OpenBatch(r.time()) || r.state().Time().After(r.time()) {
+		return fmt.Sprintf("batch %d is open, at slice %d", r.open, r.last())
+	}
+	for _, p := range r.serving() {
+		if l := p.life; l == nil || r.now < p.pausedUntil {
+			return fmt.Sprintf("operator %d is down", p.number)
+		} else if l.summary.Recovering || l.summary.Published < r.last() || p.served < r.open {
+			return fmt.Sprintf("operator %d is behind slice %d: %+v", p.number, r.last(), l.summary)
+		}
+	}
+	return ""
+}
+
+// owed reports whether an owner still waits for what is due, and checks that none has for too long.
+func (r *run) owed() (owed bool) {
+	for _, u := range r.pursuits {
+		if u.done || u.began == 0 && !u.site.good || !r.answersFor(u.door) {
+			continue
+		}
+		ends := max(r.settled, u.began, r.closeOf(r.lastBatchOf(u))) + 2*closeBound
+		due, isDue := r.dueAt(u)
+		switch {
+		case isDue && r.now > due:
+			r.violate("progress", "%v has waited at door %d since %v, with entries %v", u.site, u.door.number, r.owedSince(u), u.site.entries)
+		case r.now > ends:
+			r.violate("progress", "%v has no final answer from door %d, and batch %d is open", u.site, u.door.number, r.open)
+		}
+		owed = owed || isDue || r.policy.Period < time.Minute
+	}
+	return r.ended && r.owedProbes() || r.owedAmendment() || owed
+}
+
+// answersFor reports whether a door is healed, and has stayed a member.
+func (r *run) answersFor(door *process) bool {
+	return (r.healed & r.newest.Members()).Has(door.number)
+}
+
+// lastBatchOf returns the last batch in which a door can get an entry for a request.
+func (r *run) lastBatchOf(u *pursuit) uint64 {
+	if f := u.door.fileOf(u.site); f.stamped {
+		return min(f.stamp+1, r.lastBatch(u.site))
+	}
+	return r.lastBatch(u.site)
+}
+
+func (r *run) owedSince(u *pursuit) time.Duration {
+	since := max(r.settled, u.came, r.handedOver)
+	if u.site.slow|u.site.aged != 0 {
+		since = max(since, u.site.slowUntil)
+	}
+	return since
+}
+
+// dueAt returns when a request must have its certificate, if it must.
+func (r *run) dueAt(u *pursuit) (_ time.Duration, must bool) {
+	s := u.site
+	if !s.good || r.settled == 0 || r.cramped || r.barredIn(s) > 0 || r.wasSpoiled(u) || r.inHandover() {
+		return 0, false
+	}
+	entered := r.owedSince(u) + entryBound
+	if r.liarsStay {
+		entered += entryBound
+	}
+	batch := r.policy.OpenBatch(r.began.Add(entered))
+	last := r.lastBatchOf(u)
+	if len(s.entries) == 0 && !u.door.fileOf(s).stamped {
+		last-- // A first packing must leave two batches.
+	}
+	if s.Revocation != nil || r.alwaysInstant() {
+		return entered, batch <= last
+	}
+	// Only the close shows that an entry is short.
+	return r.closeOf(batch+1) + closeBound, batch+min(1, uint64(len(s.entries))) <= last
+}
+
+// wasSpoiled reports whether the storm has used up a request's chances at a door: its three
+// entries, or an order's one stamp, which the door then lost.
+func (r *run) wasSpoiled(u *pursuit) bool {
+	made := 0
+	for _, e := range u.site.entries {
+		if e.door == u.door.number && r.slice(e.slice).at <= r.owedSince(u)+r.policy.Tick() {
+			made++
+		}
+	}
+	return made >= maxEntriesFromDoor || u.site.isOrder() && u.door.forgotAt >= u.came
+}
+
+func (r *run) alwaysInstant() bool {
+	for p := range r.newest.History() {
+		if !p.Instant {
+			return false
+		}
+	}
+	return true
+}
+
+// auditEnd checks that an honest door has not given up on what is due.
+func (r *run) auditEnd(u *pursuit) {
+	if stage := u.answer.Stage; stage == slicer.Complete || stage == slicer.Granted {
+		return
+	}
+	if _, must := r.dueAt(u); must && r.answersFor(u.door) {
+		r.violate("progress", "door %d ends %v at stage %v, though all was well since %v: %v", u.door.number, u.site, u.answer.Stage, r.owedSince(u), u.answer.Reasons)
+	}
+}
+
+// owedProbes makes a good request of each kind, which must succeed however short the period.
+func (r *run) owedProbes() (owed bool) {
+	if r.inHandover() || r.now < max(r.settled, r.storm)+3*time.Second {
+		return true
+	}
+	if r.probes == nil {
+		for _, method := range []request.Method{request.HTTP01, request.ACME} {
+			s, door := r.addSite(r.newRequest(method, r.keys[0])), pick(r, r.serving()...)
+			if s.isOrder() {
+				s.door = door.number
+			}
+			r.take(s, door.number)
+			r.probes = append(r.probes, door.pursuits[s.id])
+		}
+	}
+	for _, u := range r.probes {
+		switch {
+		case !u.done:
+			owed = true
+		case u.answer != nil && u.answer.Stage == slicer.Complete:
+		case r.cramped && r.now < r.healBy+10*r.policy.Period:
+			r.probes = nil
+			return true
+		default:
+			r.violate("progress", "%v, made after all was well, ends at door %d with %+v", u.site, u.door.number, u.answer)
+		}
+	}
+	return owed
+}
+
+// unfinished says what is left to do when no owner waits, or returns "".
+func (r *run) unfinished() string {
+	if behind := r.behind(); behind != "" {
+		return behind
+	}
+	for _, u := range r.pursuits {
+		if u.answer == nil || u.answer.Stage != slicer.Complete || !u.door.honest() {
+			continue
+		}
+		if e := r.entries[u.answer.Entry.Index]; e.batch >= r.open && r.policy.Period < time.Minute {
+			return fmt.Sprintf("batch %d is open", e.batch)
+		} else if e.batch < r.open && !r.hasCompactForm(u, e) {
+			return fmt.Sprintf("the certificate of %v from door %d, at index %d, has no compact form", u.site, u.door.number, e.index)
+		}
+	}
+	return r.leftovers()
+}

@@ -1,0 +1,265 @@
+package slicesim
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"syscall"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/simdisk"
+	"github.com/lantern-trust/lantern/internal/operator/slicedriver"
+	"github.com/lantern-trust/lantern/internal/protocol/slicer"
+	"github.com/lantern-trust/lantern/internal/storage/wal"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// A process is one machine that runs an operator's key.
+type process struct {
+	run    *run
+	number int
+	peers  policy.Set // whom it talks to: everyone, unless it is a twin
+	liar   *liar      // nil if it runs the honest code alone
+
+	disk *simdisk.Disk // has the write-ahead log
+	stores
+	life *life // nil while it is down
+	ailments
+	papers
+
+	// A process that has lost its disk is forgetful until it has signed two slices from doubted
+	// on, which is the first that was proposed after its restart.
+	forgetful bool
+	doubted   uint64
+	redeemed  int
+	forgotAt  time.Duration // when it last lost its disk; 0 if never
+
+	pursuits map[request.ID]*pursuit // as a front door
+}
+
+// ailments are the faults that a process suffers while it runs.
+type ailments struct {
+	skew        time.Duration
+	pausedUntil time.Duration
+	slowUntil   time.Duration // its tasks and syncs take far longer
+	absentUntil time.Duration // nothing starts it
+	failStore   bool          // the next write to a store fails
+	cutOnError  bool          // a failed write is the start of a power cut
+}
+
+// A life is a process from one start to the next crash.
+type life struct {
+	*process
+	core    *slicer.Core
+	summary slicer.Summary // after the last step
+	wal     *wal.Log
+
+	heard     policy.Set // the peers whose pulse it has had
+	inbox     []func()
+	alarm     time.Duration   // of the earliest step on the agenda that waits for no input; 0 if none
+	busyUntil time.Duration   // with a sync
+	stepped   time.Time       // the clock in the last step
+	written   map[string]bool // its proposals and votes
+}
+
+func (r *run) addProcesses() {
+	for number := range r.everyone.All() {
+		r.addProcess(number)
+		if r.twins.Has(number) {
+			r.addProcess(number)
+		}
+	}
+}
+
+func (r *run) addProcess(number int) {
+	p := &process{
+		run: r, number: number, peers: r.everyone, pursuits: map[request.ID]*pursuit{},
+		disk: simdisk.New(rand.New(rand.NewPCG(r.rand.Uint64(), 0))), stores: r.emptyStores(),
+	}
+	if r.policy.Members().Has(number) {
+		p.file = r.policy
+	}
+	if (r.liars &^ r.twins).Has(number) {
+		p.liar = drawLiar(p)
+	}
+	r.processes = append(r.processes, p)
+	r.after(r.upTo(300*time.Millisecond), p.start)
+}
+
+func (p *process) honest() bool { return !p.run.liars.Has(p.number) }
+
+func (p *process) clock() time.Time { return p.run.time().Add(p.skew) }
+
+func (p *process) start() {
+	r := p.run
+	if p.life != nil || r.stopped.Has(p.number) || r.now < p.absentUntil || !p.hasPapers() {
+		return
+	}
+	r.tracef("%d starts", p.number)
+	if p.pruned > 0 && r.oneIn(2) {
+		p.shed()
+	}
+	c := slicer.Config{Policy: p.given(), Start: r.start, Self: p.number, Keys: keyring{r.verifier, p}, Boot: r.rand.Uint64() | 2, Log: p.logger()}
+	core, log, err := slicedriver.Open(c, p.disk, p.clock())
+	if err != nil {
+		p.fail(err)
+		return
+	}
+	if p.doubted == math.MaxUint64 {
+		p.doubted = r.proposed + 1
+	}
+	if p.chain != nil {
+		core.Learn(p.chain)
+	}
+	p.life = &life{process: p, core: core, summary: core.Summary(), wal: log, written: map[string]bool{}}
+	p.life.post(func() {})
+}
+
+func (p *process) logger() *slog.Logger {
+	if p.run.trace == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	return slog.New(slog.NewTextHandler(p.run.trace, &slog.HandlerOptions{
+		Level: slog.LevelDebug,
+		ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
+			if a.Key == slog.TimeKey {
+				return slog.String("at", fmt.Sprintf("%.4f", p.run.now.Seconds()))
+			}
+			return a
+		},
+	})).With("operator", p.number)
+}
+
+// stop ends the process, and starts it again after a while. What it wrote to the write-ahead
+// log and did not sync is still in the machine's memory.
+func (p *process) stop(down time.Duration) {
+	r := p.run
+	if p.life != nil {
+		r.tracef("%d stops", p.number)
+		p.life = nil
+		clear(p.unsynced)
+		r.hangUp(p)
+	}
+	r.after(down, p.start)
+}
+
+func (p *process) cutPower(down time.Duration) {
+	p.disk.Crash()
+	p.cutOnError = false
+	p.stop(down)
+}
+
+// fail handles an error from the core as the operator does. Only a fault that
+// the run has injected may cause one.
+func (p *process) fail(err error) {
+	r := p.run
+	r.tracef("%d fails: %v", p.number, err)
+	injected := errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC)
+	switch {
+	case p.honest() && (!injected || errors.Is(err, wal.ErrDamaged)):
+		r.violate("stopped by itself", "operator %d: %v", p.number, err)
+	case p.cutOnError:
+		r.count("power cuts in mid-write")
+		p.cutPower(r.mostlyShort(5 * time.Second))
+	default:
+		r.count("restarts after a failed write")
+		p.stop(time.Second)
+	}
+}
+
+func (l *life) alive() bool { return l.life == l }
+
+// after does something later in this life, and not while the process is paused.
+func (l *life) after(d time.Duration, do func()) {
+	l.run.after(d, func() {
+		if pause := l.pausedUntil - l.run.now; pause > 0 {
+			l.after(pause, do)
+		} else if l.alive() {
+			do()
+		}
+	})
+}
+
+// post queues an input. As in the operator, one step takes all that have come.
+func (l *life) post(input func()) {
+	if l.inbox = append(l.inbox, input); len(l.inbox) == 1 {
+		l.after(l.run.upTo(min(l.run.syncTime, stepTime)), l.step)
+	}
+}
+
+// stepTime is the longest that an input waits for a loop which is not syncing.
+const stepTime = 4 * time.Millisecond
+
+func (l *life) step() {
+	r := l.run
+	if l.busyUntil > 0 {
+		return // The end of the sync takes the next step.
+	}
+	inputs := l.inbox
+	l.inbox = nil
+	l.stepped = l.clock()
+	l.core.Tick(l.stepped)
+	for _, input := range inputs {
+		input()
+	}
+	ready := l.core.Advance()
+	l.summary = l.core.Summary()
+	r.notePolicy(l.summary.Policy)
+	if l.honest() {
+		r.auditMemory(l)
+	}
+	w := &world{life: l}
+	if err := slicedriver.Apply(ready, w); l.alive() && err != nil {
+		l.fail(err)
+	}
+	if !l.alive() {
+		return
+	}
+	l.setAlarm(ready.Wait)
+	if w.syncing {
+		l.endSync(w.held)
+	}
+}
+
+// endSync holds the loop, and the effects that follow a commit, for as long as a sync takes.
+func (l *life) endSync(effects []func()) {
+	takes := l.syncTakes()
+	l.busyUntil = l.run.now + takes + 1
+	l.after(takes, func() {
+		for _, effect := range effects {
+			effect()
+		}
+		if l.busyUntil = 0; l.alive() {
+			l.pledge()
+			if len(l.inbox) > 0 || l.alarm <= l.run.now {
+				l.step()
+			}
+		}
+	})
+}
+
+func (l *life) setAlarm(wait time.Duration) {
+	now := l.run.now
+	if alarm := now + wait; l.alarm <= now || alarm < l.alarm {
+		l.alarm = alarm
+		l.after(wait, func() {
+			if l.alarm == alarm {
+				l.step()
+			}
+		})
+	}
+}
+
+func (l *life) syncTakes() time.Duration {
+	r := l.run
+	switch {
+	case r.steadyDisks:
+		return r.syncTime
+	case r.now < l.slowUntil:
+		return r.mostlyShort(2 * time.Second)
+	}
+	return r.mostlyShort(r.syncTime)
+}

@@ -1,0 +1,133 @@
+// Package slicesim runs a whole consortium from one seed: the real core of package slicer,
+// its real driver and the real write-ahead log, on a fake clock, network and disk.
+//
+// A run has two parts. In the storm, owners ask for certificates while faults strike and up
+// to f operators lie. Then a quorum of honest operators is healed, and must catch up and issue.
+// An auditor that sees every message checks the promises throughout.
+//
+//	plan.go      what the seed decides before the run
+//	process.go   an operator's process: start, step, crash
+//	world.go     what a core acts on; stores.go and desk.go have what its tasks use
+//	network.go   delay, loss, reordering and cuts
+//	faults.go    the faults, and the moments at which they strike; outage.go has the long ones
+//	owners.go    requests and their sites; doors.go takes them to a core
+//	revoke.go    revocations of requests and keys
+//	amend.go     amendments, and the faults of a handover
+//	liar.go      lies as endorser and signer; rogue.go has a door's, and usurper.go a leader's
+//	audit.go     the checks on what operators say
+//	ledger.go    the checks on each slice; reference.go says what it must have
+//	answers.go   the checks on what doors tell owners
+//	bounds.go    the checks on memory and stores
+//	heal.go      the end of the storm, and the checks on progress
+//	wait.go      a run with no storm, which times certificates
+//
+// A run uses one goroutine and one random source, so it replays exactly.
+package slicesim
+
+import (
+	"container/heap"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/seeded"
+)
+
+// Options say what a run has beside requests, faults and liars. Any may be combined.
+type Options struct {
+	Amend  bool // up to three amendments
+	Revoke bool // owners, strangers and operators who revoke what is issued
+	Outage bool // a quorum is lost for minutes or hours
+}
+
+// A run is one simulation.
+type run struct {
+	seeded.Result
+	plan
+	rand  *rand.Rand
+	trace io.Writer // or nil
+
+	now    time.Duration // since the run began
+	agenda agenda
+	serial uint64
+	over   bool
+
+	processes []*process // a pair of twins has two
+	traps     []trap
+	network
+	owners
+	auditor
+	ledger
+	healing
+	amending
+	verifier *verifier
+}
+
+// Run simulates one seed. If trace is not nil, it gets a line for each event.
+func (o Options) Run(seed uint64, trace io.Writer) seeded.Result {
+	r := newRun(seed, trace)
+	return r.play(func() {
+		r.drawPlan(o)
+		r.addProcesses()
+		r.splitTwins()
+		r.planRequests()
+		r.planFaults()
+		if o.Amend {
+			r.planAmendments()
+		}
+		if o.Outage {
+			r.planOutage()
+		}
+		r.after(r.storm, r.healWhenDue)
+	})
+}
+
+func newRun(seed uint64, trace io.Writer) *run {
+	r := &run{
+		Result: seeded.Result{Seed: seed, Counts: map[string]int{}}, rand: rand.New(rand.NewPCG(seed, 0)), trace: trace,
+		auditor: newAuditor(),
+	}
+	r.verifier = newVerifier(r)
+	return r
+}
+
+// play lets a script fill the agenda, and runs that.
+func (r *run) play(script func()) (result seeded.Result) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			r.violate("panic", "%v\n%s", cause, debug.Stack())
+			result = r.Result
+		}
+	}()
+	for script(); !r.over; {
+		e := heap.Pop(&r.agenda).(*event)
+		r.now = e.at
+		e.do()
+	}
+	return r.Result
+}
+
+// violate ends the run.
+func (r *run) violate(check, format string, args ...any) {
+	if r.Violation == nil {
+		r.Violation, r.over = &seeded.Violation{Check: check, At: r.now, Detail: fmt.Sprintf(format, args...)}, true
+		r.tracef("VIOLATION %v", r.Violation)
+	}
+}
+
+func (r *run) tracef(format string, args ...any) {
+	if r.trace != nil {
+		fmt.Fprintf(r.trace, "%9.4f %s\n", r.now.Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+// count notes that the run has reached a case of interest.
+func (r *run) count(name string) { r.Counts[name]++ }
+
+// time returns the true time.
+func (r *run) time() time.Time { return r.began.Add(r.now) }
+
+// closeOf returns when in the run a batch is due to close.
+func (r *run) closeOf(batch uint64) time.Duration { return r.policy.Close(batch).Sub(r.began) }

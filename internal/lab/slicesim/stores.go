@@ -1,0 +1,251 @@
+package slicesim
+
+import (
+	"fmt"
+	"maps"
+	"syscall"
+
+	"github.com/lantern-trust/lantern/internal/lab/simdisk"
+	"github.com/lantern-trust/lantern/internal/protocol/slicer"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// stores are what is on a process's disk beside the write-ahead log. The auditor has checked
+// each slice against its ledger before anyone appends it, so a store need only know how much of that it has.
+type stores struct {
+	logged  uint64                    // the last slice whose entries are in the public log
+	windows map[uint64]*window.Signed // that it has published
+	served  uint64                    // the first batch that it has not
+	chain   *window.Chain             // or nil
+	// signedSize and signedBatches are how far each operator's signatures in the log reach:
+	// on any head, and on windows.
+	signedSize, signedBatches [maxOperators + 1]uint64
+
+	indexed  uint64 // the last slice that the origins have
+	followed uint64 // the slice up to which they were copied, and lack heads and changes
+	horizon  uint64 // the first batch for which they keep those
+
+	noted  uint64 // the last slice that the write-ahead log may have as decided
+	pruned uint64 // the first that it must keep
+
+	passes          map[*site]int64 // by order: when this operator passed it, in Unix seconds
+	files, unsynced map[*site]file  // by order
+}
+
+func (r *run) emptyStores() stores {
+	return stores{
+		windows: map[uint64]*window.Signed{}, served: r.firstBatch,
+		passes: map[*site]int64{}, files: map[*site]file{}, unsynced: map[*site]file{},
+	}
+}
+
+func (s stores) clone() stores {
+	s.windows, s.passes, s.files, s.unsynced = maps.Clone(s.windows), maps.Clone(s.passes), maps.Clone(s.files), map[*site]file{}
+	return s
+}
+
+// withoutLog returns the stores of a process that has lost only its write-ahead log.
+func (s stores) withoutLog() stores {
+	s.noted, s.pruned = 0, 0
+	return s.clone()
+}
+
+// write changes a store, and syncs it. A write that fails may have taken effect.
+func (j *job) write(at moment, change func()) (err error) {
+	if !j.alive() {
+		return simdisk.ErrPowerCut
+	}
+	if j.reach(at); !j.alive() {
+		return simdisk.ErrPowerCut
+	}
+	if j.failStore {
+		j.failStore, err = false, fmt.Errorf("store: %w", syscall.EIO)
+	}
+	if err == nil || j.run.oneIn(2) {
+		change()
+	}
+	j.took += j.syncTakes()
+	return err
+}
+
+// extend moves a store's last slice on by one, unless it has that one.
+func (j *job) extend(store string, last *uint64, slice uint64) {
+	if slice > *last+1 && j.honest() {
+		j.run.violate("no gaps", "operator %d adds slice %d to its %s, after slice %d", j.number, slice, store, *last)
+	}
+	*last = max(*last, slice)
+}
+
+// A publicLog is a [slicedriver.Log].
+type publicLog struct{ *job }
+
+func (l publicLog) Append(steps []slicer.Step) error {
+	return l.write(appending, func() {
+		for _, step := range steps {
+			l.extend("log", &l.logged, step.Change.Number)
+			if step.Change.Batch > l.served && l.honest() {
+				l.run.violate("no gaps", "operator %d appends to batch %d, and has not published batch %d", l.number, step.Change.Batch, l.served)
+			}
+		}
+	})
+}
+
+func (l publicLog) Close(w *window.Window, _ mtc.Edge) error {
+	return l.write(appending, func() { l.extend("log", &l.logged, w.Closing.Number) })
+}
+
+func (l publicLog) Cosign(s *window.SignedSlice) error {
+	return l.write(publishing, func() {
+		l.run.auditPublish(l.process, s)
+		l.keepSignatures(s)
+		if w := l.windows[s.Batch]; s.Closes() && w != nil {
+			l.windows[s.Batch] = w.Merge(s.Signatures...)
+		}
+	})
+}
+
+func (l publicLog) Publish(w *window.Signed) error {
+	return l.write(publishing, func() {
+		l.run.auditPublish(l.process, w.SignedSlice())
+		if w.Number > l.served && l.honest() {
+			l.run.violate("no gaps", "operator %d publishes window %d before window %d", l.number, w.Number, l.served)
+		}
+		l.keepWindow(w)
+	})
+}
+
+func (p *process) keepWindow(w *window.Signed) {
+	p.keepSignatures(w.SignedSlice())
+	if chain := w.Chain(p.run.policy); p.chain == nil || chain.Len() > p.chain.Len() {
+		p.chain = chain
+		p.run.noteChain(p)
+	}
+	if old := p.windows[w.Number]; old != nil {
+		w = old.Merge(w.Signatures...)
+	}
+	p.windows[w.Number], p.served = w, max(p.served, w.Number+1)
+}
+
+func (p *process) keepSignatures(s *window.SignedSlice) {
+	for _, signature := range s.Signatures {
+		if s.Closes() {
+			p.signedBatches[signature.Operator] = max(p.signedBatches[signature.Operator], s.Batch+1)
+		}
+		if s.Closes() || p.run.newest.At(s.Batch).Instant {
+			p.signedSize[signature.Operator] = max(p.signedSize[signature.Operator], s.Size)
+		}
+	}
+}
+
+// signersOf returns the operators whose signatures in the log cover an entry.
+func (p *process) signersOf(e *entry) (signers policy.Set) {
+	instant := p.run.newest.At(e.batch).Instant
+	for operator := range e.validators.All() {
+		if p.signedBatches[operator] > e.batch || instant && p.signedSize[operator] > e.index {
+			signers = signers.With(operator)
+		}
+	}
+	return signers
+}
+
+func (l publicLog) Window(batch uint64) (*window.Signed, error) { return l.windows[batch], nil }
+
+func (l publicLog) Follow(w *window.Signed) error {
+	source := l.run.sourceOf(w.Number, l.number)
+	return l.write(appending, func() {
+		l.run.count("logs copied from a peer")
+		for batch := l.served; batch < w.Number; batch++ {
+			l.keepWindow(source.windows[batch])
+		}
+		l.logged = max(l.logged, w.Closing.Number)
+		l.run.auditPublish(l.process, w.SignedSlice())
+		l.keepWindow(w)
+	})
+}
+
+// sourceOf returns a running, honest peer that has published a batch, or nil.
+func (r *run) sourceOf(batch uint64, self int) *process {
+	for _, p := range r.processes {
+		if p.number != self && p.honest() && p.life != nil && p.served > batch {
+			return p
+		}
+	}
+	return nil
+}
+
+// origins are a [slicedriver.Origins] that keeps no more than it must.
+type origins struct{ *job }
+
+func (o origins) Append(steps []slicer.Step, horizon uint64) error {
+	return o.write(indexing, func() {
+		for _, step := range steps {
+			o.extend("origins", &o.indexed, step.Change.Number)
+		}
+		o.horizon = max(o.horizon, horizon)
+	})
+}
+
+func (o origins) Follow(w *window.Signed, _ []byte) error {
+	return o.write(indexing, func() {
+		if last := w.Closing.Number; last > o.indexed {
+			o.indexed, o.followed = last, last
+		}
+	})
+}
+
+func (o origins) Find(id request.ID) (entries []slicer.Entry, granted bool, _ error) {
+	s := o.run.byID[id]
+	if s == nil {
+		return nil, false, nil
+	}
+	for _, e := range s.entries {
+		if e.slice <= o.indexed {
+			entries = append(entries, slicer.Entry{Batch: e.batch, Index: e.index, Door: e.door, Validators: e.validators, Revoked: by(e.revokedIn, o.indexed)})
+		}
+	}
+	return entries, by(s.grantedIn, o.indexed), nil
+}
+
+// by reports whether something has happened, and no later than a slice.
+func by(happened, slice uint64) bool { return happened > 0 && happened <= slice }
+
+func (o origins) RequestOf(index uint64) (request.ID, bool, error) {
+	if e := o.run.entries[index]; e != nil && e.slice <= o.indexed {
+		return e.site.id, true, nil
+	}
+	return request.ID{}, false, nil
+}
+
+func (o origins) Listed(key mtc.Hash) (bool, error) { return by(o.run.listedIn[key], o.indexed), nil }
+
+// kept returns a slice whose head and change the origins still have, or nil.
+func (o origins) kept(number uint64) *slice {
+	if s := o.run.slice(number); s != nil && number > o.followed && number <= o.indexed && s.head.Batch >= o.horizon {
+		return s
+	}
+	return nil
+}
+
+func (o origins) Head(number uint64) (*window.Slice, error) {
+	if s := o.kept(number); s != nil {
+		return s.head, nil
+	}
+	return nil, nil
+}
+
+func (o origins) Change(number uint64) ([]byte, error) {
+	if s := o.kept(number); s != nil {
+		return s.Change.Marshal(), nil
+	}
+	return nil, nil
+}
+
+func (o origins) Opening(closed uint64) ([]byte, error) {
+	if s := o.run.closings[closed]; s != nil && s.head.Number >= o.followed && s.head.Number <= o.indexed && closed >= o.horizon {
+		return s.After.Opening(), nil
+	}
+	return nil, nil
+}

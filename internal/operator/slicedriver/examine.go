@@ -1,0 +1,111 @@
+package slicedriver
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
+	"github.com/lantern-trust/lantern/internal/protocol/slicer"
+	"github.com/lantern-trust/lantern/internal/protocol/verdict"
+	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/revocation"
+)
+
+func (with Tools) prepare(t *slicer.Prepare) (err error) {
+	orders := false
+	for i := range t.Items {
+		it := &t.Items[i]
+		if it.Request.Method == request.ACME && it.Request.Revocation == nil {
+			it.Stamp, orders = with.Desk.Stamp(it.Request, t.Batch), true
+		}
+		if it.Entries, it.Granted, err = with.logged(it.Request, it.ID); err != nil {
+			return err
+		}
+	}
+	if !orders {
+		return nil
+	}
+	return with.Desk.Sync()
+}
+
+func (with Tools) examine(t *slicer.Examine) error {
+	granted := false
+	for i, parcel := range t.Parcels {
+		for j, it := range parcel.Items {
+			facts, err := with.facts(t, it)
+			if err != nil {
+				return err
+			}
+			v := verdict.Decide(t.Policy, parcel.Ref, it, facts)
+			if v.Yes() {
+				v, granted = with.Desk.Grant(parcel.Ref, it, facts.Order), true
+			}
+			t.Verdicts[i][j] = v
+		}
+	}
+	if !granted {
+		return nil
+	}
+	return with.Desk.Sync()
+}
+
+func (with Tools) facts(t *slicer.Examine, it seal.Item) (verdict.Facts, error) {
+	f := with.Desk.Facts(t.Policy, it)
+	entries, granted, err := with.logged(it.Request, it.ID)
+	if err == nil && it.Request.Revocation == nil {
+		f.KeyListed, err = with.listed(it.Request.Key)
+	}
+	f.Now, f.Indexed, f.Granted, f.Entries = t.Clock, true, granted, t.Entries(entries)
+	return f, err
+}
+
+// listed reports whether a key or its negation is listed: one private key opens both.
+func (with Tools) listed(spki []byte) (bool, error) {
+	if listed, err := with.Origins.Listed(sha256.Sum256(spki)); listed || err != nil {
+		return listed, err
+	}
+	negated := revocation.Negated(spki)
+	if negated == nil {
+		return false, nil
+	}
+	return with.Origins.Listed(sha256.Sum256(negated))
+}
+
+// logged returns what the log has of a request: see [verdict.Facts].
+func (with Tools) logged(r *request.Request, id request.ID) (entries []slicer.Entry, granted bool, err error) {
+	if entries, granted, err = with.Origins.Find(id); r.Revocation == nil || granted || err != nil {
+		return entries, granted, err
+	}
+	entries, err = with.unnamed(r.Revocation.List)
+	return entries, false, err
+}
+
+// maxLookups bounds the work for one revocation. Only the operators' own lists name more
+// entries, and then as ranges, after which they sweep for any that were repeated.
+const maxLookups = request.MaxListSize
+
+// unnamed returns the other entries of the requests whose entries a list names.
+func (with Tools) unnamed(list *revocation.List) (others []slicer.Entry, _ error) {
+	if list.Count() > maxLookups {
+		return nil, nil
+	}
+	seen := map[request.ID]bool{}
+	for r := range list.Ranges() {
+		for index := r.Start; index < r.End; index++ {
+			id, ok, err := with.Origins.RequestOf(index)
+			if err != nil {
+				return nil, err
+			}
+			if !ok || seen[id] {
+				continue
+			}
+			seen[id] = true
+			entries, _, err := with.Origins.Find(id)
+			if err != nil {
+				return nil, err
+			}
+			others = append(others, slices.DeleteFunc(slices.Clone(entries), func(e slicer.Entry) bool { return list.HasIndex(e.Index) })...)
+		}
+	}
+	return others, nil
+}

@@ -1,0 +1,82 @@
+package slicedriver
+
+import (
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
+	"github.com/lantern-trust/lantern/internal/protocol/slicer"
+	"github.com/lantern-trust/lantern/internal/protocol/verdict"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// Tools are what tasks need. All are safe for concurrent use.
+type Tools struct {
+	Log     Log
+	Origins Origins
+	Desk    Desk
+
+	// Sign is [window.SignSlice] with the operator's signing key.
+	Sign func(*policy.Policy, *window.Slice, time.Time) (window.Signature, error)
+	// Prune is that of the write-ahead log.
+	Prune func(below uint64) error
+	// Keep stores a proof that an operator lied.
+	Keep func(evidence []byte)
+}
+
+// A Log is the operator's public log. A write is synced when it returns, and a repeat is harmless.
+type Log interface {
+	// Append adds the entries of the steps, none of which closes the batch.
+	Append([]slicer.Step) error
+	// Close ends the batch. Nobody sees the window yet.
+	Close(w *window.Window, before mtc.Edge) error
+	// Cosign keeps a quorum's signatures on a head. If that closes a batch which the log has
+	// published, it adds them to the window.
+	Cosign(*window.SignedSlice) error
+	// Publish serves the window of a closed batch.
+	Publish(*window.Signed) error
+	// Window returns a published window with all parts of its signatures, or nil.
+	Window(batch uint64) (*window.Signed, error)
+	// Follow copies the peers' logs up to a window, with every live revocation list, and drops any
+	// open batch. It retries until it has.
+	Follow(*window.Signed) error
+}
+
+// Origins say which request each entry was made for. A write is synced when it returns, and a
+// repeat is harmless.
+type Origins interface {
+	// Append adds each step's change and head, and the opening after one that closes. It may drop
+	// the heads, empty changes and openings of batches below the horizon.
+	Append(steps []slicer.Step, horizon uint64) error
+	// Follow goes on from a window that [Log.Follow] has reached. It takes the listed keys and
+	// revoked entries from that, and the records of the live batches from peers.
+	Follow(w *window.Signed, opening []byte) error
+
+	// Find returns a request's entries, oldest first, or whether it is a revocation that was granted.
+	Find(request.ID) (entries []slicer.Entry, granted bool, _ error)
+	// RequestOf returns the request of an entry, if the index has one.
+	RequestOf(index uint64) (_ request.ID, ok bool, _ error)
+	// Listed reports whether a live list has the key with that hash.
+	Listed(key mtc.Hash) (bool, error)
+
+	// Head, Change and Opening return nil for what is not kept.
+	Head(slice uint64) (*window.Slice, error)
+	Change(slice uint64) ([]byte, error)
+	// Opening is that of the batch after the given one.
+	Opening(closed uint64) ([]byte, error)
+}
+
+// A Desk has the operator's own checks and its ACME orders. What it changes is
+// durable only after Sync.
+type Desk interface {
+	// Stamp returns an order's stamp, which is the given batch if it had none.
+	Stamp(order *request.Request, batch uint64) uint64
+	// Facts returns an item's Proof, Rules, Account, Pass and Order.
+	Facts(*policy.Policy, seal.Item) verdict.Facts
+	// Grant is the last word on a yes. It charges the ration, keeps the evidence, and binds an ACME
+	// order. It says no if the order is no longer as Facts had it, or the ration is spent.
+	Grant(_ seal.Ref, _ seal.Item, was verdict.Order) request.Verdict
+	Sync() error
+}
