@@ -37,13 +37,31 @@ cases=(
 	"breaks HANDOVER NO_PLEDGE"
 	"breaks HANDOVER EARLY_LOSS"
 	"breaks HANDOVER NO_TENURE"
+	# The same, with a slice before window n+1.
+	"holds HANDOVER SLICES"
+	"holds HANDOVER SLICES PROGRESS"
+	"breaks HANDOVER SLICES PROGRESS BAR"
+	"breaks HANDOVER SLICES NO_ECHO"
+	"breaks HANDOVER SLICES NO_PLEDGE"
+	"breaks HANDOVER SLICES EARLY_LOSS"
+	# When an endorsement counts, in lapse.pml.
+	"holds LAPSE"
+	"breaks LAPSE NO_LAPSE PROMISE=ONCE"
+	"breaks LAPSE NO_VOID PROMISE=ONCE"
+	"breaks LAPSE OVER_A_CLOSE PROMISE=NOT_LISTED"
+	"breaks LAPSE STALE_INDEX PROMISE=NOT_LISTED"
+	"breaks LAPSE TWO_STAMPS PROMISE=NOT_INVALID"
+	# Who keeps a parcel, in custody.pml.
+	"holds CUSTODY"
+	"breaks CUSTODY BY_THE_CLOCK"
+	"breaks CUSTODY NO_SYNC"
 )
 
 # check holds|breaks SETTING...
 check() {
 	local want=$1 got=unfinished search=-DDFS model=lantern.pml
 	shift
-	[[ $1 != HANDOVER ]] || model=handover.pml
+	[[ $1 == *=* ]] || model=${1,,}.pml
 	[[ $want == holds ]] || search=-DBFS
 	work=$(mktemp -d)
 	trap 'rm -rf "$work"' EXIT
@@ -59,7 +77,7 @@ check() {
 	fi
 	{
 		echo "$got: $* ($(awk '/states, stored/ { print $1 }' out) states)"
-		[[ $got != breaks ]] || ./pan -S | sed -n 's/^operator /    operator /p'
+		[[ $got != breaks ]] || ./pan -S | sed -nE 's/^(operator|slice) /    &/p'
 		[[ $got != unfinished ]] || cat out
 		[[ $got == "$want" ]] || echo "FAILED: the case should be: $want"
 	} >report

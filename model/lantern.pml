@@ -1,5 +1,5 @@
 /*
- * One batch number of Lantern: agreement, signing once, and recovery.
+ * One number of Lantern, of a batch or of a slice: agreement, signing once, and recovery.
  * README.md says what is left out, and check.sh runs the cases.
  *
  * The model allows more than the program does, so that what holds here holds
@@ -264,7 +264,8 @@ inline recover() {
 }
 
 /* It stops counting as forgetful when it signs the next window, whose cut has
- * the reports of a quorum that saw this one published. EARLY_TRUST is a rule
+ * the reports of a quorum that saw this one published; for a slice, their
+ * prevotes stand for the reports. EARLY_TRUST is a rule
  * that looks sufficient: signing this window, if it was first proposed after
  * the restart. */
 #ifdef EARLY_TRUST
