@@ -10,7 +10,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"slices"
 	"time"
@@ -78,9 +77,6 @@ type Result struct {
 	Evidence *Evidence `json:"-"` // if the verdict is Wrong
 }
 
-// ErrNotInLog means that the certificate, and not a source, is at fault.
-var ErrNotInLog = errors.New("the certificate is not in the log")
-
 // Run audits each source, and returns their results in order. A reference that
 // is party to a fork gets a result too.
 func Run(ctx context.Context, o Options) ([]Result, error) {
@@ -106,6 +102,9 @@ func Run(ctx context.Context, o Options) ([]Result, error) {
 		return nil, err
 	}
 	known := survey(ctx, &o, references, sources)
+	if err := subject.checkClosed(o.Policy, known); err != nil {
+		return nil, err
+	}
 
 	results := make([]Result, len(sources))
 	exams, live := errgroup.WithContext(ctx)
@@ -143,25 +142,4 @@ func (o *Options) policyInForce(ctx context.Context) (*policy.Policy, error) {
 		return newest, nil //nolint:nilerr // That too is for the exams.
 	}
 	return newest.At(published), nil
-}
-
-// A subject is where a certificate says that its entry is.
-type subject struct {
-	batch, index uint64
-	head         mtc.Subtree
-}
-
-func locate(p *policy.Policy, c *mtc.Certificate) (*subject, error) {
-	if c == nil {
-		return nil, nil
-	}
-	batch, ok := p.BatchOf(c.NotBefore)
-	if !ok || c.CAID != p.CAID {
-		return nil, fmt.Errorf("%w: its issuer or dates are not of this policy", ErrNotInLog)
-	}
-	head, err := c.Head()
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrNotInLog, err)
-	}
-	return &subject{batch: batch, index: c.Index, head: head}, nil
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/log/logclient"
-	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/window"
 )
@@ -61,16 +60,16 @@ func (e *exam) checkUpdate(ctx context.Context, held window.View) error {
 			return err
 		}
 	}
-	return nil
+	return e.checkUpdateCosigners(update)
 }
 
 // checkLandmarks holds the list of landmarks to the windows that it claims to be of,
 // since a batch may have come since the exam began.
 func (e *exam) checkLandmarks(ctx context.Context) error {
-	const numberSize = 21
+	const lineSize = 42 // two numbers
 	var last uint64
-	served, err := e.client.Raw(ctx, api.PathLandmarks, (e.Policy.WindowLength+3)*numberSize, func(list []byte) error {
-		if _, err := fmt.Sscanf(string(list), "%d ", &last); err != nil || last == 0 {
+	served, err := e.client.Raw(ctx, api.PathLandmarks, (e.Policy.WindowLength+3)*lineSize, func(list []byte) error {
+		if _, err := fmt.Sscanf(string(list), "%d", &last); err != nil || last == 0 {
 			return errors.New("it does not start with a landmark's number")
 		}
 		return nil
@@ -92,7 +91,7 @@ func (e *exam) checkLandmarks(ctx context.Context) error {
 	if w.First() > 0 {
 		size = before.Batches[0].End
 	}
-	if !bytes.Equal(served, mtc.LandmarkList(w.Number, size, w.Batches)) {
+	if !bytes.Equal(served, w.Landmarks(e.Policy, size)) {
 		wrong := fmt.Errorf("it is not the list of window %d", w.Number)
 		return e.accuse(&logclient.WrongError{Path: api.PathLandmarks, Served: served, Err: wrong}, answers)
 	}

@@ -194,10 +194,12 @@ func (e *exam) replayEntries(ctx context.Context, path string, top, w *window.Si
 		i = int(index - head.Start/bundle.Width)
 	} else {
 		_, query, _ := strings.Cut(path, "?")
-		_, _ = fmt.Sscanf(query, "from=%d", &i) // an outline's path has none
+		_, _ = fmt.Sscanf(query, "from=%d", &i) // the path of an outline or an edge has none
 	}
 	b, err := e.checkOutline(ctx, w)
 	switch {
+	case err == nil && path == api.EdgePath(w.Number):
+		return e.checkEdge(ctx, w, b)
 	case err != nil || i < 0 || i >= bundle.Count(head):
 		return err
 	case isTile && tile.Level == 0:

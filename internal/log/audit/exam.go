@@ -24,7 +24,8 @@ type exam struct {
 	subject *subject
 
 	// Set by checkHeads.
-	top          *window.Signed // the source's newest window
+	view         window.View
+	top          *window.Signed // its newest window
 	retainedFrom uint64
 
 	windows, entries, tiles atomic.Uint64
@@ -133,7 +134,7 @@ func (e *exam) ask(ctx context.Context, call func(context.Context) error) error 
 		}
 		again := try < tries
 		switch {
-		case err == nil, e.evidence(err) != nil, errors.Is(err, logclient.ErrPruned):
+		case err == nil, e.evidence(err) != nil, errors.Is(err, logclient.ErrPruned), errors.Is(err, ErrNotInLog):
 			again = false
 		case errors.Is(err, logclient.ErrMissing):
 			again = time.Since(start) < e.Grace && e.faultless()
@@ -169,7 +170,7 @@ func (e *exam) checkHeads(ctx context.Context) error {
 			if err := e.compare(w, view...); err != nil {
 				return err
 			}
-			e.top = view[0]
+			e.view, e.top = view, view[0]
 		}
 		return e.known.lag(e.Policy, e.client.URL(), view)
 	})
@@ -257,7 +258,7 @@ func (e *exam) checkTip(ctx context.Context) error {
 		return stalef("its tip does not list its newest window, %d", e.top.Number)
 	}
 	e.retainedFrom = min(tip.RetainedFrom, e.top.First()) // live batches must be there
-	return nil
+	return e.checkTipCosigners(tip)
 }
 
 // compare checks w against the windows of all sources, and some more.

@@ -3,7 +3,6 @@ package audit
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -82,11 +81,16 @@ func (e *exam) checkLog(ctx context.Context) error {
 	return checks.Wait()
 }
 
-func (e *exam) checkWindow(ctx context.Context, n uint64, newer *window.Signed) (w *window.Signed, err error) {
+func (e *exam) fetchWindow(ctx context.Context, n uint64) (w *window.Signed, err error) {
 	err = e.ask(ctx, func(ctx context.Context) (err error) {
 		w, err = e.client.Window(ctx, n)
 		return err
 	})
+	return w, err
+}
+
+func (e *exam) checkWindow(ctx context.Context, n uint64, newer *window.Signed) (*window.Signed, error) {
+	w, err := e.fetchWindow(ctx, n)
 	if err != nil {
 		return nil, err
 	}
@@ -114,29 +118,35 @@ func (e *exam) checkSigners(ctx context.Context, w *window.Signed) error {
 	})
 }
 
-// checkBatch checks so many bundles of w's own batch, in bulk and as tiles.
+// checkBatch checks what there is of w's own batch, with so many of its bundles.
 func (e *exam) checkBatch(ctx context.Context, tree *tree, w *window.Signed, count int) error {
-	head, _ := w.Batch(w.Number)
 	wanted := e.subject != nil && e.subject.batch == w.Number
-	if wanted && e.subject.head != head {
-		return fmt.Errorf("%w: its proof does not lead to the signed head of batch %d", ErrNotInLog, w.Number)
+	if wanted {
+		if err := e.subject.checkPlace(w); err != nil {
+			return err
+		}
 	}
 	if w.Number < e.top.First() { // the live lists have been checked
 		if err := e.note(e.checkList(ctx, w, w.Number)); err != nil {
 			return err
 		}
 	}
-	if count == everyBundle && head.Size() == 0 {
-		return e.checkPadding(ctx, tree, w, false)
-	}
-	if count == 0 || head.Size() == 0 {
+	if count == 0 {
 		return nil
 	}
 	b, err := e.checkOutline(ctx, w)
 	if err != nil {
 		return err
 	}
-	pruned := w.Number < e.retainedFrom && !wanted // by the source's word, which excuses only what it does not serve
+	if err := e.note(e.checkEdge(ctx, w, b)); err != nil {
+		return err
+	}
+	return e.checkEntries(ctx, tree, w, b, count, wanted)
+}
+
+// checkEntries checks so many bundles of a batch, or the subject's, in bulk and as tiles.
+func (e *exam) checkEntries(ctx context.Context, tree *tree, w *window.Signed, b *logclient.Batch, count int, wanted bool) (err error) {
+	pruned := w.Number < e.retainedFrom && !wanted && b.Head.Size() > 0 // by the source's word, which excuses only what it does not serve
 	checkRun := func(first, end int) error {
 		if pruned {
 			return e.checkRemains(ctx, tree, w, b, first, end)
@@ -146,10 +156,10 @@ func (e *exam) checkBatch(ctx context.Context, tree *tree, w *window.Signed, cou
 		}
 		return e.checkTiles(ctx, tree, w, b, first, end)
 	}
-	total := bundle.Count(head)
+	total := bundle.Count(b.Head)
 	switch {
 	case wanted:
-		i := int((e.subject.index - head.Start) / bundle.Width)
+		i := int((e.subject.index - b.Head.Start) / bundle.Width)
 		return checkRun(i, i+1)
 	case count == everyBundle:
 		for first := 0; first < total && err == nil; first += runLength {
@@ -248,7 +258,7 @@ func (e *exam) checkBundles(ctx context.Context, w *window.Signed, b *logclient.
 		return reader.Bundles(ctx, e.client, b, first, end, func(i int, _ []byte, c *bundle.Contents) error {
 			first = i + 1
 			e.entries.Add(uint64(len(c.Entries)))
-			return nil
+			return e.subject.checkEntry(b.Head.Start+uint64(i)*bundle.Width, c)
 		})
 	})
 	if err != nil {

@@ -161,7 +161,7 @@ func (k *knowledge) lag(p *policy.Policy, source string, view window.View) error
 			return err
 		}
 	}
-	return nil
+	return k.lacksCosigners(p, source, view)
 }
 
 func withheld(n uint64, owed, served policy.Set) error {

@@ -163,7 +163,27 @@ func (x *exporter) window(n uint64) (*window.Signed, error) {
 	return nil, err
 }
 
-// batch writes window n, its outline, its revocations, and the entry tile that was partial then.
+// edge returns the log's edge before w's own batch: the store's or, if that is damaged, the export's own.
+func (x *exporter) edge(w *window.Signed) ([]byte, error) {
+	edge, lost := x.store.Edge(w.Number)
+	if lost == nil {
+		return edge.Marshal(), nil
+	}
+	outline, err := x.store.Outline(w.Number)
+	if err != nil {
+		return nil, err
+	}
+	data, _ := os.ReadFile(x.file(api.EdgePath(w.Number))) // One that is missing does not parse.
+	if edge, err = mtc.ParseEdge(data); err == nil {
+		_, err = w.Append(edge, outline.Full, outline.Last)
+	}
+	if err != nil {
+		return nil, lost
+	}
+	return data, nil
+}
+
+// batch writes window n, its outline, edge and revocations, and the entry tile that was partial then.
 func (x *exporter) batch(n uint64) error {
 	w, err := x.window(n)
 	if err != nil {
@@ -174,6 +194,9 @@ func (x *exporter) batch(n uint64) error {
 		outline, err := x.store.Outline(n)
 		return outline.Marshal(), err
 	})
+	if w.Format == window.Format3 {
+		x.once(api.EdgePath(n), func() ([]byte, error) { return x.edge(w) })
+	}
 	if w.RevocationsOf(n) != (mtc.Hash{}) {
 		x.once(api.RevocationsPath(n), func() ([]byte, error) {
 			list, err := x.store.Revocations(n)

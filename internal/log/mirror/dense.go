@@ -2,12 +2,15 @@ package mirror
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 )
 
 // copyEdge fetches the log's edge before a batch of format 3. It takes the outline to check that.
+// A window alone cannot show that it extends the last one's tree, and its edge does.
 func (f *Follower) copyEdge(ctx context.Context, g logstore.Gap) error {
 	w, err := f.store.AwaitingWindow(g.Number)
 	if err != nil {
@@ -21,6 +24,9 @@ func (f *Follower) copyEdge(ctx context.Context, g logstore.Gap) error {
 		before, err := s.client.Edge(ctx, w.Window, batch.Outline)
 		if err != nil {
 			return err
+		}
+		if last, err := f.store.AwaitingWindow(g.Number - 1); err == nil && last.Root != before.Root() {
+			return &logclient.WrongError{Path: api.EdgePath(g.Number), Err: fmt.Errorf("the log of window %d does not extend that of window %d", g.Number, last.Number)}
 		}
 		return local(f.store.KeepEdge(g.Number, before))
 	})

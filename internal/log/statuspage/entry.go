@@ -1,6 +1,7 @@
 package statuspage
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -35,12 +36,8 @@ func (l *lookUp) certificate(der []byte) *result {
 			return failure(http.StatusInternalServerError, "This copy's own windows do not verify", err.Error())
 		}
 	}
-	r := &result{code: http.StatusOK, Facts: []fact{{Label: "Claims to be for", Value: strings.Join(cert.Names, ", ")}}}
-	if batch, head, ok := l.batchAt(cert.Index); ok {
-		if proven, err := cert.Head(); err == nil && proven == head {
-			r = l.describe(&cert.Entry, batch, draw(cert.AppendEntry(nil), cert.Index, head, cert.Proof))
-		}
-	}
+	r, contradicted := l.place(cert)
+	batch, _ := l.now.policy.BatchOfValidity(cert.NotBefore, cert.NotAfter)
 	r.Heading = "Certificate"
 	err = verifier.Verify(der, "", l.now.time)
 	unsigned, isUnsigned := errors.AsType[*verify.MissingSignersError](err)
@@ -48,13 +45,19 @@ func (l *lookUp) certificate(der []byte) *result {
 	switch {
 	case isRevoked:
 		l.revoked(r, revoked.Revocation)
+	case err == nil && contradicted:
+		r.State = state{"bad", "Signed, but not in the log"}
+		r.Next = []string{"A quorum has signed it, but the log has another entry in its place, so too many operators are faulty. Keep it as evidence."}
 	case err == nil:
 		l.good(r, "Valid")
+		if batch >= l.now.held {
+			r.Next = append(r.Next, fmt.Sprintf("It verifies by its own signatures. Its entry shows here, and browsers accept its compact form, once batch %d is published. That closes at %s.",
+				batch, utc(l.now.policy.Close(batch))))
+		}
 	case isUnsigned:
-		l.unusable(r, unsigned.Batch, unsigned.Validators)
+		l.unusable(r, unsigned.Batch, unsigned.Validators, unsigned.Signers)
 	case errors.Is(err, verify.ErrWindowTooOld) && !errors.Is(err, verify.ErrNotYetValid):
-		batch, _ := l.now.policy.BatchOf(cert.NotBefore)
-		if !l.now.stopped() || l.now.behind() { // or else the batch cannot have been published
+		if batch < l.now.policy.OpenBatch(l.now.time) && (!l.now.stopped() || l.now.behind()) { // or else the batch cannot have been published
 			return l.cannotTell(r, fmt.Sprintf("The certificate claims batch %d, which is not here yet. That says nothing for it or against it.", batch))
 		}
 		r.State, r.Next = state{"bad", "Does not verify"}, []string{fmt.Sprintf("It claims batch %d, which is not published.", batch)}
@@ -66,10 +69,29 @@ func (l *lookUp) certificate(der []byte) *result {
 	return r
 }
 
+// place shows as much of a certificate as the log bears out. The proof of a standalone
+// certificate may lead to a slice, which no window has, and then the log's own stands in.
+// It also reports whether the log is known to have another entry there.
+func (l *lookUp) place(cert *mtc.Certificate) (_ *result, contradicted bool) {
+	entry := cert.AppendEntry(nil)
+	if batch, head, ok := l.subtreeOf(cert.Index); ok {
+		if proven, err := cert.Head(); err == nil && proven == head {
+			return l.describe(&cert.Entry, batch, draw(entry, cert.Index, head, cert.Proof)), false
+		}
+		if len(cert.Signatures) > 0 {
+			logged, head, proof, err := l.Store.Prove(batch, cert.Index)
+			if contradicted = err == nil && !bytes.Equal(logged, entry); err == nil && !contradicted {
+				return l.describe(&cert.Entry, batch, draw(entry, cert.Index, head, proof)), false
+			}
+		}
+	}
+	return &result{code: http.StatusOK, Facts: []fact{{Label: "Claims to be for", Value: strings.Join(cert.Names, ", ")}}}, contradicted
+}
+
 // entry shows the live entry at an index of the log.
 func (l *lookUp) entry(index uint64) *result {
 	lacking := &result{code: http.StatusServiceUnavailable, Heading: "Log entry"}
-	batch, _, ok := l.batchAt(index)
+	batch, _, ok := l.subtreeOf(index)
 	if w := l.Store.Latest(); !ok && l.now.behind() && (w == nil || index >= w.Size) {
 		return l.cannotTell(lacking, l.now.lag())
 	} else if !ok {
@@ -85,11 +107,11 @@ func (l *lookUp) entry(index uint64) *result {
 	}
 	r := l.describe(entry, batch, draw(b, index, head, proof))
 	r.Heading = "Log entry"
-	validators := policy.Set(entry.Validators)
+	validators, signers := policy.Set(entry.Validators), l.Store.SignersOf(batch, index)
 	if how, revoked := l.revocation(index, entry); revoked {
 		l.revoked(r, how)
-	} else if (validators & l.Store.Signers(batch)).Len() < l.now.policy.Quorum {
-		l.unusable(r, batch, validators)
+	} else if (validators & signers).Len() < l.now.policy.Quorum {
+		l.unusable(r, batch, validators, signers)
 	} else if l.now.time.After(entry.NotAfter) {
 		r.State = state{"bad", "Expired"}
 	} else {
@@ -130,8 +152,7 @@ func (l *lookUp) revoked(r *result, how window.Revocation) {
 }
 
 // unusable says who has yet to sign before browsers accept an entry.
-func (l *lookUp) unusable(r *result, batch uint64, validators policy.Set) {
-	signers := l.Store.Signers(batch)
+func (l *lookUp) unusable(r *result, batch uint64, validators, signers policy.Set) {
 	var missing []string
 	then := l.now.newest.At(batch)
 	for number := range (validators & then.Members() &^ signers).All() {
@@ -147,17 +168,12 @@ func (l *lookUp) unusable(r *result, batch uint64, validators policy.Set) {
 	r.Next = []string{why, "An operator signs as soon as it is back. Until then, keep serving the site's last certificate."}
 }
 
-// batchAt returns the live batch that holds an index of the log.
-func (l *lookUp) batchAt(index uint64) (batch uint64, head mtc.Subtree, ok bool) {
-	w := l.Store.Latest()
-	if w == nil {
-		return 0, head, false
+// subtreeOf returns the live batch that holds an index of the log, and where the entry's proof leads.
+func (l *lookUp) subtreeOf(index uint64) (batch uint64, head mtc.Subtree, ok bool) {
+	if w := l.Store.Latest(); w != nil {
+		return w.SubtreeOf(index)
 	}
-	i := slices.IndexFunc(w.Batches, func(b mtc.Subtree) bool { return b.Start <= index && index < b.End })
-	if i < 0 {
-		return 0, head, false
-	}
-	return w.First() + uint64(i), w.Batches[i], true
+	return 0, head, false
 }
 
 // describe shows an entry whose proof leads to the head of batch.
@@ -168,7 +184,7 @@ func (l *lookUp) describe(entry *mtc.Entry, batch uint64, proof *drawing) *resul
 		{Label: "Place", Value: fmt.Sprintf("entry %d, in batch %d", proof.Index, batch)},
 		{Label: "Key SHA-256", Value: entry.KeyHash.String(), Code: true},
 	}}
-	signers := l.Store.Signers(batch)
+	signers := l.Store.SignersOf(batch, proof.Index)
 	for _, op := range l.now.newest.At(batch).Operators {
 		row := verdictRow{Operator: op, Verdict: state{"plain", "not a validator"}, Signed: state{"bad", "not signed"}}
 		if policy.Set(entry.Validators).Has(op.Number) {

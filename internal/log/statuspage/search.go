@@ -175,7 +175,7 @@ func (s *searcher) searchBundle(found *search, batch, first, before uint64) erro
 		_, revoked := s.revocation(index, entry)
 		found.Hits = append(found.Hits, hit{
 			Batch: batch, Index: index, Names: entry.Names, NotAfter: entry.NotAfter, Validators: validators, Revoked: revoked,
-			Usable: (validators & s.store.Signers(batch)).Len() >= s.store.Policy().Quorum,
+			Usable: (validators & s.store.SignersOf(batch, index)).Len() >= s.store.Policy().Quorum,
 		})
 	}
 	return nil
