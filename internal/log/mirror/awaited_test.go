@@ -2,6 +2,7 @@ package mirror_test
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -80,7 +81,7 @@ func TestEntriesThatKeepFailingAreMissingUntilNoSourceHasThem(t *testing.T) {
 func TestTwoOperatorsCannotMakePrunedEntriesMissing(t *testing.T) {
 	t.Parallel()
 	for claimants, want := range map[int]error{2: logstore.ErrPruned, 7: logstore.ErrNotYet} {
-		template := policy.Policy{WindowLength: logtest.WindowLength, Start: time.Now().Truncate(time.Second).Add(-24 * time.Hour)}
+		template := policy.Policy{WindowLength: logtest.WindowLength, Period: time.Second, Start: time.Now().Truncate(time.Second).Add(-24 * time.Hour)}
 		muxes := make([]*http.ServeMux, 7)
 		for i := range muxes {
 			muxes[i] = http.NewServeMux()
@@ -101,8 +102,6 @@ func TestTwoOperatorsCannotMakePrunedEntriesMissing(t *testing.T) {
 		}
 		c := emptyCopy(t, l)
 		follow(t, c, mirror.Options{})
-		if err := openFirst(t, c); !errors.Is(err, want) {
-			t.Errorf("with %d operators that claim the entries: %v, want %v", claimants, err, want)
-		}
+		logtest.Eventually(t, fmt.Sprintf("%d claims give %q", claimants, want), func() bool { return errors.Is(openFirst(t, c), want) })
 	}
 }
