@@ -85,37 +85,48 @@ func (c claim) signedBy(certificate *mtc.Certificate, signatures []Signature) ([
 // Other cosigners' signatures are ignored, as the draft requires. It checks nothing that
 // the certificate says: package verify does.
 func VerifyStandalone(p *policy.Policy, c *mtc.Certificate) error {
+	signers, err := standaloneSigners(p, c)
+	if err == nil && signers.Len() < p.Quorum {
+		return fmt.Errorf("the certificate has %w from its validators: %d, want %d", ErrNoQuorum, signers.Len(), p.Quorum)
+	}
+	return err
+}
+
+// StandaloneSigners returns the validators whose signatures VerifyStandalone counts. There
+// are none if any of theirs is invalid.
+func StandaloneSigners(p *policy.Policy, c *mtc.Certificate) policy.Set {
+	signers, _ := standaloneSigners(p, c)
+	return signers
+}
+
+func standaloneSigners(p *policy.Policy, c *mtc.Certificate) (signers policy.Set, _ error) {
 	if c.CAID != p.CAID {
-		return fmt.Errorf("the certificate is of CA %s, not %s", c.CAID, p.CAID)
+		return 0, fmt.Errorf("the certificate is of CA %s, not %s", c.CAID, p.CAID)
 	}
 	head, err := c.Head()
 	if err != nil {
-		return err
+		return 0, err
 	}
 	batch, ok := p.BatchOfValidity(c.NotBefore, c.NotAfter)
 	newest, sliced := p, p.Sliced(c.NotBefore, c.NotAfter)
 	p = p.At(batch)
 	switch {
 	case !ok:
-		return errors.New("no batch has the certificate's validity")
+		return 0, errors.New("no batch has the certificate's validity")
 	case !sliced:
 		newest = p
 	case head.Start != 0:
-		return fmt.Errorf("the certificate's subtree starts at %d, and operators sign only the whole log", head.Start)
+		return 0, fmt.Errorf("the certificate's subtree starts at %d, and operators sign only the whole log", head.Start)
 	}
-	signers := 0
 	for number := range (policy.Set(c.Validators) & p.Members()).All() {
 		switch present, valid := signedAs(identities(number, p, newest), p, c, head); {
 		case valid:
-			signers++
+			signers = signers.With(number)
 		case present:
-			return fmt.Errorf("operator %d's signature on the certificate's subtree is invalid", number)
+			return 0, fmt.Errorf("operator %d's signature on the certificate's subtree is invalid", number)
 		}
 	}
-	if signers < p.Quorum {
-		return fmt.Errorf("the certificate has %w from its validators: %d, want %d", ErrNoQuorum, signers, p.Quorum)
-	}
-	return nil
+	return signers, nil
 }
 
 // identities returns an operator as it was with each cosigning key that it had from one

@@ -46,10 +46,10 @@ func consortiumFlags(cmd *cobra.Command) func() (*policy.Policy, *amend.Consorti
 
 func newAmendDraftCommand() *cobra.Command {
 	var (
-		changes amend.Changes
-		expires time.Duration
-		offline bool
-		out     string
+		changes          amend.Changes
+		expires          time.Duration
+		offline, instant bool
+		out              string
 	)
 	cmd := &cobra.Command{
 		Use:   "draft --policy FILE --out FILE CHANGE...",
@@ -75,6 +75,9 @@ func newAmendDraftCommand() *cobra.Command {
 			return fmt.Errorf("%s exists, and may have signatures: choose another --out, or move it away", out)
 		}
 		changes.CAAIdentities = lowerNames(changes.CAAIdentities)
+		if cmd.Flags().Changed("instant") {
+			changes.Instant = &instant
+		}
 		proposal, err := amend.Draft(p, changes, time.Now().Add(expires))
 		if err != nil {
 			return err
@@ -94,6 +97,8 @@ func newAmendDraftCommand() *cobra.Command {
 	flags.Uint64Var(&changes.Lifetime, "lifetime", 0, "batches for which a request counts")
 	flags.DurationVar(&changes.Patience, "patience", 0, "wait for verdicts after an outage")
 	flags.StringSliceVar(&changes.CAAIdentities, "caa-identity", nil, "a domain `name` by which CAA records allow this CA; give the whole new list")
+	flags.BoolVar(&instant, "instant", false, "trust a certificate before its batch closes, or with =false stop that; only for a log in format 3")
+	flags.Uint8Var((*uint8)(&changes.Draft), "draft", 0, "the `number` of the draft that new certificates follow, 5 or 9; only for a log in format 3")
 	flags.DurationVar(&expires, "expires", 7*24*time.Hour, "how long the operators have to sign and submit it")
 	flags.BoolVar(&offline, "offline", false, "ask no one: the policy file has every amendment so far")
 	flags.StringVar(&out, "out", "", "the `file` to write")

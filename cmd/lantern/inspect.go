@@ -14,7 +14,7 @@ func newInspectCommand() *cobra.Command {
 		Use:   "inspect [--policy FILE] FILE",
 		Short: "Show what a certificate, policy or window says",
 		Long: `Show what a file says: a certificate in PEM or DER, a policy, an operator's
-public file, a signed window or a view. Windows and views need --policy.
+public file, a signed window or slice, or a view. The last three need --policy.
 
 This does not say whether to trust a certificate. "lantern verify" does.`,
 		Example: `  lantern inspect cert.pem

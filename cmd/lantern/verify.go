@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"strings"
@@ -27,7 +26,7 @@ func newVerifyCommand() *cobra.Command {
 		Use:   "verify --policy FILE [--name NAME] CERTIFICATE",
 		Short: "Check a certificate as a relying party would",
 		Long: `Check that a certificate, in PEM or DER, is in date and for the name, that its
-proof leads to a signed batch head, that a quorum of the operators which
+proof leads to a signed head of the log, that a quorum of the operators which
 validated it have signed that head, and that it is not revoked. The exit status
 is 0 only if all that holds.
 
@@ -148,12 +147,23 @@ func (f *trustFlags) verify(cmd *cobra.Command, der []byte, name string, offline
 	if cmd.Flags().Changed("at") && f.options.Now().Before(c.NotBefore) {
 		return fmt.Errorf("%w: it is valid from %s", verify.ErrNotYetValid, c.NotBefore.Format(time.RFC3339))
 	}
-	batch, _ := p.BatchOf(c.NotBefore)
-	p = u.Verifier().Policy().At(batch)
-	signers := u.Verifier().View().Signers(batch) | cosigners(p, c)
-	_, err = fmt.Fprintf(cmd.OutOrStdout(), "Valid for %s until %s.\nOperators %v validated it and signed batch %d.\n%s\n",
-		strings.Join(c.Names, ", "), c.NotAfter.Format(time.RFC3339), policy.Set(c.Validators)&signers, batch, knownUntil(p, u.Verifier().View()))
+	_, err = fmt.Fprint(cmd.OutOrStdout(), describeValid(u.Verifier(), c))
 	return err
+}
+
+// describeValid says who vouches for a certificate that v trusts.
+func describeValid(v *verify.Verifier, c *mtc.Certificate) string {
+	p, view := v.Policy(), v.View()
+	batch, _ := p.BatchOfValidity(c.NotBefore, c.NotAfter)
+	signers, signed := view.SignersOf(p, c.Index)&policy.Set(c.Validators), "batch"
+	if signers.Len() < p.Quorum { // so its own signatures were checked
+		signers |= window.StandaloneSigners(p, c)
+	}
+	if p.Sliced(c.NotBefore, c.NotAfter) {
+		signed = "its entry in batch"
+	}
+	return fmt.Sprintf("Valid for %s until %s.\nOperators %v validated it and signed %s %d.\n%s\n",
+		strings.Join(c.Names, ", "), c.NotAfter.Format(time.RFC3339), signers, signed, batch, knownUntil(p, view))
 }
 
 // verifyAfresh asks the sources even about a certificate that verifies, since only
@@ -179,16 +189,4 @@ func knownUntil(p *policy.Policy, view window.View) string {
 		return "It may have been revoked: only a window can tell."
 	}
 	return fmt.Sprintf("Not revoked as of batch %d, which closed at %s.", view[0].Number, p.Close(view[0].Number).UTC().Format(time.RFC3339))
-}
-
-// cosigners returns the operators that have a signature in a certificate.
-func cosigners(p *policy.Policy, c *mtc.Certificate) (set policy.Set) {
-	for _, o := range p.Operators {
-		for _, s := range c.Signatures {
-			if bytes.Equal(s.Cosigner, mtc.BinaryID(o.CosignerID)) {
-				set = set.With(o.Number)
-			}
-		}
-	}
-	return set
 }

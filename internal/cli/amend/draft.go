@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/base/userfile"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 )
 
@@ -23,6 +24,8 @@ type Changes struct {
 	Capacity, Lifetime uint64
 	Patience           time.Duration
 	CAAIdentities      []string
+	Instant            *bool
+	Draft              mtc.Draft
 }
 
 // Draft returns the unsigned proposal to make the changes to p.
@@ -32,6 +35,9 @@ func Draft(p *policy.Policy, c Changes, expires time.Time) (*Proposal, error) {
 	next.Patience = cmp.Or(c.Patience, p.Patience)
 	if len(c.CAAIdentities) > 0 {
 		next.CAAIdentities = c.CAAIdentities
+	}
+	if next.MTCDraft = cmp.Or(c.Draft, p.MTCDraft); c.Instant != nil {
+		next.Instant = *c.Instant
 	}
 	if err := c.seat(p, &next); err != nil {
 		return nil, err
@@ -74,6 +80,9 @@ func (c Changes) seat(p, next *policy.Policy) error {
 		old, err := find(next, o.Number)
 		if err != nil {
 			return fmt.Errorf("%s: %w", path, err)
+		}
+		if next.MTCDraft != mtc.Draft5 && !o.CosignKey.Equal(old.CosignKey) {
+			o.CosignerID = cmp.Or(o.CosignerID, p.NextCosignerID(o.Number))
 		}
 		o.CosignerID, o.ACMEURL = cmp.Or(o.CosignerID, old.CosignerID), cmp.Or(o.ACMEURL, old.ACMEURL)
 		*old = o

@@ -15,6 +15,9 @@ func (p *Proposal) Explain(now time.Time) string {
 	for _, change := range p.changes() {
 		text += "  " + change + "\n"
 	}
+	if p.After.NeedsSlices() && !p.Before.NeedsSlices() {
+		text += "\nOperators record it only once they issue in format 3, and every reader must know that format.\n"
+	}
 	spare := len(p.After.Operators) - p.After.Quorum
 	text += fmt.Sprintf("\nAfterwards the operators are %v. It takes %d, so %d can be lost.\n", p.After.Members(), p.After.Quorum, spare)
 	if now.After(a.Expires()) {

@@ -4,9 +4,11 @@ package inspect
 import (
 	"bytes"
 	"cmp"
+	"crypto/ecdsa"
+	"crypto/ed25519"
+	"crypto/rsa"
 	"crypto/sha256"
 	"crypto/x509"
-	"errors"
 	"fmt"
 	"io"
 	"strconv"
@@ -41,10 +43,10 @@ func (d Description) Write(w io.Writer) error {
 }
 
 // File describes a certificate, a policy, an operator's public file, a signed
-// window or a view. The last two need p, which may otherwise be nil.
+// window or slice, or a view. The last three need p, which may otherwise be nil.
 func File(data []byte, p *policy.Policy) (Description, error) {
-	if window.IsView(data) || window.IsSigned(data) {
-		return describeWindows(data, p)
+	if window.IsView(data) || window.IsSigned(data) || window.IsSignedSlice(data) {
+		return describeSigned(data, p)
 	}
 	der, err := userfile.Certificate(data)
 	switch {
@@ -55,7 +57,7 @@ func File(data []byte, p *policy.Policy) (Description, error) {
 	case bytes.Contains(data, []byte("peer_key")):
 		return describeOperator(data)
 	}
-	return nil, fmt.Errorf("not a window, a view, or a policy or operator's file in UTF-8; and as a certificate: %w", err)
+	return nil, fmt.Errorf("not a window, a slice, a view, or a policy or operator's file in UTF-8; and as a certificate: %w", err)
 }
 
 func describeOperator(data []byte) (Description, error) {
@@ -75,19 +77,20 @@ func describeCertificate(der []byte, p *policy.Policy) (d Description, err error
 	}
 	d.add("Kind", "certificate of %d bytes (to check it, use lantern verify)", len(der))
 	d.add("CA", "%s", c.CAID)
+	d.add("Draft", "%d", c.Draft)
 	for _, name := range c.Names {
 		quoted := strconv.QuoteToASCII(name)
 		d.add("Name", "%s", quoted[1:len(quoted)-1])
 	}
 	d.add("Valid", "%s to %s", c.NotBefore.Format(time.RFC3339), c.NotAfter.Format(time.RFC3339))
-	if std, err := x509.ParseCertificate(der); err == nil && std.PublicKeyAlgorithm != x509.UnknownPublicKeyAlgorithm {
-		d.add("Key type", "%v", std.PublicKeyAlgorithm)
+	if algorithm := keyType(c.PublicKey); algorithm != x509.UnknownPublicKeyAlgorithm {
+		d.add("Key type", "%v", algorithm)
 	}
 	d.add("Key hash", "%v", c.KeyHash)
 	d.add("Block as", "%x", rules.Fingerprint(c.PublicKey))
 	d.add("Validators", "%v", policy.Set(c.Validators))
 	if p != nil && p.CAID == c.CAID {
-		if batch, ok := p.BatchOf(c.NotBefore); ok {
+		if batch, ok := p.BatchOfValidity(c.NotBefore, c.NotAfter); ok {
 			d.add("Batch", "%d", batch)
 		}
 	}
@@ -97,7 +100,25 @@ func describeCertificate(der []byte, p *policy.Policy) (d Description, err error
 	} else {
 		d.add("Proof", "%d hashes, leading to %v", len(c.Proof), head.Hash)
 	}
+	if len(c.Signatures) == 0 {
+		d.add("Form", "compact")
+	} else {
+		d.add("Form", "standalone, with %d signatures", len(c.Signatures))
+	}
 	return d, nil
+}
+
+// keyType goes by the key alone, since crypto/x509 cannot parse a certificate of draft 9.
+func keyType(spki []byte) x509.PublicKeyAlgorithm {
+	switch key, _ := x509.ParsePKIXPublicKey(spki); key.(type) {
+	case *rsa.PublicKey:
+		return x509.RSA
+	case *ecdsa.PublicKey:
+		return x509.ECDSA
+	case ed25519.PublicKey:
+		return x509.Ed25519
+	}
+	return x509.UnknownPublicKeyAlgorithm
 }
 
 func describePolicy(data []byte) (d Description, err error) {
@@ -121,6 +142,8 @@ func describePolicy(data []byte) (d Description, err error) {
 	d.add("Patience", "%v", p.Patience)
 	d.add("Capacity", "%d requests", p.Capacity)
 	d.add("Tally version", "%d", p.TallyVersion)
+	d.add("Instant", "%t", p.Instant)
+	d.add("Draft", "%d", p.MTCDraft)
 	d.add("Test suffixes", "%s", cmp.Or(strings.Join(p.TestSuffixes, ", "), "none"))
 	if len(p.CAAIdentities) > 0 {
 		d.add("CAA identities", "%s", strings.Join(p.CAAIdentities, ", "))
@@ -145,46 +168,4 @@ func (d *Description) addOperator(o *policy.Operator) {
 // KeysHash returns the hash by which people compare an operator's two public keys.
 func KeysHash(o *policy.Operator) string {
 	return fmt.Sprintf("%x", sha256.Sum256(append(o.CosignKey.Bytes(), o.PeerKey...)))
-}
-
-func describeWindows(data []byte, p *policy.Policy) (d Description, err error) {
-	if p == nil {
-		return nil, errors.New("this looks like a window or a view, which can be read only with --policy")
-	}
-	view := make(window.View, 1)
-	if window.IsView(data) {
-		d.add("Kind", "view")
-		view, err = window.ParseView(p, data)
-	} else {
-		d.add("Kind", "signed window")
-		view[0], err = window.ParseSigned(p, data)
-	}
-	if err != nil {
-		return nil, err
-	}
-	for _, s := range view {
-		head, _ := s.Batch(s.Number)
-		d.add(fmt.Sprintf("Window %d", s.Number), "%v", s.Hash())
-		d.add("  Closed", "%s", p.Close(s.Number).Format(time.RFC3339))
-		d.add("  Batches", "%d to %d", s.First(), s.Number)
-		d.add("  Newest", "[%d, %d) with head %v", head.Start, head.End, head.Hash)
-		d.add("  Log", "size %d with root %v", s.Size, s.Root)
-		d.add("  Previous", "%v", s.Previous)
-		if amendments := s.Under(p).Revision(); amendments > 0 {
-			d.add("  Policy", "as of amendment %d", amendments)
-		}
-		if all := s.Revoked(); all != nil {
-			d.add("  Revoked", "%d indexes and %d keys, in %d lists that are in this file", all.Count(), len(all.Keys()), len(s.Lists()))
-		}
-		verify := s.Verify
-		if s.IsBare() { // as a relying party keeps it
-			verify = s.VerifyBare
-		}
-		if err := verify(p); err != nil {
-			d.add("  Signers", "NOT VERIFIED: %v", err)
-		} else {
-			d.add("  Signers", "%v (verified)", s.Signers())
-		}
-	}
-	return d, nil
 }

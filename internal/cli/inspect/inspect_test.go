@@ -27,6 +27,10 @@ func FuzzFile(f *testing.F) {
 		}
 		f.Add(seed)
 	}
+	ca.Format = window.Format3
+	ca.Issue(hostile)
+	f.Add(ca.SignSlice().Marshal())
+	f.Add(ca.Sign().Marshal())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		description, _ := File(data, ca.Policy)
 		for _, field := range description {

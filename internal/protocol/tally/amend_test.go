@@ -6,6 +6,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/protocol/lane"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/window"
 )
@@ -33,6 +34,13 @@ func (c *consortium) close(signers policy.Set, offered ...*policy.Amendment) *po
 func found() (*policy.Policy, *consortium) {
 	p, _ := policytest.New(policy.Policy{}, 7)
 	return p, &consortium{tally.Result{Policy: p}}
+}
+
+func TestNoAmendmentThatNeedsSlicesIsRecorded(t *testing.T) {
+	p, c := found()
+	if c.close(0, policytest.Amendment(p, policytest.Instant(true)), policytest.Amendment(p, policytest.FollowDraft(mtc.Draft9))) != p {
+		t.Error("batches of format 2 would be issued under a policy that needs format 3")
+	}
 }
 
 func TestOneAmendmentAtATime(t *testing.T) {
