@@ -24,6 +24,7 @@ type vector struct {
 	Comment     string    `json:"comment"`
 	Views       []string  `json:"views"`
 	Update      string    `json:"update,omitempty"`
+	Slices      []string  `json:"slices,omitempty"`
 	Certificate string    `json:"certificate,omitempty"`
 	Name        string    `json:"name,omitempty"`
 	Time        time.Time `json:"time,omitzero"`
@@ -33,11 +34,20 @@ type vector struct {
 // TestVectors uses only the published files, so it also shows that what earlier
 // releases wrote is still read.
 func TestVectors(t *testing.T) {
-	if *rewrite {
-		writeVectors(t)
+	for name, write := range map[string]func(*testing.T, string){".": writeVectors, "format3-draft5": writeDraft5Vectors, "format3-draft9": writeDraft9Vectors} {
+		t.Run(name, func(t *testing.T) {
+			dir := filepath.Join(vectorsDir, name)
+			if *rewrite {
+				write(t, dir)
+			}
+			checkVectors(t, dir)
+		})
 	}
+}
+
+func checkVectors(t *testing.T, dir string) {
 	read := func(name string) []byte {
-		data, err := os.ReadFile(filepath.Join(vectorsDir, name))
+		data, err := os.ReadFile(filepath.Join(dir, name))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -76,6 +86,8 @@ func (c vector) run(p *policy.Policy, read func(string) []byte) (result string, 
 		return "conflict", err
 	case err != nil:
 		return "bad-view", err
+	case c.Slices != nil:
+		return c.runSlices(v, read)
 	}
 	switch err = v.Verify(read(c.Certificate), c.Name, c.Time); {
 	case err == nil:
@@ -94,4 +106,26 @@ func (c vector) run(p *policy.Policy, read func(string) []byte) (result string, 
 		return "missing-signers", err
 	}
 	return "invalid", err
+}
+
+func (c vector) runSlices(v *verify.Verifier, read func(string) []byte) (result string, err error) {
+	var heads []*window.Slice
+	for _, name := range c.Slices {
+		s, err := window.ParseSignedSlice(v.Policy(), read(name))
+		if err == nil {
+			err = s.Verify(v.Policy())
+		}
+		if err != nil {
+			return "bad-slice", err
+		}
+		err = s.AgreesWith(v.View()[0].Window)
+		for _, other := range heads {
+			err = errors.Join(err, s.Agrees(other))
+		}
+		if err != nil {
+			return "conflict", err
+		}
+		heads = append(heads, s.Slice)
+	}
+	return "valid", nil
 }

@@ -19,13 +19,21 @@ import (
 // what a verifier must make of its parts.
 type vectorWriter struct {
 	*testing.T
+	dir     string
 	ca      *policytest.CA
 	vectors []vector
 }
 
-func writeVectors(t *testing.T) {
-	w := &vectorWriter{T: t, ca: policytest.NewCA(policy.Policy{WindowLength: 4})}
+func newVectorWriter(t *testing.T, dir string, template policy.Policy) *vectorWriter {
+	template.WindowLength = 4
+	w := &vectorWriter{T: t, dir: dir, ca: policytest.NewCA(template)}
+	wantError(t, dir, os.MkdirAll(dir, 0o755), nil)
 	w.file("policy.toml", w.ca.Policy.Marshal())
+	return w
+}
+
+func writeVectors(t *testing.T, dir string) {
+	w := newVectorWriter(t, dir, policy.Policy{})
 	w.ca.Format = window.Format1
 	w.ca.Issue()
 	old, oldView := w.compact("format1")
@@ -39,19 +47,22 @@ func writeVectors(t *testing.T) {
 	w.standalone(w.read(der), view, &fork)
 	w.later(old, der, view)
 	w.revocations()
+	w.finish()
+}
 
+func (w *vectorWriter) finish() {
 	text, err := json.MarshalIndent(w.vectors, "", "  ")
-	wantError(t, "encoding", err, nil)
+	wantError(w.T, "encoding", err, nil)
 	w.file("vectors.json", append(text, '\n'))
 }
 
 func (w *vectorWriter) file(name string, data []byte) string {
-	wantError(w.T, name, os.WriteFile(filepath.Join(vectorsDir, name), data, 0o644), nil)
+	wantError(w.T, name, os.WriteFile(filepath.Join(w.dir, name), data, 0o644), nil)
 	return name
 }
 
 func (w *vectorWriter) read(name string) []byte {
-	data, err := os.ReadFile(filepath.Join(vectorsDir, name))
+	data, err := os.ReadFile(filepath.Join(w.dir, name))
 	wantError(w.T, name, err, nil)
 	return data
 }
