@@ -41,16 +41,19 @@ func (s *Store) SignersOf(batch, index uint64) policy.Set {
 	return s.Signers(batch) | s.View().SignersOf(s.Policy(), index)
 }
 
-// Cosign durably keeps those of some cosignatures that are their operators' largest. The caller
-// has verified them, and that they are on this log. They need no proofs: the store makes those
+// Cosign keeps those of some cosignatures that are their operators' largest. The caller has
+// verified them, and that they are on this log. They need no proofs: the store makes those
 // when it has the hashes, and again for each new window.
+//
+// One that the view carries is durable on return. One that it does not need is durable after the
+// next Publish, so that an ordinary slice costs no sync here. Until then the caller keeps it too.
 func (s *Store) Cosign(signatures ...window.Cosignature) error {
 	var offered []cosigned
 	for _, c := range signatures {
 		c.Proof = nil
 		offered = append(offered, cosigned{c, unproven})
 	}
-	return s.keepCosigned(offered)
+	return s.keepCosigned(offered, false)
 }
 
 // TakeCosignatures is Cosign for those that a verified view carries. They keep their proofs,
@@ -64,7 +67,7 @@ func (s *Store) TakeCosignatures(view window.View) error {
 			}
 		}
 	}
-	return s.keepCosigned(offered)
+	return s.keepCosigned(offered, false)
 }
 
 // LacksCosignatures reports whether a source's tip lists one that the store could take.
@@ -77,14 +80,15 @@ func (s *Store) LacksCosignatures(tip *api.Tip) bool {
 	})
 }
 
-func (s *Store) keepCosigned(offered []cosigned) error {
+// keepCosigned takes what is new, and proves what it can. It writes the file if that changes
+// the view, or if it is told to flush.
+func (s *Store) keepCosigned(offered []cosigned, flush bool) error {
 	s.cosigning.Lock()
 	defer s.cosigning.Unlock()
-	kept := maps.Clone(s.cosigned)
-	changed := false
+	kept, shown := maps.Clone(s.cosigned), false
 	keep := func(c cosigned) {
 		if c.replaces(kept[c.Operator]) {
-			kept[c.Operator], changed = c, true
+			kept[c.Operator], s.unsaved, shown = c, true, shown || c.window != unproven
 		}
 	}
 	for _, c := range offered {
@@ -93,12 +97,23 @@ func (s *Store) keepCosigned(offered []cosigned) error {
 	for _, c := range kept {
 		keep(s.proveCosigned(c))
 	}
-	if !changed {
-		return nil
+	if shown || flush && s.unsaved {
+		if err := s.writeChecked(filepath.Join(s.dir, cosignaturesFile), marshalCosigned(kept)); err != nil {
+			return fmt.Errorf("storing cosignatures: %w", err)
+		}
+		s.unsaved = false
 	}
-	if err := s.writeChecked(filepath.Join(s.dir, cosignaturesFile), marshalCosigned(kept)); err != nil {
-		return fmt.Errorf("storing cosignatures: %w", err)
+	s.mu.Lock()
+	s.cosigned = kept
+	s.mu.Unlock()
+	if shown {
+		s.showCosigned(kept)
 	}
+	return nil
+}
+
+// showCosigned puts the cosignatures on their windows in the view.
+func (s *Store) showCosigned(kept map[int]cosigned) {
 	var carriers []*window.Signed
 	for _, c := range kept {
 		if w, err := s.Window(c.window); err == nil { // or it takes them when it comes to be served
@@ -107,12 +122,10 @@ func (s *Store) keepCosigned(offered []cosigned) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.cosigned = kept
-	for _, w := range slices.Concat(carriers, s.view) {
+	for _, w := range carriers {
 		s.enterView(w)
 	}
 	s.notify()
-	return nil
 }
 
 // proveCosigned returns c with its proof to the newest window, if the view needs it and the store

@@ -82,6 +82,7 @@ type Store struct {
 
 	cosigning sync.Mutex                // held while cosigned and its file change. Take it before mu
 	cosigned  map[int]cosigned          // by operator
+	unsaved   bool                      // cosigned has more than its file
 	growing   atomic.Pointer[openBatch] // nil unless a Log has one
 
 	// writers serializes changes to the files of one number, so that mu is

@@ -26,7 +26,7 @@ func (s *Store) Publish(w *window.Signed) error {
 	if err != nil {
 		return err
 	}
-	return s.Cosign()
+	return s.keepCosigned(nil, true)
 }
 
 // keepFork saves a conflicting window as evidence. The first few are enough.

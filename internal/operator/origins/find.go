@@ -1,0 +1,65 @@
+package origins
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// An Entry is one that a request got.
+type Entry struct {
+	Batch, Index uint64
+	Door         int
+	Validators   policy.Set
+	// Revoked is set if a slice since the horizon has revoked it.
+	Revoked bool
+}
+
+// Found is what the log has of one request.
+type Found struct {
+	Entries []Entry // oldest first
+	Granted bool    // it is a revocation, and was granted
+}
+
+// A request's value is one byte for Granted, and then for each entry:
+// u64 batch ‖ u64 index ‖ u8 door ‖ u64 validators.
+const entrySize = 8 + 8 + 1 + 8
+
+func (f Found) marshal() []byte {
+	b := make([]byte, 1, 1+len(f.Entries)*entrySize)
+	if f.Granted {
+		b[0] = 1
+	}
+	for _, e := range f.Entries {
+		b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, e.Batch), e.Index)
+		b = binary.BigEndian.AppendUint64(append(b, byte(e.Door)), uint64(e.Validators))
+	}
+	return b
+}
+
+// Find returns all that the slices since the horizon did for a request. It also knows, for as long
+// as they are valid, the entries of a request that has several.
+func (o *Origins) Find(id request.ID) (f Found, _ error) {
+	key := kindRequest.key(id[:])
+	data, err := read(o.recent, key)
+	if data == nil && err == nil {
+		data, err = read(o.requests, key)
+	}
+	if data == nil {
+		return f, err
+	}
+	if len(data)%entrySize != 1 {
+		return f, damaged(errors.New("a request's entries have the wrong length"))
+	}
+	f.Granted = data[0] == 1
+	lists := o.lists()
+	for b := range slices.Chunk(data[1:], entrySize) {
+		e := Entry{Batch: binary.BigEndian.Uint64(b), Index: binary.BigEndian.Uint64(b[8:]), Door: int(b[16])}
+		e.Validators, e.Revoked = policy.Set(binary.BigEndian.Uint64(b[17:])), lists.hasIndex(e.Index)
+		f.Entries = append(f.Entries, e)
+	}
+	return f, nil
+}

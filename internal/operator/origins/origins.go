@@ -1,0 +1,135 @@
+// Package origins keeps what an operator's slices did: the request behind each entry, and
+// what an endorser must know of a request. It also has the slices that a peer needs to catch up.
+//
+// There are two tables, since they are kept for different times:
+//
+//	recent    for a request's lifetime: each slice's head and change, each batch's opening,
+//	          each request's entries, the revocations, and the records of an unfinished tile
+//	requests  for a certificate's: the records of each entry tile, and the entries of each
+//	          request that has several
+//
+// A slice is stored once recent has it, and that is written last. Nothing that outlasts a
+// request's lifetime grows with the number of slices.
+package origins
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/lantern-trust/lantern/internal/storage/wal"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/revocation"
+)
+
+var (
+	// ErrNotFound means that no stored slice has the entry.
+	ErrNotFound = errors.New("no request is stored for the entry")
+	// ErrBehind means that slices before those given are missing.
+	ErrBehind = errors.New("earlier slices are missing")
+)
+
+// A table is a durable map whose values are dropped by batch, as a [wal.Log] is.
+type table interface {
+	// Commit is atomic, and durable when it returns. A later value replaces an earlier.
+	Commit([]wal.Entry) error
+	// Read fails with wal.ErrNotFound if the key is absent, and never takes damage for that.
+	Read(key mtc.Hash) ([]byte, error)
+	Prune(below uint64) error
+	Close() error
+}
+
+// A kind of value is its tag in a table, and the first byte of what its key hashes.
+type kind uint8
+
+const (
+	kindHead    kind = iota + 1 // by slice
+	kindChange                  // by slice
+	kindOpening                 // by the batch that closed
+	kindRequest                 // by ID
+	kindRun                     // records within a tile, by the index of the first
+	kindTile                    // runs, by entry tile
+	kindRevoked                 // a list; no key
+	kindLast                    // the newest slice's number, and the open batch; no key
+)
+
+func (k kind) key(name []byte) mtc.Hash {
+	var buffer [64]byte
+	return sha256.Sum256(append(append(buffer[:0], byte(k)), name...))
+}
+
+func (k kind) at(n uint64) mtc.Hash { return k.key(binary.BigEndian.AppendUint64(nil, n)) }
+
+// Origins is safe for concurrent use. After a write has failed, all others do until it is opened again.
+type Origins struct {
+	policy           *policy.Policy
+	recent, requests table
+
+	writing sync.Mutex
+	horizon uint64 // of the last pruning
+
+	mu         sync.RWMutex
+	last, open uint64
+	revoked    revoked
+}
+
+// Open opens the two tables, each in a directory of its own. Any policy of the log will do.
+// If stored data is bad, here or in any later call, the error is [wal.ErrDamaged].
+func Open(p *policy.Policy, recent, requests wal.FS) (*Origins, error) {
+	o := &Origins{policy: p}
+	first, err := wal.Open(recent, o.replay)
+	if err != nil {
+		return nil, fmt.Errorf("opening the recent slices: %w", err)
+	}
+	second, err := wal.Open(requests, wal.Skip)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("opening the entries' requests: %w", err), first.Close())
+	}
+	o.recent, o.requests = first, second
+	return o, nil
+}
+
+func (o *Origins) replay(e wal.Entry, load func() ([]byte, error)) error {
+	if kind(e.Tag) != kindRevoked && kind(e.Tag) != kindLast {
+		return nil
+	}
+	data, err := load()
+	switch {
+	case err != nil:
+		return err
+	case kind(e.Tag) == kindLast && len(data) == 16:
+		o.last, o.open = binary.BigEndian.Uint64(data), binary.BigEndian.Uint64(data[8:])
+		return nil
+	}
+	list, err := revocation.Parse(data)
+	if err != nil {
+		return damaged(err)
+	}
+	o.revoked = o.revoked.with(e.Batch, list)
+	return nil
+}
+
+// Last returns the number of the newest slice that is stored or skipped, and the batch that is
+// open after it. Both are zero if there is none.
+func (o *Origins) Last() (slice, open uint64) {
+	o.mu.RLock()
+	defer o.mu.RUnlock()
+	return o.last, o.open
+}
+
+// Close waits for a write in progress, and refuses later ones.
+func (o *Origins) Close() error { return errors.Join(o.recent.Close(), o.requests.Close()) }
+
+// read returns nil if the key is absent.
+func read(t table, key mtc.Hash) ([]byte, error) {
+	data, err := t.Read(key)
+	if errors.Is(err, wal.ErrNotFound) {
+		return nil, nil
+	}
+	return data, err
+}
+
+func damaged(cause error) error { return fmt.Errorf("%w: %w", wal.ErrDamaged, cause) }

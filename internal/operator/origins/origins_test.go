@@ -1,0 +1,303 @@
+package origins_test
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/lab/simdisk"
+	"github.com/lantern-trust/lantern/internal/log/logtest"
+	"github.com/lantern-trust/lantern/internal/operator/origins"
+	"github.com/lantern-trust/lantern/internal/protocol/apply"
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
+	"github.com/lantern-trust/lantern/internal/protocol/seal/sealtest"
+	"github.com/lantern-trust/lantern/internal/storage/wal"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// A story makes slices, and remembers them.
+type story struct {
+	testing.TB
+	*apply.State
+	slices []origins.Slice
+	sites  int
+}
+
+func newStory(t testing.TB) *story {
+	p, _ := policytest.New(policy.Policy{WindowLength: 6, Instant: true}, 7)
+	return &story{TB: t, State: apply.Found(p)}
+}
+
+func (s *story) next(c *apply.Change) {
+	c.Number, c.Batch = s.Number()+1, s.Batch()
+	var err error
+	s.State, err = s.Next(c)
+	logtest.Must(s, err)
+	s.slices = append(s.slices, origins.Slice{Head: s.Head(), Change: c, Opening: s.Opening()})
+}
+
+func (s *story) close() { s.next(&apply.Change{Time: s.Policy().Close(s.Batch())}) }
+
+func (s *story) slice(items ...seal.Item) {
+	c, index := &apply.Change{Time: s.Earliest()}, s.Size()
+	for _, it := range items {
+		r := apply.Record{Request: it.Request, ID: it.ID, Door: 1 + int(index%7), Stamp: s.Batch(), Validators: s.Policy().Members()}
+		if it.Request.Revocation != nil {
+			r.Revoked = it.Request.Revocation.List
+		} else {
+			r.Index, index = index, index+1
+		}
+		c.Records = append(c.Records, r)
+	}
+	s.next(c)
+}
+
+func (s *story) fresh(count int) (items []seal.Item) {
+	for range count {
+		items, s.sites = append(items, sealtest.Item(s.Policy(), s.sites, s.Batch())), s.sites+1
+	}
+	return items
+}
+
+// varied has slices that end inside, at and past the ends of tiles, repeated entries, and revocations.
+func varied(t testing.TB) *story {
+	s := newStory(t)
+	first := s.fresh(3)
+	s.slice(first...)
+	s.slice()
+	s.slice(append(s.fresh(252), first[0])...)
+	s.slice(append(s.fresh(1), sealtest.Revocation(s.Policy(), 1, 0, 257, true))...)
+	s.slice(s.fresh(530)...)
+	s.close()
+	s.close()
+	s.slice(first[0], sealtest.Revocation(s.Policy(), 2, 2, 258, false))
+	s.slice(s.fresh(2)...)
+	return s
+}
+
+// check compares o with a plain reading of the slices that it says it has.
+func (s *story) check(o *origins.Origins) {
+	s.Helper()
+	last, _ := o.Last()
+	want := map[request.ID]origins.Found{}
+	var revoked []apply.Record
+	for _, slice := range s.slices[:last] {
+		head, err1 := o.Head(slice.Head.Number)
+		change, err2 := o.Change(slice.Head.Number)
+		if !bytes.Equal(head, slice.Head.Marshal()) || !bytes.Equal(change, slice.Change.Marshal()) {
+			s.Fatalf("slice %d is not as it was stored: %v", slice.Head.Number, errors.Join(err1, err2))
+		}
+		if opening, err := o.Opening(slice.Head.Batch); slice.Head.Closes() && !bytes.Equal(opening, slice.Opening) {
+			s.Fatalf("the opening after batch %d is not as it was stored: %v", slice.Head.Batch, err)
+		}
+		for _, r := range slice.Change.Records {
+			if r.Revoked != nil {
+				want[r.ID], revoked = origins.Found{Granted: true}, append(revoked, r)
+				continue
+			}
+			entry := origins.Entry{Batch: slice.Head.Batch, Index: r.Index, Door: r.Door, Validators: r.Validators}
+			want[r.ID] = origins.Found{Entries: append(want[r.ID].Entries, entry)}
+			if r.Index%256 > 5 && r.Index%256 < 253 {
+				continue
+			}
+			if got, err := o.RequestOf(r.Index); err != nil || got.ID != r.ID || !slices.Equal(got.Request.Names, r.Request.Names) {
+				s.Fatalf("entry %d has the request %v: %v", r.Index, got.ID, err)
+			}
+		}
+	}
+	for id, f := range want {
+		for i, e := range f.Entries {
+			f.Entries[i].Revoked = slices.ContainsFunc(revoked, func(r apply.Record) bool { return r.Revoked.HasIndex(e.Index) })
+		}
+		if got, err := o.Find(id); err != nil || got.Granted != f.Granted || !slices.Equal(got.Entries, f.Entries) {
+			s.Fatalf("after slice %d a request has %+v, want %+v: %v", last, got, f, err)
+		}
+	}
+	if got := o.Listed(sha256.Sum256(sealtest.Key(1))); got != (len(revoked) > 0) || o.Listed(sha256.Sum256(sealtest.Key(2))) {
+		s.Fatalf("after slice %d the listed keys are wrong", last)
+	}
+}
+
+type disks [2]*simdisk.Disk
+
+func newDisks(seed uint64) disks {
+	return disks{simdisk.New(rand.New(rand.NewPCG(seed, 0))), simdisk.New(rand.New(rand.NewPCG(seed, 1)))}
+}
+
+func (s *story) open(d disks) *origins.Origins {
+	s.Helper()
+	o, err := origins.Open(s.Policy(), d[0], d[1])
+	logtest.Must(s, err)
+	return o
+}
+
+func TestSlicesAreFoundHoweverTheyAreGrouped(t *testing.T) {
+	s := varied(t)
+	for group := 1; group <= len(s.slices); group++ {
+		d := newDisks(0)
+		for end := group; end < len(s.slices)+group; end += group {
+			o := s.open(d)
+			logtest.Must(t, o.Append(0, s.slices[:min(end, len(s.slices))]...)) // a start repeats slices
+			s.check(o)
+		}
+		o := s.open(d)
+		s.check(o)
+		if last, open := o.Last(); last != s.Number() || open != 2 {
+			t.Errorf("it ends at slice %d, in batch %d", last, open)
+		}
+		for _, index := range []uint64{0, 255, s.slices[5].Head.Size, s.Size(), math.MaxUint64} {
+			if _, err := o.RequestOf(index); !errors.Is(err, origins.ErrNotFound) {
+				t.Errorf("index %d, which has no request, gave %v", index, err)
+			}
+		}
+	}
+}
+
+// A failed mutation of a simulated disk may be lost, torn or stored.
+func TestSlicesSurviveAFailureAtEveryWrite(t *testing.T) {
+	s := varied(t)
+	for seed := range uint64(4) {
+		for which := range 2 {
+			for call, struck := 0, true; struck; call++ {
+				d := newDisks(seed + 4*uint64(call))
+				o, promised := s.open(d), uint64(0)
+				d[which].Fail(call, math.MaxInt32)
+				for struck = false; promised < s.Number() && !struck; {
+					if struck = o.Append(0, s.slices[promised]) != nil; !struck {
+						promised++
+					}
+				}
+				if d[which].Fail(0, 0); seed%2 == 0 {
+					d[0].Crash()
+					d[1].Crash()
+				}
+				o = s.open(d)
+				if last, _ := o.Last(); last < promised || last > promised+1 {
+					t.Fatalf("it stored %d slices, and has %d", promised, last)
+				}
+				s.check(o)
+				logtest.Must(t, o.Append(0, s.slices...))
+				s.check(o)
+			}
+		}
+	}
+}
+
+func TestOnlyASkipLeavesAGap(t *testing.T) {
+	s, d := varied(t), newDisks(0)
+	o := s.open(d)
+	logtest.Must(t, o.Append(0, s.slices[0]))
+	if err := o.Append(0, s.slices[7:]...); !errors.Is(err, origins.ErrBehind) {
+		t.Fatalf("slices after a gap gave %v", err)
+	}
+	logtest.Must(t, o.Skip(s.slices[6].Head, s.slices[6].Opening))
+	o = s.open(d)
+	logtest.Must(t, o.Append(0, s.slices[7:]...))
+	if opening, _ := o.Opening(1); !bytes.Equal(opening, s.slices[6].Opening) {
+		t.Error("the opening that it skipped to is lost")
+	}
+	if _, err := o.RequestOf(s.Size() - 1); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestDamageIsNeverTakenForAbsence(t *testing.T) {
+	s, d := varied(t), newDisks(0)
+	o := s.open(d)
+	logtest.Must(t, o.Append(0, s.slices[:3]...))
+	id := s.slices[0].Change.Records[1].ID
+	names, _ := d[0].List()
+	damaged := 0
+	for offset := range int64(len(d[0].Snapshot()[names[0]])) / 16 {
+		d[0].Rot(names[0], 16*offset)
+		f, err := o.Find(id)
+		if errors.Is(err, wal.ErrDamaged) {
+			damaged++
+		} else if err != nil || len(f.Entries) != 1 || f.Entries[0].Index != 257 {
+			t.Fatalf("with byte %d damaged, the request has %+v: %v", 16*offset, f, err)
+		}
+	}
+	if damaged == 0 {
+		t.Error("no damage was met")
+	}
+}
+
+func TestWhatOutlastsARequestDoesNotGrowWithSlices(t *testing.T) {
+	const lifetime = 2
+	var used [2][2]int64
+	for i, slicesOfBatch := range []int{1, 256} {
+		s, d := newStory(t), newDisks(0)
+		o, twice := s.open(d), s.fresh(1)
+		for batch := range uint64(12) {
+			for range slicesOfBatch {
+				s.slice(s.fresh(256 / slicesOfBatch)...)
+			}
+			if batch == 6 || batch == 7 {
+				s.slice(twice...)
+			}
+			s.close()
+			logtest.Must(t, o.Append(batch-min(batch, lifetime), s.slices...))
+			if batch == 4 {
+				used[i][0] = d[0].Used()
+			}
+		}
+		if now := d[0].Used(); now > used[i][0]*11/10 {
+			t.Errorf("the recent slices grew from %d bytes to %d", used[i][0], now)
+		}
+		used[i][1] = d[1].Used()
+		for _, slice := range s.slices {
+			for _, r := range slice.Change.Records[:min(len(slice.Change.Records), 1)] {
+				if _, err := o.RequestOf(r.Index); (err == nil) != (slice.Head.Batch >= 6) {
+					t.Fatalf("entry %d, of batch %d, gave %v", r.Index, slice.Head.Batch, err)
+				}
+			}
+		}
+		if f, err := o.Find(twice[0].ID); err != nil || len(f.Entries) != 2 {
+			t.Errorf("an old request that has two entries gave %+v, %v", f, err)
+		}
+	}
+	// A run has a frame of 16 bytes, so there are at most that many for each entry.
+	if used[1][1] > used[0][1]+16*6*256 {
+		t.Errorf("the same entries take %d bytes in few slices, and %d in many", used[0][1], used[1][1])
+	}
+}
+
+// BenchmarkBatch stores an hour's batch in its 3,600 slices, with a missed look-up before each request.
+func BenchmarkBatch(b *testing.B) {
+	for _, entries := range []int{250_000, 5_400_000} {
+		b.Run(fmt.Sprint(entries), func(b *testing.B) {
+			for range b.N {
+				benchmarkBatch(b, entries)
+			}
+		})
+	}
+}
+
+func benchmarkBatch(b *testing.B, entries int) {
+	const count = 3599
+	b.StopTimer()
+	s, heap := newStory(b), logtest.LiveHeap()
+	o, err := origins.Open(s.Policy(), wal.Dir(b.TempDir()), wal.Dir(b.TempDir()))
+	logtest.Must(b, err)
+	defer o.Close()
+	for range count {
+		s.slices = nil
+		s.slice(s.fresh(entries / count)...)
+		b.StartTimer()
+		for _, r := range s.slices[0].Change.Records {
+			_, err = o.Find(r.ID)
+		}
+		logtest.Must(b, errors.Join(err, o.Append(0, s.slices...)))
+		b.StopTimer()
+	}
+	s.State, s.slices = nil, nil
+	b.ReportMetric(b.Elapsed().Seconds()*1e3/count/float64(b.N), "ms/slice")
+	b.ReportMetric(float64(logtest.LiveHeap()-heap)/float64(entries), "heap-B/entry")
+}
