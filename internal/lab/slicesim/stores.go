@@ -10,6 +10,7 @@ import (
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/revocation"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -93,7 +94,7 @@ func (l publicLog) Append(steps []slicer.Step) error {
 	})
 }
 
-func (l publicLog) Close(w *window.Window, _ mtc.Edge) error {
+func (l publicLog) Close(w *window.Window, _ mtc.Edge, _ *revocation.List) error {
 	return l.write(appending, func() { l.extend("log", &l.logged, w.Closing.Number) })
 }
 

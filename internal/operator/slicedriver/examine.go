@@ -2,6 +2,7 @@ package slicedriver
 
 import (
 	"crypto/sha256"
+	"errors"
 	"slices"
 
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
@@ -56,6 +57,9 @@ func (with Tools) facts(t *slicer.Examine, it seal.Item) (verdict.Facts, error) 
 		f.KeyListed, err = with.listed(it.Request.Key)
 	}
 	f.Now, f.Indexed, f.Granted, f.Entries = t.Clock, true, granted, t.Entries(entries)
+	if errors.Is(err, ErrNotIndexed) {
+		f.Indexed, err = false, nil
+	}
 	return f, err
 }
 

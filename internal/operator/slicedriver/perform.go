@@ -48,7 +48,7 @@ func (with Tools) append(t *slicer.Append) error {
 		}
 	}
 	if closes {
-		if err := with.Log.Close(last.After.Window(), last.Before.Frontier().Before()); err != nil {
+		if err := with.Log.Close(last.After.Window(), last.Before.Frontier().Before(), last.Before.Revocations()); err != nil {
 			return err
 		}
 	}

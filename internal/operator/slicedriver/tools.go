@@ -1,6 +1,7 @@
 package slicedriver
 
 import (
+	"errors"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
@@ -9,8 +10,12 @@ import (
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/revocation"
 	"github.com/lantern-trust/lantern/window"
 )
+
+// ErrNotIndexed is what [Origins.Listed] gives while a revocation list is being fetched.
+var ErrNotIndexed = errors.New("a revocation list is missing")
 
 // Tools are what tasks need. All are safe for concurrent use.
 type Tools struct {
@@ -30,10 +35,11 @@ type Tools struct {
 type Log interface {
 	// Append adds the entries of the steps, none of which closes the batch.
 	Append([]slicer.Step) error
-	// Close ends the batch. Nobody sees the window yet.
-	Close(w *window.Window, before mtc.Edge) error
+	// Close ends the batch, and stores its revocation list. Nobody sees the window yet.
+	Close(w *window.Window, before mtc.Edge, revoked *revocation.List) error
 	// Cosign keeps a quorum's signatures on a head. If that closes a batch which the log has
-	// published, it adds them to the window.
+	// published, it adds them to the window. Those that no view needs yet may be synced only by
+	// the next Publish: the core has them on its own disk, and gives them again after a start.
 	Cosign(*window.SignedSlice) error
 	// Publish serves the window of a closed batch.
 	Publish(*window.Signed) error
@@ -50,15 +56,15 @@ type Origins interface {
 	// Append adds each step's change and head, and the opening after one that closes. It may drop
 	// the heads, empty changes and openings of batches below the horizon.
 	Append(steps []slicer.Step, horizon uint64) error
-	// Follow goes on from a window that [Log.Follow] has reached. It takes the listed keys and
-	// revoked entries from that, and the records of the live batches from peers.
+	// Follow goes on from a window that [Log.Follow] has reached. It takes the listed keys from
+	// the log. It may lack the requests of the entries before.
 	Follow(w *window.Signed, opening []byte) error
 
 	// Find returns a request's entries, oldest first, or whether it is a revocation that was granted.
 	Find(request.ID) (entries []slicer.Entry, granted bool, _ error)
 	// RequestOf returns the request of an entry, if the index has one.
 	RequestOf(index uint64) (_ request.ID, ok bool, _ error)
-	// Listed reports whether a live list has the key with that hash.
+	// Listed reports whether any list has ever had the key with that hash.
 	Listed(key mtc.Hash) (bool, error)
 
 	// Head, Change and Opening return nil for what is not kept.

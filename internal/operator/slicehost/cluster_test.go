@@ -1,0 +1,241 @@
+package slicehost_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/log/logserver"
+	"github.com/lantern-trust/lantern/internal/log/logtest"
+	"github.com/lantern-trust/lantern/internal/operator/peer"
+	"github.com/lantern-trust/lantern/internal/operator/slicehost"
+	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
+	"github.com/lantern-trust/lantern/internal/protocol/slicer"
+	"github.com/lantern-trust/lantern/internal/protocol/verdict"
+	"github.com/lantern-trust/lantern/internal/storage/disk"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/window"
+)
+
+const operators = 7
+
+// A cluster is seven hosts with real keys and real files. Only their links are in memory, so that
+// they can run on a fake clock, and their desks pass every name.
+type cluster struct {
+	testing.TB
+	policy *policy.Policy
+	dirs   [operators + 1]string
+	disks  [operators + 1]disk.Disk
+	nodes  [operators + 1]atomic.Pointer[node] // nil while one is stopped
+	links  [operators + 1][operators + 1][2]chan func() []byte
+
+	waiting sync.Map // a chan slicer.Answer, by request.ID
+}
+
+type node struct {
+	*slicehost.Host
+	alive  context.Context
+	server http.Handler
+	stop   func() error
+}
+
+func newCluster(t testing.TB, period time.Duration) *cluster {
+	template := policy.Policy{Start: time.Now().Truncate(time.Second), Period: period, WindowLength: 24, Instant: true, MTCDraft: mtc.Draft9}
+	c := &cluster{TB: t}
+	c.policy, _ = policytest.New(template, operators)
+	for from := range c.policy.Members().All() {
+		c.dirs[from] = t.TempDir()
+		for to := range c.policy.Members().All() {
+			for class := range c.links[from][to] {
+				c.links[from][to][class] = make(chan func() []byte, 1<<12)
+				go c.carry(from, to, c.links[from][to][class])
+			}
+		}
+	}
+	t.Cleanup(func() {
+		for number := range c.up().All() {
+			c.stop(number)
+		}
+	})
+	for number := range c.policy.Members().All() {
+		c.start(number)
+	}
+	return c
+}
+
+func (c *cluster) carry(from, to int, link chan func() []byte) {
+	for {
+		select {
+		case load := <-link:
+			if n, raw := c.nodes[to].Load(), load(); n != nil && raw != nil && c.nodes[from].Load() != nil {
+				n.Receive(from, raw)
+			}
+		case <-c.Context().Done():
+			return
+		}
+	}
+}
+
+func (c *cluster) up() (up policy.Set) {
+	for number := range c.policy.Members().All() {
+		if c.nodes[number].Load() != nil {
+			up = up.With(number)
+		}
+	}
+	return up
+}
+
+func (c *cluster) config(number int) slicehost.Config {
+	keys := policytest.Keys(number, 0)
+	return slicehost.Config{
+		Dir: c.dirs[number], Disk: c.disks[number], Policy: c.policy, Self: number, Keys: message.NewKeyring(number, keys),
+		Sign: func(p *policy.Policy, head *window.Slice, at time.Time) (window.Signature, error) {
+			return window.SignSlice(p, head, number, keys.Cosign, at)
+		},
+		Desk: desk{}, Network: sender{c, number}, Answer: c.answer, HTTP: &http.Client{Transport: c},
+		Keep:   func([]byte) { c.Errorf("operator %d accuses an honest peer", number) },
+		Logger: slog.New(slog.NewTextHandler(c.Output(), &slog.HandlerOptions{Level: slog.LevelError})).With("operator", number),
+	}
+}
+
+func (c *cluster) start(number int) {
+	c.Helper()
+	config := c.config(number)
+	h, err := slicehost.Open(config)
+	logtest.Must(c, err)
+	ctx, cancel := context.WithCancel(context.Background())
+	ended := make(chan error, 1)
+	go func() { ended <- h.Run(ctx) }()
+	c.nodes[number].Store(&node{h, ctx, logserver.New(h.Store(), logserver.Limits{}, config.Logger), func() error { cancel(); return <-ended }})
+}
+
+// halt stops a host, and returns what its Run did.
+func (c *cluster) halt(number int) error {
+	err := c.nodes[number].Swap(nil).stop()
+	for other := range c.up().All() {
+		c.node(other).Disconnected(number)
+	}
+	return err
+}
+
+func (c *cluster) stop(number int) {
+	if err := c.halt(number); err != nil {
+		c.Errorf("operator %d: %v", number, err)
+	}
+}
+
+func (c *cluster) node(number int) *node { return c.nodes[number].Load() }
+
+// RoundTrip takes a call for an operator's public log to its server.
+func (c *cluster) RoundTrip(r *http.Request) (*http.Response, error) {
+	for number := range c.policy.Members().All() {
+		if n := c.node(number); n != nil && c.policy.Operator(number).URL == "http://"+r.URL.Host {
+			return n.serve(r)
+		}
+	}
+	return nil, errors.New("the operator is stopped")
+}
+
+func (n *node) serve(r *http.Request) (resp *http.Response, err error) {
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	defer context.AfterFunc(n.alive, cancel)()
+	defer func() {
+		if cause := recover(); cause == http.ErrAbortHandler { //nolint:errorlint // as net/http compares it
+			err = http.ErrAbortHandler
+		} else if cause != nil {
+			panic(cause)
+		}
+	}()
+	w := httptest.NewRecorder()
+	n.server.ServeHTTP(w, r.Clone(ctx))
+	resp = w.Result()
+	resp.Request = r
+	return resp, nil
+}
+
+type sender struct {
+	*cluster
+	from int
+}
+
+func (s sender) Send(to int, class peer.Class, raw []byte) {
+	s.send(to, class, func() []byte { return raw })
+}
+func (s sender) SendLazy(to int, load func() []byte) { s.send(to, peer.Bulk, load) }
+
+func (s sender) send(to int, class peer.Class, load func() []byte) {
+	select {
+	case s.links[s.from][to][class] <- load:
+	default:
+	}
+}
+
+type desk struct{}
+
+func (desk) Stamp(_ *request.Request, batch uint64) uint64 { return batch }
+func (desk) Sync() error                                   { return nil }
+
+func (desk) Grant(seal.Ref, seal.Item, verdict.Order) request.Verdict { return request.Verdict{} }
+
+func (desk) Facts(*policy.Policy, seal.Item) verdict.Facts {
+	yes := verdict.Yes(time.Now())
+	return verdict.Facts{Proof: yes, Rules: yes, Account: yes, Pass: yes}
+}
+
+func (c *cluster) answer(a slicer.Answer) {
+	if !a.Stage.Final() {
+		return
+	}
+	if to, ok := c.waiting.LoadAndDelete(a.ID); ok {
+		to.(chan slicer.Answer) <- a
+	}
+}
+
+// ask submits requests at a door, and returns their final answers in order.
+func (c *cluster) ask(door int, passers policy.Set, requests ...*request.Request) ([]slicer.Answer, error) {
+	news, places := make(chan slicer.Answer, len(requests)), map[request.ID]int{}
+	for i, r := range requests {
+		id := r.ID(c.policy)
+		places[id] = i
+		c.waiting.Store(id, news)
+	}
+	c.node(door).Submit(passers, requests...)
+	answers, patience := make([]slicer.Answer, len(requests)), time.After(2*time.Minute)
+	for range requests {
+		select {
+		case a := <-news:
+			answers[places[a.ID]] = a
+		case <-patience:
+			return nil, fmt.Errorf("door %d has not answered, and stands at %+v", door, c.node(door).Summary())
+		}
+	}
+	return answers, nil
+}
+
+// certify returns the standalone certificates of some requests.
+func (c *cluster) certify(door int, passers policy.Set, requests ...*request.Request) (certificates [][]byte, _ error) {
+	answers, err := c.ask(door, passers, requests...)
+	for i, a := range answers {
+		if a.Stage != slicer.Complete {
+			return nil, fmt.Errorf("the request for %s is %v: %v", requests[i].Names[0], a.Stage, a.Reasons)
+		}
+		der, err := c.node(door).Standalone(requests[i], a)
+		if err != nil {
+			return nil, err
+		}
+		certificates = append(certificates, der)
+	}
+	return certificates, err
+}

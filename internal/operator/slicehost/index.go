@@ -1,0 +1,73 @@
+package slicehost
+
+import (
+	"errors"
+
+	"github.com/lantern-trust/lantern/internal/log/logstore"
+	"github.com/lantern-trust/lantern/internal/operator/origins"
+	"github.com/lantern-trust/lantern/internal/operator/slicedriver"
+	"github.com/lantern-trust/lantern/internal/protocol/slicer"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// index is the [slicedriver.Origins].
+type index struct{ *Host }
+
+func (x index) Append(steps []slicer.Step, horizon uint64) error {
+	decided := make([]origins.Slice, len(steps))
+	for i, s := range steps {
+		if decided[i] = (origins.Slice{Head: s.After.Head(), Change: s.Change}); s.Closes() {
+			decided[i].Opening = s.After.Opening()
+		}
+	}
+	return x.origins.Append(horizon, decided...)
+}
+
+func (x index) Follow(w *window.Signed, opening []byte) error {
+	return x.origins.Skip(w.Slice(), opening)
+}
+
+func (x index) Find(id request.ID) (entries []slicer.Entry, granted bool, _ error) {
+	found, err := x.origins.Find(id)
+	for _, e := range found.Entries {
+		entries = append(entries, slicer.Entry(e))
+	}
+	return entries, found.Granted, err
+}
+
+func (x index) RequestOf(index uint64) (request.ID, bool, error) {
+	record, err := x.origins.RequestOf(index)
+	if errors.Is(err, origins.ErrNotFound) {
+		return request.ID{}, false, nil
+	}
+	return record.ID, err == nil, err
+}
+
+// Listed asks the origins about the open batch, and the log about all before.
+func (x index) Listed(key mtc.Hash) (bool, error) {
+	_, open := x.origins.Last()
+	if start := x.config.Start; start != nil {
+		open = max(open, start.Batch())
+	}
+	if listed := x.origins.Listed(key); listed || open == 0 {
+		return listed, nil
+	}
+	listed, err := x.store.KeyListed(key, open-1)
+	if errors.Is(err, logstore.ErrNotYet) {
+		return false, slicedriver.ErrNotIndexed
+	}
+	return listed, err
+}
+
+func (x index) Head(slice uint64) (*window.Slice, error) {
+	encoded, err := x.origins.Head(slice)
+	if encoded == nil {
+		return nil, err
+	}
+	return window.ParseSlice(x.Summary().Policy, encoded)
+}
+
+func (x index) Change(slice uint64) ([]byte, error)   { return x.origins.Change(slice) }
+func (x index) Opening(closed uint64) ([]byte, error) { return x.origins.Opening(closed) }

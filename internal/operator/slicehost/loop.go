@@ -1,0 +1,124 @@
+package slicehost
+
+import (
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/lantern-trust/lantern/internal/operator/peer"
+	"github.com/lantern-trust/lantern/internal/operator/slicedriver"
+	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/protocol/slicer"
+	"github.com/lantern-trust/lantern/internal/storage/wal"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/window"
+)
+
+const (
+	// queueLength is enough for what peers send during a slow sync.
+	queueLength = 512
+	// queueBytes is the most that one peer's messages may have in each queue.
+	queueBytes = 2 * peer.MaxMessage
+)
+
+// loop gives the core all that came during its last step, so that one sync serves it all.
+func (h *Host) loop() error {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	var chain *window.Chain
+	for {
+		input := func() {}
+		select {
+		case <-h.ctx.Done():
+			return nil
+		case <-timer.C:
+		case input = <-h.urgent:
+		case input = <-h.bulk:
+		}
+		h.core.Tick(time.Now())
+		input()
+		for _, queue := range []chan func(){h.urgent, h.bulk} {
+			for range len(queue) {
+				(<-queue)()
+			}
+		}
+		if now := h.store.Chain(); now != chain {
+			chain = now
+			h.core.Learn(chain)
+		}
+		h.core.Tick(time.Now())
+		ready := h.core.Advance()
+		timer.Reset(ready.Wait)
+		h.summary.Store(new(h.core.Summary()))
+		if err := slicedriver.Apply(ready, world{h}); err != nil {
+			return err
+		}
+	}
+}
+
+// post hands the loop an input, unless Run ends first.
+func (h *Host) post(queue chan func(), input func()) {
+	select {
+	case queue <- input:
+	case <-h.ctx.Done():
+	}
+}
+
+// A stream is what one peer sends to one queue.
+type stream struct {
+	from  int
+	queue chan func()
+}
+
+// Receive implements [peer.Handler]. It checks a message's signatures on the caller's goroutine,
+// so that a peer's messages cost only that peer's stream.
+func (h *Host) Receive(from int, raw []byte) {
+	m, err := message.DecodeSliced(h.Summary().Policy, message.NewVerifier(), raw)
+	if err != nil {
+		h.config.Logger.Debug("dropped a message", "peer", from, "error", err)
+		return
+	}
+	queue := h.urgent
+	if message.IsBulk(raw) {
+		queue = h.bulk
+	}
+	stored, _ := h.queued.LoadOrStore(stream{from, queue}, semaphore.NewWeighted(queueBytes))
+	room, size := stored.(*semaphore.Weighted), int64(len(raw))
+	if room.Acquire(h.ctx, size) == nil {
+		h.post(queue, func() {
+			room.Release(size)
+			h.core.Receive(from, m)
+		})
+	}
+}
+
+// Disconnected implements [peer.Handler].
+func (h *Host) Disconnected(peer int) { h.post(h.urgent, func() { h.core.Disconnected(peer) }) }
+
+// world is the [slicedriver.World].
+type world struct{ *Host }
+
+func (w world) Commit(entries []wal.Entry) error          { return w.wal.Commit(entries) }
+func (w world) Send(to int, class peer.Class, raw []byte) { w.config.Network.Send(to, class, raw) }
+func (w world) Answer(a slicer.Answer)                    { w.config.Answer(a) }
+
+func (w world) SendStored(to int, name mtc.Hash) {
+	w.config.Network.SendLazy(to, func() []byte {
+		raw, _ := w.wal.Read(name) // The peer asks another.
+		return raw
+	})
+}
+
+// Start leaves a core free for the urgent tasks. One that waits for peers takes none.
+func (w world) Start(task slicer.Task) {
+	w.jobs.Go(func() {
+		if _, waits := task.(*slicer.Follow); !waits && !task.Urgent() {
+			if w.cores.Acquire(w.ctx, 1) != nil {
+				return
+			}
+			defer w.cores.Release(1)
+		}
+		err := w.tools.Perform(task)
+		w.post(w.urgent, func() { w.core.Done(task, err) })
+	})
+}
