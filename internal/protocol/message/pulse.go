@@ -9,7 +9,7 @@ import (
 )
 
 // MaxSynced is the most heads that a Pulse announces.
-const MaxSynced = 256
+const MaxSynced = 128
 
 // A Pulse says where its sender is. Each operator sends one to each peer a few times a second.
 // It shows that the sender is up and what it has, and it is the answer to a peer that is recovering.
@@ -18,7 +18,7 @@ type Pulse struct {
 	Echo  Stamp // of the receiver's latest Pulse: this one was made after it
 
 	Recovering bool // or it has no keys for the open batch
-	Waiting    bool // it has long had a parcel that only further slices can settle
+	Waiting    bool // it has long had a seal, or many parcels, that only further slices can settle
 
 	Next      uint64     // the first slice that it has not decided
 	Signers   policy.Set // that it has on slice Next-1

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
@@ -75,6 +76,9 @@ func (a *amender) prove() {
 		}
 	}
 }
+
+// proves reports whether the chain has a state's policy, without which a start could not read its snapshot.
+func (a *amender) proves(state *apply.State) bool { return a.chain.Len() >= state.Policy().Revision() }
 
 func (a *amender) receiveRecord(record message.ChainRecord) {
 	if chain, err := a.chain.ExtendEncoded(record); err == nil {

@@ -34,9 +34,9 @@ type catchup struct {
 	leaping bool
 }
 
-// receiveSigned takes a head that is ahead, with a quorum's signatures.
+// receiveSigned takes a head that is ahead, with a quorum's signatures. Retired keys could sign one for a past batch.
 func (c *catchup) receiveSigned(s *window.SignedSlice) {
-	if c.latest == nil || s.Number > c.latest.Number {
+	if s.Batch >= c.state.Batch() && (c.latest == nil || s.Number > c.latest.Number) {
 		c.latest, c.latestAt = s, c.now
 	}
 }
@@ -134,7 +134,7 @@ func (c *catchup) receiveOpening(o *message.Opening) {
 	if batch := o.Signed.Number + 1; c.leap != nil || batch > c.landing() || batch+1 < c.landing() {
 		return
 	}
-	if state, err := apply.ParseOpening(c.newest, o.Signed.Window, o.Body); err == nil {
+	if state, err := apply.ParseOpening(c.newest, o.Signed.Window, o.Body); err == nil && c.amender.proves(state) {
 		c.leap = &Follow{Signed: o.Signed, Opening: o.Body, state: state}
 	}
 }

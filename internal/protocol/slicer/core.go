@@ -108,6 +108,7 @@ func (c *Core) Tick(clock time.Time) {
 // Advance does all that the events so far allow, and returns the effects.
 func (c *Core) Advance() Ready {
 	c.wake = c.now.Add(time.Hour)
+	c.sealer.review()
 	for moved := true; moved && c.ready.Err == nil; moved = c.conclude() {
 		c.catchup.review()
 		c.amender.prove()
@@ -122,7 +123,6 @@ func (c *Core) Advance() Ready {
 		c.notary.publish(c.amender.chain)
 		c.saveIfDue()
 	}
-	c.sealer.review()
 	c.door.answer()
 	c.door.prepare(c.sealer.room())
 	c.endorser.examine()

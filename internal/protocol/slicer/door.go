@@ -102,7 +102,7 @@ func (d *door) prepare(room int) {
 		if t.asleep = t.parked; t.ended || t.asleep {
 			return true
 		}
-		packs := t.epoch != d.epoch || !t.spent && !d.now.Before(t.notBefore) && d.isPackable(t, reachable) || d.isHopeless(t)
+		packs := t.epoch != d.epoch || !t.spent && (!d.now.Before(t.notBefore) && d.isPackable(t, reachable) || d.isHopeless(t))
 		if !packs || t.Request.Batch > task.Batch || room <= 0 && (!t.revokes() || room <= -Budget/4) {
 			return false
 		}
@@ -130,6 +130,9 @@ func (d *door) prepared(task *Prepare) (packed []*ticket) {
 		}
 		t.epoch, t.spent = d.epoch, !t.CountsIn(d.newest, task.Batch)
 		switch {
+		case task.Items[i].Partial || t.Stamp > task.Batch:
+			t.spent = true // The next batch may show more.
+			d.release(t)
 		case slices.ContainsFunc(t.entries, func(e Entry) bool { return e.Revoked }):
 			t.hear(d.Self, request.Refusal(request.AlreadyRevoked, 0, "the request's certificate has been revoked"))
 			d.reject(t)
@@ -201,10 +204,12 @@ func (d *door) reject(t *ticket) {
 }
 
 func (d *door) watch(t *ticket) {
-	if t.isLogged() && !t.watched {
+	if !t.isLogged() {
+		return
+	}
+	if d.stir(); !t.watched {
 		t.watched, d.watched = true, append(d.watched, t)
 	}
-	d.stir()
 }
 
 // answer tells of what signatures have made of the requests that the log has.

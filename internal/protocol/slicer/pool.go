@@ -171,9 +171,11 @@ func (p *pool) listable() (seals []*seal.Seal, oldest time.Time) {
 	return seals, oldest
 }
 
-// isWaiting reports whether a parcel has been here for longer than one takes to be sealed and
-// listed. Slices must then go on until it lapses, whether or not others have anything to order.
+// isWaiting reports whether only further slices can help: a seal has been here for longer than one
+// takes to be listed, or parcels that were never sealed are using up a door's budget until they lapse.
 func (p *pool) isWaiting() bool {
-	i := slices.IndexFunc(p.all, func(h *held) bool { return h.Batch == p.state.Batch() })
+	i := slices.IndexFunc(p.all, func(h *held) bool {
+		return h.Batch == p.state.Batch() && (h.seal != nil || p.charged[h.Door] > Budget/4)
+	})
 	return i >= 0 && p.due(p.all[i].since.Add(2*p.tick+firstWait))
 }

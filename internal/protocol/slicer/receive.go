@@ -1,6 +1,8 @@
 package slicer
 
 import (
+	"slices"
+
 	"github.com/lantern-trust/lantern/internal/protocol/agree"
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
@@ -128,8 +130,10 @@ func (c *Core) receivePulse(p *remote, s *message.Pulse) {
 		c.Receive(p.number, m)
 	}
 	s.Enclosed = nil
+	if !slices.Equal(s.Synced, p.pulse.Synced) {
+		c.door.stir()
+	}
 	c.peers.hear(p, s)
-	c.door.stir()
 }
 
 // receiveChanges takes a page of the past, unless the last is still on its way to the disk.

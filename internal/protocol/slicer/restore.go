@@ -17,7 +17,7 @@ import (
 const snapshotEvery = 32
 
 func (c *Core) saveIfDue() {
-	if s := c.storer; s.stored.Number() >= c.snapshot+snapshotEvery && s.closed == s.stored.Batch() {
+	if s := c.storer; s.stored.Number() >= c.snapshot+snapshotEvery && s.closed == s.stored.Batch() && c.amender.proves(s.stored) {
 		c.save()
 	}
 }

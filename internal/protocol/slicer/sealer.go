@@ -66,17 +66,18 @@ type pack struct {
 	endorsements []*seal.Endorsement // those that count
 	enoughAt     time.Time           // when every request had a quorum's yeses
 	sealed       bool
-	settledBy    uint64 // a slice by which it was settled or had lapsed; zero before that
+	over         bool   // it is settled, or has lapsed
+	overAt       uint64 // the slice by which that was
 }
 
-// room returns how many more bytes of certificates the door may send. It keeps well
-// within the [Budget], since peers also count the parcels that it has given up.
+// room returns how many more bytes of certificates the door may send. It keeps well within the
+// [Budget], since peers may be a slice behind, and also count the parcels that it has given up.
 func (s *sealer) room() int {
 	room := Budget / 2
 	for _, k := range s.packs {
 		room -= cost(k.Ref)
 	}
-	return room
+	return min(room, Budget*3/4-s.pool.charged[s.Self])
 }
 
 func (s *sealer) pack(tickets []*ticket) {
@@ -156,11 +157,11 @@ func (s *sealer) counts(e *seal.Endorsement) bool {
 // review seals the parcels that are ripe, and gives the door back the requests of those that have ended.
 func (s *sealer) review() {
 	s.packs = slices.DeleteFunc(s.packs, func(k *pack) bool {
-		if k.settledBy == 0 && s.pool.byName[k.Name] == nil {
-			k.settledBy = s.state.Number()
+		if h := s.pool.byName[k.Name]; !k.over && (h == nil || k.sealed && h.seal == nil) {
+			k.over, k.overAt = true, s.state.Number()
 		}
 		// What its slice made of the requests is known only once that is stored.
-		ended := k.settledBy != 0 && s.storer.stored.Number() >= k.settledBy || k.settledBy == 0 && !k.sealed && s.attend(k)
+		ended := k.over && s.storer.stored.Number() >= k.overAt || !k.over && !k.sealed && s.attend(k)
 		if ended {
 			s.release(k, func(int) bool { return true })
 		}

@@ -57,6 +57,9 @@ type Preparing struct {
 	// Entries and Granted are as in [verdict.Facts].
 	Entries []Entry
 	Granted bool
+	// Partial says that the index lacks a batch which may have the request, as it can after
+	// a [Follow]. The request is then neither packed nor rejected.
+	Partial bool
 }
 
 // Examine decides each request of some parcels of one door, with [verdict.Decide]. For each
@@ -99,7 +102,7 @@ type Step struct {
 	Change        *apply.Change
 }
 
-// Closes reports whether the slice ends its batch.
+// Closes reports whether the slice ends its batch. Its list is then Before.Revocations().
 func (s Step) Closes() bool { return s.After.Batch() > s.Before.Batch() }
 
 // Sign is a call of [window.SignSlice]. It starts after the head's entries have been appended, and the

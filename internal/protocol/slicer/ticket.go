@@ -19,7 +19,7 @@ type ticket struct {
 	ended     bool
 
 	epoch     int  // in which it was last looked up
-	spent     bool // its stamp has run out
+	spent     bool // it cannot be packed in this batch
 	packs     int
 	notBefore time.Time
 

@@ -187,7 +187,9 @@ func (v *voter) keep(name mtc.Hash) {
 		v.write(v.next(), name, frame(message.SliceBody, c.body))
 	}
 	for _, h := range c.parcels {
-		v.pool.keep(h, v.next())
+		if h.parcel != nil { // A leader may propose again what it has yet to fetch.
+			v.pool.keep(h, v.next())
+		}
 	}
 }
 

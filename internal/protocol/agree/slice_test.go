@@ -1,0 +1,80 @@
+package agree
+
+import (
+	"bytes"
+	"testing"
+	"time"
+)
+
+type rhythm struct {
+	due    bool
+	timing Timing
+}
+
+func (r *rhythm) Due() bool               { return r.due }
+func (r *rhythm) Timing(*Proposal) Timing { return r.timing }
+
+// newSliceBench is at slice 4, so operator r+1 leads round r here too.
+func newSliceBench(t *testing.T, r *rhythm) *bench {
+	b := newBench(t)
+	b.Instance = NewSlice(b.policy, 4, 0, 4, r)
+	return b
+}
+
+func TestTheLeaderOfASliceFollowsFromItsNumber(t *testing.T) {
+	p := newBench(t).policy
+	if in := NewSlice(p, 4, 9, 6, &rhythm{}); in.Leader(0) != 3 || in.Leader(1) != 4 || in.Leader(2) != 1 {
+		t.Errorf("the leaders are %v", in.leaders)
+	}
+}
+
+func TestNoTimerRunsUntilASliceIsDue(t *testing.T) {
+	r := &rhythm{}
+	b := newSliceBench(t, r)
+	b.expect(0)
+	b.expect(time.Hour)
+	r.due = true
+	b.expect(0)
+	b.expect(SliceTimeouts(b.policy, 0).Proposal, "prevote 0 -")
+}
+
+func TestAnEarlyProposalWaitsUntilTheTimeout(t *testing.T) {
+	for timing, want := range map[Timing]string{Early: "prevote 0 -", Timely: "prevote 0 A"} {
+		r := &rhythm{due: true, timing: Early}
+		b := newSliceBench(t, r)
+		b.propose(0, 'A', -1)
+		b.expect(0)
+		r.timing = timing
+		b.expect(SliceTimeouts(b.policy, 0).Data, want)
+	}
+}
+
+func TestOnlyAFreshProposalCanBeStale(t *testing.T) {
+	b := newSliceBench(t, &rhythm{timing: Stale})
+	b.propose(0, 'A', -1)
+	b.expect(0, "prevote 0 -")
+	b.AddVotes(votes(Prevote, 0, 'A', 1, 2, 3))
+	b.AddVotes(votes(Precommit, 0, '-', 1, 2, 3))
+	b.propose(1, 'A', 0)
+	b.expect(0, "keep 3", "precommit 0 A", "prevote 1 A")
+}
+
+func TestAnInvalidProposalCostsNoTimeout(t *testing.T) {
+	b := newSliceBench(t, &rhythm{})
+	b.progress = Invalid
+	b.propose(0, 'A', -1)
+	b.expect(0, "prevote 0 -")
+}
+
+func TestAVoteOnASliceIsNoVoteOnABatch(t *testing.T) {
+	p, batch, slice := newBench(t).policy, votes(Prevote, 0, 'A', 1), votes(Prevote, 0, 'A', 1)
+	slice[0].Slice = 1
+	if bytes.Equal(batch[0].Message(p), slice[0].Message(p)) {
+		t.Error("one signature would do for both")
+	}
+	_, asBatch := ParseVotes(p, slice.Marshal())
+	_, asSlice := ParseSliceVotes(p, batch.Marshal())
+	if parsed, err := ParseSliceVotes(p, slice.Marshal()); err != nil || parsed[0].Slice != 1 || asBatch == nil || asSlice == nil {
+		t.Errorf("as itself: %v; as a batch's: %v; a batch's as a slice's: %v", err, asBatch, asSlice)
+	}
+}

@@ -1,0 +1,210 @@
+package slicer
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/protocol/evidence"
+	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/protocol/verdict"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// A disk is all that an actor has synced. It is the Archive.
+type disk struct {
+	wal       []Write
+	steps     map[uint64]Step
+	openings  map[uint64][]byte // by the batch that closed
+	windows   map[uint64]*window.Signed
+	stamps    map[request.ID]uint64
+	leaps     int
+	wholeFrom uint64 // the batch after the last leap
+}
+
+func newDisk() *disk {
+	return &disk{steps: map[uint64]Step{}, openings: map[uint64][]byte{}, windows: map[uint64]*window.Signed{}, stamps: map[request.ID]uint64{}}
+}
+
+func (d *disk) backup() *disk {
+	return &disk{wal: slices.Clone(d.wal), steps: maps.Clone(d.steps), openings: maps.Clone(d.openings), windows: maps.Clone(d.windows), stamps: maps.Clone(d.stamps)}
+}
+
+func (d *disk) Head(slice uint64) (*window.Slice, error) {
+	if step, ok := d.steps[slice]; ok {
+		return step.After.Head(), nil
+	}
+	return nil, nil
+}
+
+func (d *disk) Change(slice uint64) ([]byte, error) {
+	if step, ok := d.steps[slice]; ok {
+		return step.Change.Marshal(), nil
+	}
+	return nil, nil
+}
+
+func (d *disk) Closing(batch uint64) (*window.Signed, []byte, error) {
+	return d.windows[batch], d.openings[batch], nil
+}
+
+// find returns what the log has of a request for a certificate, or whether it has a revocation.
+func (d *disk) find(id request.ID) (entries []Entry, granted bool) {
+	for _, slice := range slices.Sorted(maps.Keys(d.steps)) {
+		change := d.steps[slice].Change
+		for _, r := range change.Records {
+			for i, e := range entries {
+				entries[i].Revoked = e.Revoked || r.Revoked.HasIndex(e.Index)
+			}
+			if granted = granted || r.ID == id && r.Revoked != nil; r.ID == id && r.Revoked == nil {
+				entries = append(entries, Entry{Batch: change.Batch, Index: r.Index, Door: r.Door, Validators: r.Validators})
+			}
+		}
+	}
+	return entries, granted
+}
+
+func (a *actor) perform(task Task) {
+	switch t := task.(type) {
+	case *Prepare:
+		a.prepare(t)
+	case *Examine:
+		a.examine(t)
+	case *Append:
+		a.append(t)
+	case *Sign:
+		a.sign(t)
+	case *Publish:
+		for _, h := range t.Heads {
+			if h.Window != nil {
+				a.windows[h.Batch] = &window.Signed{Window: h.Window, Signatures: h.Signatures}
+			}
+		}
+	case *Follow:
+		a.windows[t.Signed.Number], a.openings[t.Signed.Number] = t.Signed, t.Opening
+		a.leaps, a.wholeFrom = a.leaps+1, t.Signed.Number+1
+	case *Recall:
+		a.check(t.Run(a.disk))
+	case *Prune:
+		a.wal = slices.DeleteFunc(a.wal, func(w Write) bool { return w.Until < t.Below })
+	case *Accuse:
+		a.proofs = append(a.proofs, evidence.New(t.First, t.Second))
+	}
+}
+
+func (a *actor) prepare(t *Prepare) {
+	for i := range t.Items {
+		it := &t.Items[i]
+		if stamp, ok := a.stamps[it.ID]; ok {
+			it.Stamp = stamp
+		} else if it.Request.Method == request.ACME {
+			a.stamps[it.ID] = it.Stamp
+		}
+		it.Entries, it.Granted = a.find(it.ID)
+		it.Partial = it.Request.Batch < a.wholeFrom
+	}
+}
+
+func (a *actor) examine(t *Examine) {
+	if a.summary().Recovering {
+		a.Fatalf("operator %d examines a parcel before it has recovered", a.number)
+	}
+	yes := verdict.Yes(t.Clock)
+	for i, parcel := range t.Parcels {
+		for j, it := range parcel.Items {
+			entries, granted := a.find(it.ID)
+			facts := verdict.Facts{Now: t.Clock, Proof: yes, Rules: yes, Account: yes, Pass: yes, Indexed: true, Granted: granted, Entries: t.Entries(entries)}
+			if !a.refuses.Yes() {
+				facts.Pass = verdict.Of(a.refuses)
+			}
+			t.Verdicts[i][j] = verdict.Decide(t.Policy, parcel.Ref, it, facts)
+		}
+	}
+}
+
+func (a *actor) append(t *Append) {
+	for _, step := range t.Steps {
+		if w := step.Before.Window(); w != nil && w.Format == window.Format3 && a.windows[w.Number] == nil {
+			a.Fatalf("operator %d appends to batch %d before it has published the last", a.number, step.Change.Batch)
+		}
+		if a.steps[step.Change.Number] = step; step.Closes() {
+			a.openings[step.Change.Batch] = step.After.Opening()
+		}
+	}
+	maps.DeleteFunc(a.steps, func(_ uint64, s Step) bool { return s.Change.Batch < t.Horizon })
+	maps.DeleteFunc(a.openings, func(closed uint64, _ []byte) bool { return closed < t.Horizon })
+}
+
+// hasDecided reports whether the write-ahead log has the decision of a head, or a quorum's signatures on it.
+func (a *actor) hasDecided(head *window.Slice) bool {
+	for _, w := range slices.Backward(a.wal) {
+		if m, err := message.ParseSliced(a.newest, w.Raw); err == nil {
+			outcome, decided := m.Body.(*message.Outcome)
+			signed, published := m.Body.(*window.SignedSlice)
+			if decided && outcome.Head == head.Hash() || published && *signed.Slice == *head {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// sign checks that the disk has the entries and the decision.
+func (a *actor) sign(t *Sign) {
+	number, hash := t.Head.Number, t.Head.Hash()
+	if other, ok := a.heads[number]; ok && other != hash {
+		a.Fatalf("slice %d has two heads", number)
+	}
+	a.heads[number] = hash
+	if _, ok := a.steps[number]; !ok && a.windows[t.Head.Batch] == nil {
+		a.Fatalf("operator %d signs slice %d before it has the entries", a.number, number)
+	}
+	if !a.hasDecided(t.Head) {
+		a.Fatalf("operator %d signs slice %d before it has synced the decision", a.number, number)
+	}
+	_, key := policytest.KeysIn(t.Head.Under(t.Policy), a.number).Signers()
+	var err error
+	t.Signature, err = window.SignSlice(t.Policy, t.Head, a.number, key, t.At)
+	a.check(err)
+}
+
+// certificate builds the standalone certificate of an answer from the actor's log, and verifies it.
+func (a *actor) certificate(answer Answer) *mtc.Certificate {
+	a.Helper()
+	var leaves []mtc.Hash
+	var entry, key []byte
+	for _, slice := range slices.Sorted(maps.Keys(a.steps)) {
+		step := a.steps[slice]
+		for uint64(len(leaves)) < step.Before.Size() {
+			leaves = append(leaves, mtc.NullRoot(0))
+		}
+		for _, e := range step.After.Entries() {
+			if uint64(len(leaves)) == answer.Entry.Index {
+				entry = e
+			}
+			leaves = append(leaves, mtc.LeafHash(e))
+		}
+		for _, r := range step.Change.Records {
+			if r.ID == answer.ID {
+				key = r.Request.Key
+			}
+		}
+	}
+	c, err := mtc.CertificateOf(entry, key, answer.Entry.Index)
+	a.check(err)
+	path, err := mtc.NewTree(leaves).Nodes().Path(c.Index, 0, answer.Signed.Size)
+	a.check(err)
+	der, err := answer.Signed.Standalone(a.newest, c, path)
+	a.check(err)
+	c, err = mtc.ParseCertificate(der)
+	a.check(err)
+	a.check(window.VerifyStandalone(a.newest, c))
+	return c
+}
+
+// forge returns a message as if an operator had sent it.
+func (c *cast) forge(from, to int, kind message.Kind, body interface{ Marshal() []byte }) {
+	c.mail = append(c.mail, letter{from, to, frame(kind, body)})
+}
