@@ -63,6 +63,7 @@ func (s *server) configure(whole bool, edits ...string) string {
 		"/etc/lantern/sites/example.com/server.pem", s.pair, "/var/www/html", s.path("www"),
 		"example.com:80", s.name+":"+s.port, "example.com:443", s.name+":"+httpsPort, "example.com", s.name,
 		"listen 80", "listen "+s.address(), "listen 443", "listen "+s.https, "bind :80", "bind "+s.address(), "bind :443", "bind "+s.https,
+		"*:80>", s.address()+">", "*:443>", s.https+">",
 		"127.0.0.1:8402", s.local, "127.0.0.1:8080", site.Listener.Addr().String(),
 	)...).Replace(text)+s.tail)
 }
@@ -169,7 +170,7 @@ func TestRecipes(t *testing.T) {
 	lab := labtest.Start(t, labtest.Options{Scenario: consortium(3*time.Second) + "window = 28"})
 	var running sync.WaitGroup // and not t.Parallel, since they only wait
 	defer running.Wait()
-	for name, start := range map[string]func(*owner) *server{"nginx": nginx, "haproxy": haproxy, "caddy": caddyServer} {
+	for name, start := range map[string]func(*owner) *server{"nginx": nginx, "haproxy": haproxy, "caddy": caddyServer, "apache": apache} {
 		running.Go(func() {
 			t.Run(name, func(t *testing.T) {
 				s := start(newOwner(t, lab, 1, name+".test"))
