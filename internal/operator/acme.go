@@ -22,7 +22,7 @@ func (o *Operator) openACME(with Parts, secret [32]byte) (err error) {
 	o.acme, err = runner.Open(runner.Options{
 		Policy: o.Newest(), Self: o.number, Dir: o.dir.ACME, Disk: with.Disk, Secret: secret,
 		ShortOfDisk: func() bool { return o.space.shortage() != roomy }, ManyAccounts: o.space.manyAccounts.Load,
-		Validator: watched{wrap[runner.Validator](with.Challenges, o.validator), o.desk, o.rations}, Log: o.store, Line: o.desk, Status: o.Status,
+		Validator: watched{wrap[runner.Validator](with.Challenges, o.validator), o.desk, o.rations}, Log: o.store, Line: o.desk, Status: o.ownStatus,
 		Upgraded: o.upgraded,
 		Send:     func(to int, packet []byte) { o.network.Send(to, peer.ACME, packet) },
 		Now:      now, Logger: o.log,

@@ -14,7 +14,7 @@ import (
 // Status implements acme.Issuer. An order that was valid must stay so while the node is catching up
 // or cannot write, so an outcome that is final is then read from the archive.
 func (c clerk) Status(ctx context.Context, ids ...request.ID) ([]*api.Status, []error) {
-	statuses, errs := collect(c.statuses(ctx, (*session).inOwnTurn, ids))
+	statuses, errs := c.ownStatus(ctx, ids...)
 	for i, id := range ids {
 		if !errors.As(errs[i], new(*api.RetryError)) {
 			continue

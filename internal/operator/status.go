@@ -45,6 +45,11 @@ func (o *Operator) Status(ctx context.Context, ids ...request.ID) ([]*api.Status
 	return collect(o.Statuses(ctx, ids))
 }
 
+// ownStatus is Status for the ACME server and its runner.
+func (o *Operator) ownStatus(ctx context.Context, ids ...request.ID) ([]*api.Status, []error) {
+	return collect(o.statuses(ctx, (*session).inOwnTurn, ids))
+}
+
 func collect(answers iter.Seq2[*api.Status, error]) (statuses []*api.Status, errs []error) {
 	for status, err := range answers {
 		statuses, errs = append(statuses, status), append(errs, err)
