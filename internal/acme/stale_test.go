@@ -212,6 +212,33 @@ func TestTwoAccountsDoNotGetOneKeyAtOneDoor(t *testing.T) {
 	})
 }
 
+// Door 1 has asked a quorum about the new key before door 2's change, and does not hear from door 2.
+func TestTwoDoorsDoNotHandAKeyToTwoAccounts(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		key, first, second := newKey(), w.owner(), w.at(2, w.owner())
+		var links slowLinks
+		for from := range links {
+			links[from] = make(chan []byte, 1<<10)
+		}
+		w.settle()
+		w.slowLinks.Store(&links)
+		result := make(chan error, 1)
+		go func() { result <- w.changeKey(first, key) }()
+		w.settle()
+		w.ok(w.changeKey(second, key))
+		for ; len(result) == 0; time.Sleep(10 * time.Millisecond) {
+			for from := 3; from <= 7; from++ {
+				for len(links[from]) > 0 {
+					w.operator(1).Receive(from, <-links[from])
+				}
+			}
+		}
+		w.slowLinks.Store(nil)
+		w.refused(<-result, http.StatusConflict, typeMalformed, "new key")
+		w.ok(w.changeKey(first, newKey()))
+	})
+}
+
 func TestFirstContactsAtTwoDoors(t *testing.T) {
 	inWorld(t, Config{}, func(w *world) {
 		register := func(door int, key crypto.Signer, contact string) *acmeclient.Response {

@@ -374,6 +374,7 @@ func (a *Accounts) settle(ready *account.Ready, scrubbed bool) (later []func()) 
 	}
 	end(ready.Confirmed, nil)
 	end(ready.Failed, ErrNoQuorum)
+	end(ready.Taken, account.ErrTaken)
 	a.silent.Store(uint64(ready.Silent))
 	a.behind.Store(ready.Behind)
 	if ready.Recovered && scrubbed {

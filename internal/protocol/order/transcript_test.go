@@ -263,6 +263,10 @@ func (c *cast) stepAccounts(p *player) (busy bool) {
 			out.add(m.To, "keep "+c.describeRecord(message.Record))
 		case account.Kept:
 			out.add(m.To, "kept")
+		case account.Claim:
+			out.add(m.To, "promise the new key to this account")
+		case account.Promise:
+			out.add(m.To, "promised")
 		case account.Pull:
 			if !p.recovered {
 				out.add(m.To, "which keys have ended?")
@@ -291,6 +295,9 @@ func (c *cast) describeRecord(r account.Record) string {
 	words := "the first key"
 	if r.ID != c.first.Thumbprint {
 		words = "the second key"
+	}
+	if r.Key == nil && r.Promised != "" {
+		return "its promise of " + words
 	}
 	switch {
 	case len(r.Ends) == 0:

@@ -37,6 +37,8 @@ func (r *run) lie(liar, from int, orders []order.Message, accounts []account.Mes
 		switch m := m.(type) {
 		case account.Offer:
 			account.Kept(m).Write(&reply.accounts)
+		case account.Claim:
+			account.Promise{Ticket: m.Ticket, Given: m.Ticket%2 == 0}.Write(&reply.accounts)
 		case account.Pull:
 			page := account.Page{Pull: m, Next: m.After}
 			if r.plan == chaos && r.chance(0.05) {

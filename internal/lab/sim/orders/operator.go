@@ -2,6 +2,7 @@ package orders
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/simdisk"
@@ -185,7 +186,7 @@ func (o *operator) step() {
 	for _, ticket := range accounts.Confirmed {
 		o.tickets[ticket](true)
 	}
-	for _, ticket := range accounts.Failed {
+	for _, ticket := range slices.Concat(accounts.Failed, accounts.Taken) {
 		o.tickets[ticket](false)
 	}
 	for _, then := range stored {

@@ -142,6 +142,7 @@ func FuzzPacket(f *testing.F) {
 	var all wire.Writer
 	for _, m := range []account.Message{
 		account.Offer{Record: recordOf(k, k.ChangeTo(k.Thumbprint, next))}, account.Kept{Record: recordOf(k)}, account.Pull{Feed: account.Keys},
+		claimOf(k, next), account.Promise{Given: true},
 		account.Page{Pull: account.Pull{Life: 7}, Records: []account.Record{recordOf(next, next.Deactivate(k.Thumbprint))}},
 	} {
 		m.Write(&all)
@@ -197,6 +198,9 @@ func TestEndingIsStoredOnlyOnceAPeerHasAnswered(t *testing.T) {
 	o.offer(2, recordOf(k))
 	end := k.ChangeTo(k.Thumbprint, ordertest.NewKey(2))
 	ticket, _ := o.End(k.Thumbprint, end)
+	for peer := 2; peer <= 5; peer++ {
+		o.Receive(peer, account.Promise{Ticket: ticket, Given: true})
+	}
 	if o.step(); o.allows(k) != nil {
 		t.Error("the disk has an ending that may never have left")
 	}
@@ -236,19 +240,6 @@ func TestDoorHandsAKeyToOneAccount(t *testing.T) {
 	if err := o.handOver(ordertest.NewKey(3), ordertest.NewKey(1)); !errors.Is(err, account.ErrTaken) {
 		t.Errorf("to a key that is an account's it says %v", err)
 	}
-}
-
-// Each door has asked a quorum about the new key before the other's offer came.
-func TestKnownBugTwoDoorsHandAKeyToTwoAccounts(t *testing.T) {
-	o, key, first, second := newOperator(), ordertest.NewKey("new"), ordertest.NewKey(1), ordertest.NewKey(2)
-	o.offer(2, recordOf(first, first.ChangeTo(first.Thumbprint, key)))
-	o.offer(3, recordOf(second, second.ChangeTo(second.Thumbprint, key)))
-	var failure error
-	a, _ := account.ByID(o.store, first.Thumbprint)
-	if b, _ := account.ByID(o.store, second.Thumbprint); a.Allows(key.Thumbprint) == nil && b.Allows(key.Thumbprint) == nil {
-		failure = errors.New("the key acts for both accounts")
-	}
-	knownbug.Shows(t, failure)
 }
 
 // The door has given the account's URL as that of an authorization, which the client gives up.

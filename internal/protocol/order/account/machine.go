@@ -59,6 +59,8 @@ type Ready struct {
 	// Confirmed are the waits in which a quorum has the record on disk, and this
 	// operator has what they knew. Failed are those that found no quorum in time.
 	Confirmed, Failed []Ticket
+	// Taken are the key changes that were not made, for [ErrTaken].
+	Taken []Ticket
 	// Recovered says that the storage has every ending that was confirmed before
 	// this start. It stays true. Until then a record can be trusted only after a
 	// [Machine.Ask] about its key.
@@ -184,20 +186,20 @@ func (m *Machine) End(thumbprint string, e End) (Ticket, error) {
 	if err := m.checkEnd(r, e); err != nil {
 		return 0, err
 	}
+	claim, err := m.claim(e)
+	if err != nil {
+		return 0, err
+	}
 	r.Ends = []End{e}
 	waiting := m.begin(r)
-	waiting.unstored = true
+	waiting.unstored, waiting.claim = true, claim
 	return waiting.Ticket, nil
 }
 
 func (m *Machine) checkEnd(r Record, e End) error {
 	taken := false
 	for _, open := range m.rounds {
-		switch other := &open.Record; {
-		case !open.unstored:
-		case other.ID != r.ID:
-			taken = taken || e.Next != nil && other.hasEnd(e.Next)
-		case !other.hasEnd(e.Next):
+		if other := &open.Record; open.unstored && other.ID == r.ID && !other.hasEnd(e.Next) {
 			r.Ends = other.Ends
 		}
 	}
@@ -206,7 +208,7 @@ func (m *Machine) checkEnd(r Record, e End) error {
 		if err != nil {
 			return err
 		}
-		taken = taken || next.Key != nil
+		taken = next.Key != nil
 	}
 	switch {
 	case r.hasEnd(nil) || r.Closed:
@@ -278,6 +280,17 @@ func (m *Machine) Receive(from int, message Message) {
 		m.copier.unanswered[from] = 0
 		m.answered(from, message.Ticket)
 		m.takeKept(from, message)
+	case Claim:
+		if m.offers[from]++; m.offers[from] > maxOffers {
+			return
+		}
+		if given, err := m.promise(from, message.Signed); err == nil {
+			m.send(from, Promise{message.Ticket, given})
+		}
+	case Promise:
+		m.copier.unanswered[from] = 0
+		m.answered(from, message.Ticket)
+		m.takePromise(from, message)
 	case Pull:
 		m.copier.asked[Source{from, message.Feed}] = message
 	case Page:

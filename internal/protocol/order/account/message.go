@@ -36,6 +36,18 @@ type Offer struct {
 // Kept answers an Offer with the record as the peer now has it on disk.
 type Kept Offer
 
+// A Claim asks a peer to keep a key for one account, before a change to that key.
+type Claim struct {
+	Ticket Ticket
+	Signed []byte // the inner JWS of the change
+}
+
+// A Promise answers a Claim. If it is given, it is on disk.
+type Promise struct {
+	Ticket Ticket
+	Given  bool
+}
+
 // A Pull asks for what follows a place in a feed.
 type Pull struct {
 	Life  uint64 // of the operator that asks, so that no old answer counts
@@ -55,11 +67,25 @@ const (
 	kindKept
 	kindPull
 	kindPage
+	kindClaim
+	kindPromise
 )
 
 func (o Offer) Write(w *wire.Writer) { o.write(w, kindOffer) }
 func (k Kept) Write(w *wire.Writer)  { Offer(k).write(w, kindKept) }
 func (p Pull) Write(w *wire.Writer)  { p.write(w, kindPull) }
+
+func (c Claim) Write(w *wire.Writer) {
+	w.U8(kindClaim)
+	w.U64(uint64(c.Ticket))
+	w.Bytes(c.Signed)
+}
+
+func (p Promise) Write(w *wire.Writer) {
+	w.U8(kindPromise)
+	w.U64(uint64(p.Ticket))
+	w.Bool(p.Given)
+}
 
 func (p Page) Write(w *wire.Writer) {
 	p.write(w, kindPage)
@@ -95,6 +121,10 @@ func Parse(packet []byte) ([]Message, error) {
 			messages = append(messages, Offer{Ticket(r.U64()), ReadRecord(r)})
 		case kindKept:
 			messages = append(messages, Kept{Ticket(r.U64()), ReadRecord(r)})
+		case kindClaim:
+			messages = append(messages, Claim{Ticket(r.U64()), r.Raw(r.Count(MaxStatementSize))})
+		case kindPromise:
+			messages = append(messages, Promise{Ticket(r.U64()), r.Bool()})
 		case kindPull:
 			messages = append(messages, readPull(r))
 		case kindPage:

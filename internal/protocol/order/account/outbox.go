@@ -95,7 +95,11 @@ func (m *Machine) offer(peer int, r *round) {
 	}
 	b.offers, b.bytes = append(b.offers, sentOffer{r.Ticket, r, m.now}), b.bytes+r.size
 	r.spared, r.unanswered = r.spared.With(peer), r.unanswered.With(peer)
-	m.send(peer, r.Offer)
+	if r.claim != nil {
+		m.send(peer, Claim{r.Ticket, r.claim})
+	} else {
+		m.send(peer, r.Offer)
+	}
 }
 
 func (m *Machine) probeIfQuiet(peer int) {

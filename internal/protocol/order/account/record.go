@@ -63,6 +63,8 @@ type Record struct {
 
 	// Counted is the first batch of the policy under which Closers spoke. It is stored and never sent.
 	Counted uint64
+	// Promised is the account for which this operator keeps the key: see [Claim]. It is stored and never sent.
+	Promised string
 }
 
 // Feed returns the feed that carries the record to peers.
@@ -86,9 +88,10 @@ func (r *Record) covers(other *Record) bool {
 // Marshal encodes the record for the disk.
 func (r *Record) Marshal() []byte {
 	w := make(wire.Writer, 0, 160+len(r.Key))
-	if r.Write(&w); r.Counted > 0 {
+	if r.Write(&w); r.Counted > 0 || r.Promised != "" {
 		w.U64(0) // Only earlier releases use this field.
 		w.U64(r.Counted)
+		w.Raw([]byte(r.Promised))
 	}
 	return w
 }
@@ -99,6 +102,7 @@ func Unmarshal(stored []byte) Record {
 	in := wire.NewReader(stored)
 	r := ReadRecord(in)
 	r.Key, _, r.Counted = canonical(r.Key), in.U64(), in.U64()
+	r.Promised = string(in.Raw(in.Len()))
 	return r
 }
 
@@ -156,7 +160,7 @@ var (
 )
 
 // ErrTaken means that a key cannot take an account over.
-var ErrTaken = errors.New("the new key is, or is about to be, an account's")
+var ErrTaken = errors.New("the new key is an account's, or another account has asked for it")
 
 // An Account is what a chain of records adds up to. A key that was never
 // registered is an account by itself, whose Key is nil.

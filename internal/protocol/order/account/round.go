@@ -26,6 +26,10 @@ type round struct {
 	// lacking have answered without all of the record that is recalled, if one is.
 	recalled *Record
 	lacking  policy.Set
+	// claim, until a quorum has promised the new key, goes in the place of a key change. Meanwhile kept
+	// are those that have promised, and refused those that will not.
+	claim   []byte
+	refused policy.Set
 }
 
 func (m *Machine) begin(r Record) *round {
@@ -35,14 +39,19 @@ func (m *Machine) begin(r Record) *round {
 	return waiting
 }
 
-func (m *Machine) takeKept(from int, answer Kept) {
+// roundOf returns nil if the round is over.
+func (m *Machine) roundOf(ticket Ticket) *round {
 	// Tickets count up from Life, perhaps through zero.
-	i, ok := slices.BinarySearchFunc(m.rounds, answer.Ticket, func(r *round, t Ticket) int { return cmp.Compare(int64(r.Ticket-t), 0) })
+	i, ok := slices.BinarySearchFunc(m.rounds, ticket, func(r *round, t Ticket) int { return cmp.Compare(int64(r.Ticket-t), 0) })
 	if !ok {
-		return
+		return nil
 	}
-	r, theirs := m.rounds[i], answer.Record
-	if r.Record.ID != theirs.ID || (r.kept | r.claimants).Has(from) {
+	return m.rounds[i]
+}
+
+func (m *Machine) takeKept(from int, answer Kept) {
+	r, theirs := m.roundOf(answer.Ticket), answer.Record
+	if r == nil || r.claim != nil || r.Record.ID != theirs.ID || (r.kept | r.claimants).Has(from) {
 		return
 	}
 	if r.unstored && m.mergeWithin(m.Self, offered, true, r.Record) != nil {
@@ -78,6 +87,9 @@ func (m *Machine) lookInto(id string, parent *round, claimant int) {
 // review reports whether a round is over.
 func (m *Machine) review(r *round) bool {
 	switch {
+	case r.refused != 0 && !m.isQuorum(^r.refused):
+		m.out.Taken = append(m.out.Taken, r.Ticket)
+		return true
 	case m.isQuorum(r.kept) && r.parent != nil:
 		// If that led on, the claimant's next answer counts, or takes the next step.
 		if found, err := m.record(r.Record.ID); err == nil && len(found.Ends) > 0 {

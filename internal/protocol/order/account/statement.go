@@ -94,18 +94,23 @@ func ReadEnd(key, signed []byte) (_ End, account string, _ error) {
 	return End{Signed: signed}, account, nil
 }
 
-// readKeyChange checks the inner JWS, in which the new key agrees.
-func readKeyChange(old []byte, url string, signed []byte) (next []byte, account string, _ error) {
+// An agreement is the inner JWS of a key change, in which the new key agrees to take an account over.
+type agreement struct {
+	key, oldKey  []byte
+	url, account string
+}
+
+func readAgreement(signed []byte) (agreement, error) {
 	m, err := jws.Parse(signed)
 	switch {
 	case err != nil:
-		return nil, "", fmt.Errorf("the inner JWS: %w", err)
-	case m.Key == nil || m.URL != url:
-		return nil, "", errors.New(`the inner JWS must have the new key as its "jwk", and the same "url" as the outer`)
+		return agreement{}, fmt.Errorf("the inner JWS: %w", err)
+	case m.Key == nil || !strings.HasSuffix(m.URL, PathKeyChange):
+		return agreement{}, errInner
 	}
 	payload, err := m.Verify(m.Key)
 	if err != nil {
-		return nil, "", fmt.Errorf("the inner JWS: %w", err)
+		return agreement{}, fmt.Errorf("the inner JWS: %w", err)
 	}
 	var change struct {
 		Account string
@@ -114,12 +119,27 @@ func readKeyChange(old []byte, url string, signed []byte) (next []byte, account 
 	err = json.Unmarshal(payload, &change)
 	account, ok := IDOf(change.Account)
 	if err != nil || !ok {
-		return nil, "", errors.New(`the inner payload must have the account's URL as its "account"`)
+		return agreement{}, errors.New(`the inner payload must have the account's URL as its "account"`)
 	}
-	if named, err := jws.ParseKey(change.OldKey); err != nil {
-		return nil, "", fmt.Errorf(`the inner payload's "oldKey": %s`, err.Error()) // not wrapped: the new key is not at fault
-	} else if !bytes.Equal(named, old) {
+	oldKey, err := jws.ParseKey(change.OldKey)
+	if err != nil {
+		return agreement{}, fmt.Errorf(`the inner payload's "oldKey": %s`, err.Error()) // not wrapped: the new key is not at fault
+	}
+	return agreement{m.Key, oldKey, m.URL, account}, nil
+}
+
+var errInner = errors.New(`the inner JWS must have the new key as its "jwk", and the same "url" as the outer`)
+
+// readKeyChange checks that an inner JWS goes with its outer one.
+func readKeyChange(old []byte, url string, signed []byte) (next []byte, account string, _ error) {
+	switch a, err := readAgreement(signed); {
+	case err != nil:
+		return nil, "", err
+	case a.url != url:
+		return nil, "", errInner
+	case !bytes.Equal(a.oldKey, old):
 		return nil, "", errors.New(`the inner payload's "oldKey" is not the account's key`)
+	default:
+		return a.key, a.account, nil
 	}
-	return m.Key, account, nil
 }

@@ -1,0 +1,69 @@
+package account
+
+import (
+	"cmp"
+
+	"github.com/lantern-trust/lantern/internal/protocol/order/jws"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// A key change stands once any operator has it, so two front doors must settle beforehand which account
+// gets a key. Each first sends a [Claim]: the inner JWS alone, in which the new key names the account, and
+// which changes nothing. An operator promises a key to one account, for good and on disk, and the change
+// leaves only once a quorum has. Two quorums share an honest operator.
+//
+// Only the key's holder can make a claim, so no liar can keep it from an account. For the same reason a
+// promise does not depend on whether the key is registered: a liar that has seen the claim could do that.
+
+// claim returns the claim in an end that has passed [ReadEnd], or nil in a deactivation. This operator
+// is the first to promise.
+func (m *Machine) claim(e End) ([]byte, error) {
+	if e.Next == nil {
+		return nil, nil
+	}
+	outer, err := jws.Parse(e.Signed)
+	if err != nil {
+		return nil, err
+	}
+	given, err := m.promise(m.Self, outer.Unverified())
+	if err == nil && !given {
+		err = ErrTaken
+	}
+	return outer.Unverified(), err
+}
+
+// promise reports whether this operator keeps the key of a claim for its account.
+func (m *Machine) promise(from int, claim []byte) (bool, error) {
+	if m.isSpent(from, offered) || m.isSpent(from, forged) {
+		return false, errOverBudget
+	}
+	m.spend(from, offered, budgetUnit) // also for a repeat, whose signature is checked again
+	agreed, err := readAgreement(claim)
+	id, badKey := request.Thumbprint(agreed.key)
+	if err != nil || badKey != nil {
+		m.spend(from, forged, 1)
+		return false, errUnproved
+	}
+	r, err := m.record(id)
+	if err != nil || cmp.Or(r.Account, r.Promised, agreed.account) != agreed.account {
+		return false, err
+	}
+	if r.Promised == "" {
+		r.Promised = agreed.account
+		m.changed[id] = r
+	}
+	return true, nil
+}
+
+func (m *Machine) takePromise(from int, p Promise) {
+	switch r := m.roundOf(p.Ticket); {
+	case r == nil || r.claim == nil:
+	case !p.Given:
+		r.refused = r.refused.With(from)
+	default:
+		if r.kept = r.kept.With(from); m.isQuorum(r.kept) { // The change itself goes to all.
+			r.claim, r.kept, r.refused, r.spared, r.unanswered = nil, policy.Set(0).With(m.Self), 0, 0, 0
+		}
+	}
+}
