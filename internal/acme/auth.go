@@ -45,17 +45,17 @@ func (s *Server) read(r *http.Request) (*call, error) {
 	if !isJOSE(r.Header.Get("Content-Type")) {
 		return nil, newProblem(http.StatusUnsupportedMediaType, typeMalformed, "the Content-Type must be application/jose+json")
 	}
-	body, err := readBody(r.Body)
+	limit := MaxBody(r.URL.Path)
+	body, err := readBody(r.Body, limit)
 	if errors.Is(err, serve.ErrBusy) {
 		return nil, err
 	} else if err != nil {
 		return nil, malformed("the body was cut short")
 	}
-	if len(body) > jws.MaxSize {
-		return nil, newProblem(http.StatusRequestEntityTooLarge, typeMalformed,
-			"the body is longer than %d bytes; to revoke a large certificate, send its compact form", jws.MaxSize)
+	if len(body) > limit {
+		return nil, newProblem(http.StatusRequestEntityTooLarge, typeMalformed, "the body is longer than %d bytes", limit)
 	}
-	m, err := jws.Parse(body)
+	m, err := jws.ParseUpTo(body, limit)
 	fresh := m != nil && s.redeem(r, m.Nonce) // a nonce is spent once it has appeared
 	if err != nil {
 		return nil, badSignature(err)
@@ -82,11 +82,19 @@ func isJOSE(contentType string) bool {
 	return contentType == jose
 }
 
-func readBody(body io.Reader) ([]byte, error) {
+// MaxBody returns the size of the longest call to a path.
+func MaxBody(path string) int {
+	if path == pathRevoke {
+		return order.MaxRevocationCall
+	}
+	return jws.MaxSize
+}
+
+func readBody(body io.Reader, limit int) ([]byte, error) {
 	if relayed, ok := body.(interface{ Bytes() []byte }); ok {
 		return relayed.Bytes(), nil
 	}
-	return io.ReadAll(io.LimitReader(body, jws.MaxSize+1))
+	return io.ReadAll(io.LimitReader(body, int64(limit)+1))
 }
 
 func badSignature(err error) *problem {

@@ -1,8 +1,6 @@
 package acme
 
 import (
-	"encoding/base64"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"testing"
@@ -42,40 +40,6 @@ func TestKnownBugAnOperatorThatMissedARequestLacksItsReplaces(t *testing.T) {
 			failure = fmt.Errorf("there it replaces %q", there.Replaces)
 		}
 		knownbug.Shows(w.t, failure)
-	})
-}
-
-func TestKnownBugCAAKeepsANamesOwnerFromRevoking(t *testing.T) {
-	inWorld(t, Config{}, func(w *world) {
-		a, heir := w.owner(), w.owner()
-		o := w.finalized(a, "a.test")
-		w.nextBatch()
-		payload := map[string]any{"certificate": base64.RawURLEncoding.EncodeToString(must(a.Collect(w.ctx, o))[0])}
-		w.revoker.verdict = request.Refusal(request.Unauthorized, 0, "not yours")
-		w.sitesShow(w.policy.Members(), request.Refusal(request.CAA, 0, "it allows only another CA"), 0)
-		w.refused(heir.Validate(w.ctx, must(heir.NewOrder(w.ctx, "a.test")), request.DNS01), 400, "caa")
-		err := errorOf(heir.Post(w.ctx, heir.Directory.RevokeCert, payload, nil))
-		if knownbug.Shows(w.t, err); err != nil {
-			w.refused(err, 403, typeUnauthorized, "lantern revoke")
-		}
-	})
-}
-
-func TestKnownBugLargeStandaloneCertificateCannotBeRevoked(t *testing.T) {
-	inWorld(t, Config{}, func(w *world) {
-		var names []string
-		for i := range request.MaxNames {
-			names = append(names, fmt.Sprintf("a%049d.test", i))
-		}
-		a := w.owner()
-		o := w.finalized(a, names...)
-		w.nextBatch()
-		must(a.Collect(w.ctx, o))
-		block, _ := pem.Decode(must(a.Post(w.ctx, o.Certificate+pathStandalone, nil, nil)).Body)
-		err := errorOf(a.Post(w.ctx, a.Directory.RevokeCert, map[string]any{"certificate": base64.RawURLEncoding.EncodeToString(block.Bytes)}, nil))
-		if knownbug.Shows(w.t, err); err != nil {
-			w.refused(err, 413, typeMalformed, "compact form")
-		}
 	})
 }
 

@@ -69,6 +69,9 @@ func (s *Server) revoke(r *http.Request) (response, error) {
 		} else if ok {
 			return response{}, tryLater(s.Policy.Period, refusal.Detail)
 		}
+		if errors.Is(err, order.ErrTooLarge) {
+			return response{}, newProblem(http.StatusRequestEntityTooLarge, typeMalformed, "%v", err)
+		}
 		retry, ok := errors.AsType[*api.RetryError](err)
 		if !ok {
 			return response{}, err
@@ -110,6 +113,9 @@ func (s *Server) submitRevocation(c *call, signer []byte, cert *mtc.Certificate,
 		Batch: s.Policy.OpenBatch(s.Now()), Method: request.ACME, Account: signer, Key: cert.PublicKey, Names: cert.Names,
 		Revocation: origin.Revocation(keys...), Proof: c.signed,
 	}
+	if err := order.FitRevocation(r); err != nil {
+		return err
+	}
 	if err := r.Check(); err != nil {
 		return malformed("%.300v", err.Error())
 	}
@@ -132,8 +138,8 @@ func (s *Server) submitRevocation(c *call, signer []byte, cert *mtc.Certificate,
 	case verdict.Problem == request.AlreadyRevoked:
 		return alreadyRevoked()
 	default:
-		return unauthorized("%s. Another account can revoke it once it has valid authorizations for all its names at this front door, "+
-			"or with `lantern revoke` if their CAA records forbid this CA", verdict.Detail)
+		return unauthorized("%s. Another account can revoke it once it has valid authorizations for all its names at this front door. "+
+			"One that failed only for CAA counts too", verdict.Detail)
 	}
 	refund, err := s.pay(c, ration.ClaimOf(r))
 	if err != nil {
@@ -212,7 +218,7 @@ func (s *Server) showControl(c *call, r *request.Request, index uint64) error {
 	return nil
 }
 
-// ordersFor returns an account's newest orders that have a valid authorization for one of the names.
+// ordersFor returns an account's newest orders that show control of one of the names.
 func (s *Server) ordersFor(account string, names []string) (newest []*order.Order) {
 	ids, _ := s.Orders.Store.List(account, 0, math.MaxInt32)
 	for i, id := range slices.Backward(ids) {
@@ -226,7 +232,7 @@ func (s *Server) ordersFor(account string, names []string) (newest []*order.Orde
 		}
 		if o.IsOwn() && slices.ContainsFunc(names, func(name string) bool {
 			at, found := slices.BinarySearch(o.Names, name)
-			return found && o.Authzs[at].State == order.Valid
+			return found && o.ControlShownTo(at) != 0
 		}) {
 			newest = append(newest, o)
 		}
@@ -234,21 +240,21 @@ func (s *Server) ordersFor(account string, names []string) (newest []*order.Orde
 	return newest
 }
 
-// authorizing returns orders that have valid authorizations for all the names, each of which
-// the same quorum of passers has passed, or nil.
+// authorizing returns orders that have shown control of all the names to one quorum of passers, or nil.
 func (s *Server) authorizing(orders []*order.Order, names []string, passers policy.Set) (cited []mtc.Hash) {
 	lacking := slices.Clone(names)
 	for _, o := range orders {
-		left, before := passers&^(o.Failed|o.Missed), len(lacking)
-		if left.Len() < s.Policy.Quorum {
-			continue
-		}
+		before := len(lacking)
 		lacking = slices.DeleteFunc(lacking, func(name string) bool {
 			i := slices.Index(o.Names, name)
-			return i >= 0 && o.IsOwn() && s.authzStatus(o, i) == statusValid
+			if i < 0 || s.expired(o) || (passers&o.ControlShownTo(i)).Len() < s.Policy.Quorum {
+				return false
+			}
+			passers &= o.ControlShownTo(i)
+			return true
 		})
 		if len(lacking) < before {
-			cited, passers = append(cited, o.ID), left
+			cited = append(cited, o.ID)
 		}
 	}
 	if len(lacking) > 0 {

@@ -5,13 +5,16 @@ import (
 	"crypto/x509"
 	"encoding/base64"
 	"errors"
+	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/internal/validate"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -291,5 +294,81 @@ func TestARevocationThatAHungWorkerSatOnHasTimeForItsYeses(t *testing.T) {
 		k.lost = 26 * time.Second
 		w.receiptTime.Store(int64(2 * time.Second))
 		w.ok(errorOf(a.Post(w.ctx, a.Directory.RevokeCert, payload, nil)))
+	})
+}
+
+// caaForbids has CAA forbid this CA everywhere. The given operators see the right response, after a second for each of their numbers.
+func (w *world) caaForbids(responseSeenBy policy.Set) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.site = func(operator int, c validate.Challenge) (request.Verdict, time.Duration) {
+		switch {
+		case !c.NoCAA:
+			return request.Refusal(request.CAA, 0, "it allows only another CA"), 0
+		case responseSeenBy.Has(operator):
+			return request.Verdict{}, time.Duration(operator) * time.Second
+		}
+		return request.Refusal(request.IncorrectResponse, 0, "404"), 0
+	}
+}
+
+func TestCAADoesNotKeepANamesOwnerFromRevoking(t *testing.T) {
+	for _, busy := range []bool{false, true} { // If so, scouts go first.
+		t.Run(fmt.Sprint("busy=", busy), func(t *testing.T) {
+			inWorld(t, Config{}, func(w *world) {
+				a, heir := w.owner(), w.owner()
+				o := w.finalized(a, "a.test")
+				w.nextBatch()
+				payload := map[string]any{"certificate": base64.RawURLEncoding.EncodeToString(must(a.Collect(w.ctx, o))[0])}
+				revoke := func() error { return errorOf(heir.Post(w.ctx, heir.Directory.RevokeCert, payload, nil)) }
+				w.revoker.verdict = request.Refusal(request.Unauthorized, 0, "not yours")
+				w.desk.set(func() { w.desk.busy = busy })
+				try := func(responseSeenBy policy.Set) *acmeclient.Order {
+					w.caaForbids(responseSeenBy)
+					o := must(heir.NewOrder(w.ctx, "a.test"))
+					w.refused(heir.Validate(w.ctx, o, request.DNS01), 400, "caa", "only another CA")
+					w.refused(heir.Finalize(w.ctx, o, newKey()), 403, typeOrderNotReady)
+					return o
+				}
+				try(0)
+				try(operators(1, 2, 3, 4))
+				givenUp := try(w.policy.Members())
+				must(heir.Post(w.ctx, givenUp.Authorizations[0], map[string]string{"status": statusDeactivated}, nil))
+				w.refused(revoke(), 403, typeUnauthorized)
+
+				try(operators(3, 4, 5, 6, 7))
+				try(operators(1, 2)) // A later order hides nothing.
+				w.ok(revoke())
+			})
+		})
+	}
+}
+
+func TestTheLargestStandaloneCertificateCanBeRevoked(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		var names []string
+		for i := range request.MaxNames {
+			names = append(names, fmt.Sprintf("%s%056d.test", strings.Repeat(strings.Repeat("a", 63)+".", 3), i))
+		}
+		// No finalize call has room for such names, so it is a native request's.
+		a := w.owner()
+		r := &request.Request{Method: request.DNS01, Key: spki(newKey()), Names: names}
+		status := &api.Status{}
+		for n := range w.policy.Members().All() {
+			status.Verdicts = append(status.Verdicts, api.NewVerdict(n, request.Verdict{}, names))
+		}
+		w.requests[request.ID{1}], w.statuses[request.ID{1}] = r, status
+		w.nextBatch()
+		der := must(w.Latest().Standalone(w.policy, status.Certificate))
+		revoke := func(der []byte) error {
+			return errorOf(a.Post(w.ctx, a.Directory.RevokeCert, map[string]any{"certificate": base64.RawURLEncoding.EncodeToString(der)}, nil))
+		}
+		w.ok(revoke(der))
+
+		w.revoker.verdict = request.Refusal(request.Unauthorized, 0, "not yours")
+		w.ready(a, names[:50]...)
+		w.ready(a, names[50:]...)
+		w.ok(revoke(der))
+		w.refused(revoke(make([]byte, 4*len(der))), 413, typeMalformed, "longer than")
 	})
 }

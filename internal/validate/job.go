@@ -61,6 +61,8 @@ type Challenge struct {
 	Thumbprint string // of the account key
 	Account    string // as in a Job
 	Door       int    // the front door that asks
+	// NoCAA asks only whether the response is right. Its yes must not lead to a certificate.
+	NoCAA bool
 	// Deadline is when the verdict is due. It shortens no step: a site that has not
 	// had the whole time-out by then is not blamed.
 	Deadline time.Time
@@ -174,7 +176,7 @@ func (v *Validator) SubmitChallenge(c Challenge) {
 	v.counters.pending.Add(1)
 	o := &order{
 		v: v, hash: c.Order, batch: c.Batch, names: []string{c.Name}, method: c.Method,
-		thumbprint: c.Thumbprint, account: cmp.Or(c.Account, c.Thumbprint), turns: v.turnsOf(&c),
+		thumbprint: c.Thumbprint, account: cmp.Or(c.Account, c.Thumbprint), turns: v.turnsOf(&c), revokes: c.NoCAA,
 		timeout: v.config.Timeout.Duration, deadline: c.Deadline,
 		need: func() Need { return Urgent }, started: c.Started, done: c.Done,
 	}

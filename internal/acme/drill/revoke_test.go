@@ -16,6 +16,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/lab/labtest"
 	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/request"
 )
 
 func (o *owner) revoke(chain string, args ...string) []string {
@@ -85,6 +86,13 @@ func TestCertbotRevokes(t *testing.T) {
 		heir.run("certbot", heir.revoke(chain)...)
 		o.awaitRevoked(chain, cert)
 	})
+	story("forbidden", func(o *owner, chain string, cert *mtc.Certificate) {
+		check(o.T, lab.Sites.AddRecord(o.name+`. CAA 0 issue "another-ca.test"`))
+		heir := newOwner(o.T, lab, 5, o.name)
+		heir.fails(heir.certonly(o.name), "the response is right, but: CAA records do not allow this CA")
+		heir.run("certbot", heir.revoke(chain)...)
+		o.awaitRevoked(chain, cert)
+	})
 	story("names", func(o *owner, chain string, cert *mtc.Certificate) {
 		heir := newOwner(o.T, lab, 3, o.name)
 		heir.run("certbot", heir.certbot("register", "--agree-tos", "--register-unsafely-without-email")...)
@@ -97,4 +105,19 @@ func TestCertbotRevokes(t *testing.T) {
 		o.awaitRevoked(chain, cert)
 		heir.verify(heirs, o.name)
 	})
+}
+
+func TestCertbotRevokesTheLargestStandaloneCertificate(t *testing.T) {
+	t.Parallel()
+	lab := labtest.Start(t, labtest.Options{TLS: true, Scenario: consortium(5 * time.Second)})
+	o := newOwner(t, lab, 1, "large.test")
+	args := []string{"request", "--policy", lab.PolicyPath, "--standalone", o.address(), "--out", o.path("site")}
+	for i := range request.MaxNames {
+		args = append(args, fmt.Sprintf("%s%050d.%s", strings.Repeat(strings.Repeat("a", 63)+".", 3), i, o.name))
+	}
+	o.run(lab.Lantern, args...)
+	chain, lenient := o.path("site/standalone.pem"), "OPENSSL_CONF="+must(filepath.Abs(filepath.Join(recipes, "haproxy-openssl.cnf")))
+	cert := o.verify(chain, args[len(args)-1])
+	o.run("env", append([]string{lenient, "certbot"}, o.revoke(chain, "--key-path", o.path("site/key.pem"))...)...)
+	o.awaitRevoked(chain, cert)
 }

@@ -375,13 +375,28 @@ func (s *Orders) settle(ready *order.Ready) (jobs []validate.Job) {
 	return jobs
 }
 
+// check tries a challenge. If CAA forbids, it looks at the response all the same: see [order.WithControl].
 func (s *Orders) check(c order.Check) {
-	s.Validator.SubmitChallenge(validate.Challenge{
+	challenge := validate.Challenge{
 		Order: c.Authz.Order, Batch: c.Batch, Name: c.Name, Method: c.Method, Thumbprint: c.Thumbprint, Account: c.Account,
-		Door:     c.Door,
-		Deadline: time.Now().Add(order.ChallengeTime(s.Validator.Timeout())),
-		Done:     func(v request.Verdict) { s.post(c.Authz.Order, func(m *order.Machine) { m.Checked(c.Authz, v) }) },
-	})
+		Door: c.Door, Deadline: time.Now().Add(order.ChallengeTime(s.Validator.Timeout())),
+	}
+	done := func(v request.Verdict) { s.post(c.Authz.Order, func(m *order.Machine) { m.Checked(c.Authz, v) }) }
+	challenge.Done = func(v request.Verdict) {
+		if v.Problem != request.CAA {
+			done(v)
+			return
+		}
+		look := challenge
+		look.NoCAA, look.Done = true, func(response request.Verdict) {
+			if response.Yes() {
+				v = order.WithControl(v)
+			}
+			done(v)
+		}
+		s.posted.add(func() { s.Validator.SubmitChallenge(look) }) // The validator holds a lock here.
+	}
+	s.Validator.SubmitChallenge(challenge)
 }
 
 // vouch passes a yes through the validator, which applies its own rules and keeps the evidence.

@@ -30,7 +30,7 @@ func (q *inquiry) checkControl(r *request.Request, index uint64) error {
 			return err
 		}
 		for i, result := range o.Results {
-			if result.Passed() {
+			if result.ShowsControl() {
 				passed = append(passed, o.Names[i])
 			}
 		}

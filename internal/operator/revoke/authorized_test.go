@@ -37,6 +37,10 @@ func TestValidAuthorizationsShowControl(t *testing.T) {
 		w.want(citing(a, mtc.Hash{}), "no valid authorization")
 		w.want(citing(a, tried("heir", "b.test", failed)), "no valid authorization")
 		w.want(citing(a, tried("heir", "b.test", order.Result{})), "no valid authorization")
+		forbidden := order.Result{Tried: true, Verdict: request.Refusal(request.CAA, 0, "another CA")}
+		w.want(citing(a, tried("heir", "b.test", forbidden)), "no valid authorization")
+		forbidden.Verdict = order.WithControl(forbidden.Verdict)
+		w.want(citing(a, tried("heir", "b.test", forbidden)), "")
 		w.want(citing(a, tried("owner", "b.test", passed)), "another account's")
 		for range w.Policy.Lifetime {
 			w.next()

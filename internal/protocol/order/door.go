@@ -90,7 +90,7 @@ func (m *Machine) Deactivate(id AuthzID) error {
 	if err != nil {
 		return err
 	}
-	if state := o.Authzs[id.Name].State; state <= Valid {
+	if a := &o.Authzs[id.Name]; a.State <= Valid || a.isForbidden() {
 		m.setAuthz(o, id.Name, Authz{State: Deactivated, At: m.clock.Unix()})
 	}
 	return nil

@@ -70,6 +70,7 @@ type inquiry struct {
 	held, due policy.Set
 
 	passed, failed policy.Set
+	forbidden      policy.Set // those of failed that saw the right response
 	noes           []OperatorResult
 	passes         Passes
 
@@ -194,6 +195,9 @@ func (m *Machine) hear(from int, a Answer) {
 		}
 	} else {
 		in.failed, in.noes = in.failed.With(from), append(in.noes, OperatorResult{from, a.Verdict})
+		if forbidsOnly(a.Verdict) {
+			in.forbidden = in.forbidden.With(from)
+		}
 	}
 	if in.overdue == 0 && in.passed.Len() >= m.Policy.Quorum {
 		in.overdue = m.now + max(grace, m.now-in.began)
@@ -258,6 +262,9 @@ func (m *Machine) concludeIfEnough(in *inquiry) {
 	awaited := m.awaited(in.passed&counted) & counted & m.unanswered(in)
 	if m.pace.silent != 0 && m.now >= in.lastChance() { // With all up, the late ones may only be busy.
 		awaited &^= m.pace.late
+	}
+	if m.awaitsControl(in) {
+		awaited = m.unanswered(in)
 	}
 	enough := m.decided(in, counted) && (awaited == 0 || waited >= patience)
 	if enough && in.heard().Len() > m.Policy.Faults() || waited >= 2*patience {

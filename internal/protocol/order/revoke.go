@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/lantern-trust/lantern/internal/protocol/order/jws"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
@@ -22,6 +21,18 @@ const KeyCompromise = 1
 
 // ReadRevocation decodes the payload of a revocation (RFC 8555, section 7.6).
 func ReadRevocation(p *policy.Policy, payload []byte) (_ *mtc.Certificate, reason int, _ error) {
+	der, reason, err := readRevocation(payload)
+	if err != nil {
+		return nil, 0, err
+	}
+	cert, err := mtc.ParseCertificate(der)
+	if err == nil && cert.CAID != p.CAID {
+		err = errors.New("the certificate is another CA's")
+	}
+	return cert, reason, err
+}
+
+func readRevocation(payload []byte) (der []byte, reason int, _ error) {
 	var in struct {
 		Certificate string `json:"certificate"`
 		Reason      int    `json:"reason"`
@@ -33,11 +44,7 @@ func ReadRevocation(p *policy.Policy, payload []byte) (_ *mtc.Certificate, reaso
 	if err != nil {
 		return nil, 0, errors.New(`"certificate" is not DER in base64url without padding`)
 	}
-	cert, err := mtc.ParseCertificate(der)
-	if err == nil && cert.CAID != p.CAID {
-		err = errors.New("the certificate is another CA's")
-	}
-	return cert, in.Reason, err
+	return der, in.Reason, nil
 }
 
 // VerifyRevocation checks that r's proof is a client's own request to revoke this
@@ -54,7 +61,7 @@ func VerifyRevocation(p *policy.Policy, r *request.Request) error {
 
 // AskedToRevoke is [VerifyRevocation], and also returns the index that the client named.
 func AskedToRevoke(p *policy.Policy, r *request.Request) (index uint64, _ error) {
-	m, err := jws.Parse(r.Proof)
+	m, err := revocationCall(r)
 	if err != nil {
 		return 0, err
 	}

@@ -28,7 +28,8 @@ func (m *Machine) chooseScouts(in *inquiry, o *Order) {
 }
 
 // followUnlessSettling asks the others, unless the scouts may yet settle the challenge alone. They
-// must all find the same fault with the site, so that the owner is told what an honest one saw.
+// must all find the same fault with the site, so that the owner is told what an honest one saw. A right
+// response is for all to see, even if CAA forbids.
 func (m *Machine) followUnlessSettling(in *inquiry) {
 	if in.spared == 0 {
 		return
@@ -36,7 +37,7 @@ func (m *Machine) followUnlessSettling(in *inquiry) {
 	differs := func(no OperatorResult) bool {
 		return no.Verdict.Problem == request.ServerInternal || no.Verdict.Problem != in.noes[0].Verdict.Problem
 	}
-	if in.passed != 0 || slices.ContainsFunc(in.noes, differs) || m.unanswered(in)&m.pace.silent != 0 || m.now >= in.followAt {
+	if in.passed != 0 || in.forbidden != 0 || slices.ContainsFunc(in.noes, differs) || m.unanswered(in)&m.pace.silent != 0 || m.now >= in.followAt {
 		others := in.spared
 		in.spared, in.began = 0, m.now // Their time starts now.
 		m.ask(in, others)

@@ -1,6 +1,7 @@
 package order
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -21,14 +22,12 @@ const (
 
 // CiteOrders makes a revocation rest on the authorizations of some orders.
 func CiteOrders(r *request.Request, orders []mtc.Hash) error {
-	var members map[string]any
-	if err := json.Unmarshal(r.Proof, &members); err != nil {
+	proof, err := setMember(r.Proof, ordersMember, orders)
+	if err != nil {
 		return err
 	}
-	members[ordersMember] = orders
-	proof, err := json.Marshal(members)
 	r.Proof, r.Revocation.Warrant = proof, warrantFor(orders)
-	return err
+	return FitRevocation(r)
 }
 
 // CitedOrders returns what [CiteOrders] was given, or nil if it was not called.
@@ -40,7 +39,8 @@ func CitedOrders(r *request.Request) ([]mtc.Hash, error) {
 		members map[string]json.RawMessage
 		orders  []mtc.Hash
 	)
-	if json.Unmarshal(r.Proof, &members) != nil || json.Unmarshal(members[ordersMember], &orders) != nil ||
+	signed, _, _ := bytes.Cut(r.Proof, []byte{0})
+	if json.Unmarshal(signed, &members) != nil || json.Unmarshal(members[ordersMember], &orders) != nil ||
 		len(orders) == 0 || len(orders) > len(r.Names) {
 		return nil, fmt.Errorf("the proof must have 1 to %d orders as its %q", len(r.Names), ordersMember)
 	}

@@ -43,7 +43,7 @@ type errand struct {
 
 // post serves a call by the link.
 func (d *Door) post(w http.ResponseWriter, r *http.Request) {
-	body, ok := readBody(w, r, maxBody)
+	body, ok := readBody(w, r, int64(maxBody(r.URL.Path)))
 	if !ok {
 		return
 	}
@@ -51,7 +51,7 @@ func (d *Door) post(w http.ResponseWriter, r *http.Request) {
 		Method: r.Method, Target: r.URL.RequestURI(), Source: r.RemoteAddr, Body: body, Room: serve.RoomFor(r.Context()),
 		ContentType: r.Header.Get("Content-Type"), Origin: r.Header.Get("Origin"), Agent: r.UserAgent(),
 	}}
-	if e.call.size() > maxCall { // escapes have made its path longer
+	if e.call.size() > maxCall(r.URL.Path) { // escapes have made its path longer
 		http.Error(w, "the URL is too long", http.StatusRequestURITooLong)
 		return
 	}

@@ -14,7 +14,6 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/acme"
 	"github.com/lantern-trust/lantern/internal/base/serve"
-	"github.com/lantern-trust/lantern/internal/protocol/order/jws"
 )
 
 // The hub's paths.
@@ -33,11 +32,11 @@ const (
 // gather is longer than for checks. A message costs as much as two calls, and a client is far away.
 const gather = 6 * time.Millisecond
 
-// maxBody is one byte more than any ACME call may have, so that its handler can refuse it.
-const maxBody = jws.MaxSize + 1
+// maxBody is one byte more than an ACME call to a path may have, so that its handler can refuse it.
+func maxBody(path string) int { return acme.MaxBody(path) + 1 }
 
 // maxCall leaves room for the largest header that a listener takes.
-const maxCall = maxBody + 32<<10
+func maxCall(path string) int { return maxBody(path) + 32<<10 }
 
 func goesOnLink(u *url.URL) bool { return strings.HasPrefix(u.EscapedPath(), acme.Prefix) }
 

@@ -23,6 +23,8 @@ import (
 	"github.com/lantern-trust/lantern/internal/acme"
 	"github.com/lantern-trust/lantern/internal/base/serve"
 	"github.com/lantern-trust/lantern/internal/base/source"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
+	"github.com/lantern-trust/lantern/internal/protocol/order/jws"
 	"github.com/lantern-trust/lantern/internal/worker/link"
 )
 
@@ -90,7 +92,7 @@ func sign(key ed25519.PrivateKey) string {
 func TestAHandlerSeesOneByteTooManyAndNoMore(t *testing.T) {
 	t.Parallel()
 	w := newRig(t, plenty, func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, must(io.Copy(io.Discard, r.Body))) }).worker("a")
-	for path, limit := range map[string]int{bothWays[0]: maxBody, bothWays[1]: api.MaxBodySize + 1} {
+	for path, limit := range map[string]int{bothWays[0]: jws.MaxSize + 1, order.PathRevoke: order.MaxRevocationCall + 1, bothWays[1]: api.MaxBodySize + 1} {
 		if got := w.post(path, strings.Repeat("x", limit+1000)); got.body != fmt.Sprint(limit) {
 			t.Errorf("%s: got %+v, want %d", path, got, limit)
 		}
@@ -126,7 +128,7 @@ func TestAWorkerThatBreaksTheRulesLosesItsLink(t *testing.T) {
 	r := newRig(t, plenty, func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
 	good := &call{Target: bothWays[0]}
 	for want, calls := range map[string][]*call{
-		"bytes":      {{Target: bothWays[0], Body: make([]byte, maxCall)}},
+		"bytes":      {{Target: bothWays[0], Body: make([]byte, maxCall(bothWays[0]))}},
 		"not ACME's": {{Target: "/v1/tiles/0"}},
 		"one ID":     {good, good},
 	} {

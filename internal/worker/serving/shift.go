@@ -104,12 +104,12 @@ func (s *shift) receive(r *report) error {
 }
 
 func (s *shift) begin(id uint64, c *call, began time.Time) error {
-	if c.size() > maxCall {
-		return fmt.Errorf("the worker sent a call of %d bytes", c.size())
-	}
 	target, err := url.ParseRequestURI(c.Target)
 	if err != nil || !goesOnLink(target) {
 		return fmt.Errorf("the worker sent a call for %.100q, which is not ACME's", c.Target)
+	}
+	if c.size() > maxCall(target.Path) {
+		return fmt.Errorf("the worker sent a call of %d bytes", c.size())
 	}
 	v := &visit{shift: s, id: id, began: began, signer: c.SignedBy, over: make(chan struct{})}
 	var ok bool

@@ -59,9 +59,12 @@ type Message struct {
 // signatures and unprotected headers, and ignores members that it does not know
 // (RFC 7515, section 7.2.1). A message whose header is refused comes with the
 // error, for the sake of its nonce. The message keeps b.
-func Parse(b []byte) (*Message, error) {
-	if len(b) > MaxSize {
-		return nil, fmt.Errorf("the JWS is longer than %d bytes", MaxSize)
+func Parse(b []byte) (*Message, error) { return ParseUpTo(b, MaxSize) }
+
+// ParseUpTo is [Parse] with another limit.
+func ParseUpTo(b []byte, limit int) (*Message, error) {
+	if len(b) > limit {
+		return nil, fmt.Errorf("the JWS is longer than %d bytes", limit)
 	}
 	m := new(Message)
 	encodedSignature, err := m.readEnvelope(b)
@@ -174,6 +177,11 @@ func ParseKey(jwk []byte) ([]byte, error) {
 		return nil, fmt.Errorf("%w: %w", ErrKey, err)
 	}
 	return spki, nil
+}
+
+// Attach gives the message a payload that has come apart from it (RFC 7515, appendix F).
+func (m *Message) Attach(payload []byte) {
+	m.payload, m.encodedPayload = payload, base64.RawURLEncoding.AppendEncode(nil, payload)
 }
 
 // Unverified returns the payload, which is only a claim.
