@@ -1,4 +1,4 @@
-# An order with a receipt is issued after its account is deactivated (open)
+# An order with a receipt is issued after its account is deactivated (a limit)
 
 **Found by** a review against RFC 8555, section 7.3.6, by which a server should cancel what is pending.
 
@@ -11,4 +11,7 @@ To revoke the entry needs a statement that the owner has not signed. The owner c
 Nor could the operators revoke it on the deactivation alone. That has no date, so it would serve against all the account's earlier certificates, which RFC 8555 leaves valid.
 A new format, with deactivations in the reports, could narrow the hour to the seconds of a close. It would make every ACME receipt conditional, and was not built.
 
-**Test.** `TestKnownBugADeactivatedAccountsOrderIsIssued` is expected to fail.
+**Tried again,** with the operators' protocol free to change. With slices the acknowledgement is the entry itself, so nothing acknowledged is still pending, and the hour shrinks to the seconds between an endorsement and its slice.
+Ordering deactivations in slices would close even those, and make accounts agreed state that grows for ever. It is now a limit of the threat model.
+
+**Test.** `TestAnAcknowledgedOrderOutlivesItsAccount`.

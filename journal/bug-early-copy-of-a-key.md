@@ -1,6 +1,6 @@
 # An early copy of a key file can sign for a second log
 
-Open: no check by the operator can cure it.
+A limit of the threat model: no check by the operator can cure it.
 
 **Found by** a review of format 2. A key file names its log from its first signature on. A copy from before that names none, and signs for a consortium that is founded again with the same keys.
 
@@ -15,7 +15,8 @@ The only way out is a key that names its policy from birth, and a policy's hash 
 | Bind it to the start time too | Two policies can share that, and every script that calls `keygen` would break |
 | Let a key that names no log lapse some weeks after its birth | It narrows the gap, and locks out a founding that is late and an operator whose only copy is early |
 | Derive the signing key from the policy's hash | The policy lists the public key |
+| Ask the peers at a founding whether they know the key, by a new message | The second log's peers may never have heard of the first |
 
 It takes an operator who sends an old `operator.toml` to a second founding, and starts from the early copy. The operator's guide says to renew the offline copy after the first window.
 
-**Test.** `TestAnEarlyCopyOfAKeySignsForNoSecondLog`, which is expected to fail.
+**Test.** `TestAnEarlyCopyOfAKeyCanSignForASecondLog`.

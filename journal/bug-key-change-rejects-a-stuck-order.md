@@ -1,4 +1,4 @@
-# A key change gets an order rejected that waits for its fifth yes (narrowed, and open)
+# A key change gets an order rejected that waits for its fifth yes (narrowed, and a limit)
 
 **Found by** an independent test of the ACME fixes. One of an order's five passers hung, so finalize answered with no receipt. The owner changed its key. The passer came back and said no.
 
@@ -17,4 +17,7 @@ The order was issued, and without the fix it was not.
 **No fix is possible with fewer than five witnesses,** as when the request has not left its door. Four are also what a thief gets after the change:
 two liars that were among the five that confirmed it, and two honest operators that missed it. So a yes in the first run is a thief's certificate in the second.
 Holding the key change until the order ends would keep a stolen key in use. No receipt is broken, and the owner can repeat the finalize or order again.
-`TestKnownBugKeyChangeRejectsAnOrderWithNoReceipt` now shows that case, and is expected to fail.
+`TestAKeyChangeStopsAFinalizeThatHasNotLeft` shows that case.
+
+**Tried again,** with the operators' protocol free to change. The new key's next poll of the order is a signed word that the order is still wanted, but it names no subject key, so a lying door could put it beside a thief's finalize.
+A subject key's hash in the order's URL does not help, since the door chooses the URL. It is now a limit of the threat model.

@@ -11,6 +11,9 @@ lego could be spared, since its payload for an authorization has an empty `ident
 **A false `Location` does the same,** as a review suspected and a test confirmed. The client's next key change names another account, whose chain does not grant the new key, so that key counts as deactivated.
 To ignore such a statement would not help. The door has told the client that the change is made, and the client has dropped its old key. A lying door gets as much by dropping a correct change.
 
-**Tests.** `TestKnownBugLyingDoorClosesAnAccount` and `TestKnownBugAFalseLocationClosesAnAccount` are expected to fail.
+**Tried again,** with the operators' protocol free to change. Operators could demand two deactivations with different nonces, but a stock client sends one and believes the answer, and a door can have it give up two authorizations.
+They could refuse lego's form, which spares one client. The promises before a key change could refuse a claim for the wrong account, but the liar is the door that would ask. It is now a limit of the threat model.
+
+**Tests.** `TestALyingDoorCanCloseAnAccount`, `TestAFalseLocationClosesAnAccount`.
 
 **Cost.** None.

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
 	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/request"
@@ -38,38 +37,6 @@ func TestKnownBugAnOperatorThatMissedARequestLacksItsReplaces(t *testing.T) {
 		var failure error
 		if w.ok(w.at(2, a).Poll(w.ctx, there)); there.Replaces != theirCertificate {
 			failure = fmt.Errorf("there it replaces %q", there.Replaces)
-		}
-		knownbug.Shows(w.t, failure)
-	})
-}
-
-func TestKnownBugADeactivatedAccountsOrderIsIssued(t *testing.T) {
-	inWorld(t, Config{}, func(w *world) {
-		a := w.owner()
-		o := w.finalized(a, "a.test")
-		w.ok(w.deactivate(a))
-		var failure error
-		if w.nextBatch(); w.statuses[o.Request].State == api.Included {
-			failure = errors.New("the order is issued almost an hour after its account was deactivated")
-		}
-		knownbug.Shows(w.t, failure)
-	})
-}
-
-// No other operator has seen the finalize before the change, so it could be a thief's.
-func TestKnownBugKeyChangeRejectsAnOrderWithNoReceipt(t *testing.T) {
-	inWorld(t, Config{}, func(w *world) {
-		a, key := w.owner(), newKey()
-		o := w.ready(a, "a.test")
-		w.refuse(1 << 30)
-		w.ok(a.Finalize(w.ctx, o, newKey()))
-		w.ok(w.changeKey(a, key))
-		a.Key = key
-		w.refuse(0)
-		w.nextBatch()
-		var failure error
-		if w.ok(a.Poll(w.ctx, o)); o.Status != statusValid {
-			failure = errors.New("after its batch the order is " + o.Status)
 		}
 		knownbug.Shows(w.t, failure)
 	})

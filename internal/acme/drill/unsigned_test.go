@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/acmeclient"
-	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/lab/labtest"
 	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/request"
@@ -16,7 +15,8 @@ import (
 )
 
 // The door is one of only five passers. It signs no true window, and counts its own signature all the same.
-func TestKnownBugALyingDoorHandsOutACertificateThatDoesNotVerify(t *testing.T) {
+// docs/threat-model.md states this limit.
+func TestALyingDoorCanHandOutACertificateThatDoesNotVerify(t *testing.T) {
 	t.Parallel()
 	lab := labtest.Start(t, labtest.Options{Scenario: "liar = [{ operator = 1, lies = ['never-sign'] }]\n" + consortium(4*time.Second)})
 	ctx, name := t.Context(), "unsigned.test"
@@ -40,5 +40,7 @@ func TestKnownBugALyingDoorHandsOutACertificateThatDoesNotVerify(t *testing.T) {
 	time.Sleep(lab.Policy.Period)
 	browser := verify.New(lab.Policy)
 	check(t, browser.Update(must(must(logclient.New(lab.Operator(2).URL, lab.Policy, http.DefaultClient)).View(ctx))))
-	knownbug.Shows(t, browser.Verify(certificate, name, time.Now()))
+	if browser.Verify(certificate, name, time.Now()) == nil {
+		t.Error("a certificate that only four of its validators have signed verifies")
+	}
 }

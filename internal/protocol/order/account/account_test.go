@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/protocol/order/account"
 	"github.com/lantern-trust/lantern/internal/protocol/order/ordertest"
@@ -242,16 +241,22 @@ func TestDoorHandsAKeyToOneAccount(t *testing.T) {
 	}
 }
 
+// This test and the next show limits that docs/threat-model.md states.
+//
 // The door has given the account's URL as that of an authorization, which the client gives up.
-func TestKnownBugLyingDoorClosesAnAccount(t *testing.T) {
+func TestALyingDoorCanCloseAnAccount(t *testing.T) {
 	o, k := newOperator(), ordertest.NewKey(1)
 	o.offer(2, recordOf(k, account.End{Signed: k.Sign(account.Path+k.Thumbprint, `{"status":"deactivated"}`)}))
-	knownbug.Shows(t, o.allows(k))
+	if err := o.allows(k); !errors.Is(err, account.ErrDeactivated) {
+		t.Errorf("got %v", err)
+	}
 }
 
 // The door has given another account's URL as the client's, which its next key change then names.
-func TestKnownBugAFalseLocationClosesAnAccount(t *testing.T) {
+func TestAFalseLocationClosesAnAccount(t *testing.T) {
 	o, k, next := newOperator(), ordertest.NewKey(1), ordertest.NewKey(2)
 	o.offer(2, recordOf(k, k.ChangeTo(ordertest.NewKey("other").Thumbprint, next)))
-	knownbug.Shows(t, o.allows(next))
+	if err := o.allows(next); !errors.Is(err, account.ErrDeactivated) {
+		t.Errorf("got %v", err)
+	}
 }

@@ -1,0 +1,37 @@
+package acme
+
+import (
+	"testing"
+
+	"github.com/lantern-trust/lantern/api"
+)
+
+// These tests show limits that docs/threat-model.md states.
+
+func TestAnAcknowledgedOrderOutlivesItsAccount(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a := w.owner()
+		o := w.finalized(a, "a.test")
+		w.ok(w.deactivate(a))
+		if w.nextBatch(); w.statuses[o.Request].State != api.Included {
+			w.t.Errorf("the order is %s", w.statuses[o.Request].State)
+		}
+	})
+}
+
+// No other operator has seen the finalize before the change, so it could be a thief's.
+func TestAKeyChangeStopsAFinalizeThatHasNotLeft(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		a, key := w.owner(), newKey()
+		o := w.ready(a, "a.test")
+		w.refuse(1 << 30)
+		w.ok(a.Finalize(w.ctx, o, newKey()))
+		w.ok(w.changeKey(a, key))
+		a.Key = key
+		w.refuse(0)
+		w.nextBatch()
+		if w.ok(a.Poll(w.ctx, o)); o.Status == statusValid || o.Receipt != nil {
+			w.t.Errorf("after its batch the order is %s, with the receipt %v", o.Status, o.Receipt)
+		}
+	})
+}
