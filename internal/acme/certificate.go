@@ -44,8 +44,25 @@ func (s *Server) standalone(c *call, o *order.Order) (response, error) {
 	if err != nil {
 		return response{}, err
 	}
-	der, err := signed.Standalone(s.Policy, issued.Certificate)
+	der, err := s.standaloneIn(signed, issued.Certificate)
 	return response{body: s.chainOf(der), alternate: c.base + pathCertificate + o.ID.String()}, err
+}
+
+// standaloneIn makes the standalone form with the signatures on a certificate's own window. In format 3
+// those are on the whole log, so it takes another proof.
+func (s *Server) standaloneIn(signed *window.Signed, der []byte) ([]byte, error) {
+	if signed.Format < window.Format3 {
+		return signed.Standalone(s.Policy, der)
+	}
+	cert, err := mtc.ParseCertificate(der)
+	if err != nil {
+		return nil, err
+	}
+	_, path, err := s.Log.ProveIn(cert.Index, signed.Size)
+	if err != nil {
+		return nil, err
+	}
+	return signed.SignedSlice().Standalone(s.newest(), cert, path)
 }
 
 // standaloneBatch returns a certificate's batch, and whether five of its validators
@@ -86,7 +103,17 @@ func (s *Server) awaitCertificate(c *call, o *order.Order) (*api.Status, error) 
 	}
 }
 
-func (s *Server) chainOf(der []byte) chain { return append(encodePEM(der), s.issuerCert...) }
+func (s *Server) chainOf(der []byte) chain {
+	draft := mtc.Draft5
+	if c, err := mtc.ParseCertificate(der); err == nil {
+		draft = c.Draft
+	}
+	return append(encodePEM(der), s.issuers[draft]...)
+}
+
+func issuerCertificates(p *policy.Policy) map[mtc.Draft][]byte {
+	return map[mtc.Draft][]byte{mtc.Draft5: issuerCertificate(p, mtc.Draft5), mtc.Draft9: issuerCertificate(p, mtc.Draft9)}
+}
 
 func encodePEM(der []byte) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})
@@ -96,7 +123,7 @@ func encodePEM(der []byte) []byte {
 // clients insist on. It stands for the CA and vouches for nothing: it has no
 // signature (RFC 9925), and nobody has its private key. It is the same at every
 // operator.
-func issuerCertificate(p *policy.Policy) []byte {
+func issuerCertificate(p *policy.Policy, draft mtc.Draft) []byte {
 	type (
 		validity  struct{ NotBefore, NotAfter time.Time }
 		publicKey struct {
@@ -120,7 +147,7 @@ func issuerCertificate(p *policy.Policy) []byte {
 		}
 	)
 	unsigned := pkix.AlgorithmIdentifier{Algorithm: asn1.ObjectIdentifier{1, 3, 6, 1, 5, 5, 7, 6, 36}}
-	name := asn1.RawValue{FullBytes: mtc.IssuerName(p.CAID)}
+	name := asn1.RawValue{FullBytes: draft.IssuerName(p.CAID)}
 	point, keyID := ownerlessPoint(p), mtc.KeyID(p.CAID)
 	key := publicKey{Point: asn1.BitString{Bytes: point, BitLength: 8 * len(point)}}
 	key.Algorithm.Kind = asn1.ObjectIdentifier{1, 2, 840, 10045, 2, 1}     // id-ecPublicKey

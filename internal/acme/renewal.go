@@ -134,9 +134,12 @@ func (s *Server) replacedBy(o *order.Order) string {
 }
 
 // batchOf returns the batch of a certificate. For one that has expired it
-// returns the newest batch that has.
+// returns the newest batch that has. One in the open batch is taken on trust.
 func (s *Server) batchOf(index uint64) (uint64, bool) {
 	newest := s.Log.Latest()
+	if order.MayBeInOpenBatch(s.Policy, newest, index) {
+		return s.published(), true
+	}
 	if newest == nil {
 		return 0, false
 	}

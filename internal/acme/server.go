@@ -59,6 +59,7 @@ type Log interface {
 	order.Log
 	WindowSigners(n uint64) policy.Set
 	Prove(batch, index uint64) (entry []byte, head mtc.Subtree, proof []mtc.Hash, err error)
+	ProveIn(index, size uint64) (entry []byte, proof []mtc.Hash, err error)
 }
 
 // Options are the parts of an operator that a Server works with. All are
@@ -91,7 +92,7 @@ type Options struct {
 type Server struct {
 	Options
 	http.Handler
-	issuerCert []byte // in PEM
+	issuers map[mtc.Draft][]byte // in PEM
 
 	nonces      *nonce.Source
 	limits      *limits
@@ -112,8 +113,8 @@ func NewServer(o Options) (*Server, error) {
 	}
 	s := &Server{
 		Options: o, nonces: nonces, limits: newLimits(o.Config, o.Rules.Domain), metrics: newMetrics(), submissions: newSubmissions(),
-		issuerCert: issuerCertificate(o.Policy),
-		held:       semaphore.NewWeighted(int64(cmp.Or(o.Config.HeldPolls, math.MaxInt32))),
+		issuers: issuerCertificates(o.Policy),
+		held:    semaphore.NewWeighted(int64(cmp.Or(o.Config.HeldPolls, math.MaxInt32))),
 	}
 	round := callsPerCore * runtime.GOMAXPROCS(0)
 	s.entrance = entrance{round: round, free: round, trip: s.trip}

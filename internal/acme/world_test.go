@@ -292,6 +292,13 @@ func (w *world) Prove(_, index uint64) ([]byte, mtc.Subtree, []mtc.Hash, error) 
 	return w.entries[index], mtc.Subtree{}, nil, nil
 }
 
+func (w *world) ProveIn(index, size uint64) ([]byte, []mtc.Hash, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	path, err := w.ca.Nodes().Path(index, 0, size)
+	return w.entries[index], path, err
+}
+
 // audit is Status for the runners.
 func (w *world) audit(_ context.Context, ids ...request.ID) (statuses []*api.Status, _ []error) {
 	w.mu.Lock()

@@ -70,7 +70,7 @@ func (q *inquiry) check(r *request.Request) error {
 	case q.window.Number+1 < tally.FirstUnseen(id):
 		return logstore.ErrNotYet
 	case list.End() > q.window.Size:
-		return q.unlessBehind(r.Batch, refuse(request.Malformed, "the log has no entry %d", list.End()-1))
+		return q.noEntry(r.Batch, list.End()-1)
 	case q.window.Format == window.Format1:
 		return q.unlessBehind(r.Batch, refuse(request.ServerInternal, "nothing can be revoked until the operators have all upgraded"))
 	}
@@ -188,7 +188,7 @@ func (q *inquiry) checkAsked(r *request.Request, indexes []uint64) error {
 
 func (q *inquiry) mayBeRecorded(index uint64) bool {
 	batch, ok := q.batchOf(index)
-	return ok && q.window.FormatOf(batch) == window.Format2
+	return ok && q.window.FormatOf(batch) >= window.Format2
 }
 
 // checkUnrecorded is checkOwner for a certificate whose request nobody has kept.

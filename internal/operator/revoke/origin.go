@@ -8,7 +8,9 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/bundle"
+	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/operator/archive"
+	"github.com/lantern-trust/lantern/internal/protocol/order"
 	"github.com/lantern-trust/lantern/internal/protocol/tally"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
@@ -59,7 +61,15 @@ func (q *inquiry) locate(index uint64) (uint64, error) {
 	case index < q.window.Batches[0].Start:
 		return 0, refuse(request.Malformed, "the certificate has expired")
 	}
-	return 0, q.unlessBehind(0, refuse(request.Malformed, "the log has no entry %d", index))
+	return 0, q.noEntry(0, index)
+}
+
+// noEntry refuses an index that no window has, unless a certificate may have it all the same.
+func (q *inquiry) noEntry(batch, index uint64) error {
+	if order.MayBeInOpenBatch(q.policy, &window.Signed{Window: q.window}, index) {
+		return logstore.ErrNotYet
+	}
+	return q.unlessBehind(batch, refuse(request.Malformed, "the log has no entry %d", index))
 }
 
 func (q *inquiry) entryAt(index uint64) (*mtc.Entry, error) {

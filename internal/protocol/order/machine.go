@@ -40,6 +40,16 @@ func NextBatch(log Log) uint64 {
 	return 0
 }
 
+// MayBeInOpenBatch reports whether a certificate with an index may exist although no window has it
+// yet, as it does if the batch after the newest window is instant. That window may be nil.
+func MayBeInOpenBatch(p *policy.Policy, newest *window.Signed, index uint64) bool {
+	var next, size uint64
+	if newest != nil {
+		next, size = newest.Number+1, newest.Size
+	}
+	return newest.Newest(p).At(next).Instant && index >= mtc.DenseStart(size)
+}
+
 // Config is what a Machine works with. It only reads through the interfaces.
 type Config struct {
 	Policy *policy.Policy
