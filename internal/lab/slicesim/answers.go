@@ -121,7 +121,7 @@ func (r *run) auditRejection(u *pursuit) {
 	switch {
 	case len(s.entries) > 0 && r.barredIn(s) == 0 || s.grantedIn > 0:
 		r.violate("rejected", "door %d rejects %v, which the log has", u.door.number, s)
-	case s.isOrder() && f.stamped && r.open <= f.stamp+1:
+	case s.isOrder() && f.stamped && !s.Expired(r.newest, f.stamp) && r.open <= f.stamp+1:
 		r.violate("rejected", "door %d rejects %v, stamped %d, while batch %d is open", u.door.number, s, f.stamp, r.open)
 	}
 	if s.rejectedBy == nil {

@@ -115,7 +115,7 @@ func (r *run) owed() (owed bool) {
 		if u.done || u.began == 0 && !u.site.good || !r.answersFor(u.door) {
 			continue
 		}
-		ends := max(r.settled, u.began, r.closeOf(r.lastBatchOf(u))) + 2*closeBound
+		ends := max(r.settled, u.began, r.closeOf(r.endOf(u))) + 2*closeBound
 		due, isDue := r.dueAt(u)
 		switch {
 		case isDue && r.now > due:
@@ -139,6 +139,18 @@ func (r *run) lastBatchOf(u *pursuit) uint64 {
 		return min(f.stamp+1, r.lastBatch(u.site))
 	}
 	return r.lastBatch(u.site)
+}
+
+// endOf returns the batch whose close ends a request at its door. A short entry waits for late
+// signatures, for as long as operators keep any: two batches beyond the longest lifetime.
+func (r *run) endOf(u *pursuit) uint64 {
+	last := r.lastBatchOf(u)
+	if len(u.site.entries) > 0 {
+		for p := range r.newest.History() {
+			last = max(last, u.site.Batch+p.Lifetime+1)
+		}
+	}
+	return last
 }
 
 func (r *run) owedSince(u *pursuit) time.Duration {

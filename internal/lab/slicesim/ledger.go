@@ -2,6 +2,7 @@ package slicesim
 
 import (
 	"crypto/sha256"
+	"fmt"
 	"slices"
 	"time"
 
@@ -48,6 +49,10 @@ type entry struct {
 	stamp               uint64
 	validators          policy.Set
 	revokedIn           uint64 // a slice, or 0
+}
+
+func (e *entry) String() string {
+	return fmt.Sprintf("{%d in slice %d, from door %d, by %v}", e.index, e.slice, e.door, e.validators)
 }
 
 // A fate is what the log has of a request, and what its owner has been told.

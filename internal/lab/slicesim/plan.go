@@ -48,7 +48,7 @@ func (r *run) drawPlan(o Options) {
 	r.liarsStay = r.calm || r.oneIn(6)
 	r.trueKeys = r.oneIn(40)
 
-	template := policy.Policy{Instant: !r.oneIn(4), Capacity: ampleCapacity, Lifetime: pick[uint64](r, 3, 3, 4, 8)}
+	template := policy.Policy{Instant: !r.oneIn(4), Capacity: ampleCapacity, Lifetime: pick[uint64](r, 3, 3, 4, 6)}
 	far := r.drawRhythm(&template)
 	if r.cramped = template.Period < time.Minute && r.oneIn(12); r.cramped {
 		template.Capacity = crampedCapacity
@@ -65,8 +65,9 @@ func (r *run) drawPlan(o Options) {
 	}
 	r.drawParties()
 	r.layNetwork(far)
-	r.tracef("%d operators, period %v, lifetime %d, instant %t, first batch %d, paths of up to %v, %+v",
-		r.policy.Seats(), template.Period, template.Lifetime, template.Instant, r.firstBatch, far, r.plan)
+	r.tracef("%d operators, period %v, lifetime %d, instant %t, batch %d closes at %v; paths of up to %v, syncs %v",
+		r.policy.Seats(), template.Period, template.Lifetime, template.Instant, r.firstBatch, r.closeOf(r.firstBatch), far, r.syncTime)
+	r.tracef("a storm of %v; calm %t, cramped %t; liars %v, twins %v, healed %v; liars stay: %t", r.storm, r.calm, r.cramped, r.liars, r.twins, r.healed, r.liarsStay)
 }
 
 // drawRhythm chooses the period, and with it the storm and the disks. It returns the delay of
