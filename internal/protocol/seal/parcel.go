@@ -48,10 +48,12 @@ type Item struct {
 	Related *revocation.List
 }
 
-// CountsIn reports whether a slice of that batch may take the item: the batch is
-// that of the stamp or the next, and both of those are in the request's lifetime.
+// CountsIn reports whether a slice of that batch may take the item: the batch is that of
+// the stamp or the next, and in the request's lifetime. An order's stamp must leave it both.
 func (it Item) CountsIn(p *policy.Policy, batch uint64) bool {
-	return it.Request.Batch <= it.Stamp && !it.Request.Expired(p, it.Stamp) && it.Stamp <= batch && batch <= it.Stamp+1
+	r := it.Request
+	lives := batch < r.Batch+p.At(r.Batch).Lifetime && (!it.IsOrder() || !r.Expired(p, it.Stamp))
+	return lives && r.Batch <= it.Stamp && it.Stamp <= batch && batch <= it.Stamp+1
 }
 
 // IsOrder reports whether the request is an ACME order for a certificate.

@@ -195,6 +195,10 @@ func TestParcelsThatNoHonestDoorMakes(t *testing.T) {
 
 func TestAStampCountsForTwoBatchesOfTheLifetime(t *testing.T) {
 	it := sealtest.Item(founding, 0, 10) // The lifetime is three batches.
+	if it.Stamp = 12; !it.CountsIn(founding, 12) || it.CountsIn(founding, 13) {
+		t.Error("a native request must count up to the last batch of its lifetime, and in no later one")
+	}
+	it.Request.Method = request.ACME
 	for stamp, want := range map[uint64][]uint64{9: nil, 10: {10, 11}, 11: {11, 12}, 12: nil} {
 		var got []uint64
 		it.Stamp = stamp
