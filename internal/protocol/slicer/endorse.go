@@ -33,6 +33,10 @@ func notYet(detail string) request.Verdict {
 // receive takes a parcel from its door, or one that was fetched.
 func (e *endorser) receive(from int, c *seal.Parcel) {
 	h := e.pool.byName[c.Name]
+	if h != nil && h.reply != nil && from == c.Door {
+		e.send(only(from), h.reply)
+		return
+	}
 	offered := from == c.Door && e.pool.isCurrent(c.Ref) && e.peers.recovered && e.serves(c.Batch) && (h == nil || !h.offered && h.seal == nil)
 	if offered {
 		if h = e.pool.hold(c.Ref, Budget); h == nil {
@@ -108,6 +112,8 @@ func (e *endorser) reply(c *seal.Parcel, verdicts []request.Verdict, endorsement
 	case endorsement == nil:
 		e.mention(only(c.Door), frame(message.SliceReply, r))
 	default:
-		e.send(only(c.Door), frame(message.SliceReply, r))
+		h := e.pool.byName[c.Name]
+		h.reply = frame(message.SliceReply, r)
+		e.send(only(c.Door), h.reply)
 	}
 }

@@ -46,6 +46,7 @@ type held struct {
 	until    uint64 // the last slice that is known to need it
 	written  uint64 // the Until of its copy on disk
 	offered  bool   // its door has sent it
+	reply    []byte // that endorsed it
 }
 
 // hold makes room for a parcel, if its door then has at most limit bytes here.

@@ -15,6 +15,8 @@ const (
 	firstWait = time.Second
 	// patientWait is that wait where a validator that is left out may cost the request an entry, or a batch.
 	patientWait = 5 * time.Second
+	// resendEvery is how often a door sends again the parcels that have no answer, since either may have been lost.
+	resendEvery = 2 * time.Second
 	// maxDrift is how far an endorser's clock may be from its door's.
 	maxDrift = time.Minute
 )
@@ -28,8 +30,9 @@ type sealer struct {
 	endorser *endorser
 	door     *door
 
-	packs  []*pack
-	serial uint64
+	packs    []*pack
+	serial   uint64
+	resendAt time.Time
 }
 
 // A class is the requests that can share a parcel, since they wait alike.
@@ -167,6 +170,23 @@ func (s *sealer) review() {
 		}
 		return ended
 	})
+	s.resend()
+}
+
+// resend sends the oldest first, and little at a time: a peer that is only slow must not be made slower.
+func (s *sealer) resend() {
+	room := seal.MaxParcelSize
+	for _, k := range s.packs {
+		h, awaited := s.pool.byName[k.Name], s.peers.reachable()&^k.answered&^only(s.Self)
+		if k.sealed || awaited == 0 || h == nil || h.parcel == nil || room < k.Size || !s.due(k.sentAt.Add(resendEvery)) || !s.due(s.resendAt) {
+			continue
+		}
+		room -= k.Size
+		s.mention(awaited, frame(message.SliceParcel, h.parcel))
+	}
+	if room < seal.MaxParcelSize {
+		s.resendAt = s.now.Add(resendEvery)
+	}
 }
 
 // attend seals a parcel if it is time, and reports whether the door gives it up.
