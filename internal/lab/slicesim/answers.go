@@ -30,7 +30,7 @@ func (r *run) auditAnswer(u *pursuit, a slicer.Answer) {
 			r.violate("acknowledged", "door %d says that %v is granted by slice %d", door, s, a.Signed.Number)
 		}
 	case slicer.Rejected:
-		r.auditRejection(u)
+		r.auditRejection(u, a.Reasons)
 	case slicer.Stranded:
 		r.count("answers: stranded")
 		if len(s.entries) == 0 || r.open <= r.lastBatchOf(u) && r.barredIn(s) == 0 {
@@ -115,13 +115,24 @@ func (r *run) relyOn(der []byte, e *entry) error {
 }
 
 // auditRejection checks that a request has no entry. The ledger checks that it gets none later.
-func (r *run) auditRejection(u *pursuit) {
+func (r *run) auditRejection(u *pursuit, reasons []slicer.Reason) {
 	s, f := u.site, u.door.fileOf(u.site)
 	r.count("answers: rejected")
+	var objectors policy.Set
+	for _, reason := range reasons {
+		if reason.Final {
+			objectors = objectors.With(reason.Operator)
+		}
+	}
+	// More than f noes end a native request. Liars among those can still say yes to another door.
+	if !s.isOrder() && r.open <= r.lastBatch(s) && objectors&r.liars != 0 && objectors&r.honest() != 0 {
+		r.count("rejections that rest on a liar's no")
+		return
+	}
 	switch {
 	case len(s.entries) > 0 && r.barredIn(s) == 0 || s.grantedIn > 0:
 		r.violate("rejected", "door %d rejects %v, which the log has", u.door.number, s)
-	case s.isOrder() && f.stamped && !s.Expired(r.newest, f.stamp) && r.open <= f.stamp+1:
+	case s.isOrder() && len(s.entries) == 0 && f.stamped && !s.Expired(r.newest, f.stamp) && r.open <= f.stamp+1:
 		r.violate("rejected", "door %d rejects %v, stamped %d, while batch %d is open", u.door.number, s, f.stamp, r.open)
 	}
 	if s.rejectedBy == nil {

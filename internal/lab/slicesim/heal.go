@@ -173,7 +173,7 @@ func (r *run) dueAt(u *pursuit) (_ time.Duration, must bool) {
 	}
 	batch := r.policy.OpenBatch(r.began.Add(entered))
 	last := r.lastBatchOf(u)
-	if len(s.entries) == 0 && !u.door.fileOf(s).stamped {
+	if s.isOrder() && !u.door.fileOf(s).stamped {
 		last-- // A first packing must leave two batches.
 	}
 	if s.Revocation != nil || r.alwaysInstant() {

@@ -2,6 +2,7 @@ package slicesim
 
 import (
 	"crypto/sha256"
+	"slices"
 	"time"
 
 	"github.com/lantern-trust/lantern/mtc"
@@ -12,7 +13,7 @@ import (
 // planRevocation may have a request's first entry revoked: at once, so that the revocation
 // races a second entry, or after the request's lifetime.
 func (r *run) planRevocation(s *site) {
-	if !r.Revoke || r.ended || string(s.Key) == string(r.keys[0]) || r.oneIn(3) {
+	if !r.Revoke || r.ended || slices.Contains(r.formsOf(r.keys[0]), sha256.Sum256(s.Key)) || r.oneIn(3) {
 		return
 	}
 	r.after(pick(r, 0, r.upTo(2*time.Second), r.upTo(r.storm)), func() {
