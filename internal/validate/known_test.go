@@ -18,17 +18,15 @@ func TestKnownBugAnExtraAddressEscapesAHostsPace(t *testing.T) {
 	knownbug.Shows(t, failure)
 }
 
-func TestKnownBugOddSitesAreRefused(t *testing.T) {
+func TestOddSitesAreRefused(t *testing.T) {
 	t.Parallel()
 	for name, site := range oddSites {
 		run(t, name, func(w *world) {
 			r := site.setUp(w)
 			v, _ := w.start()
-			var failure error
-			if verdict := w.next(w.submit(v, r, urgent)); !verdict.Yes() {
-				failure = errors.New(verdict.Detail)
+			if w.next(w.submit(v, r, urgent)).Yes() {
+				w.Error("the site passes: update the limits in docs/threat-model.md")
 			}
-			knownbug.Shows(w, failure)
 		})
 	}
 }

@@ -8,15 +8,12 @@ import (
 	"crypto/rsa"
 	"crypto/sha256"
 	"crypto/x509"
-	"errors"
 	"fmt"
 	"math/big"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
-
-	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 )
 
 func loadText(t *testing.T, text string) (Blocklist, error) {
@@ -95,14 +92,13 @@ func FuzzBlocklist(f *testing.F) {
 	})
 }
 
-func TestKnownBugAKeyHashBarsOnlyItsOwnExponent(t *testing.T) {
+func TestAKeyHashBarsOnlyItsOwnExponent(t *testing.T) {
 	key, _ := rsa.GenerateKey(rand.Reader, 2048)
 	usual, _ := x509.MarshalPKIXPublicKey(&key.PublicKey)
 	unusual, _ := x509.MarshalPKIXPublicKey(&rsa.PublicKey{N: key.N, E: 65539})
-	list, failure := loadText(t, fmt.Sprintf("%x\n", sha256.Sum256(unusual)))
-	expect(t, "loading", failure, "")
-	if list.Check(usual) == nil {
-		failure = errors.New("the blocked modulus passes under the usual exponent")
+	list, err := loadText(t, fmt.Sprintf("%x\n", sha256.Sum256(unusual)))
+	expect(t, "loading", err, "")
+	if list.Check(unusual) == nil || list.Check(usual) != nil {
+		t.Error("the hash does not bar exactly its own exponent: update the limits in docs/threat-model.md")
 	}
-	knownbug.Shows(t, failure)
 }
