@@ -4,6 +4,7 @@
 #   plant.sh           every bug
 #   plant.sh NAME...   only those
 # JOBS bugs are tried at once. SEEDS is the range that the simulation searches.
+# A test must catch its bug RUNS times in a row.
 set -euo pipefail
 cd "$(dirname "$0")/bugs"
 
@@ -15,9 +16,9 @@ if (($# == 0)); then
 	GOCACHE=$(mktemp -d)
 	export GOCACHE
 	trap 'rm -rf "$GOCACHE"' EXIT
-	go -C ../../../.. list -tags drill -test -export ./... >/dev/null # What they share is compiled once.
+	GOGC=400 go -C ../../../.. list -tags drill -test -export ./... >/dev/null # What they share is compiled once.
 	set -- '.*'
 fi
 names=$(IFS='|' && echo "$*")
-go test -tags drill -count 1 -v -timeout 0 -parallel "${JOBS:-$((($(nproc) + 1) / 2))}" \
-	-run "IsCaught/^($names)\$" . -seeds "${SEEDS:-1..5000}" | grep --line-buffered -v '^=== '
+go test -tags drill -count 1 -v -timeout 0 -parallel "${JOBS:-$(nproc)}" \
+	-run "IsCaught/^($names)\$" . -seeds "${SEEDS:-1..5000}" -runs "${RUNS:-1}" | grep --line-buffered -v '^=== '

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"flag"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,7 +15,10 @@ import (
 	"testing"
 )
 
-var seeds = flag.String("seeds", "", "plant the bugs, and let the simulation search this `range`")
+var (
+	seeds = flag.String("seeds", "", "plant the bugs, and let the simulation search this `range`")
+	runs  = flag.Int("runs", 1, "how many times a test must catch its bug")
+)
 
 func TestEveryBugIsCaught(t *testing.T) {
 	if *seeds == "" {
@@ -59,35 +63,55 @@ func plant(t *testing.T, b *bug) planted {
 	return p
 }
 
+// simulate runs once, since a seed replays exactly.
 func (p planted) simulate(flags []string) {
-	lab := filepath.Join(p.dir, "lantern-lab")
-	if out, err := p.run("go", "build", "-ldflags=-w", "-o", lab, "./cmd/lantern-lab"); err != nil {
+	lab := p.build("build", "./cmd/lantern-lab")
+	sim := p.command("nice", slices.Concat([]string{lab, "sim", "--seeds", *seeds, "--workers", "4"}, flags)...)
+	p.report(p.expect(sim, `(?m)^seed \d+: .*`, "by the simulation"))
+}
+
+// test gives each run a new process, and so new random seeds for maps and the scheduler.
+func (p planted) test(pkg, name string) {
+	program := p.build("test", "-c", "-tags=drill", "-vet=off", pkg)
+	var caught []byte
+	for i := range *runs {
+		test := p.command(program, "-test.short", "-test.failfast", "-test.timeout=3m", "-test.run=^"+name+"$")
+		test.Dir = filepath.Join(root, pkg)
+		caught = p.expect(test, `(?m)^(--- FAIL|panic:).*(\n.*)?`, fmt.Sprintf("in run %d of %d", i+1, *runs))
+	}
+	p.report(caught)
+}
+
+// build returns the program that a go command makes. It gives way to tests, some of which keep real time.
+func (p planted) build(verb string, args ...string) (program string) {
+	program = filepath.Join(p.dir, "program")
+	cmd := p.command("nice", slices.Concat([]string{"go", verb, "-ldflags=-s -w", "-o", program}, args)...)
+	cmd.Env = append(cmd.Env, "GOGC=400") // which saves a fifth of the compiler's time
+	if out, err := cmd.CombinedOutput(); err != nil {
 		p.Fatalf("it does not build: %v\n%s", err, out)
 	}
-	out, err := p.run(lab, slices.Concat([]string{"sim", "--seeds", *seeds, "--workers", "4"}, flags)...)
-	p.expect(out, err, `(?m)^seed \d+: .*`)
+	return program
 }
 
-func (p planted) test(pkg, name string) {
-	out, err := p.run("go", "test", "-tags=drill", "-vet=off", "-short", "-failfast", "-timeout=3m", "-run=^"+name+"$", pkg)
-	p.expect(out, err, `(?m)^(--- FAIL|panic:).*(\n.*)?`)
-}
-
-// expect wants a command to have failed, and to have named a failure in that form.
-func (p planted) expect(out []byte, err error, failure string) {
-	caught := regexp.MustCompile(failure).Find(out)
-	if err == nil || caught == nil {
-		p.Fatalf("%s is not caught; the output ends:\n%s", filepath.Base(p.Name()), out[max(0, len(out)-500):])
+// expect wants a command to fail, and to name a failure in that form.
+func (p planted) expect(cmd *exec.Cmd, failure, where string) (caught []byte) {
+	out, err := cmd.CombinedOutput()
+	if caught = regexp.MustCompile(failure).Find(out); err == nil || caught == nil {
+		p.Fatalf("%s is not caught %s; the output ends:\n%s", filepath.Base(p.Name()), where, out[max(0, len(out)-500):])
 	}
+	return caught
+}
+
+func (p planted) report(caught []byte) {
 	p.Logf("%s: %.160s", filepath.Base(p.Name()), bytes.Join(bytes.Fields(caught), []byte(" ")))
 }
 
-// run passes the overlay in GOFLAGS, so the programs that a drill builds have the bug too.
-func (p planted) run(program string, args ...string) ([]byte, error) {
+// command passes the overlay in GOFLAGS, so the programs that a drill builds have the bug too.
+func (p planted) command(program string, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(p.Context(), program, args...)
 	cmd.Dir = root
 	cmd.Env = append(os.Environ(), "GOFLAGS=-buildvcs=false -overlay="+p.overlay)
-	return cmd.CombinedOutput()
+	return cmd
 }
 
 func (p planted) check(err error) {
