@@ -197,7 +197,7 @@ func (v *voter) Reachable(operator int) bool { return v.peers.reachable().Has(op
 
 func (v *voter) Propose(c *agree.Proposal) {
 	if body := v.candidate(c.Cut).body; body != nil {
-		v.mention(v.others(), frame(message.SliceBody, body))
+		v.send(v.others(), frame(message.SliceBody, body)) // It may have this operator's own endorsement.
 		v.keep(c.Cut)
 	}
 	v.arrived[c.Round] = v.clock
