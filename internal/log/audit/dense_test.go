@@ -11,6 +11,7 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/bundle"
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/lab/scenario"
 	"github.com/lantern-trust/lantern/internal/lab/wrong"
 	"github.com/lantern-trust/lantern/internal/log/audit"
@@ -190,4 +191,18 @@ func TestOneFailureOfEachBatchsAnswersFailsNoAudit(t *testing.T) {
 		l.Handler.ServeHTTP(w, r)
 	}))
 	expect(t, l, run(t, l, audit.Options{}, url), audit.OK, "")
+}
+
+func TestADenseLogPassesWhileKeysChangeAndIfItIsNotInstant(t *testing.T) {
+	for _, change := range []policytest.Change{policytest.Rotate(7), policytest.Instant(false)} {
+		l := logtest.NewDense(t, mtc.Draft5, 3)
+		l.Enact(policytest.Amendment(l.Author.Policy, change), allBut7)
+		diedInBatch(l) // the last batch before the change
+		for range logtest.WindowLength + 1 {
+			l.Append(2, allBut7)
+			results, err := audit.Run(t.Context(), audit.Options{Policy: l.Policy().Founding(), Sources: []string{l.URL}})
+			logtest.Must(t, err)
+			expect(t, l, results[0], audit.OK, "")
+		}
+	}
 }

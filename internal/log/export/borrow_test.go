@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -72,7 +73,7 @@ func TestABatchThatBothHaveDamagedStopsTheExport(t *testing.T) {
 	l.Append(3, logtest.Everyone)
 	l.Damage(1, 5)
 	logtest.FlipBit(t, filepath.Join(o.Dir, last.Path()), 1)
-	if exportSnapshot(t, l, o) == nil {
-		t.Error("it passes")
+	if err := exportSnapshot(t, l, o); err == nil || !strings.Contains(err.Error(), "own copy will not do") {
+		t.Errorf("got %v", err)
 	}
 }

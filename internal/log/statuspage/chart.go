@@ -85,7 +85,7 @@ type strip struct {
 // A run is neighbouring batches of one colour.
 type run struct {
 	X, Width    int
-	Class       string
+	Class, Note string
 	First, Last uint64
 }
 
@@ -93,6 +93,7 @@ type run struct {
 type mark struct {
 	part, whole int
 	heldUp      bool // by someone else, for all that is known, so it counts neither way
+	late        bool
 }
 
 // newStrip leaves out the batches whose whole is zero: nothing is known of them.
@@ -104,14 +105,14 @@ func newStrip(batches []summary, measure func(*summary) mark) strip {
 		if m.whole == 0 {
 			continue
 		}
-		class, number := "delay", batches[x].Number
+		r := m.run(x, batches[x].Number)
 		if !m.heldUp {
-			class, parts, wholes = shade(m.part, m.whole), parts+m.part, wholes+m.whole
+			parts, wholes = parts+m.part, wholes+m.whole
 		}
-		if n := len(s.Runs) - 1; n >= 0 && s.Runs[n].Class == class && s.Runs[n].Last+1 == number {
-			s.Runs[n].Width, s.Runs[n].Last = s.Runs[n].Width+1, number
+		if n := len(s.Runs) - 1; n >= 0 && s.Runs[n].Class == r.Class && s.Runs[n].Last+1 == r.Last {
+			s.Runs[n].Width, s.Runs[n].Last = s.Runs[n].Width+1, r.Last
 		} else {
-			s.Runs = append(s.Runs, run{X: x, Width: 1, Class: class, First: number, Last: number})
+			s.Runs = append(s.Runs, r)
 		}
 	}
 	if wholes > 0 {
@@ -120,12 +121,18 @@ func newStrip(batches []summary, measure func(*summary) mark) strip {
 	return s
 }
 
-func shade(part, whole int) string {
+// run returns the run of just the mark's batch, at place x.
+func (m mark) run(x int, batch uint64) run {
+	r := run{X: x, Width: 1, Class: "bad", First: batch, Last: batch}
 	switch {
-	case 100*part >= 95*whole:
-		return "good"
-	case part > 0:
-		return "wait"
+	case m.heldUp:
+		r.Class, r.Note = "delay", "held up"
+	case m.late:
+		r.Class, r.Note = "wait", "late"
+	case 100*m.part >= 95*m.whole:
+		r.Class = "good"
+	case m.part > 0:
+		r.Class = "wait"
 	}
-	return "bad"
+	return r
 }

@@ -116,6 +116,9 @@ func (l *lookUp) entry(index uint64) *result {
 		r.State = state{"bad", "Expired"}
 	} else {
 		l.good(r, "In the log, and signed by its validators")
+		if w := l.Store.Latest(); l.KeyOf == nil && w.FormatOf(w.First()) != window.Format3 && len(w.Revoked().Keys()) > 0 {
+			r.Next = append(r.Next, "The log has only a hash of its key, which cannot show that the key's negation is listed as compromised. Paste the certificate to check that too.")
+		}
 	}
 	return r
 }

@@ -19,11 +19,15 @@ import (
 // it. Reading them all would take minutes after each restart.
 const sampleBundles = 4
 
+// lateAfter is in seconds. Times are rounded down to one, and clocks differ.
+const lateAfter = 2
+
 // A summary is what the overview shows of one batch.
 type summary struct {
 	Number, Size uint64
 	held         policy.Set // the signatures on its own window; none if that is not held
 	signers      policy.Set // those of them that were made before the next window
+	late         policy.Set // those of the signers that came well after the quorum
 	// Within bounds the time from the close to the quorum's last signature. It
 	// is in whole seconds, and zero if the window is not held.
 	Within time.Duration
@@ -91,7 +95,13 @@ func (h *history) readWindow(s *summary) {
 	}
 	slices.Sort(times)
 	const longest = 1 << 30 // seconds; a lying signer can write any time
-	seconds := min(max(int64(times[min(p.Quorum, len(times))-1])-p.Close(s.Number).Unix(), 0), longest)
+	quorumAt := times[min(p.Quorum, len(times))-1]
+	for _, signature := range w.Signatures {
+		if at := binary.BigEndian.Uint64(signature.Checkpoint); at > quorumAt && at-quorumAt > lateAfter {
+			s.late = s.late.With(signature.Operator)
+		}
+	}
+	seconds := min(max(int64(quorumAt)-p.Close(s.Number).Unix(), 0), longest)
 	s.held, s.Within = w.Signers(), time.Duration(seconds+1)*time.Second
 }
 

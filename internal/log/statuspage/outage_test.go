@@ -119,6 +119,7 @@ func TestAMirrorsPageMarksANegatedKeyWhereverItHasTheKey(t *testing.T) {
 	for _, q := range []string{asPEM("CERTIFICATE", f.certificate), f.issued.ID(f.Policy).String()} {
 		wantText(t, submit(page, asking(q)), 200, "Revoked", "listed as compromised in batch 2")
 	}
+	wantText(t, submit(page, asking("512")), 200, "Paste the certificate to check")
 }
 
 func TestAdviceFitsTheReason(t *testing.T) {
@@ -143,4 +144,14 @@ func TestAdviceFitsTheReason(t *testing.T) {
 			t.Errorf("for %q: %s", c.detail, got)
 		}
 	}
+}
+
+func TestASignatureWellAfterTheQuorumsIsMarked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, policy.Policy{})
+		time.Sleep(3 * time.Second)
+		f.Sign(issuertest.Set(7))
+		wantText(t, submit(operatorPage(f.Issuer), nil), 200,
+			"operator-6 up signed Batches 0 to 0, held up Batches 1 to 1 100%", "operator-7 up signed Batches 0 to 0, held up Batches 1 to 1, late 100%")
+	})
 }

@@ -121,9 +121,9 @@ func newOperatorRow(op policy.Operator, batches []summary, now *situation) opera
 			case b.absent.Has(op.Number):
 				return mark{whole: 1}
 			case b.signers.Has(op.Number):
-				return mark{1, ifSeated(b, 1), b.heldUp}
+				return mark{part: 1, whole: ifSeated(b, 1), heldUp: b.heldUp, late: b.late.Has(op.Number)}
 			}
-			return mark{0, ifSeated(b, min(b.signers.Len(), 1)), b.heldUp}
+			return mark{whole: ifSeated(b, min(b.signers.Len(), 1)), heldUp: b.heldUp}
 		}),
 		Validated: newStrip(batches, func(b *summary) mark { return mark{part: b.validated[op.Number], whole: ifSeated(b, b.sampled)} }),
 	}
