@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/verify"
 	"github.com/lantern-trust/lantern/window"
@@ -139,7 +140,11 @@ func TestWindowRolls(t *testing.T) {
 
 // The certificate has the proof of a batch of 250,000, and the window is full.
 func BenchmarkVerify(b *testing.B) {
-	ca := policytest.NewCA(policy.Policy{})
+	b.Run("format2", func(b *testing.B) { benchmarkVerify(b, policytest.NewCA(policy.Policy{})) })
+	b.Run("format3", func(b *testing.B) { benchmarkVerify(b, sliced(policy.Policy{Instant: true, MTCDraft: mtc.Draft9})) })
+}
+
+func benchmarkVerify(b *testing.B, ca *policytest.CA) {
 	for range 335 {
 		ca.Issue()
 	}

@@ -333,6 +333,22 @@ func TestEveryEntryHasOneSubtreeOfTheLog(t *testing.T) {
 	}
 }
 
+func TestALandmarkHasSubtreesThatNoCertificateLeadsTo(t *testing.T) {
+	ca := sliced(true)
+	for n, c := range []struct{ entries, used, all int }{{1, 1, 2}, {0, 0, 2}, {255, 1, 2}, {0, 0, 1}, {800, 2, 2}} {
+		ca.Issue(subjects(c.entries, firstFive)...)
+		used, all := ca.Window.Subtrees(uint64(n)), ca.Window.LandmarkSubtrees(uint64(n))
+		if len(used) != c.used || len(all) != c.all {
+			t.Errorf("batch %d has subtrees %v, and its landmark has %v", n, used, all)
+		}
+		for _, s := range all {
+			if want, err := ca.Nodes().Subtree(s.Start, s.End); err != nil || s != want {
+				t.Errorf("%v is not a subtree of the log: %v", s, err)
+			}
+		}
+	}
+}
+
 func TestLandmarksFollowTheDraftInForce(t *testing.T) {
 	ca := sliced(true)
 	ca.Amend([]policytest.Change{policytest.FollowDraft(mtc.Draft9)})

@@ -25,6 +25,17 @@ func (w *Window) Subtrees(n uint64) []mtc.Subtree {
 	}
 }
 
+// LandmarkSubtrees is Subtrees with, in format 3, those of the cover that have only null
+// entries and earlier batches. No certificate leads to them, but a verifier that follows
+// the draft may not ask for a landmark's certificates until it has both of its subtrees.
+func (w *Window) LandmarkSubtrees(n uint64) []mtc.Subtree {
+	if w.FormatOf(n) != Format3 {
+		return w.Subtrees(n)
+	}
+	c := w.coverOf(n)
+	return slices.DeleteFunc([]mtc.Subtree{c.Left, c.Right}, func(s mtc.Subtree) bool { return s.Size() == 0 })
+}
+
 // SubtreeOf returns the batch of the entry at index, and the subtree that its compact
 // certificate leads to, if a batch that w lists has such an entry.
 func (w *Window) SubtreeOf(index uint64) (batch uint64, to mtc.Subtree, ok bool) {

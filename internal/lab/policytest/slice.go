@@ -80,6 +80,9 @@ func (ca *CA) Compact(der []byte) []byte {
 }
 
 func (ca *CA) compact(certificates []*mtc.Certificate) [][]byte {
+	if len(certificates) == 0 {
+		return nil
+	}
 	nodes, ders := ca.Nodes(), make([][]byte, len(certificates))
 	for i, c := range certificates {
 		_, to, _ := ca.Window.SubtreeOf(c.Index)
