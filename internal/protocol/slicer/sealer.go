@@ -8,6 +8,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/window"
 )
 
 const (
@@ -17,6 +18,8 @@ const (
 	patientWait = 5 * time.Second
 	// resendEvery is how often a door sends again the parcels that have no answer, since either may have been lost.
 	resendEvery = 2 * time.Second
+	// doubtFor is how long an operator's yes hastens no seal, once it has left an entry short.
+	doubtFor = 10 * time.Minute
 	// maxDrift is how far an endorser's clock may be from its door's.
 	maxDrift = time.Minute
 )
@@ -33,6 +36,7 @@ type sealer struct {
 	packs    []*pack
 	serial   uint64
 	resendAt time.Time
+	doubted  [policy.MaxOperator + 1]time.Time // until when
 }
 
 // A class is the requests that can share a parcel, since they wait alike.
@@ -107,6 +111,9 @@ func (s *sealer) newPack(ref seal.Ref, tickets []*ticket) *pack {
 	for _, t := range tickets {
 		tries = max(tries, t.packs)
 		t.packs++
+		for operator := range t.missing.All() {
+			s.doubted[operator] = s.now.Add(doubtFor)
+		}
 	}
 	patient := class == repeats || class != revocations && !s.inForce().Instant
 	if patient {
@@ -193,7 +200,7 @@ func (s *sealer) resend() {
 func (s *sealer) attend(k *pack) (givenUp bool) {
 	awaited := s.peers.reachable() &^ k.answered
 	gains := func(item int) bool { return k.tickets[item].gains(s.newest, seal.Yeses(k.endorsements, item)) }
-	if awaited != 0 && !s.due(k.sentAt.Add(k.wait)) && !s.isEarlyEnough(k, gains) {
+	if awaited != 0 && !s.due(k.sentAt.Add(k.wait)) && !s.isEarlyEnough(k) {
 		return false
 	}
 	gained := 0
@@ -221,20 +228,29 @@ func (s *sealer) attend(k *pack) (givenUp bool) {
 	return false
 }
 
-// isEarlyEnough reports whether every request has had a quorum's yeses for a moment, in which others could follow.
-func (s *sealer) isEarlyEnough(k *pack, gains func(item int) bool) bool {
+// isEarlyEnough reports whether every request has had a quorum's yeses for a moment, in which others
+// could follow. Liars would otherwise leave every first entry short, by answering before the farthest operators.
+func (s *sealer) isEarlyEnough(k *pack) bool {
 	if !k.early || len(k.endorsements) < s.newest.Quorum {
 		return false
 	}
 	if k.enoughAt.IsZero() {
+		trusted := slices.DeleteFunc(slices.Clone(k.endorsements), s.doubts)
 		for item := range k.Count {
-			if !gains(item) {
+			if seal.Yeses(trusted, item).Len() < s.newest.Quorum {
 				return false
 			}
 		}
 		k.enoughAt = s.now
 	}
 	return s.due(k.enoughAt.Add(s.tick / 10))
+}
+
+// doubts reports whether an endorser has lately left an entry short, or has signed none of the heads that are kept.
+func (s *sealer) doubts(e *seal.Endorsement) bool {
+	heads := s.door.notary.synced
+	signs := len(heads) == 0 || slices.ContainsFunc(heads, func(h *window.SignedSlice) bool { return h.Signers().Has(e.Operator) })
+	return !signs || s.now.Before(s.doubted[e.Operator])
 }
 
 // release gives some of a parcel's requests back to the door, which packs them again after a rest.
