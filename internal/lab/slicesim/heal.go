@@ -173,7 +173,7 @@ func (r *run) dueAt(u *pursuit) (_ time.Duration, must bool) {
 	}
 	batch := r.policy.OpenBatch(r.began.Add(entered))
 	last := r.lastBatchOf(u)
-	if s.isOrder() && !u.door.fileOf(s).stamped {
+	if f := u.door.fileOf(s); s.isOrder() && (!f.stamped || s.Expired(r.newest, f.stamp)) {
 		last-- // A first packing must leave two batches.
 	}
 	if s.Revocation != nil || r.alwaysInstant() {

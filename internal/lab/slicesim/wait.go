@@ -1,6 +1,7 @@
 package slicesim
 
 import (
+	"io"
 	"slices"
 	"time"
 
@@ -20,13 +21,14 @@ type Setting struct {
 	// Orders come at random times in a span.
 	Orders int
 	Span   time.Duration
+	Trace  io.Writer // or nil
 }
 
 // Waits returns, in ascending order, how long each ACME order at an honest door took from its
 // finalize to its certificate. All had been checked beforehand.
 func (s Setting) Waits(seed uint64) ([]time.Duration, error) {
 	const warmUp = 5 * time.Second
-	r := newRun(seed, nil)
+	r := newRun(seed, s.Trace)
 	result := r.play(func() {
 		r.storm, r.syncTime, r.steadyDisks, r.calm, r.liarsStay = warmUp+s.Span, s.Sync, true, true, true
 		r.found(policy.Policy{Instant: true, Period: time.Hour}, len(s.Doors), 0)

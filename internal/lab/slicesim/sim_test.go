@@ -1,0 +1,62 @@
+package slicesim
+
+import (
+	"bytes"
+	"reflect"
+	"runtime"
+	"testing"
+
+	"github.com/lantern-trust/lantern/internal/lab/seeded"
+)
+
+func TestSeeds(t *testing.T) {
+	for _, c := range []struct {
+		flags   string
+		options Options
+		seeds   uint64
+		reaches []string
+	}{
+		{"--revoke", Options{Revoke: true}, 24, []string{
+			"answers: complete", "answers: granted", "answers: rejected", "entries after a request's first", "keys listed",
+			"disks replaced", "locks after round 0", "yeses void: entered since",
+		}},
+		{"--amend", Options{Amend: true}, 8, []string{"amendments", "logs copied from a peer"}},
+		{"--outage", Options{Outage: true}, 6, []string{"outages"}},
+	} {
+		t.Run(c.flags, func(t *testing.T) {
+			if testing.Short() {
+				c.seeds, c.reaches = 2, nil
+			}
+			counts := map[string]int{}
+			seeded.Explore(t.Context(), c.options.Run, 1, c.seeds, runtime.GOMAXPROCS(0), func(result seeded.Result) bool {
+				if result.Violation != nil {
+					t.Errorf("%v\nreplay: go run ./cmd/lantern-lab sim --slices %s --seeds %d --trace", result.Violation, c.flags, result.Seed)
+				}
+				for name, count := range result.Counts {
+					counts[name] += count
+				}
+				return true
+			})
+			for _, name := range c.reaches {
+				if counts[name] == 0 {
+					t.Errorf("no run had %q", name)
+				}
+			}
+		})
+	}
+}
+
+func TestSeedsReplayExactly(t *testing.T) {
+	options, digests := Options{Amend: true, Revoke: true}, map[uint32]bool{}
+	for seed := range uint64(2) {
+		var trace bytes.Buffer
+		first, second := options.Run(seed, nil), options.Run(seed, &trace)
+		if !reflect.DeepEqual(first, second) || trace.Len() == 0 {
+			t.Errorf("seed %d gave\n%+v, and then\n%+v", seed, first, second)
+		}
+		digests[first.Digest] = true
+	}
+	if len(digests) != 2 {
+		t.Error("two seeds gave the same run")
+	}
+}
