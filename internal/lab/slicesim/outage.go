@@ -18,7 +18,7 @@ func (r *run) planOutage() {
 			r.traps = nil
 			for _, p := range r.processes {
 				if gone.Has(p.number) {
-					p.absentUntil = r.outageUntil
+					p.absentUntil = max(p.absentUntil, r.outageUntil)
 					p.cutPower(lasts + r.mostlyShort(5*time.Second))
 				}
 			}

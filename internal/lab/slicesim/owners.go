@@ -115,8 +115,8 @@ func (r *run) addSite(q *request.Request) *site {
 // planRequests has owners come in a trickle, or so often that nearly every tick has a slice.
 func (r *run) planRequests() {
 	count := 4 + r.rand.IntN(24)
-	if r.policy.Period > time.Minute && !r.Outage && !r.oneIn(3) {
-		count = int(2 * r.storm / time.Second)
+	if r.busy {
+		count = int(3 * r.storm / (2 * time.Second))
 	}
 	for range count {
 		r.during(func() {

@@ -19,6 +19,8 @@ type plan struct {
 	// liarsStay heals every honest operator and leaves the liars running. Other
 	// runs heal exactly a quorum, and stop the rest.
 	liarsStay bool
+	// busy runs have a slice at nearly every tick.
+	busy bool
 	// cramped runs have a capacity that the owners can fill.
 	cramped bool
 	// trueKeys makes every signature on a head a real one, and has package verify judge the certificates.
@@ -84,10 +86,13 @@ func (r *run) drawRhythm(template *policy.Policy) (far time.Duration) {
 	case kind < 8 && !r.liarsStay:
 		template.Period, r.storm = 6*time.Second, r.between(8*time.Second, 36*time.Second)
 		far, r.syncTime = min(far, 30*ms), min(r.syncTime, 10*ms)
-	case kind < 14 || !template.Instant || r.Amend:
+	case kind == 13: // Only a long and busy run has enough slices to prune any.
+		template.Period, r.storm, r.busy = 20*time.Second, r.between(100*time.Second, 160*time.Second), true
+	case kind < 13 || !template.Instant || r.Amend:
 		template.Period, r.storm = 20*time.Second, r.between(15*time.Second, 60*time.Second)
 	default: // Only here can an endorsement lapse before the close.
 		template.Period, r.storm = time.Hour, r.between(30*time.Second, 150*time.Second)
+		r.busy = !r.oneIn(3)
 	}
 	return far
 }

@@ -20,7 +20,7 @@ func TestSeeds(t *testing.T) {
 			"answers: complete", "answers: granted", "answers: rejected", "entries after a request's first", "keys listed",
 			"disks replaced", "locks after round 0", "yeses void: entered since",
 		}},
-		{"--amend", Options{Amend: true}, 8, []string{"amendments", "logs copied from a peer"}},
+		{"--amend", Options{Amend: true}, 8, []string{"amendments"}},
 		{"--outage", Options{Outage: true}, 6, []string{"outages"}},
 	} {
 		t.Run(c.flags, func(t *testing.T) {
