@@ -4,11 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/pace"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -19,43 +20,71 @@ const noticeTimeout = 5 * time.Second
 // Notice returns the newest decision in which the operators ask for early renewal,
 // or nil if there is none. [request.Decision.RenewAt] says what it asks of one
 // certificate. The error is set if no operator that is surely honest has answered.
-func (c *Client) Notice(ctx context.Context) (_ *request.Decision, err error) {
-	var poll api.NoticePoll
-	var asked, answered policy.Set
-	enough := func() bool { return (answered & c.inForce().Members()).Len() > c.policy.Faults() }
-	for learned := false; !enough() || poll.InDoubt(); {
-		queue := c.newRota(0).queue // An answer may have brought amendments.
-		i := slices.IndexFunc(queue, func(t turn) bool { return !asked.Has(t.door.number) })
-		if i < 0 && (learned || answered == 0) {
-			break
-		} else if i < 0 { // the silent ones may have been replaced
-			c.LearnAmendments(ctx)
-			learned = true
-			continue
-		}
-		d := queue[i].door
-		asked = asked.With(d.number)
-		if failure := c.askNotice(ctx, d, &poll); failure != nil {
-			err = fmt.Errorf("operator %d: %w", d.number, failure)
-		} else {
-			answered = answered.With(d.number)
-		}
+func (c *Client) Notice(ctx context.Context) (*request.Decision, error) {
+	p := noticePoll{Client: c}
+	if !p.askRest(ctx) && p.answered != 0 { // the silent ones may have been replaced
+		c.LearnAmendments(ctx)
+		p.askRest(ctx)
 	}
-	if enough() {
-		err = nil
+	if p.enough() {
+		return p.heard.Newest, nil
 	}
-	return poll.Newest, err
+	return p.heard.Newest, p.lastErr
 }
 
-func (c *Client) askNotice(ctx context.Context, d *door, poll *api.NoticePoll) error {
-	ctx, cancel := context.WithTimeout(ctx, noticeTimeout)
-	defer cancel()
-	var notice api.Notice
-	if err := d.api.call(ctx, api.NoticePath(poll.Newest), nil, &notice, 0); err != nil || notice.Decision == nil {
-		return err
+// A noticePoll is one call of Notice.
+type noticePoll struct {
+	*Client
+	heard           api.NoticePoll
+	asked, answered policy.Set
+	lastErr         error
+}
+
+func (p *noticePoll) enough() bool {
+	return (p.answered & p.inForce().Members()).Len() > p.policy.Faults()
+}
+
+// askRest asks the operators that it has not, and reports whether that has settled the matter.
+func (p *noticePoll) askRest(ctx context.Context) bool {
+	type answer struct {
+		api.Notice
+		err error
 	}
-	c.askAmendments(ctx, d)
-	return poll.Hear(c.inForce(), d.number, &notice)
+	var path atomic.Value // names the newest notice so far, which need not be sent again
+	path.Store(api.NoticePath(p.heard.Newest))
+	ask := func(ctx context.Context, d *door) (a answer) {
+		ctx, cancel := context.WithTimeout(ctx, noticeTimeout)
+		defer cancel()
+		if a.err = d.api.call(ctx, path.Load().(string), nil, &a.Notice, 0); a.err == nil && a.Decision != nil {
+			p.askAmendments(ctx, d)
+		}
+		return a
+	}
+	for doors := p.unasked(); len(doors) > 0; doors = p.unasked() { // An answer may have brought amendments.
+		for d, a := range pace.Hedge(ctx, doors, hedgeDelay, ask) {
+			if p.asked = p.asked.With(d.number); a.err == nil {
+				a.err = p.heard.Hear(p.inForce(), d.number, &a.Notice)
+			}
+			if a.err != nil {
+				p.lastErr = fmt.Errorf("operator %d: %w", d.number, a.err)
+				continue
+			}
+			path.Store(api.NoticePath(p.heard.Newest))
+			if p.answered = p.answered.With(d.number); p.enough() && !p.heard.InDoubt() {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (p *noticePoll) unasked() (doors []*door) {
+	for _, t := range p.newRota(0).queue {
+		if !p.asked.Has(t.door.number) {
+			doors = append(doors, t.door)
+		}
+	}
+	return doors
 }
 
 // Announce gives every operator a notice, and returns those that have taken it.

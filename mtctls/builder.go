@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/window"
@@ -82,21 +84,29 @@ func (b *Builder) gatheredOf(batch uint64) *gathered {
 
 // gather asks one source after another for window n, while g is short.
 func (b *Builder) gather(ctx context.Context, n uint64, g *gathered, short func() bool) {
+	type answer struct {
+		signed *window.Signed
+		err    error
+	}
+	fetch := func(ctx context.Context, source *logclient.Client) (a answer) {
+		ctx, cancel := context.WithTimeout(ctx, patientHeadStart)
+		defer cancel()
+		b.sources.note(source, false) // which stands if it stays silent
+		a.signed, a.err = source.Window(ctx, n)
+		return a
+	}
 	g.failures = nil
 	order := b.sources.order(nil)
-	for _, source := range order[:min(len(order), maxAsked)] {
-		limited, cancel := context.WithTimeout(ctx, patientHeadStart)
-		signed, err := source.Window(limited, n)
-		cancel()
+	for source, a := range pace.Hedge(ctx, order[:min(len(order), maxAsked)], headStart, fetch) {
 		switch {
-		case err != nil:
-			g.failures = append(g.failures, fmt.Errorf("%s: %w", source.URL(), err))
+		case a.err != nil:
+			g.failures = append(g.failures, fmt.Errorf("%s: %w", source.URL(), a.err))
 		case g.signed == nil:
-			g.signed = signed
-		case g.signed.Hash() == signed.Hash():
-			g.signed = g.signed.Merge(signed.Signatures...)
+			g.signed = a.signed
+		case g.signed.Hash() == a.signed.Hash():
+			g.signed = g.signed.Merge(a.signed.Signatures...)
 		}
-		b.sources.note(source, err == nil)
+		b.sources.note(source, a.err == nil)
 		if !short() || ctx.Err() != nil {
 			return
 		}

@@ -22,6 +22,8 @@ const (
 	// next is asked as well.
 	headStart    = 250 * time.Millisecond
 	roundTimeout = 15 * time.Second
+	// lastCall is how long the rest have, in a brisk round, once a quorum have answered.
+	lastCall = time.Second
 	// grudgePeriods is for how many periods a source that was no help is asked last.
 	grudgePeriods = 24
 )
@@ -74,6 +76,8 @@ type round struct {
 	// is as new as the view held does. With wantsDue, it must also have the last batch that has closed.
 	enough   func() bool
 	wantsDue bool
+	// A brisk round does not wait out a silent source. That is usually the operator whose signature is missing.
+	brisk bool
 }
 
 type answer struct {
@@ -95,6 +99,7 @@ func (u *Updater) ask(ctx context.Context, r round) (asked int, _ error) {
 	var tooLate <-chan time.Time
 
 	var failures []error
+	heard := 0
 	for answered := 0; answered < len(order); {
 		var impatient <-chan time.Time
 		if asked < len(order) {
@@ -115,8 +120,14 @@ func (u *Updater) ask(ctx context.Context, r round) (asked int, _ error) {
 			err := u.take(a)
 			if err != nil {
 				failures = append(failures, fmt.Errorf("%s: %w", a.source.URL(), err))
-			} else if !u.overdue(a.view) {
+			} else if !u.overdue(a.view) && tooLate == nil {
 				tooLate = late
+			}
+			// Mirrors may all be stale together, but some of any quorum of operators have what is published.
+			if err == nil && (!u.overdue(a.view) || len(u.options.Sources) == 0) {
+				if heard++; r.brisk && heard == u.policy.Quorum {
+					tooLate = time.After(lastCall)
+				}
 			}
 			if r.endsWith(err, u.overdue(u.verifier.View())) {
 				return asked, firstConflict(failures)

@@ -101,7 +101,7 @@ func (u *Updater) complete() bool {
 // fails if none gave a view as new as the one held, and with a
 // [*verify.ConflictError] if any showed a fork. What is held stays in use.
 func (u *Updater) Refresh(ctx context.Context) error {
-	_, err := u.ask(ctx, round{most: maxAsked, headStart: headStart, enough: u.complete})
+	_, err := u.ask(ctx, round{most: maxAsked, headStart: headStart, enough: u.complete, brisk: true})
 	return errors.Join(err, u.save())
 }
 
