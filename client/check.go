@@ -45,7 +45,7 @@ func (c *Client) check(ctx context.Context, source *viewSource, r *request.Reque
 		return errors.New("the certificate is older than the request")
 	}
 	// If our clock is behind, a signed window proves that the batch has closed.
-	now := slices.MaxFunc([]time.Time{time.Now(), cert.NotBefore}, time.Time.Compare)
+	now := slices.MaxFunc([]time.Time{c.Now(), cert.NotBefore}, time.Time.Compare)
 	if err = c.verifier.Verify(der, "", now); !verify.NeedsView(err) || source.asked {
 		return err
 	}
@@ -75,11 +75,7 @@ func (c *Client) updateView(ctx context.Context, d *door) error {
 	} else if err != nil {
 		return err
 	}
-	c.newest(view.Chain(c.policy))
-	if err := c.verifier.Update(view); !errors.Is(err, verify.ErrRollback) {
-		return err
-	}
-	return nil // another operator was ahead, and this one's signatures are kept
+	return c.Learn(view)
 }
 
 // readLog returns a reader of an operator's log, and a context for it. A liar must not keep an

@@ -38,6 +38,8 @@ type Options struct {
 	// Observe is told of each finished call about requests. It may be called
 	// from several goroutines at once, and must not change what it is given.
 	Observe func(Exchange)
+	// Now is the local clock; nil means [time.Now]. See [Client.Now].
+	Now func() time.Time
 }
 
 // An Exchange is one submit or status call, and what the client made of it.
@@ -68,6 +70,11 @@ type Client struct {
 	amended  *policy.Policy // the newest known
 	receipts *request.ReceiptVerifier
 	byNumber map[int]*door
+	proved   time.Time // the close of the last window that was ahead of the clock
+	provedAt time.Time // when that came
+
+	clockMu      sync.Mutex // held while the operators are asked for the time
+	clockChecked time.Time
 }
 
 // A door is the way to one operator.
@@ -100,6 +107,9 @@ func New(p *policy.Policy, options Options) *Client {
 		receipts: request.NewReceiptVerifier(p),
 		verifier: verify.New(p),
 	}
+	if c.options.Now == nil {
+		c.options.Now = time.Now
+	}
 	if c.observe == nil {
 		c.observe = func(Exchange) {}
 	}
@@ -115,7 +125,7 @@ func (c *Client) NewRequest(account crypto.PublicKey, subject []byte, method req
 		return nil, fmt.Errorf("account key: %w", err)
 	}
 	r := &request.Request{
-		Batch:   c.policy.OpenBatch(time.Now()),
+		Batch:   c.openBatch(),
 		Method:  method,
 		Account: spki,
 		Key:     subject,

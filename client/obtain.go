@@ -164,6 +164,7 @@ func (p *pursuit) cleanUp(ctx context.Context, group []*attempt) {
 		if der == nil {
 			err = errors.Join(err, a.unpresented)
 		}
+		p.checkClock(ctx, a.Request.Batch, err)
 		refusal, refused := errors.AsType[*RefusedError](err)
 		rekey := refused && refusal.compromised() && a.Rekey != nil && a.Account != nil
 		replace := ctx.Err() == nil && (rekey || p.deservesAnother(a))
@@ -204,8 +205,8 @@ func (p *pursuit) deservesAnother(a *attempt) bool {
 
 // cameToNothing reports whether a request failed through no fault of its owner.
 func (c *Client) cameToNothing(r *request.Request, err error) bool {
-	// One request a period at most: if our clock is hours behind, each is too old.
-	if r.Batch >= c.policy.OpenBatch(time.Now()) {
+	// One request a period at most, whatever the operators say.
+	if r.Batch >= c.openBatch() {
 		return false
 	}
 	if rejection, ok := errors.AsType[*RejectedError](err); ok {

@@ -172,7 +172,7 @@ func (p *pursuit) present(ctx context.Context, a *attempt) (err error) {
 
 // wouldBeLate reports whether a request is best replaced before its responses go up.
 func (p *pursuit) wouldBeLate(a *attempt) bool {
-	now := time.Now()
+	now := p.Now()
 	sent := now.Add(a.delay() + p.policy.Period/4) // at the latest, unless the solver is very slow
 	return a.Receipt == nil && !a.taken && a.Account != nil && a.Request.Batch < p.policy.OpenBatch(now) &&
 		a.Request.Expired(p.Policy(), p.policy.OpenBatch(sent))

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/request"
@@ -13,7 +12,7 @@ import (
 // findTaken marks the old requests without receipts that some operator has, and has not rejected. An
 // earlier run may have ended while they were checked. One operator's word will do, since it only leads to a wait.
 func (p *pursuit) findTaken(ctx context.Context, group []*attempt) {
-	open := p.policy.OpenBatch(time.Now())
+	open := p.openBatch()
 	old := slices.DeleteFunc(slices.Clone(group), func(a *attempt) bool { return a.Receipt != nil || a.Request.Batch >= open })
 	var mu sync.Mutex
 	for chunk := range slices.Chunk(old, api.MaxBulk) {

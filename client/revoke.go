@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/base/pace"
@@ -57,6 +56,7 @@ func (c *Client) Revoke(ctx context.Context, v Revocation) (batch uint64, err er
 			return 0, err
 		}
 		outcome := c.revokeOnce(ctx, v, r)
+		c.checkClock(ctx, r.Batch, outcome.Err)
 		if hasReceipt || wasJudged(outcome.Err) {
 			letDowns++
 		}
@@ -141,7 +141,7 @@ func (c *Client) NewRevocation(ctx context.Context, v Revocation) (*request.Requ
 	if cert.CAID != c.policy.CAID {
 		return nil, fmt.Errorf("the certificate is from CA %s, and the policy is of CA %s", cert.CAID, c.policy.CAID)
 	}
-	r := &request.Request{Batch: c.policy.OpenBatch(time.Now()), Method: request.Signature, Key: cert.PublicKey, Names: cert.Names}
+	r := &request.Request{Batch: c.openBatch(), Method: request.Signature, Key: cert.PublicKey, Names: cert.Names}
 	if r.Account, err = userfile.SPKI(v.Signer); err != nil {
 		return nil, err
 	}
@@ -226,7 +226,7 @@ func (o *Operator) Origin(ctx context.Context, index uint64) (*api.Origin, error
 // after any failure it can be called again.
 func (c *Client) Enact(ctx context.Context, d *request.Decision, acknowledged func(Ack)) (last uint64, _ error) {
 	c.LearnAmendments(ctx)
-	reqs, err := d.Requests(c.inForce(), c.policy.OpenBatch(time.Now()))
+	reqs, err := d.Requests(c.inForce(), c.openBatch())
 	if err != nil {
 		return 0, err
 	}

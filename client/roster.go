@@ -37,7 +37,7 @@ func (c *Client) newest(chain *window.Chain) (*policy.Policy, *request.ReceiptVe
 }
 
 // inForce returns the policy of the open batch.
-func (c *Client) inForce() *policy.Policy { return c.Policy().At(c.policy.OpenBatch(time.Now())) }
+func (c *Client) inForce() *policy.Policy { return c.Policy().At(c.openBatch()) }
 
 // doors returns the way to each operator in force, in the policy's order.
 func (c *Client) doors() []*door {

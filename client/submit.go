@@ -212,7 +212,7 @@ func (s *submission) receive(r reply) {
 		}
 	}
 
-	p, batch := s.Policy(), s.policy.OpenBatch(time.Now())
+	p, batch := s.Policy(), s.openBatch()
 	for _, it := range s.open {
 		if !it.answered() && it.req.Expired(p, batch) {
 			it.ack.Err = explain(api.ErrExpired, "receipt", s.lastErr)

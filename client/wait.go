@@ -88,7 +88,7 @@ func (v *vigil) run(ctx context.Context) {
 			v.sweep()
 			return
 		}
-		hold, resume := v.pace(time.Now())
+		hold, resume := v.pace()
 		if next = (time.Time{}); v.ask(ctx, v.rota.take(), hold) {
 			next = resume
 		}
@@ -113,8 +113,8 @@ func (v *vigil) sweep() {
 // pace returns how long a call made now may be held, and when to make the next
 // if it brings no news. A call is not held while nothing can settle: all the
 // owners of a batch would otherwise keep connections open for the whole period.
-func (v *vigil) pace(now time.Time) (hold time.Duration, resume time.Time) {
-	lagged := now.Add(-v.lag)
+func (v *vigil) pace() (hold time.Duration, resume time.Time) {
+	now, lagged := time.Now(), v.Now().Add(-v.lag)
 	open := v.policy.OpenBatch(lagged)
 	untilClose := v.policy.Close(open).Sub(lagged)
 	step := min(max(now.Sub(v.began), minStep), maxStep)

@@ -44,7 +44,7 @@ func parsePrivateKey(block *pem.Block) (crypto.Signer, error) {
 		if key, err := pki.UnmarshalPKIXPrivateKey(block.Bytes); err == nil && strings.HasPrefix(key.Scheme().Name(), "ML-DSA") {
 			return key, nil
 		}
-		return nil, errors.New("not an RSA, ECDSA or Ed25519 private key in PKCS #8, PKCS #1 or SEC 1, nor an ML-DSA key with its seed in PKCS #8")
+		return nil, errors.New("not an RSA, ECDSA or Ed25519 private key in PKCS #8, PKCS #1 or SEC 1, nor an ML-DSA key with its seed in PKCS #8; an ECDSA key must name its curve")
 	}
 	signer, ok := key.(crypto.Signer)
 	if !ok {

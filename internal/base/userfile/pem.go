@@ -39,7 +39,7 @@ func CSR(data []byte) (*x509.CertificateRequest, error) {
 	}
 	csr, err := x509.ParseCertificateRequest(block.Bytes)
 	if err != nil {
-		return nil, fmt.Errorf("not a certificate signing request: %w", err)
+		return nil, fmt.Errorf("not a certificate signing request, or its key is in a form that is not supported, such as a compressed point or a curve with no name: %w", err)
 	}
 	return csr, nil
 }

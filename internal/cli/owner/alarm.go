@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io/fs"
 	"syscall"
-	"time"
 
 	"github.com/lantern-trust/lantern/internal/base/userfile"
 	"github.com/lantern-trust/lantern/mtctls"
@@ -74,7 +73,7 @@ func (s *site) danger(ctx context.Context, file string) string {
 		}
 		if foreign, err := x509.ParseCertificate(der); err != nil {
 			return "cannot be read"
-		} else if time.Until(foreign.NotAfter) < mtctls.DefaultLag {
+		} else if foreign.NotAfter.Sub(s.now()) < mtctls.DefaultLag {
 			return lastDay
 		}
 		return ""
@@ -82,7 +81,7 @@ func (s *site) danger(ctx context.Context, file string) string {
 	switch s.judge(ctx, k); {
 	case k.revoked:
 		return "is revoked"
-	case k.nearlyOver(time.Now()):
+	case k.nearlyOver(s.now()):
 		return lastDay
 	case k.invalid:
 		return "does not verify"

@@ -55,7 +55,7 @@ func (v *visit) isDue(all []*kept) bool {
 	if v.answered { // and only its files are outstanding
 		asked = v.stillWishes()
 	}
-	return asked || !v.usable(all[0], all[0], time.Now()) || !time.Now().Before(v.result.Due) || !slices.Equal(all[0].Names, v.settings.Names)
+	return asked || !v.usable(all[0], all[0], v.now()) || !v.now().Before(v.result.Due) || !slices.Equal(all[0].Names, v.settings.Names)
 }
 
 // loadSettings reads the site's settings, and those of its unfinished request.

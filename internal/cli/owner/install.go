@@ -77,7 +77,7 @@ func Install(ctx context.Context, job Installation) (path string, err error) {
 	if err := s.reloadAlone(ctx); err != nil {
 		return "", err
 	}
-	return s.path(serverFile), s.checkRenewed(all[0], time.Now())
+	return s.path(serverFile), s.checkRenewed(all[0], s.now())
 }
 
 // takeIn keeps the other program's certificate, if it is new and sound, and returns
@@ -114,7 +114,7 @@ func (s *site) takeIn(ctx context.Context, all []*kept) ([]*kept, error) {
 	if _, err := s.saveSigner(key); err != nil {
 		return all, err
 	}
-	k, err := s.keep(der, time.Now())
+	k, err := s.keep(der, s.now())
 	if err != nil {
 		return all, err
 	}
@@ -152,5 +152,5 @@ func (v *visit) follow(ctx context.Context, all []*kept) error {
 	if v.result.describe(newest); len(all) > before {
 		v.result.State = Renewed
 	}
-	return errors.Join(err, v.checkRenewed(newest, time.Now()))
+	return errors.Join(err, v.checkRenewed(newest, v.now()))
 }

@@ -122,7 +122,7 @@ func (s *site) certificates(ctx context.Context) ([]*kept, error) {
 	for _, k := range all {
 		if s.judge(ctx, k); k.revoked {
 			errs = append(errs, s.setAside(k))
-		} else if k.standalone != nil && (!k.widelyKnown(time.Now()) || k == all[0]) && !s.soundStandalone(k) {
+		} else if k.standalone != nil && (!k.widelyKnown(s.now()) || k == all[0]) && !s.soundStandalone(k) {
 			k.standalone = nil
 		}
 	}

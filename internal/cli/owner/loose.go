@@ -25,7 +25,7 @@ func (s *site) takeLoose(ctx context.Context, all []*kept) ([]*kept, error) {
 			continue
 		}
 		newest := file == certificateFile && (first || newestFirst(k, all[0]) < 0)
-		if !newest && (time.Now().After(k.NotAfter) || !k.issuedUnder(s.Policy)) {
+		if !newest && (s.now().After(k.NotAfter) || !k.issuedUnder(s.Policy)) {
 			continue
 		}
 		if err := s.checkLoose(ctx, k, all, newest && !first); err != nil {
@@ -59,7 +59,7 @@ func (s *site) checkLoose(ctx context.Context, k *kept, all []*kept, succeeds bo
 	if succeeds && !s.keyIsElsewhere() && len(k.key) == 0 && s.keyOf(k.Certificate) == nil {
 		return errors.New("the site does not have its key")
 	}
-	if !succeeds && (!k.issuedUnder(s.Policy) || time.Now().After(k.NotAfter)) {
+	if !succeeds && (!k.issuedUnder(s.Policy) || s.now().After(k.NotAfter)) {
 		return nil // it is never served, but says what the site is
 	}
 	if err := s.verify(ctx, k.compact); !errors.Is(err, verify.ErrRevoked) {

@@ -55,7 +55,7 @@ func newSession(ctx context.Context, o Options) (*session, error) {
 		return nil, err
 	}
 	s := &session{Options: o, builder: builder, printer: newPrinter(o.Progress), servers: make(map[string]*http.Server)}
-	if s.revocations.updater, err = mtctls.NewUpdater(o.Policy, mtctls.Options{HTTP: o.Client.HTTP}); err != nil {
+	if s.revocations.updater, err = mtctls.NewUpdater(o.Policy, mtctls.Options{HTTP: o.Client.HTTP, Now: o.Client.Now}); err != nil {
 		return nil, err
 	}
 	s.observe = func(client.Exchange) {}

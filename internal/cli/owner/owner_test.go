@@ -257,7 +257,7 @@ func TestBadInputNamesItsCause(t *testing.T) {
 
 func TestProgressSaysEachThingOnce(t *testing.T) {
 	simulate(t, "verdicts", func(s *world) {
-		p := newProgress(s.Policy, newPrinter(&s.said))
+		p := newProgress(s.Policy, newPrinter(&s.said), time.Now)
 		status := &api.Status{Verdicts: []api.Verdict{{Operator: 1, Yes: true}, {Operator: 99, Yes: true}, {Operator: 2, Problem: "dns", Detail: "SERVFAIL"}}}
 		for range 2 {
 			p.observe(client.Exchange{Statuses: []*api.Status{status}, Errs: []error{nil}})

@@ -26,6 +26,7 @@ const (
 type progress struct {
 	*printer
 	policy *policy.Policy
+	now    func() time.Time
 	retry  string // how to send a new request
 
 	mu    sync.Mutex
@@ -33,8 +34,8 @@ type progress struct {
 	batch uint64 // of the receipt
 }
 
-func newProgress(p *policy.Policy, out *printer) *progress {
-	return &progress{policy: p, printer: out, retry: "add --new"}
+func newProgress(p *policy.Policy, out *printer, now func() time.Time) *progress {
+	return &progress{policy: p, printer: out, now: now, retry: "add --new"}
 }
 
 func (p *progress) acknowledged(ack client.Ack) {
@@ -100,9 +101,9 @@ func (p *printer) setback(operator int, err error) {
 	}
 }
 
-func closing(p *policy.Policy, batch uint64) string {
+func closing(p *policy.Policy, batch uint64, now time.Time) string {
 	closes := p.Close(batch)
-	return fmt.Sprintf("Waiting: batch %d closes at %s, in %v.", batch, closes.Local().Format("15:04:05 MST"), time.Until(closes).Round(time.Second))
+	return fmt.Sprintf("Waiting: batch %d closes at %s, in %v.", batch, closes.Local().Format("15:04:05 MST"), closes.Sub(now).Round(time.Second))
 }
 
 // The methods below need mu.
@@ -137,11 +138,11 @@ func (p *progress) status(s *api.Status) {
 }
 
 func (p *progress) remind() {
-	now := time.Now()
+	now := p.now()
 	batch := max(p.batch, p.policy.OpenBatch(now))
 	if batch > p.batch+1 {
 		p.printf("The batch has closed; waiting for the outcome.")
 		return
 	}
-	p.printf("%s", closing(p.policy, batch))
+	p.printf("%s", closing(p.policy, batch, now))
 }

@@ -22,7 +22,7 @@ func (s *site) publish(ctx context.Context, all []*kept) error {
 	} else if served != nil {
 		s.judge(ctx, served)
 	}
-	now := time.Now()
+	now := s.now()
 	var unserved error
 	if k := s.toServe(all, served, now); k != nil && slices.Contains(all, k) {
 		if name, lacks := lacking(k.Certificate, s.names(all)); lacks && covers(all[0].Certificate, s.names(all)) {

@@ -107,7 +107,7 @@ func (s *site) takeOver(ctx context.Context) error {
 }
 
 func (s *site) obtain(ctx context.Context, solver client.Solver, resume bool) error {
-	progress := newProgress(s.Policy, s.printer)
+	progress := newProgress(s.Policy, s.printer, s.now)
 	s.observe = func(x client.Exchange) {
 		progress.observe(x)
 		progress.showChecks(ctx, s.client.Policy(), s.Client.HTTP, x)

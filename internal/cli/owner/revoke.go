@@ -55,7 +55,7 @@ func revokeCertificate(ctx context.Context, job Revocation, der []byte) (_ strin
 	if err := s.authorize(&v, job, cert); err != nil {
 		return "", err
 	}
-	report := newProgress(s.Policy, s.printer)
+	report := newProgress(s.Policy, s.printer, s.now)
 	s.observe = func(x client.Exchange) {
 		if len(x.Receipts) == 1 && x.Receipts[0] != nil {
 			s.once("The revocation's ID is %v.", x.IDs[0])

@@ -30,11 +30,15 @@ func (s *session) newestWindow(ctx context.Context) *window.Window {
 	r := &s.revocations
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !time.Now().Before(r.until) {
+	if !s.now().Before(r.until) {
 		err := r.updater.Refresh(ctx)
-		r.until = s.Policy.Close(s.Policy.OpenBatch(time.Now()))
+		if view := r.updater.Verifier().View(); len(view) > 0 {
+			err = errors.Join(err, s.client.Learn(view))
+			s.warnOfClock(view[0].Window)
+		}
+		r.until = s.Policy.Close(s.Policy.OpenBatch(s.now()))
 		if err != nil && ctx.Err() == nil {
-			r.until = time.Now().Add(standaloneRest)
+			r.until = s.now().Add(standaloneRest)
 			s.once("Warning: cannot tell whether any certificate has been revoked: %v", err)
 		}
 	}
@@ -55,7 +59,7 @@ func (s *site) judge(ctx context.Context, k *kept) {
 		return
 	}
 	k.revoked = s.newestWindow(ctx).Revoked().HasIndex(k.Index) || s.compromised(k.PublicKey)
-	k.invalid = errors.Is(s.revocations.updater.Verifier().Verify(k.compact, "", time.Now()), verify.ErrInvalid)
+	k.invalid = errors.Is(s.revocations.updater.Verifier().Verify(k.compact, "", s.now()), verify.ErrInvalid)
 }
 
 // verify checks a certificate that no request of this run has brought.

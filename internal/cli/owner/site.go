@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"os"
 	"sync"
-	"time"
 
 	"github.com/lantern-trust/lantern/client"
 	"github.com/lantern-trust/lantern/request"
@@ -134,7 +133,7 @@ func (s *site) endCleanup(ctx context.Context, err error) {
 
 // accept takes the certificate that the site's order has brought, and returns its newest.
 func (s *site) accept(ctx context.Context, der []byte) (*kept, error) {
-	if _, err := s.keep(der, time.Now()); err != nil {
+	if _, err := s.keep(der, s.now()); err != nil {
 		return nil, err
 	}
 	all, err := s.certificates(ctx)

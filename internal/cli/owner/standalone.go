@@ -20,7 +20,7 @@ const (
 // addStandalone gives k its standalone form, if it lacks that. The compact form
 // serves meanwhile, so only a failure of the disk is an error.
 func (s *site) addStandalone(ctx context.Context, k *kept) error {
-	if k.standalone != nil || k.revoked || k.invalid || time.Now().After(k.NotAfter) || !k.issuedUnder(s.Policy) {
+	if k.standalone != nil || k.revoked || k.invalid || s.now().After(k.NotAfter) || !k.issuedUnder(s.Policy) {
 		return nil
 	}
 	der := s.fetchStandalone(ctx, k.compact)
@@ -39,7 +39,7 @@ func (s *site) soundStandalone(k *kept) bool {
 	if !k.issuedUnder(s.Policy) || s.holds(standaloneFile, encodeCertificate(k.standalone)) { // two copies agree
 		return true
 	}
-	err := s.revocations.updater.Verifier().Verify(k.standalone, "", time.Now())
+	err := s.revocations.updater.Verifier().Verify(k.standalone, "", s.now())
 	return !errors.Is(err, verify.ErrInvalid) || verify.NeedsView(err)
 }
 

@@ -62,7 +62,7 @@ func (t *tally) show(sites int) (stop func()) {
 			}
 			last = counts
 			if waiting {
-				counts += " " + closing(t.Policy, t.Policy.OpenBatch(time.Now()))
+				counts += " " + closing(t.Policy, t.Policy.OpenBatch(t.now()), t.now())
 			}
 			t.printf("%s", counts)
 		}

@@ -106,7 +106,7 @@ func (l *Log) Watch(ctx context.Context, w Watch) error {
 				w.Warn(err)
 			} else if due := time.Until(l.policy.Close(*w.From)); due > 0 {
 				pause = 0
-				pace.For(ctx, due)
+				pace.For(ctx, min(due, l.policy.Period/4)) // our clock may be slow
 			}
 		}
 		if !pace.For(ctx, pause) {

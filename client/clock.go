@@ -1,0 +1,65 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/internal/base/pace"
+	"github.com/lantern-trust/lantern/verify"
+	"github.com/lantern-trust/lantern/window"
+)
+
+// Now returns the time by which the client acts. No window is signed before its close, so
+// that is the local clock, put forward by as much as a window has proved it to be slow.
+func (c *Client) Now() time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := c.options.Now()
+	if c.provedAt.IsZero() {
+		return now
+	}
+	// The time since is by the timers, so that a clock which is put right meanwhile is not corrected twice.
+	if proved := c.proved.Add(time.Since(c.provedAt)); proved.After(now) {
+		return proved
+	}
+	return now
+}
+
+// Learn takes in a view that the caller has fetched, for its amendments and for the time that it proves.
+func (c *Client) Learn(view window.View) error {
+	if err := c.verifier.Update(view); errors.Is(err, verify.ErrRollback) {
+		return nil // another source was ahead, and this one's signatures are kept
+	} else if err != nil {
+		return err
+	}
+	c.newest(view.Chain(c.policy))
+	if closed := c.policy.Close(view[0].Number); closed.After(c.Now()) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.proved, c.provedAt = closed, time.Now()
+	}
+	return nil
+}
+
+func (c *Client) openBatch() uint64 { return c.policy.OpenBatch(c.Now()) }
+
+// checkClock is for a request that has failed. If the operators call it too old while its batch
+// is open by our clock, that is slow, and their windows will say by how much.
+func (c *Client) checkClock(ctx context.Context, batch uint64, failure error) {
+	c.clockMu.Lock()
+	defer c.clockMu.Unlock()
+	if !errors.Is(failure, api.ErrExpired) || batch < c.openBatch() || time.Since(c.clockChecked) < minRest {
+		return
+	}
+	answers := 0
+	for _, err := range pace.Hedge(ctx, c.doors(), hedgeDelay, c.updateView) {
+		if err == nil {
+			if answers++; answers > c.policy.Faults() { // or all may be liars with an old window
+				break
+			}
+		}
+	}
+	c.clockChecked = time.Now()
+}
