@@ -64,15 +64,18 @@ func OpenWith(p *policy.Policy, urls []string, hc *http.Client) (*Log, error) {
 	return l, err
 }
 
-// ask makes the call to one source after another until it succeeds. A busy
-// source is asked again.
-func (l *Log) ask(ctx context.Context, call func(context.Context, *logclient.Client) error) error {
+// A call is one read from a source.
+type call func(context.Context, *logclient.Client) error
+
+// ask makes the call to one source after another until it succeeds. It goes round again, up to
+// five times, while some source's failure is of the kind that again accepts.
+func (l *Log) ask(ctx context.Context, again func(error) bool, call call) error {
 	const rounds = 5
-	var failures []error
-	for round := range rounds {
-		failures = nil
+	limit := context.WithTimeout
+	for round := 0; ; round++ {
+		var failures []error
 		for _, s := range l.shuffled() {
-			limited, cancel := context.WithTimeout(ctx, callTimeout)
+			limited, cancel := limit(ctx, callTimeout)
 			err := call(limited, s)
 			cancel()
 			l.failed.Store(s, err != nil)
@@ -81,11 +84,18 @@ func (l *Log) ask(ctx context.Context, call func(context.Context, *logclient.Cli
 			}
 			failures = append(failures, fmt.Errorf("%s: %w", s.URL(), err))
 		}
-		if !errors.Is(errors.Join(failures...), logclient.ErrBusy) || !pace.For(ctx, time.Second<<round) {
-			break
+		if round == rounds-1 || !slices.ContainsFunc(failures, again) || !pace.For(ctx, min(time.Second, l.policy.Period/50)<<round) {
+			return errors.Join(failures...)
 		}
+		limit = logclient.WhileAnswering // No source is quick, so the slow link may be our own.
 	}
-	return errors.Join(failures...)
+}
+
+func isBusy(err error) bool { return errors.Is(err, logclient.ErrBusy) }
+
+// mayPass reports whether a failure could be a link's, a proxy's or a server's bad moment.
+func mayPass(err error) bool {
+	return !isPruned(err) && !errors.Is(err, logclient.ErrForbidden) && !errors.As(err, new(*logclient.WrongError))
 }
 
 func (l *Log) shuffled() []*logclient.Client {
@@ -135,7 +145,7 @@ func scan[T any](ctx context.Context, l *Log, latest *window.Signed, places iter
 		mine, next := turn, make(chan struct{})
 		turn = next
 		batches.Go(func() error {
-			found, err := search(ctx, l, latest, place, find)
+			found, err := search(ctx, l, latest, place, mayPass, find)
 			select {
 			case <-mine:
 			case <-ctx.Done():
@@ -154,9 +164,10 @@ func scan[T any](ctx context.Context, l *Log, latest *window.Signed, places iter
 	return cmp.Or(batches.Wait(), outer.Err())
 }
 
-func search[T any](ctx context.Context, l *Log, latest *window.Signed, place api.Stretch, find finder[T]) (found []T, err error) {
+// search reads one place. Whatever ends a read, one that has got further earns another.
+func search[T any](ctx context.Context, l *Log, latest *window.Signed, place api.Stretch, again func(error) bool, find finder[T]) (found []T, err error) {
 	var b *logclient.Batch
-	err = l.ask(ctx, func(ctx context.Context, c *logclient.Client) error {
+	err = l.ask(ctx, again, func(ctx context.Context, c *logclient.Client) error {
 		head, err := headOf(ctx, c, latest, place.Batch)
 		if err == nil {
 			b, err = c.Batch(ctx, place.Batch, head)
@@ -173,7 +184,8 @@ func search[T any](ctx context.Context, l *Log, latest *window.Signed, place api
 			}
 			end = next + 1
 		}
-		err = l.ask(ctx, func(ctx context.Context, c *logclient.Client) error {
+		from := next
+		err = l.ask(ctx, func(err error) bool { return next == from && again(err) }, func(ctx context.Context, c *logclient.Client) error {
 			return reader.Bundles(ctx, c, b, next, end, func(i int, _ []byte, contents *bundle.Contents) error {
 				more, err := find(b, i, contents)
 				if err == nil {
@@ -182,6 +194,9 @@ func search[T any](ctx context.Context, l *Log, latest *window.Signed, place api
 				return err
 			})
 		})
+		if next > from && ctx.Err() == nil {
+			err = nil
+		}
 	}
 	return found, err
 }

@@ -70,7 +70,7 @@ func (l *Log) retrySkipped(ctx context.Context, w *Watch, m *matcher, latest *wi
 	for misses := min(len(w.skipped), mostMisses); misses > 0 && len(w.skipped) > 0 && ctx.Err() == nil; {
 		n := w.skipped[0]
 		w.skipped = w.skipped[1:]
-		if found, err := search(ctx, l, latest, api.Stretch{Batch: n}, m.find); err != nil {
+		if found, err := search(ctx, l, latest, api.Stretch{Batch: n}, isBusy, m.find); err != nil {
 			w.skipped, misses = append(w.skipped, n), misses-1
 		} else if err := w.report(latest, n, found); err != nil {
 			return err
@@ -90,7 +90,7 @@ func (l *Log) firstKept(ctx context.Context, latest *window.Signed, pruned uint6
 	next := pruned + 1
 	nothing := func(*logclient.Batch, int, *bundle.Contents) ([]struct{}, error) { return nil, nil }
 	isKept := func(i int) bool {
-		_, err := search(ctx, l, latest, api.Stretch{Batch: next + uint64(i), Bundles: []int{0}}, nothing)
+		_, err := search(ctx, l, latest, api.Stretch{Batch: next + uint64(i), Bundles: []int{0}}, isBusy, nothing)
 		return !waited.isGone(err, l.patience)
 	}
 	for began := time.Now(); next < latest.First() && time.Since(began) < stepping; next++ {
