@@ -1,6 +1,8 @@
 package api
 
 import (
+	"strings"
+
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
@@ -66,7 +68,7 @@ func (s *Status) Size() int {
 		size += 16 + len(name)
 	}
 	for _, v := range s.Verdicts {
-		size += 64 + len(v.Detail)
+		size += 64 + len(v.Detail) + len(v.Others)
 	}
 	return size
 }
@@ -79,6 +81,8 @@ type Verdict struct {
 	Problem  string `json:"problem,omitempty"`
 	Name     string `json:"name,omitempty"`
 	Detail   string `json:"detail,omitempty"`
+	// Others has the other names that had failed by then, with spaces between.
+	Others string `json:"others,omitempty"`
 }
 
 // NewVerdict spells out an operator's verdict on a request for names. A name
@@ -87,7 +91,13 @@ func NewVerdict(operator int, v request.Verdict, names []string) Verdict {
 	if v.Yes() {
 		return Verdict{Operator: operator, Yes: true}
 	}
-	out := Verdict{Operator: operator, Final: v.Final, Problem: v.Problem.String(), Detail: v.Detail}
+	detail, others := v.Others()
+	out := Verdict{Operator: operator, Final: v.Final, Problem: v.Problem.String(), Detail: detail}
+	for _, i := range others {
+		if i < len(names) {
+			out.Others = strings.TrimSpace(out.Others + " " + names[i])
+		}
+	}
 	if int(v.Name) < len(names) && v.Problem != request.BadPublicKey && v.Problem != request.AlreadyRevoked {
 		out.Name = names[v.Name]
 	}
@@ -100,6 +110,9 @@ func (v Verdict) String() string {
 		return "yes"
 	}
 	reason := Problem{Type: v.Problem, Name: v.Name, Detail: v.Detail}
+	if v.Others != "" {
+		return "no: " + reason.Error() + "; also failed: " + v.Others
+	}
 	return "no: " + reason.Error()
 }
 

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/lantern-trust/lantern/api"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 )
 
@@ -58,6 +59,9 @@ func isStale(p *api.Problem) bool { return p.Type == api.TypeExpired || p.Type =
 // request as rejected. That is final.
 type RejectedError struct {
 	Status *api.Status // the account that most of them gave
+	// Failed has the names that more operators than may be lying blame. Others may fail too: operators
+	// try no other name while the first fails, and do not wait for a slow one once they have a no.
+	Failed []string
 }
 
 func (e *RejectedError) Error() string {
@@ -72,7 +76,27 @@ func (e *RejectedError) Error() string {
 	for _, v := range e.Status.Verdicts {
 		fmt.Fprintf(&b, "\n  operator %d: %v", v.Operator, v)
 	}
+	switch names := e.Status.Names; {
+	case len(names) < 2 || len(e.Failed) == 0:
+	case len(e.Failed) == 1 && e.Failed[0] == names[0]:
+		fmt.Fprintf(&b, "\nthe first name, %s, failed, so the others were not checked", names[0])
+	default:
+		fmt.Fprintf(&b, "\nthese names failed: %s; one that is slow to answer may fail too", strings.Join(e.Failed, " "))
+	}
 	return b.String()
+}
+
+// blamed returns those of a request's names that more than so many operators found fault with.
+func blamed(names []string, verdicts []api.Verdict, faults int) []string {
+	by := make(map[string]policy.Set)
+	for _, v := range verdicts {
+		if !v.Yes && v.Problem != request.ServerInternal.String() && v.Operator >= 1 && v.Operator <= policy.MaxOperator {
+			for _, name := range append(strings.Fields(v.Others), v.Name) {
+				by[name] = by[name].With(v.Operator)
+			}
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return by[name].Len() <= faults })
 }
 
 // noes counts the operators that found fault with the site or the request.

@@ -97,7 +97,7 @@ func (w *watch) conclude(p *policy.Policy, kind claimKind) error {
 	switch {
 	case kind == rejected && (agreeing > p.Faults() || len(accounts) >= p.Quorum):
 		// Or else the outcome would be sure, but liars could write its reason.
-		return &RejectedError{Status: account}
+		return &RejectedError{Status: account, Failed: blamed(w.req.Names, account.Verdicts, p.Faults())}
 	case kind == unusable && oneIsHonest:
 		return &UnusableError{Status: account}
 	case kind == withdrawn && oneIsHonest:

@@ -250,6 +250,7 @@ func cleanStatus(s *api.Status) {
 	for i := range s.Verdicts {
 		v := &s.Verdicts[i]
 		clean(&v.Problem, &v.Name, &v.Detail)
+		v.Others = request.Printable(v.Others, request.MaxSize)
 	}
 }
 

@@ -168,6 +168,9 @@ func (c *check) finish(r *Result) schedule.Signal {
 	seen := o.observation(c.index)
 	seen.Records, seen.DNSSEC, seen.Addresses, seen.Hops = c.records, c.dnssec, c.addresses, r.Hops
 	o.v.counters.attempts.Add(1)
+	if !r.Ours {
+		o.found(c.index, r.Failure != nil)
+	}
 	if r.Failure == nil {
 		seen.Trim()
 		if o.passed(seen); c.throttles > 0 {

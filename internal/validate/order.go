@@ -51,11 +51,12 @@ type order struct {
 	again      atomic.Bool  // its names are being checked a second time
 	queued     atomic.Int32 // how many of its names have been
 
-	mu      sync.Mutex // also keeps calls of done in order
-	began   time.Time  // no CAA answer is older
-	passes  []*observe.Observation
-	passing *request.Verdict // the latest passing no
-	expiry  *time.Timer      // of a challenge
+	mu       sync.Mutex // also keeps calls of done in order
+	began    time.Time  // no CAA answer is older
+	passes   []*observe.Observation
+	passing  *request.Verdict // the latest passing no
+	expiry   *time.Timer      // of a challenge
+	findings findings
 }
 
 func (o *order) isChallenge() bool { return !o.deadline.IsZero() }
@@ -87,6 +88,7 @@ func (o *order) begin() *check {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.passes, o.began = nil, time.Now().Add(-maxCached)
+	clear(o.findings.failed)
 	o.queued.Store(1)
 	return &check{order: o}
 }
@@ -127,7 +129,7 @@ func (o *order) passed(seen *observe.Observation) {
 		o.begin().enqueue()
 	case all:
 		o.approve()
-	default:
+	case !o.refused():
 		o.queueOthers()
 	}
 }

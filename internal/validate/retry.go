@@ -28,7 +28,7 @@ func (c *check) failed(r *Result) schedule.Signal {
 		time.AfterFunc(c.firstWait(), c.enqueue) // it uses up no try
 	case f.Cause == challenge.Final:
 		if f.FreshAfter == 0 || !c.awaitFresh(f) {
-			c.order.settle(c.refusal(f))
+			c.order.fail(c.refusal(f))
 		}
 		return schedule.Answered
 	case f.Cause == challenge.Throttled:
@@ -96,7 +96,7 @@ func (c *check) retry(f *challenge.Failure, allowed bool, wait time.Duration) {
 	o := c.order
 	wait += rand.N(wait / 4) // so that seven operators do not all come back at once
 	if !allowed || !o.hasTime(wait) {
-		o.settle(c.refusal(f))
+		o.fail(c.refusal(f))
 		return
 	}
 	o.warn(c.refusal(f))

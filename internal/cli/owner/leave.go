@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"github.com/lantern-trust/lantern/client"
 )
 
 // lullsPerPeriod says how long a reload waits for one more site of the same batch: a minute, of an hour.
@@ -79,6 +81,9 @@ func (r *renewer) leave(ctx context.Context, v *visit) {
 		}
 	} else if v.err != nil {
 		result.State, result.Error = Failed, v.err.Error()
+		if rejection, ok := errors.AsType[*client.RejectedError](v.err); ok {
+			result.FailedNames = rejection.Failed
+		}
 		if result.Alarm == "" && result.Revoked {
 			result.Alarm = "its newest certificate is revoked"
 		}

@@ -18,6 +18,8 @@ type Result struct {
 	Dir   string `json:"dir"`
 	State State  `json:"state"`
 	Error string `json:"error,omitempty"`
+	// FailedNames are those for which the request was rejected. Others may fail too.
+	FailedNames []string `json:"failed_names,omitempty"`
 	// Urgent is set, whatever the state, if what the site serves is revoked or has under a
 	// day left. So it is if the site failed, and its newest certificate is revoked.
 	Urgent bool   `json:"urgent,omitempty"`

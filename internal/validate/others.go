@@ -1,0 +1,69 @@
+package validate
+
+import (
+	"time"
+
+	"github.com/lantern-trust/lantern/request"
+)
+
+// findings are what the names of an order have shown so far. Another request costs its
+// owner a batch, so a no waits a moment for the names that are under way, and blames all that fail.
+type findings struct {
+	failed  map[uint8]bool   // by index, for each name that has had an attempt: whether its last one did
+	refusal *request.Verdict // the final no, while it waits
+}
+
+// found notes the end of an attempt.
+func (o *order) found(index uint8, failed bool) {
+	if len(o.names) == 1 {
+		return
+	}
+	o.mu.Lock()
+	if o.findings.failed == nil {
+		o.findings.failed = make(map[uint8]bool)
+	}
+	o.findings.failed[index] = failed
+	ready := o.findings.refusal != nil && o.allFound()
+	o.mu.Unlock()
+	if ready {
+		o.settleRefusal()
+	}
+}
+
+// fail takes a name's final no. It starts no further name.
+func (o *order) fail(verdict request.Verdict) {
+	o.mu.Lock()
+	first, ready := o.findings.refusal == nil, len(o.names) == 1 || o.allFound()
+	if first {
+		o.findings.refusal = &verdict
+	}
+	o.mu.Unlock()
+	if ready {
+		o.settleRefusal()
+	} else if first {
+		time.AfterFunc(o.v.linger(), o.settleRefusal)
+	}
+}
+
+// allFound reports whether every name that was queued has had an attempt. It needs mu.
+func (o *order) allFound() bool { return len(o.findings.failed) >= int(o.queued.Load()) }
+
+// refused reports whether a final no is waiting.
+func (o *order) refused() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.findings.refusal != nil
+}
+
+func (o *order) settleRefusal() {
+	o.mu.Lock()
+	verdict := *o.findings.refusal
+	var others []uint8
+	for index, failed := range o.findings.failed {
+		if failed && index != verdict.Name {
+			others = append(others, index)
+		}
+	}
+	o.mu.Unlock()
+	o.settle(verdict.WithOthers(others))
+}

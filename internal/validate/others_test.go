@@ -1,0 +1,28 @@
+package validate
+
+import (
+	"net/http"
+	"slices"
+	"testing"
+
+	"github.com/lantern-trust/lantern/request"
+)
+
+func TestANoBlamesEveryNameThatFails(t *testing.T) {
+	run(t, "three of five", func(w *world) {
+		r := w.honestSites("a.test", "b.test", "c.test", "d.test", "e.test")
+		for _, name := range []string{"b.test", "c.test", "e.test"} {
+			w.serve(name, reply(http.StatusOK, "gone elsewhere"))
+		}
+		v, _ := w.start()
+		verdicts := w.submit(v, r, urgent)
+		var no request.Verdict
+		for !no.Final {
+			no = w.next(verdicts)
+		}
+		_, blamed := no.Others()
+		if blamed = slices.Sorted(slices.Values(append(blamed, int(no.Name)))); !slices.Equal(blamed, []int{1, 2, 4}) {
+			w.Errorf("%+v blames %v", no, blamed)
+		}
+	})
+}
