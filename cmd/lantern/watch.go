@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lantern-trust/lantern/internal/base/userfile"
+	"github.com/lantern-trust/lantern/internal/cli/owner"
 	"github.com/lantern-trust/lantern/internal/log/logsearch"
 	"github.com/lantern-trust/lantern/mtc"
 )
@@ -37,7 +38,7 @@ func (f *logFlags) open() (*logsearch.Log, error) {
 
 type watchFlags struct {
 	logFlags
-	keys         []string
+	keys, sites  []string
 	namesFile    string
 	from         uint64
 	follow, json bool
@@ -46,7 +47,7 @@ type watchFlags struct {
 func newWatchCommand() *cobra.Command {
 	var f watchFlags
 	cmd := &cobra.Command{
-		Use:   "watch --policy FILE [--key FILE]... DOMAIN...",
+		Use:   "watch --policy FILE [--site DIR]... [--key FILE]... DOMAIN...",
 		Short: "List every entry for your domains, and mark keys that you don't know",
 		Long: `List every live entry for the domains and their subdomains, and every wildcard
 that covers one. With --follow, go on to each new batch as it is published.
@@ -54,21 +55,26 @@ that covers one. With --follow, go on to each new batch as it is published.
 A revoked entry is marked so, and with --follow it is listed again when that
 happens. An unknown key counts all the same: whoever had it may have used it.
 
+--site knows the keys of a site's certificates. Once one is revoked it knows only
+that entry, so a stranger's certificate for a key that you have retired shows.
+
 It reads and verifies whole batches, about 55 bytes an entry, so no source can
 hide an entry or learn the domains. A mirror close by makes it quick.
 
 Exit status:
   0  the log was searched to its end, and has no key that you did not list
-  1  it has a key that you did not list; only if any --key is given
+  1  it has a key that you did not list; only if any --site or --key is given
   2  could not check: bad input, or the log cannot be read or is out of date`,
 		Annotations: map[string]string{failureStatus: "2"},
-		Example: `  lantern watch --policy policy.toml --key key.pem example.com
+		Example: `  lantern watch --policy policy.toml --site /etc/lantern/sites example.com
+  lantern watch --policy policy.toml --key key.pem example.com
   lantern watch --policy policy.toml --source http://127.0.0.1:8080 --from 0 --follow --json example.com`,
 		RunE: f.run,
 	}
 	f.addTo(cmd)
 	flags := cmd.Flags()
 	flags.StringArrayVar(&f.keys, "key", nil, "keys of yours: a `file` of keys, CSRs or certificates, or a key's hash as printed")
+	flags.StringArrayVar(&f.sites, "site", nil, "certificates of yours: a `directory` that lantern request or install made, or a folder of them")
 	flags.StringVar(&f.namesFile, "names-file", "", "a `file` with more domains")
 	flags.Uint64Var(&f.from, "from", 0, "the first `batch` to search; 0 is all history (default: the oldest live batch)")
 	flags.BoolVar(&f.follow, "follow", false, "keep running, and report new entries")
@@ -118,7 +124,7 @@ func (f *watchFlags) run(cmd *cobra.Command, args []string) error {
 	w.Revoked = func(s logsearch.Sighting) error { return f.print(cmd.OutOrStdout(), s) }
 	err = log.Watch(cmd.Context(), w)
 	err = errors.Join(err, doubt)
-	if unknown > 0 && len(f.keys) > 0 { // which stands, whatever could not be checked
+	if unknown > 0 && len(f.keys)+len(f.sites) > 0 { // which stands, whatever could not be checked
 		return exitError{1, errors.Join(fmt.Errorf("%d entries have a key that you did not list", unknown), err)}
 	}
 	return err
@@ -147,16 +153,18 @@ func (f *watchFlags) read(args []string) (w logsearch.Watch, err error) {
 			w.KnownKeys = append(w.KnownKeys, hash)
 			continue
 		}
-		keys, err := userfile.Load(key, userfile.PublicKeys)
+		keys, err := userfile.LoadPublicKeys(key)
 		if err != nil {
 			return w, err
 		}
 		w.WholeKeys = append(w.WholeKeys, keys...)
-		for _, spki := range keys {
-			w.KnownKeys = append(w.KnownKeys, sha256.Sum256(spki))
-		}
 	}
-	return w, nil
+	keys, retired, err := owner.Holdings(f.sites)
+	w.WholeKeys, w.KnownEntries = append(w.WholeKeys, keys...), retired
+	for _, spki := range w.WholeKeys {
+		w.KnownKeys = append(w.KnownKeys, sha256.Sum256(spki))
+	}
+	return w, err
 }
 
 func (f *watchFlags) print(out io.Writer, s logsearch.Sighting) error {

@@ -88,26 +88,50 @@ func PublicKey(data []byte) ([]byte, error) {
 // PublicKeys returns the DER SubjectPublicKeyInfo of each different key in data,
 // which may hold public keys, private keys, signing requests and certificates.
 // The key of a CA that follows a certificate of its own issue is left out.
-func PublicKeys(data []byte) (keys [][]byte, _ error) {
+func PublicKeys(data []byte) ([][]byte, error) {
+	var ring keyRing
+	err := ring.add(data)
+	return ring.keys, err
+}
+
+// LoadPublicKeys is [PublicKeys] for the file at path, which may be a pipe, and in PEM may have any size.
+func LoadPublicKeys(path string) ([][]byte, error) {
+	var ring keyRing
+	err := readPieces(path, ring.add)
+	return ring.keys, err
+}
+
+// A keyRing gathers the different keys of a file.
+type keyRing struct {
+	keys   [][]byte
+	seen   map[string]bool
+	blocks int
+	last   *pem.Block
+}
+
+// add takes the file's next blocks.
+func (r *keyRing) add(data []byte) error {
 	blocks, err := findBlocks(data, kindPublicKey, kindPrivateKey, kindCSR, kindCertificate)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	seen := make(map[string]bool)
-	for i, block := range blocks {
+	if r.seen == nil {
+		r.seen = make(map[string]bool)
+	}
+	for _, block := range blocks {
 		key, isCA, err := publicKeyOf(block)
-		if err == nil {
+		if r.blocks++; err == nil {
 			err = checkForm(key)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("block %d: %w", i+1, err)
+			return fmt.Errorf("block %d: %w", r.blocks, err)
 		}
-		inChain := isCA && i > 0 && hasIssued(block, blocks[i-1])
-		if !inChain && !seen[string(key)] {
-			keys, seen[string(key)] = append(keys, key), true
+		inChain := isCA && r.last != nil && hasIssued(block, r.last)
+		if r.last = block; !inChain && !r.seen[string(key)] {
+			r.keys, r.seen[string(key)] = append(r.keys, bytes.Clone(key)), true // and not all of its certificate
 		}
 	}
-	return keys, nil
+	return nil
 }
 
 // hasIssued reports whether a CA's certificate is the next in another's chain.

@@ -9,6 +9,9 @@ import (
 	"crypto/rand"
 	"crypto/x509"
 	"encoding/binary"
+	"encoding/pem"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -97,5 +100,26 @@ func TestAFileFullOfKeysIsReadInLinearTime(t *testing.T) {
 	}
 	if few, all := read(5000), read(100_000); all > 4*20*few {
 		t.Errorf("5,000 keys take %v, and 20 times as many %v", few, all)
+	}
+}
+
+func TestAFileOfKeysMayHaveAnySize(t *testing.T) {
+	var file bytes.Buffer
+	count := 0
+	for ; file.Len() < 2*MaxSize+1000; count++ {
+		public, _, _ := ed25519.GenerateKey(nil)
+		spki, _ := x509.MarshalPKIXPublicKey(public)
+		file.WriteString(strings.Repeat(" ", 1<<20) + "\n")
+		file.Write(pem.EncodeToMemory(&pem.Block{Type: "PUBLIC KEY", Bytes: spki}))
+	}
+	path := filepath.Join(t.TempDir(), "keys.pem")
+	if err := os.WriteFile(path, file.Bytes(), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if keys, err := LoadPublicKeys(path); err != nil || len(keys) != count {
+		t.Errorf("got %d keys of %d: %v", len(keys), count, err)
+	}
+	if _, err := LoadPublicKeys("/dev/zero"); err == nil || !strings.Contains(err.Error(), "larger than") {
+		t.Errorf("of an endless file: %v", err)
 	}
 }

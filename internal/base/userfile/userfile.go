@@ -39,6 +39,31 @@ func readUpTo(path string, limit int) ([]byte, error) {
 	return data, nil
 }
 
+// readPieces passes on a file in pieces of at most MaxSize, each of whole PEM blocks. Errors name the file.
+func readPieces(path string, take func([]byte) error) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	var piece bytes.Buffer
+	for whole := false; !whole; {
+		if _, err := piece.ReadFrom(io.LimitReader(f, int64(MaxSize+1-piece.Len()))); err != nil {
+			return err
+		}
+		end := piece.Len()
+		if whole = end <= MaxSize; !whole {
+			if end = bytes.LastIndex(piece.Bytes(), []byte("-----BEGIN ")); end <= 0 {
+				return fmt.Errorf("%s is larger than %d MiB, and is not a series of PEM blocks in UTF-8", path, MaxSize>>20)
+			}
+		}
+		if err := take(piece.Next(end)); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	return nil
+}
+
 // Load reads the file at path and parses it. Errors name the file.
 //
 //	key, err := userfile.Load(path, userfile.PrivateKey)

@@ -41,7 +41,7 @@ const (
 var errBusy = errors.New("another lantern request, install or renew is using it")
 
 // leftover matches the temporary files of writes that were cut off.
-var leftover = regexp.MustCompile(`^\.([\w.-]+\.(pem|key|toml|json|revoked|leaving|dropped)|reloaded|renewal-due|cleanup-due)\d+$`)
+var leftover = regexp.MustCompile(`^\.([\w.-]+\.(pem|key|toml|json|revoked|leaving|dropped|retired)|reloaded|renewal-due|cleanup-due)\d+$`)
 
 // A folder is a site's directory, from which other runs are kept out. Two at
 // once could each make a key, or drop the other's request.

@@ -46,6 +46,9 @@ func (s *site) publish(ctx context.Context, all []*kept) error {
 		if (now.Before(k.NotAfter) || closed.Before(k.NotAfter)) && !k.revoked || k.revoked && (served.is(k) || loaded.is(k)) {
 			continue
 		}
+		if err := s.noteRetired(k, now); err != nil {
+			return err
+		}
 		if err := errors.Join(s.dropForms(k), s.remove(k.file(revokedSuffix))); err != nil {
 			return err
 		}

@@ -51,14 +51,19 @@ func TestAWatchOutlastsALinksTroubles(t *testing.T) {
 			if strings.Contains(r.URL.Path, "/tile/") {
 				trouble(r, answer, count.Add(1))
 			}
-			return answer, r.Context().Err()
-		})
-		synctest.Test(t, func(t *testing.T) {
-			log, err := OpenWith(l.Policy(), []string{"http://export.test"}, &http.Client{Transport: export})
-			logtest.Must(t, err)
-			if found, err := sightings(t, log, Watch{Domains: []string{"test"}}); err != nil || len(found) != entries {
-				t.Errorf("%s: found %d entries: %v", name, len(found), err)
+			if err := r.Context().Err(); err != nil {
+				return nil, err
 			}
+			return answer, nil
+		})
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				log, err := OpenWith(l.Policy(), []string{"http://export.test"}, &http.Client{Transport: export})
+				logtest.Must(t, err)
+				if found, err := sightings(t, log, Watch{Domains: []string{"test"}}); err != nil || len(found) != entries {
+					t.Errorf("found %d entries: %v", len(found), err)
+				}
+			})
 		})
 	}
 }

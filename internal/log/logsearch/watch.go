@@ -46,6 +46,8 @@ type Watch struct {
 	// WholeKeys are those of KnownKeys of which the SubjectPublicKeyInfo is known. With
 	// that, a key and its negated point are both marked if either is listed.
 	WholeKeys [][]byte
+	// KnownEntries has the key of each entry, by index, that is the owner's even if its key is not known.
+	KnownEntries map[uint64]mtc.Hash
 	// From is the first batch to search. By default it is the oldest live one.
 	From *uint64
 	// Follow keeps the watch going, through outages too.
@@ -154,6 +156,9 @@ func (l *Log) catchUp(ctx context.Context, w *Watch, m *matcher, latest *window.
 
 func (w *Watch) report(latest *window.Signed, n uint64, found []Sighting) error {
 	for i := range found {
+		if key, ok := w.KnownEntries[found[i].Index]; ok && key == found[i].KeyHash {
+			found[i].KnownKey = true
+		}
 		if !w.mark(&found[i], latest) && w.Follow && w.Revoked != nil {
 			w.valid = append(w.valid, found[i])
 		}

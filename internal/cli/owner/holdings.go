@@ -1,0 +1,65 @@
+package owner
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/base/userfile"
+	"github.com/lantern-trust/lantern/mtc"
+)
+
+// A revoked certificate leaves keptDir, and its entry stays in the log. Its key may be a thief's
+// by now, so a copy in keysDir lets a watch know that one entry.
+const retiredSuffix = ".retired"
+
+// noteRetired is called before a certificate leaves keptDir.
+func (s *site) noteRetired(k *kept, now time.Time) error {
+	if !k.revoked || now.After(k.NotAfter) {
+		return nil
+	}
+	if err := s.makeDir(keysDir); err != nil {
+		return err
+	}
+	return errors.Join(s.write(filepath.Join(keysDir, filepath.Base(k.file(retiredSuffix))), encodeCertificate(k.compact)), s.sync(keysDir))
+}
+
+// Holdings returns what the sites in and below dirs vouch for: the keys of their certificates
+// that are not revoked, and the key's hash of each other one, by its index. It only reads.
+func Holdings(dirs []string) (keys [][]byte, retired map[uint64]mtc.Hash, err error) {
+	retired = make(map[uint64]mtc.Hash)
+	sites := findSites(dirs, func(dir string, failure error) {
+		err = errors.Join(err, &fs.PathError{Op: "reading", Path: dir, Err: failure})
+	})
+	for _, dir := range sites {
+		f := &folder{dir: dir}
+		err = errors.Join(err,
+			f.eachCertificate(keptDir+"/*[0-9]"+compactSuffix, func(c *mtc.Certificate) { keys = append(keys, c.PublicKey) }),
+			f.eachCertificate(keptDir+"/*"+revokedSuffix, func(c *mtc.Certificate) { retired[c.Index] = c.KeyHash }),
+			f.eachCertificate(keysDir+"/*"+retiredSuffix, func(c *mtc.Certificate) { retired[c.Index] = c.KeyHash }))
+	}
+	return keys, retired, err
+}
+
+func (f *folder) eachCertificate(pattern string, visit func(*mtc.Certificate)) error {
+	files, _ := fs.Glob(os.DirFS(f.dir), pattern) // The pattern is sound.
+	for _, file := range files {
+		c, err := userfile.Load(f.path(file), parseCertificate)
+		if err == nil {
+			visit(c)
+		} else if !errors.Is(err, fs.ErrNotExist) { // A renewal may be running.
+			return err
+		}
+	}
+	return nil
+}
+
+func parseCertificate(data []byte) (*mtc.Certificate, error) {
+	der, err := userfile.Certificate(data)
+	if err != nil {
+		return nil, err
+	}
+	return mtc.ParseCertificate(der)
+}
