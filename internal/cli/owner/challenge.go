@@ -11,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/net/netutil"
+
 	"github.com/lantern-trust/lantern/client"
 	"github.com/lantern-trust/lantern/internal/base/tomlfile"
 )
@@ -82,6 +84,9 @@ func (s *session) solver(c Challenge) (client.Solver, error) {
 		listener, err := net.Listen("tcp", c.Standalone)
 		if err != nil {
 			return nil, fmt.Errorf("--standalone wants a free address such as :80 (beside a running web server, use --webroot): %w", err)
+		}
+		if s.connections > 0 {
+			listener = netutil.LimitListener(listener, s.connections)
 		}
 		server := &http.Server{Handler: new(client.Standalone), ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second, MaxHeaderBytes: 16 << 10}
 		go func() { _ = server.Serve(listener) }() // until the session is closed

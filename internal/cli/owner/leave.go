@@ -64,8 +64,8 @@ func (r *renewer) reload(ctx context.Context, visits []*visit, ended bool) {
 // leave judges a site by what it serves, reports it, and lets other runs have it. Every
 // site of a run ends here, even one that could not be opened.
 func (r *renewer) leave(ctx context.Context, v *visit) {
-	r.leaving <- struct{}{}
-	defer func() { <-r.leaving }()
+	r.working <- struct{}{}
+	defer func() { <-r.working }()
 	result := v.result
 	if k := v.certificateIn(certificateFile); k != nil && result.NotAfter.IsZero() {
 		v.judge(ctx, k)

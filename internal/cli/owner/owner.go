@@ -47,6 +47,8 @@ type session struct {
 	reloading sync.Map
 	// servers answer http-01, by address. They are started one at a time.
 	servers map[string]*http.Server
+	// connections is how many each server may have; 0 means any number.
+	connections int
 }
 
 func newSession(ctx context.Context, o Options) (*session, error) {

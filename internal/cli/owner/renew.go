@@ -1,22 +1,21 @@
 package owner
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"math"
 	"sync"
 	"syscall"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/lantern-trust/lantern/client"
+	"github.com/lantern-trust/lantern/internal/base/files"
 	"github.com/lantern-trust/lantern/internal/base/userfile"
 )
 
 const (
 	parallelSites = 16  // that are read or written at once, so that they share syncs
-	spareFiles    = 512 // that locks must leave for sockets, hooks and writing
+	spareFiles    = 512 // that locks must leave: half for calls, hooks and writing, and half for a standalone server
 	// runPeriods bounds a run. A request has two chances, and the timer's gap is four.
 	runPeriods = 3
 )
@@ -38,6 +37,8 @@ type Renewal struct {
 
 	// Report is given each site's result once the site has been reloaded, one at a time.
 	Report func(Result)
+
+	openFiles files.Limit // zero for the process's own
 }
 
 // A ReloadError means that the sites have their results, but a reload failed.
@@ -51,11 +52,12 @@ type renewer struct {
 	csrKey  []byte // the public key of CSR
 
 	reloads sync.WaitGroup
-	leaving chan struct{} // holds a token for each site that is being judged
+	working chan struct{} // holds a token for each site whose files are in use, after the first look
 
 	mu         sync.Mutex // held for the rest, the session's solvers, and Report
 	locks      int        // that may yet be held
 	visits     []*visit   // that hold their locks beyond the first look
+	putOff     []*visit   // that have work, and found no lock to spare
 	adopted    bool       // some site recorded no settings
 	reloadErrs []error
 }
@@ -89,22 +91,16 @@ func Renew(ctx context.Context, renewal Renewal) error {
 		v.err = err
 		r.leave(ctx, v)
 	})
+	r.session.connections = max(spareFiles/2, r.locks+spareFiles/2-len(dirs))
 	stop := r.tally.show(len(dirs))
-	var group errgroup.Group
-	group.SetLimit(parallelSites)
-	for _, dir := range dirs {
-		group.Go(func() error { r.visit(ctx, dir); return nil })
+	r.wave(ctx, dirs)
+	for len(r.putOff) > 0 {
+		r.wave(ctx, r.takePutOff(ctx))
 	}
-	_ = group.Wait()
+	stop()
 	if !r.adopted && (r.ways() > 0 || r.Account+r.Key+r.CSR != "") {
 		r.session.printf("Note: every site has its own %s, so none needed --standalone, --webroot, --dns-hook, --account, --key or --csr.", settingsFile)
 	}
-
-	ordered := only(r.visits, func(v *visit) bool { return v.order != nil })
-	r.reload(ctx, r.visits, false) // what has changed already should not wait for the batch
-	r.obtain(ctx, ordered)
-	r.reloads.Wait()
-	stop()
 	if err := errors.Join(r.reloadErrs...); err != nil {
 		return ReloadError{err}
 	}
@@ -112,7 +108,7 @@ func Renew(ctx context.Context, renewal Renewal) error {
 }
 
 func newRenewer(ctx context.Context, renewal Renewal) (r *renewer, err error) {
-	r = &renewer{Renewal: &renewal, leaving: make(chan struct{}, parallelSites)}
+	r = &renewer{Renewal: &renewal, working: make(chan struct{}, parallelSites)}
 	if r.ways() > 0 {
 		if err := r.pin(); err != nil {
 			return nil, err
@@ -131,11 +127,7 @@ func newRenewer(ctx context.Context, renewal Renewal) (r *renewer, err error) {
 		}
 		r.csrKey = csr.RawSubjectPublicKeyInfo
 	}
-	var files syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
-		return nil, err
-	}
-	r.locks = int(min(files.Cur, math.MaxInt32))
+	r.locks = int(cmp.Or(r.openFiles, files.OfProcess()))
 	r.locks -= min(spareFiles, r.locks/2)
 	if r.session, err = newSession(ctx, r.Options); err != nil {
 		return nil, err
@@ -163,29 +155,17 @@ func (r *renewer) visit(ctx context.Context, dir string) {
 	due, err := r.examine(ctx, v)
 	owed := v.trusted && len(v.debt().commands) > 0
 	held := (due || owed) && r.hold(v)
-	switch {
-	case due && held:
+	waits := (due || owed) && !held
+	if due && held {
 		err = errors.Join(r.order(ctx, v), err)
-	case (due || owed) && !held:
-		err = errors.Join(err, errors.New("more sites have work than this process may have open files: raise the limit, or run again"))
-	}
-	if r.Force && err != nil && (!due || !held) {
+	} else if r.Force && (err != nil || waits) {
 		err = errors.Join(err, v.keepWish(r.NewKey))
 	}
-	if v.err = err; !held {
+	if v.err = err; waits {
+		r.postpone(v)
+	} else if !held {
 		r.leave(ctx, v)
 	}
-}
-
-// hold keeps a site locked beyond the first look, if there is a file to spare.
-func (r *renewer) hold(v *visit) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if len(r.visits) == r.locks {
-		return false
-	}
-	r.visits = append(r.visits, v)
-	return true
 }
 
 // order makes a site's order. The flags of an interrupted request that cannot make
@@ -242,32 +222,4 @@ func (r *renewer) makeOrder(v *visit) error {
 	r.tally.follow(&order)
 	v.order = &order
 	return nil
-}
-
-// obtain sees the sites' orders through, and reloads each site soon after its own has ended.
-func (r *renewer) obtain(ctx context.Context, visits []*visit) {
-	ended, orders := make(chan *visit, len(visits)), make([]client.Order, len(visits))
-	end := func(v *visit, err error) {
-		v.err = err
-		r.tally.ended.Add(1)
-		ended <- v
-	}
-	for i, v := range visits {
-		orders[i] = *v.order
-		orders[i].Issued = func(der []byte) {
-			k, err := v.accept(ctx, der)
-			if v.result.State = Renewed; k != nil {
-				v.result.describe(k)
-			}
-			end(v, err)
-		}
-	}
-	r.reloads.Go(func() { r.reloadInGroups(ctx, ended, len(visits)) })
-	r.session.client.ObtainAll(ctx, orders, func(i int, der []byte, err error) {
-		if der == nil {
-			end(visits[i], errors.Join(visits[i].fail(ctx, err), visits[i].err))
-		} else {
-			visits[i].endCleanup(ctx, err)
-		}
-	})
 }

@@ -1,0 +1,115 @@
+package owner
+
+import (
+	"context"
+	"errors"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lantern-trust/lantern/client"
+	"github.com/lantern-trust/lantern/request"
+)
+
+// A site is locked by an open file from its first look until its reload. So a renewal
+// goes in waves, each of as many sites as leave it the files to work with.
+
+// wave sees some sites through, or as many of those with work as can be locked at once.
+func (r *renewer) wave(ctx context.Context, dirs []string) {
+	r.visits = nil
+	var group errgroup.Group
+	group.SetLimit(parallelSites)
+	for _, dir := range dirs {
+		group.Go(func() error { r.visit(ctx, dir); return nil })
+	}
+	_ = group.Wait()
+	ordered := only(r.visits, func(v *visit) bool { return v.order != nil })
+	r.reload(ctx, r.visits, false) // what has changed already should not wait for the batch
+	r.obtain(ctx, ordered)
+	r.reloads.Wait()
+}
+
+// takePutOff returns the directories for the next wave. If the run's time is up, it reports them instead.
+func (r *renewer) takePutOff(ctx context.Context) (dirs []string) {
+	for _, v := range r.putOff {
+		if ctx.Err() == nil {
+			dirs = append(dirs, v.dir)
+		} else {
+			v.err = errors.Join(v.err, errors.New("its turn did not come, since more sites have work than this process may have open files: raise the limit, or run again"))
+			r.leave(ctx, v)
+		}
+	}
+	r.putOff = nil
+	return dirs
+}
+
+// work runs f, which opens a site's files. Orders end in any number of groups at once, and
+// the locks have left few files.
+func (r *renewer) work(f func()) {
+	r.working <- struct{}{}
+	defer func() { <-r.working }()
+	f()
+}
+
+// postpone unlocks a site, and leaves it for the next wave.
+func (r *renewer) postpone(v *visit) {
+	_ = v.Close() // only a lock
+	v.lock = nil
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.putOff = append(r.putOff, v)
+}
+
+// hold keeps a site locked beyond the first look, if there is a file to spare.
+func (r *renewer) hold(v *visit) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.visits) == r.locks {
+		return false
+	}
+	r.visits = append(r.visits, v)
+	return true
+}
+
+// obtain sees the sites' orders through, and reloads each site soon after its own has ended.
+func (r *renewer) obtain(ctx context.Context, visits []*visit) {
+	ended, orders := make(chan *visit, len(visits)), make([]client.Order, len(visits))
+	end := func(v *visit, err error) {
+		v.err = err
+		r.tally.ended.Add(1)
+		ended <- v
+	}
+	for i, v := range visits {
+		orders[i] = *v.order
+		orders[i].Acknowledged = func(ack client.Ack) (err error) {
+			r.work(func() { err = v.order.Acknowledged(ack) })
+			return err
+		}
+		orders[i].Replaced = func(next *request.Request, cause error) (err error) {
+			r.work(func() { err = v.order.Replaced(next, cause) })
+			return err
+		}
+		orders[i].Rekey = func() (subject []byte, err error) {
+			r.work(func() { subject, err = v.order.Rekey() })
+			return subject, err
+		}
+		orders[i].Issued = func(der []byte) {
+			r.work(func() {
+				k, err := v.accept(ctx, der)
+				if v.result.State = Renewed; k != nil {
+					v.result.describe(k)
+				}
+				end(v, err)
+			})
+		}
+	}
+	r.reloads.Go(func() { r.reloadInGroups(ctx, ended, len(visits)) })
+	r.session.client.ObtainAll(ctx, orders, func(i int, der []byte, err error) {
+		r.work(func() {
+			if der == nil {
+				end(visits[i], errors.Join(visits[i].fail(ctx, err), visits[i].err))
+			} else {
+				visits[i].endCleanup(ctx, err)
+			}
+		})
+	})
+}
