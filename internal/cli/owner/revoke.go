@@ -2,6 +2,7 @@ package owner
 
 import (
 	"context"
+	"crypto"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -24,6 +25,8 @@ type Revocation struct {
 	Key         string
 	Challenge   Challenge
 	Compromised bool
+
+	signer crypto.Signer // in place of Key
 }
 
 // Revoke revokes a certificate, and returns a sentence that says so.
@@ -31,6 +34,14 @@ func Revoke(ctx context.Context, job Revocation) (string, error) {
 	if info, err := os.Stat(job.Certificate); err == nil && info.IsDir() {
 		return revokeSite(ctx, job)
 	}
+	if !job.Compromised {
+		return revokeFile(ctx, job)
+	}
+	job.Progress = newPrinter(job.Progress)
+	return job.withTwins(ctx, []string{job.Key}, func() (string, error) { return revokeFile(ctx, job) })
+}
+
+func revokeFile(ctx context.Context, job Revocation) (string, error) {
 	if job.Key == "" && job.Challenge.ways() == 0 {
 		return "", errors.New("say how to show that the certificate is yours: --key, --standalone, --webroot or --dns-hook")
 	}
@@ -105,14 +116,19 @@ func revokeSite(ctx context.Context, job Revocation) (string, error) {
 	job.Progress = newPrinter(job.Progress)
 	jobs, left := job.forEachKey()
 	dropped, unread := job.dropped(jobs)
+	strays := job.strays(jobs, dropped)
+	keyFiles := slices.Clone(strays)
 	var revocations []func() (string, error)
 	for _, job := range jobs {
-		revocations = append(revocations, func() (string, error) { return Revoke(ctx, job) })
+		keyFiles = append(keyFiles, job.Key)
+		revocations = append(revocations, func() (string, error) { return revokeFile(ctx, job) })
 	}
 	for _, r := range dropped {
+		keyFiles = append(keyFiles, (&folder{dir: job.Certificate}).keyFileOf(r))
 		revocations = append(revocations, func() (string, error) { return job.revokeDropped(ctx, r) })
 	}
-	said, err := sideBySide(append(revocations, func() (string, error) { return job.revokeStrays(ctx, jobs, dropped) }))
+	revocations = append(revocations, func() (string, error) { return job.revokeStrays(ctx, strays) })
+	said, err := job.withTwins(ctx, keyFiles, func() (string, error) { return sideBySide(revocations) })
 	return said, errors.Join(err, left, unread)
 }
 
@@ -124,7 +140,11 @@ func sideBySide(revocations []func() (string, error)) (string, error) {
 		running.Go(func() { said[i], errs[i] = revoke() })
 	}
 	running.Wait()
-	return strings.Join(only(said, func(line string) bool { return line != "" }), "\n"), errors.Join(errs...)
+	return joinLines(said...), errors.Join(errs...)
+}
+
+func joinLines(lines ...string) string {
+	return strings.Join(only(lines, func(line string) bool { return line != "" }), "\n")
 }
 
 // forEachKey returns a revocation for each different key of a site's live certificates.
@@ -172,6 +192,9 @@ func (job Revocation) forEachKey() (jobs []Revocation, _ error) {
 
 // authorize gives a revocation its signer, and its solver if it needs one.
 func (s *session) authorize(v *client.Revocation, job Revocation, cert *mtc.Certificate) (err error) {
+	if v.Signer = job.signer; v.Signer != nil {
+		return nil
+	}
 	if job.Key != "" {
 		v.Signer, err = userfile.Load(job.Key, userfile.PrivateKey)
 		if err == nil && !job.Compromised && isKey(v.Signer, cert.PublicKey) {

@@ -3,6 +3,7 @@ package owner
 import (
 	"bytes"
 	"context"
+	"crypto"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -19,8 +20,8 @@ import (
 // A stray key is one that a site has asked with lately, and has neither a certificate nor a request
 // for. Earlier releases kept no record of a request that they dropped, so only the log can say if it was issued.
 
-// strays returns the files of a site's stray keys, and their public halves.
-func (job Revocation) strays(others []Revocation, dropped []*request.Request) (files []string, keys [][]byte) {
+// strays returns the files of a site's stray keys.
+func (job Revocation) strays(others []Revocation, dropped []*request.Request) (files []string) {
 	var known [][]byte
 	for _, other := range others {
 		key, _ := userfile.Load(other.Key, userfile.PublicKey)
@@ -42,32 +43,48 @@ func (job Revocation) strays(others []Revocation, dropped []*request.Request) (f
 		}
 		key, err := userfile.SPKI(private)
 		if err == nil && !slices.ContainsFunc(known, func(other []byte) bool { return bytes.Equal(other, key) }) {
-			files, keys, known = append(files, f.path(file)), append(keys, key), append(known, key)
+			files, known = append(files, f.path(file)), append(known, key)
 		}
 	}
-	return files, keys
+	return files
 }
 
 // revokeStrays lists as compromised each stray key that has a live entry.
-func (job Revocation) revokeStrays(ctx context.Context, others []Revocation, dropped []*request.Request) (string, error) {
-	files, keys := job.strays(others, dropped)
-	if len(keys) == 0 {
+func (job Revocation) revokeStrays(ctx context.Context, files []string) (_ string, err error) {
+	if len(files) == 0 {
 		return "", nil
+	}
+	keys := make([]crypto.Signer, len(files))
+	for i, file := range files {
+		if keys[i], err = userfile.Load(file, userfile.PrivateKey); err != nil {
+			return "", err
+		}
 	}
 	_, _ = fmt.Fprintf(job.Progress, "Searching the log for %d keys that have no certificate in the directory.\n", len(keys))
 	log, err := logsearch.OpenWith(job.Policy, nil, job.Client.HTTP)
 	if err != nil {
 		return "", err
 	}
-	found, unread := log.Newest(ctx, keys)
+	return job.revokeFound(ctx, log, 0, keys, fmt.Sprint("the keys in ", files))
+}
+
+// revokeFound lists as compromised each key that has a live entry in some batch or a later one.
+func (job Revocation) revokeFound(ctx context.Context, log *logsearch.Log, from uint64, keys []crypto.Signer, what string) (_ string, err error) {
+	public := make([][]byte, len(keys))
+	for i, key := range keys {
+		if public[i], err = userfile.SPKI(key); err != nil {
+			return "", err
+		}
+	}
+	found, unread := log.Newest(ctx, from, public)
 	if unread != nil {
-		unread = fmt.Errorf("cannot tell whether the keys in %v have certificates: %w", files, unread)
+		unread = fmt.Errorf("cannot tell whether %s have certificates: %w", what, unread)
 	}
 	var revocations []func() (string, error)
 	for i, der := range found {
 		if cert, err := mtc.ParseCertificate(der); err == nil && time.Now().Before(cert.NotAfter) {
 			job := job
-			job.Key = files[i]
+			job.signer = keys[i]
 			revocations = append(revocations, func() (string, error) { return revokeCertificate(ctx, job, der) })
 		}
 	}

@@ -211,9 +211,9 @@ func headOf(ctx context.Context, c *logclient.Client, latest *window.Signed, n u
 	return head, nil
 }
 
-// refresh returns the newest window that any source has shown so far. It may
+// Latest returns the newest window that any source has shown so far. It may
 // return an error too: why that window may not be the newest there is.
-func (l *Log) refresh(ctx context.Context) (*window.Signed, error) {
+func (l *Log) Latest(ctx context.Context) (*window.Signed, error) {
 	err := l.heads.Refresh(ctx)
 	view := l.heads.Verifier().View()
 	if len(view) == 0 {

@@ -159,7 +159,7 @@ func TestAWatchSkipsNothingForOneFailedCallAfterAHole(t *testing.T) {
 func TestSkippedBatchesWaitForOneThatHasJustClosed(t *testing.T) {
 	l := logtest.NewWithPeriod(t, time.Hour, 3, 3)
 	log := open(t, l, logtest.Serve(t, l.Handler))
-	latest, err := log.refresh(t.Context())
+	latest, err := log.Latest(t.Context())
 	logtest.Must(t, err)
 	for late, want := range map[time.Duration]bool{-time.Minute: true, time.Minute: false, 20 * time.Minute: true} {
 		log.policy.Start = log.policy.Start.Add(time.Since(log.policy.Close(2)) - late)

@@ -37,7 +37,7 @@ var errFound = errors.New("found")
 
 // Rebuild returns the newest certificate for a key that verifies now.
 func (l *Log) Rebuild(ctx context.Context, q Query) (der []byte, err error) {
-	latest, err := l.refresh(ctx)
+	latest, err := l.Latest(ctx)
 	if _, fork := errors.AsType[*verify.ConflictError](err); fork || latest == nil {
 		return nil, err
 	}
@@ -73,12 +73,12 @@ func (l *Log) Rebuild(ctx context.Context, q Query) (der []byte, err error) {
 	return nil, cmp.Or(err, refusal, fmt.Errorf("no entry in batches %d to %d has this key", oldest, newest))
 }
 
-// Newest returns for each key the certificate of its newest live entry, or nil if it has none.
+// Newest returns for each key the certificate of its newest live entry in batch from or later, or nil if it has none.
 // They may not verify. It reads the log once, and fails if that may be out of date.
-func (l *Log) Newest(ctx context.Context, keys [][]byte) ([][]byte, error) {
-	latest, stale := l.refresh(ctx)
-	if latest == nil {
-		return nil, stale
+func (l *Log) Newest(ctx context.Context, from uint64, keys [][]byte) ([][]byte, error) {
+	latest, stale := l.Latest(ctx)
+	if latest == nil || from > latest.Number {
+		return make([][]byte, len(keys)), stale
 	}
 	type match struct {
 		key int
@@ -96,7 +96,7 @@ func (l *Log) Newest(ctx context.Context, keys [][]byte) ([][]byte, error) {
 		return matches, nil
 	}
 	newest := make([][]byte, len(keys))
-	err := scan(ctx, l, latest, between(latest.First(), latest.Number), parallelBatches, find, func(_ uint64, matches []match) error {
+	err := scan(ctx, l, latest, between(max(from, latest.First()), latest.Number), parallelBatches, find, func(_ uint64, matches []match) error {
 		for _, m := range matches {
 			newest[m.key] = m.der
 		}

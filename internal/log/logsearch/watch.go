@@ -80,7 +80,7 @@ func (l *Log) Watch(ctx context.Context, w Watch) error {
 	}
 	waited := wait{}
 	for pause := time.Duration(0); ; {
-		latest, err := l.refresh(ctx)
+		latest, err := l.Latest(ctx)
 		if _, fork := errors.AsType[*verify.ConflictError](err); fork || latest == nil && !w.Follow {
 			return err
 		}
