@@ -41,10 +41,10 @@ func (c *Client) check(ctx context.Context, source *viewSource, r *request.Reque
 		return errors.New("the certificate is for another key or other names")
 	}
 	// A renewal may keep its key, so last week's certificate would pass for it.
-	if cert.NotBefore.Before(c.policy.Close(r.Batch)) {
+	if cert.NotAfter.Before(c.policy.NotAfter(r.Batch)) {
 		return errors.New("the certificate is older than the request")
 	}
-	// If our clock is behind, a signed window proves that the batch has closed.
+	// If our clock is behind, a signed window or slice proves that its validity has begun.
 	now := slices.MaxFunc([]time.Time{c.Now(), cert.NotBefore}, time.Time.Compare)
 	if err = c.verifier.Verify(der, "", now); !verify.NeedsView(err) || source.asked {
 		return err

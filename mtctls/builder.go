@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"sync"
 	"time"
 
@@ -17,22 +18,30 @@ import (
 // askAgainAfter spares the sources when many certificates lack one signature.
 const askAgainAfter = time.Second
 
-// A Builder makes the standalone form of certificates, from any operator or
-// mirror. One window serves all the certificates of its batch, and is fetched
-// once. It is safe for concurrent use.
+// ErrNoSource means that a Builder could not get what it needs from any source, as before a batch's close.
+var ErrNoSource = errors.New("no source gave")
+
+// A Builder makes either form of a certificate from the other, with the help of any
+// operator or mirror. What it fetches serves all the certificates of a batch. It is safe
+// for concurrent use.
 type Builder struct {
 	policy  *policy.Policy
 	sources *sourceList
 
 	mu      sync.Mutex // held across calls to sources
 	batches map[uint64]*gathered
+	leaves  map[uint64][]mtc.Hash // by the bundle's number in the log
 }
 
-// gathered is what the sources have given of one window.
+// gathered is what the sources have given of one batch.
 type gathered struct {
 	signed   *window.Signed // with the signatures of them all, or nil
 	failed   time.Time      // when they were last asked in vain
 	failures []error
+
+	// Only paths of format 3 need these.
+	batch  *logclient.Batch
+	before mtc.Edge
 }
 
 // NewBuilder returns a builder that uses the Sources and HTTP of options.
@@ -41,34 +50,98 @@ func NewBuilder(p *policy.Policy, options Options) (*Builder, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Builder{policy: p, sources: sources, batches: make(map[uint64]*gathered)}, nil
+	return &Builder{policy: p, sources: sources, batches: make(map[uint64]*gathered), leaves: make(map[uint64][]mtc.Hash)}, nil
 }
 
-// Standalone returns the standalone form of a DER certificate. The error is
-// [window.ErrNoQuorum] if too few of its validators have signed so far, and
-// [window.ErrNoStandalone] if its batch is of format 1.
+// Standalone returns the standalone form of a DER certificate whose batch has closed. The
+// error is [window.ErrNoQuorum] if too few of its validators have signed that batch's window
+// so far, and [window.ErrNoStandalone] if it is of format 1.
 func (b *Builder) Standalone(ctx context.Context, der []byte) ([]byte, error) {
-	c, err := mtc.ParseCertificate(der)
+	c, batch, err := b.parse(der)
 	if err != nil {
 		return nil, err
 	}
-	batch, ok := b.policy.BatchOf(c.NotBefore)
-	if !ok || c.CAID != b.policy.CAID {
-		return nil, fmt.Errorf("the certificate is not of a batch of CA %s", b.policy.CAID)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	g, err := b.window(ctx, batch, func(w *window.Signed) bool {
+		return w.Format == window.Format1 || (w.Signers()&policy.Set(c.Validators)).Len() >= b.policy.Quorum
+	})
+	if err != nil {
+		return nil, err
+	}
+	if g.signed.Format != window.Format3 {
+		return g.signed.Standalone(b.policy, der)
+	}
+	if _, err := g.subtreeOf(c); err != nil {
+		return nil, err
+	}
+	closing := g.signed.SignedSlice()
+	path, err := b.path(ctx, g, c.Index, closing.Log())
+	if err != nil {
+		return nil, err
+	}
+	return closing.Standalone(g.signed.Under(b.policy), c, path)
+}
+
+// Compact returns the compact form of a DER certificate, which is the only one that a
+// browser takes. A slice's certificate has one once its batch has closed, whoever signed that.
+// The result is not verified.
+func (b *Builder) Compact(ctx context.Context, der []byte) ([]byte, error) {
+	c, batch, err := b.parse(der)
+	if err != nil {
+		return nil, err
+	}
+	if !b.policy.Sliced(c.NotBefore, c.NotAfter) {
+		return c.WithSignatures(nil)
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	g := b.gatheredOf(batch)
-	short := func() bool {
-		return g.signed == nil || g.signed.Format != window.Format1 && (g.signed.Signers()&policy.Set(c.Validators)).Len() < b.policy.Quorum
+	g, err := b.window(ctx, batch, func(*window.Signed) bool { return true })
+	if err != nil {
+		return nil, err
 	}
+	to, err := g.subtreeOf(c)
+	if err != nil {
+		return nil, err
+	}
+	path, err := b.path(ctx, g, c.Index, to)
+	if err != nil {
+		return nil, err
+	}
+	return g.signed.Compact(c, path)
+}
+
+func (b *Builder) parse(der []byte) (c *mtc.Certificate, batch uint64, err error) {
+	if c, err = mtc.ParseCertificate(der); err != nil {
+		return nil, 0, err
+	}
+	batch, ok := b.policy.BatchOfValidity(c.NotBefore, c.NotAfter)
+	if !ok || c.CAID != b.policy.CAID {
+		return nil, 0, fmt.Errorf("the certificate is not of a batch of CA %s", b.policy.CAID)
+	}
+	return c, batch, nil
+}
+
+// subtreeOf returns where the compact form of a certificate of g's batch leads, in format 3.
+func (g *gathered) subtreeOf(c *mtc.Certificate) (mtc.Subtree, error) {
+	batch, to, ok := g.signed.SubtreeOf(c.Index)
+	if !ok || batch != g.signed.Number || g.signed.Format != window.Format3 {
+		return to, fmt.Errorf("the certificate is not of batch %d", g.signed.Number)
+	}
+	return to, nil
+}
+
+// window returns a batch with its window. It asks the sources until that will do, or all have answered. It needs mu.
+func (b *Builder) window(ctx context.Context, batch uint64, willDo func(*window.Signed) bool) (*gathered, error) {
+	g := b.gatheredOf(batch)
+	short := func() bool { return g.signed == nil || !willDo(g.signed) }
 	if short() && time.Since(g.failed) >= askAgainAfter {
 		b.gather(ctx, batch, g, short)
 	}
 	if g.signed == nil {
-		return nil, fmt.Errorf("no source gave window %d:\n%w", batch, errors.Join(g.failures...))
+		return nil, fmt.Errorf("%w window %d:\n%w", ErrNoSource, batch, errors.Join(g.failures...))
 	}
-	return g.signed.Standalone(b.policy, der)
+	return g, nil
 }
 
 // gatheredOf keeps no more than a window's worth of batches. It needs mu.
@@ -84,32 +157,46 @@ func (b *Builder) gatheredOf(batch uint64) *gathered {
 
 // gather asks one source after another for window n, while g is short.
 func (b *Builder) gather(ctx context.Context, n uint64, g *gathered, short func() bool) {
-	type answer struct {
-		signed *window.Signed
-		err    error
-	}
-	fetch := func(ctx context.Context, source *logclient.Client) (a answer) {
-		ctx, cancel := context.WithTimeout(ctx, patientHeadStart)
-		defer cancel()
-		b.sources.note(source, false) // which stands if it stays silent
-		a.signed, a.err = source.Window(ctx, n)
-		return a
-	}
 	g.failures = nil
-	order := b.sources.order(nil)
-	for source, a := range pace.Hedge(ctx, order[:min(len(order), maxAsked)], headStart, fetch) {
+	for signed, err := range fromEach(ctx, b.sources, func(ctx context.Context, source *logclient.Client) (*window.Signed, error) {
+		return source.Window(ctx, n)
+	}) {
 		switch {
-		case a.err != nil:
-			g.failures = append(g.failures, fmt.Errorf("%s: %w", source.URL(), a.err))
+		case err != nil:
+			g.failures = append(g.failures, err)
 		case g.signed == nil:
-			g.signed = a.signed
-		case g.signed.Hash() == a.signed.Hash():
-			g.signed = g.signed.Merge(a.signed.Signatures...)
+			g.signed = signed
+		case g.signed.Hash() == signed.Hash():
+			g.signed = g.signed.Merge(signed.Signatures...)
 		}
-		b.sources.note(source, a.err == nil)
 		if !short() || ctx.Err() != nil {
 			return
 		}
 	}
 	g.failed = time.Now()
+}
+
+// fromEach yields the answers of one source after another.
+func fromEach[T any](ctx context.Context, sources *sourceList, read func(context.Context, *logclient.Client) (T, error)) iter.Seq2[T, error] {
+	type answer struct {
+		value T
+		err   error
+	}
+	ask := func(ctx context.Context, source *logclient.Client) (a answer) {
+		ctx, cancel := context.WithTimeout(ctx, patientHeadStart)
+		defer cancel()
+		sources.note(source, false) // which stands if it stays silent
+		if a.value, a.err = read(ctx, source); a.err != nil {
+			a.err = fmt.Errorf("%s: %w", source.URL(), a.err)
+		}
+		return a
+	}
+	return func(yield func(T, error) bool) {
+		order := sources.order(nil)
+		for source, a := range pace.Hedge(ctx, order[:min(len(order), maxAsked)], headStart, ask) {
+			if sources.note(source, a.err == nil); !yield(a.value, a.err) {
+				return
+			}
+		}
+	}
 }

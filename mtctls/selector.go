@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/big"
 	"slices"
 	"strings"
 	"sync"
@@ -28,7 +29,7 @@ const DefaultLag = 25 * time.Hour
 //  3. or else the one that is farthest from both ends of its validity.
 //
 // A client tells which batches it has in the trust_anchors extension: see
-// [Listener]. One that does not is taken to have those that are older than Lag.
+// [Listener]. One that does not is taken to have those that closed over Lag ago.
 //
 // The zero value is ready for use, and safe for concurrent use.
 type Selector struct {
@@ -50,27 +51,47 @@ type choice struct {
 	leaving    bool      // it is about to be revoked, and has a successor
 	file       string    // its path, if any
 	folder     string    // that it was read from, if any
-	arrived    time.Time // when the site got it, if its file says that this was late
+	arrived    time.Time // when its batch was published, if its file says
 }
 
-// since returns when clients could first hear of c.
-func (c *choice) since() time.Time { return cmp.Or(c.arrived, c.Leaf.NotBefore) }
+// since returns when clients could first hear of c's batch. In format 3 that is an hour after
+// it became valid, and only the odd hour of its validity shows that to one who has no policy.
+func (c *choice) since() time.Time {
+	closed := c.Leaf.NotBefore
+	if validity := c.Leaf.NotAfter.Sub(closed) + time.Second; validity%(24*time.Hour) == time.Hour {
+		closed = closed.Add(time.Hour)
+	}
+	return cmp.Or(c.arrived, closed)
+}
+
+func newestFirst(a, b *choice) int {
+	return cmp.Or(b.Leaf.NotBefore.Compare(a.Leaf.NotBefore), b.Leaf.SerialNumber.Cmp(a.Leaf.SerialNumber))
+}
 
 func newChoice(certificate tls.Certificate) (*choice, error) {
 	if len(certificate.Certificate) == 0 {
 		return nil, errors.New("certificate chain is empty")
 	}
-	leaf, err := x509.ParseCertificate(certificate.Certificate[0])
+	der := certificate.Certificate[0]
+	ours, foreign := mtc.ParseCertificate(der)
+	leaf, err := x509.ParseCertificate(der)
+	if err != nil && foreign == nil {
+		leaf, err = leafOf(ours, der)
+	}
 	if err != nil {
 		return nil, err
 	}
 	certificate.Leaf = leaf
-	return &choice{Certificate: certificate, standalone: isStandalone(leaf.Raw)}, nil
+	return &choice{Certificate: certificate, standalone: foreign == nil && len(ours.Signatures) > 0}, nil
 }
 
-func isStandalone(der []byte) bool {
-	c, err := mtc.ParseCertificate(der)
-	return err == nil && len(c.Signatures) > 0
+// leafOf returns what a server needs of a certificate whose issuer crypto/x509 cannot read, as at draft 9.
+func leafOf(c *mtc.Certificate, der []byte) (*x509.Certificate, error) {
+	key, err := x509.ParsePKIXPublicKey(c.PublicKey)
+	return &x509.Certificate{
+		Raw: der, SerialNumber: new(big.Int).SetUint64(mtc.Serial(c.Index)), NotBefore: c.NotBefore, NotAfter: c.NotAfter,
+		DNSNames: c.Names, PublicKey: key, RawSubjectPublicKeyInfo: c.PublicKey,
+	}, err
 }
 
 // Add makes a certificate of either form available, and forgets those for its
@@ -104,7 +125,7 @@ func (s *Selector) replace(out, in []*choice) {
 			choices := append(slices.DeleteFunc(s.byName[name], func(held *choice) bool {
 				return now.After(held.Leaf.NotAfter) || held.folder == c.folder && bytes.Equal(held.Leaf.Raw, c.Leaf.Raw)
 			}), c)
-			slices.SortStableFunc(choices, func(a, b *choice) int { return b.Leaf.NotBefore.Compare(a.Leaf.NotBefore) })
+			slices.SortStableFunc(choices, newestFirst)
 			s.byName[name] = choices
 		}
 	}
@@ -145,7 +166,7 @@ func (s *Selector) batchesOf(hello *tls.ClientHelloInfo, now time.Time) func(*ch
 	if conn, ok := hello.Conn.(*helloConn); ok {
 		if anchors := conn.trustAnchors(); anchors != nil {
 			return func(c *choice) bool {
-				batch, ok := conn.policy.BatchOf(c.Leaf.NotBefore)
+				batch, ok := conn.policy.BatchOfValidity(c.Leaf.NotBefore, c.Leaf.NotAfter)
 				return ok && anchors.Has(batch)
 			}
 		}

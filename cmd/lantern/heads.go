@@ -35,8 +35,8 @@ type trustedSubtrees struct {
 }
 
 type trustedSubtree struct {
-	Batch uint64 `json:"batch"`
-	mtc.Subtree
+	chromium.Subtree
+	Draft   mtc.Draft  `json:"draft"` // that the batch's certificates follow
 	Signers policy.Set `json:"signers"`
 }
 
@@ -49,10 +49,10 @@ func newHeadsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "heads --policy FILE [--chromium DIR [--follow]]",
 		Short: "Export the live batch heads, for Chromium or another verifier",
-		Long: `Verify the newest window, and print the head of every live batch that is not
-empty, as JSON, in the log's order. The verifier must also refuse the ranges of
-indexes in "revoked", and each key whose SHA-256, or that of its negated point,
-is in "revoked_keys".
+		Long: `Verify the newest window, and print as JSON the subtrees of every live batch that
+is not empty: its head, or in format 3 up to two. They are in order of start, and
+then of end. The verifier must also refuse the ranges of indexes in "revoked", and
+each key whose SHA-256, or that of its negated point, is in "revoked_keys".
 
 These are the trusted subtrees that a stock Merkle Tree Certificate verifier,
 such as BoringSSL's, is configured with. Such a verifier ignores a certificate's
@@ -139,6 +139,9 @@ func writeProfile(cmd *cobra.Command, trust *trustFlags, profile *chromium.Profi
 	if err != nil {
 		return err
 	}
+	if draft := view.Newest(profile.Policy).MTCDraft; draft != mtc.Draft5 {
+		cmd.PrintErrf("Warning: the consortium's new certificates follow draft %d, and Chromium %s reads only draft 5.\n", draft, chromium.Versions)
+	}
 	_, err = fmt.Fprintf(cmd.OutOrStdout(), `The profile trusts batches %d to %d, less %d revoked indexes and %d compromised keys.
 Entries revoked for lack of signing validators: %d.
 Start Chromium %s with it. It reads the heads a moment after it starts, so reload a page that it refuses at first.
@@ -157,10 +160,8 @@ func subtreesOf(p *policy.Policy, view window.View) trustedSubtrees {
 		Version: 1, CAID: p.CAID, LogNumber: mtc.LogNumber, Window: w.Number, Closed: p.Close(w.Number), Subtrees: []trustedSubtree{},
 		Revoked: slices.AppendSeq([]revocation.Range{}, w.Revoked().Ranges()), RevokedKeys: append([]mtc.Hash{}, w.Revoked().Keys()...),
 	}
-	for i, head := range w.Batches {
-		if batch := w.First() + uint64(i); head.Size() > 0 {
-			all.Subtrees = append(all.Subtrees, trustedSubtree{batch, head, view.Signers(batch)})
-		}
+	for _, s := range chromium.Subtrees(w.Window) {
+		all.Subtrees = append(all.Subtrees, trustedSubtree{s, view.Newest(p).At(s.Batch).MTCDraft, view.SignersOf(p, s.End-1)})
 	}
 	return all
 }

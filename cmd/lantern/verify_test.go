@@ -12,8 +12,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/cli/chromium"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/operator/keys"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/window"
 )
@@ -81,7 +83,7 @@ func TestRelyingPartyCommands(t *testing.T) {
 
 	var heads trustedSubtrees
 	err := json.Unmarshal(expectRun(t, "heads --policy policy.toml --source "+mirror.URL, true, "32473.1"), &heads)
-	if want := (trustedSubtree{1, ca.Window.Batches[1], ca.Policy.Members()}); err != nil || len(heads.Subtrees) != 1 || heads.Subtrees[0] != want {
+	if want := (trustedSubtree{chromium.Subtree{Batch: 1, Subtree: ca.Window.Batches[1]}, mtc.Draft5, ca.Policy.Members()}); err != nil || len(heads.Subtrees) != 1 || heads.Subtrees[0] != want {
 		t.Errorf("got %+v, with error %v, want only %+v", heads, err, want)
 	}
 }

@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// A certificate's batch may be published long after the close that it is dated from, and no
-// client can have heard of it before. Its file then starts with a line that says when it came.
+// A certificate's batch may be published well after its date: in format 3, or in an outage. No client
+// can have heard of it before, so its file then starts with a line that says when that was.
 const arrivalPrefix = "Arrived: "
 
 // ArrivalLine returns that line, or nothing for the zero time.

@@ -3,7 +3,7 @@
 //
 // Chromium takes a list of heads on trust, and knows nothing of operators. So the
 // heads come from a verified view, and each entry that lacks a quorum of
-// validators among its batch's signers is marked as revoked, beside those that the
+// validators among its signers is marked as revoked, beside those that the
 // consortium has revoked.
 package chromium
 

@@ -78,10 +78,8 @@ func heads(p *policy.Policy, w *window.Window, revoked *revocation.List, now tim
 		number(1, mtc.LogNumber),
 		message(2, number(2, mtc.Landmark(w.First())), number(3, mtc.Landmark(w.Number))), // active landmarks
 	)
-	for _, b := range w.Batches {
-		if b.Size() > 0 {
-			log = append(log, message(3, number(1, b.Start), number(2, b.End), message(3, b.Hash[:]))...) // trusted subtree
-		}
+	for _, s := range Subtrees(w) {
+		log = append(log, message(3, number(1, s.Start), number(2, s.End), message(3, s.Hash[:]))...) // trusted subtree
 	}
 	var ranges []byte
 	for r := range revoked.Ranges() {

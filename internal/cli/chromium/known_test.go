@@ -1,10 +1,7 @@
 package chromium
 
 import (
-	"crypto/ed25519"
 	"crypto/sha256"
-	"crypto/x509"
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -32,16 +29,13 @@ func TestKnownBugTheOnlySourceCanHideSignatures(t *testing.T) {
 	knownbug.Shows(t, failure)
 }
 
-func TestKnownBugTheProfileMissesANegatedKey(t *testing.T) {
-	listed, failure := x509.MarshalPKIXPublicKey(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)).Public())
-	logtest.Must(t, failure)
-	head := mtc.Subtree{End: 2}
-	digests := digestsOf(head, []mtc.Hash{sha256.Sum256(listed), sha256.Sum256(revocation.Negated(listed))})
-	switch found, _ := match(head, digests, []mtc.Hash{sha256.Sum256(listed)}); len(found) {
-	case 0:
-		t.Fatal("the listed key's own entry is not found")
-	case 1:
-		failure = errors.New("the entry for a listed key's negated point is not marked")
+// Only lantern revoke lists the twin, and only if that has an entry by then.
+func TestKnownBugAListOfFormat2LacksANegatedKey(t *testing.T) {
+	l, listed := withTwins(t, logtest.New(t))
+	l.Revoke(0, revocation.New(nil, []mtc.Hash{sha256.Sum256(listed)}))
+	var failure error
+	if marked := markedKeys(t, l); marked != 2 {
+		failure = fmt.Errorf("%d of a listed key's two points are marked", marked)
 	}
 	knownbug.Shows(t, failure)
 }

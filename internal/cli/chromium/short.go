@@ -18,14 +18,31 @@ import (
 // A reading is what a batch's entries showed. Readings are kept in the profile,
 // so that an operator's outage costs each run one batch and not the whole window.
 type reading struct {
-	Head    mtc.Subtree        `json:"head"`
-	Signers policy.Set         `json:"signers"`
+	Head    mtc.Subtree `json:"head"`
+	Signers policy.Set  `json:"signers"` // of the whole batch
+	// Partial has the size up to which each other operator has signed, if that is within the batch.
+	Partial map[int]uint64     `json:"partial,omitempty"`
 	Short   []revocation.Range `json:"short"`
 }
 
+// vouched returns who has signed a batch that is not empty, as a reading with no findings.
+func (p *Profile) vouched(view window.View, n uint64) reading {
+	head, _ := view[0].Batch(n)
+	r := reading{Head: head, Signers: view.SignersOf(p.Policy, head.End-1), Partial: make(map[int]uint64)}
+	for _, w := range view {
+		for _, c := range w.Cosignatures() {
+			if c.Size > head.Start && !r.Signers.Has(c.Operator) {
+				r.Partial[c.Operator] = max(r.Partial[c.Operator], c.Size)
+			}
+		}
+	}
+	return r
+}
+
 // holdsFor reports whether reading the batch again would show the same.
-func (r reading) holdsFor(head mtc.Subtree, signers policy.Set) bool {
-	return r.Head == head && (r.Signers == signers || len(r.Short) == 0 && r.Signers&^signers == 0)
+func (r reading) holdsFor(now reading) bool {
+	signers := now.Signers
+	return r.Head == now.Head && maps.Equal(r.Partial, now.Partial) && (r.Signers == signers || len(r.Short) == 0 && r.Signers&^signers == 0)
 }
 
 // short returns the live entries that lack a quorum of signing validators. A
@@ -36,9 +53,12 @@ func (p *Profile) short(ctx context.Context, view window.View) ([]revocation.Ran
 	var unread []uint64
 	for i, head := range view[0].Batches {
 		n := view[0].First() + uint64(i)
-		switch signers := view.Signers(n); {
-		case head.Size() == 0 || view.Newest(p.Policy).At(n).Members()&^signers == 0:
-		case earlier[n].holdsFor(head, signers):
+		if head.Size() == 0 {
+			continue
+		}
+		switch now := p.vouched(view, n); {
+		case view.Newest(p.Policy).At(n).Members()&^now.Signers == 0:
+		case earlier[n].holdsFor(now):
 			readings[n] = earlier[n]
 		default:
 			unread = append(unread, n)
@@ -74,8 +94,9 @@ func (p *Profile) read(ctx context.Context, view window.View, batches []uint64, 
 	}
 	done := 0
 	return p.Log.Short(ctx, view, batches, func(n uint64, indexes []uint64) error {
-		head, _ := view[0].Batch(n)
-		into[n] = reading{Head: head, Signers: view.Signers(n), Short: runs(indexes)}
+		r := p.vouched(view, n)
+		r.Short = runs(indexes)
+		into[n] = r
 		done++
 		p.Progress(done, len(batches))
 		return nil

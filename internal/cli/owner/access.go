@@ -134,13 +134,13 @@ func (s *site) shareNewest(all []*kept) error {
 	}
 	k, group := all[0], groupOf(key)
 	given := func(k *kept) bool {
-		return s.givenTo(group, k.file(compactSuffix)) || s.givenTo(group, k.file(compactSuffix+asideSuffix))
+		return s.givenTo(group, k.file(k.suffix())) || s.givenTo(group, k.file(k.suffix()+asideSuffix))
 	}
 	if k.revoked || len(k.key) == 0 || given(k) || !s.givenTo(group, keyFile) || s.shutAway(keyFile, group) || !slices.ContainsFunc(all, given) {
 		return nil
 	}
 	if err = s.storeForms(k); err == nil && !given(k) {
-		return errLockOut(group, s.path(k.file(compactSuffix)))
+		return errLockOut(group, s.path(k.file(k.suffix())))
 	}
 	return err
 }

@@ -118,7 +118,7 @@ func (r *renewer) adopt(s *site, all []*kept) (err error) {
 // clients. The point is drawn from the certificate, so that every run agrees on
 // it, and sites that were made together drift apart.
 func (k *kept) due() time.Time {
-	hash := sha256.Sum256(k.compact)
+	hash := sha256.Sum256(k.AppendEntry(nil))
 	seventh := k.NotAfter.Sub(k.NotBefore) / 7
 	due := k.NotBefore.Add(3*seventh + time.Duration(binary.BigEndian.Uint64(hash[:])%uint64(max(seventh, 1)))).Truncate(time.Second)
 	if !k.early.IsZero() && k.early.Before(due) {

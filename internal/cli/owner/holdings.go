@@ -23,7 +23,7 @@ func (s *site) noteRetired(k *kept, now time.Time) error {
 	if err := s.makeDir(keysDir); err != nil {
 		return err
 	}
-	return errors.Join(s.write(filepath.Join(keysDir, filepath.Base(k.file(retiredSuffix))), encodeCertificate(k.compact)), s.sync(keysDir))
+	return errors.Join(s.write(filepath.Join(keysDir, filepath.Base(k.file(retiredSuffix))), encodeCertificate(k.der())), s.sync(keysDir))
 }
 
 // Holdings returns what the sites in and below dirs vouch for: the keys of their certificates
@@ -36,7 +36,7 @@ func Holdings(dirs []string) (keys [][]byte, retired map[uint64]mtc.Hash, err er
 	for _, dir := range sites {
 		f := &folder{dir: dir}
 		err = errors.Join(err,
-			f.eachCertificate(keptDir+"/*[0-9]"+compactSuffix, func(c *mtc.Certificate) { keys = append(keys, c.PublicKey) }),
+			f.eachCertificate(keptDir+"/*"+compactSuffix, func(c *mtc.Certificate) { keys = append(keys, c.PublicKey) }),
 			f.eachCertificate(keptDir+"/*"+revokedSuffix, func(c *mtc.Certificate) { retired[c.Index] = c.KeyHash }),
 			f.eachCertificate(keysDir+"/*"+retiredSuffix, func(c *mtc.Certificate) { retired[c.Index] = c.KeyHash }))
 	}

@@ -1,7 +1,6 @@
 package owner
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -10,7 +9,6 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/base/userfile"
-	"github.com/lantern-trust/lantern/mtc"
 )
 
 // overdueLags is how much time, in lags, may be left when another program's
@@ -88,14 +86,14 @@ func (s *site) takeIn(ctx context.Context, all []*kept) ([]*kept, error) {
 	if err != nil {
 		return all, err
 	}
-	cert, err := mtc.ParseCertificate(der)
+	cert, err := newKept(der)
 	if err != nil {
 		return all, fmt.Errorf("%s is not a Lantern certificate: %w", file, err)
 	}
-	if name, lacks := lacking(cert, s.settings.Names); lacks {
+	if name, lacks := lacking(cert.Certificate, s.settings.Names); lacks {
 		return all, fmt.Errorf("%s is not for %s, so it is not served", file, name)
 	}
-	if compact, _ := cert.WithSignatures(nil); len(all) > 0 && bytes.Equal(compact, all[0].compact) {
+	if len(all) > 0 && cert.agrees(all[0]) {
 		return all, nil
 	}
 	key, err := s.readKey(s.settings.Key)
@@ -108,7 +106,7 @@ func (s *site) takeIn(ctx context.Context, all []*kept) ([]*kept, error) {
 	if err := s.verify(ctx, der); err != nil {
 		return all, fmt.Errorf("%s does not verify, so it is not served: %w", file, err)
 	}
-	if len(all) > 0 && newestFirst(&kept{Certificate: cert}, all[0]) >= 0 {
+	if len(all) > 0 && newestFirst(cert, all[0]) >= 0 {
 		return all, fmt.Errorf("%s is no newer than %s, so it is not served", file, s.path(certificateFile))
 	}
 	if _, err := s.saveSigner(key); err != nil {

@@ -31,14 +31,46 @@ const (
 // Once it is known to be revoked they are set aside, and a file with no key says so.
 type kept struct {
 	*mtc.Certificate
-	compact    []byte    // DER
+	compact    []byte    // DER; nil for a slice's certificate, until its batch has closed
 	standalone []byte    // DER; nil until it has been fetched
 	key        []byte    // PEM; nil if only the owner has it
-	arrived    time.Time // when the site got it, if that was over a period late
+	arrived    time.Time // when clients could first hear of its batch, if that is not its notBefore
 	revoked    bool
 	invalid    bool // it does not verify
 	// If the operators are going to revoke it: when to renew it, and to stop serving it.
 	early, leaveBy time.Time
+}
+
+// newKept returns a certificate of either form. Operators sign the whole log only in format 3,
+// and in earlier formats the standalone form is the compact one with signatures.
+func newKept(der []byte) (k *kept, err error) {
+	k = new(kept)
+	if k.Certificate, err = mtc.ParseCertificate(der); err != nil {
+		return nil, err
+	}
+	if len(k.Signatures) > 0 {
+		if k.standalone = der; k.Start == 0 {
+			return k, nil
+		}
+	}
+	k.compact, err = k.WithSignatures(nil)
+	return k, err
+}
+
+// der returns the compact form, or the standalone one while there is no other.
+func (k *kept) der() []byte {
+	if k.compact == nil {
+		return k.standalone
+	}
+	return k.compact
+}
+
+// suffix returns that of the file which has der.
+func (k *kept) suffix() string {
+	if k.compact == nil {
+		return standaloneSuffix
+	}
+	return compactSuffix
 }
 
 func parseKept(data []byte) (*kept, error) {
@@ -46,14 +78,15 @@ func parseKept(data []byte) (*kept, error) {
 	if block == nil {
 		return nil, errors.New("no certificate in PEM")
 	}
-	cert, err := mtc.ParseCertificate(block.Bytes)
+	k, err := newKept(block.Bytes)
 	if err != nil {
 		return nil, err
 	}
-	if private, err := userfile.PrivateKey(key); len(key) > 0 && (err != nil || !isKey(private, cert.PublicKey)) {
+	if private, err := userfile.PrivateKey(key); len(key) > 0 && (err != nil || !isKey(private, k.PublicKey)) {
 		return nil, errors.New("the key is damaged, or is not the certificate's")
 	}
-	return &kept{Certificate: cert, compact: block.Bytes, key: key, arrived: userfile.Arrival(data)}, nil
+	k.key, k.arrived = key, userfile.Arrival(data)
+	return k, nil
 }
 
 // certificateIn returns the Lantern certificate in a file that servers read, or nil.
@@ -62,19 +95,23 @@ func (f *folder) certificateIn(file string) *kept {
 	if err != nil {
 		return nil
 	}
-	cert, err := mtc.ParseCertificate(der)
+	k, err := newKept(der)
 	if err != nil {
 		return nil
 	}
-	k := &kept{Certificate: cert, standalone: der, key: f.findKey(cert.PublicKey, file)}
-	if k.compact, err = cert.WithSignatures(nil); err != nil {
-		return nil
-	}
+	k.key = f.findKey(k.PublicKey, file)
 	return k
 }
 
-// is reports whether two are one certificate. k may be nil.
-func (k *kept) is(other *kept) bool { return k != nil && bytes.Equal(k.compact, other.compact) }
+// is reports whether two are one certificate, in whatever forms: one entry, with one serial number. k may be nil.
+func (k *kept) is(other *kept) bool {
+	return k != nil && k.Index == other.Index && bytes.Equal(k.AppendEntry(nil), other.AppendEntry(nil))
+}
+
+// agrees is is, for copies of which one may have a damaged proof.
+func (k *kept) agrees(other *kept) bool {
+	return k.is(other) && (k.compact == nil || other.compact == nil || bytes.Equal(k.compact, other.compact))
+}
 
 func (k *kept) file(suffix string) string {
 	return filepath.Join(keptDir, fmt.Sprintf("%s-%d%s", k.NotBefore.UTC().Format("20060102T150405Z"), k.Index, suffix))
@@ -89,16 +126,16 @@ func (s *site) store(k *kept, suffix string, der []byte) error {
 
 // storeForms writes again all the forms that k has.
 func (s *site) storeForms(k *kept) error {
-	if k.standalone != nil {
+	if k.standalone != nil && k.compact != nil {
 		if err := s.store(k, standaloneSuffix, k.standalone); err != nil {
 			return err
 		}
 	}
-	return s.store(k, compactSuffix, k.compact)
+	return s.store(k, k.suffix(), k.der())
 }
 
 func (k *kept) issuedUnder(p *policy.Policy) bool {
-	_, ok := p.BatchOf(k.NotBefore)
+	_, ok := p.BatchOfValidity(k.NotBefore, k.NotAfter)
 	return ok && k.CAID == p.CAID
 }
 
@@ -122,7 +159,7 @@ func (s *site) certificates(ctx context.Context) ([]*kept, error) {
 	for _, k := range all {
 		if s.judge(ctx, k); k.revoked {
 			errs = append(errs, s.setAside(k))
-		} else if k.standalone != nil && (!k.widelyKnown(s.now()) || k == all[0]) && !s.soundStandalone(k) {
+		} else if k.standalone != nil && k.compact != nil && (!k.widelyKnown(s.now()) || k == all[0]) && !s.soundStandalone(k) {
 			k.standalone = nil
 		}
 	}
@@ -132,7 +169,7 @@ func (s *site) certificates(ctx context.Context) ([]*kept, error) {
 
 // setAside records that a certificate is revoked, and sets its forms aside.
 func (s *site) setAside(k *kept) error {
-	if record := encodeCertificate(k.compact); !s.holds(k.file(revokedSuffix), record) {
+	if record := encodeCertificate(k.der()); !s.holds(k.file(revokedSuffix), record) {
 		if err := errors.Join(s.write(k.file(revokedSuffix), record), s.sync(keptDir)); err != nil {
 			return err
 		}
@@ -162,7 +199,8 @@ func (s *site) readKept() (all []*kept, _ error) {
 	}
 	for _, file := range files {
 		name := filepath.Join(keptDir, file.Name())
-		if !strings.HasSuffix(name, compactSuffix) && !strings.HasSuffix(name, revokedSuffix) || strings.HasSuffix(name, standaloneSuffix) {
+		if !strings.HasSuffix(name, compactSuffix) && !strings.HasSuffix(name, revokedSuffix) ||
+			slices.ContainsFunc(all, func(k *kept) bool { return name == k.file(standaloneSuffix) }) { // which is listed last
 			continue
 		}
 		k, err := load(s.folder, name, parseKept)
@@ -170,16 +208,16 @@ func (s *site) readKept() (all []*kept, _ error) {
 			s.printf("Warning: passing over %v", err)
 			continue
 		}
-		if k == nil || slices.ContainsFunc(all, k.is) {
+		if k == nil || slices.ContainsFunc(all, k.is) || k.compact != nil && name == k.file(standaloneSuffix) {
 			continue
 		}
-		if name != k.file(compactSuffix) && name != k.file(revokedSuffix) {
+		if name != k.file(k.suffix()) && name != k.file(revokedSuffix) {
 			s.printf("Warning: passing over %s: its name is not its certificate's", s.path(name))
 			continue
 		}
 		// A damaged standalone form is as good as none: it is fetched again.
-		if other, _ := load(s.folder, k.file(standaloneSuffix), parseKept); other != nil && bytes.Equal(other.key, k.key) {
-			k.standalone = other.compact
+		if other, _ := load(s.folder, k.file(standaloneSuffix), parseKept); k.compact != nil && other.is(k) && bytes.Equal(other.key, k.key) {
+			k.standalone = other.standalone
 		}
 		all = append(all, k)
 	}
@@ -190,22 +228,18 @@ func (s *site) readKept() (all []*kept, _ error) {
 // keep puts a certificate on disk for good, with its key if the site has that. arrived is
 // when it came, or zero if that is not known.
 func (s *site) keep(der []byte, arrived time.Time) (*kept, error) {
-	cert, err := mtc.ParseCertificate(der)
+	k, err := newKept(der)
 	if err != nil {
 		return nil, err
 	}
-	der, err = cert.WithSignatures(nil) // it may have been rebuilt in the other form
-	if err != nil {
-		return nil, err
-	}
-	k := &kept{Certificate: cert, compact: der, key: s.keyOf(cert)}
-	if arrived.Sub(k.NotBefore) > s.Policy.Period {
-		k.arrived = arrived
+	if k.key = s.keyOf(k.Certificate); k.compact != nil {
+		k.standalone = nil // It is fetched, and so verified.
+		s.noteArrival(k, arrived)
 	}
 	if err := s.makeDir(keptDir); err != nil {
 		return nil, err
 	}
-	if err := s.store(k, compactSuffix, der); err != nil {
+	if err := s.storeForms(k); err != nil {
 		return nil, err
 	}
 	return k, s.sync(keptDir)

@@ -21,7 +21,7 @@ func (s *site) takeLoose(ctx context.Context, all []*kept) ([]*kept, error) {
 	}
 	for _, file := range files {
 		k := s.certificateIn(file)
-		if k == nil || s.isTheirs(file) || slices.ContainsFunc(all, k.is) {
+		if k == nil || s.isTheirs(file) || slices.ContainsFunc(all, k.agrees) {
 			continue
 		}
 		newest := file == certificateFile && (first || newestFirst(k, all[0]) < 0)
@@ -38,7 +38,7 @@ func (s *site) takeLoose(ctx context.Context, all []*kept) ([]*kept, error) {
 		if err := s.spare(file); err != nil {
 			return all, err
 		}
-		k, err := s.keep(k.compact, time.Time{})
+		k, err := s.keep(k.der(), time.Time{})
 		if err != nil {
 			return all, err
 		}
@@ -62,7 +62,7 @@ func (s *site) checkLoose(ctx context.Context, k *kept, all []*kept, succeeds bo
 	if !succeeds && (!k.issuedUnder(s.Policy) || s.now().After(k.NotAfter)) {
 		return nil // it is never served, but says what the site is
 	}
-	if err := s.verify(ctx, k.compact); !errors.Is(err, verify.ErrRevoked) {
+	if err := s.verify(ctx, k.der()); !errors.Is(err, verify.ErrRevoked) {
 		return err
 	}
 	return nil

@@ -17,7 +17,6 @@ import (
 	"io"
 	"net/http"
 	"sync"
-	"sync/atomic"
 
 	"github.com/lantern-trust/lantern/client"
 	"github.com/lantern-trust/lantern/mtctls"
@@ -38,11 +37,10 @@ type session struct {
 	*printer
 	client      *client.Client
 	observe     func(client.Exchange) // set before any request is sent
-	builder     *mtctls.Builder
+	standalones *maker
+	compacts    *maker
 	revocations revocations
 	notice      notice
-	// restUntil is when, in Unix nanoseconds, the builder may be used again.
-	restUntil atomic.Int64
 	// reloading has a *sync.Mutex for each reload command, held while it runs.
 	reloading sync.Map
 	// servers answer http-01, by address. They are started one at a time.
@@ -56,7 +54,9 @@ func newSession(ctx context.Context, o Options) (*session, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &session{Options: o, builder: builder, printer: newPrinter(o.Progress), servers: make(map[string]*http.Server)}
+	s := &session{Options: o, printer: newPrinter(o.Progress), servers: make(map[string]*http.Server)}
+	s.standalones = &maker{printer: s.printer, what: standaloneFile, make: builder.Standalone}
+	s.compacts = &maker{printer: s.printer, what: "compact form", make: builder.Compact}
 	if s.revocations.updater, err = mtctls.NewUpdater(o.Policy, mtctls.Options{HTTP: o.Client.HTTP, Now: o.Client.Now}); err != nil {
 		return nil, err
 	}

@@ -57,7 +57,7 @@ func (p *pending) timely(policy *policy.Policy, open uint64) bool {
 
 // answeredBy reports whether k is the certificate that the request asked for.
 func (p *pending) answeredBy(policy *policy.Policy, k *kept) bool {
-	return p.request.ID(policy) == p.ID && !k.NotBefore.Before(policy.Close(p.request.Batch)) &&
+	return p.request.ID(policy) == p.ID && !k.NotAfter.Before(policy.NotAfter(p.request.Batch)) &&
 		slices.Equal(k.Names, p.request.Names) && bytes.Equal(k.PublicKey, p.request.Key)
 }
 

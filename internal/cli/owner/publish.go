@@ -28,7 +28,7 @@ func (s *site) publish(ctx context.Context, all []*kept) error {
 		if name, lacks := lacking(k.Certificate, s.names(all)); lacks && covers(all[0].Certificate, s.names(all)) {
 			s.once("Note: %s will have %s once clients have heard of the new certificate, in about a day.", s.path(serverFile), name)
 		}
-		unserved = s.derive(serverFile, k.form(now), s.writeSecret)
+		unserved = s.derive(serverFile, s.form(k, now), s.writeSecret)
 		served = k
 	}
 
@@ -96,10 +96,10 @@ func (s *site) publishCurrent(k *kept, usable []*kept) error {
 	if k.invalid || s.has(switchDir) { // tidy has said why an earlier change is unfinished
 		return nil
 	}
-	contents := map[string][]byte{certificateFile: encodeCertificate(k.compact), keyFile: s.keyToSwitchTo(k)}
+	contents := map[string][]byte{certificateFile: encodeCertificate(k.der()), keyFile: s.keyToSwitchTo(k)}
 	if k.standalone != nil {
 		contents[standaloneFile] = encodeCertificate(k.standalone)
-	} else if old := s.certificateIn(standaloneFile); old != nil && bytes.Equal(old.PublicKey, k.PublicKey) &&
+	} else if old := s.certificateIn(standaloneFile); old != nil && old.standalone != nil && bytes.Equal(old.PublicKey, k.PublicKey) &&
 		(old.is(k) || slices.ContainsFunc(usable, old.is)) { // a server may go on using it
 		contents[standaloneFile] = encodeCertificate(old.standalone)
 	}
@@ -138,7 +138,7 @@ func (s *site) publishPrevious(all, usable []*kept, current *kept, now time.Time
 		if i < 0 {
 			i = len(older) - 1
 		}
-		return s.derive(previousFile, encodeCertificate(older[i].compact), s.write)
+		return s.derive(previousFile, encodeCertificate(older[i].der()), s.write)
 	}
 	if old := s.certificateIn(previousFile); slices.ContainsFunc(all, func(k *kept) bool { return k.revoked && old.is(k) }) {
 		return s.derive(previousFile, nil, nil)

@@ -35,7 +35,7 @@ func (s *site) oweReload() error {
 	}
 	var loaded []byte
 	if served := s.certificateIn(serverFile); served != nil && (len(s.reloads()) > 0 || s.standing() == nil) {
-		loaded = encodeCertificate(served.compact)
+		loaded = encodeCertificate(served.der())
 	}
 	return errors.Join(os.WriteFile(s.path(reloadFile), loaded, 0o644), s.sync(""))
 }

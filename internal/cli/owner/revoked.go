@@ -38,7 +38,7 @@ func (s *session) newestWindow(ctx context.Context) *window.Window {
 		}
 		r.until = s.Policy.Close(s.Policy.OpenBatch(s.now()))
 		if err != nil && ctx.Err() == nil {
-			r.until = s.now().Add(standaloneRest)
+			r.until = s.now().Add(sourceRest)
 			s.once("Warning: cannot tell whether any certificate has been revoked: %v", err)
 		}
 	}
@@ -59,7 +59,13 @@ func (s *site) judge(ctx context.Context, k *kept) {
 		return
 	}
 	k.revoked = s.newestWindow(ctx).Revoked().HasIndex(k.Index) || s.compromised(k.PublicKey)
-	k.invalid = errors.Is(s.revocations.updater.Verifier().Verify(k.compact, "", s.now()), verify.ErrInvalid)
+	k.invalid = s.isInvalid(k.der())
+}
+
+// isInvalid reports whether a certificate is sure not to verify, whatever later windows say.
+func (s *session) isInvalid(der []byte) bool {
+	err := s.revocations.updater.Verifier().Verify(der, "", s.now())
+	return errors.Is(err, verify.ErrInvalid) && !verify.NeedsView(err)
 }
 
 // verify checks a certificate that no request of this run has brought.

@@ -86,10 +86,11 @@ func (s *site) names(all []*kept) []string {
 	return nil
 }
 
-// form returns what server.pem has of k. The standalone form needs no recent batch.
-func (k *kept) form(now time.Time) []byte {
-	if k.widelyKnown(now) || k.standalone == nil {
-		return k.withKey(k.compact)
+// form returns what server.pem has of k. The standalone form needs no recent batch, but in
+// format 3 no browser ever takes it, so there it serves only until there is a compact one.
+func (s *site) form(k *kept, now time.Time) []byte {
+	if k.widelyKnown(now) || k.standalone == nil || s.Policy.Sliced(k.NotBefore, k.NotAfter) {
+		return k.withKey(k.der())
 	}
 	return k.withKey(k.standalone)
 }
@@ -101,7 +102,7 @@ func (k *kept) lag() time.Duration {
 }
 
 func (k *kept) widelyKnown(now time.Time) bool {
-	return now.Sub(cmp.Or(k.arrived, k.NotBefore)) >= k.lag()
+	return k.compact != nil && now.Sub(cmp.Or(k.arrived, k.NotBefore)) >= k.lag()
 }
 
 func (k *kept) nearlyOver(now time.Time) bool { return k.NotAfter.Sub(now) < k.lag() }

@@ -155,7 +155,7 @@ func (s *site) tidy(ctx context.Context, all []*kept) error {
 	if s.answered {
 		err = errors.Join(err, s.saveSettings())
 	}
-	err = errors.Join(err, s.addStandalone(ctx, all[0]), s.publish(ctx, all))
+	err = errors.Join(err, s.addCompact(ctx, all), s.addStandalone(ctx, all[0]), s.publish(ctx, all))
 	// Any later run can write the other files, with no need of the request.
 	if s.answered && (err == nil || s.settings == s.recorded && s.certificateIn(certificateFile).is(all[0]) && !s.changingKey()) {
 		err = errors.Join(err, s.endRequest())

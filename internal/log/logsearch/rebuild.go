@@ -17,6 +17,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/verify"
+	"github.com/lantern-trust/lantern/window"
 )
 
 // A Query says which certificate to rebuild.
@@ -49,10 +50,12 @@ func (l *Log) Rebuild(ctx context.Context, q Query) (der []byte, err error) {
 		newest, oldest = *q.Batch, *q.Batch
 	}
 	var refusal error // of the newest certificate that was found
-	report := func(n uint64, found [][]byte) error {
-		for _, der = range slices.Backward(found) {
-			err := l.heads.Verify(ctx, der, q.Name)
-			if err == nil {
+	report := func(n uint64, found []match) (err error) {
+		for _, m := range slices.Backward(found) {
+			if der, err = l.compact(ctx, latest, m); err != nil {
+				return err
+			}
+			if err = l.heads.Verify(ctx, der, q.Name); err == nil {
 				return errFound
 			}
 			refusal = cmp.Or(refusal, fmt.Errorf("the key has an entry in batch %d, but: %w", n, err))
@@ -80,25 +83,27 @@ func (l *Log) Newest(ctx context.Context, from uint64, keys [][]byte) ([][]byte,
 	if latest == nil || from > latest.Number {
 		return make([][]byte, len(keys)), stale
 	}
-	type match struct {
+	type keyed struct {
 		key int
-		der []byte
+		match
 	}
-	find := func(b *logclient.Batch, i int, c *bundle.Contents) (matches []match, _ error) {
+	find := func(b *logclient.Batch, i int, c *bundle.Contents) (matches []keyed, _ error) {
 		for at, key := range keys {
 			found, err := (&Query{Key: key}).find(b, i, c)
 			if err != nil {
 				return nil, err
 			} else if len(found) > 0 {
-				matches = append(matches, match{at, found[len(found)-1]})
+				matches = append(matches, keyed{at, found[len(found)-1]})
 			}
 		}
 		return matches, nil
 	}
 	newest := make([][]byte, len(keys))
-	err := scan(ctx, l, latest, between(max(from, latest.First()), latest.Number), parallelBatches, find, func(_ uint64, matches []match) error {
+	err := scan(ctx, l, latest, between(max(from, latest.First()), latest.Number), parallelBatches, find, func(_ uint64, matches []keyed) (err error) {
 		for _, m := range matches {
-			newest[m.key] = m.der
+			if newest[m.key], err = l.compact(ctx, latest, m.match); err != nil {
+				return err
+			}
 		}
 		return nil
 	})
@@ -125,21 +130,54 @@ func (l *Log) hint(ctx context.Context, name string, oldest, newest uint64) []ap
 	return nil
 }
 
-func (q *Query) find(b *logclient.Batch, i int, c *bundle.Contents) (found [][]byte, _ error) {
+// A match is an entry for a key, with what it takes to prove it.
+type match struct {
+	*mtc.Certificate
+	batch  *logclient.Batch
+	leaves []mtc.Hash // of its bundle
+}
+
+func (q *Query) find(b *logclient.Batch, i int, c *bundle.Contents) (found []match, _ error) {
 	hash := sha256.Sum256(q.Key)
 	if !bytes.Contains(c.Plain, hash[:]) {
 		return nil, nil
 	}
-	within, above := mtc.NewTree(c.Leaves), mtc.NewTree(b.Outline.Roots()).Proof(i)
+	leaves := slices.Clone(c.Leaves)
 	for j, data := range c.Entries {
 		if e, err := mtc.ParseEntry(data); err != nil || e.KeyHash != hash {
 			continue
 		}
-		der, err := mtc.NewCertificate(data, q.Key, b.Head.Start+uint64(i*bundle.Width+j), b.Head, append(within.Proof(j), above...))
+		certificate, err := mtc.CertificateOf(bytes.Clone(data), q.Key, b.Head.Start+uint64(i*bundle.Width+j))
 		if err != nil {
 			return nil, err
 		}
-		found = append(found, der)
+		found = append(found, match{certificate, b, leaves})
 	}
 	return found, nil
+}
+
+// compact returns the certificate of an entry that latest lists.
+func (l *Log) compact(ctx context.Context, latest *window.Signed, m match) ([]byte, error) {
+	b, place := m.batch, int(m.Index-m.batch.Head.Start)
+	if latest.FormatOf(b.Number) != window.Format3 {
+		within, above := mtc.NewTree(m.leaves).Proof(place%bundle.Width), mtc.NewTree(b.Outline.Roots()).Proof(place/bundle.Width)
+		return latest.Compact(m.Certificate, append(within, above...))
+	}
+	var before mtc.Edge
+	err := l.ask(ctx, mayPass, func(ctx context.Context, c *logclient.Client) error {
+		own, err := c.Window(ctx, b.Number)
+		if err == nil {
+			before, err = c.Edge(ctx, own.Window, b.Outline)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("reading the log's edge before batch %d: %w", b.Number, err)
+	}
+	_, to, _ := latest.SubtreeOf(m.Index)
+	path, err := b.Prove(before, to, m.Index, m.leaves)
+	if err != nil {
+		return nil, err
+	}
+	return latest.Compact(m.Certificate, path)
 }

@@ -16,14 +16,19 @@ import (
 )
 
 // Short searches live batches of a verified view for the entries of which fewer
-// than a quorum of validators have signed the batch. It reports each batch in
+// than a quorum of validators have signed a head that has them. It reports each batch in
 // order, with the ascending indexes of those entries.
 func (l *Log) Short(ctx context.Context, view window.View, batches []uint64, report func(batch uint64, indexes []uint64) error) error {
 	find := func(b *logclient.Batch, i int, c *bundle.Contents) (indexes []uint64, _ error) {
-		signers := view.Signers(b.Number) & view.Newest(l.policy).At(b.Number).Members()
+		members, ofBatch := view.Newest(l.policy).At(b.Number).Members(), view.Signers(b.Number)
 		for j, data := range c.Entries {
-			if e, err := mtc.ParseEntry(data); err != nil || (policy.Set(e.Validators)&signers).Len() < l.policy.Quorum {
-				indexes = append(indexes, b.Head.Start+uint64(i*bundle.Width+j))
+			index := b.Head.Start + uint64(i*bundle.Width+j)
+			e, err := mtc.ParseEntry(data)
+			short := func(signers policy.Set) bool {
+				return (policy.Set(e.Validators) & signers & members).Len() < l.policy.Quorum
+			}
+			if err != nil || short(ofBatch) && short(view.SignersOf(l.policy, index)) { // The first is quicker.
+				indexes = append(indexes, index)
 			}
 		}
 		return indexes, nil

@@ -21,6 +21,7 @@ import (
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/revocation"
+	"github.com/lantern-trust/lantern/window"
 )
 
 // Operators is the size of the consortium, and Everyone is all of it.
@@ -43,6 +44,7 @@ type Issuer struct {
 	revoked  *revocation.List // by the next batch
 	edge     mtc.Edge
 	changed  chan struct{}
+	sliced   *slicedLog // nil in format 2
 }
 
 type record struct {
@@ -51,7 +53,7 @@ type record struct {
 }
 
 // New returns an issuer with an empty log. The template is as for
-// policytest.New, except that the default start is now.
+// policytest.New, except that the default start is now. If it is Instant, the log is of format 3.
 func New(t testing.TB, template policy.Policy) *Issuer {
 	if template.Start.IsZero() {
 		template.Start = time.Now().Truncate(time.Second)
@@ -59,7 +61,12 @@ func New(t testing.TB, template policy.Policy) *Issuer {
 	p, operatorKeys := policytest.New(template, Operators)
 	store, err := logstore.Open(t.TempDir(), p, logstore.Config{}, slog.New(slog.DiscardHandler))
 	check(t, err)
-	return &Issuer{Policy: p, Store: store, t: t, keys: operatorKeys, known: make(map[request.ID]*record), changed: make(chan struct{})}
+	i := &Issuer{Policy: p, Store: store, t: t, keys: operatorKeys, known: make(map[request.ID]*record), changed: make(chan struct{})}
+	if p.Instant {
+		i.sliced = &slicedLog{CA: policytest.NewCA(template)}
+		i.sliced.Format = window.Format3
+	}
+	return i
 }
 
 // Submit packs the requests into one parcel, which the first five operators hold.
@@ -110,7 +117,7 @@ func (i *Issuer) Pending() (reqs []*request.Request) {
 }
 
 // Judge gives requests a yes from some operators, and from the rest a final no
-// with the given detail. The next Publish settles them.
+// with the given detail. The next Publish settles them, or in format 3 a slice enters each good one at once.
 func (i *Issuer) Judge(yes policy.Set, detail string, reqs ...*request.Request) {
 	for _, r := range reqs {
 		var verdicts []api.Verdict
@@ -124,7 +131,11 @@ func (i *Issuer) Judge(yes policy.Set, detail string, reqs ...*request.Request) 
 		id := i.remember(r)
 		i.mu.Lock()
 		i.known[id].status.Verdicts = verdicts
-		i.accepted = append(i.accepted, i.known[id])
+		if i.sliced != nil && yes.Len() >= i.Policy.Quorum {
+			i.slice(i.known[id])
+		} else {
+			i.accepted = append(i.accepted, i.known[id])
+		}
 		i.mu.Unlock()
 	}
 }
@@ -152,7 +163,7 @@ func (i *Issuer) Statuses(ctx context.Context, ids []request.ID) iter.Seq2[*api.
 func (i *Issuer) status(r *record) (*api.Status, error) {
 	status := r.status
 	status.Verdicts = slices.Clone(status.Verdicts)
-	if status.State != api.Included {
+	if status.State != api.Included || status.Certificate != nil {
 		return &status, nil
 	}
 	at := status.Entries[0]

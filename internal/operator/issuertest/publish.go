@@ -23,6 +23,10 @@ func (i *Issuer) Publish(signers policy.Set) {
 		previous, batch = latest.Window, latest.Number+1
 	}
 	included := i.settle(batch)
+	if i.sliced != nil {
+		i.closeSlices(signers)
+		return
+	}
 	bundles := i.pack(batch, included)
 	outline := bundle.OutlineOf(bundles)
 	edge, head := window.Format2.AppendBatch(i.edge, outline.Full, outline.Last)

@@ -1,0 +1,70 @@
+package chromium
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/history"
+	"github.com/lantern-trust/lantern/internal/log/logsearch"
+	"github.com/lantern-trust/lantern/internal/log/logtest"
+	"github.com/lantern-trust/lantern/internal/operator/issuertest"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/revocation"
+)
+
+func newProfile(t *testing.T, l *logtest.Log) *Profile {
+	log, err := logsearch.Open(l.Policy().Founding(), nil)
+	logtest.Must(t, err)
+	return &Profile{Dir: t.TempDir(), Policy: l.Policy().Founding(), Log: log, Progress: func(int, int) {}}
+}
+
+func TestAProfileOfAnUpgradedLog(t *testing.T) {
+	for _, draft := range []mtc.Draft{mtc.Draft5, mtc.Draft9} {
+		l := logtest.NewUpgraded(t, draft)
+		head, profile, now := l.AppendStranded(600).Head(), newProfile(t, l), time.Now()
+		expect := func(short ...revocation.Range) {
+			t.Helper()
+			_, err := profile.Write(t.Context(), l.View(), now)
+			logtest.Must(t, err)
+			data, err := os.ReadFile(filepath.Join(profile.Dir, headsComponent, componentVersion, "mtc_metadata.pb"))
+			if logtest.Must(t, err); !bytes.Equal(data, heads(l.Policy(), l.Latest().Window, revocation.New(short, nil), now)) {
+				t.Errorf("draft %d: other ranges than %v are revoked", draft, short)
+			}
+		}
+		expect(revocation.One(head.Start + 300))
+		l.Slice(5, head.Start+301)
+		expect()
+
+		trusted := Subtrees(l.Latest().Window)
+		for batch, size := range map[uint64]int{0: 300, 1: 700, 3: 5, 4: 1500, 5: 600} {
+			for _, i := range []int{0, size - 1} {
+				c, err := mtc.ParseCertificate(l.Certificate(batch, i))
+				logtest.Must(t, err)
+				if to, _ := c.Head(); !slices.Contains(trusted, Subtree{batch, to}) {
+					t.Errorf("draft %d: entry %d of batch %d leads to %v, which is not trusted", draft, i, batch, to)
+				}
+			}
+		}
+	}
+}
+
+// withTwins appends a batch with an entry for a key, and one for its negated point.
+func withTwins(t *testing.T, l *logtest.Log) (_ *logtest.Log, key []byte) {
+	t.Helper()
+	key = issuertest.SPKI(issuertest.NewKey())
+	l.Author.Sites = func(_ uint64, i int) (history.Site, bool) {
+		return history.Site{Key: [][]byte{key, revocation.Negated(key)}[i], Names: []string{"a.test"}, Validators: l.Policy().Members()}, true
+	}
+	l.Append(2, logtest.Everyone)
+	return l, key
+}
+
+func markedKeys(t *testing.T, l *logtest.Log) int {
+	marked, err := newProfile(t, l).compromised(t.Context(), l.View())
+	logtest.Must(t, err)
+	return len(marked)
+}

@@ -1,0 +1,87 @@
+package mtctls_test
+
+import (
+	"bytes"
+	"crypto/tls"
+	"errors"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/log/logtest"
+	"github.com/lantern-trust/lantern/internal/operator/issuertest"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/mtctls"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/verify"
+	"github.com/lantern-trust/lantern/window"
+)
+
+var drafts = []mtc.Draft{mtc.Draft5, mtc.Draft9}
+
+func TestBuilderMakesEitherFormInAnUpgradedLog(t *testing.T) {
+	for _, draft := range drafts {
+		l := logtest.NewUpgraded(t, draft)
+		b, err := mtctls.NewBuilder(l.Policy().Founding(), mtctls.Options{})
+		check(t, err)
+		for batch, size := range map[uint64]int{0: 300, 1: 700, 3: 5, 4: 1500} {
+			for _, i := range []int{0, size / 2, size - 1} {
+				want := l.Certificate(batch, i)
+				standalone, err := b.Standalone(t.Context(), want)
+				check(t, err)
+				check(t, verify.New(l.Policy()).Verify(standalone, "", time.Now()))
+				if compact, err := b.Compact(t.Context(), standalone); err != nil || !bytes.Equal(compact, want) {
+					t.Errorf("draft %d: entry %d of batch %d has another compact form: %v", draft, i, batch, err)
+				}
+			}
+		}
+		ahead := l.Fork()
+		ahead.Append(1, logtest.Everyone)
+		if _, err := b.Compact(t.Context(), ahead.Standalone(5, 0)); !errors.Is(err, mtctls.ErrNoSource) {
+			t.Errorf("draft %d: before the close: %v", draft, err)
+		}
+	}
+}
+
+func TestAnUpdaterKeepsASignatureOnASlice(t *testing.T) {
+	for _, draft := range drafts {
+		l := logtest.NewUpgraded(t, draft)
+		options := mtctls.Options{StateFile: filepath.Join(t.TempDir(), "view")}
+		u, err := mtctls.NewUpdater(l.Policy().Founding(), options)
+		check(t, err)
+		check(t, u.Verify(t.Context(), l.Certificate(0, 0), ""))
+		l.AppendStranded(600)
+		check(t, u.Verify(t.Context(), l.Certificate(5, 0), ""))
+		if err := u.Verify(t.Context(), l.Certificate(5, 300), ""); !errors.As(err, new(*verify.MissingSignersError)) {
+			t.Errorf("draft %d: beyond the slice: %v", draft, err)
+		}
+		l.Slice(5, l.Latest().Size)
+		check(t, u.Refresh(t.Context()))
+		restarted, err := mtctls.NewUpdater(l.Policy().Founding(), options)
+		check(t, err)
+		check(t, restarted.Verifier().Verify(l.Certificate(5, 300), "", time.Now()))
+	}
+}
+
+func TestSelectorInFormat3(t *testing.T) {
+	for _, draft := range drafts {
+		ca, key := policytest.NewCA(policy.Policy{Instant: true, MTCDraft: draft}), issuertest.NewKey()
+		ca.Format = window.Format3
+		subject := policytest.Subject{Key: issuertest.SPKI(key), Names: []string{site}, Validators: ca.Policy.Members()}
+		standalones := ca.Slice(subject, subject)
+		ca.Issue()
+		var now time.Time
+		s := &mtctls.Selector{Now: func() time.Time { return now }}
+		for _, der := range [][]byte{standalones[0], ca.Compact(standalones[0]), standalones[1], ca.Compact(standalones[1])} {
+			check(t, s.Add(tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}))
+		}
+		for after, want := range map[time.Duration][]byte{-time.Second: standalones[1], 0: ca.Compact(standalones[1])} {
+			now = ca.Policy.Close(0).Add(mtctls.DefaultLag + after)
+			got, err := s.GetCertificate(&tls.ClientHelloInfo{ServerName: site, SupportedVersions: []uint16{tls.VersionTLS13}})
+			if check(t, err); !bytes.Equal(got.Certificate[0], want) {
+				t.Errorf("draft %d: %v from the lag's end, it serves serial %v in %d bytes", draft, after, got.Leaf.SerialNumber, len(got.Certificate[0]))
+			}
+		}
+	}
+}
