@@ -8,13 +8,17 @@
 
 **Second fix.** `lantern watch` tests both points of each key that it is given whole. An operator's status page takes an entry's key from its archive of requests.
 
-**Still open.** For a key that its owner lists, readers that see only entries, which have a key's hash, cannot tell: the Chromium profile, a mirror's status page, and `watch` without the key.
+**Third fix.** Readers that see only entries, which have a key's hash, could not tell: the Chromium profile, a mirror's status page, and `watch` without the key. In format 3 the operators list both hashes.
+In format 2, `lantern revoke --compromised` searches the log for the negated point while it waits, and once more for the batches since. If that has an entry, it signs with the negated private key and lists it too.
+It reads every live batch for that, once a command. An Ed25519 key's negation has no seed, so it signs with the bare scalar.
+
+**Still open** in format 2: a key that is listed through ACME or package `client`.
 
 **Why no reader can cure it.** The list has SHA-256 of the key, and the entry has SHA-256 of its negation. To link the two is to invert one of them, and the log holds
 neither key. Chromium has the key, but is given only indexes. So the twin's hash must come from the operators, in the signed list. That changes the tally, which
 released operators would compute differently: it needs a new `tally_version`, once all seven have upgraded. Meanwhile an owner can have the operators list the key by a decision.
 
-**Tests.** `TestAListedKeyStandsForItsNegatedPoint`, `TestADecisionListsAKeysNegatedPoint`, `TestAnOperatorsPageMarksAListedKeysNegatedPoint` and the drill `TestReadersThatHaveTheKeyMarkItsNegatedPoint`. `TestKnownBugTheProfileMissesANegatedKey` is expected to fail.
+**Tests.** `TestAListedKeyStandsForItsNegatedPoint`, `TestADecisionListsAKeysNegatedPoint`, `TestAnOperatorsPageMarksAListedKeysNegatedPoint` and the drill `TestReadersThatHaveTheKeyMarkItsNegatedPoint`. `TestTheProfileAndAWatchMarkANegatedKey` has format 3, and the drill `TestRevokeListsAKeysTwin` the command. `TestKnownBugAListOfFormat2LacksANegatedKey` is expected to fail.
 
 **Cost.** While any key is listed, one more parse and hash for each verification, and a read of the archive for each entry that an operator's page shows. A decision holds half as many elliptic keys.
 

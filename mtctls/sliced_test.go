@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/internal/operator/issuertest"
@@ -84,4 +85,24 @@ func TestSelectorInFormat3(t *testing.T) {
 			}
 		}
 	}
+}
+
+// handshakeInASlice returns a Go client's error for a slice's certificate.
+func handshakeInASlice(t *testing.T, draft mtc.Draft) error {
+	ca, key := policytest.NewCA(policy.Policy{Instant: true, MTCDraft: draft, Start: time.Now().Truncate(time.Second)}), issuertest.NewKey()
+	ca.Format = window.Format3
+	s := new(mtctls.Selector)
+	der := ca.Slice(policytest.Subject{Key: issuertest.SPKI(key), Names: []string{site}, Validators: ca.Policy.Members()})
+	check(t, s.Add(tls.Certificate{Certificate: der, PrivateKey: key}))
+	_, err := handshake(t, &tls.Config{GetCertificate: s.GetCertificate}, verify.New(ca.Policy).TLSConfig(&tls.Config{ServerName: site}))
+	return err
+}
+
+func TestAClientWithNoViewTakesASlicesCertificate(t *testing.T) {
+	check(t, handshakeInASlice(t, mtc.Draft5))
+}
+
+// crypto/tls parses a certificate before any callback sees it, and crypto/x509 refuses the issuer's name.
+func TestKnownBugAGoClientCannotParseDraft9(t *testing.T) {
+	knownbug.Shows(t, handshakeInASlice(t, mtc.Draft9))
 }

@@ -15,9 +15,7 @@ func TestHeadsAndWatchOfAnUpgradedLog(t *testing.T) {
 		l := logtest.NewUpgraded(t, draft)
 		l.AppendStranded(600)
 		t.Chdir(t.TempDir())
-		text, err := l.Policy().Founding().Marshal()
-		logtest.Must(t, err)
-		logtest.Must(t, os.WriteFile("policy.toml", text, 0o600))
+		logtest.Must(t, os.WriteFile("policy.toml", l.Policy().Founding().Marshal(), 0o600))
 
 		var heads trustedSubtrees
 		logtest.Must(t, json.Unmarshal(expectRun(t, "heads --policy policy.toml", true, "32473.1"), &heads))

@@ -9,11 +9,12 @@ import (
 	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/log/logsearch"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
+	"github.com/lantern-trust/lantern/internal/protocol/seal/sealtest"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/revocation"
 )
 
-func TestKnownBugTheOnlySourceCanHideSignatures(t *testing.T) {
+func TestTheOnlySourceCanHideSignatures(t *testing.T) {
 	l := logtest.New(t)
 	w := l.Append(600, 0b111110)
 	shown := l.View()
@@ -21,18 +22,16 @@ func TestKnownBugTheOnlySourceCanHideSignatures(t *testing.T) {
 	log, err := logsearch.Open(l.Policy(), nil)
 	logtest.Must(t, err)
 	profile := &Profile{Dir: t.TempDir(), Policy: l.Policy(), Log: log, Progress: func(int, int) {}}
-	marked, failure := profile.Write(t.Context(), shown, time.Now())
-	logtest.Must(t, failure)
-	if marked > 0 {
-		failure = fmt.Errorf("%d entries that verify are marked as revoked", marked)
+	marked, err := profile.Write(t.Context(), shown, time.Now())
+	if logtest.Must(t, err); marked == 0 {
+		t.Error("the profile accepts entries whose quorum it has not seen")
 	}
-	knownbug.Shows(t, failure)
 }
 
 // Only lantern revoke lists the twin, and only if that has an entry by then.
 func TestKnownBugAListOfFormat2LacksANegatedKey(t *testing.T) {
-	l, listed := withTwins(t, logtest.New(t))
-	l.Revoke(0, revocation.New(nil, []mtc.Hash{sha256.Sum256(listed)}))
+	l := withTwins(logtest.New(t))
+	l.Revoke(0, revocation.New(nil, []mtc.Hash{sha256.Sum256(sealtest.Key(0))}))
 	var failure error
 	if marked := markedKeys(t, l); marked != 2 {
 		failure = fmt.Errorf("%d of a listed key's two points are marked", marked)

@@ -8,10 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lantern-trust/lantern/internal/lab/history"
 	"github.com/lantern-trust/lantern/internal/log/logsearch"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
-	"github.com/lantern-trust/lantern/internal/operator/issuertest"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/revocation"
 )
@@ -50,21 +48,4 @@ func TestAProfileOfAnUpgradedLog(t *testing.T) {
 			}
 		}
 	}
-}
-
-// withTwins appends a batch with an entry for a key, and one for its negated point.
-func withTwins(t *testing.T, l *logtest.Log) (_ *logtest.Log, key []byte) {
-	t.Helper()
-	key = issuertest.SPKI(issuertest.NewKey())
-	l.Author.Sites = func(_ uint64, i int) (history.Site, bool) {
-		return history.Site{Key: [][]byte{key, revocation.Negated(key)}[i], Names: []string{"a.test"}, Validators: l.Policy().Members()}, true
-	}
-	l.Append(2, logtest.Everyone)
-	return l, key
-}
-
-func markedKeys(t *testing.T, l *logtest.Log) int {
-	marked, err := newProfile(t, l).compromised(t.Context(), l.View())
-	logtest.Must(t, err)
-	return len(marked)
 }

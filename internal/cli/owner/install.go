@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -93,8 +94,8 @@ func (s *site) takeIn(ctx context.Context, all []*kept) ([]*kept, error) {
 	if name, lacks := lacking(cert.Certificate, s.settings.Names); lacks {
 		return all, fmt.Errorf("%s is not for %s, so it is not served", file, name)
 	}
-	if len(all) > 0 && cert.agrees(all[0]) {
-		return all, nil
+	if len(all) > 0 && cert.is(all[0]) && (cert.compact == nil || all[0].compact == nil || bytes.Equal(cert.compact, all[0].compact)) {
+		return all, nil // A slice's certificate has a standalone form for each later slice.
 	}
 	key, err := s.readKey(s.settings.Key)
 	if err != nil {

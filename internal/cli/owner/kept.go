@@ -108,11 +108,6 @@ func (k *kept) is(other *kept) bool {
 	return k != nil && k.Index == other.Index && bytes.Equal(k.AppendEntry(nil), other.AppendEntry(nil))
 }
 
-// agrees is is, for copies of which one may have a damaged proof.
-func (k *kept) agrees(other *kept) bool {
-	return k.is(other) && (k.compact == nil || other.compact == nil || bytes.Equal(k.compact, other.compact))
-}
-
 func (k *kept) file(suffix string) string {
 	return filepath.Join(keptDir, fmt.Sprintf("%s-%d%s", k.NotBefore.UTC().Format("20060102T150405Z"), k.Index, suffix))
 }

@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -21,7 +22,7 @@ func (s *site) takeLoose(ctx context.Context, all []*kept) ([]*kept, error) {
 	}
 	for _, file := range files {
 		k := s.certificateIn(file)
-		if k == nil || s.isTheirs(file) || slices.ContainsFunc(all, k.agrees) {
+		if k == nil || s.isTheirs(file) || slices.ContainsFunc(all, k.addsNothingTo) {
 			continue
 		}
 		newest := file == certificateFile && (first || newestFirst(k, all[0]) < 0)
@@ -46,6 +47,11 @@ func (s *site) takeLoose(ctx context.Context, all []*kept) ([]*kept, error) {
 		slices.SortFunc(all, newestFirst)
 	}
 	return all, nil
+}
+
+// addsNothingTo reports whether k can neither repair nor complete a kept certificate.
+func (k *kept) addsNothingTo(other *kept) bool {
+	return bytes.Equal(k.der(), other.der()) || k.is(other) && k.compact == nil && other.compact != nil
 }
 
 // checkLoose says why a certificate is not the site's. Anyone can have any public key

@@ -114,6 +114,15 @@ func TestASlicesCertificate(t *testing.T) {
 		renew(w, NotDue)
 		w.wantForm(serverFile, second, false)
 	})
+	simulateSlices(t, "is repaired from its copy", func(w *world) {
+		first := request(w)
+		file := filepath.Join(w.Dir, w.newestKept().file(standaloneSuffix))
+		k := must(userfile.Load(file, parseKept))
+		k.standalone[len(k.standalone)-100] ^= 1
+		put(string(k.withKey(k.standalone)), file)
+		renew(w, NotDue)
+		w.wantForm(serverFile, first, true)
+	})
 	simulateSlices(t, "has another in its batch", func(w *world) {
 		first, second := request(w), request(w)
 		w.closeAfter(1)
