@@ -14,4 +14,4 @@ they all have files open. A standalone server's connections had no bound either.
 | Before | 10,875 | 8,613 | 512 |
 | After | 20,000 | 0 | 0 |
 
-**Test.** `TestSitesBeyondTheOpenFilesTakeTheNextBatch` has the waves. The pile-up takes a slow disk, so only the runs above show it.
+**Tests.** `TestOrdersThatEndTogetherShareTheSpareFiles`, `TestSitesBeyondTheOpenFilesTakeTheNextBatch`.

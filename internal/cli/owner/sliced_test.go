@@ -116,7 +116,7 @@ func TestASlicesCertificate(t *testing.T) {
 	})
 	simulateSlices(t, "is repaired from its copy", func(w *world) {
 		first := request(w)
-		file := filepath.Join(w.Dir, w.newestKept().file(standaloneSuffix))
+		file := filepath.Join(w.Dir, (&kept{Certificate: first}).file(standaloneSuffix))
 		k := must(userfile.Load(file, parseKept))
 		k.standalone[len(k.standalone)-100] ^= 1
 		put(string(k.withKey(k.standalone)), file)
