@@ -46,7 +46,7 @@ func TestOrdersThatEndTogetherShareTheSpareFiles(t *testing.T) {
 		var limit syscall.Rlimit
 		must(0, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit))
 		open := len(must(os.ReadDir("/dev/fd")))
-		must(0, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: uint64(open + sites + 4*parallelSites), Max: limit.Max}))
+		must(0, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: uint64(open + sites + 3*parallelSites), Max: limit.Max}))
 		defer func() { must(0, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &limit)) }()
 		for _, result := range w.renew(Renewal{openFiles: files.Unlimited}, top) {
 			w.wantState(result, Renewed, "")

@@ -22,14 +22,15 @@ func (l link) RoundTrip(r *http.Request) (*http.Response, error) { return l(r) }
 func TestAWatchOutlastsALinksTroubles(t *testing.T) {
 	const entries = 10 * 256
 	l := logtest.New(t, entries)
-	failEveryOther := func(status int) func(*http.Request, *http.Response, int32) {
+	type trouble func(_ *http.Request, _ *http.Response, count int32)
+	failEveryOther := func(status int) trouble {
 		return func(_ *http.Request, answer *http.Response, count int32) {
 			if count%2 == 1 {
 				answer.StatusCode = status
 			}
 		}
 	}
-	for name, trouble := range map[string]func(_ *http.Request, _ *http.Response, count int32){
+	for name, spoil := range map[string]trouble{
 		"far away":    func(r *http.Request, _ *http.Response, _ int32) { pace.For(r.Context(), 20*time.Second) },
 		"bad gateway": failEveryOther(http.StatusBadGateway),
 		"unavailable": failEveryOther(http.StatusServiceUnavailable),
@@ -49,7 +50,7 @@ func TestAWatchOutlastsALinksTroubles(t *testing.T) {
 			l.Handler.ServeHTTP(w, r)
 			answer := w.Result()
 			if strings.Contains(r.URL.Path, "/tile/") {
-				trouble(r, answer, count.Add(1))
+				spoil(r, answer, count.Add(1))
 			}
 			if err := r.Context().Err(); err != nil {
 				return nil, err
