@@ -17,6 +17,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/logtest"
 	"github.com/lantern-trust/lantern/internal/operator/peer"
 	"github.com/lantern-trust/lantern/internal/operator/slicehost"
+	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
@@ -35,6 +36,7 @@ const operators = 7
 type cluster struct {
 	testing.TB
 	policy *policy.Policy
+	first  *apply.State // slice 0, if the log began in an earlier format
 	dirs   [operators + 1]string
 	disks  [operators + 1]disk.Disk
 	nodes  [operators + 1]atomic.Pointer[node] // nil while one is stopped
@@ -51,8 +53,16 @@ type node struct {
 }
 
 func newCluster(t testing.TB, period time.Duration) *cluster {
-	template := policy.Policy{Start: time.Now().Truncate(time.Second), Period: period, WindowLength: 24, Instant: true, MTCDraft: mtc.Draft9}
+	c := newStoppedCluster(t, policy.Policy{Start: time.Now().Truncate(time.Second), Period: period, Instant: true, MTCDraft: mtc.Draft9})
+	for number := range c.policy.Members().All() {
+		c.start(number)
+	}
+	return c
+}
+
+func newStoppedCluster(t testing.TB, template policy.Policy) *cluster {
 	c := &cluster{TB: t}
+	template.WindowLength = 24
 	c.policy, _ = policytest.New(template, operators)
 	for from := range c.policy.Members().All() {
 		c.dirs[from] = t.TempDir()
@@ -68,9 +78,6 @@ func newCluster(t testing.TB, period time.Duration) *cluster {
 			c.stop(number)
 		}
 	})
-	for number := range c.policy.Members().All() {
-		c.start(number)
-	}
 	return c
 }
 
@@ -99,7 +106,7 @@ func (c *cluster) up() (up policy.Set) {
 func (c *cluster) config(number int) slicehost.Config {
 	keys := policytest.Keys(number, 0)
 	return slicehost.Config{
-		Dir: c.dirs[number], Disk: c.disks[number], Policy: c.policy, Self: number, Keys: message.NewKeyring(number, keys),
+		Dir: c.dirs[number], Disk: c.disks[number], Policy: c.policy, Start: c.first, Self: number, Keys: message.NewKeyring(number, keys),
 		Sign: func(p *policy.Policy, head *window.Slice, at time.Time) (window.Signature, error) {
 			return window.SignSlice(p, head, number, keys.Cosign, at)
 		},

@@ -34,6 +34,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/operator/peer"
 	"github.com/lantern-trust/lantern/internal/operator/slicedriver"
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
+	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/internal/storage/disk"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
@@ -86,6 +87,7 @@ type Host struct {
 	origins  *origins.Origins
 	follower *mirror.Follower
 	tools    slicedriver.Tools
+	verifier *memo
 
 	urgent, bulk chan func() // the loop's inputs
 	queued       sync.Map    // a *semaphore.Weighted of queueBytes, by stream
@@ -98,7 +100,8 @@ type Host struct {
 func Open(c Config) (*Host, error) {
 	h := &Host{
 		config: c, urgent: make(chan func(), queueLength), bulk: make(chan func(), queueLength),
-		cores: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)-1))),
+		cores:    semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)-1))),
+		verifier: newMemo(message.NewVerifier()),
 	}
 	h.ctx, h.end = context.WithCancel(context.Background())
 	err := h.openLog()

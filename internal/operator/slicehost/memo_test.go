@@ -1,0 +1,47 @@
+package slicehost
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/protocol/seal/sealtest"
+	"github.com/lantern-trust/lantern/policy"
+)
+
+type counter struct {
+	message.SliceVerifier
+	checks int
+}
+
+func (c *counter) Signed(p *policy.Policy, operator int, signed, signature []byte) bool {
+	c.checks++
+	return c.SliceVerifier.Signed(p, operator, signed, signature)
+}
+
+func TestAMemoVouchesOnlyForTheSameKeyMessageAndSignature(t *testing.T) {
+	p, _ := policytest.New(policy.Policy{}, 7)
+	rotated, err := policytest.Amendment(p, policytest.Rotate(1)).Preview(p)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := &counter{SliceVerifier: message.NewVerifier()}
+	m, text := newMemo(c), []byte("a seal")
+	signature := sealtest.Signer(p, 1)(text)
+	for range 3 {
+		if !m.Signed(p, 1, text, signature) || c.checks != 1 {
+			t.Fatalf("a good signature was refused, or checked %d times", c.checks)
+		}
+	}
+	if m.Signed(p, 2, text, signature) || m.Signed(p, 9, text, signature) || m.Signed(rotated, 1, text, signature) ||
+		m.Signed(p, 1, text[1:], signature) || m.Signed(p, 1, text, sealtest.Unsigned(text)) {
+		t.Error("a signature passed for another")
+	}
+	for i := range 3 * memoSize {
+		m.Signed(p, 1, fmt.Append(nil, i), nil)
+	}
+	if held := len(m.newer) + len(m.older); held > 2*memoSize {
+		t.Errorf("it holds %d signatures", held)
+	}
+}
