@@ -217,7 +217,7 @@ func (s *Store) loadCosignatures() error {
 	case errors.Is(err, fs.ErrNotExist):
 	case isDamage(err):
 		s.log.Error("stored cosignatures are damaged, and will be fetched again", "error", err)
-		s.damaged = append(s.damaged, path)
+		s.damaged, s.unsaved = append(s.damaged, path), true
 	default:
 		return err
 	}

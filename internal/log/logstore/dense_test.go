@@ -185,3 +185,20 @@ func TestAViewCarriesTheLargestSizeThatAnAbsentOperatorSigned(t *testing.T) {
 		t.Errorf("the store keeps more than one cosignature: %v", err)
 	}
 }
+
+func TestCosignaturesAreWrittenAtTheNextWindow(t *testing.T) {
+	l := logtest.NewDense(t, mtc.Draft9, 600)
+	path := filepath.Join(l.Dir, "cosignatures")
+	l.Slice(7, 300)
+	if _, err := os.Stat(path); err == nil {
+		t.Error("a cosignature that the view does not need cost a write")
+	}
+	l.Append(0, logtest.Everyone)
+	logtest.FlipBit(t, path, 50)
+	if err := logstore.Check(l.Dir, l.Policy()); !errors.Is(err, logstore.ErrDamaged) {
+		t.Errorf("Check gave %v", err)
+	}
+	l.Copy = logtest.Open(t, l.Dir, l.Policy(), logstore.Config{})
+	l.Append(0, logtest.Everyone)
+	logtest.Must(t, logstore.Check(l.Dir, l.Policy()))
+}

@@ -1,6 +1,7 @@
 package logstore_test
 
 import (
+	"crypto"
 	"errors"
 	"io/fs"
 	"log/slog"
@@ -12,6 +13,8 @@ import (
 	"testing"
 
 	"github.com/lantern-trust/lantern/bundle"
+	"github.com/lantern-trust/lantern/internal/lab/history"
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/lab/volatile"
 	"github.com/lantern-trust/lantern/internal/lab/volatile/volatiletest"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
@@ -392,4 +395,41 @@ func TestAGrownBatchIsPrunedOnAFullDisk(t *testing.T) {
 	_, err = s.Outline(0)
 	logtest.Must(t, err)
 	checkProofs(t, s, s.Latest().Window)
+}
+
+func TestASliceAfterTheCloseCountsForItsBatch(t *testing.T) {
+	p, steps := script(t, []int{10}, []int{300})
+	s, _ := mustOpenLog(t, t.TempDir(), p, steps[:3]...)
+	log := steps[2].log()
+	signature, err := policytest.Keys(7, 0).Cosign.Sign(nil, mtc.CosignedMessage(p.Operator(7).CosignerID, p.CAID, 0, log), crypto.Hash(0))
+	logtest.Must(t, err)
+	logtest.Must(t, s.Cosign(window.Cosignature{Operator: 7, Size: log.End, Root: log.Hash, Signature: signature}))
+	logtest.Must(t, s.Latest().Verify(p))
+
+	// A copy has no open batch, and takes the proof as it is.
+	c := logtest.NewCopy(t, p, logstore.Config{})
+	logtest.Must(t, c.Publish(steps[1].closing))
+	if !c.LacksCosignatures(s.Tip()) {
+		t.Error("the copy does not ask for the cosignature")
+	}
+	logtest.Must(t, c.TakeCosignatures(s.View()))
+	logtest.Must(t, c.KeepEdge(0, mtc.Edge{}))
+	logtest.Must(t, copyIn(c.Store, 0, []bundle.Bundle{new(bundle.Builder).Encode(steps[0].entries)}))
+	for _, s := range []*logstore.Store{s, c.Store} {
+		if signers := s.SignersOf(0, bundle.Width); signers != firstFive.With(7) || s.LacksCosignatures(c.Tip()) {
+			t.Errorf("the entry's signers are %v", signers)
+		}
+	}
+}
+
+func TestACandidateOfAnEarlierFormatIsNotTakenForAClose(t *testing.T) {
+	p, steps := script(t, []int{300, 5})
+	dir := t.TempDir()
+	s, l := mustOpenLog(t, dir, p)
+	rival := &history.Author{Policy: p, Format: window.Format2}
+	bundles := rival.Next(10)
+	logtest.Must(t, s.Stage(rival.Window, bundles))
+	logtest.Must(t, errors.Join(steps[0].do(s, l), l.Release()))
+	s, _ = mustOpenLog(t, dir, p, steps[1:]...)
+	checkSteps(t, s, steps)
 }

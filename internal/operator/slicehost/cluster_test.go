@@ -148,13 +148,17 @@ func (c *cluster) node(number int) *node { return c.nodes[number].Load() }
 func (c *cluster) RoundTrip(r *http.Request) (*http.Response, error) {
 	for number := range c.policy.Members().All() {
 		if n := c.node(number); n != nil && c.policy.Operator(number).URL == "http://"+r.URL.Host {
-			return n.serve(r)
+			w := httptest.NewRecorder()
+			if err := n.serve(w, r); err != nil {
+				return nil, err
+			}
+			return w.Result(), nil
 		}
 	}
 	return nil, errors.New("the operator is stopped")
 }
 
-func (n *node) serve(r *http.Request) (resp *http.Response, err error) {
+func (n *node) serve(w http.ResponseWriter, r *http.Request) (err error) {
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
 	defer context.AfterFunc(n.alive, cancel)()
@@ -165,11 +169,8 @@ func (n *node) serve(r *http.Request) (resp *http.Response, err error) {
 			panic(cause)
 		}
 	}()
-	w := httptest.NewRecorder()
 	n.server.ServeHTTP(w, r.Clone(ctx))
-	resp = w.Result()
-	resp.Request = r
-	return resp, nil
+	return nil
 }
 
 type sender struct {

@@ -238,11 +238,23 @@ func TestAllComeBackFromAPowerCut(t *testing.T) {
 	})
 }
 
+// passSnapshot goes on until a start would not repeat the first slices.
+func (o *owner) passSnapshot() {
+	for o.node(7).Summary().Stored < 36 {
+		o.obtain(1, 1)
+	}
+}
+
 func TestALostLogIsMadeAgainBeforeTheCoreSigns(t *testing.T) {
-	inCluster(t, func(t *testing.T, o *owner) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		o := &owner{cluster: newCluster(t, 4*period)}
 		closed := o.obtain(1, 10)
 		o.awaitClose()
 		open := o.obtain(1, 300)
+		if o.passSnapshot(); o.batch() != 1 {
+			t.Fatal("the batch has closed")
+		}
 		o.stop(7)
 		logtest.Must(t, os.RemoveAll(filepath.Join(o.dirs[7], "log")))
 		o.start(7)
@@ -254,9 +266,7 @@ func TestALostLogIsMadeAgainBeforeTheCoreSigns(t *testing.T) {
 
 func TestAHostRefusesAnIndexThatIsBehindItsCore(t *testing.T) {
 	inCluster(t, func(t *testing.T, o *owner) {
-		for o.node(7).Summary().Stored < 40 { // past a snapshot, so that no start repeats them all
-			o.obtain(1, 1)
-		}
+		o.passSnapshot()
 		o.stop(7)
 		logtest.Must(t, os.RemoveAll(filepath.Join(o.dirs[7], "recent")))
 		if _, err := slicehost.Open(o.config(7)); !errors.Is(err, wal.ErrDamaged) {
