@@ -108,6 +108,15 @@ func (v View) needs(c Cosignature, carrier *Window) bool {
 	return ok && v[0].Format == Format3 && min(c.Size, carrier.Size) > max(first.Start, v.reach(c.Operator))
 }
 
+// keepFarthest drops, in place, each cosignature that adds nothing to the rest of v. That
+// leaves an operator at most one, on the newest window that will do.
+func (v View) keepFarthest() {
+	for i, s := range slices.Backward(v) {
+		v[i] = s.cosigned(nil)
+		v[i] = s.cosigned(slices.DeleteFunc(slices.Clone(s.cosignatures), func(c Cosignature) bool { return !v.needs(c, s.Window) }))
+	}
+}
+
 // WithCosignatures returns v with its newest window carrying those of the cosignatures
 // that it needs, proved from the log's nodes. The caller must have verified their
 // signatures. It fails if one is not of that log, or the nodes do not reach its size.

@@ -163,6 +163,26 @@ func TestViewsKeepEverySignerOfEveryEntry(t *testing.T) {
 	}
 }
 
+// A source sends each new window with a smaller size than the last. If each seemed to add
+// something, the reader's view would outgrow what it can save, or tell a source.
+func TestAViewHasOneSignedSizeForEachOperator(t *testing.T) {
+	ca := policytest.NewCA(policy.Policy{Instant: true})
+	ca.Format = window.Format3
+	var sizes []window.Cosignature
+	for range 5 {
+		ca.Slice(subjects(1, firstFive)...)
+		sizes = append(sizes, ca.SignSlice(7).Cosignatures()...)
+	}
+	var reader window.View
+	for _, c := range slices.Backward(sizes) {
+		ca.Issue()
+		reader = window.NewView(slices.Concat(reader, cosigned(t, ca, ca.Sign(1, 2, 3, 4, 5), c))...)
+	}
+	if len(reader) != 2 || len(reader[0].Cosignatures()) > 0 || !reader.SignersOf(ca.Policy, 260).Has(7) {
+		t.Errorf("the reader holds windows %v", reader.Summary())
+	}
+}
+
 func checkReach(t *testing.T, p *policy.Policy, view window.View, reach map[int]uint64) {
 	t.Helper()
 	for _, batch := range view[0].Batches {

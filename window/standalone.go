@@ -53,7 +53,7 @@ func (s *SignedSlice) Standalone(p *policy.Policy, c *mtc.Certificate, path []mt
 	switch {
 	case !p.Sliced(c.NotBefore, c.NotAfter):
 		return nil, errors.New("the certificate is not of format 3")
-	case !s.Closes() && !(p.At(batch).Instant && s.Under(p).Instant):
+	case !s.Closes() && (!p.At(batch).Instant || !s.Under(p).Instant):
 		return nil, ErrNotInstant
 	}
 	c, err := c.WithPath(s.Log(), path)
@@ -108,7 +108,7 @@ func standaloneSigners(p *policy.Policy, c *mtc.Certificate) (signers policy.Set
 		return 0, err
 	}
 	batch, ok := p.BatchOfValidity(c.NotBefore, c.NotAfter)
-	newest, sliced := p, p.Sliced(c.NotBefore, c.NotAfter)
+	newest, sliced := p, c.NotBefore.Equal(p.Opening(batch))
 	p = p.At(batch)
 	switch {
 	case !ok:

@@ -25,18 +25,20 @@ type View []*Signed
 func NewView(windows ...*Signed) View {
 	windows = slices.Clone(windows)
 	slices.SortStableFunc(windows, func(a, b *Signed) int { return cmp.Compare(b.Number, a.Number) })
+	var live View
+	for _, s := range windows {
+		if last := len(live) - 1; last >= 0 && s.Number == live[last].Number {
+			live[last] = live[last].Merge(s.Signatures...).Carrying(s.cosignatures...)
+		} else if last < 0 || s.Number >= live[0].First() {
+			live = append(live, s)
+		}
+	}
+	live.keepFarthest()
 	var view View
 	var covered policy.Set
-	for len(windows) > 0 {
-		s := windows[0]
-		for windows = windows[1:]; len(windows) > 0 && windows[0].Number == s.Number; windows = windows[1:] {
-			s = s.Merge(windows[0].Signatures...).Carrying(windows[0].cosignatures...)
-		}
-		with := append(slices.Clip(view), s.cosigned(nil))
-		s = s.cosigned(slices.DeleteFunc(slices.Clone(s.cosignatures), func(c Cosignature) bool { return !with.needs(c, s.Window) }))
-		if len(view) == 0 || (s.Signers()&^covered != 0 || len(s.cosignatures) > 0) && s.Number >= view[0].First() {
-			view = append(view, s)
-			covered |= s.Signers()
+	for i, s := range live {
+		if i == 0 || s.Signers()&^covered != 0 || len(s.cosignatures) > 0 {
+			view, covered = append(view, s), covered|s.Signers()
 		}
 	}
 	return view
