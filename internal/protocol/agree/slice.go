@@ -39,7 +39,7 @@ func NewSlice(p *policy.Policy, self int, batch, slice uint64, rhythm Rhythm) *I
 // SliceTimeouts is [TimeoutsOf] for a slice. A round has syncs in it, so even a hasty one allows for slow disks.
 func SliceTimeouts(p *policy.Policy, round int) Timeouts {
 	unit := max(p.Tick(), 500*time.Millisecond) * time.Duration(1+max(0, round-p.Faults()))
-	return Timeouts{Proposal: unit, Data: unit * 3 / 2, Prevotes: unit * 3 / 2, Votes: unit / 4}
+	return Timeouts{Proposal: unit * 3 / 4, Data: unit, Prevotes: unit, Votes: unit / 4}
 }
 
 func (in *Instance) timeouts() Timeouts {

@@ -35,7 +35,7 @@ func TestWhichTimesAVoterTakes(t *testing.T) {
 		"now":                   {10 * time.Minute, 10 * time.Minute, true},
 		"four minutes ago":      {10 * time.Minute, 6 * time.Minute, true},
 		"six minutes ago":       {10 * time.Minute, 4 * time.Minute, false},
-		"within the timeout":    {time.Minute, time.Minute + 2*time.Second, true},
+		"within the timeout":    {time.Minute, time.Minute + 1500*time.Millisecond, true},
 		"ahead":                 {time.Minute, time.Minute + 10*time.Second, false},
 		"a close that is early": {time.Hour - 10*time.Second, time.Hour, false},
 		"before the first tick": {time.Minute, time.Millisecond, false},

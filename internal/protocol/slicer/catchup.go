@@ -72,12 +72,17 @@ func (c *catchup) hashOf(slice uint64) mtc.Hash {
 	return c.trail[c.target.Number-slice]
 }
 
-// landing returns the batch to leap to, or zero if this operator is near enough to replay.
+// landing returns the batch to leap to, or zero if this operator is near enough to replay. A replay may fall
+// a batch behind the horizon, but only while it moves: peers that have leapt themselves lack that batch.
 func (c *catchup) landing() uint64 {
-	if c.latest == nil || c.horizon(c.latest.Batch) <= c.state.Batch()+1 {
+	if c.latest == nil {
 		return 0
 	}
-	return c.horizon(c.latest.Batch)
+	horizon, open := c.horizon(c.latest.Batch), c.state.Batch()
+	if horizon <= open || horizon == open+1 && !c.due(c.enteredAt.Add(refresh)) {
+		return 0
+	}
+	return horizon
 }
 
 // awaitsWindow reports whether the last slice closes a batch and lacks a quorum. The log needs those signatures.
@@ -131,7 +136,7 @@ func (c *catchup) replay(link message.Link) *apply.State {
 
 func (c *catchup) receiveOpening(o *message.Opening) {
 	// The landing may have moved on by a batch since it was asked for.
-	if batch := o.Signed.Number + 1; c.leap != nil || batch > c.landing() || batch+1 < c.landing() {
+	if batch := o.Signed.Number + 1; c.leap != nil || batch <= c.state.Batch() || batch > c.landing() || batch+1 < c.landing() {
 		return
 	}
 	if state, err := apply.ParseOpening(c.newest, o.Signed.Window, o.Body); err == nil && c.amender.proves(state) {

@@ -153,6 +153,7 @@ func (c *Core) conclude() bool {
 func (c *Core) decide(state *apply.State, outcome *message.Outcome) {
 	if !c.restoring {
 		c.write(state.Number(), mtc.Hash{}, frame(message.SliceDecided, outcome))
+		c.needsSync = true // It is then on disk by the time that the entries are.
 	}
 	c.storer.queue = append(c.storer.queue, Step{Before: c.state, After: state, Change: outcome.Change})
 	c.enter(state, outcome.Proof, outcome.Settled)
@@ -160,7 +161,7 @@ func (c *Core) decide(state *apply.State, outcome *message.Outcome) {
 
 func (c *Core) enter(state *apply.State, proof agree.Votes, settled []mtc.Hash) {
 	closed := state.Batch() > c.state.Batch()
-	c.state = state
+	c.state, c.enteredAt = state, c.now
 	c.amender.learn(state.Policy())
 	c.notary.open()
 	c.pool.settle(settled)

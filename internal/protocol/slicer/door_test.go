@@ -205,6 +205,22 @@ func TestARepackWaitsForSlowOperators(t *testing.T) {
 	}
 }
 
+func TestNearLiarsDoNotCrowdOutDistantValidators(t *testing.T) {
+	c := newCast(t, instant, 7)
+	c.op(2).stalls, c.op(3).stalls = is[*Sign], is[*Sign]
+	c.op(6).stalls, c.op(7).stalls = is[*Examine], is[*Examine]
+	id := c.op(1).submit(c.request())
+	c.wait(300 * time.Millisecond)
+	c.op(6).stalls, c.op(7).stalls = nil, nil
+	c.expect(id, 0, Complete)
+}
+
+func TestOneThatNeverAnswersCostsHalfATickAndNotTheWholeWait(t *testing.T) {
+	c := newCast(t, instant, 7)
+	c.op(7).stalls = is[*Examine]
+	c.expect(c.op(1).submit(c.request()), c.founding.Tick()/2, Sealed)
+}
+
 func TestAnEndorserWithAWrongClockIsNotCounted(t *testing.T) {
 	c := newCast(t, policy.Policy{Instant: true, Period: time.Hour}, 7)
 	c.op(7).skew = 2 * maxDrift

@@ -34,7 +34,7 @@ func notYet(detail string) request.Verdict {
 func (e *endorser) receive(from int, c *seal.Parcel) {
 	h := e.pool.byName[c.Name]
 	if h != nil && h.reply != nil && from == c.Door {
-		e.send(only(from), h.reply)
+		e.relay(only(from), h.reply)
 		return
 	}
 	offered := from == c.Door && e.pool.isCurrent(c.Ref) && e.peers.recovered && e.serves(c.Batch) && (h == nil || !h.offered && h.seal == nil)
@@ -94,6 +94,7 @@ func (e *endorser) examined(t *Examine) {
 			continue
 		}
 		e.pool.keep(h, t.Slice+e.newest.Lapse())
+		e.promised = true
 		e.reply(c, t.Verdicts[i], seal.Endorse(e.newest, c.Ref, e.Self, yes, t.Slice, t.Clock, e.signer()))
 	}
 	e.pool.drop(func(h *held) bool { return refused[h.Name] && h.seal == nil && h.written == 0 })

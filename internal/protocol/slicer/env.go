@@ -2,6 +2,7 @@ package slicer
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
@@ -17,10 +18,11 @@ const maxUnsynced = 1 << 20
 // An env is what every part has: the configuration, the last decided slice, the time, and the next Ready.
 type env struct {
 	Config
-	state  *apply.State   // only [Core.enter] changes it
-	newest *policy.Policy // it may have amendments that state has yet to reach
-	roster policy.Set
-	tick   time.Duration
+	state     *apply.State   // only [Core.enter] changes it
+	enteredAt time.Time      // when it last did
+	newest    *policy.Policy // it may have amendments that state has yet to reach
+	roster    policy.Set
+	tick      time.Duration
 	// floor is the first batch that may lack its window, as far as proven amendments show.
 	floor uint64
 
@@ -29,9 +31,11 @@ type env struct {
 	wake  time.Time
 
 	ready     Ready
-	unsynced  int  // the bytes of ready.Writes
-	needsSync bool // an effect depends on them
-	restoring bool // messages come from the disk, and are not written again
+	unsynced  int    // the bytes of ready.Writes
+	needsSync bool   // an effect depends on them
+	promised  bool   // they have the record of a vote or an endorsement
+	durable   uint64 // the last slice whose decision an earlier Ready has written
+	restoring bool   // messages come from the disk, and are not written again
 }
 
 // next returns the first slice that is not decided.
@@ -79,7 +83,7 @@ func (e *env) takeReady() Ready {
 	ready := e.ready
 	e.ready = Ready{}
 	if e.needsSync || e.unsynced >= maxUnsynced {
-		e.needsSync, e.unsynced = false, 0
+		e.needsSync, e.promised, e.unsynced, e.durable = false, false, 0, e.state.Number()
 	} else {
 		e.ready.Writes, ready.Writes = ready.Writes, nil
 	}
@@ -115,6 +119,22 @@ func (e *env) send(to policy.Set, raw []byte) {
 // mention sends what promises nothing new, and so needs no sync.
 func (e *env) mention(to policy.Set, raw []byte) {
 	e.ready.Sends = append(e.ready.Sends, Send{To: to, Raw: raw, Early: true})
+}
+
+// relay sends what may have a vote or an endorsement of this operator's in it. It waits only if one is new.
+func (e *env) relay(to policy.Set, raw []byte) {
+	if e.promised {
+		e.send(to, raw)
+	} else {
+		e.mention(to, raw)
+	}
+}
+
+// sendStored sends the write of that name, if there is one.
+func (e *env) sendStored(to int, name mtc.Hash) {
+	pending := slices.ContainsFunc(e.ready.Writes, func(w Write) bool { return w.Name == name })
+	e.needsSync = e.needsSync || pending
+	e.ready.Sends = append(e.ready.Sends, Send{To: only(to), Stored: name, Early: !pending})
 }
 
 // start starts a task: after all that has been written is synced, unless it [IsEarly].

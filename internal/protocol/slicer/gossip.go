@@ -62,8 +62,7 @@ func (g *gossip) pulse() message.Pulse {
 	return s
 }
 
-// sendPulse encloses votes whenever the pulse may end a recovery. They were synced before they first
-// left, unless that is in this step, and then the pulse waits with them.
+// sendPulse encloses votes whenever the pulse may end a recovery.
 func (g *gossip) sendPulse(p *remote, s message.Pulse, full bool) {
 	s.Echo = p.pulse.Stamp
 	if p.pulse.Recovering || full && g.peers.isUp(p) {
@@ -73,7 +72,7 @@ func (g *gossip) sendPulse(p *remote, s message.Pulse, full bool) {
 		s.Enclosed = s.Enclosed[max(0, len(s.Enclosed)-message.MaxEnclosed):]
 	}
 	if len(s.Enclosed) > 0 {
-		g.send(only(p.number), frame(message.SlicePulse, &s))
+		g.relay(only(p.number), frame(message.SlicePulse, &s))
 	} else {
 		g.mention(only(p.number), frame(message.SlicePulse, &s))
 	}
@@ -105,10 +104,9 @@ func (g *gossip) serve(p *remote, names message.Want) {
 	p.names += len(names)
 	for _, name := range names {
 		if raw := g.named(name); raw != nil {
-			g.mention(only(p.number), raw)
+			g.relay(only(p.number), raw)
 		} else {
-			g.needsSync = true
-			g.ready.Sends = append(g.ready.Sends, Send{To: only(p.number), Stored: name})
+			g.sendStored(p.number, name)
 		}
 	}
 }

@@ -87,11 +87,7 @@ func (p *pool) receiveSeal(from int, s *seal.Seal, raw []byte) {
 	}
 	if h := p.hold(s.Parcel, 2*Budget); h != nil && h.seal == nil {
 		h.seal, h.sealedAt = s, p.now
-		if to := p.others() &^ only(from) &^ only(s.Parcel.Door); from == p.Self {
-			p.send(to, raw) // Its own endorsement may be among them.
-		} else {
-			p.mention(to, raw)
-		}
+		p.relay(p.others()&^only(from)&^only(s.Parcel.Door), raw)
 	}
 }
 

@@ -32,7 +32,7 @@ func (v *voter) compose() *apply.Proposal {
 	}
 	// A leader whose clock is slow goes by the time since the last decision.
 	earliest := v.state.Earliest()
-	if !earliest.Before(closes) || !v.passed(earliest) && !v.due(v.opened.Add(v.tick)) {
+	if !earliest.Before(closes) || !v.passed(earliest) && !v.due(v.enteredAt.Add(v.tick)) {
 		return nil
 	}
 	seals, _ := v.pool.listable()
@@ -62,7 +62,7 @@ func (v *voter) Due() bool {
 	if v.passed(closes) {
 		return true
 	}
-	if !v.state.Earliest().Before(closes) || !v.due(v.opened.Add(v.tick)) {
+	if !v.state.Earliest().Before(closes) || !v.due(v.enteredAt.Add(v.tick)) {
 		return false
 	}
 	seals, oldest := v.pool.listable()

@@ -11,8 +11,8 @@ import (
 )
 
 // A Ready is the effects of one step. Order matters in one way only: Writes must be synced, as
-// one commit, before anything else in it is begun, but for what is early. No endorsement, vote
-// or use of the signing key then comes before the record of it.
+// one commit, before any later Ready is begun, and before anything else in this one but for what is
+// early. No endorsement, vote or use of the signing key then comes before the record of it.
 type Ready struct {
 	// Err stops the core. Nothing else in the Ready may then be done, and the
 	// core must not be used again.

@@ -112,6 +112,31 @@ func TestAnEmptyOperatorReplaysOnlyALifetimeAndCanTeachAnother(t *testing.T) {
 	}
 }
 
+// It is near enough to replay, but the only peers left have leapt over its batch, and need it for their quorum.
+func TestAnOperatorLeapsOverWhatNoPeerCanReplay(t *testing.T) {
+	c := newCast(t, policy.Policy{Instant: true, Period: 10 * time.Second}, 4)
+	c.passClose()
+	c.passClose()
+	c.op(4).crash()
+	for range c.founding.Lifetime + 3 {
+		c.passClose()
+	}
+	for _, a := range c.actors[1:3] {
+		a.crash()
+		a.disk = newDisk()
+		a.boot()
+	}
+	c.lose = dropping(set(4), everyone, message.SliceRecall)
+	c.op(4).boot()
+	c.wait(2 * time.Second)
+	c.op(1).crash()
+	c.lose = nil
+	c.wait(3 * c.founding.Period)
+	if c.op(4).issue(); c.op(2).leaps != 1 || c.op(4).leaps != 1 {
+		t.Errorf("they have leapt %d and %d times", c.op(2).leaps, c.op(4).leaps)
+	}
+}
+
 // Its entry is in a batch that the door leaps over.
 func TestARequestIsNotRejectedByAnIndexWithAGap(t *testing.T) {
 	c := newCast(t, policy.Policy{Instant: true, Period: 10 * time.Second}, 4)

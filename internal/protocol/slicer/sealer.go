@@ -243,7 +243,7 @@ func (s *sealer) isEarlyEnough(k *pack) bool {
 		}
 		k.enoughAt = s.now
 	}
-	return s.due(k.enoughAt.Add(s.tick / 10))
+	return s.due(k.enoughAt.Add(s.tick/10)) && s.due(k.sentAt.Add(s.tick/2))
 }
 
 // doubts reports whether an endorser has lately left an entry short, or has signed none of the heads that are kept.

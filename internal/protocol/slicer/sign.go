@@ -120,7 +120,7 @@ func (n *notary) sign() {
 	for _, number := range numbers {
 		if h := n.find(number); h != nil && !h.Signers().Has(n.Self) && n.serves(h.Batch) {
 			n.signing = true
-			n.start(&Sign{Policy: n.newest, Head: h.Slice, At: n.dateFor(h)})
+			n.start(&Sign{Policy: n.newest, Head: h.Slice, At: n.dateFor(h), recorded: h.Number <= n.durable})
 			return
 		}
 	}

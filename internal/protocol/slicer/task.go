@@ -21,9 +21,11 @@ type Task interface {
 // IsEarly reports whether a task rests on none of its Ready's Writes. On a slow disk, each
 // that waited for them would delay a certificate by a sync.
 func IsEarly(t Task) bool {
-	switch t.(type) {
-	case *Prepare, *Examine, *Append:
+	switch t := t.(type) {
+	case *Prepare, *Examine, *Append, *Publish, *Recall:
 		return true
+	case *Sign:
+		return t.recorded
 	}
 	return false
 }
@@ -105,14 +107,16 @@ type Step struct {
 // Closes reports whether the slice ends its batch. Its list is then Before.Revocations().
 func (s Step) Closes() bool { return s.After.Batch() > s.Before.Batch() }
 
-// Sign is a call of [window.SignSlice]. It starts after the head's entries have been appended, and the
-// writes before it synced: the decision among them.
+// Sign is a call of [window.SignSlice]. It starts after the head's entries have been appended, and its
+// decision synced.
 type Sign struct {
 	urgent
 	Policy    *policy.Policy
 	Head      *window.Slice
 	At        time.Time
 	Signature window.Signature // the result
+
+	recorded bool // an earlier Ready has written the decision
 }
 
 // Publish has the log keep and serve signatures on heads whose entries it has. A head comes

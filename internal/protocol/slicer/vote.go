@@ -30,9 +30,8 @@ type ballot struct {
 	agreement  *agree.Instance
 	candidates map[mtc.Hash]*candidate
 	arrived    map[int]time.Time // by round: the clock when its proposal came
-	opened     time.Time
-	active     bool   // a proposal or a vote has been seen
-	began      uint64 // the round of pulses in which that was
+	active     bool              // a proposal or a vote has been seen
+	began      uint64            // the round of pulses in which that was
 }
 
 // A candidate is a proposal's body, and what it yields.
@@ -46,7 +45,7 @@ type candidate struct {
 }
 
 func (v *voter) open(proof agree.Votes) {
-	v.last, v.ballot = proof, ballot{candidates: map[mtc.Hash]*candidate{}, arrived: map[int]time.Time{}, opened: v.now}
+	v.last, v.ballot = proof, ballot{candidates: map[mtc.Hash]*candidate{}, arrived: map[int]time.Time{}}
 	v.agreement = agree.NewSlice(v.inForce(), v.Self, v.state.Batch(), v.next(), v)
 }
 
@@ -137,7 +136,7 @@ func (v *voter) conclusion() (*apply.State, *message.Outcome) {
 		outcome.Settled = append(outcome.Settled, h.Name)
 	}
 	// A liar may have shown its precommit to only some, and the others would wait for a pulse.
-	v.send(v.others(), frame(message.SliceVotes, proof))
+	v.relay(v.others(), frame(message.SliceVotes, proof))
 	return c.result.State, outcome
 }
 
@@ -197,7 +196,7 @@ func (v *voter) Reachable(operator int) bool { return v.peers.reachable().Has(op
 
 func (v *voter) Propose(c *agree.Proposal) {
 	if body := v.candidate(c.Cut).body; body != nil {
-		v.send(v.others(), frame(message.SliceBody, body)) // It may have this operator's own endorsement.
+		v.relay(v.others(), frame(message.SliceBody, body))
 		v.keep(c.Cut)
 	}
 	v.arrived[c.Round] = v.clock
@@ -218,6 +217,7 @@ func (v *voter) Vote(vote *agree.Vote) {
 // declare syncs a statement on the next slice, and sends it to all.
 func (v *voter) declare(raw []byte) {
 	v.stir()
+	v.promised = true
 	v.write(v.next(), mtc.Hash{}, raw)
 	v.send(v.others(), raw)
 }
