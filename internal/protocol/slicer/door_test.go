@@ -215,6 +215,17 @@ func TestNearLiarsDoNotCrowdOutDistantValidators(t *testing.T) {
 	c.expect(id, 0, Complete)
 }
 
+func TestTheYesOfOneThatDoesNotSignHastensNoSeal(t *testing.T) {
+	c := newCast(t, instant, 7)
+	c.op(2).stalls, c.op(3).stalls = is[*Sign], is[*Sign]
+	c.op(1).issue()
+	c.op(6).stalls, c.op(7).stalls = is[*Examine], is[*Examine]
+	id := c.op(1).submit(c.request())
+	c.wait(firstWait * 9 / 10)
+	c.op(6).stalls, c.op(7).stalls = nil, nil
+	c.expect(id, 0, Complete)
+}
+
 func TestOneThatNeverAnswersCostsHalfATickAndNotTheWholeWait(t *testing.T) {
 	c := newCast(t, instant, 7)
 	c.op(7).stalls = is[*Examine]
@@ -226,6 +237,17 @@ func TestAnEndorserWithAWrongClockIsNotCounted(t *testing.T) {
 	c.op(7).skew = 2 * maxDrift
 	if got := c.op(1).issue().Entry.Validators; got != everyone&^set(7) {
 		t.Errorf("validated by %v", got)
+	}
+}
+
+func TestAParcelOrReplyThatIsLostIsSentAgain(t *testing.T) {
+	for _, kind := range []message.Kind{message.SliceParcel, message.SliceReply} {
+		c := newCast(t, policy.Policy{}, 7)
+		c.lose = dropping(everyone, everyone, kind)
+		id := c.op(1).submit(c.request())
+		c.wait(time.Second)
+		c.lose = nil
+		c.expect(id, resendEvery, Included)
 	}
 }
 

@@ -228,8 +228,8 @@ func (s *sealer) attend(k *pack) (givenUp bool) {
 	return false
 }
 
-// isEarlyEnough reports whether every request has had a quorum's yeses for a moment, in which others
-// could follow. Liars would otherwise leave every first entry short, by answering before the farthest operators.
+// isEarlyEnough reports whether every request has had a quorum's yeses for a moment, and distant operators have had
+// the time to follow. Liars would otherwise leave every first entry short, by answering before the farthest operators.
 func (s *sealer) isEarlyEnough(k *pack) bool {
 	if !k.early || len(k.endorsements) < s.newest.Quorum {
 		return false
