@@ -72,19 +72,22 @@ func (r *Report) judge(p *policy.Policy, sources []*Source) {
 	case ready == p.Quorum:
 		r.warn("no spare operator: one more failure stops issuance")
 	}
-	r.noteProvenFork()
+	r.noteProvenFork(p)
 	for _, m := range r.Mirrors {
 		r.warnOfState("mirror "+m.URL, m)
 	}
 	r.Healthy = len(r.Problems) == 0
 }
 
-// noteProvenFork tells of two conflicting windows in an operator's evidence. They may both
-// be older than any that is served.
-func (r *Report) noteProvenFork() {
+// noteProvenFork tells of two conflicting windows or slices in an operator's evidence. They may both
+// be older than any that is served. Slices need no quorum to be evidence, so their signers are counted.
+func (r *Report) noteProvenFork(p *policy.Policy) {
+	isFork := func(f evidence.Finding) bool {
+		return f.Kind == "windows" || f.Kind == "slices" && f.Operators.Len() > p.Faults()
+	}
 	for _, o := range r.Operators {
-		if i := slices.IndexFunc(o.Proves, func(f evidence.Finding) bool { return f.Kind == "windows" }); i >= 0 {
-			r.problem("the log has forked: operator %d has conflicting signed windows for batch %d", o.Number, o.Proves[i].Batch)
+		if i := slices.IndexFunc(o.Proves, isFork); i >= 0 {
+			r.problem("the log has forked: operator %d has conflicting signed %s for batch %d", o.Number, o.Proves[i].Kind, o.Proves[i].Batch)
 			return
 		}
 	}
