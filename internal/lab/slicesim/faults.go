@@ -75,10 +75,6 @@ func (r *run) faults() []fault {
 	}
 	return []fault{
 		{"kill", (*process).stop},
-		{"long absence", func(p *process, _ time.Duration) {
-			p.absentUntil = r.between(r.storm*3/4, r.storm)
-			p.stop(p.absentUntil - r.now)
-		}},
 		{"power cut", (*process).cutPower},
 		{"power cut of several", func(p *process, d time.Duration) { r.each(r.subset().With(p.number), (*process).cutPower, d) }},
 		{"power cut of all", func(_ *process, d time.Duration) { r.each(r.everyone, (*process).cutPower, d) }},
@@ -127,6 +123,7 @@ func (r *run) planFaults() {
 		r.watch()
 		return
 	}
+	r.planLongFaults()
 	all := r.faults()
 	var drawn []fault
 	for range 2 + r.rand.IntN(6) {

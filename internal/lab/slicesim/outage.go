@@ -2,6 +2,32 @@ package slicesim
 
 import "time"
 
+// planLongFaults plans those that need most of a run: an operator misses more than a request's
+// lifetime, or many start again from a log that has been pruned.
+func (r *run) planLongFaults() {
+	if r.busy {
+		r.after(r.storm-r.upTo(r.storm/8), func() {
+			r.setTrap(r.anyMoment(), r.everyone, func(*process) { r.each(r.subset()|r.subset(), (*process).cutPower, time.Second) })
+		})
+	}
+	if r.policy.Period > 6*time.Second || r.oneIn(2) {
+		return
+	}
+	p, from, lasts := pick(r, r.processes...), r.upTo(r.storm/2), time.Duration(r.policy.Lifetime+4)*r.policy.Period
+	r.storm = max(r.storm, from+lasts+r.upTo(r.policy.Period))
+	r.after(from, func() {
+		switch {
+		case r.ended:
+		case r.oneIn(2):
+			r.block(only(p.number), r.everyone, allKinds, lasts)
+			r.block(r.everyone, only(p.number), allKinds, lasts)
+		default:
+			p.absentUntil = r.now + lasts
+			p.stop(lasts)
+		}
+	})
+}
+
 // planOutage has more than f operators gone for minutes or hours, from some moment of a slice.
 // Under a lock, the slice must be finished as it stands when they come back.
 func (r *run) planOutage() {

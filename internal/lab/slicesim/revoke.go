@@ -16,11 +16,7 @@ func (r *run) planRevocation(s *site) {
 	if !r.Revoke || r.ended || slices.Contains(r.formsOf(r.keys[0]), sha256.Sum256(s.Key)) || r.oneIn(3) {
 		return
 	}
-	r.after(pick(r, 0, r.upTo(2*time.Second), r.upTo(r.storm)), func() {
-		if !r.ended {
-			r.revoke(s)
-		}
-	})
+	r.after(pick(r, 0, r.upTo(2*time.Second), r.upTo(r.storm), r.storm-r.now+r.upTo(5*time.Second)), func() { r.revoke(s) })
 }
 
 // revoke names only the first entry, as an owner would that has seen no other.

@@ -72,8 +72,8 @@ func (o Options) Run(seed uint64, trace io.Writer) seeded.Result {
 		r.drawPlan(o)
 		r.addProcesses()
 		r.splitTwins()
-		r.planRequests()
 		r.planFaults()
+		r.planRequests()
 		if o.Amend {
 			r.planAmendments()
 		}

@@ -3,6 +3,7 @@ package slicesim
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"syscall"
 
 	"github.com/lantern-trust/lantern/internal/lab/simdisk"
@@ -25,9 +26,10 @@ type stores struct {
 	// on any head, and on windows.
 	signedSize, signedBatches [maxOperators + 1]uint64
 
-	indexed  uint64 // the last slice that the origins have
-	followed uint64 // the slice up to which they were copied, and lack heads and changes
-	horizon  uint64 // the first batch for which they keep those
+	indexed  uint64      // the last slice that the origins have
+	followed uint64      // the slice to which they last leapt
+	gaps     [][2]uint64 // the first and last slice that each leap passed over
+	horizon  uint64      // the first batch for which they keep those
 
 	noted  uint64 // the last slice that the write-ahead log may have as decided
 	pruned uint64 // the first that it must keep
@@ -192,6 +194,7 @@ func (o origins) Append(steps []slicer.Step, horizon uint64) error {
 func (o origins) Follow(w *window.Signed, _ []byte) error {
 	return o.write(indexing, func() {
 		if last := w.Closing.Number; last > o.indexed {
+			o.gaps = append(slices.Clip(o.gaps), [2]uint64{o.indexed + 1, last})
 			o.indexed, o.followed = last, last
 		}
 	})
@@ -203,18 +206,23 @@ func (o origins) Find(id request.ID) (entries []slicer.Entry, granted bool, _ er
 		return nil, false, nil
 	}
 	for _, e := range s.entries {
-		if e.slice <= o.indexed {
-			entries = append(entries, slicer.Entry{Batch: e.batch, Index: e.index, Door: e.door, Validators: e.validators, Revoked: by(e.revokedIn, o.indexed)})
+		if o.has(e.slice) {
+			entries = append(entries, slicer.Entry{Batch: e.batch, Index: e.index, Door: e.door, Validators: e.validators, Revoked: o.has(e.revokedIn)})
 		}
 	}
-	return entries, by(s.grantedIn, o.indexed), nil
+	return entries, o.has(s.grantedIn), nil
+}
+
+// has reports whether the origins have a slice's records.
+func (o origins) has(slice uint64) bool {
+	return by(slice, o.indexed) && !slices.ContainsFunc(o.gaps, func(gap [2]uint64) bool { return gap[0] <= slice && slice <= gap[1] })
 }
 
 // by reports whether something has happened, and no later than a slice.
 func by(happened, slice uint64) bool { return happened > 0 && happened <= slice }
 
 func (o origins) RequestOf(index uint64) (request.ID, bool, error) {
-	if e := o.run.entries[index]; e != nil && e.slice <= o.indexed {
+	if e := o.run.entries[index]; e != nil && o.has(e.slice) {
 		return e.site.id, true, nil
 	}
 	return request.ID{}, false, nil
