@@ -28,6 +28,7 @@ func (o *Origins) Append(horizon uint64, decided ...Slice) error {
 	o.writing.Lock()
 	defer o.writing.Unlock()
 	c := o.begin()
+	c.whole = max(c.whole, horizon)
 	for _, s := range decided {
 		if s.Head.Number <= c.last {
 			continue
@@ -53,6 +54,7 @@ func (o *Origins) Skip(closing *window.Slice, opening []byte) error {
 	c := o.begin()
 	if closing.Number > c.last {
 		c.reach(closing)
+		c.whole = c.open
 		c.put(&c.recent, kindOpening, kindOpening.at(closing.Batch), opening)
 	}
 	return c.finish()
@@ -75,6 +77,7 @@ func (o *Origins) prune(horizon, open uint64) error {
 type commit struct {
 	o                 *Origins
 	last, batch, open uint64 // the newest slice, its batch, and the one that is open after it
+	whole             uint64
 	recent, requests  []wal.Entry
 	revoked           revoked
 	found             map[request.ID]Found // those that it changes
@@ -83,7 +86,7 @@ type commit struct {
 
 func (o *Origins) begin() *commit {
 	last, open := o.Last()
-	return &commit{o: o, last: last, open: open, revoked: o.lists(), found: map[request.ID]Found{}, runs: map[uint64][]byte{}}
+	return &commit{o: o, last: last, open: open, whole: o.Whole(), revoked: o.lists(), found: map[request.ID]Found{}, runs: map[uint64][]byte{}}
 }
 
 func (c *commit) put(to *[]wal.Entry, k kind, key mtc.Hash, data []byte) {
@@ -184,7 +187,11 @@ func (c *commit) finish() error {
 	if len(c.recent) == 0 {
 		return nil
 	}
-	c.put(&c.recent, kindLast, mtc.Hash{}, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, c.last), c.open))
+	var marks []byte
+	for _, n := range []uint64{c.last, c.open, c.whole} {
+		marks = binary.BigEndian.AppendUint64(marks, n)
+	}
+	c.put(&c.recent, kindLast, mtc.Hash{}, marks)
 	if err := c.o.requests.Commit(c.requests); err != nil {
 		return fmt.Errorf("storing the requests of slice %d: %w", c.last, err)
 	}
@@ -193,6 +200,6 @@ func (c *commit) finish() error {
 	}
 	c.o.mu.Lock()
 	defer c.o.mu.Unlock()
-	c.o.last, c.o.open, c.o.revoked = c.last, c.open, c.revoked
+	c.o.last, c.o.open, c.o.whole, c.o.revoked = c.last, c.open, c.whole, c.revoked
 	return nil
 }

@@ -53,7 +53,7 @@ const (
 	kindRun                     // records within a tile, by the index of the first
 	kindTile                    // runs, by entry tile
 	kindRevoked                 // a list; no key
-	kindLast                    // the newest slice's number, and the open batch; no key
+	kindLast                    // the newest slice's number, the open batch, and the first that is whole; no key
 )
 
 func (k kind) key(name []byte) mtc.Hash {
@@ -73,6 +73,7 @@ type Origins struct {
 
 	mu         sync.RWMutex
 	last, open uint64
+	whole      uint64
 	revoked    revoked
 }
 
@@ -100,8 +101,8 @@ func (o *Origins) replay(e wal.Entry, load func() ([]byte, error)) error {
 	switch {
 	case err != nil:
 		return err
-	case kind(e.Tag) == kindLast && len(data) == 16:
-		o.last, o.open = binary.BigEndian.Uint64(data), binary.BigEndian.Uint64(data[8:])
+	case kind(e.Tag) == kindLast && len(data) == 24:
+		o.last, o.open, o.whole = binary.BigEndian.Uint64(data), binary.BigEndian.Uint64(data[8:]), binary.BigEndian.Uint64(data[16:])
 		return nil
 	}
 	list, err := revocation.Parse(data)
@@ -118,6 +119,14 @@ func (o *Origins) Last() (slice, open uint64) {
 	o.mu.RLock()
 	defer o.mu.RUnlock()
 	return o.last, o.open
+}
+
+// Whole returns the first batch from which on nothing has been skipped or dropped. [Origins.Find]
+// may know too little of an older request. It never goes down.
+func (o *Origins) Whole() uint64 {
+	o.mu.RLock()
+	defer o.mu.RUnlock()
+	return o.whole
 }
 
 // Close waits for a write in progress, and refuses later ones.

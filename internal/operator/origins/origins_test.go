@@ -200,6 +200,9 @@ func TestOnlyASkipLeavesAGap(t *testing.T) {
 	logtest.Must(t, o.Skip(s.slices[6].Head, s.slices[6].Opening))
 	o = s.open(d)
 	logtest.Must(t, o.Append(0, s.slices[7:]...))
+	if o.Whole() != 2 {
+		t.Errorf("after a skip to batch 2 it is whole from batch %d", o.Whole())
+	}
 	if opening, _ := o.Opening(1); !bytes.Equal(opening, s.slices[6].Opening) {
 		t.Error("the opening that it skipped to is lost")
 	}

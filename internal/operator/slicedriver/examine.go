@@ -22,6 +22,7 @@ func (with Tools) prepare(t *slicer.Prepare) (err error) {
 		if it.Entries, it.Granted, err = with.logged(it.Request, it.ID); err != nil {
 			return err
 		}
+		it.Partial = it.Request.Batch < with.Origins.Whole()
 	}
 	if !orders {
 		return nil

@@ -29,6 +29,8 @@ func (x index) Follow(w *window.Signed, opening []byte) error {
 	return x.origins.Skip(w.Slice(), opening)
 }
 
+func (x index) Whole() uint64 { return x.origins.Whole() }
+
 func (x index) Find(id request.ID) (entries []slicer.Entry, granted bool, _ error) {
 	found, err := x.origins.Find(id)
 	for _, e := range found.Entries {
