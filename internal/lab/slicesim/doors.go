@@ -49,7 +49,7 @@ func (r *run) take(s *site, door int) {
 }
 
 func (u *pursuit) withdraw() {
-	if l := u.life; !u.done && l != nil {
+	if l := u.door.life; !u.done && l != nil {
 		l.run.count("requests withdrawn")
 		u.done = true
 		l.post(func() { l.core.Withdraw(u.site.id) })
@@ -63,6 +63,11 @@ func (r *run) pursue(u *pursuit) {
 	}
 	if u.began == 0 && r.policy.OpenBatch(r.time()) > r.lastBatch(s) {
 		u.done = true
+		return
+	}
+	if l != nil && s.Batch < l.Whole() && r.open > r.endOf(u) { // Its host would have to ask the peers.
+		r.count("requests that their door can no longer answer")
+		u.withdraw()
 		return
 	}
 	r.after(r.between(200*time.Millisecond, time.Second), func() { r.pursue(u) })

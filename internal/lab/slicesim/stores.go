@@ -206,11 +206,18 @@ func (o origins) Find(id request.ID) (entries []slicer.Entry, granted bool, _ er
 		return nil, false, nil
 	}
 	for _, e := range s.entries {
-		if o.has(e.slice) {
+		if o.has(e.slice) && (e.batch >= o.horizon || len(s.entries) > 1) {
 			entries = append(entries, slicer.Entry{Batch: e.batch, Index: e.index, Door: e.door, Validators: e.validators, Revoked: o.has(e.revokedIn)})
 		}
 	}
 	return entries, o.has(s.grantedIn), nil
+}
+
+func (p *process) Whole() uint64 {
+	if p.followed == 0 {
+		return p.horizon
+	}
+	return max(p.horizon, p.run.slice(p.followed).head.Batch+1)
 }
 
 // has reports whether the origins have a slice's records.
