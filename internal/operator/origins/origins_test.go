@@ -167,11 +167,11 @@ func TestSlicesSurviveAFailureAtEveryWrite(t *testing.T) {
 		for which := range 2 {
 			for call, struck := 0, true; struck; call++ {
 				d := newDisks(seed + 4*uint64(call))
-				o, promised := s.open(d), uint64(0)
+				o, promised, group := s.open(d), uint64(0), 1+seed/2*2
 				d[which].Fail(call, math.MaxInt32)
 				for struck = false; promised < s.Number() && !struck; {
-					if struck = o.Append(0, s.slices[promised]) != nil; !struck {
-						promised++
+					if struck = o.Append(0, s.slices[promised:promised+group]...) != nil; !struck {
+						promised += group
 					}
 				}
 				if d[which].Fail(0, 0); seed%2 == 0 {
@@ -179,7 +179,7 @@ func TestSlicesSurviveAFailureAtEveryWrite(t *testing.T) {
 					d[1].Crash()
 				}
 				o = s.open(d)
-				if last, _ := o.Last(); last < promised || last > promised+1 {
+				if last, _ := o.Last(); last != promised && last != promised+group {
 					t.Fatalf("it stored %d slices, and has %d", promised, last)
 				}
 				s.check(o)
