@@ -245,8 +245,8 @@ func (t *turn) propose() bool {
 		return false
 	}
 	c := &Proposal{Operator: t.self, Batch: t.batch, Slice: t.slice, Round: t.round, ValidRound: -1}
-	for number, r := range t.rounds {
-		if q := r.quorum[Prevote]; q != nil && !q[0].Value.IsNil() && c.ValidRound < number && number < t.round {
+	for _, number := range slices.Sorted(maps.Keys(t.rounds)) {
+		if q := t.rounds[number].quorum[Prevote]; q != nil && !q[0].Value.IsNil() && number < t.round && t.has(q[0].Value.Cut) {
 			c.ValidRound, c.Cut = number, q[0].Value.Cut
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 )
 
@@ -56,6 +57,16 @@ func (t *turn) ready() bool {
 		return ok
 	}
 	return t.round > 0 || t.rhythm.Due()
+}
+
+// has reports whether a leader can propose a value again. Only a precommit puts a slice's body on
+// disk, so one that a quorum prevoted can be lost everywhere. Whoever is locked on it has it.
+func (t *turn) has(cut mtc.Hash) bool {
+	if t.rhythm == nil {
+		return true
+	}
+	_, progress := t.host.Yield(cut)
+	return progress == Done
 }
 
 func (t *turn) timing(c *Proposal) Timing {

@@ -78,3 +78,15 @@ func TestAVoteOnASliceIsNoVoteOnABatch(t *testing.T) {
 		t.Errorf("as itself: %v; as a batch's: %v; a batch's as a slice's: %v", err, asBatch, asSlice)
 	}
 }
+
+// Voters do not sync a body, so after a power cut nobody may have the one that they prevoted.
+func TestALeaderDoesNotProposeAgainWhatItLacks(t *testing.T) {
+	b := newSliceBench(t, &rhythm{})
+	b.progress = Missing
+	b.AddVotes(votes(Prevote, 0, 'A', 1, 2, 3))
+	b.AddVotes(votes(Prevote, 3, '-', 1, 2))
+	b.Advance(time.Time{}.Add(time.Hour), b)
+	if c := b.rounds[3].proposal; c == nil || c.ValidRound >= 0 {
+		t.Errorf("it proposes %+v, and not a body of its own", c)
+	}
+}
