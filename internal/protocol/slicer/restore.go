@@ -86,7 +86,8 @@ func (c *Core) restoreSnapshot(writes []Write) (err error) {
 
 func (c *Core) restore(writes []Write) error {
 	for _, w := range writes {
-		if kind, _, _ := message.Split(w.Raw); w.Until < c.next() && isOfOneSlice(kind) {
+		// The signatures that were still of use were written again with the snapshot.
+		if kind, _, _ := message.Split(w.Raw); w.Until < c.next() && isOfOneSlice(kind) || w.Until <= c.snapshot && kind == message.SliceSigned {
 			continue
 		}
 		m, err := message.ParseSliced(c.newest, w.Raw)
