@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -19,21 +20,47 @@ import (
 
 // An operator that signed a slice and then no window still counts for the entries up to that
 // slice. So a store keeps each operator's signature on the largest log, and its view carries
-// those that add a signer, with their proofs. That is one signature for each operator, however
-// many slices there are.
+// those that add a signer, with their proofs. That is at most two signatures for each operator,
+// however many slices there are.
 
 // A cosigned is a cosignature, and the number of the window that its proof leads to.
 type cosigned struct {
 	window.Cosignature
 	window uint64
+	// ahead is set if it is on a log beyond that window, which the store has not seen. A liar can
+	// make up such a log, so this kind never takes the place of the other.
+	ahead bool
+}
+
+// A seat holds one cosignature.
+type seat struct {
+	operator int
+	ahead    bool
+}
+
+func (c cosigned) seat() seat { return seat{c.Operator, c.ahead} }
+
+func inOrder(kept map[seat]cosigned) []cosigned {
+	return slices.SortedFunc(maps.Values(kept), func(a, b cosigned) int {
+		return cmp.Or(cmp.Compare(a.Operator, b.Operator), cmp.Compare(a.Size, b.Size))
+	})
 }
 
 // unproven stands for the window of a cosignature that has no proof.
 const unproven = ^uint64(0)
 
-// replaces reports whether c says more than held, which is of the same operator.
+// replaces reports whether c says more than held, which has its seat or is zero.
 func (c cosigned) replaces(held cosigned) bool {
+	if c.ahead { // It counts only for what its window has.
+		return !held.ahead || c.window > held.window
+	}
 	return c.Size > held.Size || c.Size == held.Size && c.window+1 > held.window+1
+}
+
+// addsTo reports whether c is worth keeping beside others.
+func (c cosigned) addsTo(kept map[seat]cosigned) bool {
+	seen := kept[seat{operator: c.Operator}]
+	return c.replaces(kept[c.seat()]) && (!c.ahead || seen.window != c.window || seen.Size < c.Size)
 }
 
 // SignersOf returns the operators that count as signers of an entry's compact certificate.
@@ -51,7 +78,7 @@ func (s *Store) Cosign(signatures ...window.Cosignature) error {
 	var offered []cosigned
 	for _, c := range signatures {
 		c.Proof = nil
-		offered = append(offered, cosigned{c, unproven})
+		offered = append(offered, cosigned{Cosignature: c, window: unproven})
 	}
 	return s.keepCosigned(offered, false)
 }
@@ -63,7 +90,7 @@ func (s *Store) TakeCosignatures(view window.View) error {
 	for _, w := range view {
 		if r := s.record(w.Number); r.hasWindow && r.windowHash == w.Hash() {
 			for _, c := range w.Cosignatures() {
-				offered = append(offered, cosigned{c, w.Number})
+				offered = append(offered, cosigned{c, w.Number, c.Size > w.Size})
 			}
 		}
 	}
@@ -75,8 +102,11 @@ func (s *Store) LacksCosignatures(tip *api.Tip) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return slices.ContainsFunc(tip.Cosigned, func(c api.TipCosignature) bool {
-		listed := cosigned{window.Cosignature{Size: c.Size}, c.Window}
-		return c.Window < s.count() && s.records[c.Window].hasWindow && listed.replaces(s.cosigned[c.Operator])
+		if c.Window >= s.count() || !s.records[c.Window].hasWindow {
+			return false
+		}
+		listed := cosigned{window.Cosignature{Operator: c.Operator, Size: c.Size}, c.Window, c.Size > s.records[c.Window].head.End}
+		return listed.addsTo(s.cosigned)
 	})
 }
 
@@ -87,14 +117,14 @@ func (s *Store) keepCosigned(offered []cosigned, flush bool) error {
 	defer s.cosigning.Unlock()
 	kept, shown := maps.Clone(s.cosigned), false
 	keep := func(c cosigned) {
-		if c.replaces(kept[c.Operator]) {
-			kept[c.Operator], s.unsaved, shown = c, true, shown || c.window != unproven
+		if c.addsTo(kept) {
+			kept[c.seat()], s.unsaved, shown = c, true, shown || c.window != unproven
 		}
 	}
 	for _, c := range offered {
 		keep(c)
 	}
-	for _, c := range kept {
+	for _, c := range inOrder(kept) {
 		keep(s.proveCosigned(c))
 	}
 	if shown || flush && s.unsaved {
@@ -113,7 +143,7 @@ func (s *Store) keepCosigned(offered []cosigned, flush bool) error {
 }
 
 // showCosigned puts the cosignatures on their windows in the view.
-func (s *Store) showCosigned(kept map[int]cosigned) {
+func (s *Store) showCosigned(kept map[seat]cosigned) {
 	var carriers []*window.Signed
 	for _, c := range kept {
 		if w, err := s.Window(c.window); err == nil { // or it takes them when it comes to be served
@@ -142,24 +172,24 @@ func (s *Store) proveCosigned(c cosigned) cosigned {
 		}
 	}
 	proven, err := view.WithCosignatures(nodes, c.Cosignature)
-	if err != nil {
-		if !errors.Is(err, ErrNotYet) && !errors.Is(err, ErrPruned) {
-			s.log.Error("cannot prove a cosignature", "operator", c.Operator, "size", c.Size, "error", err)
+	if err == nil {
+		i := slices.IndexFunc(proven[0].Cosignatures(), func(with window.Cosignature) bool { return with.Operator == c.Operator })
+		with := proven[0].Cosignatures()[i]
+		// Only now may it show which batch the size lies in, and so whether the key had retired.
+		if err = with.Verify(s.Policy(), view[0].Window); err == nil {
+			return cosigned{Cosignature: with, window: view[0].Number}
 		}
-		return c
 	}
-	for _, with := range proven[0].Cosignatures() {
-		if with.Operator == c.Operator {
-			return cosigned{with, view[0].Number}
-		}
+	if !c.ahead && !errors.Is(err, ErrNotYet) && !errors.Is(err, ErrPruned) {
+		s.log.Error("cannot prove a cosignature", "operator", c.Operator, "size", c.Size, "error", err)
 	}
 	return c
 }
 
 // carried returns the cosignatures whose proofs lead to window n. It needs mu.
 func (s *Store) carried(n uint64) (signatures []window.Cosignature) {
-	for _, operator := range slices.Sorted(maps.Keys(s.cosigned)) {
-		if c := s.cosigned[operator]; c.window == n {
+	for _, c := range inOrder(s.cosigned) {
+		if c.window == n {
 			signatures = append(signatures, c.Cosignature)
 		}
 	}
@@ -175,29 +205,33 @@ func tipCosigned(view window.View) (listed []api.TipCosignature) {
 	return listed
 }
 
-// The file has, for each operator: u64 window ‖ u16 length ‖ cosignature.
-func marshalCosigned(kept map[int]cosigned) (b []byte) {
-	for _, operator := range slices.Sorted(maps.Keys(kept)) {
-		encoded := kept[operator].Marshal()
-		b = binary.BigEndian.AppendUint64(b, kept[operator].window)
+// The file has, for each seat: u64 window ‖ u8 ahead ‖ u16 length ‖ cosignature.
+func marshalCosigned(kept map[seat]cosigned) (b []byte) {
+	for _, c := range inOrder(kept) {
+		encoded, ahead := c.Marshal(), byte(0)
+		if c.ahead {
+			ahead = 1
+		}
+		b = append(binary.BigEndian.AppendUint64(b, c.window), ahead)
 		b = append(binary.BigEndian.AppendUint16(b, uint16(len(encoded))), encoded...)
 	}
 	return b
 }
 
-func parseCosigned(s cryptobyte.String) (map[int]cosigned, error) {
-	kept := make(map[int]cosigned)
+func parseCosigned(s cryptobyte.String) (map[seat]cosigned, error) {
+	kept := make(map[seat]cosigned)
 	for !s.Empty() {
 		var n uint64
+		var ahead uint8
 		var encoded cryptobyte.String
-		if !s.ReadUint64(&n) || !s.ReadUint16LengthPrefixed(&encoded) {
+		if !s.ReadUint64(&n) || !s.ReadUint8(&ahead) || !s.ReadUint16LengthPrefixed(&encoded) {
 			return nil, fmt.Errorf("%w: cut short", errCorrupt)
 		}
 		c, err := window.ParseCosignature(encoded)
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", errCorrupt, err)
 		}
-		kept[c.Operator] = cosigned{c, n}
+		kept[seat{c.Operator, ahead != 0}] = cosigned{c, n, ahead != 0}
 	}
 	return kept, nil
 }
@@ -207,7 +241,7 @@ func parseCosigned(s cryptobyte.String) (map[int]cosigned, error) {
 func (s *Store) loadCosignatures() error {
 	path := filepath.Join(s.dir, cosignaturesFile)
 	data, err := readChecked(path)
-	var kept map[int]cosigned
+	var kept map[seat]cosigned
 	if err == nil {
 		kept, err = parseCosigned(data)
 	}

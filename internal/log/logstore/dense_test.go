@@ -1,6 +1,7 @@
 package logstore_test
 
 import (
+	"crypto"
 	"errors"
 	"fmt"
 	"os"
@@ -9,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/lantern-trust/lantern/bundle"
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
@@ -201,4 +203,45 @@ func TestCosignaturesAreWrittenAtTheNextWindow(t *testing.T) {
 	l.Copy = logtest.Open(t, l.Dir, l.Policy(), logstore.Config{})
 	l.Append(0, logtest.Everyone)
 	logtest.Must(t, logstore.Check(l.Dir, l.Policy()))
+}
+
+// An operator can sign a log that goes on from a window in any way that it likes.
+func TestACosignatureOnAnotherLogHidesNoneOnThisOne(t *testing.T) {
+	l := logtest.NewDense(t, mtc.Draft9)
+	l.Append(10, firstFive)
+	fork := l.Fork()
+	fork.Slice(7, fork.Append(5000, firstFive).Size)
+	lie, err := l.View().WithCosignatures(fork.Nodes(), fork.Latest().Cosignatures()...)
+	logtest.Must(t, errors.Join(err, lie[0].Verify(l.Policy()), l.TakeCosignatures(lie)))
+	if !l.SignersOf(0, bundle.Width).Has(7) {
+		t.Error("the signature does not count for the entries that both logs have")
+	}
+
+	start := l.Append(300, firstFive).Head().Start
+	if l.SignersOf(1, start).Has(7) {
+		t.Error("the signature counts for an entry that it is not on")
+	}
+	l.Slice(7, start+5)
+	for _, s := range []*logstore.Store{l.Store, logtest.Open(t, l.Dir, l.Policy(), logstore.Config{}).Store} {
+		if !s.SignersOf(1, start+4).Has(7) || s.SignersOf(1, start+5).Has(7) {
+			t.Errorf("after a signature on this log, the tip lists %v", s.Tip().Cosigned)
+		}
+	}
+}
+
+// Beside an old window, any larger size is taken for one in the batch after that.
+func TestARetiredKeysCosignatureSpoilsNoView(t *testing.T) {
+	l := logtest.NewDense(t, mtc.Draft5)
+	l.Append(10, firstFive)
+	old := l.View()
+	l.Enact(policytest.Amendment(l.Policy(), policytest.Rotate(7)), firstFive)
+	l.Append(0, firstFive)
+	log := l.Append(10, firstFive).Slice().Log()
+	signature, err := policytest.Keys(7, 0).Cosign.Sign(nil, mtc.CosignedMessage(l.Policy().Operator(7).CosignerID, l.Policy().CAID, 0, log), crypto.Hash(0))
+	logtest.Must(t, err)
+	lie, err := old.WithCosignatures(l.Nodes(), window.Cosignature{Operator: 7, Size: log.End, Root: log.Hash, Signature: signature})
+	logtest.Must(t, errors.Join(err, lie[0].Verify(l.Policy()), l.TakeCosignatures(lie)))
+	for _, w := range l.View() {
+		logtest.Must(t, w.Verify(l.Policy()))
+	}
 }

@@ -72,7 +72,7 @@ func newStore(dir string, p *policy.Policy, config Config, log *slog.Logger) *St
 		indexes:     newCache[*batchIndex](indexCacheSize),
 		opened:      newCache[*openedBundle](proofMemory),
 		parts:       newCache[logtree.Part](indexCacheSize),
-		cosigned:    make(map[int]cosigned),
+		cosigned:    make(map[seat]cosigned),
 		stagedEdges: make(map[uint64]bool),
 		opening:     make(chan struct{}, max(proofMemory/openingCost, 1)),
 		decoders:    sync.Pool{New: func() any { return new(bundle.Decoder) }},

@@ -13,8 +13,7 @@ type batchIndex struct {
 	revision uint32
 	outline  bundle.Outline
 	roots    []mtc.Hash
-	tree     *mtc.Tree // over roots
-	slots    []slot    // nil if the batch is pruned
+	slots    []slot // nil if the batch is pruned
 }
 
 // index returns the index of batch n as of its record r.
@@ -36,7 +35,7 @@ func (s *Store) index(n uint64, r record) (*batchIndex, error) {
 		}
 		return nil, err
 	}
-	const bytesPerHash = 4*len(mtc.Hash{}) + slotSize
+	const bytesPerHash = 2*len(mtc.Hash{}) + slotSize
 	s.indexes.put(n, x, (len(x.roots)+len(x.outline.Last))*bytesPerHash)
 	return x, nil
 }
@@ -52,7 +51,6 @@ func (s *Store) readIndex(n uint64, r record) (*batchIndex, error) {
 		return nil, err
 	}
 	x.roots = x.outline.Roots()
-	x.tree = mtc.NewTree(x.roots)
 	if r.holding == holdsEntries {
 		x.slots, err = readSlots(f, r.head)
 	}

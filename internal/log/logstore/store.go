@@ -81,7 +81,7 @@ type Store struct {
 	chain    atomic.Pointer[window.Chain]
 
 	cosigning sync.Mutex                // held while cosigned and its file change. Take it before mu
-	cosigned  map[int]cosigned          // by operator
+	cosigned  map[seat]cosigned         // changed under both
 	unsaved   bool                      // cosigned has more than its file
 	growing   atomic.Pointer[openBatch] // nil unless a Log has one
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/log/logtest"
+	"github.com/lantern-trust/lantern/mtc"
 )
 
 func open(t testing.TB, l *logtest.Log) *Index {
@@ -99,4 +100,16 @@ func BenchmarkBuild(b *testing.B) {
 		data, _ = builder.build(l.Store, 0)
 	}
 	b.ReportMetric(float64(len(data))/size, "bytes/entry")
+}
+
+func TestNamesAreFoundInFormat3(t *testing.T) {
+	for _, draft := range []mtc.Draft{mtc.Draft5, mtc.Draft9} {
+		l := logtest.NewDense(t, draft, 5, 0, 700)
+		x := open(t, l)
+		for batch := range uint64(3) {
+			if !check(t, l, x, batch) {
+				t.Errorf("batch %d, of draft %d, is not indexed", batch, draft)
+			}
+		}
+	}
 }

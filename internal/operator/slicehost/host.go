@@ -185,8 +185,15 @@ func (h *Host) close() (err error) {
 // Store returns the public log, for a server.
 func (h *Host) Store() *logstore.Store { return h.store }
 
-// Summary returns where the core stood after its last step.
-func (h *Host) Summary() slicer.Summary { return *h.summary.Load() }
+// Summary returns where the core stood after its last step. It is forgetful too while the live log has a gap.
+func (h *Host) Summary() slicer.Summary {
+	s := *h.summary.Load()
+	s.Forgetful = s.Forgetful || h.store.LiveGaps() > 0
+	return s
+}
+
+// policy returns the newest that the core knows.
+func (h *Host) policy() *policy.Policy { return h.summary.Load().Policy }
 
 // Submit is [slicer.Core.Submit] for requests that the same operators have passed.
 func (h *Host) Submit(passers policy.Set, requests ...*request.Request) {
@@ -210,5 +217,5 @@ func (h *Host) Standalone(r *request.Request, a slicer.Answer) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return a.Signed.Standalone(h.Summary().Policy, c, path)
+	return a.Signed.Standalone(h.policy(), c, path)
 }

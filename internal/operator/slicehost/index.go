@@ -68,7 +68,7 @@ func (x index) Head(slice uint64) (*window.Slice, error) {
 	if encoded == nil {
 		return nil, err
 	}
-	return window.ParseSlice(x.Summary().Policy, encoded)
+	return window.ParseSlice(x.policy(), encoded)
 }
 
 func (x index) Change(slice uint64) ([]byte, error)   { return x.origins.Change(slice) }

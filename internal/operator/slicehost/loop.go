@@ -73,7 +73,7 @@ type stream struct {
 // Receive implements [peer.Handler]. It checks a message's signatures on the caller's goroutine,
 // so that a peer's messages cost only that peer's stream.
 func (h *Host) Receive(from int, raw []byte) {
-	m, err := message.DecodeSliced(h.Summary().Policy, h.verifier, raw)
+	m, err := message.DecodeSliced(h.policy(), h.verifier, raw)
 	if err != nil {
 		h.config.Logger.Debug("dropped a message", "peer", from, "error", err)
 		return
