@@ -91,7 +91,7 @@ func (e *Entry) parseExtensions(s cryptobyte.String) error {
 	if !unwrap(&s, tagExtensions) || !unwrap(&s, asn1.SEQUENCE) {
 		return errors.New("bad extensions")
 	}
-	validatorsOID := appendOID(make([]byte, 0, 16), validatorsID(e.CAID))
+	validatorsOID := appendValidatorsOID(make([]byte, 0, 16), e.CAID)
 	for !s.Empty() {
 		var extension, oid cryptobyte.String
 		if !s.ReadASN1(&extension, asn1.SEQUENCE) || !extension.ReadASN1(&oid, asn1.OBJECT_IDENTIFIER) {

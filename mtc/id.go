@@ -11,7 +11,7 @@ const maxIDLength = 64
 
 // lanternArc is the arc under the consortium's enterprise number in which
 // Lantern names things of its own. The draft reserves all that is under a CA ID.
-const lanternArc = "76"
+const lanternArc = 76
 
 // CheckID reports whether id is a trust anchor ID in canonical text form: an
 // enterprise number and at least one more component, such as "32473.1".
@@ -40,11 +40,8 @@ func CheckCAID(caID string) error {
 
 func ownArc(caID string) string {
 	enterprise, _, _ := strings.Cut(caID, ".")
-	return enterprise + "." + lanternArc
+	return enterprise + "." + strconv.Itoa(lanternArc)
 }
-
-// validatorsID names the X.509 extension that lists an entry's validators.
-func validatorsID(caID string) string { return ownArc(caID) + ".1" }
 
 // CosignerID returns the default cosigner ID of a CA's operator.
 func CosignerID(caID string, operator int) string {
@@ -57,10 +54,12 @@ func LogID(caID string) string { return caID + ".0." + strconv.Itoa(LogNumber) }
 // NoteName returns an ID as a checkpoint's origin or a cosigner's name.
 func NoteName(id string) string { return "oid/1.3.6.1.4.1." + id }
 
-// appendOID appends the DER contents of the object identifier 1.3.6.1.4.1.id.
-// The ID must have passed CheckID.
-func appendOID(dst []byte, id string) []byte {
-	return appendBinaryID(append(dst, "\x2b\x06\x01\x04\x01"...), id)
+// appendValidatorsOID appends the DER contents of the identifier of the X.509 extension
+// that lists an entry's validators: the first under Lantern's arc. It does not allocate,
+// since every verification needs it. The ID must have passed CheckID.
+func appendValidatorsOID(dst []byte, caID string) []byte {
+	enterprise, _, _ := strings.Cut(caID, ".")
+	return append(appendBinaryID(append(dst, "\x2b\x06\x01\x04\x01"...), enterprise), lanternArc, 1)
 }
 
 // KeyID returns the authority key identifier in a CA's certificates. A CA has no

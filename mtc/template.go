@@ -34,7 +34,7 @@ func (d Draft) NewTemplate(caID string, notBefore, notAfter time.Time) *Template
 		addTime(b, notAfter)
 	})
 	b.AddBytes([]byte(derEmptyName))
-	return &Template{head: b.BytesOrPanic(), common: commonExtensions(caID), validatorsOID: appendOID(nil, validatorsID(caID))}
+	return &Template{head: b.BytesOrPanic(), common: commonExtensions(caID), validatorsOID: appendValidatorsOID(nil, caID)}
 }
 
 // commonExtensions are side by side, so that a bundle stores them as one repeat.

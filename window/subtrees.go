@@ -1,9 +1,9 @@
 package window
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
@@ -53,8 +53,7 @@ func (w *Window) SubtreeOf(index uint64) (batch uint64, to mtc.Subtree, ok bool)
 // reaching returns the first batch that w lists and that ends at size or later. If there
 // is none, it returns the batch after w's own.
 func (w *Window) reaching(size uint64) uint64 {
-	i, _ := slices.BinarySearchFunc(w.Batches, size, func(b mtc.Subtree, size uint64) int { return cmp.Compare(b.End, size) })
-	return w.First() + uint64(i)
+	return w.First() + uint64(sort.Search(len(w.Batches), func(i int) bool { return w.Batches[i].End >= size }))
 }
 
 // Compact returns the compact form of a certificate of a batch that w lists, given its
