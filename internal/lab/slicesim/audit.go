@@ -13,6 +13,7 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -25,6 +26,7 @@ type auditor struct {
 	proposals map[mtc.Hash]*proposal
 	proposed  uint64 // the last slice that has had a proposal
 	said      map[statement][]byte
+	prevoters map[ballot]policy.Set // whether or not the vote got anywhere
 
 	// A broadcast repeats its message, so the last is looked at once.
 	lastHeard, lastSent []byte
@@ -39,6 +41,12 @@ type proposal struct {
 	firstRound int  // in which it was
 }
 
+// A ballot is a value in a round.
+type ballot struct {
+	value agree.Value
+	round int
+}
+
 // A statement is a place at which an operator may say only one thing.
 type statement struct {
 	kind                  message.Kind
@@ -49,7 +57,7 @@ type statement struct {
 func newAuditor() auditor {
 	return auditor{
 		parcels: map[mtc.Hash]*seal.Parcel{}, sealed: map[mtc.Hash]bool{}, forged: map[mtc.Hash]bool{},
-		proposals: map[mtc.Hash]*proposal{}, said: map[statement][]byte{},
+		proposals: map[mtc.Hash]*proposal{}, said: map[statement][]byte{}, prevoters: map[ballot]policy.Set{},
 	}
 }
 
@@ -119,6 +127,10 @@ func (r *run) auditCommit(l *life, entries []wal.Entry) {
 			}
 		case message.SliceProposal, message.SliceVotes:
 			l.written[string(e.Data)] = true
+			if votes, err := agree.ParseSliceVotes(r.newest, body); err == nil && votes[0].Step == agree.Prevote && votes[0].Operator == l.number {
+				at := ballot{votes[0].Value, votes[0].Round}
+				r.prevoters[at] = r.prevoters[at].With(l.number)
+			}
 		}
 	}
 }
@@ -266,6 +278,9 @@ func (r *run) wrongWithYes(l *life, e *seal.Endorsement, it seal.Item) string {
 	f, u := l.files[s.order], l.pursuits[it.ID]
 	fromDoor := 0
 	for _, entry := range s.entries {
+		if entry.slice <= e.Slice && !it.Related.HasIndex(entry.index) {
+			return "the door has left out one of its entries"
+		}
 		if entry.slice <= e.Slice && entry.door == e.Parcel.Door {
 			fromDoor++
 		}
@@ -303,6 +318,9 @@ func (r *run) auditVote(l *life, v *agree.Vote) {
 		r.auditLock(l, v, c)
 		return
 	}
+	if lock := l.lock; lock != nil && lock.Slice == v.Slice && lock.Value != v.Value && l.sound(v.Slice) {
+		r.auditUnlock(l, v)
+	}
 	if !c.prevoted {
 		c.prevoted, c.firstRound = true, v.Round
 	}
@@ -319,8 +337,19 @@ func (r *run) auditVote(l *life, v *agree.Vote) {
 	}
 }
 
+// auditUnlock checks that a quorum can have prevoted a value since an operator locked on another.
+func (r *run) auditUnlock(l *life, v *agree.Vote) {
+	r.count("locks given up")
+	for round := l.lock.Round; round < v.Round; round++ {
+		if (r.prevoters[ballot{v.Value, round}] | r.liars).Len() >= r.policy.Quorum {
+			return
+		}
+	}
+	r.violate("lock", "operator %d prevotes against its lock of round %d, in round %d of slice %d", l.number, l.lock.Round, v.Round, v.Slice)
+}
+
 func (r *run) auditLock(l *life, v *agree.Vote, c *proposal) {
-	if v.Round > 0 {
+	if l.lock = v; v.Round > 0 {
 		r.count("locks after round 0")
 	}
 	if !l.hasSynced(v.Value.Cut) || slices.ContainsFunc(c.Seals, func(s *seal.Seal) bool { return !l.hasSynced(s.Parcel.Name) }) {

@@ -81,6 +81,7 @@ func drawLiar(p *process) *liar {
 		pulse:       pulseLie(r.rand.IntN(int(pulseLies))),
 		withholds:   r.oneIn(3), forgesPast: r.oneIn(3), packs: !r.oneIn(3), floods: r.oneIn(60), leads: r.oneIn(2),
 	}}
+	a.leads = a.leads || a.floods
 	if r.steadyDisks { // a [Setting]
 		a.lies = lies{targets: a.targets, claimsPasses: true, endorsement: yesToAll, signature: noSignatures, leads: true}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lantern-trust/lantern/internal/lab/simdisk"
 	"github.com/lantern-trust/lantern/internal/operator/slicedriver"
+	"github.com/lantern-trust/lantern/internal/protocol/agree"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/policy"
@@ -37,6 +38,7 @@ type process struct {
 	redeemed  int
 	forgotAt  time.Duration // when it last lost its disk; 0 if never
 
+	lock     *agree.Vote             // its last precommit for a value
 	pursuits map[request.ID]*pursuit // as a front door
 }
 

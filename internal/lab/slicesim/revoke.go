@@ -42,6 +42,7 @@ func (r *run) revoke(target *site) {
 	if r.byID[q.ID(r.policy)] != nil {
 		return
 	}
+	r.ambush(target)
 	s := r.addSite(q)
 	if r.oneIn(5) { // a stranger, for whom only liars speak
 		s.good, s.answers, s.refuses = false, 0, r.everyone

@@ -62,6 +62,20 @@ func (a *liar) race(c *seal.Parcel) {
 	}
 }
 
+// ambush has the liars get yeses for a request that is about to be revoked, and show them around that time.
+func (r *run) ambush(target *site) {
+	for _, p := range r.processes {
+		if a := p.liar; a != nil && a.packs && a.life != nil {
+			c := a.offer([]seal.Item{a.itemOf(target)}, r.everyone)
+			r.after(r.mostlyShort(4*r.policy.Tick())+r.paths[1][2].latency*4, func() {
+				if s := a.sealOf(c); s != nil {
+					a.tell(r.everyone, frame(message.SliceSeal, s))
+				}
+			})
+		}
+	}
+}
+
 func (a *liar) chooseSite() *site {
 	r := a.run
 	switch choice := r.rand.IntN(8); {
@@ -106,7 +120,10 @@ func (a *liar) rivalOf(s *site) *site {
 // itemOf mostly says what is true of a request, since endorsers refuse the rest.
 func (a *liar) itemOf(s *site) seal.Item {
 	r := a.run
-	it := seal.Item{Request: s.Request, ID: s.id, Stamp: pick(r, r.open, r.open, s.Batch, s.Batch, r.open+1)}
+	it := seal.Item{Request: s.Request, ID: s.id, Stamp: r.open}
+	if s.isOrder() && r.oneIn(2) || r.oneIn(8) {
+		it.Stamp = pick(r, s.Batch, s.Batch, s.Batch, r.open+1)
+	}
 	var earlier []revocation.Range
 	for _, e := range s.entries {
 		earlier = append(earlier, revocation.One(e.index))
@@ -167,8 +184,14 @@ func (a *liar) sealOf(c *seal.Parcel) *seal.Seal {
 	r := a.run
 	var chosen []*seal.Endorsement
 	for operator := range r.liarsIn(c.Batch).All() {
-		slice := pick(r, r.last(), r.last(), r.last(), r.last(), r.last()+2, r.openedBy-min(r.openedBy, 1), 0)
-		chosen = append(chosen, r.yesToAll(operator, c.Ref, slice, r.time().Add(pick(r, 0, 0, 0, 0, 0, 6*time.Minute, -6*time.Minute))))
+		slice, clock := r.last(), r.time()
+		switch r.rand.IntN(12) {
+		case 0:
+			slice = pick(r, slice+2, r.openedBy-min(r.openedBy, 1), 0)
+		case 1:
+			clock = clock.Add(pick(r, 6*time.Minute, -6*time.Minute))
+		}
+		chosen = append(chosen, r.yesToAll(operator, c.Ref, slice, clock))
 	}
 	if chosen = append(chosen, a.replies[c.Name]...); !r.oneIn(3) {
 		chosen = chosen[:min(len(chosen), r.policy.Quorum)]
