@@ -275,3 +275,11 @@ func TestADoorMakesTenParcelsASecondUnlessTheyAreFull(t *testing.T) {
 		t.Errorf("a burst at once had parcels of %v", sizes)
 	}
 }
+
+func TestARequestDoesNotInheritTheWaitOfAnother(t *testing.T) {
+	s := newCast(t, instant, 7).op(1).core.sealer
+	often, once := &ticket{Item: seal.Item{Request: &request.Request{}}, packs: 9}, &ticket{Item: seal.Item{Request: &request.Request{}}, packs: 1}
+	if k := s.newPack(seal.Ref{}, []*ticket{often, once}); k.wait != 2*firstWait {
+		t.Errorf("a second parcel waits %v for a silent operator", k.wait)
+	}
+}

@@ -107,9 +107,9 @@ func (s *sealer) pack(tickets []*ticket) {
 }
 
 func (s *sealer) newPack(ref seal.Ref, tickets []*ticket) *pack {
-	tries, wait, class := 0, firstWait, tickets[0].class()
+	tries, wait, class := tickets[0].packs, firstWait, tickets[0].class()
 	for _, t := range tickets {
-		tries = max(tries, t.packs)
+		tries = min(tries, t.packs) // One that can never pass must not hold up the rest.
 		t.packs++
 		for operator := range t.missing.All() {
 			s.doubted[operator] = s.now.Add(doubtFor)
