@@ -77,8 +77,7 @@ func TestALockOutlastsAnOutage(t *testing.T) {
 		return ok && votes[0].Step == agree.Precommit
 	}
 	r := c.request()
-	c.op(1).submit(r)
-	c.settle()
+	c.op(2).submit(r)
 	c.wait(c.founding.Tick() * 6 / 10)
 	for _, a := range c.actors {
 		if a.summary().Applied != 0 {
@@ -88,8 +87,8 @@ func TestALockOutlastsAnOutage(t *testing.T) {
 	}
 	c.wait(2 * time.Hour)
 	c.lose = nil
-	for _, a := range c.actors[1:] { // The door stays down.
-		a.boot()
+	for _, number := range []int{1, 3, 4} { // The door, which also led, stays down.
+		c.op(number).boot()
 	}
 	c.wait(10 * time.Second)
 	if entries, _ := c.op(4).find(r.ID(c.founding)); len(entries) != 1 || c.op(4).summary().Batch != 2 {

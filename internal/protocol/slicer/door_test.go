@@ -185,7 +185,10 @@ func TestARevocationIsGrantedAndBarsItsRequest(t *testing.T) {
 func TestARepackWaitsForSlowOperators(t *testing.T) {
 	c := newCast(t, instant, 7)
 	c.op(7).crash()
-	c.op(6).stalls = is[*Examine]
+	c.op(6).stalls = func(t Task) bool {
+		e, ok := t.(*Examine)
+		return ok && c.clock.Sub(e.Clock) < 700*time.Millisecond
+	}
 	c.lose = func(from, _ int, m *message.Message) bool {
 		if r, ok := m.Body.(*message.Reply); ok && from == 5 {
 			e := r.Endorsement
@@ -194,13 +197,7 @@ func TestARepackWaitsForSlowOperators(t *testing.T) {
 		return false
 	}
 	id := c.op(1).submit(c.request())
-	for range 10 {
-		c.wait(700 * time.Millisecond)
-		c.op(6).stalls = nil
-		c.settle()
-		c.op(6).stalls = is[*Examine]
-	}
-	if answer := c.expect(id, 0, Complete); answer.Entry.Validators != set(1, 2, 3, 4, 6) {
+	if answer := c.expect(id, 5*time.Second, Complete); answer.Entry.Validators != set(1, 2, 3, 4, 6) {
 		t.Errorf("validated by %v", answer.Entry.Validators)
 	}
 }

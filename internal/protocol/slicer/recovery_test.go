@@ -44,6 +44,12 @@ func TestALostDiskGetsItsVotesBack(t *testing.T) {
 	c.op(2).crash() // It has led, prevoted and precommitted.
 	c.op(2).disk = newDisk()
 	c.op(2).boot()
+	for c.op(2).summary().Recovering {
+		c.wait(time.Millisecond)
+	}
+	if proposals, votes := c.op(2).core.voter.agreement.Gossip(2); c.op(2).summary().Applied == 0 && (len(proposals) != 1 || len(votes) < 2) {
+		t.Errorf("it has recovered with the proposals %v and the votes %v", proposals, votes)
+	}
 	c.lose = nil
 	c.expect(id, 5*time.Second, Complete)
 	for _, a := range c.actors {
@@ -168,6 +174,23 @@ func TestALiarsPastIsNotTaken(t *testing.T) {
 	if c.wait(3 * time.Second); lies != 2 || *c.op(4).core.state.Head() != *c.op(1).core.state.Head() {
 		t.Errorf("after %d lies it is at slice %d", lies, c.op(4).summary().Applied)
 	}
+}
+
+// Keys that have been retired one by one can come to be a quorum of a past batch.
+func TestAHeadOfAPastBatchIsNoTarget(t *testing.T) {
+	c := newCast(t, instant, 4)
+	head := *c.op(1).issue().Signed.Slice
+	c.passClose()
+	head.Number = c.op(1).summary().Applied + 1
+	forged := &window.SignedSlice{Slice: &head}
+	for operator := 2; operator <= 4; operator++ {
+		_, key := policytest.Keys(operator, 0).Signers()
+		signature, err := window.SignSlice(c.founding, &head, operator, key, c.clock)
+		c.check(err)
+		forged = forged.Merge(signature)
+	}
+	c.forge(4, 1, message.SliceSigned, forged)
+	c.op(1).issue()
 }
 
 func TestAWindowThatWasMissedIsPublishedWithItsSignatures(t *testing.T) {
