@@ -37,7 +37,7 @@ func TestALostDiskGetsItsVotesBack(t *testing.T) {
 	c.op(4).crash()
 	c.lose = func(from, _ int, m *message.Message) bool {
 		votes, ok := m.Body.(agree.Votes)
-		return ok && from == 3 && votes[0].Step == agree.Precommit
+		return ok && from != 2 && votes[0].Step == agree.Precommit
 	}
 	id := c.op(1).submit(c.request())
 	c.settle()
