@@ -49,8 +49,8 @@ func newHeadsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "heads --policy FILE [--chromium DIR [--follow]]",
 		Short: "Export the live batch heads, for Chromium or another verifier",
-		Long: `Verify the newest window, and print as JSON the subtrees of every live batch that
-is not empty: its head, or in format 3 up to two. They are in order of start, and
+		Long: `Verify the newest window, and print as JSON the subtrees of every live batch: its
+head if it has entries, or in format 3 its two. They are in order of start, and
 then of end. The verifier must also refuse the ranges of indexes in "revoked", and
 each key whose SHA-256, or that of its negated point, is in "revoked_keys".
 
@@ -161,7 +161,8 @@ func subtreesOf(p *policy.Policy, view window.View) trustedSubtrees {
 		Revoked: slices.AppendSeq([]revocation.Range{}, w.Revoked().Ranges()), RevokedKeys: append([]mtc.Hash{}, w.Revoked().Keys()...),
 	}
 	for _, s := range chromium.Subtrees(w.Window) {
-		all.Subtrees = append(all.Subtrees, trustedSubtree{s, view.Newest(p).At(s.Batch).MTCDraft, view.SignersOf(p, s.End-1)})
+		signers := view.Signers(s.Batch) | view.SignersOf(p, s.End-1) // The subtree may have no entry of its own.
+		all.Subtrees = append(all.Subtrees, trustedSubtree{s, view.Newest(p).At(s.Batch).MTCDraft, signers})
 	}
 	return all
 }

@@ -28,6 +28,9 @@ func TestHeadsAndWatchOfAnUpgradedLog(t *testing.T) {
 				t.Errorf("draft %d: entry %d of batch %d leads to %v, and the heads are %+v", draft, i, batch, to, heads.Subtrees)
 			}
 		}
+		if !slices.ContainsFunc(heads.Subtrees, func(s trustedSubtree) bool { return s.Batch == 2 }) {
+			t.Errorf("draft %d: the landmark of an empty batch has no subtree", draft)
+		}
 		expectRun(t, "heads --policy policy.toml --chromium profile", true, "signing validators: 1.")
 		name := l.Author.Site(5, 7).Names[0]
 		expectRun(t, "watch --policy policy.toml "+name, true, "batch 5")

@@ -20,7 +20,7 @@ func Name(typed string) (string, error) {
 	if strings.ContainsRune(base, utf8.RuneError) {
 		return "", fmt.Errorf("%q is not a DNS name: it is not UTF-8 text", typed)
 	}
-	if i := strings.IndexAny(base, ":/, _*@"); i >= 0 { // the usual slips, which idna would call runes
+	if i := strings.IndexFunc(base, isSlip); i >= 0 {
 		return "", fmt.Errorf("%q is not a DNS name such as www.example.com: it cannot have %q there", typed, base[i])
 	}
 	name, err := idna.Lookup.ToASCII(base)
@@ -39,6 +39,11 @@ func Name(typed string) (string, error) {
 		name = "*." + name
 	}
 	return name, nil
+}
+
+// isSlip reports whether r is ASCII that no name has. Package idna would give only its number.
+func isSlip(r rune) bool {
+	return r < utf8.RuneSelf && !unicode.IsLetter(r) && !unicode.IsDigit(r) && r != '-' && r != '.'
 }
 
 // Words yields, with its line's number, each word of a list that white space or commas

@@ -138,3 +138,11 @@ func FuzzKeysAndRequests(f *testing.F) {
 		}
 	})
 }
+
+func TestAStrayCharacterInANameIsShown(t *testing.T) {
+	for typed, want := range map[string]string{"a.test;": "';'", `"a.test"`: `'"'`, "a_b.test": "'_'"} {
+		if _, err := Name(typed); err == nil || !strings.Contains(err.Error(), "cannot have "+want) {
+			t.Errorf("%s: %v", typed, err)
+		}
+	}
+}

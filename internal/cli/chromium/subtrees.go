@@ -8,7 +8,7 @@ import (
 	"github.com/lantern-trust/lantern/window"
 )
 
-// A Subtree is one that the compact certificates of a batch lead to.
+// A Subtree is one of a batch's, for a stock verifier to trust.
 type Subtree struct {
 	Batch uint64 `json:"batch"`
 	mtc.Subtree
@@ -18,7 +18,7 @@ type Subtree struct {
 // not the batches' order in format 3, where the first of a batch's two may reach back over others.
 func Subtrees(w *window.Window) (all []Subtree) {
 	for n := w.First(); n <= w.Number; n++ {
-		for _, s := range w.Subtrees(n) {
+		for _, s := range w.LandmarkSubtrees(n) {
 			all = append(all, Subtree{n, s})
 		}
 	}

@@ -15,6 +15,7 @@ import (
 
 // A revoked certificate leaves certs/, and its entry stays in the log.
 func TestTheManualsWatchKnowsASitesOwnEntries(t *testing.T) {
+	t.Parallel()
 	lab := labtest.Start(t, labtest.Options{})
 	u := user{t, lab, t.TempDir()}
 	root := u.webRoot("site.test", 0)
