@@ -41,8 +41,7 @@ func (p *Profile) vouched(view window.View, n uint64) reading {
 
 // holdsFor reports whether reading the batch again would show the same.
 func (r reading) holdsFor(now reading) bool {
-	signers := now.Signers
-	return r.Head == now.Head && maps.Equal(r.Partial, now.Partial) && (r.Signers == signers || len(r.Short) == 0 && r.Signers&^signers == 0)
+	return r.Head == now.Head && maps.Equal(r.Partial, now.Partial) && (r.Signers == now.Signers || len(r.Short) == 0 && r.Signers&^now.Signers == 0)
 }
 
 // short returns the live entries that lack a quorum of signing validators. A
