@@ -49,6 +49,8 @@ From an order's finalize to its certificate, in the simulator's time, on the lin
   No check failed: a transcript showed it, by lacking the proposal.
 - A leader sent a proposal's body ahead of the step's sync, since a body promises nothing. But it can have a seal with the leader's own endorsement, made in that same step.
 - A door that had leapt over some batches would have rejected an order whose entry was in one of them. The look-up can now say that the index is partial.
+- Any leader proposed again the last value that a quorum had prevoted for, as in the old core. But a voter syncs a body only when it precommits, so a power cut could
+  leave prevotes and no body, and the log ended. The simulator found it. A leader now cites a round only if it has the body and its parcels, as whoever is locked does.
 
 ## Left for the switch
 

@@ -21,4 +21,11 @@ The few parcels that are left cost at most 8 MiB for each door, and go at the cl
 One liar can now have a slice made at every tick, by saying that it waits. It could before, with one parcel a minute. A liar that says so to only two operators
 makes those vote nil in round 0, which costs that round if the liars abstain too.
 
-`TestAParcelThatIsGivenUpCostsNoSlices`, `TestASealThatOnlyItsDoorHasIsListed` and `TestOneDoorsParcelsTakeABudgetAndLapse` have the three cases.
+## Old seals
+
+A seal that is listed twice gains nothing, so it seemed harmless. But everyone has dropped its parcel, and fetches it again from three peers. By calculation a lying leader
+could so move 168 MiB to each operator in each of its turns. A voter now refuses, before it fetches anything, a fresh proposal with over 1 MiB of parcels that are settled or have lapsed.
+An honest leader would break that rule after a replay, which does not say what its slices listed. So a replay drops every seal.
+
+`TestAParcelThatIsGivenUpCostsNoSlices`, `TestASealThatOnlyItsDoorHasIsListed` and `TestOneDoorsParcelsTakeABudgetAndLapse` have the first three cases, and
+`TestALeaderCannotHaveAllFetchSettledParcelsAgain` the last.

@@ -274,12 +274,16 @@ func (t *turn) prevote() bool {
 		return t.cast(Prevote, Value{}) // The first went with a disk, and peers may wait for it.
 	}
 	timeout := t.timeouts.Proposal
-	if c := t.r.proposal; c != nil {
+	if c := t.r.proposal; c != nil && !t.citesNothing(c) {
+		timing := t.timing(c)
+		if timing == Stale {
+			return t.cast(Prevote, Value{})
+		}
 		timeout = t.timeouts.Data
 		window, progress := t.host.Yield(c.Cut)
 		value := Value{c.Cut, window}
-		switch timing := t.timing(c); {
-		case progress == Invalid || timing == Stale:
+		switch {
+		case progress == Invalid:
 			return t.cast(Prevote, Value{})
 		case timing == Early:
 		case progress == Computing:

@@ -24,7 +24,7 @@ type Timing int
 const (
 	Timely Timing = iota
 	Early         // wait, but only until the timeout
-	Stale         // vote nil
+	Stale         // vote nil, and fetch nothing
 )
 
 // NewSlice starts the agreement on a slice of a batch, for which p is in force. The
@@ -67,6 +67,16 @@ func (t *turn) has(cut mtc.Hash) bool {
 	}
 	_, progress := t.host.Yield(cut)
 	return progress == Done
+}
+
+// citesNothing reports whether a slice's proposal cites prevotes that are not here. Until they
+// are, a leader could use the claim to have a stale proposal fetched.
+func (t *turn) citesNothing(c *Proposal) bool {
+	if t.rhythm == nil || c.ValidRound < 0 {
+		return false
+	}
+	r := t.rounds[c.ValidRound]
+	return r == nil || r.quorum[Prevote] == nil || r.quorum[Prevote][0].Value.Cut != c.Cut
 }
 
 func (t *turn) timing(c *Proposal) Timing {

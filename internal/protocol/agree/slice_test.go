@@ -59,6 +59,16 @@ func TestOnlyAFreshProposalCanBeStale(t *testing.T) {
 	b.expect(0, "keep 3", "precommit 0 A", "prevote 1 A")
 }
 
+func TestAProposalIsNotEvaluatedOnAMereClaimOfPrevotes(t *testing.T) {
+	b := newSliceBench(t, &rhythm{})
+	b.progress = Invalid // which would show at once
+	b.AddVotes(votes(Precommit, 0, '-', 1, 2, 3))
+	b.propose(1, 'A', 0)
+	b.expect(0, "prevote 0 -", "precommit 0 -")
+	b.AddVotes(votes(Prevote, 0, 'A', 1, 2, 3))
+	b.expect(0, "prevote 1 -")
+}
+
 func TestAnInvalidProposalCostsNoTimeout(t *testing.T) {
 	b := newSliceBench(t, &rhythm{})
 	b.progress = Invalid

@@ -1,6 +1,8 @@
 package slicer
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,19 +13,22 @@ import (
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/internal/protocol/seal/sealtest"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
 	"github.com/lantern-trust/lantern/window"
 )
 
 var hourly = policy.Policy{Instant: true, Period: time.Hour}
 
-// propose has the leader of slice 1, which is operator 2, propose a body in round 0.
+// propose has the leader of round 0 propose a body. That of slice 1 is operator 2.
 func (c *cast) propose(body *apply.Proposal) {
-	proposal := &agree.Proposal{Operator: 2, Slice: 1, ValidRound: -1, Cut: body.Name(c.founding)}
-	proposal.Signature = sealtest.Signer(c.founding, 2)(proposal.Message(c.founding))
-	for to := range (c.founding.Members() &^ set(2)).All() {
-		c.forge(2, to, message.SliceBody, body)
-		c.forge(2, to, message.SliceProposal, proposal)
+	leader := int(body.Number)%len(c.actors) + 1
+	proposal := &agree.Proposal{Operator: leader, Slice: body.Number, ValidRound: -1, Cut: body.Name(c.founding)}
+	proposal.Signature = sealtest.Signer(c.founding, leader)(proposal.Message(c.founding))
+	for to := range (c.founding.Members() &^ set(leader)).All() {
+		c.forge(leader, to, message.SliceBody, body)
+		c.forge(leader, to, message.SliceProposal, proposal)
 	}
 }
 
@@ -56,6 +61,50 @@ func TestWhichTimesAVoterTakes(t *testing.T) {
 				t.Errorf("slice 1 is %+v", first)
 			}
 		})
+	}
+}
+
+// burst submits at once more requests than one parcel has bytes for.
+func (a *actor) burst() {
+	a.event(func(c *Core) {
+		for range 2 * seal.MaxParcelSize / request.MaxProofSize {
+			r := a.request()
+			r.Proof = make([]byte, request.MaxProofSize)
+			c.Submit(r, a.newest.Everyone())
+		}
+	})
+}
+
+func TestALeaderCannotHaveAllFetchSettledParcelsAgain(t *testing.T) {
+	c := newCast(t, hourly, 4)
+	seals, fetched := map[mtc.Hash]*seal.Seal{}, 0
+	c.lose = func(_, _ int, m *message.Message) bool {
+		if s, ok := m.Body.(*seal.Seal); ok {
+			seals[s.Parcel.Name] = s
+		} else if m.Kind == message.SliceWant {
+			fetched++
+		}
+		return false
+	}
+	c.op(1).burst()
+	c.wait(3 * time.Second)
+	next := c.op(1).summary().Applied + 1
+	c.op(int(next)%4 + 1).core = nil
+	c.propose(&apply.Proposal{Number: next, Time: c.clock, Seals: slices.Collect(maps.Values(seals))})
+	if c.wait(3 * time.Second); len(seals) < 2 || fetched > 0 {
+		t.Errorf("%d seals were listed again, and caused %d fetches", len(seals), fetched)
+	}
+}
+
+// A replay does not say which parcels its slices settled.
+func TestAnOperatorThatHasReplayedListsNoOldSeals(t *testing.T) {
+	c := newCast(t, hourly, 4)
+	c.lose = dropping(everyone, set(4), message.SliceProposal, message.SliceVotes, message.SlicePulse)
+	c.op(1).issue()
+	c.op(1).issue()
+	c.lose = nil
+	if c.wait(10 * time.Second); c.op(4).summary().Applied != 2 || c.op(4).summary().OldestSeal != 0 {
+		t.Errorf("got %+v", c.op(4).summary())
 	}
 }
 

@@ -164,7 +164,7 @@ func (c *Core) enter(state *apply.State, proof agree.Votes, settled []mtc.Hash) 
 	c.state, c.enteredAt = state, c.now
 	c.amender.learn(state.Policy())
 	c.notary.open()
-	c.pool.settle(settled)
+	c.pool.settle(settled, proof == nil)
 	c.voter.open(proof)
 	if closed {
 		c.door.reopen()

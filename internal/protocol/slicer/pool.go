@@ -101,6 +101,17 @@ func (p *pool) isLive(s *seal.Seal) bool {
 	return live >= p.newest.Quorum
 }
 
+// spentBytes returns the size of the parcels whose seals are settled or have lapsed. An honest leader
+// lists none but for a stray one, which reached it after it had replayed the slice.
+func (p *pool) spentBytes(seals []*seal.Seal) (size int) {
+	for _, s := range seals {
+		if !p.isCurrent(s.Parcel) || !p.isLive(s) {
+			size += s.Parcel.Size
+		}
+	}
+	return size
+}
+
 // parcelOf returns the parcel of a seal that a proposal lists, or sets out to fetch it.
 func (p *pool) parcelOf(s *seal.Seal) *held {
 	h := p.pin(s.Parcel)
@@ -126,14 +137,15 @@ func (p *pool) repair() {
 	}
 }
 
-// settle drops what the last slice has listed, and what no later one can.
-func (p *pool) settle(names []mtc.Hash) {
+// settle drops what the last slice has listed, and what no later one can. Of a slice that
+// was replayed the list is not known, so every seal goes. Its door packs again what is left.
+func (p *pool) settle(names []mtc.Hash, replayed bool) {
 	for _, name := range names {
 		p.settled[name] = p.state.Number()
 	}
 	maps.DeleteFunc(p.settled, func(_ mtc.Hash, slice uint64) bool { return slice+p.newest.Lapse() < p.next() })
 	p.drop(func(h *held) bool {
-		if h.seal != nil && !p.isLive(h.seal) {
+		if h.seal != nil && (replayed || !p.isLive(h.seal)) {
 			h.seal = nil
 		}
 		return !p.isCurrent(h.Ref) || h.seal == nil && h.until < p.next()

@@ -69,7 +69,8 @@ func (v *voter) Due() bool {
 	return len(seals) > 0 && v.due(oldest.Add(v.tick/2)) || v.isAwaited()
 }
 
-// Timing keeps a leader from dating a slice ahead, from closing early, and from leaving out an amendment.
+// Timing keeps a leader from dating a slice ahead, from closing early, from leaving out an
+// amendment, and from having everyone fetch old parcels.
 func (v *voter) Timing(c *agree.Proposal) agree.Timing {
 	body := v.candidate(c.Cut).body
 	if body == nil {
@@ -77,7 +78,7 @@ func (v *voter) Timing(c *agree.Proposal) agree.Timing {
 	}
 	closes := v.state.Closes(body.Time)
 	switch {
-	case v.arrived[c.Round].Sub(body.Time) > staleAfter:
+	case v.arrived[c.Round].Sub(body.Time) > staleAfter, v.pool.spentBytes(body.Seals) > seal.MaxParcelSize:
 		return agree.Stale
 	case closes && body.Amendment == nil && c.Round < v.newest.Faults() && v.amender.isOverdue():
 		return agree.Stale // Liars lead no more than those rounds in a row.
