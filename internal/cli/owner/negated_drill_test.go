@@ -33,6 +33,7 @@ func (u user) requestTwins() {
 }
 
 func TestReadersThatHaveTheKeyMarkItsNegatedPoint(t *testing.T) {
+	t.Parallel()
 	lab := labtest.Start(t, labtest.Options{})
 	u := user{t, lab, t.TempDir()}
 	u.requestTwins()
@@ -65,6 +66,7 @@ func TestReadersThatHaveTheKeyMarkItsNegatedPoint(t *testing.T) {
 
 // A profile, a mirror and a watch that lacks the key go by the listed hashes alone.
 func TestRevokeListsAKeysTwin(t *testing.T) {
+	t.Parallel()
 	lab := labtest.Start(t, labtest.Options{})
 	u := user{t, lab, t.TempDir()}
 	u.requestTwins()

@@ -13,6 +13,7 @@ import (
 )
 
 func TestANoticeOutlivesAnEviction(t *testing.T) {
+	t.Parallel()
 	lab := labtest.Start(t, labtest.Options{Scenario: `consortium = { period = "3s" }`})
 	u := user{t, lab, t.TempDir()}
 	u.check(os.Symlink(lab.PolicyPath, filepath.Join(u.dir, "policy.toml")))

@@ -12,6 +12,7 @@ import (
 
 // TestAfterARevocation reads a revocation from a mirror with each command, and renews.
 func TestAfterARevocation(t *testing.T) {
+	t.Parallel()
 	lab := labtest.Start(t, labtest.Options{Scenario: "[consortium]\nmirrors = 1\n"})
 	u, mirror := user{t, lab, t.TempDir()}, lab.Mirrors[0].URL
 	run := func(verb string, args ...string) string {

@@ -21,6 +21,7 @@ import (
 
 // TestStolenKeySteps runs the manual's lines on a site whose server still has its old key.
 func TestStolenKeySteps(t *testing.T) {
+	t.Parallel()
 	lab := labtest.Start(t, labtest.Options{})
 	u := user{t, lab, t.TempDir()}
 	u.request(true, "--new-key", "--webroot", u.webRoot("site.test", 0), "site.test")
@@ -43,11 +44,13 @@ func TestStolenKeySteps(t *testing.T) {
 }
 
 func TestAStolenSiteHasTheKeyOfADroppedRequestRevoked(t *testing.T) {
+	t.Parallel()
 	revokesDroppedKey(t, func(user) {})
 }
 
 // Earlier releases left only next.key.
 func TestAStolenSiteHasAKeyWithNoRecordOfItsRequestRevoked(t *testing.T) {
+	t.Parallel()
 	revokesDroppedKey(t, func(u user) { u.check(os.Remove(filepath.Join(u.dir, "site.test/pending.json"))) })
 }
 

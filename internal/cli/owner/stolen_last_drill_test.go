@@ -17,6 +17,7 @@ import (
 // TestStolenKeyStepsRevokeAKeyThatTheSiteNeverTookIn runs all of the section's commands in one shell.
 // Another client has had a certificate for the name, and its key is added to the loop, as the manual says.
 func TestStolenKeyStepsRevokeAKeyThatTheSiteNeverTookIn(t *testing.T) {
+	t.Parallel()
 	lab := labtest.Start(t, labtest.Options{})
 	u := user{t, lab, t.TempDir()}
 	root := u.webRoot("site.test", 0)
