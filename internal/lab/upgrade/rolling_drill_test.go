@@ -6,19 +6,23 @@ import "testing"
 
 func TestUpgradeFromTheSecondRelease(t *testing.T) {
 	b := buildFrom(t, pledgingCommit)
-	t.Run("one by one", b.rollUnderLoad)
-	t.Run("by power cuts", b.rollByPowerCuts)
-	t.Run("authorizations revoke", b.revokeByAuthorizations)
-	t.Run("and back", func(t *testing.T) { b.goBack(t, true) })
+	runAtOnce(t, map[string]func(*testing.T){
+		"one by one": b.rollUnderLoad, "by power cuts": b.rollByPowerCuts, "authorizations revoke": b.revokeByAuthorizations,
+		"and back": func(t *testing.T) { b.goBack(t, true) },
+	})
 }
 
 const thirdCommit = "0c3b93cb3a8829db709d624472bf498b27ca07da"
 
 func TestUpgradeFromTheThirdRelease(t *testing.T) {
 	b := buildFrom(t, thirdCommit)
-	for name, drill := range map[string]func(*testing.T){
+	runAtOnce(t, map[string]func(*testing.T){
 		"one by one": b.rollUnderLoad, "by power cuts": b.rollByPowerCuts, "and back": func(t *testing.T) { b.goBack(t, false) },
-	} {
+	})
+}
+
+func runAtOnce(t *testing.T, drills map[string]func(*testing.T)) {
+	for name, drill := range drills {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			drill(t)
