@@ -43,6 +43,9 @@ From an order's finalize to its certificate, in the simulator's time, on the lin
 | Two lying, near or far | 1.64 s, 1.50 s | 3.37 s, 3.34 s | the same |
 | Every sync takes 250 ms | 6.8 s | 8.5 s | a median of 4 s: [a miss](slice-timing.md) |
 
+`BenchmarkIssue` plays seven cores at 6,400 certificates a second, with real keys and no stores. In one run on a busy AMD EPYC each operator took 65 µs for a certificate.
+The core's own steps were 9 µs of that. Nearly three quarters went on checking each seal seven times as it is forwarded and listed, so a host must remember the signatures that it has checked.
+
 ## Wrong guesses
 
 - The door sealed after the voter had had its turn, in one step. A door that also led then sat on its own seal until the next event, for up to a quarter of a second.

@@ -22,6 +22,7 @@ type disk struct {
 	stamps    map[request.ID]uint64
 	leaps     int
 	wholeFrom uint64 // the batch after the last leap
+	unindexed bool   // no request is ever found, which is right if each comes once
 }
 
 func newDisk() *disk {
@@ -52,6 +53,9 @@ func (d *disk) Closing(batch uint64) (*window.Signed, []byte, error) {
 
 // find returns what the log has of a request for a certificate, or whether it has a revocation.
 func (d *disk) find(id request.ID) (entries []Entry, granted bool) {
+	if d.unindexed {
+		return nil, false
+	}
 	for _, slice := range slices.Sorted(maps.Keys(d.steps)) {
 		change := d.steps[slice].Change
 		for _, r := range change.Records {
