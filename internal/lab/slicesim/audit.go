@@ -115,15 +115,16 @@ func (r *run) auditDropped(from int, raw []byte) {
 	}
 }
 
-// auditCommit notes what a life is about to sync.
-func (r *run) auditCommit(l *life, entries []wal.Entry) {
+// auditCommit notes what a life has written. A commit that failed may have taken effect.
+func (r *run) auditCommit(l *life, entries []wal.Entry, synced bool) {
+	noted := l.noted
 	for _, e := range entries {
 		switch _, body, _ := message.Split(e.Data); message.Kind(e.Tag) {
 		case message.SliceDecided:
-			l.noted = max(l.noted, e.Batch)
+			noted = max(noted, e.Batch)
 		case message.SliceSnapshot:
 			if state, err := apply.ParseState(r.newest, body); err == nil {
-				l.noted = max(l.noted, state.Number())
+				noted = max(noted, state.Number())
 			}
 		case message.SliceProposal, message.SliceVotes:
 			l.written[string(e.Data)] = true
@@ -133,6 +134,17 @@ func (r *run) auditCommit(l *life, entries []wal.Entry) {
 			}
 		}
 	}
+	if synced {
+		l.noted = noted
+	}
+}
+
+// auditStart checks that a start has forgotten no decision.
+func (r *run) auditStart(l *life) {
+	if l.honest() && l.summary.Applied < l.noted {
+		r.violate("one head", "operator %d had synced the decision of slice %d, and starts at %d", l.number, l.noted, l.summary.Applied)
+	}
+	l.noted = l.summary.Applied
 }
 
 // auditSend checks a message that an operator sends, and returns the moment that it marks.

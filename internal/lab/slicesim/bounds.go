@@ -17,7 +17,7 @@ const (
 	// maxHeads is the most heads that a core may keep, however many slices there have been.
 	maxHeads = 128
 	// maxUnpruned is how many slices the write-ahead log may have beyond those in which an endorsement lasts.
-	maxUnpruned = 100
+	maxUnpruned = 50
 )
 
 // auditMemory checks what a core holds after a step.

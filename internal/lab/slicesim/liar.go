@@ -79,7 +79,7 @@ func drawLiar(p *process) *liar {
 		endorsement: pick(r, yesToAll, endorsementLie(r.rand.IntN(int(endorsementLies)))),
 		signature:   signatureLie(r.rand.IntN(int(signatureLies))),
 		pulse:       pulseLie(r.rand.IntN(int(pulseLies))),
-		withholds:   r.oneIn(3), forgesPast: r.oneIn(3), packs: !r.oneIn(3), floods: r.oneIn(60), leads: r.oneIn(2),
+		withholds:   r.oneIn(3), forgesPast: r.oneIn(3), packs: !r.oneIn(3), floods: r.oneIn(40), leads: r.oneIn(2),
 	}}
 	a.leads = a.leads || a.floods
 	if r.steadyDisks { // a [Setting]

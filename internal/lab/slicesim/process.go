@@ -117,6 +117,7 @@ func (p *process) start() {
 		core.Learn(p.chain)
 	}
 	p.life = &life{process: p, core: core, summary: core.Summary(), wal: log, written: map[string]bool{}}
+	r.auditStart(p.life)
 	p.life.post(func() {})
 }
 

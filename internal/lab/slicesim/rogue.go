@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
@@ -23,7 +24,7 @@ type rogue struct {
 
 const (
 	maxOwnSites = 12
-	maxHoarded  = 100
+	maxHoarded  = 200
 )
 
 func (a *liar) planSchemes() {
@@ -241,7 +242,7 @@ func (a *liar) flood() {
 	r.count("floods")
 	s := a.newSite(request.HTTP01)
 	items, victim := []seal.Item{{Request: s.Request, ID: s.id, Stamp: r.open}}, r.some(r.honest()&r.newest.Members(), 1)
-	for range 80 {
+	for range apply.MaxDoorSeals + 20 {
 		c := a.offer(items, r.everyone)
 		r.after(r.policy.Tick(), func() {
 			if s := a.sealOf(c); s != nil {

@@ -31,7 +31,7 @@ type stores struct {
 	gaps     [][2]uint64 // the first and last slice that each leap passed over
 	horizon  uint64      // the first batch for which they keep those
 
-	noted  uint64 // the last slice that the write-ahead log may have as decided
+	noted  uint64 // the last slice that the write-ahead log has as decided
 	pruned uint64 // the first that it must keep
 
 	passes          map[*site]int64 // by order: when this operator passed it, in Unix seconds

@@ -59,7 +59,11 @@ func (a *liar) compose(batch, slice uint64) *apply.Proposal {
 	if body.Time.Before(earliest) {
 		body.Time = earliest
 	}
-	switch r.rand.IntN(12) {
+	choice := r.rand.IntN(12)
+	if r.time().Sub(earliest) > staleProposal && r.oneIn(2) {
+		choice = 0
+	}
+	switch choice {
 	case 0, 1:
 		body.Time = earliest // perhaps long ago, or before a close that is due
 	case 2:
@@ -76,6 +80,9 @@ func (a *liar) compose(batch, slice uint64) *apply.Proposal {
 		return body
 	}
 	lawful, share := !r.oneIn(6), pick(r, 1, 1, 2, 8)
+	if a.floods {
+		share = 1
+	}
 	for _, i := range r.rand.Perm(len(a.seals)) {
 		s := a.seals[i]
 		listed := slices.ContainsFunc(body.Seals, func(other *seal.Seal) bool { return other.Parcel == s.Parcel })
