@@ -50,7 +50,7 @@ func (r *run) leftovers() string {
 		if held.Requests+held.Packs+held.Parcels+held.Unexamined+held.Unstored+held.Trail > 0 {
 			return fmt.Sprintf("operator %d holds %+v", p.number, held)
 		}
-		if p.logged-p.pruned > r.policy.Lapse()+maxUnpruned {
+		if p.logged > p.pruned+r.policy.Lapse()+maxUnpruned {
 			return fmt.Sprintf("operator %d has slices %d to %d in its write-ahead log", p.number, p.pruned, p.logged)
 		}
 	}
