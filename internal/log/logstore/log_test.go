@@ -210,6 +210,7 @@ func slicesTrial(t *testing.T, p *policy.Policy, steps []step) volatiletest.Tria
 }
 
 func TestSlicesSurviveAPowerCutAtEveryWrite(t *testing.T) {
+	t.Parallel()
 	p, steps := script(t, []int{3, 300, 2, 600}, []int{1, 255})
 	volatiletest.Strike(t, nil, func(t *testing.T) volatiletest.Trial { return slicesTrial(t, p, steps) })
 }
@@ -235,6 +236,7 @@ func (f spiteful) Truncate(size int64) error { return f.after(f.File.Truncate(si
 func (f spiteful) Sync() error               { return f.after(f.File.Sync()) }
 
 func TestSlicesSurviveEveryWriteThatIsStoredButFails(t *testing.T) {
+	t.Parallel()
 	p, steps := script(t, []int{3, 300, 2, 600}, []int{1, 255})
 	for _, cut := range []bool{false, true} {
 		for call, left := 0, -1; left < 0; call++ {

@@ -72,6 +72,11 @@ type Network interface {
 	SendLazy(to int, load func() []byte)
 }
 
+var (
+	_ Network      = (*peer.Network)(nil)
+	_ peer.Handler = (*Host)(nil)
+)
+
 // A Host is one life of a core. After a failed write nobody knows what is on the disk, so
 // Run ends, and the next Host starts as after a crash. Its methods are safe for concurrent use.
 type Host struct {
