@@ -30,7 +30,7 @@ A dense batch is no subtree, so each is kept with the log's edge before it. Any 
 |---|---|
 | Nowhere: compute it from earlier outlines | A mirror copies the newest batch first, and could prove nothing until it had those before |
 | In the window | Every relying party would fetch about 400 bytes an hour that it never uses |
-| After the outline | The outline is checked by the head alone, in seven callers. The edge needs the window |
+| After the outline | The outline is checked by the head alone, wherever it is read. The edge needs the window |
 | **A file and a path of its own** | Chosen. A mirror fetches each outline twice, once to check the edge |
 
 ## Numbers

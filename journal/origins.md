@@ -16,7 +16,7 @@ An hour's batch in its slices, with a missed look-up before each request, on thr
 
 The second row is `go test ./internal/operator/origins -run '^$' -bench Batch -benchtime 1x`.
 
-`wal` was chosen, for now: it is four times as quick, runs on the simulated disk, and never says "absent" for "damaged", which here would be a yes to a revoked request.
+`wal` was chosen, for now: it is three to six times as quick, runs on the simulated disk, and never says "absent" for "damaged", which here would be a yes to a revoked request.
 **Its table of keys is in memory.** The core keeps about seven batches, so that is some 170 MB at 250,000 an hour, and 1.7 GB at 5.4 million. That is calculated from one batch.
 The `table` interface has four methods, so that a store with its keys on disk can take that place.
 
@@ -34,4 +34,5 @@ Listed keys of closed batches are the public log's, which has them all in 8 byte
 
 ## Not done
 
-An operator that leaps over batches has no requests for their entries, and nothing fetches them. Entries of format 2 are not in this index.
+An operator that leaps over batches has no requests for their entries, and nothing fetches them. A peer could not yet prove them either: a window covers each
+slice's records with its revocations, and the long table has only those of entries. Entries of format 2 are not in this index.
