@@ -19,6 +19,6 @@ The claim is the inner JWS, which the new key has signed and which changes nothi
 
 **What remains.** A lying door can skip the claim, if the key's holder signs both changes. It can close an account more easily. Pairs that earlier releases made go on working.
 
-**Tests.** `TestTwoDoorsDoNotHandAKeyToTwoAccounts`, `TestAKeyIsPromisedToOneAccountForGood`, `TestAKeyChangeLeavesOnlyWithFivePromises`, `TestALiarThatRegistersTheNewKeyStopsNoChange`, `TestDoorHandsAKeyToOneAccount`.
+**Tests.** `TestTwoDoorsDoNotHandAKeyToTwoAccounts`, `TestNoRaceHandsAKeyToTwoAccounts`, `TestAKeyIsPromisedToOneAccountForGood`, `TestAKeyChangeLeavesOnlyWithFivePromises`, `TestALiarThatRegistersTheNewKeyStopsNoChange`, `TestDoorHandsAKeyToOneAccount`.
 
 **Cost.** A round trip and a sync more for each key change. Two claims that split the operators both lose. Earlier releases drop a packet that has a claim, so a key change at an upgraded door gets 503 until five have upgraded.
