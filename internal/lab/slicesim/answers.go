@@ -102,16 +102,12 @@ func (r *run) verifyStandalone(e *entry, signed *window.SignedSlice) {
 		if err != nil {
 			return err
 		}
-		return r.relyOn(der, e)
+		return verify.New(r.newest).Verify(der, e.site.Names[0], r.policy.Close(e.batch))
 	}
 	r.count("certificates shown to a relying party")
 	if err := verifies(); err != nil {
 		r.violate("complete", "the certificate of entry %d on slice %d: %v", e.index, signed.Number, err)
 	}
-}
-
-func (r *run) relyOn(der []byte, e *entry) error {
-	return verify.New(r.newest).Verify(der, e.site.Names[0], r.policy.Close(e.batch))
 }
 
 // auditRejection checks that a request has no entry. The ledger checks that it gets none later.

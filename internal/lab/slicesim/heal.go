@@ -87,7 +87,7 @@ func (r *run) watch() {
 // serving returns the healed processes that are members now, and will stay so.
 func (r *run) serving() (list []*process) {
 	for _, p := range r.processes {
-		if (r.healed & r.newest.At(r.open).Members() & r.newest.Members()).Has(p.number) && p.keysFrom <= r.newest.At(r.open).Revision() {
+		if r.answersFor(p) {
 			list = append(list, p)
 		}
 	}
@@ -115,12 +115,12 @@ func (r *run) owed() (owed bool) {
 		if u.done || u.began == 0 && !u.site.good || !r.answersFor(u.door) {
 			continue
 		}
-		ends := max(r.settled, u.began, r.closeOf(r.endOf(u))) + 2*closeBound
+		ends := max(r.settled, r.handedOver, u.began, r.closeOf(r.endOf(u))) + 2*closeBound
 		due, isDue := r.dueAt(u)
 		switch {
 		case isDue && r.now > due:
 			r.violate("progress", "%v has waited at door %d since %v, with entries %v", u.site, u.door.number, r.owedSince(u), u.site.entries)
-		case r.now > ends:
+		case r.now > ends && !r.inHandover():
 			r.violate("progress", "%v has no final answer from door %d, and batch %d is open", u.site, u.door.number, r.open)
 		}
 		owed = owed || isDue || r.policy.Period < time.Minute
@@ -128,9 +128,10 @@ func (r *run) owed() (owed bool) {
 	return r.ended && r.owedProbes() || r.owedAmendment() || owed
 }
 
-// answersFor reports whether a door is healed, and has stayed a member.
+// answersFor reports whether a door is healed, will stay a member, and has the keys in force.
 func (r *run) answersFor(door *process) bool {
-	return (r.healed & r.newest.Members()).Has(door.number)
+	inForce := r.newest.At(r.open)
+	return (r.healed & inForce.Members() & r.newest.Members()).Has(door.number) && door.keysFrom <= inForce.Revision()
 }
 
 // lastBatchOf returns the last batch in which a door can get an entry for a request.

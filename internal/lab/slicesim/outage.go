@@ -7,7 +7,7 @@ import "time"
 func (r *run) planLongFaults() {
 	if r.busy {
 		r.after(r.storm-r.upTo(r.storm/8), func() {
-			r.setTrap(r.anyMoment(), r.everyone, func(*process) { r.each(r.subset()|r.subset(), (*process).cutPower, time.Second) })
+			r.setTrap(r.anyMoment(), r.everyone, func(*process) { r.each(r.everyone&^r.few(), (*process).cutPower, time.Second) })
 		})
 	}
 	if r.policy.Period > 6*time.Second || r.oneIn(2) {

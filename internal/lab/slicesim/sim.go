@@ -12,7 +12,7 @@
 //	faults.go    the faults, and the moments at which they strike; outage.go has the long ones
 //	owners.go    requests and their sites; doors.go takes them to a core
 //	revoke.go    revocations of requests and keys
-//	amend.go     amendments, and the faults of a handover
+//	amend.go     amendments; handover.go has policy files, and the faults of a handover
 //	liar.go      lies as endorser and signer; rogue.go has a door's, and usurper.go a leader's
 //	audit.go     the checks on what operators say
 //	ledger.go    the checks on each slice; reference.go says what it must have
