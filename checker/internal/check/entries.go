@@ -33,7 +33,7 @@ func (c *checker) readEntry(raw []byte, batch, index uint64) {
 		return
 	}
 	s := c.bySubject[e.Subject()]
-	if s == nil || e.Batch != batch || e.Validators.Len() < c.policy.Quorum {
+	if s == nil || e.Batch != batch || e.Dense != c.batches[batch].Dense(batch) || e.Validators.Len() < c.policy.Quorum {
 		c.violate("P1/forged-entry", "nobody asked for entry %d for %q, or its dates or validators %v are wrong", index, e.Names, e.Validators)
 		return
 	}

@@ -85,7 +85,10 @@ func (c *checker) verify(s *site, cert *format.Certificate) error {
 	if cert.Subject() != s.subject {
 		return errors.New("the certificate has another key or other names")
 	}
-	if b := c.batches[cert.Batch]; b == nil || b.Newest() != cert.Proves {
+	if cert.Standalone() {
+		return errors.New("the certificate is not in the compact form")
+	}
+	if b := c.batches[cert.Batch]; b == nil || b.Newest() != cert.Proves || b.Dense(cert.Batch) != cert.Dense {
 		return fmt.Errorf("the proof does not lead to a signed head of batch %d", cert.Batch)
 	}
 	if signers := c.signers[head{cert.Batch, cert.Proves}]; (signers & cert.Validators).Len() < c.policy.Quorum {

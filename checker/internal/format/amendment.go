@@ -13,6 +13,7 @@ import (
 
 // A revision is the policy from one batch on.
 type revision struct {
+	choices
 	hash            Hash
 	first, lifetime uint64
 	members         Set
@@ -53,20 +54,25 @@ func (p *Policy) URL(operator int) string {
 // Amendments counts those that have been applied.
 func (p *Policy) Amendments() int { return len(p.revisions) - 1 }
 
-// checkRevisions tests that w names the policy in force, and any that is on its way.
-func (p *Policy) checkRevisions(w *Window) error {
-	now, soon := p.at(w.Number).hash, p.at(w.Number+2).hash
+// named is what a window or a slice says of the policy: two revision hashes.
+type named struct{ inForce, onItsWay Hash }
+
+// checkNamed tests that the policy in force for a batch is named, and any that
+// comes into force within so many batches more.
+func (p *Policy) checkNamed(n named, batch, ahead uint64) error {
+	now, soon := p.at(batch).hash, p.at(batch+ahead).hash
 	if soon == now {
 		soon = Hash{}
 	}
-	if w.inForce != now || w.onItsWay != soon {
-		return fmt.Errorf("window %d names other policies than the amendments give", w.Number)
+	if n != (named{now, soon}) {
+		return fmt.Errorf("a head of batch %d names other policies than the amendments give", batch)
 	}
 	return nil
 }
 
 // An amendment is a change with its signatures, none of them checked.
 type amendment struct {
+	choices
 	hash, amends      Hash
 	expiry, lifetime  uint64
 	members           Set
@@ -76,8 +82,9 @@ type amendment struct {
 
 func (p *Policy) parseAmendment(raw []byte) (*amendment, error) {
 	r := reader{rest: raw}
-	r.require(r.uint(1) == 0x51 && r.hash() == p.Hash)
-	a := &amendment{amends: r.hash(), expiry: r.uint(8), lifetime: r.uint(8), described: map[int]Operator{}}
+	version := r.uint(1)
+	r.require((version == 0x51 || version == 0x53) && r.hash() == p.Hash)
+	a := &amendment{choices: defaultChoices, amends: r.hash(), expiry: r.uint(8), lifetime: r.uint(8), described: map[int]Operator{}}
 	r.take(3 * 8) // patience, capacity and the tally's version
 	for n := r.uint(8); n > 0 && !r.failed; n-- {
 		r.vector(2) // a CAA identity
@@ -88,7 +95,13 @@ func (p *Policy) parseAmendment(raw []byte) (*amendment, error) {
 		cosignKey, err := mldsa.NewPublicKey(mldsa.MLDSA44(), r.vector(2))
 		peerKey, url, _, _ := r.vector(2), r.vector(2), r.vector(2), r.vector(2)
 		r.require(err == nil && len(peerKey) == ed25519.PublicKeySize && number < 64 && a.members.Has(int(number)))
-		a.described[int(number)] = Operator{string(url), oidName + string(id), cosignKey, peerKey}
+		a.described[int(number)] = Operator{string(url), string(id), cosignKey, peerKey}
+	}
+	if version == 0x53 {
+		instant := r.uint(8)
+		a.choices = choices{instant == 1, r.uint(8)}
+		_, known := drafts[a.draft]
+		r.require(instant <= 1 && known && a.needSlices())
 	}
 	a.hash = Sum(p.message("amendment", raw[:len(raw)-len(r.rest)]))
 	a.approvals, a.proofs = r.signatures(cosignSize), r.signatures(cosignSize+ed25519.SignatureSize)
@@ -112,23 +125,21 @@ func (p *Policy) Amend(record []byte) error {
 	r := reader{rest: record}
 	r.require(r.uint(1) == 0x52)
 	a, err := p.parseAmendment(r.vector(4))
-	bare := reader{rest: r.vector(4)}
-	bare.require(bare.uint(1) == 0x22)
-	w, badWindow := p.ParseWindow(bare.vector(4))
-	signatures := map[int][]byte{}
-	for n := bare.uint(1); n > 0; n-- {
-		operator := int(bare.uint(1))
-		signatures[operator] = bare.take(cosignSize)
-	}
-	if err := errors.Join(err, badWindow, r.end(), bare.end()); err != nil {
+	signed, badWindow := p.parseSigned(r.vector(4), nil)
+	r.require(signed.bare)
+	if err := errors.Join(err, badWindow, r.end()); err != nil {
 		return err
+	}
+	w, signatures := signed.Window, map[int][]byte{}
+	for _, raw := range signed.Signatures {
+		signatures[int(raw[0])] = raw[1:]
 	}
 	before := p.at(w.Number)
 	next := p.revise(before, a, w)
 	switch {
 	case a.amends != before.hash || w.inForce != before.hash || next == nil:
 		return fmt.Errorf("window %d does not record its amendment, or not under the policy in force", w.Number)
-	case !before.signedByQuorum(p.Quorum, signatures, p.message("window signature", be(8, w.Number), w.Hash[:])):
+	case !before.signedByQuorum(p.Quorum, signatures, p.windowMessage(w)):
 		return fmt.Errorf("window %d lacks a quorum of good signatures", w.Number)
 	case !before.signedByQuorum(p.Quorum, a.approvals, p.message("amendment approval", a.hash[:])):
 		return errors.New("the amendment lacks a quorum of good approvals")
@@ -146,7 +157,7 @@ func (p *Policy) Amend(record []byte) error {
 
 // revise returns the revision that w names as on its way, if a makes it in time.
 func (p *Policy) revise(before *revision, a *amendment, w *Window) *revision {
-	next := &revision{lifetime: a.lifetime, members: a.members, operators: maps.Clone(before.operators)}
+	next := &revision{choices: a.choices, lifetime: a.lifetime, members: a.members, operators: maps.Clone(before.operators)}
 	maps.Copy(next.operators, a.described)
 	maps.DeleteFunc(next.operators, func(number int, _ Operator) bool { return !a.members.Has(number) })
 	for next.first = max(w.Number+1, before.first+2); next.first <= w.Number+2; next.first++ {
@@ -177,6 +188,9 @@ func (p *Policy) checkSeats(before, next *revision, a *amendment) error {
 			return fmt.Errorf("operator %d has a key or a cosigner ID that is not its own, or was retired", number)
 		}
 		old, stays := before.operators[number]
+		if stays && a.draft == 9 && old.cosigner == o.cosigner && !old.cosignKey.Equal(o.cosignKey) {
+			return fmt.Errorf("operator %d has a new cosigning key under its old ID", number)
+		}
 		if stays && old.cosignKey.Equal(o.cosignKey) && old.peerKey.Equal(o.peerKey) {
 			continue
 		}
@@ -199,14 +213,15 @@ func (p *Policy) checkSeats(before, next *revision, a *amendment) error {
 	return nil
 }
 
-// reuses reports whether o, as a new description of an operator, has a key or a
-// cosigner ID that another has had, or a key of its own that was retired.
+// reuses reports whether o, as a new description of an operator, has a new key or
+// cosigner ID that anyone has had, or a new cosigner ID with its old cosigning key.
 func (p *Policy) reuses(before *revision, number int, o Operator) bool {
 	own, stays := before.operators[number]
 	newCosignKey, newPeerKey := !stays || !own.cosignKey.Equal(o.cosignKey), !stays || !own.peerKey.Equal(o.peerKey)
+	newID := !stays || own.cosigner != o.cosigner
 	for _, r := range p.revisions {
-		for n, old := range r.operators {
-			if (n == number) != (old.cosigner == o.cosigner) ||
+		for _, old := range r.operators {
+			if newID && (old.cosigner == o.cosigner || !newCosignKey) ||
 				newCosignKey && old.cosignKey.Equal(o.cosignKey) || newPeerKey && old.peerKey.Equal(o.peerKey) {
 				return true
 			}

@@ -1,5 +1,5 @@
 // Package format reads and verifies Lantern's signed bytes. It is written from
-// docs/formats.md and docs/api.md, and not from the product's code.
+// docs/formats.md, docs/log.md and docs/api.md, and not from the product's code.
 package format
 
 import (
@@ -92,6 +92,14 @@ func (r *reader) vector(size uint64) []byte { return r.take(r.uint(size)) }
 func (r *reader) hash() (h Hash) {
 	copy(h[:], r.take(sha256.Size))
 	return h
+}
+
+// hashes reads hashes to the end.
+func (r *reader) hashes() (all []Hash) {
+	for len(r.rest) > 0 {
+		all = append(all, r.hash())
+	}
+	return all
 }
 
 // element reads one DER element, and returns all of it and its content.

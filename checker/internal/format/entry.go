@@ -11,15 +11,14 @@ import (
 )
 
 const (
-	maxEntry       = 1<<16 - 1
-	maxCertificate = 128 << 10
+	maxEntry = 1<<16 - 1
 
 	sequence    = 0x30
 	entryHeader = "\x00\x00\x00\x01"
 	version3    = "\xa0\x03\x02\x01\x02"
 	critical    = "\x01\x01\xff"
 	draftArc    = "\x06\x0a\x2b\x06\x01\x04\x01\x82\xda\x4b\x2f" // 1.3.6.1.4.1.44363.47, less its last component
-	algorithm   = "\x30\x0c" + draftArc + "\x00"
+	pkixArc     = "\x06\x08\x2b\x06\x01\x05\x05\x07"             // 1.3.6.1.5.5.7, less its last two
 
 	keyUsage         = "\x30\x0e\x06\x03\x55\x1d\x0f" + critical + "\x04\x04\x03\x02\x07\x80"
 	extendedKeyUsage = "\x30\x13\x06\x03\x55\x1d\x25\x04\x0c\x30\x0a\x06\x08\x2b\x06\x01\x05\x05\x07\x03\x01"
@@ -27,11 +26,22 @@ const (
 	altNameOID       = "\x06\x03\x55\x1d\x11"
 )
 
+// drafts has what differs between those that a policy may choose.
+var drafts = map[uint64]struct {
+	algorithm  string
+	issuer     func(*Policy) []byte // its one attribute
+	listLength uint64               // the size of the length before a certificate's signatures
+}{
+	5: {"\x30\x0c" + draftArc + "\x00", func(p *Policy) []byte { return der(sequence, []byte(draftArc+"\x01"), der(0x0c, []byte(p.caID))) }, 2},
+	9: {"\x30\x0a" + pkixArc + "\x06\x43", func(p *Policy) []byte { return der(sequence, []byte(pkixArc+"\x19\x03"), der(0x0d, p.keyID)) }, 3},
+}
+
 // An Entry is what a log entry or a certificate says.
 type Entry struct {
 	Batch      uint64
 	Validators Set
 	Names      []string
+	Dense      bool // it has the dates of format 3
 
 	keyAlgorithm []byte
 	keyHash      Hash
@@ -62,7 +72,7 @@ func (p *Policy) ParseEntry(raw []byte) (*Entry, error) {
 	}
 	e, r := new(Entry), &reader{rest: raw}
 	r.take(4)
-	e.Batch = p.readBatch(r.skip(2))
+	p.readValidity(e, r.skip(2))
 	e.keyAlgorithm, _ = r.skip(1).element()
 	e.keyHash = r.enter().hash()
 	e.readExtensions(r)
@@ -72,14 +82,36 @@ func (p *Policy) ParseEntry(raw []byte) (*Entry, error) {
 	return e, nil
 }
 
-// readBatch reads a validity, and returns the batch that its start implies.
-func (p *Policy) readBatch(r *reader) uint64 {
-	text := string(r.enter().enter().rest)
+// readValidity finds an entry's batch and format. Bad times fail the comparison of encodings.
+func (p *Policy) readValidity(e *Entry, r *reader) {
+	validity := r.enter()
+	notBefore, notAfter := validity.time(), validity.time()
+	e.Batch = uint64(max(0, notAfter.Sub(p.Start)/p.Period-time.Duration(p.WindowLength)))
+	e.Dense = notBefore.Equal(p.opening(e.Batch))
+}
+
+func (r *reader) time() time.Time {
+	text := string(r.enter().rest)
 	if len(text) == len("YYMMDDhhmmssZ") {
 		text = "20" + text
 	}
-	notBefore, _ := time.Parse("20060102150405Z", text) // a bad time fails the comparison of encodings
-	return uint64(max(0, notBefore.Sub(p.Start)/p.Period-1))
+	t, _ := time.Parse("20060102150405Z", text)
+	return t
+}
+
+func (p *Policy) notBefore(e *Entry) time.Time {
+	if e.Dense {
+		return p.opening(e.Batch)
+	}
+	return p.Close(e.Batch)
+}
+
+// draft returns the one that an entry must follow.
+func (p *Policy) draft(e *Entry) uint64 {
+	if e.Dense {
+		return p.at(e.Batch).draft
+	}
+	return 5
 }
 
 func (e *Entry) readExtensions(r *reader) {
@@ -96,8 +128,8 @@ func (p *Policy) encodeEntry(e *Entry) []byte {
 
 // issuerToSubject encodes the issuer, the validity and the empty subject.
 func (p *Policy) issuerToSubject(e *Entry) []byte {
-	issuer := der(sequence, der(0x31, der(sequence, []byte(draftArc+"\x01"), der(0x0c, []byte(p.caID)))))
-	validity := der(sequence, derTime(p.Close(e.Batch)), derTime(p.Close(e.Batch+p.WindowLength).Add(-time.Second)))
+	issuer := der(sequence, der(0x31, drafts[p.draft(e)].issuer(p)))
+	validity := der(sequence, derTime(p.notBefore(e)), derTime(p.notAfter(e.Batch)))
 	return slices.Concat(issuer, validity, der(sequence))
 }
 
@@ -110,55 +142,6 @@ func (p *Policy) extensions(e *Entry) []byte {
 		der(sequence, []byte(authorityKeyOID), der(4, der(sequence, der(0x80, p.keyID)))),
 		der(sequence, p.validatorsOID, der(4, derInteger(uint64(e.Validators)))),
 		der(sequence, []byte(altNameOID+critical), der(4, der(sequence, names)))))
-}
-
-// A Certificate is an entry, its place in the log, and the batch that its
-// proof leads to. Whether anyone signed that batch is for the caller to find.
-type Certificate struct {
-	Entry
-	Index  uint64
-	Proves Batch
-}
-
-// ParseCertificate reads a certificate as strictly as [Policy.ParseEntry] reads
-// an entry, and follows its inclusion proof.
-func (p *Policy) ParseCertificate(raw []byte) (*Certificate, error) {
-	if len(raw) > maxCertificate {
-		return nil, errors.New("the certificate is too large")
-	}
-	c, outer := new(Certificate), (&reader{rest: raw}).enter()
-	tbs := outer.enter()
-	serial := bigEndian(tbs.skip(1).enter().rest)
-	c.Index = serial - maxLogSize
-	c.Batch = p.readBatch(tbs.skip(2))
-	key, _ := tbs.skip(1).element()
-	c.setKey(key)
-	c.readExtensions(tbs)
-	_, proof := outer.skip(1).element()
-	want := der(sequence,
-		der(sequence, []byte(version3), derInteger(serial), []byte(algorithm), p.issuerToSubject(&c.Entry), key, p.extensions(&c.Entry)),
-		[]byte(algorithm), der(3, proof))
-	if !bytes.Equal(raw, want) || serial/maxLogSize != 1 {
-		return nil, errors.New("the certificate is not in the documented form")
-	}
-	return c, c.follow(proof, Leaf(p.encodeEntry(&c.Entry)))
-}
-
-func (c *Certificate) follow(proof []byte, leaf Hash) (err error) {
-	r := reader{rest: proof}
-	r.require(r.uint(3) == 0) // no unused bits, no entry extensions
-	start, end, hashes := r.uint(6), r.uint(6), reader{rest: r.vector(2)}
-	r.require(r.uint(2) == 0 && start <= c.Index && c.Index < end)
-	var path []Hash
-	for len(hashes.rest) > 0 {
-		path = append(path, hashes.hash())
-	}
-	if r.end() != nil || hashes.end() != nil {
-		return errors.New("the certificate's proof is malformed")
-	}
-	c.Proves = Batch{Start: start, End: end}
-	c.Proves.Head, err = climb(leaf, c.Index-start, end-start, path)
-	return err
 }
 
 func der(tag byte, parts ...[]byte) []byte {

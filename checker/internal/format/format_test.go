@@ -15,7 +15,7 @@ import (
 
 func TestExampleEntry(t *testing.T) {
 	oid, _ := validatorsOID("32473.1")
-	id, _ := keyID("32473.1")
+	id, _ := relativeOID("32473.1")
 	p := &Policy{caID: "32473.1", validatorsOID: oid, keyID: id, Start: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC), Period: time.Hour, WindowLength: 336}
 	e := &Entry{Validators: SetOf(1, 2, 3, 4, 5), Names: []string{"example.test"}}
 	key, _ := hex.DecodeString("302a300506032b6570032100" + strings.Repeat("00", 32))
@@ -67,6 +67,8 @@ func FuzzParsers(f *testing.F) {
 		_, _ = ParsePolicy(string(raw))
 		_, _ = p.ParseWindow(raw)
 		_, _ = p.ParseView(raw)
+		_, _ = p.VerifySlice(raw)
+		_, _, _ = p.parseUpdate(raw, nil)
 		_, _ = HashBundles(raw)
 		_, _ = p.ParseRequest(raw)
 		_, _ = p.ParseCertificate(raw)

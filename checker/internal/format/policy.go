@@ -36,13 +36,13 @@ type Policy struct {
 type Operator struct {
 	URL string
 
-	cosigner  string
+	cosigner  string // its ID
 	cosignKey *mldsa.PublicKey
 	peerKey   ed25519.PublicKey
 }
 
-// ParsePolicy reads a policy as the lab writes it: one value a line, none left
-// to its default, and operators numbered from 1 in order.
+// ParsePolicy reads a policy as the lab writes it: one value a line, none but
+// instant and draft left to its default, and operators numbered from 1 in order.
 func ParsePolicy(text string) (*Policy, error) {
 	if len(text) > maxPolicy {
 		return nil, errors.New("policy: over 1 MiB")
@@ -57,7 +57,8 @@ func ParsePolicy(text string) (*Policy, error) {
 		Quorum:       int(top.number("quorum")),
 	}
 	p.validatorsOID = value(top, "ca_id", validatorsOID)
-	p.keyID = value(top, "ca_id", keyID)
+	p.keyID = value(top, "ca_id", relativeOID)
+	chosen := top.choices()
 	hashed := append(p.hashedRules(top), be(8, uint64(len(sections)-1))...)
 	if top.err != nil {
 		return nil, fmt.Errorf("policy: %w", top.err)
@@ -75,16 +76,51 @@ func ParsePolicy(text string) (*Policy, error) {
 	if n := len(p.Operators); n > 63 || n%3 != 1 || p.Quorum != n-n/3 || p.Period < time.Second {
 		return nil, fmt.Errorf("policy: %d operators, a quorum of %d and a period of %v are not allowed", n, p.Quorum, p.Period)
 	}
-	if identities := top.list("caa_identities"); len(identities) > 0 || strings.Join(acmeURLs, "") != "" {
-		hashed = slices.Concat(hashed, counted(identities), counted(acmeURLs))
+	if identities := top.list("caa_identities"); len(identities) > 0 || strings.Join(acmeURLs, "") != "" || chosen.needSlices() {
+		hashed = slices.Concat(hashed, counted(identities), counted(acmeURLs), chosen.encode())
 	}
 	p.Hash = Sum(hashed)
-	founding := revision{hash: p.Hash, lifetime: top.number("lifetime"), operators: map[int]Operator{}}
+	founding := revision{hash: p.Hash, lifetime: top.number("lifetime"), choices: chosen, operators: map[int]Operator{}}
 	for i, o := range p.Operators {
 		founding.members, founding.operators[i+1] = founding.members|SetOf(i+1), o
 	}
 	p.revisions = []revision{founding}
 	return p, nil
+}
+
+// choices are the two values that only format 3 obeys.
+type choices struct {
+	instant bool
+	draft   uint64
+}
+
+var defaultChoices = choices{instant: false, draft: 5}
+
+func (c choices) needSlices() bool { return c != defaultChoices }
+
+// encode returns the end of what the policy hash covers.
+func (c choices) encode() []byte {
+	switch {
+	case !c.needSlices():
+		return nil
+	case c.instant:
+		return append(be(8, 1), be(8, c.draft)...)
+	}
+	return append(be(8, 0), be(8, c.draft)...)
+}
+
+func (t *table) choices() choices {
+	c := defaultChoices
+	if _, ok := t.values["instant"]; ok {
+		c.instant = value(t, "instant", strconv.ParseBool)
+	}
+	if _, ok := t.values["draft"]; ok {
+		c.draft = t.number("draft")
+	}
+	if _, ok := drafts[c.draft]; !ok {
+		t.err = errors.Join(t.err, fmt.Errorf("draft %d is unknown", c.draft))
+	}
+	return c
 }
 
 // hashedRules returns what the policy hash covers before the operators.
@@ -123,7 +159,7 @@ func (p *Policy) addOperator(t *table) ([]byte, error) {
 	if number != uint64(len(p.Operators)+1) || len(peer) != ed25519.PublicKeySize {
 		return nil, errors.New("it is out of order, or its peer_key is not an Ed25519 key")
 	}
-	p.Operators = append(p.Operators, Operator{t.text("url"), oidName + id, key, peer})
+	p.Operators = append(p.Operators, Operator{t.text("url"), id, key, peer})
 	return hashed, nil
 }
 
@@ -136,9 +172,9 @@ func validatorsOID(caID string) ([]byte, error) {
 	return asn1.Marshal(asn1.ObjectIdentifier{1, 3, 6, 1, 4, 1, enterprise, 76, 1})
 }
 
-// keyID encodes an ID as a relative OID: an OID, less the byte of its first two arcs.
-func keyID(caID string) ([]byte, error) {
-	oid, err := x509.ParseOID("0.0." + caID)
+// relativeOID encodes an ID as the contents of an OID, less the byte of its first two arcs.
+func relativeOID(id string) ([]byte, error) {
+	oid, err := x509.ParseOID("0.0." + id)
 	if err != nil {
 		return nil, err
 	}
@@ -148,6 +184,10 @@ func keyID(caID string) ([]byte, error) {
 
 // Close returns the time at which batch n closes.
 func (p *Policy) Close(n uint64) time.Time { return p.Start.Add(time.Duration(n+1) * p.Period) }
+
+func (p *Policy) opening(n uint64) time.Time { return p.Close(n).Add(-p.Period) }
+
+func (p *Policy) notAfter(n uint64) time.Time { return p.Close(n + p.WindowLength).Add(-time.Second) }
 
 func (p *Policy) message(label string, body ...[]byte) []byte {
 	return slices.Concat([]byte("lantern/v1 "+label+"\x00"), p.Hash[:], slices.Concat(body...))

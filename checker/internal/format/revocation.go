@@ -14,10 +14,10 @@ type Revocations struct {
 
 // List returns the hash that w has for the revocation list of batch n, or zero.
 func (w *Window) List(n uint64) Hash {
-	if n < w.Oldest() || n-w.Oldest() >= uint64(len(w.Lists)) {
+	if !w.lists(n) {
 		return Hash{}
 	}
-	return w.Lists[n-w.Oldest()]
+	return w.row(n).list
 }
 
 // ParseRevocations reads a revocation list that is not empty.

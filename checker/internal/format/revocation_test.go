@@ -18,11 +18,13 @@ func TestRevocationVectors(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	// A view of one bare window: a version, a count, a length, a version, a length.
-	r := reader{rest: read("revoked.view")[7:]}
-	w, err := p.ParseWindow(r.vector(4))
-	if err != nil || w.List(2) != Sum(read("revoked.list")) || w.List(1) != (Hash{}) {
-		t.Fatalf("the window does not name the list: %v", err)
+	view, err := p.ParseView(read("revoked.view"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	w := view[0]
+	if w.List(2) != Sum(read("revoked.list")) || w.List(1) != (Hash{}) {
+		t.Fatal("the window does not name the list")
 	}
 	l, err := ParseRevocations(read("revoked.list"))
 	if start := w.Batches[1].Start; err != nil || len(l.Keys) != 1 || !slices.Equal(l.Ranges, [][2]uint64{{0, 1}, {start + 1, start + 3}}) {

@@ -49,7 +49,7 @@ func climb(leaf Hash, index, size uint64, path []Hash) (Hash, error) {
 	if size == 1 {
 		return leaf, nil
 	}
-	split := uint64(1) << (bits.Len64(size-1) - 1)
+	split := leftSize(size)
 	lower, sibling := path[:len(path)-1], path[len(path)-1]
 	if index < split {
 		left, err := climb(leaf, index, split, lower)
@@ -57,4 +57,36 @@ func climb(leaf Hash, index, size uint64, path []Hash) (Hash, error) {
 	}
 	right, err := climb(leaf, index-split, size-split, lower)
 	return node(sibling, right), err
+}
+
+// leftSize returns the size of the left child in a tree of two leaves or more.
+func leftSize(size uint64) uint64 { return 1 << (bits.Len64(size-1) - 1) }
+
+// consistent checks a proof of RFC 6962, section 2.1.2, between two trees that start at 0 and are not empty.
+func consistent(a, b Batch, proof []Hash) bool {
+	if a.End > b.End {
+		a, b = b, a
+	}
+	if a.End == b.End || bits.OnesCount64(a.End) == 1 {
+		proof = append([]Hash{a.Head}, proof...) // a node that the proof leaves out
+	}
+	small, large, ok := bothRoots(a.End, b.End, proof)
+	return ok && small == a.Head && large == b.Head
+}
+
+func bothRoots(m, n uint64, proof []Hash) (small, large Hash, ok bool) {
+	if len(proof) == 0 {
+		return small, large, false
+	}
+	lower, last := proof[:len(proof)-1], proof[len(proof)-1]
+	if m == n {
+		return last, last, len(lower) == 0
+	}
+	split := leftSize(n)
+	if m <= split {
+		small, large, ok = bothRoots(m, split, lower)
+		return small, node(large, last), ok
+	}
+	small, large, ok = bothRoots(m-split, n-split, lower)
+	return node(last, small), node(last, large), ok
 }
