@@ -25,6 +25,24 @@ Each file named `bug-*.md` is one bug: who found it, how it showed, its cause, t
 | [node-parts](node-parts.md) | Splitting the node, and effects as data | Current |
 | [format-2](format-2.md) | Moving a running log to a new format | Current |
 
+## Slices
+
+| Entry | About | State |
+|---|---|---|
+| [slices](slices.md) | The core that issues in slices: its shape and its waits | Current |
+| [applying-a-slice](applying-a-slice.md) | What agreement must remember, and what endorsers answer for | Current |
+| [slice-sealing](slice-sealing.md) | When a door seals, and packs again | Current |
+| [something-to-order](something-to-order.md) | When empty slices are made | Current |
+| [slice-timing](slice-timing.md) | Timers, timeouts and syncs | Current |
+| [slice-signatures](slice-signatures.md) | Spreading signatures, and which heads are kept | Current |
+| [slice-catch-up](slice-catch-up.md) | Replaying slices, and leaping over batches | Current |
+| [format-3](format-3.md) | The dense log, the window as a slice, signed sizes, and other verifiers | Current |
+| [open-batch](open-batch.md) | Storing a batch that grows | Current |
+| [origins](origins.md) | The index that an endorser reads | Current |
+| [slice-host](slice-host.md) | Seven cores on real files, and their cost | Current |
+| [auditing-a-dense-log](auditing-a-dense-log.md) | What an audit of format 3 must check | Current |
+| [the-owner-in-format-3](the-owner-in-format-3.md) | How a site gets the compact form, and what Chromium and Go take | Current |
+
 ## Amendments and revocation
 
 | Entry | About | State |
@@ -71,6 +89,7 @@ Each file named `bug-*.md` is one bug: who found it, how it showed, its cause, t
 |---|---|---|
 | [validation-scheduling](validation-scheduling.md) | Keeping failures away from good requests | Its short time-outs are superseded by [admission](admission.md) and [the-line](the-line.md) |
 | [trusting-the-resolver](trusting-the-resolver.md) | What an operator believes of its resolver and network | Its trust in DNSSEC is superseded by [bug-resolver-back-without-dnssec](bug-resolver-back-without-dnssec.md) |
+| [reference-hosts](reference-hosts.md) | Telling an operator's own firewall from a site's | Current |
 | [names-and-keys](names-and-keys.md) | Weak keys, the suffix list and `accounturi` | Current |
 | [odd-sites](odd-sites.md) | Sites that a browser reaches and Go does not | Current |
 | [validation-cost](validation-cost.md) | `http.Transport` against a lean fetch | Current |
