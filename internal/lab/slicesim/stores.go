@@ -213,6 +213,8 @@ func (o origins) Find(id request.ID) (entries []slicer.Entry, granted bool, _ er
 	return entries, o.has(s.grantedIn), nil
 }
 
+func (o origins) Last() uint64 { return o.indexed }
+
 func (p *process) Whole() uint64 {
 	if p.followed == 0 {
 		return p.horizon

@@ -24,7 +24,7 @@ func (with Tools) prepare(t *slicer.Prepare) (err error) {
 		}
 		it.Partial = it.Request.Batch < with.Origins.Whole()
 	}
-	if !orders {
+	if t.Slice = with.Origins.Last(); !orders {
 		return nil
 	}
 	return with.Desk.Sync()

@@ -62,6 +62,8 @@ type Origins interface {
 
 	// Find returns a request's entries, oldest first, or whether it is a revocation that was granted.
 	Find(request.ID) (entries []slicer.Entry, granted bool, _ error)
+	// Last returns the newest slice that has been appended.
+	Last() uint64
 	// Whole returns the first batch of whose requests Find knows all. It never goes down.
 	Whole() uint64
 	// RequestOf returns the request of an entry, if the index has one.

@@ -29,6 +29,11 @@ func (x index) Follow(w *window.Signed, opening []byte) error {
 	return x.origins.Skip(w.Slice(), opening)
 }
 
+func (x index) Last() uint64 {
+	last, _ := x.origins.Last()
+	return last
+}
+
 func (x index) Whole() uint64 { return x.origins.Whole() }
 
 func (x index) Find(id request.ID) (entries []slicer.Entry, granted bool, _ error) {

@@ -151,6 +151,7 @@ func (c *Core) conclude() bool {
 // decide records a slice, and moves every part on to the next. Slices are decided in order and
 // each once, and no head is signed before this record of it is synced.
 func (c *Core) decide(state *apply.State, outcome *message.Outcome) {
+	c.amender.prove() // The last slice may be a close that was signed within this step.
 	if !c.restoring {
 		c.write(state.Number(), mtc.Hash{}, frame(message.SliceDecided, outcome))
 		c.needsSync = true // It is then on disk by the time that the entries are.
@@ -239,6 +240,7 @@ func (c *Core) Done(task Task, err error) {
 		c.Log.Info("leapt ahead", "from_batch", c.state.Batch(), "to_batch", t.state.Batch())
 		c.catchup.leap, c.catchup.leaping, c.catchup.target = nil, false, nil
 		c.land(t.state)
+		c.door.leapt()
 		c.notary.receive(t.Signed.SignedSlice())
 		c.save()
 	case *Recall:

@@ -83,6 +83,13 @@ func (d *door) reopen() {
 	d.parked = nil
 }
 
+// leapt says that slices have been passed over.
+func (d *door) leapt() {
+	for _, t := range d.tickets {
+		t.known = false
+	}
+}
+
 // isOverdue reports whether the open batch should long have closed. After an outage, an order
 // that was stamped with it would end as soon as the closes caught up.
 func (d *door) isOverdue() bool {
@@ -123,14 +130,14 @@ func (d *door) prepared(task *Prepare) (packed []*ticket) {
 		if t.ended {
 			continue
 		}
-		d.learn(t, task.Items[i])
+		d.learn(t, task.Items[i], task.Slice)
 		if task.epoch != d.epoch {
 			d.release(t)
 			continue
 		}
 		t.epoch, t.spent = d.epoch, !t.CountsIn(d.newest, task.Batch)
-		switch {
-		case task.Items[i].Partial || t.Stamp > task.Batch:
+		switch t.known = t.known || !task.Items[i].Partial; {
+		case !t.known || t.Stamp > task.Batch:
 			t.spent = true // The next batch may show more.
 			d.release(t)
 		case slices.ContainsFunc(t.entries, func(e Entry) bool { return e.Revoked }):
@@ -150,12 +157,12 @@ func (d *door) prepared(task *Prepare) (packed []*ticket) {
 	return packed
 }
 
-// learn takes what the index has of a request.
-func (d *door) learn(t *ticket, found Preparing) {
+// learn takes what the index has of a request. That is up to the core's last slice, or else the given one.
+func (d *door) learn(t *ticket, found Preparing, slice uint64) {
 	t.Stamp = found.Stamp
 	if t.revokes() {
 		if t.Related = related(found.Entries); found.Granted && !t.granted {
-			t.granted, t.slice = true, d.state.Number()
+			t.granted, t.slice = true, max(slice, d.state.Number())
 		}
 	} else {
 		for _, e := range found.Entries {
@@ -245,6 +252,9 @@ func (d *door) judge(t *ticket, last *window.SignedSlice) {
 	t.missing = 0
 	for _, e := range t.entries {
 		signed, missing := d.notary.synced.best(d.newest, e)
+		if signed == nil && e.Door != d.Self && t.passers&^e.Validators != 0 {
+			continue // A lying door could have the request wait for each close in vain.
+		}
 		if signed == nil {
 			if t.shortAt = (time.Time{}); e.Batch == d.state.Batch() && !d.inForce().Instant && len(t.entries) == 1 {
 				t.parked, d.parked = true, append(d.parked, t)

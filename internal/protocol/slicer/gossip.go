@@ -8,8 +8,11 @@ import (
 	"github.com/lantern-trust/lantern/mtc"
 )
 
-// maxRecalls is how many pages of the past a peer is served in a round of pulses.
-const maxRecalls = 8
+// What a peer is served in a round of pulses.
+const (
+	maxRecalls = 8       // pages of the past
+	maxCopied  = 8 << 20 // bytes from memory, each of which the core's own step copies
+)
 
 // gossip sends each peer a pulse a few times a second, with the votes that it seems to have
 // missed, and serves what it asks for. Lost messages, restarts and lost disks are all mended so.
@@ -34,7 +37,9 @@ func (g *gossip) beat() {
 		g.due(g.beatAt)
 	}
 	s := g.pulse()
-	news := s.Recovering != g.last.Recovering || s.Waiting && (!g.last.Waiting || s.Next != g.last.Next) || !slices.Equal(s.Synced, g.last.Synced)
+	// The log need not have synced the signatures that a pulse announces, so it waits for the core's copy.
+	announces := !slices.Equal(s.Synced, g.last.Synced)
+	news := announces || s.Recovering != g.last.Recovering || s.Waiting && (!g.last.Waiting || s.Next != g.last.Next)
 	g.last = s
 	for _, p := range g.peers.all {
 		if round {
@@ -43,7 +48,7 @@ func (g *gossip) beat() {
 		}
 		if greet := p.greet && !p.greeted; round || news || greet {
 			p.greet, p.greeted = false, p.greeted || greet
-			g.sendPulse(p, s, round || greet)
+			g.sendPulse(p, s, round || greet, announces)
 		}
 	}
 }
@@ -63,7 +68,7 @@ func (g *gossip) pulse() message.Pulse {
 }
 
 // sendPulse encloses votes whenever the pulse may end a recovery.
-func (g *gossip) sendPulse(p *remote, s message.Pulse, full bool) {
+func (g *gossip) sendPulse(p *remote, s message.Pulse, full, announces bool) {
 	s.Echo = p.pulse.Stamp
 	if p.pulse.Recovering || full && g.peers.isUp(p) {
 		for _, raw := range g.missedBy(p) {
@@ -71,10 +76,13 @@ func (g *gossip) sendPulse(p *remote, s message.Pulse, full bool) {
 		}
 		s.Enclosed = s.Enclosed[max(0, len(s.Enclosed)-message.MaxEnclosed):]
 	}
-	if len(s.Enclosed) > 0 {
-		g.relay(only(p.number), frame(message.SlicePulse, &s))
-	} else {
-		g.mention(only(p.number), frame(message.SlicePulse, &s))
+	switch raw := frame(message.SlicePulse, &s); {
+	case announces:
+		g.send(only(p.number), raw)
+	case len(s.Enclosed) > 0:
+		g.relay(only(p.number), raw)
+	default:
+		g.mention(only(p.number), raw)
 	}
 }
 
@@ -103,7 +111,11 @@ func (g *gossip) serve(p *remote, names message.Want) {
 	names = names[:min(len(names), maxNames-p.names)]
 	p.names += len(names)
 	for _, name := range names {
+		if p.copied >= maxCopied {
+			return
+		}
 		if raw := g.named(name); raw != nil {
+			p.copied += len(raw)
 			g.relay(only(p.number), raw)
 		} else {
 			g.sendStored(p.number, name)

@@ -21,8 +21,8 @@ type disk struct {
 	windows   map[uint64]*window.Signed
 	stamps    map[request.ID]uint64
 	leaps     int
-	wholeFrom uint64 // the batch after the last leap
 	unindexed bool   // no request is ever found, which is right if each comes once
+	wholeFrom uint64 // the first batch that is neither leapt over nor dropped
 }
 
 func newDisk() *disk {
@@ -99,6 +99,9 @@ func (a *actor) perform(task Task) {
 }
 
 func (a *actor) prepare(t *Prepare) {
+	for slice := range a.steps {
+		t.Slice = max(t.Slice, slice)
+	}
 	for i := range t.Items {
 		it := &t.Items[i]
 		if stamp, ok := a.stamps[it.ID]; ok {
@@ -137,6 +140,7 @@ func (a *actor) append(t *Append) {
 			a.openings[step.Change.Batch] = step.After.Opening()
 		}
 	}
+	a.wholeFrom = max(a.wholeFrom, t.Horizon)
 	maps.DeleteFunc(a.steps, func(_ uint64, s Step) bool { return s.Change.Batch < t.Horizon })
 	maps.DeleteFunc(a.openings, func(closed uint64, _ []byte) bool { return closed < t.Horizon })
 }

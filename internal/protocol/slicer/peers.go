@@ -50,7 +50,7 @@ type remote struct {
 
 // An allowance is the work that a peer has caused in one round of pulses.
 type allowance struct {
-	names, recalls           int
+	names, recalls, copied   int
 	greeted, taught, offered bool
 }
 

@@ -148,7 +148,6 @@ func (c *Core) receiveChanges(links message.Changes, revision int) {
 		}
 		if s := link.Signed; s != nil && s.Number < c.next() && revision >= c.newest.At(s.Batch).Revision() {
 			c.notary.receive(s)
-			c.amender.prove()
 		}
 	}
 }

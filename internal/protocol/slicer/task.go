@@ -43,6 +43,9 @@ type Prepare struct {
 	relaxed
 	Batch uint64 // the open one
 	Items []Preparing
+	// Slice is a result: the last that the index had once all were looked up. After a start
+	// that can be ahead of the core.
+	Slice uint64
 
 	tickets []*ticket
 	epoch   int
@@ -59,8 +62,8 @@ type Preparing struct {
 	// Entries and Granted are as in [verdict.Facts].
 	Entries []Entry
 	Granted bool
-	// Partial says that the index lacks a batch which may have the request, as it can after
-	// a [Follow]. The request is then neither packed nor rejected.
+	// Partial says that the index lacks a batch which may have the request, as it can after a [Follow]
+	// or past the horizon. Unless an earlier answer was whole, the request is then neither packed nor rejected.
 	Partial bool
 }
 

@@ -24,6 +24,7 @@ type ticket struct {
 	notBefore time.Time
 
 	// What the log has of it.
+	known   bool // the index has answered in full, and the door has seen every slice since
 	entries []Entry
 	granted bool
 	slice   uint64     // no earlier than the one that granted it
