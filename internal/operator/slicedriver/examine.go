@@ -53,11 +53,17 @@ func (with Tools) examine(t *slicer.Examine) error {
 
 func (with Tools) facts(t *slicer.Examine, it seal.Item) (verdict.Facts, error) {
 	f := with.Desk.Facts(t.Policy, it)
+	f.Now = t.Clock
+	// A door can make up a revocation, and each entry that one names costs a tile's reading.
+	unproven := it.Request.Revocation != nil && (!f.Proof.Holds() || !f.Pass.Holds())
+	if unproven || it.Request.Batch < with.Origins.Whole() {
+		return f, nil
+	}
 	entries, granted, err := with.logged(it.Request, it.ID)
 	if err == nil && it.Request.Revocation == nil {
 		f.KeyListed, err = with.listed(it.Request.Key)
 	}
-	f.Now, f.Indexed, f.Granted, f.Entries = t.Clock, true, granted, t.Entries(entries)
+	f.Indexed, f.Granted, f.Entries = true, granted, t.Entries(entries)
 	if errors.Is(err, ErrNotIndexed) {
 		f.Indexed, err = false, nil
 	}

@@ -47,6 +47,9 @@ func Of(v request.Verdict) Fact { return Fact{true, v} }
 // Yes returns the fact that a check passed, which began at that time.
 func Yes(checked time.Time) Fact { return Of(request.Verdict{Checked: checked.Unix()}) }
 
+// Holds reports whether the check has ended, and passed.
+func (f Fact) Holds() bool { return f.Known && f.Verdict.Yes() }
+
 // or returns the verdict, or "not yet" with that detail if there is none.
 func (f Fact) or(detail string) request.Verdict {
 	if !f.Known {

@@ -89,6 +89,10 @@ func logged(parcel seal.Ref, it seal.Item, f Facts) request.Verdict {
 	if it.Related.Hash() != Related(f.Entries).Hash() {
 		return notYet("this operator knows other entries of the request than its front door did")
 	}
+	// Only the door's own parcel can be so. Stored, it could not be read at the next start.
+	if it.Related.Size() > request.MaxListSize {
+		return request.Refusal(request.Malformed, 0, "the entries' requests have too many other entries; revoke fewer at once")
+	}
 	return request.Verdict{}
 }
 

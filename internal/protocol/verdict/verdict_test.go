@@ -23,6 +23,13 @@ func (q *question) has(entries ...verdict.Entry) {
 	q.Entries, q.Related = entries, verdict.Related(entries)
 }
 
+func scattered(count uint64) (entries []verdict.Entry) {
+	for i := range count {
+		entries = append(entries, verdict.Entry{Index: 1000 + 2*i})
+	}
+	return entries
+}
+
 func TestWhatAYesNeeds(t *testing.T) {
 	p, _ := policytest.New(policy.Policy{}, 7)
 	const door, batch = 2, 5
@@ -69,6 +76,7 @@ func TestWhatAYesNeeds(t *testing.T) {
 		"a revocation":           {revoking, "yes"},
 		"of a listed key":        {func(q *question) { revoking(q); q.KeyListed = true }, "yes"},
 		"that the log has":       {func(q *question) { revoking(q); q.Granted = true }, "not yet: has this revocation"},
+		"of too many repeats":    {func(q *question) { revoking(q); q.has(scattered(request.MaxListSize)...) }, "final: fewer"},
 		"of a stranger's entry":  {func(q *question) { revoking(q); q.Related = sealtest.Entries(999) }, "not yet: other entries"},
 	} {
 		yes := verdict.Yes(now)

@@ -1,0 +1,79 @@
+package slicedriver_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/operator/slicedriver"
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
+	"github.com/lantern-trust/lantern/internal/protocol/seal/sealtest"
+	"github.com/lantern-trust/lantern/internal/protocol/slicer"
+	"github.com/lantern-trust/lantern/internal/protocol/verdict"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/revocation"
+)
+
+// An index has no requests, and counts the entries that it is asked about.
+type index struct {
+	slicedriver.Origins
+	whole   uint64
+	lookups int
+}
+
+func (*index) Find(request.ID) ([]slicer.Entry, bool, error) { return nil, false, nil }
+func (*index) Listed(mtc.Hash) (bool, error)                 { return false, nil }
+func (x *index) Whole() uint64                               { return x.whole }
+
+func (x *index) RequestOf(uint64) (request.ID, bool, error) {
+	x.lookups++
+	return request.ID{}, false, nil
+}
+
+// A desk passes all but the proof, which is as given.
+type desk struct {
+	slicedriver.Desk
+	proof request.Verdict
+}
+
+func (d desk) Facts(*policy.Policy, seal.Item) verdict.Facts {
+	yes := verdict.Yes(time.Time{})
+	return verdict.Facts{Proof: verdict.Of(d.proof), Rules: yes, Account: yes, Pass: yes}
+}
+
+func (desk) Grant(seal.Ref, seal.Item, verdict.Order) request.Verdict { return request.Verdict{} }
+func (desk) Sync() error                                              { return nil }
+
+func examine(t *testing.T, p *policy.Policy, x *index, d desk, it seal.Item) request.Verdict {
+	t.Helper()
+	parcel := seal.Pack(p, 1, it.Stamp, 0, []seal.Item{it}, sealtest.Unsigned)
+	task := &slicer.Examine{Policy: p, Parcels: []*seal.Parcel{parcel}, Verdicts: [][]request.Verdict{{{}}}}
+	if err := (slicedriver.Tools{Origins: x, Desk: d}).Perform(task); err != nil {
+		t.Fatal(err)
+	}
+	return task.Verdicts[0][0]
+}
+
+// A door can make such a request up, and each look-up reads a tile.
+func TestARevocationWithABadProofCostsNoLookups(t *testing.T) {
+	p, _ := policytest.New(policy.Policy{}, 7)
+	it := sealtest.Decision(p, 0, revocation.New([]revocation.Range{{Start: 256, End: 256 + request.MaxListSize}}, nil))
+	x, no := &index{}, request.Refusal(request.Unauthorized, 0, "bad signature")
+	if v := examine(t, p, x, desk{proof: no}, it); v != no || x.lookups > 0 {
+		t.Errorf("got %+v, after %d look-ups", v, x.lookups)
+	}
+	if v := examine(t, p, x, desk{}, it); !v.Yes() || x.lookups == 0 {
+		t.Errorf("with a good proof, got %+v after %d look-ups", v, x.lookups)
+	}
+}
+
+func TestAnIndexWithAGapInARequestsLifetimeGivesNoYes(t *testing.T) {
+	p, _ := policytest.New(policy.Policy{}, 7)
+	for whole, want := range map[uint64]bool{5: true, 6: false} {
+		if v := examine(t, p, &index{whole: whole}, desk{}, sealtest.Item(p, 0, 5)); v.Yes() != want || v.Final {
+			t.Errorf("whole from batch %d: got %+v", whole, v)
+		}
+	}
+}
