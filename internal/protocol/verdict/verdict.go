@@ -14,8 +14,9 @@ import (
 
 const (
 	// MaxAge is the age of the oldest check that an operator endorses. The Baseline Requirements
-	// allow 8 hours from a CAA lookup to issuance, and an endorsement counts for 5 minutes.
-	MaxAge = 8*time.Hour - 5*time.Minute
+	// allow 8 hours from a CAA lookup to issuance. An endorsement counts in a slice dated up to 5 minutes
+	// later, a leader can date a slice 5 minutes back, and the last 5 are for agreeing on it.
+	MaxAge = 8*time.Hour - 15*time.Minute
 	// MaxEntries is how many entries one door can get for one request.
 	MaxEntries = 3
 )
