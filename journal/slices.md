@@ -54,6 +54,8 @@ The core's own steps were 9 µs of that. Nearly three quarters went on checking 
 - A door that had leapt over some batches would have rejected an order whose entry was in one of them. The look-up can now say that the index is partial.
 - Any leader proposed again the last value that a quorum had prevoted for, as in the old core. But a voter syncs a body only when it precommits, so a power cut could
   leave prevotes and no body, and the log ended. The simulator found it. A leader now cites a round only if it has the body and its parcels, as whoever is locked does.
+- A pulse announced signatures as synced once the log had taken them, and the log does not sync those on an ordinary slice. The index was taken never to be ahead of the core,
+  and another door's entry to be worth waiting for. [A review](review-of-slices.md) found these, and six more.
 
 ## Left for the switch
 

@@ -24,7 +24,8 @@ func (with Tools) prepare(t *slicer.Prepare) (err error) {
 		}
 		it.Partial = it.Request.Batch < with.Origins.Whole()
 	}
-	if t.Slice = with.Origins.Last(); !orders {
+	t.Slice = with.Origins.Last()
+	if !orders {
 		return nil
 	}
 	return with.Desk.Sync()
