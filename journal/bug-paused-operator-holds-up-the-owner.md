@@ -16,4 +16,6 @@ of 5 s every step that followed found that a close had passed. The poll for a no
 | Before | 12 | 15 s | 35 s | 55 s |
 | After | 120 | 1 s | 1.5 s | 6.5 s |
 
+On real processes, with the same period, the whole command took 21 s and 20 s before, and 7 s and 6 s after.
+
 **Cost.** A signature that only one slow source has waits for the next refresh. A certificate that needs it still causes a round of full length.
