@@ -66,7 +66,7 @@ func (r *run) auditCertificate(u *pursuit, e *entry, signed *window.SignedSlice)
 		}
 	}
 	for _, p := range r.processes {
-		if !p.honest() || p.forgotAt >= r.slice(e.slice).at || p.signersOf(e).Len() >= r.policy.Quorum {
+		if !p.honest() || p.forgotAt >= r.slice(e.slice).at || (p.signersOf(e, p.syncedSize)|p.signersOf(e, p.writtenSize)).Len() >= r.policy.Quorum {
 			holders = holders.With(p.number)
 		}
 	}
@@ -139,7 +139,7 @@ func (r *run) auditRejection(u *pursuit, reasons []slicer.Reason) {
 // hasCompactForm reports whether a healed operator serves enough signatures for an entry.
 func (r *run) hasCompactForm(u *pursuit, e *entry) bool {
 	for _, p := range r.processes {
-		if r.healed.Has(p.number) && p.served > e.batch && p.signersOf(e).Len() >= r.policy.Quorum {
+		if r.healed.Has(p.number) && p.served > e.batch && p.signersOf(e, p.signedSize).Len() >= r.policy.Quorum {
 			return true
 		}
 	}

@@ -26,6 +26,7 @@ type auditor struct {
 	proposals map[mtc.Hash]*proposal
 	proposed  uint64 // the last slice that has had a proposal
 	said      map[statement][]byte
+	cast      map[string]bool       // the signatures of the votes that have been written
 	prevoters map[ballot]policy.Set // whether or not the vote got anywhere
 
 	// A broadcast repeats its message, so the last is looked at once.
@@ -57,7 +58,7 @@ type statement struct {
 func newAuditor() auditor {
 	return auditor{
 		parcels: map[mtc.Hash]*seal.Parcel{}, sealed: map[mtc.Hash]bool{}, forged: map[mtc.Hash]bool{},
-		proposals: map[mtc.Hash]*proposal{}, said: map[statement][]byte{}, prevoters: map[ballot]policy.Set{},
+		proposals: map[mtc.Hash]*proposal{}, said: map[statement][]byte{}, cast: map[string]bool{}, prevoters: map[ballot]policy.Set{},
 	}
 }
 
@@ -126,16 +127,26 @@ func (r *run) auditCommit(l *life, entries []wal.Entry, synced bool) {
 			if state, err := apply.ParseState(r.newest, body); err == nil {
 				noted = max(noted, state.Number())
 			}
+		case message.SliceSigned:
+			if signed, err := window.ParseSignedSlice(r.newest, body); err == nil && synced {
+				r.extendSizes(&l.writtenSize, signed)
+			}
 		case message.SliceProposal, message.SliceVotes:
 			l.written[string(e.Data)] = true
-			if votes, err := agree.ParseSliceVotes(r.newest, body); err == nil && votes[0].Step == agree.Prevote && votes[0].Operator == l.number {
-				at := ballot{votes[0].Value, votes[0].Round}
-				r.prevoters[at] = r.prevoters[at].With(l.number)
+			if votes, err := agree.ParseSliceVotes(r.newest, body); err == nil && votes[0].Operator == l.number {
+				r.noteVote(votes[0])
 			}
 		}
 	}
 	if synced {
 		l.noted = noted
+	}
+}
+
+func (r *run) noteVote(v *agree.Vote) {
+	if r.cast[string(v.Signature)] = true; v.Step == agree.Prevote {
+		at := ballot{v.Value, v.Round}
+		r.prevoters[at] = r.prevoters[at].With(v.Operator)
 	}
 }
 
@@ -149,7 +160,7 @@ func (r *run) auditStart(l *life) {
 
 // auditSend checks a message that an operator sends, and returns the moment that it marks.
 func (r *run) auditSend(l *life, raw []byte) moment {
-	if kind, _, _ := message.Split(raw); kind == message.SlicePulse {
+	if kind, _, _ := message.Split(raw); kind == message.SlicePulse && len(raw) < shortPulse {
 		return noMoment
 	}
 	if !bytes.Equal(raw, r.lastSent) {
@@ -158,11 +169,33 @@ func (r *run) auditSend(l *life, raw []byte) moment {
 			r.violate("bad message", "from operator %d: %v", l.number, err)
 			return noMoment
 		}
+		if l.honest() {
+			r.auditRelayed(l, m)
+		}
 		if r.lastSent, r.lastAt = raw, r.momentOf(l, m); r.lastAt != noMoment && l.honest() {
 			r.auditStatement(l, m)
 		}
 	}
 	return r.lastAt
+}
+
+// shortPulse is a size that a pulse with a vote in it exceeds.
+const shortPulse = 240
+
+// auditRelayed checks an operator's own votes where they travel among others'. It may have them from a peer.
+func (r *run) auditRelayed(l *life, m *message.Message) {
+	switch b := m.Body.(type) {
+	case *message.Pulse:
+		for _, enclosed := range b.Enclosed {
+			r.auditRelayed(l, enclosed)
+		}
+	case agree.Votes:
+		for _, v := range b {
+			if v.Operator == l.number && !r.cast[string(v.Signature)] {
+				r.violate("synced first", "operator %d passes on a vote of its own before writing it: %s", l.number, r.describe(m))
+			}
+		}
+	}
 }
 
 // momentOf returns noMoment for what an operator only passes on.

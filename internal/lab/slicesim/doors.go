@@ -15,6 +15,7 @@ type pursuit struct {
 
 	came    time.Duration
 	life    *life // that has it
+	knownIn *life // that has looked it up in a whole index, and has not leapt since
 	passers policy.Set
 	quorum  time.Duration // since when a quorum has passed it; 0 if not yet
 	began   time.Duration // when a core first had it; 0 if none has
@@ -65,7 +66,7 @@ func (r *run) pursue(u *pursuit) {
 		u.done = true
 		return
 	}
-	if l != nil && s.Batch < l.Whole() && r.open > r.endOf(u) { // Its host would have to ask the peers.
+	if l != nil && u.knownIn != l && s.Batch < l.Whole() && r.open > r.endOf(u) { // Its host would have to ask the peers.
 		r.count("requests that their door can no longer answer")
 		u.withdraw()
 		return
@@ -114,6 +115,22 @@ func (l *life) answered(a slicer.Answer) {
 	}
 	if a.Stage == slicer.Complete {
 		l.reach(answering)
+	}
+}
+
+// noteLookUps follows which requests a life can answer for.
+func (l *life) noteLookUps(task slicer.Task) {
+	switch t := task.(type) {
+	case *slicer.Prepare:
+		for _, it := range t.Items {
+			if !it.Partial {
+				l.pursuits[it.ID].knownIn = l
+			}
+		}
+	case *slicer.Follow:
+		for _, u := range l.pursuits {
+			u.knownIn = nil
+		}
 	}
 }
 

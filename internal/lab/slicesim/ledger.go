@@ -214,6 +214,7 @@ func (r *run) auditClose(s *slice) {
 		r.violate("extends", "window %d: %v", w.Number, w.Extends(last))
 	}
 	r.closings[w.Number] = s
+	r.after(r.policy.Tick()/8, r.hijackAll)
 	r.open, r.openedBy, r.issued, r.revoked = r.open+1, s.head.Number, 0, nil
 }
 

@@ -33,8 +33,8 @@ type lies struct {
 	pulse        pulseLie
 	// withholds parcels, bodies and the past from those who ask. forgesPast answers them falsely.
 	withholds, forgesPast bool
-	// packs parcels of its own, and floods its targets with them: see rogue.go.
-	packs, floods bool
+	// packs parcels of its own, floods a peer with them, and hijacks others' requests: see rogue.go.
+	packs, floods, hijacks bool
 	// leads with proposals of its own, and votes for whatever each peer does: see usurper.go.
 	leads bool
 }
@@ -79,7 +79,7 @@ func drawLiar(p *process) *liar {
 		endorsement: pick(r, yesToAll, endorsementLie(r.rand.IntN(int(endorsementLies)))),
 		signature:   signatureLie(r.rand.IntN(int(signatureLies))),
 		pulse:       pulseLie(r.rand.IntN(int(pulseLies))),
-		withholds:   r.oneIn(3), forgesPast: r.oneIn(3), packs: !r.oneIn(3), floods: r.oneIn(40), leads: r.oneIn(2),
+		withholds:   r.oneIn(3), forgesPast: r.oneIn(3), packs: !r.oneIn(3), floods: r.oneIn(40), hijacks: r.oneIn(4), leads: r.oneIn(2),
 	}}
 	a.leads = a.leads || a.floods
 	if r.steadyDisks { // a [Setting]

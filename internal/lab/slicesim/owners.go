@@ -141,6 +141,7 @@ func (r *run) order() {
 		r.take(s, s.door)
 		return
 	}
+	r.hijack(s)
 	r.take(s, r.anyOf(members))
 	for range pick(r, 0, 0, 1, 2, 4) {
 		r.after(r.mostlyShort(pick(r, 300*time.Millisecond, r.storm)), func() {

@@ -144,6 +144,7 @@ func (p *process) stop(down time.Duration) {
 		r.tracef("%d stops", p.number)
 		p.life = nil
 		clear(p.unsynced)
+		p.signedSize = p.syncedSize
 		r.hangUp(p)
 	}
 	r.after(down, p.start)

@@ -63,16 +63,40 @@ func (a *liar) race(c *seal.Parcel) {
 	}
 }
 
+// hijack has the liars pack a native request before its honest doors can, with a bare quorum. They do
+// so when it is made, and again as each batch opens.
+func (r *run) hijack(s *site) {
+	for _, p := range r.processes {
+		if a := p.liar; a != nil && a.hijacks && a.life != nil && s.good && s.Method == request.HTTP01 {
+			r.visit(s)
+			c := a.offer([]seal.Item{a.itemOf(s)}, r.everyone)
+			r.after(r.policy.Tick()/4+4*r.paths[1][2].latency, func() { a.sealAndShow(c) })
+		}
+	}
+}
+
+func (r *run) hijackAll() {
+	var done []*site
+	for _, u := range r.pursuits {
+		if !u.done && !slices.Contains(done, u.site) {
+			done = append(done, u.site)
+			r.hijack(u.site)
+		}
+	}
+}
+
+func (a *liar) sealAndShow(c *seal.Parcel) {
+	if s := a.sealOf(c); s != nil {
+		a.tell(a.run.everyone, frame(message.SliceSeal, s))
+	}
+}
+
 // ambush has the liars get yeses for a request that is about to be revoked, and show them around that time.
 func (r *run) ambush(target *site) {
 	for _, p := range r.processes {
 		if a := p.liar; a != nil && a.packs && a.life != nil {
 			c := a.offer([]seal.Item{a.itemOf(target)}, r.everyone)
-			r.after(r.mostlyShort(4*r.policy.Tick())+r.paths[1][2].latency*4, func() {
-				if s := a.sealOf(c); s != nil {
-					a.tell(r.everyone, frame(message.SliceSeal, s))
-				}
-			})
+			r.after(r.mostlyShort(4*r.policy.Tick())+r.paths[1][2].latency*4, func() { a.sealAndShow(c) })
 		}
 	}
 }

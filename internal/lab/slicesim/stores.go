@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/simdisk"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
@@ -24,7 +25,10 @@ type stores struct {
 	chain   *window.Chain             // or nil
 	// signedSize and signedBatches are how far each operator's signatures in the log reach:
 	// on any head, and on windows.
-	signedSize, signedBatches [maxOperators + 1]uint64
+	signedSize, signedBatches reach
+	// The log syncs signatures on ordinary slices only with the next window. syncedSize is what a crash
+	// leaves of signedSize, and writtenSize is what the write-ahead log has.
+	syncedSize, writtenSize reach
 
 	indexed  uint64      // the last slice that the origins have
 	followed uint64      // the slice to which they last leapt
@@ -38,6 +42,9 @@ type stores struct {
 	files, unsynced map[*site]file  // by order
 }
 
+// A reach has a size, or a number of batches, for each operator.
+type reach [maxOperators + 1]uint64
+
 func (r *run) emptyStores() stores {
 	return stores{
 		windows: map[uint64]*window.Signed{}, served: r.firstBatch,
@@ -46,13 +53,14 @@ func (r *run) emptyStores() stores {
 }
 
 func (s stores) clone() stores {
+	s.signedSize = s.syncedSize
 	s.windows, s.passes, s.files, s.unsynced = maps.Clone(s.windows), maps.Clone(s.passes), maps.Clone(s.files), map[*site]file{}
 	return s
 }
 
 // withoutLog returns the stores of a process that has lost only its write-ahead log.
 func (s stores) withoutLog() stores {
-	s.noted, s.pruned = 0, 0
+	s.noted, s.pruned, s.writtenSize = 0, 0, reach{}
 	return s.clone()
 }
 
@@ -101,6 +109,9 @@ func (l publicLog) Close(w *window.Window, _ mtc.Edge, _ *revocation.List) error
 }
 
 func (l publicLog) Cosign(s *window.SignedSlice) error {
+	if !s.Closes() {
+		defer func(took time.Duration) { l.took = took }(l.took)
+	}
 	return l.write(publishing, func() {
 		l.run.auditPublish(l.process, s)
 		l.keepSignatures(s)
@@ -117,6 +128,9 @@ func (l publicLog) Publish(w *window.Signed) error {
 			l.run.violate("no gaps", "operator %d publishes window %d before window %d", l.number, w.Number, l.served)
 		}
 		l.keepWindow(w)
+		if named := l.run.newest.At(w.Number + policy.Delay); l.chain.Len() < named.Revision() && l.honest() {
+			l.run.violate("checkable", "operator %d publishes window %d without the proof of amendment %d", l.number, w.Number, named.Revision())
+		}
 	})
 }
 
@@ -137,17 +151,25 @@ func (p *process) keepSignatures(s *window.SignedSlice) {
 		if s.Closes() {
 			p.signedBatches[signature.Operator] = max(p.signedBatches[signature.Operator], s.Batch+1)
 		}
-		if s.Closes() || p.run.newest.At(s.Batch).Instant {
-			p.signedSize[signature.Operator] = max(p.signedSize[signature.Operator], s.Size)
+	}
+	if p.run.extendSizes(&p.signedSize, s); s.Closes() {
+		p.syncedSize = p.signedSize
+	}
+}
+
+func (r *run) extendSizes(sizes *reach, s *window.SignedSlice) {
+	if s.Closes() || r.newest.At(s.Batch).Instant {
+		for operator := range s.Signers().All() {
+			sizes[operator] = max(sizes[operator], s.Size)
 		}
 	}
 }
 
-// signersOf returns the operators whose signatures in the log cover an entry.
-func (p *process) signersOf(e *entry) (signers policy.Set) {
+// signersOf returns the operators whose signatures cover an entry: those in the log's windows, and of the given sizes.
+func (p *process) signersOf(e *entry, sizes reach) (signers policy.Set) {
 	instant := p.run.newest.At(e.batch).Instant
 	for operator := range e.validators.All() {
-		if p.signedBatches[operator] > e.batch || instant && p.signedSize[operator] > e.index {
+		if p.signedBatches[operator] > e.batch || instant && sizes[operator] > e.index {
 			signers = signers.With(operator)
 		}
 	}
