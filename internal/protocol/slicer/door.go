@@ -166,7 +166,7 @@ func (d *door) learn(t *ticket, found Preparing, slice uint64) {
 		}
 	} else {
 		for _, e := range found.Entries {
-			t.note(e)
+			t.note(d.newest, e)
 		}
 		t.Related = related(t.entries)
 	}
@@ -184,7 +184,7 @@ func (d *door) appended(task *Append) {
 			if t.Stamp = r.Stamp; r.Revoked != nil {
 				t.granted, t.slice = true, step.Change.Number
 			} else {
-				t.note(Entry{Batch: step.Change.Batch, Index: r.Index, Door: r.Door, Validators: r.Validators})
+				t.note(d.newest, Entry{Batch: step.Change.Batch, Index: r.Index, Door: r.Door, Validators: r.Validators})
 			}
 			d.watch(t)
 		}
@@ -261,7 +261,7 @@ func (d *door) judge(t *ticket, last *window.SignedSlice) {
 			}
 			return
 		}
-		t.missing |= missing
+		t.missing |= missing &^ last.Signers() // One that signs again leaves nothing short.
 	}
 	if t.shortAt.IsZero() {
 		t.shortAt = d.now

@@ -64,10 +64,11 @@ func (t *ticket) class() class {
 // A pack is one of this door's parcels.
 type pack struct {
 	seal.Ref
-	tickets []*ticket // by item; nil for one that has been released
-	early   bool      // it may be sealed without the answers of some that are reachable
-	sentAt  time.Time
-	wait    time.Duration
+	tickets  []*ticket  // by item; nil for one that has been released
+	early    bool       // it may be sealed without the answers of some that are reachable
+	needless policy.Set // those whose yes would gain none of its requests anything
+	sentAt   time.Time
+	wait     time.Duration
 
 	answered     policy.Set
 	endorsements []*seal.Endorsement // those that count
@@ -108,7 +109,9 @@ func (s *sealer) pack(tickets []*ticket) {
 
 func (s *sealer) newPack(ref seal.Ref, tickets []*ticket) *pack {
 	tries, wait, class := tickets[0].packs, firstWait, tickets[0].class()
+	needless := tickets[0].missing
 	for _, t := range tickets {
+		needless &= t.missing
 		tries = min(tries, t.packs) // One that can never pass must not hold up the rest.
 		t.packs++
 		for operator := range t.missing.All() {
@@ -119,7 +122,7 @@ func (s *sealer) newPack(ref seal.Ref, tickets []*ticket) *pack {
 	if patient {
 		wait, tries = patientWait, max(tries-1, 0)
 	}
-	return &pack{Ref: ref, tickets: tickets, early: tries == 0 && !patient, sentAt: s.now, wait: s.doubled(wait, tries)}
+	return &pack{Ref: ref, tickets: tickets, early: tries == 0 && !patient, needless: needless, sentAt: s.now, wait: s.doubled(wait, tries)}
 }
 
 // doubled returns a wait after some tries. Whatever is sealed must leave time for its slice, in this batch.
@@ -199,6 +202,9 @@ func (s *sealer) resend() {
 // attend seals a parcel if it is time, and reports whether the door gives it up.
 func (s *sealer) attend(k *pack) (givenUp bool) {
 	awaited := s.peers.reachable() &^ k.answered
+	if awaited&k.needless != 0 && s.due(k.sentAt.Add(s.tick/2)) {
+		awaited &^= k.needless
+	}
 	gains := func(item int) bool { return k.tickets[item].gains(s.newest, seal.Yeses(k.endorsements, item)) }
 	if awaited != 0 && !s.due(k.sentAt.Add(k.wait)) && !s.isEarlyEnough(k) {
 		return false
@@ -257,7 +263,10 @@ func (s *sealer) doubts(e *seal.Endorsement) bool {
 func (s *sealer) release(k *pack, which func(item int) bool) {
 	for item, t := range k.tickets {
 		if t != nil && which(item) {
-			k.tickets[item], t.notBefore = nil, s.now.Add(s.doubled(s.tick/8, t.packs))
+			// If another door has got it an entry meanwhile, this parcel was not at fault.
+			if k.tickets[item] = nil; uint64(len(t.entries)) <= t.Related.Count() {
+				t.notBefore = s.now.Add(s.doubled(s.tick/8, t.packs))
+			}
 			s.door.release(t)
 		}
 	}

@@ -41,12 +41,14 @@ func (t *ticket) revokes() bool { return t.Request.Revocation != nil }
 
 func (t *ticket) isLogged() bool { return t.granted || len(t.entries) > 0 }
 
-func (t *ticket) note(e Entry) {
+func (t *ticket) note(p *policy.Policy, e Entry) {
 	if i := slices.IndexFunc(t.entries, func(known Entry) bool { return known.Index == e.Index }); i >= 0 {
 		t.entries[i].Revoked = t.entries[i].Revoked || e.Revoked
 		return
 	}
-	t.entries, t.shortAt = append(t.entries, e), time.Time{}
+	if t.entries = append(t.entries, e); t.gains(p, e.Validators) {
+		t.shortAt = time.Time{}
+	}
 }
 
 func (t *ticket) hear(operator int, v request.Verdict) {

@@ -1,0 +1,47 @@
+package slicer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/window"
+)
+
+func TestARepackDoesNotWaitForOneThatLeftTheEntryShort(t *testing.T) {
+	c := newCast(t, instant, 7)
+	c.op(5).stalls, c.op(6).refuses, c.op(7).refuses = is[*Sign], notYet("not yet"), notYet("not yet")
+	id := c.op(1).submit(c.request())
+	c.expect(id, time.Second, Included)
+	c.op(5).stalls = func(t Task) bool { return is[*Sign](t) || is[*Examine](t) }
+	c.op(6).refuses = request.Verdict{}
+	c.expect(id, c.op(1).core.shortWait()+patientWait/2, Complete)
+}
+
+// Each lying door can make three such entries.
+func TestAnEntryThatGainsNothingDoesNotPutOffTheRepack(t *testing.T) {
+	c := newCast(t, instant, 7)
+	short := &ticket{entries: []Entry{{Index: 256}}, missing: set(5), shortAt: c.clock}
+	if short.note(c.founding, Entry{Index: 257, Validators: set(1, 2, 3, 5, 6)}); short.shortAt != c.clock {
+		t.Error("the door waits anew for an operator that has not signed")
+	}
+	if short.note(c.founding, Entry{Index: 258, Validators: set(1, 2, 3, 4, 6)}); !short.shortAt.IsZero() {
+		t.Error("the door does not wait for the validators of a new entry")
+	}
+}
+
+// Operator 5 missed the one head that 3 and 4 signed, and they have gone since. No quorum can do without it.
+func TestOneThatSignsAgainMayValidateTheNextEntry(t *testing.T) {
+	d := newCast(t, instant, 7).op(1).core.door
+	for number, signers := range [][]int{{1, 2, 3, 4, 6, 7}, {1, 2, 5, 6, 7}} {
+		head := &window.SignedSlice{Slice: &window.Slice{Number: uint64(number + 1), Size: 257}}
+		for _, operator := range signers {
+			head.Signatures = append(head.Signatures, window.Signature{Operator: operator})
+		}
+		d.notary.synced = append(d.notary.synced, head)
+	}
+	short := &ticket{entries: []Entry{{Index: 256, Door: 1, Validators: set(1, 2, 3, 4, 5)}}}
+	if d.judge(short, d.notary.synced[1]); !short.gains(d.newest, set(1, 2, 5, 6, 7)) {
+		t.Errorf("a second entry must do without %v", short.missing)
+	}
+}
