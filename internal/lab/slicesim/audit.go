@@ -128,7 +128,7 @@ func (r *run) auditCommit(l *life, entries []wal.Entry, synced bool) {
 				noted = max(noted, state.Number())
 			}
 		case message.SliceSigned:
-			if signed, err := window.ParseSignedSlice(r.newest, body); err == nil && synced {
+			if signed, err := window.ParseSignedSlice(r.newest, body); err == nil {
 				r.extendSizes(&l.writtenSize, signed)
 			}
 		case message.SliceProposal, message.SliceVotes:

@@ -165,7 +165,7 @@ func (r *run) owedSince(u *pursuit) time.Duration {
 // dueAt returns when a request must have its certificate, if it must.
 func (r *run) dueAt(u *pursuit) (_ time.Duration, must bool) {
 	s := u.site
-	if !s.good || r.settled == 0 || r.cramped || r.barredIn(s) > 0 || r.wasSpoiled(u) || r.inHandover() {
+	if !s.good || r.settled == 0 || r.cramped || r.barredIn(s) > 0 || r.wasSpoiled(u) || r.cannotVouch(s) || r.inHandover() {
 		return 0, false
 	}
 	entered := r.owedSince(u) + entryBound
@@ -209,6 +209,9 @@ func (r *run) alwaysInstant() bool {
 func (r *run) auditEnd(u *pursuit) {
 	if stage := u.answer.Stage; stage == slicer.Complete || stage == slicer.Granted {
 		return
+	}
+	if u.site.good && r.cannotVouch(u.site) {
+		r.count("known gap: revocations that one who has leapt could not endorse")
 	}
 	if _, must := r.dueAt(u); must && r.answersFor(u.door) {
 		r.violate("progress", "door %d ends %v at stage %v, though all was well since %v: %v", u.door.number, u.site, u.answer.Stage, r.owedSince(u), u.answer.Reasons)

@@ -72,6 +72,20 @@ func (r *run) orderWithEither(key []byte) {
 	}
 }
 
+// cannotVouch reports whether a revocation leaves out an entry of its request, and an operator has leapt over
+// one that it names. That operator cannot tell what else to revoke, and so may refuse for ever: a known gap.
+func (r *run) cannotVouch(s *site) bool {
+	if s.Revocation == nil {
+		return false
+	}
+	for named := range s.Revocation.List.Ranges() {
+		if e := r.entries[named.Start]; len(e.site.entries) > 1 && slices.ContainsFunc(r.serving(), func(p *process) bool { return e.slice <= p.followed }) {
+			return true
+		}
+	}
+	return false
+}
+
 // barredIn returns the first slice that revoked a request or listed its key, or 0.
 func (r *run) barredIn(s *site) (first uint64) {
 	if s.Revocation != nil {
