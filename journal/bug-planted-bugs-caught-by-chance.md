@@ -23,3 +23,8 @@ CI then missed `acme-stale-account-gives-a-final-no`. So each planted bug's test
 | `link-carries-any-path` | 1 of 17 | The test's deadline travels to the core, which could end the link just before the test saw that time was up | The test cancels at the same time, and sends no deadline |
 
 **Not taken.** Giving each planted bug several tries. CI would pass, and a test that guards its code half of the time would go unseen.
+
+## Finding the next one
+
+`RUNS=N plant.sh NAME` builds a bug once, and fails unless its test catches it in each of N new processes. A bug that the simulation catches needs one run, since a seed replays.
+Other code makes other runs of the same seeds, so those need a margin: the latest of 50 that we looked at was caught by seed 211 of 5,000.

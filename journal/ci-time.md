@@ -1,0 +1,52 @@
+# What gates, and where CI's time goes
+
+**Problem.** `.ci/run` took 33 to 37 minutes on 32 cores. It failed by the speed of the machine, and forgave `idle-burst` by a regular expression.
+
+## What left the gate
+
+The lab now has a rule `run/slow`, and CI passes `--allow-slow`. Every scenario still runs in the gate, with its workload and seed. These bounds are reported with their numbers unchanged:
+
+| Scenario | Bounds |
+|---|---|
+| `cpu-collapse`, `idle-burst`, `room-liars`, `slow-sites` | `issued`: 3,000, 700, 1,000, 250 |
+| `junk-overload`, `junk-overload-native` | `issued`: 2,400, 2,500; `goodput` 0.9 |
+| `overload` | `issued` 2,700; `batch_entries` 900 |
+| `flood`, `flood-native` | `returning_p99` 10 s; in `flood`, `new_p99` 60 s |
+| `hard-day-native` | `ack_from_due` 4 s |
+
+One file changed. `overload` had `refused = 0.85`, which of its 18,000 good requests is `issued = 2700` once more, and so kept that rate in the gate. It is now 1, as in the other scenarios that bound `issued`.
+
+A rate of zero, a wait that never ended and a bound with nothing to measure still fail. So do all the rules P1 to P5, the checker, `publish`, `fault_ack_p99`, `signature`, `usable`, `on_time`, `expired`, `calls`,
+`memory_mib`, and the shares that may fail, be refused, be put off or be lost. We kept whatever might be read as a fault's deadline. The regular expression is gone.
+
+The step `drills` no longer runs its packages' other tests, which `test` and `race` have run. No test, seed or planted bug was dropped for time.
+
+## Where the time went
+
+We had four cores of a busy machine, so we measured parts. No step was timed on 32 cores.
+
+| Part | Measured | Change | Calculated for 32 cores |
+|---|---|---|---|
+| `planted` | 335 of 746 bugs: 1,700 CPU-s to build, 530 to run. An empty cache costs 130 | One bug on each core, not on each two. `GOGC=400` saves a fifth of a build | With `build`, `lint`, `sim` and `model` beside it, about 6 minutes |
+| `build` | 130 CPU-s, and 570 with the race detector | Beside the other busy steps | |
+| `model` | Not timed. It uses four cores | Likewise | |
+| `test` | 650 CPU-s; under one core for each package that runs | Eleven packages at once, not four; none gets over eight cores | 1.5 to 2 |
+| `race` | Half of the packages: 800 CPU-s, the longest 155 s | The same | 3 to 4 |
+| `release` | Not timed | Most of its compiling is done by `build` | 1 |
+| `drills` | Upgrades 453 s and the owner's 442 s, mostly one test after another | Four upgrades at once: 177 s to 71. Seven of the owner's at once: 205 s to 41. Six packages at once, not four | 5 to 6 |
+| `scenarios` | 1.4 to 3.2 cores each, in a sample of seven | The two with long periods start first | 6 to 7 |
+
+That makes 23 to 26 minutes, where the aim is 20. What is left is mostly real time that must pass.
+
+| Not taken | Why |
+|---|---|
+| More scenarios at once | We took them to be idle. With two on four cores, beside a compiler, three of ten failed, and `overload` broke receipts |
+| Three packages of drills on four cores | Three drills failed by their times |
+| Busy steps on some cores, and real time on the others | The builds write gigabytes, and the scenarios wait for syncs on the same disk |
+| One build with every planted bug behind a switch | It would save under two minutes, and would test another program |
+| No DWARF, no collector, or one thread in the compiler | No gain beyond the noise |
+| Planting only the bugs of changed files | A change elsewhere can blind a test |
+
+Some planted bugs' tests keep real time, and run beside compilers as they always did. Compilers and simulations now give way to them by `nice`.
+
+On the four cores `overload` issued 2,792 to 3,383 in four runs before this release's other changes, and 2,343 to 3,165 in five after. The cores were full, and we could not tell a loss from noise.
