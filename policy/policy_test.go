@@ -93,11 +93,11 @@ func TestRhythm(t *testing.T) {
 	if got := p.NotAfter(9).Sub(closed); got != 14*24*time.Hour-time.Second {
 		t.Errorf("certificates last %v", got)
 	}
-	if batch, ok := p.BatchOf(closed); !ok || batch != 9 {
+	if batch, ok := p.BatchOfValidity(closed, p.NotAfter(9)); !ok || batch != 9 {
 		t.Errorf("the close of batch 9 is that of batch %d (%t)", batch, ok)
 	}
 	for _, never := range []time.Time{{}, p.Start, closed.Add(time.Second)} {
-		if batch, ok := p.BatchOf(never); ok {
+		if batch, ok := p.BatchOfValidity(never, p.NotAfter(9)); ok {
 			t.Errorf("batch %d closes at %v", batch, never)
 		}
 	}

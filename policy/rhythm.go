@@ -44,16 +44,6 @@ func (p *Policy) Sliced(notBefore, notAfter time.Time) bool {
 	return ok && notBefore.Equal(p.Opening(batch))
 }
 
-// BatchOf returns the batch that closes at notBefore, if any does. That is an entry's
-// batch only before format 3: BatchOfValidity is right in every format.
-func (p *Policy) BatchOf(notBefore time.Time) (batch uint64, ok bool) {
-	open := p.OpenBatch(notBefore)
-	if open == 0 || !p.Close(open-1).Equal(notBefore) {
-		return 0, false
-	}
-	return open - 1, true
-}
-
 // Template returns the template of a batch's entries in formats 1 and 2.
 func (p *Policy) Template(batch uint64) *mtc.Template {
 	return mtc.NewTemplate(p.CAID, p.Close(batch), p.NotAfter(batch))

@@ -49,7 +49,7 @@ func (t *story) obtain(ctx context.Context, name string, lieTo policy.Set) (*sit
 	if err != nil {
 		return nil, err
 	}
-	batch, _ := t.Policy.BatchOf(certificate.NotBefore) // It has verified.
+	batch, _ := t.Policy.BatchOfValidity(certificate.NotBefore, certificate.NotAfter) // It has verified.
 	return &site{name: name, key: key, certificate: der, batch: batch, validators: policy.Set(certificate.Validators)}, nil
 }
 

@@ -35,7 +35,7 @@ func (l *Load) check(ctx context.Context, from *member, site *population.Site, t
 	if cert.KeyHash != t.key || !slices.Equal(cert.Names, site.SortedNames()) {
 		return 0, fmt.Errorf("it has another key, or other names: %q", cert.Names)
 	}
-	batch, _ := l.policy.BatchOf(cert.NotBefore) // Verify refuses any other date
+	batch, _ := l.policy.BatchOfValidity(cert.NotBefore, cert.NotAfter) // Verify refuses any other date
 	// This machine's clock may be a little behind the operators'.
 	now := slices.MaxFunc([]time.Time{time.Now(), cert.NotBefore}, time.Time.Compare)
 	if l.verifier.Verify(der, "", now) == nil {
