@@ -29,8 +29,9 @@ the core looked for an amendment to prove, and the log refuses a window without 
 **An order never ended after a long outage.** The closes that catch up move the index's horizon past the order's batch, while the door looks nothing up. The index then
 could not vouch for it. A door that has had one whole answer, and has seen every slice since, needs no other.
 
-**A made-up revocation cost 32,768 look-ups before its proof was read.** One takes 0.39 ms, so a parcel of 256 would hold a core for nearly an hour, and tasks share the cores.
-Nothing is looked up now until the proof and the authority have passed.
+**A made-up revocation cost 32,768 look-ups before its proof was read.** One took 0.39 ms, so a parcel of 256 would hold a core for nearly an hour, and tasks share the cores.
+Nothing is looked up now until the proof and the authority have passed. A true list of that size would have stopped its door for 13 s, so `origins` also keeps the last tile that it parsed:
+neighbouring entries take 0.02 to 0.03 ms each. Both times are on the simulated disk.
 
 **A check could be 8 h 5 min old at issuance.** The limit left 5 minutes for the endorsement, but a leader can also date its slice 5 minutes back. It now leaves 15.
 
@@ -41,6 +42,8 @@ An endorser also took its index for whole without asking. No execution was found
 
 A tenth fault was found by the simulator in the same minutes: a value that a quorum had prevoted, with its body on no disk after an outage, was proposed again for ever.
 Its scripted test is with the others, in `slicer/hostile_test.go`.
+
+With the fixes, 1,999 of 2,000 new seeds passed. In seed 720087 of `--amend --revoke --outage` the auditor wanted an answer from a door that the run had stopped, and never started again.
 
 ## Suspected, and sound
 
@@ -64,8 +67,8 @@ By argument, not by test.
 
 - **An operator that leaps never gets the requests of the entries that it passed over.** It then says yes to a revocation with no related entries, and no to one that has them.
   If the door is such an operator, or three endorsers are, it cannot get a repeated request revoked unless the list names every entry. If five are, or three and two liars, the revocation misses the repeats.
-  "Not yet" would be safe, but would block the revocation of ordinary entries too. The cure is to fetch those records. `Summary.Forgetful` should wait for that and for the whole log, and waits for neither.
-- **An operators' list of over 32,768 entries covers no repeats,** and one of that size takes 13 s in each look-up, during which its door packs nothing. `RequestOf` parses a whole tile for each entry.
+  "Not yet" would be safe, but would block the revocation of ordinary entries too. The cure is to fetch those records. `Summary.Forgetful` does not wait for them.
+- **An operators' list of over 32,768 entries covers no repeats.** One that is scattered over many tiles still takes seconds to look up, during which its door packs nothing.
 - **After a restart and a long outage, or a leap, a request may get no final answer.** Every peer may have dropped its batch too, so asking them is not enough. The host must settle orders as slices are appended.
 - **A native request's rejection can rest on two liars' noes and one honest one.** The liars can still say yes to another door, so the owner is refused a certificate that then exists.
 - **A quorum of retired keys** can sign a false head for a batch within the horizon. The notary checks it only with `Agrees`, and would pass it to the log.

@@ -18,6 +18,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/mtc"
@@ -67,6 +68,7 @@ func (k kind) at(n uint64) mtc.Hash { return k.key(binary.BigEndian.AppendUint64
 type Origins struct {
 	policy           *policy.Policy
 	recent, requests table
+	parsed           atomic.Pointer[parsed]
 
 	writing sync.Mutex
 	horizon uint64 // of the last pruning

@@ -304,3 +304,22 @@ func benchmarkBatch(b *testing.B, entries int) {
 	b.ReportMetric(b.Elapsed().Seconds()*1e3/count/float64(b.N), "ms/slice")
 	b.ReportMetric(float64(logtest.LiveHeap()-heap)/float64(entries), "heap-B/entry")
 }
+
+// A revocation can name thousands of neighbouring entries, and its door packs nothing while it looks them up.
+func TestNeighbouringEntriesDoNotParseTheirTileAgain(t *testing.T) {
+	s := newStory(t)
+	s.slice(s.fresh(256)...)
+	o, err := origins.Open(s.Policy(), simdisk.New(rand.New(rand.NewPCG(1, 1))), simdisk.New(rand.New(rand.NewPCG(1, 1))))
+	logtest.Must(t, err)
+	logtest.Must(t, o.Append(0, s.slices...))
+	records := s.slices[0].Change.Records
+	allocations := testing.AllocsPerRun(len(records)-1, func() {
+		if got, err := o.RequestOf(records[0].Index); err != nil || got.ID != records[0].ID {
+			t.Errorf("entry %d has the request %v: %v", records[0].Index, got.ID, err)
+		}
+		records = records[1:]
+	})
+	if allocations >= 256 {
+		t.Errorf("a look-up makes %v allocations", allocations)
+	}
+}

@@ -1,7 +1,9 @@
 package origins
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
@@ -18,6 +20,7 @@ func marshalRun(slice uint64, records []apply.Record) []byte {
 }
 
 // RequestOf returns the record of an entry whose batch is live or open, or [ErrNotFound].
+// The caller must not change its request.
 func (o *Origins) RequestOf(index uint64) (apply.Record, error) {
 	runs, err := read(o.requests, kindTile.at(index/bundle.Width))
 	for first := index; runs == nil && err == nil; first-- {
@@ -28,18 +31,36 @@ func (o *Origins) RequestOf(index uint64) (apply.Record, error) {
 	if err != nil {
 		return apply.Record{}, err
 	}
+	records, err := o.parseRuns(runs)
+	if err != nil {
+		return apply.Record{}, err
+	}
+	if i := slices.IndexFunc(records, func(r apply.Record) bool { return r.Index == index }); i >= 0 {
+		return records[i], nil
+	}
+	return apply.Record{}, fmt.Errorf("%w: index %d", ErrNotFound, index)
+}
+
+// parsed is some runs, and their records.
+type parsed struct {
+	runs    []byte
+	records []apply.Record
+}
+
+// parseRuns remembers its last answer, since a revocation's entries are looked up in order.
+func (o *Origins) parseRuns(runs []byte) (all []apply.Record, _ error) {
+	if last := o.parsed.Load(); last != nil && bytes.Equal(last.runs, runs) {
+		return last.records, nil
+	}
 	for r := wire.NewReader(runs); r.Len() > 0; {
 		_, records, err := apply.ParseRecords(o.policy, r.Bytes())
 		if err != nil {
-			return apply.Record{}, damaged(err)
+			return nil, damaged(err)
 		}
-		for _, record := range records {
-			if record.Index == index {
-				return record, nil
-			}
-		}
+		all = append(all, records...)
 	}
-	return apply.Record{}, fmt.Errorf("%w: index %d", ErrNotFound, index)
+	o.parsed.Store(&parsed{runs, all})
+	return all, nil
 }
 
 // Head returns the encoded head of a slice since the horizon, or nil.
