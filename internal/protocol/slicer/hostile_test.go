@@ -30,7 +30,7 @@ func TestPrevotesOutlastAnOutageWithoutTheirLeader(t *testing.T) {
 	for number := range (everyone &^ set(2)).All() { // The leader stays down.
 		c.op(number).boot()
 	}
-	c.expect(c.op(1).submit(c.request()), time.Minute, Complete)
+	c.expect(c.op(1).submit(c.request()), 10*time.Second, Complete)
 }
 
 // keeps reports whether the write-ahead log has the signatures of all those operators on a slice.
