@@ -79,7 +79,7 @@ Only the first has been seen in a test, and only its yes.
 
 ## Where the simulator was kinder
 
-As it stood when it was read.
+As it stood when it was read. The first two rows, and the votes in pulses, went to the simulator at once.
 
 | The fake | The real one |
 |---|---|
