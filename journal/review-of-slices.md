@@ -75,11 +75,11 @@ By argument, not by test.
 - **An operator that replays** dates its checkpoint signatures by its clock, though it may know of a larger log.
 - A withdrawn request stays in the door's idle list for as long as the door cannot pack.
 
-Only the first has been seen in a test, and only its yes.
+Only the first has been seen in a run: the simulator now counts such a revocation as a known gap. The others come from reading.
 
 ## Where the simulator was kinder
 
-As it stood when it was read. The first two rows, and the votes in pulses, went to the simulator at once.
+As it stood when it was read. It has since been made strict in the first two rows, and about votes in pulses.
 
 | The fake | The real one |
 |---|---|
