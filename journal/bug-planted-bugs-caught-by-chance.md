@@ -28,3 +28,4 @@ CI then missed `acme-stale-account-gives-a-final-no`. So each planted bug's test
 
 `RUNS=N plant.sh NAME` builds a bug once, and fails unless its test catches it in each of N new processes. A bug that the simulation catches needs one run, since a seed replays.
 Other code makes other runs of the same seeds, so those need a margin: the latest of 50 that we looked at was caught by seed 211 of 5,000.
+Of the bugs that came with format 3 and the fixes beside it, 176 were run ten times each on four crowded cores, and none was missed. Ten runs do not show a rare miss.
