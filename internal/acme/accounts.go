@@ -336,7 +336,7 @@ func (s *Server) changeKey(r *http.Request) (response, error) {
 		err = s.end(c, end)
 	}
 	if errors.Is(err, account.ErrTaken) {
-		err = cmp.Or(s.checkNewKey(c, end.Next), error(newProblem(http.StatusConflict, typeMalformed, "%v; use another", err)))
+		err = cmp.Or(s.checkStillAllowed(c), s.checkNewKey(c, end.Next), error(newProblem(http.StatusConflict, typeMalformed, "%v; use another", err)))
 	}
 	if err != nil && !isPassing(err) && s.refresh(c) == nil && isRepeatedChange(c) { // made at another front door
 		err = s.confirmAccount(c, &c.account)

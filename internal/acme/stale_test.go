@@ -3,6 +3,7 @@ package acme
 import (
 	"context"
 	"crypto"
+	"encoding/json"
 	"net/http"
 	"path"
 	"slices"
@@ -236,6 +237,27 @@ func TestTwoDoorsDoNotHandAKeyToTwoAccounts(t *testing.T) {
 		w.slowLinks.Store(nil)
 		w.refused(<-result, http.StatusConflict, typeMalformed, "new key")
 		w.ok(w.changeKey(first, newKey()))
+	})
+}
+
+// Door 1 has waited for promises while the client gave up on it, and changed to another key at door 2.
+func TestAChangeThatWasHeldUpDoesNotCloseTheAccount(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		stalled := w.owner()
+		moved, key := w.at(2, stalled), newKey()
+		w.settle()
+		change := keyChange(stalled, newKey())
+		var claim struct{ Signature string }
+		w.ok(json.Unmarshal(change, &claim))
+		w.lost.Store(&claim.Signature)
+		result := make(chan error, 1)
+		go func() { result <- errorOf(stalled.Post(w.ctx, stalled.Directory.KeyChange, change, nil)) }()
+		w.settle()
+		w.ok(w.changeKey(moved, key))
+		w.lost.Store(nil)
+		w.refused(<-result, http.StatusUnauthorized, typeUnauthorized, "changed to another key")
+		moved.Key = key
+		w.ok(w.changeKey(moved, newKey()))
 	})
 }
 

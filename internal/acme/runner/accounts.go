@@ -352,14 +352,29 @@ func (a *Accounts) step(ctx context.Context, store *accountstore.Store, scrubbed
 	if !stored || store.Damage() != nil {
 		return account.Ready{}
 	}
-	for _, m := range ready.Send {
-		a.out.add(m.To, m.Message)
-	}
-	a.out.flush()
+	a.send(ready.Send)
 	for _, call := range a.settle(&ready, scrubbed) {
 		call()
 	}
 	return ready
+}
+
+// send keeps the order of messages, and gives each claim a packet of its own. A peer that has not
+// upgraded drops that packet, and must not lose other clients' changes with it.
+func (a *Accounts) send(messages []account.Addressed) {
+	for _, m := range messages {
+		if isClaim(m.Message) {
+			a.out.addAlone(m.To, m.Message)
+		} else {
+			a.out.add(m.To, m.Message)
+		}
+	}
+	a.out.flush()
+}
+
+func isClaim(m account.Message) bool {
+	_, is := m.(account.Claim)
+	return is
 }
 
 // settle ends the waits that a Ready ends, and returns what is worth trying again.

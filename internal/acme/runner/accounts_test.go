@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,8 @@ import (
 type keepers struct {
 	at  [8]*Accounts
 	cut atomic.Uint64 // a policy.Set
+	// early, likewise, have a release that drops any packet with a claim in it.
+	early atomic.Uint64
 }
 
 func withKeepers(t *testing.T, test func(*testing.T, *keepers)) {
@@ -51,6 +54,9 @@ func (k *keepers) carry(from, to int, packet []byte) {
 		return
 	}
 	messages, _ := account.Parse(packet[1:])
+	if policy.Set(k.early.Load()).Has(to) && slices.ContainsFunc(messages, isClaim) {
+		return
+	}
 	for _, m := range messages {
 		if page, ok := m.(account.Page); ok {
 			page.Life++ // It answers, and counts for nothing.
@@ -115,6 +121,34 @@ func TestProblemNamesThoseWhoDoNotAnswer(t *testing.T) {
 		}
 		if err := after(); err != nil {
 			t.Errorf("afterwards: %v", err)
+		}
+	})
+}
+
+func TestAKeyChangeDuringAnUpgradeHoldsUpNothingElse(t *testing.T) {
+	withKeepers(t, func(t *testing.T, k *keepers) {
+		k.early.Store(uint64(policy.Set(0).With(5).With(6).With(7)))
+		door, old, other := k.at[1], ordertest.NewKey(1), ordertest.NewKey(2)
+		if err := door.Confirm(t.Context(), func(m *account.Machine) (account.Ticket, error) { return m.Register(old.SPKI, nil) }); err != nil {
+			t.Fatal(err)
+		}
+		changed := make(chan error, 1)
+		err := door.Confirm(t.Context(), func(m *account.Machine) (account.Ticket, error) { // Both are in one step.
+			ticket, err := m.End(old.Thumbprint, old.ChangeTo(old.Thumbprint, ordertest.NewKey(3)))
+			if err != nil {
+				return 0, err
+			}
+			door.tickets[ticket] = func(err error) { changed <- err }
+			return m.Register(other.SPKI, nil)
+		})
+		if err != nil || len(changed) > 0 {
+			t.Errorf("a registration has waited for another's key change, and got %v", err)
+		}
+		if err := <-changed; !errors.Is(err, ErrNoQuorum) {
+			t.Errorf("with four promises: %v", err)
+		}
+		if synctest.Wait(); door.Problem() != nil {
+			t.Errorf("all its peers answer, but: %v", door.Problem())
 		}
 	})
 }

@@ -190,15 +190,21 @@ func (p *packer) add(to int, message interface{ Write(*wire.Writer) }) {
 	}
 }
 
+func (p *packer) addAlone(to int, message interface{ Write(*wire.Writer) }) {
+	p.seal(to)
+	p.add(to, message)
+	p.seal(to)
+}
+
 func (p *packer) flush() {
-	for to, packet := range p.packets {
-		if len(packet) > 0 {
-			p.seal(to)
-		}
+	for to := range p.packets {
+		p.seal(to)
 	}
 }
 
 func (p *packer) seal(to int) {
-	p.send(to, slices.Clone(p.packets[to]))
-	p.packets[to] = p.packets[to][:0]
+	if len(p.packets[to]) > 0 {
+		p.send(to, slices.Clone(p.packets[to]))
+		p.packets[to] = p.packets[to][:0]
+	}
 }

@@ -45,6 +45,9 @@ func (m *Machine) promise(from int, claim []byte) (bool, error) {
 		m.spend(from, forged, 1)
 		return false, errUnproved
 	}
+	if late, err := m.isOvertaken(agreed); err != nil || late {
+		return false, err
+	}
 	r, err := m.record(id)
 	if err != nil || cmp.Or(r.Account, r.Promised, agreed.account) != agreed.account {
 		return false, err
@@ -54,6 +57,17 @@ func (m *Machine) promise(from int, claim []byte) (bool, error) {
 		m.changed[id] = r
 	}
 	return true, nil
+}
+
+// isOvertaken reports whether the old key has ended otherwise. No other door sees a change that waits
+// for promises, so one may have confirmed that end, and this change would now close the account.
+func (m *Machine) isOvertaken(a agreement) (bool, error) {
+	id, err := request.Thumbprint(a.oldKey)
+	if err != nil {
+		return false, errUnproved
+	}
+	old, err := m.record(id)
+	return len(old.Ends) > 0 && !old.hasEnd(a.key), err
 }
 
 func (m *Machine) takePromise(from int, p Promise) {

@@ -68,3 +68,16 @@ func TestAKeyChangeLeavesOnlyWithFivePromises(t *testing.T) {
 		}
 	}
 }
+
+// The change has not left its door, so the door that took the other end could not see it.
+func TestNoPromiseForAChangeThatWouldCloseTheAccount(t *testing.T) {
+	old, held, other := ordertest.NewKey(1), ordertest.NewKey(2), ordertest.NewKey(3)
+	o := newOperator()
+	o.offer(2, recordOf(old, old.ChangeTo(old.Thumbprint, other)))
+	if o.promises(3, claimOf(old, held)) {
+		t.Error("a key that has a successor is promised a second")
+	}
+	if !o.promises(3, claimOf(old, other)) {
+		t.Error("the same change is refused at a second door")
+	}
+}

@@ -59,7 +59,7 @@ type Ready struct {
 	// Confirmed are the waits in which a quorum has the record on disk, and this
 	// operator has what they knew. Failed are those that found no quorum in time.
 	Confirmed, Failed []Ticket
-	// Taken are the key changes that were not made, for [ErrTaken].
+	// Taken are the key changes that were not made, for [ErrTaken] or since the old key has ended otherwise.
 	Taken []Ticket
 	// Recovered says that the storage has every ending that was confirmed before
 	// this start. It stays true. Until then a record can be trusted only after a

@@ -107,8 +107,10 @@ func (m *Machine) review(r *round) bool {
 		if r.parent == nil {
 			m.out.Failed = append(m.out.Failed, r.Ticket)
 		}
-		for peer := range (m.peers() &^ r.kept &^ r.claimants).All() {
-			m.copier.unanswered[peer] = silentAfter
+		if r.claim == nil { // A peer may give no promise, and yet answer all else.
+			for peer := range (m.peers() &^ r.kept &^ r.claimants).All() {
+				m.copier.unanswered[peer] = silentAfter
+			}
 		}
 		return true
 	}
