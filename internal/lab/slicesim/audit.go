@@ -2,7 +2,6 @@ package slicesim
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"slices"
 	"time"
 
@@ -276,130 +275,6 @@ func (r *run) auditOnce(l *life, m *message.Message, at statement) {
 func (l *life) hasSynced(name mtc.Hash) bool {
 	_, err := l.wal.Read(name)
 	return err == nil
-}
-
-func (r *run) auditParcel(l *life, c *seal.Parcel) {
-	for _, it := range c.Items {
-		if s := r.byID[it.ID]; s.isOrder() && (!l.files[s.order].stamped || l.files[s.order].stamp != it.Stamp) {
-			r.violate("synced first", "door %d packs %v with the stamp %d, and its disk has %+v", l.number, s, it.Stamp, l.files[s.order])
-		}
-	}
-}
-
-func (r *run) auditSeal(l *life, s *seal.Seal) {
-	for _, e := range s.Endorsements {
-		if e.Operator == l.number {
-			r.auditEndorsement(l, e)
-		}
-	}
-}
-
-// auditEndorsement checks each yes against the truth, whether or not it comes to count.
-func (r *run) auditEndorsement(l *life, e *seal.Endorsement) {
-	switch {
-	case e.Yes.Len() == 0:
-		r.violate("endorsement", "operator %d endorses a parcel with no yes", l.number)
-	case !l.hasSynced(e.Parcel.Name):
-		r.violate("synced first", "operator %d endorses %.8v before writing it", l.number, e.Parcel.Name)
-	case e.Slice > l.indexed:
-		r.violate("endorsement", "operator %d endorses at slice %d, and its index has %d", l.number, e.Slice, l.indexed)
-	}
-	for i, it := range r.parcels[e.Parcel.Name].Items {
-		if !e.Yes.Has(i) {
-			continue
-		}
-		if wrong := r.wrongWithYes(l, e, it); wrong != "" {
-			r.violate("endorsement", "operator %d says yes to %.16v from door %d, at slice %d: %s", l.number, it.ID, e.Parcel.Door, e.Slice, wrong)
-		}
-	}
-}
-
-func (r *run) wrongWithYes(l *life, e *seal.Endorsement, it seal.Item) string {
-	s := r.byID[it.ID]
-	if s == nil || s.flaw != noFlaw || !bytes.Equal(it.Request.Proof, proofOf(it.ID)) {
-		return "the request is not fit"
-	}
-	checked, passed := l.passes[s.order]
-	f, u := l.files[s.order], l.pursuits[it.ID]
-	fromDoor := 0
-	for _, entry := range s.entries {
-		if entry.slice <= e.Slice && !it.Related.HasIndex(entry.index) {
-			return "the door has left out one of its entries"
-		}
-		if entry.slice <= e.Slice && entry.door == e.Parcel.Door {
-			fromDoor++
-		}
-	}
-	switch {
-	case !passed:
-		return "it has not passed it"
-	case s.Revocation == nil && e.Clock.Sub(time.Unix(checked, 0)) > maxCheckAge:
-		return "its check is too old"
-	case !f.evidence:
-		return "its evidence is not on disk"
-	case s.isOrder() && (e.Parcel.Door != s.door || !f.order.Bound || f.order.Stamp != it.Stamp || f.order.Key != sha256.Sum256(s.Key)):
-		return "its disk does not bind the order to that door, key and stamp"
-	case by(r.barredIn(s), e.Slice) || by(s.grantedIn, e.Slice):
-		return "the log has barred or granted it"
-	case fromDoor >= maxEntriesFromDoor:
-		return "it has three entries from that door"
-	case r.calm && u != nil && u.answer != nil && u.answer.Entry != nil && u.answer.Signed != nil && e.Clock.After(r.began.Add(u.began+u.took)):
-		return "it has itself handed out the certificate"
-	}
-	return ""
-}
-
-// staleProposal is the age at which a fresh proposal is refused.
-const staleProposal = 5 * time.Minute
-
-// auditVote checks a vote for a value.
-func (r *run) auditVote(l *life, v *agree.Vote) {
-	c := r.proposals[v.Value.Cut]
-	if before := r.slice(v.Slice - 1); c == nil || v.Slice > 1 && (before == nil || !r.mayBePublished(before)) {
-		r.violate("no gaps", "operator %d votes in slice %d, for no proposal or before the last is published", l.number, v.Slice)
-		return
-	}
-	if v.Step == agree.Precommit {
-		r.auditLock(l, v, c)
-		return
-	}
-	if lock := l.lock; lock != nil && lock.Slice == v.Slice && lock.Value != v.Value && l.sound(v.Slice) {
-		r.auditUnlock(l, v)
-	}
-	if !c.prevoted {
-		c.prevoted, c.firstRound = true, v.Round
-	}
-	closes := r.policy.Close(v.Batch)
-	switch {
-	case v.Round > c.firstRound: // It may have been proposed again.
-		if r.time().Sub(c.Time) > staleProposal {
-			r.count("votes for a lock that outlasted an outage")
-		}
-	case l.stepped.Add(r.policy.Tick()).Before(c.Time) || !c.Time.Before(closes) && l.stepped.Before(closes):
-		r.violate("not early", "operator %d prevotes for a slice at %v, and its clock says %v", l.number, c.Time.Sub(r.began), l.stepped.Sub(r.began))
-	case c.sent.Sub(c.Time) > staleProposal+time.Minute && !r.farOff.Has(l.number):
-		r.violate("not late", "operator %d prevotes for a slice that was %v old when it was proposed", l.number, c.sent.Sub(c.Time))
-	}
-}
-
-// auditUnlock checks that a quorum can have prevoted a value since an operator locked on another.
-func (r *run) auditUnlock(l *life, v *agree.Vote) {
-	r.count("locks given up")
-	for round := l.lock.Round; round < v.Round; round++ {
-		if (r.prevoters[ballot{v.Value, round}] | r.liars).Len() >= r.policy.Quorum {
-			return
-		}
-	}
-	r.violate("lock", "operator %d prevotes against its lock of round %d, in round %d of slice %d", l.number, l.lock.Round, v.Round, v.Slice)
-}
-
-func (r *run) auditLock(l *life, v *agree.Vote, c *proposal) {
-	if l.lock = v; v.Round > 0 {
-		r.count("locks after round 0")
-	}
-	if !l.hasSynced(v.Value.Cut) || slices.ContainsFunc(c.Seals, func(s *seal.Seal) bool { return !l.hasSynced(s.Parcel.Name) }) {
-		r.violate("synced first", "operator %d precommits in slice %d before writing the proposal and its parcels", l.number, v.Slice)
-	}
 }
 
 func (r *run) auditCosign(l *life, head *window.Slice) {

@@ -59,12 +59,12 @@ type life struct {
 	summary slicer.Summary // after the last step
 	wal     *wal.Log
 
-	heard     policy.Set // the peers whose pulse it has had
-	inbox     []func()
-	alarm     time.Duration   // of the earliest step on the agenda that waits for no input; 0 if none
-	busyUntil time.Duration   // with a sync
-	stepped   time.Time       // the clock in the last step
-	written   map[string]bool // its proposals and votes
+	heard   policy.Set // the peers whose pulse it has had
+	inbox   []func()
+	alarm   time.Duration   // of the earliest step on the agenda that waits for no input; 0 if none
+	busy    bool            // with a sync
+	stepped time.Time       // the clock in the last step
+	written map[string]bool // its proposals and votes
 }
 
 func (r *run) addProcesses() {
@@ -199,7 +199,7 @@ const stepTime = 4 * time.Millisecond
 
 func (l *life) step() {
 	r := l.run
-	if l.busyUntil > 0 {
+	if l.busy {
 		return // The end of the sync takes the next step.
 	}
 	inputs := l.inbox
@@ -230,13 +230,12 @@ func (l *life) step() {
 
 // endSync holds the loop, and the effects that follow a commit, for as long as a sync takes.
 func (l *life) endSync(effects []func()) {
-	takes := l.syncTakes()
-	l.busyUntil = l.run.now + takes + 1
-	l.after(takes, func() {
+	l.busy = true
+	l.after(l.syncTakes(), func() {
 		for _, effect := range effects {
 			effect()
 		}
-		if l.busyUntil = 0; l.alive() {
+		if l.busy = false; l.alive() {
 			l.pledge()
 			if len(l.inbox) > 0 || l.alarm <= l.run.now {
 				l.step()

@@ -14,7 +14,7 @@
 //	revoke.go    revocations of requests and keys
 //	amend.go     amendments; handover.go has policy files, and the faults of a handover
 //	liar.go      lies as endorser and signer; rogue.go has a door's, and usurper.go a leader's
-//	audit.go     the checks on what operators say
+//	audit.go     the checks on what operators say and sign; yeses.go and votes.go have more
 //	ledger.go    the checks on each slice; reference.go says what it must have
 //	answers.go   the checks on what doors tell owners
 //	bounds.go    the checks on memory and stores

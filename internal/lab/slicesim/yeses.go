@@ -1,0 +1,80 @@
+package slicesim
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"time"
+
+	"github.com/lantern-trust/lantern/internal/protocol/seal"
+)
+
+func (r *run) auditParcel(l *life, c *seal.Parcel) {
+	for _, it := range c.Items {
+		if s := r.byID[it.ID]; s.isOrder() && (!l.files[s.order].stamped || l.files[s.order].stamp != it.Stamp) {
+			r.violate("synced first", "door %d packs %v with the stamp %d, and its disk has %+v", l.number, s, it.Stamp, l.files[s.order])
+		}
+	}
+}
+
+func (r *run) auditSeal(l *life, s *seal.Seal) {
+	for _, e := range s.Endorsements {
+		if e.Operator == l.number {
+			r.auditEndorsement(l, e)
+		}
+	}
+}
+
+// auditEndorsement checks each yes against the truth, whether or not it comes to count.
+func (r *run) auditEndorsement(l *life, e *seal.Endorsement) {
+	switch {
+	case e.Yes.Len() == 0:
+		r.violate("endorsement", "operator %d endorses a parcel with no yes", l.number)
+	case !l.hasSynced(e.Parcel.Name):
+		r.violate("synced first", "operator %d endorses %.8v before writing it", l.number, e.Parcel.Name)
+	case e.Slice > l.indexed:
+		r.violate("endorsement", "operator %d endorses at slice %d, and its index has %d", l.number, e.Slice, l.indexed)
+	}
+	for i, it := range r.parcels[e.Parcel.Name].Items {
+		if !e.Yes.Has(i) {
+			continue
+		}
+		if wrong := r.wrongWithYes(l, e, it); wrong != "" {
+			r.violate("endorsement", "operator %d says yes to %.16v from door %d, at slice %d: %s", l.number, it.ID, e.Parcel.Door, e.Slice, wrong)
+		}
+	}
+}
+
+func (r *run) wrongWithYes(l *life, e *seal.Endorsement, it seal.Item) string {
+	s := r.byID[it.ID]
+	if s == nil || s.flaw != noFlaw || !bytes.Equal(it.Request.Proof, proofOf(it.ID)) {
+		return "the request is not fit"
+	}
+	checked, passed := l.passes[s.order]
+	f, u := l.files[s.order], l.pursuits[it.ID]
+	fromDoor := 0
+	for _, entry := range s.entries {
+		if entry.slice <= e.Slice && !it.Related.HasIndex(entry.index) {
+			return "the door has left out one of its entries"
+		}
+		if entry.slice <= e.Slice && entry.door == e.Parcel.Door {
+			fromDoor++
+		}
+	}
+	switch {
+	case !passed:
+		return "it has not passed it"
+	case s.Revocation == nil && e.Clock.Sub(time.Unix(checked, 0)) > maxCheckAge:
+		return "its check is too old"
+	case !f.evidence:
+		return "its evidence is not on disk"
+	case s.isOrder() && (e.Parcel.Door != s.door || !f.order.Bound || f.order.Stamp != it.Stamp || f.order.Key != sha256.Sum256(s.Key)):
+		return "its disk does not bind the order to that door, key and stamp"
+	case by(r.barredIn(s), e.Slice) || by(s.grantedIn, e.Slice):
+		return "the log has barred or granted it"
+	case fromDoor >= maxEntriesFromDoor:
+		return "it has three entries from that door"
+	case r.calm && u != nil && u.answer != nil && u.answer.Entry != nil && u.answer.Signed != nil && e.Clock.After(r.began.Add(u.began+u.took)):
+		return "it has itself handed out the certificate"
+	}
+	return ""
+}
