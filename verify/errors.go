@@ -26,7 +26,10 @@ var (
 	ErrWindowTooOld = errors.New("window is too old for the certificate")
 )
 
-var errMayBeAmended = errors.New("unless the policy has been amended since the window held")
+var (
+	errMayBeAmended = errors.New("unless the policy has been amended since the window held")
+	errMayBeCompact = errors.New("unless a newer window lists its subtree")
+)
 
 // ErrRollback is wrapped by Update for a view older than the one held.
 var ErrRollback = errors.New("view is out of date")
@@ -77,5 +80,6 @@ func (e *ConflictError) Error() string {
 
 // NeedsView reports whether a newer view could turn an error of Verify into success.
 func NeedsView(err error) bool {
-	return errors.Is(err, ErrWindowTooOld) || errors.Is(err, errMayBeAmended) || errors.As(err, new(*MissingSignersError))
+	return errors.Is(err, ErrWindowTooOld) || errors.Is(err, errMayBeAmended) || errors.Is(err, errMayBeCompact) ||
+		errors.As(err, new(*MissingSignersError))
 }

@@ -2,7 +2,6 @@ package verify_test
 
 import (
 	"bytes"
-	"cmp"
 	"crypto"
 	"crypto/rand"
 	"errors"
@@ -200,11 +199,6 @@ func TestATrustedSubtreeDecides(t *testing.T) {
 	wantMissing(t, "compact", v.Verify(ca.Compact(der), site, now))
 	wantError(t, "its own signatures", v.Verify(der, site, now), nil)
 	wantError(t, "signatures on another hash", v.Verify(forge(ca.Policy, 0, 511).der(t), site, now), verify.ErrInvalid)
-
-	update(t, v, ca.View()...)
-	c, _ := mtc.ParseCertificate(ca.Compact(der))
-	greased, err := c.WithSignatures([]mtc.SubtreeSignature{{Cosigner: mtc.BinaryID("32473.2570"), Signature: []byte("grease")}})
-	wantError(t, "compact, with an unknown cosigner", cmp.Or(err, v.Verify(greased, site, now)), nil)
 }
 
 func TestASlicesCertificateNeedsFiveOfItsOwnValidators(t *testing.T) {
@@ -305,4 +299,51 @@ func TestBothFormsOfFormat3AreRevoked(t *testing.T) {
 		wantError(t, "standalone", v.Verify(der[i], site, now), want)
 		wantError(t, "compact", v.Verify(ca.Compact(der[i]), site, now), want)
 	}
+}
+
+// A device whose clock was reset takes compact certificates by its window. So it must take the standalone ones that follow.
+func TestTheWindowShowsTheTimeToAStandaloneCertificateToo(t *testing.T) {
+	for _, format := range []window.Format{window.Format2, window.Format3} {
+		ca, s := policytest.NewCA(policy.Policy{Instant: true}), subject(t, firstFive, site)
+		ca.Format = format
+		ca.Issue()
+		v, reset := verify.New(ca.Policy), time.Unix(0, 0)
+		update(t, v, ca.View()...)
+		next := ca.Standalone(ca.Issue(s)[0])
+		wantError(t, "the next batch", v.Verify(next, site, reset), nil)
+		wantError(t, "with no window", verify.New(ca.Policy).Verify(next, site, reset), verify.ErrNotYetValid)
+		ca.Issue()
+		wantError(t, "over an hour after the window", v.Verify(ca.Standalone(ca.Issue(s)[0]), site, reset), verify.ErrNotYetValid)
+	}
+}
+
+// The draft lets anyone add signatures that no verifier knows. They must not keep a verifier from fetching the window.
+func TestAGreasedCompactCertificateIsWorthARefresh(t *testing.T) {
+	ca := sliced(policy.Policy{Instant: true})
+	standalones := ca.Slice(slices.Repeat([]policytest.Subject{subject(t, firstFive, site)}, 257)...)
+	ca.Issue()
+	for what, der := range map[string][]byte{"[0, 512)": standalones[0], "[512, 513)": standalones[256]} {
+		v, now, greased := verify.New(ca.Policy), ca.Policy.Close(0), grease(t, ca.Compact(der))
+		if err := v.Verify(greased, site, now); !verify.NeedsView(err) {
+			t.Errorf("%s, with no window: %v", what, err)
+		}
+		update(t, v, ca.Sign(3, 4, 5, 6, 7))
+		wantMissing(t, what, v.Verify(greased, site, now))
+		update(t, v, ca.View()...)
+		wantError(t, what, v.Verify(greased, site, now), nil)
+	}
+	if err := verify.New(ca.Policy).Verify(grease(t, standalones[0]), site, ca.Policy.Start); err == nil || verify.NeedsView(err) {
+		t.Errorf("[0, 513), which no window lists: %v", err)
+	}
+}
+
+// grease returns a certificate with an unknown cosigner's signature in place of its own.
+func grease(t *testing.T, der []byte) []byte {
+	t.Helper()
+	c, _ := mtc.ParseCertificate(der)
+	der, err := c.WithSignatures([]mtc.SubtreeSignature{{Cosigner: mtc.BinaryID("32473.2570"), Signature: []byte("grease")}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return der
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -30,12 +31,10 @@ type trial struct {
 }
 
 func (t *trial) judge() error {
-	err, early := t.checkListed(), t.c.NotBefore.Sub(t.now)
+	err := t.checkListed()
 	switch {
-	case errors.Is(err, ErrWindowTooOld) && t.standalone && early <= maxSlowClock:
-		return cmp.Or(t.checkRevoked(), t.mayBeAmended(t.checkAhead()))
-	case errors.Is(err, ErrWindowTooOld) && early > 0:
-		return fmt.Errorf("%w: it is valid from %s; if the clock is slow, the %w", ErrNotYetValid, t.c.NotBefore.Format(time.RFC3339), err)
+	case errors.Is(err, ErrWindowTooOld):
+		return t.judgeAhead(err)
 	case err != nil:
 		return err
 	}
@@ -48,14 +47,30 @@ func (t *trial) judge() error {
 	}
 	if direct && (!t.standalone || t.sliced) {
 		// As the draft has it, signatures do not matter on a subtree that is trusted.
-		if err := t.checkSigners(); err == nil || !t.standalone {
+		if err := t.checkSigners(); err == nil || !t.standalone || t.checkSignatures() != nil {
 			return err
 		}
+		return nil
 	}
 	if t.c.End > t.view[0].Size {
 		return t.mayBeAmended(t.checkSignatures())
 	}
 	return t.checkSignatures()
+}
+
+// judgeAhead judges a certificate of a batch that the view has not reached.
+func (t *trial) judgeAhead(tooOld error) error {
+	early := t.c.NotBefore.Sub(t.now)
+	if len(t.view) > 0 {
+		early = min(early, t.c.NotBefore.Sub(t.p.Close(t.view[0].Number)))
+	}
+	switch {
+	case t.standalone && early <= maxSlowClock:
+		return cmp.Or(t.checkRevoked(), t.mayBeAmended(t.mayBeCompact(t.checkAhead())))
+	case early > 0:
+		return fmt.Errorf("%w: it is valid from %s; if the clock is slow, the %w", ErrNotYetValid, t.c.NotBefore.Format(time.RFC3339), tooOld)
+	}
+	return tooOld
 }
 
 func invalid(cause error) error { return fmt.Errorf("%w: %w", ErrInvalid, cause) }
@@ -146,6 +161,15 @@ func (t *trial) mayBeAmended(err error) error {
 		return err
 	}
 	return fmt.Errorf("%w, %w", err, errMayBeAmended)
+}
+
+// mayBeCompact marks the failure of a certificate whose range a window may yet list, after
+// which its signatures will not matter. Such a range starts at 0 only if it is a full subtree.
+func (t *trial) mayBeCompact(err error) error {
+	if err == nil || !t.sliced || t.c.Start == 0 && bits.OnesCount64(t.c.End) != 1 {
+		return err
+	}
+	return fmt.Errorf("%w, %w", err, errMayBeCompact)
 }
 
 // checkSignatures judges a standalone certificate by the signatures in it.

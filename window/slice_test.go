@@ -109,6 +109,19 @@ func TestTheFirstSliceFollowsTheLastWindow(t *testing.T) {
 	}
 }
 
+func TestAWindowThatIsSlice1FollowsTheLastWindow(t *testing.T) {
+	ca := policytest.NewCA(policy.Policy{})
+	ca.Issue()
+	last := ca.Window
+	ca.Format = window.Format3
+	ca.Issue()
+	astray := *ca.Window
+	astray.Closing.Previous[0]++
+	if good, bad := ca.Window.Extends(last), astray.Extends(last); good != nil || bad == nil {
+		t.Errorf("the true window gives %v, and one whose slice follows another window gives %v", good, bad)
+	}
+}
+
 func TestTheWindowIsTheClosingSlice(t *testing.T) {
 	ca := sliced(false)
 	ca.Issue(subjects(3, firstFive)...)

@@ -20,6 +20,9 @@ import (
 // that was made under another policy file.
 var ErrOtherPolicy = errors.New("window belongs to another policy")
 
+// maxNumber keeps sums and times that are reckoned from a window's number from overflowing.
+const maxNumber = 1<<48 - 1
+
 // Window is the state of the CA after one batch.
 type Window struct {
 	Format Format `json:"format"`
@@ -78,6 +81,9 @@ func (w *Window) check(p *policy.Policy) error {
 	}
 	if err := w.naming().check(w.chain.Newest(p)); err != nil {
 		return err
+	}
+	if w.Number > maxNumber {
+		return fmt.Errorf("no window has number %d", w.Number)
 	}
 	if len(w.Batches) != w.liveCount(p) {
 		return fmt.Errorf("window %d lists %d batches, want %d", w.Number, len(w.Batches), w.liveCount(p))
@@ -196,8 +202,8 @@ func (w *Window) Extends(older *Window) error {
 		return fmt.Errorf("windows %d and %d have different roots for a log of %d entries", older.Number, w.Number, w.Size)
 	case w.Number == older.Number+1 && w.Previous != older.Hash():
 		return fmt.Errorf("window %d follows another window %d", w.Number, older.Number)
-	case older.Format == Format3:
-		return w.Slice().Extends(older.Slice())
+	case w.Format == Format3:
+		return w.Slice().AgreesWith(older)
 	}
 	return nil
 }

@@ -65,6 +65,23 @@ func TestParseChecksLayout(t *testing.T) {
 	}
 }
 
+// A loop up to the last number would never end, and the time of its close would wrap round.
+func TestAWindowsNumberIsBounded(t *testing.T) {
+	for _, format := range []window.Format{window.Format1, window.Format2} {
+		ca := policytest.NewCA(policy.Policy{WindowLength: 1})
+		ca.Format = format
+		ca.Issue()
+		ca.Issue()
+		for number, good := range map[uint64]bool{1<<48 - 1: true, 1 << 48: false, 1<<64 - 1: false} {
+			w := *ca.Window
+			w.Number = number
+			if _, err := window.Parse(ca.Policy, w.Marshal()); (err == nil) != good {
+				t.Errorf("window %d in format %d: %v", number, format, err)
+			}
+		}
+	}
+}
+
 func TestViewKeepsEachOperatorsNewest(t *testing.T) {
 	ca := policytest.NewCA(policy.Policy{WindowLength: 3})
 	var windows []*window.Signed

@@ -93,7 +93,7 @@ func (p *Policy) parseWindow(raw []byte, base *Window) (*Window, error) {
 	r := reader{rest: raw}
 	w := p.readWindowFields(&r)
 	fields, sent, count := raw[:len(raw)-len(r.rest)], r.uint(2), min(w.Number+1, p.WindowLength)
-	if r.failed || count == 0 || sent > count {
+	if r.failed || w.Number >= 1<<48 || sent > count {
 		return nil, errors.New("the window is malformed, or is of another policy")
 	}
 	whole := slices.Concat(fields, be(2, count))
