@@ -78,3 +78,23 @@ OpenSSL's branch for the draft (17982124b2) was run in TLS handshakes at draft 9
 - **Go 1.26 cannot parse draft 9.** `crypto/x509` takes only strings in a name, and the issuer is now a relative OID. No `crypto/tls` client of that release can reach a site with such a certificate. This weighs on which draft a new consortium should get.
 
 The release before this one was run on the vectors of draft 5 and on a policy and a certificate of draft 9. It refused all that is of format 3.
+
+## A second reading
+
+The checker's reader of format 3 was written from the manual and the vectors alone, before its author opened the code. It had the published result of every vector of format 3 at its first run.
+It agreed with four logs of `lantern-lab history`, of 56 windows and 41,205 entries, on each entry's form, every root, both subtrees, the edges and the signed sizes.
+The manual had left out that a view's windows may be bare, what the `ETag` has of signed sizes, and which policy's draft demands a new cosigner ID. Three of its conflicts were too vague to code.
+
+A throwaway test then gave both verifiers the same random logs. They crossed the formats, changed `instant`, the draft, keys and seats, and reached the verifiers as late and partial views. Compact certificates were also held to a table of who had signed how far.
+
+| In 167 logs | Cases | Disagreements |
+|---|---|---|
+| Honest certificates of both forms, some with a slow clock | 14,033 | none, after [one fix](bug-slow-clock-refuses-a-fresh-certificate.md) |
+| Entries in no log, signed with five keys of any revision, on odd indexes, ranges, drafts and dates | 13,688 | none |
+| Signed sizes at the bounds of batches, by a key of any revision | 9,235 | none |
+
+Nothing was found that verifies with fewer than five validators' keys. Reading found three lesser faults:
+[greased certificates](bug-greased-certificate-fetches-no-window.md), [window numbers](bug-window-numbers-wrap.md) and [a fork that two windows hid](bug-first-window-of-format-3-hides-a-fork.md).
+
+Both verifiers took a third of the five-key forgeries, which is the loss described above. It holds for a batch that is not `instant` too, and a third cure was weighed for that: let the range's end pick the keys, as a signed size does,
+and check the root if the end is the batch's own. The forger then names the end of the next batch, whose root a later window no longer has. It was not built.

@@ -65,3 +65,20 @@ func TestEachConflictOfASliceWithAWindow(t *testing.T) {
 		}
 	}
 }
+
+// FuzzFormat3 gives a verifier mutations of the vectors. None may make it panic, or take the entry at a signed size.
+func FuzzFormat3(f *testing.F) {
+	for _, name := range []string{"signed-size.view", "signed-size.update", "good.slice", "left.der", "standalone.der"} {
+		f.Add(draft9.read(f, name))
+	}
+	held, short := draft9.verifier(f, "without-5.view"), draft9.read(f, "at-signed-size.der")
+	f.Fuzz(func(t *testing.T, raw []byte) {
+		v := NewVerifier(held.policy)
+		v.windows = held.windows
+		_, _, _ = v.AddView(raw), v.AddUpdate(raw), v.VerifySlices(raw)
+		_ = v.Verify(raw, "site.test", v.policy.Start)
+		if v.Verify(short, "site.test", v.policy.Start) == nil {
+			t.Error("made a signer that did not sign")
+		}
+	})
+}

@@ -67,8 +67,6 @@ func FuzzParsers(f *testing.F) {
 		_, _ = ParsePolicy(string(raw))
 		_, _ = p.ParseWindow(raw)
 		_, _ = p.ParseView(raw)
-		_, _ = p.VerifySlice(raw)
-		_, _, _ = p.parseUpdate(raw, nil)
 		_, _ = HashBundles(raw)
 		_, _ = p.ParseRequest(raw)
 		_, _ = p.ParseCertificate(raw)
