@@ -156,6 +156,7 @@ Each file named `bug-*.md` is one bug: who found it, how it showed, its cause, t
 
 | Entry | About | State |
 |---|---|---|
+| [ci-time](ci-time.md) | What gates, and where CI's time goes | Current |
 | [model](model.md) | The Spin model | Current |
 | [simulation](simulation.md) | The deterministic simulation | Current |
 | [lab](lab.md) | Faults on real processes | Current |
@@ -182,6 +183,8 @@ Each file named `bug-*.md` is one bug: who found it, how it showed, its cause, t
 | [review-of-the-entrance-and-scouts](review-of-the-entrance-and-scouts.md) | The entrance, scouts for challenges, and checks at workers | Current |
 | [review-of-the-rations](review-of-the-rations.md) | Where a ration refused honest work, and two drills that failed now and then | Current |
 | [review-of-orders-and-sockets](review-of-orders-and-sockets.md) | Stored orders, the close that waits, and the sockets' marks | Current |
+| [review-of-slices](review-of-slices.md) | The core that issues in slices, and its stores | Current |
+| [review-of-the-operators-fixes](review-of-the-operators-fixes.md) | Key changes, revoking against CAA, and the checks' fixes | Current |
 
 ## Speed
 
