@@ -26,5 +26,5 @@ A replay does not pass a close without five signatures on it, since the log serv
 
 After a leap the index lacks the requests of older batches, which revoking by account needs. Copying those is the host's work, and is not built. Until then the operator counts as forgetful.
 
-One seed in 3,000 showed what that costs. A revocation came to a door that had leapt, for an old request with two entries. The door could not list the second, so every peer said "not yet" until
+About one seed in 2,000 shows what that costs, and the simulator counts those as a known gap. In the first, a revocation came to a door that had leapt, for an old request with two entries. The door could not list the second, so every peer said "not yet" until
 the revocation expired. Another door would have taken it. A door could learn the list from its peers' replies, but as an endorser it would still lack it, so the cure is the copy.

@@ -38,10 +38,10 @@ From an order's finalize to its certificate, in the simulator's time, on the lin
 
 | | Median | p99 | The timing model expected |
 |---|---|---|---|
-| All well | 1.39 s | 1.98 s | 1.5 s and 2.1 s |
-| Two dead, near or far | 1.77 s, 1.45 s | 2.70 s, 2.33 s | 2.2 s and 3.6 s |
-| Two lying, near or far | 1.64 s, 1.50 s | 3.37 s, 3.34 s | the same |
-| Every sync takes 250 ms | 6.8 s | 8.5 s | a median of 4 s: [a miss](slice-timing.md) |
+| All well | 1.39 s | 1.97 s | 1.5 s and 2.1 s |
+| Two dead, near or far | 1.76 s, 1.46 s | 2.71 s, 2.32 s | 2.2 s and 3.6 s |
+| Two lying, near or far | 1.65 s, 1.50 s | 3.61 s, 3.51 s | the same |
+| Every sync takes 250 ms | 6.7 s | 8.5 s | a median of 4 s: [a miss](slice-timing.md) |
 
 `BenchmarkIssue` plays seven cores at 6,400 certificates a second, with real keys and no stores. In one run on a busy AMD EPYC each operator took 65 µs for a certificate.
 The core's own steps were 9 µs of that. Nearly three quarters went on checking each seal seven times as it is forwarded and listed, so a host must remember the signatures that it has checked.
