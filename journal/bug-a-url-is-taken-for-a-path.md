@@ -5,3 +5,5 @@
 **Fix.** Each flag whose help calls its value a file or a directory refuses one that starts like a URL, in one place for all commands. `./s3://x` still names that folder.
 
 **Test.** `TestAURLIsNotTakenForAPath`, which failed.
+
+**Siblings.** [A later review](review-of-the-readers-fixes.md#found) found the same in settings files, which now refuse a URL too.

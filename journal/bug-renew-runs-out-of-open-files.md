@@ -15,3 +15,5 @@ they all have files open. A standalone server's connections had no bound either.
 | After | 20,000 | 0 | 0 |
 
 **Tests.** `TestOrdersThatEndTogetherShareTheSpareFiles`, `TestSitesBeyondTheOpenFilesTakeTheNextBatch`.
+
+**Siblings.** [A later review](review-of-the-readers-fixes.md#found) found that both numbers were too great for a limit under 1,024. They now shrink with it.

@@ -16,3 +16,5 @@ retired key from `keys/`. The changed line called that key known and exited with
 **Still unknown,** since the site never had them: a certificate of an ACME client's that was never taken in, and a second entry of a revoked certificate's request. One that left `certs/` under an earlier release has no copy.
 
 The first test also found that `certbot certificates` calls every Lantern certificate's configuration invalid. That is certbot's check of a signature algorithm that it does not know, so [the manual](../docs/acme.md) only says so.
+
+**Siblings.** [A later review](review-of-the-readers-fixes.md#found) found the same with an unfinished request, and with `--follow` after a change of key. Both are fixed.

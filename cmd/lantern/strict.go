@@ -3,10 +3,11 @@ package main
 import (
 	"errors"
 	"fmt"
-	"regexp"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/lantern-trust/lantern/internal/base/userfile"
 )
 
 // refuseRepeats makes it an error to give two values to a flag that takes one.
@@ -43,11 +44,7 @@ func refuseEmpty(cmd *cobra.Command) {
 	})
 }
 
-// urlStart matches what people write for a bucket or a server, and never for a path.
-var urlStart = regexp.MustCompile(`^[a-zA-Z][a-zA-Z0-9+.-]*://`)
-
 // refuseURLs guards each flag whose help calls its value a `file` or a `directory`.
-// As a path, s3://bucket is a local folder named "s3:".
 func refuseURLs(cmd *cobra.Command) {
 	cmd.Flags().VisitAll(func(f *pflag.Flag) {
 		kind, _ := pflag.UnquoteUsage(f)
@@ -55,7 +52,7 @@ func refuseURLs(cmd *cobra.Command) {
 			return
 		}
 		guard(f, func(text string) error {
-			if urlStart.MatchString(text) {
+			if userfile.IsURL(text) {
 				return fmt.Errorf("that is a URL, and the flag takes a %s on this machine", kind)
 			}
 			return nil

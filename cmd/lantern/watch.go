@@ -55,8 +55,9 @@ that covers one. With --follow, go on to each new batch as it is published.
 A revoked entry is marked so, and with --follow it is listed again when that
 happens. An unknown key counts all the same: whoever had it may have used it.
 
---site knows the keys of a site's certificates. Once one is revoked it knows only
-that entry, so a stranger's certificate for a key that you have retired shows.
+--site knows the keys of a site's certificates and of its unfinished request.
+Once a certificate is revoked it knows only that entry, so a stranger's for a
+key that you have retired shows. With --follow it reads them after each batch.
 
 It reads and verifies whole batches, about 55 bytes an entry, so no source can
 hide an entry or learn the domains. A mirror close by makes it quick.
@@ -159,12 +160,11 @@ func (f *watchFlags) read(args []string) (w logsearch.Watch, err error) {
 		}
 		w.WholeKeys = append(w.WholeKeys, keys...)
 	}
-	keys, retired, err := owner.Holdings(f.sites)
-	w.WholeKeys, w.KnownEntries = append(w.WholeKeys, keys...), retired
+	w.Holdings = func() ([][]byte, map[uint64]mtc.Hash, error) { return owner.Holdings(f.sites) }
 	for _, spki := range w.WholeKeys {
 		w.KnownKeys = append(w.KnownKeys, sha256.Sum256(spki))
 	}
-	return w, err
+	return w, nil
 }
 
 func (f *watchFlags) print(out io.Writer, s logsearch.Sighting) error {

@@ -49,10 +49,8 @@ func Load(path string) (*Config, error) {
 		if err := tomlfile.Decode(data, c); err != nil {
 			return nil, err
 		}
-		for _, name := range []*string{&c.Credential, &c.TLS.Certificate, &c.TLS.Key, &c.Validation.PublicSuffixList} {
-			if *name != "" && !filepath.IsAbs(*name) {
-				*name = filepath.Join(filepath.Dir(path), *name)
-			}
+		if err := userfile.Anchor(filepath.Dir(path), &c.Credential, &c.TLS.Certificate, &c.TLS.Key, &c.Validation.PublicSuffixList); err != nil {
+			return nil, err
 		}
 		return c, c.check()
 	})

@@ -34,6 +34,7 @@ func TestMistakesAreNamed(t *testing.T) {
 	for text, want := range map[string]string{
 		"":                                       "core: ",
 		core:                                     "credential: not set",
+		core + "credential = 's3://b/w.pem'":     "is a URL",
 		core + "credential = 'w.pem'":            "nothing to do",
 		checker + "listen.public = '443'":        "listen.public: ",
 		checker + "tls.key = 'key.pem'":          "set both",

@@ -1,10 +1,18 @@
 package owner
 
 import (
+	"errors"
+	"maps"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync"
 	"testing"
 	"time"
+
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 )
 
 func (w *world) setClock(off time.Duration) {
@@ -43,5 +51,58 @@ func TestAWrongClock(t *testing.T) {
 			w.Errorf("got %+v, or the certificate is gone", result)
 		}
 		w.wantSaid("clock is fast")
+	})
+}
+
+// frozen answers each read as it did the first time.
+func frozen(source http.Handler) http.Handler {
+	var answers sync.Map
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		fresh := httptest.NewRecorder()
+		source.ServeHTTP(fresh, r)
+		first, _ := answers.LoadOrStore(r.URL.RequestURI(), fresh)
+		answer, _ := first.(*httptest.ResponseRecorder)
+		w.WriteHeader(answer.Code)
+		_, _ = w.Write(answer.Body.Bytes())
+	})
+}
+
+// A run stops asking once it has the last window that its own clock expects.
+func TestKnownBugAStaleOperatorHidesASlowClock(t *testing.T) {
+	simulateDays(t, "two of seven", func(w *world) {
+		w.site()
+		honest, stale := maps.Clone(w.net.Handlers), frozen(w.net.Handlers[1])
+		for operator := range honest {
+			w.net.Handlers[operator] = stale
+		}
+		w.timer()
+		maps.Copy(w.net.Handlers, honest)
+		w.net.Handlers[1], w.net.Handlers[2] = stale, stale
+		then := time.Now()
+		time.Sleep(20 * day)
+		var failure error
+		for run := 0; run < 100 && failure == nil; run++ { // Each draws its first source.
+			dir := filepath.Join(w.TempDir(), "a.test")
+			for file, text := range snapshot(w.Dir) {
+				put(text, dir, file)
+			}
+			w.setClock(time.Until(then))
+			result := w.renew(Renewal{}, dir)["a.test"]
+			if result.State == NotDue {
+				failure = errors.New("an expired certificate is not due")
+			}
+		}
+		knownbug.Shows(w, failure)
+	})
+}
+
+func TestRevokingASiteWithAFastClockNamesTheClock(t *testing.T) {
+	simulateDays(t, "every certificate looks expired", func(w *world) {
+		dir := w.site()
+		time.Sleep(20 * day)
+		_, err := Revoke(w.Context(), Revocation{Options: w.Options, Certificate: dir, Compromised: true})
+		if err == nil || !strings.Contains(err.Error(), "this machine's clock") {
+			w.Errorf("got %v", err)
+		}
 	})
 }

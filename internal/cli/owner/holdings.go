@@ -26,8 +26,8 @@ func (s *site) noteRetired(k *kept, now time.Time) error {
 	return errors.Join(s.write(filepath.Join(keysDir, filepath.Base(k.file(retiredSuffix))), encodeCertificate(k.der())), s.sync(keysDir))
 }
 
-// Holdings returns what the sites in and below dirs vouch for: the keys of their certificates
-// that are not revoked, and the key's hash of each other one, by its index. It only reads.
+// Holdings returns what the sites in and below dirs vouch for: the keys of their unfinished requests
+// and of their certificates that are not revoked, and the key's hash of each other one, by its index. It only reads.
 func Holdings(dirs []string) (keys [][]byte, retired map[uint64]mtc.Hash, err error) {
 	retired = make(map[uint64]mtc.Hash)
 	sites := findSites(dirs, func(dir string, failure error) {
@@ -35,7 +35,11 @@ func Holdings(dirs []string) (keys [][]byte, retired map[uint64]mtc.Hash, err er
 	})
 	for _, dir := range sites {
 		f := &folder{dir: dir}
-		err = errors.Join(err,
+		unfinished, unread := load(f, pendingFile, parsePending) // first, since a renewal may be turning it into a certificate
+		if unread == nil && unfinished != nil {
+			keys = append(keys, unfinished.request.Key)
+		}
+		err = errors.Join(err, unread,
 			f.eachCertificate(keptDir+"/*"+compactSuffix, func(c *mtc.Certificate) { keys = append(keys, c.PublicKey) }),
 			f.eachCertificate(keptDir+"/*"+revokedSuffix, func(c *mtc.Certificate) { retired[c.Index] = c.KeyHash }),
 			f.eachCertificate(keysDir+"/*"+retiredSuffix, func(c *mtc.Certificate) { retired[c.Index] = c.KeyHash }))

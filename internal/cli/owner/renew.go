@@ -13,12 +13,8 @@ import (
 	"github.com/lantern-trust/lantern/internal/base/userfile"
 )
 
-const (
-	parallelSites = 16  // that are read or written at once, so that they share syncs
-	spareFiles    = 512 // that locks must leave: half for calls, hooks and writing, and half for a standalone server
-	// runPeriods bounds a run. A request has two chances, and the timer's gap is four.
-	runPeriods = 3
-)
+// runPeriods bounds a run. A request has two chances, and the timer's gap is four.
+const runPeriods = 3
 
 // A Renewal renews what is due in and below some directories.
 type Renewal struct {
@@ -51,11 +47,11 @@ type renewer struct {
 	tally   *tally
 	csrKey  []byte // the public key of CSR
 
+	budget  budget
 	reloads sync.WaitGroup
 	working chan struct{} // holds a token for each site whose files are in use, after the first look
 
 	mu         sync.Mutex // held for the rest, the session's solvers, and Report
-	locks      int        // that may yet be held
 	visits     []*visit   // that hold their locks beyond the first look
 	putOff     []*visit   // that have work, and found no lock to spare
 	adopted    bool       // some site recorded no settings
@@ -91,7 +87,7 @@ func Renew(ctx context.Context, renewal Renewal) error {
 		v.err = err
 		r.leave(ctx, v)
 	})
-	r.session.connections = max(spareFiles/2, r.locks+spareFiles/2-len(dirs))
+	r.session.connections = r.budget.connections(len(dirs))
 	stop := r.tally.show(len(dirs))
 	r.wave(ctx, dirs)
 	for len(r.putOff) > 0 {
@@ -108,7 +104,8 @@ func Renew(ctx context.Context, renewal Renewal) error {
 }
 
 func newRenewer(ctx context.Context, renewal Renewal) (r *renewer, err error) {
-	r = &renewer{Renewal: &renewal, working: make(chan struct{}, parallelSites)}
+	budget := newBudget(cmp.Or(renewal.openFiles, files.OfProcess()))
+	r = &renewer{Renewal: &renewal, budget: budget, working: make(chan struct{}, budget.parallel)}
 	if r.ways() > 0 {
 		if err := r.pin(); err != nil {
 			return nil, err
@@ -127,8 +124,6 @@ func newRenewer(ctx context.Context, renewal Renewal) (r *renewer, err error) {
 		}
 		r.csrKey = csr.RawSubjectPublicKeyInfo
 	}
-	r.locks = int(cmp.Or(r.openFiles, files.OfProcess()))
-	r.locks -= min(spareFiles, r.locks/2)
 	if r.session, err = newSession(ctx, r.Options); err != nil {
 		return nil, err
 	}

@@ -185,7 +185,7 @@ func (job Revocation) forEachKey() (jobs []Revocation, _ error) {
 		}
 	}
 	if len(jobs) == 0 {
-		return nil, fmt.Errorf("%s has no live certificate with its key: name a certificate, and give --key", job.Certificate)
+		return nil, fmt.Errorf("%s has no live certificate with its key, if this machine's clock is right: name a certificate, and give --key", job.Certificate)
 	}
 	return jobs, errors.Join(lacking...)
 }

@@ -3,6 +3,7 @@
 package owner_test
 
 import (
+	"bufio"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -43,4 +44,25 @@ func TestTheManualsWatchKnowsASitesOwnEntries(t *testing.T) {
 	u.request(true, "--key", "stolen.key", "--out", "thief", "--webroot", root, "site.test")
 	out, _ = watch()
 	u.want(out, "1 entries have a key that you did not list")
+}
+
+func TestAWatchThatFollowsKnowsASitesNewKey(t *testing.T) {
+	t.Parallel()
+	lab := labtest.Start(t, labtest.Options{})
+	u := user{t, lab, t.TempDir()}
+	u.request(true, "--new-key", "--webroot", u.webRoot("site.test", 0), "site.test")
+	watch := u.command("watch", "--follow", "--site", "site.test", "site.test")
+	out, err := watch.StdoutPipe()
+	u.check(err)
+	u.check(watch.Start())
+	defer func() { _, _ = watch.Process.Kill(), watch.Wait() }()
+	lines := bufio.NewScanner(out)
+	for _, renew := range []bool{false, true} {
+		if renew {
+			u.check(u.command("renew", "--force", "site.test").Run())
+		}
+		if !lines.Scan() || !strings.HasPrefix(lines.Text(), "known key") {
+			t.Fatalf("got %q", lines.Text())
+		}
+	}
 }

@@ -17,7 +17,7 @@ import (
 func (r *renewer) wave(ctx context.Context, dirs []string) {
 	r.visits = nil
 	var group errgroup.Group
-	group.SetLimit(parallelSites)
+	group.SetLimit(r.budget.parallel)
 	for _, dir := range dirs {
 		group.Go(func() error { r.visit(ctx, dir); return nil })
 	}
@@ -63,7 +63,7 @@ func (r *renewer) postpone(v *visit) {
 func (r *renewer) hold(v *visit) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if len(r.visits) == r.locks {
+	if len(r.visits) == r.budget.locks {
 		return false
 	}
 	r.visits = append(r.visits, v)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"runtime"
@@ -18,7 +17,6 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/logclient"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
-	"github.com/lantern-trust/lantern/revocation"
 	"github.com/lantern-trust/lantern/verify"
 	"github.com/lantern-trust/lantern/window"
 )
@@ -46,8 +44,9 @@ type Watch struct {
 	// WholeKeys are those of KnownKeys of which the SubjectPublicKeyInfo is known. With
 	// that, a key and its negated point are both marked if either is listed.
 	WholeKeys [][]byte
-	// KnownEntries has the key of each entry, by index, that is the owner's even if its key is not known.
-	KnownEntries map[uint64]mtc.Hash
+	// Holdings, if set, returns more whole keys, and the key of each entry, by index, that is the owner's even
+	// if its key is not known. Renewals change them, so a watch that follows asks again for each new window.
+	Holdings func() (keys [][]byte, entries map[uint64]mtc.Hash, _ error)
 	// From is the first batch to search. By default it is the oldest live one.
 	From *uint64
 	// Follow keeps the watch going, through outages too.
@@ -61,7 +60,11 @@ type Watch struct {
 	// Warn is told when the log cannot be read, or may be out of date.
 	Warn func(error)
 
-	whole map[mtc.Hash][]byte // WholeKeys and their negated points
+	whole map[mtc.Hash][]byte // each whole key that has been given, and its negated point
+
+	heldKeys    map[mtc.Hash]bool
+	heldEntries map[uint64]mtc.Hash
+	heldFor     uint64 // how many windows there were when Holdings last answered
 
 	valid   []Sighting // reported, live, and not revoked
 	skipped []uint64   // expired batches that no source had, in the order in which to try them again
@@ -73,10 +76,10 @@ func (l *Log) Watch(ctx context.Context, w Watch) error {
 	m := newMatcher(w.Domains, w.KnownKeys)
 	w.whole = make(map[mtc.Hash][]byte)
 	for _, key := range w.WholeKeys {
-		w.whole[sha256.Sum256(key)] = key
-		if twin := revocation.Negated(key); twin != nil {
-			w.whole[sha256.Sum256(twin)] = twin
-		}
+		w.noteWhole(key)
+	}
+	if err := w.readHoldings(); err != nil {
+		return err
 	}
 	waited := wait{}
 	for pause := time.Duration(0); ; {
@@ -89,6 +92,7 @@ func (l *Log) Watch(ctx context.Context, w Watch) error {
 		}
 		pause = min(2*pause+l.policy.Period/50, l.policy.Period/4, time.Minute)
 		if latest != nil {
+			w.followHoldings(latest)
 			err := l.catchUp(ctx, &w, m, latest, waited)
 			if err == nil {
 				err = l.retrySkipped(ctx, &w, m, latest)
@@ -156,9 +160,7 @@ func (l *Log) catchUp(ctx context.Context, w *Watch, m *matcher, latest *window.
 
 func (w *Watch) report(latest *window.Signed, n uint64, found []Sighting) error {
 	for i := range found {
-		if key, ok := w.KnownEntries[found[i].Index]; ok && key == found[i].KeyHash {
-			found[i].KnownKey = true
-		}
+		found[i].KnownKey = found[i].KnownKey || w.holds(&found[i])
 		if !w.mark(&found[i], latest) && w.Follow && w.Revoked != nil {
 			w.valid = append(w.valid, found[i])
 		}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/history"
+	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/log/audit"
 	"github.com/lantern-trust/lantern/internal/log/export"
@@ -104,4 +105,21 @@ func TestTwoOperatorsCannotMakePrunedEntriesMissing(t *testing.T) {
 		follow(t, c, mirror.Options{})
 		logtest.Eventually(t, fmt.Sprintf("%d claims give %q", claimants, want), func() bool { return errors.Is(openFirst(t, c), want) })
 	}
+}
+
+// A tip does not claim what is awaited, or two mirrors would keep each other's claim alive.
+func TestKnownBugAMirrorOfAMirrorCallsMissingEntriesPruned(t *testing.T) {
+	t.Parallel()
+	l := logtest.NewWithPeriod(t, time.Second, slices.Repeat([]int{3}, logtest.WindowLength+1)...)
+	first, second := emptyCopy(t, l), emptyCopy(t, l)
+	follow(t, first, mirror.Options{}, logtest.Serve(t, failing(l)))
+	if err := openFirst(t, first); !errors.Is(err, logstore.ErrNotYet) {
+		t.Fatalf("the first mirror gives: %v", err)
+	}
+	follow(t, second, mirror.Options{}, first.URL)
+	err := openFirst(t, second)
+	if !errors.Is(err, logstore.ErrPruned) {
+		err = nil
+	}
+	knownbug.Shows(t, err)
 }

@@ -118,10 +118,8 @@ func parse(data []byte, dir string) (*Config, error) {
 	for i := range c.Validation.BlockedKeys {
 		paths = append(paths, &c.Validation.BlockedKeys[i])
 	}
-	for _, path := range paths {
-		if *path != "" && !filepath.IsAbs(*path) {
-			*path = filepath.Join(dir, *path)
-		}
+	if err := userfile.Anchor(dir, paths...); err != nil {
+		return nil, err
 	}
 	return c, c.check()
 }

@@ -56,6 +56,7 @@ func TestErrorsNameTheCause(t *testing.T) {
 		without(`resolver = "127.0.0.1:53"`):                "validation.resolver: not set",
 		strings.Replace(minimal, `":443"`, `":65536"`, 1):   "listen.public",
 		strings.Replace(minimal, `":443"`, "\u201c:443", 1): "line 5",
+		strings.Replace(minimal, "../data", "s3://b/x", 1):  `"s3://b/x" is a URL`,
 		"\xff\xfep\x00":                                     "UTF-16",
 	} {
 		if _, err := parse([]byte(text), "/"); err == nil || !strings.Contains(err.Error(), want) {

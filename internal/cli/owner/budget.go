@@ -1,0 +1,25 @@
+package owner
+
+import "github.com/lantern-trust/lantern/internal/base/files"
+
+const (
+	parallelSites = 16  // that are read or written at once, so that they share syncs
+	filesPerSite  = 4   // that one of those may have open, with its lock or a hook's pipes
+	spareFiles    = 512 // that locks must leave, or half of a limit that is under twice this
+)
+
+// A budget shares out a renewal's open files. Of those that the locks leave, half are for a
+// standalone server, a quarter for the sites being worked on, and a quarter for calls.
+type budget struct {
+	locks    int // that may be held at once
+	spare    int
+	parallel int // sites
+}
+
+func newBudget(limit files.Limit) budget {
+	spare := min(spareFiles, int(limit)/2)
+	return budget{locks: int(limit) - spare, spare: spare, parallel: min(max(spare/4/filesPerSite, 1), parallelSites)}
+}
+
+// connections returns how many a standalone server may have. It gets the locks that no site needs.
+func (b budget) connections(sites int) int { return b.spare/2 + max(b.locks-sites, 0) }
