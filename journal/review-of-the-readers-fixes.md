@@ -6,9 +6,9 @@ A model that wrote none of the code read each change since `7b43e8ed`, and ran t
 
 | Compared with `7b43e8ed` | Result |
 |---|---|
-| `scenarios/` | No byte differs |
+| `scenarios/` | One number had changed: `refused` in `ci/overload.toml`, from 0.85 to 1. It is restored, and no byte differs |
 | The judge | Eight bounds became `run/slow`, with their numbers: `issued`, `goodput`, `batch_entries`, `ack_p99`, `ack_from_due`, `returning_p99`, `new_p99`, `order_p99`. A rate of zero, a time of "never" and a bound with nothing to measure still gate. So do `publish`, `signature`, `fault_ack_p99` and every share of failures |
-| Scenarios with a fault | One has such a bound: `issued = 1000` in `room-liars.toml`. It is a rate, but it is also what shows that the liars take no room. Only `.ci/run bench` shows a miss now |
+| Scenarios with a fault | Five have such a bound: `cpu-collapse`, `idle-burst`, `overload`, `room-liars` and `hard-day-native`. Each is a rate or a latency, but two mean more. In `room-liars`, `issued = 1000` is what shows that the liars take no room. In `hard-day-native`, `ack_from_due` bounds the wait with an operator dead. A miss of either is now only reported |
 | `.ci/run` | Every step and seed range remains, and no failure of a scenario is forgiven. Drills are now chosen by name, from the files with the tag; their packages' other tests run in `test` and `race` |
 | Planted bugs | 744 of 746 names remain. Of those, 21 have new text or a new test, and remove the same guard. Two went with their code: `one-network-shows-a-firewall` and `four-sites-mimic-a-router` |
 | Tests of the canary | Five tests and one case went with the mechanism that accused an operator by its former sites. `TestWhatReferencesShow` and `TestAnOperatorsOwnFirewallRefusesNoGoodSite` cover its successor. A router that limits its errors is now tested on the probe alone, and no longer through to a verdict |
