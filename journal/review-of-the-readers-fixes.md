@@ -22,7 +22,7 @@ A model that wrote none of the code read each change since `7b43e8ed`, and ran t
 | `watch --follow --site` read the site once. It called each new key unknown, and would have gone on knowing a retired one | After `renew` of a site with `--new-key` | It reads the sites again for each window | `TestAWatchThatFollowsKnowsASitesNewKey` |
 | `watch --site` called the key of an unfinished request unknown | By reading. It lasts from the close until the next `renew` | That key is known | `TestASiteVouchesForItsUnfinishedRequest` |
 | Under a limit of 1,024 open files, `renew` left less room but used as much: 256 connections, and 16 sites at once | Limit 256 with `--standalone`: 1 of 500 failed. Limit 64: 330 of 400 | Both shares shrink with the limit. None of 1,000 failed at 256, and none of 200 at 64 | `TestARenewalsSharesFitItsOpenFiles` |
-| A URL was still a path in an operator's or a worker's settings, and in a flag after a space | `data = "s3://bucket/x"` made `init` create a folder `s3:` | Refused | `TestErrorsNameTheCause`, `TestMistakesAreNamed` |
+| A URL was still a path in an operator's or a worker's settings, and in a flag after a space | `data = "s3://bucket/x"` made `init` create a folder `s3:` | Refused | `TestErrorsNameTheCause`, `TestMistakesAreNamed`, `TestWhatIsAURL` |
 | With a fast clock, `revoke --compromised DIR` said that the site had no live certificate | With the clock an hour ahead | The error names the clock | `TestRevokingASiteWithAFastClockNamesTheClock` |
 | With a slow clock, a stale operator that is asked first keeps an expired certificate "not due" for that run | In a simulation with two of seven | Known issue | `TestKnownBugAStaleOperatorHidesASlowClock` |
 | A mirror whose source is a mirror answers 410 for entries that the source answers 503 for. Its audit is `ok`, and its export succeeds | With a proxy that fails three expired batches | Known issue. It gets them once its source has | `TestKnownBugAMirrorOfAMirrorCallsMissingEntriesPruned` |
