@@ -14,7 +14,7 @@ The lab now has a rule `run/slow`, and CI passes `--allow-slow`. Every scenario 
 | `flood`, `flood-native` | `returning_p99` 10 s; in `flood`, `new_p99` 60 s |
 | `hard-day-native` | `ack_from_due` 4 s |
 
-No scenario's file changed. `overload` has `refused = 0.85`, which is close to its `issued = 2700`, and so keeps that rate in the gate. It was raised to 1 for that reason, and [a review](review-of-the-readers-fixes.md) put it back: the policy's capacity sets that share, and nothing else in that scenario's gate shows that operators refuse too much.
+No scenario's file changed. `overload` has `refused = 0.85`, which is close to its `issued = 2700`, and so keeps that rate in the gate. It was raised to 1 for that reason, and [a review](review-of-the-readers-fixes.md) put it back: nothing else in that scenario's gate shows that operators refuse too much. A starved machine can still miss it.
 
 A rate of zero, a wait that never ended and a bound with nothing to measure still fail. So do all the rules P1 to P5, the checker, `publish`, `fault_ack_p99`, `signature`, `usable`, `on_time`, `expired`, `calls`,
 `memory_mib`, and the shares that may fail, be refused, be put off or be lost. We kept whatever might be read as a fault's deadline. The regular expression is gone.

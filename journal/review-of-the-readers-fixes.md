@@ -6,7 +6,7 @@ A model that wrote none of the code read each change since `7b43e8ed`, and ran t
 
 | Compared with `7b43e8ed` | Result |
 |---|---|
-| `scenarios/` | One number had changed: `refused` in `ci/overload.toml`, from 0.85 to 1. It is restored, and no byte differs |
+| `scenarios/` | One number had changed: `refused` in `ci/overload.toml`, from 0.85 to 1. It is restored, and no byte differs. One run on three cores of a machine with a load of 45 missed it, with 972 issued and 3 false reasons. So did `7b43e8ed`, with 1,404 and 1 |
 | The judge | Eight bounds became `run/slow`, with their numbers: `issued`, `goodput`, `batch_entries`, `ack_p99`, `ack_from_due`, `returning_p99`, `new_p99`, `order_p99`. A rate of zero, a time of "never" and a bound with nothing to measure still gate. So do `publish`, `signature`, `fault_ack_p99` and every share of failures |
 | Scenarios with a fault | Five have such a bound: `cpu-collapse`, `idle-burst`, `overload`, `room-liars` and `hard-day-native`. Each is a rate or a latency, but two mean more. In `room-liars`, `issued = 1000` is what shows that the liars take no room. In `hard-day-native`, `ack_from_due` bounds the wait with an operator dead. A miss of either is now only reported |
 | `.ci/run` | Every step and seed range remains, and no failure of a scenario is forgiven. Drills are now chosen by name, from the files with the tag; their packages' other tests run in `test` and `race` |
