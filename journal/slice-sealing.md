@@ -27,6 +27,7 @@ Never sealing early was not built. It is simpler, but one operator that sends pu
   early seal falls short in the same way, for ever. `TestARepackWaitsForSlowOperators` plays that.
 - **A second entry must do without those who left the first short.** The plan asked only that another operator had passed it. But a door gets three entries for a request,
   and two liars can use them up: four honest operators with one liar, with the other, and with both. So a parcel of repeats that gains nothing is not sealed.
+  One that signs the newest head is no longer counted as missing, and a repack waits only half a tick for those who are ([simulating-slices.md](simulating-slices.md)).
 - **Any other parcel with five endorsements is sealed, even if no request has five yeses.** That settles it, and frees the door's budget at its peers.
 - **A parcel with no answer is sent again every 2 s,** and its endorser repeats the reply. The first version left loss to the repack. With a bare quorum one lost message then cost
   four times the doubled wait, which was up to two minutes, and a whole batch where `instant` is false.
