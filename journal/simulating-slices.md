@@ -92,7 +92,8 @@ So read the real store before writing its fake. A lying door that packs others' 
 | `--amend --revoke` | 1 to 3,000 | All pass, in 27 minutes of processor time on a busy AMD EPYC |
 | `--revoke` | 1 to 1,000 | All pass |
 | `--outage --amend --revoke` | 1 to 300 | All pass |
+| `--revoke` | 20,001 to 21,500, after the last fix | All pass |
 
 The first row had 115,343 slices, 95,859 entries, 4,884 amendments, 1,392 lost disks, 219 leaps, 42 starts from a pruned log, and the known gap 4 times.
-It never had an operator give up a lock for a later quorum, which only `agree`'s own tests reach. The bugs above came from these same ranges, so they are no fresh sample:
+It never had an operator give up a lock for a later quorum, which only `agree`'s own tests reach. Only the last row is a fresh sample:
 the last bugs came from going on past seed 1,000 of the second row, and more are likely.
