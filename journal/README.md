@@ -40,6 +40,7 @@ Each file named `bug-*.md` is one bug: who found it, how it showed, its cause, t
 | [open-batch](open-batch.md) | Storing a batch that grows | Current |
 | [origins](origins.md) | The index that an endorser reads | Current |
 | [slice-host](slice-host.md) | Seven cores on real files, and their cost | Current |
+| [simulating-slices](simulating-slices.md) | The simulator, what it found, and what it missed | Current |
 | [auditing-a-dense-log](auditing-a-dense-log.md) | What an audit of format 3 must check | Current |
 | [the-owner-in-format-3](the-owner-in-format-3.md) | How a site gets the compact form, and what Chromium and Go take | Current |
 
