@@ -70,6 +70,9 @@ Later keys count for an earlier entry, since any later slice may complete it.
 
 At first format 2's compact form took 4.48 to 4.75 µs against 4.20 to 4.27, for finding the batch from notAfter and the row from the index. Building the validators' identifier with no strings, and a cheaper search, took most of that back. They were not timed apart.
 
+On a quiet 32-core AMD EPYC, with 7b43e8ed and 119e2c9d in turn, three runs each on one core: the compact form took 5.66 to 6.10 µs before, and now 5.05 to 5.21 in format 2 and 5.11 to 5.21 in format 3.
+The standalone form took 145 to 148 µs, and now 146 to 149 and 142 to 151. So the 5% above was noise.
+
 ## Other verifiers
 
 OpenSSL's branch for the draft (17982124b2) was run in TLS handshakes at draft 9. [relying-party.md](../docs/relying-party.md#other-verifiers-at-draft-9) has the results. The draft's own `demo` needs Go 1.27, and was not run.
