@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"time"
 
 	"github.com/lantern-trust/lantern/api"
@@ -10,6 +11,9 @@ import (
 	"github.com/lantern-trust/lantern/verify"
 	"github.com/lantern-trust/lantern/window"
 )
+
+// updateHeadStart is short, since an operator that has nothing to add answers with little.
+const updateHeadStart = 250 * time.Millisecond
 
 // Now returns the time by which the client acts. No window is signed before its close, so
 // that is the local clock, put forward by as much as a window has proved it to be slow.
@@ -53,13 +57,26 @@ func (c *Client) checkClock(ctx context.Context, batch uint64, failure error) {
 	if !errors.Is(failure, api.ErrExpired) || batch < c.openBatch() || time.Since(c.clockChecked) < minRest {
 		return
 	}
-	answers := 0
-	for _, err := range pace.Hedge(ctx, c.doors(), hedgeDelay, c.updateView) {
+	c.hearEnough(ctx, hedgeDelay)
+	c.clockChecked = time.Now()
+}
+
+// CatchUp asks more operators than may be lying for what they have beyond the view that the client
+// has learned, and returns the result. One answer is not enough: an old window suits a slow clock.
+func (c *Client) CatchUp(ctx context.Context) window.View {
+	c.hearEnough(ctx, updateHeadStart)
+	return c.verifier.View()
+}
+
+// hearEnough updates the view from operators drawn at random, until an honest one must have answered.
+func (c *Client) hearEnough(ctx context.Context, headStart time.Duration) {
+	doors, answers := c.doors(), 0
+	rand.Shuffle(len(doors), func(i, j int) { doors[i], doors[j] = doors[j], doors[i] })
+	for _, err := range pace.Hedge(ctx, doors, headStart, c.updateView) {
 		if err == nil {
-			if answers++; answers > c.policy.Faults() { // or all may be liars with an old window
-				break
+			if answers++; answers > c.policy.Faults() {
+				return
 			}
 		}
 	}
-	c.clockChecked = time.Now()
 }

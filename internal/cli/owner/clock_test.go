@@ -1,7 +1,6 @@
 package owner
 
 import (
-	"errors"
 	"maps"
 	"net/http"
 	"net/http/httptest"
@@ -10,9 +9,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
-
-	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 )
 
 func (w *world) setClock(off time.Duration) {
@@ -67,32 +65,52 @@ func frozen(source http.Handler) http.Handler {
 	})
 }
 
-// A run stops asking once it has the last window that its own clock expects.
-func TestKnownBugAStaleOperatorHidesASlowClock(t *testing.T) {
+func silent(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }
+
+// A stale operator has the last window that a slow clock expects, with every signature.
+func TestAStaleOperatorDoesNotHideASlowClock(t *testing.T) {
+	for name, paused := range map[string][]int{"two are stale": nil, "and two are paused": {3, 4}} {
+		simulateDays(t, name, func(w *world) {
+			w.site()
+			honest, stale := maps.Clone(w.net.Handlers), frozen(w.net.Handlers[1])
+			for operator := range honest {
+				w.net.Handlers[operator] = stale
+			}
+			w.timer()
+			synctest.Wait()
+			maps.Copy(w.net.Handlers, honest)
+			w.net.Handlers[1], w.net.Handlers[2] = stale, stale
+			for _, operator := range paused {
+				w.net.Handlers[operator] = http.HandlerFunc(silent)
+			}
+			then := time.Now()
+			time.Sleep(20 * day)
+			for range 12 { // Each run draws its first source.
+				dir := filepath.Join(w.TempDir(), "a.test")
+				for file, text := range snapshot(w.Dir) {
+					put(text, dir, file)
+				}
+				w.setClock(time.Until(then))
+				if result := w.renew(Renewal{}, dir)["a.test"]; result.State == NotDue {
+					w.Fatal("an expired certificate is not due")
+				}
+			}
+		})
+	}
+}
+
+func TestPausedOperatorsDoNotHoldUpARunWithNothingDue(t *testing.T) {
 	simulateDays(t, "two of seven", func(w *world) {
 		w.site()
-		honest, stale := maps.Clone(w.net.Handlers), frozen(w.net.Handlers[1])
-		for operator := range honest {
-			w.net.Handlers[operator] = stale
-		}
-		w.timer()
-		maps.Copy(w.net.Handlers, honest)
-		w.net.Handlers[1], w.net.Handlers[2] = stale, stale
-		then := time.Now()
-		time.Sleep(20 * day)
-		var failure error
-		for run := 0; run < 100 && failure == nil; run++ { // Each draws its first source.
-			dir := filepath.Join(w.TempDir(), "a.test")
-			for file, text := range snapshot(w.Dir) {
-				put(text, dir, file)
-			}
-			w.setClock(time.Until(then))
-			result := w.renew(Renewal{}, dir)["a.test"]
-			if result.State == NotDue {
-				failure = errors.New("an expired certificate is not due")
+		w.net.Handlers[1], w.net.Handlers[2] = http.HandlerFunc(silent), http.HandlerFunc(silent)
+		for range 30 {
+			start := time.Now()
+			w.wantState(w.timer(), NotDue, "")
+			// Each may cost 1.5 s in the poll for a notice, and 250 ms in each of two rounds for a window.
+			if took := time.Since(start); took >= 5*time.Second {
+				w.Fatalf("a run took %v", took)
 			}
 		}
-		knownbug.Shows(w, failure)
 	})
 }
 

@@ -20,8 +20,9 @@ var errCompromised = errors.New("its key is listed as compromised, and is never 
 type revocations struct {
 	updater *mtctls.Updater
 
-	mu    sync.Mutex
-	until time.Time // when the next batch closes, and the lists may change
+	mu       sync.Mutex
+	until    time.Time // when the next batch closes, and the lists may change
+	caughtUp bool
 }
 
 // newestWindow returns a window that carries the live lists. If none is to be had it has
@@ -34,7 +35,10 @@ func (s *session) newestWindow(ctx context.Context) *window.Window {
 		err := r.updater.Refresh(ctx)
 		if view := r.updater.Verifier().View(); len(view) > 0 {
 			err = errors.Join(err, s.client.Learn(view))
-			s.warnOfClock(view[0].Window)
+			if err == nil {
+				err = s.catchUp(ctx)
+			}
+			s.warnOfClock(r.updater.Verifier().View()[0].Window)
 		}
 		r.until = s.Policy.Close(s.Policy.OpenBatch(s.now()))
 		if err != nil && ctx.Err() == nil {
@@ -46,6 +50,20 @@ func (s *session) newestWindow(ctx context.Context) *window.Window {
 		return view[0].Window
 	}
 	return new(window.Window)
+}
+
+// catchUp hears more operators, once in a run, since a refresh ends with the window that
+// the local clock expects. It needs the lock of s.revocations.
+func (s *session) catchUp(ctx context.Context) error {
+	r := &s.revocations
+	if r.caughtUp {
+		return nil
+	}
+	r.caughtUp = true
+	if err := r.updater.Verifier().Update(s.client.CatchUp(ctx)); !errors.Is(err, verify.ErrRollback) {
+		return err
+	}
+	return nil
 }
 
 // blind reports whether the run has no window, and so knows of no new revocation.
