@@ -17,3 +17,20 @@ The audit no longer lets a tip's word excuse a 503.
 **Limit.** If only one or two operators keep old entries, and keep failing to serve them, a mirror of the operators still says 410. That cannot be told from a lie. Name them with `--source`.
 
 **Tests.** `TestEntriesThatKeepFailingAreMissingUntilNoSourceHasThem` failed with 410, an export that succeeded and an audit that said `ok`. `TestTwoOperatorsCannotMakePrunedEntriesMissing` holds the other side.
+
+## A mirror of a mirror still called them pruned
+
+**Found by** [a review](review-of-the-readers-fixes.md). The first mirror's tip did not claim what it awaited, so the second saw no claim, and answered 410.
+
+| Option | Against it |
+|---|---|
+| Take a named source's 503 for a claim | Two mirrors that follow each other would wait for good. Not built |
+| One distance for the whole tip | While one batch's false claim died out, it would take a true one with it. Not built |
+| **The tip lists what is `awaited`, with the hops from a real claim** | Chosen. In a loop the hops rise at each review, and the wait ends at eight |
+
+Only a named source's `awaited` counts, so the operators' threshold of three is as it was. The field is absent while nothing is awaited, and earlier readers ignore it.
+The hops are kept in memory. After a restart each mark counts as one hop, until the sources are heard.
+
+**Limit.** The ninth mirror in a chain says 410, and so does one whose source is of an earlier release. A loop may answer 503 for up to eight more reviews, a minute apart at most, after the last claim has gone.
+
+**Tests.** `TestAMirrorOfAMirrorAwaitsWhatThatOneAwaits` failed with 410. `TestTwoMirrorsDoNotKeepEachOtherWaiting` has the loop, and `TestARestartedMirrorSaysWhatItAwaitsAtOnce` the restart.

@@ -25,14 +25,12 @@ A model that wrote none of the code read each change since `7b43e8ed`, and ran t
 | A URL was still a path in an operator's or a worker's settings, and in a flag after a space | `data = "s3://bucket/x"` made `init` create a folder `s3:` | Refused | `TestErrorsNameTheCause`, `TestMistakesAreNamed`, `TestWhatIsAURL` |
 | With a fast clock, `revoke --compromised DIR` said that the site had no live certificate | With the clock an hour ahead | The error names the clock | `TestRevokingASiteWithAFastClockNamesTheClock` |
 | With a slow clock, a stale operator that is asked first keeps an expired certificate "not due" for that run | In a simulation with two of seven | A run [hears three more](bug-slow-clock-never-renews.md) | `TestAStaleOperatorDoesNotHideASlowClock` |
-| A mirror whose source is a mirror answers 410 for entries that the source answers 503 for. Its audit is `ok`, and its export succeeds | With a proxy that fails three expired batches | Known issue. It gets them once its source has | `TestKnownBugAMirrorOfAMirrorCallsMissingEntriesPruned` |
+| A mirror whose source is a mirror answers 410 for entries that the source answers 503 for. Its audit is `ok`, and its export succeeds | With a proxy that fails three expired batches | A tip [says what is awaited](bug-missing-entries-look-pruned.md) | `TestAMirrorOfAMirrorAwaitsWhatThatOneAwaits` |
 
 **Tried, and undone.** `watch --site` also knew the keys of dropped requests. But `revoke --compromised` lists such a key only if its request was issued, so a thief's later certificate for it would have passed as known.
 A dropped request that was issued therefore still gives a false alarm.
 
 **Failed.** A simulated renewal under a limit of 24 files passed before the fix, since it has no sockets. So the test checks the shares' sum, and the runs above are the evidence.
-
-**Cures not tried.** For the second mirror: a tip could say what is awaited apart from what is claimed, with the distance from a real claim, so that a loop dies out.
 
 **Left.** `lantern-lab` takes a URL for a folder. The status page's advice names only each verdict's first failing name; its table has all. While a request's first name fails, no other is checked, and the error says so.
 

@@ -3,23 +3,49 @@ package logstore
 import (
 	"fmt"
 	"os"
+
+	"github.com/lantern-trust/lantern/api"
 )
 
 // awaitedSuffix ends the name of an empty file in incomingDir. It is on disk so that a snapshot knows too.
 const awaitedSuffix = ".awaited"
 
-// SetAwaited says whether the entries that g lacks are still to be had. While they are, a batch
-// of which only the outline is held gives [ErrNotYet] and not [ErrPruned].
-func (s *Store) SetAwaited(g Gap, awaited bool) error {
+// SetAwaited says how far away the entries that g lacks are, as in [api.TipAwaited], or with 0 that they are not to
+// be had. While they are awaited, a batch of which only the outline is held gives [ErrNotYet] and not [ErrPruned].
+func (s *Store) SetAwaited(g Gap, hops uint8) error {
 	path := s.copyPath(g.Number, g.Head.Hash) + awaitedSuffix
-	if !awaited {
+	switch marked := mayExist(path); {
+	case hops == 0 && marked:
 		s.remove(path)
-		return nil
+	case hops > 0 && !marked:
+		if err := s.inIncoming(func() error { return os.WriteFile(path, nil, 0o644) }); err != nil {
+			return err
+		}
 	}
-	return s.inIncoming(func() error { return os.WriteFile(path, nil, 0o644) })
+	s.setHops(g.Number, hops)
+	return nil
 }
 
-// Awaited returns what SetAwaited last said of a gap in the entries.
+func (s *Store) setHops(n uint64, hops uint8) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if n < s.count() && s.records[n].hops != hops {
+		s.records[n].hops = hops
+		s.notify()
+	}
+}
+
+// awaited returns the tip's list of that name. It needs mu.
+func (s *Store) awaited() (list []api.TipAwaited) {
+	for n := max(s.complete, s.retainedFrom()); n < s.count(); n++ {
+		if r := &s.records[n]; r.holding == holdsOutline && r.hops > 0 && (list == nil || r.hops < list[len(list)-1].Hops) {
+			list = append(list, api.TipAwaited{From: n, Hops: r.hops})
+		}
+	}
+	return list
+}
+
+// Awaited reports whether SetAwaited last said that the entries of a gap are to be had.
 func (s *Store) Awaited(g Gap) bool {
 	return g.Entries && mayExist(s.copyPath(g.Number, g.Head.Hash)+awaitedSuffix)
 }

@@ -254,12 +254,14 @@ func (s *Store) loadWindow(n uint64, outlines map[uint64]bool) error {
 	return nil
 }
 
-// clearIncoming removes what a crash left, except the copies still wanted.
+// clearIncoming removes what a crash left, except the copies still wanted and the marks of awaited batches.
 func (s *Store) clearIncoming() error {
 	files, err := os.ReadDir(filepath.Join(s.dir, incomingDir))
 	for _, f := range files {
 		if n, _, ok := parseBatchName(strings.TrimSuffix(f.Name(), awaitedSuffix)); !ok || s.record(n).holding == holdsEntries {
 			s.remove(filepath.Join(s.dir, incomingDir, f.Name()))
+		} else if strings.HasSuffix(f.Name(), awaitedSuffix) {
+			s.setHops(n, 1) // until the sources are heard
 		}
 	}
 	return err

@@ -108,6 +108,7 @@ type record struct {
 	list     mtc.Hash  // of its revocations
 	known    bool      // head and list come from a signed window
 	holding  holding
+	hops     uint8  // as last given to SetAwaited
 	revision uint32 // counts changes of holding, to tell stale readers from damage
 	borrowed string // the batch's file, if a snapshot has it from elsewhere
 
@@ -194,6 +195,7 @@ func (s *Store) Tip() *api.Tip {
 		}
 	}
 	tip.OlderKept = tip.RetainedFrom - min(oldest, tip.RetainedFrom)
+	tip.Awaited = s.awaited()
 	list := func(n uint64) {
 		if r := &s.records[n]; r.visible() && r.signers != 0 {
 			tip.Windows = append(tip.Windows, api.TipWindow{Number: n, Hash: r.windowHash, Signers: r.signers})

@@ -2,19 +2,26 @@ package mirror
 
 import "github.com/lantern-trust/lantern/internal/log/logstore"
 
+// maxHops is through how many mirrors a claim is passed on. Mirrors that follow
+// each other count up to it once no source has the entries, and then stop waiting.
+const maxHops = 8
+
 // noteAwaited tells the store whether the entries that g lacks are missing, or as good as pruned. They are
-// missing while a source that the keeper has named claims them, or more operators than may be lying.
+// missing while a source that the keeper has named claims or awaits them, or more operators claim them than may be lying.
 func (f *Follower) noteAwaited(g logstore.Gap) error {
 	enough := 1
 	if !f.named {
 		enough += f.store.Policy().Faults()
 	}
-	claims, unheard := f.sources.claims(need{number: g.Number, entries: true})
-	was := f.store.Awaited(g)
-	if is := claims >= enough || was && claims+unheard >= enough; is != was {
-		return f.store.SetAwaited(g, is)
+	var hops uint8
+	claims, unheard, nearest := f.sources.claims(g.Number)
+	switch {
+	case claims >= enough, f.store.Awaited(g) && claims+unheard >= enough:
+		hops = 1
+	case f.named && nearest < maxHops:
+		hops = nearest + 1
 	}
-	return nil
+	return f.store.SetAwaited(g, hops)
 }
 
 // reviewAwaited follows the sources' claims for each batch of which only the outline is here.
@@ -29,16 +36,25 @@ func (f *Follower) reviewAwaited() error {
 	return nil
 }
 
-// claims counts the sources that say that they have something, and those that have said nothing yet.
-func (set *sourceSet) claims(n need) (claims, unheard int) {
+// claims counts the sources that say that they have the entries of a batch, and those that have said
+// nothing yet. It also returns the fewest hops from which any awaits them, or else maxHops.
+func (set *sourceSet) claims(batch uint64) (claims, unheard int, nearest uint8) {
 	set.mu.Lock()
 	defer set.mu.Unlock()
+	nearest = maxHops
 	for _, s := range set.all {
 		if s.tip == nil {
 			unheard++
-		} else if s.claims(n) {
+			continue
+		}
+		if s.claims(need{number: batch, entries: true}) {
 			claims++
 		}
+		for _, a := range s.tip.Awaited {
+			if a.From <= batch {
+				nearest = min(nearest, a.Hops)
+			}
+		}
 	}
-	return claims, unheard
+	return claims, unheard, nearest
 }

@@ -12,7 +12,6 @@ import (
 
 	"github.com/lantern-trust/lantern/api"
 	"github.com/lantern-trust/lantern/internal/lab/history"
-	"github.com/lantern-trust/lantern/internal/lab/knownbug"
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/log/audit"
 	"github.com/lantern-trust/lantern/internal/log/export"
@@ -107,19 +106,57 @@ func TestTwoOperatorsCannotMakePrunedEntriesMissing(t *testing.T) {
 	}
 }
 
-// A tip does not claim what is awaited, or two mirrors would keep each other's claim alive.
-func TestKnownBugAMirrorOfAMirrorCallsMissingEntriesPruned(t *testing.T) {
+func TestAMirrorOfAMirrorAwaitsWhatThatOneAwaits(t *testing.T) {
 	t.Parallel()
 	l := logtest.NewWithPeriod(t, time.Second, slices.Repeat([]int{3}, logtest.WindowLength+1)...)
 	first, second := emptyCopy(t, l), emptyCopy(t, l)
-	follow(t, first, mirror.Options{}, logtest.Serve(t, failing(l)))
+	_, stop := follow(t, first, mirror.Options{}, logtest.Serve(t, failing(l)))
 	if err := openFirst(t, first); !errors.Is(err, logstore.ErrNotYet) {
 		t.Fatalf("the first mirror gives: %v", err)
 	}
 	follow(t, second, mirror.Options{}, first.URL)
-	err := openFirst(t, second)
-	if !errors.Is(err, logstore.ErrPruned) {
-		err = nil
+	if err := openFirst(t, second); !errors.Is(err, logstore.ErrNotYet) {
+		t.Fatalf("the second mirror gives: %v", err)
 	}
-	knownbug.Shows(t, err)
+
+	stop()
+	follow(t, first, mirror.Options{}, l.URL)
+	awaitWhole(t, second, l)
+	if tip := first.Tip(); len(tip.Awaited) > 0 {
+		t.Errorf("a whole mirror awaits %v", tip.Awaited)
+	}
+}
+
+func TestTwoMirrorsDoNotKeepEachOtherWaiting(t *testing.T) {
+	t.Parallel()
+	l := logtest.NewWithPeriod(t, time.Second, slices.Repeat([]int{3}, logtest.WindowLength+1)...)
+	first, second := emptyCopy(t, l), emptyCopy(t, l)
+	_, stop := follow(t, first, mirror.Options{}, logtest.Serve(t, failing(l)))
+	if err := openFirst(t, first); !errors.Is(err, logstore.ErrNotYet) {
+		t.Fatalf("the first mirror gives: %v", err)
+	}
+	follow(t, second, mirror.Options{}, first.URL)
+	if err := openFirst(t, second); !errors.Is(err, logstore.ErrNotYet) {
+		t.Fatalf("the second mirror gives: %v", err)
+	}
+
+	stop()
+	follow(t, first, mirror.Options{}, second.URL)
+	logtest.Eventually(t, "both call them pruned", func() bool {
+		return errors.Is(openFirst(t, first), logstore.ErrPruned) && errors.Is(openFirst(t, second), logstore.ErrPruned)
+	})
+}
+
+func TestARestartedMirrorSaysWhatItAwaitsAtOnce(t *testing.T) {
+	t.Parallel()
+	l := logtest.NewWithPeriod(t, time.Second, slices.Repeat([]int{3}, logtest.WindowLength+1)...)
+	c := emptyCopy(t, l)
+	_, stop := follow(t, c, mirror.Options{}, logtest.Serve(t, failing(l)))
+	if err := openFirst(t, c); !errors.Is(err, logstore.ErrNotYet) {
+		t.Fatalf("the mirror gives: %v", err)
+	}
+	stop()
+	if got := logtest.Open(t, c.Dir, l.Policy(), logstore.Config{}).Tip().Awaited; !slices.Equal(got, []api.TipAwaited{{From: 0, Hops: 1}}) {
+		t.Errorf("its tip awaits %v", got)
+	}
 }
