@@ -1,7 +1,6 @@
 package origins
 
 import (
-	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -46,19 +45,26 @@ func (o *Origins) Append(horizon uint64, decided ...Slice) error {
 	return o.prune(horizon, c.open)
 }
 
-// Skip goes on after a closing slice without those before it, as an operator does that was away
-// for longer than any request lasts. Their entries have no requests here.
-func (o *Origins) Skip(closing *window.Slice, opening []byte) error {
+// Skip goes on after a window without the slices before it, as an operator does that was away
+// for longer than any request lasts. That leaves a [Origins.Gap], which takes in any earlier one.
+func (o *Origins) Skip(w *window.Window, opening []byte) error {
 	o.writing.Lock()
 	defer o.writing.Unlock()
 	c := o.begin()
-	if closing.Number > c.last {
-		c.reach(closing)
+	if w.Closing.Number > c.last {
+		if c.gap.IsEmpty() {
+			c.gap.From = max(c.open, w.Boundary3)
+		}
+		c.gap = apply.Gap{From: c.gap.From, To: w.Number + 1, End: w.Size}
+		c.reach(w.Slice())
 		c.whole = c.open
-		c.put(&c.recent, kindOpening, kindOpening.at(closing.Batch), opening)
+		c.put(&c.requests, kindOpening, kindOpening.at(w.Number), opening)
 	}
 	return c.finish()
 }
+
+// oldest returns the first batch that may have a valid certificate.
+func (o *Origins) oldest(open uint64) uint64 { return open - min(open, uint64(o.policy.WindowLength)) }
 
 func (o *Origins) prune(horizon, open uint64) error {
 	if horizon <= o.horizon {
@@ -70,23 +76,25 @@ func (o *Origins) prune(horizon, open uint64) error {
 	if err := o.recent.Prune(horizon); err != nil {
 		return err
 	}
-	return o.requests.Prune(open - min(open, uint64(o.policy.WindowLength)))
+	return o.requests.Prune(min(horizon, o.oldest(open)))
 }
 
 // A commit gathers what some slices add to the two tables.
 type commit struct {
-	o                 *Origins
-	last, batch, open uint64 // the newest slice, its batch, and the one that is open after it
-	whole             uint64
-	recent, requests  []wal.Entry
-	revoked           revoked
-	found             map[request.ID]Found // those that it changes
-	runs              map[uint64][]byte    // those that it adds, by first index
+	o *Origins
+	marks
+	batch            uint64 // of what is being added
+	recent, requests []wal.Entry
+	revoked          revoked
+	found            map[request.ID]Found            // those that it changes
+	runs             map[uint64][]byte               // those that it adds, by first index
+	repeats          map[request.ID]*revocation.List // those that it changes
 }
 
 func (o *Origins) begin() *commit {
-	last, open := o.Last()
-	return &commit{o: o, last: last, open: open, whole: o.Whole(), revoked: o.lists(), found: map[request.ID]Found{}, runs: map[uint64][]byte{}}
+	o.mu.RLock()
+	defer o.mu.RUnlock()
+	return &commit{o: o, marks: o.marks, revoked: o.revoked, found: map[request.ID]Found{}, runs: map[uint64][]byte{}, repeats: map[request.ID]*revocation.List{}}
 }
 
 func (c *commit) put(to *[]wal.Entry, k kind, key mtc.Hash, data []byte) {
@@ -96,6 +104,7 @@ func (c *commit) put(to *[]wal.Entry, k kind, key mtc.Hash, data []byte) {
 func (c *commit) reach(head *window.Slice) {
 	if c.last, c.batch, c.open = head.Number, head.Batch, head.Batch; head.Closes() {
 		c.open++
+		c.chain, c.gap.From = mtc.Hash{}, max(c.gap.From, c.o.oldest(c.open))
 	}
 	c.put(&c.recent, kindHead, kindHead.at(c.last), head.Marshal())
 }
@@ -122,7 +131,7 @@ func (c *commit) add(s Slice) error {
 	if err := c.addRuns(entered); err != nil || !s.Head.Closes() {
 		return err
 	}
-	c.put(&c.recent, kindOpening, kindOpening.at(c.batch), s.Opening)
+	c.put(&c.requests, kindOpening, kindOpening.at(c.batch), s.Opening)
 	return c.endTile(s.Head.Size, nil)
 }
 
@@ -134,15 +143,29 @@ func (c *commit) index(r apply.Record) (err error) {
 			return err
 		}
 	}
-	// It may be there from a commit that reached only the first table.
-	known := slices.ContainsFunc(f.Entries, func(e Entry) bool { return e.Index == r.Index })
-	if f.Granted = r.Revoked != nil; !f.Granted && !known {
+	if f.Granted = r.Revoked != nil; !f.Granted {
 		f.Entries = append(f.Entries, Entry{Batch: c.batch, Index: r.Index, Door: r.Door, Validators: r.Validators})
 	}
 	c.found[r.ID] = f
-	key, value := kindRequest.key(r.ID[:]), f.marshal()
-	if c.put(&c.recent, kindRequest, key, value); len(f.Entries) > 1 {
-		c.put(&c.requests, kindRequest, key, value)
+	c.put(&c.recent, kindRequest, kindRequest.key(r.ID[:]), f.marshal())
+	return c.addRepeat(r)
+}
+
+// addRepeat notes an entry that is not its request's first. Its record names all the earlier ones,
+// so the newest says it all, in whatever order they come.
+func (c *commit) addRepeat(r apply.Record) (err error) {
+	if r.Related == nil {
+		return nil
+	}
+	known := c.repeats[r.ID]
+	if known == nil {
+		if known, err = c.o.Repeats(r.ID); err != nil {
+			return err
+		}
+	}
+	if !known.HasIndex(r.Index) {
+		c.repeats[r.ID] = revocation.Merge(r.Related, revocation.New([]revocation.Range{revocation.One(r.Index)}, nil))
+		c.put(&c.requests, kindRepeats, kindRepeats.key(r.ID[:]), c.repeats[r.ID].Marshal())
 	}
 	return nil
 }
@@ -152,15 +175,18 @@ func (c *commit) addRuns(records []apply.Record) error {
 	for len(records) > 0 {
 		first := records[0].Index
 		room := int(bundle.Width - first%bundle.Width)
-		if len(records) < room {
-			c.runs[first] = marshalRun(c.last, records)
-			c.put(&c.recent, kindRun, kindRun.at(first), c.runs[first])
-			return nil
+		some := records[:min(room, len(records))]
+		run := marshalRun(some)
+		if room == bundle.Width {
+			run = slices.Concat(c.chain[:], run)
 		}
-		if err := c.endTile(first, marshalRun(c.last, records[:room])); err != nil {
+		c.chain, records = apply.ChainEntries(c.o.policy, c.chain, some...), records[len(some):]
+		if len(some) < room {
+			c.runs[first] = run
+			c.put(&c.recent, kindRun, kindRun.at(first), run)
+		} else if err := c.endTile(first, run); err != nil {
 			return err
 		}
-		records = records[room:]
 	}
 	return nil
 }
@@ -187,11 +213,11 @@ func (c *commit) finish() error {
 	if len(c.recent) == 0 {
 		return nil
 	}
-	var marks []byte
-	for _, n := range []uint64{c.last, c.open, c.whole} {
-		marks = binary.BigEndian.AppendUint64(marks, n)
-	}
-	c.put(&c.recent, kindLast, mtc.Hash{}, marks)
+	return c.write()
+}
+
+func (c *commit) write() error {
+	c.put(&c.recent, kindLast, mtc.Hash{}, c.marshal())
 	if err := c.o.requests.Commit(c.requests); err != nil {
 		return fmt.Errorf("storing the requests of slice %d: %w", c.last, err)
 	}
@@ -200,6 +226,6 @@ func (c *commit) finish() error {
 	}
 	c.o.mu.Lock()
 	defer c.o.mu.Unlock()
-	c.o.last, c.o.open, c.o.whole, c.o.revoked = c.last, c.open, c.whole, c.revoked
+	c.o.marks, c.o.revoked = c.marks, c.revoked
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/revocation"
 )
 
 // An Entry is one that a request got.
@@ -40,14 +41,23 @@ func (f Found) marshal() []byte {
 	return b
 }
 
-// Find returns all that the slices since the horizon did for a request. It also knows, for as long
-// as they are valid, the entries of a request that has several.
-func (o *Origins) Find(id request.ID) (f Found, _ error) {
-	key := kindRequest.key(id[:])
-	data, err := read(o.recent, key)
-	if data == nil && err == nil {
-		data, err = read(o.requests, key)
+// Repeats returns the entries of a request that has several, for as long as one is valid, or else nil.
+// It has them all if [Origins.RequestOf] finds any of them.
+func (o *Origins) Repeats(id request.ID) (*revocation.List, error) {
+	data, err := read(o.requests, kindRepeats.key(id[:]))
+	if data == nil {
+		return nil, err
 	}
+	list, err := revocation.Parse(data)
+	if err != nil {
+		return nil, damaged(err)
+	}
+	return list, nil
+}
+
+// Find returns all that the slices since the horizon did for a request.
+func (o *Origins) Find(id request.ID) (f Found, _ error) {
+	data, err := read(o.recent, kindRequest.key(id[:]))
 	if data == nil {
 		return f, err
 	}

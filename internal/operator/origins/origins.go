@@ -3,10 +3,10 @@
 //
 // There are two tables, since they are kept for different times:
 //
-//	recent    for a request's lifetime: each slice's head and change, each batch's opening,
-//	          each request's entries, the revocations, and the records of an unfinished tile
-//	requests  for a certificate's: the records of each entry tile, and the entries of each
-//	          request that has several
+//	recent    for a request's lifetime: each slice's head and change, each request's entries,
+//	          the revocations, and the records of an unfinished tile
+//	requests  for a certificate's: the records of each entry tile, each batch's opening,
+//	          and the indexes of each request that has several entries
 //
 // A slice is stored once recent has it, and that is written last. Nothing that outlasts a
 // request's lifetime grows with the number of slices.
@@ -20,6 +20,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/lantern-trust/lantern/internal/protocol/apply"
+	"github.com/lantern-trust/lantern/internal/protocol/wire"
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
@@ -29,6 +31,8 @@ import (
 var (
 	// ErrNotFound means that no stored slice has the entry.
 	ErrNotFound = errors.New("no request is stored for the entry")
+	// ErrGap means that an entry is in or before batches whose records have yet to be copied.
+	ErrGap = errors.New("the requests of some entries are being copied")
 	// ErrBehind means that slices before those given are missing.
 	ErrBehind = errors.New("earlier slices are missing")
 )
@@ -52,9 +56,10 @@ const (
 	kindOpening                 // by the batch that closed
 	kindRequest                 // by ID
 	kindRun                     // records within a tile, by the index of the first
-	kindTile                    // runs, by entry tile
+	kindTile                    // the chain of the records before, and runs, by entry tile
 	kindRevoked                 // a list; no key
-	kindLast                    // the newest slice's number, the open batch, and the first that is whole; no key
+	kindLast                    // marks; no key
+	kindRepeats                 // a list of entries, by ID
 )
 
 func (k kind) key(name []byte) mtc.Hash {
@@ -73,10 +78,36 @@ type Origins struct {
 	writing sync.Mutex
 	horizon uint64 // of the last pruning
 
-	mu         sync.RWMutex
-	last, open uint64
+	mu sync.RWMutex
+	marks
+	revoked revoked
+}
+
+// marks are how far the tables have come. Each commit ends with them.
+type marks struct {
+	last, open uint64 // the newest slice, and the batch that is open after it
 	whole      uint64
-	revoked    revoked
+	chain      mtc.Hash // of the records of that batch's entries
+	gap        apply.Gap
+}
+
+func (m marks) marshal() []byte {
+	var w wire.Writer
+	for _, n := range []uint64{m.last, m.open, m.whole, m.gap.From, m.gap.To, m.gap.End} {
+		w.U64(n)
+	}
+	w.Hash(m.gap.Chain)
+	w.Hash(m.chain)
+	return w
+}
+
+func parseMarks(data []byte) (marks, error) {
+	r := wire.NewReader(data)
+	m := marks{last: r.U64(), open: r.U64(), whole: r.U64(), gap: apply.Gap{From: r.U64(), To: r.U64(), End: r.U64(), Chain: r.Hash()}, chain: r.Hash()}
+	if err := r.Done(); err != nil {
+		return m, damaged(err)
+	}
+	return m, nil
 }
 
 // Open opens the two tables, each in a directory of its own. Any policy of the log will do.
@@ -103,9 +134,9 @@ func (o *Origins) replay(e wal.Entry, load func() ([]byte, error)) error {
 	switch {
 	case err != nil:
 		return err
-	case kind(e.Tag) == kindLast && len(data) == 24:
-		o.last, o.open, o.whole = binary.BigEndian.Uint64(data), binary.BigEndian.Uint64(data[8:]), binary.BigEndian.Uint64(data[16:])
-		return nil
+	case kind(e.Tag) == kindLast:
+		o.marks, err = parseMarks(data)
+		return err
 	}
 	list, err := revocation.Parse(data)
 	if err != nil {

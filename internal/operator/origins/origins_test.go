@@ -20,19 +20,22 @@ import (
 	"github.com/lantern-trust/lantern/internal/storage/wal"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/window"
 )
 
 // A story makes slices, and remembers them.
 type story struct {
 	testing.TB
 	*apply.State
-	slices []origins.Slice
-	sites  int
+	slices  []origins.Slice
+	sites   int
+	windows []*window.Window
+	entries map[request.ID][]uint64
 }
 
 func newStory(t testing.TB) *story {
 	p, _ := policytest.New(policy.Policy{WindowLength: 6, Instant: true}, 7)
-	return &story{TB: t, State: apply.Found(p)}
+	return &story{TB: t, State: apply.Found(p), entries: map[request.ID][]uint64{}}
 }
 
 func (s *story) next(c *apply.Change) {
@@ -43,7 +46,10 @@ func (s *story) next(c *apply.Change) {
 	s.slices = append(s.slices, origins.Slice{Head: s.Head(), Change: c, Opening: s.Opening()})
 }
 
-func (s *story) close() { s.next(&apply.Change{Time: s.Policy().Close(s.Batch())}) }
+func (s *story) close() {
+	s.next(&apply.Change{Time: s.Policy().Close(s.Batch())})
+	s.windows = append(s.windows, s.Window())
+}
 
 func (s *story) slice(items ...seal.Item) {
 	c, index := &apply.Change{Time: s.Earliest()}, s.Size()
@@ -52,7 +58,8 @@ func (s *story) slice(items ...seal.Item) {
 		if it.Request.Revocation != nil {
 			r.Revoked = it.Request.Revocation.List
 		} else {
-			r.Index, index = index, index+1
+			r.Index, r.Related, index = index, sealtest.Entries(s.entries[r.ID]...), index+1
+			s.entries[r.ID] = append(s.entries[r.ID], r.Index)
 		}
 		c.Records = append(c.Records, r)
 	}
@@ -116,12 +123,26 @@ func (s *story) check(o *origins.Origins) {
 		for i, e := range f.Entries {
 			f.Entries[i].Revoked = slices.ContainsFunc(revoked, func(r apply.Record) bool { return r.Revoked.HasIndex(e.Index) })
 		}
+		if len(f.Entries) > 0 {
+			s.checkRepeats(o, id, f.Entries[len(f.Entries)-1].Index)
+		}
 		if got, err := o.Find(id); err != nil || got.Granted != f.Granted || !slices.Equal(got.Entries, f.Entries) {
 			s.Fatalf("after slice %d a request has %+v, want %+v: %v", last, got, f, err)
 		}
 	}
 	if got := o.Listed(sha256.Sum256(sealtest.Key(1))); got != (len(revoked) > 0) || o.Listed(sha256.Sum256(sealtest.Key(2))) {
 		s.Fatalf("after slice %d the listed keys are wrong", last)
+	}
+}
+
+// checkRepeats checks that o has a request's entries up to an index, and none that are not the request's.
+func (s *story) checkRepeats(o *origins.Origins, id request.ID, upTo uint64) {
+	s.Helper()
+	got, err := o.Repeats(id)
+	all := s.entries[id]
+	due := slices.DeleteFunc(slices.Clone(all), func(index uint64) bool { return index > upTo })
+	if err != nil || got == nil && len(due) > 1 || got != nil && (got.Count() < uint64(len(due)) || got.Hash() != sealtest.Entries(all[:got.Count()]...).Hash()) {
+		s.Fatalf("a request with the entries %v has %v: %v", due, slices.Collect(got.Ranges()), err)
 	}
 }
 
@@ -197,7 +218,7 @@ func TestOnlyASkipLeavesAGap(t *testing.T) {
 	if err := o.Append(0, s.slices[7:]...); !errors.Is(err, origins.ErrBehind) {
 		t.Fatalf("slices after a gap gave %v", err)
 	}
-	logtest.Must(t, o.Skip(s.slices[6].Head, s.slices[6].Opening))
+	s.skip(o, 1)
 	o = s.open(d)
 	logtest.Must(t, o.Append(0, s.slices[7:]...))
 	if o.Whole() != 2 {
@@ -262,12 +283,10 @@ func TestWhatOutlastsARequestDoesNotGrowWithSlices(t *testing.T) {
 				}
 			}
 		}
-		if f, err := o.Find(twice[0].ID); err != nil || len(f.Entries) != 2 {
-			t.Errorf("an old request that has two entries gave %+v, %v", f, err)
-		}
+		s.checkRepeats(o, twice[0].ID, math.MaxUint64)
 	}
-	// A run has a frame of 16 bytes, so there are at most that many for each entry.
-	if used[1][1] > used[0][1]+16*6*256 {
+	// A run has a frame of 8 bytes, so there are at most that many for each entry.
+	if used[1][1] > used[0][1]+8*6*256 {
 		t.Errorf("the same entries take %d bytes in few slices, and %d in many", used[0][1], used[1][1])
 	}
 }

@@ -8,30 +8,40 @@ import (
 	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/wire"
+	"github.com/lantern-trust/lantern/mtc"
 )
 
 // A run is the records of the entries that one slice put in one tile, as bytes32(records).
-// A tile's value is its runs, one after another.
+// A tile's value is the chain of the batch's records before it, and then its runs. The run
+// that begins a tile is stored with that chain in front.
 
-func marshalRun(slice uint64, records []apply.Record) []byte {
+func marshalRun(records []apply.Record) []byte {
 	var w wire.Writer
-	w.Bytes((&apply.Change{Number: slice, Records: records}).MarshalRecords())
+	w.Bytes(apply.MarshalRecords(records))
 	return w
 }
 
-// RequestOf returns the record of an entry whose batch is live or open, or [ErrNotFound].
+// Tile returns the records of an entry tile that is full or ends its batch, and the chain before them.
+// In a gap it may have only the last of them, or none. The caller must not change them.
+func (o *Origins) Tile(number uint64) (before mtc.Hash, _ []apply.Record, _ error) {
+	value, err := read(o.requests, kindTile.at(number))
+	if value == nil {
+		return before, nil, err
+	}
+	records, err := o.parseRuns(value[copy(before[:], value):])
+	return before, records, err
+}
+
+// RequestOf returns the record of an entry whose batch is live or open, or [ErrNotFound], or [ErrGap].
 // The caller must not change its request.
 func (o *Origins) RequestOf(index uint64) (apply.Record, error) {
-	runs, err := read(o.requests, kindTile.at(index/bundle.Width))
-	for first := index; runs == nil && err == nil; first-- {
-		if runs, err = read(o.recent, kindRun.at(first)); first%bundle.Width == 0 {
-			break
-		}
+	if o.Gap().Hides(index) {
+		return apply.Record{}, fmt.Errorf("%w: index %d", ErrGap, index)
 	}
-	if err != nil {
-		return apply.Record{}, err
+	_, records, err := o.Tile(index / bundle.Width)
+	if records == nil && err == nil {
+		records, err = o.runAt(index)
 	}
-	records, err := o.parseRuns(runs)
 	if err != nil {
 		return apply.Record{}, err
 	}
@@ -39,6 +49,21 @@ func (o *Origins) RequestOf(index uint64) (apply.Record, error) {
 		return records[i], nil
 	}
 	return apply.Record{}, fmt.Errorf("%w: index %d", ErrNotFound, index)
+}
+
+// runAt returns the last run of an unfinished tile that begins at an index or before.
+func (o *Origins) runAt(index uint64) ([]apply.Record, error) {
+	for first := index; ; first-- {
+		run, err := read(o.recent, kindRun.at(first))
+		switch {
+		case err != nil:
+			return nil, err
+		case first%bundle.Width == 0:
+			return o.parseRuns(run[min(len(run), mtc.HashSize):])
+		case run != nil:
+			return o.parseRuns(run)
+		}
+	}
 }
 
 // parsed is some runs, and their records.
@@ -53,7 +78,7 @@ func (o *Origins) parseRuns(runs []byte) (all []apply.Record, _ error) {
 		return last.records, nil
 	}
 	for r := wire.NewReader(runs); r.Len() > 0; {
-		_, records, err := apply.ParseRecords(o.policy, r.Bytes())
+		records, err := apply.ParseRecords(o.policy, r.Bytes())
 		if err != nil {
 			return nil, damaged(err)
 		}
@@ -69,7 +94,7 @@ func (o *Origins) Head(slice uint64) ([]byte, error) { return read(o.recent, kin
 // Change returns the encoded change of a slice since the horizon, or nil.
 func (o *Origins) Change(slice uint64) ([]byte, error) { return read(o.recent, kindChange.at(slice)) }
 
-// Opening returns what was stored with the close of a batch since the horizon, or nil.
+// Opening returns what was stored with the close of a live batch, or nil.
 func (o *Origins) Opening(closed uint64) ([]byte, error) {
-	return read(o.recent, kindOpening.at(closed))
+	return read(o.requests, kindOpening.at(closed))
 }

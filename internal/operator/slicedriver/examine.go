@@ -3,7 +3,6 @@ package slicedriver
 import (
 	"crypto/sha256"
 	"errors"
-	"slices"
 
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
@@ -19,7 +18,8 @@ func (with Tools) prepare(t *slicer.Prepare) (err error) {
 		if it.Request.Method == request.ACME && it.Request.Revocation == nil {
 			it.Stamp, orders = with.Desk.Stamp(it.Request, t.Batch), true
 		}
-		if it.Entries, it.Granted, err = with.logged(it.Request, it.ID); err != nil {
+		// A door that cannot tell packs a revocation as if nothing were repeated. The endorsers know if that is so.
+		if it.Entries, it.Granted, err = with.logged(it.Request, it.ID); err != nil && !errors.Is(err, ErrNotIndexed) {
 			return err
 		}
 		it.Partial = it.Request.Batch < with.Origins.Whole()
@@ -96,7 +96,7 @@ func (with Tools) logged(r *request.Request, id request.ID) (entries []slicer.En
 // entries, and then as ranges, after which they sweep for any that were repeated.
 const maxLookups = request.MaxListSize
 
-// unnamed returns the other entries of the requests whose entries a list names.
+// unnamed returns the other entries of the requests whose entries a list names. Only their indexes are set.
 func (with Tools) unnamed(list *revocation.List) (others []slicer.Entry, _ error) {
 	if list.Count() > maxLookups {
 		return nil, nil
@@ -112,12 +112,23 @@ func (with Tools) unnamed(list *revocation.List) (others []slicer.Entry, _ error
 				continue
 			}
 			seen[id] = true
-			entries, _, err := with.Origins.Find(id)
+			repeats, err := with.Origins.Repeats(id)
 			if err != nil {
 				return nil, err
 			}
-			others = append(others, slices.DeleteFunc(slices.Clone(entries), func(e slicer.Entry) bool { return list.HasIndex(e.Index) })...)
+			others = append(others, without(repeats, list)...)
 		}
 	}
 	return others, nil
+}
+
+func without(entries, named *revocation.List) (others []slicer.Entry) {
+	for r := range entries.Ranges() {
+		for index := r.Start; index < r.End; index++ {
+			if !named.HasIndex(index) {
+				others = append(others, slicer.Entry{Index: index})
+			}
+		}
+	}
+	return others
 }

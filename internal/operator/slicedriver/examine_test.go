@@ -21,6 +21,7 @@ type index struct {
 	slicedriver.Origins
 	whole   uint64
 	lookups int
+	hidden  error
 }
 
 func (*index) Find(request.ID) ([]slicer.Entry, bool, error) { return nil, false, nil }
@@ -29,7 +30,7 @@ func (x *index) Whole() uint64                               { return x.whole }
 
 func (x *index) RequestOf(uint64) (request.ID, bool, error) {
 	x.lookups++
-	return request.ID{}, false, nil
+	return request.ID{}, false, x.hidden
 }
 
 // A desk passes all but the proof, which is as given.
@@ -66,6 +67,13 @@ func TestARevocationWithABadProofCostsNoLookups(t *testing.T) {
 	}
 	if v := examine(t, p, x, desk{}, it); !v.Yes() || x.lookups == 0 {
 		t.Errorf("with a good proof, got %+v after %d look-ups", v, x.lookups)
+	}
+}
+
+func TestARevocationOfAnEntryThatIsNotYetCopiedGetsNoYes(t *testing.T) {
+	p, _ := policytest.New(policy.Policy{}, 7)
+	if v := examine(t, p, &index{hidden: slicedriver.ErrNotIndexed}, desk{}, sealtest.Revocation(p, 1, 0, 256, false)); v.Yes() || v.Final {
+		t.Errorf("got %+v", v)
 	}
 }
 

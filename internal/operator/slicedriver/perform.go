@@ -25,6 +25,8 @@ func (with Tools) Perform(task slicer.Task) (err error) {
 		return with.follow(t)
 	case *slicer.Recall:
 		return t.Run(archive{with.Origins, with.Log})
+	case *slicer.Backfill:
+		return t.Run(archive{with.Origins, with.Log})
 	case *slicer.Prune:
 		return with.Prune(t.Below)
 	case *slicer.Accuse:
@@ -77,11 +79,13 @@ func (with Tools) follow(t *slicer.Follow) error {
 	return with.Origins.Follow(signed, t.Opening)
 }
 
-// An archive is a [slicer.Archive].
+// An archive is a [slicer.Archive] and a [slicer.Fillable].
 type archive struct {
 	Origins
 	log Log
 }
+
+func (a archive) Window(batch uint64) (*window.Signed, error) { return a.log.Window(batch) }
 
 func (a archive) Closing(batch uint64) (*window.Signed, []byte, error) {
 	signed, err := a.log.Window(batch)

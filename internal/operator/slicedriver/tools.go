@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/seal"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/internal/protocol/verdict"
@@ -14,8 +15,8 @@ import (
 	"github.com/lantern-trust/lantern/window"
 )
 
-// ErrNotIndexed is what [Origins.Listed] gives while a revocation list is being fetched.
-var ErrNotIndexed = errors.New("a revocation list is missing")
+// ErrNotIndexed is what [Origins.Listed] and [Origins.RequestOf] give while what they need is being fetched.
+var ErrNotIndexed = errors.New("part of the log has yet to be indexed")
 
 // Tools are what tasks need. All are safe for concurrent use.
 type Tools struct {
@@ -54,11 +55,14 @@ type Log interface {
 // repeat is harmless.
 type Origins interface {
 	// Append adds each step's change and head, and the opening after one that closes. It may drop
-	// the heads, empty changes and openings of batches below the horizon.
+	// the heads and changes of batches below the horizon.
 	Append(steps []slicer.Step, horizon uint64) error
 	// Follow goes on from a window that [Log.Follow] has reached. It takes the listed keys from
-	// the log. It may lack the requests of the entries before.
+	// the log. The requests of the entries that it passes over are then a gap.
 	Follow(w *window.Signed, opening []byte) error
+	// Gap and Fill are as in [slicer.Fillable].
+	Gap() apply.Gap
+	Fill(was, left apply.Gap, page *apply.Page) error
 
 	// Find returns a request's entries, oldest first, or whether it is a revocation that was granted.
 	Find(request.ID) (entries []slicer.Entry, granted bool, _ error)
@@ -66,8 +70,10 @@ type Origins interface {
 	Last() uint64
 	// Whole returns the first batch of whose requests Find knows all. It never goes down.
 	Whole() uint64
-	// RequestOf returns the request of an entry, if the index has one.
+	// RequestOf returns the request of an entry, if the index has one. It fails for one that the gap hides.
 	RequestOf(index uint64) (_ request.ID, ok bool, _ error)
+	// Repeats returns every entry of a request that RequestOf has given, or nil if it has only the one.
+	Repeats(request.ID) (*revocation.List, error)
 	// Listed reports whether any list has ever had the key with that hash.
 	Listed(key mtc.Hash) (bool, error)
 
@@ -76,6 +82,8 @@ type Origins interface {
 	Change(slice uint64) ([]byte, error)
 	// Opening is that of the batch after the given one.
 	Opening(closed uint64) ([]byte, error)
+	// Tile is as in [slicer.Archive].
+	Tile(number uint64) (before mtc.Hash, _ []apply.Record, _ error)
 }
 
 // A Desk has the operator's own checks and its ACME orders. What it changes is

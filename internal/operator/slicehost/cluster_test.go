@@ -42,7 +42,8 @@ type cluster struct {
 	nodes  [operators + 1]atomic.Pointer[node] // nil while one is stopped
 	links  [operators + 1][operators + 1][2]chan func() []byte
 
-	waiting sync.Map // a chan slicer.Answer, by request.ID
+	mute    atomic.Int64 // an operator whose key fails at the next head that it signs; then zero
+	waiting sync.Map     // a chan slicer.Answer, by request.ID
 }
 
 type node struct {
@@ -108,6 +109,9 @@ func (c *cluster) config(number int) slicehost.Config {
 	return slicehost.Config{
 		Dir: c.dirs[number], Disk: c.disks[number], Policy: c.policy, Start: c.first, Self: number, Keys: message.NewKeyring(number, keys),
 		Sign: func(p *policy.Policy, head *window.Slice, at time.Time) (window.Signature, error) {
+			if c.mute.CompareAndSwap(int64(number), 0) {
+				return window.Signature{}, errors.New("the key is out of reach")
+			}
 			return window.SignSlice(p, head, number, keys.Cosign, at)
 		},
 		Desk: desk{}, Network: sender{c, number}, Answer: c.answer, HTTP: &http.Client{Transport: c},

@@ -6,9 +6,11 @@ import (
 	"github.com/lantern-trust/lantern/internal/log/logstore"
 	"github.com/lantern-trust/lantern/internal/operator/origins"
 	"github.com/lantern-trust/lantern/internal/operator/slicedriver"
+	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/revocation"
 	"github.com/lantern-trust/lantern/window"
 )
 
@@ -26,8 +28,18 @@ func (x index) Append(steps []slicer.Step, horizon uint64) error {
 }
 
 func (x index) Follow(w *window.Signed, opening []byte) error {
-	return x.origins.Skip(w.Slice(), opening)
+	return x.origins.Skip(w.Window, opening)
 }
+
+func (x index) Gap() apply.Gap { return x.origins.Gap() }
+
+func (x index) Fill(was, left apply.Gap, page *apply.Page) error {
+	return x.origins.Fill(was, left, page)
+}
+
+func (x index) Tile(number uint64) (mtc.Hash, []apply.Record, error) { return x.origins.Tile(number) }
+
+func (x index) Repeats(id request.ID) (*revocation.List, error) { return x.origins.Repeats(id) }
 
 func (x index) Last() uint64 {
 	last, _ := x.origins.Last()
@@ -46,7 +58,10 @@ func (x index) Find(id request.ID) (entries []slicer.Entry, granted bool, _ erro
 
 func (x index) RequestOf(index uint64) (request.ID, bool, error) {
 	record, err := x.origins.RequestOf(index)
-	if errors.Is(err, origins.ErrNotFound) {
+	switch {
+	case errors.Is(err, origins.ErrGap):
+		return request.ID{}, false, slicedriver.ErrNotIndexed
+	case errors.Is(err, origins.ErrNotFound):
 		return request.ID{}, false, nil
 	}
 	return record.ID, err == nil, err

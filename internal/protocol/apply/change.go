@@ -47,7 +47,8 @@ type Record struct {
 	Revoked *revocation.List
 }
 
-func (r Record) size() int {
+// Size returns that of the record's encoding, or a little more.
+func (r Record) Size() int {
 	return 4 + r.Request.Size() + 1 + 8 + 8 + 8 + 4 + r.Related.Size() + r.Revoked.Size()
 }
 
@@ -59,32 +60,37 @@ func (c *Change) Marshal() []byte {
 	w.Hash(c.Proposal)
 	writeAmendment(&w, c.Amendment)
 	w.U64(uint64(c.Unproven))
-	return c.appendRecords(w)
+	w.U64(c.Number)
+	return appendRecords(w, c.Records)
 }
 
-// MarshalRecords returns the slice's number and records, as [ChainRecords] takes them.
-func (c *Change) MarshalRecords() []byte { return c.appendRecords(nil) }
+// MarshalRecords returns the one encoding of some records.
+func MarshalRecords(records []Record) []byte { return appendRecords(nil, records) }
 
-func (c *Change) appendRecords(w wire.Writer) []byte {
+func appendRecords(w wire.Writer, records []Record) []byte {
 	size := len(w) + changeOverhead
-	for _, r := range c.Records {
-		size += r.size()
+	for _, r := range records {
+		size += r.Size()
 	}
 	w = append(make(wire.Writer, 0, size), w...)
-	w.U64(c.Number)
-	w.U32(len(c.Records))
-	for _, r := range c.Records {
-		w.U32(r.Request.Size())
-		w = r.Request.Append(w)
-		w.U8(r.Door)
-		w.U64(r.Stamp)
-		w.U64(uint64(r.Validators))
-		w.U64(r.Index)
-		if r.Revoked != nil {
-			w.Bytes(r.Revoked.Marshal())
-		} else {
-			w.Bytes(r.Related.Marshal())
-		}
+	w.U32(len(records))
+	for _, r := range records {
+		w = r.append(w)
+	}
+	return w
+}
+
+func (r Record) append(w wire.Writer) wire.Writer {
+	w.U32(r.Request.Size())
+	w = r.Request.Append(w)
+	w.U8(r.Door)
+	w.U64(r.Stamp)
+	w.U64(uint64(r.Validators))
+	w.U64(r.Index)
+	if r.Revoked != nil {
+		w.Bytes(r.Revoked.Marshal())
+	} else {
+		w.Bytes(r.Related.Marshal())
 	}
 	return w
 }
@@ -96,25 +102,24 @@ func ParseChange(p *policy.Policy, body []byte) (*Change, error) {
 		r.Fail("%d bytes is over the limit of %d", len(body), MaxChangeSize)
 	}
 	c := &Change{Batch: r.Batch(), Time: seal.ReadTime(r), Proposal: r.Hash(), Amendment: readAmendment(r), Unproven: policy.Set(r.U64())}
-	c.Number, c.Records = readRecords(p, r)
+	c.Number, c.Records = seal.ReadNumber(r), readRecords(p, r)
 	if err := r.Done(); err != nil {
 		return nil, fmt.Errorf("change: %w", err)
 	}
 	return c, nil
 }
 
-// ParseRecords undoes [Change.MarshalRecords], and keeps body.
-func ParseRecords(p *policy.Policy, body []byte) (slice uint64, _ []Record, _ error) {
+// ParseRecords undoes [MarshalRecords], and keeps body.
+func ParseRecords(p *policy.Policy, body []byte) ([]Record, error) {
 	r := wire.NewReader(body)
-	slice, records := readRecords(p, r)
+	records := readRecords(p, r)
 	if err := r.Done(); err != nil {
-		return 0, nil, fmt.Errorf("records: %w", err)
+		return nil, fmt.Errorf("records: %w", err)
 	}
-	return slice, records, nil
+	return records, nil
 }
 
-func readRecords(p *policy.Policy, r *wire.Reader) (slice uint64, records []Record) {
-	slice = seal.ReadNumber(r)
+func readRecords(p *policy.Policy, r *wire.Reader) (records []Record) {
 	for i := range r.Count(r.Len()) {
 		q, err := request.Parse(r.Bytes())
 		if err != nil {
@@ -129,5 +134,5 @@ func readRecords(p *policy.Policy, r *wire.Reader) (slice uint64, records []Reco
 		}
 		records = append(records, record)
 	}
-	return slice, records
+	return records
 }

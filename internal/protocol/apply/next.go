@@ -73,6 +73,7 @@ func (s *State) extend(c *Change) (*State, error) {
 		}
 		entry := template.AppendEntry(make([]byte, 0, entryRoom+len(subject)), subject, uint64(r.Validators))
 		next.entries, leaves = append(next.entries, entry), append(leaves, mtc.LeafHash(entry))
+		next.entered = ChainEntries(s.policy, next.entered, r)
 	}
 	if next.revoked.size > revocation.MaxSize {
 		return nil, fmt.Errorf("slice %d revokes more than a batch can", c.Number)
@@ -80,7 +81,7 @@ func (s *State) extend(c *Change) (*State, error) {
 	next.frontier = s.frontier.Append(leaves...)
 	next.recent = s.recent.with(c, s.policy.Lapse())
 	if len(c.Records) > 0 {
-		next.requests = ChainRecords(s.policy, s.requests, c.MarshalRecords())
+		next.requests = ChainRecords(s.policy, s.requests, MarshalRecords(c.Records))
 	}
 	if len(revoked) > 0 {
 		next.revocations = ChainRevocations(s.policy, s.revocations, revocation.Merge(revoked...))
@@ -90,7 +91,7 @@ func (s *State) extend(c *Change) (*State, error) {
 }
 
 func (s *State) close(c *Change) (*State, error) {
-	o := opening{policy: s.policy, unproven: c.Unproven, closed: s.requests}
+	o := opening{policy: s.policy, unproven: c.Unproven, closed: s.entered}
 	if c.Amendment != nil {
 		var err error
 		if o.policy, err = s.policy.Amend(c.Amendment, s.Batch()); err != nil {

@@ -162,10 +162,10 @@ func (d *draft) revoke(it seal.Item, r Record, unseen recent) Fate {
 
 // add reports whether the slice had room for a record.
 func (d *draft) add(r Record) bool {
-	if d.size+r.size() > MaxChangeSize {
+	if d.size+r.Size() > MaxChangeSize {
 		return false
 	}
-	d.size += r.size()
+	d.size += r.Size()
 	d.change.Records = append(d.change.Records, r)
 	d.trace.add(r)
 	return true

@@ -70,6 +70,7 @@ func (s *State) Marshal() []byte {
 	w.U64(uint64(s.unproven))
 	w.Hash(s.closed)
 	w.Hash(s.requests)
+	w.Hash(s.entered)
 	w.Hash(s.revocations)
 	w.Bytes(s.Revocations().Marshal())
 	w.U32(s.revoked.size)
@@ -95,7 +96,7 @@ func ParseState(p *policy.Policy, body []byte) (*State, error) {
 		s.head, errs[1] = window.ParseSlice(p, r.Bytes())
 	}
 	s.frontier, errs[2] = mtc.ParseFrontier(r.Bytes())
-	s.unproven, s.closed, s.requests, s.revocations = policy.Set(r.U64()), r.Hash(), r.Hash(), r.Hash()
+	s.unproven, s.closed, s.requests, s.entered, s.revocations = policy.Set(r.U64()), r.Hash(), r.Hash(), r.Hash(), r.Hash()
 	if list := seal.ReadList(r, revocation.MaxSize); list != nil {
 		s.revoked = s.revoked.with(list)
 	}

@@ -31,6 +31,7 @@ type State struct {
 
 	// The rest is of the open batch.
 	requests    mtc.Hash // the chain of its records
+	entered     mtc.Hash // the chain of its entries' records alone
 	revocations mtc.Hash // the chain of what its slices have revoked
 	revoked     pile
 	recent      recent
@@ -41,7 +42,7 @@ type opening struct {
 	policy   *policy.Policy // with every amendment that a window has recorded, and no other
 	window   *window.Window // the last; nil in batch 0
 	unproven policy.Set
-	closed   mtc.Hash // the chain of the last batch's records
+	closed   mtc.Hash // the chain of the records of the last batch's entries
 }
 
 func (o opening) state(edge mtc.Edge) *State {

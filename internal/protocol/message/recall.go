@@ -2,6 +2,7 @@ package message
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/lantern-trust/lantern/internal/protocol/agree"
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
@@ -22,6 +23,7 @@ const (
 //	SliceHeads    the heads of slices To down to From
 //	SliceChanges  the changes of slices From up to To
 //	SliceOpening  the state in which batch From began
+//	SliceRecords  the records of the last entries below index To in the batch before From
 //
 // An answer may stop early.
 type Recall struct {
@@ -40,7 +42,7 @@ func (c *Recall) Marshal() []byte {
 func parseRecall(body []byte) (*Recall, error) {
 	r := wire.NewReader(body)
 	c := &Recall{Kind(r.U8()), r.Slice(), r.Slice()}
-	if c.Kind != SliceHeads && c.Kind != SliceChanges && c.Kind != SliceOpening || c.From == 0 {
+	if !slices.Contains([]Kind{SliceHeads, SliceChanges, SliceOpening, SliceRecords}, c.Kind) || c.From == 0 {
 		r.Fail("nothing of kind %d can be recalled from %d", c.Kind, c.From)
 	}
 	return c, r.Done()
@@ -129,6 +131,34 @@ func parseOpening(p *policy.Policy, body []byte) (*Opening, error) {
 		return nil, errors.New("an opening needs a window of format 3, with whole signatures")
 	}
 	return &Opening{signed, r.Bytes()}, r.Done()
+}
+
+// Records answer a [Recall]. Only a window can show that they are true.
+type Records struct {
+	Asked Recall
+	Page  apply.Page
+}
+
+func (m *Records) Marshal() []byte {
+	var w wire.Writer
+	w.Bytes(m.Asked.Marshal())
+	w.Bytes(m.Page.Opening)
+	w.Hash(m.Page.Before)
+	w.Bytes(apply.MarshalRecords(m.Page.Records))
+	return w
+}
+
+func parseRecords(p *policy.Policy, body []byte) (*Records, error) {
+	r := wire.NewReader(body)
+	asked, err := parseRecall(r.Bytes())
+	if err != nil {
+		return nil, err
+	}
+	m := &Records{*asked, apply.Page{Opening: r.Bytes(), Before: r.Hash()}}
+	if m.Page.Records, err = apply.ParseRecords(p, r.Bytes()); err != nil {
+		return nil, err
+	}
+	return m, r.Done()
 }
 
 // An Outcome is an operator's record that a slice is this head, and no other.

@@ -29,12 +29,13 @@ const (
 	SliceOffer                     // *policy.Amendment
 	SliceDecided                   // *Outcome; stored and never sent
 	SliceSnapshot                  // an encoded apply.State; stored, and never a Message
+	SliceRecords                   // *Records
 )
 
 // IsBulk reports whether a message is one of those that votes and signatures must not wait behind.
 func IsBulk(raw []byte) bool {
 	kind, _, _ := Split(raw)
-	return kind == SliceParcel || kind == SliceHeads || kind == SliceChanges
+	return kind == SliceParcel || kind == SliceHeads || kind == SliceChanges || kind == SliceRecords
 }
 
 // A SliceVerifier also checks a signature on a slice's head, under the policy in force for that.
@@ -91,6 +92,8 @@ func parseSliced(p *policy.Policy, kind Kind, body []byte) (any, error) {
 		return parseChanges(p, body)
 	case SliceOpening:
 		return parseOpening(p, body)
+	case SliceRecords:
+		return parseRecords(p, body)
 	case SliceOffer:
 		return policy.ParseAmendment(body)
 	case SliceDecided:

@@ -56,6 +56,7 @@ func slicedSamples() (*policytest.CA, []slicedSample) {
 		}, vote.Signature},
 		{SliceWant, Want{{1}}, nil},
 		{SliceRecall, &Recall{SliceHeads, 1, 2}, nil},
+		{SliceRecords, &Records{Recall{SliceRecords, 1, 2}, apply.Page{Opening: []byte{1}, Records: []apply.Record{{Request: parcel.Items[0].Request}}}}, nil},
 		{SliceHeads, Heads{ca.Last}, nil},
 		{SliceChanges, Changes{{change, signed}, {Change: change}}, signed.Signatures[0].Window},
 		{SliceOpening, &Opening{opening, []byte("opening")}, opening.Signatures[2].Window},

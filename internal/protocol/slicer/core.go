@@ -19,6 +19,7 @@
 //	endorse.go  answering each door's parcels
 //	vote.go     agreement on the next slice; propose.go says when one is due, and what it lists
 //	catchup.go  reaching a head that was signed without this operator; recall.go serves that
+//	backfill.go the requests of the entries that a leap passed over
 //	gossip.go   pulses, and what peers ask for
 //	door.go     this door's requests, from packing to answer; ticket.go has the rules for one
 //	sealer.go   this door's parcels, until they are sealed and settled
@@ -73,6 +74,7 @@ type Core struct {
 	endorser *endorser
 	voter    *voter
 	catchup  *catchup
+	backfill *backfill
 	gossip   *gossip
 	door     *door
 	sealer   *sealer
@@ -93,6 +95,7 @@ func newCore(config Config, clock time.Time) *Core {
 	c.endorser = &endorser{env: e, peers: c.peers, storer: c.storer, notary: c.notary, pool: c.pool}
 	c.voter = &voter{env: e, peers: c.peers, fetcher: c.fetcher, notary: c.notary, pool: c.pool, amender: c.amender}
 	c.catchup = &catchup{env: e, peers: c.peers, fetcher: c.fetcher, storer: c.storer, notary: c.notary, amender: c.amender}
+	c.backfill = &backfill{env: e, peers: c.peers, fetcher: c.fetcher}
 	c.gossip = &gossip{env: e, peers: c.peers, notary: c.notary, pool: c.pool, amender: c.amender, voter: c.voter}
 	c.door = &door{env: e, peers: c.peers, storer: c.storer, notary: c.notary, tickets: map[request.ID]*ticket{}}
 	c.sealer = &sealer{env: e, peers: c.peers, storer: c.storer, pool: c.pool, endorser: c.endorser, door: c.door}
@@ -131,6 +134,7 @@ func (c *Core) Advance() Ready {
 	c.notary.repair()
 	c.amender.repair()
 	c.catchup.repair()
+	c.backfill.repair()
 	c.fetcher.fetch()
 	c.gossip.beat()
 	return c.takeReady()
@@ -241,8 +245,11 @@ func (c *Core) Done(task Task, err error) {
 		c.catchup.leap, c.catchup.leaping, c.catchup.target = nil, false, nil
 		c.land(t.state)
 		c.door.leapt()
+		c.backfill.leapt()
 		c.notary.receive(t.Signed.SignedSlice())
 		c.save()
+	case *Backfill:
+		c.backfill.filled(t)
 	case *Recall:
 		c.gossip.recalled(t)
 	}

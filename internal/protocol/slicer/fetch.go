@@ -46,8 +46,9 @@ type want struct {
 }
 
 type ask struct {
-	at    time.Time
-	tries int
+	at       time.Time
+	tries    int
+	answered bool
 }
 
 func (f *fetcher) need(n need) {
@@ -64,7 +65,26 @@ func (f *fetcher) need(n need) {
 
 // recall needs part of the past.
 func (f *fetcher) recall(r message.Recall, from policy.Set) {
-	f.need(need{name: wire.Name(f.newest, "recall", r.Marshal()), from: from, atOnce: 1, recall: &r})
+	f.need(need{name: f.nameOf(r), from: from, atOnce: 1, recall: &r})
+}
+
+func (f *fetcher) nameOf(r message.Recall) mtc.Hash {
+	return wire.Name(f.newest, "recall", r.Marshal())
+}
+
+// answered notes a peer's answer to a recall, and reports whether it owed one.
+func (f *fetcher) answered(r message.Recall, peer int) bool {
+	w := f.wants[f.nameOf(r)]
+	if w == nil {
+		return false
+	}
+	a := w.asks[peer]
+	if a.tries == 0 || a.answered {
+		return false
+	}
+	a.answered = true
+	w.asks[peer] = a
+	return true
 }
 
 // fetch sends the asks that are due.
@@ -72,7 +92,7 @@ func (f *fetcher) fetch() {
 	names := map[int]message.Want{}
 	for _, w := range f.needed {
 		for _, p := range f.choose(w) {
-			w.asks[p.number], p.askedAt = ask{f.now, w.asks[p.number].tries + 1}, f.now
+			w.asks[p.number], p.askedAt = ask{at: f.now, tries: w.asks[p.number].tries + 1}, f.now
 			f.due(f.now.Add(firstRetry))
 			if w.recall != nil {
 				f.mention(only(p.number), frame(message.SliceRecall, w.recall))

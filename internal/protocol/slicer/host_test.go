@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lantern-trust/lantern/internal/lab/policytest"
+	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/evidence"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
 	"github.com/lantern-trust/lantern/internal/protocol/verdict"
@@ -21,8 +22,10 @@ type disk struct {
 	windows   map[uint64]*window.Signed
 	stamps    map[request.ID]uint64
 	leaps     int
-	unindexed bool   // no request is ever found, which is right if each comes once
-	wholeFrom uint64 // the first batch that is neither leapt over nor dropped
+	tiles     map[uint64][]apply.Record // only where a test puts them, each the first of its batch
+	gap       apply.Gap                 // likewise
+	unindexed bool                      // no request is ever found, which is right if each comes once
+	wholeFrom uint64                    // the first batch that is neither leapt over nor dropped
 }
 
 func newDisk() *disk {
@@ -49,6 +52,18 @@ func (d *disk) Change(slice uint64) ([]byte, error) {
 
 func (d *disk) Closing(batch uint64) (*window.Signed, []byte, error) {
 	return d.windows[batch], d.openings[batch], nil
+}
+
+func (d *disk) Tile(number uint64) (before mtc.Hash, _ []apply.Record, _ error) {
+	return before, d.tiles[number], nil
+}
+
+func (d *disk) Gap() apply.Gap                              { return d.gap }
+func (d *disk) Window(batch uint64) (*window.Signed, error) { return d.windows[batch], nil }
+
+func (d *disk) Fill(_, left apply.Gap, _ *apply.Page) error {
+	d.gap = left
+	return nil
 }
 
 // find returns what the log has of a request for a certificate, or whether it has a revocation.
@@ -90,6 +105,8 @@ func (a *actor) perform(task Task) {
 		a.windows[t.Signed.Number], a.openings[t.Signed.Number] = t.Signed, t.Opening
 		a.leaps, a.wholeFrom = a.leaps+1, t.Signed.Number+1
 	case *Recall:
+		a.check(t.Run(a.disk))
+	case *Backfill:
 		a.check(t.Run(a.disk))
 	case *Prune:
 		a.wal = slices.DeleteFunc(a.wal, func(w Write) bool { return w.Until < t.Below })

@@ -1,23 +1,30 @@
 package slicer
 
 import (
+	"slices"
+
+	"github.com/lantern-trust/lantern/bundle"
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
 	"github.com/lantern-trust/lantern/window"
 )
 
-// pageSize is the size that only the first change of an answer may take it past.
+// pageSize is the size that only one change or record of an answer may take it past.
 const pageSize = 2 << 20
 
-// An Archive has what [Append], [Publish] and [Follow] have stored, from the horizon on. Each
-// method returns nil, and no error, for what it lacks.
+// An Archive has what [Append], [Publish] and [Follow] have stored, from the horizon on, and the closings
+// and tiles of every live batch. Each method returns nil, and no error, for what it lacks.
 type Archive interface {
 	Head(slice uint64) (*window.Slice, error)
 	// Change returns the encoding of a slice's change.
 	Change(slice uint64) ([]byte, error)
 	// Closing returns a batch's signed window, and the Opening of the state after it.
 	Closing(batch uint64) (_ *window.Signed, opening []byte, _ error)
+	// Tile returns the records of an entry tile that is full or ends its batch, or the last of them,
+	// and the [apply.ChainEntries] before those. The caller must not change them.
+	Tile(number uint64) (before mtc.Hash, _ []apply.Record, _ error)
 }
 
 // Recall is a call of Run, for a peer that is catching up.
@@ -38,10 +45,37 @@ func (t *Recall) Run(a Archive) error {
 		return t.readChanges(a)
 	}
 	signed, opening, err := a.Closing(t.asked.From - 1)
-	if signed != nil && opening != nil {
+	switch {
+	case signed == nil || opening == nil:
+	case t.asked.Kind == message.SliceRecords:
+		return t.readRecords(a, min(t.asked.To, signed.Size), opening)
+	default:
 		t.answer = frame(message.SliceOpening, &message.Opening{Signed: signed, Body: opening})
 	}
 	return err
+}
+
+// readRecords goes back from an index, at most to the null entries that open its batch.
+func (t *Recall) readRecords(a Archive, end uint64, opening []byte) error {
+	page := apply.Page{Opening: opening}
+	for room := pageSize; room > 0 && end > 0; {
+		before, records, err := a.Tile((end - 1) / bundle.Width)
+		if err != nil {
+			return err
+		}
+		last := slices.IndexFunc(records, func(r apply.Record) bool { return r.Index == end-1 })
+		if last < 0 {
+			break
+		}
+		first := last + 1
+		for ; first > 0 && room > 0; first-- {
+			room -= records[first-1].Size()
+		}
+		page.Before, end = apply.ChainEntries(t.policy, before, records[:first]...), records[first].Index
+		page.Records = slices.Concat(records[first:last+1], page.Records)
+	}
+	t.answer = frame(message.SliceRecords, &message.Records{Asked: t.asked, Page: page})
+	return nil
 }
 
 func (t *Recall) readHeads(a Archive) error {

@@ -48,6 +48,8 @@ func (c *Core) Receive(from int, m *message.Message) {
 		c.receiveChanges(b, m.Revision)
 	case *message.Opening:
 		c.catchup.receiveOpening(b)
+	case *message.Records:
+		c.backfill.receive(from, b)
 	case message.ChainRecord:
 		if !p.taught { // Checking one is slow.
 			p.taught = true

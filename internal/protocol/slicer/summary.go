@@ -17,7 +17,8 @@ type Summary struct {
 
 	Recovering bool
 	// Forgetful says that the operator would count among the faulty if its disk is an old copy. That
-	// ends once it has signed two slices that were proposed after its start, and its log is whole.
+	// ends once it has signed two slices that were proposed after its start, and its log and
+	// its index of requests are whole.
 	Forgetful bool
 
 	Batch uint64 // the open one
@@ -41,7 +42,7 @@ type Held struct {
 func (c *Core) Summary() Summary {
 	s := Summary{
 		Policy: c.newest, Roster: c.roster, Up: c.peers.where(func(*message.Pulse) bool { return true }) | only(c.Self),
-		Recovering: !c.peers.recovered, Forgetful: c.notary.fresh < 2,
+		Recovering: !c.peers.recovered, Forgetful: c.notary.fresh < 2 || !c.backfill.isDone(),
 		Batch: c.state.Batch(), Applied: c.state.Number(), Stored: c.storer.stored.Number(), Published: c.notary.published,
 		Round: c.voter.agreement.Round(), Unsettled: maps.Clone(c.pool.charged),
 		Held: Held{

@@ -22,7 +22,7 @@ type Task interface {
 // that waited for them would delay a certificate by a sync.
 func IsEarly(t Task) bool {
 	switch t := t.(type) {
-	case *Prepare, *Examine, *Append, *Publish, *Recall:
+	case *Prepare, *Examine, *Append, *Publish, *Recall, *Backfill:
 		return true
 	case *Sign:
 		return t.recorded
@@ -139,6 +139,7 @@ type Head struct {
 
 // Follow brings the log up to a window that is far ahead, with every live revocation list, from
 // the peers' public logs. The open batch is given up, and the next [Append] begins after the window.
+// It leaves a gap in the index of requests, for [Backfill].
 type Follow struct {
 	relaxed
 	Signed  *window.Signed
