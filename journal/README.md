@@ -36,6 +36,7 @@ Each file named `bug-*.md` is one bug: who found it, how it showed, its cause, t
 | [slice-timing](slice-timing.md) | Timers, timeouts and syncs | Current |
 | [slice-signatures](slice-signatures.md) | Spreading signatures, and which heads are kept | Current |
 | [slice-catch-up](slice-catch-up.md) | Replaying slices, and leaping over batches | Current |
+| [copying-requests-after-a-leap](copying-requests-after-a-leap.md) | How an operator gets, and checks, the requests of the entries that it leapt over | Current |
 | [format-3](format-3.md) | The dense log, the window as a slice, signed sizes, and other verifiers | Current |
 | [open-batch](open-batch.md) | Storing a batch that grows | Current |
 | [origins](origins.md) | The index that an endorser reads | Current |

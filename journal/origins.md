@@ -26,13 +26,14 @@ A request's index is needed for hours, and an entry's request for 14 days, and `
 
 - Keeping each slice's change for 14 days would be 1.2 million keys however few the entries. The long table has one value for each tile of 256 entries, written when the tile is full.
 - Writing the unfinished tile again in each slice would write 128 times its bytes at one entry a slice. Its runs wait in the short table instead.
-- A revocation must find an old entry's later siblings. Only a request with several entries goes in the long table, and those are rare.
-- The long table is written first, and the short one is the commit point. A repeat after a crash between them could list an entry twice. The first test of failed writes
+- A revocation must find an old entry's later siblings. Only the indexes of a request with several entries go in the long table, and those are rare.
+- The long table is written first, and the short one is the commit point. A repeat after a crash between them could list an entry twice, while both had one value. The first test of failed writes
   let that planted bug through, since it stored one slice at a time.
 
 Listed keys of closed batches are the public log's, which has them all in 8 bytes each. While it lacks a list the operator says "not yet".
 
+An operator that leaps over batches gets the long table by [the copy](copying-requests-after-a-leap.md).
+
 ## Not done
 
-An operator that leaps over batches has no requests for their entries, and nothing fetches them. A peer could not yet prove them either: a window covers each
-slice's records with its revocations, and the long table has only those of entries. Entries of format 2 are not in this index.
+Entries of format 2 are not in this index.

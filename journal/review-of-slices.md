@@ -65,9 +65,6 @@ By argument, not by test.
 
 ## Left
 
-- **An operator that leaps never gets the requests of the entries that it passed over.** It then says yes to a revocation with no related entries, and no to one that has them.
-  If the door is such an operator, or three endorsers are, it cannot get a repeated request revoked unless the list names every entry. If five are, or three and two liars, the revocation misses the repeats.
-  "Not yet" would be safe, but would block the revocation of ordinary entries too. The cure is to fetch those records. `Summary.Forgetful` does not wait for them.
 - **An operators' list of over 32,768 entries covers no repeats.** One that is scattered over many tiles still takes seconds to look up, during which its door packs nothing.
 - **After a restart and a long outage, or a leap, a request may get no final answer.** Every peer may have dropped its batch too, so asking them is not enough. The host must settle orders as slices are appended.
 - **A native request's rejection can rest on two liars' noes and one honest one.** The liars can still say yes to another door, so the owner is refused a certificate that then exists.
@@ -75,7 +72,7 @@ By argument, not by test.
 - **An operator that replays** dates its checkpoint signatures by its clock, though it may know of a larger log.
 - A withdrawn request stays in the door's idle list for as long as the door cannot pack.
 
-Only the first has been seen in a run: the simulator now counts such a revocation as a known gap. The others come from reading.
+These come from reading. One more was seen in runs, and is cured by [the copy](copying-requests-after-a-leap.md): an operator that had leapt lacked the requests of the entries that it passed over, and so could block a revocation or miss its repeats.
 
 ## Where the simulator was kinder
 

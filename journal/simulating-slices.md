@@ -48,9 +48,9 @@ No seed has shown two heads for a number, a false validator, or an entry after a
 | A leader crashed (`--revoke`, 349) | It wrote the parcels of a value that it proposed again, and lacked one | It writes those that it has |
 | A start took in 129 signed heads, and published them all (48) | It read every signature in the write-ahead log | It reads those after the snapshot |
 
-**Not fixed** (`--revoke`, 1199). An operator that has leapt lacks the requests of older entries. If a revocation names one entry of a request that has two, that operator cannot confirm the other,
-and says "not yet" for ever. With only a quorum up, or at that operator's door, the revocation expires. Taking the door's word would let a liar revoke any entry. The cure is to copy
-the requests in a leap. Until then the auditor demands no answer to such a revocation, and counts each as a known gap. One that names all its entries is not touched.
+**Fixed later** (`--revoke`, 1199). An operator that had leapt lacked the requests of older entries. If a revocation named one entry of a request that had two, that operator could not confirm the other,
+and said "not yet" for ever. With only a quorum up, or at that operator's door, the revocation expired. Taking the door's word would let a liar revoke any entry. The cure is [the copy](copying-requests-after-a-leap.md).
+In the runs below the auditor still excused such a revocation, as a known gap.
 
 **A limit, not a bug.** Three final noes end a native request. If one is a liar's, the liar can still say yes to another door, and the request then has an entry after its rejection.
 It takes a site that an honest operator refused. An order ends only by its stamp, and has no such case.

@@ -22,9 +22,9 @@ A replay does not pass a close without five signatures on it, since the log serv
   If they needed the laggard for their quorum, the horizon never moved, and the log stopped. It now leaps once it has stood still for 4 s: `TestAnOperatorLeapsOverWhatNoPeerCanReplay`.
 - Any five-signed head with a higher number was a target, and one that did not follow from the operator's own stopped the core. Retired keys can sign such a head for a past batch.
 
-## Not covered
+## What a leap leaves out
 
-After a leap the index lacks the requests of older batches, which revoking by account needs. Copying those is the host's work, and is not built. Until then the operator counts as forgetful.
+After a leap the index lacks the requests of older batches, which revoking needs. At first nothing fetched them.
 
-About one seed in 2,000 shows what that costs, and the simulator counts those as a known gap. In the first, a revocation came to a door that had leapt, for an old request with two entries. The door could not list the second, so every peer said "not yet" until
-the revocation expired. Another door would have taken it. A door could learn the list from its peers' replies, but as an endorser it would still lack it, so the cure is the copy.
+About one seed in 2,000 showed what that cost. In the first, a revocation came to a door that had leapt, for an old request with two entries. The door could not list the second, so every peer said "not yet" until
+the revocation expired. Another door would have taken it. A door could learn the list from its peers' replies, but as an endorser it would still lack it, so the cure is [the copy](copying-requests-after-a-leap.md).
