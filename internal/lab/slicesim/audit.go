@@ -296,12 +296,18 @@ func (r *run) auditCosign(l *life, head *window.Slice) {
 		r.violate("in force", "operator %d signs for batch %d", l.number, head.Batch)
 	}
 	if !s.signers.Has(l.number) && l.forgetful && head.Number >= l.doubted {
-		if l.redeemed++; l.redeemed == 2 {
-			r.count("forgetful operators trusted again")
-			l.forgetful = false
-		}
+		l.redeemed++
+		l.redeem()
 	}
 	s.signers = s.signers.With(l.number)
+}
+
+// redeem ends a process's forgetfulness, if that is due.
+func (p *process) redeem() {
+	if p.forgetful && p.redeemed >= 2 && p.gap.IsEmpty() {
+		p.run.count("forgetful operators trusted again")
+		p.forgetful = false
+	}
 }
 
 func (r *run) auditPublish(p *process, signed *window.SignedSlice) {

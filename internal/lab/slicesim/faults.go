@@ -180,7 +180,7 @@ func (p *process) backUp() func(down time.Duration) {
 }
 
 // forget replaces a process's disk, if the limit of f faulty operators allows. The operator
-// counts against that until it has signed two slices that were proposed after its restart.
+// counts against that until it has signed two slices that were proposed after its restart, and has no gap.
 // An evicted liar counts until the first batch without it has closed.
 func (p *process) forget(disk simdisk.Snapshot, then stores, down time.Duration) {
 	r := p.run

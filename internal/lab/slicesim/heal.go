@@ -104,6 +104,8 @@ func (r *run) behind() string {
 			return fmt.Sprintf("operator %d is down", p.number)
 		} else if l.summary.Recovering || l.summary.Published < r.last() || p.served < r.open {
 			return fmt.Sprintf("operator %d is behind slice %d: %+v", p.number, r.last(), l.summary)
+		} else if !p.gap.IsEmpty() {
+			return fmt.Sprintf("operator %d lacks the requests of batches %d to %d", p.number, p.gap.From, p.gap.To-1)
 		}
 	}
 	return ""
@@ -165,7 +167,7 @@ func (r *run) owedSince(u *pursuit) time.Duration {
 // dueAt returns when a request must have its certificate, if it must.
 func (r *run) dueAt(u *pursuit) (_ time.Duration, must bool) {
 	s := u.site
-	if !s.good || r.settled == 0 || r.cramped || r.barredIn(s) > 0 || r.wasSpoiled(u) || r.cannotVouch(s) || r.inHandover() {
+	if !s.good || r.settled == 0 || r.cramped || r.barredIn(s) > 0 || r.wasSpoiled(u) || r.inHandover() {
 		return 0, false
 	}
 	entered := r.owedSince(u) + entryBound
@@ -209,9 +211,6 @@ func (r *run) alwaysInstant() bool {
 func (r *run) auditEnd(u *pursuit) {
 	if stage := u.answer.Stage; stage == slicer.Complete || stage == slicer.Granted {
 		return
-	}
-	if u.site.good && r.cannotVouch(u.site) {
-		r.count("known gap: revocations that one who has leapt could not endorse")
 	}
 	if _, must := r.dueAt(u); must && r.answersFor(u.door) {
 		r.violate("progress", "door %d ends %v at stage %v, though all was well since %v: %v", u.door.number, u.site, u.answer.Stage, r.owedSince(u), u.answer.Reasons)

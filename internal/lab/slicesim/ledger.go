@@ -44,6 +44,7 @@ type slice struct {
 type entry struct {
 	site                *site
 	bytes               []byte
+	record              apply.Record
 	slice, batch, index uint64
 	door                int
 	stamp               uint64
@@ -221,7 +222,7 @@ func (r *run) auditClose(s *slice) {
 // enter adds an entry to the ledger, and checks the promises about it.
 func (r *run) enter(s *slice, at *site, record apply.Record, bytes []byte) {
 	e := &entry{
-		site: at, bytes: bytes, slice: s.head.Number, batch: r.open, index: uint64(len(r.leaves)),
+		site: at, bytes: bytes, record: record, slice: s.head.Number, batch: r.open, index: uint64(len(r.leaves)),
 		door: record.Door, stamp: record.Stamp, validators: record.Validators,
 	}
 	parsed, err := mtc.ParseEntry(bytes)

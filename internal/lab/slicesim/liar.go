@@ -136,7 +136,7 @@ func (a *liar) rewrite(to int, m *message.Message) []byte {
 		return a.rewriteSignatures(to, b)
 	case *message.Pulse:
 		return a.rewritePulse(to, b)
-	case message.Heads, message.Changes, *message.Opening:
+	case message.Heads, message.Changes, *message.Opening, *message.Records:
 		if keep = !a.withholds; a.forgesPast {
 			return a.forgePast(m)
 		}
@@ -249,6 +249,16 @@ func (a *liar) forgePast(m *message.Message) []byte {
 		change := pick(r, b...).Change
 		if change.Records = change.Records[:r.rand.IntN(len(change.Records)+1)]; len(change.Records) == 0 || r.oneIn(2) {
 			change.Proposal[0]++
+		}
+		return frame(m.Kind, b)
+	case *message.Records:
+		switch records := b.Page.Records; {
+		case len(records) == 0:
+			b.Page.Before[0]++
+		case r.oneIn(2):
+			b.Page.Records = records[1:]
+		default:
+			records[r.rand.IntN(len(records))].Door ^= 1
 		}
 		return frame(m.Kind, b)
 	case *message.Opening:

@@ -32,7 +32,7 @@ type process struct {
 	papers
 
 	// A process that has lost its disk is forgetful until it has signed two slices from doubted
-	// on, which is the first that was proposed after its restart.
+	// on, which is the first that was proposed after its restart, and has copied what it leapt over.
 	forgetful bool
 	doubted   uint64
 	redeemed  int

@@ -1,7 +1,9 @@
 package slicesim
 
 import (
+	"cmp"
 	"crypto/sha256"
+	"maps"
 	"slices"
 	"time"
 
@@ -10,17 +12,21 @@ import (
 	"github.com/lantern-trust/lantern/revocation"
 )
 
+func (r *run) mayRevoke(s *site) bool {
+	return r.Revoke && !slices.Contains(r.formsOf(r.keys[0]), sha256.Sum256(s.Key))
+}
+
 // planRevocation may have a request's first entry revoked: at once, so that the revocation
 // races a second entry, or after the request's lifetime.
 func (r *run) planRevocation(s *site) {
-	if !r.Revoke || r.ended || slices.Contains(r.formsOf(r.keys[0]), sha256.Sum256(s.Key)) || r.oneIn(3) {
+	if !r.mayRevoke(s) || r.ended || r.oneIn(3) {
 		return
 	}
-	r.after(pick(r, 0, r.upTo(2*time.Second), r.upTo(r.storm), r.storm-r.now+r.upTo(5*time.Second)), func() { r.revoke(s) })
+	r.after(pick(r, 0, r.upTo(2*time.Second), r.upTo(r.storm), r.storm-r.now+r.upTo(5*time.Second)), func() { r.revoke(s, 0) })
 }
 
-// revoke names only the first entry, as an owner would that has seen no other.
-func (r *run) revoke(target *site) {
+// revoke names only the first entry, as an owner would that has seen no other. Door 0 is any.
+func (r *run) revoke(target *site, door int) {
 	first := []revocation.Range{revocation.One(target.entries[0].index)}
 	key := []mtc.Hash{sha256.Sum256(target.Key)}
 	q := &request.Request{
@@ -48,7 +54,7 @@ func (r *run) revoke(target *site) {
 		s.good, s.answers, s.refuses = false, 0, r.everyone
 	}
 	for range pick(r, 1, 1, 2) {
-		r.take(s, r.anyOf(r.newest.Members()))
+		r.take(s, cmp.Or(door, r.anyOf(r.newest.Members())))
 	}
 	if len(q.Revocation.List.Keys()) > 0 {
 		r.orderWithEither(target.Key)
@@ -72,18 +78,21 @@ func (r *run) orderWithEither(key []byte) {
 	}
 }
 
-// cannotVouch reports whether a revocation leaves out an entry of its request, and an operator has leapt over
-// one that it names. That operator cannot tell what else to revoke, and so may refuse for ever: a known gap.
-func (r *run) cannotVouch(s *site) bool {
-	if s.Revocation == nil {
-		return false
-	}
-	for named := range s.Revocation.List.Ranges() {
-		if e := r.entries[named.Start]; len(e.site.entries) > 1 && slices.ContainsFunc(r.serving(), func(p *process) bool { return e.slice <= p.followed }) {
-			return true
+// revokeLeaptOver has a door that has just leapt revoke the earlier request that has the most entries.
+func (r *run) revokeLeaptOver(door *process) {
+	var target *site
+	for _, index := range slices.Sorted(maps.Keys(r.entries)) {
+		if e := r.entries[index]; e.slice <= door.followed && r.mayRevoke(e.site) && (target == nil || len(e.site.entries) > len(target.entries)) {
+			target = e.site
 		}
 	}
-	return false
+	if target == nil {
+		return
+	}
+	if len(target.entries) > 1 {
+		r.count("repeated requests revoked at a door that leapt")
+	}
+	r.after(r.mostlyShort(3*time.Second), func() { r.revoke(target, door.number) })
 }
 
 // barredIn returns the first slice that revoked a request or listed its key, or 0.

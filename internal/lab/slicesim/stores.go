@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lantern-trust/lantern/internal/lab/simdisk"
+	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/slicer"
 	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
@@ -33,6 +34,7 @@ type stores struct {
 	indexed  uint64      // the last slice that the origins have
 	followed uint64      // the slice to which they last leapt
 	gaps     [][2]uint64 // the first and last slice that each leap passed over
+	gap      apply.Gap   // what they have yet to copy of that. No batch expires here.
 	horizon  uint64      // the first batch for which they keep those
 
 	noted  uint64 // the last slice that the write-ahead log has as decided
@@ -216,8 +218,16 @@ func (o origins) Append(steps []slicer.Step, horizon uint64) error {
 func (o origins) Follow(w *window.Signed, _ []byte) error {
 	return o.write(indexing, func() {
 		if last := w.Closing.Number; last > o.indexed {
+			if o.gap.IsEmpty() {
+				o.gap.From = w.Boundary3
+				if s := o.run.slice(o.indexed); s != nil {
+					o.gap.From = s.After.Batch()
+				}
+			}
+			o.gap = apply.Gap{From: o.gap.From, To: w.Number + 1, End: w.Size}
 			o.gaps = append(slices.Clip(o.gaps), [2]uint64{o.indexed + 1, last})
 			o.indexed, o.followed = last, last
+			o.run.revokeLeaptOver(o.process)
 		}
 	})
 }
@@ -228,7 +238,7 @@ func (o origins) Find(id request.ID) (entries []slicer.Entry, granted bool, _ er
 		return nil, false, nil
 	}
 	for _, e := range s.entries {
-		if o.has(e.slice) && (e.batch >= o.horizon || len(s.entries) > 1) {
+		if o.has(e.slice) && e.batch >= o.horizon {
 			entries = append(entries, slicer.Entry{Batch: e.batch, Index: e.index, Door: e.door, Validators: e.validators, Revoked: o.has(e.revokedIn)})
 		}
 	}
@@ -252,13 +262,6 @@ func (o origins) has(slice uint64) bool {
 // by reports whether something has happened, and no later than a slice.
 func by(happened, slice uint64) bool { return happened > 0 && happened <= slice }
 
-func (o origins) RequestOf(index uint64) (request.ID, bool, error) {
-	if e := o.run.entries[index]; e != nil && o.has(e.slice) {
-		return e.site.id, true, nil
-	}
-	return request.ID{}, false, nil
-}
-
 func (o origins) Listed(key mtc.Hash) (bool, error) { return by(o.run.listedIn[key], o.indexed), nil }
 
 // kept returns a slice whose head and change the origins still have, or nil.
@@ -279,13 +282,6 @@ func (o origins) Head(number uint64) (*window.Slice, error) {
 func (o origins) Change(number uint64) ([]byte, error) {
 	if s := o.kept(number); s != nil {
 		return s.Change.Marshal(), nil
-	}
-	return nil, nil
-}
-
-func (o origins) Opening(closed uint64) ([]byte, error) {
-	if s := o.run.closings[closed]; s != nil && s.head.Number >= o.followed && s.head.Number <= o.indexed && closed >= o.horizon {
-		return s.After.Opening(), nil
 	}
 	return nil, nil
 }

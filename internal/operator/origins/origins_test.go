@@ -81,7 +81,7 @@ func varied(t testing.TB) *story {
 	s.slice()
 	s.slice(append(s.fresh(252), first[0])...)
 	s.slice(append(s.fresh(1), sealtest.Revocation(s.Policy(), 1, 0, 257, true))...)
-	s.slice(s.fresh(530)...)
+	s.slice(append(s.fresh(529), first[2])...)
 	s.close()
 	s.close()
 	s.slice(first[0], sealtest.Revocation(s.Policy(), 2, 2, 258, false))

@@ -1,14 +1,21 @@
 package slicer
 
 import (
+	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/lantern-trust/lantern/bundle"
+	"github.com/lantern-trust/lantern/internal/lab/policytest"
 	"github.com/lantern-trust/lantern/internal/protocol/apply"
 	"github.com/lantern-trust/lantern/internal/protocol/message"
+	"github.com/lantern-trust/lantern/internal/protocol/seal/sealtest"
+	"github.com/lantern-trust/lantern/mtc"
 	"github.com/lantern-trust/lantern/policy"
+	"github.com/lantern-trust/lantern/request"
 )
 
 // withGap returns a cast whose operator 4 starts without the records of batch 0, which only operator 3 can serve.
@@ -75,5 +82,49 @@ func TestAFloodOfFalsePagesCostsOneCheckForEachAsk(t *testing.T) {
 	c.lose = nil
 	if flood(); !c.op(4).gap.IsEmpty() {
 		t.Error("the flood has kept out the true page")
+	}
+}
+
+// A tiled archive has one batch's records, from index [bundle.Width] on.
+type tiled struct {
+	Archive
+	policy  *policy.Policy
+	records []apply.Record
+}
+
+func (a tiled) Tile(number uint64) (mtc.Hash, []apply.Record, error) {
+	if number == 0 {
+		return mtc.Hash{}, nil, nil
+	}
+	first := int(number-1) * bundle.Width
+	return apply.ChainEntries(a.policy, mtc.Hash{}, a.records[:first]...), a.records[first:min(first+bundle.Width, len(a.records))], nil
+}
+
+func TestPagesOfLargeRecordsAreBoundedAndJoinUp(t *testing.T) {
+	p, _ := policytest.New(policy.Policy{}, 4)
+	large := sealtest.Item(p, 0, 0).Request
+	for i := range 99 {
+		large.Names = append(large.Names, fmt.Sprintf("z%02d.%stest", i, strings.Repeat(strings.Repeat("a", 60)+".", 2)))
+	}
+	a := tiled{policy: p}
+	for i := range uint64(400) {
+		a.records = append(a.records, apply.Record{Request: large, Index: bundle.Width + i})
+	}
+	chain, end, pages := apply.ChainEntries(p, mtc.Hash{}, a.records...), uint64(bundle.Width+400), 0
+	for ; chain != (mtc.Hash{}); pages++ {
+		task := &Recall{policy: p, asked: message.Recall{Kind: message.SliceRecords, From: 1, To: end}}
+		err := task.readRecords(a, end, nil)
+		m, parsing := message.ParseSliced(p, task.answer)
+		if err = errors.Join(err, parsing); err != nil || len(task.answer) > pageSize+request.MaxSize {
+			t.Fatalf("a page of %d bytes: %v", len(task.answer), err)
+		}
+		page := m.Body.(*message.Records).Page
+		if len(page.Records) == 0 || apply.ChainEntries(p, page.Before, page.Records...) != chain {
+			t.Fatalf("the page before index %d does not lead to the one after", end)
+		}
+		chain, end = page.Before, page.Records[0].Index
+	}
+	if pages != 3 || end != bundle.Width {
+		t.Errorf("%d pages reach index %d", pages, end)
 	}
 }

@@ -1,0 +1,84 @@
+package slicesim
+
+import (
+	"bytes"
+
+	"github.com/lantern-trust/lantern/bundle"
+	"github.com/lantern-trust/lantern/internal/operator/slicedriver"
+	"github.com/lantern-trust/lantern/internal/protocol/apply"
+	"github.com/lantern-trust/lantern/mtc"
+	"github.com/lantern-trust/lantern/request"
+	"github.com/lantern-trust/lantern/revocation"
+)
+
+// This is the part of the origins that outlasts a request, and that is copied after a leap.
+
+func (o origins) Gap() apply.Gap { return o.gap }
+
+func (o origins) Fill(was, left apply.Gap, page *apply.Page) error {
+	return o.write(indexing, func() {
+		o.run.count("pages of records copied")
+		for _, record := range page.Records {
+			if e := o.run.entries[record.Index]; e == nil || !bytes.Equal(marshal(record), marshal(e.record)) {
+				o.run.violate("whole", "operator %d stores a false record of entry %d", o.number, record.Index)
+			}
+		}
+		for index, e := range o.run.entries {
+			sent := len(page.Records) > 0 && page.Records[0].Index <= index && index <= page.Records[len(page.Records)-1].Index
+			if lacks(was, e) && !lacks(left, e) && !sent {
+				o.run.violate("whole", "operator %d passes over an entry of batch %d", o.number, e.batch)
+			}
+		}
+		if o.gap == was {
+			o.gap = left
+			o.redeem()
+		}
+	})
+}
+
+func marshal(r apply.Record) []byte { return apply.MarshalRecords([]apply.Record{r}) }
+
+func lacks(g apply.Gap, e *entry) bool { return g.From <= e.batch && e.batch < g.To && e.index < g.End }
+
+func (o origins) RequestOf(index uint64) (request.ID, bool, error) {
+	if o.gap.Hides(index) {
+		o.run.count("look-ups of an entry that is not yet copied")
+		return request.ID{}, false, slicedriver.ErrNotIndexed
+	}
+	if e := o.run.entries[index]; e != nil && by(e.slice, o.indexed) {
+		return e.site.id, true, nil
+	}
+	return request.ID{}, false, nil
+}
+
+func (o origins) Repeats(id request.ID) (list *revocation.List, _ error) {
+	for _, e := range o.run.byID[id].entries {
+		if e.record.Related != nil && by(e.slice, o.indexed) && !lacks(o.gap, e) {
+			list = revocation.Merge(e.record.Related, revocation.New([]revocation.Range{revocation.One(e.index)}, nil))
+		}
+	}
+	return list, nil
+}
+
+func (o origins) Tile(number uint64) (before mtc.Hash, records []apply.Record, _ error) {
+	first := number * bundle.Width
+	for o.run.entries[first] != nil && o.run.entries[first-1] != nil {
+		first--
+	}
+	for index := first; index < (number+1)*bundle.Width && o.run.entries[index] != nil; index++ {
+		if e := o.run.entries[index]; index < number*bundle.Width || lacks(o.gap, e) {
+			before = apply.ChainEntries(o.run.policy, before, e.record)
+		} else if by(e.slice, o.indexed) {
+			records = append(records, e.record)
+		}
+	}
+	return before, records, nil
+}
+
+func (o origins) Opening(closed uint64) ([]byte, error) {
+	s := o.run.closings[closed]
+	if s == nil || s.head.Number > o.indexed || o.gap.From <= closed && closed < o.gap.To && s.head.Number != o.followed {
+		return nil, nil
+	}
+	return s.After.Opening(), nil
+}
