@@ -29,6 +29,14 @@ A door that cannot tell packs the revocation with no related entries. That is ri
 - A page was to be whole tiles. The parser allows 256 records of 33 KiB, which is more than a message.
 - The first version checked no page: it read one from a list in the statement that deleted it.
 
+## In the simulator
+
+The auditor no longer excuses such a revocation, checks each stored page against its ledger, and counts an operator as behind, or as forgetful, while it has a gap. Each leap is followed by a revocation at that door,
+and liars forge pages. With that auditor the old core fails seed 1199 of `--revoke`, and passes 1 to 300: a repeated request is revoked at a door that leapt in only one run of 100 to 200.
+
+The new random draws met another fault, with no leap in it (`--amend --revoke --outage`, 53 and 65). A request with a short entry came to a door after its lifetime. The door looked it up before it had
+judged the entry, and not again until the next close, so "stranded" came up to a period late. It now looks again once the entry has been short for the usual wait.
+
 ## Not covered
 
 - The speed of a large copy, and its cost to issuance, are not measured. A page is 2 MiB, one is asked for at a time, and an append can wait for its sync. Each peer that lacks a page or lies adds 500 ms in its turn.

@@ -110,6 +110,8 @@ func (d *door) prepare(room int) {
 			return true
 		}
 		packs := t.epoch != d.epoch || !t.spent && (!d.now.Before(t.notBefore) && d.isPackable(t, reachable) || d.isHopeless(t))
+		// One that came after its lifetime was looked up before its entries were judged.
+		packs = packs || t.known && d.isStranded(t, task.Batch) && d.due(t.shortAt.Add(d.shortWait()))
 		if !packs || t.Request.Batch > task.Batch || room <= 0 && (!t.revokes() || room <= -Budget/4) {
 			return false
 		}
@@ -145,7 +147,7 @@ func (d *door) prepared(task *Prepare) (packed []*ticket) {
 			d.reject(t)
 		case t.spent && !t.isLogged(), d.isHopeless(t):
 			d.reject(t)
-		case len(t.entries) > 0 && t.Request.Batch < d.horizon(task.Batch) && !t.shortAt.IsZero():
+		case d.isStranded(t, task.Batch):
 			e, _, missing := d.bestOf(t)
 			d.tell(t, Answer{Stage: Stranded, Entry: &e, Missing: missing})
 		case !t.spent && d.peers.acts() && d.isPackable(t, reachable):

@@ -82,6 +82,14 @@ func TestAnEntryThatStaysShortNamesWhoIsMissing(t *testing.T) {
 	}
 }
 
+func TestARequestThatComesAfterItsLifetimeIsStrandedBeforeTheNextClose(t *testing.T) {
+	c := newCast(t, instant, 7)
+	c.op(5).stalls, c.op(6).refuses, c.op(7).refuses = is[*Sign], notYet("not yet"), notYet("not yet")
+	r := c.request()
+	c.expect(c.op(1).submit(r), 6*c.founding.Period, Stranded)
+	c.expect(c.op(2).submit(r), c.founding.Period/2, Stranded)
+}
+
 // A repack that only the same validators say yes to would use up one of the door's three entries.
 func TestARepackThatGainsNothingIsNotSealed(t *testing.T) {
 	c := newCast(t, instant, 7)

@@ -91,6 +91,11 @@ func (d *door) isPackable(t *ticket, reachable policy.Set) bool {
 // shortWait is how long a validator has to sign before an entry is packed again.
 func (e *env) shortWait() time.Duration { return min(max(3*e.tick, time.Second), e.newest.Period/4) }
 
+// isStranded reports whether a request has only short entries, and is too old in a batch for late signatures.
+func (d *door) isStranded(t *ticket, batch uint64) bool {
+	return len(t.entries) > 0 && !t.shortAt.IsZero() && t.Request.Batch < d.horizon(batch)
+}
+
 // isHopeless reports whether more operators have refused a request for good than a quorum can do without.
 // An ACME order ends only by its stamp, so that every operator says the same of it.
 func (d *door) isHopeless(t *ticket) bool {
